@@ -1,7 +1,7 @@
 //go:build linux
 
-// Command bench compares relaymesh with BIRD and moq-relay, and measures one
-// relay with many client sessions. README.md describes the method.
+// Command bench compares relaymesh with BIRD and moq-relay, and measures restarts,
+// growth and many client sessions. README.md describes the method.
 package main
 
 import (
@@ -32,6 +32,8 @@ type commandLine struct {
 	environment
 	Bird     birdCommand     `cmd:"" help:"Compare with BIRD 2 on the same graph and workload."`
 	Moq      moqCommand      `cmd:"" help:"Compare with moq-relay on the same graph, workload and clients."`
+	Restart  restartCommand  `cmd:"" help:"Measure the time in which a restarted relay shows all names."`
+	Growth   growthCommand   `cmd:"" help:"Run the production scenario at several sizes, and print CSV."`
 	Sessions sessionsCommand `cmd:"" help:"Measure one relay with many separate client sessions."`
 	Worker   workerCommand   `cmd:"" hidden:""`
 }

@@ -50,13 +50,19 @@ func splitPhases(workload *trace.Trace) []phase {
 	return phases[:len(phases)-1]
 }
 
-// measureLatencies returns one latency per relay and event of measured: the
-// time from the event to the last change of its name at the relay's observer in the phase.
-func measureLatencies(workload *trace.Trace, recorded *history.History, measured phase) []time.Duration {
+// mapAppliedTimes returns the time at which each event was issued, by its line.
+func mapAppliedTimes(recorded *history.History) map[int]time.Duration {
 	appliedTimes := map[int]time.Duration{}
 	for _, applied := range recorded.Applied {
 		appliedTimes[applied.Line] = applied.Time
 	}
+	return appliedTimes
+}
+
+// measureLatencies returns one latency per relay and event of measured: the
+// time from the event to the last change of its name at the relay's observer in the phase.
+func measureLatencies(workload *trace.Trace, recorded *history.History, measured phase) []time.Duration {
+	appliedTimes := mapAppliedTimes(recorded)
 	issueTimes := make([]time.Duration, len(measured.events))
 	for index, event := range measured.events {
 		issueTimes[index] = appliedTimes[event.Line]

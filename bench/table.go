@@ -30,6 +30,15 @@ func (f *figures) addCount(label string, count int) {
 	*f = append(*f, figure{label: label, value: float64(count), isCount: true})
 }
 
+// addDuration adds duration in milliseconds, or infinity for notConverged.
+func (f *figures) addDuration(label string, duration time.Duration) {
+	milliseconds := math.Inf(1)
+	if duration != notConverged {
+		milliseconds = duration.Seconds() * 1000
+	}
+	f.addFigure(label, milliseconds)
+}
+
 // addLatencies adds the quantiles of latencies, which it sorts and which is not empty.
 func (f *figures) addLatencies(label string, latencies []time.Duration) {
 	slices.Sort(latencies)
@@ -37,11 +46,7 @@ func (f *figures) addLatencies(label string, latencies []time.Duration) {
 		name     string
 		quantile float64
 	}{{"p50", 0.5}, {"p99", 0.99}, {"max", 1}} {
-		milliseconds := math.Inf(1)
-		if latency := getQuantile(latencies, row.quantile); latency != notConverged {
-			milliseconds = latency.Seconds() * 1000
-		}
-		f.addFigure(fmt.Sprintf("%s %s, ms", label, row.name), milliseconds)
+		f.addDuration(fmt.Sprintf("%s %s, ms", label, row.name), getQuantile(latencies, row.quantile))
 	}
 }
 
