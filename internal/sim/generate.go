@@ -45,6 +45,11 @@ func Generate(seed uint64) Schedule {
 	if len(g.schedule.Relays) <= 10 && g.drawBool(0.004) {
 		g.addStorm(g.drawStartTime())
 	}
+	return g.finishSchedule(seed)
+}
+
+// finishSchedule sorts the events and adds the end.
+func (g *generator) finishSchedule(seed uint64) Schedule {
 	events := g.schedule.Events
 	slices.SortStableFunc(events, func(a, b trace.Event) int { return cmp.Compare(a.Time, b.Time) })
 	g.addEvent(trace.Event{Type: trace.End, Time: events[len(events)-1].Time + g.drawDuration(0, 7*time.Second)})

@@ -24,6 +24,7 @@ import (
 var (
 	scheduleCount = flag.Int("schedules", 5000, "number of random schedules")
 	firstSeed     = flag.Uint64("seed", 0, "seed of the first random schedule")
+	familyName    = flag.String("family", "general", "family of random schedules: general, lossy-route or late-end")
 	exampleCount  = flag.Int("examples", 1, "failing schedules to minimize and print for each kind of violation")
 	replayPath    = flag.String("replay", "", "schedule file that TestReplay runs and logs")
 )
@@ -47,7 +48,7 @@ func runBatch(count, maxFailureCount int) batch {
 		group.Go(func() {
 			for index := startedCount.Add(1) - 1; index < int64(count) && failureCount.Load() < int64(maxFailureCount); index = startedCount.Add(1) - 1 {
 				seed := *firstSeed + uint64(index)
-				result := Run(Generate(seed), Options{})
+				result := Run(families[*familyName](seed), Options{})
 				mutex.Lock()
 				if len(result.Violations) > 0 {
 					failureCount.Add(1)
@@ -96,6 +97,7 @@ func findViolation(schedule Schedule, kind check.Kind) (check.Violation, bool) {
 }
 
 func TestRandomSchedules(t *testing.T) {
+	require.Contains(t, slices.Sorted(maps.Keys(families)), *familyName, "unknown value of -family")
 	summary := runBatch(*scheduleCount, *scheduleCount)
 	t.Log(summary)
 	for _, kind := range slices.Sorted(maps.Keys(summary.failingSeeds)) {
@@ -105,7 +107,7 @@ func TestRandomSchedules(t *testing.T) {
 		var group sync.WaitGroup
 		for index := range examples {
 			group.Go(func() {
-				examples[index] = Minimize(Generate(seeds[index]), func(candidate Schedule) bool {
+				examples[index] = Minimize(families[*familyName](seeds[index]), func(candidate Schedule) bool {
 					_, isFailing := findViolation(candidate, kind)
 					return isFailing
 				})

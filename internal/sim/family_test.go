@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/lab/history"
+	"github.com/relaymesh/relaymesh/internal/lab/trace"
+)
+
+// families are the generators that -family selects. Each targeted one makes a
+// coincidence frequent that Generate produces about once in a million schedules.
+var families = map[string]func(seed uint64) Schedule{
+	"general":     Generate,
+	"lossy-route": generateLossyRoute,
+	"late-end":    generateLateEnd,
+}
+
+const familyBroadcast = "live/a"
+
+// generateLossyRoute makes relays wait at their gates while one link of a cycle has heavy loss.
+// The loss begins at least detectionTime earlier, so that no condition on promise 2 applies.
+func generateLossyRoute(seed uint64) Schedule {
+	g := &generator{random: newRandom(seed, "lossy-route"), schedule: &trace.Trace{}}
+	g.addPath(4+g.IntN(drawElement(g.random, 6, 24)), true)
+	g.addRandomLinks(drawElement(g.random, 0, 0, 1, 3))
+	g.drawLinkProperties()
+	g.addEvent(trace.Event{Type: trace.Publish, Relay: g.drawRelay(), Name: familyBroadcast})
+	lossAt := g.drawDuration(time.Second, 3*time.Second)
+	a, b := g.drawDirection()
+	g.addEvent(newLossEvent(lossAt, a, b, drawElement(g.random, 0.3, 0.5, 0.7)))
+	gateAt := lossAt + detectionTime + g.drawDuration(0, 5*time.Second)
+	switch relay := g.drawRelay(); g.IntN(3) {
+	case 0:
+		a, b = g.drawDirection()
+		g.addEvent(trace.Event{Type: trace.Cut, Time: lossAt, A: a, B: b, OneWay: g.drawBool(0.5)})
+		g.addEvent(trace.Event{Type: trace.Heal, Time: gateAt, A: a, B: b})
+	case 1:
+		g.addEvent(trace.Event{Type: trace.Publish, Time: 500 * time.Millisecond, Relay: relay, Name: familyBroadcast})
+		g.addEvent(trace.Event{Type: trace.Unpublish, Time: gateAt, Relay: relay, Name: familyBroadcast})
+	default:
+		g.addEvent(trace.Event{Type: trace.Kill, Time: lossAt, Relay: relay})
+		g.addEvent(trace.Event{Type: trace.Start, Time: gateAt, Relay: relay, Version: 1 + g.IntN(2)})
+	}
+	g.addEvent(trace.Event{Type: trace.Mark, Time: gateAt + 3*time.Second, Label: "start deadline"})
+	return g.finishSchedule(seed)
+}
+
+// generateLateEnd pauses a relay between an end and its delivery to the observer, and lets one of two
+// publishers leave silently during the pause. A first run without the pause finds the time of that end.
+func generateLateEnd(seed uint64) Schedule {
+	g := &generator{random: newRandom(seed, "late-end"), schedule: &trace.Trace{}}
+	g.generateTopology()
+	origins := g.Perm(len(g.schedule.Relays))[:2]
+	g.addEvent(trace.Event{Type: trace.Publish, Relay: origins[0], Name: familyBroadcast})
+	g.addEvent(trace.Event{Type: trace.Publish, Time: g.drawInterval(), Relay: origins[1], Name: familyBroadcast})
+	if g.drawBool(0.5) {
+		drawElement(g.random, g.addPartition, g.addPause, g.addCut)(g.drawStartTime())
+	}
+	unpaused := g.finishSchedule(seed)
+	var pauses []trace.Event
+	for relay, observations := range Run(unpaused, Options{}).History.Observations {
+		for _, observation := range observations {
+			if observation.Type == history.Ended && observation.Time < unpaused.Trace.GetDuration() {
+				pauses = append(pauses, trace.Event{Type: trace.Pause, Time: (observation.Time - maxReadDelay/2).Truncate(time.Microsecond), Relay: relay})
+			}
+		}
+	}
+	if len(pauses) == 0 {
+		return unpaused
+	}
+	pause := drawElement(g.random, pauses...)
+	resumeAt := pause.Time + g.drawDuration(300*time.Millisecond, 5*time.Second)
+	g.schedule.Events = slices.DeleteFunc(g.schedule.Events, func(event trace.Event) bool { return event.Type == trace.End })
+	g.addEvent(pause)
+	g.addEvent(trace.Event{
+		Type: trace.Unpublish, Time: g.drawDuration(pause.Time, resumeAt),
+		Relay: drawElement(g.random, origins...), Name: familyBroadcast, Silent: true,
+	})
+	g.addEvent(trace.Event{Type: trace.Resume, Time: resumeAt, Relay: pause.Relay})
+	return g.finishSchedule(seed)
+}
