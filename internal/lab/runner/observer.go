@@ -58,20 +58,18 @@ func (o *observer) resetView(connectionError error) {
 // recordBatch is the lab's hot path: a storm brings millions of messages in a fraction of a second.
 func (o *observer) recordBatch(batch []v1.Announce) {
 	now := getTime()
-	broadcastByPath := o.relay.run.plan.broadcastByPath
-	broadcasts := make([]int32, len(batch))
+	broadcasts := o.relay.run.plan.pathIndex.findBroadcasts(batch)
 	hasFollowedStart := false
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	first := 0
-	for index := range batch {
+	for index, broadcast := range broadcasts {
 		message := &batch[index]
-		broadcast, isKnown := broadcastByPath[string(message.Suffix)]
-		if !isKnown {
+		if broadcast == unknownBroadcast {
 			o.relay.run.cancel(fmt.Errorf("relay %q announced %q, which the trace never publishes", o.relay.spec.Name, message.Suffix))
 			return
 		}
-		broadcasts[index], o.isShown[broadcast] = broadcast, message.Active
+		o.isShown[broadcast] = message.Active
 		hasFollowedStart = hasFollowedStart || message.Active && o.isFollowed[broadcast]
 		if index+1 == len(batch) || batch[index+1].Active != message.Active {
 			observation := history.Observation{Time: now, Type: history.Ended, Broadcasts: broadcasts[first : index+1]}

@@ -29,9 +29,9 @@ type plan struct {
 	hostByRelay []int
 	localRelays []int
 	// relayNames and paths are the trace's relay and broadcast names as the relays see them.
-	relayNames      []string
-	paths           []string
-	broadcastByPath map[string]int32
+	relayNames []string
+	paths      []string
+	pathIndex  *pathIndex
 	// localEvents holds the events that this host applies.
 	localEvents []*trace.Event
 	// isDedicated holds the publish events whose publisher needs a session of its own.
@@ -43,18 +43,17 @@ type plan struct {
 
 // newPlan returns the share of host hostIndex. A nil subscribeSample selects the fraction automatically.
 func newPlan(workload *trace.Trace, hostIndex, hostCount int, subscribeSample *float64, seed uint64) *plan {
-	p := &plan{Trace: workload, hostIndex: hostIndex, hostByRelay: assignHosts(workload.Relays, hostCount), broadcastByPath: map[string]int32{}}
+	p := &plan{Trace: workload, hostIndex: hostIndex, hostByRelay: assignHosts(workload.Relays, hostCount)}
 	for index, relay := range workload.Relays {
 		p.relayNames = append(p.relayNames, replaceUnless(identity.ValidateName(relay.Name) == nil, relay.Name))
 		if p.isLocal(index) {
 			p.localRelays = append(p.localRelays, index)
 		}
 	}
-	for index, name := range workload.Names {
-		path := replaceUnless(v1.NormalizePath(name) == name && v1.CheckPath(name) == nil, name)
-		p.paths = append(p.paths, path)
-		p.broadcastByPath[path] = int32(index)
+	for _, name := range workload.Names {
+		p.paths = append(p.paths, replaceUnless(v1.NormalizePath(name) == name && v1.CheckPath(name) == nil, name))
 	}
+	p.pathIndex = newPathIndex(p.paths)
 	for _, link := range workload.Links {
 		for _, relay := range []int{link.A, link.B} {
 			if p.isLocal(relay) {

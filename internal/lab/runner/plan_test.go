@@ -68,7 +68,7 @@ func TestNamesThatWouldCollideAtARelayStayDistinct(t *testing.T) {
 		trace.Event{Type: trace.Publish, Name: "/live/a"},
 	), 0, 1, nil, 1)
 	require.Equal(t, "live/a", share.paths[0])
-	require.Len(t, share.broadcastByPath, 3)
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(share.paths))), 3)
 	require.NotContains(t, share.paths[1]+share.paths[2], "/")
 }
 
