@@ -8,12 +8,17 @@ import (
 	"os/exec"
 	"runtime"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // spawnThreadCount is how many processes can be starting at once.
 const spawnThreadCount = 8
+
+// timerSlack is that of deploy/relaymesh.service. Without it, a Go timer wakes its process
+// twice: epoll's timeout is rounded down to milliseconds. See journal/steady-cpu.md.
+const timerSlack = 2 * time.Millisecond
 
 // schedulingPolicy holds the attributes that a child inherits from the thread that starts it.
 type schedulingPolicy struct {
@@ -52,6 +57,7 @@ func (s *spawner) serveRequests(policy schedulingPolicy) {
 	if policy.niceIncrement > 0 {
 		// A SCHED_BATCH process that wakes up does not preempt the emulator that woke it. Some sandboxes refuse the call.
 		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(20 - priority + policy.niceIncrement)}, 0)
+		setupErr = errors.Join(setupErr, unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0))
 	}
 	for request := range s.requests {
 		err := setupErr

@@ -271,6 +271,7 @@ func (r *run) playTrace() error {
 	tasks, ctx := errgroup.WithContext(r.ctx)
 	playing, stopPlaying := context.WithCancel(ctx)
 	tasks.Go(func() error { return r.recorder.flushPeriodically(playing, r.timeZero) })
+	tasks.Go(func() error { return r.adjustParallelism(playing) })
 	tasks.Go(func() error { return r.sampleMarks(ctx, events) })
 	tasks.Go(func() error {
 		for sleepFor(playing, time.Second) {
