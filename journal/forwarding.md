@@ -16,7 +16,8 @@ Three rules surround it:
   until then. A draining relay therefore knows when it can leave.
 - SUBSCRIBE_OK carries the publication ID in a field that other implementations ignore. SUBSCRIBE names no publication,
   so a subscription that races with a takeover would otherwise join the groups of two publishers.
-- A track outlives its last subscriber by 5 s if that subscriber's session failed, and by 0.5 s otherwise.
+- A track outlives its last subscriber by 5 s if that subscriber's session failed, and by 0.5 s otherwise. Its origin
+  waits longer: see below.
 
 ## What each part gains
 
@@ -46,6 +47,39 @@ subscribers whose own relay and publisher's relay stayed up count. No run had a 
 | 2 | 8 cores shared with other load; in one, the relays got 1.8 cores instead of 3 to 4 | 24 and 20,642 | 0 and 2,905 |
 
 Without CPU, leases expire and drains reach their timeout, so the guarantee needs headroom.
+
+## Successive reroutes
+
+An audit lost 4 frames in a 5.3 s gap with no end, while an origin's two peers were paused one after the other. Reading the
+package for such cases found seven. Each has a test in `resume_test.go` that failed before its fix.
+
+| Cause | Fix |
+| --- | --- |
+| A transit relay cancels before the new route subscribes, after a pause or in a transient cycle. The origin dropped the track 0.5 s later, and the publisher stopped. | A departure is now FIN, and anything else a reset. After a reset the origin keeps the track for the cache's duration. |
+| The cache held 5 s, but proofs can keep a broadcast announced while no route lasts long enough to deliver a frame | 15 s: twice a lease, a retry delay and a 2 s round trip. A slow client still skips groups after 5 s. |
+| Retries on a standing route stopped after 8 s | They stop after the cache's duration. |
+| Only new data reset the retry count, so a quiet track ended at its 13th failure | A subscription that lasted 1 s resets it too. |
+| A reroute before the first group arrived resumed at the newest group | SUBSCRIBE_OK states the first group. |
+| A track that completed during an outage lost its last groups, and was produced a second time | The origin keeps a completed track for subscribers with a start group. |
+| The old newest group of a lagging next hop was taken for renumbering, which ended the subscription | Renumbering also needs 15 s without data. |
+
+The existing random test had hidden the first cause: one of its viewers was at the origin and kept the track alive.
+`TestRandomOutagesLoseNoFrame` has one remote viewer; 19 of its 20 seeds failed before, and none does now.
+
+| Option for retention | Why not |
+| --- | --- |
+| Every relay keeps a track after a reset | The old route carries frames for 15 s after each reroute, and a draining relay keeps the one above it from leaving. |
+| The origin always keeps a track | Every publisher produces for 15 s after its last viewer has left. |
+| A new reset code for an interruption | An older relay sends code 0 in both cases, which would count as a departure. With FIN it errs towards keeping the track. |
+
+The cost is a cache up to three times as large, within the same byte limits.
+
+Real processes do not show the gain. One run each, before and after, with 5 frames a second in groups of 3: three pairs of
+pauses of an origin's two peers, 24 relays under random faults (42,600 frames) and an upgrade of 60 relays (33,500 frames)
+lost and duplicated no frame of an undisturbed subscriber with either build.
+
+Not changed: when a relay ends a broadcast and starts it again, the subscriber's new subscription starts at the newest
+group. The 173 frames of the overloaded 600-relay upgrade came with 4.5 million such restarts, which can explain them.
 
 ## Real video
 

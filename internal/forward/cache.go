@@ -49,7 +49,7 @@ type cache struct {
 	lastWriteTime time.Time
 	// evictedBelow is above every evicted sequence. Lower groups may be duplicates.
 	evictedBelow uint64
-	// startGroup is the lowest start group option of any subscriber, or 0.
+	// startGroup is the lowest start group option of any subscriber or of the first SUBSCRIBE_OK, or 0.
 	startGroup uint64
 }
 
@@ -129,7 +129,7 @@ func (t *track) writeGroupLocked(g *group, offset int, data []byte) error {
 	}
 	now := time.Now()
 	g.activityTime, t.cache.lastWriteTime = now, now
-	t.failureCount = 0
+	t.retry = retryState{}
 	if t.evictLocked(now); g.state == groupOpen {
 		g.data = append(g.data, data...)
 		t.addCachedBytesLocked(len(data))

@@ -24,7 +24,9 @@ type downstream struct {
 	options     v1.Options
 	index       int // In track.downstreams.
 	minSequence uint64
-	writers     []*groupWriter // The groups that are not fully sent, in order of arrival.
+	// startGroup is the start group option of SUBSCRIBE_OK, from which the subscriber resumes if it gets no group.
+	startGroup uint64
+	writers    []*groupWriter // The groups that are not fully sent, in order of arrival.
 	// cancelOpen is set while a writer waits for stream credit. One does at a time.
 	cancelOpen context.CancelFunc
 	isAccepted bool
@@ -52,9 +54,7 @@ func (d *downstream) handleReadError(err error) {
 	}
 	b := d.track.broadcast
 	b.mutex.Lock()
-	if d.mayResumeAfter(err) {
-		d.track.retentionDeadline = time.Now().Add(cacheDuration)
-	}
+	d.recordInterruptionLocked(err)
 	d.resetLocked(code)
 	b.mutex.Unlock()
 	d.session.subscriptionCount.Add(-1)
@@ -63,13 +63,19 @@ func (d *downstream) handleReadError(err error) {
 	}
 }
 
-// mayResumeAfter reports whether err is the loss of the session and not the subscriber's
-// departure, so that the subscriber may ask for the cached groups on another route.
-func (d *downstream) mayResumeAfter(err error) bool {
-	if cause, hasCode := errors.AsType[*transport.Error](err); hasCode {
-		return cause.IsSession && (d.session.config.IsRelay || cause.Code != transport.CodeCancelled)
+// recordInterruptionLocked retains the track unless err is the subscriber's departure:
+// FIN, a client's reset, or a client's close of its session without an error.
+func (d *downstream) recordInterruptionLocked(err error) {
+	cause, hasCode := errors.AsType[*transport.Error](err)
+	isClientCancellation := hasCode && !d.session.config.IsRelay && (!cause.IsSession || cause.Code == transport.CodeCancelled)
+	if errors.Is(err, io.EOF) || isClientCancellation {
+		return
 	}
-	return !errors.Is(err, io.EOF)
+	now := time.Now()
+	d.track.interruptionTime = now
+	if !hasCode || cause.IsSession {
+		d.track.reconnectDeadline = now.Add(reconnectTimeout)
+	}
 }
 
 // acceptLocked sends SUBSCRIBE_OK and the cached groups that the subscriber asked for.
@@ -78,14 +84,16 @@ func (d *downstream) acceptLocked() {
 		return
 	}
 	d.isAccepted = true
-	d.track.broadcast.forwarder.executor.submit(d.sendOK)
 	groups := d.track.cache.groups
+	d.startGroup = d.track.cache.startGroup
 	if len(groups) > 0 {
-		d.minSequence = groups[len(groups)-1].sequence
+		d.startGroup = groups[len(groups)-1].sequence + 1
+		if d.options.StartGroup > 0 {
+			d.startGroup = min(d.startGroup, d.options.StartGroup)
+		}
+		d.minSequence = d.startGroup - 1
 	}
-	if d.options.StartGroup > 0 {
-		d.minSequence = min(d.minSequence, d.options.StartGroup-1)
-	}
+	d.track.broadcast.forwarder.executor.submit(d.sendOK)
 	for _, g := range groups {
 		d.offerGroupLocked(g)
 	}
@@ -93,7 +101,7 @@ func (d *downstream) acceptLocked() {
 
 func (d *downstream) sendOK() {
 	d.sendOnce.Do(func() {
-		options := v1.Options{Priority: d.track.priority, EndGroup: getPublicationTag(d.track.publicationID)}
+		options := v1.Options{Priority: d.track.priority, StartGroup: min(d.startGroup, v1.MaxPortableID), EndGroup: getPublicationTag(d.track.publicationID)}
 		// A subscriber that has left is noticed by readUpdates.
 		_, _ = d.stream.Write(v1.AppendSubscribeOK(nil, options))
 	})
@@ -110,9 +118,22 @@ func (d *downstream) offerGroupLocked(g *group) {
 	if count := len(d.writers); count > 0 && !d.options.Ordered && d.writers[count-1].group.sequence < g.sequence {
 		d.writers[count-1].lowerPriorityLocked()
 	}
-	w := &groupWriter{downstream: d, group: g}
+	if !d.session.config.IsRelay {
+		d.cancelLaggingWritersLocked()
+	}
+	w := &groupWriter{downstream: d, group: g, pendingSince: time.Now()}
 	d.writers = append(d.writers, w)
 	w.scheduleLocked()
+}
+
+// cancelLaggingWritersLocked keeps a slow client within maxClientLag of the newest group, although the cache is longer.
+func (d *downstream) cancelLaggingWritersLocked() {
+	limit := time.Now().Add(-maxClientLag)
+	for _, w := range slices.Backward(d.writers) {
+		if (w.isRunning || w.stream == nil) && w.pendingSince.Before(limit) && w.group.activityTime.Before(limit) {
+			w.cancelLocked(transport.CodeGroupTooOld)
+		}
+	}
 }
 
 func (d *downstream) findWriterLocked(g *group) *groupWriter {
@@ -128,13 +149,13 @@ func (d *downstream) removeWriterLocked(w *groupWriter) {
 	w.isRemoved = true
 	index := slices.Index(d.writers, w)
 	d.writers = slices.Delete(d.writers, index, index+1)
-	if len(d.writers) == 0 && d.track.isClosed && !d.isRemoved {
+	if len(d.writers) == 0 && d.track.isFinished && !d.isRemoved {
 		// Subscribers discard groups that arrive after the FIN.
 		d.track.broadcast.runAfter(teardownDelay, d.finishLocked)
 	}
 }
 
-// finishLocked sends FIN, after the complete groups if the subscriber reads them within cacheDuration.
+// finishLocked sends FIN, after the complete groups if the subscriber reads them within maxClientLag.
 func (d *downstream) finishLocked() {
 	if len(d.writers) == 0 {
 		d.removeLocked(func() {
@@ -149,7 +170,7 @@ func (d *downstream) finishLocked() {
 			w.cancelLocked(transport.CodeCancelled)
 		}
 	}
-	d.track.broadcast.runAfter(cacheDuration, func() { d.resetLocked(transport.CodeReaderTooSlow) })
+	d.track.broadcast.runAfter(maxClientLag, func() { d.resetLocked(transport.CodeReaderTooSlow) })
 }
 
 func (d *downstream) resetLocked(code transport.ErrorCode) {

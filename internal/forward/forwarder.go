@@ -23,8 +23,9 @@ const (
 	// DefaultMaxSubscriptions is the default of SessionConfig.MaxSubscriptions.
 	DefaultMaxSubscriptions = 100_000
 
-	// cacheDuration covers the detection of a silent link and the reroute after it.
-	cacheDuration      = 5 * time.Second
+	// cacheDuration is the longest outage that loses no frame. It covers two reroutes in
+	// succession, each of a whole lease (4.55 s), a retry delay and a round trip of 2 s.
+	cacheDuration      = 15 * time.Second
 	maxTrackGroupCount = 1024
 	maxTrackBytes      = 2 * MaxFrameBytes
 	// minTrackBytes is the least share of Forwarder.MaxCacheBytes.
@@ -34,54 +35,11 @@ const (
 	// teardownDelay lets the last frames of a track arrive, and keeps the closing
 	// of streams from competing for CPU with the announcements of a storm.
 	teardownDelay = 500 * time.Millisecond
+	// reconnectTimeout is how long a track that is not at its origin waits for a subscriber whose session failed.
+	reconnectTimeout = 5 * time.Second
+	// maxClientLag is how long a client may leave a superseded group unread.
+	maxClientLag = 5 * time.Second
 )
-
-// RouteState says whether a broadcast can be subscribed to.
-type RouteState uint8
-
-const (
-	// RouteAbsent means that the broadcast is not announced. Its subscriptions end.
-	RouteAbsent RouteState = iota
-	// RouteGrace means that the broadcast is announced but has no route now. New
-	// subscriptions wait, and existing upstream subscriptions keep flowing.
-	RouteGrace
-	// RouteActive means that Route.Upstream or Route.Producer serves the broadcast.
-	RouteActive
-)
-
-// Route is the source of a broadcast. The zero value is an absent route.
-type Route struct {
-	State RouteState
-	// PublicationID is the first hop ID of the announcement. It is required in RouteGrace too.
-	PublicationID uint64
-	// Upstream is the session to the next hop or to the publisher.
-	Upstream *Session
-	// Producer, if set instead of Upstream, generates the tracks in this process.
-	Producer Producer
-}
-
-// Router supplies routes. Its methods are called concurrently, but never for
-// one name, and never under a lock that HandleRouteChange takes.
-type Router interface {
-	// WatchRoute asks for a Forwarder.HandleRouteChange call after each later change
-	// of the result of ResolveRoute(name). It alternates with UnwatchRoute.
-	WatchRoute(name string)
-	UnwatchRoute(name string)
-	// ResolveRoute returns the current route of a watched name.
-	ResolveRoute(name string) Route
-}
-
-// RouterFunc is a Router that calls HandleRouteChange for every name, watched or not.
-type RouterFunc func(name string) Route
-
-// WatchRoute does nothing.
-func (RouterFunc) WatchRoute(string) {}
-
-// UnwatchRoute does nothing.
-func (RouterFunc) UnwatchRoute(string) {}
-
-// ResolveRoute calls the function.
-func (resolve RouterFunc) ResolveRoute(name string) Route { return resolve(name) }
 
 // Forwarder holds the tracks that have subscribers. It is safe for concurrent
 // use, and has no goroutine or timer while it has no track.
@@ -147,7 +105,7 @@ func (f *Forwarder) HandleSubscribe(session *Session, stream transport.Stream, r
 	defer b.mutex.Unlock()
 	key := trackKey{name: request.Track}
 	t := b.tracks[key]
-	if t == nil {
+	if t == nil || t.isEnding && request.Options.StartGroup == 0 {
 		t = b.addTrackLocked(key, request.Options.Priority)
 	}
 	d := &downstream{track: t, session: session, stream: stream, id: request.ID, options: request.Options}
@@ -201,76 +159,6 @@ func (f *Forwarder) lockBroadcast(name string) *broadcast {
 		}
 		b.mutex.Unlock()
 	}
-}
-
-// trackKey identifies a track in a broadcast. Remote subscribers share the track
-// whose subscription is nil; each local Subscription has its own.
-type trackKey struct {
-	name         string
-	subscription *Subscription
-}
-
-// broadcast is a watched name.
-type broadcast struct {
-	forwarder          *Forwarder
-	name               string
-	isRefreshScheduled atomic.Bool
-
-	// mutex also guards the tracks, and their groups, upstreams and downstreams.
-	mutex      sync.Mutex
-	route      Route
-	tracks     map[trackKey]*track // Without the tracks that are ending.
-	trackCount int                 // With them.
-	isReleased bool
-}
-
-func (b *broadcast) refreshRouteLocked() {
-	previous := b.route
-	b.route = b.forwarder.router.ResolveRoute(b.name)
-	if b.route.State == RouteActive && b.route.Upstream == nil && b.route.Producer == nil {
-		b.route.State = RouteGrace
-	}
-	if b.route.State == previous.State && b.route.PublicationID == previous.PublicationID &&
-		b.route.Upstream == previous.Upstream {
-		return
-	}
-	for _, t := range b.tracks {
-		t.failureCount = 0
-		t.followRouteLocked()
-	}
-}
-
-// isRoutedThroughLocked reports whether serving session would return its own frames to a relay.
-func (b *broadcast) isRoutedThroughLocked(session *Session) bool {
-	return b.route.State == RouteActive && b.route.Upstream == session && session.config.IsRelay
-}
-
-func (b *broadcast) addTrackLocked(key trackKey, priority byte) *track {
-	t := &track{broadcast: b, key: key, publicationID: b.route.PublicationID, priority: priority}
-	b.tracks[key] = t
-	b.trackCount++
-	b.forwarder.trackCount.Add(1)
-	return t
-}
-
-func (b *broadcast) releaseIfUnusedLocked() {
-	if b.trackCount > 0 {
-		return
-	}
-	b.isReleased = true
-	b.forwarder.router.UnwatchRoute(b.name)
-	b.forwarder.mutex.Lock()
-	defer b.forwarder.mutex.Unlock()
-	delete(b.forwarder.broadcasts, b.name)
-}
-
-// runAfter calls action with the mutex held after delay.
-func (b *broadcast) runAfter(delay time.Duration, action func()) *time.Timer {
-	return time.AfterFunc(delay, func() {
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		action()
-	})
 }
 
 // ResetStream cancels both directions of stream.

@@ -278,6 +278,7 @@ func TestScriptedPublisher(t *testing.T) {
 		}
 		assert.Equal(t, []string{"before OK", "long prefix", "before reset", "after FIN"}, actual)
 		assert.Equal(t, []error{nil}, recorder.getResults())
+		advanceTime(cacheDuration)
 		relay.requireIdle()
 	})
 }

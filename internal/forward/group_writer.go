@@ -3,6 +3,7 @@ package forward
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -17,9 +18,11 @@ type groupWriter struct {
 	group      *group
 	stream     transport.SendStream
 	offset     int // Bytes of the group that were written.
-	isRunning  bool
-	isRemoved  bool
-	resetCode  transport.ErrorCode
+	// pendingSince is when the writer last began to have unsent data.
+	pendingSince time.Time
+	isRunning    bool
+	isRemoved    bool
+	resetCode    transport.ErrorCode
 }
 
 // scheduleLocked makes sure that the new data or state of the group will be sent.
@@ -29,7 +32,7 @@ func (w *groupWriter) scheduleLocked() {
 	switch {
 	case w.isRunning:
 	case w.stream != nil:
-		w.isRunning = true
+		w.isRunning, w.pendingSince = true, time.Now()
 		executor.submit(func() { w.writeAvailable(nil) })
 	case d.cancelOpen == nil:
 		w.isRunning = true

@@ -63,6 +63,7 @@ func (s *Subscription) Close() {
 	s.isCancelled.Store(true)
 	s.track.broadcast.mutex.Lock()
 	defer s.track.broadcast.mutex.Unlock()
+	s.track.current.unsubscribe()
 	s.track.closeLocked(context.Canceled)
 }
 

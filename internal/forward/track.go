@@ -8,12 +8,17 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
-// Retries of an upstream subscription on an unchanged route: about 8 s in all.
+// Retries of an upstream subscription on an unchanged route. They stop after cacheDuration.
 const (
 	firstRetryDelay = 25 * time.Millisecond
 	maxRetryDelay   = time.Second
-	maxFailureCount = 12
 )
+
+// retryState describes consecutive failures of the upstream subscription. The zero value is none.
+type retryState struct {
+	delay    time.Duration // After the latest failure.
+	deadline time.Time
+}
 
 // ErrBroadcastEnded means that the publication ended, was replaced or has no route.
 var ErrBroadcastEnded = errors.New("broadcast is not announced")
@@ -27,23 +32,33 @@ type track struct {
 	cache         cache
 	downstreams   []*downstream
 
-	writer       *TrackWriter // The source of a produced track.
-	current      *upstream    // The subscription along the route; nil before a retry.
-	previous     *upstream    // An accepted subscription, kept until current is accepted.
-	failureCount int          // Since the last route change or new data.
-	readerCount  int          // Group streams that are being read.
+	writer      *TrackWriter // The source of a produced track.
+	current     *upstream    // The subscription along the route; nil before a retry.
+	previous    *upstream    // An accepted subscription, kept until current is accepted.
+	retry       retryState   // Since the last route change or new data.
+	readerCount int          // Group streams that are being read.
 
 	idleTimer *time.Timer
-	// retentionDeadline is when a subscriber whose session failed can no longer resume.
-	retentionDeadline time.Time
-	isEnding          bool
-	isClosed          bool
+	// interruptionTime is when a subscriber that may resume on another route was last removed.
+	interruptionTime time.Time
+	// reconnectDeadline is reconnectTimeout after the last failure of a subscriber's session.
+	reconnectDeadline time.Time
+	isEnding          bool // The source has ended, or its route has.
+	isFinished        bool // No more frames arrive.
+	isClosed          bool // The cache is released.
+}
+
+// isAtOrigin reports whether the source is a publisher's session. A publisher
+// replays no group, so this cache is the one from which every reroute can resume.
+func (t *track) isAtOrigin() bool {
+	return t.key.subscription == nil && t.current != nil && !t.current.session.config.IsRelay
 }
 
 // followRouteLocked brings the source and the subscribers in line with the broadcast's route.
 func (t *track) followRouteLocked() {
 	route := t.broadcast.route
 	if route.State == RouteAbsent || route.PublicationID != t.publicationID {
+		t.stopAdmittingLocked()
 		t.endLocked(ErrBroadcastEnded, teardownDelay)
 		return
 	}
@@ -68,7 +83,7 @@ func (t *track) connectSourceLocked() {
 
 // replaceUpstreamLocked subscribes on session, and keeps the last accepted subscription until that succeeds.
 func (t *track) replaceUpstreamLocked(session *Session) {
-	if t.current != nil && t.current.isAccepted {
+	if t.current.isAcceptedLocked() {
 		t.current, t.previous = t.previous, t.current
 	}
 	t.current.release()
@@ -79,7 +94,7 @@ func (t *track) replaceUpstreamLocked(session *Session) {
 // subscription. Only then may a subscriber release its previous route. The end of a
 // short broadcast can overtake its frames, so an ending track needs no route.
 func (t *track) isSourceReadyLocked() bool {
-	return (t.broadcast.route.State == RouteActive || t.isEnding) && (t.writer != nil || t.current != nil && t.current.isAccepted)
+	return (t.broadcast.route.State == RouteActive || t.isEnding) && (t.writer != nil || t.current.isAcceptedLocked())
 }
 
 func (t *track) acceptDownstreamsLocked() {
@@ -107,11 +122,14 @@ func (t *track) addDownstreamLocked(d *downstream) {
 	}
 	d.index = len(t.downstreams)
 	t.downstreams = append(t.downstreams, d)
-	if t.failureCount == 0 { // Otherwise a retry may be scheduled.
+	if t.retry.delay == 0 { // Otherwise a retry may be scheduled.
 		t.connectSourceLocked()
 	}
 	if t.isSourceReadyLocked() {
 		d.acceptLocked()
+	}
+	if t.isFinished {
+		d.finishLocked()
 	}
 }
 
@@ -121,16 +139,37 @@ func (t *track) removeDownstreamLocked(d *downstream) {
 	t.downstreams[d.index].index = d.index
 	t.downstreams = slices.Delete(t.downstreams, lastIndex, lastIndex+1)
 	if lastIndex == 0 && !t.isEnding {
-		t.idleTimer = t.broadcast.runAfter(max(teardownDelay, time.Until(t.retentionDeadline)), func() {
-			if len(t.downstreams) == 0 {
-				t.closeLocked(nil)
-			}
-		})
+		t.startIdleTimerLocked()
 	}
 }
 
-func (t *track) handleUpstreamAcceptedLocked(u *upstream) {
-	u.isAccepted = true
+// startIdleTimerLocked closes the track unless a subscriber arrives. An interruption
+// travels up the route as a reset, and only the origin waits for the whole cacheDuration.
+func (t *track) startIdleTimerLocked() {
+	resumeDeadline := t.interruptionTime.Add(cacheDuration)
+	deadline := t.reconnectDeadline
+	if t.isAtOrigin() {
+		deadline = resumeDeadline
+	}
+	var timer *time.Timer
+	timer = t.broadcast.runAfter(max(teardownDelay, time.Until(deadline)), func() {
+		if t.idleTimer == timer && len(t.downstreams) == 0 && !t.isEnding {
+			if !time.Now().Before(resumeDeadline) {
+				t.current.unsubscribe()
+			}
+			t.closeLocked(nil)
+		}
+	})
+	t.idleTimer = timer
+}
+
+// handleUpstreamAcceptedLocked handles SUBSCRIBE_OK. startGroup is the start group option
+// of the first group that u will deliver, or 0 if that is unknown.
+func (t *track) handleUpstreamAcceptedLocked(u *upstream, startGroup uint64) {
+	u.acceptTime = time.Now()
+	if c := &t.cache; len(c.groups) == 0 && startGroup > 0 && (c.startGroup == 0 || startGroup < c.startGroup) {
+		c.startGroup = startGroup
+	}
 	if u == t.current {
 		t.previous.release()
 		t.previous = nil
@@ -145,8 +184,8 @@ func (t *track) handleUpstreamEndLocked(u *upstream, err error) {
 	case err == nil && u.session.config.IsRelay:
 		// A relay has delayed its FIN already, so the delay does not add up along the route.
 		t.endLocked(nil, teardownDelay-time.Since(t.cache.lastWriteTime))
-	case err != nil && u.session.config.IsRelay && IsRouteFailure(err) && t.failureCount < maxFailureCount:
-		t.retryUpstreamLocked()
+	case err != nil && u.session.config.IsRelay && IsRouteFailure(err):
+		t.retryUpstreamLocked(err)
 	default:
 		t.handleSourceEndLocked(err)
 	}
@@ -161,54 +200,72 @@ func (t *track) handleSourceEndLocked(err error) {
 	}
 }
 
-func (t *track) retryUpstreamLocked() {
+// retryUpstreamLocked subscribes again after a delay, or ends the track with err if the retries have timed out.
+func (t *track) retryUpstreamLocked(err error) {
+	now := time.Now()
+	if t.retry.delay == 0 || t.current.isAcceptedLocked() && now.Sub(t.current.acceptTime) > maxRetryDelay {
+		t.retry = retryState{deadline: now.Add(cacheDuration)}
+	} else if now.After(t.retry.deadline) {
+		t.handleSourceEndLocked(err)
+		return
+	}
 	t.current.release()
 	t.current = nil
-	delay := min(firstRetryDelay<<t.failureCount, maxRetryDelay)
-	t.failureCount++
-	t.broadcast.runAfter(delay, func() {
+	t.retry.delay = min(max(2*t.retry.delay, firstRetryDelay), maxRetryDelay)
+	t.broadcast.runAfter(t.retry.delay, func() {
 		if !t.isEnding {
 			t.connectSourceLocked()
 		}
 	})
 }
 
-// endLocked stops admitting subscribers and following the route, and closes the
-// track after delay. Frames flow until then. err is nil for a complete track.
+// endLocked stops following the route, and closes the track after delay. Frames flow until
+// then. err is nil for a complete track, which its origin keeps for subscribers that resume.
 func (t *track) endLocked(err error, delay time.Duration) {
 	if t.isEnding {
 		return
 	}
-	t.detachLocked()
-	deadline := time.Now().Add(cacheDuration)
+	t.markEndingLocked()
+	isRetained := err == nil && t.isAtOrigin()
+	if !isRetained {
+		t.stopAdmittingLocked()
+	}
+	deadline := time.Now().Add(maxClientLag)
 	var closeWhenDrained func()
 	closeWhenDrained = func() {
-		if err == nil && t.readerCount > 0 && time.Now().Before(deadline) {
+		switch {
+		case err == nil && t.readerCount > 0 && time.Now().Before(deadline):
 			t.broadcast.runAfter(teardownDelay, closeWhenDrained)
-		} else {
+		case isRetained:
+			t.finishLocked(nil)
+			t.broadcast.runAfter(cacheDuration, func() { t.closeLocked(nil) })
+		default:
 			t.closeLocked(err)
 		}
 	}
 	t.broadcast.runAfter(delay, closeWhenDrained)
 }
 
-func (t *track) detachLocked() {
-	if !t.isEnding {
-		t.isEnding = true
-		delete(t.broadcast.tracks, t.key)
-		if t.writer != nil {
-			t.writer.finishGroupLocked()
-		}
+func (t *track) markEndingLocked() {
+	t.isEnding = true
+	if t.writer != nil {
+		t.writer.finishGroupLocked()
 	}
 }
 
-// closeLocked releases the source and ends the subscriptions, with FIN if err is nil.
-func (t *track) closeLocked(err error) {
-	if t.isClosed {
+func (t *track) stopAdmittingLocked() {
+	if t.broadcast.tracks[t.key] == t {
+		delete(t.broadcast.tracks, t.key)
+	}
+}
+
+// finishLocked releases the source and ends the subscriptions, with FIN if err is nil.
+func (t *track) finishLocked(err error) {
+	if t.isFinished {
 		return
 	}
-	t.detachLocked()
-	t.isClosed = true
+	t.markEndingLocked()
+	t.isFinished = true
 	t.current.release()
 	t.previous.release()
 	if t.writer != nil {
@@ -224,6 +281,16 @@ func (t *track) closeLocked(err error) {
 	if subscription := t.key.subscription; subscription != nil {
 		t.broadcast.forwarder.executor.submit(func() { subscription.deliverEnd(err) })
 	}
+}
+
+// closeLocked finishes the track and releases its cache.
+func (t *track) closeLocked(err error) {
+	if t.isClosed {
+		return
+	}
+	t.isClosed = true
+	t.stopAdmittingLocked()
+	t.finishLocked(err)
 	t.broadcast.forwarder.cachedBytes.Add(-int64(t.cache.byteCount))
 	t.cache = cache{}
 	t.broadcast.trackCount--

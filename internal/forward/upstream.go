@@ -5,14 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-const maxReadBatchBytes = 64 << 10
+const (
+	maxReadBatchBytes = 64 << 10
+	// startAtOldestGroup is the start group option for sequence 0.
+	startAtOldestGroup = 1
+)
 
 // upstream is one subscription that this process holds on a session.
 type upstream struct {
@@ -21,14 +24,17 @@ type upstream struct {
 	id         uint64
 	startGroup uint64
 	ctx        context.Context // Cancelled by release.
-	cancel     context.CancelFunc
-	accepted   chan struct{} // Closed after isAccepted is set.
-	isAccepted bool
+	cancel     context.CancelCauseFunc
+	accepted   chan struct{} // Closed after acceptTime is set.
+	acceptTime time.Time
 }
+
+// errUnsubscribed is the cause of upstream.ctx if no subscriber will resume the track.
+var errUnsubscribed = errors.New("track has no subscribers")
 
 func (t *track) startUpstreamLocked(session *Session) *upstream {
 	u := &upstream{track: t, session: session, accepted: make(chan struct{})}
-	u.ctx, u.cancel = context.WithCancel(context.Background())
+	u.ctx, u.cancel = context.WithCancelCause(context.Background())
 	// A publisher has no group that its origin relay lacks, and might wait for a future one.
 	if session.config.IsRelay {
 		u.startGroup = t.cache.getResumeOption()
@@ -44,12 +50,34 @@ func (t *track) startUpstreamLocked(session *Session) *upstream {
 	return u
 }
 
-// release cancels the subscription and its group streams. u may be nil.
+// isAcceptedLocked reports whether SUBSCRIBE_OK has arrived. u may be nil.
+func (u *upstream) isAcceptedLocked() bool {
+	return u != nil && !u.acceptTime.IsZero()
+}
+
+// release resets the subscription and its group streams. A reset tells the
+// remote relay that the track may be resumed on another route. u may be nil.
 func (u *upstream) release() {
 	if u != nil {
-		u.cancel()
+		u.cancel(nil)
 		u.session.removeUpstream(u)
 	}
+}
+
+// unsubscribe makes an accepted subscription end with FIN instead. It must precede release. u may be nil.
+func (u *upstream) unsubscribe() {
+	if u.isAcceptedLocked() {
+		u.cancel(errUnsubscribed)
+	}
+}
+
+func (u *upstream) closeStream(stream transport.Stream) {
+	if errors.Is(context.Cause(u.ctx), errUnsubscribed) {
+		_ = stream.Close() // It fails only if the remote side has ended the subscription.
+	} else {
+		stream.CancelWrite(transport.CodeCancelled)
+	}
+	stream.CancelRead(transport.CodeCancelled)
 }
 
 // subscribe sends SUBSCRIBE and waits for SUBSCRIBE_OK.
@@ -63,7 +91,7 @@ func (u *upstream) subscribe() (transport.Stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(u.ctx, func() { ResetStream(stream, transport.CodeCancelled) })
+	context.AfterFunc(u.ctx, func() { u.closeStream(stream) })
 	request := v1.Subscribe{ID: u.id, Broadcast: path, Track: t.key.name, Options: v1.Options{
 		Priority:               t.priority,
 		Ordered:                t.key.subscription != nil,
@@ -82,9 +110,13 @@ func (u *upstream) subscribe() (transport.Stream, error) {
 	if tag := response.Options.EndGroup; u.session.config.IsRelay && tag != 0 && tag != getPublicationTag(t.publicationID) {
 		return nil, fmt.Errorf("upstream serves publication %d, expected %d", tag, t.publicationID)
 	}
+	startGroup := response.Options.StartGroup
+	if !u.session.config.IsRelay {
+		startGroup = startAtOldestGroup // No subscriber has missed a group that a publisher has yet to send.
+	}
 	t.broadcast.mutex.Lock()
 	defer t.broadcast.mutex.Unlock()
-	t.handleUpstreamAcceptedLocked(u)
+	t.handleUpstreamAcceptedLocked(u, startGroup)
 	close(u.accepted)
 	return stream, nil
 }
@@ -140,7 +172,9 @@ func (u *upstream) beginGroup(sequence uint64) *group {
 	g := t.openGroupLocked(sequence)
 	if g != nil {
 		t.readerCount++
-	} else if sequence+1 < u.startGroup { // Neither requested nor recent.
+	} else if sequence+1 < u.startGroup && time.Since(t.cache.lastWriteTime) > cacheDuration {
+		// The group is neither requested nor recent. A relay that lags sends one too, but
+		// a publisher starts again only after its origin has waited for cacheDuration.
 		t.closeLocked(errRenumbered)
 	}
 	return g
@@ -174,7 +208,7 @@ func (u *upstream) storeBatch(g *group, offset int, batch []byte) (needsMore boo
 	t := u.track
 	t.broadcast.mutex.Lock()
 	defer t.broadcast.mutex.Unlock()
-	if t.isClosed || g.state == groupAbandoned {
+	if t.isFinished || g.state == groupAbandoned {
 		return false
 	}
 	if err := t.writeGroupLocked(g, offset, batch); err != nil {
@@ -190,44 +224,11 @@ func (u *upstream) endGroup(g *group, err error) {
 	defer t.broadcast.mutex.Unlock()
 	t.readerCount--
 	switch {
-	case err == nil || t.isClosed || g.state != groupOpen:
+	case err == nil || t.isFinished || g.state != groupOpen:
 	case errors.Is(err, io.EOF):
 		t.completeGroupLocked(g)
 	case u == t.current && !IsRouteFailure(err):
 		t.abandonGroupLocked(g, getResetCode(err))
 	}
 	// In every other case g stays open, for the next upstream to continue.
-}
-
-// frameScanner follows the frame boundaries of a group stream.
-type frameScanner struct {
-	remainingBytes uint64 // Of the current frame's payload.
-	frameCount     *atomic.Uint64
-}
-
-// scanBatch checks the frame sizes in batch and rewrites them, in place, in their
-// shortest encoding, which makes offsets independent of the route. It does not
-// consume an incomplete size.
-func (s *frameScanner) scanBatch(batch []byte) (canonical []byte, consumedBytes int, err error) {
-	canonical = batch[:0]
-	for consumedBytes < len(batch) {
-		if s.remainingBytes == 0 {
-			payloadBytes, prefixBytes, err := v1.ParseVarint(batch[consumedBytes:])
-			if errors.Is(err, v1.ErrIncomplete) {
-				break
-			}
-			if payloadBytes > MaxFrameBytes {
-				return nil, 0, &transport.Error{Code: transport.CodeFrameTooLarge}
-			}
-			canonical = v1.AppendVarint(canonical, payloadBytes)
-			consumedBytes += prefixBytes
-			s.remainingBytes = payloadBytes
-			s.frameCount.Add(1)
-		}
-		byteCount := min(int(s.remainingBytes), len(batch)-consumedBytes)
-		canonical = append(canonical, batch[consumedBytes:consumedBytes+byteCount]...)
-		consumedBytes += byteCount
-		s.remainingBytes -= uint64(byteCount)
-	}
-	return canonical, consumedBytes, nil
 }

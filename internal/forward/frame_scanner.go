@@ -1,0 +1,42 @@
+package forward
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// frameScanner follows the frame boundaries of a group stream.
+type frameScanner struct {
+	remainingBytes uint64 // Of the current frame's payload.
+	frameCount     *atomic.Uint64
+}
+
+// scanBatch checks the frame sizes in batch and rewrites them, in place, in their
+// shortest encoding, which makes offsets independent of the route. It does not
+// consume an incomplete size.
+func (s *frameScanner) scanBatch(batch []byte) (canonical []byte, consumedBytes int, err error) {
+	canonical = batch[:0]
+	for consumedBytes < len(batch) {
+		if s.remainingBytes == 0 {
+			payloadBytes, prefixBytes, err := v1.ParseVarint(batch[consumedBytes:])
+			if errors.Is(err, v1.ErrIncomplete) {
+				break
+			}
+			if payloadBytes > MaxFrameBytes {
+				return nil, 0, &transport.Error{Code: transport.CodeFrameTooLarge}
+			}
+			canonical = v1.AppendVarint(canonical, payloadBytes)
+			consumedBytes += prefixBytes
+			s.remainingBytes = payloadBytes
+			s.frameCount.Add(1)
+		}
+		byteCount := min(int(s.remainingBytes), len(batch)-consumedBytes)
+		canonical = append(canonical, batch[consumedBytes:consumedBytes+byteCount]...)
+		consumedBytes += byteCount
+		s.remainingBytes -= uint64(byteCount)
+	}
+	return canonical, consumedBytes, nil
+}

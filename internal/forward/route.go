@@ -1,0 +1,48 @@
+package forward
+
+// RouteState says whether a broadcast can be subscribed to.
+type RouteState uint8
+
+const (
+	// RouteAbsent means that the broadcast is not announced. Its subscriptions end.
+	RouteAbsent RouteState = iota
+	// RouteGrace means that the broadcast is announced but has no route now. New
+	// subscriptions wait, and existing upstream subscriptions keep flowing.
+	RouteGrace
+	// RouteActive means that Route.Upstream or Route.Producer serves the broadcast.
+	RouteActive
+)
+
+// Route is the source of a broadcast. The zero value is an absent route.
+type Route struct {
+	State RouteState
+	// PublicationID is the first hop ID of the announcement. It is required in RouteGrace too.
+	PublicationID uint64
+	// Upstream is the session to the next hop or to the publisher.
+	Upstream *Session
+	// Producer, if set instead of Upstream, generates the tracks in this process.
+	Producer Producer
+}
+
+// Router supplies routes. Its methods are called concurrently, but never for
+// one name, and never under a lock that HandleRouteChange takes.
+type Router interface {
+	// WatchRoute asks for a Forwarder.HandleRouteChange call after each later change
+	// of the result of ResolveRoute(name). It alternates with UnwatchRoute.
+	WatchRoute(name string)
+	UnwatchRoute(name string)
+	// ResolveRoute returns the current route of a watched name.
+	ResolveRoute(name string) Route
+}
+
+// RouterFunc is a Router that calls HandleRouteChange for every name, watched or not.
+type RouterFunc func(name string) Route
+
+// WatchRoute does nothing.
+func (RouterFunc) WatchRoute(string) {}
+
+// UnwatchRoute does nothing.
+func (RouterFunc) UnwatchRoute(string) {}
+
+// ResolveRoute calls the function.
+func (resolve RouterFunc) ResolveRoute(name string) Route { return resolve(name) }
