@@ -67,6 +67,7 @@ type Client struct {
 	dialers   []dialer
 	publisher *moqclient.Publisher
 	receiver  *forward.Forwarder
+	refusals  chan error
 
 	// mutex also guards the entries and reference counts of the views.
 	mutex         sync.Mutex
@@ -110,6 +111,7 @@ func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*C
 		logger:        cmp.Or(logger, slog.New(slog.DiscardHandler)),
 		dialers:       dialers,
 		publisher:     moqclient.NewPublisher(),
+		refusals:      make(chan error, maxUnreadRefusals),
 		sessionChange: make(chan struct{}),
 		views:         map[*view]struct{}{},
 		followedNames: map[string]*followedName{},
@@ -154,7 +156,7 @@ func (c *Client) openSession(ctx context.Context, dialerIndex int) (*moqclient.S
 	} else if err != nil {
 		return nil, translateError(err)
 	}
-	session := moqclient.NewSession(connection, moqclient.Options{Publisher: c.publisher, ResumesSubscriptions: true})
+	session := moqclient.NewSession(connection, moqclient.Options{Publisher: c.publisher, ResumesSubscriptions: true, OnRefusal: c.queueRefusal})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	close(c.sessionChange)

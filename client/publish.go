@@ -2,12 +2,17 @@ package client
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // MaxFrameBytes is the largest frame payload.
 const MaxFrameBytes = forward.MaxFrameBytes
+
+const maxUnreadRefusals = 64
 
 var (
 	// ErrTrackNotFound is what a Producer returns for a track that it does not have, and Subscribe then returns.
@@ -39,7 +44,7 @@ type TrackWriter interface {
 // already published ends and starts again.
 //
 // A name has up to 1,024 bytes of UTF-8 and 32 segments. Publish does not wait
-// for the relay, which ignores names that the credentials do not grant.
+// for the relay: see GetRefusals.
 func (c *Client) Publish(produce Producer, names ...string) error {
 	if c.ctx.Err() != nil {
 		return context.Cause(c.ctx)
@@ -50,6 +55,22 @@ func (c *Client) Publish(produce Producer, names ...string) error {
 	return c.publisher.Publish(func(ctx context.Context, track *forward.TrackWriter) error {
 		return produce(ctx, track)
 	}, names...)
+}
+
+// GetRefusals returns a channel with an error for each published name that the relay
+// refuses. It wraps ErrUnauthorized if the credentials do not grant the name. Other names
+// stay live, and a reconnection announces all again. At most 64 errors wait to be read.
+func (c *Client) GetRefusals() <-chan error { return c.refusals }
+
+func (c *Client) queueRefusal(refusal v1.Refusal) {
+	err := fmt.Errorf("the relay refused to publish %q: %s", refusal.Broadcast, refusal.Reason)
+	if refusal.Code == uint64(transport.CodeUnauthorized) {
+		err = fmt.Errorf("%w: %w", ErrUnauthorized, err)
+	}
+	select {
+	case c.refusals <- err:
+	default:
+	}
 }
 
 // Unpublish ends broadcasts, in one batch. It ignores names that are not published.

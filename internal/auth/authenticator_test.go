@@ -91,7 +91,7 @@ func TestGrantMatchesWholeSegments(t *testing.T) {
 	grant := NewGrant("root", []string{"a/b/c", "a/b-2", "a/b/"}, []string{"x/1", "x/2", "y"})
 	assert.Equal(t, []string{"a/b", "a/b-2"}, grant.Put)
 	for path, expected := range map[string]bool{"a/b": true, "a/b/d": true, "a/bc": false, "a": false, "": false, "y": false} {
-		assert.Equal(t, expected, grant.AllowsPut(path), path)
+		assert.Equal(t, expected, grant.AllowsPut([]byte(path)), path)
 	}
 	assert.True(t, grant.AllowsGet("y/z"))
 	assert.False(t, grant.AllowsGet("a/b"))

@@ -29,7 +29,7 @@ func NewGrant(root string, put, get []string) Grant {
 }
 
 // AllowsPut reports whether the session may publish path, which is relative to Root.
-func (g Grant) AllowsPut(path string) bool { return matchesAnyPrefix(path, g.Put) }
+func (g Grant) AllowsPut(path []byte) bool { return matchesAnyPrefix(path, g.Put) }
 
 // AllowsGet reports whether the session may see and subscribe to path, which is relative to Root.
 func (g Grant) AllowsGet(path string) bool { return matchesAnyPrefix(path, g.Get) }
@@ -56,7 +56,7 @@ func (g Grant) moveRoot(root string) Grant {
 
 func (g Grant) isEmpty() bool { return len(g.Put) == 0 && len(g.Get) == 0 }
 
-func matchesAnyPrefix(path string, prefixes []string) bool {
+func matchesAnyPrefix[Path string | []byte](path Path, prefixes []string) bool {
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return v1.HasPrefix(path, prefix) })
 }
 

@@ -44,7 +44,8 @@ func (f PublishFlags) Validate() error {
 }
 
 // Publish announces the broadcasts until ctx is done or, without f.Synthetic,
-// until input ends. It reads input only while the track has a subscriber.
+// until input ends. It fails if the relay refuses a name. It reads input only while the track
+// has a subscriber.
 func (f PublishFlags) Publish(ctx context.Context, mesh *client.Client, input io.Reader) error {
 	produce, inputResult := f.produceSyntheticFrames, make(chan error, 1)
 	if !f.Synthetic {
@@ -61,6 +62,8 @@ func (f PublishFlags) Publish(ctx context.Context, mesh *client.Client, input io
 	}
 	select {
 	case err := <-inputResult:
+		return err
+	case err := <-mesh.GetRefusals():
 		return err
 	case <-ctx.Done():
 		return nil

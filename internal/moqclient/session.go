@@ -24,6 +24,8 @@ type Options struct {
 	// ResumesSubscriptions sets forward.SessionConfig.IsRelay, for a caller that
 	// routes its own forward.Forwarder through GetMediaSession.
 	ResumesSubscriptions bool
+	// OnRefusal, if set, is called for each announcement that the relay reports as refused.
+	OnRefusal func(refusal v1.Refusal)
 }
 
 // Session is a client's session with a relay. It is safe for concurrent use and
@@ -33,6 +35,7 @@ type Session struct {
 	media     *forward.Session
 	publisher *Publisher
 	receiver  *forward.Forwarder
+	onRefusal func(v1.Refusal)
 }
 
 // NewSession starts to serve the streams that the relay opens on session.
@@ -41,6 +44,7 @@ func NewSession(session transport.Session, options Options) *Session {
 		transport: session,
 		media:     forward.NewSession(session, forward.SessionConfig{IsRelay: options.ResumesSubscriptions}),
 		publisher: options.Publisher,
+		onRefusal: options.OnRefusal,
 	}
 	if s.publisher == nil {
 		s.publisher = NewPublisher()
@@ -148,6 +152,14 @@ func (s *Session) serveStream(stream transport.Stream) {
 		if request, err := v1.ReadMessage(stream, v1.ParseSubscribe); err == nil {
 			s.publisher.forwarder.HandleSubscribe(s.media, stream, request, request.Broadcast)
 			return
+		}
+	case streamType == v1.StreamRefusal && s.onRefusal != nil:
+		for {
+			refusal, err := v1.ReadMessage(stream, v1.ParseRefusal)
+			if err != nil {
+				break
+			}
+			s.onRefusal(refusal)
 		}
 	}
 	forward.ResetStream(stream, transport.CodeCancelled)

@@ -3,7 +3,6 @@ package relay
 import (
 	"context"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
@@ -36,12 +35,11 @@ type client struct {
 	announceLimiter    *rate.Limiter
 	watchLimiter       *rate.Limiter
 	subscribeLimiter   *rate.Limiter
-	acceptGroupsOnce   sync.Once
 	watchedPrefixCount atomic.Int32
 
 	// The fields below are guarded by Relay.mutex.
-	// publishers has one entry for each announce stream that has carried a broadcast.
-	publishers       []*routing.Publisher
+	// publisher is nil until the first broadcast. Only readAnnouncements changes it.
+	publisher        *routing.Publisher
 	pendingPingCount int
 }
 
@@ -73,9 +71,7 @@ func (r *Relay) serveClient(session transport.ClientSession, grant auth.Grant) {
 	r.mutex.Lock()
 	r.clients[c] = struct{}{}
 	r.mutex.Unlock()
-	for _, prefix := range grant.Put {
-		go c.readAnnouncements(prefix)
-	}
+	go c.readAnnouncements()
 	c.acceptStreams(c, nil)
 
 	r.mutex.Lock()
@@ -105,9 +101,4 @@ func (c *client) readReceiveStream(stream transport.ReceiveStream, streamType ui
 		_, readBody = c.readGroupHeader(stream)
 	}
 	return readBody
-}
-
-// logRefusal tells the operator about a request that moq-lite-04 has no way to refuse visibly.
-func (c *client) logRefusal(message string, arguments ...any) {
-	c.relay.logLimited(message, append(arguments, "address", c.session.GetRemoteAddress().String(), "subject", c.grant.Subject)...)
 }

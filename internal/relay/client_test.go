@@ -76,6 +76,28 @@ func TestGrantLimitsAnnouncements(t *testing.T) {
 	client.Close()
 	observer.waitForActiveCount(0)
 	assert.Equal(t, []string{"root/a/1", "root/b"}, observer.listNames())
+	waitUntilEqual(t, 3, func() uint64 { return r.getStatus().Counters.RefusedClaims["client_outside_grant"] })
+	r.waitForLog("reason=client_outside_grant name=root/a/unauthorized")
+}
+
+func TestRefusalStreamNamesTheBroadcastAndTheGrant(t *testing.T) {
+	t.Parallel()
+	r, getURL := startRelayWithTokens(t)
+	session, _ := dialSession(t, getURL(auth.NewGrant("root", []string{"a", "b"}, nil)))
+	announcements, _ := acceptAnnounceRequest(t, session)
+	announcements.writeActive("c/1")
+	refusal, err := v1.ReadMessage(acceptScriptedStream(t, session, v1.StreamRefusal), v1.ParseRefusal)
+	require.NoError(t, err)
+	assert.Equal(t, v1.Refusal{
+		Broadcast: "c/1", Code: uint64(transport.CodeUnauthorized), Reason: `the name is outside the put prefixes of the credentials, ["a" "b"]`,
+	}, refusal)
+
+	// Unread refusals delay no announcement.
+	for range 3000 {
+		announcements.writeActive(strings.Repeat("c", v1.MaxNameBytes))
+	}
+	announcements.writeActive("a")
+	r.observeAll().waitForEvents("root/a", active)
 }
 
 func TestClientCannotSeeEndOrTakeOverANameOutsideItsGrant(t *testing.T) {
@@ -89,7 +111,7 @@ func TestClientCannotSeeEndOrTakeOverANameOutsideItsGrant(t *testing.T) {
 	url := getURL(auth.NewGrant("root", []string{"own"}, []string{"own"}))
 	session, _ := dialSession(t, url)
 	stream, _ := acceptAnnounceRequest(t, session)
-	paths := []string{"victim", "/victim", "../victim", "../../victim", "-victim", "/root/victim"}
+	paths := []string{"victim", "/victim", "../victim", "../../victim", "own-victim", "/root/victim"}
 	for _, path := range paths {
 		stream.writeActive(path)
 		stream.writeEnded(path, r.getRoute("root/victim").Selected.PublicationID)
@@ -98,7 +120,7 @@ func TestClientCannotSeeEndOrTakeOverANameOutsideItsGrant(t *testing.T) {
 	}
 	client := connectClient(t, url)
 	parent, everything := client.observePrefix(".."), client.observePrefix("")
-	stream.writeActive("last")
+	stream.writeActive("own/last")
 	observer.waitForEvents("root/own/last", active)
 	everything.waitForEvents("own/last", active)
 
@@ -190,20 +212,18 @@ func TestBadAnnouncementClosesOnlyItsSession(t *testing.T) {
 	})
 }
 
-func TestEndOfAnnounceStreamEndsOnlyItsBroadcasts(t *testing.T) {
+func TestEndOfAnnounceStreamEndsItsBroadcastsAndNotTheSession(t *testing.T) {
 	t.Parallel()
-	r, getURL := startRelayWithTokens(t)
+	r := startRelay(t, "a")
 	observer := r.observeAll()
-	session, _ := dialSession(t, getURL(auth.NewGrant("", []string{"a", "b"}, nil)))
-	first, firstRequest := acceptAnnounceRequest(t, session)
-	second, secondRequest := acceptAnnounceRequest(t, session)
-	first.writeActive("")
-	second.writeActive("")
-	observer.waitForActiveCount(2)
+	session, _ := dialSession(t, r.GetClientAddress())
+	stream, _ := acceptAnnounceRequest(t, session)
+	stream.writeActive("own")
+	observer.waitForActiveCount(1)
 
-	require.NoError(t, first.Close())
-	observer.waitForEvents(firstRequest.Prefix, active, ended)
-	assert.Equal(t, []string{active}, observer.getEvents(secondRequest.Prefix))
+	require.NoError(t, stream.Close())
+	observer.waitForEvents("own", active, ended)
+	assert.Equal(t, io.EOF.Error(), openScriptedStream(t, session, []byte{v1.StreamProbe}).readError())
 }
 
 func TestAuxiliaryStreamsLeaveSessionOpen(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/routing"
@@ -19,36 +18,28 @@ const (
 	maxPendingPings = 3
 )
 
-// Reasons for refusing a client's announcement. They are metric labels.
-const (
-	refusalTransitClaim = "client_transit_claim"
-	refusalInvalidName  = "client_invalid_name"
-	refusalLimit        = "client_broadcast_limit"
-)
-
-// announceReader publishes what a client announces under one prefix of its grant.
-// The stream's prefix is part of every name, so no name can lie outside the grant.
+// announceReader publishes what a client announces within its grant.
 type announceReader struct {
-	client    *client
-	prefix    string             // Absolute.
-	publisher *routing.Publisher // Nil until the first Active.
-	message   v1.Announce
-	name      []byte
+	client  *client
+	message v1.Announce
+	name    []byte // The absolute name of message.
 	// The last refusal in the current batch. It is logged after the mutex is released.
-	refusalReason string
-	refusedName   []byte
+	refusalLabel   string
+	refusedName    []byte
+	unsentRefusals chan v1.Refusal // Nil until the first refusal.
 }
 
-// readAnnouncements returns when the stream or the session has ended, and with it the stream's broadcasts.
-func (c *client) readAnnouncements(prefix string) {
+// readAnnouncements returns when the stream or the session has ended, and with it the client's broadcasts.
+// It requests every name, whatever the grant, so that a refusal can be reported.
+func (c *client) readAnnouncements() {
 	stream, err := c.openStream(v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce},
-		v1.AnnounceRequest{Prefix: prefix, ExcludeHop: c.relay.id}), transport.PriorityAnnounce)
+		v1.AnnounceRequest{ExcludeHop: c.relay.id}), transport.PriorityAnnounce)
 	if err != nil {
 		return
 	}
-	reader := announceReader{client: c, prefix: v1.JoinPath(c.grant.Root, prefix)}
+	reader := announceReader{client: c}
 	err = readMessages(stream, idleClientBytes, reader.handleBytes)
-	reader.closePublisher()
+	c.closePublisher()
 	if _, isTransportError := errors.AsType[*transport.Error](err); isTransportError || errors.Is(err, io.EOF) || c.session.Context().Err() != nil {
 		resetStream(stream, transport.CodeCancelled)
 		return
@@ -63,9 +54,9 @@ func (a *announceReader) handleBytes(data []byte) (consumedBytes int, err error)
 	for maxMessageCount := c.relay.limits.MaxSessionAnnounceRate; ; {
 		byteCount, messageCount, err := a.handleBatch(data[consumedBytes:], maxMessageCount)
 		consumedBytes += byteCount
-		if a.refusalReason != "" {
-			c.logRefusal("refused an announcement", "reason", a.refusalReason, "name", string(a.refusedName))
-			a.refusalReason = ""
+		if a.refusalLabel != "" {
+			c.logRefusal("refused an announcement", "reason", a.refusalLabel, "name", string(a.refusedName))
+			a.refusalLabel = ""
 		}
 		if err == nil {
 			err = c.payForMessages(messageCount)
@@ -89,7 +80,7 @@ func (c *client) payForMessages(messageCount int) error {
 
 // handleBatch counts every message but the end of a live broadcast, which its start has paid for.
 func (a *announceReader) handleBatch(data []byte, maxMessageCount int) (consumedBytes, messageCount int, err error) {
-	r := a.client.relay
+	c, r := a.client, a.client.relay
 	r.lockAndAdvance()
 	defer r.mutex.Unlock()
 	for messageCount < maxMessageCount {
@@ -101,15 +92,15 @@ func (a *announceReader) handleBatch(data []byte, maxMessageCount int) (consumed
 		}
 		consumedBytes += byteCount
 		messageCount++
-		a.name = v1.AppendJoinedPath(a.name[:0], a.prefix, a.message.Suffix)
+		a.name = v1.AppendJoinedPath(a.name[:0], c.grant.Root, a.message.Suffix)
 		if a.message.Active {
 			if err := a.publishLocked(); err != nil {
 				return consumedBytes, messageCount, err
 			}
-		} else if a.publisher != nil { // The hop list is ignored: a client ends only its own broadcasts.
-			previousCount := a.publisher.GetBroadcastCount()
-			a.publisher.Unpublish(a.name)
-			messageCount -= previousCount - a.publisher.GetBroadcastCount()
+		} else if c.publisher != nil { // The hop list is ignored: a client ends only its own broadcasts.
+			previousCount := c.publisher.GetBroadcastCount()
+			c.publisher.Unpublish(a.name)
+			messageCount -= previousCount - c.publisher.GetBroadcastCount()
 		}
 	}
 	r.bulkDetector.tickBytes += consumedBytes
@@ -121,6 +112,8 @@ func (a *announceReader) publishLocked() error {
 	c := a.client
 	switch {
 	case c.relay.isDraining:
+	case !c.grant.AllowsPut(a.message.Suffix):
+		a.refuseLocked(refusalOutsideGrant)
 	case len(a.message.Hops) > 1:
 		a.refuseLocked(refusalTransitClaim)
 	case bytes.HasPrefix(a.name, []byte(reservedPrefix)), v1.CheckPathLimits(a.name) != nil:
@@ -128,11 +121,11 @@ func (a *announceReader) publishLocked() error {
 	case c.countBroadcastsLocked() >= c.relay.limits.MaxSessionBroadcasts:
 		a.refuseLocked(refusalLimit)
 	default:
-		a.openPublisherLocked()
-		previousCount := a.publisher.GetBroadcastCount()
-		switch err := a.publisher.Publish(a.name); {
-		case err == nil && a.publisher.GetBroadcastCount() == previousCount: // It has replaced its own publication.
-			a.publisher.Close()
+		c.openPublisherLocked()
+		previousCount := c.publisher.GetBroadcastCount()
+		switch err := c.publisher.Publish(a.name); {
+		case err == nil && c.publisher.GetBroadcastCount() == previousCount: // It has replaced its own publication.
+			c.publisher.Close()
 			return fmt.Errorf("%w for %q", errDuplicateActive, a.name)
 		case errors.Is(err, routing.ErrTableFull):
 			a.refuseLocked(refusalLimit)
@@ -143,43 +136,31 @@ func (a *announceReader) publishLocked() error {
 	return nil
 }
 
-func (a *announceReader) refuseLocked(reason string) {
-	a.client.relay.clientRefusals[reason]++
-	a.refusalReason = reason
-	a.refusedName = append(a.refusedName[:0], a.name[:min(len(a.name), v1.MaxNameBytes)]...)
+func (c *client) openPublisherLocked() {
+	if c.publisher == nil {
+		c.publisher = c.relay.node.GetTable().OpenPublisher(&c.endpoint)
+		c.relay.publishingClients[c] = struct{}{}
+		// Only a publisher sends groups, so other sessions do without this goroutine.
+		go c.acceptReceiveStreams(c, nil)
+	}
 }
 
-func (a *announceReader) openPublisherLocked() {
-	if a.publisher != nil {
+func (c *client) closePublisher() {
+	if c.publisher == nil {
 		return
 	}
-	c := a.client
-	a.publisher = c.relay.node.GetTable().OpenPublisher(&c.endpoint)
-	c.publishers = append(c.publishers, a.publisher)
-	c.relay.publishingClients[c] = struct{}{}
-	// Only a publisher sends groups, so other sessions do without this goroutine.
-	c.acceptGroupsOnce.Do(func() { go c.acceptReceiveStreams(c, nil) })
-}
-
-func (a *announceReader) closePublisher() {
-	if a.publisher == nil {
-		return
-	}
-	c := a.client
 	c.relay.lockAndAdvance()
 	defer c.relay.mutex.Unlock()
-	a.publisher.Close()
-	c.publishers = slices.DeleteFunc(c.publishers, func(publisher *routing.Publisher) bool { return publisher == a.publisher })
-	if len(c.publishers) == 0 {
-		delete(c.relay.publishingClients, c)
-	}
+	c.publisher.Close()
+	c.publisher = nil
+	delete(c.relay.publishingClients, c)
 }
 
-func (c *client) countBroadcastsLocked() (broadcastCount int) {
-	for _, publisher := range c.publishers {
-		broadcastCount += publisher.GetBroadcastCount()
+func (c *client) countBroadcastsLocked() int {
+	if c.publisher == nil {
+		return 0
 	}
-	return broadcastCount
+	return c.publisher.GetBroadcastCount()
 }
 
 // startPingLocked runs at each tick.
@@ -193,10 +174,8 @@ func (c *client) startPingLocked(now time.Duration) {
 		c.relay.lockAndAdvance()
 		defer c.relay.mutex.Unlock()
 		c.pendingPingCount--
-		if err == nil {
-			for _, publisher := range c.publishers {
-				publisher.HandleHeard(now)
-			}
+		if err == nil && c.publisher != nil {
+			c.publisher.HandleHeard(now)
 		}
 	}()
 }

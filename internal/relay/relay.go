@@ -108,7 +108,7 @@ func Start(options Options) (*Relay, error) {
 		clients:           map[*client]struct{}{},
 		publishingClients: map[*client]struct{}{},
 		watchedNames:      map[string]string{},
-		clientRefusals:    map[string]uint64{refusalTransitClaim: 0, refusalInvalidName: 0, refusalLimit: 0},
+		clientRefusals:    newRefusalCounters(),
 		isSynchronized:    len(settings.Peers) == 0,
 	}
 	r.clientCertificate.Store(keys.ClientCertificate)

@@ -7,6 +7,7 @@ package js
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -117,6 +118,28 @@ func TestTokenMustBeValidForTheWholeSession(t *testing.T) {
 
 			expiring := m.startClient(kind, "subscriber", origin, m.buildURL(origin, "--get", "", "--lifetime", "15s"))
 			waitUntil(t, func(c *assert.CollectT) { assert.True(c, expiring.getHistory().isClosed, "%+v", expiring.getHistory()) })
+		})
+	}
+}
+
+// The client does not know the refusal stream's type.
+func TestRefusalLeavesTheSessionOpen(t *testing.T) {
+	for _, kind := range clientKinds {
+		t.Run(kind.getName(), func(t *testing.T) {
+			m := newMesh(t, false)
+			origin := m.startRelay("origin", "v2")
+			refused := m.startClient(kind, "publisher", origin, m.buildURL(origin, "--put", "other"))
+			waitUntil(t, func(c *assert.CollectT) {
+				status, err := origin.admin.GetStatus(t.Context())
+				require.NoError(c, err)
+				assert.EqualValues(c, 1, status.Counters.RefusedClaims["client_outside_grant"])
+			})
+			assert.Never(t, func() bool { return refused.getHistory().isClosed }, time.Second, 50*time.Millisecond)
+			assert.Empty(t, refused.getHistory().errors)
+
+			// Only a process that is still running can report the close.
+			refused.sendCommand("close")
+			waitUntil(t, func(c *assert.CollectT) { assert.True(c, refused.getHistory().isClosed) })
 		})
 	}
 }

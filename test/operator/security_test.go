@@ -47,7 +47,10 @@ func TestOnlyCredentialsOfTheMeshAreAdmitted(t *testing.T) {
 	for _, certificatePrefix := range []string{"", "foreign/camera", "mesh/mesh"} {
 		assert.Contains(t, runCommand(t, 1, formatArguments(certificatePrefix, "watch", "--count", "1")...), "unauthorized", certificatePrefix)
 	}
-	startProcess(t, formatArguments("mesh/camera", "publish", "window", "door", "--synthetic")...)
+	assert.Contains(t, runCommand(t, 1, formatArguments("mesh/camera", "publish", "window", "--synthetic")...),
+		`unauthorized: the relay refused to publish "window": the name is outside the put prefixes of the credentials, ["door"]`)
+	relay.waitUntilOutput(t, `refused an announcement.*client_outside_grant.*site/window`)
+	startProcess(t, formatArguments("mesh/camera", "publish", "door", "--synthetic")...)
 	assert.Regexp(t, `^\d+ \S+Z \.+$`, runCommand(t, 0, formatArguments("mesh/camera", "subscribe", "door", "--count", "1")...))
 	routes := runCommand(t, 0, "routes", "--admin", relay.adminAddress)
 	assert.Contains(t, routes, "site/door")
