@@ -1,5 +1,12 @@
 package qmux
 
+import (
+	"fmt"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
 // receiveCredit is a cumulative limit granted to the remote side, in bytes or streams.
 type receiveCredit struct{ window, consumed, limit uint64 }
 
@@ -17,4 +24,29 @@ func (c *receiveCredit) releaseUnits(count uint64) bool {
 	}
 	c.limit = c.consumed + c.window
 	return true
+}
+
+func (s *Session) raiseSendLimitLocked(limit uint64) {
+	if limit > s.sendLimit {
+		s.sendLimit = limit
+		s.stopCreditTimerLocked()
+		s.startWriterLocked()
+	}
+}
+
+// startCreditTimerLocked closes the session unless sendLimit rises, so that the client reconnects. @moq/qmux
+// returns no credit for bytes in flight to a stream that it has cancelled, and in the end stalls for good.
+func (s *Session) startCreditTimerLocked() {
+	if s.creditTimer == nil {
+		s.creditTimer = time.AfterFunc(s.config.IdleTimeout, func() {
+			s.Close(transport.CodeReaderTooSlow, fmt.Sprintf("qmux: no MAX_DATA for %s", s.config.IdleTimeout))
+		})
+	}
+}
+
+func (s *Session) stopCreditTimerLocked() {
+	if s.creditTimer != nil {
+		s.creditTimer.Stop()
+		s.creditTimer = nil
+	}
 }

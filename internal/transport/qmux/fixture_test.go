@@ -15,7 +15,7 @@ import (
 
 var testConfig = Config{IsServer: true, StreamWindowBytes: 1000, ConnectionWindowBytes: 1500, MaxIncomingStreams: 4, IdleTimeout: 30 * time.Second}
 
-var unlimitedParameters = parameters{1 << 30, 1 << 30, 1 << 30, 1 << 30, 1 << 30, 1 << 30}
+var unlimitedParameters = parameters{1 << 30, 1 << 30, 1 << 30, 1 << 30, 1 << 30, 1 << 30, 0}
 
 // pipeUpgrader is both ends of a WebSocket handshake whose connection is a net.Pipe.
 type pipeUpgrader struct {

@@ -3,8 +3,11 @@ package qmux
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/quic-go/quic-go/quicvarint"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
 type frameType uint64
@@ -48,6 +51,13 @@ type frame struct {
 	value uint64
 	data  []byte // Stream data, close reason or encoded parameters.
 	isFin bool
+}
+
+// getError returns the error of a reset or close frame. A code beyond 32 bits
+// saturates, so that it is not taken for a known one.
+func (f frame) getError() *transport.Error {
+	isSession := f.frameType == typeApplicationClose || f.frameType == typeTransportClose
+	return &transport.Error{Code: transport.ErrorCode(min(f.code, math.MaxUint32)), Reason: string(f.data), IsSession: isSession, IsRemote: true}
 }
 
 // layout lists the fields that follow a frame's type, in wire order.
@@ -162,9 +172,7 @@ func appendFrame(buffer []byte, outgoing frame) []byte {
 	return buffer
 }
 
-// parameters are the transport parameters that grant initial credit. The others
-// need no action: a side with an idle timeout sends its own pings, and the
-// default record size is the minimum.
+// parameters are the transport parameters that need action. The default record size is the minimum.
 type parameters struct {
 	maxData                 uint64
 	maxStreamDataBidiLocal  uint64
@@ -172,11 +180,16 @@ type parameters struct {
 	maxStreamDataUni        uint64
 	maxStreamsBidi          uint64
 	maxStreamsUni           uint64
+	// idleTimeoutMilliseconds is 0 for none. It is only received.
+	idleTimeoutMilliseconds uint64
 }
 
-const firstParameterID = 0x04
+const (
+	idleTimeoutParameterID = 0x01
+	firstParameterID       = 0x04
+)
 
-// listFields returns the fields in the order of their IDs, from firstParameterID.
+// listFields returns the fields that grant credit, in the order of their IDs, from firstParameterID.
 func (p *parameters) listFields() []*uint64 {
 	return []*uint64{&p.maxData, &p.maxStreamDataBidiLocal, &p.maxStreamDataBidiRemote, &p.maxStreamDataUni, &p.maxStreamsBidi, &p.maxStreamsUni}
 }
@@ -189,6 +202,8 @@ func parseParameters(input []byte) (parameters, error) {
 		value := decoder{input: reader.readBytes(reader.readVarint())}
 		if index := parameterID - firstParameterID; index < uint64(len(fields)) {
 			*fields[index] = value.readVarint()
+		} else if parameterID == idleTimeoutParameterID {
+			result.idleTimeoutMilliseconds = value.readVarint()
 		}
 		if reader.isTruncated || value.isTruncated {
 			return parameters{}, fmt.Errorf("truncated transport parameter %#x", parameterID)

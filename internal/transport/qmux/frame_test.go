@@ -31,6 +31,7 @@ type vector struct {
 		Uni             uint64 `json:"initial_max_stream_data_uni"`
 		BidiStreamCount uint64 `json:"initial_max_streams_bidi"`
 		UniStreamCount  uint64 `json:"initial_max_streams_uni"`
+		IdleTimeout     uint64 `json:"max_idle_timeout_ms"`
 	}
 }
 
@@ -69,7 +70,7 @@ func TestFramesMatchVectors(t *testing.T) {
 			if actual.frameType == typeParameters {
 				values, err := parseParameters(actual.data)
 				require.NoError(t, err)
-				assert.Equal(t, parameters{decoded.MaxData, decoded.BidiLocal, decoded.BidiRemote, decoded.Uni, decoded.BidiStreamCount, decoded.UniStreamCount}, values)
+				assert.Equal(t, parameters{decoded.MaxData, decoded.BidiLocal, decoded.BidiRemote, decoded.Uni, decoded.BidiStreamCount, decoded.UniStreamCount, decoded.IdleTimeout}, values)
 				assert.Contains(t, example.Hex, hex.EncodeToString(encodeParameters(values)))
 			} else {
 				assert.Equal(t, string(decodeHex(t, decoded.DataHex))+decoded.Reason, string(actual.data))

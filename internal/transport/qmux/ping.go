@@ -52,6 +52,19 @@ func (s *Session) recordArrivalLocked() {
 	}
 }
 
+// queueKeepAliveLocked answers a message if nothing was sent for a quarter of the remote side's
+// idle timeout. @moq/qmux pings only while it sends nothing else, and does not see WebSocket
+// pings, so a publisher would time out. A repeated MAX_DATA is valid in every draft.
+func (s *Session) queueKeepAliveLocked() {
+	if s.remoteParameters == nil || s.isWriterRunning {
+		return
+	}
+	timeout := s.remoteParameters.idleTimeoutMilliseconds
+	if timeout > 0 && uint64(time.Since(s.lastSendTime).Milliseconds()) >= timeout/4 {
+		s.queueFrameLocked(frame{frameType: typeMaxData, value: s.receiveCredit.limit})
+	}
+}
+
 func (s *Session) checkIdleTimeout() {
 	s.mutex.Lock()
 	remaining := s.config.IdleTimeout - time.Since(s.lastReceiveTime)

@@ -55,6 +55,7 @@ func (s *Session) readMessage() error {
 	if err != nil {
 		s.closeWithCodeLocked(transport.CodeProtocolViolation, "qmux: "+err.Error())
 	}
+	s.queueKeepAliveLocked()
 	return nil
 }
 
@@ -65,7 +66,7 @@ func (s *Session) handleMessageLocked(message []byte) error {
 		switch {
 		case err != nil:
 		case incoming.frameType == typeApplicationClose || incoming.frameType == typeTransportClose:
-			err = &transport.Error{Code: transport.ErrorCode(incoming.code), Reason: string(incoming.data), IsSession: true, IsRemote: true}
+			err = incoming.getError()
 		case s.closeErr == nil:
 			err = s.handleFrameLocked(incoming)
 		}
@@ -91,8 +92,7 @@ func (s *Session) handleFrameLocked(incoming frame) error {
 	case typeStream, typeResetStream, typeStopSending, typeMaxStreamData:
 		return s.handleStreamFrameLocked(incoming)
 	case typeMaxData:
-		s.sendLimit = max(s.sendLimit, incoming.value)
-		s.startWriterLocked()
+		s.raiseSendLimitLocked(incoming.value)
 	case typeMaxStreamsBidi:
 		s.bidi.raiseOpenLimitLocked(incoming.value)
 	case typeMaxStreamsUni:
@@ -125,8 +125,7 @@ func (s *Session) handleStreamFrameLocked(incoming frame) error {
 	case incoming.frameType == typeResetStream:
 		return st.handleResetLocked(incoming)
 	case incoming.frameType == typeStopSending:
-		cause := &transport.Error{Code: transport.ErrorCode(incoming.code), IsRemote: true}
-		st.finishWritingLocked(cause, frame{frameType: typeResetStream, code: incoming.code})
+		st.finishWritingLocked(incoming.getError(), frame{frameType: typeResetStream, code: incoming.code})
 	default:
 		st.sendLimit = max(st.sendLimit, incoming.value)
 		st.updateScheduleLocked()
@@ -180,7 +179,7 @@ func (st *stream) handleResetLocked(incoming frame) error {
 	}
 	st.session.releaseBytesLocked(unsentBytes)
 	st.hasFinalSize = true
-	st.discardInputLocked(&transport.Error{Code: transport.ErrorCode(incoming.code), IsRemote: true})
+	st.discardInputLocked(incoming.getError())
 	st.removeIfCompleteLocked()
 	return nil
 }

@@ -48,7 +48,8 @@ type Config struct {
 	StreamWindowBytes, ConnectionWindowBytes uint64
 	// MaxIncomingStreams bounds the remote side's concurrent streams of each kind.
 	MaxIncomingStreams uint64
-	// IdleTimeout ends a silent session. A ping is sent after half of it.
+	// IdleTimeout ends a silent session, and one that grants no credit for waiting
+	// data. A ping is sent after half of it.
 	IdleTimeout time.Duration
 }
 
@@ -88,6 +89,8 @@ type Session struct {
 	controlQueue         []frame
 	readyStreams         [priorityCount]list.List // Of *stream that has data and stream credit.
 	isWriterRunning      bool
+	lastSendTime         time.Time
+	creditTimer          *time.Timer // Non-nil from when data first waits for sendLimit until that rises.
 
 	lastReceiveTime time.Time
 	receiveSignal   chan struct{} // Closed at the next arrival. Nil while nobody waits.
@@ -246,6 +249,7 @@ func (s *Session) endLocked(cause error) {
 	s.closeErr = cause
 	s.cancel(cause)
 	s.idleTimer.Stop()
+	s.stopCreditTimerLocked()
 	for _, space := range []*streamSpace{&s.bidi, &s.uni} {
 		space.openCondition.Broadcast()
 		space.acceptCondition.Broadcast()

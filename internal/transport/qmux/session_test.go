@@ -205,6 +205,71 @@ func TestPongsKeepAnIdleSessionOpen(t *testing.T) {
 	})
 }
 
+func TestClientThatOnlySendsReceivesAFrameWithinItsIdleTimeout(t *testing.T) {
+	const idleTimeout = 12 * time.Second
+	for _, subprotocol := range Subprotocols {
+		synctest.Test(t, func(t *testing.T) {
+			_, client := connectScriptedClient(t, subprotocol)
+			client.sendFrames(frame{frameType: typeParameters, data: []byte{idleTimeoutParameterID, 2, 0x6e, 0xe0}}) // 12,000 ms.
+			arrivalTimes := make(chan time.Time, 100)
+			go func() {
+				defer close(arrivalTimes)
+				for {
+					if _, _, err := client.conn.Read(context.Background()); err != nil {
+						return
+					}
+					arrivalTimes <- time.Now()
+				}
+			}()
+			previousTime := time.Now()
+			for range 60 {
+				time.Sleep(time.Second)
+				client.sendFrames(buildStreamFrame(2, 1))
+			}
+			synctest.Wait()
+			require.NoError(t, client.conn.CloseNow())
+			for arrivalTime := range arrivalTimes {
+				require.Equal(t, idleTimeout/4, arrivalTime.Sub(previousTime))
+				previousTime = arrivalTime
+			}
+			require.Less(t, time.Since(previousTime), idleTimeout/4)
+		})
+	}
+}
+
+func TestClientThatGrantsNoConnectionCreditIsClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limited := unlimitedParameters
+		limited.maxData = 10
+		session, client := startSession(t, limited)
+		go func() { // Reading answers the pings.
+			for err := error(nil); err == nil; {
+				_, _, err = client.conn.Read(context.Background())
+			}
+		}()
+		opened, err := session.OpenSendStream(t.Context())
+		require.NoError(t, err)
+		go func() { _, _ = opened.Write(make([]byte, 100)) }()
+		for _, limit := range []uint64{20, 20} { // Only the first raises it.
+			time.Sleep(testConfig.IdleTimeout - time.Second)
+			client.sendFrames(frame{frameType: typeMaxData, value: limit})
+		}
+		require.NoError(t, session.Context().Err())
+		time.Sleep(2 * time.Second)
+		require.Error(t, session.Context().Err())
+		requireClosedWithCode(t, session, transport.CodeReaderTooSlow)
+	})
+}
+
+func TestErrorCodeBeyond32BitsIsNotTakenForAKnownOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		session, client := startSession(t, unlimitedParameters)
+		client.sendFrames(frame{frameType: typeApplicationClose, code: 1<<32 + uint64(transport.CodeUnauthorized)})
+		<-session.Done()
+		requireClosedWithCode(t, session, 1<<32-1)
+	})
+}
+
 func FuzzSession(f *testing.F) {
 	for _, example := range loadVectors(f) {
 		f.Add(decodeHex(f, example.Hex), appendFrame(nil, buildStreamFrame(4, 10)))

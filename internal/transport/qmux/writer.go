@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -45,7 +46,9 @@ func (s *Session) runWriter() {
 	for {
 		s.mutex.Lock()
 		message := s.buildMessageLocked(buffer[:0])
-		s.isWriterRunning = len(message) > 0
+		if s.isWriterRunning = len(message) > 0; s.isWriterRunning {
+			s.lastSendTime = time.Now()
+		}
 		s.mutex.Unlock()
 		if len(message) == 0 {
 			return
@@ -81,13 +84,17 @@ func (s *Session) appendNextFrameLocked(message []byte) []byte {
 		return extended
 	}
 	freeBytes := maxSentMessageBytes - maxStreamHeaderBytes - len(message)
-	if freeBytes <= 0 || s.sentBytes == s.sendLimit || s.closeErr != nil {
+	if freeBytes <= 0 || s.closeErr != nil {
 		return message
 	}
 	for priority := range s.readyStreams {
 		element := s.readyStreams[priority].Front()
 		if element == nil {
 			continue
+		}
+		if s.sentBytes == s.sendLimit {
+			s.startCreditTimerLocked()
+			break
 		}
 		st := element.Value.(*stream)
 		byteCount := min(uint64(min(freeBytes, len(st.unsentData))), st.sendLimit-st.sentBytes, s.sendLimit-s.sentBytes)
