@@ -75,6 +75,13 @@ func (keys KeySet) VerifyToken(token string, now time.Time) (Grant, error) {
 	if err := json.Unmarshal(payload, &verified); err != nil {
 		return Grant{}, fmt.Errorf("invalid token claims: %w", err)
 	}
+	// JavaScript encodes NaN as null, and such a token would never expire.
+	var encoded struct {
+		Expiry json.RawMessage `json:"exp"`
+	}
+	if json.Unmarshal(payload, &encoded) == nil && string(encoded.Expiry) == "null" {
+		return Grant{}, errors.New("invalid token claims: exp is null, expected a number or no exp")
+	}
 	if verified.Expiry != nil && !now.Before(verified.Expiry.Time()) {
 		return Grant{}, fmt.Errorf("the token expired at %s", verified.Expiry.Time().UTC().Format(time.RFC3339))
 	}

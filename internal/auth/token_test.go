@@ -96,3 +96,18 @@ func TestClaimNamesAreCaseSensitive(t *testing.T) {
 	assert.Equal(t, "a", grant.Root)
 	assert.Empty(t, grant.Put)
 }
+
+func TestAmbiguousTokensAreRefused(t *testing.T) {
+	for name, token := range map[string]string{
+		"unknown critical header": signClaims(testSecret, `{"alg":"HS256","crit":["x"],"x":1}`, `{"get":""}`),
+		"repeated header":         signClaims(testSecret, `{"alg":"none","alg":"HS256"}`, `{"get":""}`),
+		"repeated claim":          signClaims(testSecret, `{"alg":"HS256"}`, `{"get":"a","get":""}`),
+		"exp of 0":                signClaims(testSecret, `{"alg":"HS256"}`, `{"get":"","exp":0}`),
+		"exp as a string":         signClaims(testSecret, `{"alg":"HS256"}`, `{"get":"","exp":"9999999999"}`),
+		"exp of null":             signClaims(testSecret, `{"alg":"HS256"}`, `{"get":"","exp":null}`),
+		"data after the claims":   signClaims(testSecret, `{"alg":"HS256"}`, `{"get":""}{}`),
+	} {
+		_, err := KeySet{{Key: testSecret}}.VerifyToken(token, time.Now())
+		assert.Error(t, err, name)
+	}
+}
