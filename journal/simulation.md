@@ -62,6 +62,24 @@ schedule fails on the last commit with batching and passes on the next.
 
 Found by reading, not by a run: clock samples made no allowance for drift, so a proof could be dated up to 10 ms late per hop.
 
+## A start held behind a late end
+
+Seed 419107 left a relay's own live publisher missing for 3.6 s. The relay was paused between a takeover and the delivery
+of its end, so the subscriber's start waited for a proof from after the pause. The newer publisher had gone silent
+meanwhile. The table went on showing it for its lease, which kept the standby hidden, and the subscriber had neither.
+`-family late-end` pauses a relay at such an end and silences one of two publishers.
+
+| Rule | Late starts in seeds 0 to 19,999 | Passed only under a condition |
+| --- | --- | --- |
+| Before: the held publication must be proven after the delivery | 511 | 588 |
+| Any publication of the name may be, unless the late end was that of the held one | 2 | 0 |
+| **Also, the table counts an end from just before a stall from the stall's end** | 0, and 0 in 100,000 | 1 in 100,000 |
+
+In the two that the second rule removed, the ended publication itself started again on a proof buffered during the pause.
+Making the table switch to the standby early was rejected without being built: one slow subscriber could then turn an
+invisible reroute into two restarts for all others. The cost of that choice is a condition on promise 2, for a subscriber
+that is slow while its relay runs. The simulation has no such subscriber.
+
 ## When to leave a route that delivers no proofs
 
 | Option | Result |

@@ -82,12 +82,15 @@ func (l *Link) handleControlFrame(frame *control.Frame) {
 	for _, subscription := range frame.Subscriptions {
 		l.peer.HandleSubscription(subscription)
 	}
-	l.peer.HandleDistances(frame.Distances)
+	for _, distance := range frame.Distances {
+		l.peer.HandleDistance(distance)
+	}
 	for _, probe := range frame.Probes {
 		probe.RequiredAt -= l.clock.getOffset(l.table.GetTime())
 		l.peer.HandleProbe(probe)
 	}
 	l.handleHeartbeat(frame)
+	l.table.Review()
 }
 
 // releaseProofs applies the proofs whose barrier has been consumed.

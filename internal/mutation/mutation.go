@@ -15,6 +15,7 @@ const (
 	End              Rule = "end"               // An end is final, unlike a withdrawal.
 	UpstreamEnd      Rule = "upstream-end"      // Ends also go to peers that hold no claim of ours.
 	Grace            Rule = "grace"             // A lost route is hidden from subscribers for a while.
+	Handover         Rule = "handover"          // A draining relay keeps its claims until its peers have moved.
 	Proof            Rule = "proof"             // All uses of proofs: the next four rules.
 	RerouteProof     Rule = "reroute-proof"     // Adoption after a loss needs a later proof.
 	StartupProof     Rule = "startup-proof"     // Adoption needs a proof from after the relay's start.
@@ -31,6 +32,6 @@ const (
 
 // Rules lists every Rule.
 var Rules = []Rule{
-	ChainTranslation, LoopCheck, HopLimit, ShortestRequest, End, UpstreamEnd, Grace, Proof, RerouteProof, StartupProof,
+	ChainTranslation, LoopCheck, HopLimit, ShortestRequest, End, UpstreamEnd, Grace, Handover, Proof, RerouteProof, StartupProof,
 	RestartProof, Lease, TwoWayLease, Barrier, TakeoverDelay, PublisherTimeout, ProofTimeout, LinkTimeout, StreamTimeout,
 }

@@ -93,8 +93,8 @@ func (d *display) HandleEnd(index routing.Index, hasPublisherLeft bool) {
 			if encoded == nil {
 				encoded = group.encodeEnd(suffix, d.hops)
 			}
-			if w.queueEnd(encoded); !hasPublisherLeft && !w.hasFaultEnd {
-				w.hasFaultEnd, w.faultEndAt = true, d.table.GetTime()
+			if w.queueEnd(encoded); !hasPublisherLeft {
+				w.recordFaultEnd(index)
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/node"
+	"github.com/relaymesh/relaymesh/internal/routing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -129,4 +130,23 @@ func TestSlowWatcherGetsNoStartOnProofFromBeforeItsEnd(t *testing.T) {
 		m.advanceTime(time.Second)
 		require.Equal(t, expected, readEvents(t, watcher))
 	}
+}
+
+func TestSlowWatcherGetsStartOfOtherPublicationOnProofOfStandby(t *testing.T) {
+	m := newMesh(t, 2)
+	link := m.addLink(0, 1, false)
+	watcher := m.addWatcher(1, "")
+	m.publish(1, "live")
+	m.advanceTime(time.Second)
+	require.Equal(t, []string{"+live"}, readEvents(t, watcher))
+
+	m.publish(0, "live")
+	m.advanceTime(time.Second)
+	m.nodes[0].RemoveLink(link.sender)
+	m.nodes[1].RemoveLink(link.receiver) // The newer publication stays shown for the grace period, without proofs.
+	m.advanceTime(routing.TickInterval)
+	require.Equal(t, []string{"-live"}, readEvents(t, watcher))
+	m.advanceTime(routing.TickInterval)
+	require.Equal(t, routing.RouteGrace, m.nodes[1].GetTable().Resolve([]byte("live")).State)
+	require.Equal(t, []string{"+live"}, readEvents(t, watcher))
 }

@@ -18,7 +18,7 @@ const (
 	reasonDraining = "relay is draining"
 )
 
-// Drain ends the local publications and withdraws every route. It keeps forwarding
+// Drain ends the local publications and hands over every route. It keeps forwarding
 // until the peers have moved their subscriptions, and then closes the relay. It
 // takes less than 5 s.
 func (r *Relay) Drain() error {
@@ -38,6 +38,7 @@ func (r *Relay) Drain() error {
 	}
 	r.mutex.Unlock()
 
+	pollUntil(moveContext, r.hasWithdrawn)
 	pollUntil(moveContext, func() bool { return r.forwarder.CountPeerSubscriptions() == 0 })
 	pollUntil(moveContext, r.isOutputWritten)
 	// Closing a session discards what is in flight, and what its receiver has not read.
@@ -58,6 +59,12 @@ func pollUntil(ctx context.Context, isDone func() bool) {
 	for ctx.Err() == nil && !isDone() {
 		sleepWithContext(ctx, drainPollInterval)
 	}
+}
+
+func (r *Relay) hasWithdrawn() bool {
+	r.lockAndAdvance()
+	defer r.mutex.Unlock()
+	return r.node.GetTable().HasWithdrawn()
 }
 
 func (r *Relay) isOutputWritten() bool {

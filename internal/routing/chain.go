@@ -18,11 +18,13 @@ type chain struct {
 	referenceCount int32 // Cells that name the chain, in either direction.
 	selectedCount  int32
 
-	isStale      bool // Proofs have stopped, so any claim with a later one is better.
-	wasLong      bool // isLong has been true since the last tick.
-	isProbeDue   bool // The chain is in peer.dueProbes.
-	isUnfollowed bool // The peer was asked to stop pushing proofs.
-	hasNewProof  bool // A proof has arrived since the last tick.
+	isStale        bool // Proofs have stopped, so any claim with a later one is better.
+	wasLong        bool // isLong has been true since the last tick.
+	isDraining     bool // One of its relays is draining.
+	needsSelection bool // The next review considers the other claims of its records.
+	isProbeDue     bool // The chain is in peer.dueProbes.
+	isUnfollowed   bool // The peer was asked to stop pushing proofs.
+	hasNewProof    bool // A proof has arrived since the last tick.
 
 	// hops lists the relays from the origin to the peer. It is empty for the local
 	// chain, and for a chain whose proof has arrived before its first claim.
@@ -89,7 +91,7 @@ func (t *chainTable) releaseChain(id chainID) {
 }
 
 // maxChains bounds the chains of all links together.
-const maxChains = 1 << 20
+const maxChains = 1 << (chainBits - 1)
 
 // getChain returns the chain that the peer calls upstreamKey, or nil if there are too many.
 func (p *Peer) getChain(upstreamKey uint64) *chain {
@@ -155,7 +157,7 @@ func (p *Peer) CheckPath(hops []uint64) Path {
 		if hasLoop(hops, p.table.config.RelayID) && !mutation.IsActive(mutation.LoopCheck) {
 			return Path{refusal: RefusalLoop}
 		}
-		c.hops = slices.Clone(hops)
+		c.hops, c.isDraining = slices.Clone(hops), p.table.hasDrainingRelay(hops)
 	case !slices.Equal(c.hops, hops):
 		return Path{refusal: RefusalTableFull} // A collision of 64-bit keys.
 	}

@@ -30,10 +30,14 @@ func (t *Table) getGate(r *record) Time {
 	if mutation.IsActive(mutation.RestartProof) {
 		return Never
 	}
-	if mutation.IsActive(mutation.StartupProof) {
-		return r.mark
+	gate := r.mark
+	if r.flags&flagWasShown != 0 && gate > t.stalledAt-TickInterval {
+		gate = max(gate, t.resumedAt) // An end from just before a stall reaches subscribers after it.
 	}
-	return max(r.mark, t.startedAt-publisherTimeout)
+	if mutation.IsActive(mutation.StartupProof) {
+		return gate
+	}
+	return max(gate, t.startedAt-publisherTimeout)
 }
 
 // updateDisplay decides which publication of a name subscribers see: the newest
@@ -118,6 +122,29 @@ func (t *Table) findCandidates(first, shown Index) (newest, proven Index) {
 		}
 	}
 	return newest, proven
+}
+
+// ConfirmPublisher reports whether the record's publisher was heard at gateAt or later, and probes its route if not.
+func (t *Table) ConfirmPublisher(index Index, gateAt Time) bool {
+	r := t.getRecord(index)
+	if r.flags&flagShown != 0 && r.mark >= gateAt {
+		return true
+	}
+	c := t.chains[r.chain]
+	if c != nil && c.heardAt < gateAt {
+		t.requestProof(c, max(gateAt, t.lastTickAt))
+	}
+	return c != nil && c.heardAt >= gateAt
+}
+
+// ConfirmName is ConfirmPublisher for any publication of the record's name.
+func (t *Table) ConfirmName(first Index, gateAt Time) bool {
+	for index := range t.iterateSiblings(first) {
+		if t.ConfirmPublisher(index, gateAt) {
+			return true
+		}
+	}
+	return false
 }
 
 // isLostInStall reports whether a publication lost its route when this relay resumed, and will probably return.

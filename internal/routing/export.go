@@ -10,12 +10,11 @@ import (
 // UpdateKind is the type of an Update.
 type UpdateKind uint8
 
-// Kinds of Update. The last two occur only on links that use indexes.
+// Kinds of Update. The last occurs only on links that use indexes.
 const (
 	UpdateEnd        UpdateKind = iota + 1 // The publisher left. Also releases the index.
 	UpdateWithdrawal                       // This relay has no route for the peer.
 	UpdateClaim                            // A new claim, or a replacement if WasClaimed.
-	UpdateBind                             // Names a record without claiming it, so that an end can refer to it.
 	UpdateUnbind                           // Releases the index.
 )
 
@@ -35,9 +34,8 @@ type Update struct {
 // enqueueEnd queues an end. A peer that knows it already only has state to release.
 // Its tombstone may expire before our claim arrives, so proofs still wait for that.
 func (p *Peer) enqueueEnd(index Index, c *cell, isUrgent bool) {
-	held := p.table.chains[c.getOutChain()]
 	switch {
-	case c.in&inKnowsEnd == 0 && (isUrgent || held != nil && held.getFollower(p).isSubscribed):
+	case isUrgent && c.in&inKnowsEnd == 0 || p.isFollowing(c):
 		p.enqueue(queueEnds, index, c)
 	case c.out&(chainMask|outBound) != 0:
 		p.markOutdated(c)
@@ -45,12 +43,34 @@ func (p *Peer) enqueueEnd(index Index, c *cell, isUrgent bool) {
 	}
 }
 
+// isFollowing reports whether the peer gets the proofs of the claim that it holds, as it must to use it.
+func (p *Peer) isFollowing(c *cell) bool {
+	held := p.table.chains[c.getOutChain()]
+	return held != nil && held.getFollower(p).isSubscribed
+}
+
+// isDependent reports whether the peer's own route may depend on a record's next update. Otherwise that is redundant.
+func (p *Peer) isDependent(r *record, c *cell) bool {
+	t := p.table
+	if p.isFollowing(c) {
+		return true
+	}
+	selected := t.chains[r.chain]
+	if selected == nil {
+		heldTree := t.getTree(t.chains[c.getOutChain()])
+		return t.needsShortest(heldTree) || heldTree.parent == p
+	}
+	originTree := t.getTree(selected)
+	// A route through a draining relay is about to be replaced.
+	return t.needsShortest(originTree) || originTree.hasChild(p) && (!selected.isDraining || r.publication >= t.minNewsID)
+}
+
 // getExportChain returns the chain that the peer should hold for a record, or nil.
 func (p *Peer) getExportChain(r *record, claims *cell) *chain {
 	t := p.table
 	c := t.chains[r.chain]
 	switch {
-	case c == nil || c.peer == p || t.isDraining:
+	case c == nil || c.peer == p || t.hasWithdrawn || t.isDraining && claims.getOutChain() == 0:
 		return nil
 	case mutation.IsActive(mutation.ChainTranslation) && !p.config.UsesIndexes:
 		return t.localChain
@@ -61,50 +81,50 @@ func (p *Peer) getExportChain(r *record, claims *cell) *chain {
 	}
 	// A peer whose own route is no longer gets no backup, until it withdraws that route.
 	claimed := t.chains[claims.getInChain()]
-	if claims.getOutChain() == 0 && claimed != nil && len(claimed.hops) <= len(c.hops)+2 {
+	if claims.getOutChain() == 0 && claimed != nil && len(claimed.hops) <= len(c.hops)+2 && !t.getTree(c).hasChild(p) {
 		return nil
 	}
 	return c
 }
 
-// updateExports queues a record for all peers. Unless isFlooded, a first claim is
-// urgent only for the children in its origin's tree.
+// updateExports queues a record for all peers.
 func (t *Table) updateExports(index Index, isFlooded bool) {
 	r, row := t.getRecord(index), t.getRow(index)
-	originTree := t.getTree(t.chains[r.chain])
-	isFlooded = isFlooded || t.needsShortest(originTree)
 	for column, p := range t.peers {
 		if p != nil {
-			p.updateExport(index, r, &row[column], isFlooded || originTree.hasChild(p))
+			p.updateExport(index, r, &row[column], isFlooded)
 		}
 	}
 }
 
-// updateExport queues a record, by urgency, if the peer's view of it is out of date.
-func (p *Peer) updateExport(index Index, r *record, c *cell, isUrgent bool) {
+// updateExport queues a record if the peer's view of it is out of date. A redundant update
+// is lazy, unless it reports a worse route or isFlooded, and the link has credit for it.
+func (p *Peer) updateExport(index Index, r *record, c *cell, isFlooded bool) {
 	t := p.table
 	exported, held := p.getExportChain(r, c), t.chains[c.getOutChain()]
-	switch {
-	case exported == held:
-		if p.needsBinding(r, c) {
-			p.enqueue(queueLazyClaims, index, c)
-		}
-	case held == nil && !isUrgent:
-		p.enqueue(queueLazyClaims, index, c)
-	case held == nil:
-		p.enqueue(queueClaims, index, c)
-	case r.chain == 0 || t.isDraining || t.needsShortest(t.getTree(held)) || len(t.chains[r.chain].hops) >= len(held.hops):
-		p.enqueue(queueCorrections, index, c)
-	default: // The route has merely become shorter.
-		p.markOutdated(c)
-		p.enqueue(queueLazyCorrections, index, c)
+	if exported == held {
+		p.clearOutdated(c)
+		return
 	}
+	queue := queueClaims
+	if held != nil {
+		p.markOutdated(c)
+		queue, isFlooded = queueCorrections, exported == nil || len(exported.hops) >= len(held.hops)
+	}
+	if r.publication >= t.minNewsID {
+		queue = queueNews
+	}
+	if !p.isDependent(r, c) && (!isFlooded || p.queues[queue].getLength() >= p.spareCredit) {
+		queue = c.getLazyQueue()
+	}
+	p.enqueue(queue, index, c)
 }
 
-// needsBinding reports whether the peer expects the record's end from this relay, and has no index for it.
-func (p *Peer) needsBinding(r *record, c *cell) bool {
-	t := p.table
-	return p.config.UsesIndexes && r.chain != 0 && c.out&outBound == 0 && !t.isDraining && t.getTree(t.chains[r.chain]).hasChild(p)
+func (c *cell) getLazyQueue() int {
+	if c.getOutChain() != 0 {
+		return queueLazyCorrections
+	}
+	return queueLazyClaims
 }
 
 // releaseBindings tells peers to forget the index of a record that has long had no route.
@@ -118,10 +138,10 @@ func (t *Table) releaseBindings(index Index) {
 }
 
 // TakeUpdate returns the most urgent update that is due, if any. The caller must send it.
-// Unless includesBulk, it returns only urgent ends and corrections.
+// Unless includesBulk, it returns only urgent ends.
 func (p *Peer) TakeUpdate(update *Update, includesBulk bool) bool {
 	for queue := range queueCount {
-		if queue > queueCorrections && !includesBulk {
+		if queue != queueEnds && !includesBulk {
 			break
 		}
 		q := &p.queues[queue]
@@ -129,15 +149,15 @@ func (p *Peer) TakeUpdate(update *Update, includesBulk bool) bool {
 			index := q.pop()
 			r, c := p.table.getRecord(index), p.getCell(index)
 			c.out &^= outQueued << queue
-			// The peer may have sent the same news since the record was queued.
 			switch isEnded := r.flags&flagEnded != 0; {
-			case !isLazy(queue) && isEnded && c.in&inKnowsEnd != 0:
+			case isEnded && queue != queueEnds && queue != queueLazyCorrections: // enqueueEnd has queued the end if the peer needs it.
+			case isEnded && queue == queueEnds && c.in&inKnowsEnd != 0 && !p.isFollowing(c): // The peer has sent the same news since.
 				p.enqueueEnd(index, c, false)
-			case queue >= queueClaims && isEnded: // enqueueEnd has queued the end if the peer needs it.
-			case isEnded && p.takeEnd(index, r, c, update):
-				return true
 			case isEnded:
-			case p.takeRoute(index, r, c, update):
+				if p.takeEnd(index, r, c, update) {
+					return true
+				}
+			case p.takeRoute(index, r, c, update, isLazy(queue)):
 				return true
 			}
 		}
@@ -195,13 +215,21 @@ func (p *Peer) takeEnd(index Index, r *record, c *cell, update *Update) bool {
 	return true
 }
 
-func (p *Peer) takeRoute(index Index, r *record, c *cell, update *Update) bool {
+func (p *Peer) takeRoute(index Index, r *record, c *cell, update *Update, isLazy bool) bool {
 	t := p.table
-	p.clearOutdated(c)
 	exported := p.getExportChain(r, c)
 	if exported == t.chains[c.getOutChain()] {
-		return p.takeBinding(index, r, c, update)
+		p.clearOutdated(c)
+		return p.takeUnbinding(index, r, c, update)
 	}
+	if !isLazy && !p.isDependent(r, c) { // The tree may have changed since the record was queued.
+		if p.spareCredit == 0 {
+			p.enqueue(c.getLazyQueue(), index, c)
+			return false
+		}
+		p.spareCredit--
+	}
+	p.clearOutdated(c)
 	p.beginUpdate(index, r, c, update)
 	if exported == nil {
 		update.Kind = UpdateWithdrawal
@@ -216,7 +244,9 @@ func (p *Peer) takeRoute(index Index, r *record, c *cell, update *Update) bool {
 		c.out |= outAlias
 	}
 	f := exported.getFollower(p)
-	f.isSubscribed = f.isSubscribed || t.getTree(exported).hasChild(p)
+	if t.getTree(exported).hasChild(p) {
+		exported.subscribe(f)
+	}
 	if t.now-exported.heardAt > refreshAge { // The peer may have to wait for the next proof.
 		f.requiredAt = max(f.requiredAt, t.now-refreshAge/4)
 	}
@@ -227,15 +257,11 @@ func (p *Peer) takeRoute(index Index, r *record, c *cell, update *Update) bool {
 	return true
 }
 
-func (p *Peer) takeBinding(index Index, r *record, c *cell, update *Update) bool {
-	switch {
-	case p.needsBinding(r, c):
-		*update = Update{Kind: UpdateBind, Index: index}
-	case c.out&outBound != 0 && r.chain == 0 && p.table.now-r.lostAt > recordRetention:
-		*update = Update{Kind: UpdateUnbind, Index: index, WasBound: true}
-	default:
+func (p *Peer) takeUnbinding(index Index, r *record, c *cell, update *Update) bool {
+	if c.out&outBound == 0 || r.chain != 0 || p.table.now-r.lostAt <= recordRetention {
 		return false
 	}
-	c.out ^= outBound
+	*update = Update{Kind: UpdateUnbind, Index: index, WasBound: true}
+	c.out &^= outBound
 	return true
 }

@@ -3,16 +3,12 @@ package routing
 import "time"
 
 // This file serves links to external relays, which carry neither proofs nor probes.
-// The gate of a slow watcher reads proofs through it too.
 
 // FindShown returns the record of the publication that is shown for name, or 0.
 func (t *Table) FindShown(name []byte) Index { return t.findShown(t.FindName(name)) }
 
 // IsEnded reports whether the record is a tombstone.
 func (t *Table) IsEnded(index Index) bool { return t.getRecord(index).flags&flagEnded != 0 }
-
-// IsDraining reports whether Drain has been called.
-func (t *Table) IsDraining() bool { return t.isDraining }
 
 // RefreshRouteProof returns the proof of a routed record's chain, and probes the
 // chain if that is older than maxAge.

@@ -32,17 +32,30 @@ func (t *Table) isLong(c *chain) bool {
 	return isLong
 }
 
-// reviewLength runs at each tick. It reports whether a selected chain has become long.
-func (t *Table) reviewLength(c *chain) bool {
-	wasLong := c.wasLong
-	if c.wasLong = c.selectedCount > 0 && t.isLong(c); c.selectedCount == 0 {
+// isAtHopLimit reports whether a route has MaxHops, and is not about to give way to one as short as the fastest path.
+func (t *Table) isAtHopLimit(c *chain) bool {
+	if len(c.hops) != MaxHops {
 		return false
 	}
+	originTree := t.getTree(c)
+	return t.needsShortest(originTree) || originTree.depth == 0 || originTree.depth > MaxHops
+}
+
+// reviewLength runs at each tick, and marks a selected chain that has become long.
+func (t *Table) reviewLength(c *chain) {
+	wasLong := c.wasLong
+	if c.wasLong = c.selectedCount > 0 && t.isLong(c); c.selectedCount == 0 {
+		return
+	}
+	if c.wasLong && !wasLong {
+		c.needsSelection, t.isReviewDue = true, true
+	}
 	// Relays beyond the greatest depth have no tree, and could make no request of their own.
-	if originTree := t.getTree(c); len(c.hops) == MaxHops || originTree != nil && originTree.depth == maxTreeDepth {
+	// A count to infinity passes that depth too, but does not stay there.
+	originTree := t.getTree(c)
+	if t.isAtHopLimit(c) || originTree != nil && originTree.depth == maxTreeDepth && t.now-originTree.changedAt >= TickInterval {
 		t.requestShortest(t.insertTree(c.hops[0]))
 	}
-	return c.wasLong && !wasLong
 }
 
 func (t *Table) requestShortest(originTree *tree) {
@@ -51,20 +64,8 @@ func (t *Table) requestShortest(originTree *tree) {
 	}
 	wasNeeded := t.needsShortest(originTree)
 	originTree.shortestRequestedAt = t.now
-	for _, p := range t.peers {
-		if p != nil {
-			p.queueDistance(originTree)
-			p.isDistanceUrgent = true
-			p.Wake()
-		}
-	}
-	if wasNeeded {
-		return
-	}
-	for index, r := range t.iterateRouted() {
-		if t.getTree(t.chains[r.chain]) == originTree {
-			t.considerAllClaims(index)
-			t.updateExports(index, true)
-		}
+	t.queueDistances(originTree, true)
+	if !wasNeeded {
+		t.requestFullReview(originTree)
 	}
 }

@@ -28,24 +28,27 @@ type Peer struct {
 	column int
 
 	isSuspended bool
+	isDraining  bool
 	isAwake     bool
 	// provenAfter is the earliest usable proof time: the relay's start.
 	provenAfter Time
 	suspendedAt Time // The last suspension is a loss of all of the peer's claims.
 	lastChain   *chain
 
-	queues           [queueCount]indexQueue
-	cost             int // Of the link, in the trees.
-	isDistanceUrgent bool
-	dueTrees         []*tree
-	dueProofs        []*chain
-	dueProbes        []*chain
-	dueSubscriptions []ProofSubscription
+	queues             [queueCount]indexQueue
+	spareCredit        int // Redundant updates that may still be sent at once.
+	cost               int // Of the link, in the trees.
+	distanceFrameCount int // Urgent ones since the last tick.
+	isDistanceUrgent   bool
+	dueTrees           []*tree
+	dueProofs          []*chain
+	dueProbes          []*chain
+	dueSubscriptions   []ProofSubscription
 }
 
 // AddPeer adds a link and queues the whole table for it.
 func (t *Table) AddPeer(config PeerConfig) *Peer {
-	p := &Peer{table: t, config: config, column: slices.Index(t.peers, nil), provenAfter: t.startedAt, suspendedAt: Never, cost: hopCost}
+	p := &Peer{table: t, config: config, column: slices.Index(t.peers, nil), provenAfter: t.startedAt, suspendedAt: Never, cost: hopCost, spareCredit: maxSpareCredit}
 	if mutation.IsActive(mutation.StartupProof) {
 		p.provenAfter = Never
 	}
@@ -61,11 +64,20 @@ func (t *Table) AddPeer(config PeerConfig) *Peer {
 	for _, due := range t.listTrees() {
 		p.queueDistance(due)
 	}
-	// Claims that share a chain are cheaper to encode and to decode when adjacent.
-	slices.SortStableFunc(p.queues[queueClaims].indexes, func(a, b Index) int {
-		return int(t.getRecord(a).chain) - int(t.getRecord(b).chain)
-	})
+	t.sortByChain(p.queues[queueClaims].indexes)
 	return p
+}
+
+// sortByChain makes claims that share a chain adjacent, which is cheaper to encode and to decode.
+func (t *Table) sortByChain(indexes []Index) {
+	keys := make([]uint64, len(indexes))
+	for i, index := range indexes {
+		keys[i] = uint64(t.getRecord(index).chain)<<32 | uint64(index)
+	}
+	slices.Sort(keys)
+	for i, key := range keys {
+		indexes[i] = Index(key)
+	}
 }
 
 // Remove withdraws the peer's claims and discards its proofs and probes.
@@ -101,7 +113,8 @@ func (p *Peer) Suspend() {
 		return
 	}
 	t := p.table
-	p.isSuspended, p.suspendedAt, t.areTreesOutdated = true, t.now, true
+	p.isSuspended, p.suspendedAt = true, t.now
+	t.reviewTrees()
 	for index, r := range t.iterateRouted() {
 		if t.chains[r.chain].peer == p {
 			t.loseRoute(index)
@@ -111,7 +124,8 @@ func (p *Peer) Suspend() {
 
 // Resume makes the peer's claims usable again, each once its chain is proven anew.
 func (p *Peer) Resume() {
-	p.isSuspended, p.table.areTreesOutdated = false, true
+	p.isSuspended = false
+	p.table.reviewTrees()
 	for index := Index(1); index < p.table.indexLimit; index++ {
 		p.considerClaim(index, probeAtOnce)
 	}

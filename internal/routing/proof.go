@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"math"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/mutation"
@@ -46,6 +45,14 @@ func (c *chain) getFollower(p *Peer) *follower {
 	}
 	c.followers = append(c.followers, follower{peer: p, sentAt: Never, requiredAt: Never})
 	return &c.followers[len(c.followers)-1]
+}
+
+// subscribe starts the pushing of proofs, and makes the updates urgent that hold them back.
+func (c *chain) subscribe(f *follower) {
+	if !f.isSubscribed && f.outdatedCount > 0 {
+		f.peer.requestExportReview(f.peer.table.getTree(c))
+	}
+	f.isSubscribed = true
 }
 
 // queueProof makes the chain's proof part of the peer's next output, if it is news.
@@ -125,7 +132,8 @@ func (p *Peer) HandleProbe(probe Probe) {
 	}
 	requiredAt := min(probe.RequiredAt, t.now)
 	f := c.getFollower(p)
-	f.isSubscribed, f.requiredAt = true, max(f.requiredAt, requiredAt)
+	c.subscribe(f)
+	f.requiredAt = max(f.requiredAt, requiredAt)
 	// The peer has dated the last proof earlier than this relay does, so it is sent again.
 	f.sentAt = min(f.sentAt, requiredAt-1)
 	switch {
@@ -142,8 +150,11 @@ func (p *Peer) HandleProbe(probe Probe) {
 func (p *Peer) HandleSubscription(subscription ProofSubscription) {
 	if c := p.table.chainsByKey[subscription.Key]; c != nil {
 		f := c.getFollower(p)
-		if f.isSubscribed = subscription.IsActive; f.isSubscribed {
+		if subscription.IsActive {
+			c.subscribe(f)
 			c.queueProof(f)
+		} else {
+			f.isSubscribed = false
 		}
 	}
 }
@@ -170,7 +181,7 @@ func (t *Table) requestProof(c *chain, requiredAt Time) {
 // update that TakeUpdate has returned, before the proofs' barrier.
 func (p *Peer) TakeProofs(proofs []Proof) []Proof {
 	usesBarrier := !mutation.IsActive(mutation.Barrier)
-	if usesBarrier && (!p.queues[queueEnds].isEmpty() || !p.queues[queueCorrections].isEmpty()) {
+	if usesBarrier && !p.queues[queueEnds].isEmpty() {
 		return proofs
 	}
 	blocked := p.dueProofs[:0]
@@ -178,15 +189,12 @@ func (p *Peer) TakeProofs(proofs []Proof) []Proof {
 		f := c.getFollower(p)
 		if usesBarrier && f.outdatedCount > 0 {
 			blocked = append(blocked, c)
-			if f.sentAt < f.requiredAt || f.isSubscribed && f.sentAt < p.table.now-refreshAge {
-				p.releaseQueue(queueLazyCorrections, math.MaxInt)
-			}
 			continue
 		}
 		f.isDue = false
 		if c.provenAt != Never {
 			f.sentAt = c.provenAt
-			proofs = append(proofs, Proof{Key: c.key, ProvenAt: c.provenAt, HeardAt: c.heardAt})
+			proofs = append(proofs, Proof{Key: c.key, ProvenAt: c.provenAt, HeardAt: p.table.getVouchedTime(c)})
 		}
 	}
 	clear(p.dueProofs[len(blocked):])
@@ -211,9 +219,9 @@ func (p *Peer) TakeSubscriptions() []ProofSubscription {
 	return subscriptions
 }
 
-// maintainChains refreshes the chains in use and frees the others. It reports
-// whether a selected chain is stale or its lease has run out.
-func (t *Table) maintainChains() (needsReview bool) {
+// maintainChains refreshes the chains in use and frees the others. It asks for a
+// review if a selected chain has become stale or its lease has run out.
+func (t *Table) maintainChains() {
 	for _, p := range t.peers {
 		if p != nil {
 			p.lastChain = nil
@@ -223,12 +231,18 @@ func (t *Table) maintainChains() (needsReview bool) {
 		if c == nil {
 			continue
 		}
-		c.isStale = c != t.localChain && t.hasStoppedProving(c)
-		needsReview = needsReview || c.selectedCount > 0 && (c.isStale || !t.isLeased(c.heardAt))
+		wasStale := c.isStale
+		if c.isStale = c != t.localChain && t.hasStoppedProving(c); c.selectedCount > 0 {
+			c.needsSelection = c.needsSelection || c.isStale && !wasStale || c.isDraining
+			t.isReviewDue = t.isReviewDue || c.needsSelection || !t.isLeased(c.heardAt)
+			if originTree := t.getTree(c); originTree != nil {
+				originTree.usedAt = t.now
+			}
+		}
 		if c == t.localChain {
 			continue
 		}
-		needsReview = t.reviewLength(c) || needsReview
+		t.reviewLength(c)
 		if t.isFresh(c.heardAt) {
 			t.reviewWaiters(c)
 		} else if len(c.waiters) > 0 && t.now-c.probedAt >= probeInterval {
@@ -244,7 +258,6 @@ func (t *Table) maintainChains() (needsReview bool) {
 		}
 		c.hasNewProof = false
 	}
-	return needsReview
 }
 
 // hasStoppedProving reports whether a chain's next proof is overdue. A pushed proof may wait

@@ -3,27 +3,36 @@ package routing
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 // Export is state-based: a queue holds each record once, and the update is derived
 // from the record's state when it is taken. A slow peer gets only the latest state.
 const (
 	queueEnds        = iota
-	queueCorrections // Withdrawals, and replacements that cannot wait.
-	// queueLazyCorrections has ends that the peer gets sooner from another relay, and
-	// replacements by a shorter chain. Each holds back the proofs of the old chain.
-	queueLazyCorrections
+	queueNews        // Updates of publications that are starting.
+	queueCorrections // Withdrawals and replacements.
 	queueClaims
-	queueLazyClaims // All else that is probably no news to the peer's subscribers.
+	// The lazy queues have what is probably no news to the peer: first ends and corrections, then claims.
+	queueLazyCorrections
+	queueLazyClaims
 	queueCount
 )
 
 const (
+	// newsAge is the age, by its ID, up to which a publication's updates overtake those of a reroute.
+	newsAge = 5 * time.Second
+
+	// A link sends this many redundant updates at once, and regains that credit at spareCreditPerTick.
+	// They speed up the repair of a few routes, and would delay that of many.
+	maxSpareCredit     = 256
+	spareCreditPerTick = 64
+
 	// smallBacklog is the number of lazy updates that the next heartbeat carries, outside a storm.
 	// A larger backlog waits, so that it does not compete with the storm that caused it.
 	smallBacklog = 256
-	// stormNewsCount is the number of starts and ends in one tick above which they are a storm.
-	stormNewsCount = 64
+	// stormChangeCount is the number of starts, ends and reroutes in one tick above which they are a storm.
+	stormChangeCount = 64
 	// backlogPerTick is the rate of a large backlog.
 	backlogPerTick = 1024
 	// A backlog is released after this many ticks without a storm, or after maxWaitTicks.
@@ -81,18 +90,18 @@ func (p *Peer) enqueue(queue int, index Index, c *cell) {
 
 // releaseLazyQueues runs at each tick.
 func (t *Table) releaseLazyQueues() {
-	newsCount := t.statistics.StartCount + t.statistics.CleanEndCount
-	if t.quietTickCount++; newsCount-t.newsCountAtTick > stormNewsCount {
+	if t.quietTickCount++; t.changeCount > stormChangeCount {
 		t.quietTickCount = 0
 	}
 	if t.lateTickAt == t.now {
 		t.quietTickCount = min(t.quietTickCount, correctionQuietTicks-1)
 	}
-	t.newsCountAtTick = newsCount
+	t.changeCount = 0
 	for _, p := range t.peers {
 		if p == nil {
 			continue
 		}
+		p.spareCredit, p.distanceFrameCount = min(p.spareCredit+spareCreditPerTick, maxSpareCredit), 0
 		releaseAfter := func(queue, quietTickCount int) {
 			q := &p.queues[queue]
 			if q.waitedTicks++; q.getLength() <= smallBacklog && t.quietTickCount >= smallBacklogQuietTicks || t.quietTickCount >= quietTickCount || q.waitedTicks >= maxWaitTicks {
@@ -114,16 +123,6 @@ func (p *Peer) releaseQueue(queue, maxCount int) {
 	if count := min(q.getLength(), maxCount); count > max(q.releasedCount, 0) {
 		q.releasedCount = count
 		p.Wake()
-	}
-}
-
-// promoteLazyClaims sends at once the waiting claims on which the peer has come to depend.
-func (p *Peer) promoteLazyClaims() {
-	t, q := p.table, &p.queues[queueLazyClaims]
-	for _, index := range q.indexes[q.head:] {
-		if r := t.getRecord(index); r.chain != 0 && t.getTree(t.chains[r.chain]).hasChild(p) {
-			p.updateExport(index, r, p.getCell(index), true)
-		}
 	}
 }
 

@@ -13,8 +13,7 @@ const (
 )
 
 // considerClaim adopts the peer's claim if it is needed and proven. If only the proof
-// is missing, the record waits for it. A working route is displaced only if it is
-// long and the claim is shorter, so relay IDs never break a tie.
+// is missing, the record waits for it.
 func (p *Peer) considerClaim(index Index, policy probePolicy) {
 	t := p.table
 	r, c := t.getRecord(index), p.getCell(index)
@@ -24,7 +23,8 @@ func (p *Peer) considerClaim(index Index, policy probePolicy) {
 	}
 	claimed := t.chains[id]
 	provenAfter := p.provenAfter
-	if selected := t.chains[r.chain]; selected != nil && (len(selected.hops) <= len(claimed.hops) || !t.isLong(selected)) {
+	selected := t.chains[r.chain]
+	if selected != nil && !t.isBetter(claimed, selected) {
 		if !selected.isStale {
 			return
 		}
@@ -50,11 +50,29 @@ func (p *Peer) considerClaim(index Index, policy probePolicy) {
 	claimed.addWaiter(index, c)
 	// A hidden record will need its gate passed too, and the next relay may have just started
 	// as well. A proof that barely suffices would then cost a second round trip.
-	if isFresh && t.now-t.startedAt >= freshAge && (r.flags&flagShown != 0 || claimed.heardAt >= r.mark) {
+	switch isSettled := t.now-t.startedAt >= freshAge; {
+	case isFresh && isSettled && (r.flags&flagShown != 0 || claimed.heardAt >= r.mark):
 		t.requestProof(claimed, requiredAt)
-	} else if isFresh || policy == probeAtOnce {
+	case !isFresh && policy == probeIfProven:
+	case selected != nil && !selected.isStale && r.flags&flagShown != 0:
+		// The peer's own proof is usually recent enough to replace a working route.
+		t.requestProof(claimed, max(requiredAt, t.lastTickAt-refreshAge/2, claimed.provenAt+1))
+	default:
 		t.requestProof(claimed, max(requiredAt, t.lastTickAt))
 	}
+}
+
+// isBetter reports whether a claim displaces a working route. Relay IDs never break a tie.
+func (t *Table) isBetter(claimed, selected *chain) bool {
+	if claimed.isDraining {
+		return false
+	}
+	if selected.isDraining {
+		if originTree := t.getTree(selected); originTree == nil || originTree.parent == claimed.peer && t.isSettled(originTree) {
+			return true
+		}
+	}
+	return len(claimed.hops) < len(selected.hops) && t.isLong(selected)
 }
 
 func (t *Table) considerAllClaims(index Index) {
@@ -86,6 +104,8 @@ func (t *Table) moveRoute(index Index, selected *chain) {
 	t.setRoute(index, selected)
 	if isLonger {
 		t.markLoss(index)
+	}
+	if isLonger || selected.isStale || selected.isDraining {
 		t.considerAllClaims(index)
 	}
 }
@@ -146,13 +166,14 @@ func (t *Table) setRoute(index Index, selected *chain) {
 		t.config.Listener.HandleReroute(index)
 	}
 	t.updateDisplay(index)
-	if selected != nil && len(selected.hops) == MaxHops {
+	if selected != nil && t.isAtHopLimit(selected) {
 		t.requestShortest(t.insertTree(selected.hops[0]))
 	}
 }
 
 // assignChain changes record.chain. A shown record keeps the lease of its old route.
 func (t *Table) assignChain(r *record, selected *chain) {
+	t.changeCount++
 	if previous := t.chains[r.chain]; previous != nil {
 		previous.selectedCount--
 		t.statistics.RoutedCount--
@@ -170,16 +191,4 @@ func (t *Table) assignChain(r *record, selected *chain) {
 		selected.renewedAt, selected.isStale, selected.isUnfollowed = t.now, false, true
 	}
 	t.statistics.RoutedCount++
-}
-
-// reviewRoutes looks for other routes than stale and long ones, and hides the publications whose lease has run out.
-func (t *Table) reviewRoutes() {
-	for index, r := range t.iterateRouted() {
-		if c := t.chains[r.chain]; c.isStale || c.wasLong {
-			t.considerAllClaims(index)
-		}
-		if !t.isLeased(t.chains[r.chain].heardAt) {
-			t.updateDisplay(index)
-		}
-	}
 }

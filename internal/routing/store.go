@@ -46,15 +46,18 @@ type cell struct {
 	out uint32 // What the peer was last told.
 }
 
-const chainMask = 1<<24 - 1
+const (
+	chainBits = 21
+	chainMask = 1<<chainBits - 1
+)
 
 // Flags of cell.in.
 const (
-	inAlias    = 1 << (24 + iota) // On a v1 link, the claim is not under the plain name.
-	inBound                       // The peer has a link-local index for the record.
-	inRecent                      // The claim arrived after the last loss.
-	inWaiting                     // The record is among the waiters of the claim's chain.
-	inKnowsEnd                    // The peer has sent, or was sent, the end.
+	inAlias    = 1 << (chainBits + iota) // On a v1 link, the claim is not under the plain name.
+	inBound                              // The peer has a link-local index for the record.
+	inRecent                             // The claim arrived after the last loss.
+	inWaiting                            // The record is among the waiters of the claim's chain.
+	inKnowsEnd                           // The peer has sent, or was sent, the end.
 
 	inRefusalShift = 29
 	inRefusalMask  = 7 << inRefusalShift
@@ -62,7 +65,7 @@ const (
 
 // Flags of cell.out.
 const (
-	outAlias    = 1 << (24 + iota)
+	outAlias    = 1 << (chainBits + iota)
 	outBound    // The peer knows the record by its Index.
 	outOutdated // The claim counts in its chain's follower.outdatedCount.
 	outQueued   // The first of queueCount bits: the record is in that queue.

@@ -45,6 +45,7 @@ type Table struct {
 	// previousTickAt precedes the arrival of all input that is handled now, unless a stall was noticed.
 	previousTickAt Time
 	lateTickAt     Time
+	stalledAt      Time // The last event before this relay's last stall.
 	resumedAt      Time // The end of this relay's last stall.
 
 	store
@@ -56,12 +57,14 @@ type Table struct {
 	trees            map[uint64]*tree // By origin.
 	areTreesOutdated bool
 
-	newsCountAtTick uint64
-	quietTickCount  int // Ticks since the last storm.
+	changeCount    int    // Changes of a record's route since the last tick.
+	quietTickCount int    // Ticks since the last storm.
+	minNewsID      uint64 // Publications from this ID on may not have started everywhere yet.
 
 	timedRecords []Index // Records whose display is evaluated again at the next tick.
 	sweepCursor  Index
-	isDraining   bool
+	reviewState
+	drainState
 
 	statistics Statistics
 	events     eventLog
@@ -80,13 +83,15 @@ func NewTable(config Config, now Time) *Table {
 		lastTickAt:     now,
 		previousTickAt: now,
 		lateTickAt:     Never,
+		stalledAt:      Never,
 		resumedAt:      Never,
 		quietTickCount: claimQuietTicks,
 		store:          newStore(),
 		chainTable:     newChainTable(),
 		owners:         map[Index]ownership{},
-		trees:          map[uint64]*tree{config.RelayID: {originID: config.RelayID, depth: 1, shortestRequestedAt: Never}},
+		trees:          map[uint64]*tree{config.RelayID: {originID: config.RelayID, depth: 1, shortestRequestedAt: Never, usedAt: Never}},
 	}
+	t.minNewsID = t.getClockID(now - newsAge)
 	t.refreshLocalProof()
 	return t
 }
@@ -104,7 +109,7 @@ func (t *Table) GetResumeTime() Time { return t.resumedAt }
 // SetTime sets the time of the following events. It must not decrease.
 func (t *Table) SetTime(now Time) {
 	if now-t.lastTickAt > TickInterval+stallThreshold {
-		t.resumedAt = now
+		t.stalledAt, t.resumedAt = t.now, now
 	}
 	t.now = now
 }
@@ -118,27 +123,17 @@ func (t *Table) Tick() {
 	}
 	t.expirePublishers()
 	t.refreshLocalProof()
-	if t.maintainChains() {
-		t.reviewRoutes()
-	}
-	t.reviewTimedRecords()
-	t.sweepRecords()
+	t.minNewsID = t.getClockID(t.now - newsAge)
 	if t.areTreesOutdated {
 		t.reviewTrees()
 	}
+	if t.maintainChains(); t.isReviewDue {
+		t.reviewRecords()
+	}
+	t.reviewTimedRecords()
+	t.sweepRecords()
+	t.advanceDrain()
 	t.releaseLazyQueues()
-}
-
-// Drain ends the local publications and withdraws all other claims for good.
-// Routes are kept, so that frames flow until the peers have moved.
-func (t *Table) Drain() {
-	t.isDraining, t.areTreesOutdated = true, true
-	for _, publisher := range t.publishers {
-		publisher.endAll()
-	}
-	for index := range t.iterateRouted() {
-		t.updateExports(index, true)
-	}
 }
 
 // sweepRecords visits a sixteenth of the table and frees records that are no longer needed.

@@ -18,6 +18,13 @@ const (
 	// maxTreeDepth ends the count to infinity after a relay has gone.
 	maxTreeDepth = MaxHops + 4
 	maxTrees     = 1 << 14
+
+	settleDelay = 50 * time.Millisecond
+
+	// A change is sent at once if its origin has had a route within recordRetention, or with this many others.
+	urgentDistanceCount = 16
+	// maxUrgentDistanceFrames bounds the frames that a link spends on such changes between two ticks.
+	maxUrgentDistanceFrames = 16
 )
 
 // Distance is one entry of a distance vector.
@@ -30,13 +37,17 @@ type Distance struct {
 	IsChild bool
 	// NeedsShortest is set if a route from the origin has just reached MaxHops at some relay.
 	NeedsShortest bool
+	IsDraining    bool // The origin is.
 }
 
 type report struct {
-	cost    uint16
-	depth   uint8
-	isChild bool
-	isDue   bool // The tree is in the peer's dueTrees.
+	cost       uint16
+	depth      uint8
+	isChild    bool
+	isDraining bool
+	isDue      bool // The tree is in the peer's dueTrees.
+	// The next review, or the latest one, checks what the peer has been told.
+	needsExports, isInReview bool
 }
 
 type tree struct {
@@ -46,6 +57,12 @@ type tree struct {
 	parent   *Peer
 	reports  []report // By column.
 
+	isDraining     bool // As reported by the parent.
+	isMarked       bool // The tree is in Table.markedTrees.
+	needsSelection bool
+
+	changedAt           Time
+	usedAt              Time // The last tick at which a route from the origin was selected.
 	shortestRequestedAt Time
 }
 
@@ -62,7 +79,12 @@ func (t *tree) hasChild(p *Peer) bool {
 		return true
 	}
 	r := t.getReport(p)
-	return r.isChild || r.depth == 0
+	return r.isChild || r.depth == 0 && !p.isDraining
+}
+
+// isSettled reports whether a tree's parent is unlikely to be a step of a convergence.
+func (t *Table) isSettled(originTree *tree) bool {
+	return t.lastTickAt-originTree.changedAt >= settleDelay
 }
 
 // getTree returns the tree of a chain's origin, or nil.
@@ -82,7 +104,7 @@ func (t *Table) getTree(c *chain) *tree {
 // routes needs one before any distance has arrived, since claims travel faster.
 func (t *Table) insertTree(originID uint64) *tree {
 	if t.trees[originID] == nil && len(t.trees) < maxTrees {
-		t.trees[originID] = &tree{originID: originID, shortestRequestedAt: Never}
+		t.trees[originID] = &tree{originID: originID, shortestRequestedAt: Never, usedAt: Never}
 	}
 	return t.trees[originID]
 }
@@ -95,21 +117,8 @@ func (p *Peer) SetRoundTrip(roundTrip time.Duration) {
 	}
 }
 
-// HandleDistances applies entries of the peer's distance vector.
-func (p *Peer) HandleDistances(distances []Distance) {
-	t := p.table
-	hasNewChild := false
-	for _, distance := range distances {
-		wasChild := t.trees[distance.OriginID].hasChild(p)
-		p.handleDistance(distance)
-		hasNewChild = hasNewChild || !wasChild && t.trees[distance.OriginID].hasChild(p)
-	}
-	if hasNewChild {
-		p.promoteLazyClaims()
-	}
-}
-
-func (p *Peer) handleDistance(distance Distance) {
+// HandleDistance applies an entry of the peer's distance vector.
+func (p *Peer) HandleDistance(distance Distance) {
 	t := p.table
 	updated := t.trees[distance.OriginID]
 	if updated == nil && (distance.Depth != 0 || distance.NeedsShortest) {
@@ -121,14 +130,22 @@ func (p *Peer) handleDistance(distance Distance) {
 	if distance.NeedsShortest {
 		t.requestShortest(updated)
 	}
-	r := updated.getReport(p)
-	r.cost, r.depth, r.isChild = distance.Cost, distance.Depth, distance.IsChild
+	if distance.OriginID == p.config.ID {
+		p.isDraining = distance.IsDraining
+	}
+	r, wasChild := updated.getReport(p), updated.hasChild(p)
+	r.cost, r.depth, r.isChild, r.isDraining = distance.Cost, distance.Depth, distance.IsChild, distance.IsDraining
+	if !wasChild && updated.hasChild(p) {
+		p.requestExportReview(updated)
+	}
 	t.selectParent(updated)
 }
 
-// TakeDistances appends the entries that have changed for the peer. Most wait for a heartbeat.
+// TakeDistances appends the entries that have changed for the peer. Unless one is urgent, they wait for a heartbeat.
 func (p *Peer) TakeDistances(distances []Distance, isHeartbeat bool) []Distance {
-	if !isHeartbeat && !p.isDistanceUrgent {
+	if p.isDistanceUrgent {
+		p.distanceFrameCount++
+	} else if !isHeartbeat {
 		return distances
 	}
 	p.isDistanceUrgent = false
@@ -136,13 +153,26 @@ func (p *Peer) TakeDistances(distances []Distance, isHeartbeat bool) []Distance 
 		due.getReport(p).isDue = false
 		if current := p.table.trees[due.originID]; current == nil || current == due {
 			distances = append(distances, Distance{
-				OriginID: due.originID, Cost: due.cost, Depth: due.depth, IsChild: due.parent == p,
+				OriginID: due.originID, Cost: due.cost, Depth: due.depth, IsChild: due.parent == p, IsDraining: due.isDraining,
 				NeedsShortest: p.table.now-due.shortestRequestedAt < shortestRequestInterval,
 			})
 		}
 	}
 	p.dueTrees = nil
 	return distances
+}
+
+func (t *Table) queueDistances(due *tree, isUrgent bool) {
+	for _, p := range t.peers {
+		if p == nil {
+			continue
+		}
+		p.queueDistance(due)
+		if (isUrgent || len(p.dueTrees) >= urgentDistanceCount) && p.distanceFrameCount < maxUrgentDistanceFrames {
+			p.isDistanceUrgent = true
+			p.Wake()
+		}
+	}
 }
 
 func (p *Peer) queueDistance(due *tree) {
@@ -173,15 +203,19 @@ func (t *Table) selectParent(updated *tree) {
 	if t.isDraining {
 		parent, cost, depth = nil, 0, 0
 	}
+	if parent != nil {
+		t.setDraining(updated, updated.getReport(parent).isDraining)
+	}
+	isUsed := t.now-updated.usedAt < recordRetention && !updated.isDraining
+	if parent != updated.parent && parent != nil && isUsed {
+		parent.requestExportReview(updated)
+	}
 	if parent != updated.parent || cost != updated.cost || depth != updated.depth {
-		updated.parent, updated.cost, updated.depth = parent, cost, depth
-		for _, p := range t.peers {
-			if p != nil {
-				p.queueDistance(updated)
-			}
-		}
+		updated.parent, updated.cost, updated.depth, updated.changedAt = parent, cost, depth, t.now
+		t.queueDistances(updated, isUsed)
 	}
 	if !isReported && !t.needsShortest(updated) {
+		t.setDraining(updated, false)
 		delete(t.trees, updated.originID)
 	}
 }

@@ -26,6 +26,7 @@ const (
 	typeProbes
 	typeSubscriptions
 	typeDistances
+	typeDrains
 )
 
 // Frame is one control frame. Times are whole microseconds.
@@ -68,10 +69,17 @@ func AppendPayload(buffer []byte, frame *Frame) []byte {
 	buffer = appendItem(buffer, typeSubscriptions, frame.Subscriptions, func(buffer []byte, s routing.ProofSubscription) []byte {
 		return appendFlag(binary.BigEndian.AppendUint64(buffer, s.Key), s.IsActive)
 	})
-	return appendItem(buffer, typeDistances, frame.Distances, func(buffer []byte, distance routing.Distance) []byte {
+	buffer = appendItem(buffer, typeDistances, frame.Distances, func(buffer []byte, distance routing.Distance) []byte {
 		buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, distance.OriginID), uint64(distance.Cost))
 		return appendFlag(appendFlag(binary.AppendUvarint(buffer, uint64(distance.Depth)), distance.IsChild), distance.NeedsShortest)
 	})
+	var drainingPositions []uint64
+	for position, distance := range frame.Distances {
+		if distance.IsDraining {
+			drainingPositions = append(drainingPositions, uint64(position))
+		}
+	}
+	return appendItem(buffer, typeDrains, drainingPositions, binary.AppendUvarint)
 }
 
 func appendFlag(buffer []byte, isSet bool) []byte {
@@ -143,6 +151,12 @@ func (f *Frame) parseItem(itemType uint64, value []byte) error {
 				Depth: uint8(r.ReadUnsigned("depth", math.MaxUint8)), IsChild: r.ReadUnsigned("child flag", 1) == 1,
 				NeedsShortest: r.ReadUnsigned("shortest flag", 1) == 1,
 			})
+		case typeDrains:
+			if position := r.ReadUnsigned("position", MaxFrameBytes); position < uint64(len(f.Distances)) {
+				f.Distances[position].IsDraining = true
+			} else {
+				r.Fail("a drain refers to a distance that does not precede it")
+			}
 		default:
 			return nil
 		}

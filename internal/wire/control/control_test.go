@@ -67,7 +67,7 @@ func TestPayloadMayEndOnlyBetweenItems(t *testing.T) {
 }
 
 func TestUnknownItemsAreSkipped(t *testing.T) {
-	require.Equal(t, exampleFrame, parsePayload(t, []byte(header+"\x05\x01\xff"+"\x06\x00"+examplePayload[len(header):])))
+	require.Equal(t, exampleFrame, parsePayload(t, []byte(header+"\x15\x01\xff"+"\x16\x00"+examplePayload[len(header):])))
 }
 
 func TestMalformedPayloadsAreRefused(t *testing.T) {

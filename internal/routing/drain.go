@@ -1,0 +1,107 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/mutation"
+)
+
+// A draining relay keeps its claims at first. It leaves all trees and flags its own, and
+// each relay moves the routes that pass through it to the claim of its new parent. No
+// route is lost, so nothing has to be withdrawn, probed at its origin, or flooded.
+
+// handoverTimeout is how long a draining relay waits for its peers to move.
+const handoverTimeout = 1500 * time.Millisecond
+
+type drainState struct {
+	isDraining     bool
+	hasWithdrawn   bool
+	drainStartedAt Time
+
+	drainingIDs           []uint64 // The origins of the flagged trees.
+	hasDrainingIDsChanged bool
+}
+
+// Drain ends the local publications and asks the peers to move their routes, and then withdraws
+// all claims for good. Routes are kept, so that frames flow until the peers have moved.
+func (t *Table) Drain() {
+	t.isDraining, t.drainStartedAt = true, t.now
+	for _, publisher := range t.publishers {
+		publisher.endAll()
+	}
+	if mutation.IsActive(mutation.Handover) {
+		t.withdrawAll()
+		return
+	}
+	t.setDraining(t.trees[t.config.RelayID], true)
+	t.reviewTrees()
+}
+
+// IsDraining reports whether Drain has been called.
+func (t *Table) IsDraining() bool { return t.isDraining }
+
+// HasWithdrawn reports whether a drain has withdrawn all claims.
+func (t *Table) HasWithdrawn() bool { return t.hasWithdrawn }
+
+// advanceDrain runs at each tick.
+func (t *Table) advanceDrain() {
+	if t.isDraining && !t.hasWithdrawn && (t.now-t.drainStartedAt >= handoverTimeout || !slices.ContainsFunc(t.chains, (*chain).isFollowed)) {
+		t.withdrawAll()
+	}
+}
+
+// isFollowed reports whether a peer may be using an exported route on the chain. It accepts nil.
+func (c *chain) isFollowed() bool {
+	return c != nil && c.selectedCount > 0 && slices.ContainsFunc(c.followers, func(f follower) bool {
+		return f.isSubscribed && !f.peer.isSuspended
+	})
+}
+
+func (t *Table) withdrawAll() {
+	t.hasWithdrawn = true
+	t.reviewTrees()
+	for index := range t.iterateRouted() {
+		t.updateExports(index, true)
+	}
+}
+
+// getVouchedTime returns the heard time of the proofs that this relay sends for a chain. A
+// draining relay renews no lease, so what is reachable only through it ends within one.
+func (t *Table) getVouchedTime(c *chain) Time {
+	if t.isDraining {
+		return Never
+	}
+	return c.heardAt
+}
+
+func (t *Table) setDraining(flagged *tree, isDraining bool) {
+	if flagged.isDraining == isDraining {
+		return
+	}
+	flagged.isDraining, t.hasDrainingIDsChanged, t.isReviewDue = isDraining, true, true
+	if isDraining {
+		t.drainingIDs = append(t.drainingIDs, flagged.originID)
+	} else {
+		t.drainingIDs = slices.DeleteFunc(t.drainingIDs, func(id uint64) bool { return id == flagged.originID })
+	}
+	t.queueDistances(flagged, true)
+}
+
+func (t *Table) hasDrainingRelay(hops []uint64) bool {
+	return slices.ContainsFunc(t.drainingIDs, func(id uint64) bool { return slices.Contains(hops, id) })
+}
+
+// reviewDraining updates a chain after drainingIDs has changed.
+func (t *Table) reviewDraining(c *chain) {
+	isDraining := t.hasDrainingRelay(c.hops)
+	if isDraining == c.isDraining {
+		return
+	}
+	c.isDraining = isDraining
+	if originTree := t.getTree(c); originTree != nil && !isDraining {
+		t.requestFullReview(originTree)
+	} else {
+		c.needsSelection = true
+	}
+}
