@@ -17,9 +17,9 @@ type evidence struct {
 	version           uint64 // That of the frame, or 0 for a broadcast of foreign origin.
 }
 
-// covers reports whether e is at least as recent as other. Comparing versions spares
+// coversEvidence reports whether e is at least as recent as other. Comparing versions spares
 // a claim the wait for its next frame, at each external relay, when only the errors differ.
-func (e evidence) covers(other evidence) bool {
+func (e evidence) coversEvidence(other evidence) bool {
 	return e.provenAt >= other.provenAt && e.heardAt >= other.heardAt ||
 		other.version != 0 && e.version-other.version < maxVersionDistance
 }
@@ -58,7 +58,7 @@ func (v *verifier) handleEvidenceLocked(chain []uint64, e evidence) (isTooOld bo
 		return false
 	}
 	v.pendingGroup = g
-	if !e.covers(g.applied) {
+	if !e.coversEvidence(g.applied) {
 		return true
 	}
 	if index := l.Table.Insert(v.broadcast.name, v.publication); index != 0 {

@@ -46,7 +46,7 @@ func (l *Link) writeExports(stream transport.SendStream) error {
 			return context.Cause(l.ctx)
 		}
 		var output []byte
-		l.runLocked(func() { output = l.takeExportsLocked() })
+		l.runUnderLock(func() { output = l.takeExportsLocked() })
 		if err := l.writeWithTimeout(stream, output); err != nil {
 			return err
 		}

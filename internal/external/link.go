@@ -8,7 +8,6 @@
 package external
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -17,9 +16,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/transport"
-	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 const (
@@ -135,15 +134,15 @@ func (l *Link) Run(announceOutput transport.SendStream) error {
 	for isLimited := false; ; {
 		select {
 		case <-l.refreshSignal:
-			l.runLocked(l.refreshDirtyNamesLocked)
+			l.runUnderLock(l.refreshDirtyNamesLocked)
 		case <-proofTicks:
-			l.runLocked(func() {
+			l.runUnderLock(func() {
 				l.applyProofsLocked()
 				l.sendProofsLocked()
 			})
 		case <-sweepTicks:
 			wasLimited := isLimited
-			if l.runLocked(func() { isLimited = l.refreshAllLocked() }); isLimited && !wasLimited {
+			if l.runUnderLock(func() { isLimited = l.refreshAllLocked() }); isLimited && !wasLimited {
 				l.OnVerificationLimit()
 			}
 		case <-l.ctx.Done():
@@ -178,8 +177,8 @@ func (l *Link) GetStatisticsLocked() Statistics {
 	return statistics
 }
 
-// runLocked calls action under the lock, unless the link has ended.
-func (l *Link) runLocked(action func()) {
+// runUnderLock calls action under the lock, unless the link has ended.
+func (l *Link) runUnderLock(action func()) {
 	l.Locker.Lock()
 	defer l.Locker.Unlock()
 	if l.ctx.Err() == nil {
@@ -240,65 +239,13 @@ func (l *Link) refreshBroadcastLocked(b *broadcast) {
 	}
 }
 
-// readAnnouncements excludes no hop. moq-relay applies an exclusion once per broadcast,
-// so it would withhold for good a name that it first learned through this relay.
-func (l *Link) readAnnouncements() error {
-	stream, err := l.openRequest(l.ctx, v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{}))
-	if err != nil {
-		return err
-	}
-	reader := v1.NewBatchReader(stream, maxBatchBytes)
-	for consumedBytes := 0; err == nil && l.ctx.Err() == nil; {
-		var data []byte
-		if data, err = reader.ReadBatch(consumedBytes); err == nil {
-			l.runLocked(func() { consumedBytes, err = l.handleAnnounceBytesLocked(data) })
-		}
-	}
-	return errors.Join(err, context.Cause(l.ctx))
-}
-
-func (l *Link) handleAnnounceBytesLocked(data []byte) (consumedBytes int, err error) {
-	var message v1.Announce
-	for {
-		byteCount, err := v1.ParseAnnounce(data[consumedBytes:], &message)
-		switch {
-		case errors.Is(err, v1.ErrIncomplete):
-			return consumedBytes, nil
-		case errors.Is(err, v1.ErrNameLimit):
-		case err != nil:
-			return consumedBytes, err
-		case !bytes.HasPrefix(message.Suffix, []byte(ReservedPrefix)) && !bytes.Contains(message.Suffix, []byte(routing.AliasSeparator)):
-			l.handleAnnounceLocked(message)
-		}
-		consumedBytes += byteCount
-		l.statistics.ReceivedMessageCount++
-		l.statistics.ReceivedBytes += uint64(byteCount)
-	}
-}
-
-func (l *Link) handleAnnounceLocked(message v1.Announce) {
-	b := l.getBroadcastLocked(string(message.Suffix))
-	if b.hint.publication != 0 {
-		b.hint = announcement{}
-		l.hintCount--
-	}
-	if hint, isValid := parseHops(message.Hops); message.Active && isValid && l.hintCount < l.MaxAnnouncements {
-		b.hint = hint
-		l.hintCount++
-	}
-	l.refreshBroadcastLocked(b)
-}
-
 // openRequest opens a bidirectional stream, which is reset when ctx is done, and writes request.
 func (l *Link) openRequest(ctx context.Context, request []byte) (transport.Stream, error) {
 	stream, err := l.Session.OpenStream(ctx)
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() {
-		stream.CancelWrite(transport.CodeCancelled)
-		stream.CancelRead(transport.CodeCancelled)
-	})
+	context.AfterFunc(ctx, func() { forward.ResetStream(stream, transport.CodeCancelled) })
 	stream.SetPriority(transport.PriorityAnnounce)
 	_, err = stream.Write(request)
 	return stream, err

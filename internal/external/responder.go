@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -51,11 +52,10 @@ func (l *Link) HandleSubscribe(stream transport.Stream, request v1.Subscribe) {
 		code := transport.CodeNotFound
 		if r := l.addResponder(request); r != nil {
 			l.writeProofTrack(r, stream, request)
-			l.runLocked(func() { l.removeResponderLocked(r) })
+			l.runUnderLock(func() { l.removeResponderLocked(r) })
 			code = transport.CodeCancelled
 		}
-		stream.CancelWrite(code)
-		stream.CancelRead(code)
+		forward.ResetStream(stream, code)
 	}()
 }
 
@@ -65,7 +65,7 @@ func (l *Link) addResponder(request v1.Subscribe) (added *responder) {
 	if err != nil {
 		return nil
 	}
-	l.runLocked(func() {
+	l.runUnderLock(func() {
 		b := l.broadcasts[request.Broadcast]
 		if b == nil || len(l.responders) >= maxResponderCount {
 			return

@@ -69,11 +69,11 @@ func (l *Link) refreshVerifierLocked(b *broadcast) {
 		b.verifier = &verifier{link: l, broadcast: b, publication: b.hint.publication}
 		b.verifier.ctx, b.verifier.cancel = context.WithCancel(l.ctx)
 		l.verifierCount++
-		go b.verifier.run(b.hint)
+		go b.verifier.maintainClaim(b.hint)
 	}
 }
 
-func (v *verifier) run(hint announcement) {
+func (v *verifier) maintainClaim(hint announcement) {
 	// The first attempt spares the query if the hint shows a route that can be verified.
 	var err error
 	if hint.isFromMesh() && !slices.Contains(hint.relays, v.link.Table.GetRelayID()) {
@@ -84,15 +84,15 @@ func (v *verifier) run(hint announcement) {
 			retryDelay = minRetryDelay
 			continue
 		}
-		v.runLocked(v.withdrawClaimLocked)
+		v.runUnderLock(v.withdrawClaimLocked)
 		sleepWithContext(v.ctx, retryDelay)
 		retryDelay = min(2*retryDelay, maxRetryDelay)
 	}
 }
 
-// runLocked calls action under the lock, unless the verifier has been cancelled.
-func (v *verifier) runLocked(action func()) {
-	v.link.runLocked(func() {
+// runUnderLock calls action under the lock, unless the verifier has been cancelled.
+func (v *verifier) runUnderLock(action func()) {
+	v.link.runUnderLock(func() {
 		if v.ctx.Err() == nil {
 			action()
 		}
@@ -100,7 +100,7 @@ func (v *verifier) runLocked(action func()) {
 }
 
 func (v *verifier) getTime() (now routing.Time) {
-	v.link.runLocked(func() { now = v.link.Table.GetTime() })
+	v.link.runUnderLock(func() { now = v.link.Table.GetTime() })
 	return now
 }
 
@@ -116,7 +116,7 @@ func (v *verifier) verifyCurrentRoute() error {
 	}
 	// No relay on the route answers a proof track, so the external relay is believed.
 	delay := queryInterval
-	v.runLocked(func() {
+	v.runUnderLock(func() {
 		if v.handleEvidenceLocked(route.relays, evidence{provenAt: sentAt, heardAt: sentAt}) {
 			delay = minRetryDelay
 		}
@@ -153,7 +153,7 @@ func (v *verifier) followProofTrack(route announcement) error {
 	defer timeout.Stop()
 	// The subscription arrives after it is sent, so times that count from here are never too late.
 	subscribedAt := v.getTime()
-	group, err := v.subscribe(ctx)
+	group, err := v.openProofTrack(ctx)
 	for frameCount := 0; err == nil; frameCount++ {
 		var payload []byte
 		if payload, err = v1.ReadFrame(group, maxFrameBytes); err != nil {
@@ -166,7 +166,7 @@ func (v *verifier) followProofTrack(route announcement) error {
 		if f, err = parseFrame(payload); err != nil {
 			break
 		}
-		v.runLocked(func() {
+		v.runUnderLock(func() {
 			switch f.kind {
 			case frameEnded:
 				v.endPublicationLocked()
@@ -186,8 +186,8 @@ func (v *verifier) followProofTrack(route announcement) error {
 	return fmt.Errorf("proof track: %w", err)
 }
 
-// subscribe returns the first group of a new proof track. Both end when ctx is done.
-func (v *verifier) subscribe(ctx context.Context) (transport.ReceiveStream, error) {
+// openProofTrack returns the first group of a new proof track. Both end when ctx is done.
+func (v *verifier) openProofTrack(ctx context.Context) (transport.ReceiveStream, error) {
 	l := v.link
 	id, groups := firstProofSubscribeID+l.proofReceivers.count.Add(1), make(chan transport.ReceiveStream, 1)
 	l.proofReceivers.byID.Store(id, proofReceiver{ctx, groups})

@@ -110,7 +110,7 @@ func (t *track) openGroupLocked(sequence uint64) *group {
 	for _, d := range t.downstreams {
 		d.offerGroupLocked(g)
 	}
-	t.evictLocked(g.activityTime)
+	t.evictGroupsLocked(g.activityTime)
 	return g
 }
 
@@ -130,7 +130,7 @@ func (t *track) writeGroupLocked(g *group, offset int, data []byte) error {
 	now := time.Now()
 	g.activityTime, t.cache.lastWriteTime = now, now
 	t.retry = retryState{}
-	if t.evictLocked(now); g.state == groupOpen {
+	if t.evictGroupsLocked(now); g.state == groupOpen {
 		g.data = append(g.data, data...)
 		t.addCachedBytesLocked(len(data))
 		t.notifyWritersLocked(g)
@@ -152,7 +152,7 @@ func (t *track) abandonGroupLocked(g *group, code transport.ErrorCode) {
 	g.data = nil
 	for _, d := range t.downstreams {
 		if w := d.findWriterLocked(g); w != nil {
-			w.cancelLocked(code)
+			w.cancelStreamLocked(code)
 		}
 	}
 }
@@ -160,13 +160,13 @@ func (t *track) abandonGroupLocked(g *group, code transport.ErrorCode) {
 func (t *track) notifyWritersLocked(g *group) {
 	for _, d := range t.downstreams {
 		if w := d.findWriterLocked(g); w != nil {
-			w.scheduleLocked()
+			w.scheduleWriteLocked()
 		}
 	}
 }
 
-// evictLocked applies the cache limits. The newest group stays, but loses its start if it alone exceeds them.
-func (t *track) evictLocked(now time.Time) {
+// evictGroupsLocked applies the cache limits. The newest group stays, but loses its start if it alone exceeds them.
+func (t *track) evictGroupsLocked(now time.Time) {
 	c := &t.cache
 	maxBytes := maxTrackBytes
 	if f := t.broadcast.forwarder; f.cachedBytes.Load() > f.MaxCacheBytes {
@@ -184,7 +184,7 @@ func (t *track) evictLocked(now time.Time) {
 		t.trimGroupLocked(g, c.byteCount-maxBytes*3/4)
 		for _, d := range t.downstreams {
 			if w := d.findWriterLocked(g); w != nil && w.offset < g.trimmedBytes {
-				w.cancelLocked(transport.CodeReaderTooSlow)
+				w.cancelStreamLocked(transport.CodeReaderTooSlow)
 			}
 		}
 	}

@@ -55,7 +55,7 @@ func (d *downstream) handleReadError(err error) {
 	b := d.track.broadcast
 	b.mutex.Lock()
 	d.recordInterruptionLocked(err)
-	d.resetLocked(code)
+	d.resetSubscriptionLocked(code)
 	b.mutex.Unlock()
 	d.session.subscriptionCount.Add(-1)
 	if d.session.config.IsRelay {
@@ -78,8 +78,8 @@ func (d *downstream) recordInterruptionLocked(err error) {
 	}
 }
 
-// acceptLocked sends SUBSCRIBE_OK and the cached groups that the subscriber asked for.
-func (d *downstream) acceptLocked() {
+// acceptSubscriptionLocked sends SUBSCRIBE_OK and the cached groups that the subscriber asked for.
+func (d *downstream) acceptSubscriptionLocked() {
 	if d.isAccepted {
 		return
 	}
@@ -93,7 +93,7 @@ func (d *downstream) acceptLocked() {
 		}
 		d.minSequence = d.startGroup - 1
 	}
-	d.track.broadcast.forwarder.executor.submit(d.sendOK)
+	d.track.broadcast.forwarder.executor.submitTask(d.sendOK)
 	for _, g := range groups {
 		d.offerGroupLocked(g)
 	}
@@ -123,7 +123,7 @@ func (d *downstream) offerGroupLocked(g *group) {
 	}
 	w := &groupWriter{downstream: d, group: g, pendingSince: time.Now()}
 	d.writers = append(d.writers, w)
-	w.scheduleLocked()
+	w.scheduleWriteLocked()
 }
 
 // cancelLaggingWritersLocked keeps a slow client within maxClientLag of the newest group, although the cache is longer.
@@ -131,7 +131,7 @@ func (d *downstream) cancelLaggingWritersLocked() {
 	limit := time.Now().Add(-maxClientLag)
 	for _, w := range slices.Backward(d.writers) {
 		if (w.isRunning || w.stream == nil) && w.pendingSince.Before(limit) && w.group.activityTime.Before(limit) {
-			w.cancelLocked(transport.CodeGroupTooOld)
+			w.cancelStreamLocked(transport.CodeGroupTooOld)
 		}
 	}
 }
@@ -151,14 +151,14 @@ func (d *downstream) removeWriterLocked(w *groupWriter) {
 	d.writers = slices.Delete(d.writers, index, index+1)
 	if len(d.writers) == 0 && d.track.isFinished && !d.isRemoved {
 		// Subscribers discard groups that arrive after the FIN.
-		d.track.broadcast.runAfter(teardownDelay, d.finishLocked)
+		d.track.broadcast.runAfter(teardownDelay, d.finishSubscriptionLocked)
 	}
 }
 
-// finishLocked sends FIN, after the complete groups if the subscriber reads them within maxClientLag.
-func (d *downstream) finishLocked() {
+// finishSubscriptionLocked sends FIN, after the complete groups if the subscriber reads them within maxClientLag.
+func (d *downstream) finishSubscriptionLocked() {
 	if len(d.writers) == 0 {
-		d.removeLocked(func() {
+		d.removeSubscriptionLocked(func() {
 			d.sendOK()
 			_ = d.stream.Close()
 			d.stream.CancelRead(transport.CodeCancelled)
@@ -167,24 +167,24 @@ func (d *downstream) finishLocked() {
 	}
 	for _, w := range slices.Backward(d.writers) {
 		if w.group.state == groupOpen {
-			w.cancelLocked(transport.CodeCancelled)
+			w.cancelStreamLocked(transport.CodeCancelled)
 		}
 	}
-	d.track.broadcast.runAfter(maxClientLag, func() { d.resetLocked(transport.CodeReaderTooSlow) })
+	d.track.broadcast.runAfter(maxClientLag, func() { d.resetSubscriptionLocked(transport.CodeReaderTooSlow) })
 }
 
-func (d *downstream) resetLocked(code transport.ErrorCode) {
-	d.removeLocked(func() { ResetStream(d.stream, code) })
+func (d *downstream) resetSubscriptionLocked(code transport.ErrorCode) {
+	d.removeSubscriptionLocked(func() { ResetStream(d.stream, code) })
 	for _, w := range slices.Backward(d.writers) {
-		w.cancelLocked(code)
+		w.cancelStreamLocked(code)
 	}
 }
 
-// removeLocked removes d from its track and submits closeStream, unless d was removed before.
-func (d *downstream) removeLocked(closeStream func()) {
+// removeSubscriptionLocked removes d from its track and submits closeStream, unless d was removed before.
+func (d *downstream) removeSubscriptionLocked(closeStream func()) {
 	if !d.isRemoved {
 		d.isRemoved = true
 		d.track.removeDownstreamLocked(d)
-		d.track.broadcast.forwarder.executor.submit(closeStream)
+		d.track.broadcast.forwarder.executor.submitTask(closeStream)
 	}
 }

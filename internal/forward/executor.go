@@ -14,7 +14,7 @@ type executor struct {
 	isWorkerStarting bool
 }
 
-func (e *executor) submit(task func()) {
+func (e *executor) submitTask(task func()) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.tasks = append(e.tasks, task)

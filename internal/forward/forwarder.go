@@ -74,7 +74,7 @@ func (f *Forwarder) HandleRouteChange(name string) {
 	b := f.broadcasts[name]
 	f.mutex.Unlock()
 	if b != nil && !b.isRefreshScheduled.Swap(true) {
-		f.executor.submit(func() {
+		f.executor.submitTask(func() {
 			b.mutex.Lock()
 			defer b.mutex.Unlock()
 			b.isRefreshScheduled.Store(false)
@@ -133,11 +133,6 @@ func (f *Forwarder) CountReceivedFrames() uint64 {
 	return f.receivedFrameCount.Load()
 }
 
-// GetCachedBytes returns the size of all cached groups.
-func (f *Forwarder) GetCachedBytes() int64 {
-	return f.cachedBytes.Load()
-}
-
 // lockBroadcast returns the broadcast of name, locked and with its current route.
 // The caller adds a track or calls releaseIfUnusedLocked.
 func (f *Forwarder) lockBroadcast(name string) *broadcast {
@@ -159,10 +154,4 @@ func (f *Forwarder) lockBroadcast(name string) *broadcast {
 		}
 		b.mutex.Unlock()
 	}
-}
-
-// ResetStream cancels both directions of stream.
-func ResetStream(stream transport.Stream, code transport.ErrorCode) {
-	stream.CancelWrite(code)
-	stream.CancelRead(code)
 }

@@ -146,7 +146,7 @@ func TestSubscriberThatNeverReadsDelaysNobody(t *testing.T) {
 		sendSubscribe(t, client, 0, v1.Options{})
 		recorder := viewer.startRecorder()
 		advanceTime(20 * time.Second)
-		assert.Less(t, relay.GetCachedBytes(), int64(frameBytes*(cacheDuration+2500*time.Millisecond)/frameInterval))
+		assert.Less(t, relay.cachedBytes.Load(), int64(frameBytes*(cacheDuration+2500*time.Millisecond)/frameInterval))
 		requireEveryFrame(t, source, 0, recorder)
 
 		// Once it reads, it skips from its first groups to recent ones.
@@ -169,7 +169,7 @@ func TestEndlessGroupStaysWithinTheByteLimit(t *testing.T) {
 		publisher = newPublisher(t, func(_ context.Context, track *TrackWriter) error {
 			for range frameCount {
 				assert.NoError(t, track.WriteFrame(make([]byte, frameBytes)))
-				assert.LessOrEqual(t, publisher.GetCachedBytes(), int64(maxTrackBytes+frameBytes+4))
+				assert.LessOrEqual(t, publisher.cachedBytes.Load(), int64(maxTrackBytes+frameBytes+4))
 			}
 			return nil
 		})
@@ -208,7 +208,7 @@ func TestFullCacheTrimsOnlyTheTracksAboveTheirShare(t *testing.T) {
 			advanceTime(3 * time.Second)
 			assert.Len(t, recorder.getFrames(), smallFrameCount)
 		}
-		assert.Less(t, publisher.GetCachedBytes(), int64(2*maxCacheBytes))
+		assert.Less(t, publisher.cachedBytes.Load(), int64(2*maxCacheBytes))
 	})
 }
 

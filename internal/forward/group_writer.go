@@ -25,20 +25,20 @@ type groupWriter struct {
 	resetCode    transport.ErrorCode
 }
 
-// scheduleLocked makes sure that the new data or state of the group will be sent.
-func (w *groupWriter) scheduleLocked() {
+// scheduleWriteLocked makes sure that the new data or state of the group will be sent.
+func (w *groupWriter) scheduleWriteLocked() {
 	d := w.downstream
 	executor := &d.track.broadcast.forwarder.executor
 	switch {
 	case w.isRunning:
 	case w.stream != nil:
 		w.isRunning, w.pendingSince = true, time.Now()
-		executor.submit(func() { w.writeAvailable(nil) })
+		executor.submitTask(func() { w.writeAvailable(nil) })
 	case d.cancelOpen == nil:
 		w.isRunning = true
 		ctx, cancel := context.WithCancel(context.Background())
 		d.cancelOpen = cancel
-		executor.submit(func() { w.openStream(ctx) })
+		executor.submitTask(func() { w.openStream(ctx) })
 	}
 }
 
@@ -50,12 +50,12 @@ func (w *groupWriter) openStream(ctx context.Context) {
 	d.cancelOpen()
 	d.cancelOpen = nil
 	if err != nil {
-		w.cancelLocked(transport.CodeCancelled)
+		w.cancelStreamLocked(transport.CodeCancelled)
 	} else {
 		w.stream = stream
 	}
 	if index := slices.IndexFunc(d.writers, func(next *groupWriter) bool { return next.stream == nil }); index >= 0 {
-		d.writers[index].scheduleLocked()
+		d.writers[index].scheduleWriteLocked()
 	}
 	isRemoved := w.isRemoved
 	mutex.Unlock()
@@ -80,7 +80,7 @@ func (w *groupWriter) writeAvailable(header []byte) {
 			w.isRunning = false
 			if g.state == groupComplete {
 				w.downstream.removeWriterLocked(w)
-				w.downstream.track.broadcast.forwarder.executor.submit(func() { _ = w.stream.Close() })
+				w.downstream.track.broadcast.forwarder.executor.submitTask(func() { _ = w.stream.Close() })
 			}
 			return
 		}
@@ -95,7 +95,7 @@ func (w *groupWriter) writeAvailable(header []byte) {
 		mutex.Lock()
 		w.offset += byteCount
 		if err != nil {
-			w.cancelLocked(transport.CodeCancelled)
+			w.cancelStreamLocked(transport.CodeCancelled)
 		}
 	}
 }
@@ -103,12 +103,12 @@ func (w *groupWriter) writeAvailable(header []byte) {
 // lowerPriorityLocked lets a newer group overtake a group that is waiting for the network.
 func (w *groupWriter) lowerPriorityLocked() {
 	if stream := w.stream; stream != nil && w.offset < w.group.getEndOffset() {
-		w.downstream.track.broadcast.forwarder.executor.submit(func() { stream.SetPriority(transport.PriorityMedia + 1) })
+		w.downstream.track.broadcast.forwarder.executor.submitTask(func() { stream.SetPriority(transport.PriorityMedia + 1) })
 	}
 }
 
-// cancelLocked resets the stream, which also interrupts a blocked write.
-func (w *groupWriter) cancelLocked(code transport.ErrorCode) {
+// cancelStreamLocked resets the stream, which also interrupts a blocked write.
+func (w *groupWriter) cancelStreamLocked(code transport.ErrorCode) {
 	if w.isRemoved {
 		return
 	}
@@ -116,7 +116,7 @@ func (w *groupWriter) cancelLocked(code transport.ErrorCode) {
 	w.resetCode = code
 	d.removeWriterLocked(w)
 	if stream := w.stream; stream != nil {
-		d.track.broadcast.forwarder.executor.submit(func() { stream.CancelWrite(code) })
+		d.track.broadcast.forwarder.executor.submitTask(func() { stream.CancelWrite(code) })
 	} else if w.isRunning && d.cancelOpen != nil {
 		d.cancelOpen()
 	}

@@ -108,7 +108,7 @@ func (n *node) requireIdle() {
 	n.routeMutex.Lock()
 	defer n.routeMutex.Unlock()
 	require.Empty(n.t, n.watchedNames)
-	require.Zero(n.t, n.GetCachedBytes())
+	require.Zero(n.t, n.cachedBytes.Load())
 	require.Zero(n.t, n.CountPeerSubscriptions())
 	for _, session := range n.sessions {
 		require.Zero(n.t, session.CountSubscriptions())

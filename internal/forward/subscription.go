@@ -63,8 +63,8 @@ func (s *Subscription) Close() {
 	s.isCancelled.Store(true)
 	s.track.broadcast.mutex.Lock()
 	defer s.track.broadcast.mutex.Unlock()
-	s.track.current.unsubscribe()
-	s.track.closeLocked(context.Canceled)
+	s.track.current.markDeparture()
+	s.track.closeTrackLocked(context.Canceled)
 }
 
 // deliverFrames passes the complete frames of g that are new to the handler.

@@ -1,7 +1,6 @@
 package forward
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -19,9 +18,6 @@ type retryState struct {
 	delay    time.Duration // After the latest failure.
 	deadline time.Time
 }
-
-// ErrBroadcastEnded means that the publication ended, was replaced or has no route.
-var ErrBroadcastEnded = errors.New("broadcast is not announced")
 
 // track connects one source, of one publication, to its subscribers.
 type track struct {
@@ -59,12 +55,12 @@ func (t *track) followRouteLocked() {
 	route := t.broadcast.route
 	if route.State == RouteAbsent || route.PublicationID != t.publicationID {
 		t.stopAdmittingLocked()
-		t.endLocked(ErrBroadcastEnded, teardownDelay)
+		t.endTrackLocked(ErrBroadcastEnded, teardownDelay)
 		return
 	}
 	for _, d := range slices.Backward(t.downstreams) {
 		if t.broadcast.isRoutedThroughLocked(d.session) {
-			d.resetLocked(transport.CodeNoRoute)
+			d.resetSubscriptionLocked(transport.CodeNoRoute)
 		}
 	}
 	t.connectSourceLocked()
@@ -86,7 +82,7 @@ func (t *track) replaceUpstreamLocked(session *Session) {
 	if t.current.isAcceptedLocked() {
 		t.current, t.previous = t.previous, t.current
 	}
-	t.current.release()
+	t.current.releaseSubscription()
 	t.current = t.startUpstreamLocked(session)
 }
 
@@ -100,7 +96,7 @@ func (t *track) isSourceReadyLocked() bool {
 func (t *track) acceptDownstreamsLocked() {
 	if t.isSourceReadyLocked() {
 		for _, d := range t.downstreams {
-			d.acceptLocked()
+			d.acceptSubscriptionLocked()
 		}
 	}
 }
@@ -126,10 +122,10 @@ func (t *track) addDownstreamLocked(d *downstream) {
 		t.connectSourceLocked()
 	}
 	if t.isSourceReadyLocked() {
-		d.acceptLocked()
+		d.acceptSubscriptionLocked()
 	}
 	if t.isFinished {
-		d.finishLocked()
+		d.finishSubscriptionLocked()
 	}
 }
 
@@ -143,26 +139,6 @@ func (t *track) removeDownstreamLocked(d *downstream) {
 	}
 }
 
-// startIdleTimerLocked closes the track unless a subscriber arrives. An interruption
-// travels up the route as a reset, and only the origin waits for the whole cacheDuration.
-func (t *track) startIdleTimerLocked() {
-	resumeDeadline := t.interruptionTime.Add(cacheDuration)
-	deadline := t.reconnectDeadline
-	if t.isAtOrigin() {
-		deadline = resumeDeadline
-	}
-	var timer *time.Timer
-	timer = t.broadcast.runAfter(max(teardownDelay, time.Until(deadline)), func() {
-		if t.idleTimer == timer && len(t.downstreams) == 0 && !t.isEnding {
-			if !time.Now().Before(resumeDeadline) {
-				t.current.unsubscribe()
-			}
-			t.closeLocked(nil)
-		}
-	})
-	t.idleTimer = timer
-}
-
 // handleUpstreamAcceptedLocked handles SUBSCRIBE_OK. startGroup is the start group option
 // of the first group that u will deliver, or 0 if that is unknown.
 func (t *track) handleUpstreamAcceptedLocked(u *upstream, startGroup uint64) {
@@ -171,7 +147,7 @@ func (t *track) handleUpstreamAcceptedLocked(u *upstream, startGroup uint64) {
 		c.startGroup = startGroup
 	}
 	if u == t.current {
-		t.previous.release()
+		t.previous.releaseSubscription()
 		t.previous = nil
 		t.acceptDownstreamsLocked()
 	}
@@ -183,7 +159,7 @@ func (t *track) handleUpstreamEndLocked(u *upstream, err error) {
 	case u != t.current || t.isEnding:
 	case err == nil && u.session.config.IsRelay:
 		// A relay has delayed its FIN already, so the delay does not add up along the route.
-		t.endLocked(nil, teardownDelay-time.Since(t.cache.lastWriteTime))
+		t.endTrackLocked(nil, teardownDelay-time.Since(t.cache.lastWriteTime))
 	case err != nil && u.session.config.IsRelay && IsRouteFailure(err):
 		t.retryUpstreamLocked(err)
 	default:
@@ -194,9 +170,9 @@ func (t *track) handleUpstreamEndLocked(u *upstream, err error) {
 // handleSourceEndLocked passes on the end of the track, at once if it is a refusal.
 func (t *track) handleSourceEndLocked(err error) {
 	if err != nil && len(t.cache.groups) == 0 && !t.isEnding {
-		t.closeLocked(err)
+		t.closeTrackLocked(err)
 	} else {
-		t.endLocked(err, teardownDelay)
+		t.endTrackLocked(err, teardownDelay)
 	}
 }
 
@@ -209,7 +185,7 @@ func (t *track) retryUpstreamLocked(err error) {
 		t.handleSourceEndLocked(err)
 		return
 	}
-	t.current.release()
+	t.current.releaseSubscription()
 	t.current = nil
 	t.retry.delay = min(max(2*t.retry.delay, firstRetryDelay), maxRetryDelay)
 	t.broadcast.runAfter(t.retry.delay, func() {
@@ -217,98 +193,4 @@ func (t *track) retryUpstreamLocked(err error) {
 			t.connectSourceLocked()
 		}
 	})
-}
-
-// endLocked stops following the route, and closes the track after delay. Frames flow until
-// then. err is nil for a complete track, which its origin keeps for subscribers that resume.
-func (t *track) endLocked(err error, delay time.Duration) {
-	if t.isEnding {
-		return
-	}
-	t.markEndingLocked()
-	isRetained := err == nil && t.isAtOrigin()
-	if !isRetained {
-		t.stopAdmittingLocked()
-	}
-	deadline := time.Now().Add(maxClientLag)
-	var closeWhenDrained func()
-	closeWhenDrained = func() {
-		switch {
-		case err == nil && t.readerCount > 0 && time.Now().Before(deadline):
-			t.broadcast.runAfter(teardownDelay, closeWhenDrained)
-		case isRetained:
-			t.finishLocked(nil)
-			t.broadcast.runAfter(cacheDuration, func() { t.closeLocked(nil) })
-		default:
-			t.closeLocked(err)
-		}
-	}
-	t.broadcast.runAfter(delay, closeWhenDrained)
-}
-
-func (t *track) markEndingLocked() {
-	t.isEnding = true
-	if t.writer != nil {
-		t.writer.finishGroupLocked()
-	}
-}
-
-func (t *track) stopAdmittingLocked() {
-	if t.broadcast.tracks[t.key] == t {
-		delete(t.broadcast.tracks, t.key)
-	}
-}
-
-// finishLocked releases the source and ends the subscriptions, with FIN if err is nil.
-func (t *track) finishLocked(err error) {
-	if t.isFinished {
-		return
-	}
-	t.markEndingLocked()
-	t.isFinished = true
-	t.current.release()
-	t.previous.release()
-	if t.writer != nil {
-		t.writer.cancel()
-	}
-	for _, d := range slices.Backward(t.downstreams) {
-		if err == nil {
-			d.finishLocked()
-		} else {
-			d.resetLocked(getResetCode(err))
-		}
-	}
-	if subscription := t.key.subscription; subscription != nil {
-		t.broadcast.forwarder.executor.submit(func() { subscription.deliverEnd(err) })
-	}
-}
-
-// closeLocked finishes the track and releases its cache.
-func (t *track) closeLocked(err error) {
-	if t.isClosed {
-		return
-	}
-	t.isClosed = true
-	t.stopAdmittingLocked()
-	t.finishLocked(err)
-	t.broadcast.forwarder.cachedBytes.Add(-int64(t.cache.byteCount))
-	t.cache = cache{}
-	t.broadcast.trackCount--
-	t.broadcast.forwarder.trackCount.Add(-1)
-	t.broadcast.releaseIfUnusedLocked()
-}
-
-// getResetCode returns the code that passes err on to a subscriber.
-func getResetCode(err error) transport.ErrorCode {
-	if reset, ok := errors.AsType[*transport.Error](err); ok && !reset.IsSession {
-		return reset.Code
-	}
-	return transport.CodeNoRoute
-}
-
-// IsRouteFailure reports whether err comes from the route and not from the
-// publisher, so that another attempt or another route can succeed.
-func IsRouteFailure(err error) bool {
-	code := getResetCode(err)
-	return code == transport.CodeNoRoute || code == transport.CodeSourceDropped || code == transport.CodeClosed
 }

@@ -23,7 +23,7 @@ type upstream struct {
 	session    *Session
 	id         uint64
 	startGroup uint64
-	ctx        context.Context // Cancelled by release.
+	ctx        context.Context // Cancelled by releaseSubscription.
 	cancel     context.CancelCauseFunc
 	accepted   chan struct{} // Closed after acceptTime is set.
 	acceptTime time.Time
@@ -41,7 +41,7 @@ func (t *track) startUpstreamLocked(session *Session) *upstream {
 	}
 	session.addUpstream(u)
 	go func() {
-		if stream, err := u.subscribe(); err != nil {
+		if stream, err := u.openSubscription(); err != nil {
 			u.reportEnd(err)
 		} else {
 			go u.waitForEnd(stream) // Opening has grown this goroutine's stack.
@@ -55,17 +55,17 @@ func (u *upstream) isAcceptedLocked() bool {
 	return u != nil && !u.acceptTime.IsZero()
 }
 
-// release resets the subscription and its group streams. A reset tells the
+// releaseSubscription resets the subscription and its group streams. A reset tells the
 // remote relay that the track may be resumed on another route. u may be nil.
-func (u *upstream) release() {
+func (u *upstream) releaseSubscription() {
 	if u != nil {
 		u.cancel(nil)
 		u.session.removeUpstream(u)
 	}
 }
 
-// unsubscribe makes an accepted subscription end with FIN instead. It must precede release. u may be nil.
-func (u *upstream) unsubscribe() {
+// markDeparture makes an accepted subscription end with FIN instead. It must precede releaseSubscription. u may be nil.
+func (u *upstream) markDeparture() {
 	if u.isAcceptedLocked() {
 		u.cancel(errUnsubscribed)
 	}
@@ -80,8 +80,8 @@ func (u *upstream) closeStream(stream transport.Stream) {
 	stream.CancelRead(transport.CodeCancelled)
 }
 
-// subscribe sends SUBSCRIBE and waits for SUBSCRIBE_OK.
-func (u *upstream) subscribe() (transport.Stream, error) {
+// openSubscription sends SUBSCRIBE and waits for SUBSCRIBE_OK.
+func (u *upstream) openSubscription() (transport.Stream, error) {
 	t := u.track
 	path, isUnderRoot := v1.CutPrefix(t.broadcast.name, u.session.config.Root)
 	if !isUnderRoot {
@@ -175,7 +175,7 @@ func (u *upstream) beginGroup(sequence uint64) *group {
 	} else if sequence+1 < u.startGroup && time.Since(t.cache.lastWriteTime) > cacheDuration {
 		// The group is neither requested nor recent. A relay that lags sends one too, but
 		// a publisher starts again only after its origin has waited for cacheDuration.
-		t.closeLocked(errRenumbered)
+		t.closeTrackLocked(errRenumbered)
 	}
 	return g
 }
@@ -212,7 +212,7 @@ func (u *upstream) storeBatch(g *group, offset int, batch []byte) (needsMore boo
 		return false
 	}
 	if err := t.writeGroupLocked(g, offset, batch); err != nil {
-		t.closeLocked(err)
+		t.closeTrackLocked(err)
 		return false
 	}
 	return true

@@ -234,9 +234,9 @@ func TestAuxiliaryStreamsLeaveSessionOpen(t *testing.T) {
 		header   []byte
 		expected string
 	}{
-		{v1.AppendFetch([]byte{v1.StreamFetch}, v1.Fetch{Broadcast: "x"}), describeReset(transport.CodeCancelled)},
+		{[]byte{v1.StreamFetch, 5, 1, 'x', 0, 0, 0}, describeReset(transport.CodeCancelled)},
 		{[]byte{v1.StreamProbe}, io.EOF.Error()},
-		{v1.AppendGoaway([]byte{v1.StreamGoaway}, v1.Goaway{}), io.EOF.Error()},
+		{[]byte{v1.StreamGoaway, 1, 0}, io.EOF.Error()},
 		{[]byte{0x3f}, describeReset(transport.CodeCancelled)},
 		{[]byte{v1.StreamSubscribe, 1, 0}, describeReset(transport.CodeDecodingFailed)},
 		{[]byte{v1.StreamSubscribe}, describeReset(transport.CodeTimeout)},

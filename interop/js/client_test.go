@@ -71,7 +71,7 @@ func (m *mesh) startClient(kind clientKind, role string, target *relay, url stri
 	command.Env, command.Stdout = environment, &started.output
 	started.input, err = command.StdinPipe()
 	require.NoError(t, err)
-	startProcess(t, role+" "+kind.getName(), command, started.input.Close)
+	testsupport.StartProcess(t, command, started.input.Close)
 	return started
 }
 

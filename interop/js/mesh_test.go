@@ -6,8 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
-	"strings"
 	"testing"
 	"time"
 
@@ -29,22 +27,6 @@ func TestMain(m *testing.M) {
 func waitUntil(t *testing.T, check func(c *assert.CollectT)) {
 	t.Helper()
 	require.EventuallyWithT(t, check, waitTimeout, 50*time.Millisecond)
-}
-
-// startProcess starts command, calls stop at the end of the test, and prints its log if the test has failed.
-func startProcess(t *testing.T, name string, command *exec.Cmd, stop func() error) *testsupport.OutputBuffer {
-	log := &testsupport.OutputBuffer{}
-	command.Stderr = log
-	require.NoError(t, command.Start())
-	t.Cleanup(func() {
-		_ = stop() // The test may have stopped it already.
-		defer time.AfterFunc(waitTimeout, func() { _ = command.Process.Kill() }).Stop()
-		_ = command.Wait()
-		if text := log.String(); t.Failed() {
-			t.Logf("log of %s:\n%s", name, text[max(0, len(text)-3000):])
-		}
-	})
-	return log
 }
 
 // mesh starts relays with --dev, or with a CA and a token key from the command line tools.
@@ -77,9 +59,7 @@ func (m *mesh) buildCommand(arguments ...string) *exec.Cmd {
 }
 
 func (m *mesh) runCommand(arguments ...string) string {
-	output, err := m.buildCommand(arguments...).CombinedOutput()
-	require.NoError(m.t, err, "%s", output)
-	return strings.TrimSpace(string(output))
+	return testsupport.RunCommand(m.t, m.buildCommand(arguments...), 0)
 }
 
 func (m *mesh) startRelay(name, protocol string, peers ...*relay) *relay {
@@ -96,15 +76,9 @@ func (m *mesh) startRelay(name, protocol string, peers ...*relay) *relay {
 		started.certificatePath = filepath.Join(m.directory, name+".crt")
 		command.Args = append(command.Args, "--tls-ca", "ca.crt", "--tls-cert", name+".crt", "--tls-key", name+".key", "--token-key", "token.pub.jwk")
 	}
-	log := startProcess(m.t, name, command, func() error { return command.Process.Kill() })
-	started.process = command.Process
-	waitUntil(m.t, func(c *assert.CollectT) {
-		for key, address := range map[string]*string{"listen": &started.clientAddress, "peer_listen": &started.peerAddress, "admin_listen": &started.admin.Address} {
-			match := regexp.MustCompile(" " + key + `=(\S+)\s`).FindStringSubmatch(log.String())
-			require.NotNil(c, match, "the log has no %s", key)
-			*address = match[1]
-		}
-	})
+	process := testsupport.StartProcess(m.t, command, nil)
+	started.process = process.Process
+	started.clientAddress, started.peerAddress, started.admin.Address = process.WaitForRelayAddresses(m.t)
 	return started
 }
 

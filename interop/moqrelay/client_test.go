@@ -146,8 +146,8 @@ func (all observers) requireNoFurtherEvent(eventCount int, duration time.Duratio
 	}
 }
 
-// subscribe returns a function that waits until each observer has received further frames of name.
-func (all observers) subscribe(name string) (requireFrames func()) {
+// subscribeTrack returns a function that waits until each observer has received further frames of name.
+func (all observers) subscribeTrack(name string) (requireFrames func()) {
 	frameCounts := make([]atomic.Int64, len(all.list))
 	for index, o := range all.list {
 		_, err := o.session.Subscribe(name, "video", forward.Handler{OnFrame: func(frame forward.Frame) {

@@ -93,8 +93,8 @@ func TestPublisherLeaves(t *testing.T) {
 			startTime := p.publishNames("x")
 			observers.requireEvent(1, startTime, startLimit, "x")
 			externalObservers.requireEvent(1, startTime, startLimit, "x")
-			observers.subscribe("x")()
-			externalObservers.subscribe("x")()
+			observers.subscribeTrack("x")()
+			externalObservers.subscribeTrack("x")()
 			observers.requireNoFurtherEvent(1, quietDuration, "x")
 
 			endTime := p.unpublishNames("x")
@@ -113,7 +113,7 @@ func TestOriginIsKilled(t *testing.T) {
 			m := startMesh(t, options, topology.paths...)
 			observers := m.startObservers(topology.observed...)
 			observers.requireEvent(1, m.openPublisher("a").publishNames("x"), startLimit, "x")
-			observers.subscribe("x")()
+			observers.subscribeTrack("x")()
 
 			observers.requireEvent(2, m.sendSignal("a", syscall.SIGKILL), endLimit, "x")
 			observers.requireNoFurtherEvent(2, tombstoneDuration, "x")
@@ -130,7 +130,7 @@ func TestRelayOnTheRouteFails(t *testing.T) {
 				m := startMesh(t, options, strings.Fields(paths)...)
 				observers := m.startObservers("c")
 				observers.requireEvent(1, m.openPublisher("a").publishNames("x"), startLimit, "x")
-				requireFrames := observers.subscribe("x")
+				requireFrames := observers.subscribeTrack("x")
 				requireFrames()
 				time.Sleep(time.Second)
 				shortestHopCount := len(m.getSelectedClaim("c", "x").Chain)
@@ -159,7 +159,7 @@ func TestRouteThatFirstPassedThroughTheReceiverIsUsedLater(t *testing.T) {
 	m.sendSignal("B", syscall.SIGKILL)
 	observers.requireNoFurtherEvent(1, quietDuration, "x")
 	assert.Equal(t, "D", m.getSelectedClaim("c", "x").Peer)
-	observers.subscribe("x")()
+	observers.subscribeTrack("x")()
 }
 
 // What B buffered before its pause is no evidence when it resumes.
@@ -189,7 +189,7 @@ func TestRestartedRelayIsLinkedAgain(t *testing.T) {
 		m.startRelays(relayName)
 		m.waitForLinks()
 		observers.requireEvent(3, restartTime, time.Since(restartTime)+startLimit, "x")
-		observers.subscribe("x")()
+		observers.subscribeTrack("x")()
 	})
 }
 
@@ -215,9 +215,9 @@ func TestHopLimit(t *testing.T) {
 		near, far, p := m.startObservers(withinLimit...), m.startObservers(beyondLimit...), m.openPublisher("r0")
 
 		near.requireEvent(1, p.publishNames("x"), startLimit, "x")
-		near.subscribe("x")()
+		near.subscribeTrack("x")()
 		far.requireEvent(1, m.openPublisher(withinLimit[len(withinLimit)/2]).publishNames("y"), startLimit, "y")
-		far.subscribe("y")()
+		far.subscribeTrack("y")()
 		near.requireNoFurtherEvent(1, 2*quietDuration, "x", "y")
 		assert.LessOrEqual(t, len(m.getSelectedClaim(beyondLimit[0], "y").Chain), 16)
 		far.requireNoFurtherEvent(0, 0, "x")
@@ -241,7 +241,7 @@ func TestNewerPublisherTakesOverAndStandbyReturns(t *testing.T) {
 	observers.requireEvent(3, newer.publishNames("x"), startLimit, "x")
 	observers.requireNoFurtherEvent(3, quietDuration, "x")
 	observers.requireEvent(5, newer.unpublishNames("x"), startLimit, "x")
-	observers.subscribe("x")()
+	observers.subscribeTrack("x")()
 	observers.requireEvent(6, older.unpublishNames("x"), endLimit, "x")
 }
 
@@ -255,13 +255,13 @@ func TestBroadcastOfForeignOrigin(t *testing.T) {
 			m := startMesh(t, options, topology.paths...)
 			observers, p := m.startObservers(topology.observed...), m.openPublisher("O")
 			observers.requireEvent(1, p.publishNames("x", "x/y"), startLimit, "x", "x/y")
-			observers.subscribe("x")()
+			observers.subscribeTrack("x")()
 			observers.requireNoFurtherEvent(1, quietDuration, "x", "x/y")
 
 			observers.requireEvent(2, p.unpublishNames("x"), endLimit, "x")
 			observers.requireNoFurtherEvent(2, quietDuration, "x")
 			observers.requireEvent(3, p.publishNames("x"), startLimit, "x")
-			observers.subscribe("x")()
+			observers.subscribeTrack("x")()
 			observers.requireNoFurtherEvent(1, 0, "x/y")
 		})
 	})
@@ -304,7 +304,7 @@ func TestForeignPublisherIsSucceededByAnother(t *testing.T) {
 		observers.requireEvent(3+2*index, successor.publishNames("x"), endLimit, "x")
 		current = successor
 	}
-	observers.subscribe("x")()
+	observers.subscribeTrack("x")()
 }
 
 func TestForeignBroadcastEndsWhenItsRelayIsKilled(t *testing.T) {

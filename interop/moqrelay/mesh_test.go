@@ -9,8 +9,6 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -108,8 +106,7 @@ func (m *mesh) addRelay(name string) *relay {
 func (m *mesh) runCommand(arguments ...string) {
 	command := exec.Command(binaryPath, arguments...)
 	command.Dir = m.directory
-	output, err := command.CombinedOutput()
-	require.NoError(m.t, err, "%s", output)
+	testsupport.RunCommand(m.t, command, 0)
 }
 
 // startRelays starts or restarts relays. The moq-relay processes go last, since they back off after a failed dial.
@@ -142,9 +139,8 @@ func (m *mesh) startMeshRelay(r *relay) {
 	for _, l := range r.dialedLinks {
 		arguments = append(arguments, "--peer", l.getAddress())
 	}
-	m.startProcess(r, exec.Command(binaryPath, arguments...), map[string]*string{
-		` listen=(\S+)\s`: &r.clientAddress, ` peer_listen=(\S+)\s`: &r.peerAddress, ` admin_listen=(\S+)\s`: &r.admin.Address,
-	})
+	r.clientAddress, r.peerAddress, r.admin.Address = m.startProcess(r, exec.Command(binaryPath, arguments...)).WaitForRelayAddresses(m.t)
+	m.redirectLinks(r)
 }
 
 func (m *mesh) startExternalRelay(r *relay) {
@@ -163,39 +159,22 @@ func (m *mesh) startExternalRelay(r *relay) {
 	}
 	command := exec.Command(os.Getenv("MOQ_RELAY"), arguments...)
 	command.Env = []string{"NO_COLOR=1", "TOKIO_WORKER_THREADS=2", "RUST_LOG=info,moq_net=error"}
-	m.startProcess(r, command, map[string]*string{`listening.* addr=(\S+)\s`: &r.peerAddress})
+	r.peerAddress = m.startProcess(r, command).WaitForLog(m.t, `listening.* addr=(\S+)\s`)[0]
 	r.clientAddress = r.peerAddress
+	m.redirectLinks(r)
 }
 
-// startProcess sets each address from its pattern's match in the log, which it prints if the test fails.
-func (m *mesh) startProcess(r *relay, command *exec.Cmd, addressesByPattern map[string]*string) {
-	t := m.t
-	// A log beside the certificates would make moq-relay reload them, and log that, in a loop.
-	logPath := filepath.Join(t.TempDir(), "log")
-	log, err := os.Create(logPath)
-	require.NoError(t, err)
-	defer func() { _ = log.Close() }()
-	command.Dir, command.Stdout, command.Stderr = m.directory, log, log
-	require.NoError(t, command.Start())
-	r.process = command.Process
-	t.Cleanup(func() {
-		_ = command.Process.Kill() // The test may have stopped it already.
-		_ = command.Wait()
-		if text, _ := os.ReadFile(logPath); t.Failed() {
-			t.Logf("log of %s:\n%s", r.name, text[max(0, len(text)-1500):])
-		}
-	})
-	waitUntil(t, func(c *assert.CollectT) {
-		text, err := os.ReadFile(logPath)
-		require.NoError(c, err)
-		for pattern, address := range addressesByPattern {
-			match := regexp.MustCompile(pattern).FindSubmatch(text)
-			require.NotNil(c, match, "the log of %s does not match %q", r.name, pattern)
-			*address = string(match[1])
-		}
-	})
+func (m *mesh) startProcess(r *relay, command *exec.Cmd) testsupport.Process {
+	command.Dir = m.directory
+	started := testsupport.StartProcess(m.t, command, nil)
+	r.process = started.Process
+	return started
+}
+
+// redirectLinks makes the links that r accepts deliver to its current address.
+func (m *mesh) redirectLinks(r *relay) {
 	address, err := net.ResolveUDPAddr("udp", r.peerAddress)
-	require.NoError(t, err)
+	require.NoError(m.t, err)
 	for _, l := range m.links {
 		if l.acceptor == r {
 			l.acceptorAddress.Store(address)

@@ -20,7 +20,7 @@ func TestCommandsDescribeLineOfThreeRelays(t *testing.T) {
 	origin.waitUntilPeers(t, "transit")
 	edge.waitUntilPeers(t, "transit")
 	startProcess(t, "publish", "live/final", "--synthetic", "--dev", "--relay", origin.clientAddress)
-	startProcess(t, "watch", "--dev", "--relay", edge.clientAddress).waitUntilOutput(t, "live/final")
+	startProcess(t, "watch", "--dev", "--relay", edge.clientAddress).WaitForLog(t, "live/final")
 	require.NoError(t, os.WriteFile("names.txt", []byte("origin\n"), 0o600))
 	require.NoError(t, os.WriteFile("fleet.txt", []byte(origin.adminAddress+"\n"+transit.adminAddress+"\n"+edge.adminAddress), 0o600))
 

@@ -6,9 +6,6 @@ package operator_test
 import (
 	"os"
 	"os/exec"
-	"path/filepath"
-	"regexp"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -34,51 +31,16 @@ func TestMain(m *testing.M) {
 // runCommand runs relaymesh to completion, and returns its trimmed output.
 func runCommand(t *testing.T, expectedExitCode int, arguments ...string) string {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), binaryPath, arguments...)
-	output, err := command.CombinedOutput()
-	require.Equal(t, expectedExitCode, command.ProcessState.ExitCode(), "relaymesh %q: %v\n%s", arguments, err, output)
-	return strings.TrimSpace(string(output))
+	return testsupport.RunCommand(t, exec.CommandContext(t.Context(), binaryPath, arguments...), expectedExitCode)
 }
 
-// process is a relaymesh process that is killed when the test ends.
-type process struct {
-	*os.Process
-	outputPath string
-}
-
-func startProcess(t *testing.T, arguments ...string) process {
+func startProcess(t *testing.T, arguments ...string) testsupport.Process {
 	t.Helper()
-	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
-	require.NoError(t, err)
-	defer output.Close()
-	command := exec.CommandContext(t.Context(), binaryPath, arguments...)
-	command.Stdout, command.Stderr = output, output
-	require.NoError(t, command.Start())
-	started := process{command.Process, output.Name()}
-	t.Cleanup(func() {
-		_ = command.Wait() // The context has killed it.
-		if t.Failed() {
-			t.Logf("output of relaymesh %q:\n%s", arguments, started.readOutput(t))
-		}
-	})
-	return started
-}
-
-func (p process) readOutput(t require.TestingT) string {
-	output, err := os.ReadFile(p.outputPath)
-	require.NoError(t, err)
-	return string(output)
-}
-
-// waitUntilOutput returns the submatches of the first match of pattern.
-func (p process) waitUntilOutput(t *testing.T, pattern string) []string {
-	t.Helper()
-	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.Regexp(t, pattern, p.readOutput(t)) }, waitTimeout, pollInterval)
-	return regexp.MustCompile(pattern).FindStringSubmatch(p.readOutput(t))[1:]
+	return testsupport.StartProcess(t, exec.Command(binaryPath, arguments...), nil)
 }
 
 type relayProcess struct {
-	process
+	testsupport.Process
 	name, clientAddress, peerAddress, adminAddress string
 }
 
@@ -88,8 +50,8 @@ func startRelay(t *testing.T, name, configuration string) relayProcess {
 	require.NoError(t, os.WriteFile(name+".toml", []byte(configuration), 0o600))
 	started := startProcess(t, "relay", "--config", name+".toml", "--name", name,
 		"--listen", "127.0.0.1:0", "--peer-listen", "127.0.0.1:0", "--admin-listen", "127.0.0.1:0")
-	addresses := started.waitUntilOutput(t, `(?s) listen=(\S+) peer_listen=(\S+)\s.*admin_listen=(\S+)\s`)
-	return relayProcess{started, name, addresses[0], addresses[1], addresses[2]}
+	clientAddress, peerAddress, adminAddress := started.WaitForRelayAddresses(t)
+	return relayProcess{started, name, clientAddress, peerAddress, adminAddress}
 }
 
 func (r relayProcess) reloadConfiguration(t *testing.T, configuration string) {

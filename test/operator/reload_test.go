@@ -45,16 +45,16 @@ func TestSIGHUPReloadsPeersCertificatesAndKeysAndKeepsOtherLinks(t *testing.T) {
 	hub.waitUntilPeers(t, "removed", "retained")
 	startProcess(t, formatClientArguments(hub, "old", "old", "publish", "live/before", "--synthetic")...)
 	watcher := startProcess(t, formatClientArguments(retained, "old", "old", "watch")...)
-	watcher.waitUntilOutput(t, "live/before")
+	watcher.WaitForLog(t, "live/before")
 
 	hub.reloadConfiguration(t, "peers = []")
-	hub.waitUntilOutput(t, `reload failed.*hub.toml:1: unknown key`)
+	hub.WaitForLog(t, `reload failed.*hub.toml:1: unknown key`)
 	hub.waitUntilPeers(t, "removed", "retained")
 
 	hub.reloadConfiguration(t, formatCredentials("both.crt", "new", "hub")+fmt.Sprintf("peer = [%q, %q]", retained.peerAddress, added.peerAddress))
 	hub.waitUntilPeers(t, "added", "retained")
 	assert.Contains(t, runCommand(t, 1, formatClientArguments(hub, "new", "old", "watch", "--count", "1")...), "unauthorized")
 	startProcess(t, formatClientArguments(hub, "new", "new", "publish", "live/after", "--synthetic")...)
-	watcher.waitUntilOutput(t, "live/after")
-	assert.Equal(t, 1, strings.Count(watcher.readOutput(t), "live/before"), "expected one start and no end")
+	watcher.WaitForLog(t, "live/after")
+	assert.Equal(t, 1, strings.Count(watcher.GetLog(), "live/before"), "expected one start and no end")
 }

@@ -33,9 +33,9 @@ func TestOnlyCredentialsOfTheMeshAreAdmitted(t *testing.T) {
 	relay := startRelay(t, "mesh", formatCertificateKeys("mesh"))
 	foreign := startRelay(t, "foreign", formatCertificateKeys("foreign")+fmt.Sprintf("peer = [%q]", relay.peerAddress))
 	dev := startRelay(t, "dev", fmt.Sprintf("dev = true\npeer = [%q]", relay.peerAddress)) // It accepts any issuer, so only the listener can refuse.
-	foreign.waitUntilOutput(t, `dialing a peer failed.*unknown authority`)
-	dev.waitUntilOutput(t, `bad certificate`)
-	assert.NotContains(t, relay.readOutput(t), "peer linked")
+	foreign.WaitForLog(t, `dialing a peer failed.*unknown authority`)
+	dev.WaitForLog(t, `bad certificate`)
+	assert.NotContains(t, relay.GetLog(), "peer linked")
 
 	formatArguments := func(certificatePrefix string, arguments ...string) []string {
 		arguments = append(arguments, "--relay", relay.clientAddress, "--ca", "mesh/ca.crt")
@@ -49,7 +49,7 @@ func TestOnlyCredentialsOfTheMeshAreAdmitted(t *testing.T) {
 	}
 	assert.Contains(t, runCommand(t, 1, formatArguments("mesh/camera", "publish", "window", "--synthetic")...),
 		`unauthorized: the relay refused to publish "window": the name is outside the put prefixes of the credentials, ["door"]`)
-	relay.waitUntilOutput(t, `refused an announcement.*client_outside_grant.*site/window`)
+	relay.WaitForLog(t, `refused an announcement.*client_outside_grant.*site/window`)
 	startProcess(t, formatArguments("mesh/camera", "publish", "door", "--synthetic")...)
 	assert.Regexp(t, `^\d+ \S+Z \.+$`, runCommand(t, 0, formatArguments("mesh/camera", "subscribe", "door", "--count", "1")...))
 	routes := runCommand(t, 0, "routes", "--admin", relay.adminAddress)

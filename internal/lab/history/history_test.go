@@ -29,10 +29,9 @@ func writeTemporaryFile(t *testing.T, content string) string {
 func TestWriterProducesDocumentedLines(t *testing.T) {
 	var buffer bytes.Buffer
 	writer := NewWriter(&buffer, workload.Relays)
-	writer.WriteHistory(&History{
-		Applied:      []Applied{{Time: time.Second, Line: 9}},
-		Observations: [][]Observation{{{Time: -time.Millisecond, Type: Connected}}, {{Type: Ended, Broadcasts: []int32{0, 7}}}},
-	})
+	writer.WriteObservation(0, Observation{Time: -time.Millisecond, Type: Connected})
+	writer.WriteObservation(1, Observation{Type: Ended, Broadcasts: []int32{0, 7}})
+	writer.WriteApplied(Applied{Time: time.Second, Line: 9})
 	require.NoError(t, writer.Flush())
 	require.Equal(t, `{"type":"connected","time_us":-1000,"relay":"a"}
 {"type":"ended","time_us":0,"relay":"b\"","broadcasts":[0,7]}

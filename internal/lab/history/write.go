@@ -58,18 +58,6 @@ func (w *Writer) WriteObservation(relay int, observation Observation) {
 	})
 }
 
-// WriteHistory writes every line of an in-memory history.
-func (w *Writer) WriteHistory(history *History) {
-	for relay, observations := range history.Observations {
-		for _, observation := range observations {
-			w.WriteObservation(relay, observation)
-		}
-	}
-	for _, applied := range history.Applied {
-		w.WriteApplied(applied)
-	}
-}
-
 func (w *Writer) writeLine(lineType string, lineTime time.Duration, appendFields func([]byte) []byte) {
 	buffer := w.lineBuffers.Get().(*[]byte)
 	defer w.lineBuffers.Put(buffer)

@@ -76,7 +76,7 @@ func (s *Session) checkIdleTimeout() {
 		s.startPingLocked()
 		s.idleTimer.Reset(remaining)
 	default:
-		defer s.abort(ErrIdleTimeout) // Runs after the unlock below.
+		defer s.abortSession(ErrIdleTimeout) // Runs after the unlock below.
 	}
 	s.mutex.Unlock()
 }

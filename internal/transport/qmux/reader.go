@@ -15,7 +15,7 @@ func (s *Session) runReader() {
 	defer close(s.done)
 	for {
 		if err := s.readMessage(); err != nil {
-			s.abort(err)
+			s.abortSession(err)
 			return
 		}
 	}

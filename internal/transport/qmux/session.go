@@ -161,7 +161,7 @@ func (s *Session) AcceptReceiveStream(ctx context.Context) (transport.ReceiveStr
 func (s *Session) openStream(ctx context.Context, space *streamSpace) (transport.Stream, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.waitLocked(ctx, &space.openCondition, func() bool { return space.openedCount < space.openLimit }); err != nil {
+	if err := s.waitUntilReadyLocked(ctx, &space.openCondition, func() bool { return space.openedCount < space.openLimit }); err != nil {
 		return nil, err
 	}
 	space.openedCount++
@@ -171,7 +171,7 @@ func (s *Session) openStream(ctx context.Context, space *streamSpace) (transport
 func (s *Session) acceptStream(ctx context.Context, space *streamSpace) (transport.Stream, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.waitLocked(ctx, &space.acceptCondition, func() bool { return len(space.acceptQueue) > 0 }); err != nil {
+	if err := s.waitUntilReadyLocked(ctx, &space.acceptCondition, func() bool { return len(space.acceptQueue) > 0 }); err != nil {
 		return nil, err
 	}
 	accepted := space.acceptQueue[0]
@@ -179,7 +179,7 @@ func (s *Session) acceptStream(ctx context.Context, space *streamSpace) (transpo
 	return accepted, nil
 }
 
-func (s *Session) waitLocked(ctx context.Context, condition *sync.Cond, isReady func() bool) error {
+func (s *Session) waitUntilReadyLocked(ctx context.Context, condition *sync.Cond, isReady func() bool) error {
 	if !isReady() {
 		defer context.AfterFunc(ctx, func() { broadcastWithLock(condition) })()
 	}
@@ -228,21 +228,21 @@ func (s *Session) closeWithCodeLocked(code transport.ErrorCode, reason string) {
 	reason = strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "")
 	s.controlQueue = append(s.controlQueue, frame{frameType: typeApplicationClose, code: uint64(code), data: []byte(reason)})
 	s.startWriterLocked()
-	s.endLocked(&transport.Error{Code: code, Reason: reason, IsSession: true})
+	s.endSessionLocked(&transport.Error{Code: code, Reason: reason, IsSession: true})
 	// The remote side closes the WebSocket when it has read the frame. Closing it
 	// here at once could reset the TCP connection and discard the frame.
 	time.AfterFunc(closeTimeout, func() { _ = s.conn.CloseNow() })
 }
 
-// abort ends the session without a close frame.
-func (s *Session) abort(cause error) {
+// abortSession ends the session without a close frame.
+func (s *Session) abortSession(cause error) {
 	s.mutex.Lock()
-	s.endLocked(cause)
+	s.endSessionLocked(cause)
 	s.mutex.Unlock()
 	_ = s.conn.CloseNow() // Fails only if it is closed already.
 }
 
-func (s *Session) endLocked(cause error) {
+func (s *Session) endSessionLocked(cause error) {
 	if s.closeErr != nil {
 		return
 	}

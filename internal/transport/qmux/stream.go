@@ -73,8 +73,8 @@ func (st *stream) removeIfCompleteLocked() {
 	}
 }
 
-// waitLocked waits for one change of the stream, or fails if the session has ended or deadline has passed.
-func (st *stream) waitLocked(deadline time.Time) error {
+// waitForChangeLocked waits for one change of the stream, or fails if the session has ended or deadline has passed.
+func (st *stream) waitForChangeLocked(deadline time.Time) error {
 	if err := st.checkDeadlineLocked(deadline); err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func (st *stream) Write(data []byte) (int, error) {
 	var err error
 	for len(st.unsentData) > 0 && err == nil {
 		if err = st.writeErr; err == nil {
-			err = st.waitLocked(st.writeDeadline)
+			err = st.waitForChangeLocked(st.writeDeadline)
 		}
 	}
 	byteCount := len(data) - len(st.unsentData)
@@ -115,7 +115,7 @@ func (st *stream) Write(data []byte) (int, error) {
 
 func (st *stream) waitUntilWritableLocked() error {
 	for st.isWriting {
-		if err := st.waitLocked(st.writeDeadline); err != nil {
+		if err := st.waitForChangeLocked(st.writeDeadline); err != nil {
 			return err
 		}
 	}
@@ -124,14 +124,14 @@ func (st *stream) waitUntilWritableLocked() error {
 
 // updateScheduleLocked moves the stream to the back of its ready list if it can send, and otherwise out of it.
 func (st *stream) updateScheduleLocked() {
-	st.unscheduleLocked()
+	st.unscheduleStreamLocked()
 	if len(st.unsentData) > 0 && st.writeErr == nil && st.sentBytes < st.sendLimit {
 		st.readyElement = st.session.readyStreams[st.priority].PushBack(st)
 		st.session.startWriterLocked()
 	}
 }
 
-func (st *stream) unscheduleLocked() {
+func (st *stream) unscheduleStreamLocked() {
 	if st.readyElement != nil {
 		st.session.readyStreams[st.priority].Remove(st.readyElement)
 		st.readyElement = nil
@@ -164,7 +164,7 @@ func (st *stream) finishWritingLocked(cause error, last frame) {
 		return
 	}
 	st.writeErr = cause
-	st.unscheduleLocked()
+	st.unscheduleStreamLocked()
 	last.streamID, last.value = st.id, st.sentBytes
 	st.session.queueFrameLocked(last)
 	st.condition.Broadcast()
@@ -174,7 +174,7 @@ func (st *stream) finishWritingLocked(cause error, last frame) {
 func (st *stream) SetPriority(priority transport.Priority) {
 	st.session.mutex.Lock()
 	defer st.session.mutex.Unlock()
-	st.unscheduleLocked()
+	st.unscheduleStreamLocked()
 	st.priority = min(max(priority, 0), priorityCount-1)
 	st.updateScheduleLocked()
 }
@@ -200,7 +200,7 @@ func (st *stream) Read(buffer []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for st.buffer.Len() == 0 && st.readErr == nil {
-		if err := st.waitLocked(st.readDeadline); err != nil {
+		if err := st.waitForChangeLocked(st.readDeadline); err != nil {
 			return 0, err
 		}
 	}

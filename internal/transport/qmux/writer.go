@@ -54,7 +54,7 @@ func (s *Session) runWriter() {
 			return
 		}
 		if err := s.conn.Write(context.Background(), websocket.MessageBinary, message); err != nil {
-			s.abort(fmt.Errorf("qmux: %w", err))
+			s.abortSession(fmt.Errorf("qmux: %w", err))
 			return
 		}
 	}

@@ -23,9 +23,9 @@ func AppendAnnounceRequest(buffer []byte, message AnnounceRequest) []byte {
 // ParseAnnounceRequest decodes an ANNOUNCE_REQUEST and normalizes its prefix.
 func ParseAnnounceRequest(buffer []byte, message *AnnounceRequest) (byteCount int, err error) {
 	var d decoder
-	d.start(buffer)
+	d.startMessage(buffer)
 	*message = AnnounceRequest{Prefix: d.readPathString("prefix"), ExcludeHop: d.readVarint("exclude hop")}
-	return d.finish()
+	return d.getResult()
 }
 
 // Announce is ANNOUNCE. ParseAnnounce reuses its memory, so Suffix and Hops are
@@ -65,7 +65,7 @@ func AppendAnnounce(buffer []byte, active bool, suffix []byte, hops []uint64) []
 // been used for a hop list of the same length.
 func ParseAnnounce(buffer []byte, message *Announce) (byteCount int, err error) {
 	var d decoder
-	if d.start(buffer); d.err != nil {
+	if d.startMessage(buffer); d.err != nil {
 		return 0, d.err
 	}
 	message.Active = d.readBool("status")
@@ -83,5 +83,5 @@ func ParseAnnounce(buffer []byte, message *Announce) (byteCount int, err error) 
 			message.Hops = append(message.Hops, d.readVarint("hop ID"))
 		}
 	}
-	return d.finish()
+	return d.getResult()
 }

@@ -96,8 +96,8 @@ type decoder struct {
 	limitErr  error // An ErrNameLimit, which does not stop decoding.
 }
 
-// start selects the message at the start of buffer.
-func (d *decoder) start(buffer []byte) {
+// startMessage selects the message at the start of buffer.
+func (d *decoder) startMessage(buffer []byte) {
 	bodyBytes, prefixBytes, err := ParseVarint(buffer)
 	switch {
 	case err != nil:
@@ -203,8 +203,8 @@ func (d *decoder) readPathString(field string) string {
 	return string(d.readPath(field, &scratch))
 }
 
-// finish returns the result of a Parse function.
-func (d *decoder) finish() (byteCount int, err error) {
+// getResult returns the result of a Parse function.
+func (d *decoder) getResult() (byteCount int, err error) {
 	if d.offset < len(d.body) {
 		d.setMalformed("last field", fmt.Sprintf("is followed by %d bytes", len(d.body)-d.offset))
 	}

@@ -15,9 +15,9 @@ func AppendGroup(buffer []byte, message Group) []byte {
 // ParseGroup decodes a GROUP.
 func ParseGroup(buffer []byte, message *Group) (byteCount int, err error) {
 	var d decoder
-	d.start(buffer)
+	d.startMessage(buffer)
 	*message = Group{SubscribeID: d.readVarint("subscribe ID"), Sequence: d.readVarint("group sequence")}
-	return d.finish()
+	return d.getResult()
 }
 
 // AppendFrame appends a FRAME.

@@ -21,7 +21,7 @@ func AppendRefusal(buffer []byte, message Refusal) []byte {
 // ParseRefusal decodes a REFUSAL. Broadcast may be an invalid path.
 func ParseRefusal(buffer []byte, message *Refusal) (byteCount int, err error) {
 	var d decoder
-	d.start(buffer)
+	d.startMessage(buffer)
 	*message = Refusal{Broadcast: string(d.readBytes("broadcast")), Code: d.readVarint("error code"), Reason: d.readString("reason")}
-	return d.finish()
+	return d.getResult()
 }

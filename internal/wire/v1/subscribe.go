@@ -47,14 +47,14 @@ func AppendSubscribe(buffer []byte, message Subscribe) []byte {
 // ParseSubscribe decodes a SUBSCRIBE and normalizes its broadcast path.
 func ParseSubscribe(buffer []byte, message *Subscribe) (byteCount int, err error) {
 	var d decoder
-	d.start(buffer)
+	d.startMessage(buffer)
 	*message = Subscribe{
 		ID:        d.readVarint("subscribe ID"),
 		Broadcast: d.readPathString("broadcast"),
 		Track:     d.readTrackName(),
 		Options:   d.readOptions(),
 	}
-	return d.finish()
+	return d.getResult()
 }
 
 // AppendSubscribeUpdate appends a SUBSCRIBE_UPDATE.
@@ -66,9 +66,9 @@ func AppendSubscribeUpdate(buffer []byte, options Options) []byte {
 // ParseSubscribeUpdate decodes a SUBSCRIBE_UPDATE.
 func ParseSubscribeUpdate(buffer []byte, options *Options) (byteCount int, err error) {
 	var d decoder
-	d.start(buffer)
+	d.startMessage(buffer)
 	*options = d.readOptions()
-	return d.finish()
+	return d.getResult()
 }
 
 // Types of a response on a subscribe stream. The type precedes the length prefix.
@@ -96,13 +96,6 @@ func AppendSubscribeOK(buffer []byte, options Options) []byte {
 	return AppendSubscribeUpdate(append(buffer, ResponseOK), options)
 }
 
-// AppendSubscribeDrop appends a SUBSCRIBE_DROP, with its response type.
-func AppendSubscribeDrop(buffer []byte, message SubscribeDrop) []byte {
-	buffer, bodyOffset := beginMessage(append(buffer, ResponseDrop))
-	buffer = AppendVarint(AppendVarint(buffer, message.FirstGroup), message.LastGroup)
-	return finishMessage(AppendVarint(buffer, message.ErrorCode), bodyOffset)
-}
-
 // ParseSubscribeResponse decodes a SUBSCRIBE_OK or SUBSCRIBE_DROP, with its response type.
 func ParseSubscribeResponse(buffer []byte, message *SubscribeResponse) (byteCount int, err error) {
 	responseType, typeBytes, err := ParseVarint(buffer)
@@ -111,7 +104,7 @@ func ParseSubscribeResponse(buffer []byte, message *SubscribeResponse) (byteCoun
 	}
 	*message = SubscribeResponse{Type: responseType}
 	var d decoder
-	d.start(buffer[typeBytes:])
+	d.startMessage(buffer[typeBytes:])
 	switch responseType {
 	case ResponseOK:
 		message.Options = d.readOptions()
@@ -124,7 +117,7 @@ func ParseSubscribeResponse(buffer []byte, message *SubscribeResponse) (byteCoun
 	default:
 		return 0, fmt.Errorf("%w: subscribe response type is %d, expected 0 or 1", ErrMalformed, responseType)
 	}
-	if byteCount, err = d.finish(); err != nil {
+	if byteCount, err = d.getResult(); err != nil {
 		return 0, err
 	}
 	return typeBytes + byteCount, nil

@@ -74,7 +74,9 @@ var responseCodec = newCodec(ParseSubscribeResponse, func(buffer []byte, message
 	if message.Type == ResponseOK {
 		return AppendSubscribeOK(buffer, message.Options)
 	}
-	return AppendSubscribeDrop(buffer, message.Drop)
+	buffer, bodyOffset := beginMessage(append(buffer, ResponseDrop)) // No relay sends SUBSCRIBE_DROP.
+	buffer = AppendVarint(AppendVarint(buffer, message.Drop.FirstGroup), message.Drop.LastGroup)
+	return finishMessage(AppendVarint(buffer, message.Drop.ErrorCode), bodyOffset)
 }, func(message SubscribeResponse) fields {
 	if message.Type == ResponseOK {
 		return describeOptions(message.Options)
@@ -107,13 +109,6 @@ var codecs = map[string]codec{
 		return fields{"subscribe_id": message.SubscribeID, "sequence": message.Sequence}
 	}),
 	"frame": newCodec(ParseFrame, AppendFrame, func(payload []byte) fields { return fields{"payload": string(payload)} }),
-	"fetch": newCodec(ParseFetch, AppendFetch, func(message Fetch) fields {
-		return fields{"broadcast": message.Broadcast, "track": message.Track, "priority": message.Priority, "group": message.Sequence}
-	}),
-	"probe": newCodec(ParseProbe, AppendProbe, func(message Probe) fields {
-		return fields{"bitrate_bps": message.BitsPerSecond, "rtt_ms": message.RoundTripMilliseconds}
-	}),
-	"goaway": newCodec(ParseGoaway, AppendGoaway, func(message Goaway) fields { return fields{"uri": message.URL} }),
 }
 
 func TestMessagesMatchVectors(t *testing.T) {
