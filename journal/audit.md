@@ -36,9 +36,9 @@ name is then shown for more than 5 s after it was last reachable and live, thoug
 relay can distinguish this from a live publisher, so `docs/guarantees.md` now states it. To reproduce with two relays: cut
 at 1 s, leave silently at 3.7 s, heal at 3.8 s; the end arrives at 7.6 s.
 
-Open: 12 of the 13 frames (4 at each of 3 subscribers) were lost in a 5.3 s gap with no end, while the origin's two peers
+12 of the 13 frames (4 at each of 3 subscribers) were lost in a 5.3 s gap with no end, while the origin's two peers
 were paused for 2.2 s one after the other. The gap recurred at 3bf1479 and the loss did not; two traces of 4 relays lost
-nothing. The 13th was lost while relays nearby showed another, short publication of the name.
+nothing. [Forwarding](forwarding.md#successive-reroutes) has the probable causes and their fixes. The 13th was lost while relays nearby showed another, short publication of the name.
 
 ## The checker can fail
 
@@ -54,8 +54,8 @@ nothing. The 13th was lost while relays nearby showed another, short publication
 
 A three-relay mesh with mutual TLS, client certificates and a token was set up from the docs alone, upgraded from v1 to v2
 and rolled back with the runbook's blocks, with one build as both binaries. Every command worked. Three missing broadcasts
-were diagnosed: a name without its root, a paused origin, and a name outside the publisher's grant. The last gives no error
-at the client and no log line or counter at the relay; the diagnosis section now says so.
+were diagnosed: a name without its root, a paused origin, and a name outside the publisher's grant. The last gave no error
+at the client and no log line or counter at the relay. It now gives all three.
 
 ## Libraries
 
@@ -68,6 +68,18 @@ at the client and no log line or counter at the relay; the diagnosis section now
 | A secret needs 32 bytes | go-jose needs 48 for HS384 and 64 for HS512, so a shorter key loaded and then refused every token. Fixed in adea420. |
 | Unknown claims are ignored | `encoding/json` ignores case, so a signed `PUT`, `Root` or `EXP` widened the grant. Fixed in 3bf1479. |
 | `alg: none`, expired or malformed `exp`, overflowing `nbf`, `null` in a prefix list | Refused |
+| An unknown `crit` header, a repeated header or claim, `exp` of 0 or as a string | Refused |
+| `exp: null` is malformed | It counted as absent, so the token never expired. JavaScript encodes NaN so. Fixed. |
+| A QMux side with an idle timeout sends its own pings | `@moq/qmux` pings only while it sends nothing. A real publisher of one small frame a second timed out after 35 s. Fixed: the relay answers with MAX_DATA, and it was still connected after 50 s. |
+| A QMux receiver returns the credit of discarded bytes | `@moq/qmux` does not, for a stream that it has cancelled. A real subscriber of 5 MB/s stalled for good after about 70 unsubscriptions. The relay cannot know the amount, so it now closes such a session after 30 s. |
+| QMux error codes fit 32 bits | Larger ones were truncated, possibly to a known code. They now saturate. |
+| QMux final sizes, a reset of an unused stream, message sizes, streams opened out of order | Hold, against `@moq/qmux` |
+| A client grants enough streams | `@moq/qmux` grants 100 of each kind. Documented. |
+| A WebSocket's control frames wait as long as its data | coder/websocket gives a pong 5 s, and then fails the connection. Only clients that send WebSocket pings can meet this. Left. |
+| webtransport-go: session flow control is off, a second session is refused, and a closed session is not taken for a stream reset | Holds |
+| A WebTransport session that ends with FIN and no capsule has code 0 | The library reports an HTTP/3 error, so the session's tracks are kept as after a failure. Left. |
+| moq-lite-04: an unknown stream type is only reset | Holds with `@moq/net` in Node and Chromium, for the refusal stream |
+| moq-lite-04: a subscription's priority and maximum latency | The relay ignores both. Documented. |
 
 ## Not checked
 

@@ -64,7 +64,8 @@ package for such cases found seven. Each has a test in `resume_test.go` that fai
 | The old newest group of a lagging next hop was taken for renumbering, which ended the subscription | Renumbering also needs 15 s without data. |
 
 The existing random test had hidden the first cause: one of its viewers was at the origin and kept the track alive.
-`TestRandomOutagesLoseNoFrame` has one remote viewer; 19 of its 20 seeds failed before, and none does now.
+`TestRandomOutagesLoseNoFrame` has one remote viewer; 19 of its 20 seeds failed before, and none does now. A variant
+with closed sessions, packet loss and viewers that join, which is not in the repository, passed 500 seeds.
 
 | Option for retention | Why not |
 | --- | --- |
