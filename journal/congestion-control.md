@@ -55,6 +55,28 @@ The likely cause, from reading quic-go: `sendPackets` returns because the send q
 `run` checks it again, and nothing is scheduled. It costs at most a round trip or a heartbeat interval, and is rarer than
 a double loss, so there is no workaround. The tests run on one core.
 
+## Storms that are minutes apart
+
+A remembered bottleneck used to be forgotten when its memory expired, so every rare storm overflowed it again. Now the
+burst's first 40 KiB test it (`internal/congestion/probe.go`). Worst overhead of five storms, 5 minutes apart, after a table:
+
+| Variant | 10 Mbit/s, 17 to 340 ms, 0 or 1% loss | 10 Mbit/s, 10 ms queue | 2 Mbit/s, 80 ms |
+| --- | --- | --- | --- |
+| Forget on expiry (5 seeds) | 1.76 | 4.37 | 5.24 |
+| Probe (10 seeds) | 1.18 | 1.37 | 4.81 |
+| Also remember a rate that is measured only after the heavy loss, and leave slow start on a confirmation (5 seeds) | 1.10 | 1.37 | 1.12 |
+| Pause after the probe, judged by its last round trip and staying in slow start (5 seeds) | 1.76 | 1.37 | 1.11 |
+| Pause, judged by its longest round trip, leaving slow start (20 seeds) | 1.09 | 1.38 | 1.11, and 5.24 in one later run |
+| Chosen: also take any measured rate at the second heavy loss (20 seeds; 60 at 2 Mbit/s) | 1.09 | 1.37 | 1.11 |
+
+The pause took the median storm at 340 ms from 848 to 692 ms. The price of the probe is one round trip for the first storm
+after a bottleneck has gone: 226 ms instead of 81 at 150 ms, and 385 (226 to 552) at 1% loss, since it is not duplicated.
+
+A bottleneck that no burst has met still costs 1.8. No controller avoids that and also delivers a storm in one flight: a link
+may be capped just before the storm, and the first feedback comes a round trip later. Of a 350 KB flight, 10 Mbit/s with a 100 ms
+queue passes 134 KB, so 1.2 allows a first flight of about 185 KB. Every v1 storm on every fast path would then take one more
+round trip, three times the floor instead of 1.1.
+
 ## Failed: curing an overloaded cold start in the transport
 
 With 100 relays on 8 cores and 40,000 broadcasts, seconds of claims queued at busy peers, leases expired, and subscribers saw

@@ -30,8 +30,8 @@ const (
 
 	// optimisticBandwidth, in bytes per second, is assumed until the path shows less.
 	optimisticBandwidth = 50e6
-	// A bandwidth that heavy loss confirmed is kept for minBottleneckMemory, and four
-	// times as long whenever an optimistic flight meets the bottleneck again.
+	// A bandwidth that heavy loss confirmed is probed after minBottleneckMemory, and four
+	// times as late whenever an optimistic flight meets the bottleneck again.
 	minBottleneckMemory = time.Minute
 	maxBottleneckMemory = time.Hour
 	// busyPeerMemory replaces minBottleneckMemory if the loss followed a delay above
@@ -84,6 +84,7 @@ type Controller struct {
 	roundTrips quiccongestion.RTTStatsProvider
 	pacer      pacer
 	sampler    sampler
+	probe      bottleneckProbe
 	redundancy *Redundancy
 
 	window float64
@@ -92,6 +93,8 @@ type Controller struct {
 	bottleneckExpiry monotime.Time // Zero unless heavy loss confirmed bandwidth.
 	// bottleneckMemory is zero unless heavy loss showed a bottleneck, and no fast flight has followed.
 	bottleneckMemory time.Duration
+	// hasUnexplainedLoss is set from heavy loss until the rate is known. A slow path delivers too little of one flight to measure it.
+	hasUnexplainedLoss bool
 	// baseRoundTrip is the round trip without a queue of this connection's making.
 	baseRoundTrip time.Duration
 
@@ -173,7 +176,15 @@ func (c *Controller) OnPacketSent(now monotime.Time, bytesInFlight quiccongestio
 	c.largestSent = number
 	c.current.peakInFlight = max(c.current.peakInFlight, float64(bytesInFlight))
 	c.current.isWindowLimited = c.current.isWindowLimited || !c.CanSend(bytesInFlight)
-	c.pacer.consumeTokens(now, float64(size), max(c.bandwidth, pacingGain*c.window/c.roundTrips.SmoothedRTT().Seconds()))
+	bytesPerSecond := max(c.bandwidth, pacingGain*c.window/c.roundTrips.SmoothedRTT().Seconds())
+	if c.probe.isArmed {
+		bytesPerSecond = max(bytesPerSecond, optimisticBandwidth)
+	}
+	c.pacer.consumeTokens(now, float64(size), bytesPerSecond)
+	if c.probe.isArmed && bytesInFlight >= probeBytes {
+		c.probe = bottleneckProbe{lastPacket: number, lostBytesBefore: c.lostBytes}
+		c.pacer.resumeTime = now.Add(time.Duration(probeBytes / c.bandwidth * float64(time.Second))) // The bottleneck's queue drains.
+	}
 	c.current.isPacerLimited = c.current.isPacerLimited || !c.pacer.hasTokens(now)
 }
 
@@ -216,12 +227,20 @@ func (c *Controller) OnCongestionEventEx(_ quiccongestion.ByteCount, now monotim
 		if c.sampler.addCheckpoint(checkpoint{now, roundTrip, c.acknowledgedBytes, c.lostBytes}) {
 			c.updateBandwidth()
 		}
-		if acknowledged[len(acknowledged)-1].PacketNumber > c.current.lastPacket && now.Sub(c.current.startTime) >= minRoundDuration {
+		c.probe.maxQueueDelay = max(c.probe.maxQueueDelay, roundTrip-c.baseRoundTrip)
+		largest := acknowledged[len(acknowledged)-1].PacketNumber
+		if c.probe.lastPacket != 0 && largest >= c.probe.lastPacket {
+			c.finishProbe(now)
+		}
+		if largest > c.current.lastPacket && now.Sub(c.current.startTime) >= minRoundDuration {
 			c.finishRound(now)
 		}
 	}
 	if c.lossFraction > heavyLossFraction {
-		c.handleHeavyLoss(now)
+		c.handleHeavyLoss()
+	}
+	if c.hasUnexplainedLoss && c.bandwidth < optimisticBandwidth {
+		c.confirmBottleneck(now)
 	}
 	c.redundancy.maxCreditBytes.Store(c.getDuplicationLimit())
 }
@@ -313,22 +332,26 @@ func (c *Controller) decreaseWindow() {
 	c.lossFraction = 0
 }
 
-func (c *Controller) handleHeavyLoss(now monotime.Time) {
+func (c *Controller) handleHeavyLoss() {
 	c.decreaseWindow()
-	if rate, isLimited := c.sampler.getBottleneckRate(); isLimited {
+	// A pause or blackout causes heavy loss once, and only a bottleneck causes it again.
+	if rate, isLimited := c.sampler.getBottleneckRate(); isLimited || rate > 0 && c.hasUnexplainedLoss {
 		c.bandwidth = min(c.bandwidth, rate)
 	}
-	if c.bandwidth < optimisticBandwidth {
-		if c.bottleneckExpiry.IsZero() {
-			minMemory := minBottleneckMemory
-			if c.roundTrips.SmoothedRTT() > c.baseRoundTrip+maxQueueDelay {
-				minMemory = busyPeerMemory
-			}
-			c.bottleneckMemory = min(max(4*c.bottleneckMemory, minMemory), maxBottleneckMemory)
+	c.hasUnexplainedLoss = true
+}
+
+// confirmBottleneck remembers the bandwidth that explains heavy loss.
+func (c *Controller) confirmBottleneck(now monotime.Time) {
+	if c.bottleneckExpiry.IsZero() {
+		minMemory := minBottleneckMemory
+		if c.roundTrips.SmoothedRTT() > c.baseRoundTrip+maxQueueDelay {
+			minMemory = busyPeerMemory
 		}
-		c.bottleneckExpiry = now.Add(c.bottleneckMemory)
-		c.window = min(c.window, c.computeWindow(c.bandwidth))
+		c.bottleneckMemory = min(max(4*c.bottleneckMemory, minMemory), maxBottleneckMemory)
 	}
+	c.bottleneckExpiry, c.probe, c.hasUnexplainedLoss = now.Add(c.bottleneckMemory), bottleneckProbe{}, false
+	c.window = min(c.window, c.computeWindow(c.bandwidth))
 }
 
 // finishRound judges a round by its least round trip, which a standing queue
@@ -368,15 +391,30 @@ func (c *Controller) finishRound(now monotime.Time) {
 // Only a bottleneck that heavy loss confirmed is remembered: a queue alone may
 // have been a busy peer, and meeting it again wastes nothing.
 func (c *Controller) restartWindow(now monotime.Time) {
-	c.delayBeforeDecrease, c.queuedRounds = 0, 0
-	if c.bottleneckExpiry.IsZero() || now.After(c.bottleneckExpiry) {
+	c.delayBeforeDecrease, c.queuedRounds, c.hasUnexplainedLoss = 0, 0, false
+	isExpired := now.After(c.bottleneckExpiry)
+	if c.bottleneckExpiry.IsZero() || isExpired && c.bottleneckMemory < minBottleneckMemory {
 		c.bottleneckExpiry, c.bandwidth = 0, optimisticBandwidth
+	} else if isExpired && c.probe.lastPacket == 0 {
+		c.probe.isArmed, c.window = true, max(c.window, probeBytes)
 	}
 	if c.bandwidth == optimisticBandwidth {
 		c.uncongestedRounds = slowStartRounds
 		c.window = max(c.window, initialWindow)
 	}
 	c.window = min(max(c.window, min(c.computeWindow(c.bandwidth), initialWindow)), maxRestartWindow)
+}
+
+// finishProbe renews or forgets the bottleneck.
+func (c *Controller) finishProbe(now monotime.Time) {
+	if c.probe.hasMetBottleneck(c.lostBytes, c.bandwidth) {
+		c.bottleneckExpiry, c.uncongestedRounds = now.Add(c.bottleneckMemory), 0
+	} else {
+		c.bottleneckExpiry = 0
+		c.restartWindow(now)
+		c.pacer = pacer{}
+	}
+	c.probe = bottleneckProbe{}
 }
 
 // InSlowStart reports whether a full window doubles per round trip.

@@ -68,21 +68,20 @@ func (s *sampler) getSustainedRate() float64 {
 	return measureRate(s.checkpoints[sampleCount], s.checkpoints[0])
 }
 
-// getBottleneckRate returns the best of the latest samples, if the path limited
-// each of them: by spreading it over twice its send time, or by dropping much of it.
+// getBottleneckRate returns the best of the latest samples, or 0 if there are too few, and whether
+// the path limited each of them: by spreading it over twice its send time, or by dropping much of it.
 func (s *sampler) getBottleneckRate() (bytesPerSecond float64, isLimited bool) {
 	if s.count <= bottleneckSampleCount {
 		return 0, false
 	}
+	isLimited = true
 	for index := range bottleneckSampleCount {
 		from, to := s.checkpoints[index+1], s.checkpoints[index]
 		sendSeconds, acknowledgementSeconds := measureSpans(from, to)
 		lostBytes := to.lostBytes - from.lostBytes
 		isLossy := lostBytes > heavyLossFraction*(lostBytes+to.acknowledgedBytes-from.acknowledgedBytes)
-		if !isLossy && acknowledgementSeconds <= 2*sendSeconds {
-			return 0, false
-		}
+		isLimited = isLimited && (isLossy || acknowledgementSeconds > 2*sendSeconds)
 		bytesPerSecond = max(bytesPerSecond, measureRate(from, to))
 	}
-	return bytesPerSecond, true
+	return bytesPerSecond, isLimited
 }

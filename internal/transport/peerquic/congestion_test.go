@@ -332,3 +332,40 @@ func TestSlowBottleneckWithLongQueueIsLearned(t *testing.T) {
 		assert.Less(t, results.getMedian("storm overhead"), 1.2)
 	})
 }
+
+func TestRareStormsDoNotOverflowKnownBottleneck(t *testing.T) {
+	for _, path := range []pathProperties{
+		{roundTrip: 17 * millisecond, mbitPerSecond: 10},
+		{roundTrip: 80 * millisecond, mbitPerSecond: 10},
+		{roundTrip: 80 * millisecond, mbitPerSecond: 10, loss: 0.01},
+		{roundTrip: 80 * millisecond, mbitPerSecond: 10, queueDelay: 10 * millisecond},
+		{roundTrip: 340 * millisecond, mbitPerSecond: 10, loss: 0.01},
+		{roundTrip: 80 * millisecond, mbitPerSecond: 2},
+		{roundTrip: 150 * millisecond, mbitPerSecond: 2},
+	} {
+		runScenario(t, path, transport.PriorityAnnounce, func(t *testing.T, link *simulatedLink, results figures) {
+			link.sendBurst(t, tableBytes)
+			link.measureStorms(t, 5*time.Minute, results)
+		}, func(t *testing.T, results figures) {
+			maxOverhead := 1.2
+			if path.queueDelay > 0 { // The first flight is sized for a queue of 20 ms.
+				maxOverhead = 1.4
+			}
+			assert.LessOrEqual(t, slices.Max(results["storm overhead"]), maxOverhead)
+		})
+	}
+}
+
+func TestRemovedBottleneckCostsOneRoundTrip(t *testing.T) {
+	path := pathProperties{roundTrip: 150 * millisecond, mbitPerSecond: 10}
+	runLink(t, 0, path, transport.PriorityAnnounce, func(t *testing.T, link *simulatedLink) {
+		link.sendBurst(t, tableBytes)
+		link.setProperties(pathProperties{roundTrip: path.roundTrip})
+		time.Sleep(2 * time.Minute)
+		for _, expectedDelay := range []time.Duration{path.roundTrip * 3 / 2, path.roundTrip / 2} {
+			duration, _ := link.sendBurst(t, stormBytes)
+			assert.Less(t, duration, expectedDelay+15*millisecond)
+			time.Sleep(10 * time.Second)
+		}
+	})
+}
