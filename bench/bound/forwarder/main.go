@@ -19,6 +19,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/clientlisten"
 	"github.com/relaymesh/relaymesh/internal/transport/peerquic"
 	"github.com/relaymesh/relaymesh/internal/transport/udpsocket"
 )
@@ -120,6 +121,8 @@ func (f *forwarder) serveUDP(socket *udpsocket.Socket) {
 func (f *forwarder) serveQUIC(socket *net.UDPConn) {
 	credentials := identity.NewStore(requireSuccess(identity.GenerateDevCredentials("node-" + f.Listen.Addr().String())))
 	endpoint := requireSuccess(peerquic.Listen(peerquic.Options{Socket: socket, Credentials: credentials, Protocol: transport.ProtocolV2}))
+	// An idle client listener, which adds the code and memory of the client libraries.
+	requireSuccess(clientlisten.Listen(clientlisten.Options{Address: netip.AddrPortFrom(f.Listen.Addr(), 0).String(), MaxSessions: 1}))
 	for _, address := range f.Dial {
 		go func() {
 			for {
