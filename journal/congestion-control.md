@@ -51,9 +51,17 @@ it, so it needs negotiation below QUIC, whereas any QUIC stack discards a duplic
 | A storm overflowed a known bottleneck at 340 ms | Pacing at 1.25 windows per base round trip. The smoothed round trip gave 4 of 60 runs, and a gain of 1.15 the rest. | 17 of 60 runs | 0 of 120 |
 
 One test failed in 2 of 1,000 runs on four cores and in 0 of 1,000 on one: a storm stopped until the next packet arrived.
-The likely cause, from reading quic-go: `sendPackets` returns because the send queue is full, the queue drains before
-`run` checks it again, and nothing is scheduled. It costs at most a round trip or a heartbeat interval, and is rarer than
-a double loss, so there is no workaround. The tests run on one core.
+The cause is in quic-go: `sendPackets` returns because the send queue is full, the queue drains before `run` checks it
+again, and nothing is scheduled. Storms of 173 ms on four cores, at a round trip of 340 ms:
+
+| Variant | Late storms | Worst, ms |
+| --- | --- | --- |
+| A write without a deadline | 8 of 7,600 | 294 |
+| A write that is repeated every 25 ms, as the relay's is | 14 of 7,600 | 198 |
+| A scratch copy of the library that sets `pacingDeadline = deadlineSendImmediately` at those two returns | 0 of 7,750 | 173 |
+
+A relay therefore loses 25 ms on about one link in 500, which is rarer than a double loss. The library has no call that
+only wakes its sender, so there is no workaround. The tests run on one core.
 
 ## Storms that are minutes apart
 
