@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"time"
 )
@@ -37,6 +38,11 @@ const (
 	CodeFrameTooLarge     ErrorCode = 27
 	CodeNoRoute           ErrorCode = 30
 )
+
+// ConvertErrorCode saturates a code beyond 32 bits, so that it is not taken for a known one.
+func ConvertErrorCode[Code ~uint32 | ~uint64](code Code) ErrorCode {
+	return ErrorCode(min(code, math.MaxUint32))
+}
 
 // Error is the error that an implementation returns, possibly wrapped, after a
 // stream was reset or a session was closed with an application error code.

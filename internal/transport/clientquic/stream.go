@@ -78,16 +78,16 @@ func translateError(err error) error {
 		return err
 	}
 	if cause, isMatch := errors.AsType[*quic.StreamError](err); isMatch {
-		return &transport.Error{Code: transport.ErrorCode(cause.ErrorCode), IsRemote: cause.Remote}
+		return &transport.Error{Code: transport.ConvertErrorCode(cause.ErrorCode), IsRemote: cause.Remote}
 	}
 	if cause, isMatch := errors.AsType[*webtransport.StreamError](err); isMatch {
-		return &transport.Error{Code: transport.ErrorCode(cause.ErrorCode), IsRemote: cause.Remote}
+		return &transport.Error{Code: transport.ConvertErrorCode(cause.ErrorCode), IsRemote: cause.Remote}
 	}
 	if cause, isMatch := errors.AsType[*quic.ApplicationError](err); isMatch {
-		return &transport.Error{Code: transport.ErrorCode(cause.ErrorCode), Reason: cause.ErrorMessage, IsSession: true, IsRemote: cause.Remote}
+		return &transport.Error{Code: transport.ConvertErrorCode(cause.ErrorCode), Reason: cause.ErrorMessage, IsSession: true, IsRemote: cause.Remote}
 	}
 	if cause, isMatch := errors.AsType[*webtransport.SessionError](err); isMatch {
-		return &transport.Error{Code: transport.ErrorCode(cause.ErrorCode), Reason: cause.Message, IsSession: true, IsRemote: cause.Remote}
+		return &transport.Error{Code: transport.ConvertErrorCode(cause.ErrorCode), Reason: cause.Message, IsSession: true, IsRemote: cause.Remote}
 	}
 	return err
 }

@@ -3,7 +3,6 @@ package peerquic
 import (
 	"errors"
 	"io"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -77,15 +76,14 @@ func (s *session) wrapStream(stream *quic.Stream, err error) (transport.Stream, 
 	return &bidirectionalStream{sendStream{quicSendStream: stream, redundancy: s.controller.GetRedundancy()}, receiveStream{stream}}, nil
 }
 
-// convertError turns errors with an application code into *transport.Error. A
-// code beyond 32 bits saturates, so that it is not taken for a known one.
+// convertError turns errors with an application code into *transport.Error.
 func convertError(err error) error {
 	if reset, isReset := errors.AsType[*quic.StreamError](err); isReset {
-		return &transport.Error{Code: transport.ErrorCode(min(reset.ErrorCode, math.MaxUint32)), IsRemote: reset.Remote}
+		return &transport.Error{Code: transport.ConvertErrorCode(reset.ErrorCode), IsRemote: reset.Remote}
 	}
 	if closure, isClosure := errors.AsType[*quic.ApplicationError](err); isClosure {
 		return &transport.Error{
-			Code:      transport.ErrorCode(min(closure.ErrorCode, math.MaxUint32)),
+			Code:      transport.ConvertErrorCode(closure.ErrorCode),
 			Reason:    closure.ErrorMessage,
 			IsSession: true,
 			IsRemote:  closure.Remote,

@@ -3,7 +3,6 @@ package qmux
 import (
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/quic-go/quic-go/quicvarint"
 
@@ -57,7 +56,7 @@ type frame struct {
 // saturates, so that it is not taken for a known one.
 func (f frame) getError() *transport.Error {
 	isSession := f.frameType == typeApplicationClose || f.frameType == typeTransportClose
-	return &transport.Error{Code: transport.ErrorCode(min(f.code, math.MaxUint32)), Reason: string(f.data), IsSession: isSession, IsRemote: true}
+	return &transport.Error{Code: transport.ConvertErrorCode(f.code), Reason: string(f.data), IsSession: isSession, IsRemote: true}
 }
 
 // layout lists the fields that follow a frame's type, in wire order.
