@@ -69,10 +69,10 @@ func (c *birdCommand) runTrace(ctx context.Context, _ *trace.Trace, directory st
 }
 
 type moqCommand struct {
-	Flags         comparisonFlags `embed:"" set:"peer=moq" set:"relays=24" set:"names=1000" set:"burst=125"` //nolint:staticcheck // kong reads repeated tags.
-	MoqRelay      string          `default:"moq-relay" help:"moq-relay executable (cargo install moq-relay --version 0.14.12 --locked)."`
+	Flags         comparisonFlags `embed:"" set:"peer=moq" set:"relays=24" set:"names=2000" set:"burst=250"` //nolint:staticcheck // kong reads repeated tags.
+	MoqRelay      string          `default:"moq-relay" help:"moq-relay executable (cargo install moq-relay --version 0.14.12 --locked --features jemalloc)."`
 	MoqArguments  []string        `name:"moq-argument" sep:"none" placeholder:"ARGUMENT" help:"Additional argument of moq-relay (repeatable)."`
-	PhaseDuration time.Duration   `default:"15s" help:"Time that moq-relay has for each burst."`
+	PhaseDuration time.Duration   `default:"30s" help:"Time that moq-relay has for each burst."`
 	WAN           bool            `name:"wan" help:"Emulate the delays and the 1% loss of the production scenario, instead of joining the relays directly."`
 }
 

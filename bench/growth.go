@@ -24,22 +24,19 @@ import (
 
 // Columns of the growth table that the chart reads.
 const (
-	sizeColumn        = "size"
 	v1ShareColumn     = "v1_share"
 	coldColumn        = "cold_max_ms"
 	endsColumn        = "ends_p99_ms"
 	startsColumn      = "starts_p99_ms"
-	floorColumn       = "floor_p99_ms"
 	steadyCoresColumn = "steady_cores"
 	medianRSSColumn   = "median_rss_mib"
-	checkColumn       = "check"
 
 	passedVerdict = "passed"
 )
 
 var growthHeader = []string{
-	sizeColumn, v1ShareColumn, coldColumn, endsColumn, "ends_beside_starts_p99_ms", startsColumn, floorColumn,
-	steadyCoresColumn, "steady_lab_cores", "storm_cpu_s", "turnover_cpu_s", medianRSSColumn, "max_rss_mib", checkColumn,
+	"size", v1ShareColumn, coldColumn, endsColumn, "ends_beside_starts_p99_ms", startsColumn, "floor_p99_ms",
+	steadyCoresColumn, "steady_lab_cores", "storm_cpu_s", "turnover_cpu_s", medianRSSColumn, "max_rss_mib", "check",
 }
 
 // namesPerStormEvent is the ratio of the table to a storm in the production scenario.

@@ -34,6 +34,7 @@ type commandLine struct {
 	Moq      moqCommand      `cmd:"" help:"Compare with moq-relay on the same graph, workload and clients."`
 	Restart  restartCommand  `cmd:"" help:"Measure the time in which a restarted relay shows all names."`
 	Growth   growthCommand   `cmd:"" help:"Run the production scenario at several sizes, and print CSV."`
+	Chart    chartCommand    `cmd:"" help:"Print the SVG chart of a growth table."`
 	Sessions sessionsCommand `cmd:"" help:"Measure one relay with many separate client sessions."`
 	Worker   workerCommand   `cmd:"" hidden:""`
 }

@@ -30,7 +30,7 @@ func (c *restartCommand) Run(ctx context.Context, settings *environment) error {
 		var columns []column
 		var failures error
 		for _, v1Share := range c.V1Shares {
-			name := fmt.Sprintf("%g%% v1", 100*v1Share)
+			name := formatV1Share(v1Share)
 			restarts, err := c.measureRestarts(ctx, settings, v1Share)
 			if err != nil {
 				failures = errors.Join(failures, fmt.Errorf("%s: %w", name, err))

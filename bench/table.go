@@ -70,6 +70,8 @@ func (c column) sortValues(row int) []float64 {
 	return values
 }
 
+func formatV1Share(v1Share float64) string { return fmt.Sprintf("%g%% v1", 100*v1Share) }
+
 func formatNumber(value float64) string {
 	switch {
 	case math.IsInf(value, 1):
