@@ -20,7 +20,9 @@ type display struct {
 // watcherGroup is the watchers of one prefix. They share the encoding of each end.
 type watcherGroup struct {
 	watchers []*Watcher
-	endLog   []byte // The latest chunk of encoded ends. Its bytes never change.
+	// endLog is the latest chunk of encoded ends. Its bytes do not change while readerCount is positive.
+	endLog      []byte
+	readerCount int // Watchers with queued ends.
 }
 
 const (
@@ -30,6 +32,9 @@ const (
 )
 
 func (g *watcherGroup) encodeEnd(suffix []byte, hops []uint64) []byte {
+	if g.readerCount == 0 {
+		g.endLog = g.endLog[:0] // Fresh memory would cost a page fault for every 60 ends.
+	}
 	if size := len(suffix) + endOverheadBytes; cap(g.endLog)-len(g.endLog) < size {
 		g.endLog = make([]byte, 0, max(size, min(2*cap(g.endLog), maxEndLogBytes)))
 	}

@@ -21,6 +21,7 @@ type WatcherConfig struct {
 // only the latest state, so its memory is bounded by the table's size.
 type Watcher struct {
 	display  *display
+	group    *watcherGroup
 	config   WatcherConfig
 	position int // In its group.
 
@@ -43,7 +44,10 @@ func (n *Node) AddWatcher(config WatcherConfig) *Watcher {
 		d.groups[config.Prefix] = group
 		d.rootGroup = d.groups[""]
 	}
-	w := &Watcher{display: d, config: config, position: len(group.watchers), active: indexSet{}, queued: indexSet{}, cursor: 1}
+	w := &Watcher{display: d, group: group, config: config, position: len(group.watchers), cursor: 1}
+	if config.Prefix != "" {
+		w.active, w.queued = newSparseSet(), newSparseSet()
+	}
 	group.watchers = append(group.watchers, w)
 	w.wakeReader()
 	if first := group.watchers[0]; config.Prefix != "" && first.cursor == 0 && !first.hasExcluded {
@@ -55,8 +59,8 @@ func (n *Node) AddWatcher(config WatcherConfig) *Watcher {
 // copyMatches replaces the scan of the table with what source, a watcher of the same prefix, has found.
 func (w *Watcher) copyMatches(source *Watcher) {
 	w.cursor = 0
-	for _, wordIndex := range slices.Sorted(maps.Keys(source.active)) {
-		for word := source.active[wordIndex]; word != 0; word &= word - 1 {
+	for _, wordIndex := range slices.Sorted(maps.Keys(source.active.sparseWords)) {
+		for word := source.active.sparseWords[wordIndex]; word != 0; word &= word - 1 {
 			w.queueStart(wordIndex*64 + routing.Index(bits.TrailingZeros64(word)))
 		}
 	}
@@ -69,7 +73,11 @@ func (w *Watcher) copyMatches(source *Watcher) {
 func (n *Node) RemoveWatcher(w *Watcher) {
 	d := &n.display
 	w.heldStarts = nil
-	group := d.groups[w.config.Prefix]
+	group := w.group
+	if len(w.ends) > 0 {
+		w.ends = nil
+		group.readerCount--
+	}
 	last := len(group.watchers) - 1
 	group.watchers[last].position, group.watchers[w.position] = w.position, group.watchers[last]
 	if group.watchers = slices.Delete(group.watchers, last, last+1); last == 0 {
@@ -87,7 +95,7 @@ func (w *Watcher) wakeReader() {
 
 func (w *Watcher) queueStart(index routing.Index) {
 	if w.queued.add(index) {
-		w.starts = append(w.starts, index)
+		w.starts = routing.AppendIndex(w.starts, index)
 		w.wakeReader()
 	}
 }
@@ -99,6 +107,8 @@ func (w *Watcher) queueEnd(encoded []byte) {
 			w.ends[count-1] = last[:len(last)+len(encoded)]
 			return
 		}
+	} else {
+		w.group.readerCount++
 	}
 	w.ends = append(w.ends, encoded)
 	w.wakeReader()
@@ -113,6 +123,7 @@ func (w *Watcher) AppendOutput(output []byte, limit int) []byte {
 		case len(w.ends) > 0:
 			output = append(output, w.ends[0]...)
 			if w.ends[0], w.ends = nil, w.ends[1:]; len(w.ends) == 0 {
+				w.group.readerCount--
 				w.handleEndsOutput()
 			}
 		case len(w.starts) > 0:
@@ -148,25 +159,4 @@ func (w *Watcher) appendStart(output []byte, index routing.Index) []byte {
 		return output
 	}
 	return v1.AppendAnnounce(output, true, suffix, d.hops)
-}
-
-// indexSet is a sparse bit set: small for a narrow prefix, and under a byte per name for a wide one.
-type indexSet map[routing.Index]uint64
-
-// add reports whether index was absent.
-func (s indexSet) add(index routing.Index) bool {
-	word, bit := s[index/64], uint64(1)<<(index%64)
-	s[index/64] = word | bit
-	return word&bit == 0
-}
-
-// remove reports whether index was present.
-func (s indexSet) remove(index routing.Index) bool {
-	word, bit := s[index/64], uint64(1)<<(index%64)
-	if word == bit {
-		delete(s, index/64)
-	} else if word&bit != 0 {
-		s[index/64] = word &^ bit
-	}
-	return word&bit != 0
 }

@@ -150,3 +150,22 @@ func TestSlowWatcherGetsStartOfOtherPublicationOnProofOfStandby(t *testing.T) {
 	require.Equal(t, routing.RouteGrace, m.nodes[1].GetTable().Resolve([]byte("live")).State)
 	require.Equal(t, []string{"+live"}, readEvents(t, watcher))
 }
+
+func TestSlowWatcherKeepsItsEndsWhileOthersOfItsPrefixRead(t *testing.T) {
+	m := newMesh(t, 1)
+	fast, slow, removed := m.addWatcher(0, ""), m.addWatcher(0, ""), m.addWatcher(0, "")
+	names := generateNames(0, 2000) // Several chunks of encoded ends.
+	m.publish(0, names...)
+	for _, watcher := range []*node.Watcher{fast, slow, removed} {
+		require.Len(t, readEvents(t, watcher), len(names))
+	}
+	var expected []string
+	for index, name := range names {
+		m.unpublish(0, name)
+		require.Equal(t, []string{"-" + name}, readEvents(t, fast))
+		if expected = append(expected, "-"+name); index == 10 {
+			m.nodes[0].RemoveWatcher(removed)
+		}
+	}
+	require.Equal(t, expected, readEvents(t, slow))
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"math/bits"
 )
 
 const (
@@ -91,15 +92,26 @@ func (s *store) findHashedName(name []byte, hash uint64) Index {
 
 func (s *store) addName(index Index, hash uint64) {
 	if s.nameCount++; s.nameCount*4 > len(s.slots)*3 {
-		previousSlots := s.slots
-		s.slots = make([]uint32, 2*len(previousSlots))
-		for _, slot := range previousSlots {
-			if moved := Index(slot & MaxIndex); moved != 0 {
-				s.fillSlot(moved, s.hashName(s.GetName(moved)))
-			}
-		}
+		s.doubleSlots()
 	}
 	s.fillSlot(index, hash)
+}
+
+// doubleSlots hashes the names in the order of their records, which is nearly that of their bytes in memory.
+func (s *store) doubleSlots() {
+	members := make([]uint64, s.indexLimit/64+1)
+	for _, slot := range s.slots {
+		members[slot&MaxIndex/64] |= 1 << (slot % 64)
+	}
+	members[0] &^= 1 // Empty slots.
+	s.slots = make([]uint32, 2*len(s.slots))
+	clear(s.slots) // A fresh page that is first read and then written faults twice.
+	for wordIndex, word := range members {
+		for ; word != 0; word &= word - 1 {
+			index := Index(wordIndex*64 + bits.TrailingZeros64(word))
+			s.fillSlot(index, s.hashName(s.GetName(index)))
+		}
+	}
 }
 
 func (s *store) fillSlot(index Index, hash uint64) {

@@ -81,7 +81,7 @@ func (p *Peer) enqueue(queue int, index Index, c *cell) {
 	}
 	if flag := uint32(outQueued) << queue; c.out&flag == 0 {
 		c.out |= flag
-		p.queues[queue].indexes = append(p.queues[queue].indexes, index)
+		p.queues[queue].indexes = AppendIndex(p.queues[queue].indexes, index)
 	}
 	if !isLazy(queue) {
 		p.Wake()

@@ -1,12 +1,24 @@
 package routing
 
-import "iter"
+import (
+	"iter"
+	"slices"
+)
 
 // Index identifies a record until it is freed. Zero means none.
 type Index uint32
 
 // MaxIndex is the greatest Index.
 const MaxIndex = 1<<indexBits - 1
+
+// AppendIndex doubles the capacity of a full slice. The built-in append grows by a
+// quarter, which touches five times the final size in fresh pages.
+func AppendIndex(indexes []Index, index Index) []Index {
+	if len(indexes) == cap(indexes) {
+		indexes = slices.Grow(indexes, len(indexes)+1)
+	}
+	return append(indexes, index)
+}
 
 const (
 	indexBits      = 22
@@ -91,6 +103,7 @@ type store struct {
 	recordCount int
 	names       nameArena
 	nameIndex
+	prefetchSum uint32 // Never read; see prefetch.go.
 }
 
 func newStore() store {

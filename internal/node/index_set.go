@@ -1,0 +1,43 @@
+package node
+
+import "github.com/relaymesh/relaymesh/internal/routing"
+
+// indexSet is a bit set of records. The zero value is dense, which suits a watcher of all names.
+type indexSet struct {
+	denseWords  []uint64
+	sparseWords map[routing.Index]uint64 // The words that are not zero, or nil if the set is dense.
+}
+
+// newSparseSet returns a set that is small for a narrow prefix, and under a byte per name for a wide one.
+func newSparseSet() indexSet { return indexSet{sparseWords: map[routing.Index]uint64{}} }
+
+// setMember adds or removes index, and reports whether that changed the set.
+func (s *indexSet) setMember(index routing.Index, isMember bool) bool {
+	wordIndex, bit := index/64, uint64(1)<<(index%64)
+	var word uint64
+	if s.sparseWords != nil {
+		word = s.sparseWords[wordIndex]
+	} else {
+		for len(s.denseWords) <= int(wordIndex) {
+			s.denseWords = append(s.denseWords, 0)
+		}
+		word = s.denseWords[wordIndex]
+	}
+	switch {
+	case (word&bit != 0) == isMember:
+		return false
+	case s.sparseWords == nil:
+		s.denseWords[wordIndex] = word ^ bit
+	case word == bit:
+		delete(s.sparseWords, wordIndex)
+	default:
+		s.sparseWords[wordIndex] = word ^ bit
+	}
+	return true
+}
+
+// add reports whether index was absent.
+func (s *indexSet) add(index routing.Index) bool { return s.setMember(index, true) }
+
+// remove reports whether index was present.
+func (s *indexSet) remove(index routing.Index) bool { return s.setMember(index, false) }
