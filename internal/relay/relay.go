@@ -63,6 +63,8 @@ type Relay struct {
 	dialContext       context.Context
 	stopDialers       context.CancelFunc
 	watcherQueue      watcherQueue
+
+	idleAnnounceWorker idleAnnounceWorker
 	// adminQuery is a semaphore, so that at most one admin query waits for the mutex.
 	adminQuery chan struct{}
 
@@ -111,6 +113,7 @@ func Start(options Options) (*Relay, error) {
 		clientRefusals:    newRefusalCounters(),
 		isSynchronized:    len(settings.Peers) == 0,
 	}
+	r.idleAnnounceWorker.jobs = make(chan announceJob)
 	r.clientCertificate.Store(keys.ClientCertificate)
 	r.authenticator = auth.NewAuthenticator(keys.Policy, r.credentials)
 	r.forwarder = forward.New(router{r})

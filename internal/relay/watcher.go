@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/node"
@@ -84,8 +85,37 @@ func (w *announceWriter) removeWatchersLocked() {
 func (w *announceWriter) startWritingLocked() {
 	if !w.isWriting {
 		w.isWriting = true
-		w.client.relay.busyWatcherCount++
-		go w.writeOutput(w.lane)
+		r := w.client.relay
+		r.busyWatcherCount++
+		select {
+		case r.idleAnnounceWorker.jobs <- announceJob{w, w.lane}:
+		default:
+			go r.runAnnounceWorker(announceJob{w, w.lane})
+		}
+	}
+}
+
+type announceJob struct {
+	writer *announceWriter
+	lane   watcherLane
+}
+
+// idleAnnounceWorker keeps one writing goroutine between outputs, since a new one has to grow its stack.
+type idleAnnounceWorker struct {
+	exists atomic.Bool
+	jobs   chan announceJob // Unbuffered.
+}
+
+func (r *Relay) runAnnounceWorker(job announceJob) {
+	for idle := &r.idleAnnounceWorker; ; idle.exists.Store(false) {
+		if job.writer.writeOutput(job.lane); idle.exists.Swap(true) {
+			return
+		}
+		select {
+		case job = <-idle.jobs:
+		case <-r.dialContext.Done():
+			return
+		}
 	}
 }
 
