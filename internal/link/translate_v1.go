@@ -23,6 +23,8 @@ type v1Translator struct {
 	message v1.Announce
 	hops    []uint64
 	alias   []byte
+	// prefetchedCount is the number of following messages whose records have been prefetched.
+	prefetchedCount int
 }
 
 func (t *v1Translator) handleMessage(data []byte) (int, error) {
@@ -33,6 +35,11 @@ func (t *v1Translator) handleMessage(data []byte) (int, error) {
 			err = nil
 		}
 		return 0, err
+	}
+	if t.prefetchedCount--; t.prefetchedCount <= 0 {
+		names := v1.PeekSuffixes(make([][]byte, 0, routing.PrefetchCount), data)
+		t.peer.PrefetchNames(names)
+		t.prefetchedCount = len(names)
 	}
 	name, aliasText, isAlias := bytes.Cut(message.Suffix, aliasSeparator)
 	if (isAlias || err != nil) && !v1.IsValidPath(name) {

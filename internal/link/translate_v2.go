@@ -67,7 +67,18 @@ func (t *v2Translator) HandleDefinition(definition v2.Definition) error {
 	return nil
 }
 
-func (t *v2Translator) HandleIndex(messageType v2.Type, peerIndex uint32) {
+func (t *v2Translator) HandleIndexes(messageType v2.Type, peerIndexes []uint32) {
+	indexes := make([]routing.Index, 0, v2.IndexBatchSize)
+	for _, peerIndex := range peerIndexes {
+		indexes = append(indexes, *t.getBinding(peerIndex))
+	}
+	t.peer.PrefetchRecords(indexes)
+	for _, peerIndex := range peerIndexes {
+		t.handleIndex(messageType, peerIndex)
+	}
+}
+
+func (t *v2Translator) handleIndex(messageType v2.Type, peerIndex uint32) {
 	binding := t.getBinding(peerIndex)
 	index := *binding
 	switch {

@@ -146,6 +146,7 @@ func (p *Peer) TakeUpdate(update *Update, includesBulk bool) bool {
 		}
 		q := &p.queues[queue]
 		for p.isQueueDue(queue) {
+			p.prefetchQueue(q)
 			index := q.pop()
 			r, c := p.table.getRecord(index), p.getCell(index)
 			c.out &^= outQueued << queue

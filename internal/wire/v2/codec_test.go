@@ -39,11 +39,13 @@ func (r *recorder) HandleDefinition(d v2.Definition) error {
 	return nil
 }
 
-func (r *recorder) HandleIndex(messageType v2.Type, index uint32) {
+func (r *recorder) HandleIndexes(messageType v2.Type, indexes []uint32) {
 	if messageType != v2.TypeClaim {
 		r.hops = nil
 	}
-	r.updates = append(r.updates, update{messageType: messageType, hops: r.hops, index: index})
+	for _, index := range indexes {
+		r.updates = append(r.updates, update{messageType: messageType, hops: r.hops, index: index})
+	}
 }
 
 func decodeStream(stream []byte) ([]update, error) {

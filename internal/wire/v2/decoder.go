@@ -2,12 +2,16 @@ package v2
 
 import "github.com/relaymesh/relaymesh/internal/wire/field"
 
+// IndexBatchSize is the number of indexes that a Decoder collects for its Handler.
+const IndexBatchSize = 32
+
 // Handler receives the contents of messages. Slices are valid during the call.
 type Handler interface {
 	// HandleChain precedes the definitions or claims that use hops.
 	HandleChain(hops []uint64)
 	HandleDefinition(definition Definition) error
-	HandleIndex(messageType Type, index uint32)
+	// HandleIndexes receives the indexes of a message, at most IndexBatchSize in one call.
+	HandleIndexes(messageType Type, indexes []uint32)
 }
 
 // Decoder is the inverse of Encoder.
@@ -15,6 +19,7 @@ type Decoder struct {
 	dictionary []uint64
 	previous   Definition
 	hops       []uint64
+	batch      [IndexBatchSize]uint32
 }
 
 // ParseMessage passes the message at the start of buffer to handler and returns its
@@ -31,9 +36,9 @@ func (d *Decoder) ParseMessage(buffer []byte, handler Handler) (byteCount int, e
 		d.readDefinitions(&r, handler)
 	case TypeClaim:
 		d.readChain(&r, handler)
-		readIndexes(&r, messageType, handler)
+		d.readIndexes(&r, messageType, handler)
 	case TypeWithdraw, TypeEnd, TypeUnbind:
-		readIndexes(&r, messageType, handler)
+		d.readIndexes(&r, messageType, handler)
 	default:
 		if messageType%2 == 0 {
 			r.Fail("type %d was not negotiated", messageType)
@@ -78,7 +83,8 @@ func (d *Decoder) readDefinitions(r *field.Reader, handler Handler) {
 	}
 }
 
-func readIndexes(r *field.Reader, messageType Type, handler Handler) {
+func (d *Decoder) readIndexes(r *field.Reader, messageType Type, handler Handler) {
+	indexes := d.batch[:0]
 	var next, indexCount uint64
 	for len(r.Rest) > 0 {
 		gap, runLength := r.ReadUnsigned("index gap", MaxIndex<<1|1), uint64(1)
@@ -91,7 +97,11 @@ func readIndexes(r *field.Reader, messageType Type, handler Handler) {
 			r.Fail("%d indexes up to %d exceed the limits of %d and %d", indexCount, next-1, maxMessageIndexes, MaxIndex)
 		}
 		for index := first; index < next && r.Err == nil; index++ {
-			handler.HandleIndex(messageType, uint32(index))
+			if indexes = append(indexes, uint32(index)); len(indexes) == IndexBatchSize {
+				handler.HandleIndexes(messageType, indexes)
+				indexes = indexes[:0]
+			}
 		}
 	}
+	handler.HandleIndexes(messageType, indexes)
 }
