@@ -38,7 +38,12 @@ func (t *Table) isAtHopLimit(c *chain) bool {
 		return false
 	}
 	originTree := t.getTree(c)
-	return t.needsShortest(originTree) || originTree.depth == 0 || originTree.depth > MaxHops
+	return originTree == nil || (originTree.depth == 0 || originTree.depth > MaxHops) && t.hasKeptDepth(originTree)
+}
+
+// hasKeptDepth tells a deep tree from a count to infinity, which passes every depth but stays at none.
+func (t *Table) hasKeptDepth(originTree *tree) bool {
+	return t.now-originTree.changedAt >= 2*TickInterval
 }
 
 // reviewLength runs at each tick, and marks a selected chain that has become long.
@@ -51,11 +56,16 @@ func (t *Table) reviewLength(c *chain) {
 		c.needsSelection, t.isReviewDue = true, true
 	}
 	// Relays beyond the greatest depth have no tree, and could make no request of their own.
-	// A count to infinity passes that depth too, but does not stay there.
 	originTree := t.getTree(c)
-	if t.isAtHopLimit(c) || originTree != nil && originTree.depth == maxTreeDepth && t.now-originTree.changedAt >= TickInterval {
+	if t.isAtHopLimit(c) || originTree != nil && originTree.depth == maxTreeDepth && t.hasKeptDepth(originTree) {
 		t.requestShortest(t.insertTree(c.hops[0]))
 	}
+}
+
+// isRequestCurrent reports whether a new link is told of the last request for a tree. A relay that
+// passed one on after the interval, or at second hand, would renew it for ever.
+func (t *Table) isRequestCurrent(originTree *tree) bool {
+	return t.now-originTree.shortestRequestedAt < shortestRequestInterval-time.Second && t.now-t.startedAt > shortestRequestInterval
 }
 
 func (t *Table) requestShortest(originTree *tree) {
@@ -64,6 +74,11 @@ func (t *Table) requestShortest(originTree *tree) {
 	}
 	wasNeeded := t.needsShortest(originTree)
 	originTree.shortestRequestedAt = t.now
+	for _, p := range t.peers {
+		if p != nil {
+			originTree.getReport(p).isShortestDue = true
+		}
+	}
 	t.queueDistances(originTree, true)
 	if !wasNeeded {
 		t.requestFullReview(originTree)

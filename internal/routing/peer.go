@@ -62,6 +62,7 @@ func (t *Table) AddPeer(config PeerConfig) *Peer {
 		p.updateExport(index, r, p.getCell(index), true)
 	}
 	for _, due := range t.listTrees() {
+		due.getReport(p).isShortestDue = t.isRequestCurrent(due)
 		p.queueDistance(due)
 	}
 	t.sortByChain(p.queues[queueClaims].indexes)

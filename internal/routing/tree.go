@@ -41,11 +41,12 @@ type Distance struct {
 }
 
 type report struct {
-	cost       uint16
-	depth      uint8
-	isChild    bool
-	isDraining bool
-	isDue      bool // The tree is in the peer's dueTrees.
+	cost          uint16
+	depth         uint8
+	isChild       bool
+	isDraining    bool
+	isDue         bool // The tree is in the peer's dueTrees.
+	isShortestDue bool // That entry requests shortest routes.
 	// The next review, or the latest one, checks what the peer has been told.
 	needsExports, isInReview bool
 }
@@ -150,13 +151,14 @@ func (p *Peer) TakeDistances(distances []Distance, isHeartbeat bool) []Distance 
 	}
 	p.isDistanceUrgent = false
 	for _, due := range p.dueTrees {
-		due.getReport(p).isDue = false
+		r := due.getReport(p)
 		if current := p.table.trees[due.originID]; current == nil || current == due {
 			distances = append(distances, Distance{
 				OriginID: due.originID, Cost: due.cost, Depth: due.depth, IsChild: due.parent == p, IsDraining: due.isDraining,
-				NeedsShortest: p.table.now-due.shortestRequestedAt < shortestRequestInterval,
+				NeedsShortest: r.isShortestDue && p.table.now-due.shortestRequestedAt < shortestRequestInterval,
 			})
 		}
+		r.isDue, r.isShortestDue = false, false
 	}
 	p.dueTrees = nil
 	return distances
