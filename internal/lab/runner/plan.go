@@ -79,18 +79,20 @@ func replaceUnless(isValid bool, name string) string {
 }
 
 // assignHosts gives each region, largest first, to the host with the fewest
-// relays. With fewer regions than hosts, it assigns single relays.
+// relays. With fewer regions than hosts, it cuts the list of regions into equal parts.
 func assignHosts(relays []trace.Relay, hostCount int) []int {
 	relaysByRegion := map[string][]int{}
-	var groups [][]int
 	for index, relay := range relays {
 		relaysByRegion[relay.Region] = append(relaysByRegion[relay.Region], index)
-		groups = append(groups, []int{index})
 	}
-	if len(relaysByRegion) >= hostCount {
-		groups = slices.SortedFunc(maps.Values(relaysByRegion), func(a, b []int) int { return cmp.Or(len(b)-len(a), a[0]-b[0]) })
-	}
+	groups := slices.SortedFunc(maps.Values(relaysByRegion), func(a, b []int) int { return cmp.Or(len(b)-len(a), a[0]-b[0]) })
 	hostByRelay, relayCounts := make([]int, len(relays)), make([]int, hostCount)
+	if len(groups) < hostCount {
+		for position, relay := range slices.Concat(groups...) {
+			hostByRelay[relay] = position * hostCount / len(relays)
+		}
+		return hostByRelay
+	}
 	for _, group := range groups {
 		host := slices.Index(relayCounts, slices.Min(relayCounts))
 		relayCounts[host] += len(group)

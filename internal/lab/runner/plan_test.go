@@ -45,7 +45,7 @@ func TestOnlySilentAndReplacedPublishersGetDedicatedSessions(t *testing.T) {
 func TestHostsGetWholeRegionsUnlessThereAreTooFew(t *testing.T) {
 	relays := buildTrace(t, []string{"eu", "us", "us", "asia", "us", "eu"}).Relays
 	require.Equal(t, []int{1, 0, 0, 1, 0, 1}, assignHosts(relays, 2))
-	require.Equal(t, []int{0, 1, 2, 3, 0, 1}, assignHosts(relays, 4))
+	require.Equal(t, []int{2, 0, 0, 3, 1, 2}, assignHosts(relays, 4))
 }
 
 func TestHostsSplitOneSubscribeSample(t *testing.T) {
