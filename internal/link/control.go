@@ -69,7 +69,7 @@ func (l *Link) handleControlFrame(frame *control.Frame) {
 	}
 	l.clock.addSample(frame.SentAt, l.table.GetTime())
 	l.window.handleConfirmation(min(frame.ConsumedOffset, l.producedOffset), l.table.GetTime())
-	if !l.isWindowOpen && l.peer.HasDueUpdates() {
+	if l.scope != routing.ScopeAll && l.peer.HasDueUpdates() {
 		l.peer.Wake()
 	}
 	for _, proof := range frame.Proofs {

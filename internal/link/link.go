@@ -56,10 +56,10 @@ type Link struct {
 	controlState
 	window window
 
-	update       routing.Update
-	takeUpdate   func() *routing.Update // takeNextUpdate, bound once.
-	isWindowOpen bool                   // At the last output.
-	hasBarrier   bool                   // The current output has an update that proofs must follow.
+	update     routing.Update
+	takeUpdate func() *routing.Update // takeNextUpdate, bound once.
+	scope      routing.Scope          // Of the last output.
+	hasBarrier bool                   // The current output has an update that proofs must follow.
 }
 
 // New adds a link to table, and queues the table and a first heartbeat for it.
@@ -131,8 +131,13 @@ func (l *Link) AppendOutput(control, announce []byte, announceLimit int) (extend
 	l.peer.ResetWake()
 	if start := len(announce); announceLimit > 0 {
 		credit := l.window.getCredit(l.producedOffset)
-		if l.isWindowOpen = credit > 0; l.isWindowOpen {
+		if l.scope = routing.ScopeAll; credit <= 0 && l.peer.HasRepairs() {
+			l.scope, credit = routing.ScopeRepairs, l.window.getRepairCredit(l.producedOffset)
+		}
+		if credit > 0 {
 			announceLimit = min(announceLimit, credit)
+		} else {
+			l.scope = routing.ScopeEnds
 		}
 		var messageCount uint64
 		announce, messageCount = l.translator.appendUpdates(announce, start+announceLimit, l.takeUpdate)
@@ -147,7 +152,7 @@ func (l *Link) AppendOutput(control, announce []byte, announceLimit int) (extend
 }
 
 func (l *Link) takeNextUpdate() *routing.Update {
-	if !l.peer.TakeUpdate(&l.update, l.isWindowOpen) {
+	if !l.peer.TakeUpdate(&l.update, l.scope) {
 		return nil
 	}
 	l.hasBarrier = l.hasBarrier || l.update.IsBarrier

@@ -8,13 +8,15 @@ const (
 	initialWindowBytes    = 64 << 10
 	initialBytesPerSecond = 4 << 20
 	// minWindowDivisor and minWindowBytes both bound the window from below.
-	minWindowDivisor = 16
-	minWindowBytes   = 16 << 10
-	maxWindowBytes   = 16 << 20
+	minWindowDivisor = 8
+	minWindowBytes   = 32 << 10
+	// repairWindowBytes is the least window during a reroute, which has to finish within the lease.
+	repairWindowBytes = 256 << 10
+	maxWindowBytes    = 16 << 20
 	// confirmationBytes is the announce input after which the receiver reports it without waiting for a heartbeat.
 	confirmationBytes = minWindowBytes / 2
 	// targetDelay is the queueing at the peer above which the window shrinks.
-	targetDelay = 60 * time.Millisecond
+	targetDelay = 150 * time.Millisecond
 )
 
 // window limits the claims that a peer has been sent and has not applied, by the
@@ -39,6 +41,10 @@ func (w *window) getInitialBytes() float64 {
 // getCredit returns how many more bytes of claims may be produced. It may be negative.
 func (w *window) getCredit(producedOffset uint64) int {
 	return max(minWindowBytes, int(w.scale*w.getInitialBytes())) - int(producedOffset-w.confirmedOffset)
+}
+
+func (w *window) getRepairCredit(producedOffset uint64) int {
+	return repairWindowBytes - int(producedOffset-w.confirmedOffset)
 }
 
 func (w *window) handleOutput(producedOffset uint64, now time.Duration) {

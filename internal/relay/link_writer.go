@@ -109,7 +109,7 @@ func (w *linkWriter) getAnnounceLimit() int {
 	if w.announce == nil || w.isUnconfirmed.Load() {
 		return 0
 	}
-	return maxChunkBytes
+	return maxChunkBytes / 2
 }
 
 // takeOutput fills controlBuffer, and appends to announce.

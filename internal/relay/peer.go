@@ -240,7 +240,7 @@ func (p *peer) readLinkStream(
 	handleLocked func(data []byte, now time.Duration) (int, error),
 ) {
 	err := readMessages(stream, idleBufferBytes, func(data []byte) (int, error) {
-		now := p.relay.lockAndAdvance()
+		now := p.relay.lockAfterOverdueEnds()
 		defer p.relay.mutex.Unlock()
 		if p.link == nil {
 			return 0, errLinkRemoved

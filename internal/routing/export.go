@@ -137,13 +137,22 @@ func (t *Table) releaseBindings(index Index) {
 	}
 }
 
-// TakeUpdate returns the most urgent update that is due, if any. The caller must send it.
-// Unless includesBulk, it returns only urgent ends.
-func (p *Peer) TakeUpdate(update *Update, includesBulk bool) bool {
-	for queue := range queueCount {
-		if queue != queueEnds && !includesBulk {
-			break
-		}
+// Scope is the updates that a link has the capacity for.
+type Scope int
+
+// Values of Scope. Each includes the previous ones.
+const (
+	ScopeEnds    Scope = queueEnds
+	ScopeRepairs Scope = queueClaims // All that is not lazy.
+	ScopeAll     Scope = queueCount - 1
+)
+
+// HasRepairs reports whether the peer waits for routes of older publications, whose leases are running out meanwhile.
+func (p *Peer) HasRepairs() bool { return p.isQueueDue(queueCorrections) || p.isQueueDue(queueClaims) }
+
+// TakeUpdate returns the most urgent update within scope that is due, if any. The caller must send it.
+func (p *Peer) TakeUpdate(update *Update, scope Scope) bool {
+	for queue := range int(scope) + 1 {
 		q := &p.queues[queue]
 		for p.isQueueDue(queue) {
 			p.prefetchQueue(q)

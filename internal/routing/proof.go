@@ -165,7 +165,8 @@ func (t *Table) requestProof(c *chain, requiredAt Time) {
 	if c.provenAt >= requiredAt || p == nil || p.isSuspended || p.config.IsInputOnly {
 		return
 	}
-	if requiredAt <= c.probedFor && t.now-c.probedAt < probeInterval {
+	// A probe subscribes to the chain, so under overload pushed proofs may answer the later ones.
+	if (requiredAt <= c.probedFor || t.isShortOfCPU()) && t.now-c.probedAt < probeInterval {
 		return
 	}
 	c.probedAt, c.probedFor, c.isUnfollowed = t.now, max(c.probedFor, requiredAt), false
@@ -272,7 +273,11 @@ func (t *Table) hasStoppedProving(c *chain) bool {
 
 // refreshProof keeps the lease of a selected chain. Pushed proofs normally suffice.
 func (t *Table) refreshProof(c *chain) {
-	if t.now-c.heardAt > refreshAge && t.now-c.probedAt >= probeInterval {
+	maxAge := refreshAge
+	if t.isShortOfCPU() && t.now-c.renewedAt < proofTimeout { // They are only late, and probes would add load.
+		maxAge = freshAge
+	}
+	if t.now-c.heardAt > maxAge && t.now-c.probedAt >= probeInterval {
 		t.requestProof(c, t.now-refreshAge/4)
 	}
 	if c.isUnfollowed {

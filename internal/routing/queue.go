@@ -21,7 +21,7 @@ const (
 
 const (
 	// newsAge is the age, by its ID, up to which a publication's updates overtake those of a reroute.
-	newsAge = 5 * time.Second
+	newsAge = 10 * time.Second
 
 	// A link sends this many redundant updates at once, and regains that credit at spareCreditPerTick.
 	// They speed up the repair of a few routes, and would delay that of many.
@@ -93,7 +93,7 @@ func (t *Table) releaseLazyQueues() {
 	if t.quietTickCount++; t.changeCount > stormChangeCount {
 		t.quietTickCount = 0
 	}
-	if t.lateTickAt == t.now {
+	if t.lateTickAt == t.now || t.isShortOfCPU() {
 		t.quietTickCount = min(t.quietTickCount, correctionQuietTicks-1)
 	}
 	t.changeCount = 0

@@ -7,7 +7,7 @@ import "time"
 
 const (
 	// reviewIntervalPerRecord bounds the share of time that reviews take between ticks.
-	reviewIntervalPerRecord = time.Microsecond
+	reviewIntervalPerRecord = 3 * time.Microsecond
 	// reviewBurst is the unused time that may accumulate for them.
 	reviewBurst = 50 * time.Millisecond
 )

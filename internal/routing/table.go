@@ -43,10 +43,11 @@ type Table struct {
 	startedAt  Time
 	lastTickAt Time
 	// previousTickAt precedes the arrival of all input that is handled now, unless a stall was noticed.
-	previousTickAt Time
-	lateTickAt     Time
-	stalledAt      Time // The last event before this relay's last stall.
-	resumedAt      Time // The end of this relay's last stall.
+	previousTickAt     Time
+	lateTickAt         Time
+	previousLateTickAt Time
+	stalledAt          Time // The last event before this relay's last stall.
+	resumedAt          Time // The end of this relay's last stall.
 
 	store
 	chainTable
@@ -76,20 +77,21 @@ func NewTable(config Config, now Time) *Table {
 		config.MaxRecords = MaxIndex
 	}
 	t := &Table{
-		config:         config,
-		random:         rand.New(rand.NewPCG(config.Seed, config.RelayID)),
-		now:            now,
-		startedAt:      now,
-		lastTickAt:     now,
-		previousTickAt: now,
-		lateTickAt:     Never,
-		stalledAt:      Never,
-		resumedAt:      Never,
-		quietTickCount: claimQuietTicks,
-		store:          newStore(),
-		chainTable:     newChainTable(),
-		owners:         map[Index]ownership{},
-		trees:          map[uint64]*tree{config.RelayID: {originID: config.RelayID, depth: 1, shortestRequestedAt: Never, usedAt: Never}},
+		config:             config,
+		random:             rand.New(rand.NewPCG(config.Seed, config.RelayID)),
+		now:                now,
+		startedAt:          now,
+		lastTickAt:         now,
+		previousTickAt:     now,
+		previousLateTickAt: Never,
+		lateTickAt:         Never,
+		stalledAt:          Never,
+		resumedAt:          Never,
+		quietTickCount:     claimQuietTicks,
+		store:              newStore(),
+		chainTable:         newChainTable(),
+		owners:             map[Index]ownership{},
+		trees:              map[uint64]*tree{config.RelayID: {originID: config.RelayID, depth: 1, shortestRequestedAt: Never, usedAt: Never}},
 	}
 	t.minNewsID = t.getClockID(now - newsAge)
 	t.refreshLocalProof()
@@ -106,6 +108,14 @@ func (t *Table) GetTime() Time { return t.now }
 // Silence before that time is no evidence against a peer.
 func (t *Table) GetResumeTime() Time { return t.resumedAt }
 
+// GetStallTime returns when that stall began.
+func (t *Table) GetStallTime() Time { return t.stalledAt }
+
+// isShortOfCPU reports whether a recent tick was late, and not just the first one after a pause.
+func (t *Table) isShortOfCPU() bool {
+	return t.now-t.lateTickAt < time.Second && t.lateTickAt-t.previousLateTickAt < 2*time.Second
+}
+
 // SetTime sets the time of the following events. It must not decrease.
 func (t *Table) SetTime(now Time) {
 	if now-t.lastTickAt > TickInterval+stallThreshold {
@@ -119,7 +129,7 @@ func (t *Table) SetTime(now Time) {
 func (t *Table) Tick() {
 	t.previousTickAt, t.lastTickAt = t.lastTickAt, t.now
 	if t.lastTickAt-t.previousTickAt > TickInterval+lateTickDelay {
-		t.lateTickAt = t.now
+		t.previousLateTickAt, t.lateTickAt = t.lateTickAt, t.now
 	}
 	t.expirePublishers()
 	t.refreshLocalProof()

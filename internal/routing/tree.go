@@ -21,7 +21,7 @@ const (
 
 	settleDelay = 50 * time.Millisecond
 
-	// A change is sent at once if its origin has had a route within recordRetention, or with this many others.
+	// A change is sent at once if its origin has had a route within recordRetention. That of a new tree is sent with this many others.
 	urgentDistanceCount = 16
 	// maxUrgentDistanceFrames bounds the frames that a link spends on such changes between two ticks.
 	maxUrgentDistanceFrames = 16
@@ -170,7 +170,7 @@ func (t *Table) queueDistances(due *tree, isUrgent bool) {
 			continue
 		}
 		p.queueDistance(due)
-		if (isUrgent || len(p.dueTrees) >= urgentDistanceCount) && p.distanceFrameCount < maxUrgentDistanceFrames {
+		if (isUrgent || due.usedAt == Never && len(p.dueTrees) >= urgentDistanceCount) && p.distanceFrameCount < maxUrgentDistanceFrames {
 			p.isDistanceUrgent = true
 			p.Wake()
 		}
@@ -213,8 +213,10 @@ func (t *Table) selectParent(updated *tree) {
 		parent.requestExportReview(updated)
 	}
 	if parent != updated.parent || cost != updated.cost || depth != updated.depth {
+		// Round trips that were first measured under load keep falling for a while.
+		isRefinement := parent == updated.parent && depth == updated.depth && cost < updated.cost
 		updated.parent, updated.cost, updated.depth, updated.changedAt = parent, cost, depth, t.now
-		t.queueDistances(updated, isUsed)
+		t.queueDistances(updated, isUsed && !isRefinement)
 	}
 	if !isReported && !t.needsShortest(updated) {
 		t.setDraining(updated, false)
