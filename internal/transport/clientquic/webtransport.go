@@ -3,6 +3,8 @@ package clientquic
 import (
 	"context"
 	"errors"
+	"io"
+	"strings"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -52,7 +54,37 @@ func CloseHTTP3Connection(conn *quic.Conn) {
 // context has no cause, but opening a stream returns the close error.
 func (s *webTransportSession) cancelWithCloseError() {
 	_, err := s.session.OpenUniStream()
+	if isCloseWithoutCapsule(err) {
+		err = &transport.Error{Code: transport.CodeCancelled, IsSession: true, IsRemote: true}
+	}
 	s.cancel(translateError(err))
+}
+
+// isCloseWithoutCapsule reports whether the remote side ended the CONNECT stream with FIN or
+// H3_NO_ERROR, which means code 0. The library keeps only the text of that stream's read error.
+func isCloseWithoutCapsule(err error) bool {
+	cause, isMatch := errors.AsType[*http3.Error](err)
+	if !isMatch {
+		return false
+	}
+	readError, _, _ := strings.Cut(cause.ErrorMessage, ":")
+	return readError == io.EOF.Error() || readError == http3.ErrCodeNoError.String()
+}
+
+// webTransportStream reports the end of its connection as that of its session, since an HTTP/3 code is not the application's.
+type webTransportStream struct {
+	*webtransport.Stream
+	sessionContext context.Context
+}
+
+func (s webTransportStream) Read(buffer []byte) (int, error) {
+	byteCount, err := s.Stream.Read(buffer)
+	_, isConnectionClosed := errors.AsType[*quic.ApplicationError](err)
+	if isConnectionClosed || isCloseWithoutCapsule(err) {
+		<-s.sessionContext.Done()
+		err = context.Cause(s.sessionContext)
+	}
+	return byteCount, err
 }
 
 func (s *webTransportSession) OpenStream(ctx context.Context) (transport.Stream, error) {
@@ -60,7 +92,7 @@ func (s *webTransportSession) OpenStream(ctx context.Context) (transport.Stream,
 	if err != nil {
 		return nil, translateError(err)
 	}
-	return wrapStream[webtransport.StreamErrorCode](inner), nil
+	return wrapStream[webtransport.StreamErrorCode](webTransportStream{inner, s.ctx}), nil
 }
 
 func (s *webTransportSession) OpenSendStream(ctx context.Context) (transport.SendStream, error) {
@@ -76,7 +108,7 @@ func (s *webTransportSession) AcceptStream(ctx context.Context) (transport.Strea
 	if err != nil {
 		return nil, translateError(err)
 	}
-	return wrapStream[webtransport.StreamErrorCode](inner), nil
+	return wrapStream[webtransport.StreamErrorCode](webTransportStream{inner, s.ctx}), nil
 }
 
 func (s *webTransportSession) AcceptReceiveStream(ctx context.Context) (transport.ReceiveStream, error) {
