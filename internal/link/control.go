@@ -83,6 +83,9 @@ func (l *Link) handleControlFrame(frame *control.Frame) {
 		l.peer.HandleSubscription(subscription)
 	}
 	for _, distance := range frame.Distances {
+		if distance.NeedsShortest { // The frame may have waited in a stalled stream.
+			distance.RequestAge += max(0, l.table.GetTime()+l.clock.getOffset(l.table.GetTime())-frame.SentAt)
+		}
 		l.peer.HandleDistance(distance)
 	}
 	for _, probe := range frame.Probes {

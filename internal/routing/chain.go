@@ -39,6 +39,8 @@ type chain struct {
 	renewedAt Time // The last arrival of a usable proof, or when the chain came into use.
 	probedAt  Time
 	probedFor Time // The time that the last probe required.
+	// probingSince is the time of the last probe that was sent while all earlier ones were answered.
+	probingSince Time
 
 	waiters   []Index // Records to evaluate again when the proof improves.
 	followers []follower

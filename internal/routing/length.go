@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/mutation"
@@ -12,8 +13,10 @@ import (
 // floods a request, and for a while all relays select that origin's shortest routes.
 
 const (
-	// shortestRequestInterval is the period at which a request is repeated and passed on.
+	// shortestRequestInterval is the period at which a request is repeated.
 	shortestRequestInterval = 5 * time.Second
+	// minShortestRequestGap tells a repetition from a copy, which is dated later by the delay of its path.
+	minShortestRequestGap = 3 * time.Second
 	// shortestDuration is how long a request holds.
 	shortestDuration = 3 * shortestRequestInterval
 )
@@ -38,7 +41,13 @@ func (t *Table) isAtHopLimit(c *chain) bool {
 		return false
 	}
 	originTree := t.getTree(c)
-	return originTree == nil || (originTree.depth == 0 || originTree.depth > MaxHops) && t.hasKeptDepth(originTree)
+	if originTree == nil {
+		return true
+	}
+	// The fastest path is no substitute for a peer whose probes on it are overdue.
+	isFastestPathUnusable := originTree.depth == 0 || originTree.depth > MaxHops ||
+		slices.ContainsFunc(originTree.reports, func(r report) bool { return r.needsBackups })
+	return isFastestPathUnusable && t.hasKeptDepth(originTree)
 }
 
 // hasKeptDepth tells a deep tree from a count to infinity, which passes every depth but stays at none.
@@ -62,18 +71,19 @@ func (t *Table) reviewLength(c *chain) {
 	}
 }
 
-// isRequestCurrent reports whether a new link is told of the last request for a tree. A relay that
-// passed one on after the interval, or at second hand, would renew it for ever.
-func (t *Table) isRequestCurrent(originTree *tree) bool {
-	return t.now-originTree.shortestRequestedAt < shortestRequestInterval-time.Second && t.now-t.startedAt > shortestRequestInterval
+func (t *Table) requestShortest(originTree *tree) {
+	if originTree != nil && t.now-originTree.shortestRequestedAt >= shortestRequestInterval {
+		t.applyShortestRequest(originTree, t.now)
+	}
 }
 
-func (t *Table) requestShortest(originTree *tree) {
-	if originTree == nil || t.now-originTree.shortestRequestedAt < shortestRequestInterval || mutation.IsActive(mutation.ShortestRequest) {
+// applyShortestRequest records a new request and passes it on. It keeps its time at every relay, so it cannot renew itself.
+func (t *Table) applyShortestRequest(originTree *tree, requestedAt Time) {
+	if requestedAt-originTree.shortestRequestedAt < minShortestRequestGap || mutation.IsActive(mutation.ShortestRequest) {
 		return
 	}
 	wasNeeded := t.needsShortest(originTree)
-	originTree.shortestRequestedAt = t.now
+	originTree.shortestRequestedAt = requestedAt
 	for _, p := range t.peers {
 		if p != nil {
 			originTree.getReport(p).isShortestDue = true

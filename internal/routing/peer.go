@@ -62,7 +62,7 @@ func (t *Table) AddPeer(config PeerConfig) *Peer {
 		p.updateExport(index, r, p.getCell(index), true)
 	}
 	for _, due := range t.listTrees() {
-		due.getReport(p).isShortestDue = t.isRequestCurrent(due)
+		due.getReport(p).isShortestDue = true
 		p.queueDistance(due)
 	}
 	t.sortByChain(p.queues[queueClaims].indexes)

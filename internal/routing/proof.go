@@ -92,7 +92,7 @@ func (t *Table) improveProof(c *chain, provenAt, heardAt Time) {
 	}
 	c.provenAt, c.heardAt = max(c.provenAt, provenAt), max(c.heardAt, heardAt)
 	if t.isLeased(c.heardAt) {
-		c.renewedAt, c.isStale = t.now, false
+		c.renewedAt, c.isStale = t.now, c.isStale && t.isProbeOverdue(c)
 	}
 	for i := range c.followers {
 		if f := &c.followers[i]; f.isSubscribed || f.sentAt < f.requiredAt {
@@ -169,6 +169,9 @@ func (t *Table) requestProof(c *chain, requiredAt Time) {
 	if (requiredAt <= c.probedFor || t.isShortOfCPU()) && t.now-c.probedAt < probeInterval {
 		return
 	}
+	if c.isProbeAnswered() {
+		c.probingSince = t.now
+	}
 	c.probedAt, c.probedFor, c.isUnfollowed = t.now, max(c.probedFor, requiredAt), false
 	if !c.isProbeDue {
 		c.isProbeDue = true
@@ -232,8 +235,11 @@ func (t *Table) maintainChains() {
 		if c == nil {
 			continue
 		}
-		wasStale := c.isStale
-		if c.isStale = c != t.localChain && t.hasStoppedProving(c); c.selectedCount > 0 {
+		wasStale, isOverdue := c.isStale, t.isProbeOverdue(c)
+		if isOverdue {
+			t.requestBackups(t.getTree(c))
+		}
+		if c.isStale = isOverdue || c != t.localChain && t.hasStoppedProving(c); c.selectedCount > 0 {
 			c.needsSelection = c.needsSelection || c.isStale && !wasStale || c.isDraining
 			t.isReviewDue = t.isReviewDue || c.needsSelection || !t.isLeased(c.heardAt)
 			if originTree := t.getTree(c); originTree != nil {

@@ -28,7 +28,11 @@ func (p *Peer) considerClaim(index Index, policy probePolicy) {
 		if !selected.isStale {
 			return
 		}
-		provenAfter = max(provenAfter, min(selected.provenAt+proofTimeout, t.lastTickAt))
+		laterAt := min(selected.provenAt+proofTimeout, t.lastTickAt)
+		if r.flags&flagShown == 0 && t.isProbeOverdue(selected) { // An answer to the same probe suffices.
+			laterAt = min(laterAt, max(selected.probingSince, selected.provenAt+TickInterval))
+		}
+		provenAfter = max(provenAfter, laterAt)
 	}
 	lostAt := max(r.lostAt, p.suspendedAt)
 	requiredAt := max(lostAt, provenAfter)
@@ -43,7 +47,9 @@ func (p *Peer) considerClaim(index Index, policy probePolicy) {
 		lostAt -= driftTolerance
 	}
 	isFresh := t.isFresh(claimed.heardAt) && (r.chain == 0 || !claimed.isStale)
-	if isFresh && (claimed.provenAt >= max(lostAt, provenAfter) || mutation.IsActive(mutation.Proof)) {
+	// The selected route may be about to pass the gate, so it yields only to a claim that has.
+	wouldDelayStart := r.chain != 0 && r.flags&flagShown == 0 && claimed.heardAt < r.mark
+	if isFresh && !wouldDelayStart && (claimed.provenAt >= max(lostAt, provenAfter) || mutation.IsActive(mutation.Proof)) {
 		t.moveRoute(index, claimed)
 		return
 	}

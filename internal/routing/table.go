@@ -56,6 +56,7 @@ type Table struct {
 	owners     map[Index]ownership
 
 	trees            map[uint64]*tree // By origin.
+	backupTrees      []*tree          // Those with needsBackups.
 	areTreesOutdated bool
 
 	changeCount    int    // Changes of a record's route since the last tick.
@@ -140,6 +141,7 @@ func (t *Table) Tick() {
 	if t.maintainChains(); t.isReviewDue {
 		t.reviewRecords()
 	}
+	t.expireBackupRequests()
 	t.reviewTimedRecords()
 	t.sweepRecords()
 	t.advanceDrain()

@@ -35,9 +35,12 @@ type Distance struct {
 	Depth uint8
 	// IsChild is set if the sender's fastest path runs through the receiver.
 	IsChild bool
-	// NeedsShortest is set if a route from the origin has just reached MaxHops at some relay.
+	// NeedsShortest is set if a route from the origin had MaxHops at some relay, RequestAge ago.
 	NeedsShortest bool
+	RequestAge    time.Duration
 	IsDraining    bool // The origin is.
+	// NeedsBackups is set while a probe of one of the sender's routes from the origin is overdue.
+	NeedsBackups bool
 }
 
 type report struct {
@@ -45,8 +48,9 @@ type report struct {
 	depth         uint8
 	isChild       bool
 	isDraining    bool
+	needsBackups  bool
 	isDue         bool // The tree is in the peer's dueTrees.
-	isShortestDue bool // That entry requests shortest routes.
+	isShortestDue bool // That entry carries the request for shortest routes, if one holds.
 	// The next review, or the latest one, checks what the peer has been told.
 	needsExports, isInReview bool
 }
@@ -59,11 +63,13 @@ type tree struct {
 	reports  []report // By column.
 
 	isDraining     bool // As reported by the parent.
+	needsBackups   bool
 	isMarked       bool // The tree is in Table.markedTrees.
 	needsSelection bool
 
 	changedAt           Time
 	usedAt              Time // The last tick at which a route from the origin was selected.
+	overdueAt           Time // The last tick at which a probe of such a route was overdue.
 	shortestRequestedAt Time
 }
 
@@ -80,7 +86,7 @@ func (t *tree) hasChild(p *Peer) bool {
 		return true
 	}
 	r := t.getReport(p)
-	return r.isChild || r.depth == 0 && !p.isDraining
+	return r.isChild || r.needsBackups || r.depth == 0 && !p.isDraining
 }
 
 // isSettled reports whether a tree's parent is unlikely to be a step of a convergence.
@@ -129,13 +135,14 @@ func (p *Peer) HandleDistance(distance Distance) {
 		return
 	}
 	if distance.NeedsShortest {
-		t.requestShortest(updated)
+		t.applyShortestRequest(updated, t.now-distance.RequestAge)
 	}
 	if distance.OriginID == p.config.ID {
 		p.isDraining = distance.IsDraining
 	}
 	r, wasChild := updated.getReport(p), updated.hasChild(p)
 	r.cost, r.depth, r.isChild, r.isDraining = distance.Cost, distance.Depth, distance.IsChild, distance.IsDraining
+	r.needsBackups = distance.NeedsBackups && !t.isShortOfCPU()
 	if !wasChild && updated.hasChild(p) {
 		p.requestExportReview(updated)
 	}
@@ -153,10 +160,14 @@ func (p *Peer) TakeDistances(distances []Distance, isHeartbeat bool) []Distance 
 	for _, due := range p.dueTrees {
 		r := due.getReport(p)
 		if current := p.table.trees[due.originID]; current == nil || current == due {
-			distances = append(distances, Distance{
-				OriginID: due.originID, Cost: due.cost, Depth: due.depth, IsChild: due.parent == p, IsDraining: due.isDraining,
-				NeedsShortest: r.isShortestDue && p.table.now-due.shortestRequestedAt < shortestRequestInterval,
-			})
+			distance := Distance{
+				OriginID: due.originID, Cost: due.cost, Depth: due.depth,
+				IsChild: due.parent == p, IsDraining: due.isDraining, NeedsBackups: due.needsBackups,
+			}
+			if r.isShortestDue && p.table.needsShortest(due) {
+				distance.NeedsShortest, distance.RequestAge = true, p.table.now-due.shortestRequestedAt
+			}
+			distances = append(distances, distance)
 		}
 		r.isDue, r.isShortestDue = false, false
 	}

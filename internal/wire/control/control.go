@@ -26,7 +26,7 @@ const (
 	typeProbes
 	typeSubscriptions
 	typeDistances
-	typeDrains
+	typeDistanceDetails
 )
 
 // Frame is one control frame. Times are whole microseconds.
@@ -73,13 +73,17 @@ func AppendPayload(buffer []byte, frame *Frame) []byte {
 		buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, distance.OriginID), uint64(distance.Cost))
 		return appendFlag(appendFlag(binary.AppendUvarint(buffer, uint64(distance.Depth)), distance.IsChild), distance.NeedsShortest)
 	})
-	var drainingPositions []uint64
+	var positions []int
 	for position, distance := range frame.Distances {
-		if distance.IsDraining {
-			drainingPositions = append(drainingPositions, uint64(position))
+		if distance.IsDraining || distance.NeedsBackups || distance.RequestAge > 0 {
+			positions = append(positions, position)
 		}
 	}
-	return appendItem(buffer, typeDrains, drainingPositions, binary.AppendUvarint)
+	return appendItem(buffer, typeDistanceDetails, positions, func(buffer []byte, position int) []byte {
+		distance := frame.Distances[position]
+		buffer = appendFlag(appendFlag(binary.AppendUvarint(buffer, uint64(position)), distance.IsDraining), distance.NeedsBackups)
+		return binary.AppendUvarint(buffer, uint64(distance.RequestAge.Microseconds()))
+	})
 }
 
 func appendFlag(buffer []byte, isSet bool) []byte {
@@ -151,12 +155,15 @@ func (f *Frame) parseItem(itemType uint64, value []byte) error {
 				Depth: uint8(r.ReadUnsigned("depth", math.MaxUint8)), IsChild: r.ReadUnsigned("child flag", 1) == 1,
 				NeedsShortest: r.ReadUnsigned("shortest flag", 1) == 1,
 			})
-		case typeDrains:
-			if position := r.ReadUnsigned("position", MaxFrameBytes); position < uint64(len(f.Distances)) {
-				f.Distances[position].IsDraining = true
-			} else {
-				r.Fail("a drain refers to a distance that does not precede it")
+		case typeDistanceDetails:
+			position := r.ReadUnsigned("position", MaxFrameBytes)
+			if position >= uint64(len(f.Distances)) {
+				r.Fail("a detail refers to a distance that does not precede it")
+				break
 			}
+			distance := &f.Distances[position]
+			distance.IsDraining, distance.NeedsBackups = r.ReadUnsigned("drain flag", 1) == 1, r.ReadUnsigned("backup flag", 1) == 1
+			distance.RequestAge = time.Duration(r.ReadUnsigned("request age", maxMicroseconds)) * time.Microsecond
 		default:
 			return nil
 		}

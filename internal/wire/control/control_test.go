@@ -30,7 +30,7 @@ var (
 		},
 		Probes:        []routing.Probe{{Key: key, RequiredAt: 997 * microsecond}},
 		Subscriptions: []routing.ProofSubscription{{Key: key, IsActive: true}},
-		Distances:     []routing.Distance{{OriginID: key, Cost: 128, Depth: 3, NeedsShortest: true}},
+		Distances:     []routing.Distance{{OriginID: key, Cost: 128, Depth: 3, NeedsShortest: true, RequestAge: 9 * microsecond, NeedsBackups: true}},
 	}
 	exampleParts = []string{
 		header,
@@ -38,6 +38,7 @@ var (
 		"\x02\x09" + encodedKey + "\x05",
 		"\x03\x09" + encodedKey + "\x01",
 		"\x04\x0d" + encodedKey + "\x80\x01\x03\x00\x01",
+		"\x05\x04" + "\x00\x00\x01\x09",
 	}
 	examplePayload = strings.Join(exampleParts, "")
 )
@@ -82,6 +83,7 @@ func TestMalformedPayloadsAreRefused(t *testing.T) {
 		"proof time is 3":            header + "\x01\x12" + encodedKey + twoToThe56 + "\x00",
 		"subscription state is 2":    header + "\x03\x09" + encodedKey + "\x02",
 		"cost is 65536":              header + "\x04\x0b" + encodedKey + "\x80\x80\x04",
+		"does not precede it":        header + "\x05\x04\x00\x01\x00\x00",
 		"depth is 256":               header + "\x04\x0b" + encodedKey + "\x00\x80\x02",
 	} {
 		require.ErrorContains(t, control.ParsePayload([]byte(payload), new(control.Frame)), expected)
@@ -95,7 +97,7 @@ func TestMaxEntriesFitIntoOneFrame(t *testing.T) {
 		Proofs:        slices.Repeat([]routing.Proof{{ProvenAt: maxTime, HeardAt: -maxTime}, {ProvenAt: -maxTime, HeardAt: maxTime}}, control.MaxEntries/2),
 		Probes:        slices.Repeat([]routing.Probe{{RequiredAt: -maxTime}}, control.MaxEntries),
 		Subscriptions: make([]routing.ProofSubscription, control.MaxEntries),
-		Distances:     slices.Repeat([]routing.Distance{{Cost: math.MaxUint16, Depth: math.MaxUint8}}, control.MaxEntries),
+		Distances:     slices.Repeat([]routing.Distance{{Cost: math.MaxUint16, Depth: math.MaxUint8, IsDraining: true, RequestAge: maxTime}}, control.MaxEntries),
 	}
 	payload := control.AppendPayload(nil, &frame)
 	require.LessOrEqual(t, len(payload), control.MaxFrameBytes)
