@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,9 +12,10 @@ import (
 // families are the generators that -family selects. Each targeted one makes a
 // coincidence frequent that Generate produces about once in a million schedules.
 var families = map[string]func(seed uint64) Schedule{
-	"general":     Generate,
-	"lossy-route": generateLossyRoute,
-	"late-end":    generateLateEnd,
+	"general":      Generate,
+	"lossy-route":  generateLossyRoute,
+	"late-end":     generateLateEnd,
+	"bulk-reroute": generateBulkReroute,
 }
 
 const familyBroadcast = "live/a"
@@ -78,5 +80,31 @@ func generateLateEnd(seed uint64) Schedule {
 		Relay: drawElement(g.random, origins...), Name: familyBroadcast, Silent: true,
 	})
 	g.addEvent(trace.Event{Type: trace.Resume, Time: resumeAt, Relay: pause.Relay})
+	return g.finishSchedule(seed)
+}
+
+// generateBulkReroute makes faults move more routes than a link has credit for redundant updates,
+// so that the trees alone must carry them. Half of the schedules wait until the names are no longer news.
+func generateBulkReroute(seed uint64) Schedule {
+	g := &generator{random: newRandom(seed, "bulk-reroute"), schedule: &trace.Trace{}, names: []string{familyBroadcast}, horizon: 6 * time.Second}
+	g.addPath(3+g.IntN(8), true)
+	g.addRandomLinks(drawElement(g.random, 0, 1, 3, 8))
+	g.drawLinkProperties()
+	origins := []int{g.drawRelay(), g.drawRelay()}[:1+g.IntN(2)]
+	g.addEvent(trace.Event{Type: trace.Publish, Relay: origins[0], Name: familyBroadcast})
+	g.addEpisodes()
+	delay := drawElement[time.Duration](g.random, 1, 11) * time.Second
+	for index := 1; index < len(g.schedule.Events); index++ {
+		g.schedule.Events[index].Time += delay
+	}
+	// Some of the names end among the faults.
+	endTime, endedShare := g.drawStartTime(), drawElement(g.random, 0, 0, 0.02, 0.5)
+	for index := range 500 + g.IntN(500) {
+		event := trace.Event{Type: trace.Publish, Relay: origins[index%len(origins)], Name: fmt.Sprint(bulkPrefix, index)}
+		if g.addEvent(event); g.drawBool(endedShare) {
+			event.Type, event.Time = trace.Unpublish, endTime
+			g.addEvent(event)
+		}
+	}
 	return g.finishSchedule(seed)
 }

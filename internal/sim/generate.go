@@ -26,8 +26,16 @@ func Generate(seed uint64) Schedule {
 		g.names = append(g.names, fmt.Sprintf("live/%c", 'a'+index))
 		g.addPublisher(g.drawDuration(0, time.Second), g.drawRelay(), g.names[index])
 	}
-	// Each schedule uses a random subset of the episode types, which reaches
-	// deep combinations of a few types more often than a uniform mix does.
+	g.addEpisodes()
+	if len(g.schedule.Relays) <= 10 && g.drawBool(0.004) {
+		g.addStorm(g.drawStartTime())
+	}
+	return g.finishSchedule(seed)
+}
+
+// addEpisodes uses a random subset of the episode types, which reaches
+// deep combinations of a few types more often than a uniform mix does.
+func (g *generator) addEpisodes() {
 	var enabled []func(at time.Duration)
 	for len(enabled) == 0 {
 		for _, episode := range []func(time.Duration){
@@ -42,10 +50,6 @@ func Generate(seed uint64) Schedule {
 	for range 1 + g.IntN(drawElement(g.random, 2, 5, 10)) {
 		drawElement(g.random, enabled...)(g.drawStartTime())
 	}
-	if len(g.schedule.Relays) <= 10 && g.drawBool(0.004) {
-		g.addStorm(g.drawStartTime())
-	}
-	return g.finishSchedule(seed)
 }
 
 // finishSchedule sorts the events and adds the end.

@@ -4,11 +4,13 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/mutation"
+	"github.com/relaymesh/relaymesh/internal/routing"
 )
 
 const (
@@ -33,17 +35,38 @@ func countRestarts(schedule Schedule) (restartCount int) {
 	return restartCount
 }
 
+// measureTimeWithoutRoute returns the milliseconds for which relays showed a name without a route, summed over relays and seeds.
+func measureTimeWithoutRoute(schedule Schedule) int {
+	var total time.Duration
+	for schedule.Seed = range seedsPerScript {
+		lostAt := map[*routing.Table]time.Duration{}
+		Run(schedule, Options{InspectTable: func(now time.Duration, table *routing.Table) {
+			if at, isLost := lostAt[table]; isLost {
+				total += now - at
+				delete(lostAt, table)
+			}
+			if !table.IsDraining() && table.GetStatistics().GraceCount > 0 {
+				lostAt[table] = now
+			}
+		}})
+	}
+	return int(total.Milliseconds())
+}
+
 var optimizations = map[mutation.Rule]optimization{
 	mutation.End: {"mean microseconds to a clean end", func() int {
-		return int(runBatch(measuredCount, measuredCount).CleanEnds.GetMean().Microseconds())
+		return int(runBatch(Generate, measuredCount, measuredCount).CleanEnds.GetMean().Microseconds())
 	}, 10},
 	mutation.UpstreamEnd: {"mean microseconds to a clean end, where a route is slower than the fastest path", func() int {
-		s := newScript("A-B:150 A-C:5 C-B:5", allV1).cut(0, "A", "C").publish(100, "A", "x").heal(2000, "A", "C")
+		s := newScript("A-B:150 B-C:5 A-D:5 D-C:5", allV1).cut(0, "A", "D").publish(100, "A", "x").heal(2000, "A", "D")
 		return int(Run(s.unpublish(6000, "A", "x").build(7000), Options{}).CleanEnds.GetMean().Microseconds())
 	}, 2},
 	mutation.RerouteProof: {"announce bytes around an origin's crash", func() int {
 		return Run(newUnevenMesh(10, allV1).publish(0, "leaf", "x").kill(600, "leaf").build(9000), Options{}).AnnounceBytes
 	}, 5},
+	mutation.Handover: {"milliseconds without a route after a drain", func() int {
+		return measureTimeWithoutRoute(newScript(formatLine(8, 40)+"r7-r0:40", alternating).publish(0, "r0", "x").stop(12000, "r1").build(18000))
+	}, 2},
 	mutation.Grace: {"restarts after a cut", func() int {
 		return countRestarts(newScript("A-B B-C C-A", allV2).publish(0, "A", "x").cut(5000, "A", "B").build(12000))
 	}, 2},
@@ -70,7 +93,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 				return
 			}
 			mutation.Set(rule)
-			summary := runBatch(maxSearchCount, 1)
+			summary := runBatch(Generate, maxSearchCount, 1)
 			t.Log(summary)
 			require.NotEmpty(t, summary.failingSeeds)
 			mutation.Set("")

@@ -24,7 +24,7 @@ import (
 var (
 	scheduleCount = flag.Int("schedules", 5000, "number of random schedules")
 	firstSeed     = flag.Uint64("seed", 0, "seed of the first random schedule")
-	familyName    = flag.String("family", "general", "family of random schedules: general, lossy-route or late-end")
+	familyName    = flag.String("family", "general", "family of random schedules: general, lossy-route, late-end or bulk-reroute")
 	exampleCount  = flag.Int("examples", 1, "failing schedules to minimize and print for each kind of violation")
 	replayPath    = flag.String("replay", "", "schedule file that TestReplay runs and logs")
 )
@@ -37,8 +37,8 @@ type batch struct {
 	runCount int
 }
 
-// runBatch runs count schedules from -seed. It starts no more once maxFailureCount have failed.
-func runBatch(count, maxFailureCount int) batch {
+// runBatch runs count schedules of a family from -seed. It starts no more once maxFailureCount have failed.
+func runBatch(generate func(seed uint64) Schedule, count, maxFailureCount int) batch {
 	defer debug.SetGCPercent(debug.SetGCPercent(1600))
 	summary := batch{failingSeeds: map[check.Kind][]uint64{}, conditionalCounts: map[check.Kind]int{}}
 	var mutex sync.Mutex
@@ -48,7 +48,7 @@ func runBatch(count, maxFailureCount int) batch {
 		group.Go(func() {
 			for index := startedCount.Add(1) - 1; index < int64(count) && failureCount.Load() < int64(maxFailureCount); index = startedCount.Add(1) - 1 {
 				seed := *firstSeed + uint64(index)
-				result := Run(families[*familyName](seed), Options{})
+				result := Run(generate(seed), Options{})
 				mutex.Lock()
 				if len(result.Violations) > 0 {
 					failureCount.Add(1)
@@ -98,7 +98,7 @@ func findViolation(schedule Schedule, kind check.Kind) (check.Violation, bool) {
 
 func TestRandomSchedules(t *testing.T) {
 	require.Contains(t, slices.Sorted(maps.Keys(families)), *familyName, "unknown value of -family")
-	summary := runBatch(*scheduleCount, *scheduleCount)
+	summary := runBatch(families[*familyName], *scheduleCount, *scheduleCount)
 	t.Log(summary)
 	for _, kind := range slices.Sorted(maps.Keys(summary.failingSeeds)) {
 		seeds := summary.failingSeeds[kind]
@@ -120,6 +120,11 @@ func TestRandomSchedules(t *testing.T) {
 			t.Logf("%v\n%v", violation, example)
 		}
 	}
+}
+
+func TestBulkReroutes(t *testing.T) {
+	const count = 60
+	assert.Empty(t, runBatch(generateBulkReroute, count, count).failingSeeds)
 }
 
 func readScheduleFile(t *testing.T, path string) Schedule {

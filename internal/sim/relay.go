@@ -140,6 +140,9 @@ func (p *process) dispatchEvent(received event) {
 		if p.simulation.options.Log != nil {
 			p.logState()
 		}
+		if inspectTable := p.simulation.options.InspectTable; inspectTable != nil {
+			inspectTable(p.simulation.now, p.node.GetTable())
+		}
 	}
 }
 

@@ -80,6 +80,8 @@ func (l Latencies) GetMean() time.Duration { return l.Total / time.Duration(max(
 type Options struct {
 	// Log receives each change of each relay's routing state.
 	Log io.Writer
+	// InspectTable is called with the virtual time after each event that a relay has handled.
+	InspectTable func(now time.Duration, table *routing.Table)
 }
 
 type simulation struct {
