@@ -63,7 +63,11 @@ func (l *Link) updateSuspension() {
 
 func (l *Link) isSilentSince(start routing.Time) bool {
 	now := l.table.GetTime()
-	isUnacknowledged := now-max(start, l.createdAt, l.config.GetLastAcknowledgement()) >= acknowledgementTimeout
+	timeout := acknowledgementTimeout
+	if !l.isSilent && l.table.IsShortOfCPU() { // The acknowledgements may be waiting in this relay's socket.
+		timeout = streamTimeout
+	}
+	isUnacknowledged := now-max(start, l.createdAt, l.config.GetLastAcknowledgement()) >= timeout
 	isStalled := now-max(start, l.heartbeatAt) >= streamTimeout ||
 		l.consumedOffset < l.reportedOffset && now-max(start, l.progressAt) >= streamTimeout
 	return isUnacknowledged && !mutation.IsActive(mutation.LinkTimeout) || isStalled && !mutation.IsActive(mutation.StreamTimeout)

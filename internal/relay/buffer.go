@@ -3,6 +3,7 @@ package relay
 import (
 	"errors"
 	"io"
+	"runtime"
 	"sync"
 )
 
@@ -56,6 +57,9 @@ func readMessages(stream io.Reader, idleBufferBytes int, handle func(data []byte
 		if pooled != nil && len(buffer) != largeBufferBytes {
 			largeBuffers.Put(pooled)
 			pooled = nil
+		}
+		if wasFilled && pooled != nil {
+			runtime.Gosched() // A backlog must not keep acknowledgements and proofs waiting.
 		}
 	}
 }

@@ -20,7 +20,7 @@ func (c *chain) isProbeAnswered() bool { return c.provenAt >= c.probedFor-driftT
 // isProbeOverdue reports whether a selected chain has exceeded probeTimeout. Under overload
 // that is no evidence against the route, and trying others would add load.
 func (t *Table) isProbeOverdue(c *chain) bool {
-	if c.selectedCount == 0 || c.isProbeAnswered() || t.isShortOfCPU() || mutation.IsActive(mutation.ProofTimeout) {
+	if c.selectedCount == 0 || c.isProbeAnswered() || t.IsShortOfCPU() || mutation.IsActive(mutation.ProofTimeout) {
 		return false
 	}
 	timeout := probeTimeout

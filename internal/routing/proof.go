@@ -166,7 +166,7 @@ func (t *Table) requestProof(c *chain, requiredAt Time) {
 		return
 	}
 	// A probe subscribes to the chain, so under overload pushed proofs may answer the later ones.
-	if (requiredAt <= c.probedFor || t.isShortOfCPU()) && t.now-c.probedAt < probeInterval {
+	if (requiredAt <= c.probedFor || t.IsShortOfCPU()) && t.now-c.probedAt < probeInterval {
 		return
 	}
 	if c.isProbeAnswered() {
@@ -280,7 +280,7 @@ func (t *Table) hasStoppedProving(c *chain) bool {
 // refreshProof keeps the lease of a selected chain. Pushed proofs normally suffice.
 func (t *Table) refreshProof(c *chain) {
 	maxAge := refreshAge
-	if t.isShortOfCPU() && t.now-c.renewedAt < proofTimeout { // They are only late, and probes would add load.
+	if t.IsShortOfCPU() && t.now-c.renewedAt < proofTimeout { // They are only late, and probes would add load.
 		maxAge = freshAge
 	}
 	if t.now-c.heardAt > maxAge && t.now-c.probedAt >= probeInterval {

@@ -93,7 +93,7 @@ func (t *Table) releaseLazyQueues() {
 	if t.quietTickCount++; t.changeCount > stormChangeCount {
 		t.quietTickCount = 0
 	}
-	if t.lateTickAt == t.now || t.isShortOfCPU() {
+	if t.lateTickAt == t.now || t.IsShortOfCPU() {
 		t.quietTickCount = min(t.quietTickCount, correctionQuietTicks-1)
 	}
 	t.changeCount = 0

@@ -112,8 +112,8 @@ func (t *Table) GetResumeTime() Time { return t.resumedAt }
 // GetStallTime returns when that stall began.
 func (t *Table) GetStallTime() Time { return t.stalledAt }
 
-// isShortOfCPU reports whether a recent tick was late, and not just the first one after a pause.
-func (t *Table) isShortOfCPU() bool {
+// IsShortOfCPU reports whether a recent tick was late, and not just the first one after a pause.
+func (t *Table) IsShortOfCPU() bool {
 	return t.now-t.lateTickAt < time.Second && t.lateTickAt-t.previousLateTickAt < 2*time.Second
 }
 

@@ -142,7 +142,7 @@ func (p *Peer) HandleDistance(distance Distance) {
 	}
 	r, wasChild := updated.getReport(p), updated.hasChild(p)
 	r.cost, r.depth, r.isChild, r.isDraining = distance.Cost, distance.Depth, distance.IsChild, distance.IsDraining
-	r.needsBackups = distance.NeedsBackups && !t.isShortOfCPU()
+	r.needsBackups = distance.NeedsBackups && !t.IsShortOfCPU()
 	if !wasChild && updated.hasChild(p) {
 		p.requestExportReview(updated)
 	}
