@@ -73,7 +73,6 @@ type ResourceSample struct {
 	// CPUSeconds is cumulative from the launch of the run, over all processes that the relay has had.
 	CPUSeconds     float64 `json:"cpu_s"`
 	RSSBytes       int64   `json:"rss_bytes"`
-	HeapBytes      int64   `json:"heap_bytes,omitempty"`
 	GoroutineCount int     `json:"goroutine_count,omitempty"`
 	TableSize      int     `json:"table_size,omitempty"`
 }

@@ -50,6 +50,8 @@ func TestCountersAreDifferencesBetweenPhaseBoundaries(t *testing.T) {
 	require.Equal(t, &report.ResourceUsage{
 		RelayCPUSeconds: report.Distribution{Total: 4, Mean: 2, Median: 1, Max: 3},
 		RelayRSSMiB:     report.Distribution{Total: 20, Mean: 20, Median: 20, Max: 20},
+		Goroutines:      report.Distribution{Total: 70, Mean: 70, Median: 70, Max: 70},
+		TableRecords:    report.Distribution{Total: 3, Mean: 3, Median: 3, Max: 3},
 		LabCPUSeconds:   2, LabRSSMiB: 100, RelayCores: 0.5, LabCores: 0.25,
 	}, storm.Resources)
 }

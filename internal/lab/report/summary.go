@@ -78,7 +78,9 @@ func (r *Report) buildTables() []table {
 	latencies := table{Title: "Latency at the observers, in ms", Header: []string{"phase", "series", "samples", "p50", "p99", "max", "floor p99", "p99/floor"}}
 	disruptions := table{Title: "Disruptions", Header: []string{"phase", "restarts", "reappearances", "frame gaps", "longest ms", "lost frames", "duplicated"}}
 	links := table{Title: "Traffic per directed link, mean (max)", Header: []string{"phase", "messages", "message bytes", "packets", "packet bytes"}}
-	resources := table{Title: "CPU and memory", Header: []string{"phase", "relay CPU s", "relay cores", "lab cores", "median RSS MiB", "max RSS MiB"}}
+	resources := table{Title: "CPU and memory", Header: []string{
+		"phase", "relay CPU s", "relay cores", "lab cores", "median RSS MiB", "max RSS MiB", "goroutines, median (max)", "max records",
+	}}
 	for _, phase := range r.Phases {
 		for _, name := range seriesNames {
 			if latency := phase.Latencies[name]; latency != nil {
@@ -101,7 +103,11 @@ func (r *Report) buildTables() []table {
 		if usage.RelayCores > 0 {
 			cores = fmt.Sprintf("%.2f\t%.2f", usage.RelayCores, usage.LabCores)
 		}
-		resources.addRow(phase, "%.2f\t%s\t%.1f\t%.1f", usage.RelayCPUSeconds.Total, cores, usage.RelayRSSMiB.Median, usage.RelayRSSMiB.Max)
+		sizes := "-\t-"
+		if usage.Goroutines.Max > 0 {
+			sizes = fmt.Sprintf("%.0f (%.0f)\t%.0f", usage.Goroutines.Median, usage.Goroutines.Max, usage.TableRecords.Max)
+		}
+		resources.addRow(phase, "%.2f\t%s\t%.1f\t%.1f\t%s", usage.RelayCPUSeconds.Total, cores, usage.RelayRSSMiB.Median, usage.RelayRSSMiB.Max, sizes)
 	}
 	return slices.DeleteFunc([]table{latencies, disruptions, links, resources}, func(t table) bool { return len(t.Rows) == 0 })
 }

@@ -48,10 +48,12 @@ type LinkUsage struct {
 	DroppedPackets Distribution `json:"dropped_packets"`
 }
 
-// ResourceUsage describes a phase's CPU time, and the RSS at its end. "Lab" is the clients and the link emulator.
+// ResourceUsage describes a phase's CPU time, and the sizes at its end. "Lab" is the clients and the link emulator.
 type ResourceUsage struct {
 	RelayCPUSeconds Distribution `json:"relay_cpu_s"`
 	RelayRSSMiB     Distribution `json:"relay_rss_mib"` // Of the running relays.
+	Goroutines      Distribution `json:"goroutines"`    // Of the relays that answered, like TableRecords.
+	TableRecords    Distribution `json:"table_records"`
 	LabCPUSeconds   float64      `json:"lab_cpu_s"`
 	LabRSSMiB       float64      `json:"lab_rss_mib"`
 	// RelayCores and LabCores are CPU time over elapsed time. The preload has neither.
@@ -137,11 +139,12 @@ func (r *Report) summarizeResources(samples []history.ResourceSample) {
 			samplesByLine[sample.Line], secondsByLine[sample.Line] = map[string]history.ResourceSample{}, float64(sample.TimeMicroseconds)/1e6
 		}
 		sum := samplesByLine[sample.Line][sample.Relay]
-		samplesByLine[sample.Line][sample.Relay] = history.ResourceSample{CPUSeconds: sum.CPUSeconds + sample.CPUSeconds, RSSBytes: sum.RSSBytes + sample.RSSBytes}
+		sample.CPUSeconds, sample.RSSBytes = sum.CPUSeconds+sample.CPUSeconds, sum.RSSBytes+sample.RSSBytes
+		samplesByLine[sample.Line][sample.Relay] = sample
 	}
 	for _, phase := range r.Phases {
 		usage := &ResourceUsage{}
-		var cpuSeconds, rssMiB []float64
+		var cpuSeconds, rssMiB, goroutineCounts, tableSizes []float64
 		for relay, last := range samplesByLine[phase.lastLine] {
 			increase, residentMiB := last.CPUSeconds-samplesByLine[phase.firstLine][relay].CPUSeconds, float64(last.RSSBytes)/bytesPerMiB
 			if relay == "" {
@@ -151,8 +154,12 @@ func (r *Report) summarizeResources(samples []history.ResourceSample) {
 			if cpuSeconds = append(cpuSeconds, increase); residentMiB > 0 {
 				rssMiB = append(rssMiB, residentMiB)
 			}
+			if last.GoroutineCount > 0 {
+				goroutineCounts, tableSizes = append(goroutineCounts, float64(last.GoroutineCount)), append(tableSizes, float64(last.TableSize))
+			}
 		}
 		usage.RelayCPUSeconds, usage.RelayRSSMiB = summarizeValues(cpuSeconds), summarizeValues(rssMiB)
+		usage.Goroutines, usage.TableRecords = summarizeValues(goroutineCounts), summarizeValues(tableSizes)
 		if elapsed := secondsByLine[phase.lastLine] - secondsByLine[phase.firstLine]; phase.firstLine != launchLine && elapsed > 0 {
 			usage.RelayCores, usage.LabCores = usage.RelayCPUSeconds.Total/elapsed, usage.LabCPUSeconds/elapsed
 		}

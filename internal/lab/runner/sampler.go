@@ -32,6 +32,7 @@ type sample struct {
 	time          time.Duration
 	relays        []resourceUsage // Indexed like plan.localRelays.
 	peers         [][]admin.Peer  // Indexed like the trace's relays; nil for one that did not answer.
+	counts        []admin.Counts  // Indexed like peers; zero for a relay that did not answer.
 	lab, emulator resourceUsage
 	network       *netem.Statistics
 	// socketDrops counts the receive buffer overflows of all UDP sockets of the machine.
@@ -41,6 +42,7 @@ type sample struct {
 // takeSample reads /proc first, so that the admin requests add nothing to this sample's RSS.
 func (r *run) takeSample(line int) error {
 	taken := &sample{line: line, time: getTime(), peers: make([][]admin.Peer, len(r.relays)), emulator: r.network.process.readUsage()}
+	taken.counts = make([]admin.Counts, len(r.relays))
 	for _, index := range r.plan.localRelays {
 		current := r.relays[index].current.Load()
 		usage := current.readUsage()
@@ -59,7 +61,11 @@ func (r *run) takeSample(line int) error {
 		if current := r.relays[index].current.Load(); !current.isDown.Load() && !current.isPaused.Load() {
 			requests.Go(func() error {
 				// A relay that does not answer keeps the counters of its previous sample.
-				taken.peers[index], _ = r.options.Launchers[current.spec.Version].ListPeers(ctx, current.spec)
+				var err error
+				if taken.peers[index], err = r.options.Launchers[current.spec.Version].ListPeers(ctx, current.spec); err == nil {
+					status, _ := admin.Client{Address: current.spec.AdminAddress.String()}.GetStatus(ctx)
+					taken.counts[index] = status.Counts
+				}
 				return nil
 			})
 		}
@@ -101,14 +107,15 @@ func (r *run) writeSamples(writer *history.MeasurementWriter) {
 	sent := make([][2]admin.Traffic, len(r.network.links))
 	for _, taken := range r.samples {
 		microseconds := (taken.time - r.timeZero).Microseconds()
-		writeUsage := func(name string, usage resourceUsage) {
+		writeUsage := func(name string, usage resourceUsage, counts admin.Counts) {
 			writer.WriteMeasurement(history.Measurement{Resources: &history.ResourceSample{
 				Line: taken.line, TimeMicroseconds: microseconds, Relay: name, CPUSeconds: usage.cpuTime.Seconds(), RSSBytes: usage.rssBytes,
+				GoroutineCount: counts.Goroutines, TableSize: counts.TableRecords,
 			}})
 		}
-		writeUsage("", resourceUsage{taken.lab.cpuTime + taken.emulator.cpuTime, taken.lab.rssBytes + taken.emulator.rssBytes})
+		writeUsage("", resourceUsage{taken.lab.cpuTime + taken.emulator.cpuTime, taken.lab.rssBytes + taken.emulator.rssBytes}, admin.Counts{})
 		for position, index := range r.plan.localRelays {
-			writeUsage(r.plan.Relays[index].Name, taken.relays[position])
+			writeUsage(r.plan.Relays[index].Name, taken.relays[position], taken.counts[index])
 		}
 		for linkIndex, link := range r.network.links {
 			for endIndex, ends := range [][2]int{{link.A, link.B}, {link.B, link.A}} {
