@@ -7,25 +7,25 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Two relays exchange distances that change at every tick, over a link that is replaced every 2 s.
+// Two relays exchange distances that change at every tick, over a link that takes one tick and is replaced every 3 s.
 func TestShortestRequestExpiresWhileDistancesChange(t *testing.T) {
 	tables := [2]*Table{newTestTable(1), newTestTable(2)}
 	upstream := addTestPeer(tables[0], 3)
 	peers := [2]*Peer{addTestPeer(tables[0], 2), addTestPeer(tables[1], 1)}
 	for tickCount := range 3 * shortestDuration / TickInterval {
-		now := tables[0].now
-		upstream.HandleDistance(Distance{OriginID: testOriginID, Cost: uint16(10 + 10*(tickCount%2)), Depth: 2, NeedsShortest: now == 0})
-		for side, peer := range peers {
-			for _, distance := range peer.TakeDistances(nil, true) {
-				peers[1-side].HandleDistance(distance)
-			}
-		}
+		upstream.HandleDistance(Distance{OriginID: testOriginID, Cost: uint16(10 + 10*(tickCount%2)), Depth: 2, NeedsShortest: tickCount == 0})
+		inFlight := [2][]Distance{peers[1].TakeDistances(nil, true), peers[0].TakeDistances(nil, true)}
 		for side, table := range tables {
-			require.Equal(t, now < shortestDuration, table.needsShortest(table.trees[testOriginID]), "relay %d at %v", table.GetRelayID(), now)
-			if advanceTick(table); table.now%(2*time.Second) == 0 {
+			if advanceTick(table); table.now%(3*time.Second) == 0 {
 				peers[side].Remove()
-				peers[side] = addTestPeer(table, tables[1-side].GetRelayID())
+				peers[side], inFlight[side] = addTestPeer(table, tables[1-side].GetRelayID()), nil
 			}
+			for _, distance := range inFlight[side] {
+				peers[side].HandleDistance(distance)
+			}
+			expected := table.now < shortestDuration+Time(side)*TickInterval
+			originTree := table.trees[testOriginID]
+			require.Equal(t, expected, originTree != nil && table.needsShortest(originTree), "relay %d at %v", table.GetRelayID(), table.now)
 		}
 	}
 }
