@@ -7,6 +7,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/lab/history"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
+	"github.com/relaymesh/relaymesh/internal/routing"
 )
 
 // families are the generators that -family selects. Each targeted one makes a
@@ -106,5 +107,20 @@ func generateBulkReroute(seed uint64) Schedule {
 			g.addEvent(event)
 		}
 	}
+	if g.drawBool(0.5) {
+		g.addChurn(delay, g.horizon+2*time.Second)
+	}
 	return g.finishSchedule(seed)
+}
+
+// addChurn makes each tick a storm, so that the lazy queues wait for as long as they can.
+func (g *generator) addChurn(startTime, duration time.Duration) {
+	relay := g.drawRelay()
+	for at := startTime; at < startTime+duration; at += routing.TickInterval {
+		for index := range 35 {
+			name := fmt.Sprintf("%s%v/%d", bulkPrefix, at, index)
+			g.addEvent(trace.Event{Type: trace.Publish, Time: at, Relay: relay, Name: name})
+			g.addEvent(trace.Event{Type: trace.Unpublish, Time: at + routing.TickInterval, Relay: relay, Name: name})
+		}
+	}
 }
