@@ -94,14 +94,15 @@ func (t *Table) hasDrainingRelay(hops []uint64) bool {
 
 // reviewDraining updates a chain after drainingIDs has changed.
 func (t *Table) reviewDraining(c *chain) {
-	isDraining := t.hasDrainingRelay(c.hops)
-	if isDraining == c.isDraining {
-		return
-	}
-	c.isDraining = isDraining
-	if originTree := t.getTree(c); originTree != nil && !isDraining {
-		t.requestFullReview(originTree)
-	} else {
+	wasDraining, originTree := c.isDraining, t.getTree(c)
+	c.isDraining = t.hasDrainingRelay(c.hops)
+	switch {
+	case originTree == nil: // A better claim of the same origin may have stopped draining.
 		c.needsSelection = true
+	case c.isDraining == wasDraining:
+	case c.isDraining:
+		c.needsSelection = true
+	default:
+		t.requestFullReview(originTree)
 	}
 }
