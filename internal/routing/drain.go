@@ -14,6 +14,9 @@ import (
 // handoverTimeout is how long a draining relay waits for its peers to move.
 const handoverTimeout = 1500 * time.Millisecond
 
+// signalDelay is the time in which a relay that resumes from a stall handles a pending signal.
+const signalDelay = 10 * time.Millisecond
+
 type drainState struct {
 	isDraining     bool
 	hasWithdrawn   bool
@@ -73,6 +76,12 @@ func (t *Table) getVouchedTime(c *chain) Time {
 		return Never
 	}
 	return c.heardAt
+}
+
+// mayHavePendingDrain reports whether the relay has just resumed, and could renew leases from buffered input
+// before it handles the signal to drain. One that stalls repeatedly has no other time to renew them.
+func (t *Table) mayHavePendingDrain() bool {
+	return t.now-t.resumedAt < signalDelay && !t.IsShortOfCPU()
 }
 
 func (t *Table) setDraining(flagged *tree, isDraining bool) {

@@ -185,7 +185,7 @@ func (t *Table) requestProof(c *chain, requiredAt Time) {
 // update that TakeUpdate has returned, before the proofs' barrier.
 func (p *Peer) TakeProofs(proofs []Proof) []Proof {
 	usesBarrier := !mutation.IsActive(mutation.Barrier)
-	if usesBarrier && !p.queues[queueEnds].isEmpty() {
+	if usesBarrier && !p.queues[queueEnds].isEmpty() || p.table.mayHavePendingDrain() {
 		return proofs
 	}
 	blocked := p.dueProofs[:0]

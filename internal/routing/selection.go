@@ -28,11 +28,7 @@ func (p *Peer) considerClaim(index Index, policy probePolicy) {
 		if !selected.isStale {
 			return
 		}
-		laterAt := min(selected.provenAt+proofTimeout, t.lastTickAt)
-		if r.flags&flagShown == 0 && t.isProbeOverdue(selected) { // An answer to the same probe suffices.
-			laterAt = min(laterAt, max(selected.probingSince, selected.provenAt+TickInterval))
-		}
-		provenAfter = max(provenAfter, laterAt)
+		provenAfter = max(provenAfter, min(selected.provenAt+proofTimeout, t.lastTickAt))
 	}
 	lostAt := max(r.lostAt, p.suspendedAt)
 	requiredAt := max(lostAt, provenAfter)
