@@ -54,9 +54,10 @@ type hostStatus struct {
 
 // cluster synchronizes the hosts of one run. Each host only reads the others' status.
 type cluster struct {
-	others []netip.AddrPort
-	server *http.Server
-	client *http.Client
+	others   []netip.AddrPort
+	server   *http.Server
+	client   *http.Client
+	readings []clockReading // Of the other hosts, at the last barrier.
 
 	mutex  sync.Mutex // Guards status.
 	status hostStatus
@@ -110,33 +111,53 @@ func (c *cluster) passBarrier(ctx context.Context) (lastTime, clockError time.Du
 	barrier := len(c.status.BarrierTimes)
 	c.status.BarrierTimes = append(c.status.BarrierTimes, lastTime)
 	c.mutex.Unlock()
-	times, roundTrips := make([]time.Duration, len(c.others)), make([]time.Duration, len(c.others))
-	group, ctx := errgroup.WithContext(ctx)
-	for index, host := range c.others {
-		group.Go(func() (err error) {
-			times[index], roundTrips[index], err = c.waitForHost(ctx, host, barrier)
-			return err
-		})
-	}
-	err = group.Wait()
-	for index := range c.others {
-		lastTime, clockError = max(lastTime, times[index]), max(clockError, roundTrips[index])
+	c.readings, err = c.readClocks(ctx, barrier)
+	for _, reading := range c.readings {
+		lastTime, clockError = max(lastTime, reading.barrierTime), max(clockError, reading.roundTrip)
 	}
 	return lastTime, clockError, err
 }
 
-// waitForHost returns when host reached barrier, converted to the local clock by
-// the sample with the shortest round trip. The error is at most half of that round trip.
-func (c *cluster) waitForHost(ctx context.Context, host netip.AddrPort, barrier int) (barrierTime, roundTrip time.Duration, err error) {
-	var offset time.Duration
-	roundTrip = time.Hour
+// measureDrift returns the most by which another host's clock has moved since the last barrier.
+func (c *cluster) measureDrift(ctx context.Context) (drift time.Duration) {
+	readings, _ := c.readClocks(ctx, 0) // A lost host has no reading, and its history ends early.
+	for index, reading := range readings {
+		if reading.roundTrip > 0 {
+			drift = max(drift, (reading.offset - c.readings[index].offset).Abs())
+		}
+	}
+	return drift
+}
+
+// clockReading describes another host's clock. Its error is at most half of roundTrip.
+type clockReading struct {
+	barrierTime time.Duration // When the host reached the barrier, on the local clock.
+	offset      time.Duration // Its clock minus the local one.
+	roundTrip   time.Duration
+}
+
+func (c *cluster) readClocks(ctx context.Context, barrier int) ([]clockReading, error) {
+	readings := make([]clockReading, len(c.others))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, host := range c.others {
+		group.Go(func() (err error) {
+			readings[index], err = c.waitForHost(ctx, host, barrier)
+			return err
+		})
+	}
+	return readings, group.Wait()
+}
+
+// waitForHost returns once host has reached barrier, with the sample that had the shortest round trip.
+func (c *cluster) waitForHost(ctx context.Context, host netip.AddrPort, barrier int) (clockReading, error) {
+	offset, roundTrip := time.Duration(0), time.Hour
 	for sampleCount := 0; ; {
 		sendTime := getTime()
 		status, err := c.fetchStatus(ctx, host)
 		if err == nil {
 			if status.Fingerprint != c.status.Fingerprint {
 				sleepFor(ctx, startMargin) // Lets the other host find the difference too.
-				return 0, 0, fmt.Errorf("host %s has another trace, CA, --hosts, --seed, --subscribe-sample or frame setting", host)
+				return clockReading{}, fmt.Errorf("host %s has another trace, CA, --hosts, --seed, --subscribe-sample or frame setting", host)
 			}
 			if elapsed := getTime() - sendTime; elapsed < roundTrip {
 				roundTrip, offset = elapsed, status.Now-sendTime-elapsed/2
@@ -145,11 +166,11 @@ func (c *cluster) waitForHost(ctx context.Context, host netip.AddrPort, barrier 
 				continue
 			}
 			if len(status.BarrierTimes) > barrier {
-				return status.BarrierTimes[barrier] - offset, roundTrip, nil
+				return clockReading{status.BarrierTimes[barrier] - offset, offset, roundTrip}, nil
 			}
 		}
 		if !sleepFor(ctx, 50*time.Millisecond) {
-			return 0, 0, fmt.Errorf("wait for host %s: %w (last request error: %v)", host, context.Cause(ctx), err) //nolint:errorlint // err may be nil.
+			return clockReading{}, fmt.Errorf("wait for host %s: %w (last request error: %v)", host, context.Cause(ctx), err) //nolint:errorlint // err may be nil.
 		}
 	}
 }

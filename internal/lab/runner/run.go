@@ -292,6 +292,11 @@ func (r *run) playTrace() error {
 	if err := r.takeSample(events[len(events)-1].Line); err != nil {
 		return err
 	}
+	if r.cluster != nil {
+		driftContext, cancel := context.WithTimeout(r.ctx, shutdownDelay/2)
+		defer cancel()
+		r.clockError += r.cluster.measureDrift(driftContext)
+	}
 	r.appliers.Wait()
 	if err := r.recorder.flushRecords(r.timeZero); err != nil {
 		return err
