@@ -91,6 +91,7 @@ func (l *Link) Tick() {
 	l.updateSuspension()
 	l.updateRoundTrip()
 	l.window.handleTick()
+	l.peer.SetPendingInput(l.consumedOffset < l.reportedOffset)
 	l.requestHeartbeat()
 }
 
@@ -131,8 +132,11 @@ func (l *Link) AppendOutput(control, announce []byte, announceLimit int) (extend
 	l.peer.ResetWake()
 	if start := len(announce); announceLimit > 0 {
 		credit := l.window.getCredit(l.producedOffset)
+		if l.table.AreProofsLate() {
+			credit = overloadWindowBytes - l.window.getUnconfirmedBytes(l.producedOffset)
+		}
 		if l.scope = routing.ScopeAll; credit <= 0 && l.peer.HasRepairs() {
-			l.scope, credit = routing.ScopeRepairs, l.window.getRepairCredit(l.producedOffset)
+			l.scope, credit = routing.ScopeRepairs, repairWindowBytes-l.window.getUnconfirmedBytes(l.producedOffset)
 		}
 		if credit > 0 {
 			announceLimit = min(announceLimit, credit)

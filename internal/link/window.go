@@ -12,7 +12,9 @@ const (
 	minWindowBytes   = 32 << 10
 	// repairWindowBytes is the least window during a reroute, which has to finish within the lease.
 	repairWindowBytes = 256 << 10
-	maxWindowBytes    = 16 << 20
+	// overloadWindowBytes is the window for starts and backups while proofs are late.
+	overloadWindowBytes = 4 << 10
+	maxWindowBytes      = 16 << 20
 	// confirmationBytes is the announce input after which the receiver reports it without waiting for a heartbeat.
 	confirmationBytes = minWindowBytes / 2
 	// targetDelay is the queueing at the peer above which the window shrinks.
@@ -40,11 +42,11 @@ func (w *window) getInitialBytes() float64 {
 
 // getCredit returns how many more bytes of claims may be produced. It may be negative.
 func (w *window) getCredit(producedOffset uint64) int {
-	return max(minWindowBytes, int(w.scale*w.getInitialBytes())) - int(producedOffset-w.confirmedOffset)
+	return max(minWindowBytes, int(w.scale*w.getInitialBytes())) - w.getUnconfirmedBytes(producedOffset)
 }
 
-func (w *window) getRepairCredit(producedOffset uint64) int {
-	return repairWindowBytes - int(producedOffset-w.confirmedOffset)
+func (w *window) getUnconfirmedBytes(producedOffset uint64) int {
+	return int(producedOffset - w.confirmedOffset)
 }
 
 func (w *window) handleOutput(producedOffset uint64, now time.Duration) {

@@ -106,13 +106,14 @@ func (p *Peer) updateExport(index Index, r *record, c *cell, isFlooded bool) {
 		p.clearOutdated(c)
 		return
 	}
-	queue := queueClaims
+	queue, newsQueue := queueClaims, queueNewsClaims
 	if held != nil {
 		p.markOutdated(c)
-		queue, isFlooded = queueCorrections, exported == nil || len(exported.hops) >= len(held.hops)
+		queue, newsQueue = queueCorrections, queueNewsCorrections
+		isFlooded = exported == nil || len(exported.hops) >= len(held.hops)
 	}
 	if r.publication >= t.minNewsID {
-		queue = queueNews
+		queue = newsQueue
 	}
 	if !p.isDependent(r, c) && (!isFlooded || p.queues[queue].getLength() >= p.spareCredit) {
 		queue = c.getLazyQueue()

@@ -30,7 +30,7 @@ func (t *Table) needsShortest(originTree *tree) bool {
 // is remembered, so that a claim passed over between two ticks is considered again.
 func (t *Table) isLong(c *chain) bool {
 	originTree := t.getTree(c)
-	isLong := t.needsShortest(originTree) || len(c.hops) >= int(originTree.depth)
+	isLong := t.needsShortest(originTree) || len(c.hops) >= int(originTree.depth) && !t.IsShortOfCPU()
 	c.wasLong = c.wasLong && isLong
 	return isLong
 }

@@ -29,7 +29,9 @@ type Peer struct {
 
 	isSuspended bool
 	isDraining  bool
-	isAwake     bool
+	// hasPendingInput is set while claims are in transit. Their proofs may have overtaken them.
+	hasPendingInput bool
+	isAwake         bool
 	// provenAfter is the earliest usable proof time: the relay's start.
 	provenAfter Time
 	suspendedAt Time // The last suspension is a loss of all of the peer's claims.
@@ -134,6 +136,9 @@ func (p *Peer) Resume() {
 
 // IsSuspended reports whether the peer's claims are unusable.
 func (p *Peer) IsSuspended() bool { return p.isSuspended }
+
+// SetPendingInput records whether the peer has written updates that have not been applied.
+func (p *Peer) SetPendingInput(isPending bool) { p.hasPendingInput = isPending }
 
 // ResetWake makes the next urgent output call PeerConfig.Wake again.
 func (p *Peer) ResetWake() { p.isAwake = false }

@@ -260,7 +260,7 @@ func (t *Table) maintainChains() {
 			t.refreshProof(c)
 		case c.referenceCount == 0 && t.now-c.heardAt >= leaseDuration:
 			t.freeChain(c)
-		case c.hasNewProof && len(c.waiters) == 0 && t.now-c.probedAt > time.Second:
+		case c.hasNewProof && len(c.waiters) == 0 && t.now-c.probedAt > time.Second && (c.peer == nil || !c.peer.hasPendingInput):
 			c.setSubscribed(false)
 		}
 		c.hasNewProof = false

@@ -9,9 +9,12 @@ import (
 // Export is state-based: a queue holds each record once, and the update is derived
 // from the record's state when it is taken. A slow peer gets only the latest state.
 const (
-	queueEnds        = iota
-	queueNews        // Updates of publications that are starting.
-	queueCorrections // Withdrawals and replacements.
+	queueEnds = iota
+	// Corrections are withdrawals and replacements, and hold back proofs. Those of
+	// publications that are starting go first, with their claims.
+	queueNewsCorrections
+	queueNewsClaims
+	queueCorrections
 	queueClaims
 	// The lazy queues have what is probably no news to the peer: first ends and corrections, then claims.
 	queueLazyCorrections
@@ -40,9 +43,6 @@ const (
 	correctionQuietTicks   = 3
 	claimQuietTicks        = 4
 	maxWaitTicks           = 12
-
-	// lateTickDelay is the lateness of a tick from which the relay counts as short of CPU time.
-	lateTickDelay = TickInterval / 25
 
 	// maxIdleQueueCapacity is the largest buffer that an empty queue keeps.
 	maxIdleQueueCapacity = 1024

@@ -46,6 +46,7 @@ type Table struct {
 	previousTickAt     Time
 	lateTickAt         Time
 	previousLateTickAt Time
+	areProofsLate      bool
 	stalledAt          Time // The last event before this relay's last stall.
 	resumedAt          Time // The end of this relay's last stall.
 
@@ -112,11 +113,6 @@ func (t *Table) GetResumeTime() Time { return t.resumedAt }
 // GetStallTime returns when that stall began.
 func (t *Table) GetStallTime() Time { return t.stalledAt }
 
-// IsShortOfCPU reports whether a recent tick was late, and not just the first one after a pause.
-func (t *Table) IsShortOfCPU() bool {
-	return t.now-t.lateTickAt < time.Second && t.lateTickAt-t.previousLateTickAt < 2*time.Second
-}
-
 // SetTime sets the time of the following events. It must not decrease.
 func (t *Table) SetTime(now Time) {
 	if now-t.lastTickAt > TickInterval+stallThreshold {
@@ -142,6 +138,7 @@ func (t *Table) Tick() {
 		t.reviewRecords()
 	}
 	t.expireBackupRequests()
+	t.reviewProofLateness()
 	t.reviewTimedRecords()
 	t.sweepRecords()
 	t.advanceDrain()

@@ -1,0 +1,49 @@
+# Large reroutes and overload
+
+## Problem
+
+Four faults failed at 600 relays: the rolling upgrade, a region's heal, paused relays and a saturated CPU. Draining 30 relays
+moves a third of all routes. The simulation, run with 600 relays and 2,000 names, counted 3.5 v1 messages per relay and name
+for one such batch, and 1,500 probes per relay: every relay below a drained one lost its route, withdrew it from all peers,
+probed every backup, and flooded the first that was proven. A profile of real relays had 10% of its time in passes over the table.
+
+All figures are single runs of a debug build that logged counters, on virtual hosts of 8 cores. *Short upgrade* is `upgrade`
+cut to five batches, with both storms, on 12 hosts. *Four hosts* is `production` on 32 cores, where the preload saturates them.
+Several changes were measured only together, as stated.
+
+## Changes
+
+| Change | Before | After |
+| --- | --- | --- |
+| Together: drain handover, urgent distances, a credit for redundant updates, windowed corrections, one review pass | Region cut: 270,967 `missing`. Simulated batch: 3.5 messages | Passed. 2.6 messages, although simulated drains exit early |
+| An outdated mark is cleared when a route returns to its chain | Two batches: starts up to 4.5 s, 3 of 3 failed | Up to 1.3 s, 2 of 2 passed |
+| A request for shortest routes does not renew itself | 59 of 600 origins stayed flooded for good, then 203. Seven batches: 623,445 restarts | Five batches: 227,019 restarts |
+| A window of 256 KiB for every queue | Short upgrade: 227,019 restarts. Four hosts: 135 and 28,719 | 791. Four hosts: 1.1 and 71 million |
+| That window for reroutes only, with fewer probes under overload | | 398. Four hosts: 0 to 245,002 |
+| Peers' input waits for the overdue ends | Paused relays: 3,761 `stale` | Passed |
+| Together: a longer link timeout under overload, and a yield between chunks of input | Short upgrade: 398 restarts. 50 busy processes per host: 315,261 | Passed. No restart in 3 of 3 |
+| A window of 4 KiB for starts while proofs are late | Four hosts, 780 relays: 16 million and 95,000 restarts in the preload | 22,064 and 40,389. No effect at 600 relays |
+
+The resumed relay that was late had delivered one congestion window of ends per turn on the CPU, about every 100 ms, because its
+own links kept it and its neighbours busy. The collapse under busy processes began when one starved gateway's link was
+suspended, and a region rerouted.
+
+A draining relay first passed proofs from before its drain. The simulation then found a broadcast that was shown 5.8 s after
+a pause had made it unreachable, so it now renews no lease at all.
+
+## What did not work
+
+- A lower priority for bulk input, by waiting on a pipe for the scheduler's next network poll after each 16 KiB. On four hosts it cut
+  the preload's restarts from 1.4 million to 24,000 with large windows. It also starved gateways: 6.4 million restarts under
+  busy processes, and 49,000 with raw system calls.
+- A flag by which a child that only found a faster parent declines that parent's older claims. The short upgrade did not
+  improve (24,283 and 26,690 restarts), and the tail of a saturated preload grew from about 9 s to 15-22 s.
+- Larger windows in general (48 KiB least, 250 ms target): 2,416 to 276,236 restarts in the preload.
+- Keeping a subscription while the link has unread claims closes a real gap, but showed no gain by itself.
+
+## Considered and not built
+
+- No backups for old publications. They are 1.7 of 2.7 claims, but they carry the ends of a storm around a dead gateway a second before its links time out.
+- A link-state protocol for the trees. It has no count to infinity, but the counters showed that this was not the load.
+- A barrier per chain instead of per link. One correction delays all of a link's proofs by its backlog, which is why
+  routes are not shortened under overload.
