@@ -52,11 +52,6 @@ Two fixes of the last row were compared, on its schedule and on seeds 0 to 19,99
 
 The first was chosen because it costs almost nothing.
 
-Still open: seed 177086 starts a name 3.04 s after a heal. A relay had selected a route across a link with 70% loss, and
-waited on it for the proof of its gate. Its other neighbor had a working route of equal length, and sent no claim, since
-a peer whose own route is no longer gets no backup. The seed passed before the fix above; whether that fix or only the
-changed sequence of random losses exposed it is not known.
-
 While links batched starts and ends under churn, seed 266255 left a tombstone past the time for expiry. Its minimized
 schedule fails on the last commit with batching and passes on the next.
 
@@ -79,6 +74,71 @@ In the two that the second rule removed, the ended publication itself started ag
 Making the table switch to the standby early was rejected without being built: one slow subscriber could then turn an
 invisible reroute into two restarts for all others. The cost of that choice is a condition on promise 2, for a subscriber
 that is slow while its relay runs. The simulation has no such subscriber.
+
+## A start behind a link with heavy loss
+
+In seeds 177086 and 29285 a relay waited for a proof across a link with 70% loss that was not suspended. Another neighbor had a
+working route and sent no claim, since a peer whose own route is no longer gets no backup. The proof timeout, which grows to
+5 s with the hops, came too late. `-family lossy-route` makes this frequent.
+
+A probe is now overdue 500 ms after the round trip to the origin. The chain then counts as stale, and a flag on the origin's
+distance makes all peers treat the relay as a child. Neither side does so while it is short of CPU time.
+
+| Rule | Late starts |
+| --- | --- |
+| Before | 49 in 20,000 |
+| All of the rules below, but peers ignore the flag | 24 in 20,000 |
+| All, but a hidden publication may move to a claim that has not passed its gate | 9 in 80,000 |
+| All, but a 16-hop relay requests no shortest routes for a peer with the flag | 2 in 20,000; seed 13336 is of that kind |
+| **The stale chain, the flag, the gate rule and that request** | 3 in 80,000 |
+| Also, a hidden publication accepts an older proof from another claim | 2 in 80,000; removed as no measurable gain |
+
+On general seeds 0 to 39,999, control bytes rose by 0.3%, announce bytes were equal, and restarts without a disturbance fell from 34 to 15.
+
+A first draft sent requests per chain in a control item of their own, with a table pass to serve them. It gave 1 in 20,000, and
+needed a queue and an expiry that the distances already have. With a timeout of 250 ms it failed the convergence check on
+seed 42266. Two simpler options were rejected without being built. Setting the child flag towards all peers would also take the relay
+out of their trees, and start counts to infinity. Withdrawing the route would spend the grace period even where no other route exists.
+
+The two remaining late starts that were examined (6669, 45712) need two round trips on a detour of 600 to 800 ms. The family's 7 excess
+restarts in 80,000 come from its loss of exactly 50%, the value by which the timeline marks a stall, so the condition on heavy loss is not
+applied. With 51% there are none, and 6 late starts. The generator was left as it is.
+
+## Requests for shortest routes that were lost
+
+A request carried no time, so each relay dated it on arrival. To keep it from circulating, a relay ignored any that came within 5 s
+of the last, and told a new link only of a recent one at first hand. But the requester repeats every 5 s too, so a repetition that was
+slightly faster than its predecessor was dropped. Together with a new session, a relay within 16 hops lacked a name for up to 10 s
+(seeds 152949 and 158232), or a route stayed long (211939).
+
+A request now carries its age, is passed on if it is 3 s later than the last, and is told to every new link while it holds.
+It cannot renew itself, since no relay but the requester gives it a time.
+
+## The second million
+
+With those two fixes, seeds 0 to 999,999 had three failures.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 587447 | A shorter claim led through a restarted relay that still counted as draining. When that ended, the origin's tree had not arrived, and only the unselected chain was marked for review. | Any change of the draining relays reviews all routes without a tree. |
+| 366820 | A paused relay was told to drain. It first passed on a buffered proof from an origin that had been paused too, which renewed a lease: stale for 5.18 s. | Proofs wait for 10 ms after a stall, unless the relay stalls repeatedly. A script of this coincidence failed 55 of 840 runs before, and none after. |
+| 753749 | A start took 3.42 s on a healed path of 830 ms. The proof for its gate was delayed twice, by 0.5 s and more, on links with 2% loss. | None |
+
+The minimized schedule of 753749 fails with 23 of 5,000 seeds for its random choices, and with none if its links have no loss. The real
+transport sends control frames twice on such links, which the model does not. Adding that to the model would make the
+test more lenient, and repeating frames in the core would do the transport's work a second time, so neither was done.
+
+The 10 ms only narrow the race on a real machine, where a signal can take longer. Without the exception for repeated stalls, an
+overloaded relay might never renew a lease.
+
+## Bulk reroutes
+
+`-family bulk-reroute` moves 500 to 1,000 routes with the general faults. It found nothing in 6,000 schedules, nor in 3,000 after churn was added
+to hold the lazy queues. In 60 schedules without churn, an update found no credit when it was taken 40 times; in 1,000 general ones, never.
+
+The family is a weak test of the reviews. Without the one for a new child, 400 schedules still passed, and only the restarts
+without a disturbance rose, from 0 to 327. A lazy queue waits 3 s at most, and a simulated relay always has the CPU time to empty it.
+The two faults of this kind that real processes showed, the outdated mark and the request that renewed itself, therefore have unit tests in `internal/routing`.
 
 ## When to leave a route that delivers no proofs
 
@@ -112,6 +172,9 @@ Schedules that fail, of the first 4,000:
 | `barrier` | 41 | the other six | 0 |
 
 Of 15,000, `link-timeout` failed 2 and `grace` 1. All six were measured and kept; docs/guarantees.md has their gains.
+
+Since a new child gets its claims at once, the triangle that measured `upstream-end` gave 6 ms either way. The rule still matters where a
+route passes through a child in the tree, so the measure is now such a ring.
 
 `reroute-proof` nearly went. The random schedules send only 1.7% more announce bytes without it, and killing an origin in
 a mesh of up to 300 relays sent exactly the same. Unused claims have no fresh proof, so they cannot be adopted anyway. The
