@@ -43,7 +43,7 @@ var growthHeader = []string{
 const namesPerStormEvent = 8
 
 type growthCommand struct {
-	Sizes     []string  `arg:"" optional:"" default:"60x40000,150x40000,300x40000,600x40000,1000x40000,60x4000,60x120000,60x400000,production-1000,hub-100" help:"RELAYSxNAMES for the production scenario with storms of an eighth of the names, or a scenario that has its phases."`
+	Sizes     []string  `arg:"" optional:"" default:"60x40000,150x40000,300x40000,600x40000,800x40000,1000x40000,60x4000,60x120000,60x400000,production-1000,hub-100" help:"RELAYSxNAMES for the production scenario with storms of an eighth of the names, or a scenario that has its phases."`
 	V1Shares  []float64 `name:"v1-shares" default:"0.5,0" help:"Fractions of v1 relays, one run each."`
 	Overrides []string  `name:"set" sep:"none" placeholder:"KEY=VALUE" help:"Override a scenario key (repeatable)."`
 }
