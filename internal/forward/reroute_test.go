@@ -252,7 +252,7 @@ func runRandomReroutes(t *testing.T, random *rand.Rand) {
 	for _, r := range recorders {
 		r.Close()
 	}
-	advanceTime(cacheDuration + 10*time.Second)
+	advanceTime(cacheDuration + 5*time.Second)
 	for _, relay := range relays {
 		relay.requireIdle()
 	}

@@ -118,6 +118,10 @@ func TestClientCannotSeeEndOrTakeOverANameOutsideItsGrant(t *testing.T) {
 		subscription := openScriptedStream(t, session, v1.AppendSubscribe([]byte{v1.StreamSubscribe}, v1.Subscribe{Broadcast: path, Track: "video"}))
 		assert.Equal(t, describeReset(transport.CodeUnauthorized), subscription.readError(), path)
 	}
+	for _, path := range []string{"own/../victim", "own/../../victim"} {
+		stream.writeActive(path)
+		stream.writeEnded(path, r.getRoute("root/victim").Selected.PublicationID)
+	}
 	client := connectClient(t, url)
 	parent, everything := client.observePrefix(".."), client.observePrefix("")
 	stream.writeActive("own/last")
