@@ -1,6 +1,9 @@
 package routing
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Chains and trees do not list their records. What changes for all records of one is
 // marked on it, and a review applies all marks in one pass over the table.
@@ -65,6 +68,9 @@ func (t *Table) reviewRecords() {
 		}
 		if originTree := t.getTree(c); originTree != nil && originTree.isMarked {
 			actions[id] |= needsExports
+			if slices.ContainsFunc(c.followers, func(f follower) bool { return f.outdatedCount > 0 && originTree.getReport(f.peer).needsExports }) {
+				actions[0] = needsExports // The claims that the peer holds may be of records without a route.
+			}
 			c.needsSelection = c.needsSelection || originTree.needsSelection || c.isDraining
 		}
 		if c.needsSelection {
@@ -74,9 +80,6 @@ func (t *Table) reviewRecords() {
 			actions[id] |= needsDisplay
 		}
 		c.needsSelection = false
-	}
-	if len(t.markedTrees) > 0 {
-		actions[0] = needsExports
 	}
 	for _, marked := range t.markedTrees {
 		marked.beginReview()
