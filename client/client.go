@@ -23,6 +23,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 const (
@@ -142,7 +143,7 @@ func (c *Client) Close() {
 	hasSubscribers := session.GetMediaSession().CountSubscriptions() > 0
 	c.publisher.UnpublishAll()
 	if hasSubscribers {
-		waitForDelay(session.Context(), closeDelay)
+		wait.Sleep(session.Context(), closeDelay)
 	}
 	session.Close()
 }
@@ -194,7 +195,7 @@ func (c *Client) maintainSession(session *moqclient.Session, dialerIndex int) {
 				c.cancel(err)
 			}
 			// The jitter spreads the clients of a restarted relay.
-			if !waitForDelay(c.ctx, retryDelay-rand.N(retryDelay/2+1)) {
+			if !wait.Sleep(c.ctx, retryDelay-rand.N(retryDelay/2+1)) {
 				return
 			}
 			retryDelay = min(max(2*retryDelay, firstRetryDelay), maxRetryDelay)
@@ -209,15 +210,6 @@ func (c *Client) maintainSession(session *moqclient.Session, dialerIndex int) {
 		}
 		c.logger.Info("connection restored")
 	}
-}
-
-// waitForDelay returns false if ctx is done before delay has passed.
-func waitForDelay(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 func hasErrorCode(err error, code transport.ErrorCode) bool {

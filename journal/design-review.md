@@ -14,7 +14,8 @@ and scripts that list function names, function lengths and options that nothing 
 | A client had one announce stream and one publisher per granted prefix | One of each, which reporting a name outside the grant needed anyway |
 | `forwarder.go`, `track.go` and `upstream.go` had two or three jobs each; `external/link.go` also read announcements | Split into `route.go`, `broadcast.go`, `teardown.go`, `errors.go`, `frame_scanner.go` and `external/hints.go` |
 | `external` and `qmux` repeated a stream reset and the conversion of an error code | One function each |
-| About 25 private functions in `forward`, `external`, `qmux` and `wire/v1` were a verb alone | Renamed with a noun |
+| About 40 private functions in `forward`, `external`, `qmux`, `wire/v1`, `routing`, `node` and `relay` were a verb alone | Renamed with a noun |
+| Four packages each had a sleep that a context interrupts | `wait.Sleep` |
 | Nothing evaluated the alert rules | `deploy/alerts_test.yml`, run by CI. All nine rules were right. |
 
 The search for repeated lines gave 95 pairs. The first 60 were import blocks, declarations of the same shape, and test setups.
@@ -24,8 +25,7 @@ The search for repeated lines gave 95 pairs. The first 60 were import blocks, de
 | Finding | Why |
 | --- | --- |
 | Exported functions that are a verb alone (`Dial`, `Publish`, `Watch`, `Listen`, `scenario.Load`) | The package or receiver is the noun, and some are public. |
-| Private ones in `routing`, `node` and `relay` (`show`, `hide`, `find`, `end`, `run`, `serve`) | That code was being changed at the time. |
-| A sleep that a context interrupts exists in `relay`, `external`, `client`, `lab/runner` and `bench`; a stream reset in `forward` and `relay` | The same. Each is under ten lines. |
+| A stream reset exists in `forward` and `relay` | One takes a stream of either direction. Each is under ten lines. |
 | `relay.Options.PeerSocket` is set only by tests | It is how they cut a link between relays in one process. |
 | `history.ApplyOnSchedule` is used only by the simulation and tests | Three packages share it. |
 | `/metrics` has no help texts, and `promtool check metrics` objects to 11 suffixes | The manual has the meanings. No name of a `relaymesh_` metric breaks those rules. |

@@ -10,6 +10,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -196,12 +197,5 @@ func (l *Link) writeProofTrack(r *responder, subscription transport.Stream, requ
 		output = output[:0]
 	}
 	_ = group.Close()
-	sleepWithContext(ctx, finalFrameTimeout)
-}
-
-func sleepWithContext(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
+	wait.Sleep(ctx, finalFrameTimeout)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -85,7 +86,7 @@ func (v *verifier) maintainClaim(hint announcement) {
 			continue
 		}
 		v.runUnderLock(v.withdrawClaimLocked)
-		sleepWithContext(v.ctx, retryDelay)
+		wait.Sleep(v.ctx, retryDelay)
 		retryDelay = min(2*retryDelay, maxRetryDelay)
 	}
 }
@@ -121,7 +122,7 @@ func (v *verifier) verifyCurrentRoute() error {
 			delay = minRetryDelay
 		}
 	})
-	sleepWithContext(v.ctx, delay)
+	wait.Sleep(v.ctx, delay)
 	return nil
 }
 

@@ -92,7 +92,7 @@ func (d *display) HandleEnd(index routing.Index, hasPublisherLeft bool) {
 	for group, suffix := range d.iterateGroups(d.reportRouteChange(index)) {
 		var encoded []byte
 		for _, w := range group.watchers {
-			if !w.active.remove(index) {
+			if !w.active.removeIndex(index) {
 				continue
 			}
 			if encoded == nil {

@@ -66,7 +66,7 @@ func (w *Watcher) holdStart(index routing.Index) bool {
 	if w.hasPassedGate(index) {
 		return false
 	}
-	if d := w.display; w.queued.add(index) {
+	if d := w.display; w.queued.addIndex(index) {
 		if len(w.heldStarts) == 0 {
 			d.holdingWatchers = append(d.holdingWatchers, w)
 		}

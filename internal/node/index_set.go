@@ -36,8 +36,8 @@ func (s *indexSet) setMember(index routing.Index, isMember bool) bool {
 	return true
 }
 
-// add reports whether index was absent.
-func (s *indexSet) add(index routing.Index) bool { return s.setMember(index, true) }
+// addIndex reports whether index was absent.
+func (s *indexSet) addIndex(index routing.Index) bool { return s.setMember(index, true) }
 
-// remove reports whether index was present.
-func (s *indexSet) remove(index routing.Index) bool { return s.setMember(index, false) }
+// removeIndex reports whether index was present.
+func (s *indexSet) removeIndex(index routing.Index) bool { return s.setMember(index, false) }

@@ -94,7 +94,7 @@ func (w *Watcher) wakeReader() {
 }
 
 func (w *Watcher) queueStart(index routing.Index) {
-	if w.queued.add(index) {
+	if w.queued.addIndex(index) {
 		w.starts = routing.AppendIndex(w.starts, index)
 		w.wakeReader()
 	}
@@ -127,7 +127,7 @@ func (w *Watcher) AppendOutput(output []byte, limit int) []byte {
 				w.handleEndsOutput()
 			}
 		case len(w.starts) > 0:
-			w.queued.remove(w.starts[0])
+			w.queued.removeIndex(w.starts[0])
 			output, w.starts = w.appendStart(output, w.starts[0]), w.starts[1:]
 		case w.cursor != 0 && w.cursor < w.display.table.GetIndexLimit():
 			output = w.appendStart(output, w.cursor)
@@ -155,7 +155,7 @@ func (w *Watcher) appendStart(output []byte, index routing.Index) []byte {
 		w.hasExcluded = true
 		return output
 	}
-	if w.holdStart(index) || !w.active.add(index) {
+	if w.holdStart(index) || !w.active.addIndex(index) {
 		return output
 	}
 	return v1.AppendAnnounce(output, true, suffix, d.hops)

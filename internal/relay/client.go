@@ -12,6 +12,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -90,7 +91,7 @@ func (c *client) handleSubscribe(stream transport.Stream, request v1.Subscribe) 
 		resetStream(stream, transport.CodeUnauthorized)
 	default:
 		if delay := c.subscribeLimiter.Reserve().Delay(); delay > 0 {
-			sleepWithContext(c.session.Context(), delay)
+			wait.Sleep(c.session.Context(), delay)
 		}
 		c.relay.forwarder.HandleSubscribe(c.media, stream, request, name)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/peerquic"
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 const (
@@ -59,7 +60,7 @@ func (r *Relay) setPeerAddresses(addresses []string) {
 			ctx, cancel := context.WithCancel(r.dialContext)
 			d := &dialer{relay: r, address: address, cancel: cancel, wakeUp: make(chan struct{}, 1)}
 			r.dialers[address] = d
-			go d.run(ctx)
+			go d.maintainLink(ctx)
 		}
 	}
 	for _, p := range r.peers {
@@ -101,7 +102,7 @@ func (d *dialer) needsSession() bool {
 	return current == nil || current.needsRedialLocked(now)
 }
 
-func (d *dialer) run(ctx context.Context) {
+func (d *dialer) maintainLink(ctx context.Context) {
 	backoff := minRedialBackoff
 	for d.waitUntilNeeded(ctx) {
 		startTime := time.Now()
@@ -207,12 +208,5 @@ func (d *dialer) recordError(err error) (isNew bool) {
 }
 
 func sleepWithJitter(ctx context.Context, maxDuration time.Duration) {
-	sleepWithContext(ctx, maxDuration/2+rand.N(maxDuration/2))
-}
-
-func sleepWithContext(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
+	wait.Sleep(ctx, maxDuration/2+rand.N(maxDuration/2))
 }

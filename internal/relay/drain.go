@@ -3,6 +3,8 @@ package relay
 import (
 	"context"
 	"time"
+
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 const (
@@ -42,7 +44,7 @@ func (r *Relay) Drain() error {
 	pollUntil(moveContext, func() bool { return r.forwarder.CountPeerSubscriptions() == 0 })
 	pollUntil(moveContext, r.isOutputWritten)
 	// Closing a session discards what is in flight, and what its receiver has not read.
-	sleepWithContext(ctx, r.getDeliveryDelay())
+	wait.Sleep(ctx, r.getDeliveryDelay())
 	r.logger.Info("drained", "peer_subscriptions", r.forwarder.CountPeerSubscriptions())
 
 	closeResult := make(chan error, 1)
@@ -57,7 +59,7 @@ func (r *Relay) Drain() error {
 
 func pollUntil(ctx context.Context, isDone func() bool) {
 	for ctx.Err() == nil && !isDone() {
-		sleepWithContext(ctx, drainPollInterval)
+		wait.Sleep(ctx, drainPollInterval)
 	}
 }
 

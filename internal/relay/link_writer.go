@@ -26,12 +26,12 @@ type linkWriter struct {
 	// isBusy is set from a wake-up until the core's output has been written.
 	isBusy atomic.Bool
 
-	// The fields below belong to the goroutine of run.
+	// The fields below belong to the goroutine of writeUntilClosed.
 	control, announce transport.SendStream
 	controlBuffer     []byte
 }
 
-func (w *linkWriter) initialize(peer *peer) {
+func (w *linkWriter) attachPeer(peer *peer) {
 	w.peer = peer
 	w.wakeUp = make(chan struct{}, 1)
 	w.controlOutput = make(chan transport.SendStream, 1)
@@ -52,8 +52,8 @@ func (w *linkWriter) confirmSession() {
 	}
 }
 
-// run returns the error that ends the session.
-func (w *linkWriter) run() error {
+// writeUntilClosed returns the error that ends the session.
+func (w *linkWriter) writeUntilClosed() error {
 	ctx := w.peer.session.Context()
 	for {
 		select {

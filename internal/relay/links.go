@@ -68,7 +68,7 @@ func (r *Relay) serveAcceptedPeer(p *peer) {
 		return !isWinning, simultaneousDialWindow
 	}, func(current *peer, _ time.Duration) bool { return current.link.IsSuspended() })
 	if isInstalled {
-		p.serve(firstStream, firstReceiveStream)
+		p.serveLink(firstStream, firstReceiveStream)
 	}
 }
 
@@ -81,7 +81,7 @@ func (r *Relay) commitDialedPeer(p *peer) bool {
 		return false, wait
 	}, (*peer).needsRedialLocked)
 	if isInstalled {
-		go p.serve(nil, nil)
+		go p.serveLink(nil, nil)
 	}
 	return isInstalled
 }

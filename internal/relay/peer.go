@@ -61,15 +61,15 @@ func (r *Relay) newPeer(session transport.PeerSession) *peer {
 		peerSession: session,
 		id:          identity.DeriveRelayID(session.GetPeerName()),
 	}
-	p.writer.initialize(p)
+	p.writer.attachPeer(p)
 	return p
 }
 
 func (p *peer) isV1() bool { return p.session.GetProtocol() == transport.ProtocolV1 }
 
-// serve runs the link until its session ends. firstStream and firstReceiveStream
+// serveLink runs the link until its session ends. firstStream and firstReceiveStream
 // are streams that have been accepted already, or nil.
-func (p *peer) serve(firstStream transport.Stream, firstReceiveStream transport.ReceiveStream) {
+func (p *peer) serveLink(firstStream transport.Stream, firstReceiveStream transport.ReceiveStream) {
 	go p.acceptStreams(p, firstStream)
 	go p.acceptReceiveStreams(p, firstReceiveStream)
 	openStreams := p.openV2Streams
@@ -78,7 +78,7 @@ func (p *peer) serve(firstStream transport.Stream, firstReceiveStream transport.
 	}
 	err := openStreams()
 	if err == nil {
-		err = p.writer.run()
+		err = p.writer.writeUntilClosed()
 	}
 	p.closeWithError(err)
 }

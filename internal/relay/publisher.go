@@ -9,6 +9,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -74,7 +75,7 @@ func (c *client) payForMessages(messageCount int) error {
 	if delay == 0 {
 		return nil
 	}
-	sleepWithContext(c.session.Context(), delay)
+	wait.Sleep(c.session.Context(), delay)
 	return c.clientSession.Ping(c.session.Context())
 }
 

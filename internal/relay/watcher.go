@@ -9,6 +9,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/node"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -51,7 +52,7 @@ func (c *client) handleAnnounceRequest(stream transport.Stream, request v1.Annou
 		resetStream(stream, transport.CodeLimitExceeded)
 		return
 	}
-	sleepWithContext(c.session.Context(), c.watchLimiter.ReserveN(time.Now(), int(prefixCount)).Delay())
+	wait.Sleep(c.session.Context(), c.watchLimiter.ReserveN(time.Now(), int(prefixCount)).Delay())
 	stream.SetPriority(transport.PriorityAnnounce)
 	w := &announceWriter{client: c, stream: stream, lane: laneTable}
 	c.relay.runWatcherTask(laneTable, func() { w.addWatchersLocked(request, prefixes) })

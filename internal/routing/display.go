@@ -45,7 +45,7 @@ func (t *Table) getGate(r *record) Time {
 func (t *Table) updateDisplay(index Index) {
 	shown := t.findShown(index)
 	if shown != 0 && !t.canRemainShown(shown) {
-		t.hide(shown)
+		t.hideRecord(shown)
 		shown = 0
 	}
 	newest, proven := t.findCandidates(index, shown)
@@ -61,12 +61,12 @@ func (t *Table) updateDisplay(index Index) {
 			return
 		}
 		isLost := t.getRecord(shown).chain == 0
-		if t.hide(shown); isLost { // Its publisher may have left, so the gate applies as after any end.
+		if t.hideRecord(shown); isLost { // Its publisher may have left, so the gate applies as after any end.
 			t.updateDisplay(index)
 			return
 		}
 	}
-	t.show(proven)
+	t.showRecord(proven)
 }
 
 func (t *Table) findShown(first Index) Index {
@@ -168,7 +168,7 @@ func (t *Table) canTakeOver(index Index) bool {
 	return t.isJustStarted(r) || t.now-r.mark >= takeoverDelay || mutation.IsActive(mutation.TakeoverDelay)
 }
 
-func (t *Table) show(index Index) {
+func (t *Table) showRecord(index Index) {
 	r := t.getRecord(index)
 	r.flags = r.flags&^flagTakingOver | flagShown | flagWasShown
 	r.mark = t.chains[r.chain].heardAt
@@ -177,10 +177,10 @@ func (t *Table) show(index Index) {
 	t.config.Listener.HandleStart(index)
 }
 
-// hide reports an end. From now on the name starts again only with evidence that a
+// hideRecord reports an end. From now on the name starts again only with evidence that a
 // publisher was alive after this moment, which is why nothing reappears. The one
 // exception is a newer publication that has just started.
-func (t *Table) hide(hidden Index) {
+func (t *Table) hideRecord(hidden Index) {
 	hiddenRecord := t.getRecord(hidden)
 	hiddenRecord.flags &^= flagShown
 	for _, r := range t.iterateSiblings(hidden) {
@@ -200,7 +200,7 @@ func (t *Table) hide(hidden Index) {
 	t.config.Listener.HandleEnd(hidden, hasPublisherLeft)
 }
 
-// inheritGate gives a new record the gate that hide would have given it.
+// inheritGate gives a new record the gate that hideRecord would have given it.
 func (t *Table) inheritGate(index Index) {
 	r := t.getRecord(index)
 	for _, sibling := range t.iterateSiblings(index) {

@@ -47,7 +47,7 @@ func (t *Table) logEvent(index Index, kind EventKind) {
 	}
 }
 
-func (l *eventLog) find(index Index, publication uint64) []Event {
+func (l *eventLog) findEvents(index Index, publication uint64) []Event {
 	var events []Event
 	for i := range l.events {
 		if event := l.events[(l.oldest+i)%len(l.events)]; event.index == index && event.publication == publication {

@@ -36,10 +36,10 @@ type Update struct {
 func (p *Peer) enqueueEnd(index Index, c *cell, isUrgent bool) {
 	switch {
 	case isUrgent && c.in&inKnowsEnd == 0 || p.isFollowing(c):
-		p.enqueue(queueEnds, index, c)
+		p.enqueueRecord(queueEnds, index, c)
 	case c.out&(chainMask|outBound) != 0:
 		p.markOutdated(c)
-		p.enqueue(queueLazyCorrections, index, c)
+		p.enqueueRecord(queueLazyCorrections, index, c)
 	}
 }
 
@@ -118,7 +118,7 @@ func (p *Peer) updateExport(index Index, r *record, c *cell, isFlooded bool) {
 	if !p.isDependent(r, c) && (!isFlooded || p.queues[queue].getLength() >= p.spareCredit) {
 		queue = c.getLazyQueue()
 	}
-	p.enqueue(queue, index, c)
+	p.enqueueRecord(queue, index, c)
 }
 
 func (c *cell) getLazyQueue() int {
@@ -133,7 +133,7 @@ func (t *Table) releaseBindings(index Index) {
 	row := t.getRow(index)
 	for column, p := range t.peers {
 		if p != nil && row[column].out&outBound != 0 {
-			p.enqueue(queueLazyClaims, index, &row[column])
+			p.enqueueRecord(queueLazyClaims, index, &row[column])
 		}
 	}
 }
@@ -157,7 +157,7 @@ func (p *Peer) TakeUpdate(update *Update, scope Scope) bool {
 		q := &p.queues[queue]
 		for p.isQueueDue(queue) {
 			p.prefetchQueue(q)
-			index := q.pop()
+			index := q.popIndex()
 			r, c := p.table.getRecord(index), p.getCell(index)
 			c.out &^= outQueued << queue
 			switch isEnded := r.flags&flagEnded != 0; {
@@ -235,7 +235,7 @@ func (p *Peer) takeRoute(index Index, r *record, c *cell, update *Update, isLazy
 	}
 	if !isLazy && !p.isDependent(r, c) { // The tree may have changed since the record was queued.
 		if p.spareCredit == 0 {
-			p.enqueue(c.getLazyQueue(), index, c)
+			p.enqueueRecord(c.getLazyQueue(), index, c)
 			return false
 		}
 		p.spareCredit--
@@ -256,7 +256,7 @@ func (p *Peer) takeRoute(index Index, r *record, c *cell, update *Update, isLazy
 	}
 	f := exported.getFollower(p)
 	if t.getTree(exported).hasChild(p) {
-		exported.subscribe(f)
+		exported.subscribeFollower(f)
 	}
 	if t.now-exported.heardAt > refreshAge { // The peer may have to wait for the next proof.
 		f.requiredAt = max(f.requiredAt, t.now-refreshAge/4)

@@ -157,7 +157,7 @@ func (t *Table) Inspect(name []byte) []PublicationState {
 		state := PublicationState{
 			Publication: r.publication, IsShown: r.flags&flagShown != 0, IsRouted: r.chain != 0,
 			IsLocal: r.flags&flagLocal != 0, IsEnded: r.flags&flagEnded != 0,
-			HeardAt: Never, LostAt: r.lostAt, Events: t.events.find(index, r.publication),
+			HeardAt: Never, LostAt: r.lostAt, Events: t.events.findEvents(index, r.publication),
 		}
 		if state.IsShown {
 			state.HeardAt = r.mark

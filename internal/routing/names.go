@@ -27,7 +27,7 @@ func (a *nameArena) getBytes(offset uint32, length uint16) []byte {
 	return a.chunks[offset>>arenaChunkBits][start : start+uint32(length)]
 }
 
-func (a *nameArena) allocate(name []byte) uint32 {
+func (a *nameArena) allocateName(name []byte) uint32 {
 	class := getSizeClass(len(name))
 	var offset uint32
 	if class < len(a.freeLists) && a.freeLists[class] != 0 {
@@ -48,7 +48,7 @@ func (a *nameArena) allocate(name []byte) uint32 {
 	return offset
 }
 
-func (a *nameArena) free(offset uint32, length uint16) {
+func (a *nameArena) freeName(offset uint32, length uint16) {
 	class := getSizeClass(int(length))
 	for len(a.freeLists) <= class {
 		a.freeLists = append(a.freeLists, 0)

@@ -182,7 +182,7 @@ func (p *Peer) HandleClaim(index Index, path Path, isAlias bool) {
 	if r.flags&flagEnded != 0 {
 		t.statistics.Refusals[RefusalEnded]++
 		if c.in&inKnowsEnd == 0 {
-			p.enqueue(queueEnds, index, c)
+			p.enqueueRecord(queueEnds, index, c)
 		}
 		return
 	}

@@ -47,8 +47,8 @@ func (c *chain) getFollower(p *Peer) *follower {
 	return &c.followers[len(c.followers)-1]
 }
 
-// subscribe starts the pushing of proofs, and makes the updates urgent that hold them back.
-func (c *chain) subscribe(f *follower) {
+// subscribeFollower starts the pushing of proofs, and makes the updates urgent that hold them back.
+func (c *chain) subscribeFollower(f *follower) {
 	if !f.isSubscribed && f.outdatedCount > 0 {
 		f.peer.requestExportReview(f.peer.table.getTree(c))
 	}
@@ -132,7 +132,7 @@ func (p *Peer) HandleProbe(probe Probe) {
 	}
 	requiredAt := min(probe.RequiredAt, t.now)
 	f := c.getFollower(p)
-	c.subscribe(f)
+	c.subscribeFollower(f)
 	f.requiredAt = max(f.requiredAt, requiredAt)
 	// The peer has dated the last proof earlier than this relay does, so it is sent again.
 	f.sentAt = min(f.sentAt, requiredAt-1)
@@ -151,7 +151,7 @@ func (p *Peer) HandleSubscription(subscription ProofSubscription) {
 	if c := p.table.chainsByKey[subscription.Key]; c != nil {
 		f := c.getFollower(p)
 		if subscription.IsActive {
-			c.subscribe(f)
+			c.subscribeFollower(f)
 			c.queueProof(f)
 		} else {
 			f.isSubscribed = false

@@ -85,10 +85,10 @@ func (p *Publisher) replacePublication(name []byte) error {
 	case index != 0 && t.hasStandby(previous):
 		// An end could outrun the new claim, and subscribers would see the standby in between.
 		// A withdrawal keeps the old publication shown until the new one takes over.
-		t.owners[previous].publisher.disown(previous)
+		t.owners[previous].publisher.disownRecord(previous)
 		t.loseRoute(previous)
 	default:
-		t.owners[previous].publisher.end(previous)
+		t.owners[previous].publisher.endRecord(previous)
 	}
 	if index == 0 {
 		return ErrTableFull
@@ -106,7 +106,7 @@ func (p *Publisher) replacePublication(name []byte) error {
 func (p *Publisher) Unpublish(name []byte) {
 	t := p.table
 	if index := t.findLocal(t.FindName(name)); index != 0 && t.owners[index].publisher == p {
-		p.end(index)
+		p.endRecord(index)
 	}
 }
 
@@ -115,7 +115,7 @@ func (p *Publisher) Close() { p.endAll() }
 
 func (p *Publisher) endAll() {
 	for len(p.records) > 0 {
-		p.end(p.records[len(p.records)-1])
+		p.endRecord(p.records[len(p.records)-1])
 	}
 }
 
@@ -129,12 +129,12 @@ func (t *Table) hasStandby(own Index) bool {
 	return false
 }
 
-func (p *Publisher) end(index Index) {
-	p.disown(index)
+func (p *Publisher) endRecord(index Index) {
+	p.disownRecord(index)
 	p.table.endPublication(index, nil)
 }
 
-func (p *Publisher) disown(index Index) {
+func (p *Publisher) disownRecord(index Index) {
 	t := p.table
 	t.getRecord(index).flags &^= flagLocal
 	position, last := t.owners[index].position, len(p.records)-1

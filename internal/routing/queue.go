@@ -62,7 +62,7 @@ func (q *indexQueue) getLength() int { return len(q.indexes) - q.head }
 
 func (q *indexQueue) isEmpty() bool { return q.getLength() == 0 }
 
-func (q *indexQueue) pop() Index {
+func (q *indexQueue) popIndex() Index {
 	index := q.indexes[q.head]
 	q.head++
 	q.releasedCount = min(q.releasedCount-1, q.getLength())
@@ -75,7 +75,7 @@ func (q *indexQueue) pop() Index {
 	return index
 }
 
-func (p *Peer) enqueue(queue int, index Index, c *cell) {
+func (p *Peer) enqueueRecord(queue int, index Index, c *cell) {
 	if p.config.IsInputOnly {
 		return
 	}

@@ -181,7 +181,7 @@ func (s *store) allocateRecord(name []byte, hash uint64, first Index, publicatio
 		sibling: index, nameLength: uint16(len(name)), flags: flagAllocated,
 	}
 	if first == 0 {
-		r.nameOffset = s.names.allocate(name)
+		r.nameOffset = s.names.allocateName(name)
 		s.addName(index, hash)
 	} else {
 		previous := s.getRecord(first)
@@ -206,7 +206,7 @@ func (s *store) freeRecord(index Index) {
 	r := s.getRecord(index)
 	if r.sibling == index {
 		s.replaceName(index, 0)
-		s.names.free(r.nameOffset, r.nameLength)
+		s.names.freeName(r.nameOffset, r.nameLength)
 	} else {
 		s.replaceName(index, r.sibling)
 		previous := r

@@ -13,6 +13,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	"github.com/relaymesh/relaymesh/internal/transport/udpsocket"
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 // redialDelay separates two attempts of a session or a subscription.
@@ -44,7 +45,7 @@ func (r *run) runClient(ctx context.Context, target *instance, c client) {
 	}
 	socket := clientquic.NewSocket(udpsocket.Wrap(conn))
 	defer socket.Close()
-	for isRunning := ctx.Err() == nil; isRunning; isRunning = sleepFor(ctx, redialDelay) {
+	for isRunning := ctx.Err() == nil; isRunning; isRunning = wait.Sleep(ctx, redialDelay) {
 		connection, err := clientquic.Dial(ctx, target.spec.ClientAddress.String(), clientquic.DialOptions{TLS: r.issuer.clientTLS, Socket: socket})
 		if err != nil {
 			if c.handleDialError != nil {

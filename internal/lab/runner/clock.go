@@ -5,6 +5,8 @@ package runner
 import (
 	"context"
 	"time"
+
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 // clockOrigin is the origin of all times in this package. Output files count
@@ -13,17 +15,6 @@ var clockOrigin = time.Now()
 
 func getTime() time.Duration { return time.Since(clockOrigin) }
 
-// sleepFor reports whether duration passed before ctx ended.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	if duration > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(duration):
-		}
-	}
-	return ctx.Err() == nil
-}
-
 func sleepUntil(ctx context.Context, wakeTime time.Duration) bool {
-	return sleepFor(ctx, wakeTime-getTime())
+	return wait.Sleep(ctx, wakeTime-getTime())
 }

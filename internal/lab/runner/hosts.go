@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 const (
@@ -156,7 +157,7 @@ func (c *cluster) waitForHost(ctx context.Context, host netip.AddrPort, barrier 
 		status, err := c.fetchStatus(ctx, host)
 		if err == nil {
 			if status.Fingerprint != c.status.Fingerprint {
-				sleepFor(ctx, startMargin) // Lets the other host find the difference too.
+				wait.Sleep(ctx, startMargin) // Lets the other host find the difference too.
 				return clockReading{}, fmt.Errorf("host %s has another trace, CA, --hosts, --seed, --subscribe-sample or frame setting", host)
 			}
 			if elapsed := getTime() - sendTime; elapsed < roundTrip {
@@ -169,7 +170,7 @@ func (c *cluster) waitForHost(ctx context.Context, host netip.AddrPort, barrier 
 				return clockReading{status.BarrierTimes[barrier] - offset, offset, roundTrip}, nil
 			}
 		}
-		if !sleepFor(ctx, 50*time.Millisecond) {
+		if !wait.Sleep(ctx, 50*time.Millisecond) {
 			return clockReading{}, fmt.Errorf("wait for host %s: %w (last request error: %v)", host, context.Cause(ctx), err) //nolint:errorlint // err may be nil.
 		}
 	}

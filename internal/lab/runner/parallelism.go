@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 const (
@@ -48,7 +49,7 @@ func (r *run) adjustParallelism(ctx context.Context) error {
 	defer runtime.GOMAXPROCS(maxProcessorCount)
 	burstTimes := listBurstTimes(r.plan.Events)
 	var previousTime, previousCPUTime time.Duration
-	for isRunning := true; isRunning; isRunning = sleepFor(ctx, parallelismInterval) {
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, parallelismInterval) {
 		usage, err := readProcessUsage(os.Getpid())
 		if err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 // publisher is the state of one publish event.
@@ -152,7 +153,7 @@ func (s *publisherSet) produceFrames(ctx context.Context, track *forward.TrackWr
 		if frameCount%frames.GroupSize == 0 {
 			track.FinishGroup()
 		}
-		if !sleepFor(ctx, frames.Interval-(getTime()+s.framePhase)%frames.Interval) {
+		if !wait.Sleep(ctx, frames.Interval-(getTime()+s.framePhase)%frames.Interval) {
 			return ctx.Err()
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 // From the trace format's definition of what a relay must show.
@@ -40,7 +41,7 @@ func (r *run) waitForRelays(description string, interval time.Duration, check fu
 				if ctx.Err() == nil || results[position] == nil {
 					results[position] = fmt.Errorf("relay %q: %w", r.plan.Relays[index].Name, err)
 				}
-				if !sleepFor(ctx, interval) {
+				if !wait.Sleep(ctx, interval) {
 					return
 				}
 			}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/lab/history"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 const flushInterval = 250 * time.Millisecond
@@ -73,7 +74,7 @@ func (r *recorder) flushRecords(timeZero time.Duration) error {
 }
 
 func (r *recorder) flushPeriodically(ctx context.Context, timeZero time.Duration) error {
-	for sleepFor(ctx, flushInterval) {
+	for wait.Sleep(ctx, flushInterval) {
 		if getTime() < time.Duration(r.holdUntil.Load()) {
 			continue
 		}

@@ -16,6 +16,7 @@ import (
 	"unicode"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 const (
@@ -92,7 +93,7 @@ func (r *relay) startInstance(version, line int) error {
 	})
 	r.run.clients.Go(func() {
 		for started.ctx.Err() == nil && !isListening(started.spec.ClientAddress) {
-			sleepFor(started.ctx, 10*time.Millisecond)
+			wait.Sleep(started.ctx, 10*time.Millisecond)
 		}
 		close(started.listening)
 		r.observer.observeInstance(started)
@@ -222,7 +223,7 @@ func (r *relay) stopInstance(stopped *instance) {
 	stopped.sendSignal(syscall.SIGTERM)
 	stopped.sendSignal(syscall.SIGCONT) // A paused process handles no signal.
 	r.run.clients.Go(func() {
-		if sleepFor(stopped.ctx, drainTimeout) {
+		if wait.Sleep(stopped.ctx, drainTimeout) {
 			r.run.cancel(fmt.Errorf("relay %q is still running %v after SIGTERM; see %s", r.run.plan.Relays[r.index].Name, drainTimeout, r.getLogPath()))
 		}
 	})

@@ -23,6 +23,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/lab/history"
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 // Names in the output directory.
@@ -274,7 +275,7 @@ func (r *run) playTrace() error {
 	tasks.Go(func() error { return r.adjustParallelism(playing) })
 	tasks.Go(func() error { return r.sampleMarks(ctx, events) })
 	tasks.Go(func() error {
-		for sleepFor(playing, time.Second) {
+		for wait.Sleep(playing, time.Second) {
 			r.progress.advanceStage()
 		}
 		return nil
