@@ -263,6 +263,9 @@ func (p *Peer) takeRoute(index Index, r *record, c *cell, update *Update, isLazy
 	}
 	if lostFor := t.now - r.lostAt; !update.WasClaimed && lostFor > time.Second && lostFor < recordRetention {
 		f.requiredAt = t.now // The peer may have reported an end, and would otherwise have to probe for its gate.
+		if !t.IsShortOfCPU() {
+			t.requestProof(exported, t.now)
+		}
 	}
 	exported.queueProof(f)
 	return true
