@@ -17,6 +17,8 @@ const (
 	shortestRequestInterval = 5 * time.Second
 	// minShortestRequestGap tells a repetition from a copy, which is dated later by the delay of its path.
 	minShortestRequestGap = 3 * time.Second
+	// maxDeferredHops is the length from which a route is shortened even under overload, since the relays behind it may be beyond MaxHops.
+	maxDeferredHops = MaxHops - 4
 	// shortestDuration is how long a request holds.
 	shortestDuration = 3 * shortestRequestInterval
 )
@@ -30,7 +32,8 @@ func (t *Table) needsShortest(originTree *tree) bool {
 // is remembered, so that a claim passed over between two ticks is considered again.
 func (t *Table) isLong(c *chain) bool {
 	originTree := t.getTree(c)
-	isLong := t.needsShortest(originTree) || len(c.hops) >= int(originTree.depth) && !t.IsShortOfCPU()
+	canWait := t.IsShortOfCPU() && len(c.hops) < maxDeferredHops
+	isLong := t.needsShortest(originTree) || len(c.hops) >= int(originTree.depth) && !canWait
 	c.wasLong = c.wasLong && isLong
 	return isLong
 }
