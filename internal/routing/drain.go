@@ -12,7 +12,7 @@ import (
 // route is lost, so nothing has to be withdrawn, probed at its origin, or flooded.
 
 // handoverTimeout is how long a draining relay waits for its peers to move.
-const handoverTimeout = 1500 * time.Millisecond
+const handoverTimeout = 2250 * time.Millisecond
 
 // signalDelay is the time in which a relay that resumes from a stall handles a pending signal.
 const signalDelay = 10 * time.Millisecond

@@ -24,7 +24,7 @@ const (
 	// A change is sent at once if its origin has had a route within recordRetention. That of a new tree is sent with this many others.
 	urgentDistanceCount = 16
 	// maxUrgentDistanceFrames bounds the frames that a link spends on such changes between two ticks.
-	maxUrgentDistanceFrames = 16
+	maxUrgentDistanceFrames = 64
 )
 
 // Distance is one entry of a distance vector.
