@@ -23,6 +23,7 @@ Several changes were measured only together, as stated.
 | Peers' input waits for the overdue ends | Paused relays: 3,761 `stale` | Passed |
 | Together: a longer link timeout under overload, and a yield between chunks of input | Short upgrade: 398 restarts. 50 busy processes per host: 315,261 | Passed. No restart in 3 of 3 |
 | A window of 4 KiB for starts while proofs are late | Four hosts, 780 relays: 16 million and 95,000 restarts in the preload | 22,064 and 40,389. No effect at 600 relays |
+| Together: corrections before first claims, no shortening under overload, and the window above from a proof age of 2 s, not 1.5 s | Four hosts: 8 of 10 runs failed | 6 of 6 passed, with fewer such groups running at the time |
 
 The resumed relay that was late had delivered one congestion window of ends per turn on the CPU, about every 100 ms, because its
 own links kept it and its neighbours busy. The collapse under busy processes began when one starved gateway's link was
@@ -30,6 +31,23 @@ suspended, and a region rerouted.
 
 A draining relay first passed proofs from before its drain. The simulation then found a broadcast that was shown 5.8 s after
 a pause had made it unreachable, so it now renews no lease at all.
+
+## Four gateways at once
+
+`upgrade` on 24 hosts passed at e77c7df, and failed at 0fadb8e with 47,613 restarts and 16 late starts. All were in one region, after
+the batch at 45 s, which drains four gateways. That region's trees count to infinity for more than 1.5 s. The draining relays then withdrew
+in the middle of the handover, routes of 16 hops appeared, and those caused requests for shortest routes. Runs of the first 52 s on 24 hosts:
+
+| Variant | Restarts | Longest start, s | Origins with a request |
+| --- | --- | --- | --- |
+| 0fadb8e, with a probe when a lost route returns | 10; 0 | 2.1; 2.0 | 6 |
+| Routes of 12 hops or more are shortened under overload too | 0; 0 | 1.8; 1.8 | |
+| Also Babel's feasibility condition, with a hold of 150 ms instead of sequence numbers | 170,099; 15,567; 0 | 6.5 in the first | 181 in the first |
+| Instead, 64 urgent distance frames a tick, not 16 | 7,018; 0 | 4.8; 3.0 | 143; 27 |
+| **The same, and the handover lasts up to 2.25 s, not 1.5 s** | 0; 0 | 2.0; 2.3 | 2; 1 |
+
+The variants ran on two different groups of hosts, so the frame limit is not shown to help. During a hold a relay reported
+no path, which makes it every peer's child; that flood is the likely reason why feasibility lost, and it was not tried without it.
 
 ## What did not work
 
@@ -44,6 +62,6 @@ a pause had made it unreachable, so it now renews no lease at all.
 ## Considered and not built
 
 - No backups for old publications. They are 1.7 of 2.7 claims, but they carry the ends of a storm around a dead gateway a second before its links time out.
-- A link-state protocol for the trees. It has no count to infinity, but the counters showed that this was not the load.
+- A link-state protocol for the trees. It has no count to infinity, which is not most of the load but is the slowest step of the batch above. It is the next thing to try.
 - A barrier per chain instead of per link. One correction delays all of a link's proofs by its backlog, which is why
   routes are not shortened under overload.

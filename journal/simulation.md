@@ -122,11 +122,15 @@ With those two fixes, seeds 0 to 999,999 had three failures.
 | --- | --- | --- |
 | 587447 | A shorter claim led through a restarted relay that still counted as draining. When that ended, the origin's tree had not arrived, and only the unselected chain was marked for review. | Any change of the draining relays reviews all routes without a tree. |
 | 366820 | A paused relay was told to drain. It first passed on a buffered proof from an origin that had been paused too, which renewed a lease: stale for 5.18 s. | Proofs wait for 10 ms after a stall, unless the relay stalls repeatedly. A script of this coincidence failed 55 of 840 runs before, and none after. |
-| 753749 | A start took 3.42 s on a healed path of 830 ms. The proof for its gate was delayed twice, by 0.5 s and more, on links with 2% loss. | None |
+| 753749 | A start took 3.42 s on a healed path of 830 ms. The proof for its gate was delayed twice, by 0.5 s and more, on links with 2% loss. | Below |
 
 The minimized schedule of 753749 fails with 23 of 5,000 seeds for its random choices, and with none if its links have no loss. The real
 transport sends control frames twice on such links, which the model does not. Adding that to the model would make the
 test more lenient, and repeating frames in the core would do the transport's work a second time, so neither was done.
+
+A relay that exports a route more than 1 s after losing it now also probes upstream, so the proof for its peers' gates follows the
+claim. Of 6,000 seeds of that schedule, 33 fail without this and 15 with it. Sending proofs at once for 500 ms longer gave 24 alone, and
+added nothing. The million then had no violation, twice, but the mechanism is halved, not removed.
 
 The 10 ms only narrow the race on a real machine, where a signal can take longer. Without the exception for repeated stalls, an
 overloaded relay might never renew a lease.
