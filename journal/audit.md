@@ -1,10 +1,129 @@
-# Independent audit
+# Independent audits
 
-The lab's checker and the simulation share their authors' reading of the promises. This audit used a separate trace
-generator and checker, written from the public formats without reading `internal/lab/check` or `internal/sim`. They are
-model-written Python scripts and are not in the repository.
+The lab's checker and the simulation share their authors' reading of the promises. Each of two audits used a trace
+generator and checker of its own, written from the public formats without reading `internal/lab/check` or `internal/sim`.
+They are model-written and are not in the repository. The second audit read the changes to `internal/sim` after its
+checker was written.
 
-## Workload
+## Second audit: hundreds of relays, storms and overload
+
+### Workload
+
+A run is 44 s of `relaymesh lab run` on virtual hosts of 8 cores: 120 to 296 relays with 10,000 to 20,000 names over four
+hosts, or 40 relays with 2,000 to 10,000 names on one. Regions are rings with chords, each with a two-relay tail that has
+only one path. Links between regions have 15 to 90 ms and up to 2% loss. A storm ends a quarter of the names and starts as
+many. About 30 events a second add silent departures, second publishers and republished names.
+
+| Profile | Faults |
+| --- | --- |
+| Drain | Overlapping drains of neighbours, 5% of the relays at once, the only path, one relay twice, drains in a storm; restarts after 1 ms to 7 s. Also with the build `baseline` as the v1 relays. |
+| Mixed | A drain during a cut or pause, a drain of a paused relay, kills and pauses in a storm, a region cut off, successive and one-way cuts |
+| Dense; sparse | All of these and `impair`, one episode in 1.5 s; one in 12 s |
+| Reroute | Successive pauses, cuts and kills |
+| Loss; cap | 3 to 10% loss, or 10 to 50 Mbit/s, between regions; `impair` to 40% or 3 Mbit/s |
+| Overload | Drain or mixed with `--cpu-load` 8 or 16 on each host |
+
+Beside the lab's clients, 16 to 24 publishers and 32 to 40 subscribers used the package `client`. They recorded publication
+IDs and verified every byte of 10 frames a second, through takeovers and through failures of the subscriber's own relay.
+
+| Commit | Runs (on four hosts) | Failed `lab check` |
+| --- | --- | --- |
+| 6bff89f, 65a7676, 2a877fa | 41 (13) | 5 |
+| 0fadb8e | 45 (13) | 4 |
+| 1832619 | 17 (5) | 2 |
+
+One host was lost during the runs at 0fadb8e. The runs that it interrupted are not counted, and were started again.
+
+### Results
+
+Counts are per name and relay. A rule assigned cases to the documented conditions, and the worst of each kind was read.
+
+| Promise or measure | 0fadb8e | 1832619 |
+| --- | --- | --- |
+| Kills; drains; pauses; cuts | 75; 456; 97; 251 | 28; 188; 50; 117 |
+| Starts; ends received, in millions | 99.4; 40.8 | 47.4; 18.8 |
+| 1: stale after a departure | 1 in 1 run, up to 5.17 s | 1 in 1 run, up to 5.04 s |
+| 1: stale while unreachable | 0 | 0 |
+| 1: reappearance, by name or by ID | 0 | 1 |
+| 1: a start before an overdue end after a pause | 0 | 1 |
+| 1, under conditions: overdue ends, and their delay after a pause | 46,849 in 19 runs, up to 0.78 s | 26,698 in 10 runs, up to 0.78 s |
+| 1, under conditions: one-way cut; silent leave; in flight | 2,615; 2,421; 79 | 1,851; 1,526; 82 |
+| 1: shown by a relay that rejoined a side that lost the publisher less than 5 s ago | 8,758 | 4,837 |
+| 2: late, with no silent failure | 110,722 in 3 runs, up to 10.10 s | 7,405 in 1 run, up to 5.05 s |
+| 2: late, under the condition on detection | 17,341 in 1 run, up to 4.13 s | 2,638 in 1 run, up to 3.35 s |
+| 3: more restarts than changes | 0 of 7.5 million | 0 of 3.2 million |
+| Goal: restarts while a route existed | 229,712 in 3 runs | 11,518 in 1 run |
+| 4: bad chains; v2 links at v1 relays, polled | 0 of 3.0 million; 0 of 29,325 | 0 of 1.2 million; 0 of 10,010 |
+| Starts and ends that do not alternate | 0 | 0 |
+| Frames corrupt, mixed, out of order or repeated without a restart | 0 of 2.0 million | 0 of 0.8 million |
+| Frames repeated across a restart | 189 in 1 run | 0 |
+| Gaps in frames: with no end nearby; just before an end | 0; 5 | 2; 5 |
+| Frame pauses above 0.7 s with no silent failure | 79 in 3 runs, up to 3.22 s | 20 in 1 run, up to 3.27 s |
+| Longest frame pause near a silent failure | 3.1 s | 2.7 s |
+
+### Wrong answers
+
+| Finding | Condition | Outcome |
+| --- | --- | --- |
+| **Overload.** 296 relays: a gateway drains at the instant of a storm, and three more within 4.1 s. Starts are late, and names restart while a route exists (next table). | None at the time | Now an assumption in the guarantees. 1832619 was aimed at it, and still misses it. |
+| In one of those runs a draining relay ended a silently departed name after 5.17 s, and closed its client 5.2 s after SIGTERM. | None at the time | Documented, not fixed |
+| 296 relays: three gateways pause 49 ms after a storm begins. 13,399 starts took up to 3.76 s at 6bff89f, and 17,341 up to 4.13 s at 0fadb8e. At 1832619, 2,638 took up to 3.35 s. | Detection of a silent failure | `lab check` does not know the condition, and fails the run |
+| A takeover fires after both publishers have left: up to 0.7 s after, or at the end of a pause. Per name that is a reappearance; the name ends again within 0.6 s. | Promise 1 is per publication | Now stated |
+| After a restart of one publication, three subscribers got up to 8 s of old groups again, 189 frames in all, in one run at 0fadb8e. Probably a relay with an empty cache gives one subscriber's backfill to the others; not verified. | None at the time | Documented, not fixed |
+| A drain of the only path costs a restart even if the relay returns at once. A kill with a restart 1 s later costs none. | One restart per change | Now stated |
+
+| The overload trace | Busy processes per host | Starts later than 3 s | Longest, s | Restarts while a route existed |
+| --- | --- | --- | --- | --- |
+| 2a877fa; 0fadb8e | 0 | 0; 0 | 1.6; 1.6 | 0; 0 |
+| 2a877fa; 0fadb8e | 8 | 181; 262 | 3.5; 3.5 | 0; 0 |
+| 65a7676; 2a877fa | 16 | 14,594; 2,802 | 7.1; 4.7 | 73,887; 6,384 |
+| 0fadb8e, twice | 16 | 105,479; 4,981 | 10.1; 5.1 | 197,856; 31,756 |
+| 1832619 | 0 | 0 | 1.7 | 0 |
+| 1832619 | 16 | 7,405 | 5.0 | 11,518 |
+
+Nine traces of 5 to 7 relays isolate one case each, such as rolling and adjacent drains, a drain beside a paused
+alternative, and three successive cuts or pauses. At 6bff89f, 0fadb8e and 1832619 they had no restart and no lost or
+repeated frame. A drain onto a route 880 ms slower paused frames for 0.8 s.
+
+### The checker can fail
+
+| Input, at 0fadb8e | Reported |
+| --- | --- |
+| 24 real relays without the rule `proof` | 487 reappearances, 793 stale after a departure, 4,684 stale while unreachable |
+| Without `publisher-timeout` | 22,314 missing |
+| Without `grace` | 4,599 restarts while a route existed |
+| The same trace with every rule | None of these |
+| A passing record, edited: a double start, flapping, a false end; a dropped group, a duplicated frame, swapped frames, a stall | Each one |
+
+The checker itself was wrong twice. It did not judge the observer of a draining relay, so `lab check` found the end after
+5.17 s first; all runs at 0fadb8e were then judged again. It also took frames that trail an end for a loss without a restart.
+The lab passes no `RELAYMESH_` variable to its relays, so the first mutation runs had every rule; they need a wrapper as `--binary`.
+
+### Changed tests
+
+Every change to an existing test or scenario from a861b4a to 1832619 was read. None loosens a promise's limit, a fault's timing or a seed.
+
+| Change | Verdict |
+| --- | --- |
+| `forward`: random reroutes wait longer for idle, since the cache went from 5 to 15 s | The margin had also grown from 5 to 10 s. Restored in 8ddcda7. |
+| `forward`: the scripted publisher waits 15 s for idle; the slow subscriber's cache bound follows the constant | They follow the documented retention |
+| `relay`: the grant test's paths are relative to the session's root | It had lost the escapes through a granted prefix, such as `own/../victim`. Restored in 8ddcda7. |
+| `relay`: the test of one of two announce streams ending was replaced | A session now has one such stream. The new test also requires that the session survives. |
+| `sim`: another topology measures the rule `upstream-end` | The old one no longer shows a gain (5.9 ms with and without). The factor required is the same. |
+| `sim`: `TestBulkReroutes` went from 60 to 30 seeds when churn was added | All 60 pass |
+| Five wire vectors were removed; waits for a log line went from 30 to 60 s | Their codecs were removed; no promise is timed there |
+
+### Following the docs
+
+From a fresh clone at 6bff89f and ecff835: the demo passed, and a three-relay mesh with mutual TLS, a client certificate and
+a token was upgraded from the build `baseline` and rolled back with the runbook's blocks. A name outside the grant, a name
+without its root, a paused origin and a silent publisher were each diagnosed. The docs lacked the step that lists peers, the
+handover, the meaning of the build `(devel)`, and that `routes` waits for an unresponsive relay of `--fleet`. All four are added.
+A WebTransport client still prefixes an idle timeout with `H3_DATAGRAM_ERROR`.
+
+## First audit: up to 24 relays
+
+### Workload
 
 33 runs of `relaymesh lab run`, 50 s each, on 6 shared cores: 17 at 08a28f3, 13 at adea420, and 3 repeated traces at 3bf1479.
 Each had 10, 20 or 24 relays of mixed versions in a line, ring or random graph, with 1 to 120 ms and up to 5% loss per
@@ -14,7 +133,7 @@ lasted 0.2 to 32 s, and had starts and departures clustered around them.
 In all: 65 kills, 69 stops, 120 pauses, 63 cuts, 71 one-way cuts, 8,935 clean and 3,179 silent `unpublish` events; the
 observers received 222,007 starts and 166,478 ends. `lab check` passed every run.
 
-## Results
+### Results
 
 The checker applies the literal terms first. Counts are per name and relay. Cases under a condition were classified by a
 rule, and a few of each kind were read event by event.
@@ -40,7 +159,7 @@ at 1 s, leave silently at 3.7 s, heal at 3.8 s; the end arrives at 7.6 s.
 were paused for 2.2 s one after the other. The gap recurred at 3bf1479 and the loss did not; two traces of 4 relays lost
 nothing. [Forwarding](forwarding.md#successive-reroutes) has the probable causes and their fixes. The 13th was lost while relays nearby showed another, short publication of the name.
 
-## The checker can fail
+### The checker can fail
 
 | Input | Reported |
 | --- | --- |
@@ -50,7 +169,7 @@ nothing. [Forwarding](forwarding.md#successive-reroutes) has the probable causes
 | The same three traces with every rule | None of these in the two that were judged |
 | A passing run, edited: a ghost, a reappearance, a false end, flapping, a double start, duplicated and absent frames | Each one |
 
-## Following the docs
+### Following the docs
 
 A three-relay mesh with mutual TLS, client certificates and a token was set up from the docs alone, upgraded from v1 to v2
 and rolled back with the runbook's blocks, with one build as both binaries. Every command worked. Three missing broadcasts
@@ -83,6 +202,10 @@ at the client and no log line or counter at the relay. It now gives all three.
 
 ## Not checked
 
-More than 24 relays, storms of thousands, CPU overload, `impair`, loss above 5%, bandwidth limits, wrong clocks, external
-relays, browsers, WebSocket, the systemd steps, and the bytes on peer links. Histories have no publication IDs, so promise 1
-was judged per name.
+By either audit: more than 296 relays, routes near the hop limit in a large mesh, runs longer than 50 s, frames at video
+rates, the loss of a whole host, wrong clocks, external relays, browsers, WebSocket, the systemd steps, and the bytes on
+peer links. The first covered only 24 relays and small storms, and the second did not run the test suite as a newcomer.
+
+The lab's histories have no publication IDs, so promise 1 was judged per publication only for the second audit's own clients.
+Any fault in the mesh counted as a route change, and any silent one as grounds for the condition on detection, so those two
+checks are weak while faults are dense. Each trace ran once or twice per commit, and results under overload vary widely.
