@@ -30,6 +30,15 @@ One row per run of `go run ./bench growth`. "Ends" and "Starts" are a storm's p9
 | | 1000x40000 | 50% | | | | | | No preload in 90 s |
 | | 1000x40000 | 0% | 13,590 | 1,398 | 6,199 | 28.6 + 4.0 | 35.5 | 1,154,088 restarts, 12.3 million missing, 27,190 stale, 38 invalid |
 
+The runs at 0fadb8e are in [docs/growth.csv](../docs/growth.csv). Its rows `600x40000` are the `production` runs of the next section, which is the same
+trace. 800 relays failed there at 50% v1, after passing at 337259f; with one run each, that shows the edge and not a regression.
+
+The bound on one machine is steady CPU time. A relay takes 0.028 to 0.04 cores at 40,000 names, so 1,000 of them and the lab use all 32 before any storm,
+even with 4,000 names. Processes that only send heartbeats and forward the churn over quic-go need 11 cores at 600 relays
+([steady-cpu.md](steady-cpu.md#the-bound)), which is about 18 at 1,000. On the other 14, the 120 million deliveries of `production-1000`'s cold table
+would take about 40 s at the 5 µs each that 600 relays need. That is an extrapolation, and it explains slowness only: the restarts and stale
+broadcasts under that overload are broken promises. Names are cheap by comparison: 230 bytes each, and 400,000 of them pass on 60 relays.
+
 ## Against the baseline
 
 `production`, in the order of the runs. Each build ran its own lab, so the lab's savings count too. The virtual machine's cores waited
@@ -94,7 +103,9 @@ in the 6 s before. The figures are means over the 3,142 directed links. An end c
 | dd9efb6 | 100% | 33,751 | 182,828 | 29.8 |
 | dd9efb6 | 0% | 31,776 | 43,681 | 2.4 |
 | 337259f | 0% | 33,377 | 42,521 | 1.8; the median link 0.9 |
+| 0fadb8e | 0% | 32,634 | 40,392 | 1.6 |
 
-The median v2 link carried the storm in 23 messages, but a tenth of the links took 673 to 7,025, and they decide the mean. The cause was not analysed.
+The target of 2 bytes is met per directed link. Per end that crosses a link it is about twice that, and missed.
+At 337259f the median v2 link carried the storm in 23 messages, but a tenth of the links took 673 to 7,025, and they decide the mean. The cause was not analysed.
 On 96 relays, on a machine with other load, the most was 77 messages and the mean 0.6 bytes. The idle traffic is proofs and
 heartbeats: 5.4 kB/s per link at 600 relays and 0.85 at 96.

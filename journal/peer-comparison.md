@@ -174,3 +174,10 @@ Latencies are p99 in ms. Each row is one run; "scan" means that a watcher copies
   forwarding and its stream writes. A viewer costs 95 KiB of RSS, of which about 50 are live heap, mostly QUIC and TLS state.
 - The tail is the relay's garbage collection: 120 ms of marking every 4 s, at 460 MB of live heap. One of them fell into
   the storm of the last row.
+
+One quiet run at each later commit, with p99 in ms:
+
+| Commit | Viewers served | Frames | One end | 5,000 ends | End at 2,425 viewers | CPU per viewer and frame | RSS per viewer |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 337259f | 4.0 s | 94 | 53 | 177 | 34 | 77 µs | 100 KiB |
+| 0fadb8e | 3.5 s | 72 | 48 | 130 | 25 | 76 µs | 103 KiB |
