@@ -6,7 +6,7 @@ const (
 	// minPauseDuration is the stall from which a relay may owe its subscribers the ends of its whole table.
 	minPauseDuration = 2 * time.Second
 	// overdueEndsTimeout is how long its peers' input then waits for the watchers.
-	overdueEndsTimeout      = 600 * time.Millisecond
+	overdueEndsTimeout      = time.Second
 	overdueEndsPollInterval = 10 * time.Millisecond
 )
 

@@ -32,7 +32,7 @@ func (t *Table) needsShortest(originTree *tree) bool {
 // is remembered, so that a claim passed over between two ticks is considered again.
 func (t *Table) isLong(c *chain) bool {
 	originTree := t.getTree(c)
-	canWait := t.IsShortOfCPU() && len(c.hops) < maxDeferredHops
+	canWait := t.IsShortOfCPU() && len(c.hops) < maxDeferredHops || originTree != nil && originTree.worsenedAt != Never
 	isLong := t.needsShortest(originTree) || len(c.hops) >= int(originTree.depth) && !canWait
 	c.wasLong = c.wasLong && isLong
 	return isLong

@@ -20,6 +20,9 @@ const (
 	maxTrees     = 1 << 14
 
 	settleDelay = 50 * time.Millisecond
+	// holdDuration is how long after a path has worsened a relay takes no parent whose own path may run through it.
+	holdDuration = 150 * time.Millisecond
+	infiniteCost = 1<<16 - 1
 
 	// A change is sent at once if its origin has had a route within recordRetention. That of a new tree is sent with this many others.
 	urgentDistanceCount = 16
@@ -46,6 +49,7 @@ type Distance struct {
 type report struct {
 	cost          uint16
 	depth         uint8
+	isInHold      bool // The peer lost its path during a drain. Its routes still work, and it will name a parent.
 	isChild       bool
 	isDraining    bool
 	needsBackups  bool
@@ -59,14 +63,17 @@ type tree struct {
 	originID uint64
 	cost     uint16
 	depth    uint8
-	parent   *Peer
-	reports  []report // By column.
+	// feasibleCost is the least cost since the last hold. A peer that reports less is no descendant.
+	feasibleCost uint16
+	parent       *Peer
+	reports      []report // By column.
 
 	isDraining     bool // As reported by the parent.
 	needsBackups   bool
 	isMarked       bool // The tree is in Table.markedTrees.
 	needsSelection bool
 
+	worsenedAt          Time // The start of the hold, or Never.
 	changedAt           Time
 	usedAt              Time // The last tick at which a route from the origin was selected.
 	overdueAt           Time // The last tick at which a probe of such a route was overdue.
@@ -86,7 +93,7 @@ func (t *tree) hasChild(p *Peer) bool {
 		return true
 	}
 	r := t.getReport(p)
-	return r.isChild || r.needsBackups || r.depth == 0 && !p.isDraining
+	return r.isChild || r.needsBackups || r.depth == 0 && !p.isDraining && (!r.isInHold || len(p.table.drainingIDs) == 0)
 }
 
 // isSettled reports whether a tree's parent is unlikely to be a step of a convergence.
@@ -111,7 +118,7 @@ func (t *Table) getTree(c *chain) *tree {
 // routes needs one before any distance has arrived, since claims travel faster.
 func (t *Table) insertTree(originID uint64) *tree {
 	if t.trees[originID] == nil && len(t.trees) < maxTrees {
-		t.trees[originID] = &tree{originID: originID, shortestRequestedAt: Never, usedAt: Never}
+		t.trees[originID] = &tree{originID: originID, feasibleCost: infiniteCost, worsenedAt: Never, shortestRequestedAt: Never, usedAt: Never}
 	}
 	return t.trees[originID]
 }
@@ -142,6 +149,7 @@ func (p *Peer) HandleDistance(distance Distance) {
 	}
 	r, wasChild := updated.getReport(p), updated.hasChild(p)
 	r.cost, r.depth, r.isChild, r.isDraining = distance.Cost, distance.Depth, distance.IsChild, distance.IsDraining
+	r.isInHold = r.depth == 0 && len(t.drainingIDs) > 0
 	r.needsBackups = distance.NeedsBackups && !t.IsShortOfCPU()
 	if !wasChild && updated.hasChild(p) {
 		p.requestExportReview(updated)
@@ -199,6 +207,9 @@ func (t *Table) selectParent(updated *tree) {
 	if updated.originID == t.config.RelayID {
 		return
 	}
+	if updated.worsenedAt != Never && t.now-updated.worsenedAt >= holdDuration {
+		updated.feasibleCost, updated.worsenedAt = infiniteCost, Never
+	}
 	var parent *Peer
 	var cost uint16
 	var depth uint8
@@ -208,7 +219,10 @@ func (t *Table) selectParent(updated *tree) {
 		if isReported = isReported || r.depth != 0; r.depth == 0 || r.depth >= maxTreeDepth || r.isChild || p.isSuspended {
 			continue
 		}
-		total := uint16(min(int(r.cost)+p.cost, 1<<16-1))
+		if p != updated.parent && r.cost >= updated.feasibleCost && len(t.drainingIDs) > 0 {
+			continue
+		}
+		total := uint16(min(int(r.cost)+p.cost, infiniteCost-1))
 		if parent == nil || total < cost || total == cost && p == updated.parent {
 			parent, cost, depth = p, total, r.depth+1
 		}
@@ -216,6 +230,7 @@ func (t *Table) selectParent(updated *tree) {
 	if t.isDraining {
 		parent, cost, depth = nil, 0, 0
 	}
+	t.updateHold(updated, parent != nil, cost)
 	if parent != nil {
 		t.setDraining(updated, updated.getReport(parent).isDraining)
 	}
@@ -232,6 +247,22 @@ func (t *Table) selectParent(updated *tree) {
 	if !isReported && !t.needsShortest(updated) {
 		t.setDraining(updated, false)
 		delete(t.trees, updated.originID)
+	}
+}
+
+// updateHold keeps a tree from counting to infinity through its own descendants, as Babel's
+// feasibility condition does. A wrong tree only delays news, so a timeout replaces the sequence numbers.
+// It applies during drains only: after a failure no route works meanwhile, and the hold would delay starts.
+func (t *Table) updateHold(updated *tree, isReachable bool, cost uint16) {
+	if !isReachable {
+		cost = infiniteCost
+	}
+	if cost <= updated.feasibleCost || len(t.drainingIDs) == 0 {
+		updated.feasibleCost, updated.worsenedAt = cost, Never
+		return
+	}
+	if t.areTreesOutdated = true; updated.worsenedAt == Never {
+		updated.worsenedAt = t.now
 	}
 }
 
