@@ -44,10 +44,12 @@ in the middle of the handover, routes of 16 hops appeared, and those caused requ
 | Routes of 12 hops or more are shortened under overload too | 0; 0 | 1.8; 1.8 | |
 | Also Babel's feasibility condition, with a hold of 150 ms instead of sequence numbers | 170,099; 15,567; 0 | 6.5 in the first | 181 in the first |
 | Instead, 64 urgent distance frames a tick, not 16 | 7,018; 0 | 4.8; 3.0 | 143; 27 |
-| **The same, and the handover lasts up to 2.25 s, not 1.5 s** | 0; 0 | 2.0; 2.3 | 2; 1 |
+| The same, and the handover lasts up to 2.25 s, not 1.5 s | 0; 0. In two whole runs: 0; 16 | 2.0; 2.3. In those: 1.8; 3.4 | 2; 1 |
+| **The same, and feasibility, without taking a relay in its hold for a child** | 0; 0 | 1.4; 1.7 | |
 
 The variants ran on two different groups of hosts, so the frame limit is not shown to help. During a hold a relay reported
-no path, which makes it every peer's child; that flood is the likely reason why feasibility lost, and it was not tried without it.
+no path, which makes it every peer's child; that flood is why feasibility lost at first. Applied to all failures, the last variant had 3 late starts in 300,000
+simulated schedules, so it applies only while a relay drains.
 
 ## What did not work
 
@@ -62,6 +64,6 @@ no path, which makes it every peer's child; that flood is the likely reason why 
 ## Considered and not built
 
 - No backups for old publications. They are 1.7 of 2.7 claims, but they carry the ends of a storm around a dead gateway a second before its links time out.
-- A link-state protocol for the trees. It has no count to infinity, which is not most of the load but is the slowest step of the batch above. It is the next thing to try.
+- A link-state protocol for the trees. It has no count to infinity, which the trees still have after a crash, but it would not link with earlier builds.
 - A barrier per chain instead of per link. One correction delays all of a link's proofs by its backlog, which is why
   routes are not shortened under overload.

@@ -89,11 +89,49 @@ The third run found a defect in the lab. The recorder wrote nothing during storm
 7.8 s although the host still published at 8.9 s, and the checker assumes at most 1 s. With several hosts the recorder now
 keeps writing. The cost of that in a storm was not measured; the tables above are from before it.
 
-## Simulation
+## After the work on large reroutes
 
-Seeds 0 to 999,999, split over twelve machines, took about a minute.
+[large-reroutes.md](large-reroutes.md) has the changes. Up to four groups of hosts ran at the same time. With 24 hosts a region spans two,
+so some of its links cross the tunnels too.
 
-| Commit | Violations | Passed only under a condition |
+### CPU time is the bound
+
+p99 over the floor's p99 in an all-v2 mesh:
+
+| Relays per core | Run | Ends | Starts beside ends |
+| --- | --- | --- | --- |
+| 18.8 | One machine, 0fadb8e | 3.9 | 7.7 |
+| 6.3 | 12 hosts, 0fadb8e | 1.57 | 2.9 |
+| 3.1 | 24 hosts, 0fadb8e | 1.24 | 1.7 |
+| 1.3 | 120 relays on 12 hosts, one run of a development build | 1.06 | 1.08 |
+
+With enough CPU time the protocol is at the floor. The last row also has fewer hops, so it does not show what 600 relays would reach.
+
+### Peaks on 12 hosts
+
+Every run at 0fadb8e passed, three of each of the eight. At 1832619 one run of `peak-relays-paused` failed and the other 23 passed: one resumed relay on a
+saturated host had written 25,000 of its 40,000 ends when the 600 ms ran out, and then got its peers' tables (1,792 `stale`, 112 `missing`). The wait is now 1 s.
+
+With `--cpu-load 50`, not 16, three runs of three had no restart but 9,030 to 25,812 starts of up to 4.7 s, shortly before 69b8055.
+
+### `upgrade`
+
+| Commit | Hosts | Result |
 | --- | --- | --- |
-| 7b4e513 | 2 `missing`: seeds 177086 and 419107 | 64 `excess_restart`, 59 `stale`, 43 `missing` |
-| f01ffc9 | The same | The same |
+| a861b4a | 12 | 1,230,301 restarts, 1.3 million late starts, 171 lost frames |
+| f8e00c0 | 12 | 2,953,638 restarts: requests for shortest routes renewed themselves |
+| e77c7df | 24 | Passed |
+| Shortly before 49691af, with `--v1-binary` from `baseline` | 24 | 144,447 restarts, 78,364 late starts. 5 starts preceded their `publish` by 3.4 ms after 200 s, beyond the clock error of 3.0 ms; the lab now measures the drift. |
+| 0fadb8e | 24 | 47,613 restarts, 16 late starts |
+| 1832619 | 24 | One passed. One had 16 restarts and 42 late starts. |
+| Shortly before 31fd905 | 24 | Passed |
+
+### 2 million subscriptions
+
+| Commit | Hosts | Settings | Result |
+| --- | --- | --- | --- |
+| 5771709 | 48 | The defaults | No preload in 90 s; 102 million restarts; the median host at 98% CPU |
+| 1832619 | 24 | `GOMAXPROCS=4`, a frame every 10 s | No preload in 60 s; 53 million restarts |
+
+Neither was profiled. The guess is that subscriptions, which all arrive with the cold table, delay proofs at the gateways, and that each restart
+then repeats them. Announcements precede media on the wire, but not on the CPU, and nothing paces a relay's new upstream subscriptions.
