@@ -30,9 +30,10 @@ IDs and verified every byte of 10 frames a second, through takeovers and through
 | --- | --- | --- |
 | 6bff89f, 65a7676, 2a877fa | 41 (13) | 5 |
 | 0fadb8e | 45 (13) | 4 |
-| 1832619 | 17 (5) | 2 |
+| 1832619 | 35 (11) | 3 |
 
-One host was lost during the runs at 0fadb8e. The runs that it interrupted are not counted, and were started again.
+One host was lost during the runs at 0fadb8e. The runs that it interrupted are not counted, and were started again. At
+1832619 two workloads were not repeated: caps on one host, and the overload trace with 8 busy processes.
 
 ### Results
 
@@ -40,36 +41,39 @@ Counts are per name and relay. A rule assigned cases to the documented condition
 
 | Promise or measure | 0fadb8e | 1832619 |
 | --- | --- | --- |
-| Kills; drains; pauses; cuts | 75; 456; 97; 251 | 28; 188; 50; 117 |
-| Starts; ends received, in millions | 99.4; 40.8 | 47.4; 18.8 |
+| Kills; drains; pauses; cuts | 75; 456; 97; 251 | 64; 360; 91; 199 |
+| Starts; ends received, in millions | 99.4; 40.8 | 74.8; 31.0 |
 | 1: stale after a departure | 1 in 1 run, up to 5.17 s | 1 in 1 run, up to 5.04 s |
 | 1: stale while unreachable | 0 | 0 |
 | 1: reappearance, by name or by ID | 0 | 1 |
 | 1: a start before an overdue end after a pause | 0 | 1 |
-| 1, under conditions: overdue ends, and their delay after a pause | 46,849 in 19 runs, up to 0.78 s | 26,698 in 10 runs, up to 0.78 s |
-| 1, under conditions: one-way cut; silent leave; in flight | 2,615; 2,421; 79 | 1,851; 1,526; 82 |
-| 1: shown by a relay that rejoined a side that lost the publisher less than 5 s ago | 8,758 | 4,837 |
-| 2: late, with no silent failure | 110,722 in 3 runs, up to 10.10 s | 7,405 in 1 run, up to 5.05 s |
+| 1, under conditions: overdue ends within 1 s after a pause | 46,849 in 19 runs, up to 0.78 s | 45,235 in 17 runs, up to 0.78 s |
+| 1, under conditions: one-way cut; silent leave; in flight | 2,615; 2,421; 79 | 2,457; 2,085; 176 |
+| 1: shown by a relay that rejoined a side that lost the publisher less than 5 s ago | 8,758 | 6,026 |
+| 2: late, with no silent failure | 110,722 in 3 runs, up to 10.10 s | 7,420 in 2 runs, up to 5.05 s |
 | 2: late, under the condition on detection | 17,341 in 1 run, up to 4.13 s | 2,638 in 1 run, up to 3.35 s |
-| 3: more restarts than changes | 0 of 7.5 million | 0 of 3.2 million |
+| 3: more restarts than changes | 0 of 7.5 million | 0 of 5.6 million |
 | Goal: restarts while a route existed | 229,712 in 3 runs | 11,518 in 1 run |
-| 4: bad chains; v2 links at v1 relays, polled | 0 of 3.0 million; 0 of 29,325 | 0 of 1.2 million; 0 of 10,010 |
+| 4: bad chains; v2 links at v1 relays, polled | 0 of 3.0 million; 0 of 29,325 | 0 of 2.5 million; 0 of 23,403 |
 | Starts and ends that do not alternate | 0 | 0 |
-| Frames corrupt, mixed, out of order or repeated without a restart | 0 of 2.0 million | 0 of 0.8 million |
+| Frames corrupt, mixed, out of order or repeated without a restart | 0 of 2.0 million | 0 of 1.6 million |
 | Frames repeated across a restart | 189 in 1 run | 0 |
-| Gaps in frames: with no end nearby; just before an end | 0; 5 | 2; 5 |
-| Frame pauses above 0.7 s with no silent failure | 79 in 3 runs, up to 3.22 s | 20 in 1 run, up to 3.27 s |
-| Longest frame pause near a silent failure | 3.1 s | 2.7 s |
+| Gaps in frames: with no end nearby; just before an end | 0; 5 | 2; 6 |
+| Frame pauses above 0.7 s with no silent failure | 79 in 3 runs, up to 3.22 s | 23 in 2 runs, up to 3.27 s |
+| Longest frame pause near a silent failure | 3.1 s | 3.6 s |
 
 ### Wrong answers
 
 | Finding | Condition | Outcome |
 | --- | --- | --- |
 | **Overload.** 296 relays: a gateway drains at the instant of a storm, and three more within 4.1 s. Starts are late, and names restart while a route exists (next table). | None at the time | Now an assumption in the guarantees. 1832619 was aimed at it, and still misses it. |
-| In one of those runs a draining relay ended a silently departed name after 5.17 s, and closed its client 5.2 s after SIGTERM. | None at the time | Documented, not fixed |
+| In one of those runs a draining relay ended a silently departed name after 5.17 s, and closed its client 5.2 s after SIGTERM. At 1832619 another relay took 5.04 s. | None at the time | Documented, not fixed |
 | 296 relays: three gateways pause 49 ms after a storm begins. 13,399 starts took up to 3.76 s at 6bff89f, and 17,341 up to 4.13 s at 0fadb8e. At 1832619, 2,638 took up to 3.35 s. | Detection of a silent failure | `lab check` does not know the condition, and fails the run |
-| A takeover fires after both publishers have left: up to 0.7 s after, or at the end of a pause. Per name that is a reappearance; the name ends again within 0.6 s. | Promise 1 is per publication | Now stated |
+| A takeover fires after both publishers have left: up to 0.7 s after, or at the end of a pause. Per name that is a reappearance; the name ends again within 0.7 s. The table's one reappearance is alike: a publication under 3 s old, shown for 10 ms, 0.14 s after it left. | Promise 1 is per publication | Now stated |
 | After a restart of one publication, three subscribers got up to 8 s of old groups again, 189 frames in all, in one run at 0fadb8e. Probably a relay with an empty cache gives one subscriber's backfill to the others; not verified. | None at the time | Documented, not fixed |
+| A second publisher took over for 2 s while a region was cut off. Two subscribers there saw no end, and lost 5 frames of the older publication. One run at 1832619. | None | Not fixed |
+| After a pause of 6.5 s, one batch with 49 starts arrived 1.3 ms before the overdue ends. It was probably encoded before the pause. One run at 1832619. | None | Not fixed |
+| 200 relays, half of them the build `baseline`, drains only and no CPU load: 15 starts at 11 relays took up to 3.06 s at 1832619. The latest was a standby after a clean end. The trace passed at 65a7676 and 0fadb8e, once each. | None | Not analysed, not fixed |
 | A drain of the only path costs a restart even if the relay returns at once. A kill with a restart 1 s later costs none. | One restart per change | Now stated |
 
 | The overload trace | Busy processes per host | Starts later than 3 s | Longest, s | Restarts while a route existed |
