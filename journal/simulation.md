@@ -130,7 +130,7 @@ test more lenient, and repeating frames in the core would do the transport's wor
 
 A relay that exports a route more than 1 s after losing it now also probes upstream, so the proof for its peers' gates follows the
 claim. Of 6,000 seeds of that schedule, 33 fail without this and 15 with it. Sending proofs at once for 500 ms longer gave 24 alone, and
-added nothing. The million then had no violation, twice, but the mechanism is halved, not removed.
+added nothing. The million then had no violation, but the mechanism is halved, not removed.
 
 The 10 ms only narrow the race on a real machine, where a signal can take longer. Without the exception for repeated stalls, an
 overloaded relay might never renew a lease.
