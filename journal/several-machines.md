@@ -112,7 +112,7 @@ With enough CPU time the protocol is at the floor. The last row also has fewer h
 Every run at 0fadb8e passed, three of each of the eight. At 1832619 one run of `peak-relays-paused` failed and the other 23 passed: one resumed relay on a
 saturated host had written 25,000 of its 40,000 ends when the 600 ms ran out, and then got its peers' tables (1,792 `stale`, 112 `missing`). The wait is now 1 s.
 That did not help: at 31fd905 two runs of three failed (4,245 and 6 `stale`), and the other 21 passed. In both, one relay delivered only about 1,000 ends per 100 ms
-although it read no peer. Its host was presumably saturated by the other relays; that was not measured.
+although it read no peer. Its host was presumably saturated by the other relays; that was not measured. On 24 hosts three runs of three passed.
 
 With `--cpu-load 50`, not 16, three runs of three had no restart but 9,030 to 25,812 starts of up to 4.7 s, shortly before 69b8055.
 
@@ -128,6 +128,7 @@ With `--cpu-load 50`, not 16, three runs of three had no restart but 9,030 to 25
 | 1832619 | 24 | One passed. One had 16 restarts and 42 late starts. |
 | Shortly before 31fd905 | 24 | Passed |
 | 31fd905 | 24 | One had 159 restarts and 3 late starts. One had 2 late starts. |
+| 31fd905 | 48 | Passed. The longest start took 1.0 s. |
 
 ### 2 million subscriptions
 
