@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/runner"
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 var addressPattern = regexp.MustCompile(`(?s) listen=(\S+).* admin_listen=(\S+)`)
@@ -38,10 +39,7 @@ func waitUntil(ctx context.Context, description string, isDone func() bool) erro
 }
 
 func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
+	wait.Sleep(ctx, duration)
 	return context.Cause(ctx)
 }
 

@@ -57,9 +57,11 @@ func (t *Table) reviewRecords() {
 	// The pass reads one byte per record of this array, instead of a chain and a tree.
 	const needsSelection, needsExports, needsDisplay = 1, 2, 4
 	actions := make([]uint8, len(t.chains))
-	for _, c := range t.chains {
-		if c != nil && t.hasDrainingIDsChanged {
-			t.reviewDraining(c)
+	if t.hasDrainingIDsChanged {
+		for _, c := range t.chains {
+			if c != nil {
+				t.reviewDraining(c)
+			}
 		}
 	}
 	for id, c := range t.chains {
