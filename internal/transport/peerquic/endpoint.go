@@ -215,6 +215,7 @@ func (e *Endpoint) identifyPeer(connection *quic.Conn) (string, error) {
 }
 
 func (e *Endpoint) startSession(session *session) (transport.PeerSession, error) {
+	coalesceStreamCredit(session.connection)
 	session.startControl()
 	if !e.sessions.addSession(session) {
 		session.Close(transport.CodeClosed, shutdownReason)
