@@ -1,9 +1,11 @@
 package clientlisten
 
 import (
+	"math"
 	"net/http"
 	"net/url"
 	"testing"
+	"time"
 
 	"github.com/quic-go/quic-go"
 	"github.com/quic-go/quic-go/http3"
@@ -59,6 +61,39 @@ func TestWebTransportCloseWithoutCapsuleHasCodeZero(t *testing.T) {
 			_, err = serverStream.Read(make([]byte, 1))
 			assert.Equal(t, expected, err)
 			assert.Equal(t, expected, f.waitForCause(server))
+			_, err = server.AcceptStream(f.ctx)
+			assert.Equal(t, expected, err)
+			_, err = serverStream.Write([]byte{0})
+			assert.Equal(t, expected, err)
+		})
+	}
+}
+
+func TestIdleTimeoutIsReportedAsSuchByEveryCall(t *testing.T) {
+	for _, scheme := range []string{"moql://", "https://"} {
+		t.Run(scheme, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil)
+			conn := &lossyConn{PacketConn: listenUDP(t)}
+			client, err := clientquic.Dial(f.ctx, scheme+f.address, clientquic.DialOptions{
+				TLS: f.clientTLS, Socket: clientquic.NewSocket(conn), KeepAlivePeriod: 200 * time.Millisecond, IdleTimeout: 3 * time.Second,
+			})
+			require.NoError(t, err)
+			stream, err := client.OpenStream(f.ctx)
+			require.NoError(t, err)
+			conn.dropCount.Store(math.MaxInt64)
+
+			actual := map[string]error{}
+			_, actual["AcceptStream"] = client.AcceptStream(f.ctx)
+			_, actual["AcceptReceiveStream"] = client.AcceptReceiveStream(f.ctx)
+			actual["Context"] = f.waitForCause(client)
+			_, actual["OpenStream"] = client.OpenStream(f.ctx)
+			_, actual["OpenSendStream"] = client.OpenSendStream(f.ctx)
+			_, actual["Read"] = stream.Read(make([]byte, 1))
+			_, actual["Write"] = stream.Write([]byte{0})
+			for call, err := range actual {
+				assert.EqualError(t, err, (&quic.IdleTimeoutError{}).Error(), call)
+			}
 		})
 	}
 }

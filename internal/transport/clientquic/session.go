@@ -49,38 +49,40 @@ func newRawSession(conn *quic.Conn) *rawSession {
 	return session
 }
 
+func (s *rawSession) translateError(err error) error { return translateError(err) }
+
 func (s *rawSession) OpenStream(ctx context.Context) (transport.Stream, error) {
 	inner, err := s.conn.OpenStreamSync(ctx)
 	if err != nil {
-		return nil, translateError(err)
+		return nil, s.translateError(err)
 	}
-	return wrapStream[quic.StreamErrorCode](inner), nil
+	return wrapStream[quic.StreamErrorCode](s, inner), nil
 }
 
 func (s *rawSession) OpenSendStream(ctx context.Context) (transport.SendStream, error) {
 	inner, err := s.conn.OpenUniStreamSync(ctx)
 	if err != nil {
-		return nil, translateError(err)
+		return nil, s.translateError(err)
 	}
-	return sendStream[quic.StreamErrorCode]{inner}, nil
+	return sendStream[quic.StreamErrorCode]{inner, s}, nil
 }
 
 func (s *rawSession) AcceptStream(ctx context.Context) (transport.Stream, error) {
 	inner, err := s.conn.AcceptStream(ctx)
 	if err != nil {
-		return nil, translateError(err)
+		return nil, s.translateError(err)
 	}
 	inner.ReleaseStreamCredit() // Takes effect when the stream completes.
-	return wrapStream[quic.StreamErrorCode](inner), nil
+	return wrapStream[quic.StreamErrorCode](s, inner), nil
 }
 
 func (s *rawSession) AcceptReceiveStream(ctx context.Context) (transport.ReceiveStream, error) {
 	inner, err := s.conn.AcceptUniStream(ctx)
 	if err != nil {
-		return nil, translateError(err)
+		return nil, s.translateError(err)
 	}
 	inner.ReleaseStreamCredit()
-	return receiveStream[quic.StreamErrorCode]{inner}, nil
+	return receiveStream[quic.StreamErrorCode]{inner, s}, nil
 }
 
 func (s *rawSession) Close(code transport.ErrorCode, reason string) {

@@ -28,14 +28,20 @@ type libraryReceiveStream[Code streamErrorCode] interface {
 	SetReadDeadline(deadline time.Time) error
 }
 
-type sendStream[Code streamErrorCode] struct{ librarySendStream[Code] }
+// errorTranslator converts the errors of a session's streams.
+type errorTranslator interface{ translateError(err error) error }
+
+type sendStream[Code streamErrorCode] struct {
+	librarySendStream[Code]
+	session errorTranslator
+}
 
 func (s sendStream[Code]) Write(data []byte) (int, error) {
 	byteCount, err := s.librarySendStream.Write(data)
-	return byteCount, translateError(err)
+	return byteCount, s.session.translateError(err)
 }
 
-func (s sendStream[Code]) Close() error { return translateError(s.librarySendStream.Close()) }
+func (s sendStream[Code]) Close() error { return s.session.translateError(s.librarySendStream.Close()) }
 
 func (s sendStream[Code]) CancelWrite(code transport.ErrorCode) {
 	s.librarySendStream.CancelWrite(Code(code))
@@ -48,11 +54,14 @@ func (s sendStream[Code]) SetPriority(priority transport.Priority) {
 	}
 }
 
-type receiveStream[Code streamErrorCode] struct{ libraryReceiveStream[Code] }
+type receiveStream[Code streamErrorCode] struct {
+	libraryReceiveStream[Code]
+	session errorTranslator
+}
 
 func (s receiveStream[Code]) Read(buffer []byte) (int, error) {
 	byteCount, err := s.libraryReceiveStream.Read(buffer)
-	return byteCount, translateError(err)
+	return byteCount, s.session.translateError(err)
 }
 
 func (s receiveStream[Code]) CancelRead(code transport.ErrorCode) {
@@ -64,12 +73,12 @@ type stream[Code streamErrorCode] struct {
 	receiveStream[Code]
 }
 
-func wrapStream[Code streamErrorCode](inner interface {
+func wrapStream[Code streamErrorCode](session errorTranslator, inner interface {
 	librarySendStream[Code]
 	libraryReceiveStream[Code]
 },
 ) transport.Stream {
-	return stream[Code]{sendStream[Code]{inner}, receiveStream[Code]{inner}}
+	return stream[Code]{sendStream[Code]{inner, session}, receiveStream[Code]{inner, session}}
 }
 
 // translateError converts an error that carries an application code into a *transport.Error.

@@ -54,69 +54,71 @@ func CloseHTTP3Connection(conn *quic.Conn) {
 // context has no cause, but opening a stream returns the close error.
 func (s *webTransportSession) cancelWithCloseError() {
 	_, err := s.session.OpenUniStream()
-	if isCloseWithoutCapsule(err) {
-		err = &transport.Error{Code: transport.CodeCancelled, IsSession: true, IsRemote: true}
+	if cause, isMatch := errors.AsType[*http3.Error](err); isMatch {
+		err = s.resolveConnectStreamError(cause)
 	}
 	s.cancel(translateError(err))
 }
 
-// isCloseWithoutCapsule reports whether the remote side ended the CONNECT stream with FIN or
-// H3_NO_ERROR, which means code 0. The library keeps only the text of that stream's read error.
-func isCloseWithoutCapsule(err error) bool {
-	cause, isMatch := errors.AsType[*http3.Error](err)
-	if !isMatch {
-		return false
+// resolveConnectStreamError returns the reason for a session's end without a capsule. The library
+// reports every read error of the CONNECT stream as H3_DATAGRAM_ERROR, and keeps only its text.
+func (s *webTransportSession) resolveConnectStreamError(cause *http3.Error) error {
+	if readError, _, _ := strings.Cut(cause.ErrorMessage, ":"); readError == io.EOF.Error() || readError == http3.ErrCodeNoError.String() {
+		return &transport.Error{Code: transport.CodeCancelled, IsSession: true, IsRemote: true}
 	}
-	readError, _, _ := strings.Cut(cause.ErrorMessage, ":")
-	return readError == io.EOF.Error() || readError == http3.ErrCodeNoError.String()
+	CloseHTTP3Connection(s.conn) // A connection that has failed keeps its cause, such as a timeout.
+	if err := context.Cause(s.conn.Context()); !isConnectionClose(err) {
+		return err
+	}
+	return cause
 }
 
-// webTransportStream reports the end of its connection as that of its session, since an HTTP/3 code is not the application's.
-type webTransportStream struct {
-	*webtransport.Stream
-	sessionContext context.Context
+func isConnectionClose(err error) bool {
+	_, isMatch := errors.AsType[*quic.ApplicationError](err)
+	return isMatch
 }
 
-func (s webTransportStream) Read(buffer []byte) (int, error) {
-	byteCount, err := s.Stream.Read(buffer)
-	_, isConnectionClosed := errors.AsType[*quic.ApplicationError](err)
-	if isConnectionClosed || isCloseWithoutCapsule(err) {
-		<-s.sessionContext.Done()
-		err = context.Cause(s.sessionContext)
+// translateError reports the end of the session or its connection as the
+// session's cause, since an HTTP/3 code is not the application's.
+func (s *webTransportSession) translateError(err error) error {
+	_, isSessionClosed := errors.AsType[*http3.Error](err)
+	if isSessionClosed || isConnectionClose(err) {
+		<-s.ctx.Done()
+		return context.Cause(s.ctx)
 	}
-	return byteCount, err
+	return translateError(err)
 }
 
 func (s *webTransportSession) OpenStream(ctx context.Context) (transport.Stream, error) {
 	inner, err := s.session.OpenStreamSync(ctx)
 	if err != nil {
-		return nil, translateError(err)
+		return nil, s.translateError(err)
 	}
-	return wrapStream[webtransport.StreamErrorCode](webTransportStream{inner, s.ctx}), nil
+	return wrapStream[webtransport.StreamErrorCode](s, inner), nil
 }
 
 func (s *webTransportSession) OpenSendStream(ctx context.Context) (transport.SendStream, error) {
 	inner, err := s.session.OpenUniStreamSync(ctx)
 	if err != nil {
-		return nil, translateError(err)
+		return nil, s.translateError(err)
 	}
-	return sendStream[webtransport.StreamErrorCode]{inner}, nil
+	return sendStream[webtransport.StreamErrorCode]{inner, s}, nil
 }
 
 func (s *webTransportSession) AcceptStream(ctx context.Context) (transport.Stream, error) {
 	inner, err := s.session.AcceptStream(ctx)
 	if err != nil {
-		return nil, translateError(err)
+		return nil, s.translateError(err)
 	}
-	return wrapStream[webtransport.StreamErrorCode](webTransportStream{inner, s.ctx}), nil
+	return wrapStream[webtransport.StreamErrorCode](s, inner), nil
 }
 
 func (s *webTransportSession) AcceptReceiveStream(ctx context.Context) (transport.ReceiveStream, error) {
 	inner, err := s.session.AcceptUniStream(ctx)
 	if err != nil {
-		return nil, translateError(err)
+		return nil, s.translateError(err)
 	}
-	return receiveStream[webtransport.StreamErrorCode]{inner}, nil
+	return receiveStream[webtransport.StreamErrorCode]{inner, s}, nil
 }
 
 func (s *webTransportSession) Close(code transport.ErrorCode, reason string) {
