@@ -70,8 +70,8 @@ Counts are per name and relay. A rule assigned cases to the documented condition
 | In one of those runs a draining relay ended a silently departed name after 5.17 s, and closed its client 5.2 s after SIGTERM. At 1832619 another relay took 5.04 s. | None at the time | Documented, not fixed |
 | 296 relays: three gateways pause 49 ms after a storm begins. 13,399 starts took up to 3.76 s at 6bff89f, and 17,341 up to 4.13 s at 0fadb8e. At 1832619, 2,638 took up to 3.35 s. | Detection of a silent failure | `lab check` does not know the condition, and fails the run |
 | A takeover fires after both publishers have left: up to 0.7 s after, or at the end of a pause. Per name that is a reappearance; the name ends again within 0.7 s. The table's one reappearance is alike: a publication under 3 s old, shown for 10 ms, 0.14 s after it left. | Promise 1 is per publication | Now stated |
-| After a restart of one publication, three subscribers got up to 8 s of old groups again, 189 frames in all, in one run at 0fadb8e. Probably a relay with an empty cache gives one subscriber's backfill to the others; not verified. | None at the time | Documented, not fixed |
-| A second publisher took over for 2 s while a region was cut off. Two subscribers there saw no end, and lost 5 frames of the older publication. One run at 1832619. | None | Not fixed |
+| After a restart of one publication, three subscribers got up to 8 s of old groups again, 189 frames in all, in one run at 0fadb8e. | None at the time | [Fixed](forwarding.md#old-groups-after-a-restart-and-a-takeover-behind-a-cut): they got another subscriber's backfill |
+| A second publisher took over for 2 s while a region was cut off. Two subscribers there saw no end, and lost 5 frames of the older publication. One run at 1832619. | None | [Fixed](forwarding.md#old-groups-after-a-restart-and-a-takeover-behind-a-cut): the origin had released the track |
 | After a pause of 6.5 s, one batch with 49 starts arrived 1.3 ms before the overdue ends. It was probably encoded before the pause. One run at 1832619. | None | Not fixed |
 | 200 relays, half of them the build `baseline`, drains only and no CPU load: 15 starts at 11 relays took up to 3.06 s at 1832619. The latest was a standby after a clean end. The trace passed at 65a7676 and 0fadb8e, once each. | None | Not analysed, not fixed |
 | A drain of the only path costs a restart even if the relay returns at once. A kill with a restart 1 s later costs none. | One restart per change | Now stated |
@@ -123,7 +123,7 @@ From a fresh clone at 6bff89f and ecff835: the demo passed, and a three-relay me
 a token was upgraded from the build `baseline` and rolled back with the runbook's blocks. A name outside the grant, a name
 without its root, a paused origin and a silent publisher were each diagnosed. The docs lacked the step that lists peers, the
 handover, the meaning of the build `(devel)`, and that `routes` waits for an unresponsive relay of `--fleet`. All four are added.
-A WebTransport client still prefixes an idle timeout with `H3_DATAGRAM_ERROR`.
+A WebTransport client prefixed an idle timeout with `H3_DATAGRAM_ERROR`, which is fixed.
 
 ## First audit: up to 24 relays
 
@@ -200,7 +200,7 @@ at the client and no log line or counter at the relay. It now gives all three.
 | A client grants enough streams | `@moq/qmux` grants 100 of each kind. Documented. |
 | A WebSocket's control frames wait as long as its data | coder/websocket gives a pong 5 s, and then fails the connection. Only clients that send WebSocket pings can meet this. Left. |
 | webtransport-go: session flow control is off, a second session is refused, and a closed session is not taken for a stream reset | Holds |
-| A WebTransport session that ends with FIN and no capsule has code 0 | The library reports an HTTP/3 error, so the session's tracks are kept as after a failure. Left. |
+| A WebTransport session that ends with FIN and no capsule has code 0 | The library reports an HTTP/3 error, so the session's tracks were kept as after a failure. Fixed, for every call on the session and its streams. |
 | moq-lite-04: an unknown stream type is only reset | Holds with `@moq/net` in Node and Chromium, for the refusal stream |
 | moq-lite-04: a subscription's priority and maximum latency | The relay ignores both. Documented. |
 

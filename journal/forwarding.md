@@ -82,6 +82,24 @@ lost and duplicated no frame of an undisturbed subscriber with either build.
 Not changed: when a relay ends a broadcast and starts it again, the subscriber's new subscription starts at the newest
 group. The 173 frames of the overloaded 600-relay upgrade came with 4.5 million such restarts, which can explain them.
 
+## Old groups after a restart, and a takeover behind a cut
+
+The second audit found 189 frames repeated across a restart, and 5 frames lost at two subscribers whose region was cut off
+during a takeover of 2 s. The runs were not replayed. Each cause below gives the same symptom in virtual time, in a test in
+`restart_test.go` that failed before its fix.
+
+| Cause | Fix |
+| --- | --- |
+| A new subscriber started at the newest *cached* group. A relay that resumes has none, or only those from before the outage, so the subscriber got the whole backfill. | SUBSCRIBE_OK states the source's newest group instead of the first that it will send, and new subscribers start there. The first group is the lower of that and the request, which older relays compute already. |
+| Below the relay that reroutes, the route returns on the same session and no SUBSCRIBE_OK is sent. The cache is then up to a grace period behind. | The first subscriber after a loss of the route makes the relay subscribe again. |
+| At a takeover the origin released the track, and the publisher stopped. | The origin resets the subscribers and keeps the track for 15 s, as after an interruption. Tracks are keyed by publication. |
+
+Subscribing again after every loss would be simpler, but would repeat each subscription below a failure during the reroute
+itself. Dropping old groups in the Go client would cover no other client, and would silence a publisher that renumbers.
+The cost of the third fix is that a displaced publisher sends for 15 s more, to its origin only.
+
+A variant of the random outages with viewers that join and leave, which is not in the repository, lost no frame in 120 seeds.
+
 ## Real video
 
 Chromium's fake camera (20 frames a second, with audio) went from `@moq/publish` 0.2.17 over two v1 links and a v2 link to

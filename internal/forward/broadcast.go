@@ -9,8 +9,9 @@ import (
 // trackKey identifies a track in a broadcast. Remote subscribers share the track
 // whose subscription is nil; each local Subscription has its own.
 type trackKey struct {
-	name         string
-	subscription *Subscription
+	publicationID uint64
+	name          string
+	subscription  *Subscription
 }
 
 // broadcast is a watched name.
@@ -49,7 +50,7 @@ func (b *broadcast) isRoutedThroughLocked(session *Session) bool {
 }
 
 func (b *broadcast) addTrackLocked(key trackKey, priority byte) *track {
-	t := &track{broadcast: b, key: key, publicationID: b.route.PublicationID, priority: priority}
+	t := &track{broadcast: b, key: key, priority: priority}
 	b.tracks[key] = t
 	b.trackCount++
 	b.forwarder.trackCount.Add(1)

@@ -51,6 +51,16 @@ type cache struct {
 	evictedBelow uint64
 	// startGroup is the lowest start group option of any subscriber or of the first SUBSCRIBE_OK, or 0.
 	startGroup uint64
+	// sourceNewestGroup is the highest start group option of any SUBSCRIBE_OK, or 0. During a backfill it is ahead of groups.
+	sourceNewestGroup uint64
+}
+
+// getNewestOption returns the start group option of the track's newest group, or 0 if that is unknown.
+func (c *cache) getNewestOption() uint64 {
+	if len(c.groups) == 0 {
+		return c.sourceNewestGroup
+	}
+	return max(c.sourceNewestGroup, c.groups[len(c.groups)-1].sequence+1)
 }
 
 // getFirstSequence returns the lowest sequence that the cache has or expects. groups is not empty.

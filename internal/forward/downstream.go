@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -24,9 +25,10 @@ type downstream struct {
 	options     v1.Options
 	index       int // In track.downstreams.
 	minSequence uint64
-	// startGroup is the start group option of SUBSCRIBE_OK, from which the subscriber resumes if it gets no group.
-	startGroup uint64
-	writers    []*groupWriter // The groups that are not fully sent, in order of arrival.
+	// newestGroup is the start group option of SUBSCRIBE_OK. A relay starts its new
+	// subscribers there, and resumes from it if it gets no group.
+	newestGroup uint64
+	writers     []*groupWriter // The groups that are not fully sent, in order of arrival.
 	// cancelOpen is set while a writer waits for stream credit. One does at a time.
 	cancelOpen context.CancelFunc
 	isAccepted bool
@@ -84,24 +86,17 @@ func (d *downstream) acceptSubscriptionLocked() {
 		return
 	}
 	d.isAccepted = true
-	groups := d.track.cache.groups
-	d.startGroup = d.track.cache.startGroup
-	if len(groups) > 0 {
-		d.startGroup = groups[len(groups)-1].sequence + 1
-		if d.options.StartGroup > 0 {
-			d.startGroup = min(d.startGroup, d.options.StartGroup)
-		}
-		d.minSequence = d.startGroup - 1
-	}
+	d.newestGroup = d.track.cache.getNewestOption()
+	d.minSequence = max(min(d.newestGroup, cmp.Or(d.options.StartGroup, d.newestGroup)), startAtOldestGroup) - 1
 	d.track.broadcast.forwarder.executor.submitTask(d.sendOK)
-	for _, g := range groups {
+	for _, g := range d.track.cache.groups {
 		d.offerGroupLocked(g)
 	}
 }
 
 func (d *downstream) sendOK() {
 	d.sendOnce.Do(func() {
-		options := v1.Options{Priority: d.track.priority, StartGroup: min(d.startGroup, v1.MaxPortableID), EndGroup: getPublicationTag(d.track.publicationID)}
+		options := v1.Options{Priority: d.track.priority, StartGroup: min(d.newestGroup, v1.MaxPortableID), EndGroup: getPublicationTag(d.track.key.publicationID)}
 		// A subscriber that has left is noticed by readUpdates.
 		_, _ = d.stream.Write(v1.AppendSubscribeOK(nil, options))
 	})

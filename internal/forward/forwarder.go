@@ -103,7 +103,7 @@ func (f *Forwarder) HandleSubscribe(session *Session, stream transport.Stream, r
 		return
 	}
 	defer b.mutex.Unlock()
-	key := trackKey{name: request.Track}
+	key := trackKey{publicationID: b.route.PublicationID, name: request.Track}
 	t := b.tracks[key]
 	if t == nil || t.isEnding && request.Options.StartGroup == 0 {
 		t = b.addTrackLocked(key, request.Options.Priority)

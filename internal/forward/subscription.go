@@ -53,7 +53,7 @@ func (f *Forwarder) Subscribe(name, trackName string, handler Handler) (*Subscri
 		return nil, ErrBroadcastEnded
 	}
 	s := &Subscription{handler: handler}
-	s.track = b.addTrackLocked(trackKey{name: trackName, subscription: s}, 0)
+	s.track = b.addTrackLocked(trackKey{publicationID: b.route.PublicationID, name: trackName, subscription: s}, 0)
 	s.track.connectSourceLocked()
 	return s, nil
 }
@@ -78,7 +78,7 @@ func (s *Subscription) deliverFrames(g *group) {
 	}
 	s.track.broadcast.mutex.Unlock()
 	for !s.isEnded && !s.isCancelled.Load() {
-		frame := Frame{PublicationID: s.track.publicationID, Group: g.sequence, Index: g.deliveredFrameCount}
+		frame := Frame{PublicationID: s.track.key.publicationID, Group: g.sequence, Index: g.deliveredFrameCount}
 		byteCount, err := v1.ParseFrame(data, &frame.Payload)
 		if err != nil {
 			return

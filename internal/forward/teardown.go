@@ -25,6 +25,31 @@ func (t *track) startIdleTimerLocked() {
 	t.idleTimer = timer
 }
 
+// leaveRouteLocked ends the subscriptions of a publication that is no longer shown. After a takeover
+// the origin keeps the track as after an interruption: a relay that is cut off may never see the
+// takeover, and resumes if the publication is shown again.
+func (t *track) leaveRouteLocked() {
+	route := t.broadcast.route
+	switch {
+	case t.isDisplaced:
+	case !t.isAtOrigin() || route.State == RouteAbsent || route.Upstream == t.current.session:
+		t.stopAdmittingLocked()
+		t.endTrackLocked(ErrBroadcastEnded, teardownDelay)
+	default:
+		t.isDisplaced = true
+		downstreams := slices.Clone(t.downstreams)
+		if len(downstreams) == 0 || t.isEnding {
+			return
+		}
+		t.interruptionTime = time.Now()
+		t.broadcast.runAfter(teardownDelay, func() {
+			for _, d := range downstreams {
+				d.resetSubscriptionLocked(getResetCode(ErrBroadcastEnded))
+			}
+		})
+	}
+}
+
 // endTrackLocked stops following the route, and closes the track after delay. Frames flow until
 // then. err is nil for a complete track, which its origin keeps for subscribers that resume.
 func (t *track) endTrackLocked(err error, delay time.Duration) {

@@ -21,12 +21,11 @@ type retryState struct {
 
 // track connects one source, of one publication, to its subscribers.
 type track struct {
-	broadcast     *broadcast
-	key           trackKey
-	publicationID uint64
-	priority      byte
-	cache         cache
-	downstreams   []*downstream
+	broadcast   *broadcast
+	key         trackKey
+	priority    byte
+	cache       cache
+	downstreams []*downstream
 
 	writer      *TrackWriter // The source of a produced track.
 	current     *upstream    // The subscription along the route; nil before a retry.
@@ -39,6 +38,7 @@ type track struct {
 	interruptionTime time.Time
 	// reconnectDeadline is reconnectTimeout after the last failure of a subscriber's session.
 	reconnectDeadline time.Time
+	isDisplaced       bool // Another publication has taken over, and this one may be shown again.
 	isEnding          bool // The source has ended, or its route has.
 	isFinished        bool // No more frames arrive.
 	isClosed          bool // The cache is released.
@@ -53,10 +53,13 @@ func (t *track) isAtOrigin() bool {
 // followRouteLocked brings the source and the subscribers in line with the broadcast's route.
 func (t *track) followRouteLocked() {
 	route := t.broadcast.route
-	if route.State == RouteAbsent || route.PublicationID != t.publicationID {
-		t.stopAdmittingLocked()
-		t.endTrackLocked(ErrBroadcastEnded, teardownDelay)
+	if route.State == RouteAbsent || route.PublicationID != t.key.publicationID {
+		t.leaveRouteLocked()
 		return
+	}
+	t.isDisplaced = false
+	if route.State == RouteGrace && t.current.isAcceptedLocked() && t.current.session.config.IsRelay {
+		t.current.mayLag = true
 	}
 	for _, d := range slices.Backward(t.downstreams) {
 		if t.broadcast.isRoutedThroughLocked(d.session) {
@@ -72,9 +75,17 @@ func (t *track) connectSourceLocked() {
 	case route.State != RouteActive || t.writer != nil:
 	case route.Producer != nil:
 		t.startProducerLocked(route.Producer)
-	case t.current == nil || t.current.session != route.Upstream:
+	case t.current == nil || t.current.session != route.Upstream || t.needsNewestGroupLocked():
 		t.replaceUpstreamLocked(route.Upstream)
 	}
+}
+
+// needsNewestGroupLocked reports whether a waiting subscriber needs a new SUBSCRIBE_OK to learn
+// the newest group. A new subscription would cut a trimmed group, which takes precedence.
+func (t *track) needsNewestGroupLocked() bool {
+	return t.current.mayLag &&
+		slices.ContainsFunc(t.downstreams, func(d *downstream) bool { return !d.isAccepted }) &&
+		!slices.ContainsFunc(t.cache.groups, func(g *group) bool { return g.state == groupOpen && g.trimmedBytes > 0 })
 }
 
 // replaceUpstreamLocked subscribes on session, and keeps the last accepted subscription until that succeeds.
@@ -139,12 +150,14 @@ func (t *track) removeDownstreamLocked(d *downstream) {
 	}
 }
 
-// handleUpstreamAcceptedLocked handles SUBSCRIBE_OK. startGroup is the start group option
-// of the first group that u will deliver, or 0 if that is unknown.
-func (t *track) handleUpstreamAcceptedLocked(u *upstream, startGroup uint64) {
+// handleUpstreamAcceptedLocked handles SUBSCRIBE_OK. newestGroup is the start
+// group option of the newest group at u's source, or 0 if that is unknown.
+func (t *track) handleUpstreamAcceptedLocked(u *upstream, newestGroup uint64) {
 	u.acceptTime = time.Now()
-	if c := &t.cache; len(c.groups) == 0 && startGroup > 0 && (c.startGroup == 0 || startGroup < c.startGroup) {
-		c.startGroup = startGroup
+	c := &t.cache
+	c.sourceNewestGroup = max(c.sourceNewestGroup, newestGroup)
+	if len(c.groups) == 0 && newestGroup > 0 && (c.startGroup == 0 || newestGroup < c.startGroup) {
+		c.startGroup = newestGroup
 	}
 	if u == t.current {
 		t.previous.releaseSubscription()

@@ -27,6 +27,8 @@ type upstream struct {
 	cancel     context.CancelCauseFunc
 	accepted   chan struct{} // Closed after acceptTime is set.
 	acceptTime time.Time
+	// mayLag is set if the route was lost after acceptTime, so that the newest group may still be upstream.
+	mayLag bool
 }
 
 // errUnsubscribed is the cause of upstream.ctx if no subscriber will resume the track.
@@ -107,16 +109,18 @@ func (u *upstream) openSubscription() (transport.Stream, error) {
 	if response.Type != v1.ResponseOK {
 		return nil, fmt.Errorf("first response is not SUBSCRIBE_OK: %w", &transport.Error{Code: transport.CodeProtocolViolation})
 	}
-	if tag := response.Options.EndGroup; u.session.config.IsRelay && tag != 0 && tag != getPublicationTag(t.publicationID) {
-		return nil, fmt.Errorf("upstream serves publication %d, expected %d", tag, t.publicationID)
+	if tag := response.Options.EndGroup; u.session.config.IsRelay && tag != 0 && tag != getPublicationTag(t.key.publicationID) {
+		return nil, fmt.Errorf("upstream serves publication %d, expected %d", tag, t.key.publicationID)
 	}
-	startGroup := response.Options.StartGroup
+	var newestGroup uint64
 	if !u.session.config.IsRelay {
-		startGroup = startAtOldestGroup // No subscriber has missed a group that a publisher has yet to send.
+		newestGroup = startAtOldestGroup // No subscriber has missed a group that a publisher has yet to send.
+	} else if response.Options.EndGroup != 0 { // Without the tag, the start group may be a copy of the request's.
+		newestGroup = response.Options.StartGroup
 	}
 	t.broadcast.mutex.Lock()
 	defer t.broadcast.mutex.Unlock()
-	t.handleUpstreamAcceptedLocked(u, startGroup)
+	t.handleUpstreamAcceptedLocked(u, newestGroup)
 	close(u.accepted)
 	return stream, nil
 }
