@@ -98,7 +98,9 @@ Subscribing again after every loss would be simpler, but would repeat each subsc
 itself. Dropping old groups in the Go client would cover no other client, and would silence a publisher that renumbers.
 The cost of the third fix is that a displaced publisher sends for 15 s more, to its origin only.
 
-A variant of the random outages with viewers that join and leave, which is not in the repository, lost no frame in 120 seeds.
+With three real relays, a cut of 2.2 s and a takeover of 1.2 s inside it, the subscriber lost 15 frames before and none after,
+in one run each. A variant of the random outages with viewers that join and leave, which is not in the repository,
+lost no frame in 120 seeds.
 
 ## Real video
 
