@@ -1,6 +1,12 @@
 package forward
 
-import "sync"
+import (
+	"runtime"
+	"sync"
+)
+
+// tasksPerYield bounds the time for which a backlog of tasks delays other goroutines.
+const tasksPerYield = 32
 
 // executor runs tasks that usually return at once but may block, such as stream
 // writes. While tasks are queued, one more worker is always about to start, so
@@ -12,6 +18,8 @@ type executor struct {
 	mutex            sync.Mutex
 	tasks            []func()
 	isWorkerStarting bool
+	// startedCount is the number of tasks that were started since a worker last yielded.
+	startedCount int
 }
 
 func (e *executor) submitTask(task func()) {
@@ -30,8 +38,15 @@ func (e *executor) startWorkerLocked() {
 
 func (e *executor) runWorker() {
 	e.mutex.Lock()
+	if e.startedCount == tasksPerYield {
+		e.mutex.Unlock()
+		runtime.Gosched()
+		e.mutex.Lock()
+		e.startedCount = 0
+	}
 	e.isWorkerStarting = false
-	for len(e.tasks) > 0 {
+	for len(e.tasks) > 0 && e.startedCount < tasksPerYield {
+		e.startedCount++
 		task := e.tasks[0]
 		e.tasks[0] = nil
 		e.tasks = e.tasks[1:]

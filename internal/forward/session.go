@@ -55,7 +55,7 @@ func (s *Session) CountSubscriptions() int {
 // AcceptGroups serves all unidirectional streams until the session ends. A caller
 // that has streams of its own accepts them itself and calls HandleGroup.
 func (s *Session) AcceptGroups() {
-	for {
+	for yielder := (Yielder{}); ; yielder.CountStream() {
 		stream, err := s.transport.AcceptReceiveStream(context.Background())
 		if err != nil {
 			return

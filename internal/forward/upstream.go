@@ -42,13 +42,13 @@ func (t *track) startUpstreamLocked(session *Session) *upstream {
 		u.startGroup = t.cache.getResumeOption()
 	}
 	session.addUpstream(u)
-	go func() {
-		if stream, err := u.openSubscription(); err != nil {
+	t.broadcast.forwarder.executor.submitTask(func() {
+		if stream, err := u.sendSubscribe(); err != nil {
 			u.reportEnd(err)
 		} else {
-			go u.waitForEnd(stream) // Opening has grown this goroutine's stack.
+			go u.readResponses(stream)
 		}
-	}()
+	})
 	return u
 }
 
@@ -82,8 +82,7 @@ func (u *upstream) closeStream(stream transport.Stream) {
 	stream.CancelRead(transport.CodeCancelled)
 }
 
-// openSubscription sends SUBSCRIBE and waits for SUBSCRIBE_OK.
-func (u *upstream) openSubscription() (transport.Stream, error) {
+func (u *upstream) sendSubscribe() (transport.Stream, error) {
 	t := u.track
 	path, isUnderRoot := v1.CutPrefix(t.broadcast.name, u.session.config.Root)
 	if !isUnderRoot {
@@ -102,15 +101,36 @@ func (u *upstream) openSubscription() (transport.Stream, error) {
 	}}
 	// If the write fails, the read returns the remote side's reason.
 	_, _ = stream.Write(v1.AppendSubscribe([]byte{v1.StreamSubscribe}, request))
+	return stream, nil
+}
+
+// readResponses runs until either side ends the subscription.
+func (u *upstream) readResponses(stream transport.Stream) {
+	err := u.readAcceptance(stream)
+	if err == nil {
+		// Later responses change nothing: a dropped group expires like any incomplete one.
+		for discarded := make([]byte, 16); err == nil; {
+			_, err = stream.Read(discarded)
+		}
+		if errors.Is(err, io.EOF) {
+			err = nil
+		}
+	}
+	u.reportEnd(err)
+}
+
+// readAcceptance waits for SUBSCRIBE_OK.
+func (u *upstream) readAcceptance(stream transport.Stream) error {
+	t := u.track
 	response, err := v1.ReadSubscribeResponse(stream)
 	if err != nil {
-		return nil, fmt.Errorf("subscribing to track %q: %w", t.key.name, err)
+		return fmt.Errorf("subscribing to track %q: %w", t.key.name, err)
 	}
 	if response.Type != v1.ResponseOK {
-		return nil, fmt.Errorf("first response is not SUBSCRIBE_OK: %w", &transport.Error{Code: transport.CodeProtocolViolation})
+		return fmt.Errorf("first response is not SUBSCRIBE_OK: %w", &transport.Error{Code: transport.CodeProtocolViolation})
 	}
 	if tag := response.Options.EndGroup; u.session.config.IsRelay && tag != 0 && tag != getPublicationTag(t.key.publicationID) {
-		return nil, fmt.Errorf("upstream serves publication %d, expected %d", tag, t.key.publicationID)
+		return fmt.Errorf("upstream serves publication %d, expected %d", tag, t.key.publicationID)
 	}
 	var newestGroup uint64
 	if !u.session.config.IsRelay {
@@ -122,7 +142,7 @@ func (u *upstream) openSubscription() (transport.Stream, error) {
 	defer t.broadcast.mutex.Unlock()
 	t.handleUpstreamAcceptedLocked(u, newestGroup)
 	close(u.accepted)
-	return stream, nil
+	return nil
 }
 
 // getPublicationTag returns the end group option of a SUBSCRIBE_OK. SUBSCRIBE
@@ -131,18 +151,6 @@ func (u *upstream) openSubscription() (transport.Stream, error) {
 // Other implementations ignore the field and answer with 0.
 func getPublicationTag(publicationID uint64) uint64 {
 	return publicationID & v1.MaxPortableID
-}
-
-func (u *upstream) waitForEnd(stream transport.Stream) {
-	// Later responses change nothing: a dropped group expires like any incomplete one.
-	err := error(nil)
-	for discarded := make([]byte, 16); err == nil; {
-		_, err = stream.Read(discarded)
-	}
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
-	u.reportEnd(err)
 }
 
 func (u *upstream) reportEnd(err error) {

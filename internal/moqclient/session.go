@@ -131,7 +131,7 @@ func readAnnouncements(reader *v1.BatchReader, handleBatch func([]v1.Announce)) 
 }
 
 func (s *Session) acceptStreams() {
-	for {
+	for yielder := (forward.Yielder{}); ; yielder.CountStream() {
 		stream, err := s.transport.AcceptStream(context.Background())
 		if err != nil {
 			return

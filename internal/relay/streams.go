@@ -81,10 +81,11 @@ func acceptEach[Stream transport.ReceiveStream](
 	if any(stream) == nil {
 		stream, err = accept(ctx)
 	}
-	for ; err == nil; stream, err = accept(ctx) {
+	for yielder := (forward.Yielder{}); err == nil; stream, err = accept(ctx) {
 		select {
 		case e.pendingHeaders <- struct{}{}:
 			go serveStream(stream)
+			yielder.CountStream()
 		case <-ctx.Done():
 			return
 		}

@@ -1,0 +1,18 @@
+package forward
+
+import "runtime"
+
+// streamsPerYield is the number of goroutines that one loop makes runnable at a time.
+const streamsPerYield = 8
+
+// Yielder limits a loop that starts a goroutine per stream to the rate at which those
+// goroutines run. Go's scheduler has no priorities, so without it a backlog of streams
+// becomes a run queue in which heartbeats and proofs wait. The zero value is ready to use.
+type Yielder struct{ streamCount int }
+
+// CountStream is called once per stream, and yields the processor at every streamsPerYield-th.
+func (y *Yielder) CountStream() {
+	if y.streamCount++; y.streamCount%streamsPerYield == 0 {
+		runtime.Gosched()
+	}
+}
