@@ -76,6 +76,7 @@ func RunTrace(ctx context.Context, workload *trace.Trace, options Options) error
 	if err := checkCapacity(estimateDemand(r.plan), available); err != nil {
 		return err
 	}
+	defer r.plan.configureCollector()()
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	defer r.cancel(nil)
 

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -70,7 +69,7 @@ func (r *run) takeSample(line int) error {
 			})
 		}
 	}
-	runtime.GC() // Makes a collection in the first moments of the next phase unlikely.
+	r.plan.collectBeforePhase()
 	r.samples = append(r.samples, taken)
 	return errors.Join(labErr, networkErr, requests.Wait())
 }
