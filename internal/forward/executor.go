@@ -3,10 +3,20 @@ package forward
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
-// tasksPerYield bounds the time for which a backlog of tasks delays other goroutines.
-const tasksPerYield = 32
+const (
+	// tasksPerYield bounds the time for which a backlog of tasks delays other goroutines.
+	tasksPerYield = 128
+
+	// From minBatchedTracks, an idle executor resumes at most once per batch interval, which grows with
+	// the number of tracks. Their frames then share packets and wake-ups. See journal/subscriptions.md.
+	minBatchedTracks      = 256
+	batchIntervalPerTrack = 8 * time.Microsecond
+	maxBatchInterval      = 10 * time.Millisecond
+)
 
 // executor runs tasks that usually return at once but may block, such as stream
 // writes. While tasks are queued, one more worker is always about to start, so
@@ -15,27 +25,48 @@ const tasksPerYield = 32
 //
 // The queue is bounded by its users: each has a fixed number of tasks in it.
 type executor struct {
+	trackCount *atomic.Int64
+
 	mutex            sync.Mutex
 	tasks            []func()
 	isWorkerStarting bool
 	// startedCount is the number of tasks that were started since a worker last yielded.
 	startedCount int
+	// batchTime is when the latest batch started, or will start.
+	batchTime time.Time
 }
 
 func (e *executor) submitTask(task func()) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.tasks = append(e.tasks, task)
-	e.startWorkerLocked()
+	if !e.isWorkerStarting {
+		e.startWorkerLocked(e.scheduleBatchLocked())
+	}
 }
 
-func (e *executor) startWorkerLocked() {
-	if len(e.tasks) > 0 && !e.isWorkerStarting {
-		e.isWorkerStarting = true
+// scheduleBatchLocked returns the time until the next batch may start.
+func (e *executor) scheduleBatchLocked() time.Duration {
+	trackCount := e.trackCount.Load()
+	if trackCount < minBatchedTracks {
+		return 0
+	}
+	now, interval := time.Now(), min(time.Duration(trackCount)*batchIntervalPerTrack, maxBatchInterval)
+	delay := max(interval-now.Sub(e.batchTime), 0)
+	e.batchTime = now.Add(delay)
+	return delay
+}
+
+func (e *executor) startWorkerLocked(delay time.Duration) {
+	e.isWorkerStarting = true
+	if delay > 0 {
+		time.AfterFunc(delay, e.runWorker)
+	} else {
 		go e.runWorker()
 	}
 }
 
+// runWorker leaves the rest of a backlog to the starting worker, which first lets all runnable goroutines run.
 func (e *executor) runWorker() {
 	e.mutex.Lock()
 	if e.startedCount == tasksPerYield {
@@ -50,7 +81,9 @@ func (e *executor) runWorker() {
 		task := e.tasks[0]
 		e.tasks[0] = nil
 		e.tasks = e.tasks[1:]
-		e.startWorkerLocked()
+		if len(e.tasks) > 0 && !e.isWorkerStarting {
+			e.startWorkerLocked(0)
+		}
 		e.mutex.Unlock()
 		task()
 		e.mutex.Lock()

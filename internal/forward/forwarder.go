@@ -64,7 +64,9 @@ type Forwarder struct {
 
 // New returns a Forwarder that subscribes along the routes of router.
 func New(router Router) *Forwarder {
-	return &Forwarder{MaxCacheBytes: defaultMaxCacheBytes, router: router, broadcasts: map[string]*broadcast{}}
+	f := &Forwarder{MaxCacheBytes: defaultMaxCacheBytes, router: router, broadcasts: map[string]*broadcast{}}
+	f.executor.trackCount = &f.trackCount
+	return f
 }
 
 // HandleRouteChange schedules a new resolution of name. It does not block, may
