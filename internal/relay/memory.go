@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,6 +12,10 @@ const (
 	// garbageCollectionPercent is below Go's default of 100. Most of the heap is the
 	// table, which has no pointers, so a collection costs little.
 	garbageCollectionPercent = 50
+	// forwardingCollectionPercent applies from largeTrackCount tracks until half as many remain. Most of the heap
+	// is then streams and goroutine stacks, and frequent collections delay proofs. See journal/subscriptions.md.
+	forwardingCollectionPercent = 200
+	largeTrackCount             = 512
 
 	// bulkTransferBytes is the announce traffic after which memory is released.
 	bulkTransferBytes = 512 << 10
@@ -20,10 +25,33 @@ const (
 	releaseDelay = 3 * time.Second
 )
 
-// ConfigureGarbageCollector sets the collection target of a relay process, unless GOGC does.
+// ownsGarbageCollector is set if the process's relay chooses the collection target.
+var ownsGarbageCollector atomic.Bool
+
+// ConfigureGarbageCollector lets the relay of this process set the collection target, unless GOGC does.
 func ConfigureGarbageCollector() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(garbageCollectionPercent)
+	ownsGarbageCollector.Store(os.Getenv("GOGC") == "")
+	setCollectionPercent(garbageCollectionPercent)
+}
+
+func setCollectionPercent(percent int) {
+	if ownsGarbageCollector.Load() {
+		debug.SetGCPercent(percent)
+	}
+}
+
+// manageMemoryLocked runs at each tick.
+func (r *Relay) manageMemoryLocked(now time.Duration) {
+	switch trackCount := r.forwarder.CountTracks(); {
+	case !r.hasManyTracks && trackCount >= largeTrackCount:
+		r.hasManyTracks = true
+		setCollectionPercent(forwardingCollectionPercent)
+	case r.hasManyTracks && trackCount < largeTrackCount/2:
+		r.hasManyTracks = false
+		setCollectionPercent(garbageCollectionPercent)
+	}
+	if r.bulkDetector.handleTick(now) && !r.hasManyTracks {
+		go releaseMemory()
 	}
 }
 

@@ -83,6 +83,7 @@ type Relay struct {
 	busyWatcherCount      int
 	closedLinkSuspensions uint64
 	bulkDetector          bulkDetector
+	hasManyTracks         bool
 	isSynchronized        bool
 	isDraining            bool
 	isClosed              bool
@@ -215,9 +216,7 @@ func (r *Relay) handleTick() {
 		c.startPingLocked(now)
 	}
 	r.isSynchronized = r.isSynchronized || r.isSynchronizedLocked(now)
-	if r.bulkDetector.handleTick(now) {
-		go releaseMemory()
-	}
+	r.manageMemoryLocked(now)
 	r.tickTimer.Reset(r.node.GetNextTick() - time.Since(r.startTime))
 }
 
