@@ -1,5 +1,6 @@
 // Runs a client in headless Chromium, with the interface of node.ts. The second argument is the
-// browser's path, and further ones are its flags. The end of the input closes the tab.
+// browser's path, and further ones are its flags. "reload" reloads the page, and the end of the input
+// closes the tab.
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -25,7 +26,8 @@ try {
 	await page.addScriptTag({ path: fileURLToPath(new URL("page.js", import.meta.url)) });
 	await page.evaluate((options: Options) => startPageClient(options), JSON.parse(optionsJSON));
 	for await (const line of createInterface({ input: process.stdin })) {
-		await page.evaluate((command) => executeCommand(command), line as Command);
+		if (line === "reload") await page.reload();
+		else await page.evaluate((command) => executeCommand(command), line as Command);
 	}
 	await page.close();
 } catch (error) {
