@@ -223,13 +223,21 @@ func TestDrainMovesSubscriptionsBeforeClosing(t *testing.T) {
 		receiver.waitForFrames("origin")
 		assert.Equal(t, []string{active}, observer.getEvents("x"))
 
-		var groups []uint64
-		for _, frame := range receiver.getFrames() {
-			groups = append(groups, frame.Group)
+		getSortedGroups := func() (groups []uint64) {
+			for _, frame := range receiver.getFrames() {
+				groups = append(groups, frame.Group)
+			}
+			slices.Sort(groups)
+			return groups
 		}
-		slices.Sort(groups)
-		for index, group := range groups[:len(groups)-2] { // The newest may have overtaken one.
-			require.Equal(t, groups[0]+uint64(index), group)
+		var expected []uint64
+		groups := getSortedGroups()
+		for group := groups[0]; group <= groups[len(groups)-1]; group++ {
+			expected = append(expected, group)
 		}
+		// A group that the newest has overtaken may still be in flight.
+		waitUntilEqual(t, expected, func() []uint64 {
+			return slices.DeleteFunc(getSortedGroups(), func(group uint64) bool { return group > slices.Max(expected) })
+		})
 	})
 }
