@@ -121,7 +121,7 @@ type ClientSession interface {
 	// Ping sends something that every conforming client acknowledges without
 	// application involvement, and returns once that has been acknowledged, ctx
 	// is done or the session has ended. A nil result proves that the client was
-	// alive at some time after the call began.
+	// alive at some time after the call began, to within 200 ms over QUIC.
 	Ping(ctx context.Context) error
 }
 

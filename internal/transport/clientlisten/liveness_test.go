@@ -86,8 +86,15 @@ func TestPingSurvivesLossAndFailsWhileTheClientIsSilent(t *testing.T) {
 // holdingConn keeps outgoing packets while isHolding, as the socket buffer of a paused relay does.
 type holdingConn struct {
 	net.PacketConn
-	isHolding   atomic.Bool
-	heldPackets chan []byte
+	isHolding    atomic.Bool
+	heldPackets  chan []byte
+	lastReadTime atomic.Pointer[time.Time]
+}
+
+func (c *holdingConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
+	byteCount, address, err := c.PacketConn.ReadFrom(buffer)
+	c.lastReadTime.Store(new(time.Now()))
+	return byteCount, address, err
 }
 
 func (c *holdingConn) WriteTo(packet []byte, address net.Addr) (int, error) {
@@ -118,7 +125,12 @@ func TestPingIgnoresPacketsThatWaitedSinceBeforeTheCall(t *testing.T) {
 	defer cancel()
 	_ = server.Ping(ctx) // Its acknowledgement is held with the keep-alives.
 	time.Sleep(2 * time.Second)
-	heldCount := len(conn.heldPackets)
+	// Ping resolves time to 200 ms, so the held packets must not acknowledge a recent retransmission.
+	var heldCount int
+	require.Eventually(t, func() bool {
+		heldCount = len(conn.heldPackets)
+		return time.Since(*conn.lastReadTime.Load()) > 300*time.Millisecond
+	}, testTimeout, 10*time.Millisecond)
 	require.Positive(t, heldCount)
 	time.AfterFunc(20*time.Millisecond, func() {
 		for range heldCount {

@@ -52,7 +52,8 @@ func (c *connection) sendProbe() {
 // before the client left. Ping then requires a round trip that fits into the call.
 //
 // quic-go reports arrivals only through its statistics, or through a tracer that allocates
-// for every packet, so Ping reads the statistics when the acknowledgement is due.
+// for every packet, so Ping reads the statistics when the acknowledgement is due. The
+// round trip may therefore have begun up to one maxProbeInterval before the call.
 func (c *connection) Ping(ctx context.Context) error {
 	startTime, previous := time.Now(), c.conn.ConnectionStats()
 	interval := min(previous.SmoothedRTT+2*previous.MeanDeviation+acknowledgementDelay, maxProbeInterval)
