@@ -118,6 +118,13 @@ func (f *Forwarder) HandleSubscribe(session *Session, stream transport.Stream, r
 	go d.readUpdates()
 }
 
+// HasBroadcast reports whether name has a track.
+func (f *Forwarder) HasBroadcast(name string) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.broadcasts[name] != nil
+}
+
 // CountPeerSubscriptions returns how many subscriptions other relays hold. A
 // draining relay can exit when it is 0.
 func (f *Forwarder) CountPeerSubscriptions() int {

@@ -93,7 +93,10 @@ func (c *client) handleSubscribe(stream transport.Stream, request v1.Subscribe) 
 		if delay := c.subscribeLimiter.Reserve().Delay(); delay > 0 {
 			wait.Sleep(c.session.Context(), delay)
 		}
-		c.relay.forwarder.HandleSubscribe(c.media, stream, request, name)
+		forwarder := c.relay.forwarder
+		c.relay.admission.admitSubscription(c.session.Context(),
+			func() bool { return forwarder.HasBroadcast(name) },
+			func() { forwarder.HandleSubscribe(c.media, stream, request, name) })
 	}
 }
 

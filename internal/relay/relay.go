@@ -60,6 +60,7 @@ type Relay struct {
 	peerEndpoint      *peerquic.Endpoint
 	clientListener    *clientlisten.Listener
 	forwarder         *forward.Forwarder
+	admission         *admissionLimiter
 	dialContext       context.Context
 	stopDialers       context.CancelFunc
 	watcherQueue      watcherQueue
@@ -105,6 +106,7 @@ func Start(options Options) (*Relay, error) {
 		logger:            cmp.Or(options.Logger, slog.Default()),
 		logLimiter:        rate.NewLimiter(5, 100),
 		credentials:       identity.NewStore(keys.Credentials),
+		admission:         newAdmissionLimiter(),
 		adminQuery:        make(chan struct{}, 1),
 		peers:             map[uint64]*peer{},
 		dialers:           map[string]*dialer{},
@@ -216,6 +218,7 @@ func (r *Relay) handleTick() {
 		c.startPingLocked(now)
 	}
 	r.isSynchronized = r.isSynchronized || r.isSynchronizedLocked(now)
+	r.adjustAdmissionLocked()
 	r.manageMemoryLocked(now)
 	r.tickTimer.Reset(r.node.GetNextTick() - time.Since(r.startTime))
 }
