@@ -136,3 +136,25 @@ func (r *run) waitForPreload() error {
 		return nil
 	})
 }
+
+// waitForSubscribers returns once every subscriber in preload whose relay shows its broadcast has had a frame.
+func (r *run) waitForSubscribers(preload []*trace.Event) error {
+	eventCounts, readyCounts := make([]int, len(r.plan.Relays)), make([]int, len(r.plan.Relays))
+	for _, event := range preload {
+		if event.Type == trace.Subscribe {
+			eventCounts[event.Relay]++
+		}
+	}
+	return r.waitForRelays("subscribing", 50*time.Millisecond, func(_ context.Context, checked *relay) error {
+		for readyCount := &readyCounts[checked.index]; *readyCount < eventCounts[checked.index]; *readyCount++ {
+			next := checked.subscribers.getAudience(*readyCount)
+			if next == nil {
+				return errors.New("a subscribe event has not been applied")
+			}
+			if broadcast := next.event.Broadcast; broadcast >= 0 && checked.observer.followBroadcast(broadcast) && !next.isReceiving() {
+				return fmt.Errorf("a subscriber of %q has had no frame", r.plan.Names[broadcast])
+			}
+		}
+		return nil
+	})
+}

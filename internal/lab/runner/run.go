@@ -242,6 +242,9 @@ func (r *run) prepareMesh() error {
 	if err := r.waitForPreload(); err != nil {
 		return err
 	}
+	if err := r.waitForSubscribers(preload); err != nil {
+		return err
+	}
 	if err := r.takeSample(0); err != nil {
 		return err
 	}

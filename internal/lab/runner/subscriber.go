@@ -43,11 +43,11 @@ type subscriberSession struct {
 
 // subscriberSet holds the subscribers at one relay, across its restarts.
 type subscriberSet struct {
-	relay     *relay
-	audiences []*audience
+	relay *relay
 
-	mutex    sync.Mutex // Guards sessions against wakeSessions.
-	sessions []*subscriberSession
+	mutex     sync.Mutex // Guards changes of the fields below against wakeSessions and getAudience.
+	audiences []*audience
+	sessions  []*subscriberSession
 }
 
 // getLongSilence returns the time between two frames above which it is recorded as a gap.
@@ -60,7 +60,9 @@ func (s *subscriberSet) applyEvents(events []*trace.Event) {
 			continue
 		}
 		added := &audience{event: event, checkers: make([]sequenceChecker, event.Count)}
+		s.mutex.Lock()
 		s.audiences = append(s.audiences, added)
+		s.mutex.Unlock()
 		for index := 0; index < event.Count && event.Broadcast >= 0; index++ {
 			session := s.selectSession()
 			session.subscriberCount++
@@ -68,6 +70,28 @@ func (s *subscriberSet) applyEvents(events []*trace.Event) {
 			session.wakeSession()
 		}
 	}
+}
+
+// getAudience returns the audience of the relay's subscribe event with index, or nil if that has not been applied.
+func (s *subscriberSet) getAudience(index int) *audience {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index >= len(s.audiences) {
+		return nil
+	}
+	return s.audiences[index]
+}
+
+// isReceiving reports whether every subscriber has had a frame.
+func (a *audience) isReceiving() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for index := range a.checkers {
+		if a.checkers[index].receivedCount == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *subscriberSet) selectSession() *subscriberSession {
