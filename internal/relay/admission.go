@@ -59,9 +59,14 @@ func (a *admissionLimiter) admitSubscription(ctx context.Context, isForwarded fu
 
 // adjustAdmissionLocked runs at each tick, before the bulk detector's.
 func (r *Relay) adjustAdmissionLocked() {
-	if r.bulkDetector.tickBytes >= busyTickBytes || r.node.GetTable().IsShortOfCPU() {
+	if r.isContendedLocked() {
 		r.admission.reduceRate()
 	} else {
 		r.admission.increaseRate()
 	}
+}
+
+// isContendedLocked reports whether new subscriptions would take CPU time from announcements or proofs.
+func (r *Relay) isContendedLocked() bool {
+	return r.bulkDetector.tickBytes >= busyTickBytes || r.node.GetTable().IsShortOfCPU()
 }

@@ -12,6 +12,9 @@ func (r router) WatchRoute(name string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.watchedNames[name] = name
+	if r.isContendedLocked() { // Subscriptions follow a table at once, before the next tick.
+		r.admission.reduceRate()
+	}
 }
 
 func (r router) UnwatchRoute(name string) {
