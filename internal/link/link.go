@@ -135,10 +135,10 @@ func (l *Link) AppendOutput(control, announce []byte, announceLimit int) (extend
 		if l.table.AreProofsLate() {
 			credit = overloadWindowBytes - l.window.getUnconfirmedBytes(l.producedOffset)
 		}
-		if l.scope = routing.ScopeAll; credit <= 0 && l.peer.HasRepairs() {
-			l.scope, credit = routing.ScopeRepairs, repairWindowBytes-l.window.getUnconfirmedBytes(l.producedOffset)
+		if l.scope = routing.ScopeAll; credit <= 0 {
+			l.scope, credit = l.peer.GetRepairScope(), repairWindowBytes-l.window.getUnconfirmedBytes(l.producedOffset)
 		}
-		if credit > 0 {
+		if credit > 0 && l.scope != routing.ScopeEnds {
 			announceLimit = min(announceLimit, credit)
 		} else {
 			l.scope = routing.ScopeEnds

@@ -46,6 +46,6 @@ func TestBackupRequestReleasesWithheldClaimUnlessShortOfCPU(t *testing.T) {
 
 		other.HandleDistance(Distance{OriginID: testOriginID, Cost: 20, Depth: 2, NeedsBackups: true})
 		table.Review()
-		require.Equal(t, expected, other.TakeUpdate(new(Update), ScopeRepairs), "tickDelay %v", tickDelay)
+		require.Equal(t, expected, other.TakeUpdate(new(Update), queueClaims), "tickDelay %v", tickDelay)
 	}
 }

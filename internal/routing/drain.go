@@ -35,9 +35,9 @@ func (t *Table) Drain() {
 	}
 	if mutation.IsActive(mutation.Handover) {
 		t.withdrawAll()
-		return
+	} else {
+		t.setDraining(t.trees[t.config.RelayID], true)
 	}
-	t.setDraining(t.trees[t.config.RelayID], true)
 	t.reviewTrees()
 }
 
@@ -63,7 +63,6 @@ func (c *chain) isFollowed() bool {
 
 func (t *Table) withdrawAll() {
 	t.hasWithdrawn = true
-	t.reviewTrees()
 	for index := range t.iterateRouted() {
 		t.updateExports(index, true)
 	}
@@ -94,7 +93,21 @@ func (t *Table) setDraining(flagged *tree, isDraining bool) {
 	} else {
 		t.drainingIDs = slices.DeleteFunc(t.drainingIDs, func(id uint64) bool { return id == flagged.originID })
 	}
-	t.queueDistances(flagged, true)
+	if t.queueDistances(flagged, true); len(t.drainingIDs) == 0 {
+		t.endPeerHolds()
+	}
+}
+
+// endPeerHolds makes each peer that has still named no parent a child again.
+func (t *Table) endPeerHolds() {
+	for _, held := range t.listTrees() {
+		for column := range held.reports {
+			if r := &held.reports[column]; r.isInHold {
+				r.isInHold = false
+				t.peers[column].requestExportReview(held)
+			}
+		}
+	}
 }
 
 func (t *Table) hasDrainingRelay(hops []uint64) bool {

@@ -116,14 +116,17 @@ func (p *Peer) updateExport(index Index, r *record, c *cell, isFlooded bool) {
 		queue = newsQueue
 	}
 	if !p.isDependent(r, c) && (!isFlooded || p.queues[queue].getLength() >= p.spareCredit) {
-		queue = c.getLazyQueue()
+		queue = t.getLazyQueue(r, c)
 	}
 	p.enqueueRecord(queue, index, c)
 }
 
-func (c *cell) getLazyQueue() int {
-	if c.getOutChain() != 0 {
+func (t *Table) getLazyQueue(r *record, c *cell) int {
+	switch {
+	case c.getOutChain() != 0:
 		return queueLazyCorrections
+	case r.publication >= t.minNewsID:
+		return queueLazyNewsClaims
 	}
 	return queueLazyClaims
 }
@@ -143,13 +146,21 @@ type Scope int
 
 // Values of Scope. Each includes the previous ones.
 const (
-	ScopeEnds    Scope = queueEnds
-	ScopeRepairs Scope = queueClaims // All that is not lazy.
-	ScopeAll     Scope = queueCount - 1
+	ScopeEnds Scope = queueEnds
+	ScopeAll  Scope = queueCount - 1
 )
 
-// HasRepairs reports whether the peer waits for routes of older publications, whose leases are running out meanwhile.
-func (p *Peer) HasRepairs() bool { return p.isQueueDue(queueCorrections) || p.isQueueDue(queueClaims) }
+// GetRepairScope returns the least scope with all updates that the peer awaits while leases run out:
+// the routes of older publications, and the corrections that hold back proofs.
+func (p *Peer) GetRepairScope() Scope {
+	switch {
+	case p.isQueueDue(queueCorrections) || p.isQueueDue(queueClaims):
+		return queueClaims
+	case p.isQueueDue(queueNewsCorrections):
+		return queueNewsCorrections
+	}
+	return ScopeEnds
+}
 
 // TakeUpdate returns the most urgent update within scope that is due, if any. The caller must send it.
 func (p *Peer) TakeUpdate(update *Update, scope Scope) bool {
@@ -235,7 +246,7 @@ func (p *Peer) takeRoute(index Index, r *record, c *cell, update *Update, isLazy
 	}
 	if !isLazy && !p.isDependent(r, c) { // The tree may have changed since the record was queued.
 		if p.spareCredit == 0 {
-			p.enqueueRecord(c.getLazyQueue(), index, c)
+			p.enqueueRecord(t.getLazyQueue(r, c), index, c)
 			return false
 		}
 		p.spareCredit--

@@ -9,8 +9,9 @@ const (
 	// lateTickDelay is the lateness of a tick from which the relay counts as short of CPU time.
 	lateTickDelay = TickInterval / 25
 
-	// Proofs are late if those of one selected chain in lateChainDivisor still arrive, but are older than lateProofAge.
-	lateProofAge     = refreshAge
+	// Proofs are late if those of one selected chain in lateChainDivisor still arrive, but are
+	// older than lateProofAge plus their mean wait for the heartbeats along the chain.
+	lateProofAge     = 1250 * time.Millisecond
 	lateChainDivisor = 8
 )
 
@@ -32,7 +33,9 @@ func (t *Table) reviewProofLateness() {
 		if c == nil || c.selectedCount == 0 {
 			continue
 		}
-		if selectedCount++; t.now-c.provenAt > lateProofAge && t.now-c.renewedAt < proofTimeout {
+		// A chain that a reroute is leaving, or has just reached, says nothing about the load.
+		isArriving := t.now-c.renewedAt < proofTimeout && t.isLeased(c.heardAt) && !c.isDraining
+		if selectedCount++; isArriving && t.now-c.provenAt > lateProofAge+Time(len(c.hops))*TickInterval/2 {
 			lateCount++
 		}
 	}

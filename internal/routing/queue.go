@@ -18,6 +18,7 @@ const (
 	queueClaims
 	// The lazy queues have what is probably no news to the peer: first ends and corrections, then claims.
 	queueLazyCorrections
+	queueLazyNewsClaims
 	queueLazyClaims
 	queueCount
 )
@@ -34,6 +35,8 @@ const (
 	// smallBacklog is the number of lazy updates that the next heartbeat carries, outside a storm.
 	// A larger backlog waits, so that it does not compete with the storm that caused it.
 	smallBacklog = 256
+	// minNewsPerTick backups of starts leave even in a storm, so that a wrong tree delays ordinary starts by a tick at each hop.
+	minNewsPerTick = 32
 	// stormChangeCount is the number of starts, ends and reroutes in one tick above which they are a storm.
 	stormChangeCount = 64
 	// backlogPerTick is the rate of a large backlog.
@@ -49,7 +52,7 @@ const (
 )
 
 // isLazy reports whether a queue is sent only once a tick has released it.
-func isLazy(queue int) bool { return queue == queueLazyCorrections || queue == queueLazyClaims }
+func isLazy(queue int) bool { return queue >= queueLazyCorrections }
 
 type indexQueue struct {
 	indexes       []Index
@@ -105,6 +108,7 @@ func (t *Table) releaseLazyQueues() {
 		releaseAfter := func(queue, quietTickCount int) {
 			q := &p.queues[queue]
 			if q.waitedTicks++; q.getLength() <= smallBacklog && t.quietTickCount >= smallBacklogQuietTicks || t.quietTickCount >= quietTickCount || q.waitedTicks >= maxWaitTicks {
+				q.waitedTicks = 0
 				p.releaseQueue(queue, backlogPerTick)
 			}
 		}
@@ -113,13 +117,14 @@ func (t *Table) releaseLazyQueues() {
 		} else {
 			releaseAfter(queueLazyCorrections, correctionQuietTicks)
 		}
+		p.releaseQueue(queueLazyNewsClaims, minNewsPerTick)
+		releaseAfter(queueLazyNewsClaims, claimQuietTicks)
 		releaseAfter(queueLazyClaims, claimQuietTicks)
 	}
 }
 
 func (p *Peer) releaseQueue(queue, maxCount int) {
 	q := &p.queues[queue]
-	q.waitedTicks = 0
 	if count := min(q.getLength(), maxCount); count > max(q.releasedCount, 0) {
 		q.releasedCount = count
 		p.Wake()

@@ -93,7 +93,7 @@ func (t *tree) hasChild(p *Peer) bool {
 		return true
 	}
 	r := t.getReport(p)
-	return r.isChild || r.needsBackups || r.depth == 0 && !p.isDraining && (!r.isInHold || len(p.table.drainingIDs) == 0)
+	return r.isChild || r.needsBackups || r.depth == 0 && !p.isDraining && !r.isInHold
 }
 
 // isSettled reports whether a tree's parent is unlikely to be a step of a convergence.
