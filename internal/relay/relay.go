@@ -82,6 +82,7 @@ type Relay struct {
 	watchedNames          map[string]string
 	clientRefusals        map[string]uint64
 	busyWatcherCount      int
+	overdueEnds           overdueEnds
 	closedLinkSuspensions uint64
 	bulkDetector          bulkDetector
 	hasManyTracks         bool

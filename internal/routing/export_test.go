@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -56,4 +57,61 @@ func TestRouteThatReturnsToItsChainGetsProofs(t *testing.T) {
 	table.Review()
 	require.False(t, downstream.TakeUpdate(&update, ScopeAll))
 	require.Equal(t, []Proof{{Key: held.key, ProvenAt: table.now, HeardAt: table.now}}, downstream.TakeProofs(nil))
+}
+
+// startNews makes peer claim a publication that has just started, on a proven chain.
+func startNews(peer *Peer, name string, hops ...uint64) {
+	claimWithProof(peer, hops...)
+	peer.HandleClaim(peer.table.Insert([]byte(name), peer.table.getClockID(0)), peer.CheckPath(hops), false)
+}
+
+func takeUpdatedNames(peer *Peer, scope Scope) (names []string) {
+	for update := new(Update); peer.TakeUpdate(update, scope); {
+		names = append(names, string(peer.table.GetName(update.Index)))
+	}
+	return names
+}
+
+func TestBackupOfStartLeavesDuringStorm(t *testing.T) {
+	table := newTestTable(1)
+	upstream, other := addTestPeer(table, 2), addTestPeer(table, 3)
+	upstream.HandleDistance(Distance{OriginID: testOriginID, Cost: 10, Depth: 2})
+	other.HandleDistance(Distance{OriginID: testOriginID, Cost: 20, Depth: 2})
+	claimWithProof(upstream, testOriginID, 2)
+	for index := range 2 * smallBacklog {
+		upstream.HandleClaim(table.Insert(fmt.Append(nil, "old/", index), 1<<52), upstream.CheckPath([]uint64{testOriginID, 2}), false)
+	}
+	startNews(upstream, "new", testOriginID, 2)
+	require.Empty(t, takeUpdatedNames(other, ScopeAll))
+	advanceTick(table)
+	require.Equal(t, []string{"new"}, takeUpdatedNames(other, ScopeAll))
+}
+
+func TestCorrectionOfStartIsRepair(t *testing.T) {
+	table := newTestTable(1)
+	upstream, child := addTestPeer(table, 2), addTestPeer(table, 3)
+	startNews(upstream, "moved", testOriginID, 2)
+	takeUpdatedNames(child, ScopeAll)
+	require.Equal(t, ScopeEnds, child.GetRepairScope())
+
+	path := upstream.CheckPath([]uint64{testOriginID, 4, 2})
+	upstream.HandleClaim(table.FindName([]byte("moved")), path, false)
+	startNews(upstream, "started", testOriginID, 2)
+	require.Equal(t, []string{"moved"}, takeUpdatedNames(child, child.GetRepairScope()))
+}
+
+func TestPeerWithoutParentIsChildAgainAfterDrain(t *testing.T) {
+	table := newTestTable(1)
+	upstream, other, draining := addTestPeer(table, 2), addTestPeer(table, 3), addTestPeer(table, 4)
+	upstream.HandleDistance(Distance{OriginID: testOriginID, Cost: 10, Depth: 2})
+	draining.HandleDistance(Distance{OriginID: 4, Depth: 1, IsDraining: true})
+	other.HandleDistance(Distance{OriginID: testOriginID})
+	claimWithProof(upstream, testOriginID, 2)
+	table.Review()
+	require.Empty(t, takeUpdatedNames(other, queueClaims))
+
+	draining.Remove()
+	table.SetTime(reviewBurst)
+	table.Review()
+	require.Equal(t, []string{"x"}, takeUpdatedNames(other, queueClaims))
 }
