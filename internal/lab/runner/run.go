@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/relaymesh/relaymesh/internal/lab/history"
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
@@ -51,6 +52,7 @@ type run struct {
 	network          *network
 	relaySpawner     *spawner
 	relayEnvironment []string
+	subscribeLimiter *rate.Limiter
 	relays           []*relay // Indexed like the trace's; nil for those of other hosts.
 	cpuLoad          []*process
 	// appliers holds the relays' event loops, and clients all their other goroutines.
@@ -67,7 +69,7 @@ func RunTrace(ctx context.Context, workload *trace.Trace, options Options) error
 	if err := options.validateOptions(workload); err != nil {
 		return err
 	}
-	r := &run{options: options, progress: &progress{output: options.Progress, startTime: getTime()}}
+	r := &run{options: options, progress: &progress{output: options.Progress, startTime: getTime()}, subscribeLimiter: newSubscribeLimiter()}
 	r.plan = newPlan(workload, options.HostIndex, options.getHostCount(), options.SubscribeSample, options.Seed)
 	available, err := readAvailableCapacity()
 	if err != nil {

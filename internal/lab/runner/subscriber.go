@@ -4,9 +4,12 @@ package runner
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/lab/history"
@@ -14,7 +17,17 @@ import (
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 )
 
-const subscribersPerSession = 5000
+const (
+	subscribersPerSession = 5000
+	// subscribeRatePerCore, per second, takes about a fifth of a core. The publishers share the
+	// subscribers' scheduler, and miss their pings while opening subscriptions saturates it.
+	subscribeRatePerCore = 1500
+)
+
+// newSubscribeLimiter returns the limiter of all subscribers of a host. Its burst holds the automatic sample twice.
+func newSubscribeLimiter() *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(subscribeRatePerCore*runtime.NumCPU()), 2*automaticSubscriptions)
+}
 
 // audience is the subscribers of one subscribe event.
 type audience struct {
@@ -162,7 +175,8 @@ func (s *subscriberSession) serveSession(ctx context.Context, session *moqclient
 		s.idle = nil
 		s.mutex.Unlock()
 		s.addIdle(slices.DeleteFunc(idle, func(candidate subscriber) bool {
-			return s.relay.observer.followBroadcast(candidate.event.Broadcast) && s.openSubscription(session, candidate)
+			return s.relay.observer.followBroadcast(candidate.event.Broadcast) &&
+				s.relay.run.subscribeLimiter.Wait(ctx) == nil && s.openSubscription(session, candidate)
 		})...)
 		select {
 		case <-s.wake:
