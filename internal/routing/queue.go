@@ -35,8 +35,8 @@ const (
 	// smallBacklog is the number of lazy updates that the next heartbeat carries, outside a storm.
 	// A larger backlog waits, so that it does not compete with the storm that caused it.
 	smallBacklog = 256
-	// minNewsPerTick backups of starts leave even in a storm, so that a wrong tree delays ordinary starts by a tick at each hop.
-	minNewsPerTick = 32
+	// Up to ordinaryNewsCount backups of starts leave even in a storm, so that a wrong tree delays them by only a tick at each hop.
+	ordinaryNewsCount = 32
 	// stormChangeCount is the number of starts, ends and reroutes in one tick above which they are a storm.
 	stormChangeCount = 64
 	// backlogPerTick is the rate of a large backlog.
@@ -117,7 +117,9 @@ func (t *Table) releaseLazyQueues() {
 		} else {
 			releaseAfter(queueLazyCorrections, correctionQuietTicks)
 		}
-		p.releaseQueue(queueLazyNewsClaims, minNewsPerTick)
+		if p.queues[queueLazyNewsClaims].getLength() <= ordinaryNewsCount {
+			p.releaseQueue(queueLazyNewsClaims, ordinaryNewsCount)
+		}
 		releaseAfter(queueLazyNewsClaims, claimQuietTicks)
 		releaseAfter(queueLazyClaims, claimQuietTicks)
 	}
