@@ -86,6 +86,7 @@ type Controller struct {
 	sampler    sampler
 	probe      bottleneckProbe
 	redundancy *Redundancy
+	media      mediaWindow
 
 	window float64
 	// bandwidth is the path's estimated rate, at most optimisticBandwidth.
@@ -127,6 +128,7 @@ func NewController() *Controller {
 	now := monotime.Now()
 	controller := &Controller{
 		redundancy:        newRedundancy(),
+		media:             mediaWindow{limit: math.Inf(1)},
 		window:            initialWindow,
 		bandwidth:         optimisticBandwidth,
 		uncongestedRounds: slowStartRounds,
@@ -149,6 +151,16 @@ func (c *Controller) GetLostPacketCount() uint64 { return c.lostPacketCount.Load
 // GetRedundancy returns the connection's duplication state. It is safe for concurrent use.
 func (c *Controller) GetRedundancy() *Redundancy { return c.redundancy }
 
+// HandleUrgentWrite precedes a write of payloadBytes of announcements or control frames. It is safe for concurrent use.
+func (c *Controller) HandleUrgentWrite(payloadBytes int) {
+	byteCount := payloadBytes + payloadBytes/16 // With packet headers.
+	c.media.urgentBytes.Add(int64(byteCount))
+	c.redundancy.RequestDuplication(byteCount)
+}
+
+// HandleMediaWrite precedes a write of payloadBytes to any other stream. It is safe for concurrent use.
+func (c *Controller) HandleMediaWrite(payloadBytes int) { c.media.mediaBytes.Add(int64(payloadBytes)) }
+
 // SetRTTStatsProvider receives the connection's round-trip statistics.
 func (c *Controller) SetRTTStatsProvider(provider quiccongestion.RTTStatsProvider) {
 	c.roundTrips = provider
@@ -157,7 +169,7 @@ func (c *Controller) SetRTTStatsProvider(provider quiccongestion.RTTStatsProvide
 
 // CanSend reports whether the window has room.
 func (c *Controller) CanSend(bytesInFlight quiccongestion.ByteCount) bool {
-	return float64(bytesInFlight) < c.window
+	return float64(bytesInFlight) < c.window && c.media.canSend(float64(bytesInFlight))
 }
 
 // HasPacingBudget reports whether the pacer allows a packet at now.
@@ -175,7 +187,8 @@ func (c *Controller) OnPacketSent(now monotime.Time, bytesInFlight quiccongestio
 	}
 	c.largestSent = number
 	c.current.peakInFlight = max(c.current.peakInFlight, float64(bytesInFlight))
-	c.current.isWindowLimited = c.current.isWindowLimited || !c.CanSend(bytesInFlight)
+	c.current.isWindowLimited = c.current.isWindowLimited || float64(bytesInFlight) >= c.window
+	c.media.handlePacketSent(int64(size))
 	bytesPerSecond := max(c.bandwidth, pacingGain*c.window/c.roundTrips.SmoothedRTT().Seconds())
 	if c.probe.isArmed {
 		bytesPerSecond = max(bytesPerSecond, optimisticBandwidth)
@@ -195,6 +208,7 @@ func (c *Controller) OnCongestionEvent(number quiccongestion.PacketNumber, size,
 		c.lostBytes += float64(size)
 		c.lossyUntilBytes = c.getUnduplicatedBytes() + losslessBytes
 		c.redundancy.addCredit(int(size)) // Retransmissions are sent first.
+		c.media.urgentBytes.Add(int64(size))
 	}
 	if number <= c.recoveryPacket {
 		return
@@ -358,6 +372,7 @@ func (c *Controller) confirmBottleneck(now monotime.Time) {
 // raises and noise does not.
 func (c *Controller) finishRound(now monotime.Time) {
 	finished := c.current
+	c.media.finishRound(finished, c.baseRoundTrip, c.window)
 	isAfterRecovery := c.previous.lastPacket >= c.recoveryPacket
 	switch {
 	case !c.isWindowLimited() && !finished.isPacerLimited && !c.previous.isPacerLimited:

@@ -42,10 +42,9 @@ func newRedundancy() *Redundancy {
 	return &Redundancy{budget: rate.NewLimiter(duplicateBytesPerSecond, duplicateBudgetBytes)}
 }
 
-// RequestDuplication asks for the next payloadBytes of stream data to be sent
+// RequestDuplication asks for the next byteCount bytes of packets to be sent
 // twice. It has no effect unless the path qualifies and the budget covers all of it.
-func (r *Redundancy) RequestDuplication(payloadBytes int) {
-	byteCount := payloadBytes + payloadBytes/16 // Packet headers are duplicated too.
+func (r *Redundancy) RequestDuplication(byteCount int) {
 	// The budget is charged on any path, so that a table exhausts it in its first
 	// flight. To duplicate only its middle would gain nothing.
 	if r.budget.AllowN(time.Now(), byteCount) {

@@ -47,7 +47,7 @@ func (s *session) OpenSendStream(ctx context.Context) (transport.SendStream, err
 	if err != nil {
 		return nil, convertError(err)
 	}
-	return &sendStream{quicSendStream: stream, redundancy: s.controller.GetRedundancy()}, nil
+	return &sendStream{quicSendStream: stream, controller: s.controller}, nil
 }
 
 func (s *session) AcceptReceiveStream(ctx context.Context) (transport.ReceiveStream, error) {

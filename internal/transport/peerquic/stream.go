@@ -29,7 +29,7 @@ type quicReceiveStream interface {
 
 type sendStream struct {
 	quicSendStream
-	redundancy *congestion.Redundancy
+	controller *congestion.Controller
 	// isUrgent marks announcement and control streams. Their data is sent before
 	// all other data, and twice on a lossy path.
 	isUrgent atomic.Bool
@@ -37,7 +37,9 @@ type sendStream struct {
 
 func (s *sendStream) Write(data []byte) (int, error) {
 	if s.isUrgent.Load() {
-		s.redundancy.RequestDuplication(len(data))
+		s.controller.HandleUrgentWrite(len(data))
+	} else {
+		s.controller.HandleMediaWrite(len(data))
 	}
 	byteCount, err := s.quicSendStream.Write(data)
 	return byteCount, convertError(err)
@@ -73,7 +75,7 @@ func (s *session) wrapStream(stream *quic.Stream, err error) (transport.Stream, 
 	if err != nil {
 		return nil, convertError(err)
 	}
-	return &bidirectionalStream{sendStream{quicSendStream: stream, redundancy: s.controller.GetRedundancy()}, receiveStream{stream}}, nil
+	return &bidirectionalStream{sendStream{quicSendStream: stream, controller: s.controller}, receiveStream{stream}}, nil
 }
 
 // convertError turns errors with an application code into *transport.Error.
