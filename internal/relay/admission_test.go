@@ -1,0 +1,76 @@
+package relay
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startSubscriptions requests subscriptionCount subscriptions at once, and returns the count of admitted ones.
+func startSubscriptions(ctx context.Context, admission *admissionLimiter, subscriptionCount int, getName func(index int) int) *atomic.Int64 {
+	var admittedCount atomic.Int64
+	var forwardedNames sync.Map
+	for index := range subscriptionCount {
+		go admission.admitSubscription(ctx,
+			func() bool {
+				_, isForwarded := forwardedNames.Load(getName(index))
+				return isForwarded
+			},
+			func() {
+				forwardedNames.Store(getName(index), true)
+				admittedCount.Add(1)
+			})
+	}
+	synctest.Wait()
+	return &admittedCount
+}
+
+func getDistinctName(index int) int { return index }
+
+func TestAdmissionIsUnlimitedWithoutContention(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.EqualValues(t, 1000, startSubscriptions(t.Context(), newAdmissionLimiter(), 1000, getDistinctName).Load())
+	})
+}
+
+func TestAdmissionSlowsUnderContentionAndRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		admission := newAdmissionLimiter()
+		admission.reduceRate()
+		admittedCount := startSubscriptions(t.Context(), admission, 10_000, getDistinctName)
+		time.Sleep(time.Second)
+		require.InDelta(t, admissionBurst+minAdmissionRate, admittedCount.Load(), 1)
+		for range 8 {
+			admission.increaseRate()
+			time.Sleep(250 * time.Millisecond)
+		}
+		require.EqualValues(t, 10_000, admittedCount.Load())
+	})
+}
+
+func TestAdmissionChargesOncePerBroadcast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		admission := newAdmissionLimiter()
+		admission.reduceRate()
+		admittedCount := startSubscriptions(t.Context(), admission, 10_000, func(index int) int { return index % (admissionBurst + minAdmissionRate) })
+		time.Sleep(1100 * time.Millisecond)
+		require.EqualValues(t, 10_000, admittedCount.Load())
+	})
+}
+
+func TestAdmissionDoesNotDelayClosedSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		admission := newAdmissionLimiter()
+		admission.reduceRate()
+		ctx, cancel := context.WithCancel(t.Context())
+		admittedCount := startSubscriptions(ctx, admission, 1000, getDistinctName)
+		cancel()
+		synctest.Wait()
+		require.EqualValues(t, 1000, admittedCount.Load())
+	})
+}
