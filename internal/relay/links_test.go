@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,9 +65,10 @@ func TestSimultaneousDialsLeaveOneLink(t *testing.T) {
 func TestFullMeshOfMutualDialsConverges(t *testing.T) {
 	t.Parallel()
 	relays := versionMixes["alternating"].startRelays(t, "a", "b", "c", "d", "e", "f")
+	publishers, nameCount := map[*testRelay]*testClient{}, 0
 	for index, r := range relays {
 		r.dialPeers(slices.Delete(slices.Clone(relays), index, index+1)...)
-		r.publishNames("origin", r.settings.Name)
+		publishers[r] = r.publishNames("origin", r.settings.Name)
 	}
 	for _, r := range relays {
 		for _, other := range relays {
@@ -75,7 +77,14 @@ func TestFullMeshOfMutualDialsConverges(t *testing.T) {
 			}
 			waitUntil(t, "the route is direct", func() bool {
 				selected := r.getRoute(other.settings.Name).Selected
-				return selected != nil && len(selected.Chain) == 1
+				if selected != nil && len(selected.Chain) == 1 {
+					return true
+				}
+				// A lone heartbeat is acknowledged 25 ms late, so after a slow handshake
+				// only traffic shows that the direct link is the fastest path.
+				nameCount++
+				assert.NoError(t, publishers[r].Publish(nil, fmt.Sprint(nameCount, strings.Repeat("x", 200))))
+				return false
 			})
 		}
 	}
@@ -141,7 +150,7 @@ func TestLinkThatResumesIsNotReplaced(t *testing.T) {
 		a.setCut(b, true)
 		b.setCut(a, true)
 		observer.waitForEvents("x", active, ended)
-		assert.Equal(t, admin.PeerSuspended, a.getPeer("b").State)
+		a.waitForPeerState("b", admin.PeerSuspended) // The lease at b runs during a stall of the process, and the link timeout does not.
 		a.setCut(b, false)
 		b.setCut(a, false)
 		observer.waitForEvents("x", active, ended, active)
@@ -200,7 +209,7 @@ func TestDrainMovesSubscriptionsBeforeClosing(t *testing.T) {
 		relays := mix.startRelays(t, "a", "b", "d", "c", "e")
 		a, b, d, c, e := relays[0], relays[1], relays[2], relays[3], relays[4]
 		linkPath(t, a, b, d)
-		linkPath(t, a, c, e, d)
+		linkPath(t, a, c, e)
 		observer := d.observeAll()
 		a.publishNames("origin", "x")
 		localPublisher := b.publishNames("local", "local")
@@ -211,6 +220,7 @@ func TestDrainMovesSubscriptionsBeforeClosing(t *testing.T) {
 				return selected != nil && selected.Peer == nextHop
 			})
 		}
+		linkPath(t, e, d) // Last, so that the routes do not depend on measured round trips.
 		receiver := d.subscribeVideo("x")
 		receiver.waitForFrames("origin")
 
