@@ -87,12 +87,18 @@ A window of unanswered subscriptions per link was not built: it keeps the bottle
 | --- | --- | --- | --- |
 | dd298ee: changes 1 to 3 | 24 | 0.5 | Passed, with 4,416 stalled subscribe events. 78 to 85 relay cores, and 38 to 42 of the lab. |
 | 90c2253: changes 1 to 7 | 24 | 1 | Collapsed: restarts from 10 s into the preload, first in the busiest region; 98 million in 90 s. Not profiled. |
+| 9ef66d5: all changes | 48 | 1 | Passed at the default frame interval: 2,000,000 subscriptions on 600 sessions, no restart, no lost or duplicated frame. Clock error 6.2 ms. |
 
-The second run was expected to pass, at about 150 of the 192 cores, because E had. The models have shorter paths, no tunnels
-between hosts, and no host with more than its share of gateways. Which of these mattered is not known.
+In the last run the p99 of the storm's ends was 467 ms, and of the turnover's starts 672 ms. RSS reached 183 MiB at the median and 1,142 MiB at most.
+Frames were not smooth: 79,127 of the 713,925 subscribe events stalled, and the longest gap was 18.9 s.
+
+That run used up to 115 relay cores and 71 of the lab, besides the tunnels, which 24 hosts with 192 cores cannot supply. The estimate for
+them had been 150, from the models, which have shorter paths and no tunnels.
 
 ## Not solved
 
+- The stalls on 48 hosts were not traced. The busiest gateway used 0.80 of its one processor on average, twice as much as in Hub, so it probably
+  saturates when groups begin together. `GOMAXPROCS=2` for gateways alone is untested. So is the share of the media window in the stalls.
 - D collapsed in every run, none of which had change 8. A at a frame every 300 ms collapsed after 11.5 s without change 8 and after 20 s with it.
   So the requirement holds at saturation, but not far beyond it.
 - Admission continues at 100 broadcasts per second while leases expire, so restarts can still feed themselves. A lower rate while proofs are late is untested.
