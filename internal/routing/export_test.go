@@ -115,3 +115,27 @@ func TestPeerWithoutParentIsChildAgainAfterDrain(t *testing.T) {
 	table.Review()
 	require.Equal(t, []string{"x"}, takeUpdatedNames(other, queueClaims))
 }
+
+func TestTombstonesStopGrowingInEndlessStorm(t *testing.T) {
+	const changesPerTick = 4 * stormChangeCount
+	table := newTestTable(1)
+	upstream, other := addTestPeer(table, 2), addTestPeer(table, 3)
+	upstream.HandleDistance(Distance{OriginID: testOriginID, Cost: 10, Depth: 2})
+	other.HandleDistance(Distance{OriginID: testOriginID, Cost: 20, Depth: 2})
+	nameCount := 0
+	countRecordsAfter := func(duration time.Duration) int {
+		for range duration / TickInterval {
+			path := Path{chain: claimWithProof(upstream, testOriginID, 2)}
+			for range changesPerTick {
+				nameCount++
+				index := table.Insert(fmt.Append(nil, nameCount), table.getClockID(table.now))
+				upstream.HandleClaim(index, path, false)
+				upstream.HandleEnd(index)
+			}
+			advanceTick(table)
+			takeUpdatedNames(other, ScopeAll)
+		}
+		return table.GetStatistics().RecordCount
+	}
+	require.InEpsilon(t, countRecordsAfter(12*time.Minute), countRecordsAfter(6*time.Minute), 0.05)
+}

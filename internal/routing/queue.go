@@ -41,6 +41,10 @@ const (
 	stormChangeCount = 64
 	// backlogPerTick is the rate of a large backlog.
 	backlogPerTick = 1024
+	// overloadBacklogCount replaces it after a wait that overload has prolonged. All links together would otherwise send another storm.
+	overloadBacklogCount = 64
+	// Each release takes at least this fraction of a backlog, so that no rate of churn makes it grow without limit.
+	backlogDivisor = 64
 	// A backlog is released after this many ticks without a storm, or after maxWaitTicks.
 	smallBacklogQuietTicks = 2
 	correctionQuietTicks   = 3
@@ -105,24 +109,33 @@ func (t *Table) releaseLazyQueues() {
 			continue
 		}
 		p.spareCredit, p.distanceFrameCount = min(p.spareCredit+spareCreditPerTick, maxSpareCredit), 0
-		releaseAfter := func(queue, quietTickCount int) {
-			q := &p.queues[queue]
-			if q.waitedTicks++; q.getLength() <= smallBacklog && t.quietTickCount >= smallBacklogQuietTicks || t.quietTickCount >= quietTickCount || q.waitedTicks >= maxWaitTicks {
-				q.waitedTicks = 0
-				p.releaseQueue(queue, backlogPerTick)
-			}
-		}
 		if p.config.UsesIndexes { // A set of indexes is too small to be worth a wait.
 			p.releaseQueue(queueLazyCorrections, math.MaxInt)
 		} else {
-			releaseAfter(queueLazyCorrections, correctionQuietTicks)
+			p.releaseBacklog(queueLazyCorrections, correctionQuietTicks)
 		}
 		if p.queues[queueLazyNewsClaims].getLength() <= ordinaryNewsCount {
 			p.releaseQueue(queueLazyNewsClaims, ordinaryNewsCount)
 		}
-		releaseAfter(queueLazyNewsClaims, claimQuietTicks)
-		releaseAfter(queueLazyClaims, claimQuietTicks)
+		p.releaseBacklog(queueLazyNewsClaims, claimQuietTicks)
+		p.releaseBacklog(queueLazyClaims, claimQuietTicks)
 	}
+}
+
+// releaseBacklog releases part of a lazy queue after quietTickCount ticks without a storm, or after maxWaitTicks.
+func (p *Peer) releaseBacklog(queue, quietTickCount int) {
+	t, q := p.table, &p.queues[queue]
+	q.waitedTicks++
+	maxCount := backlogPerTick
+	switch {
+	case t.quietTickCount >= quietTickCount, q.getLength() <= smallBacklog && t.quietTickCount >= smallBacklogQuietTicks:
+	case q.waitedTicks < maxWaitTicks:
+		return
+	case t.IsShortOfCPU():
+		maxCount = overloadBacklogCount
+	}
+	q.waitedTicks = 0
+	p.releaseQueue(queue, max(maxCount, q.getLength()/backlogDivisor))
 }
 
 func (p *Peer) releaseQueue(queue, maxCount int) {
