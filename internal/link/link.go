@@ -133,7 +133,7 @@ func (l *Link) AppendOutput(control, announce []byte, announceLimit int) (extend
 	if start := len(announce); announceLimit > 0 {
 		credit := l.window.getCredit(l.producedOffset)
 		if l.table.AreProofsLate() {
-			credit = overloadWindowBytes - l.window.getUnconfirmedBytes(l.producedOffset)
+			credit = minWindowBytes - l.window.getUnconfirmedBytes(l.producedOffset)
 		}
 		if l.scope = routing.ScopeAll; credit <= 0 {
 			l.scope, credit = l.peer.GetRepairScope(), repairWindowBytes-l.window.getUnconfirmedBytes(l.producedOffset)

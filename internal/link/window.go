@@ -7,14 +7,12 @@ const (
 	// which lets a storm of starts cross a long link at once.
 	initialWindowBytes    = 64 << 10
 	initialBytesPerSecond = 4 << 20
-	// minWindowDivisor and minWindowBytes both bound the window from below.
+	// minWindowDivisor and minWindowBytes both bound the window from below. The latter is the window while proofs are late.
 	minWindowDivisor = 8
 	minWindowBytes   = 32 << 10
 	// repairWindowBytes is the least window during a reroute, which has to finish within the lease.
 	repairWindowBytes = 256 << 10
-	// overloadWindowBytes is the window for starts and backups while proofs are late.
-	overloadWindowBytes = 4 << 10
-	maxWindowBytes      = 16 << 20
+	maxWindowBytes    = 16 << 20
 	// confirmationBytes is the announce input after which the receiver reports it without waiting for a heartbeat.
 	confirmationBytes = minWindowBytes / 2
 	// targetDelay is the queueing at the peer above which the window shrinks.
