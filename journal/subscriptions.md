@@ -99,9 +99,9 @@ them had been 150, from the models, which have shorter paths and no tunnels.
 
 - The stalls on 48 hosts were not traced. The busiest gateway used 0.80 of its one processor on average, twice as much as in Hub, so it probably
   saturates when groups begin together. `GOMAXPROCS=2` for gateways alone is untested. So is the share of the media window in the stalls.
-- D collapsed in every run, none of which had change 8. A at a frame every 300 ms collapsed after 11.5 s without change 8 and after 20 s with it.
+- D collapsed in every run without change 8, and passed its one run with it, with 35,944 stalled. A at a frame every 300 ms collapsed after 11.5 s without change 8 and after 20 s with it.
   So the requirement holds at saturation, but not far beyond it.
-- Admission continues at 100 broadcasts per second while leases expire, so restarts can still feed themselves. A lower rate while proofs are late is untested.
+- Admission continues at 100 broadcasts per second while leases expire, so restarts can still feed themselves. 5 per second while proofs are late showed no gain: its one run of D failed, with 129,030 restarts.
 - A relay holds two goroutines per track and one per subscriber. `SetReceiveFinalSizeCallback` of the QUIC libraries could replace those that only wait for the end of a stream.
 
 ## Stream credit on peer links

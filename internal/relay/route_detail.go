@@ -54,7 +54,7 @@ func (r *Relay) addClaimLocked(detail *admin.RouteDetail, publication routing.Pu
 	if state.ProvenAt != routing.Never {
 		claim.ProofAge = new(now - state.ProvenAt)
 	}
-	reason := "not shorter than the selected route"
+	reason := "a working route is kept"
 	switch {
 	case state.Refusal != routing.RefusalNone:
 		detail.Refused = append(detail.Refused, admin.UnselectedClaim{Claim: claim, Reason: state.Refusal.String()})

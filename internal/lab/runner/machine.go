@@ -48,7 +48,7 @@ const (
 	labBytes             = 100 << 20
 	relayBytes           = 16 << 20 // An idle relay and its clients.
 	bytesPerRelayAndName = 400      // A table entry, and the packets and history that carry it.
-	subscriptionBytes    = 24 << 10 // At the relay and in the lab.
+	subscriptionBytes    = 64 << 10 // At the relay and in the lab.
 	relaysPerCore        = 100      // Heartbeats alone would saturate a core with many more.
 	threadsPerRelay      = 8        // Including the one that waits for it.
 	descriptorsPerRelay  = 6
