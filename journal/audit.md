@@ -1,9 +1,106 @@
 # Independent audits
 
-The lab's checker and the simulation share their authors' reading of the promises. Each of two audits used a trace
-generator and checker of its own, written from the public formats without reading `internal/lab/check` or `internal/sim`.
-They are model-written and are not in the repository. The second audit read the changes to `internal/sim` after its
-checker was written.
+The lab's checker and the simulation share their authors' reading of the promises. The audits used trace generators and
+checkers written from the public formats, without reading `internal/lab/check` or `internal/sim` first. They are
+model-written and are not in the repository. The third audit extended the tools of the second.
+
+## Third audit: commit 0aa721c
+
+### Workload
+
+62 runs of 44 s, 17 of them on four hosts: the [second audit's profiles](#second-audit-hundreds-of-relays-storms-and-overload)
+with new seeds, every trace that had failed, and a new profile. They had 127 kills, 566 drains, 166 pauses and 379 cuts.
+The hosts were not the second audit's, so compare commits only within one section.
+
+The new profile has 18,000 subscriptions on 40 relays, or 32,000 on 120, with bursts of 600 during reroutes and drains. In its
+9 runs the busiest relay had 2,506 to 5,558 tracks. No counter shows whether admission or the media window acted.
+
+### Results
+
+Counts are per name and relay, of 146 million starts and 57 million ends. `lab check` failed 7 runs, all for late starts.
+
+| Promise or measure | Result |
+| --- | --- |
+| 1: stale after a departure, or while unreachable | 0; 0. The longest end took 4.999 s. |
+| 1: reappearance of a publication | 0 |
+| 1, under conditions: reappearance of a name | 142, up to 1.9 s after the departure |
+| 1, under conditions: overdue ends after a pause | 73,399, up to 0.80 s; one start preceded them by 18 ms |
+| 1, under conditions: one-way cut; silent leave | 7,121; 5,144 |
+| 1: shown by a relay that rejoined a side that lost the publisher less than 5 s ago | 9,546 |
+| 1: stale in `Watch` while the client's own relay failed | 1, after 5.37 s |
+| 2: late, with no silent failure | 1,346 in 1 run, up to 3.98 s |
+| 2: late, near a silent failure | 325,023 in 6 runs, up to 5.77 s |
+| 3: more restarts than changes | 0 of 8.6 million |
+| Goal: restarts while a route existed | 63,507 in 6 runs |
+| 4: bad chains; v2 links at v1 relays, polled | 0 of 4.1 million; 0 of 39,790 |
+| Starts and ends that do not alternate | 0 |
+| Frames corrupt, mixed, out of order, or repeated without a restart | 0 of 2.8 million |
+| Gaps in frames: with no end nearby; in the last second of a run | 0; 1 |
+| The lab's subscribers in the new profile | 6.4 million frames, none repeated. All 12,201 lost ones were at a restart or an exit of the subscriber's relay. |
+
+The nine small traces had no restart and no lost or repeated frame. The second audit's three traces with wrong frames or a
+start before overdue ends were clean. Its trace with the build `baseline` passed, with a start after 2.98 s and 15 restarts while a route existed.
+
+### Misses
+
+None was fixed in 0aa721c.
+
+| Finding | Condition |
+| --- | --- |
+| **Three gateways pause 49 ms after a storm begins**, at 296 relays. Every run fails (next table). Hosts were 76 to 98% busy in the one run that measured it. Probably the relays count as short of CPU time, which doubles the link timeout, and 25,000 routes cannot move in the rest of the lease. | CPU time. One run also exceeded the 5.75 s that the condition on detection allows. |
+| **Gateways drain in a storm.** With no busy process the longest start took 1.95 s. With 8 per host 1,125 names restarted while a route existed. With 16, 1,346 starts took up to 3.98 s. Frames paused for up to 1.1 s with both. | CPU time |
+| 200 relays, dense faults: 25 starts at one relay took up to 3.33 s, after a gateway paused. | Detection of a failure |
+| **A takeover reached the older publication's origin, but not the subscriber's relay.** That relay showed the older one, and had no frame for 5.66 s. An origin serves only the publication that it shows. | None at the time |
+| A drain among relays with up to 3,231 tracks paused frames for up to 0.86 s, in 1 of 4 runs. Writes probably wait behind the new subscriptions in the executor. | None at the time |
+| With the build `baseline` as v1, drains paused one subscriber for 3.05 s. Not analysed. | None at the time |
+| After a cut of 4 s, 49 frames of up to 4.3 s ago followed a new start. None was repeated. They began within a group, so they were probably the old subscription's backlog. | Not established |
+| A client failed over to a relay behind a paused peer, and got 8 frames again across a restart. | A relay that lags unawares |
+
+| The paused gateways | Late starts | Longest, s | Restarts while a route existed |
+| --- | --- | --- | --- |
+| 0aa721c | 83,087; 117,316; 54,119; 5,042; 65,434 | 5.77; 5.11; 4.93; 4.79; 5.25 | 2,158; 36,556; 1,394; 0; 22,259 |
+| 0aa721c with `overloadBacklogCount` of 1,024 | 137,840 | 5.81 | 4,629 |
+| f8d4545 | 20,336; 80,682; 31,193 | 4.32; 5.89; 4.64 | 0; 57,505; 1,260 |
+| 1832619 | 89,812 | 4.92 | 109,215 |
+
+The ranges overlap, so these runs show no difference between the commits.
+
+### The checker can fail
+
+| Input | Reported |
+| --- | --- |
+| 24 real relays without the rule `proof` | 446 reappearances, 670 stale after a departure, 2,902 stale while unreachable |
+| Without `publisher-timeout` | 21,534 missing |
+| Without `grace` | 4,666 restarts while a route existed |
+| The same trace with every rule | None of these |
+| A passing record, edited: a double start, flapping, a false end; a dropped or old group; a duplicated, swapped or corrupt frame; a stall | Each one |
+
+The checks of promise 4 were not shown to fail. The checker does not cover the eviction of slow subscribers, tokens or limits.
+
+### Changed tests
+
+Every change to an existing test or to the lab from 1832619 to 0aa721c was read. No scenario, seed or limit of `lab check` changed.
+
+| Change | Verdict |
+| --- | --- |
+| Time 0 waits for each preloaded subscriber's first frame | Stricter for faults, which now meet every subscriber. Weaker for stalls, which count from time 0: a slow first frame is no longer one. |
+| The lab limits its rate of subscriptions, and collects less often | An easier load above 5,000 subscriptions per host, also after a restart |
+| `TestFullMeshOfMutualDialsConverges` sends traffic while it waits | Weaker. An idle link whose handshake was slow can keep a route one hop too long. |
+| `TestPingIgnoresPacketsThatWaitedSinceBeforeTheCall` avoids a recent retransmission | Weaker. `Ping` promises 200 ms less, which equals the margin of promise 1. |
+| A closed WebTransport tab need not be a clean end; a reloaded page must be | Weaker for the tab: any end within 60 s passes. The reload is new. |
+| `TestLinkThatResumesIsNotReplaced` waits for the suspension | It no longer orders the suspension before the end, which is not its subject. |
+| `TestDrainMovesSubscriptionsBeforeClosing` adds the long route last | Stricter: it now checks the last two groups too. |
+| `ghost.jsonl` has links of 300 ms, not 150 | The mutant fails more reliably, and the real build must still pass. |
+| `backup_test.go` names the scope by its queue | The same value |
+
+### Code
+
+A reading of f8d4545..0aa721c found no leak, duplication or dead code. A session's own groups share the 64 pending headers
+with its subscriptions, so they also wait while admission holds 64 of those.
+
+`coalesceStreamCredit` matches the pinned library. The callback runs only under the map's mutex and only for an accepted
+stream, so replacing it before the first is no race. The maps are rebuilt only when 0-RTT is rejected, which peers do not use.
+Each frame carries the absolute limit, so the peer's credit lags by at most 255 of 131,072 streams.
 
 ## Second audit: hundreds of relays, storms and overload
 
@@ -206,10 +303,10 @@ at the client and no log line or counter at the relay. It now gives all three.
 
 ## Not checked
 
-By either audit: more than 296 relays, routes near the hop limit in a large mesh, runs longer than 50 s, frames at video
+By any audit: more than 296 relays, routes near the hop limit in a large mesh, runs longer than 50 s, frames at video
 rates, the loss of a whole host, wrong clocks, external relays, browsers, WebSocket, the systemd steps, and the bytes on
 peer links. The first covered only 24 relays and small storms, and the second did not run the test suite as a newcomer.
 
-The lab's histories have no publication IDs, so promise 1 was judged per publication only for the second audit's own clients.
+The lab's histories have no publication IDs, so promise 1 was judged per publication only for the later audits' own clients.
 Any fault in the mesh counted as a route change, and any silent one as grounds for the condition on detection, so those two
-checks are weak while faults are dense. Each trace ran once or twice per commit, and results under overload vary widely.
+checks are weak while faults are dense. Most traces ran once per commit, and results under overload vary widely.
