@@ -44,3 +44,9 @@ QUIC's initial stream limit is chosen before the ALPN is known, and quic-go cann
 a raw QUIC subscriber needs are therefore granted to every connection. One packet with a high stream ID allocates all the
 lower streams, and webtransport-go starts a goroutine for each. A connection without a session is closed after 10 s, but
 nothing limits the number of such connections. A fix needs an adjustable limit in quic-go, or a second port.
+
+## Stream credit in a burst
+
+`TestStreamCreditIsReturned` failed in about 1% of runs with a local INTERNAL_ERROR. quic-go v0.66.0 queued one MAX_STREAMS frame per completed
+stream, and closed the connection at 16,384 queued frames, so a session that completed half of its stream limit at once could be lost. v0.67.0 keeps only the
+latest frame: 0 failures in 1,440 runs, against 7 in at most 720. [The peer library](subscriptions.md#stream-credit-on-peer-links) had the same defect.

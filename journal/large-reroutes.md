@@ -51,6 +51,40 @@ The variants ran on two different groups of hosts, so the frame limit is not sho
 no path, which makes it every peer's child; that flood is why feasibility lost at first. Applied to all failures, the last variant had 3 late starts in 300,000
 simulated schedules, so it applies only while a relay drains.
 
+## Starts during a reroute
+
+`upgrade` still had a few late starts on 24 hosts. In the simulation, with 600 relays, 900 names and no limit on CPU time, the batch at 45 s converged in
+0.75 s, so the trees were not the cause. On 12 hosts that batch moves about 8 million routes in 2.4 GB of v1 messages, which is near one replacement per route.
+Its busiest relays had 40,000 urgent updates queued and sent 700 a tick. They were in the 4 KiB window for late proofs, for three wrong reasons:
+
+- A chain that a reroute had just reached, and that had no proof yet, counted as late.
+- So did any long chain, whose proofs wait 125 ms a hop on average: 12 hops exceed 2 s on an idle mesh.
+- Corrections of new publications were in that window too, although they hold back the proofs.
+
+All three are fixed, and backups of ordinary starts no longer wait behind those of a reroute. These were measured only together:
+
+| Workload | Before | After |
+| --- | --- | --- |
+| That batch 2 s after the preload, when all 40,000 publications count as new; 12 hosts | 51 late starts; none; 99,677 | 83,528; none; none |
+| The batches at 37 and 45 s; 24 hosts | See above | Two runs passed; longest start 1.6 and 1.1 s |
+
+The first row shows no gain: a start there waits behind 40,000 corrections of equal priority, on a saturated host.
+
+| Change | Workload | Before | After |
+| --- | --- | --- | --- |
+| Always release 32 backups of starts a tick. Not kept: only a backlog of up to 32 is released. | 800 relays on 32 cores; p99 of 5,000 starts in ms, alternating | 4,081; 2,611; 2,258 | 6,631; 3,845; 3,427 |
+| A backlog that overload has held for 3 s releases 64 updates, not 1,024. All links together had sent 12 million, more than the storm. | 684 relays on 26 cores; the same | 2,631; 4,035 | 2,412; 3,166 |
+| The window for late proofs is 20,000 bytes, not 4 KiB, which only a heartbeat reopens | The same | 2,412; 3,166 | 2,230; 2,647 |
+| The same at 32 KiB, the least ordinary window. Kept. | 768 relays on 26 cores; restarts | 121,074; 0 | 38,481; 356 |
+| | Late starts in those runs | 924,099; 423,238 | 548,341; 237,581 |
+
+Reading that code showed a leak. During an endless storm a link released 1,024 backups in 3 s, and each queued one kept its record from being
+freed. Above about 340 starts a second the tombstones grew without limit. A release now takes at least 1/64 of the backlog.
+
+A resumed relay's last 19 ends once arrived 600 ms after the other 40,000. A QUIC write returns while the library still buffers its last
+packet, and the peers' input then took the CPU. That input now waits 50 ms longer. The first guess, a round-trip sample inflated by the pause,
+was wrong: such a sample delayed one relay by about 100 ms.
+
 ## What did not work
 
 - A lower priority for bulk input, by waiting on a pipe for the scheduler's next network poll after each 16 KiB. On four hosts it cut
