@@ -30,7 +30,7 @@ One row per run of `go run ./bench growth`. "Ends" and "Starts" are a storm's p9
 | | 1000x40000 | 50% | | | | | | No preload in 90 s |
 | | 1000x40000 | 0% | 13,590 | 1,398 | 6,199 | 28.6 + 4.0 | 35.5 | 1,154,088 restarts, 12.3 million missing, 27,190 stale, 38 invalid |
 
-The runs at 0fadb8e are in [docs/growth.csv](../docs/growth.csv). Its rows `600x40000` are the `production` runs of the next section, which is the same
+[docs/growth.csv](../docs/growth.csv) has the runs at 0aa721c. Those at 0fadb8e are in its history, and its rows `600x40000` then were the runs of the next section, which is the same
 trace. 800 relays failed there at 50% v1, after passing at 337259f; with one run each, that shows the edge and not a regression.
 
 The bound on one machine is steady CPU time. A relay takes 0.028 to 0.04 cores at 40,000 names, so 1,000 of them and the lab use all 32 before any storm,
@@ -104,6 +104,7 @@ in the 6 s before. The figures are means over the 3,142 directed links. An end c
 | dd9efb6 | 0% | 31,776 | 43,681 | 2.4 |
 | 337259f | 0% | 33,377 | 42,521 | 1.8; the median link 0.9 |
 | 0fadb8e | 0% | 32,634 | 40,392 | 1.6 |
+| 0aa721c | 0% | 31,748 | 40,226 | 1.7 |
 
 The target of 2 bytes is met per directed link. Per end that crosses a link it is about twice that, and missed.
 At 337259f the median v2 link carried the storm in 23 messages, but a tenth of the links took 673 to 7,025, and they decide the mean. The cause was not analysed.

@@ -139,3 +139,19 @@ With `--cpu-load 50`, not 16, three runs of three had no restart but 9,030 to 25
 
 Neither was profiled. The guess is that subscriptions, which all arrive with the cold table, delay proofs at the gateways, and that each restart
 then repeats them. Announcements precede media on the wire, but not on the CPU, and nothing paces a relay's new upstream subscriptions.
+
+## At 0aa721c
+
+[subscriptions.md](subscriptions.md) has the work that made all subscriptions pass, and the docs have the medians. Storm ends and turnover starts, p99 in ms:
+
+| Run | Hosts | Results |
+| --- | --- | --- |
+| `production`, all v2 | 24 | 281 and 356; 210 and 335; 222 and 315 |
+| `production`, 50% v1 | 24 | 254 and 424; 246 and 485; 234 and 334 |
+| `upgrade` | 24 | Both passed. The longest start took 1.4 and 2.3 s. One frame was lost in the second, by a disturbed subscriber. |
+| `peak-relays-paused` | 12 | 795 `stale`; passed; 4 `stale`. The late ends that were read took 1.02 to 1.32 s after the resume. |
+| `upgrade` with `baseline` as v1 | 24 | No result: the hosts were released before its check had finished. |
+
+On 12 hosts the reroute around the paused relays keeps a host saturated until they resume, and a resumed relay then gets a sixth of a core. Only 5,000 of its
+40,000 ends are real, but it cannot know which before it has read its peers. Reading them first, and ending the rest only if no proof follows, was
+considered and not built: it would delay ends that are already overdue.

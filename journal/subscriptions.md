@@ -98,7 +98,7 @@ them had been 150, from the models, which have shorter paths and no tunnels.
 ## Not solved
 
 - The stalls on 48 hosts were not traced. The busiest gateway used 0.80 of its one processor on average, twice as much as in Hub, so it probably
-  saturates when groups begin together. `GOMAXPROCS=2` for gateways alone is untested. So is the share of the media window in the stalls.
+  saturates when groups begin together. With `GOMAXPROCS=4` for all relays, 0aa721c had 2,449 stalled and no gap in a storm, for 35% more CPU time.
 - D collapsed in every run without change 8, and passed its one run with it, with 35,944 stalled. A at a frame every 300 ms collapsed after 11.5 s without change 8 and after 20 s with it.
   So the requirement holds at saturation, but not far beyond it.
 - Admission continues at 100 broadcasts per second while leases expire, so restarts can still feed themselves. 5 per second while proofs are late showed no gain: its one run of D failed, with 129,030 restarts.
