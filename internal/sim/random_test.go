@@ -123,7 +123,7 @@ func TestRandomSchedules(t *testing.T) {
 }
 
 func TestBulkReroutes(t *testing.T) {
-	const count = 30
+	const count = 60
 	assert.Empty(t, runBatch(generateBulkReroute, count, count).failingSeeds)
 }
 
