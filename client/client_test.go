@@ -101,6 +101,37 @@ func TestSubscribeFollowsReconnectionsAndRestarts(t *testing.T) {
 	})
 }
 
+func TestFramesOfAnEndedSubscriptionFollowAStartOnlyIfTheirPublisherLeft(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		endHops  []uint64
+		nextID   uint64
+		expected []Frame
+	}{
+		"route returns":  {nextID: firstID},
+		"takeover":       {nextID: secondID},
+		"publisher left": {endHops: []uint64{firstID}, nextID: secondID, expected: []Frame{{firstID, 9, 0, []byte("after the start")}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+				frames := relay.startSubscribe("a")
+				announcements := relay.acceptAnnounceStream("a")
+				relay.send(announcements, encodeActive("", firstID))
+				_, request := relay.serveGroup(7, "before the end")
+				relay.send(announcements, encodeEnded("", testCase.endHops...))
+				relay.sendGroup(request, 8, "after the end")
+				require.Len(t, frames.takeItems(), 2)
+
+				relay.send(announcements, encodeActive("", testCase.nextID))
+				relay.sendGroup(request, 9, "after the start")
+				assert.Equal(t, testCase.expected, frames.takeItems())
+				_, request = relay.serveGroup(12, "newest")
+				assert.Zero(t, request.Options.StartGroup)
+				assert.Equal(t, []Frame{{testCase.nextID, 12, 0, []byte("newest")}}, frames.takeItems())
+			})
+		})
+	}
+}
+
 func TestSubscribeSharesACoveringWatchAndReportsRefusals(t *testing.T) {
 	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
 		relay.startWatch("live")

@@ -92,6 +92,11 @@ func (r *scriptedRelay) acceptAnnounceStream(expectedPrefix string) transport.St
 func (r *scriptedRelay) serveGroup(sequence uint64, payloads ...string) (transport.Stream, v1.Subscribe) {
 	stream, request := acceptRequest(r, v1.StreamSubscribe, v1.ParseSubscribe)
 	r.send(stream, v1.AppendSubscribeOK(nil, v1.Options{}))
+	r.sendGroup(request, sequence, payloads...)
+	return stream, request
+}
+
+func (r *scriptedRelay) sendGroup(request v1.Subscribe, sequence uint64, payloads ...string) {
 	groupStream, err := r.session.OpenSendStream(r.t.Context())
 	require.NoError(r.t, err)
 	data := v1.AppendGroup([]byte{v1.StreamGroup}, v1.Group{SubscribeID: request.ID, Sequence: sequence})
@@ -99,7 +104,6 @@ func (r *scriptedRelay) serveGroup(sequence uint64, payloads ...string) (transpo
 		data = v1.AppendFrame(data, []byte(payload))
 	}
 	r.send(groupStream, data)
-	return stream, request
 }
 
 // send writes messages and waits until the client has handled them.

@@ -41,9 +41,9 @@ func (c *Client) Subscribe(ctx context.Context, name, trackName string, handleFr
 	filter := &repeatFilter{handleFrame: handleFrame}
 	for {
 		c.mutex.Lock()
-		change := followed.change
+		change, startContext := followed.change, followed.startContext
 		c.mutex.Unlock()
-		err := c.receivePublication(ctx, name, trackName, filter)
+		err := c.receivePublication(ctx, startContext, name, trackName, filter)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
@@ -64,17 +64,23 @@ func (c *Client) Subscribe(ctx context.Context, name, trackName string, handleFr
 }
 
 // receivePublication returns when one subscription has ended and its last frame was handled.
-func (c *Client) receivePublication(ctx context.Context, name, trackName string, filter *repeatFilter) error {
+// It passes no frame after startContext is done.
+func (c *Client) receivePublication(ctx, startContext context.Context, name, trackName string, filter *repeatFilter) error {
 	result := make(chan error, 1)
 	filter.resumePosition = filter.newestPosition
 	subscription, err := c.receiver.Subscribe(name, trackName, forward.Handler{
-		OnFrame: filter.passFrame,
-		OnEnd:   func(err error) { result <- err },
+		OnFrame: func(frame forward.Frame) {
+			if startContext.Err() == nil {
+				filter.passFrame(frame)
+			}
+		},
+		OnEnd: func(err error) { result <- err },
 	})
 	if err != nil {
 		return err
 	}
 	defer context.AfterFunc(ctx, subscription.Close)()
+	defer context.AfterFunc(startContext, subscription.Close)()
 	return <-result
 }
 
@@ -106,6 +112,15 @@ type followedName struct {
 	view           *view
 	referenceCount int
 	change         chan struct{} // Closed and replaced when the view's entry for the name changes.
+	// startContext is cancelled and replaced at a start, which ends the teardown of earlier subscriptions.
+	startContext context.Context
+	cancelStart  context.CancelFunc
+	// hasPublisherLeft describes the latest end. The last frames of such a publication may follow the next start.
+	hasPublisherLeft bool
+}
+
+func (f *followedName) renewStartContext() {
+	f.startContext, f.cancelStart = context.WithCancel(context.Background())
 }
 
 func (c *Client) followName(name string) *followedName {
@@ -114,6 +129,7 @@ func (c *Client) followName(name string) *followedName {
 	followed := c.followedNames[name]
 	if followed == nil {
 		followed = &followedName{view: c.acquireViewLocked(name), change: make(chan struct{})}
+		followed.renewStartContext()
 		c.followedNames[name] = followed
 	}
 	followed.referenceCount++
@@ -145,12 +161,23 @@ func (c *Client) unfollowName(name string) {
 	}
 }
 
-func (c *Client) notifyFollowersLocked(v *view, name string) {
-	if followed := c.followedNames[name]; followed != nil && followed.view == v {
-		close(followed.change)
-		followed.change = make(chan struct{})
-		c.receiver.HandleRouteChange(name)
+// notifyFollowersLocked reports a change of v's entry for name. event is nil if only the entry's source has changed.
+func (c *Client) notifyFollowersLocked(v *view, name string, event *Event) {
+	followed := c.followedNames[name]
+	if followed == nil || followed.view != v {
+		return
 	}
+	switch {
+	case event == nil:
+	case !event.IsActive:
+		followed.hasPublisherLeft = c.tombstones.hasKey(publicationKey{name: name, id: event.PublicationID})
+	case !followed.hasPublisherLeft:
+		followed.cancelStart()
+		followed.renewStartContext()
+	}
+	close(followed.change)
+	followed.change = make(chan struct{})
+	c.receiver.HandleRouteChange(name)
 }
 
 // resolveRoute routes a followed name through the session that last announced it.

@@ -159,18 +159,21 @@ func (v *view) expireEntries(source *announceStream) {
 }
 
 func (v *view) showEntryLocked(name string, next entry) {
+	var start *Event
 	if current, isShown := v.entries[name]; !isShown || current.publicationID != next.publicationID {
 		v.removeEntryLocked(name)
-		v.events = append(v.events, Event{Name: name, IsActive: true, PublicationID: next.publicationID})
+		start = &Event{Name: name, IsActive: true, PublicationID: next.publicationID}
+		v.events = append(v.events, *start)
 	}
 	v.entries[name] = next
-	v.client.notifyFollowersLocked(v, name)
+	v.client.notifyFollowersLocked(v, name, start)
 }
 
 func (v *view) removeEntryLocked(name string) {
 	if current, isShown := v.entries[name]; isShown {
 		delete(v.entries, name)
-		v.events = append(v.events, Event{Name: name, PublicationID: current.publicationID})
-		v.client.notifyFollowersLocked(v, name)
+		end := Event{Name: name, PublicationID: current.publicationID}
+		v.events = append(v.events, end)
+		v.client.notifyFollowersLocked(v, name, &end)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // trackKey identifies a track in a broadcast. Remote subscribers share the track
@@ -22,31 +24,77 @@ type broadcast struct {
 
 	// mutex also guards the tracks, and their groups, upstreams and downstreams.
 	mutex      sync.Mutex
-	route      Route
-	tracks     map[trackKey]*track // The tracks that admit subscribers.
-	trackCount int                 // All tracks that are not closed.
 	isReleased bool
+	route      Route // Of the shown publication.
+	// hiddenRoutes holds the other publications that have had tracks and are not absent. It is usually nil.
+	hiddenRoutes map[uint64]Route
+	tracks       map[trackKey]*track // The tracks that admit subscribers.
+	trackCount   int                 // All tracks that are not closed.
+	// endedDownstreams are the subscriptions that began their teardown since the last start.
+	endedDownstreams []*downstream
 }
 
-func (b *broadcast) refreshRouteLocked() {
+func (b *broadcast) isShownLocked(publicationID uint64) bool {
+	return b.route.State != RouteAbsent && b.route.PublicationID == publicationID
+}
+
+func (b *broadcast) getRouteLocked(publicationID uint64) Route {
+	if b.isShownLocked(publicationID) {
+		return b.route
+	}
+	return b.hiddenRoutes[publicationID]
+}
+
+func (b *broadcast) refreshRoutesLocked() {
 	previous := b.route
 	b.route = b.forwarder.router.ResolveRoute(b.name)
-	if b.route.State == RouteActive && b.route.Upstream == nil && b.route.Producer == nil {
-		b.route.State = RouteGrace
+	hasChanged := !b.route.hasSameSource(previous)
+	for publicationID := range b.hiddenRoutes {
+		hasChanged = b.refreshHiddenRouteLocked(publicationID) || hasChanged
 	}
-	if b.route.State == previous.State && b.route.PublicationID == previous.PublicationID &&
-		b.route.Upstream == previous.Upstream {
+	if !hasChanged {
 		return
+	}
+	if previous.State != RouteAbsent {
+		b.refreshHiddenRouteLocked(previous.PublicationID)
 	}
 	for _, t := range b.tracks {
 		t.retry = retryState{}
 		t.followRouteLocked()
 	}
+	if b.route.State != RouteAbsent {
+		b.resetEndedDownstreamsLocked()
+	}
 }
 
-// isRoutedThroughLocked reports whether serving session would return its own frames to a relay.
-func (b *broadcast) isRoutedThroughLocked(session *Session) bool {
-	return b.route.State == RouteActive && b.route.Upstream == session && session.config.IsRelay
+// refreshHiddenRouteLocked adds, replaces or deletes the publication's entry in hiddenRoutes.
+func (b *broadcast) refreshHiddenRouteLocked(publicationID uint64) (hasChanged bool) {
+	var route Route
+	if !b.isShownLocked(publicationID) {
+		route = b.forwarder.router.ResolveHiddenRoute(b.name, publicationID)
+	}
+	hasChanged = !route.hasSameSource(b.hiddenRoutes[publicationID])
+	switch {
+	case route.State == RouteAbsent:
+		delete(b.hiddenRoutes, publicationID)
+	case b.hiddenRoutes == nil:
+		b.hiddenRoutes = map[uint64]Route{publicationID: route}
+	default:
+		b.hiddenRoutes[publicationID] = route
+	}
+	return hasChanged
+}
+
+// resolveRequestLocked returns the route of the publication that a peer's request names, or else of the shown one.
+func (b *broadcast) resolveRequestLocked(session *Session, request v1.Subscribe) Route {
+	publicationID := request.Options.MaxLatencyMilliseconds
+	if !session.config.IsPeer || publicationID < minNamedPublicationID {
+		return b.route
+	}
+	if _, isResolved := b.hiddenRoutes[publicationID]; !isResolved {
+		b.refreshHiddenRouteLocked(publicationID)
+	}
+	return b.getRouteLocked(publicationID)
 }
 
 func (b *broadcast) addTrackLocked(key trackKey, priority byte) *track {

@@ -81,7 +81,7 @@ func (f *Forwarder) HandleRouteChange(name string) {
 			defer b.mutex.Unlock()
 			b.isRefreshScheduled.Store(false)
 			if !b.isReleased {
-				b.refreshRouteLocked()
+				b.refreshRoutesLocked()
 			}
 		})
 	}
@@ -97,7 +97,8 @@ func (f *Forwarder) HandleSubscribe(session *Session, stream transport.Stream, r
 		return
 	}
 	b := f.lockBroadcast(name)
-	if b.route.State == RouteAbsent || b.isRoutedThroughLocked(session) {
+	route := b.resolveRequestLocked(session, request)
+	if route.State == RouteAbsent || route.passesThrough(session) {
 		b.releaseIfUnusedLocked()
 		b.mutex.Unlock()
 		session.subscriptionCount.Add(-1)
@@ -105,7 +106,7 @@ func (f *Forwarder) HandleSubscribe(session *Session, stream transport.Stream, r
 		return
 	}
 	defer b.mutex.Unlock()
-	key := trackKey{publicationID: b.route.PublicationID, name: request.Track}
+	key := trackKey{publicationID: route.PublicationID, name: request.Track}
 	t := b.tracks[key]
 	if t == nil || t.isEnding && request.Options.StartGroup == 0 {
 		t = b.addTrackLocked(key, request.Options.Priority)
@@ -158,7 +159,7 @@ func (f *Forwarder) lockBroadcast(name string) *broadcast {
 			if b.trackCount == 0 {
 				f.router.WatchRoute(name)
 			}
-			b.refreshRouteLocked()
+			b.refreshRoutesLocked()
 			return b
 		}
 		b.mutex.Unlock()

@@ -45,9 +45,12 @@ type node struct {
 	*Forwarder
 	t       testing.TB
 	isRelay bool
+	// isBaseline makes a relay name no publication in SUBSCRIBE, and ignore the one that a peer names.
+	isBaseline bool
 
 	routeMutex   sync.Mutex
 	route        Route
+	hiddenRoute  Route
 	watchedNames map[string]bool
 	sessions     map[*node]*Session
 }
@@ -87,17 +90,36 @@ func (n *node) ResolveRoute(string) Route {
 	return n.route
 }
 
-func (n *node) setRoute(route Route) {
+func (n *node) ResolveHiddenRoute(_ string, publicationID uint64) Route {
 	n.routeMutex.Lock()
 	defer n.routeMutex.Unlock()
-	n.route = route
+	if n.hiddenRoute.PublicationID != publicationID {
+		return Route{}
+	}
+	return n.hiddenRoute
+}
+
+func (n *node) setRoute(route Route) { n.setRoutes(route, Route{}) }
+
+func (n *node) setRoutes(shown, hidden Route) {
+	n.routeMutex.Lock()
+	defer n.routeMutex.Unlock()
+	n.route, n.hiddenRoute = shown, hidden
 	for name := range n.watchedNames {
 		n.HandleRouteChange(name)
 	}
 }
 
 func (n *node) routeThrough(nextHop *node, publicationID uint64) {
-	n.setRoute(Route{State: RouteActive, PublicationID: publicationID, Upstream: n.sessions[nextHop]})
+	n.setRoute(n.getRouteThrough(nextHop, publicationID))
+}
+
+func (n *node) getRouteThrough(nextHop *node, publicationID uint64) Route {
+	return Route{State: RouteActive, PublicationID: publicationID, Upstream: n.sessions[nextHop]}
+}
+
+func (n *node) getSessionConfig(remote *node) SessionConfig {
+	return SessionConfig{IsRelay: remote.isRelay, IsPeer: remote.isRelay && n.isRelay && !n.isBaseline}
 }
 
 func (n *node) enterGrace() {
@@ -138,8 +160,8 @@ func (n *node) serveSession(connection transport.Session, config SessionConfig) 
 
 func connectWithOptions(upstream, downstream *node, options transporttest.Options) *transporttest.Link {
 	link := transporttest.NewLink(upstream.t, options)
-	upstream.sessions[downstream] = upstream.serveSession(link.Listener, SessionConfig{IsRelay: downstream.isRelay})
-	downstream.sessions[upstream] = downstream.serveSession(link.Dialer, SessionConfig{IsRelay: upstream.isRelay})
+	upstream.sessions[downstream] = upstream.serveSession(link.Listener, upstream.getSessionConfig(downstream))
+	downstream.sessions[upstream] = downstream.serveSession(link.Dialer, downstream.getSessionConfig(upstream))
 	return link
 }
 

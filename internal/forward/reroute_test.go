@@ -22,9 +22,12 @@ type diamond struct {
 	transitUpstreamLink, transitDownstreamLink *transporttest.Link
 }
 
-func newDiamond(t *testing.T, frameBytes int) *diamond {
+func newDiamond(t *testing.T, frameBytes int) *diamond { return buildDiamond(t, frameBytes, false) }
+
+func buildDiamond(t *testing.T, frameBytes int, isEdgeBaseline bool) *diamond {
 	d := &diamond{source: &counterSource{frameBytes: frameBytes}}
 	d.origin, d.transit, d.standby, d.edge, d.viewer = newRelay(t), newRelay(t), newRelay(t), newRelay(t), newNode(t, false)
+	d.edge.isBaseline = isEdgeBaseline
 	links := buildRoute(newPublisher(t, d.source.produceFrames), d.origin, d.transit, d.edge, d.viewer)
 	d.transitUpstreamLink, d.transitDownstreamLink = links[1], links[2]
 	buildRoute(d.origin, newRelay(t), d.standby)
@@ -150,7 +153,7 @@ func TestRefusalOnAStandingRouteIsRetried(t *testing.T) {
 
 func TestPublicationsNeverMix(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		d := newDiamond(t, 8)
+		d := buildDiamond(t, 8, true) // Only a SUBSCRIBE that names no publication can get the wrong one.
 		secondSource := &counterSource{firstNumber: 1000}
 		secondPublisher := newPublisher(t, secondSource.produceFrames)
 		connectNodes(secondPublisher, d.transit)

@@ -1,13 +1,11 @@
 package forward
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -100,63 +98,6 @@ func TestStartGroupOfAnotherImplementationIsIgnored(t *testing.T) {
 		sendGroup(t, external, v1.Group{SubscribeID: request.ID, Sequence: 5}, "\x05frame")
 		advanceTime(time.Second)
 		require.Len(t, recorder.getFrames(), 1)
-	})
-}
-
-// startTakeover routes the origin and the transit relay to a second publisher, and returns the origin's first route.
-func (d *diamond) startTakeover(t *testing.T) Route {
-	firstRoute := d.origin.ResolveRoute(broadcastName)
-	secondPublisher := newPublisher(t, (&counterSource{firstNumber: 1000}).produceFrames)
-	connectNodes(secondPublisher, d.transit)
-	d.transit.routeThrough(secondPublisher, secondPublication)
-	d.origin.routeThrough(d.transit, secondPublication)
-	return firstRoute
-}
-
-// The edge relay is cut off, so it shows the first publication throughout.
-func TestTakeoverThatARelayNeverSeesLosesNoFrame(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		d := newDiamond(t, 8)
-		recorder := d.viewer.startRecorder()
-		advanceTime(1500 * time.Millisecond)
-		d.transitDownstreamLink.Cut()
-		advanceTime(500 * time.Millisecond)
-		firstRoute := d.startTakeover(t)
-		advanceTime(2 * time.Second)
-		for _, route := range []Route{{}, firstRoute} { // The standby publication waits for its gate.
-			d.origin.setRoute(route)
-			advanceTime(600 * time.Millisecond)
-		}
-		d.transit.routeThrough(d.origin, firstPublication)
-		d.transitDownstreamLink.Heal()
-		advanceTime(3 * time.Second)
-		requireEveryFrame(t, d.source, 0, recorder)
-	})
-}
-
-func TestDisplacedTrackServesNoSubscriberAndExpires(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		d := newDiamond(t, 8)
-		_, client := d.origin.connectScriptedClient(SessionConfig{}, transporttest.Options{})
-		stream := sendSubscribe(t, client, 0, v1.Options{})
-		_, err := v1.ReadSubscribeResponse(stream)
-		require.NoError(t, err)
-		advanceTime(1500 * time.Millisecond)
-		d.startTakeover(t)
-		takeoverTime := time.Now()
-		_, err = v1.ReadSubscribeResponse(stream)
-		requireResetCode(t, transport.CodeNoRoute, err)
-		require.InDelta(t, teardownDelay+linkDelay, time.Since(takeoverTime), float64(linkDelay))
-
-		viewer := newNode(t, false)
-		connectNodes(d.origin, viewer)
-		viewer.routeThrough(d.origin, secondPublication)
-		recorder := viewer.startRecorder()
-		advanceTime(time.Second)
-		require.EqualValues(t, 1000, slices.Min(recorder.getSortedNumbers()))
-		recorder.Close()
-		advanceTime(cacheDuration)
-		d.origin.requireIdle()
 	})
 }
 

@@ -24,15 +24,27 @@ type Route struct {
 	Producer Producer
 }
 
+// hasSameSource ignores Producer, which changes only with PublicationID.
+func (r Route) hasSameSource(other Route) bool {
+	return r.State == other.State && r.PublicationID == other.PublicationID && r.Upstream == other.Upstream
+}
+
+// passesThrough reports whether serving session would return its own frames to a relay.
+func (r Route) passesThrough(session *Session) bool {
+	return r.State == RouteActive && r.Upstream == session && session.config.IsRelay
+}
+
 // Router supplies routes. Its methods are called concurrently, but never for
 // one name, and never under a lock that HandleRouteChange takes.
 type Router interface {
 	// WatchRoute asks for a Forwarder.HandleRouteChange call after each later change
-	// of the result of ResolveRoute(name). It alternates with UnwatchRoute.
+	// of any route of name. It alternates with UnwatchRoute.
 	WatchRoute(name string)
 	UnwatchRoute(name string)
-	// ResolveRoute returns the current route of a watched name.
+	// ResolveRoute returns the route of the publication that is shown for a watched name.
 	ResolveRoute(name string) Route
+	// ResolveHiddenRoute returns the route of another publication of the name, which a peer may show.
+	ResolveHiddenRoute(name string, publicationID uint64) Route
 }
 
 // RouterFunc is a Router that calls HandleRouteChange for every name, watched or not.
@@ -43,6 +55,9 @@ func (RouterFunc) WatchRoute(string) {}
 
 // UnwatchRoute does nothing.
 func (RouterFunc) UnwatchRoute(string) {}
+
+// ResolveHiddenRoute returns an absent route.
+func (RouterFunc) ResolveHiddenRoute(string, uint64) Route { return Route{} }
 
 // ResolveRoute calls the function.
 func (resolve RouterFunc) ResolveRoute(name string) Route { return resolve(name) }

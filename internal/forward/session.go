@@ -18,6 +18,9 @@ type SessionConfig struct {
 	// Subscriptions to it are resumed and retried, and its own are counted by
 	// CountPeerSubscriptions and never served from itself.
 	IsRelay bool
+	// IsPeer is set, with IsRelay, if both sides are relaymesh relays. Each names the publication in
+	// SUBSCRIBE, and is served that publication whether or not the other side shows it.
+	IsPeer bool
 	// MaxSubscriptions limits the subscriptions that the remote side holds. 0 means DefaultMaxSubscriptions.
 	MaxSubscriptions int
 	// FirstSubscribeID is the lowest subscribe ID to use. Lower IDs are the caller's.

@@ -25,29 +25,39 @@ func (t *track) startIdleTimerLocked() {
 	t.idleTimer = timer
 }
 
-// leaveRouteLocked ends the subscriptions of a publication that is no longer shown. After a takeover
-// the origin keeps the track as after an interruption: a relay that is cut off may never see the
-// takeover, and resumes if the publication is shown again.
+// leaveRouteLocked ends the track of a publication whose route is absent.
 func (t *track) leaveRouteLocked() {
-	route := t.broadcast.route
-	switch {
-	case t.isDisplaced:
-	case !t.isAtOrigin() || route.State == RouteAbsent || route.Upstream == t.current.session:
-		t.stopAdmittingLocked()
-		t.endTrackLocked(ErrBroadcastEnded, teardownDelay)
-	default:
-		t.isDisplaced = true
-		downstreams := slices.Clone(t.downstreams)
-		if len(downstreams) == 0 || t.isEnding {
-			return
-		}
-		t.interruptionTime = time.Now()
-		t.broadcast.runAfter(teardownDelay, func() {
-			for _, d := range downstreams {
-				d.resetSubscriptionLocked(getResetCode(ErrBroadcastEnded))
-			}
-		})
+	if !t.isEnding {
+		t.broadcast.endedDownstreams = append(t.broadcast.endedDownstreams, t.downstreams...)
 	}
+	t.stopAdmittingLocked()
+	t.endTrackLocked(ErrBroadcastEnded, teardownDelay)
+}
+
+// endClientSubscriptionsLocked applies to a publication that is routed but not shown. Peers keep
+// their subscriptions, since they may still show it.
+func (t *track) endClientSubscriptionsLocked() {
+	clients := slices.DeleteFunc(slices.Clone(t.downstreams), func(d *downstream) bool { return d.session.config.IsPeer })
+	if len(clients) == 0 || t.isEnding {
+		return
+	}
+	t.broadcast.endedDownstreams = append(t.broadcast.endedDownstreams, clients...)
+	t.broadcast.runAfter(teardownDelay, func() {
+		for _, d := range clients {
+			d.resetSubscriptionLocked(getResetCode(ErrBroadcastEnded))
+		}
+	})
+}
+
+// resetEndedDownstreamsLocked cuts the teardown short at a start, which no frame of an ended subscription
+// should follow. The last frames of a publication that is absent, as after its publisher left, still do.
+func (b *broadcast) resetEndedDownstreamsLocked() {
+	for _, d := range b.endedDownstreams {
+		if d.track.getRouteLocked().State != RouteAbsent {
+			d.resetSubscriptionLocked(getResetCode(ErrBroadcastEnded))
+		}
+	}
+	b.endedDownstreams = nil
 }
 
 // endTrackLocked stops following the route, and closes the track after delay. Frames flow until

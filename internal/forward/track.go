@@ -38,7 +38,6 @@ type track struct {
 	interruptionTime time.Time
 	// reconnectDeadline is reconnectTimeout after the last failure of a subscriber's session.
 	reconnectDeadline time.Time
-	isDisplaced       bool // Another publication has taken over, and this one may be shown again.
 	isEnding          bool // The source has ended, or its route has.
 	isFinished        bool // No more frames arrive.
 	isClosed          bool // The cache is released.
@@ -50,19 +49,23 @@ func (t *track) isAtOrigin() bool {
 	return t.key.subscription == nil && t.current != nil && !t.current.session.config.IsRelay
 }
 
-// followRouteLocked brings the source and the subscribers in line with the broadcast's route.
+func (t *track) getRouteLocked() Route { return t.broadcast.getRouteLocked(t.key.publicationID) }
+
+// followRouteLocked brings the source and the subscribers in line with the publication's route.
 func (t *track) followRouteLocked() {
-	route := t.broadcast.route
-	if route.State == RouteAbsent || route.PublicationID != t.key.publicationID {
+	b, route := t.broadcast, t.getRouteLocked()
+	if route.State == RouteAbsent {
 		t.leaveRouteLocked()
 		return
 	}
-	t.isDisplaced = false
-	if route.State == RouteGrace && t.current.isAcceptedLocked() && t.current.session.config.IsRelay {
+	if !b.isShownLocked(t.key.publicationID) {
+		t.endClientSubscriptionsLocked()
+	}
+	if (route.State == RouteGrace || b.route.State == RouteAbsent) && t.current.isAcceptedLocked() && t.current.session.config.IsRelay {
 		t.current.mayLag = true
 	}
 	for _, d := range slices.Backward(t.downstreams) {
-		if t.broadcast.isRoutedThroughLocked(d.session) {
+		if route.passesThrough(d.session) {
 			d.resetSubscriptionLocked(transport.CodeNoRoute)
 		}
 	}
@@ -71,7 +74,7 @@ func (t *track) followRouteLocked() {
 }
 
 func (t *track) connectSourceLocked() {
-	switch route := t.broadcast.route; {
+	switch route := t.getRouteLocked(); {
 	case route.State != RouteActive || t.writer != nil:
 	case route.Producer != nil:
 		t.startProducerLocked(route.Producer)
@@ -101,7 +104,7 @@ func (t *track) replaceUpstreamLocked(session *Session) {
 // subscription. Only then may a subscriber release its previous route. The end of a
 // short broadcast can overtake its frames, so an ending track needs no route.
 func (t *track) isSourceReadyLocked() bool {
-	return (t.broadcast.route.State == RouteActive || t.isEnding) && (t.writer != nil || t.current.isAcceptedLocked())
+	return (t.getRouteLocked().State == RouteActive || t.isEnding) && (t.writer != nil || t.current.isAcceptedLocked())
 }
 
 func (t *track) acceptDownstreamsLocked() {

@@ -15,6 +15,9 @@ const (
 	maxReadBatchBytes = 64 << 10
 	// startAtOldestGroup is the start group option for sequence 0.
 	startAtOldestGroup = 1
+	// minNamedPublicationID is the lowest maximum latency that a peer's SUBSCRIBE uses as a publication ID.
+	// The message has no field for one, and a relay that reads it as a latency finds it unlimited.
+	minNamedPublicationID = 1 << 52
 )
 
 // upstream is one subscription that this process holds on a session.
@@ -99,6 +102,9 @@ func (u *upstream) sendSubscribe() (transport.Stream, error) {
 		MaxLatencyMilliseconds: uint64(cacheDuration / time.Millisecond),
 		StartGroup:             u.startGroup,
 	}}
+	if u.session.config.IsPeer && t.key.publicationID >= minNamedPublicationID {
+		request.Options.MaxLatencyMilliseconds = t.key.publicationID
+	}
 	// If the write fails, the read returns the remote side's reason.
 	_, _ = stream.Write(v1.AppendSubscribe([]byte{v1.StreamSubscribe}, request))
 	return stream, nil
@@ -145,9 +151,9 @@ func (u *upstream) readAcceptance(stream transport.Stream) error {
 	return nil
 }
 
-// getPublicationTag returns the end group option of a SUBSCRIBE_OK. SUBSCRIBE
-// names no publication, so without the tag a subscription that races with a
-// change of publisher would continue one publication with the groups of another.
+// getPublicationTag returns the end group option of a SUBSCRIBE_OK. A SUBSCRIBE
+// that names no publication can race with a change of publisher, and without the
+// tag would continue one publication with the groups of another.
 // Other implementations ignore the field and answer with 0.
 func getPublicationTag(publicationID uint64) uint64 {
 	return publicationID & v1.MaxPortableID

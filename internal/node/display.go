@@ -85,6 +85,8 @@ func (d *display) HandleReroute(index routing.Index) {
 	}
 }
 
+func (d *display) HandleHiddenChange(index routing.Index) { d.reportRouteChange(index) }
+
 func (d *display) HandleEnd(index routing.Index, hasPublisherLeft bool) {
 	if d.hops = d.hops[:0]; hasPublisherLeft {
 		d.hops = append(d.hops, d.table.GetPublication(index))

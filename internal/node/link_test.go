@@ -70,3 +70,33 @@ func TestChainWithUnknownRelayIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, m.nodes[1].GetTable().GetStatistics().Refusals[routing.RefusalLoop])
 }
+
+func TestChangesOfAHiddenPublicationAreReported(t *testing.T) {
+	m := newMesh(t, 2)
+	link := m.addLink(0, 1, false)
+	table, name := m.nodes[1].GetTable(), []byte("live")
+	m.publish(0, "live")
+	m.advanceTime(time.Second)
+	older := table.Resolve(name).Publication
+	m.publish(1, "live")
+	m.advanceTime(time.Second)
+	require.NotEqual(t, older, table.Resolve(name).Publication)
+	require.Equal(t, routing.RouteLive, table.ResolvePublication(name, older).State)
+	requireReportedState := func(expected routing.RouteState, change func()) {
+		t.Helper()
+		previousCount := m.routeChangeCounts[1]
+		change()
+		m.advanceTime(time.Second)
+		require.Equal(t, expected, table.ResolvePublication(name, older).State)
+		require.Greater(t, m.routeChangeCounts[1], previousCount)
+	}
+
+	requireReportedState(routing.RouteGrace, func() {
+		m.nodes[0].RemoveLink(link.sender)
+		m.nodes[1].RemoveLink(link.receiver)
+	})
+	m.advanceTime(2 * time.Second)
+	require.Equal(t, routing.RouteAbsent, table.ResolvePublication(name, older).State)
+	requireReportedState(routing.RouteLive, func() { m.addLink(0, 1, false) })
+	requireReportedState(routing.RouteAbsent, func() { m.unpublish(0, "live") })
+}

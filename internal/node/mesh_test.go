@@ -23,6 +23,7 @@ type mesh struct {
 	awake      []*direction
 
 	control, announce []byte
+	routeChangeCounts []int // Calls of OnRouteChange, by node.
 }
 
 // direction carries the output of one link to its counterpart.
@@ -35,9 +36,12 @@ type direction struct {
 func getRelayID(index int) uint64 { return 1<<40 + uint64(index) }
 
 func newMesh(tb testing.TB, nodeCount int) *mesh {
-	m := &mesh{tb: tb}
+	m := &mesh{tb: tb, routeChangeCounts: make([]int, nodeCount)}
 	for index := range nodeCount {
-		n := node.New(node.Config{RelayID: getRelayID(index), WallClockAtZero: time.Unix(1_800_000_000, 0)}, 0)
+		n := node.New(node.Config{
+			RelayID: getRelayID(index), WallClockAtZero: time.Unix(1_800_000_000, 0),
+			OnRouteChange: func([]byte) { m.routeChangeCounts[index]++ },
+		}, 0)
 		m.nodes, m.publishers = append(m.nodes, n), append(m.publishers, n.GetTable().OpenPublisher(nil))
 	}
 	return m

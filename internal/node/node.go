@@ -18,7 +18,7 @@ type Config struct {
 	WallClockAtZero time.Time
 	// MaxBroadcasts limits live and recently ended publications together. Zero means the table's maximum.
 	MaxBroadcasts int
-	// OnRouteChange, if not nil, is called when routing.Table.Resolve may have a new result for name.
+	// OnRouteChange, if not nil, is called when routing.Table.Resolve or ResolvePublication may have a new result for name.
 	OnRouteChange func(name []byte)
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/routing"
 )
 
 func TestOneWayCutDoesNotHideAnEnd(t *testing.T) {
@@ -115,6 +116,29 @@ func TestStandbyPublisherTakesOver(t *testing.T) {
 		observer.waitForEvents("x", active, ended, active, ended, active)
 		a.subscribeVideo("x").waitForFrames("standby")
 	})
+}
+
+// The last relay is within the hop limit of the older publisher only.
+func TestTakeoverBeyondTheHopLimitKeepsTheOlderFramesFlowing(t *testing.T) {
+	t.Parallel()
+	relays := versionMixes["alternating"].startRelays(t, generateNames("relay", routing.MaxHops+2)...)
+	linkPath(t, relays...)
+	edge, transit := relays[len(relays)-1], relays[len(relays)-2]
+	edgeObserver, transitObserver := edge.observeAll(), transit.observeAll()
+	relays[1].publishNames("older", "x")
+	edgeObserver.waitForEvents("x", active)
+	transitObserver.waitForEvents("x", active)
+	earlyReceiver := edge.subscribeVideo("x")
+	earlyReceiver.waitForFrames("older")
+
+	relays[0].publishNames("newer", "x")
+	transitObserver.waitForEvents("x", active, ended, active)
+	transit.subscribeVideo("x").waitForFrames("newer")
+	connectClient(t, edge.GetClientAddress()).subscribeTrack("x", "audio").waitForFrames("older")
+	for range 20 { // More frames than a teardown lets through.
+		earlyReceiver.waitForFrames("older")
+	}
+	assert.Equal(t, []string{active}, edgeObserver.getEvents("x"))
 }
 
 func TestSubscriptionsDoNotCirculateWithoutOrigin(t *testing.T) {

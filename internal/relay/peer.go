@@ -53,7 +53,7 @@ func (r *Relay) newPeer(session transport.PeerSession) *peer {
 			relay:   r,
 			session: session,
 			media: forward.NewSession(session, forward.SessionConfig{
-				IsRelay: true, MaxSubscriptions: maxPeerSubscriptions, FirstSubscribeID: controlSubscribeID + 1,
+				IsRelay: true, IsPeer: true, MaxSubscriptions: maxPeerSubscriptions, FirstSubscribeID: controlSubscribeID + 1,
 			}),
 			peerName:       session.GetPeerName(),
 			pendingHeaders: make(chan struct{}, maxPeerPendingHeaders),

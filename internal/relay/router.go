@@ -26,7 +26,17 @@ func (r router) UnwatchRoute(name string) {
 func (r router) ResolveRoute(name string) forward.Route {
 	r.lockAndAdvance()
 	defer r.mutex.Unlock()
-	switch route := r.node.GetTable().Resolve([]byte(name)); route.State {
+	return convertRoute(r.node.GetTable().Resolve([]byte(name)))
+}
+
+func (r router) ResolveHiddenRoute(name string, publicationID uint64) forward.Route {
+	r.lockAndAdvance()
+	defer r.mutex.Unlock()
+	return convertRoute(r.node.GetTable().ResolvePublication([]byte(name), publicationID))
+}
+
+func convertRoute(route routing.Route) forward.Route {
+	switch route.State {
 	case routing.RouteLive:
 		return forward.Route{State: forward.RouteActive, PublicationID: route.Publication, Upstream: route.Owner.(*endpoint).media}
 	case routing.RouteGrace:

@@ -12,9 +12,10 @@ const testOriginID = 100
 
 type discardingListener struct{}
 
-func (discardingListener) HandleStart(Index)     {}
-func (discardingListener) HandleEnd(Index, bool) {}
-func (discardingListener) HandleReroute(Index)   {}
+func (discardingListener) HandleStart(Index)        {}
+func (discardingListener) HandleEnd(Index, bool)    {}
+func (discardingListener) HandleReroute(Index)      {}
+func (discardingListener) HandleHiddenChange(Index) {}
 
 func newTestTable(relayID uint64) *Table {
 	return NewTable(Config{RelayID: relayID, WallClockAtZero: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), Listener: discardingListener{}}, 0)

@@ -29,6 +29,22 @@ func (t *Table) Resolve(name []byte) Route {
 	if index == 0 {
 		return Route{}
 	}
+	return t.getRoute(index)
+}
+
+// ResolvePublication returns the route of a publication, whether or not it is shown. Peers may show it in either case.
+func (t *Table) ResolvePublication(name []byte, publication uint64) Route {
+	index := t.FindSibling(t.FindName(name), publication)
+	if index == 0 {
+		return Route{}
+	}
+	if r := t.getRecord(index); r.flags&flagEnded != 0 || r.chain == 0 && t.now-r.lostAt >= graceDuration {
+		return Route{}
+	}
+	return t.getRoute(index)
+}
+
+func (t *Table) getRoute(index Index) Route {
 	r := t.getRecord(index)
 	switch c := t.chains[r.chain]; c {
 	case nil:

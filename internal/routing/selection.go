@@ -147,6 +147,9 @@ func (t *Table) endPublication(index Index, sender *Peer) {
 			c.in = c.in&(inBound|inKnowsEnd|inAlias) | uint32(RefusalEnded)<<inRefusalShift
 		}
 	}
+	if r.flags&flagShown == 0 {
+		t.config.Listener.HandleHiddenChange(index)
+	}
 	t.updateDisplay(index)
 }
 
@@ -166,6 +169,8 @@ func (t *Table) setRoute(index Index, selected *chain) {
 			t.statistics.RerouteCount++
 		}
 		t.config.Listener.HandleReroute(index)
+	} else if r.flags&flagShown == 0 && (previous != nil || r.lostAt != Never) {
+		t.config.Listener.HandleHiddenChange(index)
 	}
 	t.updateDisplay(index)
 	if selected != nil && t.isAtHopLimit(selected) {

@@ -18,6 +18,8 @@ type Listener interface {
 	HandleEnd(index Index, hasPublisherLeft bool)
 	// HandleReroute reports that a shown publication lost or changed its next hop.
 	HandleReroute(index Index)
+	// HandleHiddenChange reports the same, or the end, of a publication that is not shown.
+	HandleHiddenChange(index Index)
 }
 
 // Config configures a Table.

@@ -1,0 +1,213 @@
+package forward
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// showSecondPublication routes n to the second publication through nextHop, and hides the first.
+func (n *node) showSecondPublication(nextHop *node) {
+	n.setRoutes(n.getRouteThrough(nextHop, secondPublication), n.ResolveRoute(broadcastName))
+}
+
+// startTakeover routes the origin and the transit relay to a second publisher, and returns the origin's first route.
+func (d *diamond) startTakeover(t *testing.T) Route {
+	firstRoute := d.origin.ResolveRoute(broadcastName)
+	secondPublisher := newPublisher(t, (&counterSource{firstNumber: 1000}).produceFrames)
+	connectNodes(secondPublisher, d.transit)
+	d.transit.showSecondPublication(secondPublisher)
+	d.origin.showSecondPublication(d.transit)
+	return firstRoute
+}
+
+// startSecondViewer subscribes to the second publication at relay.
+func startSecondViewer(t *testing.T, relay *node) *recorder {
+	viewer := newNode(t, false)
+	connectNodes(relay, viewer)
+	viewer.routeThrough(relay, secondPublication)
+	return viewer.startRecorder()
+}
+
+// requireSteadyFrames checks that r gets a frame in each of the next frameCount intervals.
+func requireSteadyFrames(t *testing.T, r *recorder, frameCount int) {
+	t.Helper()
+	for range frameCount {
+		previousCount := len(r.getFrames())
+		advanceTime(frameInterval + linkDelay)
+		require.Greater(t, len(r.getFrames()), previousCount)
+	}
+}
+
+func TestTakeoverUpstreamDoesNotPauseTheShownPublication(t *testing.T) {
+	for _, isEdgeBaseline := range []bool{false, true} {
+		t.Run(fmt.Sprint("baseline edge ", isEdgeBaseline), func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				d := buildDiamond(t, 8, isEdgeBaseline)
+				recorder := d.viewer.startRecorder()
+				advanceTime(1500 * time.Millisecond)
+				d.startTakeover(t)
+				secondRecorder := startSecondViewer(t, d.origin)
+				requireSteadyFrames(t, recorder, 200)
+				requireEveryFrame(t, d.source, 0, recorder)
+				require.EqualValues(t, 1000, slices.Min(secondRecorder.getSortedNumbers()))
+			})
+		})
+	}
+}
+
+func TestHiddenPublicationServesANewSubscriptionOfAPeer(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		d := newDiamond(t, 8)
+		d.startTakeover(t)
+		recorder := d.viewer.startRecorder()
+		advanceTime(time.Second)
+		requireEveryFrame(t, d.source, 0, recorder)
+	})
+}
+
+func TestHiddenPublicationFollowsReroutes(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		d := newDiamond(t, 8)
+		connectNodes(d.standby, d.transit)
+		recorder := d.viewer.startRecorder()
+		advanceTime(1500 * time.Millisecond)
+		d.startTakeover(t)
+		advanceTime(time.Second)
+
+		d.transitUpstreamLink.Cut()
+		secondRoute := d.transit.ResolveRoute(broadcastName)
+		d.transit.setRoutes(secondRoute, Route{State: RouteGrace, PublicationID: firstPublication})
+		advanceTime(2 * time.Second)
+		d.transit.setRoutes(secondRoute, d.transit.getRouteThrough(d.standby, firstPublication))
+		requireEveryFrame(t, d.source, 0, recorder)
+
+		d.transit.setRoute(secondRoute)
+		advanceTime(time.Second)
+		require.Zero(t, d.transit.CountTracks())
+		d.edge.routeThrough(d.standby, firstPublication)
+		requireEveryFrame(t, d.source, 0, recorder)
+	})
+}
+
+// The edge relay is cut off, so it shows the first publication throughout.
+func TestTakeoverThatARelayNeverSeesLosesNoFrame(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		d := newDiamond(t, 8)
+		recorder := d.viewer.startRecorder()
+		advanceTime(1500 * time.Millisecond)
+		d.transitDownstreamLink.Cut()
+		advanceTime(500 * time.Millisecond)
+		firstRoute := d.startTakeover(t)
+		advanceTime(2 * time.Second)
+		for _, route := range []Route{{}, firstRoute} { // The standby publication waits for its gate.
+			d.origin.setRoutes(route, firstRoute)
+			advanceTime(600 * time.Millisecond)
+		}
+		d.transit.routeThrough(d.origin, firstPublication)
+		d.transitDownstreamLink.Heal()
+		advanceTime(3 * time.Second)
+		requireEveryFrame(t, d.source, 0, recorder)
+	})
+}
+
+// subscribeAsClient returns an accepted subscription of a new client of n.
+func (n *node) subscribeAsClient(t *testing.T) transport.Stream {
+	_, client := n.connectScriptedClient(SessionConfig{}, transporttest.Options{})
+	stream := sendSubscribe(t, client, 0, v1.Options{})
+	_, err := v1.ReadSubscribeResponse(stream)
+	require.NoError(t, err)
+	advanceTime(1500 * time.Millisecond)
+	return stream
+}
+
+func requireResetAfter(t *testing.T, expectedDelay time.Duration, stream transport.Stream) {
+	t.Helper()
+	startTime := time.Now()
+	require.NoError(t, stream.SetReadDeadline(startTime.Add(time.Minute)))
+	_, err := v1.ReadSubscribeResponse(stream)
+	requireResetCode(t, transport.CodeNoRoute, err)
+	require.InDelta(t, expectedDelay+linkDelay, time.Since(startTime), float64(linkDelay))
+}
+
+func TestDisplacedTrackServesNoClientAndExpires(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		d := newDiamond(t, 8)
+		stream := d.origin.subscribeAsClient(t)
+		d.startTakeover(t)
+		requireResetAfter(t, 0, stream)
+
+		recorder := startSecondViewer(t, d.origin)
+		advanceTime(time.Second)
+		require.EqualValues(t, 1000, slices.Min(recorder.getSortedNumbers()))
+		recorder.Close()
+		advanceTime(time.Second)
+		d.origin.requireIdle()
+	})
+}
+
+func TestClientCannotNameAHiddenPublication(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		d := newDiamond(t, 8)
+		d.startTakeover(t)
+		_, client := d.origin.connectScriptedClient(SessionConfig{}, transporttest.Options{})
+		response, err := v1.ReadSubscribeResponse(sendSubscribe(t, client, 0, v1.Options{MaxLatencyMilliseconds: firstPublication}))
+		require.NoError(t, err)
+		require.EqualValues(t, secondPublication, response.Options.EndGroup)
+	})
+}
+
+func TestNextStartEndsTheTeardownUnlessThePublicationIsAbsent(t *testing.T) {
+	const endDuration = 200 * time.Millisecond
+	for name, testCase := range map[string]struct {
+		staysRouted       bool
+		nextPublicationID uint64 // 0 if there is no start.
+		expectedDelay     time.Duration
+	}{
+		"lost route returns":        {nextPublicationID: firstPublication},
+		"expired lease is renewed":  {staysRouted: true, nextPublicationID: firstPublication},
+		"lease stays expired":       {staysRouted: true, expectedDelay: teardownDelay - endDuration},
+		"publisher left, one joins": {nextPublicationID: secondPublication, expectedDelay: teardownDelay - endDuration},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				d := newDiamond(t, 8)
+				stream := d.edge.subscribeAsClient(t)
+				var hiddenRoute Route
+				if testCase.staysRouted {
+					hiddenRoute = d.edge.ResolveRoute(broadcastName)
+				}
+				d.edge.setRoutes(Route{}, hiddenRoute)
+				advanceTime(endDuration)
+				if testCase.nextPublicationID != 0 {
+					d.edge.routeThrough(d.transit, testCase.nextPublicationID)
+				}
+				requireResetAfter(t, testCase.expectedDelay, stream)
+			})
+		})
+	}
+}
+
+// The edge relay's lease expires during a cut, while it keeps its route and its track.
+func TestSubscriberAfterAnExpiredLeaseStartsAtTheNewestGroup(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		d := newDiamond(t, 8)
+		d.edge.subscribeAsClient(t)
+		d.transitDownstreamLink.Cut()
+		advanceTime(2500 * time.Millisecond)
+		d.edge.setRoutes(Route{}, d.edge.ResolveRoute(broadcastName))
+		advanceTime(100 * time.Millisecond)
+		d.transitDownstreamLink.Heal()
+		d.edge.routeThrough(d.transit, firstPublication)
+		recorder := d.viewer.startRecorder()
+		advanceTime(3 * time.Second)
+		require.GreaterOrEqual(t, slices.Min(recorder.getSortedNumbers()), uint64(40))
+	})
+}
