@@ -19,6 +19,29 @@ the counter once, when the acknowledgement is due, and repeats the probe with ba
 Slowest of about 35 pings while the client's event loop was blocked for 4 s: Chromium over WebTransport 38 ms, Chromium
 over WebSocket 8 ms, Node over WebSocket 3.98 s. Node has no other thread to answer from.
 
+## Dating a publisher
+
+`Ping` first returned only success, which the relay dated at the call. That was too late in three ways.
+
+| Defect | Error |
+| --- | --- |
+| QUIC, after a gap: a round trip that ended early in a polling interval counted as if it had ended at the poll | Up to 200 ms |
+| Any packet that arrived after the call counted, although it was sent earlier | The one-way delay |
+| WebSocket: messages that had waited through a pause of the relay counted | The length of the pause |
+
+| Option | Result |
+| --- | --- |
+| After a round trip, wait for one more packet | Rejected by reasoning: it corrects only the first defect. |
+| Accept only round trips that began during the call | Rejected by reasoning: polling cannot tell that in one interval, so each tick needs two probes. A publisher whose ping waits behind media would be lost. |
+| Return the earliest time that the measurements allow | Chosen, as one implementation for all transports. Input with no round trip is dated 750 ms before its arrival. |
+
+The earlier date lags by up to two round trips, so the publisher timeout now runs from the last input, and a returning
+publisher holds the origin's proof until its dates have caught up. With a round trip of 748 ms, 10 of 10 publishers
+stayed routed, and returned 1.2 s after a silence.
+
+One error remains possible. quic-go times an acknowledgement when it reads it, and publishes the sample later. A stall of
+under 350 ms between those two steps is too short to count as a gap, and dates the publisher late by that stall.
+
 ## Noticing a restarted relay
 
 quic-go sends no stateless reset for a packet of 42 bytes or less, and its own keep-alive is shorter than that even with

@@ -76,13 +76,17 @@ func (c *client) payForMessages(messageCount int) error {
 		return nil
 	}
 	wait.Sleep(c.session.Context(), delay)
-	return c.clientSession.Ping(c.session.Context())
+	for resumeTime := time.Now(); ; {
+		if aliveTime, err := c.clientSession.Ping(c.session.Context()); err != nil || aliveTime.After(resumeTime) {
+			return err
+		}
+	}
 }
 
 // handleBatch counts every message but the end of a live broadcast, which its start has paid for.
 func (a *announceReader) handleBatch(data []byte, maxMessageCount int) (consumedBytes, messageCount int, err error) {
 	c, r := a.client, a.client.relay
-	r.lockAndAdvance()
+	now := r.lockAndAdvance()
 	defer r.mutex.Unlock()
 	for messageCount < maxMessageCount {
 		byteCount, err := v1.ParseAnnounce(data[consumedBytes:], &a.message)
@@ -103,6 +107,9 @@ func (a *announceReader) handleBatch(data []byte, maxMessageCount int) (consumed
 			c.publisher.Unpublish(a.name)
 			messageCount -= previousCount - c.publisher.GetBroadcastCount()
 		}
+	}
+	if c.publisher != nil {
+		c.publisher.HandleInput(now)
 	}
 	r.bulkDetector.tickBytes += consumedBytes
 	return consumedBytes, messageCount, nil
@@ -171,12 +178,13 @@ func (c *client) startPingLocked(now time.Duration) {
 	}
 	c.pendingPingCount++
 	go func() {
-		err := c.clientSession.Ping(c.session.Context())
+		aliveTime, err := c.clientSession.Ping(c.session.Context())
 		c.relay.lockAndAdvance()
 		defer c.relay.mutex.Unlock()
 		c.pendingPingCount--
 		if err == nil && c.publisher != nil {
-			c.publisher.HandleHeard(now)
+			c.publisher.HandleInput(now)
+			c.publisher.HandleHeard(aliveTime.Sub(c.relay.startTime))
 		}
 	}()
 }

@@ -35,6 +35,7 @@ type Publisher struct {
 	owner    any
 	records  []Index
 	heardAt  Time
+	inputAt  Time
 	isSilent bool
 	isListed bool // The publisher is in Table.publishers.
 }
@@ -46,7 +47,7 @@ type ownership struct {
 
 // OpenPublisher registers a session. owner is returned by Table.Resolve.
 func (t *Table) OpenPublisher(owner any) *Publisher {
-	return &Publisher{table: t, owner: owner, heardAt: Never}
+	return &Publisher{table: t, owner: owner, heardAt: Never, inputAt: Never}
 }
 
 // GetBroadcastCount returns the number of broadcasts that the session publishes.
@@ -144,6 +145,10 @@ func (p *Publisher) disownRecord(index Index) {
 	delete(t.owners, index)
 }
 
+// HandleInput records that input arrived from the session at or after inputAt. That postpones
+// its timeout and proves nothing, since the input was sent up to a round trip earlier.
+func (p *Publisher) HandleInput(inputAt Time) { p.inputAt = max(p.inputAt, inputAt) }
+
 // HandleHeard records that the session was alive at some time since heardAt.
 func (p *Publisher) HandleHeard(heardAt Time) {
 	t := p.table
@@ -174,7 +179,7 @@ func (t *Table) expirePublishers() {
 		return !p.isListed
 	})
 	for _, p := range t.publishers {
-		hasTimedOut := t.now-max(p.heardAt, t.resumedAt, t.lateTickAt) >= publisherTimeout || t.now-p.heardAt >= 2*publisherTimeout
+		hasTimedOut := t.now-max(p.heardAt, p.inputAt, t.resumedAt, t.lateTickAt) >= publisherTimeout || t.now-p.heardAt >= 2*publisherTimeout
 		if hasTimedOut && !p.isSilent && !mutation.IsActive(mutation.PublisherTimeout) {
 			p.isSilent = true
 			for _, index := range p.records {
@@ -185,7 +190,8 @@ func (t *Table) expirePublishers() {
 }
 
 // refreshLocalProof vouches for the local publications. While a publisher is silent
-// the heard time lags, so that the answer to a ping in flight lets it return.
+// the heard time lags, so that the answer to a ping in flight lets it return. If that
+// answer took longer than the lag, the heard time waits for the following ones.
 func (t *Table) refreshLocalProof() {
 	heardAt := t.lastTickAt
 	if len(t.owners) == 0 {
@@ -194,7 +200,7 @@ func (t *Table) refreshLocalProof() {
 	for _, p := range t.publishers {
 		switch {
 		case len(p.records) == 0:
-		case p.isSilent:
+		case p.isSilent && t.now-p.heardAt >= publisherTimeout:
 			heardAt = min(heardAt, t.now-2*TickInterval)
 		default:
 			heardAt = min(heardAt, p.heardAt)

@@ -119,10 +119,10 @@ type Session interface {
 type ClientSession interface {
 	Session
 	// Ping sends something that every conforming client acknowledges without
-	// application involvement, and returns once that has been acknowledged, ctx
-	// is done or the session has ended. A nil result proves that the client was
-	// alive at some time after the call began, to within 200 ms over QUIC.
-	Ping(ctx context.Context) error
+	// application involvement, and returns once input has arrived, ctx is done or the
+	// session has ended. The client was alive at or after aliveTime, which can precede
+	// the call by up to liveness.MaxInputDelay.
+	Ping(ctx context.Context) (aliveTime time.Time, err error)
 }
 
 // PeerSession is a mutually authenticated session between two relays.

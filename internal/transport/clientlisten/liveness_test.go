@@ -16,6 +16,11 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
 
+func pingClient(ctx context.Context, session transport.ClientSession) error {
+	_, err := session.Ping(ctx)
+	return err
+}
+
 // lossyConn discards incoming packets while dropCount is positive, and outgoing ones while isMuted.
 type lossyConn struct {
 	net.PacketConn
@@ -65,20 +70,20 @@ func TestPingSurvivesLossAndFailsWhileTheClientIsSilent(t *testing.T) {
 			server, _, err := f.listener.Accept(f.ctx)
 			require.NoError(t, err)
 			for range 10 {
-				require.NoError(t, server.Ping(f.ctx))
+				require.NoError(t, pingClient(f.ctx, server))
 			}
 			conn.dropCount.Store(3)
-			require.NoError(t, server.Ping(f.ctx))
+			require.NoError(t, pingClient(f.ctx, server))
 
 			conn.isMuted.Store(true)
 			for err == nil && f.ctx.Err() == nil { // A packet in flight may still answer one call.
 				ctx, cancel := context.WithTimeout(f.ctx, 500*time.Millisecond)
-				err = server.Ping(ctx)
+				err = pingClient(ctx, server)
 				cancel()
 			}
 			require.ErrorIs(t, err, context.DeadlineExceeded)
 			conn.isMuted.Store(false)
-			require.NoError(t, server.Ping(f.ctx))
+			require.NoError(t, pingClient(f.ctx, server))
 		})
 	}
 }
@@ -86,15 +91,8 @@ func TestPingSurvivesLossAndFailsWhileTheClientIsSilent(t *testing.T) {
 // holdingConn keeps outgoing packets while isHolding, as the socket buffer of a paused relay does.
 type holdingConn struct {
 	net.PacketConn
-	isHolding    atomic.Bool
-	heldPackets  chan []byte
-	lastReadTime atomic.Pointer[time.Time]
-}
-
-func (c *holdingConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
-	byteCount, address, err := c.PacketConn.ReadFrom(buffer)
-	c.lastReadTime.Store(new(time.Now()))
-	return byteCount, address, err
+	isHolding   atomic.Bool
+	heldPackets chan []byte
 }
 
 func (c *holdingConn) WriteTo(packet []byte, address net.Addr) (int, error) {
@@ -110,6 +108,14 @@ func (c *holdingConn) WriteTo(packet []byte, address net.Addr) (int, error) {
 
 func TestPingIgnoresPacketsThatWaitedSinceBeforeTheCall(t *testing.T) {
 	t.Parallel()
+	// They arrive before Ping's first measurement, or early in a later interval.
+	for _, releaseDelay := range []time.Duration{20 * time.Millisecond, 120 * time.Millisecond} {
+		t.Run(releaseDelay.String(), func(t *testing.T) { testHeldPackets(t, releaseDelay) })
+	}
+}
+
+func testHeldPackets(t *testing.T, releaseDelay time.Duration) {
+	t.Parallel()
 	f := newFixture(t, nil)
 	conn := &holdingConn{PacketConn: listenUDP(t), heldPackets: make(chan []byte, 64)}
 	_, err := clientquic.Dial(f.ctx, f.address, clientquic.DialOptions{
@@ -118,31 +124,29 @@ func TestPingIgnoresPacketsThatWaitedSinceBeforeTheCall(t *testing.T) {
 	require.NoError(t, err)
 	server, _, err := f.listener.Accept(f.ctx)
 	require.NoError(t, err)
-	require.NoError(t, server.Ping(f.ctx))
+	require.NoError(t, pingClient(f.ctx, server))
 
 	conn.isHolding.Store(true)
 	ctx, cancel := context.WithTimeout(f.ctx, 10*time.Millisecond)
 	defer cancel()
-	_ = server.Ping(ctx) // Its acknowledgement is held with the keep-alives.
+	_ = pingClient(ctx, server) // Its acknowledgement is held with the keep-alives.
 	time.Sleep(2 * time.Second)
-	// Ping resolves time to 200 ms, so the held packets must not acknowledge a recent retransmission.
-	var heldCount int
-	require.Eventually(t, func() bool {
-		heldCount = len(conn.heldPackets)
-		return time.Since(*conn.lastReadTime.Load()) > 300*time.Millisecond
-	}, testTimeout, 10*time.Millisecond)
+	ctx, cancel = context.WithTimeout(f.ctx, 50*time.Millisecond)
+	defer cancel()
+	_ = pingClient(ctx, server) // Its acknowledgement yields a short round trip that began before the next call.
+	heldCount := len(conn.heldPackets)
 	require.Positive(t, heldCount)
-	time.AfterFunc(20*time.Millisecond, func() {
+	time.AfterFunc(releaseDelay, func() {
 		for range heldCount {
 			_, _ = conn.PacketConn.WriteTo(<-conn.heldPackets, f.listener.GetAddress())
 		}
 	})
 	ctx, cancel = context.WithTimeout(f.ctx, 3*time.Second)
 	defer cancel()
-	require.ErrorIs(t, server.Ping(ctx), context.DeadlineExceeded)
+	require.ErrorIs(t, pingClient(ctx, server), context.DeadlineExceeded)
 
 	conn.isHolding.Store(false)
-	require.NoError(t, server.Ping(f.ctx))
+	require.NoError(t, pingClient(f.ctx, server))
 }
 
 func TestPingReturnsTheCauseAfterClose(t *testing.T) {
@@ -150,7 +154,7 @@ func TestPingReturnsTheCauseAfterClose(t *testing.T) {
 		f := newFixture(t, nil)
 		_, server, _ := f.connectPair(kind, "/")
 		server.Close(transport.CodeTimeout, "")
-		requireCode(t, transport.CodeTimeout, server.Ping(f.ctx))
+		requireCode(t, transport.CodeTimeout, pingClient(f.ctx, server))
 	})
 }
 
@@ -166,7 +170,7 @@ func TestIdleClientNoticesRestartByStatelessReset(t *testing.T) {
 			server, _, err := f.listener.Accept(f.ctx)
 			require.NoError(t, err)
 			for range 3 { // Lets the handshake's last packets be acknowledged.
-				require.NoError(t, server.Ping(f.ctx))
+				require.NoError(t, pingClient(f.ctx, server))
 			}
 
 			f.listener.StopAccepting()

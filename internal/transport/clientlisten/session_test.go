@@ -139,7 +139,7 @@ func TestStopAcceptingKeepsSessionsAndCloseEndsThem(t *testing.T) {
 		require.ErrorIs(t, err, net.ErrClosed)
 		_, err = f.dialSession(kind, "/")
 		require.Error(t, err)
-		require.NoError(t, server.Ping(f.ctx))
+		require.NoError(t, pingClient(f.ctx, server))
 
 		require.NoError(t, f.listener.Close())
 		requireCode(t, transport.CodeClosed, f.waitForCause(client))

@@ -5,10 +5,12 @@ package clientquic
 import (
 	"context"
 	"net"
+	"sync/atomic"
 
 	"github.com/quic-go/quic-go"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/liveness"
 )
 
 // Session is the relay's side of a session.
@@ -23,13 +25,17 @@ type connection struct {
 	conn   *quic.Conn
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	prober
+	liveness.Pinger
+
+	sendDatagram   func(payload []byte) error
+	isSendingProbe atomic.Bool
 }
 
 func (c *connection) initialize(conn *quic.Conn, sendDatagram func(payload []byte) error) {
 	c.conn = conn
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.sendDatagram = sendDatagram
+	c.Pinger = liveness.Pinger{SessionContext: c.ctx, SendProbe: c.sendProbe, GetMeasurement: c.getMeasurement}
 }
 
 func (c *connection) GetProtocol() string        { return transport.ProtocolV1 }

@@ -3,53 +3,56 @@ package qmux
 import (
 	"context"
 	"time"
+
+	"github.com/relaymesh/relaymesh/internal/transport/liveness"
 )
 
-// Ping implements transport.ClientSession. It returns at the next message or
-// pong. A WebSocket ping exists in every QMux draft, and a browser answers it
-// while the page's script is busy, which is not true of QMux's own ping.
-func (s *Session) Ping(ctx context.Context) error {
-	s.mutex.Lock()
-	if s.receiveSignal == nil {
-		s.receiveSignal = make(chan struct{})
-	}
-	receiveSignal := s.receiveSignal
-	s.startPingLocked()
-	s.mutex.Unlock()
-	select {
-	case <-receiveSignal:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-s.ctx.Done():
-		return context.Cause(s.ctx)
-	}
+// maxPendingPings covers a ping at each of the relay's ticks for a round trip of 2 s.
+const maxPendingPings = 8
+
+// Ping implements transport.ClientSession.
+func (s *Session) Ping(ctx context.Context) (aliveTime time.Time, err error) {
+	return s.pinger.Ping(ctx)
 }
 
-// startPingLocked sends a ping unless one is unanswered: TCP retransmits that one.
+// sendProbe sends a WebSocket ping. It exists in every QMux draft, and a browser answers
+// it while the page's script is busy, which is not true of QMux's own ping.
+func (s *Session) sendProbe() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.startPingLocked()
+}
+
+func (s *Session) getMeasurement() liveness.Measurement {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.measurement
+}
+
 func (s *Session) startPingLocked() {
-	if s.isPingInFlight || s.closeErr != nil {
+	if s.pendingPingCount >= maxPendingPings || s.closeErr != nil {
 		return
 	}
-	s.isPingInFlight = true
+	s.pendingPingCount++
 	go func() {
+		sendTime := time.Now()
 		// The library closes the connection if a context ends during a write, so the caller's is unsuitable.
 		err := s.conn.Ping(context.Background())
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.isPingInFlight = false
+		s.pendingPingCount--
 		if err == nil {
 			s.recordArrivalLocked()
+			roundTrip := s.lastReceiveTime.Sub(sendTime)
+			s.measurement.SampleID++
+			s.measurement.LatestRoundTrip, s.measurement.ExpectedRoundTrip = roundTrip, roundTrip
 		}
 	}()
 }
 
 func (s *Session) recordArrivalLocked() {
 	s.lastReceiveTime = time.Now()
-	if s.receiveSignal != nil {
-		close(s.receiveSignal)
-		s.receiveSignal = nil
-	}
+	s.measurement.InputCount++
 }
 
 // queueKeepAliveLocked answers a message if nothing was sent for a quarter of the remote side's

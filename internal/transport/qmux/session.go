@@ -17,6 +17,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/liveness"
 )
 
 // Subprotocols are the supported WebSocket subprotocols, the preferred one first.
@@ -74,6 +75,7 @@ type Session struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	done   chan struct{}
+	pinger liveness.Pinger
 
 	// mutex guards the fields below and every field of the session's streams.
 	mutex            sync.Mutex
@@ -92,10 +94,10 @@ type Session struct {
 	lastSendTime         time.Time
 	creditTimer          *time.Timer // Non-nil from when data first waits for sendLimit until that rises.
 
-	lastReceiveTime time.Time
-	receiveSignal   chan struct{} // Closed at the next arrival. Nil while nobody waits.
-	isPingInFlight  bool
-	idleTimer       *time.Timer
+	lastReceiveTime  time.Time
+	measurement      liveness.Measurement
+	pendingPingCount int
+	idleTimer        *time.Timer
 }
 
 // NewSession starts a session on conn, which it owns and which has negotiated one of Subprotocols.
@@ -107,6 +109,7 @@ func NewSession(conn *websocket.Conn, config Config) *Session {
 		receiveCredit: newReceiveCredit(config.ConnectionWindowBytes), lastReceiveTime: time.Now(),
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	s.pinger = liveness.Pinger{SessionContext: s.ctx, SendProbe: s.sendProbe, GetMeasurement: s.getMeasurement}
 	for _, space := range []*streamSpace{&s.bidi, &s.uni} {
 		space.openCondition.L, space.acceptCondition.L = &s.mutex, &s.mutex
 		space.incomingCredit = newReceiveCredit(config.MaxIncomingStreams)

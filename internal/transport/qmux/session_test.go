@@ -190,8 +190,10 @@ func TestSilentClientFailsPingAndTimesOut(t *testing.T) {
 		}()
 		ctx, cancel := context.WithTimeout(t.Context(), 1250*time.Millisecond)
 		defer cancel()
-		require.ErrorIs(t, session.Ping(ctx), context.DeadlineExceeded)
-		require.ErrorIs(t, session.Ping(t.Context()), ErrIdleTimeout)
+		_, err := session.Ping(ctx)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		_, err = session.Ping(t.Context())
+		require.ErrorIs(t, err, ErrIdleTimeout)
 		assert.Equal(t, testConfig.IdleTimeout, time.Since(start))
 	})
 }
@@ -201,7 +203,22 @@ func TestPongsKeepAnIdleSessionOpen(t *testing.T) {
 		session, client := startSession(t, unlimitedParameters)
 		client.conn.CloseRead(t.Context())
 		time.Sleep(10 * testConfig.IdleTimeout)
-		require.NoError(t, session.Ping(t.Context()))
+		_, err := session.Ping(t.Context())
+		require.NoError(t, err)
+	})
+}
+
+func TestPingIgnoresMessagesThatWaitedSinceBeforeTheCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		session, client := startSession(t, unlimitedParameters)
+		synctest.Wait()
+		go func() { _, _ = io.Copy(io.Discard, client.pipe) }() // The client has left, and answers nothing.
+		time.Sleep(3 * time.Second)
+		time.AfterFunc(time.Millisecond, func() { client.sendFrames(frame{frameType: typeMaxData}) })
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		_, err := session.Ping(ctx)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }
 

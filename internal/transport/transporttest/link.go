@@ -22,6 +22,7 @@ import (
 // Options describe a link.
 type Options struct {
 	Delay           time.Duration // One way.
+	DelayStep       time.Duration // Each packet takes this much longer than the previous one.
 	DropEveryPacket int64         // If not 0, every packet with a multiple of this number is lost.
 	MaxGroupStreams int64         // Unidirectional stream credit; 0 for plenty.
 }
@@ -41,7 +42,10 @@ type lossyRouter struct {
 }
 
 func (r *lossyRouter) SendPacket(packet simnet.Packet) error {
-	if r.isCut.Load() || r.dropEveryPacket > 0 && r.packetCount.Add(1)%r.dropEveryPacket == 0 {
+	if r.isCut.Load() {
+		return nil
+	}
+	if number := r.packetCount.Add(1); r.dropEveryPacket > 0 && number%r.dropEveryPacket == 0 {
 		return nil
 	}
 	return r.PerfectRouter.SendPacket(packet)
@@ -52,10 +56,13 @@ func NewLink(t testing.TB, options Options) *Link {
 	link := &Link{router: lossyRouter{dropEveryPacket: options.DropEveryPacket}}
 	network := &simnet.Simnet{Router: &link.router}
 	t.Cleanup(func() { _ = network.Close() })
+	getDelay := func(simnet.Packet) time.Duration {
+		return options.Delay + options.DelayStep*time.Duration(link.router.packetCount.Load())
+	}
 	var endpoints [2]*quic.Transport
 	for index := range endpoints {
 		address := &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1 + index}
-		endpoints[index] = &quic.Transport{Conn: network.NewEndpoint(address, simnet.NodeBiDiLinkSettings{Latency: options.Delay})}
+		endpoints[index] = &quic.Transport{Conn: network.NewEndpoint(address, simnet.NodeBiDiLinkSettings{LatencyFunc: getDelay})}
 		t.Cleanup(func() {
 			_ = endpoints[index].Close()
 			_ = endpoints[index].Conn.Close()

@@ -1,0 +1,96 @@
+package liveness
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// scriptedConnection has the input that a test gives it.
+type scriptedConnection struct {
+	Pinger
+	mutex       sync.Mutex
+	measurement Measurement
+	// pauseDuration blocks the next probe, as a pause of the process would.
+	pauseDuration time.Duration
+}
+
+// runAfterRoundTrip calls test in virtual time, on a connection whose first Ping has succeeded.
+func runAfterRoundTrip(t *testing.T, test func(*testing.T, *scriptedConnection)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &scriptedConnection{}
+		c.SessionContext = t.Context()
+		c.SendProbe = func() {
+			time.Sleep(c.pauseDuration)
+			c.pauseDuration = 0
+		}
+		c.GetMeasurement = func() Measurement {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			return c.measurement
+		}
+		c.scheduleInput(50*time.Millisecond, time.Millisecond)
+		_, err := c.Ping(t.Context())
+		require.NoError(t, err)
+		test(t, c)
+	})
+}
+
+// scheduleInput delivers a packet after delay. It yields a sample unless roundTrip is 0.
+func (c *scriptedConnection) scheduleInput(delay, roundTrip time.Duration) {
+	time.AfterFunc(delay, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.measurement.InputCount++
+		if roundTrip > 0 {
+			c.measurement.SampleID++
+			c.measurement.LatestRoundTrip = roundTrip
+		}
+	})
+}
+
+func (c *scriptedConnection) requireNoAnswer(t *testing.T) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	_, err := c.Ping(ctx)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestPingSubtractsTheDelayOfTheInput(t *testing.T) {
+	for roundTrip, expectedAge := range map[time.Duration]time.Duration{
+		20 * time.Millisecond: 20 * time.Millisecond, 3 * time.Second: MaxInputDelay, 0: MaxInputDelay,
+	} {
+		runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
+			startTime := time.Now()
+			c.scheduleInput(time.Millisecond, roundTrip)
+			aliveTime, err := c.Ping(t.Context())
+			require.NoError(t, err)
+			assert.Equal(t, expectedAge, startTime.Sub(aliveTime), "round trip %v", roundTrip)
+		})
+	}
+}
+
+func TestPingAfterAGapIgnoresRoundTripsThatBeganBeforeTheCall(t *testing.T) {
+	for delay := time.Millisecond; delay < time.Second; delay += 10 * time.Millisecond {
+		runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
+			time.Sleep(time.Second)
+			c.scheduleInput(delay, delay+time.Millisecond)
+			c.requireNoAnswer(t)
+		})
+	}
+}
+
+// quic-go times a packet when it reads it, and can process it after a pause.
+func TestPingIgnoresASampleThatWaitedThroughAPause(t *testing.T) {
+	runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
+		c.pauseDuration = 3 * time.Second
+		c.scheduleInput(c.pauseDuration+acknowledgementDelay+time.Millisecond, time.Millisecond)
+		c.requireNoAnswer(t)
+	})
+}
