@@ -1,8 +1,10 @@
 package main
 
 import (
+	"crypto/x509"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -27,12 +29,22 @@ func (c *configCheckCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if _, err := config.LoadKeyMaterial(settings, nil); err != nil {
+	keys, err := config.LoadKeyMaterial(settings, nil)
+	if err != nil {
 		return err
 	}
 	if c.Print {
 		return toml.NewEncoder(os.Stdout).Encode(settings)
 	}
 	fmt.Printf("The configuration of relay %q is valid.\n", settings.Name)
+	printExpiry("tls-cert", settings.TLSCert, keys.Credentials.Certificate.Leaf)
+	printExpiry("public-cert", settings.PublicCert, keys.ClientCertificate.Leaf)
 	return nil
+}
+
+// printExpiry prints nothing if the setting key has no path.
+func printExpiry(key, path string, certificate *x509.Certificate) {
+	if path != "" {
+		fmt.Printf("%s %s has the expiry date %s.\n", key, path, certificate.NotAfter.Format(time.DateOnly))
+	}
 }

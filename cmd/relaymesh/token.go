@@ -12,6 +12,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
+	"github.com/relaymesh/relaymesh/internal/textfile"
 )
 
 type tokenCommand struct {
@@ -46,11 +47,11 @@ func (c *tokenKeyCommand) Run() error {
 }
 
 func writeTokenKey(path string, key jose.JSONWebKey, mode os.FileMode) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	content, err := json.Marshal(key)
 	if err != nil {
 		return err
 	}
-	return errors.Join(json.NewEncoder(file).Encode(key), file.Close())
+	return textfile.WriteNewFile(path, append(content, '\n'), mode)
 }
 
 type tokenIssueCommand struct {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -42,6 +43,9 @@ func fetchJSON[T any](ctx context.Context, address, path string) (T, error) {
 	var value T
 	baseURL := strings.TrimSuffix(address, "/")
 	if !strings.Contains(address, "://") {
+		if _, _, err := net.SplitHostPort(baseURL); err != nil {
+			return value, fmt.Errorf("admin address %q: expected HOST:PORT or a URL", address)
+		}
 		baseURL = "http://" + baseURL
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+path, nil)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/config"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 const (
@@ -151,11 +152,11 @@ func (e sourceEndpoints) listSortedPeers(ctx context.Context) ([]Peer, error) {
 }
 
 // serveRoutes returns a RouteDetail for the name parameter, and otherwise a
-// RouteList for the prefix and limit parameters.
+// RouteList for the prefix and limit parameters. Clients may write a name with extra slashes, which the table does not hold.
 func (e sourceEndpoints) serveRoutes(writer http.ResponseWriter, request *http.Request) error {
 	query := request.URL.Query()
 	if query.Has("name") {
-		detail, err := e.source.GetRoute(request.Context(), query.Get("name"))
+		detail, err := e.source.GetRoute(request.Context(), v1.NormalizePath(query.Get("name")))
 		return writeJSON(writer, detail, err)
 	}
 	limit, err := strconv.Atoi(cmp.Or(query.Get("limit"), strconv.Itoa(DefaultRouteLimit)))
@@ -163,7 +164,7 @@ func (e sourceEndpoints) serveRoutes(writer http.ResponseWriter, request *http.R
 		http.Error(writer, fmt.Sprintf("limit: expected an integer from 1 to %d, got %q", MaxRouteLimit, query.Get("limit")), http.StatusBadRequest)
 		return nil
 	}
-	list, err := e.source.ListRoutes(request.Context(), query.Get("prefix"), limit)
+	list, err := e.source.ListRoutes(request.Context(), strings.TrimLeft(query.Get("prefix"), "/"), limit)
 	if list.Routes == nil {
 		list.Routes = []Route{}
 	}

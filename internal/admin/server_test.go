@@ -162,3 +162,18 @@ func TestAlertRulesAndManualMatchMetrics(t *testing.T) {
 	require.NoError(t, err)
 	assert.Subset(t, metricName.FindAllString(string(manual), -1), exportedNames)
 }
+
+func TestRoutesIgnoreTheSlashesThatClientsMayAdd(t *testing.T) {
+	source := admintest.NewExampleSource()
+	for _, name := range []string{"/live/final", "live//final/"} {
+		assert.Contains(t, requestPath(source, "/api/routes?name="+name).Body.String(), `"name":"live/final","state":"live"`)
+	}
+	assert.Contains(t, requestPath(source, "/api/routes?prefix=/live/").Body.String(), `"match_count":2`)
+}
+
+func TestClientRefusesAddressWithoutPort(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // No connection is opened, whatever the result.
+	_, err := admin.Client{Address: "localhost"}.GetStatus(ctx)
+	assert.EqualError(t, err, `admin address "localhost": expected HOST:PORT or a URL`)
+}

@@ -96,7 +96,7 @@ type Peer struct {
 	State    PeerState `json:"state"`
 	// External is true for a third-party relay, which sends no ends or proofs.
 	External bool `json:"external"`
-	// Dialer is true if this relay dialed the session.
+	// Dialer is true if this relay dialed the session, or is dialing the peer.
 	Dialer    bool          `json:"dialer"`
 	LastError string        `json:"last_error,omitempty"`
 	RTT       time.Duration `json:"rtt_ns"`

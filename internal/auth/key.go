@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"bytes"
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
@@ -10,10 +9,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/go-jose/go-jose/v4"
+
+	"github.com/relaymesh/relaymesh/internal/textfile"
 )
 
 const (
@@ -33,11 +33,11 @@ type KeySet []jose.JSONWebKey
 func LoadKeys(paths []string) (KeySet, error) {
 	var keys KeySet
 	for _, path := range paths {
-		content, err := os.ReadFile(path)
+		content, err := textfile.ReadFile(path)
 		if err != nil {
 			return nil, fmt.Errorf("token key: %w", err)
 		}
-		fileKeys, err := parseKeys(bytes.TrimPrefix(content, []byte("\ufeff")))
+		fileKeys, err := parseKeys(content)
 		if err != nil {
 			return nil, fmt.Errorf("token key %q: expected a JWK or JWK set, as `relaymesh token key` creates: %w", path, err)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/identity"
+	"github.com/relaymesh/relaymesh/internal/textfile"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
 
@@ -39,15 +40,26 @@ func (f ConnectionFlags) RunClient(ctx context.Context, run func(mesh *client.Cl
 		FallbackAddresses: f.Relay[1:],
 		Logger:            slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	})
-	if _, isUnverified := errors.AsType[*tls.CertificateVerificationError](err); isUnverified {
-		err = fmt.Errorf("%w: pass the mesh's CA with --ca, or --dev for a relay that runs with --dev", err)
-	}
 	if err == nil {
 		defer mesh.Close()
 		err = run(mesh)
 	}
 	if ctx.Err() != nil {
 		return nil
+	}
+	return f.addRemedy(err)
+}
+
+// addRemedy appends to err the flag or command that corrects it, if one is known.
+func (f ConnectionFlags) addRemedy(err error) error {
+	if mismatch, isMismatch := errors.AsType[x509.HostnameError](err); isMismatch {
+		return fmt.Errorf("%w: use a host name of the certificate in --relay, or issue one with `relaymesh cert relay NAME --host %s`", err, mismatch.Host)
+	}
+	if _, isUnverified := errors.AsType[*tls.CertificateVerificationError](err); isUnverified {
+		return fmt.Errorf("%w: pass the mesh's CA with --ca, or --dev for a relay that runs with --dev", err)
+	}
+	if errors.Is(err, client.ErrUnauthorized) && f.Cert != "" && f.Token == "" && strings.HasPrefix(f.Relay[0], "https://") {
+		return fmt.Errorf("%w: --cert applies only to raw QUIC, so give --relay as HOST:PORT", err)
 	}
 	return err
 }
@@ -67,21 +79,17 @@ func (f ConnectionFlags) loadTLSConfig() (*tls.Config, error) {
 	}
 	tlsConfig := &tls.Config{InsecureSkipVerify: f.Dev}
 	if f.CA != "" {
-		authorityPEM, err := os.ReadFile(f.CA)
+		authorityPEM, err := textfile.ReadFile(f.CA)
 		if err != nil {
 			return nil, fmt.Errorf("--ca: %w", err)
 		}
 		tlsConfig.RootCAs = x509.NewCertPool()
-		if !tlsConfig.RootCAs.AppendCertsFromPEM([]byte(strings.TrimPrefix(string(authorityPEM), byteOrderMark))) {
+		if !tlsConfig.RootCAs.AppendCertsFromPEM(authorityPEM) {
 			return nil, fmt.Errorf("--ca: %s holds no PEM certificate", f.CA)
 		}
 	}
 	if f.Cert != "" {
-		keyPair, err := identity.ReadKeyPair(f.Cert, f.Key)
-		if err != nil {
-			return nil, err
-		}
-		certificate, err := keyPair.ParseCertificate()
+		certificate, err := identity.LoadCertificate(f.Cert, f.Key)
 		if err != nil {
 			return nil, fmt.Errorf("--cert and --key: %w", err)
 		}

@@ -4,31 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-)
 
-// ReadTextFile returns the content of the file at path as UTF-8 without a byte order mark.
-func ReadTextFile(path string) ([]byte, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-	return content, err
-}
+	"github.com/relaymesh/relaymesh/internal/textfile"
+)
 
 // decodeFile decodes the TOML file at path into settings and resolves relative
 // file paths against its directory. It returns "PATH:LINE" for each key.
 func decodeFile(path string, settings *Settings) (map[string]string, error) {
-	content, err := ReadTextFile(path)
+	content, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read configuration file: %w", err)
 	}

@@ -36,7 +36,7 @@ func LoadKeyMaterial(settings Settings, current *identity.Credentials) (KeyMater
 	}
 	clientCertificate := credentials.Certificate
 	if settings.PublicCert != "" {
-		if clientCertificate, err = tls.LoadX509KeyPair(settings.PublicCert, settings.PublicKey); err != nil {
+		if clientCertificate, err = identity.LoadCertificate(settings.PublicCert, settings.PublicKey); err != nil {
 			return KeyMaterial{}, fmt.Errorf("public-cert, public-key: %s and %s: %w", settings.PublicCert, settings.PublicKey, err)
 		}
 	}

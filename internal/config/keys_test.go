@@ -1,6 +1,7 @@
 package config_test
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -9,10 +10,11 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/identity"
+	"github.com/relaymesh/relaymesh/internal/textfile"
 )
 
 func TestLoadKeyMaterialVerifiesExampleConfiguration(t *testing.T) {
-	example, err := config.ReadTextFile("../../deploy/relay.toml")
+	example, err := textfile.ReadFile("../../deploy/relay.toml")
 	require.NoError(t, err)
 	_, err = loadFile(t, string(example))
 	require.ErrorContains(t, err, "tls-ca: open ca.crt")
@@ -33,12 +35,16 @@ func TestLoadKeyMaterialVerifiesExampleConfiguration(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, "fra-1", keys.ClientCertificate.Leaf.Subject.CommonName)
 	assert.Zero(t, keys.Policy.IsDev)
+	require.NoError(t, os.WriteFile("windows.crt", append([]byte("\uFEFF"), keyPair.CertificatePEM...), 0o600))
+	_, err = loadKeyMaterial("--public-cert", "windows.crt", "--public-key", "fra-1.key")
+	assert.NoError(t, err)
 	for expected, arguments := range map[string][]string{
 		`tls-cert: fra-1.crt is the certificate of relay "fra-1", but name is "ams-1"`: {"--name", "ams-1"},
 
-		"tls-ca, tls-cert, tls-key: ": {"--tls-key", "ca.key"},
-		"public-cert, public-key: ":   {"--public-cert", "fra-1.crt", "--public-key", "ca.key"},
-		"token-key: ":                 {"--token-key", "ca.crt"},
+		"tls-ca, tls-cert, tls-key: ":                 {"--tls-key", "ca.key"},
+		"public-cert, public-key: ":                   {"--public-cert", "fra-1.crt", "--public-key", "ca.key"},
+		`holds only the certificate of relay "fra-1"`: {"--tls-ca", "fra-1.crt"},
+		"token-key: ": {"--token-key", "ca.crt"},
 	} {
 		_, err := loadKeyMaterial(arguments...)
 		assert.ErrorContains(t, err, expected)

@@ -112,6 +112,9 @@ func TestLoadReportsKeyAndLine(t *testing.T) {
 		`max-broadcasts = "many"`:               `max-broadcasts: expected an integer`,
 		`max-broadcasts = 5_000_000`:            `max-broadcasts: expected at most 4194303, got 5000000`,
 		`max-broadcasts = 0`:                    `max-broadcasts: expected a positive integer, got 0`,
+		`max-cache-mib = 8796093022208`:         `max-cache-mib: expected at most 8796093022207, got 8796093022208`,
+		`peer-listen = "127.0.0.1:4443"`:        `peer-listen: "127.0.0.1:4443" overlaps listen "127.0.0.1:4443"`,
+		`admin-listen = "127.0.0.1:4443"`:       `admin-listen: "127.0.0.1:4443" overlaps listen "127.0.0.1:4443"`,
 		`protocol = "v3"`:                       `protocol: expected v1 or v2, got "v3"`,
 		`protocol = v2`:                         ``,
 		`name = "again"`:                        `name: `,
@@ -145,6 +148,19 @@ func TestLoadReportsEveryErrorWithItsSource(t *testing.T) {
 	assert.Regexp(t, `^RELAYMESH_PROTOCOL: protocol: `, lines[1])
 	assert.Regexp(t, "^tls-ca, tls-cert, tls-key: missing.*`relaymesh cert", lines[2])
 	assert.Regexp(t, `^--max-broadcasts: `, lines[3])
+}
+
+func TestLoadAcceptsOnePortOnlyOnSeparateAddresses(t *testing.T) {
+	const content = "name = 'fra-1'\ntls-ca = 'relay.toml'\ntls-cert = 'relay.toml'\ntls-key = 'relay.toml'"
+	for addresses, isAccepted := range map[[2]string]bool{
+		{"127.0.0.1:5000", "127.0.0.2:5000"}: true,
+		{":0", ":0"}:                         true,
+		{":5000", "127.0.0.2:5000"}:          false,
+		{"127.0.0.1:5000", "0.0.0.0:5000"}:   false,
+	} {
+		_, err := loadFile(t, content, "--listen", addresses[0], "--peer-listen", addresses[1])
+		assert.Equal(t, isAccepted, err == nil, "%q: %v", addresses, err)
+	}
 }
 
 func TestLoadRequiresCompleteCredentials(t *testing.T) {

@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -44,6 +45,8 @@ func (s *Settings) findKeyErrors() []keyError {
 	recordError("listen", s.validateAddress(s.Listen))
 	recordError("peer-listen", s.validateAddress(s.PeerListen))
 	recordError("admin-listen", s.validateAddress(s.AdminListen))
+	recordError("peer-listen", s.validateSeparatePort(s.PeerListen))
+	recordError("admin-listen", s.validateSeparatePort(s.AdminListen))
 	for index, address := range s.Peers {
 		recordError("peer", s.validatePeerAddress(address, s.Peers[:index]))
 	}
@@ -61,10 +64,16 @@ func (s *Settings) findKeyErrors() []keyError {
 			recordError(field.Tag.Get("toml"), fmt.Errorf("expected a positive integer, got %d", value.Int()))
 		}
 	}
-	if s.MaxBroadcasts > routing.MaxIndex {
-		recordError("max-broadcasts", fmt.Errorf("expected at most %d, got %d", routing.MaxIndex, s.MaxBroadcasts))
-	}
+	recordError("max-broadcasts", validateMaximum(s.MaxBroadcasts, routing.MaxIndex))
+	recordError("max-cache-mib", validateMaximum(s.MaxCacheMiB, math.MaxInt64>>20))
 	return errs
+}
+
+func validateMaximum(value int, maximum int64) error {
+	if int64(value) > maximum {
+		return fmt.Errorf("expected at most %d, got %d", maximum, value)
+	}
+	return nil
 }
 
 // validateCredentialKeys returns the first credential key that is missing, with its error.
@@ -100,6 +109,17 @@ func (s *Settings) validateAddress(address string) error {
 	}
 	if s.Dev && !IsLoopbackHost(host) {
 		return fmt.Errorf("%q is not a loopback address, which --dev requires; use 127.0.0.1, [::1] or localhost", address)
+	}
+	return nil
+}
+
+// validateSeparatePort returns an error if address cannot be bound beside Listen, which takes its port in both UDP and TCP.
+func (s *Settings) validateSeparatePort(address string) error {
+	host, port, _ := net.SplitHostPort(address) // validateAddress reports the errors.
+	listenHost, listenPort, _ := net.SplitHostPort(s.Listen)
+	isWildcard := func(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
+	if port == listenPort && strings.TrimLeft(port, "0") != "" && (host == listenHost || isWildcard(host) || isWildcard(listenHost)) {
+		return fmt.Errorf("%q overlaps listen %q, expected another port", address, s.Listen)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"bytes"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"crypto/tls"
@@ -10,6 +11,8 @@ import (
 	"io/fs"
 	"sync/atomic"
 	"time"
+
+	"github.com/relaymesh/relaymesh/internal/textfile"
 )
 
 // devLifetime keeps a development certificate, backdating included, below the
@@ -41,7 +44,7 @@ func LoadCredentials(files Files) (*Credentials, error) {
 	if files.CA == "" || files.Certificate == "" || files.Key == "" {
 		return nil, fmt.Errorf("a relay needs a CA, a certificate and a key: %s", creationHint)
 	}
-	authorityPEM, authorityErr := readPEMFile(files.CA)
+	authorityPEM, authorityErr := textfile.ReadFile(files.CA)
 	keyPair, err := ReadKeyPair(files.Certificate, files.Key)
 	if authorityErr != nil {
 		err = authorityErr
@@ -78,6 +81,11 @@ func ParseCredentials(authorityPEM []byte, keyPair KeyPair) (*Credentials, error
 	}
 	if credentials.Name, err = credentials.VerifyPeer(chain); err != nil {
 		return nil, err
+	}
+	// x509 accepts a leaf that is among the roots, but no peer's certificate can chain to it.
+	leafOnly := x509.NewCertPool()
+	if leafOnly.AddCert(chain[0]); credentials.roots.Equal(leafOnly) && !bytes.Equal(chain[0].RawIssuer, chain[0].RawSubject) {
+		return nil, fmt.Errorf("the CA file holds only the certificate of relay %q, expected that of its issuer %q", credentials.Name, chain[0].Issuer.CommonName)
 	}
 	return credentials, nil
 }

@@ -1,12 +1,11 @@
 package identity
 
 import (
-	"bytes"
 	"crypto/tls"
 	"errors"
-	"fmt"
-	"io/fs"
 	"os"
+
+	"github.com/relaymesh/relaymesh/internal/textfile"
 )
 
 // KeyPair is a certificate and its private key, both in PEM.
@@ -17,18 +16,12 @@ type KeyPair struct {
 
 // ReadKeyPair reads a certificate file and its key file.
 func ReadKeyPair(certificatePath, keyPath string) (KeyPair, error) {
-	certificatePEM, err := readPEMFile(certificatePath)
+	certificatePEM, err := textfile.ReadFile(certificatePath)
 	if err != nil {
 		return KeyPair{}, err
 	}
-	keyPEM, err := readPEMFile(keyPath)
+	keyPEM, err := textfile.ReadFile(keyPath)
 	return KeyPair{CertificatePEM: certificatePEM, KeyPEM: keyPEM}, err
-}
-
-// readPEMFile drops a byte order mark, which would hide the first PEM block.
-func readPEMFile(path string) ([]byte, error) {
-	content, err := os.ReadFile(path)
-	return bytes.TrimPrefix(content, []byte("\uFEFF")), err
 }
 
 // ParseCertificate returns the pair as a TLS certificate with Leaf set.
@@ -39,26 +32,20 @@ func (p KeyPair) ParseCertificate() (tls.Certificate, error) {
 // WriteFiles writes the pair, the key with mode 0600. If either file exists, it
 // fails and changes nothing.
 func (p KeyPair) WriteFiles(certificatePath, keyPath string) error {
-	if err := writeNewFile(keyPath, p.KeyPEM, 0o600); err != nil {
+	if err := textfile.WriteNewFile(keyPath, p.KeyPEM, 0o600); err != nil {
 		return err
 	}
-	if err := writeNewFile(certificatePath, p.CertificatePEM, 0o644); err != nil {
+	if err := textfile.WriteNewFile(certificatePath, p.CertificatePEM, 0o644); err != nil {
 		return errors.Join(err, os.Remove(keyPath))
 	}
 	return nil
 }
 
-func writeNewFile(path string, content []byte, mode fs.FileMode) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
-	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%w; keys and certificates are never overwritten, so move it or choose another directory", err)
-	}
+// LoadCertificate reads a certificate file and its key file as a TLS certificate with Leaf set.
+func LoadCertificate(certificatePath, keyPath string) (tls.Certificate, error) {
+	keyPair, err := ReadKeyPair(certificatePath, keyPath)
 	if err != nil {
-		return err
+		return tls.Certificate{}, err
 	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	return nil
+	return keyPair.ParseCertificate()
 }

@@ -104,7 +104,7 @@ func (r *Relay) listPeersLocked(time.Duration) []admin.Peer {
 	for _, d := range r.dialers {
 		if r.peers[d.peerID] == nil {
 			peers = append(peers, admin.Peer{
-				Name: d.peerName, ID: d.peerID, Address: d.address, State: admin.PeerConnecting, LastError: d.lastError,
+				Name: d.peerName, ID: d.peerID, Address: d.address, State: admin.PeerConnecting, Dialer: true, LastError: d.lastError,
 			})
 		}
 	}

@@ -4,6 +4,7 @@ package operator_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -35,6 +36,7 @@ func TestOnlyCredentialsOfTheMeshAreAdmitted(t *testing.T) {
 	dev := startRelay(t, "dev", fmt.Sprintf("dev = true\npeer = [%q]", relay.peerAddress)) // It accepts any issuer, so only the listener can refuse.
 	foreign.WaitForLog(t, `dialing a peer failed.*unknown authority`)
 	dev.WaitForLog(t, `bad certificate`)
+	assert.Regexp(t, ` connecting +out .*unknown authority`, runCommand(t, 0, "peers", "--admin", foreign.adminAddress))
 	assert.NotContains(t, relay.GetLog(), "peer linked")
 
 	formatArguments := func(certificatePrefix string, arguments ...string) []string {
@@ -55,4 +57,23 @@ func TestOnlyCredentialsOfTheMeshAreAdmitted(t *testing.T) {
 	routes := runCommand(t, 0, "routes", "--admin", relay.adminAddress)
 	assert.Contains(t, routes, "site/door")
 	assert.NotContains(t, routes, "window")
+}
+
+func TestErrorsNameTheCorrection(t *testing.T) {
+	t.Chdir(t.TempDir())
+	runCommand(t, 0, "cert", "ca", "--out", "mesh")
+	expiryDate := strings.Fields(runCommand(t, 0, "cert", "relay", "mesh", "--out", "mesh"))[6]
+	runCommand(t, 0, "cert", "relay", "public", "--host", "127.0.0.1", "--out", "mesh")
+	runCommand(t, 0, "cert", "client", "camera", "--get", "", "--out", "mesh")
+	runCommand(t, 0, "token", "key")
+	assert.Contains(t, runCommand(t, 1, "token", "key"), "never overwritten")
+
+	withoutHost := startRelay(t, "mesh", formatCertificateKeys("mesh"))
+	assert.Contains(t, runCommand(t, 0, "config", "check", "mesh.toml", "--name", "mesh"), "tls-cert mesh/mesh.crt has the expiry date "+expiryDate)
+	assert.Contains(t, runCommand(t, 1, "watch", "--relay", withoutHost.clientAddress), "--host 127.0.0.1")
+
+	withHost := startRelay(t, "public", "tls-ca = 'mesh/ca.crt'\ntls-cert = 'mesh/public.crt'\ntls-key = 'mesh/public.key'")
+	assert.Contains(t, runCommand(t, 1, "watch", "--relay", withHost.clientAddress), "pass the mesh's CA with --ca")
+	assert.Contains(t, runCommand(t, 1, "watch", "--relay", "https://"+withHost.clientAddress, "--ca", "mesh/ca.crt",
+		"--cert", "mesh/camera.crt", "--key", "mesh/camera.key"), "--cert applies only to raw QUIC")
 }

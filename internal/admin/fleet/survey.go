@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
-	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/textfile"
 )
 
 const maxConcurrentQueries = 256
@@ -26,7 +26,7 @@ type Relay struct {
 // ReadList returns the entries of a file with one entry per line. It ignores
 // blank lines, and comments from # to the end of the line.
 func ReadList(path string) ([]string, error) {
-	content, err := config.ReadTextFile(path)
+	content, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

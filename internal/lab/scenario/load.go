@@ -13,8 +13,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
 
-	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
+	"github.com/relaymesh/relaymesh/internal/textfile"
 	"github.com/relaymesh/relaymesh/scenarios"
 )
 
@@ -82,7 +82,7 @@ type loader struct {
 func (l *loader) mergeSource(source string, depth int) error {
 	content, err := scenarios.Files.ReadFile(source + fileExtension)
 	if err != nil {
-		if content, err = config.ReadTextFile(source); err != nil {
+		if content, err = textfile.ReadFile(source); err != nil {
 			return fmt.Errorf("scenario %q is neither built in nor a readable file: %w", source, err)
 		}
 	}
