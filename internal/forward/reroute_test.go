@@ -117,6 +117,30 @@ func TestDrainingRelayForwardsUntilTheNewRouteDelivers(t *testing.T) {
 	})
 }
 
+// The transit relay's new next hop is its subscriber, whose own new route takes 2 s to accept.
+func TestReversalOfALinkDoesNotPauseFrames(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		d := newDiamond(t, 8)
+		edgeRecorder, transitRecorder := d.viewer.startRecorder(), startViewer(t, d.transit)
+		advanceTime(1550 * time.Millisecond)
+		standbyRoute := d.standby.ResolveRoute(broadcastName)
+		d.standby.enterGrace()
+		d.edge.routeThrough(d.standby, firstPublication)
+		d.transit.routeThrough(d.edge, firstPublication)
+		requireSteadyFrames(t, edgeRecorder, 17)
+		d.standby.setRoute(standbyRoute)
+		requireEveryFrame(t, d.source, 0, edgeRecorder, transitRecorder)
+		require.Equal(t, 1, d.origin.CountPeerSubscriptions())
+		require.Zero(t, d.transit.CountPeerSubscriptions())
+
+		edgeRecorder.Close()
+		transitRecorder.Close()
+		advanceTime(cacheDuration + 5*time.Second)
+		d.edge.requireIdle()
+		d.transit.requireIdle()
+	})
+}
+
 func TestRerouteBackfillsAYoungerTrackOnTheNewRoute(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		d := newDiamond(t, 8)

@@ -65,7 +65,8 @@ func (t *track) followRouteLocked() {
 		t.current.mayLag = true
 	}
 	for _, d := range slices.Backward(t.downstreams) {
-		if route.passesThrough(d.session) {
+		// When a link reverses its direction, the peer needs its subscription until its own new route is accepted.
+		if route.passesThrough(d.session) && (!d.isAccepted || !d.session.config.IsPeer) {
 			d.resetSubscriptionLocked(transport.CodeNoRoute)
 		}
 	}
