@@ -243,7 +243,8 @@ func (c *Controller) OnCongestionEventEx(_ quiccongestion.ByteCount, now monotim
 		}
 		c.probe.maxQueueDelay = max(c.probe.maxQueueDelay, roundTrip-c.baseRoundTrip)
 		largest := acknowledged[len(acknowledged)-1].PacketNumber
-		if c.probe.lastPacket != 0 && largest >= c.probe.lastPacket {
+		// The peer acknowledges packets in pairs, so the last one may wait 25 ms for its acknowledgement.
+		if c.probe.lastPacket != 0 && largest >= c.probe.lastPacket-1 {
 			c.finishProbe(now)
 		}
 		if largest > c.current.lastPacket && now.Sub(c.current.startTime) >= minRoundDuration {

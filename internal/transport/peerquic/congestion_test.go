@@ -358,14 +358,17 @@ func TestRareStormsDoNotOverflowKnownBottleneck(t *testing.T) {
 
 func TestRemovedBottleneckCostsOneRoundTrip(t *testing.T) {
 	path := pathProperties{roundTrip: 150 * millisecond, mbitPerSecond: 10}
-	runLink(t, 0, path, transport.PriorityAnnounce, func(t *testing.T, link *simulatedLink) {
-		link.sendBurst(t, tableBytes)
-		link.setProperties(pathProperties{roundTrip: path.roundTrip})
-		time.Sleep(2 * time.Minute)
-		for _, expectedDelay := range []time.Duration{path.roundTrip * 3 / 2, path.roundTrip / 2} {
-			duration, _ := link.sendBurst(t, stormBytes)
-			assert.Less(t, duration, expectedDelay+15*millisecond)
-			time.Sleep(10 * time.Second)
-		}
-	})
+	// The phase of the heartbeats decides whether the probe ends with a lone packet.
+	for phase := time.Duration(0); phase < 250*millisecond; phase += 20 * millisecond {
+		runLink(t, 0, path, transport.PriorityAnnounce, func(t *testing.T, link *simulatedLink) {
+			link.sendBurst(t, tableBytes)
+			link.setProperties(pathProperties{roundTrip: path.roundTrip})
+			time.Sleep(2*time.Minute + phase)
+			for _, expectedDelay := range []time.Duration{path.roundTrip * 3 / 2, path.roundTrip / 2} {
+				duration, _ := link.sendBurst(t, stormBytes)
+				assert.Less(t, duration, expectedDelay+15*millisecond, "phase %v", phase)
+				time.Sleep(10 * time.Second)
+			}
+		})
+	}
 }

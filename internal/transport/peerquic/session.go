@@ -19,6 +19,7 @@ type session struct {
 
 	protocol   string
 	controller *congestion.Controller
+	probes     probeSchedule
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
 }
@@ -28,6 +29,7 @@ func (s *session) startControl() {
 	s.protocol = s.connection.ConnectionState().TLS.NegotiatedProtocol
 	s.controller = congestion.NewController()
 	s.connection.SetCongestionControl(s.controller)
+	s.probes.startTime = time.Now()
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	context.AfterFunc(s.connection.Context(), s.cancelContext)
 }
@@ -47,7 +49,7 @@ func (s *session) OpenSendStream(ctx context.Context) (transport.SendStream, err
 	if err != nil {
 		return nil, convertError(err)
 	}
-	return &sendStream{quicSendStream: stream, controller: s.controller}, nil
+	return &sendStream{quicSendStream: stream, session: s}, nil
 }
 
 func (s *session) AcceptReceiveStream(ctx context.Context) (transport.ReceiveStream, error) {

@@ -8,13 +8,13 @@ import (
 
 	"github.com/apernet/quic-go"
 
-	"github.com/relaymesh/relaymesh/internal/congestion"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
 // quicSendStream is the sending half of *quic.Stream and *quic.SendStream.
 type quicSendStream interface {
 	io.WriteCloser
+	WriteWithLimit(data []byte, limiter func(maxBytes int) int) (int, error)
 	CancelWrite(code quic.StreamErrorCode)
 	SetPriority(urgency int8, isIncremental bool)
 	SetWriteDeadline(deadline time.Time) error
@@ -29,20 +29,31 @@ type quicReceiveStream interface {
 
 type sendStream struct {
 	quicSendStream
-	controller *congestion.Controller
+	session *session
 	// isUrgent marks announcement and control streams. Their data is sent before
 	// all other data, and twice on a lossy path.
-	isUrgent atomic.Bool
+	isUrgent  atomic.Bool
+	isControl atomic.Bool
 }
 
 func (s *sendStream) Write(data []byte) (int, error) {
+	var probeBytes int
+	if s.isControl.Load() && len(data) > 1 && s.session.probes.takeProbe() {
+		// This returns once the first byte is in a packet, so the rest takes another.
+		s.session.controller.HandleUrgentWrite(1)
+		var err error
+		if probeBytes, err = s.WriteWithLimit(data, func(int) int { return 1 }); !errors.Is(err, quic.ErrWriteLimitReached) {
+			return probeBytes, convertError(err)
+		}
+		data = data[probeBytes:]
+	}
 	if s.isUrgent.Load() {
-		s.controller.HandleUrgentWrite(len(data))
+		s.session.controller.HandleUrgentWrite(len(data))
 	} else {
-		s.controller.HandleMediaWrite(len(data))
+		s.session.controller.HandleMediaWrite(len(data))
 	}
 	byteCount, err := s.quicSendStream.Write(data)
-	return byteCount, convertError(err)
+	return probeBytes + byteCount, convertError(err)
 }
 
 func (s *sendStream) CancelWrite(code transport.ErrorCode) {
@@ -52,6 +63,7 @@ func (s *sendStream) CancelWrite(code transport.ErrorCode) {
 // SetPriority makes streams of equal priority take turns.
 func (s *sendStream) SetPriority(priority transport.Priority) {
 	s.isUrgent.Store(priority <= transport.PriorityAnnounce)
+	s.isControl.Store(priority == transport.PriorityControl)
 	s.quicSendStream.SetPriority(int8(priority), true)
 }
 
@@ -75,7 +87,7 @@ func (s *session) wrapStream(stream *quic.Stream, err error) (transport.Stream, 
 	if err != nil {
 		return nil, convertError(err)
 	}
-	return &bidirectionalStream{sendStream{quicSendStream: stream, controller: s.controller}, receiveStream{stream}}, nil
+	return &bidirectionalStream{sendStream{quicSendStream: stream, session: s}, receiveStream{stream}}, nil
 }
 
 // convertError turns errors with an application code into *transport.Error.
