@@ -51,6 +51,20 @@ Delay from the storm's origins to all relays of `production`, computed from the 
 Sending ends only along routes with the fewest hops would be at twice the floor before any CPU time, and frames would take
 those paths too. Hence a distance vector of delays, and routes that stay on the fastest path unless the hop limit is reached.
 
+## Measuring an idle link
+
+QUIC's minimum round trip includes the peer's acknowledgement delay, which is 25 ms for a lone heartbeat. After a slow
+handshake a link on loopback kept 11 to 25 ms, and `TestFullMeshOfMutualDialsConverges` kept a route of two hops.
+
+| Option | Result |
+| --- | --- |
+| Subtract the reported delay | The library does so only if the result is at least the present minimum, and exposes the delay only to a tracer. |
+| Open and reset two streams | Rejected from the source: it wakes the peer's application. |
+| Send an occasional heartbeat as two packets | Chosen. With 40 test processes on 2 cores, 0 of 160 runs failed, against 22 of 160. An idle link sends 84 more packets in its first hour, of 15,135. |
+
+The changed timing exposed that the bottleneck probe waited for its last packet's acknowledgement, 25 ms late at some
+phases of the heartbeats. It now ends with the acknowledgement of either of its last two packets.
+
 ## Steps
 
 Single runs on a 32-core machine with other load, unless stated. They show large effects only.

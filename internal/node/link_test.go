@@ -100,3 +100,42 @@ func TestChangesOfAHiddenPublicationAreReported(t *testing.T) {
 	requireReportedState(routing.RouteLive, func() { m.addLink(0, 1, false) })
 	requireReportedState(routing.RouteAbsent, func() { m.unpublish(0, "live") })
 }
+
+func TestCutSuspendsBothSidesBeforeTheBroadcastEnds(t *testing.T) {
+	for _, isV1 := range []bool{false, true} {
+		m := newMesh(t, 2)
+		forward := m.addLink(0, 1, isV1)
+		m.publish(0, "x")
+		m.advanceTime(5 * time.Second)
+		m.cutAt = m.now
+
+		m.advanceTime(time.Second)
+		require.False(t, forward.sender.IsSuspended() || forward.receiver.IsSuspended(), "isV1 %t", isV1)
+		m.advanceTime(routing.TickInterval)
+		require.True(t, forward.sender.IsSuspended() && forward.receiver.IsSuspended(), "isV1 %t", isV1)
+		require.NotZero(t, m.nodes[1].GetTable().FindShown([]byte("x")), "isV1 %t", isV1)
+		m.advanceTime(2500 * time.Millisecond)
+		require.Zero(t, m.nodes[1].GetTable().FindShown([]byte("x")), "isV1 %t", isV1)
+	}
+}
+
+func TestRouteShortensOnceTheDirectLinkIsFastest(t *testing.T) {
+	m := newMesh(t, 3)
+	m.addLink(0, 1, false)
+	m.addLink(1, 2, false)
+	m.publish(0, "x")
+	m.advanceTime(5 * time.Second)
+	requireRoute := func(expectedHopCount int) {
+		t.Helper()
+		m.advanceTime(5 * time.Second)
+		table := m.nodes[2].GetTable()
+		require.Len(t, table.GetHops(table.FindShown([]byte("x"))), expectedHopCount)
+		require.True(t, table.Inspect([]byte("x"))[0].HasFastestPathLength)
+	}
+
+	m.roundTrips[[2]int{0, 2}] = 25 * time.Millisecond
+	m.addLink(0, 2, false)
+	requireRoute(2)
+	clear(m.roundTrips)
+	requireRoute(1)
+}

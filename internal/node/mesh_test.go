@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -17,6 +18,8 @@ import (
 type mesh struct {
 	tb         testing.TB
 	now        time.Duration
+	cutAt      time.Duration            // If not 0, no link has delivered anything since.
+	roundTrips map[[2]int]time.Duration // By the nodes of addLink.
 	nodes      []*node.Node
 	publishers []*routing.Publisher
 	directions []*direction
@@ -36,7 +39,7 @@ type direction struct {
 func getRelayID(index int) uint64 { return 1<<40 + uint64(index) }
 
 func newMesh(tb testing.TB, nodeCount int) *mesh {
-	m := &mesh{tb: tb, routeChangeCounts: make([]int, nodeCount)}
+	m := &mesh{tb: tb, roundTrips: map[[2]int]time.Duration{}, routeChangeCounts: make([]int, nodeCount)}
 	for index := range nodeCount {
 		n := node.New(node.Config{
 			RelayID: getRelayID(index), WallClockAtZero: time.Unix(1_800_000_000, 0),
@@ -53,8 +56,8 @@ func (m *mesh) addLink(a, b int, isV1 bool) *direction {
 		d := &direction{}
 		d.sender = m.nodes[local].AddLink(link.Config{
 			PeerID: getRelayID(remote), IsV1: isV1, Wake: func() { m.awake = append(m.awake, d) },
-			GetLastAcknowledgement: func() time.Duration { return m.now },
-			GetMinRoundTrip:        func() time.Duration { return 0 },
+			GetLastAcknowledgement: func() time.Duration { return cmp.Or(m.cutAt, m.now) },
+			GetMinRoundTrip:        func() time.Duration { return m.roundTrips[[2]int{a, b}] },
 		})
 		m.directions = append(m.directions, d)
 		return d
@@ -66,7 +69,7 @@ func (m *mesh) addLink(a, b int, isV1 bool) *direction {
 
 // deliverOutput runs until no link has urgent output.
 func (m *mesh) deliverOutput() {
-	for ; len(m.awake) > 0; m.awake = m.awake[1:] {
+	for ; len(m.awake) > 0 && m.cutAt == 0; m.awake = m.awake[1:] {
 		for d := m.awake[0]; ; {
 			if m.control, m.announce = d.sender.AppendOutput(m.control[:0], m.announce[:0], 64<<10); len(m.control)+len(m.announce) == 0 {
 				break

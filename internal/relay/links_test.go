@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -65,10 +64,9 @@ func TestSimultaneousDialsLeaveOneLink(t *testing.T) {
 func TestFullMeshOfMutualDialsConverges(t *testing.T) {
 	t.Parallel()
 	relays := versionMixes["alternating"].startRelays(t, "a", "b", "c", "d", "e", "f")
-	publishers, nameCount := map[*testRelay]*testClient{}, 0
 	for index, r := range relays {
 		r.dialPeers(slices.Delete(slices.Clone(relays), index, index+1)...)
-		publishers[r] = r.publishNames("origin", r.settings.Name)
+		r.publishNames("origin", r.settings.Name)
 	}
 	for _, r := range relays {
 		for _, other := range relays {
@@ -77,14 +75,7 @@ func TestFullMeshOfMutualDialsConverges(t *testing.T) {
 			}
 			waitUntil(t, "the route is direct", func() bool {
 				selected := r.getRoute(other.settings.Name).Selected
-				if selected != nil && len(selected.Chain) == 1 {
-					return true
-				}
-				// A lone heartbeat is acknowledged 25 ms late, so after a slow handshake
-				// only traffic shows that the direct link is the fastest path.
-				nameCount++
-				assert.NoError(t, publishers[r].Publish(nil, fmt.Sprint(nameCount, strings.Repeat("x", 200))))
-				return false
+				return selected != nil && len(selected.Chain) == 1
 			})
 		}
 	}
@@ -150,7 +141,9 @@ func TestLinkThatResumesIsNotReplaced(t *testing.T) {
 		a.setCut(b, true)
 		b.setCut(a, true)
 		observer.waitForEvents("x", active, ended)
-		a.waitForPeerState("b", admin.PeerSuspended) // The lease at b runs during a stall of the process, and the link timeout does not.
+		// The lease at b runs during a stall of the process, and the link timeout does not.
+		// TestCutSuspendsBothSidesBeforeTheBroadcastEnds in the package node checks their order.
+		a.waitForPeerState("b", admin.PeerSuspended)
 		a.setCut(b, false)
 		b.setCut(a, false)
 		observer.waitForEvents("x", active, ended, active)

@@ -54,22 +54,32 @@ func (r *Relay) addClaimLocked(detail *admin.RouteDetail, publication routing.Pu
 	if state.ProvenAt != routing.Never {
 		claim.ProofAge = new(now - state.ProvenAt)
 	}
-	reason := "a working route is kept"
 	switch {
 	case state.Refusal != routing.RefusalNone:
 		detail.Refused = append(detail.Refused, admin.UnselectedClaim{Claim: claim, Reason: state.Refusal.String()})
-		return
 	case state.IsSelected && publication.IsShown:
 		detail.Selected = &claim
-		return
-	case state.IsSuspended:
-		reason = "the link is suspended"
-	case state.IsWaiting || !publication.IsRouted:
-		reason = "waiting for a proof"
-	case !publication.IsShown:
-		reason = "another publication is shown"
+	default:
+		detail.Alternatives = append(detail.Alternatives, admin.UnselectedClaim{Claim: claim, Reason: explainAlternative(publication, state)})
 	}
-	detail.Alternatives = append(detail.Alternatives, admin.UnselectedClaim{Claim: claim, Reason: reason})
+}
+
+// explainAlternative returns why an accepted claim is not the shown route.
+func explainAlternative(publication routing.PublicationState, claim routing.ClaimState) string {
+	isLongerSelection := func(other routing.ClaimState) bool { return other.IsSelected && len(other.Hops) > len(claim.Hops) }
+	switch {
+	case claim.IsSuspended:
+		return "the link is suspended"
+	case claim.IsWaiting || !publication.IsRouted:
+		return "waiting for a proof"
+	case !publication.IsShown:
+		return "another publication is shown"
+	case !slices.ContainsFunc(publication.Claims, isLongerSelection):
+		return "not shorter than the selected route"
+	case publication.HasFastestPathLength:
+		return "shorter, but the selected route has no more hops than the fastest path"
+	}
+	return "shorter, but a working route is kept for now"
 }
 
 func (r *Relay) getPeerNameLocked(id uint64) string {

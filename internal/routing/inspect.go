@@ -149,10 +149,12 @@ type PublicationState struct {
 	IsRouted    bool
 	IsLocal     bool
 	IsEnded     bool
-	HeardAt     Time // When the publisher was last known to be alive, or Never.
-	LostAt      Time // The last loss or end, or Never.
-	Claims      []ClaimState
-	Events      []Event // Oldest first. Only the table's most recent events are kept.
+	// HasFastestPathLength is set if the route has no more hops than the origin's fastest path.
+	HasFastestPathLength bool
+	HeardAt              Time // When the publisher was last known to be alive, or Never.
+	LostAt               Time // The last loss or end, or Never.
+	Claims               []ClaimState
+	Events               []Event // Oldest first. Only the table's most recent events are kept.
 }
 
 // ClaimState describes one peer's claim.
@@ -179,7 +181,10 @@ func (t *Table) Inspect(name []byte) []PublicationState {
 			state.HeardAt = r.mark
 		}
 		if state.IsRouted {
-			state.HeardAt = max(state.HeardAt, t.chains[r.chain].heardAt)
+			selected := t.chains[r.chain]
+			originTree := t.getTree(selected)
+			state.HeardAt = max(state.HeardAt, selected.heardAt)
+			state.HasFastestPathLength = originTree != nil && len(selected.hops) < int(originTree.depth)
 		}
 		for _, p := range t.peers {
 			if p != nil && p.getCell(index).in&(chainMask|inRefusalMask) != 0 {
