@@ -27,8 +27,8 @@ import (
 )
 
 const (
-	// A silent relay is noticed within 2*keepAlivePeriod + idleTimeout. Its broadcasts
-	// are shown for reconnectGrace more, which makes 5 s in all.
+	// A silent relay is noticed within 2*keepAlivePeriod + idleTimeout. Its broadcasts are shown for
+	// reconnectGrace more: 5 s from its last packet, which add to its own delay in reporting an end.
 	keepAlivePeriod = 500 * time.Millisecond
 	idleTimeout     = 2 * time.Second
 	reconnectGrace  = 2 * time.Second
@@ -99,12 +99,14 @@ func Dial(ctx context.Context, address string, options Options) (*Client, error)
 			target.RawQuery = url.Values{"jwt": {options.Token}}.Encode()
 		}
 		dialers = append(dialers, func(ctx context.Context) (transport.Session, error) {
-			return clientquic.Dial(ctx, target.String(), clientquic.DialOptions{
-				TLS: options.TLS, KeepAlivePeriod: keepAlivePeriod, IdleTimeout: idleTimeout,
-			})
+			return clientquic.Dial(ctx, target.String(), newDialOptions(options.TLS))
 		})
 	}
 	return startClient(ctx, dialers, options.Logger)
+}
+
+func newDialOptions(tlsConfig *tls.Config) clientquic.DialOptions {
+	return clientquic.DialOptions{TLS: tlsConfig, KeepAlivePeriod: keepAlivePeriod, IdleTimeout: idleTimeout}
 }
 
 func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*Client, error) {

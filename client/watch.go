@@ -25,7 +25,8 @@ type Event struct {
 //
 // A publication whose publisher has left never starts again. One that became
 // unreachable does when it is reachable again. A reconnection within 2 s causes
-// no event for a publication that is still there.
+// no event for a publication that is still there. Any other ends within 5 s
+// of the failed relay's last packet.
 func (c *Client) Watch(ctx context.Context, prefix string, handleEvents func(events []Event)) error {
 	prefix = v1.NormalizePath(prefix)
 	if err := v1.CheckPath(prefix); err != nil {

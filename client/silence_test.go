@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quic-go/quic-go"
+	"github.com/quic-go/quic-go/testutils/simnet"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/identity"
+	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+)
+
+// startRelayWithTimeouts connects a client that has the timeouts of Dial. After silenceRelay the relay sends no packet.
+func startRelayWithTimeouts(t *testing.T) (relay *scriptedRelay, silenceRelay func()) {
+	network := &simnet.Simnet{Router: &simnet.PerfectRouter{}}
+	t.Cleanup(func() { _ = network.Close() })
+	addEndpoint := func(port int) net.PacketConn {
+		return network.NewEndpoint(&net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port}, simnet.NodeBiDiLinkSettings{Latency: time.Millisecond})
+	}
+	endpoint, socket := &quic.Transport{Conn: addEndpoint(1)}, clientquic.NewSocket(addEndpoint(2))
+	t.Cleanup(func() {
+		_ = socket.Close()
+		_ = endpoint.Conn.Close()
+	})
+	credentials, err := identity.GenerateDevCredentials("relay")
+	require.NoError(t, err)
+	tlsConfig := &tls.Config{
+		Certificates: []tls.Certificate{credentials.Certificate}, InsecureSkipVerify: true, NextProtos: []string{transport.ProtocolV1},
+	}
+	listener, err := endpoint.Listen(tlsConfig, &quic.Config{EnableDatagrams: true})
+	require.NoError(t, err)
+	options := newDialOptions(tlsConfig)
+	options.Socket = socket
+	client, err := startClient(t.Context(), []dialer{func(ctx context.Context) (transport.Session, error) {
+		return clientquic.Dial(ctx, listener.Addr().String(), options)
+	}}, nil)
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	connection, err := listener.Accept(t.Context())
+	require.NoError(t, err)
+	return &scriptedRelay{t: t, client: client, session: clientquic.NewSession(connection)}, func() { _ = endpoint.Close() }
+}
+
+func TestWatchEndsBroadcastsWithinFiveSecondsOfTheRelaysLastPacket(t *testing.T) {
+	for phase := time.Duration(0); phase < 2*keepAlivePeriod; phase += keepAlivePeriod / 10 {
+		synctest.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { advanceTime(time.Minute) })
+			relay, silenceRelay := startRelayWithTimeouts(t)
+			events := relay.startWatch("")
+			stream := relay.acceptAnnounceStream("")
+			advanceTime(2*time.Second + phase)
+			for _, name := range []string{"a", "b"} { // Two packets postpone the next keep-alive.
+				_, err := stream.Write(encodeActive(name, firstID))
+				require.NoError(t, err)
+				advanceTime(5 * time.Millisecond)
+			}
+			silenceRelay()
+			advanceTime(idleTimeout + reconnectGrace - 10*time.Millisecond)
+			require.Len(t, events.takeItems(), 2, "phase %v", phase)
+			advanceTime(5*time.Second - idleTimeout - reconnectGrace + 10*time.Millisecond)
+			require.ElementsMatch(t, []Event{{"a", false, firstID}, {"b", false, firstID}}, events.takeItems(), "phase %v", phase)
+		})
+	}
+}
