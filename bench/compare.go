@@ -12,18 +12,12 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
-	"syscall"
-	"time"
 
-	"github.com/relaymesh/relaymesh/bench/bird"
 	"github.com/relaymesh/relaymesh/internal/lab/scenario"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
-const (
-	traceFileName = "trace.jsonl"
-	selfPath      = "/proc/self/exe"
-)
+const selfPath = "/proc/self/exe"
 
 //go:embed comparison.toml
 var comparisonScenario []byte
@@ -47,51 +41,6 @@ type comparisonFlags struct {
 	Systems   []string `default:"${peer},mixed,v2" enum:"${peer},mixed,v2" help:"Systems to run: ${peer}, relaymesh with 50% v1, relaymesh with all v2."`
 	Repeat    int      `default:"1" help:"Number of runs of each system, in alternation."`
 	Overrides []string `name:"set" sep:"none" placeholder:"KEY=VALUE" help:"Override a key of bench/comparison.toml, such as seed=2 (repeatable)."`
-}
-
-type birdCommand struct {
-	Flags comparisonFlags `embed:"" set:"peer=bird" set:"relays=600" set:"names=40000" set:"burst=5000"` //nolint:staticcheck // kong reads repeated tags.
-	Bird  string          `default:"/usr/sbin/bird" help:"BIRD 2 executable (Debian package bird2)."`
-}
-
-func (c *birdCommand) Run(ctx context.Context, settings *environment) error {
-	return c.Flags.compareSystems(ctx, settings, false, c.Bird, system{name: "bird", runTrace: c.runTrace})
-}
-
-func (c *birdCommand) runTrace(ctx context.Context, _ *trace.Trace, directory string) error {
-	worker := exec.CommandContext(ctx, selfPath, "worker", workerBird, c.Bird, filepath.Join(directory, traceFileName))
-	worker.Stderr, worker.SysProcAttr = os.Stderr, bird.GetNamespaceAttributes()
-	worker.Cancel = func() error { return worker.Process.Signal(syscall.SIGTERM) }
-	if err := worker.Start(); err != nil {
-		return fmt.Errorf("create a user and a network namespace: %w", err)
-	}
-	return worker.Wait()
-}
-
-type moqCommand struct {
-	Flags         comparisonFlags `embed:"" set:"peer=moq" set:"relays=24" set:"names=2000" set:"burst=250"` //nolint:staticcheck // kong reads repeated tags.
-	MoqRelay      string          `default:"moq-relay" help:"moq-relay executable (cargo install moq-relay --version 0.14.12 --locked --features jemalloc)."`
-	MoqArguments  []string        `name:"moq-argument" sep:"none" placeholder:"ARGUMENT" help:"Additional argument of moq-relay (repeatable)."`
-	PhaseDuration time.Duration   `default:"30s" help:"Time that moq-relay has for each burst."`
-	WAN           bool            `name:"wan" help:"Emulate the delays and the 1% loss of the production scenario, instead of joining the relays directly."`
-}
-
-func (c *moqCommand) Run(ctx context.Context, settings *environment) error {
-	if c.PhaseDuration < time.Second {
-		return fmt.Errorf("--phase-duration is %v, expected at least 1s", c.PhaseDuration)
-	}
-	const startsTime = 8 * time.Second // As in comparison.toml.
-	endsMS := (startsTime + c.PhaseDuration).Milliseconds()
-	return c.Flags.compareSystems(ctx, settings, c.WAN, c.MoqRelay, system{
-		name: "moq",
-		overrides: []string{
-			fmt.Sprint("events.ends.time_ms=", endsMS), fmt.Sprint("events.end_burst.time_ms=", endsMS),
-			fmt.Sprint("duration_ms=", endsMS+c.PhaseDuration.Milliseconds()),
-		},
-		runTrace: func(ctx context.Context, workload *trace.Trace, directory string) error {
-			return runLab(ctx, workload, directory, moqLauncher{c.MoqRelay, c.MoqArguments, workload}, c.WAN)
-		},
-	})
 }
 
 // compareSystems runs the selected systems and prints their table. peerExecutable is the program that peer runs.
@@ -160,7 +109,7 @@ func (f *comparisonFlags) measureSystem(ctx context.Context, measured system, di
 	if err != nil {
 		return nil, err
 	}
-	if err := trace.WriteFile(filepath.Join(directory, traceFileName), workload); err != nil {
+	if err := trace.WriteFile(filepath.Join(directory, trace.FileName), workload); err != nil {
 		return nil, err
 	}
 	if err := measured.runTrace(ctx, workload, directory); err != nil {

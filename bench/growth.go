@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -158,9 +157,5 @@ func formatVerdict(result *report.Report) string {
 	if result.HasPassed {
 		return passedVerdict
 	}
-	var counts []string
-	for _, kind := range slices.Sorted(maps.Keys(result.Check.ViolationCounts)) {
-		counts = append(counts, fmt.Sprint(result.Check.ViolationCounts[kind], " ", kind))
-	}
-	return strings.Join(counts, "; ")
+	return strings.Join(result.Check.ListViolationCounts(), "; ")
 }

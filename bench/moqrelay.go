@@ -4,13 +4,12 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/netip"
 	"os/exec"
 	"runtime"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/lab/runner"
@@ -59,21 +58,38 @@ func (l moqLauncher) BuildCommand(spec runner.RelaySpec) (*exec.Cmd, error) {
 // ListPeers implements runner.Launcher. moq-relay names only the peers that it has dialed, so the
 // result is errors.ErrUnsupported once those are connected. Every link has one dialer.
 func (l moqLauncher) ListPeers(ctx context.Context, spec runner.RelaySpec) ([]admin.Peer, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%s/nodes", spec.AdminAddress), nil)
+	connected, err := admin.FetchJSON[struct{ Nodes []struct{} }](ctx, spec.AdminAddress.String(), "/nodes")
 	if err != nil {
-		return nil, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	var connected struct{ Nodes []struct{} }
-	if err := json.NewDecoder(response.Body).Decode(&connected); err != nil {
 		return nil, err
 	}
 	if expectedCount := len(l.selectDialedPeers(spec)); len(connected.Nodes) != expectedCount {
 		return nil, fmt.Errorf("%d dialed peers are connected, expected %d", len(connected.Nodes), expectedCount)
 	}
 	return nil, errors.ErrUnsupported
+}
+
+type moqCommand struct {
+	Flags         comparisonFlags `embed:"" set:"peer=moq" set:"relays=24" set:"names=2000" set:"burst=250"` //nolint:staticcheck // kong reads repeated tags.
+	MoqRelay      string          `default:"moq-relay" help:"moq-relay executable (cargo install moq-relay --version 0.14.12 --locked --features jemalloc)."`
+	MoqArguments  []string        `name:"moq-argument" sep:"none" placeholder:"ARGUMENT" help:"Additional argument of moq-relay (repeatable)."`
+	PhaseDuration time.Duration   `default:"30s" help:"Time that moq-relay has for each burst."`
+	WAN           bool            `name:"wan" help:"Emulate the delays and the 1% loss of the production scenario, instead of joining the relays directly."`
+}
+
+func (c *moqCommand) Run(ctx context.Context, settings *environment) error {
+	if c.PhaseDuration < time.Second {
+		return fmt.Errorf("--phase-duration is %v, expected at least 1s", c.PhaseDuration)
+	}
+	const startsTime = 8 * time.Second // As in comparison.toml.
+	endsMS := (startsTime + c.PhaseDuration).Milliseconds()
+	return c.Flags.compareSystems(ctx, settings, c.WAN, c.MoqRelay, system{
+		name: "moq",
+		overrides: []string{
+			fmt.Sprint("events.ends.time_ms=", endsMS), fmt.Sprint("events.end_burst.time_ms=", endsMS),
+			fmt.Sprint("duration_ms=", endsMS+c.PhaseDuration.Milliseconds()),
+		},
+		runTrace: func(ctx context.Context, workload *trace.Trace, directory string) error {
+			return runLab(ctx, workload, directory, moqLauncher{c.MoqRelay, c.MoqArguments, workload}, c.WAN)
+		},
+	})
 }

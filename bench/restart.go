@@ -61,7 +61,7 @@ func (c *restartCommand) measureRestarts(ctx context.Context, settings *environm
 		return nil, err
 	}
 	directory := filepath.Join(settings.Out, fmt.Sprint("v1-share-", v1Share))
-	if err := errors.Join(os.MkdirAll(directory, 0o755), trace.WriteFile(filepath.Join(directory, traceFileName), workload)); err != nil {
+	if err := errors.Join(os.MkdirAll(directory, 0o755), trace.WriteFile(filepath.Join(directory, trace.FileName), workload)); err != nil {
 		return nil, err
 	}
 	launcher := newNativeLauncher(settings.Relaymesh)

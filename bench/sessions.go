@@ -4,10 +4,8 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -17,7 +15,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/lab/runner"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
@@ -26,11 +23,11 @@ import (
 const (
 	viewersPerSocket = 16
 	dialConcurrency  = 64
-	// settleDuration lets the relay release the memory of a bulk transfer.
-	settleDuration    = 4 * time.Second
-	steadyDuration    = 5 * time.Second
-	singleEndCount    = 20
-	singleEndInterval = 107 * time.Millisecond // Not a multiple of a frame interval.
+	// memoryReleaseDelay lets the relay release the memory of a bulk transfer.
+	memoryReleaseDelay = 4 * time.Second
+	steadyDuration     = 5 * time.Second
+	singleEndCount     = 20
+	singleEndInterval  = 107 * time.Millisecond // Not a multiple of a frame interval.
 )
 
 type sessionsCommand struct {
@@ -67,7 +64,7 @@ func (c *sessionsCommand) Run(ctx context.Context, settings *environment) error 
 	return settings.runBenchmark(ctx, func(ctx context.Context) error {
 		results := column{name: "relaymesh"}
 		for repetition := range c.Repeat {
-			run := &sessionsRun{sessionsCommand: c, relay: loneRelay{
+			run := &sessionsRun{sessionsCommand: c, relay: standaloneRelay{
 				processes: runner.NewProcessGroup(0), directory: filepath.Join(settings.Out, fmt.Sprint("sessions-", repetition+1)),
 			}}
 			if err := run.measureRelay(ctx, settings.Relaymesh); err != nil {
@@ -87,7 +84,7 @@ type sessionsRun struct {
 	// ctx ends with the run. Its cause is the first failure of a session or of the relay.
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
-	relay   loneRelay
+	relay   standaloneRelay
 	sockets []*clientquic.Socket
 	figures figures
 	rssKiB  float64 // After the last group of sessions had connected.
@@ -96,7 +93,7 @@ type sessionsRun struct {
 	names     []string
 	publisher *moqclient.Publisher
 	// viewers holds the viewer of the popular broadcast i at the indexes i modulo Popular.
-	viewers, followers []*listener
+	viewers, followers []*sessionRecorder
 }
 
 func (r *sessionsRun) measureRelay(ctx context.Context, binary string) error {
@@ -124,47 +121,9 @@ func (r *sessionsRun) measureRelay(ctx context.Context, binary string) error {
 	return context.Cause(r.ctx)
 }
 
-func (r *sessionsRun) openSocket() (*clientquic.Socket, error) {
-	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		return nil, err
-	}
-	r.sockets = append(r.sockets, clientquic.NewSocket(conn))
-	return r.sockets[len(r.sockets)-1], nil
-}
-
-// dialSessions opens count sessions, and calls serve with each.
-func (r *sessionsRun) dialSessions(count, sessionsPerSocket int, publisher *moqclient.Publisher, serve func(int, *moqclient.Session) error) (err error) {
-	address := r.relay.clientAddress
-	if r.WebTransport {
-		address = "https://" + address
-	}
-	dials, ctx := errgroup.WithContext(r.ctx)
-	dials.SetLimit(dialConcurrency)
-	var socket *clientquic.Socket
-	for index := 0; index < count && err == nil; index++ {
-		if index%sessionsPerSocket == 0 {
-			if socket, err = r.openSocket(); err != nil {
-				break
-			}
-		}
-		// The certificate of --dev is self-signed, and the address is that of this run's own process.
-		options := clientquic.DialOptions{TLS: &tls.Config{InsecureSkipVerify: true}, Socket: socket}
-		dials.Go(func() error {
-			connection, err := clientquic.Dial(ctx, address, options)
-			if err != nil {
-				return err
-			}
-			context.AfterFunc(connection.Context(), func() { r.cancel(fmt.Errorf("a session ended: %w", context.Cause(connection.Context()))) })
-			return serve(index, moqclient.NewSession(connection, moqclient.Options{Publisher: publisher}))
-		})
-	}
-	return errors.Join(dials.Wait(), err)
-}
-
-// measureRSS returns the relay's resident set size in KiB, after settleDuration.
+// measureRSS returns the relay's resident set size in KiB, after memoryReleaseDelay.
 func (r *sessionsRun) measureRSS() float64 {
-	_ = sleepFor(r.ctx, settleDuration) // The next wait reports a failure.
+	_ = sleepUnlessCancelled(r.ctx, memoryReleaseDelay) // The next wait reports a failure.
 	_, rssBytes := r.relay.processes.ReadUsage(0)
 	return float64(rssBytes >> 10)
 }
@@ -172,68 +131,6 @@ func (r *sessionsRun) measureRSS() float64 {
 func (r *sessionsRun) readCPUTime() time.Duration {
 	cpuTime, _ := r.relay.processes.ReadUsage(0)
 	return cpuTime
-}
-
-func (r *sessionsRun) publishNames() error {
-	r.publisher = moqclient.NewPublisher()
-	err := r.publisher.Publish(nil, r.names[r.Popular:]...)
-	for index, name := range r.names[:r.Popular] {
-		err = errors.Join(err, r.publisher.Publish(newFrameProducer(r.FrameRate, r.FrameBytes, float64(index)/float64(r.Popular)), name))
-	}
-	return errors.Join(err, r.dialSessions(1, 1, r.publisher, func(int, *moqclient.Session) error { return nil }))
-}
-
-// measureConnections calls connect, which opens count sessions, and adds its time and the relay's RSS per session.
-func (r *sessionsRun) measureConnections(label string, count int, connect func() error) error {
-	fmt.Fprintf(os.Stderr, "[%6.1fs] connecting %d %ss\n", getTime().Seconds(), count, label)
-	if r.rssKiB == 0 {
-		r.rssKiB = r.measureRSS()
-	}
-	waitForProfile := r.startProfile(label+"s", 2*time.Second)
-	startTime, earlierKiB := getTime(), r.rssKiB
-	if err := connect(); err != nil {
-		return err
-	}
-	r.figures.addFigure(fmt.Sprintf("all %ss connected and served, s", label), (getTime() - startTime).Seconds())
-	r.rssKiB = r.measureRSS()
-	r.figures.addFigure(fmt.Sprintf("RSS per %s, KiB", label), (r.rssKiB-earlierKiB)/float64(count))
-	return waitForProfile()
-}
-
-func (r *sessionsRun) connectFollowers() error {
-	endIndexByName := map[string]int{}
-	for index, name := range r.names[:r.Popular+singleEndCount+r.Burst] {
-		endIndexByName[name] = index
-	}
-	r.followers = make([]*listener, r.Followers)
-	return r.measureConnections("follower", r.Followers, func() error {
-		if err := r.dialSessions(r.Followers, 1, nil, func(index int, session *moqclient.Session) error {
-			follower := &listener{endTimes: make([]time.Duration, len(endIndexByName))}
-			r.followers[index] = follower
-			go func() { r.cancel(follower.recordAnnouncements(r.ctx, session, endIndexByName)) }()
-			return nil
-		}); err != nil {
-			return err
-		}
-		return waitForListeners(r.ctx, "the followers' tables", r.followers, func(l *listener) bool { return l.shownCount == r.Names })
-	})
-}
-
-func (r *sessionsRun) connectViewers() error {
-	endIndexBySuffix := map[string]int{"": 0}
-	r.viewers = make([]*listener, r.Sessions-r.Followers)
-	return r.measureConnections("viewer", len(r.viewers), func() error {
-		if err := r.dialSessions(len(r.viewers), viewersPerSocket, nil, func(index int, session *moqclient.Session) error {
-			viewer := &listener{prefix: r.names[index%r.Popular], endTimes: make([]time.Duration, 1)}
-			r.viewers[index] = viewer
-			go func() { r.cancel(viewer.recordAnnouncements(r.ctx, session, endIndexBySuffix)) }()
-			_, err := session.Subscribe(viewer.prefix, trackName, forward.Handler{OnFrame: viewer.recordFrame})
-			return err
-		}); err != nil {
-			return err
-		}
-		return waitForListeners(r.ctx, "the viewers' first frames", r.viewers, func(l *listener) bool { return l.shownCount == 1 && len(l.frames) > 0 })
-	})
 }
 
 // startProfile saves a CPU profile of the next duration, with --profile. The result waits for it.
@@ -250,10 +147,12 @@ func (r *sessionsRun) startProfile(name string, duration time.Duration) (wait fu
 // addFrameLatencies adds the latencies of the frames sent in [from, to), once every viewer has a later one.
 func (r *sessionsRun) addFrameLatencies(label string, from, to time.Duration) error {
 	// The second of margin lets a retransmitted frame of an earlier group arrive.
-	if err := waitForListeners(r.ctx, "frames", r.viewers, func(l *listener) bool { return l.frames[len(l.frames)-1].sendTime > to+time.Second }); err != nil {
+	if err := waitForRecorders(r.ctx, "frames", r.viewers, func(recorder *sessionRecorder) bool {
+		return recorder.frames[len(recorder.frames)-1].sendTime > to+time.Second
+	}); err != nil {
 		return err
 	}
-	r.figures.addLatencies(label, collectLatencies(r.viewers, func(l *listener) []time.Duration { return l.listFrameLatencies(from, to) }))
+	r.figures.addLatencies(label, collectLatencies(r.viewers, func(recorder *sessionRecorder) []time.Duration { return recorder.listFrameLatencies(from, to) }))
 	return nil
 }
 
@@ -262,7 +161,7 @@ func (r *sessionsRun) measureSteadyState() error {
 	runtime.GC()
 	waitForProfile := r.startProfile("steady", steadyDuration)
 	startTime, startCPUTime := getTime(), r.readCPUTime()
-	if err := sleepFor(r.ctx, steadyDuration); err != nil {
+	if err := sleepUnlessCancelled(r.ctx, steadyDuration); err != nil {
 		return err
 	}
 	endTime := getTime()
@@ -278,13 +177,15 @@ func (r *sessionsRun) measureSteadyState() error {
 	return err
 }
 
-// endNames ends names at once, and returns the latencies of the listeners, whose endTimes has them from firstIndex.
-func (r *sessionsRun) endNames(names []string, listeners []*listener, firstIndex int) ([]time.Duration, error) {
+// endNames ends names at once, and returns the latencies of the recorders, whose endTimes has them from firstIndex.
+func (r *sessionsRun) endNames(names []string, recorders []*sessionRecorder, firstIndex int) ([]time.Duration, error) {
 	issueTime := getTime()
 	r.publisher.Unpublish(names...)
-	err := waitForListeners(r.ctx, "ends", listeners, func(l *listener) bool { return !slices.Contains(l.endTimes[firstIndex:][:len(names)], 0) })
-	return collectLatencies(listeners, func(l *listener) (latencies []time.Duration) {
-		for _, endTime := range l.endTimes[firstIndex:][:len(names)] {
+	err := waitForRecorders(r.ctx, "ends", recorders, func(recorder *sessionRecorder) bool {
+		return !slices.Contains(recorder.endTimes[firstIndex:][:len(names)], 0)
+	})
+	return collectLatencies(recorders, func(recorder *sessionRecorder) (latencies []time.Duration) {
+		for _, endTime := range recorder.endTimes[firstIndex:][:len(names)] {
 			latencies = append(latencies, endTime-issueTime)
 		}
 		return latencies
@@ -297,7 +198,7 @@ func (r *sessionsRun) measureEnds() error {
 	stormIndex := r.Popular + singleEndCount
 	for index := r.Popular; index < stormIndex; index++ {
 		latencies, err := r.endNames(r.names[index:index+1], r.followers, index)
-		if err = errors.Join(err, sleepFor(r.ctx, singleEndInterval)); err != nil {
+		if err = errors.Join(err, sleepUnlessCancelled(r.ctx, singleEndInterval)); err != nil {
 			return err
 		}
 		singleLatencies = append(singleLatencies, latencies...)
@@ -306,7 +207,7 @@ func (r *sessionsRun) measureEnds() error {
 
 	runtime.GC()
 	waitForProfile := r.startProfile("storm", time.Second)
-	_ = sleepFor(r.ctx, singleEndInterval) // For the start of the profile. endNames reports a failure.
+	_ = sleepUnlessCancelled(r.ctx, singleEndInterval) // For the start of the profile. endNames reports a failure.
 	stormTime := getTime()
 	latencies, err := r.endNames(r.names[stormIndex:][:r.Burst], r.followers, stormIndex)
 	if err = errors.Join(err, waitForProfile()); err != nil {
@@ -317,11 +218,11 @@ func (r *sessionsRun) measureEnds() error {
 		return err
 	}
 
-	var audience []*listener
+	var endedViewers []*sessionRecorder
 	for index := 0; index < len(r.viewers); index += r.Popular {
-		audience = append(audience, r.viewers[index])
+		endedViewers = append(endedViewers, r.viewers[index])
 	}
-	latencies, err = r.endNames(r.names[:1], audience, 0)
+	latencies, err = r.endNames(r.names[:1], endedViewers, 0)
 	r.figures.addLatencies("popular end at its viewers", latencies)
 	return err
 }

@@ -31,7 +31,7 @@ func newFrameProducer(frameRate, frameBytes int, offset float64) forward.Produce
 	return func(ctx context.Context, track *forward.TrackWriter) error {
 		frame := make([]byte, frameBytes)
 		for sequence := 1; ; sequence++ {
-			if err := sleepFor(ctx, interval-(getTime()+time.Duration((1-offset)*float64(interval)))%interval); err != nil {
+			if err := sleepUnlessCancelled(ctx, interval-(getTime()+time.Duration((1-offset)*float64(interval)))%interval); err != nil {
 				return err
 			}
 			binary.BigEndian.PutUint64(frame, uint64(getTime()))
@@ -51,8 +51,8 @@ type frameArrival struct {
 	sequence          uint64
 }
 
-// listener records what one session receives: the announcements under prefix and, for a viewer, frames.
-type listener struct {
+// sessionRecorder records what one session receives: the announcements under prefix and, for a viewer, frames.
+type sessionRecorder struct {
 	prefix string
 
 	mutex      sync.Mutex // Guards the fields below.
@@ -63,46 +63,46 @@ type listener struct {
 }
 
 // recordAnnouncements returns when the stream fails, or at an end or a start that contradicts the publishers.
-func (l *listener) recordAnnouncements(ctx context.Context, session *moqclient.Session, endIndexBySuffix map[string]int) error {
+func (recorder *sessionRecorder) recordAnnouncements(ctx context.Context, session *moqclient.Session, endIndexBySuffix map[string]int) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	hasSeenEnd := false
-	return session.Watch(ctx, l.prefix, func(batch []v1.Announce) {
+	return session.Watch(ctx, recorder.prefix, func(batch []v1.Announce) {
 		now := getTime()
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
+		recorder.mutex.Lock()
+		defer recorder.mutex.Unlock()
 		for index := range batch {
 			message := &batch[index]
 			if message.Active && !hasSeenEnd {
-				l.shownCount++
+				recorder.shownCount++
 				continue
 			}
 			endIndex, isExpected := endIndexBySuffix[string(message.Suffix)]
-			if hasSeenEnd = true; message.Active || !isExpected || l.endTimes[endIndex] != 0 {
-				cancel(fmt.Errorf("unexpected announcement under prefix %q: suffix %q, active %t", l.prefix, message.Suffix, message.Active))
+			if hasSeenEnd = true; message.Active || !isExpected || recorder.endTimes[endIndex] != 0 {
+				cancel(fmt.Errorf("unexpected announcement under prefix %q: suffix %q, active %t", recorder.prefix, message.Suffix, message.Active))
 				return
 			}
-			l.endTimes[endIndex] = now
-			l.shownCount--
+			recorder.endTimes[endIndex] = now
+			recorder.shownCount--
 		}
 	})
 }
 
-func (l *listener) recordFrame(frame forward.Frame) {
+func (recorder *sessionRecorder) recordFrame(frame forward.Frame) {
 	sendTime := time.Duration(binary.BigEndian.Uint64(frame.Payload))
 	arrival := frameArrival{sendTime, getTime() - sendTime, binary.BigEndian.Uint64(frame.Payload[8:])}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.frames = append(l.frames, arrival)
+	recorder.mutex.Lock()
+	defer recorder.mutex.Unlock()
+	recorder.frames = append(recorder.frames, arrival)
 }
 
-// waitForListeners returns once isReady has been true of every listener. It runs with the listener's mutex held.
-func waitForListeners(ctx context.Context, description string, listeners []*listener, isReady func(*listener) bool) error {
+// waitForRecorders returns once isReady has been true of every recorder. It runs with the recorder's mutex held.
+func waitForRecorders(ctx context.Context, description string, recorders []*sessionRecorder, isReady func(*sessionRecorder) bool) error {
 	return waitUntil(ctx, description, func() bool {
-		for ; len(listeners) > 0; listeners = listeners[1:] {
-			listeners[0].mutex.Lock()
-			isFirstReady := isReady(listeners[0])
-			listeners[0].mutex.Unlock()
+		for ; len(recorders) > 0; recorders = recorders[1:] {
+			recorders[0].mutex.Lock()
+			isFirstReady := isReady(recorders[0])
+			recorders[0].mutex.Unlock()
 			if !isFirstReady {
 				return false
 			}
@@ -111,10 +111,10 @@ func waitForListeners(ctx context.Context, description string, listeners []*list
 	})
 }
 
-// collectLatencies concatenates the results of list, which runs with the listener's mutex held.
-func collectLatencies(listeners []*listener, list func(*listener) []time.Duration) []time.Duration {
+// collectLatencies concatenates the results of list, which runs with the recorder's mutex held.
+func collectLatencies(recorders []*sessionRecorder, list func(*sessionRecorder) []time.Duration) []time.Duration {
 	var latencies []time.Duration
-	for _, source := range listeners {
+	for _, source := range recorders {
 		source.mutex.Lock()
 		latencies = append(latencies, list(source)...)
 		source.mutex.Unlock()
@@ -124,10 +124,10 @@ func collectLatencies(listeners []*listener, list func(*listener) []time.Duratio
 
 // listFrameLatencies returns the latencies of the frames sent in [from, to). A frame
 // that is missing between two of them has the latency notConverged.
-func (l *listener) listFrameLatencies(from, to time.Duration) []time.Duration {
+func (recorder *sessionRecorder) listFrameLatencies(from, to time.Duration) []time.Duration {
 	var latencies []time.Duration
 	first, last := ^uint64(0), uint64(0)
-	for _, arrival := range l.frames {
+	for _, arrival := range recorder.frames {
 		if arrival.sendTime >= from && arrival.sendTime < to {
 			latencies, first, last = append(latencies, arrival.latency), min(first, arrival.sequence), max(last, arrival.sequence)
 		}

@@ -5,22 +5,21 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/lab/runner"
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 var addressPattern = regexp.MustCompile(`(?s) listen=(\S+).* admin_listen=(\S+)`)
 
-// loneRelay is a `relaymesh relay --dev` process without peers.
-type loneRelay struct {
+// standaloneRelay is a `relaymesh relay --dev` process without peers.
+type standaloneRelay struct {
 	processes                   *runner.ProcessGroup
 	directory                   string
 	clientAddress, adminAddress string
@@ -31,20 +30,20 @@ func waitUntil(ctx context.Context, description string, isDone func() bool) erro
 	ctx, cancel := context.WithTimeoutCause(ctx, readyTimeout, fmt.Errorf("timeout after %v", readyTimeout))
 	defer cancel()
 	for !isDone() {
-		if err := sleepFor(ctx, 10*time.Millisecond); err != nil {
+		if err := sleepUnlessCancelled(ctx, 10*time.Millisecond); err != nil {
 			return fmt.Errorf("waiting for %s: %w", description, err)
 		}
 	}
 	return nil
 }
 
-func sleepFor(ctx context.Context, duration time.Duration) error {
+func sleepUnlessCancelled(ctx context.Context, duration time.Duration) error {
 	wait.Sleep(ctx, duration)
 	return context.Cause(ctx)
 }
 
 // startRelay returns once the relay has logged its addresses. Its exit calls cancel.
-func (r *loneRelay) startRelay(ctx context.Context, cancel context.CancelCauseFunc, binary string, coreCount int) error {
+func (r *standaloneRelay) startRelay(ctx context.Context, cancel context.CancelCauseFunc, binary string, coreCount int) error {
 	logFile, err := os.Create(filepath.Join(r.directory, "relay.log"))
 	if err != nil {
 		return err
@@ -72,19 +71,6 @@ func (r *loneRelay) startRelay(ctx context.Context, cancel context.CancelCauseFu
 }
 
 // saveProfile saves the relay's /debug/pprof/QUERY as fileName.
-func (r *loneRelay) saveProfile(ctx context.Context, query, fileName string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%s/debug/pprof/%s", r.adminAddress, query), nil)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
-	if err != nil || response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: HTTP %d, error %w", request.URL, response.StatusCode, err)
-	}
-	return os.WriteFile(filepath.Join(r.directory, fileName), content, 0o644)
+func (r *standaloneRelay) saveProfile(ctx context.Context, query, fileName string) error {
+	return admin.Client{Address: r.adminAddress}.SaveProfile(ctx, query, filepath.Join(r.directory, fileName))
 }

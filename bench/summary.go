@@ -113,7 +113,7 @@ func sumUsage(samples []history.ResourceSample, line int) usage {
 }
 
 func summarizeDirectory(directory string) (*summary, error) {
-	workload, err := trace.ReadFile(filepath.Join(directory, traceFileName))
+	workload, err := trace.ReadFile(filepath.Join(directory, trace.FileName))
 	if err != nil {
 		return nil, err
 	}

@@ -61,11 +61,11 @@ func (m *mesh) startDaemons(executable, directory string) error {
 		neighbors[link.A], neighbors[link.B] = append(neighbors[link.A], link.B), append(neighbors[link.B], link.A)
 	}
 	for index := range relayCount {
-		stem := filepath.Join(directory, fmt.Sprint(index))
-		if err := os.WriteFile(stem+".conf", formatConfig(index, neighbors[index]), 0o644); err != nil {
+		pathPrefix := filepath.Join(directory, fmt.Sprint(index))
+		if err := os.WriteFile(pathPrefix+".conf", formatConfig(index, neighbors[index]), 0o644); err != nil {
 			return err
 		}
-		command := exec.Command(executable, "-f", "-c", stem+".conf", "-s", stem+".ctl")
+		command := exec.Command(executable, "-f", "-c", pathPrefix+".conf", "-s", pathPrefix+".ctl")
 		command.Stderr = os.Stderr
 		if _, err := m.daemons.StartProcess(command); err != nil {
 			return err

@@ -32,8 +32,8 @@ type Options struct {
 	NiceIncrement int
 }
 
-// player issues a trace's events, each instant once the mesh has converged after the previous one.
-type player struct {
+// traceRun issues a trace's events, each instant once the mesh has converged after the previous one.
+type traceRun struct {
 	*mesh
 	liveCount int
 	timeZero  time.Duration
@@ -56,28 +56,28 @@ func RunTrace(ctx context.Context, options Options) error {
 		return err
 	}
 	defer os.RemoveAll(configDirectory)
-	p := &player{mesh: &mesh{workload: workload, daemons: runner.NewProcessGroup(options.NiceIncrement)}}
-	p.ctx, p.cancel = context.WithCancelCause(ctx)
-	defer p.cancel(nil)
-	if err = p.startDaemons(options.Executable, configDirectory); err == nil {
-		err = p.playEvents()
+	r := &traceRun{mesh: &mesh{workload: workload, daemons: runner.NewProcessGroup(options.NiceIncrement)}}
+	r.ctx, r.cancel = context.WithCancelCause(ctx)
+	defer r.cancel(nil)
+	if err = r.startDaemons(options.Executable, configDirectory); err == nil {
+		err = r.issueEvents()
 	}
-	p.daemons.KillProcesses()
-	p.receivers.Wait()
+	r.daemons.KillProcesses()
+	r.receivers.Wait()
 	if err != nil {
 		return err
 	}
 	directory := filepath.Dir(options.TracePath)
-	return errors.Join(trace.WriteFile(options.TracePath, workload), p.writeHistory(directory), p.writeMeasurements(directory))
+	return errors.Join(trace.WriteFile(options.TracePath, workload), r.writeHistory(directory), r.writeMeasurements(directory))
 }
 
-func (p *player) playEvents() error {
-	for events := p.workload.Events; len(events) > 0; {
+func (r *traceRun) issueEvents() error {
+	for events := r.workload.Events; len(events) > 0; {
 		count := slices.IndexFunc(events, func(event trace.Event) bool { return event.Time != events[0].Time })
 		if count < 0 {
 			count = len(events)
 		}
-		if err := p.playInstant(events[:count]); err != nil {
+		if err := r.issueInstant(events[:count]); err != nil {
 			return err
 		}
 		events = events[count:]
@@ -85,16 +85,16 @@ func (p *player) playEvents() error {
 	return nil
 }
 
-// playInstant issues events, sets their Time to the actual one, and waits for convergence.
-func (p *player) playInstant(events []trace.Event) error {
+// issueInstant issues events, sets their Time to the actual one, and waits for convergence.
+func (r *traceRun) issueInstant(events []trace.Event) error {
 	isPreload := events[0].Time < 0
-	eventsByRelay := make([][]*trace.Event, len(p.workload.Relays))
+	eventsByRelay := make([][]*trace.Event, len(r.workload.Relays))
 	for index := range events {
 		switch event := &events[index]; event.Type {
 		case trace.Mark, trace.End:
 			fmt.Fprintf(os.Stderr, "[%6.1fs] %s %s\n", getTime().Seconds(), event.Type, event.Label)
-			p.takeSample(event.Line)
-			p.applied = append(p.applied, history.Applied{Time: getTime(), Line: event.Line})
+			r.takeSample(event.Line)
+			r.applied = append(r.applied, history.Applied{Time: getTime(), Line: event.Line})
 		case trace.Publish, trace.Unpublish:
 			eventsByRelay[event.Relay] = append(eventsByRelay[event.Relay], event)
 		default:
@@ -102,88 +102,84 @@ func (p *player) playInstant(events []trace.Event) error {
 		}
 	}
 	issueTime := getTime()
-	if err := p.sendUpdates(eventsByRelay); err != nil {
+	if err := r.sendUpdates(eventsByRelay); err != nil {
 		return err
 	}
-	err := p.waitUntil(func() error {
+	err := r.waitUntil(func() error {
 		quietSince := getTime() - quietPeriod
-		for index, observed := range p.observers {
-			if issueTime > quietSince || !observed.hasConverged(p.liveCount, quietSince) {
-				return fmt.Errorf("line %d: relay %q has not converged to %d prefixes", events[0].Line, p.workload.Relays[index].Name, p.liveCount)
+		for index, observed := range r.observers {
+			if issueTime > quietSince || !observed.hasConverged(r.liveCount, quietSince) {
+				return fmt.Errorf("line %d: relay %q has not converged to %d prefixes", events[0].Line, r.workload.Relays[index].Name, r.liveCount)
 			}
 		}
 		return nil
 	})
 	if isPreload {
-		p.timeZero = getTime()
+		r.timeZero = getTime()
 		return err
 	}
 	for index := range events {
-		events[index].Time = (issueTime - p.timeZero).Truncate(time.Millisecond)
+		events[index].Time = (issueTime - r.timeZero).Truncate(time.Millisecond)
 	}
 	return err
 }
 
 // sendUpdates gives each origin its events in one write, concurrently with the others, as the lab does.
-func (p *player) sendUpdates(eventsByRelay [][]*trace.Event) error {
+func (r *traceRun) sendUpdates(eventsByRelay [][]*trace.Event) error {
 	var writes errgroup.Group
 	for relay, events := range eventsByRelay {
 		var withdrawn, announced []int32
 		now := getTime()
 		for _, event := range events {
-			p.applied = append(p.applied, history.Applied{Time: now, Line: event.Line})
+			r.applied = append(r.applied, history.Applied{Time: now, Line: event.Line})
 			if event.Type == trace.Publish {
 				announced = append(announced, int32(event.Broadcast))
 			} else {
 				withdrawn = append(withdrawn, int32(event.Broadcast))
 			}
 		}
-		p.liveCount += len(announced) - len(withdrawn)
+		r.liveCount += len(announced) - len(withdrawn)
 		writes.Go(func() error {
-			_, err := p.publishers[relay].Write(encodeUpdates(withdrawn, announced))
+			_, err := r.publishers[relay].Write(encodeUpdates(withdrawn, announced))
 			return err
 		})
 	}
 	return writes.Wait()
 }
 
-func (p *player) takeSample(line int) {
-	for index, relay := range p.workload.Relays {
-		cpuTime, rssBytes := p.daemons.ReadUsage(index)
-		p.samples = append(p.samples, history.ResourceSample{
+func (r *traceRun) takeSample(line int) {
+	for index, relay := range r.workload.Relays {
+		cpuTime, rssBytes := r.daemons.ReadUsage(index)
+		r.samples = append(r.samples, history.ResourceSample{
 			Line: line, TimeMicroseconds: getTime().Microseconds(), Relay: relay.Name, CPUSeconds: cpuTime.Seconds(), RSSBytes: rssBytes,
 		})
 	}
 }
 
-func (p *player) writeHistory(directory string) error {
+func (r *traceRun) writeHistory(directory string) error {
 	file, err := os.Create(filepath.Join(directory, history.FileName))
 	if err != nil {
 		return err
 	}
-	writer := history.NewWriter(file, p.workload.Relays)
-	for _, applied := range p.applied {
-		applied.Time -= p.timeZero
+	writer := history.NewWriter(file, r.workload.Relays)
+	for _, applied := range r.applied {
+		applied.Time -= r.timeZero
 		writer.WriteApplied(applied)
 	}
-	for index, observed := range p.observers {
+	for index, observed := range r.observers {
 		for _, observation := range observed.observations {
-			observation.Time -= p.timeZero
+			observation.Time -= r.timeZero
 			writer.WriteObservation(index, observation)
 		}
 	}
 	return errors.Join(writer.Flush(), file.Close())
 }
 
-func (p *player) writeMeasurements(directory string) error {
-	file, err := os.Create(filepath.Join(directory, history.MeasurementsFileName))
-	if err != nil {
-		return err
+func (r *traceRun) writeMeasurements(directory string) error {
+	var lines []history.Measurement
+	for _, sample := range r.samples {
+		sample.TimeMicroseconds -= r.timeZero.Microseconds()
+		lines = append(lines, history.Measurement{Resources: &sample})
 	}
-	writer := history.NewMeasurementWriter(file)
-	for _, sample := range p.samples {
-		sample.TimeMicroseconds -= p.timeZero.Microseconds()
-		writer.WriteMeasurement(history.Measurement{Resources: &sample})
-	}
-	return errors.Join(writer.Flush(), file.Close())
+	return history.WriteMeasurementFile(directory, lines)
 }

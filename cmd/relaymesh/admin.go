@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
@@ -103,11 +102,4 @@ func (c *routesCommand) loadRelayNames(ctx context.Context) (console.RelayNames,
 		names[identity.DeriveRelayID(name)] = name
 	}
 	return names, nil
-}
-
-type versionCommand struct{}
-
-func (versionCommand) Run() error {
-	_, err := fmt.Printf("relaymesh %s %s %s/%s\n", admin.GetBuildVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
-	return err
 }

@@ -1,9 +1,8 @@
 package main
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -44,18 +43,7 @@ type certIssueFlags struct {
 }
 
 func (f certIssueFlags) loadAuthority() (*identity.Authority, error) {
-	directory := f.CADirectory
-	if directory == "" {
-		directory = f.Out
-	}
-	keyPair, err := identity.ReadKeyPair(filepath.Join(directory, "ca.crt"), filepath.Join(directory, "ca.key"))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: create a CA with `relaymesh cert ca`, or pass --ca-directory", err)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return identity.ParseAuthority(keyPair)
+	return identity.LoadAuthority(cmp.Or(f.CADirectory, f.Out))
 }
 
 func convertDaysToDuration(dayCount uint16) time.Duration {
@@ -95,10 +83,8 @@ func (c *certRelayCommand) Run() error {
 
 type certClientCommand struct {
 	certIssueFlags
-	Name string   `arg:"" help:"The client's name, for logs."`
-	Root string   `placeholder:"PATH" help:"Path to which the prefixes and the client's broadcast names are relative."`
-	Put  []string `sep:"none" placeholder:"PREFIX" help:"Prefix that the client may publish to (repeatable; \"\" for everything)."`
-	Get  []string `sep:"none" placeholder:"PREFIX" help:"Prefix that the client may subscribe to (repeatable; \"\" for everything)."`
+	Name string `arg:"" help:"The client's name, for logs."`
+	grantFlags
 }
 
 func (c *certClientCommand) Run() error {

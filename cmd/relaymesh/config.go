@@ -25,7 +25,7 @@ func (c *configCheckCommand) Run() error {
 	if c.Path != "" {
 		c.File = c.Path
 	}
-	settings, err := c.Load()
+	settings, err := c.LoadSettings()
 	if err != nil {
 		return err
 	}

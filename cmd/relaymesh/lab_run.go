@@ -20,8 +20,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
-const traceFileName = "trace.jsonl"
-
 type labRunCommand struct {
 	Source string `arg:"" name:"file" help:"A trace, a TOML scenario, or the name of a built-in scenario."`
 	Out    string `placeholder:"DIRECTORY" help:"Directory for the history, the report and the logs (default: a new temporary directory)."`
@@ -65,7 +63,7 @@ func (c *labRunCommand) Run(ctx context.Context) error {
 	for _, name := range append([]string{history.MeasurementsFileName}, report.FileNames...) {
 		_ = os.Remove(filepath.Join(c.Out, name)) // A run that fails must not leave an earlier run's results.
 	}
-	tracePath := filepath.Join(c.Out, traceFileName)
+	tracePath := filepath.Join(c.Out, trace.FileName)
 	if err := os.WriteFile(tracePath, content, 0o644); err != nil {
 		return err
 	}

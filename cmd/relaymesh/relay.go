@@ -20,7 +20,7 @@ type relayCommand struct{ config.Flags }
 func (c *relayCommand) Run(ctx context.Context) error {
 	reloads := make(chan os.Signal, 1)
 	signal.Notify(reloads, syscall.SIGHUP)
-	settings, err := c.Load()
+	settings, err := c.LoadSettings()
 	if err != nil {
 		return err
 	}
@@ -47,7 +47,7 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	for {
 		select {
 		case <-reloads:
-			if settings, err = c.Load(); err == nil {
+			if settings, err = c.LoadSettings(); err == nil {
 				err = running.Reload(settings)
 			}
 			if err != nil {

@@ -55,10 +55,8 @@ func writeTokenKey(path string, key jose.JSONWebKey, mode os.FileMode) error {
 }
 
 type tokenIssueCommand struct {
-	Key      string        `default:"token.jwk" placeholder:"FILE" help:"Signing key (default token.jwk)."`
-	Root     string        `placeholder:"PATH" help:"Path to which the prefixes are relative."`
-	Put      []string      `sep:"none" placeholder:"PREFIX" help:"Prefix that the holder may publish to (repeatable; \"\" for everything)."`
-	Get      []string      `sep:"none" placeholder:"PREFIX" help:"Prefix that the holder may subscribe to (repeatable; \"\" for everything)."`
+	Key string `default:"token.jwk" placeholder:"FILE" help:"Signing key (default token.jwk)."`
+	grantFlags
 	Lifetime time.Duration `default:"24h" help:"Time until the token expires, which also closes its sessions."`
 	Subject  string        `placeholder:"NAME" help:"The holder's name, for logs."`
 }

@@ -36,5 +36,5 @@ func TestTokenKeyNeverWritesASecretAsPublic(t *testing.T) {
 
 func TestTokenIssueRefusesAUselessToken(t *testing.T) {
 	assert.ErrorContains(t, (&tokenIssueCommand{Lifetime: time.Hour}).Run(), "would grant nothing")
-	assert.ErrorContains(t, (&tokenIssueCommand{Get: []string{""}, Lifetime: -time.Hour}).Run(), "--lifetime")
+	assert.ErrorContains(t, (&tokenIssueCommand{grantFlags: grantFlags{Get: []string{""}}, Lifetime: -time.Hour}).Run(), "--lifetime")
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"strconv"
 	"strings"
 )
@@ -20,49 +21,71 @@ type Client struct {
 
 // GetStatus implements Source.
 func (c Client) GetStatus(ctx context.Context) (Status, error) {
-	return fetchJSON[Status](ctx, c.Address, "/api/status")
+	return FetchJSON[Status](ctx, c.Address, "/api/status")
 }
 
 // ListPeers implements Source.
 func (c Client) ListPeers(ctx context.Context) ([]Peer, error) {
-	return fetchJSON[[]Peer](ctx, c.Address, "/api/peers")
+	return FetchJSON[[]Peer](ctx, c.Address, "/api/peers")
 }
 
 // ListRoutes implements Source.
 func (c Client) ListRoutes(ctx context.Context, prefix string, limit int) (RouteList, error) {
 	query := url.Values{"prefix": {prefix}, "limit": {strconv.Itoa(limit)}}
-	return fetchJSON[RouteList](ctx, c.Address, "/api/routes?"+query.Encode())
+	return FetchJSON[RouteList](ctx, c.Address, "/api/routes?"+query.Encode())
 }
 
 // GetRoute implements Source.
 func (c Client) GetRoute(ctx context.Context, name string) (RouteDetail, error) {
-	return fetchJSON[RouteDetail](ctx, c.Address, "/api/routes?"+url.Values{"name": {name}}.Encode())
+	return FetchJSON[RouteDetail](ctx, c.Address, "/api/routes?"+url.Values{"name": {name}}.Encode())
 }
 
-func fetchJSON[T any](ctx context.Context, address, path string) (T, error) {
+// SaveProfile writes the response of /debug/pprof/QUERY, such as "heap?gc=1", to the file at path.
+func (c Client) SaveProfile(ctx context.Context, query, path string) error {
+	response, err := sendRequest(ctx, c.Address, "/debug/pprof/"+query)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o644)
+}
+
+// FetchJSON decodes the response to a GET of path. address has the form of Client.Address.
+func FetchJSON[T any](ctx context.Context, address, path string) (T, error) {
 	var value T
+	response, err := sendRequest(ctx, address, path)
+	if err != nil {
+		return value, err
+	}
+	defer response.Body.Close()
+	if err := json.NewDecoder(response.Body).Decode(&value); err != nil {
+		return value, fmt.Errorf("GET %s: decode response: %w", response.Request.URL.Redacted(), err)
+	}
+	return value, nil
+}
+
+// sendRequest returns the response to a GET of path, or an error unless its status is 200.
+func sendRequest(ctx context.Context, address, path string) (*http.Response, error) {
 	baseURL := strings.TrimSuffix(address, "/")
 	if !strings.Contains(address, "://") {
 		if _, _, err := net.SplitHostPort(baseURL); err != nil {
-			return value, fmt.Errorf("admin address %q: expected HOST:PORT or a URL", address)
+			return nil, fmt.Errorf("admin address %q: expected HOST:PORT or a URL", address)
 		}
 		baseURL = "http://" + baseURL
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+path, nil)
 	if err != nil {
-		return value, fmt.Errorf("admin address %q: %w", address, err)
+		return nil, fmt.Errorf("admin address %q: %w", address, err)
 	}
 	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return value, err
+	if err != nil || response.StatusCode == http.StatusOK {
+		return response, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		message, _ := io.ReadAll(io.LimitReader(response.Body, 256))
-		return value, fmt.Errorf("GET %s: HTTP %d: %q", request.URL.Redacted(), response.StatusCode, strings.TrimSpace(string(message)))
-	}
-	if err := json.NewDecoder(response.Body).Decode(&value); err != nil {
-		return value, fmt.Errorf("GET %s: decode response: %w", request.URL.Redacted(), err)
-	}
-	return value, nil
+	message, _ := io.ReadAll(io.LimitReader(response.Body, 256))
+	return nil, fmt.Errorf("GET %s: HTTP %d: %q", request.URL.Redacted(), response.StatusCode, strings.TrimSpace(string(message)))
 }

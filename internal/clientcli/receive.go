@@ -1,7 +1,6 @@
 package clientcli
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -107,12 +106,8 @@ func (f OutputFlags) printLines(ctx context.Context, output io.Writer, run func(
 }
 
 func encodeJSONLine(record any) (string, error) {
-	var indented, line bytes.Buffer
-	if err := console.WriteJSON(&indented, record); err != nil {
-		return "", err
-	}
-	err := json.Compact(&line, indented.Bytes())
-	return line.String(), err
+	encoded, err := json.Marshal(record)
+	return console.EscapeJSON(encoded), err
 }
 
 // quoteUnprintable returns text as a quoted Go string unless it is UTF-8 with only graphic characters and tabs.

@@ -26,7 +26,8 @@ func decodeFile(path string, settings *Settings) (map[string]string, error) {
 		return nil, err
 	}
 	if err := toml.Unmarshal(content, settings); err != nil {
-		return nil, describeDecodeError(path, err)
+		line, message := DescribeDecodeError(err)
+		return nil, fmt.Errorf("%s:%d: %s", path, line, message)
 	}
 	for _, file := range settings.listFilePaths() {
 		if !filepath.IsAbs(*file.path) {
@@ -94,15 +95,14 @@ func matchValueType(fieldType reflect.Type, value *unstable.Node) (description s
 	}
 }
 
-func describeDecodeError(path string, err error) error {
-	decodeError, positioned := errors.AsType[*toml.DecodeError](err)
-	if !positioned {
-		return fmt.Errorf("%s: %w", path, err)
+// DescribeDecodeError returns a TOML decoder's error with its key, and with its line, which is 1 if it has none.
+func DescribeDecodeError(err error) (line int, message string) {
+	line, message = 1, strings.TrimPrefix(err.Error(), "toml: ")
+	if decodeError, hasPosition := errors.AsType[*toml.DecodeError](err); hasPosition {
+		line, _ = decodeError.Position()
+		if key := decodeError.Key(); len(key) > 0 {
+			message = strings.Join(key, ".") + ": " + message
+		}
 	}
-	line, _ := decodeError.Position()
-	message := strings.TrimPrefix(err.Error(), "toml: ")
-	if key := decodeError.Key(); len(key) > 0 {
-		message = strings.Join(key, ".") + ": " + message
-	}
-	return fmt.Errorf("%s:%d: %s", path, line, message)
+	return line, message
 }

@@ -26,7 +26,7 @@ func TestLoadKeyMaterialVerifiesExampleConfiguration(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, keyPair.WriteFiles("fra-1.crt", "fra-1.key"))
 	loadKeyMaterial := func(arguments ...string) (config.KeyMaterial, error) {
-		settings, err := parseFlags(t, append(arguments, "--config", "relay.toml")...).Load()
+		settings, err := parseFlags(t, append(arguments, "--config", "relay.toml")...).LoadSettings()
 		require.NoError(t, err)
 		return config.LoadKeyMaterial(settings, nil)
 	}

@@ -42,10 +42,10 @@ func (f *Flags) AfterApply(parsed *kong.Context) error {
 	return nil
 }
 
-// Load reads the file, applies the overrides and validates the result. Each
+// LoadSettings reads the file, applies the overrides and validates the result. Each
 // line of the error names a key and the file line, flag or variable that set
-// it. Load does not modify f, so a reload calls it again.
-func (f *Flags) Load() (Settings, error) {
+// it. LoadSettings does not modify f, so a reload calls it again.
+func (f *Flags) LoadSettings() (Settings, error) {
 	settings := NewSettings()
 	sources := map[string]string{}
 	if f.File != "" {

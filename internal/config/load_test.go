@@ -29,7 +29,7 @@ func loadFile(t *testing.T, content string, arguments ...string) (config.Setting
 	t.Helper()
 	t.Chdir(t.TempDir())
 	require.NoError(t, os.WriteFile("relay.toml", []byte(content), 0o600))
-	return parseFlags(t, append(arguments, "--config", "relay.toml")...).Load()
+	return parseFlags(t, append(arguments, "--config", "relay.toml")...).LoadSettings()
 }
 
 func newDevSettings() config.Settings {
@@ -88,7 +88,7 @@ func TestLoadResolvesPathsAgainstFileDirectoryAndRereadsFile(t *testing.T) {
 	for _, peer := range []string{"127.0.0.1:1", "127.0.0.1:2"} {
 		content := "tls-ca = 'all.pem'\ntls-cert = 'all.pem'\ntls-key = 'all.pem'\npeer = ['" + peer + "']"
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-		actual, err := flags.Load()
+		actual, err := flags.LoadSettings()
 		require.NoError(t, err)
 
 		expected := config.NewSettings()

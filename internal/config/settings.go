@@ -18,9 +18,6 @@ const (
 	ProtocolV2 = "v2"
 )
 
-// DefaultAdminAddress is the default of Settings.AdminListen.
-const DefaultAdminAddress = "127.0.0.1:4445"
-
 // Settings is the configuration of one relay. Addresses have the form HOST:PORT.
 type Settings struct {
 	Name        string     `toml:"name" env:"RELAYMESH_NAME" placeholder:"NAME" help:"Name of this relay: unique in the mesh, and the name in its certificate."`
@@ -58,11 +55,11 @@ type Limits struct {
 }
 
 // NewSettings returns the default settings. Listen and PeerListen are empty,
-// because their defaults depend on Dev; Flags.Load fills them in.
+// because their defaults depend on Dev; Flags.LoadSettings fills them in.
 func NewSettings() Settings {
 	return Settings{
 		Protocol:    ProtocolV2,
-		AdminListen: DefaultAdminAddress,
+		AdminListen: "127.0.0.1:4445",
 		Limits: Limits{
 			MaxClientSessions:       100_000,
 			MaxSessionBroadcasts:    200_000,

@@ -10,8 +10,10 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/url"
+	"path/filepath"
 	"strings"
 	"time"
 )
@@ -35,6 +37,18 @@ func CreateAuthority(lifetime time.Duration) (*Authority, error) {
 		IsCA:           true,
 		MaxPathLenZero: true,
 	}, lifetime, nil)
+	if err != nil {
+		return nil, err
+	}
+	return ParseAuthority(keyPair)
+}
+
+// LoadAuthority reads the authority from ca.crt and ca.key in directory.
+func LoadAuthority(directory string) (*Authority, error) {
+	keyPair, err := ReadKeyPair(filepath.Join(directory, "ca.crt"), filepath.Join(directory, "ca.key"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: create a CA with `relaymesh cert ca`, and pass its directory as --ca-directory", err)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -8,8 +8,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io/fs"
-	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/textfile"
@@ -18,9 +16,6 @@ import (
 // devLifetime keeps a development certificate, backdating included, below the
 // 14 days up to which browsers accept a certificate by its hash.
 const devLifetime = 13 * 24 * time.Hour
-
-const creationHint = "create credentials with `relaymesh cert ca` and `relaymesh cert relay NAME` and pass them as " +
-	"--tls-ca, --tls-cert and --tls-key, or use --dev for a trial on loopback"
 
 // Credentials are a relay's certificate and the authorities that it trusts.
 // They are immutable.
@@ -41,17 +36,11 @@ type Files struct {
 
 // LoadCredentials reads files and calls ParseCredentials.
 func LoadCredentials(files Files) (*Credentials, error) {
-	if files.CA == "" || files.Certificate == "" || files.Key == "" {
-		return nil, fmt.Errorf("a relay needs a CA, a certificate and a key: %s", creationHint)
+	authorityPEM, err := textfile.ReadFile(files.CA)
+	if err != nil {
+		return nil, err
 	}
-	authorityPEM, authorityErr := textfile.ReadFile(files.CA)
 	keyPair, err := ReadKeyPair(files.Certificate, files.Key)
-	if authorityErr != nil {
-		err = authorityErr
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %s", err, creationHint)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -172,30 +161,4 @@ func (c *Credentials) DeriveSecret(purpose string) ([32]byte, error) {
 		return [32]byte{}, err
 	}
 	return [32]byte(secret), nil
-}
-
-// Store holds a running relay's credentials. Listeners read it at each
-// handshake, so a replacement disturbs no established session.
-type Store struct {
-	current atomic.Pointer[Credentials]
-}
-
-// NewStore returns a store that holds credentials.
-func NewStore(credentials *Credentials) *Store {
-	store := &Store{}
-	store.current.Store(credentials)
-	return store
-}
-
-// GetCredentials returns the current credentials.
-func (s *Store) GetCredentials() *Credentials { return s.current.Load() }
-
-// ReplaceCredentials makes later handshakes use credentials, which must have the
-// same name: a running relay cannot change its ID.
-func (s *Store) ReplaceCredentials(credentials *Credentials) error {
-	if currentName := s.GetCredentials().Name; credentials.Name != currentName {
-		return fmt.Errorf("the new certificate names relay %q, expected %q: a new name needs a restart", credentials.Name, currentName)
-	}
-	s.current.Store(credentials)
-	return nil
 }

@@ -129,10 +129,10 @@ func TestDevCredentialsCanBePinnedAndAcceptAnyIssuer(t *testing.T) {
 func TestFilesAreWrittenOnceAndLoadWithByteOrderMarkAndCRLF(t *testing.T) {
 	directory := t.TempDir()
 	files := Files{CA: filepath.Join(directory, "ca.crt"), Certificate: filepath.Join(directory, "a.crt"), Key: filepath.Join(directory, "a.key")}
-	for _, missingFiles := range []Files{{}, files} {
-		_, err := LoadCredentials(missingFiles)
-		require.ErrorContains(t, err, "relaymesh cert ca")
-	}
+	_, err := LoadCredentials(files)
+	require.ErrorIs(t, err, os.ErrNotExist)
+	_, err = LoadAuthority(directory)
+	require.ErrorContains(t, err, "relaymesh cert ca")
 
 	authority := createTestAuthority(t)
 	windowsPEM := append([]byte("\uFEFF"), bytes.ReplaceAll(authority.KeyPair.CertificatePEM, []byte("\n"), []byte("\r\n"))...)

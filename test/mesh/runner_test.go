@@ -19,8 +19,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/lab/history"
 )
 
-// withPair returns a trace of two relays, whose events start on line 4.
-func withPair(t *testing.T, events ...string) string {
+// writePairTrace returns a trace of two relays, whose events start on line 4.
+func writePairTrace(t *testing.T, events ...string) string {
 	return writeTrace(t, append([]string{
 		`{"type":"relay","name":"a","region":"eu","version":2}`,
 		`{"type":"relay","name":"b","region":"us","version":1}`,
@@ -93,7 +93,7 @@ func TestEveryEventTypeIsAppliedAndObserved(t *testing.T) {
 func TestNoProcessOutlivesTheLab(t *testing.T) {
 	t.Parallel()
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGINT} {
-		lab := startLab(t, withPair(t, `{"type":"pause","time_ms":0,"relay":"a"}`, `{"type":"end","time_ms":600000}`), "--cpu-load", "1")
+		lab := startLab(t, writePairTrace(t, `{"type":"pause","time_ms":0,"relay":"a"}`, `{"type":"end","time_ms":600000}`), "--cpu-load", "1")
 		lab.waitForApplied(t, 4)
 		children := lab.listChildren(t)
 		require.Len(t, children, 4, "two relays, the link emulator and the CPU load")
@@ -110,7 +110,7 @@ func TestNoProcessOutlivesTheLab(t *testing.T) {
 
 func TestCrashedRelayFailsTheRunAndShowsItsLog(t *testing.T) {
 	t.Parallel()
-	lab := startLab(t, withPair(t, `{"type":"mark","time_ms":0,"label":"running"}`, `{"type":"end","time_ms":600000}`))
+	lab := startLab(t, writePairTrace(t, `{"type":"mark","time_ms":0,"label":"running"}`, `{"type":"end","time_ms":600000}`))
 	lab.waitForApplied(t, 4)
 	for processID, commandLine := range lab.listChildren(t) {
 		if strings.Contains(commandLine, "--name b ") {
@@ -124,7 +124,7 @@ func TestCrashedRelayFailsTheRunAndShowsItsLog(t *testing.T) {
 func TestViolatedPromiseFailsTheRun(t *testing.T) {
 	t.Parallel()
 	// The link works by the format's definition, but 100 bit/s cannot carry the announcement within 3 s.
-	lab := startLab(t, withPair(t,
+	lab := startLab(t, writePairTrace(t,
 		`{"type":"impair","time_ms":0,"a":"a","b":"b","mbit_s":0.0001}`,
 		`{"type":"publish","time_ms":100,"relay":"a","name":"live/undelivered"}`,
 		`{"type":"end","time_ms":4000}`,
@@ -136,7 +136,7 @@ func TestV1BinaryRunsOnlyV1Relays(t *testing.T) {
 	t.Parallel()
 	otherBinary := filepath.Join(t.TempDir(), "other-build")
 	require.NoError(t, os.Symlink(binaryPath, otherBinary))
-	lab := startLab(t, withPair(t, `{"type":"mark","time_ms":0,"label":"running"}`, `{"type":"end","time_ms":3000}`),
+	lab := startLab(t, writePairTrace(t, `{"type":"mark","time_ms":0,"label":"running"}`, `{"type":"end","time_ms":3000}`),
 		"--v1-binary", otherBinary, "--profile", "a")
 	lab.waitForApplied(t, 4)
 	children := lab.listChildren(t)
@@ -150,10 +150,10 @@ func TestV1BinaryRunsOnlyV1Relays(t *testing.T) {
 
 func TestBadInputIsRefusedWithItsCause(t *testing.T) {
 	t.Parallel()
-	startLab(t, withPair(t, `{"type":"kill","time_ms":0,"relay":"c"}`)).requireFailure(t, "line 4")
+	startLab(t, writePairTrace(t, `{"type":"kill","time_ms":0,"relay":"c"}`)).requireFailure(t, "line 4")
 	startLab(t, "demo", "--subscribe-sample", "2").requireFailure(t, "--subscribe-sample is 2")
 	startLab(t, "demo", "--hosts", "127.0.0.2,127.0.0.3").requireFailure(t, "--ca-directory")
-	startLab(t, withPair(t,
+	startLab(t, writePairTrace(t,
 		`{"type":"subscribe","time_ms":0,"relay":"a","name":"live/a","count":2000000000}`, `{"type":"end","time_ms":1}`,
 	), "--subscribe-sample", "1").requireFailure(t, "does not fit this machine")
 	var relayLines []string

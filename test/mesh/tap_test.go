@@ -97,8 +97,8 @@ func (l *tapLauncher) startProxy(linkIndex int, spec runner.RelaySpec, emulatorA
 	}
 	link := l.workload.Links[linkIndex]
 	for side, impersonated := range []trace.Relay{l.workload.Relays[link.B], l.workload.Relays[link.A]} {
-		stem := filepath.Join(filepath.Dir(spec.Files.Key), impersonated.Name)
-		credentials, err := identity.LoadCredentials(identity.Files{CA: spec.Files.CA, Certificate: stem + ".crt", Key: stem + ".key"})
+		pathPrefix := filepath.Join(filepath.Dir(spec.Files.Key), impersonated.Name)
+		credentials, err := identity.LoadCredentials(identity.Files{CA: spec.Files.CA, Certificate: pathPrefix + ".crt", Key: pathPrefix + ".key"})
 		if err != nil {
 			return err
 		}

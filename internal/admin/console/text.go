@@ -17,13 +17,18 @@ import (
 // absentValue fills a cell that has no value, so that columns stay countable.
 const absentValue = "-"
 
-// WriteJSON writes value as indented JSON. It escapes every character that is
-// not graphic; encoding/json alone passes DEL, C1 and bidirectional controls through.
+// WriteJSON writes value as indented JSON, escaped by EscapeJSON.
 func WriteJSON(output io.Writer, value any) error {
 	encoded, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = fmt.Fprintln(output, EscapeJSON(encoded))
 	}
+	return err
+}
+
+// EscapeJSON escapes every character that is not graphic in the output of encoding/json,
+// which passes DEL, C1 and bidirectional controls through.
+func EscapeJSON(encoded []byte) string {
 	var escaped strings.Builder
 	for _, character := range string(encoded) {
 		if character == '\n' || unicode.IsGraphic(character) {
@@ -34,8 +39,7 @@ func WriteJSON(output io.Writer, value any) error {
 			fmt.Fprintf(&escaped, `\u%04x`, codeUnit)
 		}
 	}
-	_, err = fmt.Fprintln(output, escaped.String())
-	return err
+	return escaped.String()
 }
 
 // escapeText returns text as a quoted Go string if it has a character that is not graphic.

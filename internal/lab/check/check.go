@@ -6,6 +6,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"runtime"
 	"slices"
@@ -121,6 +122,14 @@ type Totals struct {
 
 // HasPassed reports whether the run was valid and broke no rule.
 func (r *Result) HasPassed() bool { return len(r.ViolationCounts) == 0 }
+
+// ListViolationCounts returns one text per kind, such as "3 stale", in order of kind.
+func (r *Result) ListViolationCounts() (counts []string) {
+	for _, kind := range slices.Sorted(maps.Keys(r.ViolationCounts)) {
+		counts = append(counts, fmt.Sprint(r.ViolationCounts[kind], " ", kind))
+	}
+	return counts
+}
 
 // Err returns nil if the run passed, and otherwise an error that describes the first violation.
 func (r *Result) Err() error {

@@ -31,7 +31,7 @@ func (c *relayChecker) checkStaleness() {
 		}
 		deadline := validUntil + StaleLimit
 		if deadline < shown.start {
-			c.recordBaselessStart(shown.start)
+			c.recordInvalidStart(shown.start)
 			continue
 		}
 		for deadline < shown.end {
@@ -59,7 +59,7 @@ func (c *relayChecker) extendDeadline(deadline time.Duration) time.Duration {
 	return extended
 }
 
-func (c *relayChecker) recordBaselessStart(at time.Duration) {
+func (c *relayChecker) recordInvalidStart(at time.Duration) {
 	latestEnd := -infinity
 	for _, candidate := range c.broadcast.iteratePublications(-infinity, at) {
 		latestEnd = max(latestEnd, candidate.end)

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
-	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -39,21 +37,17 @@ func TestWriterProducesDocumentedLines(t *testing.T) {
 `, buffer.String())
 }
 
-func TestConcurrentWritesAreReadInOrderAcrossBlocks(t *testing.T) {
+func TestInterleavedWritesAreReadInOrderAcrossBlocks(t *testing.T) {
 	var buffer bytes.Buffer
 	writer := NewWriter(&buffer, workload.Relays)
 	expected := &History{Applied: []Applied{{Line: 9}}, Observations: make([][]Observation, 2)}
-	var group sync.WaitGroup
-	for relay := range expected.Observations {
-		group.Go(func() {
-			for index := range 20000 {
-				observation := Observation{Time: time.Duration(index) * time.Microsecond, Broadcasts: []int32{int32(index % 100), 99}}
-				expected.Observations[relay] = append(expected.Observations[relay], observation)
-				writer.WriteObservation(relay, observation)
-			}
-		})
+	for index := range 20000 {
+		for relay := range expected.Observations {
+			observation := Observation{Time: time.Duration(index) * time.Microsecond, Broadcasts: []int32{int32(index % 100), 99}}
+			expected.Observations[relay] = append(expected.Observations[relay], observation)
+			writer.WriteObservation(relay, observation)
+		}
 	}
-	group.Wait()
 	writer.WriteApplied(expected.Applied[0])
 	require.NoError(t, writer.Flush())
 	require.Greater(t, buffer.Len(), 2*blockBytes)
@@ -103,13 +97,13 @@ func TestMeasurementsSurviveWriteAndRead(t *testing.T) {
 		Resources: []ResourceSample{{Relay: "a", CPUSeconds: 1.5}},
 		Links:     []LinkSample{{From: "a", To: "b", Packets: 4}},
 	}
-	var buffer strings.Builder
-	writer := NewMeasurementWriter(&buffer)
-	for _, line := range []Measurement{{Run: &expected.Runs[0]}, {Frames: &expected.Frames[0]}, {Resources: &expected.Resources[0]}, {Link: &expected.Links[0]}} {
-		writer.WriteMeasurement(line)
-	}
-	require.NoError(t, writer.Flush())
-	actual, err := ReadMeasurementFiles(writeTemporaryFile(t, buffer.String()+`{"link":{"fr`))
+	directory := t.TempDir()
+	require.NoError(t, WriteMeasurementFile(directory, []Measurement{
+		{Run: &expected.Runs[0]}, {Frames: &expected.Frames[0]}, {Resources: &expected.Resources[0]}, {Link: &expected.Links[0]},
+	}))
+	content, err := os.ReadFile(filepath.Join(directory, MeasurementsFileName))
+	require.NoError(t, err)
+	actual, err := ReadMeasurementFiles(writeTemporaryFile(t, string(content)+`{"link":{"fr`))
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }

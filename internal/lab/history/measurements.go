@@ -1,13 +1,13 @@
 package history
 
 import (
-	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"sync"
+	"path/filepath"
 )
 
 // Measurement is one line of measurements.jsonl. Exactly one field is set.
@@ -102,35 +102,16 @@ type Measurements struct {
 	Links     []LinkSample
 }
 
-// MeasurementWriter writes measurement lines. It is safe for concurrent use.
-type MeasurementWriter struct {
-	mutex  sync.Mutex // guards the fields below
-	output *bufio.Writer
-	err    error
-}
-
-// NewMeasurementWriter returns a buffered writer to output.
-func NewMeasurementWriter(output io.Writer) *MeasurementWriter {
-	return &MeasurementWriter{output: bufio.NewWriter(output)}
-}
-
-// WriteMeasurement writes one line. The first error is returned by Flush.
-func (w *MeasurementWriter) WriteMeasurement(measurement Measurement) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.err == nil {
-		w.err = json.NewEncoder(w.output).Encode(measurement)
+// WriteMeasurementFile writes lines to MeasurementsFileName in directory.
+func WriteMeasurementFile(directory string, lines []Measurement) error {
+	var content bytes.Buffer
+	encoder := json.NewEncoder(&content)
+	for _, line := range lines {
+		if err := encoder.Encode(line); err != nil {
+			return err
+		}
 	}
-}
-
-// Flush writes the buffered lines.
-func (w *MeasurementWriter) Flush() error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.err != nil {
-		return w.err
-	}
-	return w.output.Flush()
+	return os.WriteFile(filepath.Join(directory, MeasurementsFileName), content.Bytes(), 0o644)
 }
 
 // ReadMeasurementFiles reads and merges measurement files. It ignores an incomplete last line.

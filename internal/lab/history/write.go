@@ -5,26 +5,20 @@ import (
 	"encoding/json"
 	"io"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
-// Writer writes history lines. It is safe for concurrent use and encodes outside its
-// lock. It retains no argument. The first write error is returned by Flush.
+// Writer writes history lines. It retains no argument. The first write error is returned by Flush.
 type Writer struct {
 	encodedRelayNames [][]byte
-	lineBuffers       sync.Pool
-
-	mutex  sync.Mutex // guards output
-	output *bufio.Writer
+	output            *bufio.Writer
 }
 
 // NewWriter returns a Writer for a run of the trace whose Relays are relays.
 func NewWriter(output io.Writer, relays []trace.Relay) *Writer {
 	writer := &Writer{output: bufio.NewWriterSize(output, 1<<18)}
-	writer.lineBuffers.New = func() any { return new([]byte) }
 	for _, relay := range relays {
 		encodedName, _ := json.Marshal(relay.Name) // encoding a string cannot fail
 		writer.encodedRelayNames = append(writer.encodedRelayNames, encodedName)
@@ -59,20 +53,13 @@ func (w *Writer) WriteObservation(relay int, observation Observation) {
 }
 
 func (w *Writer) writeLine(lineType string, lineTime time.Duration, appendFields func([]byte) []byte) {
-	buffer := w.lineBuffers.Get().(*[]byte)
-	defer w.lineBuffers.Put(buffer)
-	line := append(append((*buffer)[:0], `{"type":"`...), lineType...)
+	line := append(append(w.output.AvailableBuffer(), `{"type":"`...), lineType...)
 	line = strconv.AppendInt(append(line, `","time_us":`...), lineTime.Microseconds(), 10)
-	*buffer = append(appendFields(line), "}\n"...)
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	_, _ = w.output.Write(*buffer) // bufio.Writer keeps the error for Flush
+	_, _ = w.output.Write(append(appendFields(line), "}\n"...)) // bufio.Writer keeps the error for Flush
 }
 
 // Flush writes the buffered lines. A host that may be lost should call it
 // several times a second, since its history is judged up to the last line.
 func (w *Writer) Flush() error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	return w.output.Flush()
 }

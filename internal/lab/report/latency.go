@@ -111,20 +111,20 @@ func (c *latencyCollector) addSamples(relay int, samples []check.Sample) {
 		if sample.Cause != nil && sample.Cause.Line != 0 {
 			phase = c.report.findPhase(sample.Cause.Time)
 		}
-		addTo := func(series int) {
+		addToSeries := func(series int) {
 			entry := table.getSeries(phase, series)
 			entry.values.addValue(sample.Latency)
 			if sample.Cause != nil {
 				entry.floors.addValue(floors[sample.Origin])
 			}
 		}
-		addTo(seriesByKind[sample.Kind])
+		addToSeries(seriesByKind[sample.Kind])
 		switch {
 		case sample.Cause == nil || !sample.Cause.Storm:
 		case sample.Kind == check.StartSample:
-			addTo(stormStarts)
+			addToSeries(stormStarts)
 		default:
-			addTo(stormEnds)
+			addToSeries(stormEnds)
 		}
 	}
 	c.mutex.Lock()

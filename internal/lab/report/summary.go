@@ -3,7 +3,6 @@ package report
 import (
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -41,11 +40,7 @@ func (r *Report) buildSummary() summary {
 		s.Violations = append(s.Violations, violation.String())
 	}
 	if !r.HasPassed {
-		var counts []string
-		for _, kind := range slices.Sorted(maps.Keys(r.Check.ViolationCounts)) {
-			counts = append(counts, fmt.Sprint(r.Check.ViolationCounts[kind], " ", kind))
-		}
-		s.Verdict = "FAILED: " + strings.Join(counts, ", ") + "."
+		s.Verdict = "FAILED: " + strings.Join(r.Check.ListViolationCounts(), ", ") + "."
 	}
 	return s
 }

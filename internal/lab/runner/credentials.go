@@ -5,7 +5,6 @@ package runner
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -28,11 +27,7 @@ func loadAuthority(directory string) (*identity.Authority, error) {
 	if directory == "" {
 		return identity.CreateAuthority(certificateLifetime)
 	}
-	keyPair, err := identity.ReadKeyPair(filepath.Join(directory, "ca.crt"), filepath.Join(directory, "ca.key"))
-	if err != nil {
-		return nil, fmt.Errorf("%w; create the CA with `relaymesh cert ca --out %s`", err, directory)
-	}
-	return identity.ParseAuthority(keyPair)
+	return identity.LoadAuthority(directory)
 }
 
 func newIssuer(authorityDirectory, directory string) (*issuer, error) {
@@ -56,8 +51,8 @@ func newIssuer(authorityDirectory, directory string) (*issuer, error) {
 }
 
 func (i *issuer) issueRelay(name string, address netip.Addr) (identity.Files, error) {
-	stem := filepath.Join(i.directory, name)
-	files := identity.Files{CA: filepath.Join(i.directory, "ca.pem"), Certificate: stem + ".crt", Key: stem + ".key"}
+	pathPrefix := filepath.Join(i.directory, name)
+	files := identity.Files{CA: filepath.Join(i.directory, "ca.pem"), Certificate: pathPrefix + ".crt", Key: pathPrefix + ".key"}
 	keyPair, err := i.authority.IssueRelay(name, []string{address.String()}, certificateLifetime)
 	if err != nil {
 		return files, err

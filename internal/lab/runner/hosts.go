@@ -64,14 +64,14 @@ type cluster struct {
 	status hostStatus
 }
 
-func computeFingerprint(share *plan, options Options, authorityPEM []byte) string {
+func computeFingerprint(hostPlan *plan, options Options, authorityPEM []byte) string {
 	digest := sha256.New()
-	_ = trace.Write(digest, share.Trace) // A hash accepts every write.
-	fmt.Fprintln(digest, share.Events[len(share.Events)-1].Line, share.subscribeSample, options.Seed, options.Hosts, options.Frames, string(authorityPEM))
+	_ = trace.Write(digest, hostPlan.Trace) // A hash accepts every write.
+	fmt.Fprintln(digest, hostPlan.Events[len(hostPlan.Events)-1].Line, hostPlan.subscribeSample, options.Seed, options.Hosts, options.Frames, string(authorityPEM))
 	return fmt.Sprintf("%x", digest.Sum(nil))
 }
 
-func joinCluster(hosts []netip.AddrPort, hostIndex int, fingerprint string) (*cluster, error) {
+func startCluster(hosts []netip.AddrPort, hostIndex int, fingerprint string) (*cluster, error) {
 	c := &cluster{status: hostStatus{Fingerprint: fingerprint}, client: &http.Client{Transport: &http.Transport{}, Timeout: 2 * time.Second}}
 	c.others = append(append(c.others, hosts[:hostIndex]...), hosts[hostIndex+1:]...)
 	listener, err := net.Listen("tcp4", hosts[hostIndex].String())
@@ -83,7 +83,7 @@ func joinCluster(hosts []netip.AddrPort, hostIndex int, fingerprint string) (*cl
 	return c, nil
 }
 
-func (c *cluster) leaveCluster() {
+func (c *cluster) closeCluster() {
 	_ = c.server.Close()
 	c.client.CloseIdleConnections()
 }
@@ -97,10 +97,16 @@ func (c *cluster) serveStatus(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func (c *cluster) fetchStatus(ctx context.Context, host netip.AddrPort) (status hostStatus, err error) {
-	response, err := fetchURL(ctx, c.client, "http://"+host.String()+"/")
-	if err == nil {
-		err = json.Unmarshal(response, &status)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+host.String()+"/", nil)
+	if err != nil {
+		return status, err
 	}
+	response, err := c.client.Do(request)
+	if err != nil {
+		return status, err
+	}
+	defer response.Body.Close()
+	err = json.NewDecoder(response.Body).Decode(&status)
 	return status, err
 }
 

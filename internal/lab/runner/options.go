@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/netip"
 	"os/exec"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
@@ -79,4 +80,8 @@ func (o *Options) validateOptions(workload *trace.Trace) error {
 		return errors.New("--hosts needs --ca-directory with the same CA on every host; create it with `relaymesh cert ca`")
 	}
 	return nil
+}
+
+func findRelay(workload *trace.Trace, name string) int {
+	return slices.IndexFunc(workload.Relays, func(relay trace.Relay) bool { return relay.Name == name })
 }

@@ -45,13 +45,13 @@ type plan struct {
 func newPlan(workload *trace.Trace, hostIndex, hostCount int, subscribeSample *float64, seed uint64) *plan {
 	p := &plan{Trace: workload, hostIndex: hostIndex, hostByRelay: assignHosts(workload.Relays, hostCount)}
 	for index, relay := range workload.Relays {
-		p.relayNames = append(p.relayNames, replaceUnless(identity.ValidateName(relay.Name) == nil, relay.Name))
+		p.relayNames = append(p.relayNames, hashInvalidName(identity.ValidateName(relay.Name) == nil, relay.Name))
 		if p.isLocal(index) {
 			p.localRelays = append(p.localRelays, index)
 		}
 	}
 	for _, name := range workload.Names {
-		p.paths = append(p.paths, replaceUnless(v1.NormalizePath(name) == name && v1.CheckPath(name) == nil, name))
+		p.paths = append(p.paths, hashInvalidName(v1.NormalizePath(name) == name && v1.CheckPath(name) == nil, name))
 	}
 	p.pathIndex = newPathIndex(p.paths)
 	for _, link := range workload.Links {
@@ -69,8 +69,8 @@ func newPlan(workload *trace.Trace, hostIndex, hostCount int, subscribeSample *f
 
 func (p *plan) isLocal(relay int) bool { return p.hostByRelay[relay] == p.hostIndex }
 
-// replaceUnless substitutes a digest for a name that a trace allows and a relay does not.
-func replaceUnless(isValid bool, name string) string {
+// hashInvalidName substitutes a digest for a name that a trace allows and a relay does not.
+func hashInvalidName(isValid bool, name string) string {
 	if isValid {
 		return name
 	}

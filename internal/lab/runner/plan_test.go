@@ -35,11 +35,11 @@ func TestOnlySilentAndReplacedPublishersGetDedicatedSessions(t *testing.T) {
 		trace.Event{Type: trace.Kill},
 		trace.Event{Type: trace.Unpublish, Name: "replaced", Silent: true},
 	)
-	share := newPlan(workload, 0, 1, nil, 1)
+	hostPlan := newPlan(workload, 0, 1, nil, 1)
 	events := workload.Events
-	require.Equal(t, map[*trace.Event]bool{&events[1]: true, &events[2]: true, &events[3]: true}, share.isDedicated)
-	require.Equal(t, 3, share.peakDedicatedCount)
-	require.Equal(t, 4, share.peakNameCount)
+	require.Equal(t, map[*trace.Event]bool{&events[1]: true, &events[2]: true, &events[3]: true}, hostPlan.isDedicated)
+	require.Equal(t, 3, hostPlan.peakDedicatedCount)
+	require.Equal(t, 4, hostPlan.peakNameCount)
 }
 
 func TestHostsGetWholeRegionsUnlessThereAreTooFew(t *testing.T) {
@@ -62,14 +62,14 @@ func TestHostsSplitOneSubscribeSample(t *testing.T) {
 }
 
 func TestNamesThatWouldCollideAtARelayStayDistinct(t *testing.T) {
-	share := newPlan(buildTrace(t, []string{"eu"},
+	hostPlan := newPlan(buildTrace(t, []string{"eu"},
 		trace.Event{Type: trace.Publish, Name: "live/a"},
 		trace.Event{Type: trace.Publish, Name: "live//a"},
 		trace.Event{Type: trace.Publish, Name: "/live/a"},
 	), 0, 1, nil, 1)
-	require.Equal(t, "live/a", share.paths[0])
-	require.Len(t, slices.Compact(slices.Sorted(slices.Values(share.paths))), 3)
-	require.NotContains(t, share.paths[1]+share.paths[2], "/")
+	require.Equal(t, "live/a", hostPlan.paths[0])
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(hostPlan.paths))), 3)
+	require.NotContains(t, hostPlan.paths[1]+hostPlan.paths[2], "/")
 }
 
 func TestPreloadWaitsOnlyForOriginsWithinSixteenWorkingLinks(t *testing.T) {

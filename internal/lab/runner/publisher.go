@@ -80,7 +80,7 @@ func (s *publisherSet) closeSessions() {
 
 // applyEvents applies the publish and unpublish events among events. It does not wait for the network.
 func (s *publisherSet) applyEvents(events []*trace.Event) {
-	share := s.relay.run.plan
+	hostPlan := s.relay.run.plan
 	// The shared session gets all ends, then all starts, unless one name needs another order.
 	var ends []string
 	starts := map[string]bool{}
@@ -97,7 +97,7 @@ func (s *publisherSet) applyEvents(events []*trace.Event) {
 		if event.Type == trace.Subscribe || event.Broadcast < 0 {
 			continue
 		}
-		path := share.paths[event.Broadcast]
+		path := hostPlan.paths[event.Broadcast]
 		var next *publisher
 		if event.Type == trace.Publish {
 			next = &publisher{line: event.Line, session: s.shared}
@@ -116,7 +116,7 @@ func (s *publisherSet) applyEvents(events []*trace.Event) {
 		}
 		switch {
 		case next == nil:
-		case share.isDedicated[event]:
+		case hostPlan.isDedicated[event]:
 			next.session = s.openSession()
 			_ = next.session.Publish(s.produceFrames, path)
 		default:

@@ -11,19 +11,14 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/lab/check"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
-// From the trace format's definition of what a relay must show.
-const (
-	maxWorkingLoss = 0.1
-	maxHopCount    = 16
-)
-
-// waitForRelays polls check until it has returned nil for every local relay. A
+// waitForRelays polls checkRelay until it has returned nil for every local relay. A
 // timeout returns the last error of the first relay that is not ready.
-func (r *run) waitForRelays(description string, interval time.Duration, check func(context.Context, *relay) error) error {
+func (r *run) waitForRelays(description string, interval time.Duration, checkRelay func(context.Context, *relay) error) error {
 	ctx, cancel := context.WithTimeout(r.ctx, r.options.ReadyTimeout)
 	defer cancel()
 	r.progress.beginStage(description, len(r.plan.localRelays))
@@ -32,7 +27,7 @@ func (r *run) waitForRelays(description string, interval time.Duration, check fu
 	for position, index := range r.plan.localRelays {
 		polling.Go(func() {
 			for {
-				err := check(ctx, r.relays[index])
+				err := checkRelay(ctx, r.relays[index])
 				if err == nil {
 					results[position] = nil
 					r.progress.advanceStage()
@@ -59,7 +54,7 @@ func (r *run) waitForRelays(description string, interval time.Duration, check fu
 func listWorkingNeighbors(workload *trace.Trace) [][]int {
 	neighbors := make([][]int, len(workload.Relays))
 	for _, link := range workload.Links {
-		if link.Loss <= maxWorkingLoss {
+		if link.Loss <= check.MaxWorkingLoss {
 			neighbors[link.A], neighbors[link.B] = append(neighbors[link.A], link.B), append(neighbors[link.B], link.A)
 		}
 	}
@@ -91,13 +86,13 @@ func (r *run) waitForLinks() error {
 	})
 }
 
-// listReachableBroadcasts returns the broadcasts whose origins are within maxHopCount links of relay.
+// listReachableBroadcasts returns the broadcasts whose origins are within check.MaxHops links of relay.
 func listReachableBroadcasts(relay int, neighbors [][]int, broadcastsByOrigin [][]int32) [][]int32 {
 	isVisited := make([]bool, len(neighbors))
 	isVisited[relay] = true
 	var reachable [][]int32
 	frontier := []int{relay}
-	for range maxHopCount + 1 {
+	for range check.MaxHops + 1 {
 		var next []int
 		for _, origin := range frontier {
 			reachable = append(reachable, broadcastsByOrigin[origin])
@@ -147,7 +142,7 @@ func (r *run) waitForSubscribers(preload []*trace.Event) error {
 	}
 	return r.waitForRelays("subscribing", 50*time.Millisecond, func(_ context.Context, checked *relay) error {
 		for readyCount := &readyCounts[checked.index]; *readyCount < eventCounts[checked.index]; *readyCount++ {
-			next := checked.subscribers.getAudience(*readyCount)
+			next := checked.subscribers.getSubscriberGroup(*readyCount)
 			if next == nil {
 				return errors.New("a subscribe event has not been applied")
 			}

@@ -9,12 +9,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -22,7 +19,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/relaymesh/relaymesh/internal/lab/history"
-	"github.com/relaymesh/relaymesh/internal/lab/netem"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
@@ -109,10 +105,10 @@ func (r *run) runMesh() (err error) {
 	}
 	if len(r.options.Hosts) > 1 {
 		fingerprint := computeFingerprint(r.plan, r.options, r.issuer.authority.KeyPair.CertificatePEM)
-		if r.cluster, err = joinCluster(r.options.Hosts, r.options.HostIndex, fingerprint); err != nil {
+		if r.cluster, err = startCluster(r.options.Hosts, r.options.HostIndex, fingerprint); err != nil {
 			return err
 		}
-		defer r.cluster.leaveCluster()
+		defer r.cluster.closeCluster()
 	}
 	emulatorSpawner := newSpawner(schedulingPolicy{}, 1)
 	defer emulatorSpawner.stopThreads()
@@ -127,7 +123,7 @@ func (r *run) runMesh() (err error) {
 	})
 
 	if err = r.prepareMesh(); err == nil {
-		err = r.playTrace()
+		err = r.executeTrace()
 	} else {
 		r.timeZero = getTime()
 	}
@@ -141,124 +137,8 @@ func (r *run) runMesh() (err error) {
 	return errors.Join(r.writeMeasurements(), r.writeOverhead())
 }
 
-func (r *run) createRelays() error {
-	// The lab's own settings must not configure the relays.
-	r.relayEnvironment = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "RELAYMESH_") })
-	if os.Getenv("GOMAXPROCS") == "" {
-		r.relayEnvironment = append(r.relayEnvironment, fmt.Sprint("GOMAXPROCS=", max(runtime.NumCPU()/len(r.plan.localRelays), 1)))
-	}
-	if err := os.MkdirAll(filepath.Join(r.options.OutputDirectory, logDirectoryName), 0o755); err != nil {
-		return err
-	}
-	eventCounts, lastPublishLines := make([]int, len(r.plan.Relays)), make([]int, len(r.plan.Relays))
-	for _, event := range r.plan.localEvents {
-		eventCounts[event.Relay]++
-		if event.Type == trace.Publish {
-			lastPublishLines[event.Relay] = event.Line
-		}
-	}
-	r.relays = make([]*relay, len(r.plan.Relays))
-	for position, index := range r.plan.localRelays {
-		address := r.subnet.getRelayIP(position)
-		created := &relay{
-			run: r, index: index, records: &r.recorder.byRelay[index],
-			batches: make(chan []*trace.Event, eventCounts[index]), lastPublishLine: lastPublishLines[index],
-			spec: RelaySpec{
-				Name: r.plan.relayNames[index], Version: r.plan.Relays[index].Version,
-				ClientAddress: netip.AddrPortFrom(address, clientPort),
-				PeerAddress:   netip.AddrPortFrom(address, peerPort),
-				AdminAddress:  netip.AddrPortFrom(address, adminPort),
-			},
-		}
-		created.observer, created.subscribers = newObserver(created), &subscriberSet{relay: created}
-		var err error
-		if created.spec.Files, err = r.issuer.issueRelay(created.spec.Name, address); err != nil {
-			return err
-		}
-		if err := os.WriteFile(created.getLogPath(), nil, 0o644); err != nil {
-			return err
-		}
-		r.relays[index] = created
-	}
-	return nil
-}
-
-// waitForHosts returns when the last host reached this point.
-func (r *run) waitForHosts() (lastTime time.Duration, err error) {
-	if r.cluster == nil {
-		return getTime(), nil
-	}
-	r.progress.beginStage("waiting for the other hosts", 0)
-	ctx, cancel := context.WithTimeout(r.ctx, 2*r.options.ReadyTimeout) // The others may use all of theirs.
-	defer cancel()
-	lastTime, r.clockError, err = r.cluster.passBarrier(ctx)
-	return lastTime, err
-}
-
-func (r *run) startRelays() error {
-	r.progress.beginStage(fmt.Sprintf("starting %d relays with %d links on 127.%d.0.0/16", len(r.plan.localRelays), len(r.network.links), r.subnet.number), len(r.plan.localRelays))
-	var starts errgroup.Group
-	for _, index := range r.plan.localRelays {
-		started := r.relays[index]
-		starts.Go(func() error {
-			if err := started.startInstance(started.spec.Version, 0); err != nil {
-				return err
-			}
-			r.appliers.Go(func() {
-				if err := started.applyBatches(); err != nil {
-					r.cancel(err)
-				}
-			})
-			r.progress.advanceStage()
-			return nil
-		})
-	}
-	return starts.Wait()
-}
-
-// prepareMesh starts the relays, applies the preload and sets time 0.
-func (r *run) prepareMesh() error {
-	if _, err := r.waitForHosts(); err != nil {
-		return err
-	}
-	if err := r.startRelays(); err != nil {
-		return err
-	}
-	if err := r.waitForLinks(); err != nil {
-		return err
-	}
-	preload, _ := splitPreload(r.plan.localEvents)
-	for _, event := range preload {
-		if event.Type == trace.Mark {
-			if err := r.takeSample(event.Line); err != nil {
-				return err
-			}
-		}
-	}
-	if _, err := r.waitForHosts(); err != nil {
-		return err
-	}
-	if err := r.issueEvents(preload); err != nil {
-		return err
-	}
-	if err := r.waitForPreload(); err != nil {
-		return err
-	}
-	if err := r.waitForSubscribers(preload); err != nil {
-		return err
-	}
-	if err := r.takeSample(0); err != nil {
-		return err
-	}
-	lastTime, err := r.waitForHosts()
-	if r.timeZero = lastTime; r.cluster != nil {
-		r.timeZero += startMargin
-	}
-	return err
-}
-
-// playTrace runs from time 0 to the end event, and completes the history.
-func (r *run) playTrace() error {
+// executeTrace runs from time 0 to the end event, and completes the history.
+func (r *run) executeTrace() error {
 	duration := r.plan.GetDuration()
 	r.progress.beginStage(fmt.Sprintf("time 0; running for %v with %d subscriptions (subscribe sample %.3g)", duration, r.plan.subscriptionCount, r.plan.subscribeSample), int(duration.Seconds()))
 	for index := range r.options.CPULoad {
@@ -276,19 +156,19 @@ func (r *run) playTrace() error {
 	}
 	_, events := splitPreload(r.plan.localEvents)
 	tasks, ctx := errgroup.WithContext(r.ctx)
-	playing, stopPlaying := context.WithCancel(ctx)
-	tasks.Go(func() error { return r.recorder.flushPeriodically(playing, r.timeZero) })
-	tasks.Go(func() error { return r.adjustParallelism(playing) })
+	scheduleContext, cancelSchedule := context.WithCancel(ctx)
+	tasks.Go(func() error { return r.recorder.flushPeriodically(scheduleContext, r.timeZero) })
+	tasks.Go(func() error { return r.adjustParallelism(scheduleContext) })
 	tasks.Go(func() error { return r.sampleMarks(ctx, events) })
 	tasks.Go(func() error {
-		for wait.Sleep(playing, time.Second) {
+		for wait.Sleep(scheduleContext, time.Second) {
 			r.progress.advanceStage()
 		}
 		return nil
 	})
 	tasks.Go(func() error {
-		defer stopPlaying()
-		return r.playEvents(ctx, events)
+		defer cancelSchedule()
+		return r.issueOnSchedule(ctx, events)
 	})
 	if err := tasks.Wait(); err != nil {
 		return err
@@ -331,24 +211,4 @@ func (r *run) stopMesh() {
 		r.clients.Go(child.killAndWait)
 	}
 	r.clients.Wait()
-}
-
-func (r *run) writeMeasurements() error {
-	file, err := os.Create(filepath.Join(r.options.OutputDirectory, history.MeasurementsFileName))
-	if err != nil {
-		return err
-	}
-	writer := history.NewMeasurementWriter(file)
-	r.writeSamples(writer)
-	hostname, _ := os.Hostname() // Informational.
-	metadata := &history.RunMetadata{
-		Host: hostname, HostIndex: r.options.HostIndex, HostCount: r.options.getHostCount(), CoreCount: runtime.NumCPU(),
-		SubscribeSample: r.plan.subscribeSample, ClockErrorMicroseconds: r.clockError.Microseconds(),
-		DelayGridMicroseconds: netem.TimerGrid.Microseconds(), FrameIntervalMicroseconds: r.options.Frames.Interval.Microseconds(),
-	}
-	for _, index := range r.plan.localRelays {
-		r.relays[index].subscribers.writeSummaries(writer, metadata)
-	}
-	writer.WriteMeasurement(history.Measurement{Run: metadata})
-	return errors.Join(writer.Flush(), file.Close())
 }

@@ -29,8 +29,8 @@ func countLeading(events []*trace.Event, isMatch func(*trace.Event) bool) int {
 	return count
 }
 
-// playEvents issues each event at its time, whatever the mesh is doing.
-func (r *run) playEvents(ctx context.Context, events []*trace.Event) error {
+// issueOnSchedule issues each event at its time, whatever the mesh is doing.
+func (r *run) issueOnSchedule(ctx context.Context, events []*trace.Event) error {
 	for len(events) > 0 {
 		instant := events[0].Time
 		count := countLeading(events, func(event *trace.Event) bool { return event.Time == instant })

@@ -29,8 +29,8 @@ func newSubscribeLimiter() *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(subscribeRatePerCore*runtime.NumCPU()), 2*automaticSubscriptions)
 }
 
-// audience is the subscribers of one subscribe event.
-type audience struct {
+// subscriberGroup is the subscribers of one subscribe event.
+type subscriberGroup struct {
 	event    *trace.Event
 	mutex    sync.Mutex // Guards checkers.
 	checkers []sequenceChecker
@@ -38,7 +38,7 @@ type audience struct {
 
 // subscriber has a subscription of its own whenever its relay shows the broadcast.
 type subscriber struct {
-	*audience
+	*subscriberGroup
 	index int // In checkers.
 }
 
@@ -58,9 +58,9 @@ type subscriberSession struct {
 type subscriberSet struct {
 	relay *relay
 
-	mutex     sync.Mutex // Guards changes of the fields below against wakeSessions and getAudience.
-	audiences []*audience
-	sessions  []*subscriberSession
+	mutex    sync.Mutex // Guards changes of the fields below against wakeSessions and getSubscriberGroup.
+	groups   []*subscriberGroup
+	sessions []*subscriberSession
 }
 
 // getLongSilence returns the time between two frames above which it is recorded as a gap.
@@ -72,9 +72,9 @@ func (s *subscriberSet) applyEvents(events []*trace.Event) {
 		if event.Type != trace.Subscribe {
 			continue
 		}
-		added := &audience{event: event, checkers: make([]sequenceChecker, event.Count)}
+		added := &subscriberGroup{event: event, checkers: make([]sequenceChecker, event.Count)}
 		s.mutex.Lock()
-		s.audiences = append(s.audiences, added)
+		s.groups = append(s.groups, added)
 		s.mutex.Unlock()
 		for index := 0; index < event.Count && event.Broadcast >= 0; index++ {
 			session := s.selectSession()
@@ -85,18 +85,18 @@ func (s *subscriberSet) applyEvents(events []*trace.Event) {
 	}
 }
 
-// getAudience returns the audience of the relay's subscribe event with index, or nil if that has not been applied.
-func (s *subscriberSet) getAudience(index int) *audience {
+// getSubscriberGroup returns the group of the relay's subscribe event with index, or nil if that has not been applied.
+func (s *subscriberSet) getSubscriberGroup(index int) *subscriberGroup {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if index >= len(s.audiences) {
+	if index >= len(s.groups) {
 		return nil
 	}
-	return s.audiences[index]
+	return s.groups[index]
 }
 
 // isReceiving reports whether every subscriber has had a frame.
-func (a *audience) isReceiving() bool {
+func (a *subscriberGroup) isReceiving() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for index := range a.checkers {
@@ -135,10 +135,10 @@ func (s *subscriberSet) wakeSessions() {
 	}
 }
 
-// writeSummaries writes one line per subscribe event, and adds to the counts in metadata.
-func (s *subscriberSet) writeSummaries(writer *history.MeasurementWriter, metadata *history.RunMetadata) {
+// appendSummaries appends one line per subscribe event, and adds to the counts in metadata.
+func (s *subscriberSet) appendSummaries(lines []history.Measurement, metadata *history.RunMetadata) []history.Measurement {
 	metadata.SubscriberSessionCount += len(s.sessions)
-	for _, summarized := range s.audiences {
+	for _, summarized := range s.groups {
 		summarized.mutex.Lock()
 		summary := summarizeFrames(summarized.event.Line, summarized.checkers, s.relay.run.timeZero, s.relay.run.plan.GetDuration(), s.relay.run.options.Frames.getLongSilence())
 		for _, checker := range summarized.checkers {
@@ -147,8 +147,9 @@ func (s *subscriberSet) writeSummaries(writer *history.MeasurementWriter, metada
 			}
 		}
 		summarized.mutex.Unlock()
-		writer.WriteMeasurement(history.Measurement{Frames: summary})
+		lines = append(lines, history.Measurement{Frames: summary})
 	}
+	return lines
 }
 
 func (s *subscriberSession) connectSession(target *instance) {

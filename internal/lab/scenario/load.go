@@ -13,6 +13,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
 
+	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 	"github.com/relaymesh/relaymesh/internal/textfile"
 	"github.com/relaymesh/relaymesh/scenarios"
@@ -131,16 +132,9 @@ func decodeLayer(content []byte, formatLocation func(line int) string) (*Scenari
 		line, _ := unknown.Errors[0].Position()
 		return nil, fmt.Errorf("%s: unknown key %q", formatLocation(line), strings.Join(unknown.Errors[0].Key(), "."))
 	}
-	if invalid, isInvalid := errors.AsType[*toml.DecodeError](err); isInvalid {
-		line, _ := invalid.Position()
-		message := strings.TrimPrefix(err.Error(), "toml: ")
-		if key := invalid.Key(); len(key) > 0 {
-			message = strings.Join(key, ".") + ": " + message
-		}
-		return nil, fmt.Errorf("%s: %s", formatLocation(line), message)
-	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", formatLocation(1), err)
+		line, message := config.DescribeDecodeError(err)
+		return nil, fmt.Errorf("%s: %s", formatLocation(line), message)
 	}
 	return &layer, nil
 }

@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// FileName is the name of the trace in a run's output directory.
+const FileName = "trace.jsonl"
+
 // Limits and defaults of the format.
 const (
 	MaxNameBytes         = 1024

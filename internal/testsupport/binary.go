@@ -2,12 +2,10 @@
 package testsupport
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"sync"
 	"testing"
 )
 
@@ -23,22 +21,4 @@ func RunWithBinary(m *testing.M, binaryPath *string) {
 		panic(fmt.Sprintf("build relaymesh: %v\n%s", err, output))
 	}
 	m.Run()
-}
-
-// OutputBuffer collects output while a test reads it.
-type OutputBuffer struct {
-	mutex  sync.Mutex
-	buffer bytes.Buffer
-}
-
-func (b *OutputBuffer) Write(data []byte) (int, error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.buffer.Write(data)
-}
-
-func (b *OutputBuffer) String() string {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.buffer.String()
 }

@@ -9,31 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-type resourceUsage struct {
-	cpuTime  time.Duration
-	rssBytes int64
-}
-
-func readProcessUsage(processID int) (resourceUsage, error) {
-	// The process's CPU clock (clock_getcpuclockid) counts nanoseconds; /proc counts 10 ms ticks.
-	var cpuTime unix.Timespec
-	if err := unix.ClockGettime(int32(^processID<<3|2), &cpuTime); err != nil {
-		return resourceUsage{}, err
-	}
-	var virtualPages, residentPages int64
-	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", processID))
-	if err == nil {
-		_, err = fmt.Sscan(string(content), &virtualPages, &residentPages)
-	}
-	return resourceUsage{time.Duration(cpuTime.Nano()), residentPages * int64(os.Getpagesize())}, err
-}
 
 // capacity is what a run needs, or what the machine has left.
 type capacity struct {
@@ -54,14 +33,14 @@ const (
 	descriptorsPerRelay  = 6
 )
 
-func estimateDemand(share *plan) capacity {
-	relayCount := int64(len(share.localRelays))
+func estimateDemand(hostPlan *plan) capacity {
+	relayCount := int64(len(hostPlan.localRelays))
 	return capacity{
-		memoryBytes: labBytes + relayCount*(relayBytes+int64(share.peakNameCount)*bytesPerRelayAndName) +
-			int64(share.subscriptionCount)*subscriptionBytes,
+		memoryBytes: labBytes + relayCount*(relayBytes+int64(hostPlan.peakNameCount)*bytesPerRelayAndName) +
+			int64(hostPlan.subscriptionCount)*subscriptionBytes,
 		coreCount:       (relayCount + relaysPerCore - 1) / relaysPerCore,
 		threadCount:     100 + relayCount*threadsPerRelay,
-		descriptorCount: 100 + max(int64(share.linkEndCount), relayCount*descriptorsPerRelay+int64(share.peakDedicatedCount)),
+		descriptorCount: 100 + max(int64(hostPlan.linkEndCount), relayCount*descriptorsPerRelay+int64(hostPlan.peakDedicatedCount)),
 	}
 }
 
@@ -117,15 +96,4 @@ func readNumber(path, label string, fallback int64) int64 {
 	number := fallback
 	_, _ = fmt.Sscan(rest, &number)
 	return number
-}
-
-// readSocketDrops returns the receive buffer overflows of all UDP sockets in the network namespace.
-func readSocketDrops() (dropCount int64) {
-	content, _ := os.ReadFile("/proc/net/snmp")
-	_, table, _ := strings.Cut(string(content), "\nUdp:")
-	header, values, _ := strings.Cut(table, "\nUdp:")
-	if column := slices.Index(strings.Fields(header), "RcvbufErrors"); column >= 0 {
-		_, _ = fmt.Sscan(strings.Fields(values)[column], &dropCount)
-	}
-	return dropCount
 }
