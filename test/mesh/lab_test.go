@@ -36,9 +36,11 @@ type labRun struct {
 	output    bytes.Buffer // Complete once command has been waited for.
 }
 
+// startLab runs the relays at the test's own nice value, unless flags set another. At the lab's default, the
+// clients and emulators of parallel labs, and any other busy process, starve them. See journal/design-review.md.
 func startLab(t *testing.T, source string, flags ...string) *labRun {
 	lab := &labRun{directory: t.TempDir()}
-	lab.command = exec.CommandContext(t.Context(), binaryPath, append([]string{"lab", "run", source, "--out", lab.directory}, flags...)...)
+	lab.command = exec.CommandContext(t.Context(), binaryPath, append([]string{"lab", "run", source, "--out", lab.directory, "--relay-nice", "0"}, flags...)...)
 	lab.command.Stdout, lab.command.Stderr = &lab.output, &lab.output
 	require.NoError(t, lab.command.Start())
 	return lab

@@ -93,7 +93,8 @@ func TestEveryEventTypeIsAppliedAndObserved(t *testing.T) {
 func TestNoProcessOutlivesTheLab(t *testing.T) {
 	t.Parallel()
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGINT} {
-		lab := startLab(t, writePairTrace(t, `{"type":"pause","time_ms":0,"relay":"a"}`, `{"type":"end","time_ms":600000}`), "--cpu-load", "1")
+		lab := startLab(t, writePairTrace(t, `{"type":"pause","time_ms":0,"relay":"a"}`, `{"type":"end","time_ms":600000}`),
+			"--cpu-load", "1", "--relay-nice", "10")
 		lab.waitForApplied(t, 4)
 		children := lab.listChildren(t)
 		require.Len(t, children, 4, "two relays, the link emulator and the CPU load")

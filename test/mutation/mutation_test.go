@@ -28,7 +28,7 @@ func runLab(t *testing.T, binary, tracePath string, rule mutation.Rule) check.Re
 	// The lab passes no RELAYMESH_ variable to its relays.
 	wrapper, err := filepath.Abs("testdata/relay.sh")
 	require.NoError(t, err)
-	command := exec.CommandContext(t.Context(), binary, "lab", "run", tracePath, "--binary", wrapper, "--out", directory)
+	command := exec.CommandContext(t.Context(), binary, "lab", "run", tracePath, "--binary", wrapper, "--out", directory, "--relay-nice", "0")
 	command.Env = append(os.Environ(), "MUTATION_BINARY="+binary, fmt.Sprint("MUTATION_RULE=", rule))
 	output, runError := command.CombinedOutput()
 	t.Logf("%s", output)
