@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -44,6 +45,7 @@ type history struct {
 	errors        []string
 	announcements map[string][]string
 	groups        map[string][]int
+	lastTimes     map[string]time.Time // By event type, as the client's process printed them.
 }
 
 func (m *mesh) startClient(kind clientKind, role string, target *relay, url string) *client {
@@ -91,7 +93,7 @@ func (c *client) sendCommand(command string) {
 }
 
 func (c *client) getHistory() history {
-	result := history{announcements: map[string][]string{}, groups: map[string][]int{}}
+	result := history{announcements: map[string][]string{}, groups: map[string][]int{}, lastTimes: map[string]time.Time{}}
 	for line := range strings.Lines(c.output.String()) {
 		if !strings.HasSuffix(line, "\n") {
 			break
@@ -99,9 +101,12 @@ func (c *client) getHistory() history {
 		var event struct {
 			Type, Path, Detail string
 			Sequence           int
+			Time               time.Time
 		}
 		assert.NoError(c.t, json.Unmarshal([]byte(line), &event), line)
+		result.lastTimes[event.Type] = event.Time
 		switch event.Type {
+		case "tab-closed":
 		case "connected":
 			result.connection = event.Detail
 		case "closed":

@@ -67,21 +67,17 @@ func TestBroadcastsSurviveTheLossOfATransitRelay(t *testing.T) {
 	}
 }
 
-// runDeparture returns the origin's count of clean ends, once a subscriber has seen the end.
-func runDeparture(t *testing.T, kind clientKind, leave func(publisher *client)) uint64 {
+// runDeparture returns once the subscriber has seen the end.
+func runDeparture(t *testing.T, kind clientKind, leave func(publisher *client)) (origin *relay, publisher, subscriber *client) {
 	m := newMesh(t, true)
-	origin := m.startRelay("origin", "v2")
-	publisher := m.startClient(kind, "publisher", origin, m.buildURL(origin))
-	subscriber := m.startClient(clientKinds[0], "subscriber", origin, m.buildURL(origin))
+	origin = m.startRelay("origin", "v2")
+	publisher = m.startClient(kind, "publisher", origin, m.buildURL(origin))
+	subscriber = m.startClient(clientKinds[0], "subscriber", origin, m.buildURL(origin))
 	subscriber.waitForGroups(1, kind.getName())
 	leave(publisher)
 	subscriber.requireAnnouncements([]string{kind.getName()}, "start", "end")
-	status, err := origin.admin.GetStatus(t.Context())
-	require.NoError(t, err)
-	return status.Counters.CleanEnds
+	return origin, publisher, subscriber
 }
-
-func closeTabOrProcess(publisher *client) { publisher.input.Close() }
 
 func TestDepartureIsACleanEnd(t *testing.T) {
 	for name, departure := range map[string]struct {
@@ -90,19 +86,27 @@ func TestDepartureIsACleanEnd(t *testing.T) {
 	}{
 		"connection closed":   {clientKinds, func(publisher *client) { publisher.sendCommand("close") }},
 		"page reloaded":       {clientKinds[1:], func(publisher *client) { publisher.sendCommand("reload") }},
-		"tab or process ends": {clientKinds[:2], closeTabOrProcess},
+		"tab or process ends": {clientKinds[:2], func(publisher *client) { publisher.input.Close() }},
 	} {
 		for _, kind := range departure.kinds {
 			t.Run(name+"/"+kind.getName(), func(t *testing.T) {
-				assert.EqualValues(t, 1, runDeparture(t, kind, departure.leave), "the relay waited for its publisher timeout")
+				origin, _, _ := runDeparture(t, kind, departure.leave)
+				status, err := origin.admin.GetStatus(t.Context())
+				require.NoError(t, err)
+				assert.EqualValues(t, 1, status.Counters.CleanEnds, "the relay waited for its publisher timeout")
 			})
 		}
 	}
 }
 
 // Chromium may drop a closed tab's WebTransport connection without a packet, so the end can be of either kind.
+// The browser keeps running, so that its exit cannot be what ends the broadcast.
 func TestClosedTabEndsItsWebTransportBroadcast(t *testing.T) {
-	runDeparture(t, clientKinds[2], closeTabOrProcess)
+	_, publisher, subscriber := runDeparture(t, clientKinds[2], func(publisher *client) { publisher.sendCommand("close-tab") })
+	waitUntil(t, func(c *assert.CollectT) { assert.Contains(c, publisher.getHistory().lastTimes, "tab-closed") })
+	delay := subscriber.getHistory().lastTimes["end"].Sub(publisher.getHistory().lastTimes["tab-closed"])
+	t.Logf("the broadcast ended %v after the tab was closed", delay)
+	assert.LessOrEqual(t, delay, 5*time.Second)
 }
 
 // The page sends nothing for 4 s, longer than the publisher timeout and the grace

@@ -1,6 +1,6 @@
 // Runs a client in headless Chromium, with the interface of node.ts. The second argument is the
-// browser's path, and further ones are its flags. "reload" reloads the page, and the end of the input
-// closes the tab.
+// browser's path, and further ones are its flags. "reload" reloads the page, "close-tab" closes it,
+// and the end of the input closes the tab and the browser.
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -10,7 +10,7 @@ import { chromium } from "playwright-core";
 import type { ClientEvent, Command, Options } from "./client.ts";
 
 function printEvent(event: ClientEvent): void {
-	process.stdout.write(`${JSON.stringify(event)}\n`);
+	process.stdout.write(`${JSON.stringify({ ...event, time: new Date() })}\n`);
 }
 
 const [optionsJSON = "", executablePath = "", ...flags] = process.argv.slice(2);
@@ -26,8 +26,14 @@ try {
 	await page.addScriptTag({ path: fileURLToPath(new URL("page.js", import.meta.url)) });
 	await page.evaluate((options: Options) => startPageClient(options), JSON.parse(optionsJSON));
 	for await (const line of createInterface({ input: process.stdin })) {
-		if (line === "reload") await page.reload();
-		else await page.evaluate((command) => executeCommand(command), line as Command);
+		if (line === "reload") {
+			await page.reload();
+		} else if (line === "close-tab") {
+			await page.close();
+			printEvent({ type: "tab-closed" });
+		} else {
+			await page.evaluate((command) => executeCommand(command), line as Command);
+		}
 	}
 	await page.close();
 } catch (error) {

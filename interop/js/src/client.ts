@@ -12,7 +12,7 @@ export interface Options {
 }
 
 export interface ClientEvent {
-	type: "connected" | "closed" | "start" | "end" | "group" | "error";
+	type: "connected" | "closed" | "tab-closed" | "start" | "end" | "group" | "error";
 	path?: string;
 	sequence?: number;
 	detail?: string;

@@ -7,7 +7,7 @@ import { WebSocket } from "ws";
 import { type ClientEvent, type Command, startClient } from "./client.ts";
 
 function printEvent(event: ClientEvent): void {
-	process.stdout.write(`${JSON.stringify(event)}\n`);
+	process.stdout.write(`${JSON.stringify({ ...event, time: new Date() })}\n`);
 }
 
 Object.assign(globalThis, { WebSocket });
