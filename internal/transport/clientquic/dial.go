@@ -22,8 +22,8 @@ import (
 
 // Defaults of DialOptions.
 const (
-	DefaultKeepAlivePeriod = 2 * time.Second
-	DefaultIdleTimeout     = 10 * time.Second
+	defaultKeepAlivePeriod = 2 * time.Second
+	defaultIdleTimeout     = 10 * time.Second
 )
 
 const (
@@ -100,7 +100,7 @@ func Dial(ctx context.Context, address string, options DialOptions) (transport.S
 	if err != nil {
 		return nil, fmt.Errorf("dial relay %s: %w", target.Host, translateError(err))
 	}
-	keepAlivePeriod := cmp.Or(options.KeepAlivePeriod, DefaultKeepAlivePeriod)
+	keepAlivePeriod := cmp.Or(options.KeepAlivePeriod, defaultKeepAlivePeriod)
 	if protocol == transport.ProtocolV1 {
 		session := newRawSession(conn)
 		session.startKeepAlive(keepAlivePeriod)
@@ -120,7 +120,7 @@ func dialConnection(ctx context.Context, target *url.URL, protocol string, optio
 	tlsConfig.NextProtos = []string{protocol}
 	tlsConfig.ServerName = cmp.Or(tlsConfig.ServerName, target.Hostname())
 	config := &quic.Config{
-		MaxIdleTimeout:                   cmp.Or(options.IdleTimeout, DefaultIdleTimeout),
+		MaxIdleTimeout:                   cmp.Or(options.IdleTimeout, defaultIdleTimeout),
 		InitialStreamReceiveWindow:       dialStreamWindowBytes,
 		MaxStreamReceiveWindow:           dialStreamWindowBytes,
 		InitialConnectionReceiveWindow:   dialConnectionWindowBytes,

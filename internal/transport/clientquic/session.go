@@ -31,7 +31,7 @@ type connection struct {
 	isSendingProbe atomic.Bool
 }
 
-func (c *connection) initialize(conn *quic.Conn, sendDatagram func(payload []byte) error) {
+func (c *connection) initializeConnection(conn *quic.Conn, sendDatagram func(payload []byte) error) {
 	c.conn = conn
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.sendDatagram = sendDatagram
@@ -50,7 +50,7 @@ func NewSession(conn *quic.Conn) Session { return newRawSession(conn) }
 
 func newRawSession(conn *quic.Conn) *rawSession {
 	session := &rawSession{}
-	session.initialize(conn, conn.SendDatagram)
+	session.initializeConnection(conn, conn.SendDatagram)
 	context.AfterFunc(conn.Context(), func() { session.cancel(translateError(context.Cause(conn.Context()))) })
 	return session
 }

@@ -31,7 +31,7 @@ func NewWebTransportSession(conn *quic.Conn, session *webtransport.Session) Sess
 
 func newWebTransportSession(conn *quic.Conn, session *webtransport.Session) *webTransportSession {
 	adapter := &webTransportSession{session: session}
-	adapter.initialize(conn, session.SendDatagram)
+	adapter.initializeConnection(conn, session.SendDatagram)
 	context.AfterFunc(session.Context(), func() {
 		adapter.cancelWithCloseError()
 		if cause, hasCode := errors.AsType[*transport.Error](context.Cause(adapter.ctx)); hasCode && !cause.IsRemote {

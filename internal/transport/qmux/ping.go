@@ -79,7 +79,7 @@ func (s *Session) checkIdleTimeout() {
 		s.startPingLocked()
 		s.idleTimer.Reset(remaining)
 	default:
-		defer s.abortSession(ErrIdleTimeout) // Runs after the unlock below.
+		defer s.abortSession(errIdleTimeout) // Runs after the unlock below.
 	}
 	s.mutex.Unlock()
 }

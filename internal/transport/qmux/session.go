@@ -38,8 +38,8 @@ const (
 	streamIDUniBit    = 0x02
 )
 
-// ErrIdleTimeout is the cause of a session that received nothing for Config.IdleTimeout.
-var ErrIdleTimeout = errors.New("qmux: idle timeout")
+// errIdleTimeout is the cause of a session that received nothing for Config.IdleTimeout.
+var errIdleTimeout = errors.New("qmux: idle timeout")
 
 // Config holds a session's role and limits. Every number must be positive.
 type Config struct {

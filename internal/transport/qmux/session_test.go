@@ -193,7 +193,7 @@ func TestSilentClientFailsPingAndTimesOut(t *testing.T) {
 		_, err := session.Ping(ctx)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		_, err = session.Ping(t.Context())
-		require.ErrorIs(t, err, ErrIdleTimeout)
+		require.ErrorIs(t, err, errIdleTimeout)
 		assert.Equal(t, testConfig.IdleTimeout, time.Since(start))
 	})
 }
