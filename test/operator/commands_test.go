@@ -36,3 +36,16 @@ func TestCommandsDescribeLineOfThreeRelays(t *testing.T) {
 	assert.Regexp(t, `verdict +unsafe\n`, runCommand(t, 2, "mesh", "--fleet", "fleet.txt", "--stop", "transit"))
 	assert.Regexp(t, `verdict +unknown\n`, runCommand(t, 3, "mesh", origin.adminAddress, transit.adminAddress))
 }
+
+func TestPortInUseIsReportedWithItsPurpose(t *testing.T) {
+	t.Chdir(t.TempDir())
+	running := startRelay(t, "running", "dev = true")
+	for expected, flag := range map[string]string{
+		"listen for clients": "--listen=" + running.clientAddress,
+		"listen for peers":   "--peer-listen=" + running.peerAddress,
+		"admin-listen":       "--admin-listen=" + running.adminAddress,
+	} {
+		assert.Regexp(t, "error: "+expected+": .*address already in use", runCommand(t, 1, "relay", "--dev", "--name", "second",
+			"--listen", "127.0.0.1:0", "--peer-listen", "127.0.0.1:0", "--admin-listen", "127.0.0.1:0", flag))
+	}
+}

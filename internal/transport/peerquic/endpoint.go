@@ -79,7 +79,7 @@ func Listen(options Options) (*Endpoint, error) {
 	socket := options.Socket
 	if socket == nil {
 		if socket, err = net.ListenPacket("udp", options.Address); err != nil {
-			return nil, fmt.Errorf("peer address %q: %w", options.Address, err)
+			return nil, fmt.Errorf("listen for peers: %w", err)
 		}
 	}
 	endpoint := &Endpoint{
