@@ -137,14 +137,19 @@ func TestV1BinaryRunsOnlyV1Relays(t *testing.T) {
 	t.Parallel()
 	otherBinary := filepath.Join(t.TempDir(), "other-build")
 	require.NoError(t, os.Symlink(binaryPath, otherBinary))
-	lab := startLab(t, writePairTrace(t, `{"type":"mark","time_ms":0,"label":"running"}`, `{"type":"end","time_ms":3000}`),
-		"--v1-binary", otherBinary, "--profile", "a")
+	// This run does not end by itself, so its children exist however long listing them takes.
+	lab := startLab(t, writePairTrace(t, `{"type":"mark","time_ms":0,"label":"running"}`, `{"type":"end","time_ms":600000}`), "--v1-binary", otherBinary)
 	lab.waitForApplied(t, 4)
 	children := lab.listChildren(t)
 	require.Len(t, children, 3)
 	for _, commandLine := range children {
 		require.Equal(t, strings.Contains(commandLine, "--name b "), strings.HasPrefix(commandLine, otherBinary), commandLine)
 	}
+	require.NoError(t, lab.command.Process.Signal(syscall.SIGINT))
+	require.Error(t, lab.command.Wait())
+
+	lab = startLab(t, writePairTrace(t, `{"type":"mark","time_ms":0,"label":"running"}`, `{"type":"end","time_ms":3000}`),
+		"--v1-binary", otherBinary, "--profile", "a")
 	lab.requireSuccess(t)
 	require.FileExists(t, lab.getPath("a.cpu.pprof"))
 }
