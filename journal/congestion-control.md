@@ -45,6 +45,7 @@ it, so it needs negotiation below QUIC, whereas any QUIC stack discards a duplic
 | --- | --- | --- | --- |
 | Overhead behind a 5 ms queue | The queue is below the 20 ms tolerance, so the window grew until 20% was lost. Shrinking at 5% loss gave 1.25; ending the exponential growth too gave the rest. | 1.34 | 1.12 |
 | On real relays, a few links sent storms at 1 MB/s | A peer without CPU time overflowed its socket buffer during the table, which was remembered as a bottleneck. The memory now starts at 1 s if the loss came with more than 250 ms of delay. | storm 175 ms | 78 ms |
+| The same, in one simulated seed of 200 | The smoothed round trip missed that delay when the loss was judged before or after it. The flight's peak round trip now decides. | 15 of 3,600 seeds | 0 of 3,600 |
 | No duplicates ever again on a v2 link after one overflow | Only a fast flight of 256 KB cleared the bottleneck, and v2 sends none. Writes of up to 16 KiB are now duplicated regardless. | | |
 | Table overhead in one seed of 20 | An early loss enabled duplicates before the bottleneck had been measured. They now wait for 256 KB of acknowledgements. | 1.22 | at most 1.19 in 80 seeds |
 | Slow table to a peer that pauses for up to 100 ms | Late acknowledgements looked like a queue, and stopped slow start. | worst of 150: 2,463 ms | 1,400 ms |

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	quiccongestion "github.com/apernet/quic-go/congestion"
 	"github.com/apernet/quic-go/monotime"
 	"github.com/stretchr/testify/require"
 )
@@ -68,4 +69,29 @@ func TestRedundancyRepeatsWholePacketsWithinItsBudget(t *testing.T) {
 		}
 		require.InEpsilon(t, duplicateBudgetBytes+10*duplicateBytesPerSecond, subject.GetDuplicatedBytes(), 0.01)
 	})
+}
+
+// scriptedRoundTrips is a path of 150 ms whose smoothed round trip has not yet followed its samples.
+type scriptedRoundTrips struct {
+	quiccongestion.RTTStatsProvider
+	latest time.Duration
+}
+
+func (*scriptedRoundTrips) MinRTT() time.Duration      { return 150 * time.Millisecond }
+func (*scriptedRoundTrips) SmoothedRTT() time.Duration { return 200 * time.Millisecond }
+func (s *scriptedRoundTrips) LatestRTT() time.Duration { return s.latest }
+
+func TestPeakDelayTellsBusyPeerFromBottleneck(t *testing.T) {
+	for peakRoundTrip, expectedMemory := range map[time.Duration]time.Duration{
+		250 * time.Millisecond: minBottleneckMemory, 550 * time.Millisecond: busyPeerMemory,
+	} {
+		now := monotime.Now()
+		subject, roundTrips := NewController(), &scriptedRoundTrips{}
+		subject.SetRTTStatsProvider(roundTrips)
+		for _, roundTrips.latest = range []time.Duration{peakRoundTrip, 200 * time.Millisecond} {
+			subject.OnCongestionEventEx(0, now, []quiccongestion.AckedPacketInfo{{}}, nil)
+		}
+		subject.confirmBottleneck(now)
+		require.Equal(t, expectedMemory, subject.bottleneckMemory, "peak round trip %v", peakRoundTrip)
+	}
 }

@@ -98,6 +98,8 @@ type Controller struct {
 	hasUnexplainedLoss bool
 	// baseRoundTrip is the round trip without a queue of this connection's making.
 	baseRoundTrip time.Duration
+	// peakRoundTrip is the longest round trip since the connection was last application-limited.
+	peakRoundTrip time.Duration
 
 	current, previous round
 	// uncongestedRounds counts rounds without a queue since the last decrease.
@@ -237,6 +239,7 @@ func (c *Controller) OnCongestionEventEx(_ quiccongestion.ByteCount, now monotim
 		roundTrip := c.roundTrips.LatestRTT()
 		// MinRTT is a placeholder of 100 ms if the handshake yielded no sample.
 		c.baseRoundTrip = max(min(c.baseRoundTrip, roundTrip), c.roundTrips.MinRTT())
+		c.peakRoundTrip = max(c.peakRoundTrip, roundTrip)
 		c.current.minRoundTrip = min(c.current.minRoundTrip, roundTrip)
 		if c.sampler.addCheckpoint(checkpoint{now, roundTrip, c.acknowledgedBytes, c.lostBytes}) {
 			c.updateBandwidth()
@@ -360,7 +363,7 @@ func (c *Controller) handleHeavyLoss() {
 func (c *Controller) confirmBottleneck(now monotime.Time) {
 	if c.bottleneckExpiry.IsZero() {
 		minMemory := minBottleneckMemory
-		if c.roundTrips.SmoothedRTT() > c.baseRoundTrip+maxQueueDelay {
+		if c.peakRoundTrip > c.baseRoundTrip+maxQueueDelay {
 			minMemory = busyPeerMemory
 		}
 		c.bottleneckMemory = min(max(4*c.bottleneckMemory, minMemory), maxBottleneckMemory)
@@ -407,7 +410,7 @@ func (c *Controller) finishRound(now monotime.Time) {
 // Only a bottleneck that heavy loss confirmed is remembered: a queue alone may
 // have been a busy peer, and meeting it again wastes nothing.
 func (c *Controller) restartWindow(now monotime.Time) {
-	c.delayBeforeDecrease, c.queuedRounds, c.hasUnexplainedLoss = 0, 0, false
+	c.delayBeforeDecrease, c.peakRoundTrip, c.queuedRounds, c.hasUnexplainedLoss = 0, 0, 0, false
 	isExpired := now.After(c.bottleneckExpiry)
 	if c.bottleneckExpiry.IsZero() || isExpired && c.bottleneckMemory < minBottleneckMemory {
 		c.bottleneckExpiry, c.bandwidth = 0, optimisticBandwidth
