@@ -23,12 +23,15 @@ const (
 // a task that blocks delays no other. Tasks that do not block share a worker, so
 // a frame for 20,000 subscribers needs a few goroutine stacks, not 20,000.
 //
-// The queue is bounded by its users: each has a fixed number of tasks in it.
+// Writes of groups and all other tasks have a queue each, and alternate, so frames
+// do not wait for a backlog of new subscriptions, nor the reverse.
+// The queues are bounded by their users: each has a fixed number of tasks in them.
 type executor struct {
 	trackCount *atomic.Int64
 
 	mutex            sync.Mutex
-	tasks            []func()
+	writeTasks       []func()
+	controlTasks     []func()
 	isWorkerStarting bool
 	// startedCount is the number of tasks that were started since a worker last yielded.
 	startedCount int
@@ -36,10 +39,16 @@ type executor struct {
 	batchTime time.Time
 }
 
-func (e *executor) submitTask(task func()) {
+// submitWrite queues a task that sends a group.
+func (e *executor) submitWrite(task func()) { e.appendTask(&e.writeTasks, task) }
+
+// submitTask queues any other task.
+func (e *executor) submitTask(task func()) { e.appendTask(&e.controlTasks, task) }
+
+func (e *executor) appendTask(queue *[]func(), task func()) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.tasks = append(e.tasks, task)
+	*queue = append(*queue, task)
 	if !e.isWorkerStarting {
 		e.startWorkerLocked(e.scheduleBatchLocked())
 	}
@@ -66,6 +75,20 @@ func (e *executor) startWorkerLocked(delay time.Duration) {
 	}
 }
 
+func (e *executor) hasTasksLocked() bool { return len(e.writeTasks)+len(e.controlTasks) > 0 }
+
+func (e *executor) takeTaskLocked() func() {
+	queue := &e.writeTasks
+	if len(e.writeTasks) == 0 || len(e.controlTasks) > 0 && e.startedCount%2 == 1 {
+		queue = &e.controlTasks
+	}
+	e.startedCount++
+	task := (*queue)[0]
+	(*queue)[0] = nil
+	*queue = (*queue)[1:]
+	return task
+}
+
 // runWorker leaves the rest of a backlog to the starting worker, which first lets all runnable goroutines run.
 func (e *executor) runWorker() {
 	e.mutex.Lock()
@@ -76,12 +99,9 @@ func (e *executor) runWorker() {
 		e.startedCount = 0
 	}
 	e.isWorkerStarting = false
-	for len(e.tasks) > 0 && e.startedCount < tasksPerYield {
-		e.startedCount++
-		task := e.tasks[0]
-		e.tasks[0] = nil
-		e.tasks = e.tasks[1:]
-		if len(e.tasks) > 0 && !e.isWorkerStarting {
+	for e.hasTasksLocked() && e.startedCount < tasksPerYield {
+		task := e.takeTaskLocked()
+		if e.hasTasksLocked() && !e.isWorkerStarting {
 			e.startWorkerLocked(0)
 		}
 		e.mutex.Unlock()

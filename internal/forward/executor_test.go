@@ -33,6 +33,25 @@ func TestBlockedTasksDelayNoOtherTask(t *testing.T) {
 	})
 }
 
+func TestWritesAndOtherTasksDoNotWaitForEachOthersBacklog(t *testing.T) {
+	for _, isWriteBacklog := range []bool{false, true} {
+		e := newExecutor(0)
+		e.isWorkerStarting = true // The test is the worker.
+		submitToBacklog, submitSingle := e.submitTask, e.submitWrite
+		if isWriteBacklog {
+			submitToBacklog, submitSingle = submitSingle, submitToBacklog
+		}
+		for range 3000 {
+			submitToBacklog(func() {})
+		}
+		hasRun := false
+		submitSingle(func() { hasRun = true })
+		e.takeTaskLocked()()
+		e.takeTaskLocked()()
+		require.True(t, hasRun, "isWriteBacklog is %t", isWriteBacklog)
+	}
+}
+
 func TestBatchIntervalGrowsWithTrackCount(t *testing.T) {
 	for trackCount, expectedDelay := range map[int64]time.Duration{
 		minBatchedTracks - 1: 0, 500: 4 * time.Millisecond, 40_000: maxBatchInterval,

@@ -33,12 +33,12 @@ func (w *groupWriter) scheduleWriteLocked() {
 	case w.isRunning:
 	case w.stream != nil:
 		w.isRunning, w.pendingSince = true, time.Now()
-		executor.submitTask(func() { w.writeAvailable(nil) })
+		executor.submitWrite(func() { w.writeAvailable(nil) })
 	case d.cancelOpen == nil:
 		w.isRunning = true
 		ctx, cancel := context.WithCancel(context.Background())
 		d.cancelOpen = cancel
-		executor.submitTask(func() { w.openStream(ctx) })
+		executor.submitWrite(func() { w.openStream(ctx) })
 	}
 }
 
@@ -80,7 +80,7 @@ func (w *groupWriter) writeAvailable(header []byte) {
 			w.isRunning = false
 			if g.state == groupComplete {
 				w.downstream.removeWriterLocked(w)
-				w.downstream.track.broadcast.forwarder.executor.submitTask(func() { _ = w.stream.Close() })
+				w.downstream.track.broadcast.forwarder.executor.submitWrite(func() { _ = w.stream.Close() })
 			}
 			return
 		}
@@ -103,7 +103,7 @@ func (w *groupWriter) writeAvailable(header []byte) {
 // lowerPriorityLocked lets a newer group overtake a group that is waiting for the network.
 func (w *groupWriter) lowerPriorityLocked() {
 	if stream := w.stream; stream != nil && w.offset < w.group.getEndOffset() {
-		w.downstream.track.broadcast.forwarder.executor.submitTask(func() { stream.SetPriority(transport.PriorityMedia + 1) })
+		w.downstream.track.broadcast.forwarder.executor.submitWrite(func() { stream.SetPriority(transport.PriorityMedia + 1) })
 	}
 }
 

@@ -117,6 +117,21 @@ func TestDrainingRelayForwardsUntilTheNewRouteDelivers(t *testing.T) {
 	})
 }
 
+func TestPreviousRouteDeliversUntilTheNewOneHasCaughtUp(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		d := newDiamond(t, 8)
+		recorder := d.viewer.startRecorder()
+		advanceTime(1550 * time.Millisecond)
+		session, busyRelay := d.edge.connectScriptedClient(SessionConfig{IsRelay: true}, transporttest.Options{})
+		d.edge.setRoute(Route{State: RouteActive, PublicationID: firstPublication, Upstream: session})
+		stream, _ := acceptSubscribe(t, busyRelay)
+		writeBytes(t, stream, v1.AppendSubscribeOK(nil, v1.Options{}))
+		requireSteadyFrames(t, recorder, 4)
+		advanceTime(100 * time.Millisecond)
+		require.Zero(t, d.transit.CountPeerSubscriptions(), "subscriptions after catchUpTimeout")
+	})
+}
+
 // The transit relay's new next hop is its subscriber, whose own new route takes 2 s to accept.
 func TestReversalOfALinkDoesNotPauseFrames(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {

@@ -13,6 +13,9 @@ const (
 	maxRetryDelay   = time.Second
 )
 
+// catchUpTimeout is how long the previous upstream outlives the acceptance of one that is slower or has no data.
+const catchUpTimeout = 500 * time.Millisecond
+
 // retryState describes consecutive failures of the upstream subscription. The zero value is none.
 type retryState struct {
 	delay    time.Duration // After the latest failure.
@@ -29,7 +32,7 @@ type track struct {
 
 	writer      *TrackWriter // The source of a produced track.
 	current     *upstream    // The subscription along the route; nil before a retry.
-	previous    *upstream    // An accepted subscription, kept until current is accepted.
+	previous    *upstream    // An accepted subscription, kept until current has caught up.
 	retry       retryState   // Since the last route change or new data.
 	readerCount int          // Group streams that are being read.
 
@@ -92,7 +95,7 @@ func (t *track) needsNewestGroupLocked() bool {
 		!slices.ContainsFunc(t.cache.groups, func(g *group) bool { return g.state == groupOpen && g.trimmedBytes > 0 })
 }
 
-// replaceUpstreamLocked subscribes on session, and keeps the last accepted subscription until that succeeds.
+// replaceUpstreamLocked subscribes on session, and keeps the last accepted subscription until that delivers.
 func (t *track) replaceUpstreamLocked(session *Session) {
 	if t.current.isAcceptedLocked() {
 		t.current, t.previous = t.previous, t.current
@@ -164,9 +167,18 @@ func (t *track) handleUpstreamAcceptedLocked(u *upstream, newestGroup uint64) {
 		c.startGroup = newestGroup
 	}
 	if u == t.current {
+		if t.previous != nil {
+			t.broadcast.runAfter(catchUpTimeout, func() { t.releasePreviousLocked(u) })
+		}
+		t.acceptDownstreamsLocked()
+	}
+}
+
+// releasePreviousLocked completes the move to u, unless u has been replaced.
+func (t *track) releasePreviousLocked(u *upstream) {
+	if u == t.current {
 		t.previous.releaseSubscription()
 		t.previous = nil
-		t.acceptDownstreamsLocked()
 	}
 }
 

@@ -233,6 +233,9 @@ func (u *upstream) storeBatch(g *group, offset int, batch []byte) (needsMore boo
 		t.closeTrackLocked(err)
 		return false
 	}
+	if t.previous != nil && offset+len(batch) >= g.getEndOffset() && g.sequence+1 >= t.cache.getNewestOption() {
+		t.releasePreviousLocked(u)
+	}
 	return true
 }
 
