@@ -94,7 +94,7 @@ func TestNoProcessOutlivesTheLab(t *testing.T) {
 	t.Parallel()
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGINT} {
 		lab := startLab(t, writePairTrace(t, `{"type":"pause","time_ms":0,"relay":"a"}`, `{"type":"end","time_ms":600000}`),
-			"--cpu-load", "1", "--relay-nice", "10")
+			"--cpu-load", "1", "--relay-nice", "1") // A positive value selects the scheduling policy of the default.
 		lab.waitForApplied(t, 4)
 		children := lab.listChildren(t)
 		require.Len(t, children, 4, "two relays, the link emulator and the CPU load")
