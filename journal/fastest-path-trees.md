@@ -65,6 +65,10 @@ handshake a link on loopback kept 11 to 25 ms, and `TestFullMeshOfMutualDialsCon
 The changed timing exposed that the bottleneck probe waited for its last packet's acknowledgement, 25 ms late at some
 phases of the heartbeats. It now ends with the acknowledgement of either of its last two packets.
 
+With 300 seeds, storms at 5% loss have the same medians as before. The fixed start of the test beside a Reno flow at 17 ms
+now leaves Reno 3.1 Mbit/s, not 4.6 (worst of 2,500 runs: 2.15). With random starts its median is 4.6 both before and
+after, and its worst 0.48 of 450 runs before and 0.43 of 100 after. That starvation has not been analysed.
+
 ## Steps
 
 Single runs on a 32-core machine with other load, unless stated. They show large effects only.
