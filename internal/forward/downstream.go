@@ -35,6 +35,12 @@ type downstream struct {
 	isRemoved  bool
 }
 
+// isBoundToPublicationLocked reports whether the subscriber is a peer that has named the track's publication
+// or has been told it, and so may still show it. Any other subscriber expects the shown publication.
+func (d *downstream) isBoundToPublicationLocked() bool {
+	return d.session.config.IsPeer && (d.isAccepted || d.options.MaxLatencyMilliseconds == d.track.key.publicationID)
+}
+
 // readUpdates runs until either side ends the subscription.
 func (d *downstream) readUpdates() {
 	for {

@@ -97,6 +97,20 @@ func TestHiddenPublicationFollowsReroutes(t *testing.T) {
 	})
 }
 
+// The edge relay shows the second publication first, and its SUBSCRIBE waits on a track of the first.
+func TestWaitingSubscriptionThatNamesNoPublicationFollowsATakeover(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		d := buildDiamond(t, 8, true)
+		d.transit.enterGrace()
+		d.edge.routeThrough(d.transit, secondPublication)
+		recorder := startSecondViewer(t, d.edge)
+		advanceTime(time.Second)
+		d.startTakeover(t)
+		advanceTime(time.Second)
+		require.Contains(t, recorder.getSortedNumbers(), uint64(1000))
+	})
+}
+
 // The edge relay is cut off, so it shows the first publication throughout.
 func TestTakeoverThatARelayNeverSeesLosesNoFrame(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {

@@ -34,16 +34,15 @@ func (t *track) leaveRouteLocked() {
 	t.endTrackLocked(ErrBroadcastEnded, teardownDelay)
 }
 
-// endClientSubscriptionsLocked applies to a publication that is routed but not shown. Peers keep
-// their subscriptions, since they may still show it.
-func (t *track) endClientSubscriptionsLocked() {
-	clients := slices.DeleteFunc(slices.Clone(t.downstreams), func(d *downstream) bool { return d.session.config.IsPeer })
-	if len(clients) == 0 || t.isEnding {
+// endUnboundSubscriptionsLocked applies to a publication that is routed but not shown.
+func (t *track) endUnboundSubscriptionsLocked() {
+	unbound := slices.DeleteFunc(slices.Clone(t.downstreams), (*downstream).isBoundToPublicationLocked)
+	if len(unbound) == 0 || t.isEnding {
 		return
 	}
-	t.broadcast.endedDownstreams = append(t.broadcast.endedDownstreams, clients...)
+	t.broadcast.endedDownstreams = append(t.broadcast.endedDownstreams, unbound...)
 	t.broadcast.runAfter(teardownDelay, func() {
-		for _, d := range clients {
+		for _, d := range unbound {
 			d.resetSubscriptionLocked(getResetCode(ErrBroadcastEnded))
 		}
 	})

@@ -62,7 +62,7 @@ func (t *track) followRouteLocked() {
 		return
 	}
 	if !b.isShownLocked(t.key.publicationID) {
-		t.endClientSubscriptionsLocked()
+		t.endUnboundSubscriptionsLocked()
 	}
 	if (route.State == RouteGrace || b.route.State == RouteAbsent) && t.current.isAcceptedLocked() && t.current.session.config.IsRelay {
 		t.current.mayLag = true
