@@ -53,11 +53,16 @@ func (n *Node) Advance(now time.Duration) {
 	now = now.Truncate(time.Microsecond) // The resolution of the wire.
 	n.table.SetTime(now)
 	if now < n.nextTick {
+		n.table.ExpireLeases()
 		return
 	}
 	n.nextTick += (now - n.nextTick).Truncate(routing.TickInterval) + routing.TickInterval
+	latestAcknowledgement := routing.Never
 	for _, l := range n.links {
-		l.Tick()
+		latestAcknowledgement = max(latestAcknowledgement, l.GetLastAcknowledgement())
+	}
+	for _, l := range n.links {
+		l.Tick(latestAcknowledgement)
 	}
 	n.table.Tick()
 	n.display.retryHeldStarts()

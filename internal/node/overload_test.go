@@ -60,3 +60,15 @@ func TestRelayWithLateTicksForwardsOneProbeOfSeveral(t *testing.T) {
 	require.EqualValues(t, 5, countForwardedProbes(0))
 	require.EqualValues(t, 1, countForwardedProbes(50*time.Millisecond))
 }
+
+// A backlog at the relay itself delays the acknowledgements of all its links.
+func TestTreesStayWhileAllLinksAreSilent(t *testing.T) {
+	m := newMesh(t, 3)
+	m.addLink(0, 1, false)
+	m.addLink(1, 2, false)
+	m.publish(0, "x")
+	m.advanceTime(2 * time.Second)
+	m.cutAt = m.now
+	m.advanceTime(time.Second)
+	require.True(t, m.nodes[1].GetTable().Inspect([]byte("x"))[0].HasFastestPathLength)
+}

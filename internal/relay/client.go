@@ -90,9 +90,7 @@ func (c *client) handleSubscribe(stream transport.Stream, request v1.Subscribe) 
 	case !c.grant.AllowsGet(request.Broadcast):
 		resetStream(stream, transport.CodeUnauthorized)
 	default:
-		if delay := c.subscribeLimiter.Reserve().Delay(); delay > 0 {
-			wait.Sleep(c.session.Context(), delay)
-		}
+		wait.Sleep(c.session.Context(), c.subscribeLimiter.Reserve().Delay())
 		forwarder := c.relay.forwarder
 		c.relay.admission.admitSubscription(c.session.Context(),
 			func() bool { return forwarder.HasBroadcast(name) },

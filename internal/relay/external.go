@@ -159,7 +159,7 @@ func (p *externalPeer) readReceiveStream(stream transport.ReceiveStream, streamT
 	}
 }
 
-func (p *externalPeer) describeLocked() admin.Peer {
+func (p *externalPeer) describePeerLocked() admin.Peer {
 	link := p.link.Load()
 	session, statistics := p.peerSession.GetStatistics(), link.GetStatisticsLocked()
 	return admin.Peer{

@@ -92,14 +92,14 @@ func (a *announceReader) handleBatch(data []byte, maxMessageCount int) (consumed
 		byteCount, err := v1.ParseAnnounce(data[consumedBytes:], &a.message)
 		if errors.Is(err, v1.ErrIncomplete) {
 			break
-		} else if err != nil && !errors.Is(err, v1.ErrNameLimit) { // publishLocked checks the limits.
+		} else if err != nil && !errors.Is(err, v1.ErrNameLimit) { // publishNameLocked checks the limits.
 			return consumedBytes, messageCount, err
 		}
 		consumedBytes += byteCount
 		messageCount++
 		a.name = v1.AppendJoinedPath(a.name[:0], c.grant.Root, a.message.Suffix)
 		if a.message.Active {
-			if err := a.publishLocked(); err != nil {
+			if err := a.publishNameLocked(); err != nil {
 				return consumedBytes, messageCount, err
 			}
 		} else if c.publisher != nil { // The hop list is ignored: a client ends only its own broadcasts.
@@ -115,19 +115,19 @@ func (a *announceReader) handleBatch(data []byte, maxMessageCount int) (consumed
 	return consumedBytes, messageCount, nil
 }
 
-// publishLocked returns an error only if the session must close. A refusal leaves its other broadcasts live.
-func (a *announceReader) publishLocked() error {
+// publishNameLocked returns an error only if the session must close. A refusal leaves its other broadcasts live.
+func (a *announceReader) publishNameLocked() error {
 	c := a.client
 	switch {
 	case c.relay.isDraining:
 	case !c.grant.AllowsPut(a.message.Suffix):
-		a.refuseLocked(refusalOutsideGrant)
+		a.refuseAnnouncementLocked(refusalOutsideGrant)
 	case len(a.message.Hops) > 1:
-		a.refuseLocked(refusalTransitClaim)
+		a.refuseAnnouncementLocked(refusalTransitClaim)
 	case bytes.HasPrefix(a.name, []byte(reservedPrefix)), v1.CheckPathLimits(a.name) != nil:
-		a.refuseLocked(refusalInvalidName)
+		a.refuseAnnouncementLocked(refusalInvalidName)
 	case c.countBroadcastsLocked() >= c.relay.limits.MaxSessionBroadcasts:
-		a.refuseLocked(refusalLimit)
+		a.refuseAnnouncementLocked(refusalLimit)
 	default:
 		c.openPublisherLocked()
 		previousCount := c.publisher.GetBroadcastCount()
@@ -136,9 +136,9 @@ func (a *announceReader) publishLocked() error {
 			c.publisher.Close()
 			return fmt.Errorf("%w for %q", errDuplicateActive, a.name)
 		case errors.Is(err, routing.ErrTableFull):
-			a.refuseLocked(refusalLimit)
+			a.refuseAnnouncementLocked(refusalLimit)
 		case err != nil:
-			a.refuseLocked(refusalInvalidName)
+			a.refuseAnnouncementLocked(refusalInvalidName)
 		}
 	}
 	return nil

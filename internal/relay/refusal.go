@@ -28,8 +28,8 @@ func newRefusalCounters() map[string]uint64 {
 	return map[string]uint64{refusalOutsideGrant.label: 0, refusalTransitClaim.label: 0, refusalInvalidName.label: 0, refusalLimit.label: 0}
 }
 
-// refuseLocked counts the refusal of the current message, and queues it for the client.
-func (a *announceReader) refuseLocked(reason refusalReason) {
+// refuseAnnouncementLocked counts the refusal of the current message, and queues it for the client.
+func (a *announceReader) refuseAnnouncementLocked(reason refusalReason) {
 	c := a.client
 	c.relay.clientRefusals[reason.label]++
 	a.refusalLabel = reason.label

@@ -72,6 +72,7 @@ type Relay struct {
 	mutex             sync.Mutex // Guards the fields below.
 	node              *node.Node
 	tickTimer         *time.Timer
+	expiryTimer       *time.Timer      // Runs only while a lease ends before the next tick.
 	peers             map[uint64]*peer // The sessions that have a link, by relay ID.
 	externalNames     []string
 	externalPeers     []*externalPeer // The sessions that have a link.
@@ -138,6 +139,7 @@ func Start(options Options) (*Relay, error) {
 	r.dialContext, r.stopDialers = context.WithCancel(context.Background())
 	now := r.lockAndAdvance()
 	r.tickTimer = time.AfterFunc(r.node.GetNextTick()-now, r.handleTick)
+	r.expiryTimer = time.AfterFunc(0, r.handleExpiry)
 	r.mutex.Unlock()
 	r.setPeerAddresses(settings.Peers)
 	r.setExternalNames(settings.ExternalPeers)
@@ -222,6 +224,19 @@ func (r *Relay) handleTick() {
 	r.adjustAdmissionLocked()
 	r.manageMemoryLocked(now)
 	r.tickTimer.Reset(r.node.GetNextTick() - time.Since(r.startTime))
+	r.scheduleExpiryLocked()
+}
+
+func (r *Relay) handleExpiry() {
+	r.lockAndAdvance()
+	defer r.mutex.Unlock()
+	r.scheduleExpiryLocked()
+}
+
+func (r *Relay) scheduleExpiryLocked() {
+	if expiry := r.node.GetTable().GetNextExpiry(); expiry < r.node.GetNextTick() && !r.isClosed {
+		r.expiryTimer.Reset(expiry - time.Since(r.startTime))
+	}
 }
 
 // logLimited logs a warning that a remote side can cause, at a limited rate. It may block.

@@ -96,10 +96,10 @@ func (r *Relay) ListPeers(ctx context.Context) ([]admin.Peer, error) {
 func (r *Relay) listPeersLocked(time.Duration) []admin.Peer {
 	var peers []admin.Peer
 	for _, p := range r.peers {
-		peers = append(peers, p.describeLocked())
+		peers = append(peers, p.describePeerLocked())
 	}
 	for _, p := range r.externalPeers {
-		peers = append(peers, p.describeLocked())
+		peers = append(peers, p.describePeerLocked())
 	}
 	for _, d := range r.dialers {
 		if r.peers[d.peerID] == nil {
@@ -111,7 +111,7 @@ func (r *Relay) listPeersLocked(time.Duration) []admin.Peer {
 	return peers
 }
 
-func (p *peer) describeLocked() admin.Peer {
+func (p *peer) describePeerLocked() admin.Peer {
 	session, link, claims := p.peerSession.GetStatistics(), p.link.GetStatistics(), p.link.CountClaims()
 	description := admin.Peer{
 		Name:           p.peerName,

@@ -19,7 +19,7 @@ const TickInterval = 250 * time.Millisecond
 
 const (
 	// leaseDuration is how long a broadcast may be shown after its publisher was
-	// last known to be alive. With one TickInterval it leaves 200 ms of the
+	// last known to be alive. With expiryResolution it leaves 400 ms of the
 	// promised 5 s for delivery to the subscriber.
 	leaseDuration = 4550 * time.Millisecond
 

@@ -14,16 +14,6 @@ func (t *Table) GetHops(index Index) []uint64 {
 	return nil
 }
 
-// isLeased reports whether a publisher that was heard at heardAt may be shown now.
-func (t *Table) isLeased(heardAt Time) bool {
-	return t.now-heardAt < leaseDuration || mutation.IsActive(mutation.Lease)
-}
-
-// isFresh reports whether enough of the lease remains to begin to rely on it.
-func (t *Table) isFresh(heardAt Time) bool {
-	return t.now-heardAt < freshAge || mutation.IsActive(mutation.Lease)
-}
-
 // getGate returns the time from which the publisher of a hidden record must have been
 // heard. A subscriber may have seen an end when this relay's previous process exited.
 func (t *Table) getGate(r *record) Time {
@@ -84,10 +74,10 @@ func (t *Table) canRemainShown(index Index) bool {
 	case r.flags&flagEnded != 0:
 		return false
 	case r.chain != 0:
-		return t.isLeased(max(r.mark, t.chains[r.chain].heardAt))
+		return t.watchLease(max(r.mark, t.chains[r.chain].heardAt))
 	}
 	t.reviewAtNextTick(index)
-	return t.isLeased(r.mark) && t.now-r.lostAt < graceDuration && !mutation.IsActive(mutation.Grace)
+	return t.watchLease(r.mark) && t.now-r.lostAt < graceDuration && !mutation.IsActive(mutation.Grace)
 }
 
 // findCandidates returns the newest routed publication above shown, and the newest

@@ -241,7 +241,7 @@ func (t *Table) maintainChains() {
 		}
 		if c.isStale = isOverdue || c != t.localChain && t.hasStoppedProving(c); c.selectedCount > 0 {
 			c.needsSelection = c.needsSelection || c.isStale && !wasStale || c.isDraining
-			t.isReviewDue = t.isReviewDue || c.needsSelection || !t.isLeased(c.heardAt)
+			t.isReviewDue = !t.watchLease(c.heardAt) || t.isReviewDue || c.needsSelection
 			if originTree := t.getTree(c); originTree != nil {
 				originTree.usedAt = t.now
 			}
@@ -270,6 +270,9 @@ func (t *Table) maintainChains() {
 // hasStoppedProving reports whether a chain's next proof is overdue. A pushed proof may wait
 // for a heartbeat at each hop, and the answer to a probe overtakes all that are waiting.
 func (t *Table) hasStoppedProving(c *chain) bool {
+	if c.peer != nil && c.peer.isUnresponsive {
+		return true
+	}
 	timeout := proofTimeout
 	if t.isLeased(c.heardAt) {
 		timeout += Time(len(c.hops)) * TickInterval

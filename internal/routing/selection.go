@@ -22,16 +22,16 @@ func (p *Peer) considerClaim(index Index, policy probePolicy) {
 		return
 	}
 	claimed := t.chains[id]
-	provenAfter := p.provenAfter
+	staleAt := Never
 	selected := t.chains[r.chain]
 	if selected != nil && !t.isBetter(claimed, selected) {
 		if !selected.isStale {
 			return
 		}
-		provenAfter = max(provenAfter, min(selected.provenAt+proofTimeout, t.lastTickAt))
+		staleAt = min(selected.provenAt+proofTimeout, t.lastTickAt)
 	}
 	lostAt := max(r.lostAt, p.suspendedAt)
-	requiredAt := max(lostAt, provenAfter)
+	requiredAt, provenAfter := max(lostAt, staleAt, p.provenAfter), max(staleAt-driftTolerance, p.provenAfter)
 	switch {
 	case mutation.IsActive(mutation.RerouteProof):
 		lostAt = Never

@@ -67,6 +67,7 @@ type Table struct {
 	minNewsID      uint64 // Publications from this ID on may not have started everywhere yet.
 
 	timedRecords []Index // Records whose display is evaluated again at the next tick.
+	nextExpiryAt Time    // No lease in use ends more than expiryResolution earlier.
 	sweepCursor  Index
 	reviewState
 	drainState
@@ -130,6 +131,7 @@ func (t *Table) Tick() {
 	if t.lastTickAt-t.previousTickAt > TickInterval+lateTickDelay {
 		t.previousLateTickAt, t.lateTickAt = t.lateTickAt, t.now
 	}
+	t.nextExpiryAt = t.now + leaseDuration
 	t.expirePublishers()
 	t.refreshLocalProof()
 	t.minNewsID = t.getClockID(t.now - newsAge)

@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/routing"
+)
+
+// measureTimeWithoutRoute returns the milliseconds for which relays showed a name without a route, summed over relays and seeds.
+func measureTimeWithoutRoute(schedule Schedule) int {
+	var total time.Duration
+	for schedule.Seed = range seedsPerScript {
+		lostAt := map[*routing.Table]time.Duration{}
+		Run(schedule, Options{InspectTable: func(now time.Duration, table *routing.Table) {
+			if at, isLost := lostAt[table]; isLost {
+				total += now - at
+				delete(lostAt, table)
+			}
+			if !table.IsDraining() && table.GetStatistics().GraceCount > 0 {
+				lostAt[table] = now
+			}
+		}})
+	}
+	return int(total.Milliseconds())
+}
+
+// buildCutBesideSlowerPath cuts the route of B and D. C's claim is withheld from B until then.
+func buildCutBesideSlowerPath(mix versionMix) Schedule {
+	return newScript("A-B:10 A-C:30 C-B:30 B-D", mix).publish(0, "A", "x").cut(6000, "A", "B").publish(6010, "A", "y").build(12000)
+}
+
+func TestRoutesAndStartsLeaveAnUnresponsiveLinkBeforeItsSuspension(t *testing.T) {
+	for _, mix := range []versionMix{allV1, allV2} {
+		require.Zero(t, measureTimeWithoutRoute(buildCutBesideSlowerPath(mix)))
+	}
+	runInEachMix(t, buildCutBesideSlowerPath, func(o outcome) {
+		o.requireTransitions("x", 1, 1)
+		require.Less(o, o.getTransitions("D", "y")[0], 7500*time.Millisecond)
+	})
+}
