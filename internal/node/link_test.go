@@ -81,24 +81,36 @@ func TestChangesOfAHiddenPublicationAreReported(t *testing.T) {
 	m.publish(1, "live")
 	m.advanceTime(time.Second)
 	require.NotEqual(t, older, table.Resolve(name).Publication)
-	require.Equal(t, routing.RouteLive, table.ResolvePublication(name, older).State)
-	requireReportedState := func(expected routing.RouteState, change func()) {
+	requireReportedAbsence := func(change func()) {
 		t.Helper()
+		require.Equal(t, routing.RouteLive, table.ResolvePublication(name, older).State)
 		previousCount := m.routeChangeCounts[1]
 		change()
 		m.advanceTime(time.Second)
-		require.Equal(t, expected, table.ResolvePublication(name, older).State)
+		require.Equal(t, routing.RouteAbsent, table.ResolvePublication(name, older).State)
 		require.Greater(t, m.routeChangeCounts[1], previousCount)
 	}
 
-	requireReportedState(routing.RouteGrace, func() {
+	requireReportedAbsence(func() {
 		m.nodes[0].RemoveLink(link.sender)
 		m.nodes[1].RemoveLink(link.receiver)
 	})
-	m.advanceTime(2 * time.Second)
-	require.Equal(t, routing.RouteAbsent, table.ResolvePublication(name, older).State)
-	requireReportedState(routing.RouteLive, func() { m.addLink(0, 1, false) })
-	requireReportedState(routing.RouteAbsent, func() { m.unpublish(0, "live") })
+	m.addLink(0, 1, false)
+	m.advanceTime(time.Second)
+	requireReportedAbsence(func() { m.unpublish(0, "live") })
+}
+
+// No peer can show it either, so its tracks end everywhere at once.
+func TestPublicationWithAnExpiredLeaseResolvesAsAbsent(t *testing.T) {
+	m := newMesh(t, 2)
+	m.addLink(0, 1, false)
+	table, name := m.nodes[1].GetTable(), []byte("live")
+	m.publish(0, "live")
+	m.advanceTime(time.Second)
+	publication := table.Resolve(name).Publication
+	table.SetTime(m.now + 5*time.Second)
+	require.True(t, table.Inspect(name)[0].IsRouted)
+	require.Equal(t, routing.RouteAbsent, table.ResolvePublication(name, publication).State)
 }
 
 func TestCutSuspendsBothSidesBeforeTheBroadcastEnds(t *testing.T) {

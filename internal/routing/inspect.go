@@ -32,13 +32,14 @@ func (t *Table) Resolve(name []byte) Route {
 	return t.getRoute(index)
 }
 
-// ResolvePublication returns the route of a publication, whether or not it is shown. Peers may show it in either case.
+// ResolvePublication returns the route of a publication that has one and is within its lease.
+// Peers may show such a publication even if this relay does not.
 func (t *Table) ResolvePublication(name []byte, publication uint64) Route {
 	index := t.FindSibling(t.FindName(name), publication)
 	if index == 0 {
 		return Route{}
 	}
-	if r := t.getRecord(index); r.flags&flagEnded != 0 || r.chain == 0 && t.now-r.lostAt >= graceDuration {
+	if c := t.chains[t.getRecord(index).chain]; c == nil || !t.isLeased(c.heardAt) {
 		return Route{}
 	}
 	return t.getRoute(index)

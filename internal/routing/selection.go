@@ -169,7 +169,7 @@ func (t *Table) setRoute(index Index, selected *chain) {
 			t.statistics.RerouteCount++
 		}
 		t.config.Listener.HandleReroute(index)
-	} else if r.flags&flagShown == 0 && (previous != nil || r.lostAt != Never) {
+	} else if r.flags&flagShown == 0 && previous != nil {
 		t.config.Listener.HandleHiddenChange(index)
 	}
 	t.updateDisplay(index)
