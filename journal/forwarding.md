@@ -14,7 +14,7 @@ Three rules surround it:
 
 - SUBSCRIBE_OK is sent only once every relay up to the publisher has the subscription, and the old subscription is kept
   until then. A draining relay therefore knows when it can leave.
-- SUBSCRIBE_OK carries the publication ID in a field that other implementations ignore. SUBSCRIBE names no publication,
+- SUBSCRIBE_OK carries the publication ID in a field that other implementations ignore. A client's or an older relay's SUBSCRIBE names no publication,
   so a subscription that races with a takeover would otherwise join the groups of two publishers.
 - A track outlives its last subscriber by 5 s if that subscriber's session failed, and by 0.5 s otherwise. Its origin
   waits longer: see below.
@@ -101,6 +101,84 @@ The cost of the third fix is that a displaced publisher sends for 15 s more, to 
 With three real relays, a cut of 2.2 s and a takeover of 1.2 s inside it, the subscriber lost 15 frames before and none after,
 in one run each. A variant of the random outages with viewers that join and leave, which is not in the repository,
 lost no frame in 120 seeds.
+
+## Takeovers that have not reached every relay
+
+In the third audit's `dense 40 4000 131`, a relay showed the older of two publications and had no frame for 5.66 s: the takeover
+had reached the origin, and a relay served only the publication that it showed. The routing table already had a route for each
+publication. A peer's SUBSCRIBE now names one, and each track follows its own publication's route.
+
+| Option | Outcome |
+| --- | --- |
+| Keep feeding the peers' existing subscriptions | Not enough: the tests of a new subscription and of a reroute fail with only this. It is kept for the build `baseline`. |
+| The ID as the end group, or as an alias in the name | Not built. `baseline` applies the end group, and would find no such name. |
+| **The ID as the maximum latency** | `baseline` ignores the field. Only relaymesh peers are sent the ID or may use it. |
+
+This replaces the origin's 15 s for a displaced track, so a displaced publisher now stops when its last subscriber has left.
+
+| Longest pause while the older publication was shown, s | Before | After |
+| --- | --- | --- |
+| `dense 40 4000 131`, which has silent failures too | 4.92 | 2.78; 2.82; 2.52, all at such a failure |
+| `drain 40 4000 157`, no `baseline` | Not run | None above 0.7 |
+| The same with `baseline` as the v1 relays | 2.72 | 2.68; 2.75; 2.80; 2.96 |
+
+The last row is the audit's pause of 3.05 s, which is therefore no fault of a drain. A takeover began at 7.3 s, and two drains
+delayed it until 11.2 s in one region. Frames stopped there at 8.5 s, 0.5 s after the takeover had reached the older origin's region.
+`baseline` relays on the route still do that: they reset the subscription, and answer each retry with the newer publication.
+
+The first version had two faults, which only this mixed trace showed. Both made `baseline` relays pass old groups to new subscribers.
+
+| Fault | Runs | Fix |
+| --- | --- | --- |
+| A `baseline` relay's SUBSCRIBE, meant for the newer publication, kept waiting on the older one's track. | 3 of 3 | At a takeover a peer keeps its subscription only if it named the publication or was told it. |
+| After a lease had expired, tracks lingered 0.5 s per hop. They probably resumed after the restart. | 2 of 3 with the first fix; 0 of 4 with both | A hidden publication counts as absent without a route or a lease. |
+
+## Frames after the next start
+
+`cap 40 2000 151` reproduced the audit's old frames. A subscriber saw the end at 15.121 s and the start at 15.515 s, and got 44 frames
+of up to 4.4 s ago by 15.575 s. That was within the old subscription's teardown of 0.5 s, and the new subscription began after it.
+
+The relay and the Go client now end a teardown at the next start. Three runs had no old frame. The exception is a publisher that
+has left: its end can overtake its last frames, and cutting them off would lose data whenever a standby follows. Ending
+every other subscription at once was not tried, since after an origin's failure thousands of resets would compete with the ends.
+
+## Watch while its relay fails
+
+The audit's 5.37 s: the publisher was cut off at 25.56 s and left at 26.23 s. The client's relay was paused at 26.83 s, before the
+lease ran out. The client noticed that 2.76 s later, and then waited its 2 s for a fallback to repeat the name.
+
+A relay may take 4.8 s to send an end, and moq-lite-04 does not tell the client how much of that has passed. The client's
+tolerance therefore adds to it. The bound of 9.8 s is now documented, and the client's 5 s of it are tested. The behavior is unchanged.
+
+| Option for 5 s in all | Why not |
+| --- | --- |
+| End everything after 200 ms of silence | Two lost packets would restart every broadcast. |
+| Send the age of the relay's oldest lease | One dying publication would leave those 200 ms for all. |
+| Send each aging lease on a private stream | Sound, but not built. It needs heartbeats to every client and a scan for aging leases, and covers neither other clients nor older relays. |
+
+## Pauses while thousands of tracks move
+
+The audit suspected the executor for pauses of up to 0.86 s in `tracksdrain 40 4000 107`. A build that logged every hop had a
+pause of 0.6 s at that drain, while tasks there waited for at most 126 ms. The drain reversed a link in a ring. The relay that now
+routed through its subscriber reset that subscription, although it still had frames for it, and the subscriber's new route took
+0.5 s to accept. A peer's accepted subscription now stays until the peer releases it.
+
+On saturated cores the executor's queue did reach 380 ms, and the first data followed SUBSCRIBE_OK by 130 ms. A test that is not in the
+repository rerouted 3,000 tracks in one process on 2 cores, and took the longest pause of 8 tracks with a frame every 5 ms. Each row has 30 reroutes.
+
+| Build | Median, ms | Longest, ms |
+| --- | --- | --- |
+| One queue; the previous upstream ends at SUBSCRIBE_OK | 304 | 655 |
+| A queue for writes, alone (an earlier series of 18; one queue had about 290) | About 280 | 861 |
+| The previous upstream stays until the new one has caught up, alone | 279 | 489 |
+| **Both** | **140** | 512 |
+| Both, and a subscription's first group waits with the other tasks | 176 | 499 |
+| That, and a yield after every 18 other tasks | 157 | 361 |
+
+Real meshes show less. On 8 cores the longest gap in the 3 s around that drain was 383, 277 and 305 ms before, and 307, 284 and 261 ms after.
+The whole runs had 10 to 20 gaps above 300 ms before and 3 to 40 after; they include packet loss and drains of an only path. Another run after had 658 ms
+around that drain. With seven such drains on 6 cores of a busy machine, the longest gap varied from 0.3 to 1.5 s and no build was
+distinguishable. A relay without CPU time still pauses frames. `BenchmarkFanOut` took 6.0 to 7.9 µs per frame before and 6.1 to 7.6 µs after.
 
 ## Real video
 
