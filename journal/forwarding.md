@@ -169,7 +169,7 @@ repository rerouted 3,000 tracks in one process on 2 cores, and took the longest
 | Build | Median, ms | Longest, ms |
 | --- | --- | --- |
 | One queue; the previous upstream ends at SUBSCRIBE_OK | 304 | 655 |
-| A queue for writes, alone (an earlier series of 18; one queue had about 290) | About 280 | 861 |
+| A queue for writes, alone (an earlier series of 18; one queue had a median of 290) | 308 | 861 |
 | The previous upstream stays until the new one has caught up, alone | 279 | 489 |
 | **Both** | **140** | 512 |
 | Both, and a subscription's first group waits with the other tasks | 176 | 499 |
