@@ -190,8 +190,10 @@ func (t *Table) assignChain(r *record, selected *chain) {
 	}
 	if selected == nil {
 		r.chain = 0
-		r.flags &^= flagTakingOver
 		return
+	}
+	if r.chain == 0 && t.now-r.lostAt >= graceDuration { // A reroute does not postpone a takeover.
+		r.flags &^= flagTakingOver
 	}
 	r.chain = selected.id
 	if selected.selectedCount++; selected.selectedCount == 1 {
