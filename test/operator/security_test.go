@@ -4,6 +4,7 @@ package operator_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -48,6 +49,11 @@ func TestOnlyCredentialsOfTheMeshAreAdmitted(t *testing.T) {
 	}
 	for _, certificatePrefix := range []string{"", "foreign/camera", "mesh/mesh"} {
 		assert.Contains(t, runCommand(t, 1, formatArguments(certificatePrefix, "watch", "--count", "1")...), "unauthorized", certificatePrefix)
+	}
+	for _, certificatePrefix := range []string{"", "mesh/camera"} {
+		arguments := formatArguments(certificatePrefix, "watch")
+		arguments[slices.Index(arguments, relay.clientAddress)] = relay.peerAddress
+		assert.Contains(t, runCommand(t, 1, arguments...), "peer port", certificatePrefix)
 	}
 	assert.Contains(t, runCommand(t, 1, formatArguments("mesh/camera", "publish", "window", "--synthetic")...),
 		`unauthorized: the relay refused to publish "window": the name is outside the put prefixes of the credentials, ["door"]`)

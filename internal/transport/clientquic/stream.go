@@ -81,6 +81,12 @@ func wrapStream[Code streamErrorCode](session errorTranslator, inner interface {
 	return stream[Code]{sendStream[Code]{inner, session}, receiveStream[Code]{inner, session}}
 }
 
+// QUIC's error code for a TLS alert is 0x100 plus the alert's number (RFC 9001, section 4.8).
+const (
+	badCertificateCode      = 0x100 + 42
+	certificateRequiredCode = 0x100 + 116
+)
+
 // translateError converts an error that carries an application code into a *transport.Error.
 func translateError(err error) error {
 	if err == nil || err == io.EOF { //nolint:errorlint // io.Reader returns io.EOF unwrapped.
@@ -94,6 +100,11 @@ func translateError(err error) error {
 	}
 	if cause, isMatch := errors.AsType[*quic.ApplicationError](err); isMatch {
 		return &transport.Error{Code: transport.ConvertErrorCode(cause.ErrorCode), Reason: cause.ErrorMessage, IsSession: true, IsRemote: cause.Remote}
+	}
+	if cause, isMatch := errors.AsType[*quic.TransportError](err); isMatch && cause.Remote &&
+		(cause.ErrorCode == badCertificateCode || cause.ErrorCode == certificateRequiredCode) {
+		const reason = "TLS refused the client certificate or requires one, as a relay's peer port does"
+		return &transport.Error{Code: transport.CodeUnauthorized, Reason: reason, IsSession: true, IsRemote: true}
 	}
 	if cause, isMatch := errors.AsType[*webtransport.SessionError](err); isMatch {
 		return &transport.Error{Code: transport.ConvertErrorCode(cause.ErrorCode), Reason: cause.Message, IsSession: true, IsRemote: cause.Remote}
