@@ -12,6 +12,8 @@ const (
 	// unresponsiveTimeout is how far a link's last acknowledgement may precede the latest one on any link: three
 	// heartbeats, less a difference in round trips. The comparison tells a silent peer from a backlog at this relay.
 	unresponsiveTimeout = 625 * time.Millisecond
+	// latenessFactor times this relay's own lateness is added to it, since its peers probably wait as long for a CPU.
+	latenessFactor = 4
 	// acknowledgementTimeout suspends a link whose transport is silent. Both sides of a one-way cut observe it.
 	acknowledgementTimeout = 1250 * time.Millisecond
 	// streamTimeout suspends a link on which one of the two streams delivers nothing.
@@ -42,6 +44,9 @@ func newLiveness(now routing.Time) liveness {
 // IsSuspended reports whether the peer's claims are unusable because the link is silent.
 func (l *Link) IsSuspended() bool { return l.peer.IsSuspended() }
 
+// IsUnresponsive reports whether the link's acknowledgements lag behind those of the other links.
+func (l *Link) IsUnresponsive() bool { return l.peer.IsUnresponsive() }
+
 // HasTimedOut reports whether the link has been suspended for so long that it should be closed.
 func (l *Link) HasTimedOut() bool {
 	return l.IsSuspended() && l.table.GetTime()-l.suspendedAt >= closeTimeout
@@ -62,8 +67,7 @@ func (l *Link) getSilenceStart(isFound bool) routing.Time {
 }
 
 func (l *Link) updateLiveness() {
-	lag := l.latestAcknowledgement - max(l.getSilenceStart(l.peer.IsUnresponsive()), l.GetLastAcknowledgement())
-	l.peer.SetUnresponsive(lag >= unresponsiveTimeout && !mutation.IsActive(mutation.UnresponsiveLink))
+	l.peer.SetUnresponsive(l.isLagging() && !mutation.IsActive(mutation.UnresponsiveLink))
 	l.isSilent = l.isSilentSince(l.getSilenceStart(l.isSilent))
 	switch isSuspended := l.isSilent || l.isSilentAtPeer; {
 	case isSuspended == l.IsSuspended():
@@ -74,6 +78,14 @@ func (l *Link) updateLiveness() {
 	default:
 		l.peer.Resume()
 	}
+}
+
+func (l *Link) isLagging() bool {
+	wasLagging, timeout := l.IsUnresponsive(), unresponsiveTimeout
+	if !wasLagging {
+		timeout += latenessFactor * l.table.GetPeakTickLateness()
+	}
+	return l.latestAcknowledgement-max(l.getSilenceStart(wasLagging), l.GetLastAcknowledgement()) >= timeout
 }
 
 func (l *Link) isSilentSince(start routing.Time) bool {
@@ -94,7 +106,7 @@ func (l *Link) handleHeartbeat(frame *control.Frame) {
 		l.progressAt = l.heartbeatAt
 	}
 	l.reportedOffset, l.isSilentAtPeer = frame.AnnounceOffset, frame.IsLinkSilent
-	if l.IsSuspended() || l.isSilentAtPeer || l.peer.IsUnresponsive() {
+	if l.IsSuspended() || l.isSilentAtPeer || l.IsUnresponsive() {
 		l.updateLiveness()
 	}
 }

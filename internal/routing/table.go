@@ -48,6 +48,7 @@ type Table struct {
 	previousTickAt     Time
 	lateTickAt         Time
 	previousLateTickAt Time
+	peakTickLateness   Time
 	areProofsLate      bool
 	stalledAt          Time // The last event before this relay's last stall.
 	resumedAt          Time // The end of this relay's last stall.
@@ -128,9 +129,7 @@ func (t *Table) SetTime(now Time) {
 // any other event if it is overdue.
 func (t *Table) Tick() {
 	t.previousTickAt, t.lastTickAt = t.lastTickAt, t.now
-	if t.lastTickAt-t.previousTickAt > TickInterval+lateTickDelay {
-		t.previousLateTickAt, t.lateTickAt = t.lateTickAt, t.now
-	}
+	t.recordTickLateness(t.lastTickAt - t.previousTickAt - TickInterval)
 	t.nextExpiryAt = t.now + leaseDuration
 	t.expirePublishers()
 	t.refreshLocalProof()
