@@ -16,7 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
@@ -245,7 +244,7 @@ func (l *Link) openRequest(ctx context.Context, request []byte) (transport.Strea
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { forward.ResetStream(stream, transport.CodeCancelled) })
+	context.AfterFunc(ctx, func() { transport.ResetStream(stream, transport.CodeCancelled) })
 	stream.SetPriority(transport.PriorityAnnounce)
 	_, err = stream.Write(request)
 	return stream, err

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
@@ -56,7 +55,7 @@ func (l *Link) HandleSubscribe(stream transport.Stream, request v1.Subscribe) {
 			l.runUnderLock(func() { l.removeResponderLocked(r) })
 			code = transport.CodeCancelled
 		}
-		forward.ResetStream(stream, code)
+		transport.ResetStream(stream, code)
 	}()
 }
 

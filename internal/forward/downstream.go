@@ -175,7 +175,7 @@ func (d *downstream) finishSubscriptionLocked() {
 }
 
 func (d *downstream) resetSubscriptionLocked(code transport.ErrorCode) {
-	d.removeSubscriptionLocked(func() { ResetStream(d.stream, code) })
+	d.removeSubscriptionLocked(func() { transport.ResetStream(d.stream, code) })
 	for _, w := range slices.Backward(d.writers) {
 		w.cancelStreamLocked(code)
 	}

@@ -23,9 +23,3 @@ func IsRouteFailure(err error) bool {
 	code := getResetCode(err)
 	return code == transport.CodeNoRoute || code == transport.CodeSourceDropped || code == transport.CodeClosed
 }
-
-// ResetStream cancels both directions of stream.
-func ResetStream(stream transport.Stream, code transport.ErrorCode) {
-	stream.CancelWrite(code)
-	stream.CancelRead(code)
-}

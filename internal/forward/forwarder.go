@@ -93,7 +93,7 @@ func (f *Forwarder) HandleRouteChange(name string) {
 func (f *Forwarder) HandleSubscribe(session *Session, stream transport.Stream, request v1.Subscribe, name string) {
 	if session.subscriptionCount.Add(1) > int64(session.config.MaxSubscriptions) {
 		session.subscriptionCount.Add(-1)
-		ResetStream(stream, transport.CodeLimitExceeded)
+		transport.ResetStream(stream, transport.CodeLimitExceeded)
 		return
 	}
 	b := f.lockBroadcast(name)
@@ -102,7 +102,7 @@ func (f *Forwarder) HandleSubscribe(session *Session, stream transport.Stream, r
 		b.releaseIfUnusedLocked()
 		b.mutex.Unlock()
 		session.subscriptionCount.Add(-1)
-		ResetStream(stream, transport.CodeNoRoute)
+		transport.ResetStream(stream, transport.CodeNoRoute)
 		return
 	}
 	defer b.mutex.Unlock()

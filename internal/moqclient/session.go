@@ -86,7 +86,7 @@ func (s *Session) Watch(ctx context.Context, prefix string, handleBatch func(bat
 	if err != nil {
 		return fmt.Errorf("opening an announce stream: %w", err)
 	}
-	cancelStream := func() { forward.ResetStream(stream, transport.CodeCancelled) }
+	cancelStream := func() { transport.ResetStream(stream, transport.CodeCancelled) }
 	defer cancelStream()
 	defer context.AfterFunc(ctx, cancelStream)()
 	// If the write fails, the read returns the relay's reason.
@@ -162,5 +162,5 @@ func (s *Session) serveStream(stream transport.Stream) {
 			s.onRefusal(refusal)
 		}
 	}
-	forward.ResetStream(stream, transport.CodeCancelled)
+	transport.ResetStream(stream, transport.CodeCancelled)
 }

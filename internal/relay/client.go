@@ -86,9 +86,9 @@ func (c *client) handleSubscribe(stream transport.Stream, request v1.Subscribe) 
 	name := v1.JoinPath(c.grant.Root, request.Broadcast)
 	switch {
 	case strings.HasPrefix(name, reservedPrefix), strings.HasPrefix(request.Track, reservedPrefix):
-		resetStream(stream, transport.CodeNotFound)
+		transport.ResetStream(stream, transport.CodeNotFound)
 	case !c.grant.AllowsGet(request.Broadcast):
-		resetStream(stream, transport.CodeUnauthorized)
+		transport.ResetStream(stream, transport.CodeUnauthorized)
 	default:
 		wait.Sleep(c.session.Context(), c.subscribeLimiter.Reserve().Delay())
 		forwarder := c.relay.forwarder

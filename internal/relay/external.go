@@ -135,7 +135,7 @@ func (r *Relay) findExternalPeerLocked(id uint64) *externalPeer {
 func (p *externalPeer) handleSubscribe(stream transport.Stream, request v1.Subscribe) {
 	switch link := p.link.Load(); {
 	case link == nil:
-		resetStream(stream, transport.CodeNotFound)
+		transport.ResetStream(stream, transport.CodeNotFound)
 	case strings.HasPrefix(request.Track, external.ReservedPrefix):
 		link.HandleSubscribe(stream, request)
 	default:

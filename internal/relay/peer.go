@@ -170,7 +170,7 @@ func (p *peer) handleAnnounceRequest(stream transport.Stream, request v1.Announc
 		p.writer.announceOutput <- stream
 		return
 	}
-	resetStream(stream, transport.CodeCancelled)
+	transport.ResetStream(stream, transport.CodeCancelled)
 }
 
 func (p *peer) handleSubscribe(stream transport.Stream, request v1.Subscribe) {
@@ -180,7 +180,7 @@ func (p *peer) handleSubscribe(stream transport.Stream, request v1.Subscribe) {
 	case p.isV1() && request.Track == link.ControlTrack && !p.hasControlSubscriber.Swap(true):
 		go p.acceptControlSubscription(stream, request.ID)
 	default:
-		resetStream(stream, transport.CodeNotFound)
+		transport.ResetStream(stream, transport.CodeNotFound)
 	}
 }
 

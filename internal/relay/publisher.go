@@ -42,7 +42,7 @@ func (c *client) readAnnouncements() {
 	err = readMessages(stream, idleClientBytes, reader.handleBytes)
 	c.closePublisher()
 	if _, isTransportError := errors.AsType[*transport.Error](err); isTransportError || errors.Is(err, io.EOF) || c.session.Context().Err() != nil {
-		resetStream(stream, transport.CodeCancelled)
+		transport.ResetStream(stream, transport.CodeCancelled)
 		return
 	}
 	c.logRefusal("closing a client session", "error", err)

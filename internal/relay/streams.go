@@ -39,7 +39,7 @@ type endpoint struct {
 func (e *endpoint) acceptStreams(handler streamHandler, first transport.Stream) {
 	acceptEach(e, e.session.AcceptStream, first, func(stream transport.Stream, streamType uint64) func() {
 		if err := readRequest(handler, stream, streamType); err != nil {
-			resetStream(stream, getErrorCode(err))
+			transport.ResetStream(stream, getErrorCode(err))
 		}
 		return nil
 	})
@@ -68,7 +68,7 @@ func acceptEach[Stream transport.ReceiveStream](
 		if streamType, err := v1.ReadVarint(stream); err == nil {
 			readBody = readHeader(stream, streamType)
 		} else {
-			resetStream(stream, transport.CodeCancelled)
+			transport.ResetStream(stream, transport.CodeCancelled)
 		}
 		<-e.pendingHeaders
 		if readBody != nil {
@@ -113,7 +113,7 @@ func readRequest(handler streamHandler, stream transport.Stream, streamType uint
 		stream.CancelRead(transport.CodeCancelled)
 		return stream.Close()
 	default: // Includes fetch, which no implementation serves.
-		resetStream(stream, transport.CodeCancelled)
+		transport.ResetStream(stream, transport.CodeCancelled)
 	}
 	return nil
 }
@@ -133,14 +133,6 @@ func (e *endpoint) closeWithError(err error) {
 
 func clearReadDeadline(stream transport.ReceiveStream) {
 	_ = stream.SetReadDeadline(time.Time{}) // It fails only on a stream whose reads fail too.
-}
-
-// resetStream cancels both halves of stream, or its only one.
-func resetStream(stream transport.ReceiveStream, code transport.ErrorCode) {
-	if sendStream, isBidirectional := stream.(transport.SendStream); isBidirectional {
-		sendStream.CancelWrite(code)
-	}
-	stream.CancelRead(code)
 }
 
 var (

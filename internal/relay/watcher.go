@@ -49,7 +49,7 @@ func (c *client) handleAnnounceRequest(stream transport.Stream, request v1.Annou
 	prefixCount := int32(max(len(prefixes), 1))
 	if c.watchedPrefixCount.Add(prefixCount) > MaxWatchedPrefixes {
 		c.watchedPrefixCount.Add(-prefixCount)
-		resetStream(stream, transport.CodeLimitExceeded)
+		transport.ResetStream(stream, transport.CodeLimitExceeded)
 		return
 	}
 	wait.Sleep(c.session.Context(), c.watchLimiter.ReserveN(time.Now(), int(prefixCount)).Delay())

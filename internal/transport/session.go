@@ -148,3 +148,11 @@ type Statistics struct {
 	PacketsReceived   uint64
 	PacketsLost       uint64
 }
+
+// ResetStream cancels both halves of stream, or its only one.
+func ResetStream(stream ReceiveStream, code ErrorCode) {
+	if sendStream, isBidirectional := stream.(SendStream); isBidirectional {
+		sendStream.CancelWrite(code)
+	}
+	stream.CancelRead(code)
+}
