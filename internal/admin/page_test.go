@@ -60,7 +60,7 @@ func TestStatusPageInChromium(t *testing.T) {
 	runActions(chromedp.SendKeys(chromedp.CSS("#prefix"), "news/\r"))
 	waitUntilText("#route-count", "1 of 1 names")
 	runActions(chromedp.Click(chromedp.CSS("#explain")))
-	waitUntilText("#detail h3", "news/ unknown")
+	waitUntilText("#detail h3", "news unknown") // The name is normalized, as in a subscription.
 
 	server.Close()
 	waitUntilText("#error", "The relay did not answer")
