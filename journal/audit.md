@@ -2,7 +2,118 @@
 
 The lab's checker and the simulation share their authors' reading of the promises. The audits used trace generators and
 checkers written from the public formats, without reading `internal/lab/check` or `internal/sim` first. They are
-model-written and are not in the repository. The third audit extended the tools of the second.
+model-written and are not in the repository. The third and fourth audits extended the tools of the second.
+
+## Fourth audit: commit 05c7ba5
+
+### Workload
+
+74 runs, 18 of them on four hosts: the earlier profiles with new seeds, the traces that had failed, 16 small traces, and the
+profiles below. They had 105 kills, 477 drains, 248 pauses and 1,335 cuts. In 5 runs the v1 relays were the build `baseline`,
+and in 5 the build 0aa721c. Each trace ran once.
+
+| New profile | Faults |
+| --- | --- |
+| Flap | Links, regions and relays go silent for 0.5 to 1.3 s, up to five times in succession, also in storms and drains |
+| Takeover | 16 more names with two or three publishers, which come and go within 1.5 s of a cut, a pause or a drain |
+| Silent | Nine in ten single departures are silent, and origins fail with their neighbours. Mostly under `--cpu-load`. |
+| Slow | Links between regions have 60 to 360 ms |
+
+The checker now also times takeovers, and tests the promises of [the client manual](../docs/clients.md#frames) that were new:
+no frame 0.5 s after an end, none of a live publication after the next start, no pause for a takeover upstream, and 9.8 s for `Watch`.
+
+A first pass had 70 runs at f1045cc and 97ed796, three of them with relays of 0aa721c. `lab check` failed 6: five for late starts
+and one for a takeover in flight. It found that **repeated cuts postponed a takeover for 11.2 s** beside a working path, in 3 of
+3 runs and at 0aa721c too. No checker had noticed, since the older publication stayed shown. 869c0b8 fixed it: that trace's
+longest takeover is now 3.75 s. The pass also had frame pauses of 0.70 and 0.76 s among 3,000 tracks.
+
+### Results
+
+Counts are per name and relay, of 123 million starts and 50 million ends. `lab check` failed 9 runs: 8 for late starts, one
+of which also had a reappearance of a name, and 1 for stale names.
+
+| Promise or measure | Result |
+| --- | --- |
+| 1: stale after a departure | 0. The longest end at a relay that was not paused took 4.79 s, under CPU load. |
+| 1: stale while unreachable | **183 in 1 run, after 5.03 s** |
+| 1: reappearance of a publication | 0 |
+| 1, under conditions: reappearance of a name | 251, up to 1.6 s after the departure |
+| 1, under conditions: overdue ends after a pause | 87,250, up to 0.72 s; twice a start preceded them, by up to 14 ms |
+| 1, under conditions: one-way cut; silent leave | 12,828; 5,694 |
+| 1: shown by a relay that rejoined a side that lost the publisher less than 5 s ago | 8,039 |
+| 1, under conditions: stale in `Watch` while the client's own relay failed | 1, after 5.35 s |
+| 2: late, with no silent failure and no CPU load | **9 in 2 runs, up to 3.45 s**, both with the build `baseline` |
+| 2: late, with no silent failure, under CPU load | 7,207 in 2 runs, up to 4.70 s |
+| 2: late, near a silent failure | 8,515 in 5 runs, up to 4.27 s |
+| 2, under conditions: takeovers later than 3 s | 508 in 11 runs, up to 6.22 s |
+| 3: more restarts than changes | 0 of 9.2 million |
+| Goal: restarts while a route existed | 17,281 in 4 runs, all but 138 under CPU load |
+| 4: bad chains; v2 links at v1 relays, polled | 0 of 3.9 million; 0 of 39,472 |
+| Starts and ends that do not alternate | 0 |
+| Frames corrupt, mixed, out of order, or repeated without a restart | 0 of 3.6 million |
+| Frames 0.5 s after an end, or of a live publication after the next start | 0, of 16,657 that followed an end |
+| Gaps in frames with no end nearby; frames from before the newest group | 27; 147. All were in 2 runs with the build `baseline`. |
+| The lab's subscribers, in 4 runs with 18,000 subscriptions | 2.8 million frames, none repeated. All 9,870 lost ones were at a restart or an exit of the subscriber's relay. |
+
+15 of the 16 small traces had no restart and no lost or repeated frame. In the other, nine cuts of the only path, which had
+460 ms, restarted names and lost frames at that restart.
+
+### Misses
+
+The first two are wrong answers: no documented condition covered them. None was fixed in 05c7ba5.
+
+| Finding | Condition |
+| --- | --- |
+| **A one-way cut of the only path, then a drain of its sender, then the heal.** The receiver ends the names more than 5 s after the cut. The sender still hears it and writes fresh proofs, which arrive at the heal, when a draining relay is no path. The publisher is live. The run that found it had 0aa721c on that link. On a line of three relays of 05c7ba5, 3 of 11 runs failed, after 5.08 to 5.19 s: cut at 4.12 s, drain at 5.12 s, heal at 5.14 s. | None at the time |
+| **A standby starts late during drains, in a mix with the build `baseline`:** 7 relays after 3.45 s, and 2 of 200 after 3.08 s. The first trace passed twice with 05c7ba5 alone and twice with `baseline` alone. The second audit saw 3.06 s. The cause was not traced. | None at the time |
+| **Gateways drain in a storm**, at 296 relays. With no busy process the longest start took 1.94 s, and with 8 per host 2.90 s. With 16, 7,176 starts took up to 4.70 s, 5,444 names restarted while a route existed, and frames paused for up to 1.3 s. The first pass had 8,067, 4.75 s and 7,295. | CPU time |
+| In that run one name reappeared for 0.2 s: a takeover fired 0.52 s after both publishers had left. `lab check` reports it. | Promise 1 is per publication |
+| Origins fail with their neighbours, under CPU load. At 200 relays with 16 busy processes per host, 8,087 starts took up to 4.27 s and 11,699 names restarted while a route existed. With 8, 5 starts took up to 3.31 s. At 40 relays, 2 took up to 3.47 s. | CPU time; detection of a failure |
+| Three gateways pause 49 ms after a storm begins, at 296 relays: 36 starts at one relay took up to 3.08 s. The first pass had 10,296, up to 3.68 s. | Detection of a failure |
+| 200 relays, dense faults: 416 starts at two relays took up to 3.10 s. | Detection of a failure |
+| Takeovers took up to 6.22 s under CPU load, 4.42 s with the build `baseline`, and otherwise 3.75 s. | The 3 s hold for the name |
+| With the build `baseline`, a takeover paused frames for up to 3.1 s. When a standby returned, subscribers got groups of up to 6.4 s ago and then a gap. The origin was that build in each case that was read. | That build serves only the shown publication, and states no newest group |
+| Frames paused for up to 0.98 s with no fault, in the profile with slow links. They have up to 2% loss, so these were probably retransmissions. A drain onto a route 880 ms slower paused them for 0.90 s. | No promise; the difference between the routes' delays |
+
+### The checker can fail
+
+| Input | Reported |
+| --- | --- |
+| 24 real relays without the rule `proof` | 425 reappearances, 564 stale after a departure, 4,736 stale while unreachable |
+| Without `lease` | 40 stale after a departure, 68 stale while unreachable |
+| Without `publisher-timeout` | 20,682 missing, 34 late takeovers |
+| Without `grace` | 1,893 restarts while a route existed |
+| The same trace with every rule | None of these |
+| A passing record, edited: a double start, a false end, hidden takeovers; a dropped or old group; a duplicated, swapped or corrupt frame; a stall; a frame after the next start, or long after the end | Each one |
+| Edited: four restarts after three faults and a `publish`; eight | Nothing, since each event counts as a change; excess restarts |
+
+The checker was corrected three times, and all 74 runs were judged again. It had not allowed for frames that trail an end and are
+repeated after the restart, for a group that is overtaken just before an end at a client that had failed over, or for frames after the run's end.
+Two more of its reports of a start before an overdue end were read, and concern no overdue end. The checks of promise 4 were not shown to fail.
+
+### Changed tests
+
+Every change to an existing test or to the lab from 0aa721c to 44724d9 was read. No scenario, seed or limit of `lab check` changed.
+
+| Change | Verdict |
+| --- | --- |
+| `sim`: other schedules measure `grace` and `link-timeout` | As strict. The old ones now have no restart with or without the rule, since routes leave an unresponsive link first. The new ones give 0 against 8, and 0 against 32, with the same factor required. |
+| `test/mesh` and `test/mutation` pass `--relay-nice 0` | The same limits, workloads and assertions, under easier conditions: the relays get more of a busy machine. No test runs them at the default of 10; one uses 1. |
+| `TestPublicationsNeverMix` has an edge relay that names no publication | As strict. Only such a relay can be served the wrong one, and new tests cover the others. |
+| `TestDisplacedTrackServesNoClientAndExpires` expects the reset at once, and idleness after 1 s | Stricter; they were 0.5 s and 15 s |
+| `TestTakeoverThatARelayNeverSeesLosesNoFrame` keeps the hidden route | The same assertion. The scripted router follows the real one. |
+| `TestFullMeshOfMutualDialsConverges` sends no traffic; `TestPingIgnoresPacketsThatWaitedSinceBeforeTheCall` includes a recent round trip; a closed tab must end within 5 s | Stricter. These undo the three weakenings that the third audit found. |
+| `TestRemovedBottleneckCostsOneRoundTrip` runs at 13 phases | Stricter |
+| `TestV1BinaryRunsOnlyV1Relays` lists the children in a run of their own | The same assertions |
+| The history's writer is tested without concurrency | It has no lock now, and its callers write from one goroutine at a time. |
+| `LoadCredentials` need not hint at `cert ca`; the status page shows a normalized name | They follow intended changes. `LoadAuthority` must give the hint. |
+| The lab's files were split and renamed | No change of behavior |
+
+### Code
+
+A reading of the relay's, the client's and the lab's changes from 0aa721c to 05c7ba5 found no wrong answer and no leak. The
+changes to `bench/` and the split of the congestion controller's file were not read. Since 3de4eab the real router returns no hidden route that is in its grace period or beyond its
+lease, but the forwarder's tests still script both.
 
 ## Third audit: commit 0aa721c
 
@@ -45,16 +156,16 @@ start before overdue ends were clean. Its trace with the build `baseline` passed
 
 None was fixed in 0aa721c.
 
-| Finding | Condition |
-| --- | --- |
-| **Three gateways pause 49 ms after a storm begins**, at 296 relays. Every run fails (next table). Hosts were 76 to 98% busy in the one run that measured it. Probably the relays count as short of CPU time, which doubles the link timeout, and 25,000 routes cannot move in the rest of the lease. | CPU time. One run also exceeded the 5.75 s that the condition on detection allows. |
-| **Gateways drain in a storm.** With no busy process the longest start took 1.95 s. With 8 per host 1,125 names restarted while a route existed. With 16, 1,346 starts took up to 3.98 s. Frames paused for up to 1.1 s with both. | CPU time |
-| 200 relays, dense faults: 25 starts at one relay took up to 3.33 s, after a gateway paused. | Detection of a failure |
-| **A takeover reached the older publication's origin, but not the subscriber's relay.** That relay showed the older one, and had no frame for 5.66 s. An origin serves only the publication that it shows. | None at the time |
-| A drain among relays with up to 3,231 tracks paused frames for up to 0.86 s, in 1 of 4 runs. Writes probably wait behind the new subscriptions in the executor. | None at the time |
-| With the build `baseline` as v1, drains paused one subscriber for 3.05 s. Not analysed. | None at the time |
-| After a cut of 4 s, 49 frames of up to 4.3 s ago followed a new start. None was repeated. They began within a group, so they were probably the old subscription's backlog. | Not established |
-| A client failed over to a relay behind a paused peer, and got 8 frames again across a restart. | A relay that lags unawares |
+| Finding | Condition | Outcome in the fourth audit |
+| --- | --- | --- |
+| **Three gateways pause 49 ms after a storm begins**, at 296 relays. Every run fails (next table). Hosts were 76 to 98% busy in the one run that measured it. Probably the relays count as short of CPU time, which doubles the link timeout, and 25,000 routes cannot move in the rest of the lease. | CPU time. One run also exceeded the 5.75 s that the condition on detection allows. | Smaller, and still fails: 36 late starts, up to 3.08 s, and no restart |
+| **Gateways drain in a storm.** With no busy process the longest start took 1.95 s. With 8 per host 1,125 names restarted while a route existed. With 16, 1,346 starts took up to 3.98 s. Frames paused for up to 1.1 s with both. | CPU time | Not fixed. With 8 no name restarted; with 16, 7,176 starts took up to 4.70 s. |
+| 200 relays, dense faults: 25 starts at one relay took up to 3.33 s, after a gateway paused. | Detection of a failure | The trace passed. Another seed had 416 starts of up to 3.10 s. |
+| **A takeover reached the older publication's origin, but not the subscriber's relay.** That relay showed the older one, and had no frame for 5.66 s. An origin serves only the publication that it shows. | None at the time | Fixed: peers name the publication. It did not recur. |
+| A drain among relays with up to 3,231 tracks paused frames for up to 0.86 s, in 1 of 4 runs. Writes probably wait behind the new subscriptions in the executor. | None at the time | The trace had no pause above 0.45 s, and another had 0.50 s. The manual now assumes the CPU time. |
+| With the build `baseline` as v1, drains paused one subscriber for 3.05 s. Not analysed. | None at the time | It recurs, with 2.91 s. It is a takeover behind that build, which is now documented. |
+| After a cut of 4 s, 49 frames of up to 4.3 s ago followed a new start. None was repeated. They began within a group, so they were probably the old subscription's backlog. | Not established | Fixed: the next start ends a teardown. It did not recur. |
+| A client failed over to a relay behind a paused peer, and got 8 frames again across a restart. | A relay that lags unawares | Unchanged, and documented |
 
 | The paused gateways | Late starts | Longest, s | Restarts while a route existed |
 | --- | --- | --- | --- |
