@@ -86,10 +86,9 @@ func (l *Link) GetStatistics() Statistics { return l.statistics }
 // CountClaims visits the whole table.
 func (l *Link) CountClaims() routing.ClaimCounts { return l.peer.CountClaims() }
 
-// Tick must be called every routing.TickInterval, with the greatest GetLastAcknowledgement of all links.
-func (l *Link) Tick(latestAcknowledgement routing.Time) {
-	l.latestAcknowledgement = latestAcknowledgement
-	l.updateLiveness()
+// Tick must be called every routing.TickInterval.
+func (l *Link) Tick() {
+	l.updateSuspension()
 	l.updateRoundTrip()
 	l.window.handleTick()
 	l.peer.SetPendingInput(l.consumedOffset < l.reportedOffset)

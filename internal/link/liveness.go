@@ -9,11 +9,6 @@ import (
 )
 
 const (
-	// unresponsiveTimeout is how far a link's last acknowledgement may precede the latest one on any link: three
-	// heartbeats, less a difference in round trips. The comparison tells a silent peer from a backlog at this relay.
-	unresponsiveTimeout = 625 * time.Millisecond
-	// latenessFactor times this relay's own lateness is added to it, since its peers probably wait as long for a CPU.
-	latenessFactor = 4
 	// acknowledgementTimeout suspends a link whose transport is silent. Both sides of a one-way cut observe it.
 	acknowledgementTimeout = 1250 * time.Millisecond
 	// streamTimeout suspends a link on which one of the two streams delivers nothing.
@@ -28,8 +23,6 @@ type liveness struct {
 	// progressAt is when the announce stream last delivered a message or had none outstanding.
 	progressAt  routing.Time
 	suspendedAt routing.Time
-	// latestAcknowledgement is that of all links at the last tick.
-	latestAcknowledgement routing.Time
 	// Only its receiver notices a stalled stream, so either side's finding suspends both.
 	isSilent, isSilentAtPeer bool
 
@@ -44,31 +37,19 @@ func newLiveness(now routing.Time) liveness {
 // IsSuspended reports whether the peer's claims are unusable because the link is silent.
 func (l *Link) IsSuspended() bool { return l.peer.IsSuspended() }
 
-// IsUnresponsive reports whether the link's acknowledgements lag behind those of the other links.
-func (l *Link) IsUnresponsive() bool { return l.peer.IsUnresponsive() }
-
 // HasTimedOut reports whether the link has been suspended for so long that it should be closed.
 func (l *Link) HasTimedOut() bool {
 	return l.IsSuspended() && l.table.GetTime()-l.suspendedAt >= closeTimeout
 }
 
-// GetLastAcknowledgement returns when the transport last had a packet acknowledged, or else when the link was created.
-func (l *Link) GetLastAcknowledgement() routing.Time {
-	return max(l.createdAt, l.config.GetLastAcknowledgement())
-}
-
-// getSilenceStart excludes the time for which this relay was not running from a silence that
-// has not been found yet. That is safe, since stale input carries no recent proof.
-func (l *Link) getSilenceStart(isFound bool) routing.Time {
-	if isFound {
-		return routing.Never
+// updateSuspension does not count the time for which this relay was not running
+// against the peer. That is safe, since stale input carries no recent proof.
+func (l *Link) updateSuspension() {
+	if l.isSilent {
+		l.isSilent = l.isSilentSince(routing.Never)
+	} else {
+		l.isSilent = l.isSilentSince(l.table.GetResumeTime())
 	}
-	return l.table.GetResumeTime()
-}
-
-func (l *Link) updateLiveness() {
-	l.peer.SetUnresponsive(l.isLagging() && !mutation.IsActive(mutation.UnresponsiveLink))
-	l.isSilent = l.isSilentSince(l.getSilenceStart(l.isSilent))
 	switch isSuspended := l.isSilent || l.isSilentAtPeer; {
 	case isSuspended == l.IsSuspended():
 	case isSuspended:
@@ -80,21 +61,13 @@ func (l *Link) updateLiveness() {
 	}
 }
 
-func (l *Link) isLagging() bool {
-	wasLagging, timeout := l.IsUnresponsive(), unresponsiveTimeout
-	if !wasLagging {
-		timeout += latenessFactor * l.table.GetPeakTickLateness()
-	}
-	return l.latestAcknowledgement-max(l.getSilenceStart(wasLagging), l.GetLastAcknowledgement()) >= timeout
-}
-
 func (l *Link) isSilentSince(start routing.Time) bool {
 	now := l.table.GetTime()
 	timeout := acknowledgementTimeout
 	if !l.isSilent && l.table.IsShortOfCPU() { // The acknowledgements may be waiting in this relay's socket.
 		timeout = streamTimeout
 	}
-	isUnacknowledged := now-max(start, l.GetLastAcknowledgement()) >= timeout
+	isUnacknowledged := now-max(start, l.createdAt, l.config.GetLastAcknowledgement()) >= timeout
 	isStalled := now-max(start, l.heartbeatAt) >= streamTimeout ||
 		l.consumedOffset < l.reportedOffset && now-max(start, l.progressAt) >= streamTimeout
 	return isUnacknowledged && !mutation.IsActive(mutation.LinkTimeout) || isStalled && !mutation.IsActive(mutation.StreamTimeout)
@@ -106,7 +79,7 @@ func (l *Link) handleHeartbeat(frame *control.Frame) {
 		l.progressAt = l.heartbeatAt
 	}
 	l.reportedOffset, l.isSilentAtPeer = frame.AnnounceOffset, frame.IsLinkSilent
-	if l.IsSuspended() || l.isSilentAtPeer || l.IsUnresponsive() {
-		l.updateLiveness()
+	if l.IsSuspended() || l.isSilentAtPeer {
+		l.updateSuspension()
 	}
 }

@@ -26,7 +26,6 @@ const (
 	TakeoverDelay    Rule = "takeover-delay"    // Standby publications settle before one is shown.
 	PublisherTimeout Rule = "publisher-timeout" // A silent publisher is a loss.
 	ProofTimeout     Rule = "proof-timeout"     // A route that delivers no proofs yields to one that does.
-	UnresponsiveLink Rule = "unresponsive-link" // News avoids a link whose acknowledgements lag behind the others'.
 	LinkTimeout      Rule = "link-timeout"      // A link without acknowledgements is suspended.
 	StreamTimeout    Rule = "stream-timeout"    // A link with a stalled stream is suspended.
 )
@@ -34,6 +33,5 @@ const (
 // Rules lists every Rule.
 var Rules = []Rule{
 	ChainTranslation, LoopCheck, HopLimit, ShortestRequest, End, UpstreamEnd, Grace, Handover, Proof, RerouteProof, StartupProof,
-	RestartProof, Lease, TwoWayLease, Barrier, TakeoverDelay, PublisherTimeout, ProofTimeout, UnresponsiveLink,
-	LinkTimeout, StreamTimeout,
+	RestartProof, Lease, TwoWayLease, Barrier, TakeoverDelay, PublisherTimeout, ProofTimeout, LinkTimeout, StreamTimeout,
 }

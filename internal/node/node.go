@@ -57,12 +57,8 @@ func (n *Node) Advance(now time.Duration) {
 		return
 	}
 	n.nextTick += (now - n.nextTick).Truncate(routing.TickInterval) + routing.TickInterval
-	latestAcknowledgement := routing.Never
 	for _, l := range n.links {
-		latestAcknowledgement = max(latestAcknowledgement, l.GetLastAcknowledgement())
-	}
-	for _, l := range n.links {
-		l.Tick(latestAcknowledgement)
+		l.Tick()
 	}
 	n.table.Tick()
 	n.display.retryHeldStarts()

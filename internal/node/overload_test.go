@@ -60,37 +60,3 @@ func TestRelayWithLateTicksForwardsOneProbeOfSeveral(t *testing.T) {
 	require.EqualValues(t, 5, countForwardedProbes(0))
 	require.EqualValues(t, 1, countForwardedProbes(50*time.Millisecond))
 }
-
-// A backlog at the relay itself delays the acknowledgements of all its links.
-func TestTreesStayWhileAllLinksAreSilent(t *testing.T) {
-	m := newMesh(t, 3)
-	m.addLink(0, 1, false)
-	m.addLink(1, 2, false)
-	m.publish(0, "x")
-	m.advanceTime(2 * time.Second)
-	m.cutAt = m.now
-	m.advanceTime(time.Second)
-	require.True(t, m.nodes[1].GetTable().Inspect([]byte("x"))[0].HasFastestPathLength)
-}
-
-func TestLateTicksPostponeAnUnresponsiveLink(t *testing.T) {
-	measureTimeout := func(lateness time.Duration) time.Duration {
-		const silenceStart = 2 * time.Second
-		m := newMesh(t, 1)
-		table := m.nodes[0].GetTable()
-		addLink := func(peerIndex int, getLastAcknowledgement func() time.Duration) *link.Link {
-			return m.nodes[0].AddLink(link.Config{
-				PeerID: getRelayID(peerIndex), Wake: func() {},
-				GetLastAcknowledgement: getLastAcknowledgement, GetMinRoundTrip: func() time.Duration { return 0 },
-			})
-		}
-		addLink(1, table.GetTime)
-		for silent := addLink(2, func() time.Duration { return min(m.now, silenceStart) }); !silent.IsUnresponsive(); {
-			advanceLate(&m.now, lateness)
-			m.nodes[0].Advance(m.now)
-		}
-		return (m.now - silenceStart).Truncate(routing.TickInterval)
-	}
-	require.Equal(t, 750*time.Millisecond, measureTimeout(0))
-	require.Equal(t, 1250*time.Millisecond, measureTimeout(120*time.Millisecond))
-}

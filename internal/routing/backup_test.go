@@ -49,3 +49,17 @@ func TestBackupRequestReleasesWithheldClaimUnlessShortOfCPU(t *testing.T) {
 		require.Equal(t, expected, other.TakeUpdate(new(Update), queueClaims), "tickDelay %v", tickDelay)
 	}
 }
+
+func TestAnswerThatDriftDatesEarlyDisplacesAStaleRoute(t *testing.T) {
+	table := newTestTable(1)
+	upstream, other := addTestPeer(table, 2), addTestPeer(table, 3)
+	stale, backup := claimWithProof(upstream, testOriginID, 2), claimWithProof(other, testOriginID, 4, 3)
+	for !stale.isStale {
+		advanceTick(table)
+	}
+	probes := other.TakeProbes(nil)
+	require.Len(t, probes, 1)
+	provenAt := stale.provenAt + proofTimeout - driftTolerance/2
+	other.HandleProof(Proof{Key: probes[0].Key, ProvenAt: provenAt, HeardAt: provenAt})
+	require.Equal(t, backup.hops, table.GetHops(table.FindName([]byte("x"))))
+}

@@ -8,24 +8,12 @@ import "time"
 const (
 	// lateTickDelay is the lateness of a tick from which the relay counts as short of CPU time.
 	lateTickDelay = TickInterval / 25
-	// maxPeakTickLateness keeps one pause from counting as overload for long.
-	maxPeakTickLateness = 2 * TickInterval
 
 	// Proofs are late if those of one selected chain in lateChainDivisor still arrive, but are
 	// older than lateProofAge plus their mean wait for the heartbeats along the chain.
 	lateProofAge     = 1250 * time.Millisecond
 	lateChainDivisor = 8
 )
-
-func (t *Table) recordTickLateness(lateness time.Duration) {
-	if lateness > lateTickDelay {
-		t.previousLateTickAt, t.lateTickAt = t.lateTickAt, t.now
-	}
-	t.peakTickLateness = max(t.peakTickLateness*15/16, min(lateness, maxPeakTickLateness))
-}
-
-// GetPeakTickLateness returns the greatest lateness of a recent tick. It halves in about 3 s.
-func (t *Table) GetPeakTickLateness() time.Duration { return t.peakTickLateness }
 
 // IsShortOfCPU reports whether a recent tick was late, and not just the first one after a pause.
 func (t *Table) IsShortOfCPU() bool {

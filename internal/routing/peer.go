@@ -27,9 +27,8 @@ type Peer struct {
 	config PeerConfig
 	column int
 
-	isSuspended    bool
-	isUnresponsive bool
-	isDraining     bool
+	isSuspended bool
+	isDraining  bool
 	// hasPendingInput is set while claims are in transit. Their proofs may have overtaken them.
 	hasPendingInput bool
 	isAwake         bool
@@ -137,18 +136,6 @@ func (p *Peer) Resume() {
 
 // IsSuspended reports whether the peer's claims are unusable.
 func (p *Peer) IsSuspended() bool { return p.isSuspended }
-
-// SetUnresponsive records whether the link is probably about to be suspended. It then leaves the trees,
-// so that news takes other links, and its routes are kept only until another claim has a later proof.
-func (p *Peer) SetUnresponsive(isUnresponsive bool) {
-	if p.isUnresponsive != isUnresponsive {
-		p.isUnresponsive = isUnresponsive
-		p.table.reviewTrees()
-	}
-}
-
-// IsUnresponsive returns the last argument of SetUnresponsive.
-func (p *Peer) IsUnresponsive() bool { return p.isUnresponsive }
 
 // SetPendingInput records whether the peer has written updates that have not been applied.
 func (p *Peer) SetPendingInput(isPending bool) { p.hasPendingInput = isPending }

@@ -270,9 +270,6 @@ func (t *Table) maintainChains() {
 // hasStoppedProving reports whether a chain's next proof is overdue. A pushed proof may wait
 // for a heartbeat at each hop, and the answer to a probe overtakes all that are waiting.
 func (t *Table) hasStoppedProving(c *chain) bool {
-	if c.peer != nil && c.peer.isUnresponsive {
-		return true
-	}
 	timeout := proofTimeout
 	if t.isLeased(c.heardAt) {
 		timeout += Time(len(c.hops)) * TickInterval

@@ -48,7 +48,6 @@ type Table struct {
 	previousTickAt     Time
 	lateTickAt         Time
 	previousLateTickAt Time
-	peakTickLateness   Time
 	areProofsLate      bool
 	stalledAt          Time // The last event before this relay's last stall.
 	resumedAt          Time // The end of this relay's last stall.
@@ -129,7 +128,9 @@ func (t *Table) SetTime(now Time) {
 // any other event if it is overdue.
 func (t *Table) Tick() {
 	t.previousTickAt, t.lastTickAt = t.lastTickAt, t.now
-	t.recordTickLateness(t.lastTickAt - t.previousTickAt - TickInterval)
+	if t.lastTickAt-t.previousTickAt > TickInterval+lateTickDelay {
+		t.previousLateTickAt, t.lateTickAt = t.lateTickAt, t.now
+	}
 	t.nextExpiryAt = t.now + leaseDuration
 	t.expirePublishers()
 	t.refreshLocalProof()

@@ -216,7 +216,7 @@ func (t *Table) selectParent(updated *tree) {
 	isReported := false
 	for column, r := range updated.reports {
 		p := t.peers[column]
-		if isReported = isReported || r.depth != 0; r.depth == 0 || r.depth >= maxTreeDepth || r.isChild || p.isSuspended || p.isUnresponsive {
+		if isReported = isReported || r.depth != 0; r.depth == 0 || r.depth >= maxTreeDepth || r.isChild || p.isSuspended {
 			continue
 		}
 		if p != updated.parent && r.cost >= updated.feasibleCost && len(t.drainingIDs) > 0 {

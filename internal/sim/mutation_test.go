@@ -4,11 +4,13 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/mutation"
+	"github.com/relaymesh/relaymesh/internal/routing"
 )
 
 const (
@@ -33,6 +35,24 @@ func countRestarts(schedule Schedule) (restartCount int) {
 	return restartCount
 }
 
+// measureTimeWithoutRoute returns the milliseconds for which relays showed a name without a route, summed over relays and seeds.
+func measureTimeWithoutRoute(schedule Schedule) int {
+	var total time.Duration
+	for schedule.Seed = range seedsPerScript {
+		lostAt := map[*routing.Table]time.Duration{}
+		Run(schedule, Options{InspectTable: func(now time.Duration, table *routing.Table) {
+			if at, isLost := lostAt[table]; isLost {
+				total += now - at
+				delete(lostAt, table)
+			}
+			if !table.IsDraining() && table.GetStatistics().GraceCount > 0 {
+				lostAt[table] = now
+			}
+		}})
+	}
+	return int(total.Milliseconds())
+}
+
 var optimizations = map[mutation.Rule]optimization{
 	mutation.End: {"mean microseconds to a clean end", func() int {
 		return int(runBatch(Generate, measuredCount, measuredCount).CleanEnds.GetMean().Microseconds())
@@ -47,14 +67,11 @@ var optimizations = map[mutation.Rule]optimization{
 	mutation.Handover: {"milliseconds without a route after a drain", func() int {
 		return measureTimeWithoutRoute(newScript(formatLine(8, 40)+"r7-r0:40", alternating).publish(0, "r0", "x").stop(12000, "r1").build(18000))
 	}, 2},
-	mutation.UnresponsiveLink: {"milliseconds without a route after a cut", func() int {
-		return measureTimeWithoutRoute(buildCutBesideSlowerPath(alternating))
-	}, 2},
-	mutation.Grace: {"restarts after a transit relay's restart", func() int {
-		return countRestarts(newScript("A-B B-D A-C:50 C-D:50", allV2).publish(0, "A", "x").kill(5000, "B").start(5100, "B").build(12000))
+	mutation.Grace: {"restarts after a cut", func() int {
+		return countRestarts(newScript("A-B B-C C-A", allV2).publish(0, "A", "x").cut(5000, "A", "B").build(12000))
 	}, 2},
 	mutation.LinkTimeout: {"restarts after a cut in a slow ring", func() int {
-		return countRestarts(newScript(formatLine(9, 100)+"r8-r0:100", allV2).publish(0, "r0", "x").cut(3000, "r0", "r1").build(12000))
+		return countRestarts(newScript(formatLine(7, 130)+"r6-r0:130", allV2).publish(0, "r0", "x").cut(3000, "r0", "r1").build(12000))
 	}, 2},
 	mutation.ProofTimeout: {"restarts behind a link with 30% loss", func() int {
 		s := newScript("A-B:170 A-C:100 C-B:100", allV2).publish(0, "A", "x")

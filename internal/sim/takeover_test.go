@@ -1,0 +1,22 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The new publication's route moves between the two paths more often than a takeover could complete on either.
+func TestReroutesDoNotPostponeATakeover(t *testing.T) {
+	for firstCutTime := 7000; firstCutTime < 9000; firstCutTime += 400 {
+		s := newScript("A-G:250 A-H:350 H-K:300 K-G:5 G-N:5 N-K:5", alternating).publish(0, "N", "x").publish(8000, "A", "x")
+		for cutTime := firstCutTime; cutTime < 22000; cutTime += 2600 {
+			s = s.cut(cutTime, "A", "G").heal(cutTime+1100, "A", "G")
+		}
+		runScript(t, s.build(30000), func(o outcome) {
+			o.requireTransitions("x", 3, 3, "N")
+			require.Less(o, o.getTransitions("N", "x")[2], 12*time.Second)
+		})
+	}
+}
