@@ -1,5 +1,7 @@
 # Silent failures on saturated hosts
 
+A rule that moved routes off a silent link before its suspension was built, measured and removed. It is in 05c7ba5.
+
 ## Problem
 
 The [third audit's](audit.md) trace in which three gateways pause 49 ms after a storm begins failed in every run, at 296 relays on 4
@@ -21,7 +23,7 @@ Late starts in each run of that trace. Variants rotated over six groups of hosts
 | The same after 500 ms | 9,490; 0; 172 | 2.2 to 3.9 |
 | The same after 1,125 ms plus 4 times the relay's peak tick lateness | 61,792; 1; 0 | 2.6 to 5.5 |
 | After 625 ms plus 10 times that | 13,600; 11,279; 1,966; 0; 0 | 2.3 to 4.1 |
-| **After 625 ms plus 4 times that** | 12,895; 0; 0; 0 | 2.5 to 3.9 |
+| After 625 ms plus 4 times that (05c7ba5) | 12,895; 0; 0; 0 | 2.5 to 3.9 |
 
 The longest start was not kept for the first runs of a variant. Leaving the trees alone does little, because a start that already has a route
 over the silent link waits for that route's proof. The silence is measured against the relay's other links, so its own backlog removes no link.
@@ -56,6 +58,21 @@ with 4 failures of the fixed timeout, which looked like a regression. A bisectio
 | The current code with any variant of the rule | 0 of 18 | 1.7 million |
 
 So a regression at this load is neither shown nor excluded.
+
+## Decision
+
+The fault scenarios then ran on 05c7ba5, and afterwards on the same hosts without the rule and on 0aa721c.
+
+| Scenario | 05c7ba5 | Without the rule | 0aa721c |
+| --- | --- | --- | --- |
+| `upgrade`, 24 hosts: restarts | 13, with 85 late starts; 1,377 | 0 | 0 |
+| `peak-region-cut`, a slower group of 12: late starts | 27,588; 14,273; 245,161; 284,927; 0 | 0; 9,521; 0 | 71; 0; 0 |
+| The same, a faster group | None in 4 runs | None in 3 | None in 3 |
+| `peak-relays-paused`, 12 hosts: runs that passed | 3 of 3 | | 1 of 3 |
+
+A rolling upgrade is the daily case, and three gateways that pause within a storm on saturated hosts are not, so the rule was removed. Presumably a relay that
+loads a table acknowledges late, and the reroute around it adds load; that was not traced. Exempting links that are new or have just resumed is the next thing to try.
+The tolerance for drift stays, as do the two changes below.
 
 ## Leases between ticks
 
