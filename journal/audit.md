@@ -25,7 +25,7 @@ no frame 0.5 s after an end, none of a live publication after the next start, no
 A first pass had 70 runs at f1045cc and 97ed796, three of them with relays of 0aa721c. `lab check` failed 6: five for late starts
 and one for a takeover in flight. It found that **repeated cuts postponed a takeover for 11.2 s** beside a working path, in 3 of
 3 runs and at 0aa721c too. No checker had noticed, since the older publication stayed shown. 869c0b8 fixed it: that trace's
-longest takeover is now 3.75 s. The pass also had frame pauses of 0.70 and 0.76 s among 3,000 tracks.
+longest takeover was 3.75 s at 05c7ba5. The pass also had frame pauses of 0.70 and 0.76 s among 3,000 tracks.
 
 ### Results
 
@@ -60,11 +60,12 @@ of which also had a reappearance of a name, and 1 for stale names.
 
 ### Misses
 
-The first two are wrong answers: no documented condition covered them. None was fixed in 05c7ba5.
+The first two are wrong answers: no documented condition covered them. None was fixed in 05c7ba5. That commit had
+[a rule for unresponsive links](unresponsive-links.md), which was then removed; [the repetition](#repeated-at-commit-22dd802) has the figures without it.
 
 | Finding | Condition |
 | --- | --- |
-| **A one-way cut of the only path, then a drain of its sender, then the heal.** The receiver ends the names more than 5 s after the cut. The sender still hears it and writes fresh proofs, which arrive at the heal, when a draining relay is no path. The publisher is live. The run that found it had 0aa721c on that link. On a line of three relays of 05c7ba5, 3 of 11 runs failed, after 5.08 to 5.19 s: cut at 4.12 s, drain at 5.12 s, heal at 5.14 s. | None at the time |
+| **A one-way cut of the only path, then a drain of its sender, then the heal.** The receiver ends the names more than 5 s after the cut. The sender still hears it and writes fresh proofs, which arrive at the heal, when a draining relay is no path. The publisher is live. The run that found it had 0aa721c on that link. On a line of three relays of 05c7ba5, 3 of 11 runs failed, after 5.08 to 5.19 s: cut at 4.12 s, drain at 5.12 s, heal at 5.14 s. | None at the time; now stated |
 | **A standby starts late during drains, in a mix with the build `baseline`:** 7 relays after 3.45 s, and 2 of 200 after 3.08 s. The first trace passed twice with 05c7ba5 alone and twice with `baseline` alone. The second audit saw 3.06 s. The cause was not traced. | None at the time |
 | **Gateways drain in a storm**, at 296 relays. With no busy process the longest start took 1.94 s, and with 8 per host 2.90 s. With 16, 7,176 starts took up to 4.70 s, 5,444 names restarted while a route existed, and frames paused for up to 1.3 s. The first pass had 8,067, 4.75 s and 7,295. | CPU time |
 | In that run one name reappeared for 0.2 s: a takeover fired 0.52 s after both publishers had left. `lab check` reports it. | Promise 1 is per publication |
@@ -97,7 +98,7 @@ Every change to an existing test or to the lab from 0aa721c to 44724d9 was read.
 
 | Change | Verdict |
 | --- | --- |
-| `sim`: other schedules measure `grace` and `link-timeout` | As strict. The old ones now have no restart with or without the rule, since routes leave an unresponsive link first. The new ones give 0 against 8, and 0 against 32, with the same factor required. |
+| `sim`: other schedules measure `grace` and `link-timeout` | As strict. At 05c7ba5 the old ones had no restart with or without the rule, since routes left an unresponsive link first. The others gave 0 against 8, and 0 against 32, with the same factor required. 22dd802 restored the old ones. |
 | `test/mesh` and `test/mutation` pass `--relay-nice 0` | The same limits, workloads and assertions, under easier conditions: the relays get more of a busy machine. No test runs them at the default of 10; one uses 1. |
 | `TestPublicationsNeverMix` has an edge relay that names no publication | As strict. Only such a relay can be served the wrong one, and new tests cover the others. |
 | `TestDisplacedTrackServesNoClientAndExpires` expects the reset at once, and idleness after 1 s | Stricter; they were 0.5 s and 15 s |
@@ -114,6 +115,66 @@ Every change to an existing test or to the lab from 0aa721c to 44724d9 was read.
 A reading of the relay's, the client's and the lab's changes from 0aa721c to 05c7ba5 found no wrong answer and no leak. The
 changes to `bench/` and the split of the congestion controller's file were not read. Since 3de4eab the real router returns no hidden route that is in its grace period or beyond its
 lease, but the forwarder's tests still script both.
+
+### Repeated at commit 22dd802
+
+This commit removes the rule for unresponsive links. 82 runs, 18 of them on four hosts, used the same tools and hosts: 69 of the
+traces above and 13 new seeds, each once. They had 128 kills, 506 drains, 281 pauses and 1,434 cuts. In 7 runs the v1 relays were
+the build `baseline`, and in none 0aa721c. `lab check` failed 9: 7 for late starts, 1 for a stale name, and 1 for both.
+
+| Promise or measure, of 131 million starts and 54 million ends | Result |
+| --- | --- |
+| 1: stale after a departure | **2 in 1 run, after 5.03 and 5.30 s.** In the other runs the longest end at a relay that was not paused took 4.88 s. |
+| 1: stale while unreachable | 1, at a relay that resumed beside a path that had returned after a silent leave. It ended 4.2 s after the departure. |
+| 1: reappearance of a publication | 0 |
+| 1, under conditions: reappearance of a name | 298, up to 1.9 s after the departure. The 2 that no rule classified were read: a restarted relay showed the name's other publication. |
+| 1, under conditions: overdue ends after a pause | 90,692, up to 0.73 s; in 5 runs the checker reported a start before them |
+| 1, under conditions: one-way cut; silent leave; `Watch` while its own relay failed | 8,276; 6,543; 1 |
+| 1: shown by a relay that rejoined a side that lost the publisher less than 5 s ago | 30,724 |
+| 2: late, with no silent failure and no CPU load | **11 in 2 runs with the build `baseline`, up to 3.58 s**; 2,101 in 1 run without it, up to 3.36 s |
+| 2: late, with no silent failure, under CPU load | 19,615 in 3 runs, up to 7.86 s |
+| 2: late, near a silent failure; with no single path for 3 s | 16,875 in 6 runs, up to 4.87 s; 2 |
+| 2, under conditions: takeovers later than 3 s | 913 in 14 runs, up to 5.69 s |
+| 3: more restarts than changes | 2 of 10.1 million, under CPU load |
+| Goal: restarts while a route existed | 99,736 in 8 runs: 87,053 under CPU load, 10,386 with the build `baseline`, and 2,297 others |
+| 4: bad chains; v2 links at v1 relays, polled | 0 of 4.1 million; 0 of 41,126 |
+| Starts and ends that do not alternate | 0 |
+| Frames corrupt, mixed, out of order, or repeated without a restart | 0 of 3.9 million |
+| Frames 0.5 s after an end, or of a live publication after the next start | 0, of 17,281 that followed an end |
+| Gaps in frames with no end within 3 s; frames from before the newest group | 30; 215, up to 14 s old. All were in runs with the build `baseline`, except one gap whose broadcast ended 3.04 s later. |
+
+The 16 small traces had no restart and no lost or repeated frame.
+
+**One wrong answer remains: a standby starts late during drains, in a mix with the build `baseline`.** No documented condition
+covered it at this commit. Both traces failed again: 7 relays after 3.58 s, and 4 starts at 200 relays after 3.08 s. In the first,
+no relay of that build drained. The three that did were the current build, and one of them was on the fastest path to the seven,
+five of which were `baseline`. They started the standby 2.6 s after that drain began, and 1.9 s after a neighbour on another path.
+The routes are inferred from the links' delays, and the cause was not traced. A new trace had a like start after 4.23 s, near a silent cut.
+
+The other misses follow, with the same trace's single run at 05c7ba5. CPU time was not measured: where no busy process ran, that
+condition is inferred from the 9 relays per core.
+
+| Trace | 22dd802 | 05c7ba5 | Condition |
+| --- | --- | --- | --- |
+| 296 relays, kills and then a storm | One gateway delivered nothing for 1.1 s, and its host's other relays for at most 0.4 s. 2 names ended late, and 89 started after up to 3.76 s. | Passed | Probably CPU time, for the delivery of an end by lease; not traced |
+| 296 relays, three gateways pause 49 ms after a storm begins | 16,616 late starts, up to 4.87 s; 1,327 restarts | 36, up to 3.08 s | Detection of a failure |
+| 296 relays, a gateway resumes after a storm | 2,101 late starts at that gateway, up to 3.36 s | A new seed | Probably CPU time |
+| 296 relays, gateways drain in a storm, 16 busy processes per host | 19,602 late starts, up to 7.86 s; 79,663 restarts | 7,176, up to 4.70 s; 5,444 | CPU time |
+| The same with 8; with none | 1 late start, after 3.37 s; none | None; none | CPU time |
+| 200 relays, origins fail with their neighbours, 16 busy processes | 24 late starts, up to 4.74 s; 2,488 restarts. At one relay, 2 names restarted twice for one cut of a region; `lab check` accepts that. | 8,087, up to 4.27 s; 11,699 | CPU time; detection of a failure |
+| The same with 8 | 142 late starts, up to 3.20 s; 4,902 restarts | 5, up to 3.31 s | The same |
+| 200 relays, a gateway pauses for 6.5 s, 50 ms after a publication began | Its start arrived at the resume, 5.6 s after the departure, and its end 77 ms later. `lab check` reports it. | Passed | A start that was due earlier can precede the overdue ends |
+| 40 relays, slow links and repeated cuts | 9 late starts, up to 3.91 s; 941 restarts | None; none | Detection of a failure |
+| The trace whose takeover once took 11.2 s | 3.93 s | 3.75 s | The 3 s hold for the name |
+
+The new condition on a one-way cut that heals after a later fault is right in its bound. In 16 further runs on a line of three
+relays, the later fault was a drain, a kill of the origin or a cut of its link. The end came up to 5.17 s after the one-way cut,
+and at most 4.17 s after the later fault. `lab check` does not know the condition, and failed 2 of the 8 with a drain. At this commit
+the condition says "such a cut", which reads as one that begins during the 5 s; in the finding the cut is the first fault.
+
+The changes from 05c7ba5 were read, and have no mistake and no weakened test. `internal/link` and the mutation test's schedules are
+those of 0aa721c again. Three tests went with the rule, and a new one covers the tolerance for drift, which stays.
+`TestReroutesDoNotPostponeATakeover` moved unchanged; whether it still fails without its fix was not checked.
 
 ## Third audit: commit 0aa721c
 
