@@ -105,8 +105,21 @@ in the 6 s before. The figures are means over the 3,142 directed links. An end c
 | 337259f | 0% | 33,377 | 42,521 | 1.8; the median link 0.9 |
 | 0fadb8e | 0% | 32,634 | 40,392 | 1.6 |
 | 0aa721c | 0% | 31,748 | 40,226 | 1.7 |
+| 22dd802 | 0% | 33,156 | 38,883 | 1.1 |
 
 The target of 2 bytes is met per directed link. Per end that crosses a link it is about twice that, and missed.
 At 337259f the median v2 link carried the storm in 23 messages, but a tenth of the links took 673 to 7,025, and they decide the mean. The cause was not analysed.
 On 96 relays, on a machine with other load, the most was 77 messages and the mean 0.6 bytes. The idle traffic is proofs and
 heartbeats: 5.4 kB/s per link at 600 relays and 0.85 at 96.
+
+## One machine at different times
+
+`production` on 32 virtual cores, p99 of 5,000 ends in ms. Within a row the builds alternated. The machine's speed changes more than the builds differ.
+
+| Machine | Build | 50% v1 | All v2 |
+| --- | --- | --- | --- |
+| First, earlier | 0aa721c; `baseline` | 556, 512, 512; median 618 | 536, 449, 514; median 627 |
+| First, three hours later | 05c7ba5; `baseline`, which failed 5 of these 6 runs with restarts | 616, 1,246, 1,048; 983, 1,053, 904 | 613, 945, 767; 1,116, 844, 1,051 |
+| Second | 0aa721c; 05c7ba5 | 794, 881, 708; 778, 786, 703 | 839, 628, 637; 656, 618, 572 |
+
+In that slow period one `bench restart` of 05c7ba5 failed its check, with 6,848 restarts in the preload.

@@ -129,6 +129,8 @@ With `--cpu-load 50`, not 16, three runs of three had no restart but 9,030 to 25
 | Shortly before 31fd905 | 24 | Passed |
 | 31fd905 | 24 | One had 159 restarts and 3 late starts. One had 2 late starts. |
 | 31fd905 | 48 | Passed. The longest start took 1.0 s. |
+| f1045cc before its last changes; 05c7ba5, both with `--v1-binary` from `baseline` | 24 | 115,204; 783,835 restarts |
+| 0aa721c, 05c7ba5 and 22dd802 | 24 | [Marginal with each](unresponsive-links.md#decision). The late starts that were read followed the batch at 45 s. |
 
 ### 2 million subscriptions
 

@@ -95,6 +95,14 @@ Frames were not smooth: 79,127 of the 713,925 subscribe events stalled, and the 
 That run used up to 115 relay cores and 71 of the lab, besides the tunnels, which 24 hosts with 192 cores cannot supply. The estimate for
 them had been 150, from the models, which have shorter paths and no tunnels.
 
+At 0aa721c, on 48 hosts with `GOMAXPROCS=4`, one run each; p99 in ms. The runs with a fault had ten storms of 1,000 ends from 8 s to 12.5 s in place of the first storm. All passed.
+
+| Fault | Ends | Starts | Restarts | Lost frames | Stalled subscribe events, of 713,925 |
+| --- | --- | --- | --- | --- | --- |
+| None | 368 | 661 | 0 | 0 of 79 million | 2,449; no frame gap in a storm |
+| One host's network cut from 6.7 s to 12.8 s, added to the trace as `cut` and `heal` for the check | 415 | 689 | 538,203 | 180,181 | 11,542 |
+| One host's processes killed at 8.1 s, without closing connections | 378 | 601 | 0 | 0 | 38 |
+
 ## Not solved
 
 - The stalls on 48 hosts were not traced. The busiest gateway used 0.80 of its one processor on average, twice as much as in Hub, so it probably

@@ -65,12 +65,13 @@ The fault scenarios then ran on 05c7ba5, and afterwards on the same hosts withou
 
 | Scenario | 05c7ba5 | Without the rule | 0aa721c |
 | --- | --- | --- | --- |
-| `upgrade`, 24 hosts: restarts | 13, with 85 late starts; 1,377 | 0 | 0 |
+| `upgrade`, 24 hosts: restarts | 13; 1,377 | 0; afterwards 69 and 1,736 | 0; afterwards 0 and 27,013 |
 | `peak-region-cut`, a slower group of 12: late starts | 27,588; 14,273; 245,161; 284,927; 0 | 0; 9,521; 0 | 71; 0; 0 |
 | The same, a faster group | None in 4 runs | None in 3 | None in 3 |
-| `peak-relays-paused`, 12 hosts: runs that passed | 3 of 3 | | 1 of 3 |
+| `peak-relays-paused`, 12 hosts: runs that passed | 3 of 3 | Afterwards 2 of 3 | 1 of 3 |
 
-A rolling upgrade is the daily case, and three gateways that pause within a storm on saturated hosts are not, so the rule was removed. Presumably a relay that
+The rule was removed because of the first two rows, before the runs marked "afterwards". Those show that `upgrade` is marginal with every build, so only the region's
+heal speaks against it. The audit's paused gateways fail again without it. Presumably a relay that
 loads a table acknowledges late, and the reroute around it adds load; that was not traced. Exempting links that are new or have just resumed is the next thing to try.
 The tolerance for drift stays, as do the two changes below.
 
