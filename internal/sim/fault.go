@@ -41,14 +41,10 @@ func parseFault(schedule *trace.Trace, event *trace.Event) (fault, bool) {
 	if len(fields) != 3 {
 		return fault{}, false
 	}
-	parsed := fault{faultType(fields[0]), findRelay(schedule, fields[1]), findRelay(schedule, fields[2]), 0}
+	parsed := fault{faultType(fields[0]), schedule.FindRelay(fields[1]), schedule.FindRelay(fields[2]), 0}
 	parsed.link = slices.IndexFunc(schedule.Links, func(link trace.Link) bool {
 		return link.A == parsed.from && link.B == parsed.to || link.A == parsed.to && link.B == parsed.from
 	})
 	faultTypes := []faultType{stallAnnounce, stallControl, blockAnnounce, unstall, resetSession}
 	return parsed, parsed.link >= 0 && slices.Contains(faultTypes, parsed.faultType)
-}
-
-func findRelay(schedule *trace.Trace, name string) int {
-	return slices.IndexFunc(schedule.Relays, func(relay trace.Relay) bool { return relay.Name == name })
 }

@@ -29,10 +29,10 @@ type script struct{ *trace.Trace }
 func newScript(links string, mix versionMix) script {
 	s := script{&trace.Trace{}}
 	addRelay := func(name string) int {
-		if findRelay(s.Trace, name) < 0 {
+		if s.FindRelay(name) < 0 {
 			s.Relays = append(s.Relays, trace.Relay{Name: name, Version: mix(len(s.Relays))})
 		}
-		return findRelay(s.Trace, name)
+		return s.FindRelay(name)
 	}
 	for link := range strings.FieldsSeq(links) {
 		ends, delayText, _ := strings.Cut(link, ":")
@@ -64,15 +64,15 @@ func (s script) addEvent(at int, event trace.Event) script {
 }
 
 func (s script) addRelayEvent(at int, eventType trace.EventType, relay, name string) script {
-	return s.addEvent(at, trace.Event{Type: eventType, Relay: findRelay(s.Trace, relay), Name: name})
+	return s.addEvent(at, trace.Event{Type: eventType, Relay: s.FindRelay(relay), Name: name})
 }
 
 func (s script) addLinkEvent(at int, eventType trace.EventType, a, b string, isOneWay bool) script {
-	return s.addEvent(at, trace.Event{Type: eventType, A: findRelay(s.Trace, a), B: findRelay(s.Trace, b), OneWay: isOneWay})
+	return s.addEvent(at, trace.Event{Type: eventType, A: s.FindRelay(a), B: s.FindRelay(b), OneWay: isOneWay})
 }
 
 func (s script) addFault(at int, faultType faultType, from, to string) script {
-	return s.addEvent(at, newFaultEvent(s.Trace, 0, faultType, findRelay(s.Trace, from), findRelay(s.Trace, to)))
+	return s.addEvent(at, newFaultEvent(s.Trace, 0, faultType, s.FindRelay(from), s.FindRelay(to)))
 }
 
 func (s script) publish(at int, relay, name string) script {
@@ -144,7 +144,7 @@ func runInEachMix(t *testing.T, buildSchedule func(mix versionMix) Schedule, che
 // getTransitions returns the times at which an observer saw name start and end, before the epilogue.
 func (o outcome) getTransitions(relay, name string) (times []time.Duration) {
 	broadcast := int32(slices.Index(o.schedule.Trace.Names, name))
-	for _, observation := range o.History.Observations[findRelay(o.schedule.Trace, relay)] {
+	for _, observation := range o.History.Observations[o.schedule.Trace.FindRelay(relay)] {
 		isTransition := observation.Type == history.Active || observation.Type == history.Ended
 		if isTransition && observation.Broadcasts[0] == broadcast && observation.Time < o.schedule.Trace.GetDuration() {
 			times = append(times, observation.Time)

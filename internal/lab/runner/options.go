@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/netip"
 	"os/exec"
-	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
@@ -57,7 +56,7 @@ func (o *Options) getHostCount() int { return max(len(o.Hosts), 1) }
 
 func (o *Options) validateOptions(workload *trace.Trace) error {
 	for _, name := range o.ProfiledRelays {
-		if findRelay(workload, name) < 0 {
+		if workload.FindRelay(name) < 0 {
 			return fmt.Errorf("--profile %q names no relay of the trace", name)
 		}
 	}
@@ -80,8 +79,4 @@ func (o *Options) validateOptions(workload *trace.Trace) error {
 		return errors.New("--hosts needs --ca-directory with the same CA on every host; create it with `relaymesh cert ca`")
 	}
 	return nil
-}
-
-func findRelay(workload *trace.Trace, name string) int {
-	return slices.IndexFunc(workload.Relays, func(relay trace.Relay) bool { return relay.Name == name })
 }

@@ -150,7 +150,7 @@ func (r *run) executeTrace() error {
 	}
 	var profiles sync.WaitGroup
 	for _, name := range r.options.ProfiledRelays {
-		if profiled := r.relays[findRelay(r.plan.Trace, name)]; profiled != nil {
+		if profiled := r.relays[r.plan.FindRelay(name)]; profiled != nil {
 			profiles.Go(func() { r.saveProfiles(profiled) })
 		}
 	}

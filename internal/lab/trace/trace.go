@@ -3,6 +3,7 @@
 package trace
 
 import (
+	"slices"
 	"sort"
 	"time"
 )
@@ -142,6 +143,11 @@ type Expectations struct {
 
 // GetDuration returns the time of the End event.
 func (t *Trace) GetDuration() time.Duration { return t.Events[len(t.Events)-1].Time }
+
+// FindRelay returns the index of the relay called name, or -1.
+func (t *Trace) FindRelay(name string) int {
+	return slices.IndexFunc(t.Relays, func(relay Relay) bool { return relay.Name == name })
+}
 
 // FindEvent returns the index in Events of the event on line number line.
 func (t *Trace) FindEvent(line int) (index int, exists bool) {
