@@ -32,6 +32,39 @@ func TestWatchShowsALostPublicationAgainButNotAnEndedOne(t *testing.T) {
 	})
 }
 
+func TestWatchHoldsALostPublicationUntilNoRelayCanBeStale(t *testing.T) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		events := relay.startWatch("")
+		relay.send(relay.acceptAnnounceStream(""),
+			encodeActive("left", firstID), encodeEnded("left"), encodeActive("live", firstID), encodeEnded("live"),
+			encodeActive("returned", firstID), encodeEnded("returned"), encodeActive("returned", firstID))
+		require.Len(t, events.takeItems(), 7)
+		endTime := time.Now()
+
+		relay.restartAfter(0)
+		stream := relay.acceptAnnounceStream("")
+		relay.send(stream, encodeActive("left", firstID), encodeActive("live", firstID), encodeActive("returned", firstID))
+		advanceTime(time.Until(endTime.Add(staleLimit - 200*time.Millisecond)))
+		relay.send(stream, encodeEnded("left"))
+		assert.Empty(t, events.takeItems())
+		advanceTime(time.Until(endTime.Add(staleLimit)))
+		assert.Equal(t, []Event{{"live", true, firstID}}, events.takeItems())
+	})
+}
+
+func TestWatchDiscardsTheHeldStartsOfAFailedRelay(t *testing.T) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		events := relay.startWatch("")
+		relay.send(relay.acceptAnnounceStream(""), encodeActive("left", firstID), encodeEnded("left"))
+		require.Len(t, events.takeItems(), 2)
+		relay.restartAfter(0)
+		relay.send(relay.acceptAnnounceStream(""), encodeActive("left", firstID))
+		relay.restartAfter(0)
+		advanceTime(time.Minute)
+		assert.Empty(t, events.takeItems())
+	})
+}
+
 func TestWatchHidesAReconnection(t *testing.T) {
 	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
 		events := relay.startWatch("")

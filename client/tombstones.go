@@ -1,31 +1,56 @@
 package client
 
-import "time"
+import (
+	"time"
 
-// tombstoneLifetime is far above the 5 s for which any relay can show a publication that has ended.
-const tombstoneLifetime = time.Minute
+	"github.com/relaymesh/relaymesh/internal/moqclient"
+)
+
+const (
+	// staleLimit is how long any relay can show a publication after its publisher has left.
+	staleLimit = 5 * time.Second
+	// tombstoneLifetime is far above staleLimit.
+	tombstoneLifetime = time.Minute
+)
 
 type publicationKey struct {
 	name string
 	id   uint64
 }
 
-// tombstoneSet holds the publications whose publisher has left, each for at
-// least tombstoneLifetime. It discards a whole generation at a time and needs no timer.
-type tombstoneSet struct {
-	newer, older map[publicationKey]struct{}
+// lostEnd is an end that a relay reported without a departure. The publisher may have left silently.
+type lostEnd struct {
+	session *moqclient.Session
+	endTime time.Time
+}
+
+// tombstoneMap holds publications that have ended, each for at least
+// tombstoneLifetime. It discards a whole generation at a time and needs no timer.
+type tombstoneMap[Value any] struct {
+	newer, older map[publicationKey]Value
 	rotationTime time.Time
 }
 
-func (s *tombstoneSet) addKey(key publicationKey, now time.Time) {
-	if now.Sub(s.rotationTime) > tombstoneLifetime {
-		s.newer, s.older, s.rotationTime = map[publicationKey]struct{}{}, s.newer, now
+func (m *tombstoneMap[Value]) setValue(key publicationKey, value Value, now time.Time) {
+	if now.Sub(m.rotationTime) > tombstoneLifetime {
+		m.newer, m.older, m.rotationTime = map[publicationKey]Value{}, m.newer, now
 	}
-	s.newer[key] = struct{}{}
+	m.newer[key] = value
 }
 
+func (m *tombstoneMap[Value]) getValue(key publicationKey) (value Value, isPresent bool) {
+	if value, isPresent = m.newer[key]; !isPresent {
+		value, isPresent = m.older[key]
+	}
+	return value, isPresent
+}
+
+// tombstoneSet holds the publications whose publisher has left.
+type tombstoneSet struct{ tombstoneMap[struct{}] }
+
+func (s *tombstoneSet) addKey(key publicationKey, now time.Time) { s.setValue(key, struct{}{}, now) }
+
 func (s *tombstoneSet) hasKey(key publicationKey) bool {
-	_, isNewer := s.newer[key]
-	_, isOlder := s.older[key]
-	return isNewer || isOlder
+	_, isPresent := s.getValue(key)
+	return isPresent
 }

@@ -23,10 +23,11 @@ type Event struct {
 // and "" matches every name. The calls are sequential, the slice is valid during
 // the call only, and the result is never nil.
 //
-// A publication whose publisher has left never starts again. One that became
-// unreachable does when it is reachable again. A reconnection within 2 s causes
-// no event for a publication that is still there. Any other ends within 5 s
-// of the failed relay's last packet.
+// A publication that a relay has ended never starts again after its publisher has
+// left. One that became unreachable does when it is reachable again, but after a
+// reconnection no earlier than 5 s after that end. A reconnection within 2 s causes
+// no event for a publication that is still there. Any other ends within 5 s of the
+// failed relay's last packet, and starts again if the next relay shows it.
 func (c *Client) Watch(ctx context.Context, prefix string, handleEvents func(events []Event)) error {
 	prefix = v1.NormalizePath(prefix)
 	if err := v1.CheckPath(prefix); err != nil {
@@ -54,6 +55,7 @@ type view struct {
 	cancel context.CancelCauseFunc
 
 	entries        map[string]entry
+	lostEnds       tombstoneMap[lostEnd]
 	referenceCount int
 
 	// deliveryMutex orders the batches of events. It is taken before Client.mutex.
@@ -64,7 +66,8 @@ type view struct {
 
 // announceStream identifies one announce stream of a view.
 type announceStream struct {
-	session *moqclient.Session
+	session    *moqclient.Session
+	heldStarts map[string]*time.Timer // By name. Guarded by Client.mutex.
 }
 
 // entry is a live broadcast.
@@ -99,8 +102,9 @@ func (v *view) removeHandler() {
 func (v *view) followAnnouncements() {
 	for v.ctx.Err() == nil {
 		session, sessionChange := v.client.getSession()
-		source := &announceStream{session: session}
+		source := &announceStream{session: session, heldStarts: map[string]*time.Timer{}}
 		err := session.Watch(v.ctx, v.prefix, func(batch []v1.Announce) { v.applyBatch(source, batch) })
+		v.changeEntries(func() { clear(source.heldStarts) })
 		reset, hasCode := errors.AsType[*transport.Error](err)
 		if hasCode && !reset.IsSession && (reset.Code == transport.CodeUnauthorized || reset.Code == transport.CodeLimitExceeded) {
 			v.cancel(translateError(err))
@@ -137,16 +141,47 @@ func (v *view) applyBatch(source *announceStream, batch []v1.Announce) {
 			if len(message.Hops) > 0 {
 				key.id = message.Hops[0]
 			}
-			if !message.Active && key.id != 0 { // The publisher has left. An empty list is a lost route.
-				v.client.tombstones.addKey(key, now)
+			delete(source.heldStarts, key.name)
+			if !message.Active {
+				v.recordEndLocked(source, key, now)
 			}
-			if message.Active && !v.client.tombstones.hasKey(key) {
+			if message.Active && !v.client.tombstones.hasKey(key) && !v.holdStartLocked(source, key, now) {
 				v.showEntryLocked(key.name, entry{publicationID: key.id, source: source})
 			} else {
 				v.removeEntryLocked(key.name)
 			}
 		}
 	})
+}
+
+// recordEndLocked takes an ID in key for a departure. An end without one is a lost route or a takeover.
+func (v *view) recordEndLocked(source *announceStream, key publicationKey, now time.Time) {
+	if key.id != 0 {
+		v.client.tombstones.addKey(key, now)
+	} else if current, isShown := v.entries[key.name]; isShown {
+		v.lostEnds.setValue(publicationKey{key.name, current.publicationID}, lostEnd{source.session, now}, now)
+	}
+}
+
+// holdStartLocked reports whether a start must wait, and then schedules it. A relay
+// proves a publisher after its own ends only, and may still show one that another has ended.
+func (v *view) holdStartLocked(source *announceStream, key publicationKey, now time.Time) bool {
+	lost, wasLost := v.lostEnds.getValue(key)
+	delay := lost.endTime.Add(staleLimit).Sub(now)
+	if current, isShown := v.entries[key.name]; !wasLost || delay <= 0 || lost.session == source.session || isShown && current.publicationID == key.id {
+		return false
+	}
+	var timer *time.Timer
+	timer = time.AfterFunc(delay, func() {
+		v.changeEntries(func() {
+			if source.heldStarts[key.name] == timer {
+				delete(source.heldStarts, key.name)
+				v.showEntryLocked(key.name, entry{publicationID: key.id, source: source})
+			}
+		})
+	})
+	source.heldStarts[key.name] = timer
+	return true
 }
 
 func (v *view) expireEntries(source *announceStream) {
