@@ -21,6 +21,7 @@ type controlState struct {
 	barrierOffset   uint64
 	confirmedOffset uint64 // The consumedOffset of the last frame sent.
 	heldProofs      []heldProof
+	hasDetails      bool // The peer has sent an item of distance details, so it knows the drain flag.
 }
 
 type heldProof struct {
@@ -82,6 +83,10 @@ func (l *Link) handleControlFrame(frame *control.Frame) {
 	for _, subscription := range frame.Subscriptions {
 		l.peer.HandleSubscription(subscription)
 	}
+	if len(frame.Distances) > 0 {
+		l.hasDetails = l.hasDetails || !frame.LacksDetails
+		l.peer.SetIgnoresDrains(!l.hasDetails)
+	}
 	for _, distance := range frame.Distances {
 		if distance.NeedsShortest { // The frame may have waited in a stalled stream.
 			distance.RequestAge += max(0, l.table.GetTime()+l.clock.getOffset(l.table.GetTime())-frame.SentAt)
@@ -114,16 +119,7 @@ func (l *Link) appendControlFrames(output []byte) []byte {
 	if due.Proofs = due.Proofs[:0]; l.clock.isKnown {
 		due.Proofs = l.peer.TakeProofs(due.Proofs)
 	}
-	offset := l.clock.getOffset(l.table.GetTime())
-	for i := range due.Proofs {
-		proof := &due.Proofs[i]
-		proof.ProvenAt += offset
-		proof.HeardAt += offset
-		if !mutation.IsActive(mutation.TwoWayLease) {
-			// A subscription travels the other way, so one direction alone renews no lease.
-			proof.ProvenAt, proof.HeardAt = min(proof.ProvenAt, l.clock.lastSentAt), min(proof.HeardAt, l.clock.lastSentAt)
-		}
-	}
+	l.dateProofs(due.Proofs)
 	due.Probes = l.peer.TakeProbes(due.Probes[:0])
 	due.Distances = l.peer.TakeDistances(due.Distances[:0], l.isHeartbeatDue)
 	proofs, probes, subscriptions, distances := due.Proofs, due.Probes, l.peer.TakeSubscriptions(), due.Distances
@@ -142,6 +138,25 @@ func (l *Link) appendControlFrames(output []byte) []byte {
 		output = v1.AppendFrame(output, buffers.payload)
 	}
 	return output
+}
+
+// dateProofs converts proofs to the peer's clock, and limits them to when both directions of the link last worked.
+func (l *Link) dateProofs(proofs []routing.Proof) {
+	if len(proofs) == 0 {
+		return
+	}
+	offset := l.clock.getOffset(l.table.GetTime())
+	// What is written during a cut arrives when it heals, and must not renew a lease then. Each heartbeat elicits an acknowledgement.
+	maxHeardAt := min(l.clock.lastSentAt, l.config.GetLastAcknowledgement()+routing.TickInterval+offset)
+	for i := range proofs {
+		proof := &proofs[i]
+		proof.ProvenAt += offset
+		proof.HeardAt += offset
+		if !mutation.IsActive(mutation.TwoWayLease) {
+			// A subscription travels the other way, so one direction alone renews no lease.
+			proof.ProvenAt, proof.HeardAt = min(proof.ProvenAt, l.clock.lastSentAt), min(proof.HeardAt, maxHeardAt)
+		}
+	}
 }
 
 // takeEntries removes and returns as many leading entries as fit into one frame.

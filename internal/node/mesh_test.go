@@ -34,6 +34,7 @@ type direction struct {
 	sender, receiver *link.Link
 	announceBytes    int
 	controlBytes     int
+	lacksDetails     bool
 }
 
 func getRelayID(index int) uint64 { return 1<<40 + uint64(index) }
@@ -73,6 +74,9 @@ func (m *mesh) deliverOutput() {
 		for d := m.awake[0]; ; {
 			if m.control, m.announce = d.sender.AppendOutput(m.control[:0], m.announce[:0], 64<<10); len(m.control)+len(m.announce) == 0 {
 				break
+			}
+			if d.lacksDetails {
+				m.control = removeDetails(m.tb, m.control)
 			}
 			d.controlBytes, d.announceBytes = d.controlBytes+len(m.control), d.announceBytes+len(m.announce)
 			controlCount, controlErr := d.receiver.HandleControlBytes(m.control)

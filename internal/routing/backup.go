@@ -35,7 +35,7 @@ func (t *Table) isProbeOverdue(c *chain) bool {
 	return t.now-max(c.probingSince, answeredUntil, t.lateTickAt) >= timeout
 }
 
-// requestBackups runs at each tick at which a probe of one of the origin's routes is overdue. It accepts nil.
+// requestBackups runs at each tick at which a probe of one of the origin's routes is overdue, or a start waits on one that drains. It accepts nil.
 func (t *Table) requestBackups(originTree *tree) {
 	if originTree == nil {
 		return

@@ -1,6 +1,13 @@
 package routing
 
-import "github.com/relaymesh/relaymesh/internal/mutation"
+import (
+	"math"
+
+	"github.com/relaymesh/relaymesh/internal/mutation"
+)
+
+// gateUnit is the resolution of record.gateExcess, whose range must exceed the lease.
+const gateUnit = TickInterval / 10
 
 // IsShown reports whether subscribers see the record as started.
 func (t *Table) IsShown(index Index) bool { return t.getRecord(index).flags&flagShown != 0 }
@@ -14,20 +21,32 @@ func (t *Table) GetHops(index Index) []uint64 {
 	return nil
 }
 
-// getGate returns the time from which the publisher of a hidden record must have been
-// heard. A subscriber may have seen an end when this relay's previous process exited.
-func (t *Table) getGate(r *record) Time {
-	if mutation.IsActive(mutation.RestartProof) {
-		return Never
+// raiseGate makes a hidden record wait for a later proof, although the record itself has not ended again.
+func (r *record) raiseGate(gate Time) {
+	if gate > r.mark {
+		r.gateExcess = uint8(min(Time(r.gateExcess)+(gate-r.mark)/gateUnit, math.MaxUint8))
+		r.mark = gate
 	}
-	gate := r.mark
+}
+
+// hasPassedGate reports whether the publisher of a hidden, routed record was heard at gate or
+// later. A subscriber may also have seen an end when this relay's previous process exited.
+func (t *Table) hasPassedGate(r *record, gate Time) bool {
+	if mutation.IsActive(mutation.RestartProof) {
+		return true
+	}
 	if r.flags&flagWasShown != 0 && gate > t.stalledAt-TickInterval {
 		gate = max(gate, t.resumedAt) // An end from just before a stall reaches subscribers after it.
 	}
-	if mutation.IsActive(mutation.StartupProof) {
-		return gate
+	if !mutation.IsActive(mutation.StartupProof) {
+		gate = max(gate, t.startedAt-publisherTimeout)
 	}
-	return max(gate, t.startedAt-publisherTimeout)
+	return t.chains[r.chain].heardAt >= gate
+}
+
+// isOnlyLate reports whether a record would still be shown had it never been hidden, and cannot be a reappearance of itself.
+func (t *Table) isOnlyLate(r *record) bool {
+	return r.chain != 0 && t.isLeased(t.chains[r.chain].heardAt) && t.hasPassedGate(r, r.mark-Time(r.gateExcess)*gateUnit)
 }
 
 // updateDisplay decides which publication of a name subscribers see: the newest
@@ -42,10 +61,15 @@ func (t *Table) updateDisplay(index Index) {
 	switch {
 	case proven == 0:
 		return
-	case proven != newest && t.now-t.getRecord(newest).mark < standbyTimeout && !mutation.IsActive(mutation.TakeoverDelay):
+	case proven == newest || mutation.IsActive(mutation.TakeoverDelay):
+	case t.now-t.getRecord(newest).mark < standbyTimeout, shown != 0 && t.isOnlyLate(t.getRecord(newest)):
 		t.reviewAtNextTick(proven)
 		return
-	case shown != 0:
+	case t.isOnlyLate(t.getRecord(newest)):
+		// The older one has proven that the name has a publisher. Showing it instead would cost a second restart.
+		proven = newest
+	}
+	if shown != 0 {
 		if !t.canTakeOver(proven) {
 			t.reviewAtNextTick(proven)
 			return
@@ -96,11 +120,11 @@ func (t *Table) findCandidates(first, shown Index) (newest, proven Index) {
 		if shown != 0 && r.flags&flagTakingOver == 0 && !mutation.IsActive(mutation.TakeoverDelay) {
 			// The claim of a publisher that has already left may still be in flight.
 			r.flags |= flagTakingOver
-			r.mark = t.now
+			r.raiseGate(t.now)
 		}
 		c := t.chains[r.chain]
 		switch {
-		case t.isFresh(c.heardAt) && c.heardAt >= t.getGate(r):
+		case t.isFresh(c.heardAt) && t.hasPassedGate(r, r.mark):
 			if t.isNewer(r, proven) {
 				proven = index
 			}
@@ -109,6 +133,9 @@ func (t *Table) findCandidates(first, shown Index) (newest, proven Index) {
 		default:
 			c.addWaiter(index, c.peer.getCell(index))
 			t.requestProof(c, max(r.mark, t.lastTickAt))
+			if c.isDraining && c.heardAt < r.mark && !t.IsShortOfCPU() {
+				t.requestBackups(t.getTree(c))
+			}
 		}
 	}
 	return newest, proven
@@ -162,6 +189,7 @@ func (t *Table) showRecord(index Index) {
 	r := t.getRecord(index)
 	r.flags = r.flags&^flagTakingOver | flagShown | flagWasShown
 	r.mark = t.chains[r.chain].heardAt
+	t.watchLease(r.mark)
 	t.statistics.ShownCount++
 	t.statistics.StartCount++
 	t.config.Listener.HandleStart(index)
@@ -173,9 +201,10 @@ func (t *Table) showRecord(index Index) {
 func (t *Table) hideRecord(hidden Index) {
 	hiddenRecord := t.getRecord(hidden)
 	hiddenRecord.flags &^= flagShown
+	hiddenRecord.mark, hiddenRecord.gateExcess = t.now, 0
 	for _, r := range t.iterateSiblings(hidden) {
 		if r.publication <= hiddenRecord.publication || !t.isJustStarted(r) {
-			r.mark = t.now
+			r.raiseGate(t.now)
 			r.flags &^= flagTakingOver
 		}
 	}
@@ -196,7 +225,7 @@ func (t *Table) inheritGate(index Index) {
 	for _, sibling := range t.iterateSiblings(index) {
 		wasHidden := sibling.flags&(flagWasShown|flagShown) == flagWasShown
 		if wasHidden && (r.publication < sibling.publication || !t.isJustStarted(r)) {
-			r.mark = max(r.mark, sibling.mark)
+			r.raiseGate(sibling.mark)
 		}
 	}
 }

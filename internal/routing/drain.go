@@ -39,6 +39,27 @@ func (t *Table) Drain() {
 		t.setDraining(t.trees[t.config.RelayID], true)
 	}
 	t.reviewTrees()
+	t.updateExportsForDrain()
+}
+
+// SetIgnoresDrains records whether the peer is of a build that does not know the drain flag.
+func (p *Peer) SetIgnoresDrains(ignoresDrains bool) { p.ignoresDrains = ignoresDrains }
+
+// needsWithdrawal reports whether a drain on the chain can proceed only by a withdrawal. A peer that
+// ignores drains neither leaves a draining relay, nor offers a claim to a new child, until it gets one.
+func (p *Peer) needsWithdrawal(c *chain) bool {
+	return p.ignoresDrains && (c.isDraining || p.table.isDraining)
+}
+
+// updateExportsForDrain runs after drainingIDs has changed.
+func (t *Table) updateExportsForDrain() {
+	for _, p := range t.peers {
+		if p != nil && p.ignoresDrains {
+			for index, r := range t.iterateRouted() {
+				p.updateExport(index, r, p.getCell(index), true)
+			}
+		}
+	}
 }
 
 // IsDraining reports whether Drain has been called.

@@ -62,7 +62,7 @@ func (p *Peer) isDependent(r *record, c *cell) bool {
 	}
 	originTree := t.getTree(selected)
 	// A route through a draining relay is about to be replaced.
-	return t.needsShortest(originTree) || originTree.hasChild(p) && (!selected.isDraining || r.publication >= t.minNewsID)
+	return t.needsShortest(originTree) || p.needsWithdrawal(selected) || originTree.hasChild(p) && (!selected.isDraining || r.publication >= t.minNewsID)
 }
 
 // getExportChain returns the chain that the peer should hold for a record, or nil.
@@ -70,7 +70,7 @@ func (p *Peer) getExportChain(r *record, claims *cell) *chain {
 	t := p.table
 	c := t.chains[r.chain]
 	switch {
-	case c == nil || c.peer == p || t.hasWithdrawn || t.isDraining && claims.getOutChain() == 0:
+	case c == nil || c.peer == p || t.hasWithdrawn || t.isDraining && claims.getOutChain() == 0 || p.needsWithdrawal(c):
 		return nil
 	case mutation.IsActive(mutation.ChainTranslation) && !p.config.UsesIndexes:
 		return t.localChain

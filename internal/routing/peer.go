@@ -27,8 +27,9 @@ type Peer struct {
 	config PeerConfig
 	column int
 
-	isSuspended bool
-	isDraining  bool
+	isSuspended   bool
+	isDraining    bool
+	ignoresDrains bool
 	// hasPendingInput is set while claims are in transit. Their proofs may have overtaken them.
 	hasPendingInput bool
 	isAwake         bool

@@ -63,6 +63,7 @@ func (t *Table) reviewRecords() {
 				t.reviewDraining(c)
 			}
 		}
+		t.updateExportsForDrain()
 	}
 	for id, c := range t.chains {
 		if c == nil {

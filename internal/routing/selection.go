@@ -24,7 +24,7 @@ func (p *Peer) considerClaim(index Index, policy probePolicy) {
 	claimed := t.chains[id]
 	staleAt := Never
 	selected := t.chains[r.chain]
-	if selected != nil && !t.isBetter(claimed, selected) {
+	if selected != nil && !t.isBetter(r, claimed, selected) {
 		if !selected.isStale {
 			return
 		}
@@ -43,8 +43,8 @@ func (p *Peer) considerClaim(index Index, policy probePolicy) {
 		lostAt -= driftTolerance
 	}
 	isFresh := t.isFresh(claimed.heardAt) && (r.chain == 0 || !claimed.isStale)
-	// The selected route may be about to pass the gate, so it yields only to a claim that has.
-	wouldDelayStart := r.chain != 0 && r.flags&flagShown == 0 && claimed.heardAt < r.mark
+	// The selected route may be about to pass the gate, so it yields only to a claim that has. A draining one never will.
+	wouldDelayStart := selected != nil && !selected.isDraining && r.flags&flagShown == 0 && claimed.heardAt < r.mark
 	if isFresh && !wouldDelayStart && (claimed.provenAt >= max(lostAt, provenAfter) || mutation.IsActive(mutation.Proof)) {
 		t.moveRoute(index, claimed)
 		return
@@ -65,11 +65,14 @@ func (p *Peer) considerClaim(index Index, policy probePolicy) {
 }
 
 // isBetter reports whether a claim displaces a working route. Relay IDs never break a tie.
-func (t *Table) isBetter(claimed, selected *chain) bool {
+func (t *Table) isBetter(r *record, claimed, selected *chain) bool {
 	if claimed.isDraining {
 		return false
 	}
 	if selected.isDraining {
+		if r.flags&flagShown == 0 && selected.heardAt < r.mark { // The start cannot wait for the tree.
+			return true
+		}
 		if originTree := t.getTree(selected); originTree == nil || originTree.parent == claimed.peer && t.isSettled(originTree) {
 			return true
 		}

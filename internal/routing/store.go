@@ -38,7 +38,9 @@ type record struct {
 	sibling    Index   // The next record of the same name, in a ring.
 	chain      chainID // The selected route, or 0.
 	nameLength uint16
-	flags      uint16
+	flags      uint8
+	// gateExcess is how much of the gate, in gateUnit, is due to the ends of other publications.
+	gateExcess uint8
 }
 
 const (

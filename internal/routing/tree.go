@@ -246,7 +246,12 @@ func (t *Table) selectParent(updated *tree) {
 	}
 	if !isReported && !t.needsShortest(updated) {
 		t.setDraining(updated, false)
-		delete(t.trees, updated.originID)
+		// A subtree has no path until it finds a new parent. Without its reports it would converge at one hop per heartbeat, and miss withheld claims.
+		if isUsed {
+			t.areTreesOutdated = true
+		} else {
+			delete(t.trees, updated.originID)
+		}
 	}
 }
 

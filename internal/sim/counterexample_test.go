@@ -144,6 +144,14 @@ func TestResumedStandbyOriginCausesOneRestart(t *testing.T) {
 	}, func(o outcome) { o.requireRestartsAfter(14000, 1) })
 }
 
+// B goes on writing proofs during the cut. They arrive when it heals, by which time B is no path.
+func TestProofsWrittenDuringCutRenewNoLease(t *testing.T) {
+	for drainTime := 4900; drainTime <= 5200; drainTime += 100 {
+		runScript(t, newScript("A-B:2 B-C:2", alternating).publish(0, "A", "x").
+			cutOneWay(4120, "B", "C").stop(drainTime, "B").heal(drainTime+20, "B", "C").build(12000), nil)
+	}
+}
+
 // B cannot notice the cut while it is paused, and A's proofs keep arriving.
 func TestOneDirectionRenewsNoLease(t *testing.T) {
 	runInEachMix(t, func(mix versionMix) Schedule {

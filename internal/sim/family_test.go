@@ -13,10 +13,12 @@ import (
 // families are the generators that -family selects. Each targeted one makes a
 // coincidence frequent that Generate produces about once in a million schedules.
 var families = map[string]func(seed uint64) Schedule{
-	"general":      Generate,
-	"lossy-route":  generateLossyRoute,
-	"late-end":     generateLateEnd,
-	"bulk-reroute": generateBulkReroute,
+	"general":       Generate,
+	"lossy-route":   generateLossyRoute,
+	"late-end":      generateLateEnd,
+	"bulk-reroute":  generateBulkReroute,
+	"slow-standby":  generateSlowStandby,
+	"standby-drain": generateStandbyDrain,
 }
 
 const familyBroadcast = "live/a"
@@ -46,6 +48,41 @@ func generateLossyRoute(seed uint64) Schedule {
 		g.addEvent(trace.Event{Type: trace.Start, Time: gateAt, Relay: relay, Version: 1 + g.IntN(2)})
 	}
 	g.addEvent(trace.Event{Type: trace.Mark, Time: gateAt + 3*time.Second, Label: "start deadline"})
+	return g.finishSchedule(seed)
+}
+
+// generateSlowStandby ends the newest of three publications on a long line with loss, at whose far end the second is published.
+func generateSlowStandby(seed uint64) Schedule {
+	g := &generator{random: newRandom(seed, "slow-standby"), schedule: &trace.Trace{}}
+	relayCount := 7 + g.IntN(9)
+	g.addPath(relayCount, false)
+	delay := g.drawDuration(600*time.Millisecond, 900*time.Millisecond) / time.Duration(relayCount-1)
+	for index := range g.schedule.Links {
+		g.schedule.Links[index].LinkProperties = trace.LinkProperties{Delay: delay.Truncate(time.Microsecond), Loss: 0.02}
+	}
+	newestOrigin := 1 + g.IntN(relayCount-2)
+	for index, origin := range []int{0, relayCount - 1, newestOrigin} {
+		g.addEvent(trace.Event{Type: trace.Publish, Time: time.Duration(index) * 3 * time.Second, Relay: origin, Name: familyBroadcast})
+	}
+	g.addEvent(trace.Event{Type: trace.Unpublish, Time: g.drawDuration(7*time.Second, 12*time.Second), Relay: newestOrigin, Name: familyBroadcast})
+	return g.finishSchedule(seed)
+}
+
+// generateStandbyDrain ends the newer of two publications while relays begin to drain.
+func generateStandbyDrain(seed uint64) Schedule {
+	g := &generator{random: newRandom(seed, "standby-drain"), schedule: &trace.Trace{}}
+	g.addPath(6+g.IntN(20), true)
+	g.addRandomLinks(g.IntN(len(g.schedule.Relays)))
+	g.drawLinkProperties()
+	const drainAt = 6 * time.Second
+	relays := g.Perm(len(g.schedule.Relays))
+	g.addEvent(trace.Event{Type: trace.Publish, Relay: relays[0], Name: familyBroadcast})
+	g.addEvent(trace.Event{Type: trace.Publish, Time: time.Second, Relay: relays[1], Name: familyBroadcast})
+	g.addEvent(trace.Event{Type: trace.Unpublish, Time: drainAt + g.drawDuration(0, time.Second) - 700*time.Millisecond, Relay: relays[1], Name: familyBroadcast})
+	for _, relay := range relays[2 : 3+g.IntN(4)] {
+		g.addEvent(trace.Event{Type: trace.Stop, Time: drainAt, Relay: relay})
+	}
+	g.addEvent(trace.Event{Type: trace.Mark, Time: drainAt + 4*time.Second, Label: "start deadline"})
 	return g.finishSchedule(seed)
 }
 

@@ -24,7 +24,7 @@ import (
 var (
 	scheduleCount = flag.Int("schedules", 5000, "number of random schedules")
 	firstSeed     = flag.Uint64("seed", 0, "seed of the first random schedule")
-	familyName    = flag.String("family", "general", "family of random schedules: general, lossy-route, late-end or bulk-reroute")
+	familyName    = flag.String("family", "general", "family of random schedules: general, lossy-route, late-end, bulk-reroute, slow-standby or standby-drain")
 	exampleCount  = flag.Int("examples", 1, "failing schedules to minimize and print for each kind of violation")
 	replayPath    = flag.String("replay", "", "schedule file that TestReplay runs and logs")
 )
@@ -125,6 +125,11 @@ func TestRandomSchedules(t *testing.T) {
 func TestBulkReroutes(t *testing.T) {
 	const count = 60
 	assert.Empty(t, runBatch(generateBulkReroute, count, count).failingSeeds)
+}
+
+func TestSlowStandbys(t *testing.T) {
+	const count = 2000
+	assert.Empty(t, runBatch(generateSlowStandby, count, count).failingSeeds)
 }
 
 func readScheduleFile(t *testing.T, path string) Schedule {

@@ -47,6 +47,8 @@ type Frame struct {
 	Probes        []routing.Probe // On the sender's clock.
 	Subscriptions []routing.ProofSubscription
 	Distances     []routing.Distance
+	// LacksDetails is set if there are Distances without an item of details, which is otherwise sent even if it is empty.
+	LacksDetails bool
 }
 
 // AppendPayload appends the payload of frame.
@@ -73,17 +75,17 @@ func AppendPayload(buffer []byte, frame *Frame) []byte {
 		buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, distance.OriginID), uint64(distance.Cost))
 		return appendFlag(appendFlag(binary.AppendUvarint(buffer, uint64(distance.Depth)), distance.IsChild), distance.NeedsShortest)
 	})
-	var positions []int
+	if len(frame.Distances) == 0 || frame.LacksDetails {
+		return buffer
+	}
+	buffer, valueOffset := field.BeginItem(buffer, typeDistanceDetails)
 	for position, distance := range frame.Distances {
 		if distance.IsDraining || distance.NeedsBackups || distance.RequestAge > 0 {
-			positions = append(positions, position)
+			buffer = appendFlag(appendFlag(binary.AppendUvarint(buffer, uint64(position)), distance.IsDraining), distance.NeedsBackups)
+			buffer = binary.AppendUvarint(buffer, uint64(distance.RequestAge.Microseconds()))
 		}
 	}
-	return appendItem(buffer, typeDistanceDetails, positions, func(buffer []byte, position int) []byte {
-		distance := frame.Distances[position]
-		buffer = appendFlag(appendFlag(binary.AppendUvarint(buffer, uint64(position)), distance.IsDraining), distance.NeedsBackups)
-		return binary.AppendUvarint(buffer, uint64(distance.RequestAge.Microseconds()))
-	})
+	return field.FinishItem(buffer, valueOffset)
 }
 
 func appendFlag(buffer []byte, isSet bool) []byte {
@@ -115,6 +117,7 @@ func ParsePayload(payload []byte, frame *Frame) error {
 	frame.BarrierOffset = frame.AnnounceOffset - header.ReadUnsigned("barrier distance", frame.AnnounceOffset)
 	frame.ConsumedOffset = header.ReadUnsigned("consumed offset", 1<<62)
 	frame.IsLinkSilent = header.ReadUnsigned("silence flag", 1) == 1
+	hasDetails := false
 	for len(header.Rest) > 0 {
 		itemType, value, byteCount, err := field.ParseItem(header.Rest)
 		if errors.Is(err, field.ErrIncomplete) {
@@ -127,8 +130,9 @@ func ParsePayload(payload []byte, frame *Frame) error {
 		if err != nil {
 			return err
 		}
-		header.Rest = header.Rest[byteCount:]
+		header.Rest, hasDetails = header.Rest[byteCount:], hasDetails || itemType == typeDistanceDetails
 	}
+	frame.LacksDetails = len(frame.Distances) > 0 && !hasDetails
 	return header.Err
 }
 
