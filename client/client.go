@@ -27,11 +27,12 @@ import (
 )
 
 const (
-	// A silent relay is noticed within 2*keepAlivePeriod + idleTimeout. Its broadcasts are shown for
+	// A silent relay is noticed within silenceDetectionTime. Its broadcasts are shown for
 	// reconnectGrace more: 5 s from its last packet, which add to its own delay in reporting an end.
-	keepAlivePeriod = 500 * time.Millisecond
-	idleTimeout     = 2 * time.Second
-	reconnectGrace  = 2 * time.Second
+	keepAlivePeriod      = 500 * time.Millisecond
+	idleTimeout          = 2 * time.Second
+	reconnectGrace       = 2 * time.Second
+	silenceDetectionTime = 2*keepAlivePeriod + idleTimeout
 
 	dialTimeout     = 3 * time.Second
 	firstRetryDelay = 50 * time.Millisecond

@@ -44,10 +44,10 @@ func TestWatchHoldsALostPublicationUntilNoRelayCanBeStale(t *testing.T) {
 		relay.restartAfter(0)
 		stream := relay.acceptAnnounceStream("")
 		relay.send(stream, encodeActive("left", firstID), encodeActive("live", firstID), encodeActive("returned", firstID))
-		advanceTime(time.Until(endTime.Add(staleLimit - 200*time.Millisecond)))
+		advanceTime(time.Until(endTime.Add(staleLimit + silenceDetectionTime - 200*time.Millisecond)))
 		relay.send(stream, encodeEnded("left"))
 		assert.Empty(t, events.takeItems())
-		advanceTime(time.Until(endTime.Add(staleLimit)))
+		advanceTime(time.Until(endTime.Add(staleLimit + silenceDetectionTime)))
 		assert.Equal(t, []Event{{"live", true, firstID}}, events.takeItems())
 	})
 }

@@ -69,3 +69,23 @@ func TestWatchEndsBroadcastsWithinFiveSecondsOfTheRelaysLastPacket(t *testing.T)
 		})
 	}
 }
+
+func TestHeldStartDoesNotOutliveASilentRelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { advanceTime(time.Minute) })
+		relay, silenceRelay := startRelayWithTimeouts(t)
+		events := relay.startWatch("")
+		stream := relay.acceptAnnounceStream("")
+		endTime := time.Now()
+		relay.client.mutex.Lock()
+		for v := range relay.client.views { // As if an earlier session had reported the end.
+			v.lostEnds.setValue(publicationKey{"left", firstID}, lostEnd{endTime: endTime}, endTime)
+		}
+		relay.client.mutex.Unlock()
+		relay.send(stream, encodeActive("left", firstID))
+		advanceTime(time.Until(endTime.Add(staleLimit - 10*time.Millisecond)))
+		silenceRelay()
+		advanceTime(time.Minute)
+		require.Empty(t, events.takeItems())
+	})
+}

@@ -24,8 +24,8 @@ type Event struct {
 // the call only, and the result is never nil.
 //
 // A publication that a relay has ended never starts again after its publisher has
-// left. One that became unreachable does when it is reachable again, but after a
-// reconnection no earlier than 5 s after that end. A reconnection within 2 s causes
+// left. One that became unreachable does when it is reachable again, or 8 s after
+// its end if the client reconnects within 5 s of it. A reconnection within 2 s causes
 // no event for a publication that is still there. Any other ends within 5 s of the
 // failed relay's last packet, and starts again if the next relay shows it.
 func (c *Client) Watch(ctx context.Context, prefix string, handleEvents func(events []Event)) error {
@@ -171,8 +171,9 @@ func (v *view) holdStartLocked(source *announceStream, key publicationKey, now t
 	if current, isShown := v.entries[key.name]; !wasLost || delay <= 0 || lost.session == source.session || isShown && current.publicationID == key.id {
 		return false
 	}
+	// If the relay fails before it can send its own end, the session must have closed by then.
 	var timer *time.Timer
-	timer = time.AfterFunc(delay, func() {
+	timer = time.AfterFunc(delay+silenceDetectionTime, func() {
 		v.changeEntries(func() {
 			if source.heldStarts[key.name] == timer {
 				delete(source.heldStarts, key.name)
