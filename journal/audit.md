@@ -2,7 +2,79 @@
 
 The lab's checker and the simulation share their authors' reading of the promises. The audits used trace generators and
 checkers written from the public formats, without reading `internal/lab/check` or `internal/sim` first. They are
-model-written and are not in the repository. The third and fourth audits extended the tools of the second.
+model-written and are not in the repository. The third and fourth audits extended the tools of the second; the fifth has new ones.
+
+## Fifth audit: commit bc5500f
+
+### Workload
+
+107 runs of 16 to 45 s, each once: 95 with up to 40 relays and 4,000 names on four cores, and 12 with 200 relays and 8,000 names on
+four hosts of 8 cores. They had 99 kills, 486 drains, 184 pauses, 277 cuts, 545 one-way cuts, loss, storms, silent departures, and names with
+up to three publishers. In 35 the v1 relays were the build `baseline`. None had busy processes. A client of the Go package watched publication
+IDs at every relay, others failed over between relays, and both logged each frame. 44 of the runs repeat a first pass at b53d473.
+
+| Aimed at | b53d473 | bc5500f |
+| --- | --- | --- |
+| A standby behind a drain, with `baseline` | 107 late starts in 2 runs, up to 4.09 s | 0 in those and 7 more |
+| A slow proof of the second of three publishers | 42 excess restarts in 2 runs | 0 in those; see the misses for new seeds |
+| A one-way cut, a drain, the heal | Stale on 6 of 12 lines, up to 5.11 s | 0 of 48; the longest end took 4.82 s |
+| New: `Watch` fails over after its relay ended a silent publisher as lost | 23 reappearances in 1 run | 0 in 6 runs. The first fix had 6 when the next relay paused. |
+
+### Results
+
+| Promise or measure, of 30 million starts and 10 million ends at the lab's observers | Result |
+| --- | --- |
+| 1: stale after a departure, or while unreachable; reappearance of a publication at a relay | 0; 0 |
+| 1, under conditions: overdue ends after a pause; a name reappears with another publication | 8,838, up to 0.63 s; 399, up to 1.8 s after the departure |
+| 1: shown with no working path in the last 5 s, near a one-way cut or a drain; on rejoining a side that had one | 27,148; 2,969. `lab check` accepts all of them. |
+| 2: late with no silent failure; near one; takeovers later than 3 s | 0; 2, after 3.04 s; 2,644, up to 5.27 s |
+| 3: more restarts than changes | **36 of 2.7 million, in 5 runs**, all on paths of 920 ms with loss |
+| Goal: restarts while a route existed | 1,252 in 1 run of 200 relays, where three gateways paused in succession |
+| 4: bad chains; v2 links at v1 relays, polled | 0 of 6.0 million; 0 of 240,935 |
+| Starts and ends that do not alternate; frames corrupt, mixed, out of order, repeated, or 0.6 s after an end | 0; 0 of 5.7 million |
+
+`lab check` failed 6 runs, with the same counts: the 36 restarts and the 2 late starts. It does not see the Go clients.
+
+### Misses
+
+| Finding | Condition |
+| --- | --- |
+| **On a long path with loss, a name restarts with no fault**, probably because its lease expires: 18 of the 36 restarts, in one run. The next table has the rates. | **None at this commit, and not fixed.** The path is below 1 s and no link exceeds 10% loss. |
+| The newest of three publishers stays for 0.1 to 2 s, and the oldest is shown before the second: 8 restarts in 3 runs | Stated with promise 3, since this round |
+| The same after a long stay: 10 restarts in 1 run. Those that were read were at a relay of `baseline`. | That build lacks the fix |
+| After a reconnection, `Watch` hid a live standby for 5.8 and 6.5 s. A takeover had ended it just before. | The hold of 8 s, in [the client manual](../docs/clients.md#go-package) |
+| `Watch` started a silent publisher's broadcast again 4 times, up to 3.6 s after the departure. Its relay had failed; that `Watch` itself made those ends is inferred from the timing. Once it was stale for 5.06 s. | The client's own relay fails |
+| 7 gaps in frames and 3 pauses of 5.0 to 6.2 s, all in runs with `baseline`. Each one that was read was at a takeover, or before an end. 64 more gaps preceded an end after a silent failure. | That build serves only the shown publication; the broadcast ends meanwhile |
+
+Further runs compared builds side by side. Each had ten lines of four relays, with 920 ms and up to 61 ms of jitter, for 100 s without a fault.
+
+| Loss per link; runs of each build | Restarts at b53d473 | At bc5500f | Starts after 3.0 to 3.6 s, at each |
+| --- | --- | --- | --- |
+| 10%; 40 | 7 | **27** | 5; 4 |
+| 5%; 8 | 1 | 4 | 0; 1 |
+| 2%; 24 | 1 | 1 | 0; 1 |
+
+The miss is older than this round, which made it more frequent. In 32 of the runs at 10%, b53d473 had 6 restarts, bc5500f 20, and bc5500f
+without the cap of proofs at the last acknowledgement 11. The cap is thus a likely cause, perhaps not the only one. It stays, since it fixes the healed one-way cut and promise 1 wins.
+
+### The checker can fail
+
+| Input | Reported |
+| --- | --- |
+| Real relays without the rule `proof`; without `lease` | 1,131 reappearances and 6,120 stale names; 270 stale names |
+| Without `publisher-timeout`; `grace`; `hop-limit` | 135,687 late starts; 699 restarts while a route existed; 226 bad chains |
+| Without `loop-check`, on 14 relays | No bad chain, so the check for loops was not shown to fail |
+| A passing record, edited: a double start, a false end, a restart, a v2 link at a v1 relay; a duplicated, swapped, corrupt, mixed or late frame; a dropped group; a stall | Each one |
+
+The checker was corrected during the first pass, and not after it. It counts any fault in a connected mesh as a route change, and as
+grounds for the conditions on silent failures and one-way cuts, so it is weak while faults are dense. `lab check` knows neither condition.
+
+### Changed tests and code
+
+From b53d473 to 31ee49f no earlier test, scenario or limit of `lab check` was changed or removed; one test helper gained an option. Each new regression test fails
+without its fix. Of 14 parts of the fixes, undone one at a time, five failed no test at bc5500f. 31ee49f, which changes only tests and the journal, covers
+four; `watchLease` in `showRecord` has no test. No mistake was found in the code of bc5500f. Builds between `baseline` and it omit empty
+distance details, so they count as ignoring drains until they send some; that mix was not run.
 
 ## Fourth audit: commit 05c7ba5
 
@@ -475,7 +547,7 @@ at the client and no log line or counter at the relay. It now gives all three.
 
 ## Not checked
 
-By any audit: more than 296 relays, routes near the hop limit in a large mesh, runs longer than 50 s, frames at video
+By any audit: more than 296 relays, routes near the hop limit in a large mesh, faults in runs longer than 50 s, frames at video
 rates, the loss of a whole host, wrong clocks, external relays, browsers, WebSocket, the systemd steps, and the bytes on
 peer links. The first covered only 24 relays and small storms, and the second did not run the test suite as a newcomer.
 
