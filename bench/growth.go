@@ -41,8 +41,13 @@ var growthHeader = []string{
 // namesPerStormEvent is the ratio of the table to a storm in the production scenario.
 const namesPerStormEvent = 8
 
+// defaultSizes is no struct tag, because kong does not split the default of a positional argument.
+var defaultSizes = []string{
+	"60x40000", "150x40000", "300x40000", "600x40000", "800x40000", "1000x40000", "60x4000", "60x120000", "60x400000", "production-1000", "hub-100",
+}
+
 type growthCommand struct {
-	Sizes     []string  `arg:"" optional:"" default:"60x40000,150x40000,300x40000,600x40000,800x40000,1000x40000,60x4000,60x120000,60x400000,production-1000,hub-100" help:"RELAYSxNAMES for the production scenario with storms of an eighth of the names, or a scenario that has its phases."`
+	Sizes     []string  `arg:"" optional:"" help:"RELAYSxNAMES for the production scenario with storms of an eighth of the names, or a scenario that has its phases (default: those of docs/growth.csv)."`
 	V1Shares  []float64 `name:"v1-shares" default:"0.5,0" help:"Fractions of v1 relays, one run each."`
 	Overrides []string  `name:"set" sep:"none" placeholder:"KEY=VALUE" help:"Override a scenario key (repeatable)."`
 }
@@ -66,13 +71,21 @@ func resolveSize(size string) (source string, overrides []string) {
 	return "production", overrides
 }
 
-func (c *growthCommand) Run(ctx context.Context, settings *environment) error {
+// Validate is called by kong. It applies the default sizes, and loads each scenario before any runs.
+func (c *growthCommand) Validate() error {
+	if len(c.Sizes) == 0 {
+		c.Sizes = defaultSizes
+	}
 	for _, size := range c.Sizes {
 		source, overrides := resolveSize(size)
 		if _, err := scenario.Load(source, append(overrides, c.Overrides...)); err != nil {
 			return fmt.Errorf("size %q: %w", size, err)
 		}
 	}
+	return nil
+}
+
+func (c *growthCommand) Run(ctx context.Context, settings *environment) error {
 	return settings.runBenchmark(ctx, func(ctx context.Context) error {
 		failures := writeRow(os.Stdout, growthHeader)
 		for _, size := range c.Sizes {

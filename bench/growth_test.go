@@ -6,12 +6,23 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/alecthomas/kong"
 	"github.com/go-analyze/charts"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/lab/check"
 	"github.com/relaymesh/relaymesh/internal/lab/report"
 )
+
+func TestGrowthWithoutArgumentsHasValidSizes(t *testing.T) {
+	var flags commandLine
+	_, err := kong.Must(&flags).Parse([]string{"growth"})
+	require.NoError(t, err)
+	require.Contains(t, flags.Growth.Sizes, "600x40000")
+
+	_, err = kong.Must(&flags).Parse([]string{"growth", "60x40000,150x40000"})
+	require.ErrorContains(t, err, `size "60x40000,150x40000"`)
+}
 
 func TestParseSizeRejectsOtherText(t *testing.T) {
 	for _, size := range []string{"hub-100", "60", "60x", "60x4000.toml"} {
