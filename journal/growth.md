@@ -30,7 +30,7 @@ One row per run of `go run ./bench growth`. "Ends" and "Starts" are a storm's p9
 | | 1000x40000 | 50% | | | | | | No preload in 90 s |
 | | 1000x40000 | 0% | 13,590 | 1,398 | 6,199 | 28.6 + 4.0 | 35.5 | 1,154,088 restarts, 12.3 million missing, 27,190 stale, 38 invalid |
 
-[docs/growth.csv](../docs/growth.csv) has the runs at 0aa721c. Those at 0fadb8e are in its history, and its rows `600x40000` then were the runs of the next section, which is the same
+[docs/growth.csv](../docs/growth.csv) has the current runs. Those at 0fadb8e are in its history, and its rows `600x40000` then were the runs of the next section, which is the same
 trace. 800 relays failed there at 50% v1, after passing at 337259f; with one run each, that shows the edge and not a regression.
 
 The bound on one machine is steady CPU time. A relay takes 0.028 to 0.04 cores at 40,000 names, so 1,000 of them and the lab use all 32 before any storm,
@@ -105,7 +105,8 @@ in the 6 s before. The figures are means over the 3,142 directed links. An end c
 | 337259f | 0% | 33,377 | 42,521 | 1.8; the median link 0.9 |
 | 0fadb8e | 0% | 32,634 | 40,392 | 1.6 |
 | 0aa721c | 0% | 31,748 | 40,226 | 1.7 |
-| 22dd802 | 0% | 33,156 | 38,883 | 1.1 |
+| 22dd802 | 0% | 33,156 | 38,883 | 1.1; two later runs 1.5 and 2.0 |
+| bc5500f | 0% | 33,786 | 42,491 | 1.7; two more runs 1.6 and 2.2 |
 
 The target of 2 bytes is met per directed link. Per end that crosses a link it is about twice that, and missed.
 At 337259f the median v2 link carried the storm in 23 messages, but a tenth of the links took 673 to 7,025, and they decide the mean. The cause was not analysed.
@@ -121,5 +122,7 @@ heartbeats: 5.4 kB/s per link at 600 relays and 0.85 at 96.
 | First, earlier | 0aa721c; `baseline` | 556, 512, 512; median 618 | 536, 449, 514; median 627 |
 | First, three hours later | 05c7ba5; `baseline`, which failed 5 of these 6 runs with restarts | 616, 1,246, 1,048; 983, 1,053, 904 | 613, 945, 767; 1,116, 844, 1,051 |
 | Second | 0aa721c; 05c7ba5 | 794, 881, 708; 778, 786, 703 | 839, 628, 637; 656, 618, 572 |
+| Third | b53d473; bc5500f | 550, 503, 631; 476, 546, 654 | |
+| Third, 45 minutes earlier | bc5500f, which failed the first run of each | 1,409, 1,346 | 936, 845 |
 
 In that slow period one `bench restart` of 05c7ba5 failed its check, with 6,848 restarts in the preload.
