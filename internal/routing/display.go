@@ -133,7 +133,7 @@ func (t *Table) findCandidates(first, shown Index) (newest, proven Index) {
 		default:
 			c.addWaiter(index, c.peer.getCell(index))
 			t.requestProof(c, max(r.mark, t.lastTickAt))
-			if c.isDraining && c.heardAt < r.mark && !t.IsShortOfCPU() {
+			if r.isBlockedByDrain(c) && !t.IsShortOfCPU() {
 				t.requestBackups(t.getTree(c))
 			}
 		}
@@ -189,7 +189,6 @@ func (t *Table) showRecord(index Index) {
 	r := t.getRecord(index)
 	r.flags = r.flags&^flagTakingOver | flagShown | flagWasShown
 	r.mark = t.chains[r.chain].heardAt
-	t.watchLease(r.mark)
 	t.statistics.ShownCount++
 	t.statistics.StartCount++
 	t.config.Listener.HandleStart(index)

@@ -98,6 +98,11 @@ func (t *Table) getVouchedTime(c *chain) Time {
 	return c.heardAt
 }
 
+// isBlockedByDrain reports whether a hidden record's gate needs a proof that its selected chain will never deliver.
+func (r *record) isBlockedByDrain(selected *chain) bool {
+	return selected.isDraining && r.flags&flagShown == 0 && selected.heardAt < r.mark
+}
+
 // mayHavePendingDrain reports whether the relay has just resumed, and could renew leases from buffered input
 // before it handles the signal to drain. One that stalls repeatedly has no other time to renew them.
 func (t *Table) mayHavePendingDrain() bool {

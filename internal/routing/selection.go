@@ -69,10 +69,10 @@ func (t *Table) isBetter(r *record, claimed, selected *chain) bool {
 	if claimed.isDraining {
 		return false
 	}
+	if r.isBlockedByDrain(selected) { // The start cannot wait for the tree.
+		return true
+	}
 	if selected.isDraining {
-		if r.flags&flagShown == 0 && selected.heardAt < r.mark { // The start cannot wait for the tree.
-			return true
-		}
 		if originTree := t.getTree(selected); originTree == nil || originTree.parent == claimed.peer && t.isSettled(originTree) {
 			return true
 		}
