@@ -128,6 +128,7 @@ type ClientSession interface {
 // PeerSession is a mutually authenticated session between two relays.
 type PeerSession interface {
 	Session
+	LoopSession
 	// GetPeerName returns the relay name in the peer's certificate.
 	GetPeerName() string
 	// IsDialer reports whether this side opened the connection.
@@ -135,6 +136,8 @@ type PeerSession interface {
 	// GetLastAcknowledgement returns when the peer last acknowledged a packet,
 	// or when the handshake completed. It is one atomic load.
 	GetLastAcknowledgement() time.Time
+	// GetMinRoundTrip returns Statistics.MinRoundTrip. It takes no lock.
+	GetMinRoundTrip() time.Duration
 	GetStatistics() Statistics
 }
 

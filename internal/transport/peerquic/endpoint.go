@@ -64,6 +64,7 @@ type Endpoint struct {
 	transport   *quic.Transport
 	listener    *quic.Listener
 	sessions    *sessionTable
+	loop        *eventLoop
 }
 
 // Listen binds the socket and starts to accept handshakes.
@@ -88,6 +89,7 @@ func Listen(options Options) (*Endpoint, error) {
 		logLimiter:  rate.NewLimiter(1, 10),
 		tlsConfig:   tlsConfig,
 		sessions:    newSessionTable(),
+		loop:        &eventLoop{wakeUp: make(chan struct{}, 1), closed: make(chan struct{})},
 		quicConfig: &quic.Config{
 			HandshakeIdleTimeout:           handshakeTimeout,
 			MaxIdleTimeout:                 idleTimeout,
@@ -215,6 +217,7 @@ func (e *Endpoint) identifyPeer(connection *quic.Conn) (string, error) {
 }
 
 func (e *Endpoint) startSession(session *session) (transport.PeerSession, error) {
+	session.loop = e.loop
 	coalesceStreamCredit(session.connection)
 	session.startControl()
 	if !e.sessions.addSession(session) {
@@ -232,6 +235,7 @@ func (e *Endpoint) Close() error {
 	if !wasOpen {
 		return nil
 	}
+	close(e.loop.closed)
 	for _, session := range sessions {
 		session.Close(transport.CodeClosed, shutdownReason)
 	}

@@ -16,6 +16,9 @@ type session struct {
 	connection *quic.Conn
 	peerName   string
 	isDialer   bool
+	loop       *eventLoop
+	// otherStreams delivers the unidirectional streams that are not messages. It is nil without a message prefix.
+	otherStreams chan *quic.ReceiveStream
 
 	protocol   string
 	controller *congestion.Controller
@@ -53,6 +56,16 @@ func (s *session) OpenSendStream(ctx context.Context) (transport.SendStream, err
 }
 
 func (s *session) AcceptReceiveStream(ctx context.Context) (transport.ReceiveStream, error) {
+	if s.otherStreams != nil {
+		select {
+		case stream := <-s.otherStreams:
+			return receiveStream{stream}, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-s.ctx.Done():
+			return nil, context.Cause(s.ctx)
+		}
+	}
 	stream, err := s.connection.AcceptUniStream(ctx)
 	if err != nil {
 		return nil, convertError(err)
@@ -66,6 +79,8 @@ func (s *session) Context() context.Context          { return s.ctx }
 func (s *session) GetPeerName() string               { return s.peerName }
 func (s *session) IsDialer() bool                    { return s.isDialer }
 func (s *session) GetLastAcknowledgement() time.Time { return s.controller.GetLastAcknowledgement() }
+
+func (s *session) GetMinRoundTrip() time.Duration { return s.connection.ConnectionStats().MinRTT }
 
 func (s *session) Close(code transport.ErrorCode, reason string) {
 	closeConnection(s.connection, code, reason)
