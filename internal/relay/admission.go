@@ -2,71 +2,68 @@ package relay
 
 import (
 	"context"
+	"sync/atomic"
+	"time"
 
-	"golang.org/x/time/rate"
-
+	"github.com/relaymesh/relaymesh/internal/cpuload"
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
-// Rates are in broadcasts per second. journal/subscriptions.md has the measurements.
+// journal/subscriptions.md has the measurements.
 const (
-	minAdmissionRate = 100
-	// maxAdmissionRate is the last step before no limit.
-	maxAdmissionRate = 6400
-	admissionBurst   = 64
+	// maxAdmissionInterval is the time between two new broadcasts while announcements need the CPU.
+	maxAdmissionInterval = 10 * time.Millisecond
+	// admissionStepDuration is the time after which the interval halves. After admissionStepCount steps there is no limit.
+	admissionStepDuration = 300 * time.Millisecond
+	admissionStepCount    = 7
+	// admissionBurst broadcasts are admitted together, so that they share packets.
+	admissionBurst = 32
 )
 
 // admissionLimiter limits how fast clients add broadcasts to those that the relay forwards, each of
 // which costs work at every relay up to its publisher. Peers' subscriptions are never limited: they
 // were admitted at another relay, and a reroute must not wait.
 type admissionLimiter struct {
-	limiter *rate.Limiter
-	// turn is a semaphore. Only its holder waits for a token, so a new rate applies to all that wait.
-	turn chan struct{}
+	monitor       cpuload.Monitor
+	reductionTime atomic.Pointer[time.Time]
+	// turn is a semaphore that guards the fields below. Only its holder sleeps, so a new rate applies to all that wait.
+	turn          chan struct{}
+	burstTime     time.Time
+	admittedCount int
 }
 
 func newAdmissionLimiter() *admissionLimiter {
-	return &admissionLimiter{limiter: rate.NewLimiter(rate.Inf, admissionBurst), turn: make(chan struct{}, 1)}
+	a := &admissionLimiter{turn: make(chan struct{}, 1)}
+	a.reductionTime.Store(&time.Time{})
+	return a
 }
 
-// reduceRate is called while announcements need the CPU.
-func (a *admissionLimiter) reduceRate() {
-	if a.limiter.Limit() != minAdmissionRate {
-		a.limiter.SetLimit(minAdmissionRate)
+// reduceRate is called at least once per admissionStepDuration while announcements need the CPU.
+func (a *admissionLimiter) reduceRate() { a.reductionTime.Store(new(time.Now())) }
+
+// getInterval returns the current time per new broadcast, or 0 if there is no limit.
+func (a *admissionLimiter) getInterval() time.Duration {
+	if a.monitor.IsShortOfCPU() {
+		a.reduceRate()
 	}
-}
-
-// increaseRate is called at each other tick.
-func (a *admissionLimiter) increaseRate() {
-	if limit := a.limiter.Limit(); limit < maxAdmissionRate {
-		a.limiter.SetLimit(2 * limit)
-	} else {
-		a.limiter.SetLimit(rate.Inf)
+	if step := time.Since(*a.reductionTime.Load()) / admissionStepDuration; step < admissionStepCount {
+		return maxAdmissionInterval >> step
 	}
+	return 0
 }
 
-// admitSubscription calls subscribe, after a token unless isForwarded reports that the broadcast has subscribers already.
+// admitSubscription calls subscribe, at the current rate unless isForwarded reports that the broadcast has subscribers already.
 func (a *admissionLimiter) admitSubscription(ctx context.Context, isForwarded func() bool, subscribe func()) {
-	if a.limiter.Limit() != rate.Inf && !isForwarded() {
+	if !isForwarded() && a.getInterval() > 0 {
 		a.turn <- struct{}{}
 		defer func() { <-a.turn }()
 		if !isForwarded() && ctx.Err() == nil {
-			wait.Sleep(ctx, a.limiter.Reserve().Delay())
+			if a.admittedCount%admissionBurst == 0 {
+				wait.Sleep(ctx, time.Until(a.burstTime.Add(admissionBurst*a.getInterval())))
+				a.burstTime = time.Now()
+			}
+			a.admittedCount++
 		}
 	}
 	subscribe()
-}
-
-// adjustAdmissionLocked runs at each tick, before the bulk detector's.
-func (r *Relay) adjustAdmissionLocked() {
-	if r.isContendedLocked() {
-		r.admission.reduceRate()
-	} else {
-		r.admission.increaseRate()
-	}
-}
-
-// isContendedLocked reports whether new subscriptions would take CPU time from announcements or proofs.
-func (r *Relay) isContendedLocked() bool {
-	return r.bulkDetector.tickBytes >= busyTickBytes || r.node.GetTable().IsShortOfCPU()
 }

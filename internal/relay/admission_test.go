@@ -30,41 +30,49 @@ func startSubscriptions(ctx context.Context, admission *admissionLimiter, subscr
 	return &admittedCount
 }
 
+// runInVirtualTime runs test, and then waits for the CPU monitor's probes to stop.
+func runInVirtualTime(t *testing.T, test func(t *testing.T)) {
+	synctest.Test(t, func(t *testing.T) {
+		test(t)
+		time.Sleep(time.Second)
+	})
+}
+
 func getDistinctName(index int) int { return index }
 
 func TestAdmissionIsUnlimitedWithoutContention(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		require.EqualValues(t, 1000, startSubscriptions(t.Context(), newAdmissionLimiter(), 1000, getDistinctName).Load())
 	})
 }
 
 func TestAdmissionSlowsUnderContentionAndRecovers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		admission := newAdmissionLimiter()
 		admission.reduceRate()
 		admittedCount := startSubscriptions(t.Context(), admission, 10_000, getDistinctName)
-		time.Sleep(time.Second)
-		require.InDelta(t, admissionBurst+minAdmissionRate, admittedCount.Load(), 1)
-		for range 8 {
-			admission.increaseRate()
+		for range 4 {
 			time.Sleep(250 * time.Millisecond)
+			admission.reduceRate()
 		}
+		require.InDelta(t, 100, admittedCount.Load(), admissionBurst)
+		time.Sleep(admissionStepCount*admissionStepDuration + time.Second)
 		require.EqualValues(t, 10_000, admittedCount.Load())
 	})
 }
 
 func TestAdmissionChargesOncePerBroadcast(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		admission := newAdmissionLimiter()
 		admission.reduceRate()
-		admittedCount := startSubscriptions(t.Context(), admission, 10_000, func(index int) int { return index % (admissionBurst + minAdmissionRate) })
-		time.Sleep(1100 * time.Millisecond)
+		admittedCount := startSubscriptions(t.Context(), admission, 10_000, func(index int) int { return index % (2 * admissionBurst) })
+		time.Sleep(admissionBurst*maxAdmissionInterval + time.Millisecond)
 		require.EqualValues(t, 10_000, admittedCount.Load())
 	})
 }
 
 func TestAdmissionDoesNotDelayClosedSession(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		admission := newAdmissionLimiter()
 		admission.reduceRate()
 		ctx, cancel := context.WithCancel(t.Context())

@@ -221,7 +221,9 @@ func (r *Relay) handleTick() {
 		c.startPingLocked(now)
 	}
 	r.isSynchronized = r.isSynchronized || r.isSynchronizedLocked(now)
-	r.adjustAdmissionLocked()
+	if r.bulkDetector.tickBytes >= busyTickBytes {
+		r.admission.reduceRate()
+	}
 	r.manageMemoryLocked(now)
 	r.tickTimer.Reset(r.node.GetNextTick() - time.Since(r.startTime))
 	r.scheduleExpiryLocked()

@@ -12,7 +12,7 @@ func (r router) WatchRoute(name string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.watchedNames[name] = name
-	if r.isContendedLocked() { // Subscriptions follow a table at once, before the next tick.
+	if r.bulkDetector.tickBytes >= busyTickBytes { // Subscriptions follow a table at once, before the next tick.
 		r.admission.reduceRate()
 	}
 }
