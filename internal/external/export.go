@@ -12,7 +12,8 @@ import (
 // isExportableLocked reports whether the external relay may use the record's route.
 func (l *Link) isExportableLocked(index routing.Index) bool {
 	hops := l.Table.GetHops(index)
-	return l.Table.IsRouted(index) && !l.Table.IsDraining() && len(hops) < routing.MaxHops && !slices.Contains(hops, l.PeerID)
+	return l.Table.IsRouted(index) && !l.Table.IsDraining() && len(hops) < routing.MaxHops &&
+		!slices.Contains(hops, l.PeerID) && l.Table.GetPublication(index) != l.PeerID
 }
 
 // getExportLocked returns the publication to announce for b, or 0. shown is its shown record, or 0.
@@ -71,7 +72,7 @@ func (l *Link) takeExportsLocked() (output []byte) {
 			l.statistics.Claims.Exported--
 		}
 		if b.exported = publication; publication != 0 {
-			hops := slices.Concat([]uint64{publication}, l.Table.GetHops(shown), []uint64{meshMarker, l.Table.GetRelayID()})
+			hops := v1.AppendHops(nil, publication, l.Table.GetHops(shown), meshMarker, l.Table.GetRelayID())
 			output = v1.AppendAnnounce(output, true, b.name, hops)
 			l.statistics.SentMessageCount++
 			l.statistics.Claims.Exported++

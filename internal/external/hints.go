@@ -1,11 +1,9 @@
 package external
 
 import (
-	"bytes"
 	"context"
 	"errors"
 
-	"github.com/relaymesh/relaymesh/internal/routing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -36,7 +34,7 @@ func (l *Link) handleAnnounceBytesLocked(data []byte) (consumedBytes int, err er
 		case errors.Is(err, v1.ErrNameLimit):
 		case err != nil:
 			return consumedBytes, err
-		case !bytes.HasPrefix(message.Suffix, []byte(ReservedPrefix)) && !bytes.Contains(message.Suffix, []byte(routing.AliasSeparator)):
+		case v1.CheckName(message.Suffix) == nil:
 			l.handleAnnounceLocked(message)
 		}
 		consumedBytes += byteCount

@@ -18,11 +18,12 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 const (
 	// ReservedPrefix begins the broadcast and track names that only relays may use.
-	ReservedPrefix = ".relaymesh"
+	ReservedPrefix = v1.ReservedPrefix
 
 	// MaxVerifiedBroadcasts limits the broadcasts that a link verifies at once. Each
 	// takes one of the 10,000 streams that moq-relay grants, and media needs the rest.

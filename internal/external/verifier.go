@@ -135,7 +135,9 @@ func (v *verifier) queryRoute() (announcement, error) {
 		v1.AnnounceRequest{Prefix: string(v.broadcast.name), ExcludeHop: v.link.Table.GetRelayID()}))
 	for err == nil {
 		var message v1.Announce
-		if message, err = v1.ReadMessage(stream, v1.ParseAnnounce); err == nil && len(message.Suffix) == 0 {
+		if message, err = v1.ReadMessage(stream, v1.ParseAnnounce); errors.Is(err, v1.ErrNameLimit) {
+			err = nil // It concerns another name under this one.
+		} else if err == nil && len(message.Suffix) == 0 {
 			if route, isValid := parseHops(message.Hops); message.Active && isValid && route.publication == v.publication {
 				return route, nil
 			}

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -118,14 +117,14 @@ func (a *announceReader) handleBatch(data []byte, maxMessageCount int) (consumed
 // publishNameLocked returns an error only if the session must close. A refusal leaves its other broadcasts live.
 func (a *announceReader) publishNameLocked() error {
 	c := a.client
-	switch {
+	switch nameErr := v1.CheckName(a.name); {
 	case c.relay.isDraining:
 	case !c.grant.AllowsPut(a.message.Suffix):
 		a.refuseAnnouncementLocked(refusalOutsideGrant)
 	case len(a.message.Hops) > 1:
 		a.refuseAnnouncementLocked(refusalTransitClaim)
-	case bytes.HasPrefix(a.name, []byte(reservedPrefix)), v1.CheckPathLimits(a.name) != nil:
-		a.refuseAnnouncementLocked(refusalInvalidName)
+	case nameErr != nil:
+		a.refuseAnnouncementLocked(refusalReason{refusalInvalidName.label, refusalInvalidName.code, nameErr.Error()})
 	case c.countBroadcastsLocked() >= c.relay.limits.MaxSessionBroadcasts:
 		a.refuseAnnouncementLocked(refusalLimit)
 	default:

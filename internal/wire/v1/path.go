@@ -120,7 +120,5 @@ func appendNormalPath(buffer, path []byte) []byte {
 	return buffer
 }
 
-// IsValidPath reports whether path is normalized UTF-8 within the limits.
-func IsValidPath(path []byte) bool {
-	return (isNormalASCIIPath(path) || utf8.Valid(path) && isNormalPath(path)) && CheckPathLimits(path) == nil
-}
+// IsValidPath reports whether CheckName accepts path.
+func IsValidPath(path []byte) bool { return CheckName(path) == nil }

@@ -1,0 +1,63 @@
+package v1
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"unicode"
+	"unicode/utf8"
+)
+
+const (
+	// ReservedPrefix begins the broadcast and track names that only relays may use.
+	ReservedPrefix = ".relaymesh"
+	// AliasSeparator is the noncharacter U+FDD0. On a v1 link it separates a name from
+	// the ID of a concurrent publication.
+	AliasSeparator = "\uFDD0"
+)
+
+// ErrInvalidName means that a name within the limits cannot be published.
+var ErrInvalidName = errors.New("invalid name")
+
+// CheckName returns an error that wraps ErrNameLimit or ErrInvalidName unless the
+// absolute name can be published. Other implementations fail a whole announce stream
+// on some of the excluded names, so such a name must not enter the table from any source.
+//
+// The rules apply to each segment, because a subscriber's prefix can make any segment the first.
+func CheckName(name []byte) error {
+	if err := CheckPathLimits(name); err != nil || len(name) == 0 {
+		return err
+	}
+	if bytes.HasPrefix(name, []byte(ReservedPrefix)) {
+		return fmt.Errorf("%w: the prefix %q is reserved", ErrInvalidName, ReservedPrefix)
+	}
+	for segment := range bytes.SplitSeq(name, []byte{'/'}) {
+		if err := checkSegment(segment); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkSegment(segment []byte) error {
+	if len(segment) == 0 || string(segment) == "." || string(segment) == ".." {
+		return fmt.Errorf("%w: the segment %q is not allowed", ErrInvalidName, string(segment))
+	}
+	for offset := 0; offset < len(segment); {
+		if first := segment[offset]; first >= ' ' && first <= '~' && first != '\\' && first != '*' {
+			offset++
+			continue
+		}
+		character, byteCount := utf8.DecodeRune(segment[offset:])
+		switch {
+		case character == utf8.RuneError && byteCount == 1:
+			return fmt.Errorf("%w: it is not valid UTF-8", ErrInvalidName)
+		case byteCount == 1, unicode.IsControl(character), string(character) == AliasSeparator:
+			return fmt.Errorf("%w: the character %#U is not allowed", ErrInvalidName, character)
+		case character == '\uFEFF' && offset == 0: // JavaScript's TextDecoder removes it, which merges two names.
+			return fmt.Errorf("%w: a segment begins with U+FEFF", ErrInvalidName)
+		}
+		offset += byteCount
+	}
+	return nil
+}
