@@ -50,8 +50,16 @@ type Limits struct {
 	MaxSessionBroadcasts    int `toml:"max-session-broadcasts" env:"RELAYMESH_MAX_SESSION_BROADCASTS" placeholder:"COUNT" help:"Broadcasts that one client session publishes at once (default 200000)."`
 	MaxSessionSubscriptions int `toml:"max-session-subscriptions" env:"RELAYMESH_MAX_SESSION_SUBSCRIPTIONS" placeholder:"COUNT" help:"Concurrent subscriptions of one client session (default 30000)."`
 	MaxSessionAnnounceRate  int `toml:"max-session-announce-rate" env:"RELAYMESH_MAX_SESSION_ANNOUNCE_RATE" placeholder:"COUNT" help:"Starts per second from one client session, after a burst of --max-session-broadcasts (default 10000)."`
-	MaxBroadcasts           int `toml:"max-broadcasts" env:"RELAYMESH_MAX_BROADCASTS" placeholder:"COUNT" help:"Publications in the routing table: the live ones and those that ended in the last 15 s (default 2000000)."`
-	MaxCacheMiB             int `toml:"max-cache-mib" name:"max-cache-mib" env:"RELAYMESH_MAX_CACHE_MIB" placeholder:"MIB" help:"Cached frames above which each track is limited to an equal share (default 1024)."`
+	MaxSessionNameMiB       int `toml:"max-session-name-mib" name:"max-session-name-mib" env:"RELAYMESH_MAX_SESSION_NAME_MIB" placeholder:"MIB" help:"Total size of the names that one client session publishes at once (default 24)."`
+	MaxSessionAnnounceKiB   int `toml:"max-session-announce-kib" name:"max-session-announce-kib" env:"RELAYMESH_MAX_SESSION_ANNOUNCE_KIB" placeholder:"KIB" help:"Size of the names that one client session starts per second, after a burst of --max-session-name-mib (default 2048)."`
+
+	CredentialPublishFactor      int `toml:"credential-publish-factor" env:"RELAYMESH_CREDENTIAL_PUBLISH_FACTOR" placeholder:"COUNT" help:"All sessions of one credential may publish as much, and as fast, as this many sessions at their limits (default 2)."`
+	MaxCredentialSessions        int `toml:"max-credential-sessions" env:"RELAYMESH_MAX_CREDENTIAL_SESSIONS" placeholder:"COUNT" help:"Concurrent sessions of one token, certificate or anonymous host (default 50000)."`
+	MaxCredentialSubscriptions   int `toml:"max-credential-subscriptions" env:"RELAYMESH_MAX_CREDENTIAL_SUBSCRIPTIONS" placeholder:"COUNT" help:"Concurrent subscriptions of one credential (default 200000)."`
+	MaxCredentialWatchedPrefixes int `toml:"max-credential-watched-prefixes" env:"RELAYMESH_MAX_CREDENTIAL_WATCHED_PREFIXES" placeholder:"COUNT" help:"Prefixes that the sessions of one credential watch at once (default 100000)."`
+
+	MaxBroadcasts int `toml:"max-broadcasts" env:"RELAYMESH_MAX_BROADCASTS" placeholder:"COUNT" help:"Publications in the routing table: the live ones and those that ended in the last 15 s (default 2000000)."`
+	MaxCacheMiB   int `toml:"max-cache-mib" name:"max-cache-mib" env:"RELAYMESH_MAX_CACHE_MIB" placeholder:"MIB" help:"Cached frames above which each track is limited to an equal share (default 1024)."`
 }
 
 // NewSettings returns the default settings. Listen and PeerListen are empty,
@@ -65,8 +73,16 @@ func NewSettings() Settings {
 			MaxSessionBroadcasts:    200_000,
 			MaxSessionSubscriptions: 30_000,
 			MaxSessionAnnounceRate:  10_000,
-			MaxBroadcasts:           2_000_000,
-			MaxCacheMiB:             1024,
+			MaxSessionNameMiB:       24,
+			MaxSessionAnnounceKiB:   2048,
+
+			CredentialPublishFactor:      2,
+			MaxCredentialSessions:        50_000,
+			MaxCredentialSubscriptions:   200_000,
+			MaxCredentialWatchedPrefixes: 100_000,
+
+			MaxBroadcasts: 2_000_000,
+			MaxCacheMiB:   1024,
 		},
 	}
 }

@@ -3,15 +3,16 @@ package relay
 import (
 	"context"
 	"strings"
-	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/external"
 	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/clientlisten"
 	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -33,10 +34,9 @@ type client struct {
 	clientSession transport.ClientSession
 	grant         auth.Grant
 
-	announceLimiter    *rate.Limiter
-	watchLimiter       *rate.Limiter
-	subscribeLimiter   *rate.Limiter
-	watchedPrefixCount atomic.Int32
+	quota            *quota.Session
+	watchLimiter     *rate.Limiter
+	subscribeLimiter *rate.Limiter
 
 	// The fields below are guarded by Relay.mutex.
 	// publisher is nil until the first broadcast. Only readAnnouncements changes it.
@@ -55,7 +55,7 @@ func (r *Relay) acceptClients() {
 }
 
 // serveClient returns when the session has ended.
-func (r *Relay) serveClient(session transport.ClientSession, grant auth.Grant) {
+func (r *Relay) serveClient(session *clientlisten.Session, grant auth.Grant) {
 	c := &client{
 		endpoint: endpoint{
 			relay:          r,
@@ -65,8 +65,8 @@ func (r *Relay) serveClient(session transport.ClientSession, grant auth.Grant) {
 		},
 		clientSession:    session,
 		grant:            grant,
-		announceLimiter:  rate.NewLimiter(rate.Limit(r.limits.MaxSessionAnnounceRate), max(r.limits.MaxSessionAnnounceRate, r.limits.MaxSessionBroadcasts)),
-		watchLimiter:     rate.NewLimiter(watchRate, MaxWatchedPrefixes),
+		quota:            session.Quota,
+		watchLimiter:     rate.NewLimiter(watchRate, quota.MaxWatchedPrefixes),
 		subscribeLimiter: rate.NewLimiter(MaxSubscribeRate, r.limits.MaxSessionSubscriptions),
 	}
 	r.mutex.Lock()
@@ -88,7 +88,7 @@ func (c *client) handleSubscribe(stream transport.Stream, request v1.Subscribe) 
 	case strings.HasPrefix(name, reservedPrefix), strings.HasPrefix(request.Track, reservedPrefix):
 		transport.ResetStream(stream, transport.CodeNotFound)
 	case !c.grant.AllowsGet(request.Broadcast):
-		transport.ResetStream(stream, transport.CodeUnauthorized)
+		c.refuseRequest(stream, quota.Refusal{Reason: quota.ReasonUnauthorized, Description: "the name is outside the get prefixes of the credentials"})
 	default:
 		wait.Sleep(c.session.Context(), c.subscribeLimiter.Reserve().Delay())
 		forwarder := c.relay.forwarder

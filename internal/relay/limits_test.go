@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/relay"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -72,7 +73,7 @@ func TestAnnounceStreamLimitCountsOpenStreams(t *testing.T) {
 		stream = openScriptedStream(t, session, v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{}))
 		return stream.readError()
 	}
-	for range relay.MaxWatchedPrefixes {
+	for range quota.MaxWatchedPrefixes {
 		require.Equal(t, describeError(nil), requestAnnouncements())
 	}
 	lastAccepted := stream

@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
@@ -20,12 +21,10 @@ const (
 
 // announceReader publishes what a client announces within its grant.
 type announceReader struct {
-	client  *client
-	message v1.Announce
-	name    []byte // The absolute name of message.
-	// The last refusal in the current batch. It is logged after the mutex is released.
-	refusalLabel   string
-	refusedName    []byte
+	client         *client
+	message        v1.Announce
+	name           []byte // The absolute name of message.
+	batch          quota.Batch
 	unsentRefusals chan v1.Refusal // Nil until the first refusal.
 }
 
@@ -50,27 +49,21 @@ func (c *client) readAnnouncements() {
 
 // handleBytes enforces the announce rate by delaying the next read.
 func (a *announceReader) handleBytes(data []byte) (consumedBytes int, err error) {
-	c := a.client
-	for maxMessageCount := c.relay.limits.MaxSessionAnnounceRate; ; {
-		byteCount, messageCount, err := a.handleBatch(data[consumedBytes:], maxMessageCount)
+	for {
+		byteCount, err := a.handleBatch(data[consumedBytes:])
 		consumedBytes += byteCount
-		if a.refusalLabel != "" {
-			c.logRefusal("refused an announcement", "reason", a.refusalLabel, "name", string(a.refusedName))
-			a.refusalLabel = ""
-		}
 		if err == nil {
-			err = c.payForMessages(messageCount)
+			err = a.client.waitForRate(a.batch.ReserveRate())
 		}
-		if err != nil || messageCount < maxMessageCount {
+		if err != nil || !a.batch.IsFull() {
 			return consumedBytes, err
 		}
 	}
 }
 
-// payForMessages waits if messageCount exceeds the announce rate. Input that has waited
-// is no evidence that the client is still alive, so a ping must confirm it.
-func (c *client) payForMessages(messageCount int) error {
-	delay := c.announceLimiter.ReserveN(time.Now(), messageCount).Delay()
+// waitForRate waits for delay. Input that has waited is no evidence
+// that the client is still alive, so a ping must confirm it.
+func (c *client) waitForRate(delay time.Duration) error {
 	if delay == 0 {
 		return nil
 	}
@@ -83,35 +76,38 @@ func (c *client) payForMessages(messageCount int) error {
 }
 
 // handleBatch counts every message but the end of a live broadcast, which its start has paid for.
-func (a *announceReader) handleBatch(data []byte, maxMessageCount int) (consumedBytes, messageCount int, err error) {
+func (a *announceReader) handleBatch(data []byte) (consumedBytes int, err error) {
 	c, r := a.client, a.client.relay
+	a.batch = c.quota.StartBatch(r.countFreeRecordsLocked)
 	now := r.lockAndAdvance()
 	defer r.mutex.Unlock()
-	for messageCount < maxMessageCount {
+	for !a.batch.IsFull() {
 		byteCount, err := v1.ParseAnnounce(data[consumedBytes:], &a.message)
 		if errors.Is(err, v1.ErrIncomplete) {
 			break
 		} else if err != nil && !errors.Is(err, v1.ErrNameLimit) { // publishNameLocked checks the limits.
-			return consumedBytes, messageCount, err
+			return consumedBytes, err
 		}
 		consumedBytes += byteCount
-		messageCount++
 		a.name = v1.AppendJoinedPath(a.name[:0], c.grant.Root, a.message.Suffix)
 		if a.message.Active {
+			a.batch.MessageCount++
 			if err := a.publishNameLocked(); err != nil {
-				return consumedBytes, messageCount, err
+				return consumedBytes, err
 			}
-		} else if c.publisher != nil { // The hop list is ignored: a client ends only its own broadcasts.
-			previousCount := c.publisher.GetBroadcastCount()
-			c.publisher.Unpublish(a.name)
-			messageCount -= previousCount - c.publisher.GetBroadcastCount()
+		} else if !c.unpublishNameLocked(a.name) { // The hop list is ignored: a client ends only its own broadcasts.
+			a.batch.MessageCount++
 		}
 	}
 	if c.publisher != nil {
 		c.publisher.HandleInput(now)
 	}
 	r.bulkDetector.tickBytes += consumedBytes
-	return consumedBytes, messageCount, nil
+	return consumedBytes, nil
+}
+
+func (r *Relay) countFreeRecordsLocked() int {
+	return r.limits.MaxBroadcasts - r.node.GetTable().GetStatistics().RecordCount
 }
 
 // publishNameLocked returns an error only if the session must close. A refusal leaves its other broadcasts live.
@@ -124,23 +120,42 @@ func (a *announceReader) publishNameLocked() error {
 	case len(a.message.Hops) > 1:
 		a.refuseAnnouncementLocked(refusalTransitClaim)
 	case nameErr != nil:
-		a.refuseAnnouncementLocked(refusalReason{refusalInvalidName.label, refusalInvalidName.code, nameErr.Error()})
-	case c.countBroadcastsLocked() >= c.relay.limits.MaxSessionBroadcasts:
-		a.refuseAnnouncementLocked(refusalLimit)
+		a.refuseAnnouncementLocked(newInvalidNameRefusal(nameErr))
 	default:
+		if refusal := a.batch.AcquireBroadcast(len(a.name)); refusal != nil {
+			a.refuseAnnouncementLocked(newLimitRefusal(*refusal))
+			return nil
+		}
 		c.openPublisherLocked()
 		previousCount := c.publisher.GetBroadcastCount()
 		switch err := c.publisher.Publish(a.name); {
 		case err == nil && c.publisher.GetBroadcastCount() == previousCount: // It has replaced its own publication.
 			c.publisher.Close()
 			return fmt.Errorf("%w for %q", errDuplicateActive, a.name)
+		case err == nil:
+			return nil
 		case errors.Is(err, routing.ErrTableFull):
-			a.refuseAnnouncementLocked(refusalLimit)
-		case err != nil:
-			a.refuseAnnouncementLocked(refusalInvalidName)
+			a.refuseAnnouncementLocked(refusalTableFull)
+		default:
+			a.refuseAnnouncementLocked(newInvalidNameRefusal(err))
 		}
+		c.quota.ReleaseBroadcast(len(a.name))
 	}
 	return nil
+}
+
+// unpublishNameLocked reports whether the client was publishing name.
+func (c *client) unpublishNameLocked(name []byte) bool {
+	previousCount := c.countBroadcastsLocked()
+	if previousCount == 0 {
+		return false
+	}
+	c.publisher.Unpublish(name)
+	if c.publisher.GetBroadcastCount() == previousCount {
+		return false
+	}
+	c.quota.ReleaseBroadcast(len(name))
+	return true
 }
 
 func (c *client) openPublisherLocked() {
@@ -160,6 +175,7 @@ func (c *client) closePublisher() {
 	defer c.relay.mutex.Unlock()
 	c.publisher.Close()
 	c.publisher = nil
+	c.quota.ReleaseAllBroadcasts()
 	delete(c.relay.publishingClients, c)
 }
 

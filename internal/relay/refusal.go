@@ -3,6 +3,7 @@ package relay
 import (
 	"fmt"
 
+	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -10,30 +11,63 @@ import (
 // maxUnsentRefusals bounds the refusals that wait for a client to read them. Further ones are only counted.
 const maxUnsentRefusals = 64
 
-// refusalReason is why a client's announcement is refused.
-type refusalReason struct {
-	label       string // Of the metric and the log record.
-	code        transport.ErrorCode
-	description string // For the client.
+const labelInvalidName = "client_invalid_name"
+
+// announceRefusal is why a client's announcement is refused.
+type announceRefusal struct {
+	quota.Refusal
+	claimLabel string // Of the counter of refused claims, and the log record.
+	code       transport.ErrorCode
 }
 
 var (
-	refusalOutsideGrant = refusalReason{"client_outside_grant", transport.CodeUnauthorized, "the name is outside the put prefixes of the credentials"}
-	refusalTransitClaim = refusalReason{"client_transit_claim", transport.CodeProtocolViolation, "the hop list has more than the publisher's ID"}
-	refusalInvalidName  = refusalReason{"client_invalid_name", transport.CodeProtocolViolation, "the name is reserved, or exceeds a limit together with the session's root"}
-	refusalLimit        = refusalReason{"client_broadcast_limit", transport.CodeLimitExceeded, "max-session-broadcasts or max-broadcasts is reached"}
+	refusalOutsideGrant = announceRefusal{
+		quota.Refusal{Reason: quota.ReasonUnauthorized, Description: "the name is outside the put prefixes of the credentials"},
+		"client_outside_grant", transport.CodeUnauthorized,
+	}
+	refusalTransitClaim = announceRefusal{
+		quota.Refusal{Reason: quota.ReasonInvalid, Description: "the hop list has more than the publisher's ID"},
+		"client_transit_claim", transport.CodeProtocolViolation,
+	}
+	refusalTableFull = newLimitRefusal(quota.Refusal{Reason: quota.ReasonTableFull, Description: "the routing table is full (max-broadcasts)"})
 )
 
-func newRefusalCounters() map[string]uint64 {
-	return map[string]uint64{refusalOutsideGrant.label: 0, refusalTransitClaim.label: 0, refusalInvalidName.label: 0, refusalLimit.label: 0}
+func newInvalidNameRefusal(err error) announceRefusal {
+	return announceRefusal{quota.Refusal{Reason: quota.ReasonInvalid, Description: err.Error()}, labelInvalidName, transport.CodeProtocolViolation}
 }
 
-// refuseAnnouncementLocked counts the refusal of the current message, and queues it for the client.
-func (a *announceReader) refuseAnnouncementLocked(reason refusalReason) {
+func newLimitRefusal(refusal quota.Refusal) announceRefusal {
+	return announceRefusal{refusal, "client_broadcast_limit", transport.CodeLimitExceeded}
+}
+
+func newRefusalCounters() map[string]uint64 {
+	return map[string]uint64{refusalOutsideGrant.claimLabel: 0, refusalTransitClaim.claimLabel: 0, labelInvalidName: 0, refusalTableFull.claimLabel: 0}
+}
+
+// GetRefusalCounts returns how many handshakes, sessions, announcements, subscriptions
+// and watches of clients the relay has refused, by reason. It does not take the mutex.
+func (r *Relay) GetRefusalCounts() map[string]uint64 { return r.ledger.GetRefusalCounts() }
+
+// refuseRequest resets the stream of a subscription or a watch, and counts and logs that.
+func (c *client) refuseRequest(stream transport.Stream, refusal quota.Refusal) {
+	code := transport.CodeLimitExceeded
+	if refusal.Reason == quota.ReasonUnauthorized {
+		code = transport.CodeUnauthorized
+	}
+	if c.relay.ledger.CountRefusal(refusal.Reason) {
+		c.relay.logger.Warn("refused a request", c.appendIdentity("reason", refusal.Reason, "error", refusal.Description)...)
+	}
+	transport.ResetStream(stream, code)
+}
+
+// refuseAnnouncementLocked counts and logs the refusal of the current message, and queues it for the client.
+func (a *announceReader) refuseAnnouncementLocked(reason announceRefusal) {
 	c := a.client
-	c.relay.clientRefusals[reason.label]++
-	a.refusalLabel = reason.label
-	a.refusedName = append(a.refusedName[:0], a.name[:min(len(a.name), v1.MaxNameBytes)]...)
+	c.relay.clientRefusals[reason.claimLabel]++
+	if c.relay.ledger.CountRefusal(reason.Reason) {
+		name := string(a.name[:min(len(a.name), v1.MaxNameBytes)])
+		c.relay.logger.Warn("refused an announcement", c.appendIdentity("reason", reason.claimLabel, "name", name, "error", reason.Description)...)
+	}
 	if a.unsentRefusals == nil {
 		a.unsentRefusals = make(chan v1.Refusal, maxUnsentRefusals)
 		go c.sendRefusals(a.unsentRefusals)
@@ -41,7 +75,7 @@ func (a *announceReader) refuseAnnouncementLocked(reason refusalReason) {
 	if len(a.unsentRefusals) == maxUnsentRefusals {
 		return
 	}
-	description := reason.description
+	description := reason.Description
 	if reason == refusalOutsideGrant {
 		description = fmt.Sprintf("%s, %.1024s", description, fmt.Sprintf("%+q", c.grant.Put))
 	}
@@ -62,7 +96,11 @@ func (c *client) sendRefusals(refusals <-chan v1.Refusal) {
 	}
 }
 
-// logRefusal tells the operator about a request that the relay has refused.
+// logRefusal tells the operator why the relay closes a session.
 func (c *client) logRefusal(message string, arguments ...any) {
-	c.relay.logLimited(message, append(arguments, "address", c.session.GetRemoteAddress().String(), "subject", c.grant.Subject)...)
+	c.relay.logLimited(message, c.appendIdentity(arguments...)...)
+}
+
+func (c *client) appendIdentity(arguments ...any) []any {
+	return append(arguments, "address", c.session.GetRemoteAddress().String(), "subject", c.grant.Subject)
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/node"
+	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientlisten"
 	"github.com/relaymesh/relaymesh/internal/transport/peerquic"
@@ -59,6 +60,7 @@ type Relay struct {
 	authenticator     *auth.Authenticator
 	peerEndpoint      *peerquic.Endpoint
 	clientListener    *clientlisten.Listener
+	ledger            *quota.Ledger
 	forwarder         *forward.Forwarder
 	admission         *admissionLimiter
 	dialContext       context.Context
@@ -108,6 +110,7 @@ func Start(options Options) (*Relay, error) {
 		logger:            cmp.Or(options.Logger, slog.Default()),
 		logLimiter:        rate.NewLimiter(5, 100),
 		credentials:       identity.NewStore(keys.Credentials),
+		ledger:            quota.NewLedger(settings.Limits),
 		admission:         newAdmissionLimiter(),
 		adminQuery:        make(chan struct{}, 1),
 		peers:             map[uint64]*peer{},
@@ -169,7 +172,7 @@ func (r *Relay) bindSockets(peerSocket net.PacketConn) error {
 		GetCertificate:    r.clientCertificate.Load,
 		Authenticator:     r.authenticator,
 		StatelessResetKey: resetKey,
-		MaxSessions:       settings.MaxClientSessions,
+		Ledger:            r.ledger,
 		IsDev:             settings.Dev,
 		Logger:            r.logger,
 	})

@@ -8,17 +8,14 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/node"
+	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// MaxWatchedPrefixes limits the announce streams of one client session. A request
-// that is wider than the grant counts once for each granted prefix under it.
-const MaxWatchedPrefixes = 1024
-
 // watchRate limits how many prefixes a session starts to watch per second, after a
-// burst of MaxWatchedPrefixes. Each costs a scan of the table under the mutex.
+// burst of quota.MaxWatchedPrefixes. Each costs a scan of the table under the mutex.
 const watchRate = 200
 
 // maxCopiedOutputBytes keeps one end for thousands of watchers from occupying a large buffer for each.
@@ -46,20 +43,19 @@ type announceSource struct {
 func (c *client) handleAnnounceRequest(stream transport.Stream, request v1.AnnounceRequest) {
 	// With nothing granted the stream stays open and empty, as at other relays.
 	prefixes := c.grant.IntersectGet(request.Prefix)
-	prefixCount := int32(max(len(prefixes), 1))
-	if c.watchedPrefixCount.Add(prefixCount) > MaxWatchedPrefixes {
-		c.watchedPrefixCount.Add(-prefixCount)
-		transport.ResetStream(stream, transport.CodeLimitExceeded)
+	prefixCount := max(len(prefixes), 1)
+	if refusal := c.quota.Acquire(quota.WatchedPrefixes, prefixCount); refusal != nil {
+		c.refuseRequest(stream, *refusal)
 		return
 	}
-	wait.Sleep(c.session.Context(), c.watchLimiter.ReserveN(time.Now(), int(prefixCount)).Delay())
+	wait.Sleep(c.session.Context(), c.watchLimiter.ReserveN(time.Now(), prefixCount).Delay())
 	stream.SetPriority(transport.PriorityAnnounce)
 	w := &announceWriter{client: c, stream: stream, lane: laneTable}
 	c.relay.runWatcherTask(laneTable, func() { w.addWatchersLocked(request, prefixes) })
 	go func() {
 		_, _ = stream.Read(make([]byte, 1)) // The opener sends nothing more. Its FIN or reset cancels the request.
 		c.relay.runWatcherTask(laneTable, w.removeWatchersLocked)
-		c.watchedPrefixCount.Add(-prefixCount)
+		c.quota.Release(quota.WatchedPrefixes, prefixCount)
 		stream.CancelRead(transport.CodeCancelled)
 		stream.CancelWrite(transport.CodeCancelled)
 	}()

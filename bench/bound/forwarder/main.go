@@ -122,7 +122,7 @@ func (f *forwarder) serveQUIC(socket *net.UDPConn) {
 	credentials := identity.NewStore(requireSuccess(identity.GenerateDevCredentials("node-" + f.Listen.Addr().String())))
 	endpoint := requireSuccess(peerquic.Listen(peerquic.Options{Socket: socket, Credentials: credentials, Protocol: transport.ProtocolV2}))
 	// An idle client listener, which adds the code and memory of the client libraries.
-	requireSuccess(clientlisten.Listen(clientlisten.Options{Address: netip.AddrPortFrom(f.Listen.Addr(), 0).String(), MaxSessions: 1}))
+	requireSuccess(clientlisten.Listen(clientlisten.Options{Address: netip.AddrPortFrom(f.Listen.Addr(), 0).String()}))
 	for _, address := range f.Dial {
 		go func() {
 			for {

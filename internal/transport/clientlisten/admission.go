@@ -3,51 +3,74 @@ package clientlisten
 import (
 	"context"
 	"errors"
-	"fmt"
+	"net/netip"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
+	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
 
-var errSessionLimit = errors.New("the relay is full")
+// hostPrefixBits is the part of an IPv6 address that one host cannot choose.
+const hostPrefixBits = 64
 
-// reserveSession counts a new session, unless authenticationErr is non-nil or the
-// limit is reached. After a nil result the caller calls deliverSession or releaseSession.
-func (l *Listener) reserveSession(remoteAddress string, authenticationErr error) error {
-	err := authenticationErr
-	l.mutex.Lock()
-	switch {
-	case err != nil:
-		l.statistics.UnauthorizedCount++
-	case l.statistics.SessionCount >= l.options.MaxSessions:
-		l.statistics.OverLimitCount++
-		err = fmt.Errorf("%w: the limit is %d client sessions", errSessionLimit, l.options.MaxSessions)
-	default:
-		l.statistics.SessionCount++
-	}
-	l.mutex.Unlock()
-	if err != nil {
-		l.options.Logger.Debug("client refused", "address", remoteAddress, "error", err)
-	}
-	return err
+// Session is an authenticated session.
+type Session struct {
+	clientquic.Session
+	// Quota is closed when the session ends.
+	Quota *quota.Session
 }
 
-// releaseSession undoes reserveSession. session is nil if it was never established.
-func (l *Listener) releaseSession(session clientquic.Session) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	delete(l.sessions, session)
-	l.statistics.SessionCount--
+// identifyHost returns the IPv4 address or the IPv6 prefix of remoteAddress, which has the form IP:PORT.
+func identifyHost(remoteAddress string) string {
+	address := netip.MustParseAddrPort(remoteAddress).Addr().Unmap()
+	if address.Is4() {
+		return address.String()
+	}
+	return netip.PrefixFrom(address, hostPrefixBits).Masked().String()
+}
+
+// reserveSession counts a new session of credential, which is empty for an anonymous client, unless authenticationErr
+// is non-nil or a limit is reached. After a nil error the caller calls deliverSession or closes the result.
+func (l *Listener) reserveSession(remoteAddress, credential string, authenticationErr error) (*quota.Session, error) {
+	if authenticationErr != nil {
+		l.recordRefusal(remoteAddress, quota.ReasonUnauthorized, authenticationErr)
+		return nil, authenticationErr
+	}
+	if credential == "" && !l.options.IsDev { // All clients of a development relay are on one host.
+		credential = "host " + identifyHost(remoteAddress)
+	}
+	account, refusal := l.options.Ledger.OpenSession(credential)
+	if refusal != nil {
+		l.recordRefusal(remoteAddress, refusal.Reason, refusal)
+		return nil, refusal
+	}
+	return account, nil
+}
+
+func (l *Listener) recordRefusal(remoteAddress string, reason quota.Reason, err error) {
+	if l.options.Ledger.CountRefusal(reason) {
+		l.options.Logger.Warn("client refused", "address", remoteAddress, "reason", reason, "error", err)
+	}
+}
+
+func isLimitError(err error) bool {
+	_, isRefusal := errors.AsType[*quota.Refusal](err)
+	return isRefusal
 }
 
 // deliverSession blocks until Accept has taken session, it has ended, or the listener has stopped.
-func (l *Listener) deliverSession(session clientquic.Session, grant auth.Grant) {
+func (l *Listener) deliverSession(session *Session, grant auth.Grant) {
 	l.mutex.Lock()
 	l.sessions[session] = struct{}{}
 	l.mutex.Unlock()
-	context.AfterFunc(session.Context(), func() { l.releaseSession(session) })
+	context.AfterFunc(session.Context(), func() {
+		session.Quota.Close()
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		delete(l.sessions, session)
+	})
 	if !grant.Expiry.IsZero() {
 		timer := time.AfterFunc(time.Until(grant.Expiry), func() {
 			session.Close(transport.CodeUnauthorized, "the credentials have expired")

@@ -14,7 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
+	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/identity"
+	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/qmux"
 )
@@ -31,7 +33,7 @@ func TestClientWithoutCredentialsIsRefusedByDefault(t *testing.T) {
 			requireCode(t, transport.CodeUnauthorized, err)
 			assert.ErrorContains(t, err, "allows no anonymous access")
 		}
-		assert.Equal(t, Statistics{UnauthorizedCount: 1}, f.listener.GetStatistics())
+		assert.Equal(t, 1, f.countRefusals(quota.ReasonUnauthorized))
 	})
 }
 
@@ -60,28 +62,29 @@ func TestSessionClosesAtTokenExpiry(t *testing.T) {
 	}
 }
 
+func (f *fixture) presentCertificate(authority *identity.Authority, name string) {
+	keyPair, err := authority.IssueClient(identity.Client{Name: name, Grant: identity.Grant{Root: "site", Put: []string{"door"}}}, time.Hour)
+	require.NoError(f.t, err)
+	certificate, err := keyPair.ParseCertificate()
+	require.NoError(f.t, err)
+	f.clientTLS.Certificates = []tls.Certificate{certificate}
+}
+
 func TestClientCertificateMustBeIssuedByTheMeshCA(t *testing.T) {
 	f := newFixture(t, nil)
-	presentCertificate := func(authority *identity.Authority) {
-		keyPair, err := authority.IssueClient(identity.Client{Name: "camera", Grant: identity.Grant{Root: "site", Put: []string{"door"}}}, time.Hour)
-		require.NoError(t, err)
-		certificate, err := keyPair.ParseCertificate()
-		require.NoError(t, err)
-		f.clientTLS.Certificates = []tls.Certificate{certificate}
-	}
-	presentCertificate(f.authority)
+	f.presentCertificate(f.authority, "camera")
 	_, _, grant := f.connectPair(kindRawQUIC, "")
 	assert.Equal(t, auth.Grant{Subject: "camera", Root: "site", Put: []string{"door"}, Expiry: f.clientTLS.Certificates[0].Leaf.NotAfter}, grant)
 
 	otherAuthority, err := identity.CreateAuthority(time.Hour)
 	require.NoError(t, err)
-	presentCertificate(otherAuthority)
+	f.presentCertificate(otherAuthority, "camera")
 	requireCode(t, transport.CodeUnauthorized, f.dialRefusedSession(kindRawQUIC, ""))
 }
 
 func TestSessionLimitRefusesUntilASessionEnds(t *testing.T) {
 	runOnEachTransport(t, func(t *testing.T, kind string) {
-		f := newFixture(t, func(options *Options, _ *auth.Policy) { options.MaxSessions = 1 })
+		f := newFixture(t, withLimits(func(limits *config.Limits) { limits.MaxClientSessions = 1 }))
 		client, _, _ := f.connectPair(kind, "/")
 		err := f.dialRefusedSession(kind, "/")
 		if kind == kindWebSocket {
@@ -91,10 +94,43 @@ func TestSessionLimitRefusesUntilASessionEnds(t *testing.T) {
 			assert.ErrorContains(t, err, "the limit is 1 client sessions")
 		}
 		client.Close(transport.CodeCancelled, "")
-		require.Eventually(t, func() bool { return f.listener.GetStatistics().SessionCount == 0 }, testTimeout, 5*time.Millisecond)
+		f.waitForNoSessions()
 		f.connectPair(kind, "/")
-		assert.Equal(t, Statistics{SessionCount: 1, OverLimitCount: 1}, f.listener.GetStatistics())
+		assert.Equal(t, 1, f.countRefusals("max-client-sessions"))
 	})
+}
+
+func TestSessionLimitAppliesPerCredential(t *testing.T) {
+	runOnEachTransport(t, func(t *testing.T, kind string) {
+		f := newFixture(t, withLimits(func(limits *config.Limits) { limits.MaxCredentialSessions = 1 }))
+		for index, subject := range []string{"", "alice", "bob"} { // The first is anonymous.
+			var query string
+			if subject != "" {
+				query = "?jwt=" + f.issueToken(auth.Grant{Subject: subject, Get: []string{""}})
+				f.presentCertificate(f.authority, subject)
+			}
+			f.connectPair(kind, "/"+query)
+			require.Error(t, f.dialRefusedSession(kind, "/public"+query))
+			assert.Equal(t, index+1, f.countRefusals("max-credential-sessions"))
+		}
+	})
+}
+
+func TestAnonymousClientsOfADevelopmentRelayShareNoLimit(t *testing.T) {
+	f := newFixture(t, func(options *Options, policy *auth.Policy) {
+		enableDev(options, policy)
+		withLimits(func(limits *config.Limits) { limits.MaxCredentialSessions = 1 })(options, policy)
+	})
+	f.connectPair(kindRawQUIC, "")
+	f.connectPair(kindRawQUIC, "")
+}
+
+func TestHostIsAnIPv4AddressOrAnIPv6Prefix(t *testing.T) {
+	for address, expected := range map[string]string{
+		"192.0.2.1:1": "192.0.2.1", "[::ffff:192.0.2.1]:2": "192.0.2.1", "[2001:db8:0:1:2::3]:4": "2001:db8:0:1::/64", "[fe80::1%eth0]:5": "fe80::/64",
+	} {
+		assert.Equal(t, expected, identifyHost(address))
+	}
 }
 
 func TestOriginIsRestrictedOnlyUnderDev(t *testing.T) {

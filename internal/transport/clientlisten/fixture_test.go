@@ -14,7 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
+	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/identity"
+	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	"github.com/relaymesh/relaymesh/internal/transport/qmux"
@@ -56,7 +58,7 @@ func newFixture(t *testing.T, configure func(*Options, *auth.Policy)) *fixture {
 
 	policy := auth.Policy{Keys: auth.KeySet{tokenKey.Public()}, AnonymousGet: []string{"public"}}
 	options := Options{
-		Address: "127.0.0.1:0", MaxSessions: 100, StatelessResetKey: [32]byte{1},
+		Address: "127.0.0.1:0", Ledger: quota.NewLedger(config.NewSettings().Limits), StatelessResetKey: [32]byte{1},
 		GetCertificate: func() *tls.Certificate { return &credentials.Certificate },
 	}
 	if configure != nil {
@@ -68,6 +70,24 @@ func newFixture(t *testing.T, configure func(*Options, *auth.Policy)) *fixture {
 	f := &fixture{t: t, ctx: ctx, options: options, authority: authority, tokenKey: tokenKey, clientTLS: &tls.Config{RootCAs: roots}}
 	f.startListener()
 	return f
+}
+
+func withLimits(change func(*config.Limits)) func(*Options, *auth.Policy) {
+	limits := config.NewSettings().Limits
+	change(&limits)
+	return func(options *Options, _ *auth.Policy) { options.Ledger = quota.NewLedger(limits) }
+}
+
+func (f *fixture) countRefusals(reason quota.Reason) int {
+	return int(f.options.Ledger.GetRefusalCounts()[string(reason)])
+}
+
+func (f *fixture) waitForNoSessions() {
+	require.Eventually(f.t, func() bool {
+		f.listener.mutex.Lock()
+		defer f.listener.mutex.Unlock()
+		return len(f.listener.sessions) == 0
+	}, testTimeout, 5*time.Millisecond)
 }
 
 func (f *fixture) startListener() {

@@ -16,6 +16,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
+	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport/qmux"
 )
 
@@ -57,8 +58,8 @@ func (l *Listener) serveWebSocket(writer http.ResponseWriter, request *http.Requ
 		http.Error(writer, "Sec-WebSocket-Protocol must offer one of "+strings.Join(qmux.Subprotocols, ", "), http.StatusBadRequest)
 		return
 	}
-	grant, isAdmitted := l.admitRequest(writer, request)
-	if !isAdmitted {
+	grant, account := l.admitRequest(writer, request)
+	if account == nil {
 		return
 	}
 	conn, err := websocket.Accept(writer, request, &websocket.AcceptOptions{
@@ -66,17 +67,17 @@ func (l *Listener) serveWebSocket(writer http.ResponseWriter, request *http.Requ
 		InsecureSkipVerify: true, // Of the origin; see checkOrigin.
 	})
 	if err != nil { // Accept has sent the response.
-		l.releaseSession(nil)
+		account.Close()
 		return
 	}
-	l.deliverSession(qmux.NewSession(conn, qmux.Config{
+	l.deliverSession(&Session{Quota: account, Session: qmux.NewSession(conn, qmux.Config{
 		IsServer:              true,
 		RemoteAddress:         net.TCPAddrFromAddrPort(netip.MustParseAddrPort(request.RemoteAddr)),
 		StreamWindowBytes:     initialStreamWindowBytes,
 		ConnectionWindowBytes: maxStreamWindowBytes,
 		MaxIncomingStreams:    MaxSessionStreams,
 		IdleTimeout:           idleTimeout,
-	}), grant)
+	})}, grant)
 }
 
 // offersProtocol reports whether the list in the named header has one of the supported items.
@@ -89,21 +90,22 @@ func offersProtocol(request *http.Request, header string, supported ...string) b
 	return false
 }
 
-// admitRequest authenticates request and calls reserveSession, or sends the refusal.
-func (l *Listener) admitRequest(writer http.ResponseWriter, request *http.Request) (grant auth.Grant, isAdmitted bool) {
+// admitRequest authenticates request and calls reserveSession, or sends the refusal and returns a nil account.
+func (l *Listener) admitRequest(writer http.ResponseWriter, request *http.Request) (grant auth.Grant, account *quota.Session) {
+	token := request.URL.Query().Get("jwt")
 	err := l.checkOrigin(request.Header.Get("Origin"))
 	if err == nil {
-		grant, err = l.options.Authenticator.AuthenticateURL(request.URL.Path, request.URL.Query().Get("jwt"))
+		grant, err = l.options.Authenticator.AuthenticateURL(request.URL.Path, token)
 	}
-	switch err = l.reserveSession(request.RemoteAddr, err); {
-	case errors.Is(err, errSessionLimit):
+	switch account, err = l.reserveSession(request.RemoteAddr, auth.IdentifyToken(token), err); {
+	case isLimitError(err):
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 	case errors.Is(err, auth.ErrForbidden):
 		http.Error(writer, err.Error(), http.StatusForbidden)
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusUnauthorized)
 	}
-	return grant, err == nil
+	return grant, account
 }
 
 // checkOrigin protects a development relay, which grants everything, from the

@@ -19,8 +19,8 @@ import (
 	"github.com/quic-go/webtransport-go"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
+	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
-	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
 
 // MaxSessionStreams bounds the concurrent streams of each kind that a client
@@ -54,24 +54,17 @@ type Options struct {
 	// StatelessResetKey must be secret, and the same after a restart: a client of
 	// the previous process then learns from its next packet that its session is gone.
 	StatelessResetKey [32]byte
-	// MaxSessions must be positive. Further clients get HTTP 503 or CodeLimitExceeded.
-	MaxSessions int
+	// Ledger limits the sessions and counts the refusals. A client over a limit gets HTTP 503 or CodeLimitExceeded.
+	Ledger *quota.Ledger
 	// IsDev serves TCP without TLS, serves /certificate.sha256, and refuses web
 	// pages whose origin is not a loopback host.
 	IsDev bool
-	// Logger receives refusals at debug level. Nil discards them.
+	// Logger receives refusals, at a limited rate. Nil discards them.
 	Logger *slog.Logger
 }
 
-// Statistics are a listener's counters.
-type Statistics struct {
-	SessionCount int
-	// UnauthorizedCount and OverLimitCount count refused sessions since the start.
-	UnauthorizedCount, OverLimitCount uint64
-}
-
 type acceptedSession struct {
-	session transport.ClientSession
+	session *Session
 	grant   auth.Grant
 }
 
@@ -87,22 +80,18 @@ type Listener struct {
 	acceptContext context.Context
 	cancelAccept  context.CancelFunc
 
-	mutex      sync.Mutex // Guards the fields below.
-	sessions   map[clientquic.Session]struct{}
-	statistics Statistics // SessionCount includes sessions whose upgrade is in progress.
+	mutex    sync.Mutex // Guards sessions.
+	sessions map[*Session]struct{}
 }
 
 // Listen binds options.Address and starts to serve it.
 func Listen(options Options) (*Listener, error) {
-	if options.MaxSessions <= 0 {
-		return nil, fmt.Errorf("MaxSessions is %d, expected a positive number", options.MaxSessions)
-	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	udpConn, tcpListener, err := bindSockets(options.Address)
 	if err != nil {
 		return nil, fmt.Errorf("listen for clients: %w", err)
 	}
-	l := &Listener{options: options, accepted: make(chan acceptedSession), sessions: map[clientquic.Session]struct{}{}}
+	l := &Listener{options: options, accepted: make(chan acceptedSession), sessions: map[*Session]struct{}{}}
 	l.acceptContext, l.cancelAccept = context.WithCancel(context.Background())
 	if err := l.startQUIC(udpConn.(*net.UDPConn)); err != nil {
 		return nil, errors.Join(fmt.Errorf("listen for clients: %w", err), tcpListener.Close())
@@ -131,16 +120,9 @@ func bindSockets(address string) (net.PacketConn, net.Listener, error) {
 // GetAddress returns the bound UDP address. TCP has the same host and port.
 func (l *Listener) GetAddress() net.Addr { return l.quicTransports[0].Conn.LocalAddr() }
 
-// GetStatistics returns the current counters.
-func (l *Listener) GetStatistics() Statistics {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.statistics
-}
-
 // Accept returns the next authenticated session, which the listener closes with
 // CodeUnauthorized at the grant's expiry. After StopAccepting or Close it returns net.ErrClosed.
-func (l *Listener) Accept(ctx context.Context) (transport.ClientSession, auth.Grant, error) {
+func (l *Listener) Accept(ctx context.Context) (*Session, auth.Grant, error) {
 	select {
 	case next := <-l.accepted:
 		return next.session, next.grant, nil

@@ -14,6 +14,7 @@ import (
 	"github.com/quic-go/quic-go/http3"
 	"github.com/quic-go/webtransport-go"
 
+	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
@@ -117,14 +118,15 @@ func (l *Listener) acceptConnections(quicListener *quic.Listener) {
 
 func (l *Listener) serveRawQUIC(conn *quic.Conn) {
 	session := clientquic.NewSession(conn)
-	grant, err := l.options.Authenticator.AuthenticateCertificate(conn.ConnectionState().TLS.PeerCertificates)
-	switch err := l.reserveSession(conn.RemoteAddr().String(), err); {
-	case errors.Is(err, errSessionLimit):
+	chain := conn.ConnectionState().TLS.PeerCertificates
+	grant, err := l.options.Authenticator.AuthenticateCertificate(chain)
+	switch account, err := l.reserveSession(conn.RemoteAddr().String(), auth.IdentifyCertificate(chain), err); {
+	case isLimitError(err):
 		session.Close(transport.CodeLimitExceeded, err.Error())
 	case err != nil:
 		session.Close(transport.CodeUnauthorized, err.Error())
 	default:
-		l.deliverSession(session, grant)
+		l.deliverSession(&Session{session, account}, grant)
 	}
 }
 
@@ -148,17 +150,17 @@ func (l *Listener) serveWebTransport(writer http.ResponseWriter, request *http.R
 		http.Error(writer, "WT-Available-Protocols must offer "+transport.ProtocolV1, http.StatusBadRequest)
 		return
 	}
-	grant, isAdmitted := l.admitRequest(writer, request)
-	if !isAdmitted {
+	grant, account := l.admitRequest(writer, request)
+	if account == nil {
 		return
 	}
 	session, err := l.webTransport.Upgrade(writer, request) // Refuses a second session on the connection.
 	if err != nil {
-		l.releaseSession(nil)
+		account.Close()
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
 	state := request.Context().Value(http3ConnectionKey{}).(*http3Connection)
 	state.requestTimer.Stop()
-	l.deliverSession(clientquic.NewWebTransportSession(state.conn, session), grant)
+	l.deliverSession(&Session{clientquic.NewWebTransportSession(state.conn, session), account}, grant)
 }

@@ -1,0 +1,31 @@
+package auth
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+
+	"github.com/go-jose/go-jose/v4"
+)
+
+// IdentifyToken returns the key under which the sessions of a verified token share their limits, or ""
+// if token is not a JWT. It depends on the claims alone, since a holder can encode one signature in several ways.
+func IdentifyToken(token string) string {
+	if len(token) > MaxTokenBytes {
+		return ""
+	}
+	signed, err := jose.ParseSignedCompact(token, signatureAlgorithms)
+	if err != nil {
+		return ""
+	}
+	digest := sha256.Sum256(signed.UnsafePayloadWithoutVerification())
+	return "token " + string(digest[:])
+}
+
+// IdentifyCertificate is IdentifyToken for a client's certificate chain, which may be empty.
+func IdentifyCertificate(chain []*x509.Certificate) string {
+	if len(chain) == 0 {
+		return ""
+	}
+	digest := sha256.Sum256(chain[0].RawTBSCertificate)
+	return "certificate " + string(digest[:])
+}

@@ -1,0 +1,145 @@
+package quota
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/relaymesh/relaymesh/internal/config"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+const (
+	// startWindow is how long an ended publication stays in the routing table.
+	startWindow = 15 * time.Second
+	// minTableShare is the number of records that a credential may use while the table has any room.
+	minTableShare = 1000
+)
+
+var refusalTableShare = &Refusal{ReasonTableShare, "the credential uses more of the routing table than is still free (max-broadcasts)"}
+
+// announceBudget is the rate limit of one account.
+type announceBudget struct {
+	messages, bytes *rate.Limiter
+	// startCounts are those of the window that began at windowStartTime, and of the one before it.
+	startCounts     [2]int64
+	windowStartTime time.Time
+	hasRemovalTimer bool
+}
+
+// newAnnounceBudget returns factor times the budget of a session. A burst holds any batch that Batch.IsFull allows.
+func newAnnounceBudget(settings config.Limits, factor int) *announceBudget {
+	newLimiter := func(perSecond, burst int) *rate.Limiter {
+		return rate.NewLimiter(rate.Limit(multiplyFactors(perSecond, factor)), multiplyFactors(max(perSecond, burst), factor))
+	}
+	return &announceBudget{
+		messages: newLimiter(settings.MaxSessionAnnounceRate, settings.MaxSessionBroadcasts),
+		bytes:    newLimiter(multiplyFactors(settings.MaxSessionAnnounceKiB, 1<<10), multiplyFactors(settings.MaxSessionNameMiB, 1<<20)),
+	}
+}
+
+// countRecentStarts returns the starts of at least the last startWindow, and at most twice that.
+func (b *announceBudget) countRecentStarts(now time.Time) int64 {
+	if age := now.Sub(b.windowStartTime); age >= 2*startWindow {
+		b.startCounts, b.windowStartTime = [2]int64{}, now
+	} else if age >= startWindow {
+		b.startCounts, b.windowStartTime = [2]int64{0, b.startCounts[0]}, b.windowStartTime.Add(startWindow)
+	}
+	return b.startCounts[0] + b.startCounts[1]
+}
+
+func (b *announceBudget) isUnused(now time.Time) bool {
+	isFull := func(limiter *rate.Limiter) bool { return limiter.TokensAt(now) >= float64(limiter.Burst()) }
+	return isFull(b.messages) && isFull(b.bytes) && b.countRecentStarts(now) == 0
+}
+
+// Batch is a series of announcements of one session, which are paid for together.
+type Batch struct {
+	session   *Session
+	startTime time.Time
+	// MessageCount is the number of messages to pay for.
+	MessageCount int
+	nameBytes    int
+	// freeRecordCount is the result of countFreeRecords less the later starts. It is valid once countFreeRecords is nil.
+	freeRecordCount  int64
+	countFreeRecords func() int
+}
+
+// StartBatch returns an empty batch. It calls countFreeRecords, for the room in the routing table, at most once.
+func (s *Session) StartBatch(countFreeRecords func() int) Batch {
+	l := s.ledger
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for scope, factor := range [...]int{scopeSession: 1, scopeCredential: l.settings.CredentialPublishFactor} {
+		if account := s.accounts[scope]; account.announcements == nil {
+			account.announcements = newAnnounceBudget(l.settings, factor)
+		}
+	}
+	return Batch{session: s, startTime: time.Now(), countFreeRecords: countFreeRecords}
+}
+
+// IsFull reports whether the batch has one second's worth of messages or bytes.
+func (b *Batch) IsFull() bool {
+	settings := &b.session.ledger.settings
+	return b.MessageCount >= settings.MaxSessionAnnounceRate || b.nameBytes+v1.MaxNameBytes > multiplyFactors(settings.MaxSessionAnnounceKiB, 1<<10)
+}
+
+// AcquireBroadcast counts a start of a name of nameBytes, at most v1.MaxNameBytes, or returns the limit that it would exceed.
+//
+// No relay knows what a credential publishes at the others. Each allows it only as many
+// records as the table has free, so that at N relays it leaves 1/(N+1) of the table.
+func (b *Batch) AcquireBroadcast(nameBytes int) *Refusal {
+	s := b.session
+	s.ledger.mutex.Lock()
+	defer s.ledger.mutex.Unlock()
+	shared := s.accounts[scopeCredential]
+	if recordCount := max(shared.amounts[resourceBroadcasts], shared.announcements.countRecentStarts(b.startTime)); recordCount >= minTableShare {
+		if b.countFreeRecords != nil {
+			b.freeRecordCount, b.countFreeRecords = int64(b.countFreeRecords()), nil
+		}
+		if recordCount >= b.freeRecordCount {
+			return refusalTableShare
+		}
+	}
+	if refusal := s.acquireLocked(resourceBroadcasts, 1); refusal != nil {
+		return refusal
+	}
+	if refusal := s.acquireLocked(resourceNameBytes, int64(nameBytes)); refusal != nil {
+		s.addLocked(resourceBroadcasts, -1)
+		return refusal
+	}
+	shared.announcements.startCounts[0]++
+	b.freeRecordCount--
+	b.nameBytes += nameBytes
+	return nil
+}
+
+// ReleaseBroadcast undoes Batch.AcquireBroadcast.
+func (s *Session) ReleaseBroadcast(nameBytes int) {
+	s.ledger.mutex.Lock()
+	defer s.ledger.mutex.Unlock()
+	s.addLocked(resourceBroadcasts, -1)
+	s.addLocked(resourceNameBytes, -int64(nameBytes))
+}
+
+// ReleaseAllBroadcasts counts the end of every broadcast of the session.
+func (s *Session) ReleaseAllBroadcasts() {
+	s.ledger.mutex.Lock()
+	defer s.ledger.mutex.Unlock()
+	for _, resource := range [...]Resource{resourceBroadcasts, resourceNameBytes} {
+		s.addLocked(resource, -s.accounts[scopeSession].amounts[resource])
+	}
+}
+
+// ReserveRate pays for the batch, and returns how long the session must wait before its next one.
+func (b *Batch) ReserveRate() (delay time.Duration) {
+	if b.MessageCount == 0 { // Ends are free, even while the credential is over its rate.
+		return 0
+	}
+	now := time.Now()
+	for _, account := range b.session.accounts[:scopeRelay] {
+		budget := account.announcements
+		delay = max(delay, budget.messages.ReserveN(now, b.MessageCount).DelayFrom(now), budget.bytes.ReserveN(now, b.nameBytes).DelayFrom(now))
+	}
+	return delay
+}

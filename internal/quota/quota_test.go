@@ -1,0 +1,137 @@
+package quota
+
+import (
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/config"
+)
+
+var defaults = config.NewSettings().Limits
+
+func openSession(t *testing.T, ledger *Ledger, credential string) *Session {
+	session, refusal := ledger.OpenSession(credential)
+	require.Nil(t, refusal)
+	return session
+}
+
+// publishNames starts up to nameCount names at the allowed rate, and takes their records from freeRecordCount.
+func publishNames(session *Session, nameCount, nameBytes int, freeRecordCount *int) (startCount int, reason Reason) {
+	for startCount < nameCount && reason == "" {
+		batch := session.StartBatch(func() int { return *freeRecordCount })
+		for ; startCount < nameCount && !batch.IsFull(); startCount++ {
+			batch.MessageCount++
+			if refusal := batch.AcquireBroadcast(nameBytes); refusal != nil {
+				reason = refusal.Reason
+				break
+			}
+			*freeRecordCount--
+		}
+		time.Sleep(batch.ReserveRate())
+	}
+	return startCount, reason
+}
+
+func TestDefaultsBoundNamesAndTheirBytesPerSessionAndCredential(t *testing.T) {
+	type result struct {
+		startCount int
+		reason     Reason
+	}
+	for nameBytes, expected := range map[int][]result{
+		100:  {{200_000, "max-session-broadcasts"}, {200_000, "max-session-broadcasts"}, {0, "credential-publish-factor"}},
+		1024: {{24_576, "max-session-name-mib"}, {24_576, "max-session-name-mib"}, {0, "credential-publish-factor"}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ledger, freeRecordCount := NewLedger(defaults), defaults.MaxBroadcasts
+			actual := make([]result, len(expected))
+			for index := range actual {
+				actual[index].startCount, actual[index].reason = publishNames(openSession(t, ledger, "a"), math.MaxInt, nameBytes, &freeRecordCount)
+			}
+			assert.Equal(t, expected, actual)
+			_, reason := publishNames(openSession(t, ledger, "b"), 1, nameBytes, &freeRecordCount)
+			assert.Empty(t, reason)
+		})
+	}
+}
+
+func TestOneCredentialAtEveryRelayLeavesRoomInTheTable(t *testing.T) {
+	for name, endsItsNames := range map[string]bool{"live names": false, "ended names": true} {
+		t.Run(name, func(t *testing.T) {
+			const relayCount, tableSize, stepSize = 19, 100_000, 10
+			freeRecordCount := tableSize
+			var sessions []*Session
+			for range relayCount {
+				sessions = append(sessions, openSession(t, NewLedger(defaults), "a"))
+			}
+			for range tableSize / stepSize / relayCount {
+				for _, session := range sessions {
+					publishNames(session, stepSize, 10, &freeRecordCount)
+					if endsItsNames {
+						session.ReleaseAllBroadcasts()
+					}
+				}
+			}
+			assert.InDelta(t, tableSize/(relayCount+1), freeRecordCount, stepSize)
+			startCount, _ := publishNames(openSession(t, sessions[0].ledger, "b"), minTableShare, 10, &freeRecordCount)
+			assert.Equal(t, minTableShare, startCount)
+		})
+	}
+}
+
+func TestReconnectionGainsNoNewBurst(t *testing.T) {
+	for nameBytes, expectedSeconds := range map[int]float64{10: 40, 1024: 24} {
+		synctest.Test(t, func(t *testing.T) {
+			ledger, startTime := NewLedger(defaults), time.Now()
+			for range 12 { // Four sessions fit the credential's burst, and eight run at its rate.
+				session, freeRecordCount := openSession(t, ledger, "a"), math.MaxInt32
+				publishNames(session, min(100_000, 12<<20/nameBytes), nameBytes, &freeRecordCount)
+				session.Close()
+			}
+			assert.InDelta(t, expectedSeconds, time.Since(startTime).Seconds(), 0.01)
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			ledger.mutex.Lock()
+			defer ledger.mutex.Unlock()
+			assert.Empty(t, ledger.credentials)
+		})
+	}
+}
+
+func TestCloseReleasesEverythingOnce(t *testing.T) {
+	limits := defaults
+	limits.MaxCredentialSubscriptions = 2
+	ledger := NewLedger(limits)
+	first, second := openSession(t, ledger, "a"), openSession(t, ledger, "a")
+	require.Nil(t, first.Acquire(Subscriptions, 2))
+	assert.EqualError(t, second.Acquire(Subscriptions, 1), "the limit is 2 subscriptions per credential (max-credential-subscriptions)")
+	first.Close()
+	first.Release(Subscriptions, 2)
+	assert.Nil(t, second.Acquire(Subscriptions, 2))
+	assert.NotNil(t, second.Acquire(Subscriptions, 1))
+}
+
+func TestLargestSettingsDoNotOverflow(t *testing.T) {
+	limits := defaults
+	limits.MaxSessionBroadcasts, limits.MaxSessionNameMiB, limits.MaxSessionAnnounceKiB, limits.CredentialPublishFactor = math.MaxInt, math.MaxInt, math.MaxInt, math.MaxInt
+	startCount, _ := publishNames(openSession(t, NewLedger(limits), "a"), 100, 1024, new(1000))
+	assert.Equal(t, 100, startCount)
+}
+
+func TestEveryRefusalIsCountedAndFewAreLogged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger, logCount := NewLedger(defaults), 0
+		for range 1000 {
+			if ledger.CountRefusal(ReasonHandshakes) {
+				logCount++
+			}
+		}
+		assert.Equal(t, logBurst, logCount)
+		assert.EqualValues(t, 1000, ledger.GetRefusalCounts()["handshake-limit"])
+		assert.True(t, ledger.CountRefusal(ReasonUnauthorized))
+	})
+}
