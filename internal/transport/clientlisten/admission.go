@@ -34,6 +34,9 @@ func identifyHost(remoteAddress string) string {
 // reserveSession counts a new session of credential, which is empty for an anonymous client, unless authenticationErr
 // is non-nil or a limit is reached. After a nil error the caller calls deliverSession or closes the result.
 func (l *Listener) reserveSession(remoteAddress, credential string, authenticationErr error) (*quota.Session, error) {
+	if err := l.checkCordon(remoteAddress); err != nil {
+		return nil, err
+	}
 	if authenticationErr != nil {
 		l.recordRefusal(remoteAddress, quota.ReasonUnauthorized, authenticationErr)
 		return nil, authenticationErr

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -76,6 +77,7 @@ type Listener struct {
 	httpServer     *http.Server
 	accepted       chan acceptedSession
 
+	isCordoned atomic.Bool
 	// acceptContext is cancelled by StopAccepting.
 	acceptContext context.Context
 	cancelAccept  context.CancelFunc

@@ -38,8 +38,11 @@ func (l *Listener) startQUIC(udpConn *net.UDPConn) error {
 			Conn:                  socket,
 			ConnectionIDGenerator: shard{index, len(sockets)},
 			StatelessResetKey:     (*quic.StatelessResetKey)(&l.options.StatelessResetKey),
-			ConnContext: func(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
+			ConnContext: func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
 				// An error refuses the handshake at once, whereas a closed listener ignores it.
+				if err := l.checkCordon(client.RemoteAddr.String()); err != nil {
+					return ctx, err
+				}
 				return context.WithValue(ctx, http3ConnectionKey{}, &http3Connection{}), l.acceptContext.Err()
 			},
 		})
