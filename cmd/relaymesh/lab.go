@@ -20,6 +20,23 @@ type labCommand struct {
 // scenarioFlags is the part of a command that modifies a scenario.
 type scenarioFlags struct {
 	Overrides []string `name:"set" sep:"none" placeholder:"KEY=VALUE" help:"Override a scenario key, such as topology.v1_share=1 (repeatable)."`
+	Family    string   `placeholder:"FAMILY" help:"Run the scenario on this graph family: regional, tiered, flat, scale-free, dense or deep."`
+	Seed      *uint64  `placeholder:"N" help:"Seed of the scenario and, in a run, of the subscribe sample and of the loss and jitter of links (default: the scenario's, and 1)."`
+}
+
+func (f *scenarioFlags) generateTrace(source string) (*trace.Trace, error) {
+	overrides := f.Overrides
+	if f.Seed != nil {
+		overrides = append([]string{fmt.Sprint("seed=", int64(*f.Seed))}, overrides...)
+	}
+	loaded, err := scenario.Load(source, overrides)
+	if err == nil && f.Family != "" {
+		err = loaded.SetFamily(f.Family)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return loaded.Generate()
 }
 
 type labGenerateCommand struct {
@@ -29,7 +46,7 @@ type labGenerateCommand struct {
 }
 
 func (c *labGenerateCommand) Run() error {
-	generated, err := scenario.GenerateTrace(c.Scenario, c.Overrides)
+	generated, err := c.generateTrace(c.Scenario)
 	if err != nil {
 		return err
 	}

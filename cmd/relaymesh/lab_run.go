@@ -24,7 +24,6 @@ type labRunCommand struct {
 	Source string `arg:"" name:"file" help:"A trace, a TOML scenario, or the name of a built-in scenario."`
 	Out    string `placeholder:"DIRECTORY" help:"Directory for the history, the report and the logs (default: a new temporary directory)."`
 	scenarioFlags
-	Seed         uint64        `default:"1" help:"Seed of the subscribe sample, and of the loss and jitter of links."`
 	ReadyTimeout time.Duration `default:"90s" help:"Longest wait for the links, and for the preload."`
 
 	SubscribeSample *float64      `group:"Subscribers" placeholder:"FRACTION" help:"Fraction of the subscribe events to apply (default: all, or about 250 events and 2,500 subscriptions per host if there are more)."`
@@ -34,6 +33,7 @@ type labRunCommand struct {
 
 	Binary        string   `group:"Relays" type:"existingfile" placeholder:"FILE" help:"Build of relaymesh that runs the relays (default: this one)."`
 	V1Binary      string   `group:"Relays" name:"v1-binary" type:"existingfile" placeholder:"FILE" help:"Build that runs the v1 relays (default: that of --binary)."`
+	OldBinary     string   `group:"Relays" type:"existingfile" placeholder:"FILE" help:"Build that runs the relays whose build is 'old', as in the scenario upgrade-release."`
 	RelayLogLevel string   `group:"Relays" default:"info" enum:"debug,info,warn,error" help:"Level of the relays' logs."`
 	Profile       []string `group:"Relays" sep:"none" placeholder:"RELAY" help:"Save this relay's CPU, heap and goroutine profiles (repeatable)."`
 	CPULoad       int      `group:"Relays" name:"cpu-load" placeholder:"COUNT" help:"Busy processes that compete with the relays from time 0."`
@@ -83,7 +83,7 @@ func (c *labRunCommand) Run(ctx context.Context) error {
 // loadWorkload returns the trace, and a file content whose line numbers are the trace's.
 func (c *labRunCommand) loadWorkload() (*trace.Trace, []byte, error) {
 	if scenario.IsScenario(c.Source) {
-		workload, err := scenario.GenerateTrace(c.Source, c.Overrides)
+		workload, err := c.generateTrace(c.Source)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -91,8 +91,8 @@ func (c *labRunCommand) loadWorkload() (*trace.Trace, []byte, error) {
 		err = trace.Write(&content, workload)
 		return workload, content.Bytes(), err
 	}
-	if len(c.Overrides) > 0 {
-		return nil, nil, fmt.Errorf("--set applies to a scenario, but %s is a trace", c.Source)
+	if len(c.Overrides) > 0 || c.Family != "" {
+		return nil, nil, fmt.Errorf("--set and --family apply to a scenario, but %s is a trace", c.Source)
 	}
 	content, err := os.ReadFile(c.Source)
 	if errors.Is(err, os.ErrNotExist) {
@@ -121,7 +121,7 @@ func (c *labRunCommand) buildOptions() (runner.Options, error) {
 		Progress:           os.Stderr,
 		SubscribeSample:    c.SubscribeSample,
 		Frames:             runner.FrameOptions{Bytes: c.FrameBytes, Interval: c.FrameInterval, GroupSize: c.GroupSize},
-		Seed:               c.Seed,
+		Seed:               *cmp.Or(c.Seed, new(uint64(1))),
 		ReadyTimeout:       c.ReadyTimeout,
 		CPULoad:            c.CPULoad,
 		ProfiledRelays:     c.Profile,
@@ -129,6 +129,9 @@ func (c *labRunCommand) buildOptions() (runner.Options, error) {
 		PinRelays:          c.PinRelays,
 		HostIndex:          c.HostIndex,
 		AuthorityDirectory: c.CADirectory,
+	}
+	if c.OldBinary != "" {
+		options.OldLauncher = runner.NativeLauncher{Binary: c.OldBinary, LogLevel: c.RelayLogLevel}
 	}
 	for _, host := range c.Hosts {
 		address, err := runner.ResolveHost(host)

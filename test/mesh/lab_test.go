@@ -21,7 +21,10 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-const waitTimeout = 30 * time.Second
+const (
+	waitTimeout  = 30 * time.Second
+	pollInterval = 100 * time.Millisecond
+)
 
 var binaryPath string
 

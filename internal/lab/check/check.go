@@ -60,6 +60,8 @@ const (
 	Reappearance Kind = "reappearance"
 	// Missing: not shown for more than StartLimit while a publisher was live and reachable.
 	Missing Kind = "missing"
+	// FalseEnd: ended although a publisher was live and reachable, with no takeover and no outage that could force the end.
+	FalseEnd Kind = "false_end"
 	// Unreachable: announced although no path of at most MaxHops links led to a publisher.
 	Unreachable Kind = "unreachable"
 	// NeverPublished: announced before any publisher had started the name.
@@ -103,13 +105,23 @@ type Result struct {
 	Totals
 	// MaxLateness is the longest time by which an event missed its schedule.
 	MaxLateness time.Duration `json:"max_lateness_ns"`
+	// LastFaultTime is the time of the last storm or change of a link or relay, and LastLateTime
+	// the last time at which a start was overdue. Each is 0 if there was none.
+	LastFaultTime time.Duration `json:"last_fault_ns"`
+	LastLateTime  time.Duration `json:"last_late_ns"`
 }
+
+// GetRecoveryTime returns how long after the last fault or storm a start was still overdue.
+func (r *Result) GetRecoveryTime() time.Duration { return max(r.LastLateTime-r.LastFaultTime, 0) }
 
 // Totals counts over all observers. "Undisturbed" means that the name had one
 // publisher, which stayed live and reachable, and that the observer's relay stayed up.
 type Totals struct {
 	Restarts            int `json:"restarts"`
 	UndisturbedRestarts int `json:"undisturbed_restarts"`
+	FalseEnds           int `json:"false_ends"`
+	// LateStarts counts the absences longer than StartLimit, including those that max_recovery_ms allows.
+	LateStarts int `json:"late_starts"`
 	// InFlightStarts counts announcements that fit the wording of a reappearance but
 	// belong to a publication whose end the observer had not seen.
 	InFlightStarts              int `json:"in_flight_starts"`
@@ -156,6 +168,7 @@ type Options struct {
 func JudgeHistory(workload *trace.Trace, recorded *history.History, options Options) *Result {
 	result := &Result{}
 	timeline := buildTimeline(workload, recorded, options.ClockError, result)
+	result.LastFaultTime = timeline.lastFaultTime
 	framesByRelay := groupFrames(workload, options.Frames, result)
 
 	var mutex sync.Mutex // guards result
@@ -234,6 +247,9 @@ func (r *Result) mergeResult(other *Result) {
 	for _, violation := range other.Violations {
 		r.insertExample(violation)
 	}
+	r.LastLateTime = max(r.LastLateTime, other.LastLateTime)
+	r.FalseEnds += other.FalseEnds
+	r.LateStarts += other.LateStarts
 	r.Restarts += other.Restarts
 	r.UndisturbedRestarts += other.UndisturbedRestarts
 	r.StalledSubscriptions += other.StalledSubscriptions

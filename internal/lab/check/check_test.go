@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unicode"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,15 +23,18 @@ func parseSeconds(t testing.TB, text string) time.Duration {
 
 // buildRun builds a run of 30 s with one name from three short notations.
 //
-// links: "AB BC", with one letter per relay.
-// events: "SECONDS TYPE RELAYS [OPTION]; ...", where OPTION is silent, one_way or a loss.
+// links: "AB BC", with one letter per relay, in lower case for one without transit.
+// events: "SECONDS TYPE RELAYS [OPTION]; ...", where OPTION is silent, one_way, a loss or a delay.
 // views: "RELAYS OBSERVATION ...; ...", where +T is active at T seconds, -T ended, cT connected and dT disconnected.
 func buildRun(t testing.TB, links, events, views string) (*trace.Trace, *history.History) {
 	workload := &trace.Trace{}
 	findRelay := func(letter byte) int {
+		isEdge := letter >= 'a'
+		letter = byte(unicode.ToUpper(rune(letter)))
 		for len(workload.Relays) <= int(letter-'A') {
 			workload.Relays = append(workload.Relays, trace.Relay{Name: string(rune('A' + len(workload.Relays))), Version: 2})
 		}
+		workload.Relays[letter-'A'].NoTransit = workload.Relays[letter-'A'].NoTransit || isEdge
 		return int(letter - 'A')
 	}
 	for link := range strings.FieldsSeq(links) {
@@ -49,6 +53,8 @@ func buildRun(t testing.TB, links, events, views string) (*trace.Trace, *history
 		}
 		if loss, err := strconv.ParseFloat(fields[3], 64); err == nil {
 			event.Impairment = &trace.Impairment{Loss: &loss}
+		} else if delay, err := time.ParseDuration(fields[3]); err == nil {
+			event.Impairment = &trace.Impairment{Delay: &delay}
 		}
 		workload.Events = append(workload.Events, event)
 	}
@@ -94,7 +100,7 @@ func TestVerdicts(t *testing.T) {
 		{"no start", "AB", "1 publish A", "A +1", "missing B 4"},
 		{"no end", "AB", "1 publish A; 10 unpublish A", "A +1 -10; B +1", "stale B 15"},
 		{"deadlines after the end of the run", "AB", "1 publish A; 26 unpublish A; 28 publish B", "AB +1", ""},
-		{"end of a live broadcast", "AB", "1 publish A", "A +1; B +1 -10", "missing B 13"},
+		{"end of a live broadcast", "AB", "1 publish A", "A +1; B +1 -10", "false_end B 10; missing B 13"},
 		{"slow preload", "AB", "-1.5 publish A", "A +-1; B +2", ""},
 		{"short broadcast never shown", "AB", "1 publish A; 4 unpublish A", "A +1 -4", ""},
 		{"double active", "AB", "1 publish A", "A +1; B +1 +2", "double_active B 2"},
@@ -124,15 +130,15 @@ func TestVerdicts(t *testing.T) {
 		{"standby leaves just after the newest", "AB", "1 publish A; 2 publish B; 10 unpublish B; 10.15 unpublish A", "AB +1 -10.2 +10.3 -10.4", ""},
 		{"departed standby is revived", "AB", "1 publish A; 2 publish B; 8 unpublish A; 10 unpublish B",
 			"A +1 -10; B +1 -10.1 +10.3 -10.4", "reappearance B 10.3"},
-		{"restart with no change", "AB", "1 publish A", "A +1; B +1 -2 +2.1", "excess_restart B 2.1"},
-		{"one restart per cut and heal", diamond, "1 publish A; 5 cut BD; 7 heal BD", "ABC +1; D +1 -6 +6.1 -8 +8.1", ""},
-		{"restart loop after a cut", diamond, "1 publish A; 5 cut BD", "ABC +1; D +1 -6 +6.1 -7 +7.1", "excess_restart D 7.1"},
-		{"restart long after a cut", diamond, "1 publish A; 5 cut BD", "ABC +1; D +1 -20 +20.1", "excess_restart D 20.1"},
-		{"restart before a cut", diamond, "1 publish A; 5 cut BD", "ABC +1; D +1 -4 +4.1", "excess_restart D 4.1"},
-		{"repeated cut is one change", diamond, "1 publish A; 5 cut BD; 5.5 cut BD", "ABC +1; D +1 -6 +6.1 -7 +7.1", "excess_restart D 7.1"},
-		{"5% loss is no change", diamond, "1 publish A; 5 impair BD 0.05", "ABC +1; D +1 -6 +6.1", "excess_restart D 6.1"},
-		{"kill of a relay on no path", "AB BC BD DE EB", "1 publish A; 5 kill D", "ABDE +1; C +1 -6 +6.1", "excess_restart C 6.1"},
-		{"kill of a relay on a longer path", "AB BC CD DA", "1 publish A; 5 kill D", "ACD +1; B +1 -6 +6.1", ""},
+		{"restart with no change", "AB", "1 publish A", "A +1; B +1 -2 +2.1", "false_end B 2; excess_restart B 2.1"},
+		{"one restart per cut and heal", diamond, "1 publish A; 5 cut BD; 7 heal BD", "ABC +1; D +1 -6 +6.1 -8 +8.1", "false_end D 6; false_end D 8"},
+		{"restart loop after a cut", diamond, "1 publish A; 5 cut BD", "ABC +1; D +1 -6 +6.1 -7 +7.1", "false_end D 6; false_end D 7; excess_restart D 7.1"},
+		{"restart long after a cut", diamond, "1 publish A; 5 cut BD", "ABC +1; D +1 -20 +20.1", "false_end D 20; excess_restart D 20.1"},
+		{"restart before a cut", diamond, "1 publish A; 5 cut BD", "ABC +1; D +1 -4 +4.1", "false_end D 4; excess_restart D 4.1"},
+		{"repeated cut is one change", diamond, "1 publish A; 5 cut BD; 5.5 cut BD", "ABC +1; D +1 -6 +6.1 -7 +7.1", "false_end D 6; false_end D 7; excess_restart D 7.1"},
+		{"5% loss is no change", diamond, "1 publish A; 5 impair BD 0.05", "ABC +1; D +1 -6 +6.1", "false_end D 6; excess_restart D 6.1"},
+		{"kill of a relay on no path", "AB BC BD DE EB", "1 publish A; 5 kill D", "ABDE +1; C +1 -6 +6.1", "false_end C 6; excess_restart C 6.1"},
+		{"kill of a relay on a longer path", "AB BC CD DA", "1 publish A; 5 kill D", "ACD +1; B +1 -6 +6.1", "false_end B 6"},
 		{"origin's kill is one change", lineOf3, "1 publish A; 2 publish C; 20 kill C", "AC +1; B +1 -21 +21.1 -22 +22.1", "excess_restart B 22.1"},
 
 		{"partition and heal", lineOf3, "1 publish A; 5 cut AB; 15 heal AB", "A +1; BC +1 -10 +18", ""},
@@ -153,6 +159,23 @@ func TestVerdicts(t *testing.T) {
 		{"20% loss need not show", "AB", "0 impair AB 0.2; 1 publish A", "A +1", ""},
 		{"20% loss may show", "AB", "0 impair AB 0.2; 1 publish A", "AB +1", ""},
 		{"total loss is a cut", "AB", "1 publish A; 5 impair AB 1", "AB +1", "stale B 10"},
+
+		{"end during a short cut", "AB", "1 publish A; 5 cut AB; 7 heal AB", "A +1; B +1 -6.9 +7.5", ""},
+		{"end after a cut of 2 s", "AB", "1 publish A; 5 cut AB; 7 heal AB", "A +1; B +1 -8 +8.5", "false_end B 8"},
+		{"end after a cut of 3 s", "AB", "1 publish A; 5 cut AB; 8 heal AB", "A +1; B +1 -9 +9.5", ""},
+		{"end 3 s after a long cut", "AB", "1 publish A; 5 cut AB; 8 heal AB", "A +1; B +1 -11.1 +11.5", "false_end B 11.1"},
+		{"end after two short cuts", "AB", "1 publish A; 5 cut AB; 7 heal AB; 7.1 cut AB; 9 heal AB", "A +1; B +1 -9.1 +9.5", ""},
+		{"end after a short cut of a slow link", "AB", "0 impair AB 300ms; 1 publish A; 5 cut AB; 7 heal AB", "A +1; B +1 -8 +8.5", ""},
+		{"end after the restart of the only transit relay", lineOf3, "1 publish A; 5 kill B; 6 start B", "A +1; B +1 d5 c6 +7; C +1 -8 +8.5", ""},
+		{"end with two undisturbed publishers", "AB", "1 publish A; 2 publish B", "A +1; B +1 -20 +20.1", "false_end B 20; excess_restart B 20.1"},
+		{"takeover after a heal", "AB", "0 cut AB; 1 publish A; 2 publish B; 20 heal AB", "B +2; A +1 -20.5 +20.6", ""},
+
+		{"edges publish and subscribe", "aB Bc", "1 publish A", "AB +1", "missing C 4"},
+		{"no path through an edge", "Ab bC", "1 publish A", "AB +1", ""},
+		{"start through an edge", "Ab bC", "1 publish A", "ABC +1", "unreachable C 1"},
+		{"only the path through an edge remains", "Ab AC bD CD", "1 publish A; 5 cut CD", "ABCD +1", "stale D 10"},
+		{"kill of an edge is no route change", "Ab AC bD CD", "1 publish A; 5 kill B", "ABC +1; D +1 -6 +6.1", "false_end D 6; excess_restart D 6.1"},
+		{"shortcut through an edge saves no hop", lineOf18 + " As sR", "1 publish A", "ABCDEFGHIJKLMNOPQS +1", ""},
 
 		{"16 links shown and 17 not", lineOf18, "1 publish A", "ABCDEFGHIJKLMNOPQ +1", ""},
 		{"16 links not shown", lineOf18, "1 publish A", "ABCDEFGHIJKLMNOP +1", "missing Q 4"},
@@ -232,11 +255,22 @@ func TestExpectationsCountOnlyUndisturbedSubscribers(t *testing.T) {
 	}}}}
 	workload.Expectations = trace.Expectations{MaxRestarts: new(1), MaxLostFrames: new(2), MaxDuplicatedFrames: new(1)}
 	result := JudgeHistory(workload, recorded, options)
-	require.NoError(t, result.Err())
-	require.Equal(t, Totals{Restarts: 2, UndisturbedRestarts: 1, UndisturbedLostFrames: 2, UndisturbedDuplicatedFrames: 1}, result.Totals)
+	require.Equal(t, map[Kind]int{FalseEnd: 1}, result.ViolationCounts)
+	require.Equal(t, Totals{FalseEnds: 1, Restarts: 2, UndisturbedRestarts: 1, UndisturbedLostFrames: 2, UndisturbedDuplicatedFrames: 1}, result.Totals)
 
 	workload.Expectations = trace.Expectations{MaxRestarts: new(0), MaxLostFrames: new(1), MaxDuplicatedFrames: new(0)}
-	require.Equal(t, map[Kind]int{UnmetExpectation: 3}, JudgeHistory(workload, recorded, options).ViolationCounts)
+	require.Equal(t, map[Kind]int{FalseEnd: 1, UnmetExpectation: 3}, JudgeHistory(workload, recorded, options).ViolationCounts)
+}
+
+func TestRecoveryExpectationAllowsLateStartsUntilItsLimit(t *testing.T) {
+	for view, expected := range map[string]string{"B +12": "", "B +12.1": "missing B 4", "B": "missing B 4"} {
+		workload, recorded := buildRun(t, "AB AC", "1 publish A; 2 kill C", "A +1; "+view)
+		workload.Expectations.MaxRecoveryMS = new(10_000)
+		result := JudgeHistory(workload, recorded, Options{})
+		require.Equal(t, expected, listViolations(result), view)
+		require.Equal(t, 1, result.LateStarts)
+		require.Equal(t, expected == "", result.GetRecoveryTime() == 10*time.Second)
+	}
 }
 
 func TestSamplesMeasureFromTheirCause(t *testing.T) {

@@ -76,6 +76,7 @@ func (c *relayChecker) recordInvalidStart(at time.Duration) {
 
 // checkPresence requires that the broadcast is never absent for more than StartLimit while one publisher stays live and reachable.
 func (c *relayChecker) checkPresence() {
+	c.isMissingRecorded = false
 	for index := range c.broadcast.publications {
 		live := &c.broadcast.publications[index]
 		periods := c.periods[live.origin]
@@ -85,15 +86,13 @@ func (c *relayChecker) checkPresence() {
 				break
 			}
 			// The preload has no deadline of its own: it is complete at time 0.
-			if c.checkGaps(live.origin, max(live.start, period.observedStart, 0), min(live.end, period.end, c.horizon)) {
-				return
-			}
+			c.checkGaps(live.origin, max(live.start, period.observedStart, 0), min(live.end, period.end, c.horizon))
 		}
 	}
 }
 
-// checkGaps reports whether it recorded a violation for a gap between showings within [from, to].
-func (c *relayChecker) checkGaps(origin int, from, to time.Duration) bool {
+// checkGaps judges the gaps between showings within [from, to].
+func (c *relayChecker) checkGaps(origin int, from, to time.Duration) {
 	next := sort.Search(len(c.showings), func(index int) bool { return c.showings[index].end > from })
 	for gapStart := from; gapStart+StartLimit < to; next++ {
 		gapEnd, nextGapStart := to, to
@@ -103,12 +102,22 @@ func (c *relayChecker) checkGaps(origin int, from, to time.Duration) bool {
 		// Reachability that moves from path to path promises nothing, so look for a window with one working path.
 		for start := gapStart; start+StartLimit < gapEnd; start = c.epochs[c.findEpoch(start)].end {
 			if c.hasStablePath(origin, start, start+StartLimit) {
-				c.recordViolation(Missing, start+StartLimit, "not shown from %v to %v, with a live and reachable publisher at %q",
-					start, gapEnd, c.workload.Relays[origin].Name)
-				return true
+				c.recordLateStart(origin, start, gapEnd)
+				break
 			}
 		}
 		gapStart = nextGapStart
 	}
-	return false
+}
+
+// recordLateStart records at most one violation per relay and broadcast, and none for an absence that ended within max_recovery_ms.
+func (c *relayChecker) recordLateStart(origin int, from, to time.Duration) {
+	c.result.LateStarts++
+	c.result.LastLateTime = max(c.result.LastLateTime, to)
+	limit := c.workload.Expectations.MaxRecoveryMS
+	isAllowed := limit != nil && to < c.horizon && to <= c.lastFaultTime+time.Duration(*limit)*time.Millisecond
+	if !isAllowed && !c.isMissingRecorded {
+		c.isMissingRecorded = true
+		c.recordViolation(Missing, from+StartLimit, "not shown from %v to %v, with a live and reachable publisher at %q", from, to, c.workload.Relays[origin].Name)
+	}
 }

@@ -39,10 +39,11 @@ type relayChecker struct {
 	isShown      []bool
 
 	// The broadcast being judged, its showings in order, and which of its publications the observer saw end.
-	broadcastIndex int
-	broadcast      *broadcast
-	showings       []showing
-	wasSeenEnding  []bool
+	broadcastIndex    int
+	broadcast         *broadcast
+	showings          []showing
+	wasSeenEnding     []bool
+	isMissingRecorded bool
 }
 
 func newRelayChecker(timeline *timeline, collectSamples bool) *relayChecker {
@@ -63,6 +64,7 @@ func (c *relayChecker) checkRelay(relay int, observations []history.Observation)
 		c.appendShowings(c.lastShowings[index])
 		c.checkStaleness()
 		c.checkPresence()
+		c.checkFalseEnds()
 		if len(c.showings) > 1 {
 			c.checkReappearances()
 			c.checkRestarts()

@@ -21,6 +21,7 @@ type reachability struct {
 	stableHopCounts   map[[2]int][]uint8
 	temporalHopCounts map[temporalKey][]uint8
 	usableRelays      map[int][]bool
+	bridgedDelays     map[[4]int][]time.Duration
 }
 
 type reachPeriod struct {
@@ -37,7 +38,7 @@ type temporalKey struct {
 
 // computePeriods switches to relay. connectTimes lists its observer's connections.
 func (r *reachability) computePeriods(relay int, connectTimes []time.Duration) {
-	r.relay, r.stableHopCounts, r.temporalHopCounts, r.usableRelays = relay, nil, nil, nil
+	r.relay, r.stableHopCounts, r.temporalHopCounts, r.usableRelays, r.bridgedDelays = relay, nil, nil, nil, nil
 	for origin := range r.periods {
 		r.periods[origin] = r.periods[origin][:0]
 	}
@@ -75,6 +76,11 @@ func (r *reachability) resetHopCounts(buffer []uint8, includesSelf bool) []uint8
 	return buffer
 }
 
+// canForward reports whether a path to r.relay may enter relay: it is the path's end, or it carries transit.
+func (r *reachability) canForward(relay int) bool {
+	return relay == r.relay || !r.workload.Relays[relay].NoTransit
+}
+
 // relaxHopCounts lowers each relay's hop count towards r.relay, over the arcs in minimumState or better.
 func (r *reachability) relaxHopCounts(hopCounts []uint8, arcs []arcState, minimumState arcState) {
 	queue := r.queue[:0]
@@ -84,6 +90,9 @@ func (r *reachability) relaxHopCounts(hopCounts []uint8, arcs []arcState, minimu
 		}
 	}
 	for index := 0; index < len(queue); index++ {
+		if !r.canForward(int(queue[index])) {
+			continue
+		}
 		hopCount := hopCounts[queue[index]] + 1
 		for _, sender := range r.neighbors[queue[index]] {
 			if hopCount < hopCounts[sender.relay] && arcs[sender.inboundArc] >= minimumState {
@@ -114,16 +123,22 @@ func (r *reachability) isObservedThroughout(origin int, from, to time.Duration) 
 func (r *reachability) hasStablePath(origin int, from, to time.Duration) bool {
 	key := [2]int{r.findEpoch(from), r.findEpoch(to)}
 	return computeOnce(&r.stableHopCounts, key, func() []uint8 {
-		arcs := slices.Clone(r.epochs[key[0]].arcs)
-		for _, epoch := range r.epochs[key[0]+1 : key[1]+1] {
-			for index, state := range epoch.arcs {
-				arcs[index] = min(arcs[index], state)
-			}
-		}
-		hopCounts := r.resetHopCounts(nil, true)
-		r.relaxHopCounts(hopCounts, arcs, working)
+		epochs := r.epochs[key[0] : key[1]+1]
+		hopCounts := r.resetHopCounts(nil, !slices.ContainsFunc(epochs, func(e epoch) bool { return e.relays[r.relay] != running }))
+		r.relaxHopCounts(hopCounts, intersectArcs(epochs), working)
 		return hopCounts
 	})[origin] <= MaxHops
+}
+
+// intersectArcs returns the worst state of each arc over epochs.
+func intersectArcs(epochs []epoch) []arcState {
+	arcs := slices.Clone(epochs[0].arcs)
+	for _, epoch := range epochs[1:] {
+		for index, state := range epoch.arcs {
+			arcs[index] = min(arcs[index], state)
+		}
+	}
+	return arcs
 }
 
 // findFreshestEvidence returns the latest time, within StaleLimit before at, at which a publisher
@@ -172,6 +187,9 @@ func (r *reachability) getUsableRelays(origin int) []bool {
 			visits = append(visits, visit{relay, parent})
 			depths[relay], lowDepths[relay] = depths[parent]+1, depths[parent]+1
 			for _, next := range r.neighbors[relay] {
+				if depths[next.relay] == 0 && !r.canForward(int(next.relay)) {
+					continue
+				}
 				if depths[next.relay] == 0 {
 					visitRelay(int(next.relay), relay)
 					lowDepths[relay] = min(lowDepths[relay], lowDepths[next.relay])

@@ -24,6 +24,8 @@ const (
 	RestartSample
 	// ReappearanceSample: Time is the announcement.
 	ReappearanceSample
+	// FalseEndSample: Time is the end.
+	FalseEndSample
 )
 
 // Sample is one measurement of one broadcast at one relay.

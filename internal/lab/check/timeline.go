@@ -21,6 +21,9 @@ type timeline struct {
 	// neighbors is indexed by relay, and broadcasts like workload.Names.
 	neighbors  [][]neighbor
 	broadcasts []broadcast
+	// maxLinkDelays holds each link's greatest delay plus jitter of the run.
+	maxLinkDelays []time.Duration
+	lastFaultTime time.Duration
 }
 
 type relayState uint8
@@ -96,7 +99,7 @@ func (t *timeline) findEpoch(at time.Duration) int {
 
 type linkCondition struct {
 	isCut [2]bool // indexed by direction, as epoch.arcs
-	loss  float64
+	trace.LinkProperties
 }
 
 type timelineBuilder struct {
@@ -121,13 +124,17 @@ func buildTimeline(workload *trace.Trace, recorded *history.History, clockError 
 		liveCounts:       make([]int, len(workload.Names)),
 	}
 	for index, link := range workload.Links {
-		builder.links[index].loss = link.Loss
+		builder.links[index].LinkProperties = link.LinkProperties
+		builder.maxLinkDelays = append(builder.maxLinkDelays, link.Delay+link.Jitter)
 		builder.neighbors[link.B] = append(builder.neighbors[link.B], neighbor{int32(link.A), int32(2 * index)})
 		builder.neighbors[link.A] = append(builder.neighbors[link.A], neighbor{int32(link.B), int32(2*index + 1)})
 	}
 	builder.events, builder.horizon = orderEvents(workload, recorded, clockError, result)
 	builder.appendEpoch(-infinity, -1)
 	for index, event := range builder.events {
+		if event.Storm || !event.Type.HasName() {
+			builder.lastFaultTime = max(event.time, 0)
+		}
 		switch {
 		case event.Type.HasName():
 			builder.applyPublisherEvent(index)
@@ -217,7 +224,8 @@ func (b *timelineBuilder) applyLinkEvent(event issuedEvent) bool {
 	condition := &b.links[event.Link]
 	previous := [2]arcState{condition.classifyArc(0), condition.classifyArc(1)}
 	if event.Type == trace.Impair {
-		condition.loss = event.Impairment.ApplyTo(trace.LinkProperties{Loss: condition.loss}).Loss
+		condition.LinkProperties = event.Impairment.ApplyTo(condition.LinkProperties)
+		b.maxLinkDelays[event.Link] = max(b.maxLinkDelays[event.Link], condition.Delay+condition.Jitter)
 	} else {
 		for direction, sender := range [2]int{b.workload.Links[event.Link].A, b.workload.Links[event.Link].B} {
 			if !event.OneWay || sender == event.A {
@@ -230,11 +238,11 @@ func (b *timelineBuilder) applyLinkEvent(event issuedEvent) bool {
 
 func (c linkCondition) classifyArc(direction int) arcState {
 	switch {
-	case c.isCut[direction] || c.loss >= 1:
+	case c.isCut[direction] || c.Loss >= 1:
 		return blocked
 	case c.isCut[1-direction]:
 		return leaking
-	case c.loss > MaxWorkingLoss:
+	case c.Loss > MaxWorkingLoss:
 		return passable
 	}
 	return working

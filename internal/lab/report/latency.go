@@ -68,7 +68,7 @@ type latencyCollector struct {
 	report       *Report
 	linksByRelay [][]*trace.Link
 
-	mutex sync.Mutex // Guards table and the report's histograms.
+	mutex sync.Mutex // Guards table and the report's histograms and counts.
 	table seriesTable
 }
 
@@ -81,11 +81,14 @@ func newLatencyCollector(r *Report) *latencyCollector {
 	return c
 }
 
-// computeFloors returns the smallest sum of link delays from each origin to relay.
+// computeFloors returns the smallest sum of link delays from each origin to relay, through relays with transit.
 func (c *latencyCollector) computeFloors(relay int) []time.Duration {
 	floors := slices.Repeat([]time.Duration{math.MaxInt64}, len(c.linksByRelay))
 	floors[relay] = 0
 	for queue := []int{relay}; len(queue) > 0; queue = queue[1:] {
+		if queue[0] != relay && c.report.workload.Relays[queue[0]].NoTransit {
+			continue
+		}
 		for _, link := range c.linksByRelay[queue[0]] {
 			if neighbor, floor := link.A+link.B-queue[0], floors[queue[0]]+link.Delay; floor < floors[neighbor] {
 				floors[neighbor], queue = floor, append(queue, neighbor)
@@ -98,11 +101,14 @@ func (c *latencyCollector) computeFloors(relay int) []time.Duration {
 // addSamples may be called concurrently. A start or an end belongs to the phase of its cause.
 func (c *latencyCollector) addSamples(relay int, samples []check.Sample) {
 	floors, table := c.computeFloors(relay), make(seriesTable, len(c.table))
-	restartTimes, reappearanceTimes := histogram{}, histogram{}
+	restartTimes, reappearanceTimes, falseEndCounts := histogram{}, histogram{}, make([]int64, len(c.table))
 	for _, sample := range samples {
 		switch sample.Kind {
 		case check.ReappearanceSample:
 			reappearanceTimes.addValue(sample.Time)
+			continue
+		case check.FalseEndSample:
+			falseEndCounts[c.report.findPhase(sample.Time)]++
 			continue
 		case check.RestartSample:
 			restartTimes.addValue(sample.Time)
@@ -132,6 +138,7 @@ func (c *latencyCollector) addSamples(relay int, samples []check.Sample) {
 	c.report.restartTimes.mergeHistogram(restartTimes)
 	c.report.reappearanceTimes.mergeHistogram(reappearanceTimes)
 	for phase := range table {
+		c.report.Phases[phase].FalseEnds += falseEndCounts[phase]
 		for series, entry := range table[phase] {
 			total := c.table.getSeries(phase, series)
 			total.values.mergeHistogram(entry.values)

@@ -40,6 +40,7 @@ type Phase struct {
 	// Latencies is keyed by seriesNames. A series without samples is absent.
 	Latencies     map[string]*Latency `json:"latencies"`
 	Restarts      int64               `json:"restarts"`
+	FalseEnds     int64               `json:"false_ends"`
 	Reappearances int64               `json:"reappearances"`
 	FrameGaps     *FrameGaps          `json:"frame_gaps,omitempty"`
 	Links         *LinkUsage          `json:"links,omitempty"`

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -48,6 +49,10 @@ func (r *Report) buildSummary() summary {
 func (r *Report) describeRun() []string {
 	lines := []string{fmt.Sprintf("%d relays (%d start as v1), %d links, %d names, %g s. Events were issued at most %.1f ms late.",
 		r.RelayCount, r.V1RelayCount, r.LinkCount, r.NameCount, r.DurationSeconds, r.Check.MaxLateness.Seconds()*1000)}
+	if result := r.Check; result.LateStarts > 0 {
+		lines = append(lines, fmt.Sprintf("%d starts were late, the last until %.1f s. The last fault or storm was at %.1f s, so the recovery took %.1f s.",
+			result.LateStarts, result.LastLateTime.Seconds(), result.LastFaultTime.Seconds(), result.GetRecoveryTime().Seconds()))
+	}
 	if len(r.Hosts) > 1 {
 		lines = append(lines, fmt.Sprintf("%d hosts, with a clock error of at most %.2f ms.", r.Hosts[0].HostCount, r.getClockError().Seconds()*1000))
 	}
@@ -71,7 +76,7 @@ func (r *Report) describeRun() []string {
 // buildTables returns the tables that have rows.
 func (r *Report) buildTables() []table {
 	latencies := table{Title: "Latency at the observers, in ms", Header: []string{"phase", "series", "samples", "p50", "p99", "max", "floor p99", "p99/floor"}}
-	disruptions := table{Title: "Disruptions", Header: []string{"phase", "restarts", "reappearances", "frame gaps", "longest ms", "lost frames", "duplicated"}}
+	disruptions := table{Title: "Disruptions", Header: []string{"phase", "false ends", "restarts", "reappearances", "frame gaps", "longest ms", "lost frames", "duplicated"}}
 	links := table{Title: "Traffic per directed link, mean (max)", Header: []string{"phase", "messages", "message bytes", "packets", "packet bytes"}}
 	resources := table{Title: "CPU and memory", Header: []string{
 		"phase", "relay CPU s", "relay cores", "lab cores", "median RSS MiB", "max RSS MiB", "goroutines, median (max)", "max records",
@@ -87,11 +92,11 @@ func (r *Report) buildTables() []table {
 			}
 		}
 		if r.Subscribers == nil {
-			disruptions.addRow(phase, "%d\t%d\t-\t-\t-\t-", phase.Restarts, phase.Reappearances)
+			disruptions.addRow(phase, "%d\t%d\t%d\t-\t-\t-\t-", phase.FalseEnds, phase.Restarts, phase.Reappearances)
 			continue
 		}
 		gaps, traffic, usage := phase.FrameGaps, phase.Links, phase.Resources
-		disruptions.addRow(phase, "%d\t%d\t%d\t%.0f\t%d\t%d", phase.Restarts, phase.Reappearances, gaps.Count, gaps.LongestMilliseconds, gaps.LostFrames, gaps.DuplicatedFrames)
+		disruptions.addRow(phase, "%d\t%d\t%d\t%d\t%.0f\t%d\t%d", phase.FalseEnds, phase.Restarts, phase.Reappearances, gaps.Count, gaps.LongestMilliseconds, gaps.LostFrames, gaps.DuplicatedFrames)
 		links.addRow(phase, "%.0f (%.0f)\t%.0f (%.0f)\t%.0f (%.0f)\t%.0f (%.0f)", traffic.Messages.Mean, traffic.Messages.Max,
 			traffic.MessageBytes.Mean, traffic.MessageBytes.Max, traffic.Packets.Mean, traffic.Packets.Max, traffic.PacketBytes.Mean, traffic.PacketBytes.Max)
 		cores := "-\t-"
@@ -118,6 +123,8 @@ func (r *Report) WriteSummary(output io.Writer) error {
 			fmt.Fprintf(columns, "  %s\n", strings.Join(row, "\t"))
 		}
 	}
+	fmt.Fprintln(columns)
+	err := r.WriteDigest(columns)
 	fmt.Fprintf(columns, "\n%s\n", strings.Join(append(s.Violations, s.Verdict), "\n"))
-	return columns.Flush()
+	return errors.Join(err, columns.Flush())
 }

@@ -7,20 +7,27 @@ import (
 	"fmt"
 	"net/netip"
 	"os/exec"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/identity"
+	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
 // RelaySpec describes one start of one relay.
 type RelaySpec struct {
 	Name    string // Satisfies identity.ValidateName, and is the name in the certificate.
 	Version int
+	Build   trace.Build
 	// The three addresses share an IP address that no other relay has.
 	ClientAddress, PeerAddress, AdminAddress netip.AddrPort
 	// Peers holds one address of the link emulator per link.
 	Peers []netip.AddrPort
 	Files identity.Files
+	// The policy of the trace. PeerCosts and BackupPeers hold relay names.
+	NoTransit   bool
+	PeerCosts   map[string]time.Duration
+	BackupPeers []string
 }
 
 // Launcher runs one kind of relay.
@@ -52,6 +59,15 @@ func (l NativeLauncher) BuildCommand(spec RelaySpec) (*exec.Cmd, error) {
 	}
 	for _, peer := range spec.Peers {
 		arguments = append(arguments, "--peer", peer.String())
+	}
+	if spec.NoTransit {
+		arguments = append(arguments, "--no-transit")
+	}
+	for name, cost := range spec.PeerCosts {
+		arguments = append(arguments, "--peer-cost", fmt.Sprintf("%s=%d", name, cost.Milliseconds()))
+	}
+	for _, name := range spec.BackupPeers {
+		arguments = append(arguments, "--backup-peer", name)
 	}
 	return exec.Command(l.Binary, arguments...), nil
 }

@@ -49,7 +49,7 @@ func (r *run) configureLinks(n *network) ([]netem.Link, error) {
 				end.Socket = netip.AddrPortFrom(address.Addr(), uint16(port))
 			}
 			if local := r.relays[relay]; local != nil {
-				end.Relay = r.options.Launchers[local.spec.Version].GetLinkAddress(local.spec)
+				end.Relay = r.options.getLauncher(local.spec).GetLinkAddress(local.spec)
 			}
 			emulated.Ends[endIndex] = end
 		}
@@ -61,7 +61,7 @@ func (r *run) configureLinks(n *network) ([]netem.Link, error) {
 	return links, nil
 }
 
-// startNetwork starts the emulator and gives each local relay its peer addresses.
+// startNetwork starts the emulator and gives each local relay its peers and their policy.
 func (r *run) startNetwork(parent *spawner) (*network, error) {
 	n := &network{indexByLink: map[int]int{}}
 	links, err := r.configureLinks(n)
@@ -92,6 +92,13 @@ func (r *run) startNetwork(parent *spawner) (*network, error) {
 		for endIndex, relay := range []int{link.A, link.B} {
 			if local := r.relays[relay]; local != nil {
 				local.spec.Peers = append(local.spec.Peers, n.Addresses[index][endIndex])
+				peerName := r.plan.relayNames[link.A+link.B-relay]
+				if link.Cost > 0 {
+					local.spec.PeerCosts[peerName] = link.Cost
+				}
+				if link.IsBackup {
+					local.spec.BackupPeers = append(local.spec.BackupPeers, peerName)
+				}
 			}
 		}
 	}

@@ -22,6 +22,8 @@ type Options struct {
 	OutputDirectory string
 	// Launchers holds the launcher of each protocol version, 1 and 2.
 	Launchers map[int]Launcher
+	// OldLauncher runs the relays whose build is trace.OldBuild, of either version.
+	OldLauncher Launcher
 	// BuildWorkerCommand returns a command that calls RunWorker with kind.
 	BuildWorkerCommand func(kind string) *exec.Cmd
 	Progress           io.Writer
@@ -54,6 +56,13 @@ type Options struct {
 
 func (o *Options) getHostCount() int { return max(len(o.Hosts), 1) }
 
+func (o *Options) getLauncher(spec RelaySpec) Launcher {
+	if spec.Build == trace.OldBuild {
+		return o.OldLauncher
+	}
+	return o.Launchers[spec.Version]
+}
+
 func (o *Options) validateOptions(workload *trace.Trace) error {
 	for _, name := range o.ProfiledRelays {
 		if workload.FindRelay(name) < 0 {
@@ -61,6 +70,8 @@ func (o *Options) validateOptions(workload *trace.Trace) error {
 		}
 	}
 	switch {
+	case o.OldLauncher == nil && workload.HasOldBuild():
+		return fmt.Errorf("the trace has relays with build %q; pass --old-binary", trace.OldBuild)
 	case o.SubscribeSample != nil && !(*o.SubscribeSample >= 0 && *o.SubscribeSample <= 1):
 		return fmt.Errorf("--subscribe-sample is %v, expected 0 to 1", *o.SubscribeSample)
 	case o.Frames.Bytes < MinFrameBytes || o.Frames.Bytes > maxFrameBytes:

@@ -80,8 +80,13 @@ func TestPreloadWaitsOnlyForOriginsWithinSixteenWorkingLinks(t *testing.T) {
 		broadcastsByOrigin[index] = []int32{int32(index)}
 	}
 	workload.Links[0].Loss = 0.11
-	reachable := slices.Concat(listReachableBroadcasts(1, listWorkingNeighbors(workload), broadcastsByOrigin)...)
-	require.Equal(t, []int32{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17}, reachable)
+	listReachable := func() []int32 {
+		return slices.Concat((&plan{Trace: workload}).listReachableBroadcasts(1, listWorkingNeighbors(workload), broadcastsByOrigin)...)
+	}
+	require.Equal(t, []int32{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17}, listReachable())
+
+	workload.Relays[1].NoTransit, workload.Relays[3].NoTransit = true, true
+	require.Equal(t, []int32{1, 2, 3}, listReachable())
 }
 
 func TestCapacityErrorNamesEachShortage(t *testing.T) {

@@ -41,10 +41,11 @@ func (r *run) createRelays() error {
 			run: r, index: index, records: &r.recorder.byRelay[index],
 			batches: make(chan []*trace.Event, eventCounts[index]), lastPublishLine: lastPublishLines[index],
 			spec: RelaySpec{
-				Name: r.plan.relayNames[index], Version: r.plan.Relays[index].Version,
+				Name: r.plan.relayNames[index], Version: r.plan.Relays[index].Version, Build: r.plan.Relays[index].Build,
 				ClientAddress: netip.AddrPortFrom(address, clientPort),
 				PeerAddress:   netip.AddrPortFrom(address, peerPort),
 				AdminAddress:  netip.AddrPortFrom(address, adminPort),
+				NoTransit:     r.plan.Relays[index].NoTransit, PeerCosts: map[string]time.Duration{},
 			},
 		}
 		created.observer, created.subscribers = newObserver(created), &subscriberSet{relay: created}
@@ -78,7 +79,7 @@ func (r *run) startRelays() error {
 	for _, index := range r.plan.localRelays {
 		started := r.relays[index]
 		starts.Go(func() error {
-			if err := started.startInstance(started.spec.Version, 0); err != nil {
+			if err := started.startInstance(&trace.Event{}); err != nil {
 				return err
 			}
 			r.appliers.Go(func() {

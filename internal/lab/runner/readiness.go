@@ -69,7 +69,7 @@ func (r *run) waitForLinks() error {
 		if err := checked.observer.getConnectionError(); err != nil {
 			return err
 		}
-		peers, err := r.options.Launchers[checked.spec.Version].ListPeers(ctx, checked.spec)
+		peers, err := r.options.getLauncher(checked.spec).ListPeers(ctx, checked.spec)
 		if errors.Is(err, errors.ErrUnsupported) {
 			return nil
 		} else if err != nil {
@@ -86,8 +86,8 @@ func (r *run) waitForLinks() error {
 	})
 }
 
-// listReachableBroadcasts returns the broadcasts whose origins are within check.MaxHops links of relay.
-func listReachableBroadcasts(relay int, neighbors [][]int, broadcastsByOrigin [][]int32) [][]int32 {
+// listReachableBroadcasts returns the broadcasts whose origins are within check.MaxHops links of relay, through relays with transit.
+func (p *plan) listReachableBroadcasts(relay int, neighbors [][]int, broadcastsByOrigin [][]int32) [][]int32 {
 	isVisited := make([]bool, len(neighbors))
 	isVisited[relay] = true
 	var reachable [][]int32
@@ -96,6 +96,9 @@ func listReachableBroadcasts(relay int, neighbors [][]int, broadcastsByOrigin []
 		var next []int
 		for _, origin := range frontier {
 			reachable = append(reachable, broadcastsByOrigin[origin])
+			if origin != relay && p.Relays[origin].NoTransit {
+				continue
+			}
 			for _, neighbor := range neighbors[origin] {
 				if !isVisited[neighbor] {
 					isVisited[neighbor], next = true, append(next, neighbor)
@@ -119,7 +122,7 @@ func (r *run) waitForPreload() error {
 	// Each poll resumes at the first missing broadcast, so all polls together read the table once.
 	remaining := make([][][]int32, len(r.plan.Relays))
 	for _, index := range r.plan.localRelays {
-		remaining[index] = listReachableBroadcasts(index, neighbors, broadcastsByOrigin)
+		remaining[index] = r.plan.listReachableBroadcasts(index, neighbors, broadcastsByOrigin)
 	}
 	return r.waitForRelays("preloading", 50*time.Millisecond, func(_ context.Context, checked *relay) error {
 		for groups := &remaining[checked.index]; len(*groups) > 0; *groups = (*groups)[1:] {

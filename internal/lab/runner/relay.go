@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -62,14 +63,14 @@ func (r *relay) getLogPath() string {
 	return filepath.Join(r.run.options.OutputDirectory, logDirectoryName, r.spec.Name+".log")
 }
 
-// startInstance starts a process and its clients. line is that of the start event, or 0.
-func (r *relay) startInstance(version, line int) error {
+// startInstance starts a process and its clients. start is the zero event for the first process.
+func (r *relay) startInstance(start *trace.Event) error {
 	started := &instance{spec: r.spec, listening: make(chan struct{})}
-	started.spec.Version = version
 	if previous := r.current.Load(); previous != nil {
+		started.spec.Version, started.spec.Build = start.Version, cmp.Or(start.Build, previous.spec.Build)
 		started.earlierCPUTime = previous.earlierCPUTime + previous.readUsage().cpuTime
 	}
-	command, err := r.run.options.Launchers[version].BuildCommand(started.spec)
+	command, err := r.run.options.getLauncher(started.spec).BuildCommand(started.spec)
 	if err != nil {
 		return err
 	}
@@ -85,7 +86,7 @@ func (r *relay) startInstance(version, line int) error {
 	var cancel context.CancelFunc
 	started.ctx, cancel = context.WithCancel(r.run.ctx)
 	r.current.Store(started)
-	r.publishers = newPublisherSet(r, started, r.lastPublishLine > line)
+	r.publishers = newPublisherSet(r, started, r.lastPublishLine > start.Line)
 	r.subscribers.connectSessions(started)
 	r.run.clients.Go(func() {
 		defer cancel()
@@ -233,7 +234,7 @@ func (r *relay) completeStart() error {
 	<-r.current.Load().exited
 	event := r.pendingStart
 	r.pendingStart = nil
-	err := r.startInstance(event.Version, event.Line)
+	err := r.startInstance(event)
 	r.records.addApplied(event)
 	return err
 }

@@ -58,7 +58,7 @@ func (r *run) takeSample(line int) error {
 			requests.Go(func() error {
 				// A relay that does not answer keeps the counters of its previous sample.
 				var err error
-				if taken.peers[index], err = r.options.Launchers[current.spec.Version].ListPeers(ctx, current.spec); err == nil {
+				if taken.peers[index], err = r.options.getLauncher(current.spec).ListPeers(ctx, current.spec); err == nil {
 					status, _ := admin.Client{Address: current.spec.AdminAddress.String()}.GetStatus(ctx)
 					taken.counts[index] = status.Counts
 				}

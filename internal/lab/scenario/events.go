@@ -32,9 +32,9 @@ func (g *generator) runEvent(name string, event Event) error {
 		g.emitEvent(trace.Event{Type: trace.Mark, Label: cmp.Or(event.Label, name)})
 		return nil
 	case "storm":
-		return g.emitStorm(event.Ends, event.Starts, event.Silent)
+		return g.emitStorm(event.Ends, event.Starts, event)
 	case "end_all":
-		return g.emitStorm(len(g.livePublishers), 0, event.Silent)
+		return g.emitStorm(len(g.livePublishers), 0, event)
 	case "random_faults":
 		end := g.now + trace.FromMilliseconds(cmp.Or(event.DurationMS, g.DurationMS))
 		g.scheduleArrivals(g.faultRandom, g.now, end, event.IntervalMS, g.emitRandomFault)
@@ -64,7 +64,7 @@ func (g *generator) runEvent(name string, event Event) error {
 	}
 	for _, relay := range relays {
 		g.emitWithInverse(trace.Event{
-			Type: eventType, Relay: relay, Name: event.Name, Count: event.Count, Silent: event.Silent, Version: event.Version,
+			Type: eventType, Relay: relay, Name: event.Name, Count: event.Count, Silent: event.Silent, Version: event.Version, Build: event.Build,
 		}, duration)
 	}
 	return nil
@@ -78,7 +78,7 @@ func convertDuration(milliseconds *float64) *time.Duration {
 }
 
 // emitWithInverse emits event and, if duration is positive, its inverse that much
-// later. Silent and Version go to whichever of the two defines them.
+// later. Silent, Version and Build go to whichever of the two defines them.
 func (g *generator) emitWithInverse(event trace.Event, duration time.Duration) {
 	if duration > 0 {
 		inverse := event
@@ -93,13 +93,13 @@ func (g *generator) emitWithInverse(event trace.Event, duration time.Duration) {
 	}
 	event.Silent = event.Silent && event.Type == trace.Unpublish
 	if event.Type != trace.Start {
-		event.Version = 0
+		event.Version, event.Build = 0, ""
 	}
 	g.emitEvent(event)
 }
 
-// scheduleUpgrade restarts the relays as event.Version, one batch every
-// interval_ms. A batch never partitions the mesh, unless a single relay does.
+// scheduleUpgrade restarts the relays as event.Version, or else as their first version, one batch
+// every interval_ms. A batch never partitions the mesh, unless a single relay does.
 func (g *generator) scheduleUpgrade(relays []int, event Event) error {
 	shuffleElements(g.faultRandom, relays)
 	for batchTime := g.now; len(relays) > 0; batchTime += trace.FromMilliseconds(event.IntervalMS) {
@@ -117,7 +117,7 @@ func (g *generator) scheduleUpgrade(relays []int, event Event) error {
 		g.scheduleAction(batchTime, func() error {
 			for _, relay := range batch {
 				g.emitEvent(trace.Event{Type: trace.Stop, Relay: relay})
-				g.emitEvent(trace.Event{Type: trace.Start, Relay: relay, Version: event.Version})
+				g.emitEvent(trace.Event{Type: trace.Start, Relay: relay, Version: cmp.Or(event.Version, g.relays[relay].Version), Build: event.Build})
 			}
 			return nil
 		})

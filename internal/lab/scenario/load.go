@@ -48,6 +48,20 @@ func GenerateTrace(source string, overrides []string) (*trace.Trace, error) {
 	return scenario.Generate()
 }
 
+// SetFamily moves the scenario to one of ListWorldFamilies. A topology of another kind
+// is embedded in it, because its events name relays and links.
+func (s *Scenario) SetFamily(family string) error {
+	switch {
+	case worldFamilies[family] == nil:
+		return fmt.Errorf("--family is %q, expected one of %s", family, strings.Join(ListWorldFamilies(), ", "))
+	case worldFamilies[s.Topology.Family] == nil:
+		s.Topology.EmbedIn = family
+	default:
+		s.Topology.Family = family
+	}
+	return nil
+}
+
 // Load reads the scenario at source, a built-in name or a path, and applies
 // overrides of the form KEY=VALUE, such as "topology.v1_share=1".
 func Load(source string, overrides []string) (*Scenario, error) {

@@ -17,6 +17,9 @@ const (
 	subscriberStream
 	churnTimeStream
 	faultStream
+	variationStream
+	silenceStream
+	standbyStream
 )
 
 func (s *Scenario) newRandom(stream uint64) *rand.Rand {

@@ -30,18 +30,28 @@ type Scenario struct {
 
 // Topology describes the relays and links.
 type Topology struct {
-	Family   string  `toml:"family"`
-	Relays   int     `toml:"relays" range:"0 10000"`
-	Regions  int     `toml:"regions" range:"1 12"`
-	Links    []Link  `toml:"links"`
-	V1Share  float64 `toml:"v1_share" range:"0 1"`
-	Versions []int   `toml:"versions"`
+	Family   string      `toml:"family"`
+	EmbedIn  string      `toml:"embed_in"`
+	Relays   int         `toml:"relays" range:"0 10000"`
+	Regions  int         `toml:"regions" range:"1 12"`
+	Links    []Link      `toml:"links"`
+	V1Share  float64     `toml:"v1_share" range:"0 1"`
+	Versions []int       `toml:"versions"`
+	Build    trace.Build `toml:"build"`
 
 	DelayMS    float64 `toml:"delay_ms" range:"0 60000"`
 	MaxDelayMS float64 `toml:"max_delay_ms" range:"0 60000"`
 	JitterMS   float64 `toml:"jitter_ms" range:"0 60000"`
 	DelayScale float64 `toml:"delay_scale" range:"0 100"`
 	Loss       float64 `toml:"loss" range:"0 1"`
+
+	// A nil variation takes the family's default.
+	RegionZipf  *float64 `toml:"region_zipf" range:"0 10"`
+	LossSpread  *float64 `toml:"loss_spread" range:"0 1"`
+	JitterShare *float64 `toml:"jitter_share" range:"0 1"`
+
+	EdgeTransit bool     `toml:"edge_transit"`
+	NoTransit   []string `toml:"no_transit"`
 }
 
 // Link is an explicit link. A nil DelayMS takes the topology's delay.
@@ -49,6 +59,8 @@ type Link struct {
 	A       string   `toml:"a"`
 	B       string   `toml:"b"`
 	DelayMS *float64 `toml:"delay_ms" range:"0 60000"`
+	CostMS  int      `toml:"cost_ms" range:"0 60000"`
+	Backup  bool     `toml:"backup"`
 }
 
 // Workload describes the preloaded broadcasts, their subscribers and the background churn.
@@ -61,6 +73,8 @@ type Workload struct {
 	StartsPerSecond float64  `toml:"starts_per_second" range:"0 1e5"`
 	EndsPerSecond   float64  `toml:"ends_per_second" range:"0 1e5"`
 	ChurnEndMS      float64  `toml:"churn_end_ms" range:"0 1e9"`
+	SilentShare     float64  `toml:"silent_share" range:"0 1"`
+	StandbyShare    float64  `toml:"standby_share" range:"0 1"`
 	Republish       bool     `toml:"republish"`
 }
 
@@ -80,27 +94,29 @@ type Event struct {
 	Share  *float64 `toml:"share" range:"0 1"`
 	Sample *int     `toml:"sample" range:"0 1e9"`
 
-	Name    string `toml:"name"`
-	Count   int    `toml:"count" range:"0 1e8"`
-	Silent  bool   `toml:"silent"`
-	OneWay  bool   `toml:"one_way"`
-	Version int    `toml:"version" range:"0 2"`
-	Label   string `toml:"label"`
+	Name    string      `toml:"name"`
+	Count   int         `toml:"count" range:"0 1e8"`
+	Silent  bool        `toml:"silent"`
+	OneWay  bool        `toml:"one_way"`
+	Version int         `toml:"version" range:"0 2"`
+	Build   trace.Build `toml:"build"`
+	Label   string      `toml:"label"`
 
 	DelayMS       *float64 `toml:"delay_ms" range:"0 60000"`
 	JitterMS      *float64 `toml:"jitter_ms" range:"0 60000"`
 	Loss          *float64 `toml:"loss" range:"0 1"`
 	MbitPerSecond *float64 `toml:"mbit_s" range:"0.001 1e6"`
 
-	Ends      int `toml:"ends" range:"0 1e7"`
-	Starts    int `toml:"starts" range:"0 1e7"`
-	BatchSize int `toml:"batch_size" range:"0 10000"`
+	Ends      int     `toml:"ends" range:"0 1e7"`
+	Starts    int     `toml:"starts" range:"0 1e7"`
+	SpreadMS  float64 `toml:"spread_ms" range:"0 1e9"`
+	BatchSize int     `toml:"batch_size" range:"0 10000"`
 }
 
 func newDefaultScenario() *Scenario {
 	return &Scenario{
 		Seed:      1,
-		Topology:  Topology{Family: "explicit", Regions: len(regionSites), DelayMS: 10, DelayScale: 1},
+		Topology:  Topology{Family: "explicit", Regions: len(regionSites), DelayMS: 10, DelayScale: 1, EdgeTransit: true},
 		Workload:  Workload{OriginZipf: 0.8, ViewerZipf: 1.1},
 		locations: map[string]string{},
 	}

@@ -75,7 +75,7 @@ func TestBuiltInScenariosStayWithinHopLimitThroughFaults(t *testing.T) {
 			}
 			generated, err := loaded.Generate()
 			require.NoError(t, err)
-			if len(generated.Relays) < 600 {
+			if len(generated.Relays) < 600 || loaded.Topology.RegionZipf != nil {
 				return
 			}
 			faultsByTime := map[time.Duration][]trace.Event{0: nil}

@@ -28,9 +28,17 @@ func (g *generator) selectRelays(event Event) ([]int, error) {
 	case event.Select == "all" || event.Select == "" && event.Region != "":
 		matches = func(int) bool { return true }
 	case event.Select == "gateways":
-		matches = func(relay int) bool {
-			return slices.ContainsFunc(g.neighbors[relay], func(neighbor int) bool { return g.crossesRegions(relay, neighbor) })
+		gateways := g.listGateways()
+		matches = func(relay int) bool { return slices.Contains(gateways, relay) }
+	case event.Select == "busiest_gateway":
+		busiest, gateways := -1, g.listGateways()
+		for index, relay := range g.relays {
+			isCandidate := (len(gateways) == 0 || slices.Contains(gateways, index)) && (event.Region == "" || relay.Region == event.Region)
+			if isCandidate && (busiest < 0 || g.compareLinkCounts(index, busiest) > 0) {
+				busiest = index
+			}
 		}
+		matches = func(relay int) bool { return relay == busiest }
 	case event.Select == "busiest_origin":
 		publisherCounts := make([]int, len(g.relays))
 		for _, live := range g.livePublishers {
@@ -39,7 +47,7 @@ func (g *generator) selectRelays(event Event) ([]int, error) {
 		busiest := slices.Index(publisherCounts, slices.Max(publisherCounts))
 		matches = func(relay int) bool { return relay == busiest }
 	default:
-		return nil, g.newKeyError(g.key+".select", "is %q, expected all, gateways or busiest_origin, or the key relay or region", event.Select)
+		return nil, g.newKeyError(g.key+".select", "is %q, expected all, gateways, busiest_gateway or busiest_origin, or the key relay or region", event.Select)
 	}
 	var relays []int
 	for index, relay := range g.relays {

@@ -5,7 +5,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
+	"github.com/relaymesh/relaymesh/internal/lab/check"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
@@ -14,6 +16,12 @@ const (
 	linksPerGateway   = 3
 	intraRegionDegree = 5
 	maxFullMeshRelays = 1000
+
+	// The size of the graph that topology.embed_in adds around a smaller one.
+	minEmbeddingRelays, embeddingRegions = 36, 4
+
+	// Default variations of the world families other than regional.
+	defaultRegionZipf, defaultLossSpread, defaultJitterShare = 0.7, 1, 0.05
 
 	// Round trips in milliseconds.
 	minIntraRegionRoundTrip = 1
@@ -63,24 +71,42 @@ type graph struct {
 	links       []trace.Link
 	neighbors   [][]int
 	relayByName map[string]int
+	// variationRandom draws each link's loss and jitter.
+	variationRandom *rand.Rand
+	// sites holds the index into regionSites of each relay of a world family.
+	sites         []int
+	isWorldFamily bool
+	// gateways is nil unless the family names its own.
+	gateways []int
 }
 
-func (s *Scenario) buildGraph() (*graph, error) {
-	settings := s.Topology
-	g := &graph{settings: settings, random: s.newRandom(topologyStream), relayByName: map[string]int{}}
-	switch settings.Family {
-	case "regional":
+// getVariation returns setting or, if that is nil, the family's default.
+func (g *graph) getVariation(setting *float64, defaultValue float64) float64 {
+	if setting != nil {
+		return *setting
+	}
+	if g.settings.Family == "regional" || !g.isWorldFamily {
+		return 0
+	}
+	return defaultValue
+}
+
+// buildFamily returns the relays and links of settings.
+func (s *Scenario) buildFamily(settings Topology) (*graph, error) {
+	g := &graph{settings: settings, random: s.newRandom(topologyStream), variationRandom: s.newRandom(variationStream), relayByName: map[string]int{}}
+	switch addFamily := worldFamilies[settings.Family]; {
+	case addFamily != nil:
 		if settings.Relays < settings.Regions {
 			return nil, s.newKeyError("topology.relays", "is %d, less than topology.regions %d", settings.Relays, settings.Regions)
 		}
-		g.addRegions()
-	case "full_mesh", "ring", "line", "hub", "explicit":
-		if settings.Family == "full_mesh" && settings.Relays > maxFullMeshRelays {
-			return nil, s.newKeyError("topology.relays", "is %d, expected at most %d in a full mesh", settings.Relays, maxFullMeshRelays)
-		}
+		g.isWorldFamily = true
+		addFamily(g)
+	case settings.Family == "full_mesh" && settings.Relays > maxFullMeshRelays:
+		return nil, s.newKeyError("topology.relays", "is %d, expected at most %d in a full mesh", settings.Relays, maxFullMeshRelays)
+	case slices.Contains([]string{"full_mesh", "ring", "line", "hub", "explicit"}, settings.Family):
 		g.addSimpleFamily()
 	default:
-		return nil, s.newKeyError("topology.family", "is %q, expected regional, ring, line, full_mesh, hub or explicit", settings.Family)
+		return nil, s.newKeyError("topology.family", "is %q, expected %s, ring, line, full_mesh, hub or explicit", settings.Family, strings.Join(ListWorldFamilies(), ", "))
 	}
 	for _, link := range settings.Links {
 		delay := g.drawDelay()
@@ -90,12 +116,47 @@ func (s *Scenario) buildGraph() (*graph, error) {
 		if link.A == "" || link.B == "" || !g.addWideAreaLink(g.ensureRelay(link.A, "main"), g.ensureRelay(link.B, "main"), delay) {
 			return nil, s.newKeyError("topology.links", "link a=%q b=%q is incomplete, a self-loop or a duplicate", link.A, link.B)
 		}
+		added := &g.links[len(g.links)-1]
+		added.Cost, added.IsBackup = trace.FromMilliseconds(float64(link.CostMS)), link.Backup
 	}
 	if len(g.relays) == 0 {
 		return nil, s.newKeyError("topology.relays", "the topology has no relay; set topology.relays or topology.links")
 	}
+	return g, nil
+}
+
+// buildGraph returns the whole topology, with versions and policy.
+func (s *Scenario) buildGraph() (*graph, error) {
+	settings := s.Topology
+	g, err := s.buildFamily(settings)
+	if err != nil {
+		return nil, err
+	}
+	if settings.EmbedIn != "" {
+		if worldFamilies[settings.EmbedIn] == nil || worldFamilies[settings.Family] != nil {
+			return nil, s.newKeyError("topology.embed_in", "is %q with topology.family %q; embed_in alone must be one of %s",
+				settings.EmbedIn, settings.Family, strings.Join(ListWorldFamilies(), ", "))
+		}
+		inner, outer := g, settings
+		outer.Family, outer.Links, outer.Relays, outer.Regions = settings.EmbedIn, nil, max(len(inner.relays), minEmbeddingRelays), min(settings.Regions, embeddingRegions)
+		if g, err = s.buildFamily(outer); err != nil {
+			return nil, err
+		}
+		g.embedGraph(inner)
+	}
+	if !settings.EdgeTransit {
+		g.disableEdgeTransit()
+	}
+	for _, name := range settings.NoTransit {
+		relay, exists := g.relayByName[name]
+		if !exists {
+			return nil, s.newKeyError("topology.no_transit", "relay %q is not in the topology", name)
+		}
+		g.relays[relay].NoTransit = true
+	}
 	v1Count := int(math.Round(settings.V1Share * float64(len(g.relays))))
 	for rank, index := range s.newRandom(versionStream).Perm(len(g.relays)) {
+		g.relays[index].Build = settings.Build
 		if len(settings.Versions) > 0 {
 			g.relays[index].Version = settings.Versions[index%len(settings.Versions)]
 		} else if rank < v1Count {
@@ -131,7 +192,13 @@ func (g *graph) addLink(a, b int, delayMS, jitterMS, loss float64) bool {
 }
 
 func (g *graph) addWideAreaLink(a, b int, delayMS float64) bool {
-	return g.addLink(a, b, delayMS, g.settings.JitterMS, g.settings.Loss)
+	jitterMS := g.settings.JitterMS + delayMS*g.getVariation(g.settings.JitterShare, defaultJitterShare)*g.variationRandom.Float64()
+	loss := g.settings.Loss
+	if spread := g.getVariation(g.settings.LossSpread, defaultLossSpread); spread > 0 {
+		// The variation never turns a working link into one that does not count as working.
+		loss = min(math.Round(1e4*loss*(1+spread*(2*g.variationRandom.Float64()-1)))/1e4, max(loss, check.MaxWorkingLoss))
+	}
+	return g.addLink(a, b, delayMS, jitterMS, loss)
 }
 
 func (g *graph) drawDelay() float64 {
@@ -157,26 +224,16 @@ func (g *graph) addSimpleFamily() {
 func (g *graph) addRegions() {
 	regionCount := g.settings.Regions
 	gateways := make([][]int, regionCount)
-	for region := range regionCount {
-		base := len(g.relays)
-		size := (g.settings.Relays - base) / (regionCount - region)
-		for offset := range size {
-			g.ensureRelay(fmt.Sprintf("%s-%d", regionSites[region].name, offset+1), regionSites[region].name)
-		}
-		addLocalLink := func(offsetA, offsetB int) {
-			roundTrip := minIntraRegionRoundTrip + g.random.Float64()*(maxIntraRegionRoundTrip-minIntraRegionRoundTrip)
-			g.addLink(base+offsetA, base+offsetB, math.Round(roundTrip*5)/10, 0, 0)
-		}
+	for region, relays := range g.placeRelays() {
+		size := len(relays)
 		targetLinkCount := len(g.links) + intraRegionDegree*size/2
-		for offset := range size {
-			addLocalLink(offset, (offset+1)%size)
-		}
+		g.linkRing(relays)
 		for attempt := 0; len(g.links) < targetLinkCount && attempt < 100*size; attempt++ {
-			addLocalLink(g.random.IntN(size), g.random.IntN(size))
+			g.linkRelays(selectElement(g.random, relays), selectElement(g.random, relays))
 		}
 		gatewayCount := min(gatewaysPerRegion, size)
 		for index := range gatewayCount {
-			gateways[region] = append(gateways[region], base+index*size/gatewayCount)
+			gateways[region] = append(gateways[region], relays[index*size/gatewayCount])
 		}
 	}
 
@@ -187,7 +244,7 @@ func (g *graph) addRegions() {
 	linkRegions := func(regionA, regionB int) {
 		a, b := selectElement(g.random, gateways[regionA]), selectElement(g.random, gateways[regionB])
 		if regionA != regionB && canLink(a, regionB) && canLink(b, regionA) {
-			g.addWideAreaLink(a, b, computeRoundTrip(regionA, regionB)/2)
+			g.linkRelays(a, b)
 			remoteRegions[a], remoteRegions[b] = append(remoteRegions[a], regionB), append(remoteRegions[b], regionA)
 		}
 	}

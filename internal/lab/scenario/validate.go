@@ -19,18 +19,18 @@ var keysByEventType = map[string]string{
 	"publish":       relayTargetKeys + "name duration_ms silent",
 	"unpublish":     relayTargetKeys + "name silent",
 	"subscribe":     relayTargetKeys + "name count",
-	"kill":          relayTargetKeys + "duration_ms version",
-	"stop":          relayTargetKeys + "duration_ms version",
-	"start":         relayTargetKeys + "version",
+	"kill":          relayTargetKeys + "duration_ms version build",
+	"stop":          relayTargetKeys + "duration_ms version build",
+	"start":         relayTargetKeys + "version build",
 	"pause":         relayTargetKeys + "duration_ms",
 	"resume":        relayTargetKeys,
 	"cut":           linkTargetKeys + "duration_ms one_way",
 	"heal":          linkTargetKeys + "one_way",
 	"impair":        linkTargetKeys + "duration_ms delay_ms jitter_ms loss mbit_s",
 	"mark":          "label",
-	"storm":         "ends starts silent",
-	"end_all":       "silent",
-	"upgrade":       relayTargetKeys + "version batch_size",
+	"storm":         "ends starts silent spread_ms",
+	"end_all":       "silent spread_ms",
+	"upgrade":       relayTargetKeys + "version build batch_size",
 	"random_faults": "duration_ms",
 }
 
@@ -81,8 +81,8 @@ func (s *Scenario) validateEvent(key string, event Event) error {
 		return s.newKeyError(key+".time_ms", "is %v; the preload takes only publish, subscribe and mark, without duration_ms", event.TimeMS)
 	case event.IntervalMS < 1 && (event.Repeat > 1 || event.Type == "upgrade" || event.Type == "random_faults"):
 		return s.newKeyError(key+".interval_ms", "is %v, expected at least 1", event.IntervalMS)
-	case event.Type == "upgrade" && event.Version == 0:
-		return s.newKeyError(key+".version", "is required")
+	case event.Type == "upgrade" && event.Version == 0 && event.Build == "":
+		return s.newKeyError(key+".version", "is required, unless build is set")
 	}
 	return s.validateRanges(key+".", reflect.ValueOf(event))
 }

@@ -17,7 +17,7 @@ const (
 // workloadState tracks the generated broadcasts. Those of explicit publish events
 // are not in it, so churn and storms never end them.
 type workloadState struct {
-	nameRandom, publisherRandom *rand.Rand
+	nameRandom, publisherRandom, silenceRandom, standbyRandom *rand.Rand
 	// origins lists the relays that get publishers, busiest first.
 	origins            []int
 	originDistribution zipfDistribution
@@ -34,6 +34,7 @@ func (g *generator) scheduleWorkload() error {
 	workload := g.Workload
 	g.key = "workload"
 	g.nameRandom, g.publisherRandom, g.usedNames = g.newRandom(nameStream), g.newRandom(publisherStream), map[string]bool{}
+	g.silenceRandom, g.standbyRandom = g.newRandom(silenceStream), g.newRandom(standbyStream)
 	for _, name := range workload.Origins {
 		relay, err := g.findRelay("workload.origins", name)
 		if err != nil {
@@ -94,7 +95,18 @@ func (g *generator) startBroadcast(isStorm bool) {
 		name = drawName(g.nameRandom)
 	}
 	g.usedNames[name] = true
+	liveCount := len(g.livePublishers)
 	g.publishName(name, isStorm)
+	if len(g.livePublishers) > liveCount && g.standbyRandom.Float64() < g.Workload.StandbyShare {
+		if relay := selectElement(g.standbyRandom, g.origins); relay != g.livePublishers[liveCount].relay && g.isAvailable(relay) {
+			g.emitPublish(relay, name, false)
+		}
+	}
+}
+
+func (g *generator) emitPublish(relay int, name string, isStorm bool) {
+	g.livePublishers = append(g.livePublishers, publisher{relay: relay, name: name})
+	g.emitEvent(trace.Event{Type: trace.Publish, Relay: relay, Name: name, Storm: isStorm})
 }
 
 // publishName publishes at a Zipf-distributed origin, or at the next available one. With none available it does nothing.
@@ -102,8 +114,7 @@ func (g *generator) publishName(name string, isStorm bool) {
 	rank := g.originDistribution.drawRank(g.publisherRandom)
 	for offset := range g.origins {
 		if relay := g.origins[(rank+offset)%len(g.origins)]; g.isAvailable(relay) {
-			g.livePublishers = append(g.livePublishers, publisher{relay: relay, name: name})
-			g.emitEvent(trace.Event{Type: trace.Publish, Relay: relay, Name: name, Storm: isStorm})
+			g.emitPublish(relay, name, isStorm)
 			return
 		}
 	}
@@ -118,15 +129,29 @@ func (g *generator) endBroadcast(event trace.Event) {
 	event.Type, event.Relay, event.Name = trace.Unpublish, g.livePublishers[index].relay, g.livePublishers[index].name
 	g.livePublishers[index] = g.livePublishers[last]
 	g.livePublishers = g.livePublishers[:last]
+	event.Silent = g.silenceRandom.Float64() < g.Workload.SilentShare || event.Silent
 	g.emitEvent(event)
 }
 
-// emitStorm interleaves the ends and starts, so that neither kind is issued later
-// than the other. It ends only broadcasts that were live before the storm.
-func (g *generator) emitStorm(endCount, startCount int, isSilent bool) error {
+// emitStorm issues an equal part of the ends and starts in each millisecond of storm.SpreadMS, or all now.
+func (g *generator) emitStorm(endCount, startCount int, storm Event) error {
 	if endCount > len(g.livePublishers) {
 		return g.newKeyError(g.key+".ends", "is %d, but only %d broadcasts are live", endCount, len(g.livePublishers))
 	}
+	partCount := max(min(int(storm.SpreadMS), endCount+startCount), 1)
+	emitPart := func(part int) error {
+		g.emitStormPart(endCount*(part+1)/partCount-endCount*part/partCount, startCount*(part+1)/partCount-startCount*part/partCount, storm.Silent)
+		return nil
+	}
+	for part := 1; part < partCount; part++ {
+		g.scheduleAction(g.now+trace.FromMilliseconds(storm.SpreadMS*float64(part)/float64(partCount)), func() error { return emitPart(part) })
+	}
+	return emitPart(0)
+}
+
+// emitStormPart interleaves the ends and starts, so that neither kind is issued later
+// than the other. It ends only broadcasts that were live before it.
+func (g *generator) emitStormPart(endCount, startCount int, isSilent bool) {
 	var started []publisher
 	for endIndex, startIndex := 0, 0; endIndex < endCount || startIndex < startCount; {
 		if endIndex < endCount && endIndex*startCount <= startIndex*endCount {
@@ -140,7 +165,6 @@ func (g *generator) emitStorm(endCount, startCount int, isSilent bool) error {
 		startIndex++
 	}
 	g.livePublishers = append(g.livePublishers, started...)
-	return nil
 }
 
 // removePublishers forgets the publishers of a relay that went down and, with

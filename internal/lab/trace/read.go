@@ -105,13 +105,19 @@ func (p *parser) parseLine(line []byte, lineNumber int) {
 			Name:    parseRequired[string](p, "name"),
 			Region:  parseOrZero[string](p, "region"),
 			Version: int(parseRequired[integer](p, "version")),
+			Build:   parseOrZero[Build](p, "build"),
+		}
+		if hasTransit := parseOptional[bool](p, "transit"); hasTransit != nil {
+			relay.NoTransit = !*hasTransit
 		}
 		p.relayByName[relay.Name] = len(p.trace.Relays)
 		p.trace.Relays = append(p.trace.Relays, relay)
 	case "link":
 		// The relay names are resolved after the last line, since relay and link lines may interleave.
 		p.linkEnds = append(p.linkEnds, [2]string{parseRequired[string](p, "a"), parseRequired[string](p, "b")})
-		p.trace.Links = append(p.trace.Links, Link{Line: lineNumber, LinkProperties: p.parseImpairment().ApplyTo(LinkProperties{})})
+		link := Link{Line: lineNumber, LinkProperties: p.parseImpairment().ApplyTo(LinkProperties{}), IsBackup: parseOrZero[bool](p, "backup")}
+		replaceIfSet(&link.Cost, p.parseDuration("cost_ms"))
+		p.trace.Links = append(p.trace.Links, link)
 	default:
 		p.parseEvent(EventType(lineType), lineNumber)
 	}
@@ -147,7 +153,7 @@ func (p *parser) parseEvent(eventType EventType, lineNumber int) {
 			}
 		}
 	case Start:
-		event.Version = int(parseOrZero[integer](p, "version"))
+		event.Version, event.Build = int(parseOrZero[integer](p, "version")), parseOrZero[Build](p, "build")
 	case Cut, Heal:
 		event.OneWay = parseOrZero[bool](p, "one_way")
 	case Impair:

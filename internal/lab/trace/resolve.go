@@ -3,6 +3,7 @@ package trace
 import (
 	"errors"
 	"fmt"
+	"time"
 	"unicode/utf8"
 )
 
@@ -89,7 +90,7 @@ func (r *resolver) resolveRelay(index int) error {
 	if err := validateName(relay.Name); err != nil {
 		return err
 	}
-	return validateVersion(relay.Version)
+	return validateVersion(relay.Version, relay.Build)
 }
 
 func (r *resolver) resolveLink(index int) error {
@@ -108,6 +109,9 @@ func (r *resolver) resolveLink(index int) error {
 	r.linkByRelays[key] = index
 	if link.MbitPerSecond == 0 {
 		link.MbitPerSecond = DefaultMbitPerSecond
+	}
+	if link.Cost < 0 || link.Cost%time.Millisecond != 0 {
+		return fmt.Errorf("cost_ms is %v, expected a whole number of at least 0", ToMilliseconds(link.Cost))
 	}
 	return link.validateRanges()
 }
@@ -164,7 +168,7 @@ func (r *resolver) resolveRelayEvent(event *Event) error {
 			event.Version = r.versions[event.Relay]
 		}
 		r.isDown[event.Relay], r.versions[event.Relay] = false, event.Version
-		return validateVersion(event.Version)
+		return validateVersion(event.Version, event.Build)
 	}
 	if event.Type.HasName() {
 		return validateName(event.Name)
@@ -223,7 +227,10 @@ func validateName(name string) error {
 	return nil
 }
 
-func validateVersion(version int) error {
+func validateVersion(version int, build Build) error {
+	if build != "" && build != NewBuild && build != OldBuild {
+		return fmt.Errorf("build is %q, expected %q or %q", build, NewBuild, OldBuild)
+	}
 	if version != 1 && version != 2 {
 		return fmt.Errorf("version is %d, expected 1 or 2", version)
 	}

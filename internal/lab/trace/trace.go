@@ -37,13 +37,28 @@ type Relay struct {
 	Name    string
 	Region  string
 	Version int // 1 or 2
+	Build   Build
+	// NoTransit means that the relay exports only its own publications: it can only be the first or last relay of a path.
+	NoTransit bool
 }
+
+// Build selects the binary of a relay. The zero value is NewBuild in a Relay, and the previous build in a Start event.
+type Build string
+
+// The builds between which a trace can upgrade.
+const (
+	NewBuild Build = "new"
+	OldBuild Build = "old"
+)
 
 // Link is one peering between the relays at indexes A and B.
 type Link struct {
 	Line int // line number, from 1; Resolve assigns it if it is 0
 	A, B int
 	LinkProperties
+	// Cost and IsBackup make both relays prefer other links. They do not change what is reachable.
+	Cost     time.Duration
+	IsBackup bool
 }
 
 // LinkProperties apply to each direction of a link.
@@ -118,6 +133,7 @@ type Event struct {
 	Broadcast int    // index into Trace.Names, or -1 if Name is never published; set by Resolve
 	Count     int    // Subscribe: number of subscribers; Resolve replaces 0 with 1
 	Version   int    // Start: 1 or 2; Resolve replaces 0 with the relay's previous version
+	Build     Build  // Start
 
 	A, B       int         // relay indexes in the order of the line, which OneWay refers to
 	Link       int         // index into Trace.Links; set by Resolve
@@ -139,10 +155,18 @@ type Expectations struct {
 	// whose own relay and publisher's relay stayed up.
 	MaxLostFrames       *int `json:"max_lost_frames,omitempty" toml:"max_lost_frames" range:"0 1e18"`
 	MaxDuplicatedFrames *int `json:"max_duplicated_frames,omitempty" toml:"max_duplicated_frames" range:"0 1e18"`
+	// MaxRecoveryMS declares a deliberate overload: starts may be late until this long after the last fault or storm.
+	MaxRecoveryMS *int `json:"max_recovery_ms,omitempty" toml:"max_recovery_ms" range:"0 1e9"`
 }
 
 // GetDuration returns the time of the End event.
 func (t *Trace) GetDuration() time.Duration { return t.Events[len(t.Events)-1].Time }
+
+// HasOldBuild reports whether any relay ever runs OldBuild.
+func (t *Trace) HasOldBuild() bool {
+	return slices.ContainsFunc(t.Relays, func(relay Relay) bool { return relay.Build == OldBuild }) ||
+		slices.ContainsFunc(t.Events, func(event Event) bool { return event.Build == OldBuild })
+}
 
 // FindRelay returns the index of the relay called name, or -1.
 func (t *Trace) FindRelay(name string) int {

@@ -17,6 +17,8 @@ type encodedLine struct {
 	Name          string       `json:"name,omitempty"`
 	Region        *string      `json:"region,omitempty"`
 	Version       int          `json:"version,omitempty"`
+	Build         Build        `json:"build,omitempty"`
+	HasTransit    *bool        `json:"transit,omitempty"`
 	Count         int          `json:"count,omitempty"`
 	A             string       `json:"a,omitempty"`
 	B             string       `json:"b,omitempty"`
@@ -24,6 +26,8 @@ type encodedLine struct {
 	Jitter        *float64     `json:"jitter_ms,omitempty"`
 	Loss          *float64     `json:"loss,omitempty"`
 	MbitPerSecond *float64     `json:"mbit_s,omitempty"`
+	Cost          float64      `json:"cost_ms,omitempty"`
+	IsBackup      bool         `json:"backup,omitempty"`
 	Label         *string      `json:"label,omitempty"`
 	Silent        bool         `json:"silent,omitempty"`
 	OneWay        bool         `json:"one_way,omitempty"`
@@ -53,12 +57,17 @@ func Write(writer io.Writer, trace *Trace) error {
 		}
 	}
 	for _, relay := range trace.Relays {
-		writeLine(encodedLine{Type: "relay", Name: relay.Name, Region: &relay.Region, Version: relay.Version})
+		line := encodedLine{Type: "relay", Name: relay.Name, Region: &relay.Region, Version: relay.Version, Build: relay.Build}
+		if relay.NoTransit {
+			line.HasTransit = new(false)
+		}
+		writeLine(line)
 	}
 	for _, link := range trace.Links {
 		line := encodedLine{
 			Type: "link", A: trace.Relays[link.A].Name, B: trace.Relays[link.B].Name,
 			Delay: encodeDuration(&link.Delay), Jitter: encodeDuration(&link.Jitter), Loss: &link.Loss,
+			Cost: ToMilliseconds(link.Cost), IsBackup: link.IsBackup,
 		}
 		if link.MbitPerSecond != DefaultMbitPerSecond {
 			line.MbitPerSecond = &link.MbitPerSecond
@@ -76,7 +85,7 @@ func Write(writer io.Writer, trace *Trace) error {
 
 func encodeEvent(trace *Trace, event *Event) encodedLine {
 	line := encodedLine{
-		Type: string(event.Type), Time: encodeDuration(&event.Time), Name: event.Name, Version: event.Version,
+		Type: string(event.Type), Time: encodeDuration(&event.Time), Name: event.Name, Version: event.Version, Build: event.Build,
 		Count: event.Count, Silent: event.Silent, OneWay: event.OneWay, Storm: event.Storm,
 	}
 	if event.Type.HasRelay() {
