@@ -80,6 +80,8 @@ func (l *Listener) startQUIC(udpConn *net.UDPConn) error {
 		EnableDatagrams:                  true,
 		EnableStreamResetPartialDelivery: true,
 		RequireStreamCreditRelease:       true,
+		InitialPacketSize:                clientquic.PacketBytes,
+		DisablePathMTUDiscovery:          true,
 	}
 	for _, quicTransport := range l.quicTransports {
 		quicListener, err := quicTransport.Listen(tlsConfig, quicConfig)

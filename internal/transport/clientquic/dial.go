@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strings"
 	"time"
@@ -18,6 +19,8 @@ import (
 	"github.com/quic-go/webtransport-go"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/addressrace"
+	"github.com/relaymesh/relaymesh/internal/transport/udpsocket"
 )
 
 // Defaults of DialOptions.
@@ -33,6 +36,10 @@ const (
 	dialStreamLimit           = 1 << 18
 	maxRefusalBytes           = 1024
 )
+
+// PacketBytes is the size of both sides' largest packet, which every QUIC path must carry. quic-go
+// can discover a larger size but never reduces it, so a session would stall when the path MTU falls.
+const PacketBytes = 1200
 
 // Socket is a UDP socket that any number of sessions share.
 type Socket struct{ transport quic.Transport }
@@ -85,8 +92,8 @@ func ParseAddress(address string) (*url.URL, error) {
 // ctx bounds the handshake only.
 //
 // A relay's refusal is a *transport.Error with CodeUnauthorized or
-// CodeLimitExceeded. Over WebTransport Dial returns it. Over raw QUIC it follows
-// the handshake, as the cause of the session's context.
+// CodeLimitExceeded. Dial returns it, except that over raw QUIC one that depends
+// on the credentials follows the handshake, as the cause of the session's context.
 func Dial(ctx context.Context, address string, options DialOptions) (transport.Session, error) {
 	target, err := ParseAddress(address)
 	if err != nil {
@@ -130,15 +137,30 @@ func dialConnection(ctx context.Context, target *url.URL, protocol string, optio
 		EnableDatagrams:                  true,
 		EnableStreamResetPartialDelivery: true,
 		RequireStreamCreditRelease:       true,
+		InitialPacketSize:                PacketBytes,
+		DisablePathMTUDiscovery:          true,
 	}
-	if options.Socket == nil {
-		return quic.DialAddr(ctx, target.Host, tlsConfig, config)
-	}
-	remoteAddress, err := net.ResolveUDPAddr("udp", target.Host)
+	return addressrace.Dial(ctx, target.Host, func(ctx context.Context, address netip.AddrPort) (*quic.Conn, error) {
+		if options.Socket != nil {
+			return options.Socket.transport.Dial(ctx, net.UDPAddrFromAddrPort(address), tlsConfig, config)
+		}
+		return dialFromNewSocket(ctx, address, tlsConfig, config)
+	}, func(conn *quic.Conn) { _ = conn.CloseWithError(0, "") }) // Always returns nil.
+}
+
+// dialFromNewSocket returns a connection whose socket closes with it.
+func dialFromNewSocket(ctx context.Context, address netip.AddrPort, tlsConfig *tls.Config, config *quic.Config) (*quic.Conn, error) {
+	udpConn, err := net.ListenUDP("udp", nil)
 	if err != nil {
 		return nil, err
 	}
-	return options.Socket.transport.Dial(ctx, remoteAddress, tlsConfig, config)
+	conn, err := quic.Dial(ctx, udpsocket.Wrap(udpConn), net.UDPAddrFromAddrPort(address), tlsConfig, config)
+	if err != nil {
+		udpConn.Close()
+		return nil, err
+	}
+	context.AfterFunc(conn.Context(), func() { udpConn.Close() })
+	return conn, nil
 }
 
 func dialWebTransport(ctx context.Context, conn *quic.Conn, target *url.URL) (*webTransportSession, error) {

@@ -106,6 +106,10 @@ func translateError(err error) error {
 		const reason = "TLS refused the client certificate or requires one, as a relay's peer port does"
 		return &transport.Error{Code: transport.CodeUnauthorized, Reason: reason, IsSession: true, IsRemote: true}
 	}
+	if cause, isMatch := errors.AsType[*quic.TransportError](err); isMatch && cause.Remote && cause.ErrorCode == quic.ConnectionRefused {
+		const reason = "the relay refused the handshake: it is busy or out of service"
+		return &transport.Error{Code: transport.CodeLimitExceeded, Reason: reason, IsSession: true, IsRemote: true}
+	}
 	if cause, isMatch := errors.AsType[*webtransport.SessionError](err); isMatch {
 		return &transport.Error{Code: transport.ConvertErrorCode(cause.ErrorCode), Reason: cause.Message, IsSession: true, IsRemote: cause.Remote}
 	}

@@ -1,0 +1,91 @@
+package addressrace
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/relaymesh/relaymesh/internal/wait"
+)
+
+// behavior is what dialing one address does.
+type behavior func(ctx context.Context) error
+
+func answerAfter(delay time.Duration) behavior {
+	return func(context.Context) error {
+		time.Sleep(delay)
+		return nil
+	}
+}
+
+func stayUnanswered(ctx context.Context) error {
+	wait.Sleep(ctx, time.Hour)
+	return ctx.Err()
+}
+
+func refuseDial(context.Context) error { return errors.New("refused") }
+
+func TestRaceReachesTheWorkingAddressWithinASecond(t *testing.T) {
+	type outcome struct {
+		index, discardedCount int
+		duration              time.Duration
+		errorText             string
+	}
+	const millisecond = time.Millisecond
+	answerAtOnce := answerAfter(0)
+	for name, testCase := range map[string]struct {
+		behaviors []behavior
+		expected  outcome
+	}{
+		"first works":   {[]behavior{answerAtOnce, answerAtOnce}, outcome{}},
+		"first is dead": {[]behavior{stayUnanswered, answerAtOnce}, outcome{index: 1, duration: 250 * millisecond}},
+		"first refuses": {[]behavior{refuseDial, answerAtOnce}, outcome{index: 1}},
+		"first is slow": {[]behavior{answerAfter(time.Second), answerAtOnce}, outcome{index: 1, duration: 250 * millisecond, discardedCount: 1}},
+		"five are dead": {
+			[]behavior{stayUnanswered, stayUnanswered, stayUnanswered, stayUnanswered, stayUnanswered, answerAtOnce},
+			outcome{index: 5, duration: 750 * millisecond},
+		},
+		"none works": {
+			[]behavior{stayUnanswered, refuseDial},
+			outcome{duration: 3 * time.Second, errorText: "192.0.2.1:1: refused\n192.0.2.1:0: context deadline exceeded"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var addresses []netip.AddrPort
+				for index := range testCase.behaviors {
+					addresses = append(addresses, netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(index)))
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+				defer cancel()
+				startTime, discarded := time.Now(), make(chan int, len(addresses))
+				index, err := raceAddresses(ctx, addresses, func(ctx context.Context, address netip.AddrPort) (int, error) {
+					return int(address.Port()), testCase.behaviors[address.Port()](ctx)
+				}, func(index int) { discarded <- index })
+				actual := outcome{index: index, duration: time.Since(startTime)}
+				if err != nil {
+					actual.errorText = err.Error()
+				}
+				time.Sleep(time.Minute)
+				actual.discardedCount = len(discarded)
+				assert.Equal(t, testCase.expected, actual)
+			})
+		})
+	}
+}
+
+func TestFamiliesAlternate(t *testing.T) {
+	parseAddresses := func(texts ...string) (addresses []netip.AddrPort) {
+		for _, text := range texts {
+			addresses = append(addresses, netip.MustParseAddrPort(text))
+		}
+		return addresses
+	}
+	assert.Equal(t, parseAddresses("[::1]:1", "127.0.0.1:1", "[::2]:1", "[::3]:1"),
+		interleaveFamilies(parseAddresses("[::1]:1", "[::2]:1", "[::3]:1", "127.0.0.1:1")))
+}
