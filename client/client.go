@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net/url"
 	"sync"
 	"time"
@@ -34,9 +33,7 @@ const (
 	reconnectGrace       = 2 * time.Second
 	silenceDetectionTime = 2*keepAlivePeriod + idleTimeout
 
-	dialTimeout     = 3 * time.Second
-	firstRetryDelay = 50 * time.Millisecond
-	maxRetryDelay   = time.Second
+	dialTimeout = 3 * time.Second
 	// closeDelay is the time that the last frames get before Close ends the session.
 	closeDelay = 500 * time.Millisecond
 )
@@ -85,7 +82,8 @@ type dialer func(ctx context.Context) (transport.Session, error)
 
 // Dial connects to the relay at address: HOST:PORT for QUIC, or
 // https://HOST:PORT/PATH for WebTransport, where names are relative to PATH. It
-// fails if no address answers within 3 s. ctx applies to this first connection only.
+// fails if no address answers within 3 s, or if busy relays refuse it for 15 s.
+// ctx applies to this first connection only.
 func Dial(ctx context.Context, address string, options Options) (*Client, error) {
 	var dialers []dialer
 	for _, address := range append([]string{address}, options.FallbackAddresses...) {
@@ -121,17 +119,24 @@ func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*C
 		followedNames: map[string]*followedName{},
 	}
 	c.receiver = forward.New(forward.RouterFunc(c.resolveRoute))
-	var failures []error
-	for index := range dialers {
-		session, err := c.openSession(ctx, index)
-		if err == nil {
-			c.ctx, c.cancel = context.WithCancelCause(context.Background())
-			go c.maintainSession(session, index)
-			return c, nil
+	delays, startTime := backoff{addressCount: 1}, time.Now()
+	for wasRefused := false; ; {
+		var failures error
+		for index := range dialers {
+			session, err := c.openSession(ctx, index)
+			if err == nil {
+				c.ctx, c.cancel = context.WithCancelCause(context.Background())
+				go c.maintainSession(session, index)
+				return c, nil
+			}
+			failures = errors.Join(failures, err)
 		}
-		failures = append(failures, err)
+		// A relay that is busy enough to refuse may also leave an attempt unanswered.
+		wasRefused = errors.Is(failures, clientquic.ErrHandshakeRefused) || wasRefused && errors.Is(failures, context.DeadlineExceeded)
+		if !wasRefused || time.Since(startTime) >= maxRefusedDialTime || !wait.Sleep(ctx, delays.getDelay(clientquic.ErrHandshakeRefused)) {
+			return nil, failures
+		}
 	}
-	return nil, errors.Join(failures...)
 }
 
 // Context is cancelled when the client stops for good. Its cause is ErrClosed
@@ -176,7 +181,7 @@ func (c *Client) getSession() (session *moqclient.Session, change <-chan struct{
 
 // maintainSession replaces each session that ends, until the client stops.
 func (c *Client) maintainSession(session *moqclient.Session, dialerIndex int) {
-	var retryDelay time.Duration
+	delays := backoff{addressCount: len(c.dialers)}
 	for {
 		connectTime := time.Now()
 		select {
@@ -187,7 +192,7 @@ func (c *Client) maintainSession(session *moqclient.Session, dialerIndex int) {
 			return
 		}
 		if time.Since(connectTime) > maxRetryDelay {
-			retryDelay = 0
+			delays = backoff{addressCount: len(c.dialers)}
 		}
 		err := translateError(context.Cause(session.Context()))
 		if !errors.Is(err, ErrUnauthorized) {
@@ -197,11 +202,9 @@ func (c *Client) maintainSession(session *moqclient.Session, dialerIndex int) {
 			if errors.Is(err, ErrUnauthorized) {
 				c.cancel(err)
 			}
-			// The jitter spreads the clients of a restarted relay.
-			if !wait.Sleep(c.ctx, retryDelay-rand.N(retryDelay/2+1)) {
+			if !wait.Sleep(c.ctx, delays.getDelay(err)) {
 				return
 			}
-			retryDelay = min(max(2*retryDelay, firstRetryDelay), maxRetryDelay)
 			dialerIndex = (dialerIndex + 1) % len(c.dialers)
 			if session, err = c.openSession(c.ctx, dialerIndex); err != nil {
 				c.logger.Debug("reconnection failed", "error", err)

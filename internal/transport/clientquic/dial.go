@@ -141,20 +141,22 @@ func dialConnection(ctx context.Context, target *url.URL, protocol string, optio
 		DisablePathMTUDiscovery:          true,
 	}
 	return addressrace.Dial(ctx, target.Host, func(ctx context.Context, address netip.AddrPort) (*quic.Conn, error) {
+		remoteAddress := net.UDPAddrFromAddrPort(address)
+		remoteAddress.IP = remoteAddress.IP.To16() // The form of package net's resolver, which a simulated network compares.
 		if options.Socket != nil {
-			return options.Socket.transport.Dial(ctx, net.UDPAddrFromAddrPort(address), tlsConfig, config)
+			return options.Socket.transport.Dial(ctx, remoteAddress, tlsConfig, config)
 		}
-		return dialFromNewSocket(ctx, address, tlsConfig, config)
+		return dialFromNewSocket(ctx, remoteAddress, tlsConfig, config)
 	}, func(conn *quic.Conn) { _ = conn.CloseWithError(0, "") }) // Always returns nil.
 }
 
 // dialFromNewSocket returns a connection whose socket closes with it.
-func dialFromNewSocket(ctx context.Context, address netip.AddrPort, tlsConfig *tls.Config, config *quic.Config) (*quic.Conn, error) {
+func dialFromNewSocket(ctx context.Context, address *net.UDPAddr, tlsConfig *tls.Config, config *quic.Config) (*quic.Conn, error) {
 	udpConn, err := net.ListenUDP("udp", nil)
 	if err != nil {
 		return nil, err
 	}
-	conn, err := quic.Dial(ctx, udpsocket.Wrap(udpConn), net.UDPAddrFromAddrPort(address), tlsConfig, config)
+	conn, err := quic.Dial(ctx, udpsocket.Wrap(udpConn), address, tlsConfig, config)
 	if err != nil {
 		udpConn.Close()
 		return nil, err

@@ -1,0 +1,44 @@
+package client
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+const (
+	firstRetryDelay = 50 * time.Millisecond
+	maxRetryDelay   = time.Second
+	// After refusals the delay grows from maxRetryDelay by the time since the first, divided by refusalGrowthDivisor.
+	// Doubling would leave the last clients of a herd waiting long after the relay has room.
+	refusalGrowthDivisor = 8
+	maxRefusalDelay      = 8 * time.Second
+	// maxRefusedDialTime is how long Dial repeats a handshake that a busy relay refuses.
+	maxRefusedDialTime = 15 * time.Second
+)
+
+// backoff spaces the attempts to connect during one outage. Its jitter spreads the clients of a restarted relay.
+type backoff struct {
+	addressCount     int
+	nextDelay        time.Duration
+	refusalCount     int
+	firstRefusalTime time.Time
+}
+
+// getDelay returns the time to wait after a session or an attempt has failed with err.
+func (b *backoff) getDelay(err error) time.Duration {
+	if !hasErrorCode(err, transport.CodeLimitExceeded) {
+		delay := b.nextDelay
+		b.nextDelay = min(max(2*delay, firstRetryDelay), maxRetryDelay)
+		return delay - rand.N(delay/2+1)
+	}
+	if b.refusalCount++; b.refusalCount == 1 {
+		b.firstRefusalTime = time.Now()
+	}
+	if b.refusalCount%b.addressCount != 0 { // The next address may have room.
+		return 0
+	}
+	delay := min(maxRetryDelay+time.Since(b.firstRefusalTime)/refusalGrowthDivisor, maxRefusalDelay)
+	return delay - rand.N(delay*3/4)
+}

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
+)
+
+func TestDialSpreadsItsAttemptsAtABusyRelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, slotDuration = 1000, 100 * time.Millisecond
+		var mutex sync.Mutex
+		var clients sync.WaitGroup
+		startTime, attemptCounts := time.Now(), map[time.Duration]int{}
+		for range clientCount {
+			clients.Go(func() {
+				_, err := startClient(t.Context(), []dialer{func(context.Context) (transport.Session, error) {
+					mutex.Lock()
+					defer mutex.Unlock()
+					attemptCounts[time.Since(startTime).Truncate(slotDuration)]++
+					return nil, clientquic.ErrHandshakeRefused
+				}}, nil)
+				assert.ErrorContains(t, err, "it is busy")
+				assert.GreaterOrEqual(t, time.Since(startTime), maxRefusedDialTime)
+			})
+		}
+		clients.Wait()
+		delete(attemptCounts, 0)
+		for slot, attemptCount := range attemptCounts {
+			assert.Less(t, attemptCount, clientCount*3/10, "attempts at %v", slot)
+		}
+	})
+}
+
+func TestDialRepeatsOnlyARefusedHandshake(t *testing.T) {
+	for firstErr, expectsSession := range map[error]bool{
+		clientquic.ErrHandshakeRefused: true, errors.New("relay is down"): false, &transport.Error{Code: transport.CodeLimitExceeded}: false,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { advanceTime(time.Minute) })
+			attemptCount := 0
+			client, err := startClient(t.Context(), []dialer{func(context.Context) (transport.Session, error) {
+				if attemptCount++; attemptCount == 1 {
+					return nil, firstErr
+				}
+				return transporttest.NewLink(t, transporttest.Options{}).Dialer, nil
+			}}, nil)
+			require.Equal(t, expectsSession, err == nil, "first error: %v", firstErr)
+			if err == nil {
+				client.Close()
+			}
+		})
+	}
+}
+
+func TestBackoffTriesEveryAddressBeforeItWaits(t *testing.T) {
+	delays := backoff{addressCount: 2}
+	assert.Zero(t, delays.getDelay(clientquic.ErrHandshakeRefused))
+	assert.GreaterOrEqual(t, delays.getDelay(clientquic.ErrHandshakeRefused), maxRetryDelay/4)
+}
