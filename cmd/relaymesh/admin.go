@@ -60,6 +60,33 @@ func (c *peersCommand) Run(ctx context.Context) error {
 	return printRelayQuery(ctx, c.Relay, admin.Client.ListPeers, console.WritePeers)
 }
 
+type sessionsCommand struct {
+	Relay relayQueryFlags `embed:""`
+	Limit int             `default:"100" help:"Maximum number of sessions to list."`
+}
+
+func (c *sessionsCommand) Run(ctx context.Context) error {
+	return printRelayQuery(ctx, c.Relay, func(client admin.Client, ctx context.Context) (admin.SessionList, error) {
+		return client.ListSessions(ctx, c.Limit)
+	}, console.WriteSessions)
+}
+
+type cordonCommand struct {
+	Relay relayQueryFlags `embed:""`
+}
+
+func (c *cordonCommand) Run(ctx context.Context) error { return setCordoned(ctx, c.Relay, true) }
+
+type uncordonCommand cordonCommand
+
+func (c *uncordonCommand) Run(ctx context.Context) error { return setCordoned(ctx, c.Relay, false) }
+
+func setCordoned(ctx context.Context, flags relayQueryFlags, isCordoned bool) error {
+	return printRelayQuery(ctx, flags, func(client admin.Client, ctx context.Context) (admin.Status, error) {
+		return client.SetCordoned(ctx, isCordoned)
+	}, console.WriteState)
+}
+
 type routesCommand struct {
 	Name   string          `arg:"" optional:"" help:"Broadcast name to explain. Without it, routes are listed."`
 	Relay  relayQueryFlags `embed:""`
@@ -70,23 +97,23 @@ type routesCommand struct {
 }
 
 func (c *routesCommand) Run(ctx context.Context) error {
-	names, err := c.loadRelayNames(ctx)
+	names, policy, err := c.loadFleet(ctx)
 	if err != nil {
 		return err
 	}
 	if c.Name == "" {
 		return printRelayQuery(ctx, c.Relay, func(client admin.Client, ctx context.Context) (console.NamedRouteList, error) {
 			list, err := client.ListRoutes(ctx, c.Prefix, c.Limit)
-			return names.ResolveList(list), err
+			return names.ResolveList(list).ExplainPolicy(policy), err
 		}, console.WriteRouteList)
 	}
 	return printRelayQuery(ctx, c.Relay, func(client admin.Client, ctx context.Context) (console.NamedRouteDetail, error) {
 		detail, err := client.GetRoute(ctx, c.Name)
-		return names.ResolveDetail(detail), err
+		return names.ResolveDetail(detail).ExplainPolicy(policy), err
 	}, console.WriteRouteDetail)
 }
 
-func (c *routesCommand) loadRelayNames(ctx context.Context) (console.RelayNames, error) {
+func (c *routesCommand) loadFleet(ctx context.Context) (console.RelayNames, fleet.Policy, error) {
 	var listedNames, addresses []string
 	var err error
 	if c.Names != "" {
@@ -95,11 +122,12 @@ func (c *routesCommand) loadRelayNames(ctx context.Context) (console.RelayNames,
 		addresses, err = fleet.ReadList(c.Fleet)
 	}
 	if err != nil {
-		return nil, err
+		return nil, fleet.Policy{}, err
 	}
-	names := fleet.CollectNames(fleet.QueryRelays(ctx, append(addresses, c.Relay.Admin), c.Relay.Query.Timeout))
+	relays := fleet.QueryRelays(ctx, append([]string{c.Relay.Admin}, addresses...), c.Relay.Query.Timeout)
+	names := fleet.CollectNames(relays)
 	for _, name := range listedNames {
 		names[identity.DeriveRelayID(name)] = name
 	}
-	return names, nil
+	return names, fleet.CollectPolicy(relays[0], relays), nil
 }

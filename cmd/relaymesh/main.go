@@ -22,8 +22,11 @@ type commandLine struct {
 	Lab       labCommand       `cmd:"" help:"Generate, run and check experiments on an emulated network."`
 	Status    statusCommand    `cmd:"" help:"Show a relay's state and counters."`
 	Peers     peersCommand     `cmd:"" help:"Show a relay's peer links."`
+	Sessions  sessionsCommand  `cmd:"" help:"List a relay's client sessions, the busiest first."`
 	Routes    routesCommand    `cmd:"" help:"List a relay's routes, or explain why one name is live there or not."`
 	Mesh      meshCommand      `cmd:"" help:"Show the versions and links of a fleet, and whether a relay can be stopped."`
+	Cordon    cordonCommand    `cmd:"" help:"Make a relay refuse new clients and report that it is not ready. It needs the setting admin-write."`
+	Uncordon  uncordonCommand  `cmd:"" help:"Make a cordoned relay accept clients again."`
 	Version   versionCommand   `cmd:"" help:"Print the build version."`
 	Token     tokenCommand     `cmd:"" help:"Create token keys, and issue and verify client tokens."`
 }

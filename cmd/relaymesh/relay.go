@@ -20,6 +20,10 @@ type relayCommand struct{ config.Flags }
 func (c *relayCommand) Run(ctx context.Context) error {
 	reloads := make(chan os.Signal, 1)
 	signal.Notify(reloads, syscall.SIGHUP)
+	cordons := make(chan os.Signal, len(cordonSignals))
+	for cordonSignal := range cordonSignals {
+		signal.Notify(cordons, cordonSignal)
+	}
 	settings, err := c.LoadSettings()
 	if err != nil {
 		return err
@@ -42,19 +46,22 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	adminContext, stopAdmin := context.WithCancel(context.WithoutCancel(ctx)) // It reports the drain.
 	defer stopAdmin()
 	adminResult := make(chan error, 1)
-	go func() { adminResult <- admin.Serve(adminContext, adminListener, running) }()
+	var controller admin.Controller
+	if settings.AdminWrite {
+		controller = running
+	}
+	go func() { adminResult <- admin.Serve(adminContext, adminListener, running, controller) }()
 
 	for {
 		select {
 		case <-reloads:
-			if settings, err = c.LoadSettings(); err == nil {
-				err = running.Reload(settings)
-			}
-			if err != nil {
+			if settings, err = running.ReloadFrom(c.LoadSettings); err != nil {
 				logger.Error("reload failed; the previous configuration stays in effect", "error", err)
 			} else {
 				logLevel.Set(settings.LogLevel)
 			}
+		case received := <-cordons:
+			_ = running.SetCordoned(cordonSignals[received]) // It fails only during the drain, which follows this loop.
 		case err := <-adminResult:
 			return errors.Join(err, running.Drain())
 		case <-ctx.Done():

@@ -35,6 +35,20 @@ func (c Client) ListRoutes(ctx context.Context, prefix string, limit int) (Route
 	return FetchJSON[RouteList](ctx, c.Address, "/api/routes?"+query.Encode())
 }
 
+// ListSessions implements Source.
+func (c Client) ListSessions(ctx context.Context, limit int) (SessionList, error) {
+	return FetchJSON[SessionList](ctx, c.Address, "/api/sessions?limit="+strconv.Itoa(limit))
+}
+
+// SetCordoned calls Controller.SetCordoned, and returns the relay's status afterwards.
+func (c Client) SetCordoned(ctx context.Context, isCordoned bool) (Status, error) {
+	method := http.MethodDelete
+	if isCordoned {
+		method = http.MethodPut
+	}
+	return requestJSON[Status](ctx, method, c.Address, "/api/cordon")
+}
+
 // GetRoute implements Source.
 func (c Client) GetRoute(ctx context.Context, name string) (RouteDetail, error) {
 	return FetchJSON[RouteDetail](ctx, c.Address, "/api/routes?"+url.Values{"name": {name}}.Encode())
@@ -42,7 +56,7 @@ func (c Client) GetRoute(ctx context.Context, name string) (RouteDetail, error) 
 
 // SaveProfile writes the response of /debug/pprof/QUERY, such as "heap?gc=1", to the file at path.
 func (c Client) SaveProfile(ctx context.Context, query, path string) error {
-	response, err := sendRequest(ctx, c.Address, "/debug/pprof/"+query)
+	response, err := sendRequest(ctx, http.MethodGet, c.Address, "/debug/pprof/"+query)
 	if err != nil {
 		return err
 	}
@@ -56,20 +70,24 @@ func (c Client) SaveProfile(ctx context.Context, query, path string) error {
 
 // FetchJSON decodes the response to a GET of path. address has the form of Client.Address.
 func FetchJSON[T any](ctx context.Context, address, path string) (T, error) {
+	return requestJSON[T](ctx, http.MethodGet, address, path)
+}
+
+func requestJSON[T any](ctx context.Context, method, address, path string) (T, error) {
 	var value T
-	response, err := sendRequest(ctx, address, path)
+	response, err := sendRequest(ctx, method, address, path)
 	if err != nil {
 		return value, err
 	}
 	defer response.Body.Close()
 	if err := json.NewDecoder(response.Body).Decode(&value); err != nil {
-		return value, fmt.Errorf("GET %s: decode response: %w", response.Request.URL.Redacted(), err)
+		return value, fmt.Errorf("%s %s: decode response: %w", method, response.Request.URL.Redacted(), err)
 	}
 	return value, nil
 }
 
-// sendRequest returns the response to a GET of path, or an error unless its status is 200.
-func sendRequest(ctx context.Context, address, path string) (*http.Response, error) {
+// sendRequest returns the response to a request without a body, or an error unless its status is 200.
+func sendRequest(ctx context.Context, method, address, path string) (*http.Response, error) {
 	baseURL := strings.TrimSuffix(address, "/")
 	if !strings.Contains(address, "://") {
 		if _, _, err := net.SplitHostPort(baseURL); err != nil {
@@ -77,7 +95,7 @@ func sendRequest(ctx context.Context, address, path string) (*http.Response, err
 		}
 		baseURL = "http://" + baseURL
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, baseURL+path, nil)
 	if err != nil {
 		return nil, fmt.Errorf("admin address %q: %w", address, err)
 	}
@@ -86,6 +104,9 @@ func sendRequest(ctx context.Context, address, path string) (*http.Response, err
 		return response, err
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusNotFound {
+		return nil, fmt.Errorf("%s %s: HTTP 404: expected a relay whose build has this endpoint", method, request.URL.Redacted())
+	}
 	message, _ := io.ReadAll(io.LimitReader(response.Body, 256))
-	return nil, fmt.Errorf("GET %s: HTTP %d: %q", request.URL.Redacted(), response.StatusCode, strings.TrimSpace(string(message)))
+	return nil, fmt.Errorf("%s %s: HTTP %d: %q", method, request.URL.Redacted(), response.StatusCode, strings.TrimSpace(string(message)))
 }

@@ -2,11 +2,14 @@ package admin
 
 import (
 	"cmp"
+	"io"
 	"net/http"
 	"strings"
 
 	"github.com/VictoriaMetrics/metrics"
 )
+
+const metricPrefix = "relaymesh_"
 
 // maxPeerSeries is the number of peers that get their own series. The totals
 // in relaymesh_peers count every peer.
@@ -29,8 +32,10 @@ func (e sourceEndpoints) serveMetrics(writer http.ResponseWriter, request *http.
 	set.addPeers(peers)
 	writer.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
 	metrics.ExposeMetadata(true)
-	set.WritePrometheus(writer)
-	metrics.WriteProcessMetrics(writer)
+	var exposition strings.Builder
+	set.WritePrometheus(&exposition)
+	metrics.WriteProcessMetrics(&exposition)
+	_, _ = io.WriteString(writer, addHelpTexts(exposition.String())) // Fails only if the client has disconnected.
 	return nil
 }
 
@@ -41,7 +46,14 @@ type metricSet struct {
 func (s metricSet) addStatus(status Status) {
 	s.setGauge("info", 1, "name", status.Name, "protocol", status.Protocol, "version", status.Version)
 	s.setGauge("uptime_seconds", status.Uptime.Seconds())
-	s.setGauge("ready", convertBool(status.Ready && !status.Draining))
+	s.setGauge("ready", convertBool(status.GetState() == StateReady))
+	s.setGauge("state", 1, "state", string(status.GetState()))
+	s.setGauge("no_transit", convertBool(status.NoTransit))
+	s.setGauge("table_full", convertBool(status.TableFull))
+	s.setGauge("last_reload_failed", convertBool(status.ReloadFailed))
+	for setting, expiry := range status.CertificateExpiries {
+		s.setGauge("certificate_expiry_timestamp_seconds", float64(expiry.Unix()), "setting", setting)
+	}
 	s.setGauge("draining", convertBool(status.Draining))
 	for name, count := range map[string]int{
 		"longest_route_hops":   status.LongestRouteHops,
@@ -49,6 +61,7 @@ func (s metricSet) addStatus(status Status) {
 		"local_publications":   status.Counts.LocalPublications,
 		"names_in_grace":       status.Counts.NamesInGrace,
 		"table_records":        status.Counts.TableRecords,
+		"max_broadcasts":       status.MaxBroadcasts,
 		"tombstones":           status.Counts.Tombstones,
 		"chains":               status.Counts.Chains,
 		"client_sessions":      status.Counts.ClientSessions,
@@ -65,13 +78,19 @@ func (s metricSet) addStatus(status Status) {
 	s.setCounter("probes_total", counters.Probes)
 	s.setCounter("suspensions_total", counters.Suspensions)
 	s.setCounter("frames_total", counters.Frames)
+	s.setCounter("client_egress_bytes_total", counters.ClientEgressBytes)
+	s.setCounter("failed_reloads_total", counters.FailedReloads)
+	s.setCounter("dropped_log_records_total", counters.DroppedLogRecords)
+	for reason, count := range counters.ClientRefusals {
+		s.setCounter("client_refusals_total", count, "reason", reason)
+	}
 	for reason, count := range counters.RefusedClaims {
 		s.setCounter("refused_claims_total", count, "reason", reason)
 	}
 }
 
 func (s metricSet) addPeers(peers []Peer) {
-	peerCounts := map[PeerState]int{PeerConnecting: 0, PeerUp: 0, PeerSuspended: 0}
+	peerCounts := map[PeerState]int{PeerConnecting: 0, PeerUp: 0, PeerSuspended: 0, PeerDown: 0}
 	for index, peer := range peers {
 		peerCounts[peer.State]++
 		if index < maxPeerSeries {
@@ -86,7 +105,7 @@ func (s metricSet) addPeers(peers []Peer) {
 func (s metricSet) addPeer(peer Peer) {
 	label := cmp.Or(peer.Name, peer.Address)
 	s.setGauge("peer_up", convertBool(peer.State == PeerUp), "peer", label)
-	if peer.State == PeerConnecting {
+	if !peer.HasSession() {
 		return
 	}
 	s.setGauge("peer_info", 1, "peer", label, "protocol", peer.Protocol)
@@ -119,14 +138,14 @@ var labelEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
 // formatSeriesName takes labels as alternating names and values.
 func formatSeriesName(name string, labels []string) string {
 	if len(labels) == 0 {
-		return "relaymesh_" + name
+		return metricPrefix + name
 	}
 	var pairs []string
 	for index := 0; index < len(labels); index += 2 {
 		value := labelEscaper.Replace(strings.ToValidUTF8(labels[index+1], "\uFFFD"))
 		pairs = append(pairs, labels[index]+`="`+value+`"`)
 	}
-	return "relaymesh_" + name + "{" + strings.Join(pairs, ",") + "}"
+	return metricPrefix + name + "{" + strings.Join(pairs, ",") + "}"
 }
 
 func convertBool(value bool) float64 {

@@ -20,7 +20,9 @@ import (
 
 // TestStatusPageInChromium needs chromium on PATH. With -artifacts, it keeps a screenshot.
 func TestStatusPageInChromium(t *testing.T) {
-	server := httptest.NewServer(admin.NewHandler(admintest.NewExampleSource()))
+	source := admintest.NewExampleSource()
+	source.Status.NoTransit = true
+	server := httptest.NewServer(admin.NewHandler(source, nil))
 	defer server.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -46,6 +48,9 @@ func TestStatusPageInChromium(t *testing.T) {
 	waitUntilText("#readiness", "ready")
 	waitUntilText("#counts", "announced broadcasts\n40,000")
 	waitUntilText("#peers", "sin-1\t127.0.0.3:4444\tv1 (external)\tsuspended\t160.0\u00a0ms")
+	waitUntilText("#peers", "backup: used only where no other path exists; 50.0\u00a0ms added to the delay")
+	waitUntilText("#notices", "This relay carries no transit")
+	waitUntilText("#counters", "client refused: unauthorized\n4")
 	const escapedName = `live/<img src=x onerror=alert(1)>\u001b[2J\u000a\u009b\u202e&#%+`
 	waitUntilText("#routes", escapedName+"\tlive\t0\tlocal")
 	runActions(chromedp.Click(chromedp.CSS("#routes tr:first-child a")))

@@ -19,10 +19,10 @@ import (
 )
 
 const (
-	// DefaultRouteLimit is the default of the limit parameter of /api/routes.
-	DefaultRouteLimit = 100
-	// MaxRouteLimit is the maximum of the limit parameter of /api/routes.
-	MaxRouteLimit = 1_000_000
+	// DefaultListLimit is the default of the limit parameter of /api/routes and /api/sessions.
+	DefaultListLimit = 100
+	// MaxListLimit is the maximum of the limit parameter of /api/routes and /api/sessions.
+	MaxListLimit = 1_000_000
 
 	// sourceTimeout bounds the calls to the Source for one request.
 	sourceTimeout = 5 * time.Second
@@ -30,9 +30,9 @@ const (
 
 // Serve serves the admin interface on listener until ctx ends, and then returns
 // nil. To report the drain on /readyz, pass a ctx that ends after the drain.
-func Serve(ctx context.Context, listener net.Listener, source Source) error {
+func Serve(ctx context.Context, listener net.Listener, source Source, controller Controller) error {
 	server := &http.Server{
-		Handler:        NewHandler(source),
+		Handler:        NewHandler(source, controller),
 		ReadTimeout:    10 * time.Second,
 		WriteTimeout:   time.Minute,
 		IdleTimeout:    2 * time.Minute,
@@ -45,9 +45,9 @@ func Serve(ctx context.Context, listener net.Listener, source Source) error {
 	return nil
 }
 
-// NewHandler returns the handler of every admin endpoint.
-func NewHandler(source Source) http.Handler {
-	endpoints := sourceEndpoints{source}
+// NewHandler returns the handler of every admin endpoint. With a nil controller, none changes the relay.
+func NewHandler(source Source, controller Controller) http.Handler {
+	endpoints := sourceEndpoints{source, controller}
 	mux := http.NewServeMux()
 	mux.Handle("GET /healthz", endpoint(endpoints.serveHealth))
 	mux.Handle("GET /readyz", endpoint(endpoints.serveReadiness))
@@ -55,6 +55,10 @@ func NewHandler(source Source) http.Handler {
 	mux.Handle("GET /api/status", endpoint(endpoints.serveStatus))
 	mux.Handle("GET /api/peers", endpoint(endpoints.servePeers))
 	mux.Handle("GET /api/routes", endpoint(endpoints.serveRoutes))
+	mux.Handle("GET /api/sessions", endpoint(endpoints.serveSessions))
+	// A browser sends these methods to another origin only after a preflight request, which the server refuses.
+	mux.Handle("PUT /api/cordon", endpoint(endpoints.serveCordon))
+	mux.Handle("DELETE /api/cordon", endpoint(endpoints.serveCordon))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
@@ -97,7 +101,8 @@ func (e endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 type sourceEndpoints struct {
-	source Source
+	source     Source
+	controller Controller
 }
 
 func (e sourceEndpoints) serveHealth(writer http.ResponseWriter, request *http.Request) error {
@@ -113,23 +118,43 @@ func (e sourceEndpoints) serveReadiness(writer http.ResponseWriter, request *htt
 	if err != nil {
 		return err
 	}
-	if status.Draining || !status.Ready {
+	if status.GetState() != StateReady {
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	}
-	fmt.Fprintln(writer, status.DescribeReadiness())
+	fmt.Fprintln(writer, status.GetState())
 	return nil
 }
 
-// DescribeReadiness returns "draining", "ready" or "synchronizing".
-func (s Status) DescribeReadiness() string {
-	switch {
-	case s.Draining:
-		return "draining"
-	case s.Ready:
-		return "ready"
-	default:
-		return "synchronizing"
+func (e sourceEndpoints) serveCordon(writer http.ResponseWriter, request *http.Request) error {
+	if e.controller == nil {
+		http.Error(writer, "the admin server is read-only: set admin-write, or send the relay SIGUSR1 to cordon it and SIGUSR2 to uncordon it", http.StatusForbidden)
+		return nil
 	}
+	if err := e.controller.SetCordoned(request.Method == http.MethodPut); err != nil {
+		http.Error(writer, err.Error(), http.StatusConflict)
+		return nil
+	}
+	return e.serveStatus(writer, request)
+}
+
+func (e sourceEndpoints) serveSessions(writer http.ResponseWriter, request *http.Request) error {
+	limit, isValid := parseLimit(writer, request)
+	if !isValid {
+		return nil
+	}
+	list, err := e.source.ListSessions(request.Context(), limit)
+	list.Sessions = append([]Session{}, list.Sessions...) // Encodes as [] instead of null.
+	return writeJSON(writer, list, err)
+}
+
+// parseLimit returns the limit parameter. If that is invalid it writes the response.
+func parseLimit(writer http.ResponseWriter, request *http.Request) (limit int, isValid bool) {
+	text := request.URL.Query().Get("limit")
+	limit, err := strconv.Atoi(cmp.Or(text, strconv.Itoa(DefaultListLimit)))
+	if isValid = err == nil && limit >= 1 && limit <= MaxListLimit; !isValid {
+		http.Error(writer, fmt.Sprintf("limit: expected an integer from 1 to %d, got %q", MaxListLimit, text), http.StatusBadRequest)
+	}
+	return limit, isValid
 }
 
 func (e sourceEndpoints) serveStatus(writer http.ResponseWriter, request *http.Request) error {
@@ -159,9 +184,8 @@ func (e sourceEndpoints) serveRoutes(writer http.ResponseWriter, request *http.R
 		detail, err := e.source.GetRoute(request.Context(), v1.NormalizePath(query.Get("name")))
 		return writeJSON(writer, detail, err)
 	}
-	limit, err := strconv.Atoi(cmp.Or(query.Get("limit"), strconv.Itoa(DefaultRouteLimit)))
-	if isValid := err == nil && limit >= 1 && limit <= MaxRouteLimit; !isValid {
-		http.Error(writer, fmt.Sprintf("limit: expected an integer from 1 to %d, got %q", MaxRouteLimit, query.Get("limit")), http.StatusBadRequest)
+	limit, isValid := parseLimit(writer, request)
+	if !isValid {
 		return nil
 	}
 	list, err := e.source.ListRoutes(request.Context(), strings.TrimLeft(query.Get("prefix"), "/"), limit)

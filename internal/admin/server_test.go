@@ -22,7 +22,7 @@ import (
 
 func requestPath(source admin.Source, path string) *httptest.ResponseRecorder {
 	recorder := httptest.NewRecorder()
-	admin.NewHandler(source).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "http://localhost"+path, nil))
+	admin.NewHandler(source, nil).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "http://localhost"+path, nil))
 	return recorder
 }
 
@@ -32,7 +32,7 @@ func TestClientReturnsValuesOfSource(t *testing.T) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	serveResult := make(chan error)
-	go func() { serveResult <- admin.Serve(ctx, listener, source) }()
+	go func() { serveResult <- admin.Serve(ctx, listener, source, nil) }()
 	client := admin.Client{Address: listener.Addr().String()}
 
 	status, err := client.GetStatus(ctx)
@@ -49,7 +49,7 @@ func TestClientReturnsValuesOfSource(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, expected, actual)
 	}
-	for _, limit := range []int{0, admin.MaxRouteLimit + 1} {
+	for _, limit := range []int{0, admin.MaxListLimit + 1} {
 		_, err = client.ListRoutes(ctx, "", limit)
 		assert.ErrorContains(t, err, `HTTP 400: "limit: expected an integer from 1 to 1000000`)
 	}
@@ -112,7 +112,7 @@ func TestLoopbackListenerRefusesOtherHostHeaders(t *testing.T) {
 	} {
 		ctx := context.WithValue(t.Context(), http.LocalAddrContextKey, &net.TCPAddr{IP: testCase.localIP})
 		recorder := httptest.NewRecorder()
-		admin.NewHandler(&admintest.Source{}).ServeHTTP(recorder, httptest.NewRequestWithContext(ctx, http.MethodGet, "http://"+testCase.host+"/", nil))
+		admin.NewHandler(&admintest.Source{}, nil).ServeHTTP(recorder, httptest.NewRequestWithContext(ctx, http.MethodGet, "http://"+testCase.host+"/", nil))
 		assert.Equal(t, testCase.expectedCode, recorder.Code, testCase.host)
 	}
 }

@@ -15,13 +15,35 @@ import (
 type Source interface {
 	// GetStatus serves every health check and scrape, so it must not scan the routing table.
 	GetStatus(ctx context.Context) (Status, error)
-	// ListPeers returns every configured or connected peer, in any order.
+	// ListPeers returns every configured, connected or lost peer, in any order.
 	ListPeers(ctx context.Context) ([]Peer, error)
 	// ListRoutes returns the first limit routes, in name order, whose name starts with prefix.
 	ListRoutes(ctx context.Context, prefix string, limit int) (RouteList, error)
+	// ListSessions returns the limit client sessions that have the most broadcasts and subscriptions.
+	ListSessions(ctx context.Context, limit int) (SessionList, error)
 	// GetRoute explains one name. A name without a record has the state RouteUnknown.
 	GetRoute(ctx context.Context, name string) (RouteDetail, error)
 }
+
+// Controller changes the state of a relay.
+type Controller interface {
+	// SetCordoned makes the relay refuse new clients and report that it is not ready, or undoes that.
+	SetCordoned(isCordoned bool) error
+}
+
+// State is StateReady, or the reason why a relay should get no new clients.
+type State string
+
+// Relay states.
+const (
+	StateReady              State = "ready"
+	StateSynchronizing      State = "synchronizing"
+	StateCordoned           State = "cordoned"
+	StateDraining           State = "draining"
+	StateCertificateExpired State = "certificate_expired"
+	// StateIsolated has peers, of which none is up.
+	StateIsolated State = "isolated"
+)
 
 // RelayID identifies a relay. It is a hash of the relay's name, except for external relays.
 type RelayID = uint64
@@ -35,13 +57,36 @@ type Status struct {
 	// Version is the build version, from GetBuildVersion.
 	Version string        `json:"version"`
 	Uptime  time.Duration `json:"uptime_ns"`
-	// Ready is true once the relay has synchronized with its peers, and false while it drains.
-	Ready    bool `json:"ready"`
-	Draining bool `json:"draining"`
+	// State is empty at a relay of an earlier build, which reports only Ready and Draining. GetState covers both.
+	State    State `json:"state,omitempty"`
+	Ready    bool  `json:"ready"`
+	Draining bool  `json:"draining"`
+	// NoTransit is true if the relay exports only its own publications.
+	NoTransit bool `json:"no_transit"`
+	// TableFull is true while the table refuses publications for lack of space.
+	TableFull     bool `json:"table_full"`
+	MaxBroadcasts int  `json:"max_broadcasts"`
+	// ReloadFailed is true if the latest reload failed, so that the files differ from the settings in effect.
+	ReloadFailed bool `json:"reload_failed"`
+	// CertificateExpiries is keyed by setting, such as "tls-cert".
+	CertificateExpiries map[string]time.Time `json:"certificate_expiries,omitempty"`
 	// LongestRouteHops is the largest hop count of a selected route.
 	LongestRouteHops int      `json:"longest_route_hops"`
 	Counts           Counts   `json:"counts"`
 	Counters         Counters `json:"counters"`
+}
+
+// GetState returns State, or its equivalent for a relay that reports none.
+func (s Status) GetState() State {
+	switch {
+	case s.State != "":
+		return s.State
+	case s.Draining:
+		return StateDraining
+	case s.Ready:
+		return StateReady
+	}
+	return StateSynchronizing
 }
 
 // Counts holds the current sizes of a relay's state.
@@ -73,6 +118,12 @@ type Counters struct {
 	Probes        uint64            `json:"probes"`
 	Suspensions   uint64            `json:"suspensions"`
 	Frames        uint64            `json:"frames"`
+	// ClientRefusals counts refused handshakes, sessions, announcements, subscriptions and watches. It is keyed as RefusedClaims is.
+	ClientRefusals map[string]uint64 `json:"client_refusals"`
+	// ClientEgressBytes counts the bytes of groups that were sent to clients.
+	ClientEgressBytes uint64 `json:"client_egress_bytes"`
+	DroppedLogRecords uint64 `json:"dropped_log_records"`
+	FailedReloads     uint64 `json:"failed_reloads"`
 }
 
 // PeerState is the state of a peer link.
@@ -83,6 +134,8 @@ const (
 	PeerConnecting PeerState = "connecting"
 	PeerUp         PeerState = "up"
 	PeerSuspended  PeerState = "suspended"
+	// PeerDown has no session, and it is for that peer to dial.
+	PeerDown PeerState = "down"
 )
 
 // Peer describes one peer link. Its totals may restart with a new session.
@@ -100,6 +153,10 @@ type Peer struct {
 	Dialer    bool          `json:"dialer"`
 	LastError string        `json:"last_error,omitempty"`
 	RTT       time.Duration `json:"rtt_ns"`
+	// Cost is what this relay's settings add to the link's delay when it selects routes.
+	Cost time.Duration `json:"cost_ns"`
+	// Backup is true if this relay's settings use the link only where no other path exists.
+	Backup bool `json:"backup"`
 
 	// ClaimsReceived, ClaimsSelected and ClaimsExported are current counts, not totals.
 	ClaimsReceived int `json:"claims_received"`
@@ -112,6 +169,9 @@ type Peer struct {
 	Suspensions uint64  `json:"suspensions"`
 }
 
+// HasSession reports whether the link is up or suspended.
+func (p Peer) HasSession() bool { return p.State == PeerUp || p.State == PeerSuspended }
+
 // Traffic holds the totals of one direction of a link.
 type Traffic struct {
 	AnnounceMessages uint64 `json:"announce_messages"`
@@ -119,6 +179,26 @@ type Traffic struct {
 	StreamBytes uint64 `json:"stream_bytes"`
 	QUICBytes   uint64 `json:"quic_bytes"`
 	QUICPackets uint64 `json:"quic_packets"`
+}
+
+// Session describes one client session.
+type Session struct {
+	Address string `json:"address"`
+	// Subject names the holder of the credentials. It is empty if they name none.
+	Subject string `json:"subject"`
+	// Root is the path to which the session's names are relative.
+	Root          string `json:"root"`
+	Broadcasts    int    `json:"broadcasts"`
+	Subscriptions int    `json:"subscriptions"`
+	// Expiry is when the credentials expire. It is zero if they never do.
+	Expiry time.Time `json:"expiry,omitzero"`
+}
+
+// SessionList is a bounded part of a relay's client sessions.
+type SessionList struct {
+	Sessions []Session `json:"sessions"`
+	// TotalCount includes the sessions beyond the limit.
+	TotalCount int `json:"total_count"`
 }
 
 // RouteState is the state of a broadcast name at one relay.

@@ -8,6 +8,7 @@ package config
 import (
 	"cmp"
 	"log/slog"
+	"time"
 )
 
 // Protocol values.
@@ -26,8 +27,11 @@ type Settings struct {
 	Peers       []string   `toml:"peer" name:"peer" env:"RELAYMESH_PEER" placeholder:"ADDRESS" help:"Peer address to dial (repeatable)."`
 	Protocol    string     `toml:"protocol" env:"RELAYMESH_PROTOCOL" placeholder:"v1|v2" help:"Highest peer protocol to offer (default v2)."`
 	AdminListen string     `toml:"admin-listen" env:"RELAYMESH_ADMIN_LISTEN" placeholder:"ADDRESS" help:"TCP address of the unauthenticated admin HTTP server (default 127.0.0.1:4445)."`
+	AdminWrite  bool       `toml:"admin-write" env:"RELAYMESH_ADMIN_WRITE" help:"Let everyone who reaches the admin server cordon and uncordon the relay."`
 	Dev         bool       `toml:"dev" env:"RELAYMESH_DEV" help:"Use throw-away credentials and refuse any address but loopback."`
 	LogLevel    slog.Level `toml:"log-level" env:"RELAYMESH_LOG_LEVEL" placeholder:"LEVEL" help:"debug, info, warn or error (default info)."`
+
+	DrainTimeout Duration `toml:"drain-timeout" env:"RELAYMESH_DRAIN_TIMEOUT" placeholder:"DURATION" help:"How long a drain waits for clients to move to other relays (default 1500ms)."`
 
 	ExternalPeers []string `toml:"external-peer" name:"external-peer" env:"RELAYMESH_EXTERNAL_PEER" placeholder:"NAME" help:"Certificate name of a relay of another implementation, such as moq-relay, that dials this one (repeatable)."`
 
@@ -66,8 +70,9 @@ type Limits struct {
 // because their defaults depend on Dev; Flags.LoadSettings fills them in.
 func NewSettings() Settings {
 	return Settings{
-		Protocol:    ProtocolV2,
-		AdminListen: "127.0.0.1:4445",
+		Protocol:     ProtocolV2,
+		AdminListen:  "127.0.0.1:4445",
+		DrainTimeout: Duration(1500 * time.Millisecond),
 		Limits: Limits{
 			MaxClientSessions:       100_000,
 			MaxSessionBroadcasts:    200_000,

@@ -2,38 +2,96 @@ package relay
 
 import (
 	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 const (
-	// subscriptionMoveTimeout and drainTimeout count from the start of the drain.
-	subscriptionMoveTimeout = 4200 * time.Millisecond
-	drainTimeout            = 4600 * time.Millisecond
+	// minDrainDuration is the time that clients and routes share. With closeTimeout it is under 5 s.
+	minDrainDuration = 4600 * time.Millisecond
+	// minHandoverDuration is the time that routes get after the longest wait for clients.
+	minHandoverDuration = 3100 * time.Millisecond
+	// deliveryReserve is the part of the handover that is kept for the last output to arrive.
+	deliveryReserve = 400 * time.Millisecond
 	// closeTimeout bounds the wait for WebSocket clients to answer the close.
 	closeTimeout      = 300 * time.Millisecond
 	drainPollInterval = 10 * time.Millisecond
 	// minDeliveryDelay covers the clients, whose round trips are not known.
 	minDeliveryDelay = 250 * time.Millisecond
+	// goawaySpacing spreads the clients' handshakes at their next relays, within half of the drain timeout.
+	goawaySpacing = time.Millisecond
 
 	reasonDraining = "relay is draining"
 )
 
-// Drain ends the local publications and hands over every route. It keeps forwarding
-// until the peers have moved their subscriptions, and then closes the relay. It
-// takes less than 5 s.
+// Drain cordons the relay, asks its clients to leave and waits up to the setting drain-timeout
+// for them. It then ends the remaining publications, hands over every route and closes the
+// relay. It takes less than 5 s with the default drain-timeout, and 3.5 s more than a longer one.
 func (r *Relay) Drain() error {
-	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	startTime := time.Now()
+	r.mutex.Lock()
+	r.health.isStopping = true
+	r.clientListener.SetCordoned(true)
+	clientTimeout, clients := r.health.drainTimeout, slices.Collect(maps.Keys(r.clients))
+	r.mutex.Unlock()
+	r.logger.Info("draining", "client_sessions", len(clients), "drain_timeout", clientTimeout)
+	r.moveClients(clients, clientTimeout)
+	r.handOverRoutes(max(minHandoverDuration, minDrainDuration-time.Since(startTime)))
+
+	closeResult := make(chan error, 1)
+	go func() { closeResult <- r.Close() }()
+	select {
+	case err := <-closeResult:
+		return err
+	case <-time.After(closeTimeout):
+		return nil
+	}
+}
+
+// moveClients sends GOAWAY to clients, and returns when they have left or after timeout.
+func (r *Relay) moveClients(clients []*client, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	moveContext, cancelMove := context.WithTimeout(ctx, subscriptionMoveTimeout)
+	spread := min(timeout/2, time.Duration(len(clients))*goawaySpacing)
+	for _, c := range clients {
+		time.AfterFunc(rand.N(spread+1), c.sendGoaway)
+	}
+	for _, c := range clients {
+		select {
+		case <-c.session.Context().Done():
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *client) sendGoaway() {
+	if stream, err := c.openStream(v1.AppendGoaway([]byte{v1.StreamGoaway}, v1.Goaway{}), transport.PriorityControl); err == nil {
+		_ = stream.Close() // It fails only if the client has reset the stream.
+	}
+}
+
+// handOverRoutes ends the local publications, and forwards frames until the peers have moved
+// their subscriptions. It closes the publishers' sessions at once, so that they reconnect to
+// another relay while their broadcasts end. Other clients receive frames until the relay closes.
+func (r *Relay) handOverRoutes(timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	moveContext, cancelMove := context.WithTimeout(ctx, timeout-deliveryReserve)
 	defer cancelMove()
 
-	r.logger.Info("draining")
 	r.stopDialers()
-	r.clientListener.StopAccepting()
 	r.lockAndAdvance()
 	r.isDraining = true
+	for c := range r.publishingClients {
+		go c.session.Close(transport.CodeClosed, reasonDraining)
+	}
 	r.node.GetTable().Drain()
 	for _, p := range r.externalPeers {
 		p.link.Load().HandleDrainLocked()
@@ -46,15 +104,6 @@ func (r *Relay) Drain() error {
 	// Closing a session discards what is in flight, and what its receiver has not read.
 	wait.Sleep(ctx, r.getDeliveryDelay())
 	r.logger.Info("drained", "peer_subscriptions", r.forwarder.CountPeerSubscriptions())
-
-	closeResult := make(chan error, 1)
-	go func() { closeResult <- r.Close() }()
-	select {
-	case err := <-closeResult:
-		return err
-	case <-time.After(closeTimeout):
-		return nil
-	}
 }
 
 func pollUntil(ctx context.Context, isDone func() bool) {

@@ -166,6 +166,7 @@ func (r *Relay) removeLinkLocked(p *peer) {
 func (r *Relay) handlePeerClosed(p *peer) {
 	r.lockAndAdvance()
 	r.removeLinkLocked(p)
+	r.recordPeerLossLocked(p)
 	r.mutex.Unlock()
 	cause := context.Cause(p.session.Context())
 	if closure, isClosure := errors.AsType[*transport.Error](cause); isClosure &&

@@ -1,6 +1,12 @@
 package relay
 
-import "time"
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/admin"
+)
 
 const (
 	// unreachableTimeout is how long after its start a relay waits for a configured peer's link.
@@ -42,4 +48,42 @@ func (r *Relay) isSynchronizedLocked(now time.Duration) bool {
 		}
 	}
 	return true
+}
+
+// getStateLocked returns the first reason why the relay should get no new clients, or admin.StateReady.
+func (r *Relay) getStateLocked() admin.State {
+	isExpired := func(expiry time.Time) bool { return time.Now().After(expiry) }
+	switch {
+	case r.health.isStopping || r.isDraining:
+		return admin.StateDraining
+	case r.health.isCordoned:
+		return admin.StateCordoned
+	case slices.ContainsFunc(slices.Collect(maps.Values(r.getCertificateExpiries())), isExpired):
+		return admin.StateCertificateExpired
+	case !r.isSynchronized:
+		return admin.StateSynchronizing
+	case r.isIsolatedLocked():
+		return admin.StateIsolated
+	}
+	return admin.StateReady
+}
+
+// isIsolatedLocked reports whether the relay has peers, of which none is up.
+func (r *Relay) isIsolatedLocked() bool {
+	for _, p := range r.peers {
+		if p.getStateLocked() == admin.PeerUp {
+			return false
+		}
+	}
+	return len(r.externalPeers) == 0 && (len(r.peers) > 0 || len(r.appendUnlinkedPeersLocked(nil)) > 0)
+}
+
+// getCertificateExpiries returns when each certificate in use expires, by the key of its setting.
+func (r *Relay) getCertificateExpiries() map[string]time.Time {
+	own := r.credentials.GetCredentials().Certificate.Leaf
+	expiries := map[string]time.Time{"tls-cert": own.NotAfter}
+	if public := r.clientCertificate.Load().Leaf; !public.Equal(own) {
+		expiries["public-cert"] = public.NotAfter
+	}
+	return expiries
 }

@@ -89,6 +89,7 @@ type Relay struct {
 	closedLinkSuspensions uint64
 	bulkDetector          bulkDetector
 	hasManyTracks         bool
+	health                health
 	isSynchronized        bool
 	isDraining            bool
 	isClosed              bool
@@ -119,6 +120,7 @@ func Start(options Options) (*Relay, error) {
 		publishingClients: map[*client]struct{}{},
 		watchedNames:      map[string]string{},
 		clientRefusals:    newRefusalCounters(),
+		health:            newHealth(settings),
 		isSynchronized:    len(settings.Peers) == 0,
 	}
 	r.idleAnnounceWorker.jobs = make(chan announceJob)

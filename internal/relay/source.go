@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"runtime"
@@ -13,8 +14,11 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
-// routesPerQuery bounds the time for which a route list holds the mutex at once.
-const routesPerQuery = 64
+// These bound the time for which an admin query holds the mutex at once.
+const (
+	routesPerQuery = 64
+	itemsPerQuery  = 512 // Table records, or client sessions.
+)
 
 // queryCore returns the result of queryLocked, or ctx.Err() if ctx ends while it waits for the mutex.
 func queryCore[Result any](ctx context.Context, r *Relay, queryLocked func(now time.Duration) Result) (result Result, err error) {
@@ -39,20 +43,33 @@ func queryCore[Result any](ctx context.Context, r *Relay, queryLocked func(now t
 
 // GetStatus implements admin.Source.
 func (r *Relay) GetStatus(ctx context.Context) (admin.Status, error) {
-	return queryCore(ctx, r, r.getStatusLocked)
+	status, err := queryCore(ctx, r, r.getStatusLocked)
+	if err == nil {
+		err = r.visitClients(ctx, func(c *client) { status.Counts.Subscriptions += c.media.CountSubscriptions() })
+	}
+	if err != nil {
+		return admin.Status{}, err
+	}
+	return status, nil
 }
 
 func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 	table := r.node.GetTable().GetStatistics()
+	state := r.getStateLocked()
 	status := admin.Status{
-		Name:             r.initialSettings.Name,
-		ID:               r.id,
-		Protocol:         r.initialSettings.Protocol,
-		Version:          admin.GetBuildVersion(),
-		Uptime:           now,
-		Ready:            r.isSynchronized && !r.isDraining,
-		Draining:         r.isDraining,
-		LongestRouteHops: table.LongestRoute,
+		Name:                r.initialSettings.Name,
+		ID:                  r.id,
+		Protocol:            r.initialSettings.Protocol,
+		Version:             admin.GetBuildVersion(),
+		Uptime:              now,
+		State:               state,
+		Ready:               state == admin.StateReady,
+		Draining:            state == admin.StateDraining,
+		TableFull:           table.RecordCount >= r.limits.MaxBroadcasts,
+		MaxBroadcasts:       r.limits.MaxBroadcasts,
+		ReloadFailed:        r.health.hasReloadFailed,
+		CertificateExpiries: r.getCertificateExpiries(),
+		LongestRouteHops:    table.LongestRoute,
 		Counts: admin.Counts{
 			AnnouncedBroadcasts: table.ShownCount,
 			LocalPublications:   table.LocalCount,
@@ -66,21 +83,20 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 			Goroutines:          runtime.NumGoroutine(),
 		},
 		Counters: admin.Counters{
-			Starts:        table.StartCount,
-			CleanEnds:     table.CleanEndCount,
-			FaultEnds:     table.FaultEndCount,
-			Reroutes:      table.RerouteCount,
-			Probes:        table.ProbeCount,
-			RefusedClaims: maps.Clone(r.clientRefusals),
-			Suspensions:   r.closedLinkSuspensions,
-			Frames:        r.forwarder.CountReceivedFrames(),
+			Starts:         table.StartCount,
+			CleanEnds:      table.CleanEndCount,
+			FaultEnds:      table.FaultEndCount,
+			Reroutes:       table.RerouteCount,
+			Probes:         table.ProbeCount,
+			RefusedClaims:  maps.Clone(r.clientRefusals),
+			Suspensions:    r.closedLinkSuspensions,
+			Frames:         r.forwarder.CountReceivedFrames(),
+			ClientRefusals: r.GetRefusalCounts(),
+			FailedReloads:  r.health.failedReloadCount,
 		},
 	}
 	for refusal := routing.RefusalNone + 1; refusal < routing.RefusalCount; refusal++ {
 		status.Counters.RefusedClaims[refusal.String()] = table.Refusals[refusal]
-	}
-	for c := range r.clients {
-		status.Counts.Subscriptions += c.media.CountSubscriptions()
 	}
 	for _, p := range r.peers {
 		status.Counters.Suspensions += p.link.GetStatistics().SuspensionCount
@@ -101,6 +117,12 @@ func (r *Relay) listPeersLocked(time.Duration) []admin.Peer {
 	for _, p := range r.externalPeers {
 		peers = append(peers, p.describePeerLocked())
 	}
+	return r.appendUnlinkedPeersLocked(peers)
+}
+
+// appendUnlinkedPeersLocked adds the configured and the lost peers that are not among linkedPeers.
+func (r *Relay) appendUnlinkedPeersLocked(linkedPeers []admin.Peer) []admin.Peer {
+	peers := linkedPeers
 	for _, d := range r.dialers {
 		if r.peers[d.peerID] == nil {
 			peers = append(peers, admin.Peer{
@@ -108,17 +130,28 @@ func (r *Relay) listPeersLocked(time.Duration) []admin.Peer {
 			})
 		}
 	}
+	appendIfAbsent := func(absent admin.Peer) {
+		if !slices.ContainsFunc(peers, func(peer admin.Peer) bool { return peer.Name == absent.Name }) {
+			peers = append(peers, absent)
+		}
+	}
+	for _, lost := range r.health.lostPeers {
+		appendIfAbsent(lost)
+	}
+	for _, name := range r.externalNames {
+		appendIfAbsent(admin.Peer{Name: name, State: admin.PeerDown, External: true})
+	}
 	return peers
 }
 
 func (p *peer) describePeerLocked() admin.Peer {
 	session, link, claims := p.peerSession.GetStatistics(), p.link.GetStatistics(), p.link.CountClaims()
-	description := admin.Peer{
+	return admin.Peer{
 		Name:           p.peerName,
 		ID:             p.id,
 		Address:        p.session.GetRemoteAddress().String(),
 		Protocol:       getProtocolName(p.session.GetProtocol()),
-		State:          admin.PeerUp,
+		State:          p.getStateLocked(),
 		Dialer:         p.peerSession.IsDialer(),
 		RTT:            session.SmoothedRoundTrip,
 		ClaimsReceived: claims.Received,
@@ -133,12 +166,16 @@ func (p *peer) describePeerLocked() admin.Peer {
 		LostPackets: session.PacketsLost,
 		Suspensions: link.SuspensionCount,
 	}
-	if p.link.IsSuspended() {
-		description.State = admin.PeerSuspended
-	} else if !p.synchronization.hasHeartbeat {
-		description.State = admin.PeerConnecting
+}
+
+func (p *peer) getStateLocked() admin.PeerState {
+	switch {
+	case p.link.IsSuspended():
+		return admin.PeerSuspended
+	case !p.synchronization.hasHeartbeat:
+		return admin.PeerConnecting
 	}
-	return description
+	return admin.PeerUp
 }
 
 func getProtocolName(protocol string) string {
@@ -148,22 +185,98 @@ func getProtocolName(protocol string) string {
 	return config.ProtocolV2
 }
 
-// ListRoutes implements admin.Source.
-func (r *Relay) ListRoutes(ctx context.Context, prefix string, limit int) (admin.RouteList, error) {
-	var list admin.RouteList
-	type listing struct {
-		names      []string
-		matchCount int
-	}
-	matches, err := queryCore(ctx, r, func(time.Duration) (matches listing) {
-		matches.names, matches.matchCount = r.node.GetTable().ListNames(prefix, limit)
-		return matches
+// ListSessions implements admin.Source.
+func (r *Relay) ListSessions(ctx context.Context, limit int) (admin.SessionList, error) {
+	var sessions []admin.Session
+	err := r.visitClients(ctx, func(c *client) {
+		sessions = append(sessions, admin.Session{
+			Address: c.session.GetRemoteAddress().String(), Subject: c.grant.Subject, Root: c.grant.Root, Expiry: c.grant.Expiry,
+			Broadcasts: c.countBroadcastsLocked(), Subscriptions: c.media.CountSubscriptions(),
+		})
 	})
 	if err != nil {
-		return list, err
+		return admin.SessionList{}, err
 	}
-	list.MatchCount = matches.matchCount
-	for names := range slices.Chunk(matches.names, routesPerQuery) {
+	slices.SortFunc(sessions, func(a, b admin.Session) int {
+		return cmp.Or(cmp.Compare(b.Broadcasts+b.Subscriptions, a.Broadcasts+a.Subscriptions), cmp.Compare(a.Address, b.Address))
+	})
+	return admin.SessionList{Sessions: sessions[:min(limit, len(sessions))], TotalCount: len(sessions)}, nil
+}
+
+// visitClients calls visitLocked for each client, and releases the mutex between batches.
+// After an error a call may still be running.
+func (r *Relay) visitClients(ctx context.Context, visitLocked func(*client)) error {
+	_, err := queryCore(ctx, r, func(time.Duration) (result struct{}) {
+		visitedCount := 0
+		for c := range r.clients { // A map may change between the steps of its iteration.
+			visitLocked(c)
+			if visitedCount++; visitedCount%itemsPerQuery == 0 {
+				r.yieldMutexLocked()
+			}
+		}
+		return result
+	})
+	return err
+}
+
+// yieldMutexLocked lets the goroutines that wait for the mutex take it.
+func (r *Relay) yieldMutexLocked() {
+	r.mutex.Unlock()
+	runtime.Gosched()
+	r.mutex.Lock()
+}
+
+// scanNamesLocked calls visit with the distinct names among itemsPerQuery records from cursor,
+// which starts at 0. It returns the next cursor, or 0 after the last record.
+func (r *Relay) scanNamesLocked(cursor int, visit func(name []byte)) (nextCursor int) {
+	table := r.node.GetTable()
+	for index := routing.Index(cursor + 1); index <= routing.Index(cursor+itemsPerQuery); index++ {
+		if index >= table.GetIndexLimit() {
+			return 0
+		}
+		if table.GetPublication(index) != 0 && table.FindName(table.GetName(index)) == index {
+			visit(table.GetName(index))
+		}
+	}
+	return cursor + itemsPerQuery
+}
+
+// listNames returns the first limit names that begin with prefix, sorted, and the number of all such names.
+func (r *Relay) listNames(ctx context.Context, prefix string, limit int) (names []string, matchCount int, err error) {
+	type batch struct {
+		names      []string
+		nextCursor int
+	}
+	for cursor, isFirst := 0, true; isFirst || cursor != 0; isFirst = false {
+		matches, err := queryCore(ctx, r, func(time.Duration) (matches batch) {
+			matches.nextCursor = r.scanNamesLocked(cursor, func(name []byte) {
+				if len(name) >= len(prefix) && string(name[:len(prefix)]) == prefix {
+					matches.names = append(matches.names, string(name))
+				}
+			})
+			return matches
+		})
+		if err != nil {
+			return nil, 0, err
+		}
+		cursor, matchCount = matches.nextCursor, matchCount+len(matches.names)
+		if names = append(names, matches.names...); len(names) > 2*limit || cursor == 0 {
+			slices.Sort(names)
+			names = slices.Compact(names) // A name can move to a later record during the scan.
+			names = names[:min(limit, len(names))]
+		}
+	}
+	return names, matchCount, nil
+}
+
+// ListRoutes implements admin.Source.
+func (r *Relay) ListRoutes(ctx context.Context, prefix string, limit int) (admin.RouteList, error) {
+	allNames, matchCount, err := r.listNames(ctx, prefix, limit)
+	if err != nil {
+		return admin.RouteList{}, err
+	}
+	list := admin.RouteList{MatchCount: matchCount}
+	for names := range slices.Chunk(allNames, routesPerQuery) {
 		routes, err := queryCore(ctx, r, func(now time.Duration) (routes []admin.Route) {
 			for _, name := range names {
 				routes = append(routes, r.describeRouteLocked(name, now).Route)

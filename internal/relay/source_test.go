@@ -21,10 +21,10 @@ func TestAdminEndpointsFailWhileTheCoreIsBlocked(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { assert.NoError(t, r.Close()) }()
 	requirePathStatus := func(timeout time.Duration, expected int) {
-		for _, path := range []string{"/healthz", "/api/peers", "/api/routes", "/api/routes?name=x"} {
+		for _, path := range []string{"/healthz", "/api/peers", "/api/sessions", "/api/routes", "/api/routes?name=x"} {
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			response := httptest.NewRecorder()
-			admin.NewHandler(r).ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, "http://localhost"+path, nil))
+			admin.NewHandler(r, nil).ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, "http://localhost"+path, nil))
 			cancel()
 			assert.Equal(t, expected, response.Code, path)
 		}

@@ -102,6 +102,11 @@ func readRequest(handler streamHandler, stream transport.Stream, streamType uint
 		}
 		clearReadDeadline(stream)
 		handler.handleAnnounceRequest(stream, request)
+	case v1.StreamLeasedAnnounce:
+		if c, isClient := handler.(*client); isClient {
+			return c.serveLeasedAnnouncements(stream)
+		}
+		transport.ResetStream(stream, transport.CodeCancelled)
 	case v1.StreamSubscribe:
 		request, err := v1.ReadMessage(stream, v1.ParseSubscribe)
 		if err != nil {

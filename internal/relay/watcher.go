@@ -26,6 +26,7 @@ const maxCopiedOutputBytes = 1024
 type announceWriter struct {
 	client *client
 	stream transport.Stream
+	leases *leaseReporter // Nil for an ordinary announce stream.
 
 	// The fields below are guarded by Relay.mutex.
 	sources   []announceSource
@@ -41,6 +42,10 @@ type announceSource struct {
 }
 
 func (c *client) handleAnnounceRequest(stream transport.Stream, request v1.AnnounceRequest) {
+	c.serveAnnouncements(stream, request, nil)
+}
+
+func (c *client) serveAnnouncements(stream transport.Stream, request v1.AnnounceRequest, leases *leaseReporter) {
 	// With nothing granted the stream stays open and empty, as at other relays.
 	prefixes := c.grant.IntersectGet(request.Prefix)
 	prefixCount := max(len(prefixes), 1)
@@ -50,10 +55,10 @@ func (c *client) handleAnnounceRequest(stream transport.Stream, request v1.Annou
 	}
 	wait.Sleep(c.session.Context(), c.watchLimiter.ReserveN(time.Now(), prefixCount).Delay())
 	stream.SetPriority(transport.PriorityAnnounce)
-	w := &announceWriter{client: c, stream: stream, lane: laneTable}
+	w := &announceWriter{client: c, stream: stream, leases: leases, lane: laneTable}
 	c.relay.runWatcherTask(laneTable, func() { w.addWatchersLocked(request, prefixes) })
 	go func() {
-		_, _ = stream.Read(make([]byte, 1)) // The opener sends nothing more. Its FIN or reset cancels the request.
+		w.readUntilCancelled()
 		c.relay.runWatcherTask(laneTable, w.removeWatchersLocked)
 		c.quota.Release(quota.WatchedPrefixes, prefixCount)
 		stream.CancelRead(transport.CodeCancelled)
@@ -152,6 +157,9 @@ func (w *announceWriter) takeOutputLocked() (output []byte, pooled *largeBuffer)
 			output = source.appendOutput(output, maxChunkBytes/2)
 		}
 	}
+	if w.leases != nil && w.sources != nil {
+		output = append(pooled[:0], w.leases.convertOutputLocked(output, len(w.sources), len(output) < maxChunkBytes/2)...)
+	}
 	if len(output) == 0 {
 		w.isWriting, w.lane = false, laneLive
 		r.busyWatcherCount--
@@ -173,13 +181,18 @@ func (s announceSource) appendOutput(output []byte, limit int) []byte {
 	var message v1.Announce
 	var suffix []byte
 	for encoded := s.watcher.AppendOutput(buffer[:0], limit); len(encoded) > 0; {
-		byteCount, err := v1.ParseAnnounce(encoded, &message)
-		if byteCount == 0 {
-			panic("a watcher's output is not an ANNOUNCE: " + err.Error())
-		}
-		encoded = encoded[byteCount:]
+		encoded = encoded[parseWatcherOutput(encoded, &message):]
 		suffix = v1.AppendJoinedPath(suffix[:0], s.suffixPrefix, message.Suffix)
 		output = v1.AppendAnnounce(output, message.Active, suffix, message.Hops)
 	}
 	return output
+}
+
+// parseWatcherOutput decodes the first message of output.
+func parseWatcherOutput(output []byte, message *v1.Announce) (byteCount int) {
+	byteCount, err := v1.ParseAnnounce(output, message)
+	if byteCount == 0 {
+		panic("a watcher's output is not an ANNOUNCE: " + err.Error())
+	}
+	return byteCount
 }

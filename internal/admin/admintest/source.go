@@ -17,16 +17,17 @@ const UnsafeName = "live/<img src=x onerror=alert(1)>\x1b[2J\n\u009b\u202e&#%+"
 
 // Source serves its fields. Routes must be in name order.
 type Source struct {
-	Status admin.Status
-	Peers  []admin.Peer
-	Routes []admin.RouteDetail
+	Status   admin.Status
+	Peers    []admin.Peer
+	Routes   []admin.RouteDetail
+	Sessions []admin.Session
 	// Err is returned by every method.
 	Err error
 }
 
 // StartServer serves s until the test ends, and returns the HOST:PORT address.
 func (s *Source) StartServer(t *testing.T) string {
-	server := httptest.NewServer(admin.NewHandler(s))
+	server := httptest.NewServer(admin.NewHandler(s, nil))
 	t.Cleanup(server.Close)
 	return server.Listener.Addr().String()
 }
@@ -50,6 +51,11 @@ func (s *Source) ListRoutes(_ context.Context, prefix string, limit int) (admin.
 	return list, s.Err
 }
 
+// ListSessions implements admin.Source.
+func (s *Source) ListSessions(_ context.Context, limit int) (admin.SessionList, error) {
+	return admin.SessionList{Sessions: s.Sessions[:min(limit, len(s.Sessions))], TotalCount: len(s.Sessions)}, s.Err
+}
+
 // GetRoute implements admin.Source.
 func (s *Source) GetRoute(_ context.Context, name string) (admin.RouteDetail, error) {
 	for _, detail := range s.Routes {
@@ -65,13 +71,16 @@ func NewExampleSource() *Source {
 	return &Source{
 		Status: admin.Status{
 			Name: "fra-1", ID: 11, Protocol: "v2", Version: "v1.2.3", Uptime: 90 * time.Minute, Ready: true, LongestRouteHops: 2,
+			State: admin.StateReady, MaxBroadcasts: 2000000,
+			CertificateExpiries: map[string]time.Time{"tls-cert": time.Date(2030, time.March, 1, 0, 0, 0, 0, time.UTC)},
 			Counts: admin.Counts{
 				AnnouncedBroadcasts: 40000, LocalPublications: 61, NamesInGrace: 1, TableRecords: 41200, Tombstones: 1200,
 				Chains: 930, ClientSessions: 3300, Subscriptions: 3412, Tracks: 870, Goroutines: 7100,
 			},
 			Counters: admin.Counters{
 				Starts: 148000, CleanEnds: 107990, FaultEnds: 10, Reroutes: 412, Probes: 77, Suspensions: 2, Frames: 9100000,
-				RefusedClaims: map[string]uint64{"loop": 3, "hop_limit": 0},
+				RefusedClaims:  map[string]uint64{"loop": 3, "hop_limit": 0},
+				ClientRefusals: map[string]uint64{"unauthorized": 4, "cordoned": 0}, ClientEgressBytes: 5000,
 			},
 		},
 		Peers: []admin.Peer{
@@ -84,8 +93,12 @@ func NewExampleSource() *Source {
 			},
 			{
 				Name: "sin-1", ID: 13, Address: "127.0.0.3:4444", Protocol: "v1", State: admin.PeerSuspended, External: true,
-				RTT: 160 * time.Millisecond, ClaimsReceived: 21000, Suspensions: 2,
+				RTT: 160 * time.Millisecond, Cost: 50 * time.Millisecond, Backup: true, ClaimsReceived: 21000, Suspensions: 2,
 			},
+		},
+		Sessions: []admin.Session{
+			{Address: "127.0.0.5:5000", Subject: "camera-7", Root: "site", Broadcasts: 2, Expiry: time.Date(2030, time.March, 1, 0, 0, 0, 0, time.UTC)},
+			{Address: "127.0.0.6:5000", Subscriptions: 1},
 		},
 		Routes: []admin.RouteDetail{
 			{Route: admin.Route{Name: UnsafeName, State: admin.RouteLive, Selected: &admin.Claim{PublicationID: 9000}}},

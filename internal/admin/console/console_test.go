@@ -56,10 +56,10 @@ news/late   grace  -     -          -
 
 func TestWritePeersShowsEachState(t *testing.T) {
 	assert.Equal(t, `
-NAME   ADDRESS         PROTOCOL     STATE       DIRECTION  RTT      RECEIVED  SELECTED  EXPORTED  LOST  SUSPENSIONS  LAST ERROR
--      127.0.0.4:4444  -            connecting  out        -        0         0         0         0     0            handshake timeout
-ams-1  127.0.0.2:4444  v2           up          out        8.2ms    39000     38000     2000      5     0            -
-sin-1  127.0.0.3:4444  v1/external  suspended   in         160.0ms  21000     0         0         0     2            -
+NAME   ADDRESS         PROTOCOL     STATE       DIRECTION  RTT      RECEIVED  SELECTED  EXPORTED  LOST  SUSPENSIONS  POLICY            LAST ERROR
+-      127.0.0.4:4444  -            connecting  out        -        0         0         0         0     0            -                 handshake timeout
+ams-1  127.0.0.2:4444  v2           up          out        8.2ms    39000     38000     2000      5     0            -                 -
+sin-1  127.0.0.3:4444  v1/external  suspended   in         160.0ms  21000     0         0         0     2            backup,cost=50ms  -
 `, formatValue(t, console.WritePeers, admintest.NewExampleSource().Peers))
 }
 
@@ -72,14 +72,14 @@ func TestWriteMeshShowsLinksAndVerdict(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, `
 NAME   ADMIN     STATE        PROTOCOL  VERSION  UPTIME   BROADCASTS  CLIENTS  LINKS
-fra-1  fra:4445  ready        v2        v1.2.3   1h30m0s  40000       3300     ams-1(v2) 127.0.0.4:4444(down) sin-1(down)
+fra-1  fra:4445  ready        v2        v1.2.3   1h30m0s  40000       3300     ams-1(v2) 127.0.0.4:4444(down) sin-1(down,backup,cost=50ms)
 -      ams:4445  unreachable  -         -        -        -           -        -
 
 relays      1 unreachable, 1 v2 (build v1.2.3)
 links       2 down, 1 v2
 now         connected; longest path in hops: 1 (ams-1 to fra-1)
 after stop  connected
-stopping    fra-1; its own client sessions (3300) and publications (61) end
+stopping    fra-1; its own client sessions (3300) and publications (61) must move to other relays
 warning     ams-1 is a peer in the mesh, but no admin address answered for it
 warning     ams:4445 did not answer: timeout
 verdict     unknown

@@ -16,14 +16,15 @@ func WriteMesh(output io.Writer, report fleet.Report) error {
 	linkDescriptions := map[string][]string{}
 	for _, link := range report.Links {
 		for index, name := range link.Ends {
-			linkDescriptions[name] = append(linkDescriptions[name], fmt.Sprintf("%s(%s)", link.Ends[1-index], describeLink(link)))
+			description := strings.TrimSuffix(describeLink(link)+","+describeLinkPolicy(link.Cost, link.Backup), ",")
+			linkDescriptions[name] = append(linkDescriptions[name], fmt.Sprintf("%s(%s)", link.Ends[1-index], description))
 		}
 	}
 	rows := newTable(output)
 	rows.addRow("NAME", "ADMIN", "STATE", "PROTOCOL", "VERSION", "UPTIME", "BROADCASTS", "CLIENTS", "LINKS")
 	for _, relay := range report.Relays {
 		if status := relay.Status; status != nil {
-			rows.addRow(status.Name, relay.Address, status.DescribeReadiness(), status.Protocol, status.Version, formatDuration(status.Uptime),
+			rows.addRow(status.Name, relay.Address, status.GetState(), status.Protocol, status.Version, formatDuration(status.Uptime),
 				status.Counts.AnnouncedBroadcasts, status.Counts.ClientSessions, strings.Join(linkDescriptions[status.Name], " "))
 		} else {
 			rows.addRow("", relay.Address, "unreachable", "", "", "", "", "", "")
@@ -52,13 +53,22 @@ func WriteMeshSummary(output io.Writer, report fleet.Report) error {
 	rows := newTable(output)
 	rows.addRow("relays", formatCounts(relayCounts))
 	rows.addRow("links", formatCounts(linkCounts))
-	rows.addRow("now", describeReachability(report.Current))
+	var noTransitNames []string
+	for _, relay := range report.Relays {
+		if relay.Status != nil && relay.Status.NoTransit {
+			noTransitNames = append(noTransitNames, relay.Status.Name)
+		}
+	}
+	if len(noTransitNames) > 0 {
+		rows.addRow("no transit", formatNames(noTransitNames)+"; no path passes through them")
+	}
+	addReachability(rows, "now", report.Current)
 	if report.AfterStop != nil {
-		rows.addRow("after stop", describeReachability(*report.AfterStop))
+		addReachability(rows, "after stop", *report.AfterStop)
 	}
 	for _, relay := range report.Relays {
 		if status := relay.Status; status != nil && slices.Contains(report.Stopped, status.Name) {
-			rows.addRow("stopping", fmt.Sprintf("%s; its own client sessions (%d) and publications (%d) end",
+			rows.addRow("stopping", fmt.Sprintf("%s; its own client sessions (%d) and publications (%d) must move to other relays",
 				status.Name, status.Counts.ClientSessions, status.Counts.LocalPublications))
 		}
 	}
@@ -76,10 +86,29 @@ func describeLink(link fleet.Link) string {
 	return link.Protocol
 }
 
+func addReachability(rows table, label string, reachability fleet.Reachability) {
+	rows.addRow(label, describeReachability(reachability))
+	for _, use := range reachability.BackupUses {
+		rows.addRow(label, fmt.Sprintf("relay pairs that need the backup link between %s and %s: %d (such as %s to %s)",
+			use.Ends[0], use.Ends[1], use.PairCount, use.FirstPair[0], use.FirstPair[1]))
+	}
+}
+
+// formatNames abbreviates a list that is longer than maxListedNames.
+func formatNames(names []string) string {
+	const maxListedNames = 10
+	if len(names) <= maxListedNames {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNames], ", "), len(names)-maxListedNames)
+}
+
 func describeReachability(reachability fleet.Reachability) string {
 	description := "connected"
 	if len(reachability.Disconnected) > 0 {
 		description = "disconnected from the rest: " + strings.Join(reachability.Disconnected, ", ")
+	} else if reachability.PairsWithoutPath > 0 {
+		description = fmt.Sprintf("relay pairs whose only paths pass through a relay without transit: %d", reachability.PairsWithoutPath)
 	}
 	if reachability.PairsOverHopLimit > 0 {
 		description += fmt.Sprintf("; relay pairs over the limit of %d hops: %d", routing.MaxHops, reachability.PairsOverHopLimit)

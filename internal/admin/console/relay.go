@@ -4,6 +4,8 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 )
@@ -14,10 +16,20 @@ func WriteStatus(output io.Writer, status admin.Status) error {
 	counts, counters := status.Counts, status.Counters
 	rows.addRow("name", status.Name)
 	rows.addRow("ID", status.ID)
-	rows.addRow("state", status.DescribeReadiness())
+	rows.addRow("state", status.GetState())
 	rows.addRow("protocol", status.Protocol)
 	rows.addRow("version", status.Version)
 	rows.addRow("uptime", formatDuration(status.Uptime))
+	rows.addRow("transit", describeTransit(status))
+	for _, setting := range slices.Sorted(maps.Keys(status.CertificateExpiries)) {
+		rows.addRow(setting+" expires", formatTime(status.CertificateExpiries[setting]))
+	}
+	if status.ReloadFailed {
+		rows.addRow("warning", "the last reload failed, so the previous configuration is in effect")
+	}
+	if status.TableFull {
+		rows.addRow("warning", "the routing table is full, so new broadcasts are refused")
+	}
 	rows.addRow()
 	rows.addRow("NOW")
 	rows.addRow("announced broadcasts", counts.AnnouncedBroadcasts)
@@ -40,16 +52,65 @@ func WriteStatus(output io.Writer, status admin.Status) error {
 	rows.addRow("probes", counters.Probes)
 	rows.addRow("suspensions", counters.Suspensions)
 	rows.addRow("frames", counters.Frames)
+	if status.State != "" { // Earlier builds do not count these.
+		rows.addRow("client egress bytes", counters.ClientEgressBytes)
+		rows.addRow("failed reloads", counters.FailedReloads)
+		rows.addRow("dropped log records", counters.DroppedLogRecords)
+	}
 	for _, reason := range slices.Sorted(maps.Keys(counters.RefusedClaims)) {
 		rows.addRow("refused: "+reason, counters.RefusedClaims[reason])
 	}
+	for _, reason := range slices.Sorted(maps.Keys(counters.ClientRefusals)) {
+		if count := counters.ClientRefusals[reason]; count > 0 {
+			rows.addRow("client refused: "+reason, count)
+		}
+	}
 	return rows.Flush()
+}
+
+func describeTransit(status admin.Status) string {
+	if status.NoTransit {
+		return "no; exports only its own publications"
+	}
+	return "yes"
+}
+
+// WriteState writes one line with the relay's state.
+func WriteState(output io.Writer, status admin.Status) error {
+	rows := newTable(output)
+	rows.addLine("%s is %s and has %d client sessions.", status.Name, string(status.GetState()), status.Counts.ClientSessions)
+	return rows.Flush()
+}
+
+// WriteSessions writes one row per session.
+func WriteSessions(output io.Writer, list admin.SessionList) error {
+	rows := newTable(output)
+	rows.addRow("ADDRESS", "SUBJECT", "ROOT", "BROADCASTS", "SUBSCRIPTIONS", "EXPIRY")
+	for _, session := range list.Sessions {
+		rows.addRow(session.Address, session.Subject, session.Root, session.Broadcasts, session.Subscriptions, formatTime(session.Expiry))
+	}
+	if list.TotalCount > len(list.Sessions) {
+		rows.addLine("%d of %d sessions; use --limit for more.", len(list.Sessions), list.TotalCount)
+	}
+	return rows.Flush()
+}
+
+// describeLinkPolicy returns "" for a link with the default policy.
+func describeLinkPolicy(cost time.Duration, isBackup bool) string {
+	var parts []string
+	if isBackup {
+		parts = append(parts, "backup")
+	}
+	if cost > 0 {
+		parts = append(parts, "cost="+cost.String())
+	}
+	return strings.Join(parts, ",")
 }
 
 // WritePeers writes one row per peer.
 func WritePeers(output io.Writer, peers []admin.Peer) error {
 	rows := newTable(output)
-	rows.addRow("NAME", "ADDRESS", "PROTOCOL", "STATE", "DIRECTION", "RTT", "RECEIVED", "SELECTED", "EXPORTED", "LOST", "SUSPENSIONS", "LAST ERROR")
+	rows.addRow("NAME", "ADDRESS", "PROTOCOL", "STATE", "DIRECTION", "RTT", "RECEIVED", "SELECTED", "EXPORTED", "LOST", "SUSPENSIONS", "POLICY", "LAST ERROR")
 	for _, peer := range peers {
 		protocol, direction, rtt := peer.Protocol, "in", ""
 		if peer.External {
@@ -62,7 +123,8 @@ func WritePeers(output io.Writer, peers []admin.Peer) error {
 			rtt = formatDuration(peer.RTT)
 		}
 		rows.addRow(peer.Name, peer.Address, protocol, peer.State, direction, rtt,
-			peer.ClaimsReceived, peer.ClaimsSelected, peer.ClaimsExported, peer.LostPackets, peer.Suspensions, peer.LastError)
+			peer.ClaimsReceived, peer.ClaimsSelected, peer.ClaimsExported, peer.LostPackets, peer.Suspensions,
+			describeLinkPolicy(peer.Cost, peer.Backup), peer.LastError)
 	}
 	return rows.Flush()
 }

@@ -18,12 +18,16 @@ type RelayNames map[admin.RelayID]string
 type NamedRouteList struct {
 	admin.RouteList
 	RelayNames RelayNames `json:"relay_names"`
+	// PolicyNotes says how the transit policy affects the routes.
+	PolicyNotes []string `json:"policy_notes,omitempty"`
 }
 
 // NamedRouteDetail is a route with the known names of the relays in its chains.
 type NamedRouteDetail struct {
 	admin.RouteDetail
 	RelayNames RelayNames `json:"relay_names"`
+	// PolicyNotes says how the transit policy affects the route.
+	PolicyNotes []string `json:"policy_notes,omitempty"`
 }
 
 // ResolveList returns list with the subset of n that its chains use.
@@ -34,7 +38,7 @@ func (n RelayNames) ResolveList(list admin.RouteList) NamedRouteList {
 			claims = append(claims, *route.Selected)
 		}
 	}
-	return NamedRouteList{list, n.selectNames(claims)}
+	return NamedRouteList{RouteList: list, RelayNames: n.selectNames(claims)}
 }
 
 // ResolveDetail returns detail with the subset of n that its chains use.
@@ -43,7 +47,7 @@ func (n RelayNames) ResolveDetail(detail admin.RouteDetail) NamedRouteDetail {
 	for _, row := range listClaimRows(detail) {
 		claims = append(claims, row.Claim)
 	}
-	return NamedRouteDetail{detail, n.selectNames(claims)}
+	return NamedRouteDetail{RouteDetail: detail, RelayNames: n.selectNames(claims)}
 }
 
 func (n RelayNames) selectNames(claims []admin.Claim) RelayNames {
@@ -80,6 +84,7 @@ func WriteRouteList(output io.Writer, list NamedRouteList) error {
 	if list.MatchCount > len(list.Routes) {
 		rows.addLine("%d of %d names; use --prefix or --limit for others.", len(list.Routes), list.MatchCount)
 	}
+	rows.addLines(list.PolicyNotes)
 	return rows.Flush()
 }
 
@@ -87,6 +92,7 @@ func WriteRouteList(output io.Writer, list NamedRouteList) error {
 func WriteRouteDetail(output io.Writer, detail NamedRouteDetail) error {
 	rows := newTable(output)
 	rows.addLine("%s: %s", detail.Name, explainState(detail.Route))
+	rows.addLines(detail.PolicyNotes)
 	hasUnresolvedID := false
 	for index, claim := range listClaimRows(detail.RouteDetail) {
 		if index == 0 {

@@ -81,6 +81,12 @@ func (t table) addLine(format string, arguments ...any) {
 	t.addRow(fmt.Sprintf(format, arguments...))
 }
 
+func (t table) addLines(lines []string) {
+	for _, line := range lines {
+		t.addRow(line)
+	}
+}
+
 func formatDuration(duration time.Duration) string {
 	switch {
 	case duration.Abs() >= time.Minute:
@@ -90,4 +96,12 @@ func formatDuration(duration time.Duration) string {
 	default:
 		return fmt.Sprintf("%.1fms", duration.Seconds()*1000)
 	}
+}
+
+// formatTime returns "" for the zero time.
+func formatTime(instant time.Time) string {
+	if instant.IsZero() {
+		return ""
+	}
+	return instant.UTC().Format(time.RFC3339)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 )
@@ -27,15 +28,28 @@ type Link struct {
 	Protocol string    `json:"protocol"`
 	// Working is true if each end that answered reports the link as up.
 	Working bool `json:"working"`
+	// Cost is the higher of the costs that its ends set, and Backup is true if either end sets it.
+	Cost   time.Duration `json:"cost_ns"`
+	Backup bool          `json:"backup"`
 }
 
-// Reachability describes the shortest paths over working links.
+// BackupUse is a backup link that some relays need, because they have no other path.
+type BackupUse struct {
+	Ends      [2]string `json:"ends"`
+	PairCount int       `json:"pair_count"`
+	// FirstPair is the first pair of relays, in name order, whose path has the link.
+	FirstPair [2]string `json:"first_pair"`
+}
+
+// Reachability describes the shortest paths over working links that pass through no relay without transit.
 type Reachability struct {
-	// Disconnected lists the relays outside the largest connected component.
-	Disconnected      []string `json:"disconnected,omitempty"`
-	PairsOverHopLimit int      `json:"pairs_over_hop_limit"`
-	LongestPathHops   int      `json:"longest_path_hops"`
-	LongestPathEnds   []string `json:"longest_path_ends,omitempty"`
+	// Disconnected lists the relays outside the largest set that one relay with transit reaches.
+	Disconnected      []string    `json:"disconnected,omitempty"`
+	PairsWithoutPath  int         `json:"pairs_without_path"`
+	PairsOverHopLimit int         `json:"pairs_over_hop_limit"`
+	LongestPathHops   int         `json:"longest_path_hops"`
+	LongestPathEnds   []string    `json:"longest_path_ends,omitempty"`
+	BackupUses        []BackupUse `json:"backup_uses,omitempty"`
 }
 
 // Report is the state of a mesh, and the effect of stopping the relays in Stopped.
@@ -72,7 +86,7 @@ func AnalyzeMesh(relays []Relay, stoppedNames []string) (Report, error) {
 		report.AfterStop = &result
 	}
 	switch {
-	case len(result.Disconnected) > 0 || result.PairsOverHopLimit > 0:
+	case result.PairsWithoutPath > 0 || result.PairsOverHopLimit > 0:
 		report.Verdict = VerdictUnsafe
 	case len(report.Warnings) > 0:
 		report.Verdict = VerdictUnknown
@@ -112,6 +126,8 @@ func collectLinks(relays []Relay) []Link {
 			linksByEnds[ends] = Link{
 				Ends:     ends,
 				Protocol: cmp.Or(peer.Protocol, linksByEnds[ends].Protocol),
+				Cost:     max(peer.Cost, linksByEnds[ends].Cost),
+				Backup:   peer.Backup || linksByEnds[ends].Backup,
 				Working:  isUpAt(ends[0], ends[1]) && isUpAt(ends[1], ends[0]),
 			}
 		}
@@ -133,12 +149,12 @@ func collectWarnings(relays []Relay, stoppedNames []string) []string {
 		if address := relaysByName[name].Address; address != relay.Address {
 			warnings = append(warnings, fmt.Sprintf("%s and %s both report the name %s", relay.Address, address, name))
 		}
-		if (relay.Status.Draining || !relay.Status.Ready) && !slices.Contains(stoppedNames, name) {
-			warnings = append(warnings, fmt.Sprintf("%s is %s", name, relay.Status.DescribeReadiness()))
+		if relay.Status.GetState() != admin.StateReady && !slices.Contains(stoppedNames, name) {
+			warnings = append(warnings, fmt.Sprintf("%s is %s", name, relay.Status.GetState()))
 		}
 		for _, peer := range relay.Peers {
 			// An external relay has no admin server that could be listed.
-			if _, answered := relaysByName[peer.Name]; !answered && !peer.External && peer.State != admin.PeerConnecting {
+			if _, answered := relaysByName[peer.Name]; !answered && !peer.External && peer.HasSession() {
 				warnings = append(warnings, fmt.Sprintf("%s is a peer in the mesh, but no admin address answered for it", peer.Name))
 			}
 		}

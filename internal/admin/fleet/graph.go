@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/routing"
@@ -11,8 +13,15 @@ const noPath = -1
 
 // graph holds the working links. A relay's index is its position in names, which is sorted.
 type graph struct {
-	names     []string
-	neighbors [][]int
+	names        []string
+	neighbors    [][]neighbor
+	hasNoTransit []bool
+}
+
+// neighbor is the far end of a link.
+type neighbor struct {
+	index    int
+	isBackup bool
 }
 
 func buildGraph(relays []Relay, links []Link) graph {
@@ -28,63 +37,111 @@ func buildGraph(relays []Relay, links []Link) graph {
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)
-	neighbors := make([][]int, len(names))
+	neighbors := make([][]neighbor, len(names))
 	for _, link := range links {
 		first, _ := slices.BinarySearch(names, link.Ends[0])
 		second, _ := slices.BinarySearch(names, link.Ends[1])
-		neighbors[first] = append(neighbors[first], second)
-		neighbors[second] = append(neighbors[second], first)
+		neighbors[first] = append(neighbors[first], neighbor{second, link.Backup})
+		neighbors[second] = append(neighbors[second], neighbor{first, link.Backup})
 	}
-	return graph{names, neighbors}
+	hasNoTransit := make([]bool, len(names))
+	for name, relay := range indexByName(relays) {
+		index, _ := slices.BinarySearch(names, name)
+		hasNoTransit[index] = relay.Status.NoTransit
+	}
+	return graph{names, neighbors, hasNoTransit}
 }
 
-// countHops returns the hop count from origin to each relay, or noPath, without
-// the relays whose isStopped element is true.
-func (g graph) countHops(origin int, isStopped []bool) []int {
-	hops := slices.Repeat([]int{noPath}, len(g.names))
-	hops[origin] = 0
+// path is the last link of a path from some origin.
+type path struct {
+	hopCount    int // noPath if there is none.
+	backupCount int
+	last        neighbor // Its index is the relay before the destination.
+}
+
+// findPaths returns the path from origin to each relay that has the fewest hops, or with avoidsBackups the fewest
+// backup links and then the fewest hops. No path has a relay whose isStopped element is true.
+func (g graph) findPaths(origin int, isStopped []bool, avoidsBackups bool) []path {
+	paths := slices.Repeat([]path{{hopCount: noPath}}, len(g.names))
+	paths[origin].hopCount = 0
 	for queue := []int{origin}; len(queue) > 0; queue = queue[1:] {
-		for _, neighbor := range g.neighbors[queue[0]] {
-			if hops[neighbor] == noPath && !isStopped[neighbor] {
-				hops[neighbor] = hops[queue[0]] + 1
-				queue = append(queue, neighbor)
+		current := queue[0]
+		for _, next := range g.neighbors[current] {
+			candidate := path{paths[current].hopCount + 1, paths[current].backupCount, neighbor{current, next.isBackup}}
+			if avoidsBackups && next.isBackup {
+				candidate.backupCount++
+			}
+			known := paths[next.index]
+			isBetter := known.hopCount == noPath || cmp.Or(candidate.backupCount-known.backupCount, candidate.hopCount-known.hopCount) < 0
+			if isBetter && !isStopped[next.index] {
+				if paths[next.index] = candidate; !g.hasNoTransit[next.index] {
+					queue = append(queue, next.index)
+				}
 			}
 		}
 	}
-	return hops
+	return paths
 }
 
 // measureReachability examines every pair of relays that are not stopped.
 func (g graph) measureReachability(isStopped []bool) Reachability {
 	var reachability Reachability
-	var largestComponent []int // Hop counts from one of its relays.
-	largestComponentSize := 0
+	var widestPaths []path
+	widestRank := -1
+	backupUses := map[[2]string]BackupUse{}
 	for origin := range g.names {
 		if isStopped[origin] {
 			continue
 		}
-		componentSize := 0
-		hops := g.countHops(origin, isStopped)
-		for destination, hopCount := range hops {
-			if hopCount != noPath {
-				componentSize++
+		shortest, preferred := g.findPaths(origin, isStopped, false), g.findPaths(origin, isStopped, true)
+		rank := 0
+		for destination, shortestPath := range shortest {
+			if shortestPath.hopCount != noPath {
+				rank++
 			}
-			if hopCount > reachability.LongestPathHops {
-				reachability.LongestPathHops = hopCount
+			if destination <= origin || isStopped[destination] {
+				continue
+			}
+			switch {
+			case shortestPath.hopCount == noPath:
+				reachability.PairsWithoutPath++
+			case shortestPath.hopCount > routing.MaxHops:
+				reachability.PairsOverHopLimit++
+			case preferred[destination].hopCount > routing.MaxHops:
+				g.countBackupUses(backupUses, shortest, origin, destination)
+			default:
+				g.countBackupUses(backupUses, preferred, origin, destination)
+			}
+			if shortestPath.hopCount > reachability.LongestPathHops {
+				reachability.LongestPathHops = shortestPath.hopCount
 				reachability.LongestPathEnds = []string{g.names[origin], g.names[destination]}
 			}
-			if hopCount > routing.MaxHops && origin < destination {
-				reachability.PairsOverHopLimit++
-			}
 		}
-		if componentSize > largestComponentSize {
-			largestComponent, largestComponentSize = hops, componentSize
+		if !g.hasNoTransit[origin] { // A relay without transit also reaches relays that cannot reach each other.
+			rank += len(g.names)
+		}
+		if rank > widestRank {
+			widestPaths, widestRank = shortest, rank
 		}
 	}
-	for index, hopCount := range largestComponent {
-		if hopCount == noPath && !isStopped[index] {
+	for index, widestPath := range widestPaths {
+		if widestPath.hopCount == noPath && !isStopped[index] {
 			reachability.Disconnected = append(reachability.Disconnected, g.names[index])
 		}
 	}
+	reachability.BackupUses = slices.SortedFunc(maps.Values(backupUses), func(a, b BackupUse) int { return slices.Compare(a.Ends[:], b.Ends[:]) })
 	return reachability
+}
+
+// countBackupUses adds the pair to each backup link on its path. paths start at origin.
+func (g graph) countBackupUses(uses map[[2]string]BackupUse, paths []path, origin, destination int) {
+	for index := destination; index != origin; index = paths[index].last.index {
+		if last := paths[index].last; last.isBackup {
+			ends := [2]string{g.names[min(index, last.index)], g.names[max(index, last.index)]}
+			uses[ends] = BackupUse{
+				Ends: ends, PairCount: uses[ends].PairCount + 1,
+				FirstPair: cmp.Or(uses[ends].FirstPair, [2]string{g.names[origin], g.names[destination]}),
+			}
+		}
+	}
 }

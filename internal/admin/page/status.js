@@ -2,11 +2,12 @@
 // Every value from the relay enters the document as a text node, never as markup.
 
 /**
- * @typedef {{name: string, id: number, protocol: string, version: string, uptime_ns: number, ready: boolean,
- *   draining: boolean, longest_route_hops: number, counts: Record<string, number>,
- *   counters: {refused_claims: Record<string, number> | null}}} Status
+ * @typedef {{name: string, id: number, protocol: string, version: string, uptime_ns: number, state: string,
+ *   no_transit: boolean, table_full: boolean, reload_failed: boolean, certificate_expiries?: Record<string, string>,
+ *   longest_route_hops: number, counts: Record<string, number>,
+ *   counters: {refused_claims: Record<string, number> | null, client_refusals: Record<string, number> | null}}} Status
  * @typedef {{name: string, id: number, address: string, protocol: string, state: string, external: boolean,
- *   last_error?: string, rtt_ns: number, claims_received: number, claims_selected: number,
+ *   last_error?: string, rtt_ns: number, cost_ns: number, backup: boolean, claims_received: number, claims_selected: number,
  *   claims_exported: number, lost_packets: number, suspensions: number}} Peer
  * @typedef {{publication_id: number, chain: number[] | null, peer: string, proof_age_ns?: number, reason?: string}} Claim
  * @typedef {{name: string, state: string, selected?: Claim}} Route
@@ -71,12 +72,30 @@ function renderValues(id, values) {
 function renderStatus(status) {
   document.title = `${escapeText(status.name)} · relaymesh`;
   getElement("relay-name").textContent = escapeText(status.name);
-  getElement("readiness").replaceChildren(createBadge(status.draining ? "draining" : status.ready ? "ready" : "synchronizing"));
+  getElement("readiness").replaceChildren(createBadge(status.state));
   getElement("summary").textContent = `protocol ${status.protocol} · build ${status.version} · up ${formatDuration(status.uptime_ns)}`;
   renderValues("counts", { ...status.counts, longest_route_hops: status.longest_route_hops });
-  const { refused_claims: refusedClaims, ...counters } = status.counters;
-  const refusals = Object.entries(refusedClaims ?? {}).filter(([, count]) => count > 0);
-  renderValues("counters", { ...counters, ...Object.fromEntries(refusals.map(([reason, count]) => [`refused: ${reason}`, count])) });
+  const { refused_claims: refusedClaims, client_refusals: clientRefusals, ...counters } = status.counters;
+  renderValues("counters", { ...counters, ...labelRefusals("refused", refusedClaims), ...labelRefusals("client refused", clientRefusals) });
+  getElement("notices").replaceChildren(...[
+    status.no_transit ? "This relay carries no transit: it exports only its own publications." : "",
+    status.table_full ? "The routing table is full, so new broadcasts are refused." : "",
+    status.reload_failed ? "The last reload failed, so the previous configuration is in effect." : "",
+    ...Object.entries(status.certificate_expiries ?? {}).map(([setting, expiry]) => `${setting} is valid until ${expiry}.`),
+  ].filter(Boolean).map((notice) => createElement("li", notice)));
+}
+
+/** Omits the reasons that have not occurred. @param {string} label @param {Record<string, number> | null} counts @returns {Record<string, number>} */
+function labelRefusals(label, counts) {
+  return Object.fromEntries(Object.entries(counts ?? {}).filter(([, count]) => count > 0).map(([reason, count]) => [`${label}: ${reason}`, count]));
+}
+
+/** @param {Peer} peer @returns {string} */
+function describePolicy(peer) {
+  return [
+    peer.backup ? "backup: used only where no other path exists" : "",
+    peer.cost_ns > 0 ? `${formatDuration(peer.cost_ns)} added to the delay` : "",
+  ].filter(Boolean).join("; ") || "-";
 }
 
 /** @param {Peer[]} peers @returns {void} */
@@ -84,7 +103,7 @@ function renderPeers(peers) {
   renderRows("peers", peers.map((peer) => [
     escapeText(peer.name) || "-", peer.address, (peer.protocol || "-") + (peer.external ? " (external)" : ""),
     createBadge(peer.state), formatDuration(peer.rtt_ns || undefined), peer.claims_received, peer.claims_selected,
-    peer.claims_exported, peer.lost_packets, peer.suspensions, escapeText(peer.last_error ?? ""),
+    peer.claims_exported, peer.lost_packets, peer.suspensions, describePolicy(peer), escapeText(peer.last_error ?? ""),
   ]));
 }
 

@@ -1,0 +1,75 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+// health is what the relay knows about its own state for the operator. Relay.mutex guards it.
+type health struct {
+	isCordoned bool
+	// isStopping is set for the whole drain, and Relay.isDraining only once the clients have had their time.
+	isStopping   bool
+	drainTimeout time.Duration
+	// lostPeers holds, by name, the peers that had dialed this relay and whose session has ended since the last reload.
+	lostPeers         map[string]admin.Peer
+	failedReloadCount uint64
+	hasReloadFailed   bool
+}
+
+func newHealth(settings config.Settings) health {
+	return health{drainTimeout: time.Duration(settings.DrainTimeout), lostPeers: map[string]admin.Peer{}}
+}
+
+// SetCordoned implements admin.Controller.
+func (r *Relay) SetCordoned(isCordoned bool) error {
+	r.mutex.Lock()
+	isStopping := r.health.isStopping
+	if !isStopping {
+		r.health.isCordoned = isCordoned
+		r.clientListener.SetCordoned(isCordoned)
+	}
+	r.mutex.Unlock()
+	if isStopping {
+		return errors.New("the relay is draining, which cannot be undone")
+	}
+	r.logger.Info("cordon changed", "cordoned", isCordoned)
+	return nil
+}
+
+// ReloadFrom calls Reload with the result of loadSettings, and records the outcome for the admin interface.
+func (r *Relay) ReloadFrom(loadSettings func() (config.Settings, error)) (config.Settings, error) {
+	settings, err := loadSettings()
+	if err == nil {
+		err = r.Reload(settings)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.health.hasReloadFailed = err != nil; err != nil {
+		r.health.failedReloadCount++
+	} else {
+		r.health.drainTimeout = time.Duration(settings.DrainTimeout)
+		clear(r.health.lostPeers)
+	}
+	return settings, err
+}
+
+// recordPeerLossLocked keeps a peer that had dialed this relay in the list of peers, unless one side has removed the link.
+func (r *Relay) recordPeerLossLocked(p *peer) {
+	cause := context.Cause(p.session.Context())
+	if closure, isClosure := errors.AsType[*transport.Error](cause); isClosure && closure.Reason == reasonPeerRemoved {
+		delete(r.health.lostPeers, p.peerName)
+	} else if !p.peerSession.IsDialer() {
+		r.health.lostPeers[p.peerName] = admin.Peer{
+			Name: p.peerName, ID: p.id, Address: p.session.GetRemoteAddress().String(), State: admin.PeerDown, LastError: cause.Error(),
+		}
+	}
+}
+
+// reasonPeerRemoved is the reason with which every build closes the session of a peer that it no longer lists.
+const reasonPeerRemoved = "the peer was removed from the configuration"
