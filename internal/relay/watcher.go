@@ -158,7 +158,7 @@ func (w *announceWriter) takeOutputLocked() (output []byte, pooled *largeBuffer)
 		}
 	}
 	if w.leases != nil && w.sources != nil {
-		output = append(pooled[:0], w.leases.convertOutputLocked(output, len(w.sources), len(output) < maxChunkBytes/2)...)
+		output = w.leases.convertOutputLocked(output, len(w.sources), len(output) < maxChunkBytes/2)
 	}
 	if len(output) == 0 {
 		w.isWriting, w.lane = false, laneLive
