@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/go-jose/go-jose/v4"
-
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/textfile"
 )
@@ -46,7 +44,7 @@ func (c *tokenKeyCommand) Run() error {
 	return nil
 }
 
-func writeTokenKey(path string, key jose.JSONWebKey, mode os.FileMode) error {
+func writeTokenKey(path string, key auth.Key, mode os.FileMode) error {
 	content, err := json.Marshal(key)
 	if err != nil {
 		return err

@@ -1,9 +1,12 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"reflect"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +29,8 @@ type Policy struct {
 	Keys KeySet
 	// AnonymousPut and AnonymousGet are the prefixes granted without credentials.
 	AnonymousPut, AnonymousGet []string
+	// DeniedSubjects are the names of client certificates, and the sub claims of tokens, that are refused.
+	DeniedSubjects []string
 	// IsDev grants everything to a client without credentials. Tokens are still
 	// verified if Keys is not empty; other credentials are ignored.
 	IsDev bool
@@ -46,37 +51,89 @@ func NewAuthenticator(policy Policy, credentials *identity.Store) *Authenticator
 	return authenticator
 }
 
-// ReplacePolicy applies policy to later sessions. Established ones keep their grants.
+// ReplacePolicy applies policy to later sessions and to CheckGrant. It must also be called after the CA has changed.
 func (a *Authenticator) ReplacePolicy(policy Policy) { a.policy.Store(&policy) }
+
+// grantSource is what a client has presented, and what has accepted it.
+type grantSource struct {
+	root, token string
+	chain       []*x509.Certificate
+	policy      *Policy
+	key         *Key // The member of policy.Keys that has signed token.
+}
 
 // AuthenticateURL returns the grant of a WebTransport or WebSocket session, given
 // its URL's path and jwt parameter, which is empty if absent.
 func (a *Authenticator) AuthenticateURL(path, token string) (Grant, error) {
-	policy := a.policy.Load()
 	root := v1.NormalizePath(path)
 	if err := v1.CheckPath(root); err != nil {
 		return Grant{}, fmt.Errorf("%w: URL path: %w", ErrForbidden, err)
 	}
-	if token == "" || policy.IsDev && len(policy.Keys) == 0 {
-		return policy.grantAnonymous(root, "a token in the URL parameter jwt")
-	}
-	grant, err := policy.Keys.VerifyToken(token, time.Now())
-	if err != nil {
-		return Grant{}, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
-	}
-	if grant = grant.moveRoot(root); grant.isEmpty() {
-		return Grant{}, fmt.Errorf("%w: the token grants nothing under the URL path %q", ErrForbidden, "/"+root)
-	}
-	return grant, nil
+	return a.authenticateSource(grantSource{root: root, token: token})
 }
 
 // AuthenticateCertificate returns the grant of a raw QUIC session, given the
 // unverified chain that the client presented, which may be empty.
 func (a *Authenticator) AuthenticateCertificate(chain []*x509.Certificate) (Grant, error) {
-	if policy := a.policy.Load(); len(chain) == 0 || policy.IsDev {
-		return policy.grantAnonymous("", "a client certificate")
+	return a.authenticateSource(grantSource{chain: chain})
+}
+
+// CheckGrant returns an error if the credentials of grant, a result of a, would no longer obtain all of it.
+func (a *Authenticator) CheckGrant(grant Grant) error {
+	source, policy := grant.source, a.policy.Load()
+	if source.policy == policy {
+		return nil
 	}
-	client, err := a.credentials.GetCredentials().VerifyClient(chain)
+	// An unchanged key spares one signature verification per session.
+	if source.key != nil && slices.ContainsFunc(policy.Keys, func(key Key) bool {
+		return key.KeyID == source.key.KeyID && reflect.DeepEqual(&key, source.key)
+	}) {
+		return policy.checkSubject(grant.Subject)
+	}
+	current, err := a.authenticateSource(*source)
+	if err == nil && !current.coversGrant(grant) {
+		err = fmt.Errorf("%w: the relay now grants less than when the session began", ErrForbidden)
+	}
+	return err
+}
+
+func (a *Authenticator) authenticateSource(source grantSource) (grant Grant, err error) {
+	policy := a.policy.Load()
+	switch {
+	case source.token != "" && (!policy.IsDev || len(policy.Keys) > 0):
+		grant, source.key, err = policy.grantToken(source.root, source.token)
+	case len(source.chain) > 0 && !policy.IsDev:
+		grant, err = a.grantCertificate(source.chain)
+	default:
+		grant, err = policy.grantAnonymous(source.root)
+	}
+	if err = cmp.Or(err, policy.checkSubject(grant.Subject)); err != nil {
+		return Grant{}, err
+	}
+	source.policy, grant.source = policy, &source
+	return grant, nil
+}
+
+func (p *Policy) checkSubject(subject string) error {
+	if slices.Contains(p.DeniedSubjects, subject) {
+		return fmt.Errorf("%w: client %q is listed in deny-client", ErrForbidden, subject)
+	}
+	return nil
+}
+
+func (p *Policy) grantToken(root, token string) (Grant, *Key, error) {
+	grant, key, err := p.Keys.verifyToken(token, time.Now())
+	if err != nil {
+		return Grant{}, nil, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
+	}
+	if grant = grant.moveRoot(root); grant.isEmpty() {
+		return Grant{}, nil, fmt.Errorf("%w: the token grants nothing under the URL path %q", ErrForbidden, "/"+root)
+	}
+	return grant, key, nil
+}
+
+func (a *Authenticator) grantCertificate(chain []*x509.Certificate) (Grant, error) {
+	client, expiry, err := a.credentials.GetCredentials().VerifyClient(chain)
 	if err != nil {
 		return Grant{}, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
 	}
@@ -84,17 +141,18 @@ func (a *Authenticator) AuthenticateCertificate(chain []*x509.Certificate) (Gran
 	if grant.isEmpty() {
 		return Grant{}, fmt.Errorf("%w: the certificate of client %q grants nothing", ErrForbidden, client.Name)
 	}
-	grant.Subject, grant.Expiry = client.Name, chain[0].NotAfter
+	grant.Subject, grant.Expiry = client.Name, expiry
 	return grant, nil
 }
 
-func (p *Policy) grantAnonymous(root, expectedCredentials string) (Grant, error) {
+func (p *Policy) grantAnonymous(root string) (Grant, error) {
 	if p.IsDev {
 		return NewGrant(root, []string{""}, []string{""}), nil
 	}
 	grant := NewGrant("", p.AnonymousPut, p.AnonymousGet).moveRoot(root)
 	if grant.isEmpty() {
-		return Grant{}, fmt.Errorf("%w: path %q allows no anonymous access, expected %s", ErrUnauthenticated, "/"+root, expectedCredentials)
+		return Grant{}, fmt.Errorf("%w: path %q allows no anonymous access, expected a token in the URL parameter jwt or, over raw QUIC, a client certificate",
+			ErrUnauthenticated, "/"+root)
 	}
 	return grant, nil
 }

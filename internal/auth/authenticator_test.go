@@ -9,11 +9,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-jose/go-jose/v4"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
-var testSecret = []byte(strings.Repeat("s", minSecretBytes))
+var (
+	testSecret = []byte(strings.Repeat("s", minSecretBytes))
+	testKeys   = KeySet{buildKey("", "", testSecret)}
+)
+
+func buildKey(keyID, algorithm string, secret []byte) Key {
+	return Key{JSONWebKey: jose.JSONWebKey{KeyID: keyID, Algorithm: algorithm, Key: secret}}
+}
 
 // signClaims builds an HS256 token without the library under test.
 func signClaims(secret []byte, header, claims string) string {
@@ -27,7 +35,7 @@ func signClaims(secret []byte, header, claims string) string {
 func buildToken(claims string) string { return signClaims(testSecret, `{"alg":"HS256"}`, claims) }
 
 func TestTokenGrantIsRestrictedToTheURLPath(t *testing.T) {
-	authenticator := NewAuthenticator(Policy{Keys: KeySet{{Key: testSecret}}, AnonymousGet: []string{""}}, nil)
+	authenticator := NewAuthenticator(Policy{Keys: testKeys, AnonymousGet: []string{""}}, nil)
 	const roomClaims = `{"root":"/rooms//a/","put":"alice","get":["","bob"]}`
 	for _, testCase := range []struct {
 		claims, path string
@@ -54,6 +62,7 @@ func TestTokenGrantIsRestrictedToTheURLPath(t *testing.T) {
 	} {
 		actual, err := authenticator.AuthenticateURL(testCase.path, buildToken(testCase.claims))
 		assert.ErrorIs(t, err, testCase.expectedErr, "%s at %s", testCase.claims, testCase.path)
+		actual.source = nil
 		assert.Equal(t, testCase.expected, actual, "%s at %s", testCase.claims, testCase.path)
 	}
 }
@@ -68,10 +77,10 @@ func TestAnonymousClientGetsOnlyConfiguredPrefixes(t *testing.T) {
 	authenticator.ReplacePolicy(Policy{AnonymousGet: []string{"/public/"}, AnonymousPut: []string{"public/uploads"}})
 	grant, err := authenticator.AuthenticateURL("/public", "")
 	require.NoError(t, err)
-	assert.Equal(t, Grant{Root: "public", Put: []string{"uploads"}, Get: []string{""}}, grant)
+	assert.EqualExportedValues(t, Grant{Root: "public", Put: []string{"uploads"}, Get: []string{""}}, grant)
 	grant, err = authenticator.AuthenticateCertificate(nil)
 	require.NoError(t, err)
-	assert.Equal(t, Grant{Put: []string{"public/uploads"}, Get: []string{"public"}}, grant)
+	assert.EqualExportedValues(t, Grant{Put: []string{"public/uploads"}, Get: []string{"public"}}, grant)
 	_, err = authenticator.AuthenticateURL("/publication", "")
 	require.ErrorIs(t, err, ErrUnauthenticated)
 }
@@ -80,9 +89,9 @@ func TestDevGrantsEverythingButVerifiesTokensOnceItHasKeys(t *testing.T) {
 	authenticator := NewAuthenticator(Policy{IsDev: true}, nil)
 	grant, err := authenticator.AuthenticateURL("/demo", "ignored")
 	require.NoError(t, err)
-	assert.Equal(t, Grant{Root: "demo", Put: []string{""}, Get: []string{""}}, grant)
+	assert.EqualExportedValues(t, Grant{Root: "demo", Put: []string{""}, Get: []string{""}}, grant)
 
-	authenticator.ReplacePolicy(Policy{IsDev: true, Keys: KeySet{{Key: testSecret}}})
+	authenticator.ReplacePolicy(Policy{IsDev: true, Keys: testKeys})
 	_, err = authenticator.AuthenticateURL("/demo", "invalid")
 	require.ErrorIs(t, err, ErrUnauthenticated)
 }

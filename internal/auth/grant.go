@@ -21,6 +21,9 @@ type Grant struct {
 	Put, Get []string
 	// Expiry is when the session must end. It is zero for no limit.
 	Expiry time.Time
+
+	// source is what an Authenticator has derived the grant from.
+	source *grantSource
 }
 
 // NewGrant returns a grant without expiry, with its paths normalized.
@@ -52,6 +55,13 @@ func (g Grant) moveRoot(root string) Grant {
 		return result
 	}
 	return Grant{Subject: g.Subject, Root: root, Put: convertPrefixes(g.Put), Get: convertPrefixes(g.Get), Expiry: g.Expiry}
+}
+
+// coversGrant reports whether g allows every name that other allows. Their roots may differ.
+func (g Grant) coversGrant(other Grant) bool {
+	g, other = g.moveRoot(""), other.moveRoot("")
+	return !slices.ContainsFunc(other.Put, func(prefix string) bool { return !matchesAnyPrefix(prefix, g.Put) }) &&
+		!slices.ContainsFunc(other.Get, func(prefix string) bool { return !matchesAnyPrefix(prefix, g.Get) })
 }
 
 func (g Grant) isEmpty() bool { return len(g.Put) == 0 && len(g.Get) == 0 }

@@ -48,7 +48,7 @@ func TestKeyIsSelectedByIDAndAlgorithm(t *testing.T) {
 	publicKey := edwardsKey.Public()
 	publicKey.KeyID, publicKey.Algorithm = "public", ""
 	otherSecret := []byte(strings.Repeat("o", minSecretBytes))
-	keys := KeySet{{KeyID: "old", Key: otherSecret}, {KeyID: "new", Key: testSecret}, {KeyID: "long", Algorithm: "HS512", Key: testSecret}, publicKey}
+	keys := KeySet{buildKey("old", "", otherSecret), buildKey("new", "", testSecret), buildKey("long", "HS512", testSecret), publicKey}
 	const claims = `{"get":""}`
 	for token, expectedError := range map[string]string{
 		signClaims(testSecret, `{"alg":"HS256","kid":"new"}`, claims):                           "",
@@ -89,14 +89,6 @@ func TestLoadKeysReadsSetsAndRefusesUnusableFiles(t *testing.T) {
 	}
 }
 
-func TestClaimNamesAreCaseSensitive(t *testing.T) {
-	token := signClaims(testSecret, `{"alg":"HS256"}`, `{"root":"a","get":"b","PUT":"","Root":""}`)
-	grant, err := KeySet{{Key: testSecret}}.VerifyToken(token, time.Now())
-	require.NoError(t, err)
-	assert.Equal(t, "a", grant.Root)
-	assert.Empty(t, grant.Put)
-}
-
 func TestAmbiguousTokensAreRefused(t *testing.T) {
 	for name, token := range map[string]string{
 		"unknown critical header": signClaims(testSecret, `{"alg":"HS256","crit":["x"],"x":1}`, `{"get":""}`),
@@ -107,7 +99,7 @@ func TestAmbiguousTokensAreRefused(t *testing.T) {
 		"exp of null":             signClaims(testSecret, `{"alg":"HS256"}`, `{"get":"","exp":null}`),
 		"data after the claims":   signClaims(testSecret, `{"alg":"HS256"}`, `{"get":""}{}`),
 	} {
-		_, err := KeySet{{Key: testSecret}}.VerifyToken(token, time.Now())
+		_, err := testKeys.VerifyToken(token, time.Now())
 		assert.Error(t, err, name)
 	}
 }

@@ -44,6 +44,9 @@ func LoadKeyMaterial(settings Settings, current *identity.Credentials) (KeyMater
 	if err != nil {
 		return KeyMaterial{}, fmt.Errorf("token-key: %w", err)
 	}
-	policy := auth.Policy{Keys: tokenKeys, AnonymousPut: settings.AnonymousPut, AnonymousGet: settings.AnonymousGet, IsDev: settings.Dev}
-	return KeyMaterial{credentials, &clientCertificate, policy}, nil
+	policy := auth.Policy{
+		Keys: tokenKeys, AnonymousPut: settings.AnonymousPut, AnonymousGet: settings.AnonymousGet,
+		DeniedSubjects: settings.DeniedClients, IsDev: settings.Dev,
+	}
+	return KeyMaterial{credentials.DenyPeers(settings.DeniedPeers), &clientCertificate, policy}, nil
 }

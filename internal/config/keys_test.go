@@ -56,5 +56,5 @@ func TestLoadKeyMaterialKeepsDevCredentialsOnReload(t *testing.T) {
 	require.NoError(t, err)
 	reloaded, err := config.LoadKeyMaterial(newDevSettings(), initial.Credentials)
 	require.NoError(t, err)
-	assert.Same(t, initial.Credentials, reloaded.Credentials)
+	assert.Same(t, initial.Credentials.Certificate.Leaf, reloaded.Credentials.Certificate.Leaf)
 }

@@ -42,6 +42,9 @@ type Settings struct {
 	PublicKey  string   `toml:"public-key" env:"RELAYMESH_PUBLIC_KEY" placeholder:"FILE" group:"Credentials" help:"Private key of --public-cert (PEM)."`
 	TokenKeys  []string `toml:"token-key" name:"token-key" env:"RELAYMESH_TOKEN_KEY" placeholder:"FILE" group:"Credentials" help:"JWK or JWK set that verifies client tokens (repeatable)."`
 
+	DeniedPeers   []string `toml:"deny-peer" name:"deny-peer" env:"RELAYMESH_DENY_PEER" placeholder:"NAME" group:"Credentials" help:"Relay to refuse although its certificate is valid (repeatable)."`
+	DeniedClients []string `toml:"deny-client" name:"deny-client" env:"RELAYMESH_DENY_CLIENT" sep:"none" placeholder:"NAME" group:"Credentials" help:"Client to refuse, by the name in its certificate or the sub claim of its token (repeatable)."`
+
 	AnonymousGet []string `toml:"anonymous-get" env:"RELAYMESH_ANONYMOUS_GET" sep:"none" placeholder:"PREFIX" group:"Credentials" help:"Name prefix that clients without credentials may watch and subscribe to (repeatable)."`
 	AnonymousPut []string `toml:"anonymous-put" env:"RELAYMESH_ANONYMOUS_PUT" sep:"none" placeholder:"PREFIX" group:"Credentials" help:"Name prefix under which clients without credentials may publish (repeatable)."`
 

@@ -53,6 +53,12 @@ func (s *Settings) findKeyErrors() []keyError {
 	for _, name := range s.ExternalPeers {
 		recordError("external-peer", identity.ValidateName(name))
 	}
+	for _, name := range s.DeniedPeers {
+		recordError("deny-peer", identity.ValidateName(name))
+	}
+	if slices.Contains(s.DeniedClients, "") {
+		recordError("deny-client", errors.New("expected a name, got an empty string"))
+	}
 
 	recordError(s.validateCredentialKeys())
 	for _, file := range s.listFilePaths() {

@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/textfile"
@@ -25,6 +26,7 @@ type Credentials struct {
 	// Certificate has Leaf set.
 	Certificate tls.Certificate
 	roots       *x509.CertPool // Nil for development credentials.
+	deniedPeers []string
 }
 
 // Files are the paths of a relay's PEM files. CA may hold several certificates.
@@ -101,48 +103,75 @@ func GenerateDevCredentials(name string) (*Credentials, error) {
 // IsDev reports whether these are development credentials.
 func (c *Credentials) IsDev() bool { return c.roots == nil }
 
+// DenyPeers returns a copy of c that refuses the relays called names, and no others.
+func (c *Credentials) DenyPeers(names []string) *Credentials {
+	credentials := *c
+	credentials.deniedPeers = names
+	return &credentials
+}
+
 // VerifyPeer checks the chain that a peer presented, leaf first, and returns the
 // peer's relay name. It refuses every client certificate.
 func (c *Credentials) VerifyPeer(chain []*x509.Certificate) (string, error) {
-	if len(chain) == 0 {
-		return "", errors.New("the peer presented no certificate")
-	}
-	name, err := ParseRelayName(chain[0])
-	if err != nil || c.IsDev() {
-		return name, err
-	}
-	if err := c.verifyChain(chain, x509.ExtKeyUsageServerAuth); err != nil {
-		return "", fmt.Errorf("certificate of relay %q: %w", name, err)
-	}
-	return name, nil
+	name, _, err := c.verifyPeer(chain)
+	return name, err
 }
 
-// VerifyClient checks the chain that a client presented, leaf first. Development
-// credentials have no CA and refuse every client certificate.
-func (c *Credentials) VerifyClient(chain []*x509.Certificate) (Client, error) {
+// GetPeerExpiry returns the last time at which VerifyPeer accepts chain, or its error.
+// That time is zero for development credentials, which ignore it.
+func (c *Credentials) GetPeerExpiry(chain []*x509.Certificate) (time.Time, error) {
+	_, expiry, err := c.verifyPeer(chain)
+	return expiry, err
+}
+
+func (c *Credentials) verifyPeer(chain []*x509.Certificate) (name string, expiry time.Time, err error) {
 	if len(chain) == 0 {
-		return Client{}, errors.New("the client presented no certificate")
+		return "", expiry, errors.New("the peer presented no certificate")
 	}
-	name, parameters, err := parseSubject(chain[0], roleClient)
-	if err != nil {
-		return Client{}, err
+	switch name, err = ParseRelayName(chain[0]); {
+	case err != nil:
+	case slices.Contains(c.deniedPeers, name):
+		err = fmt.Errorf("relay %q is listed in deny-peer", name)
+	case !c.IsDev():
+		if expiry, err = c.verifyChain(chain, x509.ExtKeyUsageServerAuth); err != nil {
+			err = fmt.Errorf("certificate of relay %q: %w", name, err)
+		}
+	}
+	return name, expiry, err
+}
+
+// VerifyClient checks the chain that a client presented, leaf first, and returns the last time
+// at which it is valid. Development credentials have no CA and refuse every client certificate.
+func (c *Credentials) VerifyClient(chain []*x509.Certificate) (client Client, expiry time.Time, err error) {
+	if len(chain) == 0 {
+		return Client{}, expiry, errors.New("the client presented no certificate")
+	}
+	if client, err = parseClient(chain[0]); err != nil {
+		return Client{}, expiry, err
 	}
 	if c.IsDev() {
-		return Client{}, fmt.Errorf("certificate of client %q: development credentials have no CA to verify it", name)
+		return Client{}, expiry, fmt.Errorf("certificate of client %q: development credentials have no CA to verify it", client.Name)
 	}
-	if err := c.verifyChain(chain, x509.ExtKeyUsageClientAuth); err != nil {
-		return Client{}, fmt.Errorf("certificate of client %q: %w", name, err)
+	if expiry, err = c.verifyChain(chain, x509.ExtKeyUsageClientAuth); err != nil {
+		return Client{}, expiry, fmt.Errorf("certificate of client %q: %w", client.Name, err)
 	}
-	return Client{Name: name, Grant: Grant{Root: parameters.Get("root"), Put: parameters["put"], Get: parameters["get"]}}, nil
+	return client, expiry, nil
 }
 
-func (c *Credentials) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
+// verifyChain returns the last time at which some path from the leaf to a CA is valid.
+func (c *Credentials) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) (expiry time.Time, err error) {
 	options := x509.VerifyOptions{Roots: c.roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
-	_, err := chain[0].Verify(options)
-	return err
+	paths, err := chain[0].Verify(options)
+	for _, path := range paths {
+		first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(expiry) {
+			expiry = first.NotAfter
+		}
+	}
+	return expiry, err
 }
 
 // DeriveSecret returns a secret for purpose that survives restarts, because it

@@ -66,7 +66,7 @@ func TestVerifyPeerAcceptsOnlyUnexpiredRelaysOfTheAuthority(t *testing.T) {
 		require.ErrorContains(t, err, "unknown authority")
 		_, err = local.VerifyPeer(nil)
 		require.ErrorContains(t, err, "no certificate")
-		_, err = local.VerifyClient(getChain(peer))
+		_, _, err = local.VerifyClient(getChain(peer))
 		require.ErrorContains(t, err, "not a client certificate")
 		time.Sleep(2 * time.Hour)
 		_, err = local.VerifyPeer(getChain(peer))
@@ -87,15 +87,16 @@ func TestClientCertificateCarriesGrantAndIsNeverAPeer(t *testing.T) {
 		require.NoError(t, err)
 		chain := []*x509.Certificate{certificate.Leaf}
 
-		actual, err := relay.VerifyClient(chain)
+		actual, expiry, err := relay.VerifyClient(chain)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
+		require.Equal(t, certificate.Leaf.NotAfter, expiry)
 		for _, credentials := range []*Credentials{relay, devRelay} {
 			_, err = credentials.VerifyPeer(chain)
 			require.ErrorContains(t, err, "not a relay certificate")
 		}
 		for _, credentials := range []*Credentials{issueCredentials(t, createTestAuthority(t), "foreign"), devRelay} {
-			_, err = credentials.VerifyClient(chain)
+			_, _, err = credentials.VerifyClient(chain)
 			require.ErrorContains(t, err, `certificate of client "studio"`)
 		}
 	}

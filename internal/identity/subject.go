@@ -68,6 +68,20 @@ func parseSubject(certificate *x509.Certificate, expectedRole string) (string, u
 	return name, parameters, nil
 }
 
+// parseClient refuses an unknown parameter, since a misspelled root would widen the grant. It verifies nothing.
+func parseClient(certificate *x509.Certificate) (Client, error) {
+	name, parameters, err := parseSubject(certificate, roleClient)
+	if err != nil {
+		return Client{}, err
+	}
+	for key, values := range parameters {
+		if key != "put" && key != "get" && (key != "root" || len(values) > 1) {
+			return Client{}, fmt.Errorf("client certificate %q has the URI parameter %.64q, expected only put, get and one root", name, key)
+		}
+	}
+	return Client{Name: name, Grant: Grant{Root: parameters.Get("root"), Put: parameters["put"], Get: parameters["get"]}}, nil
+}
+
 // ParseRelayName returns the name in a relay certificate. It verifies nothing.
 func ParseRelayName(certificate *x509.Certificate) (string, error) {
 	name, _, err := parseSubject(certificate, roleRelay)

@@ -72,6 +72,7 @@ func (r *Relay) serveClient(session *clientlisten.Session, grant auth.Grant) {
 	r.mutex.Lock()
 	r.clients[c] = struct{}{}
 	r.mutex.Unlock()
+	c.closeIfRevoked()
 	go c.readAnnouncements()
 	c.acceptStreams(c, nil)
 

@@ -62,6 +62,7 @@ func (r *Relay) serveExternalPeer(session transport.PeerSession) {
 			session.Close(transport.CodeTimeout, "the dialer requested no announcements")
 		}
 	}).Stop()
+	go r.enforcePeerCertificates(session)
 	go p.acceptReceiveStreams(p, nil)
 	p.acceptStreams(p, nil)
 }

@@ -62,6 +62,7 @@ func (r *Relay) newPeer(session transport.PeerSession) *peer {
 		id:          identity.DeriveRelayID(session.GetPeerName()),
 	}
 	p.writer.attachPeer(p)
+	go r.enforcePeerCertificates(session)
 	return p
 }
 

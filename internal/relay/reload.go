@@ -7,8 +7,8 @@ import (
 )
 
 // Reload applies the peers, certificates, token keys and anonymous prefixes of
-// settings, which must be valid. Established sessions continue, except those that
-// were dialed for a removed peer. After an error nothing has changed.
+// settings, which must be valid. It closes the sessions that were dialed for a removed
+// peer, and those whose credentials it revokes. After an error nothing has changed.
 func (r *Relay) Reload(settings config.Settings) error {
 	initial := r.initialSettings
 	if settings.Name != initial.Name || settings.Dev != initial.Dev {
@@ -24,6 +24,7 @@ func (r *Relay) Reload(settings config.Settings) error {
 	}
 	r.clientCertificate.Store(keys.ClientCertificate)
 	r.authenticator.ReplacePolicy(keys.Policy)
+	r.closeRevokedClients()
 	r.setPeerAddresses(settings.Peers)
 	r.setExternalNames(settings.ExternalPeers)
 	if settings.Listen != initial.Listen || settings.PeerListen != initial.PeerListen || settings.AdminListen != initial.AdminListen ||

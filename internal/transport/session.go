@@ -4,6 +4,7 @@ package transport
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"math"
@@ -131,6 +132,8 @@ type PeerSession interface {
 	LoopSession
 	// GetPeerName returns the relay name in the peer's certificate.
 	GetPeerName() string
+	// GetPeerCertificates returns the chain that the peer presented, leaf first.
+	GetPeerCertificates() []*x509.Certificate
 	// IsDialer reports whether this side opened the connection.
 	IsDialer() bool
 	// GetLastAcknowledgement returns when the peer last acknowledged a packet,

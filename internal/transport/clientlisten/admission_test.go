@@ -43,7 +43,7 @@ func TestTokenSelectsGrantAndStatus(t *testing.T) {
 			f := newFixture(t, nil)
 			token := f.issueToken(auth.Grant{Subject: "alice", Root: "rooms", Put: []string{"a/alice"}, Get: []string{""}})
 			_, _, grant := f.connectPair(kind, "/rooms/a?jwt="+token)
-			assert.Equal(t, auth.Grant{Subject: "alice", Root: "rooms/a", Put: []string{"alice"}, Get: []string{""}}, grant)
+			assert.EqualExportedValues(t, auth.Grant{Subject: "alice", Root: "rooms/a", Put: []string{"alice"}, Get: []string{""}}, grant)
 			assert.ErrorContains(t, f.dialRefusedSession(kind, "/other?jwt="+token), "403")
 			assert.ErrorContains(t, f.dialRefusedSession(kind, "/public?jwt=x"+token), "401")
 		})
@@ -74,7 +74,8 @@ func TestClientCertificateMustBeIssuedByTheMeshCA(t *testing.T) {
 	f := newFixture(t, nil)
 	f.presentCertificate(f.authority, "camera")
 	_, _, grant := f.connectPair(kindRawQUIC, "")
-	assert.Equal(t, auth.Grant{Subject: "camera", Root: "site", Put: []string{"door"}, Expiry: f.clientTLS.Certificates[0].Leaf.NotAfter}, grant)
+	assert.EqualExportedValues(t, auth.Grant{Subject: "camera", Root: "site", Put: []string{"door"}, Expiry: f.clientTLS.Certificates[0].Leaf.NotAfter}, grant)
+	assert.Equal(t, f.clientTLS.Certificates[0].Leaf.NotAfter, grant.Expiry)
 
 	otherAuthority, err := identity.CreateAuthority(time.Hour)
 	require.NoError(t, err)

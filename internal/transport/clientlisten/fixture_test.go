@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
-	"github.com/go-jose/go-jose/v4"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
@@ -37,7 +36,7 @@ type fixture struct {
 	listener  *Listener
 	options   Options
 	authority *identity.Authority
-	tokenKey  jose.JSONWebKey
+	tokenKey  auth.Key
 	clientTLS *tls.Config
 	// address is what clients dial: the listener, or a proxy in front of it.
 	address string

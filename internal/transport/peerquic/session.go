@@ -2,6 +2,7 @@ package peerquic
 
 import (
 	"context"
+	"crypto/x509"
 	"net"
 	"time"
 
@@ -79,6 +80,10 @@ func (s *session) Context() context.Context          { return s.ctx }
 func (s *session) GetPeerName() string               { return s.peerName }
 func (s *session) IsDialer() bool                    { return s.isDialer }
 func (s *session) GetLastAcknowledgement() time.Time { return s.controller.GetLastAcknowledgement() }
+
+func (s *session) GetPeerCertificates() []*x509.Certificate {
+	return s.connection.ConnectionState().TLS.PeerCertificates
+}
 
 func (s *session) GetMinRoundTrip() time.Duration { return s.connection.ConnectionStats().MinRTT }
 
