@@ -12,6 +12,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/logging"
 	"github.com/relaymesh/relaymesh/internal/relay"
 )
 
@@ -30,7 +31,8 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	}
 	var logLevel slog.LevelVar
 	logLevel.Set(settings.LogLevel)
-	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: &logLevel}))
+	logger, flushLog := logging.StartLogger(&logLevel)
+	defer flushLog()
 
 	adminListener, err := net.Listen("tcp", settings.AdminListen)
 	if err != nil {
