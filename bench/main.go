@@ -36,6 +36,8 @@ type commandLine struct {
 	Growth   growthCommand   `cmd:"" help:"Run the production scenario at several sizes, and print CSV."`
 	Chart    chartCommand    `cmd:"" help:"Print the SVG chart of a growth table."`
 	Sessions sessionsCommand `cmd:"" help:"Measure one relay with many separate client sessions."`
+	Herd     herdCommand     `cmd:"" help:"Measure a relay on one core, and its established tenant, while many clients dial at once."`
+	HerdRole herdRoleCommand `cmd:"" hidden:""`
 	Worker   workerCommand   `cmd:"" hidden:""`
 }
 
