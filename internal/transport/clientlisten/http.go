@@ -21,11 +21,13 @@ import (
 )
 
 func (l *Listener) startHTTP(tcpListener net.Listener) {
+	tcpListener = admittingListener{tcpListener, l}
 	if !l.options.IsDev {
 		tcpListener = tls.NewListener(tcpListener, &tls.Config{GetCertificate: l.getCertificate, NextProtos: []string{"http/1.1"}})
 	}
 	l.httpServer = &http.Server{
 		Handler:        http.HandlerFunc(l.serveHTTP),
+		ConnContext:    storePendingConn,
 		ReadTimeout:    requestTimeout, // A hijack clears both deadlines.
 		WriteTimeout:   requestTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
@@ -70,6 +72,7 @@ func (l *Listener) serveWebSocket(writer http.ResponseWriter, request *http.Requ
 		account.Close()
 		return
 	}
+	request.Context().Value(pendingConnKey{}).(pendingConn).finish()
 	l.deliverSession(&Session{Quota: account, Session: qmux.NewSession(conn, qmux.Config{
 		IsServer:              true,
 		RemoteAddress:         net.TCPAddrFromAddrPort(netip.MustParseAddrPort(request.RemoteAddr)),

@@ -18,8 +18,10 @@ import (
 
 	"github.com/quic-go/quic-go"
 	"github.com/quic-go/webtransport-go"
+	"golang.org/x/time/rate"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
+	"github.com/relaymesh/relaymesh/internal/cpuload"
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
@@ -77,7 +79,12 @@ type Listener struct {
 	httpServer     *http.Server
 	accepted       chan acceptedSession
 
-	isCordoned atomic.Bool
+	isCordoned              atomic.Bool
+	pendingQUIC, pendingTCP pendingSet
+	cpuBudget               cpuBudget
+	cpuMonitor              cpuload.Monitor
+	guaranteedHandshakes    *rate.Limiter
+
 	// acceptContext is cancelled by StopAccepting.
 	acceptContext context.Context
 	cancelAccept  context.CancelFunc
@@ -94,6 +101,7 @@ func Listen(options Options) (*Listener, error) {
 		return nil, fmt.Errorf("listen for clients: %w", err)
 	}
 	l := &Listener{options: options, accepted: make(chan acceptedSession), sessions: map[*Session]struct{}{}}
+	l.guaranteedHandshakes = rate.NewLimiter(guaranteedHandshakeRate, guaranteedHandshakeBurst)
 	l.acceptContext, l.cancelAccept = context.WithCancel(context.Background())
 	if err := l.startQUIC(udpConn.(*net.UDPConn)); err != nil {
 		return nil, errors.Join(fmt.Errorf("listen for clients: %w", err), tcpListener.Close())

@@ -1,6 +1,7 @@
 package clientlisten
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -19,14 +20,20 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
 
-// http3Connection is the context value under http3ConnectionKey.
-type http3Connection struct {
+// connectionState is the value under connectionStateKey in a QUIC connection's context.
+type connectionState struct {
+	finishHandshake func()
+	// The fields below are set for HTTP/3 only.
 	conn *quic.Conn
 	// requestTimer closes conn unless a session stops it first.
 	requestTimer *time.Timer
 }
 
-type http3ConnectionKey struct{}
+type connectionStateKey struct{}
+
+func getConnectionState(ctx context.Context) *connectionState {
+	return ctx.Value(connectionStateKey{}).(*connectionState)
+}
 
 func (l *Listener) startQUIC(udpConn *net.UDPConn) error {
 	sockets, err := bindShards(udpConn, min(runtime.GOMAXPROCS(0), maxShardCount))
@@ -38,13 +45,8 @@ func (l *Listener) startQUIC(udpConn *net.UDPConn) error {
 			Conn:                  socket,
 			ConnectionIDGenerator: shard{index, len(sockets)},
 			StatelessResetKey:     (*quic.StatelessResetKey)(&l.options.StatelessResetKey),
-			ConnContext: func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
-				// An error refuses the handshake at once, whereas a closed listener ignores it.
-				if err := l.checkCordon(client.RemoteAddr.String()); err != nil {
-					return ctx, err
-				}
-				return context.WithValue(ctx, http3ConnectionKey{}, &http3Connection{}), l.acceptContext.Err()
-			},
+			VerifySourceAddress:   l.pendingQUIC.needsAddressValidation,
+			ConnContext:           l.admitConnection,
 		})
 	}
 	l.webTransport = &webtransport.Server{
@@ -93,6 +95,20 @@ func (l *Listener) startQUIC(udpConn *net.UDPConn) error {
 	return nil
 }
 
+// admitConnection is a quic.Transport's ConnContext. An error refuses the handshake at once, whereas a closed listener ignores it.
+func (l *Listener) admitConnection(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
+	remoteAddress := client.RemoteAddr.String()
+	if err := cmp.Or(l.acceptContext.Err(), l.checkCordon(remoteAddress)); err != nil {
+		return nil, err
+	}
+	finish, err := l.admitHandshake(&l.pendingQUIC, remoteAddress)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, finish)
+	return context.WithValue(ctx, connectionStateKey{}, &connectionState{finishHandshake: finish}), nil
+}
+
 // closeQUIC closes all transports before any socket, since closing a socket renumbers the shards.
 func (l *Listener) closeQUIC() (err error) {
 	for _, quicTransport := range l.quicTransports {
@@ -122,6 +138,7 @@ func (l *Listener) acceptConnections(quicListener *quic.Listener) {
 }
 
 func (l *Listener) serveRawQUIC(conn *quic.Conn) {
+	getConnectionState(conn.Context()).finishHandshake()
 	session := clientquic.NewSession(conn)
 	chain := conn.ConnectionState().TLS.PeerCertificates
 	grant, err := l.options.Authenticator.AuthenticateCertificate(chain)
@@ -136,7 +153,7 @@ func (l *Listener) serveRawQUIC(conn *quic.Conn) {
 }
 
 func (l *Listener) serveHTTP3(conn *quic.Conn) {
-	state := conn.Context().Value(http3ConnectionKey{}).(*http3Connection)
+	state := getConnectionState(conn.Context())
 	state.conn = conn
 	state.requestTimer = time.AfterFunc(requestTimeout, func() { clientquic.CloseHTTP3Connection(conn) })
 	defer state.requestTimer.Stop()
@@ -165,7 +182,8 @@ func (l *Listener) serveWebTransport(writer http.ResponseWriter, request *http.R
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	state := request.Context().Value(http3ConnectionKey{}).(*http3Connection)
+	state := getConnectionState(request.Context())
 	state.requestTimer.Stop()
+	state.finishHandshake()
 	l.deliverSession(&Session{clientquic.NewWebTransportSession(state.conn, session), account}, grant)
 }

@@ -1,0 +1,133 @@
+package clientlisten
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"runtime"
+	"sync"
+
+	"github.com/relaymesh/relaymesh/internal/quota"
+)
+
+// journal/reconnect-herd.md has the measurements.
+const (
+	// maxPendingPerCore bounds the connections of each of UDP and TCP that have no session yet.
+	// One core completes that many in a second. One host may have half of them.
+	maxPendingPerCore = 1024
+	// A relay with fewer than minSessionsPerCore is not busy because of its sessions, so it
+	// admits guaranteedHandshakeRate a second even without CPU time to spare.
+	minSessionsPerCore       = 256
+	guaranteedHandshakeRate  = 50
+	guaranteedHandshakeBurst = 100
+)
+
+var errShortOfCPU = &quota.Refusal{Reason: quota.ReasonHandshakes, Description: "the relay has no CPU time for a new session"}
+
+// pendingSet counts the connections that have no session yet.
+type pendingSet struct {
+	mutex      sync.Mutex
+	count      int
+	hostCounts map[string]int
+}
+
+func getPendingLimit() int { return maxPendingPerCore * runtime.GOMAXPROCS(0) }
+
+// addConnection returns the function that removes the connection, which may be called repeatedly.
+func (p *pendingSet) addConnection(host string) (remove func(), refusal *quota.Refusal) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if limit := getPendingLimit(); p.count >= limit || p.hostCounts[host] >= limit/2 {
+		description := fmt.Sprintf("the limit is %d connections without a session, and half as many from one host", limit)
+		return nil, &quota.Refusal{Reason: quota.ReasonHandshakes, Description: description}
+	}
+	if p.hostCounts == nil {
+		p.hostCounts = map[string]int{}
+	}
+	p.count++
+	p.hostCounts[host]++
+	return sync.OnceFunc(func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.count--
+		if p.hostCounts[host]--; p.hostCounts[host] == 0 {
+			delete(p.hostCounts, host)
+		}
+	}), nil
+}
+
+// needsAddressValidation makes QUIC clients prove their address once a quarter of the set is
+// used, so that packets with forged addresses cannot occupy the rest.
+func (p *pendingSet) needsAddressValidation(net.Addr) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.count >= getPendingLimit()/4
+}
+
+// admitHandshake decides on a new connection before any TLS work. After a nil error
+// the caller calls finish once the connection has a session or has closed.
+func (l *Listener) admitHandshake(pending *pendingSet, remoteAddress string) (finish func(), err error) {
+	// Each runnable goroutine gets its turn between two handshakes, so a herd does not lengthen the
+	// run queue. That includes the sender of quic-go's refusals, whose queue holds only four.
+	runtime.Gosched()
+	refusal := errShortOfCPU
+	if l.hasSpareCPU() || l.countSessions() < minSessionsPerCore*runtime.GOMAXPROCS(0) && l.guaranteedHandshakes.Allow() {
+		if finish, refusal = pending.addConnection(identifyHost(remoteAddress)); refusal == nil {
+			return finish, nil
+		}
+	}
+	l.recordRefusal(remoteAddress, refusal.Reason, refusal)
+	return nil, refusal
+}
+
+// hasSpareCPU also uses the scheduling delay, since other processes or a CPU quota may leave the relay less than its cores.
+func (l *Listener) hasSpareCPU() bool {
+	return l.cpuBudget.hasBalance(readProcessTimes) && !l.cpuMonitor.IsShortOfCPU()
+}
+
+func (l *Listener) countSessions() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.sessions)
+}
+
+// admittingListener closes the TCP connections that admitHandshake refuses.
+type admittingListener struct {
+	net.Listener
+	owner *Listener
+}
+
+// pendingConn is pending until finish or Close.
+type pendingConn struct {
+	net.Conn
+	finish func()
+}
+
+type pendingConnKey struct{}
+
+func (a admittingListener) Accept() (net.Conn, error) {
+	for {
+		conn, err := a.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if finish, err := a.owner.admitHandshake(&a.owner.pendingTCP, conn.RemoteAddr().String()); err == nil {
+			return pendingConn{conn, finish}, nil
+		}
+		conn.Close()
+	}
+}
+
+func (c pendingConn) Close() error {
+	c.finish()
+	return c.Conn.Close()
+}
+
+// storePendingConn is an http.Server's ConnContext.
+func storePendingConn(ctx context.Context, conn net.Conn) context.Context {
+	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
+		conn = tlsConn.NetConn()
+	}
+	return context.WithValue(ctx, pendingConnKey{}, conn)
+}
