@@ -26,14 +26,17 @@ import (
 )
 
 const (
-	// A silent relay is noticed within silenceDetectionTime. Its broadcasts are shown for
-	// reconnectGrace more: 5 s from its last packet, which add to its own delay in reporting an end.
+	// A silent relay is noticed within silenceDetectionTime. Its broadcasts stay
+	// live for reconnectGrace more, unless their leases end first.
 	keepAlivePeriod      = 500 * time.Millisecond
 	idleTimeout          = 2 * time.Second
 	reconnectGrace       = 2 * time.Second
 	silenceDetectionTime = 2*keepAlivePeriod + idleTimeout
 
 	dialTimeout = 3 * time.Second
+	// sessionOverlap is how long a session outlives its replacement: the time in which a
+	// new publication reaches every relay, so that it takes over before the old one ends.
+	sessionOverlap = 3 * time.Second
 	// closeDelay is the time that the last frames get before Close ends the session.
 	closeDelay = 500 * time.Millisecond
 )
@@ -52,7 +55,8 @@ type Options struct {
 	TLS *tls.Config
 	// Token is a JWT. It requires https:// addresses.
 	Token string
-	// FallbackAddresses are other relays of the same mesh. They are tried in turn after a failure.
+	// FallbackAddresses are other relays of the same mesh. They are tried in turn after a
+	// failure, and when a relay drains: the client then connects before it leaves that relay.
 	FallbackAddresses []string
 	// Logger records lost and restored connections. Nil discards the records.
 	Logger *slog.Logger
@@ -179,13 +183,14 @@ func (c *Client) getSession() (session *moqclient.Session, change <-chan struct{
 	return c.session, c.sessionChange
 }
 
-// maintainSession replaces each session that ends, until the client stops.
+// maintainSession replaces each session that ends or gets GOAWAY, until the client stops.
 func (c *Client) maintainSession(session *moqclient.Session, dialerIndex int) {
 	delays := backoff{addressCount: len(c.dialers)}
 	for {
 		connectTime := time.Now()
 		select {
 		case <-session.Context().Done():
+		case <-session.GetGoaway():
 		case <-c.ctx.Done():
 		}
 		if c.ctx.Err() != nil {
@@ -194,28 +199,73 @@ func (c *Client) maintainSession(session *moqclient.Session, dialerIndex int) {
 		if time.Since(connectTime) > maxRetryDelay {
 			delays = backoff{addressCount: len(c.dialers)}
 		}
-		err := translateError(context.Cause(session.Context()))
-		if !errors.Is(err, ErrUnauthorized) {
-			c.logger.Warn("connection lost, reconnecting", "error", err)
+		next := c.moveSession(session, &dialerIndex)
+		if next == nil && c.ctx.Err() == nil {
+			next = c.reconnectSession(session, &dialerIndex, &delays)
 		}
-		for err != nil {
-			if errors.Is(err, ErrUnauthorized) {
-				c.cancel(err)
+		if c.ctx.Err() != nil {
+			if next != nil { // Close may have missed it.
+				next.Close()
 			}
-			if !wait.Sleep(c.ctx, delays.getDelay(err)) {
-				return
-			}
-			dialerIndex = (dialerIndex + 1) % len(c.dialers)
-			if session, err = c.openSession(c.ctx, dialerIndex); err != nil {
-				c.logger.Debug("reconnection failed", "error", err)
-			}
-		}
-		if c.ctx.Err() != nil { // Close may have missed this session.
-			session.Close()
 			return
 		}
-		c.logger.Info("connection restored")
+		session = next
 	}
+}
+
+// moveSession opens the next session while current still works. It returns nil if current ends first, or the client stops.
+func (c *Client) moveSession(current *moqclient.Session, dialerIndex *int) *moqclient.Session {
+	ctx, cancel := context.WithCancel(current.Context())
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	for delays := (backoff{addressCount: len(c.dialers)}); ctx.Err() == nil; {
+		next, err := c.openNextSession(dialerIndex)
+		if err == nil {
+			c.logger.Info("moved to another relay at the request of the previous one")
+			go c.retireSession(current)
+			return next
+		}
+		wait.Sleep(ctx, delays.getDelay(err))
+	}
+	return nil
+}
+
+// retireSession closes a replaced session once the subscriptions and publications have had the time to move.
+func (c *Client) retireSession(session *moqclient.Session) {
+	if !wait.Sleep(c.ctx, sessionOverlap) {
+		wait.Sleep(session.Context(), closeDelay)
+	}
+	session.Close()
+}
+
+// reconnectSession opens the next session after lost has ended. It returns nil if the client stops.
+func (c *Client) reconnectSession(lost *moqclient.Session, dialerIndex *int, delays *backoff) *moqclient.Session {
+	err := translateError(context.Cause(lost.Context()))
+	if !errors.Is(err, ErrUnauthorized) {
+		c.logger.Warn("connection lost, reconnecting", "error", err)
+	}
+	for !errors.Is(err, ErrUnauthorized) {
+		if !wait.Sleep(c.ctx, delays.getDelay(err)) {
+			return nil
+		}
+		var next *moqclient.Session
+		if next, err = c.openNextSession(dialerIndex); err == nil {
+			c.logger.Info("connection restored")
+			return next
+		}
+	}
+	c.cancel(err)
+	return nil
+}
+
+// openNextSession advances dialerIndex and tries that address.
+func (c *Client) openNextSession(dialerIndex *int) (*moqclient.Session, error) {
+	*dialerIndex = (*dialerIndex + 1) % len(c.dialers)
+	session, err := c.openSession(c.ctx, *dialerIndex)
+	if err != nil {
+		c.logger.Debug("reconnection failed", "error", err)
+	}
+	return session, err
 }
 
 func hasErrorCode(err error, code transport.ErrorCode) bool {

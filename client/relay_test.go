@@ -76,6 +76,10 @@ func acceptRequest[Message any](
 	require.NoError(r.t, err)
 	streamType, err := v1.ReadVarint(stream)
 	require.NoError(r.t, err)
+	if streamType == v1.StreamLeasedAnnounce && expectedType == v1.StreamAnnounce { // As a relay without leases does.
+		transport.ResetStream(stream, transport.CodeCancelled)
+		return acceptRequest(r, expectedType, parse)
+	}
 	require.Equal(r.t, expectedType, streamType)
 	request, err := v1.ReadMessage(stream, parse)
 	require.NoError(r.t, err)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/identity"
+	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
@@ -79,7 +80,7 @@ func TestHeldStartDoesNotOutliveASilentRelay(t *testing.T) {
 		endTime := time.Now()
 		relay.client.mutex.Lock()
 		for v := range relay.client.views { // As if an earlier session had reported the end.
-			v.lostEnds.setValue(publicationKey{"left", firstID}, lostEnd{endTime: endTime}, endTime)
+			v.lostEnds.setValue(publicationKey{"left", firstID}, lostEnd{&moqclient.Session{}, endTime}, endTime)
 		}
 		relay.client.mutex.Unlock()
 		relay.send(stream, encodeActive("left", firstID))

@@ -18,10 +18,10 @@ type publicationKey struct {
 	id   uint64
 }
 
-// lostEnd is an end that a relay reported without a departure. The publisher may have left silently.
+// lostEnd is an end without a departure. The publisher may have left silently.
 type lostEnd struct {
-	session *moqclient.Session
-	endTime time.Time
+	reporter *moqclient.Session // Nil if the client itself ended the publication.
+	endTime  time.Time
 }
 
 // tombstoneMap holds publications that have ended, each for at least

@@ -23,11 +23,10 @@ type Event struct {
 // and "" matches every name. The calls are sequential, the slice is valid during
 // the call only, and the result is never nil.
 //
-// A publication that a relay has ended never starts again after its publisher has
-// left. One that became unreachable does when it is reachable again, or 8 s after
-// its end if the client reconnects within 5 s of it. A reconnection within 2 s causes
-// no event for a publication that is still there. Any other ends within 5 s of the
-// failed relay's last packet, and starts again if the next relay shows it.
+// A publication ends within 5 s after its publisher has left, even if the relay fails
+// meanwhile, and then never starts again. One that became unreachable starts again once
+// its publisher has been heard since. A move to another relay, or a reconnection within
+// 2 s, causes no event for a publication that is still there.
 func (c *Client) Watch(ctx context.Context, prefix string, handleEvents func(events []Event)) error {
 	prefix = v1.NormalizePath(prefix)
 	if err := v1.CheckPath(prefix); err != nil {
@@ -51,8 +50,10 @@ func (c *Client) Watch(ctx context.Context, prefix string, handleEvents func(eve
 type view struct {
 	client *Client
 	prefix string
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	// isWatched is false if the view was started for Subscribe, which reports no events and so needs no leases.
+	isWatched bool
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
 
 	entries        map[string]entry
 	lostEnds       tombstoneMap[lostEnd]
@@ -66,18 +67,24 @@ type view struct {
 
 // announceStream identifies one announce stream of a view.
 type announceStream struct {
-	session    *moqclient.Session
-	heldStarts map[string]*time.Timer // By name. Guarded by Client.mutex.
+	session *moqclient.Session
+
+	// The fields below are guarded by the view's deliveryMutex.
+	heldStarts map[string]*heldStart // By name.
+	heardAt    map[uint64]time.Time  // By origin ID. Nil until the relay reports a lease.
+	inputTime  time.Time             // When the latest input had been handled.
+	leaseTimer *time.Timer
 }
 
 // entry is a live broadcast.
 type entry struct {
 	publicationID uint64
+	originID      uint64          // Valid if source has leases.
 	source        *announceStream // The latest stream that announced it.
 }
 
 func (c *Client) startViewLocked(prefix string, handleEvents func([]Event)) *view {
-	v := &view{client: c, prefix: prefix, entries: map[string]entry{}, referenceCount: 1, handleEvents: handleEvents}
+	v := &view{client: c, prefix: prefix, isWatched: handleEvents != nil, entries: map[string]entry{}, referenceCount: 1, handleEvents: handleEvents}
 	v.ctx, v.cancel = context.WithCancelCause(c.ctx)
 	c.views[v] = struct{}{}
 	go v.followAnnouncements()
@@ -102,13 +109,13 @@ func (v *view) removeHandler() {
 func (v *view) followAnnouncements() {
 	for v.ctx.Err() == nil {
 		session, sessionChange := v.client.getSession()
-		source := &announceStream{session: session, heldStarts: map[string]*time.Timer{}}
-		err := session.Watch(v.ctx, v.prefix, func(batch []v1.Announce) { v.applyBatch(source, batch) })
-		v.changeEntries(func() { clear(source.heldStarts) })
+		source := &announceStream{session: session, heldStarts: map[string]*heldStart{}}
+		err := v.readStream(source, sessionChange)
 		reset, hasCode := errors.AsType[*transport.Error](err)
 		if hasCode && !reset.IsSession && (reset.Code == transport.CodeUnauthorized || reset.Code == transport.CodeLimitExceeded) {
 			v.cancel(translateError(err))
 		}
+		v.changeEntries(func() { clear(source.heldStarts) })
 		// Nothing marks the end of the next stream's initial set, so a timer ends what it does not repeat.
 		time.AfterFunc(reconnectGrace, func() { v.expireEntries(source) })
 		select {
@@ -119,10 +126,38 @@ func (v *view) followAnnouncements() {
 	}
 }
 
+// readStream applies the messages of one announce stream until it fails or the client has another session.
+func (v *view) readStream(source *announceStream, sessionChange <-chan struct{}) error {
+	ctx, cancel := context.WithCancel(v.ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-sessionChange:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	handleBatch := func(batch []v1.Announce) { v.applyInput(source, func() { v.applyBatchLocked(source, batch) }) }
+	if v.isWatched {
+		err := source.session.WatchLeases(ctx, v.prefix, handleBatch, func(leases []moqclient.Lease) {
+			v.applyInput(source, func() { v.applyLeasesLocked(source, leases) })
+		})
+		if !errors.Is(err, moqclient.ErrNoLeases) {
+			return err
+		}
+	}
+	return source.session.Watch(ctx, v.prefix, handleBatch)
+}
+
 // changeEntries runs change with Client.mutex held, and then delivers the events that it caused.
 func (v *view) changeEntries(change func()) {
 	v.deliveryMutex.Lock()
 	defer v.deliveryMutex.Unlock()
+	v.changeAndDeliver(change)
+}
+
+// changeAndDeliver is changeEntries for a caller that holds deliveryMutex.
+func (v *view) changeAndDeliver(change func()) {
 	v.events = v.events[:0]
 	v.client.mutex.Lock()
 	change()
@@ -132,64 +167,39 @@ func (v *view) changeEntries(change func()) {
 	}
 }
 
-func (v *view) applyBatch(source *announceStream, batch []v1.Announce) {
-	now := time.Now()
-	v.changeEntries(func() {
-		for index := range batch {
-			message := &batch[index]
-			key := publicationKey{name: v1.JoinPath(v.prefix, string(message.Suffix))}
-			if len(message.Hops) > 0 {
-				key.id = message.Hops[0]
-			}
-			delete(source.heldStarts, key.name)
-			if !message.Active {
-				v.recordEndLocked(source, key, now)
-			}
-			if message.Active && !v.client.tombstones.hasKey(key) && !v.holdStartLocked(source, key, now) {
-				v.showEntryLocked(key.name, entry{publicationID: key.id, source: source})
-			} else {
-				v.removeEntryLocked(key.name)
-			}
+func (v *view) applyBatchLocked(source *announceStream, batch []v1.Announce) {
+	for index := range batch {
+		message := &batch[index]
+		name, next := v1.JoinPath(v.prefix, string(message.Suffix)), entry{source: source}
+		if len(message.Hops) > 0 {
+			next.publicationID = message.Hops[0]
 		}
-	})
-}
-
-// recordEndLocked takes an ID in key for a departure. An end without one is a lost route or a takeover.
-func (v *view) recordEndLocked(source *announceStream, key publicationKey, now time.Time) {
-	if key.id != 0 {
-		v.client.tombstones.addKey(key, now)
-	} else if current, isShown := v.entries[key.name]; isShown {
-		v.lostEnds.setValue(publicationKey{key.name, current.publicationID}, lostEnd{source.session, now}, now)
-	}
-}
-
-// holdStartLocked reports whether a start must wait, and then schedules it. A relay
-// proves a publisher after its own ends only, and may still show one that another has ended.
-func (v *view) holdStartLocked(source *announceStream, key publicationKey, now time.Time) bool {
-	lost, wasLost := v.lostEnds.getValue(key)
-	delay := lost.endTime.Add(staleLimit).Sub(now)
-	if current, isShown := v.entries[key.name]; !wasLost || delay <= 0 || lost.session == source.session || isShown && current.publicationID == key.id {
-		return false
-	}
-	// If the relay fails before it can send its own end, the session must have closed by then.
-	var timer *time.Timer
-	timer = time.AfterFunc(delay+silenceDetectionTime, func() {
-		v.changeEntries(func() {
-			if source.heldStarts[key.name] == timer {
-				delete(source.heldStarts, key.name)
-				v.showEntryLocked(key.name, entry{publicationID: key.id, source: source})
+		if len(message.Hops) > 1 {
+			next.originID = message.Hops[1]
+		}
+		key := publicationKey{name, next.publicationID}
+		delete(source.heldStarts, name)
+		if !message.Active && key.id != 0 { // An end without an ID is a lost route or a takeover, not a departure.
+			v.client.tombstones.addKey(key, time.Now())
+		}
+		current, isShown := v.entries[name]
+		isSame := isShown && current.publicationID == key.id
+		switch {
+		case !message.Active || v.client.tombstones.hasKey(key):
+			if isSame || current.source == source { // The previous stream may have announced another publication.
+				v.removeEntryLocked(name, source.session)
 			}
-		})
-	})
-	source.heldStarts[key.name] = timer
-	return true
+		case isSame || !v.holdStartLocked(name, next):
+			v.showEntryLocked(name, next)
+		}
+	}
 }
 
 func (v *view) expireEntries(source *announceStream) {
 	v.changeEntries(func() {
 		for name, current := range v.entries {
 			if current.source == source {
-				v.removeEntryLocked(name)
+				v.removeEntryLocked(name, nil)
 			}
 		}
 	})
@@ -198,7 +208,7 @@ func (v *view) expireEntries(source *announceStream) {
 func (v *view) showEntryLocked(name string, next entry) {
 	var start *Event
 	if current, isShown := v.entries[name]; !isShown || current.publicationID != next.publicationID {
-		v.removeEntryLocked(name)
+		v.removeEntryLocked(name, nil)
 		start = &Event{Name: name, IsActive: true, PublicationID: next.publicationID}
 		v.events = append(v.events, *start)
 	}
@@ -206,8 +216,12 @@ func (v *view) showEntryLocked(name string, next entry) {
 	v.client.notifyFollowersLocked(v, name, start)
 }
 
-func (v *view) removeEntryLocked(name string) {
+// removeEntryLocked ends name. reporter is the session whose relay ended it, or nil if the client did.
+func (v *view) removeEntryLocked(name string, reporter *moqclient.Session) {
 	if current, isShown := v.entries[name]; isShown {
+		if key, now := (publicationKey{name, current.publicationID}), time.Now(); v.isWatched && !v.client.tombstones.hasKey(key) {
+			v.lostEnds.setValue(key, lostEnd{reporter, now}, now)
+		}
 		delete(v.entries, name)
 		end := Event{Name: name, PublicationID: current.publicationID}
 		v.events = append(v.events, end)

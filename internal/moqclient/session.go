@@ -4,17 +4,12 @@ package moqclient
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"sync"
+	"sync/atomic"
 
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
-)
-
-const (
-	maxBatchBytes        = 64 << 10
-	maxBatchMessageCount = 256
 )
 
 // Options configure a Session.
@@ -36,6 +31,10 @@ type Session struct {
 	publisher *Publisher
 	receiver  *forward.Forwarder
 	onRefusal func(v1.Refusal)
+
+	goaway      chan struct{}
+	goawayOnce  sync.Once
+	hasNoLeases atomic.Bool // The relay has refused a leased announce stream.
 }
 
 // NewSession starts to serve the streams that the relay opens on session.
@@ -45,6 +44,7 @@ func NewSession(session transport.Session, options Options) *Session {
 		media:     forward.NewSession(session, forward.SessionConfig{IsRelay: options.ResumesSubscriptions}),
 		publisher: options.Publisher,
 		onRefusal: options.OnRefusal,
+		goaway:    make(chan struct{}),
 	}
 	if s.publisher == nil {
 		s.publisher = NewPublisher()
@@ -63,6 +63,10 @@ func (s *Session) Context() context.Context { return s.transport.Context() }
 // Close closes the session, which ends its broadcasts at the relay.
 func (s *Session) Close() { s.transport.Close(transport.CodeCancelled, "") }
 
+// GetGoaway returns a channel that is closed when the relay asks the client to move to another.
+// The URL in the request is ignored, so that credentials go only to addresses that the caller chose.
+func (s *Session) GetGoaway() <-chan struct{} { return s.goaway }
+
 // GetMediaSession returns the session as an upstream for a forward.Route.
 func (s *Session) GetMediaSession() *forward.Session { return s.media }
 
@@ -71,63 +75,6 @@ func (s *Session) GetMediaSession() *forward.Session { return s.media }
 // relay's refusal or reset as a *transport.Error. Frame.PublicationID is 0.
 func (s *Session) Subscribe(name, trackName string, handler forward.Handler) (*forward.Subscription, error) {
 	return s.receiver.Subscribe(v1.NormalizePath(name), trackName, handler)
-}
-
-// Watch requests the announcements under prefix and passes them to handleBatch
-// as they arrive, without allocating. Suffixes are relative to prefix, and the
-// batch is valid only during the call. Watch returns when ctx is done or the
-// stream fails; its result is io.EOF after the relay's FIN, and never nil.
-func (s *Session) Watch(ctx context.Context, prefix string, handleBatch func(batch []v1.Announce)) error {
-	prefix = v1.NormalizePath(prefix)
-	if err := v1.CheckPath(prefix); err != nil {
-		return err
-	}
-	stream, err := s.transport.OpenStream(ctx)
-	if err != nil {
-		return fmt.Errorf("opening an announce stream: %w", err)
-	}
-	cancelStream := func() { transport.ResetStream(stream, transport.CodeCancelled) }
-	defer cancelStream()
-	defer context.AfterFunc(ctx, cancelStream)()
-	// If the write fails, the read returns the relay's reason.
-	_, _ = stream.Write(v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{Prefix: prefix}))
-	err = readAnnouncements(v1.NewBatchReader(stream, maxBatchBytes), handleBatch)
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return err
-}
-
-func readAnnouncements(reader *v1.BatchReader, handleBatch func([]v1.Announce)) error {
-	var messages []v1.Announce
-	for consumedBytes := 0; ; {
-		data, err := reader.ReadBatch(consumedBytes)
-		if err != nil {
-			return err
-		}
-		for consumedBytes = 0; err == nil; {
-			messageCount := 0
-			for err == nil && messageCount < maxBatchMessageCount {
-				if messageCount == len(messages) {
-					messages = append(messages, v1.Announce{})
-				}
-				var byteCount int
-				byteCount, err = v1.ParseAnnounce(data[consumedBytes:], &messages[messageCount])
-				consumedBytes += byteCount
-				if err == nil {
-					messageCount++
-				} else if errors.Is(err, v1.ErrNameLimit) {
-					err = nil
-				}
-			}
-			if messageCount > 0 {
-				handleBatch(messages[:messageCount])
-			}
-		}
-		if !errors.Is(err, v1.ErrIncomplete) {
-			return err
-		}
-	}
 }
 
 func (s *Session) acceptStreams() {
@@ -152,6 +99,10 @@ func (s *Session) serveStream(stream transport.Stream) {
 		if request, err := v1.ReadMessage(stream, v1.ParseSubscribe); err == nil {
 			s.publisher.forwarder.HandleSubscribe(s.media, stream, request, request.Broadcast)
 			return
+		}
+	case streamType == v1.StreamGoaway:
+		if _, err := v1.ReadMessage(stream, v1.ParseGoaway); err == nil {
+			s.goawayOnce.Do(func() { close(s.goaway) })
 		}
 	case streamType == v1.StreamRefusal && s.onRefusal != nil:
 		for {

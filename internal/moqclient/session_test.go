@@ -20,13 +20,13 @@ func TestReadAnnouncementsAllocatesNothingPerMessage(t *testing.T) {
 		}
 		return testing.AllocsPerRun(1, func() {
 			messageCount := 0
-			err := readAnnouncements(v1.NewBatchReader(bytes.NewReader(encoded), maxBatchBytes), func(batch []v1.Announce) {
+			err := readAnnouncements(bytes.NewReader(encoded), func(batch []v1.Announce) {
 				for _, message := range batch {
 					if message.Hops[0] == uint64(messageCount) {
 						messageCount++
 					}
 				}
-			})
+			}, nil)
 			require.Equal(t, io.EOF, err)
 			require.Equal(t, expectedCount, messageCount)
 		})

@@ -1,0 +1,111 @@
+package client
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+const otherOriginID = relayID + 1
+
+// leasedStream answers polls. Each publisher of otherOriginID is heard all the time, and those of relayID until silenceTime.
+type leasedStream struct {
+	transport.Stream
+	silenceTime atomic.Pointer[time.Time]
+	isStalled   atomic.Bool
+}
+
+// acceptLeasedStream returns after the answer to the first poll. silenceTime is zero for none.
+func (r *scriptedRelay) acceptLeasedStream(silenceTime time.Time) *leasedStream {
+	stream, _ := acceptRequest(r, v1.StreamLeasedAnnounce, v1.ParseAnnounceRequest)
+	s := &leasedStream{Stream: stream}
+	s.silenceTime.Store(&silenceTime)
+	go func() {
+		for poll, err := v1.ReadVarint(stream); err == nil; poll, err = v1.ReadVarint(stream) {
+			report := v1.LeaseReport{ClientMilliseconds: poll, Leases: []v1.Lease{{OriginID: relayID}, {OriginID: otherOriginID}}}
+			if silenceTime := *s.silenceTime.Load(); !silenceTime.IsZero() {
+				report.Leases[0].AgeMilliseconds = uint64(time.Since(silenceTime).Milliseconds())
+			}
+			if !s.isStalled.Load() {
+				_, _ = stream.Write(v1.AppendLeaseReport(nil, report))
+			}
+		}
+	}()
+	advanceTime(10 * time.Millisecond)
+	return s
+}
+
+func encodeOtherActive(suffix string) []byte {
+	return v1.AppendAnnounce(nil, true, []byte(suffix), []uint64{firstID, otherOriginID})
+}
+
+func TestWatchIsNeverStaleWhenItsRelayFailsBeforeTheEnd(t *testing.T) {
+	for failureDelay := time.Duration(0); failureDelay <= 4500*time.Millisecond; failureDelay += 300 * time.Millisecond {
+		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+			events := relay.startWatch("")
+			stream := relay.acceptLeasedStream(time.Time{})
+			relay.send(stream, encodeActive("left", firstID))
+			advanceTime(time.Minute)
+			departureTime := time.Now()
+			stream.silenceTime.Store(&departureTime)
+			advanceTime(failureDelay)
+			stream.isStalled.Store(true)
+			assert.Equal(t, []Event{{"left", true, firstID}}, events.takeItems())
+			advanceTime(time.Until(departureTime.Add(staleLimit)))
+			assert.Equal(t, []Event{{"left", false, firstID}}, events.takeItems(), "failure after %v", failureDelay)
+		})
+	}
+}
+
+func TestWatchEndsOnlyTheOriginWhoseLeaseHasEnded(t *testing.T) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		events := relay.startWatch("")
+		departureTime := time.Now()
+		relay.send(relay.acceptLeasedStream(departureTime), encodeActive("left", firstID), encodeOtherActive("live"))
+		require.Len(t, events.takeItems(), 2)
+		advanceTime(4400 * time.Millisecond)
+		relay.restartAfter(time.Second)
+		// The next relay is stale, but the client has ended the name already.
+		relay.send(relay.acceptLeasedStream(departureTime.Add(time.Millisecond)), encodeActive("left", firstID), encodeOtherActive("live"))
+		advanceTime(time.Minute)
+		assert.Equal(t, []Event{{"left", false, firstID}}, events.takeItems())
+	})
+}
+
+func TestWatchStartsALostPublicationOnceItsPublisherIsHeardAtTheNextRelay(t *testing.T) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		events := relay.startWatch("")
+		stream := relay.acceptLeasedStream(time.Time{})
+		relay.send(stream, encodeActive("left", firstID), encodeOtherActive("live"))
+		departureTime := time.Now()
+		relay.send(stream, encodeEnded("left"), encodeEnded("live"))
+		require.Len(t, events.takeItems(), 4)
+
+		relay.restartAfter(0)
+		stream = relay.acceptLeasedStream(departureTime)
+		relay.send(stream, encodeActive("left", firstID), encodeOtherActive("live"))
+		advanceTime(500 * time.Millisecond)
+		assert.Equal(t, []Event{{"live", true, firstID}}, events.takeItems())
+		advanceTime(time.Minute)
+		assert.Empty(t, events.takeItems())
+	})
+}
+
+func TestWatchStartsAgainAfterAStallLongerThanTheLease(t *testing.T) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		events := relay.startWatch("")
+		stream := relay.acceptLeasedStream(time.Time{})
+		relay.send(stream, encodeOtherActive("live"))
+		stream.isStalled.Store(true)
+		advanceTime(6 * time.Second)
+		stream.isStalled.Store(false)
+		advanceTime(time.Second)
+		assert.Equal(t, []Event{{"live", true, firstID}, {"live", false, firstID}, {"live", true, firstID}}, events.takeItems())
+	})
+}

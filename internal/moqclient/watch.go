@@ -1,0 +1,141 @@
+package moqclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/wait"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+const (
+	maxBatchBytes        = 64 << 10
+	maxBatchMessageCount = 256
+
+	pollInterval = 500 * time.Millisecond
+)
+
+// ErrNoLeases means that the relay does not know the stream type of WatchLeases.
+var ErrNoLeases = errors.New("the relay reports no leases")
+
+// Lease says that the publisher of each of an origin's broadcasts that are active on the stream was heard at or after HeardAt.
+type Lease struct {
+	OriginID uint64
+	HeardAt  time.Time
+}
+
+// Watch requests the announcements under prefix and passes them to handleBatch
+// as they arrive, without allocating. Suffixes are relative to prefix, and the
+// batch is valid only during the call. Watch returns when ctx is done or the
+// stream fails; its result is io.EOF after the relay's FIN, and never nil.
+func (s *Session) Watch(ctx context.Context, prefix string, handleBatch func(batch []v1.Announce)) error {
+	return s.requestAnnouncements(ctx, v1.StreamAnnounce, prefix, func(stream transport.Stream) error {
+		return readAnnouncements(stream, handleBatch, nil)
+	})
+}
+
+// WatchLeases is Watch on a v1.StreamLeasedAnnounce. It calls handleLeases in stream order: before
+// the first start of an origin, and twice a second for all origins. The result may be ErrNoLeases.
+func (s *Session) WatchLeases(ctx context.Context, prefix string, handleBatch func(batch []v1.Announce), handleLeases func(leases []Lease)) error {
+	if s.hasNoLeases.Load() {
+		return ErrNoLeases
+	}
+	requestTime := time.Now()
+	return s.requestAnnouncements(ctx, v1.StreamLeasedAnnounce, prefix, func(stream transport.Stream) error {
+		pollContext, stopPolls := context.WithCancel(ctx)
+		defer stopPolls()
+		go sendPolls(pollContext, stream, requestTime)
+		var leases []Lease
+		err := readAnnouncements(stream, handleBatch, func(report v1.LeaseReport) {
+			leases = leases[:0]
+			for _, lease := range report.Leases {
+				heardAt := requestTime.Add((time.Duration(report.ClientMilliseconds) - time.Duration(lease.AgeMilliseconds)) * time.Millisecond)
+				leases = append(leases, Lease{OriginID: lease.OriginID, HeardAt: heardAt})
+			}
+			handleLeases(leases)
+		})
+		if reset, isReset := errors.AsType[*transport.Error](err); isReset && leases == nil && reset.IsRemote && !reset.IsSession &&
+			reset.Code != transport.CodeUnauthorized && reset.Code != transport.CodeLimitExceeded {
+			s.hasNoLeases.Store(true)
+			return ErrNoLeases
+		}
+		return err
+	})
+}
+
+// sendPolls does not wait for the answers, so that the leases are current after a slow handler has caught up.
+func sendPolls(ctx context.Context, stream transport.Stream, requestTime time.Time) {
+	for {
+		_, err := stream.Write(v1.AppendVarint(nil, uint64(time.Since(requestTime).Milliseconds())))
+		if err != nil || !wait.Sleep(ctx, pollInterval) {
+			return
+		}
+	}
+}
+
+// requestAnnouncements opens a stream, and resets it when readStream has returned or ctx is done.
+func (s *Session) requestAnnouncements(ctx context.Context, streamType byte, prefix string, readStream func(transport.Stream) error) error {
+	prefix = v1.NormalizePath(prefix)
+	if err := v1.CheckPath(prefix); err != nil {
+		return err
+	}
+	stream, err := s.transport.OpenStream(ctx)
+	if err != nil {
+		return fmt.Errorf("opening an announce stream: %w", err)
+	}
+	cancelStream := func() { transport.ResetStream(stream, transport.CodeCancelled) }
+	defer cancelStream()
+	defer context.AfterFunc(ctx, cancelStream)()
+	// If the write fails, the read returns the relay's reason.
+	_, _ = stream.Write(v1.AppendAnnounceRequest([]byte{streamType}, v1.AnnounceRequest{Prefix: prefix}))
+	err = readStream(stream)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// readAnnouncements accepts lease reports between the announcements unless handleReport is nil.
+func readAnnouncements(stream io.Reader, handleBatch func([]v1.Announce), handleReport func(v1.LeaseReport)) error {
+	reader := v1.NewBatchReader(stream, maxBatchBytes)
+	var report v1.LeaseReport
+	var messages []v1.Announce
+	for consumedBytes := 0; ; {
+		data, err := reader.ReadBatch(consumedBytes)
+		if err != nil {
+			return err
+		}
+		for consumedBytes = 0; err == nil; {
+			messageCount := 0
+			for err == nil && messageCount < maxBatchMessageCount {
+				if messageCount == len(messages) {
+					messages = append(messages, v1.Announce{})
+				}
+				var byteCount int
+				byteCount, err = v1.ParseAnnounce(data[consumedBytes:], &messages[messageCount])
+				consumedBytes += byteCount
+				if err == nil {
+					messageCount++
+				} else if errors.Is(err, v1.ErrNameLimit) {
+					err = nil
+				}
+			}
+			if messageCount > 0 {
+				handleBatch(messages[:messageCount])
+			}
+			if handleReport != nil && errors.Is(err, v1.ErrMalformed) {
+				if byteCount, reportErr := v1.ParseLeaseReport(data[consumedBytes:], &report); reportErr == nil {
+					consumedBytes, err = consumedBytes+byteCount, nil
+					handleReport(report)
+				}
+			}
+		}
+		if !errors.Is(err, v1.ErrIncomplete) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package relay_test
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/relay"
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+func withDrainTimeout(timeout time.Duration) func(*relay.Options) {
+	return func(options *relay.Options) { options.Settings.DrainTimeout = config.Duration(timeout) }
+}
+
+// startTriangle returns three linked relays, of which the first waits up to a minute for its clients in a drain.
+func startTriangle(t *testing.T) (draining, fallback, remote *testRelay) {
+	draining, fallback, remote = startRelay(t, "draining", withDrainTimeout(time.Minute)), startRelay(t, "fallback"), startRelay(t, "remote")
+	linkPath(t, draining, fallback, remote, draining)
+	return draining, fallback, remote
+}
+
+// dialMesh connects a client of the Go package to the first relay, with the others as fallbacks.
+func dialMesh(t *testing.T, first *testRelay, others ...*testRelay) *client.Client {
+	options := client.Options{TLS: unverifiedTLS}
+	for _, other := range others {
+		options.FallbackAddresses = append(options.FallbackAddresses, other.GetClientAddress())
+	}
+	mesh, err := client.Dial(t.Context(), first.GetClientAddress(), options)
+	require.NoError(t, err)
+	t.Cleanup(mesh.Close)
+	return mesh
+}
+
+// produceNumbers writes consecutive numbers, in groups of 10.
+func produceNumbers(ctx context.Context, track client.TrackWriter) error {
+	for number, ticks := uint64(0), time.Tick(10*time.Millisecond); ctx.Err() == nil; number++ {
+		if err := track.WriteFrame(binary.BigEndian.AppendUint64(nil, number)); err != nil {
+			return err
+		}
+		if <-ticks; number%10 == 9 {
+			track.FinishGroup()
+		}
+	}
+	return ctx.Err()
+}
+
+// viewer records the events and the frames of the broadcast "x".
+type viewer struct {
+	mutex          sync.Mutex
+	events         []bool
+	numbers        []uint64
+	publicationIDs []uint64
+}
+
+func startViewer(t *testing.T, mesh *client.Client) *viewer {
+	v := &viewer{}
+	go func() {
+		_ = mesh.Watch(t.Context(), "", func(events []client.Event) {
+			v.mutex.Lock()
+			defer v.mutex.Unlock()
+			for _, event := range events {
+				v.events = append(v.events, event.IsActive)
+			}
+		})
+	}()
+	go func() {
+		_ = mesh.Subscribe(t.Context(), "x", "video", func(frame client.Frame) {
+			v.mutex.Lock()
+			defer v.mutex.Unlock()
+			v.numbers = append(v.numbers, binary.BigEndian.Uint64(frame.Payload))
+			v.publicationIDs = slices.Compact(append(v.publicationIDs, frame.PublicationID))
+		})
+	}()
+	v.waitForMoreFrames(t)
+	waitUntilEqual(t, []bool{true}, v.getEvents)
+	return v
+}
+
+func (v *viewer) getEvents() []bool {
+	return readLocked(&v.mutex, func() []bool { return slices.Clone(v.events) })
+}
+
+func (v *viewer) getSortedNumbers() []uint64 {
+	return readLocked(&v.mutex, func() []uint64 { return slices.Sorted(slices.Values(v.numbers)) })
+}
+
+func (v *viewer) waitForMoreFrames(t *testing.T) {
+	initialCount := len(v.getSortedNumbers())
+	waitUntil(t, "frames arrive", func() bool { return len(v.getSortedNumbers()) >= initialCount+20 })
+}
+
+func TestDrainMovesAViewerWithoutARestartOrALostFrame(t *testing.T) {
+	t.Parallel()
+	draining, fallback, remote := startTriangle(t)
+	require.NoError(t, dialMesh(t, remote).Publish(produceNumbers, "x"))
+	v := startViewer(t, dialMesh(t, draining, fallback))
+
+	require.NoError(t, draining.Drain())
+	assert.Equal(t, 1, fallback.getStatus().Counts.ClientSessions, "the viewer has moved before the relay closed")
+	v.waitForMoreFrames(t)
+	assert.Equal(t, []bool{true}, v.getEvents())
+	waitUntil(t, "each number has arrived once", func() bool {
+		numbers := v.getSortedNumbers()
+		return numbers[len(numbers)-1]-numbers[0] == uint64(len(numbers)-1) && len(slices.Compact(slices.Clone(numbers))) == len(numbers)
+	})
+}
+
+func TestDrainMovesAPublisherWithOneRestartAndNoGap(t *testing.T) {
+	t.Parallel()
+	draining, fallback, remote := startTriangle(t)
+	require.NoError(t, dialMesh(t, draining, fallback).Publish(produceNumbers, "x"))
+	v := startViewer(t, dialMesh(t, remote))
+
+	drainResult := make(chan error, 1)
+	go func() { drainResult <- draining.Drain() }()
+	for len(drainResult) == 0 {
+		require.Equal(t, 1, remote.getStatus().Counts.AnnouncedBroadcasts)
+		time.Sleep(time.Millisecond)
+	}
+	require.NoError(t, <-drainResult)
+	v.waitForMoreFrames(t)
+	assert.Equal(t, []bool{true, false, true}, v.getEvents())
+	assert.Len(t, readLocked(&v.mutex, func() []uint64 { return v.publicationIDs }), 2)
+	assert.Equal(t, "fallback", remote.getRoute("x").Selected.Peer)
+}
+
+// A client that ignores GOAWAY can reconnect only when its session closes.
+func TestDrainServesUntilItsTimeoutAndThenClosesPublishersFirst(t *testing.T) {
+	t.Parallel()
+	const timeout = time.Second
+	draining, remote := startRelay(t, "draining", withDrainTimeout(timeout)), startRelay(t, "remote")
+	linkPath(t, draining, remote)
+	publisher, subscriber := draining.publishNames("local", "x"), connectClient(t, draining.GetClientAddress())
+	observer := remote.observeAll()
+	observer.waitForEvents("x", active)
+
+	startTime, drainResult := time.Now(), make(chan error, 1)
+	go func() { drainResult <- draining.Drain() }()
+	for _, c := range []*testClient{publisher, subscriber} {
+		select {
+		case <-c.GetGoaway():
+		case <-c.Context().Done():
+			require.Fail(t, "the session closed without GOAWAY")
+		}
+	}
+	assert.Equal(t, admin.StateDraining, draining.getStatus().State)
+	require.ErrorContains(t, draining.SetCordoned(false), "cannot be undone")
+	observer.waitForEvents("x", active, ended)
+	assert.GreaterOrEqual(t, time.Since(startTime), timeout)
+	waitForClose(t, publisher.Context(), transport.CodeClosed)
+	assert.Contains(t, fmt.Sprint(context.Cause(publisher.Context())), "relay is draining")
+	require.NoError(t, <-drainResult)
+	waitForClose(t, subscriber.Context(), transport.CodeClosed)
+	assert.Contains(t, fmt.Sprint(context.Cause(subscriber.Context())), "shutting down")
+}

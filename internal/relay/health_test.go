@@ -1,0 +1,110 @@
+package relay_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+)
+
+func (r *testRelay) waitForState(expected admin.State) {
+	r.t.Helper()
+	waitUntilEqual(r.t, expected, func() admin.State { return r.getStatus().State })
+	assert.Equal(r.t, expected == admin.StateReady, r.getStatus().Ready)
+}
+
+func TestCordonedRelayRefusesNewClientsAndServesTheOthers(t *testing.T) {
+	t.Parallel()
+	r := startRelay(t, "a")
+	publisher := r.publishNames("label", "x")
+	r.observeAll().waitForActiveCount(1)
+	require.NoError(t, r.SetCordoned(true))
+	r.waitForState(admin.StateCordoned)
+	_, err := clientquic.Dial(t.Context(), r.GetClientAddress(), clientquic.DialOptions{TLS: unverifiedTLS})
+	require.Error(t, err)
+	assert.NotZero(t, r.getStatus().Counters.ClientRefusals["cordoned"])
+	r.waitForLog("reason=cordoned")
+	publisher.subscribeTrack("x", "video").waitForFrames("label")
+
+	require.NoError(t, r.SetCordoned(false))
+	r.waitForState(admin.StateReady)
+	r.subscribeVideo("x").waitForFrames("label")
+}
+
+func TestRelayIsNotReadyWhileEveryPeerIsDown(t *testing.T) {
+	t.Parallel()
+	dialer, acceptor := startRelay(t, "dialer"), startRelay(t, "acceptor")
+	linkPath(t, dialer, acceptor)
+	for isCut, expected := range []admin.State{admin.StateReady, admin.StateIsolated, admin.StateReady} {
+		dialer.setCut(acceptor, isCut == 1)
+		dialer.waitForState(expected)
+		acceptor.waitForState(expected)
+	}
+}
+
+func TestLostInboundPeerStaysListedUntilItReturnsOrAReloadSucceeds(t *testing.T) {
+	t.Parallel()
+	acceptor := startRelay(t, "acceptor")
+	for range 2 {
+		dialer := startRelay(t, "dialer")
+		linkPath(t, dialer, acceptor)
+		peers, err := acceptor.ListPeers(t.Context())
+		require.NoError(t, err)
+		require.Len(t, peers, 1)
+		require.NoError(t, dialer.Close())
+		acceptor.waitForPeerState("dialer", admin.PeerDown)
+		assert.NotEmpty(t, acceptor.getPeer("dialer").LastError)
+		acceptor.waitForState(admin.StateIsolated)
+	}
+
+	_, err := acceptor.ReloadFrom(func() (config.Settings, error) { return config.Settings{}, errors.New("invalid") })
+	require.Error(t, err)
+	assert.True(t, acceptor.getStatus().ReloadFailed)
+	acceptor.waitForState(admin.StateIsolated)
+
+	_, err = acceptor.ReloadFrom(func() (config.Settings, error) { return acceptor.settings, nil })
+	require.NoError(t, err)
+	assert.False(t, acceptor.getStatus().ReloadFailed)
+	assert.EqualValues(t, 1, acceptor.getStatus().Counters.FailedReloads)
+	assert.Zero(t, acceptor.getPeer("dialer"))
+	acceptor.waitForState(admin.StateReady)
+}
+
+func TestPeerThatRemovesItsLinkIsNotListedAsDown(t *testing.T) {
+	t.Parallel()
+	dialer, acceptor := startRelay(t, "dialer"), startRelay(t, "acceptor")
+	linkPath(t, dialer, acceptor)
+	dialer.settings.Peers = nil
+	dialer.dialPeers()
+	acceptor.waitForLog("peer session closed")
+	assert.Zero(t, acceptor.getPeer("dialer"))
+}
+
+func TestListsSpanSeveralHoldsOfTheMutex(t *testing.T) {
+	t.Parallel()
+	r := startRelay(t, "a")
+	names := generateNames("live/", 3000)
+	r.publishNames("", append(generateNames("other/", 3000), names...)...)
+	r.observeAll().waitForActiveCount(6000)
+	for _, limit := range []int{1, 100, 5000} {
+		list, err := r.ListRoutes(t.Context(), "live/", limit)
+		require.NoError(t, err)
+		var actual []string
+		for _, route := range list.Routes {
+			actual = append(actual, route.Name)
+		}
+		assert.Equal(t, names[:min(limit, len(names))], actual)
+		assert.Equal(t, len(names), list.MatchCount)
+	}
+
+	list, err := r.ListSessions(t.Context(), 1)
+	require.NoError(t, err)
+	assert.Equal(t, 2, list.TotalCount)
+	require.Len(t, list.Sessions, 1)
+	assert.Equal(t, 6000, list.Sessions[0].Broadcasts)
+}
