@@ -66,7 +66,7 @@ type Limits struct {
 	MaxCredentialWatchedPrefixes int `toml:"max-credential-watched-prefixes" env:"RELAYMESH_MAX_CREDENTIAL_WATCHED_PREFIXES" placeholder:"COUNT" help:"Prefixes that the sessions of one credential watch at once (default 100000)."`
 
 	MaxBroadcasts int `toml:"max-broadcasts" env:"RELAYMESH_MAX_BROADCASTS" placeholder:"COUNT" help:"Publications in the routing table: the live ones and those that ended in the last 15 s (default 2000000)."`
-	MaxCacheMiB   int `toml:"max-cache-mib" name:"max-cache-mib" env:"RELAYMESH_MAX_CACHE_MIB" placeholder:"MIB" help:"Cached frames above which each track is limited to an equal share (default 1024)."`
+	MaxCacheMiB   int `toml:"max-cache-mib" name:"max-cache-mib" env:"RELAYMESH_MAX_CACHE_MIB" placeholder:"MIB" help:"Memory for tracks, subscriptions and cached frames (default 0: half of the memory, at most 8192, of which frames take at most 1024)."`
 }
 
 // NewSettings returns the default settings. Listen and PeerListen are empty,
@@ -90,7 +90,6 @@ func NewSettings() Settings {
 			MaxCredentialWatchedPrefixes: 100_000,
 
 			MaxBroadcasts: 2_000_000,
-			MaxCacheMiB:   1024,
 		},
 	}
 }

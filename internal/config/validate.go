@@ -66,7 +66,7 @@ func (s *Settings) findKeyErrors() []keyError {
 		recordError(file.key, err)
 	}
 	for field, value := range reflect.ValueOf(s.Limits).Fields() {
-		if value.Int() <= 0 {
+		if value.Int() < 0 || value.Int() == 0 && field.Name != "MaxCacheMiB" {
 			recordError(field.Tag.Get("toml"), fmt.Errorf("expected a positive integer, got %d", value.Int()))
 		}
 	}

@@ -26,7 +26,7 @@ func measureMemory() (heapBytes, stackBytes float64) {
 // one QUIC session. Time and memory are per subscription and cover both ends.
 func BenchmarkFanOut(b *testing.B) {
 	const subscriptionCount = 20_000
-	for _, trackCount := range []int{1, subscriptionCount} {
+	for _, trackCount := range []int{20, subscriptionCount} {
 		b.Run(fmt.Sprintf("tracks=%d", trackCount), func(b *testing.B) {
 			writers := make(chan *TrackWriter, trackCount)
 			publisher, viewer := newNode(b, false), newNode(b, false)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -29,7 +30,7 @@ type broadcast struct {
 	// hiddenRoutes holds the other publications that have had tracks and are not absent. It is usually nil.
 	hiddenRoutes map[uint64]Route
 	tracks       map[trackKey]*track // The tracks that admit subscribers.
-	trackCount   int                 // All tracks that are not closed.
+	openTracks   []*track            // All tracks that are not closed.
 	// endedDownstreams are the subscriptions that began their teardown since the last start.
 	endedDownstreams []*downstream
 }
@@ -97,16 +98,59 @@ func (b *broadcast) resolveRequestLocked(session *Session, request v1.Subscribe)
 	return b.getRouteLocked(publicationID)
 }
 
-func (b *broadcast) addTrackLocked(key trackKey, priority byte) *track {
-	t := &track{broadcast: b, key: key, priority: priority}
-	b.tracks[key] = t
-	b.trackCount++
+// admitSubscriptionLocked adds d to the requested track, or returns the code of its refusal.
+func (b *broadcast) admitSubscriptionLocked(d *downstream, request v1.Subscribe) (code transport.ErrorCode, isAdmitted bool) {
+	f, route := b.forwarder, b.resolveRequestLocked(d.session, request)
+	key := trackKey{publicationID: route.PublicationID, name: request.Track}
+	t := b.tracks[key]
+	if t != nil && t.isEnding && request.Options.StartGroup == 0 {
+		t = nil
+	}
+	switch {
+	case route.State == RouteAbsent || route.passesThrough(d.session):
+		return transport.CodeNoRoute, false
+	case !f.hasOverheadCapacity():
+		return f.recordRefusal(refusalMemory, b.name), false
+	case t != nil && !d.isRelay && time.Since(t.shedTime) < refusalDuration:
+		return f.recordRefusal(refusalCPU, b.name), false
+	case t == nil && route.Upstream != nil && route.Upstream.countUpstreams() >= MaxLinkSubscriptions:
+		return f.recordRefusal(refusalUpstreamLimit, b.name), false
+	}
+	if d.track = t; t == nil {
+		d.track = &track{broadcast: b, key: key, priority: request.Options.Priority}
+	}
+	if reason, isAdded := d.session.addSubscription(d.track); !isAdded {
+		return f.recordRefusal(reason, b.name), false
+	}
+	if t == nil {
+		b.addTrackLocked(d.track)
+	}
+	f.overheadBytes.Add(subscriptionOverheadBytes)
+	if d.isRelay {
+		f.peerSubscriptionCount.Add(1)
+	}
+	d.track.addDownstreamLocked(d)
+	go d.readUpdates()
+	return 0, true
+}
+
+func (b *broadcast) addTrackLocked(t *track) {
+	b.tracks[t.key] = t
+	t.index, b.openTracks = len(b.openTracks), append(b.openTracks, t)
 	b.forwarder.trackCount.Add(1)
-	return t
+	b.forwarder.overheadBytes.Add(t.getOverheadBytes())
+}
+
+func (b *broadcast) removeTrackLocked(t *track) {
+	b.openTracks[len(b.openTracks)-1].index = t.index
+	b.openTracks = deleteUnordered(b.openTracks, t.index)
+	b.forwarder.trackCount.Add(-1)
+	b.forwarder.overheadBytes.Add(-t.getOverheadBytes())
+	b.releaseIfUnusedLocked()
 }
 
 func (b *broadcast) releaseIfUnusedLocked() {
-	if b.trackCount > 0 {
+	if len(b.openTracks) > 0 {
 		return
 	}
 	b.isReleased = true

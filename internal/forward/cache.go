@@ -1,9 +1,9 @@
 package forward
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -13,6 +13,9 @@ import (
 
 // errRenumbered means that a publisher restarted a track with group numbers that it had used before.
 var errRenumbered = fmt.Errorf("publisher reused a group number: %w", &transport.Error{Code: transport.CodeDuplicate})
+
+// gapTimeout is how long a group may arrive after its successor.
+const gapTimeout = 2 * time.Second
 
 type groupState uint8
 
@@ -26,27 +29,27 @@ const (
 // same on every route, so a second upstream can continue at any byte, and a
 // large frame is forwarded before all of it has arrived.
 type group struct {
-	sequence uint64
-	state    groupState
-	// data is append-only, so a slice of it can be used without the mutex.
-	data         []byte
-	trimmedBytes int       // The offset of data in the group.
-	activityTime time.Time // Of the last write, or of the next group's arrival.
+	groupBuffer
+	sequence      uint64
+	state         groupState
+	writers       []*groupWriter
+	activityTime  time.Time     // Of the last write, or of the next group's arrival.
+	successorTime time.Time     // When a group with a higher sequence first existed.
+	arrivalFlow   time.Duration // The cache's flowDuration when the group was added.
 
-	// Progress of a local Subscription, guarded by its deliveryMutex.
-	deliveredBytes      int
+	// Progress of a local Subscription. Its deliveryMutex guards the last two.
+	deliveredOffset     int
 	deliveredFrameCount int
-}
-
-func (g *group) getEndOffset() int {
-	return g.trimmedBytes + len(g.data)
+	partialFrame        []byte
 }
 
 // cache is the recent groups of a track.
 type cache struct {
 	groups        []*group // By ascending sequence.
-	byteCount     int
+	byteCount     int      // Allocated for the groups.
 	lastWriteTime time.Time
+	// flowDuration is the time for which data has been arriving, without outages.
+	flowDuration time.Duration
 	// evictedBelow is above every evicted sequence. Lower groups may be duplicates.
 	evictedBelow uint64
 	// startGroup is the lowest start group option of any subscriber or of the first SUBSCRIBE_OK, or 0.
@@ -85,19 +88,47 @@ func (c *cache) needsBackfill(startGroup uint64) bool {
 	return startGroup-1 < c.getFirstSequence()
 }
 
+// getFirstAvailableOption returns a start group option below which no group can be sent from its first frame.
+func (c *cache) getFirstAvailableOption() uint64 {
+	if len(c.groups) > 0 && c.groups[0].startOffset > 0 {
+		return c.groups[0].sequence + 2
+	}
+	return c.evictedBelow + 1
+}
+
 // getResumeOption returns the start group option that covers everything that is missing.
+//
+// A gap between sequences may be a group that its successor has overtaken, or unused numbers, as when
+// a publisher numbers groups by timestamp. It is the latter if it has the track's usual size, or has outlasted gapTimeout.
 func (c *cache) getResumeOption() uint64 {
 	if len(c.groups) == 0 {
 		return c.startGroup
 	}
-	sequence := c.getFirstSequence()
+	usualGap, sequence := c.getUsualGap(), c.getFirstSequence()
 	for _, g := range c.groups {
-		if g.sequence != sequence || g.state == groupOpen {
+		if g.sequence-sequence > usualGap && c.flowDuration-g.arrivalFlow < gapTimeout {
+			break
+		}
+		if sequence = g.sequence; g.state == groupOpen {
 			break
 		}
 		sequence++
 	}
 	return min(sequence, c.groups[len(c.groups)-1].sequence, v1.MaxVarint-1) + 1
+}
+
+// getUsualGap returns the largest number of unused sequences that is too small to hide a group.
+func (c *cache) getUsualGap() uint64 {
+	// Fewer groups, or smaller steps, can be what packet loss has left of consecutive numbers.
+	const minGroupCount, minStep = 3, 16
+	step := uint64(math.MaxUint64)
+	for index := 1; index < len(c.groups); index++ {
+		step = min(step, c.groups[index].sequence-c.groups[index-1].sequence)
+	}
+	if len(c.groups) < minGroupCount || step < minStep {
+		return 0
+	}
+	return step + step/2
 }
 
 // openGroupLocked returns the group with sequence, which it adds if necessary, or nil if that was evicted.
@@ -112,101 +143,109 @@ func (t *track) openGroupLocked(sequence uint64) *group {
 	if sequence < c.evictedBelow {
 		return nil
 	}
-	g := &group{sequence: sequence, activityTime: time.Now()}
-	if index > 0 && index == len(c.groups) {
-		c.groups[index-1].activityTime = g.activityTime
+	now := time.Now()
+	g := &group{sequence: sequence, activityTime: now, arrivalFlow: c.flowDuration}
+	if index < len(c.groups) {
+		g.successorTime = now
+	} else if index > 0 {
+		c.groups[index-1].activityTime, c.groups[index-1].successorTime = now, now
 	}
 	c.groups = slices.Insert(c.groups, index, g)
-	for _, d := range t.downstreams {
-		d.offerGroupLocked(g)
+	t.addCachedBytesLocked(groupOverheadBytes)
+	for _, d := range slices.Backward(t.downstreams) {
+		d.offerGroupLocked(g, now)
 	}
-	t.evictGroupsLocked(g.activityTime)
+	t.evictGroupsLocked(now)
 	return g
 }
 
 // writeGroupLocked stores data, which starts at offset in g, apart from the bytes that g has already.
-func (t *track) writeGroupLocked(g *group, offset int, data []byte) error {
-	knownBytes := min(g.getEndOffset()-offset, len(data))
-	if skippedBytes := max(g.trimmedBytes-offset, 0); skippedBytes < knownBytes &&
-		!bytes.HasPrefix(g.data[offset+skippedBytes-g.trimmedBytes:], data[skippedBytes:knownBytes]) {
+// Subscribers are notified at the end of a frame or of a full write, so a frame that arrives in several packets costs each one write.
+func (t *track) writeGroupLocked(g *group, offset int, data []byte, hasFrameEnd bool) error {
+	if !g.matchesBytes(offset, data) {
 		return errRenumbered
 	}
-	if data = data[knownBytes:]; len(data) == 0 {
+	if data = data[min(g.endOffset-offset, len(data)):]; len(data) == 0 {
 		return nil
 	}
 	if g.state == groupComplete {
 		return errRenumbered
 	}
-	now := time.Now()
-	g.activityTime, t.cache.lastWriteTime = now, now
+	c, now := &t.cache, time.Now()
+	c.flowDuration += min(now.Sub(c.lastWriteTime), gapTimeout/4)
+	g.activityTime, c.lastWriteTime = now, now
 	t.retry = retryState{}
 	if t.evictGroupsLocked(now); g.state == groupOpen {
-		g.data = append(g.data, data...)
-		t.addCachedBytesLocked(len(data))
-		t.notifyWritersLocked(g)
+		allocatedBytes, endOffset := g.allocatedBytes, g.endOffset
+		g.appendBytes(data)
+		t.addCachedBytesLocked(g.allocatedBytes - allocatedBytes)
+		if hasFrameEnd || g.endOffset/maxWriteBytes > endOffset/maxWriteBytes {
+			g.notifyWritersLocked(now)
+		}
 	}
 	return nil
 }
 
-func (t *track) completeGroupLocked(g *group) {
+func (g *group) completeGroupLocked() {
 	if g.state == groupOpen {
 		g.state, g.activityTime = groupComplete, time.Now()
-		t.notifyWritersLocked(g)
+		g.notifyWritersLocked(g.activityTime)
 	}
 }
 
 // abandonGroupLocked discards g and resets the streams that have not sent all of it.
 func (t *track) abandonGroupLocked(g *group, code transport.ErrorCode) {
 	g.state = groupAbandoned
-	t.trimGroupLocked(g, len(g.data))
-	g.data = nil
-	for _, d := range t.downstreams {
-		if w := d.findWriterLocked(g); w != nil {
+	t.trimGroupLocked(g, math.MaxInt, code)
+	for _, w := range slices.Backward(g.writers) {
+		w.cancelStreamLocked(code)
+	}
+	t.cancelReadersLocked(func(reader *groupReader) bool { return reader.group == g })
+}
+
+func (g *group) notifyWritersLocked(now time.Time) {
+	for _, w := range slices.Backward(g.writers) {
+		w.scheduleWriteLocked(now)
+	}
+}
+
+// evictGroupsLocked applies a track's limits. The newest group stays, but loses its start if it alone exceeds them.
+func (t *track) evictGroupsLocked(now time.Time) {
+	c := &t.cache
+	for len(c.groups) > 1 &&
+		(c.byteCount > maxTrackBytes || len(c.groups) > maxTrackGroupCount || now.Sub(c.groups[0].activityTime) > cacheDuration) {
+		t.evictOldestGroupLocked()
+	}
+	if g := c.groups[0]; c.byteCount > maxTrackBytes {
+		t.trimGroupLocked(g, g.startOffset+(g.endOffset-g.startOffset)/4, transport.CodeReaderTooSlow)
+	}
+}
+
+func (t *track) evictOldestGroupLocked() {
+	c := &t.cache
+	c.evictedBelow = c.groups[0].sequence + 1
+	t.abandonGroupLocked(c.groups[0], transport.CodeGroupTooOld)
+	t.addCachedBytesLocked(-groupOverheadBytes)
+	c.groups[0] = nil
+	c.groups = c.groups[1:]
+}
+
+// trimGroupLocked releases the chunks before offset, resets the streams that need them, and reports whether there were any.
+func (t *track) trimGroupLocked(g *group, offset int, code transport.ErrorCode) bool {
+	allocatedBytes := g.allocatedBytes
+	g.trimBefore(offset)
+	t.addCachedBytesLocked(g.allocatedBytes - allocatedBytes)
+	for _, w := range slices.Backward(g.writers) {
+		if w.offset < g.startOffset {
 			w.cancelStreamLocked(code)
 		}
 	}
-}
-
-func (t *track) notifyWritersLocked(g *group) {
-	for _, d := range t.downstreams {
-		if w := d.findWriterLocked(g); w != nil {
-			w.scheduleWriteLocked()
-		}
-	}
-}
-
-// evictGroupsLocked applies the cache limits. The newest group stays, but loses its start if it alone exceeds them.
-func (t *track) evictGroupsLocked(now time.Time) {
-	c := &t.cache
-	maxBytes := maxTrackBytes
-	if f := t.broadcast.forwarder; f.cachedBytes.Load() > f.MaxCacheBytes {
-		maxBytes = int(min(max(f.MaxCacheBytes/max(f.trackCount.Load(), 1), minTrackBytes), maxTrackBytes))
-	}
-	for len(c.groups) > 1 &&
-		(c.byteCount > maxBytes || len(c.groups) > maxTrackGroupCount || now.Sub(c.groups[0].activityTime) > cacheDuration) {
-		c.evictedBelow = c.groups[0].sequence + 1
-		t.abandonGroupLocked(c.groups[0], transport.CodeGroupTooOld)
-		c.groups[0] = nil
-		c.groups = c.groups[1:]
-	}
-	if c.byteCount > maxBytes {
-		g := c.groups[0]
-		t.trimGroupLocked(g, c.byteCount-maxBytes*3/4)
-		for _, d := range t.downstreams {
-			if w := d.findWriterLocked(g); w != nil && w.offset < g.trimmedBytes {
-				w.cancelStreamLocked(transport.CodeReaderTooSlow)
-			}
-		}
-	}
-}
-
-func (t *track) trimGroupLocked(g *group, byteCount int) {
-	g.data = g.data[byteCount:]
-	g.trimmedBytes += byteCount
-	t.addCachedBytesLocked(-byteCount)
+	return g.allocatedBytes < allocatedBytes
 }
 
 func (t *track) addCachedBytesLocked(byteCount int) {
-	t.cache.byteCount += byteCount
-	t.broadcast.forwarder.cachedBytes.Add(int64(byteCount))
+	if byteCount != 0 {
+		t.cache.byteCount += byteCount
+		t.broadcast.forwarder.cachedBytes.Add(int64(byteCount))
+	}
 }

@@ -2,11 +2,9 @@ package forward
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -16,24 +14,29 @@ import (
 // downstream is one subscription that the remote side of a session holds. Its
 // only long-lived goroutine is readUpdates; writes run on the executor.
 type downstream struct {
-	track    *track
-	session  *Session
-	stream   transport.Stream
-	id       uint64
-	sendOnce sync.Once // Of SUBSCRIBE_OK.
+	track   *track
+	session *Session
+	stream  transport.Stream
+	id      uint64
+	number  int64 // Ascending with the time of the request.
+	isRelay bool  // That of the session.
 
+	isOpening   bool // A writer waits for its stream. One does at a time.
+	isAccepted  bool
+	isRemoved   bool
 	options     v1.Options
 	index       int // In track.downstreams.
 	minSequence uint64
-	// newestGroup is the start group option of SUBSCRIBE_OK. A relay starts its new
-	// subscribers there, and resumes from it if it gets no group.
-	newestGroup uint64
-	writers     []*groupWriter // The groups that are not fully sent, in order of arrival.
-	// cancelOpen is set while a writer waits for stream credit. One does at a time.
-	cancelOpen context.CancelFunc
-	isAccepted bool
-	isRemoved  bool
+	// offeredBelow is above the sequence of every group that has had a writer.
+	offeredBelow uint64
+	writers      []*groupWriter // The groups that are not fully sent, in order of arrival.
+	precedence   precedence
+	queueWait    queueWait // Since the subscription last had no unsent data.
+	responses    responseQueue
+	sentGroups   sentGroups
 }
+
+func (d *downstream) getForwarder() *Forwarder { return d.track.broadcast.forwarder }
 
 // isBoundToPublicationLocked reports whether the subscriber is a peer that has named the track's publication
 // or has been told it, and so may still show it. Any other subscriber expects the shown publication.
@@ -50,9 +53,20 @@ func (d *downstream) readUpdates() {
 			return
 		}
 		d.track.broadcast.mutex.Lock()
-		d.options = options
+		d.updateOptionsLocked(options)
 		d.track.broadcast.mutex.Unlock()
 	}
+}
+
+func (d *downstream) updateOptionsLocked(options v1.Options) {
+	previousEnd := d.options.EndGroup
+	if d.options = options; options.EndGroup == previousEnd || d.isRemoved {
+		return
+	}
+	if previousEnd > 0 {
+		d.offerCachedGroupsLocked(max(previousEnd, d.offeredBelow))
+	}
+	d.scheduleFINLocked()
 }
 
 func (d *downstream) handleReadError(err error) {
@@ -65,8 +79,10 @@ func (d *downstream) handleReadError(err error) {
 	d.recordInterruptionLocked(err)
 	d.resetSubscriptionLocked(code)
 	b.mutex.Unlock()
-	d.session.subscriptionCount.Add(-1)
-	if d.session.config.IsRelay {
+	d.session.removeSubscription(d.track)
+	d.session.config.OnSubscriptionEnd()
+	b.forwarder.overheadBytes.Add(-subscriptionOverheadBytes)
+	if d.isRelay {
 		b.forwarder.peerSubscriptionCount.Add(-1)
 	}
 }
@@ -75,7 +91,7 @@ func (d *downstream) handleReadError(err error) {
 // FIN, a client's reset, or a client's close of its session without an error.
 func (d *downstream) recordInterruptionLocked(err error) {
 	cause, hasCode := errors.AsType[*transport.Error](err)
-	isClientCancellation := hasCode && !d.session.config.IsRelay && (!cause.IsSession || cause.Code == transport.CodeCancelled)
+	isClientCancellation := hasCode && !d.isRelay && (!cause.IsSession || cause.Code == transport.CodeCancelled)
 	if errors.Is(err, io.EOF) || isClientCancellation {
 		return
 	}
@@ -92,78 +108,86 @@ func (d *downstream) acceptSubscriptionLocked() {
 		return
 	}
 	d.isAccepted = true
-	d.newestGroup = d.track.cache.getNewestOption()
-	d.minSequence = max(min(d.newestGroup, cmp.Or(d.options.StartGroup, d.newestGroup)), startAtOldestGroup) - 1
-	d.track.broadcast.forwarder.executor.submitTask(d.sendOK)
-	for _, g := range d.track.cache.groups {
-		d.offerGroupLocked(g)
+	newestGroup := d.track.cache.getNewestOption()
+	d.minSequence = max(min(newestGroup, cmp.Or(d.options.StartGroup, newestGroup)), startAtOldestGroup) - 1
+	d.answerRequestLocked()
+	d.offerCachedGroupsLocked(d.minSequence)
+	if !d.track.isFinished {
+		d.scheduleFINLocked()
 	}
 }
 
-func (d *downstream) sendOK() {
-	d.sendOnce.Do(func() {
-		options := v1.Options{Priority: d.track.priority, StartGroup: min(d.newestGroup, v1.MaxPortableID), EndGroup: getPublicationTag(d.track.key.publicationID)}
-		// A subscriber that has left is noticed by readUpdates.
-		_, _ = d.stream.Write(v1.AppendSubscribeOK(nil, options))
-	})
+func (d *downstream) offerCachedGroupsLocked(minSequence uint64) {
+	now := time.Now()
+	for _, g := range d.track.cache.groups {
+		if g.sequence >= minSequence {
+			d.offerGroupLocked(g, now)
+		}
+	}
 }
 
-func (d *downstream) offerGroupLocked(g *group) {
+func (d *downstream) offerGroupLocked(g *group, now time.Time) {
 	// A relay shares its subscription, so it gets the newest group even if one of
 	// its subscribers asked for a later start.
-	isBeforeStart := g.sequence < d.minSequence || !d.session.config.IsRelay && g.sequence+1 < d.options.StartGroup
+	isBeforeStart := g.sequence < d.minSequence || !d.isRelay && g.sequence+1 < d.options.StartGroup
 	isAfterEnd := d.options.EndGroup > 0 && g.sequence >= d.options.EndGroup
-	if !d.isAccepted || isBeforeStart || isAfterEnd || g.state == groupAbandoned || g.trimmedBytes > 0 {
+	if !d.isAccepted || isBeforeStart || isAfterEnd || g.state == groupAbandoned || g.startOffset > 0 {
+		if isAfterEnd && d.sentGroups.timer == nil {
+			d.scheduleFINLocked()
+		}
 		return
 	}
-	if count := len(d.writers); count > 0 && !d.options.Ordered && d.writers[count-1].group.sequence < g.sequence {
+	if d.reviewWritersLocked(g, now); d.isRemoved {
+		return
+	}
+	d.resolveStartLocked(g.sequence)
+	d.offeredBelow = max(d.offeredBelow, g.sequence+1)
+	w := &groupWriter{downstream: d, group: g, index: len(g.writers), pendingSince: now}
+	g.writers, d.writers = append(g.writers, w), append(d.writers, w)
+	d.getForwarder().countStreams(len(d.writers)-1, len(d.writers))
+	w.scheduleWriteLocked(now)
+}
+
+// reviewWritersLocked applies the limits on time and memory to the unsent groups, before next is added to them.
+func (d *downstream) reviewWritersLocked(next *group, now time.Time) {
+	for index := len(d.writers) - 1; index >= 0 && !d.isRemoved; index-- {
+		w := d.writers[index]
+		w.shedIfStarvedLocked(now)
+		w.cancelIfExpiredLocked(now)
+	}
+	if !d.getForwarder().mayAddStream(len(d.writers)) {
+		d.writers[0].cancelStreamLocked(transport.CodeGroupTooOld)
+	}
+	if count := len(d.writers); count > 0 && !d.options.Ordered && d.writers[count-1].group.sequence < next.sequence {
 		d.writers[count-1].lowerPriorityLocked()
 	}
-	if !d.session.config.IsRelay {
-		d.cancelLaggingWritersLocked()
-	}
-	w := &groupWriter{downstream: d, group: g, pendingSince: time.Now()}
-	d.writers = append(d.writers, w)
-	w.scheduleWriteLocked()
-}
-
-// cancelLaggingWritersLocked keeps a slow client within maxClientLag of the newest group, although the cache is longer.
-func (d *downstream) cancelLaggingWritersLocked() {
-	limit := time.Now().Add(-maxClientLag)
-	for _, w := range slices.Backward(d.writers) {
-		if (w.isRunning || w.stream == nil) && w.pendingSince.Before(limit) && w.group.activityTime.Before(limit) {
-			w.cancelStreamLocked(transport.CodeGroupTooOld)
-		}
-	}
-}
-
-func (d *downstream) findWriterLocked(g *group) *groupWriter {
-	for _, w := range slices.Backward(d.writers) {
-		if w.group == g {
-			return w
-		}
-	}
-	return nil
 }
 
 func (d *downstream) removeWriterLocked(w *groupWriter) {
 	w.isRemoved = true
+	w.releasePrecedenceLocked()
+	w.group.writers[len(w.group.writers)-1].index = w.index
+	w.group.writers = deleteUnordered(w.group.writers, w.index)
 	index := slices.Index(d.writers, w)
 	d.writers = slices.Delete(d.writers, index, index+1)
-	if len(d.writers) == 0 && d.track.isFinished && !d.isRemoved {
-		// Subscribers discard groups that arrive after the FIN.
-		d.track.broadcast.runAfter(teardownDelay, d.finishSubscriptionLocked)
+	d.getForwarder().countStreams(len(d.writers)+1, len(d.writers))
+	d.scheduleFINLocked()
+}
+
+// deleteUnordered replaces the element at index by the last one.
+func deleteUnordered[Element any](elements []Element, index int) []Element {
+	lastIndex := len(elements) - 1
+	if lastIndex == 0 {
+		return nil
 	}
+	elements[index] = elements[lastIndex]
+	return slices.Delete(elements, lastIndex, lastIndex+1)
 }
 
 // finishSubscriptionLocked sends FIN, after the complete groups if the subscriber reads them within maxClientLag.
 func (d *downstream) finishSubscriptionLocked() {
 	if len(d.writers) == 0 {
-		d.removeSubscriptionLocked(func() {
-			d.sendOK()
-			_ = d.stream.Close()
-			d.stream.CancelRead(transport.CodeCancelled)
-		})
+		d.queueFINLocked()
 		return
 	}
 	for _, w := range slices.Backward(d.writers) {
@@ -175,17 +199,24 @@ func (d *downstream) finishSubscriptionLocked() {
 }
 
 func (d *downstream) resetSubscriptionLocked(code transport.ErrorCode) {
-	d.removeSubscriptionLocked(func() { transport.ResetStream(d.stream, code) })
+	if d.removeSubscriptionLocked() {
+		d.resetStreamLocked(code)
+	}
 	for _, w := range slices.Backward(d.writers) {
 		w.cancelStreamLocked(code)
 	}
 }
 
-// removeSubscriptionLocked removes d from its track and submits closeStream, unless d was removed before.
-func (d *downstream) removeSubscriptionLocked(closeStream func()) {
-	if !d.isRemoved {
-		d.isRemoved = true
-		d.track.removeDownstreamLocked(d)
-		d.track.broadcast.forwarder.executor.submitTask(closeStream)
+func (d *downstream) resetStreamLocked(code transport.ErrorCode) {
+	d.getForwarder().executor.submitTask(func() { transport.ResetStream(d.stream, d.session.encodeCode(code)) })
+}
+
+// removeSubscriptionLocked removes d from its track, and reports false if it was removed before.
+func (d *downstream) removeSubscriptionLocked() bool {
+	if d.isRemoved {
+		return false
 	}
+	d.isRemoved = true
+	d.track.removeDownstreamLocked(d)
+	return true
 }

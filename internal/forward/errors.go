@@ -12,7 +12,7 @@ var ErrBroadcastEnded = errors.New("broadcast is not announced")
 // getResetCode returns the code that passes err on to a subscriber.
 func getResetCode(err error) transport.ErrorCode {
 	if reset, ok := errors.AsType[*transport.Error](err); ok && !reset.IsSession {
-		return reset.Code
+		return transport.DecodeStreamCode(reset.Code)
 	}
 	return transport.CodeNoRoute
 }
@@ -22,4 +22,20 @@ func getResetCode(err error) transport.ErrorCode {
 func IsRouteFailure(err error) bool {
 	code := getResetCode(err)
 	return code == transport.CodeNoRoute || code == transport.CodeSourceDropped || code == transport.CodeClosed
+}
+
+// mayBeTransient reports whether err, from the relay of s, should not end a track that has had groups: that
+// relay is at a limit, or is another implementation, whose codes 0 and 1 do not tell the route from the publisher.
+func (s *Session) mayBeTransient(err error) bool {
+	code := getResetCode(err)
+	return s.config.IsPeer && (code == transport.CodeOverloaded || code == transport.CodeLimitExceeded) ||
+		s.config.IsExternal && code == transport.CodeCancelled
+}
+
+// encodeCode returns the code with which to reset a stream of s.
+func (s *Session) encodeCode(code transport.ErrorCode) transport.ErrorCode {
+	if s.config.IsExternal {
+		return transport.EncodeStreamCode(code)
+	}
+	return code
 }

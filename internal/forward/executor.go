@@ -7,105 +7,157 @@ import (
 	"time"
 )
 
+// A cost unit is 10 to 25 µs of CPU time, most of which a task causes in the transport's goroutines.
 const (
-	// tasksPerYield bounds the time for which a backlog of tasks delays other goroutines.
-	tasksPerYield = 128
+	// costPerYield bounds the time for which a backlog of tasks delays other goroutines.
+	costPerYield = 128
+	// A task costs 1, plus 1 per bytesPerCost that it writes, plus sessionCost if it wakes another client's session.
+	bytesPerCost = 2048
+	sessionCost  = 3
+)
 
-	// From minBatchedTracks, an idle executor resumes at most once per batch interval, which grows with
-	// the number of tracks. Their frames then share packets and wake-ups. See journal/subscriptions.md.
+// From minBatchedTracks, an idle executor resumes at most once per batch interval, which grows with
+// the number of tracks. Their frames then share packets and wake-ups. See journal/subscriptions.md.
+const (
 	minBatchedTracks      = 256
 	batchIntervalPerTrack = 8 * time.Microsecond
 	maxBatchInterval      = 10 * time.Millisecond
 )
+
+type task interface{ runTask() }
+
+type taskFunc func()
+
+func (run taskFunc) runTask() { run() }
 
 // executor runs tasks that usually return at once but may block, such as stream
 // writes. While tasks are queued, one more worker is always about to start, so
 // a task that blocks delays no other. Tasks that do not block share a worker, so
 // a frame for 20,000 subscribers needs a few goroutine stacks, not 20,000.
 //
-// Writes of groups and all other tasks have a queue each, and alternate, so frames
-// do not wait for a backlog of new subscriptions, nor the reverse.
-// The queues are bounded by their users: each has a fixed number of tasks in them.
+// After costPerYield it lets all runnable goroutines run. Excess media therefore
+// waits here, and not in Go's run queue, where announcements would wait behind it.
+//
+// Three queues take turns, so none waits for the backlog of another. Each user has a fixed number of tasks in them.
 type executor struct {
 	trackCount *atomic.Int64
+	// clientCost is the cost of all writes to clients so far.
+	clientCost atomic.Int64
 
-	mutex            sync.Mutex
-	writeTasks       []func()
-	controlTasks     []func()
+	mutex        sync.Mutex
+	controlTasks taskQueue
+	relayWrites  taskQueue
+	// clientWrites serves the oldest subscription first, so a shortage of CPU time falls on the newest ones only.
+	clientWrites     minHeap[clientWrite]
+	turn             uint
+	lastSession      *Session // Of the latest write to a client.
 	isWorkerStarting bool
-	// startedCount is the number of tasks that were started since a worker last yielded.
-	startedCount int
+	// startedCost is the cost of the tasks that were started since a worker last yielded.
+	startedCost int
 	// batchTime is when the latest batch started, or will start.
 	batchTime time.Time
 }
 
-// submitWrite queues a task that sends a group.
-func (e *executor) submitWrite(task func()) { e.appendTask(&e.writeTasks, task) }
+type clientWrite struct {
+	task    task
+	session *Session
+	cost    int
+}
 
-// submitTask queues any other task.
-func (e *executor) submitTask(task func()) { e.appendTask(&e.controlTasks, task) }
+type costedTask struct {
+	task task
+	cost int
+}
 
-func (e *executor) appendTask(queue *[]func(), task func()) {
+// taskQueue is first in, first out.
+type taskQueue []costedTask
+
+func (q *taskQueue) takeFirst() costedTask {
+	first := (*q)[0]
+	(*q)[0] = costedTask{}
+	*q = (*q)[1:]
+	return first
+}
+
+// submitTask queues a task other than a write of a group.
+func (e *executor) submitTask(run func()) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	*queue = append(*queue, task)
-	if !e.isWorkerStarting {
-		e.startWorkerLocked(e.scheduleBatchLocked())
-	}
+	e.controlTasks = append(e.controlTasks, costedTask{taskFunc(run), 1})
+	e.wakeWorkerLocked(true)
 }
 
-// scheduleBatchLocked returns the time until the next batch may start.
-func (e *executor) scheduleBatchLocked() time.Duration {
-	trackCount := e.trackCount.Load()
-	if trackCount < minBatchedTracks {
-		return 0
-	}
-	now, interval := time.Now(), min(time.Duration(trackCount)*batchIntervalPerTrack, maxBatchInterval)
-	delay := max(interval-now.Sub(e.batchTime), 0)
-	e.batchTime = now.Add(delay)
-	return delay
-}
-
-func (e *executor) startWorkerLocked(delay time.Duration) {
-	e.isWorkerStarting = true
-	if delay > 0 {
-		time.AfterFunc(delay, e.runWorker)
+// submitWrite queues a task that sends about byteCount bytes to d. It waits for no batch if it continues an earlier write.
+func (e *executor) submitWrite(write task, d *downstream, byteCount int, isContinuation bool) {
+	cost := 1 + byteCount/bytesPerCost
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if d.isRelay {
+		e.relayWrites = append(e.relayWrites, costedTask{write, cost})
 	} else {
-		go e.runWorker()
+		e.clientWrites.pushItem(d.number, clientWrite{write, d.session, cost})
 	}
+	e.wakeWorkerLocked(!isContinuation)
 }
 
-func (e *executor) hasTasksLocked() bool { return len(e.writeTasks)+len(e.controlTasks) > 0 }
-
-func (e *executor) takeTaskLocked() func() {
-	queue := &e.writeTasks
-	if len(e.writeTasks) == 0 || len(e.controlTasks) > 0 && e.startedCount%2 == 1 {
-		queue = &e.controlTasks
+func (e *executor) wakeWorkerLocked(mayWait bool) {
+	if e.isWorkerStarting {
+		return
 	}
-	e.startedCount++
-	task := (*queue)[0]
-	(*queue)[0] = nil
-	*queue = (*queue)[1:]
-	return task
+	e.isWorkerStarting = true
+	if trackCount := e.trackCount.Load(); mayWait && trackCount >= minBatchedTracks {
+		now, interval := time.Now(), min(time.Duration(trackCount)*batchIntervalPerTrack, maxBatchInterval)
+		delay := max(interval-now.Sub(e.batchTime), 0)
+		if e.batchTime = now.Add(delay); delay > 0 {
+			time.AfterFunc(delay, e.runWorker)
+			return
+		}
+	}
+	go e.runWorker()
+}
+
+func (e *executor) hasTasksLocked() bool {
+	return len(e.controlTasks)+len(e.relayWrites)+len(e.clientWrites) > 0
+}
+
+// takeTaskLocked requires hasTasksLocked.
+func (e *executor) takeTaskLocked() costedTask {
+	for {
+		switch e.turn = (e.turn + 1) % 3; {
+		case e.turn == 0 && len(e.controlTasks) > 0:
+			return e.controlTasks.takeFirst()
+		case e.turn == 1 && len(e.relayWrites) > 0:
+			return e.relayWrites.takeFirst()
+		case e.turn == 2 && len(e.clientWrites) > 0:
+			write := e.clientWrites.popItem()
+			if write.session != e.lastSession {
+				e.lastSession = write.session
+				write.cost += sessionCost
+			}
+			e.clientCost.Add(int64(write.cost))
+			return costedTask{write.task, write.cost}
+		}
+	}
 }
 
 // runWorker leaves the rest of a backlog to the starting worker, which first lets all runnable goroutines run.
 func (e *executor) runWorker() {
 	e.mutex.Lock()
-	if e.startedCount == tasksPerYield {
+	if e.startedCost >= costPerYield {
 		e.mutex.Unlock()
 		runtime.Gosched()
 		e.mutex.Lock()
-		e.startedCount = 0
+		e.startedCost = 0
 	}
 	e.isWorkerStarting = false
-	for e.hasTasksLocked() && e.startedCount < tasksPerYield {
-		task := e.takeTaskLocked()
-		if e.hasTasksLocked() && !e.isWorkerStarting {
-			e.startWorkerLocked(0)
+	for e.hasTasksLocked() && e.startedCost < costPerYield {
+		next := e.takeTaskLocked()
+		e.startedCost += next.cost
+		if e.hasTasksLocked() {
+			e.wakeWorkerLocked(false)
 		}
 		e.mutex.Unlock()
-		task()
+		next.task.runTask()
 		e.mutex.Lock()
 	}
 	e.mutex.Unlock()

@@ -20,7 +20,7 @@ func TestBlockedTasksDelayNoOtherTask(t *testing.T) {
 		e, release := newExecutor(0), make(chan struct{})
 		defer close(release)
 		var startedCount atomic.Int64
-		for index := range 10 * tasksPerYield {
+		for index := range 10 * costPerYield {
 			e.submitTask(func() {
 				startedCount.Add(1)
 				if index%3 == 0 {
@@ -29,26 +29,32 @@ func TestBlockedTasksDelayNoOtherTask(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		require.EqualValues(t, 10*tasksPerYield, startedCount.Load())
+		require.EqualValues(t, 10*costPerYield, startedCount.Load())
 	})
 }
 
-func TestWritesAndOtherTasksDoNotWaitForEachOthersBacklog(t *testing.T) {
-	for _, isWriteBacklog := range []bool{false, true} {
+func TestNoQueueWaitsForTheBacklogOfAnother(t *testing.T) {
+	for singleIndex := range 3 {
 		e := newExecutor(0)
 		e.isWorkerStarting = true // The test is the worker.
-		submitToBacklog, submitSingle := e.submitTask, e.submitWrite
-		if isWriteBacklog {
-			submitToBacklog, submitSingle = submitSingle, submitToBacklog
-		}
-		for range 3000 {
-			submitToBacklog(func() {})
-		}
 		hasRun := false
-		submitSingle(func() { hasRun = true })
-		e.takeTaskLocked()()
-		e.takeTaskLocked()()
-		require.True(t, hasRun, "isWriteBacklog is %t", isWriteBacklog)
+		for index, submit := range []func(func()){
+			e.submitTask,
+			func(run func()) { e.submitWrite(taskFunc(run), &downstream{isRelay: true}, 0, false) },
+			func(run func()) { e.submitWrite(taskFunc(run), &downstream{}, 0, false) },
+		} {
+			if index == singleIndex {
+				submit(func() { hasRun = true })
+				continue
+			}
+			for range 3000 {
+				submit(func() {})
+			}
+		}
+		for range 3 {
+			e.takeTaskLocked().task.runTask()
+		}
+		require.True(t, hasRun, "singleIndex is %d", singleIndex)
 	}
 }
 

@@ -2,12 +2,15 @@
 // it on peer links and client sessions alike, and clients use it to serve and
 // receive tracks. docs/clients.md describes its behavior.
 //
-// Lock order: Subscription.deliveryMutex, broadcast.mutex, the Router's locks,
-// then any one of Forwarder.mutex, Session.mutex and executor.mutex. No stream
-// method is called while broadcast.mutex is held.
+// Lock order: Forwarder.evictionMutex or Subscription.deliveryMutex, broadcast.mutex,
+// the Router's locks, then any one of the other mutexes. No stream method
+// is called while broadcast.mutex is held.
 package forward
 
 import (
+	"maps"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,15 +25,17 @@ const (
 	MaxFrameBytes = 16 << 20
 	// DefaultMaxSubscriptions is the default of SessionConfig.MaxSubscriptions.
 	DefaultMaxSubscriptions = 100_000
+	// MaxLinkSubscriptions limits the subscriptions in each direction of a link between relays.
+	MaxLinkSubscriptions = 250_000
+	// MaxDuplicateSubscriptions limits the subscriptions of one session to one track.
+	MaxDuplicateSubscriptions = 1024
 
 	// cacheDuration is the longest outage that loses no frame. It covers two reroutes in
 	// succession, each of a whole lease (4.55 s), a retry delay and a round trip of 2 s.
-	cacheDuration      = 15 * time.Second
-	maxTrackGroupCount = 1024
-	maxTrackBytes      = 2 * MaxFrameBytes
-	// minTrackBytes is the least share of Forwarder.MaxCacheBytes.
-	minTrackBytes        = 256 << 10
-	defaultMaxCacheBytes = 256 << 20
+	cacheDuration        = 15 * time.Second
+	maxTrackGroupCount   = 1024
+	maxTrackBytes        = 2 * MaxFrameBytes
+	defaultMaxCacheBytes = 512 << 20
 
 	// teardownDelay lets the last frames of a track arrive, and keeps the closing
 	// of streams from competing for CPU with the announcements of a storm.
@@ -44,13 +49,20 @@ const (
 // Forwarder holds the tracks that have subscribers. It is safe for concurrent
 // use, and has no goroutine or timer while it has no track.
 type Forwarder struct {
-	// MaxCacheBytes is the size of all cached groups above which each track is
-	// limited to an equal share of it. It may be set before the first use.
-	MaxCacheBytes int64
+	// MaxMemoryBytes limits the resident memory of tracks, subscriptions and cached groups, and
+	// MaxCacheBytes the part of the groups. They may be set before the first use.
+	MaxMemoryBytes, MaxCacheBytes int64
+	// OnRefusal, if set before the first use, is called for each refused or shed subscription. It must not block.
+	OnRefusal func(reason, name string)
 
 	router                Router
 	executor              executor
-	cachedBytes           atomic.Int64
+	evictionMutex         sync.Mutex
+	cachedBytes           atomic.Int64 // Heap memory.
+	overheadBytes         atomic.Int64
+	clientBytes           atomic.Uint64
+	refusalCounts         [refusalReasonCount]atomic.Uint64
+	downstreamCount       atomic.Int64 // Since the start.
 	peerSubscriptionCount atomic.Int64
 	trackCount            atomic.Int64
 	receivedFrameCount    atomic.Uint64
@@ -64,7 +76,7 @@ type Forwarder struct {
 
 // New returns a Forwarder that subscribes along the routes of router.
 func New(router Router) *Forwarder {
-	f := &Forwarder{MaxCacheBytes: defaultMaxCacheBytes, router: router, broadcasts: map[string]*broadcast{}}
+	f := &Forwarder{MaxMemoryBytes: math.MaxInt64, MaxCacheBytes: defaultMaxCacheBytes, router: router, broadcasts: map[string]*broadcast{}}
 	f.executor.trackCount = &f.trackCount
 	return f
 }
@@ -91,32 +103,23 @@ func (f *Forwarder) HandleRouteChange(name string) {
 // was read and authorized. name is the absolute broadcast name. It calls the
 // Router and returns without waiting for the network.
 func (f *Forwarder) HandleSubscribe(session *Session, stream transport.Stream, request v1.Subscribe, name string) {
-	if session.subscriptionCount.Add(1) > int64(session.config.MaxSubscriptions) {
-		session.subscriptionCount.Add(-1)
-		transport.ResetStream(stream, transport.CodeLimitExceeded)
-		return
-	}
 	b := f.lockBroadcast(name)
-	route := b.resolveRequestLocked(session, request)
-	if route.State == RouteAbsent || route.passesThrough(session) {
-		b.releaseIfUnusedLocked()
-		b.mutex.Unlock()
-		session.subscriptionCount.Add(-1)
-		transport.ResetStream(stream, transport.CodeNoRoute)
-		return
+	code, isAdmitted := b.admitSubscriptionLocked(&downstream{
+		session: session, stream: stream, id: request.ID, options: request.Options,
+		number: f.downstreamCount.Add(1), isRelay: session.config.IsRelay,
+	}, request)
+	b.releaseIfUnusedLocked()
+	b.mutex.Unlock()
+	if !isAdmitted {
+		session.config.OnSubscriptionEnd()
+		transport.ResetStream(stream, session.encodeCode(code))
 	}
-	defer b.mutex.Unlock()
-	key := trackKey{publicationID: route.PublicationID, name: request.Track}
-	t := b.tracks[key]
-	if t == nil || t.isEnding && request.Options.StartGroup == 0 {
-		t = b.addTrackLocked(key, request.Options.Priority)
-	}
-	d := &downstream{track: t, session: session, stream: stream, id: request.ID, options: request.Options}
-	if session.config.IsRelay {
-		f.peerSubscriptionCount.Add(1)
-	}
-	t.addDownstreamLocked(d)
-	go d.readUpdates()
+}
+
+func (f *Forwarder) listBroadcasts() []*broadcast {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.AppendSeq(make([]*broadcast, 0, len(f.broadcasts)), maps.Values(f.broadcasts))
 }
 
 // HasBroadcast reports whether name has a track.
@@ -156,7 +159,7 @@ func (f *Forwarder) lockBroadcast(name string) *broadcast {
 		f.mutex.Unlock()
 		b.mutex.Lock()
 		if !b.isReleased {
-			if b.trackCount == 0 {
+			if len(b.openTracks) == 0 {
 				f.router.WatchRoute(name)
 			}
 			b.refreshRoutesLocked()

@@ -146,7 +146,8 @@ func TestSubscriberThatNeverReadsDelaysNobody(t *testing.T) {
 		sendSubscribe(t, client, 0, v1.Options{})
 		recorder := viewer.startRecorder()
 		advanceTime(20 * time.Second)
-		assert.Less(t, relay.cachedBytes.Load(), int64(frameBytes*(cacheDuration+2500*time.Millisecond)/frameInterval))
+		const allocatedFrameBytes = frameBytes + maxChunkBytes/groupFrameCount
+		assert.Less(t, relay.cachedBytes.Load(), int64(allocatedFrameBytes*(cacheDuration+2500*time.Millisecond)/frameInterval))
 		requireEveryFrame(t, source, 0, recorder)
 
 		// Once it reads, it skips from its first groups to recent ones.
@@ -233,12 +234,12 @@ func TestGroupRangeOfOneSubscriberDoesNotAffectOthers(t *testing.T) {
 		source, edge, viewer := &counterSource{}, newRelay(t), newNode(t, false)
 		buildRoute(newPublisher(t, source.produceFrames), newRelay(t), edge, viewer)
 		_, client := edge.connectScriptedClient(SessionConfig{}, transporttest.Options{})
-		stream := sendSubscribe(t, client, 0, v1.Options{StartGroup: 3 + 1, EndGroup: 3 + 1})
+		stream := sendSubscribe(t, client, 0, v1.Options{StartGroup: 3 + 1, EndGroup: 4 + 1})
 		advanceTime(200 * time.Millisecond)
 		recorder := viewer.startRecorder()
 		advanceTime(6500 * time.Millisecond)
-		writeBytes(t, stream, v1.AppendSubscribeUpdate(nil, v1.Options{}))
-		for _, expected := range []uint64{3, 7} {
+		requireResponsesAndFIN(t, stream, newOK(3+1, 4+1))
+		for _, expected := range []uint64{3, 4} {
 			_, header, err := acceptGroup(t, client)
 			require.NoError(t, err)
 			assert.Equal(t, expected, header.Sequence)

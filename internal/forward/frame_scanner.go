@@ -12,13 +12,14 @@ import (
 type frameScanner struct {
 	remainingBytes uint64 // Of the current frame's payload.
 	frameCount     *atomic.Uint64
+	hasFrameEnd    bool // The latest batch completed a frame.
 }
 
 // scanBatch checks the frame sizes in batch and rewrites them, in place, in their
 // shortest encoding, which makes offsets independent of the route. It does not
 // consume an incomplete size.
 func (s *frameScanner) scanBatch(batch []byte) (canonical []byte, consumedBytes int, err error) {
-	canonical = batch[:0]
+	canonical, s.hasFrameEnd = batch[:0], false
 	for consumedBytes < len(batch) {
 		if s.remainingBytes == 0 {
 			payloadBytes, prefixBytes, err := v1.ParseVarint(batch[consumedBytes:])
@@ -37,6 +38,7 @@ func (s *frameScanner) scanBatch(batch []byte) (canonical []byte, consumedBytes 
 		canonical = append(canonical, batch[consumedBytes:consumedBytes+byteCount]...)
 		consumedBytes += byteCount
 		s.remainingBytes -= uint64(byteCount)
+		s.hasFrameEnd = s.hasFrameEnd || s.remainingBytes == 0
 	}
 	return canonical, consumedBytes, nil
 }

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -9,101 +10,181 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// maxCoalescedBytes is the most data that is copied to share a write with the stream header.
-const maxCoalescedBytes = 1024
+const (
+	// maxCoalescedBytes is the most data that is copied to share a write with the stream header.
+	maxCoalescedBytes = 1400
+	// maxWriteBytes is the most that a writer sends before it returns to the executor's queue.
+	maxWriteBytes = 16 << 10
+)
 
-// groupWriter sends one group to one subscriber. It has no buffer and, between frames, no goroutine.
+// groupWriter sends one group to one subscriber. It has no buffer and, between writes, no goroutine.
 type groupWriter struct {
 	downstream *downstream
 	group      *group
+	index      int // In group.writers.
 	stream     transport.SendStream
 	offset     int // Bytes of the group that were written.
 	// pendingSince is when the writer last began to have unsent data.
 	pendingSince time.Time
-	isRunning    bool
-	isRemoved    bool
-	resetCode    transport.ErrorCode
+	// queueTime is when the writer entered the executor's queue, and queueCost the executor's clientCost then.
+	// queueTime is zero outside the queue.
+	queueTime time.Time
+	queueCost int64
+	// cancelOpen is set while the writer waits for stream credit.
+	cancelOpen context.CancelFunc
+	isRunning  bool // It is queued, held back or writing.
+	isRemoved  bool
+	resetCode  transport.ErrorCode
 }
 
 // scheduleWriteLocked makes sure that the new data or state of the group will be sent.
-func (w *groupWriter) scheduleWriteLocked() {
-	d := w.downstream
-	executor := &d.track.broadcast.forwarder.executor
-	switch {
+func (w *groupWriter) scheduleWriteLocked(now time.Time) {
+	switch d := w.downstream; {
 	case w.isRunning:
+		w.shedIfStarvedLocked(now)
 	case w.stream != nil:
-		w.isRunning, w.pendingSince = true, time.Now()
-		executor.submitWrite(func() { w.writeAvailable(nil) })
-	case d.cancelOpen == nil:
-		w.isRunning = true
-		ctx, cancel := context.WithCancel(context.Background())
-		d.cancelOpen = cancel
-		executor.submitWrite(func() { w.openStream(ctx) })
+		w.pendingSince = now
+		w.submitLocked(now, false)
+	case !d.isOpening:
+		d.isOpening = true
+		w.submitLocked(now, false)
 	}
 }
 
-func (w *groupWriter) openStream(ctx context.Context) {
-	d := w.downstream
-	stream, err := d.session.transport.OpenSendStream(ctx)
-	mutex := &d.track.broadcast.mutex
-	mutex.Lock()
-	d.cancelOpen()
-	d.cancelOpen = nil
-	if err != nil {
-		w.cancelStreamLocked(transport.CodeCancelled)
-	} else {
-		w.stream = stream
-	}
-	if index := slices.IndexFunc(d.writers, func(next *groupWriter) bool { return next.stream == nil }); index >= 0 {
-		d.writers[index].scheduleWriteLocked()
-	}
-	isRemoved := w.isRemoved
-	mutex.Unlock()
-	switch {
-	case err != nil:
-	case isRemoved:
-		stream.CancelWrite(w.resetCode)
-	default:
-		stream.SetPriority(transport.PriorityMedia)
-		w.writeAvailable(v1.AppendGroup([]byte{v1.StreamGroup}, v1.Group{SubscribeID: d.id, Sequence: w.group.sequence}))
-	}
+func (w *groupWriter) submitLocked(now time.Time, isContinuation bool) {
+	executor := &w.downstream.getForwarder().executor
+	w.isRunning, w.queueTime, w.queueCost = true, now, executor.clientCost.Load()
+	executor.submitWrite(w, w.downstream, min(w.group.endOffset-w.offset, maxWriteBytes), isContinuation)
 }
 
-// writeAvailable writes header, which may be empty, and then until it reaches the end of the group's data.
-func (w *groupWriter) writeAvailable(header []byte) {
-	mutex := &w.downstream.track.broadcast.mutex
-	mutex.Lock()
-	defer mutex.Unlock()
-	for g := w.group; !w.isRemoved; header = nil {
-		data := g.data[w.offset-g.trimmedBytes:]
-		if len(header)+len(data) == 0 {
-			w.isRunning = false
-			if g.state == groupComplete {
-				w.downstream.removeWriterLocked(w)
-				w.downstream.track.broadcast.forwarder.executor.submitWrite(func() { _ = w.stream.Close() })
-			}
+// runTask makes one write, after it has opened the stream if necessary.
+func (w *groupWriter) runTask() {
+	d, g := w.downstream, w.group
+	b := d.track.broadcast
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	now := time.Now()
+	d.queueWait, w.queueTime = w.getQueueWaitLocked(now), time.Time{}
+	w.cancelIfExpiredLocked(now)
+	var header []byte
+	if w.stream == nil {
+		w.openStreamLocked()
+		header = v1.AppendGroup(append(make([]byte, 0, 32), v1.StreamGroup), v1.Group{SubscribeID: d.id, Sequence: g.sequence})
+	}
+	if w.isRemoved {
+		return
+	}
+	data := g.getBytes(w.offset)
+	if len(data) > 0 && !w.acquirePrecedenceLocked(now) {
+		if header == nil {
+			b.runAfter(precedenceRetryDelay, func() { w.submitLocked(time.Now(), true) })
 			return
 		}
-		output := data[:min(len(data), maxReadBatchBytes)]
-		byteCount := len(output)
-		if len(header) > 0 {
-			byteCount = min(byteCount, maxCoalescedBytes)
-			output = append(header, data[:byteCount]...) //nolint:gocritic // header is not used again.
-		}
+		data = nil // The header tells the subscriber that the group exists.
+	}
+	w.writeLocked(header, data)
+	switch {
+	case w.isRemoved:
+	case w.offset < g.endOffset:
+		endTime := time.Now()
+		d.creditQueueWaitLocked(endTime.Sub(now))
+		w.submitLocked(endTime, true)
+	default:
+		w.becomeIdleLocked()
+	}
+}
+
+// openStreamLocked releases the mutex while it waits for stream credit. It then lets the next writer do so.
+func (w *groupWriter) openStreamLocked() {
+	d := w.downstream
+	if mutex := &d.track.broadcast.mutex; !w.isRemoved {
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		w.cancelOpen = cancel
 		mutex.Unlock()
-		_, err := w.stream.Write(output)
-		mutex.Lock()
-		w.offset += byteCount
-		if err != nil {
-			w.cancelStreamLocked(transport.CodeCancelled)
+		stream, err := d.session.transport.OpenSendStream(ctx)
+		if err == nil {
+			stream.SetPriority(transport.PriorityMedia)
 		}
+		mutex.Lock()
+		w.cancelOpen, w.stream = nil, stream
+		switch {
+		case err != nil:
+			w.stream = nil
+			w.cancelStreamLocked(transport.CodeCancelled)
+		case w.isRemoved:
+			w.resetStreamLocked()
+		default:
+			d.recordSentGroupLocked(w.group.sequence)
+		}
+	}
+	d.isOpening = false
+	if index := slices.IndexFunc(d.writers, func(next *groupWriter) bool { return next.stream == nil }); index >= 0 {
+		d.writers[index].scheduleWriteLocked(time.Now())
+	}
+}
+
+// writeLocked sends header, which may be empty, and the start of data. It releases the mutex meanwhile.
+func (w *groupWriter) writeLocked(header, data []byte) {
+	d := w.downstream
+	output := data[:min(len(data), maxWriteBytes)]
+	byteCount := len(output)
+	if len(header) > 0 {
+		byteCount = min(byteCount, maxCoalescedBytes)
+		output = append(header, data[:byteCount]...) //nolint:gocritic // header is not used again.
+	}
+	isLast := w.group.state == groupComplete && w.offset+byteCount == w.group.endOffset
+	var err error
+	d.track.broadcast.mutex.Unlock()
+	if len(output) > 0 {
+		_, err = w.stream.Write(output)
+	}
+	if isLast && err == nil {
+		err = w.stream.Close() // At once, so that FIN shares the last packet.
+	}
+	d.track.broadcast.mutex.Lock()
+	w.offset += byteCount
+	if !d.isRelay {
+		d.getForwarder().clientBytes.Add(uint64(byteCount))
+	}
+	if err != nil {
+		w.cancelStreamLocked(transport.CodeCancelled)
+	} else if isLast && !w.isRemoved {
+		d.queueWait = d.getRemainingQueueWaitLocked(w)
+		d.removeWriterLocked(w)
+	}
+}
+
+// becomeIdleLocked follows a write that has reached the end of the group's data.
+func (w *groupWriter) becomeIdleLocked() {
+	if w.group.state == groupComplete { // It was completed during the write.
+		w.submitLocked(time.Now(), true)
+		return
+	}
+	w.isRunning = false
+	w.releasePrecedenceLocked()
+	w.downstream.queueWait = w.downstream.getRemainingQueueWaitLocked(w)
+}
+
+// cancelIfExpiredLocked resets a client's superseded group that is later than the subscription's maximum latency.
+// The time counts from when the data was there to be sent, so the groups that a reroute has delayed still arrive.
+func (w *groupWriter) cancelIfExpiredLocked(now time.Time) {
+	d := w.downstream
+	if d.isRelay || !w.isRunning && w.stream != nil || w.group.successorTime.IsZero() {
+		return
+	}
+	const maxLagMilliseconds = uint64(maxClientLag / time.Millisecond)
+	// A maximum latency of 0 is the default of most clients, which expect every frame.
+	maxLatency := time.Duration(min(cmp.Or(d.options.MaxLatencyMilliseconds, maxLagMilliseconds), maxLagMilliseconds)) * time.Millisecond
+	if now.Sub(w.pendingSince) > maxLatency && now.Sub(w.group.successorTime) > maxLatency {
+		w.cancelStreamLocked(transport.CodeGroupTooOld)
 	}
 }
 
 // lowerPriorityLocked lets a newer group overtake a group that is waiting for the network.
 func (w *groupWriter) lowerPriorityLocked() {
-	if stream := w.stream; stream != nil && w.offset < w.group.getEndOffset() {
-		w.downstream.track.broadcast.forwarder.executor.submitWrite(func() { stream.SetPriority(transport.PriorityMedia + 1) })
+	if stream := w.stream; stream != nil && w.offset < w.group.endOffset {
+		w.downstream.getForwarder().executor.submitTask(func() { stream.SetPriority(transport.PriorityMedia + 1) })
 	}
 }
 
@@ -112,12 +193,15 @@ func (w *groupWriter) cancelStreamLocked(code transport.ErrorCode) {
 	if w.isRemoved {
 		return
 	}
-	d := w.downstream
-	w.resetCode = code
-	d.removeWriterLocked(w)
-	if stream := w.stream; stream != nil {
-		d.track.broadcast.forwarder.executor.submitTask(func() { stream.CancelWrite(code) })
-	} else if w.isRunning && d.cancelOpen != nil {
-		d.cancelOpen()
+	w.resetCode = w.downstream.session.encodeCode(code)
+	w.downstream.removeWriterLocked(w)
+	if w.stream != nil {
+		w.resetStreamLocked()
+	} else if w.cancelOpen != nil {
+		w.cancelOpen()
 	}
+}
+
+func (w *groupWriter) resetStreamLocked() {
+	w.downstream.getForwarder().executor.submitTask(func() { w.stream.CancelWrite(w.resetCode) })
 }

@@ -131,6 +131,7 @@ func (n *node) requireIdle() {
 	defer n.routeMutex.Unlock()
 	require.Empty(n.t, n.watchedNames)
 	require.Zero(n.t, n.cachedBytes.Load())
+	require.Zero(n.t, n.overheadBytes.Load())
 	require.Zero(n.t, n.CountPeerSubscriptions())
 	for _, session := range n.sessions {
 		require.Zero(n.t, session.CountSubscriptions())

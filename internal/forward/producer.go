@@ -60,6 +60,7 @@ func (w *TrackWriter) WriteFrame(payload []byte) error {
 	if subscription := w.track.key.subscription; err == nil && subscription != nil {
 		subscription.deliverFrames(g)
 	}
+	w.track.broadcast.forwarder.enforceCacheLimit()
 	return err
 }
 
@@ -77,7 +78,7 @@ func (w *TrackWriter) appendFrame(frame []byte) (*group, error) {
 			shared.Add(1)
 		}
 	}
-	return w.group, t.writeGroupLocked(w.group, w.group.getEndOffset(), frame)
+	return w.group, t.writeGroupLocked(w.group, w.group.endOffset, frame, true)
 }
 
 // FinishGroup completes the current group, if there is one. A new subscriber
@@ -90,7 +91,7 @@ func (w *TrackWriter) FinishGroup() {
 
 func (w *TrackWriter) finishGroupLocked() {
 	if w.group != nil {
-		w.track.completeGroupLocked(w.group)
+		w.group.completeGroupLocked()
 		w.group = nil
 	}
 }

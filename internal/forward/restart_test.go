@@ -104,8 +104,8 @@ func TestStartGroupOfAnotherImplementationIsIgnored(t *testing.T) {
 // A new upstream subscription could not continue the group, since no cache has its start.
 func TestSubscriberThatJoinsAfterGraceDoesNotCutATrimmedGroup(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		source, origin, edge := &counterSource{frameBytes: minTrackBytes / 4}, newRelay(t), newRelay(t)
-		origin.MaxCacheBytes, edge.MaxCacheBytes = 1, 1
+		source, origin, edge := &counterSource{frameBytes: 64 << 10}, newRelay(t), newRelay(t)
+		origin.MaxCacheBytes, edge.MaxCacheBytes = 512<<10, 512<<10
 		buildRoute(newPublisher(t, source.produceFrames), origin, edge)
 		recorder := startViewer(t, edge)
 		advanceTime(2 * time.Second)

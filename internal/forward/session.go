@@ -21,10 +21,15 @@ type SessionConfig struct {
 	// IsPeer is set, with IsRelay, if both sides are relaymesh relays. Each names the publication in
 	// SUBSCRIBE, and is served that publication whether or not the other side shows it.
 	IsPeer bool
-	// MaxSubscriptions limits the subscriptions that the remote side holds. 0 means DefaultMaxSubscriptions.
+	// IsExternal is set, with IsRelay, if the remote side is another implementation. It is sent the current error codes of moq-lite.
+	IsExternal bool
+	// MaxSubscriptions limits the subscriptions that the remote side holds. 0 means
+	// DefaultMaxSubscriptions, or MaxLinkSubscriptions for a relay.
 	MaxSubscriptions int
 	// FirstSubscribeID is the lowest subscribe ID to use. Lower IDs are the caller's.
 	FirstSubscribeID uint64
+	// OnSubscriptionEnd, if set, is called once per call of HandleSubscribe, when the subscription is refused or has ended.
+	OnSubscriptionEnd func()
 }
 
 // Session is the media state of one transport session. It needs no closing:
@@ -33,20 +38,30 @@ type Session struct {
 	transport         transport.Session
 	config            SessionConfig
 	subscriptionCount atomic.Int64
+	precedence        precedence
 
 	mutex           sync.Mutex
 	nextSubscribeID uint64
 	upstreams       map[uint64]*upstream
+	// duplicateCounts has the number of the remote side's subscriptions to each track.
+	duplicateCounts map[*track]int32
 }
 
 // NewSession returns the media state of session.
 func NewSession(session transport.Session, config SessionConfig) *Session {
+	if config.IsRelay {
+		config.MaxSubscriptions = cmp.Or(config.MaxSubscriptions, MaxLinkSubscriptions)
+	}
+	if config.OnSubscriptionEnd == nil {
+		config.OnSubscriptionEnd = func() {}
+	}
 	config.MaxSubscriptions = cmp.Or(config.MaxSubscriptions, DefaultMaxSubscriptions)
 	return &Session{
 		transport:       session,
 		config:          config,
 		nextSubscribeID: config.FirstSubscribeID,
 		upstreams:       map[uint64]*upstream{},
+		duplicateCounts: map[*track]int32{},
 	}
 }
 
@@ -85,6 +100,36 @@ func (s *Session) HandleGroup(stream transport.ReceiveStream, header v1.Group) {
 		u.receiveGroup(stream, header.Sequence)
 	}
 	stream.CancelRead(transport.CodeCancelled)
+}
+
+// addSubscription counts a subscription of the remote side to t, or returns the limit that forbids it.
+func (s *Session) addSubscription(t *track) (reason refusalReason, isAdded bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.CountSubscriptions() >= s.config.MaxSubscriptions:
+		return refusalSessionLimit, false
+	case s.duplicateCounts[t] >= MaxDuplicateSubscriptions:
+		return refusalDuplicateLimit, false
+	}
+	s.subscriptionCount.Add(1)
+	s.duplicateCounts[t]++
+	return 0, true
+}
+
+func (s *Session) removeSubscription(t *track) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.subscriptionCount.Add(-1)
+	if s.duplicateCounts[t]--; s.duplicateCounts[t] == 0 {
+		delete(s.duplicateCounts, t)
+	}
+}
+
+func (s *Session) countUpstreams() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.upstreams)
 }
 
 func (s *Session) addUpstream(u *upstream) {

@@ -53,7 +53,8 @@ func (f *Forwarder) Subscribe(name, trackName string, handler Handler) (*Subscri
 		return nil, ErrBroadcastEnded
 	}
 	s := &Subscription{handler: handler}
-	s.track = b.addTrackLocked(trackKey{publicationID: b.route.PublicationID, name: trackName, subscription: s}, 0)
+	s.track = &track{broadcast: b, key: trackKey{publicationID: b.route.PublicationID, name: trackName, subscription: s}}
+	b.addTrackLocked(s.track)
 	s.track.connectSourceLocked()
 	return s, nil
 }
@@ -71,23 +72,33 @@ func (s *Subscription) Close() {
 func (s *Subscription) deliverFrames(g *group) {
 	s.deliveryMutex.Lock()
 	defer s.deliveryMutex.Unlock()
-	var data []byte
-	s.track.broadcast.mutex.Lock()
-	if g.deliveredBytes >= g.trimmedBytes {
-		data = g.data[g.deliveredBytes-g.trimmedBytes:]
+	for hasMore := true; hasMore; {
+		s.track.broadcast.mutex.Lock()
+		data := g.getBytes(g.deliveredOffset)
+		g.deliveredOffset += len(data)
+		hasMore = len(data) > 0 && g.deliveredOffset < g.endOffset
+		s.track.broadcast.mutex.Unlock()
+		if len(g.partialFrame) == 0 {
+			g.partialFrame = data // It has no spare capacity, so an append copies it.
+		} else {
+			g.partialFrame = append(g.partialFrame, data...)
+		}
+		s.deliverCompleteFrames(g)
 	}
-	s.track.broadcast.mutex.Unlock()
-	for !s.isEnded && !s.isCancelled.Load() {
+}
+
+func (s *Subscription) deliverCompleteFrames(g *group) {
+	for len(g.partialFrame) > 0 && !s.isEnded && !s.isCancelled.Load() {
 		frame := Frame{PublicationID: s.track.key.publicationID, Group: g.sequence, Index: g.deliveredFrameCount}
-		byteCount, err := v1.ParseFrame(data, &frame.Payload)
+		byteCount, err := v1.ParseFrame(g.partialFrame, &frame.Payload)
 		if err != nil {
 			return
 		}
-		data = data[byteCount:]
-		g.deliveredBytes += byteCount
+		g.partialFrame = g.partialFrame[byteCount:]
 		g.deliveredFrameCount++
 		s.handler.OnFrame(frame)
 	}
+	g.partialFrame = nil
 }
 
 func (s *Subscription) deliverEnd(err error) {

@@ -74,7 +74,7 @@ func (t *track) endTrackLocked(err error, delay time.Duration) {
 	var closeWhenDrained func()
 	closeWhenDrained = func() {
 		switch {
-		case err == nil && t.readerCount > 0 && time.Now().Before(deadline):
+		case err == nil && len(t.readers) > 0 && time.Now().Before(deadline):
 			t.broadcast.runAfter(teardownDelay, closeWhenDrained)
 		case isRetained:
 			t.finishTrackLocked(nil)
@@ -133,7 +133,5 @@ func (t *track) closeTrackLocked(err error) {
 	t.finishTrackLocked(err)
 	t.broadcast.forwarder.cachedBytes.Add(-int64(t.cache.byteCount))
 	t.cache = cache{}
-	t.broadcast.trackCount--
-	t.broadcast.forwarder.trackCount.Add(-1)
-	t.broadcast.releaseIfUnusedLocked()
+	t.broadcast.removeTrackLocked(t)
 }

@@ -30,11 +30,13 @@ type track struct {
 	cache       cache
 	downstreams []*downstream
 
-	writer      *TrackWriter // The source of a produced track.
-	current     *upstream    // The subscription along the route; nil before a retry.
-	previous    *upstream    // An accepted subscription, kept until current has caught up.
-	retry       retryState   // Since the last route change or new data.
-	readerCount int          // Group streams that are being read.
+	writer   *TrackWriter   // The source of a produced track.
+	current  *upstream      // The subscription along the route; nil before a retry.
+	previous *upstream      // An accepted subscription, kept until current has caught up.
+	retry    retryState     // Since the last route change or new data.
+	readers  []*groupReader // The group streams that are being read.
+	shedTime time.Time      // When a subscriber was last shed.
+	index    int            // In broadcast.openTracks.
 
 	idleTimer *time.Timer
 	// interruptionTime is when a subscriber that may resume on another route was last removed.
@@ -92,7 +94,7 @@ func (t *track) connectSourceLocked() {
 func (t *track) needsNewestGroupLocked() bool {
 	return t.current.mayLag &&
 		slices.ContainsFunc(t.downstreams, func(d *downstream) bool { return !d.isAccepted }) &&
-		!slices.ContainsFunc(t.cache.groups, func(g *group) bool { return g.state == groupOpen && g.trimmedBytes > 0 })
+		!slices.ContainsFunc(t.cache.groups, func(g *group) bool { return g.state == groupOpen && g.startOffset > 0 })
 }
 
 // replaceUpstreamLocked subscribes on session, and keeps the last accepted subscription until that delivers.
@@ -113,7 +115,7 @@ func (t *track) isSourceReadyLocked() bool {
 
 func (t *track) acceptDownstreamsLocked() {
 	if t.isSourceReadyLocked() {
-		for _, d := range t.downstreams {
+		for _, d := range slices.Backward(t.downstreams) {
 			d.acceptSubscriptionLocked()
 		}
 	}
@@ -148,11 +150,8 @@ func (t *track) addDownstreamLocked(d *downstream) {
 }
 
 func (t *track) removeDownstreamLocked(d *downstream) {
-	lastIndex := len(t.downstreams) - 1
-	t.downstreams[d.index] = t.downstreams[lastIndex]
-	t.downstreams[d.index].index = d.index
-	t.downstreams = slices.Delete(t.downstreams, lastIndex, lastIndex+1)
-	if lastIndex == 0 && !t.isEnding {
+	t.downstreams[len(t.downstreams)-1].index = d.index
+	if t.downstreams = deleteUnordered(t.downstreams, d.index); len(t.downstreams) == 0 && !t.isEnding {
 		t.startIdleTimerLocked()
 	}
 }
@@ -189,7 +188,7 @@ func (t *track) handleUpstreamEndLocked(u *upstream, err error) {
 	case err == nil && u.session.config.IsRelay:
 		// A relay has delayed its FIN already, so the delay does not add up along the route.
 		t.endTrackLocked(nil, teardownDelay-time.Since(t.cache.lastWriteTime))
-	case err != nil && u.session.config.IsRelay && IsRouteFailure(err):
+	case err != nil && u.session.config.IsRelay && (IsRouteFailure(err) || len(t.cache.groups) > 0 && u.session.mayBeTransient(err)):
 		t.retryUpstreamLocked(err)
 	default:
 		t.handleSourceEndLocked(err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -12,7 +13,8 @@ import (
 )
 
 const (
-	maxReadBatchBytes = 64 << 10
+	// streamCreditTimeout is how long a subscription waits for the upstream session to allow another stream.
+	streamCreditTimeout = time.Second
 	// startAtOldestGroup is the start group option for sequence 0.
 	startAtOldestGroup = 1
 	// minNamedPublicationID is the lowest maximum latency that a peer's SUBSCRIBE uses as a publication ID.
@@ -32,6 +34,8 @@ type upstream struct {
 	acceptTime time.Time
 	// mayLag is set if the route was lost after acceptTime, so that the newest group may still be upstream.
 	mayLag bool
+	// hasLargeReads is set once a read of a group has filled firstReadBytes.
+	hasLargeReads atomic.Bool
 }
 
 // errUnsubscribed is the cause of upstream.ctx if no subscriber will resume the track.
@@ -66,6 +70,7 @@ func (u *upstream) releaseSubscription() {
 	if u != nil {
 		u.cancel(nil)
 		u.session.removeUpstream(u)
+		u.track.cancelReadersLocked(func(reader *groupReader) bool { return reader.upstream == u })
 	}
 }
 
@@ -91,8 +96,12 @@ func (u *upstream) sendSubscribe() (transport.Stream, error) {
 	if !isUnderRoot {
 		return nil, fmt.Errorf("broadcast %q is outside the upstream session's root %q", t.broadcast.name, u.session.config.Root)
 	}
-	stream, err := u.session.transport.OpenStream(u.ctx)
-	if err != nil {
+	ctx, cancel := context.WithTimeout(u.ctx, streamCreditTimeout)
+	defer cancel()
+	stream, err := u.session.transport.OpenStream(ctx)
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return nil, &transport.Error{Code: t.broadcast.forwarder.recordRefusal(refusalUpstreamLimit, t.broadcast.name)}
+	} else if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(u.ctx, func() { u.closeStream(stream) })
@@ -143,6 +152,9 @@ func (u *upstream) readAcceptance(stream transport.Stream) error {
 		newestGroup = startAtOldestGroup // No subscriber has missed a group that a publisher has yet to send.
 	} else if response.Options.EndGroup != 0 { // Without the tag, the start group may be a copy of the request's.
 		newestGroup = response.Options.StartGroup
+		if t.key.subscription != nil {
+			newestGroup = max(newestGroup, startAtOldestGroup) // A client is told 0 if the track has no group yet.
+		}
 	}
 	t.broadcast.mutex.Lock()
 	defer t.broadcast.mutex.Unlock()
@@ -163,93 +175,4 @@ func (u *upstream) reportEnd(err error) {
 	u.track.broadcast.mutex.Lock()
 	defer u.track.broadcast.mutex.Unlock()
 	u.track.handleUpstreamEndLocked(u, err)
-}
-
-// receiveGroup copies a group stream into the track.
-func (u *upstream) receiveGroup(stream transport.ReceiveStream, sequence uint64) {
-	select {
-	case <-u.accepted: // A group can overtake the SUBSCRIBE_OK that identifies its publication.
-	case <-u.ctx.Done():
-		return
-	}
-	g := u.beginGroup(sequence)
-	if g == nil {
-		return
-	}
-	defer context.AfterFunc(u.ctx, func() { stream.CancelRead(transport.CodeCancelled) })()
-	u.endGroup(g, u.readFrames(stream, g))
-}
-
-func (u *upstream) beginGroup(sequence uint64) *group {
-	t := u.track
-	t.broadcast.mutex.Lock()
-	defer t.broadcast.mutex.Unlock()
-	if u.ctx.Err() != nil {
-		return nil
-	}
-	g := t.openGroupLocked(sequence)
-	if g != nil {
-		t.readerCount++
-	} else if sequence+1 < u.startGroup && time.Since(t.cache.lastWriteTime) > cacheDuration {
-		// The group is neither requested nor recent. A relay that lags sends one too, but
-		// a publisher starts again only after its origin has waited for cacheDuration.
-		t.closeTrackLocked(errRenumbered)
-	}
-	return g
-}
-
-// readFrames returns io.EOF if the stream ends on a frame boundary, and nil if g needs no more data.
-func (u *upstream) readFrames(stream io.Reader, g *group) error {
-	reader := v1.NewBatchReader(stream, maxReadBatchBytes)
-	scanner := frameScanner{frameCount: &u.track.broadcast.forwarder.receivedFrameCount}
-	for offset, consumedBytes := 0, 0; ; {
-		batch, err := reader.ReadBatch(consumedBytes)
-		if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) && scanner.remainingBytes > 0 {
-			return &transport.Error{Code: transport.CodeDecodingFailed}
-		} else if err != nil {
-			return err
-		}
-		if batch, consumedBytes, err = scanner.scanBatch(batch); err != nil {
-			return err
-		}
-		if !u.storeBatch(g, offset, batch) {
-			return nil
-		}
-		offset += len(batch)
-		if subscription := u.track.key.subscription; subscription != nil {
-			subscription.deliverFrames(g)
-		}
-	}
-}
-
-func (u *upstream) storeBatch(g *group, offset int, batch []byte) (needsMore bool) {
-	t := u.track
-	t.broadcast.mutex.Lock()
-	defer t.broadcast.mutex.Unlock()
-	if t.isFinished || g.state == groupAbandoned {
-		return false
-	}
-	if err := t.writeGroupLocked(g, offset, batch); err != nil {
-		t.closeTrackLocked(err)
-		return false
-	}
-	if t.previous != nil && offset+len(batch) >= g.getEndOffset() && g.sequence+1 >= t.cache.getNewestOption() {
-		t.releasePreviousLocked(u)
-	}
-	return true
-}
-
-func (u *upstream) endGroup(g *group, err error) {
-	t := u.track
-	t.broadcast.mutex.Lock()
-	defer t.broadcast.mutex.Unlock()
-	t.readerCount--
-	switch {
-	case err == nil || t.isFinished || g.state != groupOpen:
-	case errors.Is(err, io.EOF):
-		t.completeGroupLocked(g)
-	case u == t.current && !IsRouteFailure(err):
-		t.abandonGroupLocked(g, getResetCode(err))
-	}
-	// In every other case g stays open, for the next upstream to continue.
 }

@@ -227,7 +227,7 @@ func TestEndOfAnnounceStreamEndsItsBroadcastsAndNotTheSession(t *testing.T) {
 
 	require.NoError(t, stream.Close())
 	observer.waitForEvents("own", active, ended)
-	assert.Equal(t, io.EOF.Error(), openScriptedStream(t, session, []byte{v1.StreamProbe}).readError())
+	assert.Equal(t, io.EOF.Error(), openScriptedStream(t, session, []byte{v1.StreamGoaway, 1, 0}).readError())
 }
 
 func TestAuxiliaryStreamsLeaveSessionOpen(t *testing.T) {
@@ -239,7 +239,7 @@ func TestAuxiliaryStreamsLeaveSessionOpen(t *testing.T) {
 		expected string
 	}{
 		{[]byte{v1.StreamFetch, 5, 1, 'x', 0, 0, 0}, describeReset(transport.CodeCancelled)},
-		{[]byte{v1.StreamProbe}, io.EOF.Error()},
+		{[]byte{v1.StreamProbe}, describeReset(transport.CodeCancelled)},
 		{[]byte{v1.StreamGoaway, 1, 0}, io.EOF.Error()},
 		{[]byte{0x3f}, describeReset(transport.CodeCancelled)},
 		{[]byte{v1.StreamSubscribe, 1, 0}, describeReset(transport.CodeDecodingFailed)},

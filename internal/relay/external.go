@@ -53,7 +53,7 @@ func (r *Relay) serveExternalPeer(session transport.PeerSession) {
 	p := &externalPeer{peerSession: session, endpoint: endpoint{
 		relay:          r,
 		session:        session,
-		media:          forward.NewSession(session, forward.SessionConfig{IsRelay: true, MaxSubscriptions: maxPeerSubscriptions}),
+		media:          forward.NewSession(session, forward.SessionConfig{IsRelay: true, IsExternal: true}),
 		peerName:       session.GetPeerName(),
 		pendingHeaders: make(chan struct{}, maxPeerPendingHeaders),
 	}}

@@ -43,14 +43,14 @@ func setCollectionPercent(percent int) {
 // manageMemoryLocked runs at each tick.
 func (r *Relay) manageMemoryLocked(now time.Duration) {
 	switch trackCount := r.forwarder.CountTracks(); {
-	case !r.hasManyTracks && trackCount >= largeTrackCount:
+	case !r.hasManyTracks && trackCount >= largeTrackCount && !r.forwarder.IsMemoryScarce():
 		r.hasManyTracks = true
 		setCollectionPercent(forwardingCollectionPercent)
-	case r.hasManyTracks && trackCount < largeTrackCount/2:
+	case r.hasManyTracks && (trackCount < largeTrackCount/2 || r.forwarder.IsMemoryScarce()):
 		r.hasManyTracks = false
 		setCollectionPercent(garbageCollectionPercent)
 	}
-	if r.bulkDetector.handleTick(now) && !r.hasManyTracks {
+	if r.bulkDetector.handleTick(now) && r.forwarder.CountTracks() < largeTrackCount {
 		go releaseMemory()
 	}
 }

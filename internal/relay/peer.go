@@ -21,7 +21,6 @@ const (
 	controlSubscribeID = 0
 
 	maxPeerPendingHeaders = 1024
-	maxPeerSubscriptions  = 1 << 17
 
 	// The idle buffers of a link's readers. The first holds one packet.
 	idleAnnounceBytes = 1536
@@ -53,7 +52,7 @@ func (r *Relay) newPeer(session transport.PeerSession) *peer {
 			relay:   r,
 			session: session,
 			media: forward.NewSession(session, forward.SessionConfig{
-				IsRelay: true, IsPeer: true, MaxSubscriptions: maxPeerSubscriptions, FirstSubscribeID: controlSubscribeID + 1,
+				IsRelay: true, IsPeer: true, FirstSubscribeID: controlSubscribeID + 1,
 			}),
 			peerName:       session.GetPeerName(),
 			pendingHeaders: make(chan struct{}, maxPeerPendingHeaders),

@@ -126,8 +126,7 @@ func Start(options Options) (*Relay, error) {
 	r.idleAnnounceWorker.jobs = make(chan announceJob)
 	r.clientCertificate.Store(keys.ClientCertificate)
 	r.authenticator = auth.NewAuthenticator(keys.Policy, r.credentials)
-	r.forwarder = forward.New(router{r})
-	r.forwarder.MaxCacheBytes = int64(settings.MaxCacheMiB) << 20
+	r.forwarder = r.newForwarder()
 	r.node = node.New(node.Config{
 		RelayID:         r.id,
 		Seed:            rand.Uint64(),

@@ -114,10 +114,10 @@ func readRequest(handler streamHandler, stream transport.Stream, streamType uint
 		}
 		clearReadDeadline(stream)
 		handler.handleSubscribe(stream, request)
-	case v1.StreamProbe, v1.StreamGoaway: // The relay has no bitrate estimate, and follows no redirection.
+	case v1.StreamGoaway: // The relay follows no redirection.
 		stream.CancelRead(transport.CodeCancelled)
 		return stream.Close()
-	default: // Includes fetch, which no implementation serves.
+	default: // Includes fetch, which no implementation serves, and probe: the relay has no bitrate estimate.
 		transport.ResetStream(stream, transport.CodeCancelled)
 	}
 	return nil

@@ -7,7 +7,6 @@ import (
 	"crypto/x509"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"time"
 )
@@ -17,33 +16,6 @@ const (
 	ProtocolV1 = "moq-lite-04"
 	ProtocolV2 = "relaymesh-2"
 )
-
-// ErrorCode is an application error code of a stream reset or a session close.
-// The values are those that other moq-lite implementations use.
-type ErrorCode uint32
-
-// Error codes that relaymesh sends.
-const (
-	CodeCancelled         ErrorCode = 0
-	CodeGroupTooOld       ErrorCode = 2
-	CodeTimeout           ErrorCode = 3
-	CodeDecodingFailed    ErrorCode = 5
-	CodeUnauthorized      ErrorCode = 6
-	CodeLimitExceeded     ErrorCode = 11
-	CodeDuplicate         ErrorCode = 12
-	CodeNotFound          ErrorCode = 13
-	CodeProtocolViolation ErrorCode = 15
-	CodeSourceDropped     ErrorCode = 24
-	CodeClosed            ErrorCode = 25
-	CodeReaderTooSlow     ErrorCode = 26
-	CodeFrameTooLarge     ErrorCode = 27
-	CodeNoRoute           ErrorCode = 30
-)
-
-// ConvertErrorCode saturates a code beyond 32 bits, so that it is not taken for a known one.
-func ConvertErrorCode[Code ~uint32 | ~uint64](code Code) ErrorCode {
-	return ErrorCode(min(code, math.MaxUint32))
-}
 
 // Error is the error that an implementation returns, possibly wrapped, after a
 // stream was reset or a session was closed with an application error code.

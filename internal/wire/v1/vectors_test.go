@@ -74,9 +74,7 @@ var responseCodec = newCodec(ParseSubscribeResponse, func(buffer []byte, message
 	if message.Type == ResponseOK {
 		return AppendSubscribeOK(buffer, message.Options)
 	}
-	buffer, bodyOffset := beginMessage(append(buffer, ResponseDrop)) // No relay sends SUBSCRIBE_DROP.
-	buffer = AppendVarint(AppendVarint(buffer, message.Drop.FirstGroup), message.Drop.LastGroup)
-	return finishMessage(AppendVarint(buffer, message.Drop.ErrorCode), bodyOffset)
+	return AppendSubscribeDrop(buffer, message.Drop)
 }, func(message SubscribeResponse) fields {
 	if message.Type == ResponseOK {
 		return describeOptions(message.Options)

@@ -1,0 +1,121 @@
+package forward
+
+import (
+	"math"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+// Resident memory of the objects that Forwarder.MaxMemoryBytes counts, with their QUIC streams,
+// goroutine stacks and share of garbage. journal/media-overload.md has the measurements.
+const (
+	// trackOverheadBytes includes the upstream subscription and one incoming group stream.
+	trackOverheadBytes = 18 << 10
+	// subscriptionOverheadBytes includes one outgoing group stream.
+	subscriptionOverheadBytes = 10 << 10
+	// streamOverheadBytes is for each further group stream.
+	streamOverheadBytes = 10 << 10
+	// groupOverheadBytes is the heap memory of a cached group without its frames.
+	groupOverheadBytes = 256
+	// residentPercent is the resident memory per 100 bytes of cache, while the heap grows by half between collections.
+	residentPercent = 160
+)
+
+func (t *track) getOverheadBytes() int64 {
+	return trackOverheadBytes + 2*int64(len(t.broadcast.name)+len(t.key.name))
+}
+
+// getOverheadLimit leaves at least a quarter of the memory to the cache.
+func (f *Forwarder) getOverheadLimit() int64 { return f.MaxMemoryBytes / 4 * 3 }
+
+// hasOverheadCapacity reports whether another track, subscription or group stream may be added.
+func (f *Forwarder) hasOverheadCapacity() bool { return f.overheadBytes.Load() < f.getOverheadLimit() }
+
+// getCacheLimit returns the limit of cachedBytes.
+func (f *Forwarder) getCacheLimit() int64 {
+	return min(f.MaxCacheBytes, f.MaxMemoryBytes-min(f.overheadBytes.Load(), f.getOverheadLimit())) / residentPercent * 100
+}
+
+// IsMemoryScarce reports whether the limits hold only if the heap grows by at most half between collections.
+func (f *Forwarder) IsMemoryScarce() bool {
+	return f.cachedBytes.Load() > f.getCacheLimit()/4 || f.overheadBytes.Load() > f.MaxMemoryBytes/4
+}
+
+// countStreams records that a track or a subscription has gone from oldCount to newCount group streams.
+func (f *Forwarder) countStreams(oldCount, newCount int) {
+	if change := max(newCount, 1) - max(oldCount, 1); change != 0 {
+		f.overheadBytes.Add(int64(change) * streamOverheadBytes)
+	}
+}
+
+// mayAddStream reports whether a track or a subscription with streamCount group streams may have
+// another. Two always may, since a group's start can overtake the end of the previous one.
+func (f *Forwarder) mayAddStream(streamCount int) bool {
+	return streamCount < 2 || f.hasOverheadCapacity()
+}
+
+// enforceCacheLimit frees an eighth of a full cache. It is called after each write, without any lock,
+// so sources wait for it and cannot outrun it.
+func (f *Forwarder) enforceCacheLimit() {
+	if f.cachedBytes.Load() <= f.getCacheLimit() {
+		return
+	}
+	f.evictionMutex.Lock()
+	defer f.evictionMutex.Unlock()
+	if f.cachedBytes.Load() <= f.getCacheLimit() {
+		return
+	}
+	var candidates minHeap[*track]
+	now := time.Now()
+	addCandidateLocked := func(t *track) {
+		if score := t.getEvictionScoreLocked(now); score > 0 {
+			candidates.pushItem(-score, t)
+		}
+	}
+	for _, b := range f.listBroadcasts() {
+		b.mutex.Lock()
+		for _, t := range b.openTracks {
+			addCandidateLocked(t)
+		}
+		b.mutex.Unlock()
+	}
+	for len(candidates) > 0 && f.cachedBytes.Load() > f.getCacheLimit()/8*7 {
+		t := candidates.popItem()
+		t.broadcast.mutex.Lock()
+		t.shrinkCacheLocked()
+		addCandidateLocked(t)
+		t.broadcast.mutex.Unlock()
+	}
+}
+
+// getEvictionScoreLocked returns the size of the cache times the age of its oldest group, or 0 if it has
+// nothing to free. A small catalog and a live group thus outlast large histories and stalled frames.
+func (t *track) getEvictionScoreLocked(now time.Time) int64 {
+	c := &t.cache
+	if c.byteCount <= groupOverheadBytes {
+		return 0
+	}
+	const minAge = 10 * time.Millisecond
+	return int64(c.byteCount) * min(max(now.Sub(c.groups[0].activityTime), minAge), cacheDuration).Milliseconds()
+}
+
+// shrinkCacheLocked frees the oldest group; of the only group what every subscriber has, or else all of it.
+func (t *track) shrinkCacheLocked() {
+	switch c := &t.cache; len(c.groups) {
+	case 0:
+	case 1:
+		g, sentOffset := c.groups[0], math.MaxInt
+		for _, w := range g.writers {
+			sentOffset = min(sentOffset, w.offset)
+		}
+		if t.key.subscription != nil {
+			sentOffset = g.deliveredOffset
+		}
+		if !t.trimGroupLocked(g, sentOffset, transport.CodeReaderTooSlow) {
+			t.trimGroupLocked(g, g.endOffset, transport.CodeReaderTooSlow)
+		}
+	default:
+		t.evictOldestGroupLocked()
+	}
+}

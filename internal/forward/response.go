@@ -1,0 +1,198 @@
+package forward
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// firstGroupTimeout is how long a client's SUBSCRIBE_OK waits for the group that resolves its start.
+const firstGroupTimeout = 500 * time.Millisecond
+
+// responseQueue holds what is yet to be written to a subscribe stream.
+//
+// The JavaScript clients read only the first response, and notice no FIN that follows another.
+// Later ones are therefore sent only to a client that has asked for a start group or an end group.
+type responseQueue struct {
+	data       []byte
+	hasOK      bool
+	isResolved bool // A SUBSCRIBE_OK has stated the start group.
+	hasFIN     bool
+	isSending  bool
+}
+
+// answerRequestLocked queues the first SUBSCRIBE_OK. A relay is told the newest group, where it starts
+// its new subscribers and from which it resumes if it gets none. A client is told its first group.
+func (d *downstream) answerRequestLocked() {
+	t, requested := d.track, d.options.StartGroup
+	switch newest := t.cache.getNewestOption(); {
+	case d.isRelay:
+		d.queueOKLocked(newest)
+	case requested > 0:
+		resolved := max(requested, t.cache.getFirstAvailableOption())
+		d.queueOKLocked(resolved)
+		if last := min(resolved-1, cmp.Or(d.options.EndGroup, resolved)); last >= requested {
+			d.queueDropLocked(requested-1, last-1)
+		}
+	case len(t.cache.groups) > 0 || newest > startAtOldestGroup:
+		d.queueOKLocked(max(newest, t.cache.getFirstAvailableOption()))
+	case t.writer != nil:
+		d.queueOKLocked(t.writer.nextSequence + 1)
+	default:
+		t.broadcast.runAfter(firstGroupTimeout, d.queueUnresolvedOKLocked)
+	}
+}
+
+func (d *downstream) queueUnresolvedOKLocked() {
+	if !d.responses.hasOK && !d.isRemoved {
+		d.queueOKLocked(0)
+	}
+}
+
+// resolveStartLocked is called with each group that the subscriber will get.
+func (d *downstream) resolveStartLocked(sequence uint64) {
+	if !d.responses.hasOK || !d.responses.isResolved && d.isBoundedLocked() {
+		d.queueOKLocked(sequence + 1)
+	}
+}
+
+func (d *downstream) queueOKLocked(startGroup uint64) {
+	options := v1.Options{Priority: d.track.priority, StartGroup: min(startGroup, v1.MaxPortableID), EndGroup: getPublicationTag(d.track.key.publicationID)}
+	if d.isBoundedLocked() {
+		options.EndGroup = d.options.EndGroup
+	}
+	d.responses.hasOK, d.responses.isResolved = true, startGroup > 0
+	d.sentGroups.next = max(startGroup, 1) - 1
+	d.responses.data = v1.AppendSubscribeOK(d.responses.data, options)
+	d.flushResponsesLocked()
+}
+
+// queueDropLocked reports that the groups from sequence first to sequence last will not be sent.
+func (d *downstream) queueDropLocked(first, last uint64) {
+	d.responses.data = v1.AppendSubscribeDrop(d.responses.data, v1.SubscribeDrop{FirstGroup: first, LastGroup: last})
+	d.flushResponsesLocked()
+}
+
+// queueFINLocked ends the subscription, after it has accounted for every group of a bounded one.
+func (d *downstream) queueFINLocked() {
+	d.queueUnresolvedOKLocked()
+	if d.isBoundedLocked() && d.responses.isResolved {
+		d.dropGroupsBeforeLocked(d.options.EndGroup)
+	}
+	if d.removeSubscriptionLocked() {
+		d.responses.hasFIN = true
+		d.flushResponsesLocked()
+		// A subscriber that withholds the credit for the responses must not keep the subscription's memory.
+		d.track.broadcast.runAfter(maxClientLag, func() {
+			if d.responses.isSending {
+				d.resetStreamLocked(transport.CodeReaderTooSlow)
+			}
+		})
+	}
+}
+
+func (d *downstream) flushResponsesLocked() {
+	if !d.responses.isSending {
+		d.responses.isSending = true
+		d.getForwarder().executor.submitTask(d.sendResponses)
+	}
+}
+
+func (d *downstream) sendResponses() {
+	mutex := &d.track.broadcast.mutex
+	mutex.Lock()
+	for len(d.responses.data) > 0 {
+		data := d.responses.data
+		d.responses.data = nil
+		mutex.Unlock()
+		_, _ = d.stream.Write(data) // A subscriber that has left is noticed by readUpdates.
+		mutex.Lock()
+	}
+	hasFIN := d.responses.hasFIN
+	d.responses.isSending = false
+	mutex.Unlock()
+	if hasFIN {
+		_ = d.stream.Close()
+		d.stream.CancelRead(transport.CodeCancelled)
+	}
+}
+
+// sentGroups says which groups of a bounded subscription have had a stream.
+type sentGroups struct {
+	next  uint64   // All lower sequences are accounted for.
+	later []uint64 // Ascending.
+	timer *time.Timer
+}
+
+// isBoundedLocked reports whether the subscription ends after its end group. A relay's
+// does not: it may raise the end group, and takes FIN for the end of the track.
+func (d *downstream) isBoundedLocked() bool { return d.options.EndGroup > 0 && !d.isRelay }
+
+func (d *downstream) recordSentGroupLocked(sequence uint64) {
+	switch s := &d.sentGroups; {
+	case !d.isBoundedLocked():
+		s.next = max(s.next, sequence+1)
+	case sequence >= s.next:
+		index, _ := slices.BinarySearch(s.later, sequence)
+		s.later = slices.Insert(s.later, index, sequence)
+		// Groups are not reordered this far, so the gap before the first one is final.
+		const maxReorderedCount = 256
+		if len(s.later) > maxReorderedCount {
+			d.dropGroupsBeforeLocked(s.later[0])
+		} else {
+			d.dropGroupsBeforeLocked(s.next)
+		}
+	}
+}
+
+// dropGroupsBeforeLocked reports the groups below endSequence that were not sent, and skips those that were.
+func (d *downstream) dropGroupsBeforeLocked(endSequence uint64) {
+	for s := &d.sentGroups; ; {
+		switch {
+		case len(s.later) > 0 && s.later[0] <= s.next:
+			s.next, s.later = max(s.next, s.later[0]+1), s.later[1:]
+		case s.next < endSequence:
+			gapEnd := endSequence
+			if len(s.later) > 0 {
+				gapEnd = min(gapEnd, s.later[0])
+			}
+			if len(d.responses.data) < maxWriteBytes { // Otherwise the subscriber does not read them.
+				d.queueDropLocked(s.next, gapEnd-1)
+			}
+			s.next = gapEnd
+		default:
+			return
+		}
+	}
+}
+
+// scheduleFINLocked ends a subscription that has nothing more to send. Subscribers discard groups that arrive after the FIN, so it waits.
+func (d *downstream) scheduleFINLocked() {
+	t := d.track
+	isComplete := func() bool {
+		return len(d.writers) == 0 && !d.isRemoved &&
+			(t.isFinished || d.isAccepted && d.isBoundedLocked() && t.cache.getNewestOption() >= d.options.EndGroup)
+	}
+	if !isComplete() {
+		return
+	}
+	delay := teardownDelay
+	if !t.isFinished && d.sentGroups.next < d.options.EndGroup {
+		delay = gapTimeout
+	}
+	if d.sentGroups.timer != nil {
+		d.sentGroups.timer.Stop()
+	}
+	d.sentGroups.timer = t.broadcast.runAfter(delay, func() {
+		switch {
+		case !isComplete():
+		case t.isFinished || d.sentGroups.next >= d.options.EndGroup || t.isSourceReadyLocked():
+			d.queueFINLocked()
+		default: // The next route may have the missing groups.
+			d.scheduleFINLocked()
+		}
+	})
+}

@@ -1,0 +1,68 @@
+package transport
+
+import "math"
+
+// ErrorCode is an application error code of a stream reset or a session close.
+// The values are those of moq-dev's table for moq-lite-04, which every release of relaymesh understands.
+type ErrorCode uint32
+
+// Error codes that relaymesh sends.
+const (
+	CodeCancelled      ErrorCode = 0
+	CodeGroupTooOld    ErrorCode = 2
+	CodeTimeout        ErrorCode = 3
+	CodeDecodingFailed ErrorCode = 5
+	CodeUnauthorized   ErrorCode = 6
+	// CodeOverloaded refuses or ends a request for which the relay lacks CPU time or memory. That table
+	// leaves 7 unused, and the current one has it for a session's "too many requests".
+	CodeOverloaded        ErrorCode = 7
+	CodeLimitExceeded     ErrorCode = 11
+	CodeDuplicate         ErrorCode = 12
+	CodeNotFound          ErrorCode = 13
+	CodeProtocolViolation ErrorCode = 15
+	CodeSourceDropped     ErrorCode = 24
+	CodeClosed            ErrorCode = 25
+	CodeReaderTooSlow     ErrorCode = 26
+	CodeFrameTooLarge     ErrorCode = 27
+	CodeNoRoute           ErrorCode = 30
+)
+
+// ConvertErrorCode saturates a code beyond 32 bits, so that it is not taken for a known one.
+func ConvertErrorCode[Code ~uint32 | ~uint64](code Code) ErrorCode {
+	return ErrorCode(min(code, math.MaxUint32))
+}
+
+// currentStreamCodes pairs the codes of relaymesh with the stream codes that moq-dev has sent since moq-lite-06, in every
+// protocol version. Both tables are understood from any session. The first pair of a code is the one that is sent.
+var currentStreamCodes = [...]struct{ own, current ErrorCode }{
+	{CodeNoRoute, 54},
+	{CodeNoRoute, 3},  // The session has closed; in the older table, a timeout.
+	{CodeNoRoute, 4},  // The session is going away; in the older table, a transport error.
+	{CodeNoRoute, 49}, // The request has timed out.
+	{CodeNotFound, 51},
+	{CodeGroupTooOld, 52},
+	{CodeReaderTooSlow, 53}, // Evicted from the cache.
+	{CodeFrameTooLarge, 56},
+	{CodeUnauthorized, 59},
+	{CodeCancelled, 1},
+}
+
+// DecodeStreamCode converts a stream's reset code from the current table of moq-dev. It returns any other code unchanged.
+func DecodeStreamCode(code ErrorCode) ErrorCode {
+	for _, pair := range currentStreamCodes {
+		if pair.current == code {
+			return pair.own
+		}
+	}
+	return code
+}
+
+// EncodeStreamCode converts code to the current table of moq-dev, if that has it.
+func EncodeStreamCode(code ErrorCode) ErrorCode {
+	for _, pair := range currentStreamCodes {
+		if pair.own == code && code != CodeCancelled { // Every implementation takes 0 for a transient failure or a cancellation.
+			return pair.current
+		}
+	}
+	return code
+}
