@@ -34,6 +34,8 @@ type herdCommand struct {
 	Clients       int           `default:"3333" help:"Clients of the Go package that dial at once, and then view one broadcast."`
 	Names         int           `default:"40000" help:"Names that the established tenant publishes."`
 	FrameInterval time.Duration `default:"1s" help:"Time between two frames of the viewed broadcast."`
+	FrameBytes    int           `default:"200" help:"Size of a frame."`
+	GroupFrames   int           `default:"1" help:"Frames per group."`
 	Duration      time.Duration `default:"20s" help:"Time from the herd's arrival to the end of a run."`
 	WebTransport  bool          `name:"webtransport" help:"The herd uses WebTransport instead of raw QUIC."`
 	Profile       bool          `help:"Save the relay's CPU profile of the first and the last 5 s under --out."`
@@ -47,8 +49,8 @@ func (c *herdCommand) Run(ctx context.Context, settings *environment) error {
 		return err
 	case len(cores) < minHerdCoreCount:
 		return fmt.Errorf("%d cores are available, expected at least %d", len(cores), minHerdCoreCount)
-	case min(c.Clients, c.Names, c.Repeat) < 1 || c.FrameInterval <= 0 || c.Duration < 10*time.Second:
-		return errors.New("--clients, --names, --repeat and --frame-interval must be positive, and --duration at least 10s")
+	case min(c.Clients, c.Names, c.FrameBytes, c.GroupFrames, c.Repeat) < 1 || c.FrameInterval <= 0 || c.Duration < 10*time.Second:
+		return errors.New("--clients, --names, --frame-bytes, --group-frames, --repeat and --frame-interval must be positive, and --duration at least 10s")
 	}
 	return settings.runBenchmark(ctx, func(ctx context.Context) error {
 		results := column{name: "relaymesh"}
@@ -198,6 +200,8 @@ func (r *herdRun) addReports(herd herdReport, tenant tenantReport) {
 	r.figures.addCount("clients with a frame within 10 s", timelyCount)
 	r.figures.addCount("clients with a frame", len(herd.FirstFrameDelays))
 	r.figures.addCount("clients with a frame in the last 3 s", herd.ServedCount)
+	r.figures.addCount("clients with 90% of those frames", herd.FullyServedCount)
+	r.figures.addCount("clients whose Subscribe failed", herd.FailedSubscribeCount)
 	r.figures.addCount("clients whose Dial failed", herd.FailedDialCount)
 	if len(herd.FirstFrameDelays) == 0 {
 		herd.FirstFrameDelays = []time.Duration{notConverged}

@@ -20,9 +20,9 @@ const (
 	tenantSetupDuration = 3 * time.Second
 	churnInterval       = 100 * time.Millisecond
 	// churnLiveCount makes each of the tenant's changing names live for longer than a start may take.
-	churnLiveCount  = 40
-	viewedName      = "herd/viewed"
-	viewedFrameSize = 200
+	churnLiveCount = 40
+	viewedName     = "herd/viewed"
+	servedDuration = 3 * time.Second
 )
 
 // herdRole describes the work of a child process. The tenant has its own, so that the herd's CPU use does not delay it.
@@ -34,8 +34,9 @@ type herdRole struct {
 }
 
 type herdReport struct {
-	FirstFrameDelays             []time.Duration
-	ServedCount, FailedDialCount int
+	FirstFrameDelays                      []time.Duration
+	ServedCount, FullyServedCount         int
+	FailedDialCount, FailedSubscribeCount int
 }
 
 type tenantReport struct {
@@ -69,8 +70,8 @@ func (r herdRole) runHerd(ctx context.Context) (report herdReport) {
 	if r.Settings.WebTransport {
 		r.RelayAddress = "https://" + r.RelayAddress
 	}
-	delays := make([]struct{ first, last atomic.Int64 }, r.Settings.Clients)
-	var failedCount atomic.Int64
+	delays := make([]struct{ first, recentCount atomic.Int64 }, r.Settings.Clients)
+	var failedCount, failedSubscribeCount atomic.Int64
 	wait.Sleep(ctx, time.Until(r.ArrivalTime))
 	for index := range delays {
 		go func() {
@@ -79,21 +80,29 @@ func (r herdRole) runHerd(ctx context.Context) (report herdReport) {
 				failedCount.Add(1)
 				return
 			}
-			// A failure shows as missing frames.
-			_ = viewer.Subscribe(ctx, viewedName, trackName, func(client.Frame) {
-				delays[index].last.Store(int64(time.Since(r.ArrivalTime)))
-				delays[index].first.CompareAndSwap(0, delays[index].last.Load())
-			})
+			if err := viewer.Subscribe(ctx, viewedName, trackName, func(client.Frame) {
+				delay := time.Since(r.ArrivalTime)
+				delays[index].first.CompareAndSwap(0, int64(delay))
+				if delay > r.Settings.Duration-churnInterval-servedDuration {
+					delays[index].recentCount.Add(1)
+				}
+			}); err != nil {
+				failedSubscribeCount.Add(1)
+			}
 		}()
 	}
-	wait.Sleep(ctx, r.Settings.Duration-churnInterval)
-	report.FailedDialCount = int(failedCount.Load())
+	wait.Sleep(ctx, time.Until(r.ArrivalTime.Add(r.Settings.Duration-churnInterval)))
+	report.FailedDialCount, report.FailedSubscribeCount = int(failedCount.Load()), int(failedSubscribeCount.Load())
 	for index := range delays {
 		if first := time.Duration(delays[index].first.Load()); first > 0 {
 			report.FirstFrameDelays = append(report.FirstFrameDelays, first)
 		}
-		if time.Duration(delays[index].last.Load()) > r.Settings.Duration-3*time.Second {
+		recentCount := delays[index].recentCount.Load()
+		if recentCount > 0 {
 			report.ServedCount++
+		}
+		if recentCount >= max(int64(servedDuration*9/10/r.Settings.FrameInterval), 1) {
+			report.FullyServedCount++
 		}
 	}
 	return report
@@ -181,10 +190,14 @@ func (r herdRole) runTenant(ctx context.Context) (tenantReport, error) {
 }
 
 func (r herdRole) produceFrames(ctx context.Context, track client.TrackWriter) error {
-	for {
-		track.FinishGroup()
-		if err := track.WriteFrame(make([]byte, viewedFrameSize)); err != nil || !wait.Sleep(ctx, r.Settings.FrameInterval) {
+	startTime := time.Now()
+	for index := 0; wait.Sleep(ctx, time.Until(startTime.Add(time.Duration(index)*r.Settings.FrameInterval))); index++ {
+		if index%r.Settings.GroupFrames == 0 {
+			track.FinishGroup()
+		}
+		if err := track.WriteFrame(make([]byte, r.Settings.FrameBytes)); err != nil {
 			return err
 		}
 	}
+	return nil
 }
