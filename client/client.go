@@ -46,6 +46,8 @@ var (
 	ErrClosed = errors.New("client is closed")
 	// ErrUnauthorized means that the relay refused the credentials, or that they do not grant a name.
 	ErrUnauthorized = errors.New("unauthorized")
+	// ErrOverloaded means that a relay refused or ended a subscription for lack of CPU time or memory.
+	ErrOverloaded = errors.New("the relay is overloaded")
 )
 
 // Options configure a Client. The zero value connects without credentials and
@@ -278,6 +280,8 @@ func translateError(err error) error {
 	switch {
 	case hasErrorCode(err, transport.CodeUnauthorized):
 		return fmt.Errorf("%w: %w", ErrUnauthorized, err)
+	case hasErrorCode(err, transport.CodeOverloaded):
+		return fmt.Errorf("%w: %w", ErrOverloaded, err)
 	case hasErrorCode(err, transport.CodeNotFound):
 		return ErrTrackNotFound
 	case hasErrorCode(err, transport.CodeLimitExceeded):

@@ -172,6 +172,7 @@ func TestSubscribeSharesACoveringWatchAndReportsRefusals(t *testing.T) {
 		for code, expected := range map[transport.ErrorCode]error{
 			transport.CodeNotFound:     ErrTrackNotFound,
 			transport.CodeUnauthorized: ErrUnauthorized,
+			transport.CodeOverloaded:   ErrOverloaded,
 		} {
 			frames := relay.startSubscribe("live/a")
 			stream, _ := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)

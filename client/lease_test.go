@@ -41,8 +41,9 @@ func (r *scriptedRelay) acceptLeasedStream(silenceTime time.Time) *leasedStream 
 	return s
 }
 
-func encodeOtherActive(suffix string) []byte {
-	return v1.AppendAnnounce(nil, true, []byte(suffix), []uint64{firstID, otherOriginID})
+// encodeLiveActive returns the start of "live" from otherOriginID.
+func encodeLiveActive() []byte {
+	return v1.AppendAnnounce(nil, true, []byte("live"), []uint64{firstID, otherOriginID})
 }
 
 func TestWatchIsNeverStaleWhenItsRelayFailsBeforeTheEnd(t *testing.T) {
@@ -67,12 +68,12 @@ func TestWatchEndsOnlyTheOriginWhoseLeaseHasEnded(t *testing.T) {
 	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
 		events := relay.startWatch("")
 		departureTime := time.Now()
-		relay.send(relay.acceptLeasedStream(departureTime), encodeActive("left", firstID), encodeOtherActive("live"))
+		relay.send(relay.acceptLeasedStream(departureTime), encodeActive("left", firstID), encodeLiveActive())
 		require.Len(t, events.takeItems(), 2)
 		advanceTime(4400 * time.Millisecond)
 		relay.restartAfter(time.Second)
 		// The next relay is stale, but the client has ended the name already.
-		relay.send(relay.acceptLeasedStream(departureTime.Add(time.Millisecond)), encodeActive("left", firstID), encodeOtherActive("live"))
+		relay.send(relay.acceptLeasedStream(departureTime.Add(time.Millisecond)), encodeActive("left", firstID), encodeLiveActive())
 		advanceTime(time.Minute)
 		assert.Equal(t, []Event{{"left", false, firstID}}, events.takeItems())
 	})
@@ -82,14 +83,14 @@ func TestWatchStartsALostPublicationOnceItsPublisherIsHeardAtTheNextRelay(t *tes
 	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
 		events := relay.startWatch("")
 		stream := relay.acceptLeasedStream(time.Time{})
-		relay.send(stream, encodeActive("left", firstID), encodeOtherActive("live"))
+		relay.send(stream, encodeActive("left", firstID), encodeLiveActive())
 		departureTime := time.Now()
 		relay.send(stream, encodeEnded("left"), encodeEnded("live"))
 		require.Len(t, events.takeItems(), 4)
 
 		relay.restartAfter(0)
 		stream = relay.acceptLeasedStream(departureTime)
-		relay.send(stream, encodeActive("left", firstID), encodeOtherActive("live"))
+		relay.send(stream, encodeActive("left", firstID), encodeLiveActive())
 		advanceTime(500 * time.Millisecond)
 		assert.Equal(t, []Event{{"live", true, firstID}}, events.takeItems())
 		advanceTime(time.Minute)
@@ -101,7 +102,7 @@ func TestWatchStartsAgainAfterAStallLongerThanTheLease(t *testing.T) {
 	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
 		events := relay.startWatch("")
 		stream := relay.acceptLeasedStream(time.Time{})
-		relay.send(stream, encodeOtherActive("live"))
+		relay.send(stream, encodeLiveActive())
 		stream.isStalled.Store(true)
 		advanceTime(6 * time.Second)
 		stream.isStalled.Store(false)

@@ -70,6 +70,8 @@ func (s metricSet) addStatus(status Status) {
 	} {
 		s.setGauge(name, float64(count))
 	}
+	s.setGauge("media_memory_bytes", float64(status.Counts.MediaMemoryBytes))
+	s.setGauge("max_media_memory_bytes", float64(status.Counts.MaxMediaMemoryBytes))
 	counters := status.Counters
 	s.setCounter("starts_total", counters.Starts)
 	s.setCounter("ends_total", counters.CleanEnds, "cause", "clean")
@@ -81,11 +83,14 @@ func (s metricSet) addStatus(status Status) {
 	s.setCounter("client_egress_bytes_total", counters.ClientEgressBytes)
 	s.setCounter("failed_reloads_total", counters.FailedReloads)
 	s.setCounter("dropped_log_records_total", counters.DroppedLogRecords)
-	for reason, count := range counters.ClientRefusals {
-		s.setCounter("client_refusals_total", count, "reason", reason)
-	}
-	for reason, count := range counters.RefusedClaims {
-		s.setCounter("refused_claims_total", count, "reason", reason)
+	for name, counts := range map[string]map[string]uint64{
+		"client_refusals_total":       counters.ClientRefusals,
+		"refused_subscriptions_total": counters.RefusedSubscriptions,
+		"refused_claims_total":        counters.RefusedClaims,
+	} {
+		for reason, count := range counts {
+			s.setCounter(name, count, "reason", reason)
+		}
 	}
 }
 

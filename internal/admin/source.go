@@ -102,6 +102,9 @@ type Counts struct {
 	Subscriptions       int `json:"subscriptions"`
 	Tracks              int `json:"tracks"`
 	Goroutines          int `json:"goroutines"`
+	// MediaMemoryBytes is the memory of tracks, subscriptions and cached frames.
+	MediaMemoryBytes    int64 `json:"media_memory_bytes"`
+	MaxMediaMemoryBytes int64 `json:"max_media_memory_bytes"`
 }
 
 // Counters holds event totals since the relay started.
@@ -120,7 +123,9 @@ type Counters struct {
 	Frames        uint64            `json:"frames"`
 	// ClientRefusals counts refused handshakes, sessions, announcements, subscriptions and watches. It is keyed as RefusedClaims is.
 	ClientRefusals map[string]uint64 `json:"client_refusals"`
-	// ClientEgressBytes counts the bytes of groups that were sent to clients.
+	// RefusedSubscriptions counts the subscriptions of clients and peers that the forwarder refused or shed, keyed likewise.
+	RefusedSubscriptions map[string]uint64 `json:"refused_subscriptions"`
+	// ClientEgressBytes counts the bytes of frames that were sent to clients.
 	ClientEgressBytes uint64 `json:"client_egress_bytes"`
 	DroppedLogRecords uint64 `json:"dropped_log_records"`
 	FailedReloads     uint64 `json:"failed_reloads"`

@@ -25,6 +25,8 @@ type Credentials struct {
 	Name string
 	// Certificate has Leaf set.
 	Certificate tls.Certificate
+	// Expiry is when Certificate expires, or its CA if that is earlier.
+	Expiry      time.Time
 	roots       *x509.CertPool // Nil for development credentials.
 	deniedPeers []string
 }
@@ -70,7 +72,7 @@ func ParseCredentials(authorityPEM []byte, keyPair KeyPair) (*Credentials, error
 			return nil, err
 		}
 	}
-	if credentials.Name, err = credentials.VerifyPeer(chain); err != nil {
+	if credentials.Name, credentials.Expiry, err = credentials.verifyPeer(chain); err != nil {
 		return nil, err
 	}
 	// x509 accepts a leaf that is among the roots, but no peer's certificate can chain to it.
@@ -97,7 +99,7 @@ func GenerateDevCredentials(name string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Credentials{Name: name, Certificate: certificate}, nil
+	return &Credentials{Name: name, Certificate: certificate, Expiry: certificate.Leaf.NotAfter}, nil
 }
 
 // IsDev reports whether these are development credentials.

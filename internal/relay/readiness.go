@@ -80,9 +80,9 @@ func (r *Relay) isIsolatedLocked() bool {
 
 // getCertificateExpiries returns when each certificate in use expires, by the key of its setting.
 func (r *Relay) getCertificateExpiries() map[string]time.Time {
-	own := r.credentials.GetCredentials().Certificate.Leaf
-	expiries := map[string]time.Time{"tls-cert": own.NotAfter}
-	if public := r.clientCertificate.Load().Leaf; !public.Equal(own) {
+	own := r.credentials.GetCredentials()
+	expiries := map[string]time.Time{"tls-cert": own.Expiry}
+	if public := r.clientCertificate.Load().Leaf; !public.Equal(own.Certificate.Leaf) {
 		expiries["public-cert"] = public.NotAfter
 	}
 	return expiries

@@ -28,8 +28,8 @@ func (r *Relay) Reload(settings config.Settings) error {
 	r.setPeerAddresses(settings.Peers)
 	r.setExternalNames(settings.ExternalPeers)
 	if settings.Listen != initial.Listen || settings.PeerListen != initial.PeerListen || settings.AdminListen != initial.AdminListen ||
-		settings.Protocol != initial.Protocol || settings.Limits != initial.Limits {
-		r.logger.Warn("changes of the listen addresses, the protocol and the limits take effect after a restart")
+		settings.AdminWrite != initial.AdminWrite || settings.Protocol != initial.Protocol || settings.Limits != initial.Limits {
+		r.logger.Warn("changes of the listen addresses, admin-write, the protocol and the limits take effect after a restart")
 	}
 	r.logger.Info("configuration reloaded", "peer_count", len(settings.Peers))
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/logging"
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
@@ -55,7 +56,7 @@ func (r *Relay) GetStatus(ctx context.Context) (admin.Status, error) {
 
 func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 	table := r.node.GetTable().GetStatistics()
-	state := r.getStateLocked()
+	state, media := r.getStateLocked(), r.forwarder.GetStatistics()
 	status := admin.Status{
 		Name:                r.initialSettings.Name,
 		ID:                  r.id,
@@ -80,19 +81,24 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 			ClientSessions:      len(r.clients),
 			Subscriptions:       r.forwarder.CountPeerSubscriptions(),
 			Tracks:              r.forwarder.CountTracks(),
+			MediaMemoryBytes:    media.MemoryBytes,
+			MaxMediaMemoryBytes: media.MaxMemoryBytes,
 			Goroutines:          runtime.NumGoroutine(),
 		},
 		Counters: admin.Counters{
-			Starts:         table.StartCount,
-			CleanEnds:      table.CleanEndCount,
-			FaultEnds:      table.FaultEndCount,
-			Reroutes:       table.RerouteCount,
-			Probes:         table.ProbeCount,
-			RefusedClaims:  maps.Clone(r.clientRefusals),
-			Suspensions:    r.closedLinkSuspensions,
-			Frames:         r.forwarder.CountReceivedFrames(),
-			ClientRefusals: r.GetRefusalCounts(),
-			FailedReloads:  r.health.failedReloadCount,
+			Starts:               table.StartCount,
+			CleanEnds:            table.CleanEndCount,
+			FaultEnds:            table.FaultEndCount,
+			Reroutes:             table.RerouteCount,
+			Probes:               table.ProbeCount,
+			RefusedClaims:        maps.Clone(r.clientRefusals),
+			Suspensions:          r.closedLinkSuspensions,
+			Frames:               r.forwarder.CountReceivedFrames(),
+			ClientRefusals:       r.GetRefusalCounts(),
+			RefusedSubscriptions: media.Refusals,
+			ClientEgressBytes:    media.ClientBytes,
+			DroppedLogRecords:    logging.CountDroppedRecords(),
+			FailedReloads:        r.health.failedReloadCount,
 		},
 	}
 	for refusal := routing.RefusalNone + 1; refusal < routing.RefusalCount; refusal++ {

@@ -81,6 +81,7 @@ func NewExampleSource() *Source {
 				Starts: 148000, CleanEnds: 107990, FaultEnds: 10, Reroutes: 412, Probes: 77, Suspensions: 2, Frames: 9100000,
 				RefusedClaims:  map[string]uint64{"loop": 3, "hop_limit": 0},
 				ClientRefusals: map[string]uint64{"unauthorized": 4, "cordoned": 0}, ClientEgressBytes: 5000,
+				RefusedSubscriptions: map[string]uint64{"cpu": 6},
 			},
 		},
 		Peers: []admin.Peer{

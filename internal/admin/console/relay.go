@@ -60,12 +60,18 @@ func WriteStatus(output io.Writer, status admin.Status) error {
 	for _, reason := range slices.Sorted(maps.Keys(counters.RefusedClaims)) {
 		rows.addRow("refused: "+reason, counters.RefusedClaims[reason])
 	}
-	for _, reason := range slices.Sorted(maps.Keys(counters.ClientRefusals)) {
-		if count := counters.ClientRefusals[reason]; count > 0 {
-			rows.addRow("client refused: "+reason, count)
+	addRefusals(rows, "client refused", counters.ClientRefusals)
+	addRefusals(rows, "subscription refused", counters.RefusedSubscriptions)
+	return rows.Flush()
+}
+
+// addRefusals omits the reasons that have not occurred.
+func addRefusals(rows table, label string, counts map[string]uint64) {
+	for _, reason := range slices.Sorted(maps.Keys(counts)) {
+		if counts[reason] > 0 {
+			rows.addRow(label+": "+reason, counts[reason])
 		}
 	}
-	return rows.Flush()
 }
 
 func describeTransit(status admin.Status) string {

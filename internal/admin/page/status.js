@@ -5,7 +5,8 @@
  * @typedef {{name: string, id: number, protocol: string, version: string, uptime_ns: number, state: string,
  *   no_transit: boolean, table_full: boolean, reload_failed: boolean, certificate_expiries?: Record<string, string>,
  *   longest_route_hops: number, counts: Record<string, number>,
- *   counters: {refused_claims: Record<string, number> | null, client_refusals: Record<string, number> | null}}} Status
+ *   counters: {refused_claims: Refusals, client_refusals: Refusals, refused_subscriptions: Refusals}}} Status
+ * @typedef {Record<string, number> | null} Refusals
  * @typedef {{name: string, id: number, address: string, protocol: string, state: string, external: boolean,
  *   last_error?: string, rtt_ns: number, cost_ns: number, backup: boolean, claims_received: number, claims_selected: number,
  *   claims_exported: number, lost_packets: number, suspensions: number}} Peer
@@ -75,8 +76,10 @@ function renderStatus(status) {
   getElement("readiness").replaceChildren(createBadge(status.state));
   getElement("summary").textContent = `protocol ${status.protocol} · build ${status.version} · up ${formatDuration(status.uptime_ns)}`;
   renderValues("counts", { ...status.counts, longest_route_hops: status.longest_route_hops });
-  const { refused_claims: refusedClaims, client_refusals: clientRefusals, ...counters } = status.counters;
-  renderValues("counters", { ...counters, ...labelRefusals("refused", refusedClaims), ...labelRefusals("client refused", clientRefusals) });
+  const { refused_claims: claims, client_refusals: clients, refused_subscriptions: subscriptions, ...counters } = status.counters;
+  renderValues("counters", {
+    ...counters, ...labelRefusals("refused", claims), ...labelRefusals("client refused", clients), ...labelRefusals("subscription refused", subscriptions),
+  });
   getElement("notices").replaceChildren(...[
     status.no_transit ? "This relay carries no transit: it exports only its own publications." : "",
     status.table_full ? "The routing table is full, so new broadcasts are refused." : "",
@@ -85,7 +88,7 @@ function renderStatus(status) {
   ].filter(Boolean).map((notice) => createElement("li", notice)));
 }
 
-/** Omits the reasons that have not occurred. @param {string} label @param {Record<string, number> | null} counts @returns {Record<string, number>} */
+/** Omits the reasons that have not occurred. @param {string} label @param {Refusals} counts @returns {Record<string, number>} */
 function labelRefusals(label, counts) {
   return Object.fromEntries(Object.entries(counts ?? {}).filter(([, count]) => count > 0).map(([reason, count]) => [`${label}: ${reason}`, count]));
 }

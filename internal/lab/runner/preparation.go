@@ -21,6 +21,8 @@ import (
 func (r *run) createRelays() error {
 	// The lab's own settings must not configure the relays.
 	r.relayEnvironment = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "RELAYMESH_") })
+	// Publishers leave at a stop. A build that lacks the setting ignores the variable, unlike a flag.
+	r.relayEnvironment = append(r.relayEnvironment, "RELAYMESH_DRAIN_TIMEOUT=0s")
 	if os.Getenv("GOMAXPROCS") == "" {
 		r.relayEnvironment = append(r.relayEnvironment, fmt.Sprint("GOMAXPROCS=", max(runtime.NumCPU()/len(r.plan.localRelays), 1)))
 	}

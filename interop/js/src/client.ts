@@ -2,17 +2,19 @@
 import * as Moq from "@moq/net";
 
 export interface Options {
-	role: "publisher" | "subscriber";
+	/** A viewer is a subscriber that moves to the next of fallbacks when its session closes. */
+	role: "publisher" | "subscriber" | "viewer";
 	url: string;
 	transport: "websocket" | "webtransport";
 	/** The publisher's broadcast path. */
 	path: string;
 	/** SHA-256 in hex of the relay's certificate, for WebTransport to an https:// URL. */
 	certificateHash?: string;
+	fallbacks?: Pick<Options, "url" | "certificateHash">[];
 }
 
 export interface ClientEvent {
-	type: "connected" | "closed" | "tab-closed" | "start" | "end" | "group" | "error";
+	type: "connected" | "closed" | "tab-closed" | "start" | "end" | "group" | "frame" | "error";
 	path?: string;
 	sequence?: number;
 	detail?: string;
@@ -72,30 +74,42 @@ async function verifyGroup(group: Moq.Group.Consumer, path: string, emit: EventS
 	}
 }
 
-async function readTrack(broadcast: Moq.Broadcast.Consumer, path: string, emit: EventSink): Promise<void> {
+async function readTrack(
+	broadcast: Moq.Broadcast.Consumer,
+	readGroup: (group: Moq.Group.Consumer) => Promise<void>,
+): Promise<void> {
 	const track = broadcast.subscribe(TRACK_NAME, { latencyMax: 2000 });
-	for (let group = await track.recvGroup(); group; group = await track.recvGroup()) void verifyGroup(group, path, emit);
+	for (let group = await track.recvGroup(); group; group = await track.recvGroup()) void readGroup(group);
 }
 
-async function followAnnouncements(connection: Moq.Connection.Established, emit: EventSink): Promise<void> {
+export async function followAnnouncements(
+	connection: Moq.Connection.Established,
+	emit: EventSink,
+	readGroup: typeof verifyGroup = verifyGroup,
+): Promise<void> {
 	const announcements = connection.announced();
 	for (let event = await announcements.next(); event; event = await announcements.next()) {
 		const { path, active } = event;
 		emit({ type: active ? "start" : "end", path });
 		// A relay resets the subscription when the broadcast ends.
-		if (active) readTrack(connection.consume(path), path, emit).catch((error) => console.warn(path, error));
+		if (active) readTrack(connection.consume(path), (group) => readGroup(group, path, emit)).catch(console.warn);
 	}
 }
 
-/** Connects, starts the role, and returns the function that executes commands. */
-export async function startClient(options: Options, emit: EventSink): Promise<(command: Command) => void> {
-	const reportError = (error: unknown): void => emit({ type: "error", detail: String(error) });
+export async function connectRelay(options: Options, emit: EventSink): Promise<Moq.Connection.Established> {
 	const connection = await Moq.Connection.connect(new URL(options.url), {
 		// With the fallback on, a WebTransport failure would go unnoticed.
 		websocket: { enabled: options.transport === "websocket" },
 		webtransport: options.certificateHash ? { serverCertificateHashes: [{ value: options.certificateHash }] } : {},
 	});
 	emit({ type: "connected", detail: `${connection.transport} ${connection.version}` });
+	return connection;
+}
+
+/** Connects, starts the role, and returns the function that executes commands. */
+export async function startClient(options: Options, emit: EventSink): Promise<(command: Command) => void> {
+	const reportError = (error: unknown): void => emit({ type: "error", detail: String(error) });
+	const connection = await connectRelay(options, emit);
 	const reportClose = (): void => emit({ type: "closed" });
 	connection.closed.then(reportClose, reportClose);
 

@@ -1,5 +1,6 @@
 // The script of the page that chromium.ts opens.
 import { type Command, type EventSink, type Options, startClient } from "./client.ts";
+import { runViewer } from "./viewer.ts";
 
 declare global {
 	var printEvent: EventSink;
@@ -10,5 +11,6 @@ declare global {
 globalThis.startPageClient = async (options: Options): Promise<void> => {
 	// As in Safari, the client then uses WebSocket.
 	if (options.transport === "websocket") Reflect.deleteProperty(globalThis, "WebTransport");
-	globalThis.executeCommand = await startClient(options, printEvent);
+	if (options.role === "viewer") void runViewer(options, printEvent);
+	else globalThis.executeCommand = await startClient(options, printEvent);
 };
