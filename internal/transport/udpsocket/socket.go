@@ -3,8 +3,10 @@
 package udpsocket
 
 import (
+	"errors"
 	"net"
 	"runtime"
+	"syscall"
 
 	"golang.org/x/net/ipv4"
 )
@@ -39,6 +41,12 @@ func (s *Socket) ReadBatch(packets []ipv4.Message, flags int) (int, error) {
 }
 
 // WriteMsgUDP sends packets, which control may divide into segments. It is safe for concurrent use.
+// An error of the kernel, such as a missing route, counts as packet loss: quic-go would close the
+// connection. The exceptions are the two that quic-go handles: EMSGSIZE, and EIO for segmentation.
 func (s *Socket) WriteMsgUDP(packets, control []byte, address *net.UDPAddr) (byteCount, controlByteCount int, err error) {
-	return s.system.WriteMsgUDP(packets, control, address)
+	byteCount, controlByteCount, err = s.system.WriteMsgUDP(packets, control, address)
+	if errno, isErrno := errors.AsType[syscall.Errno](err); isErrno && errno != syscall.EMSGSIZE && errno != syscall.EIO {
+		return len(packets), len(control), nil
+	}
+	return byteCount, controlByteCount, err
 }

@@ -118,3 +118,11 @@ func TestReaderYieldsWhileDrainingBacklog(t *testing.T) {
 	readPackets(t, socket, packetCount)
 	require.True(t, hasOtherGoroutineRun.Load())
 }
+
+func TestRefusedSendCountsAsLoss(t *testing.T) {
+	socket, address := openSocket(t, "127.0.0.1")
+	writeMessage(t, socket, []byte("lost"), nil, &net.UDPAddr{IP: net.IPv6loopback, Port: address.Port}) // The kernel refuses the family.
+	writeMessage(t, socket, []byte("next"), nil, address)
+	payloads, _ := readPackets(t, socket, 1)
+	require.Equal(t, [][]byte{[]byte("next")}, payloads)
+}
