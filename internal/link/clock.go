@@ -34,7 +34,7 @@ func (c *peerClock) addSample(sentAt, now time.Duration) {
 	default:
 		c.current = max(c.current, sample)
 	}
-	c.lastSentAt = sentAt
+	c.lastSentAt = max(c.lastSentAt, sentAt)
 }
 
 func (c *peerClock) getOffset(now time.Duration) time.Duration {

@@ -1,77 +1,125 @@
 package link
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
-	"sync"
 
+	"github.com/relaymesh/relaymesh/internal/lease"
 	"github.com/relaymesh/relaymesh/internal/mutation"
-	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
+	"github.com/relaymesh/relaymesh/internal/wire/field"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// maxHeldProofs bounds the proofs that wait for a stalled announce stream. A dropped one costs a probe.
-const maxHeldProofs = 1 << 15
+const (
+	// maxHeldProofs bounds the proofs that wait for a stalled announce stream. A dropped one costs a probe.
+	maxHeldProofs = 1 << 15
+	// maxLeaseBytes of items fit into a frame beside control.MaxEntries of each other kind, and into a message.
+	maxLeaseBytes = 16 << 10
+	// controlQuantumBytes is the control input of one task.
+	controlQuantumBytes = 32 << 10
+	// firstMessageSequence gives every message's group header the same length.
+	firstMessageSequence = 1 << 30
+)
+
+// MessagePrefix begins every message: the type of a group stream, the length of its header, and ControlSubscribeID.
+var MessagePrefix = []byte{v1.StreamGroup, 9, ControlSubscribeID}
+
+// Buffers are scratch space.
+type Buffers struct {
+	frame                   control.Frame
+	output, payload, leases []byte
+}
 
 type controlState struct {
-	clock           peerClock
-	isHeartbeatDue  bool
-	producedOffset  uint64 // Announce bytes that AppendOutput has returned.
-	barrierOffset   uint64
-	confirmedOffset uint64 // The consumedOffset of the last frame sent.
-	heldProofs      []heldProof
-	hasDetails      bool // The peer has sent an item of distance details, so it knows the drain flag.
+	peerClock    peerClock
+	negotiatedAt timing.Time
+	heldProofs   []heldProof
+	messageCount uint64
+	// nextUrgentAt is when distances or stamps may next be sent without a heartbeat.
+	nextUrgentAt timing.Time
+
+	hasSentFrame     bool
+	isFrameDue       bool
+	isHeartbeatDue   bool
+	isThrottled      bool // Distances or stamps wait for nextUrgentAt.
+	isSettled        bool
+	isPeerOverloaded bool
 }
 
 type heldProof struct {
-	routing.Proof
+	control.Proof
 	barrierOffset uint64
 }
 
-type controlBuffers struct {
-	frame   control.Frame
-	payload []byte
+func (l *Link) requestFrame() {
+	l.isFrameDue = true
+	l.queueTask(TaskWriteControl)
 }
-
-// controlPool lets all links share one set of buffers.
-var controlPool = sync.Pool{New: func() any { return new(controlBuffers) }}
 
 func (l *Link) requestHeartbeat() {
 	l.isHeartbeatDue = true
-	l.peer.Wake()
+	l.requestFrame()
 }
 
-// HandleControlBytes applies the complete frames of data and returns their size.
-// After an error the link must be closed.
-func (l *Link) HandleControlBytes(data []byte) (consumedBytes int, err error) {
-	buffers := controlPool.Get().(*controlBuffers)
-	defer controlPool.Put(buffers)
-	for {
-		if payloadBytes, _, _ := v1.ParseVarint(data[consumedBytes:]); payloadBytes > control.MaxFrameBytes {
-			return consumedBytes, fmt.Errorf("control frame has %d bytes, the limit is %d", payloadBytes, control.MaxFrameBytes)
+// FlushChanges sends the changes of live sets that would otherwise wait for the heartbeat.
+func (l *Link) FlushChanges() {
+	if l.leases != nil {
+		l.leases.QueueAllSets(false)
+	}
+}
+
+// ApplyTimeouts sends what has been throttled.
+func (l *Link) ApplyTimeouts() {
+	if l.isThrottled {
+		l.isThrottled = false
+		l.queueTask(TaskWriteControl)
+	}
+}
+
+func (l *Link) readControl() (byteCount int, err error) {
+	data := l.config.Transport.PeekControl()
+	for byteCount < controlQuantumBytes {
+		if payloadBytes, _, _ := v1.ParseVarint(data[byteCount:]); payloadBytes > control.MaxFrameBytes {
+			return 0, fmt.Errorf("%w: a control frame has %d bytes, the limit is %d", field.ErrMalformed, payloadBytes, control.MaxFrameBytes)
 		}
 		var payload []byte
-		byteCount, _ := v1.ParseFrame(data[consumedBytes:], &payload)
-		if byteCount == 0 {
-			return consumedBytes, nil
+		frameBytes, _ := v1.ParseFrame(data[byteCount:], &payload)
+		if frameBytes == 0 {
+			break
 		}
-		if err := control.ParsePayload(payload, &buffers.frame); err != nil {
-			return consumedBytes, err
+		if err = control.ParsePayload(payload, &l.buffers.frame); err == nil {
+			err = l.handleFrame(&l.buffers.frame)
 		}
-		consumedBytes += byteCount
-		l.handleControlFrame(&buffers.frame)
+		if err != nil {
+			return 0, fmt.Errorf("control stream: %w", err)
+		}
+		byteCount += frameBytes
 	}
+	if byteCount >= controlQuantumBytes {
+		l.queueTask(TaskReadControl)
+	}
+	l.config.Transport.DiscardControl(byteCount)
+	return byteCount, nil
 }
 
-func (l *Link) handleControlFrame(frame *control.Frame) {
-	if !l.clock.isKnown {
-		l.peer.Wake() // Proofs can be dated from now on.
+func (l *Link) handleFrame(frame *control.Frame) error {
+	now := l.clock.Now
+	l.peerClock.addSample(frame.SentAt, now)
+	if l.peer == nil {
+		l.addPeer(frame.Capabilities&control.CapabilityLeases != 0)
 	}
-	l.clock.addSample(frame.SentAt, l.table.GetTime())
-	l.window.handleConfirmation(min(frame.ConsumedOffset, l.producedOffset), l.table.GetTime())
-	if l.scope != routing.ScopeAll && l.peer.HasDueUpdates() {
-		l.peer.Wake()
+	if confirmedOffset := min(frame.ConsumedOffset, l.producedOffset); confirmedOffset > l.confirmedOffset {
+		l.confirmedOffset = confirmedOffset
+		l.HandleWritable()
+	}
+	l.handleHeartbeat(frame)
+	if l.isPeerOverloaded = frame.IsOverloaded; l.leases != nil {
+		if err := l.leases.HandleItems(frame.LeaseItems); err != nil {
+			return err
+		}
 	}
 	for _, proof := range frame.Proofs {
 		if frame.BarrierOffset <= l.consumedOffset || mutation.IsActive(mutation.Barrier) {
@@ -83,22 +131,18 @@ func (l *Link) handleControlFrame(frame *control.Frame) {
 	for _, subscription := range frame.Subscriptions {
 		l.peer.HandleSubscription(subscription)
 	}
-	if len(frame.Distances) > 0 {
-		l.hasDetails = l.hasDetails || !frame.LacksDetails
-		l.peer.SetIgnoresDrains(!l.hasDetails)
-	}
+	offset := l.peerClock.getOffset(now)
 	for _, distance := range frame.Distances {
 		if distance.NeedsShortest { // The frame may have waited in a stalled stream.
-			distance.RequestAge += max(0, l.table.GetTime()+l.clock.getOffset(l.table.GetTime())-frame.SentAt)
+			distance.RequestAge += max(0, now+offset-frame.SentAt)
 		}
 		l.peer.HandleDistance(distance)
 	}
 	for _, probe := range frame.Probes {
-		probe.RequiredAt -= l.clock.getOffset(l.table.GetTime())
+		probe.RequiredAt -= offset
 		l.peer.HandleProbe(probe)
 	}
-	l.handleHeartbeat(frame)
-	l.table.Review()
+	return nil
 }
 
 // releaseProofs applies the proofs whose barrier has been consumed.
@@ -112,56 +156,140 @@ func (l *Link) releaseProofs() {
 	}
 }
 
-func (l *Link) appendControlFrames(output []byte) []byte {
-	buffers := controlPool.Get().(*controlBuffers)
-	defer controlPool.Put(buffers)
-	due := &buffers.frame
-	if due.Proofs = due.Proofs[:0]; l.clock.isKnown {
-		due.Proofs = l.peer.TakeProofs(due.Proofs)
+// HandleMessage applies a whole stream that begins with MessagePrefix. The caller must first have queued TaskReadControl if it is due.
+func (l *Link) HandleMessage(data []byte) {
+	if l.queuedTasks&(1<<TaskReadControl) != 0 { // The changes that were sent with the stamps come first.
+		l.RunTask(TaskReadControl)
 	}
-	l.dateProofs(due.Proofs)
-	due.Probes = l.peer.TakeProbes(due.Probes[:0])
-	due.Distances = l.peer.TakeDistances(due.Distances[:0], l.isHeartbeatDue)
-	proofs, probes, subscriptions, distances := due.Proofs, due.Probes, l.peer.TakeSubscriptions(), due.Distances
-	announceOffset := l.producedOffset
-	if l.peer.HasDueUpdates() {
-		announceOffset++ // The peer must notice if they can never be written.
-	}
-	for ; l.isHeartbeatDue || len(proofs)+len(probes)+len(subscriptions)+len(distances) > 0; l.isHeartbeatDue = false {
-		l.confirmedOffset = l.consumedOffset
-		buffers.payload = control.AppendPayload(buffers.payload[:0], &control.Frame{
-			SentAt: l.table.GetTime(), AnnounceOffset: announceOffset, BarrierOffset: l.barrierOffset,
-			ConsumedOffset: l.consumedOffset, IsLinkSilent: l.isSilent,
-			Proofs: takeEntries(&proofs), Probes: takeEntries(&probes), Subscriptions: takeEntries(&subscriptions),
-			Distances: takeEntries(&distances),
-		})
-		output = v1.AppendFrame(output, buffers.payload)
-	}
-	return output
-}
-
-// dateProofs converts proofs to the peer's clock, and limits them to when both directions of the link last worked.
-func (l *Link) dateProofs(proofs []routing.Proof) {
-	if len(proofs) == 0 {
+	if l.leases == nil || l.isClosed {
 		return
 	}
-	offset := l.clock.getOffset(l.table.GetTime())
-	// What is written during a cut arrives when it heals, and must not renew a lease then. Each heartbeat elicits an acknowledgement.
-	maxHeardAt := min(l.clock.lastSentAt, l.config.GetLastAcknowledgement()+routing.TickInterval+offset)
-	for i := range proofs {
-		proof := &proofs[i]
-		proof.ProvenAt += offset
-		proof.HeardAt += offset
-		if !mutation.IsActive(mutation.TwoWayLease) {
-			// A subscription travels the other way, so one direction alone renews no lease.
-			proof.ProvenAt, proof.HeardAt = min(proof.ProvenAt, l.clock.lastSentAt), min(proof.HeardAt, maxHeardAt)
-		}
+	l.statistics.ReceivedBytes += uint64(len(data))
+	var payload []byte
+	_, _ = v1.ParseFrame(data[min(len(data), len(MessagePrefix)+8):], &payload) // Without one the next field fails.
+	r := field.Reader{Rest: payload}
+	if sentAt := control.ReadTime(&r); r.Err == nil {
+		l.peerClock.addSample(sentAt, l.clock.Now)
+		r.Err = l.leases.HandleStamps(r.Rest)
 	}
+	if r.Err != nil {
+		l.closeWithError(fmt.Errorf("message: %w", r.Err))
+	}
+}
+
+// getDating limits times to when both directions of the link last worked. What is written during a cut
+// arrives when it heals, and must not renew a lease then. Each heartbeat elicits an acknowledgement.
+func (l *Link) getDating() lease.Dating {
+	offset := l.peerClock.getOffset(l.clock.Now)
+	if mutation.IsActive(mutation.TwoWayLease) {
+		return lease.Dating{Offset: offset, MaxTime: l.clock.Now + offset}
+	}
+	return lease.Dating{Offset: offset, MaxTime: min(l.peerClock.lastSentAt, l.config.Transport.GetLastAcknowledgement()+timing.Tick+offset)}
+}
+
+// writeControl sends one frame, or more if the items exceed its size, and the stamps that are due.
+func (l *Link) writeControl() (byteCount int) {
+	due, now := &l.buffers.frame, l.clock.Now
+	*due = control.Frame{Proofs: due.Proofs[:0], Probes: due.Probes[:0], Distances: due.Distances[:0]}
+	var subscriptions []control.ProofSubscription
+	var dating lease.Dating
+	var sendsStamps bool
+	if l.peer != nil {
+		dating = l.getDating()
+		sendsStamps = l.leases != nil && l.leases.HasUrgentStamps()
+		sendsDistances := l.peer.HasUrgentDistances()
+		switch {
+		case l.isHeartbeatDue:
+			sendsStamps, sendsDistances = l.leases != nil, true
+		case (sendsStamps || sendsDistances) && now < l.nextUrgentAt:
+			sendsStamps, sendsDistances, l.isThrottled = false, false, true
+			l.scheduler.SetTimeout(l.nextUrgentAt)
+		case sendsStamps || sendsDistances:
+			l.nextUrgentAt = now + timing.UrgentInterval
+		}
+		if sendsDistances {
+			due.Distances = l.peer.TakeDistances(due.Distances)
+		}
+		due.Proofs, due.Probes = l.peer.TakeProofs(due.Proofs), l.peer.TakeProbes(due.Probes)
+		for index := range due.Proofs {
+			proof := &due.Proofs[index]
+			proof.ProvenAt, proof.HeardAt = min(proof.ProvenAt+dating.Offset, l.peerClock.lastSentAt), dating.ConvertTime(proof.HeardAt)
+		}
+		subscriptions = l.peer.TakeSubscriptions()
+	}
+	if l.buffers.leases = l.buffers.leases[:0]; l.leases != nil {
+		if l.isHeartbeatDue {
+			l.leases.QueueAllSets(true)
+		}
+		l.buffers.leases = l.leases.AppendChanges(l.buffers.leases, dating)
+	}
+	l.isHeartbeatDue = false
+	byteCount = l.sendFrames(due.Proofs, due.Probes, subscriptions, due.Distances, l.buffers.leases)
+	if sendsStamps {
+		l.buffers.leases = l.leases.AppendStamps(l.buffers.leases[:0], dating)
+		byteCount += l.sendMessages(l.buffers.leases)
+	}
+	return byteCount
+}
+
+func (l *Link) sendFrames(
+	proofs []control.Proof, probes []control.Probe, subscriptions []control.ProofSubscription, distances []control.Distance, leaseItems []byte,
+) int {
+	b := l.buffers
+	frame := control.Frame{
+		SentAt: l.clock.Now, AnnounceOffset: l.producedOffset, BarrierOffset: l.barrierOffset, ConsumedOffset: l.consumedOffset,
+		IsLinkSilent: l.isSilent, IsOverloaded: l.leases != nil && l.scheduler.IsOverloaded(),
+	}
+	if l.isBlocked && l.HasOutput() {
+		frame.AnnounceOffset++ // The peer must notice if they can never be written.
+	}
+	for b.output = b.output[:0]; l.isFrameDue || len(proofs)+len(probes)+len(subscriptions)+len(distances)+len(leaseItems) > 0; {
+		if frame.Capabilities = 0; !l.hasSentFrame {
+			frame.Capabilities = control.CapabilityLeases
+		}
+		frame.Proofs, frame.Probes, frame.Subscriptions = takeEntries(&proofs), takeEntries(&probes), takeEntries(&subscriptions)
+		frame.Distances, frame.LeaseItems = takeEntries(&distances), takeItems(&leaseItems)
+		b.payload = control.AppendPayload(b.payload[:0], &frame)
+		b.output = v1.AppendFrame(b.output, b.payload)
+		l.isFrameDue, l.hasSentFrame, l.reportedOffset = false, true, l.consumedOffset
+	}
+	if len(b.output) > 0 {
+		l.config.Transport.SendControl(b.output)
+	}
+	return len(b.output)
+}
+
+// sendMessages sends groups of one frame each. Their clock samples spare the peer's own stamps a wait for the control stream.
+func (l *Link) sendMessages(items []byte) (byteCount int) {
+	for b := l.buffers; len(items) > 0; l.messageCount++ {
+		b.payload = append(binary.AppendUvarint(b.payload[:0], uint64(l.clock.Now.Microseconds())), takeItems(&items)...)
+		b.output = v1.AppendVarint(append(b.output[:0], MessagePrefix...), firstMessageSequence+l.messageCount)
+		b.output = v1.AppendFrame(b.output, b.payload)
+		l.config.Transport.SendMessage(b.output)
+		byteCount += len(b.output)
+	}
+	return byteCount
 }
 
 // takeEntries removes and returns as many leading entries as fit into one frame.
 func takeEntries[Entry any](entries *[]Entry) []Entry {
 	taken := (*entries)[:min(len(*entries), control.MaxEntries)]
 	*entries = (*entries)[len(taken):]
+	return taken
+}
+
+// takeItems removes and returns leading whole items: all, or as many as fit into maxLeaseBytes, but at least one.
+func takeItems(items *[]byte) (taken []byte) {
+	end := len(*items)
+	if end > maxLeaseBytes {
+		for end = 0; ; {
+			_, _, itemBytes, _ := field.ParseItem((*items)[end:])
+			if end > 0 && end+itemBytes > maxLeaseBytes || itemBytes == 0 {
+				break
+			}
+			end += itemBytes
+		}
+	}
+	taken, *items = (*items)[:end], (*items)[end:]
 	return taken
 }

@@ -1,164 +1,243 @@
-// Package link is the protocol of one peer link, without I/O or a clock: bytes go
-// in and out, and the routing table supplies the time. Each direction has an
-// announce stream, in the negotiated version, and a control stream.
+// Package link is the protocol of one peer link, without I/O or goroutines. Each direction has an
+// announce stream in the negotiated version, a control stream, and unordered messages for stamps.
 package link
 
 import (
+	"errors"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/lease"
 	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/translate"
 )
 
-// On a v1 link the control stream is group 0 of this track.
+// The control stream is group 0 of this track, which a link subscribes to with ControlSubscribeID. Messages are its later groups.
 const (
-	ControlBroadcast = ".relaymesh"
-	ControlTrack     = "control"
+	ControlBroadcast   = ".relaymesh"
+	ControlTrack       = "control"
+	ControlSubscribeID = 0
 )
+
+// Reasons for which a link closes itself, beside the peer's errors.
+var (
+	ErrTimedOut      = errors.New("the link has been suspended for too long")
+	ErrResynchronize = errors.New("the table has room again for claims that it refused")
+)
+
+// Transport is a session whose methods neither block nor call back. The Send methods copy their data.
+type Transport interface {
+	// PeekControl and PeekAnnounce return the bytes that have arrived in order and have not been discarded.
+	PeekControl() []byte
+	DiscardControl(byteCount int)
+	PeekAnnounce() []byte
+	DiscardAnnounce(byteCount int)
+	// GetReceivedAnnounceBytes counts the bytes that have arrived in order, discarded or not.
+	GetReceivedAnnounceBytes() uint64
+
+	SendControl(data []byte)
+	SendAnnounce(data []byte)
+	// SendMessage sends data as a unidirectional stream of its own.
+	SendMessage(data []byte)
+	// GetAnnounceCredit returns how many bytes SendAnnounce should take now. After 0, Link.HandleWritable must follow.
+	GetAnnounceCredit() int
+
+	// GetLastAcknowledgement returns when a packet was last acknowledged.
+	GetLastAcknowledgement() timing.Time
+	GetMinRoundTrip() time.Duration
+	// Close is called after the link has removed itself.
+	Close(cause error)
+}
 
 // Config describes a link.
 type Config struct {
 	PeerID uint64
 	IsV1   bool
-	// Owner is returned by routing.Table.Resolve.
+	// Owner is returned by routing.Publication.GetOwner.
 	Owner any
-	// Wake asks for AppendOutput to be called. It must not call it itself.
-	Wake func()
-	// GetLastAcknowledgement returns when the transport last had a packet acknowledged.
-	GetLastAcknowledgement func() time.Duration
-	// GetMinRoundTrip returns the shortest round trip that the transport has measured.
-	GetMinRoundTrip func() time.Duration
+	// Cost is added to the link's delay. A link that IsBackup is used only where no other path exists.
+	Cost      time.Duration
+	IsBackup  bool
+	Transport Transport
+	// OnSuspension, if not nil, is called when the link is suspended or resumes.
+	OnSuspension func(isSuspended bool)
+}
+
+// Task is a kind of work that a link asks for. Lower ones run first.
+type Task uint8
+
+// Values of Task. The announce output has one for each routing.Class.
+const (
+	TaskReadControl Task = iota
+	TaskReadAnnounce
+	TaskWriteAnnounce
+	TaskWriteControl = TaskWriteAnnounce + Task(routing.ClassCount)
+	TaskCount        = TaskWriteControl + 1
+)
+
+// Scheduler runs the links of one relay.
+type Scheduler interface {
+	// QueueTask asks for l.RunTask(task). It is not called again before that.
+	QueueTask(l *Link, task Task)
+	// SetTimeout asks for Link.ApplyTimeouts of all links at the given time.
+	SetTimeout(at timing.Time)
+	// IsOverloaded reports whether bulk work has been waiting for CPU time.
+	IsOverloaded() bool
 }
 
 // Statistics are a link's counters.
 type Statistics struct {
-	SuspensionCount      uint64
-	SentMessageCount     uint64 // On the announce stream.
-	ReceivedMessageCount uint64
-}
-
-// translator converts between one version's announce stream and the table.
-type translator interface {
-	// handleMessage applies the first message of data and returns its size, or 0 if it is incomplete.
-	handleMessage(data []byte) (byteCount int, err error)
-	// appendUpdates appends messages until output has limit bytes or takeUpdate returns nil.
-	appendUpdates(output []byte, limit int, takeUpdate func() *routing.Update) (extended []byte, messageCount uint64)
+	SuspensionCount uint64
+	// The messages are those of the announce stream, and the bytes those of all streams.
+	SentMessageCount, ReceivedMessageCount uint64
+	SentBytes, ReceivedBytes               uint64
 }
 
 // Link is one session with a peer.
 type Link struct {
-	config     Config
-	table      *routing.Table
+	config    Config
+	table     *routing.Table
+	clock     *timing.Clock
+	scheduler Scheduler
+	buffers   *Buffers
+
+	// The peer's first control frame says what it supports, and creates these. leases may stay nil.
 	peer       *routing.Peer
-	translator translator
-	statistics Statistics
+	leases     *lease.Peer
+	translator translate.Translator
+
+	queuedTasks uint8
+	isClosed    bool
+	statistics  Statistics
 
 	liveness
 	controlState
-	window window
-
-	update     routing.Update
-	takeUpdate func() *routing.Update // takeNextUpdate, bound once.
-	scope      routing.Scope          // Of the last output.
-	hasBarrier bool                   // The current output has an update that proofs must follow.
+	announceState
 }
 
-// New adds a link to table, and queues the table and a first heartbeat for it.
-func New(table *routing.Table, config Config) *Link {
-	l := &Link{config: config, table: table, liveness: newLiveness(table.GetTime()), window: window{scale: 1}}
-	l.takeUpdate = l.takeNextUpdate
-	l.peer = table.AddPeer(routing.PeerConfig{ID: config.PeerID, UsesIndexes: !config.IsV1, Owner: config.Owner, Wake: config.Wake})
-	if config.IsV1 {
-		l.translator = &v1Translator{table: table, peer: l.peer}
-	} else {
-		l.translator = &v2Translator{table: table, peer: l.peer}
-	}
-	l.updateRoundTrip()
+// New returns a link that will send its first heartbeat. All links of a relay share buffers.
+func New(config Config, table *routing.Table, clock *timing.Clock, scheduler Scheduler, buffers *Buffers) *Link {
+	l := &Link{config: config, table: table, clock: clock, scheduler: scheduler, buffers: buffers, liveness: newLiveness(clock.Now)}
 	l.requestHeartbeat()
+	l.HandleControlReadable()
 	return l
 }
 
-// Close withdraws the peer's claims. The link must not be used afterwards.
-func (l *Link) Close() { l.peer.Remove() }
+// addPeer completes the negotiation.
+func (l *Link) addPeer(hasLeases bool) {
+	wakeControl := func() { l.queueTask(TaskWriteControl) }
+	if hasLeases {
+		l.leases = l.table.Leases.AddPeer(wakeControl)
+		l.leases.QueueAllSets(false)
+	}
+	l.peer = l.table.AddPeer(routing.PeerConfig{
+		ID: l.config.PeerID, Owner: l.config.Owner, Cost: l.config.Cost, IsBackup: l.config.IsBackup, WakeControl: wakeControl,
+		WakeAnnounce: func(class routing.Class) { l.queueTask(TaskWriteAnnounce + Task(class)) },
+	}, l.leases, l.config.Transport.GetMinRoundTrip())
+	l.peer.SetSuspended(l.isSuspended)
+	l.translator, l.negotiatedAt = translate.New(l.table, l.peer, l.config.IsV1), l.clock.Now
+	l.HandleAnnounceReadable()
+}
+
+// Close withdraws the peer's claims. Later calls of any method do nothing.
+func (l *Link) Close() {
+	if l.isClosed {
+		return
+	}
+	if l.isClosed = true; l.peer != nil {
+		l.peer.Remove()
+	}
+	if l.leases != nil {
+		l.table.Leases.RemovePeer(l.leases)
+	}
+}
+
+// IsClosed reports whether Close has been called, by the caller or by the link itself.
+func (l *Link) IsClosed() bool { return l.isClosed }
+
+func (l *Link) closeWithError(cause error) {
+	l.Close()
+	l.config.Transport.Close(cause)
+}
+
+// GetPeer returns nil until the peer's first control frame has arrived.
+func (l *Link) GetPeer() *routing.Peer { return l.peer }
+
+// HasLeases reports whether the peer has negotiated live sets and stamps.
+func (l *Link) HasLeases() bool { return l.leases != nil }
+
+// SetPolicy replaces Config.Cost and Config.IsBackup.
+func (l *Link) SetPolicy(cost time.Duration, isBackup bool) {
+	if l.config.Cost, l.config.IsBackup = cost, isBackup; l.peer != nil {
+		l.peer.SetPolicy(cost, isBackup)
+	}
+}
 
 // GetStatistics returns the link's counters.
-func (l *Link) GetStatistics() Statistics { return l.statistics }
+func (l *Link) GetStatistics() Statistics {
+	if l.translator != nil {
+		l.statistics.SentMessageCount, l.statistics.ReceivedMessageCount = l.translator.CountMessages()
+	}
+	return l.statistics
+}
 
-// CountClaims visits the whole table.
-func (l *Link) CountClaims() routing.ClaimCounts { return l.peer.CountClaims() }
+func (l *Link) queueTask(task Task) {
+	if l.queuedTasks&(1<<task) == 0 && !l.isClosed {
+		l.queuedTasks |= 1 << task
+		l.scheduler.QueueTask(l, task)
+	}
+}
 
-// Tick must be called every routing.TickInterval.
+// HandleControlReadable is called when control bytes have arrived.
+func (l *Link) HandleControlReadable() { l.queueTask(TaskReadControl) }
+
+// HandleAnnounceReadable is called when announce bytes have arrived.
+func (l *Link) HandleAnnounceReadable() { l.queueTask(TaskReadAnnounce) }
+
+// RunTask does one quantum of a task, queues it again if more remains, and returns the bytes that it has handled.
+func (l *Link) RunTask(task Task) (byteCount int) {
+	var err error
+	switch l.queuedTasks &^= 1 << task; {
+	case l.isClosed:
+	case task == TaskReadControl:
+		byteCount, err = l.readControl()
+	case task == TaskWriteControl:
+		byteCount = l.writeControl()
+	case l.peer == nil:
+	case task == TaskReadAnnounce:
+		byteCount, err = l.readAnnounce()
+	default:
+		byteCount = l.writeAnnounce(routing.Class(task - TaskWriteAnnounce))
+	}
+	if task <= TaskReadAnnounce {
+		l.statistics.ReceivedBytes += uint64(byteCount)
+	} else {
+		l.statistics.SentBytes += uint64(byteCount)
+	}
+	if err != nil {
+		l.closeWithError(err)
+	}
+	return byteCount
+}
+
+// Tick must be called every timing.Tick.
 func (l *Link) Tick() {
+	if l.isClosed {
+		return
+	}
 	l.updateSuspension()
-	l.updateRoundTrip()
-	l.window.handleTick()
-	l.peer.SetPendingInput(l.consumedOffset < l.reportedOffset)
 	l.requestHeartbeat()
-}
-
-func (l *Link) updateRoundTrip() {
-	l.window.roundTrip = l.config.GetMinRoundTrip()
-	l.peer.SetRoundTrip(l.window.roundTrip)
-}
-
-// HandleAnnounceBytes applies the complete messages of data and returns their size.
-// After an error the link must be closed.
-func (l *Link) HandleAnnounceBytes(data []byte) (consumedBytes int, err error) {
-	for consumedBytes < len(data) {
-		byteCount, err := l.translator.handleMessage(data[consumedBytes:])
-		if err != nil {
-			return consumedBytes, err
-		}
-		if byteCount == 0 {
-			break
-		}
-		consumedBytes += byteCount
-		l.statistics.ReceivedMessageCount++
-	}
-	if consumedBytes > 0 {
-		l.consumedOffset += uint64(consumedBytes)
-		l.progressAt = l.table.GetTime()
-		l.releaseProofs()
-		if l.consumedOffset-l.confirmedOffset >= confirmationBytes {
-			l.requestHeartbeat()
+	age, roundTrip := l.clock.Now-l.negotiatedAt, l.config.Transport.GetMinRoundTrip()
+	switch {
+	case l.isSuspended && l.clock.Now-l.suspendedAt >= timing.CloseTimeout:
+		l.closeWithError(ErrTimedOut)
+	case l.peer == nil:
+	case age >= timing.StreamTimeout && l.peer.NeedsResynchronization():
+		l.closeWithError(ErrResynchronize)
+	default:
+		if l.peer.SetRoundTrip(roundTrip); !l.isSettled && age >= roundTrip+timing.Tick {
+			l.isSettled = true
+			l.peer.Settle()
 		}
 	}
-	return consumedBytes, nil
-}
-
-// AppendOutput appends what is due on both streams. It stops once about announceLimit
-// bytes of announcements are appended, so the caller repeats it until it appends
-// nothing. All of the output must be sent, control first.
-func (l *Link) AppendOutput(control, announce []byte, announceLimit int) (extendedControl, extendedAnnounce []byte) {
-	l.peer.ResetWake()
-	if start := len(announce); announceLimit > 0 {
-		credit := l.window.getCredit(l.producedOffset)
-		if l.table.AreProofsLate() {
-			credit = minWindowBytes - l.window.getUnconfirmedBytes(l.producedOffset)
-		}
-		if l.scope = routing.ScopeAll; credit <= 0 {
-			l.scope, credit = l.peer.GetRepairScope(), repairWindowBytes-l.window.getUnconfirmedBytes(l.producedOffset)
-		}
-		if credit > 0 && l.scope != routing.ScopeEnds {
-			announceLimit = min(announceLimit, credit)
-		} else {
-			l.scope = routing.ScopeEnds
-		}
-		var messageCount uint64
-		announce, messageCount = l.translator.appendUpdates(announce, start+announceLimit, l.takeUpdate)
-		l.statistics.SentMessageCount += messageCount
-		l.producedOffset += uint64(len(announce) - start)
-		l.window.handleOutput(l.producedOffset, l.table.GetTime())
-		if l.hasBarrier {
-			l.barrierOffset, l.hasBarrier = l.producedOffset, false
-		}
-	}
-	return l.appendControlFrames(control), announce
-}
-
-func (l *Link) takeNextUpdate() *routing.Update {
-	if !l.peer.TakeUpdate(&l.update, l.scope) {
-		return nil
-	}
-	l.hasBarrier = l.hasBarrier || l.update.IsBarrier
-	return &l.update
 }

@@ -1,85 +1,73 @@
 package link
 
 import (
-	"time"
-
 	"github.com/relaymesh/relaymesh/internal/mutation"
-	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
 
-const (
-	// acknowledgementTimeout suspends a link whose transport is silent. Both sides of a one-way cut observe it.
-	acknowledgementTimeout = 1250 * time.Millisecond
-	// streamTimeout suspends a link on which one of the two streams delivers nothing.
-	streamTimeout = 2500 * time.Millisecond
-	// closeTimeout is how long a link may stay suspended.
-	closeTimeout = 30 * time.Second
-)
-
 type liveness struct {
-	createdAt   routing.Time
-	heartbeatAt routing.Time // The arrival of the last control frame.
-	// progressAt is when the announce stream last delivered a message or had none outstanding.
-	progressAt  routing.Time
-	suspendedAt routing.Time
+	createdAt   timing.Time
+	heartbeatAt timing.Time // The arrival of the last control frame.
+	// progressAt is when the announce stream last delivered bytes or had none outstanding. Their application may take any time.
+	progressAt     timing.Time
+	receivedOffset uint64
+	suspendedAt    timing.Time
 	// Only its receiver notices a stalled stream, so either side's finding suspends both.
-	isSilent, isSilentAtPeer bool
-
-	consumedOffset uint64 // Announce bytes applied.
-	reportedOffset uint64 // Announce bytes that the peer says it has produced.
+	isSilent, isSilentAtPeer, isSuspended bool
 }
 
-func newLiveness(now routing.Time) liveness {
+func newLiveness(now timing.Time) liveness {
 	return liveness{createdAt: now, heartbeatAt: now, progressAt: now}
 }
 
 // IsSuspended reports whether the peer's claims are unusable because the link is silent.
-func (l *Link) IsSuspended() bool { return l.peer.IsSuspended() }
-
-// HasTimedOut reports whether the link has been suspended for so long that it should be closed.
-func (l *Link) HasTimedOut() bool {
-	return l.IsSuspended() && l.table.GetTime()-l.suspendedAt >= closeTimeout
-}
+func (l *Link) IsSuspended() bool { return l.isSuspended }
 
 // updateSuspension does not count the time for which this relay was not running
-// against the peer. That is safe, since stale input carries no recent proof.
+// against the peer. That is safe, since stale input carries no recent evidence.
 func (l *Link) updateSuspension() {
 	if l.isSilent {
-		l.isSilent = l.isSilentSince(routing.Never)
+		l.isSilent = l.isSilentSince(timing.Never)
 	} else {
-		l.isSilent = l.isSilentSince(l.table.GetResumeTime())
+		l.isSilent = l.isSilentSince(l.clock.ResumedAt)
 	}
-	switch isSuspended := l.isSilent || l.isSilentAtPeer; {
-	case isSuspended == l.IsSuspended():
-	case isSuspended:
+	if l.isSuspended == (l.isSilent || l.isSilentAtPeer) {
+		return
+	}
+	if l.isSuspended = !l.isSuspended; l.isSuspended {
 		l.statistics.SuspensionCount++
-		l.suspendedAt = l.table.GetTime()
-		l.peer.Suspend()
-	default:
-		l.peer.Resume()
+		l.suspendedAt = l.clock.Now
+	}
+	if l.peer != nil {
+		l.peer.SetSuspended(l.isSuspended)
+	}
+	if l.config.OnSuspension != nil {
+		l.config.OnSuspension(l.isSuspended)
 	}
 }
 
-func (l *Link) isSilentSince(start routing.Time) bool {
-	now := l.table.GetTime()
-	timeout := acknowledgementTimeout
-	if !l.isSilent && l.table.IsShortOfCPU() { // The acknowledgements may be waiting in this relay's socket.
-		timeout = streamTimeout
+func (l *Link) updateProgress() {
+	receivedOffset := l.config.Transport.GetReceivedAnnounceBytes()
+	if receivedOffset > l.receivedOffset || receivedOffset >= l.expectedOffset || l.queuedTasks&(1<<TaskReadAnnounce) != 0 {
+		l.progressAt, l.receivedOffset = l.clock.Now, receivedOffset
 	}
-	isUnacknowledged := now-max(start, l.createdAt, l.config.GetLastAcknowledgement()) >= timeout
-	isStalled := now-max(start, l.heartbeatAt) >= streamTimeout ||
-		l.consumedOffset < l.reportedOffset && now-max(start, l.progressAt) >= streamTimeout
+}
+
+func (l *Link) isSilentSince(start timing.Time) bool {
+	now := l.clock.Now
+	l.updateProgress()
+	isUnacknowledged := now-max(start, l.createdAt, l.config.Transport.GetLastAcknowledgement()) >= timing.AcknowledgementTimeout
+	isStalled := now-max(start, min(l.heartbeatAt, l.progressAt)) >= timing.StreamTimeout
 	return isUnacknowledged && !mutation.IsActive(mutation.LinkTimeout) || isStalled && !mutation.IsActive(mutation.StreamTimeout)
 }
 
 func (l *Link) handleHeartbeat(frame *control.Frame) {
-	l.heartbeatAt = l.table.GetTime()
-	if l.consumedOffset >= l.reportedOffset {
-		l.progressAt = l.heartbeatAt
-	}
-	l.reportedOffset, l.isSilentAtPeer = frame.AnnounceOffset, frame.IsLinkSilent
-	if l.IsSuspended() || l.isSilentAtPeer {
-		l.updateSuspension()
+	l.heartbeatAt, l.expectedOffset, l.isSilentAtPeer = l.clock.Now, frame.AnnounceOffset, frame.IsLinkSilent
+	if l.isSuspended || l.isSilentAtPeer {
+		wasSilent := l.isSilent
+		if l.updateSuspension(); wasSilent && !l.isSilent {
+			l.requestFrame()
+		}
 	}
 }

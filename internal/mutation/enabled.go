@@ -10,7 +10,4 @@ var activeRule = Rule(os.Getenv("RELAYMESH_MUTATION"))
 func Set(rule Rule) { activeRule = rule }
 
 // IsActive reports whether rule is switched off.
-func IsActive(rule Rule) bool {
-	isProofRule := rule == RerouteProof || rule == StartupProof || rule == RestartProof || rule == Lease
-	return activeRule == rule || (activeRule == Proof && isProofRule)
-}
+func IsActive(rule Rule) bool { return activeRule == rule }

@@ -11,27 +11,32 @@ const (
 	ChainTranslation Rule = "chain-translation" // The chain stays whole on a v1 link.
 	LoopCheck        Rule = "loop-check"        // A chain never passes a relay twice.
 	HopLimit         Rule = "hop-limit"         // A chain has at most 16 relays.
-	ShortestRequest  Rule = "shortest-request"  // A route at the hop limit makes all relays prefer fewer hops.
+	ShortestRequest  Rule = "shortest-request"  // A tree at the hop limit makes all relays prefer fewer hops.
 	End              Rule = "end"               // An end is final, unlike a withdrawal.
-	UpstreamEnd      Rule = "upstream-end"      // Ends also go to peers that hold no claim of ours.
-	Grace            Rule = "grace"             // A lost route is hidden from subscribers for a while.
-	Handover         Rule = "handover"          // A draining relay keeps its claims until its peers have moved.
-	Proof            Rule = "proof"             // All uses of proofs: the next four rules.
-	RerouteProof     Rule = "reroute-proof"     // Adoption after a loss needs a later proof.
-	StartupProof     Rule = "startup-proof"     // Adoption needs a proof from after the relay's start.
-	RestartProof     Rule = "restart-proof"     // A start after a reported end needs a later proof.
-	Lease            Rule = "lease"             // A broadcast is shown only while recently proven.
+	Lease            Rule = "lease"             // A broadcast is announced only while its publisher was recently heard.
 	TwoWayLease      Rule = "two-way-lease"     // A link that works in one direction only renews no lease.
+	Stamps           Rule = "stamps"            // A lease is renewed without a route.
+	StampHopLimit    Rule = "stamp-hop-limit"   // A stamp travels no further than a route.
+	StampVersion     Rule = "stamp-version"     // A stamp applies after the changes that precede it.
+	UrgentStamps     Rule = "urgent-stamps"     // An old stamp does not wait for the heartbeat.
+	FinalVersion     Rule = "final-version"     // A restarted origin ends its predecessor's broadcasts.
+	SlowPublisher    Rule = "slow-publisher"    // A slow publisher does not age the leases of others.
+	PublisherTimeout Rule = "publisher-timeout" // A silent publisher leaves its origin's lease.
 	Barrier          Rule = "barrier"           // A proof takes effect after the removals that precede it.
-	TakeoverDelay    Rule = "takeover-delay"    // Standby publications settle before one is shown.
-	PublisherTimeout Rule = "publisher-timeout" // A silent publisher is a loss.
-	ProofTimeout     Rule = "proof-timeout"     // A route that delivers no proofs yields to one that does.
+	ProofCoverage    Rule = "proof-coverage"    // A claim joins a chain only if the proofs sent for it hold.
+	StartupGate      Rule = "startup-gate"      // A start needs evidence from about the relay's own start.
+	RestartGate      Rule = "restart-gate"      // A start after a reported end needs later evidence.
+	TakeoverDelay    Rule = "takeover-delay"    // Standby publications settle before one is announced.
+	BackupRequest    Rule = "backup-request"    // An overdue claim or proof is requested from other peers.
+	Hold             Rule = "hold"              // A worsened path takes no possible descendant as its parent.
+	Handover         Rule = "handover"          // A draining relay keeps its claims until its peers have moved.
 	LinkTimeout      Rule = "link-timeout"      // A link without acknowledgements is suspended.
 	StreamTimeout    Rule = "stream-timeout"    // A link with a stalled stream is suspended.
 )
 
 // Rules lists every Rule.
 var Rules = []Rule{
-	ChainTranslation, LoopCheck, HopLimit, ShortestRequest, End, UpstreamEnd, Grace, Handover, Proof, RerouteProof, StartupProof,
-	RestartProof, Lease, TwoWayLease, Barrier, TakeoverDelay, PublisherTimeout, ProofTimeout, LinkTimeout, StreamTimeout,
+	ChainTranslation, LoopCheck, HopLimit, ShortestRequest, End, Lease, TwoWayLease, Stamps,
+	StampHopLimit, StampVersion, UrgentStamps, FinalVersion, SlowPublisher, PublisherTimeout, Barrier, ProofCoverage,
+	StartupGate, RestartGate, TakeoverDelay, BackupRequest, Hold, Handover, LinkTimeout, StreamTimeout,
 }

@@ -1,78 +1,189 @@
-// Package node joins the routing table, the peer links and the subscribers'
-// announce streams into one deterministic state machine. The relay runs it on
-// sockets and the simulation runs it in virtual time. The caller serializes all calls.
+// Package node joins the routing table, the announcer and the peer links into one deterministic
+// state machine, and orders their work. The relay runs it on sockets and the simulation runs it in
+// virtual time. The caller serializes all calls.
 package node
 
 import (
 	"slices"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/announce"
 	"github.com/relaymesh/relaymesh/internal/link"
 	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
-// Config configures a Node. routing.Config describes the first three fields.
+// Config configures a Node. routing.Config describes the first five fields.
 type Config struct {
 	RelayID         uint64
 	Seed            uint64
 	WallClockAtZero time.Time
-	// MaxBroadcasts limits live and recently ended publications together. Zero means the table's maximum.
-	MaxBroadcasts int
-	// OnRouteChange, if not nil, is called when routing.Table.Resolve or ResolvePublication may have a new result for name.
-	OnRouteChange func(name []byte)
+	MaxBroadcasts   int
+	NoTransit       bool
+	// OnRouteChange is called when announce.Announcer.Resolve may have a new result for a subscribed name.
+	OnRouteChange func(name string)
+	// OnTick, if not nil, is called every timing.Tick.
+	OnTick func()
+	// Wake, if not nil, asks for Run soon. It is called by RequestRun only.
+	Wake func()
 }
+
+const (
+	// roundBytes is the announce input of one round, and roundOutputBytes its output.
+	roundBytes       = 32 << 10
+	roundOutputBytes = 64 << 10
+	// stormEndCount is the number of ends within a tick from which they do not wait for heartbeats outside their trees.
+	stormEndCount = 64
+	// overloadDuration is how long rounds must have left work over for the relay to be overloaded.
+	overloadDuration = 50 * time.Millisecond
+)
 
 // Node is the protocol state of one relay.
 type Node struct {
-	table    *routing.Table
-	links    []*link.Link
-	nextTick time.Duration
-	display  display
+	Table     *routing.Table
+	Announcer *announce.Announcer
+
+	config  Config
+	clock   *timing.Clock
+	links   []*link.Link
+	buffers link.Buffers
+	tasks   [link.TaskCount][]*link.Link
+
+	nextTick    timing.Time
+	linkTimeout timing.Time
+	flushAt     timing.Time // When a storm of ends leaves its trees.
+	endCount    int         // Since the last tick or flush.
+	// busySince is the first of the consecutive rounds that left work over, and overloadedAt the last that did so for overloadDuration.
+	busySince, overloadedAt timing.Time
 }
 
 // New returns the state of a relay that starts at now.
-func New(config Config, now time.Duration) *Node {
+func New(config Config, now timing.Time) *Node {
 	now = now.Truncate(time.Microsecond)
-	n := &Node{nextTick: now + routing.TickInterval}
-	n.table = routing.NewTable(routing.Config{
-		RelayID: config.RelayID, Seed: config.Seed, WallClockAtZero: config.WallClockAtZero,
-		MaxRecords: config.MaxBroadcasts, Listener: &n.display,
-	}, now)
-	n.display = display{table: n.table, onRouteChange: config.OnRouteChange, groups: map[string]*watcherGroup{}}
+	n := &Node{
+		config: config, clock: timing.NewClock(now), nextTick: now + timing.Tick,
+		linkTimeout: timing.Infinity, flushAt: timing.Infinity, busySince: timing.Infinity, overloadedAt: timing.Never,
+	}
+	n.Announcer, n.Table = announce.New(routing.Config{
+		RelayID: config.RelayID, Seed: config.Seed, WallClockAtZero: config.WallClockAtZero, MaxBroadcasts: config.MaxBroadcasts, NoTransit: config.NoTransit,
+	}, n.clock, config.OnRouteChange)
 	return n
 }
 
-// GetTable returns the routing table.
-func (n *Node) GetTable() *routing.Table { return n.table }
-
-// GetNextTick returns the latest time at which Advance must be called.
-func (n *Node) GetNextTick() time.Duration { return n.nextTick }
-
-// Advance sets the time of the following calls, and first applies the timeouts that are due.
-func (n *Node) Advance(now time.Duration) {
-	now = now.Truncate(time.Microsecond) // The resolution of the wire.
-	n.table.SetTime(now)
-	if now < n.nextTick {
-		n.table.ExpireLeases()
-		return
+// Advance sets the time of the following calls. After a stall it first ends the leases that have expired meanwhile.
+func (n *Node) Advance(now timing.Time) {
+	n.clock.SetTime(now.Truncate(time.Microsecond)) // The resolution of the wire.
+	if n.clock.ResumedAt == n.clock.Now {
+		n.runTick()
 	}
-	n.nextTick += (now - n.nextTick).Truncate(routing.TickInterval) + routing.TickInterval
-	for _, l := range n.links {
-		l.Tick()
-	}
-	n.table.Tick()
-	n.display.retryHeldStarts()
 }
 
 // AddLink adds a session with a peer. There must be no other link to that peer.
 func (n *Node) AddLink(config link.Config) *link.Link {
-	l := link.New(n.table, config)
+	l := link.New(config, n.Table, n.clock, scheduler{n}, &n.buffers)
 	n.links = append(n.links, l)
 	return l
 }
 
 // RemoveLink closes a link.
-func (n *Node) RemoveLink(removed *link.Link) {
-	n.links = slices.DeleteFunc(n.links, func(l *link.Link) bool { return l == removed })
-	removed.Close()
+func (n *Node) RemoveLink(removed *link.Link) { removed.Close() }
+
+// RequestRun calls Config.Wake if calls since the last Run have left work for the next.
+func (n *Node) RequestRun() {
+	if n.hasWork() {
+		n.config.Wake()
+	}
 }
+
+// Run does one round, and returns when the next is due. A round does all urgent work and a bounded
+// amount of bulk work, in this order: control input with its ends, timeouts, announce input,
+// routing, announce output by class, control output. The caller reads its sockets between rounds.
+func (n *Node) Run() (next timing.Time) {
+	now := n.clock.Now
+	n.runTasks(link.TaskReadControl, 0)
+	n.applyTimeouts()
+	n.runTasks(link.TaskReadAnnounce, roundBytes)
+	n.Table.Review()
+	if n.endCount += n.Table.Leases.TakeEndCount(); n.endCount >= stormEndCount {
+		n.flushAt = min(n.flushAt, now+timing.StormFlushDelay)
+	}
+	remainingBytes := roundOutputBytes
+	for task := link.TaskWriteAnnounce; task < link.TaskWriteControl; task++ {
+		remainingBytes -= n.runTasks(task, max(remainingBytes, 1))
+	}
+	n.runTasks(link.TaskWriteControl, 0)
+	n.Announcer.RunBulkWork()
+
+	if !n.hasWork() {
+		n.busySince = timing.Infinity
+		return min(n.nextTick, n.linkTimeout, n.flushAt, n.Table.GetNextTimeout())
+	}
+	if n.busySince = min(n.busySince, now); now-n.busySince >= overloadDuration {
+		n.overloadedAt = now
+	}
+	return now
+}
+
+func (n *Node) hasWork() bool {
+	return n.Table.NeedsReview() || n.Announcer.HasBulkWork() || slices.ContainsFunc(n.tasks[:], func(links []*link.Link) bool { return len(links) > 0 })
+}
+
+// runTasks serves the links that wait for a task in turn, until they have handled limit bytes. With a limit of 0 each has one turn.
+func (n *Node) runTasks(task link.Task, limit int) (byteCount int) {
+	queue := &n.tasks[task]
+	servedCount := 0
+	for turnCount := len(*queue); servedCount < len(*queue) && (byteCount < limit || limit == 0 && servedCount < turnCount); servedCount++ {
+		byteCount += (*queue)[servedCount].RunTask(task)
+	}
+	*queue = slices.Delete(*queue, 0, servedCount)
+	return byteCount
+}
+
+func (n *Node) applyTimeouts() {
+	now := n.clock.Now
+	if now >= n.nextTick {
+		n.runTick()
+	} else if now >= n.Table.GetNextTimeout() {
+		n.Table.ApplyTimeouts()
+	}
+	if now >= n.linkTimeout {
+		n.linkTimeout = timing.Infinity
+		for _, l := range n.links {
+			l.ApplyTimeouts()
+		}
+	}
+	if now >= n.flushAt {
+		n.flushAt, n.endCount = timing.Infinity, 0
+		for _, l := range n.links {
+			l.FlushChanges()
+		}
+	}
+}
+
+func (n *Node) runTick() {
+	if n.clock.Now < n.nextTick {
+		return
+	}
+	n.nextTick += (n.clock.Now - n.nextTick).Truncate(timing.Tick) + timing.Tick
+	n.flushAt, n.endCount = timing.Infinity, 0
+	n.clock.RecordTick()
+	n.links = slices.DeleteFunc(n.links, (*link.Link).IsClosed)
+	for _, l := range n.links {
+		l.Tick()
+	}
+	n.Table.Tick(n.IsOverloaded() || slices.ContainsFunc(n.links, (*link.Link).IsPeerBusy))
+	n.Announcer.Tick()
+	if n.config.OnTick != nil {
+		n.config.OnTick()
+	}
+}
+
+// IsOverloaded reports whether bulk work has recently had to wait. It is the only signal of overload in the core.
+func (n *Node) IsOverloaded() bool { return n.clock.Now-n.overloadedAt < timing.Tick }
+
+// scheduler implements link.Scheduler.
+type scheduler struct{ *Node }
+
+func (s scheduler) QueueTask(l *link.Link, task link.Task) { s.tasks[task] = append(s.tasks[task], l) }
+
+func (s scheduler) SetTimeout(at timing.Time) { s.linkTimeout = min(s.linkTimeout, at) }

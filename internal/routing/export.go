@@ -2,291 +2,344 @@ package routing
 
 import (
 	"slices"
-	"time"
 
-	"github.com/relaymesh/relaymesh/internal/mutation"
+	"github.com/relaymesh/relaymesh/internal/bitset"
+	"github.com/relaymesh/relaymesh/internal/chain"
+	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
-// UpdateKind is the type of an Update.
-type UpdateKind uint8
+// Export is state-based: a queue holds origins, and the updates are the difference between what
+// is selected and what the peer has been told. A slow peer gets only the latest state.
 
-// Kinds of Update. The last occurs only on links that use indexes.
+// Class is the urgency of updates. Lower ones are sent first.
+type Class uint8
+
+// Values of Class.
 const (
-	UpdateEnd        UpdateKind = iota + 1 // The publisher left. Also releases the index.
-	UpdateWithdrawal                       // This relay has no route for the peer.
-	UpdateClaim                            // A new claim, or a replacement if WasClaimed.
-	UpdateUnbind                           // Releases the index.
+	ClassEnds   Class = iota
+	ClassStarts       // Claims of publications that have just started, or that have subscribers.
+	ClassBulk         // Table transfers, reroutes, withdrawals, and ends that a live set has delivered.
+	ClassCount
 )
 
-// Update is one change of what a peer has been told.
-type Update struct {
-	Kind  UpdateKind
-	Index Index
-	// Hops is the chain of a claim, without this relay.
-	Hops []uint64
+// Knowledge is what a peer has of a publication before a claim.
+type Knowledge uint8
 
-	WasClaimed bool // The peer held a claim of ours before this update.
-	WasBound   bool // The peer knew Index before this update.
-	IsAlias    bool // On a v1 link, another publication occupies the plain name.
-	IsBarrier  bool // Later proofs must not take effect before this update.
-}
-
-// enqueueEnd queues an end. A peer that knows it already only has state to release.
-// Its tombstone may expire before our claim arrives, so proofs still wait for that.
-func (p *Peer) enqueueEnd(index Index, c *cell, isUrgent bool) {
-	switch {
-	case isUrgent && c.in&inKnowsEnd == 0 || p.isFollowing(c):
-		p.enqueueRecord(queueEnds, index, c)
-	case c.out&(chainMask|outBound) != 0:
-		p.markOutdated(c)
-		p.enqueueRecord(queueLazyCorrections, index, c)
-	}
-}
-
-// isFollowing reports whether the peer gets the proofs of the claim that it holds, as it must to use it.
-func (p *Peer) isFollowing(c *cell) bool {
-	held := p.table.chains[c.getOutChain()]
-	return held != nil && held.getFollower(p).isSubscribed
-}
-
-// isDependent reports whether the peer's own route may depend on a record's next update. Otherwise that is redundant.
-func (p *Peer) isDependent(r *record, c *cell) bool {
-	t := p.table
-	if p.isFollowing(c) {
-		return true
-	}
-	selected := t.chains[r.chain]
-	if selected == nil {
-		heldTree := t.getTree(t.chains[c.getOutChain()])
-		return t.needsShortest(heldTree) || heldTree.parent == p
-	}
-	originTree := t.getTree(selected)
-	// A route through a draining relay is about to be replaced.
-	return t.needsShortest(originTree) || p.needsWithdrawal(selected) || originTree.hasChild(p) && (!selected.isDraining || r.publication >= t.minNewsID)
-}
-
-// getExportChain returns the chain that the peer should hold for a record, or nil.
-func (p *Peer) getExportChain(r *record, claims *cell) *chain {
-	t := p.table
-	c := t.chains[r.chain]
-	switch {
-	case c == nil || c.peer == p || t.hasWithdrawn || t.isDraining && claims.getOutChain() == 0 || p.needsWithdrawal(c):
-		return nil
-	case mutation.IsActive(mutation.ChainTranslation) && !p.config.UsesIndexes:
-		return t.localChain
-	case len(c.hops) >= MaxHops && !mutation.IsActive(mutation.HopLimit):
-		return nil
-	case slices.Contains(c.hops, p.config.ID) && !mutation.IsActive(mutation.LoopCheck):
-		return nil
-	}
-	// A peer whose own route is no longer gets no backup, until it withdraws that route.
-	claimed := t.chains[claims.getInChain()]
-	if claims.getOutChain() == 0 && claimed != nil && len(claimed.hops) <= len(c.hops)+2 && !t.getTree(c).hasChild(p) {
-		return nil
-	}
-	return c
-}
-
-// updateExports queues a record for all peers.
-func (t *Table) updateExports(index Index, isFlooded bool) {
-	r, row := t.getRecord(index), t.getRow(index)
-	for column, p := range t.peers {
-		if p != nil {
-			p.updateExport(index, r, &row[column], isFlooded)
-		}
-	}
-}
-
-// updateExport queues a record if the peer's view of it is out of date. A redundant update
-// is lazy, unless it reports a worse route or isFlooded, and the link has credit for it.
-func (p *Peer) updateExport(index Index, r *record, c *cell, isFlooded bool) {
-	t := p.table
-	exported, held := p.getExportChain(r, c), t.chains[c.getOutChain()]
-	if exported == held {
-		p.clearOutdated(c)
-		return
-	}
-	queue, newsQueue := queueClaims, queueNewsClaims
-	if held != nil {
-		p.markOutdated(c)
-		queue, newsQueue = queueCorrections, queueNewsCorrections
-		isFlooded = exported == nil || len(exported.hops) >= len(held.hops)
-	}
-	if r.publication >= t.minNewsID {
-		queue = newsQueue
-	}
-	if !p.isDependent(r, c) && (!isFlooded || p.queues[queue].getLength() >= p.spareCredit) {
-		queue = t.getLazyQueue(r, c)
-	}
-	p.enqueueRecord(queue, index, c)
-}
-
-func (t *Table) getLazyQueue(r *record, c *cell) int {
-	switch {
-	case c.getOutChain() != 0:
-		return queueLazyCorrections
-	case r.publication >= t.minNewsID:
-		return queueLazyNewsClaims
-	}
-	return queueLazyClaims
-}
-
-// releaseBindings tells peers to forget the index of a record that has long had no route.
-func (t *Table) releaseBindings(index Index) {
-	row := t.getRow(index)
-	for column, p := range t.peers {
-		if p != nil && row[column].out&outBound != 0 {
-			p.enqueueRecord(queueLazyClaims, index, &row[column])
-		}
-	}
-}
-
-// Scope is the updates that a link has the capacity for.
-type Scope int
-
-// Values of Scope. Each includes the previous ones.
+// Values of Knowledge.
 const (
-	ScopeEnds Scope = queueEnds
-	ScopeAll  Scope = queueCount - 1
+	KnowsNothing Knowledge = iota
+	KnowsName              // Probably, from another peer.
+	HoldsClaim             // From this relay, on another chain.
 )
 
-// GetRepairScope returns the least scope with all updates that the peer awaits while leases run out:
-// the routes of older publications, and the corrections that hold back proofs.
-func (p *Peer) GetRepairScope() Scope {
-	switch {
-	case p.isQueueDue(queueCorrections) || p.isQueueDue(queueClaims):
-		return queueClaims
-	case p.isQueueDue(queueNewsCorrections):
-		return queueNewsCorrections
-	}
-	return ScopeEnds
+// Encoder expresses updates in one version of the protocol. Chains exclude this relay.
+type Encoder interface {
+	AppendClaim(publication *Publication, claimed chain.Chain, knowledge Knowledge)
+	AppendWithdrawal(publication *Publication)
+	AppendEnd(publication *Publication)
+	// AppendMove replaces the chain of all claims on one chain, or withdraws them if
+	// isWithdrawal. It reports false if the version cannot express that.
+	AppendMove(from chain.Key, to chain.Chain, isWithdrawal bool) bool
+	// IsFull ends the current quantum.
+	IsFull() bool
 }
 
-// TakeUpdate returns the most urgent update within scope that is due, if any. The caller must send it.
-func (p *Peer) TakeUpdate(update *Update, scope Scope) bool {
-	for queue := range int(scope) + 1 {
-		q := &p.queues[queue]
-		for p.isQueueDue(queue) {
-			p.prefetchQueue(q)
-			index := q.popIndex()
-			r, c := p.table.getRecord(index), p.getCell(index)
-			c.out &^= outQueued << queue
-			switch isEnded := r.flags&flagEnded != 0; {
-			case isEnded && queue != queueEnds && queue != queueLazyCorrections: // enqueueEnd has queued the end if the peer needs it.
-			case isEnded && queue == queueEnds && c.in&inKnowsEnd != 0 && !p.isFollowing(c): // The peer has sent the same news since.
-				p.enqueueEnd(index, c, false)
-			case isEnded:
-				if p.takeEnd(index, r, c, update) {
-					return true
-				}
-			case p.takeRoute(index, r, c, update, isLazy(queue)):
-				return true
-			}
+// export is the claims that a peer has been sent on one chain.
+type export struct {
+	route   *Route
+	members bitset.Set
+
+	sentAt     timing.Time // The proven time of the last proof sent.
+	requiredAt timing.Time // Proofs are sent at once until one reaches this time.
+	isFollowed bool
+	isProofDue bool
+}
+
+func (p *Peer) findExport(r *Route) *export {
+	for _, e := range r.origin.neighbors[p.column].exports {
+		if e.route == r {
+			return e
 		}
 	}
-	return false
+	return nil
 }
 
-// beginUpdate describes the peer's present view, and releases the claim that it holds.
-func (p *Peer) beginUpdate(index Index, r *record, c *cell, update *Update) {
-	held := c.getOutChain()
-	*update = Update{
-		Index: index, WasClaimed: held != 0, WasBound: c.out&outBound != 0,
-		IsAlias: c.out&outAlias != 0, IsBarrier: held != 0,
+// getExport creates an export if necessary. Its proofs are pushed until the peer declines them.
+func (p *Peer) getExport(r *Route) *export {
+	e := p.findExport(r)
+	if e == nil {
+		e = &export{route: r, sentAt: timing.Never, requiredAt: timing.Never + 1}
+		n := &r.origin.neighbors[p.column]
+		n.exports = append(n.exports, e)
+		r.exportCount++
+		e.isFollowed, r.origin.hasFollowers = true, true
+		r.origin.scheduleReview(p.table.clock.Now)
+		r.updateVouchable()
+		p.queueProof(e)
 	}
-	if held == 0 && r.sibling != index && !p.config.UsesIndexes {
-		update.IsAlias = p.isPlainNameOccupied(index)
-	}
-	p.table.releaseChain(held)
-	c.out &= outQueuedMask | outBound
+	return e
 }
 
-func (p *Peer) isPlainNameOccupied(first Index) bool {
-	for index := range p.table.iterateSiblings(first) {
-		if c := p.getCell(index); c.getOutChain() != 0 && c.out&outAlias == 0 {
+func (n *neighbor) findHolder(slot uint32) *export {
+	for _, e := range n.exports {
+		if e.members.Contains(slot) {
+			return e
+		}
+	}
+	return nil
+}
+
+// FindExportedChain returns the chain on which the peer has been sent a claim that has not been taken back.
+func (p *Peer) FindExportedChain(publication *Publication) (exported chain.Chain, isExported bool) {
+	if e := publication.origin.neighbors[p.column].findHolder(publication.slot); e != nil {
+		return e.route.chain, true
+	}
+	return nil, false
+}
+
+func (o *origin) isExported(p *Publication) bool {
+	for column := range o.neighbors {
+		if o.neighbors[column].findHolder(p.slot) != nil {
 			return true
 		}
 	}
 	return false
 }
 
-// markOutdated holds back the proofs of the claim that the peer holds, if any.
-func (p *Peer) markOutdated(c *cell) {
-	if held := c.getOutChain(); held != 0 && c.out&outOutdated == 0 {
-		c.out |= outOutdated
-		p.table.chains[held].getFollower(p).outdatedCount++
+// isExportable applies the transit policy.
+func (o *origin) isExportable() bool { return !o.table.config.NoTransit || o.isLocal() }
+
+// IsExportable reports whether policy and chain allow a claim of the publication to the relay peerID.
+func (p *Publication) IsExportable(peerID uint64) bool {
+	r := p.getRoute()
+	return r != nil && p.origin.isExportable() && !r.table.isDraining && r.chain.CanExport(peerID)
+}
+
+// isRequestedBy reports whether the peer is to be sent all of the origin's claims. A peer without
+// leases expects them as a child, without a path of its own, and while routes must have the fewest hops.
+func (o *origin) isRequestedBy(p *Peer) bool {
+	n := &o.neighbors[p.column]
+	if p.leases != nil || p.config.IsExternal {
+		return n.needsClaims
+	}
+	return n.needsClaims || n.isChild || o.needsShortest() || n.depth == 0 && p.isSettled && !p.isDraining && o.table.drainingCount == 0
+}
+
+func (p *Peer) queueOrigin(o *origin, class Class) {
+	if n := &o.neighbors[p.column]; n.queuedClasses&(1<<class) == 0 && (len(n.exports) > 0 || !o.routed.IsEmpty()) {
+		n.queuedClasses |= 1 << class
+		if p.queues[class] = append(p.queues[class], o); len(p.queues[class]) == 1 {
+			p.config.WakeAnnounce(class)
+		}
 	}
 }
 
-func (p *Peer) clearOutdated(c *cell) {
-	if c.out&outOutdated != 0 {
-		c.out &^= outOutdated
-		p.table.chains[c.getOutChain()].getFollower(p).outdatedCount--
+func (o *origin) queueExports(class Class) {
+	for column, p := range o.table.peers {
+		if p != nil && (len(o.neighbors[column].exports) > 0 || o.isExportable() && o.isRequestedBy(p)) {
+			p.queueOrigin(o, class)
+		}
 	}
 }
 
-func (p *Peer) takeEnd(index Index, r *record, c *cell, update *Update) bool {
-	if c.in&inKnowsEnd != 0 && c.out&(chainMask|outBound) == 0 {
-		return false
+func (o *origin) markEnds(isUrgent bool) {
+	if o.hasUrgentEnds = o.hasUrgentEnds || isUrgent; !o.hasUnqueuedEnds {
+		o.hasUnqueuedEnds, o.table.endedOrigins = true, append(o.table.endedOrigins, o)
 	}
-	p.clearOutdated(c)
-	p.beginUpdate(index, r, c, update)
-	update.Kind = UpdateEnd
-	c.in |= inKnowsEnd
-	c.out &^= outBound
-	return true
 }
 
-func (p *Peer) takeRoute(index Index, r *record, c *cell, update *Update, isLazy bool) bool {
-	t := p.table
-	exported := p.getExportChain(r, c)
-	if exported == t.chains[c.getOutChain()] {
-		p.clearOutdated(c)
-		return p.takeUnbinding(index, r, c, update)
+// queueEnds sends ends at once to the peers that depend on the message. For the others it only releases state.
+func (o *origin) queueEnds() {
+	t := o.table
+	if o.hasUrgentEnds || o.hasFollowers {
+		for column, p := range t.peers {
+			if slices.ContainsFunc(o.neighbors[column].exports, func(e *export) bool { return e.isFollowed || o.hasUrgentEnds }) {
+				p.queueOrigin(o, ClassEnds)
+			}
+		}
 	}
-	if !isLazy && !p.isDependent(r, c) { // The tree may have changed since the record was queued.
-		if p.spareCredit == 0 {
-			p.enqueueRecord(t.getLazyQueue(r, c), index, c)
+	o.hasUnqueuedEnds, o.hasUrgentEnds, o.endsDueAt = false, false, min(o.endsDueAt, t.clock.Now+timing.EndDeferral)
+	o.scheduleReview(o.endsDueAt)
+}
+
+func (o *origin) reviewDeferredEnds() {
+	if o.table.clock.Now >= o.endsDueAt {
+		o.endsDueAt = timing.Infinity
+		o.queueExports(ClassBulk)
+	}
+	o.scheduleReview(o.endsDueAt)
+	for slot := range o.recent.IterateMembers() {
+		if o.table.IsNewID(o.slots[slot].ID) {
+			o.scheduleReview(o.table.clock.Now + timing.NewPublicationAge)
+			break
+		}
+		o.recent.Remove(slot)
+	}
+}
+
+// HasUpdates reports whether an origin is queued in class.
+func (p *Peer) HasUpdates(class Class) bool { return len(p.queues[class]) > 0 }
+
+// EncodeUpdates serves the origins of one class in turn, until the encoder is full. It reports
+// whether a claim was ended, withdrawn or replaced, which later proofs must not overtake.
+func (p *Peer) EncodeUpdates(class Class, encoder Encoder) (needsBarrier bool) {
+	x := exporter{Peer: p, encoder: encoder, class: class}
+	queue, servedCount := p.queues[class], 0
+	for ; servedCount < len(queue) && !encoder.IsFull(); servedCount++ {
+		x.origin, x.neighbor = queue[servedCount], &queue[servedCount].neighbors[p.column]
+		if x.encodeOrigin(); encoder.IsFull() {
+			queue = append(queue, x.origin)
+		} else {
+			x.neighbor.queuedClasses &^= 1 << class
+		}
+	}
+	if p.queues[class] = queue[servedCount:]; servedCount == len(queue) {
+		p.queues[class] = queue[:0]
+	}
+	return x.needsBarrier
+}
+
+// exporter brings one peer's view of one origin up to date.
+type exporter struct {
+	*Peer
+	encoder      Encoder
+	class        Class
+	origin       *origin
+	neighbor     *neighbor
+	needsBarrier bool
+}
+
+func (x *exporter) encodeOrigin() {
+	t, o, n := x.table, x.origin, x.neighbor
+	o.applyEnds()
+	if x.class == ClassEnds || x.class == ClassBulk {
+		x.encodeRemovals(o.ended, x.encoder.AppendEnd)
+	}
+	if x.class != ClassEnds {
+		allowed := x.getAllowed()
+		// surplus is what the peer holds and should not.
+		surplus := t.copySet(o.allocated)
+		surplus.RemoveAll(o.ended)
+		isComplete := true
+		for _, r := range o.routes {
+			if !r.selected.IsEmpty() && r.chain.CanExport(x.config.ID) {
+				desired := t.copySet(r.selected)
+				desired.RetainAll(allowed)
+				surplus.RemoveAll(desired)
+				isComplete = x.encodeClaims(r, desired) && isComplete
+				t.releaseSet(desired)
+			}
+		}
+		if x.class == ClassBulk {
+			x.encodeMove(nil, surplus)
+			x.encodeRemovals(surplus, x.encoder.AppendWithdrawal)
+		} else if !isComplete || slices.ContainsFunc(n.exports, func(e *export) bool { return e.members.Intersects(surplus) }) {
+			x.queueOrigin(o, ClassBulk)
+		}
+		n.hasNames = n.hasNames && (!isComplete || x.encoder.IsFull())
+		t.releaseSet(allowed)
+		t.releaseSet(surplus)
+	}
+	n.exports = slices.DeleteFunc(n.exports, func(e *export) bool {
+		if !e.members.IsEmpty() {
+			if e.isProofDue && e.sentAt < e.requiredAt {
+				x.config.WakeControl()
+			}
 			return false
 		}
-		p.spareCredit--
-	}
-	p.clearOutdated(c)
-	p.beginUpdate(index, r, c, update)
-	if exported == nil {
-		update.Kind = UpdateWithdrawal
+		e.route.exportCount--
+		o.scheduleReview(t.clock.Now)
 		return true
-	}
-	update.Kind, update.Hops = UpdateClaim, exported.hops
-	exported.referenceCount++
-	c.out |= uint32(exported.id)
-	if p.config.UsesIndexes {
-		c.out |= outBound
-	} else if update.IsAlias {
-		c.out |= outAlias
-	}
-	f := exported.getFollower(p)
-	if t.getTree(exported).hasChild(p) {
-		exported.subscribeFollower(f)
-	}
-	if t.now-exported.heardAt > refreshAge { // The peer may have to wait for the next proof.
-		f.requiredAt = max(f.requiredAt, t.now-refreshAge/4)
-	}
-	if lostFor := t.now - r.lostAt; !update.WasClaimed && lostFor > time.Second && lostFor < recordRetention {
-		f.requiredAt = t.now // The peer may have reported an end, and would otherwise have to probe for its gate.
-		if !t.IsShortOfCPU() {
-			t.requestProof(exported, t.now)
-		}
-	}
-	exported.queueProof(f)
-	return true
+	})
 }
 
-func (p *Peer) takeUnbinding(index Index, r *record, c *cell, update *Update) bool {
-	if c.out&outBound == 0 || r.chain != 0 || p.table.now-r.lostAt <= recordRetention {
-		return false
+// getAllowed returns a temporary set of the publications that the peer may hold. A draining
+// relay, and one whose claims a peer without leases still uses, only maintain what was sent.
+func (x *exporter) getAllowed() bitset.Set {
+	t, o := x.table, x.origin
+	allowed := t.copySet(nil)
+	switch isRequested := o.isRequestedBy(x.Peer); {
+	case t.hasWithdrawn || !o.isExportable():
+	case isRequested && !t.isDraining:
+		allowed.Assign(o.routed)
+	case isRequested || x.leases == nil && slices.ContainsFunc(x.neighbor.exports, func(e *export) bool { return e.isFollowed }):
+		for _, e := range x.neighbor.exports {
+			allowed.AddAll(e.members)
+		}
 	}
-	*update = Update{Kind: UpdateUnbind, Index: index, WasBound: true}
-	c.out &^= outBound
-	return true
+	return allowed
+}
+
+// encodeClaims sends those of desired that the peer does not hold on r. It modifies
+// desired, and reports false if it has left some to ClassBulk.
+func (x *exporter) encodeClaims(r *Route, desired bitset.Set) (isComplete bool) {
+	o, n := x.origin, x.neighbor
+	x.encodeMove(r, desired)
+	e := x.findExport(r)
+	if e != nil {
+		desired.RemoveAll(e.members)
+	}
+	if isComplete = true; x.class == ClassStarts {
+		urgent := x.table.copySet(o.recent)
+		urgent.AddAll(o.subscribed)
+		isComplete = desired.IsSubsetOf(urgent)
+		desired.RetainAll(urgent)
+		x.table.releaseSet(urgent)
+	}
+	for slot := range desired.IterateMembers() {
+		if x.encoder.IsFull() {
+			break
+		}
+		knowledge := KnowsNothing
+		if holder := n.findHolder(slot); holder != nil {
+			holder.members.Remove(slot)
+			knowledge, x.needsBarrier = HoldsClaim, true
+		} else if n.hasNames && !o.recent.Contains(slot) {
+			knowledge = KnowsName
+		}
+		x.encoder.AppendClaim(o.slots[slot], r.chain, knowledge)
+		if e == nil {
+			e = x.getExport(r)
+		}
+		e.members.Add(slot)
+	}
+	return isComplete
+}
+
+// encodeMove moves to r, in one update each, the exports whose members are all among desired. If r is nil it withdraws them.
+func (x *exporter) encodeMove(r *Route, desired bitset.Set) {
+	for _, e := range x.neighbor.exports {
+		if e.route == r || !e.members.Intersects(desired) {
+			continue
+		}
+		// The peer may not know of an end that is still deferred, so no other chain may come to hold that claim.
+		x.encodeRemovals(x.origin.ended, x.encoder.AppendEnd)
+		var to chain.Chain
+		if r != nil {
+			to = r.chain
+		}
+		if e.members.IsSubsetOf(desired) && x.encoder.AppendMove(e.route.key, to, r == nil) {
+			if x.needsBarrier = true; r != nil {
+				x.getExport(r).members.AddAll(e.members)
+			}
+			e.members.Clear()
+		}
+	}
+}
+
+// encodeRemovals takes back the claims of slots that the peer holds.
+func (x *exporter) encodeRemovals(slots bitset.Set, appendRemoval func(*Publication)) {
+	for _, e := range x.neighbor.exports {
+		removed := x.table.copySet(e.members)
+		removed.RetainAll(slots)
+		for slot := range removed.IterateMembers() {
+			if x.encoder.IsFull() {
+				break
+			}
+			e.members.Remove(slot)
+			appendRemoval(x.origin.slots[slot])
+			x.needsBarrier = true
+		}
+		x.table.releaseSet(removed)
+	}
 }

@@ -1,24 +1,31 @@
 package routing
 
 import (
+	"errors"
 	"slices"
+	"time"
 
+	"github.com/relaymesh/relaymesh/internal/chain"
+	"github.com/relaymesh/relaymesh/internal/lease"
 	"github.com/relaymesh/relaymesh/internal/mutation"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // PeerConfig describes a link to the table.
 type PeerConfig struct {
 	ID uint64
-	// UsesIndexes is true if the link refers to a record by its Index (v2), and
-	// false if it refers to it by name (v1).
-	UsesIndexes bool
-	// IsInputOnly disables all exports to the peer.
-	IsInputOnly bool
-	// Owner is returned by Table.Resolve.
+	// Owner is returned by Publication.GetOwner.
 	Owner any
-	// Wake is called when output appears that must not wait for the next heartbeat.
-	// It is not called again before ResetWake.
-	Wake func()
+	// Cost is added to the link's delay. A link that IsBackup is used only where no other path exists.
+	Cost     time.Duration
+	IsBackup bool
+	// IsExternal is set for a link that only supplies claims and proofs.
+	IsExternal bool
+	// WakeControl is called when a distance, probe or proof must not wait for the next
+	// heartbeat, and WakeAnnounce when an origin is queued in a Class.
+	WakeControl  func()
+	WakeAnnounce func(class Class)
 }
 
 // Peer is the table's side of one link.
@@ -26,226 +33,310 @@ type Peer struct {
 	table  *Table
 	config PeerConfig
 	column int
+	leases *lease.Peer // Nil unless the peer has negotiated them.
+	cost   int         // In milliseconds.
 
-	isSuspended   bool
-	isDraining    bool
-	ignoresDrains bool
-	// hasPendingInput is set while claims are in transit. Their proofs may have overtaken them.
-	hasPendingInput bool
-	isAwake         bool
-	// provenAfter is the earliest usable proof time: the relay's start.
-	provenAfter Time
-	suspendedAt Time // The last suspension is a loss of all of the peer's claims.
-	lastChain   *chain
+	isSuspended bool
+	isDraining  bool
+	// isSettled is set once a peer without leases has had the time to report its distances.
+	isSettled bool
 
-	queues             [queueCount]indexQueue
-	spareCredit        int // Redundant updates that may still be sent at once.
-	cost               int // Of the link, in the trees.
-	distanceFrameCount int // Urgent ones since the last tick.
-	isDistanceUrgent   bool
-	dueTrees           []*tree
-	dueProofs          []*chain
-	dueProbes          []*chain
-	dueSubscriptions   []ProofSubscription
+	lastRoute    *Route // Of the last claim.
+	lastRefusal  RefusedClaim
+	droppedCount int // Claims that the table had no room for.
+
+	queues             [ClassCount][]*origin
+	hasUrgentDistances bool
+	dueDistances       []*origin
+	dueProofs          []*export
+	dueProbes          []*Route
+	dueSubscriptions   []control.ProofSubscription
 }
 
-// AddPeer adds a link and queues the whole table for it.
-func (t *Table) AddPeer(config PeerConfig) *Peer {
-	p := &Peer{table: t, config: config, column: slices.Index(t.peers, nil), provenAfter: t.startedAt, suspendedAt: Never, cost: hopCost, spareCredit: maxSpareCredit}
-	if mutation.IsActive(mutation.StartupProof) {
-		p.provenAfter = Never
-	}
+// AddPeer adds a link. leases is nil unless the peer has negotiated them.
+func (t *Table) AddPeer(config PeerConfig, leases *lease.Peer, roundTrip time.Duration) *Peer {
+	p := &Peer{table: t, config: config, column: slices.Index(t.peers, nil), leases: leases}
 	if p.column < 0 {
-		p.column = len(t.peers)
-		t.peers = append(t.peers, make([]*Peer, 1+len(t.peers)/8)...)
-		t.setColumnCount(len(t.peers))
+		p.column, t.peers = len(t.peers), append(t.peers, nil)
+		t.forEachOrigin(func(o *origin) { o.neighbors = append(o.neighbors, neighbor{}) })
 	}
-	t.peers[p.column] = p
-	for index, r := range t.iterateRouted() {
-		p.updateExport(index, r, p.getCell(index), true)
-	}
-	for _, due := range t.listTrees() {
-		due.getReport(p).isShortestDue = true
-		p.queueDistance(due)
-	}
-	t.sortByChain(p.queues[queueClaims].indexes)
+	t.peers[p.column], p.cost = p, p.computeCost(roundTrip)
+	t.forEachOrigin(func(o *origin) {
+		o.neighbors[p.column].isRequestDue = true
+		p.queueDistance(o, true)
+		if o.isRequestedBy(p) {
+			p.queueOrigin(o, ClassStarts)
+		}
+		if o.needsBackups {
+			o.requestReview()
+		}
+	})
 	return p
 }
 
-// sortByChain makes claims that share a chain adjacent, which is cheaper to encode and to decode.
-func (t *Table) sortByChain(indexes []Index) {
-	keys := make([]uint64, len(indexes))
-	for i, index := range indexes {
-		keys[i] = uint64(t.getRecord(index).chain)<<32 | uint64(index)
-	}
-	slices.Sort(keys)
-	for i, key := range keys {
-		indexes[i] = Index(key)
-	}
-}
-
-// Remove withdraws the peer's claims and discards its proofs and probes.
+// Remove withdraws the peer's claims. The peer must not be used afterwards.
 func (p *Peer) Remove() {
 	t := p.table
-	p.Suspend()
+	p.SetSuspended(true)
+	t.forEachOrigin(func(o *origin) {
+		for _, r := range o.routes {
+			if r.peer == p {
+				r.removeMembers(r.members)
+				r.disconnect()
+			}
+		}
+	})
+	t.Review()
 	t.peers[p.column] = nil
-	for index := Index(1); index < t.indexLimit; index++ {
-		c := p.getCell(index)
-		t.releaseChain(c.getInChain())
-		t.releaseChain(c.getOutChain())
-		*c = cell{}
-	}
-	for _, reported := range t.trees {
-		*reported.getReport(p) = report{}
-	}
-	t.reviewTrees()
-	for _, c := range t.chains {
-		if c == nil {
-			continue
+	t.forEachOrigin(func(o *origin) {
+		for _, e := range o.neighbors[p.column].exports {
+			e.route.exportCount--
 		}
-		c.followers = slices.DeleteFunc(c.followers, func(f follower) bool { return f.peer == p })
-		if c.peer == p {
-			c.peer, c.waiters, c.isProbeDue, c.isUnfollowed = nil, nil, false, false
-			c.provenAt, c.heardAt, c.probedAt = Never, Never, Never
+		o.neighbors[p.column] = neighbor{}
+		o.scheduleReview(t.clock.Now)
+	})
+	for _, r := range t.unclaimedRoutes {
+		if r.peer == p {
+			r.disconnect()
 		}
+	}
+	t.recordHandover()
+}
+
+// disconnect forgets the proofs, which say nothing about the claims of another session.
+func (r *Route) disconnect() { r.peer, r.proofState = nil, newProofState(r.vouchedAt) }
+
+// SetSuspended makes the peer's claims unusable without forgetting them, or usable again.
+func (p *Peer) SetSuspended(isSuspended bool) {
+	if p.isSuspended != isSuspended {
+		p.isSuspended = isSuspended
+		p.table.forEachOrigin(func(o *origin) {
+			o.isSelectionDue = true
+			o.requestTreeReview()
+		})
 	}
 }
 
-// Suspend makes the peer's claims unusable, without forgetting them.
-func (p *Peer) Suspend() {
-	if p.isSuspended {
-		return
+// Settle is called once the peer has had the time to report its distances.
+func (p *Peer) Settle() {
+	if p.isSettled = true; p.leases == nil {
+		p.queueRequested()
+	}
+}
+
+func (p *Peer) queueRequested() {
+	p.table.forEachOrigin(func(o *origin) {
+		if o.isRequestedBy(p) {
+			p.queueOrigin(o, ClassStarts)
+		}
+	})
+}
+
+func (p *Peer) computeCost(roundTrip time.Duration) int {
+	cost := hopCost + int((roundTrip/2 + p.config.Cost).Milliseconds())
+	if p.config.IsBackup {
+		cost += backupCost
+	}
+	return cost
+}
+
+// SetPolicy replaces PeerConfig.Cost and PeerConfig.IsBackup. It takes effect at the next SetRoundTrip.
+func (p *Peer) SetPolicy(cost time.Duration, isBackup bool) {
+	p.config.Cost, p.config.IsBackup = cost, isBackup
+}
+
+// SetRoundTrip sets the link's round-trip time. Small changes are ignored.
+func (p *Peer) SetRoundTrip(roundTrip time.Duration) {
+	cost := p.computeCost(roundTrip)
+	if difference := cost - p.cost; max(difference, -difference) > 1+int(roundTrip.Milliseconds())/64 {
+		p.cost = cost
+		p.table.forEachOrigin((*origin).requestTreeReview)
+	}
+}
+
+// Refusal is the reason why a claim was not accepted.
+type Refusal uint8
+
+// Reasons for a refusal.
+const (
+	RefusalNone Refusal = iota
+	RefusalLoop
+	RefusalTooLong
+	RefusalSender
+	RefusalEnded
+	RefusalTableFull
+	RefusalInvalidName
+	RefusalCount
+)
+
+func (r Refusal) String() string {
+	return [RefusalCount]string{"none", "loop", "too_long", "wrong_sender", "ended", "table_full", "invalid_name"}[r]
+}
+
+// RefusedClaim is kept for diagnosis.
+type RefusedClaim struct {
+	Name    string
+	ID      uint64
+	Refusal Refusal
+}
+
+// getRoute checks a received chain and returns its route.
+func (p *Peer) getRoute(received chain.Chain) (*Route, Refusal) {
+	if p.lastRoute != nil && slices.Equal(p.lastRoute.chain, received) {
+		return p.lastRoute, RefusalNone
 	}
 	t := p.table
-	p.isSuspended, p.suspendedAt = true, t.now
-	t.reviewTrees()
-	for index, r := range t.iterateRouted() {
-		if t.chains[r.chain].peer == p {
-			t.loseRoute(index)
-		}
+	switch err := received.Check(p.config.ID, t.config.RelayID); {
+	case errors.Is(err, chain.ErrTooLong):
+		return nil, RefusalTooLong
+	case errors.Is(err, chain.ErrSender):
+		return nil, RefusalSender
+	case err != nil:
+		return nil, RefusalLoop
 	}
-}
-
-// Resume makes the peer's claims usable again, each once its chain is proven anew.
-func (p *Peer) Resume() {
-	p.isSuspended = false
-	p.table.reviewTrees()
-	for index := Index(1); index < p.table.indexLimit; index++ {
-		p.considerClaim(index, probeAtOnce)
+	r, o := p.findRoute(received[:len(received)-1].ComputeKey()), t.getOrigin(received[0])
+	if r == nil || o == nil || r.origin != nil && !slices.Equal(r.chain, received) {
+		return nil, RefusalTableFull
 	}
-}
-
-// IsSuspended reports whether the peer's claims are unusable.
-func (p *Peer) IsSuspended() bool { return p.isSuspended }
-
-// SetPendingInput records whether the peer has written updates that have not been applied.
-func (p *Peer) SetPendingInput(isPending bool) { p.hasPendingInput = isPending }
-
-// ResetWake makes the next urgent output call PeerConfig.Wake again.
-func (p *Peer) ResetWake() { p.isAwake = false }
-
-// Wake calls PeerConfig.Wake, unless that has happened since ResetWake.
-func (p *Peer) Wake() {
-	if !p.isAwake {
-		p.isAwake = true
-		p.config.Wake()
+	if r.origin == nil {
+		r.origin, r.chain, o.routes = o, slices.Clone(received), append(o.routes, r)
+		o.requestTreeReview()
 	}
+	p.lastRoute = r
+	return r, RefusalNone
 }
 
-func (p *Peer) getCell(index Index) *cell { return &p.table.getRow(index)[p.column] }
-
-// Bind records that the peer has a link-local index for a record, which is then never
-// freed. It reports false if the peer has one already.
-func (p *Peer) Bind(index Index) bool {
-	c := p.getCell(index)
-	wasBound := c.in&inBound != 0
-	c.in |= inBound
-	return !wasBound
-}
-
-// Unbind reverses Bind.
-func (p *Peer) Unbind(index Index) { p.getCell(index).in &^= inBound }
-
-// FindPlainClaim returns the sibling of first that a v1 peer claims under the plain name, or 0.
-func (p *Peer) FindPlainClaim(first Index) Index {
-	for index := range p.table.iterateSiblings(first) {
-		if in := p.getCell(index).in; in&(chainMask|inRefusalMask) != 0 && in&inAlias == 0 {
-			return index
-		}
-	}
-	return 0
-}
-
-// HandleClaim installs or replaces the peer's claim. A refused claim withdraws the previous one.
-func (p *Peer) HandleClaim(index Index, path Path, isAlias bool) {
+// HandleClaim installs or replaces the peer's claim, and returns its publication or nil. A refused claim withdraws the previous one.
+func (p *Peer) HandleClaim(received chain.Chain, id uint64, name []byte) *Publication {
 	t := p.table
-	r, c := t.getRecord(index), p.getCell(index)
-	if r.flags&flagEnded != 0 {
+	r, refusal := p.getRoute(received)
+	first := t.FindName(name)
+	var claimed *Publication
+	for sibling := range first.IterateSiblings() {
+		switch {
+		case sibling.ID != id:
+		case r != nil && sibling.origin == r.origin:
+			claimed = sibling
+		default: // Two origins have minted the same ID.
+			p.HandleWithdrawal(sibling)
+			if r != nil {
+				defer t.replaceIfLocal(sibling)
+			}
+		}
+	}
+	switch {
+	case r == nil:
+	case first == nil && v1.CheckName(name) != nil:
+		refusal = RefusalInvalidName
+	case claimed == nil:
+		if claimed = r.origin.insertPublication(name, id, first); claimed == nil {
+			refusal = RefusalTableFull
+		}
+	case claimed.isEnded:
 		t.statistics.Refusals[RefusalEnded]++
-		if c.in&inKnowsEnd == 0 {
-			p.enqueueRecord(queueEnds, index, c)
+		return nil
+	}
+	if refusal != RefusalNone {
+		if t.statistics.Refusals[refusal]++; refusal == RefusalTableFull {
+			p.droppedCount++
 		}
+		p.lastRefusal = RefusedClaim{string(name), id, refusal}
+		return nil
+	}
+	r.addMember(claimed)
+	return claimed
+}
+
+// HandleRepeatedClaim is HandleClaim for a publication whose name is known.
+func (p *Peer) HandleRepeatedClaim(received chain.Chain, claimed *Publication) {
+	if r, refusal := p.getRoute(received); r == nil {
+		p.table.statistics.Refusals[refusal]++
+		p.HandleWithdrawal(claimed)
+	} else if !claimed.isEnded {
+		r.addMember(claimed)
+	}
+}
+
+func (r *Route) addMember(claimed *Publication) {
+	o := r.origin
+	for _, other := range o.routes {
+		if other.peer == r.peer && other != r {
+			other.removeMember(claimed)
+		}
+	}
+	r.members.Add(claimed.slot)
+	o.progressAt = r.table.clock.Now
+	o.requestSelection()
+}
+
+// HandleMove replaces the chain of all claims on the chain that the peer calls from. An empty chain withdraws them.
+func (p *Peer) HandleMove(from chain.Key, to chain.Chain) {
+	source := p.table.routesByKey[from.Extend(p.config.ID)]
+	if source == nil || source.peer != p || source.origin == nil {
 		return
 	}
-	var flags uint32
-	if isAlias {
-		flags = inAlias
+	if len(to) > 0 {
+		target, refusal := p.getRoute(to)
+		if target == source {
+			return
+		}
+		if target == nil {
+			p.table.statistics.Refusals[refusal]++
+		} else if target.origin == source.origin {
+			target.members.AddAll(source.members)
+		}
 	}
-	if path.refusal != RefusalNone {
-		t.statistics.Refusals[path.refusal]++
-		p.HandleWithdrawal(index)
-		c.in |= flags | uint32(path.refusal)<<inRefusalShift
-		return
-	}
-	previous, claimed := c.getInChain(), path.chain
-	if previous == claimed.id {
-		return
-	}
-	t.releaseChain(previous)
-	claimed.referenceCount++
-	c.in = c.in&inBound | flags | inRecent | uint32(claimed.id)
-	if previous != 0 && previous == r.chain {
-		t.moveRoute(index, claimed) // The next hop has a proof for its new chain.
-	} else {
-		p.considerClaim(index, probeIfProven)
-	}
-	if previous != 0 && r.chain != 0 {
-		p.updateExport(index, r, c, false) // Our route may now be the shorter one.
-	}
+	source.removeMembers(source.members)
+}
+
+// HasClaim reports whether the peer claims a publication that has not ended.
+func (p *Peer) HasClaim(claimed *Publication) bool {
+	return !claimed.isEnded && slices.ContainsFunc(claimed.origin.routes, func(r *Route) bool { return r.peer == p && r.members.Contains(claimed.slot) })
 }
 
 // HandleWithdrawal removes the peer's claim, if there is one.
-func (p *Peer) HandleWithdrawal(index Index) {
-	t := p.table
-	r, c := t.getRecord(index), p.getCell(index)
-	previous := c.getInChain()
-	t.releaseChain(previous)
-	c.in &= inBound | inKnowsEnd
-	switch {
-	case r.flags&flagEnded != 0:
-		p.enqueueEnd(index, c, !mutation.IsActive(mutation.UpstreamEnd)) // The peer lost its route before the end came.
-	case previous == 0:
-	case previous == r.chain:
-		t.loseRoute(index)
-	case r.chain != 0:
-		p.updateExport(index, r, c, true) // The peer may now need a claim that was withheld.
+func (p *Peer) HandleWithdrawal(withdrawn *Publication) {
+	for _, r := range withdrawn.origin.routes {
+		if r.peer == p {
+			r.removeMember(withdrawn)
+		}
 	}
 }
 
 // HandleEnd ends a publication for good, whichever peer its route uses.
-func (p *Peer) HandleEnd(index Index) {
+func (p *Peer) HandleEnd(ended *Publication) {
+	switch {
+	case mutation.IsActive(mutation.End):
+		p.HandleWithdrawal(ended)
+	case ended.origin.isLocal():
+		p.table.replaceIfLocal(ended)
+	default:
+		ended.origin.endPublication(ended, false)
+	}
+}
+
+// NeedsResynchronization reports whether the peer has sent claims that were dropped, and for which there is room now.
+func (p *Peer) NeedsResynchronization() bool {
 	t := p.table
-	if mutation.IsActive(mutation.End) {
-		p.HandleWithdrawal(index)
-		return
+	return p.droppedCount > 0 && t.countFreeCapacity() >= min(p.droppedCount, max(1, t.config.MaxBroadcasts/16))
+}
+
+// IsClaimUseful reports whether a proven claim of the peer with hopCount relays would be, or remain, the route.
+func (p *Peer) IsClaimUseful(claimed *Publication, hopCount int) bool {
+	if claimed.isEnded || claimed.origin.isLocal() {
+		return false
 	}
-	p.getCell(index).in |= inKnowsEnd
-	switch flags := t.getRecord(index).flags; {
-	case flags&flagLocal != 0:
-		// Another origin minted the same ID for this name. Ours needs a new one.
-		_ = t.owners[index].publisher.replacePublication(slices.Clone(t.GetName(index)))
-	case flags&flagEnded == 0:
-		t.endPublication(index, p)
+	r := claimed.getRoute()
+	return r == nil || r.peer == p || !r.isWorking || len(r.chain) > hopCount
+}
+
+// RefreshProof returns the proof that this relay can give for a routed publication's
+// chain, and probes the chain if that is older than maxAge.
+func (p *Publication) RefreshProof(maxAge time.Duration) control.Proof {
+	r := p.getRoute()
+	now := r.table.clock.Now
+	if now-r.provenAt > maxAge {
+		r.refreshProof(now - maxAge/2)
 	}
-	p.getCell(index).in &^= inAlias | inRefusalMask
+	return control.Proof{Key: r.key, ProvenAt: r.provenAt, HeardAt: r.heardAt}
 }

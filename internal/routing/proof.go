@@ -1,303 +1,295 @@
 package routing
 
 import (
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/mutation"
+	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
 
-// Proof dates the claims on a chain, on this relay's clock. See chain for its meaning.
-type Proof struct {
-	Key      uint64
-	ProvenAt Time
-	HeardAt  Time
+// A proof is the lease of a route through a peer without stamps, and the answer to a probe.
+// Its invariant: each claim that is held on the chain, now or later, was live at its origin at
+// provenAt or later, and its publisher was heard at heardAt or later.
+
+// driftTolerance is how much earlier than requested the clocks along a chain may date a probe's answer.
+const driftTolerance = 20 * time.Millisecond
+
+type proofState struct {
+	provenAt, heardAt timing.Time // As received.
+	// vouchableAt is the heard time that this relay can send, from proofs or stamps, and vouchedAt the latest that it has sent.
+	vouchableAt, vouchedAt timing.Time
+
+	probedAt  timing.Time
+	probedFor timing.Time // The time that the last probe required.
+	// probingSince is the time of the last probe that was sent while all earlier ones were answered.
+	probingSince timing.Time
+	isProbeDue   bool
+	isFollowing  bool // The peer pushes the chain's proofs.
+	isWorking    bool // hasFreshEvidence, as of the last selection.
 }
 
-// Probe asks for a proof whose ProvenAt is at least RequiredAt.
-type Probe struct {
-	Key        uint64
-	RequiredAt Time
+func newProofState(vouchedAt timing.Time) proofState {
+	const never = timing.Never
+	return proofState{provenAt: never, heardAt: never, vouchableAt: never, vouchedAt: vouchedAt, probedAt: never, probedFor: never}
 }
 
-// ProofSubscription starts or stops the pushing of a chain's proofs. A claim or a probe starts it too.
-type ProofSubscription struct {
-	Key      uint64
-	IsActive bool
-}
-
-// follower is the state of one chain towards one peer that was sent claims on it.
-type follower struct {
-	peer       *Peer
-	sentAt     Time // ProvenAt of the last proof sent.
-	requiredAt Time // Proofs are sent at once until one reaches this time.
-	// outdatedCount is the number of claims that the peer holds on the chain while
-	// their replacement is deferred. No proof may be sent until it is zero.
-	outdatedCount int32
-	isSubscribed  bool
-	isDue         bool // The chain is in peer.dueProofs.
-}
-
-func (c *chain) getFollower(p *Peer) *follower {
-	for i := range c.followers {
-		if c.followers[i].peer == p {
-			return &c.followers[i]
-		}
+// HandleProof applies a proof. The caller must first have applied every update that precedes its barrier.
+func (p *Peer) HandleProof(proof control.Proof) {
+	if r := p.findRoute(proof.Key); r != nil {
+		r.isFollowing = true
+		r.improveProof(proof.ProvenAt, proof.HeardAt)
 	}
-	c.followers = append(c.followers, follower{peer: p, sentAt: Never, requiredAt: Never})
-	return &c.followers[len(c.followers)-1]
 }
 
-// subscribeFollower starts the pushing of proofs, and makes the updates urgent that hold them back.
-func (c *chain) subscribeFollower(f *follower) {
-	if !f.isSubscribed && f.outdatedCount > 0 {
-		f.peer.requestExportReview(f.peer.table.getTree(c))
+func (r *Route) improveProof(provenAt, heardAt timing.Time) {
+	now := r.table.clock.Now
+	if now-heardAt >= timing.Lease {
+		return // A relay of the chain is draining, or cannot hear its peer. That answers no probe.
 	}
-	f.isSubscribed = true
+	r.provenAt, r.heardAt = max(r.provenAt, min(provenAt, now)), max(r.heardAt, min(heardAt, now))
+	if r.origin != nil {
+		r.origin.handleNewEvidence()
+	}
 }
 
-// queueProof makes the chain's proof part of the peer's next output, if it is news.
-func (c *chain) queueProof(f *follower) {
-	if f.sentAt >= c.provenAt {
+func (r *Route) isProbeAnswered() bool { return r.provenAt >= r.probedFor-driftTolerance }
+
+// isProbeOverdue allows the round trip to the origin. An answer is dated about when its probe was sent.
+func (r *Route) isProbeOverdue() bool {
+	clock := r.table.clock
+	timeout := timing.ProbeInterval + 2*r.origin.getDelay()
+	return !r.isProbeAnswered() && clock.Now-r.probedAt <= 2*timing.ProbeInterval && clock.Now-max(r.probingSince, r.provenAt, clock.ResumedAt) >= timeout
+}
+
+func (r *Route) hasFreshEvidence() bool {
+	return r.isConnected() && !r.isProbeOverdue() && r.table.isFresh(max(r.heardAt, r.origin.getHeardAt(r.members, len(r.chain), false)))
+}
+
+// requestProof probes the chain, unless a recent probe already asks for as much.
+func (r *Route) requestProof(requiredAt timing.Time) {
+	p, now := r.peer, r.table.clock.Now
+	if r.provenAt >= requiredAt || p == nil || p.isSuspended || p.config.IsExternal || requiredAt <= r.probedFor && now-r.probedAt < timing.ProbeInterval {
 		return
 	}
-	if !f.isDue {
-		f.isDue = true
-		f.peer.dueProofs = append(f.peer.dueProofs, c)
+	if r.isProbeAnswered() || now-r.probedAt > 2*timing.ProbeInterval {
+		r.probingSince = now
 	}
-	if f.sentAt < f.requiredAt {
-		f.peer.Wake()
-	}
-}
-
-func (c *chain) addWaiter(index Index, claim *cell) {
-	if claim.in&inWaiting == 0 {
-		claim.in |= inWaiting
-		c.waiters = append(c.waiters, index)
+	r.probedAt, r.probedFor = now, max(r.probedFor, requiredAt)
+	if !r.isProbeDue {
+		r.isProbeDue, p.dueProbes = true, append(p.dueProbes, r)
+		r.table.statistics.ProbeCount++
+		p.config.WakeControl()
 	}
 }
 
-// HandleProof applies a proof. The caller must first have applied every update
-// that the peer wrote before the proof's barrier.
-func (p *Peer) HandleProof(proof Proof) {
-	if c := p.getChain(proof.Key); c != nil {
-		c.hasNewProof = true
-		now := p.table.now
-		p.table.improveProof(c, min(proof.ProvenAt, now), min(proof.HeardAt, now))
+// refreshProof probes at most once per timing.ProbeInterval.
+func (r *Route) refreshProof(requiredAt timing.Time) {
+	if r.table.clock.Now-r.probedAt >= timing.ProbeInterval {
+		r.requestProof(requiredAt)
 	}
 }
 
-func (t *Table) improveProof(c *chain, provenAt, heardAt Time) {
-	if provenAt <= c.provenAt && heardAt <= c.heardAt {
-		return
-	}
-	c.provenAt, c.heardAt = max(c.provenAt, provenAt), max(c.heardAt, heardAt)
-	if t.isLeased(c.heardAt) {
-		c.renewedAt, c.isStale = t.now, c.isStale && t.isProbeOverdue(c)
-	}
-	for i := range c.followers {
-		if f := &c.followers[i]; f.isSubscribed || f.sentAt < f.requiredAt {
-			c.queueProof(f)
-		}
-	}
-	if t.isFresh(c.heardAt) {
-		t.reviewWaiters(c)
+// RequestEvidence probes the publication's route for evidence from since or later.
+func (p *Publication) RequestEvidence(since timing.Time) {
+	clock := p.origin.table.clock
+	// The first proof of a route follows its first claim unasked.
+	if r := p.getRoute(); r != nil && (r.selectedAt < clock.TickedAt || r.heardAt != timing.Never || since >= clock.StartedAt) {
+		r.requestProof(max(since, clock.TickedAt))
 	}
 }
 
-// reviewWaiters evaluates the records that wait for a chain. Those that still
-// cannot proceed wait again, and repeat their probe if it is overdue.
-func (t *Table) reviewWaiters(c *chain) {
-	waiters := c.waiters
-	c.waiters = nil
-	for _, index := range waiters {
-		claim := c.peer.getCell(index)
-		if claim.getInChain() != c.id {
+// reviewProofs asks for the proofs that stamps do not replace, and queues those that peers follow.
+func (o *origin) reviewProofs() {
+	now := o.table.clock.Now
+	var best *Route // The most preferred route that is in use and works.
+	isObserved := !o.waiting.IsEmpty()
+	for _, r := range o.routes {
+		if r.members.IsEmpty() {
+			r.setFollowing(false)
 			continue
 		}
-		claim.in &^= inWaiting
-		if t.getRecord(index).chain == c.id {
-			t.updateDisplay(index)
-		} else {
-			c.peer.considerClaim(index, probeAtOnce)
+		if !r.selected.IsEmpty() {
+			if r.reviewSelected(); best == nil && r.isWorking {
+				best = r
+			}
+		}
+		// A route that would be selected if it had evidence needs a proof.
+		isCandidate := r.isConnected() && !r.members.IsSubsetOf(r.selected) &&
+			(best == nil || !r.members.IsSubsetOf(o.routed) || o.comparePreference(r, best) < 0)
+		if isCandidate {
+			if r.selected.IsEmpty() || now-o.progressAt >= timing.Tick {
+				r.refreshProof(max(o.lostAt, o.table.clock.TickedAt))
+			}
+			o.isSelectionDue, isObserved = true, true
+			o.scheduleReview(now)
+		} else if r.selected.IsEmpty() && now-r.probedAt > 2*timing.ProbeInterval {
+			r.setFollowing(false)
+		}
+	}
+	o.queueProofs()
+	for _, l := range o.listings {
+		l.set.IsObserved = isObserved || o.hasFollowers
+	}
+}
+
+// reviewSelected keeps the lease of a route in use.
+func (r *Route) reviewSelected() {
+	o, now := r.origin, r.table.clock.Now
+	if r == r.table.localRoute {
+		r.isWorking = true
+		return
+	}
+	stampedAt := o.getHeardAt(r.selected, len(r.chain), false)
+	isStamped := now-stampedAt < timing.RefreshAge
+	r.setFollowing(!isStamped || !r.isProbeAnswered() && now-r.probedAt <= 2*timing.ProbeInterval || o.hasFollowers && now-r.probedAt <= timing.ProbeInterval)
+	refreshAt := max(stampedAt, r.heardAt) + timing.RefreshAge
+	if o.scheduleReview(refreshAt); now >= refreshAt && r.selectedAt < r.table.clock.TickedAt {
+		r.refreshProof(now - timing.ProbeInterval)
+	}
+	if isWorking := r.hasFreshEvidence(); isWorking != r.isWorking {
+		if r.isWorking = isWorking; len(o.routes) > 1 {
+			o.requestSelection()
 		}
 	}
 }
 
-// HandleProbe answers a probe at once if the chain's proof is recent enough, and forwards it otherwise.
-func (p *Peer) HandleProbe(probe Probe) {
-	t := p.table
-	c := t.chainsByKey[probe.Key]
-	if c == nil {
+// maxDueSubscriptions bounds the queue of a peer that does not read. A lost change costs only a probe or some unused proofs.
+const maxDueSubscriptions = 1 << 14
+
+func (r *Route) setFollowing(isFollowing bool) {
+	if p := r.peer; r.isFollowing != isFollowing && p != nil && !p.config.IsExternal && len(p.dueSubscriptions) < maxDueSubscriptions {
+		r.isFollowing = isFollowing
+		p.dueSubscriptions = append(p.dueSubscriptions, control.ProofSubscription{Key: r.upstreamKey, IsActive: isFollowing})
+	}
+}
+
+// getProvenTime returns the proven time of the proofs that this relay sends.
+func (r *Route) getProvenTime() timing.Time { return max(r.provenAt, r.vouchableAt) }
+
+// updateVouchable uses only evidence that has taken no more links than the route, so that none passes the hop limit.
+func (r *Route) updateVouchable() {
+	if r.vouchableAt = r.heardAt; !r.members.IsEmpty() {
+		r.vouchableAt = max(r.heardAt, r.origin.getHeardAt(r.members, len(r.chain), true))
+	}
+}
+
+func (o *origin) queueProofs() {
+	if !o.hasFollowers {
 		return
 	}
-	requiredAt := min(probe.RequiredAt, t.now)
-	f := c.getFollower(p)
-	c.subscribeFollower(f)
-	f.requiredAt = max(f.requiredAt, requiredAt)
+	for _, r := range o.routes {
+		if r.exportCount > 0 {
+			r.updateVouchable()
+		}
+	}
+	o.hasFollowers = false
+	for column := range o.neighbors {
+		for _, e := range o.neighbors[column].exports {
+			if e.isFollowed {
+				o.hasFollowers = true
+				o.table.peers[column].queueProof(e)
+			}
+		}
+	}
+}
+
+// queueProof makes the chain's proof part of the peer's next control frame, if it is newer than the last one.
+func (p *Peer) queueProof(e *export) {
+	if e.sentAt >= e.route.getProvenTime() {
+		return
+	}
+	if !e.isProofDue {
+		e.isProofDue, p.dueProofs = true, append(p.dueProofs, e)
+	}
+	if e.sentAt < e.requiredAt {
+		p.config.WakeControl()
+	}
+}
+
+// startFollowing makes the ends urgent that would hold back the proofs.
+func (p *Peer) startFollowing(e *export) {
+	o := e.route.origin
+	e.isFollowed, o.hasFollowers = true, true
+	o.requestReview()
+	if e.members.Intersects(o.ended) {
+		p.queueOrigin(o, ClassEnds)
+	}
+}
+
+// HandleProbe answers a probe at once if the evidence is recent enough, and forwards it otherwise.
+func (p *Peer) HandleProbe(probe control.Probe) {
+	t := p.table
+	r := t.routesByKey[probe.Key]
+	if r == nil || r.origin == nil {
+		return
+	}
+	e := p.findExport(r)
+	if e == nil {
+		return
+	}
+	requiredAt := min(probe.RequiredAt, t.clock.Now)
 	// The peer has dated the last proof earlier than this relay does, so it is sent again.
-	f.sentAt = min(f.sentAt, requiredAt-1)
-	switch {
-	case c.provenAt >= requiredAt:
-		c.queueProof(f)
-	case c == t.localChain:
-		t.refreshLocalProof()
+	e.requiredAt, e.sentAt = max(e.requiredAt, requiredAt), min(e.sentAt, requiredAt-1)
+	p.startFollowing(e)
+	switch r.updateVouchable(); {
+	case r.getProvenTime() >= requiredAt:
+	case r == t.localRoute:
+		t.renewLocalLease()
 	default:
-		t.requestProof(c, requiredAt)
+		r.requestProof(requiredAt)
 	}
 }
 
 // HandleSubscription starts or stops pushing a chain's proofs to the peer.
-func (p *Peer) HandleSubscription(subscription ProofSubscription) {
-	if c := p.table.chainsByKey[subscription.Key]; c != nil {
-		f := c.getFollower(p)
-		if subscription.IsActive {
-			c.subscribeFollower(f)
-			c.queueProof(f)
-		} else {
-			f.isSubscribed = false
-		}
+func (p *Peer) HandleSubscription(subscription control.ProofSubscription) {
+	r := p.table.routesByKey[subscription.Key]
+	if r == nil || r.origin == nil {
+		return
+	}
+	if e := p.findExport(r); e != nil && subscription.IsActive {
+		p.startFollowing(e)
+	} else if e != nil {
+		e.isFollowed = false
+		p.queueOrigin(r.origin, ClassBulk)
+		p.table.recordHandover()
 	}
 }
 
-// requestProof probes a chain, unless a recent probe already asks for as much.
-func (t *Table) requestProof(c *chain, requiredAt Time) {
-	p := c.peer
-	if c.provenAt >= requiredAt || p == nil || p.isSuspended || p.config.IsInputOnly {
-		return
-	}
-	// A probe subscribes to the chain, so under overload pushed proofs may answer the later ones.
-	if (requiredAt <= c.probedFor || t.IsShortOfCPU()) && t.now-c.probedAt < probeInterval {
-		return
-	}
-	if c.isProbeAnswered() {
-		c.probingSince = t.now
-	}
-	c.probedAt, c.probedFor, c.isUnfollowed = t.now, max(c.probedFor, requiredAt), false
-	if !c.isProbeDue {
-		c.isProbeDue = true
-		p.dueProbes = append(p.dueProbes, c)
-		t.statistics.ProbeCount++
-		p.Wake()
-	}
-}
-
-// TakeProofs appends the proofs that are due. The caller must have written every
-// update that TakeUpdate has returned, before the proofs' barrier.
-func (p *Peer) TakeProofs(proofs []Proof) []Proof {
-	usesBarrier := !mutation.IsActive(mutation.Barrier)
-	if usesBarrier && !p.queues[queueEnds].isEmpty() || p.table.mayHavePendingDrain() {
-		return proofs
-	}
-	blocked := p.dueProofs[:0]
-	for _, c := range p.dueProofs {
-		f := c.getFollower(p)
-		if usesBarrier && f.outdatedCount > 0 {
-			blocked = append(blocked, c)
-			continue
+// TakeProofs appends the proofs that are due. Each waits until the peer has been told of every claim that left its chain.
+func (p *Peer) TakeProofs(proofs []control.Proof) []control.Proof {
+	t := p.table
+	p.dueProofs = slices.DeleteFunc(p.dueProofs, func(e *export) bool {
+		r := e.route
+		if (!e.members.IsSubsetOf(r.members) || e.members.Intersects(r.origin.ended)) && !mutation.IsActive(mutation.Barrier) {
+			return false
 		}
-		f.isDue = false
-		if c.provenAt != Never {
-			f.sentAt = c.provenAt
-			proofs = append(proofs, Proof{Key: c.key, ProvenAt: c.provenAt, HeardAt: p.table.getVouchedTime(c)})
+		if e.isProofDue = false; !e.members.IsEmpty() && r.vouchableAt != timing.Never {
+			e.sentAt, r.vouchedAt = r.getProvenTime(), max(r.vouchedAt, r.vouchableAt)
+			proof := control.Proof{Key: r.key, ProvenAt: e.sentAt, HeardAt: r.vouchableAt}
+			if t.isDraining { // A draining relay renews no lease, so what is reachable only through it ends within one.
+				proof.HeardAt = timing.Never
+			}
+			proofs = append(proofs, proof)
 		}
-	}
-	clear(p.dueProofs[len(blocked):])
-	p.dueProofs = blocked
+		return true
+	})
 	return proofs
 }
 
 // TakeProbes appends the probes that are due.
-func (p *Peer) TakeProbes(probes []Probe) []Probe {
-	for _, c := range p.dueProbes {
-		c.isProbeDue = false
-		probes = append(probes, Probe{Key: c.upstreamKey, RequiredAt: c.probedFor})
+func (p *Peer) TakeProbes(probes []control.Probe) []control.Probe {
+	for _, r := range p.dueProbes {
+		r.isProbeDue = false
+		probes = append(probes, control.Probe{Key: r.upstreamKey, RequiredAt: r.probedFor})
 	}
 	p.dueProbes = nil
 	return probes
 }
 
 // TakeSubscriptions returns the changes of proof subscriptions that are due.
-func (p *Peer) TakeSubscriptions() []ProofSubscription {
-	subscriptions := p.dueSubscriptions
-	p.dueSubscriptions = nil
+func (p *Peer) TakeSubscriptions() (subscriptions []control.ProofSubscription) {
+	subscriptions, p.dueSubscriptions = p.dueSubscriptions, nil
 	return subscriptions
-}
-
-// maintainChains refreshes the chains in use and frees the others. It asks for a
-// review if a selected chain has become stale or its lease has run out.
-func (t *Table) maintainChains() {
-	for _, p := range t.peers {
-		if p != nil {
-			p.lastChain = nil
-		}
-	}
-	for _, c := range t.chains {
-		if c == nil {
-			continue
-		}
-		wasStale, isOverdue := c.isStale, t.isProbeOverdue(c)
-		if isOverdue {
-			t.requestBackups(t.getTree(c))
-		}
-		if c.isStale = isOverdue || c != t.localChain && t.hasStoppedProving(c); c.selectedCount > 0 {
-			c.needsSelection = c.needsSelection || c.isStale && !wasStale || c.isDraining
-			t.isReviewDue = !t.watchLease(c.heardAt) || t.isReviewDue || c.needsSelection
-			if originTree := t.getTree(c); originTree != nil {
-				originTree.usedAt = t.now
-			}
-		}
-		if c == t.localChain {
-			continue
-		}
-		t.reviewLength(c)
-		if t.isFresh(c.heardAt) {
-			t.reviewWaiters(c)
-		} else if len(c.waiters) > 0 && t.now-c.probedAt >= probeInterval {
-			t.requestProof(c, t.now)
-		}
-		switch {
-		case c.selectedCount > 0:
-			t.refreshProof(c)
-		case c.referenceCount == 0 && t.now-c.heardAt >= leaseDuration:
-			t.freeChain(c)
-		case c.hasNewProof && len(c.waiters) == 0 && t.now-c.probedAt > time.Second && (c.peer == nil || !c.peer.hasPendingInput):
-			c.setSubscribed(false)
-		}
-		c.hasNewProof = false
-	}
-}
-
-// hasStoppedProving reports whether a chain's next proof is overdue. A pushed proof may wait
-// for a heartbeat at each hop, and the answer to a probe overtakes all that are waiting.
-func (t *Table) hasStoppedProving(c *chain) bool {
-	timeout := proofTimeout
-	if t.isLeased(c.heardAt) {
-		timeout += Time(len(c.hops)) * TickInterval
-	}
-	return t.now-max(c.renewedAt, t.resumedAt) >= timeout && !mutation.IsActive(mutation.ProofTimeout)
-}
-
-// refreshProof keeps the lease of a selected chain. Pushed proofs normally suffice.
-func (t *Table) refreshProof(c *chain) {
-	maxAge := refreshAge
-	if t.IsShortOfCPU() && t.now-c.renewedAt < proofTimeout { // They are only late, and probes would add load.
-		maxAge = freshAge
-	}
-	if t.now-c.heardAt > maxAge && t.now-c.probedAt >= probeInterval {
-		t.requestProof(c, t.now-refreshAge/4)
-	}
-	if c.isUnfollowed {
-		c.setSubscribed(true)
-	}
-}
-
-// maxDueSubscriptions bounds the queue of a peer that does not read. A lost change
-// costs only a probe or some unused proofs.
-const maxDueSubscriptions = 1 << 14
-
-func (c *chain) setSubscribed(isActive bool) {
-	if p := c.peer; p != nil && !p.config.IsInputOnly && len(p.dueSubscriptions) < maxDueSubscriptions {
-		c.isUnfollowed = !isActive
-		p.dueSubscriptions = append(p.dueSubscriptions, ProofSubscription{Key: c.upstreamKey, IsActive: isActive})
-	}
 }

@@ -1,23 +1,22 @@
 package routing
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/chain"
+	"github.com/relaymesh/relaymesh/internal/lease"
 	"github.com/relaymesh/relaymesh/internal/mutation"
+	"github.com/relaymesh/relaymesh/internal/timing"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// AliasSeparator is the noncharacter U+FDD0. On a v1 link it separates a name from
-// the ID of a concurrent publication, so no name may contain it.
-const AliasSeparator = "\uFDD0"
-
-// Errors of Publisher.Publish.
+// Errors of Publisher.Publish, beside those of v1.CheckName.
 var (
-	ErrDraining     = errors.New("the relay is draining")
-	ErrTableFull    = errors.New("the relay's limit on broadcasts is reached")
-	ErrReservedName = errors.New("the name contains the reserved character U+FDD0")
+	ErrDraining  = errors.New("the relay is draining")
+	ErrTableFull = errors.New("the relay's limit on broadcasts is reached")
+	ErrDuplicate = errors.New("the session publishes the name already")
 )
 
 // A publication ID is 2^52, plus the milliseconds since 2025 shifted left, plus
@@ -29,204 +28,239 @@ const (
 	publicationEpochMilli = 1735689600000
 )
 
-// Publisher is one client session at this relay, with the broadcasts that it publishes.
-type Publisher struct {
-	table    *Table
-	owner    any
-	records  []Index
-	heardAt  Time
-	inputAt  Time
-	isSilent bool
-	isListed bool // The publisher is in Table.publishers.
+// localState is this relay as an origin.
+type localState struct {
+	localRoute *Route
+	publishers []*Publisher
+	owners     map[*Publication]ownership
+	// stampedAt is the heard time of the last stamp.
+	stampedAt timing.Time
+	lastID    uint64
 }
 
 type ownership struct {
 	publisher *Publisher
-	position  int // In publisher.records.
+	position  int // In publisher.publications.
+	hopID     uint64
 }
 
-// OpenPublisher registers a session. owner is returned by Table.Resolve.
+// Publisher is one client session at this relay, with the broadcasts that it publishes.
+type Publisher struct {
+	table        *Table
+	owner        any
+	publications []*Publication
+	heardAt      timing.Time
+	inputAt      timing.Time
+	state        lease.State
+	isListed     bool // The publisher is in Table.publishers.
+}
+
+func (t *Table) createLocalRoute() {
+	o := t.getOrigin(t.config.RelayID)
+	t.localRoute = t.addRoute(chain.EmptyKey)
+	t.localRoute.origin, o.routes, o.depth = o, []*Route{t.localRoute}, 1
+	t.owners, t.stampedAt = map[*Publication]ownership{}, timing.Never
+}
+
+// OpenPublisher registers a session. owner is returned by Publication.GetOwner.
 func (t *Table) OpenPublisher(owner any) *Publisher {
-	return &Publisher{table: t, owner: owner, heardAt: Never, inputAt: Never}
+	return &Publisher{table: t, owner: owner, heardAt: timing.Never, inputAt: timing.Never, state: lease.Live}
 }
 
 // GetBroadcastCount returns the number of broadcasts that the session publishes.
-func (p *Publisher) GetBroadcastCount() int { return len(p.records) }
+func (p *Publisher) GetBroadcastCount() int { return len(p.publications) }
 
-// Publish starts a new publication of name. It replaces one that is live at this relay.
-func (p *Publisher) Publish(name []byte) error {
-	t := p.table
+// GetPublisherHop returns the hopID with which a local publication was published, or 0.
+func (p *Publication) GetPublisherHop() uint64 { return p.origin.table.owners[p].hopID }
+
+// Publish starts a publication of name. One of another session becomes its standby. hopID is the publisher's own ID, or 0.
+func (p *Publisher) Publish(name []byte, hopID uint64) error {
+	t, clock := p.table, p.table.clock
+	if err := v1.CheckName(name); err != nil {
+		return err
+	}
 	switch {
 	case t.isDraining:
 		return ErrDraining
-	case bytes.Contains(name, []byte(AliasSeparator)):
-		return ErrReservedName
-	}
-	if t.now-t.resumedAt > 2*TickInterval {
+	case p.findPublication(name) != nil:
+		return ErrDuplicate
+	case clock.Now-clock.ResumedAt > 2*timing.Tick:
 		// A stall too short to notice may have delayed the announcement.
-		p.HandleHeard(max(t.previousTickAt, t.localChain.heardAt))
-	} else if len(p.records) == 0 && p.heardAt < t.localChain.heardAt {
+		p.HandleHeard(max(clock.PreviousTickAt, t.stampedAt, t.localRoute.heardAt))
+	case len(p.publications) == 0 && p.heardAt < max(t.stampedAt, t.localRoute.heardAt):
 		// The announcement may have been buffered during a stall. A ping must confirm it.
-		p.isSilent = true
+		p.state = lease.Silent
 	}
 	if !p.isListed {
-		p.isListed = true
-		t.publishers = append(t.publishers, p)
+		p.isListed, t.publishers = true, append(t.publishers, p)
 	}
-	return p.replacePublication(name)
+	return p.addPublication(name, hopID)
 }
 
-func (p *Publisher) replacePublication(name []byte) error {
+func (p *Publisher) addPublication(name []byte, hopID uint64) error {
 	t := p.table
 	first := t.FindName(name)
-	previous := t.findLocal(first)
-	index := t.Insert(name, t.mintPublicationID(first))
-	switch {
-	case previous == 0:
-	case index != 0 && t.hasStandby(previous):
-		// An end could outrun the new claim, and subscribers would see the standby in between.
-		// A withdrawal keeps the old publication shown until the new one takes over.
-		t.owners[previous].publisher.disownRecord(previous)
-		t.loseRoute(previous)
-	default:
-		t.owners[previous].publisher.endRecord(previous)
-	}
-	if index == 0 {
+	added := t.localRoute.origin.insertPublication(name, t.mintPublicationID(first), first)
+	if added == nil {
+		t.statistics.Refusals[RefusalTableFull]++
 		return ErrTableFull
 	}
-	t.getRecord(index).flags |= flagLocal
-	t.owners[index] = ownership{p, len(p.records)}
-	p.records = append(p.records, index)
-	if !p.isSilent {
-		t.setRoute(index, t.localChain)
+	t.owners[added], p.publications = ownership{p, len(p.publications), hopID}, append(p.publications, added)
+	p.applyState(added)
+	return nil
+}
+
+func (p *Publisher) applyState(publication *Publication) {
+	t := p.table
+	if t.Leases.SetLocalState(publication.ID, p.state); p.state == lease.Silent {
+		t.localRoute.removeMember(publication)
+	} else {
+		t.localRoute.addMember(publication)
+	}
+}
+
+func (p *Publisher) findPublication(name []byte) *Publication {
+	for sibling := range p.table.FindName(name).IterateSiblings() {
+		if p.table.owners[sibling].publisher == p {
+			return sibling
+		}
 	}
 	return nil
 }
 
-// Unpublish ends the session's publication of name, if it has one.
-func (p *Publisher) Unpublish(name []byte) {
-	t := p.table
-	if index := t.findLocal(t.FindName(name)); index != 0 && t.owners[index].publisher == p {
-		p.endRecord(index)
+// Unpublish ends the session's publication of name, and reports whether it had one.
+func (p *Publisher) Unpublish(name []byte) bool {
+	publication := p.findPublication(name)
+	if publication != nil {
+		p.endPublication(publication)
 	}
+	return publication != nil
 }
 
 // Close ends all of the session's publications.
-func (p *Publisher) Close() { p.endAll() }
-
-func (p *Publisher) endAll() {
-	for len(p.records) > 0 {
-		p.endRecord(p.records[len(p.records)-1])
+func (p *Publisher) Close() {
+	for len(p.publications) > 0 {
+		p.endPublication(p.publications[len(p.publications)-1])
 	}
 }
 
-// hasStandby reports whether another publication of the name has a route.
-func (t *Table) hasStandby(own Index) bool {
-	for index, r := range t.iterateSiblings(own) {
-		if index != own && r.chain != 0 {
-			return !mutation.IsActive(mutation.TakeoverDelay)
-		}
-	}
-	return false
-}
-
-func (p *Publisher) endRecord(index Index) {
-	p.disownRecord(index)
-	p.table.endPublication(index, nil)
-}
-
-func (p *Publisher) disownRecord(index Index) {
+func (p *Publisher) endPublication(ended *Publication) {
 	t := p.table
-	t.getRecord(index).flags &^= flagLocal
-	position, last := t.owners[index].position, len(p.records)-1
-	p.records[position] = p.records[last]
-	t.owners[p.records[position]] = ownership{p, position}
-	p.records = p.records[:last]
-	delete(t.owners, index)
+	position, last := t.owners[ended].position, len(p.publications)-1
+	moved := t.owners[p.publications[last]]
+	moved.position, p.publications[position] = position, p.publications[last]
+	t.owners[p.publications[last]], p.publications = moved, p.publications[:last]
+	ended.origin.endPublication(ended, true)
+	delete(t.owners, ended)
+	t.Leases.SetLocalState(ended.ID, lease.Left)
+}
+
+// replaceIfLocal gives a local publication a new ID, because another origin has minted the same one for its name.
+func (t *Table) replaceIfLocal(replaced *Publication) {
+	if owned := t.owners[replaced]; owned.publisher != nil {
+		_ = owned.publisher.addPublication([]byte(replaced.Name), owned.hopID) // In a full table the broadcast ends.
+		owned.publisher.endPublication(replaced)
+	}
 }
 
 // HandleInput records that input arrived from the session at or after inputAt. That postpones
 // its timeout and proves nothing, since the input was sent up to a round trip earlier.
-func (p *Publisher) HandleInput(inputAt Time) { p.inputAt = max(p.inputAt, inputAt) }
+func (p *Publisher) HandleInput(inputAt timing.Time) { p.inputAt = max(p.inputAt, inputAt) }
 
 // HandleHeard records that the session was alive at some time since heardAt.
-func (p *Publisher) HandleHeard(heardAt Time) {
+func (p *Publisher) HandleHeard(heardAt timing.Time) {
 	t := p.table
-	p.heardAt = max(p.heardAt, min(heardAt, t.now))
-	// Proofs that were sent meanwhile will also cover the returning publications.
-	if p.isSilent && p.heardAt >= t.localChain.heardAt {
-		p.isSilent = false
-		for _, index := range p.records {
-			t.setRoute(index, t.localChain)
+	p.heardAt = max(p.heardAt, min(heardAt, t.clock.Now))
+	// The stamps and proofs that were sent meanwhile will also cover the publications in their new state.
+	switch {
+	case p.state == lease.Live || p.heardAt < t.localRoute.heardAt:
+	case p.heardAt >= t.stampedAt && t.clock.Now-p.heardAt < timing.SlowPublisherAge-timing.Tick:
+		p.setState(lease.Live)
+	case p.heardAt >= t.stampedAt-timing.SlowPublisherLag:
+		p.setState(lease.Slow)
+	}
+}
+
+func (p *Publisher) setState(state lease.State) {
+	if p.state != state {
+		p.state = state
+		for _, publication := range p.publications {
+			p.applyState(publication)
 		}
 	}
 }
 
-func (t *Table) findLocal(first Index) Index {
-	for index, r := range t.iterateSiblings(first) {
-		if r.flags&flagLocal != 0 {
-			return index
-		}
-	}
-	return 0
-}
-
-// expirePublishers loses the broadcasts of silent sessions. A short stall of this
-// relay, or its lack of CPU time, is not held against them.
-func (t *Table) expirePublishers() {
+// reviewPublishers runs at each tick. A short stall of this relay is not held against them.
+func (t *Table) reviewPublishers() {
 	t.publishers = slices.DeleteFunc(t.publishers, func(p *Publisher) bool {
-		p.isListed = len(p.records) > 0
+		p.isListed = len(p.publications) > 0
 		return !p.isListed
 	})
 	for _, p := range t.publishers {
-		hasTimedOut := t.now-max(p.heardAt, p.inputAt, t.resumedAt, t.lateTickAt) >= publisherTimeout || t.now-p.heardAt >= 2*publisherTimeout
-		if hasTimedOut && !p.isSilent && !mutation.IsActive(mutation.PublisherTimeout) {
-			p.isSilent = true
-			for _, index := range p.records {
-				t.loseRoute(index)
-			}
+		now, resumedAt := t.clock.Now, t.clock.ResumedAt
+		isSilent := now-max(p.heardAt, p.inputAt, resumedAt) >= timing.PublisherTimeout || now-p.heardAt >= timing.SilentPublisherAge
+		if isSilent && !mutation.IsActive(mutation.PublisherTimeout) {
+			p.setState(lease.Silent)
+		} else if p.state == lease.Live && now-p.heardAt > timing.SlowPublisherAge && !mutation.IsActive(mutation.SlowPublisher) {
+			p.setState(lease.Slow)
 		}
 	}
+	t.renewLocalLease()
 }
 
-// refreshLocalProof vouches for the local publications. While a publisher is silent
-// the heard time lags, so that the answer to a ping in flight lets it return. If that
-// answer took longer than the lag, the heard time waits for the following ones.
-func (t *Table) refreshLocalProof() {
-	heardAt := t.lastTickAt
+// renewLocalLease makes a stamp and a proof. While a publisher is silent both lag, so that the answer to a ping in flight lets it return.
+func (t *Table) renewLocalLease() {
+	clock := t.clock
+	heardAt := clock.TickedAt
 	if len(t.owners) == 0 {
-		heardAt = t.previousTickAt // It will also cover the next publication.
+		heardAt = clock.PreviousTickAt // It will also cover the next publication.
 	}
+	stampedAt := heardAt
 	for _, p := range t.publishers {
 		switch {
-		case len(p.records) == 0:
-		case p.isSilent && t.now-p.heardAt >= publisherTimeout:
-			heardAt = min(heardAt, t.now-2*TickInterval)
+		case len(p.publications) == 0:
+		case p.state == lease.Live:
+			heardAt, stampedAt = min(heardAt, p.heardAt), min(stampedAt, p.heardAt)
+		case p.state == lease.Slow:
+			heardAt, stampedAt = min(heardAt, p.heardAt), min(stampedAt, p.heardAt+timing.SlowPublisherLag)
+		case clock.Now-max(p.heardAt, p.inputAt) < timing.PublisherTimeout:
+			heardAt, stampedAt = min(heardAt, p.heardAt), min(stampedAt, max(p.heardAt+timing.SlowPublisherLag, clock.Now-timing.SlowPublisherLag))
 		default:
-			heardAt = min(heardAt, p.heardAt)
+			heardAt = min(heardAt, clock.Now-2*timing.Tick)
 		}
 	}
-	t.improveProof(t.localChain, t.now, heardAt)
+	t.stampedAt = max(t.stampedAt, stampedAt)
+	t.Leases.StampLocalSet(t.stampedAt)
+	t.localRoute.improveProof(clock.Now, max(heardAt, t.localRoute.heardAt))
 }
 
 // getClockID returns the smallest publication ID that is minted at a time.
-func (t *Table) getClockID(at Time) uint64 {
+func (t *Table) getClockID(at timing.Time) uint64 {
 	milliseconds := t.config.WallClockAtZero.UnixMilli() + int64(at/time.Millisecond) - publicationEpochMilli
 	const maxMilliseconds = (maxPublicationID-minPublicationID)>>publicationRandomBits - 1<<20
 	return minPublicationID + uint64(min(max(milliseconds, 0), maxMilliseconds))<<publicationRandomBits
 }
 
-// mintPublicationID returns a new ID, above those of first and its siblings where the range allows.
-func (t *Table) mintPublicationID(first Index) uint64 {
-	base := t.getClockID(t.now)
-	for _, r := range t.iterateSiblings(first) {
-		if r.publication < maxPublicationID-1<<publicationRandomBits {
-			base = max(base, r.publication+1)
+// IsNewID reports whether a publication has just started, by the wall clock. A wrong clock only costs time.
+func (t *Table) IsNewID(id uint64) bool {
+	return id >= t.getClockID(t.clock.Now-timing.NewPublicationAge)
+}
+
+// mintPublicationID returns an ID that this origin has not used, above those of first and its siblings where the range allows.
+func (t *Table) mintPublicationID(first *Publication) uint64 {
+	const randomRange = 1 << publicationRandomBits
+	id := t.lastID + 1 // Consecutive IDs take one byte each in a live set.
+	if clockID := t.getClockID(t.clock.Now); id < clockID {
+		id = clockID + t.random.Uint64N(randomRange)
+	}
+	t.lastID = id
+	for sibling := range first.IterateSiblings() {
+		if sibling.ID >= id && sibling.ID < maxPublicationID-2*randomRange {
+			id = sibling.ID + 1 + t.random.Uint64N(randomRange)
 		}
 	}
-	for {
-		if id := base + t.random.Uint64N(1<<publicationRandomBits); t.FindSibling(first, id) == 0 {
-			return id
-		}
+	for t.localRoute.origin.byID[id] != nil {
+		id++
 	}
+	return id
 }

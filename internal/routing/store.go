@@ -2,236 +2,203 @@ package routing
 
 import (
 	"iter"
-	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
-// Index identifies a record until it is freed. Zero means none.
-type Index uint32
+// Publication is one publisher's stay at one origin. Its memory is reused once it has been
+// freed, so a pointer that is kept across events may come to mean another publication.
+type Publication struct {
+	ID   uint64
+	Name string
+	// Gate and OwnGate belong to the Listener. The publication is remembered for timing.Retention after Gate.
+	Gate, OwnGate timing.Time
 
-// MaxIndex is the greatest Index.
-const MaxIndex = 1<<indexBits - 1
+	origin  *origin      // Nil while the memory is free.
+	sibling *Publication // The next one of the same name, in a ring.
+	// heardAt is the best evidence from routes and live sets that no longer cover the publication, or the time of its end.
+	heardAt timing.Time
+	// Index is a small number that no other publication has at the same time.
+	Index uint32
+	slot  uint32 // The same within the origin.
 
-// AppendIndex doubles the capacity of a full slice. The built-in append grows by a
-// quarter, which touches five times the final size in fresh pages.
-func AppendIndex(indexes []Index, index Index) []Index {
-	if len(indexes) == cap(indexes) {
-		indexes = slices.Grow(indexes, len(indexes)+1)
+	// WasAnnounced and IsTakingOver belong to the Listener.
+	WasAnnounced, IsTakingOver bool
+	isAnnounced                bool
+	isEnded                    bool
+	isSubscribed               bool
+	wasListed                  bool // It has been in a live set, so its ID is unique within the origin.
+}
+
+// IsEnded reports whether the publisher has left.
+func (p *Publication) IsEnded() bool { return p.isEnded }
+
+// IsAnnounced returns the value of the last SetAnnounced.
+func (p *Publication) IsAnnounced() bool { return p.isAnnounced }
+
+// HasUniqueID reports whether the origin and the ID identify the publication without its name.
+func (p *Publication) HasUniqueID() bool { return p.wasListed }
+
+// GetOriginID returns the ID of the relay at which the publisher is connected.
+func (p *Publication) GetOriginID() uint64 { return p.origin.id }
+
+// HasSiblings reports whether the name has another publication.
+func (p *Publication) HasSiblings() bool { return p.sibling != p }
+
+// IterateSiblings yields p and all other publications of its name. It accepts nil.
+func (p *Publication) IterateSiblings() iter.Seq[*Publication] {
+	return func(yield func(*Publication) bool) {
+		for next := p; next != nil && yield(next) && next.sibling != p; {
+			next = next.sibling
+		}
 	}
-	return append(indexes, index)
 }
 
 const (
-	indexBits      = 22
-	pageBits       = 9
-	recordsPerPage = 1 << pageBits
+	pageSize = 128
+	// maxEndedSiblings bounds the cost of a publisher that starts and ends in a loop.
+	maxEndedSiblings = 16
+	maxSiblings      = 1024
 )
 
-// record is the state of one publication. It contains no pointer.
-type record struct {
-	publication uint64
-	lostAt      Time // The last loss or end.
-	// While the record is shown, mark is the latest time at which an earlier route
-	// proved the publisher alive. Otherwise it is the gate: the record may be shown
-	// once the publisher is proven alive at that time or later.
-	mark       Time
-	nameOffset uint32
-	sibling    Index   // The next record of the same name, in a ring.
-	chain      chainID // The selected route, or 0.
-	nameLength uint16
-	flags      uint8
-	// gateExcess is how much of the gate, in gateUnit, is due to the ends of other publications.
-	gateExcess uint8
-}
-
-const (
-	flagAllocated = 1 << iota
-	flagLocal     // A publisher at this relay owns the record.
-	flagEnded     // The record is a tombstone.
-	flagShown
-	flagWasShown
-	flagTakingOver // The record has been a candidate against a shown one since mark.
-	flagLostAgain  // The last loss closely followed another.
-	flagTimed      // The record is in Table.timedRecords.
-)
-
-// cell is the state of one record on one link. Each word holds a chainID and flags.
-type cell struct {
-	in  uint32 // What the peer claims.
-	out uint32 // What the peer was last told.
-}
-
-const (
-	chainBits = 21
-	chainMask = 1<<chainBits - 1
-)
-
-// Flags of cell.in.
-const (
-	inAlias    = 1 << (chainBits + iota) // On a v1 link, the claim is not under the plain name.
-	inBound                              // The peer has a link-local index for the record.
-	inRecent                             // The claim arrived after the last loss.
-	inWaiting                            // The record is among the waiters of the claim's chain.
-	inKnowsEnd                           // The peer has sent, or was sent, the end.
-
-	inRefusalShift = 29
-	inRefusalMask  = 7 << inRefusalShift
-)
-
-// Flags of cell.out.
-const (
-	outAlias    = 1 << (chainBits + iota)
-	outBound    // The peer knows the record by its Index.
-	outOutdated // The claim counts in its chain's follower.outdatedCount.
-	outQueued   // The first of queueCount bits: the record is in that queue.
-
-	outQueuedMask = outQueued * (1<<queueCount - 1)
-)
-
-func (c *cell) getInChain() chainID  { return chainID(c.in & chainMask) }
-func (c *cell) getOutChain() chainID { return chainID(c.out & chainMask) }
-
-// page keeps each record's cells adjacent, since one event visits all of them.
-type page struct {
-	records []record
-	cells   []cell
-}
-
-// store holds the records in pages, so that growth copies nothing.
+// store holds the publications in pages, so that they are adjacent and growth copies nothing.
 type store struct {
-	pages       []page
-	columnCount int
-	indexLimit  Index // Above every allocated Index.
-	freeList    Index // Linked through record.sibling.
-	recordCount int
-	names       nameArena
-	nameIndex
-	prefetchSum uint32 // Never read; see prefetch.go.
+	pages       []*[pageSize]Publication
+	freeIndexes []uint32
+	indexLimit  uint32
+	byName      map[string]*Publication // Any one of the siblings.
 }
 
-func newStore() store {
-	return store{pages: []page{{records: make([]record, 1)}}, indexLimit: 1, nameIndex: newNameIndex()}
+func newStore() store { return store{byName: map[string]*Publication{}} }
+
+// GetPublication returns the publication with an Index below GetIndexLimit, or nil.
+func (s *store) GetPublication(index uint32) *Publication {
+	if p := &s.pages[index/pageSize][index%pageSize]; p.origin != nil {
+		return p
+	}
+	return nil
 }
 
-func (s *store) getRecord(index Index) *record {
-	return &s.pages[index>>pageBits].records[index%recordsPerPage]
+// GetIndexLimit returns a value above every Index.
+func (s *store) GetIndexLimit() uint32 { return s.indexLimit }
+
+// FindName returns any publication of name, or nil.
+func (s *store) FindName(name []byte) *Publication { return s.byName[string(name)] }
+
+func (s *store) countPublications() int { return int(s.indexLimit) - len(s.freeIndexes) }
+
+// FindID returns the publication of an origin with a unique ID, or nil.
+func (t *Table) FindID(originID, id uint64) *Publication {
+	if o := t.origins[originID]; o != nil {
+		return o.byID[id]
+	}
+	return nil
 }
 
-func (s *store) getRow(index Index) []cell {
-	offset := int(index%recordsPerPage) * s.columnCount
-	return s.pages[index>>pageBits].cells[offset : offset+s.columnCount]
+// IsFull reports whether a new publication would be refused.
+func (t *Table) IsFull() bool { return t.countFreeCapacity() <= 0 }
+
+func (t *Table) countFreeCapacity() int {
+	return t.config.MaxBroadcasts - t.countPublications() + t.statistics.TombstoneCount
 }
 
-// GetName returns the name of a record. It is valid until the table changes.
-func (s *store) GetName(index Index) []byte {
-	r := s.getRecord(index)
-	return s.names.getBytes(r.nameOffset, r.nameLength)
-}
-
-// GetPublication returns the publication ID of a record.
-func (s *store) GetPublication(index Index) uint64 { return s.getRecord(index).publication }
-
-// GetIndexLimit returns a value above every allocated Index.
-func (s *store) GetIndexLimit() Index { return s.indexLimit }
-
-// FindSibling returns the record of a publication among the siblings of first, or 0.
-func (s *store) FindSibling(first Index, publication uint64) Index {
-	for index, r := range s.iterateSiblings(first) {
-		if r.publication == publication {
-			return index
+// insertPublication returns a new publication, or nil if a limit is reached. first is any one of the same name, or nil.
+func (o *origin) insertPublication(name []byte, id uint64, first *Publication) *Publication {
+	t := o.table
+	first, siblingCount := pruneSiblings(first)
+	if t.IsFull() || siblingCount >= maxSiblings {
+		return nil
+	}
+	index := takeIndex(&t.freeIndexes, t.indexLimit)
+	if index == t.indexLimit {
+		if t.indexLimit++; index%pageSize == 0 {
+			t.pages = append(t.pages, new([pageSize]Publication))
 		}
 	}
-	return 0
+	p := &t.pages[index/pageSize][index%pageSize]
+	*p = Publication{
+		ID: id, Gate: timing.Never, OwnGate: timing.Never, origin: o, sibling: p, heardAt: timing.Never,
+		Index: index, slot: takeIndex(&o.freeSlots, uint32(len(o.slots))),
+	}
+	if first == nil {
+		p.Name = string(name)
+		t.byName[p.Name] = p
+	} else {
+		p.Name, p.sibling, first.sibling = first.Name, first.sibling, p
+	}
+	if int(p.slot) == len(o.slots) {
+		o.slots = append(o.slots, nil)
+	}
+	o.slots[p.slot], o.byID[id] = p, p
+	o.allocated.Add(p.slot)
+	if t.IsNewID(id) {
+		o.recent.Add(p.slot)
+	}
+	for _, l := range o.listings {
+		l.setState(p, l.set.GetState(id))
+	}
+	t.listener.HandleNewPublication(p)
+	return p
 }
 
-// iterateSiblings yields first and all other records of its name, or nothing if first is 0.
-func (s *store) iterateSiblings(first Index) iter.Seq2[Index, *record] {
-	return func(yield func(Index, *record) bool) {
-		for index := first; index != 0; {
-			r := s.getRecord(index)
-			if !yield(index, r) || r.sibling == first {
-				return
+// takeIndex removes and returns a free index, or returns next if there is none.
+func takeIndex(freeIndexes *[]uint32, next uint32) uint32 {
+	if last := len(*freeIndexes) - 1; last >= 0 {
+		next, *freeIndexes = (*freeIndexes)[last], (*freeIndexes)[:last]
+	}
+	return next
+}
+
+// pruneSiblings frees the oldest tombstone of a name that has too many, and returns a publication that remains.
+func pruneSiblings(first *Publication) (remaining *Publication, siblingCount int) {
+	var oldest *Publication
+	endedCount := 0
+	for p := range first.IterateSiblings() {
+		if siblingCount++; p.isEnded {
+			if endedCount++; (oldest == nil || p.heardAt < oldest.heardAt) && !p.origin.isExported(p) {
+				oldest = p
 			}
-			index = r.sibling
 		}
 	}
-}
-
-// iterateRouted yields the records that have a selected route.
-func (s *store) iterateRouted() iter.Seq2[Index, *record] {
-	return func(yield func(Index, *record) bool) {
-		for index := Index(1); index < s.indexLimit; index++ {
-			if r := s.getRecord(index); r.chain != 0 && !yield(index, r) {
-				return
-			}
-		}
+	if endedCount < maxEndedSiblings {
+		return first, siblingCount
 	}
+	first.origin.markEnds(true)
+	if oldest != nil {
+		first = oldest.sibling
+		oldest.origin.applyEnds()
+		oldest.origin.freePublication(oldest)
+	}
+	return first, siblingCount
 }
 
-// allocateRecord adds a record. first is any record of the same name, or 0.
-// It invalidates record pointers and rows.
-func (s *store) allocateRecord(name []byte, hash uint64, first Index, publication uint64) Index {
-	index := s.freeList
-	if index != 0 {
-		s.freeList = s.getRecord(index).sibling
+// freePublication requires that no route, export or subscriber refers to p.
+func (o *origin) freePublication(p *Publication) {
+	t := o.table
+	if p.HasSiblings() {
+		previous := p
+		for previous.sibling != p {
+			previous = previous.sibling
+		}
+		previous.sibling, t.byName[p.Name] = p.sibling, p.sibling
 	} else {
-		index = s.appendIndex()
+		delete(t.byName, p.Name)
 	}
-	s.recordCount++
-	r := s.getRecord(index)
-	*r = record{
-		publication: publication, lostAt: Never, mark: Never,
-		sibling: index, nameLength: uint16(len(name)), flags: flagAllocated,
+	if o.byID[p.ID] == p {
+		delete(o.byID, p.ID)
 	}
-	if first == 0 {
-		r.nameOffset = s.names.allocateName(name)
-		s.addName(index, hash)
-	} else {
-		previous := s.getRecord(first)
-		r.nameOffset, r.sibling, previous.sibling = previous.nameOffset, previous.sibling, index
+	if p.isEnded {
+		t.statistics.TombstoneCount--
 	}
-	return index
-}
-
-// appendIndex extends the last page. The first page grows gradually, which keeps a small table small.
-func (s *store) appendIndex() Index {
-	if s.indexLimit%recordsPerPage == 0 {
-		s.pages = append(s.pages, page{make([]record, 0, recordsPerPage), make([]cell, 0, recordsPerPage*s.columnCount)})
+	for _, l := range o.listings {
+		l.live.Remove(p.slot)
+		l.slow.Remove(p.slot)
 	}
-	p := &s.pages[len(s.pages)-1]
-	p.records = append(p.records, record{})
-	p.cells = append(p.cells, make([]cell, s.columnCount)...)
-	s.indexLimit++
-	return s.indexLimit - 1
-}
-
-func (s *store) freeRecord(index Index) {
-	r := s.getRecord(index)
-	if r.sibling == index {
-		s.replaceName(index, 0)
-		s.names.freeName(r.nameOffset, r.nameLength)
-	} else {
-		s.replaceName(index, r.sibling)
-		previous := r
-		for previous.sibling != index {
-			previous = s.getRecord(previous.sibling)
-		}
-		previous.sibling = r.sibling
-	}
-	clear(s.getRow(index))
-	*r = record{sibling: s.freeList}
-	s.freeList = index
-	s.recordCount--
-}
-
-// setColumnCount widens every row.
-func (s *store) setColumnCount(columnCount int) {
-	for i := range s.pages {
-		p := &s.pages[i]
-		cells := make([]cell, len(p.records)*columnCount, cap(p.records)*columnCount)
-		for row := range p.records {
-			copy(cells[row*columnCount:], p.cells[row*s.columnCount:(row+1)*s.columnCount])
-		}
-		p.cells = cells
-	}
-	s.columnCount = columnCount
+	o.allocated.Remove(p.slot)
+	o.ended.Remove(p.slot)
+	o.recent.Remove(p.slot)
+	o.waiting.Remove(p.slot)
+	o.subscribed.Remove(p.slot)
+	o.slots[p.slot], o.freeSlots, t.freeIndexes = nil, append(o.freeSlots, p.slot), append(t.freeIndexes, p.Index)
+	*p = Publication{}
 }

@@ -1,105 +1,100 @@
-// Package routing is the path-vector core of a relay. It has no I/O, goroutines
-// or clock: events and the time go in, updates and proofs come out. The caller
-// serializes all calls. docs/architecture.md explains the rules.
+// Package routing is the path-vector core of a relay. It has no I/O and no goroutines: events go
+// in, and updates, distances and proofs come out. docs/architecture.md explains the rules.
 //
-// The unit of routing is a publication, which has one record. Records of one name
-// are siblings, and at most one of them is shown to subscribers.
+// The unit of routing is the origin. Its publications have slots, and everything that concerns
+// several of them is a bit set of slots: what a peer claims on a chain, what is selected, what a
+// peer has been told. An event marks its origin, and Review derives all consequences.
 package routing
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
+
+	"github.com/relaymesh/relaymesh/internal/bitset"
+	"github.com/relaymesh/relaymesh/internal/chain"
+	"github.com/relaymesh/relaymesh/internal/lease"
+	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
-// Listener is told what subscribers must see. Its methods may only read the table.
+// Listener decides what subscribers see.
 type Listener interface {
-	HandleStart(index Index)
-	// HandleEnd follows each HandleStart once.
-	HandleEnd(index Index, hasPublisherLeft bool)
-	// HandleReroute reports that a shown publication lost or changed its next hop.
-	HandleReroute(index Index)
-	// HandleHiddenChange reports the same, or the end, of a publication that is not shown.
-	HandleHiddenChange(index Index)
+	// HandleChange is called when a publication ends; when it gains a route, unless it is
+	// announced; when its lease expires while it is announced; and after AwaitEvidence.
+	HandleChange(publication *Publication)
+	// HandleNewPublication is called before any other method for a publication.
+	HandleNewPublication(publication *Publication)
+	// HandleRouteChange is called when the next hop of a publication changes or ends, after SetSubscribed or ReportAllRoutes.
+	HandleRouteChange(publication *Publication)
 }
 
 // Config configures a Table.
 type Config struct {
 	RelayID uint64
-	// Seed determines the random bits of publication IDs.
+	// Seed determines the incarnation and the random bits of publication IDs.
 	Seed uint64
-	// WallClockAtZero is the wall clock at Time 0. It orders concurrent publishers
-	// and has no influence on any promise.
+	// WallClockAtZero is the wall clock at Time 0. It orders concurrent publishers and has no influence on any promise.
 	WallClockAtZero time.Time
-	// MaxRecords bounds live and recently ended publications together. Zero, or a
-	// value above MaxIndex, means MaxIndex.
-	MaxRecords int
-	Listener   Listener
+	// MaxBroadcasts limits the publications that have not ended. Zero means MaxPublications.
+	MaxBroadcasts int
+	// NoTransit restricts exports to this relay's own publications.
+	NoTransit bool
 }
 
-// Table is the routing state of one relay.
-type Table struct {
-	config Config
-	random *rand.Rand
+const (
+	// MaxPublications bounds Config.MaxBroadcasts.
+	MaxPublications = 1 << 22
+	maxOrigins      = 1 << 15
+	maxRoutes       = 1 << 20
+)
 
-	now        Time
-	startedAt  Time
-	lastTickAt Time
-	// previousTickAt precedes the arrival of all input that is handled now, unless a stall was noticed.
-	previousTickAt     Time
-	lateTickAt         Time
-	previousLateTickAt Time
-	areProofsLate      bool
-	stalledAt          Time // The last event before this relay's last stall.
-	resumedAt          Time // The end of this relay's last stall.
+// Table is the routing state of one relay. The caller serializes all calls.
+type Table struct {
+	Leases *lease.Table
+
+	config   Config
+	clock    *timing.Clock
+	random   *rand.Rand
+	listener Listener
 
 	store
-	chainTable
-	peers      []*Peer // By column; nil for a free column.
-	publishers []*Publisher
-	owners     map[Index]ownership
+	origins     map[uint64]*origin
+	routesByKey map[chain.Key]*Route
+	// unclaimedRoutes are those whose proof has arrived before their first claim.
+	unclaimedRoutes []*Route
+	peers           []*Peer // By column; nil for a free column.
 
-	trees            map[uint64]*tree // By origin.
-	backupTrees      []*tree          // Those with needsBackups.
-	areTreesOutdated bool
-
-	changeCount    int    // Changes of a record's route since the last tick.
-	quietTickCount int    // Ticks since the last storm.
-	minNewsID      uint64 // Publications from this ID on may not have started everywhere yet.
-
-	timedRecords []Index // Records whose display is evaluated again at the next tick.
-	nextExpiryAt Time    // No lease in use ends more than expiryResolution earlier.
-	sweepCursor  Index
-	reviewState
+	schedule
+	budget
+	localState
 	drainState
 
-	statistics Statistics
-	events     eventLog
+	reportsAllRoutes bool
+	statistics       Statistics
+	scratchSets      []bitset.Set
 }
 
-// NewTable returns an empty table of a relay that starts at now.
-func NewTable(config Config, now Time) *Table {
-	if config.MaxRecords <= 0 || config.MaxRecords > MaxIndex {
-		config.MaxRecords = MaxIndex
+// schedule says when each origin is reviewed.
+type schedule struct {
+	originsByIndex []*origin     // Nil for a free index.
+	reviewTimes    []timing.Time // By the same index. They are checked at each tick.
+	dueOrigins     []*origin
+	endedOrigins   []*origin // Those with ends that no peer has been queued for.
+	nextTimeout    timing.Time
+}
+
+// NewTable returns an empty table.
+func NewTable(config Config, clock *timing.Clock, listener Listener) *Table {
+	if config.MaxBroadcasts <= 0 || config.MaxBroadcasts > MaxPublications {
+		config.MaxBroadcasts = MaxPublications
 	}
 	t := &Table{
-		config:             config,
-		random:             rand.New(rand.NewPCG(config.Seed, config.RelayID)),
-		now:                now,
-		startedAt:          now,
-		lastTickAt:         now,
-		previousTickAt:     now,
-		previousLateTickAt: Never,
-		lateTickAt:         Never,
-		stalledAt:          Never,
-		resumedAt:          Never,
-		quietTickCount:     claimQuietTicks,
-		store:              newStore(),
-		chainTable:         newChainTable(),
-		owners:             map[Index]ownership{},
-		trees:              map[uint64]*tree{config.RelayID: {originID: config.RelayID, depth: 1, shortestRequestedAt: Never, usedAt: Never}},
+		config: config, clock: clock, listener: listener, random: rand.New(rand.NewPCG(config.Seed, config.RelayID)),
+		store: newStore(), origins: map[uint64]*origin{}, routesByKey: map[chain.Key]*Route{}, schedule: schedule{nextTimeout: timing.Infinity},
 	}
-	t.minNewsID = t.getClockID(now - newsAge)
-	t.refreshLocalProof()
+	t.createLocalRoute()
+	t.Leases = lease.NewTable(clock, leaseListener{t}, config.RelayID, t.random.Uint64(), !config.NoTransit)
+	t.Tick(false)
 	return t
 }
 
@@ -107,121 +102,84 @@ func NewTable(config Config, now Time) *Table {
 func (t *Table) GetRelayID() uint64 { return t.config.RelayID }
 
 // GetTime returns the time of the current event.
-func (t *Table) GetTime() Time { return t.now }
+func (t *Table) GetTime() timing.Time { return t.clock.Now }
 
-// GetResumeTime returns when this relay last found that it had not been running.
-// Silence before that time is no evidence against a peer.
-func (t *Table) GetResumeTime() Time { return t.resumedAt }
+// GetNextTimeout returns when ApplyTimeouts has work between two ticks.
+func (t *Table) GetNextTimeout() timing.Time { return t.nextTimeout }
 
-// GetStallTime returns when that stall began.
-func (t *Table) GetStallTime() Time { return t.stalledAt }
-
-// SetTime sets the time of the following events. It must not decrease.
-func (t *Table) SetTime(now Time) {
-	if now-t.lastTickAt > TickInterval+stallThreshold {
-		t.stalledAt, t.resumedAt = t.now, now
-	}
-	t.now = now
-}
-
-// Tick applies all timeouts. It must be called every TickInterval, and before
-// any other event if it is overdue.
-func (t *Table) Tick() {
-	t.previousTickAt, t.lastTickAt = t.lastTickAt, t.now
-	if t.lastTickAt-t.previousTickAt > TickInterval+lateTickDelay {
-		t.previousLateTickAt, t.lateTickAt = t.lateTickAt, t.now
-	}
-	t.nextExpiryAt = t.now + leaseDuration
-	t.expirePublishers()
-	t.refreshLocalProof()
-	t.minNewsID = t.getClockID(t.now - newsAge)
-	if t.areTreesOutdated {
-		t.reviewTrees()
-	}
-	if t.maintainChains(); t.isReviewDue {
-		t.reviewRecords()
-	}
-	t.expireBackupRequests()
-	t.reviewProofLateness()
-	t.reviewTimedRecords()
-	t.sweepRecords()
+// Tick must be called every timing.Tick. While isOverloaded, no optional work begins.
+func (t *Table) Tick(isOverloaded bool) {
+	t.refillBudget(isOverloaded)
+	t.reviewPublishers()
+	t.Leases.Tick()
+	t.unclaimedRoutes = slices.DeleteFunc(t.unclaimedRoutes, func(r *Route) bool { return r.origin != nil || r.removeIfUnused() })
 	t.advanceDrain()
-	t.releaseLazyQueues()
+	t.ApplyTimeouts()
 }
 
-// sweepRecords visits a sixteenth of the table and frees records that are no longer needed.
-func (t *Table) sweepRecords() {
-	if t.recordCount == t.statistics.RoutedCount {
-		return
-	}
-	for range t.indexLimit/16 + 16 {
-		if t.sweepCursor++; t.sweepCursor >= t.indexLimit {
-			t.sweepCursor = 0
-			return
-		}
-		index := t.sweepCursor
-		r := t.getRecord(index)
-		if r.chain != 0 || r.flags&(flagAllocated|flagLocal|flagShown) != flagAllocated {
-			continue
-		}
-		if t.now-max(r.lostAt, r.mark) > recordRetention && !t.freeIfUnreferenced(index) {
-			t.releaseBindings(index)
+// ApplyTimeouts reviews the origins whose time has come.
+func (t *Table) ApplyTimeouts() {
+	t.nextTimeout = timing.Infinity
+	for index, reviewAt := range t.reviewTimes {
+		if reviewAt <= t.clock.Now {
+			t.originsByIndex[index].hasNewEvidence = true
+			t.originsByIndex[index].requestReview()
+		} else if reviewAt < t.clock.Now+timing.Tick && t.originsByIndex[index].isReviewExact {
+			t.setTimeout(reviewAt)
 		}
 	}
+	t.Review()
 }
 
-// freeIfUnreferenced frees an unrouted record unless a peer's state refers to it.
-func (t *Table) freeIfUnreferenced(index Index) bool {
-	for _, c := range t.getRow(index) {
-		if c.out != 0 || c.in&^inKnowsEnd != 0 {
-			return false
-		}
-	}
-	if t.getRecord(index).flags&flagEnded != 0 {
-		t.statistics.TombstoneCount--
-	}
-	t.freeRecord(index)
-	return true
+func (t *Table) setTimeout(at timing.Time) {
+	t.nextTimeout = min(t.nextTimeout, max(at, t.clock.Now+timing.Resolution))
 }
 
-// Insert returns the record of a publication, creating it if necessary, or 0 if a
-// limit is reached. A record that nothing refers to may be freed by the next Tick.
-func (t *Table) Insert(name []byte, publication uint64) Index {
-	hash := t.hashName(name)
-	first := t.findHashedName(name, hash)
-	if index := t.FindSibling(first, publication); index != 0 {
-		return index
+// NeedsReview reports whether Review has work.
+func (t *Table) NeedsReview() bool { return len(t.dueOrigins)+len(t.endedOrigins) > 0 }
+
+// Review derives the consequences of all events so far. It must precede any output to a peer.
+func (t *Table) Review() {
+	t.Leases.FlushLocalChanges()
+	for index := 0; index < len(t.dueOrigins); index++ { // A review can request another.
+		t.dueOrigins[index].review()
 	}
-	if t.recordCount >= t.config.MaxRecords || (first != 0 && !t.reserveSibling(&first)) {
-		t.statistics.Refusals[RefusalTableFull]++
-		return 0
+	for _, o := range t.endedOrigins {
+		o.queueEnds()
 	}
-	index := t.allocateRecord(name, hash, first, publication)
-	if first != 0 {
-		t.inheritGate(index)
-	}
-	return index
+	clear(t.dueOrigins)
+	t.dueOrigins, t.endedOrigins = t.dueOrigins[:0], t.endedOrigins[:0]
 }
 
-// reserveSibling reports whether a name may have another record. It frees the oldest
-// tombstone if there are too many, and leaves *first at a record that remains.
-func (t *Table) reserveSibling(first *Index) bool {
-	var oldest Index
-	siblingCount, endedCount := 0, 0
-	for index, r := range t.iterateSiblings(*first) {
-		siblingCount++
-		if r.flags&flagEnded != 0 {
-			endedCount++
-			if oldest == 0 || r.publication < t.getRecord(oldest).publication {
-				oldest = index
-			}
-		}
+// copySet returns a temporary copy of source, which the caller passes to releaseSet.
+func (t *Table) copySet(source bitset.Set) (copied bitset.Set) {
+	if last := len(t.scratchSets) - 1; last >= 0 {
+		copied, t.scratchSets = t.scratchSets[last], t.scratchSets[:last]
 	}
-	if endedCount >= maxEndedSiblings {
-		*first = t.getRecord(oldest).sibling
-		if t.freeIfUnreferenced(oldest) {
-			return true
-		}
+	copied.Assign(source)
+	return copied
+}
+
+func (t *Table) releaseSet(released bitset.Set) { t.scratchSets = append(t.scratchSets, released) }
+
+// budget limits optional work, counted in claims, so that lateness and overload add none.
+type budget struct {
+	// moveBudget is for moving working routes to a better parent, and backupBudget for asking further peers for claims.
+	moveBudget, backupBudget int
+}
+
+const (
+	moveBudgetPerTick   = 4096
+	backupBudgetPerTick = 256
+	maxBackupBudget     = 16384
+)
+
+func (t *Table) refillBudget(isOverloaded bool) {
+	if t.moveBudget = moveBudgetPerTick; isOverloaded {
+		t.moveBudget = 0
 	}
-	return siblingCount < maxSiblings
+	if t.clock.Now == t.clock.StartedAt {
+		t.backupBudget = maxBackupBudget
+	}
+	t.backupBudget = min(t.backupBudget+backupBudgetPerTick, maxBackupBudget)
 }

@@ -1,289 +1,266 @@
 package routing
 
 import (
-	"maps"
-	"slices"
+	"cmp"
 	"time"
+
+	"github.com/relaymesh/relaymesh/internal/chain"
+	"github.com/relaymesh/relaymesh/internal/lease"
+	"github.com/relaymesh/relaymesh/internal/mutation"
+	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
-// A start or an end is news only on the first link that delivers it. Relays therefore
-// exchange distance vectors of link delays, which give each origin a tree of fastest
-// paths. News goes down that tree at once, and over other links with a heartbeat.
-// A relay that gets an end from outside the tree passes it to all peers at once.
-// A wrong tree only delays news.
+// Relays exchange distance vectors of link delays, which give each origin a tree of fastest paths.
+// A relay asks only its parent for the origin's claims. The chains of the claims keep routes free
+// of loops, so a wrong tree only delays a start.
+//
+// A fastest path can exceed the hop limit where a slower one does not. A relay that finds the tree
+// at the limit floods a request, and while that holds, claims follow a second tree of fewest hops.
 
 const (
 	// hopCost is added to the delay of each link, in milliseconds, for the time in a relay.
 	hopCost = 5
-	// maxTreeDepth ends the count to infinity after a relay has gone.
-	maxTreeDepth = MaxHops + 4
-	maxTrees     = 1 << 14
-
-	settleDelay = 50 * time.Millisecond
-	// holdDuration is how long after a path has worsened a relay takes no parent whose own path may run through it.
-	holdDuration = 150 * time.Millisecond
-	infiniteCost = 1<<16 - 1
-
-	// A change is sent at once if its origin has had a route within recordRetention. That of a new tree is sent with this many others.
-	urgentDistanceCount = 16
-	// maxUrgentDistanceFrames bounds the frames that a link spends on such changes between two ticks.
-	maxUrgentDistanceFrames = 64
+	// backupCost exceeds the cost of any path without a backup link.
+	backupCost = 20_000
+	// unreportedHopCost is assumed for each link of a chain whose peer reports no distance.
+	unreportedHopCost = 100
+	maxCost           = 1<<16 - 2
+	// maxDepth ends a count to infinity.
+	maxDepth = chain.MaxHops + 4
+	// minShortestRequestGap tells a repeated request from a copy, which is dated later by the delay of its path.
+	minShortestRequestGap = 3 * time.Second
 )
 
-// Distance is one entry of a distance vector.
-type Distance struct {
-	OriginID uint64
-	Cost     uint16 // In milliseconds.
-	// Depth counts the relays of the path, the sender included. Zero means unreachable.
-	Depth uint8
-	// IsChild is set if the sender's fastest path runs through the receiver.
-	IsChild bool
-	// NeedsShortest is set if a route from the origin had MaxHops at some relay, RequestAge ago.
-	NeedsShortest bool
-	RequestAge    time.Duration
-	IsDraining    bool // The origin is.
-	// NeedsBackups is set while a probe of one of the sender's routes from the origin is overdue.
-	NeedsBackups bool
+// path is a way from the origin to a relay. A depth of 0 means that there is none.
+type path struct {
+	cost  uint16
+	depth uint8 // The number of relays, both ends included.
 }
 
-type report struct {
-	cost          uint16
-	depth         uint8
-	isInHold      bool // The peer lost its path during a drain. Its routes still work, and it will name a parent.
-	isChild       bool
-	isDraining    bool
-	needsBackups  bool
-	isDue         bool // The tree is in the peer's dueTrees.
-	isShortestDue bool // That entry carries the request for shortest routes, if one holds.
-	// The next review, or the latest one, checks what the peer has been told.
-	needsExports, isInReview bool
+func (p path) compareCost(other path) int {
+	return cmp.Or(compareFlags(p.depth != 0, other.depth != 0), cmp.Compare(p.cost, other.cost), cmp.Compare(p.depth, other.depth))
 }
 
 type tree struct {
-	originID uint64
-	cost     uint16
-	depth    uint8
-	// feasibleCost is the least cost since the last hold. A peer that reports less is no descendant.
-	feasibleCost uint16
-	parent       *Peer
-	reports      []report // By column.
+	path         // The fastest one.
+	parent *Peer // Its next hop.
+	// supplier is asked for claims. It is the parent, or the next hop of a path of shortestDepth relays.
+	supplier      *Peer
+	shortestDepth uint8
 
-	isDraining     bool // As reported by the parent.
-	needsBackups   bool
-	isMarked       bool // The tree is in Table.markedTrees.
-	needsSelection bool
+	// heldPath is the path before it worsened, until holdUntil.
+	heldPath  path
+	holdUntil timing.Time
 
-	worsenedAt          Time // The start of the hold, or Never.
-	changedAt           Time
-	usedAt              Time // The last tick at which a route from the origin was selected.
-	overdueAt           Time // The last tick at which a probe of such a route was overdue.
-	shortestRequestedAt Time
+	shortestRequestedAt timing.Time
+	atHopLimitSince     timing.Time
+
+	isDraining       bool // The origin is, as the parent reports.
+	isTreeDue        bool
+	isAwaitingClaims bool // A live set may have members that no peer has claimed.
 }
 
-func (t *tree) getReport(p *Peer) *report {
-	for len(t.reports) <= p.column {
-		t.reports = append(t.reports, report{})
+func newTree() tree {
+	return tree{holdUntil: timing.Never, shortestRequestedAt: timing.Never, atHopLimitSince: timing.Infinity}
+}
+
+func (o *origin) requestTreeReview() {
+	o.isTreeDue = true
+	o.requestReview()
+}
+
+// getDelay estimates the one-way delay from the origin.
+func (o *origin) getDelay() time.Duration {
+	return min(time.Duration(o.cost)*time.Millisecond, time.Second)
+}
+
+// getPathThrough returns the path through a peer. An external relay reports none, and a relay
+// without leases none for an origin behind one. Their proven claims then stand for a report.
+func (o *origin) getPathThrough(p *Peer) (extended path, isReported bool) {
+	n := &o.neighbors[p.column]
+	if p.isSuspended || n.isChild {
+		return path{}, true
 	}
-	return &t.reports[p.column]
+	reported := n.path
+	if reported.depth == 0 && p.leases == nil && !p.isDraining {
+		if r := o.findShortestRoute(p); r != nil && o.table.isFresh(r.heardAt) {
+			reported = path{uint16(len(r.chain) * unreportedHopCost), uint8(len(r.chain))}
+		}
+	}
+	if reported.depth == 0 || reported.depth >= maxDepth {
+		return path{}, true
+	}
+	return path{uint16(min(int(reported.cost)+p.cost, maxCost)), reported.depth + 1}, n.depth != 0
 }
 
-// hasChild reports whether p may depend on this relay for news. t may be nil.
-func (t *tree) hasChild(p *Peer) bool {
-	if t == nil {
+func (o *origin) findShortestRoute(p *Peer) (shortest *Route) {
+	for _, r := range o.routes {
+		if r.peer == p && !r.members.IsEmpty() && (shortest == nil || len(r.chain) < len(shortest.chain)) {
+			shortest = r
+		}
+	}
+	return shortest
+}
+
+func (o *origin) reviewTree() {
+	if o.reviewHopLimit(); !o.isTreeDue && o.shortestDepth == 0 || o.isLocal() {
+		return
+	}
+	o.isTreeDue = false
+	previous := o.tree
+	o.selectParent()
+	o.selectSupplier()
+	if o.parent != nil {
+		o.setDraining(o.neighbors[o.parent.column].isDraining)
+	}
+	if o.path == previous.path && o.parent == previous.parent && o.supplier == previous.supplier && o.shortestDepth == previous.shortestDepth {
+		return
+	}
+	// Round trips that were first measured under load keep falling for a while.
+	isRefinement := o.parent == previous.parent && o.depth == previous.depth && o.cost < previous.cost && o.shortestDepth == previous.shortestDepth
+	o.queueDistances(!isRefinement && (o.countPublications() > 0 || previous.depth == 0 || o.depth == 0))
+	o.isSelectionDue = true
+	o.updateSets()
+	o.reviewHopLimit()
+}
+
+func (o *origin) selectParent() {
+	t, now := o.table, o.table.clock.Now
+	var current path
+	isReported := false
+	if o.parent != nil {
+		current, isReported = o.getPathThrough(o.parent)
+	}
+	hasWorsened := current.compareCost(o.path) > 0
+	if hasWorsened && now >= o.holdUntil && !mutation.IsActive(mutation.Hold) {
+		o.heldPath, o.holdUntil = o.path, now+timing.Hold
+	}
+	best, bestPath := o.parent, current
+	for _, p := range t.peers {
+		if p == nil || p == o.parent {
+			continue
+		}
+		// A descendant reports more than the held path, in both cost and depth.
+		if reported := o.neighbors[p.column].path; now < o.holdUntil && reported.cost >= o.heldPath.cost && reported.depth > o.heldPath.depth {
+			continue
+		}
+		if through, _ := o.getPathThrough(p); through.compareCost(bestPath) < 0 {
+			best, bestPath = p, through
+		}
+	}
+	if best != o.parent && current.depth != 0 && !o.routed.IsEmpty() && !o.reserveMove(current, bestPath) {
+		best, bestPath = o.parent, current
+	}
+	if bestPath.depth == 0 || t.isDraining {
+		best, bestPath = nil, path{}
+	}
+	o.parent, o.path = best, bestPath
+	if now < o.holdUntil {
+		o.isTreeDue = true
+		o.scheduleExactReview(o.holdUntil)
+	} else if len(o.routes) > 0 && (best == nil || !isReported) { // The path depends on the routes.
+		o.isTreeDue = true
+		o.scheduleReview(now + timing.ProbeInterval)
+	}
+}
+
+// reserveMove reports whether working routes may move to a better parent now.
+func (o *origin) reserveMove(current, better path) bool {
+	t := o.table
+	switch {
+	case current.cost-better.cost <= 1+current.cost/32 && current.depth <= better.depth:
+		return false
+	case current.compareCost(o.path) > 0: // The chain is changing anyway.
+		return true
+	case t.moveBudget > 0:
+		t.moveBudget -= o.routed.CountMembers()
 		return true
 	}
-	r := t.getReport(p)
-	return r.isChild || r.needsBackups || r.depth == 0 && !p.isDraining && !r.isInHold
+	o.isTreeDue = true
+	o.scheduleReview(t.clock.Now)
+	return false
 }
 
-// isSettled reports whether a tree's parent is unlikely to be a step of a convergence.
-func (t *Table) isSettled(originTree *tree) bool {
-	return t.lastTickAt-originTree.changedAt >= settleDelay
-}
-
-// getTree returns the tree of a chain's origin, or nil.
-func (t *Table) getTree(c *chain) *tree {
-	switch {
-	case c == nil || len(c.hops) == 0 && c != t.localChain:
-		return nil
-	case c == t.localChain:
-		c.tree = t.trees[t.config.RelayID]
-	case c.tree == nil || c.tree.depth == 0:
-		c.tree = t.trees[c.hops[0]]
-	}
-	return c.tree
-}
-
-// insertTree returns an origin's tree, or nil if there are too many. A request for shortest
-// routes needs one before any distance has arrived, since claims travel faster.
-func (t *Table) insertTree(originID uint64) *tree {
-	if t.trees[originID] == nil && len(t.trees) < maxTrees {
-		t.trees[originID] = &tree{originID: originID, feasibleCost: infiniteCost, worsenedAt: Never, shortestRequestedAt: Never, usedAt: Never}
-	}
-	return t.trees[originID]
-}
-
-// SetRoundTrip sets the link's round-trip time. Small changes are ignored.
-func (p *Peer) SetRoundTrip(roundTrip time.Duration) {
-	cost := hopCost + int(roundTrip.Milliseconds()/2)
-	if difference := cost - p.cost; max(difference, -difference) > 1+p.cost/16 {
-		p.cost, p.table.areTreesOutdated = cost, true
-	}
-}
-
-// HandleDistance applies an entry of the peer's distance vector.
-func (p *Peer) HandleDistance(distance Distance) {
-	t := p.table
-	updated := t.trees[distance.OriginID]
-	if updated == nil && (distance.Depth != 0 || distance.NeedsShortest) {
-		updated = t.insertTree(distance.OriginID)
-	}
-	if updated == nil {
+func (o *origin) selectSupplier() {
+	previous := o.supplier
+	if o.supplier, o.shortestDepth = o.parent, 0; !o.needsShortest() || o.table.isDraining {
 		return
 	}
-	if distance.NeedsShortest {
-		t.applyShortestRequest(updated, t.now-distance.RequestAge)
-	}
-	if distance.OriginID == p.config.ID {
-		p.isDraining = distance.IsDraining
-	}
-	r, wasChild := updated.getReport(p), updated.hasChild(p)
-	r.cost, r.depth, r.isChild, r.isDraining = distance.Cost, distance.Depth, distance.IsChild, distance.IsDraining
-	r.isInHold = r.depth == 0 && len(t.drainingIDs) > 0
-	r.needsBackups = distance.NeedsBackups && !t.IsShortOfCPU()
-	if !wasChild && updated.hasChild(p) {
-		p.requestExportReview(updated)
-	}
-	t.selectParent(updated)
-}
-
-// TakeDistances appends the entries that have changed for the peer. Unless one is urgent, they wait for a heartbeat.
-func (p *Peer) TakeDistances(distances []Distance, isHeartbeat bool) []Distance {
-	if p.isDistanceUrgent {
-		p.distanceFrameCount++
-	} else if !isHeartbeat {
-		return distances
-	}
-	p.isDistanceUrgent = false
-	for _, due := range p.dueTrees {
-		r := due.getReport(p)
-		if current := p.table.trees[due.originID]; current == nil || current == due {
-			distance := Distance{
-				OriginID: due.originID, Cost: due.cost, Depth: due.depth,
-				IsChild: due.parent == p, IsDraining: due.isDraining, NeedsBackups: due.needsBackups,
+	o.scheduleReview(o.shortestRequestedAt + timing.ShortestDuration)
+	o.shortestDepth = maxDepth
+	for _, p := range o.table.peers {
+		if p == nil || p.isSuspended {
+			continue
+		}
+		n := &o.neighbors[p.column]
+		depth := cmp.Or(n.shortestDepth, n.depth)
+		if p.leases == nil && !p.isDraining {
+			if r := o.findShortestRoute(p); r != nil {
+				depth = uint8(len(r.chain))
+			} else if n.isChild {
+				continue
 			}
-			if r.isShortestDue && p.table.needsShortest(due) {
-				distance.NeedsShortest, distance.RequestAge = true, p.table.now-due.shortestRequestedAt
-			}
-			distances = append(distances, distance)
 		}
-		r.isDue, r.isShortestDue = false, false
-	}
-	p.dueTrees = nil
-	return distances
-}
-
-func (t *Table) queueDistances(due *tree, isUrgent bool) {
-	for _, p := range t.peers {
-		if p == nil {
-			continue
-		}
-		p.queueDistance(due)
-		if (isUrgent || due.usedAt == Never && len(p.dueTrees) >= urgentDistanceCount) && p.distanceFrameCount < maxUrgentDistanceFrames {
-			p.isDistanceUrgent = true
-			p.Wake()
+		isPreferred := p == o.parent || p == previous && o.supplier != o.parent
+		if depth != 0 && depth <= chain.MaxHops && (depth+1 < o.shortestDepth || depth+1 == o.shortestDepth && isPreferred) {
+			o.supplier, o.shortestDepth = p, depth+1
 		}
 	}
 }
 
-func (p *Peer) queueDistance(due *tree) {
-	if r := due.getReport(p); !r.isDue && !p.config.IsInputOnly && len(p.dueTrees) < 2*maxTrees {
-		r.isDue = true
-		p.dueTrees = append(p.dueTrees, due)
-	}
+// needsShortest reports whether the origin's routes must have the fewest hops.
+func (o *origin) needsShortest() bool {
+	return o.table.clock.Now-o.shortestRequestedAt < timing.ShortestDuration
 }
 
-func (t *Table) selectParent(updated *tree) {
-	if updated.originID == t.config.RelayID {
+// reviewHopLimit requests routes of fewest hops if a relay behind this one would be beyond the
+// limit. It waits, since a count to infinity passes every depth but stays at none.
+func (o *origin) reviewHopLimit() {
+	now := o.table.clock.Now
+	isAtHopLimit := o.depth > chain.MaxHops
+	for _, r := range o.routes {
+		isAtHopLimit = isAtHopLimit || len(r.chain) == chain.MaxHops && !r.selected.IsEmpty()
+	}
+	if !isAtHopLimit {
+		o.atHopLimitSince = timing.Infinity
 		return
 	}
-	if updated.worsenedAt != Never && t.now-updated.worsenedAt >= holdDuration {
-		updated.feasibleCost, updated.worsenedAt = infiniteCost, Never
+	o.atHopLimitSince = min(o.atHopLimitSince, now)
+	requestAt := max(o.atHopLimitSince+timing.Hold, o.shortestRequestedAt+timing.ShortestRequestInterval)
+	if now >= requestAt {
+		o.applyShortestRequest(now)
+		requestAt = now + timing.ShortestRequestInterval
 	}
-	var parent *Peer
-	var cost uint16
-	var depth uint8
-	isReported := false
-	for column, r := range updated.reports {
-		p := t.peers[column]
-		if isReported = isReported || r.depth != 0; r.depth == 0 || r.depth >= maxTreeDepth || r.isChild || p.isSuspended {
-			continue
-		}
-		if p != updated.parent && r.cost >= updated.feasibleCost && len(t.drainingIDs) > 0 {
-			continue
-		}
-		total := uint16(min(int(r.cost)+p.cost, infiniteCost-1))
-		if parent == nil || total < cost || total == cost && p == updated.parent {
-			parent, cost, depth = p, total, r.depth+1
-		}
-	}
-	if t.isDraining {
-		parent, cost, depth = nil, 0, 0
-	}
-	t.updateHold(updated, parent != nil, cost)
-	if parent != nil {
-		t.setDraining(updated, updated.getReport(parent).isDraining)
-	}
-	isUsed := t.now-updated.usedAt < recordRetention && !updated.isDraining
-	if parent != updated.parent && parent != nil && isUsed {
-		parent.requestExportReview(updated)
-	}
-	if parent != updated.parent || cost != updated.cost || depth != updated.depth {
-		// Round trips that were first measured under load keep falling for a while.
-		isRefinement := parent == updated.parent && depth == updated.depth && cost < updated.cost
-		updated.parent, updated.cost, updated.depth, updated.changedAt = parent, cost, depth, t.now
-		t.queueDistances(updated, isUsed && !isRefinement)
-	}
-	if !isReported && !t.needsShortest(updated) {
-		t.setDraining(updated, false)
-		// A subtree has no path until it finds a new parent. Without its reports it would converge at one hop per heartbeat, and miss withheld claims.
-		if isUsed {
-			t.areTreesOutdated = true
-		} else {
-			delete(t.trees, updated.originID)
-		}
-	}
+	o.scheduleExactReview(requestAt)
 }
 
-// updateHold keeps a tree from counting to infinity through its own descendants, as Babel's
-// feasibility condition does. A wrong tree only delays news, so a timeout replaces the sequence numbers.
-// It applies during drains only: after a failure no route works meanwhile, and the hold would delay starts.
-func (t *Table) updateHold(updated *tree, isReachable bool, cost uint16) {
-	if !isReachable {
-		cost = infiniteCost
-	}
-	if cost <= updated.feasibleCost || len(t.drainingIDs) == 0 {
-		updated.feasibleCost, updated.worsenedAt = cost, Never
+// applyShortestRequest records a request and passes it on. It keeps its time at every relay, so it cannot renew itself.
+func (o *origin) applyShortestRequest(requestedAt timing.Time) {
+	if requestedAt-o.shortestRequestedAt < minShortestRequestGap || mutation.IsActive(mutation.ShortestRequest) {
 		return
 	}
-	if t.areTreesOutdated = true; updated.worsenedAt == Never {
-		updated.worsenedAt = t.now
+	if !o.needsShortest() {
+		defer o.queueExports(ClassStarts)
 	}
+	o.shortestRequestedAt, o.isSelectionDue = requestedAt, true
+	for column := range o.neighbors {
+		o.neighbors[column].isRequestDue = true
+	}
+	o.queueDistances(true)
+	o.requestTreeReview()
 }
 
-// listTrees returns the trees in a reproducible order.
-func (t *Table) listTrees() []*tree {
-	trees := make([]*tree, 0, len(t.trees))
-	for _, originID := range slices.Sorted(maps.Keys(t.trees)) {
-		trees = append(trees, t.trees[originID])
+// updateSets tells the origin's live sets about its tree.
+func (o *origin) updateSets() {
+	var parent *lease.Peer
+	if o.supplier != nil {
+		parent = o.supplier.leases
 	}
-	return trees
-}
-
-// reviewTrees selects all parents again after a link has changed.
-func (t *Table) reviewTrees() {
-	t.areTreesOutdated = false
-	for _, reviewed := range t.listTrees() {
-		t.selectParent(reviewed)
+	hops := chain.MaxHops
+	if depth := cmp.Or(o.shortestDepth, o.depth); depth != 0 {
+		hops = int(depth) - 1
+	}
+	for _, l := range o.listings {
+		l.set.SetRoute(parent, hops)
 	}
 }

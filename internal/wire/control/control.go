@@ -1,5 +1,5 @@
-// Package control encodes the payload of control frames: heartbeats, proofs and
-// probes. It is the same in both protocol versions. docs/wire-control.md specifies it.
+// Package control encodes the payload of control frames: heartbeats, distances, proofs
+// and probes. It is the same in both protocol versions. docs/wire-control.md specifies it.
 package control
 
 import (
@@ -8,7 +8,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/chain"
 	"github.com/relaymesh/relaymesh/internal/wire/field"
 )
 
@@ -21,13 +21,60 @@ const MaxFrameBytes = field.MaxItemBytes
 // maxMicroseconds bounds every time, so that sums of several cannot overflow. It is 17 years.
 const maxMicroseconds = 1 << 49
 
+// Item types. Those after typeCapabilities are sent only to a peer that has listed CapabilityLeases.
 const (
 	typeProofs = iota + 1
 	typeProbes
 	typeSubscriptions
 	typeDistances
 	typeDistanceDetails
+	typeCapabilities
+	typeOverload
+	typeRouteDetails
+	// FirstLeaseType and the types above it belong to package lease.
+	FirstLeaseType = 16
 )
+
+// CapabilityLeases offers live sets and stamps, and claims on request only.
+const CapabilityLeases = 1
+
+// Proof says that each claim held on a chain was live at its origin at ProvenAt or later, and
+// that its publisher was heard at HeardAt or later.
+type Proof struct {
+	Key               chain.Key
+	ProvenAt, HeardAt time.Duration
+}
+
+// Probe asks for a proof whose ProvenAt is at least RequiredAt.
+type Probe struct {
+	Key        chain.Key
+	RequiredAt time.Duration
+}
+
+// ProofSubscription starts or stops the pushing of a chain's proofs. A first claim or a probe starts it too.
+type ProofSubscription struct {
+	Key      chain.Key
+	IsActive bool
+}
+
+// Distance is one entry of a distance vector.
+type Distance struct {
+	OriginID uint64
+	Cost     uint16 // Of the sender's fastest path, in milliseconds.
+	Depth    uint8  // The relays of that path, the sender included. Zero means unreachable.
+	IsChild  bool   // That path runs through the receiver.
+	// NeedsShortest is set if the origin's tree reached the hop limit at some relay, RequestAge ago.
+	NeedsShortest bool
+	RequestAge    time.Duration
+	IsDraining    bool // The origin is.
+	NeedsClaims   bool // The sender asks for the origin's claims.
+
+	// The fields below need CapabilityLeases.
+
+	// ShortestDepth is Depth for the sender's path of fewest hops, or 0 if the sender does not maintain one.
+	ShortestDepth uint8
+	HasNames      bool // The sender knows names of the origin, so IDs may suffice.
+}
 
 // Frame is one control frame. Times are whole microseconds.
 type Frame struct {
@@ -43,12 +90,16 @@ type Frame struct {
 	// IsLinkSilent is set while the sender misses acknowledgements, heartbeats or announcements.
 	IsLinkSilent bool
 
-	Proofs        []routing.Proof // On the receiver's clock.
-	Probes        []routing.Probe // On the sender's clock.
-	Subscriptions []routing.ProofSubscription
-	Distances     []routing.Distance
-	// LacksDetails is set if there are Distances without an item of details, which is otherwise sent even if it is empty.
-	LacksDetails bool
+	Proofs        []Proof // On the receiver's clock.
+	Probes        []Probe // On the sender's clock.
+	Subscriptions []ProofSubscription
+	Distances     []Distance
+	// Capabilities is a bit set, which is sent in the first frame only.
+	Capabilities uint64
+	// IsOverloaded is set while the sender has a backlog of bulk work.
+	IsOverloaded bool
+	// LeaseItems are whole encoded items. They follow all others.
+	LeaseItems []byte
 }
 
 // AppendPayload appends the payload of frame.
@@ -58,34 +109,52 @@ func AppendPayload(buffer []byte, frame *Frame) []byte {
 	buffer = binary.AppendUvarint(buffer, frame.AnnounceOffset-frame.BarrierOffset)
 	buffer = appendFlag(binary.AppendUvarint(buffer, frame.ConsumedOffset), frame.IsLinkSilent)
 	var previous int64
-	buffer = appendItem(buffer, typeProofs, frame.Proofs, func(buffer []byte, proof routing.Proof) []byte {
+	buffer = appendItem(buffer, typeProofs, frame.Proofs, func(buffer []byte, proof Proof) []byte {
 		provenAt := toMicroseconds(proof.ProvenAt)
-		buffer = binary.AppendVarint(binary.BigEndian.AppendUint64(buffer, proof.Key), provenAt-previous)
+		buffer = binary.AppendVarint(binary.BigEndian.AppendUint64(buffer, uint64(proof.Key)), provenAt-previous)
 		previous = provenAt
 		return binary.AppendVarint(buffer, toMicroseconds(proof.HeardAt)-provenAt)
 	})
-	buffer = appendItem(buffer, typeProbes, frame.Probes, func(buffer []byte, probe routing.Probe) []byte {
-		buffer = binary.BigEndian.AppendUint64(buffer, probe.Key)
+	buffer = appendItem(buffer, typeProbes, frame.Probes, func(buffer []byte, probe Probe) []byte {
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(probe.Key))
 		return binary.AppendVarint(buffer, toMicroseconds(probe.RequiredAt)-frame.SentAt.Microseconds())
 	})
-	buffer = appendItem(buffer, typeSubscriptions, frame.Subscriptions, func(buffer []byte, s routing.ProofSubscription) []byte {
-		return appendFlag(binary.BigEndian.AppendUint64(buffer, s.Key), s.IsActive)
+	buffer = appendItem(buffer, typeSubscriptions, frame.Subscriptions, func(buffer []byte, s ProofSubscription) []byte {
+		return appendFlag(binary.BigEndian.AppendUint64(buffer, uint64(s.Key)), s.IsActive)
 	})
-	buffer = appendItem(buffer, typeDistances, frame.Distances, func(buffer []byte, distance routing.Distance) []byte {
+	buffer = appendItem(buffer, typeDistances, frame.Distances, func(buffer []byte, distance Distance) []byte {
 		buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, distance.OriginID), uint64(distance.Cost))
 		return appendFlag(appendFlag(binary.AppendUvarint(buffer, uint64(distance.Depth)), distance.IsChild), distance.NeedsShortest)
 	})
-	if len(frame.Distances) == 0 || frame.LacksDetails {
-		return buffer
+	if len(frame.Distances) > 0 {
+		buffer = appendDistanceDetails(buffer, frame.Distances)
 	}
+	if frame.Capabilities != 0 {
+		buffer = appendItem(buffer, typeCapabilities, []uint64{frame.Capabilities}, binary.AppendUvarint)
+	}
+	if frame.IsOverloaded {
+		buffer = field.FinishItem(field.BeginItem(buffer, typeOverload))
+	}
+	return append(buffer, frame.LeaseItems...)
+}
+
+// appendDistanceDetails always appends the first item, from which a peer learns that drains are understood.
+func appendDistanceDetails(buffer []byte, distances []Distance) []byte {
 	buffer, valueOffset := field.BeginItem(buffer, typeDistanceDetails)
-	for position, distance := range frame.Distances {
-		if distance.IsDraining || distance.NeedsBackups || distance.RequestAge > 0 {
-			buffer = appendFlag(appendFlag(binary.AppendUvarint(buffer, uint64(position)), distance.IsDraining), distance.NeedsBackups)
+	var detailed []int
+	for position, distance := range distances {
+		if distance.IsDraining || distance.NeedsClaims || distance.RequestAge > 0 {
+			buffer = appendFlag(appendFlag(binary.AppendUvarint(buffer, uint64(position)), distance.IsDraining), distance.NeedsClaims)
 			buffer = binary.AppendUvarint(buffer, uint64(distance.RequestAge.Microseconds()))
 		}
+		if distance.ShortestDepth != 0 || distance.HasNames {
+			detailed = append(detailed, position)
+		}
 	}
-	return field.FinishItem(buffer, valueOffset)
+	return appendItem(field.FinishItem(buffer, valueOffset), typeRouteDetails, detailed, func(buffer []byte, position int) []byte {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(position)), uint64(distances[position].ShortestDepth))
+		return appendFlag(buffer, distances[position].HasNames)
+	})
 }
 
 func appendFlag(buffer []byte, isSet bool) []byte {
@@ -112,16 +181,19 @@ func appendItem[Entry any](buffer []byte, itemType uint64, entries []Entry, appe
 func ParsePayload(payload []byte, frame *Frame) error {
 	header := field.Reader{Rest: payload}
 	*frame = Frame{Proofs: frame.Proofs[:0], Probes: frame.Probes[:0], Subscriptions: frame.Subscriptions[:0], Distances: frame.Distances[:0]}
-	frame.SentAt = time.Duration(header.ReadUnsigned("clock", maxMicroseconds)) * time.Microsecond
+	frame.SentAt = ReadTime(&header)
 	frame.AnnounceOffset = header.ReadUnsigned("announce offset", 1<<62)
 	frame.BarrierOffset = frame.AnnounceOffset - header.ReadUnsigned("barrier distance", frame.AnnounceOffset)
 	frame.ConsumedOffset = header.ReadUnsigned("consumed offset", 1<<62)
 	frame.IsLinkSilent = header.ReadUnsigned("silence flag", 1) == 1
-	hasDetails := false
 	for len(header.Rest) > 0 {
 		itemType, value, byteCount, err := field.ParseItem(header.Rest)
 		if errors.Is(err, field.ErrIncomplete) {
 			header.Fail("an item extends past the end of the frame")
+			break
+		}
+		if err == nil && itemType >= FirstLeaseType {
+			frame.LeaseItems = header.Rest
 			break
 		}
 		if err == nil {
@@ -130,13 +202,13 @@ func ParsePayload(payload []byte, frame *Frame) error {
 		if err != nil {
 			return err
 		}
-		header.Rest, hasDetails = header.Rest[byteCount:], hasDetails || itemType == typeDistanceDetails
+		header.Rest = header.Rest[byteCount:]
 	}
-	frame.LacksDetails = len(frame.Distances) > 0 && !hasDetails
 	return header.Err
 }
 
 func (f *Frame) parseItem(itemType uint64, value []byte) error {
+	f.IsOverloaded = f.IsOverloaded || itemType == typeOverload
 	r := field.Reader{Rest: value}
 	readTime := func(name string, previous time.Duration) time.Duration {
 		return time.Duration(r.ReadDelta(name, previous.Microseconds(), -maxMicroseconds, maxMicroseconds)) * time.Microsecond
@@ -144,33 +216,48 @@ func (f *Frame) parseItem(itemType uint64, value []byte) error {
 	for provenAt := time.Duration(0); len(r.Rest) > 0; {
 		switch itemType {
 		case typeProofs:
-			key := r.ReadWord("chain key")
+			key := chain.Key(r.ReadWord("chain key"))
 			provenAt = readTime("proof time", provenAt)
-			f.Proofs = append(f.Proofs, routing.Proof{Key: key, ProvenAt: provenAt, HeardAt: readTime("heard time", provenAt)})
+			f.Proofs = append(f.Proofs, Proof{Key: key, ProvenAt: provenAt, HeardAt: readTime("heard time", provenAt)})
 		case typeProbes:
-			f.Probes = append(f.Probes, routing.Probe{Key: r.ReadWord("chain key"), RequiredAt: readTime("required time", f.SentAt)})
+			f.Probes = append(f.Probes, Probe{Key: chain.Key(r.ReadWord("chain key")), RequiredAt: readTime("required time", f.SentAt)})
 		case typeSubscriptions:
-			f.Subscriptions = append(f.Subscriptions, routing.ProofSubscription{
-				Key: r.ReadWord("chain key"), IsActive: r.ReadUnsigned("subscription state", 1) == 1,
+			f.Subscriptions = append(f.Subscriptions, ProofSubscription{
+				Key: chain.Key(r.ReadWord("chain key")), IsActive: r.ReadUnsigned("subscription state", 1) == 1,
 			})
 		case typeDistances:
-			f.Distances = append(f.Distances, routing.Distance{
+			f.Distances = append(f.Distances, Distance{
 				OriginID: r.ReadWord("origin ID"), Cost: uint16(r.ReadUnsigned("cost", math.MaxUint16)),
 				Depth: uint8(r.ReadUnsigned("depth", math.MaxUint8)), IsChild: r.ReadUnsigned("child flag", 1) == 1,
 				NeedsShortest: r.ReadUnsigned("shortest flag", 1) == 1,
 			})
 		case typeDistanceDetails:
-			position := r.ReadUnsigned("position", MaxFrameBytes)
-			if position >= uint64(len(f.Distances)) {
-				r.Fail("a detail refers to a distance that does not precede it")
-				break
-			}
-			distance := &f.Distances[position]
-			distance.IsDraining, distance.NeedsBackups = r.ReadUnsigned("drain flag", 1) == 1, r.ReadUnsigned("backup flag", 1) == 1
+			distance := f.readPosition(&r)
+			distance.IsDraining, distance.NeedsClaims = r.ReadUnsigned("drain flag", 1) == 1, r.ReadUnsigned("claims flag", 1) == 1
 			distance.RequestAge = time.Duration(r.ReadUnsigned("request age", maxMicroseconds)) * time.Microsecond
+		case typeRouteDetails:
+			distance := f.readPosition(&r)
+			distance.ShortestDepth, distance.HasNames = uint8(r.ReadUnsigned("shortest depth", math.MaxUint8)), r.ReadUnsigned("names flag", 1) == 1
+		case typeCapabilities:
+			f.Capabilities = r.ReadUnsigned("capabilities", math.MaxUint64)
 		default:
 			return nil
 		}
 	}
 	return r.Err
+}
+
+// readPosition returns the distance to which a detail refers, or a spare one after an error.
+func (f *Frame) readPosition(r *field.Reader) *Distance {
+	position := r.ReadUnsigned("position", MaxFrameBytes)
+	if position >= uint64(len(f.Distances)) {
+		r.Fail("a detail refers to a distance that does not precede it")
+		return new(Distance)
+	}
+	return &f.Distances[position]
+}
+
+// ReadTime reads the sender's clock.
+func ReadTime(r *field.Reader) time.Duration {
+	return time.Duration(r.ReadUnsigned("clock", maxMicroseconds)) * time.Microsecond
 }

@@ -1,0 +1,189 @@
+package lease
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/chain"
+	"github.com/relaymesh/relaymesh/internal/mutation"
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
+
+// State is what a live set says about a publication.
+type State uint8
+
+// Values of State. They are part of the wire protocol.
+const (
+	Left   State = iota // The publication is not in the set.
+	Live                // Stamps apply to it.
+	Slow                // Stamps apply less timing.SlowPublisherLag.
+	Silent              // No stamp applies, but the publisher may return.
+)
+
+// IsStamped reports whether stamps apply to a publication in this state.
+func (s State) IsStamped() bool { return s == Live || s == Slow }
+
+// finalVersion is the empty version of a set whose process has exited.
+const finalVersion = math.MaxInt64
+
+// setKey identifies one process of a relay.
+type setKey struct{ originID, incarnation uint64 }
+
+type change struct {
+	id    uint64
+	state State
+}
+
+// Set is the live set of one process of an origin.
+type Set struct {
+	OriginID uint64
+	// IsObserved and Owner belong to the Listener.
+	IsObserved bool
+	Owner      any
+
+	table       *Table
+	incarnation uint64
+	index       uint32
+	isRemoved   bool
+	routeHops   int   // The length of this relay's route from the origin.
+	parent      *Peer // Its next hop, if that peer has leases.
+
+	version      uint64
+	members      map[uint64]State
+	stampedCount int
+	log          changeLog
+	createdAt    timing.Time
+	changedAt    timing.Time
+
+	// heardAt[hops] is the newest stamp that has taken at most that many links.
+	heardAt       [chain.MaxHops + 1]timing.Time
+	pendingStamps []stamp // Those of versions that have not arrived.
+}
+
+func (s *Set) getKey() setKey { return setKey{s.OriginID, s.incarnation} }
+
+// GetState returns the state of a publication in the latest known version.
+func (s *Set) GetState(id uint64) State { return s.members[id] }
+
+// CountStamped returns the number of members to which stamps apply.
+func (s *Set) CountStamped() int { return s.stampedCount }
+
+// GetHeardAt returns the newest stamp that has taken at most maxHops links.
+func (s *Set) GetHeardAt(maxHops int) timing.Time { return s.heardAt[min(maxHops, chain.MaxHops)] }
+
+func (s *Set) isLeased() bool { return s.table.clock.Now-s.heardAt[chain.MaxHops] < timing.Lease }
+
+// SetRoute records this relay's place in the origin's tree. parent may be nil.
+func (s *Set) SetRoute(parent *Peer, hops int) {
+	s.parent, s.routeHops = parent, hops
+	s.updateSummary()
+}
+
+// SetChild records whether the peer depends on this relay for the origin, and so gets each change at once.
+func (s *Set) SetChild(p *Peer, isChild bool) {
+	if v := &p.views[s.index]; v.isChild != isChild {
+		if v.isChild = isChild; isChild {
+			p.queueSet(s)
+		}
+	}
+}
+
+func (s *Set) setState(id uint64, state State) {
+	previous := s.members[id]
+	if state == previous || previous == Left && len(s.members) >= maxMembers {
+		return
+	}
+	s.table.listener.HandleMemberChange(s, id, state)
+	if previous.IsStamped() {
+		s.stampedCount--
+	}
+	if state.IsStamped() {
+		s.stampedCount++
+	}
+	if state == Left {
+		s.table.recentEndCount++
+		delete(s.members, id)
+	} else {
+		s.members[id] = state
+	}
+}
+
+// recordVersion follows the changes of one version. sender is nil for the local set.
+func (s *Set) recordVersion(encodedChanges []byte, sender *Peer) {
+	s.log.appendVersion(s.index, s.version+1, encodedChanges)
+	s.advanceVersion(s.version+1, sender)
+}
+
+// advanceVersion passes a new version down the tree. One that has come from outside
+// the tree shows that the tree is broken further up, so it goes to the parent too.
+func (s *Set) advanceVersion(version uint64, sender *Peer) {
+	t := s.table
+	s.version, s.changedAt, t.summaries[s.index].version = version, t.clock.Now, version
+	for _, p := range t.peers {
+		if p != sender && (p.views[s.index].isChild || p == s.parent || version == finalVersion) {
+			p.queueSet(s)
+		}
+	}
+	pending := s.pendingStamps
+	s.pendingStamps = nil
+	for _, held := range pending {
+		s.applyStamp(held)
+	}
+}
+
+// applySnapshot replaces the members. The caller has checked that version is newer.
+func (s *Set) applySnapshot(version uint64, members []change, sender *Peer) {
+	departed := maps.Clone(s.members)
+	if len(s.members) == 0 {
+		s.members = make(map[uint64]State, len(members))
+	}
+	for _, member := range members {
+		delete(departed, member.id)
+		s.setState(member.id, member.state)
+	}
+	for _, id := range slices.Sorted(maps.Keys(departed)) {
+		s.setState(id, Left)
+	}
+	s.log = changeLog{}
+	for _, p := range s.table.peers {
+		p.views[s.index].isBound = false // A new binding tells the peer that it need not send a snapshot too.
+	}
+	s.advanceVersion(version, sender)
+}
+
+func (s *Set) applyFinalVersion() {
+	if s.version != finalVersion && s != s.table.local && !mutation.IsActive(mutation.FinalVersion) {
+		s.applySnapshot(finalVersion, nil, nil)
+	}
+}
+
+// changeLog holds the items of a set's latest versions, encoded once for all links.
+type changeLog struct {
+	items   []byte
+	offsets []int // Into items, oldest first.
+}
+
+// maxLogBytes bounds a log. A peer that is further behind gets a snapshot.
+const maxLogBytes = 128 << 10
+
+func (l *changeLog) appendVersion(index uint32, version uint64, encodedChanges []byte) {
+	if len(l.items) > maxLogBytes {
+		l.offsets = slices.Delete(l.offsets, 0, len(l.offsets)/2)
+		start := l.offsets[0]
+		l.items = slices.Delete(l.items, 0, start)
+		for position := range l.offsets {
+			l.offsets[position] -= start
+		}
+	}
+	l.offsets = append(l.offsets, len(l.items))
+	l.items = appendVersionItem(l.items, typeChanges, index, version, encodedChanges)
+}
+
+// getLatest returns the items of the latest versionCount versions, or nil if the log has fewer.
+func (l *changeLog) getLatest(versionCount uint64) []byte {
+	if versionCount > uint64(len(l.offsets)) {
+		return nil
+	}
+	return l.items[l.offsets[len(l.offsets)-int(versionCount)]:]
+}

@@ -1,0 +1,177 @@
+package lease
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/chain"
+	"github.com/relaymesh/relaymesh/internal/mutation"
+	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/wire/field"
+)
+
+const (
+	// stampResolution is the unit of a stamp's age on the wire.
+	stampResolution = 4 * time.Millisecond
+	// urgentStampHops is the distance from which the waits for heartbeats can add up to timing.UrgentStampAge.
+	urgentStampHops  = 4
+	maxPendingStamps = 16
+	maxStampsPerItem = 1024
+)
+
+// stamp says that the publisher of each Live member of a set was heard at heardAt or later. That
+// holds for version and for every later one.
+type stamp struct {
+	heardAt timing.Time
+	version uint64
+	hops    int
+}
+
+// Dating converts this relay's times to a peer's clock.
+type Dating struct {
+	Offset time.Duration // A lower bound of the peer's clock minus ours.
+	// MaxTime is when both directions of the link last worked, on the peer's clock.
+	MaxTime timing.Time
+}
+
+// ConvertTime returns a time on the peer's clock that is not later than at.
+func (d Dating) ConvertTime(at timing.Time) timing.Time { return min(at+d.Offset, d.MaxTime) }
+
+func (s *Set) applyStamp(received stamp) {
+	t := s.table
+	if received.heardAt <= s.heardAt[received.hops] {
+		return
+	}
+	if received.version > s.version && !mutation.IsActive(mutation.StampVersion) {
+		if len(s.pendingStamps) == maxPendingStamps {
+			s.pendingStamps = slices.Delete(s.pendingStamps, 0, 1)
+		}
+		s.pendingStamps = append(s.pendingStamps, received)
+		return
+	}
+	now, wasLeased := t.clock.Now, s.isLeased()
+	for hops := received.hops; hops < len(s.heardAt) && s.heardAt[hops] < received.heardAt; hops++ {
+		s.heardAt[hops] = received.heardAt
+	}
+	current := &t.summaries[s.index]
+	previousAt := current.heardAt
+	current.stampVersion = max(current.stampVersion, received.version)
+	s.updateSummary()
+	isUrgent := now-previousAt > timing.FreshAge || received.hops >= urgentStampHops && now-current.heardAt > timing.UrgentStampAge
+	if isUrgent && current.heardAt > previousAt && !mutation.IsActive(mutation.UrgentStamps) {
+		for _, p := range t.peers {
+			if v := &p.views[s.index]; v.isChild && !wasLeased {
+				p.queueSet(s)
+			} else if v.isBound && (v.isChild || now-v.exchangedAt > timing.FreshAge) && !p.hasUrgentStamps {
+				p.hasUrgentStamps = true
+				p.wake()
+			}
+		}
+	}
+	if s.IsObserved {
+		t.listener.HandleRenewal(s)
+	}
+}
+
+// updateSummary chooses the stamp to forward. One that has taken no more hops than the route reaches
+// all relays behind this one. If only longer paths deliver, any hop count may be the one that a relay needs.
+func (s *Set) updateSummary() {
+	const maxForwardedHops = chain.MaxHops - 1
+	current, hops := &s.table.summaries[s.index], min(s.routeHops, maxForwardedHops)
+	if current.isSplit = s.heardAt[maxForwardedHops]-s.heardAt[hops] > timing.BackupStampInterval; current.isSplit {
+		hops = maxForwardedHops
+	}
+	for hops > 0 && s.heardAt[hops-1] == s.heardAt[hops] {
+		hops--
+	}
+	current.heardAt, current.hops = s.heardAt[hops], uint8(hops)
+}
+
+// HasUrgentStamps reports whether AppendStamps should be called before the next heartbeat.
+func (p *Peer) HasUrgentStamps() bool { return p.hasUrgentStamps }
+
+// AppendStamps appends the stamps that are due: each new one to a child in the origin's tree, and to
+// other peers as many as bridge a failure of their tree. The items may arrive in any order, or never.
+func (p *Peer) AppendStamps(output []byte, dating Dating) []byte {
+	p.hasUrgentStamps = false
+	w := stampWriter{output: output, dating: dating}
+	now := p.table.clock.Now
+	for index := range p.table.summaries {
+		v, gain := &p.views[index], p.table.summaries[index].heardAt-p.views[index].exchangedAt
+		if gain > 0 && v.isBound && (v.isChild || gain >= timing.BackupStampInterval || now-v.exchangedAt > timing.RefreshAge) {
+			p.writeStamps(&w, uint32(index))
+		}
+	}
+	return w.finishItem()
+}
+
+func (p *Peer) writeStamps(w *stampWriter, index uint32) {
+	t := p.table
+	current := &t.summaries[index]
+	if t.isDraining || !t.isTransit && index != t.local.index || t.clock.Now-current.heardAt >= timing.Lease || mutation.IsActive(mutation.Stamps) {
+		return
+	}
+	p.views[index].exchangedAt = w.dating.ConvertTime(current.heardAt) - w.dating.Offset
+	w.writeStamp(index, stamp{current.heardAt, current.stampVersion, int(current.hops)})
+	if current.isSplit {
+		heardAt := &t.sets[index].heardAt
+		for hops := range int(current.hops) {
+			if t.clock.Now-heardAt[hops] < timing.Lease && (hops == 0 || heardAt[hops] > heardAt[hops-1]) {
+				w.writeStamp(index, stamp{heardAt[hops], current.stampVersion, hops})
+			}
+		}
+	}
+}
+
+type stampWriter struct {
+	output        []byte
+	dating        Dating
+	valueOffset   int
+	stampCount    int // In the open item.
+	previousIndex uint32
+}
+
+func (w *stampWriter) writeStamp(index uint32, written stamp) {
+	if w.stampCount == maxStampsPerItem || index < w.previousIndex {
+		w.finishItem()
+	}
+	if w.stampCount++; w.stampCount == 1 {
+		w.output, w.valueOffset = field.BeginItem(w.output, typeStamps)
+		w.output = binary.AppendVarint(w.output, w.dating.MaxTime.Microseconds())
+	}
+	if mutation.IsActive(mutation.StampHopLimit) {
+		written.hops = 0
+	}
+	age := (w.dating.MaxTime - w.dating.ConvertTime(written.heardAt) + stampResolution - 1) / stampResolution
+	w.output = binary.AppendUvarint(w.output, uint64(index-w.previousIndex)*chain.MaxHops+uint64(written.hops))
+	w.output = binary.AppendUvarint(binary.AppendUvarint(w.output, written.version), uint64(age))
+	w.previousIndex = index
+}
+
+func (w *stampWriter) finishItem() []byte {
+	if w.stampCount > 0 {
+		w.output = field.FinishItem(w.output, w.valueOffset)
+	}
+	w.stampCount, w.previousIndex = 0, 0
+	return w.output
+}
+
+func (p *Peer) readStamps(r *field.Reader) {
+	const maxMicroseconds = 1 << 49
+	t := p.table
+	baseTime := time.Duration(r.ReadDelta("stamp time", 0, -maxMicroseconds, maxMicroseconds)) * time.Microsecond
+	for index := uint64(0); len(r.Rest) > 0; {
+		position := r.ReadUnsigned("stamp index", maxSets*chain.MaxHops)
+		received := stamp{hops: int(position%chain.MaxHops) + 1, version: r.ReadUnsigned("stamp version", finalVersion)}
+		received.heardAt = min(t.clock.Now, baseTime-time.Duration(r.ReadUnsigned("stamp age", 1<<32))*stampResolution)
+		if index += position / chain.MaxHops; r.Err != nil || t.clock.Now-received.heardAt >= timing.Lease {
+			continue
+		}
+		if s := p.getBoundSet(index); s != nil && s != t.local {
+			v := &p.views[s.index]
+			v.exchangedAt, v.version = max(v.exchangedAt, received.heardAt), max(v.version, received.version)
+			s.applyStamp(received)
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package link
+
+import (
+	"fmt"
+
+	"github.com/relaymesh/relaymesh/internal/routing"
+)
+
+const (
+	// quantumBytes is the announce input or output of one task.
+	quantumBytes = 8 << 10
+
+	// The window limits the announce bytes that the peer has not applied. Whatever queues at a busy
+	// peer delays the starts behind it. At the sender the same backlog is only state, which later changes overwrite.
+	minWindowBytes       = 128 << 10
+	windowBytesPerSecond = 8 << 20
+	// confirmationBytes is the announce input after which the receiver reports it without waiting for a heartbeat.
+	confirmationBytes = minWindowBytes / 2
+)
+
+// announceState has offsets into the two announce streams.
+type announceState struct {
+	producedOffset  uint64
+	barrierOffset   uint64 // After the last message that took a claim back.
+	confirmedOffset uint64 // The peer has applied this much.
+	isBlocked       bool   // The transport takes no output.
+
+	consumedOffset uint64
+	reportedOffset uint64 // The consumedOffset of the last control frame.
+	expectedOffset uint64 // The peer says that it has produced this much.
+}
+
+func (l *Link) readAnnounce() (int, error) {
+	data := l.config.Transport.PeekAnnounce()
+	byteCount, err := l.translator.HandleMessages(data, quantumBytes)
+	if err != nil {
+		return 0, fmt.Errorf("announce stream: %w", err)
+	}
+	if byteCount >= quantumBytes && byteCount < len(data) {
+		l.queueTask(TaskReadAnnounce)
+	}
+	l.config.Transport.DiscardAnnounce(byteCount)
+	l.consumedOffset += uint64(byteCount)
+	l.releaseProofs()
+	if l.consumedOffset-l.reportedOffset >= confirmationBytes {
+		l.requestFrame()
+	}
+	if l.translator.HasUpdates(routing.ClassStarts) {
+		l.queueTask(TaskWriteAnnounce + Task(routing.ClassStarts))
+	}
+	return byteCount, nil
+}
+
+// HandleWritable is called when Transport.GetAnnounceCredit may have risen.
+func (l *Link) HandleWritable() {
+	for class := range routing.ClassCount {
+		if l.translator != nil && l.translator.HasUpdates(class) {
+			l.queueTask(TaskWriteAnnounce + Task(class))
+		}
+	}
+}
+
+// getWindowCredit gives each more urgent class twice the window, so that it passes a backlog.
+func (l *Link) getWindowCredit(class routing.Class) int {
+	windowBytes := minWindowBytes + int(windowBytesPerSecond*l.config.Transport.GetMinRoundTrip().Seconds())
+	return windowBytes<<(routing.ClassBulk-class) - int(l.producedOffset-l.confirmedOffset)
+}
+
+func (l *Link) writeAnnounce(class routing.Class) int {
+	credit := l.config.Transport.GetAnnounceCredit()
+	if l.isBlocked = credit <= 0; l.isBlocked || l.getWindowCredit(class) <= 0 {
+		return 0
+	}
+	output, needsBarrier := l.translator.AppendUpdates(l.buffers.output[:0], class, min(credit, quantumBytes))
+	if l.buffers.output = output; len(output) > 0 {
+		l.config.Transport.SendAnnounce(output)
+	}
+	if l.producedOffset += uint64(len(output)); needsBarrier {
+		l.barrierOffset = l.producedOffset
+	}
+	if l.translator.HasUpdates(class) {
+		l.queueTask(TaskWriteAnnounce + Task(class))
+	}
+	return len(output)
+}
+
+// HasOutput reports whether updates are waiting to be sent to a peer that responds.
+func (l *Link) HasOutput() bool {
+	for class := range routing.ClassCount {
+		if !l.isClosed && !l.isSuspended && l.translator != nil && l.translator.HasUpdates(class) {
+			return true
+		}
+	}
+	return false
+}
+
+// IsPeerBusy reports whether the peer is overloaded, or has sent a window of announcements that have not been applied.
+func (l *Link) IsPeerBusy() bool {
+	return !l.isSuspended && (l.isPeerOverloaded || l.expectedOffset > l.consumedOffset+confirmationBytes)
+}

@@ -1,0 +1,180 @@
+package routing
+
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/chain"
+	"github.com/relaymesh/relaymesh/internal/mutation"
+	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
+)
+
+// neighbor is the state of one origin on one link.
+type neighbor struct {
+	exports []*export
+
+	// As the peer reports them.
+	path
+	shortestDepth uint8
+	isChild       bool
+	needsClaims   bool
+	isDraining    bool // The origin is.
+	// hasNames is set from the peer's request until the claims that existed then have been sent.
+	hasNames bool
+
+	isAsked       bool // This relay asks the peer for its claims.
+	isDistanceDue bool
+	isRequestDue  bool  // The next distance carries the request for fewest hops, if one holds.
+	queuedClasses uint8 // A bit for each Class in whose queue the origin is.
+}
+
+func (n *neighbor) isInUse() bool {
+	return n.depth != 0 || n.isChild || n.needsClaims || n.isAsked || n.isDistanceDue || n.queuedClasses != 0 || len(n.exports) > 0
+}
+
+// HandleDistance applies an entry of the peer's distance vector.
+func (p *Peer) HandleDistance(distance control.Distance) {
+	t := p.table
+	o := t.origins[distance.OriginID]
+	if o == nil && (distance.Depth != 0 || distance.NeedsShortest || distance.NeedsClaims) {
+		o = t.getOrigin(distance.OriginID)
+	}
+	if o == nil {
+		return
+	}
+	if distance.NeedsShortest {
+		o.applyShortestRequest(t.clock.Now - distance.RequestAge)
+	}
+	if distance.OriginID == p.config.ID && p.isDraining != distance.IsDraining {
+		p.isDraining = distance.IsDraining
+		t.forEachOrigin((*origin).requestTreeReview)
+	}
+	n, wasRequested := &o.neighbors[p.column], o.isRequestedBy(p)
+	reported := path{distance.Cost, distance.Depth}
+	if reported != n.path || distance.ShortestDepth != n.shortestDepth || distance.IsChild != n.isChild || distance.IsDraining != n.isDraining {
+		o.requestTreeReview()
+	}
+	if n.needsClaims && !distance.NeedsClaims {
+		t.recordHandover()
+	}
+	n.path, n.shortestDepth, n.isDraining = reported, distance.ShortestDepth, distance.IsDraining
+	n.isChild, n.needsClaims = distance.IsChild, distance.NeedsClaims
+	if isRequested := o.isRequestedBy(p); isRequested && !wasRequested {
+		n.hasNames = distance.HasNames
+		p.queueOrigin(o, ClassStarts)
+	} else if wasRequested && !isRequested {
+		p.queueOrigin(o, ClassBulk)
+	}
+	for _, l := range o.listings {
+		l.updateChild(p)
+	}
+}
+
+func (l *listing) updateChild(p *Peer) {
+	if p != nil && p.leases != nil {
+		n := &l.origin.neighbors[p.column]
+		l.set.SetChild(p.leases, n.isChild || n.needsClaims)
+	}
+}
+
+func (o *origin) queueDistances(isUrgent bool) {
+	for _, p := range o.table.peers {
+		if p != nil {
+			p.queueDistance(o, isUrgent)
+		}
+	}
+}
+
+func (p *Peer) queueDistance(o *origin, isUrgent bool) {
+	if p.config.IsExternal {
+		return
+	}
+	if n := &o.neighbors[p.column]; !n.isDistanceDue {
+		n.isDistanceDue, p.dueDistances = true, append(p.dueDistances, o)
+	}
+	if isUrgent && !p.hasUrgentDistances {
+		p.hasUrgentDistances = true
+		p.config.WakeControl()
+	}
+}
+
+// HasUrgentDistances reports whether TakeDistances should be called before the next heartbeat.
+func (p *Peer) HasUrgentDistances() bool { return p.hasUrgentDistances }
+
+// TakeDistances appends the entries that have changed.
+func (p *Peer) TakeDistances(distances []control.Distance) []control.Distance {
+	t := p.table
+	for _, o := range p.dueDistances {
+		n := &o.neighbors[p.column]
+		distance := control.Distance{OriginID: o.id, IsChild: o.parent == p, IsDraining: o.isDraining, NeedsClaims: n.isAsked}
+		if o.isExportable() {
+			distance.Cost, distance.Depth = o.cost, o.depth
+		}
+		if p.leases != nil {
+			distance.HasNames = n.isAsked && o.countPublications() > 0
+			if distance.ShortestDepth = o.shortestDepth; o.shortestDepth != 0 && (o.supplier == p || !o.isExportable()) {
+				distance.ShortestDepth = maxDepth
+			}
+		}
+		if n.isRequestDue && o.needsShortest() {
+			distance.NeedsShortest, distance.RequestAge = true, t.clock.Now-o.shortestRequestedAt
+		}
+		n.isDistanceDue, n.isRequestDue = false, false
+		distances = append(distances, distance)
+	}
+	p.dueDistances, p.hasUrgentDistances = nil, false
+	return distances
+}
+
+// reviewRequests asks the supplier for its claims, and any other peer for as long as its route is in use.
+func (o *origin) reviewRequests() {
+	o.reviewBackups()
+	for column, p := range o.table.peers {
+		if p == nil || p.isSuspended {
+			continue
+		}
+		isInUse := func(r *Route) bool { return r.peer == p && !r.selected.IsEmpty() }
+		n := &o.neighbors[column]
+		if isAsked := p == o.supplier || o.needsBackups || (n.isAsked || p.leases == nil) && slices.ContainsFunc(o.routes, isInUse); isAsked != n.isAsked {
+			n.isAsked = isAsked
+			p.queueDistance(o, isAsked || p.isDraining)
+		}
+	}
+}
+
+// reviewBackups asks all peers for their claims while the route delivers no claim or no proof that is
+// due. A link with heavy loss can delay both for seconds, and a silent one is noticed too late for a start.
+func (o *origin) reviewBackups() {
+	t, now := o.table, o.table.clock.Now
+	if o.isAwaitingClaims = o.hasUnclaimedMembers(); o.isAwaitingClaims {
+		o.scheduleReview(o.progressAt + timing.ClaimTimeout)
+	}
+	isOverdue := o.isAwaitingClaims && now-max(o.progressAt, t.clock.ResumedAt) >= timing.ClaimTimeout
+	for _, r := range o.routes {
+		if !r.selected.IsEmpty() && !r.isProbeAnswered() && now-r.probedAt <= 2*timing.ProbeInterval {
+			isOverdue = isOverdue || r.isProbeOverdue()
+			o.scheduleReview(now)
+		}
+	}
+	if !isOverdue || t.isDraining || mutation.IsActive(mutation.BackupRequest) {
+		o.needsBackups = o.needsBackups && o.isAwaitingClaims && !t.isDraining
+		return
+	}
+	if cost := max(o.countPublications(), o.countStamped()) * len(t.peers); !o.needsBackups && t.moveBudget > 0 && cost <= t.backupBudget {
+		o.needsBackups, t.backupBudget = true, t.backupBudget-cost
+	}
+}
+
+func (o *origin) countStamped() (count int) {
+	for _, l := range o.listings {
+		count += l.set.CountStamped()
+	}
+	return count
+}
+
+// hasUnclaimedMembers reports whether a fresh live set has a member whose name is unknown.
+func (o *origin) hasUnclaimedMembers() bool {
+	return slices.ContainsFunc(o.listings, func(l *listing) bool {
+		return l.set.CountStamped() > l.live.CountMembers()+l.slow.CountMembers() && o.table.isFresh(l.set.GetHeardAt(chain.MaxHops))
+	})
+}

@@ -1,0 +1,232 @@
+package routing
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/bitset"
+	"github.com/relaymesh/relaymesh/internal/chain"
+	"github.com/relaymesh/relaymesh/internal/lease"
+	"github.com/relaymesh/relaymesh/internal/mutation"
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
+
+// Evidence is a time at or after which a publisher was heard. It comes from the stamps of a live
+// set, or from the proofs of a chain, and in either case covers a set of slots.
+
+// listing is the publications of an origin that are in one of its live sets.
+type listing struct {
+	origin     *origin
+	set        *lease.Set
+	live, slow bitset.Set
+}
+
+// setState keeps the evidence that the previous state has given.
+func (l *listing) setState(p *Publication, state lease.State) {
+	switch {
+	case p.isEnded:
+		return
+	case l.live.Remove(p.slot):
+		p.heardAt = max(p.heardAt, l.set.GetHeardAt(chain.MaxHops))
+	case l.slow.Remove(p.slot):
+		p.heardAt = max(p.heardAt, l.set.GetHeardAt(chain.MaxHops)-timing.SlowPublisherLag)
+	}
+	switch p.wasListed = p.wasListed || state != lease.Left; state {
+	case lease.Live:
+		l.live.Add(p.slot)
+	case lease.Slow:
+		l.slow.Add(p.slot)
+	}
+}
+
+// leaseListener applies live sets to the table. It implements lease.Listener.
+type leaseListener struct{ *Table }
+
+func (t leaseListener) HandleNewSet(set *lease.Set) {
+	if o := t.getOrigin(set.OriginID); o != nil {
+		l := &listing{origin: o, set: set}
+		set.Owner, o.listings = l, append(o.listings, l)
+		o.updateSets()
+		for _, p := range t.peers {
+			l.updateChild(p)
+		}
+	}
+}
+
+func (t leaseListener) HandleMemberChange(set *lease.Set, id uint64, state lease.State) {
+	l, isKnown := set.Owner.(*listing)
+	if !isKnown {
+		return
+	}
+	o := l.origin
+	switch p := o.byID[id]; {
+	case p == nil && state.IsStamped():
+		if !o.isAwaitingClaims {
+			o.isAwaitingClaims, o.progressAt = true, t.clock.Now
+			o.scheduleReview(t.clock.Now + timing.ClaimTimeout)
+		}
+	case p == nil:
+	case state == lease.Left && !mutation.IsActive(mutation.End):
+		o.endPublication(p, true)
+	default:
+		l.setState(p, state)
+		o.requestSelection()
+		if o.waiting.Remove(p.slot) {
+			t.listener.HandleChange(p)
+		}
+	}
+}
+
+func (t leaseListener) HandleRenewal(set *lease.Set) { set.Owner.(*listing).origin.handleNewEvidence() }
+
+func (t leaseListener) HandleRemovedSet(set *lease.Set) {
+	if l, isKnown := set.Owner.(*listing); isKnown {
+		l.origin.listings = slices.DeleteFunc(l.origin.listings, func(other *listing) bool { return other == l })
+		l.origin.requestReview()
+	}
+}
+
+func (o *origin) handleNewEvidence() {
+	o.hasNewEvidence = true
+	o.requestReview()
+}
+
+// iterateEvidence yields each evidence that has taken at most maxHops links, with the slots that it covers.
+func (o *origin) iterateEvidence(maxHops int, includesProofs bool) iter.Seq2[timing.Time, bitset.Set] {
+	return func(yield func(timing.Time, bitset.Set) bool) {
+		for _, l := range o.listings {
+			if heardAt := l.set.GetHeardAt(maxHops); !yield(heardAt, l.live) || !yield(heardAt-timing.SlowPublisherLag, l.slow) {
+				return
+			}
+		}
+		for _, r := range o.routes {
+			if includesProofs && len(r.chain) <= maxHops && !yield(r.heardAt, r.members) {
+				return
+			}
+		}
+	}
+}
+
+// removeCovered removes from slots those that were heard at since or later.
+func (o *origin) removeCovered(slots bitset.Set, since timing.Time, maxHops int) {
+	for heardAt, covered := range o.iterateEvidence(maxHops, true) {
+		if heardAt >= since {
+			slots.RemoveAll(covered)
+		}
+	}
+}
+
+// getHeardAt returns the latest time at or after which all of slots were heard: timing.Infinity if there are none.
+func (o *origin) getHeardAt(slots bitset.Set, maxHops int, includesProofs bool) timing.Time {
+	remaining, result := o.table.copySet(slots), timing.Infinity
+	for result > timing.Never && !remaining.IsEmpty() {
+		var best bitset.Set
+		result = timing.Never
+		for heardAt, covered := range o.iterateEvidence(maxHops, includesProofs) {
+			if heardAt > result && covered.Intersects(remaining) {
+				result, best = heardAt, covered
+			}
+		}
+		remaining.RemoveAll(best)
+	}
+	o.table.releaseSet(remaining)
+	return result
+}
+
+// saveEvidence records heardAt in each of slots that has no stamp which is about as recent.
+func (o *origin) saveEvidence(slots bitset.Set, heardAt timing.Time) {
+	unsaved := o.table.copySet(slots)
+	unsaved.RemoveAll(o.ended)
+	for stampedAt, covered := range o.iterateEvidence(chain.MaxHops, false) {
+		if stampedAt >= heardAt {
+			unsaved.RemoveAll(covered)
+		}
+	}
+	for slot := range unsaved.IterateMembers() {
+		o.slots[slot].heardAt = max(o.slots[slot].heardAt, heardAt)
+	}
+	o.table.releaseSet(unsaved)
+}
+
+// GetHeardAt returns the latest time at or after which the publisher is known to have been alive.
+func (p *Publication) GetHeardAt() timing.Time {
+	if p.isEnded {
+		return timing.Never
+	}
+	result := p.heardAt
+	for heardAt, covered := range p.origin.iterateEvidence(chain.MaxHops, true) {
+		if heardAt > result && covered.Contains(p.slot) {
+			result = heardAt
+		}
+	}
+	return result
+}
+
+// GetOriginHeardAt returns the earliest GetHeardAt of an origin's announced publications, if there are any.
+func (t *Table) GetOriginHeardAt(originID uint64) (heardAt timing.Time, isAnnounced bool) {
+	o := t.origins[originID]
+	if o == nil || o.announced.IsEmpty() {
+		return timing.Never, false
+	}
+	if heardAt = o.getHeardAt(o.announced, chain.MaxHops, true); !t.isFresh(heardAt) {
+		heardAt = timing.Infinity
+		for slot := range o.announced.IterateMembers() {
+			heardAt = min(heardAt, o.slots[slot].GetHeardAt())
+		}
+	}
+	return heardAt, true
+}
+
+func (t *Table) isFresh(heardAt timing.Time) bool { return t.clock.Now-heardAt < timing.FreshAge }
+
+// SetAnnounced records whether subscribers see the publication. The table then watches its lease.
+func (p *Publication) SetAnnounced(isAnnounced bool) {
+	o := p.origin
+	if p.isAnnounced = isAnnounced; isAnnounced {
+		o.announced.Add(p.slot)
+		o.scheduleReview(o.table.clock.Now + timing.Tick)
+	} else {
+		o.announced.Remove(p.slot)
+	}
+}
+
+// AwaitEvidence asks for Listener.HandleChange once there is new evidence, and at the next tick at the latest.
+func (p *Publication) AwaitEvidence() {
+	p.origin.waiting.Add(p.slot)
+	p.origin.scheduleReview(p.origin.table.clock.Now)
+	for _, l := range p.origin.listings {
+		l.set.IsObserved = true
+	}
+}
+
+// reviewLeases reports the expired leases, and then the publications that wait for evidence.
+func (o *origin) reviewLeases() {
+	t, now := o.table, o.table.clock.Now
+	const horizon = 2 * timing.Tick
+	if expiresAt := o.getHeardAt(o.announced, chain.MaxHops, true) + timing.Lease; expiresAt > now+horizon {
+		o.scheduleReview(expiresAt - horizon)
+	} else if !mutation.IsActive(mutation.Lease) {
+		o.scheduleReview(now)
+		endangered := t.copySet(o.announced)
+		o.removeCovered(endangered, now+horizon-timing.Lease, chain.MaxHops)
+		for slot := range endangered.IterateMembers() {
+			if expiresAt := o.slots[slot].GetHeardAt() + timing.Lease; expiresAt <= now {
+				t.listener.HandleChange(o.slots[slot])
+			} else if expiresAt < now+horizon {
+				t.setTimeout(expiresAt)
+			}
+		}
+		t.releaseSet(endangered)
+	}
+	if o.hasNewEvidence && !o.waiting.IsEmpty() {
+		waiting := t.copySet(o.waiting)
+		o.waiting.Clear()
+		for slot := range waiting.IterateMembers() {
+			t.listener.HandleChange(o.slots[slot])
+		}
+		t.releaseSet(waiting)
+	}
+	if o.hasNewEvidence = false; !o.waiting.IsEmpty() {
+		o.scheduleReview(now)
+	}
+}

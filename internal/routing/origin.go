@@ -1,0 +1,200 @@
+package routing
+
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/bitset"
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
+
+// sweepInterval is the least time between two attempts to free a publication.
+const sweepInterval = 4 * timing.Tick
+
+// origin is everything that this relay knows about the publications of one relay.
+type origin struct {
+	table *Table
+	id    uint64
+	index int // In the schedule.
+
+	slots     []*Publication
+	freeSlots []uint32
+	byID      map[uint64]*Publication
+
+	// Sets of slots. An end is only added to ended; applyEnds removes it from the routes.
+	allocated  bitset.Set
+	ended      bitset.Set
+	routed     bitset.Set // The union of the routes' selections.
+	announced  bitset.Set
+	waiting    bitset.Set // For evidence.
+	subscribed bitset.Set
+	recent     bitset.Set // Publications that have just started.
+
+	routes    []*Route
+	listings  []*listing
+	neighbors []neighbor // By the peer's column.
+	tree
+
+	lostAt timing.Time // The last loss of a route.
+	// progressAt is when a claim last arrived, or when a live set last had no member without one.
+	progressAt timing.Time
+	endsDueAt  timing.Time // When deferred ends are sent.
+	sweepAt    timing.Time // When a publication may next be freed.
+
+	isReviewDue      bool
+	isReviewExact    bool // The scheduled review does not wait for a tick.
+	isSelectionDue   bool
+	hasNewEvidence   bool
+	hasUnappliedEnds bool
+	hasUnqueuedEnds  bool
+	hasUrgentEnds    bool // No live set delivers one of them.
+	hasFollowers     bool // A peer is pushed the proofs of one of the routes.
+	needsBackups     bool // All peers are asked for their claims.
+}
+
+// getOrigin creates an origin if necessary. It returns nil if there are too many.
+func (t *Table) getOrigin(id uint64) *origin {
+	if o := t.origins[id]; o != nil || len(t.origins) >= maxOrigins {
+		return o
+	}
+	o := &origin{
+		table: t, id: id, index: slices.Index(t.originsByIndex, nil), byID: map[uint64]*Publication{}, neighbors: make([]neighbor, len(t.peers)),
+		tree: newTree(), lostAt: timing.Never, progressAt: t.clock.Now, endsDueAt: timing.Infinity, sweepAt: timing.Infinity,
+	}
+	if o.index < 0 {
+		o.index, t.originsByIndex, t.reviewTimes = len(t.originsByIndex), append(t.originsByIndex, nil), append(t.reviewTimes, 0)
+	}
+	t.origins[id], t.originsByIndex[o.index] = o, o
+	o.requestReview()
+	return o
+}
+
+// forEachOrigin visits the origins in a reproducible order.
+func (t *Table) forEachOrigin(visit func(o *origin)) {
+	for _, o := range t.originsByIndex {
+		if o != nil {
+			visit(o)
+		}
+	}
+}
+
+func (o *origin) isLocal() bool { return o.id == o.table.config.RelayID }
+
+func (o *origin) countPublications() int { return len(o.slots) - len(o.freeSlots) }
+
+func (o *origin) requestReview() {
+	if !o.isReviewDue {
+		o.isReviewDue = true
+		o.table.dueOrigins = append(o.table.dueOrigins, o)
+	}
+}
+
+func (o *origin) requestSelection() {
+	o.isSelectionDue = true
+	o.requestReview()
+}
+
+// scheduleReview asks for a review at the first tick from at on.
+func (o *origin) scheduleReview(at timing.Time) {
+	o.table.reviewTimes[o.index] = min(o.table.reviewTimes[o.index], at)
+}
+
+// scheduleExactReview does not wait for a tick.
+func (o *origin) scheduleExactReview(at timing.Time) {
+	o.isReviewExact = true
+	o.scheduleReview(at)
+	o.table.setTimeout(at)
+}
+
+// review derives the origin's state from its inputs. Each step schedules the review that it needs next.
+func (o *origin) review() {
+	o.isReviewDue, o.isReviewExact, o.table.reviewTimes[o.index] = false, false, timing.Infinity
+	o.applyEnds()
+	o.reviewTree()
+	o.selectRoutes()
+	o.reviewLeases()
+	o.reviewProofs()
+	o.reviewRequests()
+	o.reviewDeferredEnds()
+	o.sweepPublications()
+	o.removeIfUnused()
+}
+
+// endPublication makes p a tombstone. isFlooded is true if a live set delivers the end to the peers.
+func (o *origin) endPublication(p *Publication, isFlooded bool) {
+	if p.isEnded {
+		return
+	}
+	t := o.table
+	p.isEnded, p.heardAt, o.hasUnappliedEnds = true, t.clock.Now, true
+	o.ended.Add(p.slot)
+	o.markEnds(!isFlooded)
+	o.scheduleSweep(t.clock.Now + timing.Retention)
+	if t.statistics.TombstoneCount++; t.statistics.TombstoneCount > t.config.MaxBroadcasts {
+		o.scheduleSweep(t.clock.Now)
+	}
+	t.listener.HandleChange(p)
+	if p.isSubscribed || t.reportsAllRoutes {
+		t.listener.HandleRouteChange(p)
+	}
+}
+
+func (o *origin) applyEnds() {
+	if !o.hasUnappliedEnds {
+		return
+	}
+	o.hasUnappliedEnds = false
+	o.routed.RemoveAll(o.ended)
+	for _, r := range o.routes {
+		r.members.RemoveAll(o.ended)
+		r.selected.RemoveAll(o.ended)
+	}
+	for _, l := range o.listings {
+		l.live.RemoveAll(o.ended)
+		l.slow.RemoveAll(o.ended)
+	}
+}
+
+func (o *origin) scheduleSweep(at timing.Time) {
+	o.sweepAt = min(o.sweepAt, at)
+	o.scheduleReview(at)
+}
+
+// sweepPublications frees the publications to which nothing refers, once their ends and gates have expired.
+func (o *origin) sweepPublications() {
+	t, now := o.table, o.table.clock.Now
+	if now < o.sweepAt {
+		o.scheduleReview(o.sweepAt)
+		return
+	}
+	o.sweepAt = timing.Infinity
+	unused := t.copySet(o.allocated)
+	defer t.releaseSet(unused)
+	for _, r := range o.routes {
+		unused.RemoveAll(r.members)
+	}
+	for slot := range unused.IterateMembers() {
+		p := o.slots[slot]
+		expiresAt := max(p.heardAt, p.Gate) + timing.Retention
+		if (now >= expiresAt || p.isEnded && t.statistics.TombstoneCount > t.config.MaxBroadcasts) &&
+			!p.isAnnounced && !o.isExported(p) && (!o.isLocal() || t.owners[p].publisher == nil) {
+			o.freePublication(p)
+		} else {
+			o.scheduleSweep(max(expiresAt, now+sweepInterval))
+		}
+	}
+}
+
+func (o *origin) removeIfUnused() {
+	t := o.table
+	o.routes = slices.DeleteFunc(o.routes, (*Route).removeIfUnused)
+	if o.isReviewDue || o.hasUnqueuedEnds || len(o.routes)+len(o.listings) > 0 || o.countPublications() > 0 || o.depth != 0 {
+		return
+	}
+	if o.needsShortest() || slices.ContainsFunc(o.neighbors, func(n neighbor) bool { return n.isInUse() }) {
+		o.scheduleReview(t.clock.Now + timing.Lease)
+		return
+	}
+	o.setDraining(false)
+	delete(t.origins, o.id)
+	t.originsByIndex[o.index], t.reviewTimes[o.index] = nil, timing.Infinity
+}

@@ -1,0 +1,252 @@
+package routing
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/bitset"
+	"github.com/relaymesh/relaymesh/internal/chain"
+	"github.com/relaymesh/relaymesh/internal/mutation"
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
+
+// Route is one chain from an origin, with the publications that its last relay claims on it.
+// A peer has one per origin, except while it moves, or if it selects per name.
+type Route struct {
+	table  *Table
+	origin *origin // Nil until the first claim.
+	peer   *Peer   // Nil for the local route and after the link has closed.
+
+	chain       chain.Chain
+	key         chain.Key // Its name in what this relay sends.
+	upstreamKey chain.Key // Its name in what the peer sends.
+
+	members     bitset.Set
+	selected    bitset.Set // The members that use this route.
+	selectedAt  timing.Time
+	exportCount int
+
+	proofState
+}
+
+func (t *Table) addRoute(key chain.Key) *Route {
+	r := &Route{table: t, key: key, proofState: newProofState(timing.Never)}
+	t.routesByKey[key] = r
+	return r
+}
+
+// findRoute returns the route that the peer calls upstreamKey, creating it if necessary, or nil if there are too many.
+func (p *Peer) findRoute(upstreamKey chain.Key) *Route {
+	t := p.table
+	key := upstreamKey.Extend(p.config.ID)
+	r := t.routesByKey[key]
+	if r == nil && len(t.routesByKey) < maxRoutes {
+		r = t.addRoute(key)
+		r.upstreamKey, t.unclaimedRoutes = upstreamKey, append(t.unclaimedRoutes, r)
+	}
+	if r == nil || r.upstreamKey != upstreamKey || r == t.localRoute || r.peer != nil && r.peer != p {
+		return nil // Two chains have one key.
+	}
+	r.peer = p
+	return r
+}
+
+// removeIfUnused keeps a route for as long as a proof of it, received or sent, can matter.
+func (r *Route) removeIfUnused() bool {
+	t := r.table
+	if r == t.localRoute || r.exportCount > 0 || !r.members.IsEmpty() {
+		return false
+	}
+	if expiresAt := max(r.heardAt, r.vouchedAt) + timing.Lease; t.clock.Now < expiresAt {
+		if r.origin != nil {
+			r.origin.scheduleReview(expiresAt)
+		}
+		return false
+	}
+	delete(t.routesByKey, r.key)
+	if r.peer != nil && r.peer.lastRoute == r {
+		r.peer.lastRoute = nil
+	}
+	return true
+}
+
+// removeMembers keeps the evidence that the route has given for them.
+func (r *Route) removeMembers(removed bitset.Set) {
+	r.origin.saveEvidence(removed, r.heardAt)
+	r.members.RemoveAll(removed)
+	r.origin.requestSelection()
+	r.origin.scheduleSweep(r.table.clock.Now + sweepInterval)
+}
+
+func (r *Route) removeMember(p *Publication) {
+	if r.members.Remove(p.slot) && !p.isEnded {
+		p.heardAt = max(p.heardAt, r.heardAt)
+		r.origin.requestSelection()
+		r.origin.scheduleSweep(r.table.clock.Now + sweepInterval)
+	}
+}
+
+func (r *Route) isConnected() bool {
+	return r == r.table.localRoute || r.peer != nil && !r.peer.isSuspended
+}
+
+// isSelectable is false for a claim that a peer sent unasked, until a proof shows that it has
+// survived the last loss. Otherwise a dead origin would be sought along every stale path.
+func (r *Route) isSelectable() bool {
+	return r.isConnected() && (r.peer == nil || r.origin.neighbors[r.peer.column].isAsked || r.peer == r.origin.supplier ||
+		r.provenAt >= r.origin.lostAt-driftTolerance && r.table.isFresh(r.heardAt))
+}
+
+// comparePreference orders two routes that both work, the preferred one first.
+func (o *origin) comparePreference(a, b *Route) int {
+	byLength := cmp.Compare(len(a.chain), len(b.chain))
+	if byLength != 0 && o.needsShortest() {
+		return byLength
+	}
+	return cmp.Or(
+		compareFlags(a.peer == o.supplier, b.peer == o.supplier), compareFlags(!a.selected.IsEmpty(), !b.selected.IsEmpty()), byLength)
+}
+
+// compareFlags orders true before false.
+func compareFlags(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
+
+// selectRoutes gives each publication the best route that has it.
+func (o *origin) selectRoutes() {
+	if !o.isSelectionDue {
+		return
+	}
+	o.isSelectionDue = false
+	t := o.table
+	for _, r := range o.routes {
+		r.isWorking = len(o.routes) == 1 || r.hasFreshEvidence()
+	}
+	slices.SortStableFunc(o.routes, func(a, b *Route) int {
+		return cmp.Or(compareFlags(a.isWorking, b.isWorking), o.comparePreference(a, b))
+	})
+
+	routed, changed := t.copySet(nil), t.copySet(nil)
+	for _, r := range o.routes {
+		if r.selected.IsEmpty() && r.members.IsSubsetOf(routed) {
+			continue
+		}
+		selected := t.copySet(nil)
+		if r.isSelectable() {
+			selected.Assign(r.members)
+			selected.RemoveAll(routed)
+			r.removeUncovered(selected)
+		}
+		routed.AddAll(selected)
+		if r.selected.IsEmpty() {
+			r.selectedAt = t.clock.Now
+		}
+		r.selected, selected = selected, r.selected
+		selected.ToggleAll(r.selected)
+		changed.AddAll(selected)
+		t.releaseSet(selected)
+	}
+	if !o.routed.IsSubsetOf(routed) {
+		o.lostAt = t.clock.Now
+	}
+	o.routed, routed = routed, o.routed
+	if !changed.IsEmpty() {
+		o.reportChanges(changed, routed)
+	}
+	t.releaseSet(routed)
+	t.releaseSet(changed)
+}
+
+// removeUncovered removes from candidates each new one for which the proofs that were sent for the chain do not hold.
+func (r *Route) removeUncovered(candidates bitset.Set) {
+	if r.heardAt >= r.vouchedAt || mutation.IsActive(mutation.ProofCoverage) {
+		return
+	}
+	uncovered := r.table.copySet(candidates)
+	uncovered.RemoveAll(r.selected)
+	r.origin.removeCovered(uncovered, r.vouchedAt, len(r.chain))
+	candidates.RemoveAll(uncovered)
+	r.table.releaseSet(uncovered)
+}
+
+// reportChanges tells the peers and the listener about the publications whose route has changed.
+func (o *origin) reportChanges(changed, wasRouted bitset.Set) {
+	t := o.table
+	class := ClassBulk
+	if changed.Intersects(o.recent) || changed.Intersects(o.subscribed) {
+		class = ClassStarts
+	}
+	o.queueExports(class)
+
+	reported := t.copySet(changed)
+	reported.RetainAll(o.announced)
+	t.statistics.RerouteCount += uint64(reported.CountMembers())
+	if reported.Assign(changed); !t.reportsAllRoutes {
+		reported.RetainAll(o.subscribed)
+	}
+	changed.RemoveAll(wasRouted)
+	changed.RemoveAll(o.announced)
+	for slot := range changed.IterateMembers() {
+		t.listener.HandleChange(o.slots[slot])
+	}
+	for slot := range reported.IterateMembers() {
+		t.listener.HandleRouteChange(o.slots[slot])
+	}
+	t.releaseSet(reported)
+}
+
+// getRoute returns the selected route, or nil.
+func (p *Publication) getRoute() *Route {
+	if !p.isEnded {
+		for _, r := range p.origin.routes {
+			if r.selected.Contains(p.slot) {
+				return r
+			}
+		}
+	}
+	return nil
+}
+
+// IsRouted reports whether the publication has a route.
+func (p *Publication) IsRouted() bool { return !p.isEnded && p.origin.routed.Contains(p.slot) }
+
+// GetChain returns the chain of a routed publication, without this relay.
+func (p *Publication) GetChain() chain.Chain {
+	if r := p.getRoute(); r != nil {
+		return r.chain
+	}
+	return nil
+}
+
+// GetOwner returns the owner of the next hop or of the local publisher, or nil without a route.
+func (p *Publication) GetOwner() any {
+	switch r, t := p.getRoute(), p.origin.table; {
+	case r == t.localRoute:
+		return t.owners[p].publisher.owner
+	case r == nil || r.peer == nil:
+		return nil
+	default:
+		return r.peer.config.Owner
+	}
+}
+
+// SetSubscribed records whether the publication's frames are in use. Its claims then precede others.
+func (p *Publication) SetSubscribed(isSubscribed bool) {
+	if p.isSubscribed = isSubscribed; isSubscribed {
+		p.origin.subscribed.Add(p.slot)
+	} else {
+		p.origin.subscribed.Remove(p.slot)
+	}
+}
+
+// IsSubscribed returns the value of the last SetSubscribed.
+func (p *Publication) IsSubscribed() bool { return p.isSubscribed }
+
+// ReportAllRoutes says whether Listener.HandleRouteChange is called for publications without subscribers too.
+func (t *Table) ReportAllRoutes(isEnabled bool) { t.reportsAllRoutes = isEnabled }

@@ -1,0 +1,117 @@
+// Package timing has the timers of the protocol. Its test states how they depend on each other.
+package timing
+
+import (
+	"math"
+	"time"
+)
+
+// Time is a reading of the relay's own monotonic clock.
+type Time = time.Duration
+
+// Never precedes every Time and Infinity follows it, with room for arithmetic.
+const (
+	Never    Time = math.MinInt64 / 4
+	Infinity Time = math.MaxInt64 / 4
+)
+
+// Tick is the period of heartbeats, stamps and publisher pings.
+const Tick = 250 * time.Millisecond
+
+// Leases. The age of a lease is the time since its publisher was last known to be alive.
+const (
+	// Lease is the age at which a broadcast ends.
+	Lease = 4550 * time.Millisecond
+	// Resolution is the least time between two timeouts that are applied outside a tick.
+	Resolution = 50 * time.Millisecond
+	// FreshAge is the age up to which a broadcast starts. An older lease could expire before its renewal.
+	FreshAge = 3 * time.Second
+	// RefreshAge is the age from which a lease is renewed by every available means.
+	RefreshAge = 2250 * time.Millisecond
+	// UrgentStampAge is the age from which a stamp that has come a long way does not wait for a heartbeat.
+	UrgentStampAge = 1500 * time.Millisecond
+	// BackupStampInterval is the period of an origin's stamps on a link outside its tree.
+	BackupStampInterval = time.Second
+	// Retention is how long a publication is remembered after its end, and a live set after its last stamp.
+	Retention = 10 * time.Second
+)
+
+// Publishers.
+const (
+	// SlowPublisherAge is the age from which a publisher's lease is SlowPublisherLag behind its origin's stamps.
+	SlowPublisherAge = 750 * time.Millisecond
+	SlowPublisherLag = time.Second
+	// PublisherTimeout is the time without input after which a publisher is silent.
+	PublisherTimeout = 1250 * time.Millisecond
+	// SilentPublisherAge is the age at which a publisher is silent although its input arrives.
+	SilentPublisherAge = 2 * time.Second
+)
+
+// Several publishers of one name.
+const (
+	// NewPublicationAge is the age, by its ID, up to which a publication has just started rather than become reachable.
+	NewPublicationAge = 3 * time.Second
+	// TakeoverDelay lets publications that become reachable together cause one restart.
+	TakeoverDelay = time.Second
+	// StandbyTimeout is how long a publication that could start waits for a newer one.
+	StandbyTimeout = 2500 * time.Millisecond
+)
+
+// Routes.
+const (
+	// Hold is how long a relay whose path has worsened takes no parent that could be its descendant.
+	Hold = 150 * time.Millisecond
+	// ProbeInterval is the retry period of a probe, and the time by which its answer may exceed a round trip.
+	ProbeInterval = 500 * time.Millisecond
+	// ClaimTimeout is how long a start may be known from a live set before other peers are asked for its claim.
+	ClaimTimeout = 750 * time.Millisecond
+	// EndDeferral is how long the message for an end waits if a live set has delivered that end.
+	EndDeferral = time.Second
+	// ShortestRequestInterval is the period of a request for routes of fewest hops, which holds for ShortestDuration.
+	ShortestRequestInterval = 5 * time.Second
+	ShortestDuration        = 3 * ShortestRequestInterval
+	// HandoverTimeout is how long a draining relay waits for its peers to move, and HandoverIdleTimeout how long if none does.
+	HandoverTimeout     = 3 * time.Second
+	HandoverIdleTimeout = time.Second
+)
+
+// Links.
+const (
+	// UrgentInterval is the least time between two transmissions of distances, or of stamps, on one link.
+	UrgentInterval = 25 * time.Millisecond
+	// StormFlushDelay is how long a storm of ends waits on a link outside its trees.
+	StormFlushDelay = 100 * time.Millisecond
+	// AcknowledgementTimeout suspends a link whose transport is silent. Both sides of a one-way cut observe it.
+	AcknowledgementTimeout = 1250 * time.Millisecond
+	// StreamTimeout suspends a link on which one stream delivers nothing.
+	StreamTimeout = 2500 * time.Millisecond
+	// CloseTimeout is how long a link may stay suspended.
+	CloseTimeout = 30 * time.Second
+)
+
+// Clock is the time of the current event, and what the relay knows about its own stalls.
+type Clock struct {
+	Now       Time
+	StartedAt Time
+	// TickedAt is the latest tick. PreviousTickAt precedes the arrival of all current input, unless a stall was noticed.
+	TickedAt, PreviousTickAt Time
+	// StalledAt and ResumedAt bound the last period in which the relay was not running. Silence
+	// before ResumedAt is no evidence against a peer or a publisher.
+	StalledAt, ResumedAt Time
+}
+
+// NewClock returns the clock of a relay that starts at now.
+func NewClock(now Time) *Clock {
+	return &Clock{Now: now, StartedAt: now, TickedAt: now, PreviousTickAt: now, StalledAt: Never, ResumedAt: Never}
+}
+
+// SetTime sets the time of the following events. It must not decrease.
+func (c *Clock) SetTime(now Time) {
+	if now-c.TickedAt > 2*Tick {
+		c.StalledAt, c.ResumedAt = c.Now, now
+	}
+	c.Now = now
+}
+
+// RecordTick must follow SetTime once per Tick.
+func (c *Clock) RecordTick() { c.PreviousTickAt, c.TickedAt = c.TickedAt, c.Now }
