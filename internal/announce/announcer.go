@@ -55,8 +55,7 @@ func findAnnounced(first *routing.Publication) *routing.Publication {
 // HandleNewPublication gives p the gate that hide would have given it.
 func (a *Announcer) HandleNewPublication(p *routing.Publication) {
 	if len(a.subscribedNames) > 0 {
-		_, isSubscribed := a.subscribedNames[p.Name]
-		p.SetSubscribed(isSubscribed)
+		p.SetSubscribed(a.IsSubscribed(p.Name))
 	}
 	for sibling := range p.IterateSiblings() {
 		if sibling.WasAnnounced && !sibling.IsAnnounced() && a.isGatedBy(p, sibling) {

@@ -52,3 +52,9 @@ func (a *Announcer) HandleRouteChange(p *routing.Publication) {
 		a.onRouteChange(p.Name)
 	}
 }
+
+// IsSubscribed returns the value of the last SetSubscribed.
+func (a *Announcer) IsSubscribed(name string) bool {
+	_, isSubscribed := a.subscribedNames[name]
+	return isSubscribed
+}

@@ -48,6 +48,7 @@ type Settings struct {
 	AnonymousGet []string `toml:"anonymous-get" env:"RELAYMESH_ANONYMOUS_GET" sep:"none" placeholder:"PREFIX" group:"Credentials" help:"Name prefix that clients without credentials may watch and subscribe to (repeatable)."`
 	AnonymousPut []string `toml:"anonymous-put" env:"RELAYMESH_ANONYMOUS_PUT" sep:"none" placeholder:"PREFIX" group:"Credentials" help:"Name prefix under which clients without credentials may publish (repeatable)."`
 
+	Policy `embed:"" group:"Routing policy"`
 	Limits `embed:"" group:"Limits"`
 }
 
@@ -65,7 +66,7 @@ type Limits struct {
 	MaxCredentialSubscriptions   int `toml:"max-credential-subscriptions" env:"RELAYMESH_MAX_CREDENTIAL_SUBSCRIPTIONS" placeholder:"COUNT" help:"Concurrent subscriptions of one credential (default 200000)."`
 	MaxCredentialWatchedPrefixes int `toml:"max-credential-watched-prefixes" env:"RELAYMESH_MAX_CREDENTIAL_WATCHED_PREFIXES" placeholder:"COUNT" help:"Prefixes that the sessions of one credential watch at once (default 100000)."`
 
-	MaxBroadcasts int `toml:"max-broadcasts" env:"RELAYMESH_MAX_BROADCASTS" placeholder:"COUNT" help:"Publications in the routing table: the live ones and those that ended in the last 15 s (default 2000000)."`
+	MaxBroadcasts int `toml:"max-broadcasts" env:"RELAYMESH_MAX_BROADCASTS" placeholder:"COUNT" help:"Publications in the routing table that have not ended (default 2000000)."`
 	MaxCacheMiB   int `toml:"max-cache-mib" name:"max-cache-mib" env:"RELAYMESH_MAX_CACHE_MIB" placeholder:"MIB" help:"Memory for tracks, subscriptions and cached frames (default 0: half of the memory, at most 8192, of which frames take at most 1024)."`
 }
 

@@ -60,6 +60,7 @@ func (s *Settings) findKeyErrors() []keyError {
 		recordError("deny-client", errors.New("expected a name, got an empty string"))
 	}
 
+	s.validatePolicy(recordError)
 	recordError(s.validateCredentialKeys())
 	for _, file := range s.listFilePaths() {
 		_, err := os.ReadFile(*file.path)
@@ -70,7 +71,7 @@ func (s *Settings) findKeyErrors() []keyError {
 			recordError(field.Tag.Get("toml"), fmt.Errorf("expected a positive integer, got %d", value.Int()))
 		}
 	}
-	recordError("max-broadcasts", validateMaximum(s.MaxBroadcasts, routing.MaxIndex))
+	recordError("max-broadcasts", validateMaximum(s.MaxBroadcasts, routing.MaxPublications))
 	recordError("max-cache-mib", validateMaximum(s.MaxCacheMiB, math.MaxInt64>>20))
 	return errs
 }

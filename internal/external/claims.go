@@ -3,7 +3,9 @@ package external
 import (
 	"math"
 
-	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/chain"
+	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -13,7 +15,7 @@ const maxVersionDistance = 1 << 28
 // evidence says that a relay held a publication on a chain with this proof. The
 // times are on this relay's clock, and early by an error that differs between subscriptions.
 type evidence struct {
-	provenAt, heardAt routing.Time
+	provenAt, heardAt timing.Time
 	version           uint64 // That of the frame, or 0 for a broadcast of foreign origin.
 }
 
@@ -27,21 +29,21 @@ func (e evidence) coversEvidence(other evidence) bool {
 // claimGroup turns evidence, which is per broadcast, into the proof of a chain. That
 // proof covers every claim on the chain, so it is the oldest of the members' evidence.
 type claimGroup struct {
-	chain   []uint64
+	hops    chain.Chain
 	members map[*verifier]evidence
 	// applied is the proof that the table got at appliedAt.
 	applied   evidence
-	appliedAt routing.Time
+	appliedAt timing.Time
 }
 
-func (l *Link) getGroupLocked(chain []uint64) *claimGroup {
-	key := make([]byte, 0, 8*routing.MaxHops)
-	for _, hop := range chain {
+func (l *Link) getGroupLocked(hops chain.Chain) *claimGroup {
+	var key []byte
+	for _, hop := range hops {
 		key = v1.AppendVarint(key, hop)
 	}
 	g := l.groups[string(key)]
 	if g == nil {
-		g = &claimGroup{chain: chain, members: map[*verifier]evidence{}, applied: evidence{provenAt: routing.Never, heardAt: routing.Never}}
+		g = &claimGroup{hops: hops, members: map[*verifier]evidence{}, applied: evidence{provenAt: timing.Never, heardAt: timing.Never}}
 		l.groups[string(key)] = g
 	}
 	return g
@@ -49,9 +51,9 @@ func (l *Link) getGroupLocked(chain []uint64) *claimGroup {
 
 // handleEvidenceLocked installs or replaces the claim once the chain's proof holds for it.
 // Until then it reports that e is too old, and e keeps that proof from advancing.
-func (v *verifier) handleEvidenceLocked(chain []uint64, e evidence) (isTooOld bool) {
+func (v *verifier) handleEvidenceLocked(hops chain.Chain, e evidence) (isTooOld bool) {
 	l := v.link
-	g := l.getGroupLocked(chain)
+	g := l.getGroupLocked(hops)
 	v.leaveGroupLocked(&v.pendingGroup)
 	g.members[v] = e
 	if g == v.heldGroup {
@@ -61,10 +63,9 @@ func (v *verifier) handleEvidenceLocked(chain []uint64, e evidence) (isTooOld bo
 	if !e.coversEvidence(g.applied) {
 		return true
 	}
-	if index := l.Table.Insert(v.broadcast.name, v.publication); index != 0 {
+	if l.peer.HandleClaim(hops, v.publication, v.broadcast.name) != nil {
 		v.leaveGroupLocked(&v.heldGroup)
 		v.heldGroup, v.pendingGroup = g, nil
-		l.peer.HandleClaim(index, l.peer.CheckPath(chain), false)
 		if len(g.members) == 1 {
 			l.applyProofLocked(g)
 		}
@@ -82,14 +83,14 @@ func (v *verifier) leaveGroupLocked(group **claimGroup) {
 func (v *verifier) withdrawClaimLocked() {
 	v.leaveGroupLocked(&v.pendingGroup)
 	v.leaveGroupLocked(&v.heldGroup)
-	if index := v.link.findRecordLocked(v.broadcast, v.publication); index != 0 {
-		v.link.peer.HandleWithdrawal(index)
+	for p := range v.link.iterateRecordsLocked(v.broadcast, v.publication) {
+		v.link.peer.HandleWithdrawal(p)
 	}
 }
 
 func (v *verifier) endPublicationLocked() {
-	if index := v.link.Table.Insert(v.broadcast.name, v.publication); index != 0 {
-		v.link.peer.HandleEnd(index)
+	if p := v.link.findRecordLocked(v.broadcast, v.publication); p != nil {
+		v.link.peer.HandleEnd(p)
 	}
 	v.link.refreshBroadcastLocked(v.broadcast)
 }
@@ -107,7 +108,7 @@ func (l *Link) applyProofsLocked() {
 // applyProofLocked first withdraws the members that lag far behind, so that one
 // broadcast cannot expire the lease of the others.
 func (l *Link) applyProofLocked(g *claimGroup) {
-	newest := evidence{provenAt: routing.Never, heardAt: routing.Never, version: math.MaxUint64}
+	newest := evidence{provenAt: timing.Never, heardAt: timing.Never, version: math.MaxUint64}
 	for _, e := range g.members {
 		newest.provenAt, newest.heardAt = max(newest.provenAt, e.provenAt), max(newest.heardAt, e.heardAt)
 	}
@@ -124,7 +125,5 @@ func (l *Link) applyProofLocked(g *claimGroup) {
 		return
 	}
 	g.applied, g.appliedAt = oldest, l.Table.GetTime()
-	if key, isAccepted := l.peer.CheckPath(g.chain).GetProofKey(); isAccepted {
-		l.peer.HandleProof(routing.Proof{Key: key, ProvenAt: g.applied.provenAt, HeardAt: g.applied.heardAt})
-	}
+	l.peer.HandleProof(control.Proof{Key: g.hops[:len(g.hops)-1].ComputeKey(), ProvenAt: g.applied.provenAt, HeardAt: g.applied.heardAt})
 }

@@ -2,7 +2,6 @@ package external
 
 import (
 	"context"
-	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -10,28 +9,26 @@ import (
 )
 
 // isExportableLocked reports whether the external relay may use the record's route.
-func (l *Link) isExportableLocked(index routing.Index) bool {
-	hops := l.Table.GetHops(index)
-	return l.Table.IsRouted(index) && !l.Table.IsDraining() && len(hops) < routing.MaxHops &&
-		!slices.Contains(hops, l.PeerID) && l.Table.GetPublication(index) != l.PeerID
+func (l *Link) isExportableLocked(p *routing.Publication) bool {
+	return p.IsExportable(l.PeerID) && p.ID != l.PeerID
 }
 
-// getExportLocked returns the publication to announce for b, or 0. shown is its shown record, or 0.
+// getExportLocked returns the publication to announce for b, or 0. announced is its announced record, or nil.
 //
 // An external relay passes each Ended on to its subscribers at once. So the
 // announcement outlasts a grace period and a change of the chain.
-func (l *Link) getExportLocked(b *broadcast, shown routing.Index) uint64 {
+func (l *Link) getExportLocked(b *broadcast, announced *routing.Publication) uint64 {
 	for r := range b.responders {
 		if r.isDeliveringEnd && r.publication == b.exported {
 			return b.exported // The Ended would abort the proof track before its last frame.
 		}
 	}
-	if shown == 0 {
+	if announced == nil {
 		return 0
 	}
-	publication := l.Table.GetPublication(shown)
-	isInGrace := !l.Table.IsRouted(shown) && !l.Table.IsDraining()
-	if l.isExportableLocked(shown) || isInGrace && publication == b.exported {
+	publication := announced.ID
+	isInGrace := !announced.IsRouted() && !l.Table.IsDraining()
+	if l.isExportableLocked(announced) || isInGrace && publication == b.exported {
 		return publication
 	}
 	return 0
@@ -61,8 +58,8 @@ func (l *Link) takeExportsLocked() (output []byte) {
 			break
 		}
 		delete(l.dueExports, b)
-		shown := l.Table.FindShown(b.name)
-		publication := l.getExportLocked(b, shown)
+		announced := l.Announcer.FindAnnounced(b.name)
+		publication := l.getExportLocked(b, announced)
 		if publication == b.exported {
 			continue
 		}
@@ -72,7 +69,7 @@ func (l *Link) takeExportsLocked() (output []byte) {
 			l.statistics.Claims.Exported--
 		}
 		if b.exported = publication; publication != 0 {
-			hops := v1.AppendHops(nil, publication, l.Table.GetHops(shown), meshMarker, l.Table.GetRelayID())
+			hops := v1.AppendHops(nil, publication, announced.GetChain(), meshMarker, l.Table.GetRelayID())
 			output = v1.AppendAnnounce(output, true, b.name, hops)
 			l.statistics.SentMessageCount++
 			l.statistics.Claims.Exported++

@@ -11,12 +11,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
+	"iter"
 	"math/rand/v2"
 	"sync"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/announce"
+	"github.com/relaymesh/relaymesh/internal/chain"
 	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -45,11 +48,15 @@ var ErrClosed = errors.New("the link was closed")
 type Config struct {
 	Session transport.Session
 	// PeerID is the external relay's own ID in hop lists.
-	PeerID uint64
-	Table  *routing.Table
+	PeerID    uint64
+	Table     *routing.Table
+	Announcer *announce.Announcer
+	// Cost and IsBackup are those of routing.PeerConfig.
+	Cost     time.Duration
+	IsBackup bool
 	// Locker guards Table and the Link. Its Lock method sets the table's time.
 	Locker sync.Locker
-	// Owner is returned by routing.Table.Resolve for routes through the link.
+	// Owner is returned by announce.Announcer.Resolve for routes through the link.
 	Owner any
 	// MaxAnnouncements limits the names that the external relay announces at once.
 	MaxAnnouncements int
@@ -76,7 +83,7 @@ type Link struct {
 	dueExports map[*broadcast]struct{}
 	responders map[*responder]struct{}
 	// sentProofs has the ProvenAt that the responders last sent, by chain key.
-	sentProofs    map[uint64]routing.Time
+	sentProofs    map[chain.Key]timing.Time
 	groups        map[string]*claimGroup // By encoded chain.
 	hintCount     int
 	verifierCount int
@@ -109,7 +116,7 @@ func NewLinkLocked(config Config) *Link {
 		refreshSignal: make(chan struct{}, 1),
 		versionOffset: 1<<60 + rand.Uint64N(1<<60),
 		exportSignal:  make(chan struct{}, 1),
-		peer:          config.Table.AddPeer(routing.PeerConfig{ID: config.PeerID, IsInputOnly: true, Owner: config.Owner, Wake: func() {}}),
+		peer:          config.Table.AddPeer(routing.PeerConfig{ID: config.PeerID, IsExternal: true, Owner: config.Owner, Cost: config.Cost, IsBackup: config.IsBackup}, nil, 0),
 		broadcasts:    map[string]*broadcast{},
 		dirtyNames:    map[string]struct{}{},
 		dueExports:    map[*broadcast]struct{}{},
@@ -117,9 +124,10 @@ func NewLinkLocked(config Config) *Link {
 		groups:        map[string]*claimGroup{},
 	}
 	l.ctx, l.cancel = context.WithCancelCause(config.Session.Context())
-	names, _ := config.Table.ListNames("", math.MaxInt)
-	for _, name := range names {
-		l.dirtyNames[name] = struct{}{}
+	for index := range config.Table.GetIndexLimit() {
+		if p := config.Table.GetPublication(index); p != nil {
+			l.dirtyNames[p.Name] = struct{}{}
+		}
 	}
 	sendSignal(l.refreshSignal)
 	return l
@@ -157,16 +165,16 @@ func (l *Link) CloseLocked() {
 	l.peer.Remove()
 }
 
-// HandleRouteChangeLocked must be called when routing.Table.Resolve may have a new result for name.
-func (l *Link) HandleRouteChangeLocked(name []byte) {
-	l.dirtyNames[string(name)] = struct{}{}
+// HandleRouteChangeLocked must be called when announce.Announcer.Resolve may have a new result for name.
+func (l *Link) HandleRouteChangeLocked(name string) {
+	l.dirtyNames[name] = struct{}{}
 	sendSignal(l.refreshSignal)
 }
 
 // HandleDrainLocked must be called after routing.Table.Drain.
 func (l *Link) HandleDrainLocked() {
-	for _, b := range l.broadcasts {
-		l.HandleRouteChangeLocked(b.name)
+	for name := range l.broadcasts {
+		l.HandleRouteChangeLocked(name)
 	}
 }
 
@@ -202,8 +210,25 @@ func (l *Link) getBroadcastLocked(name string) *broadcast {
 	return b
 }
 
-func (l *Link) findRecordLocked(b *broadcast, publication uint64) routing.Index {
-	return l.Table.FindSibling(l.Table.FindName(b.name), publication)
+// iterateRecordsLocked yields the records with one ID. A foreign publication can have one for each of several origins.
+func (l *Link) iterateRecordsLocked(b *broadcast, publication uint64) iter.Seq[*routing.Publication] {
+	return func(yield func(*routing.Publication) bool) {
+		for p := range l.Table.FindName(b.name).IterateSiblings() {
+			if p.ID == publication && !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// findRecordLocked prefers the announced record, and then a routed one. It may return nil.
+func (l *Link) findRecordLocked(b *broadcast, publication uint64) (found *routing.Publication) {
+	for p := range l.iterateRecordsLocked(b, publication) {
+		if found == nil || p.IsAnnounced() || p.IsRouted() && !found.IsAnnounced() {
+			found = p
+		}
+	}
+	return found
 }
 
 func (l *Link) refreshDirtyNamesLocked() {
@@ -229,11 +254,11 @@ func (l *Link) refreshBroadcastLocked(b *broadcast) {
 	for r := range b.responders {
 		l.finishIfUnroutedLocked(r)
 	}
-	shown := l.Table.FindShown(b.name)
-	if l.getExportLocked(b, shown) != b.exported {
+	announced := l.Announcer.FindAnnounced(b.name)
+	if l.getExportLocked(b, announced) != b.exported {
 		l.dueExports[b] = struct{}{}
 		sendSignal(l.exportSignal)
-	} else if shown == 0 && b.exported == 0 && b.hint.publication == 0 && len(b.responders) == 0 {
+	} else if announced == nil && b.exported == 0 && b.hint.publication == 0 && len(b.responders) == 0 {
 		delete(l.broadcasts, string(b.name))
 		delete(l.dueExports, b)
 	}

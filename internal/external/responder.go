@@ -7,7 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/chain"
 	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -40,8 +42,8 @@ type responder struct {
 	frames    chan frame // Holds the latest unsent frame.
 
 	// The fields below are guarded by Link.Locker.
-	subscribedAt, sentAt routing.Time
-	sentChainKey         uint64
+	subscribedAt, sentAt timing.Time
+	sentChainKey         chain.Key
 	isDeliveringEnd      bool
 }
 
@@ -70,7 +72,7 @@ func (l *Link) addResponder(request v1.Subscribe) (added *responder) {
 		if b == nil || len(l.responders) >= maxResponderCount {
 			return
 		}
-		r := &responder{proofRequest: parsed, broadcast: b, frames: make(chan frame, 1), subscribedAt: l.Table.GetTime(), sentAt: routing.Never}
+		r := &responder{proofRequest: parsed, broadcast: b, frames: make(chan frame, 1), subscribedAt: l.Table.GetTime(), sentAt: timing.Never}
 		if _, kind := l.findRouteLocked(r); kind == frameLost {
 			return
 		}
@@ -90,31 +92,31 @@ func (l *Link) removeResponderLocked(r *responder) {
 }
 
 // findRouteLocked returns the record that r answers for, and the kind of frame that describes it.
-func (l *Link) findRouteLocked(r *responder) (routing.Index, frameKind) {
-	index := l.findRecordLocked(r.broadcast, r.publication)
+func (l *Link) findRouteLocked(r *responder) (*routing.Publication, frameKind) {
+	record := l.findRecordLocked(r.broadcast, r.publication)
 	switch {
-	case index != 0 && l.Table.IsEnded(index):
-		return index, frameEnded
-	case index == 0, !l.Table.IsShown(index), !l.isExportableLocked(index),
-		r.requesterID == l.Table.GetRelayID(), slices.Contains(l.Table.GetHops(index), r.requesterID):
-		return index, frameLost
+	case record != nil && record.IsEnded():
+		return record, frameEnded
+	case record == nil, !record.IsAnnounced(), !l.isExportableLocked(record),
+		r.requesterID == l.Table.GetRelayID(), slices.Contains(record.GetChain(), r.requesterID):
+		return record, frameLost
 	}
-	return index, frameLive
+	return record, frameLive
 }
 
-// finishIfUnroutedLocked returns the record that r answers for, or queues its last frame and returns 0.
-func (l *Link) finishIfUnroutedLocked(r *responder) routing.Index {
+// finishIfUnroutedLocked returns the record that r answers for, or queues its last frame and returns nil.
+func (l *Link) finishIfUnroutedLocked(r *responder) *routing.Publication {
 	if _, isActive := l.responders[r]; !isActive {
-		return 0
+		return nil
 	}
-	index, kind := l.findRouteLocked(r)
+	record, kind := l.findRouteLocked(r)
 	if kind == frameLive {
-		return index
+		return record
 	}
 	delete(l.responders, r)
 	r.isDeliveringEnd = kind == frameEnded
 	r.queueFrameLocked(frame{kind: kind})
-	return 0
+	return nil
 }
 
 func (r *responder) queueFrameLocked(f frame) {
@@ -128,7 +130,7 @@ func (r *responder) queueFrameLocked(f frame) {
 // sendProofsLocked serves all responders of one chain together, because a requester
 // can use a chain's proof only once it has arrived for every broadcast on the chain.
 func (l *Link) sendProofsLocked() {
-	sentProofs := make(map[uint64]routing.Time, len(l.sentProofs))
+	sentProofs := make(map[chain.Key]timing.Time, len(l.sentProofs))
 	for r := range l.responders {
 		l.sendProofLocked(r, sentProofs)
 	}
@@ -136,13 +138,13 @@ func (l *Link) sendProofsLocked() {
 }
 
 // sendProofLocked queues a frame if one is due. sentProofs, if not nil, collects the next Link.sentProofs.
-func (l *Link) sendProofLocked(r *responder, sentProofs map[uint64]routing.Time) {
-	index := l.finishIfUnroutedLocked(r)
-	if index == 0 {
+func (l *Link) sendProofLocked(r *responder, sentProofs map[chain.Key]timing.Time) {
+	record := l.finishIfUnroutedLocked(r)
+	if record == nil {
 		return
 	}
-	proof := l.Table.RefreshRouteProof(index, maxProofAge)
-	if proof.HeardAt == routing.Never {
+	proof := record.RefreshProof(maxProofAge)
+	if proof.HeardAt == timing.Never {
 		return
 	}
 	sentProof, wasSent := l.sentProofs[proof.Key]
@@ -159,7 +161,7 @@ func (l *Link) sendProofLocked(r *responder, sentProofs map[uint64]routing.Time)
 		r.queueFrameLocked(frame{
 			elapsed: now - r.subscribedAt, provenAge: now - proof.ProvenAt, heardAge: now - proof.HeardAt,
 			version: l.versionOffset + uint64((proof.ProvenAt + proof.HeardAt).Microseconds()),
-			chain:   slices.Concat(l.Table.GetHops(index), []uint64{l.Table.GetRelayID()}),
+			chain:   slices.Concat(record.GetChain(), []uint64{l.Table.GetRelayID()}),
 		})
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -54,8 +54,8 @@ func (l *Link) isHintNeededLocked(b *broadcast) bool {
 	if b.hint.publication == 0 {
 		return false
 	}
-	index := l.findRecordLocked(b, b.hint.publication)
-	return index == 0 || l.peer.IsClaimUseful(index, len(b.hint.relays))
+	p := l.findRecordLocked(b, b.hint.publication)
+	return p == nil || l.peer.IsClaimUseful(p, len(b.hint.relays))
 }
 
 func (l *Link) refreshVerifierLocked(b *broadcast) {
@@ -100,7 +100,7 @@ func (v *verifier) runUnderLock(action func()) {
 	})
 }
 
-func (v *verifier) getTime() (now routing.Time) {
+func (v *verifier) getTime() (now timing.Time) {
 	v.link.runUnderLock(func() { now = v.link.Table.GetTime() })
 	return now
 }

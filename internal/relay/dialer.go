@@ -7,22 +7,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/link"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/peerquic"
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 const (
-	// The backoff follows a dial or a session that ended within stableLinkAge.
-	minRedialBackoff = 25 * time.Millisecond
-	maxRedialBackoff = 500 * time.Millisecond
 	// configurationBackoff follows a failure that only an operator can correct.
 	configurationBackoff = 5 * time.Second
-	stableLinkAge        = time.Second
-
-	// handshakeInterval is the least time between the handshakes to a silent address.
-	// QUIC retransmits after 0.2, 0.6, 1.4 and 3 s, so only a new one keeps the gaps short.
-	handshakeInterval = 650 * time.Millisecond
 )
 
 // dialer keeps a link to the relay at one configured address.
@@ -96,14 +89,14 @@ func (r *Relay) wakeDialersLocked(peerID uint64) {
 }
 
 func (d *dialer) needsSession() bool {
-	now := d.relay.lockAndAdvance()
+	d.relay.lockAndAdvance()
 	defer d.relay.mutex.Unlock()
 	current := d.relay.peers[d.peerID]
-	return current == nil || current.needsRedialLocked(now)
+	return current == nil || current.link.NeedsRedial()
 }
 
 func (d *dialer) maintainLink(ctx context.Context) {
-	backoff := minRedialBackoff
+	failureCount := 0
 	for d.waitUntilNeeded(ctx) {
 		startTime := time.Now()
 		err := d.runSession(ctx)
@@ -111,13 +104,13 @@ func (d *dialer) maintainLink(ctx context.Context) {
 		switch {
 		case errors.Is(err, peerquic.ErrSameIdentity):
 			sleepWithJitter(ctx, configurationBackoff)
-		case time.Since(startTime) >= stableLinkAge:
-			backoff = minRedialBackoff
+		case time.Since(startTime) >= link.StableAge:
+			failureCount = 0
 		case isClosure && closure.Code == transport.CodeProtocolViolation:
 			sleepWithJitter(ctx, configurationBackoff)
 		default:
-			sleepWithJitter(ctx, backoff)
-			backoff = min(2*backoff, maxRedialBackoff)
+			failureCount++
+			sleepWithJitter(ctx, link.GetRedialBackoff(failureCount))
 		}
 	}
 }
@@ -176,7 +169,7 @@ func (d *dialer) dialAddress(ctx context.Context) (transport.PeerSession, error)
 	}
 	go runHandshake(ctx)
 	for isFirst := true; ctx.Err() == nil && d.needsSession(); isFirst = false {
-		intervalContext, cancelInterval := context.WithTimeout(ctx, handshakeInterval+rand.N(handshakeInterval/4))
+		intervalContext, cancelInterval := context.WithTimeout(ctx, link.HandshakeInterval+rand.N(link.HandshakeInterval/4))
 		if !isFirst {
 			go runHandshake(intervalContext)
 		}

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -19,6 +20,8 @@ const (
 	minHandoverDuration = 3100 * time.Millisecond
 	// deliveryReserve is the part of the handover that is kept for the last output to arrive.
 	deliveryReserve = 400 * time.Millisecond
+	// subscriptionIdleTimeout spares the wait for peers that have no other route, whose leases are running out.
+	subscriptionIdleTimeout = 750 * time.Millisecond
 	// closeTimeout bounds the wait for WebSocket clients to answer the close.
 	closeTimeout      = 300 * time.Millisecond
 	drainPollInterval = 10 * time.Millisecond
@@ -92,18 +95,29 @@ func (r *Relay) handOverRoutes(timeout time.Duration) {
 	for c := range r.publishingClients {
 		go c.session.Close(transport.CodeClosed, reasonDraining)
 	}
-	r.node.GetTable().Drain()
+	r.node.Table.Drain()
 	for _, p := range r.externalPeers {
 		p.link.Load().HandleDrainLocked()
 	}
-	r.mutex.Unlock()
+	r.unlockAndRun()
 
 	pollUntil(moveContext, r.hasWithdrawn)
-	pollUntil(moveContext, func() bool { return r.forwarder.CountPeerSubscriptions() == 0 })
+	r.waitForSubscriptionsToMove(moveContext)
 	pollUntil(moveContext, r.isOutputWritten)
 	// Closing a session discards what is in flight, and what its receiver has not read.
 	wait.Sleep(ctx, r.getDeliveryDelay())
 	r.logger.Info("drained", "peer_subscriptions", r.forwarder.CountPeerSubscriptions())
+}
+
+// waitForSubscriptionsToMove returns when peers have no subscription left, or none has left for subscriptionIdleTimeout.
+func (r *Relay) waitForSubscriptionsToMove(ctx context.Context) {
+	leastCount, progressTime := math.MaxInt, time.Now()
+	pollUntil(ctx, func() bool {
+		if count := r.forwarder.CountPeerSubscriptions(); count < leastCount {
+			leastCount, progressTime = count, time.Now()
+		}
+		return leastCount == 0 || time.Since(progressTime) >= subscriptionIdleTimeout
+	})
 }
 
 func pollUntil(ctx context.Context, isDone func() bool) {
@@ -115,14 +129,14 @@ func pollUntil(ctx context.Context, isDone func() bool) {
 func (r *Relay) hasWithdrawn() bool {
 	r.lockAndAdvance()
 	defer r.mutex.Unlock()
-	return r.node.GetTable().HasWithdrawn()
+	return r.node.Table.HasWithdrawn()
 }
 
 func (r *Relay) isOutputWritten() bool {
 	r.lockAndAdvance()
 	defer r.mutex.Unlock()
 	for _, p := range r.peers {
-		if p.writer.isBusy.Load() && !p.link.IsSuspended() {
+		if p.link.HasOutput() {
 			return false
 		}
 	}

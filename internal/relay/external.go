@@ -27,8 +27,13 @@ type externalPeer struct {
 // coreLocker gives an external link the relay's mutex and clock.
 type coreLocker struct{ relay *Relay }
 
-func (l coreLocker) Lock()   { l.relay.lockAndAdvance() }
-func (l coreLocker) Unlock() { l.relay.mutex.Unlock() }
+func (l coreLocker) Lock() { l.relay.lockAndAdvance() }
+
+// Unlock reviews first, since the link reads the routes that it has changed.
+func (l coreLocker) Unlock() {
+	l.relay.node.Table.Review()
+	l.relay.unlockAndRun()
+}
 
 // setExternalNames closes the sessions of external relays that are no longer listed.
 func (r *Relay) setExternalNames(names []string) {
@@ -63,7 +68,7 @@ func (r *Relay) serveExternalPeer(session transport.PeerSession) {
 		}
 	}).Stop()
 	go r.enforcePeerCertificates(session)
-	go p.acceptReceiveStreams(p, nil)
+	go p.acceptReceiveStreams(p)
 	p.acceptStreams(p, nil)
 }
 
@@ -84,7 +89,7 @@ func (p *externalPeer) handleAnnounceRequest(stream transport.Stream, request v1
 		}
 		r.lockAndAdvance()
 		r.removeExternalPeerLocked(p)
-		r.mutex.Unlock()
+		r.unlockAndRun()
 		r.logLimited("peer session closed", "peer", p.peerName, "cause", context.Cause(p.session.Context()))
 	}()
 }
@@ -105,8 +110,10 @@ func (p *externalPeer) installLink(request v1.AnnounceRequest) (*external.Link, 
 	if index := slices.IndexFunc(r.externalPeers, func(other *externalPeer) bool { return other.peerName == p.peerName }); index >= 0 {
 		r.removeExternalPeerLocked(r.externalPeers[index])
 	}
+	cost, isBackup := r.policy.GetLinkPolicy(p.peerName)
 	link := external.NewLinkLocked(external.Config{
-		Session: p.session, PeerID: id, Table: r.node.GetTable(), Locker: coreLocker{r}, Owner: &p.endpoint,
+		Cost: cost, IsBackup: isBackup,
+		Session: p.session, PeerID: id, Table: r.node.Table, Announcer: r.node.Announcer, Locker: coreLocker{r}, Owner: &p.endpoint,
 		MaxAnnouncements: r.limits.MaxBroadcasts, StallTimeout: r.stallTimeout,
 		OnVerificationLimit: func() {
 			r.logLimited("ignoring broadcasts of an external relay beyond the limit", "peer", p.peerName, "limit", external.MaxVerifiedBroadcasts)
@@ -114,6 +121,7 @@ func (p *externalPeer) installLink(request v1.AnnounceRequest) (*external.Link, 
 	})
 	p.link.Store(link)
 	r.externalPeers = append(r.externalPeers, p)
+	r.node.Announcer.ReportAllRoutes(true)
 	return link, nil
 }
 
@@ -121,6 +129,7 @@ func (r *Relay) removeExternalPeerLocked(p *externalPeer) {
 	if index := slices.Index(r.externalPeers, p); index >= 0 {
 		r.externalPeers = slices.Delete(r.externalPeers, index, index+1)
 		p.link.Load().CloseLocked()
+		r.node.Announcer.ReportAllRoutes(len(r.externalPeers) > 0)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -98,7 +97,7 @@ func (l *leaseReporter) appendReportLocked(output []byte, originIDs iter.Seq[uin
 	now := time.Since(l.relay.startTime)
 	report := v1.LeaseReport{ClientMilliseconds: uint64(max(0, (now + l.clockOffset).Milliseconds()))}
 	for originID := range originIDs {
-		if heardAt, isAnnounced := l.relay.getHeardAtLocked(originID); isAnnounced {
+		if heardAt, isAnnounced := l.relay.node.Table.GetOriginHeardAt(originID); isAnnounced {
 			report.Leases = append(report.Leases, v1.Lease{OriginID: originID, AgeMilliseconds: uint64(max(0, now-heardAt).Milliseconds()) + 1})
 		} else {
 			delete(l.originIDs, originID)
@@ -109,29 +108,5 @@ func (l *leaseReporter) appendReportLocked(output []byte, originIDs iter.Seq[uin
 
 // getOriginLocked returns the origin of the publication that is announced for name.
 func (r *Relay) getOriginLocked(name []byte) uint64 {
-	table := r.node.GetTable()
-	if hops := table.GetHops(table.FindShown(name)); len(hops) > 0 {
-		return hops[0]
-	}
-	return r.id
-}
-
-// getHeardAtLocked returns a time at or after which the publisher of every announced publication of the origin was heard.
-func (r *Relay) getHeardAtLocked(originID uint64) (heardAt time.Duration, isAnnounced bool) {
-	table := r.node.GetTable()
-	heardAt = table.GetTime()
-	for index := routing.Index(1); index < table.GetIndexLimit(); index++ {
-		if !table.IsShown(index) {
-			continue
-		}
-		name := table.GetName(index)
-		if hops := table.GetHops(index); r.getOriginLocked(name) == originID || len(hops) == 0 && !table.IsRouted(index) {
-			for _, publication := range table.Inspect(name) {
-				if publication.IsShown {
-					heardAt, isAnnounced = min(heardAt, publication.HeardAt), true
-				}
-			}
-		}
-	}
-	return heardAt, isAnnounced
+	return r.node.Announcer.FindAnnounced(name).GetOriginID()
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -15,8 +16,8 @@ import (
 
 const (
 	idleClientBytes = 256
-	// maxPendingPings lets a publisher be pinged at each tick up to a round trip of 750 ms.
-	maxPendingPings = 3
+	// maxPendingPings lets a publisher be pinged at each tick up to the round trip at which it counts as silent.
+	maxPendingPings = int(timing.SilentPublisherAge / timing.Tick)
 )
 
 // announceReader publishes what a client announces within its grant.
@@ -80,7 +81,7 @@ func (a *announceReader) handleBatch(data []byte) (consumedBytes int, err error)
 	c, r := a.client, a.client.relay
 	a.batch = c.quota.StartBatch(r.countFreeRecordsLocked)
 	now := r.lockAndAdvance()
-	defer r.mutex.Unlock()
+	defer r.unlockAndRun()
 	for !a.batch.IsFull() {
 		byteCount, err := v1.ParseAnnounce(data[consumedBytes:], &a.message)
 		if errors.Is(err, v1.ErrIncomplete) {
@@ -107,7 +108,7 @@ func (a *announceReader) handleBatch(data []byte) (consumedBytes int, err error)
 }
 
 func (r *Relay) countFreeRecordsLocked() int {
-	return r.limits.MaxBroadcasts - r.node.GetTable().GetStatistics().RecordCount
+	return r.node.Table.CountFreeCapacity()
 }
 
 // publishNameLocked returns an error only if the session must close. A refusal leaves its other broadcasts live.
@@ -127,9 +128,12 @@ func (a *announceReader) publishNameLocked() error {
 			return nil
 		}
 		c.openPublisherLocked()
-		previousCount := c.publisher.GetBroadcastCount()
-		switch err := c.publisher.Publish(a.name); {
-		case err == nil && c.publisher.GetBroadcastCount() == previousCount: // It has replaced its own publication.
+		var hopID uint64
+		if len(a.message.Hops) > 0 {
+			hopID = a.message.Hops[0]
+		}
+		switch err := c.publisher.Publish(a.name, hopID); {
+		case errors.Is(err, routing.ErrDuplicate):
 			c.publisher.Close()
 			return fmt.Errorf("%w for %q", errDuplicateActive, a.name)
 		case err == nil:
@@ -146,12 +150,7 @@ func (a *announceReader) publishNameLocked() error {
 
 // unpublishNameLocked reports whether the client was publishing name.
 func (c *client) unpublishNameLocked(name []byte) bool {
-	previousCount := c.countBroadcastsLocked()
-	if previousCount == 0 {
-		return false
-	}
-	c.publisher.Unpublish(name)
-	if c.publisher.GetBroadcastCount() == previousCount {
+	if c.publisher == nil || !c.publisher.Unpublish(name) {
 		return false
 	}
 	c.quota.ReleaseBroadcast(len(name))
@@ -160,10 +159,10 @@ func (c *client) unpublishNameLocked(name []byte) bool {
 
 func (c *client) openPublisherLocked() {
 	if c.publisher == nil {
-		c.publisher = c.relay.node.GetTable().OpenPublisher(&c.endpoint)
+		c.publisher = c.relay.node.Table.OpenPublisher(&c.endpoint)
 		c.relay.publishingClients[c] = struct{}{}
 		// Only a publisher sends groups, so other sessions do without this goroutine.
-		go c.acceptReceiveStreams(c, nil)
+		go c.acceptReceiveStreams(c)
 	}
 }
 
@@ -172,7 +171,7 @@ func (c *client) closePublisher() {
 		return
 	}
 	c.relay.lockAndAdvance()
-	defer c.relay.mutex.Unlock()
+	defer c.relay.unlockAndRun()
 	c.publisher.Close()
 	c.publisher = nil
 	c.quota.ReleaseAllBroadcasts()
@@ -187,15 +186,15 @@ func (c *client) countBroadcastsLocked() int {
 }
 
 // startPingLocked runs at each tick.
-func (c *client) startPingLocked(now time.Duration) {
+func (c *client) startPingLocked() {
 	if c.pendingPingCount >= maxPendingPings || c.countBroadcastsLocked() == 0 {
 		return
 	}
 	c.pendingPingCount++
 	go func() {
 		aliveTime, err := c.clientSession.Ping(c.session.Context())
-		c.relay.lockAndAdvance()
-		defer c.relay.mutex.Unlock()
+		now := c.relay.lockAndAdvance()
+		defer c.relay.unlockAndRun()
 		c.pendingPingCount--
 		if err == nil && c.publisher != nil {
 			c.publisher.HandleInput(now)

@@ -71,21 +71,17 @@ type Relay struct {
 	// adminQuery is a semaphore, so that at most one admin query waits for the mutex.
 	adminQuery chan struct{}
 
-	mutex             sync.Mutex // Guards the fields below.
-	node              *node.Node
-	tickTimer         *time.Timer
-	expiryTimer       *time.Timer      // Runs only while a lease ends before the next tick.
-	peers             map[uint64]*peer // The sessions that have a link, by relay ID.
-	externalNames     []string
-	externalPeers     []*externalPeer // The sessions that have a link.
-	dialers           map[string]*dialer
-	clients           map[*client]struct{}
-	publishingClients map[*client]struct{}
-	// watchedNames maps each name with subscribers to itself, so that a lookup by bytes yields a string.
-	watchedNames          map[string]string
+	mutex                 sync.Mutex // Guards the fields below.
+	node                  *node.Node
+	policy                config.Policy
+	peers                 map[uint64]*peer // The sessions that have a link, by relay ID.
+	externalNames         []string
+	externalPeers         []*externalPeer // The sessions that have a link.
+	dialers               map[string]*dialer
+	clients               map[*client]struct{}
+	publishingClients     map[*client]struct{}
 	clientRefusals        map[string]uint64
 	busyWatcherCount      int
-	overdueEnds           overdueEnds
 	closedLinkSuspensions uint64
 	bulkDetector          bulkDetector
 	hasManyTracks         bool
@@ -118,7 +114,7 @@ func Start(options Options) (*Relay, error) {
 		dialers:           map[string]*dialer{},
 		clients:           map[*client]struct{}{},
 		publishingClients: map[*client]struct{}{},
-		watchedNames:      map[string]string{},
+		policy:            settings.Policy,
 		clientRefusals:    newRefusalCounters(),
 		health:            newHealth(settings),
 		isSynchronized:    len(settings.Peers) == 0,
@@ -132,7 +128,10 @@ func Start(options Options) (*Relay, error) {
 		Seed:            rand.Uint64(),
 		WallClockAtZero: r.startTime,
 		MaxBroadcasts:   settings.MaxBroadcasts,
+		NoTransit:       settings.NoTransit,
 		OnRouteChange:   r.handleRouteChangeLocked,
+		OnTick:          r.handleTickLocked,
+		Wake:            func() { r.peerEndpoint.Wake() },
 	}, 0)
 	if err := r.bindSockets(options.PeerSocket); err != nil {
 		return nil, err
@@ -141,10 +140,7 @@ func Start(options Options) (*Relay, error) {
 		"listen", r.GetClientAddress(), "peer_listen", r.GetPeerAddress())
 
 	r.dialContext, r.stopDialers = context.WithCancel(context.Background())
-	now := r.lockAndAdvance()
-	r.tickTimer = time.AfterFunc(r.node.GetNextTick()-now, r.handleTick)
-	r.expiryTimer = time.AfterFunc(0, r.handleExpiry)
-	r.mutex.Unlock()
+	go r.peerEndpoint.RunLoop(r.runRound)
 	r.setPeerAddresses(settings.Peers)
 	r.setExternalNames(settings.ExternalPeers)
 	go r.acceptPeers()
@@ -195,7 +191,6 @@ func (r *Relay) Close() error {
 	r.mutex.Lock()
 	wasClosed := r.isClosed
 	r.isClosed, r.isDraining = true, true
-	r.tickTimer.Stop()
 	r.mutex.Unlock()
 	if wasClosed {
 		return nil
@@ -211,41 +206,43 @@ func (r *Relay) lockAndAdvance() time.Duration {
 	return now
 }
 
-// handleTick is all of the relay's periodic work, so that it costs one wake-up.
-func (r *Relay) handleTick() {
-	now := r.lockAndAdvance()
-	defer r.mutex.Unlock()
-	if r.isClosed {
-		return
-	}
-	for _, p := range r.peers {
-		r.checkLinkLocked(p, now)
-	}
-	for c := range r.publishingClients {
-		c.startPingLocked(now)
-	}
-	r.isSynchronized = r.isSynchronized || r.isSynchronizedLocked(now)
-	if r.bulkDetector.tickBytes >= busyTickBytes {
-		r.admission.reduceRate()
-	}
-	r.manageMemoryLocked(now)
-	r.tickTimer.Reset(r.node.GetNextTick() - time.Since(r.startTime))
-	r.scheduleExpiryLocked()
+// unlockAndRun releases the mutex after calls that may have left work for the event loop.
+func (r *Relay) unlockAndRun() {
+	r.node.RequestRun()
+	r.mutex.Unlock()
 }
 
-func (r *Relay) handleExpiry() {
+// runRound is the handler of the event loop, which reads the peer socket between two calls.
+func (r *Relay) runRound() (next time.Time) {
 	r.lockAndAdvance()
 	defer r.mutex.Unlock()
-	r.scheduleExpiryLocked()
+	return r.startTime.Add(r.node.Run())
 }
 
-func (r *Relay) scheduleExpiryLocked() {
-	if expiry := r.node.GetTable().GetNextExpiry(); expiry < r.node.GetNextTick() && !r.isClosed {
-		r.expiryTimer.Reset(expiry - time.Since(r.startTime))
+// handleTickLocked is all of the relay's periodic work, so that it costs one wake-up.
+func (r *Relay) handleTickLocked() {
+	now := r.node.Table.GetTime()
+	for _, p := range r.peers {
+		if p.synchronization.handleTick(); p.link.NeedsRedial() {
+			r.wakeDialersLocked(p.id)
+		}
+	}
+	for c := range r.publishingClients {
+		c.startPingLocked()
+	}
+	r.isSynchronized = r.isSynchronized || r.isSynchronizedLocked(now)
+	r.yieldToAnnouncementsLocked()
+	r.manageMemoryLocked(now)
+}
+
+// yieldToAnnouncementsLocked slows the admission of subscriptions while announcements need the CPU.
+func (r *Relay) yieldToAnnouncementsLocked() {
+	if r.bulkDetector.tickBytes >= busyTickBytes || r.node.IsOverloaded() {
+		r.admission.reduceRate()
 	}
 }
 
-// logLimited logs a warning that a remote side can cause, at a limited rate. It may block.
+// logLimited logs a warning that a remote side can cause, at a limited rate.
 func (r *Relay) logLimited(message string, arguments ...any) {
 	if r.logLimiter.Allow() {
 		r.logger.Warn(message, arguments...)

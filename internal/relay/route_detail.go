@@ -8,25 +8,26 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
 // describeRouteLocked translates the table's records of one name for the admin interface.
 func (r *Relay) describeRouteLocked(name string, now time.Duration) admin.RouteDetail {
 	detail := admin.RouteDetail{Route: admin.Route{Name: name, State: admin.RouteUnknown}}
-	publications := r.node.GetTable().Inspect([]byte(name))
+	publications := r.node.Table.Inspect([]byte(name))
 	if len(publications) > 0 {
 		detail.State = admin.RouteEnded
 	}
 	for _, publication := range publications {
 		switch {
-		case publication.IsShown && publication.IsRouted:
+		case publication.IsAnnounced && publication.IsRouted:
 			detail.State = admin.RouteLive
-		case publication.IsShown:
+		case publication.IsAnnounced:
 			detail.State = admin.RouteGrace
 		}
 		switch {
 		case !publication.IsLocal || publication.IsEnded:
-		case publication.IsShown && publication.IsRouted:
+		case publication.IsAnnounced && publication.IsRouted:
 			detail.Selected = &admin.Claim{PublicationID: publication.Publication}
 		default:
 			detail.StandbyPublicationIDs = append(detail.StandbyPublicationIDs, publication.Publication)
@@ -34,12 +35,25 @@ func (r *Relay) describeRouteLocked(name string, now time.Duration) admin.RouteD
 		for _, claim := range publication.Claims {
 			r.addClaimLocked(&detail, publication, claim, now)
 		}
-		for _, event := range publication.Events {
-			description := event.Kind.String()
-			if event.Kind == routing.EventAdoption && event.NextHopID != 0 {
-				description += " through " + r.getPeerNameLocked(event.NextHopID)
+		addEvent := func(at timing.Time, description string) {
+			if at > timing.Never {
+				detail.Events = append(detail.Events, admin.RouteEvent{Age: now - at, Description: description})
 			}
-			detail.Events = append(detail.Events, admin.RouteEvent{Age: now - event.At, Description: description})
+		}
+		addEvent(publication.LostAt, "a route from its origin was lost")
+		if addEvent(publication.EndedAt, "publisher left"); publication.HiddenAt != publication.EndedAt {
+			addEvent(publication.HiddenAt, "ended without a departure")
+		}
+		for _, claim := range publication.Claims {
+			if claim.IsSelected {
+				addEvent(claim.SelectedAt, "route adopted through "+r.getPeerNameLocked(claim.PeerID))
+			}
+		}
+	}
+	for _, p := range r.peers {
+		if tablePeer := p.link.GetPeer(); tablePeer != nil && tablePeer.GetLastRefusal().Name == name {
+			refused := tablePeer.GetLastRefusal()
+			detail.Refused = append(detail.Refused, admin.UnselectedClaim{Claim: admin.Claim{PublicationID: refused.ID, Peer: p.peerName}, Reason: refused.Refusal.String()})
 		}
 	}
 	if detail.State == admin.RouteEnded && len(detail.Alternatives) > 0 {
@@ -51,35 +65,30 @@ func (r *Relay) describeRouteLocked(name string, now time.Duration) admin.RouteD
 
 func (r *Relay) addClaimLocked(detail *admin.RouteDetail, publication routing.PublicationState, state routing.ClaimState, now time.Duration) {
 	claim := admin.Claim{PublicationID: publication.Publication, Chain: state.Hops, Peer: r.getPeerNameLocked(state.PeerID)}
-	if state.ProvenAt != routing.Never {
-		claim.ProofAge = new(now - state.ProvenAt)
+	if publication.HeardAt > timing.Never {
+		claim.ProofAge = new(now - publication.HeardAt)
 	}
 	switch {
-	case state.Refusal != routing.RefusalNone:
-		detail.Refused = append(detail.Refused, admin.UnselectedClaim{Claim: claim, Reason: state.Refusal.String()})
-	case state.IsSelected && publication.IsShown:
+	case state.IsSelected && publication.IsAnnounced:
 		detail.Selected = &claim
 	default:
 		detail.Alternatives = append(detail.Alternatives, admin.UnselectedClaim{Claim: claim, Reason: explainAlternative(publication, state)})
 	}
 }
 
-// explainAlternative returns why an accepted claim is not the shown route.
+// explainAlternative returns why an accepted claim is not the announced route.
 func explainAlternative(publication routing.PublicationState, claim routing.ClaimState) string {
-	isLongerSelection := func(other routing.ClaimState) bool { return other.IsSelected && len(other.Hops) > len(claim.Hops) }
 	switch {
 	case claim.IsSuspended:
 		return "the link is suspended"
-	case claim.IsWaiting || !publication.IsRouted:
+	case !claim.IsWorking || !publication.IsRouted:
 		return "waiting for a proof"
-	case !publication.IsShown:
-		return "another publication is shown"
-	case !slices.ContainsFunc(publication.Claims, isLongerSelection):
-		return "not shorter than the selected route"
-	case publication.HasFastestPathLength:
-		return "shorter, but the selected route has no more hops than the fastest path"
+	case !publication.IsAnnounced:
+		return "another publication is announced"
+	case publication.NeedsShortest:
+		return "not shorter than the selected route, and the origin is near the hop limit"
 	}
-	return "shorter, but a working route is kept for now"
+	return "not on the path of least delay and cost"
 }
 
 func (r *Relay) getPeerNameLocked(id uint64) string {

@@ -1,8 +1,8 @@
 package relay
 
 import (
+	"github.com/relaymesh/relaymesh/internal/announce"
 	"github.com/relaymesh/relaymesh/internal/forward"
-	"github.com/relaymesh/relaymesh/internal/routing"
 )
 
 // router gives the forwarder the table's routes. It implements forward.Router.
@@ -11,47 +11,44 @@ type router struct{ *Relay }
 func (r router) WatchRoute(name string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.watchedNames[name] = name
-	if r.bulkDetector.tickBytes >= busyTickBytes { // Subscriptions follow a table at once, before the next tick.
-		r.admission.reduceRate()
-	}
+	r.node.Announcer.SetSubscribed(name, true)
+	r.yieldToAnnouncementsLocked() // Subscriptions follow a table at once, before the next tick.
 }
 
 func (r router) UnwatchRoute(name string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	delete(r.watchedNames, name)
+	r.node.Announcer.SetSubscribed(name, false)
 }
 
 func (r router) ResolveRoute(name string) forward.Route {
 	r.lockAndAdvance()
 	defer r.mutex.Unlock()
-	return convertRoute(r.node.GetTable().Resolve([]byte(name)))
+	return convertRoute(r.node.Announcer.Resolve([]byte(name)))
 }
 
 func (r router) ResolveHiddenRoute(name string, publicationID uint64) forward.Route {
 	r.lockAndAdvance()
 	defer r.mutex.Unlock()
-	return convertRoute(r.node.GetTable().ResolvePublication([]byte(name), publicationID))
+	return convertRoute(r.node.Announcer.ResolvePublication([]byte(name), publicationID))
 }
 
-func convertRoute(route routing.Route) forward.Route {
-	switch route.State {
-	case routing.RouteLive:
-		return forward.Route{State: forward.RouteActive, PublicationID: route.Publication, Upstream: route.Owner.(*endpoint).media}
-	case routing.RouteGrace:
-		return forward.Route{State: forward.RouteGrace, PublicationID: route.Publication}
-	default:
-		return forward.Route{}
+func convertRoute(route announce.Route) forward.Route {
+	switch {
+	case route.Owner != nil:
+		return forward.Route{State: forward.RouteActive, PublicationID: route.PublicationID, Upstream: route.Owner.(*endpoint).media}
+	case route.PublicationID != 0:
+		return forward.Route{State: forward.RouteGrace, PublicationID: route.PublicationID}
 	}
+	return forward.Route{}
 }
 
-// handleRouteChangeLocked is called for every name, so it allocates only for external links.
-func (r *Relay) handleRouteChangeLocked(name []byte) {
+// handleRouteChangeLocked is called for the names that have subscribers, and for all while there is an external link.
+func (r *Relay) handleRouteChangeLocked(name string) {
 	for _, p := range r.externalPeers {
 		p.link.Load().HandleRouteChangeLocked(name)
 	}
-	if watchedName, isWatched := r.watchedNames[string(name)]; isWatched {
-		r.forwarder.HandleRouteChange(watchedName)
+	if len(r.externalPeers) == 0 || r.node.Announcer.IsSubscribed(name) {
+		r.forwarder.HandleRouteChange(name)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
@@ -55,7 +56,7 @@ func (r *Relay) GetStatus(ctx context.Context) (admin.Status, error) {
 }
 
 func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
-	table := r.node.GetTable().GetStatistics()
+	table, announced := r.node.Table.GetStatistics(), r.node.Announcer.GetStatistics()
 	state, media := r.getStateLocked(), r.forwarder.GetStatistics()
 	status := admin.Status{
 		Name:                r.initialSettings.Name,
@@ -66,15 +67,16 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 		State:               state,
 		Ready:               state == admin.StateReady,
 		Draining:            state == admin.StateDraining,
-		TableFull:           table.RecordCount >= r.limits.MaxBroadcasts,
+		TableFull:           r.node.Table.IsFull(),
+		NoTransit:           r.initialSettings.NoTransit,
 		MaxBroadcasts:       r.limits.MaxBroadcasts,
 		ReloadFailed:        r.health.hasReloadFailed,
 		CertificateExpiries: r.getCertificateExpiries(),
 		LongestRouteHops:    table.LongestRoute,
 		Counts: admin.Counts{
-			AnnouncedBroadcasts: table.ShownCount,
+			AnnouncedBroadcasts: table.AnnouncedCount,
 			LocalPublications:   table.LocalCount,
-			NamesInGrace:        table.GraceCount,
+			NamesInGrace:        table.UnroutedCount,
 			TableRecords:        table.RecordCount,
 			Tombstones:          table.TombstoneCount,
 			Chains:              table.ChainCount,
@@ -86,9 +88,9 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 			Goroutines:          runtime.NumGoroutine(),
 		},
 		Counters: admin.Counters{
-			Starts:               table.StartCount,
-			CleanEnds:            table.CleanEndCount,
-			FaultEnds:            table.FaultEndCount,
+			Starts:               announced.StartCount,
+			CleanEnds:            announced.CleanEndCount,
+			FaultEnds:            announced.FaultEndCount,
 			Reroutes:             table.RerouteCount,
 			Probes:               table.ProbeCount,
 			RefusedClaims:        maps.Clone(r.clientRefusals),
@@ -151,7 +153,12 @@ func (r *Relay) appendUnlinkedPeersLocked(linkedPeers []admin.Peer) []admin.Peer
 }
 
 func (p *peer) describePeerLocked() admin.Peer {
-	session, link, claims := p.peerSession.GetStatistics(), p.link.GetStatistics(), p.link.CountClaims()
+	session, link := p.peerSession.GetStatistics(), p.link.GetStatistics()
+	var claims routing.ClaimCounts
+	if p.link.GetPeer() != nil {
+		claims = p.link.GetPeer().CountClaims()
+	}
+	cost, isBackup := p.relay.policy.GetLinkPolicy(p.peerName)
 	return admin.Peer{
 		Name:           p.peerName,
 		ID:             p.id,
@@ -159,15 +166,17 @@ func (p *peer) describePeerLocked() admin.Peer {
 		Protocol:       getProtocolName(p.session.GetProtocol()),
 		State:          p.getStateLocked(),
 		Dialer:         p.peerSession.IsDialer(),
+		Cost:           cost,
+		Backup:         isBackup,
 		RTT:            session.SmoothedRoundTrip,
 		ClaimsReceived: claims.Received,
 		ClaimsSelected: claims.Selected,
 		ClaimsExported: claims.Exported,
 		Sent: admin.Traffic{
-			AnnounceMessages: link.SentMessageCount, StreamBytes: p.sentBytes, QUICBytes: session.BytesSent, QUICPackets: session.PacketsSent,
+			AnnounceMessages: link.SentMessageCount, StreamBytes: link.SentBytes, QUICBytes: session.BytesSent, QUICPackets: session.PacketsSent,
 		},
 		Received: admin.Traffic{
-			AnnounceMessages: link.ReceivedMessageCount, StreamBytes: p.receivedBytes, QUICBytes: session.BytesReceived, QUICPackets: session.PacketsReceived,
+			AnnounceMessages: link.ReceivedMessageCount, StreamBytes: link.ReceivedBytes, QUICBytes: session.BytesReceived, QUICPackets: session.PacketsReceived,
 		},
 		LostPackets: session.PacketsLost,
 		Suspensions: link.SuspensionCount,
@@ -234,14 +243,14 @@ func (r *Relay) yieldMutexLocked() {
 
 // scanNamesLocked calls visit with the distinct names among itemsPerQuery records from cursor,
 // which starts at 0. It returns the next cursor, or 0 after the last record.
-func (r *Relay) scanNamesLocked(cursor int, visit func(name []byte)) (nextCursor int) {
-	table := r.node.GetTable()
-	for index := routing.Index(cursor + 1); index <= routing.Index(cursor+itemsPerQuery); index++ {
+func (r *Relay) scanNamesLocked(cursor int, visit func(name string)) (nextCursor int) {
+	table := r.node.Table
+	for index := uint32(cursor); index < uint32(cursor+itemsPerQuery); index++ {
 		if index >= table.GetIndexLimit() {
 			return 0
 		}
-		if table.GetPublication(index) != 0 && table.FindName(table.GetName(index)) == index {
-			visit(table.GetName(index))
+		if p := table.GetPublication(index); p != nil && (!p.HasSiblings() || table.FindName([]byte(p.Name)) == p) {
+			visit(p.Name)
 		}
 	}
 	return cursor + itemsPerQuery
@@ -255,9 +264,9 @@ func (r *Relay) listNames(ctx context.Context, prefix string, limit int) (names 
 	}
 	for cursor, isFirst := 0, true; isFirst || cursor != 0; isFirst = false {
 		matches, err := queryCore(ctx, r, func(time.Duration) (matches batch) {
-			matches.nextCursor = r.scanNamesLocked(cursor, func(name []byte) {
-				if len(name) >= len(prefix) && string(name[:len(prefix)]) == prefix {
-					matches.names = append(matches.names, string(name))
+			matches.nextCursor = r.scanNamesLocked(cursor, func(name string) {
+				if strings.HasPrefix(name, prefix) {
+					matches.names = append(matches.names, name)
 				}
 			})
 			return matches

@@ -8,6 +8,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/wire/field"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -46,8 +47,8 @@ func (e *endpoint) acceptStreams(handler streamHandler, first transport.Stream) 
 }
 
 // acceptReceiveStreams serves unidirectional streams until the session ends.
-func (e *endpoint) acceptReceiveStreams(handler streamHandler, first transport.ReceiveStream) {
-	acceptEach(e, e.session.AcceptReceiveStream, first, func(stream transport.ReceiveStream, streamType uint64) func() {
+func (e *endpoint) acceptReceiveStreams(handler streamHandler) {
+	acceptEach(e, e.session.AcceptReceiveStream, nil, func(stream transport.ReceiveStream, streamType uint64) func() {
 		readBody := handler.readReceiveStream(stream, streamType)
 		if readBody == nil {
 			stream.CancelRead(transport.CodeCancelled)
@@ -154,7 +155,7 @@ func getErrorCode(err error) transport.ErrorCode {
 		return transport.CodeDuplicate
 	case errors.Is(err, v1.ErrNameLimit):
 		return transport.CodeLimitExceeded
-	case errors.Is(err, v1.ErrMalformed), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, errMessageTooLarge):
+	case errors.Is(err, v1.ErrMalformed), errors.Is(err, field.ErrMalformed), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, errMessageTooLarge):
 		return transport.CodeDecodingFailed
 	case isTimeout(err):
 		return transport.CodeTimeout
@@ -165,4 +166,14 @@ func getErrorCode(err error) transport.ErrorCode {
 func isTimeout(err error) bool {
 	var timeout interface{ Timeout() bool }
 	return errors.As(err, &timeout) && timeout.Timeout()
+}
+
+// writeWithTimeout returns errStalled if stream does not take all of data within timeout.
+func writeWithTimeout(stream transport.SendStream, data []byte, timeout time.Duration) error {
+	_ = stream.SetWriteDeadline(time.Now().Add(timeout)) // It fails only on a stream whose writes fail too.
+	_, err := stream.Write(data)
+	if isTimeout(err) {
+		return errStalled
+	}
+	return err
 }

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/node"
+	"github.com/relaymesh/relaymesh/internal/announce"
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
@@ -15,7 +15,7 @@ import (
 )
 
 // watchRate limits how many prefixes a session starts to watch per second, after a
-// burst of quota.MaxWatchedPrefixes. Each costs a scan of the table under the mutex.
+// burst of quota.MaxWatchedPrefixes.
 const watchRate = 200
 
 // maxCopiedOutputBytes keeps one end for thousands of watchers from occupying a large buffer for each.
@@ -36,7 +36,7 @@ type announceWriter struct {
 
 // announceSource is a granted part of the requested prefix.
 type announceSource struct {
-	watcher *node.Watcher
+	watcher *announce.Watcher
 	// suffixPrefix is the watcher's prefix relative to the requested one.
 	suffixPrefix string
 }
@@ -70,7 +70,7 @@ func (w *announceWriter) addWatchersLocked(request v1.AnnounceRequest, prefixes 
 	r := w.client.relay
 	for _, prefix := range prefixes {
 		suffixPrefix, _ := v1.CutPrefix(prefix, request.Prefix)
-		w.sources = append(w.sources, announceSource{suffixPrefix: suffixPrefix, watcher: r.node.AddWatcher(node.WatcherConfig{
+		w.sources = append(w.sources, announceSource{suffixPrefix: suffixPrefix, watcher: r.node.Announcer.AddWatcher(announce.WatcherConfig{
 			Prefix: v1.JoinPath(w.client.grant.Root, prefix), ExcludeHop: request.ExcludeHop, Wake: w.startWritingLocked,
 		})})
 	}
@@ -79,7 +79,7 @@ func (w *announceWriter) addWatchersLocked(request v1.AnnounceRequest, prefixes 
 
 func (w *announceWriter) removeWatchersLocked() {
 	for _, source := range w.sources {
-		w.client.relay.node.RemoveWatcher(source.watcher)
+		w.client.relay.node.Announcer.RemoveWatcher(source.watcher)
 	}
 	w.sources = nil
 }

@@ -51,7 +51,7 @@ func (r *Relay) runWatcherTask(lane watcherLane, runLocked func()) {
 // runWatcherBatch reports whether the caller must run another batch.
 func (r *Relay) runWatcherBatch() bool {
 	deadline := r.lockAndAdvance() + watcherBatchDuration
-	defer r.mutex.Unlock()
+	defer r.unlockAndRun()
 	// Every batch begins with a table task, if there is one, so that neither lane starves.
 	for lane := laneTable; time.Since(r.startTime) < deadline; lane = laneLive {
 		task, exists := r.watcherQueue.takeTask(lane)

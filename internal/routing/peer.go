@@ -318,7 +318,7 @@ func (p *Peer) HandleEnd(ended *Publication) {
 // NeedsResynchronization reports whether the peer has sent claims that were dropped, and for which there is room now.
 func (p *Peer) NeedsResynchronization() bool {
 	t := p.table
-	return p.droppedCount > 0 && t.countFreeCapacity() >= min(p.droppedCount, max(1, t.config.MaxBroadcasts/16))
+	return p.droppedCount > 0 && t.CountFreeCapacity() >= min(p.droppedCount, max(1, t.config.MaxBroadcasts/16))
 }
 
 // IsClaimUseful reports whether a proven claim of the peer with hopCount relays would be, or remain, the route.

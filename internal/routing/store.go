@@ -96,9 +96,10 @@ func (t *Table) FindID(originID, id uint64) *Publication {
 }
 
 // IsFull reports whether a new publication would be refused.
-func (t *Table) IsFull() bool { return t.countFreeCapacity() <= 0 }
+func (t *Table) IsFull() bool { return t.CountFreeCapacity() <= 0 }
 
-func (t *Table) countFreeCapacity() int {
+// CountFreeCapacity returns how many more publications the table takes.
+func (t *Table) CountFreeCapacity() int {
 	return t.config.MaxBroadcasts - t.countPublications() + t.statistics.TombstoneCount
 }
 

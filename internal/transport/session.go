@@ -14,7 +14,7 @@ import (
 // ALPN identifiers of the two protocol versions.
 const (
 	ProtocolV1 = "moq-lite-04"
-	ProtocolV2 = "relaymesh-2"
+	ProtocolV2 = "relaymesh-3"
 )
 
 // Error is the error that an implementation returns, possibly wrapped, after a

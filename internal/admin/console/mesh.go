@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/relaymesh/relaymesh/internal/admin/fleet"
-	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/chain"
 )
 
 // WriteMesh writes one row per relay, followed by the output of WriteMeshSummary.
@@ -111,7 +111,7 @@ func describeReachability(reachability fleet.Reachability) string {
 		description = fmt.Sprintf("relay pairs whose only paths pass through a relay without transit: %d", reachability.PairsWithoutPath)
 	}
 	if reachability.PairsOverHopLimit > 0 {
-		description += fmt.Sprintf("; relay pairs over the limit of %d hops: %d", routing.MaxHops, reachability.PairsOverHopLimit)
+		description += fmt.Sprintf("; relay pairs over the limit of %d hops: %d", chain.MaxHops, reachability.PairsOverHopLimit)
 	}
 	if reachability.LongestPathHops > 0 {
 		description += fmt.Sprintf("; longest path in hops: %d (%s)", reachability.LongestPathHops, strings.Join(reachability.LongestPathEnds, " to "))

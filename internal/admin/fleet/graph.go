@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/chain"
 )
 
 // noPath is the hop count between relays that no working links connect.
@@ -105,9 +105,9 @@ func (g graph) measureReachability(isStopped []bool) Reachability {
 			switch {
 			case shortestPath.hopCount == noPath:
 				reachability.PairsWithoutPath++
-			case shortestPath.hopCount > routing.MaxHops:
+			case shortestPath.hopCount > chain.MaxHops:
 				reachability.PairsOverHopLimit++
-			case preferred[destination].hopCount > routing.MaxHops:
+			case preferred[destination].hopCount > chain.MaxHops:
 				g.countBackupUses(backupUses, shortest, origin, destination)
 			default:
 				g.countBackupUses(backupUses, preferred, origin, destination)
