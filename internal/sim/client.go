@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/history"
-	"github.com/relaymesh/relaymesh/internal/node"
-	"github.com/relaymesh/relaymesh/internal/routing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -22,8 +20,8 @@ const (
 type publisher struct {
 	process                *process
 	name                   string
-	handle                 *routing.Publisher // Nil while it has no session.
-	replaced               *publisher         // Closed once this one has published.
+	handle                 corePublisher // Nil while it has no session.
+	replaced               *publisher    // Closed once this one has published.
 	isSilent               bool
 	hasLeft                bool
 	isAnnouncementBuffered bool
@@ -104,14 +102,20 @@ func (p *publisher) handleEvent(event event) {
 // its announcement may still have been buffered by the paused relay.
 func (p *publisher) openSession() {
 	if s := p.process.simulation; !p.process.isDraining && !p.hasLeft && (!p.isSilent || p.isAnnouncementBuffered) {
-		p.handle, p.heardAt = p.process.node.GetTable().OpenPublisher(p), s.now
+		p.handle, p.heardAt = p.process.core.openPublisher(p), s.now
 		if err := p.handle.Publish([]byte(p.name)); err != nil {
 			s.reportViolation(KindProtocol, "%s refuses to publish %q: %v", p.process.name, p.name, err)
 		}
 		p.process.sessions = append(p.process.sessions, p)
-		s.checkChainsOfName(p.process, int(s.broadcastByName[p.name]))
+		p.closeReplaced()
+		s.registerPublication(p)
 	}
-	if p.isAnnouncementBuffered = false; p.replaced != nil {
+	p.isAnnouncementBuffered = false
+	p.closeReplaced()
+}
+
+func (p *publisher) closeReplaced() {
+	if p.replaced != nil {
 		p.replaced.hasLeft = true
 		p.replaced.closeSession()
 	}
@@ -127,7 +131,7 @@ func (p *publisher) closeSession() {
 // observer is the client that follows all names at one process.
 type observer struct {
 	process       *process
-	watcher       *node.Watcher
+	watcher       coreWatcher
 	isConnected   bool
 	isReadPending bool
 	readDelay     time.Duration // Changes within it are coalesced, as for a slow client.
@@ -141,12 +145,12 @@ func (o *observer) handleEvent(event event) {
 	case eventObserverConnect:
 		p.advanceClock()
 		if o.watcher != nil {
-			p.node.RemoveWatcher(o.watcher)
+			p.core.removeWatcher(o.watcher)
 		}
 		o.isConnected, o.tap, o.shown = true, announceTap{}, make([]*publication, len(p.simulation.names))
 		o.readDelay = drawElement(p.random, 0, 0, 0, maxReadDelay)
 		o.recordObservation(history.Connected)
-		o.watcher = p.node.AddWatcher(node.WatcherConfig{Wake: o.requestRead})
+		o.watcher = p.core.addWatcher(o.requestRead)
 		o.requestRead()
 	case eventObserverRead:
 		if o.isReadPending = false; o.isConnected {
@@ -174,7 +178,11 @@ func (o *observer) readAnnouncements() {
 		if s.readBuffer = o.watcher.AppendOutput(s.readBuffer[:0], maxPacketBytes); len(s.readBuffer) == 0 {
 			return
 		}
+		o.process.chargeOutput(len(s.readBuffer))
 		err := o.tap.decodeMessages(s.readBuffer, func(message *v1.Announce) {
+			if s.options.Log != nil {
+				s.logLine(o.process.name, "subscriber", "%s", s.formatAnnouncement(message))
+			}
 			broadcast, isKnown := s.broadcastByName[string(message.Suffix)]
 			switch {
 			case !isKnown:
@@ -205,8 +213,8 @@ func (o *observer) recordDisconnection() {
 
 func (o *observer) recordObservation(observationType history.ObservationType, broadcasts ...int32) {
 	s := o.process.simulation
-	if s.options.Log != nil {
-		s.logLine("%s observer: %s %v", o.process.name, observationType, broadcasts)
+	if s.options.Log != nil && len(broadcasts) == 0 {
+		s.logLine(o.process.name, "connection", "the subscriber is %s", observationType)
 	}
 	observations := &s.History.Observations[o.process.index]
 	*observations = append(*observations, history.Observation{Time: s.now, Type: observationType, Broadcasts: broadcasts})

@@ -1,24 +1,19 @@
 package sim
 
-import (
-	"slices"
-	"time"
-
-	"github.com/relaymesh/relaymesh/internal/link"
-)
+import "time"
 
 // Properties of QUIC as the relay configures it.
 const (
-	maxPacketBytes          = 1200
+	maxPacketBytes = 1200
+	// packetOverheadBytes covers the headers of IP, UDP, QUIC and its frames.
+	packetOverheadBytes     = 70
 	maxAcknowledgementDelay = 25 * time.Millisecond
+	// maxDeferredAcknowledgementDelay is how long two current relays let an acknowledgement wait for a packet with data.
+	maxDeferredAcknowledgementDelay = 250 * time.Millisecond
 	// probeSegmentCount is the number of packets sent when the probe timeout expires.
 	probeSegmentCount = 2
-)
-
-// Indexes of the two streams.
-const (
-	announceStream = iota
-	controlStream
+	// minDuplicationRoundTrip is the round trip from which a current relay that has seen loss sends control frames and messages twice.
+	minDuplicationRoundTrip = 10 * time.Millisecond
 )
 
 // segment is one packet's range of a stream.
@@ -28,41 +23,44 @@ type segment struct {
 	arrivedAt          time.Duration // Of the first copy that the peer processed, or never.
 }
 
-// sendStream holds every byte written to a stream, and the peer's progress in it.
-type sendStream struct {
-	data               []byte
-	receivedOffset     int // The peer has all bytes before it.
-	consumedOffset     int // The peer's link has consumed all bytes before it.
-	acknowledgedOffset int
-	reorderedSegments  []segment // Received beyond receivedOffset.
-}
-
-// connection is one relay's side of a QUIC connection: ordered streams over a lossy
+// connection is one relay's side of a QUIC connection: streams over a lossy
 // path, with acknowledgements, loss detection and a probe timeout as in RFC 9002.
 type connection struct {
 	process    *process
 	path       *path // Towards the peer.
 	remote     *connection
-	link       *link.Link // Nil before the handshake completes and after the close.
+	link       coreLink // Nil before the handshake completes and after the close.
 	isV1       bool
 	dialNumber int
-	// isOutputAllowed is false on a v1 link until the peer's requests have arrived.
+	attachedAt time.Duration
+	// isOutputAllowed is false until the peer's requests have arrived.
 	isOutputAllowed bool
 	isClosed        bool
-	isWakePending   bool
 
-	streams             [2]sendStream
+	streams             [streamCount]sendStream
+	messages            []message
+	sentMessageCount    int
 	segments            []segment
 	firstUnacknowledged int // Index into segments.
 	lastAcknowledgement time.Duration
 	lastSentAt          time.Duration
-	lastControlInput    time.Duration
 	probeCount          int
 	isProbeTimerSet     bool
-	tap                 announceTap
-	// The link's count of announce messages at the start of the current second.
-	countedAt       time.Duration
-	countedMessages uint64
+	hasSeenLoss         bool
+
+	defersAcknowledgements bool
+	nextSegmentIndex       int // Of the remote side's segments, if none is lost or reordered.
+	deferred               deferredAcknowledgement
+
+	wireTap
+	outputLog *outputLog // Nil without a log.
+}
+
+// deferredAcknowledgement waits for the next packet with data.
+type deferredAcknowledgement struct {
+	isPending, isTimerSet bool
+	deadline              time.Duration
+	packetSentAt          time.Duration // Of the latest packet that it acknowledges.
 }
 
 func (c *connection) handleEvent(event event) {
@@ -75,6 +73,8 @@ func (c *connection) handleEvent(event event) {
 		c.handlePacket(event.value, event.sentAt)
 	case eventAcknowledgement:
 		c.handleAcknowledgement(time.Duration(event.value), event.sentAt)
+	case eventAcknowledgementTimeout:
+		c.handleAcknowledgementTimeout()
 	case eventProbeTimeout:
 		c.handleProbeTimeout()
 	case eventClose:
@@ -82,73 +82,61 @@ func (c *connection) handleEvent(event event) {
 	case eventUnstall:
 		c.readStream(announceStream)
 		c.readStream(controlStream)
-		c.requestWrite()
+		c.handleWritable()
 	}
 }
 
 // sendToRemote reports whether the packet will arrive.
-func (c *connection) sendToRemote(kind eventKind, value int, sentAt, extraDelay time.Duration) bool {
-	delay, isDelivered := c.path.drawDelay()
+func (c *connection) sendToRemote(sent event, payloadBytes int, extraDelay time.Duration) bool {
+	delay, isDelivered := c.path.drawDelay(payloadBytes)
 	if isDelivered {
 		s := c.process.simulation
-		s.queue.pushEvent(s.now+extraDelay+delay, event{kind, c.remote, c.remote.process, value, sentAt})
+		sent.target, sent.process = c.remote, c.remote.process
+		s.queue.pushEvent(s.now+extraDelay+delay, sent)
 	}
 	return isDelivered
 }
 
-// writeOutput moves the link's output to the streams.
-func (c *connection) writeOutput() {
-	c.isWakePending = false
-	if c.link == nil || !c.isOutputAllowed {
-		return
-	}
-	announce, control := &c.streams[announceStream], &c.streams[controlStream]
-	for {
-		limit := c.path.announceLimit
-		if c.path.isBlocked && announce.consumedOffset < len(announce.data) || len(announce.data)-announce.acknowledgedOffset >= c.path.windowBytes {
-			limit = 0
-		}
-		announceStart, controlStart := len(announce.data), len(control.data)
-		s := c.process.simulation
-		s.controlBuffer, s.announceBuffer = c.link.AppendOutput(s.controlBuffer[:0], s.announceBuffer[:0], limit)
-		if len(s.controlBuffer)+len(s.announceBuffer) == 0 {
-			return
-		}
-		announce.data, control.data = append(announce.data, s.announceBuffer...), append(control.data, s.controlBuffer...)
-		s.checkOutput(c)
-		c.sendRange(announceStream, announceStart)
-		c.sendRange(controlStream, controlStart)
-	}
-}
+func (c *connection) sendClose() { c.sendToRemote(event{kind: eventClose}, 0, 0) }
 
-// sendRange sends a stream from start to its end, split at arbitrary bytes.
-func (c *connection) sendRange(stream, start int) {
-	for end := len(c.streams[stream].data); start < end; {
-		byteCount := min(end-start, maxPacketBytes)
+// sendRange sends a stream up to end, split at arbitrary bytes.
+func (c *connection) sendRange(stream, end int) {
+	for sent := &c.streams[stream]; sent.sentOffset < end; {
+		byteCount := min(end-sent.sentOffset, maxPacketBytes)
 		if c.path.drawBool(c.path.splitProbability[stream]) {
 			byteCount = 1 + c.path.IntN(byteCount)
 		}
-		c.sendSegment(stream, start, start+byteCount)
-		start += byteCount
+		c.sendSegment(stream, sent.sentOffset, sent.sentOffset+byteCount)
+		sent.sentOffset += byteCount
 	}
 }
 
 func (c *connection) sendSegment(stream, start, end int) {
 	c.segments = append(c.segments, segment{stream: stream, start: start, end: end, arrivedAt: never})
 	c.transmitSegment(len(c.segments) - 1)
+	if stream != announceStream && c.hasSeenLoss && !c.process.isRelease && c.GetMinRoundTrip() >= minDuplicationRoundTrip {
+		c.transmitSegment(len(c.segments) - 1)
+	}
 }
 
 func (c *connection) transmitSegment(index int) {
-	now := c.process.simulation.now
-	c.segments[index].sentAt, c.lastSentAt = now, now
+	if c.deferred.isPending {
+		c.sendAcknowledgement(c.deferred.packetSentAt, 0)
+	}
+	now, sent := c.process.simulation.now, &c.segments[index]
+	sent.sentAt, c.lastSentAt = now, now
+	c.process.chargePacket()
 	// The timer runs only when it can matter, which saves most events.
-	if !c.sendToRemote(eventPacket, index, now, 0) || c.remote.process.hasExited {
+	if !c.sendToRemote(event{kind: eventPacket, value: index, sentAt: now}, sent.end-sent.start, 0) || c.remote.process.hasExited {
 		c.setProbeTimer()
 	}
 }
 
 func (c *connection) getProbeTime() time.Duration {
 	timeout := 2*c.path.Delay + 3*c.path.Jitter + time.Millisecond + maxAcknowledgementDelay
+	if c.remote.defersAcknowledgements && c.streams[announceStream].acknowledgedOffset == c.streams[announceStream].sentOffset && c.probeCount == 0 {
+		timeout += maxDeferredAcknowledgementDelay - maxAcknowledgementDelay
+	}
 	return c.lastSentAt + timeout<<min(c.probeCount, 10)
 }
 
@@ -175,71 +163,71 @@ func (c *connection) handleProbeTimeout() {
 
 // handlePacket receives the remote side's segment at index.
 func (c *connection) handlePacket(index int, sentAt time.Duration) {
+	c.process.chargePacket()
 	if c.link == nil && !c.isClosed {
 		c.path.peering.acceptConnection(c)
 	}
 	if c.isClosed {
-		c.sendToRemote(eventClose, 0, 0, 0)
+		c.sendClose()
 		return
 	}
-	now := c.process.simulation.now
-	if !c.sendToRemote(eventAcknowledgement, int(now), sentAt, c.path.acknowledgementDelay) {
-		c.remote.setProbeTimer()
+	received := &c.remote.segments[index]
+	isNew := received.arrivedAt == never
+	if isNew {
+		received.arrivedAt = c.process.simulation.now
 	}
+	if c.defersAcknowledgements && index == c.nextSegmentIndex && received.stream != announceStream {
+		c.deferAcknowledgement(sentAt)
+	} else {
+		c.sendAcknowledgement(sentAt, c.path.acknowledgementDelay)
+	}
+	c.nextSegmentIndex = max(c.nextSegmentIndex, index+1)
 	if !c.isOutputAllowed {
 		c.isOutputAllowed = true
-		c.requestWrite()
+		for stream := range streamCount {
+			c.flushStream(stream)
+		}
+		c.handleWritable()
 	}
-	if received := &c.remote.segments[index]; received.arrivedAt == never {
-		received.arrivedAt = now
+	switch {
+	case !isNew:
+	case received.stream == messageStream:
+		c.receiveMessageSegment(*received)
+	default:
 		c.remote.streams[received.stream].receiveSegment(*received)
 		c.readStream(received.stream)
 	}
 }
 
-func (s *sendStream) receiveSegment(received segment) {
-	if received.start > s.receivedOffset {
-		s.reorderedSegments = append(s.reorderedSegments, received)
-		return
-	}
-	s.receivedOffset = max(s.receivedOffset, received.end)
-	for {
-		index := slices.IndexFunc(s.reorderedSegments, func(next segment) bool { return next.start == s.receivedOffset })
-		if index < 0 {
-			return
-		}
-		s.receivedOffset = s.reorderedSegments[index].end
-		s.reorderedSegments = slices.Delete(s.reorderedSegments, index, index+1)
+// sendAcknowledgement acknowledges all packets so far, the latest of which was sent at packetSentAt.
+func (c *connection) sendAcknowledgement(packetSentAt, delay time.Duration) {
+	c.deferred.isPending = false
+	if !c.sendToRemote(event{kind: eventAcknowledgement, value: int(c.process.simulation.now), sentAt: packetSentAt}, 0, delay) {
+		c.remote.setProbeTimer()
 	}
 }
 
-// readStream passes the bytes that have arrived in order to the link.
-func (c *connection) readStream(stream int) {
-	source := &c.remote.streams[stream]
-	if c.link == nil || source.consumedOffset == source.receivedOffset {
-		return
+func (c *connection) deferAcknowledgement(packetSentAt time.Duration) {
+	if c.deferred.packetSentAt = packetSentAt; !c.deferred.isPending {
+		c.deferred.isPending, c.deferred.deadline = true, c.process.simulation.now+maxDeferredAcknowledgementDelay
+		c.setAcknowledgementTimer()
 	}
-	if c.remote.path.isStalled[stream] {
-		c.remote.path.recordStall()
-		return
+}
+
+func (c *connection) setAcknowledgementTimer() {
+	if !c.deferred.isTimerSet {
+		c.deferred.isTimerSet = true
+		c.process.scheduleEvent(c.deferred.deadline-c.process.simulation.now, eventAcknowledgementTimeout, c)
 	}
-	// The link gets a copy that is overwritten later, as a read buffer is.
-	s := c.process.simulation
-	s.readBuffer = append(s.readBuffer[:0], source.data[source.consumedOffset:source.receivedOffset]...)
-	c.process.advanceClock()
-	var consumed int
-	var err error
-	if stream == announceStream {
-		consumed, err = c.link.HandleAnnounceBytes(s.readBuffer)
-		s.checkChains(c.process)
-	} else {
-		c.lastControlInput = c.process.getLocalTime()
-		consumed, err = c.link.HandleControlBytes(s.readBuffer)
-	}
-	source.consumedOffset += consumed
-	if err != nil {
-		s.reportViolation(KindProtocol, "%s rejects the input from %s: %v", c.process.name, c.remote.process.name, err)
-		c.closeConnection()
+}
+
+func (c *connection) handleAcknowledgementTimeout() {
+	switch c.deferred.isTimerSet = false; {
+	case c.isClosed || !c.deferred.isPending:
+	case c.process.simulation.now < c.deferred.deadline:
+		c.setAcknowledgementTimer()
+	default:
+		c.sendAcknowledgement(c.deferred.packetSentAt, 0)
 	}
 }
 
@@ -249,12 +237,12 @@ func (c *connection) handleAcknowledgement(generatedAt, sentAt time.Duration) {
 		return
 	}
 	c.lastAcknowledgement, c.probeCount = c.process.getLocalTime(), 0
-	announce := &c.streams[announceStream]
-	wasBlocked := len(announce.data)-announce.acknowledgedOffset >= c.path.windowBytes
+	previousCredit := c.GetAnnounceCredit()
 	for index := c.firstUnacknowledged; index < len(c.segments); index++ {
 		switch sent := &c.segments[index]; {
 		case sent.arrivedAt > generatedAt:
 			if sent.sentAt < sentAt-c.path.Jitter {
+				c.hasSeenLoss = true
 				c.transmitSegment(index)
 			}
 		case index == c.firstUnacknowledged:
@@ -262,31 +250,22 @@ func (c *connection) handleAcknowledgement(generatedAt, sentAt time.Duration) {
 			c.streams[sent.stream].acknowledgedOffset = sent.end
 		}
 	}
-	if wasBlocked {
-		c.requestWrite()
-	}
-}
-
-func (c *connection) requestWrite() {
-	if !c.isWakePending {
-		c.isWakePending = true
-		c.process.pendingWriters = append(c.process.pendingWriters, c)
+	if previousCredit == 0 && c.GetAnnounceCredit() > 0 {
+		c.handleWritable()
 	}
 }
 
 func (c *connection) closeConnection() {
 	if !c.isClosed {
-		c.sendToRemote(eventClose, 0, 0, 0)
+		c.sendClose()
 		c.closeSilently()
 	}
 }
 
 func (c *connection) closeSilently() {
-	c.isClosed = true
-	if c.link != nil {
-		c.process.advanceClock()
-		c.process.node.RemoveLink(c.link)
-		c.link = nil
-		c.path.peering.handleDisconnection(c)
+	if c.link != nil && c.prepareCall() {
+		c.process.core.removeLink(c.link)
 	}
+	c.isClosed, c.link = true, nil
+	c.path.peering.handleDisconnection(c)
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
 const (
@@ -13,22 +13,27 @@ const (
 	// hopDelayError is how much they may underestimate it by rounding.
 	hopDelayError = 2 * time.Millisecond
 	unreachable   = time.Hour
+	// backupCost exceeds the cost of any path without a backup link.
+	backupCost = time.Minute
 )
 
 // hopRange bounds the length of a converged route from one origin to one relay.
-type hopRange struct{ fewest, most int }
+type hopRange struct {
+	fewest, most int
+	maxCost      time.Duration // Unless the route has the fewest hops in a mesh that can reach the hop limit.
+}
 
 // checkConvergence runs when no fault has been active for a while. Each relay must show
 // the newest publication within the hop limit, on a route within its hopRange.
 func (s *simulation) checkConvergence() {
+	hasRelease := slices.ContainsFunc(s.relays, func(r *relay) bool { return r.latest.isRelease })
 	rangesByOrigin := make([][]hopRange, len(s.relays))
 	for _, origin := range s.relays {
 		if len(origin.latest.publishers) > 0 {
-			rangesByOrigin[origin.index] = s.computeHopRanges(origin)
+			rangesByOrigin[origin.index] = s.computeHopRanges(origin, hasRelease)
 		}
 	}
 	for _, relay := range s.relays {
-		table := relay.latest.node.GetTable()
 		for _, name := range s.names {
 			var expectedID uint64
 			var expected hopRange
@@ -40,14 +45,19 @@ func (s *simulation) checkConvergence() {
 				if allowed := rangesByOrigin[origin.index][relay.index]; live.publicationID > expectedID {
 					expectedID, expected = live.publicationID, allowed
 				} else if live.publicationID == expectedID {
-					expected = hopRange{min(expected.fewest, allowed.fewest), max(expected.most, allowed.most)}
+					expected = hopRange{min(expected.fewest, allowed.fewest), max(expected.most, allowed.most), max(expected.maxCost, allowed.maxCost)}
 				}
 			}
-			route := table.Resolve(name)
-			hops := table.GetHops(table.FindSibling(table.FindName(name), route.Publication))
-			if route.State == routing.RouteGrace || route.Publication != expectedID || len(hops) < expected.fewest || len(hops) > expected.most {
+			announced := findAnnounced(relay.latest.core.inspectName(name))
+			hops, isRouted := announced.getRoute()
+			if announced.id != expectedID || expectedID != 0 && !isRouted || len(hops) < expected.fewest || len(hops) > expected.most {
 				s.reportViolation(KindConvergence, "%s shows %q with the ID %d on the route %v, expected the ID %d and %d to %d hops",
-					relay.name, name, route.Publication, s.getRelayNames(hops), expectedID, expected.fewest, expected.most)
+					relay.name, name, announced.id, s.getRelayNames(hops), expectedID, expected.fewest, expected.most)
+			}
+			isShortest := len(hops) == expected.fewest && len(s.relays) > maxHopCount
+			if cost := s.computeRouteCost(hops, relay); cost > expected.maxCost && !isShortest && !hasRelease {
+				s.reportViolation(KindConvergence, "%s shows %q on the route %v of cost %v, expected at most %v",
+					relay.name, name, s.getRelayNames(hops), cost, expected.maxCost)
 			}
 		}
 	}
@@ -55,7 +65,7 @@ func (s *simulation) checkConvergence() {
 
 // computeHopRanges returns a range for each relay of the intact topology. A route has no more
 // hops than the fastest path, and has the fewest if some relay is at the hop limit anyway.
-func (s *simulation) computeHopRanges(origin *relay) []hopRange {
+func (s *simulation) computeHopRanges(origin *relay, hasRelease bool) []hopRange {
 	// delays[hopCount][relay] is the least delay of a walk with exactly that many links.
 	delays := make([][]time.Duration, len(s.relays))
 	for hopCount := range delays {
@@ -66,10 +76,14 @@ func (s *simulation) computeHopRanges(origin *relay) []hopRange {
 		}
 		previous, current := delays[hopCount-1], delays[hopCount]
 		for _, link := range s.schedule.Links {
-			current[link.A] = min(current[link.A], previous[link.B]+link.Delay+hopDelay)
-			current[link.B] = min(current[link.B], previous[link.A]+link.Delay+hopDelay)
+			for _, ends := range [][2]int{{link.A, link.B}, {link.B, link.A}} {
+				if from, to := ends[0], ends[1]; from == origin.index || !s.relays[from].noTransit {
+					current[to] = min(current[to], previous[from]+getLinkCost(link))
+				}
+			}
 		}
 	}
+	hasCosts := slices.ContainsFunc(s.schedule.Links, func(link trace.Link) bool { return link.Cost > 0 || link.IsBackup })
 	ranges := slices.Repeat([]hopRange{{fewest: maxHopCount + 1}}, len(s.relays))
 	for relay := range ranges {
 		fastest := unreachable
@@ -80,8 +94,11 @@ func (s *simulation) computeHopRanges(origin *relay) []hopRange {
 		}
 		for hopCount := range delays {
 			if delays[hopCount][relay] <= fastest+time.Duration(hopCount)*hopDelayError {
-				ranges[relay].most = min(hopCount, maxHopCount)
+				ranges[relay].most, ranges[relay].maxCost = min(hopCount, maxHopCount), fastest+time.Duration(hopCount)*hopDelayError
 			}
+		}
+		if hasRelease && hasCosts { // The release knows no costs, so the relays do not agree on the fastest path.
+			ranges[relay].most = maxHopCount
 		}
 	}
 	if slices.ContainsFunc(ranges, func(allowed hopRange) bool { return allowed.fewest == maxHopCount }) {
@@ -90,4 +107,24 @@ func (s *simulation) computeHopRanges(origin *relay) []hopRange {
 		}
 	}
 	return ranges
+}
+
+func getLinkCost(link trace.Link) time.Duration {
+	if link.IsBackup {
+		link.Cost += backupCost
+	}
+	return link.Delay + hopDelay + link.Cost
+}
+
+// computeRouteCost adds the costs of the links from the first of hops to receiver.
+func (s *simulation) computeRouteCost(hops []uint64, receiver *relay) (cost time.Duration) {
+	for _, id := range slices.Backward(hops) {
+		for _, peering := range receiver.peerings {
+			if sender := peering.relays[1-peering.getSide(receiver.index)]; sender.id == id {
+				cost, receiver = cost+getLinkCost(peering.definition), sender
+				break
+			}
+		}
+	}
+	return cost
 }

@@ -26,12 +26,16 @@ func appendEpilogue(schedule *trace.Trace) *trace.Trace {
 	extended := cloneTrace(schedule)
 	extended.Events = extended.Events[:len(extended.Events)-1]
 	at := schedule.GetDuration()
-	departures := []trace.Event{{Type: trace.Mark, Time: at + recoveryDuration, Label: convergedLabel}}
+	convergedAt := at + recoveryDuration
+	if limit := schedule.Expectations.MaxRecoveryMS; limit != nil {
+		convergedAt += time.Duration(*limit) * time.Millisecond
+	}
+	departures := []trace.Event{{Type: trace.Mark, Time: convergedAt, Label: convergedLabel}}
 	for _, event := range extended.Events {
 		undo := trace.Event{Time: at, Relay: event.Relay, Name: event.Name, A: event.A, B: event.B}
 		switch parsed, isFault := parseFault(schedule, &event); {
 		case event.Type == trace.Publish:
-			undo.Type, undo.Time = trace.Unpublish, at+recoveryDuration
+			undo.Type, undo.Time = trace.Unpublish, convergedAt
 			departures = append(departures, undo)
 			continue
 		case event.Type == trace.Kill, event.Type == trace.Stop:
@@ -50,7 +54,7 @@ func appendEpilogue(schedule *trace.Trace) *trace.Trace {
 	for _, link := range schedule.Links {
 		extended.Events = append(extended.Events, newLossEvent(at, link.A, link.B, 0))
 	}
-	endTime := at + recoveryDuration + withdrawalDuration
+	endTime := convergedAt + withdrawalDuration
 	extended.Events = append(append(extended.Events, departures...), trace.Event{Type: trace.End, Time: endTime})
 	return normalizeTrace(extended)
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/lab/history"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
-	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
 // families are the generators that -family selects. Each targeted one makes a
@@ -19,6 +19,7 @@ var families = map[string]func(seed uint64) Schedule{
 	"bulk-reroute":  generateBulkReroute,
 	"slow-standby":  generateSlowStandby,
 	"standby-drain": generateStandbyDrain,
+	"overload":      generateOverload,
 }
 
 const familyBroadcast = "live/a"
@@ -153,11 +154,11 @@ func generateBulkReroute(seed uint64) Schedule {
 // addChurn makes each tick a storm, so that the lazy queues wait for as long as they can.
 func (g *generator) addChurn(startTime, duration time.Duration) {
 	relay := g.drawRelay()
-	for at := startTime; at < startTime+duration; at += routing.TickInterval {
+	for at := startTime; at < startTime+duration; at += timing.Tick {
 		for index := range 35 {
 			name := fmt.Sprintf("%s%v/%d", bulkPrefix, at, index)
 			g.addEvent(trace.Event{Type: trace.Publish, Time: at, Relay: relay, Name: name})
-			g.addEvent(trace.Event{Type: trace.Unpublish, Time: at + routing.TickInterval, Relay: relay, Name: name})
+			g.addEvent(trace.Event{Type: trace.Unpublish, Time: at + timing.Tick, Relay: relay, Name: name})
 		}
 	}
 }

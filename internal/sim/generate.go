@@ -21,6 +21,7 @@ type generator struct {
 func Generate(seed uint64) Schedule {
 	g := &generator{random: newRandom(seed, "generate"), schedule: &trace.Trace{}}
 	g.generateTopology()
+	drawPolicy(newRandom(seed, "policy"), g.schedule)
 	g.horizon = drawElement[time.Duration](g.random, 2, 6, 6, 12, 12, 25) * time.Second
 	for index := range drawElement(g.random, 1, 1, 1, 2, 2, 3, 6) {
 		g.names = append(g.names, fmt.Sprintf("live/%c", 'a'+index))
@@ -57,6 +58,9 @@ func (g *generator) finishSchedule(seed uint64) Schedule {
 	events := g.schedule.Events
 	slices.SortStableFunc(events, func(a, b trace.Event) int { return cmp.Compare(a.Time, b.Time) })
 	g.addEvent(trace.Event{Type: trace.End, Time: events[len(events)-1].Time + g.drawDuration(0, 7*time.Second)})
+	if isReleaseAvailable() {
+		drawBuilds(newRandom(seed, "builds"), g.schedule)
+	}
 	return Schedule{Seed: seed, Trace: normalizeTrace(g.schedule)}
 }
 

@@ -7,14 +7,14 @@ import (
 	"strings"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/routing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // Of the many names with bulkPrefix only a sample has its chains inspected at every step.
 const (
-	bulkPrefix         = "bulk/"
-	bulkSampleInterval = 100
+	bulkPrefix             = "bulk/"
+	bulkSampleInterval     = 100
+	overloadSampleInterval = 2000
 )
 
 // invariants holds the state of the checks that look inside the relays and links.
@@ -33,11 +33,15 @@ type traversal struct {
 	pathHash uint64
 }
 
-func newInvariants(names []string) invariants {
+func newInvariants(names []string, hasCPULimit bool) invariants {
+	sampleInterval := bulkSampleInterval
+	if hasCPULimit {
+		sampleInterval = overloadSampleInterval
+	}
 	state := invariants{traversals: map[traversal]bool{}, publications: map[publicationKey]*publication{}}
 	for index, name := range names {
 		state.names = append(state.names, []byte(name))
-		if !strings.HasPrefix(name, bulkPrefix) || index%bulkSampleInterval == 0 {
+		if !strings.HasPrefix(name, bulkPrefix) || index%sampleInterval == 0 {
 			state.inspectedNames = append(state.inspectedNames, index)
 		}
 	}
@@ -61,29 +65,31 @@ func (s *simulation) checkChains(p *process) {
 
 func (s *simulation) checkChainsOfName(p *process, nameIndex int) {
 	name := s.names[nameIndex]
-	for _, state := range p.node.GetTable().Inspect(name) {
-		key := publicationKey{nameIndex, state.Publication}
-		if origin := (traversal{key, hashPath(0, p.id)}); state.IsLocal && !s.traversals[origin] {
-			s.traversals[origin] = true
-			s.registerPublication(key, p)
-		}
-		for _, claim := range state.Claims {
-			if claim.Refusal != routing.RefusalNone {
-				continue
-			}
-			taken := traversal{key, hashPath(0, claim.Hops...)}
-			switch hopCount := len(claim.Hops); {
+	for _, state := range p.core.inspectName(name) {
+		for _, claim := range state.claims {
+			taken := traversal{publicationKey{nameIndex, state.id}, hashPath(0, claim.hops...)}
+			switch hopCount := len(claim.hops); {
 			case hopCount > maxHopCount:
 				s.reportViolation(KindChain, "%s accepted a chain of %d hops for %q", p.name, hopCount, name)
-			case slices.Contains(claim.Hops, p.id):
-				s.reportViolation(KindChain, "%s accepted a chain for %q that names itself: %v", p.name, name, s.getRelayNames(claim.Hops))
-			case claim.Hops[hopCount-1] != claim.PeerID || !s.traversals[taken]:
-				s.reportViolation(KindChain, "%s accepted a chain for %q that the claim did not take: %v", p.name, name, s.getRelayNames(claim.Hops))
+			case slices.Contains(claim.hops, p.id):
+				s.reportViolation(KindChain, "%s accepted a chain for %q that names itself: %v", p.name, name, s.getRelayNames(claim.hops))
+			case claim.hops[hopCount-1] != claim.peerID || !s.traversals[taken]:
+				s.reportViolation(KindChain, "%s accepted a chain for %q that the claim did not take: %v", p.name, name, s.getRelayNames(claim.hops))
+			case hopCount > 1 && s.relayByID[claim.peerID].noTransit:
+				s.reportViolation(KindChain, "%s accepted a chain for %q through a relay without transit: %v", p.name, name, s.getRelayNames(claim.hops))
 			}
 			taken.pathHash = hashPath(taken.pathHash, p.id)
 			s.traversals[taken] = true
 		}
 	}
+}
+
+// wireTap holds the state of the checks on one connection's output.
+type wireTap struct {
+	tap announceTap
+	// The link's count of announce messages at the start of the current second.
+	countedAt       time.Duration
+	countedMessages uint64
 }
 
 // announceTap is a strict decoder of one v1 announce stream.
@@ -114,37 +120,69 @@ func (t *announceTap) decodeMessages(data []byte, handleMessage func(message *v1
 	return nil
 }
 
-// checkOutput judges what a link has just appended to the scratch buffers.
-func (s *simulation) checkOutput(c *connection) {
-	s.AnnounceBytes += len(s.announceBuffer)
-	s.ControlBytes += len(s.controlBuffer)
-	if len(s.announceBuffer) > 0 {
+// checkOutput judges what a link writes to a stream.
+func (s *simulation) checkOutput(c *connection, stream int, data []byte) {
+	if s.options.Log != nil {
+		s.logOutput(c, stream, data)
+	}
+	if stream == announceStream {
+		s.AnnounceBytes += len(data)
 		s.lastAnnounceTime = s.now
 		s.checkMessageRate(c)
-	}
-	if !c.isV1 {
-		return
+	} else {
+		s.ControlBytes += len(data)
 	}
 	var err error
-	if len(s.announceBuffer) > 0 {
-		err = c.tap.decodeMessages(s.announceBuffer, func(*v1.Announce) {})
-	}
-	var payload []byte
-	for data := s.controlBuffer; len(data) > 0 && err == nil; {
-		var byteCount int
-		byteCount, err = v1.ParseFrame(data, &payload)
-		data = data[byteCount:]
+	switch {
+	case !c.isV1:
+	case stream == announceStream:
+		err = c.tap.decodeMessages(data, func(*v1.Announce) {})
+	case stream == controlStream:
+		err = decodeFrames(data, func([]byte) {})
+	case c.remote.process.isRelease:
+		err = errors.New("the release negotiates no messages")
+	default:
+		err = decodeGroup(data, func([]byte) {})
 	}
 	if err != nil {
 		s.reportViolation(KindProtocol, "v1 output of %s to %s: %v", c.process.name, c.remote.process.name, err)
 	}
 }
 
+// decodeFrames requires whole moq-lite-04 frames.
+func decodeFrames(data []byte, handlePayload func(payload []byte)) error {
+	var payload []byte
+	for len(data) > 0 {
+		byteCount, err := v1.ParseFrame(data, &payload)
+		if err != nil {
+			return err
+		}
+		handlePayload(payload)
+		data = data[byteCount:]
+	}
+	return nil
+}
+
+// decodeGroup requires a whole moq-lite-04 group stream.
+func decodeGroup(data []byte, handlePayload func(payload []byte)) error {
+	if data[0] != 0 {
+		return fmt.Errorf("the stream type is %d, expected 0 for a group", data[0])
+	}
+	byteCount, err := v1.ParseGroup(data[1:], &v1.Group{})
+	if err != nil {
+		return err
+	}
+	return decodeFrames(data[1+byteCount:], handlePayload)
+}
+
 // maxMessagesPerName bounds the announce messages of one link in one second. Path hunting exceeds it.
 const maxMessagesPerName = 60
 
 func (s *simulation) checkMessageRate(c *connection) {
-	sentCount := c.link.GetStatistics().SentMessageCount
+	if c.link == nil {
+		return
+	}
+	sentCount := c.link.getSentMessageCount()
 	if s.now-c.countedAt >= time.Second {
 		c.countedAt, c.countedMessages = s.now, sentCount
 	} else if sentCount-c.countedMessages > uint64(maxMessagesPerName*len(s.names)) {
@@ -156,8 +194,8 @@ func (s *simulation) checkMessageRate(c *connection) {
 // must expire within expiryDuration, and the announce streams must then stay silent.
 func (s *simulation) checkQuiescence() {
 	for _, relay := range s.relays {
-		if statistics := relay.latest.node.GetTable().GetStatistics(); statistics.RoutedCount+statistics.ShownCount > 0 {
-			s.reportViolation(KindQuiescence, "%s still has a route: %+v", relay.name, statistics)
+		if err := relay.latest.core.findRoutes(); err != nil {
+			s.reportViolation(KindQuiescence, "%s still has a route: %v", relay.name, err)
 			return
 		}
 	}
@@ -173,9 +211,8 @@ func (s *simulation) checkQuiescence() {
 
 func (s *simulation) findResidue() error {
 	for _, relay := range s.relays {
-		statistics := relay.latest.node.GetTable().GetStatistics()
-		if statistics.RecordCount|statistics.ChainCount|statistics.TombstoneCount|statistics.WaitingCount|statistics.LocalCount != 0 {
-			return fmt.Errorf("the table of %s is not empty: %+v", relay.name, statistics)
+		if err := relay.latest.core.findResidue(); err != nil {
+			return fmt.Errorf("the table of %s is not empty: %w", relay.name, err)
 		}
 	}
 	if s.now-s.lastAnnounceTime < time.Second {

@@ -2,54 +2,70 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
+	"github.com/relaymesh/relaymesh/internal/chain"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
-	"github.com/relaymesh/relaymesh/internal/routing"
 )
 
-func (s *simulation) logLine(format string, arguments ...any) {
-	fmt.Fprintf(s.options.Log, "%8.3f %s\n", s.now.Seconds(), fmt.Sprintf(format, arguments...))
+// logLabels holds the readable forms of what the wire has as numbers.
+type logLabels struct {
+	chainLabels map[chain.Key]string
+	// namesByPublication is keyed by origin ID and publication ID.
+	namesByPublication map[[2]uint64]string
+	// publicationNumbers counts the publications of each name from 1.
+	publicationNumbers map[string]map[uint64]int
+}
+
+func newLogLabels() logLabels {
+	return logLabels{map[chain.Key]string{}, map[[2]uint64]string{}, map[string]map[uint64]int{}}
+}
+
+// logLine writes "TIME SUBJECT CATEGORY: TEXT". The subject and the category are one word each.
+func (s *simulation) logLine(subject, category, format string, arguments ...any) {
+	fmt.Fprintf(s.options.Log, "%7.3f %s %s: %s\n", s.now.Seconds(), subject, category, strings.TrimSpace(fmt.Sprintf(format, arguments...)))
 }
 
 func (s *simulation) logEvent(event *trace.Event) {
 	switch {
 	case event.Type.HasRelay():
-		s.logLine("== %s %s %s", event.Type, s.relays[event.Relay].name, event.Name)
+		s.logLine("==", "event", "%s %s %.20s%s%s", event.Type, s.relays[event.Relay].name, event.Name, event.Build, formatFlag(event.Silent, " silently"))
 	case event.Type.HasLink():
-		s.logLine("== %s %s %s", event.Type, s.relays[event.A].name, s.relays[event.B].name)
+		s.logLine("==", "event", "%s %s %s%s", event.Type, s.relays[event.A].name, s.relays[event.B].name, formatFlag(event.OneWay, " one way"))
 	default:
-		s.logLine("== %s %s", event.Type, event.Label)
+		s.logLine("==", "event", "%s %s", event.Type, event.Label)
 	}
 }
 
-// logState writes the process's links and records if they have changed.
+// logState writes each line of the process's state that has changed: its links, each name and each origin.
 func (p *process) logState() {
 	s := p.simulation
-	var text strings.Builder
-	for _, peering := range p.peerings {
-		side := peering.getSide(p.index)
-		if current := peering.connections[side]; current == nil {
-			fmt.Fprintf(&text, " %s:closed", peering.relays[1-side].name)
-		} else if current.link.IsSuspended() {
-			fmt.Fprintf(&text, " %s:suspended", peering.relays[1-side].name)
+	logChange := func(category, key, text string) {
+		if p.loggedState[category+key] != text {
+			p.loggedState[category+key] = text
+			s.logLine(p.name, category, "%s%s", key, text)
 		}
+	}
+	for _, peering := range p.peerings {
+		side, state := peering.getSide(p.index), " up"
+		if current := peering.connections[side]; current == nil {
+			state = " closed"
+		} else if current.link.IsSuspended() {
+			state = " suspended"
+		}
+		logChange("link", peering.relays[1-side].name, state)
 	}
 	for _, nameIndex := range s.inspectedNames {
+		var text strings.Builder
 		name := s.names[nameIndex]
-		for _, state := range p.node.GetTable().Inspect(name) {
-			fmt.Fprintf(&text, " | %.12s#%d%s%s%s", name, state.Publication%1000,
-				formatFlag(state.IsLocal, " local"), formatFlag(state.IsShown, " shown"), formatFlag(state.IsEnded, " ended"))
-			for _, claim := range state.Claims {
-				fmt.Fprintf(&text, " %s%v%s%s", formatFlag(claim.IsSelected, "*"), s.getRelayNames(claim.Hops),
-					formatFlag(claim.IsWaiting, "waiting"), formatFlag(claim.Refusal != routing.RefusalNone, claim.Refusal.String()))
+		for _, state := range p.core.inspectName(name) {
+			fmt.Fprintf(&text, " | %s%s%s%s%s", s.formatPublication(state.id, name), formatFlag(state.isLocal, " local"),
+				formatFlag(state.isAnnounced, " announced"), formatFlag(state.isEnded, " ended"), state.details)
+			for _, claim := range state.claims {
+				fmt.Fprintf(&text, " %s%v", formatFlag(claim.isSelected, "*"), s.getRelayNames(claim.hops))
 			}
 		}
-	}
-	if text.String() != p.loggedState {
-		p.loggedState = text.String()
-		s.logLine("%s%s", p.name, p.loggedState)
+		logChange("name", fmt.Sprintf("%.20s", name), text.String())
 	}
 }
 
@@ -60,13 +76,33 @@ func formatFlag(isSet bool, text string) string {
 	return ""
 }
 
+// formatPublication returns "x#2" for the second publication of x.
+func (s *simulation) formatPublication(id uint64, name []byte) string {
+	numbers := s.publicationNumbers[string(name)]
+	if numbers == nil {
+		numbers = map[uint64]int{}
+		s.publicationNumbers[string(name)] = numbers
+	}
+	if numbers[id] == 0 {
+		numbers[id] = len(numbers) + 1
+	}
+	return fmt.Sprintf("%.20s#%d", name, numbers[id])
+}
+
+func (s *simulation) formatPublicationOf(originID, id uint64) string {
+	return s.formatPublication(id, []byte(s.namesByPublication[[2]uint64{originID, id}]))
+}
+
+func (s *simulation) getRelayName(id uint64) string {
+	if named := s.relayByID[id]; named != nil {
+		return named.name
+	}
+	return fmt.Sprint(id)
+}
+
 func (s *simulation) getRelayNames(ids []uint64) (names []string) {
 	for _, id := range ids {
-		if index := slices.IndexFunc(s.relays, func(candidate *relay) bool { return candidate.id == id }); index >= 0 {
-			names = append(names, s.relays[index].name)
-		} else {
-			names = append(names, fmt.Sprint(id))
-		}
+		names = append(names, s.getRelayName(id))
 	}
 	return names
 }

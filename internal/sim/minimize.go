@@ -8,7 +8,7 @@ import (
 )
 
 // Minimize returns a schedule, no larger than schedule, for which isFailing still returns
-// true. It removes events, relays and links, and then loss, jitter and fractions of
+// true. It removes events, relays and links, and then policy, loss, jitter and fractions of
 // milliseconds, until no single step keeps the failure.
 func Minimize(schedule Schedule, isFailing func(Schedule) bool) Schedule {
 	isReduced := true
@@ -35,6 +35,16 @@ func Minimize(schedule Schedule, isFailing func(Schedule) bool) Schedule {
 		}
 		for index := len(schedule.Trace.Links) - 1; index >= 0; index-- {
 			tryEdit(func(candidate *trace.Trace) { removeLink(candidate, index) })
+		}
+		for index, relay := range schedule.Trace.Relays {
+			if relay.NoTransit {
+				tryEdit(func(candidate *trace.Trace) { candidate.Relays[index].NoTransit = false })
+			}
+		}
+		for index, link := range schedule.Trace.Links {
+			if link.Cost > 0 || link.IsBackup {
+				tryEdit(func(candidate *trace.Trace) { candidate.Links[index].Cost, candidate.Links[index].IsBackup = 0, false })
+			}
 		}
 		for index, link := range schedule.Trace.Links {
 			simple := link

@@ -1,10 +1,10 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
-	"github.com/relaymesh/relaymesh/internal/link"
 )
 
 // The relay's dial policy.
@@ -18,6 +18,9 @@ const (
 // helloIntervals are QUIC's first retransmissions, and then the start of the next handshake.
 var helloIntervals = []time.Duration{200 * time.Millisecond, 400 * time.Millisecond, 200 * time.Millisecond}
 
+// maxQueueDelay is the length of the queue in front of a path.
+const maxQueueDelay = 200 * time.Millisecond
+
 // path is one direction of a link.
 type path struct {
 	random
@@ -28,22 +31,41 @@ type path struct {
 	isBlocked     bool    // The announce stream is stalled, and the sender has no flow control credit.
 	isWithholding bool    // A stall has had an effect.
 
+	idleAt time.Duration // When the last queued packet has been sent.
+
 	acknowledgementDelay time.Duration
-	splitProbability     [2]float64 // By stream.
-	announceLimit        int        // Bytes per call of AppendOutput.
-	windowBytes          int        // Of unacknowledged announce bytes.
+	splitProbability     [streamCount]float64
+	announceLimit        int // Bytes per call of the release's AppendOutput.
+	windowBytes          int // Of unacknowledged announce bytes.
 }
 
-func (p *path) drawDelay() (delay time.Duration, isDelivered bool) {
+// getTransmissionTime returns the time for which a packet occupies the path.
+func (p *path) getTransmissionTime(payloadBytes int) time.Duration {
+	return time.Duration(float64(8000*(payloadBytes+packetOverheadBytes)) / p.MbitPerSecond)
+}
+
+// getWindowBytes limits the unacknowledged announce bytes as an ideal congestion controller would: to half of the queue.
+func (p *path) getWindowBytes() int {
+	return min(p.windowBytes, int(p.MbitPerSecond*float64(2*p.Delay+maxQueueDelay/2)/8000))
+}
+
+// drawDelay queues a packet.
+func (p *path) drawDelay(payloadBytes int) (delay time.Duration, isDelivered bool) {
+	now := p.peering.simulation.now
+	if p.idleAt-now > maxQueueDelay {
+		return 0, false
+	}
+	p.idleAt = max(p.idleAt, now) + p.getTransmissionTime(payloadBytes)
 	if p.isCut || p.drawBool(p.Loss) {
 		return 0, false
 	}
-	return p.Delay + p.drawDuration(0, p.Jitter), true
+	return p.idleAt - now + p.Delay + p.drawDuration(0, p.Jitter), true
 }
 
 // peering is one link of the topology, and the sessions on it over time. Side 0 dials.
 type peering struct {
 	simulation  *simulation
+	definition  trace.Link
 	relays      [2]*relay
 	paths       [2]path        // By sending side.
 	connections [2]*connection // By side: the connection that has a link, or nil.
@@ -56,7 +78,7 @@ type peering struct {
 }
 
 func (s *simulation) newPeering(definition trace.Link) *peering {
-	p := &peering{simulation: s, relays: [2]*relay{s.relays[definition.A], s.relays[definition.B]}}
+	p := &peering{simulation: s, definition: definition, relays: [2]*relay{s.relays[definition.A], s.relays[definition.B]}}
 	source := newRandom(s.seed, "peering "+p.relays[0].name+" "+p.relays[1].name)
 	if source.drawBool(0.5) {
 		p.relays[0], p.relays[1] = p.relays[1], p.relays[0]
@@ -64,11 +86,14 @@ func (s *simulation) newPeering(definition trace.Link) *peering {
 	for side, sender := range p.relays {
 		sender.peerings = append(sender.peerings, p)
 		p.paths[side] = path{
-			random: newRandom(source.Uint64(), "path"), LinkProperties: definition.LinkProperties, peering: p,
+			random: newRandom(source.Uint64(), "path"), LinkProperties: definition.LinkProperties, peering: p, idleAt: s.now,
 			acknowledgementDelay: drawElement(source, 0, maxAcknowledgementDelay),
-			splitProbability:     [2]float64{drawElement(source, 0, 0.3, 0.6), drawElement(source, 0, 0, 0, 0.1)},
+			splitProbability:     [streamCount]float64{drawElement(source, 0, 0.3, 0.6), drawElement(source, 0, 0, 0, 0.1)},
 			announceLimit:        drawElement(source, 1, 64, 16<<10),
 			windowBytes:          drawElement(source, len(s.names)<<11, 1<<20),
+		}
+		if path := &p.paths[side]; s.hasCPULimit { // Each packet has a cost, so they are as large as a relay makes them.
+			path.splitProbability, path.announceLimit = [streamCount]float64{}, 16<<10
 		}
 	}
 	return p
@@ -92,13 +117,17 @@ func (p *peering) startDial() {
 }
 
 func (p *peering) handleEvent(received event) {
+	if received.kind == eventRedial {
+		p.redialPeer()
+		return
+	}
 	if received.value != p.dialCount || p.dialer == nil || p.dialed != nil {
 		return
 	}
 	s, acceptor := p.simulation, p.relays[1].latest
 	switch received.kind {
 	case eventDial:
-		if delay, isDelivered := p.paths[0].drawDelay(); isDelivered {
+		if delay, isDelivered := p.paths[0].drawDelay(maxPacketBytes); isDelivered {
 			s.queue.pushEvent(s.now+delay, event{kind: eventHello, target: p, process: acceptor, value: p.dialCount})
 		}
 		interval := helloIntervals[p.helloCount%len(helloIntervals)]
@@ -108,10 +137,16 @@ func (p *peering) handleEvent(received event) {
 		if acceptor.isDraining {
 			return
 		}
-		isV1 := p.dialer.isV1 || acceptor.isV1
-		dialed := &connection{process: p.dialer, path: &p.paths[0], isV1: isV1, isOutputAllowed: !isV1, dialNumber: p.dialCount}
-		dialed.remote = &connection{process: acceptor, path: &p.paths[1], isV1: isV1, remote: dialed, dialNumber: p.dialCount}
-		dialed.remote.sendToRemote(eventHelloReply, 0, 0, 0)
+		// The builds have no v2 in common.
+		isV1 := p.dialer.isV1 || acceptor.isV1 || p.dialer.isRelease != acceptor.isRelease
+		accepted := connection{
+			process: acceptor, path: &p.paths[1], isV1: isV1, dialNumber: p.dialCount,
+			defersAcknowledgements: !p.dialer.isRelease && !acceptor.isRelease,
+		}
+		dialed := accepted
+		dialed.process, dialed.path, dialed.isOutputAllowed = p.dialer, &p.paths[0], !isV1 && p.dialer.isRelease
+		dialed.remote, accepted.remote = &accepted, &dialed
+		accepted.sendToRemote(event{kind: eventHelloReply}, maxPacketBytes, 0)
 	}
 }
 
@@ -140,7 +175,7 @@ func (p *peering) commitDial(dialed *connection) {
 
 func (c *connection) needsRedial() bool {
 	c.process.advanceClock()
-	return c.link.IsSuspended() && c.process.getLocalTime()-min(c.lastAcknowledgement, c.lastControlInput) >= redialSilence
+	return c.link == nil || c.link.NeedsRedial()
 }
 
 // acceptConnection handles the dialer's last handshake packet.
@@ -161,40 +196,40 @@ func (p *peering) attachLink(side int, attached *connection) {
 	}
 	process := attached.process
 	process.advanceClock()
-	attached.lastAcknowledgement, attached.lastControlInput = process.getLocalTime(), process.getLocalTime()
-	attached.link = process.node.AddLink(link.Config{
-		PeerID: attached.remote.process.id, IsV1: attached.isV1, Owner: attached, Wake: attached.requestWrite,
-		GetLastAcknowledgement: func() time.Duration { return attached.lastAcknowledgement },
-		GetMinRoundTrip:        func() time.Duration { return attached.path.Delay + attached.remote.path.Delay },
-	})
-	// This empty segment is the end of the handshake and, in v1, this side's requests.
-	attached.sendSegment(controlStream, 0, 0)
-	attached.requestWrite()
+	attached.lastAcknowledgement, attached.attachedAt = process.getLocalTime(), p.simulation.now
+	// This empty segment is the end of the handshake, and this side's requests.
+	attached.sendSegment(announceStream, 0, 0)
+	attached.link = process.core.addLink(attached)
+	attached.handleWritable()
 }
 
 func (p *peering) handleDisconnection(closed *connection) {
-	for side, current := range p.connections {
-		if current == closed {
-			if p.connections[side] = nil; side == 0 && p.dialed != nil {
-				p.commitDial(p.dialed)
-			} else if side == 0 {
-				p.startDial()
-			}
-		}
+	side := slices.Index(p.connections[:], closed)
+	if side < 0 {
+		return
+	}
+	if p.connections[side] = nil; side == 0 {
+		closed.process.scheduleEvent(p.getRedialDelay(closed), eventRedial, p)
 	}
 }
 
-// superviseSession closes a session that has timed out, and redials beside a suspended one.
+func (p *peering) getRedialDelay(closed *connection) time.Duration { return 0 }
+
+func (p *peering) redialPeer() {
+	switch {
+	case p.connections[0] != nil:
+	case p.dialed != nil:
+		p.commitDial(p.dialed)
+	default:
+		p.startDial()
+	}
+}
+
+// superviseSession redials beside a suspended link.
 func (p *peering) superviseSession(side int) {
 	switch current := p.connections[side]; {
-	case current == nil:
-	case current.link.HasTimedOut():
-		current.closeConnection()
-		// The next session works until a stall withholds data from it too.
-		p.paths[0].isWithholding, p.paths[1].isWithholding = false, false
-		p.simulation.recordLinkCondition(p)
-	case side == 1:
-	case current.link.IsSuspended() && current.needsRedial():
+	case current == nil || side == 1:
+	case current.link.NeedsRedial():
 		p.startDial()
 	case p.dialed == nil:
 		p.dialer = nil

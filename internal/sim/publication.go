@@ -1,11 +1,10 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/check"
-	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
 // The lab's checker sees names only, so a live publisher would excuse a dead one of
@@ -38,19 +37,24 @@ func (p *publication) getDeparture() (leftAt, knownAt time.Duration) {
 	return leftAt, knownAt
 }
 
-// registerPublication records that a local record of origin has key.
-func (s *simulation) registerPublication(key publicationKey, origin *process) {
+// registerPublication finds the ID that the origin has minted for a session that has just published.
+func (s *simulation) registerPublication(session *publisher) {
+	nameIndex, origin := int(s.broadcastByName[session.name]), session.process
+	session.publicationID = 0
+	for _, state := range origin.core.inspectName(s.names[nameIndex]) {
+		if state.isLocal && !state.isEnded {
+			session.publicationID = max(session.publicationID, state.id)
+		}
+	}
+	if s.options.Log != nil {
+		s.namesByPublication[[2]uint64{origin.id, session.publicationID}] = session.name
+	}
+	key := publicationKey{nameIndex, session.publicationID}
 	if s.publications[key] == nil {
 		s.publications[key] = &publication{lastEnds: map[*relay]observedEnd{}}
 	}
-	registered := s.publications[key]
-	for _, session := range origin.sessions {
-		if session.name == s.schedule.Names[key.name] && session.handle != nil && session.handle.GetBroadcastCount() > 0 {
-			if session.publicationID = key.id; !slices.Contains(registered.publishers, session) {
-				registered.publishers = append(registered.publishers, session)
-			}
-		}
-	}
+	s.publications[key].publishers = append(s.publications[key].publishers, session)
+	s.traversals[traversal{key, hashPath(0, origin.id)}] = true
 }
 
 func (o *observer) checkStart(key publicationKey) {
@@ -77,7 +81,7 @@ func (o *observer) checkEnd(name int) {
 	s := p.simulation
 	o.shown[name], ended.lastEnds[p.relay] = nil, observedEnd{p, s.now - o.readDelay}
 	// A paused relay owes its ends at the moment at which it resumes.
-	isExcused := p.isPaused || s.now-p.resumedAt <= routing.TickInterval+2*maxReadDelay
+	isExcused := p.isPaused || s.now-p.resumedAt <= timing.Tick+2*maxReadDelay
 	if leftAt, _ := ended.getDeparture(); s.now-leftAt > check.StaleLimit && !isExcused {
 		s.reportViolation(KindPublication, "%s showed a publication of %q whose publisher left at %v", p.name, s.names[name], leftAt)
 	}

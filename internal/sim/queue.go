@@ -12,13 +12,15 @@ type eventKind uint8
 const (
 	eventPacket eventKind = iota
 	eventAcknowledgement
+	eventAcknowledgementTimeout
 	eventProbeTimeout
 	eventClose
 	eventHello
 	eventHelloReply
 	eventDial
 	eventCommit
-	eventTick
+	eventRedial
+	eventRun
 	eventUnstall
 	eventDrain
 	eventExit

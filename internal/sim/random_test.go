@@ -19,12 +19,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/lab/check"
+	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
 var (
 	scheduleCount = flag.Int("schedules", 5000, "number of random schedules")
 	firstSeed     = flag.Uint64("seed", 0, "seed of the first random schedule")
-	familyName    = flag.String("family", "general", "family of random schedules: general, lossy-route, late-end, bulk-reroute, slow-standby or standby-drain")
+	familyName    = flag.String("family", "general", "family of random schedules: general, lossy-route, late-end, bulk-reroute, slow-standby, standby-drain or overload")
+	buildName     = flag.String("build", "", "build of every relay of a random schedule, new or old; by default the tag release mixes them")
 	exampleCount  = flag.Int("examples", 1, "failing schedules to minimize and print for each kind of violation")
 	replayPath    = flag.String("replay", "", "schedule file that TestReplay runs and logs")
 )
@@ -87,6 +89,15 @@ func (b batch) String() string {
 		b.CleanEnds.GetMean(), b.FaultEnds.GetMean(), b.AnnounceBytes, b.ControlBytes)
 }
 
+// withBuild returns a generator in whose schedules every relay runs build.
+func withBuild(generate func(seed uint64) Schedule, build trace.Build) func(seed uint64) Schedule {
+	return func(seed uint64) Schedule {
+		schedule := generate(seed)
+		assignBuilds(schedule.Trace, func(int) trace.Build { return build }, func() bool { return false })
+		return schedule
+	}
+}
+
 func findViolation(schedule Schedule, kind check.Kind) (check.Violation, bool) {
 	for _, violation := range Run(schedule, Options{}).Violations {
 		if violation.Kind == kind {
@@ -98,16 +109,23 @@ func findViolation(schedule Schedule, kind check.Kind) (check.Violation, bool) {
 
 func TestRandomSchedules(t *testing.T) {
 	require.Contains(t, slices.Sorted(maps.Keys(families)), *familyName, "unknown value of -family")
-	summary := runBatch(families[*familyName], *scheduleCount, *scheduleCount)
+	generate := families[*familyName]
+	if *buildName != "" {
+		generate = withBuild(generate, trace.Build(*buildName))
+	}
+	summary := runBatch(generate, *scheduleCount, *scheduleCount)
 	t.Log(summary)
 	for _, kind := range slices.Sorted(maps.Keys(summary.failingSeeds)) {
 		seeds := summary.failingSeeds[kind]
 		t.Errorf("%d schedules have a violation of kind %s; the first seeds are %v", len(seeds), kind, seeds[:min(len(seeds), 20)])
+		if violation, _ := findViolation(generate(seeds[0]), kind); *exampleCount == 0 {
+			t.Log(violation)
+		}
 		examples := make([]Schedule, min(len(seeds), *exampleCount))
 		var group sync.WaitGroup
 		for index := range examples {
 			group.Go(func() {
-				examples[index] = Minimize(families[*familyName](seeds[index]), func(candidate Schedule) bool {
+				examples[index] = Minimize(generate(seeds[index]), func(candidate Schedule) bool {
 					_, isFailing := findViolation(candidate, kind)
 					return isFailing
 				})
@@ -151,7 +169,11 @@ func TestReplay(t *testing.T) {
 	require.NoError(t, err)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			assert.Empty(t, Run(readScheduleFile(t, path), Options{}).Violations)
+			schedule := readScheduleFile(t, path)
+			if schedule.Trace.HasOldBuild() && !isReleaseAvailable() {
+				t.Skip("the schedule needs the build tag release")
+			}
+			assert.Empty(t, Run(schedule, Options{}).Violations)
 		})
 	}
 }

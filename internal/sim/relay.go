@@ -1,15 +1,19 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
-	"github.com/relaymesh/relaymesh/internal/node"
 )
 
 const (
-	minDrainDuration = 250 * time.Millisecond
-	maxDrainDuration = 4600 * time.Millisecond
+	// A draining relay exits from minDeliveryDelay to maxDeliveryDelay after it has withdrawn, and within drainTimeout.
+	minDeliveryDelay = 250 * time.Millisecond
+	maxDeliveryDelay = 750 * time.Millisecond
+	drainTimeout     = 4600 * time.Millisecond
+	// maxRoundsPerInstant bounds the rounds of a core that always has more work.
+	maxRoundsPerInstant = 100_000
 	// maxClockRateError is the bound that NTP keeps on a clock's frequency correction.
 	maxClockRateError = 500e-6
 	maxBroadcasts     = 1 << 16
@@ -22,6 +26,8 @@ type relay struct {
 	index      int
 	name       string
 	id         uint64
+	noTransit  bool
+	build      trace.Build // Of the latest process.
 	peerings   []*peering
 	latest     *process // It may have exited.
 }
@@ -29,38 +35,46 @@ type relay struct {
 // process is one run of a relay, from its start to its exit.
 type process struct {
 	*relay
-	node       *node.Node
-	isV1       bool
-	isPaused   bool
-	isDraining bool
-	hasExited  bool
+	core            core
+	isRelease       bool
+	isV1            bool
+	isBusy          bool // It is paying for its last round.
+	isPaused        bool
+	isDraining      bool
+	isExitScheduled bool
+	hasExited       bool
+
+	isRunDue, isTickDue bool
+	hasNewClaims        bool
+	runAt               time.Duration // The time of the only valid eventRun, or never.
+	unpaidCost          time.Duration
 
 	startedAt      time.Duration
 	pausedAt       time.Duration
 	resumedAt      time.Duration
 	clockRateError float64
 
-	bufferedEvents []event // What arrived during a pause.
-	pendingWriters []*connection
-	publishers     map[string]*publisher // The live ones, by name.
-	sessions       []*publisher          // The publishers that have a session, live or not.
-	observer       observer
-	loggedState    string
+	bufferedEvents      []event // What arrived during a pause or a round.
+	bufferedPacketCount int
+	publishers          map[string]*publisher // The live ones, by name.
+	sessions            []*publisher          // The publishers that have a session, live or not.
+	observer            observer
+	loggedState         map[string]string
 }
 
 // startProcess adds a process that has been running for age.
-func (r *relay) startProcess(version int, age time.Duration) {
+func (r *relay) startProcess(build trace.Build, version int, age time.Duration) {
 	s := r.simulation
 	p := &process{
-		relay: r, isV1: version == 1, startedAt: s.now - age, publishers: map[string]*publisher{},
-		clockRateError: (2*r.Float64() - 1) * maxClockRateError,
+		relay: r, isRelease: build == trace.OldBuild, isV1: version == 1, runAt: never, startedAt: s.now - age, publishers: map[string]*publisher{},
+		loggedState: map[string]string{}, clockRateError: (2*r.Float64() - 1) * maxClockRateError,
 	}
 	skewLimit := drawElement(r.random, 0, 0, 0, 50*time.Millisecond, 5*time.Second, time.Hour)
 	wallClock := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).Add(p.startedAt + r.drawDuration(-skewLimit, skewLimit))
-	p.node = node.New(node.Config{RelayID: r.id, Seed: r.Uint64(), WallClockAtZero: wallClock, MaxBroadcasts: maxBroadcasts}, 0)
+	p.core = coreConstructors[build](coreConfig{p, r.Uint64(), wallClock})
 	p.observer.process = p
-	r.latest = p
-	p.scheduleTick()
+	r.latest, r.build = p, build
+	p.scheduleRun(0)
 	p.scheduleEvent(r.drawDuration(0, maxReconnectDelay), eventObserverConnect, &p.observer)
 }
 
@@ -68,7 +82,7 @@ func (r *relay) applyRelayEvent(event *trace.Event) {
 	switch p := r.latest; {
 	case event.Type == trace.Start:
 		p.closeProcess() // A drain takes a random time; this start says that it is over.
-		r.startProcess(event.Version, 0)
+		r.startProcess(cmp.Or(event.Build, r.build), event.Version, 0)
 		for _, peering := range r.peerings {
 			if peering.relays[0] == r {
 				peering.startDial()
@@ -96,61 +110,104 @@ func (p *process) getLocalTime() time.Duration {
 	return elapsed + time.Duration(float64(elapsed)*p.clockRateError)
 }
 
-func (p *process) advanceClock() { p.node.Advance(p.getLocalTime()) }
+func (p *process) advanceClock() { p.core.Advance(p.getLocalTime()) }
 
 func (p *process) scheduleEvent(delay time.Duration, kind eventKind, target handler) {
 	p.simulation.queue.pushEvent(p.simulation.now+delay, event{kind: kind, target: target, process: p})
 }
 
-func (p *process) scheduleTick() {
-	delay := float64(p.node.GetNextTick()-p.getLocalTime()) / (1 + p.clockRateError)
-	p.scheduleEvent(max(0, time.Duration(delay)).Truncate(time.Microsecond)+2*time.Microsecond, eventTick, p)
+func (p *process) requestRun()  { p.isRunDue = true }
+func (p *process) requestTick() { p.isTickDue = true }
+
+// scheduleRun makes sure that a round starts by a local time.
+func (p *process) scheduleRun(localTime time.Duration) {
+	s := p.simulation
+	delay := float64(min(localTime-p.getLocalTime(), time.Hour)) / (1 + p.clockRateError)
+	if at := (s.now + max(0, time.Duration(delay))).Truncate(time.Microsecond) + 3*time.Microsecond; at < p.runAt {
+		p.runAt = at
+		s.queue.pushEvent(at, event{kind: eventRun, target: p, process: p, sentAt: at})
+	}
 }
 
 func (p *process) handleEvent(event event) {
 	switch event.kind {
-	case eventTick:
-		p.advanceClock()
-		for _, peering := range p.peerings {
-			peering.superviseSession(peering.getSide(p.index))
+	case eventRun:
+		if event.sentAt == p.runAt {
+			p.runAt, p.isRunDue = never, true
 		}
-		p.pingPublishers()
-		p.scheduleTick()
 	case eventDrain:
 		p.advanceClock()
-		p.node.GetTable().Drain()
+		p.core.startDrain()
+		p.requestRun()
 	case eventExit:
 		p.closeProcess()
 	}
 }
 
-// dispatchEvent runs an event in this process, and then writes the output that it caused.
+// dispatchEvent runs an event in this process, and then the rounds that it has caused.
 func (p *process) dispatchEvent(received event) {
 	switch {
 	case p.hasExited:
 		// The next process at this address answers with a stateless reset.
 		if received.kind == eventPacket && !p.latest.hasExited && !p.latest.isPaused {
-			received.target.(*connection).sendToRemote(eventClose, 0, 0, 0)
+			received.target.(*connection).sendClose()
 		}
-	case p.isPaused:
-		p.bufferedEvents = append(p.bufferedEvents, received)
+	case p.isPaused || p.isBusy:
+		p.bufferEvent(received)
 	default:
 		received.target.handleEvent(received)
-		p.flushOutput()
-		if p.simulation.options.Log != nil {
-			p.logState()
+		p.finishRound()
+	}
+}
+
+// finishRound runs the core if it is due: once if that takes CPU time, and otherwise until it is idle.
+func (p *process) finishRound() {
+	s := p.simulation
+	for roundCount := 0; !p.hasExited && !p.isBusy && !s.isAborted(); roundCount++ {
+		isDue := p.isRunDue || p.isTickDue
+		if isDue {
+			p.runCore()
 		}
-		if inspectTable := p.simulation.options.InspectTable; inspectTable != nil {
-			inspectTable(p.simulation.now, p.node.GetTable())
+		if s.cpu.startRound(p); !isDue {
+			return
+		}
+		if roundCount == maxRoundsPerInstant {
+			s.reportViolation(KindQuiescence, "%s still has work after %d rounds without input", p.name, roundCount)
 		}
 	}
 }
 
-func (p *process) flushOutput() {
-	for index := 0; index < len(p.pendingWriters) && !p.hasExited; index++ {
-		p.pendingWriters[index].writeOutput()
+func (p *process) runCore() {
+	s := p.simulation
+	p.advanceClock()
+	p.isRunDue = false
+	p.unpaidCost += roundCost
+	if next := p.core.Run(); next <= p.getLocalTime() {
+		p.requestRun()
+	} else {
+		p.scheduleRun(next)
 	}
-	p.pendingWriters = p.pendingWriters[:0]
+	if p.hasNewClaims {
+		p.hasNewClaims = false
+		s.checkChains(p)
+	}
+	if p.isTickDue {
+		p.isTickDue = false
+		for _, peering := range p.peerings {
+			peering.superviseSession(peering.getSide(p.index))
+		}
+		p.pingPublishers()
+	}
+	if p.isDraining && !p.isExitScheduled && p.core.hasWithdrawn() {
+		p.isExitScheduled = true
+		p.scheduleEvent(p.drawDuration(minDeliveryDelay, maxDeliveryDelay), eventExit, p)
+	}
+	if s.options.Log != nil {
+		p.logState()
+	}
+	if s.options.inspectProcess != nil {
+		s.options.inspectProcess(p)
+	}
 }
 
 func (p *process) pauseProcess() {
@@ -180,13 +237,14 @@ func (p *process) resumeProcess() {
 		}
 		eventsByTarget[source] = append(eventsByTarget[source], buffered)
 	}
-	p.bufferedEvents = nil
+	p.bufferedEvents, p.bufferedPacketCount = nil, 0
 	p.Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
 	for _, target := range targets {
 		for _, buffered := range eventsByTarget[target] {
 			p.dispatchEvent(buffered)
 		}
 	}
+	p.finishRound()
 }
 
 func (p *process) startDrain() {
@@ -194,7 +252,7 @@ func (p *process) startDrain() {
 	p.removeAllPublishers()
 	// As in the lab, a paused process is resumed so that it can handle the signal.
 	p.scheduleEvent(0, eventDrain, p)
-	p.scheduleEvent(p.drawDuration(minDrainDuration, maxDrainDuration), eventExit, p)
+	p.scheduleEvent(drainTimeout, eventExit, p)
 	p.resumeProcess()
 }
 
@@ -202,7 +260,7 @@ func (p *process) startDrain() {
 func (p *process) closeProcess() {
 	for _, peering := range p.peerings {
 		if current := peering.connections[peering.getSide(p.index)]; current != nil {
-			current.sendToRemote(eventClose, 0, 0, 0)
+			current.sendClose()
 		}
 	}
 	p.exitProcess()

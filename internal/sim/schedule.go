@@ -46,7 +46,10 @@ func ReadSchedule(reader io.Reader) (Schedule, error) {
 }
 
 func cloneTrace(original *trace.Trace) *trace.Trace {
-	return &trace.Trace{Relays: slices.Clone(original.Relays), Links: slices.Clone(original.Links), Events: slices.Clone(original.Events)}
+	return &trace.Trace{
+		Relays: slices.Clone(original.Relays), Links: slices.Clone(original.Links), Events: slices.Clone(original.Events),
+		Expectations: original.Expectations,
+	}
 }
 
 // normalizeTrace removes the starts of relays that are not down, and resolves the trace.

@@ -4,6 +4,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -15,7 +16,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/lab/check"
 	"github.com/relaymesh/relaymesh/internal/lab/history"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
-	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
 const (
@@ -52,6 +53,8 @@ type Result struct {
 	History *history.History
 	// SessionCount counts the sessions that were established.
 	SessionCount int
+	// CPUTime is the virtual CPU time of all rounds while the cores were limited.
+	CPUTime time.Duration
 }
 
 // Measurements are sums over all relays, which can be added over runs.
@@ -78,32 +81,38 @@ func (l Latencies) GetMean() time.Duration { return l.Total / time.Duration(max(
 
 // Options are the optional inputs of Run.
 type Options struct {
-	// Log receives each change of each relay's routing state.
+	// Log receives each message on each link and to each subscriber, and each change of each relay's state.
 	Log io.Writer
-	// InspectTable is called with the virtual time after each event that a relay has handled.
-	InspectTable func(now time.Duration, table *routing.Table)
+	// inspectProcess is called after each round.
+	inspectProcess func(inspected *process)
 }
 
 type simulation struct {
 	Result
-	options  Options
-	seed     uint64
-	now      time.Duration
-	queue    eventQueue
-	schedule *trace.Trace
-	timeline *trace.Trace
-	relays   []*relay
-	peerings []*peering
+	options     Options
+	seed        uint64
+	now         time.Duration
+	queue       eventQueue
+	schedule    *trace.Trace
+	timeline    *trace.Trace
+	relays      []*relay
+	peerings    []*peering
+	cpu         cpu
+	hasCPULimit bool
 
 	broadcastByName map[string]int32
+	relayByID       map[uint64]*relay
 	invariants
-	// Scratch buffers.
-	announceBuffer, controlBuffer, readBuffer []byte
+	logLabels
+	readBuffer []byte // Scratch space.
 }
 
 // Run runs schedule and then an epilogue: all faults end, the mesh converges, all
 // publishers leave, and the mesh must become quiescent.
 func Run(schedule Schedule, options Options) (result Result) {
+	if schedule.Trace.HasOldBuild() && !isReleaseAvailable() {
+		panic("the schedule has a relay of the old build: run scripts/extract-release-core, and build with the tag release")
+	}
 	extended := appendEpilogue(schedule.Trace)
 	s := newSimulation(schedule.Seed, extended, options)
 	defer func() {
@@ -126,24 +135,27 @@ func Run(schedule Schedule, options Options) (result Result) {
 
 func newSimulation(seed uint64, schedule *trace.Trace, options Options) *simulation {
 	s := &simulation{options: options, seed: seed, now: -setupDuration, schedule: schedule, broadcastByName: map[string]int32{}}
+	s.cpu.simulation, s.relayByID = s, map[uint64]*relay{}
 	s.History = &history.History{Observations: make([][]history.Observation, len(schedule.Relays))}
-	s.timeline = &trace.Trace{Relays: schedule.Relays, Links: schedule.Links}
-	s.invariants = newInvariants(schedule.Names)
+	s.timeline = &trace.Trace{Relays: schedule.Relays, Links: schedule.Links, Expectations: schedule.Expectations}
+	s.hasCPULimit, s.logLabels = hasCPULimit(schedule), newLogLabels()
+	s.invariants = newInvariants(schedule.Names, s.hasCPULimit)
 	for index, name := range schedule.Names {
 		s.broadcastByName[name] = int32(index)
 	}
 	for index, definition := range schedule.Relays {
 		s.relays = append(s.relays, &relay{
 			random: newRandom(seed, definition.Name), simulation: s,
-			index: index, name: definition.Name, id: identity.DeriveRelayID(definition.Name),
+			index: index, name: definition.Name, id: identity.DeriveRelayID(definition.Name), noTransit: definition.NoTransit,
 		})
+		s.relayByID[s.relays[index].id] = s.relays[index]
 	}
 	for _, definition := range schedule.Links {
 		s.peerings = append(s.peerings, s.newPeering(definition))
 	}
-	maxAge := drawElement(newRandom(seed, "tick phases"), 0, routing.TickInterval)
+	maxAge := drawElement(newRandom(seed, "tick phases"), 0, timing.Tick)
 	for index, relay := range s.relays {
-		relay.startProcess(schedule.Relays[index].Version, relay.drawDuration(0, maxAge))
+		relay.startProcess(cmp.Or(schedule.Relays[index].Build, trace.NewBuild), schedule.Relays[index].Version, relay.drawDuration(0, maxAge))
 	}
 	for _, peering := range s.peerings {
 		peering.startDial()
@@ -190,6 +202,8 @@ func (s *simulation) applyEvent(event *trace.Event) {
 	case event.Type == trace.Mark:
 		if parsed, isFault := parseFault(s.schedule, event); isFault {
 			s.peerings[parsed.link].applyFault(parsed)
+		} else {
+			s.cpu.applyMark(event.Label)
 		}
 	}
 }

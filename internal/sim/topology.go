@@ -123,3 +123,22 @@ func (g *generator) drawLinkProperties() {
 		links[index].Loss = loss
 	}
 }
+
+// drawPolicy gives a quarter of the topologies relays without transit, link costs or backup links.
+func drawPolicy(source random, schedule *trace.Trace) {
+	if !source.drawBool(0.25) {
+		return
+	}
+	noTransitFraction, costFraction := drawElement(source, 0, 0.1, 0.4), drawElement(source, 0, 0.2, 0.8)
+	for index := range schedule.Relays {
+		schedule.Relays[index].NoTransit = source.drawBool(noTransitFraction)
+	}
+	for index := range schedule.Links {
+		if source.drawBool(costFraction) {
+			schedule.Links[index].Cost = source.drawDuration(0, 300*time.Millisecond).Truncate(time.Millisecond)
+		}
+	}
+	for range source.IntN(3) {
+		schedule.Links[source.IntN(len(schedule.Links))].IsBackup = true
+	}
+}

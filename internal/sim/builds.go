@@ -1,0 +1,43 @@
+package sim
+
+import "github.com/relaymesh/relaymesh/internal/lab/trace"
+
+// drawBuilds makes all relays current, or a random fraction, or all but one, or only one.
+func drawBuilds(source random, schedule *trace.Trace) {
+	if source.drawBool(0.2) {
+		return
+	}
+	oldFraction, loneRelay := drawElement(source, 0, 0.2, 0.5, 0.5, 0.8, 1), -1
+	if oldFraction == 0 || oldFraction == 1 {
+		loneRelay = source.IntN(len(schedule.Relays))
+	}
+	assignBuilds(schedule, func(relay int) trace.Build {
+		if source.drawBool(oldFraction) != (relay == loneRelay) {
+			return trace.OldBuild
+		}
+		return trace.NewBuild
+	}, func() bool { return source.drawBool(0.4) })
+}
+
+// assignBuilds sets each relay's first build, and changes it at each restart for which isChanged
+// returns true. The release has no transit policy, so a relay that runs it loses its own.
+func assignBuilds(schedule *trace.Trace, getBuild func(relay int) trace.Build, isChanged func() bool) {
+	builds := make([]trace.Build, len(schedule.Relays))
+	setBuild := func(relay int, build trace.Build) trace.Build {
+		if builds[relay] = build; build == trace.OldBuild {
+			schedule.Relays[relay].NoTransit = false
+		}
+		return build
+	}
+	for relay := range schedule.Relays {
+		schedule.Relays[relay].Build = setBuild(relay, getBuild(relay))
+	}
+	otherBuilds := map[trace.Build]trace.Build{trace.OldBuild: trace.NewBuild, trace.NewBuild: trace.OldBuild}
+	for index := range schedule.Events {
+		if event := &schedule.Events[index]; event.Type == trace.Start {
+			if event.Build = ""; isChanged() {
+				event.Build = setBuild(event.Relay, otherBuilds[builds[event.Relay]])
+			}
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/lab/trace"
+)
+
+// core is the protocol state of one process: that of this tree, or that of the last release.
+type core interface {
+	// Advance sets the local time. It precedes every other call.
+	Advance(now time.Duration)
+	// Run does one round of work, and returns the local time at which the next is due.
+	Run() time.Duration
+
+	addLink(transport *connection) coreLink
+	removeLink(removed coreLink)
+	openPublisher(owner *publisher) corePublisher
+	addWatcher(wake func()) coreWatcher
+	removeWatcher(removed coreWatcher)
+	startDrain()
+	hasWithdrawn() bool
+
+	// inspectName returns the publications of name.
+	inspectName(name []byte) []publicationState
+	// findRoutes and findResidue return an error that describes any route, and any state at all, that remains.
+	findRoutes() error
+	findResidue() error
+}
+
+// coreLink is a core's state of one session.
+type coreLink interface {
+	HandleControlReadable()
+	HandleAnnounceReadable()
+	HandleWritable()
+	HandleMessage(data []byte)
+	IsSuspended() bool
+	NeedsRedial() bool
+	getSentMessageCount() uint64
+}
+
+type corePublisher interface {
+	Publish(name []byte) error
+	HandleHeard(at time.Duration)
+	Close()
+}
+
+type coreWatcher interface {
+	AppendOutput(output []byte, limit int) []byte
+}
+
+// publicationState is what one relay knows of one publication.
+type publicationState struct {
+	id                            uint64
+	isLocal, isAnnounced, isEnded bool
+	claims                        []claimState // Only the accepted ones.
+	details                       string       // For the log.
+}
+
+type claimState struct {
+	peerID     uint64
+	hops       []uint64 // Origin first.
+	isSelected bool
+}
+
+// findAnnounced returns the publication that subscribers see, or the zero value.
+func findAnnounced(states []publicationState) publicationState {
+	for _, state := range states {
+		if state.isAnnounced {
+			return state
+		}
+	}
+	return publicationState{}
+}
+
+// getRoute returns the chain of the selected claim, which is empty at the origin.
+func (p publicationState) getRoute() (hops []uint64, isRouted bool) {
+	for _, claim := range p.claims {
+		if claim.isSelected {
+			return claim.hops, true
+		}
+	}
+	return nil, p.isLocal
+}
+
+// coreConfig holds the parameters that both builds take.
+type coreConfig struct {
+	process         *process
+	seed            uint64
+	wallClockAtZero time.Time
+}
+
+// coreConstructors has trace.OldBuild only under the build tag "release".
+var coreConstructors = map[trace.Build]func(config coreConfig) core{trace.NewBuild: newCurrentCore}
+
+func isReleaseAvailable() bool { return coreConstructors[trace.OldBuild] != nil }

@@ -1,0 +1,197 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/chain"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
+	"github.com/relaymesh/relaymesh/internal/wire/field"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// The item types of package lease, as docs/wire-control.md specifies them.
+const (
+	stampsItem = control.FirstLeaseType + iota
+	bindingItem
+	changesItem
+	snapshotPartItem
+	snapshotItem
+	forgetItem
+)
+
+const (
+	noLimit         = 1<<63 - 1
+	finalVersion    = noLimit
+	stampResolution = 4 * time.Millisecond
+)
+
+// outputLog decodes the output of one connection for the log.
+type outputLog struct {
+	connection *connection
+	v2Log
+	originsBySetIndex map[uint64]uint64
+}
+
+func (s *simulation) logOutput(c *connection, stream int, data []byte) {
+	if c.outputLog == nil {
+		c.outputLog = &outputLog{connection: c, originsBySetIndex: map[uint64]uint64{}}
+	}
+	var err error
+	switch l := c.outputLog; {
+	case stream == messageStream:
+		err = decodeGroup(data, l.logMessagePayload)
+	case stream == controlStream:
+		err = decodeFrames(data, l.logControlFrame)
+	case c.isV1:
+		err = l.logV1Announcements(data)
+	case c.process.isRelease:
+		l.logItem("announce", "%d bytes in the release's v2", len(data))
+	default:
+		err = l.logV2Announcements(data)
+	}
+	if err != nil {
+		c.outputLog.logItem("undecodable", "%v", err)
+	}
+}
+
+func (l *outputLog) getSimulation() *simulation { return l.connection.process.simulation }
+
+func (l *outputLog) logItem(category, format string, arguments ...any) {
+	version := 2
+	if l.connection.isV1 {
+		version = 1
+	}
+	subject := fmt.Sprintf("%s-v%d->%s", l.connection.process.name, version, l.connection.remote.process.name)
+	l.getSimulation().logLine(subject, category, format, arguments...)
+}
+
+func (l *outputLog) logV1Announcements(data []byte) error {
+	var message v1.Announce
+	for len(data) > 0 {
+		byteCount, err := v1.ParseAnnounce(data, &message)
+		if err != nil {
+			return err
+		}
+		l.logItem("announce", "%s", l.getSimulation().formatAnnouncement(&message))
+		data = data[byteCount:]
+	}
+	return nil
+}
+
+func (s *simulation) formatAnnouncement(message *v1.Announce) string {
+	switch {
+	case len(message.Hops) == 0:
+		return fmt.Sprintf("Ended %.20s", message.Suffix)
+	case message.Active:
+		return fmt.Sprintf("Active %s %s", s.formatPublication(message.Hops[0], message.Suffix), s.formatChain(message.Hops[1:]))
+	default:
+		return fmt.Sprintf("Ended %s", s.formatPublication(message.Hops[0], message.Suffix))
+	}
+}
+
+// formatChain also remembers the chain's key, by which proofs and probes name it.
+func (s *simulation) formatChain(hops []uint64) string {
+	text := fmt.Sprint(s.getRelayNames(hops))
+	s.chainLabels[chain.Chain(hops).ComputeKey()] = text
+	return text
+}
+
+func (l *outputLog) logControlFrame(payload []byte) {
+	var frame control.Frame
+	if err := control.ParsePayload(payload, &frame); err != nil {
+		l.logItem("undecodable", "%v", err)
+		return
+	}
+	s, peerTime := l.getSimulation(), l.connection.remote.process.getLocalTime()
+	l.logItem("heartbeat", "announce offset %d, barrier %d, consumed %d%s%s%s", frame.AnnounceOffset, frame.BarrierOffset, frame.ConsumedOffset,
+		formatFlag(frame.IsLinkSilent, ", silent"), formatFlag(frame.IsOverloaded, ", overloaded"),
+		formatFlag(frame.Capabilities&control.CapabilityLeases != 0, ", offers leases"))
+	for _, d := range frame.Distances {
+		path := "unreachable"
+		if d.Depth > 0 {
+			path = fmt.Sprintf("cost %d, depth %d", d.Cost, d.Depth)
+		}
+		l.logItem("distance", "%s %s%s%s%s%s%s%s", s.getRelayName(d.OriginID), path, formatFlag(d.IsChild, ", child"),
+			formatFlag(d.NeedsClaims, ", needs claims"), formatFlag(d.HasNames, ", has names"), formatFlag(d.IsDraining, ", draining"),
+			formatFlag(d.NeedsShortest, ", needs shortest"), formatFlag(d.ShortestDepth > 0, fmt.Sprint(", shortest depth ", d.ShortestDepth)))
+	}
+	for _, proof := range frame.Proofs {
+		l.logItem("proof", "%s proven %s, heard %s", s.chainLabels[proof.Key], formatAge(peerTime-proof.ProvenAt), formatAge(peerTime-proof.HeardAt))
+	}
+	for _, probe := range frame.Probes {
+		l.logItem("probe", "%s required %s", s.chainLabels[probe.Key], formatAge(frame.SentAt-probe.RequiredAt))
+	}
+	for _, subscription := range frame.Subscriptions {
+		l.logItem("subscription", "%s active %t", s.chainLabels[subscription.Key], subscription.IsActive)
+	}
+	l.logLeaseItems(frame.LeaseItems)
+}
+
+func formatAge(age time.Duration) string {
+	if age > time.Hour {
+		return "never"
+	}
+	return fmt.Sprintf("%d ms ago", age.Milliseconds())
+}
+
+func (l *outputLog) logLeaseItems(items []byte) {
+	for s := l.getSimulation(); len(items) > 0; {
+		itemType, value, byteCount, err := field.ParseItem(items)
+		if err != nil {
+			l.logItem("undecodable", "%v", err)
+			return
+		}
+		items = items[byteCount:]
+		switch r := (&field.Reader{Rest: value}); itemType {
+		case stampsItem:
+			l.logStamps(r)
+		case bindingItem:
+			originID, _ := r.ReadWord("origin ID"), r.ReadWord("incarnation")
+			l.originsBySetIndex[r.ReadUnsigned("set index", noLimit)] = originID
+			l.logItem("binding", "%s %s", s.getRelayName(originID), formatVersion(r.ReadUnsigned("version", noLimit)))
+		case changesItem:
+			l.logChanges("changes", r)
+		case snapshotPartItem, snapshotItem:
+			l.logChanges("snapshot", r)
+		case forgetItem:
+			l.logItem("forget", "%s", s.getRelayName(r.ReadWord("origin ID")))
+		default:
+			l.logItem("undecodable", "an item of type %d", itemType)
+		}
+	}
+}
+
+func formatVersion(version uint64) string {
+	if version == finalVersion {
+		return "final version"
+	}
+	return fmt.Sprint("version ", version)
+}
+
+func (l *outputLog) logStamps(r *field.Reader) {
+	baseAge := l.connection.remote.process.getLocalTime() - time.Duration(r.ReadDelta("stamp time", 0, -1<<49, 1<<49))*time.Microsecond
+	for index := uint64(0); len(r.Rest) > 0; {
+		position, version, age := r.ReadUnsigned("index", noLimit), r.ReadUnsigned("version", noLimit), r.ReadUnsigned("age", noLimit)
+		index += position / chain.MaxHops
+		l.logItem("stamp", "%s %s, hop %d, heard %s", l.getSimulation().getRelayName(l.originsBySetIndex[index]),
+			formatVersion(version), position%chain.MaxHops+1, formatAge(baseAge+time.Duration(age)*stampResolution))
+	}
+}
+
+func (l *outputLog) logChanges(category string, r *field.Reader) {
+	s, originID := l.getSimulation(), l.originsBySetIndex[r.ReadUnsigned("set index", noLimit)]
+	parts := []string{s.getRelayName(originID) + " " + formatVersion(r.ReadUnsigned("version", noLimit))}
+	for id := int64(0); len(r.Rest) > 0; {
+		encoded := r.ReadDelta("change", 0, -1<<60, 1<<60)
+		id += encoded >> 2
+		parts = append(parts, s.formatPublicationOf(originID, uint64(id))+" "+[]string{"left", "live", "slow", "silent"}[encoded&3])
+	}
+	const maxPartCount = 12
+	if len(parts) > maxPartCount {
+		parts = append(slices.Clip(parts[:maxPartCount]), fmt.Sprint(len(parts)-maxPartCount, " more"))
+	}
+	l.logItem(category, "%s", strings.Join(parts, ", "))
+}

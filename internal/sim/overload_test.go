@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/relaymesh/relaymesh/internal/lab/trace"
+)
+
+const (
+	// overloadRecoveryMS is how long after the last fault or storm a start may be late.
+	overloadRecoveryMS = 10_000
+	// overloadStart follows the preload, during which each relay has a core.
+	overloadStart = 4 * time.Second
+	// coresPerLink is about ten times what an idle mesh needs, and a storm needs several seconds of it.
+	coresPerLink      = 0.002
+	gatewaysPerRegion = 2
+)
+
+// generateOverload makes storms and faults strike two tiers of relays that have far too little CPU time.
+func generateOverload(seed uint64) Schedule {
+	g := &generator{random: newRandom(seed, "overload"), schedule: &trace.Trace{}}
+	g.schedule.Expectations.MaxRecoveryMS = new(overloadRecoveryMS)
+	gateways, edges := g.addTiers()
+	g.addEvent(newCoresEvent(0, float64(len(g.schedule.Relays))))
+	publishes := make([]trace.Event, 2000+g.IntN(2000))
+	for index := range publishes {
+		publishes[index] = trace.Event{
+			Type: trace.Publish, Relay: drawElement(g.random, edges...), Name: fmt.Sprintf("%sevent/%08x/camera", bulkPrefix, index),
+		}
+		g.addEvent(publishes[index])
+	}
+	g.addEvent(newCoresEvent(overloadStart, coresPerLink*float64(len(g.schedule.Links))))
+
+	// Each storm replaces an eighth of the names, and a fault strikes during it.
+	at, stormSize := overloadStart, len(publishes)/8
+	for storm := range 1 + g.IntN(3) {
+		at += g.drawDuration(500*time.Millisecond, 4*time.Second)
+		for _, event := range publishes[storm*stormSize:][:stormSize] {
+			g.addEvent(trace.Event{Type: trace.Unpublish, Time: at, Relay: event.Relay, Name: event.Name, Storm: true})
+			g.addEvent(trace.Event{Type: trace.Publish, Time: at, Relay: event.Relay, Name: event.Name + "2", Storm: true})
+		}
+		g.addTierFault(at+g.drawDuration(0, 500*time.Millisecond), gateways)
+	}
+	schedule := g.finishSchedule(seed)
+	events := schedule.Trace.Events
+	events[len(events)-1].Time = events[len(events)-2].Time // The epilogue counts as a fault.
+	return schedule
+}
+
+// addTiers links all gateways with each other, and each edge relay with the gateways of its region.
+func (g *generator) addTiers() (gateways, edges []int) {
+	edgeCounts := make([]int, 2+g.IntN(2))
+	relayCount := 0
+	for region := range edgeCounts {
+		edgeCounts[region] = 17 + g.IntN(drawElement(g.random, 5, 5, 38))
+		relayCount += gatewaysPerRegion + edgeCounts[region]
+	}
+	g.addRelays(relayCount)
+	addLink := func(a, b int, maxDelay time.Duration, mbitPerSecond float64) {
+		properties := trace.LinkProperties{Delay: g.drawDuration(maxDelay/4, maxDelay), MbitPerSecond: mbitPerSecond}
+		g.schedule.Links = append(g.schedule.Links, trace.Link{A: a, B: b, LinkProperties: properties})
+	}
+	relay := 0
+	for region, edgeCount := range edgeCounts {
+		for index := range gatewaysPerRegion + edgeCount {
+			g.schedule.Relays[relay].Region = fmt.Sprint("region", region)
+			if index < gatewaysPerRegion {
+				for _, gateway := range gateways {
+					addLink(gateway, relay, 120*time.Millisecond, drawElement[float64](g.random, 5, 100, 1000))
+				}
+				gateways = append(gateways, relay)
+			} else {
+				for _, gateway := range gateways[region*gatewaysPerRegion:] {
+					addLink(gateway, relay, 8*time.Millisecond, 1000)
+				}
+				edges = append(edges, relay)
+			}
+			relay++
+		}
+	}
+	return gateways, edges
+}
+
+// addTierFault kills or drains the first gateway of some regions, or cuts one region off.
+func (g *generator) addTierFault(at time.Duration, gateways []int) {
+	undoAt := at + g.drawDuration(500*time.Millisecond, 6*time.Second)
+	faultType := drawElement(g.random, trace.Kill, trace.Kill, trace.Stop, trace.Cut)
+	if faultType != trace.Cut {
+		for _, region := range g.Perm(len(gateways) / gatewaysPerRegion)[:1+g.IntN(2)] {
+			g.addEvent(trace.Event{Type: faultType, Time: at, Relay: gateways[region*gatewaysPerRegion]})
+			g.addEvent(trace.Event{Type: trace.Start, Time: undoAt, Relay: gateways[region*gatewaysPerRegion]})
+		}
+		return
+	}
+	relays := g.schedule.Relays
+	region := relays[drawElement(g.random, gateways...)].Region
+	for _, link := range g.schedule.Links {
+		if (relays[link.A].Region == region) != (relays[link.B].Region == region) {
+			g.addEvent(trace.Event{Type: trace.Cut, Time: at, A: link.A, B: link.B})
+			g.addEvent(trace.Event{Type: trace.Heal, Time: undoAt, A: link.A, B: link.B})
+		}
+	}
+}
+
+func TestOverloadOnlyDelaysStarts(t *testing.T) {
+	const count = 4
+	assert.Empty(t, runBatch(withBuild(generateOverload, trace.NewBuild), count, count).failingSeeds)
+}
+
+func TestReleaseFailsUnderOverload(t *testing.T) {
+	if !isReleaseAvailable() {
+		t.Skip("this test needs the build tag release")
+	}
+	const count = 4
+	summary := runBatch(withBuild(generateOverload, trace.OldBuild), count, count)
+	t.Log(summary)
+	assert.NotEmpty(t, summary.failingSeeds)
+}
