@@ -9,7 +9,7 @@ const (
 	packetOverheadBytes     = 70
 	maxAcknowledgementDelay = 25 * time.Millisecond
 	// maxDeferredAcknowledgementDelay is how long two current relays let an acknowledgement wait for a packet with data.
-	maxDeferredAcknowledgementDelay = 250 * time.Millisecond
+	maxDeferredAcknowledgementDelay = 300 * time.Millisecond
 	// probeSegmentCount is the number of packets sent when the probe timeout expires.
 	probeSegmentCount = 2
 	// minDuplicationRoundTrip is the round trip from which a current relay that has seen loss sends control frames and messages twice.

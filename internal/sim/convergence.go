@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -14,7 +15,9 @@ const (
 	hopDelayError = 2 * time.Millisecond
 	unreachable   = time.Hour
 	// backupCost exceeds the cost of any path without a backup link.
-	backupCost = time.Minute
+	backupCost = 20 * time.Second
+	// costTolerance is the factor by which each relay lets a working route exceed the cost of a better one.
+	costTolerance = 1 + 1.0/32
 )
 
 // hopRange bounds the length of a converged route from one origin to one relay.
@@ -55,7 +58,7 @@ func (s *simulation) checkConvergence() {
 					relay.name, name, announced.id, s.getRelayNames(hops), expectedID, expected.fewest, expected.most)
 			}
 			isShortest := len(hops) == expected.fewest && len(s.relays) > maxHopCount
-			if cost := s.computeRouteCost(hops, relay); cost > expected.maxCost && !isShortest && !hasRelease {
+			if cost := s.computeRouteCost(hops, relay); float64(cost) > float64(expected.maxCost)*math.Pow(costTolerance, float64(len(hops))) && !isShortest && !hasRelease {
 				s.reportViolation(KindConvergence, "%s shows %q on the route %v of cost %v, expected at most %v",
 					relay.name, name, s.getRelayNames(hops), cost, expected.maxCost)
 			}

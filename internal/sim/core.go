@@ -12,6 +12,8 @@ type core interface {
 	Advance(now time.Duration)
 	// Run does one round of work, and returns the local time at which the next is due.
 	Run() time.Duration
+	// RequestRun calls process.requestRun if the calls since the last Run have left work.
+	RequestRun()
 
 	addLink(transport *connection) coreLink
 	removeLink(removed coreLink)

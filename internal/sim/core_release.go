@@ -60,6 +60,9 @@ func (c *releaseCore) Run() time.Duration {
 	return c.nextTick
 }
 
+// RequestRun does nothing, since each link asks for its own output.
+func (c *releaseCore) RequestRun() {}
+
 func (c *releaseCore) addLink(transport *connection) coreLink {
 	added := &releaseLink{core: c, transport: transport, lastControlInput: c.process.getLocalTime()}
 	added.Link = c.AddLink(link.Config{

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/wire/control"
 	"github.com/relaymesh/relaymesh/internal/wire/field"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+	v2 "github.com/relaymesh/relaymesh/internal/wire/v2"
 )
 
 // The item types of package lease, as docs/wire-control.md specifies them.
@@ -30,8 +30,7 @@ const (
 
 // outputLog decodes the output of one connection for the log.
 type outputLog struct {
-	connection *connection
-	v2Log
+	connection        *connection
 	originsBySetIndex map[uint64]uint64
 }
 
@@ -81,6 +80,51 @@ func (l *outputLog) logV1Announcements(data []byte) error {
 	return nil
 }
 
+func (l *outputLog) logV2Announcements(data []byte) error {
+	s := l.getSimulation()
+	typeNames := map[v2.Type]string{v2.TypeClaim: "Claim", v2.TypeWithdraw: "Withdraw", v2.TypeEnd: "End", v2.TypeMove: "Move", v2.TypeNeed: "Need"}
+	for message := new(v2.Message); len(data) > 0; {
+		byteCount, err := v2.ParseMessage(data, message)
+		if err != nil {
+			return err
+		}
+		var parts []string
+		if message.Type == v2.TypeMove {
+			parts = append(parts, "from "+s.getChainLabel(chain.Key(message.Key), l.connection.process))
+		}
+		entry, err := message.ReadEntry()
+		for ; entry != nil; entry, err = message.ReadEntry() {
+			parts = append(parts, s.formatPublicationOf(message.Hops[0], entry.ID)+formatFlag(entry.Name != nil, " with its name"))
+		}
+		if err != nil {
+			return err
+		}
+		l.logItem("announce", "%s %s %s", typeNames[message.Type], s.formatChain(message.Hops), joinParts(parts))
+		data = data[byteCount:]
+	}
+	return nil
+}
+
+// joinParts abbreviates a long list.
+func joinParts(parts []string) string {
+	const maxPartCount = 12
+	if len(parts) > maxPartCount {
+		parts = append(parts[:maxPartCount], fmt.Sprint(len(parts)-maxPartCount, " more"))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (l *outputLog) logMessagePayload(payload []byte) {
+	r := field.Reader{Rest: payload}
+	control.ReadTime(&r)
+	l.logLeaseItems(r.Rest)
+}
+
+// getChainLabel names the chain that sender calls key.
+func (s *simulation) getChainLabel(key chain.Key, sender *process) string {
+	return s.chainLabels[key.Extend(sender.id)]
+}
+
 func (s *simulation) formatAnnouncement(message *v1.Announce) string {
 	switch {
 	case len(message.Hops) == 0:
@@ -105,7 +149,8 @@ func (l *outputLog) logControlFrame(payload []byte) {
 		l.logItem("undecodable", "%v", err)
 		return
 	}
-	s, peerTime := l.getSimulation(), l.connection.remote.process.getLocalTime()
+	s, c := l.getSimulation(), l.connection
+	peerTime := c.remote.process.getLocalTime()
 	l.logItem("heartbeat", "announce offset %d, barrier %d, consumed %d%s%s%s", frame.AnnounceOffset, frame.BarrierOffset, frame.ConsumedOffset,
 		formatFlag(frame.IsLinkSilent, ", silent"), formatFlag(frame.IsOverloaded, ", overloaded"),
 		formatFlag(frame.Capabilities&control.CapabilityLeases != 0, ", offers leases"))
@@ -119,13 +164,13 @@ func (l *outputLog) logControlFrame(payload []byte) {
 			formatFlag(d.NeedsShortest, ", needs shortest"), formatFlag(d.ShortestDepth > 0, fmt.Sprint(", shortest depth ", d.ShortestDepth)))
 	}
 	for _, proof := range frame.Proofs {
-		l.logItem("proof", "%s proven %s, heard %s", s.chainLabels[proof.Key], formatAge(peerTime-proof.ProvenAt), formatAge(peerTime-proof.HeardAt))
+		l.logItem("proof", "%s proven %s, heard %s", s.getChainLabel(proof.Key, c.process), formatAge(peerTime-proof.ProvenAt), formatAge(peerTime-proof.HeardAt))
 	}
 	for _, probe := range frame.Probes {
-		l.logItem("probe", "%s required %s", s.chainLabels[probe.Key], formatAge(frame.SentAt-probe.RequiredAt))
+		l.logItem("probe", "%s required %s", s.getChainLabel(probe.Key, c.remote.process), formatAge(frame.SentAt-probe.RequiredAt))
 	}
 	for _, subscription := range frame.Subscriptions {
-		l.logItem("subscription", "%s active %t", s.chainLabels[subscription.Key], subscription.IsActive)
+		l.logItem("subscription", "%s active %t", s.getChainLabel(subscription.Key, c.remote.process), subscription.IsActive)
 	}
 	l.logLeaseItems(frame.LeaseItems)
 }
@@ -189,9 +234,5 @@ func (l *outputLog) logChanges(category string, r *field.Reader) {
 		id += encoded >> 2
 		parts = append(parts, s.formatPublicationOf(originID, uint64(id))+" "+[]string{"left", "live", "slow", "silent"}[encoded&3])
 	}
-	const maxPartCount = 12
-	if len(parts) > maxPartCount {
-		parts = append(slices.Clip(parts[:maxPartCount]), fmt.Sprint(len(parts)-maxPartCount, " more"))
-	}
-	l.logItem(category, "%s", strings.Join(parts, ", "))
+	l.logItem(category, "%s", joinParts(parts))
 }

@@ -165,8 +165,8 @@ func decodeFrames(data []byte, handlePayload func(payload []byte)) error {
 
 // decodeGroup requires a whole moq-lite-04 group stream.
 func decodeGroup(data []byte, handlePayload func(payload []byte)) error {
-	if data[0] != 0 {
-		return fmt.Errorf("the stream type is %d, expected 0 for a group", data[0])
+	if data[0] != v1.StreamGroup {
+		return fmt.Errorf("the stream type is %d, expected %d", data[0], v1.StreamGroup)
 	}
 	byteCount, err := v1.ParseGroup(data[1:], &v1.Group{})
 	if err != nil {

@@ -5,18 +5,11 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
-)
-
-// The relay's dial policy.
-const (
-	// redialSilence is the silence after which a suspended link is dialed in parallel.
-	redialSilence = 2 * time.Second
-	// resumptionWait, with a round trip, lets the old session resume before a new one replaces it.
-	resumptionWait = 300 * time.Millisecond
+	"github.com/relaymesh/relaymesh/internal/link"
 )
 
 // helloIntervals are QUIC's first retransmissions, and then the start of the next handshake.
-var helloIntervals = []time.Duration{200 * time.Millisecond, 400 * time.Millisecond, 200 * time.Millisecond}
+var helloIntervals = []time.Duration{200 * time.Millisecond, 400 * time.Millisecond, link.HandshakeInterval*9/8 - 600*time.Millisecond}
 
 // maxQueueDelay is the length of the queue in front of a path.
 const maxQueueDelay = 200 * time.Millisecond
@@ -70,9 +63,10 @@ type peering struct {
 	paths       [2]path        // By sending side.
 	connections [2]*connection // By side: the connection that has a link, or nil.
 	// dialCount numbers the handshakes, so that packets of an abandoned one are ignored.
-	dialCount  int
-	helloCount int
-	dialer     *process // The process whose handshake is in progress, or nil.
+	dialCount    int
+	helloCount   int
+	failureCount int      // Of the latest sessions that ended within link.StableAge.
+	dialer       *process // The process whose handshake is in progress, or nil.
 	// dialed has completed its handshake, and waits for the current session to resume or close.
 	dialed *connection
 }
@@ -157,7 +151,7 @@ func (p *peering) handleHelloReply(dialed *connection) {
 	if p.dialed = dialed; p.connections[0] == nil {
 		p.commitDial(dialed)
 	} else {
-		dialed.process.scheduleEvent(resumptionWait+2*dialed.path.Delay, eventCommit, dialed)
+		dialed.process.scheduleEvent(link.ResumptionWait+2*dialed.path.Delay, eventCommit, dialed)
 	}
 }
 
@@ -213,7 +207,15 @@ func (p *peering) handleDisconnection(closed *connection) {
 	}
 }
 
-func (p *peering) getRedialDelay(closed *connection) time.Duration { return 0 }
+func (p *peering) getRedialDelay(closed *connection) time.Duration {
+	if p.dialed != nil || p.simulation.now-closed.attachedAt >= link.StableAge {
+		p.failureCount = 0
+		return 0
+	}
+	p.failureCount++
+	backoff := link.GetRedialBackoff(p.failureCount)
+	return closed.path.drawDuration(backoff/2, backoff)
+}
 
 func (p *peering) redialPeer() {
 	switch {

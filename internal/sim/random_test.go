@@ -23,12 +23,13 @@ import (
 )
 
 var (
-	scheduleCount = flag.Int("schedules", 5000, "number of random schedules")
-	firstSeed     = flag.Uint64("seed", 0, "seed of the first random schedule")
-	familyName    = flag.String("family", "general", "family of random schedules: general, lossy-route, late-end, bulk-reroute, slow-standby, standby-drain or overload")
-	buildName     = flag.String("build", "", "build of every relay of a random schedule, new or old; by default the tag release mixes them")
-	exampleCount  = flag.Int("examples", 1, "failing schedules to minimize and print for each kind of violation")
-	replayPath    = flag.String("replay", "", "schedule file that TestReplay runs and logs")
+	scheduleCount   = flag.Int("schedules", 5000, "number of random schedules")
+	firstSeed       = flag.Uint64("seed", 0, "seed of the first random schedule")
+	familyName      = flag.String("family", "general", "family of random schedules: general, lossy-route, late-end, bulk-reroute, slow-standby, standby-drain or overload")
+	buildName       = flag.String("build", "", "build of every relay of a random schedule, new or old; by default the tag release mixes them")
+	exampleCount    = flag.Int("examples", 1, "failing schedules to minimize and print for each kind of violation")
+	outputDirectory = flag.String("output", "", "existing directory to which the minimized schedules are also written")
+	replayPath      = flag.String("replay", "", "schedule file that TestReplay runs and logs")
 )
 
 // batch summarizes the runs of consecutive seeds.
@@ -118,8 +119,9 @@ func TestRandomSchedules(t *testing.T) {
 	for _, kind := range slices.Sorted(maps.Keys(summary.failingSeeds)) {
 		seeds := summary.failingSeeds[kind]
 		t.Errorf("%d schedules have a violation of kind %s; the first seeds are %v", len(seeds), kind, seeds[:min(len(seeds), 20)])
-		if violation, _ := findViolation(generate(seeds[0]), kind); *exampleCount == 0 {
-			t.Log(violation)
+		for _, seed := range seeds[:min(len(seeds), 5)] {
+			violation, _ := findViolation(generate(seed), kind)
+			t.Logf("seed %d: %v", seed, violation)
 		}
 		examples := make([]Schedule, min(len(seeds), *exampleCount))
 		var group sync.WaitGroup
@@ -136,6 +138,10 @@ func TestRandomSchedules(t *testing.T) {
 		for _, example := range examples {
 			violation, _ := findViolation(example, kind)
 			t.Logf("%v\n%v", violation, example)
+			if *outputDirectory != "" {
+				path := filepath.Join(*outputDirectory, fmt.Sprintf("%s-%s-%d.jsonl", *familyName, kind, example.Seed))
+				assert.NoError(t, os.WriteFile(path, []byte(example.String()), 0o644))
+			}
 		}
 	}
 }

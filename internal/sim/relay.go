@@ -45,6 +45,7 @@ type process struct {
 	hasExited       bool
 
 	isRunDue, isTickDue bool
+	wasCoreCalled       bool
 	hasNewClaims        bool
 	runAt               time.Duration // The time of the only valid eventRun, or never.
 	unpaidCost          time.Duration
@@ -110,7 +111,11 @@ func (p *process) getLocalTime() time.Duration {
 	return elapsed + time.Duration(float64(elapsed)*p.clockRateError)
 }
 
-func (p *process) advanceClock() { p.core.Advance(p.getLocalTime()) }
+// advanceClock precedes each call of the core.
+func (p *process) advanceClock() {
+	p.core.Advance(p.getLocalTime())
+	p.wasCoreCalled = true
+}
 
 func (p *process) scheduleEvent(delay time.Duration, kind eventKind, target handler) {
 	p.simulation.queue.pushEvent(p.simulation.now+delay, event{kind: kind, target: target, process: p})
@@ -164,6 +169,10 @@ func (p *process) dispatchEvent(received event) {
 func (p *process) finishRound() {
 	s := p.simulation
 	for roundCount := 0; !p.hasExited && !p.isBusy && !s.isAborted(); roundCount++ {
+		if p.wasCoreCalled && !p.isRunDue {
+			p.core.RequestRun()
+		}
+		p.wasCoreCalled = false
 		isDue := p.isRunDue || p.isTickDue
 		if isDue {
 			p.runCore()
@@ -179,7 +188,7 @@ func (p *process) finishRound() {
 
 func (p *process) runCore() {
 	s := p.simulation
-	p.advanceClock()
+	p.core.Advance(p.getLocalTime())
 	p.isRunDue = false
 	p.unpaidCost += roundCost
 	if next := p.core.Run(); next <= p.getLocalTime() {

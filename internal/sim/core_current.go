@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"fmt"
+
+	"github.com/relaymesh/relaymesh/internal/announce"
+	"github.com/relaymesh/relaymesh/internal/link"
+	"github.com/relaymesh/relaymesh/internal/node"
+	"github.com/relaymesh/relaymesh/internal/routing"
+)
+
+// currentCore is the core of this tree.
+type currentCore struct{ *node.Node }
+
+type currentLink struct{ *link.Link }
+
+type currentPublisher struct{ *routing.Publisher }
+
+func newCurrentCore(config coreConfig) core {
+	p := config.process
+	return currentCore{node.New(node.Config{
+		RelayID: p.id, Seed: config.seed, WallClockAtZero: config.wallClockAtZero, MaxBroadcasts: maxBroadcasts,
+		NoTransit: p.noTransit, Wake: p.requestRun, OnTick: p.requestTick,
+	}, 0)}
+}
+
+func (c currentCore) addLink(transport *connection) coreLink {
+	definition := transport.path.peering.definition
+	return currentLink{c.AddLink(link.Config{
+		PeerID: transport.remote.process.id, IsV1: transport.isV1, Owner: transport,
+		Cost: definition.Cost, IsBackup: definition.IsBackup, Transport: transport,
+	})}
+}
+
+func (c currentCore) openPublisher(owner *publisher) corePublisher {
+	return currentPublisher{c.Table.OpenPublisher(owner)}
+}
+
+func (c currentCore) addWatcher(wake func()) coreWatcher {
+	return c.Announcer.AddWatcher(announce.WatcherConfig{Wake: wake})
+}
+
+func (c currentCore) removeWatcher(removed coreWatcher) {
+	c.Announcer.RemoveWatcher(removed.(*announce.Watcher))
+}
+
+func (c currentCore) removeLink(removed coreLink) { c.RemoveLink(removed.(currentLink).Link) }
+func (c currentCore) startDrain()                 { c.Table.Drain() }
+func (c currentCore) hasWithdrawn() bool          { return c.Table.HasWithdrawn() }
+
+func (c currentCore) inspectName(name []byte) (states []publicationState) {
+	for _, inspected := range c.Table.Inspect(name) {
+		state := publicationState{id: inspected.Publication, isLocal: inspected.IsLocal, isAnnounced: inspected.IsAnnounced, isEnded: inspected.IsEnded}
+		if inspected.NeedsShortest {
+			state.details = " shortest"
+		}
+		for _, claim := range inspected.Claims {
+			state.claims = append(state.claims, claimState{claim.PeerID, claim.Hops, claim.IsSelected})
+		}
+		states = append(states, state)
+	}
+	return states
+}
+
+func (c currentCore) findRoutes() error {
+	if statistics := c.Table.GetStatistics(); statistics.RoutedCount+statistics.AnnouncedCount > 0 {
+		return fmt.Errorf("%+v", statistics)
+	}
+	return nil
+}
+
+func (c currentCore) findResidue() error {
+	statistics := c.Table.GetStatistics()
+	if statistics.RecordCount|statistics.ChainCount|statistics.TombstoneCount|statistics.WaitingCount|statistics.LocalCount != 0 {
+		return fmt.Errorf("%+v", statistics)
+	}
+	return nil
+}
+
+func (l currentLink) getSentMessageCount() uint64 { return l.GetStatistics().SentMessageCount }
+
+func (p currentPublisher) Publish(name []byte) error { return p.Publisher.Publish(name, 0) }
