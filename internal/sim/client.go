@@ -94,7 +94,7 @@ func (p *publisher) handleEvent(event event) {
 		p.openSession()
 	case p.handle != nil && time.Duration(event.value) <= p.leftAt:
 		p.heardAt = p.process.simulation.now
-		p.handle.HandleHeard(event.sentAt)
+		p.handle.handlePingAnswer(event.sentAt, p.process.convertToLocalTime(time.Duration(event.value)))
 	}
 }
 

@@ -43,7 +43,8 @@ type coreLink interface {
 
 type corePublisher interface {
 	Publish(name []byte) error
-	HandleHeard(at time.Duration)
+	// handlePingAnswer takes the local times at which the ping was sent and its answer arrived.
+	handlePingAnswer(sentAt, arrivedAt time.Duration)
 	Close()
 }
 

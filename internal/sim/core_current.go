@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/announce"
 	"github.com/relaymesh/relaymesh/internal/link"
@@ -80,3 +81,8 @@ func (c currentCore) findResidue() error {
 func (l currentLink) getSentMessageCount() uint64 { return l.GetStatistics().SentMessageCount }
 
 func (p currentPublisher) Publish(name []byte) error { return p.Publisher.Publish(name, 0) }
+
+func (p currentPublisher) handlePingAnswer(sentAt, arrivedAt time.Duration) {
+	p.HandleInput(arrivedAt)
+	p.HandleHeard(sentAt)
+}

@@ -38,6 +38,10 @@ type releaseLink struct {
 	isWakePending    bool
 }
 
+type releasePublisher struct{ *routing.Publisher }
+
+func (p releasePublisher) handlePingAnswer(sentAt, _ time.Duration) { p.HandleHeard(sentAt) }
+
 func newReleaseCore(config coreConfig) core {
 	n := node.New(node.Config{RelayID: config.process.id, Seed: config.seed, WallClockAtZero: config.wallClockAtZero, MaxBroadcasts: maxBroadcasts}, 0)
 	return &releaseCore{Node: n, process: config.process, nextTick: n.GetNextTick()}
@@ -80,7 +84,7 @@ func (c *releaseCore) removeLink(removed coreLink) {
 }
 
 func (c *releaseCore) openPublisher(owner *publisher) corePublisher {
-	return c.GetTable().OpenPublisher(owner)
+	return releasePublisher{c.GetTable().OpenPublisher(owner)}
 }
 
 func (c *releaseCore) addWatcher(wake func()) coreWatcher {

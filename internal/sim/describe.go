@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"time"
@@ -23,6 +24,7 @@ const (
 )
 
 const (
+	aliasSeparator  = "\ufdd0"
 	noLimit         = 1<<63 - 1
 	finalVersion    = noLimit
 	stampResolution = 4 * time.Millisecond
@@ -126,13 +128,16 @@ func (s *simulation) getChainLabel(key chain.Key, sender *process) string {
 }
 
 func (s *simulation) formatAnnouncement(message *v1.Announce) string {
+	// A further publication of a name has a path of its own on a v1 link.
+	name, _, isAlias := bytes.Cut(message.Suffix, []byte(aliasSeparator))
+	suffix := formatFlag(isAlias, " under an alias")
 	switch {
 	case len(message.Hops) == 0:
-		return fmt.Sprintf("Ended %.20s", message.Suffix)
+		return fmt.Sprintf("Ended %.20s%s", name, suffix)
 	case message.Active:
-		return fmt.Sprintf("Active %s %s", s.formatPublication(message.Hops[0], message.Suffix), s.formatChain(message.Hops[1:]))
+		return fmt.Sprintf("Active %s %s%s", s.formatPublication(message.Hops[0], name), s.formatChain(message.Hops[1:]), suffix)
 	default:
-		return fmt.Sprintf("Ended %s", s.formatPublication(message.Hops[0], message.Suffix))
+		return fmt.Sprintf("Ended %s%s", s.formatPublication(message.Hops[0], name), suffix)
 	}
 }
 

@@ -106,8 +106,10 @@ func (r *relay) applyRelayEvent(event *trace.Event) {
 }
 
 // getLocalTime reads the process's monotonic clock.
-func (p *process) getLocalTime() time.Duration {
-	elapsed := p.simulation.now - p.startedAt
+func (p *process) getLocalTime() time.Duration { return p.convertToLocalTime(p.simulation.now) }
+
+func (p *process) convertToLocalTime(at time.Duration) time.Duration {
+	elapsed := at - p.startedAt
 	return elapsed + time.Duration(float64(elapsed)*p.clockRateError)
 }
 
