@@ -38,6 +38,7 @@ type commandLine struct {
 	Sessions sessionsCommand `cmd:"" help:"Measure one relay with many separate client sessions."`
 	Herd     herdCommand     `cmd:"" help:"Measure a relay on one core, and its established tenant, while many clients dial at once."`
 	HerdRole herdRoleCommand `cmd:"" hidden:""`
+	Tracks   tracksCommand   `cmd:"" help:"Measure two linked relays with many tracks, at and beyond their limits."`
 	Worker   workerCommand   `cmd:"" hidden:""`
 }
 

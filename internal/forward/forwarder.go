@@ -122,11 +122,11 @@ func (f *Forwarder) listBroadcasts() []*broadcast {
 	return slices.AppendSeq(make([]*broadcast, 0, len(f.broadcasts)), maps.Values(f.broadcasts))
 }
 
-// HasBroadcast reports whether name has a track.
-func (f *Forwarder) HasBroadcast(name string) bool {
+// IsRequestCheap reports whether a subscription to name would add no broadcast: name has a track, or memory is exhausted.
+func (f *Forwarder) IsRequestCheap(name string) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.broadcasts[name] != nil
+	return f.broadcasts[name] != nil || !f.hasOverheadCapacity()
 }
 
 // CountPeerSubscriptions returns how many subscriptions other relays hold. A

@@ -11,11 +11,11 @@ import (
 // goroutine stacks and share of garbage. journal/media-overload.md has the measurements.
 const (
 	// trackOverheadBytes includes the upstream subscription and one incoming group stream.
-	trackOverheadBytes = 18 << 10
+	trackOverheadBytes = 22 << 10
 	// subscriptionOverheadBytes includes one outgoing group stream.
-	subscriptionOverheadBytes = 10 << 10
+	subscriptionOverheadBytes = 12 << 10
 	// streamOverheadBytes is for each further group stream.
-	streamOverheadBytes = 10 << 10
+	streamOverheadBytes = 12 << 10
 	// groupOverheadBytes is the heap memory of a cached group without its frames.
 	groupOverheadBytes = 256
 	// residentPercent is the resident memory per 100 bytes of cache, while the heap grows by half between collections.

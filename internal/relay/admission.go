@@ -52,12 +52,12 @@ func (a *admissionLimiter) getInterval() time.Duration {
 	return 0
 }
 
-// admitSubscription calls subscribe, at the current rate unless isForwarded reports that the broadcast has subscribers already.
-func (a *admissionLimiter) admitSubscription(ctx context.Context, isForwarded func() bool, subscribe func()) {
-	if !isForwarded() && a.getInterval() > 0 {
+// admitSubscription calls subscribe, at the current rate unless isCheap reports that it adds no broadcast.
+func (a *admissionLimiter) admitSubscription(ctx context.Context, isCheap func() bool, subscribe func()) {
+	if !isCheap() && a.getInterval() > 0 {
 		a.turn <- struct{}{}
 		defer func() { <-a.turn }()
-		if !isForwarded() && ctx.Err() == nil {
+		if !isCheap() && ctx.Err() == nil {
 			if a.admittedCount%admissionBurst == 0 {
 				wait.Sleep(ctx, time.Until(a.burstTime.Add(admissionBurst*a.getInterval())))
 				a.burstTime = time.Now()

@@ -94,7 +94,7 @@ func (c *client) handleSubscribe(stream transport.Stream, request v1.Subscribe) 
 		wait.Sleep(c.session.Context(), c.subscribeLimiter.Reserve().Delay())
 		forwarder := c.relay.forwarder
 		c.relay.admission.admitSubscription(c.session.Context(),
-			func() bool { return forwarder.HasBroadcast(name) },
+			func() bool { return forwarder.IsRequestCheap(name) },
 			func() { forwarder.HandleSubscribe(c.media, stream, request, name) })
 	}
 }
