@@ -9,11 +9,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes"
       - alert: RelayNotReady
-        expr: relaymesh_ready == 0
+        expr: relaymesh_ready == 0 unless on (instance) relaymesh_state{state="cordoned"}
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} is synchronizing or draining"
+          summary: "{{ $labels.instance }} is not ready; its /readyz names the reason"
+      - alert: RelayLeftCordoned
+        expr: relaymesh_state{state="cordoned"}
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has been cordoned for an hour"
       - alert: RelayIsolated
         expr: relaymesh_peers{state="up"} == 0
         for: 30s
@@ -56,3 +62,56 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} uses a route of {{ $value }} hops; the limit is 16"
+      - alert: CertificateExpiresSoon
+        expr: relaymesh_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.setting }} of {{ $labels.instance }} expires within 14 days"
+      - alert: ReloadFailed
+        expr: relaymesh_last_reload_failed == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} failed to reload, and runs with its previous configuration"
+      - alert: RoutingTableFull
+        expr: max_over_time(relaymesh_table_full[5m]) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses broadcasts because its routing table is full"
+      - alert: RoutingTableNearlyFull
+        expr: relaymesh_table_records > 0.8 * relaymesh_max_broadcasts
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses more than 80% of max-broadcasts"
+      - alert: ClientsRefused
+        expr: rate(relaymesh_client_refusals_total{reason!~"cordoned|unauthorized"}[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing clients: {{ $labels.reason }}"
+      - alert: UnauthorizedClientsHigh
+        expr: rate(relaymesh_client_refusals_total{reason="unauthorized"}[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses the credentials of more than one request a second"
+      - alert: SubscriptionsRefused
+        expr: rate(relaymesh_refused_subscriptions_total[2m]) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing or shedding subscriptions: {{ $labels.reason }}"
+      - alert: ClientEgressStalled
+        expr: >-
+          rate(relaymesh_client_egress_bytes_total[5m]) == 0
+          and rate(relaymesh_client_egress_bytes_total[5m] offset 10m) > 100000
+          and relaymesh_client_sessions > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has clients, but has stopped sending them frames"
+      - alert: LogRecordsDropped
+        expr: increase(relaymesh_dropped_log_records_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops log records, because their reader is slow or gone"

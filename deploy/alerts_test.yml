@@ -1,5 +1,5 @@
 # Run with: promtool test rules deploy/alerts_test.yml
-# In each test the first series raises the alert, and the others must not.
+# In each test the instance a raises one alert, and the other series must not.
 rule_files: [alerts.yml]
 tests:
   - interval: 1m
@@ -16,12 +16,14 @@ tests:
     input_series:
       - {series: 'relaymesh_ready{instance="a"}', values: 0x9}
       - {series: 'relaymesh_ready{instance="b"}', values: 0 1x9}
+      - {series: 'relaymesh_ready{instance="c"}', values: 0x9}
+      - {series: 'relaymesh_state{instance="c",state="cordoned"}', values: 1x9}
     alert_rule_test:
       - alertname: RelayNotReady
         eval_time: 2m
         exp_alerts:
           - exp_labels: {instance: a, severity: critical}
-            exp_annotations: {summary: "a is synchronizing or draining"}
+            exp_annotations: {summary: "a is not ready; its /readyz names the reason"}
   - interval: 1m
     input_series:
       - {series: 'relaymesh_peers{instance="a",state="up"}', values: 0x9}
@@ -95,3 +97,111 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "a uses a route of 14 hops; the limit is 16"}
+  - interval: 1m
+    input_series:
+      - {series: 'relaymesh_certificate_expiry_timestamp_seconds{instance="a",setting="tls-cert"}', values: 1000000x9}
+      - {series: 'relaymesh_certificate_expiry_timestamp_seconds{instance="b",setting="tls-cert"}', values: 1300000x9}
+    alert_rule_test:
+      - alertname: CertificateExpiresSoon
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, setting: tls-cert}
+            exp_annotations: {summary: "tls-cert of a expires within 14 days"}
+  - interval: 1m
+    input_series:
+      - {series: 'relaymesh_last_reload_failed{instance="a"}', values: 1x9}
+      - {series: 'relaymesh_last_reload_failed{instance="b"}', values: 1 1 0x7}
+    alert_rule_test:
+      - alertname: ReloadFailed
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a failed to reload, and runs with its previous configuration"}
+  - interval: 1m
+    input_series:
+      - {series: 'relaymesh_table_full{instance="a"}', values: 0 1 0x7}
+      - {series: 'relaymesh_table_full{instance="b"}', values: 0x9}
+    alert_rule_test:
+      - alertname: RoutingTableFull
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "a refuses broadcasts because its routing table is full"}
+  - interval: 1m
+    input_series:
+      - {series: 'relaymesh_table_records{instance="a"}', values: 81x9}
+      - {series: 'relaymesh_max_broadcasts{instance="a"}', values: 100x9}
+      - {series: 'relaymesh_table_records{instance="b"}', values: 79x9}
+      - {series: 'relaymesh_max_broadcasts{instance="b"}', values: 100x9}
+    alert_rule_test:
+      - alertname: RoutingTableNearlyFull
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a uses more than 80% of max-broadcasts"}
+  - interval: 1m
+    input_series:
+      - {series: 'relaymesh_client_refusals_total{instance="a",reason="max-client-sessions"}', values: 0+1x15}
+      - {series: 'relaymesh_client_refusals_total{instance="a",reason="cordoned"}', values: 0+100x15}
+      - {series: 'relaymesh_client_refusals_total{instance="b",reason="handshake-limit"}', values: 0 5000x14}
+    alert_rule_test:
+      - alertname: ClientsRefused
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, reason: max-client-sessions}
+            exp_annotations: {summary: "a keeps refusing clients: max-client-sessions"}
+  - interval: 1m
+    input_series:
+      - {series: 'relaymesh_client_refusals_total{instance="a",reason="unauthorized"}', values: 0+600x15}
+      - {series: 'relaymesh_client_refusals_total{instance="b",reason="unauthorized"}', values: 0+6x15}
+    alert_rule_test:
+      - alertname: UnauthorizedClientsHigh
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, reason: unauthorized}
+            exp_annotations: {summary: "a refuses the credentials of more than one request a second"}
+  - interval: 1m
+    input_series:
+      - {series: 'relaymesh_refused_subscriptions_total{instance="a",reason="cpu"}', values: 0+5x9}
+      - {series: 'relaymesh_refused_subscriptions_total{instance="b",reason="cpu"}', values: 0 50x8}
+    alert_rule_test:
+      - alertname: SubscriptionsRefused
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, reason: cpu}
+            exp_annotations: {summary: "a keeps refusing or shedding subscriptions: cpu"}
+  - interval: 1m
+    input_series:
+      - {series: 'relaymesh_client_egress_bytes_total{instance="a"}', values: 0+60000000x9 540000000x10}
+      - {series: 'relaymesh_client_sessions{instance="a"}', values: 50x20}
+      - {series: 'relaymesh_client_egress_bytes_total{instance="b"}', values: 0+60000000x20}
+      - {series: 'relaymesh_client_sessions{instance="b"}', values: 50x20}
+      - {series: 'relaymesh_client_egress_bytes_total{instance="c"}', values: 0+60000000x9 540000000x10}
+      - {series: 'relaymesh_client_sessions{instance="c"}', values: 50x9 0x10}
+    alert_rule_test:
+      - alertname: ClientEgressStalled
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a has clients, but has stopped sending them frames"}
+  - interval: 1m
+    input_series:
+      - {series: 'relaymesh_dropped_log_records_total{instance="a"}', values: 0 3x8}
+      - {series: 'relaymesh_dropped_log_records_total{instance="b"}', values: 3x9}
+    alert_rule_test:
+      - alertname: LogRecordsDropped
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a drops log records, because their reader is slow or gone"}
+  - interval: 1m
+    input_series:
+      - {series: 'relaymesh_state{instance="a",state="cordoned"}', values: 1x70}
+      - {series: 'relaymesh_state{instance="b",state="cordoned"}', values: 1x20 stale}
+      - {series: 'relaymesh_state{instance="c",state="ready"}', values: 1x70}
+    alert_rule_test:
+      - alertname: RelayLeftCordoned
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, state: cordoned}
+            exp_annotations: {summary: "a has been cordoned for an hour"}

@@ -68,6 +68,7 @@ func TestReadinessFollowsStatus(t *testing.T) {
 		"200 ready\n":         {Ready: true},
 		"503 synchronizing\n": {},
 		"503 draining\n":      {Ready: true, Draining: true},
+		"503 isolated\n":      {State: admin.StateIsolated},
 	} {
 		source := &admintest.Source{Status: status}
 		response := requestPath(source, "/readyz")
@@ -124,6 +125,12 @@ func TestMetricsReportStatusAndPeers(t *testing.T) {
 	assert.Subset(t, lines, []string{
 		`relaymesh_info{name="fra-1",protocol="v2",version="v1.2.3"} 1`,
 		`relaymesh_ready 1`,
+		`# HELP relaymesh_client_sessions Open client sessions.`,
+		`relaymesh_state{state="ready"} 1`,
+		`relaymesh_client_refusals_total{reason="unauthorized"} 4`,
+		`relaymesh_refused_subscriptions_total{reason="cpu"} 6`,
+		`relaymesh_client_egress_bytes_total 5000`,
+		`relaymesh_certificate_expiry_timestamp_seconds{setting="tls-cert"} 1898553600`,
 		`relaymesh_announced_broadcasts 40000`,
 		`# TYPE relaymesh_ends_total counter`,
 		`relaymesh_ends_total{cause="fault"} 10`,
@@ -139,6 +146,7 @@ func TestMetricsReportStatusAndPeers(t *testing.T) {
 	for _, line := range lines {
 		assert.False(t, isSeen[line], "duplicate line %q", line)
 		isSeen[line] = true
+		assert.NotRegexp(t, `^# HELP (\S+ ?$|relaymesh_\S+ A statistic)`, line, "expected a help text")
 	}
 }
 

@@ -164,6 +164,11 @@ func TestViewersStayOnAirThroughTheRunbook(t *testing.T) {
 		p.measureFreeze(t, time.Now())
 	}
 
+	for command, expected := range map[string]string{"status": `state +ready`, "peers": `r2 .* up `, "routes": `new +live`} {
+		query := exec.Command(binaryPath, command, "--admin", r.host+":24451")
+		assert.Regexp(t, expected, testsupport.RunCommand(t, query, 0), "this build's %s at an old relay", command)
+	}
+
 	for _, phase := range []struct {
 		name, binary string
 		headings     []string

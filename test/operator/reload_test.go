@@ -51,10 +51,15 @@ func TestSIGHUPReloadsPeersCertificatesAndKeysAndKeepsOtherLinks(t *testing.T) {
 	hub.WaitForLog(t, `reload failed.*hub.toml:1: unknown key`)
 	hub.waitUntilPeers(t, "removed", "retained")
 
-	hub.reloadConfiguration(t, formatCredentials("both.crt", "new", "hub")+fmt.Sprintf("peer = [%q, %q]", retained.peerAddress, added.peerAddress))
+	renewed := formatCredentials("both.crt", "new", "hub") + fmt.Sprintf("peer = [%q, %q]", retained.peerAddress, added.peerAddress)
+	hub.reloadConfiguration(t, strings.Replace(renewed, "token-key = [", "token-key = ['old/token.pub.jwk', ", 1))
 	hub.waitUntilPeers(t, "added", "retained")
-	assert.Contains(t, runCommand(t, 1, formatClientArguments(hub, "new", "old", "watch", "--count", "1")...), "unauthorized")
 	startProcess(t, formatClientArguments(hub, "new", "new", "publish", "live/after", "--synthetic")...)
 	watcher.WaitForLog(t, "live/after")
 	assert.Equal(t, 1, strings.Count(watcher.GetLog(), "live/before"), "expected one start and no end")
+
+	hub.reloadConfiguration(t, renewed)
+	watcher.WaitForLog(t, "ended live/before")
+	assert.Contains(t, runCommand(t, 1, formatClientArguments(hub, "new", "old", "watch", "--count", "1")...), "unauthorized")
+	assert.Equal(t, 1, strings.Count(watcher.GetLog(), "live/after"), "expected one start and no end")
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -90,6 +91,7 @@ func TestTablesEscapeControlCharacters(t *testing.T) {
 	route := admin.Route{Name: admintest.UnsafeName, State: admin.RouteEnded}
 	for _, output := range []string{
 		formatValue(t, console.WriteStatus, admin.Status{Name: admintest.UnsafeName}),
+		formatValue(t, console.WriteSessions, admin.SessionList{Sessions: []admin.Session{{Subject: admintest.UnsafeName}}}),
 		formatValue(t, console.WritePeers, []admin.Peer{{LastError: admintest.UnsafeName}}),
 		formatValue(t, console.WriteRouteList, relayNames.ResolveList(admin.RouteList{Routes: []admin.Route{route}})),
 		formatValue(t, console.WriteRouteDetail, relayNames.ResolveDetail(admin.RouteDetail{Route: route})),
@@ -107,4 +109,56 @@ func TestWriteJSONEscapesControlCharactersLosslessly(t *testing.T) {
 	var actual string
 	require.NoError(t, json.Unmarshal([]byte(output), &actual))
 	assert.Equal(t, expected, actual)
+}
+
+func TestWriteSessionsReportsTruncation(t *testing.T) {
+	assert.Equal(t, `
+ADDRESS         SUBJECT   ROOT  BROADCASTS  SUBSCRIPTIONS  EXPIRY
+127.0.0.5:5000  camera-7  site  2           0              2030-03-01T00:00:00Z
+127.0.0.6:5000  -         -     0           1              -
+2 of 9 sessions; use --limit for more.
+`, formatValue(t, console.WriteSessions, admin.SessionList{Sessions: admintest.NewExampleSource().Sessions, TotalCount: 9}))
+}
+
+// buildPolicyMesh returns a triangle in which fra-1 and sin-1 carry no transit, and ams-1 lists its link to sin-1 as a backup.
+func buildPolicyMesh() []fleet.Relay {
+	buildRelay := func(name string, noTransit bool, peers ...admin.Peer) fleet.Relay {
+		for index := range peers {
+			peers[index].Protocol, peers[index].State = "v2", admin.PeerUp
+		}
+		return fleet.Relay{Address: name, Status: &admin.Status{Name: name, Protocol: "v2", Version: "1", Ready: true, NoTransit: noTransit}, Peers: peers}
+	}
+	return []fleet.Relay{
+		buildRelay("fra-1", true, admin.Peer{Name: "ams-1", Cost: 20 * time.Millisecond}, admin.Peer{Name: "sin-1"}),
+		buildRelay("ams-1", false, admin.Peer{Name: "fra-1"}, admin.Peer{Name: "sin-1", Backup: true}),
+		buildRelay("sin-1", true, admin.Peer{Name: "fra-1"}, admin.Peer{Name: "ams-1"}),
+	}
+}
+
+func TestWriteMeshExplainsThePolicy(t *testing.T) {
+	report, err := fleet.AnalyzeMesh(buildPolicyMesh(), nil)
+	require.NoError(t, err)
+	output := formatValue(t, console.WriteMesh, report)
+	assert.Contains(t, output, " fra-1(v2,cost=20ms) sin-1(v2,backup)\n")
+	assert.Contains(t, output, `
+no transit  fra-1, sin-1; no path passes through them
+now         connected; longest path in hops: 1 (ams-1 to fra-1)
+now         relay pairs that need the backup link between ams-1 and sin-1: 1 (such as ams-1 to sin-1)
+verdict     safe
+`)
+}
+
+func TestRoutesExplainThePolicy(t *testing.T) {
+	relays, routes := buildPolicyMesh(), admintest.NewExampleSource().Routes
+	const expected = `This relay carries no transit: it passes no route from a peer on to another peer.
+The link to ams-1 has a cost of 20ms, which is added to its delay.
+`
+	policy := fleet.CollectPolicy(relays[0], relays)
+	assert.Contains(t, formatValue(t, console.WriteRouteDetail, relayNames.ResolveDetail(routes[1]).ExplainPolicy(policy)), expected)
+	list := relayNames.ResolveList(admin.RouteList{Routes: []admin.Route{routes[1].Route}})
+	assert.Contains(t, formatValue(t, console.WriteRouteList, list.ExplainPolicy(policy)), expected)
+	assert.Equal(t, []string{"These peers carry no transit, and export only their own publications: sin-1."},
+		relayNames.ResolveDetail(routes[2]).ExplainPolicy(policy).PolicyNotes)
+	assert.Contains(t, relayNames.ResolveDetail(routes[1]).ExplainPolicy(fleet.CollectPolicy(relays[2], relays)).PolicyNotes,
+		"The link to ams-1 is a backup: it is used only where no other path exists.")
 }

@@ -154,3 +154,50 @@ func TestReadListSkipsCommentsAndBlankLines(t *testing.T) {
 	_, err = fleet.ReadList(path)
 	assert.EqualError(t, err, path+":2: expected one entry per line, got 2")
 }
+
+// setPolicy marks relays as carrying no transit, and links, written as in buildRelays, as backups at their first end.
+func setPolicy(relays []fleet.Relay, noTransitNames, backupLinks string) []fleet.Relay {
+	for _, relay := range relays {
+		relay.Status.NoTransit = slices.Contains(strings.Fields(noTransitNames), relay.Status.Name)
+		for index, peer := range relay.Peers {
+			relay.Peers[index].Backup = slices.Contains(strings.Fields(backupLinks), relay.Status.Name+"-"+peer.Name)
+		}
+	}
+	return relays
+}
+
+func TestNoPathPassesThroughARelayWithoutTransit(t *testing.T) {
+	const links = "west-middle middle-east edge-west edge-east"
+	assert.Equal(t, fleet.VerdictSafe, analyzeMesh(t, buildRelays(links), "middle").Verdict)
+	relays := setPolicy(buildRelays(links), "edge", "")
+	assert.Equal(t, fleet.VerdictSafe, analyzeMesh(t, relays, "west").Verdict)
+	report := analyzeMesh(t, relays, "middle")
+	assert.Equal(t, fleet.VerdictUnsafe, report.Verdict)
+	assert.Equal(t, 1, report.AfterStop.PairsWithoutPath)
+	assert.Equal(t, []string{"west"}, report.AfterStop.Disconnected)
+}
+
+func TestRelayWithoutTransitIsNoShortcutUnderTheHopLimit(t *testing.T) {
+	report := analyzeMesh(t, setPolicy(buildRing(19), "r00", ""))
+	assert.Equal(t, fleet.VerdictUnsafe, report.Verdict)
+	assert.Equal(t, 1, report.Current.PairsOverHopLimit)
+}
+
+func TestBackupLinkIsNeededOnlyWhereNoOtherPathExists(t *testing.T) {
+	relays := setPolicy(buildRelays("edge-primary primary-core core-standby standby-primary edge-standby other-edge"), "", "edge-standby")
+	report := analyzeMesh(t, relays, "primary")
+	assert.Equal(t, fleet.VerdictSafe, report.Verdict)
+	assert.Empty(t, report.Current.BackupUses)
+	assert.Equal(t, []fleet.BackupUse{{Ends: [2]string{"edge", "standby"}, PairCount: 4, FirstPair: [2]string{"core", "edge"}}}, report.AfterStop.BackupUses)
+
+	// The other way round the ring exceeds the hop limit.
+	assert.Equal(t, 1, analyzeMesh(t, setPolicy(buildRing(18), "", "r00-r01")).Current.BackupUses[0].PairCount)
+}
+
+func TestLostPeerIsALinkThatIsDown(t *testing.T) {
+	relays := buildRelays("a-b")
+	relays[0].Peers = append(relays[0].Peers, admin.Peer{Name: "gone", State: admin.PeerDown})
+	report := analyzeMesh(t, relays)
+	assert.Equal(t, fleet.VerdictSafe, report.Verdict)
+	assert.Contains(t, report.Links, fleet.Link{Ends: [2]string{"a", "gone"}})
+}
