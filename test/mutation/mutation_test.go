@@ -52,7 +52,7 @@ func TestCheckerReportsMissingRule(t *testing.T) {
 		expectedKind check.Kind
 	}{
 		{mutation.ChainTranslation, "testdata/ghost.jsonl", check.Stale},
-		{mutation.Proof, "testdata/reappearance.jsonl", check.Reappearance},
+		{mutation.RestartGate, "testdata/reappearance.jsonl", check.Reappearance},
 	} {
 		t.Run(string(testCase.rule)+"/on", func(t *testing.T) {
 			t.Parallel()

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
 	"github.com/relaymesh/relaymesh/internal/wire/field"
 )
@@ -24,13 +24,13 @@ const (
 var (
 	exampleFrame = control.Frame{
 		SentAt: 1000 * microsecond, AnnounceOffset: 300, BarrierOffset: 290, ConsumedOffset: 7, IsLinkSilent: true,
-		Proofs: []routing.Proof{
+		Proofs: []control.Proof{
 			{Key: key, ProvenAt: 50 * microsecond, HeardAt: 40 * microsecond},
 			{Key: key, ProvenAt: -2 * microsecond, HeardAt: -2 * microsecond},
 		},
-		Probes:        []routing.Probe{{Key: key, RequiredAt: 997 * microsecond}},
-		Subscriptions: []routing.ProofSubscription{{Key: key, IsActive: true}},
-		Distances:     []routing.Distance{{OriginID: key, Cost: 128, Depth: 3, NeedsShortest: true, RequestAge: 9 * microsecond, NeedsBackups: true}},
+		Probes:        []control.Probe{{Key: key, RequiredAt: 997 * microsecond}},
+		Subscriptions: []control.ProofSubscription{{Key: key, IsActive: true}},
+		Distances:     []control.Distance{{OriginID: key, Cost: 128, Depth: 3, NeedsShortest: true, RequestAge: 9 * microsecond, NeedsClaims: true}},
 	}
 	exampleParts = []string{
 		header,
@@ -94,16 +94,16 @@ func TestMaxEntriesFitIntoOneFrame(t *testing.T) {
 	const maxTime = 1 << 49 * microsecond
 	frame := control.Frame{
 		SentAt: maxTime, AnnounceOffset: 1 << 62, ConsumedOffset: 1 << 62,
-		Proofs:        slices.Repeat([]routing.Proof{{ProvenAt: maxTime, HeardAt: -maxTime}, {ProvenAt: -maxTime, HeardAt: maxTime}}, control.MaxEntries/2),
-		Probes:        slices.Repeat([]routing.Probe{{RequiredAt: -maxTime}}, control.MaxEntries),
-		Subscriptions: make([]routing.ProofSubscription, control.MaxEntries),
-		Distances:     slices.Repeat([]routing.Distance{{Cost: math.MaxUint16, Depth: math.MaxUint8, IsDraining: true, RequestAge: maxTime}}, control.MaxEntries),
+		Proofs:        slices.Repeat([]control.Proof{{ProvenAt: maxTime, HeardAt: -maxTime}, {ProvenAt: -maxTime, HeardAt: maxTime}}, control.MaxEntries/2),
+		Probes:        slices.Repeat([]control.Probe{{RequiredAt: -maxTime}}, control.MaxEntries),
+		Subscriptions: make([]control.ProofSubscription, control.MaxEntries),
+		Distances:     slices.Repeat([]control.Distance{{Cost: math.MaxUint16, Depth: math.MaxUint8, IsDraining: true, RequestAge: maxTime}}, control.MaxEntries),
 	}
 	payload := control.AppendPayload(nil, &frame)
 	require.LessOrEqual(t, len(payload), control.MaxFrameBytes)
 	require.Equal(t, frame, parsePayload(t, payload))
 
-	frame.Probes[0].RequiredAt = routing.Never
+	frame.Probes[0].RequiredAt = timing.Never
 	require.Equal(t, payload, control.AppendPayload(nil, &frame), "Never is sent as the earliest time")
 }
 
