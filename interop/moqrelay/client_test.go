@@ -93,6 +93,8 @@ func (m *mesh) startObservers(relayNames ...string) observers {
 				o.mutex.Lock()
 				defer o.mutex.Unlock()
 				for _, message := range batch {
+					knownHops := slices.DeleteFunc(slices.Sorted(slices.Values(message.Hops)), func(hop uint64) bool { return hop == 0 })
+					assert.Len(m.t, knownHops, len(slices.Compact(knownHops)), "%s repeats an ID in %v", relayName, message.Hops)
 					// moq-relay sends an Ended for a name that it has withheld.
 					if name := string(message.Suffix); message.Active == (len(o.eventTimes[name])%2 == 0) {
 						o.eventTimes[name] = append(o.eventTimes[name], time.Now())

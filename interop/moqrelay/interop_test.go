@@ -151,8 +151,10 @@ func TestRouteThatFirstPassedThroughTheReceiverIsUsedLater(t *testing.T) {
 	m.links["D-a"].isCut.Store(true)
 	m.startRelays("a", "B", "c", "D")
 	m.waitForLinks()
-	observers := m.startObservers("c", "D")
-	observers.requireEvent(1, m.openPublisher("a").publishNames("x"), startLimit, "x")
+	observers, externalObservers := m.startObservers("c"), m.startObservers("D")
+	startTime := m.openPublisher("a").publishNames("x")
+	observers.requireEvent(1, startTime, startLimit, "x")
+	externalObservers.requireEvent(1, startTime, startLimit, "x")
 	m.links["D-a"].isCut.Store(false)
 	m.waitForLinks()
 
@@ -160,6 +162,7 @@ func TestRouteThatFirstPassedThroughTheReceiverIsUsedLater(t *testing.T) {
 	observers.requireNoFurtherEvent(1, quietDuration, "x")
 	assert.Equal(t, "D", m.getSelectedClaim("c", "x").Peer)
 	observers.subscribeTrack("x")()
+	externalObservers.subscribeTrack("x")() // moq-relay 0.22 restarts a broadcast for its own subscribers when its route changes.
 }
 
 // What B buffered before its pause is no evidence when it resumes.
@@ -329,6 +332,20 @@ func TestForeignBroadcastEndsWhenItsPublisherFallsSilent(t *testing.T) {
 	publisherLink.isCut.Store(true)
 	observers.requireEvent(2, time.Now(), endLimit, "x")
 	observers.requireNoFurtherEvent(2, quietDuration, "x")
+}
+
+// moq-relay closes its session on a repeated hop ID, and fails the announce stream on an invalid escape.
+func TestExternalRelayAcceptsEverythingThatTheMeshSends(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, lan, "O-a-v-B")
+	observers, p := m.startObservers("v", "B"), m.openPublisher("a")
+	observers.requireEvent(1, m.openPublisher("O").publishNames("foreign"), startLimit, "foreign")
+	invalidNames := []string{`a\b`, "a/*", "a/../b", "a\nb", "\uFEFFa"}
+	p.publishNames(invalidNames...)
+	observers.requireEvent(1, p.publishNames("valid"), startLimit, "valid")
+	observers.subscribeTrack("foreign")()
+	observers.requireNoFurtherEvent(1, startLimit, "foreign", "valid")
+	observers.requireNoFurtherEvent(0, 0, invalidNames...)
 }
 
 func TestStorm(t *testing.T) {

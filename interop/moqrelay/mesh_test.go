@@ -25,11 +25,20 @@ import (
 
 const waitTimeout = 30 * time.Second
 
-var binaryPath string
+var (
+	binaryPath string
+	// These arguments of moq-relay 0.17 differ in 0.22.
+	keepAliveFlag     = "--quic-keep-alive"
+	externalArguments = []string{"--auth-public=**", "--connect-bind=127.0.0.1:0"}
+)
 
 func TestMain(m *testing.M) {
-	if os.Getenv("MOQ_RELAY") == "" {
-		panic("MOQ_RELAY is empty, expected the path of moq-relay; use interop/moqrelay/run")
+	help, err := exec.Command(os.Getenv("MOQ_RELAY"), "--help").Output()
+	if err != nil {
+		panic(fmt.Sprintf("MOQ_RELAY is not the path of moq-relay; use interop/moqrelay/run: %v", err))
+	}
+	if strings.Contains(string(help), "--quic-ping-interval") {
+		keepAliveFlag, externalArguments = "--quic-ping-interval", []string{"--auth-public="}
 	}
 	testsupport.RunWithBinary(m, &binaryPath)
 }
@@ -40,7 +49,7 @@ func waitUntil(t *testing.T, check func(c *assert.CollectT)) {
 }
 
 type meshOptions struct {
-	// usesDefaultTimeouts leaves moq-relay its idle timeout of 30 s and linger of 5 s, not those in docs/external-relays.md.
+	// usesDefaultTimeouts leaves moq-relay its idle timeout of 10 s or more, not the one in docs/external-relays.md.
 	usesDefaultTimeouts bool
 	// oneWayDelay and lossRate apply to every link.
 	oneWayDelay time.Duration
@@ -97,7 +106,7 @@ func newMesh(t *testing.T, options meshOptions, paths ...string) *mesh {
 
 func (m *mesh) addRelay(name string) *relay {
 	if m.relays[name] == nil {
-		m.relays[name] = &relay{name: name, peerAddress: "127.0.0.1:0"}
+		m.relays[name] = &relay{name: name}
 		m.runCommand("cert", "relay", name, "--host", "127.0.0.1")
 	}
 	return m.relays[name]
@@ -109,7 +118,8 @@ func (m *mesh) runCommand(arguments ...string) {
 	testsupport.RunCommand(m.t, command, 0)
 }
 
-// startRelays starts or restarts relays. The moq-relay processes go last, since they back off after a failed dial.
+// startRelays starts or restarts relays, on new ports, since another process may have taken the old ones.
+// The moq-relay processes go last, since they back off after a failed dial.
 func (m *mesh) startRelays(names ...string) {
 	for _, name := range names {
 		if !isExternal(name) {
@@ -125,7 +135,7 @@ func (m *mesh) startRelays(names ...string) {
 
 func (m *mesh) startMeshRelay(r *relay) {
 	arguments := []string{
-		"relay", "--name", r.name, "--listen", "127.0.0.1:0", "--peer-listen", r.peerAddress, "--admin-listen", "127.0.0.1:0",
+		"relay", "--name", r.name, "--listen", "127.0.0.1:0", "--peer-listen", "127.0.0.1:0", "--admin-listen", "127.0.0.1:0",
 		"--tls-ca", "ca.crt", "--tls-cert", r.name + ".crt", "--tls-key", r.name + ".key", "--anonymous-get=", "--anonymous-put=",
 	}
 	if r.name == "v" {
@@ -145,19 +155,17 @@ func (m *mesh) startMeshRelay(r *relay) {
 
 func (m *mesh) startExternalRelay(r *relay) {
 	arguments := []string{
-		"--server-bind", r.peerAddress, "--client-bind", "127.0.0.1:0", "--auth-public=", "--log-level", "info",
-		"--server-version", "moq-lite-04", "--client-version", "moq-lite-04", "--iroh-enabled=false",
-		"--tls-cert", r.name + ".crt", "--tls-key", r.name + ".key",
-		"--client-tls-root", "ca.crt", "--client-tls-cert", r.name + ".crt", "--client-tls-key", r.name + ".key",
+		"--listen", "127.0.0.1:0", "--log-level", "info", "--drain-timeout", "1s",
+		"--listen-tls-cert", r.name + ".crt", "--listen-tls-key", r.name + ".key",
+		"--connect-tls-root", "ca.crt", "--connect-tls-cert", r.name + ".crt", "--connect-tls-key", r.name + ".key",
 	}
 	if !m.options.usesDefaultTimeouts {
-		arguments = append(arguments, "--client-quic-idle-timeout", "1500ms", "--client-quic-keep-alive", "250ms",
-			"--server-quic-idle-timeout", "1500ms", "--server-quic-keep-alive", "250ms", "--cluster-linger", "0")
+		arguments = append(arguments, "--quic-idle-timeout", "1500ms", keepAliveFlag, "250ms")
 	}
 	for _, l := range r.dialedLinks {
 		arguments = append(arguments, "--cluster-connect", "moql://"+l.getAddress())
 	}
-	command := exec.Command(os.Getenv("MOQ_RELAY"), arguments...)
+	command := exec.Command(os.Getenv("MOQ_RELAY"), append(arguments, externalArguments...)...)
 	command.Env = []string{"NO_COLOR=1", "TOKIO_WORKER_THREADS=2", "RUST_LOG=info,moq_net=error"}
 	r.peerAddress = m.startProcess(r, command).WaitForLog(m.t, `listening.* addr=(\S+)\s`)[0]
 	r.clientAddress = r.peerAddress
