@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
-	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/chain"
 )
 
 func TestOneWayCutDoesNotHideAnEnd(t *testing.T) {
@@ -121,7 +121,7 @@ func TestStandbyPublisherTakesOver(t *testing.T) {
 // The last relay is within the hop limit of the older publisher only.
 func TestTakeoverBeyondTheHopLimitKeepsTheOlderFramesFlowing(t *testing.T) {
 	t.Parallel()
-	relays := versionMixes["alternating"].startRelays(t, generateNames("relay", routing.MaxHops+2)...)
+	relays := versionMixes["alternating"].startRelays(t, generateNames("relay", chain.MaxHops+2)...)
 	linkPath(t, relays...)
 	edge, transit := relays[len(relays)-1], relays[len(relays)-2]
 	edgeObserver, transitObserver := edge.observeAll(), transit.observeAll()

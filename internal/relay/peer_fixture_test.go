@@ -16,7 +16,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/peerquic"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
-	v2 "github.com/relaymesh/relaymesh/internal/wire/v2"
 )
 
 var peerProtocols = map[string]string{"v1": transport.ProtocolV1, "v2": transport.ProtocolV2}
@@ -54,7 +53,9 @@ type scriptedPeer struct {
 	link              *link.Link
 	publisher         *routing.Publisher
 	control, announce transport.SendStream
+	controlInput      []byte
 	receivedAnnounce  []byte
+	announceOffset    int
 }
 
 func startScriptedPeer(t *testing.T, target *testRelay, options scriptedPeerOptions) *scriptedPeer {
@@ -63,26 +64,19 @@ func startScriptedPeer(t *testing.T, target *testRelay, options scriptedPeerOpti
 	if options.wallClock.IsZero() {
 		options.wallClock = p.startTime
 	}
-	p.node = node.New(node.Config{RelayID: p.id, WallClockAtZero: options.wallClock, OnRouteChange: func([]byte) {}}, 0)
-	p.publisher = p.node.GetTable().OpenPublisher(nil)
-	isV1 := options.protocol == transport.ProtocolV1
+	p.node = node.New(node.Config{RelayID: p.id, WallClockAtZero: options.wallClock, OnRouteChange: func(string) {}}, 0)
+	p.session.SetMessagePrefix(link.MessagePrefix, func([]byte) {}) // The peer uses none of the relay's stamps.
+	p.publisher = p.node.Table.OpenPublisher(nil)
+	controlInput, announceInput := p.openStreams()
 	p.link = p.node.AddLink(link.Config{
-		PeerID: identity.DeriveRelayID(target.settings.Name), IsV1: isV1, Wake: func() {},
-		GetLastAcknowledgement: func() time.Duration { return p.session.GetLastAcknowledgement().Sub(p.startTime) },
-		GetMinRoundTrip:        func() time.Duration { return 0 },
+		PeerID: identity.DeriveRelayID(target.settings.Name), IsV1: options.protocol == transport.ProtocolV1, Transport: p,
 	})
-	openStreams := p.openV2Streams
-	if isV1 {
-		openStreams = p.openV1Streams
-	}
-	controlInput, announceInput := openStreams()
-	go p.readStream(controlInput, p.link.HandleControlBytes)
+	go p.readStream(controlInput, func(data []byte) {
+		p.controlInput = append(p.controlInput, data...)
+		p.link.HandleControlReadable()
+	})
 	if !options.neverReads {
-		go p.readStream(announceInput, func(data []byte) (int, error) {
-			consumedBytes, err := p.link.HandleAnnounceBytes(data)
-			p.receivedAnnounce = append(p.receivedAnnounce, data[:consumedBytes]...)
-			return consumedBytes, err
-		})
+		go p.readStream(announceInput, p.addAnnounceInput)
 	}
 	go func() {
 		for ticks := time.Tick(10 * time.Millisecond); p.session.Context().Err() == nil; <-ticks {
@@ -109,13 +103,7 @@ func (p *scriptedPeer) acceptReceiveStream(expectedType uint64) transport.Receiv
 	return stream
 }
 
-func (p *scriptedPeer) openV2Streams() (controlInput, announceInput io.Reader) {
-	p.control = p.openSendStream(v1.AppendVarint(nil, v2.StreamTypeControl))
-	p.announce = p.openSendStream(v1.AppendVarint(nil, v2.StreamTypeAnnounce))
-	return p.acceptReceiveStream(v2.StreamTypeControl), p.acceptReceiveStream(v2.StreamTypeAnnounce)
-}
-
-func (p *scriptedPeer) openV1Streams() (controlInput, announceInput io.Reader) {
+func (p *scriptedPeer) openStreams() (controlInput, announceInput io.Reader) {
 	t := p.t
 	openScriptedStream(t, p.session, v1.AppendSubscribe([]byte{v1.StreamSubscribe}, v1.Subscribe{
 		ID: 7, Broadcast: link.ControlBroadcast, Track: link.ControlTrack,
@@ -142,35 +130,51 @@ func acceptSubscription(t *testing.T, session transport.Session) (scriptedStream
 	return stream, request
 }
 
-func (p *scriptedPeer) readStream(stream io.Reader, handle func([]byte) (int, error)) {
-	reader := v1.NewBatchReader(stream, 64<<10)
-	var consumedBytes int
-	for data, err := reader.ReadBatch(0); err == nil; data, err = reader.ReadBatch(consumedBytes) {
-		if p.runInCore(func() { consumedBytes, err = handle(data) }); err != nil {
-			p.session.Close(transport.CodeDecodingFailed, err.Error())
-			return
-		}
+func (p *scriptedPeer) readStream(stream io.Reader, handle func([]byte)) {
+	buffer := make([]byte, 64<<10)
+	for byteCount, err := stream.Read(buffer); err == nil; byteCount, err = stream.Read(buffer) {
+		p.runInCore(func() { handle(buffer[:byteCount]) })
 	}
 }
 
-// runInCore calls action and sends the core's output. Writes fail only after the session has ended.
+func (p *scriptedPeer) addAnnounceInput(data []byte) {
+	p.receivedAnnounce = append(p.receivedAnnounce, data...)
+	p.link.HandleAnnounceReadable()
+}
+
+// runInCore calls action and runs the core until it is idle.
 func (p *scriptedPeer) runInCore(action func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.node.Advance(time.Since(p.startTime))
 	action()
-	for {
-		control, announce := p.link.AppendOutput(nil, nil, 64<<10)
-		if len(control)+len(announce) == 0 {
-			return
-		}
-		_, _ = p.control.Write(control)
-		_, _ = p.announce.Write(announce)
+	for now := p.node.Table.GetTime(); p.node.Run() <= now; now = p.node.Table.GetTime() {
+		p.node.Advance(time.Since(p.startTime))
 	}
 }
 
+// The methods below implement link.Transport. Writes fail only after the session has ended.
+
+func (p *scriptedPeer) PeekControl() []byte              { return p.controlInput }
+func (p *scriptedPeer) DiscardControl(byteCount int)     { p.controlInput = p.controlInput[byteCount:] }
+func (p *scriptedPeer) PeekAnnounce() []byte             { return p.receivedAnnounce[p.announceOffset:] }
+func (p *scriptedPeer) DiscardAnnounce(byteCount int)    { p.announceOffset += byteCount }
+func (p *scriptedPeer) GetReceivedAnnounceBytes() uint64 { return uint64(len(p.receivedAnnounce)) }
+func (p *scriptedPeer) SendControl(data []byte)          { _, _ = p.control.Write(data) }
+func (p *scriptedPeer) SendAnnounce(data []byte)         { _, _ = p.announce.Write(data) }
+func (p *scriptedPeer) SendMessage(data []byte)          { _ = p.session.SendMessage(data) }
+func (p *scriptedPeer) GetAnnounceCredit() int           { return 64 << 10 }
+func (p *scriptedPeer) GetMinRoundTrip() time.Duration   { return 0 }
+func (p *scriptedPeer) Close(cause error) {
+	p.session.Close(transport.CodeDecodingFailed, cause.Error())
+}
+
+func (p *scriptedPeer) GetLastAcknowledgement() time.Duration {
+	return p.session.GetLastAcknowledgement().Sub(p.startTime)
+}
+
 func (p *scriptedPeer) publishName(name string) {
-	p.runInCore(func() { require.NoError(p.t, p.publisher.Publish([]byte(name))) })
+	p.runInCore(func() { require.NoError(p.t, p.publisher.Publish([]byte(name), 0)) })
 }
 
 func (p *scriptedPeer) writeAnnounceBytes(data []byte) {

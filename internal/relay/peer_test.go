@@ -152,7 +152,7 @@ func TestPeerThatConfirmsUnreadInputIsClosed(t *testing.T) {
 	p := startScriptedPeer(t, r, scriptedPeerOptions{protocol: transport.ProtocolV1, neverReads: true})
 	inventedInput := slices.Repeat(v1.AppendAnnounce(nil, false, []byte(generateLongNames(1)[0]), nil), 100)
 	waitUntilEqual(t, describeClose(transport.CodeReaderTooSlow), func() string {
-		p.runInCore(func() { _, _ = p.link.HandleAnnounceBytes(inventedInput) })
+		p.runInCore(func() { p.addAnnounceInput(inventedInput) })
 		return describeError(context.Cause(p.session.Context()))
 	})
 	assert.Equal(t, nameCount, r.getStatus().Counts.AnnouncedBroadcasts)
