@@ -61,8 +61,8 @@ type DialOptions struct {
 	TLS *tls.Config
 	// Socket is nil for a new socket that closes with the session.
 	Socket *Socket
-	// KeepAlivePeriod is the probe interval of an idle session, which notices a
-	// restarted relay with its next probe. It must be well below IdleTimeout.
+	// KeepAlivePeriod is half of the longest silence before a probe, with which a
+	// session also notices a restarted relay. It must be well below IdleTimeout.
 	KeepAlivePeriod time.Duration
 	// IdleTimeout ends a session that has received no packet for that long.
 	IdleTimeout time.Duration

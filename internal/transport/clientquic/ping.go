@@ -39,15 +39,15 @@ func (c *connection) getMeasurement() liveness.Measurement {
 	}
 }
 
-// startKeepAlive sends a probe after each period in which no packet arrived other
-// than the acknowledgement of the previous probe, until the session ends.
+// startKeepAlive sends a probe after each period in which no packet arrived, until the session
+// ends. A probe's acknowledgement counts, so an idle session costs the relay one probe in two periods.
 func (c *connection) startKeepAlive(period time.Duration) {
 	packetCount := c.conn.ConnectionStats().PacketsReceived
 	time.AfterFunc(period, func() {
 		if c.ctx.Err() != nil {
 			return
 		}
-		isIdle := c.conn.ConnectionStats().PacketsReceived <= packetCount+1
+		isIdle := c.conn.ConnectionStats().PacketsReceived == packetCount
 		c.startKeepAlive(period)
 		if isIdle {
 			c.sendProbe()

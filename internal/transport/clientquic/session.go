@@ -3,6 +3,7 @@
 package clientquic
 
 import (
+	"sync"
 	"context"
 	"net"
 	"sync/atomic"
@@ -43,7 +44,15 @@ func (c *connection) GetRemoteAddress() net.Addr { return c.conn.RemoteAddr() }
 func (c *connection) Context() context.Context   { return c.ctx }
 func (c *connection) Done() <-chan struct{}      { return c.conn.Context().Done() }
 
-type rawSession struct{ connection }
+// creditBatchSize is how many unidirectional streams return their credit together. The credit of
+// each group alone would cost a packet and its acknowledgement, as much as a small group itself.
+const creditBatchSize = 32
+
+type rawSession struct {
+	connection
+	creditMutex       sync.Mutex
+	uncreditedStreams []*quic.ReceiveStream // Guarded by creditMutex.
+}
 
 // NewSession returns the session of conn, which has negotiated the ALPN transport.ProtocolV1.
 func NewSession(conn *quic.Conn) Session { return newRawSession(conn) }
@@ -87,7 +96,14 @@ func (s *rawSession) AcceptReceiveStream(ctx context.Context) (transport.Receive
 	if err != nil {
 		return nil, s.translateError(err)
 	}
-	inner.ReleaseStreamCredit()
+	s.creditMutex.Lock()
+	defer s.creditMutex.Unlock()
+	if s.uncreditedStreams = append(s.uncreditedStreams, inner); len(s.uncreditedStreams) == creditBatchSize {
+		for _, stream := range s.uncreditedStreams {
+			stream.ReleaseStreamCredit()
+		}
+		s.uncreditedStreams = nil
+	}
 	return receiveStream[quic.StreamErrorCode]{inner, s}, nil
 }
 
