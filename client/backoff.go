@@ -10,9 +10,9 @@ import (
 const (
 	firstRetryDelay = 50 * time.Millisecond
 	maxRetryDelay   = time.Second
-	// After refusals the delay grows from maxRetryDelay by the time since the first, divided by refusalGrowthDivisor.
+	// After refusals the delay is maxRetryDelay, or the time since the first one divided by refusalGrowthDivisor.
 	// Doubling would leave the last clients of a herd waiting long after the relay has room.
-	refusalGrowthDivisor = 8
+	refusalGrowthDivisor = 6
 	maxRefusalDelay      = 8 * time.Second
 	// maxRefusedDialTime is how long Dial repeats a handshake that a busy relay refuses.
 	maxRefusedDialTime = 15 * time.Second
@@ -39,6 +39,6 @@ func (b *backoff) getDelay(err error) time.Duration {
 	if b.refusalCount%b.addressCount != 0 { // The next address may have room.
 		return 0
 	}
-	delay := min(maxRetryDelay+time.Since(b.firstRefusalTime)/refusalGrowthDivisor, maxRefusalDelay)
-	return delay - rand.N(delay*3/4)
+	delay := min(max(maxRetryDelay, time.Since(b.firstRefusalTime)/refusalGrowthDivisor), maxRefusalDelay)
+	return delay - rand.N(delay/2)
 }

@@ -58,9 +58,12 @@ func (r *Relay) acceptClients() {
 func (r *Relay) serveClient(session *clientlisten.Session, grant auth.Grant) {
 	c := &client{
 		endpoint: endpoint{
-			relay:          r,
-			session:        session,
-			media:          forward.NewSession(session, forward.SessionConfig{Root: grant.Root, MaxSubscriptions: r.limits.MaxSessionSubscriptions}),
+			relay:   r,
+			session: session,
+			media: forward.NewSession(session, forward.SessionConfig{
+				Root: grant.Root, MaxSubscriptions: r.limits.MaxSessionSubscriptions,
+				OnSubscriptionEnd: func() { session.Quota.Release(quota.Subscriptions, 1) },
+			}),
 			pendingHeaders: make(chan struct{}, maxClientPendingHeaders),
 		},
 		clientSession:    session,
@@ -92,6 +95,10 @@ func (c *client) handleSubscribe(stream transport.Stream, request v1.Subscribe) 
 		c.refuseRequest(stream, quota.Refusal{Reason: quota.ReasonUnauthorized, Description: "the name is outside the get prefixes of the credentials"})
 	default:
 		wait.Sleep(c.session.Context(), c.subscribeLimiter.Reserve().Delay())
+		if refusal := c.quota.Acquire(quota.Subscriptions, 1); refusal != nil {
+			c.refuseRequest(stream, *refusal)
+			return
+		}
 		forwarder := c.relay.forwarder
 		c.relay.admission.admitSubscription(c.session.Context(),
 			func() bool { return forwarder.IsRequestCheap(name) },

@@ -12,8 +12,8 @@ const (
 	// garbageCollectionPercent is below Go's default of 100. Most of the heap is the
 	// table, which has no pointers, so a collection costs little.
 	garbageCollectionPercent = 50
-	// forwardingCollectionPercent applies from largeTrackCount tracks until half as many remain. Most of the heap
-	// is then streams and goroutine stacks, and frequent collections delay proofs. See journal/subscriptions.md.
+	// forwardingCollectionPercent applies from largeTrackCount tracks and sessions until half as many remain. Most
+	// of the heap is then streams and goroutine stacks, and frequent collections delay proofs. See journal/subscriptions.md.
 	forwardingCollectionPercent = 200
 	largeTrackCount             = 512
 
@@ -42,7 +42,7 @@ func setCollectionPercent(percent int) {
 
 // manageMemoryLocked runs at each tick.
 func (r *Relay) manageMemoryLocked(now time.Duration) {
-	switch trackCount := r.forwarder.CountTracks(); {
+	switch trackCount := r.forwarder.CountTracks() + len(r.clients); {
 	case !r.hasManyTracks && trackCount >= largeTrackCount && !r.forwarder.IsMemoryScarce():
 		r.hasManyTracks = true
 		setCollectionPercent(forwardingCollectionPercent)

@@ -91,3 +91,17 @@ func TestWatchLimitAppliesPerCredential(t *testing.T) {
 	r.waitForRefusals("max-credential-watched-prefixes", 1)
 	r.observeAll().waitForEvents("x", active)
 }
+
+func TestSubscriptionLimitAppliesPerCredential(t *testing.T) {
+	t.Parallel()
+	r := startRelay(t, "a", func(options *relay.Options) { options.Settings.MaxCredentialSubscriptions = 1 })
+	r.publishNames("origin", "x")
+	r.observeAll().waitForEvents("x", active)
+	connect := r.newCredential()
+	first, second := connect(), connect()
+	require.Error(t, first.subscribeTrack("absent", "video").waitForEnd())
+	first.subscribeTrack("x", "video").waitForFrames("origin")
+	assert.Equal(t, describeReset(transport.CodeLimitExceeded), describeError(second.subscribeTrack("x", "video").waitForEnd()))
+	r.waitForRefusals("max-credential-subscriptions", 1)
+	r.subscribeVideo("x").waitForFrames("origin")
+}

@@ -4,34 +4,56 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/relaymesh/relaymesh/internal/cpuload"
 )
 
 const (
 	// maxCPUShare is the use of the process's cores above which handshakes are refused. The
 	// remainder is the reserve of established sessions for a storm or a garbage collection.
-	maxCPUShare = 0.85
-	// maxCPUBalance, per core, lets an idle relay spend 0.7 s on handshakes before it refuses one.
-	maxCPUBalance = 100 * time.Millisecond
+	maxCPUShare = 0.9
+	// maxCPUBalance, per core, lets an idle relay spend 0.3 s on handshakes before it refuses one. Until
+	// then quic-go drops the packets that exceed its queue, and their senders need an answer soon.
+	maxCPUBalance = 30 * time.Millisecond
+	// maxCPUDebt, per core, is the excess that a burst of other work can leave.
+	maxCPUDebt = 100 * time.Millisecond
+	// maxShortageDuration exceeds the time for which one frame for every viewer fills the run queue.
+	maxShortageDuration = 500 * time.Millisecond
 )
+
+// cpuSample is the state of the process at one time.
+type cpuSample struct {
+	time    time.Time
+	cpuTime time.Duration
+	// isShortOfCPU reports a long scheduling delay. It shows that other processes or a quota leave the relay less than its cores.
+	isShortOfCPU bool
+}
 
 // cpuBudget is a token bucket that fills at maxCPUShare of the cores, and that all CPU time of the process
 // drains. Handshakes thus get what established sessions leave, whatever either costs on this machine.
 type cpuBudget struct {
-	mutex      sync.Mutex
-	balance    time.Duration
-	updateTime time.Time
-	cpuTime    time.Duration // Of the process, at updateTime.
+	takeSample func() cpuSample
+
+	mutex             sync.Mutex // Guards the fields below.
+	balance           time.Duration
+	previous          cpuSample
+	shortageStartTime time.Time
 }
 
-// hasBalance takes the current time and the process's CPU time from readTimes.
-func (b *cpuBudget) hasBalance(readTimes func() (now time.Time, cpuTime time.Duration)) bool {
+func (b *cpuBudget) hasSpareCPU() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	now, cpuTime := readTimes()
-	coreCount := float64(runtime.GOMAXPROCS(0))
-	change := maxCPUShare*coreCount*float64(now.Sub(b.updateTime)) - float64(cpuTime-b.cpuTime)
-	limit := coreCount * float64(maxCPUBalance)
-	b.balance = time.Duration(min(max(float64(b.balance)+change, -limit), limit))
-	b.updateTime, b.cpuTime = now, cpuTime
-	return b.balance > 0
+	current, coreCount := b.takeSample(), float64(runtime.GOMAXPROCS(0))
+	change := maxCPUShare*coreCount*float64(current.time.Sub(b.previous.time)) - float64(current.cpuTime-b.previous.cpuTime)
+	b.balance = time.Duration(min(max(float64(b.balance)+change, -coreCount*float64(maxCPUDebt)), coreCount*float64(maxCPUBalance)))
+	if !current.isShortOfCPU || !b.previous.isShortOfCPU {
+		b.shortageStartTime = current.time
+	}
+	b.previous = current
+	return b.balance > 0 && current.time.Sub(b.shortageStartTime) < maxShortageDuration
+}
+
+func newProcessSampler() func() cpuSample {
+	var monitor cpuload.Monitor
+	return func() cpuSample { return cpuSample{time.Now(), readCPUTime(), monitor.IsShortOfCPU()} }
 }

@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-func readProcessTimes() (now time.Time, cpuTime time.Duration) {
+func readCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
-	return time.Now(), time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -60,30 +60,37 @@ func (p *pendingSet) addConnection(host string) (remove func(), refusal *quota.R
 // needsAddressValidation makes QUIC clients prove their address once a quarter of the set is
 // used, so that packets with forged addresses cannot occupy the rest.
 func (p *pendingSet) needsAddressValidation(net.Addr) bool {
+	runtime.Gosched() // For the sender of quic-go's Retry packets, which drops what exceeds a short queue.
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.count >= getPendingLimit()/4
 }
 
-// admitHandshake decides on a new connection before any TLS work. After a nil error
-// the caller calls finish once the connection has a session or has closed.
-func (l *Listener) admitHandshake(pending *pendingSet, remoteAddress string) (finish func(), err error) {
-	// Each runnable goroutine gets its turn between two handshakes, so a herd does not lengthen the
-	// run queue. That includes the sender of quic-go's refusals, whose queue holds only four.
-	runtime.Gosched()
-	refusal := errShortOfCPU
-	if l.hasSpareCPU() || l.countSessions() < minSessionsPerCore*runtime.GOMAXPROCS(0) && l.guaranteedHandshakes.Allow() {
-		if finish, refusal = pending.addConnection(identifyHost(remoteAddress)); refusal == nil {
-			return finish, nil
-		}
+// checkCapacity returns nil if the relay can afford one more handshake.
+func (l *Listener) checkCapacity() *quota.Refusal {
+	if l.cpuBudget.hasSpareCPU() || l.countSessions() < minSessionsPerCore*runtime.GOMAXPROCS(0) && l.guaranteedHandshakes.Allow() {
+		return nil
 	}
-	l.recordRefusal(remoteAddress, refusal.Reason, refusal)
-	return nil, refusal
+	return errShortOfCPU
 }
 
-// hasSpareCPU also uses the scheduling delay, since other processes or a CPU quota may leave the relay less than its cores.
-func (l *Listener) hasSpareCPU() bool {
-	return l.cpuBudget.hasBalance(readProcessTimes) && !l.cpuMonitor.IsShortOfCPU()
+// admitHandshake decides on a new connection before any TLS work. After a nil error
+// the caller calls finish once the connection has a session or has closed.
+func (l *Listener) admitHandshake(pending *pendingSet, remoteAddress string, hasCapacity bool) (finish func(), err error) {
+	// Every runnable goroutine gets its turn between two handshakes, so a herd does not lengthen the run queue.
+	runtime.Gosched()
+	var refusal *quota.Refusal
+	if !hasCapacity {
+		refusal = l.checkCapacity()
+	}
+	if refusal == nil {
+		finish, refusal = pending.addConnection(identifyHost(remoteAddress))
+	}
+	if refusal != nil {
+		l.recordRefusal(remoteAddress, refusal.Reason, refusal)
+		return nil, refusal
+	}
+	return finish, nil
 }
 
 func (l *Listener) countSessions() int {
@@ -112,7 +119,7 @@ func (a admittingListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if finish, err := a.owner.admitHandshake(&a.owner.pendingTCP, conn.RemoteAddr().String()); err == nil {
+		if finish, err := a.owner.admitHandshake(&a.owner.pendingTCP, conn.RemoteAddr().String(), false); err == nil {
 			return pendingConn{conn, finish}, nil
 		}
 		conn.Close()

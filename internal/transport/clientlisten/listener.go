@@ -21,7 +21,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
-	"github.com/relaymesh/relaymesh/internal/cpuload"
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
@@ -82,7 +81,6 @@ type Listener struct {
 	isCordoned              atomic.Bool
 	pendingQUIC, pendingTCP pendingSet
 	cpuBudget               cpuBudget
-	cpuMonitor              cpuload.Monitor
 	guaranteedHandshakes    *rate.Limiter
 
 	// acceptContext is cancelled by StopAccepting.
@@ -101,6 +99,7 @@ func Listen(options Options) (*Listener, error) {
 		return nil, fmt.Errorf("listen for clients: %w", err)
 	}
 	l := &Listener{options: options, accepted: make(chan acceptedSession), sessions: map[*Session]struct{}{}}
+	l.cpuBudget.takeSample = newProcessSampler()
 	l.guaranteedHandshakes = rate.NewLimiter(guaranteedHandshakeRate, guaranteedHandshakeBurst)
 	l.acceptContext, l.cancelAccept = context.WithCancel(context.Background())
 	if err := l.startQUIC(udpConn.(*net.UDPConn)); err != nil {

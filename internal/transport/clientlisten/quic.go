@@ -41,12 +41,15 @@ func (l *Listener) startQUIC(udpConn *net.UDPConn) error {
 		return err
 	}
 	for index, socket := range sockets {
+		filter := newInitialFilter(socket, l)
 		l.quicTransports = append(l.quicTransports, &quic.Transport{
-			Conn:                  socket,
+			Conn:                  filter,
 			ConnectionIDGenerator: shard{index, len(sockets)},
 			StatelessResetKey:     (*quic.StatelessResetKey)(&l.options.StatelessResetKey),
 			VerifySourceAddress:   l.pendingQUIC.needsAddressValidation,
-			ConnContext:           l.admitConnection,
+			ConnContext: func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
+				return l.admitConnection(ctx, client.RemoteAddr.String(), filter.takeAdmission())
+			},
 		})
 	}
 	l.webTransport = &webtransport.Server{
@@ -96,12 +99,11 @@ func (l *Listener) startQUIC(udpConn *net.UDPConn) error {
 }
 
 // admitConnection is a quic.Transport's ConnContext. An error refuses the handshake at once, whereas a closed listener ignores it.
-func (l *Listener) admitConnection(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
-	remoteAddress := client.RemoteAddr.String()
+func (l *Listener) admitConnection(ctx context.Context, remoteAddress string, hasCapacity bool) (context.Context, error) {
 	if err := cmp.Or(l.acceptContext.Err(), l.checkCordon(remoteAddress)); err != nil {
 		return nil, err
 	}
-	finish, err := l.admitHandshake(&l.pendingQUIC, remoteAddress)
+	finish, err := l.admitHandshake(&l.pendingQUIC, remoteAddress, hasCapacity)
 	if err != nil {
 		return nil, err
 	}

@@ -3,9 +3,9 @@
 package clientquic
 
 import (
-	"sync"
 	"context"
 	"net"
+	"sync"
 	"sync/atomic"
 
 	"github.com/quic-go/quic-go"

@@ -2,6 +2,7 @@ package clientquic
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -87,7 +88,7 @@ const (
 	certificateRequiredCode = 0x100 + 116
 )
 
-// ErrHandshakeRefused is QUIC's CONNECTION_REFUSED, which carries no reason. A later attempt may succeed.
+// ErrHandshakeRefused is QUIC's CONNECTION_REFUSED. A later attempt may succeed.
 var ErrHandshakeRefused error = &transport.Error{
 	Code: transport.CodeLimitExceeded, Reason: "the relay refused the handshake: it is busy or out of service", IsSession: true, IsRemote: true,
 }
@@ -112,6 +113,9 @@ func translateError(err error) error {
 		return &transport.Error{Code: transport.CodeUnauthorized, Reason: reason, IsSession: true, IsRemote: true}
 	}
 	if cause, isMatch := errors.AsType[*quic.TransportError](err); isMatch && cause.Remote && cause.ErrorCode == quic.ConnectionRefused {
+		if cause.ErrorMessage != "" {
+			return fmt.Errorf("%w: %q", ErrHandshakeRefused, cause.ErrorMessage)
+		}
 		return ErrHandshakeRefused
 	}
 	if cause, isMatch := errors.AsType[*webtransport.SessionError](err); isMatch {

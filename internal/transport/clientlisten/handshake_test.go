@@ -1,0 +1,131 @@
+package clientlisten
+
+import (
+	"crypto/tls"
+	"net"
+	"runtime"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/auth"
+	"github.com/relaymesh/relaymesh/internal/quota"
+	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+)
+
+// setCPUShare makes the listener see a process that uses share of its cores.
+func (f *fixture) setCPUShare(share float64) {
+	f.listener.guaranteedHandshakes.SetBurst(0)
+	budget := &f.listener.cpuBudget
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	sample := budget.previous
+	budget.takeSample = func() cpuSample {
+		sample = cpuSample{time: sample.time.Add(time.Minute), cpuTime: sample.cpuTime + time.Duration(share*float64(runtime.GOMAXPROCS(0))*float64(time.Minute))}
+		return sample
+	}
+}
+
+func TestBusyRelayRefusesHandshakesBeforeTLSAndKeepsItsSessions(t *testing.T) {
+	runOnEachTransport(t, func(t *testing.T, kind string) {
+		var signatureCount atomic.Int64
+		f := newFixture(t, func(options *Options, _ *auth.Policy) {
+			certificate := options.GetCertificate()
+			options.GetCertificate = func() *tls.Certificate {
+				signatureCount.Add(1)
+				return certificate
+			}
+		})
+		_, server, _ := f.connectPair(kind, "/")
+		f.setCPUShare(1)
+		_, err := f.dialSession(kind, "/")
+		require.Error(t, err)
+		if kind != kindWebSocket {
+			assert.ErrorIs(t, err, clientquic.ErrHandshakeRefused)
+			assert.ErrorContains(t, err, errShortOfCPU.Description)
+		}
+		assert.EqualValues(t, 1, signatureCount.Load())
+		assert.Positive(t, f.countRefusals(quota.ReasonHandshakes))
+		require.NoError(t, pingClient(f.ctx, server))
+
+		f.setCPUShare(0.5)
+		f.connectPair(kind, "/")
+	})
+}
+
+func TestRefusalComesFromTheDialedAddress(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has several loopback addresses")
+	}
+	f := newFixture(t, func(options *Options, _ *auth.Policy) { options.Address = ":0" })
+	f.setCPUShare(1)
+	conn, err := net.DialUDP("udp", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 2), Port: f.listener.GetAddress().(*net.UDPAddr).Port})
+	require.NoError(t, err)
+	defer conn.Close()
+	packet := make([]byte, minInitialDatagramBytes)
+	copy(packet, "\xc0\x00\x00\x00\x01\x08")
+	_, err = conn.Write(packet)
+	require.NoError(t, err)
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(testTimeout)))
+	_, err = conn.Read(packet) // A connected socket receives from that address only.
+	require.NoError(t, err)
+}
+
+func TestCPUBudgetFollowsUseAndLastingShortage(t *testing.T) {
+	const step = 100 * time.Millisecond
+	sample := cpuSample{time: time.Now()}
+	budget := cpuBudget{takeSample: func() cpuSample { return sample }}
+	runSteps := func(stepCount int, share float64, isShortOfCPU bool) (results []bool) {
+		for range stepCount {
+			sample = cpuSample{sample.time.Add(step), sample.cpuTime + time.Duration(share*float64(runtime.GOMAXPROCS(0))*float64(step)), isShortOfCPU}
+			results = append(results, budget.hasSpareCPU())
+		}
+		return results
+	}
+	assert.NotContains(t, runSteps(100, 0.85, false), false)
+	assert.Equal(t, []bool{true, true}, runSteps(2, 1, false), "a short burst is allowed")
+	assert.NotContains(t, runSteps(100, 1, false)[2:], true)
+	assert.Equal(t, []bool{false, true}, runSteps(2, 0, false), "a long overload leaves a small debt")
+	assert.Equal(t, []bool{true, true, true, true, true, false}, runSteps(6, 0.5, true))
+}
+
+func TestConnectionsWithoutASessionAreBoundedPerHostAndInAll(t *testing.T) {
+	var pending pendingSet
+	var remove func()
+	for hostIndex, expectedCount := range []int{getPendingLimit() / 2, getPendingLimit() / 2, 0} {
+		actualCount := 0
+		for ; ; actualCount++ {
+			next, refusal := pending.addConnection(strconv.Itoa(hostIndex))
+			if refusal != nil {
+				break
+			}
+			remove = next
+		}
+		assert.Equal(t, expectedCount, actualCount)
+	}
+	assert.True(t, pending.needsAddressValidation(nil))
+	remove()
+	remove()
+	assert.Equal(t, getPendingLimit()-1, pending.count)
+}
+
+func TestSessionsAndFailedRequestsAreNotPending(t *testing.T) {
+	runOnEachTransport(t, func(t *testing.T, kind string) {
+		f := newFixture(t, nil)
+		f.connectPair(kind, "/")
+		f.clientTLS.ServerName = "other.test"
+		_, err := f.dialSession(kind, "/")
+		require.Error(t, err)
+		for _, pending := range []*pendingSet{&f.listener.pendingQUIC, &f.listener.pendingTCP} {
+			require.Eventually(t, func() bool {
+				pending.mutex.Lock()
+				defer pending.mutex.Unlock()
+				return len(pending.hostCounts) == 0
+			}, testTimeout, 5*time.Millisecond)
+		}
+	})
+}
