@@ -54,13 +54,14 @@ func (g *graph) placeRelays() [][]int {
 	return regions
 }
 
-// linkRelays adds a link with the delay of the distance between a and b. It returns false for a self-loop or a duplicate.
-func (g *graph) linkRelays(a, b int) bool {
+// linkRelays adds a link with the delay of the distance between a and b. It ignores a self-loop or a duplicate.
+func (g *graph) linkRelays(a, b int) {
 	if g.crossesRegions(a, b) {
-		return g.addWideAreaLink(a, b, computeRoundTrip(g.sites[a], g.sites[b])/2)
+		g.addWideAreaLink(a, b, computeRoundTrip(g.sites[a], g.sites[b])/2)
+		return
 	}
 	roundTrip := minIntraRegionRoundTrip + g.random.Float64()*(maxIntraRegionRoundTrip-minIntraRegionRoundTrip)
-	return g.addLink(a, b, math.Round(roundTrip*5)/10, 0, 0)
+	g.addLink(a, b, math.Round(roundTrip*5)/10, 0, 0)
 }
 
 func (g *graph) linkRing(relays []int) {
@@ -69,12 +70,12 @@ func (g *graph) linkRing(relays []int) {
 	}
 }
 
-// selectLeastLinked returns up to count of the candidates with the fewest links. It breaks ties at random.
-func (g *graph) selectLeastLinked(candidates []int, count int) []int {
+// selectLeastLinked returns the two candidates with the fewest links. It breaks ties at random.
+func (g *graph) selectLeastLinked(candidates []int) []int {
 	sorted := slices.Clone(candidates)
 	shuffleElements(g.random, sorted)
 	slices.SortStableFunc(sorted, g.compareLinkCounts)
-	return sorted[:min(count, len(sorted))]
+	return sorted[:min(2, len(sorted))]
 }
 
 func (g *graph) compareLinkCounts(a, b int) int {
@@ -99,7 +100,7 @@ func (g *graph) addTiers() {
 		}
 		for other := range region {
 			if other == region-1 || other == 0 && region == len(regions)-1 || g.random.Float64() < regionPairShare {
-				near, far := g.selectLeastLinked(gateways[region], 2), g.selectLeastLinked(gateways[other], 2)
+				near, far := g.selectLeastLinked(gateways[region]), g.selectLeastLinked(gateways[other])
 				g.linkRelays(far[0], near[0])
 				g.linkRelays(far[len(far)-1], near[len(near)-1])
 			}
@@ -107,7 +108,7 @@ func (g *graph) addTiers() {
 	}
 	for region, relays := range regions {
 		for _, edge := range relays[len(gateways[region]):] {
-			for _, gateway := range g.selectLeastLinked(gateways[region], 2) {
+			for _, gateway := range g.selectLeastLinked(gateways[region]) {
 				g.linkRelays(gateway, edge)
 			}
 		}
@@ -183,7 +184,7 @@ func (g *graph) addDeepGraph() {
 	g.linkRing(layers[0])
 	for index, layer := range layers[1:] {
 		for _, relay := range layer {
-			for _, previous := range g.selectLeastLinked(layers[index], 2) {
+			for _, previous := range g.selectLeastLinked(layers[index]) {
 				g.linkRelays(previous, relay)
 			}
 		}

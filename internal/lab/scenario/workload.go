@@ -139,14 +139,17 @@ func (g *generator) emitStorm(endCount, startCount int, storm Event) error {
 		return g.newKeyError(g.key+".ends", "is %d, but only %d broadcasts are live", endCount, len(g.livePublishers))
 	}
 	partCount := max(min(int(storm.SpreadMS), endCount+startCount), 1)
-	emitPart := func(part int) error {
+	emitPart := func(part int) {
 		g.emitStormPart(endCount*(part+1)/partCount-endCount*part/partCount, startCount*(part+1)/partCount-startCount*part/partCount, storm.Silent)
-		return nil
 	}
 	for part := 1; part < partCount; part++ {
-		g.scheduleAction(g.now+trace.FromMilliseconds(storm.SpreadMS*float64(part)/float64(partCount)), func() error { return emitPart(part) })
+		g.scheduleAction(g.now+trace.FromMilliseconds(storm.SpreadMS*float64(part)/float64(partCount)), func() error {
+			emitPart(part)
+			return nil
+		})
 	}
-	return emitPart(0)
+	emitPart(0)
+	return nil
 }
 
 // emitStormPart interleaves the ends and starts, so that neither kind is issued later
