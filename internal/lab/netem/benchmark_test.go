@@ -48,7 +48,7 @@ func BenchmarkStorm(b *testing.B) {
 				for step := senderIndex; step < stepCount; step += senderCount {
 					time.Sleep(time.Until(startTime.Add(200 * time.Millisecond * time.Duration(step) / stepCount)))
 					for end, descriptor := range relays[step%linkCount] {
-						source.sendBatch(descriptor, addresses[step%linkCount][end], batch)
+						source.sendBatch(descriptor, anyLoopbackPort.Addr(), addresses[step%linkCount][end], batch)
 					}
 				}
 				senderTime.Add(int64(getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID) - threadStartTime))

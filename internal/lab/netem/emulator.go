@@ -2,9 +2,9 @@
 
 // Package netem emulates wide-area links between processes with a UDP proxy.
 //
-// A link has two ends, each with one socket. The relay at an end uses that
-// socket as its peer's address: what it sends there is delayed, and leaves the
-// socket of the other end towards the other relay. Packets in flight therefore
+// A link has two ends, each with one address. The relay at an end uses that
+// address as its peer's: what it sends there is delayed, and leaves the
+// address of the other end towards the other relay. Packets in flight therefore
 // survive their sender, and the relays need no support for emulation.
 package netem
 
@@ -13,6 +13,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Constants of the emulated network.
@@ -41,7 +43,8 @@ type Properties struct {
 
 // End is one end of a link. Addresses are IPv4.
 type End struct {
-	// Socket is the address that the relay uses for its peer. Port 0 selects a free port.
+	// Socket is the address that the relay uses for its peer. With port 0, the
+	// emulator selects a loopback address, on a socket that other ends share.
 	Socket netip.AddrPort
 	// Relay is where packets are delivered, until a packet arrives from another
 	// loopback address: replies follow a relay that dials from an ephemeral port.
@@ -60,7 +63,7 @@ type Link struct {
 // Config describes an emulated network.
 type Config struct {
 	Links      []Link
-	ShardCount int    // Forwarding threads; at least 1.
+	ShardCount int    // The most forwarding threads; at least 1.
 	Seed       uint64 // Seeds loss and jitter.
 }
 
@@ -72,20 +75,27 @@ type Direction struct {
 
 // Emulator forwards the packets of a set of links. It is safe for concurrent use.
 type Emulator struct {
-	shards  []*shard
-	links   [][2]*port
-	running sync.WaitGroup
+	shards         []*shard
+	links          [][2]*port
+	workers        *workerPool
+	running        sync.WaitGroup
+	stopDescriptor int
 }
 
 // Start opens the sockets of all links and starts forwarding.
 func Start(config Config) (*Emulator, error) {
 	emulator := &Emulator{}
+	var err error
+	if emulator.stopDescriptor, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err != nil {
+		return nil, fmt.Errorf("create eventfd: %w", err)
+	}
 	if err := emulator.openSockets(config); err != nil {
-		emulator.Close()
+		emulator.closeDescriptors()
 		return nil, err
 	}
-	for _, shard := range emulator.shards {
-		emulator.running.Go(shard.forwardPackets)
+	emulator.workers = newWorkerPool(emulator.shards, emulator.stopDescriptor)
+	for index := range emulator.shards {
+		emulator.running.Go(func() { emulator.workers.runWorker(index) })
 	}
 	return emulator, nil
 }
@@ -148,10 +158,13 @@ func (e *Emulator) GetStatistics() Statistics {
 
 // Close stops forwarding and closes all sockets.
 func (e *Emulator) Close() {
-	for _, shard := range e.shards {
-		shard.requestStop()
-	}
+	e.workers.requestStop()
 	e.running.Wait()
+	e.closeDescriptors()
+}
+
+func (e *Emulator) closeDescriptors() {
+	_ = unix.Close(e.stopDescriptor)
 	for _, shard := range e.shards {
 		shard.closeDescriptors()
 	}

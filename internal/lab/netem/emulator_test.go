@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -164,6 +165,45 @@ func TestLinkBetweenTwoEmulatorsIsEmulatedOnceAtTheSender(t *testing.T) {
 	counted := Counters{Packets: 1, Bytes: 7}
 	require.Equal(t, [2]Counters{counted, {}}, emulators[0].GetStatistics().Links[0])
 	require.Equal(t, [2]Counters{{}, counted}, emulators[1].GetStatistics().Links[0])
+}
+
+func TestLinksThatShareSocketsStayApart(t *testing.T) {
+	const linkCount = 20_000 // With a socket per end, more than most descriptor limits allow.
+	link, relays := newLink(t, Properties{Delay: time.Millisecond, MbitPerSecond: 1000})
+	emulator := startEmulator(t, 4, slices.Repeat([]Link{link}, linkCount)...)
+	addresses := emulator.GetAddresses()
+	for index := 0; index < linkCount; index += 199 {
+		stray := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), addresses[index][0].Port())
+		sendPacket(t, relays[0], stray, "for no link")
+		sendPacket(t, relays[0], addresses[index][0], "payload")
+		payload, source := receivePacket(t, relays[1])
+		require.Equal(t, "payload", payload)
+		require.Equal(t, addresses[index][1], source)
+	}
+	for index, counters := range emulator.GetStatistics().Links {
+		require.Equal(t, index%199 == 0, counters[0].Packets == 1, index)
+	}
+}
+
+func TestWheelVisitsEachPortInTheTickOfItsDueTime(t *testing.T) {
+	for _, step := range []time.Duration{TimerGrid / 3, 7 * TimerGrid, 2 * slotCount * TimerGrid} {
+		var timers wheel
+		for index := range 1000 {
+			entry := &port{}
+			entry.queue.pushPacket(nil, time.Duration(index)*1700*time.Microsecond, &packetPool{})
+			timers.insertPort(entry)
+		}
+		deliveredCount := 0
+		for now := time.Duration(0); timers.findDueTick() != noDueTick; now += step {
+			timers.visitDuePorts(now, func(entry *port) {
+				for _, due := range entry.queue.popBatch(nil, now) {
+					require.Less(t, now-due.dueTime, step)
+					deliveredCount++
+				}
+			})
+		}
+		require.Equal(t, 1000, deliveredCount)
+	}
 }
 
 func TestRateLimitSpacesPacketsAndDropsTail(t *testing.T) {

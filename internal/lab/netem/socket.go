@@ -16,7 +16,7 @@ import (
 const (
 	socketBufferBytes = 4 << 20 // The kernel caps it at net.core.rmem_max and wmem_max.
 	maxSegments       = 44      // Full packets that fit one 64 KiB UDP_SEGMENT send.
-	receiveBatchSize  = 8
+	receiveBatchSize  = 32
 )
 
 // openSocket returns a non-blocking UDP socket and the address to which it is bound.
@@ -28,7 +28,12 @@ func openSocket(address netip.AddrPort) (int, netip.AddrPort, error) {
 	if err != nil {
 		return 0, address, fmt.Errorf("open UDP socket: %w", err)
 	}
+	if address.Addr().IsUnspecified() {
+		// Linux before 5.7 refuses this without privileges. Packets from other hosts are discarded in any case.
+		_ = unix.BindToDevice(descriptor, "lo")
+	}
 	setupErr := errors.Join(
+		unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_PKTINFO, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBufferBytes),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBufferBytes),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
@@ -55,6 +60,7 @@ type datagram struct {
 	payload      []byte
 	segmentBytes int
 	source       netip.AddrPort
+	destination  [4]byte
 	wallTime     time.Duration // The kernel's arrival time, from the Unix epoch.
 	dropCount    uint32        // The socket's buffer overflows so far; 0 if there were none.
 }
@@ -67,13 +73,15 @@ type receiver struct {
 	}
 	vectors  [receiveBatchSize]unix.Iovec
 	sources  [receiveBatchSize]unix.RawSockaddrInet4
-	controls [receiveBatchSize][96]byte
-	payloads [receiveBatchSize][1 << 16]byte
+	controls [receiveBatchSize][128]byte
+	payloads [receiveBatchSize][1<<16 + 1600]byte // The odd size spreads the first bytes of the buffers over the cache's sets.
+	// readyCount is the number of headers, from the last, that the kernel has not overwritten.
+	readyCount int
 }
 
 // receiveBatch reads what is ready, and returns the count of datagrams for getDatagram.
 func (r *receiver) receiveBatch(descriptor int) int {
-	for index := range r.headers {
+	for index := range receiveBatchSize - r.readyCount {
 		r.vectors[index].Base = &r.payloads[index][0]
 		r.vectors[index].SetLen(len(r.payloads[index]))
 		header := &r.headers[index].Msghdr
@@ -84,8 +92,9 @@ func (r *receiver) receiveBatch(descriptor int) int {
 	}
 	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&r.headers)), receiveBatchSize, 0, 0, 0)
 	if errno != 0 {
-		return 0
+		count = 0
 	}
+	r.readyCount = receiveBatchSize - int(count)
 	return int(count)
 }
 
@@ -102,6 +111,8 @@ func (r *receiver) getDatagram(index int) datagram {
 			break
 		}
 		switch {
+		case message.Level == unix.SOL_IP && message.Type == unix.IP_PKTINFO:
+			result.destination = (*unix.Inet4Pktinfo)(unsafe.Pointer(&data[0])).Addr
 		case message.Level == unix.SOL_UDP && message.Type == unix.UDP_GRO:
 			result.segmentBytes = int(binary.NativeEndian.Uint32(data))
 		case message.Level == unix.SOL_SOCKET && message.Type == unix.SO_TIMESTAMPNS:
@@ -119,13 +130,15 @@ type sender struct {
 	destination unix.RawSockaddrInet4
 	vectors     [maxSegments]unix.Iovec
 	control     struct {
-		unix.Cmsghdr
-		segmentBytes uint16
+		sourceHeader  unix.Cmsghdr
+		source        unix.Inet4Pktinfo
+		segmentHeader unix.Cmsghdr
+		segmentBytes  uint16
 	}
 }
 
 // sendBatch sends the result of queue.popBatch in one call, and reports whether the kernel accepted it.
-func (s *sender) sendBatch(descriptor int, destination netip.AddrPort, batch []*packet) bool {
+func (s *sender) sendBatch(descriptor int, source netip.Addr, destination netip.AddrPort, batch []*packet) bool {
 	s.destination = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: destination.Addr().As4()}
 	binary.BigEndian.PutUint16(getPortBytes(&s.destination), destination.Port())
 	for index, segment := range batch {
@@ -134,11 +147,15 @@ func (s *sender) sendBatch(descriptor int, destination netip.AddrPort, batch []*
 	}
 	header := unix.Msghdr{Name: (*byte)(unsafe.Pointer(&s.destination)), Namelen: unix.SizeofSockaddrInet4, Iov: &s.vectors[0]}
 	header.SetIovlen(len(batch))
+	control := &s.control
+	control.sourceHeader.Level, control.sourceHeader.Type, control.source.Spec_dst = unix.SOL_IP, unix.IP_PKTINFO, source.As4()
+	control.sourceHeader.SetLen(unix.CmsgLen(unix.SizeofInet4Pktinfo))
+	header.Control = (*byte)(unsafe.Pointer(control))
+	header.SetControllen(unix.CmsgSpace(unix.SizeofInet4Pktinfo))
 	if len(batch) > 1 {
-		s.control.Level, s.control.Type, s.control.segmentBytes = unix.SOL_UDP, unix.UDP_SEGMENT, uint16(batch[0].length)
-		s.control.SetLen(unix.CmsgLen(2))
-		header.Control = (*byte)(unsafe.Pointer(&s.control))
-		header.SetControllen(unix.CmsgSpace(2))
+		control.segmentHeader.Level, control.segmentHeader.Type, control.segmentBytes = unix.SOL_UDP, unix.UDP_SEGMENT, uint16(batch[0].length)
+		control.segmentHeader.SetLen(unix.CmsgLen(2))
+		header.SetControllen(unix.CmsgSpace(unix.SizeofInet4Pktinfo) + unix.CmsgSpace(2))
 	}
 	_, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&header)), 0)
 	return errno == 0

@@ -14,7 +14,7 @@ type Counters struct {
 	Bytes        uint64 // UDP payload of those packets.
 	LostPackets  uint64 // Dropped by Properties.Loss or Properties.IsCut.
 	QueueDrops   uint64 // Dropped by the rate limit's queue or for exceeding MaxPayloadBytes.
-	ReceiveDrops uint64 // Not emulated: socket buffer overflows, each of one packet or one batch.
+	ReceiveDrops uint64 // Not emulated: overflows of the socket, which other links may share, each of one packet or one batch.
 	SendDrops    uint64 // Not emulated: packets that the kernel refused to send.
 }
 

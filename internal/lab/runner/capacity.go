@@ -31,6 +31,7 @@ const (
 	relaysPerCore        = 100      // Heartbeats alone would saturate a core with many more.
 	threadsPerRelay      = 8        // Including the one that waits for it.
 	descriptorsPerRelay  = 6
+	linkEndsPerSocket    = 6 // With the kernel's default net.core.rmem_max; more with a higher one.
 )
 
 func estimateDemand(hostPlan *plan) capacity {
@@ -40,7 +41,7 @@ func estimateDemand(hostPlan *plan) capacity {
 			int64(hostPlan.subscriptionCount)*subscriptionBytes,
 		coreCount:       (relayCount + relaysPerCore - 1) / relaysPerCore,
 		threadCount:     100 + relayCount*threadsPerRelay,
-		descriptorCount: 100 + max(int64(hostPlan.linkEndCount), relayCount*descriptorsPerRelay+int64(hostPlan.peakDedicatedCount)),
+		descriptorCount: 100 + max(int64(hostPlan.linkEndCount)/linkEndsPerSocket, relayCount*descriptorsPerRelay+int64(hostPlan.peakDedicatedCount)),
 	}
 }
 

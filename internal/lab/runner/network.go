@@ -38,7 +38,7 @@ func (r *run) configureLinks(n *network) ([]netem.Link, error) {
 	for linkIndex, link := range r.plan.Links {
 		emulated := netem.Link{Properties: convertProperties(link.LinkProperties, false)}
 		for endIndex, relay := range []int{link.A, link.B} {
-			end := netem.End{Socket: netip.AddrPortFrom(r.subnet.getEmulatorIP(), 0), IsRemote: !r.plan.isLocal(relay)}
+			end := netem.End{IsRemote: !r.plan.isLocal(relay)}
 			if host := r.plan.hostByRelay[relay]; r.plan.hostByRelay[link.A] != r.plan.hostByRelay[link.B] {
 				portCounts[host]++
 				address := r.options.Hosts[host]

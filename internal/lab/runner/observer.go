@@ -59,6 +59,7 @@ func (o *observer) resetView(connectionError error) {
 func (o *observer) recordBatch(batch []v1.Announce) {
 	now := getTime()
 	broadcasts := o.relay.run.plan.pathIndex.findBroadcasts(batch)
+	o.relay.run.announcementCount.Add(int64(len(batch)))
 	hasFollowedStart := false
 	o.mutex.Lock()
 	defer o.mutex.Unlock()

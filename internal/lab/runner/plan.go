@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
@@ -37,13 +38,14 @@ type plan struct {
 	// isDedicated holds the publish events whose publisher needs a session of its own.
 	isDedicated     map[*trace.Event]bool
 	subscribeSample float64
+	burstTimes      []time.Duration
 
 	subscriptionCount, linkEndCount, peakNameCount, peakDedicatedCount int
 }
 
 // newPlan returns the share of host hostIndex. A nil subscribeSample selects the fraction automatically.
 func newPlan(workload *trace.Trace, hostIndex, hostCount int, subscribeSample *float64, seed uint64) *plan {
-	p := &plan{Trace: workload, hostIndex: hostIndex, hostByRelay: assignHosts(workload.Relays, hostCount)}
+	p := &plan{Trace: workload, hostIndex: hostIndex, hostByRelay: assignHosts(workload.Relays, hostCount), burstTimes: listBurstTimes(workload.Events)}
 	for index, relay := range workload.Relays {
 		p.relayNames = append(p.relayNames, hashInvalidName(identity.ValidateName(relay.Name) == nil, relay.Name))
 		if p.isLocal(index) {

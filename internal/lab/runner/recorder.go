@@ -5,7 +5,6 @@ package runner
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/history"
@@ -13,7 +12,10 @@ import (
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
-const flushInterval = 250 * time.Millisecond
+const (
+	flushInterval     = 250 * time.Millisecond
+	maxSkippedFlushes = 10
+)
 
 // recordList collects the records of one producer, so that producers share no lock.
 type recordList struct {
@@ -43,8 +45,6 @@ type recorder struct {
 	writer  *history.Writer
 	byRelay []recordList
 	global  recordList // Link events, marks and the end.
-	// holdUntil is the time before which flushPeriodically writes nothing.
-	holdUntil atomic.Int64
 }
 
 // flushRecords writes the records so far. Calls must not overlap.
@@ -73,12 +73,16 @@ func (r *recorder) flushRecords(timeZero time.Duration) error {
 	return r.writer.Flush()
 }
 
-func (r *recorder) flushPeriodically(ctx context.Context, timeZero time.Duration) error {
-	for wait.Sleep(ctx, flushInterval) {
-		if getTime() < time.Duration(r.holdUntil.Load()) {
+// flushPeriodically skips up to maxSkippedFlushes flushes in a row around a storm or fault. With
+// several hosts it skips none, because the checker dates the loss of a host from its last line.
+func (r *run) flushPeriodically(ctx context.Context) error {
+	for skippedCount := 0; wait.Sleep(ctx, flushInterval); {
+		if r.cluster == nil && skippedCount < maxSkippedFlushes && r.isNearBurst() {
+			skippedCount++
 			continue
 		}
-		if err := r.flushRecords(timeZero); err != nil {
+		skippedCount = 0
+		if err := r.recorder.flushRecords(r.timeZero); err != nil {
 			return err
 		}
 	}

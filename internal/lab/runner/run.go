@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -53,6 +54,8 @@ type run struct {
 	cpuLoad          []*process
 	// appliers holds the relays' event loops, and clients all their other goroutines.
 	appliers, clients sync.WaitGroup
+	// announcementCount counts what the observers received since adjustParallelism last read it.
+	announcementCount atomic.Int64
 
 	timeZero, clockError time.Duration
 	samples              []*sample
@@ -157,7 +160,7 @@ func (r *run) executeTrace() error {
 	_, events := splitPreload(r.plan.localEvents)
 	tasks, ctx := errgroup.WithContext(r.ctx)
 	scheduleContext, cancelSchedule := context.WithCancel(ctx)
-	tasks.Go(func() error { return r.recorder.flushPeriodically(scheduleContext, r.timeZero) })
+	tasks.Go(func() error { return r.flushPeriodically(scheduleContext) })
 	tasks.Go(func() error { return r.adjustParallelism(scheduleContext) })
 	tasks.Go(func() error { return r.sampleMarks(ctx, events) })
 	tasks.Go(func() error {

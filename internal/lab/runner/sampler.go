@@ -35,10 +35,16 @@ type sample struct {
 	socketDrops int64
 }
 
-// takeSample reads /proc first, so that the admin requests add nothing to this sample's RSS.
+// takeSample counts its own cost to the preload if line is 0, and otherwise to the phase that follows.
 func (r *run) takeSample(line int) error {
-	taken := &sample{line: line, time: getTime(), peers: make([][]admin.Peer, len(r.relays)), emulator: r.network.process.readUsage()}
-	taken.counts = make([]admin.Counts, len(r.relays))
+	taken := &sample{line: line, peers: make([][]admin.Peer, len(r.relays)), counts: make([]admin.Counts, len(r.relays))}
+	r.samples = append(r.samples, taken)
+	if line == 0 {
+		r.queryRelays(taken)
+	} else {
+		defer r.queryRelays(taken)
+	}
+	taken.time, taken.emulator = getTime(), r.network.process.readUsage()
 	for _, index := range r.plan.localRelays {
 		current := r.relays[index].current.Load()
 		usage := current.readUsage()
@@ -49,6 +55,11 @@ func (r *run) takeSample(line int) error {
 	taken.lab, labErr = readProcessUsage(os.Getpid())
 	taken.network, networkErr = r.network.GetStatistics()
 	taken.socketDrops = readSocketDrops()
+	return errors.Join(labErr, networkErr)
+}
+
+// queryRelays stores the relays' own counters in taken. Meanwhile it collects the lab's garbage.
+func (r *run) queryRelays(taken *sample) {
 	ctx, cancel := context.WithTimeout(r.ctx, adminTimeout)
 	defer cancel()
 	var requests errgroup.Group
@@ -67,8 +78,7 @@ func (r *run) takeSample(line int) error {
 		}
 	}
 	r.plan.collectBeforePhase()
-	r.samples = append(r.samples, taken)
-	return errors.Join(labErr, networkErr, requests.Wait())
+	_ = requests.Wait() // No request returns an error.
 }
 
 // sampleMarks takes a sample ahead of each mark in events.

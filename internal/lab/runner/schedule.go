@@ -4,15 +4,8 @@ package runner
 
 import (
 	"context"
-	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
-)
-
-const (
-	// stormEventCount is the number of events at one instant that suspends history writing for stormDuration.
-	stormEventCount = 50
-	stormDuration   = time.Second
 )
 
 // splitPreload returns the events before time 0 and the others.
@@ -34,10 +27,6 @@ func (r *run) issueOnSchedule(ctx context.Context, events []*trace.Event) error 
 	for len(events) > 0 {
 		instant := events[0].Time
 		count := countLeading(events, func(event *trace.Event) bool { return event.Time == instant })
-		// With several hosts, the checker dates the loss of a host from its last line, so writing must continue.
-		if r.cluster == nil && count >= stormEventCount && sleepUntil(ctx, r.timeZero+instant-flushInterval) {
-			r.recorder.holdUntil.Store(int64(r.timeZero + instant + stormDuration))
-		}
 		if !sleepUntil(ctx, r.timeZero+instant) {
 			return context.Cause(ctx)
 		}
