@@ -206,3 +206,16 @@ func TestHostsWithDifferentTracesRefuseToStart(t *testing.T) {
 		lab.requireFailure(t, "has another trace")
 	}
 }
+
+func TestSubscribersOfOneTrackStayWithinTheLimitOfASession(t *testing.T) {
+	t.Parallel()
+	lab := startLab(t, writeTrace(t,
+		`{"type":"relay","name":"a","version":2}`,
+		`{"type":"publish","time_ms":-1,"relay":"a","name":"live/a"}`,
+		`{"type":"subscribe","time_ms":-1,"relay":"a","name":"live/a","count":1100}`,
+		`{"type":"end","time_ms":1}`,
+	))
+	lab.requireSuccess(t)
+	_, _, measurements := lab.readResults(t)
+	require.Equal(t, []int{1100, 2}, []int{measurements.Runs[0].SubscriptionCount, measurements.Runs[0].SubscriberSessionCount})
+}

@@ -19,6 +19,8 @@ import (
 
 const (
 	subscribersPerSession = 5000
+	// subscribersPerTrack stays below the 1,024 subscriptions to one track that a relay allows a session.
+	subscribersPerTrack = 1000
 	// subscribeRatePerCore, per second, takes about a fifth of a core. The publishers share the
 	// subscribers' scheduler, and miss their pings while opening subscriptions saturates it.
 	subscribeRatePerCore = 1500
@@ -44,10 +46,11 @@ type subscriber struct {
 
 // subscriberSession is a client that carries up to subscribersPerSession subscribers.
 type subscriberSession struct {
-	relay           *relay
-	subscriberCount int
-	wake            chan struct{}
-	retryTimer      *time.Timer
+	relay            *relay
+	subscriberCount  int
+	countByBroadcast map[int]int
+	wake             chan struct{}
+	retryTimer       *time.Timer
 
 	mutex sync.Mutex // Guards idle.
 	// idle holds the subscribers that have no subscription.
@@ -77,7 +80,8 @@ func (s *subscriberSet) applyEvents(events []*trace.Event) {
 		s.groups = append(s.groups, added)
 		s.mutex.Unlock()
 		for index := 0; index < event.Count && event.Broadcast >= 0; index++ {
-			session := s.selectSession()
+			session := s.selectSession(event.Broadcast)
+			session.countByBroadcast[event.Broadcast]++
 			session.subscriberCount++
 			session.addIdle(subscriber{added, index})
 			session.wakeSession()
@@ -107,11 +111,13 @@ func (a *subscriberGroup) isReceiving() bool {
 	return true
 }
 
-func (s *subscriberSet) selectSession() *subscriberSession {
-	if count := len(s.sessions); count > 0 && s.sessions[count-1].subscriberCount < subscribersPerSession {
-		return s.sessions[count-1]
+func (s *subscriberSet) selectSession(broadcast int) *subscriberSession {
+	for _, session := range s.sessions {
+		if session.subscriberCount < subscribersPerSession && session.countByBroadcast[broadcast] < subscribersPerTrack {
+			return session
+		}
 	}
-	added := &subscriberSession{relay: s.relay, wake: make(chan struct{}, 1)}
+	added := &subscriberSession{relay: s.relay, countByBroadcast: map[int]int{}, wake: make(chan struct{}, 1)}
 	added.retryTimer = time.AfterFunc(redialDelay, added.wakeSession)
 	s.mutex.Lock()
 	s.sessions = append(s.sessions, added)
