@@ -14,7 +14,7 @@ func (l *Link) readAnnouncements() error {
 	if err != nil {
 		return err
 	}
-	reader := v1.NewBatchReader(stream, maxBatchBytes)
+	reader := v1.NewBatchReader(v1.SkipOversizedMessages(stream, maxBatchBytes), maxBatchBytes)
 	for consumedBytes := 0; err == nil && l.ctx.Err() == nil; {
 		var data []byte
 		if data, err = reader.ReadBatch(consumedBytes); err == nil {

@@ -25,6 +25,8 @@ const (
 	queryTimeout = 1250 * time.Millisecond
 	// queryInterval is the period at which a broadcast of foreign origin is confirmed.
 	queryInterval = time.Second
+	// queryBufferBytes holds a typical answer to a query.
+	queryBufferBytes = 128
 
 	minRetryDelay = 25 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
@@ -133,9 +135,9 @@ func (v *verifier) queryRoute() (announcement, error) {
 	defer cancel()
 	stream, err := v.link.openRequest(ctx, v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce},
 		v1.AnnounceRequest{Prefix: string(v.broadcast.name), ExcludeHop: v.link.Table.GetRelayID()}))
-	for err == nil {
+	for messages := v1.SkipOversizedMessages(stream, queryBufferBytes); err == nil; {
 		var message v1.Announce
-		if message, err = v1.ReadMessage(stream, v1.ParseAnnounce); errors.Is(err, v1.ErrNameLimit) {
+		if message, err = v1.ReadMessage(messages, v1.ParseAnnounce); errors.Is(err, v1.ErrNameLimit) {
 			err = nil // It concerns another name under this one.
 		} else if err == nil && len(message.Suffix) == 0 {
 			if route, isValid := parseHops(message.Hops); message.Active && isValid && route.publication == v.publication {

@@ -22,6 +22,7 @@ func (e *scriptedExternal) publishForeign(name string, hops ...uint64) {
 	query, request := acceptAnnounceRequest(e.t, e.session)
 	require.Equal(e.t, name, request.Prefix)
 	query.writeActive(strings.Repeat("x", v1.MaxNameBytes+1), hops...)
+	query.writeActive(strings.Repeat("x", v1.MaxMessageBytes), hops...)
 	query.writeActive("", hops...)
 }
 
@@ -58,6 +59,7 @@ func TestUnportableNameFromAnExternalRelayIsSkipped(t *testing.T) {
 	for _, name := range unportableNames {
 		e.output.writeActive(name, externalID)
 	}
+	e.output.writeActive(strings.Repeat("x", v1.MaxMessageBytes), externalID)
 	e.publishForeign("valid", externalID)
 	observer.waitForEvents("valid", active, ended)
 	assert.Equal(t, []string{"valid"}, observer.listNames())
