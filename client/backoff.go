@@ -14,6 +14,8 @@ const (
 	// Doubling would leave the last clients of a herd waiting long after the relay has room.
 	refusalGrowthDivisor = 6
 	maxRefusalDelay      = 8 * time.Second
+	// maxExitDelay is how long a draining relay may run after it has closed a publisher's session.
+	maxExitDelay = 3500 * time.Millisecond
 	// maxRefusedDialTime is how long Dial repeats a handshake that a busy relay refuses.
 	maxRefusedDialTime = 15 * time.Second
 )
@@ -24,11 +26,13 @@ type backoff struct {
 	nextDelay        time.Duration
 	refusalCount     int
 	firstRefusalTime time.Time
+	// drainEndTime is until when a refusal means that the only relay is about to restart, not that it is busy.
+	drainEndTime time.Time
 }
 
 // getDelay returns the time to wait after a session or an attempt has failed with err.
 func (b *backoff) getDelay(err error) time.Duration {
-	if !hasErrorCode(err, transport.CodeLimitExceeded) {
+	if !hasErrorCode(err, transport.CodeLimitExceeded) || time.Now().Before(b.drainEndTime) {
 		delay := b.nextDelay
 		b.nextDelay = min(max(2*delay, firstRetryDelay), maxRetryDelay)
 		return delay - rand.N(delay/2+1)

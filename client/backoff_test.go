@@ -68,3 +68,9 @@ func TestBackoffTriesEveryAddressBeforeItWaits(t *testing.T) {
 	assert.Zero(t, delays.getDelay(clientquic.ErrHandshakeRefused))
 	assert.GreaterOrEqual(t, delays.getDelay(clientquic.ErrHandshakeRefused), maxRetryDelay/4)
 }
+
+func TestBackoffRetriesADrainingRelayAsOneThatIsDown(t *testing.T) {
+	delays := backoff{addressCount: 1, drainEndTime: time.Now().Add(time.Hour)}
+	assert.Zero(t, delays.getDelay(clientquic.ErrHandshakeRefused))
+	assert.LessOrEqual(t, delays.getDelay(clientquic.ErrHandshakeRefused), firstRetryDelay)
+}

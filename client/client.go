@@ -246,6 +246,9 @@ func (c *Client) reconnectSession(lost *moqclient.Session, dialerIndex *int, del
 	if !errors.Is(err, ErrUnauthorized) {
 		c.logger.Warn("connection lost, reconnecting", "error", err)
 	}
+	if len(c.dialers) == 1 && hasErrorCode(err, transport.CodeClosed) {
+		delays.drainEndTime = time.Now().Add(maxExitDelay)
+	}
 	for !errors.Is(err, ErrUnauthorized) {
 		if !wait.Sleep(c.ctx, delays.getDelay(err)) {
 			return nil

@@ -126,7 +126,7 @@ func (b *broadcast) admitSubscriptionLocked(d *downstream, request v1.Subscribe)
 		b.addTrackLocked(d.track)
 	}
 	f.overheadBytes.Add(subscriptionOverheadBytes)
-	if d.isRelay {
+	if d.isCounted = d.isRelay && !d.track.isEnding; d.isCounted {
 		f.peerSubscriptionCount.Add(1)
 	}
 	d.track.addDownstreamLocked(d)

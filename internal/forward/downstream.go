@@ -20,6 +20,8 @@ type downstream struct {
 	id      uint64
 	number  int64 // Ascending with the time of the request.
 	isRelay bool  // That of the session.
+	// isCounted is set while it is part of Forwarder.CountPeerSubscriptions.
+	isCounted bool
 
 	isOpening   bool // A writer waits for its stream. One does at a time.
 	isAccepted  bool
@@ -78,12 +80,17 @@ func (d *downstream) handleReadError(err error) {
 	b.mutex.Lock()
 	d.recordInterruptionLocked(err)
 	d.resetSubscriptionLocked(code)
+	d.stopCountingLocked()
 	b.mutex.Unlock()
 	d.session.removeSubscription(d.track)
 	d.session.config.OnSubscriptionEnd()
 	b.forwarder.overheadBytes.Add(-subscriptionOverheadBytes)
-	if d.isRelay {
-		b.forwarder.peerSubscriptionCount.Add(-1)
+}
+
+func (d *downstream) stopCountingLocked() {
+	if d.isCounted {
+		d.isCounted = false
+		d.track.broadcast.forwarder.peerSubscriptionCount.Add(-1)
 	}
 }
 

@@ -129,8 +129,8 @@ func (f *Forwarder) IsRequestCheap(name string) bool {
 	return f.broadcasts[name] != nil || !f.hasOverheadCapacity()
 }
 
-// CountPeerSubscriptions returns how many subscriptions other relays hold. A
-// draining relay can exit when it is 0.
+// CountPeerSubscriptions returns how many subscriptions other relays hold to tracks
+// that are not ending. A draining relay can exit when it is 0.
 func (f *Forwarder) CountPeerSubscriptions() int {
 	return int(f.peerSubscriptionCount.Load())
 }

@@ -88,6 +88,9 @@ func (t *track) endTrackLocked(err error, delay time.Duration) {
 
 func (t *track) markEndingLocked() {
 	t.isEnding = true
+	for _, d := range t.downstreams {
+		d.stopCountingLocked()
+	}
 	if t.writer != nil {
 		t.writer.finishGroupLocked()
 	}
