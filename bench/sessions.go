@@ -23,6 +23,7 @@ import (
 const (
 	viewersPerSocket = 16
 	dialConcurrency  = 64
+	redialDelay      = 100 * time.Millisecond
 	// memoryReleaseDelay lets the relay release the memory of a bulk transfer.
 	memoryReleaseDelay = 4 * time.Second
 	steadyDuration     = 5 * time.Second

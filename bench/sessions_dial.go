@@ -46,6 +46,9 @@ func (r *sessionsRun) dialSessions(count, sessionsPerSocket int, publisher *moqc
 		options := clientquic.DialOptions{TLS: &tls.Config{InsecureSkipVerify: true}, Socket: socket}
 		dials.Go(func() error {
 			connection, err := clientquic.Dial(ctx, address, options)
+			for errors.Is(err, clientquic.ErrHandshakeRefused) && sleepUnlessCancelled(ctx, redialDelay) == nil {
+				connection, err = clientquic.Dial(ctx, address, options)
+			}
 			if err != nil {
 				return err
 			}
@@ -109,7 +112,11 @@ func (r *sessionsRun) connectViewers() error {
 			viewer := &sessionRecorder{prefix: r.names[index%r.Popular], endTimes: make([]time.Duration, 1)}
 			r.viewers[index] = viewer
 			go func() { r.cancel(viewer.recordAnnouncements(r.ctx, session, endIndexBySuffix)) }()
-			_, err := session.Subscribe(viewer.prefix, trackName, forward.Handler{OnFrame: viewer.recordFrame})
+			_, err := session.Subscribe(viewer.prefix, trackName, forward.Handler{OnFrame: viewer.recordFrame, OnEnd: func(err error) {
+				if !forward.IsRouteFailure(err) { // The end of the broadcast is one.
+					r.cancel(fmt.Errorf("a subscription ended: %w", err))
+				}
+			}})
 			return err
 		}); err != nil {
 			return err
