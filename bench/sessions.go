@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -116,7 +117,7 @@ func (r *sessionsRun) measureRelay(ctx context.Context, binary string) error {
 	}
 	for _, step := range []func() error{r.publishNames, r.connectFollowers, r.connectViewers, r.measureSteadyState, r.measureEnds} {
 		if err := step(); err != nil {
-			return err
+			return cmp.Or(context.Cause(r.ctx), err)
 		}
 	}
 	return context.Cause(r.ctx)
@@ -173,7 +174,7 @@ func (r *sessionsRun) measureSteadyState() error {
 	r.figures.addFigure("steady CPU per viewer and frame, µs", 1e6*cores/float64(len(r.viewers)*r.FrameRate))
 	err := errors.Join(waitForProfile(), r.addFrameLatencies("steady frames", startTime, endTime))
 	if r.Profile {
-		err = errors.Join(err, r.relay.saveProfile(r.ctx, "heap?gc=1", "heap.pprof"), r.relay.saveProfile(r.ctx, "goroutine", "goroutine.pprof"))
+		err = errors.Join(err, r.relay.saveProfile(r.ctx, "heap?debug=1", "heap.txt"), r.relay.saveProfile(r.ctx, "heap?gc=1", "heap.pprof"), r.relay.saveProfile(r.ctx, "goroutine", "goroutine.pprof"))
 	}
 	return err
 }

@@ -9,9 +9,12 @@ import (
 
 // A cost unit is 10 to 25 µs of CPU time, most of which a task causes in the transport's goroutines.
 const (
-	// costPerYield bounds the time for which a backlog of tasks delays other goroutines.
-	costPerYield = 128
-	// A task costs 1, plus 1 per bytesPerCost that it writes, plus sessionCost if it wakes another client's session.
+	// costPerYield, per processor, bounds the time for which a backlog of tasks delays other goroutines. It
+	// is about cpuload.ShortageDelay, so new sessions are held back before established media is.
+	costPerYield = 1024
+	// controlCost is that of a task other than a write, such as a new subscription.
+	controlCost = 8
+	// A write costs 1, plus 1 per bytesPerCost, plus sessionCost if it wakes another client's session.
 	bytesPerCost = 2048
 	sessionCost  = 3
 )
@@ -40,7 +43,8 @@ func (run taskFunc) runTask() { run() }
 //
 // Three queues take turns, so none waits for the backlog of another. Each user has a fixed number of tasks in them.
 type executor struct {
-	trackCount *atomic.Int64
+	trackCount     *atomic.Int64
+	processorCount int
 	// clientCost is the cost of all writes to clients so far.
 	clientCost atomic.Int64
 
@@ -83,7 +87,7 @@ func (q *taskQueue) takeFirst() costedTask {
 func (e *executor) submitTask(run func()) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.controlTasks = append(e.controlTasks, costedTask{taskFunc(run), 1})
+	e.controlTasks = append(e.controlTasks, costedTask{taskFunc(run), controlCost})
 	e.wakeWorkerLocked(true)
 }
 
@@ -143,14 +147,14 @@ func (e *executor) takeTaskLocked() costedTask {
 // runWorker leaves the rest of a backlog to the starting worker, which first lets all runnable goroutines run.
 func (e *executor) runWorker() {
 	e.mutex.Lock()
-	if e.startedCost >= costPerYield {
+	if e.startedCost >= costPerYield*e.processorCount {
 		e.mutex.Unlock()
 		runtime.Gosched()
 		e.mutex.Lock()
 		e.startedCost = 0
 	}
 	e.isWorkerStarting = false
-	for e.hasTasksLocked() && e.startedCost < costPerYield {
+	for e.hasTasksLocked() && e.startedCost < costPerYield*e.processorCount {
 		next := e.takeTaskLocked()
 		e.startedCost += next.cost
 		if e.hasTasksLocked() {

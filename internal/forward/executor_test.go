@@ -10,7 +10,7 @@ import (
 )
 
 func newExecutor(trackCount int64) *executor {
-	e := &executor{trackCount: new(atomic.Int64)}
+	e := &executor{trackCount: new(atomic.Int64), processorCount: 1}
 	e.trackCount.Store(trackCount)
 	return e
 }
@@ -20,7 +20,7 @@ func TestBlockedTasksDelayNoOtherTask(t *testing.T) {
 		e, release := newExecutor(0), make(chan struct{})
 		defer close(release)
 		var startedCount atomic.Int64
-		for index := range 10 * costPerYield {
+		for index := range costPerYield {
 			e.submitTask(func() {
 				startedCount.Add(1)
 				if index%3 == 0 {
@@ -29,7 +29,7 @@ func TestBlockedTasksDelayNoOtherTask(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		require.EqualValues(t, 10*costPerYield, startedCount.Load())
+		require.EqualValues(t, costPerYield, startedCount.Load())
 	})
 }
 

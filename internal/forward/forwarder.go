@@ -10,6 +10,7 @@ package forward
 import (
 	"maps"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -77,7 +78,7 @@ type Forwarder struct {
 // New returns a Forwarder that subscribes along the routes of router.
 func New(router Router) *Forwarder {
 	f := &Forwarder{MaxMemoryBytes: math.MaxInt64, MaxCacheBytes: defaultMaxCacheBytes, router: router, broadcasts: map[string]*broadcast{}}
-	f.executor.trackCount = &f.trackCount
+	f.executor.trackCount, f.executor.processorCount = &f.trackCount, runtime.GOMAXPROCS(0)
 	return f
 }
 
