@@ -2,11 +2,8 @@ package congestion
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
-	quiccongestion "github.com/apernet/quic-go/congestion"
-	"github.com/apernet/quic-go/monotime"
 	"github.com/stretchr/testify/require"
 )
 
@@ -14,7 +11,7 @@ import (
 
 func TestPacerSendsAtItsRateInLargeQuanta(t *testing.T) {
 	var subject pacer
-	startTime := monotime.Time(time.Hour)
+	startTime := time.Hour
 	now, wakeCount := startTime, 0
 	for range tableBytes / packetBytes {
 		if !subject.hasTokens(now) {
@@ -23,7 +20,7 @@ func TestPacerSendsAtItsRateInLargeQuanta(t *testing.T) {
 		}
 		subject.consumeTokens(now, packetBytes, optimisticBandwidth)
 	}
-	require.InDelta(t, 75, now.Sub(startTime).Milliseconds(), 3) // All but the first 250 KB, at 50 MB/s.
+	require.InDelta(t, 75, (now - startTime).Milliseconds(), 3) // All but the first 250 KB, at 50 MB/s.
 	require.LessOrEqual(t, wakeCount, 32)
 }
 
@@ -35,7 +32,7 @@ func TestSamplerTellsBottleneckFromPause(t *testing.T) {
 		var subject sampler
 		for index, milliseconds := range acknowledgementTimes {
 			require.True(t, subject.addCheckpoint(checkpoint{
-				time:              monotime.Time(time.Duration(milliseconds) * time.Millisecond),
+				time:              time.Duration(milliseconds) * time.Millisecond,
 				roundTrip:         time.Duration(milliseconds-index) * time.Millisecond,
 				acknowledgedBytes: float64(index * sampleBytes),
 			}))
@@ -49,49 +46,28 @@ func TestSamplerTellsBottleneckFromPause(t *testing.T) {
 	require.False(t, isLimited)
 }
 
-func TestRedundancyRepeatsWholePacketsWithinItsBudget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		subject := newRedundancy()
-		subject.RequestDuplication(100)
-		require.Zero(t, subject.TakeCredit(14_000, 1400), "the path does not qualify")
-
-		subject.maxCreditBytes.Store(duplicateBudgetBytes)
-		subject.RequestDuplication(2000)
-		require.Equal(t, 2800, subject.TakeCredit(14_000, 1400))
-		require.Zero(t, subject.TakeCredit(14_000, 1400))
-		subject.RequestDuplication(tableBytes)
-		require.Zero(t, subject.TakeCredit(14_000, 1400), "the request exceeds the budget")
-
-		for range 10_000 {
-			subject.RequestDuplication(100)
-			subject.TakeCredit(14_000, 1400)
-			time.Sleep(time.Millisecond)
+func TestDuplicationStaysWithinItsBudget(t *testing.T) {
+	roundTrips := NewRoundTrips()
+	subject, duplicatedBytes := NewController(0, &roundTrips), 0
+	for now := time.Duration(0); now < time.Minute; now += time.Millisecond {
+		if subject.DecideDuplication(now, UrgentPacket{Size: packetBytes, BacklogBytes: 1}) {
+			duplicatedBytes += packetBytes
 		}
-		require.InEpsilon(t, duplicateBudgetBytes+10*duplicateBytesPerSecond, subject.GetDuplicatedBytes(), 0.01)
-	})
+	}
+	require.InEpsilon(t, duplicateBudgetBytes, duplicatedBytes, 0.15, "a sustained transfer is not duplicated")
+	require.True(t, subject.DecideDuplication(time.Minute+20*time.Millisecond, UrgentPacket{Size: packetBytes, BacklogBytes: 1}))
 }
-
-// scriptedRoundTrips is a path of 150 ms whose smoothed round trip has not yet followed its samples.
-type scriptedRoundTrips struct {
-	quiccongestion.RTTStatsProvider
-	latest time.Duration
-}
-
-func (*scriptedRoundTrips) MinRTT() time.Duration      { return 150 * time.Millisecond }
-func (*scriptedRoundTrips) SmoothedRTT() time.Duration { return 200 * time.Millisecond }
-func (s *scriptedRoundTrips) LatestRTT() time.Duration { return s.latest }
 
 func TestPeakDelayTellsBusyPeerFromBottleneck(t *testing.T) {
 	for peakRoundTrip, expectedMemory := range map[time.Duration]time.Duration{
 		250 * time.Millisecond: minBottleneckMemory, 550 * time.Millisecond: busyPeerMemory,
 	} {
-		now := monotime.Now()
-		subject, roundTrips := NewController(), &scriptedRoundTrips{}
-		subject.SetRTTStatsProvider(roundTrips)
-		for _, roundTrips.latest = range []time.Duration{peakRoundTrip, 200 * time.Millisecond} {
-			subject.OnCongestionEventEx(0, now, []quiccongestion.AckedPacketInfo{{}}, nil)
+		roundTrips := &RoundTrips{Min: 150 * time.Millisecond, Smoothed: 200 * time.Millisecond}
+		subject := NewController(0, roundTrips)
+		for _, roundTrips.Latest = range []time.Duration{peakRoundTrip, 200 * time.Millisecond} {
+			subject.FinishAcknowledgement(0, 0)
 		}
-		subject.confirmBottleneck(now)
+		subject.confirmBottleneck(0)
 		require.Equal(t, expectedMemory, subject.bottleneckMemory, "peak round trip %v", peakRoundTrip)
 	}
 }

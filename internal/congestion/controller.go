@@ -5,16 +5,12 @@ package congestion
 
 import (
 	"math"
-	"sync/atomic"
 	"time"
-
-	quiccongestion "github.com/apernet/quic-go/congestion"
-	"github.com/apernet/quic-go/monotime"
 )
 
 const (
 	// packetBytes is a nominal packet size, the unit of additive increase.
-	packetBytes = 1400
+	packetBytes = 1200
 
 	// initialWindow is the first flight on an unknown path. It holds a storm, and
 	// a slow path that drops most of it adds under 20% to a 4 MB table.
@@ -26,7 +22,7 @@ const (
 	// maxJumpWindow bounds the window that one measured flight can justify.
 	maxJumpWindow = 6 << 20
 	minWindow     = 8 * packetBytes
-	maxWindow     = quiccongestion.MaxCongestionWindowPackets * packetBytes
+	maxWindow     = 24 << 20
 
 	// optimisticBandwidth, in bytes per second, is assumed until the path shows less.
 	optimisticBandwidth = 50e6
@@ -67,9 +63,9 @@ const (
 
 // round collects the signals of one round trip.
 type round struct {
-	startTime monotime.Time
+	startTime time.Duration
 	// The round ends once a packet after lastPacket is acknowledged.
-	lastPacket      quiccongestion.PacketNumber
+	lastPacket      int64
 	minRoundTrip    time.Duration
 	peakInFlight    float64
 	hasLoss         bool
@@ -77,21 +73,20 @@ type round struct {
 	isPacerLimited  bool
 }
 
-// Controller implements quic-go's congestion control interface for one
-// connection. The connection's goroutine makes every call, except those that are
-// marked as safe for concurrent use. Sizes are in bytes.
+// Controller decides when one connection may send. Sizes are in bytes, and times are
+// on any monotonic clock. It is not safe for concurrent use.
 type Controller struct {
-	roundTrips quiccongestion.RTTStatsProvider
+	roundTrips *RoundTrips
 	pacer      pacer
 	sampler    sampler
 	probe      bottleneckProbe
-	redundancy *Redundancy
+	duplicates duplicateBudget
 	media      mediaWindow
 
 	window float64
 	// bandwidth is the path's estimated rate, at most optimisticBandwidth.
 	bandwidth        float64
-	bottleneckExpiry monotime.Time // Zero unless heavy loss confirmed bandwidth.
+	bottleneckExpiry time.Duration // Zero unless heavy loss confirmed bandwidth.
 	// bottleneckMemory is zero unless heavy loss showed a bottleneck, and no fast flight has followed.
 	bottleneckMemory time.Duration
 	// hasUnexplainedLoss is set from heavy loss until the rate is known. A slow path delivers too little of one flight to measure it.
@@ -107,196 +102,112 @@ type Controller struct {
 	// queuedRounds counts rounds with a queue since the last decrease.
 	queuedRounds int
 	// Losses up to recoveryPacket belong to the last decrease.
-	recoveryPacket quiccongestion.PacketNumber
+	recoveryPacket int64
 	// delayBeforeDecrease is the round trip that caused the last decrease, until
 	// the decrease's effect on it has been seen. Otherwise it is zero.
 	delayBeforeDecrease time.Duration
 
-	largestSent       quiccongestion.PacketNumber
+	largestSent       int64
 	acknowledgedBytes float64
 	lostBytes         float64
 	lossFraction      float64
-	// The path counts as lossy until getUnduplicatedBytes reaches lossyUntilBytes.
-	lossyUntilBytes float64
-
-	lastAcknowledgement atomic.Int64 // A monotime.Time.
-	lostPacketCount     atomic.Uint64
 }
 
-var _ quiccongestion.CongestionControlEx = (*Controller)(nil)
-
 // NewController returns a controller for a connection that has just completed its handshake.
-func NewController() *Controller {
-	now := monotime.Now()
-	controller := &Controller{
-		redundancy:        newRedundancy(),
+func NewController(now time.Duration, roundTrips *RoundTrips) *Controller {
+	return &Controller{
+		roundTrips:        roundTrips,
 		media:             mediaWindow{limit: math.Inf(1)},
 		window:            initialWindow,
 		bandwidth:         optimisticBandwidth,
+		baseRoundTrip:     roundTrips.Min,
 		uncongestedRounds: slowStartRounds,
 		current:           round{startTime: now, minRoundTrip: math.MaxInt64},
 	}
-	controller.lastAcknowledgement.Store(int64(now))
-	return controller
 }
 
-// GetLastAcknowledgement returns when the peer last acknowledged a packet, or
-// when the controller was created. It is safe for concurrent use.
-func (c *Controller) GetLastAcknowledgement() time.Time {
-	return monotime.Time(c.lastAcknowledgement.Load()).ToTime()
+// GetWindow returns the limit on the bytes in flight.
+func (c *Controller) GetWindow() int { return int(c.window) }
+
+// GetMediaWindow returns the bytes in flight at which media must wait. It is at most GetWindow.
+func (c *Controller) GetMediaWindow() int { return int(min(c.window, c.media.limit)) }
+
+// GetPacingTime returns the earliest time for the next packet.
+func (c *Controller) GetPacingTime() time.Duration { return c.pacer.resumeTime }
+
+// SentPacket describes a packet that counts against the window.
+type SentPacket struct {
+	Number  int64
+	Size    int
+	IsMedia bool
 }
 
-// GetLostPacketCount returns the number of packets declared lost, which quic-go
-// counts only for its own controller. It is safe for concurrent use.
-func (c *Controller) GetLostPacketCount() uint64 { return c.lostPacketCount.Load() }
-
-// GetRedundancy returns the connection's duplication state. It is safe for concurrent use.
-func (c *Controller) GetRedundancy() *Redundancy { return c.redundancy }
-
-// HandleUrgentWrite precedes a write of payloadBytes of announcements or control frames. It is safe for concurrent use.
-func (c *Controller) HandleUrgentWrite(payloadBytes int) {
-	byteCount := payloadBytes + payloadBytes/16 // With packet headers.
-	c.media.urgentBytes.Add(int64(byteCount))
-	c.redundancy.RequestDuplication(byteCount)
-}
-
-// HandleMediaWrite precedes a write of payloadBytes to any other stream. It is safe for concurrent use.
-func (c *Controller) HandleMediaWrite(payloadBytes int) { c.media.mediaBytes.Add(int64(payloadBytes)) }
-
-// SetRTTStatsProvider receives the connection's round-trip statistics.
-func (c *Controller) SetRTTStatsProvider(provider quiccongestion.RTTStatsProvider) {
-	c.roundTrips = provider
-	c.baseRoundTrip = provider.MinRTT()
-}
-
-// CanSend reports whether the window has room.
-func (c *Controller) CanSend(bytesInFlight quiccongestion.ByteCount) bool {
-	return float64(bytesInFlight) < c.window && c.media.canSend(float64(bytesInFlight))
-}
-
-// HasPacingBudget reports whether the pacer allows a packet at now.
-func (c *Controller) HasPacingBudget(now monotime.Time) bool { return c.pacer.hasTokens(now) }
-
-// TimeUntilSend returns when the pacer allows the next packet.
-func (c *Controller) TimeUntilSend(quiccongestion.ByteCount) monotime.Time { return c.pacer.resumeTime }
-
-// OnPacketSent records a packet. bytesInFlight includes it.
-func (c *Controller) OnPacketSent(now monotime.Time, bytesInFlight quiccongestion.ByteCount,
-	number quiccongestion.PacketNumber, size quiccongestion.ByteCount, isAckEliciting bool,
-) {
-	if !isAckEliciting {
-		return
-	}
-	c.largestSent = number
+// HandlePacketSent records packet, which bytesInFlight includes.
+func (c *Controller) HandlePacketSent(now time.Duration, packet SentPacket, bytesInFlight int) {
+	c.largestSent = packet.Number
 	c.current.peakInFlight = max(c.current.peakInFlight, float64(bytesInFlight))
-	c.current.isWindowLimited = c.current.isWindowLimited || float64(bytesInFlight) >= c.window
-	c.media.handlePacketSent(int64(size))
-	bytesPerSecond := max(c.bandwidth, pacingGain*c.window/c.roundTrips.SmoothedRTT().Seconds())
+	c.current.isWindowLimited = c.current.isWindowLimited || bytesInFlight >= c.GetWindow()
+	c.media.sentBytes += packet.Size
+	if packet.IsMedia {
+		c.media.mediaBytes += packet.Size
+	}
+	bytesPerSecond := max(c.bandwidth, pacingGain*c.window/c.roundTrips.Smoothed.Seconds())
 	if c.probe.isArmed {
 		bytesPerSecond = max(bytesPerSecond, optimisticBandwidth)
 	}
-	c.pacer.consumeTokens(now, float64(size), bytesPerSecond)
+	c.pacer.consumeTokens(now, float64(packet.Size), bytesPerSecond)
 	if c.probe.isArmed && bytesInFlight >= probeBytes {
-		c.probe = bottleneckProbe{lastPacket: number, lostBytesBefore: c.lostBytes}
-		c.pacer.resumeTime = now.Add(time.Duration(probeBytes / c.bandwidth * float64(time.Second))) // The bottleneck's queue drains.
+		c.probe = bottleneckProbe{lastPacket: packet.Number, lostBytesBefore: c.lostBytes}
+		c.pacer.resumeTime = now + time.Duration(probeBytes/c.bandwidth*float64(time.Second)) // The bottleneck's queue drains.
 	}
 	c.current.isPacerLimited = c.current.isPacerLimited || !c.pacer.hasTokens(now)
 }
 
-// OnCongestionEvent records a lost packet or, with a size of 0, an ECN mark.
-func (c *Controller) OnCongestionEvent(number quiccongestion.PacketNumber, size, _ quiccongestion.ByteCount) {
-	if size > 0 {
-		c.lostPacketCount.Add(1)
-		c.lostBytes += float64(size)
-		c.lossyUntilBytes = c.getUnduplicatedBytes() + losslessBytes
-		c.redundancy.addCredit(int(size)) // Retransmissions are sent first.
-		c.media.urgentBytes.Add(int64(size))
+// HandlePacketLost records a lost packet. FinishLossDetection must follow.
+func (c *Controller) HandlePacketLost(number int64, size int) {
+	c.lostBytes += float64(size)
+	if number > c.recoveryPacket {
+		c.current.hasLoss = true
+		c.lossFraction += (1 - c.lossFraction) * float64(size) / lossAverageBytes
 	}
-	if number <= c.recoveryPacket {
-		return
-	}
-	if size == 0 {
-		c.decreaseWindow()
-		return
-	}
-	c.current.hasLoss = true
-	c.lossFraction += (1 - c.lossFraction) * float64(size) / lossAverageBytes
 }
 
-// OnPacketAcked records an acknowledged packet.
-func (c *Controller) OnPacketAcked(_ quiccongestion.PacketNumber, size, _ quiccongestion.ByteCount, _ monotime.Time) {
+// HandlePacketAcknowledged records an acknowledged packet. FinishAcknowledgement must follow.
+func (c *Controller) HandlePacketAcknowledged(size int) {
 	c.acknowledgedBytes += float64(size)
 	c.lossFraction -= c.lossFraction * float64(size) / lossAverageBytes
 	c.adjustWindow(float64(size))
 }
 
-// OnCongestionEventEx follows the per-packet calls of one acknowledgement or loss timeout.
-func (c *Controller) OnCongestionEventEx(_ quiccongestion.ByteCount, now monotime.Time,
-	acknowledged []quiccongestion.AckedPacketInfo, _ []quiccongestion.LostPacketInfo,
-) {
-	if len(acknowledged) > 0 {
-		c.lastAcknowledgement.Store(int64(now))
-		roundTrip := c.roundTrips.LatestRTT()
-		// MinRTT is a placeholder of 100 ms if the handshake yielded no sample.
-		c.baseRoundTrip = max(min(c.baseRoundTrip, roundTrip), c.roundTrips.MinRTT())
-		c.peakRoundTrip = max(c.peakRoundTrip, roundTrip)
-		c.current.minRoundTrip = min(c.current.minRoundTrip, roundTrip)
-		if c.sampler.addCheckpoint(checkpoint{now, roundTrip, c.acknowledgedBytes, c.lostBytes}) {
-			c.updateBandwidth()
-		}
-		c.probe.maxQueueDelay = max(c.probe.maxQueueDelay, roundTrip-c.baseRoundTrip)
-		largest := acknowledged[len(acknowledged)-1].PacketNumber
-		// The peer acknowledges packets in pairs, so the last one may wait 25 ms for its acknowledgement.
-		if c.probe.lastPacket != 0 && largest >= c.probe.lastPacket-1 {
-			c.finishProbe(now)
-		}
-		if largest > c.current.lastPacket && now.Sub(c.current.startTime) >= minRoundDuration {
-			c.finishRound(now)
-		}
+// FinishAcknowledgement follows the acknowledged and lost packets of one ACK frame. FinishLossDetection must follow.
+func (c *Controller) FinishAcknowledgement(now time.Duration, largestAcknowledged int64) {
+	roundTrip := c.roundTrips.Latest
+	// Min is a placeholder if the handshake yielded no sample.
+	c.baseRoundTrip = max(min(c.baseRoundTrip, roundTrip), c.roundTrips.Min)
+	c.peakRoundTrip = max(c.peakRoundTrip, roundTrip)
+	c.current.minRoundTrip = min(c.current.minRoundTrip, roundTrip)
+	if c.sampler.addCheckpoint(checkpoint{now, roundTrip, c.acknowledgedBytes, c.lostBytes}) {
+		c.updateBandwidth()
 	}
+	c.probe.maxQueueDelay = max(c.probe.maxQueueDelay, roundTrip-c.baseRoundTrip)
+	// The peer acknowledges packets in pairs, so the last one may wait 25 ms for its acknowledgement.
+	if c.probe.lastPacket != 0 && largestAcknowledged >= c.probe.lastPacket-1 {
+		c.finishProbe(now)
+	}
+	if largestAcknowledged > c.current.lastPacket && now-c.current.startTime >= minRoundDuration {
+		c.finishRound(now)
+	}
+}
+
+// FinishLossDetection reacts to the losses of one ACK frame or timeout.
+func (c *Controller) FinishLossDetection(now time.Duration) {
 	if c.lossFraction > heavyLossFraction {
 		c.handleHeavyLoss()
 	}
 	if c.hasUnexplainedLoss && c.bandwidth < optimisticBandwidth {
 		c.confirmBottleneck(now)
 	}
-	c.redundancy.maxCreditBytes.Store(c.getDuplicationLimit())
 }
 
-// getDuplicationLimit returns the size of the largest write that may be sent twice.
-func (c *Controller) getDuplicationLimit() int64 {
-	switch {
-	case c.lostBytes == 0 || c.getUnduplicatedBytes() >= c.lossyUntilBytes || c.baseRoundTrip < minDuplicateRoundTrip:
-		return 0
-	case c.hasSpareCapacity():
-		return duplicateBudgetBytes
-	case !c.isWindowLimited() && max(c.current.peakInFlight, c.previous.peakInFlight) < smallFlightBytes:
-		return smallFlightBytes
-	}
-	return 0
-}
-
-// getUnduplicatedBytes returns the acknowledged bytes whose loss would have been visible.
-func (c *Controller) getUnduplicatedBytes() float64 {
-	return c.acknowledgedBytes - float64(c.redundancy.GetDuplicatedBytes())
-}
-
-// InSlowStart reports whether a full window doubles per round trip.
-func (c *Controller) InSlowStart() bool { return c.uncongestedRounds == slowStartRounds }
-
-// InRecovery reports whether the last decrease is less than a round old.
-func (c *Controller) InRecovery() bool { return c.current.lastPacket < c.recoveryPacket }
-
-// GetCongestionWindow returns the window.
-func (c *Controller) GetCongestionWindow() quiccongestion.ByteCount {
-	return quiccongestion.ByteCount(c.window)
-}
-
-// MaybeExitSlowStart does nothing: OnCongestionEventEx reads the round trip.
-func (c *Controller) MaybeExitSlowStart() {}
-
-// OnRetransmissionTimeout does nothing: quic-go never calls it.
-func (c *Controller) OnRetransmissionTimeout(bool) {}
-
-// SetMaxDatagramSize does nothing: the controller counts bytes.
-func (c *Controller) SetMaxDatagramSize(quiccongestion.ByteCount) {}
+// isInSlowStart reports whether a full window doubles per round trip.
+func (c *Controller) isInSlowStart() bool { return c.uncongestedRounds == slowStartRounds }

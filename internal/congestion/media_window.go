@@ -2,7 +2,6 @@ package congestion
 
 import (
 	"math"
-	"sync/atomic"
 	"time"
 )
 
@@ -12,8 +11,6 @@ const (
 	// targetMediaDelay is the queue that a reduced media window aims at.
 	targetMediaDelay  = 100 * time.Millisecond
 	mediaWindowGrowth = 1.25
-	// maxUrgentBytes is two of a relay's largest writes. A write that is repeated after a timeout counts again.
-	maxUrgentBytes = 128 << 10
 )
 
 // mediaWindow is a second limit on the bytes in flight, which announcements and heartbeats may exceed.
@@ -21,28 +18,14 @@ const (
 // heartbeats wait behind that in its socket buffer. This window keeps the queue at the sender, where they overtake it.
 type mediaWindow struct {
 	limit float64 // Infinite unless media has caused a queue.
-	// urgentBytes is the announcements, control frames and retransmissions that have not been sent yet.
-	urgentBytes atomic.Int64
-	// The bytes that the current round has sent, and those that were written to all other streams in it.
-	sentBytes  int64
-	mediaBytes atomic.Int64
-}
-
-func (w *mediaWindow) canSend(bytesInFlight float64) bool {
-	return bytesInFlight < w.limit || w.urgentBytes.Load() > 0
-}
-
-// handlePacketSent assumes that urgent data is sent first.
-func (w *mediaWindow) handlePacketSent(byteCount int64) {
-	unsentCount := w.urgentBytes.Load()
-	w.urgentBytes.Add(-max(min(byteCount, unsentCount), unsentCount-maxUrgentBytes))
-	w.sentBytes += byteCount
+	// The bytes that the current round has sent, and the media among them.
+	sentBytes, mediaBytes int
 }
 
 // finishRound adjusts the limit. A full congestion window has its own rules, and no limit applies above window.
 func (w *mediaWindow) finishRound(finished round, baseRoundTrip time.Duration, window float64) {
-	isMediaRound := 4*w.mediaBytes.Swap(0) > w.sentBytes && finished.peakInFlight >= minMediaWindow
-	w.sentBytes = 0
+	isMediaRound := 4*w.mediaBytes > w.sentBytes && finished.peakInFlight >= minMediaWindow
+	w.sentBytes, w.mediaBytes = 0, 0
 	switch queueDelay := finished.minRoundTrip - baseRoundTrip; {
 	case queueDelay > 2*targetMediaDelay && isMediaRound && !finished.isWindowLimited:
 		targetFraction := float64(baseRoundTrip+targetMediaDelay) / float64(finished.minRoundTrip)

@@ -1,10 +1,6 @@
 package congestion
 
-import (
-	"time"
-
-	"github.com/apernet/quic-go/monotime"
-)
+import "time"
 
 // The token bucket holds burstDuration at the pacing rate, within these bounds.
 const (
@@ -18,23 +14,21 @@ const (
 // timer that fires late by as much again costs no throughput.
 type pacer struct {
 	debtBytes  float64 // Tokens missing from a full bucket at updateTime.
-	updateTime monotime.Time
-	resumeTime monotime.Time // Zero, or when the emptied bucket is half full.
+	updateTime time.Duration
+	resumeTime time.Duration // Zero, or when the emptied bucket is half full.
 }
 
-func (p *pacer) consumeTokens(now monotime.Time, byteCount, bytesPerSecond float64) {
+func (p *pacer) consumeTokens(now time.Duration, byteCount, bytesPerSecond float64) {
 	if p.debtBytes > 0 {
-		p.debtBytes = max(0, p.debtBytes-bytesPerSecond*now.Sub(p.updateTime).Seconds())
+		p.debtBytes = max(0, p.debtBytes-bytesPerSecond*(now-p.updateTime).Seconds())
 	}
 	capacityBytes := min(max(bytesPerSecond*burstDuration.Seconds(), minBurstBytes), maxBurstBytes)
 	// The bound forgives debt that was incurred at a higher rate.
 	p.debtBytes = min(p.debtBytes+byteCount, capacityBytes)
 	p.updateTime, p.resumeTime = now, 0
 	if p.debtBytes == capacityBytes {
-		p.resumeTime = now.Add(time.Duration(capacityBytes / 2 / bytesPerSecond * float64(time.Second)))
+		p.resumeTime = now + time.Duration(capacityBytes/2/bytesPerSecond*float64(time.Second))
 	}
 }
 
-func (p *pacer) hasTokens(now monotime.Time) bool {
-	return p.resumeTime.IsZero() || !now.Before(p.resumeTime)
-}
+func (p *pacer) hasTokens(now time.Duration) bool { return now >= p.resumeTime }

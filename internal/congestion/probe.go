@@ -1,10 +1,6 @@
 package congestion
 
-import (
-	"time"
-
-	quiccongestion "github.com/apernet/quic-go/congestion"
-)
+import "time"
 
 // probeBytes is small enough that a storm's overhead stays below 1.2 if all of it is lost.
 const probeBytes = 40 << 10
@@ -15,7 +11,7 @@ type bottleneckProbe struct {
 	// isArmed is set until a burst has probeBytes in flight.
 	isArmed bool
 	// lastPacket is the probe's last packet while it is unacknowledged, and otherwise 0.
-	lastPacket      quiccongestion.PacketNumber
+	lastPacket      int64
 	lostBytesBefore float64
 	maxQueueDelay   time.Duration // Since lastPacket was sent.
 }

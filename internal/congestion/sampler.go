@@ -1,10 +1,6 @@
 package congestion
 
-import (
-	"time"
-
-	"github.com/apernet/quic-go/monotime"
-)
+import "time"
 
 const (
 	// sampleBytes is the least acknowledged data between two checkpoints.
@@ -19,7 +15,7 @@ const (
 
 // checkpoint is the connection's progress at one acknowledgement.
 type checkpoint struct {
-	time              monotime.Time
+	time              time.Duration
 	roundTrip         time.Duration
 	acknowledgedBytes float64
 	lostBytes         float64
@@ -29,7 +25,7 @@ type checkpoint struct {
 // was sent, and over which it was acknowledged. The send times follow from the
 // round trips, so no per-packet state is needed.
 func measureSpans(from, to checkpoint) (sendSeconds, acknowledgementSeconds float64) {
-	acknowledgementSpan := to.time.Sub(from.time)
+	acknowledgementSpan := to.time - from.time
 	return (acknowledgementSpan - to.roundTrip + from.roundTrip).Seconds(), acknowledgementSpan.Seconds()
 }
 

@@ -3,8 +3,6 @@ package congestion
 import (
 	"math"
 	"time"
-
-	"github.com/apernet/quic-go/monotime"
 )
 
 func (c *Controller) hasQueue(roundTrip time.Duration) bool {
@@ -30,7 +28,7 @@ func (c *Controller) adjustWindow(acknowledgedBytes float64) {
 	switch {
 	case c.isOverflowingQueue():
 		gain, c.uncongestedRounds = -c.lossFraction, 0
-	case !c.hasQueue(c.roundTrips.LatestRTT()) || c.isDelayNoise():
+	case !c.hasQueue(c.roundTrips.Latest) || c.isDelayNoise():
 		gain = max(gain, math.Ldexp(1, c.uncongestedRounds-slowStartRounds))
 	}
 	c.window = min(c.window+gain*acknowledgedBytes, maxWindow)
@@ -40,11 +38,11 @@ func (c *Controller) adjustWindow(acknowledgedBytes float64) {
 // acknowledges late, and in so few packets that they do not show the path's rate.
 func (c *Controller) isDelayNoise() bool {
 	return c.hasSpareCapacity() && c.bandwidth == optimisticBandwidth && c.queuedRounds < toleratedQueuedRounds &&
-		c.window < maxJumpWindow/2 && c.roundTrips.LatestRTT() < 2*c.baseRoundTrip
+		c.window < maxJumpWindow/2 && c.roundTrips.Latest < 2*c.baseRoundTrip
 }
 
 func (c *Controller) hasSpareCapacity() bool {
-	return c.sampler.isFull() && c.bottleneckMemory == 0 && c.bandwidth >= spareBandwidth && c.InSlowStart()
+	return c.sampler.isFull() && c.bottleneckMemory == 0 && c.bandwidth >= spareBandwidth && c.isInSlowStart()
 }
 
 // isOverflowingQueue reports moderate loss at a window beyond what a known
@@ -56,7 +54,7 @@ func (c *Controller) isOverflowingQueue() bool {
 
 func (c *Controller) updateBandwidth() {
 	sustainedRate := min(c.sampler.getSustainedRate(), optimisticBandwidth)
-	if rate, isLimited := c.sampler.getBottleneckRate(); isLimited && c.hasQueue(c.roundTrips.LatestRTT()) {
+	if rate, isLimited := c.sampler.getBottleneckRate(); isLimited && c.hasQueue(c.roundTrips.Latest) {
 		c.bandwidth = min(c.bandwidth, rate)
 	} else {
 		c.bandwidth = max(c.bandwidth, sustainedRate)
@@ -64,7 +62,7 @@ func (c *Controller) updateBandwidth() {
 			c.bottleneckExpiry, c.bottleneckMemory = 0, 0
 		}
 	}
-	if c.InSlowStart() && c.isWindowLimited() {
+	if c.isInSlowStart() && c.isWindowLimited() {
 		c.window = max(c.window, min(c.computeWindow(sustainedRate), maxJumpWindow))
 	}
 }
@@ -86,21 +84,21 @@ func (c *Controller) handleHeavyLoss() {
 }
 
 // confirmBottleneck remembers the bandwidth that explains heavy loss.
-func (c *Controller) confirmBottleneck(now monotime.Time) {
-	if c.bottleneckExpiry.IsZero() {
+func (c *Controller) confirmBottleneck(now time.Duration) {
+	if c.bottleneckExpiry == 0 {
 		minMemory := minBottleneckMemory
 		if c.peakRoundTrip > c.baseRoundTrip+maxQueueDelay {
 			minMemory = busyPeerMemory
 		}
 		c.bottleneckMemory = min(max(4*c.bottleneckMemory, minMemory), maxBottleneckMemory)
 	}
-	c.bottleneckExpiry, c.probe, c.hasUnexplainedLoss = now.Add(c.bottleneckMemory), bottleneckProbe{}, false
+	c.bottleneckExpiry, c.probe, c.hasUnexplainedLoss = now+c.bottleneckMemory, bottleneckProbe{}, false
 	c.window = min(c.window, c.computeWindow(c.bandwidth))
 }
 
 // finishRound judges a round by its least round trip, which a standing queue
 // raises and noise does not.
-func (c *Controller) finishRound(now monotime.Time) {
+func (c *Controller) finishRound(now time.Duration) {
 	finished := c.current
 	c.media.finishRound(finished, c.baseRoundTrip, c.window)
 	isAfterRecovery := c.previous.lastPacket >= c.recoveryPacket
@@ -108,13 +106,13 @@ func (c *Controller) finishRound(now monotime.Time) {
 	case !c.isWindowLimited() && !finished.isPacerLimited && !c.previous.isPacerLimited:
 		c.restartWindow(now)
 		if max(finished.peakInFlight, c.previous.peakInFlight) < minWindow {
-			c.baseRoundTrip = min(finished.minRoundTrip, c.roundTrips.SmoothedRTT())
+			c.baseRoundTrip = min(finished.minRoundTrip, c.roundTrips.Smoothed)
 		}
 	case !c.hasQueue(finished.minRoundTrip):
 		c.uncongestedRounds = min(c.uncongestedRounds+1, slowStartRounds)
 		c.delayBeforeDecrease = 0
 	case !isAfterRecovery:
-	case c.InSlowStart() && c.queuedRounds < toleratedQueuedRounds:
+	case c.isInSlowStart() && c.queuedRounds < toleratedQueuedRounds:
 		c.queuedRounds++
 	case c.delayBeforeDecrease > 0:
 		// A delay that a decrease did not reduce is a longer path or another flow's queue.
@@ -135,10 +133,10 @@ func (c *Controller) finishRound(now monotime.Time) {
 // restartWindow prepares an application-limited connection for its next burst.
 // Only a bottleneck that heavy loss confirmed is remembered: a queue alone may
 // have been a busy peer, and meeting it again wastes nothing.
-func (c *Controller) restartWindow(now monotime.Time) {
+func (c *Controller) restartWindow(now time.Duration) {
 	c.delayBeforeDecrease, c.peakRoundTrip, c.queuedRounds, c.hasUnexplainedLoss = 0, 0, 0, false
-	isExpired := now.After(c.bottleneckExpiry)
-	if c.bottleneckExpiry.IsZero() || isExpired && c.bottleneckMemory < minBottleneckMemory {
+	isExpired := now > c.bottleneckExpiry
+	if c.bottleneckExpiry == 0 || isExpired && c.bottleneckMemory < minBottleneckMemory {
 		c.bottleneckExpiry, c.bandwidth = 0, optimisticBandwidth
 	} else if isExpired && c.probe.lastPacket == 0 {
 		c.probe.isArmed, c.window = true, max(c.window, probeBytes)
@@ -151,9 +149,9 @@ func (c *Controller) restartWindow(now monotime.Time) {
 }
 
 // finishProbe renews or forgets the bottleneck.
-func (c *Controller) finishProbe(now monotime.Time) {
+func (c *Controller) finishProbe(now time.Duration) {
 	if c.probe.hasMetBottleneck(c.lostBytes, c.bandwidth) {
-		c.bottleneckExpiry, c.uncongestedRounds = now.Add(c.bottleneckMemory), 0
+		c.bottleneckExpiry, c.uncongestedRounds = now+c.bottleneckMemory, 0
 	} else {
 		c.bottleneckExpiry = 0
 		c.restartWindow(now)

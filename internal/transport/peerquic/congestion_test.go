@@ -4,12 +4,11 @@ import (
 	"flag"
 	"fmt"
 	"io"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/apernet/quic-go"
+	"github.com/quic-go/quic-go"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -19,13 +18,6 @@ import (
 // These tests run in virtual time, so their durations do not depend on the machine.
 // With -v they print the figures of docs/transport.md.
 var runCount = flag.Int("runs", 1, "seeds per simulated congestion scenario")
-
-// TestMain uses one core. With more, quic-go sometimes misses that its send queue
-// has room again and waits for the next packet; see journal/congestion-control.md.
-func TestMain(m *testing.M) {
-	runtime.GOMAXPROCS(1)
-	m.Run()
-}
 
 const millisecond = time.Millisecond
 
@@ -120,14 +112,23 @@ func TestStormWithoutDuplicatesNeedsOneRetransmission(t *testing.T) {
 	}
 }
 
-func TestCleanPathCarriesStormInOneFlightWithoutDuplicates(t *testing.T) {
+func TestUnmeasuredPathCarriesStormInOneFlightWithoutDuplicates(t *testing.T) {
 	runLink(t, 0, pathProperties{roundTrip: 340 * millisecond}, transport.PriorityAnnounce, func(t *testing.T, link *simulatedLink) {
 		time.Sleep(30 * time.Second)
-		duration, _ := link.sendBurst(t, stormBytes)
+		duration, overhead := link.sendBurst(t, stormBytes)
 		assert.Less(t, duration, 180*millisecond)
-		_, duplicatePackets := link.getForwardCounts()
-		assert.Zero(t, duplicatePackets)
+		assert.Less(t, overhead, 1.1)
 	})
+}
+
+func TestSmallBurstIsDuplicatedBeforeAnyLoss(t *testing.T) {
+	for roundTrip, expectedOverhead := range map[time.Duration]float64{2 * millisecond: 1.1, 20 * millisecond: 2.1} {
+		runLink(t, 0, pathProperties{roundTrip: roundTrip}, transport.PriorityControl, func(t *testing.T, link *simulatedLink) {
+			time.Sleep(time.Second)
+			_, overhead := link.sendBurst(t, 40_000)
+			assert.InDelta(t, expectedOverhead, overhead, 0.1)
+		})
+	}
 }
 
 func TestHeavyRandomLossIsNotCongestion(t *testing.T) {

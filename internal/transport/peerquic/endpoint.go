@@ -1,44 +1,31 @@
-// Package peerquic connects relays to each other over QUIC with mutual TLS.
+// Package peerquic connects relays to each other over QUIC with mutual TLS. One goroutine
+// drives all connections of an endpoint, and runs the relay's handler between input and output.
 package peerquic
 
 import (
+	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/apernet/quic-go"
 	"golang.org/x/time/rate"
 
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/quic"
+	"github.com/relaymesh/relaymesh/internal/transport/udploop"
 )
 
 const (
-	handshakeTimeout = 5 * time.Second
-	idleTimeout      = 30 * time.Second
-
-	// The initial stream window holds a whole table, so that its sender never waits
-	// for credit. A window costs memory only while received data is unread.
-	initialStreamWindow = 8 << 20
-	maxStreamWindow     = 16 << 20
-	connectionWindow    = 32 << 20
-	// maxStreamCount applies to each kind of stream: subscriptions and groups.
-	maxStreamCount = 1 << 17
-
-	// initialPacketBytes fits the least IPv6 MTU. Path MTU discovery raises it.
-	initialPacketBytes = 1232
-	// connectionIDBytes makes every packet with a stream frame longer than 42
-	// bytes, the size up to which a restarted peer sends no stateless reset.
-	connectionIDBytes = 20
+	shutdownReason = "relay is shutting down"
+	// statelessResponseRate, per second, lets a restarted gateway reset all its links at once.
+	statelessResponseRate = 2000
 )
-
-// ErrSameIdentity is wrapped by the error of a dial that reached this relay
-// itself, or another relay with its name or ID.
-var ErrSameIdentity = errors.New("the peer has this relay's identity")
 
 // Options configure an Endpoint.
 type Options struct {
@@ -56,15 +43,28 @@ type Options struct {
 
 // Endpoint accepts and dials peer sessions on one UDP socket. It is safe for concurrent use.
 type Endpoint struct {
-	credentials *identity.Store
-	logger      *slog.Logger
-	logLimiter  *rate.Limiter
-	tlsConfig   *tls.Config
-	quicConfig  *quic.Config
-	transport   *quic.Transport
-	listener    *quic.Listener
-	sessions    *sessionTable
-	loop        *eventLoop
+	credentials                 *identity.Store
+	logger                      *slog.Logger
+	logLimiter, responseLimiter *rate.Limiter
+	config                      quic.Config
+	socket                      udploop.Socket
+	localAddress                net.Addr
+	startTime                   time.Time
+	loopDone                    chan struct{}
+
+	// isWaiting is set while the loop needs an interrupt to see new work.
+	isWaiting, isHandlerDue atomic.Bool
+	handler                 atomic.Pointer[func() time.Time]
+	loop                    loopState
+
+	// mutex guards the fields below, and all sessions and streams.
+	mutex    sync.Mutex
+	sessions sessionTable
+	// activeSessions have had input, a timeout or a call since their last output.
+	activeSessions []*session
+	events         eventQueue
+	listener       listener
+	isClosed       bool
 }
 
 // Listen binds the socket and starts to accept handshakes.
@@ -77,167 +77,101 @@ func Listen(options Options) (*Endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket := options.Socket
-	if socket == nil {
-		if socket, err = net.ListenPacket("udp", options.Address); err != nil {
+	connection := options.Socket
+	if connection == nil {
+		if connection, err = net.ListenPacket("udp", options.Address); err != nil {
 			return nil, fmt.Errorf("listen for peers: %w", err)
 		}
 	}
-	endpoint := &Endpoint{
-		credentials: options.Credentials,
-		logger:      options.Logger,
-		logLimiter:  rate.NewLimiter(1, 10),
-		tlsConfig:   tlsConfig,
-		sessions:    newSessionTable(),
-		loop:        &eventLoop{wakeUp: make(chan struct{}, 1), closed: make(chan struct{})},
-		quicConfig: &quic.Config{
-			HandshakeIdleTimeout:           handshakeTimeout,
-			MaxIdleTimeout:                 idleTimeout,
-			InitialStreamReceiveWindow:     initialStreamWindow,
-			MaxStreamReceiveWindow:         maxStreamWindow,
-			InitialConnectionReceiveWindow: connectionWindow,
-			MaxConnectionReceiveWindow:     connectionWindow,
-			MaxIncomingStreams:             maxStreamCount,
-			MaxIncomingUniStreams:          maxStreamCount,
-			InitialPacketSize:              initialPacketBytes,
-			// The path manager replaces the congestion controller with Reno when a
-			// peer's address changes. Without it, replies follow the address of the
-			// peer's latest authenticated packet.
-			DisablePathManager: true,
-		},
+	socket, err := udploop.NewSocket(connection)
+	if err != nil {
+		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
-	if endpoint.logger == nil {
-		endpoint.logger = slog.Default()
+	e := &Endpoint{
+		credentials:     options.Credentials,
+		logger:          cmp.Or(options.Logger, slog.Default()),
+		logLimiter:      rate.NewLimiter(1, 10),
+		responseLimiter: rate.NewLimiter(statelessResponseRate, statelessResponseRate),
+		config:          quic.Config{TLS: tlsConfig, ResetKey: resetKey},
+		socket:          socket,
+		localAddress:    connection.LocalAddr(),
+		startTime:       time.Now(),
+		loopDone:        make(chan struct{}),
+		loop:            loopState{handlerDeadline: quic.Never},
+		sessions:        sessionTable{byKey: map[quic.RoutingKey]*session{}},
 	}
-	endpoint.transport = &quic.Transport{
-		Conn:               wrapSocket(socket, endpoint.sessions),
-		ConnectionIDLength: connectionIDBytes,
-		StatelessResetKey:  (*quic.StatelessResetKey)(&resetKey),
-	}
-	listenerConfig := tlsConfig.Clone()
-	listenerConfig.GetConfigForClient = endpoint.observeHandshake
-	if endpoint.listener, err = endpoint.transport.Listen(listenerConfig, endpoint.quicConfig); err != nil {
-		return nil, errors.Join(err, socket.Close())
-	}
-	return endpoint, nil
-}
-
-// observeHandshake returns a configuration that logs why an incoming handshake
-// is refused, which quic-go reports to the dialer only.
-func (e *Endpoint) observeHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	config := e.tlsConfig.Clone()
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		err := e.tlsConfig.VerifyConnection(state)
-		if err != nil {
-			e.logRefusal(hello.Conn.RemoteAddr(), err)
-		}
-		return err
-	}
-	return config, nil
-}
-
-func (e *Endpoint) logRefusal(address net.Addr, err error) {
-	if e.logLimiter.Allow() {
-		e.logger.Warn("refused a peer", "address", address.String(), "error", err)
-	}
+	go func() {
+		defer close(e.loopDone)
+		socket.Run(e.runIteration)
+	}()
+	return e, nil
 }
 
 // GetLocalAddress returns the socket's address.
-func (e *Endpoint) GetLocalAddress() net.Addr { return e.transport.Conn.LocalAddr() }
+func (e *Endpoint) GetLocalAddress() net.Addr { return e.localAddress }
 
-// Accept returns the next session that a peer dialed. It logs and skips refused
-// peers, and fails only when ctx is done or the endpoint is closed.
-func (e *Endpoint) Accept(ctx context.Context) (transport.PeerSession, error) {
-	for {
-		connection, err := e.listener.Accept(ctx)
-		if err != nil {
-			return nil, err
-		}
-		peerName, err := e.identifyPeer(connection)
-		if err == nil {
-			return e.startSession(&session{connection: connection, peerName: peerName})
-		}
-		e.logRefusal(connection.RemoteAddr(), err)
-		closeConnection(connection, transport.CodeDuplicate, err.Error())
+func (e *Endpoint) readClock() time.Duration { return time.Since(e.startTime) }
+
+// Close closes every session with transport.CodeClosed, and then the socket.
+// It waits for the loop, so it must not be called under a mutex that the handler takes.
+func (e *Endpoint) Close() error {
+	e.mutex.Lock()
+	wasClosed := e.isClosed
+	e.isClosed = true
+	for _, s := range e.sessions.list {
+		s.closeLocked(transport.CodeClosed, shutdownReason)
+	}
+	e.listener.hasSession.notifyAll()
+	e.mutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	e.socket.Interrupt()
+	<-e.loopDone
+	return e.socket.Close()
+}
+
+// condition is a condition variable on Endpoint.mutex whose wait can be cancelled.
+type condition struct{ channel chan struct{} }
+
+func (c *condition) hasWaiters() bool { return c.channel != nil }
+
+func (c *condition) notifyAll() {
+	if c.channel != nil {
+		close(c.channel)
+		c.channel = nil
 	}
 }
 
-// Dial connects to the relay at address, a HOST:PORT, in one round trip. It fails
-// after 5 s without an answer. In TLS 1.3 the peer checks this relay's certificate
-// after Dial has returned; if it refuses, the session ends with that cause.
-func (e *Endpoint) Dial(ctx context.Context, address string) (transport.PeerSession, error) {
-	session, err := e.dialSession(ctx, address)
-	if err != nil {
-		return nil, fmt.Errorf("dial peer %q: %w", address, err)
+// waitLocked releases the mutex until c is notified or ctx is done.
+func (e *Endpoint) waitLocked(ctx context.Context, c *condition) error {
+	if c.channel == nil {
+		c.channel = make(chan struct{})
 	}
-	return session, nil
+	channel := c.channel
+	e.mutex.Unlock()
+	defer e.mutex.Lock()
+	select {
+	case <-channel:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
-func (e *Endpoint) dialSession(ctx context.Context, address string) (transport.PeerSession, error) {
-	remoteAddresses, err := resolveAddress(ctx, address, e.GetLocalAddress())
-	if err != nil {
-		return nil, err
-	}
-	var connection *quic.Conn
-	for _, remoteAddress := range remoteAddresses {
-		if connection, err = e.transport.Dial(ctx, remoteAddress, e.tlsConfig, e.quicConfig); err == nil || ctx.Err() != nil {
-			break
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	peerName, err := e.identifyPeer(connection)
-	if err != nil {
-		// The listener closes first, so that it too completes the handshake and reports the cause.
-		select {
-		case <-connection.Context().Done():
-		case <-ctx.Done():
-		case <-time.After(handshakeTimeout):
-		}
-		closeConnection(connection, transport.CodeDuplicate, err.Error())
-		return nil, err
-	}
-	return e.startSession(&session{connection: connection, peerName: peerName, isDialer: true})
-}
+// ErrSameIdentity is wrapped by the error of a dial that reached another relay with this relay's name or ID.
+var ErrSameIdentity = errors.New("the peer has this relay's identity")
 
 // identifyPeer returns the name in the peer's verified certificate. Equal IDs are
 // refused here and not in TLS, whose alerts cannot carry a reason.
-func (e *Endpoint) identifyPeer(connection *quic.Conn) (string, error) {
-	peerName, err := identity.ParseRelayName(connection.ConnectionState().TLS.PeerCertificates[0])
+func (e *Endpoint) identifyPeer(connection *quic.Connection) (string, error) {
+	peerName, err := identity.ParseRelayName(connection.GetTLSState().PeerCertificates[0])
 	if err != nil {
 		return "", err
 	}
 	localName := e.credentials.GetCredentials().Name
 	if identity.DeriveRelayID(peerName) == identity.DeriveRelayID(localName) {
-		return "", fmt.Errorf("%w: relays %q and %q have one ID; give each relay a unique name, and do not list a relay as its own peer",
-			ErrSameIdentity, localName, peerName)
+		return "", fmt.Errorf("%w: relays %q and %q have one ID; give each relay a unique name", ErrSameIdentity, localName, peerName)
 	}
 	return peerName, nil
-}
-
-func (e *Endpoint) startSession(session *session) (transport.PeerSession, error) {
-	session.loop = e.loop
-	coalesceStreamCredit(session.connection)
-	session.startControl()
-	if !e.sessions.addSession(session) {
-		session.Close(transport.CodeClosed, shutdownReason)
-		return nil, net.ErrClosed
-	}
-	return session, nil
-}
-
-const shutdownReason = "relay is shutting down"
-
-// Close closes every session with transport.CodeClosed, and then the socket.
-func (e *Endpoint) Close() error {
-	sessions, wasOpen := e.sessions.closeTable()
-	if !wasOpen {
-		return nil
-	}
-	close(e.loop.closed)
-	for _, session := range sessions {
-		session.Close(transport.CodeClosed, shutdownReason)
-	}
-	return errors.Join(e.transport.Close(), e.transport.Conn.Close())
 }

@@ -111,11 +111,12 @@ func TestSameNameIsReportedOnBothSides(t *testing.T) {
 		_, err := listener.Accept(t.Context())
 		acceptErrors <- err
 	}()
-	for _, dialer := range []*Endpoint{startEndpoint(t, createOptions(t, authority, "twin")), listener} {
-		_, err := dialer.Dial(t.Context(), listener.GetLocalAddress().String())
-		require.ErrorIs(t, err, ErrSameIdentity)
-		require.Contains(t, receiveWithTimeout(t, log), "unique name")
-	}
+	_, err := listener.Dial(t.Context(), listener.GetLocalAddress().String())
+	require.ErrorIs(t, err, ErrOwnAddress)
+	require.Empty(t, log)
+	_, err = startEndpoint(t, createOptions(t, authority, "twin")).Dial(t.Context(), listener.GetLocalAddress().String())
+	require.ErrorIs(t, err, ErrSameIdentity)
+	require.Contains(t, receiveWithTimeout(t, log), "unique name")
 	require.NoError(t, listener.Close())
 	require.Error(t, receiveWithTimeout(t, acceptErrors))
 }

@@ -1,247 +1,175 @@
 package peerquic
 
 import (
-	"bytes"
-	"fmt"
-	"io"
-	"runtime"
-	"sync"
+	"slices"
 	"time"
 
-	"github.com/apernet/quic-go"
-
-	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/quic"
+	"github.com/relaymesh/relaymesh/internal/transport/udploop"
 )
 
 const (
-	// maxPolledBytes bounds the unread bytes of a polled stream outside the library.
-	maxPolledBytes  = initialStreamWindow
-	writeChunkBytes = 32 << 10
+	// maxReceiveDuration is the input after which an iteration goes on to the handler and the output.
+	maxReceiveDuration = time.Millisecond
+	// maxDatagramsPerTurn is one session's output in an iteration: one segmented message.
+	maxDatagramsPerTurn = 54
+	maxWaitDuration     = time.Hour
 )
 
-type eventLoop struct {
-	wakeUp, closed chan struct{}
-
-	mutex     sync.Mutex
-	callbacks []func() // Guarded by mutex.
+// loopState belongs to the loop goroutine.
+type loopState struct {
+	batch           udploop.Batch
+	handlerDeadline time.Duration
+	// The spare values are exchanged with the endpoint's, and keep their capacity.
+	spareSessions []*session
+	spareEvents   eventQueue
 }
 
-func signalChannel(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
-func (l *eventLoop) postCallback(callback func()) {
-	l.mutex.Lock()
-	l.callbacks = append(l.callbacks, callback)
-	l.mutex.Unlock()
-	signalChannel(l.wakeUp)
+// RunLoop calls handler once at its start, after the callbacks of transport.LoopSession, after Wake, and at the time
+// that handler last returned, unless that is zero. What handler queues is sent when it returns. No packet is handled
+// while it runs. RunLoop returns when the endpoint is closed.
+func (e *Endpoint) RunLoop(handler func() (next time.Time)) {
+	e.handler.Store(&handler)
+	e.Wake()
+	<-e.loopDone
 }
 
 // Wake schedules a call of the loop's handler. It never blocks.
-func (e *Endpoint) Wake() { signalChannel(e.loop.wakeUp) }
+func (e *Endpoint) Wake() {
+	e.isHandlerDue.Store(true)
+	e.interruptLoop()
+}
 
-// RunLoop calls handler once at its start, after the callbacks of transport.LoopSession, after Wake,
-// and at the time that handler last returned, unless that is zero. It returns when the endpoint is closed.
-func (e *Endpoint) RunLoop(handler func() (next time.Time)) {
-	l, timer := e.loop, time.NewTimer(0)
-	defer timer.Stop()
-	var callbacks []func()
-	for {
-		select {
-		case <-l.closed:
-			return
-		case <-l.wakeUp:
-		case <-timer.C:
-		}
-		runtime.Gosched() // The connections and readers handle the input that has arrived.
-		l.mutex.Lock()
-		callbacks, l.callbacks = l.callbacks, callbacks[:0]
-		l.mutex.Unlock()
-		for _, callback := range callbacks {
-			callback()
-		}
-		clear(callbacks)
-		if next := handler(); next.IsZero() {
-			timer.Stop()
-		} else {
-			timer.Reset(time.Until(next))
+func (e *Endpoint) interruptLoop() {
+	if e.isWaiting.Load() && e.isWaiting.Swap(false) {
+		e.socket.Interrupt()
+	}
+}
+
+func (e *Endpoint) runIteration() (deadline time.Time, isDone bool) {
+	e.isWaiting.Store(false)
+	now, hasMoreInput := e.receiveDatagrams()
+
+	e.mutex.Lock()
+	e.startNextHandshakeLocked(now)
+	for index, sessionDeadline := range e.sessions.deadlines {
+		if s := e.sessions.list[index]; now >= sessionDeadline {
+			s.connection.HandleTimeout(now)
+			s.activateLocked()
 		}
 	}
-}
-
-type polledStream struct {
-	hasSpace chan struct{}
-
-	mutex         sync.Mutex
-	unread        []byte
-	receivedBytes uint64
-	err           error
-	isPosted      bool
-}
-
-func (s *session) PollStream(stream transport.ReceiveStream, onReadable func()) transport.PolledStream {
-	p := &polledStream{hasSpace: make(chan struct{}, 1)}
-	notifyReader := func() {
-		p.mutex.Lock()
-		p.isPosted = false
-		p.mutex.Unlock()
-		onReadable()
+	for _, s := range e.activeSessions {
+		s.publishStateLocked()
 	}
-	go func() {
-		for buffer := make([]byte, 4096); ; {
-			byteCount, err := stream.Read(buffer)
-			p.mutex.Lock()
-			p.unread, p.err = append(p.unread, buffer[:byteCount]...), err
-			p.receivedBytes += uint64(byteCount)
-			wasPosted, isFull := p.isPosted, len(p.unread) >= maxPolledBytes
-			p.isPosted = true
-			p.mutex.Unlock()
-			if !wasPosted {
-				s.loop.postCallback(notifyReader)
-			}
-			if err != nil {
-				return
-			}
-			if isFull {
-				select {
-				case <-p.hasSpace:
-				case <-s.ctx.Done():
-				}
+	events := e.events
+	e.events = e.loop.spareEvents
+	events.rearmReaders()
+	e.mutex.Unlock()
+
+	hasEvents := events.runCallbacks()
+	e.loop.spareEvents = events
+	if isDue := e.isHandlerDue.Swap(false); isDue || hasEvents || now >= e.loop.handlerDeadline {
+		e.runHandler()
+	}
+
+	e.mutex.Lock()
+	isDone = e.isClosed
+	next := min(e.sendDatagramsLocked(), e.loop.handlerDeadline, now+maxWaitDuration)
+	hasWork := hasMoreInput || len(e.activeSessions) > 0 || !e.events.isEmpty() || len(e.listener.firstDatagrams) > 0
+	e.isWaiting.Store(!hasWork)
+	e.mutex.Unlock()
+	e.loop.batch.SendTo(e.socket)
+	if hasWork || e.isHandlerDue.Load() {
+		next = now
+	}
+	return e.startTime.Add(next), isDone
+}
+
+func (e *Endpoint) runHandler() {
+	e.loop.handlerDeadline = quic.Never
+	if handler := e.handler.Load(); handler != nil {
+		if next := (*handler)(); !next.IsZero() {
+			e.loop.handlerDeadline = max(next.Sub(e.startTime), 0)
+		}
+	}
+}
+
+func (e *Endpoint) receiveDatagrams() (now time.Duration, hasMore bool) {
+	for endTime := quic.Never; ; {
+		var messages []udploop.Message
+		messages, hasMore = e.socket.Receive()
+		now = e.readClock()
+		e.mutex.Lock()
+		for _, message := range messages {
+			for datagram := range slices.Chunk(message.Data, message.SegmentBytes) {
+				e.handleDatagramLocked(now, datagram, message.Path)
 			}
 		}
-	}()
-	return p
-}
-
-func (p *polledStream) Peek() ([]byte, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.unread[:len(p.unread):len(p.unread)], p.err
-}
-
-func (p *polledStream) Discard(byteCount int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	wasFull := len(p.unread) >= maxPolledBytes
-	if p.unread = p.unread[byteCount:]; len(p.unread) == 0 {
-		p.unread = nil
-	}
-	if wasFull && len(p.unread) < maxPolledBytes {
-		signalChannel(p.hasSpace)
-	}
-}
-
-func (p *polledStream) GetReceivedBytes() uint64 {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.receivedBytes
-}
-
-type queuedStream struct {
-	hasData chan struct{}
-
-	mutex  sync.Mutex
-	unsent []byte
-	err    error
-}
-
-func (s *session) QueueStream(stream transport.SendStream, lowWatermarkBytes int, onWritable func()) transport.QueuedStream {
-	q := &queuedStream{hasData: make(chan struct{}, 1)}
-	go func() {
-		for {
-			q.mutex.Lock()
-			chunk := q.unsent[:min(len(q.unsent), writeChunkBytes)]
-			q.mutex.Unlock()
-			if len(chunk) == 0 {
-				select {
-				case <-q.hasData:
-					continue
-				case <-s.ctx.Done():
-					return
-				}
-			}
-			_, err := stream.Write(chunk)
-			q.mutex.Lock()
-			isCrossing := len(q.unsent) >= lowWatermarkBytes && len(q.unsent)-len(chunk) < lowWatermarkBytes
-			if q.unsent, q.err = q.unsent[len(chunk):], err; len(q.unsent) == 0 {
-				q.unsent = nil
-			}
-			q.mutex.Unlock()
-			if isCrossing && onWritable != nil {
-				s.loop.postCallback(onWritable)
-			}
-			if err != nil {
-				return
-			}
+		e.mutex.Unlock()
+		if endTime = min(endTime, now+maxReceiveDuration); !hasMore || now >= endTime {
+			return now, hasMore
 		}
-	}()
-	return q
-}
-
-func (q *queuedStream) Queue(data []byte) error {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.err == nil && len(data) > 0 {
-		q.unsent = append(q.unsent, data...)
-		signalChannel(q.hasData)
 	}
-	return q.err
 }
 
-func (q *queuedStream) GetUnsentBytes() int {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return len(q.unsent)
-}
-
-func (s *session) SendMessage(data []byte) error {
-	if len(data) > transport.MaxMessageBytes {
-		return fmt.Errorf("message has %d bytes, expected at most %d", len(data), transport.MaxMessageBytes)
+func (e *Endpoint) handleDatagramLocked(now time.Duration, datagram []byte, path udploop.Path) {
+	header, isValid := quic.ParseHeader(datagram)
+	if !isValid {
+		return
 	}
-	stream, err := s.connection.OpenUniStream()
-	if err != nil {
-		return convertError(err)
+	if s := e.sessions.findSession(header.DestinationID); s != nil {
+		s.handleDatagramLocked(now, datagram, path)
+		return
 	}
-	stream.SetPriority(int8(transport.PriorityControl), true)
-	s.controller.HandleUrgentWrite(len(data))
-	data = bytes.Clone(data)
-	go func() {
-		_, _ = stream.Write(data) // It fails if the peer refuses the message or the session ends.
-		_ = stream.Close()
-	}()
-	return nil
-}
-
-func (s *session) SetMessagePrefix(prefix []byte, onMessage func(data []byte)) {
-	prefix, s.otherStreams = bytes.Clone(prefix), make(chan *quic.ReceiveStream)
-	classifyStream := func(stream *quic.ReceiveStream) {
-		head := make([]byte, len(prefix))
-		for index := range prefix {
-			if _, err := stream.Peek(head[:index+1]); err != nil || head[index] != prefix[index] {
-				select {
-				case s.otherStreams <- stream:
-				case <-s.ctx.Done():
-				}
-				return
-			}
-		}
-		data, err := io.ReadAll(io.LimitReader(stream, transport.MaxMessageBytes+1))
-		if err != nil || len(data) > transport.MaxMessageBytes {
-			stream.CancelRead(quic.StreamErrorCode(transport.CodeLimitExceeded))
+	if header.CanStartConnection(len(datagram)) {
+		e.handleFirstDatagramLocked(now, &header, datagram, path)
+		return
+	}
+	for _, s := range e.sessions.list {
+		if header.IsShort() && s.connection.GetRemoteAddress() == path.Remote && s.connection.HandleStatelessReset(datagram) {
+			s.activateLocked()
 			return
 		}
-		s.loop.postCallback(func() { onMessage(data) })
 	}
-	go func() {
-		for {
-			stream, err := s.connection.AcceptUniStream(s.ctx)
-			if err != nil {
-				return
+	if buffer := e.loop.batch.GetBuffer(quic.MaxDatagramBytes); buffer != nil && e.responseLimiter.Allow() {
+		e.loop.batch.AddDatagram(len(e.config.AppendStatelessResponse(buffer, &header, len(datagram))), path)
+	}
+}
+
+// sendDatagramsLocked gives each active session one turn, and returns the earliest deadline of all sessions.
+// It leaves the last datagrams in the batch, and releases the mutex while it sends earlier ones.
+func (e *Endpoint) sendDatagramsLocked() (deadline time.Duration) {
+	sessions := e.activeSessions
+	e.activeSessions = e.loop.spareSessions
+	now := e.readClock()
+	for _, s := range sessions {
+		datagramCount := 0
+		for ; datagramCount < maxDatagramsPerTurn; datagramCount++ {
+			buffer := e.loop.batch.GetBuffer(quic.MaxDatagramBytes)
+			if buffer == nil {
+				e.mutex.Unlock()
+				e.loop.batch.SendTo(e.socket)
+				e.mutex.Lock()
+				buffer, now = e.loop.batch.GetBuffer(quic.MaxDatagramBytes), e.readClock()
 			}
-			go classifyStream(stream)
+			datagram, destination := s.connection.WriteDatagram(now, buffer)
+			if len(datagram) == 0 {
+				break
+			}
+			e.loop.batch.AddDatagram(len(datagram), udploop.Path{Remote: destination, Local: s.localHost})
 		}
-	}()
+		s.publishStateLocked()
+		s.isActive, e.sessions.deadlines[s.tableIndex] = false, s.connection.GetDeadline()
+		if datagramCount == maxDatagramsPerTurn {
+			s.activateLocked()
+		} else if s.connection.IsFinished(now) {
+			e.sessions.removeSession(s)
+		}
+	}
+	clear(sessions)
+	e.loop.spareSessions = sessions[:0]
+	if len(e.sessions.deadlines) == 0 {
+		return quic.Never
+	}
+	return slices.Min(e.sessions.deadlines)
 }

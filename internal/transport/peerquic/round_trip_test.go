@@ -15,7 +15,7 @@ import (
 func TestIdleLinkMeasuresItsRoundTripWithoutTheAcknowledgementDelay(t *testing.T) {
 	const roundTrip = 2 * millisecond
 	for slowDuration, timeout := range map[time.Duration]time.Duration{
-		time.Second: time.Second, 10 * time.Second: 3 * time.Second, 10 * time.Minute: maxProbeInterval + time.Second,
+		time.Second: time.Second, 10 * time.Second: 3 * time.Second, 10 * time.Minute: time.Minute + time.Second,
 	} {
 		runLink(t, 0, pathProperties{roundTrip: 22 * millisecond}, transport.PriorityAnnounce, func(t *testing.T, link *simulatedLink) {
 			time.Sleep(slowDuration)

@@ -9,11 +9,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/apernet/quic-go"
-	"github.com/apernet/quic-go/testutils/simnet"
+	"github.com/quic-go/quic-go/testutils/simnet"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/quic"
 )
 
 func TestOneByteWriteDetectsRestartedPeer(t *testing.T) {
@@ -30,7 +30,7 @@ func TestOneByteWriteDetectsRestartedPeer(t *testing.T) {
 				session, _ = connectEndpoints(t, survivor, restarted)
 			}
 			time.Sleep(10 * time.Second)
-			require.NoError(t, restarted.transport.Close()) // Like a crash, this sends nothing.
+			require.NoError(t, options.Socket.Close()) // Like a crash, this sends nothing.
 			options.Socket = path.openSocket("198.51.100.1")
 			startEndpoint(t, options)
 
@@ -39,7 +39,7 @@ func TestOneByteWriteDetectsRestartedPeer(t *testing.T) {
 			_, err = stream.Write([]byte{0})
 			require.NoError(t, err)
 			time.Sleep(81 * millisecond)
-			require.ErrorAs(t, context.Cause(session.Context()), new(*quic.StatelessResetError))
+			require.ErrorIs(t, context.Cause(session.Context()), quic.ErrStatelessReset)
 		})
 	}
 }
@@ -53,7 +53,7 @@ func TestSilentSessionSendsNothingAndEndsAfterIdleTimeout(t *testing.T) {
 		time.Sleep(28 * time.Second)
 		require.NoError(t, session.Context().Err())
 		time.Sleep(2 * time.Second)
-		require.ErrorAs(t, context.Cause(session.Context()), new(*quic.IdleTimeoutError))
+		require.ErrorIs(t, context.Cause(session.Context()), quic.ErrIdleTimeout)
 		require.Equal(t, expectedPackets, session.GetStatistics().PacketsSent)
 	})
 }

@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/apernet/quic-go/testutils/simnet"
+	"github.com/quic-go/quic-go/testutils/simnet"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/identity"
@@ -40,10 +40,9 @@ type delayedPacket struct {
 }
 
 type direction struct {
-	packets                     chan delayedPacket
-	idleTime, wakeTime          time.Time
-	sentBytes, duplicatePackets int
-	recentPackets               [4]string
+	packets            chan delayedPacket
+	idleTime, wakeTime time.Time
+	sentBytes          int
 }
 
 // simulatedPath is a simnet router. Direction 0 carries the packets of hosts in
@@ -88,10 +87,6 @@ func (p *simulatedPath) SendPacket(packet simnet.Packet) error {
 		link = &p.directions[0]
 	}
 	link.sentBytes += len(packet.Data) + headerBytes
-	if slices.Contains(link.recentPackets[:], string(packet.Data)) {
-		link.duplicatePackets++
-	}
-	link.recentPackets = [4]string(append(link.recentPackets[1:], string(packet.Data)))
 	if properties.mbitPerSecond == 0 {
 		properties.mbitPerSecond = 1000
 	}
@@ -119,11 +114,11 @@ func (p *simulatedPath) setProperties(properties pathProperties) {
 	p.properties = properties
 }
 
-// getForwardCounts returns what was sent in direction 0, dropped packets included.
-func (p *simulatedPath) getForwardCounts() (sentBytes, duplicatePackets int) {
+// getForwardBytes returns what was sent in direction 0, dropped packets included.
+func (p *simulatedPath) getForwardBytes() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.directions[0].sentBytes, p.directions[0].duplicatePackets
+	return p.directions[0].sentBytes
 }
 
 func (p *simulatedPath) openSocket(host string) *simnet.SimConn {
@@ -188,7 +183,7 @@ func runLink(t *testing.T, seed int, properties pathProperties, priority transpo
 // last is read, and the bytes on the wire per byte of payload.
 func (l *simulatedLink) sendBurst(t *testing.T, byteCount int) (duration time.Duration, overhead float64) {
 	startTime, expectedBytes := time.Now(), l.receivedBytes.Load()+int64(byteCount)
-	sentBytesBefore, _ := l.getForwardCounts()
+	sentBytesBefore := l.getForwardBytes()
 	for chunk := range slices.Chunk(make([]byte, byteCount), 64<<10) {
 		_, err := l.stream.Write(chunk)
 		require.NoError(t, err)
@@ -197,7 +192,7 @@ func (l *simulatedLink) sendBurst(t *testing.T, byteCount int) (duration time.Du
 		receiveWithTimeout(t, l.progress)
 	}
 	duration = time.Since(startTime)
-	sentBytes, _ := l.getForwardCounts()
+	sentBytes := l.getForwardBytes()
 	return duration, float64(sentBytes-sentBytesBefore) / float64(byteCount)
 }
 
@@ -212,9 +207,9 @@ func writeUntilError(stream io.Writer) {
 // measureGoodput returns the Mbit/s read during duration, and the bytes on the wire per byte read.
 func (l *simulatedLink) measureGoodput(duration time.Duration) (mbitPerSecond, overhead float64) {
 	receivedBytesBefore := l.receivedBytes.Load()
-	sentBytesBefore, _ := l.getForwardCounts()
+	sentBytesBefore := l.getForwardBytes()
 	time.Sleep(duration)
-	sentBytes, _ := l.getForwardCounts()
+	sentBytes := l.getForwardBytes()
 	receivedBytes := float64(l.receivedBytes.Load() - receivedBytesBefore)
 	return receivedBytes * 8e-6 / duration.Seconds(), float64(sentBytes-sentBytesBefore) / receivedBytes
 }

@@ -1,107 +1,142 @@
 package peerquic
 
 import (
-	"errors"
-	"io"
-	"sync/atomic"
+	"os"
+	"sync"
 	"time"
 
-	"github.com/apernet/quic-go"
-
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/quic"
 )
 
-// quicSendStream is the sending half of *quic.Stream and *quic.SendStream.
-type quicSendStream interface {
-	io.WriteCloser
-	WriteWithLimit(data []byte, limiter func(maxBytes int) int) (int, error)
-	CancelWrite(code quic.StreamErrorCode)
-	SetPriority(urgency int8, isIncremental bool)
-	SetWriteDeadline(deadline time.Time) error
+// stream implements the blocking stream interfaces. Each half takes one caller of Read or Write at a time.
+// Its fields are guarded by Endpoint.mutex.
+type stream struct {
+	session        *session
+	state          *quic.Stream
+	reader, writer waiter
+	polling        *polling // Nil until either half is handed to the loop.
 }
 
-// quicReceiveStream is the receiving half of *quic.Stream and *quic.ReceiveStream.
-type quicReceiveStream interface {
-	io.Reader
-	CancelRead(code quic.StreamErrorCode)
-	SetReadDeadline(deadline time.Time) error
+// waiter is the goroutine that is blocked on one half of a stream.
+type waiter struct {
+	wakeUp   chan struct{} // Nil until the first wait.
+	deadline time.Time
 }
 
-type sendStream struct {
-	quicSendStream
-	session *session
-	// isUrgent marks announcement and control streams. Their data is sent before
-	// all other data, and twice on a lossy path.
-	isUrgent  atomic.Bool
-	isControl atomic.Bool
+func (w *waiter) notifyWaiter() {
+	select {
+	case w.wakeUp <- struct{}{}:
+	default:
+	}
 }
 
-func (s *sendStream) Write(data []byte) (int, error) {
-	var probeBytes int
-	if s.isControl.Load() && len(data) > 1 && s.session.probes.takeProbe() {
-		// This returns once the first byte is in a packet, so the rest takes another.
-		s.session.controller.HandleUrgentWrite(1)
-		var err error
-		if probeBytes, err = s.WriteWithLimit(data, func(int) int { return 1 }); !errors.Is(err, quic.ErrWriteLimitReached) {
-			return probeBytes, convertError(err)
+func (w *waiter) isExpired() bool { return !w.deadline.IsZero() && time.Until(w.deadline) <= 0 }
+
+// waitLocked releases mutex until a notification or the deadline.
+func (w *waiter) waitLocked(mutex *sync.Mutex) {
+	if w.wakeUp == nil {
+		w.wakeUp = make(chan struct{}, 1)
+	}
+	if !w.deadline.IsZero() {
+		defer time.AfterFunc(time.Until(w.deadline), w.notifyWaiter).Stop()
+	}
+	mutex.Unlock()
+	<-w.wakeUp
+	mutex.Lock()
+}
+
+func (s *session) wrapStreamLocked(state *quic.Stream) *stream {
+	wrapped := &stream{session: s, state: state}
+	state.Observer = wrapped
+	return wrapped
+}
+
+func (s *stream) lockEndpoint() *sync.Mutex {
+	s.session.endpoint.mutex.Lock()
+	return &s.session.endpoint.mutex
+}
+
+func (s *stream) Read(buffer []byte) (int, error) {
+	mutex := s.lockEndpoint()
+	defer mutex.Unlock()
+	for !s.reader.isExpired() {
+		data, err := s.state.Peek()
+		if len(data) > 0 || len(buffer) == 0 {
+			byteCount := copy(buffer, data)
+			s.state.Discard(byteCount)
+			s.session.sendControlFramesLocked()
+			return byteCount, nil
 		}
-		data = data[probeBytes:]
+		if err != nil {
+			return 0, err
+		}
+		s.reader.waitLocked(mutex)
 	}
-	if s.isUrgent.Load() {
-		s.session.controller.HandleUrgentWrite(len(data))
-	} else {
-		s.session.controller.HandleMediaWrite(len(data))
+	return 0, os.ErrDeadlineExceeded
+}
+
+// Write returns once all but about one packet of data has been sent.
+func (s *stream) Write(data []byte) (int, error) {
+	mutex := s.lockEndpoint()
+	defer mutex.Unlock()
+	if s.writer.isExpired() {
+		return 0, os.ErrDeadlineExceeded
 	}
-	byteCount, err := s.quicSendStream.Write(data)
-	return probeBytes + byteCount, convertError(err)
-}
-
-func (s *sendStream) CancelWrite(code transport.ErrorCode) {
-	s.quicSendStream.CancelWrite(quic.StreamErrorCode(code))
-}
-
-// SetPriority makes streams of equal priority take turns.
-func (s *sendStream) SetPriority(priority transport.Priority) {
-	s.isUrgent.Store(priority <= transport.PriorityAnnounce)
-	s.isControl.Store(priority == transport.PriorityControl)
-	s.quicSendStream.SetPriority(int8(priority), true)
-}
-
-type receiveStream struct{ quicReceiveStream }
-
-func (s receiveStream) Read(buffer []byte) (int, error) {
-	byteCount, err := s.quicReceiveStream.Read(buffer)
-	return byteCount, convertError(err)
-}
-
-func (s receiveStream) CancelRead(code transport.ErrorCode) {
-	s.quicReceiveStream.CancelRead(quic.StreamErrorCode(code))
-}
-
-type bidirectionalStream struct {
-	sendStream
-	receiveStream
-}
-
-func (s *session) wrapStream(stream *quic.Stream, err error) (transport.Stream, error) {
+	err := s.state.Lend(data)
+	s.session.activateLocked()
 	if err != nil {
-		return nil, convertError(err)
+		return 0, err
 	}
-	return &bidirectionalStream{sendStream{quicSendStream: stream, session: s}, receiveStream{stream}}, nil
+	for s.state.GetBorrowedBytes() > 0 {
+		if err = s.state.GetWriteError(); err == nil && s.writer.isExpired() {
+			err = os.ErrDeadlineExceeded
+		}
+		if err != nil {
+			byteCount := len(data) - s.state.GetBorrowedBytes()
+			s.state.Reclaim()
+			s.session.activateLocked()
+			return byteCount, err
+		}
+		s.writer.waitLocked(mutex)
+	}
+	return len(data), nil
 }
 
-// convertError turns errors with an application code into *transport.Error.
-func convertError(err error) error {
-	if reset, isReset := errors.AsType[*quic.StreamError](err); isReset {
-		return &transport.Error{Code: transport.ConvertErrorCode(reset.ErrorCode), IsRemote: reset.Remote}
+func (s *stream) Close() error {
+	defer s.lockEndpoint().Unlock()
+	s.state.Finish()
+	s.session.activateLocked()
+	return nil
+}
+
+func (s *stream) CancelWrite(code transport.ErrorCode) {
+	defer s.lockEndpoint().Unlock()
+	s.state.CancelWrite(code)
+	s.session.sendControlFramesLocked()
+}
+
+func (s *stream) CancelRead(code transport.ErrorCode) {
+	defer s.lockEndpoint().Unlock()
+	s.state.CancelRead(code)
+	s.session.sendControlFramesLocked()
+}
+
+func (s *stream) SetPriority(priority transport.Priority) {
+	defer s.lockEndpoint().Unlock()
+	if s.state.SetPriority(priority); s.state.GetUnsentBytes() > 0 {
+		s.session.activateLocked()
 	}
-	if closure, isClosure := errors.AsType[*quic.ApplicationError](err); isClosure {
-		return &transport.Error{
-			Code:      transport.ConvertErrorCode(closure.ErrorCode),
-			Reason:    closure.ErrorMessage,
-			IsSession: true,
-			IsRemote:  closure.Remote,
-		}
-	}
-	return err
+}
+
+func (s *stream) SetReadDeadline(deadline time.Time) error { return s.setDeadline(&s.reader, deadline) }
+func (s *stream) SetWriteDeadline(deadline time.Time) error {
+	return s.setDeadline(&s.writer, deadline)
+}
+
+func (s *stream) setDeadline(half *waiter, deadline time.Time) error {
+	defer s.lockEndpoint().Unlock()
+	half.deadline = deadline
+	half.notifyWaiter()
+	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/quic"
 )
 
 // burstStreamCount is above the 16,384 control frames that quic-go queues.
@@ -91,10 +92,10 @@ func TestStreamCreditIsLimitedAndRenewed(t *testing.T) {
 	runSessionPair(t, func(t *testing.T, _ *simulatedPath, sender, receiver transport.PeerSession) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
-		require.NoError(t, sendEmptyStreams(ctx, sender, maxStreamCount))
+		require.NoError(t, sendEmptyStreams(ctx, sender, quic.MaxStreamCount))
 		require.ErrorIs(t, sendEmptyStreams(ctx, sender, 1), context.DeadlineExceeded)
 
-		readStreams(t, receiver, 2*streamCreditStep)
-		require.NoError(t, sendEmptyStreams(t.Context(), sender, 2*streamCreditStep))
+		readStreams(t, receiver, 2*quic.StreamCreditStep)
+		require.NoError(t, sendEmptyStreams(t.Context(), sender, 2*quic.StreamCreditStep))
 	})
 }

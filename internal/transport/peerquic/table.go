@@ -1,69 +1,33 @@
 package peerquic
 
 import (
-	"context"
-	"maps"
-	"net"
-	"net/netip"
-	"slices"
-	"sync"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/transport/quic"
 )
 
-// sessionTable holds an endpoint's live sessions by their remote address at the
-// handshake. Two sessions share an address when both sides dial.
+// sessionTable holds the sessions whose connections have not finished.
 type sessionTable struct {
-	mutex    sync.RWMutex
-	sessions map[netip.AddrPort][]*session // Guarded by mutex. Nil after closeTable.
+	byKey map[quic.RoutingKey]*session
+	list  []*session
+	// deadlines is parallel to list, so that finding the earliest touches few cache lines.
+	deadlines []time.Duration
 }
 
-func newSessionTable() *sessionTable {
-	return &sessionTable{sessions: map[netip.AddrPort][]*session{}}
+func (t *sessionTable) addSession(s *session) {
+	s.tableIndex, t.byKey[s.connection.GetRoutingKey()] = len(t.list), s
+	t.list, t.deadlines = append(t.list, s), append(t.deadlines, quic.Never)
 }
 
-func getAddressKey(address net.Addr) netip.AddrPort {
-	udpAddress, _ := address.(*net.UDPAddr)
-	addressPort := udpAddress.AddrPort() // The zero value for nil.
-	return netip.AddrPortFrom(addressPort.Addr().Unmap(), addressPort.Port())
+func (t *sessionTable) removeSession(s *session) {
+	delete(t.byKey, s.connection.GetRoutingKey())
+	last := len(t.list) - 1
+	t.list[s.tableIndex], t.deadlines[s.tableIndex] = t.list[last], t.deadlines[last]
+	t.list[s.tableIndex].tableIndex, t.list[last] = s.tableIndex, nil
+	t.list, t.deadlines, s.isRemoved = t.list[:last], t.deadlines[:last], true
 }
 
-// addSession keeps added until it ends. It reports false after closeTable.
-func (t *sessionTable) addSession(added *session) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.sessions == nil {
-		return false
-	}
-	key := getAddressKey(added.GetRemoteAddress())
-	t.sessions[key] = append(t.sessions[key], added)
-	context.AfterFunc(added.Context(), func() {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		if remaining := slices.DeleteFunc(t.sessions[key], func(other *session) bool { return other == added }); len(remaining) > 0 {
-			t.sessions[key] = remaining
-		} else {
-			delete(t.sessions, key)
-		}
-	})
-	return true
-}
-
-// closeTable removes and returns all sessions.
-func (t *sessionTable) closeTable() (sessions []*session, wasOpen bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	sessions, wasOpen = slices.Concat(slices.Collect(maps.Values(t.sessions))...), t.sessions != nil
-	t.sessions = nil
-	return sessions, wasOpen
-}
-
-// takeDuplicationCredit returns how many leading bytes of a write to address are to be repeated.
-func (t *sessionTable) takeDuplicationCredit(address net.Addr, writeBytes, packetBytes int) int {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	for _, session := range t.sessions[getAddressKey(address)] {
-		if byteCount := session.controller.GetRedundancy().TakeCredit(writeBytes, packetBytes); byteCount > 0 {
-			return byteCount
-		}
-	}
-	return 0
+// findSession returns the session that may have issued connectionID, or nil.
+func (t *sessionTable) findSession(connectionID []byte) *session {
+	return t.byKey[quic.ParseRoutingKey(connectionID)]
 }

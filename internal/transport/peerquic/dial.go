@@ -1,0 +1,82 @@
+package peerquic
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"strconv"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/addressrace"
+	"github.com/relaymesh/relaymesh/internal/transport/quic"
+	"github.com/relaymesh/relaymesh/internal/transport/udploop"
+)
+
+// ErrOwnAddress is wrapped by the error of a dial of which an address led to this endpoint itself.
+var ErrOwnAddress = errors.New("the address is this relay's own")
+
+// Dial connects to the relay at address, a HOST:PORT, in one round trip. It resolves the host at each call, tries
+// its addresses in parallel, and fails after 5 s without an answer. In TLS 1.3 the peer checks this relay's
+// certificate after Dial has returned; if it refuses, the session ends with that cause.
+func (e *Endpoint) Dial(ctx context.Context, address string) (transport.PeerSession, error) {
+	s, err := addressrace.Dial(ctx, address, e.dialAddress, func(s *session) {
+		s.Close(transport.CodeDuplicate, "another address answered first")
+	})
+	if err != nil {
+		return nil, fmt.Errorf("dial peer %q: %w", address, err)
+	}
+	return s, nil
+}
+
+// checkAddress returns address as received datagrams have it, or why the socket cannot reach it.
+func (e *Endpoint) checkAddress(address netip.AddrPort) (netip.AddrPort, error) {
+	if address.Port() == 0 {
+		return address, errors.New("port is 0, expected 1 to 65535")
+	}
+	udpAddress, _ := e.localAddress.(*net.UDPAddr)
+	// A wildcard IPv6 socket reaches both families.
+	if local := udploop.UnmapAddress(udpAddress.AddrPort()).Addr(); local.Is4() != address.Addr().Is4() && local != netip.IPv6Unspecified() {
+		return address, fmt.Errorf("no suitable address: the socket at %s has another address family", e.localAddress)
+	}
+	if zone := address.Addr().Zone(); zone != "" {
+		if device, err := net.InterfaceByName(zone); err == nil {
+			address = netip.AddrPortFrom(address.Addr().WithZone(strconv.Itoa(device.Index)), address.Port())
+		}
+	}
+	return address, nil
+}
+
+func (e *Endpoint) dialAddress(ctx context.Context, address netip.AddrPort) (*session, error) {
+	address, err := e.checkAddress(address)
+	if err != nil {
+		return nil, err
+	}
+	connection := quic.Dial(e.readClock(), &e.config, address)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isClosed {
+		connection.Abort(net.ErrClosed)
+		return nil, net.ErrClosed
+	}
+	s := e.addSessionLocked(connection, true)
+	for !s.isHandshakeOver && err == nil {
+		err = e.waitLocked(ctx, &s.hasNewState)
+	}
+	switch {
+	case err != nil:
+		s.closeLocked(transport.CodeCancelled, "the dial was cancelled")
+		return nil, err
+	case s.identityError != nil:
+		// The listener closes first, so that it too completes the handshake and reports the cause.
+		ctx, cancel := context.WithTimeout(ctx, quic.HandshakeTimeout)
+		defer cancel()
+		_ = e.waitLocked(ctx, &s.hasNewState)
+		s.closeLocked(transport.CodeDuplicate, s.identityError.Error())
+		return nil, s.identityError
+	case !connection.IsEstablished():
+		return nil, connection.GetError()
+	}
+	return s, nil
+}

@@ -1,0 +1,64 @@
+package quic
+
+import (
+	"math/bits"
+	"sync"
+)
+
+const (
+	minBlockBytes = 64
+	// maxIdleBlockBytes is the largest block that an empty queue keeps.
+	maxIdleBlockBytes = 256
+)
+
+// blockPools[n] holds *[]byte of length 1<<n.
+var blockPools [bits.UintSize]sync.Pool
+
+// byteQueue is a FIFO queue of bytes in one contiguous, pooled block.
+type byteQueue struct {
+	block *[]byte
+	data  []byte // A part of block, with all the capacity that follows it.
+}
+
+// growTo extends data to at least length. The added bytes have arbitrary values.
+func (q *byteQueue) growTo(length int) {
+	switch {
+	case length <= cap(q.data):
+	case q.block != nil && length <= len(*q.block) && 2*len(q.data) <= len(*q.block):
+		q.data = append((*q.block)[:0], q.data...)
+	default:
+		sizeClass := bits.Len(uint(max(length, 2*len(q.data), minBlockBytes) - 1))
+		block, isPooled := blockPools[sizeClass].Get().(*[]byte)
+		if !isPooled {
+			block = new(make([]byte, 1<<sizeClass))
+		}
+		data := (*block)[:copy(*block, q.data)]
+		q.releaseBlock()
+		q.block, q.data = block, data
+	}
+	q.data = q.data[:max(length, len(q.data))]
+}
+
+// writeAt overwrites or extends data.
+func (q *byteQueue) writeAt(index int, source []byte) {
+	q.growTo(index + len(source))
+	copy(q.data[index:], source)
+}
+
+func (q *byteQueue) discardFront(byteCount int) {
+	switch {
+	case byteCount < len(q.data):
+		q.data = q.data[byteCount:]
+	case q.block != nil && len(*q.block) <= maxIdleBlockBytes:
+		q.data = (*q.block)[:0]
+	default:
+		q.releaseBlock()
+	}
+}
+
+func (q *byteQueue) releaseBlock() {
+	if q.block != nil {
+		blockPools[bits.Len(uint(len(*q.block)-1))].Put(q.block)
+	}
+	*q = byteQueue{}
+}

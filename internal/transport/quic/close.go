@@ -1,0 +1,111 @@
+package quic
+
+import (
+	"errors"
+	"math/bits"
+	"strings"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+const (
+	maxReasonBytes = 512
+	// closeCopyCount copies of the first CONNECTION_CLOSE make it unlikely that the peer has to ask again.
+	closeCopyCount = 2
+)
+
+// closure is the state of a connection that has ended (RFC 9000, section 10.2).
+type closure struct {
+	err error
+	// endTime is when the connection can be forgotten. It is Never until the first CONNECTION_CLOSE is written.
+	endTime       time.Duration
+	isSilent      bool
+	pendingCount  int
+	receivedCount uint
+}
+
+// GetError returns why the connection has ended, or nil.
+func (c *Connection) GetError() error { return c.closure.err }
+
+// IsFinished reports whether the connection has ended and needs no further call.
+func (c *Connection) IsFinished(now time.Duration) bool {
+	return c.closure.err != nil && now >= c.closure.endTime
+}
+
+// Close ends the connection, and tells the peer the code and reason of err, a *transport.Error or a *TransportError.
+func (c *Connection) Close(err error) {
+	c.endConnection(closure{err: err, endTime: Never, pendingCount: closeCopyCount})
+}
+
+// Abort ends the connection without telling the peer.
+func (c *Connection) Abort(err error) { c.endConnection(closure{err: err, isSilent: true}) }
+
+func (c *Connection) endConnection(state closure) {
+	if c.closure.err != nil {
+		return
+	}
+	c.closure = state
+	if c.handshake != nil {
+		_ = c.handshake.tls.Close() // This ends its goroutine, and returns the handshake's error.
+	}
+	c.streams.closeTable()
+}
+
+// handleDatagramAfterClose repeats CONNECTION_CLOSE at an exponentially falling rate.
+func (c *closure) handleDatagramAfterClose() {
+	if c.receivedCount++; !c.isSilent && bits.OnesCount(c.receivedCount) == 1 {
+		c.pendingCount = max(c.pendingCount, 1)
+	}
+}
+
+func (c *Connection) handleCloseFrame(now time.Duration, frameType int64, fields *decoder) {
+	code := fields.readVarint()
+	if frameType == frameTransportClose {
+		fields.readVarint() // The type of the offending frame.
+	}
+	reason := string(fields.readBytes(fields.readVarint()))
+	var err error = &TransportError{Code: code, Reason: reason, IsRemote: true}
+	if frameType == frameApplicationClose {
+		err = &transport.Error{Code: transport.ConvertErrorCode(uint64(code)), Reason: reason, IsSession: true, IsRemote: true}
+	}
+	if !fields.isTruncated {
+		c.endConnection(closure{err: err, isSilent: true, endTime: now + 3*c.recovery.getProbeDelay()})
+	}
+}
+
+// appendCloseFrame hides an application's code and reason below the application level (RFC 9000, section 10.2.3).
+func (c *closure) appendCloseFrame(payload []byte, isApplicationLevel bool) []byte {
+	var reason string
+	if closeError, isApplication := errors.AsType[*transport.Error](c.err); isApplication && isApplicationLevel {
+		payload, reason = appendVarints(payload, frameApplicationClose, int64(closeError.Code)), closeError.Reason
+	} else if transportError, isTransport := errors.AsType[*TransportError](c.err); isTransport {
+		payload = appendVarints(payload, frameTransportClose, transportError.Code, 0)
+		if isApplicationLevel {
+			reason = transportError.Reason
+		}
+	} else {
+		payload = appendVarints(payload, frameTransportClose, codeApplication, 0)
+	}
+	reason = strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "")
+	return append(appendVarints(payload, int64(len(reason))), reason...)
+}
+
+func (c *Connection) writeCloseDatagram(now time.Duration, buffer []byte) []byte {
+	if c.closure.pendingCount == 0 {
+		return nil
+	}
+	if c.isEstablished && c.handshake != nil { // The listener needs the end of the handshake to read the reason.
+		if datagram := c.writeHandshakeDatagram(now, buffer); len(datagram) > 0 {
+			return datagram
+		}
+	}
+	c.closure.pendingCount--
+	c.closure.endTime = min(c.closure.endTime, now+3*(c.recovery.getProbeDelay()+deferredAckDelay))
+	if !c.isEstablished {
+		return c.writeHandshakeDatagram(now, buffer)
+	}
+	c.startShortPacket()
+	c.builder.payload = c.closure.appendCloseFrame(c.builder.payload, true)
+	return c.sealShortPacket(buffer, sentPacket{sentTime: now})
+}

@@ -1,0 +1,159 @@
+// Package quic is QUIC version 1 (RFC 9000, 9001 and 9002) for links between relays, as a state machine
+// without I/O, timers or locks. Its caller passes in datagrams and the time, and collects datagrams and
+// a deadline. Times are on any monotonic clock. It has no 0-RTT, ECN, DATAGRAM frames or path MTU discovery.
+package quic
+
+import (
+	"crypto/tls"
+	"errors"
+	"math"
+	"net/netip"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/congestion"
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+const (
+	// HandshakeTimeout bounds a whole handshake.
+	HandshakeTimeout = 5 * time.Second
+	// IdleTimeout ends a connection that receives nothing, unless the peer asks for less.
+	IdleTimeout = 30 * time.Second
+	// Never is a deadline that does not expire.
+	Never = time.Duration(math.MaxInt64)
+)
+
+// Config is shared by the connections of an endpoint.
+type Config struct {
+	TLS      *tls.Config
+	ResetKey ResetKey
+}
+
+// packetSpace is an encryption level with its packet numbers.
+type packetSpace struct {
+	received            receivedPackets
+	sent                sentPackets
+	readKeys, writeKeys packetKeys
+}
+
+func newPacketSpace() packetSpace {
+	return packetSpace{
+		received: receivedPackets{largest: -1, ackDeadline: Never},
+		sent:     sentPackets{largestAcknowledged: -1, lossTime: Never},
+	}
+}
+
+// Connection is one end of a connection. Neither it nor its streams are safe for concurrent use.
+// After any call, the caller must call WriteDatagram until that yields nothing, and then GetDeadline.
+type Connection struct {
+	config   *Config
+	isDialer bool
+	// isEstablished is set when TLS has completed, and isConfirmed when the peer is known to agree.
+	isEstablished, isConfirmed bool
+	needsHandshakeDone         bool
+	idleDeadline               time.Duration
+	hasSentSinceReceiving      bool
+
+	closure     closure
+	handshake   *handshake // Nil once the handshake is confirmed.
+	tlsState    tls.ConnectionState
+	peer        peerParameters
+	path        path
+	ids         connectionIDs
+	application packetSpace
+	keyPhase    keyPhase
+	recovery    recovery
+	streams     streamTable
+	statistics  transport.Statistics
+	builder     packetBuilder
+}
+
+func newConnection(now time.Duration, config *Config, remoteAddress netip.AddrPort, isDialer bool) *Connection {
+	c := &Connection{
+		config:       config,
+		isDialer:     isDialer,
+		idleDeadline: now + HandshakeTimeout,
+		peer:         defaultParameters,
+		path:         path{address: remoteAddress},
+		ids:          newConnectionIDs(),
+		application:  newPacketSpace(),
+		keyPhase:     keyPhase{updateInterval: defaultKeyUpdateInterval},
+		recovery:     recovery{roundTrips: congestion.NewRoundTrips(), pacingDeadline: Never},
+	}
+	c.streams.initializeTable(isDialer)
+	return c
+}
+
+// IsEstablished reports whether the handshake has completed. Streams must not be used before that.
+func (c *Connection) IsEstablished() bool { return c.isEstablished }
+
+// GetTLSState is valid once the connection is established.
+func (c *Connection) GetTLSState() tls.ConnectionState { return c.tlsState }
+
+// GetRemoteAddress returns the peer's latest validated address.
+func (c *Connection) GetRemoteAddress() netip.AddrPort { return c.path.address }
+
+// GetLastAcknowledgement returns when the peer last acknowledged a packet, or when the handshake completed.
+func (c *Connection) GetLastAcknowledgement() time.Duration { return c.recovery.lastAcknowledgement }
+
+// GetMinRoundTrip returns the least round trip, without the peer's acknowledgement delay.
+func (c *Connection) GetMinRoundTrip() time.Duration { return c.recovery.roundTrips.Min }
+
+// GetStatistics counts both copies of a duplicated packet, so its loss rate is that of the path.
+func (c *Connection) GetStatistics() transport.Statistics {
+	statistics := c.statistics
+	statistics.SmoothedRoundTrip, statistics.MinRoundTrip = c.recovery.roundTrips.Smoothed, c.recovery.roundTrips.Min
+	return statistics
+}
+
+// GetDeadline returns when HandleTimeout is due.
+func (c *Connection) GetDeadline() time.Duration {
+	switch {
+	case c.closure.err != nil:
+		return c.closure.endTime
+	case c.handshake != nil:
+		return min(c.getApplicationDeadline(), c.getHandshakeProbeTime())
+	}
+	return c.getApplicationDeadline()
+}
+
+func (c *Connection) getApplicationDeadline() time.Duration {
+	return min(c.idleDeadline, c.application.received.ackDeadline, c.recovery.pacingDeadline, c.application.sent.lossTime, c.getProbeTime())
+}
+
+// HandleTimeout acts on the deadlines that have expired at now.
+func (c *Connection) HandleTimeout(now time.Duration) {
+	switch {
+	case c.closure.err != nil:
+	case now >= c.idleDeadline && c.isEstablished:
+		c.Abort(ErrIdleTimeout)
+	case now >= c.idleDeadline:
+		c.Abort(ErrHandshakeTimeout)
+	case c.handshake != nil && now >= c.getHandshakeProbeTime():
+		c.probeHandshake(now)
+	case now >= c.application.sent.lossTime:
+		c.detectLoss(now, &c.application)
+		c.recovery.controller.FinishLossDetection(now)
+	case now >= c.getProbeTime():
+		c.startProbe(now)
+	}
+}
+
+// restartIdleTimer follows RFC 9000, section 10.1.
+func (c *Connection) restartIdleTimer(now time.Duration) {
+	if !c.isEstablished {
+		return
+	}
+	timeout := IdleTimeout
+	if c.peer.idleTimeout > 0 {
+		timeout = max(c.peer.idleTimeout, 3*(c.recovery.getProbeDelay()+c.peer.maxAckDelay))
+	}
+	c.idleDeadline = now + timeout
+}
+
+// handleError closes the connection after an error in the peer's input.
+func (c *Connection) handleError(err error) {
+	if err != nil && !errors.Is(err, errPacketRefused) {
+		c.Close(err)
+	}
+}

@@ -1,0 +1,58 @@
+package quic
+
+import "github.com/relaymesh/relaymesh/internal/transport"
+
+const (
+	// streamWindow holds a whole table, so that its sender never waits for credit.
+	// A window costs memory only while received data is unread.
+	streamWindow     = 8 << 20
+	connectionWindow = 32 << 20
+	// creditStepBytes is the consumed data per MAX_DATA or MAX_STREAM_DATA frame. It is less than any reserve below.
+	creditStepBytes = 1 << 20
+
+	// Media leaves 1/4 of the peer's connection window unused, and announcements 1/16. Data
+	// that the peer does not read therefore never blocks a stream of a higher priority.
+	mediaReserveDivisor    = 4
+	announceReserveDivisor = 16
+)
+
+// flowControl is the credit of a whole connection (RFC 9000, section 4.1).
+type flowControl struct {
+	sentBytes, sendLimit, peerWindow           int64
+	receivedBytes, consumedBytes, receiveLimit int64
+	isLimitPending                             bool
+}
+
+func (f *flowControl) getSendCredit(priority transport.Priority) int64 {
+	credit := f.sendLimit - f.sentBytes
+	switch {
+	case priority > transport.PriorityAnnounce:
+		credit -= f.peerWindow / mediaReserveDivisor
+	case priority == transport.PriorityAnnounce:
+		credit -= f.peerWindow / announceReserveDivisor
+	}
+	return max(credit, 0)
+}
+
+func (f *flowControl) receiveBytes(byteCount int64) error {
+	if f.receivedBytes += byteCount; f.receivedBytes > f.receiveLimit {
+		return newTransportError(codeFlowControl, "received %d bytes of stream data, expected at most %d", f.receivedBytes, f.receiveLimit)
+	}
+	return nil
+}
+
+func (f *flowControl) consumeBytes(byteCount int64) {
+	if f.consumedBytes += byteCount; f.consumedBytes+connectionWindow-f.receiveLimit >= creditStepBytes {
+		f.receiveLimit, f.isLimitPending = f.consumedBytes+connectionWindow, true
+	}
+}
+
+func (t *streamTable) handleMaxData(limit int64) {
+	if limit <= t.flow.sendLimit {
+		return
+	}
+	t.flow.sendLimit = limit
+	for stream := t.scheduler.heads[blockedList]; stream != nil; stream = t.scheduler.heads[blockedList] {
+		t.scheduler.appendStream(stream, stream.output.priority)
+	}
+}

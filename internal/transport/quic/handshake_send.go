@@ -1,0 +1,86 @@
+package quic
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+const (
+	amplificationFactor = 3
+	// minCoalescedBytes is the least room for the payload of a second packet in a datagram.
+	minCoalescedBytes = 128
+)
+
+// writeHandshakeDatagram coalesces an Initial and a Handshake packet. They are outside congestion control.
+func (c *Connection) writeHandshakeDatagram(now time.Duration, buffer []byte) []byte {
+	h := c.handshake
+	if !h.isAddressValidated && c.statistics.BytesSent+MaxDatagramBytes > amplificationFactor*c.statistics.BytesReceived {
+		return nil
+	}
+	var payloads [2][]byte
+	var packets [2]sentPacket
+	freeBytes := MaxDatagramBytes
+	for index, level := range h.getLevels() {
+		overheadBytes := len(c.appendLongHeader(buffer, level, 0)) + tagBytes
+		if level.writeKeys.aead != nil && freeBytes-overheadBytes >= minCoalescedBytes {
+			if payloads[index], packets[index] = c.buildHandshakePayload(now, level, freeBytes-overheadBytes); payloads[index] != nil {
+				freeBytes -= overheadBytes + len(payloads[index])
+			}
+		}
+	}
+	if payloads[0] != nil && (c.isDialer || packets[0].isAckEliciting) { // RFC 9000, section 14.1.
+		payloads[0] = padPayload(payloads[0], len(payloads[0])+freeBytes)
+	}
+	for index, level := range h.getLevels() {
+		if payloads[index] != nil {
+			header := c.appendLongHeader(buffer[len(buffer):], level, len(payloads[index]))
+			packet := level.writeKeys.sealPacket(header, payloads[index], level.sent.packets.end)
+			buffer = buffer[:len(buffer)+len(packet)]
+			c.recordPacket(&level.packetSpace, packets[index], len(packet))
+		}
+	}
+	if payloads[1] != nil && c.isDialer {
+		h.initial.discardLevel() // RFC 9001, section 4.9.1.
+	}
+	return buffer
+}
+
+// buildHandshakePayload returns nil if level has nothing to send.
+func (c *Connection) buildHandshakePayload(now time.Duration, level *handshakeLevel, maxBytes int) (payload []byte, packet sentPacket) {
+	packet = sentPacket{sentTime: now, firstFrame: level.sent.frames.end}
+	if c.closure.err != nil && !c.isEstablished {
+		return c.closure.appendCloseFrame(nil, false), packet
+	}
+	if level.received.ackDeadline != Never {
+		payload = level.received.appendAckFrame(now, payload, minCoalescedBytes/2)
+		level.received.handleAckSent(now)
+	}
+	const maxFrameHeaderBytes = 1 + 4 + 2
+	for level.output.hasData() && len(payload)+maxFrameHeaderBytes < maxBytes {
+		offset := level.output.getNextOffset()
+		data := level.output.takeData(maxBytes - len(payload) - maxFrameHeaderBytes)
+		payload = append(appendVarints(payload, frameCrypto, offset, int64(len(data))), data...)
+		level.sent.frames.pushBack(sentFrame{frameType: frameCrypto, value: offset, length: uint16(len(data))})
+		packet.isAckEliciting = true
+		packet.frameCount++
+	}
+	if level.needsProbe && !packet.isAckEliciting {
+		payload, packet.isAckEliciting = append(payload, framePing), true
+	}
+	if level.needsProbe = false; packet.isAckEliciting {
+		c.handshake.lastSendTime = now
+	}
+	return payload, packet
+}
+
+// appendLongHeader uses a packet number of four bytes, so that any payload leaves a full sample for header protection.
+func (c *Connection) appendLongHeader(output []byte, level *handshakeLevel, payloadBytes int) []byte {
+	output = binary.BigEndian.AppendUint32(append(output, longHeaderBit|fixedBit|byte(level.packetType)<<4|(maxNumberBytes-1)), version1)
+	output = appendShortBytes(appendShortBytes(output, c.ids.peerIDs[0].id), c.ids.getLocalID(0))
+	if level.packetType == packetInitial {
+		output = append(appendVarints(output, int64(len(c.handshake.token))), c.handshake.token...)
+	}
+	const twoByteVarint = 0x4000
+	output = binary.BigEndian.AppendUint16(output, twoByteVarint|uint16(maxNumberBytes+payloadBytes+tagBytes))
+	return appendNumber(output, level.sent.packets.end, maxNumberBytes)
+}

@@ -1,0 +1,172 @@
+package quic
+
+import (
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/congestion"
+)
+
+// The constants of RFC 9002, section 6.
+const (
+	reorderingThreshold = 3
+	timerGranularity    = time.Millisecond
+	probePacketCount    = 2
+)
+
+const (
+	// maxProbeBackoff bounds the exponential backoff, so that a link recovers soon after an outage.
+	maxProbeBackoff  = time.Second
+	maxProbeExponent = 10
+	// deferralPause follows the loss of a packet together with its copy. Losses on such a
+	// path are correlated, so only prompt acknowledgements repair them within a round trip.
+	deferralPause = 10 * time.Second
+	// maxReportedDelay, in the unit of the ACK Delay field, prevents an overflow.
+	maxReportedDelay = 1 << 30
+)
+
+// recovery is the state of loss detection and congestion control of short packets.
+type recovery struct {
+	roundTrips congestion.RoundTrips
+	controller *congestion.Controller
+
+	bytesInFlight      int
+	classBytesInFlight [classCount]int
+	// promptCount is the packets in flight whose acknowledgement is not deferred.
+	promptCount                     int
+	lastSendTime, lastPromptTime    time.Duration
+	probeExponent, pendingProbes    int
+	lastAcknowledgement             time.Duration
+	pacingDeadline, deferralEndTime time.Duration
+}
+
+// getProbeDelay returns the probe timeout without the peer's acknowledgement delay.
+func (r *recovery) getProbeDelay() time.Duration {
+	return r.roundTrips.Smoothed + max(4*r.roundTrips.Variation, timerGranularity)
+}
+
+// countFlight adds packet to the packets in flight if sign is 1, and removes it if sign is -1.
+func (r *recovery) countFlight(packet *sentPacket, sign int) {
+	r.bytesInFlight += sign * int(packet.flightBytes)
+	r.classBytesInFlight[packet.class] += sign * int(packet.flightBytes)
+	if !packet.isDeferred {
+		r.promptCount += sign
+	}
+}
+
+func (c *Connection) getProbeTime() time.Duration {
+	r := &c.recovery
+	if r.bytesInFlight == 0 || !c.isConfirmed {
+		return Never
+	}
+	startTime, delay := r.lastPromptTime, r.getProbeDelay()+c.peer.maxAckDelay
+	if r.promptCount == 0 {
+		startTime, delay = r.lastSendTime, delay+c.peer.deferredAckDelay
+	}
+	return startTime + max(delay, min(delay<<r.probeExponent, maxProbeBackoff))
+}
+
+func (c *Connection) startProbe(now time.Duration) {
+	r := &c.recovery
+	r.lastSendTime, r.lastPromptTime = now, now
+	r.probeExponent, r.pendingProbes = min(r.probeExponent+1, maxProbeExponent), probePacketCount
+	c.requeueOldestPackets(&c.application, probePacketCount)
+}
+
+func (c *Connection) handleAckFrame(now time.Duration, space *packetSpace, fields *decoder, hasECN bool) error {
+	largest, reportedDelay, rangeCount := fields.readVarint(), fields.readVarint(), fields.readVarint()
+	sent := &space.sent
+	if largest >= sent.packets.end {
+		return newTransportError(codeProtocolViolation, "acknowledged packet %d, expected less than %d", largest, sent.packets.end)
+	}
+	var storage [maxAckRangeCount]interval
+	ranges := storage[:0]
+	for last := largest; ; rangeCount-- {
+		first := last - fields.readVarint()
+		if first < 0 || fields.isTruncated {
+			return newTransportError(codeFrameEncoding, "ACK range starts at packet %d", first)
+		}
+		if last >= sent.packets.start {
+			ranges = append(ranges, interval{max(first, sent.packets.start), last + 1})
+		}
+		if rangeCount == 0 {
+			break
+		}
+		last = max(first-fields.readVarint()-2, -1)
+	}
+	if hasECN {
+		_, _, _ = fields.readVarint(), fields.readVarint(), fields.readVarint()
+	}
+	sent.largestAcknowledged = max(sent.largestAcknowledged, largest)
+	if len(ranges) > 0 {
+		peerDelay := time.Duration(min(reportedDelay, maxReportedDelay)<<c.peer.ackDelayExponent) * time.Microsecond
+		c.handleAcknowledgedRanges(now, space, ranges, peerDelay)
+	}
+	return nil
+}
+
+// handleAcknowledgedRanges takes descending ranges of recorded packets.
+func (c *Connection) handleAcknowledgedRanges(now time.Duration, space *packetSpace, ranges []interval, peerDelay time.Duration) {
+	r, largest := &c.recovery, ranges[0].end-1
+	if newest := space.sent.packets.getElement(largest); !newest.isResolved {
+		if space != &c.application {
+			peerDelay = 0
+		} else if newest.isAckEliciting && !newest.isDeferred {
+			peerDelay = min(peerDelay, c.peer.maxAckDelay)
+		}
+		r.roundTrips.AddSample(now-newest.sentTime, peerDelay)
+	}
+	hasProgress := false
+	for index := len(ranges) - 1; index >= 0; index-- {
+		for number := ranges[index].start; number < ranges[index].end; number++ {
+			packet := space.sent.packets.getElement(number)
+			if packet.isResolved {
+				continue
+			}
+			packet.isResolved, hasProgress = true, hasProgress || packet.isAckEliciting
+			space.received.forgetBelow(packet.largestReported) // RFC 9000, section 13.2.4.
+			c.resolveFrames(space, packet, false)
+			if packet.flightBytes > 0 {
+				r.countFlight(packet, -1)
+				r.controller.HandlePacketAcknowledged(int(packet.flightBytes))
+			}
+		}
+	}
+	c.detectLoss(now, space)
+	if space != &c.application {
+		return
+	}
+	c.isConfirmed = true // RFC 9001, section 4.1.2.
+	if hasProgress {
+		r.lastAcknowledgement, r.probeExponent = now, 0
+		r.controller.FinishAcknowledgement(now, largest)
+	}
+	r.controller.FinishLossDetection(now)
+}
+
+// detectLoss follows RFC 9002, section 6.1.
+func (c *Connection) detectLoss(now time.Duration, space *packetSpace) {
+	r, sent := &c.recovery, &space.sent
+	lossDelay := max(max(r.roundTrips.Smoothed, r.roundTrips.Latest)*9/8, timerGranularity)
+	sent.lossTime = Never
+	for number := sent.packets.start; number < sent.largestAcknowledged; number++ {
+		packet := sent.packets.getElement(number)
+		if packet.isResolved {
+			continue
+		}
+		if number > sent.largestAcknowledged-reorderingThreshold && now < packet.sentTime+lossDelay {
+			sent.lossTime = packet.sentTime + lossDelay
+			break
+		}
+		packet.isResolved = true
+		c.statistics.PacketsLost++
+		if c.resolveFrames(space, packet, true) && packet.isDeferred {
+			r.deferralEndTime = now + deferralPause
+		}
+		if packet.flightBytes > 0 {
+			r.countFlight(packet, -1)
+			r.controller.HandlePacketLost(number, int(packet.flightBytes))
+		}
+	}
+	c.builder.hasCopy = false // The records of its frames may be removed.
+	sent.trimRecords()
+}

@@ -1,0 +1,60 @@
+package quic
+
+import (
+	"math/bits"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+const (
+	lowestPriority = transport.Priority(7)
+	// blockedList holds the streams that wait for the connection's flow control credit.
+	blockedList = lowestPriority + 1
+)
+
+// schedulerLink places a stream in one circular list. next is nil if it is in none.
+type schedulerLink struct {
+	previous, next *Stream
+	list           transport.Priority
+}
+
+// scheduler holds the streams that have something to send, in one round-robin list for each priority.
+type scheduler struct {
+	heads        [blockedList + 1]*Stream
+	nonEmptyBits uint16
+}
+
+// getNextStream returns the first stream of the highest priority, or nil if that is below lowest.
+func (s *scheduler) getNextStream(lowest transport.Priority) *Stream {
+	if list := transport.Priority(bits.TrailingZeros16(s.nonEmptyBits)); list <= lowest {
+		return s.heads[list]
+	}
+	return nil
+}
+
+// appendStream moves stream to the end of list.
+func (s *scheduler) appendStream(stream *Stream, list transport.Priority) {
+	s.removeStream(stream)
+	if head := s.heads[list]; head != nil {
+		stream.link = schedulerLink{head.link.previous, head, list}
+		head.link.previous.link.next, head.link.previous = stream, stream
+	} else {
+		stream.link, s.heads[list] = schedulerLink{stream, stream, list}, stream
+		s.nonEmptyBits |= 1 << list
+	}
+}
+
+func (s *scheduler) removeStream(stream *Stream) {
+	link := stream.link
+	switch {
+	case link.next == nil:
+		return
+	case link.next == stream:
+		s.heads[link.list] = nil
+		s.nonEmptyBits &^= 1 << link.list
+	case s.heads[link.list] == stream:
+		s.heads[link.list] = link.next
+	}
+	link.previous.link.next, link.next.link.previous = link.next, link.previous
+	stream.link = schedulerLink{}
+}

@@ -1,0 +1,133 @@
+package quic
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/congestion"
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+const (
+	// urgentAllowanceBytes of control data, and of announcements, may be in flight whatever the window
+	// and the pacer say. Traffic of a lower priority that has filled the window therefore delays neither.
+	urgentAllowanceBytes = 4 * MaxDatagramBytes
+	// maxDeferredBytes is the flight up to which acknowledgements may be deferred.
+	maxDeferredBytes = 32 << 10
+	maxAckFrameBytes = 256
+	priorityNone     = transport.Priority(-1)
+)
+
+// WriteDatagram writes the next datagram to buffer, which is empty and has a capacity of
+// MaxDatagramBytes. The datagram is empty if nothing can be sent now.
+func (c *Connection) WriteDatagram(now time.Duration, buffer []byte) (datagram []byte, destination netip.AddrPort) {
+	if c.closure.err != nil {
+		return c.writeCloseDatagram(now, buffer), c.path.address
+	}
+	if c.handshake != nil {
+		if datagram = c.writeHandshakeDatagram(now, buffer); len(datagram) > 0 || !c.isEstablished {
+			return datagram, c.path.address
+		}
+	}
+	if c.builder.hasCopy {
+		c.builder.hasCopy, c.builder.copied.sentTime = false, now
+		return c.sealShortPacket(buffer, c.builder.copied), c.path.address
+	}
+	if c.path.isChallengePending || c.path.responseAddress.IsValid() {
+		return c.writePathDatagram(now, buffer)
+	}
+	return c.writeShortPacket(now, buffer), c.path.address
+}
+
+func (c *Connection) hasFrames(lowestPriority transport.Priority) bool {
+	return c.streams.scheduler.getNextStream(lowestPriority) != nil ||
+		lowestPriority >= transport.PriorityAnnounce && (c.needsHandshakeDone || c.ids.hasPendingFrames() || c.streams.hasControlFrames())
+}
+
+// getLowestSendablePriority applies congestion control, and sets the pacing deadline.
+func (c *Connection) getLowestSendablePriority(now time.Duration) transport.Priority {
+	r := &c.recovery
+	r.pacingDeadline = Never
+	allowed, inWindow := priorityNone, priorityNone
+	switch {
+	case r.pendingProbes > 0:
+		return lowestPriority
+	case c.application.sent.packets.getLength() >= maxTrackedPacketCount:
+		return priorityNone
+	case r.bytesInFlight < r.controller.GetMediaWindow():
+		inWindow = lowestPriority
+	case r.bytesInFlight < r.controller.GetWindow():
+		inWindow = transport.PriorityAnnounce
+	}
+	if pacingTime := r.controller.GetPacingTime(); now >= pacingTime {
+		allowed = inWindow
+	} else if c.hasFrames(inWindow) {
+		r.pacingDeadline = pacingTime
+	}
+	switch {
+	case r.classBytesInFlight[classControl]+r.classBytesInFlight[classAnnounce] < urgentAllowanceBytes:
+		return max(allowed, transport.PriorityAnnounce)
+	case r.classBytesInFlight[classControl] < urgentAllowanceBytes:
+		return max(allowed, transport.PriorityControl)
+	}
+	return allowed
+}
+
+func (c *Connection) writeShortPacket(now time.Duration, buffer []byte) []byte {
+	received, b := &c.application.received, &c.builder
+	priority, isProbe := c.getLowestSendablePriority(now), c.recovery.pendingProbes > 0
+	isDue := isProbe || now >= received.ackDeadline
+	if !isDue && !c.hasFrames(priority) {
+		return nil
+	}
+	c.startShortPacket()
+	packet := sentPacket{sentTime: now}
+	if received.hasNewPackets || isProbe && received.largest >= 0 {
+		b.payload, packet.largestReported = received.appendAckFrame(now, b.payload, maxAckFrameBytes), received.largest
+	}
+	if priority >= transport.PriorityAnnounce {
+		c.needsHandshakeDone = c.needsHandshakeDone && !b.addControlFrame(sentFrame{frameType: frameHandshakeDone})
+		if c.ids.hasPendingFrames() {
+			c.ids.appendFrames(b, &c.config.ResetKey)
+		}
+		c.streams.appendControlFrames(b)
+	}
+	c.streams.appendStreamFrames(b, priority)
+	packet.frameCount = uint16(b.frames.end - b.firstFrame)
+	if packet.isAckEliciting = packet.frameCount > 0 || isProbe; packet.isAckEliciting {
+		c.addToFlight(now, &packet, isProbe)
+	} else if !isDue { // Flow control blocks the scheduled streams.
+		return nil
+	}
+	received.handleAckSent(now)
+	return c.sealShortPacket(buffer, packet)
+}
+
+// addToFlight decides how the builder's packet is protected from loss: by a copy, by a prompt acknowledgement, or by both.
+func (c *Connection) addToFlight(now time.Duration, packet *sentPacket, isProbe bool) {
+	r, b := &c.recovery, &c.builder
+	if b.backlogBytes > 0 || b.hasMessage {
+		b.hasCopy = r.controller.DecideDuplication(now, congestion.UrgentPacket{
+			Size: b.getShortPacketBytes(), BacklogBytes: b.backlogBytes, BytesInFlight: r.bytesInFlight,
+		})
+	}
+	packet.isDeferred = c.peer.deferredAckDelay > 0 && !isProbe && (!b.needsRepair || b.hasCopy && now >= r.deferralEndTime) &&
+		r.bytesInFlight < min(maxDeferredBytes, r.controller.GetMediaWindow()/2)
+	if !packet.isDeferred {
+		r.lastPromptTime = now
+		if isProbe || c.peer.deferredAckDelay > 0 {
+			b.payload = append(b.payload, framePing)
+		}
+	}
+	b.copied = *packet
+	packet.class, packet.flightBytes = b.class, uint16(b.getShortPacketBytes())
+	r.countFlight(packet, 1)
+	r.lastSendTime, r.pendingProbes = now, max(r.pendingProbes-1, 0)
+	r.controller.HandlePacketSent(now, congestion.SentPacket{
+		Number: c.application.sent.packets.end, Size: int(packet.flightBytes), IsMedia: b.class == classMedia,
+	}, r.bytesInFlight)
+	if !c.hasSentSinceReceiving {
+		c.hasSentSinceReceiving = true
+		c.restartIdleTimer(now)
+	}
+}

@@ -1,0 +1,121 @@
+package quic
+
+import "github.com/relaymesh/relaymesh/internal/transport"
+
+const (
+	// maxStreamHeaderBytes is a STREAM frame's type, ID, offset and length.
+	maxStreamHeaderBytes = 1 + 8 + 8 + 2
+	// sharedControlBytes bounds the stream control frames in a packet for which urgent data waits.
+	sharedControlBytes = 128
+)
+
+// HasControlFrames reports whether reading or accepting has produced credit that must be sent.
+func (c *Connection) HasControlFrames() bool { return c.streams.hasControlFrames() }
+
+func (t *streamTable) hasControlFrames() bool {
+	return t.controlQueue.getLength() > 0 || t.flow.isLimitPending ||
+		t.counts[Bidirectional].isLimitPending || t.counts[Unidirectional].isLimitPending
+}
+
+func (t *streamTable) appendControlFrames(b *packetBuilder) {
+	t.flow.isLimitPending = t.flow.isLimitPending && !b.addControlFrame(sentFrame{frameType: frameMaxData}, t.flow.receiveLimit)
+	for direction := range t.counts {
+		counts := &t.counts[direction]
+		counts.isLimitPending = counts.isLimitPending && !b.addControlFrame(sentFrame{frameType: byte(frameMaxBidiStreams + direction)}, counts.incomingLimit)
+	}
+	minFreeBytes := 2 * maxControlFrameBytes // All frames of one stream fit.
+	if t.scheduler.getNextStream(transport.PriorityAnnounce) != nil {
+		minFreeBytes = max(minFreeBytes, b.getFreeBytes()-sharedControlBytes)
+	}
+	for t.controlQueue.getLength() > 0 && b.getFreeBytes() >= minFreeBytes {
+		s := t.controlQueue.popFront()
+		if s.pendingFrames&(1<<frameResetStream) != 0 {
+			b.addControlFrame(sentFrame{frameType: frameResetStream, streamID: s.id}, s.id, int64(s.output.reset.Code), s.output.sentOffset)
+		}
+		if s.pendingFrames&(1<<frameStopSending) != 0 && !s.input.isComplete {
+			b.addControlFrame(sentFrame{frameType: frameStopSending, streamID: s.id}, s.id, int64(s.input.reset.Code))
+		} else if s.pendingFrames&(1<<frameMaxStreamData) != 0 && s.input.finalSize == unknownSize {
+			b.addControlFrame(sentFrame{frameType: frameMaxStreamData, streamID: s.id}, s.id, s.input.limit)
+		}
+		s.pendingFrames = 0
+	}
+}
+
+// appendStreamFrames fills the packet from the streams of at least the priority lowest.
+func (t *streamTable) appendStreamFrames(b *packetBuilder, lowest transport.Priority) {
+	for b.getFreeBytes() > maxStreamHeaderBytes {
+		s := t.scheduler.getNextStream(lowest)
+		if s == nil {
+			return
+		}
+		if !s.appendStreamFrame(b) {
+			t.scheduler.appendStream(s, blockedList)
+			continue
+		}
+		t.scheduler.removeStream(s)
+		s.scheduleOutput()
+	}
+}
+
+// appendStreamFrame reports false if the stream needs flow control credit of the connection.
+func (s *Stream) appendStreamFrame(b *packetBuilder) bool {
+	output, flow := &s.output, &s.connection.streams.flow
+	offset, previousUnsentBytes := output.getNextOffset(), s.GetUnsentBytes()
+	maxBytes := b.getFreeBytes() - 1 - getVarintLength(s.id) - getVarintLength(offset) - 2
+	if len(output.lost) == 0 && previousUnsentBytes > 0 {
+		if maxBytes = int(min(int64(maxBytes), output.limit-offset, flow.getSendCredit(output.priority))); maxBytes == 0 {
+			return false
+		}
+		s.copyBorrowedData(maxBytes)
+	}
+	data := output.takeData(maxBytes)
+	unsentBytes := s.GetUnsentBytes()
+	flow.sentBytes += int64(previousUnsentBytes - unsentBytes)
+
+	frame := sentFrame{frameType: frameStream, streamID: s.id, value: offset, length: uint16(len(data))}
+	frameType := int64(frameStream | streamLengthBit)
+	if output.isFinPending && unsentBytes == 0 && offset+int64(len(data)) == output.sentOffset {
+		frame.isFinal, output.isFinPending, frameType = true, false, frameType|streamFinBit
+	}
+	if offset > 0 {
+		b.payload = appendVarints(b.payload, frameType|streamOffsetBit, s.id, offset, int64(len(data)))
+	} else {
+		b.payload = appendVarints(b.payload, frameType, s.id, int64(len(data)))
+	}
+	b.payload = append(b.payload, data...)
+	b.frames.pushBack(frame)
+
+	b.hasMessage, b.needsRepair = b.hasMessage || s.isMessage, b.needsRepair || !s.isMessage
+	if output.priority <= transport.PriorityAnnounce {
+		if b.class = min(b.class, trafficClass(output.priority)); !s.isMessage {
+			b.backlogBytes = max(b.backlogBytes, len(data)+unsentBytes, 1)
+		}
+	}
+	if previousUnsentBytes >= output.lowWatermarkBytes && unsentBytes < output.lowWatermarkBytes {
+		s.notifyWriter()
+	}
+	return true
+}
+
+// resolveFrame handles the acknowledgement or loss of a frame from this file.
+func (t *streamTable) resolveFrame(frame sentFrame, isLost bool) {
+	switch frame.frameType {
+	case frameMaxData:
+		t.flow.isLimitPending = t.flow.isLimitPending || isLost
+		return
+	case frameMaxBidiStreams, frameMaxUniStreams:
+		counts := &t.counts[frame.frameType-frameMaxBidiStreams]
+		counts.isLimitPending = counts.isLimitPending || isLost
+		return
+	}
+	switch s := t.streams[frame.streamID]; {
+	case s == nil:
+	case frame.frameType == frameStream:
+		s.resolveStreamFrame(frame, isLost)
+	case isLost:
+		s.queueControlFrame(frame.frameType)
+	case frame.frameType == frameResetStream:
+		s.output.isComplete = true
+		s.removeIfComplete()
+	}
+}

@@ -1,0 +1,154 @@
+package quic
+
+import "github.com/relaymesh/relaymesh/internal/transport"
+
+const (
+	defaultPriority = transport.PriorityDefault
+	// maxCopiedBytes is the unsent data up to which borrowed data is copied, so that its owner need not wait.
+	maxCopiedBytes = 1500
+)
+
+// streamOutput is the sending half of a stream.
+type streamOutput struct {
+	sendBuffer
+	// borrowed follows the data of sendBuffer.
+	borrowed          []byte
+	limit             int64
+	lowWatermarkBytes int
+	reset             *transport.Error // From either side.
+	priority          transport.Priority
+
+	isFinished, isFinPending, isFinAcknowledged bool
+	isComplete                                  bool
+}
+
+// GetWriteError returns why the stream takes no more data, or nil.
+func (s *Stream) GetWriteError() error {
+	switch {
+	case s.output.reset != nil:
+		return s.output.reset
+	case s.output.isFinished && s.connection.closure.err == nil:
+		return errWriteAfterFinish
+	}
+	return s.connection.closure.err
+}
+
+// Queue copies data, whatever its size.
+func (s *Stream) Queue(data []byte) error {
+	if err := s.GetWriteError(); err != nil {
+		return err
+	}
+	s.output.appendData(data)
+	s.scheduleOutput()
+	return nil
+}
+
+// Lend queues data, but copies it only as it is sent. The caller must leave it unchanged,
+// and queue nothing else, until GetBorrowedBytes is 0 or it has called Reclaim.
+func (s *Stream) Lend(data []byte) error {
+	if err := s.GetWriteError(); err != nil {
+		return err
+	}
+	s.output.borrowed = data
+	s.copyBorrowedData(0)
+	s.scheduleOutput()
+	return nil
+}
+
+// GetBorrowedBytes returns the length of the end of the lent data that has not been copied.
+func (s *Stream) GetBorrowedBytes() int { return len(s.output.borrowed) }
+
+// Reclaim withdraws the borrowed bytes.
+func (s *Stream) Reclaim() {
+	s.output.borrowed = nil
+	s.scheduleOutput()
+}
+
+// copyBorrowedData makes nextFrameBytes available to takeData.
+func (s *Stream) copyBorrowedData(nextFrameBytes int) {
+	output := &s.output
+	switch {
+	case len(output.borrowed) == 0:
+	case s.GetUnsentBytes()-nextFrameBytes <= maxCopiedBytes:
+		output.appendData(output.borrowed)
+		if output.borrowed = nil; nextFrameBytes > 0 {
+			s.notifyWriter()
+		}
+	default:
+		byteCount := max(nextFrameBytes-int(output.getEndOffset()-output.sentOffset), 0)
+		output.appendData(output.borrowed[:byteCount])
+		output.borrowed = output.borrowed[byteCount:]
+	}
+}
+
+// GetUnsentBytes returns the queued or lent bytes that were never sent.
+func (s *Stream) GetUnsentBytes() int {
+	if s.output.reset != nil {
+		return 0
+	}
+	return int(s.output.getEndOffset()-s.output.sentOffset) + len(s.output.borrowed)
+}
+
+// SetLowWatermark notifies the observer whenever GetUnsentBytes falls below byteCount.
+func (s *Stream) SetLowWatermark(byteCount int) { s.output.lowWatermarkBytes = byteCount }
+
+// SetPriority clamps priority to the range 0 to 7. Streams of equal priority take turns.
+func (s *Stream) SetPriority(priority transport.Priority) {
+	s.output.priority = min(max(priority, 0), lowestPriority)
+	s.scheduleOutput()
+}
+
+// Finish sends FIN after the queued data.
+func (s *Stream) Finish() {
+	if s.GetWriteError() == nil {
+		s.output.isFinished, s.output.isFinPending = true, true
+		s.scheduleOutput()
+	}
+}
+
+// CancelWrite resets the stream, unless the peer has acknowledged all of it.
+func (s *Stream) CancelWrite(code transport.ErrorCode) { s.resetOutput(&transport.Error{Code: code}) }
+
+func (s *Stream) resetOutput(reset *transport.Error) {
+	output := &s.output
+	if output.reset != nil || output.isComplete || s.connection.closure.err != nil {
+		return
+	}
+	output.queue.releaseBlock()
+	output.reset, output.acknowledged, output.lost = reset, nil, nil
+	s.scheduleOutput()
+	s.queueControlFrame(frameResetStream)
+	s.notifyWriter()
+}
+
+// scheduleOutput keeps the stream in the list of its priority while it has something to send.
+func (s *Stream) scheduleOutput() {
+	output, scheduler := &s.output, &s.connection.streams.scheduler
+	unsentBytes := s.GetUnsentBytes()
+	hasFrame := len(output.lost) > 0 || unsentBytes > 0 && output.sentOffset < output.limit || unsentBytes == 0 && output.isFinPending
+	switch {
+	case s.connection.closure.err != nil:
+	case !hasFrame || output.reset != nil:
+		scheduler.removeStream(s)
+	case s.link.next == nil || s.link.list != output.priority:
+		scheduler.appendStream(s, output.priority)
+	}
+}
+
+func (s *Stream) resolveStreamFrame(frame sentFrame, isLost bool) {
+	output := &s.output
+	if output.reset != nil {
+		return
+	}
+	output.resolveFrame(frame, isLost)
+	if frame.isFinal {
+		output.isFinPending, output.isFinAcknowledged = isLost, !isLost
+	}
+	if isLost {
+		s.scheduleOutput()
+	} else if output.isFinAcknowledged && len(output.queue.data) == 0 {
+		output.isComplete = true
+		output.queue.releaseBlock()
+		s.removeIfComplete()
+	}
+}

@@ -1,0 +1,166 @@
+package quic
+
+const (
+	// MaxStreamCount limits the open incoming streams of each direction. It holds
+	// 40,000 broadcasts of 4 tracks, with three open groups in each.
+	MaxStreamCount = 1 << 19
+	// StreamCreditStep is the number of completed incoming streams per MAX_STREAMS frame.
+	StreamCreditStep = 256
+)
+
+// Direction is the kind of a stream. Its values are those of bit 1 of a stream ID.
+type Direction int64
+
+// The kinds of streams.
+const (
+	Bidirectional Direction = iota
+	Unidirectional
+	directionCount
+)
+
+// streamCounts describes the streams of one direction (RFC 9000, section 4.6).
+type streamCounts struct {
+	outgoingCount, outgoingLimit int64
+	incomingCount, incomingLimit int64
+	completedCount               int64 // Of incoming streams.
+	isLimitPending               bool
+	unaccepted                   deque[*Stream]
+}
+
+// streamTable holds a connection's streams until both of their halves are complete.
+type streamTable struct {
+	streams map[int64]*Stream
+	// localBit is bit 0 of the IDs of the streams that this side opens.
+	localBit  int64
+	counts    [directionCount]streamCounts
+	scheduler scheduler
+	// controlQueue holds the streams with pending control frames.
+	controlQueue deque[*Stream]
+	flow         flowControl
+	messages     messageState
+}
+
+func (t *streamTable) initializeTable(isDialer bool) {
+	t.streams, t.flow.receiveLimit = map[int64]*Stream{}, connectionWindow
+	if !isDialer {
+		t.localBit = 1
+	}
+	for direction := range t.counts {
+		t.counts[direction].incomingLimit = MaxStreamCount
+	}
+}
+
+func (t *streamTable) applyParameters(peer *peerParameters) {
+	t.flow.sendLimit, t.flow.peerWindow = peer.maxData, peer.maxData
+	for direction, limit := range peer.maxStreams {
+		t.counts[direction].outgoingLimit = limit
+	}
+}
+
+func (t *streamTable) closeTable() {
+	for _, stream := range t.streams {
+		stream.notifyReader()
+		stream.notifyWriter()
+	}
+	*t = streamTable{}
+}
+
+func (t *streamTable) isLocal(id int64) bool { return id&1 == t.localBit }
+
+func getDirection(id int64) Direction { return Direction(id >> 1 & 1) }
+
+func (c *Connection) addStream(stream *Stream, id int64) {
+	isLocal, isUnidirectional := c.streams.isLocal(id), getDirection(id) == Unidirectional
+	stream.connection, stream.id, stream.isAccepted = c, id, isLocal
+	stream.input.limit, stream.input.finalSize = streamWindow, unknownSize
+	stream.input.isComplete, stream.output.isComplete = isUnidirectional && isLocal, isUnidirectional && !isLocal
+	stream.output.priority = defaultPriority
+	switch {
+	case isUnidirectional:
+		stream.output.limit = c.peer.uniStreamData
+	case isLocal:
+		stream.output.limit = c.peer.ownStreamData
+	default:
+		stream.output.limit = c.peer.peerStreamData
+	}
+	c.streams.streams[id] = stream
+}
+
+// CanOpenStream reports whether the peer's stream limit has room.
+func (c *Connection) CanOpenStream(direction Direction) bool {
+	return c.streams.counts[direction].outgoingCount < c.streams.counts[direction].outgoingLimit
+}
+
+// OpenStream returns ErrStreamLimit or the connection's error if it fails.
+func (c *Connection) OpenStream(direction Direction) (*Stream, error) {
+	stream := &Stream{}
+	if err := c.openStream(stream, direction); err != nil {
+		return nil, err
+	}
+	return stream, nil
+}
+
+func (c *Connection) openStream(stream *Stream, direction Direction) error {
+	if c.closure.err != nil {
+		return c.closure.err
+	}
+	if !c.CanOpenStream(direction) {
+		return ErrStreamLimit
+	}
+	counts := &c.streams.counts[direction]
+	c.addStream(stream, counts.outgoingCount<<2|int64(direction)<<1|c.streams.localBit)
+	counts.outgoingCount++
+	return nil
+}
+
+// CanAcceptStream reports whether AcceptStream would return a stream.
+func (c *Connection) CanAcceptStream(direction Direction) bool {
+	return c.streams.counts[direction].unaccepted.getLength() > 0
+}
+
+// AcceptStream returns the next incoming stream, or nil.
+func (c *Connection) AcceptStream(direction Direction) *Stream {
+	if !c.CanAcceptStream(direction) {
+		return nil
+	}
+	stream := c.streams.counts[direction].unaccepted.popFront()
+	stream.isAccepted = true
+	stream.removeIfComplete()
+	return stream
+}
+
+// findStream returns the stream to which a frame applies, or nil if that is complete. An incoming
+// stream opens all lower ones of its direction (RFC 9000, section 3.2).
+func (c *Connection) findStream(id, frameType int64) (*Stream, error) {
+	t, direction, index := &c.streams, getDirection(id), id>>2
+	counts, isForOutput := &t.counts[direction], frameType == frameStopSending || frameType == frameMaxStreamData
+	switch {
+	case direction == Unidirectional && t.isLocal(id) != isForOutput, t.isLocal(id) && index >= counts.outgoingCount:
+		return nil, newTransportError(codeStreamState, "frame type %#x is not allowed on stream %d", frameType, id)
+	case t.isLocal(id):
+		return t.streams[id], nil
+	case index >= counts.incomingLimit:
+		return nil, newTransportError(codeStreamLimit, "stream %d exceeds the limit of %d streams", id, counts.incomingLimit)
+	}
+	for ; counts.incomingCount <= index; counts.incomingCount++ {
+		stream := &Stream{isUnclassified: direction == Unidirectional && t.messages.handleMessage != nil}
+		if c.addStream(stream, counts.incomingCount<<2|id&3); !stream.isUnclassified {
+			counts.unaccepted.pushBack(stream)
+		}
+	}
+	return t.streams[id], nil
+}
+
+func (t *streamTable) handleMaxStreams(direction Direction, limit int64) error {
+	if limit > maxStreamLimit {
+		return newTransportError(codeFrameEncoding, "MAX_STREAMS is %d, expected at most 2^60", limit)
+	}
+	t.counts[direction].outgoingLimit = max(t.counts[direction].outgoingLimit, limit)
+	return nil
+}
+
+func (c *streamCounts) completeIncomingStream() {
+	if c.completedCount++; c.completedCount%StreamCreditStep == 0 {
+		c.incomingLimit, c.isLimitPending = c.completedCount+MaxStreamCount, true
+	}
+}

@@ -1,0 +1,63 @@
+// Package udploop runs an event loop on one UDP socket: it waits for datagrams, for a
+// deadline or for another goroutine, and moves datagrams in batches.
+package udploop
+
+import (
+	"net"
+	"net/netip"
+	"time"
+)
+
+const (
+	// receiveBatchSize is the most messages that one Receive returns.
+	receiveBatchSize = 16
+	// maxMessageBytes is the largest UDP payload over IPv4.
+	maxMessageBytes = 65507
+)
+
+// Path is the pair of addresses of a datagram.
+type Path struct {
+	Remote netip.AddrPort
+	// Local is valid only on a socket with a wildcard address. A reply must come from it.
+	Local netip.Addr
+}
+
+// Message is one or more datagrams on one path. Each but the last has SegmentBytes.
+type Message struct {
+	Path
+	Data         []byte
+	SegmentBytes int
+}
+
+// Socket is a UDP socket with its event loop. Only Interrupt and Close are safe for concurrent use.
+type Socket interface {
+	// Run calls iterate, and again whenever datagrams arrive, Interrupt is called, or the deadline that it returned
+	// is reached. Other goroutines run in between. Run returns once iterate returns isDone.
+	Run(iterate func() (deadline time.Time, isDone bool))
+	// Receive never blocks. The messages are valid until its next call. If hasMore is set,
+	// the caller must call it again without waiting.
+	Receive() (messages []Message, hasMore bool)
+	// Send treats every error as the loss of the affected datagrams.
+	Send(messages []Message)
+	// Interrupt never blocks.
+	Interrupt()
+	// Close must follow the return of Run.
+	Close() error
+}
+
+// NewSocket takes over connection. It closes that if it fails.
+func NewSocket(connection net.PacketConn) (Socket, error) {
+	udp, isUDP := connection.(*net.UDPConn)
+	if !isUDP {
+		return newPortableSocket(connection), nil
+	}
+	// The kernel lowers these to its limits.
+	const socketBufferBytes = 7 << 20
+	_, _ = udp.SetReadBuffer(socketBufferBytes), udp.SetWriteBuffer(socketBufferBytes)
+	return newSystemSocket(udp)
+}
+
+// UnmapAddress returns address as the Remote of a received message has it.
+func UnmapAddress(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+}

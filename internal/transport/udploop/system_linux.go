@@ -1,0 +1,181 @@
+package udploop
+
+import (
+	"errors"
+	"net"
+	"os"
+	"runtime"
+	"slices"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxSendWait is how long a full send buffer may hold up the loop before datagrams are dropped.
+	maxSendWait = 20 * time.Millisecond
+	// maxUnmonitoredTime is how long the loop may be busy before it wakes the runtime's monitor thread.
+	maxUnmonitoredTime = 2 * time.Millisecond
+)
+
+// systemSocket waits in Go's network poller, for the socket and for one timerfd. All its descriptors are
+// non-blocking, so it makes system calls without notifying the scheduler. An ordinary system call or
+// a runtime timer wakes the runtime's monitor thread, which nearly doubles the cost of a lone packet.
+type systemSocket struct {
+	connection *net.UDPConn
+	rawSocket  syscall.RawConn
+	descriptor uintptr // Valid until Close.
+
+	timer           *os.File
+	timerDescriptor uintptr
+	armedDeadline   time.Time
+
+	receiveCall, sendCall messageCall
+	receiveBuffer         []byte
+	messages              []Message
+	canSegment            bool
+}
+
+func newSystemSocket(connection *net.UDPConn) (Socket, error) {
+	timerDescriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil, errors.Join(os.NewSyscallError("timerfd_create", err), connection.Close())
+	}
+	s := &systemSocket{
+		connection: connection, timer: os.NewFile(uintptr(timerDescriptor), "timerfd"), timerDescriptor: uintptr(timerDescriptor),
+		receiveCall: newMessageCall(receiveBatchSize), sendCall: newMessageCall(sendBatchSize),
+		receiveBuffer: make([]byte, receiveBatchSize*receiveSlotBytes), // Only pages that were filled are resident.
+	}
+	s.rawSocket, _ = connection.SyscallConn() // It fails only for a nil connection.
+	if err := s.rawSocket.Control(s.configureSocket); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	for index := range receiveBatchSize {
+		s.prepareReceiveSlot(index)
+	}
+	rawTimer, _ := s.timer.SyscallConn() // It fails only for a nil file.
+	go func() {
+		// The poller is edge-triggered, and setting the timer clears it, so it is never read.
+		_ = rawTimer.Read(func(uintptr) bool { s.Interrupt(); return false })
+	}()
+	return s, nil
+}
+
+// configureSocket enables what the kernel supports.
+func (s *systemSocket) configureSocket(descriptor uintptr) {
+	s.descriptor = descriptor
+	_ = unix.SetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_GRO, 1)
+	_, err := unix.GetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_SEGMENT)
+	s.canSegment = err == nil
+	if address := s.connection.LocalAddr().(*net.UDPAddr); address.IP.IsUnspecified() && address.IP.To4() != nil {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+	} else if address.IP.IsUnspecified() {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
+	}
+}
+
+// Run iterates inside one read of the socket, which keeps a readiness event that
+// arrives during an iteration. So no system call is needed to find the socket empty.
+func (s *systemSocket) Run(iterate func() (deadline time.Time, isDone bool)) {
+	var isDone bool
+	iterateUntilIdle := func(uintptr) bool {
+		for busySince := (time.Time{}); ; runtime.Gosched() {
+			var deadline time.Time
+			if deadline, isDone = iterate(); isDone {
+				return true
+			}
+			if delay := time.Until(deadline); delay > 0 {
+				s.setTimer(deadline, delay)
+				return false
+			}
+			if busySince.IsZero() {
+				busySince = time.Now()
+			} else if time.Since(busySince) > maxUnmonitoredTime {
+				// While goroutines are runnable, only the monitor thread polls the process's other sockets.
+				_, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0)
+			}
+		}
+	}
+	for {
+		if err := s.rawSocket.Read(iterateUntilIdle); isDone || errors.Is(err, net.ErrClosed) {
+			return
+		}
+		runtime.Gosched() // The goroutines that are runnable add their output to this iteration.
+		_ = s.connection.SetReadDeadline(time.Time{})
+	}
+}
+
+func (s *systemSocket) setTimer(deadline time.Time, delay time.Duration) {
+	if !deadline.Equal(s.armedDeadline) {
+		s.armedDeadline = deadline
+		value := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
+		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, s.timerDescriptor, 0, uintptr(unsafe.Pointer(&value)), 0, 0, 0)
+	}
+}
+
+// Interrupt ends the read in Run with a deadline in the past, which needs no system call.
+func (s *systemSocket) Interrupt() { _ = s.connection.SetReadDeadline(time.Unix(1, 0)) }
+
+func (s *systemSocket) prepareReceiveSlot(index int) {
+	s.receiveCall.prepareReceive(index, s.receiveBuffer[index*receiveSlotBytes:][:receiveSlotBytes])
+}
+
+func (s *systemSocket) Receive() (messages []Message, hasMore bool) {
+	messageCount, _ := s.receiveCall.invokeCall(unix.SYS_RECVMMSG, s.descriptor, receiveBatchSize)
+	s.messages = s.messages[:0]
+	for index := range messageCount {
+		s.messages = append(s.messages, s.receiveCall.parseMessage(index))
+		s.prepareReceiveSlot(index)
+	}
+	return s.messages, messageCount == receiveBatchSize
+}
+
+func (s *systemSocket) Send(messages []Message) {
+	for len(messages) > 0 {
+		sentCount, errno := s.sendMessages(messages)
+		if errno == unix.EAGAIN {
+			return
+		}
+		// A failed first message is lost. If segmentation may be the cause, its datagrams are tried one by one.
+		if first := messages[0]; errno != 0 && len(first.Data) > first.SegmentBytes && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE) {
+			s.canSegment = s.canSegment && errno != unix.EIO // The device has no checksum offload.
+			for datagram := range slices.Chunk(first.Data, first.SegmentBytes) {
+				_, _ = s.sendMessages([]Message{{first.Path, datagram, len(datagram)}})
+			}
+		}
+		messages = messages[max(sentCount, 1):]
+	}
+}
+
+// sendMessages makes one call, whose errno concerns the first message.
+func (s *systemSocket) sendMessages(messages []Message) (sentCount int, errno syscall.Errno) {
+	messageCount := 0
+	for _, message := range messages[:min(len(messages), sendBatchSize)] {
+		if !s.canSegment && len(message.Data) > message.SegmentBytes {
+			break
+		}
+		s.sendCall.prepareSend(messageCount, message)
+		messageCount++
+	}
+	if messageCount == 0 {
+		return 0, unix.EIO
+	}
+	if sentCount, errno = s.sendCall.invokeCall(unix.SYS_SENDMMSG, s.descriptor, messageCount); errno == unix.EAGAIN {
+		return s.waitAndSend(messageCount)
+	}
+	return sentCount, errno
+}
+
+func (s *systemSocket) waitAndSend(messageCount int) (sentCount int, errno syscall.Errno) {
+	_ = s.connection.SetWriteDeadline(time.Now().Add(maxSendWait))
+	errno = unix.EAGAIN
+	_ = s.rawSocket.Write(func(descriptor uintptr) bool {
+		sentCount, errno = s.sendCall.invokeCall(unix.SYS_SENDMMSG, descriptor, messageCount)
+		return errno != unix.EAGAIN
+	})
+	return sentCount, errno
+}
+
+func (s *systemSocket) Close() error { return errors.Join(s.timer.Close(), s.connection.Close()) }
