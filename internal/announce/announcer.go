@@ -149,7 +149,7 @@ func (a *Announcer) adjustGate(p *routing.Publication, gate timing.Time) timing.
 		return gate
 	}
 	// A subscriber may also have seen an end when this relay's previous process exited.
-	return max(gate, a.clock.StartedAt-timing.PublisherTimeout)
+	return max(gate, a.clock.StartedAt)
 }
 
 // isOnlyLate reports whether p would still be announced had it never been hidden, and cannot be a reappearance of itself.

@@ -66,7 +66,7 @@ func (l *Link) requestHeartbeat() {
 
 // FlushChanges sends the changes of live sets that would otherwise wait for the heartbeat.
 func (l *Link) FlushChanges() {
-	if l.leases != nil {
+	if l.leases != nil && !l.isClosed {
 		l.leases.QueueAllSets(false)
 	}
 }

@@ -146,18 +146,20 @@ func (o *origin) reviewRequests() {
 // due. A link with heavy loss can delay both for seconds, and a silent one is noticed too late for a start.
 func (o *origin) reviewBackups() {
 	t, now := o.table, o.table.clock.Now
-	if o.isAwaitingClaims = o.hasUnclaimedMembers(); o.isAwaitingClaims {
-		o.scheduleReview(o.progressAt + timing.ClaimTimeout)
+	isUnclaimed, isFresh := o.findUnclaimedMembers()
+	if isUnclaimed {
+		o.awaitClaims()
 	}
-	isOverdue := o.isAwaitingClaims && now-max(o.progressAt, t.clock.ResumedAt) >= timing.ClaimTimeout
+	o.isAwaitingClaims = isUnclaimed
+	isOverdue := isFresh && now-max(o.progressAt, t.clock.ResumedAt) >= timing.ClaimTimeout
 	for _, r := range o.routes {
-		if !r.selected.IsEmpty() && !r.isProbeAnswered() && now-r.probedAt <= 2*timing.ProbeInterval {
+		if !r.selected.IsEmpty() && r.isProbePending() {
 			isOverdue = isOverdue || r.isProbeOverdue()
 			o.scheduleReview(now)
 		}
 	}
 	if !isOverdue || t.isDraining || mutation.IsActive(mutation.BackupRequest) {
-		o.needsBackups = o.needsBackups && o.isAwaitingClaims && !t.isDraining
+		o.needsBackups = o.needsBackups && isFresh && !t.isDraining
 		return
 	}
 	if cost := max(o.countPublications(), o.countStamped()) * len(t.peers); !o.needsBackups && t.moveBudget > 0 && cost <= t.backupBudget {
@@ -172,9 +174,24 @@ func (o *origin) countStamped() (count int) {
 	return count
 }
 
-// hasUnclaimedMembers reports whether a fresh live set has a member whose name is unknown.
-func (o *origin) hasUnclaimedMembers() bool {
-	return slices.ContainsFunc(o.listings, func(l *listing) bool {
-		return l.set.CountStamped() > l.live.CountMembers()+l.slow.CountMembers() && o.table.isFresh(l.set.GetHeardAt(chain.MaxHops))
-	})
+func (o *origin) awaitClaims() {
+	if !o.isAwaitingClaims {
+		o.isAwaitingClaims, o.progressAt = true, o.table.clock.Now
+	}
+	o.scheduleReview(o.progressAt + timing.ClaimTimeout)
+}
+
+// findUnclaimedMembers reports whether a live set has a member that needs a claim to start, and whether such a set is fresh.
+func (o *origin) findUnclaimedMembers() (exists, isFresh bool) {
+	for _, l := range o.listings {
+		unclaimed := o.table.copySet(l.live)
+		unclaimed.AddAll(l.slow)
+		hasUnknownName := l.set.CountStamped() > unclaimed.CountMembers()
+		unclaimed.RemoveAll(o.routed)
+		if hasUnknownName || !unclaimed.IsSubsetOf(o.announced) {
+			exists, isFresh = true, isFresh || o.table.isFresh(l.set.GetHeardAt(chain.MaxHops))
+		}
+		o.table.releaseSet(unclaimed)
+	}
+	return exists, isFresh
 }

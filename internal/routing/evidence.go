@@ -61,10 +61,7 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, id uint64, state lease
 	o := l.origin
 	switch p := o.byID[id]; {
 	case p == nil && state.IsStamped():
-		if !o.isAwaitingClaims {
-			o.isAwaitingClaims, o.progressAt = true, t.clock.Now
-			o.scheduleReview(t.clock.Now + timing.ClaimTimeout)
-		}
+		o.awaitClaims()
 	case p == nil:
 	case state == lease.Left && !mutation.IsActive(mutation.End):
 		o.endPublication(p, true)

@@ -111,6 +111,7 @@ func (o *origin) review() {
 	o.applyEnds()
 	o.reviewTree()
 	o.selectRoutes()
+	o.reviewHopLimit()
 	o.reviewLeases()
 	o.reviewProofs()
 	o.reviewRequests()
@@ -176,7 +177,7 @@ func (o *origin) sweepPublications() {
 		p := o.slots[slot]
 		expiresAt := max(p.heardAt, p.Gate) + timing.Retention
 		if (now >= expiresAt || p.isEnded && t.statistics.TombstoneCount > t.config.MaxBroadcasts) &&
-			!p.isAnnounced && !o.isExported(p) && (!o.isLocal() || t.owners[p].publisher == nil) {
+			!p.isAnnounced && !o.isExported(p) && (!o.isLocal() || p.isEnded) {
 			o.freePublication(p)
 		} else {
 			o.scheduleSweep(max(expiresAt, now+sweepInterval))

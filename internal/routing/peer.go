@@ -289,11 +289,6 @@ func (p *Peer) HandleMove(from chain.Key, to chain.Chain) {
 	source.removeMembers(source.members)
 }
 
-// HasClaim reports whether the peer claims a publication that has not ended.
-func (p *Peer) HasClaim(claimed *Publication) bool {
-	return !claimed.isEnded && slices.ContainsFunc(claimed.origin.routes, func(r *Route) bool { return r.peer == p && r.members.Contains(claimed.slot) })
-}
-
 // HandleWithdrawal removes the peer's claim, if there is one.
 func (p *Peer) HandleWithdrawal(withdrawn *Publication) {
 	for _, r := range withdrawn.origin.routes {

@@ -16,6 +16,9 @@ import (
 // driftTolerance is how much earlier than requested the clocks along a chain may date a probe's answer.
 const driftTolerance = 20 * time.Millisecond
 
+// probeLifetime is the time after which a probe that has not been repeated is no longer awaited.
+const probeLifetime = 2 * timing.ProbeInterval
+
 type proofState struct {
 	provenAt, heardAt timing.Time // As received.
 	// vouchableAt is the heard time that this relay can send, from proofs or stamps, and vouchedAt the latest that it has sent.
@@ -25,6 +28,7 @@ type proofState struct {
 	probedFor timing.Time // The time that the last probe required.
 	// probingSince is the time of the last probe that was sent while all earlier ones were answered.
 	probingSince timing.Time
+	unfollowedAt timing.Time
 	isProbeDue   bool
 	isFollowing  bool // The peer pushes the chain's proofs.
 	isWorking    bool // hasFreshEvidence, as of the last selection.
@@ -32,13 +36,13 @@ type proofState struct {
 
 func newProofState(vouchedAt timing.Time) proofState {
 	const never = timing.Never
-	return proofState{provenAt: never, heardAt: never, vouchableAt: never, vouchedAt: vouchedAt, probedAt: never, probedFor: never}
+	return proofState{provenAt: never, heardAt: never, vouchableAt: never, vouchedAt: vouchedAt, probedAt: never, probedFor: never, unfollowedAt: never, isFollowing: true}
 }
 
 // HandleProof applies a proof. The caller must first have applied every update that precedes its barrier.
 func (p *Peer) HandleProof(proof control.Proof) {
 	if r := p.findRoute(proof.Key); r != nil {
-		r.isFollowing = true
+		r.isFollowing = r.isFollowing || r.table.clock.Now-r.unfollowedAt > probeLifetime
 		r.improveProof(proof.ProvenAt, proof.HeardAt)
 	}
 }
@@ -54,17 +58,24 @@ func (r *Route) improveProof(provenAt, heardAt timing.Time) {
 	}
 }
 
-func (r *Route) isProbeAnswered() bool { return r.provenAt >= r.probedFor-driftTolerance }
+func (r *Route) wasProbedRecently() bool { return r.table.clock.Now-r.probedAt <= probeLifetime }
+
+func (r *Route) isProbePending() bool {
+	return r.wasProbedRecently() && r.provenAt < r.probedFor-driftTolerance
+}
 
 // isProbeOverdue allows the round trip to the origin. An answer is dated about when its probe was sent.
 func (r *Route) isProbeOverdue() bool {
 	clock := r.table.clock
 	timeout := timing.ProbeInterval + 2*r.origin.getDelay()
-	return !r.isProbeAnswered() && clock.Now-r.probedAt <= 2*timing.ProbeInterval && clock.Now-max(r.probingSince, r.provenAt, clock.ResumedAt) >= timeout
+	return r.isProbePending() && clock.Now-max(r.probingSince, r.provenAt, clock.ResumedAt) >= timeout
 }
 
+// hasFreshEvidence also requires evidence from after the last loss, unless the route is in use.
 func (r *Route) hasFreshEvidence() bool {
-	return r.isConnected() && !r.isProbeOverdue() && r.table.isFresh(max(r.heardAt, r.origin.getHeardAt(r.members, len(r.chain), false)))
+	stampedAt := r.origin.getHeardAt(r.members, len(r.chain), false)
+	return r.isConnected() && !r.isProbeOverdue() && r.table.isFresh(max(r.heardAt, stampedAt)) &&
+		(!r.selected.IsEmpty() || max(r.provenAt, stampedAt) >= r.origin.lostAt-driftTolerance)
 }
 
 // requestProof probes the chain, unless a recent probe already asks for as much.
@@ -73,10 +84,10 @@ func (r *Route) requestProof(requiredAt timing.Time) {
 	if r.provenAt >= requiredAt || p == nil || p.isSuspended || p.config.IsExternal || requiredAt <= r.probedFor && now-r.probedAt < timing.ProbeInterval {
 		return
 	}
-	if r.isProbeAnswered() || now-r.probedAt > 2*timing.ProbeInterval {
+	if !r.isProbePending() {
 		r.probingSince = now
 	}
-	r.probedAt, r.probedFor = now, max(r.probedFor, requiredAt)
+	r.probedAt, r.probedFor, r.isFollowing = now, max(r.probedFor, requiredAt), true
 	if !r.isProbeDue {
 		r.isProbeDue, p.dueProbes = true, append(p.dueProbes, r)
 		r.table.statistics.ProbeCount++
@@ -95,7 +106,7 @@ func (r *Route) refreshProof(requiredAt timing.Time) {
 func (p *Publication) RequestEvidence(since timing.Time) {
 	clock := p.origin.table.clock
 	// The first proof of a route follows its first claim unasked.
-	if r := p.getRoute(); r != nil && (r.selectedAt < clock.TickedAt || r.heardAt != timing.Never || since >= clock.StartedAt) {
+	if r := p.getRoute(); r != nil && (r.selectedAt < clock.TickedAt || r.heardAt != timing.Never || since > clock.StartedAt) {
 		r.requestProof(max(since, clock.TickedAt))
 	}
 }
@@ -124,7 +135,7 @@ func (o *origin) reviewProofs() {
 			}
 			o.isSelectionDue, isObserved = true, true
 			o.scheduleReview(now)
-		} else if r.selected.IsEmpty() && now-r.probedAt > 2*timing.ProbeInterval {
+		} else if r.selected.IsEmpty() && !r.wasProbedRecently() {
 			r.setFollowing(false)
 		}
 	}
@@ -143,12 +154,15 @@ func (r *Route) reviewSelected() {
 	}
 	stampedAt := o.getHeardAt(r.selected, len(r.chain), false)
 	isStamped := now-stampedAt < timing.RefreshAge
-	r.setFollowing(!isStamped || !r.isProbeAnswered() && now-r.probedAt <= 2*timing.ProbeInterval || o.hasFollowers && now-r.probedAt <= timing.ProbeInterval)
+	r.setFollowing(!isStamped || r.wasProbedRecently())
 	refreshAt := max(stampedAt, r.heardAt) + timing.RefreshAge
 	if o.scheduleReview(refreshAt); now >= refreshAt && r.selectedAt < r.table.clock.TickedAt {
 		r.refreshProof(now - timing.ProbeInterval)
 	}
 	if isWorking := r.hasFreshEvidence(); isWorking != r.isWorking {
+		if r.isProbeOverdue() {
+			o.lostAt = max(o.lostAt, r.probingSince, r.provenAt+timing.Tick)
+		}
 		if r.isWorking = isWorking; len(o.routes) > 1 {
 			o.requestSelection()
 		}
@@ -160,7 +174,7 @@ const maxDueSubscriptions = 1 << 14
 
 func (r *Route) setFollowing(isFollowing bool) {
 	if p := r.peer; r.isFollowing != isFollowing && p != nil && !p.config.IsExternal && len(p.dueSubscriptions) < maxDueSubscriptions {
-		r.isFollowing = isFollowing
+		r.isFollowing, r.unfollowedAt = isFollowing, r.table.clock.Now
 		p.dueSubscriptions = append(p.dueSubscriptions, control.ProofSubscription{Key: r.upstreamKey, IsActive: isFollowing})
 	}
 }

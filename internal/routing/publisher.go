@@ -30,12 +30,19 @@ const (
 
 // localState is this relay as an origin.
 type localState struct {
-	localRoute *Route
-	publishers []*Publisher
-	owners     map[*Publication]ownership
+	localRoute   *Route
+	publishers   []*Publisher
+	owners       map[*Publication]ownership
+	replacements []replacement
 	// stampedAt is the heard time of the last stamp.
 	stampedAt timing.Time
 	lastID    uint64
+}
+
+// replacement is a publication whose end waits until its successor has arrived everywhere.
+type replacement struct {
+	publication *Publication
+	leftAt      timing.Time
 }
 
 type ownership struct {
@@ -150,9 +157,34 @@ func (p *Publisher) endPublication(ended *Publication) {
 	moved := t.owners[p.publications[last]]
 	moved.position, p.publications[position] = position, p.publications[last]
 	t.owners[p.publications[last]], p.publications = moved, p.publications[:last]
+	if t.hasSuccessorAndStandby(ended) {
+		// The end could outrun the successor's claim, and subscribers would see the standby in between.
+		t.Leases.SetLocalState(ended.ID, lease.Silent)
+		t.localRoute.removeMember(ended)
+		t.owners[ended], t.replacements = ownership{}, append(t.replacements, replacement{ended, t.clock.Now})
+	} else {
+		t.endLocalPublication(ended)
+	}
+}
+
+func (t *Table) endLocalPublication(ended *Publication) {
 	ended.origin.endPublication(ended, true)
 	delete(t.owners, ended)
 	t.Leases.SetLocalState(ended.ID, lease.Left)
+}
+
+func (t *Table) hasSuccessorAndStandby(ended *Publication) bool {
+	var hasSuccessor, hasStandby bool
+	for sibling := range ended.IterateSiblings() {
+		switch {
+		case sibling == ended || !sibling.IsRouted() && !t.localRoute.hasMember(sibling):
+		case sibling.origin == ended.origin && sibling.ID > ended.ID && t.IsNewID(sibling.ID):
+			hasSuccessor = true
+		default:
+			hasStandby = true
+		}
+	}
+	return hasSuccessor && hasStandby && !t.isDraining && !mutation.IsActive(mutation.TakeoverDelay)
 }
 
 // replaceIfLocal gives a local publication a new ID, because another origin has minted the same one for its name.
@@ -204,6 +236,9 @@ func (t *Table) reviewPublishers() {
 		} else if p.state == lease.Live && now-p.heardAt > timing.SlowPublisherAge && !mutation.IsActive(mutation.SlowPublisher) {
 			p.setState(lease.Slow)
 		}
+	}
+	for ; len(t.replacements) > 0 && t.clock.Now-t.replacements[0].leftAt >= timing.StandbyTimeout; t.replacements = t.replacements[1:] {
+		t.endLocalPublication(t.replacements[0].publication)
 	}
 	t.renewLocalLease()
 }

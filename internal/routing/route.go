@@ -22,15 +22,15 @@ type Route struct {
 	upstreamKey chain.Key // Its name in what the peer sends.
 
 	members     bitset.Set
-	selected    bitset.Set // The members that use this route.
-	selectedAt  timing.Time
+	selected    bitset.Set  // The members that use this route.
+	selectedAt  timing.Time // Or when it was created.
 	exportCount int
 
 	proofState
 }
 
 func (t *Table) addRoute(key chain.Key) *Route {
-	r := &Route{table: t, key: key, proofState: newProofState(timing.Never)}
+	r := &Route{table: t, key: key, selectedAt: t.clock.Now, proofState: newProofState(timing.Never)}
 	t.routesByKey[key] = r
 	return r
 }
@@ -86,15 +86,20 @@ func (r *Route) removeMember(p *Publication) {
 	}
 }
 
+func (r *Route) hasMember(p *Publication) bool {
+	return p.origin == r.origin && !p.isEnded && r.members.Contains(p.slot)
+}
+
 func (r *Route) isConnected() bool {
 	return r == r.table.localRoute || r.peer != nil && !r.peer.isSuspended
 }
 
-// isSelectable is false for a claim that a peer sent unasked, until a proof shows that it has
-// survived the last loss. Otherwise a dead origin would be sought along every stale path.
+// isSelectable is false for a backup until evidence shows that it has survived the
+// last loss. Otherwise a dead origin would be sought along every stale path.
 func (r *Route) isSelectable() bool {
-	return r.isConnected() && (r.peer == nil || r.origin.neighbors[r.peer.column].isAsked || r.peer == r.origin.supplier ||
-		r.provenAt >= r.origin.lostAt-driftTolerance && r.table.isFresh(r.heardAt))
+	o := r.origin
+	return r.isConnected() &&
+		(r.peer == nil || r.peer == o.supplier || !r.selected.IsEmpty() || o.neighbors[r.peer.column].isAsked && !o.needsBackups || r.hasFreshEvidence())
 }
 
 // comparePreference orders two routes that both work, the preferred one first.
@@ -126,7 +131,7 @@ func (o *origin) selectRoutes() {
 	o.isSelectionDue = false
 	t := o.table
 	for _, r := range o.routes {
-		r.isWorking = len(o.routes) == 1 || r.hasFreshEvidence()
+		r.isWorking = len(o.routes) == 1 && r.isWorking || r.hasFreshEvidence()
 	}
 	slices.SortStableFunc(o.routes, func(a, b *Route) int {
 		return cmp.Or(compareFlags(a.isWorking, b.isWorking), o.comparePreference(a, b))
@@ -227,7 +232,7 @@ func (p *Publication) GetChain() chain.Chain {
 // GetOwner returns the owner of the next hop or of the local publisher, or nil without a route.
 func (p *Publication) GetOwner() any {
 	switch r, t := p.getRoute(), p.origin.table; {
-	case r == t.localRoute:
+	case r == t.localRoute && t.owners[p].publisher != nil:
 		return t.owners[p].publisher.owner
 	case r == nil || r.peer == nil:
 		return nil

@@ -112,7 +112,12 @@ func (t *Table) Tick(isOverloaded bool) {
 	t.refillBudget(isOverloaded)
 	t.reviewPublishers()
 	t.Leases.Tick()
-	t.unclaimedRoutes = slices.DeleteFunc(t.unclaimedRoutes, func(r *Route) bool { return r.origin != nil || r.removeIfUnused() })
+	t.unclaimedRoutes = slices.DeleteFunc(t.unclaimedRoutes, func(r *Route) bool {
+		if r.origin == nil && t.clock.Now-r.selectedAt > timing.ProbeInterval {
+			r.setFollowing(false)
+		}
+		return r.origin != nil || r.removeIfUnused()
+	})
 	t.advanceDrain()
 	t.ApplyTimeouts()
 }

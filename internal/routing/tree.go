@@ -2,6 +2,7 @@ package routing
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/chain"
@@ -53,7 +54,7 @@ type tree struct {
 	holdUntil timing.Time
 
 	shortestRequestedAt timing.Time
-	atHopLimitSince     timing.Time
+	changedAt           timing.Time // The last change of depth.
 
 	isDraining       bool // The origin is, as the parent reports.
 	isTreeDue        bool
@@ -61,7 +62,7 @@ type tree struct {
 }
 
 func newTree() tree {
-	return tree{holdUntil: timing.Never, shortestRequestedAt: timing.Never, atHopLimitSince: timing.Infinity}
+	return tree{holdUntil: timing.Never, shortestRequestedAt: timing.Never}
 }
 
 func (o *origin) requestTreeReview() {
@@ -103,7 +104,7 @@ func (o *origin) findShortestRoute(p *Peer) (shortest *Route) {
 }
 
 func (o *origin) reviewTree() {
-	if o.reviewHopLimit(); !o.isTreeDue && o.shortestDepth == 0 || o.isLocal() {
+	if !o.isTreeDue && o.shortestDepth == 0 || o.isLocal() {
 		return
 	}
 	o.isTreeDue = false
@@ -121,7 +122,9 @@ func (o *origin) reviewTree() {
 	o.queueDistances(!isRefinement && (o.countPublications() > 0 || previous.depth == 0 || o.depth == 0))
 	o.isSelectionDue = true
 	o.updateSets()
-	o.reviewHopLimit()
+	if o.depth != previous.depth {
+		o.changedAt = o.table.clock.Now
+	}
 }
 
 func (o *origin) selectParent() {
@@ -213,20 +216,16 @@ func (o *origin) needsShortest() bool {
 	return o.table.clock.Now-o.shortestRequestedAt < timing.ShortestDuration
 }
 
-// reviewHopLimit requests routes of fewest hops if a relay behind this one would be beyond the
-// limit. It waits, since a count to infinity passes every depth but stays at none.
+// reviewHopLimit requests routes of fewest hops if a relay behind this one would be beyond the limit. A
+// chain shows that at once. The tree shows it only when it is stable, since a count to infinity passes every depth.
 func (o *origin) reviewHopLimit() {
-	now := o.table.clock.Now
-	isAtHopLimit := o.depth > chain.MaxHops
-	for _, r := range o.routes {
-		isAtHopLimit = isAtHopLimit || len(r.chain) == chain.MaxHops && !r.selected.IsEmpty()
-	}
-	if !isAtHopLimit {
-		o.atHopLimitSince = timing.Infinity
+	now, requestAt := o.table.clock.Now, o.changedAt+timing.StableTree
+	if slices.ContainsFunc(o.routes, func(r *Route) bool { return len(r.chain) == chain.MaxHops && !r.selected.IsEmpty() }) {
+		requestAt = o.changedAt + timing.Hold
+	} else if o.depth <= chain.MaxHops {
 		return
 	}
-	o.atHopLimitSince = min(o.atHopLimitSince, now)
-	requestAt := max(o.atHopLimitSince+timing.Hold, o.shortestRequestedAt+timing.ShortestRequestInterval)
+	requestAt = max(requestAt, o.shortestRequestedAt+timing.ShortestRequestInterval)
 	if now >= requestAt {
 		o.applyShortestRequest(now)
 		requestAt = now + timing.ShortestRequestInterval

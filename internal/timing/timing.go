@@ -61,6 +61,8 @@ const (
 const (
 	// Hold is how long a relay whose path has worsened takes no parent that could be its descendant.
 	Hold = 150 * time.Millisecond
+	// StableTree is how long a depth must hold to be no step of a count to infinity.
+	StableTree = 2500 * time.Millisecond
 	// ProbeInterval is the retry period of a probe, and the time by which its answer may exceed a round trip.
 	ProbeInterval = 500 * time.Millisecond
 	// ClaimTimeout is how long a start may be known from a live set before other peers are asked for its claim.
