@@ -24,7 +24,6 @@ const (
 )
 
 const (
-	aliasSeparator  = "\ufdd0"
 	noLimit         = 1<<63 - 1
 	finalVersion    = noLimit
 	stampResolution = 4 * time.Millisecond
@@ -129,7 +128,7 @@ func (s *simulation) getChainLabel(key chain.Key, sender *process) string {
 
 func (s *simulation) formatAnnouncement(message *v1.Announce) string {
 	// A further publication of a name has a path of its own on a v1 link.
-	name, _, isAlias := bytes.Cut(message.Suffix, []byte(aliasSeparator))
+	name, _, isAlias := bytes.Cut(message.Suffix, []byte(v1.AliasSeparator))
 	suffix := formatFlag(isAlias, " under an alias")
 	switch {
 	case len(message.Hops) == 0:
