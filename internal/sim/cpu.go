@@ -10,13 +10,12 @@ import (
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
-// The CPU time that a round costs. One name of a schedule stands for ten, so the bytes
-// that carry names cost ten times what they do on a real core.
+// The CPU time that a round costs.
 const (
 	roundCost         = 2 * time.Microsecond
 	packetCost        = 5 * time.Microsecond
 	controlByteCost   = 20 * time.Nanosecond
-	announceByteCost  = 300 * time.Nanosecond
+	announceByteCost  = 75 * time.Nanosecond
 	outputByteCost    = 20 * time.Nanosecond
 	socketPacketLimit = 2048 // Of the packets that wait for a busy process.
 )

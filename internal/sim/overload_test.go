@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,8 +16,8 @@ const (
 	overloadRecoveryMS = 10_000
 	// overloadStart follows the preload, during which each relay has a core.
 	overloadStart = 4 * time.Second
-	// coresPerLink is about ten times what an idle mesh needs, and a storm needs several seconds of it.
-	coresPerLink      = 0.002
+	// overloadNameBytes lets a few thousand names fill as many quanta as the ordinary names of a production mesh.
+	overloadNameBytes = 200
 	gatewaysPerRegion = 2
 )
 
@@ -28,12 +29,13 @@ func generateOverload(seed uint64) Schedule {
 	g.addEvent(newCoresEvent(0, float64(len(g.schedule.Relays))))
 	publishes := make([]trace.Event, 2000+g.IntN(2000))
 	for index := range publishes {
-		publishes[index] = trace.Event{
-			Type: trace.Publish, Relay: drawElement(g.random, edges...), Name: fmt.Sprintf("%sevent/%08x/camera", bulkPrefix, index),
-		}
+		name := fmt.Sprintf("%s%d/%s", bulkPrefix, index, strings.Repeat("x", overloadNameBytes))
+		publishes[index] = trace.Event{Type: trace.Publish, Relay: drawElement(g.random, edges...), Name: name}
 		g.addEvent(publishes[index])
 	}
-	g.addEvent(newCoresEvent(overloadStart, coresPerLink*float64(len(g.schedule.Links))))
+	// With 250 relays on 8 cores, each has 0.032. The smallest share needs 5 s to read the table once.
+	coresPerRelay := drawElement(g.random, 0.01, 0.02, 0.03)
+	g.addEvent(newCoresEvent(overloadStart, coresPerRelay*float64(len(g.schedule.Relays))))
 
 	// Each storm replaces an eighth of the names, and a fault strikes during it.
 	at, stormSize := overloadStart, len(publishes)/8

@@ -14,14 +14,15 @@ import (
 const (
 	announceStream = iota
 	controlStream
-	// messageStream holds the bytes of all messages, each of which is delivered on its own.
+	// messageStream numbers the bytes of all messages, each of which is delivered on its own.
 	messageStream
 	streamCount
 )
 
-// sendStream holds every byte written to a stream, and the peer's progress in it.
+// sendStream is what has been written to a stream, and the peer's progress in it.
 type sendStream struct {
-	data               []byte
+	data               []byte // From consumedOffset to writtenOffset.
+	writtenOffset      int
 	sentOffset         int
 	receivedOffset     int // The peer has all bytes before it.
 	readableOffset     int // It lags behind receivedOffset during a stall.
@@ -31,7 +32,10 @@ type sendStream struct {
 }
 
 // message is a range of messageStream.
-type message struct{ start, end, missingBytes int }
+type message struct {
+	data              []byte
+	end, missingBytes int
+}
 
 func (s *sendStream) receiveSegment(received segment) {
 	if received.start > s.receivedOffset {
@@ -74,7 +78,8 @@ func (c *connection) receiveMessageSegment(received segment) {
 	index, _ := slices.BinarySearchFunc(c.remote.messages, received.end, func(sent message, end int) int { return sent.end - end })
 	sent := &c.remote.messages[index]
 	if sent.missingBytes -= received.end - received.start; sent.missingBytes == 0 && c.prepareCall() {
-		data := c.remote.streams[messageStream].data[sent.start:sent.end:sent.end]
+		data := sent.data
+		sent.data = nil
 		c.process.chargeInput(messageStream, len(data))
 		c.link.HandleMessage(data)
 		clear(data)
@@ -96,13 +101,18 @@ func (c *connection) prepareCall() bool {
 
 func (c *connection) peekStream(stream int) []byte {
 	source := &c.remote.streams[stream]
-	return source.data[source.consumedOffset:source.readableOffset:source.readableOffset]
+	return slices.Clip(source.data[:source.readableOffset-source.consumedOffset])
 }
 
 // discardStream overwrites the bytes, as the reuse of a read buffer does.
 func (c *connection) discardStream(stream, byteCount int) {
 	clear(c.peekStream(stream)[:byteCount])
-	c.remote.streams[stream].consumedOffset += byteCount
+	source := &c.remote.streams[stream]
+	if source.consumedOffset += byteCount; byteCount == len(source.data) {
+		source.data = source.data[:0]
+	} else {
+		source.data = source.data[byteCount:]
+	}
 	c.process.chargeInput(stream, byteCount)
 }
 
@@ -113,8 +123,10 @@ func (c *connection) writeStream(stream int, data []byte) {
 	c.process.simulation.checkOutput(c, stream, data)
 	c.process.chargeOutput(len(data))
 	written := &c.streams[stream]
-	if written.data = append(written.data, data...); stream == messageStream {
-		c.messages = append(c.messages, message{len(written.data) - len(data), len(written.data), len(data)})
+	if written.writtenOffset += len(data); stream == messageStream {
+		c.messages = append(c.messages, message{slices.Clone(data), written.writtenOffset, len(data)})
+	} else {
+		written.data = append(written.data, data...)
 	}
 	if c.isOutputAllowed {
 		c.flushStream(stream)
@@ -124,7 +136,7 @@ func (c *connection) writeStream(stream int, data []byte) {
 // flushStream sends what has been written to a stream.
 func (c *connection) flushStream(stream int) {
 	if stream != messageStream {
-		c.sendRange(stream, len(c.streams[stream].data))
+		c.sendRange(stream, c.streams[stream].writtenOffset)
 		return
 	}
 	for ; c.sentMessageCount < len(c.messages); c.sentMessageCount++ {
@@ -150,10 +162,10 @@ func (c *connection) GetReceivedAnnounceBytes() uint64 {
 
 func (c *connection) GetAnnounceCredit() int {
 	announce := &c.streams[announceStream]
-	if !c.isOutputAllowed || c.path.isBlocked && announce.readableOffset < len(announce.data) {
+	if !c.isOutputAllowed || c.path.isBlocked && announce.readableOffset < announce.writtenOffset {
 		return 0
 	}
-	return max(0, c.path.getWindowBytes()-(len(announce.data)-announce.acknowledgedOffset))
+	return max(0, c.path.getWindowBytes()-(announce.writtenOffset-announce.acknowledgedOffset))
 }
 
 func (c *connection) GetLastAcknowledgement() time.Duration { return c.lastAcknowledgement }
