@@ -68,6 +68,7 @@ type Limits struct {
 
 	MaxBroadcasts int `toml:"max-broadcasts" env:"RELAYMESH_MAX_BROADCASTS" placeholder:"COUNT" help:"Publications in the routing table that have not ended (default 2000000)."`
 	MaxCacheMiB   int `toml:"max-cache-mib" name:"max-cache-mib" env:"RELAYMESH_MAX_CACHE_MIB" placeholder:"MIB" help:"Memory for tracks, subscriptions and cached frames (default 0: half of the memory, at most 8192, of which frames take at most 1024)."`
+	MaxMemoryMiB  int `toml:"max-memory-mib" name:"max-memory-mib" env:"RELAYMESH_MAX_MEMORY_MIB" placeholder:"MIB" help:"Memory of the process, near which client sessions are refused and then closed (default 0: that of the control group or the machine)."`
 }
 
 // NewSettings returns the default settings. Listen and PeerListen are empty,

@@ -67,11 +67,12 @@ func (s *Settings) findKeyErrors() []keyError {
 		recordError(file.key, err)
 	}
 	for field, value := range reflect.ValueOf(s.Limits).Fields() {
-		if value.Int() < 0 || value.Int() == 0 && field.Name != "MaxCacheMiB" {
+		if value.Int() < 0 || value.Int() == 0 && field.Name != "MaxCacheMiB" && field.Name != "MaxMemoryMiB" {
 			recordError(field.Tag.Get("toml"), fmt.Errorf("expected a positive integer, got %d", value.Int()))
 		}
 	}
 	recordError("max-broadcasts", validateMaximum(s.MaxBroadcasts, routing.MaxPublications))
+	recordError("max-memory-mib", validateMaximum(s.MaxMemoryMiB, math.MaxInt64>>20))
 	recordError("max-cache-mib", validateMaximum(s.MaxCacheMiB, math.MaxInt64>>20))
 	return errs
 }

@@ -69,7 +69,7 @@ type Ledger struct {
 // NewLedger returns a ledger without sessions.
 func NewLedger(settings config.Limits) *Ledger {
 	l := &Ledger{settings: settings, refusalCounters: map[Reason]*refusalCounter{}, credentials: map[string]*account{}}
-	l.addReasons(ReasonUnauthorized, ReasonInvalid, ReasonHandshakes, ReasonCordoned, ReasonTableFull, ReasonTableShare)
+	l.addReasons(ReasonUnauthorized, ReasonInvalid, ReasonHandshakes, ReasonMemory, ReasonCordoned, ReasonTableFull, ReasonTableShare)
 	l.setLimit(scopeRelay, resourceSessions, "max-client-sessions", settings.MaxClientSessions)
 	l.setLimit(scopeSession, resourceBroadcasts, "max-session-broadcasts", settings.MaxSessionBroadcasts)
 	l.setLimit(scopeSession, resourceNameBytes, "max-session-name-mib", settings.MaxSessionNameMiB, 1<<20)
@@ -156,6 +156,13 @@ func (l *Ledger) removeIfUnusedLocked(credential string) {
 			l.removeIfUnusedLocked(credential)
 		})
 	}
+}
+
+// CountCredentialSessions returns the number of sessions that share this one's credential, itself included.
+func (s *Session) CountCredentialSessions() int {
+	s.ledger.mutex.Lock()
+	defer s.ledger.mutex.Unlock()
+	return int(s.accounts[scopeCredential].amounts[resourceSessions])
 }
 
 // Acquire adds amount of resource to the session's accounts, or returns the limit that this would exceed.

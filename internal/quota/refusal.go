@@ -14,6 +14,7 @@ const (
 	ReasonUnauthorized Reason = "unauthorized"
 	ReasonInvalid      Reason = "invalid-announcement"
 	ReasonHandshakes   Reason = "handshake-limit"
+	ReasonMemory       Reason = "max-memory-mib"
 	ReasonCordoned     Reason = "cordoned"
 	ReasonTableFull    Reason = "max-broadcasts"
 	ReasonTableShare   Reason = "table-share"

@@ -169,6 +169,7 @@ func (r *Relay) bindSockets(peerSocket net.PacketConn) error {
 		GetCertificate:    r.clientCertificate.Load,
 		Authenticator:     r.authenticator,
 		StatelessResetKey: resetKey,
+		MaxMemoryBytes:    r.getMemoryLimit(),
 		Ledger:            r.ledger,
 		IsDev:             settings.Dev,
 		Logger:            r.logger,

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/quic-go/quic-go"
+
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -20,6 +22,11 @@ type Session struct {
 	clientquic.Session
 	// Quota is closed when the session ends.
 	Quota *quota.Session
+
+	http3Conn *quic.Conn // Nil unless the session is WebTransport.
+	// The fields below are guarded by Listener.mutex.
+	startTime time.Time
+	isShed    bool
 }
 
 // identifyHost returns the IPv4 address or the IPv6 prefix of remoteAddress, which has the form IP:PORT.
@@ -66,7 +73,7 @@ func isLimitError(err error) bool {
 // deliverSession blocks until Accept has taken session, it has ended, or the listener has stopped.
 func (l *Listener) deliverSession(session *Session, grant auth.Grant) {
 	l.mutex.Lock()
-	l.sessions[session] = struct{}{}
+	l.sessions[session], session.startTime = struct{}{}, time.Now()
 	l.mutex.Unlock()
 	context.AfterFunc(session.Context(), func() {
 		session.Quota.Close()

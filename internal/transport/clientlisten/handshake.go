@@ -68,6 +68,9 @@ func (p *pendingSet) needsAddressValidation(net.Addr) bool {
 
 // checkCapacity returns nil if the relay can afford one more handshake.
 func (l *Listener) checkCapacity() *quota.Refusal {
+	if l.memoryGuard.IsShortOfMemory() {
+		return errShortOfMemory
+	}
 	if l.cpuBudget.hasSpareCPU() || l.countSessions() < minSessionsPerCore*runtime.GOMAXPROCS(0) && l.guaranteedHandshakes.Allow() {
 		return nil
 	}

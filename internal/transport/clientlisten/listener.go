@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
+	"github.com/relaymesh/relaymesh/internal/memoryguard"
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
@@ -58,6 +59,8 @@ type Options struct {
 	StatelessResetKey [32]byte
 	// Ledger limits the sessions and counts the refusals. A client over a limit gets HTTP 503 or CodeLimitExceeded.
 	Ledger *quota.Ledger
+	// MaxMemoryBytes, if positive, is the memory of the process near which sessions are refused and then closed.
+	MaxMemoryBytes int64
 	// IsDev serves TCP without TLS, serves /certificate.sha256, and refuses web
 	// pages whose origin is not a loopback host.
 	IsDev bool
@@ -81,14 +84,16 @@ type Listener struct {
 	isCordoned              atomic.Bool
 	pendingQUIC, pendingTCP pendingSet
 	cpuBudget               cpuBudget
+	memoryGuard             memoryguard.Guard
 	guaranteedHandshakes    *rate.Limiter
 
 	// acceptContext is cancelled by StopAccepting.
 	acceptContext context.Context
 	cancelAccept  context.CancelFunc
 
-	mutex    sync.Mutex // Guards sessions.
-	sessions map[*Session]struct{}
+	mutex                     sync.Mutex // Guards the fields below.
+	sessions                  map[*Session]struct{}
+	connectionsWithoutSession map[*quic.Conn]struct{}
 }
 
 // Listen binds options.Address and starts to serve it.
@@ -99,6 +104,7 @@ func Listen(options Options) (*Listener, error) {
 		return nil, fmt.Errorf("listen for clients: %w", err)
 	}
 	l := &Listener{options: options, accepted: make(chan acceptedSession), sessions: map[*Session]struct{}{}}
+	l.connectionsWithoutSession = map[*quic.Conn]struct{}{}
 	l.cpuBudget.takeSample = newProcessSampler()
 	l.guaranteedHandshakes = rate.NewLimiter(guaranteedHandshakeRate, guaranteedHandshakeBurst)
 	l.acceptContext, l.cancelAccept = context.WithCancel(context.Background())
@@ -106,6 +112,9 @@ func Listen(options Options) (*Listener, error) {
 		return nil, errors.Join(fmt.Errorf("listen for clients: %w", err), tcpListener.Close())
 	}
 	l.startHTTP(tcpListener)
+	if options.MaxMemoryBytes > 0 {
+		go l.memoryGuard.WatchMemory(l.acceptContext, options.MaxMemoryBytes, l.shedSessions)
+	}
 	return l, nil
 }
 

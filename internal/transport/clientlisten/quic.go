@@ -150,7 +150,7 @@ func (l *Listener) serveRawQUIC(conn *quic.Conn) {
 	case err != nil:
 		session.Close(transport.CodeUnauthorized, err.Error())
 	default:
-		l.deliverSession(&Session{session, account}, grant)
+		l.deliverSession(&Session{Session: session, Quota: account}, grant)
 	}
 }
 
@@ -159,6 +159,8 @@ func (l *Listener) serveHTTP3(conn *quic.Conn) {
 	state.conn = conn
 	state.requestTimer = time.AfterFunc(requestTimeout, func() { clientquic.CloseHTTP3Connection(conn) })
 	defer state.requestTimer.Stop()
+	l.setWithoutSession(conn, true)
+	defer l.setWithoutSession(conn, false)
 	if err := l.webTransport.ServeQUICConn(conn); err != nil {
 		l.options.Logger.Debug("HTTP/3 connection failed", "address", conn.RemoteAddr(), "error", err)
 	}
@@ -187,5 +189,6 @@ func (l *Listener) serveWebTransport(writer http.ResponseWriter, request *http.R
 	state := getConnectionState(request.Context())
 	state.requestTimer.Stop()
 	state.finishHandshake()
-	l.deliverSession(&Session{clientquic.NewWebTransportSession(state.conn, session), account}, grant)
+	l.setWithoutSession(state.conn, false)
+	l.deliverSession(&Session{Session: clientquic.NewWebTransportSession(state.conn, session), Quota: account, http3Conn: state.conn}, grant)
 }
