@@ -3,7 +3,9 @@
 package netem
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -37,26 +39,11 @@ func BenchmarkStorm(b *testing.B) {
 	batch := slices.Repeat([]*packet{{length: packetBytes}}, batchPackets)
 	drainer := &receiver{}
 	runStorm := func() (cpuTime time.Duration) {
-		startTime, startCPUTime := time.Now(), getCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)
-		var senderTime atomic.Int64
-		var senders sync.WaitGroup
-		for senderIndex := range senderCount {
-			senders.Go(func() {
-				runtime.LockOSThread()
-				defer runtime.UnlockOSThread()
-				source, threadStartTime := &sender{}, getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
-				for step := senderIndex; step < stepCount; step += senderCount {
-					time.Sleep(time.Until(startTime.Add(200 * time.Millisecond * time.Duration(step) / stepCount)))
-					for end, descriptor := range relays[step%linkCount] {
-						source.sendBatch(descriptor, anyLoopbackPort.Addr(), addresses[step%linkCount][end], batch)
-					}
-				}
-				senderTime.Add(int64(getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID) - threadStartTime))
-			})
-		}
-		senders.Wait()
-		time.Sleep(150 * time.Millisecond)
-		cpuTime = getCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID) - startCPUTime - time.Duration(senderTime.Load())
+		cpuTime = measureEmulatorTime(senderCount, stepCount, 200*time.Millisecond, 150*time.Millisecond, func(source *sender, step int) {
+			for end, descriptor := range relays[step%linkCount] {
+				source.sendBatch(descriptor, anyLoopbackPort.Addr(), addresses[step%linkCount][end], batch)
+			}
+		})
 		for _, descriptors := range relays {
 			for drainer.receiveBatch(descriptors[0])+drainer.receiveBatch(descriptors[1]) > 0 {
 				continue
@@ -75,6 +62,69 @@ func BenchmarkStorm(b *testing.B) {
 	b.ReportMetric(float64(lateness.GetQuantile(0.5).Microseconds()), "p50-late-µs")
 	b.ReportMetric(float64(lateness.GetQuantile(0.99).Microseconds()), "p99-late-µs")
 	b.ReportMetric(float64(cpuTime.Microseconds())/float64(b.N)/(2*stepCount*batchPackets*packetBytes/1e6), "cpu-µs/MB")
+}
+
+// BenchmarkHeartbeats sends 8 small packets a second into each direction of each link, for a second.
+// No process waits for them, so the figures leave out the cost of waking the relays.
+func BenchmarkHeartbeats(b *testing.B) {
+	const relayCount, shardCount, senderCount, roundCount = 600, 16, 2, 8
+	for _, linkCount := range []int{1600, 9000, 20_000} {
+		b.Run(fmt.Sprint(linkCount, "-links"), func(b *testing.B) {
+			descriptors, relays := make([]int, relayCount), make([]netip.AddrPort, relayCount)
+			for index := range relays {
+				var err error
+				descriptors[index], relays[index], err = openSocket(anyLoopbackPort)
+				require.NoError(b, err)
+				b.Cleanup(func() { _ = unix.Close(descriptors[index]) })
+				require.NoError(b, unix.SetsockoptInt(descriptors[index], unix.SOL_SOCKET, unix.SO_RCVBUF, 0))
+			}
+			links := make([]Link, linkCount)
+			for index := range links {
+				links[index].Properties = Properties{Delay: rand.N(100 * time.Millisecond), MbitPerSecond: 1000}
+				for end := range 2 {
+					links[index].Ends[end] = End{Socket: anyLoopbackPort, Relay: relays[(2*index+end)%relayCount]}
+				}
+			}
+			emulator := startEmulator(b, shardCount, links...)
+			addresses, batch, packetCount := emulator.GetAddresses(), []*packet{{length: 60}}, roundCount*2*linkCount
+			var cpuTime time.Duration
+			for b.Loop() {
+				cpuTime += measureEmulatorTime(senderCount, packetCount, time.Second, 0, func(source *sender, step int) {
+					end := step % (2 * linkCount)
+					source.sendBatch(descriptors[end%relayCount], anyLoopbackPort.Addr(), addresses[end/2][end%2], batch)
+				})
+			}
+			lateness := emulator.GetStatistics().Lateness
+			b.ReportMetric(float64(lateness.GetQuantile(0.99).Microseconds()), "p99-late-µs")
+			b.ReportMetric(cpuTime.Seconds()/b.Elapsed().Seconds(), "cores")
+			b.ReportMetric(float64(packetCount*b.N)/b.Elapsed().Seconds(), "packets/s")
+		})
+	}
+}
+
+// measureEmulatorTime spreads stepCount calls of sendStep over duration, waits for drainTime, and
+// returns the CPU time that the process used other than for the calls.
+func measureEmulatorTime(senderCount, stepCount int, duration, drainTime time.Duration, sendStep func(source *sender, step int)) time.Duration {
+	startTime, startCPUTime := time.Now(), getCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)
+	var senderTime atomic.Int64
+	var senders sync.WaitGroup
+	for senderIndex := range senderCount {
+		senders.Go(func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			source, threadStartTime := &sender{}, getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
+			for step := senderIndex; step < stepCount; step += senderCount {
+				if early := time.Until(startTime.Add(duration * time.Duration(step) / time.Duration(stepCount))); early > 0 {
+					_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(early+TimerGrid))), nil)
+				}
+				sendStep(source, step)
+			}
+			senderTime.Add(int64(getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID) - threadStartTime))
+		})
+	}
+	senders.Wait()
+	time.Sleep(drainTime)
+	return getCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID) - startCPUTime - time.Duration(senderTime.Load())
 }
 
 func getCPUTime(clock int32) time.Duration {
