@@ -11,14 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A thread's wake-up costs as much as ten packets, so only as many workers tick as the load needs.
-// See journal/lab-emulator.md.
-const (
-	// lateStartLimit is the time from the start of a tick after which an unserved shard activates another worker.
-	lateStartLimit = TimerGrid
-	// deactivationTicks is the number of ticks without an activation after which one worker is deactivated.
-	deactivationTicks = 2
-)
+// A thread's wake-up costs as much as several packets, so only as many workers tick as the load needs. Each shard that
+// has missed a tick activates a worker, and one is deactivated after deactivationTicks without that. See journal/lab-emulator.md.
+const deactivationTicks = 2
 
 // workerPool forwards the packets of the shards. In each tick, every active worker serves the shards that no other has.
 type workerPool struct {
@@ -74,7 +69,7 @@ func (p *workerPool) runWorker(index int) {
 			continue
 		}
 		tick := getTick(getMonotonicTime())
-		hasReceived, hasBacklog := p.serveShards(index, tick)
+		hasReceived, hasBacklog := p.serveShards(index)
 		if count := p.activeCount.Load(); count > 1 && tick-p.resizeTick.Load() >= deactivationTicks && p.resizeTick.Swap(tick) < tick {
 			p.activeCount.CompareAndSwap(count, count-1)
 		}
@@ -89,13 +84,11 @@ func (p *workerPool) runWorker(index int) {
 }
 
 // serveShards starts at a shard of the worker's own, so that a shard tends to stay in one core's cache.
-func (p *workerPool) serveShards(index int, tick int64) (hasReceived, hasBacklog bool) {
-	first, lateTime := index*len(p.shards)/int(p.activeCount.Load()), time.Duration(tick)*TimerGrid+lateStartLimit
-	hasActivated := false
+func (p *workerPool) serveShards(index int) (hasReceived, hasBacklog bool) {
+	first := index * len(p.shards) / int(p.activeCount.Load())
 	for offset := range p.shards {
-		served := p.shards[(first+offset)%len(p.shards)]
-		if hasReceived && !hasActivated && served.servedTick.Load() < tick && getMonotonicTime() > lateTime {
-			hasActivated = true
+		served, tick := p.shards[(first+offset)%len(p.shards)], getTick(getMonotonicTime())
+		if hasReceived && served.servedTick.Load() < tick-1 {
 			p.activateWorker(tick)
 		}
 		isReceiving, isBehind := served.serveTick(tick, p.workers[index])
@@ -129,7 +122,7 @@ func (p *workerPool) waitWhileIdle(tick int64) bool {
 	timeout := time.Duration(min(dueTick, tick+slotCount))*TimerGrid - getMonotonicTime()
 	_, _ = unix.Ppoll(p.pollDescriptors, new(unix.NsecToTimespec(int64(max(timeout, 0)))), nil)
 	for _, served := range p.shards {
-		served.servedTick.Store(tick - 1) // The packet may have arrived in the tick that was just served.
+		served.servedTick.Store(getTick(getMonotonicTime()) - 1) // The packet may have arrived in the tick that was just served.
 	}
 	return true
 }
