@@ -146,7 +146,7 @@ func (w *Watcher) appendStart(output []byte, index uint32) []byte {
 	chain, relayID, excluded := p.GetChain(), a.table.GetRelayID(), w.config.ExcludeHop
 	switch {
 	case excluded != 0 && (excluded == p.ID || excluded == relayID || excluded == p.GetOriginID() || excluded == p.GetPublisherHop()):
-	case !p.IsRouted() || slices.Contains(chain, excluded) || !w.hasPassedGate(p): // A hop list is always a path that the claim took.
+	case slices.Contains(chain, excluded) || !w.hasPassedGate(p):
 		w.holdStart(index)
 	case w.active.addIndex(index):
 		a.hops = v1.AppendSubscriberHops(a.hops[:0], p.ID, chain, relayID)

@@ -148,6 +148,7 @@ func (o *origin) applyEnds() {
 	for _, r := range o.routes {
 		r.members.RemoveAll(o.ended)
 		r.selected.RemoveAll(o.ended)
+		r.lost.RemoveAll(o.ended)
 	}
 	for _, l := range o.listings {
 		l.live.RemoveAll(o.ended)

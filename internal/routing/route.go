@@ -23,6 +23,7 @@ type Route struct {
 
 	members     bitset.Set
 	selected    bitset.Set  // The members that use this route.
+	lost        bitset.Set  // The publications without a route that used this one last.
 	selectedAt  timing.Time // Or when it was created.
 	exportCount int
 
@@ -54,7 +55,7 @@ func (p *Peer) findRoute(upstreamKey chain.Key) *Route {
 // removeIfUnused keeps a route for as long as a proof of it, received or sent, can matter.
 func (r *Route) removeIfUnused() bool {
 	t := r.table
-	if r == t.localRoute || r.exportCount > 0 || !r.members.IsEmpty() {
+	if r == t.localRoute || r.exportCount > 0 || !r.members.IsEmpty() || r.origin != nil && r.lost.Intersects(r.origin.announced) {
 		return false
 	}
 	if expiresAt := max(r.heardAt, r.vouchedAt) + timing.Lease; t.clock.Now < expiresAt {
@@ -152,6 +153,7 @@ func (o *origin) selectRoutes() {
 		if r.selected.IsEmpty() {
 			r.selectedAt = t.clock.Now
 		}
+		r.lost.AddAll(r.selected)
 		r.selected, selected = selected, r.selected
 		selected.ToggleAll(r.selected)
 		changed.AddAll(selected)
@@ -159,6 +161,9 @@ func (o *origin) selectRoutes() {
 	}
 	if !o.routed.IsSubsetOf(routed) {
 		o.lostAt = t.clock.Now
+	}
+	for _, r := range o.routes {
+		r.lost.RemoveAll(routed)
 	}
 	o.routed, routed = routed, o.routed
 	if !changed.IsEmpty() {
@@ -221,10 +226,12 @@ func (p *Publication) getRoute() *Route {
 // IsRouted reports whether the publication has a route.
 func (p *Publication) IsRouted() bool { return !p.isEnded && p.origin.routed.Contains(p.slot) }
 
-// GetChain returns the chain of a routed publication, without this relay.
+// GetChain returns the chain of the route, without this relay. For an announced publication without a route it is the last one.
 func (p *Publication) GetChain() chain.Chain {
-	if r := p.getRoute(); r != nil {
-		return r.chain
+	for _, r := range p.origin.routes {
+		if r.selected.Contains(p.slot) || r.lost.Contains(p.slot) {
+			return r.chain
+		}
 	}
 	return nil
 }

@@ -137,7 +137,7 @@ func (t *Table) ApplyTimeouts() {
 }
 
 func (t *Table) setTimeout(at timing.Time) {
-	t.nextTimeout = min(t.nextTimeout, max(at, t.clock.Now+timing.Resolution))
+	t.nextTimeout = min(t.nextTimeout, max(at, t.clock.Now+timing.Resolution).Truncate(time.Millisecond)+time.Millisecond)
 }
 
 // NeedsReview reports whether Review has work.

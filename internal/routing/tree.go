@@ -77,21 +77,23 @@ func (o *origin) getDelay() time.Duration {
 
 // getPathThrough returns the path through a peer. An external relay reports none, and a relay
 // without leases none for an origin behind one. Their proven claims then stand for a report.
-func (o *origin) getPathThrough(p *Peer) (extended path, isReported bool) {
+func (o *origin) getPathThrough(p *Peer) path {
 	n := &o.neighbors[p.column]
 	if p.isSuspended || n.isChild {
-		return path{}, true
+		return path{}
 	}
 	reported := n.path
 	if reported.depth == 0 && p.leases == nil && !p.isDraining {
 		if r := o.findShortestRoute(p); r != nil && o.table.isFresh(r.heardAt) {
-			reported = path{uint16(len(r.chain) * unreportedHopCost), uint8(len(r.chain))}
+			if reported = (path{uint16(len(r.chain) * unreportedHopCost), uint8(len(r.chain))}); !p.config.IsExternal {
+				reported.cost += 3 * backupCost // The peer may have lost its path, so any reported one is better.
+			}
 		}
 	}
 	if reported.depth == 0 || reported.depth >= maxDepth {
-		return path{}, true
+		return path{}
 	}
-	return path{uint16(min(int(reported.cost)+p.cost, maxCost)), reported.depth + 1}, n.depth != 0
+	return path{uint16(min(int(reported.cost)+p.cost, maxCost)), reported.depth + 1}
 }
 
 func (o *origin) findShortestRoute(p *Peer) (shortest *Route) {
@@ -130,9 +132,8 @@ func (o *origin) reviewTree() {
 func (o *origin) selectParent() {
 	t, now := o.table, o.table.clock.Now
 	var current path
-	isReported := false
 	if o.parent != nil {
-		current, isReported = o.getPathThrough(o.parent)
+		current = o.getPathThrough(o.parent)
 	}
 	hasWorsened := current.compareCost(o.path) > 0
 	if hasWorsened && now >= o.holdUntil && !mutation.IsActive(mutation.Hold) {
@@ -147,7 +148,7 @@ func (o *origin) selectParent() {
 		if reported := o.neighbors[p.column].path; now < o.holdUntil && reported.cost >= o.heldPath.cost && reported.depth > o.heldPath.depth {
 			continue
 		}
-		if through, _ := o.getPathThrough(p); through.compareCost(bestPath) < 0 {
+		if through := o.getPathThrough(p); through.compareCost(bestPath) < 0 {
 			best, bestPath = p, through
 		}
 	}
@@ -161,7 +162,7 @@ func (o *origin) selectParent() {
 	if now < o.holdUntil {
 		o.isTreeDue = true
 		o.scheduleExactReview(o.holdUntil)
-	} else if len(o.routes) > 0 && (best == nil || !isReported) { // The path depends on the routes.
+	} else if len(o.routes) > 0 && (best == nil || o.neighbors[best.column].depth == 0) { // The path depends on the routes.
 		o.isTreeDue = true
 		o.scheduleReview(now + timing.ProbeInterval)
 	}
