@@ -178,7 +178,16 @@ func (l *Link) HandleDrainLocked() {
 	}
 }
 
-// GetStatisticsLocked visits the whole table.
+// SetPolicyLocked replaces Config.Cost and Config.IsBackup.
+func (l *Link) SetPolicyLocked(cost time.Duration, isBackup bool) {
+	l.peer.SetPolicy(cost, isBackup)
+	l.peer.SetRoundTrip(0)
+}
+
+// GetLastRefusalLocked returns the last claim of the external relay that the table refused.
+func (l *Link) GetLastRefusalLocked() routing.RefusedClaim { return l.peer.GetLastRefusal() }
+
+// GetStatisticsLocked visits each origin.
 func (l *Link) GetStatisticsLocked() Statistics {
 	statistics, claims := l.statistics, l.peer.CountClaims()
 	statistics.Claims.Received, statistics.Claims.Selected = claims.Received, claims.Selected

@@ -172,6 +172,7 @@ func (p *externalPeer) readReceiveStream(stream transport.ReceiveStream, streamT
 func (p *externalPeer) describePeerLocked() admin.Peer {
 	link := p.link.Load()
 	session, statistics := p.peerSession.GetStatistics(), link.GetStatisticsLocked()
+	cost, isBackup := p.relay.policy.GetLinkPolicy(p.peerName)
 	return admin.Peer{
 		Name:           p.peerName,
 		ID:             link.PeerID,
@@ -179,6 +180,8 @@ func (p *externalPeer) describePeerLocked() admin.Peer {
 		Protocol:       config.ProtocolV1,
 		State:          admin.PeerUp,
 		External:       true,
+		Cost:           cost,
+		Backup:         isBackup,
 		RTT:            session.SmoothedRoundTrip,
 		ClaimsReceived: statistics.Claims.Received,
 		ClaimsSelected: statistics.Claims.Selected,

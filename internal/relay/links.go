@@ -146,4 +146,7 @@ func (r *Relay) setPolicy(policy config.Policy) {
 	for _, p := range r.peers {
 		p.link.SetPolicy(policy.GetLinkPolicy(p.peerName))
 	}
+	for _, p := range r.externalPeers {
+		p.link.Load().SetPolicyLocked(policy.GetLinkPolicy(p.peerName))
+	}
 }

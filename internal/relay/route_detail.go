@@ -50,11 +50,18 @@ func (r *Relay) describeRouteLocked(name string, now time.Duration) admin.RouteD
 			}
 		}
 	}
-	for _, p := range r.peers {
-		if tablePeer := p.link.GetPeer(); tablePeer != nil && tablePeer.GetLastRefusal().Name == name {
-			refused := tablePeer.GetLastRefusal()
-			detail.Refused = append(detail.Refused, admin.UnselectedClaim{Claim: admin.Claim{PublicationID: refused.ID, Peer: p.peerName}, Reason: refused.Refusal.String()})
+	addRefusal := func(peerName string, refused routing.RefusedClaim) {
+		if refused.Name == name && refused.Refusal != routing.RefusalNone {
+			detail.Refused = append(detail.Refused, admin.UnselectedClaim{Claim: admin.Claim{PublicationID: refused.ID, Peer: peerName}, Reason: refused.Refusal.String()})
 		}
+	}
+	for _, p := range r.peers {
+		if tablePeer := p.link.GetPeer(); tablePeer != nil {
+			addRefusal(p.peerName, tablePeer.GetLastRefusal())
+		}
+	}
+	for _, p := range r.externalPeers {
+		addRefusal(p.peerName, p.link.Load().GetLastRefusalLocked())
 	}
 	if detail.State == admin.RouteEnded && len(detail.Alternatives) > 0 {
 		detail.State = admin.RouteWaitingForProof
