@@ -1,0 +1,115 @@
+package relay_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/relay"
+)
+
+var protocolSettings = map[string]string{"v1": config.ProtocolV1, "v2": config.ProtocolV2}
+
+func withPolicy(policy config.Policy) func(*relay.Options) {
+	return func(options *relay.Options) { options.Settings.Policy = policy }
+}
+
+func (r *testRelay) reloadPolicy(policy config.Policy) {
+	r.settings.Policy = policy
+	require.NoError(r.t, r.Reload(r.settings))
+}
+
+func (r *testRelay) waitForNextHop(name, expected string) {
+	r.t.Helper()
+	waitUntilEqual(r.t, expected, func() string {
+		if selected := r.getRoute(name).Selected; selected != nil {
+			return selected.Peer
+		}
+		return ""
+	})
+}
+
+// requireConsecutiveGroups requires every group from the first that the receiver got, each once.
+func (r *receiver) requireConsecutiveGroups() {
+	r.t.Helper()
+	counts, frames := map[uint64]int{}, r.getFrames()
+	for _, frame := range frames {
+		counts[frame.Group]++
+	}
+	for offset := range uint64(len(frames)) {
+		require.Equal(r.t, 1, counts[frames[0].Group+offset], "group %d of %d", offset, len(frames))
+	}
+}
+
+func TestRoutesReturnToThePreferredPath(t *testing.T) {
+	runCases(t, map[string]func(peerName string) config.Policy{
+		"backup-peer": func(peerName string) config.Policy { return config.Policy{BackupPeers: []string{peerName}} },
+		"peer-cost":   func(peerName string) config.Policy { return config.Policy{PeerCosts: []string{peerName + "=500"}} },
+	}, func(t *testing.T, avoidPeer func(string) config.Policy) {
+		runSubtests(t, protocolSettings, func(t *testing.T, protocol string) {
+			withVersion := withProtocol(protocol)
+			origin, core := startRelay(t, "origin", withVersion), startRelay(t, "core", withVersion)
+			edge := startRelay(t, "edge", withVersion, withPolicy(avoidPeer("origin")))
+			linkPath(t, core, edge, origin)
+			linkPath(t, core, origin)
+			observer := edge.observeAll()
+			origin.publishNames("origin", "x")
+			edge.waitForNextHop("x", "core")
+			receiver := edge.subscribeVideo("x")
+			requireNextHop := func(expected string) {
+				t.Helper()
+				edge.waitForNextHop("x", expected)
+				receiver.waitForFrames("origin")
+			}
+			requireNextHop("core")
+
+			require.NoError(t, core.Drain())
+			requireNextHop("origin")
+			core = startRelay(t, "core", withVersion)
+			core.dialPeers(origin, edge)
+			requireNextHop("core")
+
+			edge.reloadPolicy(avoidPeer("core"))
+			requireNextHop("origin")
+			waitUntilEqual(t, 0, func() int { return core.getStatus().Counts.Subscriptions })
+			edge.reloadPolicy(avoidPeer("origin"))
+			requireNextHop("core")
+			assert.Equal(t, []string{active}, observer.getEvents("x"))
+			assert.Equal(t, 1, edge.countLinks("origin"))
+			receiver.requireConsecutiveGroups()
+		})
+	})
+}
+
+func TestRelayWithoutTransitPassesOnlyItsOwnBroadcasts(t *testing.T) {
+	runCases(t, protocolSettings, func(t *testing.T, protocol string) {
+		a, b := startRelay(t, "a"), startRelay(t, "b")
+		leaf := startRelay(t, "leaf", withProtocol(protocol), withPolicy(config.Policy{NoTransit: true}))
+		linkPath(t, a, leaf, b)
+		observer := b.observeAll()
+		a.publishNames("a", "x")
+		leaf.observeAll().waitForEvents("x", active)
+		leaf.subscribeVideo("x").waitForFrames("a")
+		leaf.publishNames("leaf", "own")
+		observer.waitForEvents("own", active)
+		b.subscribeVideo("own").waitForFrames("leaf")
+		assert.Equal(t, admin.RouteUnknown, b.getRoute("x").State)
+
+		linkPath(t, a, b)
+		observer.waitForEvents("x", active)
+		a.setCut(b, true)
+		observer.waitForEvents("x", active, ended)
+		assert.Equal(t, []string{active}, observer.getEvents("own"))
+	})
+}
+
+func TestReloadAppliesThePolicyToAnExternalRelay(t *testing.T) {
+	t.Parallel()
+	r := startRelayWithExternalPeer(t)
+	linkExternal(t, r)
+	r.reloadPolicy(config.Policy{BackupPeers: []string{"external"}})
+	assert.True(t, r.getPeer("external").Backup)
+}
