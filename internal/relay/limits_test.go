@@ -97,7 +97,7 @@ func TestAnnounceRateDelaysOnlyTheChurningSession(t *testing.T) {
 		churn = v1.AppendAnnounce(v1.AppendAnnounce(churn, true, []byte(name), nil), false, []byte(name), nil)
 	}
 	go func() { _, _ = stream.Write(churn) }()
-	waitUntil(t, "the churn continues after its burst", func() bool { return r.getStatus().Counters.Starts > burst+2*announceRate })
+	waitUntil(t, "the churn continues after its burst", func() bool { return r.getStatus().Counts.TableRecords > burst+2*announceRate })
 	r.publishNames("other", "other")
 	other.waitForEvents("", active)
 

@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -38,6 +39,8 @@ type scriptedPeerOptions struct {
 	wallClock time.Time
 	// neverReads leaves the relay's announce stream unread.
 	neverReads bool
+	// dropsStamps leaves proofs as the only lease of the peer's claims.
+	dropsStamps bool
 }
 
 // scriptedPeer is a peer named "p". A core of its own supplies its heartbeats
@@ -46,6 +49,7 @@ type scriptedPeer struct {
 	t       *testing.T
 	id      uint64
 	session transport.PeerSession
+	options scriptedPeerOptions
 
 	mutex             sync.Mutex
 	startTime         time.Time
@@ -60,11 +64,11 @@ type scriptedPeer struct {
 
 func startScriptedPeer(t *testing.T, target *testRelay, options scriptedPeerOptions) *scriptedPeer {
 	t.Helper()
-	p := &scriptedPeer{t: t, id: identity.DeriveRelayID("p"), session: dialPeerSession(t, "p", options.protocol, target), startTime: time.Now()}
+	p := &scriptedPeer{t: t, id: identity.DeriveRelayID("p"), session: dialPeerSession(t, "p", options.protocol, target), options: options, startTime: time.Now()}
 	if options.wallClock.IsZero() {
 		options.wallClock = p.startTime
 	}
-	p.node = node.New(node.Config{RelayID: p.id, WallClockAtZero: options.wallClock, OnRouteChange: func(string) {}}, 0)
+	p.node = node.New(node.Config{RelayID: p.id, Seed: rand.Uint64(), WallClockAtZero: options.wallClock, OnRouteChange: func(string) {}}, 0)
 	p.session.SetMessagePrefix(link.MessagePrefix, func([]byte) {}) // The peer uses none of the relay's stamps.
 	p.publisher = p.node.Table.OpenPublisher(nil)
 	controlInput, announceInput := p.openStreams()
@@ -162,11 +166,16 @@ func (p *scriptedPeer) DiscardAnnounce(byteCount int)    { p.announceOffset += b
 func (p *scriptedPeer) GetReceivedAnnounceBytes() uint64 { return uint64(len(p.receivedAnnounce)) }
 func (p *scriptedPeer) SendControl(data []byte)          { _, _ = p.control.Write(data) }
 func (p *scriptedPeer) SendAnnounce(data []byte)         { _, _ = p.announce.Write(data) }
-func (p *scriptedPeer) SendMessage(data []byte)          { _ = p.session.SendMessage(data) }
 func (p *scriptedPeer) GetAnnounceCredit() int           { return 64 << 10 }
 func (p *scriptedPeer) GetMinRoundTrip() time.Duration   { return 0 }
 func (p *scriptedPeer) Close(cause error) {
 	p.session.Close(transport.CodeDecodingFailed, cause.Error())
+}
+
+func (p *scriptedPeer) SendMessage(data []byte) {
+	if !p.options.dropsStamps {
+		_ = p.session.SendMessage(data)
+	}
 }
 
 func (p *scriptedPeer) GetLastAcknowledgement() time.Duration {

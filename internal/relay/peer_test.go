@@ -108,7 +108,7 @@ func TestRefusedReplacementWithdrawsPreviousClaim(t *testing.T) {
 				observer.waitForEvents("x", expected...)
 			}
 		}
-		p := startScriptedPeer(t, relays[0], v1PeerOptions)
+		p := startScriptedPeer(t, relays[0], scriptedPeerOptions{protocol: transport.ProtocolV1, dropsStamps: true})
 		p.publishName("x")
 		waitForEvents(active)
 		publicationID := relays[0].getRoute("x").Selected.PublicationID
