@@ -188,8 +188,9 @@ func TestVerdicts(t *testing.T) {
 		{"dead session does not count as shown", "AB", "1 publish A; 5 kill B; 6 start B", "AB +1", "missing B 9"},
 		{"restarted relay is timed from connected", "AB", "1 publish A; 5 kill B; 6 start B", "A +1; B +1 d7 c8 +11", ""},
 		{"restarted relay is late", "AB", "1 publish A; 5 kill B; 6 start B", "A +1; B +1 d7 c8 +11.1", "missing B 11"},
-		{"observer reconnects to a healthy relay", "AB", "1 publish A", "A +1; B +1 d5 c6 +7", ""},
-		{"observer stays disconnected", "AB", "1 publish A", "A +1; B +1 d5", "missing B 8"},
+		{"observer reconnects to a healthy relay", "AB", "1 publish A", "A +1; B +1 d5 c6 +7", "false_end B 5"},
+		{"observer stays disconnected", "AB", "1 publish A", "A +1; B +1 d5", "false_end B 5; missing B 8"},
+		{"observer notices late that a pause ended its session", "AB", "1 publish A; 5 pause B; 10 resume B", "A +1; B +1 d14 c14.1 +14.2", ""},
 		{"paused observer catches up", "AB", "1 publish A; 5 pause B; 6 unpublish A; 15 resume B", "A +1 -6; B +1 -15.5", ""},
 		{"paused observer stays stale", "AB", "1 publish A; 5 pause B; 6 unpublish A; 15 resume B", "A +1 -6; B +1 -18", "stale B 16"},
 		{"paused observer misses a start", "AB", "1 pause B; 2 publish A; 15 resume B", "A +2; B d11 c16 +18.5", ""},
@@ -199,7 +200,7 @@ func TestVerdicts(t *testing.T) {
 		{"publisher left a paused origin", "AB", "1 publish A; 5 pause A; 6 unpublish A; 15 resume A",
 			"A +1 -15.1; B +1 -8 +15.2 -17", "reappearance B 15.2; stale B 15.2"},
 
-		{"observation without a session", "AB", "1 publish A", "A +1; B +1 d2 +2.5", "invalid_run B 2.5"},
+		{"observation without a session", "AB", "1 publish A", "A +1; B +1 d2 +2.5", "false_end B 2; invalid_run B 2.5"},
 		{"observations out of order", "AB", "1 publish A; 2 unpublish A", "A +1 -2; B +3 -2.5", "invalid_run B 2.5"},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {

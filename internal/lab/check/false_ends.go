@@ -14,7 +14,9 @@ const bridgedAgeLimit = StaleLimit - StartLimit + 500*time.Millisecond
 // checkFalseEnds records each end that no departure, takeover or loss of the path explains.
 func (c *relayChecker) checkFalseEnds() {
 	for _, shown := range c.showings {
-		if shown.cause != closedByEnd {
+		// A lost session ends every broadcast. An observer may need long to notice that a pause cost it its session.
+		isLostSession := shown.cause == closedByDisconnect && c.isObservedThroughout(c.relay, shown.end-restartWindow, shown.end)
+		if shown.cause != closedByEnd && !isLostSession {
 			continue
 		}
 		if live := c.findUnaffectedPublication(shown.end); live != nil {

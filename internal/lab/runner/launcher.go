@@ -64,7 +64,7 @@ func (l NativeLauncher) BuildCommand(spec RelaySpec) (*exec.Cmd, error) {
 		arguments = append(arguments, "--no-transit")
 	}
 	for name, cost := range spec.PeerCosts {
-		arguments = append(arguments, "--peer-cost", fmt.Sprintf("%s=%d", name, cost.Milliseconds()))
+		arguments = append(arguments, "--peer-cost", fmt.Sprintf("%s=%v", name, trace.ToMilliseconds(cost)))
 	}
 	for _, name := range spec.BackupPeers {
 		arguments = append(arguments, "--backup-peer", name)

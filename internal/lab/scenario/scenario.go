@@ -59,7 +59,7 @@ type Link struct {
 	A       string   `toml:"a"`
 	B       string   `toml:"b"`
 	DelayMS *float64 `toml:"delay_ms" range:"0 60000"`
-	CostMS  int      `toml:"cost_ms" range:"0 60000"`
+	CostMS  float64  `toml:"cost_ms" range:"0 60000"`
 	Backup  bool     `toml:"backup"`
 }
 

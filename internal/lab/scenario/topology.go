@@ -117,7 +117,7 @@ func (s *Scenario) buildFamily(settings Topology) (*graph, error) {
 			return nil, s.newKeyError("topology.links", "link a=%q b=%q is incomplete, a self-loop or a duplicate", link.A, link.B)
 		}
 		added := &g.links[len(g.links)-1]
-		added.Cost, added.IsBackup = trace.FromMilliseconds(float64(link.CostMS)), link.Backup
+		added.Cost, added.IsBackup = trace.FromMilliseconds(link.CostMS), link.Backup
 	}
 	if len(g.relays) == 0 {
 		return nil, s.newKeyError("topology.relays", "the topology has no relay; set topology.relays or topology.links")
@@ -259,21 +259,24 @@ func (g *graph) addRegions() {
 
 func (g *graph) crossesRegions(a, b int) bool { return g.relays[a].Region != g.relays[b].Region }
 
-// isConnectedWithout reports whether the relays outside excluded can all reach each other.
+// isConnectedWithout reports whether the relays outside excluded can all reach each other, through relays with transit.
 func (g *graph) isConnectedWithout(excluded []int) bool {
 	isVisited := make([]bool, len(g.relays))
 	for _, relay := range excluded {
 		isVisited[relay] = true
 	}
 	var stack []int
-	if first := slices.Index(isVisited, false); first >= 0 {
-		stack = append(stack, first)
+	for relay := 0; relay < len(g.relays) && len(stack) == 0; relay++ {
+		if !isVisited[relay] && !g.relays[relay].NoTransit {
+			stack = append(stack, relay)
+		}
 	}
 	for len(stack) > 0 {
 		relay := stack[len(stack)-1]
 		if stack = stack[:len(stack)-1]; !isVisited[relay] {
-			isVisited[relay] = true
-			stack = append(stack, g.neighbors[relay]...)
+			if isVisited[relay] = true; !g.relays[relay].NoTransit {
+				stack = append(stack, g.neighbors[relay]...)
+			}
 		}
 	}
 	return !slices.Contains(isVisited, false)

@@ -3,7 +3,6 @@ package trace
 import (
 	"errors"
 	"fmt"
-	"time"
 	"unicode/utf8"
 )
 
@@ -110,8 +109,8 @@ func (r *resolver) resolveLink(index int) error {
 	if link.MbitPerSecond == 0 {
 		link.MbitPerSecond = DefaultMbitPerSecond
 	}
-	if link.Cost < 0 || link.Cost%time.Millisecond != 0 {
-		return fmt.Errorf("cost_ms is %v, expected a whole number of at least 0", ToMilliseconds(link.Cost))
+	if link.Cost < 0 {
+		return fmt.Errorf("cost_ms is %v, expected at least 0", ToMilliseconds(link.Cost))
 	}
 	return link.validateRanges()
 }
