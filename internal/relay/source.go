@@ -18,9 +18,38 @@ import (
 
 // These bound the time for which an admin query holds the mutex at once.
 const (
-	routesPerQuery = 64
-	itemsPerQuery  = 512 // Table records, or client sessions.
+	routesPerQuery  = 64
+	recordsPerQuery = 512
 )
+
+// maxQueryBurst is how long an admin query runs before it sleeps. On one core, the Go
+// scheduler polls the sockets only when no goroutine can run, or every 10 ms.
+const (
+	maxQueryBurst = time.Millisecond
+	queryPause    = 200 * time.Microsecond
+)
+
+// queryPacer spaces the steps of one admin query. Its value is the time of the last pause.
+type queryPacer time.Time
+
+func (p *queryPacer) isPauseDue() bool { return time.Since(time.Time(*p)) >= maxQueryBurst }
+
+// pauseIfDue must be called without the mutex.
+func (p *queryPacer) pauseIfDue() {
+	if p.isPauseDue() {
+		time.Sleep(queryPause)
+		*p = queryPacer(time.Now())
+	}
+}
+
+// pauseIfDueLocked releases the mutex for the pause. A map may change between the steps of its iteration.
+func (r *Relay) pauseIfDueLocked(pacer *queryPacer) {
+	if pacer.isPauseDue() {
+		r.mutex.Unlock()
+		pacer.pauseIfDue()
+		r.mutex.Lock()
+	}
+}
 
 // queryCore returns the result of queryLocked, or ctx.Err() if ctx ends while it waits for the mutex.
 func queryCore[Result any](ctx context.Context, r *Relay, queryLocked func(now time.Duration) Result) (result Result, err error) {
@@ -119,8 +148,10 @@ func (r *Relay) ListPeers(ctx context.Context) ([]admin.Peer, error) {
 
 func (r *Relay) listPeersLocked(time.Duration) []admin.Peer {
 	var peers []admin.Peer
+	pacer := queryPacer(time.Now())
 	for _, p := range r.peers {
 		peers = append(peers, p.describePeerLocked())
+		r.pauseIfDueLocked(&pacer)
 	}
 	for _, p := range r.externalPeers {
 		peers = append(peers, p.describePeerLocked())
@@ -222,30 +253,21 @@ func (r *Relay) ListSessions(ctx context.Context, limit int) (admin.SessionList,
 // After an error a call may still be running.
 func (r *Relay) visitClients(ctx context.Context, visitLocked func(*client)) error {
 	_, err := queryCore(ctx, r, func(time.Duration) (result struct{}) {
-		visitedCount := 0
-		for c := range r.clients { // A map may change between the steps of its iteration.
+		pacer := queryPacer(time.Now())
+		for c := range r.clients {
 			visitLocked(c)
-			if visitedCount++; visitedCount%itemsPerQuery == 0 {
-				r.yieldMutexLocked()
-			}
+			r.pauseIfDueLocked(&pacer)
 		}
 		return result
 	})
 	return err
 }
 
-// yieldMutexLocked lets the goroutines that wait for the mutex take it.
-func (r *Relay) yieldMutexLocked() {
-	r.mutex.Unlock()
-	runtime.Gosched()
-	r.mutex.Lock()
-}
-
-// scanNamesLocked calls visit with the distinct names among itemsPerQuery records from cursor,
+// scanNamesLocked calls visit with the distinct names among recordsPerQuery records from cursor,
 // which starts at 0. It returns the next cursor, or 0 after the last record.
 func (r *Relay) scanNamesLocked(cursor int, visit func(name string)) (nextCursor int) {
 	table := r.node.Table
-	for index := uint32(cursor); index < uint32(cursor+itemsPerQuery); index++ {
+	for index := uint32(cursor); index < uint32(cursor+recordsPerQuery); index++ {
 		if index >= table.GetIndexLimit() {
 			return 0
 		}
@@ -253,7 +275,7 @@ func (r *Relay) scanNamesLocked(cursor int, visit func(name string)) (nextCursor
 			visit(p.Name)
 		}
 	}
-	return cursor + itemsPerQuery
+	return cursor + recordsPerQuery
 }
 
 // listNames returns the first limit names that begin with prefix, sorted, and the number of all such names.
@@ -262,7 +284,9 @@ func (r *Relay) listNames(ctx context.Context, prefix string, limit int) (names 
 		names      []string
 		nextCursor int
 	}
+	pacer := queryPacer(time.Now())
 	for cursor, isFirst := 0, true; isFirst || cursor != 0; isFirst = false {
+		pacer.pauseIfDue()
 		matches, err := queryCore(ctx, r, func(time.Duration) (matches batch) {
 			matches.nextCursor = r.scanNamesLocked(cursor, func(name string) {
 				if strings.HasPrefix(name, prefix) {
@@ -291,7 +315,9 @@ func (r *Relay) ListRoutes(ctx context.Context, prefix string, limit int) (admin
 		return admin.RouteList{}, err
 	}
 	list := admin.RouteList{MatchCount: matchCount}
+	pacer := queryPacer(time.Now())
 	for names := range slices.Chunk(allNames, routesPerQuery) {
+		pacer.pauseIfDue()
 		routes, err := queryCore(ctx, r, func(now time.Duration) (routes []admin.Route) {
 			for _, name := range names {
 				routes = append(routes, r.describeRouteLocked(name, now).Route)
