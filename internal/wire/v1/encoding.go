@@ -27,12 +27,12 @@ const (
 
 // Limits.
 const (
-	MaxNameBytes    = 1024      // Of a broadcast path or a track name.
-	MaxPathSegments = 32        // Of a broadcast path.
-	MaxHopCount     = 32        // IDs in one hop list.
-	MaxMessageBytes = 64 << 10  // Of the body of any message other than FRAME.
-	MaxVarint       = 1<<62 - 1 // The largest integer that can be encoded.
-	MaxPortableID   = 1<<53 - 1 // The largest hop ID that every implementation accepts.
+	MaxNameBytes    = 1024              // Of a broadcast path or a track name.
+	MaxPathSegments = 32                // Of a broadcast path.
+	MaxHopCount     = 32                // IDs in one hop list.
+	MaxMessageBytes = 64 << 10          // Of the body of any message other than FRAME.
+	MaxVarint       = 1<<62 - 1         // The largest integer that can be encoded.
+	MaxPortableID   = uint64(1<<53 - 1) // The largest hop ID that every implementation accepts.
 )
 
 var (

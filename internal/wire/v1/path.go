@@ -119,6 +119,3 @@ func appendNormalPath(buffer, path []byte) []byte {
 	}
 	return buffer
 }
-
-// IsValidPath reports whether CheckName accepts path.
-func IsValidPath(path []byte) bool { return CheckName(path) == nil }
