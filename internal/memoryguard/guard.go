@@ -32,6 +32,7 @@ const (
 const (
 	// firstSheddingFraction doubles at each check that finds memory still short.
 	firstSheddingFraction = 1.0 / 16
+	maxSheddingFraction   = 1.0 / 2
 	minCheckInterval      = 10 * time.Millisecond
 	// releaseDelay is the time that closed sessions get to end their goroutines.
 	releaseDelay = 30 * time.Millisecond
@@ -39,7 +40,7 @@ const (
 	maxGrowthPerCore   = 1 << 30 // Bytes per second.
 	maxAllocatingCores = 8
 	// maxCollectionInterval applies while memory is short, since only a collection shows that it no longer is.
-	maxCollectionInterval = 5 * time.Second
+	maxCollectionInterval = 2 * time.Second
 )
 
 // ReadLimit returns the memory of the machine, or the limit of the process's control group if that is lower.
@@ -135,6 +136,6 @@ func (p *sheddingPolicy) getFraction(current usage) float64 {
 			return 0
 		}
 	}
-	p.lastFraction, p.lastLiveBytes = min(max(2*p.lastFraction, firstSheddingFraction), 1), current.liveBytes
+	p.lastFraction, p.lastLiveBytes = min(max(2*p.lastFraction, firstSheddingFraction), maxSheddingFraction), current.liveBytes
 	return p.lastFraction
 }

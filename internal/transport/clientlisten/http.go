@@ -78,7 +78,7 @@ func (l *Listener) serveWebSocket(writer http.ResponseWriter, request *http.Requ
 		RemoteAddress:         net.TCPAddrFromAddrPort(netip.MustParseAddrPort(request.RemoteAddr)),
 		StreamWindowBytes:     initialStreamWindowBytes,
 		ConnectionWindowBytes: maxStreamWindowBytes,
-		MaxIncomingStreams:    MaxSessionStreams,
+		MaxIncomingStreams:    uint64(l.options.getStreamLimit()),
 		IdleTimeout:           idleTimeout,
 	})}, grant)
 }

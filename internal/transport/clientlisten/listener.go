@@ -32,6 +32,17 @@ import (
 // bounds the memory that a single packet can claim.
 const MaxSessionStreams = 1 << 15
 
+// memoryBytesPerStream reduces MaxSessionStreams on a relay with less than 4 GiB. A stream without a header
+// costs 1 KiB, or 7 KiB over WebTransport, and nothing can interrupt the allocation that one packet causes.
+const memoryBytesPerStream = 128 << 10
+
+func (o Options) getStreamLimit() int64 {
+	if o.MaxMemoryBytes <= 0 {
+		return MaxSessionStreams
+	}
+	return min(MaxSessionStreams, max(o.MaxMemoryBytes/memoryBytesPerStream, quota.MaxWatchedPrefixes))
+}
+
 const (
 	// A window is a limit on unread data, not an allocation.
 	initialStreamWindowBytes     = 1 << 20

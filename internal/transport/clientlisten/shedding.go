@@ -35,7 +35,8 @@ func (l *Listener) shedSessions(fraction float64) {
 	slices.SortFunc(candidates, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(b.credentialSessionCount, a.credentialSessionCount), b.startTime.Compare(a.startTime))
 	})
-	for _, session := range candidates[:int(math.Ceil(fraction*float64(len(candidates))))] {
+	// The last one always remains: one session cannot hold much of the memory.
+	for _, session := range candidates[:int(math.Ceil(fraction*float64(max(len(candidates)-1, 0))))] {
 		session.isShed = true
 		l.recordRefusal(session.GetRemoteAddress().String(), errShortOfMemory.Reason, errShortOfMemory)
 		if session.http3Conn != nil { // Its session's Close would leave the connection open for a second.

@@ -1,6 +1,7 @@
 package qmux
 
 import (
+	"runtime"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,8 @@ func (s *Session) runReader() {
 			s.abortSession(err)
 			return
 		}
+		// The socket of a fast sender is always readable, and the reader would use its whole time slice.
+		runtime.Gosched()
 	}
 }
 

@@ -256,8 +256,10 @@ func (s *Session) endSessionLocked(cause error) {
 	for _, space := range []*streamSpace{&s.bidi, &s.uni} {
 		space.openCondition.Broadcast()
 		space.acceptCondition.Broadcast()
+		space.acceptQueue = nil
 	}
 	for _, openStream := range s.streams {
 		openStream.condition.Broadcast()
 	}
+	s.streams = nil // Frees the unread data now, while the WebSocket may stay open for closeTimeout.
 }

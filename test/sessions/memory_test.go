@@ -1,0 +1,148 @@
+//go:build linux
+
+package sessions_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+	"github.com/relaymesh/relaymesh/internal/transport/qmux"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+const maxMemoryMiB = 256
+
+var sessionDialers = map[string]func(ctx context.Context, address string) (transport.Session, error){
+	"raw QUIC": func(ctx context.Context, address string) (transport.Session, error) {
+		return clientquic.Dial(ctx, address, clientquic.DialOptions{TLS: unverifiedTLS})
+	},
+	"WebTransport": func(ctx context.Context, address string) (transport.Session, error) {
+		return clientquic.Dial(ctx, "https://"+address, clientquic.DialOptions{TLS: unverifiedTLS})
+	},
+	"WebSocket": func(ctx context.Context, address string) (transport.Session, error) {
+		conn, _, err := websocket.Dial(ctx, "ws://"+address, &websocket.DialOptions{Subprotocols: qmux.Subprotocols}) //nolint:bodyclose // The library closes it.
+		if err != nil {
+			return nil, err
+		}
+		return qmux.NewSession(conn, qmux.Config{StreamWindowBytes: 1 << 20, ConnectionWindowBytes: 1 << 20, MaxIncomingStreams: 100, IdleTimeout: time.Hour}), nil
+	},
+}
+
+// openAllStreams opens as many streams as the session may have, and completes the header of none.
+func openAllStreams(ctx context.Context, session transport.Session) {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Millisecond)
+	defer cancel()
+	var last transport.Stream
+	for stream, err := session.OpenStream(ctx); err == nil; stream, err = session.OpenStream(ctx) {
+		last = stream
+	}
+	if last != nil {
+		_, _ = last.Write([]byte{v1.StreamSubscribe}) // The relay may have closed the session.
+	}
+}
+
+// fillReceiveWindow sends groups that the relay does not read, since the session publishes nothing.
+func fillReceiveWindow(ctx context.Context, session transport.Session) {
+	payload := make([]byte, 256<<10)
+	for {
+		stream, err := session.OpenSendStream(ctx)
+		if err != nil {
+			return
+		}
+		_ = stream.SetWriteDeadline(time.Now().Add(time.Second))
+		if _, err := stream.Write(payload); err != nil {
+			return
+		}
+	}
+}
+
+func readPeakMemoryMiB(t *testing.T, processID int) int {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
+	require.NoError(t, err)
+	match := regexp.MustCompile(`VmHWM:\s+(\d+) kB`).FindSubmatch(status)
+	require.NotNil(t, match, "the relay has exited")
+	kibibytes, err := strconv.Atoi(string(match[1]))
+	require.NoError(t, err)
+	return kibibytes >> 10
+}
+
+// load opens sessions whose input is within a session's limits, until together they exceed the relay's memory.
+type load func(t *testing.T, dial func() (transport.Session, error), isShortOfMemory func() bool)
+
+// openStreamsInTurn lets each new session open its streams before the next one dials.
+func openStreamsInTurn(t *testing.T, dial func() (transport.Session, error), isShortOfMemory func() bool) {
+	require.Eventually(t, func() bool {
+		if session, err := dial(); err == nil {
+			openAllStreams(t.Context(), session)
+		}
+		return isShortOfMemory()
+	}, waitTimeout, time.Millisecond)
+}
+
+// fillWindowsAtOnce opens all sessions first, so that only closing some can bound the memory.
+func fillWindowsAtOnce(t *testing.T, dial func() (transport.Session, error), isShortOfMemory func() bool) {
+	const sessionCount = 160
+	var sessions []transport.Session
+	require.Eventually(t, func() bool {
+		if session, err := dial(); err == nil { // A relay that is short of CPU time refuses some.
+			sessions = append(sessions, session)
+		}
+		return len(sessions) == sessionCount
+	}, waitTimeout, time.Millisecond)
+	require.Eventually(t, func() bool {
+		var senders sync.WaitGroup
+		for _, session := range sessions {
+			senders.Go(func() { fillReceiveWindow(t.Context(), session) })
+		}
+		senders.Wait()
+		return isShortOfMemory()
+	}, waitTimeout, time.Millisecond)
+}
+
+func TestSessionsAtTheirLimitsLeaveTheRelayWithinItsMemory(t *testing.T) {
+	for _, testCase := range []struct {
+		inputName, transportName string
+		applyLoad                load
+	}{
+		{"streams", "raw QUIC", openStreamsInTurn}, {"streams", "WebTransport", openStreamsInTurn},
+		{"unread data", "raw QUIC", fillWindowsAtOnce}, {"unread data", "WebSocket", fillWindowsAtOnce},
+	} {
+		t.Run(testCase.inputName+" over "+testCase.transportName, func(t *testing.T) {
+			relay, address := startRelay(t, fmt.Sprint("RELAYMESH_MAX_MEMORY_MIB=", maxMemoryMiB), "GOMAXPROCS=1")
+			tenant := dialClient(t, address)
+			waitForEvents := startWatch(t, tenant)
+			require.NoError(t, tenant.Publish(nil, "first"))
+			waitForEvents(eventCounts{startCount: 1})
+
+			ctx, closeSessions := context.WithCancel(t.Context())
+			defer closeSessions()
+			testCase.applyLoad(t, func() (transport.Session, error) {
+				session, err := sessionDialers[testCase.transportName](ctx, address)
+				if err == nil {
+					context.AfterFunc(ctx, func() { session.Close(transport.CodeCancelled, "") })
+				}
+				return session, err
+			}, func() bool { return strings.Contains(relay.GetLog(), "reason=max-memory-mib") })
+			require.NoError(t, tenant.Publish(nil, "second"))
+			waitForEvents(eventCounts{startCount: 2})
+			closeSessions()
+			dialClient(t, address)
+			peakMiB := readPeakMemoryMiB(t, relay.Pid)
+			t.Logf("peak RSS: %d MiB", peakMiB)
+			assert.LessOrEqual(t, peakMiB, maxMemoryMiB)
+		})
+	}
+}
