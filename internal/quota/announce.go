@@ -9,21 +9,14 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-const (
-	// startWindow is how long an ended publication stays in the routing table.
-	startWindow = 15 * time.Second
-	// minTableShare is the number of records that a credential may use while the table has any room.
-	minTableShare = 1000
-)
+// minTableShare is the number of broadcasts that a credential may have while the table has any room.
+const minTableShare = 1000
 
 var refusalTableShare = &Refusal{ReasonTableShare, "the credential uses more of the routing table than is still free (max-broadcasts)"}
 
 // announceBudget is the rate limit of one account.
 type announceBudget struct {
 	messages, bytes *rate.Limiter
-	// startCounts are those of the window that began at windowStartTime, and of the one before it.
-	startCounts     [2]int64
-	windowStartTime time.Time
 	hasRemovalTimer bool
 }
 
@@ -38,35 +31,23 @@ func newAnnounceBudget(settings config.Limits, factor int) *announceBudget {
 	}
 }
 
-// countRecentStarts returns the starts of at least the last startWindow, and at most twice that.
-func (b *announceBudget) countRecentStarts(now time.Time) int64 {
-	if age := now.Sub(b.windowStartTime); age >= 2*startWindow {
-		b.startCounts, b.windowStartTime = [2]int64{}, now
-	} else if age >= startWindow {
-		b.startCounts, b.windowStartTime = [2]int64{0, b.startCounts[0]}, b.windowStartTime.Add(startWindow)
-	}
-	return b.startCounts[0] + b.startCounts[1]
-}
-
 func (b *announceBudget) isUnused(now time.Time) bool {
 	isFull := func(limiter *rate.Limiter) bool { return limiter.TokensAt(now) >= float64(limiter.Burst()) }
-	return isFull(b.messages) && isFull(b.bytes) && b.countRecentStarts(now) == 0
+	return isFull(b.messages) && isFull(b.bytes)
 }
 
 // Batch is a series of announcements of one session, which are paid for together.
 type Batch struct {
-	session   *Session
-	startTime time.Time
+	session *Session
 	// MessageCount is the number of messages to pay for.
 	MessageCount int
 	nameBytes    int
-	// freeRecordCount is the result of countFreeRecords less the later starts. It is valid once countFreeRecords is nil.
-	freeRecordCount  int64
-	countFreeRecords func() int
+	// freeRecordCount is the room in the routing table, less the starts of the batch.
+	freeRecordCount int64
 }
 
-// StartBatch returns an empty batch. It calls countFreeRecords, for the room in the routing table, at most once.
-func (s *Session) StartBatch(countFreeRecords func() int) Batch {
+// StartBatch returns an empty batch. freeRecordCount is the room in the routing table.
+func (s *Session) StartBatch(freeRecordCount int) Batch {
 	l := s.ledger
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -75,7 +56,7 @@ func (s *Session) StartBatch(countFreeRecords func() int) Batch {
 			account.announcements = newAnnounceBudget(l.settings, factor)
 		}
 	}
-	return Batch{session: s, startTime: time.Now(), countFreeRecords: countFreeRecords}
+	return Batch{session: s, freeRecordCount: int64(freeRecordCount)}
 }
 
 // IsFull reports whether the batch has one second's worth of messages or bytes.
@@ -92,14 +73,8 @@ func (b *Batch) AcquireBroadcast(nameBytes int) *Refusal {
 	s := b.session
 	s.ledger.mutex.Lock()
 	defer s.ledger.mutex.Unlock()
-	shared := s.accounts[scopeCredential]
-	if recordCount := max(shared.amounts[resourceBroadcasts], shared.announcements.countRecentStarts(b.startTime)); recordCount >= minTableShare {
-		if b.countFreeRecords != nil {
-			b.freeRecordCount, b.countFreeRecords = int64(b.countFreeRecords()), nil
-		}
-		if recordCount >= b.freeRecordCount {
-			return refusalTableShare
-		}
+	if s.accounts[scopeCredential].amounts[resourceBroadcasts] >= max(minTableShare, b.freeRecordCount) {
+		return refusalTableShare
 	}
 	if refusal := s.acquireLocked(resourceBroadcasts, 1); refusal != nil {
 		return refusal
@@ -108,7 +83,6 @@ func (b *Batch) AcquireBroadcast(nameBytes int) *Refusal {
 		s.addLocked(resourceBroadcasts, -1)
 		return refusal
 	}
-	shared.announcements.startCounts[0]++
 	b.freeRecordCount--
 	b.nameBytes += nameBytes
 	return nil

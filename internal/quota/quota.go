@@ -15,6 +15,9 @@ import (
 // wider than the grant counts once for each granted prefix under it.
 const MaxWatchedPrefixes = 1024
 
+// accountCheckInterval is how often the account of a credential without sessions is checked for removal.
+const accountCheckInterval = 10 * time.Second
+
 // Resource is something that a session holds until it releases it or closes.
 type Resource int
 
@@ -149,7 +152,7 @@ func (l *Ledger) removeIfUnusedLocked(credential string) {
 		delete(l.credentials, credential)
 	case !shared.announcements.hasRemovalTimer:
 		shared.announcements.hasRemovalTimer = true
-		time.AfterFunc(startWindow, func() {
+		time.AfterFunc(accountCheckInterval, func() {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
 			shared.announcements.hasRemovalTimer = false

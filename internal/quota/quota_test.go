@@ -23,7 +23,7 @@ func openSession(t *testing.T, ledger *Ledger, credential string) *Session {
 // publishNames starts up to nameCount names at the allowed rate, and takes their records from freeRecordCount.
 func publishNames(session *Session, nameCount, nameBytes int, freeRecordCount *int) (startCount int, reason Reason) {
 	for startCount < nameCount && reason == "" {
-		batch := session.StartBatch(func() int { return *freeRecordCount })
+		batch := session.StartBatch(*freeRecordCount)
 		for ; startCount < nameCount && !batch.IsFull(); startCount++ {
 			batch.MessageCount++
 			if refusal := batch.AcquireBroadcast(nameBytes); refusal != nil {
@@ -60,27 +60,20 @@ func TestDefaultsBoundNamesAndTheirBytesPerSessionAndCredential(t *testing.T) {
 }
 
 func TestOneCredentialAtEveryRelayLeavesRoomInTheTable(t *testing.T) {
-	for name, endsItsNames := range map[string]bool{"live names": false, "ended names": true} {
-		t.Run(name, func(t *testing.T) {
-			const relayCount, tableSize, stepSize = 19, 100_000, 10
-			freeRecordCount := tableSize
-			var sessions []*Session
-			for range relayCount {
-				sessions = append(sessions, openSession(t, NewLedger(defaults), "a"))
-			}
-			for range tableSize / stepSize / relayCount {
-				for _, session := range sessions {
-					publishNames(session, stepSize, 10, &freeRecordCount)
-					if endsItsNames {
-						session.ReleaseAllBroadcasts()
-					}
-				}
-			}
-			assert.InDelta(t, tableSize/(relayCount+1), freeRecordCount, stepSize)
-			startCount, _ := publishNames(openSession(t, sessions[0].ledger, "b"), minTableShare, 10, &freeRecordCount)
-			assert.Equal(t, minTableShare, startCount)
-		})
+	const relayCount, tableSize, stepSize = 19, 100_000, 10
+	freeRecordCount := tableSize
+	var sessions []*Session
+	for range relayCount {
+		sessions = append(sessions, openSession(t, NewLedger(defaults), "a"))
 	}
+	for range tableSize / stepSize / relayCount {
+		for _, session := range sessions {
+			publishNames(session, stepSize, 10, &freeRecordCount)
+		}
+	}
+	assert.InDelta(t, tableSize/(relayCount+1), freeRecordCount, stepSize)
+	startCount, _ := publishNames(openSession(t, sessions[0].ledger, "b"), minTableShare, 10, &freeRecordCount)
+	assert.Equal(t, minTableShare, startCount)
 }
 
 func TestReconnectionGainsNoNewBurst(t *testing.T) {

@@ -79,9 +79,9 @@ func (c *client) waitForRate(delay time.Duration) error {
 // handleBatch counts every message but the end of a live broadcast, which its start has paid for.
 func (a *announceReader) handleBatch(data []byte) (consumedBytes int, err error) {
 	c, r := a.client, a.client.relay
-	a.batch = c.quota.StartBatch(r.countFreeRecordsLocked)
 	now := r.lockAndAdvance()
 	defer r.unlockAndRun()
+	a.batch = c.quota.StartBatch(r.node.Table.CountFreeCapacity())
 	for !a.batch.IsFull() {
 		byteCount, err := v1.ParseAnnounce(data[consumedBytes:], &a.message)
 		if errors.Is(err, v1.ErrIncomplete) {
@@ -107,10 +107,6 @@ func (a *announceReader) handleBatch(data []byte) (consumedBytes int, err error)
 	return consumedBytes, nil
 }
 
-func (r *Relay) countFreeRecordsLocked() int {
-	return r.node.Table.CountFreeCapacity()
-}
-
 // publishNameLocked returns an error only if the session must close. A refusal leaves its other broadcasts live.
 func (a *announceReader) publishNameLocked() error {
 	c := a.client
@@ -125,7 +121,7 @@ func (a *announceReader) publishNameLocked() error {
 	default:
 		if refusal := a.batch.AcquireBroadcast(len(a.name)); refusal != nil {
 			a.refuseAnnouncementLocked(newLimitRefusal(*refusal))
-			return nil
+			break
 		}
 		c.openPublisherLocked()
 		var hopID uint64

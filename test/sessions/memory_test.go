@@ -33,7 +33,7 @@ var sessionDialers = map[string]func(ctx context.Context, address string) (trans
 		return clientquic.Dial(ctx, "https://"+address, clientquic.DialOptions{TLS: unverifiedTLS})
 	},
 	"WebSocket": func(ctx context.Context, address string) (transport.Session, error) {
-		conn, _, err := websocket.Dial(ctx, "ws://"+address, &websocket.DialOptions{Subprotocols: qmux.Subprotocols}) //nolint:bodyclose // The library closes it.
+		conn, _, err := websocket.Dial(ctx, "ws://"+address, &websocket.DialOptions{Subprotocols: qmux.Subprotocols})
 		if err != nil {
 			return nil, err
 		}

@@ -1,11 +1,11 @@
 package qmux
 
 import (
-	"runtime"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 
 	"github.com/coder/websocket"
 
