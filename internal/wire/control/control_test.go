@@ -57,6 +57,18 @@ func TestExampleHasExpectedBytes(t *testing.T) {
 	require.Equal(t, []byte(header), control.AppendPayload(nil, &frame), "a reused frame keeps no entries")
 }
 
+func TestNegotiatedItemsHaveExpectedBytes(t *testing.T) {
+	const leaseItems = "\x10\x01\xff" + "\x01\x00"
+	frame := control.Frame{
+		Distances:    []control.Distance{{OriginID: key}, {OriginID: key, ShortestDepth: 4, HasNames: true}},
+		Capabilities: control.CapabilityLeases, IsOverloaded: true, LeaseItems: []byte(leaseItems),
+	}
+	const distance = encodedKey + "\x00\x00\x00\x00"
+	payload := []byte("\x00\x00\x00\x00\x00" + "\x04\x18" + distance + distance + "\x05\x00" + "\x08\x03\x01\x04\x01" + "\x06\x01\x01" + "\x07\x00" + leaseItems)
+	require.Equal(t, payload, control.AppendPayload(nil, &frame))
+	require.Equal(t, frame, parsePayload(t, payload))
+}
+
 func TestPayloadMayEndOnlyBetweenItems(t *testing.T) {
 	for partIndex, part := range exampleParts {
 		for length := 1; length < len(part); length++ {
@@ -68,7 +80,7 @@ func TestPayloadMayEndOnlyBetweenItems(t *testing.T) {
 }
 
 func TestUnknownItemsAreSkipped(t *testing.T) {
-	require.Equal(t, exampleFrame, parsePayload(t, []byte(header+"\x15\x01\xff"+"\x16\x00"+examplePayload[len(header):])))
+	require.Equal(t, exampleFrame, parsePayload(t, []byte(header+"\x0e\x01\xff"+"\x0f\x00"+examplePayload[len(header):])))
 }
 
 func TestMalformedPayloadsAreRefused(t *testing.T) {
@@ -97,10 +109,13 @@ func TestMaxEntriesFitIntoOneFrame(t *testing.T) {
 		Proofs:        slices.Repeat([]control.Proof{{ProvenAt: maxTime, HeardAt: -maxTime}, {ProvenAt: -maxTime, HeardAt: maxTime}}, control.MaxEntries/2),
 		Probes:        slices.Repeat([]control.Probe{{RequiredAt: -maxTime}}, control.MaxEntries),
 		Subscriptions: make([]control.ProofSubscription, control.MaxEntries),
-		Distances:     slices.Repeat([]control.Distance{{Cost: math.MaxUint16, Depth: math.MaxUint8, IsDraining: true, RequestAge: maxTime}}, control.MaxEntries),
+		Distances: slices.Repeat([]control.Distance{{
+			Cost: math.MaxUint16, Depth: math.MaxUint8, IsDraining: true, RequestAge: maxTime, ShortestDepth: math.MaxUint8,
+		}}, control.MaxEntries),
+		Capabilities: math.MaxUint64, IsOverloaded: true,
 	}
 	payload := control.AppendPayload(nil, &frame)
-	require.LessOrEqual(t, len(payload), control.MaxFrameBytes)
+	require.LessOrEqual(t, len(payload), control.MaxFrameBytes-16<<10, "a link adds 16 KiB of lease items")
 	require.Equal(t, frame, parsePayload(t, payload))
 
 	frame.Probes[0].RequiredAt = timing.Never
