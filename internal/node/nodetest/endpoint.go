@@ -21,6 +21,8 @@ type Endpoint struct {
 	Delay          time.Duration
 	BytesPerSecond int
 	IsCut          bool
+	// DiscardsOutput leaves the remote side with only the input that a test gives it.
+	DiscardsOutput bool
 	// SentBytes counts all output.
 	SentBytes int
 	// OnAnnounce, if not nil, is called with the announce output.
@@ -126,8 +128,9 @@ func (e *Endpoint) refillCredit() {
 }
 
 func (e *Endpoint) sendPacket(receive func(*Endpoint, []byte), data []byte) {
-	e.SentBytes += len(data)
-	e.Remote.inFlight = append(e.Remote.inFlight, packet{e.relay.mesh.Now + e.Delay, receive, slices.Clone(data)})
+	if e.SentBytes += len(data); !e.DiscardsOutput {
+		e.Remote.inFlight = append(e.Remote.inFlight, packet{e.relay.mesh.Now + e.Delay, receive, slices.Clone(data)})
+	}
 }
 
 // SendAnnounce implements link.Transport.

@@ -1,0 +1,199 @@
+package announce_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/announce"
+	"github.com/relaymesh/relaymesh/internal/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
+
+func TestWatcherMatchesWholeSegments(t *testing.T) {
+	r := nodetest.NewMesh(t, 1).Relays[0]
+	expectedSuffixes := map[string][]string{
+		"": {"a", "a-", "a/b", "a/b/c", "ab"}, "a": {"", "b", "b/c"}, "a/b": {"", "c"}, "a/b/c/d": nil, "b": nil,
+	}
+	requireEvents := func(watchers map[string]*nodetest.Watcher, sign string) {
+		for prefix, watcher := range watchers {
+			var expected []string
+			for _, suffix := range expectedSuffixes[prefix] {
+				expected = append(expected, sign+suffix)
+			}
+			require.Equal(t, expected, watcher.ReadEvents(), "prefix %q", prefix)
+		}
+	}
+	addWatchers := func() map[string]*nodetest.Watcher {
+		watchers := map[string]*nodetest.Watcher{}
+		for prefix := range expectedSuffixes {
+			watchers[prefix] = r.AddWatcher(prefix)
+		}
+		return watchers
+	}
+	early, scanning := addWatchers(), addWatchers()
+	for _, watcher := range early {
+		require.Empty(t, watcher.ReadEvents())
+	}
+	r.Publish(expectedSuffixes[""]...)
+	late := addWatchers()
+	requireEvents(early, "+")
+	requireEvents(scanning, "+")
+	requireEvents(late, "+")
+
+	for _, watcher := range early {
+		r.Announcer.RemoveWatcher(watcher.Watcher)
+	}
+	r.Unpublish(expectedSuffixes[""]...)
+	requireEvents(scanning, "-")
+	requireEvents(late, "-")
+	for _, watcher := range early {
+		require.Empty(t, watcher.ReadEvents())
+	}
+}
+
+func TestSlowWatcherGetsLatestStateWithEndsFirst(t *testing.T) {
+	m := nodetest.NewMesh(t, 1)
+	r, wakeCount := m.Relays[0], 0
+	watcher := r.AddCustomWatcher(announce.WatcherConfig{Wake: func() { wakeCount++ }})
+	r.Publish("restarted", "ended", "stable")
+	require.Equal(t, []string{"+restarted", "+ended", "+stable"}, watcher.ReadEvents())
+
+	r.Publish("new")
+	for range 100 {
+		r.Unpublish("restarted")
+		r.Publish("transient", "restarted")
+		m.AdvanceTime(time.Second)
+		r.Unpublish("transient")
+	}
+	r.Unpublish("ended")
+	require.Equal(t, []string{"-restarted", "-ended", "+new", "+restarted"}, watcher.ReadEvents())
+	require.Equal(t, 2, wakeCount)
+}
+
+func TestScanThatIsInterruptedByChangesDeliversEachNameOnce(t *testing.T) {
+	for _, prefix := range []string{"", "events"} {
+		m := nodetest.NewMesh(t, 1)
+		r, names := m.Relays[0], nodetest.GenerateNames(0, 3000)
+		r.Publish(names[:2000]...)
+		watcher, isActive := r.AddWatcher(prefix), map[string]bool{}
+		readOutput := func(limit int) {
+			for _, message := range nodetest.DecodeAnnouncements(t, watcher.AppendOutput(nil, limit)) {
+				require.NotEqual(t, message.Active, isActive[string(message.Suffix)])
+				if isActive[string(message.Suffix)] = true; !message.Active {
+					delete(isActive, string(message.Suffix))
+				}
+			}
+		}
+		for index := range 1000 {
+			r.Unpublish(names[2*index])
+			r.Publish(names[2000+index])
+			m.AdvanceTime(nodetest.Step) // Indexes are reused after timing.Retention.
+			readOutput(100)
+		}
+		readOutput(1 << 30)
+		require.Len(t, isActive, 2000, "prefix %q", prefix)
+		r.Session.Close()
+		readOutput(1 << 30)
+		require.Empty(t, isActive, "prefix %q", prefix)
+	}
+}
+
+func TestWatcherOfAPrefixVisitsOnlyItsMatches(t *testing.T) {
+	const nameCount, maxQuantum = 20_000, 1000
+	r := nodetest.NewMesh(t, 1).Relays[0]
+	names := nodetest.GenerateNames(0, nameCount)
+	r.Publish(append(names, "first/x", "second/x")...)
+	first := r.AddWatcher("first")
+	require.Empty(t, first.AppendOutput(nil, 1<<30))
+	quantumCount := 0
+	for ; r.Announcer.HasBulkWork(); quantumCount++ {
+		r.Announcer.RunBulkWork()
+	}
+	require.Greater(t, quantumCount, nameCount/maxQuantum, "the names are indexed in quanta")
+	require.Equal(t, []string{"+x"}, first.ReadEvents())
+
+	for _, name := range names {
+		r.FindAnnounced(name).Name = "second/visited" // A pass over the table would now take each for a match.
+	}
+	require.Len(t, nodetest.DecodeAnnouncements(t, r.AddWatcher("second").AppendOutput(nil, 1<<30)), 1)
+	require.False(t, r.Announcer.HasBulkWork())
+}
+
+func TestWatcherExcludesEachIDOfTheHopList(t *testing.T) {
+	const publisherHop = 42
+	m := nodetest.NewPath(t, 3, false)
+	edge := m.Relays[2]
+	m.Relays[0].Publish("remote")
+	require.NoError(t, edge.Session.Publish([]byte("local"), publisherHop))
+	m.AdvanceTime(time.Second)
+	for excluded, expected := range map[uint64][]string{
+		m.Relays[0].ID: {"+local"}, m.Relays[1].ID: {"+local"}, edge.FindAnnounced("remote").ID: {"+local"},
+		edge.ID: nil, publisherHop: {"+remote"}, publisherHop + 1: {"+remote", "+local"},
+	} {
+		require.Equal(t, expected, edge.AddCustomWatcher(announce.WatcherConfig{ExcludeHop: excluded, Wake: func() {}}).ReadEvents(), "ExcludeHop %d", excluded)
+	}
+}
+
+func TestSlowWatcherGetsNoStartOnEvidenceFromBeforeItsEnd(t *testing.T) {
+	for _, hasPublisherLeft := range []bool{false, true} {
+		m := nodetest.NewPath(t, 2, false)
+		origin, edge := m.Relays[0], m.Relays[1]
+		link, watcher := origin.GetEndpoint(edge), edge.AddWatcher("")
+		origin.Publish("live")
+		require.Equal(t, []string{"+live"}, watcher.ReadEvents())
+
+		link.Disconnect()
+		m.AdvanceTime(5 * time.Second)
+		link.Reconnect()
+		m.AdvanceTime(time.Second + nodetest.Step)
+		require.EqualValues(t, 2, edge.Announcer.GetStatistics().StartCount)
+		expected := []string{"+live"}
+		if link.Delay = timing.Tick; hasPublisherLeft {
+			origin.Unpublish("live")
+			expected = nil
+		}
+		require.Equal(t, []string{"-live"}, watcher.ReadEvents())
+		m.AdvanceTime(time.Second)
+		require.Equal(t, expected, watcher.ReadEvents())
+	}
+}
+
+// The newer publisher is silent and stays announced for its lease, so only the standby can give evidence.
+func TestSlowWatcherGetsAStartOnEvidenceOfAStandby(t *testing.T) {
+	m := nodetest.NewPath(t, 2, false)
+	origin, edge := m.Relays[0], m.Relays[1]
+	watcher := edge.AddWatcher("")
+	edge.Publish("live")
+	m.AdvanceTime(time.Second)
+	require.Equal(t, []string{"+live"}, watcher.ReadEvents())
+
+	origin.Publish("live")
+	m.AdvanceTime(time.Second)
+	origin.GetEndpoint(edge).IsCut = true
+	m.AdvanceTime(nodetest.Step)
+	require.Equal(t, []string{"-live"}, watcher.ReadEvents())
+	m.AdvanceTime(2 * timing.Tick)
+	require.Equal(t, []string{"+live"}, watcher.ReadEvents())
+	require.Equal(t, origin.ID, watcher.Hops["live"][1])
+}
+
+func TestSlowWatcherKeepsItsEndsWhileOthersOfItsPrefixRead(t *testing.T) {
+	r := nodetest.NewMesh(t, 1).Relays[0]
+	fast, slow, removed := r.AddWatcher(""), r.AddWatcher(""), r.AddWatcher("")
+	names := nodetest.GenerateNames(0, 2000) // Several chunks of encoded ends.
+	r.Publish(names...)
+	for _, watcher := range []*nodetest.Watcher{fast, slow, removed} {
+		require.Len(t, watcher.ReadEvents(), len(names))
+	}
+	var expected []string
+	for index, name := range names {
+		r.Unpublish(name)
+		require.Equal(t, []string{"-" + name}, fast.ReadEvents())
+		if expected = append(expected, "-"+name); index == 10 {
+			r.Announcer.RemoveWatcher(removed.Watcher)
+		}
+	}
+	require.Equal(t, expected, slow.ReadEvents())
+}
