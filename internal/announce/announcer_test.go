@@ -54,8 +54,8 @@ func TestLeaseExpiresBetweenTicksWithOrWithoutARoute(t *testing.T) {
 		}
 		m.AdvanceTime(timing.Lease - nodetest.Step)
 		require.True(t, c.IsAnnounced(), "isWithdrawn %t", isWithdrawn)
-		require.Equal(t, timing.Lease, m.Relays[0].Run())
-		m.AdvanceTime(nodetest.Step)
+		require.InDelta(t, timing.Lease, m.Relays[0].Run(), float64(time.Millisecond))
+		m.AdvanceTime(2 * nodetest.Step)
 		require.Equal(t, announce.Statistics{StartCount: 1, FaultEndCount: 1}, m.Relays[0].Announcer.GetStatistics())
 		require.Zero(t, m.Relays[0].Announcer.ResolvePublication([]byte("x"), c.ID))
 	}

@@ -129,10 +129,6 @@ func TestWatcherThatStartsWithoutARouteGetsATrueHopList(t *testing.T) {
 		m.AdvanceTime(timing.Tick)
 		require.False(t, edge.FindAnnounced("x").IsRouted())
 		watcher := edge.AddWatcher("")
-		require.Empty(t, watcher.ReadEvents())
-
-		edge.GetEndpoint(transit).Reconnect()
-		m.AdvanceTime(time.Second)
 		require.Equal(t, []string{"+x"}, watcher.ReadEvents())
 		require.Equal(t, []uint64{origin.FindAnnounced("x").ID, origin.ID, transit.ID, edge.ID}, watcher.Hops["x"])
 	})

@@ -44,6 +44,7 @@ func TestTimersSatisfyTheirInequalities(t *testing.T) {
 		{Tick + StormFlushDelay, ClaimTimeout, "a claim that waits for one heartbeat causes no request for backups"},
 		{2*ClaimTimeout + Hold, startLimit, "a claim that is requested from other peers still starts in time"},
 		{2*ShortestRequestInterval + Tick, ShortestDuration, "one lost request for fewest hops changes no route"},
+		{2 * (Hold + Tick), StableTree, "a count to infinity, whose steps take a hold and a heartbeat on each side, requests no routes of fewest hops"},
 		{HandoverIdleTimeout, HandoverTimeout, "a drain without progress ends early"},
 		{HandoverIdleTimeout + 2*Tick, FreshAge, "a relay that is drained and restarted finds its peers' leases fresh"},
 		{HandoverTimeout + Tick, Lease, "a draining relay withdraws before the leases that it has renewed expire"},

@@ -13,6 +13,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 	v2 "github.com/relaymesh/relaymesh/internal/wire/v2"
 )
@@ -234,6 +235,37 @@ func TestInvalidReplacementIsRefusedAndWithdrawsTheClaim(t *testing.T) {
 			receiveClaim(test.hops...)
 			require.Empty(t, listClaims(r, "x"), "hops %v", test.hops)
 			require.Equal(t, expected, r.Table.GetStatistics().Refusals, "hops %v", test.hops)
+		}
+	})
+}
+
+// One foreign publication has one ID, and a different origin for each external relay at which its chain begins.
+func TestPublicationWithTwoOriginsSurvivesTheLossOfEither(t *testing.T) {
+	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
+		for lostIndex := range 2 {
+			m := nodetest.NewPath(t, 2, isV1)
+			table := m.Relays[0].Table
+			var peers []*routing.Peer
+			advanceTime := func() {
+				for range 6 * time.Second / timing.Tick {
+					for _, peer := range peers {
+						peer.HandleProof(control.Proof{Key: chain.EmptyKey, ProvenAt: m.Now, HeardAt: m.Now})
+					}
+					m.AdvanceTime(timing.Tick)
+				}
+			}
+			for _, externalID := range []uint64{10, 11} {
+				peer := table.AddPeer(routing.PeerConfig{ID: externalID, IsExternal: true}, nil, 0)
+				peer.HandleClaim(chain.Chain{externalID}, 5, []byte("x"))
+				peers = append(peers, peer)
+				advanceTime()
+			}
+			peers[lostIndex].Remove()
+			peers = slices.Delete(peers, lostIndex, lostIndex+1)
+			advanceTime()
+			for index, r := range m.Relays {
+				require.Equal(t, 1, r.CountAnnounced(), "relay %d, lostIndex %d", index, lostIndex)
+			}
 		}
 	})
 }

@@ -51,7 +51,7 @@ func TestCheckerReportsMissingRule(t *testing.T) {
 		tracePath    string
 		expectedKind check.Kind
 	}{
-		{mutation.ChainTranslation, "testdata/ghost.jsonl", check.Stale},
+		{mutation.Lease, "testdata/ghost.jsonl", check.Stale},
 		{mutation.RestartGate, "testdata/reappearance.jsonl", check.Reappearance},
 	} {
 		t.Run(string(testCase.rule)+"/on", func(t *testing.T) {
