@@ -48,11 +48,10 @@ type executor struct {
 	// clientCost is the cost of all writes to clients so far.
 	clientCost atomic.Int64
 
-	mutex        sync.Mutex
-	controlTasks taskQueue
-	relayWrites  taskQueue
-	// clientWrites serves the oldest subscription first, so a shortage of CPU time falls on the newest ones only.
-	clientWrites     minHeap[clientWrite]
+	mutex            sync.Mutex
+	controlTasks     taskQueue
+	relayWrites      taskQueue
+	clientWrites     clientQueue
 	turn             uint
 	lastSession      *Session // Of the latest write to a client.
 	isWorkerStarting bool
@@ -60,12 +59,6 @@ type executor struct {
 	startedCost int
 	// batchTime is when the latest batch started, or will start.
 	batchTime time.Time
-}
-
-type clientWrite struct {
-	task    task
-	session *Session
-	cost    int
 }
 
 type costedTask struct {
@@ -99,7 +92,7 @@ func (e *executor) submitWrite(write task, d *downstream, byteCount int, isConti
 	if d.isRelay {
 		e.relayWrites = append(e.relayWrites, costedTask{write, cost})
 	} else {
-		e.clientWrites.pushItem(d.number, clientWrite{write, d.session, cost})
+		e.clientWrites.addWrite(clientWrite{costedTask{write, cost}, d.session, d.number}, isContinuation)
 	}
 	e.wakeWorkerLocked(!isContinuation)
 }
@@ -121,7 +114,7 @@ func (e *executor) wakeWorkerLocked(mayWait bool) {
 }
 
 func (e *executor) hasTasksLocked() bool {
-	return len(e.controlTasks)+len(e.relayWrites)+len(e.clientWrites) > 0
+	return len(e.controlTasks)+len(e.relayWrites)+e.clientWrites.countWrites() > 0
 }
 
 // takeTaskLocked requires hasTasksLocked.
@@ -132,14 +125,14 @@ func (e *executor) takeTaskLocked() costedTask {
 			return e.controlTasks.takeFirst()
 		case e.turn == 1 && len(e.relayWrites) > 0:
 			return e.relayWrites.takeFirst()
-		case e.turn == 2 && len(e.clientWrites) > 0:
-			write := e.clientWrites.popItem()
+		case e.turn == 2 && e.clientWrites.countWrites() > 0:
+			write := e.clientWrites.takeWrite()
 			if write.session != e.lastSession {
 				e.lastSession = write.session
 				write.cost += sessionCost
 			}
 			e.clientCost.Add(int64(write.cost))
-			return costedTask{write.task, write.cost}
+			return write.costedTask
 		}
 	}
 }

@@ -18,8 +18,8 @@ const (
 	streamOverheadBytes = 12 << 10
 	// groupOverheadBytes is the heap memory of a cached group without its frames.
 	groupOverheadBytes = 256
-	// residentPercent is the resident memory per 100 bytes of cache, while the heap grows by half between collections.
-	residentPercent = 160
+	// residentPercent is the resident memory per 100 bytes of cache, with fragmentation, while the heap grows by half between collections.
+	residentPercent = 200
 )
 
 func (t *track) getOverheadBytes() int64 {

@@ -76,6 +76,21 @@ func TestShortageOfCPUTimeShedsOnlyTheNewestSubscribers(t *testing.T) {
 	})
 }
 
+// The processor makes 150 writes per frame interval, for 200 subscribers.
+func TestSlightShortageOfCPUTimeCombinesFramesAndShedsNoSubscriber(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		relay, source := newRelay(t), &counterSource{}
+		buildRoute(newPublisher(t, source.produceFrames), relay)
+		recorders := startRecorders(t, relay, 200)
+		relay.limitTaskRate(func() int { return 15 })
+		advanceTime(10 * time.Second)
+		for _, r := range recorders {
+			require.GreaterOrEqual(t, len(r.getFrames()), int(source.frameCount.Load())-5)
+		}
+		requireEveryFrame(t, source, 0, recorders...)
+	})
+}
+
 func TestPauseShedsNoSubscriber(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		relay, source := newRelay(t), &counterSource{}
