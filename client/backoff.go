@@ -1,10 +1,12 @@
 package client
 
 import (
+	"errors"
 	"math/rand/v2"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
 
 const (
@@ -16,8 +18,8 @@ const (
 	maxRefusalDelay      = 8 * time.Second
 	// maxExitDelay is how long a draining relay may run after it has closed a publisher's session.
 	maxExitDelay = 3500 * time.Millisecond
-	// maxRefusedDialTime is how long Dial repeats a handshake that a busy relay refuses.
-	maxRefusedDialTime = 15 * time.Second
+	// maxBusyDialTime is how long Dial repeats a handshake that a relay refuses because it is busy.
+	maxBusyDialTime = time.Minute
 )
 
 // backoff spaces the attempts to connect during one outage. Its jitter spreads the clients of a restarted relay.
@@ -44,5 +46,9 @@ func (b *backoff) getDelay(err error) time.Duration {
 		return 0
 	}
 	delay := min(max(maxRetryDelay, time.Since(b.firstRefusalTime)/refusalGrowthDivisor), maxRefusalDelay)
-	return delay - rand.N(delay/2)
+	delay -= rand.N(delay / 2)
+	if busy, isBusy := errors.AsType[*clientquic.BusyError](err); isBusy {
+		return max(delay, busy.RetryDelay)
+	}
+	return delay
 }

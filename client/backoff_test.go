@@ -28,10 +28,10 @@ func TestDialSpreadsItsAttemptsAtABusyRelay(t *testing.T) {
 					mutex.Lock()
 					defer mutex.Unlock()
 					attemptCounts[time.Since(startTime).Truncate(slotDuration)]++
-					return nil, clientquic.ErrHandshakeRefused
+					return nil, &clientquic.BusyError{Cause: "it is busy"}
 				}}, nil)
 				assert.ErrorContains(t, err, "it is busy")
-				assert.GreaterOrEqual(t, time.Since(startTime), maxRefusedDialTime)
+				assert.GreaterOrEqual(t, time.Since(startTime), maxBusyDialTime)
 			})
 		}
 		clients.Wait()
@@ -73,4 +73,9 @@ func TestBackoffRetriesADrainingRelayAsOneThatIsDown(t *testing.T) {
 	delays := backoff{addressCount: 1, drainEndTime: time.Now().Add(time.Hour)}
 	assert.Zero(t, delays.getDelay(clientquic.ErrHandshakeRefused))
 	assert.LessOrEqual(t, delays.getDelay(clientquic.ErrHandshakeRefused), firstRetryDelay)
+}
+
+func TestBackoffWaitsForTheTimeThatABusyRelayNames(t *testing.T) {
+	delays := backoff{addressCount: 1}
+	assert.Equal(t, 7*time.Second, delays.getDelay(&clientquic.BusyError{RetryDelay: 7 * time.Second}))
 }

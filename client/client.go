@@ -88,7 +88,7 @@ type dialer func(ctx context.Context) (transport.Session, error)
 
 // Dial connects to the relay at address: HOST:PORT for QUIC, or
 // https://HOST:PORT/PATH for WebTransport, where names are relative to PATH. It
-// fails if no address answers within 3 s, or if busy relays refuse it for 15 s.
+// fails if no address answers within 3 s, or if busy relays refuse it for a minute.
 // ctx applies to this first connection only.
 func Dial(ctx context.Context, address string, options Options) (*Client, error) {
 	var dialers []dialer
@@ -126,7 +126,7 @@ func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*C
 	}
 	c.receiver = forward.New(forward.RouterFunc(c.resolveRoute))
 	delays, startTime := backoff{addressCount: 1}, time.Now()
-	for wasRefused := false; ; {
+	for timeout := dialTimeout; ; {
 		var failures error
 		for index := range dialers {
 			session, err := c.openSession(ctx, index)
@@ -137,9 +137,13 @@ func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*C
 			}
 			failures = errors.Join(failures, err)
 		}
+		refusal := clientquic.ErrHandshakeRefused
+		if busy, isBusy := errors.AsType[*clientquic.BusyError](failures); isBusy {
+			refusal, timeout = busy, maxBusyDialTime
+		}
 		// A relay that is busy enough to refuse may also leave an attempt unanswered.
-		wasRefused = errors.Is(failures, clientquic.ErrHandshakeRefused) || wasRefused && errors.Is(failures, context.DeadlineExceeded)
-		if !wasRefused || time.Since(startTime) >= maxRefusedDialTime || !wait.Sleep(ctx, delays.getDelay(clientquic.ErrHandshakeRefused)) {
+		isTemporary := errors.Is(failures, clientquic.ErrHandshakeRefused) || errors.Is(failures, context.DeadlineExceeded)
+		if !isTemporary || time.Since(startTime) >= timeout || !wait.Sleep(ctx, delays.getDelay(refusal)) {
 			return nil, failures
 		}
 	}

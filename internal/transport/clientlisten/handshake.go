@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/quota"
+	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
 
 // journal/reconnect-herd.md has the measurements.
@@ -21,6 +24,8 @@ const (
 	minSessionsPerCore       = 256
 	guaranteedHandshakeRate  = 50
 	guaranteedHandshakeBurst = 100
+	// retryIntervalPerCore is about the CPU time of a new session.
+	retryIntervalPerCore = 1250 * time.Microsecond
 )
 
 var errShortOfCPU = &quota.Refusal{Reason: quota.ReasonHandshakes, Description: "the relay has no CPU time for a new session"}
@@ -34,13 +39,26 @@ type pendingSet struct {
 
 func getPendingLimit() int { return maxPendingPerCore * runtime.GOMAXPROCS(0) }
 
+func (p *pendingSet) checkRoom(host string) *quota.Refusal {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.checkRoomLocked(host)
+}
+
+func (p *pendingSet) checkRoomLocked(host string) *quota.Refusal {
+	if limit := getPendingLimit(); p.count >= limit || p.hostCounts[host] >= limit/2 {
+		description := fmt.Sprintf("the limit is %d connections without a session, and half as many from one host", limit)
+		return &quota.Refusal{Reason: quota.ReasonHandshakes, Description: description}
+	}
+	return nil
+}
+
 // addConnection returns the function that removes the connection, which may be called repeatedly.
 func (p *pendingSet) addConnection(host string) (remove func(), refusal *quota.Refusal) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if limit := getPendingLimit(); p.count >= limit || p.hostCounts[host] >= limit/2 {
-		description := fmt.Sprintf("the limit is %d connections without a session, and half as many from one host", limit)
-		return nil, &quota.Refusal{Reason: quota.ReasonHandshakes, Description: description}
+	if refusal := p.checkRoomLocked(host); refusal != nil {
+		return nil, refusal
 	}
 	if p.hostCounts == nil {
 		p.hostCounts = map[string]int{}
@@ -64,6 +82,24 @@ func (p *pendingSet) needsAddressValidation(net.Addr) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.count >= getPendingLimit()/4
+}
+
+// retrySchedule gives each refused client a time of its own to return. A herd then returns as
+// fast as it can be served, and its refusals do not take the CPU time that its handshakes need.
+type retrySchedule struct {
+	mutex    sync.Mutex
+	lastTime time.Time
+}
+
+func (s *retrySchedule) reserveDelay(now time.Time) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delay := max(s.lastTime.Sub(now), 0) + retryIntervalPerCore/time.Duration(runtime.GOMAXPROCS(0))
+	if delay > clientquic.MaxRetryDelay {
+		return clientquic.MaxRetryDelay - rand.N(clientquic.MaxRetryDelay/2)
+	}
+	s.lastTime = now.Add(delay)
+	return delay
 }
 
 // checkCapacity returns nil if the relay can afford one more handshake.

@@ -45,7 +45,8 @@ func TestBusyRelayRefusesHandshakesBeforeTLSAndKeepsItsSessions(t *testing.T) {
 		_, err := f.dialSession(kind, "/")
 		require.Error(t, err)
 		if kind != kindWebSocket {
-			assert.ErrorIs(t, err, clientquic.ErrHandshakeRefused)
+			var busy *clientquic.BusyError
+			assert.ErrorAs(t, err, &busy)
 			assert.ErrorContains(t, err, errShortOfCPU.Description)
 		}
 		assert.EqualValues(t, 1, signatureCount.Load())
@@ -128,4 +129,16 @@ func TestSessionsAndFailedRequestsAreNotPending(t *testing.T) {
 			}, testTimeout, 5*time.Millisecond)
 		}
 	})
+}
+
+func TestRefusedClientsGetSuccessiveTimesToReturn(t *testing.T) {
+	var schedule retrySchedule
+	now, interval := time.Now(), retryIntervalPerCore/time.Duration(runtime.GOMAXPROCS(0))
+	for expected := interval; expected <= clientquic.MaxRetryDelay; expected += interval {
+		if actual := schedule.reserveDelay(now); actual != expected {
+			require.Equal(t, expected, actual)
+		}
+	}
+	assert.InDelta(t, 7.5, schedule.reserveDelay(now).Seconds(), 2.5)
+	assert.Equal(t, interval, schedule.reserveDelay(now.Add(clientquic.MaxRetryDelay)))
 }

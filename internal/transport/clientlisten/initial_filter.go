@@ -1,6 +1,7 @@
 package clientlisten
 
 import (
+	"cmp"
 	"hash/maphash"
 	"net"
 	"net/netip"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
 
+	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	"github.com/relaymesh/relaymesh/internal/transport/udpsocket"
 )
 
@@ -89,7 +91,7 @@ func (f *initialFilter) admitPacket(packet *ipv4.Message, header initialHeader) 
 	}
 	refusal := errShortOfCPU
 	if f.hasQueueRoom(now) {
-		refusal = f.owner.checkCapacity()
+		refusal = cmp.Or(f.owner.pendingQUIC.checkRoom(identifyHost(address.String())), f.owner.checkCapacity())
 	}
 	if refusal == nil {
 		f.admitted.current[key] = true
@@ -100,7 +102,8 @@ func (f *initialFilter) admitPacket(packet *ipv4.Message, header initialHeader) 
 	}
 	f.refused.current[key] = true
 	f.owner.recordRefusal(address.String(), refusal.Reason, refusal)
-	if reply, err := header.encodeRefusal(refusal.Description); err == nil {
+	busy := clientquic.BusyError{Cause: refusal.Description, RetryDelay: f.owner.retrySchedule.reserveDelay(now)}
+	if reply, err := header.encodeRefusal(busy.FormatReason()); err == nil {
 		_, _, _ = f.WriteMsgUDP(reply, encodeSourceAddress(packet.OOB[:packet.NN]), address) // After a loss the client repeats its packet.
 	}
 	return false

@@ -95,6 +95,7 @@ type Listener struct {
 	isCordoned              atomic.Bool
 	pendingQUIC, pendingTCP pendingSet
 	cpuBudget               cpuBudget
+	retrySchedule           retrySchedule
 	memoryGuard             memoryguard.Guard
 	guaranteedHandshakes    *rate.Limiter
 

@@ -2,7 +2,6 @@ package clientquic
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"time"
 
@@ -88,11 +87,6 @@ const (
 	certificateRequiredCode = 0x100 + 116
 )
 
-// ErrHandshakeRefused is QUIC's CONNECTION_REFUSED. A later attempt may succeed.
-var ErrHandshakeRefused error = &transport.Error{
-	Code: transport.CodeLimitExceeded, Reason: "the relay refused the handshake: it is busy or out of service", IsSession: true, IsRemote: true,
-}
-
 // translateError converts an error that carries an application code into a *transport.Error.
 func translateError(err error) error {
 	if err == nil || err == io.EOF { //nolint:errorlint // io.Reader returns io.EOF unwrapped.
@@ -113,10 +107,7 @@ func translateError(err error) error {
 		return &transport.Error{Code: transport.CodeUnauthorized, Reason: reason, IsSession: true, IsRemote: true}
 	}
 	if cause, isMatch := errors.AsType[*quic.TransportError](err); isMatch && cause.Remote && cause.ErrorCode == quic.ConnectionRefused {
-		if cause.ErrorMessage != "" {
-			return fmt.Errorf("%w: %q", ErrHandshakeRefused, cause.ErrorMessage)
-		}
-		return ErrHandshakeRefused
+		return parseHandshakeRefusal(cause.ErrorMessage)
 	}
 	if cause, isMatch := errors.AsType[*webtransport.SessionError](err); isMatch {
 		return &transport.Error{Code: transport.ConvertErrorCode(cause.ErrorCode), Reason: cause.Message, IsSession: true, IsRemote: cause.Remote}
