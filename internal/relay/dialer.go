@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net"
+	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/link"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/addressrace"
 	"github.com/relaymesh/relaymesh/internal/transport/peerquic"
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
@@ -16,6 +19,8 @@ import (
 const (
 	// configurationBackoff follows a failure that only an operator can correct.
 	configurationBackoff = 5 * time.Second
+	// resolutionInterval is how often the host name of a linked peer is resolved again.
+	resolutionInterval = 10 * time.Second
 )
 
 // dialer keeps a link to the relay at one configured address.
@@ -29,6 +34,13 @@ type dialer struct {
 	peerName  string
 	peerID    uint64 // 0 until a session reveals it.
 	lastError string
+	// isOwnAddress marks this relay's entry in a list that all relays share.
+	isOwnAddress bool
+	// remoteAddress is where the last dial found that peer. It is invalid once address no longer resolves to it.
+	remoteAddress netip.AddrPort
+	// confirmedLink is the peer's link if that is known to lead to the relay at address. A link
+	// from elsewhere needs a dial to show that, since address may have passed to another relay.
+	confirmedLink *peer
 }
 
 // setPeerAddresses starts and stops dialers. It closes the sessions that were dialed for a removed address.
@@ -63,8 +75,11 @@ func (r *Relay) setPeerAddresses(addresses []string) {
 
 // identifyDialerLocked spares a handshake: a relay dials from the address on which it listens.
 func (r *Relay) identifyDialerLocked(p *peer) {
-	if d := r.dialers[p.session.GetRemoteAddress().String()]; d != nil {
-		d.peerName, d.peerID = p.peerName, p.id
+	remoteAddress := p.session.GetRemoteAddress().String()
+	for _, d := range r.dialers {
+		if d.address == remoteAddress || d.remoteAddress.String() == remoteAddress {
+			d.peerName, d.peerID, d.confirmedLink, d.isOwnAddress = p.peerName, p.id, p, false
+		}
 	}
 }
 
@@ -92,7 +107,7 @@ func (d *dialer) needsSession() bool {
 	d.relay.lockAndAdvance()
 	defer d.relay.mutex.Unlock()
 	current := d.relay.peers[d.peerID]
-	return current == nil || current.link.NeedsRedial()
+	return current == nil || current != d.confirmedLink || current.link.NeedsRedial()
 }
 
 func (d *dialer) maintainLink(ctx context.Context) {
@@ -102,7 +117,7 @@ func (d *dialer) maintainLink(ctx context.Context) {
 		err := d.runSession(ctx)
 		closure, isClosure := errors.AsType[*transport.Error](err)
 		switch {
-		case errors.Is(err, peerquic.ErrSameIdentity):
+		case errors.Is(err, peerquic.ErrSameIdentity), peerquic.IsOwnAddress(err):
 			sleepWithJitter(ctx, configurationBackoff)
 		case time.Since(startTime) >= link.StableAge:
 			failureCount = 0
@@ -135,17 +150,35 @@ func (d *dialer) runSession(ctx context.Context) error {
 
 // waitUntilNeeded returns false when ctx is done.
 func (d *dialer) waitUntilNeeded(ctx context.Context) bool {
+	var resolutionTicks <-chan time.Time
+	if _, err := netip.ParseAddrPort(d.address); err != nil {
+		resolutionTicks = time.Tick(resolutionInterval)
+	}
 	for ctx.Err() == nil && !d.needsSession() {
 		select {
 		case <-d.wakeUp:
+		case <-resolutionTicks:
+			d.checkResolution(ctx)
 		case <-ctx.Done():
 		}
 	}
 	return ctx.Err() == nil
 }
 
+// checkResolution causes a dial if the host name has moved away from the linked peer. A failed lookup changes nothing.
+func (d *dialer) checkResolution(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, link.HandshakeInterval)
+	defer cancel()
+	addresses, err := addressrace.ResolveAddresses(ctx, d.address)
+	d.relay.mutex.Lock()
+	defer d.relay.mutex.Unlock()
+	if err == nil && !slices.Contains(addresses, d.remoteAddress) {
+		d.remoteAddress, d.confirmedLink = netip.AddrPort{}, nil
+	}
+}
+
 // dialAddress runs one handshake to its timeout, which an overloaded peer may need,
-// and beside it a series of short ones. Both results are nil if a link appears meanwhile.
+// and beside it a series of short ones, which resolve the address again. Both results are nil if a link appears meanwhile.
 func (d *dialer) dialAddress(ctx context.Context) (transport.PeerSession, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -187,17 +220,19 @@ func (d *dialer) dialAddress(ctx context.Context) (transport.PeerSession, error)
 func (d *dialer) commitSession(session transport.PeerSession) bool {
 	p := d.relay.newPeer(session)
 	d.relay.mutex.Lock()
-	d.peerName, d.peerID = p.peerName, p.id
+	d.peerName, d.peerID, d.confirmedLink, d.isOwnAddress = p.peerName, p.id, d.relay.peers[p.id], false
+	d.remoteAddress = session.GetRemoteAddress().(*net.UDPAddr).AddrPort()
 	d.relay.mutex.Unlock()
 	return d.relay.commitDialedPeer(p)
 }
 
-// recordError reports whether err differs from the previous one.
+// recordError reports whether err is a failure that differs from the previous one.
 func (d *dialer) recordError(err error) (isNew bool) {
 	d.relay.mutex.Lock()
 	defer d.relay.mutex.Unlock()
 	isNew, d.lastError = d.lastError != err.Error(), err.Error()
-	return isNew
+	d.isOwnAddress = peerquic.IsOwnAddress(err)
+	return isNew && !d.isOwnAddress
 }
 
 func sleepWithJitter(ctx context.Context, maxDuration time.Duration) {

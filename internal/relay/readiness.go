@@ -43,7 +43,7 @@ func (s *synchronization) isComplete() bool { return s.quietTickCount >= quietTi
 func (r *Relay) isSynchronizedLocked(now time.Duration) bool {
 	for _, d := range r.dialers {
 		p := r.peers[d.peerID]
-		if p == nil && now < unreachableTimeout || p != nil && !p.synchronization.isComplete() && now < synchronizationTimeout {
+		if p == nil && !d.isOwnAddress && now < unreachableTimeout || p != nil && !p.synchronization.isComplete() && now < synchronizationTimeout {
 			return false
 		}
 	}

@@ -163,7 +163,7 @@ func (r *Relay) listPeersLocked(time.Duration) []admin.Peer {
 func (r *Relay) appendUnlinkedPeersLocked(linkedPeers []admin.Peer) []admin.Peer {
 	peers := linkedPeers
 	for _, d := range r.dialers {
-		if r.peers[d.peerID] == nil {
+		if r.peers[d.peerID] == nil && !d.isOwnAddress {
 			peers = append(peers, admin.Peer{
 				Name: d.peerName, ID: d.peerID, Address: d.address, State: admin.PeerConnecting, Dialer: true, LastError: d.lastError,
 			})

@@ -23,7 +23,7 @@ const (
 func Dial[Result any](
 	ctx context.Context, hostPort string, dial func(context.Context, netip.AddrPort) (Result, error), discard func(Result),
 ) (result Result, err error) {
-	addresses, err := resolveAddresses(ctx, hostPort)
+	addresses, err := ResolveAddresses(ctx, hostPort)
 	if err != nil {
 		return result, err
 	}
@@ -33,7 +33,8 @@ func Dial[Result any](
 	return raceAddresses(ctx, interleaveFamilies(addresses), dial, discard)
 }
 
-func resolveAddresses(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
+// ResolveAddresses returns the addresses that Dial would try.
+func ResolveAddresses(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
 	host, service, err := net.SplitHostPort(hostPort)
 	if err != nil {
 		return nil, err

@@ -14,8 +14,12 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport/udploop"
 )
 
-// ErrOwnAddress is wrapped by the error of a dial of which an address led to this endpoint itself.
-var ErrOwnAddress = errors.New("the address is this relay's own")
+var errOwnAddress = errors.New("the address is this relay's own")
+
+// IsOwnAddress reports whether a dial failed with err because it led to this endpoint itself, and to no address that is silent.
+func IsOwnAddress(err error) bool {
+	return errors.Is(err, errOwnAddress) && !errors.Is(err, quic.ErrHandshakeTimeout)
+}
 
 // Dial connects to the relay at address, a HOST:PORT, in one round trip. It resolves the host at each call, tries
 // its addresses in parallel, and fails after 5 s without an answer. In TLS 1.3 the peer checks this relay's

@@ -112,7 +112,7 @@ func TestSameNameIsReportedOnBothSides(t *testing.T) {
 		acceptErrors <- err
 	}()
 	_, err := listener.Dial(t.Context(), listener.GetLocalAddress().String())
-	require.ErrorIs(t, err, ErrOwnAddress)
+	require.True(t, IsOwnAddress(err), err)
 	require.Empty(t, log)
 	_, err = startEndpoint(t, createOptions(t, authority, "twin")).Dial(t.Context(), listener.GetLocalAddress().String())
 	require.ErrorIs(t, err, ErrSameIdentity)

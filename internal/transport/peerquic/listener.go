@@ -60,7 +60,7 @@ func (e *Endpoint) handleFirstDatagramLocked(now time.Duration, header *quic.Hea
 	if s := l.findHandshake(header.DestinationID); s != nil {
 		s.handleDatagramLocked(now, datagram, path)
 	} else if s := e.sessions.findSession(header.SourceID); s != nil && s.isDialer && !s.connection.IsEstablished() {
-		s.connection.Abort(ErrOwnAddress)
+		s.connection.Abort(errOwnAddress)
 		s.activateLocked()
 	} else if len(l.firstDatagrams) < maxPendingCount && len(datagram) <= 2*quic.MaxDatagramBytes {
 		l.firstDatagrams = append(l.firstDatagrams, udploop.Message{Path: path, Data: bytes.Clone(datagram)})

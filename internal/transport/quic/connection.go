@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// HandshakeTimeout bounds a whole handshake.
+	// HandshakeTimeout bounds the wait for the peer's first packet, and then the rest of the handshake.
 	HandshakeTimeout = 5 * time.Second
 	// IdleTimeout ends a connection that receives nothing, unless the peer asks for less.
 	IdleTimeout = 30 * time.Second

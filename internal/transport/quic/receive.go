@@ -97,7 +97,7 @@ func (c *Connection) handlePacket(now time.Duration, header *Header, packet []by
 	}
 	c.statistics.PacketsReceived++
 	if incoming.level != nil {
-		c.handleAuthenticLongHeader(header)
+		c.handleAuthenticLongHeader(now, header)
 	}
 	if packet[0]&reservedBits != 0 || len(payload) == 0 {
 		c.Close(newTransportError(codeProtocolViolation, "packet %d has reserved bits or no frame", number))
@@ -115,11 +115,12 @@ func (c *Connection) handlePacket(now time.Duration, header *Header, packet []by
 	c.restartIdleTimer(now)
 }
 
-func (c *Connection) handleAuthenticLongHeader(header *Header) {
+func (c *Connection) handleAuthenticLongHeader(now time.Duration, header *Header) {
 	h := c.handshake
 	if h.peerSourceID == nil {
 		h.peerSourceID = bytes.Clone(header.SourceID)
 		c.ids.peerIDs[0].id = h.peerSourceID
+		c.idleDeadline = now + HandshakeTimeout
 	}
 	if header.packetType == packetHandshake && !h.isAddressValidated {
 		h.isAddressValidated = true
