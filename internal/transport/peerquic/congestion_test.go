@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quic-go/quic-go"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -256,13 +255,11 @@ func TestStormAfterDisruptionIsNotThrottled(t *testing.T) {
 
 // startRenoFlow sends over path with quic-go's own controller, and returns the receiver's counter.
 func startRenoFlow(t *testing.T, path *simulatedPath) *simulatedLink {
-	tlsConfig, err := buildTLSConfig(createOptions(t, path.authority, "reno").Credentials, transport.ProtocolV1)
+	options := createOptions(t, path.authority, "reno")
+	sender, receiver := path.startLibraryPeer(t, "192.0.2.2", options), path.startLibraryPeer(t, "198.51.100.2", options)
+	listener, err := receiver.Listen(receiver.tlsConfig, nil)
 	require.NoError(t, err)
-	sender, receiver := &quic.Transport{Conn: path.openSocket("192.0.2.2")}, &quic.Transport{Conn: path.openSocket("198.51.100.2")}
-	t.Cleanup(func() { _, _, _, _ = sender.Close(), receiver.Close(), sender.Conn.Close(), receiver.Conn.Close() })
-	listener, err := receiver.Listen(tlsConfig, nil)
-	require.NoError(t, err)
-	dialed, err := sender.Dial(t.Context(), listener.Addr(), tlsConfig, nil)
+	dialed, err := sender.Dial(t.Context(), listener.Addr(), sender.tlsConfig, nil)
 	require.NoError(t, err)
 	sendStream, err := dialed.OpenUniStream()
 	require.NoError(t, err)

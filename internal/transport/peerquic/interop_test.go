@@ -22,6 +22,8 @@ import (
 
 const ownHost, libraryHost = "192.0.2.1", "198.51.100.1"
 
+var libraryConfig = &quicgo.Config{InitialPacketSize: 1232}
+
 // libraryPeer is a relay on quic-go, with the connection IDs and the reset key of earlier releases.
 type libraryPeer struct {
 	*quicgo.Transport
@@ -41,11 +43,11 @@ func (p *simulatedPath) startLibraryPeer(t *testing.T, host string, options Opti
 func (p libraryPeer) connectEndpoint(t *testing.T, endpoint *Endpoint, isLibraryDialer bool) (own transport.PeerSession, library *quicgo.Conn) {
 	var err error
 	if isLibraryDialer {
-		library, err = p.Dial(t.Context(), endpoint.GetLocalAddress(), p.tlsConfig, nil)
+		library, err = p.Dial(t.Context(), endpoint.GetLocalAddress(), p.tlsConfig, libraryConfig)
 		require.NoError(t, err)
 		own, err = endpoint.Accept(t.Context())
 	} else {
-		listener, listenErr := p.Listen(p.tlsConfig, nil)
+		listener, listenErr := p.Listen(p.tlsConfig, libraryConfig)
 		require.NoError(t, listenErr)
 		own, err = endpoint.Dial(t.Context(), listener.Addr().String())
 		require.NoError(t, err)
@@ -151,7 +153,7 @@ func TestLibraryIsAcknowledgedWithinItsProbeTimeout(t *testing.T) {
 			require.NoError(t, err)
 			time.Sleep(250 * millisecond)
 		}
-		assert.InDelta(t, 20, library.ConnectionStats().PacketsSent-packetsBefore, 4) // It also probes the path MTU.
+		assert.EqualValues(t, 20, library.ConnectionStats().PacketsSent-packetsBefore)
 		assert.InDelta(t, 10*millisecond, own.GetMinRoundTrip(), float64(millisecond))
 	})
 }
@@ -186,5 +188,16 @@ func TestStatelessResetSurvivesChangeOfImplementation(t *testing.T) {
 		require.NoError(t, err)
 		receiveWithTimeout(t, library.Context().Done())
 		require.ErrorAs(t, context.Cause(library.Context()), new(*quicgo.StatelessResetError))
+	})
+}
+
+func TestFallingPathMTUAffectsNeitherSide(t *testing.T) {
+	runWithLibrary(t, pathProperties{roundTrip: 10 * millisecond}, func(t *testing.T, path *simulatedPath, isLibraryDialer bool) {
+		peer := path.startLibraryPeer(t, libraryHost, createOptions(t, path.authority, "library"))
+		own, library := peer.connectEndpoint(t, path.startEndpoint(t, ownHost), isLibraryDialer)
+		go echoStreams(clientquic.NewSession(library))
+		requireEcho(t, own, 2_000_000) // The library has had time to discover the path MTU.
+		path.setProperties(pathProperties{roundTrip: 10 * millisecond, mtu: 1280})
+		requireEcho(t, own, 100_000)
 	})
 }

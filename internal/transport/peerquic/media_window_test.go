@@ -2,10 +2,12 @@ package peerquic
 
 import (
 	"io"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -61,6 +63,29 @@ func TestMediaRateRecoversWithItsPeer(t *testing.T) {
 			previousBytes := mediaBytes.Load()
 			time.Sleep(10 * time.Second)
 			require.InEpsilon(t, 1_500_000, mediaBytes.Load()-previousBytes, 0.02, "round trip %v", roundTrip)
+		})
+	}
+}
+
+func TestMediaBeyondAFallenRateDoesNotDelayAnnouncements(t *testing.T) {
+	for _, path := range []pathProperties{
+		{roundTrip: 20 * millisecond}, {roundTrip: 150 * millisecond, loss: 0.01}, {roundTrip: 80 * millisecond, queueDelay: 500 * millisecond},
+	} {
+		runScenario(t, path, transport.PriorityAnnounce, func(t *testing.T, link *simulatedLink, results figures) {
+			mediaBytes := link.startMedia(t, 800_000)
+			time.Sleep(5 * time.Second)
+			slowPath := path
+			slowPath.mbitPerSecond = 1
+			link.setProperties(slowPath)
+			mediaBytesBefore := mediaBytes.Load()
+			for startTime := time.Now(); time.Since(startTime) < 90*time.Second; time.Sleep(25 * millisecond) {
+				duration, _ := link.sendBurst(t, 100)
+				results.addValue("announcement ms", getMilliseconds(duration))
+			}
+			results.addValue("media Mbit/s", float64(mediaBytes.Load()-mediaBytesBefore)*8e-6/90)
+		}, func(t *testing.T, results figures) {
+			assert.Less(t, slices.Max(results["announcement ms"]), 1000.0) // A link is suspended after a longer silence.
+			assert.Greater(t, results.getMedian("media Mbit/s"), 0.7)
 		})
 	}
 }

@@ -2,6 +2,8 @@ package peerquic
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -82,14 +84,42 @@ func TestAnnouncementsOvertakeMedia(t *testing.T) {
 	})
 }
 
-func TestFiftyThousandStreamsOpenWithoutWaiting(t *testing.T) {
-	dialed, _ := connectLoopbackSessions(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	for range 50_000 {
-		_, err := dialed.OpenStream(ctx)
-		require.NoError(t, err)
-	}
+func TestFortyThousandBroadcastsOfFourTracksFitOneLink(t *testing.T) {
+	const trackCount = 160_000
+	runSessionPair(t, func(t *testing.T, _ *simulatedPath, sender, receiver transport.PeerSession) {
+		for range trackCount {
+			subscription, err := receiver.OpenStream(t.Context())
+			require.NoError(t, err)
+			group, err := sender.OpenSendStream(t.Context())
+			require.NoError(t, err)
+			for _, stream := range []transport.SendStream{subscription, group} {
+				_, err = stream.Write([]byte("header"))
+				require.NoError(t, err)
+			}
+		}
+		for range trackCount {
+			_, subscriptionError := sender.AcceptStream(t.Context())
+			_, groupError := receiver.AcceptReceiveStream(t.Context())
+			require.NoError(t, errors.Join(subscriptionError, groupError))
+		}
+	})
+}
+
+func TestHundredPeersConnectInOneRoundTripAndAHalf(t *testing.T) {
+	const dialerCount = 100
+	synctest.Test(t, func(t *testing.T) {
+		path := startPath(t, 0, pathProperties{roundTrip: 100 * millisecond})
+		gateway, startTime := path.startEndpoint(t, "198.51.100.1"), time.Now()
+		for index := range dialerCount {
+			dialer := path.startEndpoint(t, fmt.Sprint("192.0.2.", 1+index))
+			go func() { _, _ = dialer.Dial(t.Context(), gateway.GetLocalAddress().String()) }()
+		}
+		for range dialerCount {
+			_, err := gateway.Accept(t.Context())
+			require.NoError(t, err)
+		}
+		require.Less(t, time.Since(startTime), 160*millisecond)
+	})
 }
 
 // rebindingSocket sends from another port once isRebound is set, as behind a NAT.

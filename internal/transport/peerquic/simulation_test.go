@@ -32,6 +32,7 @@ type pathProperties struct {
 	queueDelay    time.Duration // Length of the drop-tail queue; 0 means 100 ms.
 	// The receiver of each direction runs only at random times, at most maxPause apart.
 	maxPause time.Duration
+	mtu      int // Larger IP packets are dropped silently; 0 means no limit.
 }
 
 type delayedPacket struct {
@@ -96,7 +97,8 @@ func (p *simulatedPath) SendPacket(packet simnet.Packet) error {
 	if link.idleTime.Before(now) {
 		link.idleTime = now
 	}
-	if p.random.Float64() < properties.loss || link.idleTime.Sub(now) > properties.queueDelay {
+	if p.random.Float64() < properties.loss || link.idleTime.Sub(now) > properties.queueDelay ||
+		properties.mtu > 0 && len(packet.Data)+headerBytes > properties.mtu {
 		return nil
 	}
 	link.idleTime = link.idleTime.Add(time.Duration(float64(len(packet.Data)+headerBytes) * 8000 / properties.mbitPerSecond))
