@@ -29,6 +29,8 @@ const (
 	minDeliveryDelay = 250 * time.Millisecond
 	// goawaySpacing spreads the clients' handshakes at their next relays, within half of the drain timeout.
 	goawaySpacing = time.Millisecond
+	// moveDurationPerClient is what a busy relay of one core needs to accept a client.
+	moveDurationPerClient = 5 * time.Millisecond
 
 	reasonDraining = "relay is draining"
 )
@@ -44,8 +46,11 @@ func (r *Relay) Drain() error {
 	clientTimeout, clients := r.health.drainTimeout, slices.Collect(maps.Keys(r.clients))
 	r.mutex.Unlock()
 	r.logger.Info("draining", "client_sessions", len(clients), "drain_timeout", clientTimeout)
-	r.moveClients(clients, clientTimeout)
+	moveClients(clients, clientTimeout)
 	r.handOverRoutes(max(minHandoverDuration, minDrainDuration-time.Since(startTime)))
+	if clientTimeout > 0 { // Subscribers need no handover, so a large number of them can use the remaining time.
+		waitForClients(clients, min(minDrainDuration, time.Duration(len(clients))*moveDurationPerClient)-time.Since(startTime))
+	}
 
 	closeResult := make(chan error, 1)
 	go func() { closeResult <- r.Close() }()
@@ -58,13 +63,18 @@ func (r *Relay) Drain() error {
 }
 
 // moveClients sends GOAWAY to clients, and returns when they have left or after timeout.
-func (r *Relay) moveClients(clients []*client, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
+func moveClients(clients []*client, timeout time.Duration) {
 	spread := min(timeout/2, time.Duration(len(clients))*goawaySpacing)
 	for _, c := range clients {
 		time.AfterFunc(rand.N(spread+1), c.sendGoaway)
 	}
+	waitForClients(clients, timeout)
+}
+
+// waitForClients returns when the sessions of clients have ended, or after timeout.
+func waitForClients(clients []*client, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
 	for _, c := range clients {
 		select {
 		case <-c.session.Context().Done():

@@ -164,3 +164,16 @@ func TestDrainServesUntilItsTimeoutAndThenClosesPublishersFirst(t *testing.T) {
 	waitForClose(t, subscriber.Context(), transport.CodeClosed)
 	assert.Contains(t, fmt.Sprint(context.Cause(subscriber.Context())), "shutting down")
 }
+
+func TestDrainGivesManySubscribersMoreTimeThanItsTimeout(t *testing.T) {
+	t.Parallel()
+	draining := startRelay(t, "draining", withDrainTimeout(time.Millisecond))
+	const clientCount = 200
+	for range clientCount {
+		dialMesh(t, draining)
+	}
+	waitUntilEqual(t, clientCount, func() int { return draining.getStatus().Counts.ClientSessions })
+	startTime := time.Now()
+	require.NoError(t, draining.Drain())
+	assert.GreaterOrEqual(t, time.Since(startTime), time.Second)
+}
