@@ -160,7 +160,7 @@ type Peer struct {
 	RTT       time.Duration `json:"rtt_ns"`
 	// Cost is what this relay's settings add to the link's delay when it selects routes.
 	Cost time.Duration `json:"cost_ns"`
-	// Backup is true if this relay's settings use the link only where no other path exists.
+	// Backup is true if this relay takes a route from the peer only where no other path exists.
 	Backup bool `json:"backup"`
 
 	// ClaimsReceived, ClaimsSelected and ClaimsExported are current counts, not totals.

@@ -31,12 +31,12 @@ func TestCommandsPredictAndExplainTheTransitPolicy(t *testing.T) {
 
 	assert.Regexp(t, `\ntransit +no;`, runCommand(t, 0, "status", "--admin", leaf.adminAddress))
 	assert.Regexp(t, `\ncore .* cost=50ms .*\nleaf .*\norigin .* backup `, runCommand(t, 0, "peers", "--admin", edge.adminAddress))
-	assert.Contains(t, runCommand(t, 0, "routes", "live/final", "--admin", edge.adminAddress), "The link to core has a cost of 50ms")
+	assert.Contains(t, runCommand(t, 0, "routes", "live/final", "--admin", edge.adminAddress), "The link from core has a cost of 50ms")
 	meshArguments := []string{"mesh", origin.adminAddress, core.adminAddress, leaf.adminAddress, edge.adminAddress}
 	assert.NotContains(t, runCommand(t, 0, meshArguments...), "need the backup link")
-	assert.Regexp(t, `after stop +relay pairs that need the backup link between edge and origin: 1 `, runCommand(t, 0, append(meshArguments, "--stop", "core")...))
+	assert.Regexp(t, `after stop +relay pairs that need the backup link from origin to edge: 1 `, runCommand(t, 0, append(meshArguments, "--stop", "core")...))
 
 	require.NoError(t, core.Signal(syscall.SIGTERM))
 	waitForNextHop("origin")
-	assert.Contains(t, runCommand(t, 0, "routes", "--admin", edge.adminAddress), "The link to origin is a backup")
+	assert.Contains(t, runCommand(t, 0, "routes", "--admin", edge.adminAddress), "The link from origin is a backup")
 }

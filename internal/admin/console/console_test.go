@@ -139,11 +139,12 @@ func TestWriteMeshExplainsThePolicy(t *testing.T) {
 	report, err := fleet.AnalyzeMesh(buildPolicyMesh(), nil)
 	require.NoError(t, err)
 	output := formatValue(t, console.WriteMesh, report)
-	assert.Contains(t, output, " fra-1(v2,cost=20ms) sin-1(v2,backup)\n")
+	assert.Contains(t, output, " fra-1(v2) sin-1(v2,backup)\n")
+	assert.Contains(t, output, " ams-1(v2,cost=20ms) sin-1(v2)\n")
 	assert.Contains(t, output, `
 no transit  fra-1, sin-1; no path passes through them
 now         connected; longest path in hops: 1 (ams-1 to fra-1)
-now         relay pairs that need the backup link between ams-1 and sin-1: 1 (such as ams-1 to sin-1)
+now         relay pairs that need the backup link from sin-1 to ams-1: 1 (such as sin-1 to ams-1)
 verdict     safe
 `)
 }
@@ -151,7 +152,7 @@ verdict     safe
 func TestRoutesExplainThePolicy(t *testing.T) {
 	relays, routes := buildPolicyMesh(), admintest.NewExampleSource().Routes
 	const expected = `This relay carries no transit: it passes no route from a peer on to another peer.
-The link to ams-1 has a cost of 20ms, which is added to its delay.
+The link from ams-1 has a cost of 20ms, which is added to its delay.
 `
 	policy := fleet.CollectPolicy(relays[0], relays)
 	assert.Contains(t, formatValue(t, console.WriteRouteDetail, relayNames.ResolveDetail(routes[1]).ExplainPolicy(policy)), expected)
@@ -159,6 +160,6 @@ The link to ams-1 has a cost of 20ms, which is added to its delay.
 	assert.Contains(t, formatValue(t, console.WriteRouteList, list.ExplainPolicy(policy)), expected)
 	assert.Equal(t, []string{"These peers carry no transit, and export only their own publications: sin-1."},
 		relayNames.ResolveDetail(routes[2]).ExplainPolicy(policy).PolicyNotes)
-	assert.Contains(t, relayNames.ResolveDetail(routes[1]).ExplainPolicy(fleet.CollectPolicy(relays[2], relays)).PolicyNotes,
-		"The link to ams-1 is a backup: it is used only where no other path exists.")
+	assert.Contains(t, relayNames.ResolveDetail(routes[1]).ExplainPolicy(fleet.CollectPolicy(relays[1], relays)).PolicyNotes,
+		"The link from sin-1 is a backup: it is used only where no other path exists.")
 }

@@ -16,7 +16,7 @@ func WriteMesh(output io.Writer, report fleet.Report) error {
 	linkDescriptions := map[string][]string{}
 	for _, link := range report.Links {
 		for index, name := range link.Ends {
-			description := strings.TrimSuffix(describeLink(link)+","+describeLinkPolicy(link.Cost, link.Backup), ",")
+			description := strings.TrimSuffix(describeLink(link)+","+describeLinkPolicy(link.Policies[index].Cost, link.Policies[index].Backup), ",")
 			linkDescriptions[name] = append(linkDescriptions[name], fmt.Sprintf("%s(%s)", link.Ends[1-index], description))
 		}
 	}
@@ -89,7 +89,7 @@ func describeLink(link fleet.Link) string {
 func addReachability(rows table, label string, reachability fleet.Reachability) {
 	rows.addRow(label, describeReachability(reachability))
 	for _, use := range reachability.BackupUses {
-		rows.addRow(label, fmt.Sprintf("relay pairs that need the backup link between %s and %s: %d (such as %s to %s)",
+		rows.addRow(label, fmt.Sprintf("relay pairs that need the backup link from %s to %s: %d (such as %s to %s)",
 			use.Ends[0], use.Ends[1], use.PairCount, use.FirstPair[0], use.FirstPair[1]))
 	}
 }

@@ -44,10 +44,10 @@ func explainLinks(policy fleet.Policy, peerNames map[string]bool) (notes []strin
 	for _, name := range slices.Sorted(maps.Keys(peerNames)) {
 		link := policy.Links[name]
 		if link.Backup {
-			notes = append(notes, fmt.Sprintf("The link to %s is a backup: it is used only where no other path exists.", name))
+			notes = append(notes, fmt.Sprintf("The link from %s is a backup: it is used only where no other path exists.", name))
 		}
 		if link.Cost > 0 {
-			notes = append(notes, fmt.Sprintf("The link to %s has a cost of %s, which is added to its delay.", name, link.Cost))
+			notes = append(notes, fmt.Sprintf("The link from %s has a cost of %s, which is added to its delay.", name, link.Cost))
 		}
 	}
 	return notes

@@ -28,12 +28,18 @@ type Link struct {
 	Protocol string    `json:"protocol"`
 	// Working is true if each end that answered reports the link as up.
 	Working bool `json:"working"`
-	// Cost is the higher of the costs that its ends set, and Backup is true if either end sets it.
+	// Policies holds what each of Ends sets for the broadcasts that arrive over the link.
+	Policies [2]LinkPolicy `json:"policies"`
+}
+
+// LinkPolicy has the meaning of the same fields of admin.Peer.
+type LinkPolicy struct {
 	Cost   time.Duration `json:"cost_ns"`
 	Backup bool          `json:"backup"`
 }
 
 // BackupUse is a backup link that some relays need, because they have no other path.
+// Each pair is a sender and a receiver of broadcasts, in that order.
 type BackupUse struct {
 	Ends      [2]string `json:"ends"`
 	PairCount int       `json:"pair_count"`
@@ -123,11 +129,12 @@ func collectLinks(relays []Relay) []Link {
 			if peer.Name != "" {
 				ends = [2]string{min(name, peer.Name), max(name, peer.Name)}
 			}
+			policies := linksByEnds[ends].Policies
+			policies[slices.Index(ends[:], name)] = LinkPolicy{Cost: peer.Cost, Backup: peer.Backup}
 			linksByEnds[ends] = Link{
 				Ends:     ends,
 				Protocol: cmp.Or(peer.Protocol, linksByEnds[ends].Protocol),
-				Cost:     max(peer.Cost, linksByEnds[ends].Cost),
-				Backup:   peer.Backup || linksByEnds[ends].Backup,
+				Policies: policies,
 				Working:  isUpAt(ends[0], ends[1]) && isUpAt(ends[1], ends[0]),
 			}
 		}

@@ -188,7 +188,7 @@ func TestBackupLinkIsNeededOnlyWhereNoOtherPathExists(t *testing.T) {
 	report := analyzeMesh(t, relays, "primary")
 	assert.Equal(t, fleet.VerdictSafe, report.Verdict)
 	assert.Empty(t, report.Current.BackupUses)
-	assert.Equal(t, []fleet.BackupUse{{Ends: [2]string{"edge", "standby"}, PairCount: 4, FirstPair: [2]string{"core", "edge"}}}, report.AfterStop.BackupUses)
+	assert.Equal(t, []fleet.BackupUse{{Ends: [2]string{"standby", "edge"}, PairCount: 4, FirstPair: [2]string{"core", "edge"}}}, report.AfterStop.BackupUses)
 
 	// The other way round the ring exceeds the hop limit.
 	assert.Equal(t, 1, analyzeMesh(t, setPolicy(buildRing(18), "", "r00-r01")).Current.BackupUses[0].PairCount)

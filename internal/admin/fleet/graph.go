@@ -21,7 +21,7 @@ type graph struct {
 // neighbor is the far end of a link.
 type neighbor struct {
 	index    int
-	isBackup bool
+	isBackup bool // For the broadcasts that travel to the neighbor.
 }
 
 func buildGraph(relays []Relay, links []Link) graph {
@@ -41,8 +41,8 @@ func buildGraph(relays []Relay, links []Link) graph {
 	for _, link := range links {
 		first, _ := slices.BinarySearch(names, link.Ends[0])
 		second, _ := slices.BinarySearch(names, link.Ends[1])
-		neighbors[first] = append(neighbors[first], neighbor{second, link.Backup})
-		neighbors[second] = append(neighbors[second], neighbor{first, link.Backup})
+		neighbors[first] = append(neighbors[first], neighbor{second, link.Policies[1].Backup})
+		neighbors[second] = append(neighbors[second], neighbor{first, link.Policies[0].Backup})
 	}
 	hasNoTransit := make([]bool, len(names))
 	for name, relay := range indexByName(relays) {
@@ -99,10 +99,8 @@ func (g graph) measureReachability(isStopped []bool) Reachability {
 			if shortestPath.hopCount != noPath {
 				rank++
 			}
-			if destination <= origin || isStopped[destination] {
-				continue
-			}
 			switch {
+			case isStopped[destination]:
 			case shortestPath.hopCount == noPath:
 				reachability.PairsWithoutPath++
 			case shortestPath.hopCount > chain.MaxHops:
@@ -124,6 +122,8 @@ func (g graph) measureReachability(isStopped []bool) Reachability {
 			widestPaths, widestRank = shortest, rank
 		}
 	}
+	reachability.PairsWithoutPath /= 2 // Both were counted in each direction.
+	reachability.PairsOverHopLimit /= 2
 	for index, widestPath := range widestPaths {
 		if widestPath.hopCount == noPath && !isStopped[index] {
 			reachability.Disconnected = append(reachability.Disconnected, g.names[index])
@@ -137,7 +137,7 @@ func (g graph) measureReachability(isStopped []bool) Reachability {
 func (g graph) countBackupUses(uses map[[2]string]BackupUse, paths []path, origin, destination int) {
 	for index := destination; index != origin; index = paths[index].last.index {
 		if last := paths[index].last; last.isBackup {
-			ends := [2]string{g.names[min(index, last.index)], g.names[max(index, last.index)]}
+			ends := [2]string{g.names[last.index], g.names[index]}
 			uses[ends] = BackupUse{
 				Ends: ends, PairCount: uses[ends].PairCount + 1,
 				FirstPair: cmp.Or(uses[ends].FirstPair, [2]string{g.names[origin], g.names[destination]}),
