@@ -226,3 +226,15 @@ func TestRestartedOriginEndsItsPreviousBroadcastsWithinASecond(t *testing.T) {
 		}
 	})
 }
+
+// The statistics are behind each scrape of the metrics. They must come from counters and bit sets, not from the publications.
+func TestStatisticsReadNoPublication(t *testing.T) {
+	m, names := nodetest.NewPath(t, 2, false), nodetest.GenerateNames(0, 1000)
+	m.Relays[0].Publish(names...)
+	edge := m.Relays[1]
+	for _, name := range names {
+		*edge.FindAnnounced(name) = routing.Publication{Name: name}
+	}
+	statistics, claims := edge.Table.GetStatistics(), edge.GetEndpoint(m.Relays[0]).Link.GetPeer().CountClaims()
+	require.Equal(t, []int{1000, 1000, 1000, 1000}, []int{statistics.AnnouncedCount, statistics.RoutedCount, claims.Received, claims.Selected})
+}

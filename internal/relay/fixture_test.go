@@ -73,11 +73,22 @@ type faultySocket struct {
 	cutAddresses map[string]bool
 	isSilent     bool
 	delay        time.Duration
+	// bitsPerSecond, unless 0, is the rate of a bottleneck with a queue of maxQueueDelay. It is busy until idleTime.
+	bitsPerSecond int
+	idleTime      time.Time
 }
+
+const maxQueueDelay = 100 * time.Millisecond
 
 func (s *faultySocket) WriteTo(packet []byte, address net.Addr) (int, error) {
 	s.mutex.Lock()
 	isDropped, delay := s.isSilent || s.cutAddresses[address.String()], s.delay
+	if s.bitsPerSecond != 0 {
+		queueDelay := max(0, time.Until(s.idleTime))
+		if isDropped, delay = isDropped || queueDelay > maxQueueDelay, delay+queueDelay; !isDropped {
+			s.idleTime = time.Now().Add(queueDelay + time.Duration(8*len(packet))*time.Second/time.Duration(s.bitsPerSecond))
+		}
+	}
 	s.mutex.Unlock()
 	switch {
 	case isDropped:

@@ -115,10 +115,7 @@ func TestRestartedPeerIsLinkedAgain(t *testing.T) {
 				observer.waitForActiveCount(2)
 
 				killed.killRelay()
-				restarted := startRelay(t, "restarted", func(options *relay.Options) {
-					options.Settings = killed.settings
-					options.Settings.PeerListen = killed.GetPeerAddress()
-				})
+				restarted := killed.startSuccessor()
 				restarted.observeAll().waitForEvents("kept", active)
 				observer.waitForEvents("lost", active, ended)
 				assert.Equal(t, 2, survivor.countLinks("restarted"))
