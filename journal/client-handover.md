@@ -1,0 +1,79 @@
+# Client hand-over, and a lease for Watch
+
+All figures are from relay processes on loopback, three runs each, on a machine that other jobs kept busy.
+
+## The drain
+
+The release ended a draining relay's publications at once, but closed their sessions only at exit. A publisher learned last that
+it had to move. In a triangle, with frames every 20 ms and a viewer at the third relay:
+
+| Relay, client | Addresses | Name absent, SIGTERM | Freeze, SIGTERM | Freeze, SIGKILL |
+| --- | --- | --- | --- | --- |
+| Release, release | 2 | 0.76 to 0.77 s | 0.27 s | 2.3 to 2.5 s |
+| New, release (ignores GOAWAY) | 2 | 7 to 14 ms | 0.51 to 0.52 s | 2.3 s |
+| New, new | 2 | 0 | 30 to 34 ms | 2.3 to 2.4 s |
+| Release, release | 1, restarted at once | 0.96 to 0.97 s | 0.48 to 0.49 s | 0.42 to 0.57 s |
+| New, new | 1, restarted at once | 0.45 to 0.60 s | 0.53 to 0.61 s | 0.56 s |
+
+Closing the publishers' sessions when their publications end gives the second row. Its freeze is the Go viewer's: after a clean
+end it reads the old subscription for 0.5 s more. GOAWAY, and 3 s in which the client has both sessions, give the third row.
+The new publication takes over before the old one ends, so there is no clean end to wait for.
+
+**A publisher with one address is still worse off than after a kill**: its name is absent for half a second, against 30 ms. A kill
+sends no end, and the lease hides the restart. The first version had 0.9 to 1.5 s. Two changes together removed most of that: the drain
+no longer waits 0.5 s for the teardown of ended broadcasts, and the client does not take the cordon of its only relay for overload. With
+the release's client, which has only the first change, 1.1 to 1.3 s became 0.54 to 0.63 s. The new routing core then took it to 1.7 s, because
+a drain waited 1 s for peers to find another path to the draining relay itself. The table has the figures with that origin excluded.
+To remove the rest, the core would have to keep local publications during the handover of routes. That was not built.
+
+The default wait is 1.5 s, because the whole drain must stay under 5 s and routes need 3 s. With 1,000 viewers and a fallback relay of
+one core, the relay exited after 2.3 s, and 0 to 295 viewers had not moved and saw a restart (five runs). Viewers need no handover, so they now
+get 5 ms each of the remaining time: exit after 4.7 s, and no restart or lost frame in three runs. Waiting the full 5 s always was
+rejected: browsers ignore GOAWAY, so every small drain would take that long.
+
+The admin server has no authentication, and the release invited operators to expose it. So it stays read-only unless `admin-write`
+is set, and signals cordon a relay by default. Allowing writes from loopback was rejected, since a reverse proxy connects from there.
+
+## Watch
+
+Two faults have one cause: an announcement does not say how much of its lease is left.
+
+| | Release | With lease reports |
+| --- | --- | --- |
+| End after the origin is killed, and the viewer's relay 1.9 s later | 6.0 to 6.1 s | 4.4 to 4.5 s |
+| End after the publisher is paused, and the relay is killed 3.9 s later | 8.1 s (once 3.8) | 4.7 s |
+| A live name is hidden after a lost route and a failover | 8.0 s | 0.51 s |
+
+| Option | Result |
+| --- | --- |
+| A request for only those broadcasts whose publisher was heard after it | Fixes the hidden name only. A relay that fails just before an end still leaves the client stale. |
+| One lease for the whole stream | One dead origin ages it to 4.5 s, and the client ends every name. |
+| Reports on a stream of their own | A report can overtake the end that it no longer covers. |
+| Reports that the relay dates, pushed by a timer | The client cannot tell their delay, so they do not prove "heard after my end". |
+| **A lease per origin, in the announce stream, dated by the client's polls** | Chosen. |
+
+The price is packets. 1,000 idle watchers take 24 to 31% of a core, against 11 to 14% with keep-alives alone. A poll every 450 ms, to
+replace the keep-alive for certain, changed nothing (27%). A poll every second would leave too little of the lease for noticing a
+silent relay and reconnecting. `Subscribe` reports no events, so it uses an ordinary stream and costs nothing more.
+
+## Admin queries
+
+With 400,000 names on one core, the longest delay of a local start during five route lists:
+
+| Version | Delay |
+| --- | --- |
+| Release: one scan and sort under the mutex | 299 to 520 ms |
+| Steps of 512 records, sorted outside the mutex | 96 to 142 ms |
+| The same, with a sleep after each millisecond | 15 to 24 ms |
+
+I expected short steps to suffice. But the query always had a goroutine ready to run, so the scheduler polled the sockets only every 10 ms.
+
+## The runbook
+
+`TestViewersStayOnAirThroughTheRunbook`: a ring of four, 25 frames a second, publishers of both builds that every step disturbs.
+
+| Longest freeze | Upgrade (stops the release) | Rollback (stops this build) |
+| --- | --- | --- |
+| Chromium, both transports and publishers | 313 to 387 ms | 87 to 163 ms |
+| Go viewer and publisher of this build | 314 to 340 ms | 49 to 51 ms |
+| Go viewer and publisher of the release | 294 to 329 ms | 536 to 548 ms |
