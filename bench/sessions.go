@@ -23,7 +23,7 @@ import (
 
 const (
 	viewersPerSocket = 16
-	dialConcurrency  = 64
+	dialConcurrency  = 32 // The length of quic-go's accept queue.
 	redialDelay      = 100 * time.Millisecond
 	// memoryReleaseDelay lets the relay release the memory of a bulk transfer.
 	memoryReleaseDelay = 4 * time.Second

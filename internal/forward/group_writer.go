@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -16,6 +17,11 @@ const (
 	// maxWriteBytes is the most that a writer sends before it returns to the executor's queue.
 	maxWriteBytes = 16 << 10
 )
+
+// headerBuffer holds a stream's type, its GROUP message and the coalesced data.
+type headerBuffer [32 + maxCoalescedBytes]byte
+
+var headerBuffers = sync.Pool{New: func() any { return new(headerBuffer) }}
 
 // groupWriter sends one group to one subscriber. It has no buffer and, between writes, no goroutine.
 type groupWriter struct {
@@ -66,23 +72,22 @@ func (w *groupWriter) runTask() {
 	now := time.Now()
 	d.queueWait, w.queueTime = w.getQueueWaitLocked(now), time.Time{}
 	w.cancelIfExpiredLocked(now)
-	var header []byte
-	if w.stream == nil {
+	needsHeader := w.stream == nil
+	if needsHeader {
 		w.openStreamLocked()
-		header = v1.AppendGroup(append(make([]byte, 0, 32), v1.StreamGroup), v1.Group{SubscribeID: d.id, Sequence: g.sequence})
 	}
 	if w.isRemoved {
 		return
 	}
 	data := g.getBytes(w.offset)
 	if len(data) > 0 && !w.acquirePrecedenceLocked(now) {
-		if header == nil {
+		if !needsHeader {
 			b.runAfter(precedenceRetryDelay, func() { w.submitLocked(time.Now(), true) })
 			return
 		}
 		data = nil // The header tells the subscriber that the group exists.
 	}
-	w.writeLocked(header, data)
+	w.writeLocked(needsHeader, data)
 	switch {
 	case w.isRemoved:
 	case w.offset < g.endOffset:
@@ -124,14 +129,17 @@ func (w *groupWriter) openStreamLocked() {
 	}
 }
 
-// writeLocked sends header, which may be empty, and the start of data. It releases the mutex meanwhile.
-func (w *groupWriter) writeLocked(header, data []byte) {
+// writeLocked sends the start of data, after the stream's header if needsHeader. It releases the mutex meanwhile.
+func (w *groupWriter) writeLocked(needsHeader bool, data []byte) {
 	d := w.downstream
 	output := data[:min(len(data), maxWriteBytes)]
 	byteCount := len(output)
-	if len(header) > 0 {
+	if needsHeader {
+		buffer := headerBuffers.Get().(*headerBuffer)
+		defer headerBuffers.Put(buffer)
 		byteCount = min(byteCount, maxCoalescedBytes)
-		output = append(header, data[:byteCount]...) //nolint:gocritic // header is not used again.
+		output = v1.AppendGroup(append(buffer[:0], v1.StreamGroup), v1.Group{SubscribeID: d.id, Sequence: w.group.sequence})
+		output = append(output, data[:byteCount]...)
 	}
 	isLast := w.group.state == groupComplete && w.offset+byteCount == w.group.endOffset
 	var err error

@@ -12,7 +12,7 @@ const (
 	// garbageCollectionPercent is below Go's default of 100. Most of the heap is the
 	// table, which has no pointers, so a collection costs little.
 	garbageCollectionPercent = 50
-	// forwardingCollectionPercent applies from largeTrackCount tracks and sessions until half as many remain. Most
+	// forwardingCollectionPercent applies from largeTrackCount tracks and arriving sessions until half as many remain. Most
 	// of the heap is then streams and goroutine stacks, and frequent collections delay proofs. See journal/subscriptions.md.
 	forwardingCollectionPercent = 200
 	largeTrackCount             = 512
@@ -42,7 +42,8 @@ func setCollectionPercent(percent int) {
 
 // manageMemoryLocked runs at each tick.
 func (r *Relay) manageMemoryLocked(now time.Duration) {
-	switch trackCount := r.forwarder.CountTracks() + len(r.clients); {
+	arrivalCount, hasHerdEnded := r.herdDetector.handleTick(now, len(r.clients))
+	switch trackCount := r.forwarder.CountTracks() + arrivalCount; {
 	case !r.hasManyTracks && trackCount >= largeTrackCount && !r.forwarder.IsMemoryScarce():
 		r.hasManyTracks = true
 		setCollectionPercent(forwardingCollectionPercent)
@@ -50,7 +51,7 @@ func (r *Relay) manageMemoryLocked(now time.Duration) {
 		r.hasManyTracks = false
 		setCollectionPercent(garbageCollectionPercent)
 	}
-	if r.bulkDetector.handleTick(now) && r.forwarder.CountTracks() < largeTrackCount {
+	if (r.bulkDetector.handleTick(now) || hasHerdEnded) && r.forwarder.CountTracks() < largeTrackCount {
 		go releaseMemory()
 	}
 }
@@ -75,6 +76,24 @@ func (d *bulkDetector) handleTick(now time.Duration) bool {
 	}
 	d.bulkBytes = 0
 	return true
+}
+
+// herdDetector finds the end of a burst of new sessions, whose handshakes leave more garbage than the sessions keep.
+type herdDetector struct {
+	sessionCount int // At the last tick.
+	arrivalCount int // Of the busy ticks since the last end.
+	lastBusyTime time.Duration
+}
+
+func (d *herdDetector) handleTick(now time.Duration, sessionCount int) (arrivalCount int, hasHerdEnded bool) {
+	const busyTickSessions = 16
+	if growth := sessionCount - d.sessionCount; growth >= busyTickSessions {
+		d.arrivalCount, d.lastBusyTime = d.arrivalCount+growth, now
+	} else if now-d.lastBusyTime >= releaseDelay {
+		d.arrivalCount, hasHerdEnded = 0, d.arrivalCount >= largeTrackCount
+	}
+	d.sessionCount = sessionCount
+	return d.arrivalCount, hasHerdEnded
 }
 
 func releaseMemory() {

@@ -84,6 +84,7 @@ type Relay struct {
 	busyWatcherCount      int
 	closedLinkSuspensions uint64
 	bulkDetector          bulkDetector
+	herdDetector          herdDetector
 	hasManyTracks         bool
 	health                health
 	isSynchronized        bool
