@@ -53,7 +53,7 @@ func (c *Controller) DecideDuplication(now time.Duration, packet UrgentPacket) b
 		return flightBytes <= duplicateBudgetBytes
 	case c.isWindowLimited():
 		return false
-	case c.bandwidth == optimisticBandwidth && c.bottleneckMemory == 0:
+	case c.bandwidth == optimisticBandwidth:
 		return flightBytes <= unmeasuredFlightBytes
 	}
 	return flightBytes <= smallFlightBytes && max(c.current.peakInFlight, c.previous.peakInFlight) < smallFlightBytes

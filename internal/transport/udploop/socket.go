@@ -13,6 +13,8 @@ const (
 	receiveBatchSize = 16
 	// maxMessageBytes is the largest UDP payload over IPv4.
 	maxMessageBytes = 65507
+	// socketBufferBytes is requested for each direction. The kernel lowers it to its limit.
+	socketBufferBytes = 7 << 20
 )
 
 // Path is the pair of addresses of a datagram.
@@ -51,8 +53,6 @@ func NewSocket(connection net.PacketConn) (Socket, error) {
 	if !isUDP {
 		return newPortableSocket(connection), nil
 	}
-	// The kernel lowers these to its limits.
-	const socketBufferBytes = 7 << 20
 	_, _ = udp.SetReadBuffer(socketBufferBytes), udp.SetWriteBuffer(socketBufferBytes)
 	return newSystemSocket(udp)
 }
