@@ -3,7 +3,6 @@ package udploop
 import (
 	"encoding/binary"
 	"net/netip"
-	"strconv"
 	"syscall"
 	"unsafe"
 
@@ -22,8 +21,8 @@ type messageHeader struct {
 // messageFields are what a messageHeader points to.
 type messageFields struct {
 	vector  unix.Iovec
-	control [64]byte              // A segment size and a local address.
-	address unix.RawSockaddrInet6 // Large enough for both families.
+	control [64]byte // A segment size and a local address.
+	address SocketAddress
 }
 
 // messageCall holds the arguments of recvmmsg or sendmmsg.
@@ -57,7 +56,7 @@ func (c *messageCall) prepareReceive(index int, buffer []byte) {
 
 func (c *messageCall) prepareSend(index int, message Message) {
 	fields := &c.fields[index]
-	fields.setAddress(message.Remote)
+	fields.address.SetAddress(message.Remote)
 	control := fields.control[:0]
 	if len(message.Data) > message.SegmentBytes {
 		control = appendControl(control, unix.SOL_UDP, unix.UDP_SEGMENT, uint16(message.SegmentBytes))
@@ -82,7 +81,7 @@ func appendControl[Value any](control []byte, level, controlType int32, value Va
 
 func (c *messageCall) parseMessage(index int) Message {
 	header, fields := &c.headers[index], &c.fields[index]
-	message := Message{Path{Remote: fields.parseAddress()}, unsafe.Slice(fields.vector.Base, header.byteCount), receiveSlotBytes}
+	message := Message{Path{Remote: fields.address.ParseAddress()}, unsafe.Slice(fields.vector.Base, header.byteCount), receiveSlotBytes}
 	for control := fields.control[:header.Controllen]; len(control) > 0; {
 		item, body, remainder, err := unix.ParseOneSocketControlMessage(control)
 		switch {
@@ -98,32 +97,4 @@ func (c *messageCall) parseMessage(index int) Message {
 		control = remainder
 	}
 	return message
-}
-
-// getPortBytes returns the port, which has the same offset in both families.
-func (f *messageFields) getPortBytes() []byte { return (*[2]byte)(unsafe.Pointer(&f.address.Port))[:] }
-
-func (f *messageFields) getIPv4Address() *unix.RawSockaddrInet4 {
-	return (*unix.RawSockaddrInet4)(unsafe.Pointer(&f.address))
-}
-
-// setAddress requires a numeric zone, if any. A dual-stack socket accepts both families.
-func (f *messageFields) setAddress(address netip.AddrPort) {
-	if host := address.Addr(); host.Is4() {
-		*f.getIPv4Address() = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: host.As4()}
-	} else if f.address = (unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: host.As16()}); host.Zone() != "" {
-		interfaceIndex, _ := strconv.ParseUint(host.Zone(), 10, 32)
-		f.address.Scope_id = uint32(interfaceIndex)
-	}
-	binary.BigEndian.PutUint16(f.getPortBytes(), address.Port())
-}
-
-func (f *messageFields) parseAddress() netip.AddrPort {
-	host := netip.AddrFrom4(f.getIPv4Address().Addr)
-	if f.address.Family == unix.AF_INET6 {
-		if host = netip.AddrFrom16(f.address.Addr).Unmap(); f.address.Scope_id != 0 {
-			host = host.WithZone(strconv.Itoa(int(f.address.Scope_id)))
-		}
-	}
-	return netip.AddrPortFrom(host, binary.BigEndian.Uint16(f.getPortBytes()))
 }

@@ -78,7 +78,6 @@ func TestCoalescedMessageIsSplitIntoPackets(t *testing.T) {
 	header.SetLen(unix.CmsgLen(2))
 	binary.NativeEndian.PutUint16(control[unix.CmsgLen(0):], segmentBytes)
 	payload := []byte("packet 1packet 2packet 3packet 4last")
-	require.Equal(t, segmentBytes, ParseSegmentBytes(control, len(payload)))
 
 	writeMessage(t, socket, payload, control, address)
 	payloads, _ := readPackets(t, socket, 5)

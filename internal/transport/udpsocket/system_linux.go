@@ -4,13 +4,14 @@ import (
 	"encoding/binary"
 	"net"
 	"os"
-	"strconv"
 	"sync"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/sys/unix"
+
+	"github.com/relaymesh/relaymesh/internal/transport/udploop"
 )
 
 const (
@@ -26,7 +27,7 @@ type messageCall struct {
 	number    uintptr
 	header    unix.Msghdr
 	vector    unix.Iovec
-	address   unix.RawSockaddrInet6 // Large enough for both families.
+	address   udploop.SocketAddress
 	byteCount int
 	errno     syscall.Errno
 	// attempt is attemptCall, bound once so that a call allocates nothing.
@@ -50,36 +51,6 @@ func (c *messageCall) attemptCall(descriptor uintptr) bool {
 	byteCount, _, errno := unix.RawSyscall(c.number, descriptor, uintptr(unsafe.Pointer(&c.header)), 0)
 	c.byteCount, c.errno = int(byteCount), errno
 	return errno != unix.EAGAIN
-}
-
-// getPortBytes returns the port, which has the same offset in both families.
-func (c *messageCall) getPortBytes() []byte { return (*[2]byte)(unsafe.Pointer(&c.address.Port))[:] }
-
-func (c *messageCall) getIPv4Address() *unix.RawSockaddrInet4 {
-	return (*unix.RawSockaddrInet4)(unsafe.Pointer(&c.address))
-}
-
-// setAddress ignores the zone. A dual-stack socket accepts both families.
-func (c *messageCall) setAddress(address *net.UDPAddr) {
-	if ip := address.AddrPort().Addr().Unmap(); ip.Is4() {
-		*c.getIPv4Address() = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: ip.As4()}
-	} else {
-		c.address = unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: ip.As16()}
-	}
-	binary.BigEndian.PutUint16(c.getPortBytes(), uint16(address.Port))
-}
-
-func (c *messageCall) parseAddress() *net.UDPAddr {
-	address := &net.UDPAddr{Port: int(binary.BigEndian.Uint16(c.getPortBytes()))}
-	if c.address.Family == unix.AF_INET {
-		address.IP = append(address.IP, c.getIPv4Address().Addr[:]...)
-		return address
-	}
-	address.IP = append(address.IP, c.address.Addr[:]...)
-	if c.address.Scope_id != 0 {
-		address.Zone = strconv.Itoa(int(c.address.Scope_id))
-	}
-	return address
 }
 
 // systemSocket reads with UDP generic receive offload: the kernel hands over a
@@ -120,7 +91,7 @@ func (s *systemSocket) WriteMsgUDP(packets, control []byte, address *net.UDPAddr
 	s.sendMutex.Lock()
 	defer s.sendMutex.Unlock()
 	s.send.setBuffers(packets, control)
-	s.send.setAddress(address)
+	s.send.address.SetAddress(address.AddrPort())
 	if err := s.rawSocket.Write(s.send.attempt); err != nil {
 		return 0, 0, err
 	}
@@ -141,7 +112,7 @@ func (s *systemSocket) receiveMessage() error {
 			return os.NewSyscallError("recvmsg", s.receive.errno)
 		}
 		s.unreadBytes, s.controlBuffer = s.messageBuffer[:s.receive.byteCount], s.controlBuffer[:s.receive.header.Controllen]
-		s.segmentBytes, s.senderAddress = ParseSegmentBytes(s.controlBuffer, len(s.unreadBytes)), s.receive.parseAddress()
+		s.segmentBytes, s.senderAddress = parseSegmentBytes(s.controlBuffer, len(s.unreadBytes)), net.UDPAddrFromAddrPort(s.receive.address.ParseAddress())
 	}
 	return nil
 }
@@ -160,9 +131,9 @@ func (s *systemSocket) ReadBatch(packets []ipv4.Message, _ int) (int, error) {
 	return packetCount, nil
 }
 
-// ParseSegmentBytes returns the size of each packet but the last in a sent or
+// parseSegmentBytes returns the size of each packet but the last in a
 // received message of messageBytes, from its control messages.
-func ParseSegmentBytes(control []byte, messageBytes int) int {
+func parseSegmentBytes(control []byte, messageBytes int) int {
 	for len(control) > 0 {
 		header, body, remainder, err := unix.ParseOneSocketControlMessage(control)
 		if err != nil {
@@ -170,9 +141,6 @@ func ParseSegmentBytes(control []byte, messageBytes int) int {
 		}
 		if header.Level == unix.SOL_UDP && header.Type == unix.UDP_GRO {
 			return int(binary.NativeEndian.Uint32(body))
-		}
-		if header.Level == unix.SOL_UDP && header.Type == unix.UDP_SEGMENT {
-			return int(binary.NativeEndian.Uint16(body))
 		}
 		control = remainder
 	}

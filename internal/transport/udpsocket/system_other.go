@@ -16,6 +16,3 @@ type systemSocket struct {
 func newSystemSocket(connection *net.UDPConn) *systemSocket {
 	return &systemSocket{ipv4.NewPacketConn(connection), connection}
 }
-
-// ParseSegmentBytes returns messageBytes: only Linux divides a message into packets.
-func ParseSegmentBytes(_ []byte, messageBytes int) int { return messageBytes }
