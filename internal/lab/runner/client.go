@@ -4,6 +4,7 @@ package runner
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -38,15 +39,21 @@ func (r *run) runClient(ctx context.Context, target *instance, c client) {
 	case <-ctx.Done():
 		return
 	}
-	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(target.spec.ClientAddress.Addr(), 0)))
+	if err := c.keepConnected(ctx, target.spec.ClientAddress, r.issuer.clientTLS); err != nil {
+		r.cancel(err)
+	}
+}
+
+// keepConnected returns nil when ctx ends.
+func (c client) keepConnected(ctx context.Context, address netip.AddrPort, clientTLS *tls.Config) error {
+	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address.Addr(), 0)))
 	if err != nil {
-		r.cancel(fmt.Errorf("open client socket: %w", err))
-		return
+		return fmt.Errorf("open client socket: %w", err)
 	}
 	socket := clientquic.NewSocket(udpsocket.Wrap(conn))
 	defer socket.Close()
 	for isRunning := ctx.Err() == nil; isRunning; isRunning = wait.Sleep(ctx, redialDelay) {
-		connection, err := clientquic.Dial(ctx, target.spec.ClientAddress.String(), clientquic.DialOptions{TLS: r.issuer.clientTLS, Socket: socket})
+		connection, err := clientquic.Dial(ctx, address.String(), clientquic.DialOptions{TLS: clientTLS, Socket: socket})
 		if err != nil {
 			if c.handleDialError != nil {
 				c.handleDialError(err)
@@ -59,4 +66,5 @@ func (r *run) runClient(ctx context.Context, target *instance, c client) {
 			session.Close()
 		}
 	}
+	return nil
 }

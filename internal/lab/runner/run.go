@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,24 +38,22 @@ type run struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	options          Options
-	plan             *plan
-	progress         *progress
-	recorder         *recorder
-	subnet           *subnet
-	issuer           *issuer
-	cluster          *cluster // Nil on one machine.
-	network          *network
-	relaySpawner     *spawner
-	relayEnvironment []string
-	subscribeLimiter *rate.Limiter
-	relays           []*relay // Indexed like the trace's; nil for those of other hosts.
-	cpuLoad          []*process
+	options           Options
+	plan              *plan
+	progress          *progress
+	recorder          *recorder
+	subnet            *subnet
+	issuer            *issuer
+	cluster           *cluster // Nil on one machine.
+	network           *network
+	relaySpawner      *spawner
+	relayEnvironment  []string
+	subscribeLimiter  *rate.Limiter
+	relays            []*relay // Indexed like the trace's; nil for those of other hosts.
+	observerProcesses []*observerProcess
+	cpuLoad           []*process
 	// appliers holds the relays' event loops, and clients all their other goroutines.
-	appliers, clients sync.WaitGroup
-	// announcementCount counts what the observers received since adjustParallelism last read it.
-	announcementCount atomic.Int64
-
+	appliers, clients    sync.WaitGroup
 	timeZero, clockError time.Duration
 	samples              []*sample
 }
@@ -113,9 +110,9 @@ func (r *run) runMesh() (err error) {
 		}
 		defer r.cluster.closeCluster()
 	}
-	emulatorSpawner := newSpawner(schedulingPolicy{}, 1)
-	defer emulatorSpawner.stopThreads()
-	if r.network, err = r.startNetwork(emulatorSpawner); err != nil {
+	workerSpawner := newSpawner(schedulingPolicy{}, 1)
+	defer workerSpawner.stopThreads()
+	if r.network, err = r.startNetwork(workerSpawner); err != nil {
 		return err
 	}
 	r.relaySpawner = newSpawner(schedulingPolicy{r.options.RelayNice, r.options.PinRelays}, spawnThreadCount)
@@ -125,7 +122,10 @@ func (r *run) runMesh() (err error) {
 		r.cancel(fmt.Errorf("the link emulator exited (%s)", r.network.process.command.ProcessState))
 	})
 
-	if err = r.prepareMesh(); err == nil {
+	if err = r.startObservers(workerSpawner); err == nil {
+		err = r.prepareMesh()
+	}
+	if err == nil {
 		err = r.executeTrace()
 	} else {
 		r.timeZero = getTime()
@@ -188,7 +188,7 @@ func (r *run) executeTrace() error {
 		r.clockError += r.cluster.measureDrift(driftContext)
 	}
 	r.appliers.Wait()
-	if err := r.recorder.flushRecords(r.timeZero); err != nil {
+	if err := errors.Join(r.collectObservations(), r.recorder.flushRecords(r.timeZero)); err != nil {
 		return err
 	}
 	profiles.Wait()
@@ -205,6 +205,9 @@ func (r *run) stopMesh() {
 	r.cancel(nil)
 	r.appliers.Wait()
 	children := append(slices.Clone(r.cpuLoad), r.network.process)
+	for _, observers := range r.observerProcesses {
+		children = append(children, observers.process)
+	}
 	for _, index := range r.plan.localRelays {
 		if current := r.relays[index].current.Load(); current != nil {
 			children = append(children, current.process)
