@@ -97,7 +97,7 @@ func TestNoProcessOutlivesTheLab(t *testing.T) {
 			"--cpu-load", "1", "--relay-nice", "1") // A positive value selects the scheduling policy of the default.
 		lab.waitForApplied(t, 4)
 		children := lab.listChildren(t)
-		require.Len(t, children, 5, "two relays, the link emulator, the observers and the CPU load")
+		require.Len(t, children, 4, "two relays, the link emulator and the CPU load")
 		require.NoError(t, lab.command.Process.Signal(signal))
 		require.Error(t, lab.command.Wait())
 		for processID, commandLine := range children {
@@ -141,7 +141,7 @@ func TestV1BinaryRunsOnlyV1Relays(t *testing.T) {
 	lab := startLab(t, writePairTrace(t, `{"type":"mark","time_ms":0,"label":"running"}`, `{"type":"end","time_ms":600000}`), "--v1-binary", otherBinary)
 	lab.waitForApplied(t, 4)
 	children := lab.listChildren(t)
-	require.Len(t, children, 4)
+	require.Len(t, children, 3)
 	for _, commandLine := range children {
 		require.Equal(t, strings.Contains(commandLine, "--name b "), strings.HasPrefix(commandLine, otherBinary), commandLine)
 	}

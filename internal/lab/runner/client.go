@@ -4,7 +4,6 @@ package runner
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -39,21 +38,15 @@ func (r *run) runClient(ctx context.Context, target *instance, c client) {
 	case <-ctx.Done():
 		return
 	}
-	if err := c.keepConnected(ctx, target.spec.ClientAddress, r.issuer.clientTLS); err != nil {
-		r.cancel(err)
-	}
-}
-
-// keepConnected returns nil when ctx ends.
-func (c client) keepConnected(ctx context.Context, address netip.AddrPort, clientTLS *tls.Config) error {
-	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address.Addr(), 0)))
+	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(target.spec.ClientAddress.Addr(), 0)))
 	if err != nil {
-		return fmt.Errorf("open client socket: %w", err)
+		r.cancel(fmt.Errorf("open client socket: %w", err))
+		return
 	}
 	socket := clientquic.NewSocket(udpsocket.Wrap(conn))
 	defer socket.Close()
 	for isRunning := ctx.Err() == nil; isRunning; isRunning = wait.Sleep(ctx, redialDelay) {
-		connection, err := clientquic.Dial(ctx, address.String(), clientquic.DialOptions{TLS: clientTLS, Socket: socket})
+		connection, err := clientquic.Dial(ctx, target.spec.ClientAddress.String(), clientquic.DialOptions{TLS: r.issuer.clientTLS, Socket: socket})
 		if err != nil {
 			if c.handleDialError != nil {
 				c.handleDialError(err)
@@ -66,5 +59,4 @@ func (c client) keepConnected(ctx context.Context, address netip.AddrPort, clien
 			session.Close()
 		}
 	}
-	return nil
 }

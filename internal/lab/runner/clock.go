@@ -4,10 +4,7 @@ package runner
 
 import (
 	"context"
-	"math"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
@@ -17,17 +14,6 @@ import (
 var clockOrigin = time.Now()
 
 func getTime() time.Duration { return time.Since(clockOrigin) }
-
-// getClockOrigin returns clockOrigin on the system's monotonic clock, which all processes share.
-func getClockOrigin() time.Duration {
-	origin := time.Duration(math.MinInt64)
-	for range 10 { // A preemption between the two readings can only make the result smaller.
-		var now unix.Timespec
-		_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // The clock exists on every Linux.
-		origin = max(origin, time.Duration(now.Nano())-getTime())
-	}
-	return origin
-}
 
 func sleepUntil(ctx context.Context, wakeTime time.Duration) bool {
 	return wait.Sleep(ctx, wakeTime-getTime())

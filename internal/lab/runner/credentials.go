@@ -17,23 +17,9 @@ const certificateLifetime = 30 * 24 * time.Hour
 
 // issuer creates a run's credentials in a temporary directory.
 type issuer struct {
-	authority         *identity.Authority
-	directory         string
-	clientCredentials clientCredentials
-	clientTLS         *tls.Config
-}
-
-// clientCredentials may publish and subscribe to every name.
-type clientCredentials struct {
-	AuthorityPEM []byte
-	KeyPair      identity.KeyPair
-}
-
-func (c clientCredentials) buildTLS() (*tls.Config, error) {
-	certificate, err := c.KeyPair.ParseCertificate()
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(c.AuthorityPEM)
-	return &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{certificate}}, err
+	authority *identity.Authority
+	directory string
+	clientTLS *tls.Config // May publish and subscribe to every name.
 }
 
 // loadAuthority reads the CA in directory, or creates one in memory if directory is empty.
@@ -54,10 +40,13 @@ func newIssuer(authorityDirectory, directory string) (*issuer, error) {
 	if err != nil {
 		return nil, err
 	}
-	created := &issuer{authority: authority, directory: directory, clientCredentials: clientCredentials{authority.KeyPair.CertificatePEM, keyPair}}
-	if created.clientTLS, err = created.clientCredentials.buildTLS(); err != nil {
+	certificate, err := keyPair.ParseCertificate()
+	if err != nil {
 		return nil, err
 	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(authority.KeyPair.CertificatePEM)
+	created := &issuer{authority, directory, &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{certificate}}}
 	return created, os.WriteFile(filepath.Join(directory, "ca.pem"), authority.KeyPair.CertificatePEM, 0o644)
 }
 

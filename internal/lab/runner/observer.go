@@ -3,30 +3,33 @@
 package runner
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"sync"
 
 	"github.com/relaymesh/relaymesh/internal/lab/history"
+	"github.com/relaymesh/relaymesh/internal/moqclient"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// observer is the view of a session that follows all names at one relay, and that an observerProcess holds.
+// observer follows all names at one relay and records what it receives, unfiltered.
 type observer struct {
-	relay   *relay
-	process *observerProcess
-	// instanceMutex is held while a process is observed, so that the commands for two processes stay in order.
+	relay *relay
+	// instanceMutex is held while a process is observed, so that the records of two processes never interleave.
 	instanceMutex sync.Mutex
 
 	mutex           sync.Mutex // Guards the fields below.
 	isShown         []bool     // By broadcast.
 	isFollowed      []bool     // By broadcast: the relay has subscribers for it.
-	connectionError string     // Empty while connected.
+	connectionError error      // Nil while connected.
 }
 
 func newObserver(observed *relay) *observer {
 	nameCount := len(observed.run.plan.Names)
 	return &observer{
 		relay: observed, isShown: make([]bool, nameCount), isFollowed: make([]bool, nameCount),
-		connectionError: "no handshake has completed",
+		connectionError: errors.New("no handshake has completed"),
 	}
 }
 
@@ -34,29 +37,51 @@ func newObserver(observed *relay) *observer {
 func (o *observer) observeInstance(target *instance) {
 	o.instanceMutex.Lock()
 	defer o.instanceMutex.Unlock()
-	o.process.sendMessage(observerCommand{Relay: o.relay.index, Address: target.spec.ClientAddress})
-	<-target.ctx.Done()
-	o.process.sendMessage(observerCommand{Relay: o.relay.index})
+	o.relay.run.runClient(target.ctx, target, client{serveSession: o.serveSession, handleDialError: o.resetView})
 }
 
-// applyRecord updates the view and the history.
-func (o *observer) applyRecord(record *observerRecord) {
+func (o *observer) serveSession(ctx context.Context, session *moqclient.Session) {
+	o.relay.records.addObservation(history.Observation{Time: getTime(), Type: history.Connected})
+	o.resetView(nil)
+	err := session.Watch(ctx, "", o.recordBatch)
+	o.relay.records.addObservation(history.Observation{Time: getTime(), Type: history.Disconnected})
+	o.resetView(err)
+}
+
+func (o *observer) resetView(connectionError error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if record.IsDialError || record.Type == history.Connected || record.Type == history.Disconnected {
-		clear(o.isShown)
-		o.connectionError = record.Error
+	clear(o.isShown)
+	o.connectionError = connectionError
+}
+
+// recordBatch is the lab's hot path: a storm brings millions of messages in a fraction of a second.
+func (o *observer) recordBatch(batch []v1.Announce) {
+	now := getTime()
+	broadcasts := o.relay.run.plan.pathIndex.findBroadcasts(batch)
+	o.relay.run.announcementCount.Add(int64(len(batch)))
+	hasFollowedStart := false
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	first := 0
+	for index, broadcast := range broadcasts {
+		message := &batch[index]
+		if broadcast == unknownBroadcast {
+			o.relay.run.cancel(fmt.Errorf("relay %q announced %q, which the trace never publishes", o.relay.spec.Name, message.Suffix))
+			return
+		}
+		o.isShown[broadcast] = message.Active
+		hasFollowedStart = hasFollowedStart || message.Active && o.isFollowed[broadcast]
+		if index+1 == len(batch) || batch[index+1].Active != message.Active {
+			observation := history.Observation{Time: now, Type: history.Ended, Broadcasts: broadcasts[first : index+1]}
+			if message.Active {
+				observation.Type = history.Active
+			}
+			o.relay.records.addObservation(observation)
+			first = index + 1
+		}
 	}
-	if record.IsDialError {
-		return
-	}
-	o.relay.records.addObservation(record.Observation)
-	isActive, hasFollowed := record.Type == history.Active, false
-	for _, broadcast := range record.Broadcasts {
-		o.isShown[broadcast] = isActive
-		hasFollowed = hasFollowed || o.isFollowed[broadcast]
-	}
-	if isActive && hasFollowed {
+	if hasFollowedStart {
 		o.relay.subscribers.wakeSessions()
 	}
 }
@@ -64,8 +89,8 @@ func (o *observer) applyRecord(record *observerRecord) {
 func (o *observer) getConnectionError() error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.connectionError != "" {
-		return fmt.Errorf("the observer is not connected: %s", o.connectionError)
+	if o.connectionError != nil {
+		return fmt.Errorf("the observer is not connected: %w", o.connectionError)
 	}
 	return nil
 }

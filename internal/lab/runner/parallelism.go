@@ -5,10 +5,11 @@ package runner
 import (
 	"context"
 	"math"
-	"os"
 	"runtime"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 	"github.com/relaymesh/relaymesh/internal/wait"
@@ -20,9 +21,12 @@ const (
 	burstLead, burstDuration = sampleLead, 750 * time.Millisecond
 	// A storm is more than stormEventCount events within stormWindow.
 	stormEventCount, stormWindow = 50, 50 * time.Millisecond
+	// More than burstAnnouncementCount announcements in one burstPollInterval are a burst too, such as the ends after a lease.
+	burstAnnouncementCount, burstPollInterval = 10_000, 25 * time.Millisecond
 	// A processor count is kept while its utilization is within these bounds.
-	minUtilization, maxUtilization = 0.45, 0.7
+	minUtilization, maxUtilization = 0.6, 0.85
 	minProcessorCount              = 2
+	relaysPerProcessor             = 200 // For the first count.
 )
 
 // maxProcessorCount is the GOMAXPROCS with which the process started.
@@ -48,26 +52,40 @@ func (r *run) isNearBurst() bool {
 	return next < len(r.plan.burstTimes) && r.plan.burstTimes[next] <= now+burstLead
 }
 
-// adjustParallelism fits GOMAXPROCS to the load of the publishers and subscribers until ctx ends, except around storms
-// and faults. With idle processors, each handover between goroutines wakes a thread, which doubles the cost of a lone
-// packet. See journal/lab-clients.md.
+// adjustParallelism fits GOMAXPROCS to the clients' load until ctx ends, except around storms and faults, and while
+// the observers receive a burst. With idle processors, each handover between goroutines wakes a thread, which
+// doubles the cost of a lone packet. See journal/lab-emulator.md.
 func (r *run) adjustParallelism(ctx context.Context) error {
 	defer runtime.GOMAXPROCS(maxProcessorCount)
 	var previousTime, previousCPUTime time.Duration
-	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, parallelismInterval) {
-		usage, err := readProcessUsage(os.Getpid())
+	quietCount := min(max(len(r.plan.localRelays)/relaysPerProcessor, minProcessorCount), maxProcessorCount)
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, burstPollInterval) {
+		now, isBurst := getTime(), r.announcementCount.Swap(0) > burstAnnouncementCount || r.isNearBurst()
+		if !isBurst && now-previousTime < parallelismInterval {
+			continue
+		}
+		cpuTime, err := readOwnCPUTime()
 		if err != nil {
 			return err
 		}
-		now, processorCount := getTime(), maxProcessorCount
-		if previousTime > 0 && !r.isNearBurst() {
-			usedCores := float64(usage.cpuTime-previousCPUTime) / float64(now-previousTime)
-			processorCount = min(chooseProcessorCount(runtime.GOMAXPROCS(0), usedCores), maxProcessorCount)
+		if isBurst {
+			runtime.GOMAXPROCS(maxProcessorCount)
+		} else {
+			if runtime.GOMAXPROCS(0) == quietCount && previousTime > 0 {
+				quietCount = chooseProcessorCount(quietCount, float64(cpuTime-previousCPUTime)/float64(now-previousTime))
+			}
+			quietCount = min(quietCount, maxProcessorCount)
+			runtime.GOMAXPROCS(quietCount)
 		}
-		runtime.GOMAXPROCS(processorCount)
-		previousTime, previousCPUTime = now, usage.cpuTime
+		previousTime, previousCPUTime = now, cpuTime
 	}
 	return nil
+}
+
+func readOwnCPUTime() (time.Duration, error) {
+	var used unix.Timespec
+	err := unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used)
+	return time.Duration(used.Nano()), err
 }
 
 // chooseProcessorCount prefers currentCount, since a change stops all goroutines.

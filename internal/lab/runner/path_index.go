@@ -5,7 +5,6 @@ package runner
 import (
 	"hash/maphash"
 	"math/bits"
-	"slices"
 
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -50,11 +49,10 @@ func (i *pathIndex) findSlot(hash uint64) *pathSlot {
 	}
 }
 
-// appendBroadcasts appends to buffer the broadcast of each message's suffix, or unknownBroadcast.
-func (i *pathIndex) appendBroadcasts(buffer []int32, messages []v1.Announce) []int32 {
+// findBroadcasts returns the broadcast of each message's suffix, or unknownBroadcast.
+func (i *pathIndex) findBroadcasts(messages []v1.Announce) []int32 {
 	var storage [256]uint64
-	buffer = slices.Grow(buffer, len(messages))[:len(buffer)+len(messages)]
-	hashes, broadcasts := storage[:0], buffer[len(buffer)-len(messages):]
+	hashes, broadcasts := storage[:0], make([]int32, len(messages))
 	for position := range messages {
 		hashes = append(hashes, maphash.Bytes(i.seed, messages[position].Suffix))
 	}
@@ -64,5 +62,5 @@ func (i *pathIndex) appendBroadcasts(buffer []int32, messages []v1.Announce) []i
 	for position, hash := range hashes {
 		broadcasts[position] = i.findSlot(hash).broadcast
 	}
-	return buffer
+	return broadcasts
 }

@@ -20,6 +20,6 @@ func TestPathIndexFindsEachPathAndNoOther(t *testing.T) {
 			messages = append(messages, v1.Announce{Suffix: []byte(paths[broadcast])}, v1.Announce{Suffix: fmt.Append(nil, "other/", broadcast)})
 			expected = append(expected, int32(broadcast), unknownBroadcast)
 		}
-		require.Equal(t, expected, newPathIndex(paths).appendBroadcasts(nil, messages), "pathCount %d", pathCount)
+		require.Equal(t, expected, newPathIndex(paths).findBroadcasts(messages), "pathCount %d", pathCount)
 	}
 }

@@ -32,6 +32,7 @@ type plan struct {
 	// relayNames and paths are the trace's relay and broadcast names as the relays see them.
 	relayNames []string
 	paths      []string
+	pathIndex  *pathIndex
 	// localEvents holds the events that this host applies.
 	localEvents []*trace.Event
 	// isDedicated holds the publish events whose publisher needs a session of its own.
@@ -54,6 +55,7 @@ func newPlan(workload *trace.Trace, hostIndex, hostCount int, subscribeSample *f
 	for _, name := range workload.Names {
 		p.paths = append(p.paths, hashInvalidName(v1.NormalizePath(name) == name && v1.CheckPath(name) == nil, name))
 	}
+	p.pathIndex = newPathIndex(p.paths)
 	for _, link := range workload.Links {
 		for _, relay := range []int{link.A, link.B} {
 			if p.isLocal(relay) {

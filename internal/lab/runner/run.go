@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,22 +39,24 @@ type run struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	options           Options
-	plan              *plan
-	progress          *progress
-	recorder          *recorder
-	subnet            *subnet
-	issuer            *issuer
-	cluster           *cluster // Nil on one machine.
-	network           *network
-	relaySpawner      *spawner
-	relayEnvironment  []string
-	subscribeLimiter  *rate.Limiter
-	relays            []*relay // Indexed like the trace's; nil for those of other hosts.
-	observerProcesses []*observerProcess
-	cpuLoad           []*process
+	options          Options
+	plan             *plan
+	progress         *progress
+	recorder         *recorder
+	subnet           *subnet
+	issuer           *issuer
+	cluster          *cluster // Nil on one machine.
+	network          *network
+	relaySpawner     *spawner
+	relayEnvironment []string
+	subscribeLimiter *rate.Limiter
+	relays           []*relay // Indexed like the trace's; nil for those of other hosts.
+	cpuLoad          []*process
 	// appliers holds the relays' event loops, and clients all their other goroutines.
-	appliers, clients    sync.WaitGroup
+	appliers, clients sync.WaitGroup
+	// announcementCount counts what the observers received since adjustParallelism last read it.
+	announcementCount atomic.Int64
+
 	timeZero, clockError time.Duration
 	samples              []*sample
 }
@@ -110,9 +113,9 @@ func (r *run) runMesh() (err error) {
 		}
 		defer r.cluster.closeCluster()
 	}
-	workerSpawner := newSpawner(schedulingPolicy{}, 1)
-	defer workerSpawner.stopThreads()
-	if r.network, err = r.startNetwork(workerSpawner); err != nil {
+	emulatorSpawner := newSpawner(schedulingPolicy{}, 1)
+	defer emulatorSpawner.stopThreads()
+	if r.network, err = r.startNetwork(emulatorSpawner); err != nil {
 		return err
 	}
 	r.relaySpawner = newSpawner(schedulingPolicy{r.options.RelayNice, r.options.PinRelays}, spawnThreadCount)
@@ -122,10 +125,7 @@ func (r *run) runMesh() (err error) {
 		r.cancel(fmt.Errorf("the link emulator exited (%s)", r.network.process.command.ProcessState))
 	})
 
-	if err = r.startObservers(workerSpawner); err == nil {
-		err = r.prepareMesh()
-	}
-	if err == nil {
+	if err = r.prepareMesh(); err == nil {
 		err = r.executeTrace()
 	} else {
 		r.timeZero = getTime()
@@ -188,7 +188,7 @@ func (r *run) executeTrace() error {
 		r.clockError += r.cluster.measureDrift(driftContext)
 	}
 	r.appliers.Wait()
-	if err := errors.Join(r.collectObservations(), r.recorder.flushRecords(r.timeZero)); err != nil {
+	if err := r.recorder.flushRecords(r.timeZero); err != nil {
 		return err
 	}
 	profiles.Wait()
@@ -205,9 +205,6 @@ func (r *run) stopMesh() {
 	r.cancel(nil)
 	r.appliers.Wait()
 	children := append(slices.Clone(r.cpuLoad), r.network.process)
-	for _, observers := range r.observerProcesses {
-		children = append(children, observers.process)
-	}
 	for _, index := range r.plan.localRelays {
 		if current := r.relays[index].current.Load(); current != nil {
 			children = append(children, current.process)

@@ -53,10 +53,6 @@ func (r *run) takeSample(line int) error {
 	}
 	var labErr, networkErr error
 	taken.lab, labErr = readProcessUsage(os.Getpid())
-	for _, observers := range r.observerProcesses {
-		usage := observers.readUsage()
-		taken.lab = resourceUsage{taken.lab.cpuTime + usage.cpuTime, taken.lab.rssBytes + usage.rssBytes}
-	}
 	taken.network, networkErr = r.network.GetStatistics()
 	taken.socketDrops = readSocketDrops()
 	return errors.Join(labErr, networkErr)

@@ -12,9 +12,8 @@ import (
 
 // Kinds of the lab's child processes, other than relays.
 const (
-	WorkerEmulator  = "emulator"
-	WorkerObservers = "observers"
-	WorkerCPULoad   = "cpu-load"
+	WorkerEmulator = "emulator"
+	WorkerCPULoad  = "cpu-load"
 )
 
 // RunWorker is the body of the process that Options.BuildWorkerCommand describes.
@@ -22,8 +21,6 @@ func RunWorker(ctx context.Context, kind string) error {
 	switch kind {
 	case WorkerEmulator:
 		return netem.ServeClient(os.Stdin, os.Stdout)
-	case WorkerObservers:
-		return serveObservers(ctx, os.Stdin, os.Stdout)
 	case WorkerCPULoad:
 		for ctx.Err() == nil { //nolint:revive // The empty loop is the load.
 		}
