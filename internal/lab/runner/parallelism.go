@@ -54,7 +54,7 @@ func (r *run) isNearBurst() bool {
 
 // adjustParallelism fits GOMAXPROCS to the clients' load until ctx ends, except around storms and faults, and while
 // the observers receive a burst. With idle processors, each handover between goroutines wakes a thread, which
-// doubles the cost of a lone packet. See journal/lab-emulator.md.
+// doubles the cost of a lone packet. See journal/lab-clients.md.
 func (r *run) adjustParallelism(ctx context.Context) error {
 	defer runtime.GOMAXPROCS(maxProcessorCount)
 	var previousTime, previousCPUTime time.Duration

@@ -36,7 +36,8 @@ func (r *run) waitForRelays(description string, interval time.Duration, checkRel
 				if ctx.Err() == nil || results[position] == nil {
 					results[position] = fmt.Errorf("relay %q: %w", r.plan.Relays[index].Name, err)
 				}
-				if !wait.Sleep(ctx, interval) {
+				// All polls fall on the same instants, so that they share their threads' wake-ups.
+				if !wait.Sleep(ctx, interval-getTime()%interval) {
 					return
 				}
 			}
