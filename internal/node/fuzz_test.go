@@ -208,7 +208,9 @@ func (r *fuzzRun) runOperation() {
 	case 23, 24:
 		r.advanceTicks(takeChoice(r, 1, 1, 1, 2, 5, 12, 45))
 	default:
-		r.checkSlowWatcher()
+		if r.checkSlowWatcher(); r.takeNumber(32) == 31 && !r.Table.IsDraining() {
+			r.Table.Drain()
+		}
 	}
 }
 

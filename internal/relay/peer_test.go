@@ -60,8 +60,8 @@ func TestLargestPublicationIDStaysPortable(t *testing.T) {
 	observer.waitForEvents("x", active)
 	selected := relays[1].getRoute("x").Selected
 	assert.Equal(t, []uint64{p.id, identity.DeriveRelayID("b")}, selected.Chain)
-	assert.InDelta(t, uint64(v1.MaxPortableID), selected.PublicationID, 1<<32)
-	assert.LessOrEqual(t, selected.PublicationID, uint64(v1.MaxPortableID))
+	assert.InDelta(t, v1.MaxPortableID, selected.PublicationID, 1<<32)
+	assert.LessOrEqual(t, selected.PublicationID, v1.MaxPortableID)
 	assert.Equal(t, 1, relays[1].countLinks("b"))
 }
 

@@ -68,7 +68,8 @@ func encodeUpdates(updates []update) []byte {
 
 func decodeUpdates(data []byte) (updates []update, err error) {
 	var message v2.Message
-	for byteCount := 0; len(data) > 0 && err == nil; data = data[byteCount:] {
+	var byteCount int
+	for ; len(data) > 0 && err == nil; data = data[byteCount:] {
 		if byteCount, err = v2.ParseMessage(data, &message); err != nil {
 			break
 		}
