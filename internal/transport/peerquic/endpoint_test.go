@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -196,4 +197,20 @@ func TestClosingEndpointNotifiesPeers(t *testing.T) {
 	dialed, _ := connectEndpoints(t, dialer, listener)
 	require.NoError(t, listener.Close())
 	require.Equal(t, &transport.Error{Code: transport.CodeClosed, Reason: shutdownReason, IsSession: true, IsRemote: true}, waitForCause(t, dialed))
+}
+
+// A missed wake-up of the loop would leave an echo waiting for its probe timeout, or for ever.
+func TestConcurrentStreamsOnRealSockets(t *testing.T) {
+	dialed, accepted := connectLoopbackSessions(t)
+	go echoStreams(dialed)
+	go echoStreams(accepted)
+	var workers sync.WaitGroup
+	for index := range 16 {
+		workers.Go(func() {
+			for range 100 {
+				requireEcho(t, []transport.Session{dialed, accepted}[index%2], 1<<index)
+			}
+		})
+	}
+	workers.Wait()
 }

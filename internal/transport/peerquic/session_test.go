@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
+	"os"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -172,4 +174,51 @@ func transferBytes(t testing.TB, sender, receiver transport.PeerSession, payload
 	byteCount, err := io.Copy(io.Discard, receiveStream)
 	require.NoError(t, err)
 	require.EqualValues(t, len(payload), byteCount)
+}
+
+func TestDeadlinesInterruptBlockedCallsAndLoseNoData(t *testing.T) {
+	runSessionPair(t, func(t *testing.T, _ *simulatedPath, sender, receiver transport.PeerSession) {
+		output, err := sender.OpenSendStream(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, output.SetWriteDeadline(time.Now().Add(5*time.Second)))
+		writtenBytes, err := output.Write(make([]byte, 10<<20)) // It exceeds the stream's window.
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+
+		input, err := receiver.AcceptReceiveStream(t.Context())
+		require.NoError(t, err)
+		time.AfterFunc(time.Second, func() { _ = input.SetReadDeadline(time.Now()) })
+		readBytes, err := io.Copy(io.Discard, input)
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.EqualValues(t, writtenBytes, readBytes)
+	})
+}
+
+func TestAbandonedHandshakesAreBoundedAndDoNotBlockAPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := startPath(t, 0, pathProperties{roundTrip: 20 * millisecond})
+		listener, dialer, socket := path.startEndpoint(t, "198.51.100.1"), path.startEndpoint(t, "192.0.2.1"), path.openSocket("192.0.2.2")
+		go func() {
+			for _, _, err := socket.ReadFrom(nil); err == nil; {
+				_, _, err = socket.ReadFrom(nil)
+			}
+		}()
+		defer socket.Close()
+		for range maxPendingCount + 50 {
+			abandoned := quic.Dial(0, &dialer.config, netip.AddrPort{})
+			datagram, _ := abandoned.WriteDatagram(0, make([]byte, 0, quic.MaxDatagramBytes))
+			abandoned.Abort(net.ErrClosed)
+			_, err := socket.WriteTo(datagram, listener.GetLocalAddress())
+			require.NoError(t, err)
+		}
+		connectEndpoints(t, dialer, listener)
+		countSessions := func() int {
+			synctest.Wait()
+			listener.mutex.Lock()
+			defer listener.mutex.Unlock()
+			return len(listener.sessions.list)
+		}
+		require.Equal(t, maxPendingCount, countSessions())
+		time.Sleep(quic.HandshakeTimeout + time.Second)
+		require.Equal(t, 1, countSessions())
+	})
 }

@@ -18,6 +18,8 @@ const (
 	maxSendWait = 20 * time.Millisecond
 	// maxUnmonitoredTime is how long the loop may be busy before it wakes the runtime's monitor thread.
 	maxUnmonitoredTime = 2 * time.Millisecond
+	// maxTurnDuration is the longest that a busy loop runs before it lets other goroutines run.
+	maxTurnDuration = 10 * time.Millisecond
 )
 
 // systemSocket waits in Go's network poller, for the socket and for one timerfd. All its descriptors are
@@ -31,6 +33,7 @@ type systemSocket struct {
 	timer           *os.File
 	timerDescriptor uintptr
 	armedDeadline   time.Time
+	yieldTime       time.Time
 
 	receiveCall, sendCall messageCall
 	receiveBuffer         []byte
@@ -84,7 +87,7 @@ func (s *systemSocket) configureSocket(descriptor uintptr) {
 func (s *systemSocket) Run(iterate func() (deadline time.Time, isDone bool)) {
 	var isDone bool
 	iterateUntilIdle := func(uintptr) bool {
-		for busySince := (time.Time{}); ; runtime.Gosched() {
+		for busySince := (time.Time{}); ; s.yieldIfDue() {
 			var deadline time.Time
 			if deadline, isDone = iterate(); isDone {
 				return true
@@ -105,8 +108,18 @@ func (s *systemSocket) Run(iterate func() (deadline time.Time, isDone bool)) {
 		if err := s.rawSocket.Read(iterateUntilIdle); isDone || errors.Is(err, net.ErrClosed) {
 			return
 		}
-		runtime.Gosched() // The goroutines that are runnable add their output to this iteration.
+		s.yieldIfDue() // The goroutines that are runnable add their output to this iteration.
 		_ = s.connection.SetReadDeadline(time.Time{})
+	}
+}
+
+// yieldIfDue gives the loop a turn as long as the last one of all other goroutines together.
+// With one iteration per turn, they would leave it almost no CPU time on a saturated core.
+func (s *systemSocket) yieldIfDue() {
+	if startTime := time.Now(); startTime.After(s.yieldTime) {
+		runtime.Gosched()
+		duration := time.Since(startTime)
+		s.yieldTime = startTime.Add(duration + min(duration, maxTurnDuration))
 	}
 }
 
