@@ -46,7 +46,7 @@ func TestRelayServesAndDrainsWithoutALogReader(t *testing.T) {
 			tenant := dialClient(t, regexp.MustCompile(` listen=(\S+)`).FindStringSubmatch(log)[1])
 			waitForEvents := startWatch(t, tenant)
 			require.NoError(t, tenant.Publish(nil, ".relaymesh/refused-and-logged"))
-			require.Error(t, <-tenant.GetRefusals())
+			require.Eventually(t, func() bool { return len(tenant.GetRefusals()) == 1 }, waitTimeout, 10*time.Millisecond)
 			require.NoError(t, tenant.Publish(nil, "live"))
 			waitForEvents(eventCounts{startCount: 1})
 			tenant.Close()
