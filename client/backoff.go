@@ -18,6 +18,8 @@ const (
 	maxRefusalDelay      = 8 * time.Second
 	// maxExitDelay is how long a draining relay may run after it has closed a publisher's session.
 	maxExitDelay = 3500 * time.Millisecond
+	// minBusyDelay applies when a busy relay names a shorter one.
+	minBusyDelay = 250 * time.Millisecond
 	// maxBusyDialTime is how long Dial repeats a handshake that a relay refuses because it is busy.
 	maxBusyDialTime = time.Minute
 )
@@ -45,10 +47,9 @@ func (b *backoff) getDelay(err error) time.Duration {
 	if b.refusalCount%b.addressCount != 0 { // The next address may have room.
 		return 0
 	}
-	delay := min(max(maxRetryDelay, time.Since(b.firstRefusalTime)/refusalGrowthDivisor), maxRefusalDelay)
-	delay -= rand.N(delay / 2)
 	if busy, isBusy := errors.AsType[*clientquic.BusyError](err); isBusy {
-		return max(delay, busy.RetryDelay)
+		return max(minBusyDelay+rand.N(minBusyDelay), busy.RetryDelay)
 	}
-	return delay
+	delay := min(max(maxRetryDelay, time.Since(b.firstRefusalTime)/refusalGrowthDivisor), maxRefusalDelay)
+	return delay - rand.N(delay/2)
 }

@@ -37,7 +37,7 @@ func TestDialSpreadsItsAttemptsAtABusyRelay(t *testing.T) {
 		clients.Wait()
 		delete(attemptCounts, 0)
 		for slot, attemptCount := range attemptCounts {
-			assert.Less(t, attemptCount, clientCount*3/10, "attempts at %v", slot)
+			assert.Less(t, attemptCount, clientCount/2, "attempts at %v", slot)
 		}
 	})
 }

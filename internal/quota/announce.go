@@ -20,13 +20,14 @@ type announceBudget struct {
 	hasRemovalTimer bool
 }
 
-// newAnnounceBudget returns factor times the budget of a session. A burst holds any batch that Batch.IsFull allows.
+// newAnnounceBudget returns factor times the budget of a session, except for the burst of bytes: it occupies
+// every link, and other tenants' starts wait behind it. A burst holds any batch that Batch.IsFull allows.
 func newAnnounceBudget(settings config.Limits, factor int) *announceBudget {
 	newLimiter := func(perSecond, burst int) *rate.Limiter {
-		return rate.NewLimiter(rate.Limit(multiplyFactors(perSecond, factor)), multiplyFactors(max(perSecond, burst), factor))
+		return rate.NewLimiter(rate.Limit(multiplyFactors(perSecond, factor)), max(perSecond, burst))
 	}
 	return &announceBudget{
-		messages: newLimiter(settings.MaxSessionAnnounceRate, settings.MaxSessionBroadcasts),
+		messages: newLimiter(settings.MaxSessionAnnounceRate, multiplyFactors(settings.MaxSessionBroadcasts, factor)),
 		bytes:    newLimiter(multiplyFactors(settings.MaxSessionAnnounceKiB, 1<<10), multiplyFactors(settings.MaxSessionNameMiB, 1<<20)),
 	}
 }

@@ -77,10 +77,10 @@ func TestOneCredentialAtEveryRelayLeavesRoomInTheTable(t *testing.T) {
 }
 
 func TestReconnectionGainsNoNewBurst(t *testing.T) {
-	for nameBytes, expectedSeconds := range map[int]float64{10: 40, 1024: 24} {
+	for nameBytes, expectedSeconds := range map[int]float64{10: 40, 1024: 30} {
 		synctest.Test(t, func(t *testing.T) {
 			ledger, startTime := NewLedger(defaults), time.Now()
-			for range 12 { // Four sessions fit the credential's burst, and eight run at its rate.
+			for range 12 { // What exceeds the credential's burst runs at its rate.
 				session, freeRecordCount := openSession(t, ledger, "a"), math.MaxInt32
 				publishNames(session, min(100_000, 12<<20/nameBytes), nameBytes, &freeRecordCount)
 				session.Close()

@@ -40,7 +40,7 @@ func (c *client) readAnnouncements() {
 	reader := announceReader{client: c}
 	err = readMessages(stream, idleClientBytes, reader.handleBytes)
 	c.closePublisher()
-	if _, isTransportError := errors.AsType[*transport.Error](err); isTransportError || errors.Is(err, io.EOF) || c.session.Context().Err() != nil {
+	if _, isTransportError := errors.AsType[*transport.Error](err); isTransportError || errors.Is(err, io.EOF) || isTimeout(err) || c.session.Context().Err() != nil {
 		transport.ResetStream(stream, transport.CodeCancelled)
 		return
 	}

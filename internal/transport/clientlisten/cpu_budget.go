@@ -2,20 +2,23 @@ package clientlisten
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/cpuload"
 )
 
+// cpuLimits are the shares of the process's cores above which handshakes are refused. An idle relay can
+// exceed the first for a second, and the second for ten. The remainder is the reserve of established sessions:
+// without it, one garbage collection delays their acknowledgements until retransmissions overload the relay.
+var cpuLimits = [...]struct {
+	share float64
+	burst time.Duration // Per core.
+}{{0.9, 100 * time.Millisecond}, {0.75, 1500 * time.Millisecond}}
+
 const (
-	// maxCPUShare is the use of the process's cores above which handshakes are refused. The
-	// remainder is the reserve of established sessions for a storm or a garbage collection.
-	maxCPUShare = 0.9
-	// maxCPUBalance, per core, lets an idle relay spend 0.3 s on handshakes before it refuses one. Until
-	// then quic-go drops the packets that exceed its queue, and their senders need an answer soon.
-	maxCPUBalance = 30 * time.Millisecond
-	// maxCPUDebt, per core, is the excess that a burst of other work can leave.
+	// maxCPUDebt, per core, is the excess that other work can leave.
 	maxCPUDebt = 100 * time.Millisecond
 	// maxShortageDuration exceeds the time for which one frame for every viewer fills the run queue.
 	maxShortageDuration = 500 * time.Millisecond
@@ -29,13 +32,13 @@ type cpuSample struct {
 	isShortOfCPU bool
 }
 
-// cpuBudget is a token bucket that fills at maxCPUShare of the cores, and that all CPU time of the process
+// cpuBudget has a token bucket for each of cpuLimits, which all CPU time of the process
 // drains. Handshakes thus get what established sessions leave, whatever either costs on this machine.
 type cpuBudget struct {
 	takeSample func() cpuSample
 
 	mutex             sync.Mutex // Guards the fields below.
-	balance           time.Duration
+	balances          [len(cpuLimits)]time.Duration
 	previous          cpuSample
 	shortageStartTime time.Time
 }
@@ -44,13 +47,15 @@ func (b *cpuBudget) hasSpareCPU() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	current, coreCount := b.takeSample(), float64(runtime.GOMAXPROCS(0))
-	change := maxCPUShare*coreCount*float64(current.time.Sub(b.previous.time)) - float64(current.cpuTime-b.previous.cpuTime)
-	b.balance = time.Duration(min(max(float64(b.balance)+change, -coreCount*float64(maxCPUDebt)), coreCount*float64(maxCPUBalance)))
+	for index, limit := range cpuLimits {
+		change := limit.share*coreCount*float64(current.time.Sub(b.previous.time)) - float64(current.cpuTime-b.previous.cpuTime)
+		b.balances[index] = time.Duration(min(max(float64(b.balances[index])+change, -coreCount*float64(maxCPUDebt)), coreCount*float64(limit.burst)))
+	}
 	if !current.isShortOfCPU || !b.previous.isShortOfCPU {
 		b.shortageStartTime = current.time
 	}
 	b.previous = current
-	return b.balance > 0 && current.time.Sub(b.shortageStartTime) < maxShortageDuration
+	return slices.Min(b.balances[:]) > 0 && current.time.Sub(b.shortageStartTime) < maxShortageDuration
 }
 
 func newProcessSampler() func() cpuSample {
