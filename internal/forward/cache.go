@@ -48,6 +48,7 @@ type cache struct {
 	groups        []*group // By ascending sequence.
 	byteCount     int      // Allocated for the groups.
 	lastWriteTime time.Time
+	expiryTime    time.Time // No group expires before it.
 	// flowDuration is the time for which data has been arriving, without outages.
 	flowDuration time.Duration
 	// evictedBelow is above every evicted sequence. Lower groups may be duplicates.
@@ -175,7 +176,10 @@ func (t *track) writeGroupLocked(g *group, offset int, data []byte, hasFrameEnd 
 	c.flowDuration += min(now.Sub(c.lastWriteTime), gapTimeout/4)
 	g.activityTime, c.lastWriteTime = now, now
 	t.retry = retryState{}
-	if t.evictGroupsLocked(now); g.state == groupOpen {
+	if c.byteCount > maxTrackBytes || now.After(c.expiryTime) {
+		t.evictGroupsLocked(now)
+	}
+	if g.state == groupOpen {
 		allocatedBytes, endOffset := g.allocatedBytes, g.endOffset
 		g.appendBytes(data)
 		t.addCachedBytesLocked(g.allocatedBytes - allocatedBytes)
@@ -216,6 +220,7 @@ func (t *track) evictGroupsLocked(now time.Time) {
 		(c.byteCount > maxTrackBytes || len(c.groups) > maxTrackGroupCount || now.Sub(c.groups[0].activityTime) > cacheDuration) {
 		t.evictOldestGroupLocked()
 	}
+	c.expiryTime = c.groups[0].activityTime.Add(cacheDuration)
 	if g := c.groups[0]; c.byteCount > maxTrackBytes {
 		t.trimGroupLocked(g, g.startOffset+(g.endOffset-g.startOffset)/4, transport.CodeReaderTooSlow)
 	}
