@@ -24,6 +24,7 @@ type downstream struct {
 	isCounted bool
 
 	isOpening   bool // A writer waits for its stream. One does at a time.
+	hasBlocked  bool // The last write took minBlockingDuration.
 	isAccepted  bool
 	isRemoved   bool
 	options     v1.Options

@@ -27,6 +27,10 @@ const (
 	maxBatchInterval      = 10 * time.Millisecond
 )
 
+// A worker that blocks is replaced only after a scheduling delay. That keeps one processor's run queue short, but would
+// leave further processors idle. For each of those, unstartedPerProcessor tasks that may block can wait in goroutines of their own.
+const unstartedPerProcessor = 4
+
 type task interface{ runTask() }
 
 type taskFunc func()
@@ -47,6 +51,8 @@ type executor struct {
 	processorCount int
 	// clientCost is the cost of all writes to clients so far.
 	clientCost atomic.Int64
+	// unstartedCount is the number of tasks whose own goroutine has not run yet.
+	unstartedCount atomic.Int32
 
 	mutex            sync.Mutex
 	controlTasks     taskQueue
@@ -62,8 +68,9 @@ type executor struct {
 }
 
 type costedTask struct {
-	task task
-	cost int
+	task     task
+	cost     int
+	mayBlock bool
 }
 
 // taskQueue is first in, first out.
@@ -80,19 +87,19 @@ func (q *taskQueue) takeFirst() costedTask {
 func (e *executor) submitTask(run func()) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.controlTasks = append(e.controlTasks, costedTask{taskFunc(run), controlCost})
+	e.controlTasks = append(e.controlTasks, costedTask{task: taskFunc(run), cost: controlCost})
 	e.wakeWorkerLocked(true)
 }
 
 // submitWrite queues a task that sends about byteCount bytes to d. It waits for no batch if it continues an earlier write.
 func (e *executor) submitWrite(write task, d *downstream, byteCount int, isContinuation bool) {
-	cost := 1 + byteCount/bytesPerCost
+	costed := costedTask{task: write, cost: 1 + byteCount/bytesPerCost, mayBlock: d.hasBlocked || byteCount > maxCoalescedBytes}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if d.isRelay {
-		e.relayWrites = append(e.relayWrites, costedTask{write, cost})
+		e.relayWrites = append(e.relayWrites, costed)
 	} else {
-		e.clientWrites.addWrite(clientWrite{costedTask{write, cost}, d.session, d.number}, isContinuation)
+		e.clientWrites.addWrite(clientWrite{costed, d.session, d.number}, isContinuation)
 	}
 	e.wakeWorkerLocked(!isContinuation)
 }
@@ -154,7 +161,15 @@ func (e *executor) runWorker() {
 			e.wakeWorkerLocked(false)
 		}
 		e.mutex.Unlock()
-		next.task.runTask()
+		if next.mayBlock && int(e.unstartedCount.Load()) < unstartedPerProcessor*(e.processorCount-1) {
+			e.unstartedCount.Add(1)
+			go func() {
+				e.unstartedCount.Add(-1)
+				next.task.runTask()
+			}()
+		} else {
+			next.task.runTask()
+		}
 		e.mutex.Lock()
 	}
 	e.mutex.Unlock()

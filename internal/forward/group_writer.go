@@ -12,10 +12,12 @@ import (
 )
 
 const (
-	// maxCoalescedBytes is the most data that is copied to share a write with the stream header.
+	// maxCoalescedBytes is the most data that is copied to share a write with the stream header. QUIC accepts that much without blocking.
 	maxCoalescedBytes = 1400
 	// maxWriteBytes is the most that a writer sends before it returns to the executor's queue.
 	maxWriteBytes = 16 << 10
+	// minBlockingDuration is the duration from which a write has probably waited for another goroutine.
+	minBlockingDuration = 100 * time.Microsecond
 )
 
 // headerBuffer holds a stream's type, its GROUP message and the coalesced data.
@@ -88,10 +90,11 @@ func (w *groupWriter) runTask() {
 		data = nil // The header tells the subscriber that the group exists.
 	}
 	w.writeLocked(needsHeader, data)
+	endTime := time.Now()
+	d.hasBlocked = endTime.Sub(now) >= minBlockingDuration
 	switch {
 	case w.isRemoved:
 	case w.offset < g.endOffset:
-		endTime := time.Now()
 		d.creditQueueWaitLocked(endTime.Sub(now))
 		w.submitLocked(endTime, true)
 	default:
