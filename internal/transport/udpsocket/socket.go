@@ -46,7 +46,7 @@ func (s *Socket) ReadBatch(packets []ipv4.Message, flags int) (int, error) {
 func (s *Socket) WriteMsgUDP(packets, control []byte, address *net.UDPAddr) (byteCount, controlByteCount int, err error) {
 	byteCount, controlByteCount, err = s.system.WriteMsgUDP(packets, control, address)
 	if errno, isErrno := errors.AsType[syscall.Errno](err); isErrno && errno != syscall.EMSGSIZE && errno != syscall.EIO {
-		return len(packets), len(control), nil
+		byteCount, controlByteCount, err = len(packets), len(control), nil
 	}
 	return byteCount, controlByteCount, err
 }
