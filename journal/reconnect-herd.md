@@ -5,9 +5,12 @@
 
 ## Problem
 
-The release accepted every handshake at once. Thousands of them shared the core, each finished after its client's 3 s timeout, and each client
-began again within a second. Publishers' pings and peers' heartbeats waited in the same run queue. A Go client does not ask for the whole
-table: `Subscribe` watches one name. The release did scan the table for that watcher, which the new core does not.
+The release accepts every handshake at once, and publishers' pings and peers' heartbeats wait in the same run queue as thousands of them. Under 10,000
+clients its core was full: 37% TLS, 26% garbage collection, 13% retransmissions. It served 681 in 10 s, 5,666 dials timed out, and the tenant's slowest start
+and end took 8.2 and 5.9 s. Under 3,333 on a quiet machine it served 3,117, with a slowest start of 2.2 s. Both runs had today's Go client, which
+probes half as often; neither showed the restarts of the original report.
+
+A wrong guess: the Go client does not ask for the whole table, since `Subscribe` watches one name. The release's table scan for that watcher was not prominent in the profile.
 
 ## Admission
 
@@ -29,3 +32,14 @@ drains them. Handshakes then get what established sessions leave, and admission 
 - Holding handshakes in a queue for seconds was rejected by reasoning: the wait becomes the client's first round-trip sample, and delays its detection of a silent relay.
 - With a share of 90% alone, the relay reached 6,000 sessions and then collapsed once in a run of 50 s: a collection delayed the acknowledgements, 16% of the CPU time went to
   retransmissions, and the socket dropped 17,000 packets. The herd had two cores in that run, and may have stalled first. The tenant kept its promises. Hence the second bucket, at 75%.
+
+## Result
+
+| Herd | Machine | Served | Tenant's restarts; slowest start or end |
+| --- | --- | --- | --- |
+| 3,333, three runs | Load 20 | All, in 6.1, 6.1 and 9.1 s | 0; 0.6 s |
+| 3,333 over WebTransport | Load 20 | All, in 7.2 s | 0; 0.9 s |
+| 3,333, two runs with a shorter burst in the second bucket | Load 25 and above | All in 8.8 s; 3,036 in 10 s | 0; 0.6 s |
+| 10,000 for 55 s, with that burst | Load 20 to 25 | 3,043 in 10 s, 8,267 at the end | 0; 1.7 s |
+
+A served client costs 100 to 150 µs a second, nearly all in quic-go and the kernel, so the second half of a herd gets in more slowly than the first.

@@ -10,12 +10,12 @@ import (
 )
 
 // cpuLimits are the shares of the process's cores above which handshakes are refused. An idle relay can
-// exceed the first for a second, and the second for ten. The remainder is the reserve of established sessions:
+// exceed the first for a second, and the second for 15. The remainder is the reserve of established sessions:
 // without it, one garbage collection delays their acknowledgements until retransmissions overload the relay.
 var cpuLimits = [...]struct {
 	share float64
 	burst time.Duration // Per core.
-}{{0.9, 100 * time.Millisecond}, {0.75, 1500 * time.Millisecond}}
+}{{0.9, 100 * time.Millisecond}, {0.75, 2250 * time.Millisecond}}
 
 const (
 	// maxCPUDebt, per core, is the excess that other work can leave.

@@ -88,7 +88,7 @@ func TestCPUBudgetFollowsUseAndLastingShortage(t *testing.T) {
 		return results
 	}
 	assert.NotContains(t, runSteps(100, 0.85, false), false)
-	assert.NotContains(t, runSteps(100, 0.85, false)[60:], true, "lasting load needs a larger reserve")
+	assert.NotContains(t, runSteps(200, 0.85, false)[130:], true, "lasting load needs a larger reserve")
 	assert.NotContains(t, runSteps(1000, 0.7, false)[30:], false)
 	assert.Equal(t, []bool{true, true}, runSteps(2, 1, false), "a short burst is allowed")
 	assert.NotContains(t, runSteps(100, 1, false)[10:], true)
