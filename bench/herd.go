@@ -12,7 +12,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,8 +23,6 @@ import (
 )
 
 const minHerdCoreCount = 3
-
-var peerAddressPattern = regexp.MustCompile(` peer_listen=(\S+)`)
 
 // devTLS accepts the self-signed certificate of this run's own --dev relays.
 var devTLS = &tls.Config{InsecureSkipVerify: true}
@@ -95,33 +92,13 @@ func newPinnedCommand(cores []string, arguments ...string) *exec.Cmd {
 
 // startPinnedRelay returns the relay, and the address for its peers.
 func (r *herdRun) startPinnedRelay(ctx context.Context, binary, name, core string, flags ...string) (relay standaloneRelay, peerAddress string, err error) {
-	relay.directory = filepath.Join(r.directory, name)
-	logPath := filepath.Join(relay.directory, "relay.log")
-	if err := os.MkdirAll(relay.directory, 0o755); err != nil {
-		return relay, "", err
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	relay = standaloneRelay{processes: r.processes, directory: filepath.Join(r.directory, name)}
+	if err = os.MkdirAll(relay.directory, 0o755); err == nil {
+		err = relay.startRelay(ctx, cancel, newPinnedCommand([]string{core}, binary), append([]string{"--name", name}, flags...)...)
 	}
-	logFile, err := os.Create(logPath)
-	if err != nil {
-		return relay, "", err
-	}
-	defer logFile.Close()
-	const freePort = "127.0.0.1:0"
-	command := newPinnedCommand([]string{core}, append([]string{
-		binary, "relay", "--dev", "--name", name, "--listen", freePort, "--peer-listen", freePort, "--admin-listen", freePort,
-	}, flags...)...)
-	command.Stderr = logFile
-	if _, err := r.processes.StartProcess(command); err != nil {
-		return relay, "", err
-	}
-	err = waitUntil(ctx, "the addresses in "+logPath, func() bool {
-		log, _ := os.ReadFile(logPath) // An unreadable log has no match.
-		match := addressPattern.FindSubmatch(log)
-		if match != nil {
-			relay.clientAddress, relay.adminAddress, peerAddress = string(match[1]), string(match[2]), string(peerAddressPattern.FindSubmatch(log)[1])
-		}
-		return match != nil
-	})
-	return relay, peerAddress, err
+	return relay, relay.peerAddress, err
 }
 
 // startRole starts this program as the tenant or the herd. The function that it returns waits for the role's report.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
@@ -112,7 +113,9 @@ func (r *sessionsRun) measureRelay(ctx context.Context, binary string) error {
 			_ = socket.Close()
 		}
 	}()
-	if err := r.relay.startRelay(r.ctx, r.cancel, binary, r.RelayCores); err != nil {
+	command := exec.Command(binary)
+	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", r.RelayCores))
+	if err := r.relay.startRelay(r.ctx, r.cancel, command, "--name", "bench"); err != nil {
 		return err
 	}
 	for _, step := range []func() error{r.publishNames, r.connectFollowers, r.connectViewers, r.measureSteadyState, r.measureEnds} {

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
@@ -16,13 +17,13 @@ import (
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
-var addressPattern = regexp.MustCompile(`(?s) listen=(\S+).* admin_listen=(\S+)`)
+var addressPattern = regexp.MustCompile(`(?s) listen=(\S+) peer_listen=(\S+).* admin_listen=(\S+)`)
 
-// standaloneRelay is a `relaymesh relay --dev` process without peers.
+// standaloneRelay is a `relaymesh relay --dev` process.
 type standaloneRelay struct {
-	processes                   *runner.ProcessGroup
-	directory                   string
-	clientAddress, adminAddress string
+	processes                                *runner.ProcessGroup
+	directory                                string
+	clientAddress, peerAddress, adminAddress string
 }
 
 // waitUntil polls isDone for up to readyTimeout.
@@ -42,16 +43,17 @@ func sleepUnlessCancelled(ctx context.Context, duration time.Duration) error {
 	return context.Cause(ctx)
 }
 
-// startRelay returns once the relay has logged its addresses. Its exit calls cancel.
-func (r *standaloneRelay) startRelay(ctx context.Context, cancel context.CancelCauseFunc, binary string, coreCount int) error {
+// startRelay adds the arguments of a relay to command, which ends with the binary, and returns once
+// the relay has logged its addresses. Its exit calls cancel.
+func (r *standaloneRelay) startRelay(ctx context.Context, cancel context.CancelCauseFunc, command *exec.Cmd, flags ...string) error {
 	logFile, err := os.Create(filepath.Join(r.directory, "relay.log"))
 	if err != nil {
 		return err
 	}
 	defer logFile.Close()
 	const freePort = "127.0.0.1:0"
-	command := exec.Command(binary, "relay", "--dev", "--name", "bench", "--listen", freePort, "--peer-listen", freePort, "--admin-listen", freePort)
-	command.Stdout, command.Stderr, command.Env = logFile, logFile, append(os.Environ(), fmt.Sprint("GOMAXPROCS=", coreCount))
+	command.Args = slices.Concat(command.Args, []string{"relay", "--dev", "--listen", freePort, "--peer-listen", freePort, "--admin-listen", freePort}, flags)
+	command.Stdout, command.Stderr = logFile, logFile
 	exited, err := r.processes.StartProcess(command)
 	if err != nil {
 		return err
@@ -64,7 +66,7 @@ func (r *standaloneRelay) startRelay(ctx context.Context, cancel context.CancelC
 		log, _ := os.ReadFile(logFile.Name()) // An unreadable log has no match.
 		match := addressPattern.FindStringSubmatch(string(log))
 		if match != nil {
-			r.clientAddress, r.adminAddress = match[1], match[2]
+			r.clientAddress, r.peerAddress, r.adminAddress = match[1], match[2], match[3]
 		}
 		return match != nil
 	})
