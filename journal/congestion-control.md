@@ -1,5 +1,7 @@
 # Congestion control on peer links
 
+This entry describes peer links on a fork of quic-go. [An own QUIC](peer-quic.md) has since replaced that.
+
 ## Problem
 
 A peer link carries heartbeats for minutes, and then a 350 KB storm or a 4 MB table, over up to 340 ms at 1% random loss.

@@ -1,5 +1,7 @@
 # CPU cost of the transport
 
+This entry describes peer links on a fork of quic-go. [An own QUIC](peer-quic.md) has since replaced that.
+
 ## Problem
 
 600 relays share 32 cores in the lab, and steady churn should fit in 6 to 8. Processes that did nothing but exchange

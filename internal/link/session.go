@@ -23,7 +23,7 @@ const (
 	// session. A peer that was paused answers the handshake before its old link resumes.
 	ResumptionWait = 600 * time.Millisecond
 	// HandshakeInterval is the least time between the handshakes to a silent address.
-	// QUIC retransmits after 0.2, 0.6, 1.4 and 3 s, so only a new one keeps the gaps short.
+	// Each resolves the host name again, and adds to the retransmissions, which are up to 0.4 s apart.
 	HandshakeInterval = 650 * time.Millisecond
 	// StableAge is the age of a session after which the next dial needs no backoff.
 	StableAge = time.Second
