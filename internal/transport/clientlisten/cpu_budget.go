@@ -9,13 +9,15 @@ import (
 	"github.com/relaymesh/relaymesh/internal/cpuload"
 )
 
-// cpuLimits are the shares of the process's cores above which handshakes are refused. An idle relay can
-// exceed the first for a second, and the second for 15. The remainder is the reserve of established sessions:
-// without it, one garbage collection delays their acknowledgements until retransmissions overload the relay.
+// cpuLimits are the shares of the process's cores above which handshakes are refused. An idle relay can exceed the
+// first for a second, and the second for about 15. The remainder is the reserve of established sessions: without it, a
+// garbage collection, whose work grows with their number, delays acknowledgements until retransmissions overload the relay.
 var cpuLimits = [...]struct {
 	share float64
 	burst time.Duration // Per core.
-}{{0.9, 100 * time.Millisecond}, {0.75, 2250 * time.Millisecond}}
+	// sessionReserve is the part of a core that is subtracted for each session.
+	sessionReserve float64
+}{{0.9, 100 * time.Millisecond, 0}, {0.85, 2250 * time.Millisecond, 0.05 / 1000}}
 
 const (
 	// maxCPUDebt, per core, is the excess that other work can leave.
@@ -43,12 +45,13 @@ type cpuBudget struct {
 	shortageStartTime time.Time
 }
 
-func (b *cpuBudget) hasSpareCPU() bool {
+func (b *cpuBudget) hasSpareCPU(sessionCount int) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	current, coreCount := b.takeSample(), float64(runtime.GOMAXPROCS(0))
 	for index, limit := range cpuLimits {
-		change := limit.share*coreCount*float64(current.time.Sub(b.previous.time)) - float64(current.cpuTime-b.previous.cpuTime)
+		allowedCores := limit.share*coreCount - limit.sessionReserve*float64(sessionCount)
+		change := allowedCores*float64(current.time.Sub(b.previous.time)) - float64(current.cpuTime-b.previous.cpuTime)
 		b.balances[index] = time.Duration(min(max(float64(b.balances[index])+change, -coreCount*float64(maxCPUDebt)), coreCount*float64(limit.burst)))
 	}
 	if !current.isShortOfCPU || !b.previous.isShortOfCPU {

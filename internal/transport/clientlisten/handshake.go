@@ -107,7 +107,8 @@ func (l *Listener) checkCapacity() *quota.Refusal {
 	if l.memoryGuard.IsShortOfMemory() {
 		return errShortOfMemory
 	}
-	if l.cpuBudget.hasSpareCPU() || l.countSessions() < minSessionsPerCore*runtime.GOMAXPROCS(0) && l.guaranteedHandshakes.Allow() {
+	sessionCount := l.countSessions()
+	if l.cpuBudget.hasSpareCPU(sessionCount) || sessionCount < minSessionsPerCore*runtime.GOMAXPROCS(0) && l.guaranteedHandshakes.Allow() {
 		return nil
 	}
 	return errShortOfCPU

@@ -83,7 +83,7 @@ func TestCPUBudgetFollowsUseAndLastingShortage(t *testing.T) {
 	runSteps := func(stepCount int, share float64, isShortOfCPU bool) (results []bool) {
 		for range stepCount {
 			sample = cpuSample{sample.time.Add(step), sample.cpuTime + time.Duration(share*float64(runtime.GOMAXPROCS(0))*float64(step)), isShortOfCPU}
-			results = append(results, budget.hasSpareCPU())
+			results = append(results, budget.hasSpareCPU(2000*runtime.GOMAXPROCS(0)))
 		}
 		return results
 	}
