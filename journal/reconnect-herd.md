@@ -31,15 +31,22 @@ drains them. Handshakes then get what established sessions leave, and admission 
   while the relay was half idle. It also refuses each of a ClientHello's two packets separately, and may admit the second after refusing the first.
 - Holding handshakes in a queue for seconds was rejected by reasoning: the wait becomes the client's first round-trip sample, and delays its detection of a silent relay.
 - With a share of 90% alone, the relay reached 6,000 sessions and then collapsed once in a run of 50 s: a collection delayed the acknowledgements, 16% of the CPU time went to
-  retransmissions, and the socket dropped 17,000 packets. The herd had two cores in that run, and may have stalled first. The tenant kept its promises. Hence the second bucket, at 75%.
+  retransmissions, and the socket dropped 17,000 packets. The herd had two cores in that run, and may have stalled first. The tenant kept its promises. Hence a second, slower bucket.
+- With that bucket at 75%, a quiet machine reached 8,800 sessions. Most then timed out once, and the tenant's slowest start was 2.7 s. A collection's work grows
+  with the sessions and not with their CPU use, so the share is now 85% less 5% per 1,000 sessions per core.
 
 ## Result
 
-| Herd | Machine | Served | Tenant's restarts; slowest start or end |
+The load average was 11 to 20.
+
+| Herd | Its cores | Served | Tenant's restarts; slowest start or end |
 | --- | --- | --- | --- |
-| 3,333, three runs | Load 20 | All, in 6.1, 6.1 and 9.1 s | 0; 0.6 s |
-| 3,333 over WebTransport | Load 20 | All, in 7.2 s | 0; 0.9 s |
-| 3,333, two runs with a shorter burst in the second bucket | Load 25 and above | All in 8.8 s; 3,036 in 10 s | 0; 0.6 s |
-| 10,000 for 55 s, with that burst | Load 20 to 25 | 3,043 in 10 s, 8,267 at the end | 0; 1.7 s |
+| 3,333, three runs | 2 | All, in 7.1, 8.0 and 9.9 s | 0; 0.2 s |
+| 3,333 over WebTransport, before the reserve per session | 2 | All, in 7.2 s | 0; 0.9 s |
+| 10,000 for 60 s | 6 | 3,225 in 10 s; 5,482 at the end, and none lost | 0; 1.3 s |
+| 10,000 for 60 s, two runs | 2 | 6,133 and 6,199, of which 4,607 and 6,168 at the end; 306 and 1,045 dials failed | 0; 2.0 s |
+
+On two cores the herd's own process is probably the cause of the losses: one of its collections takes 2 s of CPU time. The relay's take 0.5 to 1 s at 5,500 sessions.
+With other work on all cores, earlier versions needed 10 to 12 s for 3,333.
 
 A served client costs 100 to 150 µs a second, nearly all in quic-go and the kernel, so the second half of a herd gets in more slowly than the first.
