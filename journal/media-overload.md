@@ -72,3 +72,29 @@ moq-dev's current error table is not sent to clients or peers: the release retri
 
 ## Cost per viewer: target missed
 
+`bench sessions` on all 32 cores. The first two rows alternated; the last ran three times in succession, minutes later. The target was 50 µs and 65 KiB.
+
+| Build | CPU time per viewer and frame, µs | RSS per viewer, KiB |
+| --- | --- | --- |
+| Release | 71; 78; 79 | 96; 95; 96 |
+| Any number of workers | 78; 87; 92 | 98; 101; 102 |
+| At most one worker per four processors while they progress (kept) | 79; 72; 78 | 106; 102; 101 |
+
+The forwarder's workers take 13% of the time, half of that inside quic-go's `Write`. The connections' loops take 48% and their
+system calls 18%. That profile is flat: a frame and its acknowledgement each wake a connection whose state is probably out of the
+CPU's cache. Without the forwarder about 65 µs would remain. After a collection a viewer holds about 45 KiB of heap, mostly TLS and QUIC state,
+and 28 KiB in six goroutine stacks; the rest is fragmentation and garbage. Both targets need clients on a QUIC event loop.
+
+With 2,000 viewers, collecting at 200% whenever a relay had many sessions cost 129 KiB per viewer. It now applies only while sessions arrive.
+
+## Cost per frame across a link
+
+`bench tracks --tracks 10000 --frame-interval 1s --rate 1000`, alternating. The new build also has the new peer transport.
+
+| Build | Origin, µs per frame | Edge, µs per frame | Edge's peak RSS, MiB |
+| --- | --- | --- | --- |
+| Release | 21.2; 18.5; 20.5 | 24.9; 18.3; 25.2 | 349; 350; 348 |
+| Now | 18.1; 20.6; 17.8 | 16.5; 20.6; 17.0 | 277; 276; 277 |
+
+Reading peers' group streams on the event loop would save a goroutine per track, and by the profile a fifth of that time. It was not built,
+because the fan-out of a frame to thousands of viewers would then run ahead of announcements.

@@ -31,6 +31,13 @@ const (
 // leave further processors idle. For each of those, unstartedPerProcessor tasks that may block can wait in goroutines of their own.
 const unstartedPerProcessor = 4
 
+// Workers contend for the same mutexes. While one per processorsPerWorker runs and they complete
+// tasks, a starting worker only checks again after standbyInterval.
+const (
+	processorsPerWorker = 4
+	standbyInterval     = 200 * time.Microsecond
+)
+
 type task interface{ runTask() }
 
 type taskFunc func()
@@ -61,6 +68,8 @@ type executor struct {
 	turn             uint
 	lastSession      *Session // Of the latest write to a client.
 	isWorkerStarting bool
+	workerCount      int
+	hasProgressed    bool // A worker has completed a task since a starting worker last checked.
 	// startedCost is the cost of the tasks that were started since a worker last yielded.
 	startedCost int
 	// batchTime is when the latest batch started, or will start.
@@ -147,6 +156,12 @@ func (e *executor) takeTaskLocked() costedTask {
 // runWorker leaves the rest of a backlog to the starting worker, which first lets all runnable goroutines run.
 func (e *executor) runWorker() {
 	e.mutex.Lock()
+	if limit := e.processorCount / processorsPerWorker; limit > 1 && e.workerCount >= limit && e.hasProgressed && e.hasTasksLocked() {
+		e.hasProgressed = false
+		time.AfterFunc(standbyInterval, e.runWorker)
+		e.mutex.Unlock()
+		return
+	}
 	if e.startedCost >= costPerYield*e.processorCount {
 		e.mutex.Unlock()
 		runtime.Gosched()
@@ -154,6 +169,7 @@ func (e *executor) runWorker() {
 		e.startedCost = 0
 	}
 	e.isWorkerStarting = false
+	e.workerCount++
 	for e.hasTasksLocked() && e.startedCost < costPerYield*e.processorCount {
 		next := e.takeTaskLocked()
 		e.startedCost += next.cost
@@ -171,6 +187,8 @@ func (e *executor) runWorker() {
 			next.task.runTask()
 		}
 		e.mutex.Lock()
+		e.hasProgressed = true
 	}
+	e.workerCount--
 	e.mutex.Unlock()
 }

@@ -77,3 +77,22 @@ func TestBatchIntervalGrowsWithTrackCount(t *testing.T) {
 		})
 	}
 }
+
+func TestStandbyWorkerReplacesBlockedWorkers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const taskCount = 300
+		e, release := newExecutor(0), make(chan struct{})
+		defer close(release)
+		e.processorCount = 2 * processorsPerWorker
+		var startedCount atomic.Int64
+		for index := range taskCount {
+			e.submitTask(func() {
+				if startedCount.Add(1); index%3 == 0 {
+					<-release
+				}
+			})
+		}
+		time.Sleep(taskCount * standbyInterval)
+		require.EqualValues(t, taskCount, startedCount.Load())
+	})
+}

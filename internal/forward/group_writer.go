@@ -90,11 +90,10 @@ func (w *groupWriter) runTask() {
 		data = nil // The header tells the subscriber that the group exists.
 	}
 	w.writeLocked(needsHeader, data)
-	endTime := time.Now()
-	d.hasBlocked = endTime.Sub(now) >= minBlockingDuration
 	switch {
 	case w.isRemoved:
 	case w.offset < g.endOffset:
+		endTime := time.Now()
 		d.creditQueueWaitLocked(endTime.Sub(now))
 		w.submitLocked(endTime, true)
 	default:
@@ -147,14 +146,16 @@ func (w *groupWriter) writeLocked(needsHeader bool, data []byte) {
 	isLast := w.group.state == groupComplete && w.offset+byteCount == w.group.endOffset
 	var err error
 	d.track.broadcast.mutex.Unlock()
+	startTime := time.Now()
 	if len(output) > 0 {
 		_, err = w.stream.Write(output)
 	}
 	if isLast && err == nil {
 		err = w.stream.Close() // At once, so that FIN shares the last packet.
 	}
+	hasBlocked := time.Since(startTime) >= minBlockingDuration
 	d.track.broadcast.mutex.Lock()
-	w.offset += byteCount
+	w.offset, d.hasBlocked = w.offset+byteCount, hasBlocked
 	if !d.isRelay {
 		d.getForwarder().clientBytes.Add(uint64(byteCount))
 	}
