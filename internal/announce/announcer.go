@@ -59,7 +59,7 @@ func (a *Announcer) HandleNewPublication(p *routing.Publication) {
 	}
 	for sibling := range p.IterateSiblings() {
 		if sibling.WasAnnounced && !sibling.IsAnnounced() && a.isGatedBy(p, sibling) {
-			p.Gate = max(p.Gate, sibling.Gate)
+			p.RaiseGate(sibling.Gate)
 		}
 	}
 }
@@ -77,7 +77,7 @@ func (a *Announcer) HandleChange(changed *routing.Publication) {
 		return
 	case ready == newest || mutation.IsActive(mutation.TakeoverDelay):
 	case a.clock.Now-newest.Gate < timing.StandbyTimeout, current != nil && a.isOnlyLate(newest):
-		ready.AwaitEvidence()
+		ready.AwaitTick()
 		return
 	case a.isOnlyLate(newest):
 		// The older one has shown that the name has a publisher. Announcing it would cost a second restart.
@@ -85,7 +85,7 @@ func (a *Announcer) HandleChange(changed *routing.Publication) {
 	}
 	if current != nil {
 		if !a.isJustStarted(ready) && a.clock.Now-ready.Gate < timing.TakeoverDelay && !mutation.IsActive(mutation.TakeoverDelay) {
-			ready.AwaitEvidence()
+			ready.AwaitTick()
 			return
 		}
 		wasRouted := current.IsRouted()
@@ -114,15 +114,17 @@ func (a *Announcer) findCandidates(first, current *routing.Publication) (newest,
 		}
 		if isRouted && current != nil && !p.IsTakingOver && !mutation.IsActive(mutation.TakeoverDelay) {
 			// The claim of a publisher that has already left may still be in flight.
-			p.IsTakingOver, p.Gate = true, max(p.Gate, a.clock.Now)
+			p.IsTakingOver = true
+			p.RaiseGate(a.clock.Now)
 		}
 		if gate := a.adjustGate(p, p.Gate); isRouted && a.clock.Now-heardAt < timing.FreshAge && heardAt >= gate {
 			if isNewer(p, ready) {
 				ready = p
 			}
-		} else if isRouted || p.IsTakingOver {
-			p.AwaitEvidence()
-			p.RequestEvidence(gate)
+		} else if isRouted {
+			p.AwaitEvidence(gate)
+		} else if p.IsTakingOver {
+			p.AwaitTick()
 		}
 	}
 	return newest, ready
@@ -155,7 +157,7 @@ func (a *Announcer) adjustGate(p *routing.Publication, gate timing.Time) timing.
 // isOnlyLate reports whether p would still be announced had it never been hidden, and cannot be a reappearance of itself.
 func (a *Announcer) isOnlyLate(p *routing.Publication) bool {
 	heardAt := p.GetHeardAt()
-	return p.IsRouted() && a.isLeased(heardAt) && heardAt >= a.adjustGate(p, p.OwnGate)
+	return p.IsRouted() && a.isLeased(heardAt) && heardAt >= a.adjustGate(p, p.GetOwnGate())
 }
 
 // isJustStarted reports whether subscribers are learning of a new publisher rather than of an old one that has become reachable.
@@ -180,10 +182,11 @@ func (a *Announcer) announce(p *routing.Publication) {
 // publisher was alive after this moment, which is why nothing reappears.
 func (a *Announcer) hide(hidden *routing.Publication) {
 	hidden.SetAnnounced(false)
-	hidden.OwnGate = a.clock.Now
+	hidden.SetOwnGate(a.clock.Now)
 	for p := range hidden.IterateSiblings() {
 		if a.isGatedBy(p, hidden) {
-			p.Gate, p.IsTakingOver = a.clock.Now, false
+			p.RaiseGate(a.clock.Now)
+			p.IsTakingOver = false
 		}
 	}
 	if hidden.IsEnded() {

@@ -115,16 +115,16 @@ func (w *Watcher) continueScan() bool {
 		}
 		return true
 	}
-	if p, exists := a.sorted.Get(prefix); exists && w.nextName == prefix {
+	if p := a.FindAnnounced([]byte(prefix)); p != nil && w.nextName == prefix {
 		w.queueStart(p.Index)
 	}
 	directory := prefix + "/"
-	a.sorted.Ascend(max(w.nextName, directory), func(name string, p *routing.Publication) bool {
-		if !strings.HasPrefix(name, directory) {
+	a.sorted.Ascend(&routing.Publication{Name: max(w.nextName, directory)}, func(p *routing.Publication) bool {
+		if !strings.HasPrefix(p.Name, directory) {
 			return false
 		}
 		if remainingCount--; remainingCount < 0 {
-			w.isScanning, w.nextName = true, name
+			w.isScanning, w.nextName = true, strings.Clone(p.Name)
 			return false
 		}
 		w.queueStart(p.Index)

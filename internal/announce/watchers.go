@@ -19,7 +19,7 @@ type watchers struct {
 	hops            []uint64
 
 	// sorted lets a new watcher visit only its matches. A start enters it when the next such watcher needs it, so storms do not pay for it.
-	sorted          btree.Map[string, *routing.Publication]
+	sorted          *btree.BTreeG[*routing.Publication]
 	announced       bitset.Set // By Publication.Index.
 	unsorted        bitset.Set // The announced publications that sorted lacks.
 	unsortedCount   int
@@ -29,7 +29,10 @@ type watchers struct {
 // sortQuantum is the number of names that are sorted at once.
 const sortQuantum = 256
 
-func newWatchers() watchers { return watchers{groups: map[string]*watcherGroup{}} }
+func newWatchers() watchers {
+	isLess := func(a, b *routing.Publication) bool { return a.Name < b.Name }
+	return watchers{groups: map[string]*watcherGroup{}, sorted: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})}
+}
 
 // watcherGroup is the watchers of one prefix. They share the encoding of each end.
 type watcherGroup struct {
@@ -89,7 +92,7 @@ func (a *Announcer) queueEnd(p *routing.Publication) {
 	if a.announced.Remove(p.Index); a.unsorted.Remove(p.Index) {
 		a.unsortedCount--
 	} else {
-		a.sorted.Delete(p.Name)
+		a.sorted.Delete(p)
 	}
 	if a.hops = a.hops[:0]; p.IsEnded() {
 		a.hops = append(a.hops, p.ID)
@@ -129,8 +132,7 @@ func (a *Announcer) sortNames() bool {
 	a.unsortedCount -= remainingCount
 	if remainingCount > 0 {
 		for index := range a.unsorted.IterateMembers() {
-			p := a.table.GetPublication(index)
-			a.sorted.Set(p.Name, p)
+			a.sorted.Set(a.table.GetPublication(index))
 			a.unsorted.Remove(index)
 			if remainingCount--; remainingCount == 0 {
 				break

@@ -2,7 +2,6 @@ package lease
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/timing"
@@ -41,8 +40,10 @@ type Peer struct {
 	forgottenKeys   []setKey
 	hasUrgentStamps bool
 
-	bindings []binding // By the peer's index.
-	snapshot []change  // The parts that have arrived.
+	// boundKeys and boundSets are by the peer's index. The latter has one more than this relay's index, or 0.
+	boundKeys []setKey
+	boundSets []uint32
+	snapshot  []Member // The parts that have arrived.
 }
 
 // view is what a peer has of one set.
@@ -53,11 +54,6 @@ type view struct {
 	isBound     bool
 	isChild     bool
 	isDue       bool // The set is in dueSets.
-}
-
-type binding struct {
-	key setKey
-	set *Set
 }
 
 func (p *Peer) resetView(index uint32) {
@@ -154,10 +150,7 @@ func beginKeyItem(output []byte, itemType uint64, key setKey) (extended []byte, 
 }
 
 func appendSnapshot(output []byte, s *Set) []byte {
-	members := make([]change, 0, len(s.members))
-	for _, id := range slices.Sorted(maps.Keys(s.members)) {
-		members = append(members, change{id, s.members[id]})
-	}
+	members := s.ListMembers()
 	for ; len(members) > maxChangesPerItem; members = members[maxChangesPerItem:] {
 		output = appendVersionItem(output, typeSnapshotPart, s.index, s.version, appendChanges(nil, members[:maxChangesPerItem]))
 	}
@@ -171,23 +164,23 @@ func appendVersionItem(output []byte, itemType uint64, index uint32, version uin
 }
 
 // appendChanges encodes each ID as its difference from the previous one, with the state in the two lowest bits.
-func appendChanges(output []byte, changes []change) []byte {
+func appendChanges(output []byte, changes []Member) []byte {
 	var previous uint64
 	for _, appended := range changes {
-		output = binary.AppendVarint(output, int64(appended.id-previous)<<2|int64(appended.state))
-		previous = appended.id
+		output = binary.AppendVarint(output, int64(appended.ID-previous)<<2|int64(appended.State))
+		previous = appended.ID
 	}
 	return output
 }
 
-func readChanges(r *field.Reader, changes []change) []change {
+func readChanges(r *field.Reader, changes []Member) []Member {
 	for id := int64(0); len(r.Rest) > 0; {
 		encoded := r.ReadDelta("change", 0, -4*maxPublicationID, 4*maxPublicationID+3)
 		if id += encoded >> 2; id <= 0 || id > maxPublicationID || len(changes) == maxMembers {
 			r.Fail("change %d has the publication ID %d", len(changes), id)
 			break
 		}
-		changes = append(changes, change{uint64(id), State(encoded & 3)})
+		changes = append(changes, Member{ID: uint64(id), State: State(encoded & 3)})
 	}
 	return changes
 }
@@ -237,10 +230,10 @@ func (p *Peer) readBinding(r *field.Reader) {
 	if r.Err != nil {
 		return
 	}
-	for uint64(len(p.bindings)) <= index {
-		p.bindings = append(p.bindings, binding{})
+	for uint64(len(p.boundKeys)) <= index {
+		p.boundKeys, p.boundSets = append(p.boundKeys, setKey{}), append(p.boundSets, 0)
 	}
-	p.bindings[index] = binding{key: key}
+	p.boundKeys[index], p.boundSets[index] = key, 0
 	if version == finalVersion && p.table.setsByKey[key] == nil {
 		return // The flood of a final version ends where the set is unknown.
 	}
@@ -253,14 +246,23 @@ func (p *Peer) readBinding(r *field.Reader) {
 
 // getBoundSet returns the set of one of the peer's indexes, or nil.
 func (p *Peer) getBoundSet(index uint64) *Set {
-	if index >= uint64(len(p.bindings)) {
-		return nil
+	if handle := p.getBoundHandle(index); handle != 0 {
+		return p.table.sets[handle-1]
 	}
-	b := &p.bindings[index]
-	if (b.set == nil || b.set.isRemoved) && b.key.originID != 0 {
-		b.set = p.table.getSet(b.key)
+	return nil
+}
+
+// getBoundHandle returns one more than this relay's index of that set, or 0.
+func (p *Peer) getBoundHandle(index uint64) uint32 {
+	if index >= uint64(len(p.boundSets)) {
+		return 0
 	}
-	return b.set
+	if p.boundSets[index] == 0 && p.boundKeys[index].originID != 0 {
+		if s := p.table.getSet(p.boundKeys[index]); s != nil {
+			p.boundSets[index] = s.index + 1
+		}
+	}
+	return p.boundSets[index]
 }
 
 func (p *Peer) readVersion(r *field.Reader, itemType uint64) {
@@ -279,9 +281,9 @@ func (p *Peer) readVersion(r *field.Reader, itemType uint64) {
 		}
 		p.snapshot = nil
 	case version == s.version+1: // After a gap the peer has yet to learn that this relay forgot the set.
-		if changes := readChanges(r, make([]change, 0, 64)); r.Err == nil {
+		if changes := readChanges(r, make([]Member, 0, 64)); r.Err == nil {
 			for _, applied := range changes {
-				s.setState(applied.id, applied.state)
+				s.setState(applied.ID, applied.State)
 			}
 			s.recordVersion(encodedChanges, p)
 		}

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"maps"
 	"math"
 	"slices"
 
@@ -30,11 +29,6 @@ const finalVersion = math.MaxInt64
 // setKey identifies one process of a relay.
 type setKey struct{ originID, incarnation uint64 }
 
-type change struct {
-	id    uint64
-	state State
-}
-
 // Set is the live set of one process of an origin.
 type Set struct {
 	OriginID uint64
@@ -49,8 +43,8 @@ type Set struct {
 	routeHops   int   // The length of this relay's route from the origin.
 	parent      *Peer // Its next hop, if that peer has leases.
 
-	version      uint64
-	members      map[uint64]State
+	version uint64
+	memberList
 	stampedCount int
 	log          changeLog
 	createdAt    timing.Time
@@ -62,9 +56,6 @@ type Set struct {
 }
 
 func (s *Set) getKey() setKey { return setKey{s.OriginID, s.incarnation} }
-
-// GetState returns the state of a publication in the latest known version.
-func (s *Set) GetState(id uint64) State { return s.members[id] }
 
 // CountStamped returns the number of members to which stamps apply.
 func (s *Set) CountStamped() int { return s.stampedCount }
@@ -90,23 +81,22 @@ func (s *Set) SetChild(p *Peer, isChild bool) {
 }
 
 func (s *Set) setState(id uint64, state State) {
-	previous := s.members[id]
-	if state == previous || previous == Left && len(s.members) >= maxMembers {
+	member := s.insertHole(id)
+	if member == nil || member.State == state {
 		return
 	}
-	s.table.listener.HandleMemberChange(s, id, state)
-	if previous.IsStamped() {
+	if member.State == Left {
+		s.holeCount, member.Handle = s.holeCount-1, 0
+	} else if member.State.IsStamped() {
 		s.stampedCount--
 	}
-	if state.IsStamped() {
+	if member.State = state; state == Left {
+		s.holeCount++
+		s.table.recentEndCount++
+	} else if state.IsStamped() {
 		s.stampedCount++
 	}
-	if state == Left {
-		s.table.recentEndCount++
-		delete(s.members, id)
-	} else {
-		s.members[id] = state
-	}
+	s.table.listener.HandleMemberChange(s, member)
 }
 
 // recordVersion follows the changes of one version. sender is nil for the local set.
@@ -119,6 +109,7 @@ func (s *Set) recordVersion(encodedChanges []byte, sender *Peer) {
 // the tree shows that the tree is broken further up, so it goes to the parent too.
 func (s *Set) advanceVersion(version uint64, sender *Peer) {
 	t := s.table
+	s.removeHoles()
 	s.version, s.changedAt, t.summaries[s.index].version = version, t.clock.Now, version
 	for _, p := range t.peers {
 		if p != sender && (p.views[s.index].isChild || p == s.parent || version == finalVersion) {
@@ -133,17 +124,16 @@ func (s *Set) advanceVersion(version uint64, sender *Peer) {
 }
 
 // applySnapshot replaces the members. The caller has checked that version is newer.
-func (s *Set) applySnapshot(version uint64, members []change, sender *Peer) {
-	departed := maps.Clone(s.members)
-	if len(s.members) == 0 {
-		s.members = make(map[uint64]State, len(members))
+func (s *Set) applySnapshot(version uint64, members []Member, sender *Peer) {
+	snapshot := memberList{members: members}
+	for _, member := range s.ListMembers() {
+		if snapshot.FindMember(member.ID) == nil {
+			s.setState(member.ID, Left)
+		}
 	}
+	s.members = slices.Grow(s.members, max(0, len(members)-len(s.members)))
 	for _, member := range members {
-		delete(departed, member.id)
-		s.setState(member.id, member.state)
-	}
-	for _, id := range slices.Sorted(maps.Keys(departed)) {
-		s.setState(id, Left)
+		s.setState(member.ID, member.State)
 	}
 	s.log = changeLog{}
 	for _, p := range s.table.peers {

@@ -168,10 +168,12 @@ func (p *Peer) readStamps(r *field.Reader) {
 		if index += position / chain.MaxHops; r.Err != nil || t.clock.Now-received.heardAt >= timing.Lease {
 			continue
 		}
-		if s := p.getBoundSet(index); s != nil && s != t.local {
-			v := &p.views[s.index]
+		if handle := p.getBoundHandle(index); handle != 0 && handle-1 != t.local.index {
+			v, current := &p.views[handle-1], &t.summaries[handle-1]
 			v.exchangedAt, v.version = max(v.exchangedAt, received.heardAt), max(v.version, received.version)
-			s.applyStamp(received)
+			if received.heardAt > current.heardAt || received.hops < int(current.hops) {
+				t.sets[handle-1].applyStamp(received)
+			}
 		}
 	}
 }

@@ -22,8 +22,8 @@ const (
 // Listener is told about all live sets, the local one included.
 type Listener interface {
 	HandleNewSet(set *Set)
-	// HandleMemberChange precedes the change of set.GetState(id).
-	HandleMemberChange(set *Set, id uint64, state State)
+	// HandleMemberChange follows a change of the member's state.
+	HandleMemberChange(set *Set, member *Member)
 	// HandleRenewal reports a new stamp of a set whose IsObserved is true.
 	HandleRenewal(set *Set)
 	HandleRemovedSet(set *Set)
@@ -35,7 +35,7 @@ type Table struct {
 	listener Listener
 	local    *Set
 	// localChanges will be the local set's next version.
-	localChanges []change
+	localChanges []Member
 
 	sets        []*Set    // By index. A free index has nil.
 	summaries   []summary // By index.
@@ -77,7 +77,7 @@ func (t *Table) getSet(key setKey) *Set {
 	if s := t.setsByKey[key]; s != nil {
 		return s
 	}
-	s := &Set{OriginID: key.originID, table: t, incarnation: key.incarnation, members: map[uint64]State{}, createdAt: t.clock.Now, routeHops: chain.MaxHops}
+	s := &Set{OriginID: key.originID, table: t, incarnation: key.incarnation, createdAt: t.clock.Now, routeHops: chain.MaxHops}
 	for hops := range s.heardAt {
 		s.heardAt[hops] = timing.Never
 	}
@@ -104,7 +104,7 @@ func (t *Table) getSet(key setKey) *Set {
 // Silent, its publisher must have been heard as recently as the last stamp says.
 func (t *Table) SetLocalState(id uint64, state State) {
 	t.local.setState(id, state)
-	if t.localChanges = append(t.localChanges, change{id, state}); len(t.localChanges) == maxChangesPerItem {
+	if t.localChanges = append(t.localChanges, Member{ID: id, State: state}); len(t.localChanges) == maxChangesPerItem {
 		t.FlushLocalChanges()
 	}
 }
@@ -157,6 +157,11 @@ func (t *Table) removeSet(s *Set) {
 			p.forgottenKeys = append(p.forgottenKeys, s.getKey())
 		}
 		p.resetView(s.index)
+		for index, handle := range p.boundSets {
+			if handle == s.index+1 {
+				p.boundSets[index] = 0
+			}
+		}
 	}
 	delete(t.setsByKey, s.getKey())
 	t.sets[s.index], t.summaries[s.index], s.isRemoved = nil, summary{heardAt: timing.Never}, true

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
 const (
@@ -23,7 +24,8 @@ type announceState struct {
 	producedOffset  uint64
 	barrierOffset   uint64 // After the last message that took a claim back.
 	confirmedOffset uint64 // The peer has applied this much.
-	isBlocked       bool   // The transport takes no output.
+	blockedAt       timing.Time
+	isBlocked       bool // The transport takes no output.
 
 	consumedOffset uint64
 	reportedOffset uint64 // The consumedOffset of the last control frame.
@@ -68,6 +70,9 @@ func (l *Link) getWindowCredit(class routing.Class) int {
 
 func (l *Link) writeAnnounce(class routing.Class) int {
 	credit := l.config.Transport.GetAnnounceCredit()
+	if !l.isBlocked {
+		l.blockedAt = l.clock.Now
+	}
 	if l.isBlocked = credit <= 0; l.isBlocked || l.getWindowCredit(class) <= 0 {
 		return 0
 	}

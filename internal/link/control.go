@@ -117,7 +117,8 @@ func (l *Link) handleFrame(frame *control.Frame) error {
 	}
 	l.handleHeartbeat(frame)
 	if l.isPeerOverloaded = frame.IsOverloaded; l.leases != nil {
-		if err := l.leases.HandleItems(frame.LeaseItems); err != nil {
+		err := l.leases.HandleItems(frame.LeaseItems)
+		if l.table.ApplyDepartures(); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@
 package link
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -22,6 +23,7 @@ const (
 // Reasons for which a link closes itself, beside the peer's errors.
 var (
 	ErrTimedOut      = errors.New("the link has been suspended for too long")
+	ErrStalled       = errors.New("the remote side has stopped reading announcements")
 	ErrResynchronize = errors.New("the table has room again for claims that it refused")
 )
 
@@ -59,6 +61,8 @@ type Config struct {
 	Cost      time.Duration
 	IsBackup  bool
 	Transport Transport
+	// StallTimeout is how long the peer may leave announcements unread. Zero means timing.CloseTimeout.
+	StallTimeout time.Duration
 	// OnSuspension, if not nil, is called when the link is suspended or resumes.
 	OnSuspension func(isSuspended bool)
 }
@@ -231,8 +235,10 @@ func (l *Link) Tick() {
 	switch {
 	case l.isSuspended && l.clock.Now-l.suspendedAt >= timing.CloseTimeout:
 		l.closeWithError(ErrTimedOut)
+	case l.isBlocked && l.HasOutput() && l.clock.Now-l.blockedAt >= cmp.Or(l.config.StallTimeout, timing.CloseTimeout):
+		l.closeWithError(ErrStalled)
 	case l.peer == nil:
-	case age >= timing.StreamTimeout && l.peer.NeedsResynchronization():
+	case l.peer.NeedsResynchronization(age):
 		l.closeWithError(ErrResynchronize)
 	default:
 		if l.peer.SetRoundTrip(roundTrip); !l.isSettled && age >= roundTrip+timing.Tick {

@@ -101,6 +101,7 @@ func (r *Relay) addLinkLocked(p *peer) {
 	cost, isBackup := r.policy.GetLinkPolicy(p.peerName)
 	p.link = r.node.AddLink(link.Config{
 		PeerID: p.id, IsV1: p.session.GetProtocol() == transport.ProtocolV1, Owner: &p.endpoint, Cost: cost, IsBackup: isBackup, Transport: &p.streams,
+		StallTimeout: r.stallTimeout,
 		OnSuspension: func(isSuspended bool) {
 			if isSuspended {
 				r.logLimited("peer link suspended", "peer", p.peerName)

@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	// garbageCollectionPercent is below Go's default of 100. Most of the heap is the
-	// table, which has no pointers, so a collection costs little.
-	garbageCollectionPercent = 50
+	// garbageCollectionPercent is Go's default. Less would repeat the scan of a table that is growing.
+	garbageCollectionPercent = 100
 	// forwardingCollectionPercent applies from largeTrackCount tracks and arriving sessions until half as many remain. Most
 	// of the heap is then streams and goroutine stacks, and frequent collections delay proofs. See journal/subscriptions.md.
 	forwardingCollectionPercent = 200

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/link"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wire/field"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -142,7 +143,7 @@ func clearReadDeadline(stream transport.ReceiveStream) {
 }
 
 var (
-	errStalled         = errors.New("the remote side has stopped reading announcements")
+	errStalled         = link.ErrStalled
 	errDuplicateActive = errors.New("duplicate Active")
 )
 

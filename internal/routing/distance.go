@@ -18,12 +18,14 @@ type neighbor struct {
 	shortestDepth uint8
 	isChild       bool
 	needsClaims   bool
+	lacksLeases   bool // A link of its path does.
 	isDraining    bool // The origin is.
 	// hasNames is set from the peer's request until the claims that existed then have been sent.
 	hasNames bool
 
 	isAsked       bool // This relay asks the peer for its claims.
 	isDistanceDue bool
+	isRepeatDue   bool  // The next distance asks for the claims again.
 	isRequestDue  bool  // The next distance carries the request for fewest hops, if one holds.
 	queuedClasses uint8 // A bit for each Class in whose queue the origin is.
 }
@@ -51,14 +53,21 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 	}
 	n, wasRequested := &o.neighbors[p.column], o.isRequestedBy(p)
 	reported := path{distance.Cost, distance.Depth}
-	if reported != n.path || distance.ShortestDepth != n.shortestDepth || distance.IsChild != n.isChild || distance.IsDraining != n.isDraining {
+	if reported != n.path || distance.ShortestDepth != n.shortestDepth || distance.IsChild != n.isChild || distance.IsDraining != n.isDraining ||
+		distance.LacksLeases != n.lacksLeases {
 		o.requestTreeReview()
 	}
 	if n.needsClaims && !distance.NeedsClaims {
 		t.recordHandover()
 	}
 	n.path, n.shortestDepth, n.isDraining = reported, distance.ShortestDepth, distance.IsDraining
-	n.isChild, n.needsClaims = distance.IsChild, distance.NeedsClaims
+	n.isChild, n.needsClaims, n.lacksLeases = distance.IsChild, distance.NeedsClaims, distance.LacksLeases
+	if distance.NeedsRepeat {
+		for _, e := range n.exports {
+			e.repeated.Assign(e.members)
+		}
+		p.queueOrigin(o, ClassBulk)
+	}
 	if isRequested := o.isRequestedBy(p); isRequested && !wasRequested {
 		n.hasNames = distance.HasNames
 		p.queueOrigin(o, ClassStarts)
@@ -111,7 +120,7 @@ func (p *Peer) TakeDistances(distances []control.Distance) []control.Distance {
 			distance.Cost, distance.Depth = o.cost, o.depth
 		}
 		if p.leases != nil {
-			distance.HasNames = n.isAsked && o.countPublications() > 0
+			distance.HasNames, distance.LacksLeases, distance.NeedsRepeat = n.isAsked && o.countPublications() > 0, !o.isLeasedPath && distance.Depth != 0, n.isRepeatDue
 			if distance.ShortestDepth = o.shortestDepth; o.shortestDepth != 0 && (o.supplier == p || !o.isExportable()) {
 				distance.ShortestDepth = maxDepth
 			}
@@ -119,7 +128,7 @@ func (p *Peer) TakeDistances(distances []control.Distance) []control.Distance {
 		if n.isRequestDue && o.needsShortest() {
 			distance.NeedsShortest, distance.RequestAge = true, t.clock.Now-o.shortestRequestedAt
 		}
-		n.isDistanceDue, n.isRequestDue = false, false
+		n.isDistanceDue, n.isRequestDue, n.isRepeatDue = false, false, false
 		distances = append(distances, distance)
 	}
 	p.dueDistances, p.hasUrgentDistances = nil, false
@@ -128,7 +137,18 @@ func (p *Peer) TakeDistances(distances []control.Distance) []control.Distance {
 
 // reviewRequests asks the supplier for its claims, and any other peer for as long as its route is in use.
 func (o *origin) reviewRequests() {
+	hadBackups := o.needsBackups
 	o.reviewBackups()
+	o.reviewDroppedClaims()
+	for _, r := range o.routes {
+		if r.wasInUse == r.selected.IsEmpty() {
+			r.wasInUse, o.isRequestReviewDue = !r.wasInUse, true
+		}
+	}
+	if !o.isRequestReviewDue && o.needsBackups == hadBackups {
+		return
+	}
+	o.isRequestReviewDue = false
 	for column, p := range o.table.peers {
 		if p == nil || p.isSuspended {
 			continue
@@ -142,16 +162,34 @@ func (o *origin) reviewRequests() {
 	}
 }
 
+// reviewDroppedClaims asks for the claims again once the table has room.
+func (o *origin) reviewDroppedClaims() {
+	t := o.table
+	if !o.hasDroppedClaims {
+		return
+	}
+	if o.scheduleReview(t.clock.Now + timing.ProbeInterval); t.IsFull() || t.moveBudget <= 0 {
+		return
+	}
+	o.hasDroppedClaims, t.moveBudget = false, t.moveBudget-min(o.countPublications(), moveBudgetPerTick/16)
+	for column, p := range t.peers {
+		if n := &o.neighbors[column]; n.isAsked && p.leases != nil {
+			n.isRepeatDue = true
+			p.queueDistance(o, true)
+		}
+	}
+}
+
 // reviewBackups asks all peers for their claims while the route delivers no claim or no proof that is
 // due. A link with heavy loss can delay both for seconds, and a silent one is noticed too late for a start.
 func (o *origin) reviewBackups() {
 	t, now := o.table, o.table.clock.Now
 	isUnclaimed, isFresh := o.findUnclaimedMembers()
-	if isUnclaimed {
+	if isUnclaimed && !o.hasDroppedClaims {
 		o.awaitClaims()
 	}
 	o.isAwaitingClaims = isUnclaimed
-	isOverdue := isFresh && now-max(o.progressAt, t.clock.ResumedAt) >= timing.ClaimTimeout
+	isOverdue := isFresh && !o.hasDroppedClaims && now-max(o.progressAt, t.clock.ResumedAt) >= timing.ClaimTimeout
 	for _, r := range o.routes {
 		if !r.selected.IsEmpty() && r.isProbePending() {
 			isOverdue = isOverdue || r.isProbeOverdue()

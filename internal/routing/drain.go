@@ -50,7 +50,7 @@ func (t *Table) advanceDrain() {
 
 // isUsedByPeer accepts nil.
 func (o *origin) isUsedByPeer() bool {
-	return o != nil && slices.ContainsFunc(o.table.peers, func(p *Peer) bool {
+	return o != nil && !o.isLocal() && slices.ContainsFunc(o.table.peers, func(p *Peer) bool {
 		return p != nil && !p.isSuspended && slices.ContainsFunc(o.neighbors[p.column].exports, func(e *export) bool {
 			return p.leases != nil && o.neighbors[p.column].needsClaims || p.leases == nil && e.isFollowed
 		})

@@ -24,14 +24,14 @@ type listing struct {
 // setState keeps the evidence that the previous state has given.
 func (l *listing) setState(p *Publication, state lease.State) {
 	switch {
-	case p.isEnded:
+	case p.IsEnded():
 		return
 	case l.live.Remove(p.slot):
 		p.heardAt = max(p.heardAt, l.set.GetHeardAt(chain.MaxHops))
 	case l.slow.Remove(p.slot):
 		p.heardAt = max(p.heardAt, l.set.GetHeardAt(chain.MaxHops)-timing.SlowPublisherLag)
 	}
-	switch p.wasListed = p.wasListed || state != lease.Left; state {
+	switch p.flags |= flagUniqueID; state {
 	case lease.Live:
 		l.live.Add(p.slot)
 	case lease.Slow:
@@ -53,25 +53,53 @@ func (t leaseListener) HandleNewSet(set *lease.Set) {
 	}
 }
 
-func (t leaseListener) HandleMemberChange(set *lease.Set, id uint64, state lease.State) {
+func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) {
 	l, isKnown := set.Owner.(*listing)
 	if !isKnown {
 		return
 	}
 	o := l.origin
-	switch p := o.byID[id]; {
-	case p == nil && state.IsStamped():
+	if member.Handle == 0 && member.State != lease.Left && len(o.byID) > 0 {
+		if p := o.byID[member.ID]; p != nil { // The claim has overtaken the live set.
+			if member.Handle = p.getHandle(); !o.isLocal() {
+				o.removeByID(p)
+			}
+		}
+	}
+	switch p := t.getByHandle(member.Handle); {
+	case p == nil && member.State.IsStamped():
 		o.awaitClaims()
 	case p == nil:
-	case state == lease.Left && !mutation.IsActive(mutation.End):
-		o.endPublication(p, true)
+	case member.State == lease.Left && !mutation.IsActive(mutation.End):
+		if !o.isLocal() {
+			t.departures = append(t.departures, p)
+		}
 	default:
-		l.setState(p, state)
+		l.setState(p, member.State)
 		o.requestSelection()
 		if o.waiting.Remove(p.slot) {
 			t.listener.HandleChange(p)
 		}
 	}
+}
+
+// ApplyDepartures ends the publications that have left their live sets. It must follow lease.Peer.HandleItems.
+// The first two loops are plain loads, so that the processor overlaps the cache misses of a whole batch.
+func (t *Table) ApplyDepartures() {
+	for batch := range slices.Chunk(t.departures, 32) {
+		for _, p := range batch {
+			t.prefetchSum += p.flags
+		}
+		for _, p := range batch {
+			if name := p.Name; name != "" {
+				t.prefetchSum += name[0] + name[len(name)-1]
+			}
+		}
+		for _, p := range batch {
+			p.origin.endPublication(p, true)
+		}
+	}
+	t.departures = t.departures[:0]
 }
 
 func (t leaseListener) HandleRenewal(set *lease.Set) { set.Owner.(*listing).origin.handleNewEvidence() }
@@ -80,6 +108,11 @@ func (t leaseListener) HandleRemovedSet(set *lease.Set) {
 	if l, isKnown := set.Owner.(*listing); isKnown {
 		l.origin.listings = slices.DeleteFunc(l.origin.listings, func(other *listing) bool { return other == l })
 		l.origin.requestReview()
+		for _, member := range set.ListMembers() {
+			if member.Handle != 0 {
+				l.origin.addByID(t.getByHandle(member.Handle))
+			}
+		}
 	}
 }
 
@@ -140,14 +173,14 @@ func (o *origin) saveEvidence(slots bitset.Set, heardAt timing.Time) {
 		}
 	}
 	for slot := range unsaved.IterateMembers() {
-		o.slots[slot].heardAt = max(o.slots[slot].heardAt, heardAt)
+		o.getSlot(slot).heardAt = max(o.getSlot(slot).heardAt, heardAt)
 	}
 	o.table.releaseSet(unsaved)
 }
 
 // GetHeardAt returns the latest time at or after which the publisher is known to have been alive.
 func (p *Publication) GetHeardAt() timing.Time {
-	if p.isEnded {
+	if p.IsEnded() {
 		return timing.Never
 	}
 	result := p.heardAt
@@ -168,7 +201,7 @@ func (t *Table) GetOriginHeardAt(originID uint64) (heardAt timing.Time, isAnnoun
 	if heardAt = o.getHeardAt(o.announced, chain.MaxHops, true); !t.isFresh(heardAt) {
 		heardAt = timing.Infinity
 		for slot := range o.announced.IterateMembers() {
-			heardAt = min(heardAt, o.slots[slot].GetHeardAt())
+			heardAt = min(heardAt, o.getSlot(slot).GetHeardAt())
 		}
 	}
 	return heardAt, true
@@ -179,7 +212,7 @@ func (t *Table) isFresh(heardAt timing.Time) bool { return t.clock.Now-heardAt <
 // SetAnnounced records whether subscribers see the publication. The table then watches its lease.
 func (p *Publication) SetAnnounced(isAnnounced bool) {
 	o := p.origin
-	if p.isAnnounced = isAnnounced; isAnnounced {
+	if p.setFlag(flagAnnounced, isAnnounced); isAnnounced {
 		o.announced.Add(p.slot)
 		o.scheduleReview(o.table.clock.Now + timing.Tick)
 	} else {
@@ -187,8 +220,21 @@ func (p *Publication) SetAnnounced(isAnnounced bool) {
 	}
 }
 
-// AwaitEvidence asks for Listener.HandleChange once there is new evidence, and at the next tick at the latest.
-func (p *Publication) AwaitEvidence() {
+// AwaitTick asks for Listener.HandleChange at the next tick, or sooner.
+func (p *Publication) AwaitTick() { p.addWaiting(timing.Never) }
+
+// AwaitEvidence asks for evidence that is fresh and from gate or later, and for Listener.HandleChange once that may have arrived.
+func (p *Publication) AwaitEvidence(gate timing.Time) {
+	p.addWaiting(gate)
+	p.origin.maxGate = max(p.origin.maxGate, gate)
+	p.RequestEvidence(gate)
+}
+
+func (p *Publication) addWaiting(gate timing.Time) {
+	if len(p.origin.waiting) == 0 {
+		p.origin.minGate, p.origin.maxGate = gate, gate
+	}
+	p.origin.minGate = min(p.origin.minGate, gate)
 	p.origin.waiting.Add(p.slot)
 	p.origin.scheduleReview(p.origin.table.clock.Now)
 	for _, l := range p.origin.listings {
@@ -207,23 +253,40 @@ func (o *origin) reviewLeases() {
 		endangered := t.copySet(o.announced)
 		o.removeCovered(endangered, now+horizon-timing.Lease, chain.MaxHops)
 		for slot := range endangered.IterateMembers() {
-			if expiresAt := o.slots[slot].GetHeardAt() + timing.Lease; expiresAt <= now {
-				t.listener.HandleChange(o.slots[slot])
+			if expiresAt := o.getSlot(slot).GetHeardAt() + timing.Lease; expiresAt <= now {
+				t.listener.HandleChange(o.getSlot(slot))
 			} else if expiresAt < now+horizon {
 				t.setTimeout(expiresAt)
 			}
 		}
 		t.releaseSet(endangered)
 	}
-	if o.hasNewEvidence && !o.waiting.IsEmpty() {
+	if o.hasNewEvidence && o.canEndWait() {
 		waiting := t.copySet(o.waiting)
 		o.waiting.Clear()
 		for slot := range waiting.IterateMembers() {
-			t.listener.HandleChange(o.slots[slot])
+			t.listener.HandleChange(o.getSlot(slot))
 		}
 		t.releaseSet(waiting)
 	}
-	if o.hasNewEvidence = false; !o.waiting.IsEmpty() {
-		o.scheduleReview(now)
+	if o.hasNewEvidence = false; o.waiting.IsEmpty() {
+		o.waiting.Clear()
+		return
 	}
+	o.scheduleReview(now)
+	for _, r := range o.routes {
+		if r.selected.Intersects(o.waiting) && o.maxGate != timing.Never {
+			r.requestEvidence(o.maxGate)
+		}
+	}
+}
+
+// canEndWait spares the visit of each waiting publication while evidence is late.
+func (o *origin) canEndWait() bool {
+	for heardAt, covered := range o.iterateEvidence(chain.MaxHops, true) {
+		if heardAt >= o.minGate && o.table.isFresh(heardAt) && covered.Intersects(o.waiting) {
+			return true
+		}
+	}
+	return o.minGate == timing.Never && len(o.waiting) > 0 || !o.waiting.IsSubsetOf(o.routed)
 }

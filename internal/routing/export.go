@@ -48,6 +48,8 @@ type Encoder interface {
 type export struct {
 	route   *Route
 	members bitset.Set
+	// repeated is the members that the peer has asked for again.
+	repeated bitset.Set
 
 	sentAt     timing.Time // The proven time of the last proof sent.
 	requiredAt timing.Time // Proofs are sent at once until one reaches this time.
@@ -64,18 +66,19 @@ func (p *Peer) findExport(r *Route) *export {
 	return nil
 }
 
-// getExport creates an export if necessary. Its proofs are pushed until the peer declines them.
+// getExport creates an export if necessary. Unless stamps reach the peer, its proofs are pushed until the peer declines them.
 func (p *Peer) getExport(r *Route) *export {
 	e := p.findExport(r)
 	if e == nil {
 		e = &export{route: r, sentAt: timing.Never, requiredAt: timing.Never + 1}
 		n := &r.origin.neighbors[p.column]
 		n.exports = append(n.exports, e)
-		r.exportCount++
-		e.isFollowed, r.origin.hasFollowers = true, true
-		r.origin.scheduleReview(p.table.clock.Now)
-		r.updateVouchable()
-		p.queueProof(e)
+		if r.exportCount++; p.leases == nil || !r.isStamped() {
+			e.isFollowed, r.origin.hasFollowers = true, true
+			r.origin.scheduleReview(p.table.clock.Now)
+			r.updateVouchable()
+			p.queueProof(e)
+		}
 	}
 	return e
 }
@@ -168,13 +171,6 @@ func (o *origin) reviewDeferredEnds() {
 		o.queueExports(ClassBulk)
 	}
 	o.scheduleReview(o.endsDueAt)
-	for slot := range o.recent.IterateMembers() {
-		if o.table.IsNewID(o.slots[slot].ID) {
-			o.scheduleReview(o.table.clock.Now + timing.NewPublicationAge)
-			break
-		}
-		o.recent.Remove(slot)
-	}
 }
 
 // HasUpdates reports whether an origin is queued in class.
@@ -277,7 +273,9 @@ func (x *exporter) encodeClaims(r *Route, desired bitset.Set) (isComplete bool) 
 	x.encodeMove(r, desired)
 	e := x.findExport(r)
 	if e != nil {
+		e.repeated.RetainAll(desired)
 		desired.RemoveAll(e.members)
+		desired.AddAll(e.repeated)
 	}
 	if isComplete = true; x.class == ClassStarts {
 		urgent := x.table.copySet(o.recent)
@@ -297,11 +295,12 @@ func (x *exporter) encodeClaims(r *Route, desired bitset.Set) (isComplete bool) 
 		} else if n.hasNames && !o.recent.Contains(slot) {
 			knowledge = KnowsName
 		}
-		x.encoder.AppendClaim(o.slots[slot], r.chain, knowledge)
+		x.encoder.AppendClaim(o.getSlot(slot), r.chain, knowledge)
 		if e == nil {
 			e = x.getExport(r)
 		}
 		e.members.Add(slot)
+		e.repeated.Remove(slot)
 	}
 	return isComplete
 }
@@ -318,7 +317,7 @@ func (x *exporter) encodeMove(r *Route, desired bitset.Set) {
 		if r != nil {
 			to = r.chain
 		}
-		if e.members.IsSubsetOf(desired) && x.encoder.AppendMove(e.route.key, to, r == nil) {
+		if e.members.IsSubsetOf(desired) && e.repeated.IsEmpty() && x.encoder.AppendMove(e.route.key, to, r == nil) {
 			if x.needsBarrier = true; r != nil {
 				x.getExport(r).members.AddAll(e.members)
 			}
@@ -337,7 +336,7 @@ func (x *exporter) encodeRemovals(slots bitset.Set, appendRemoval func(*Publicat
 				break
 			}
 			e.members.Remove(slot)
-			appendRemoval(x.origin.slots[slot])
+			appendRemoval(x.origin.getSlot(slot))
 			x.needsBarrier = true
 		}
 		x.table.releaseSet(removed)

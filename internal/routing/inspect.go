@@ -104,14 +104,17 @@ func (t *Table) Inspect(name []byte) (states []PublicationState) {
 	for p := range t.FindName(name).IterateSiblings() {
 		o := p.origin
 		state := PublicationState{
-			Publication: p.ID, OriginID: o.id, IsAnnounced: p.isAnnounced, IsRouted: p.IsRouted(), IsLocal: t.owners[p].publisher != nil,
-			IsEnded: p.isEnded, NeedsShortest: o.needsShortest(), HeardAt: p.GetHeardAt(), EndedAt: timing.Never, LostAt: o.lostAt, HiddenAt: p.OwnGate,
+			Publication: p.ID, OriginID: o.id, IsAnnounced: p.IsAnnounced(), IsRouted: p.IsRouted(), IsLocal: t.owners[p].publisher != nil,
+			IsEnded: p.IsEnded(), NeedsShortest: o.needsShortest(), HeardAt: p.GetHeardAt(), EndedAt: timing.Never, LostAt: o.lostAt, HiddenAt: timing.Never,
 		}
-		if p.isEnded {
+		if p.WasAnnounced {
+			state.HiddenAt = p.GetOwnGate()
+		}
+		if p.IsEnded() {
 			state.EndedAt = p.heardAt
 		}
 		for _, r := range o.routes {
-			if r.peer != nil && !p.isEnded && r.members.Contains(p.slot) {
+			if r.peer != nil && !p.IsEnded() && r.members.Contains(p.slot) {
 				state.Claims = append(state.Claims, ClaimState{
 					PeerID: r.peer.config.ID, Hops: r.chain, IsSelected: r.selected.Contains(p.slot), IsSuspended: r.peer.isSuspended,
 					IsWorking: r.hasFreshEvidence(), IsPreferred: r.peer == o.supplier, SelectedAt: r.selectedAt,

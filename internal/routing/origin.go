@@ -16,9 +16,10 @@ type origin struct {
 	id    uint64
 	index int // In the schedule.
 
-	slots     []*Publication
+	slots     []uint32 // Handles.
 	freeSlots []uint32
-	byID      map[uint64]*Publication
+	// byID has the local publications, and those for which no live set has a handle.
+	byID map[uint64]*Publication
 
 	// Sets of slots. An end is only added to ended; applyEnds removes it from the routes.
 	allocated  bitset.Set
@@ -28,6 +29,7 @@ type origin struct {
 	waiting    bitset.Set // For evidence.
 	subscribed bitset.Set
 	recent     bitset.Set // Publications that have just started.
+	newest     bitset.Set // Those that remain recent at rotateAt.
 
 	routes    []*Route
 	listings  []*listing
@@ -37,18 +39,23 @@ type origin struct {
 	lostAt timing.Time // The last loss of a route.
 	// progressAt is when a claim last arrived, or when a live set last had no member without one.
 	progressAt timing.Time
-	endsDueAt  timing.Time // When deferred ends are sent.
-	sweepAt    timing.Time // When a publication may next be freed.
+	rotateAt   timing.Time
+	// A waiting publication needs evidence from minGate or later, and some may need it from maxGate.
+	minGate, maxGate timing.Time
+	endsDueAt        timing.Time // When deferred ends are sent.
+	sweepAt          timing.Time // When a publication may next be freed.
 
-	isReviewDue      bool
-	isReviewExact    bool // The scheduled review does not wait for a tick.
-	isSelectionDue   bool
-	hasNewEvidence   bool
-	hasUnappliedEnds bool
-	hasUnqueuedEnds  bool
-	hasUrgentEnds    bool // No live set delivers one of them.
-	hasFollowers     bool // A peer is pushed the proofs of one of the routes.
-	needsBackups     bool // All peers are asked for their claims.
+	isReviewDue        bool
+	isReviewExact      bool // The scheduled review does not wait for a tick.
+	isSelectionDue     bool
+	hasNewEvidence     bool
+	hasUnappliedEnds   bool
+	hasUnqueuedEnds    bool
+	hasUrgentEnds      bool // No live set delivers one of them.
+	hasFollowers       bool // A peer is pushed the proofs of one of the routes.
+	isRequestReviewDue bool
+	hasDroppedClaims   bool // The table had no room for them.
+	needsBackups       bool // All peers are asked for their claims.
 }
 
 // getOrigin creates an origin if necessary. It returns nil if there are too many.
@@ -57,7 +64,7 @@ func (t *Table) getOrigin(id uint64) *origin {
 		return o
 	}
 	o := &origin{
-		table: t, id: id, index: slices.Index(t.originsByIndex, nil), byID: map[uint64]*Publication{}, neighbors: make([]neighbor, len(t.peers)),
+		table: t, id: id, index: slices.Index(t.originsByIndex, nil), neighbors: make([]neighbor, len(t.peers)),
 		tree: newTree(), lostAt: timing.Never, progressAt: t.clock.Now, endsDueAt: timing.Infinity, sweepAt: timing.Infinity,
 	}
 	if o.index < 0 {
@@ -78,6 +85,8 @@ func (t *Table) forEachOrigin(visit func(o *origin)) {
 }
 
 func (o *origin) isLocal() bool { return o.id == o.table.config.RelayID }
+
+func (o *origin) getSlot(slot uint32) *Publication { return o.table.getByHandle(o.slots[slot]) }
 
 func (o *origin) countPublications() int { return len(o.slots) - len(o.freeSlots) }
 
@@ -116,17 +125,18 @@ func (o *origin) review() {
 	o.reviewProofs()
 	o.reviewRequests()
 	o.reviewDeferredEnds()
+	o.rotateRecent()
 	o.sweepPublications()
 	o.removeIfUnused()
 }
 
 // endPublication makes p a tombstone. isFlooded is true if a live set delivers the end to the peers.
 func (o *origin) endPublication(p *Publication, isFlooded bool) {
-	if p.isEnded {
+	if p.IsEnded() {
 		return
 	}
 	t := o.table
-	p.isEnded, p.heardAt, o.hasUnappliedEnds = true, t.clock.Now, true
+	p.flags, p.heardAt, o.hasUnappliedEnds = p.flags|flagEnded, t.clock.Now, true
 	o.ended.Add(p.slot)
 	o.markEnds(!isFlooded)
 	o.scheduleSweep(t.clock.Now + timing.Retention)
@@ -134,7 +144,7 @@ func (o *origin) endPublication(p *Publication, isFlooded bool) {
 		o.scheduleSweep(t.clock.Now)
 	}
 	t.listener.HandleChange(p)
-	if p.isSubscribed || t.reportsAllRoutes {
+	if p.IsSubscribed() || t.reportsAllRoutes {
 		t.listener.HandleRouteChange(p)
 	}
 }
@@ -153,6 +163,23 @@ func (o *origin) applyEnds() {
 	for _, l := range o.listings {
 		l.live.RemoveAll(o.ended)
 		l.slow.RemoveAll(o.ended)
+	}
+}
+
+func (o *origin) addRecent(slot uint32) {
+	if len(o.recent) == 0 {
+		o.rotateAt = o.table.clock.Now + timing.NewPublicationAge
+	}
+	o.recent.Add(slot)
+	o.newest.Add(slot)
+}
+
+func (o *origin) rotateRecent() {
+	if now := o.table.clock.Now; len(o.recent) > 0 && now >= o.rotateAt {
+		o.recent, o.newest, o.rotateAt = o.newest, o.recent[:0], now+timing.NewPublicationAge
+	}
+	if len(o.recent) > 0 {
+		o.scheduleReview(o.rotateAt)
 	}
 }
 
@@ -175,10 +202,10 @@ func (o *origin) sweepPublications() {
 		unused.RemoveAll(r.members)
 	}
 	for slot := range unused.IterateMembers() {
-		p := o.slots[slot]
+		p := o.getSlot(slot)
 		expiresAt := max(p.heardAt, p.Gate) + timing.Retention
-		if (now >= expiresAt || p.isEnded && t.statistics.TombstoneCount > t.config.MaxBroadcasts) &&
-			!p.isAnnounced && !o.isExported(p) && (!o.isLocal() || p.isEnded) {
+		if (now >= expiresAt || p.IsEnded() && t.statistics.TombstoneCount > t.config.MaxBroadcasts) &&
+			!p.IsAnnounced() && !o.isExported(p) && (!o.isLocal() || p.IsEnded()) {
 			o.freePublication(p)
 		} else {
 			o.scheduleSweep(max(expiresAt, now+sweepInterval))

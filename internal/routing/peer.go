@@ -8,6 +8,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/chain"
 	"github.com/relaymesh/relaymesh/internal/lease"
 	"github.com/relaymesh/relaymesh/internal/mutation"
+	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -43,7 +44,7 @@ type Peer struct {
 
 	lastRoute    *Route // Of the last claim.
 	lastRefusal  RefusedClaim
-	droppedCount int // Claims that the table had no room for.
+	droppedCount int // Claims that the table had no room for, and that the peer cannot be asked to repeat.
 
 	queues             [ClassCount][]*origin
 	hasUrgentDistances bool
@@ -67,7 +68,7 @@ func (t *Table) AddPeer(config PeerConfig, leases *lease.Peer, roundTrip time.Du
 		if o.isRequestedBy(p) {
 			p.queueOrigin(o, ClassStarts)
 		}
-		if o.needsBackups {
+		if o.isRequestReviewDue = true; o.needsBackups {
 			o.requestReview()
 		}
 	})
@@ -111,7 +112,7 @@ func (p *Peer) SetSuspended(isSuspended bool) {
 	if p.isSuspended != isSuspended {
 		p.isSuspended = isSuspended
 		p.table.forEachOrigin(func(o *origin) {
-			o.isSelectionDue = true
+			o.isSelectionDue, o.isRequestReviewDue = true, true
 			o.requestTreeReview()
 		})
 	}
@@ -210,7 +211,8 @@ func (p *Peer) getRoute(received chain.Chain) (*Route, Refusal) {
 func (p *Peer) HandleClaim(received chain.Chain, id uint64, name []byte) *Publication {
 	t := p.table
 	r, refusal := p.getRoute(received)
-	first := t.FindName(name)
+	hash := t.hashName(name)
+	first := t.findHashedName(name, hash)
 	var claimed *Publication
 	for sibling := range first.IterateSiblings() {
 		switch {
@@ -219,8 +221,9 @@ func (p *Peer) HandleClaim(received chain.Chain, id uint64, name []byte) *Public
 			claimed = sibling
 		default: // Two origins have minted the same ID.
 			p.HandleWithdrawal(sibling)
-			if r != nil {
-				defer t.replaceIfLocal(sibling)
+			if r != nil && t.owners[sibling].publisher != nil {
+				t.replaceIfLocal(sibling)
+				return p.HandleClaim(received, id, name)
 			}
 		}
 	}
@@ -229,15 +232,18 @@ func (p *Peer) HandleClaim(received chain.Chain, id uint64, name []byte) *Public
 	case first == nil && v1.CheckName(name) != nil:
 		refusal = RefusalInvalidName
 	case claimed == nil:
-		if claimed = r.origin.insertPublication(name, id, first); claimed == nil {
+		if claimed = r.origin.insertPublication(name, hash, id, first); claimed == nil {
 			refusal = RefusalTableFull
 		}
-	case claimed.isEnded:
+	case claimed.IsEnded():
 		t.statistics.Refusals[RefusalEnded]++
 		return nil
 	}
 	if refusal != RefusalNone {
-		if t.statistics.Refusals[refusal]++; refusal == RefusalTableFull {
+		if t.statistics.Refusals[refusal]++; refusal == RefusalTableFull && r != nil && p.leases != nil {
+			r.origin.hasDroppedClaims = true
+			r.origin.scheduleReview(t.clock.Now)
+		} else if refusal == RefusalTableFull {
 			p.droppedCount++
 		}
 		p.lastRefusal = RefusedClaim{string(name), id, refusal}
@@ -252,7 +258,7 @@ func (p *Peer) HandleRepeatedClaim(received chain.Chain, claimed *Publication) {
 	if r, refusal := p.getRoute(received); r == nil {
 		p.table.statistics.Refusals[refusal]++
 		p.HandleWithdrawal(claimed)
-	} else if !claimed.isEnded {
+	} else if !claimed.IsEnded() {
 		r.addMember(claimed)
 	}
 }
@@ -310,15 +316,17 @@ func (p *Peer) HandleEnd(ended *Publication) {
 	}
 }
 
-// NeedsResynchronization reports whether the peer has sent claims that were dropped, and for which there is room now.
-func (p *Peer) NeedsResynchronization() bool {
-	t := p.table
-	return p.droppedCount > 0 && t.CountFreeCapacity() >= min(p.droppedCount, max(1, t.config.MaxBroadcasts/16))
+// NeedsResynchronization reports whether the peer has sent claims that were dropped, and for which there is room
+// now. Only a new session repeats them, so little room counts only once the session has reached a greater age.
+func (p *Peer) NeedsResynchronization(age time.Duration) bool {
+	freeCount := p.table.CountFreeCapacity()
+	return p.droppedCount > 0 && freeCount > 0 &&
+		(age >= timing.Retention || age >= timing.StreamTimeout && freeCount >= min(p.droppedCount, p.table.config.MaxBroadcasts/16))
 }
 
 // IsClaimUseful reports whether a proven claim of the peer with hopCount relays would be, or remain, the route.
 func (p *Peer) IsClaimUseful(claimed *Publication, hopCount int) bool {
-	if claimed.isEnded || claimed.origin.isLocal() {
+	if claimed.IsEnded() || claimed.origin.isLocal() {
 		return false
 	}
 	r := claimed.getRoute()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/chain"
 	"github.com/relaymesh/relaymesh/internal/mutation"
 	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
@@ -36,7 +37,7 @@ type proofState struct {
 
 func newProofState(vouchedAt timing.Time) proofState {
 	const never = timing.Never
-	return proofState{provenAt: never, heardAt: never, vouchableAt: never, vouchedAt: vouchedAt, probedAt: never, probedFor: never, unfollowedAt: never, isFollowing: true}
+	return proofState{provenAt: never, heardAt: never, vouchableAt: never, vouchedAt: vouchedAt, probedAt: never, probedFor: never, unfollowedAt: never}
 }
 
 // HandleProof applies a proof. The caller must first have applied every update that precedes its barrier.
@@ -102,13 +103,30 @@ func (r *Route) refreshProof(requiredAt timing.Time) {
 	}
 }
 
-// RequestEvidence probes the publication's route for evidence from since or later.
-func (p *Publication) RequestEvidence(since timing.Time) {
-	clock := p.origin.table.clock
-	// The first proof of a route follows its first claim unasked.
-	if r := p.getRoute(); r != nil && (r.selectedAt < clock.TickedAt || r.heardAt != timing.Never || since > clock.StartedAt) {
-		r.requestProof(max(since, clock.TickedAt))
+// RequestEvidence probes the publication's route if the evidence that arrives unasked would not pass gate in time.
+func (p *Publication) RequestEvidence(gate timing.Time) {
+	if r := p.getRoute(); r != nil {
+		r.requestEvidence(gate)
 	}
+}
+
+func (r *Route) requestEvidence(gate timing.Time) {
+	if clock := r.table.clock; r.table.isFresh(gate) {
+		r.requestProof(max(gate, clock.TickedAt))
+	} else if r.needsRefresh() {
+		r.refreshProof(clock.TickedAt)
+	}
+}
+
+// isStamped reports whether stamps follow the route all the way, so that proofs would add nothing.
+func (r *Route) isStamped() bool {
+	return r.origin.isLeasedPath && (r.peer == nil || r.peer.leases != nil) && r.origin.getHeardAt(r.selected, chain.MaxHops, false) != timing.Never
+}
+
+// needsRefresh reports whether old evidence is worth a probe. On a short path with stamps it means
+// overload, to which probes would add. The first proof of a route follows its first claim unasked.
+func (r *Route) needsRefresh() bool {
+	return r.selectedAt < r.table.clock.TickedAt && (!r.isStamped() || r.origin.getDelay() >= timing.LongPathDelay)
 }
 
 // reviewProofs asks for the proofs that stamps do not replace, and queues those that peers follow.
@@ -152,12 +170,12 @@ func (r *Route) reviewSelected() {
 		r.isWorking = true
 		return
 	}
-	stampedAt := o.getHeardAt(r.selected, len(r.chain), false)
-	isStamped := now-stampedAt < timing.RefreshAge
-	r.setFollowing(!isStamped || r.wasProbedRecently())
-	refreshAt := max(stampedAt, r.heardAt) + timing.RefreshAge
-	if o.scheduleReview(refreshAt); now >= refreshAt && r.selectedAt < r.table.clock.TickedAt {
-		r.refreshProof(now - timing.ProbeInterval)
+	r.setFollowing(!r.isStamped() || r.wasProbedRecently())
+	if r.isFollowing || len(o.routes) > 1 || r.needsRefresh() {
+		refreshAt := max(o.getHeardAt(r.selected, len(r.chain), false), r.heardAt) + timing.RefreshAge
+		if o.scheduleReview(refreshAt); now >= refreshAt && r.needsRefresh() {
+			r.refreshProof(now - timing.ProbeInterval)
+		}
 	}
 	if isWorking := r.hasFreshEvidence(); isWorking != r.isWorking {
 		if r.isProbeOverdue() {

@@ -28,6 +28,14 @@ const (
 	publicationEpochMilli = 1735689600000
 )
 
+// A publisher that starts more than maxRecentBytes of names at once gets IDs with bulkIDBit, which
+// every relay sends in ClassBulk. The starts of others at the same origin then pass its backlog.
+const (
+	bulkIDBit          = 1
+	maxRecentBytes     = 1 << 20
+	recentBytesPerTick = 128 << 10
+)
+
 // localState is this relay as an origin.
 type localState struct {
 	localRoute   *Route
@@ -58,6 +66,7 @@ type Publisher struct {
 	publications []*Publication
 	heardAt      timing.Time
 	inputAt      timing.Time
+	recentBytes  int // Of the names that it has started, less recentBytesPerTick.
 	state        lease.State
 	isListed     bool // The publisher is in Table.publishers.
 }
@@ -65,7 +74,7 @@ type Publisher struct {
 func (t *Table) createLocalRoute() {
 	o := t.getOrigin(t.config.RelayID)
 	t.localRoute = t.addRoute(chain.EmptyKey)
-	t.localRoute.origin, o.routes, o.depth = o, []*Route{t.localRoute}, 1
+	t.localRoute.origin, o.routes, o.depth, o.isLeasedPath = o, []*Route{t.localRoute}, 1, true
 	t.owners, t.stampedAt = map[*Publication]ownership{}, timing.Never
 }
 
@@ -106,8 +115,10 @@ func (p *Publisher) Publish(name []byte, hopID uint64) error {
 
 func (p *Publisher) addPublication(name []byte, hopID uint64) error {
 	t := p.table
-	first := t.FindName(name)
-	added := t.localRoute.origin.insertPublication(name, t.mintPublicationID(first), first)
+	hash := t.hashName(name)
+	first := t.findHashedName(name, hash)
+	p.recentBytes += len(name)
+	added := t.localRoute.origin.insertPublication(name, hash, t.mintPublicationID(first, p.recentBytes > maxRecentBytes), first)
 	if added == nil {
 		t.statistics.Refusals[RefusalTableFull]++
 		return ErrTableFull
@@ -230,6 +241,7 @@ func (t *Table) reviewPublishers() {
 	})
 	for _, p := range t.publishers {
 		now, resumedAt := t.clock.Now, t.clock.ResumedAt
+		p.recentBytes = max(0, min(p.recentBytes, 2*maxRecentBytes)-recentBytesPerTick)
 		isSilent := now-max(p.heardAt, p.inputAt, resumedAt) >= timing.PublisherTimeout || now-p.heardAt >= timing.SilentPublisherAge
 		if isSilent && !mutation.IsActive(mutation.PublisherTimeout) {
 			p.setState(lease.Silent)
@@ -282,9 +294,9 @@ func (t *Table) IsNewID(id uint64) bool {
 }
 
 // mintPublicationID returns an ID that this origin has not used, above those of first and its siblings where the range allows.
-func (t *Table) mintPublicationID(first *Publication) uint64 {
+func (t *Table) mintPublicationID(first *Publication, isBulk bool) uint64 {
 	const randomRange = 1 << publicationRandomBits
-	id := t.lastID + 1 // Consecutive IDs take one byte each in a live set.
+	id := t.lastID + 2 // Consecutive IDs take one byte each in a live set.
 	if clockID := t.getClockID(t.clock.Now); id < clockID {
 		id = clockID + t.random.Uint64N(randomRange)
 	}
@@ -294,8 +306,11 @@ func (t *Table) mintPublicationID(first *Publication) uint64 {
 			id = sibling.ID + 1 + t.random.Uint64N(randomRange)
 		}
 	}
+	if id += id & bulkIDBit; isBulk {
+		id |= bulkIDBit
+	}
 	for t.localRoute.origin.byID[id] != nil {
-		id++
+		id += 2
 	}
 	return id
 }

@@ -26,6 +26,7 @@ type Route struct {
 	lost        bitset.Set  // The publications without a route that used this one last.
 	selectedAt  timing.Time // Or when it was created.
 	exportCount int
+	wasInUse    bool // As of the last review.
 
 	proofState
 }
@@ -48,7 +49,9 @@ func (p *Peer) findRoute(upstreamKey chain.Key) *Route {
 	if r == nil || r.upstreamKey != upstreamKey || r == t.localRoute || r.peer != nil && r.peer != p {
 		return nil // Two chains have one key.
 	}
-	r.peer = p
+	if r.peer == nil {
+		r.peer, r.isFollowing = p, p.leases == nil
+	}
 	return r
 }
 
@@ -80,7 +83,7 @@ func (r *Route) removeMembers(removed bitset.Set) {
 }
 
 func (r *Route) removeMember(p *Publication) {
-	if r.members.Remove(p.slot) && !p.isEnded {
+	if r.members.Remove(p.slot) && !p.IsEnded() {
 		p.heardAt = max(p.heardAt, r.heardAt)
 		r.origin.requestSelection()
 		r.origin.scheduleSweep(r.table.clock.Now + sweepInterval)
@@ -88,7 +91,7 @@ func (r *Route) removeMember(p *Publication) {
 }
 
 func (r *Route) hasMember(p *Publication) bool {
-	return p.origin == r.origin && !p.isEnded && r.members.Contains(p.slot)
+	return p.origin == r.origin && !p.IsEnded() && r.members.Contains(p.slot)
 }
 
 func (r *Route) isConnected() bool {
@@ -203,17 +206,17 @@ func (o *origin) reportChanges(changed, wasRouted bitset.Set) {
 	changed.RemoveAll(wasRouted)
 	changed.RemoveAll(o.announced)
 	for slot := range changed.IterateMembers() {
-		t.listener.HandleChange(o.slots[slot])
+		t.listener.HandleChange(o.getSlot(slot))
 	}
 	for slot := range reported.IterateMembers() {
-		t.listener.HandleRouteChange(o.slots[slot])
+		t.listener.HandleRouteChange(o.getSlot(slot))
 	}
 	t.releaseSet(reported)
 }
 
 // getRoute returns the selected route, or nil.
 func (p *Publication) getRoute() *Route {
-	if !p.isEnded {
+	if !p.IsEnded() {
 		for _, r := range p.origin.routes {
 			if r.selected.Contains(p.slot) {
 				return r
@@ -224,7 +227,7 @@ func (p *Publication) getRoute() *Route {
 }
 
 // IsRouted reports whether the publication has a route.
-func (p *Publication) IsRouted() bool { return !p.isEnded && p.origin.routed.Contains(p.slot) }
+func (p *Publication) IsRouted() bool { return !p.IsEnded() && p.origin.routed.Contains(p.slot) }
 
 // GetChain returns the chain of the route, without this relay. For an announced publication without a route it is the last one.
 func (p *Publication) GetChain() chain.Chain {
@@ -250,7 +253,7 @@ func (p *Publication) GetOwner() any {
 
 // SetSubscribed records whether the publication's frames are in use. Its claims then precede others.
 func (p *Publication) SetSubscribed(isSubscribed bool) {
-	if p.isSubscribed = isSubscribed; isSubscribed {
+	if p.setFlag(flagSubscribed, isSubscribed); isSubscribed {
 		p.origin.subscribed.Add(p.slot)
 	} else {
 		p.origin.subscribed.Remove(p.slot)
@@ -258,7 +261,7 @@ func (p *Publication) SetSubscribed(isSubscribed bool) {
 }
 
 // IsSubscribed returns the value of the last SetSubscribed.
-func (p *Publication) IsSubscribed() bool { return p.isSubscribed }
+func (p *Publication) IsSubscribed() bool { return p.flags&flagSubscribed != 0 }
 
 // ReportAllRoutes says whether Listener.HandleRouteChange is called for publications without subscribers too.
 func (t *Table) ReportAllRoutes(isEnabled bool) { t.reportsAllRoutes = isEnabled }

@@ -1,61 +1,94 @@
 package routing
 
 import (
+	"hash/maphash"
 	"iter"
+	"math"
 
 	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
-// Publication is one publisher's stay at one origin. Its memory is reused once it has been
-// freed, so a pointer that is kept across events may come to mean another publication.
+// Publication is one publisher's stay at one origin, in one cache line. Its memory is reused once
+// it has been freed, so a pointer that is kept across events may come to mean another publication.
 type Publication struct {
 	ID   uint64
 	Name string
-	// Gate and OwnGate belong to the Listener. The publication is remembered for timing.Retention after Gate.
-	Gate, OwnGate timing.Time
+	// Gate belongs to the Listener. The publication is remembered for timing.Retention after it.
+	Gate timing.Time
 
-	origin  *origin      // Nil while the memory is free.
-	sibling *Publication // The next one of the same name, in a ring.
+	origin *origin // Nil while the memory is free.
 	// heardAt is the best evidence from routes and live sets that no longer cover the publication, or the time of its end.
 	heardAt timing.Time
 	// Index is a small number that no other publication has at the same time.
-	Index uint32
-	slot  uint32 // The same within the origin.
+	Index   uint32
+	slot    uint32 // The same within the origin.
+	sibling uint32 // The Index of the next publication of the same name, in a ring.
 
+	gateExcess uint8
 	// WasAnnounced and IsTakingOver belong to the Listener.
 	WasAnnounced, IsTakingOver bool
-	isAnnounced                bool
-	isEnded                    bool
-	isSubscribed               bool
-	wasListed                  bool // It has been in a live set, so its ID is unique within the origin.
+	flags                      uint8
 }
 
+const (
+	flagAnnounced = 1 << iota
+	flagEnded
+	flagSubscribed
+	flagUniqueID // It has been in a live set.
+	flagInByID
+)
+
+func (p *Publication) setFlag(flag uint8, isSet bool) {
+	if p.flags &^= flag; isSet {
+		p.flags |= flag
+	}
+}
+
+// gateUnit is the resolution of Publication.gateExcess, whose range exceeds the lease.
+const gateUnit = timing.Tick / 10
+
+// RaiseGate raises Gate and keeps the result of GetOwnGate.
+func (p *Publication) RaiseGate(gate timing.Time) {
+	if gate > p.Gate {
+		p.Gate, p.gateExcess = gate, uint8(min(timing.Time(p.gateExcess)+(gate-p.Gate)/gateUnit, math.MaxUint8))
+	}
+}
+
+// SetOwnGate sets both Gate and the result of GetOwnGate.
+func (p *Publication) SetOwnGate(gate timing.Time) { p.Gate, p.gateExcess = gate, 0 }
+
+// GetOwnGate returns the time of the last SetOwnGate or a slightly later one, as long as that is within a lease of Gate.
+func (p *Publication) GetOwnGate() timing.Time { return p.Gate - timing.Time(p.gateExcess)*gateUnit }
+
+func (p *Publication) getHandle() uint32 { return p.Index + 1 }
+
 // IsEnded reports whether the publisher has left.
-func (p *Publication) IsEnded() bool { return p.isEnded }
+func (p *Publication) IsEnded() bool { return p.flags&flagEnded != 0 }
 
 // IsAnnounced returns the value of the last SetAnnounced.
-func (p *Publication) IsAnnounced() bool { return p.isAnnounced }
+func (p *Publication) IsAnnounced() bool { return p.flags&flagAnnounced != 0 }
 
 // HasUniqueID reports whether the origin and the ID identify the publication without its name.
-func (p *Publication) HasUniqueID() bool { return p.wasListed }
+func (p *Publication) HasUniqueID() bool { return p.flags&flagUniqueID != 0 }
 
 // GetOriginID returns the ID of the relay at which the publisher is connected.
 func (p *Publication) GetOriginID() uint64 { return p.origin.id }
 
 // HasSiblings reports whether the name has another publication.
-func (p *Publication) HasSiblings() bool { return p.sibling != p }
+func (p *Publication) HasSiblings() bool { return p.sibling != p.Index }
 
 // IterateSiblings yields p and all other publications of its name. It accepts nil.
 func (p *Publication) IterateSiblings() iter.Seq[*Publication] {
 	return func(yield func(*Publication) bool) {
-		for next := p; next != nil && yield(next) && next.sibling != p; {
-			next = next.sibling
+		for next := p; next != nil && yield(next) && next.sibling != p.Index; {
+			next = p.origin.table.getByHandle(next.sibling + 1)
 		}
 	}
 }
 
 const (
-	pageSize = 128
+	// pageSize makes a page large enough for the allocator to align it.
+	pageSize = 512
 	// maxEndedSiblings bounds the cost of a publisher that starts and ends in a loop.
 	maxEndedSiblings = 16
 	maxSiblings      = 1024
@@ -66,14 +99,17 @@ type store struct {
 	pages       []*[pageSize]Publication
 	freeIndexes []uint32
 	indexLimit  uint32
-	byName      map[string]*Publication // Any one of the siblings.
+	nameIndex
+	nameArena
 }
 
-func newStore() store { return store{byName: map[string]*Publication{}} }
+func newStore() store {
+	return store{nameIndex: nameIndex{seed: maphash.MakeSeed(), entries: make([]nameEntry, 8)}}
+}
 
 // GetPublication returns the publication with an Index below GetIndexLimit, or nil.
 func (s *store) GetPublication(index uint32) *Publication {
-	if p := &s.pages[index/pageSize][index%pageSize]; p.origin != nil {
+	if p := s.getByHandle(index + 1); p.origin != nil {
 		return p
 	}
 	return nil
@@ -82,17 +118,46 @@ func (s *store) GetPublication(index uint32) *Publication {
 // GetIndexLimit returns a value above every Index.
 func (s *store) GetIndexLimit() uint32 { return s.indexLimit }
 
-// FindName returns any publication of name, or nil.
-func (s *store) FindName(name []byte) *Publication { return s.byName[string(name)] }
+// getByHandle returns nil for 0.
+func (s *store) getByHandle(handle uint32) *Publication {
+	if handle == 0 {
+		return nil
+	}
+	return &s.pages[(handle-1)/pageSize][(handle-1)%pageSize]
+}
 
 func (s *store) countPublications() int { return int(s.indexLimit) - len(s.freeIndexes) }
 
 // FindID returns the publication of an origin with a unique ID, or nil.
 func (t *Table) FindID(originID, id uint64) *Publication {
 	if o := t.origins[originID]; o != nil {
-		return o.byID[id]
+		return o.findID(id)
 	}
 	return nil
+}
+
+// findID does not find a publication that a live set has ended, unless it is local.
+func (o *origin) findID(id uint64) *Publication {
+	for _, l := range o.listings {
+		if member := l.set.FindMember(id); member != nil && member.Handle != 0 {
+			return o.table.getByHandle(member.Handle)
+		}
+	}
+	return o.byID[id]
+}
+
+func (o *origin) addByID(p *Publication) {
+	if o.byID == nil {
+		o.byID = map[uint64]*Publication{}
+	}
+	o.byID[p.ID], p.flags = p, p.flags|flagInByID
+}
+
+func (o *origin) removeByID(p *Publication) {
+	if p.flags&flagInByID != 0 && o.byID[p.ID] == p {
+		delete(o.byID, p.ID)
+	}
+	p.flags &^= flagInByID
 }
 
 // IsFull reports whether a new publication would be refused.
@@ -104,7 +169,7 @@ func (t *Table) CountFreeCapacity() int {
 }
 
 // insertPublication returns a new publication, or nil if a limit is reached. first is any one of the same name, or nil.
-func (o *origin) insertPublication(name []byte, id uint64, first *Publication) *Publication {
+func (o *origin) insertPublication(name []byte, hash uint32, id uint64, first *Publication) *Publication {
 	t := o.table
 	first, siblingCount := pruneSiblings(first)
 	if t.IsFull() || siblingCount >= maxSiblings {
@@ -116,27 +181,32 @@ func (o *origin) insertPublication(name []byte, id uint64, first *Publication) *
 			t.pages = append(t.pages, new([pageSize]Publication))
 		}
 	}
-	p := &t.pages[index/pageSize][index%pageSize]
+	p := t.getByHandle(index + 1)
 	*p = Publication{
-		ID: id, Gate: timing.Never, OwnGate: timing.Never, origin: o, sibling: p, heardAt: timing.Never,
-		Index: index, slot: takeIndex(&o.freeSlots, uint32(len(o.slots))),
+		ID: id, Name: t.copyName(name), Gate: timing.Never, origin: o, heardAt: timing.Never,
+		Index: index, slot: takeIndex(&o.freeSlots, uint32(len(o.slots))), sibling: index,
 	}
-	if first == nil {
-		p.Name = string(name)
-		t.byName[p.Name] = p
+	if t.usedBytes += len(name); first == nil {
+		t.addName(hash, p)
 	} else {
-		p.Name, p.sibling, first.sibling = first.Name, first.sibling, p
+		p.sibling, first.sibling = first.sibling, index
 	}
 	if int(p.slot) == len(o.slots) {
-		o.slots = append(o.slots, nil)
+		o.slots = append(o.slots, 0)
 	}
-	o.slots[p.slot], o.byID[id] = p, p
+	o.slots[p.slot] = p.getHandle()
 	o.allocated.Add(p.slot)
-	if t.IsNewID(id) {
-		o.recent.Add(p.slot)
-	}
 	for _, l := range o.listings {
-		l.setState(p, l.set.GetState(id))
+		if member := l.set.FindMember(id); member != nil && member.Handle == 0 {
+			member.Handle = p.getHandle()
+			l.setState(p, member.State)
+		}
+	}
+	if !p.HasUniqueID() {
+		o.addByID(p)
+	}
+	if t.IsNewID(id) && (id&bulkIDBit == 0 || !p.HasUniqueID() && !o.isLocal()) {
+		o.addRecent(p.slot)
 	}
 	t.listener.HandleNewPublication(p)
 	return p
@@ -155,7 +225,7 @@ func pruneSiblings(first *Publication) (remaining *Publication, siblingCount int
 	var oldest *Publication
 	endedCount := 0
 	for p := range first.IterateSiblings() {
-		if siblingCount++; p.isEnded {
+		if siblingCount++; p.IsEnded() {
 			if endedCount++; (oldest == nil || p.heardAt < oldest.heardAt) && !p.origin.isExported(p) {
 				oldest = p
 			}
@@ -166,7 +236,7 @@ func pruneSiblings(first *Publication) (remaining *Publication, siblingCount int
 	}
 	first.origin.markEnds(true)
 	if oldest != nil {
-		first = oldest.sibling
+		first = oldest.origin.table.getByHandle(oldest.sibling + 1)
 		oldest.origin.applyEnds()
 		oldest.origin.freePublication(oldest)
 	}
@@ -176,30 +246,34 @@ func pruneSiblings(first *Publication) (remaining *Publication, siblingCount int
 // freePublication requires that no route, export or subscriber refers to p.
 func (o *origin) freePublication(p *Publication) {
 	t := o.table
-	if p.HasSiblings() {
-		previous := p
-		for previous.sibling != p {
-			previous = previous.sibling
+	var previous *Publication
+	for sibling := range p.IterateSiblings() {
+		if sibling != p {
+			previous = sibling
 		}
-		previous.sibling, t.byName[p.Name] = p.sibling, p.sibling
-	} else {
-		delete(t.byName, p.Name)
 	}
-	if o.byID[p.ID] == p {
-		delete(o.byID, p.ID)
+	if t.replaceName(p, previous); previous != nil {
+		previous.sibling = p.sibling
 	}
-	if p.isEnded {
+	o.removeByID(p)
+	if p.IsEnded() {
 		t.statistics.TombstoneCount--
 	}
 	for _, l := range o.listings {
 		l.live.Remove(p.slot)
 		l.slow.Remove(p.slot)
+		if member := l.set.FindMember(p.ID); member != nil && member.Handle == p.getHandle() {
+			member.Handle = 0
+		}
 	}
 	o.allocated.Remove(p.slot)
 	o.ended.Remove(p.slot)
 	o.recent.Remove(p.slot)
+	o.newest.Remove(p.slot)
 	o.waiting.Remove(p.slot)
 	o.subscribed.Remove(p.slot)
-	o.slots[p.slot], o.freeSlots, t.freeIndexes = nil, append(o.freeSlots, p.slot), append(t.freeIndexes, p.Index)
+	o.slots[p.slot], o.freeSlots, t.freeIndexes = 0, append(o.freeSlots, p.slot), append(t.freeIndexes, p.Index)
+	name := p.Name
 	*p = Publication{}
+	t.releaseName(name)
 }

@@ -71,6 +71,8 @@ type Table struct {
 
 	reportsAllRoutes bool
 	statistics       Statistics
+	departures       []*Publication
+	prefetchSum      uint8 // Never read; see ApplyDepartures.
 	scratchSets      []bitset.Set
 }
 
@@ -119,6 +121,7 @@ func (t *Table) Tick(isOverloaded bool) {
 		return r.origin != nil || r.removeIfUnused()
 	})
 	t.advanceDrain()
+	t.compactNames(compactionStep * pageSize)
 	t.ApplyTimeouts()
 }
 

@@ -57,6 +57,7 @@ type tree struct {
 	changedAt           timing.Time // The last change of depth.
 
 	isDraining       bool // The origin is, as the parent reports.
+	isLeasedPath     bool // Every link of the path through the supplier has leases. It outlasts the loss of the path.
 	isTreeDue        bool
 	isAwaitingClaims bool // A live set may have members that no peer has claimed.
 }
@@ -116,13 +117,16 @@ func (o *origin) reviewTree() {
 	if o.parent != nil {
 		o.setDraining(o.neighbors[o.parent.column].isDraining)
 	}
-	if o.path == previous.path && o.parent == previous.parent && o.supplier == previous.supplier && o.shortestDepth == previous.shortestDepth {
+	if o.supplier != nil {
+		o.isLeasedPath = o.supplier.leases != nil && !o.neighbors[o.supplier.column].lacksLeases
+	}
+	if o.isLeasedPath == previous.isLeasedPath && o.path == previous.path && o.parent == previous.parent && o.supplier == previous.supplier && o.shortestDepth == previous.shortestDepth {
 		return
 	}
 	// Round trips that were first measured under load keep falling for a while.
 	isRefinement := o.parent == previous.parent && o.depth == previous.depth && o.cost < previous.cost && o.shortestDepth == previous.shortestDepth
 	o.queueDistances(!isRefinement && (o.countPublications() > 0 || previous.depth == 0 || o.depth == 0))
-	o.isSelectionDue = true
+	o.isSelectionDue, o.isRequestReviewDue = true, true
 	o.updateSets()
 	if o.depth != previous.depth {
 		o.changedAt = o.table.clock.Now

@@ -30,6 +30,8 @@ const (
 	RefreshAge = 2250 * time.Millisecond
 	// UrgentStampAge is the age from which a stamp that has come a long way does not wait for a heartbeat.
 	UrgentStampAge = 1500 * time.Millisecond
+	// LongPathDelay is the one-way delay from which a lease can reach RefreshAge without a fault or overload.
+	LongPathDelay = 400 * time.Millisecond
 	// BackupStampInterval is the period of an origin's stamps on a link outside its tree.
 	BackupStampInterval = time.Second
 	// Retention is how long a publication is remembered after its end, and a live set after its last stamp.
@@ -73,7 +75,7 @@ const (
 	ShortestRequestInterval = 5 * time.Second
 	ShortestDuration        = 3 * ShortestRequestInterval
 	// HandoverTimeout is how long a draining relay waits for its peers to move, and HandoverIdleTimeout how long if none does.
-	HandoverTimeout     = 3 * time.Second
+	HandoverTimeout     = 2500 * time.Millisecond
 	HandoverIdleTimeout = time.Second
 )
 

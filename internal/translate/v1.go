@@ -69,17 +69,21 @@ func (t *v1Translator) handleMessage(data []byte) (int, error) {
 			return byteCount, nil
 		}
 	}
+	ended := make([]*routing.Publication, 0, 2) // An end can change the siblings.
 	for sibling := range t.table.FindName(name).IterateSiblings() {
 		switch {
-		case sibling == claimed:
+		case sibling == claimed || sibling.IsEnded():
 		case isEnd && sibling.ID == id:
-			defer t.peer.HandleEnd(sibling) // It can change the siblings.
+			ended = append(ended, sibling)
 		case isAlias && sibling.ID == aliasID, !isAlias && !t.isReceivedAlias(sibling):
 			t.peer.HandleWithdrawal(sibling)
 		}
 	}
+	for _, p := range ended {
+		t.peer.HandleEnd(p)
+	}
 	if claimed != nil && isAlias {
-		addKey(&t.receivedAliases, aliasKey{claimed.Name, id})
+		addKey(&t.receivedAliases, aliasKey{string(name), id})
 	}
 	return byteCount, nil
 }

@@ -74,6 +74,8 @@ type Distance struct {
 	// ShortestDepth is Depth for the sender's path of fewest hops, or 0 if the sender does not maintain one.
 	ShortestDepth uint8
 	HasNames      bool // The sender knows names of the origin, so IDs may suffice.
+	LacksLeases   bool // A link of the sender's path has no leases, so stamps may not follow it.
+	NeedsRepeat   bool // The sender has dropped claims of the origin, and asks for all of them again.
 }
 
 // Frame is one control frame. Times are whole microseconds.
@@ -147,13 +149,13 @@ func appendDistanceDetails(buffer []byte, distances []Distance) []byte {
 			buffer = appendFlag(appendFlag(binary.AppendUvarint(buffer, uint64(position)), distance.IsDraining), distance.NeedsClaims)
 			buffer = binary.AppendUvarint(buffer, uint64(distance.RequestAge.Microseconds()))
 		}
-		if distance.ShortestDepth != 0 || distance.HasNames {
+		if distance.ShortestDepth != 0 || distance.HasNames || distance.LacksLeases || distance.NeedsRepeat {
 			detailed = append(detailed, position)
 		}
 	}
 	return appendItem(field.FinishItem(buffer, valueOffset), typeRouteDetails, detailed, func(buffer []byte, position int) []byte {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(position)), uint64(distances[position].ShortestDepth))
-		return appendFlag(buffer, distances[position].HasNames)
+		return appendFlag(appendFlag(appendFlag(buffer, distances[position].HasNames), distances[position].LacksLeases), distances[position].NeedsRepeat)
 	})
 }
 
@@ -238,6 +240,7 @@ func (f *Frame) parseItem(itemType uint64, value []byte) error {
 		case typeRouteDetails:
 			distance := f.readPosition(&r)
 			distance.ShortestDepth, distance.HasNames = uint8(r.ReadUnsigned("shortest depth", math.MaxUint8)), r.ReadUnsigned("names flag", 1) == 1
+			distance.LacksLeases, distance.NeedsRepeat = r.ReadUnsigned("leases flag", 1) == 1, r.ReadUnsigned("repeat flag", 1) == 1
 		case typeCapabilities:
 			f.Capabilities = r.ReadUnsigned("capabilities", math.MaxUint64)
 		default:

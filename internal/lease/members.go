@@ -1,0 +1,67 @@
+package lease
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Member is one publication of a live set.
+type Member struct {
+	ID uint64
+	// Handle belongs to the Listener. It is 0 for a new member.
+	Handle uint32
+	State  State
+}
+
+// memberList is sorted by ID. An origin mints ascending IDs, so a start is an append and
+// touches one cache line, where a map touches several. An end leaves a hole in state Left.
+type memberList struct {
+	members   []Member
+	holeCount int
+	cursor    int // The position after the last member that was found. Claims tend to arrive in order.
+}
+
+func (l *memberList) findPosition(id uint64) (position int, isFound bool) {
+	if l.cursor < len(l.members) && l.members[l.cursor].ID == id {
+		position, isFound = l.cursor, true
+	} else if count := len(l.members); count == 0 || l.members[count-1].ID < id {
+		return count, false
+	} else {
+		position, isFound = slices.BinarySearchFunc(l.members, id, func(m Member, id uint64) int { return cmp.Compare(m.ID, id) })
+	}
+	l.cursor = position + 1
+	return position, isFound
+}
+
+// FindMember returns a member that has not left, or nil. The pointer is valid until the set changes.
+func (l *memberList) FindMember(id uint64) *Member {
+	if position, isFound := l.findPosition(id); isFound && l.members[position].State != Left {
+		return &l.members[position]
+	}
+	return nil
+}
+
+// ListMembers returns a copy of the members that have not left.
+func (l *memberList) ListMembers() []Member {
+	return slices.DeleteFunc(slices.Clone(l.members), isHole)
+}
+
+func isHole(m Member) bool { return m.State == Left }
+
+// insertHole returns the member or hole of id, which it creates if necessary, or nil if there are too many.
+func (l *memberList) insertHole(id uint64) *Member {
+	position, isFound := l.findPosition(id)
+	if !isFound {
+		if len(l.members) >= maxMembers {
+			return nil
+		}
+		l.members, l.holeCount = slices.Insert(l.members, position, Member{ID: id}), l.holeCount+1
+	}
+	return &l.members[position]
+}
+
+func (l *memberList) removeHoles() {
+	if l.holeCount > len(l.members)/2 {
+		l.members, l.holeCount = l.ListMembers(), 0
+	}
+}
