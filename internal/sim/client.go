@@ -12,9 +12,14 @@ import (
 const (
 	clientIdleTimeout     = 10 * time.Second
 	maxPublisherRoundTrip = 340 * time.Millisecond
-	maxReadDelay          = time.Millisecond
-	maxReconnectDelay     = 100 * time.Millisecond
+	// maxSlowRoundTrip is just below what the promises assume.
+	maxSlowRoundTrip  = 740 * time.Millisecond
+	maxReadDelay      = time.Millisecond
+	maxReconnectDelay = 100 * time.Millisecond
 )
+
+// slowPublishersLabel is the label of a mark which gives half of all publishers round trips of up to maxSlowRoundTrip.
+const slowPublishersLabel = "slow-publishers"
 
 // publisher is a client that publishes one name in a session of its own.
 type publisher struct {
@@ -43,6 +48,9 @@ func (p *publisher) recordDeparture(isSilent bool) {
 func (p *process) addPublisher(name string) {
 	added := &publisher{process: p, name: name, replaced: p.publishers[name], isAnnouncementBuffered: p.drawBool(0.5), leftAt: never, knownAt: never}
 	added.roundTrip = p.drawDuration(100*time.Microsecond, drawElement(p.random, time.Millisecond, time.Millisecond, maxPublisherRoundTrip))
+	if p.simulation.hasSlowPublishers && p.drawBool(0.5) {
+		added.roundTrip = p.drawDuration(maxPublisherRoundTrip, maxSlowRoundTrip)
+	}
 	if added.replaced != nil {
 		added.replaced.recordDeparture(false)
 	}

@@ -33,7 +33,8 @@ var conditions = []struct {
 // judgeHistory runs the checker, and runs it again under the condition for each kind that it has found.
 func (s *simulation) judgeHistory() {
 	var mutex sync.Mutex
-	verdict := judgeTimeline(s.timeline, s.History.Observations, check.Options{HandleSamples: func(_ int, samples []check.Sample) {
+	var falseEnds []check.Violation // Those of current relays. The verdict has only a few examples.
+	verdict := judgeTimeline(s.timeline, s.History.Observations, check.Options{HandleSamples: func(relay int, samples []check.Sample) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, sample := range samples {
@@ -42,11 +43,17 @@ func (s *simulation) judgeHistory() {
 				s.CleanEnds.addLatencies(Latencies{1, sample.Latency})
 			case check.FaultEndSample:
 				s.FaultEnds.addLatencies(Latencies{1, sample.Latency})
+			case check.FalseEndSample:
+				if s.relays[relay].wasRelease(sample.Time) {
+					s.ReleaseFalseEnds++
+				} else {
+					falseEnds = append(falseEnds, check.Violation{Kind: check.FalseEnd, Time: sample.Time, Relay: s.relays[relay].name})
+				}
 			}
 		}
 	}})
 	s.Restarts, s.UndisturbedRestarts = verdict.Restarts, verdict.UndisturbedRestarts
-	violations := verdict.Violations
+	violations := s.removeReleaseFalseEnds(verdict.Violations, falseEnds)
 	for _, condition := range conditions {
 		if verdict.ViolationCounts[condition.kind] == 0 {
 			continue
@@ -63,6 +70,20 @@ func (s *simulation) judgeHistory() {
 		}
 	}
 	s.Violations = append(s.Violations, violations...)
+}
+
+// removeReleaseFalseEnds accepts the false ends at relays of the release, which ends a broadcast after 2.5 s
+// without a route. If that removes all examples, the earliest of currentFalseEnds replaces them.
+func (s *simulation) removeReleaseFalseEnds(violations, currentFalseEnds []check.Violation) []check.Violation {
+	violations = slices.DeleteFunc(violations, func(violation check.Violation) bool {
+		return violation.Kind == check.FalseEnd && s.relays[s.schedule.FindRelay(violation.Relay)].wasRelease(violation.Time)
+	})
+	if len(currentFalseEnds) == 0 || slices.ContainsFunc(violations, func(violation check.Violation) bool { return violation.Kind == check.FalseEnd }) {
+		return violations
+	}
+	return append(violations, slices.MinFunc(currentFalseEnds, func(a, b check.Violation) int {
+		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Relay, b.Relay))
+	}))
 }
 
 func judgeTimeline(timeline *trace.Trace, observations [][]history.Observation, options check.Options) *check.Result {

@@ -19,6 +19,7 @@ const (
 // segment is one packet's range of a stream.
 type segment struct {
 	stream, start, end int
+	messageIndex       int           // If stream is messageStream.
 	sentAt             time.Duration // Of the latest transmission.
 	arrivedAt          time.Duration // Of the first copy that the peer processed, or never.
 }
@@ -30,6 +31,9 @@ type connection struct {
 	path       *path // Towards the peer.
 	remote     *connection
 	link       coreLink // Nil before the handshake completes and after the close.
+	side       int      // In its peering.
+	isDialer   bool
+	isHeld     bool // It waits for the outcome of a simultaneous dial.
 	isV1       bool
 	dialNumber int
 	attachedAt time.Duration
@@ -66,9 +70,11 @@ type deferredAcknowledgement struct {
 func (c *connection) handleEvent(event event) {
 	switch event.kind {
 	case eventHelloReply:
-		c.path.peering.handleHelloReply(c)
+		c.path.peering.dialers[c.side].handleHelloReply(c)
 	case eventCommit:
-		c.path.peering.commitDial(c)
+		c.path.peering.dialers[c.side].commitDial(c)
+	case eventHoldTimeout:
+		c.path.peering.releaseHeld(c)
 	case eventPacket:
 		c.handlePacket(event.value, event.sentAt)
 	case eventAcknowledgement:
@@ -80,9 +86,7 @@ func (c *connection) handleEvent(event event) {
 	case eventClose:
 		c.closeSilently()
 	case eventUnstall:
-		c.readStream(announceStream)
-		c.readStream(controlStream)
-		c.handleWritable()
+		c.resumeStreams()
 	}
 }
 
@@ -112,7 +116,7 @@ func (c *connection) sendRange(stream, end int) {
 }
 
 func (c *connection) sendSegment(stream, start, end int) {
-	c.segments = append(c.segments, segment{stream: stream, start: start, end: end, arrivedAt: never})
+	c.segments = append(c.segments, segment{stream: stream, start: start, end: end, messageIndex: c.sentMessageCount, arrivedAt: never})
 	c.transmitSegment(len(c.segments) - 1)
 	if stream != announceStream && c.hasSeenLoss && !c.process.isRelease && c.GetMinRoundTrip() >= minDuplicationRoundTrip {
 		c.transmitSegment(len(c.segments) - 1)
@@ -164,7 +168,7 @@ func (c *connection) handleProbeTimeout() {
 // handlePacket receives the remote side's segment at index.
 func (c *connection) handlePacket(index int, sentAt time.Duration) {
 	c.process.chargePacket()
-	if c.link == nil && !c.isClosed {
+	if c.link == nil && !c.isClosed && !c.isHeld {
 		c.path.peering.acceptConnection(c)
 	}
 	if c.isClosed {

@@ -38,6 +38,7 @@ type coreLink interface {
 	HandleMessage(data []byte)
 	IsSuspended() bool
 	NeedsRedial() bool
+	WinsSimultaneousDial(isDialer bool) bool
 	getSentMessageCount() uint64
 }
 

@@ -57,7 +57,7 @@ func (c *releaseCore) Run() time.Duration {
 		}
 		c.process.requestTick()
 	}
-	for index := 0; index < len(c.pendingWriters); index++ {
+	for index := 0; index < len(c.pendingWriters); index++ { //nolint:intrange // Output can wake another link.
 		c.pendingWriters[index].writeOutput()
 	}
 	c.pendingWriters = c.pendingWriters[:0]
@@ -157,6 +157,12 @@ func (l *releaseLink) HandleWritable() {
 
 func (l *releaseLink) NeedsRedial() bool {
 	return l.IsSuspended() && l.core.process.getLocalTime()-min(l.transport.lastAcknowledgement, l.lastControlInput) >= releaseRedialSilence
+}
+
+func (l *releaseLink) WinsSimultaneousDial(isDialer bool) bool {
+	c := l.transport
+	isNew := c.process.simulation.now-c.attachedAt < currentlink.SimultaneousDialWindow || c.remote.streams[controlStream].consumedOffset == 0
+	return isDialer && c.process.id < c.remote.process.id && !l.IsSuspended() && isNew
 }
 
 func (l *releaseLink) getSentMessageCount() uint64 { return l.GetStatistics().SentMessageCount }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
@@ -20,17 +19,15 @@ const (
 	socketPacketLimit = 2048 // Of the packets that wait for a busy process.
 )
 
-// coresLabelFormat is the label of a mark that sets the number of cores, which may be fractional.
+// coresLabel begins the label of a mark that sets the number of cores, which may be fractional.
 // Before the first such mark, and after one with 0, work takes no time.
-const coresLabelFormat = "cores %g"
+const (
+	coresLabel       = "cores"
+	coresLabelFormat = coresLabel + " %g"
+)
 
 func newCoresEvent(at time.Duration, coreCount float64) trace.Event {
 	return trace.Event{Type: trace.Mark, Time: at, Label: fmt.Sprintf(coresLabelFormat, coreCount)}
-}
-
-// hasCPULimit reports whether work takes time in some part of schedule.
-func hasCPULimit(schedule *trace.Trace) bool {
-	return slices.ContainsFunc(schedule.Events, func(event trace.Event) bool { return strings.HasPrefix(event.Label, "cores ") })
 }
 
 // cpu shares its cores equally among the busy processes. A round takes effect

@@ -19,7 +19,7 @@ var families = map[string]func(seed uint64) Schedule{
 	"bulk-reroute":  generateBulkReroute,
 	"slow-standby":  generateSlowStandby,
 	"standby-drain": generateStandbyDrain,
-	"overload":      generateOverload,
+	"overload":      withBuild(generateOverload, trace.NewBuild),
 }
 
 const familyBroadcast = "live/a"

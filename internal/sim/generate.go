@@ -31,7 +31,15 @@ func Generate(seed uint64) Schedule {
 	if len(g.schedule.Relays) <= 10 && g.drawBool(0.004) {
 		g.addStorm(g.drawStartTime())
 	}
+	g.drawMark(seed, slowPublishersLabel, 0.1)
 	return g.finishSchedule(seed)
+}
+
+// drawMark adds a mark at time 0 with a probability. It has its own source, so it changes no other draw.
+func (g *generator) drawMark(seed uint64, label string, probability float64) {
+	if newRandom(seed, label).drawBool(probability) && !hasMark(g.schedule, label) {
+		g.addEvent(trace.Event{Type: trace.Mark, Label: label})
+	}
 }
 
 // addEpisodes uses a random subset of the episode types, which reaches
@@ -55,6 +63,7 @@ func (g *generator) addEpisodes() {
 
 // finishSchedule sorts the events and adds the end.
 func (g *generator) finishSchedule(seed uint64) Schedule {
+	g.drawMark(seed, dialBothLabel, 0.3)
 	events := g.schedule.Events
 	slices.SortStableFunc(events, func(a, b trace.Event) int { return cmp.Compare(a.Time, b.Time) })
 	g.addEvent(trace.Event{Type: trace.End, Time: events[len(events)-1].Time + g.drawDuration(0, 7*time.Second)})

@@ -70,7 +70,7 @@ func (i *interaction) runDirective(t *testing.T, directive *datadriven.TestData)
 
 	// A run is deterministic, so each directive repeats the earlier ones.
 	var log strings.Builder
-	result := Run(script{cloneTrace(i.Trace)}.build(i.now), Options{Log: &log})
+	result := Run(script{cloneTrace(i.Trace)}.build(i.now), Options{Log: &log, hasExactWallClocks: true})
 	require.Empty(t, result.Violations, directive.Pos)
 	require.Empty(t, result.ConditionalKinds, directive.Pos)
 	return filterLog(log.String(), startTime, toDuration(i.now), getValues(directive, "show"), getValues(directive, "at"))

@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/lab/trace"
 	"github.com/relaymesh/relaymesh/internal/mutation"
+	"github.com/relaymesh/relaymesh/internal/routing"
 )
 
 const (
@@ -26,42 +28,73 @@ type optimization struct {
 	minRatio    float64 // Of the cost without the rule to that with it.
 }
 
-// countRestarts runs a schedule in which another route always exists.
-func countRestarts(schedule Schedule) (restartCount int) {
-	for schedule.Seed = range seedsPerScript {
-		restartCount += Run(schedule, Options{}).Restarts
-	}
-	return restartCount
-}
-
-// measureTimeWithoutRoute returns the milliseconds for which relays showed a name without a route, summed over relays and seeds.
-func measureTimeWithoutRoute(schedule Schedule) int {
+// measureTime returns the milliseconds before the epilogue for which processes were in a state, summed over processes and seeds.
+func measureTime(schedule Schedule, isInState func(p *process, table *routing.Table) bool) int {
 	var total time.Duration
 	for schedule.Seed = range seedsPerScript {
-		lostAt := map[*process]time.Duration{}
+		enteredAt := map[*process]time.Duration{}
 		Run(schedule, Options{inspectProcess: func(p *process) {
-			if at, isLost := lostAt[p]; isLost {
-				total += p.simulation.now - at
-				delete(lostAt, p)
+			now := min(p.simulation.now, schedule.Trace.GetDuration())
+			if at, wasInState := enteredAt[p]; wasInState {
+				total += now - at
+				delete(enteredAt, p)
 			}
-			if !p.isDraining && p.core.(currentCore).Table.GetStatistics().UnroutedCount > 0 {
-				lostAt[p] = p.simulation.now
+			if !p.isDraining && isInState(p, p.core.(currentCore).Table) {
+				enteredAt[p] = now
 			}
 		}})
 	}
 	return int(total.Milliseconds())
 }
 
+// measureTimeOnFailedLink returns the milliseconds for which B kept its route over the link from A, which addFault breaks at faultTime.
+func measureTimeOnFailedLink(addFault func(s script, faultTime int) script) int {
+	const faultTime = 3000
+	s := addFault(newScript("A-B B-C C-A", allV2).publish(0, "A", "x"), faultTime)
+	return measureTime(s.build(20000), func(p *process, _ *routing.Table) bool {
+		hops, _ := findAnnounced(p.core.inspectName([]byte("x"))).getRoute()
+		return p.name == "B" && len(hops) == 1 && p.simulation.now >= toDuration(faultTime)
+	})
+}
+
 var optimizations = map[mutation.Rule]optimization{
 	mutation.End: {"mean microseconds to a clean end", func() int {
-		return int(runBatch(Generate, measuredCount, measuredCount).CleanEnds.GetMean().Microseconds())
+		return int(runBatch(withBuild(Generate, trace.NewBuild), measuredCount, measuredCount).CleanEnds.GetMean().Microseconds())
 	}, 10},
+	mutation.FinalVersion: {"milliseconds for which the broadcast of a restarted origin stays announced", func() int {
+		s := newScript("A-B B-C", alternating).publish(0, "A", "x").kill(2000, "A").start(2200, "A")
+		return measureTime(s.build(9000), func(p *process, table *routing.Table) bool {
+			return p.simulation.now >= toDuration(2000) && table.GetStatistics().AnnouncedCount > 0
+		})
+	}, 3},
+	mutation.UrgentStamps: {"probes in a line of 17", func() (probeCount int) {
+		schedule := newScript(formatLine(17, 20), alternating).publish(0, "r0", "x").build(20000)
+		for schedule.Seed = range seedsPerScript {
+			processes := map[*process]bool{}
+			Run(schedule, Options{inspectProcess: func(p *process) { processes[p] = true }})
+			for p := range processes {
+				probeCount += int(p.core.(currentCore).Table.GetStatistics().ProbeCount)
+			}
+		}
+		return probeCount
+	}, 1.2},
+	mutation.SlowPublisher: {"milliseconds with a lease older than 1 s after another publisher of the origin has gone silent", func() int {
+		s := newScript("A-B", allV2).publish(0, "A", "x").publish(0, "A", "y").silence(2000, "A", "y")
+		return measureTime(s.build(5000), func(_ *process, table *routing.Table) bool {
+			states := table.Inspect([]byte("x"))
+			return len(states) > 0 && states[0].IsAnnounced && table.GetTime()-states[0].HeardAt > time.Second
+		})
+	}, 1.5},
 	mutation.Handover: {"milliseconds without a route after a drain", func() int {
-		return measureTimeWithoutRoute(newScript(formatLine(8, 40)+"r7-r0:40", alternating).publish(0, "r0", "x").stop(12000, "r1").build(18000))
+		s := newScript(formatLine(8, 40)+"r7-r0:40", alternating).publish(0, "r0", "x").stop(12000, "r1")
+		return measureTime(s.build(18000), func(_ *process, table *routing.Table) bool { return table.GetStatistics().UnroutedCount > 0 })
 	}, 2},
-	mutation.LinkTimeout: {"restarts after a cut in a slow ring", func() int {
-		return countRestarts(newScript(formatLine(7, 130)+"r6-r0:130", allV2).publish(0, "r0", "x").cut(3000, "r0", "r1").build(12000))
-	}, 2},
+	mutation.LinkTimeout: {"milliseconds on a route over a cut link", func() int {
+		return measureTimeOnFailedLink(func(s script, faultTime int) script { return s.cut(faultTime, "A", "B") })
+	}, 1.5},
+	mutation.StreamTimeout: {"milliseconds on a route over a link whose control stream has stalled", func() int {
+		return measureTimeOnFailedLink(func(s script, faultTime int) script { return s.addFault(faultTime, stallControl, "A", "B") })
+	}, 1.5},
 }
 
 // TestEachRuleIsNeeded switches each rule off. A random schedule must then fail, or for an optimization its cost must rise.

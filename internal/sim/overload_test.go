@@ -110,15 +110,16 @@ func (g *generator) addTierFault(at time.Duration, gateways []int) {
 
 func TestOverloadOnlyDelaysStarts(t *testing.T) {
 	const count = 4
-	assert.Empty(t, runBatch(withBuild(generateOverload, trace.NewBuild), count, count).failingSeeds)
+	assert.Empty(t, runBatch(families["overload"], count, count).failingSeeds)
 }
 
 func TestReleaseFailsUnderOverload(t *testing.T) {
 	if !isReleaseAvailable() {
 		t.Skip("this test needs the build tag release")
 	}
-	const count = 4
+	const count = 2
 	summary := runBatch(withBuild(generateOverload, trace.OldBuild), count, count)
 	t.Log(summary)
-	assert.NotEmpty(t, summary.failingSeeds)
+	assert.Contains(t, summary.failingSeeds, KindPublication)
+	assert.Positive(t, summary.ReleaseFalseEnds)
 }

@@ -1,15 +1,10 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
-	"github.com/relaymesh/relaymesh/internal/link"
 )
-
-// helloIntervals are QUIC's first retransmissions, and then the start of the next handshake.
-var helloIntervals = []time.Duration{200 * time.Millisecond, 400 * time.Millisecond, link.HandshakeInterval*9/8 - 600*time.Millisecond}
 
 // maxQueueDelay is the length of the queue in front of a path.
 const maxQueueDelay = 200 * time.Millisecond
@@ -55,20 +50,15 @@ func (p *path) drawDelay(payloadBytes int) (delay time.Duration, isDelivered boo
 	return p.idleAt - now + p.Delay + p.drawDuration(0, p.Jitter), true
 }
 
-// peering is one link of the topology, and the sessions on it over time. Side 0 dials.
+// peering is one link of the topology, and the sessions on it over time.
 type peering struct {
 	simulation  *simulation
 	definition  trace.Link
 	relays      [2]*relay
 	paths       [2]path        // By sending side.
 	connections [2]*connection // By side: the connection that has a link, or nil.
-	// dialCount numbers the handshakes, so that packets of an abandoned one are ignored.
-	dialCount    int
-	helloCount   int
-	failureCount int      // Of the latest sessions that ended within link.StableAge.
-	dialer       *process // The process whose handshake is in progress, or nil.
-	// dialed has completed its handshake, and waits for the current session to resume or close.
-	dialed *connection
+	held        [2]*connection // By side: an accepted connection that has lost a simultaneous dial so far, or nil.
+	dialers     [2]*dialer     // By side. Side 1 has one only if the schedule has dialBothLabel.
 }
 
 func (s *simulation) newPeering(definition trace.Link) *peering {
@@ -78,7 +68,9 @@ func (s *simulation) newPeering(definition trace.Link) *peering {
 		p.relays[0], p.relays[1] = p.relays[1], p.relays[0]
 	}
 	for side, sender := range p.relays {
-		sender.peerings = append(sender.peerings, p)
+		if sender.peerings = append(sender.peerings, p); side == 0 || s.dialsBothWays {
+			p.dialers[side] = &dialer{peering: p, side: side}
+		}
 		p.paths[side] = path{
 			random: newRandom(source.Uint64(), "path"), LinkProperties: definition.LinkProperties, peering: p, idleAt: s.now,
 			acknowledgementDelay: drawElement(source, 0, maxAcknowledgementDelay),
@@ -99,143 +91,6 @@ func (p *peering) getSide(relayIndex int) int {
 		return 0
 	}
 	return 1
-}
-
-// startDial begins a handshake unless one is in progress.
-func (p *peering) startDial() {
-	if dialer := p.relays[0].latest; dialer != p.dialer && !dialer.isDraining {
-		p.dialer, p.dialed, p.helloCount = dialer, nil, 0
-		p.dialCount++
-		p.handleEvent(event{kind: eventDial, value: p.dialCount})
-	}
-}
-
-func (p *peering) handleEvent(received event) {
-	if received.kind == eventRedial {
-		p.redialPeer()
-		return
-	}
-	if received.value != p.dialCount || p.dialer == nil || p.dialed != nil {
-		return
-	}
-	s, acceptor := p.simulation, p.relays[1].latest
-	switch received.kind {
-	case eventDial:
-		if delay, isDelivered := p.paths[0].drawDelay(maxPacketBytes); isDelivered {
-			s.queue.pushEvent(s.now+delay, event{kind: eventHello, target: p, process: acceptor, value: p.dialCount})
-		}
-		interval := helloIntervals[p.helloCount%len(helloIntervals)]
-		p.helloCount++
-		s.queue.pushEvent(s.now+interval, event{kind: eventDial, target: p, process: p.dialer, value: p.dialCount})
-	case eventHello:
-		if acceptor.isDraining {
-			return
-		}
-		// The builds have no v2 in common.
-		isV1 := p.dialer.isV1 || acceptor.isV1 || p.dialer.isRelease != acceptor.isRelease
-		accepted := connection{
-			process: acceptor, path: &p.paths[1], isV1: isV1, dialNumber: p.dialCount,
-			defersAcknowledgements: !p.dialer.isRelease && !acceptor.isRelease,
-		}
-		dialed := accepted
-		dialed.process, dialed.path, dialed.isOutputAllowed = p.dialer, &p.paths[0], !isV1 && p.dialer.isRelease
-		dialed.remote, accepted.remote = &accepted, &dialed
-		accepted.sendToRemote(event{kind: eventHelloReply}, maxPacketBytes, 0)
-	}
-}
-
-func (p *peering) handleHelloReply(dialed *connection) {
-	if dialed.dialNumber != p.dialCount || p.dialer == nil || p.dialed != nil {
-		return
-	}
-	if p.dialed = dialed; p.connections[0] == nil {
-		p.commitDial(dialed)
-	} else {
-		dialed.process.scheduleEvent(link.ResumptionWait+2*dialed.path.Delay, eventCommit, dialed)
-	}
-}
-
-// commitDial makes dialed the dialer's session, unless the current one works again.
-func (p *peering) commitDial(dialed *connection) {
-	if p.dialed != dialed {
-		return
-	}
-	p.dialer, p.dialed = nil, nil
-	if current := p.connections[0]; !dialed.process.isDraining && (current == nil || current.needsRedial()) {
-		p.simulation.SessionCount++
-		p.attachLink(0, dialed)
-	}
-}
-
-func (c *connection) needsRedial() bool {
-	c.process.advanceClock()
-	return c.link == nil || c.link.NeedsRedial()
-}
-
-// acceptConnection handles the dialer's last handshake packet.
-func (p *peering) acceptConnection(accepted *connection) {
-	if previous := p.connections[1]; accepted.process.isDraining || previous != nil && previous.dialNumber > accepted.dialNumber {
-		accepted.isClosed = true
-		return
-	}
-	p.attachLink(1, accepted)
-}
-
-// attachLink replaces that side's session.
-func (p *peering) attachLink(side int, attached *connection) {
-	previous := p.connections[side]
-	p.connections[side] = attached
-	if previous != nil {
-		previous.closeConnection()
-	}
-	process := attached.process
-	process.advanceClock()
-	attached.lastAcknowledgement, attached.attachedAt = process.getLocalTime(), p.simulation.now
-	// This empty segment is the end of the handshake, and this side's requests.
-	attached.sendSegment(announceStream, 0, 0)
-	attached.link = process.core.addLink(attached)
-	attached.handleWritable()
-}
-
-func (p *peering) handleDisconnection(closed *connection) {
-	side := slices.Index(p.connections[:], closed)
-	if side < 0 {
-		return
-	}
-	if p.connections[side] = nil; side == 0 {
-		closed.process.scheduleEvent(p.getRedialDelay(closed), eventRedial, p)
-	}
-}
-
-func (p *peering) getRedialDelay(closed *connection) time.Duration {
-	if p.dialed != nil || p.simulation.now-closed.attachedAt >= link.StableAge {
-		p.failureCount = 0
-		return 0
-	}
-	p.failureCount++
-	backoff := link.GetRedialBackoff(p.failureCount)
-	return closed.path.drawDuration(backoff/2, backoff)
-}
-
-func (p *peering) redialPeer() {
-	switch {
-	case p.connections[0] != nil:
-	case p.dialed != nil:
-		p.commitDial(p.dialed)
-	default:
-		p.startDial()
-	}
-}
-
-// superviseSession redials beside a suspended link.
-func (p *peering) superviseSession(side int) {
-	switch current := p.connections[side]; {
-	case current == nil || side == 1:
-	case current.link.NeedsRedial():
-		p.startDial()
-	case p.dialed == nil:
-		p.dialer = nil
-	}
 }
 
 func (p *peering) applyFault(applied fault) {

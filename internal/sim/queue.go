@@ -19,6 +19,7 @@ const (
 	eventHelloReply
 	eventDial
 	eventCommit
+	eventHoldTimeout
 	eventRedial
 	eventRun
 	eventUnstall

@@ -27,9 +27,24 @@ type relay struct {
 	name       string
 	id         uint64
 	noTransit  bool
-	build      trace.Build // Of the latest process.
 	peerings   []*peering
-	latest     *process // It may have exited.
+	builds     []startedBuild // Of each process.
+	latest     *process       // It may have exited.
+}
+
+type startedBuild struct {
+	build     trace.Build
+	startedAt time.Duration
+}
+
+// wasRelease reports whether the relay's latest process at a time ran the release.
+func (r *relay) wasRelease(at time.Duration) (isRelease bool) {
+	for _, started := range r.builds {
+		if started.startedAt <= at {
+			isRelease = started.build == trace.OldBuild
+		}
+	}
+	return isRelease
 }
 
 // process is one run of a relay, from its start to its exit.
@@ -71,10 +86,13 @@ func (r *relay) startProcess(build trace.Build, version int, age time.Duration) 
 		loggedState: map[string]string{}, clockRateError: (2*r.Float64() - 1) * maxClockRateError,
 	}
 	skewLimit := drawElement(r.random, 0, 0, 0, 50*time.Millisecond, 5*time.Second, time.Hour)
+	if s.options.hasExactWallClocks {
+		skewLimit = 0
+	}
 	wallClock := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).Add(p.startedAt + r.drawDuration(-skewLimit, skewLimit))
 	p.core = coreConstructors[build](coreConfig{p, r.Uint64(), wallClock})
 	p.observer.process = p
-	r.latest, r.build = p, build
+	r.latest, r.builds = p, append(r.builds, startedBuild{build, p.startedAt})
 	p.scheduleRun(0)
 	p.scheduleEvent(r.drawDuration(0, maxReconnectDelay), eventObserverConnect, &p.observer)
 }
@@ -83,11 +101,9 @@ func (r *relay) applyRelayEvent(event *trace.Event) {
 	switch p := r.latest; {
 	case event.Type == trace.Start:
 		p.closeProcess() // A drain takes a random time; this start says that it is over.
-		r.startProcess(cmp.Or(event.Build, r.build), event.Version, 0)
+		r.startProcess(cmp.Or(event.Build, r.builds[len(r.builds)-1].build), event.Version, 0)
 		for _, peering := range r.peerings {
-			if peering.relays[0] == r {
-				peering.startDial()
-			}
+			peering.dialers[peering.getSide(r.index)].startDial()
 		}
 	case event.Type == trace.Kill:
 		p.exitProcess()
@@ -155,15 +171,24 @@ func (p *process) handleEvent(event event) {
 func (p *process) dispatchEvent(received event) {
 	switch {
 	case p.hasExited:
-		// The next process at this address answers with a stateless reset.
-		if received.kind == eventPacket && !p.latest.hasExited && !p.latest.isPaused {
-			received.target.(*connection).sendClose()
-		}
+		p.dropEvent(received)
 	case p.isPaused || p.isBusy:
 		p.bufferEvent(received)
 	default:
 		received.target.handleEvent(received)
 		p.finishRound()
+	}
+}
+
+// dropEvent handles an event of a process that has exited. The sender of a packet
+// repeats it, and the next process at this address answers with a stateless reset.
+func (p *process) dropEvent(dropped event) {
+	if dropped.kind != eventPacket {
+		return
+	}
+	c := dropped.target.(*connection)
+	if c.remote.setProbeTimer(); !p.latest.hasExited && !p.latest.isPaused {
+		c.sendClose()
 	}
 }
 
@@ -284,13 +309,10 @@ func (p *process) exitProcess() {
 	p.hasExited = true
 	p.removeAllPublishers()
 	p.observer.recordDisconnection()
+	for _, buffered := range p.bufferedEvents {
+		p.dropEvent(buffered)
+	}
 	for _, peering := range p.peerings {
-		side := peering.getSide(p.index)
-		if current := peering.connections[side]; current != nil {
-			current.isClosed, peering.connections[side] = true, nil
-		}
-		if side == 0 {
-			peering.dialer, peering.dialed = nil, nil
-		}
+		peering.handleExit(peering.getSide(p.index))
 	}
 }

@@ -13,7 +13,7 @@ import (
 type Schedule struct {
 	// Seed determines what the trace leaves open: packet loss, jitter, byte splits, clocks and who dials.
 	Seed uint64
-	// Trace is resolved and has no preload. Some of its marks are faults; see faultType.
+	// Trace is resolved and has no preload. Some of its marks have a meaning; see faultType, and the constants whose names end with Label.
 	Trace *trace.Trace
 }
 
@@ -43,6 +43,11 @@ func ReadSchedule(reader io.Reader) (Schedule, error) {
 	}
 	schedule.Trace = normalizeTrace(parsed)
 	return schedule, nil
+}
+
+// hasMark reports whether the label of some mark begins with prefix.
+func hasMark(schedule *trace.Trace, prefix string) bool {
+	return slices.ContainsFunc(schedule.Events, func(event trace.Event) bool { return strings.HasPrefix(event.Label, prefix) })
 }
 
 func cloneTrace(original *trace.Trace) *trace.Trace {

@@ -139,6 +139,18 @@ func runInEachMix(t *testing.T, buildSchedule func(mix versionMix) Schedule, che
 	for name, mix := range map[string]versionMix{"v1": allV1, "v2": allV2, "alternating": alternating} {
 		t.Run(name, func(t *testing.T) { runScript(t, buildSchedule(mix), checkOutcome) })
 	}
+	if !isReleaseAvailable() {
+		return
+	}
+	for parity, name := range []string{"release at even indexes", "release at odd indexes"} {
+		t.Run(name, func(t *testing.T) {
+			schedule := buildSchedule(allV2)
+			for index := parity; index < len(schedule.Trace.Relays); index += 2 {
+				schedule.Trace.Relays[index].Build = trace.OldBuild
+			}
+			runScript(t, schedule, checkOutcome)
+		})
+	}
 }
 
 // getTransitions returns the times at which an observer saw name start and end, before the epilogue.

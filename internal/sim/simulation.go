@@ -61,6 +61,8 @@ type Result struct {
 type Measurements struct {
 	// Restarts and UndisturbedRestarts are those of check.Totals.
 	Restarts, UndisturbedRestarts int
+	// ReleaseFalseEnds counts the false ends at relays of the release, which are no violations.
+	ReleaseFalseEnds int
 	// Bytes written to the streams of all links.
 	AnnounceBytes, ControlBytes int
 	CleanEnds, FaultEnds        Latencies
@@ -83,22 +85,26 @@ func (l Latencies) GetMean() time.Duration { return l.Total / time.Duration(max(
 type Options struct {
 	// Log receives each message on each link and to each subscriber, and each change of each relay's state.
 	Log io.Writer
+	// hasExactWallClocks makes a script easier to read.
+	hasExactWallClocks bool
 	// inspectProcess is called after each round.
 	inspectProcess func(inspected *process)
 }
 
 type simulation struct {
 	Result
-	options     Options
-	seed        uint64
-	now         time.Duration
-	queue       eventQueue
-	schedule    *trace.Trace
-	timeline    *trace.Trace
-	relays      []*relay
-	peerings    []*peering
-	cpu         cpu
-	hasCPULimit bool
+	options           Options
+	seed              uint64
+	now               time.Duration
+	queue             eventQueue
+	schedule          *trace.Trace
+	timeline          *trace.Trace
+	relays            []*relay
+	peerings          []*peering
+	cpu               cpu
+	hasCPULimit       bool
+	dialsBothWays     bool
+	hasSlowPublishers bool
 
 	broadcastByName map[string]int32
 	relayByID       map[uint64]*relay
@@ -138,7 +144,8 @@ func newSimulation(seed uint64, schedule *trace.Trace, options Options) *simulat
 	s.cpu.simulation, s.relayByID = s, map[uint64]*relay{}
 	s.History = &history.History{Observations: make([][]history.Observation, len(schedule.Relays))}
 	s.timeline = &trace.Trace{Relays: schedule.Relays, Links: schedule.Links, Expectations: schedule.Expectations}
-	s.hasCPULimit, s.logLabels = hasCPULimit(schedule), newLogLabels()
+	s.hasCPULimit, s.dialsBothWays, s.logLabels = hasMark(schedule, coresLabel), hasMark(schedule, dialBothLabel), newLogLabels()
+	s.hasSlowPublishers = hasMark(schedule, slowPublishersLabel)
 	s.invariants = newInvariants(schedule.Names, s.hasCPULimit)
 	for index, name := range schedule.Names {
 		s.broadcastByName[name] = int32(index)
@@ -158,7 +165,8 @@ func newSimulation(seed uint64, schedule *trace.Trace, options Options) *simulat
 		relay.startProcess(cmp.Or(schedule.Relays[index].Build, trace.NewBuild), schedule.Relays[index].Version, relay.drawDuration(0, maxAge))
 	}
 	for _, peering := range s.peerings {
-		peering.startDial()
+		peering.dialers[0].startDial()
+		peering.dialers[1].startDial()
 	}
 	return s
 }

@@ -75,8 +75,7 @@ func (c *connection) readStream(stream int) {
 
 // receiveMessageSegment delivers the message of received once it is whole.
 func (c *connection) receiveMessageSegment(received segment) {
-	index, _ := slices.BinarySearchFunc(c.remote.messages, received.end, func(sent message, end int) int { return sent.end - end })
-	sent := &c.remote.messages[index]
+	sent := &c.remote.messages[received.messageIndex]
 	if sent.missingBytes -= received.end - received.start; sent.missingBytes == 0 && c.prepareCall() {
 		data := sent.data
 		sent.data = nil
@@ -84,6 +83,13 @@ func (c *connection) receiveMessageSegment(received segment) {
 		c.link.HandleMessage(data)
 		clear(data)
 	}
+}
+
+// resumeStreams tells the link of all input and credit that it may have missed.
+func (c *connection) resumeStreams() {
+	c.readStream(announceStream)
+	c.readStream(controlStream)
+	c.handleWritable()
 }
 
 func (c *connection) handleWritable() {
