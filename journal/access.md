@@ -40,3 +40,17 @@ One rule covers every case: a session lasts only while its handshake would still
 - TLS cannot present a renewed certificate on an open link. Reconnecting at the reload would make every renewal disturb all of a
   relay's links. Waiting for the expiry would close the links of all relays that were issued together in the same second. The
   links therefore reconnect at random times in the old certificate's last hour.
+
+## The lease of a foreign publisher
+
+The core with origin leases has no grace period, so a withdrawn foreign broadcast lasted 4.55 s from its last confirmation. With
+moq-relay 0.22.6, a silent publisher then ended after 5.6 s (its idle timeout comes first), and a successor started after 5.04 s.
+
+| Option | Result |
+| --- | --- |
+| Turn the external relay's Ended into an end | Rejected on paper: moq-relay 0.22 reuses one ID, so a restart would be blocked while the end is remembered. |
+| A grace period for origins without stamps | Rejected on paper: it would also shorten the lease of release origins during an upgrade. |
+| Date confirmations 1.35 s earlier, once a second | Rejected on paper: a chain's proof is its oldest member's, so leases would be 2.35 s old at the first relay, too old to start far away. |
+| Keep interval plus backdating at 1.6 s, and confirm every 250 ms while there are few broadcasts | Chosen: 4.7 s and at most 4.8 s, in one run. The peak query rate is unchanged. |
+
+The cost: after a relay's start or a name's end, a foreign broadcast starts up to 1.6 s later.

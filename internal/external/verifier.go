@@ -23,8 +23,14 @@ const (
 	evidenceTimeout = 2 * time.Second
 	// queryTimeout is how long an announce stream stays silent before the name counts as absent.
 	queryTimeout = 1250 * time.Millisecond
-	// queryInterval is the period at which a broadcast of foreign origin is confirmed.
-	queryInterval = time.Second
+	// A broadcast of foreign origin is confirmed at an interval of queryIntervalPerBroadcast for
+	// each one that the link verifies, within these bounds.
+	minQueryInterval          = 250 * time.Millisecond
+	maxQueryInterval          = time.Second
+	queryIntervalPerBroadcast = 200 * time.Microsecond
+	// foreignLeaseAge is the age of a foreign publisher's lease when its next confirmation is due. An external
+	// relay offers a vanished publisher until its idle timeout, so a confirmation counts as older than it is.
+	foreignLeaseAge = 1600 * time.Millisecond
 	// queryBufferBytes holds a typical answer to a query.
 	queryBufferBytes = 128
 
@@ -118,9 +124,10 @@ func (v *verifier) verifyCurrentRoute() error {
 		return v.followProofTrack(route)
 	}
 	// No relay on the route answers a proof track, so the external relay is believed.
-	delay := queryInterval
+	var delay time.Duration
 	v.runUnderLock(func() {
-		if v.handleEvidenceLocked(route.relays, evidence{provenAt: sentAt, heardAt: sentAt}) {
+		delay = min(max(time.Duration(v.link.verifierCount)*queryIntervalPerBroadcast, minQueryInterval), maxQueryInterval)
+		if v.handleEvidenceLocked(route.relays, evidence{provenAt: sentAt, heardAt: sentAt + delay - foreignLeaseAge}) {
 			delay = minRetryDelay
 		}
 	})

@@ -120,6 +120,7 @@ func TestForeignBroadcastIsShownWhileTheExternalRelayConfirmsIt(t *testing.T) {
 	assert.Equal(t, v1.AnnounceRequest{Prefix: "x", ExcludeHop: identity.DeriveRelayID("a")}, request)
 	assert.Equal(t, admin.RouteUnknown, r.getRoute("x").State)
 	query.writeActive("", 9, externalID)
+	e.publishForeign("x", 9, externalID)
 	observer.waitForEvents("x", active, ended)
 	assert.Equal(t, []string{"x"}, observer.listNames())
 }

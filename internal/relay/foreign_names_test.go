@@ -3,6 +3,7 @@ package relay_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -16,14 +17,16 @@ import (
 // unportableNames are valid in moq-lite-04, but current moq-dev software refuses or alters them.
 var unportableNames = []string{`a\b`, "a/./b", "a/..", "a/*", "a*", "\uFEFFa", "a/\uFEFFb", "a\nb"}
 
-// publishForeign announces name with hops, and confirms it once.
+// publishForeign announces name with hops, and confirms it until the publisher counts as heard after the relay's start.
 func (e *scriptedExternal) publishForeign(name string, hops ...uint64) {
 	e.output.writeActive(name, hops...)
-	query, request := acceptAnnounceRequest(e.t, e.session)
-	require.Equal(e.t, name, request.Prefix)
-	query.writeActive(strings.Repeat("x", v1.MaxNameBytes+1), hops...)
-	query.writeActive(strings.Repeat("x", v1.MaxMessageBytes), hops...)
-	query.writeActive("", hops...)
+	for deadline := time.Now().Add(2 * time.Second); time.Now().Before(deadline); {
+		query, request := acceptAnnounceRequest(e.t, e.session)
+		require.Equal(e.t, name, request.Prefix)
+		query.writeActive(strings.Repeat("x", v1.MaxNameBytes+1), hops...)
+		query.writeActive(strings.Repeat("x", v1.MaxMessageBytes), hops...)
+		query.writeActive("", hops...)
+	}
 }
 
 func readAnnounce(t *testing.T, stream scriptedStream) v1.Announce {

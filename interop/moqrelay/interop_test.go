@@ -391,3 +391,26 @@ func TestClientCannotSubscribeToProofTrack(t *testing.T) {
 	require.ErrorAs(t, <-result, &reset)
 	assert.Equal(t, transport.CodeNotFound, reset.Code)
 }
+
+func TestForeignBroadcastSurvivesTheLossOfItsRoute(t *testing.T) {
+	t.Parallel()
+	runOnEachNetwork(t, func(t *testing.T, options meshOptions) {
+		m := startMesh(t, options, "O-a-c-d-e-O")
+		observers := m.startObservers("c")
+		observers.requireEvent(1, m.openPublisher("O").publishNames("x"), startLimit, "x")
+		requireFrames := observers.subscribeTrack("x")
+		requireFrames()
+		m.sendSignal("a", syscall.SIGKILL)
+		observers.requireNoFurtherEvent(1, quietDuration, "x")
+		requireFrames()
+	})
+}
+
+func TestForeignBroadcastReachesTheHopLimit(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, meshOptions{oneWayDelay: 40 * time.Millisecond}, "O-a-b-c-d-e-f-g-h-i-j-k-l-m-n-o-p")
+	observers, p := m.startObservers("p"), m.openPublisher("O")
+	observers.requireEvent(1, p.publishNames("x"), startLimit, "x")
+	observers.requireNoFurtherEvent(1, quietDuration, "x")
+	observers.requireEvent(2, p.unpublishNames("x"), endLimit, "x")
+}
