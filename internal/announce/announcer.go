@@ -68,8 +68,7 @@ func (a *Announcer) HandleNewPublication(p *routing.Publication) {
 func (a *Announcer) HandleChange(changed *routing.Publication) {
 	current := findAnnounced(changed)
 	if current != nil && (current.IsEnded() || !a.isLeased(current.GetHeardAt())) {
-		a.hide(current)
-		current = nil
+		current = a.replaceOrHide(current)
 	}
 	newest, ready := a.findCandidates(changed, current)
 	switch {
@@ -132,7 +131,7 @@ func (a *Announcer) findCandidates(first, current *routing.Publication) (newest,
 
 // isNewer accepts nil for other.
 func isNewer(p, other *routing.Publication) bool {
-	return other == nil || p.ID > other.ID || p.ID == other.ID && p.GetOriginID() > other.GetOriginID()
+	return other == nil || p.ID > other.ID
 }
 
 func (a *Announcer) isLeased(heardAt timing.Time) bool {
@@ -178,12 +177,30 @@ func (a *Announcer) announce(p *routing.Publication) {
 	a.HandleRouteChange(p)
 }
 
+// replaceOrHide lets a twin continue a publication whose lease has expired, which subscribers do not notice. It returns that twin or nil.
+func (a *Announcer) replaceOrHide(p *routing.Publication) *routing.Publication {
+	for twin := range p.IterateTwins() {
+		if !p.IsEnded() && a.isLeased(twin.GetHeardAt()) {
+			p.SetAnnounced(false)
+			twin.SetAnnounced(true)
+			twin.WasAnnounced = true
+			a.replaceInWatchers(p, twin)
+			a.HandleRouteChange(twin)
+			return twin
+		}
+	}
+	a.hide(p)
+	return nil
+}
+
 // hide reports an end. From now on the name starts again only with evidence that a
 // publisher was alive after this moment, which is why nothing reappears.
 func (a *Announcer) hide(hidden *routing.Publication) {
 	hidden.SetAnnounced(false)
-	hidden.SetOwnGate(a.clock.Now)
 	for p := range hidden.IterateSiblings() {
+		if p.ID == hidden.ID {
+			p.SetOwnGate(a.clock.Now)
+		}
 		if a.isGatedBy(p, hidden) {
 			p.RaiseGate(a.clock.Now)
 			p.IsTakingOver = false

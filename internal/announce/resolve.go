@@ -11,10 +11,16 @@ type Route struct {
 
 // Resolve returns the route of the publication that is announced for name.
 func (a *Announcer) Resolve(name []byte) Route {
-	if p := a.FindAnnounced(name); p != nil {
-		return Route{p.ID, p.GetOwner()}
+	p := a.FindAnnounced(name)
+	if p == nil {
+		return Route{}
 	}
-	return Route{}
+	for twin := range p.IterateTwins() {
+		if !p.IsRouted() && twin.IsRouted() {
+			return Route{p.ID, twin.GetOwner()}
+		}
+	}
+	return Route{p.ID, p.GetOwner()}
 }
 
 // ResolvePublication returns the route of a publication that has one and is within its lease.

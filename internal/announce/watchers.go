@@ -77,10 +77,37 @@ func (s *watchers) iterateGroups(name string) iter.Seq2[*watcherGroup, string] {
 	}
 }
 
+func (s *watchers) addAnnounced(p *routing.Publication) {
+	s.announced.Add(p.Index)
+	s.unsorted.Add(p.Index)
+	s.unsortedCount++
+}
+
+func (s *watchers) removeAnnounced(p *routing.Publication) {
+	if s.announced.Remove(p.Index); s.unsorted.Remove(p.Index) {
+		s.unsortedCount--
+	} else {
+		s.sorted.Delete(p)
+	}
+}
+
+// replaceInWatchers substitutes twin for p without a message.
+func (s *watchers) replaceInWatchers(p, twin *routing.Publication) {
+	s.removeAnnounced(p)
+	s.addAnnounced(twin)
+	for group := range s.iterateGroups(p.Name) {
+		for _, w := range group.watchers {
+			if w.active.removeIndex(p.Index) {
+				w.active.addIndex(twin.Index)
+			} else {
+				w.queueStart(twin.Index)
+			}
+		}
+	}
+}
+
 func (a *Announcer) queueStart(p *routing.Publication) {
-	a.announced.Add(p.Index)
-	a.unsorted.Add(p.Index)
-	a.unsortedCount++
+	a.addAnnounced(p)
 	for group := range a.iterateGroups(p.Name) {
 		for _, w := range group.watchers {
 			w.queueStart(p.Index)
@@ -89,11 +116,7 @@ func (a *Announcer) queueStart(p *routing.Publication) {
 }
 
 func (a *Announcer) queueEnd(p *routing.Publication) {
-	if a.announced.Remove(p.Index); a.unsorted.Remove(p.Index) {
-		a.unsortedCount--
-	} else {
-		a.sorted.Delete(p)
-	}
+	a.removeAnnounced(p)
 	if a.hops = a.hops[:0]; p.IsEnded() {
 		a.hops = append(a.hops, p.ID)
 	}

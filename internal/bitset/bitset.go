@@ -117,6 +117,22 @@ func (s Set) IterateFrom(first uint32) iter.Seq[uint32] {
 // IterateMembers yields all members, like IterateFrom.
 func (s Set) IterateMembers() iter.Seq[uint32] { return s.IterateFrom(0) }
 
+// IterateCyclically yields the members from first on, and then those below it.
+func (s Set) IterateCyclically(first uint32) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for member := range s.IterateFrom(first) {
+			if !yield(member) {
+				return
+			}
+		}
+		for member := range s.IterateMembers() {
+			if member >= first || !yield(member) {
+				return
+			}
+		}
+	}
+}
+
 // ToggleAll makes the set the symmetric difference of both.
 func (s *Set) ToggleAll(other Set) {
 	s.growTo(len(other))

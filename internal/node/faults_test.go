@@ -238,3 +238,25 @@ func TestStatisticsReadNoPublication(t *testing.T) {
 	statistics, claims := edge.Table.GetStatistics(), edge.GetEndpoint(m.Relays[0]).Link.GetPeer().CountClaims()
 	require.Equal(t, []int{1000, 1000, 1000, 1000}, []int{statistics.AnnouncedCount, statistics.RoutedCount, claims.Received, claims.Selected})
 }
+
+// The other publisher starts names faster than the link carries them, each in a lower slot than the last.
+func TestStartIsNotStarvedByReusedSlots(t *testing.T) {
+	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
+		const namesPerTick = 40
+		m := nodetest.NewPath(t, 2, isV1)
+		origin, edge, churning := m.Relays[0], m.Relays[1], m.Relays[0].AddPublisher()
+		churning.Publish(generateLongNames(0, 1000, 8)...)
+		churning.Session.Close()
+		origin.Publish("established")
+		origin.GetEndpoint(edge).BytesPerSecond = 80 << 10
+		m.AdvanceTime(timing.Retention + 2*time.Second)
+		for tick := range 4 * int(time.Second/timing.Tick) {
+			churning.Publish(generateLongNames(tick*namesPerTick, namesPerTick, v1.MaxNameBytes)...)
+			if tick == 2 {
+				origin.Publish("x")
+			}
+			m.AdvanceTime(timing.Tick)
+		}
+		require.NotNil(t, edge.FindAnnounced("x"))
+	})
+}

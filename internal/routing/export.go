@@ -50,6 +50,8 @@ type export struct {
 	members bitset.Set
 	// repeated is the members that the peer has asked for again.
 	repeated bitset.Set
+	// cursors are the slots at which each Class has filled its last quantum. Reused lower slots wait for the higher ones.
+	cursors [ClassCount]uint32
 
 	sentAt     timing.Time // The proven time of the last proof sent.
 	requiredAt timing.Time // Proofs are sent at once until one reaches this time.
@@ -181,8 +183,10 @@ func (p *Peer) HasUpdates(class Class) bool { return len(p.queues[class]) > 0 }
 func (p *Peer) EncodeUpdates(class Class, encoder Encoder) (needsBarrier bool) {
 	x := exporter{Peer: p, encoder: encoder, class: class}
 	queue, servedCount := p.queues[class], 0
+	var hasTwins bool
 	for ; servedCount < len(queue) && !encoder.IsFull(); servedCount++ {
 		x.origin, x.neighbor = queue[servedCount], &queue[servedCount].neighbors[p.column]
+		hasTwins = hasTwins || x.origin.hasTwins
 		if x.encodeOrigin(); encoder.IsFull() {
 			queue = append(queue, x.origin)
 		} else {
@@ -191,6 +195,13 @@ func (p *Peer) EncodeUpdates(class Class, encoder Encoder) (needsBarrier bool) {
 	}
 	if p.queues[class] = queue[servedCount:]; servedCount == len(queue) {
 		p.queues[class] = queue[:0]
+	}
+	if hasTwins && x.needsBarrier {
+		p.table.forEachOrigin(func(o *origin) {
+			if o.hasTwins {
+				p.queueOrigin(o, ClassStarts)
+			}
+		})
 	}
 	return x.needsBarrier
 }
@@ -284,18 +295,28 @@ func (x *exporter) encodeClaims(r *Route, desired bitset.Set) (isComplete bool) 
 		desired.RetainAll(urgent)
 		x.table.releaseSet(urgent)
 	}
-	for slot := range desired.IterateMembers() {
+	var cursor uint32
+	if e != nil {
+		cursor, e.cursors[x.class] = e.cursors[x.class], 0
+	}
+	for slot := range desired.IterateCyclically(cursor) {
 		if x.encoder.IsFull() {
+			if e != nil {
+				e.cursors[x.class] = slot
+			}
 			break
 		}
-		knowledge := KnowsNothing
+		claimed, knowledge := o.getSlot(slot), KnowsNothing
+		if claimed.HasSiblings() && x.holdsTwin(claimed) {
+			continue
+		}
 		if holder := n.findHolder(slot); holder != nil {
 			holder.members.Remove(slot)
 			knowledge, x.needsBarrier = HoldsClaim, true
 		} else if n.hasNames && !o.recent.Contains(slot) {
 			knowledge = KnowsName
 		}
-		x.encoder.AppendClaim(o.getSlot(slot), r.chain, knowledge)
+		x.encoder.AppendClaim(claimed, r.chain, knowledge)
 		if e == nil {
 			e = x.getExport(r)
 		}
@@ -303,6 +324,17 @@ func (x *exporter) encodeClaims(r *Route, desired bitset.Set) (isComplete bool) 
 		e.repeated.Remove(slot)
 	}
 	return isComplete
+}
+
+// holdsTwin reports whether the peer holds a twin of claimed. A link carries one claim of each name and ID.
+func (x *exporter) holdsTwin(claimed *Publication) bool {
+	for twin := range claimed.IterateTwins() {
+		if _, isExported := x.FindExportedChain(twin); isExported {
+			claimed.origin.hasTwins, twin.origin.hasTwins = true, true
+			return true
+		}
+	}
+	return false
 }
 
 // encodeMove moves to r, in one update each, the exports whose members are all among desired. If r is nil it withdraws them.

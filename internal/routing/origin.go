@@ -54,6 +54,7 @@ type origin struct {
 	hasUrgentEnds      bool // No live set delivers one of them.
 	hasFollowers       bool // A peer is pushed the proofs of one of the routes.
 	isRequestReviewDue bool
+	hasTwins           bool // A claim has waited for the removal of a twin's, or the reverse.
 	hasDroppedClaims   bool // The table had no room for them.
 	needsBackups       bool // All peers are asked for their claims.
 }

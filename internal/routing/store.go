@@ -86,6 +86,18 @@ func (p *Publication) IterateSiblings() iter.Seq[*Publication] {
 	}
 }
 
+// IterateTwins yields the other publications with the name and ID of p. A foreign publisher
+// has one for each external relay at which a chain of it begins.
+func (p *Publication) IterateTwins() iter.Seq[*Publication] {
+	return func(yield func(*Publication) bool) {
+		for sibling := range p.IterateSiblings() {
+			if sibling != p && sibling.ID == p.ID && !yield(sibling) {
+				return
+			}
+		}
+	}
+}
+
 const (
 	// pageSize makes a page large enough for the allocator to align it.
 	pageSize = 512

@@ -131,7 +131,7 @@ func TestV2SendsANameOnlyToAPeerThatLacksIt(t *testing.T) {
 	origin.Publish("known")
 	link.Disconnect()
 	origin.Publish("missed")
-	m.AdvanceTime(timing.NewPublicationAge + timing.Tick)
+	m.AdvanceTime(2*timing.NewPublicationAge + timing.Tick) // A claim is recent for up to two periods.
 	takeOutput, takeRequests := recordOutput(link), recordOutput(link.Remote)
 	link.Reconnect()
 	m.AdvanceTime(time.Second)
@@ -265,6 +265,8 @@ func TestPublicationWithTwoOriginsSurvivesTheLossOfEither(t *testing.T) {
 			advanceTime()
 			for index, r := range m.Relays {
 				require.Equal(t, 1, r.CountAnnounced(), "relay %d, lostIndex %d", index, lostIndex)
+				require.EqualValues(t, 1, r.Announcer.GetStatistics().StartCount, "relay %d, lostIndex %d", index, lostIndex)
+				require.Equal(t, 11-lostIndex, int(r.FindAnnounced("x").GetChain()[0]), "relay %d", index)
 			}
 		}
 	})

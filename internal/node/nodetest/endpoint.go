@@ -122,7 +122,7 @@ func (e *Endpoint) refillCredit() {
 		e.acknowledgedAt = e.relay.mesh.Now
 	}
 	if e.creditBytes < maxCreditBytes {
-		e.creditBytes = min(e.creditBytes+e.BytesPerSecond/int(time.Second/Step), maxCreditBytes)
+		e.creditBytes += e.BytesPerSecond / int(time.Second/Step) // A fast link drains its buffer several times within a Step.
 		e.Link.HandleWritable()
 	}
 }

@@ -60,11 +60,11 @@ func TestExampleHasExpectedBytes(t *testing.T) {
 func TestNegotiatedItemsHaveExpectedBytes(t *testing.T) {
 	const leaseItems = "\x10\x01\xff" + "\x01\x00"
 	frame := control.Frame{
-		Distances:    []control.Distance{{OriginID: key}, {OriginID: key, ShortestDepth: 4, HasNames: true}},
+		Distances:    []control.Distance{{OriginID: key}, {OriginID: key, ShortestDepth: 4, HasNames: true, NeedsRepeat: true}},
 		Capabilities: control.CapabilityLeases, IsOverloaded: true, LeaseItems: []byte(leaseItems),
 	}
 	const distance = encodedKey + "\x00\x00\x00\x00"
-	payload := []byte("\x00\x00\x00\x00\x00" + "\x04\x18" + distance + distance + "\x05\x00" + "\x08\x03\x01\x04\x01" + "\x06\x01\x01" + "\x07\x00" + leaseItems)
+	payload := []byte("\x00\x00\x00\x00\x00" + "\x04\x18" + distance + distance + "\x05\x00" + "\x08\x05\x01\x04\x01\x00\x01" + "\x06\x01\x01" + "\x07\x00" + leaseItems)
 	require.Equal(t, payload, control.AppendPayload(nil, &frame))
 	require.Equal(t, frame, parsePayload(t, payload))
 }
