@@ -34,8 +34,12 @@ const (
 	roundOutputBytes = 64 << 10
 	// stormEndCount is the number of ends within a tick from which they do not wait for heartbeats outside their trees.
 	stormEndCount = 64
-	// overloadDuration is how long rounds must have left work over for the relay to be overloaded.
-	overloadDuration = 50 * time.Millisecond
+)
+
+const (
+	taskWriteEnds   = link.TaskWriteAnnounce + link.Task(routing.ClassEnds)
+	taskWriteStarts = link.TaskWriteAnnounce + link.Task(routing.ClassStarts)
+	taskWriteBulk   = link.TaskWriteAnnounce + link.Task(routing.ClassBulk)
 )
 
 // Node is the protocol state of one relay.
@@ -53,8 +57,7 @@ type Node struct {
 	linkTimeout timing.Time
 	flushAt     timing.Time // When a storm of ends leaves its trees.
 	endCount    int         // Since the last tick or flush.
-	// busySince is the first of the consecutive rounds that left work over, and overloadedAt the last that did so for overloadDuration.
-	busySince, overloadedAt timing.Time
+	pacer       pacer
 }
 
 // New returns the state of a relay that starts at now.
@@ -62,7 +65,7 @@ func New(config Config, now timing.Time) *Node {
 	now = now.Truncate(time.Microsecond)
 	n := &Node{
 		config: config, clock: timing.NewClock(now), nextTick: now + timing.Tick,
-		linkTimeout: timing.Infinity, flushAt: timing.Infinity, busySince: timing.Infinity, overloadedAt: timing.Never,
+		linkTimeout: timing.Infinity, flushAt: timing.Infinity, pacer: newPacer(),
 	}
 	n.Announcer, n.Table = announce.New(routing.Config{
 		RelayID: config.RelayID, Seed: config.Seed, WallClockAtZero: config.WallClockAtZero, MaxBroadcasts: config.MaxBroadcasts, NoTransit: config.NoTransit,
@@ -90,7 +93,7 @@ func (n *Node) RemoveLink(removed *link.Link) { removed.Close() }
 
 // RequestRun calls Config.Wake if calls since the last Run have left work for the next.
 func (n *Node) RequestRun() {
-	if n.hasWork() {
+	if n.hasUrgentWork() || n.hasBulkWork() && (n.clock.Now >= n.pacer.pausedUntil || n.pacer.dueAt > n.pacer.pausedUntil) {
 		n.config.Wake()
 	}
 }
@@ -100,32 +103,42 @@ func (n *Node) RequestRun() {
 // routing, announce output by class, control output. The caller reads its sockets between rounds.
 func (n *Node) Run() (next timing.Time) {
 	now := n.clock.Now
+	n.pacer.beginRound(now)
 	n.runTasks(link.TaskReadControl, 0)
 	n.applyTimeouts()
-	n.runTasks(link.TaskReadAnnounce, roundBytes)
+	isPaused, bulkBytes := now < n.pacer.pausedUntil, 0
+	if !isPaused {
+		bulkBytes = n.runTasks(link.TaskReadAnnounce, roundBytes)
+	}
 	n.Table.Review()
 	if n.endCount += n.Table.Leases.TakeEndCount(); n.endCount >= stormEndCount {
 		n.flushAt = min(n.flushAt, now+timing.StormFlushDelay)
 	}
-	remainingBytes := roundOutputBytes
-	for task := link.TaskWriteAnnounce; task < link.TaskWriteControl; task++ {
-		remainingBytes -= n.runTasks(task, max(remainingBytes, 1))
+	n.runTasks(taskWriteEnds, roundOutputBytes)
+	if !isPaused {
+		outputBytes := n.runTasks(taskWriteStarts, roundOutputBytes)
+		outputBytes += n.runTasks(taskWriteBulk, max(roundOutputBytes-outputBytes, 1))
+		n.pacer.recordBulkWork(now, bulkBytes+outputBytes*roundBytes/roundOutputBytes)
+		n.Announcer.RunBulkWork()
 	}
 	n.runTasks(link.TaskWriteControl, 0)
-	n.Announcer.RunBulkWork()
 
-	if !n.hasWork() {
-		n.busySince = timing.Infinity
-		return min(n.nextTick, n.linkTimeout, n.flushAt, n.Table.GetNextTimeout())
+	next = min(n.nextTick, n.linkTimeout, n.flushAt, n.Table.GetNextTimeout())
+	if n.hasUrgentWork() {
+		next = now
+	} else if n.hasBulkWork() {
+		next = min(next, max(now, n.pacer.pausedUntil))
 	}
-	if n.busySince = min(n.busySince, now); now-n.busySince >= overloadDuration {
-		n.overloadedAt = now
-	}
-	return now
+	n.pacer.endRound(now, next, n.hasBulkWork())
+	return next
 }
 
-func (n *Node) hasWork() bool {
-	return n.Table.NeedsReview() || n.Announcer.HasBulkWork() || slices.ContainsFunc(n.tasks[:], func(links []*link.Link) bool { return len(links) > 0 })
+func (n *Node) hasUrgentWork() bool {
+	return n.Table.NeedsReview() || len(n.tasks[link.TaskReadControl])+len(n.tasks[taskWriteEnds])+len(n.tasks[link.TaskWriteControl]) > 0
+}
+
+func (n *Node) hasBulkWork() bool {
+	return n.Announcer.HasBulkWork() || len(n.tasks[link.TaskReadAnnounce])+len(n.tasks[taskWriteStarts])+len(n.tasks[taskWriteBulk]) > 0
 }
 
 // runTasks serves the links that wait for a task in turn, until they have handled limit bytes. With a limit of 0 each has one turn.
@@ -178,8 +191,8 @@ func (n *Node) runTick() {
 	}
 }
 
-// IsOverloaded reports whether bulk work has recently had to wait. It is the only signal of overload in the core.
-func (n *Node) IsOverloaded() bool { return n.clock.Now-n.overloadedAt < timing.Tick }
+// IsOverloaded reports whether bulk work has recently had to wait.
+func (n *Node) IsOverloaded() bool { return n.clock.Now-n.pacer.overloadedAt < timing.Tick }
 
 // scheduler implements link.Scheduler.
 type scheduler struct{ *Node }

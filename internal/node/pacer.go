@@ -1,0 +1,57 @@
+package node
+
+import (
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
+
+// A process that always has bulk work is scheduled like any other that is busy, however it orders
+// its own work. Where many share few cores, each hop then delays ends and stamps by the whole run
+// queue. A relay that is scheduled late therefore pauses between quanta, which shortens that queue
+// for all of them while the cores stay busy. journal/overload.md has the measurements.
+
+const (
+	// targetLateness is the scheduling delay up to which bulk work does not pause.
+	targetLateness = 10 * time.Millisecond
+	// pauseFactor converts the excess to the length of a pause, which is at most a tick.
+	pauseFactor = 8
+)
+
+// overloadDuration is how long rounds must have left work over for the relay to be overloaded.
+const overloadDuration = 50 * time.Millisecond
+
+// pacer decides when bulk work runs, and is the core's only signal of overload.
+type pacer struct {
+	dueAt       timing.Time   // When the next round was asked for.
+	lateness    time.Duration // Of recent rounds, smoothed.
+	bulkBytes   int           // Since the last pause.
+	pausedUntil timing.Time
+	// busySince is the first of the consecutive rounds that left work over, and overloadedAt the last that did so for overloadDuration.
+	busySince, overloadedAt timing.Time
+}
+
+func newPacer() pacer {
+	return pacer{dueAt: timing.Infinity, pausedUntil: timing.Never, busySince: timing.Infinity, overloadedAt: timing.Never}
+}
+
+func (p *pacer) beginRound(now timing.Time) {
+	if now >= p.dueAt {
+		p.lateness += (min(now-p.dueAt, timing.Tick) - p.lateness) / 4
+	}
+}
+
+// recordBulkWork starts a pause once a whole quantum has been handled.
+func (p *pacer) recordBulkWork(now timing.Time, byteCount int) {
+	if p.bulkBytes += byteCount; p.bulkBytes >= roundBytes {
+		p.bulkBytes, p.pausedUntil = 0, now+min(pauseFactor*(p.lateness-targetLateness), timing.Tick).Truncate(time.Microsecond)
+	}
+}
+
+func (p *pacer) endRound(now, dueAt timing.Time, hasBacklog bool) {
+	if p.dueAt = dueAt; !hasBacklog {
+		p.busySince = timing.Infinity
+	} else if p.busySince = min(p.busySince, now); now-p.busySince >= overloadDuration {
+		p.overloadedAt = now
+	}
+}
