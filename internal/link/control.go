@@ -20,6 +20,8 @@ const (
 	maxLeaseBytes = 16 << 10
 	// controlQuantumBytes is the control input of one task.
 	controlQuantumBytes = 32 << 10
+	// cappedAge is how far, beyond a round trip, the dating of a link that works can lag.
+	cappedAge = 3 * timing.Tick
 	// firstMessageSequence gives every message's group header the same length.
 	firstMessageSequence = 1 << 30
 )
@@ -45,6 +47,8 @@ type controlState struct {
 	isFrameDue       bool
 	isHeartbeatDue   bool
 	isThrottled      bool // Distances or stamps wait for nextUrgentAt.
+	isCapped         bool // The last stamps were dated at a silence of the link.
+	isRecovering     bool // Input has arrived since.
 	isSettled        bool
 	isPeerOverloaded bool
 }
@@ -107,7 +111,7 @@ func (l *Link) readControl() (byteCount int, err error) {
 
 func (l *Link) handleFrame(frame *control.Frame) error {
 	now := l.clock.Now
-	l.peerClock.addSample(frame.SentAt, now)
+	l.handleClockSample(frame.SentAt)
 	if l.peer == nil {
 		l.addPeer(frame.Capabilities&control.CapabilityLeases != 0)
 	}
@@ -146,6 +150,15 @@ func (l *Link) handleFrame(frame *control.Frame) error {
 	return nil
 }
 
+// handleClockSample answers the first input after a silence at once. Both sides need fresh input and a fresh
+// acknowledgement before their stamps count, which would otherwise take three heartbeats of an ageing lease.
+func (l *Link) handleClockSample(sentAt timing.Time) {
+	if l.peerClock.addSample(sentAt, l.clock.Now); l.isCapped {
+		l.isRecovering = true
+		l.queueTask(TaskWriteControl)
+	}
+}
+
 // releaseProofs applies the proofs whose barrier has been consumed.
 func (l *Link) releaseProofs() {
 	releasedCount := 0
@@ -170,7 +183,7 @@ func (l *Link) HandleMessage(data []byte) {
 	_, _ = v1.ParseFrame(data[min(len(data), len(MessagePrefix)+8):], &payload) // Without one the next field fails.
 	r := field.Reader{Rest: payload}
 	if sentAt := control.ReadTime(&r); r.Err == nil {
-		l.peerClock.addSample(sentAt, l.clock.Now)
+		l.handleClockSample(sentAt)
 		r.Err = l.leases.HandleStamps(r.Rest)
 	}
 	if r.Err != nil {
@@ -197,7 +210,8 @@ func (l *Link) writeControl() (byteCount int) {
 	var sendsStamps bool
 	if l.peer != nil {
 		dating = l.getDating()
-		sendsStamps = l.leases != nil && l.leases.HasUrgentStamps()
+		sendsStamps = l.leases != nil && l.leases.HasUrgentStamps() || l.isRecovering
+		l.isFrameDue = l.isFrameDue || l.isRecovering && now >= l.nextUrgentAt
 		sendsDistances := l.peer.HasUrgentDistances()
 		switch {
 		case l.isHeartbeatDue:
@@ -227,6 +241,8 @@ func (l *Link) writeControl() (byteCount int) {
 	l.isHeartbeatDue = false
 	byteCount = l.sendFrames(due.Proofs, due.Probes, subscriptions, due.Distances, l.buffers.leases)
 	if sendsStamps {
+		l.isRecovering = false
+		l.isCapped = now+dating.Offset-dating.MaxTime > cappedAge+l.config.Transport.GetMinRoundTrip()
 		l.buffers.leases = l.leases.AppendStamps(l.buffers.leases[:0], dating)
 		byteCount += l.sendMessages(l.buffers.leases)
 	}

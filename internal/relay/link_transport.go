@@ -46,7 +46,7 @@ func (t *linkTransport) DiscardControl(byteCount int) {
 func (t *linkTransport) DiscardAnnounce(byteCount int) {
 	if byteCount > 0 {
 		t.announceInput.Discard(byteCount)
-		t.peer.relay.bulkDetector.tickBytes += byteCount
+		t.peer.relay.tickBytes += byteCount
 		t.peer.synchronization.tickBytes += byteCount
 	}
 }
@@ -67,7 +67,7 @@ func (t *linkTransport) SendControl(data []byte) {
 }
 
 func (t *linkTransport) SendAnnounce(data []byte) {
-	t.peer.relay.bulkDetector.tickBytes += len(data)
+	t.peer.relay.tickBytes += len(data)
 	_ = t.announceOutput.Queue(data)
 }
 

@@ -16,11 +16,9 @@ const (
 	forwardingCollectionPercent = 200
 	largeTrackCount             = 512
 
-	// bulkTransferBytes is the announce traffic after which memory is released.
-	bulkTransferBytes = 512 << 10
 	// busyTickBytes is the announce traffic of one tick that is more than ordinary churn.
 	busyTickBytes = 64 << 10
-	// releaseDelay keeps the collection out of the storm, which other relays may still be in.
+	// releaseDelay keeps the collection out of a herd.
 	releaseDelay = 3 * time.Second
 )
 
@@ -50,31 +48,9 @@ func (r *Relay) manageMemoryLocked(now time.Duration) {
 		r.hasManyTracks = false
 		setCollectionPercent(garbageCollectionPercent)
 	}
-	if (r.bulkDetector.handleTick(now) || hasHerdEnded) && r.forwarder.CountTracks() < largeTrackCount {
+	if hasHerdEnded && r.forwarder.CountTracks() < largeTrackCount {
 		go releaseMemory()
 	}
-}
-
-// bulkDetector finds the end of a bulk transfer. Without a forced collection a
-// quiet relay would keep the transfer's buffers for minutes.
-type bulkDetector struct {
-	tickBytes    int // Announce bytes sent and received since the last tick.
-	bulkBytes    int // Those of the busy ticks since the last release.
-	lastBusyTime time.Duration
-}
-
-// handleTick reports whether memory should be released now.
-func (d *bulkDetector) handleTick(now time.Duration) bool {
-	if d.tickBytes >= busyTickBytes {
-		d.bulkBytes += d.tickBytes
-		d.lastBusyTime = now
-	}
-	d.tickBytes = 0
-	if d.bulkBytes < bulkTransferBytes || now-d.lastBusyTime < releaseDelay {
-		return false
-	}
-	d.bulkBytes = 0
-	return true
 }
 
 // herdDetector finds the end of a burst of new sessions, whose handshakes leave more garbage than the sessions keep.

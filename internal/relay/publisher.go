@@ -103,7 +103,7 @@ func (a *announceReader) handleBatch(data []byte) (consumedBytes int, err error)
 	if c.publisher != nil {
 		c.publisher.HandleInput(now)
 	}
-	r.bulkDetector.tickBytes += consumedBytes
+	r.tickBytes += consumedBytes
 	return consumedBytes, nil
 }
 

@@ -83,7 +83,7 @@ type Relay struct {
 	clientRefusals        map[string]uint64
 	busyWatcherCount      int
 	closedLinkSuspensions uint64
-	bulkDetector          bulkDetector
+	tickBytes             int // Announce bytes sent and received since the last tick.
 	herdDetector          herdDetector
 	hasManyTracks         bool
 	health                health
@@ -234,12 +234,13 @@ func (r *Relay) handleTickLocked() {
 	}
 	r.isSynchronized = r.isSynchronized || r.isSynchronizedLocked(now)
 	r.yieldToAnnouncementsLocked()
+	r.tickBytes = 0
 	r.manageMemoryLocked(now)
 }
 
 // yieldToAnnouncementsLocked slows the admission of subscriptions while announcements need the CPU.
 func (r *Relay) yieldToAnnouncementsLocked() {
-	if r.bulkDetector.tickBytes >= busyTickBytes || r.node.IsOverloaded() {
+	if r.tickBytes >= busyTickBytes || r.node.IsOverloaded() {
 		r.admission.reduceRate()
 	}
 }

@@ -164,7 +164,7 @@ func (w *announceWriter) takeOutputLocked() (output []byte, pooled *largeBuffer)
 		w.isWriting, w.lane = false, laneLive
 		r.busyWatcherCount--
 	}
-	r.bulkDetector.tickBytes += len(output)
+	r.tickBytes += len(output)
 	if len(output) > maxCopiedOutputBytes {
 		return output, pooled
 	}

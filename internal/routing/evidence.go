@@ -217,6 +217,10 @@ func (p *Publication) SetAnnounced(isAnnounced bool) {
 		o.scheduleReview(o.table.clock.Now + timing.Tick)
 	} else {
 		o.announced.Remove(p.slot)
+		if !p.IsEnded() && !p.IsRouted() { // Peers may still hold its claim.
+			o.endsDueAt = o.table.clock.Now
+			o.scheduleReview(o.endsDueAt)
+		}
 	}
 }
 

@@ -236,6 +236,7 @@ func (x *exporter) encodeOrigin() {
 				isComplete = x.encodeClaims(r, desired) && isComplete
 				t.releaseSet(desired)
 			}
+			x.keepLostClaims(r, surplus)
 		}
 		if x.class == ClassBulk {
 			x.encodeMove(nil, surplus)
@@ -258,6 +259,18 @@ func (x *exporter) encodeOrigin() {
 		o.scheduleReview(t.clock.Now)
 		return true
 	})
+}
+
+// keepLostClaims removes from surplus the announced publications that a failed link has left without a
+// route. A peer with leases learns of that failure from the distance, and asks another if it can. If none
+// can serve it, the claims stay until their lease expires, so an outage that ends before costs no message.
+func (x *exporter) keepLostClaims(r *Route, surplus bitset.Set) {
+	if x.leases != nil && !r.isConnected() && x.neighbor.needsClaims && !x.table.hasWithdrawn {
+		kept := x.table.copySet(r.lost)
+		kept.RetainAll(x.origin.announced)
+		surplus.RemoveAll(kept)
+		x.table.releaseSet(kept)
+	}
 }
 
 // getAllowed returns a temporary set of the publications that the peer may hold. A draining

@@ -50,7 +50,10 @@ func (p *Peer) findRoute(upstreamKey chain.Key) *Route {
 		return nil // Two chains have one key.
 	}
 	if r.peer == nil {
-		r.peer, r.isFollowing = p, p.leases == nil
+		if r.peer, r.isFollowing = p, p.leases == nil; r.origin != nil { // Claims that were kept for it may not return.
+			r.origin.endsDueAt = min(r.origin.endsDueAt, t.clock.Now+timing.EndDeferral)
+			r.origin.scheduleReview(r.origin.endsDueAt)
+		}
 	}
 	return r
 }
