@@ -116,7 +116,7 @@ func (p *Peer) TakeDistances(distances []control.Distance) []control.Distance {
 	for _, o := range p.dueDistances {
 		n := &o.neighbors[p.column]
 		distance := control.Distance{OriginID: o.id, IsChild: o.parent == p, IsDraining: o.isDraining, NeedsClaims: n.isAsked}
-		if o.isExportable() {
+		if o.isExportable() && (p.leases != nil || !o.hidesPath) {
 			distance.Cost, distance.Depth = o.cost, o.depth
 		}
 		if p.leases != nil {
@@ -137,15 +137,18 @@ func (p *Peer) TakeDistances(distances []control.Distance) []control.Distance {
 
 // reviewRequests asks the supplier for its claims, and any other peer for as long as its route is in use.
 func (o *origin) reviewRequests() {
-	hadBackups := o.needsBackups
+	hadBackups, hadDetour := o.needsBackups, o.needsDetour
 	o.reviewBackups()
+	o.reviewDetour()
 	o.reviewDroppedClaims()
 	for _, r := range o.routes {
 		if r.wasInUse == r.selected.IsEmpty() {
-			r.wasInUse, o.isRequestReviewDue = !r.wasInUse, true
+			if r.wasInUse, o.isRequestReviewDue = !r.wasInUse, true; o.hasDetour {
+				o.requestTreeReview()
+			}
 		}
 	}
-	if !o.isRequestReviewDue && o.needsBackups == hadBackups {
+	if !o.isRequestReviewDue && o.needsBackups == hadBackups && o.needsDetour == hadDetour {
 		return
 	}
 	o.isRequestReviewDue = false
@@ -155,7 +158,9 @@ func (o *origin) reviewRequests() {
 		}
 		isInUse := func(r *Route) bool { return r.peer == p && !r.selected.IsEmpty() }
 		n := &o.neighbors[column]
-		if isAsked := p == o.supplier || o.needsBackups || (n.isAsked || p.leases == nil) && slices.ContainsFunc(o.routes, isInUse); isAsked != n.isAsked {
+		isAsked := p == o.supplier || o.needsBackups || o.needsDetour && o.lacksLeases(p) ||
+			(n.isAsked || p.leases == nil) && slices.ContainsFunc(o.routes, isInUse)
+		if isAsked != n.isAsked {
 			n.isAsked = isAsked
 			p.queueDistance(o, isAsked || p.isDraining)
 		}
@@ -200,9 +205,34 @@ func (o *origin) reviewBackups() {
 		o.needsBackups = o.needsBackups && isFresh && !t.isDraining
 		return
 	}
-	if cost := max(o.countPublications(), o.countStamped()) * len(t.peers); !o.needsBackups && t.moveBudget > 0 && cost <= t.backupBudget {
-		o.needsBackups, t.backupBudget = true, t.backupBudget-cost
+	o.needsBackups = o.needsBackups || o.reserveBackups()
+}
+
+// reviewDetour asks for the claims on paths without leases while the route has no fresh evidence, or is missing although the
+// tree has a path. Stamps arrive by every other path unasked. A relay without leases seeks a detour only if its parent has no path.
+func (o *origin) reviewDetour() {
+	now := o.table.clock.Now
+	isLate := o.hasDetour && slices.ContainsFunc(o.routes, func(r *Route) bool { return !r.isWorking && !r.selected.IsEmpty() })
+	isMissing := o.hasDetour && o.depth != 0 && o.routed.IsEmpty() && !o.announced.IsEmpty()
+	if isLate || isMissing {
+		o.scheduleReview(now)
 	}
+	isMissing = isMissing && now-o.lostAt >= timing.ProbeInterval
+	o.needsDetour = (isLate || isMissing) && !o.table.isDraining && !mutation.IsActive(mutation.BackupRequest) && (o.needsDetour || o.reserveBackups())
+	if hidesPath := isMissing && o.needsDetour; hidesPath != o.hidesPath {
+		o.hidesPath = hidesPath
+		o.queueDistances(true)
+	}
+}
+
+func (o *origin) reserveBackups() bool {
+	t := o.table
+	cost := max(o.countPublications(), o.countStamped()) * len(t.peers)
+	if t.moveBudget <= 0 || cost > t.backupBudget {
+		return false
+	}
+	t.backupBudget -= cost
+	return true
 }
 
 func (o *origin) countStamped() (count int) {

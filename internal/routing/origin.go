@@ -57,6 +57,8 @@ type origin struct {
 	hasTwins           bool // A claim has waited for the removal of a twin's, or the reverse.
 	hasDroppedClaims   bool // The table had no room for them.
 	needsBackups       bool // All peers are asked for their claims.
+	needsDetour        bool // Those are whose path lacks leases.
+	hidesPath          bool // Peers without leases are told that the origin is unreachable.
 }
 
 // getOrigin creates an origin if necessary. It returns nil if there are too many.

@@ -38,6 +38,8 @@ type Peer struct {
 	cost   int         // In milliseconds.
 
 	isSuspended bool
+	isUnstable  bool
+	changedAt   timing.Time // The last suspension or resumption.
 	isDraining  bool
 	// isSettled is set once a peer without leases has had the time to report its distances.
 	isSettled bool
@@ -68,7 +70,7 @@ func (t *Table) AddPeer(config PeerConfig, leases *lease.Peer, roundTrip time.Du
 		if o.isRequestedBy(p) {
 			p.queueOrigin(o, ClassStarts)
 		}
-		if o.isRequestReviewDue = true; o.needsBackups {
+		if o.isRequestReviewDue = true; o.needsBackups || o.needsDetour {
 			o.requestReview()
 		}
 	})
@@ -110,7 +112,10 @@ func (r *Route) disconnect() { r.peer, r.proofState = nil, newProofState(r.vouch
 // SetSuspended makes the peer's claims unusable without forgetting them, or usable again.
 func (p *Peer) SetSuspended(isSuspended bool) {
 	if p.isSuspended != isSuspended {
-		p.isSuspended = isSuspended
+		if !p.isUnstable {
+			p.cost += unstableCost
+		}
+		p.isSuspended, p.isUnstable, p.changedAt = isSuspended, true, p.table.clock.Now
 		p.table.forEachOrigin(func(o *origin) {
 			o.isSelectionDue, o.isRequestReviewDue = true, true
 			o.requestTreeReview()
@@ -138,6 +143,9 @@ func (p *Peer) computeCost(roundTrip time.Duration) int {
 	if p.config.IsBackup {
 		cost += backupCost
 	}
+	if p.isUnstable {
+		cost += unstableCost
+	}
 	return cost
 }
 
@@ -148,6 +156,7 @@ func (p *Peer) SetPolicy(cost time.Duration, isBackup bool) {
 
 // SetRoundTrip sets the link's round-trip time. Small changes are ignored.
 func (p *Peer) SetRoundTrip(roundTrip time.Duration) {
+	p.isUnstable = p.isUnstable && (p.isSuspended || p.table.clock.Now-p.changedAt < timing.StableLink)
 	cost := p.computeCost(roundTrip)
 	if difference := cost - p.cost; max(difference, -difference) > 1+int(roundTrip.Milliseconds())/64 {
 		p.cost = cost

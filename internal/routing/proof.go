@@ -172,10 +172,16 @@ func (r *Route) reviewSelected() {
 	}
 	r.setFollowing(!r.isStamped() || r.wasProbedRecently())
 	if r.isFollowing || len(o.routes) > 1 || r.needsRefresh() {
-		refreshAt := max(o.getHeardAt(r.selected, len(r.chain), false), r.heardAt) + timing.RefreshAge
+		refreshAt := r.heardAt + timing.RefreshAge
+		if !o.lacksLeases(r.peer) { // Otherwise stamps have taken another path, and do not help the relays of this one.
+			refreshAt = max(refreshAt, o.getHeardAt(r.selected, len(r.chain), false)+timing.RefreshAge)
+		}
 		if o.scheduleReview(refreshAt); now >= refreshAt && r.needsRefresh() {
 			r.refreshProof(now - timing.ProbeInterval)
 		}
+	}
+	if o.hasDetour && r.isWorking {
+		o.scheduleReview(max(o.getHeardAt(r.members, len(r.chain), false), r.heardAt) + timing.FreshAge)
 	}
 	if isWorking := r.hasFreshEvidence(); isWorking != r.isWorking {
 		if r.isProbeOverdue() {

@@ -106,7 +106,7 @@ func (r *Route) isConnected() bool {
 func (r *Route) isSelectable() bool {
 	o := r.origin
 	return r.isConnected() &&
-		(r.peer == nil || r.peer == o.supplier || !r.selected.IsEmpty() || o.neighbors[r.peer.column].isAsked && !o.needsBackups || r.hasFreshEvidence())
+		(r.peer == nil || r.peer == o.supplier || !r.selected.IsEmpty() || o.neighbors[r.peer.column].isAsked && !o.needsBackups && !o.needsDetour || r.hasFreshEvidence())
 }
 
 // comparePreference orders two routes that both work, the preferred one first.

@@ -21,8 +21,10 @@ import (
 const (
 	// hopCost is added to the delay of each link, in milliseconds, for the time in a relay.
 	hopCost = 5
+	// unstableCost is added for timing.StableLink after a suspension. It exceeds the delay of any path.
+	unstableCost = 2_500
 	// backupCost exceeds the cost of any path without a backup link.
-	backupCost = 20_000
+	backupCost = 8 * unstableCost
 	// unreportedHopCost is assumed for each link of a chain whose peer reports no distance.
 	unreportedHopCost = 100
 	maxCost           = 1<<16 - 2
@@ -57,7 +59,8 @@ type tree struct {
 	changedAt           timing.Time // The last change of depth.
 
 	isDraining       bool // The origin is, as the parent reports.
-	isLeasedPath     bool // Every link of the path through the supplier has leases. It outlasts the loss of the path.
+	isLeasedPath     bool // Every link has leases, of the path through the supplier and of the routes in use. It outlasts the loss of the path.
+	hasDetour        bool // A peer has a path that stamps do not follow.
 	isTreeDue        bool
 	isAwaitingClaims bool // A live set may have members that no peer has claimed.
 }
@@ -73,7 +76,7 @@ func (o *origin) requestTreeReview() {
 
 // getDelay estimates the one-way delay from the origin.
 func (o *origin) getDelay() time.Duration {
-	return min(time.Duration(o.cost)*time.Millisecond, time.Second)
+	return min(time.Duration(o.cost%unstableCost)*time.Millisecond, time.Second)
 }
 
 // getPathThrough returns the path through a peer. An external relay reports none, and a relay
@@ -117,8 +120,9 @@ func (o *origin) reviewTree() {
 	if o.parent != nil {
 		o.setDraining(o.neighbors[o.parent.column].isDraining)
 	}
+	o.hasDetour = slices.ContainsFunc(o.table.peers, o.lacksLeases)
 	if o.supplier != nil {
-		o.isLeasedPath = o.supplier.leases != nil && !o.neighbors[o.supplier.column].lacksLeases
+		o.isLeasedPath = !o.lacksLeases(o.supplier) && !slices.ContainsFunc(o.routes, func(r *Route) bool { return r.wasInUse && o.lacksLeases(r.peer) })
 	}
 	if o.isLeasedPath == previous.isLeasedPath && o.path == previous.path && o.parent == previous.parent && o.supplier == previous.supplier && o.shortestDepth == previous.shortestDepth {
 		return
@@ -131,6 +135,11 @@ func (o *origin) reviewTree() {
 	if o.depth != previous.depth {
 		o.changedAt = o.table.clock.Now
 	}
+}
+
+// lacksLeases reports whether stamps may not follow the path through a peer. It accepts nil.
+func (o *origin) lacksLeases(p *Peer) bool {
+	return p != nil && (p.leases == nil || o.neighbors[p.column].lacksLeases)
 }
 
 func (o *origin) selectParent() {

@@ -89,6 +89,8 @@ const (
 	AcknowledgementTimeout = 1250 * time.Millisecond
 	// StreamTimeout suspends a link on which one stream delivers nothing.
 	StreamTimeout = 2500 * time.Millisecond
+	// StableLink is how long after a suspension the trees avoid a link. One that loses most packets resumes every few seconds.
+	StableLink = 4 * time.Second
 	// CloseTimeout is how long a link may stay suspended.
 	CloseTimeout = 30 * time.Second
 )
