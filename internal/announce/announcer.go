@@ -113,8 +113,11 @@ func (a *Announcer) findCandidates(first, current *routing.Publication) (newest,
 		}
 		if isRouted && current != nil && !p.IsTakingOver && !mutation.IsActive(mutation.TakeoverDelay) {
 			// The claim of a publisher that has already left may still be in flight.
-			p.IsTakingOver = true
-			p.RaiseGate(a.clock.Now)
+			if p.IsTakingOver = true; a.isJustStarted(p) {
+				p.RaiseGate(p.GetListedAt())
+			} else {
+				p.RaiseGate(a.clock.Now)
+			}
 		}
 		if gate := a.adjustGate(p, p.Gate); isRouted && a.clock.Now-heardAt < timing.FreshAge && heardAt >= gate {
 			if isNewer(p, ready) {

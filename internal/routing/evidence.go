@@ -59,7 +59,8 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) 
 		return
 	}
 	o := l.origin
-	if member.Handle == 0 && member.State != lease.Left && len(o.byID) > 0 {
+	if member.Handle == 0 && member.State != lease.Left {
+		o.listedAt = t.clock.Now
 		if p := o.byID[member.ID]; p != nil { // The claim has overtaken the live set.
 			if member.Handle = p.getHandle(); !o.isLocal() {
 				o.removeByID(p)
@@ -190,6 +191,14 @@ func (p *Publication) GetHeardAt() timing.Time {
 		}
 	}
 	return result
+}
+
+// GetListedAt returns a time by which this relay knew of the publication. A live set may have told of it before any claim.
+func (p *Publication) GetListedAt() timing.Time {
+	if p.HasUniqueID() {
+		return p.origin.listedAt
+	}
+	return p.origin.table.clock.Now
 }
 
 // GetOriginHeardAt returns the earliest GetHeardAt of an origin's announced publications, if there are any.

@@ -39,6 +39,7 @@ type origin struct {
 	lostAt timing.Time // The last loss of a route.
 	// progressAt is when a claim last arrived, or when a live set last had no member without one.
 	progressAt timing.Time
+	listedAt   timing.Time // When a live set last gained a member.
 	rotateAt   timing.Time
 	// A waiting publication needs evidence from minGate or later, and some may need it from maxGate.
 	minGate, maxGate timing.Time
