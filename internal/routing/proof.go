@@ -20,6 +20,9 @@ const driftTolerance = 20 * time.Millisecond
 // probeLifetime is the time after which a probe that has not been repeated is no longer awaited.
 const probeLifetime = 2 * timing.ProbeInterval
 
+// longChainLength is the number of relays whose waits for heartbeats can add up to timing.UrgentStampAge.
+const longChainLength = 4
+
 type proofState struct {
 	provenAt, heardAt timing.Time // As received.
 	// vouchableAt is the heard time that this relay can send, from proofs or stamps, and vouchedAt the latest that it has sent.
@@ -184,9 +187,6 @@ func (r *Route) reviewSelected() {
 		o.scheduleReview(max(o.getHeardAt(r.members, len(r.chain), false), r.heardAt) + timing.FreshAge)
 	}
 	if isWorking := r.hasFreshEvidence(); isWorking != r.isWorking {
-		if r.isProbeOverdue() {
-			o.lostAt = max(o.lostAt, r.probingSince, r.provenAt+timing.Tick)
-		}
 		if r.isWorking = isWorking; len(o.routes) > 1 {
 			o.requestSelection()
 		}
@@ -241,7 +241,8 @@ func (p *Peer) queueProof(e *export) {
 	if !e.isProofDue {
 		e.isProofDue, p.dueProofs = true, append(p.dueProofs, e)
 	}
-	if e.sentAt < e.requiredAt {
+	// Each relay of a long chain would add its wait for the heartbeat to the age.
+	if r := e.route; e.sentAt < e.requiredAt || len(r.chain) >= longChainLength && p.table.clock.Now-r.vouchableAt > timing.UrgentStampAge {
 		p.config.WakeControl()
 	}
 }

@@ -138,6 +138,11 @@ func (o *origin) selectRoutes() {
 	o.isSelectionDue = false
 	t := o.table
 	for _, r := range o.routes {
+		if !r.selected.IsEmpty() && r.isProbeOverdue() { // It yields only to newer evidence than its own.
+			o.lostAt = max(o.lostAt, r.probingSince, r.provenAt+timing.Tick)
+		}
+	}
+	for _, r := range o.routes {
 		r.isWorking = len(o.routes) == 1 && r.isWorking || r.hasFreshEvidence()
 	}
 	slices.SortStableFunc(o.routes, func(a, b *Route) int {
