@@ -13,9 +13,7 @@ import (
 
 const (
 	// stampResolution is the unit of a stamp's age on the wire.
-	stampResolution = 4 * time.Millisecond
-	// urgentStampHops is the distance from which the waits for heartbeats can add up to timing.UrgentStampAge.
-	urgentStampHops  = 4
+	stampResolution  = 4 * time.Millisecond
 	maxPendingStamps = 16
 	maxStampsPerItem = 1024
 )
@@ -58,7 +56,7 @@ func (s *Set) applyStamp(received stamp) {
 	previousAt := current.heardAt
 	current.stampVersion = max(current.stampVersion, received.version)
 	s.updateSummary()
-	isUrgent := now-previousAt > timing.FreshAge || received.hops >= urgentStampHops && now-current.heardAt > timing.UrgentStampAge
+	isUrgent := now-previousAt > timing.FreshAge || timing.IsUrgent(now-current.heardAt, received.hops)
 	if isUrgent && current.heardAt > previousAt && !mutation.IsActive(mutation.UrgentStamps) {
 		for _, p := range t.peers {
 			if v := &p.views[s.index]; v.isChild && !wasLeased {

@@ -20,9 +20,6 @@ const driftTolerance = 20 * time.Millisecond
 // probeLifetime is the time after which a probe that has not been repeated is no longer awaited.
 const probeLifetime = 2 * timing.ProbeInterval
 
-// longChainLength is the number of relays whose waits for heartbeats can add up to timing.UrgentStampAge.
-const longChainLength = 4
-
 type proofState struct {
 	provenAt, heardAt timing.Time // As received.
 	// vouchableAt is the heard time that this relay can send, from proofs or stamps, and vouchedAt the latest that it has sent.
@@ -241,8 +238,7 @@ func (p *Peer) queueProof(e *export) {
 	if !e.isProofDue {
 		e.isProofDue, p.dueProofs = true, append(p.dueProofs, e)
 	}
-	// Each relay of a long chain would add its wait for the heartbeat to the age.
-	if r := e.route; e.sentAt < e.requiredAt || len(r.chain) >= longChainLength && p.table.clock.Now-r.vouchableAt > timing.UrgentStampAge {
+	if e.sentAt < e.requiredAt || timing.IsUrgent(p.table.clock.Now-e.route.vouchableAt, len(e.route.chain)) {
 		p.config.WakeControl()
 	}
 }

@@ -38,6 +38,13 @@ const (
 	Retention = 10 * time.Second
 )
 
+// IsUrgent reports whether a stamp or proof that has taken hopCount links is forwarded without waiting for a heartbeat.
+// The limit falls with the distance, because a path that is long already may continue for many more links.
+func IsUrgent(age time.Duration, hopCount int) bool {
+	const minHopCount = 4
+	return hopCount >= minHopCount && age > UrgentStampAge-time.Duration(min(hopCount-minHopCount, 2))*Tick
+}
+
 // Publishers.
 const (
 	// SlowPublisherAge is the age from which a publisher's lease is SlowPublisherLag behind its origin's stamps.
