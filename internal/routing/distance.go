@@ -120,7 +120,7 @@ func (p *Peer) TakeDistances(distances []control.Distance) []control.Distance {
 			distance.Cost, distance.Depth = o.cost, o.depth
 		}
 		if p.leases != nil {
-			distance.HasNames, distance.LacksLeases, distance.NeedsRepeat = n.isAsked && o.countPublications() > 0, !o.isLeasedPath && distance.Depth != 0, n.isRepeatDue
+			distance.HasNames, distance.LacksLeases, distance.NeedsRepeat = n.isAsked && o.countPublications() > 0, !o.isLeasedPath && o.isExportable(), n.isRepeatDue
 			if distance.ShortestDepth = o.shortestDepth; o.shortestDepth != 0 && (o.supplier == p || !o.isExportable()) {
 				distance.ShortestDepth = maxDepth
 			}

@@ -74,7 +74,7 @@ type Publisher struct {
 func (t *Table) createLocalRoute() {
 	o := t.getOrigin(t.config.RelayID)
 	t.localRoute = t.addRoute(chain.EmptyKey)
-	t.localRoute.origin, o.routes, o.depth, o.isLeasedPath = o, []*Route{t.localRoute}, 1, true
+	t.localRoute.origin, o.routes, o.depth = o, []*Route{t.localRoute}, 1
 	t.owners, t.stampedAt = map[*Publication]ownership{}, timing.Never
 }
 

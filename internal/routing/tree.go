@@ -66,7 +66,7 @@ type tree struct {
 }
 
 func newTree() tree {
-	return tree{holdUntil: timing.Never, shortestRequestedAt: timing.Never}
+	return tree{isLeasedPath: true, holdUntil: timing.Never, shortestRequestedAt: timing.Never}
 }
 
 func (o *origin) requestTreeReview() {
@@ -120,9 +120,10 @@ func (o *origin) reviewTree() {
 	if o.parent != nil {
 		o.setDraining(o.neighbors[o.parent.column].isDraining)
 	}
-	o.hasDetour = slices.ContainsFunc(o.table.peers, o.lacksLeases)
-	if o.supplier != nil {
-		o.isLeasedPath = !o.lacksLeases(o.supplier) && !slices.ContainsFunc(o.routes, func(r *Route) bool { return r.wasInUse && o.lacksLeases(r.peer) })
+	o.hasDetour = slices.ContainsFunc(o.table.peers, func(p *Peer) bool { return o.lacksLeases(p) && !p.config.IsExternal })
+	usesDetour := slices.ContainsFunc(o.routes, func(r *Route) bool { return r.wasInUse && o.lacksLeases(r.peer) })
+	if o.supplier != nil || usesDetour {
+		o.isLeasedPath = !usesDetour && !o.lacksLeases(o.supplier)
 	}
 	if o.isLeasedPath == previous.isLeasedPath && o.path == previous.path && o.parent == previous.parent && o.supplier == previous.supplier && o.shortestDepth == previous.shortestDepth {
 		return
