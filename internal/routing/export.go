@@ -229,7 +229,7 @@ func (x *exporter) encodeOrigin() {
 		surplus.RemoveAll(o.ended)
 		isComplete := true
 		for _, r := range o.routes {
-			if !r.selected.IsEmpty() && r.chain.CanExport(x.config.ID) {
+			if !r.selected.IsEmpty() && r.chain.CanExport(x.config.ID) && (!r.isDoubted || x.findExport(r) != nil) {
 				desired := t.copySet(r.selected)
 				desired.RetainAll(allowed)
 				surplus.RemoveAll(desired)
@@ -265,7 +265,7 @@ func (x *exporter) encodeOrigin() {
 // route. A peer with leases learns of that failure from the distance, and asks another if it can. If none
 // can serve it, the claims stay until their lease expires, so an outage that ends before costs no message.
 func (x *exporter) keepLostClaims(r *Route, surplus bitset.Set) {
-	if x.leases != nil && !r.isConnected() && x.neighbor.needsClaims && !x.table.hasWithdrawn {
+	if x.leases != nil && !r.isConnected() && x.neighbor.needsClaims && !x.table.hasWithdrawn && !x.origin.hasTwins {
 		kept := x.table.copySet(r.lost)
 		kept.RetainAll(x.origin.announced)
 		surplus.RemoveAll(kept)

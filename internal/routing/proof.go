@@ -72,6 +72,11 @@ func (r *Route) isProbeOverdue() bool {
 	return r.isProbePending() && clock.Now-max(r.probingSince, r.provenAt, clock.ResumedAt) >= timeout
 }
 
+// getHeardAt returns the latest evidence for all selected members.
+func (r *Route) getHeardAt() timing.Time {
+	return max(r.heardAt, r.origin.getHeardAt(r.selected, chain.MaxHops, false))
+}
+
 // hasFreshEvidence also requires evidence from after the last loss, unless the route is in use.
 func (r *Route) hasFreshEvidence() bool {
 	stampedAt := r.origin.getHeardAt(r.members, len(r.chain), false)
@@ -169,6 +174,12 @@ func (r *Route) reviewSelected() {
 	if r == r.table.localRoute {
 		r.isWorking = true
 		return
+	}
+	if r.isDoubted && r.getHeardAt() > r.doubtedAt {
+		r.isDoubted = false
+		o.queueExports(ClassStarts)
+	} else if r.isDoubted {
+		o.scheduleReview(now)
 	}
 	r.setFollowing(!r.isStamped() || r.wasProbedRecently())
 	if r.isFollowing || len(o.routes) > 1 || r.needsRefresh() {

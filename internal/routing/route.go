@@ -28,6 +28,11 @@ type Route struct {
 	exportCount int
 	wasInUse    bool // As of the last review.
 
+	// A route is doubted from a worsening of the path until its evidence passes doubtedAt. Its claims may have been
+	// kept behind a failed link, and would follow a count to infinity if they were sent to further peers.
+	isDoubted bool
+	doubtedAt timing.Time
+
 	proofState
 }
 

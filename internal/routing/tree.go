@@ -150,6 +150,11 @@ func (o *origin) selectParent() {
 		current = o.getPathThrough(o.parent)
 	}
 	hasWorsened := current.compareCost(o.path) > 0
+	for _, r := range o.routes {
+		if hasWorsened && r.peer != nil && r.peer.leases != nil && !r.selected.IsEmpty() {
+			r.isDoubted, r.doubtedAt = true, r.getHeardAt()
+		}
+	}
 	if hasWorsened && now >= o.holdUntil && !mutation.IsActive(mutation.Hold) {
 		o.heldPath, o.holdUntil = o.path, now+timing.Hold
 	}

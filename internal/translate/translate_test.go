@@ -100,6 +100,8 @@ func TestV1OutputOfAStartARerouteALossAndAnEnd(t *testing.T) {
 	requireOutput(encodeEnded("x", 0), encodeActive("x", id, a.ID, c.ID))
 	c.GetEndpoint(b).Disconnect()
 	direct.Disconnect()
+	requireOutput() // The claim stays for as long as its lease.
+	m.AdvanceTime(timing.Lease)
 	requireOutput(encodeEnded("x"))
 	direct.Reconnect()
 	requireOutput(encodeActive("x", id, a.ID, c.ID))
