@@ -35,7 +35,7 @@ var (
 // batch summarizes the runs of consecutive seeds.
 type batch struct {
 	failingSeeds      map[check.Kind][]uint64 // By the kind of the first violation.
-	conditionalCounts map[check.Kind]int
+	conditionalSeeds  map[check.Kind][]uint64
 	Measurements
 	runCount int
 }
@@ -43,7 +43,7 @@ type batch struct {
 // runBatch runs count schedules of a family from -seed. It starts no more once maxFailureCount have failed.
 func runBatch(generate func(seed uint64) Schedule, count, maxFailureCount int) batch {
 	defer debug.SetGCPercent(debug.SetGCPercent(1600))
-	summary := batch{failingSeeds: map[check.Kind][]uint64{}, conditionalCounts: map[check.Kind]int{}}
+	summary := batch{failingSeeds: map[check.Kind][]uint64{}, conditionalSeeds: map[check.Kind][]uint64{}}
 	var mutex sync.Mutex
 	var startedCount, failureCount atomic.Int64
 	var group sync.WaitGroup
@@ -59,7 +59,7 @@ func runBatch(generate func(seed uint64) Schedule, count, maxFailureCount int) b
 					summary.failingSeeds[kind] = append(summary.failingSeeds[kind], seed)
 				}
 				for _, kind := range result.ConditionalKinds {
-					summary.conditionalCounts[kind]++
+					summary.conditionalSeeds[kind] = append(summary.conditionalSeeds[kind], seed)
 				}
 				summary.Restarts += result.Restarts
 				summary.UndisturbedRestarts += result.UndisturbedRestarts
@@ -85,9 +85,9 @@ func (b batch) String() string {
 	for kind, seeds := range b.failingSeeds {
 		failureCounts[kind] = len(seeds)
 	}
-	return fmt.Sprintf("%d schedules from seed %d: failures %v, judged under a condition %v, restarts %d (undisturbed %d), false ends of the release %d, "+
+	return fmt.Sprintf("%d schedules from seed %d: failures %v, seeds judged under a condition %v, restarts %d (undisturbed %d), false ends of the release %d, "+
 		"mean clean end %v, mean fault end %v, announce bytes %d, control bytes %d",
-		b.runCount, *firstSeed, failureCounts, b.conditionalCounts, b.Restarts, b.UndisturbedRestarts, b.ReleaseFalseEnds,
+		b.runCount, *firstSeed, failureCounts, b.conditionalSeeds, b.Restarts, b.UndisturbedRestarts, b.ReleaseFalseEnds,
 		b.CleanEnds.GetMean(), b.FaultEnds.GetMean(), b.AnnounceBytes, b.ControlBytes)
 }
 
