@@ -168,7 +168,9 @@ func (p *Peer) readStamps(r *field.Reader) {
 		}
 		if handle := p.getBoundHandle(index); handle != 0 && handle-1 != t.local.index {
 			v, current := &p.views[handle-1], &t.summaries[handle-1]
-			v.exchangedAt, v.version = max(v.exchangedAt, received.heardAt), max(v.version, received.version)
+			if v.version = max(v.version, received.version); !v.isChild { // A child may need an older stamp of fewer hops.
+				v.exchangedAt = max(v.exchangedAt, received.heardAt)
+			}
 			if received.heardAt > current.heardAt || received.hops < int(current.hops) {
 				t.sets[handle-1].applyStamp(received)
 			}
