@@ -1,6 +1,9 @@
 package client
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/moqclient"
@@ -15,6 +18,32 @@ const (
 	// the renewal may be in a backlog, which a large table or a slow handler causes.
 	inputPause = 250 * time.Millisecond
 )
+
+// originLease is when the publishers of one origin were heard.
+type originLease struct {
+	heardAt time.Time
+	// exceptions has the publications with a lease of their own, by ID. Those in nextExceptions remain after the origin's next lease.
+	exceptions, nextExceptions map[uint64]time.Time
+}
+
+func (l *originLease) applyLease(lease moqclient.Lease) {
+	if lease.PublicationID == 0 {
+		l.heardAt, l.exceptions, l.nextExceptions = lease.HeardAt, l.nextExceptions, nil
+		return
+	}
+	if l.nextExceptions == nil {
+		l.nextExceptions = map[uint64]time.Time{}
+	}
+	l.nextExceptions[lease.PublicationID] = lease.HeardAt
+}
+
+func (l *originLease) getHeardAt(publicationID uint64) time.Time {
+	return cmp.Or(l.nextExceptions[publicationID], l.exceptions[publicationID], l.heardAt)
+}
+
+func (l *originLease) listHeardTimes() []time.Time {
+	return slices.AppendSeq(slices.AppendSeq([]time.Time{l.heardAt}, maps.Values(l.exceptions)), maps.Values(l.nextExceptions))
+}
 
 // heldStart is a publication that a relay announces, but whose publisher may have left before endTime.
 // A relay proves a publisher after its own ends only, and may still announce one that another has ended.
@@ -31,7 +60,7 @@ func (v *view) holdStartLocked(name string, next entry) bool {
 		return false
 	}
 	held := &heldStart{next, lost.endTime}
-	if source.heardAt == nil {
+	if source.leases == nil {
 		// Without leases, the proof is that the relay has neither ended the publication in time nor failed.
 		delay := time.Until(lost.endTime.Add(staleLimit))
 		if delay <= 0 || lost.reporter == nil {
@@ -58,21 +87,29 @@ func (v *view) releaseStartLocked(name string, held *heldStart) {
 
 // applyLeasesLocked renews leases, and releases the starts whose publishers were heard after their ends.
 func (v *view) applyLeasesLocked(source *announceStream, leases []moqclient.Lease) {
-	if source.heardAt == nil {
-		source.heardAt = map[uint64]time.Time{}
+	if source.leases == nil {
+		source.leases = map[uint64]*originLease{}
 		source.leaseTimer = time.AfterFunc(inputPause, func() { v.changeEntries(func() { v.expireLeasesLocked(source) }) })
 	}
-	renewals := make(map[uint64]time.Time, len(leases))
 	for _, lease := range leases {
-		if source.heardAt[lease.OriginID] = lease.HeardAt; time.Since(lease.HeardAt) < leaseDuration {
-			renewals[lease.OriginID] = lease.HeardAt
+		if source.leases[lease.OriginID] == nil {
+			source.leases[lease.OriginID] = &originLease{}
 		}
+		source.leases[lease.OriginID].applyLease(lease)
 	}
 	for name, held := range source.heldStarts {
-		if renewals[held.originID].After(held.endTime) {
+		if heardAt := source.getHeardAt(held.entry); heardAt.After(held.endTime) && time.Since(heardAt) < leaseDuration {
 			v.releaseStartLocked(name, held)
 		}
 	}
+}
+
+// getHeardAt returns the zero time for an entry without a lease.
+func (s *announceStream) getHeardAt(leased entry) time.Time {
+	if lease := s.leases[leased.originID]; lease != nil {
+		return lease.getHeardAt(leased.publicationID)
+	}
+	return time.Time{}
 }
 
 // applyInput is changeEntries for a message of source.
@@ -91,23 +128,28 @@ func (v *view) expireLeasesLocked(source *announceStream) {
 	if now.Sub(source.inputTime) < inputPause { // applyInput has reset the timer.
 		return
 	}
-	isExpired, nextExpiry := map[uint64]bool{}, leaseDuration
-	for originID, heardAt := range source.heardAt {
-		if remaining := heardAt.Add(leaseDuration).Sub(now); remaining > 0 {
-			nextExpiry = min(nextExpiry, remaining)
-		} else {
-			isExpired[originID] = true
-			delete(source.heardAt, originID)
+	hasExpiry, nextExpiry := false, time.Duration(0)
+	for originID, lease := range source.leases {
+		isLeased := false
+		for _, heardAt := range lease.listHeardTimes() {
+			if remaining := heardAt.Add(leaseDuration).Sub(now); remaining > 0 {
+				isLeased, nextExpiry = true, min(cmp.Or(nextExpiry, remaining), remaining)
+			} else {
+				hasExpiry = true
+			}
+		}
+		if !isLeased {
+			delete(source.leases, originID)
 		}
 	}
-	if len(source.heardAt) > 0 {
+	if nextExpiry > 0 {
 		source.leaseTimer.Reset(nextExpiry)
 	}
-	if len(isExpired) == 0 {
+	if !hasExpiry {
 		return
 	}
 	for name, current := range v.entries {
-		if current.source == source && isExpired[current.originID] {
+		if current.source == source && now.Sub(source.getHeardAt(current)) >= leaseDuration {
 			v.removeEntryLocked(name, nil)
 			source.heldStarts[name] = &heldStart{current, now}
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,26 +15,34 @@ import (
 
 const otherOriginID = relayID + 1
 
-// leasedStream answers polls. Each publisher of otherOriginID is heard all the time, and those of relayID until silenceTime.
+// leasedStream reports twice a second. Each publisher of otherOriginID is heard all the time, and those of relayID until silenceTime.
 type leasedStream struct {
 	transport.Stream
 	silenceTime atomic.Pointer[time.Time]
 	isStalled   atomic.Bool
+	// firstSilenceTime, unless nil, is the lease of the publication firstID of relayID.
+	firstSilenceTime atomic.Pointer[time.Time]
 }
 
-// acceptLeasedStream returns after the answer to the first poll. silenceTime is zero for none.
+// acceptLeasedStream returns after the first report. silenceTime is zero for none.
 func (r *scriptedRelay) acceptLeasedStream(silenceTime time.Time) *leasedStream {
 	stream, _ := acceptRequest(r, v1.StreamLeasedAnnounce, v1.ParseAnnounceRequest)
 	s := &leasedStream{Stream: stream}
 	s.silenceTime.Store(&silenceTime)
 	go func() {
-		for poll, err := v1.ReadVarint(stream); err == nil; poll, err = v1.ReadVarint(stream) {
-			report := v1.LeaseReport{ClientMilliseconds: poll, Leases: []v1.Lease{{OriginID: relayID}, {OriginID: otherOriginID}}}
+		reading, err := v1.ReadVarint(stream)
+		for clockStart := time.Now().Add(-time.Duration(reading) * time.Millisecond); err == nil && r.t.Context().Err() == nil; time.Sleep(500 * time.Millisecond) {
+			report := v1.LeaseReport{ClientMilliseconds: uint64(time.Since(clockStart).Milliseconds()), Leases: []v1.Lease{{OriginID: relayID}, {OriginID: otherOriginID}}}
 			if silenceTime := *s.silenceTime.Load(); !silenceTime.IsZero() {
 				report.Leases[0].AgeMilliseconds = uint64(time.Since(silenceTime).Milliseconds())
 			}
+			if silenceTime := s.firstSilenceTime.Load(); silenceTime != nil {
+				report.Leases = slices.Insert(report.Leases, 0, v1.Lease{
+					OriginID: relayID, PublicationID: firstID, AgeMilliseconds: uint64(time.Since(*silenceTime).Milliseconds()),
+				})
+			}
 			if !s.isStalled.Load() {
-				_, _ = stream.Write(v1.AppendLeaseReport(nil, report))
+				_, err = stream.Write(v1.AppendLeaseReport(nil, report))
 			}
 		}
 	}()
@@ -108,5 +117,22 @@ func TestWatchStartsAgainAfterAStallLongerThanTheLease(t *testing.T) {
 		stream.isStalled.Store(false)
 		advanceTime(time.Second)
 		assert.Equal(t, []Event{{"live", true, firstID}, {"live", false, firstID}, {"live", true, firstID}}, events.takeItems())
+	})
+}
+
+func TestWatchEndsOnlyThePublicationWhoseOwnLeaseHasEnded(t *testing.T) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		events := relay.startWatch("")
+		stream := relay.acceptLeasedStream(time.Time{})
+		relay.send(stream, encodeActive("silent", firstID), encodeActive("live", secondID))
+		require.Len(t, events.takeItems(), 2)
+		stream.firstSilenceTime.Store(new(time.Now()))
+		advanceTime(staleLimit + inputPause)
+		assert.Equal(t, []Event{{"silent", false, firstID}}, events.takeItems())
+		advanceTime(time.Minute)
+		assert.Empty(t, events.takeItems())
+		stream.firstSilenceTime.Store(nil)
+		advanceTime(time.Second)
+		assert.Equal(t, []Event{{"silent", true, firstID}}, events.takeItems())
 	})
 }

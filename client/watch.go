@@ -70,9 +70,9 @@ type announceStream struct {
 	session *moqclient.Session
 
 	// The fields below are guarded by the view's deliveryMutex.
-	heldStarts map[string]*heldStart // By name.
-	heardAt    map[uint64]time.Time  // By origin ID. Nil until the relay reports a lease.
-	inputTime  time.Time             // When the latest input had been handled.
+	heldStarts map[string]*heldStart   // By name.
+	leases     map[uint64]*originLease // By origin ID. Nil until the relay reports a lease.
+	inputTime  time.Time               // When the latest input had been handled.
 	leaseTimer *time.Timer
 }
 
@@ -221,6 +221,9 @@ func (v *view) removeEntryLocked(name string, reporter *moqclient.Session) {
 	if current, isShown := v.entries[name]; isShown {
 		if key, now := (publicationKey{name, current.publicationID}), time.Now(); v.isWatched && !v.client.tombstones.hasKey(key) {
 			v.lostEnds.setValue(key, lostEnd{reporter, now}, now)
+		}
+		if lease := current.source.leases[current.originID]; lease != nil && reporter != nil {
+			delete(lease.exceptions, current.publicationID) // It does not apply to a later start.
 		}
 		delete(v.entries, name)
 		end := Event{Name: name, PublicationID: current.publicationID}

@@ -39,3 +39,11 @@ func (s *indexSet) addIndex(index uint32) bool { return s.setMember(index, true)
 
 // removeIndex reports whether index was present.
 func (s *indexSet) removeIndex(index uint32) bool { return s.setMember(index, false) }
+
+func (s *indexSet) hasIndex(index uint32) bool {
+	word := s.sparseWords[index/64]
+	if int(index/64) < len(s.denseWords) {
+		word = s.denseWords[index/64]
+	}
+	return word>>(index%64)&1 != 0
+}

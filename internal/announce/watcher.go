@@ -12,6 +12,8 @@ import (
 type WatcherConfig struct {
 	Prefix     string // Normalized.
 	ExcludeHop uint64 // Broadcasts whose hop list has this ID are not started. Zero for none.
+	// RepeatsStarts asks for another Active, without an Ended, when a twin from another origin continues a broadcast.
+	RepeatsStarts bool
 	// Wake asks for AppendOutput to be called. It is not called again before that.
 	Wake func()
 }
@@ -41,6 +43,9 @@ type Watcher struct {
 
 // scanQuantum is the number of publications that the initial scan queues at once.
 const scanQuantum = 256
+
+// HasStarted reports whether the Active of the publication with this Index was output, and its Ended is not queued.
+func (w *Watcher) HasStarted(index uint32) bool { return w.active.hasIndex(index) }
 
 func (w *Watcher) wakeReader() {
 	if !w.isAwake {
@@ -148,7 +153,7 @@ func (w *Watcher) appendStart(output []byte, index uint32) []byte {
 	case excluded != 0 && (excluded == p.ID || excluded == relayID || excluded == p.GetOriginID() || excluded == p.GetPublisherHop()):
 	case slices.Contains(chain, excluded) || !w.hasPassedGate(p):
 		w.holdStart(index)
-	case w.active.addIndex(index):
+	case w.active.addIndex(index) || w.config.RepeatsStarts:
 		a.hops = v1.AppendSubscriberHops(a.hops[:0], p.ID, chain, relayID)
 		return v1.AppendAnnounce(output, true, []byte(suffix), a.hops)
 	}

@@ -8,7 +8,9 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/announce"
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/timing"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 func TestWatcherMatchesWholeSegments(t *testing.T) {
@@ -193,4 +195,28 @@ func TestSlowWatcherKeepsItsEndsWhileOthersOfItsPrefixRead(t *testing.T) {
 		}
 	}
 	require.Equal(t, expected, slow.ReadEvents())
+}
+
+func TestTwinRepeatsTheStartOnlyForAWatcherThatAsks(t *testing.T) {
+	m := nodetest.NewMesh(t, 1)
+	first := addContender(m, 0)
+	twin := contender{table: first.table, peer: first.table.AddPeer(routing.PeerConfig{ID: 11, IsExternal: true}, nil, 0)}
+	twin.sendProof()
+	twin.Publication = twin.peer.HandleClaim([]uint64{11}, first.ID, []byte("x"))
+	advanceWithProofs(m, time.Second, first)
+	require.True(t, first.IsAnnounced())
+	plain := m.Relays[0].AddWatcher("")
+	repeating := m.Relays[0].AddCustomWatcher(announce.WatcherConfig{RepeatsStarts: true, Wake: func() {}})
+	require.Len(t, plain.ReadEvents(), 1)
+	require.NotEmpty(t, repeating.AppendOutput(nil, 1024))
+
+	advanceWithProofs(m, 2*timing.Lease, twin)
+	require.True(t, repeating.HasStarted(twin.Index))
+	require.Empty(t, plain.ReadEvents())
+	var message v1.Announce
+	output := repeating.AppendOutput(nil, 1024)
+	byteCount, err := v1.ParseAnnounce(output, &message)
+	require.NoError(t, err)
+	require.Len(t, output, byteCount)
+	require.True(t, message.Active)
 }

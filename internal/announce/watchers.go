@@ -91,15 +91,17 @@ func (s *watchers) removeAnnounced(p *routing.Publication) {
 	}
 }
 
-// replaceInWatchers substitutes twin for p without a message.
+// replaceInWatchers substitutes twin for p without an end.
 func (s *watchers) replaceInWatchers(p, twin *routing.Publication) {
 	s.removeAnnounced(p)
 	s.addAnnounced(twin)
 	for group := range s.iterateGroups(p.Name) {
 		for _, w := range group.watchers {
-			if w.active.removeIndex(p.Index) {
+			isStarted := w.active.removeIndex(p.Index)
+			if isStarted {
 				w.active.addIndex(twin.Index)
-			} else {
+			}
+			if !isStarted || w.config.RepeatsStarts {
 				w.queueStart(twin.Index)
 			}
 		}

@@ -16,16 +16,21 @@ const (
 	maxBatchBytes        = 64 << 10
 	maxBatchMessageCount = 256
 
-	pollInterval = 500 * time.Millisecond
+	// The client sends a clock reading after maxClockInterval, and after minClockInterval
+	// if a report's time was ahead of its clock or more than maxReportLag behind.
+	minClockInterval = 500 * time.Millisecond
+	maxClockInterval = 10 * time.Second
+	maxReportLag     = 300 * time.Millisecond
 )
 
 // ErrNoLeases means that the relay does not know the stream type of WatchLeases.
 var ErrNoLeases = errors.New("the relay reports no leases")
 
-// Lease says that the publisher of each of an origin's broadcasts that are active on the stream was heard at or after HeardAt.
+// Lease is a v1.Lease on the client's clock: its publishers were heard at or after HeardAt.
 type Lease struct {
-	OriginID uint64
-	HeardAt  time.Time
+	OriginID      uint64
+	PublicationID uint64
+	HeardAt       time.Time
 }
 
 // Watch requests the announcements under prefix and passes them to handleBatch
@@ -46,15 +51,24 @@ func (s *Session) WatchLeases(ctx context.Context, prefix string, handleBatch fu
 	}
 	requestTime := time.Now()
 	return s.requestAnnouncements(ctx, v1.StreamLeasedAnnounce, prefix, func(stream transport.Stream) error {
-		pollContext, stopPolls := context.WithCancel(ctx)
-		defer stopPolls()
-		go sendPolls(pollContext, stream, requestTime)
+		clockContext, stopClock := context.WithCancel(ctx)
+		defer stopClock()
+		clockRequests := make(chan struct{}, 1)
+		go sendClockReadings(clockContext, stream, requestTime, clockRequests)
 		var leases []Lease
 		err := readAnnouncements(stream, handleBatch, func(report v1.LeaseReport) {
+			reportTime := requestTime.Add(time.Duration(report.ClientMilliseconds) * time.Millisecond)
+			lag := time.Since(reportTime)
+			if lag < 0 || lag > maxReportLag {
+				select {
+				case clockRequests <- struct{}{}:
+				default:
+				}
+			}
 			leases = leases[:0]
 			for _, lease := range report.Leases {
-				heardAt := requestTime.Add((time.Duration(report.ClientMilliseconds) - time.Duration(lease.AgeMilliseconds)) * time.Millisecond)
-				leases = append(leases, Lease{OriginID: lease.OriginID, HeardAt: heardAt})
+				heardAt := reportTime.Add(min(lag, 0) - time.Duration(lease.AgeMilliseconds)*time.Millisecond)
+				leases = append(leases, Lease{OriginID: lease.OriginID, PublicationID: lease.PublicationID, HeardAt: heardAt})
 			}
 			handleLeases(leases)
 		})
@@ -67,11 +81,17 @@ func (s *Session) WatchLeases(ctx context.Context, prefix string, handleBatch fu
 	})
 }
 
-// sendPolls does not wait for the answers, so that the leases are current after a slow handler has caught up.
-func sendPolls(ctx context.Context, stream transport.Stream, requestTime time.Time) {
+// sendClockReadings lets the relay date its reports on the client's clock.
+func sendClockReadings(ctx context.Context, stream transport.Stream, requestTime time.Time, requests <-chan struct{}) {
 	for {
 		_, err := stream.Write(v1.AppendVarint(nil, uint64(time.Since(requestTime).Milliseconds())))
-		if err != nil || !wait.Sleep(ctx, pollInterval) {
+		if err != nil || !wait.Sleep(ctx, minClockInterval) {
+			return
+		}
+		select {
+		case <-requests:
+		case <-time.After(maxClockInterval):
+		case <-ctx.Done():
 			return
 		}
 	}

@@ -1,22 +1,27 @@
 package relay
 
 import (
-	"iter"
-	"maps"
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// The limit on the polls of one stream. The Go client sends two a second.
 const (
-	maxPollRate  = 10
-	maxPollBurst = 64
+	// The limit on the clock readings of one stream. The Go client sends at most two a second.
+	maxClockReadingRate  = 10
+	maxClockReadingBurst = 64
+
+	reportInterval = 500 * time.Millisecond
+	// reportAlignment lets the reports of many streams share one wake-up of the scheduler.
+	reportAlignment = 50 * time.Millisecond
+	// maxExactLeaseCount is the most publications of one origin and stream that get leases of their own for a short lag.
+	maxExactLeaseCount = 256
 )
 
 // leaseReporter turns the output of an announceWriter into that of a v1.StreamLeasedAnnounce.
@@ -24,11 +29,12 @@ const (
 type leaseReporter struct {
 	relay  *Relay
 	prefix string // Absolute.
-	// originIDs includes the origin of each broadcast that the stream has started and not ended.
-	originIDs map[uint64]struct{}
+	// heardAt has the reported lease of the origin of each broadcast that the stream has started and not ended.
+	heardAt map[uint64]timing.Time
 	// clockOffset is at most the client's time minus the relay's.
 	clockOffset time.Duration
-	isPolled    bool
+	isReportDue bool
+	timer       *time.Timer
 }
 
 // serveLeasedAnnouncements takes over a v1.StreamLeasedAnnounce after its type.
@@ -40,7 +46,7 @@ func (c *client) serveLeasedAnnouncements(stream transport.Stream) error {
 	clearReadDeadline(stream)
 	c.serveAnnouncements(stream, request, &leaseReporter{
 		relay: c.relay, prefix: v1.JoinPath(c.grant.Root, request.Prefix),
-		originIDs: map[uint64]struct{}{}, clockOffset: -time.Since(c.relay.startTime),
+		heardAt: map[uint64]timing.Time{}, clockOffset: -time.Since(c.relay.startTime),
 	})
 	return nil
 }
@@ -51,62 +57,103 @@ func (w *announceWriter) readUntilCancelled() {
 		_, _ = w.stream.Read(make([]byte, 1))
 		return
 	}
-	r := w.client.relay
-	for limiter := rate.NewLimiter(maxPollRate, maxPollBurst); wait.Sleep(w.client.session.Context(), limiter.Reserve().Delay()); {
+	r, l := w.client.relay, w.leases
+	r.runWatcherTask(laneLive, func() { l.timer = time.AfterFunc(reportInterval, w.requestReport) })
+	for limiter := rate.NewLimiter(maxClockReadingRate, maxClockReadingBurst); wait.Sleep(w.client.session.Context(), limiter.Reserve().Delay()); {
 		clientMilliseconds, err := v1.ReadVarint(w.stream)
 		if err != nil {
 			return
 		}
 		clockOffset := time.Duration(clientMilliseconds)*time.Millisecond - time.Since(r.startTime)
-		r.runWatcherTask(laneLive, func() {
-			w.leases.clockOffset, w.leases.isPolled = clockOffset, true
-			w.startWritingLocked()
-		})
+		r.runWatcherTask(laneLive, func() { l.clockOffset = clockOffset })
 	}
 }
 
-// convertOutputLocked returns the messages to send for the ANNOUNCE messages in output, which
-// sourceCount watchers wrote. isComplete is set if they have no further output.
-func (l *leaseReporter) convertOutputLocked(output []byte, sourceCount int, isComplete bool) []byte {
+// requestReport repeats itself while the stream has watchers. It writes on the timer's goroutine.
+func (w *announceWriter) requestReport() {
+	r, isWriter := w.client.relay, false
+	r.runWatcherTask(laneLive, func() {
+		if w.sources == nil {
+			return
+		}
+		w.leases.timer.Reset(reportInterval - time.Since(r.startTime)%reportAlignment)
+		if w.leases.isReportDue = len(w.leases.heardAt) > 0; w.leases.isReportDue && !w.isWriting {
+			w.isWriting, isWriter = true, true
+			r.busyWatcherCount++
+		}
+	})
+	if isWriter {
+		w.writeOutput(laneLive)
+	}
+}
+
+// convertOutputLocked returns the messages to send for the ANNOUNCE messages that sources
+// wrote to output. isComplete is set if they have no further output.
+func (l *leaseReporter) convertOutputLocked(output []byte, sources []announceSource, isComplete bool) []byte {
 	var message v1.Announce
 	var converted, name []byte
-	var newOriginIDs []uint64
+	var leases []v1.Lease
+	now := time.Since(l.relay.startTime)
 	for len(output) > 0 {
 		output = output[parseWatcherOutput(output, &message):]
 		if message.Active {
 			name = v1.AppendJoinedPath(name[:0], l.prefix, message.Suffix)
-			originID := l.relay.getOriginLocked(name)
-			if _, isKnown := l.originIDs[originID]; !isKnown {
-				l.originIDs[originID], newOriginIDs = struct{}{}, append(newOriginIDs, originID)
+			p := l.relay.node.Announcer.FindAnnounced(name)
+			originID := p.GetOriginID()
+			if originHeardAt, isKnown := l.heardAt[originID]; !isKnown {
+				leases = l.appendOriginLeasesLocked(leases, originID, sources, now)
+			} else if heardAt := p.GetHeardAt(); heardAt < originHeardAt || now-originHeardAt >= timing.FreshAge {
+				leases = append(leases, newLease(originID, p.ID, now-heardAt))
 			}
 			message.Hops = append(message.Hops[:1], originID)
 		}
 		converted = v1.AppendAnnounce(converted, message.Active, message.Suffix, message.Hops)
 	}
-	// A start follows its origin's first lease.
-	output = append(l.appendReportLocked(nil, slices.Values(newOriginIDs)), converted...)
+	// A start follows its first lease.
+	report := v1.LeaseReport{ClientMilliseconds: uint64(max(0, (now + l.clockOffset).Milliseconds())), Leases: leases}
+	output = append(v1.AppendLeaseReport(nil, report), converted...)
 	// A lease must not overtake an end that it no longer covers. A watcher writes its ends before its starts.
-	if l.isPolled && (isComplete || message.Active && sourceCount == 1) {
-		output, l.isPolled = l.appendReportLocked(output, maps.Keys(l.originIDs)), false
+	if l.isReportDue && (isComplete || message.Active && len(sources) == 1) {
+		report.Leases, l.isReportDue = leases[:0], false
+		for originID := range l.heardAt {
+			report.Leases = l.appendOriginLeasesLocked(report.Leases, originID, sources, now)
+		}
+		output = v1.AppendLeaseReport(output, report)
 	}
 	return output
 }
 
-// appendReportLocked forgets the origins that have no announced broadcast.
-func (l *leaseReporter) appendReportLocked(output []byte, originIDs iter.Seq[uint64]) []byte {
-	now := time.Since(l.relay.startTime)
-	report := v1.LeaseReport{ClientMilliseconds: uint64(max(0, (now + l.clockOffset).Milliseconds()))}
-	for originID := range originIDs {
-		if heardAt, isAnnounced := l.relay.node.Table.GetOriginHeardAt(originID); isAnnounced {
-			report.Leases = append(report.Leases, v1.Lease{OriginID: originID, AgeMilliseconds: uint64(max(0, now-heardAt).Milliseconds()) + 1})
-		} else {
-			delete(l.originIDs, originID)
+// appendOriginLeasesLocked appends the leases of the started publications that lag behind their origin,
+// and then the origin's. It forgets an origin that has no announced broadcast.
+func (l *leaseReporter) appendOriginLeasesLocked(leases []v1.Lease, originID uint64, sources []announceSource, now timing.Time) []v1.Lease {
+	table := l.relay.node.Table
+	var lagging []v1.Lease
+	heardAt, isAnnounced := table.GetOriginHeardAt(originID, func(index uint32) {
+		if slices.ContainsFunc(sources, func(s announceSource) bool { return s.watcher.HasStarted(index) }) {
+			p := table.GetPublication(index)
+			lagging = append(lagging, newLease(originID, p.ID, now-p.GetHeardAt()))
+		}
+	})
+	if !isAnnounced {
+		delete(l.heardAt, originID)
+		return leases
+	}
+	isFresh := now-heardAt < timing.FreshAge
+	if len(lagging) > maxExactLeaseCount && isFresh { // A slow publisher can lag for as long as it is connected.
+		heardAt -= timing.SlowPublisherLag
+	}
+	originLease := newLease(originID, 0, now-heardAt)
+	for _, lease := range lagging {
+		// After the loss of a route, a publication can have better evidence than its origin.
+		if lease.AgeMilliseconds > originLease.AgeMilliseconds || lease.AgeMilliseconds < originLease.AgeMilliseconds && !isFresh {
+			leases = append(leases, lease)
 		}
 	}
-	return v1.AppendLeaseReport(output, report)
+	l.heardAt[originID] = heardAt
+	return append(leases, originLease)
 }
 
-// getOriginLocked returns the origin of the publication that is announced for name.
-func (r *Relay) getOriginLocked(name []byte) uint64 {
-	return r.node.Announcer.FindAnnounced(name).GetOriginID()
+// newLease rounds age up.
+func newLease(originID, publicationID uint64, age time.Duration) v1.Lease {
+	return v1.Lease{OriginID: originID, PublicationID: publicationID, AgeMilliseconds: uint64(min(max(0, age), timing.Retention).Milliseconds()) + 1}
 }

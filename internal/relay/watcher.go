@@ -71,7 +71,7 @@ func (w *announceWriter) addWatchersLocked(request v1.AnnounceRequest, prefixes 
 	for _, prefix := range prefixes {
 		suffixPrefix, _ := v1.CutPrefix(prefix, request.Prefix)
 		w.sources = append(w.sources, announceSource{suffixPrefix: suffixPrefix, watcher: r.node.Announcer.AddWatcher(announce.WatcherConfig{
-			Prefix: v1.JoinPath(w.client.grant.Root, prefix), ExcludeHop: request.ExcludeHop, Wake: w.startWritingLocked,
+			Prefix: v1.JoinPath(w.client.grant.Root, prefix), ExcludeHop: request.ExcludeHop, RepeatsStarts: w.leases != nil, Wake: w.startWritingLocked,
 		})})
 	}
 	w.startWritingLocked()
@@ -158,7 +158,7 @@ func (w *announceWriter) takeOutputLocked() (output []byte, pooled *largeBuffer)
 		}
 	}
 	if w.leases != nil && w.sources != nil {
-		output = w.leases.convertOutputLocked(output, len(w.sources), len(output) < maxChunkBytes/2)
+		output = w.leases.convertOutputLocked(output, w.sources, len(output) < maxChunkBytes/2)
 	}
 	if len(output) == 0 {
 		w.isWriting, w.lane = false, laneLive

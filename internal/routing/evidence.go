@@ -201,18 +201,25 @@ func (p *Publication) GetListedAt() timing.Time {
 	return p.origin.table.clock.Now
 }
 
-// GetOriginHeardAt returns the earliest GetHeardAt of an origin's announced publications, if there are any.
-func (t *Table) GetOriginHeardAt(originID uint64) (heardAt timing.Time, isAnnounced bool) {
+// GetOriginHeardAt returns the latest evidence for any of an origin's announced publications, if there are any.
+// It passes the Index of each announced publication that this evidence does not cover to visitUncovered.
+func (t *Table) GetOriginHeardAt(originID uint64, visitUncovered func(index uint32)) (heardAt timing.Time, isAnnounced bool) {
 	o := t.origins[originID]
 	if o == nil || o.announced.IsEmpty() {
 		return timing.Never, false
 	}
-	if heardAt = o.getHeardAt(o.announced, chain.MaxHops, true); !t.isFresh(heardAt) {
-		heardAt = timing.Infinity
-		for slot := range o.announced.IterateMembers() {
-			heardAt = min(heardAt, o.getSlot(slot).GetHeardAt())
+	heardAt = timing.Never
+	for evidenceAt, covered := range o.iterateEvidence(chain.MaxHops, true) {
+		if evidenceAt > heardAt && covered.Intersects(o.announced) {
+			heardAt = evidenceAt
 		}
 	}
+	uncovered := t.copySet(o.announced)
+	o.removeCovered(uncovered, heardAt, chain.MaxHops)
+	for slot := range uncovered.IterateMembers() {
+		visitUncovered(o.slots[slot] - 1)
+	}
+	t.releaseSet(uncovered)
 	return heardAt, true
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 func TestLeaseReportMatchesItsLayout(t *testing.T) {
-	message, expected := LeaseReport{ClientMilliseconds: 500, Leases: []Lease{{7, 20}, {9, 64}}}, []byte("\x08\x02\x41\xf4\x07\x14\x09\x40\x40")
+	message, expected := LeaseReport{ClientMilliseconds: 500, Leases: []Lease{{7, 3, 20}, {9, 0, 64}}}, []byte("\x0a\x02\x41\xf4\x07\x03\x14\x09\x00\x40\x40")
 	assert.Equal(t, expected, AppendLeaseReport(nil, message))
 	var actual LeaseReport
 	byteCount, err := ParseLeaseReport(expected, &actual)
@@ -21,7 +21,7 @@ func TestLeaseReportMatchesItsLayout(t *testing.T) {
 }
 
 func TestLongLeaseReportIsSplitIntoValidMessages(t *testing.T) {
-	expected := slices.Repeat([]Lease{{MaxVarint, MaxVarint}}, 5000)
+	expected := slices.Repeat([]Lease{{MaxVarint, MaxVarint, MaxVarint}}, 5000)
 	var actual []Lease
 	for encoded := AppendLeaseReport(nil, LeaseReport{Leases: expected}); len(encoded) > 0; {
 		var message LeaseReport
