@@ -245,16 +245,16 @@ func TestStartIsNotStarvedByReusedSlots(t *testing.T) {
 		const namesPerTick = 40
 		m := nodetest.NewPath(t, 2, isV1)
 		origin, edge, churning := m.Relays[0], m.Relays[1], m.Relays[0].AddPublisher()
+		origin.Publish("established")
 		churning.Publish(generateLongNames(0, 1000, 8)...)
 		churning.Session.Close()
-		origin.Publish("established")
-		origin.GetEndpoint(edge).BytesPerSecond = 80 << 10
+		origin.GetEndpoint(edge).BytesPerSecond = 100 << 10
 		m.AdvanceTime(timing.Retention + 2*time.Second)
-		for tick := range 4 * int(time.Second/timing.Tick) {
-			churning.Publish(generateLongNames(tick*namesPerTick, namesPerTick, v1.MaxNameBytes)...)
-			if tick == 2 {
+		for tick := range 5 * int(time.Second/timing.Tick) {
+			if tick == 6 { // The buffer of the link is full by now.
 				origin.Publish("x")
 			}
+			churning.Publish(generateLongNames(tick*namesPerTick, namesPerTick, v1.MaxNameBytes)...)
 			m.AdvanceTime(timing.Tick)
 		}
 		require.NotNil(t, edge.FindAnnounced("x"))

@@ -265,13 +265,16 @@ func (x *exporter) encodeOrigin() {
 // route. A peer with leases learns of that failure from the distance, and asks another if it can. If none
 // can serve it, the claims stay until their lease expires, so an outage that ends before costs no message.
 func (x *exporter) keepLostClaims(r *Route, surplus bitset.Set) {
-	if x.leases != nil && !r.isConnected() && x.neighbor.needsClaims && !x.table.hasWithdrawn && !x.origin.hasTwins {
+	if x.leases != nil && !r.isConnected() && x.neighbor.needsClaims && !x.table.hasWithdrawn && x.origin.mayKeepLostClaims() {
 		kept := x.table.copySet(r.lost)
 		kept.RetainAll(x.origin.announced)
 		surplus.RemoveAll(kept)
 		x.table.releaseSet(kept)
 	}
 }
+
+// mayKeepLostClaims is false where a kept claim would block its replacement: a twin, or the route that a relay without leases has in reserve.
+func (o *origin) mayKeepLostClaims() bool { return o.isLeasedPath && !o.hasTwins }
 
 // getAllowed returns a temporary set of the publications that the peer may hold. A draining
 // relay, and one whose claims a peer without leases still uses, only maintain what was sent.

@@ -151,7 +151,7 @@ func (o *origin) reviewProofs() {
 		}
 		// A route that would be selected if it had evidence needs a proof.
 		isCandidate := r.isConnected() && !r.members.IsSubsetOf(r.selected) &&
-			(best == nil || !r.members.IsSubsetOf(o.routed) || o.comparePreference(r, best) < 0)
+			(best == nil || best == r || !r.members.IsSubsetOf(o.routed) || o.comparePreference(r, best) < 0)
 		if isCandidate {
 			if r.selected.IsEmpty() || now-o.progressAt >= timing.Tick {
 				r.refreshProof(max(o.lostAt, o.table.clock.TickedAt))

@@ -149,7 +149,7 @@ func (t *Table) NeedsReview() bool { return len(t.dueOrigins)+len(t.endedOrigins
 // Review derives the consequences of all events so far. It must precede any output to a peer.
 func (t *Table) Review() {
 	t.Leases.FlushLocalChanges()
-	for index := 0; index < len(t.dueOrigins); index++ { // A review can request another.
+	for index := 0; index < len(t.dueOrigins); index++ { //nolint:intrange // A review can request another.
 		t.dueOrigins[index].review()
 	}
 	for _, o := range t.endedOrigins {

@@ -128,6 +128,9 @@ func (o *origin) reviewTree() {
 	if o.isLeasedPath == previous.isLeasedPath && o.path == previous.path && o.parent == previous.parent && o.supplier == previous.supplier && o.shortestDepth == previous.shortestDepth {
 		return
 	}
+	if previous.isLeasedPath && !o.isLeasedPath {
+		o.queueExports(ClassBulk)
+	}
 	// Round trips that were first measured under load keep falling for a while.
 	isRefinement := o.parent == previous.parent && o.depth == previous.depth && o.cost < previous.cost && o.shortestDepth == previous.shortestDepth
 	o.queueDistances(!isRefinement && (o.countPublications() > 0 || previous.depth == 0 || o.depth == 0))

@@ -34,8 +34,8 @@ var (
 
 // batch summarizes the runs of consecutive seeds.
 type batch struct {
-	failingSeeds      map[check.Kind][]uint64 // By the kind of the first violation.
-	conditionalSeeds  map[check.Kind][]uint64
+	failingSeeds     map[check.Kind][]uint64 // By the kind of the first violation.
+	conditionalSeeds map[check.Kind][]uint64
 	Measurements
 	runCount int
 }
