@@ -20,6 +20,9 @@ const driftTolerance = 20 * time.Millisecond
 // probeLifetime is the time after which a probe that has not been repeated is no longer awaited.
 const probeLifetime = 2 * timing.ProbeInterval
 
+// longChainLength is the number of relays whose waits for heartbeats leave a lease too little time to outlast a short outage.
+const longChainLength = 9
+
 type proofState struct {
 	provenAt, heardAt timing.Time // As received.
 	// vouchableAt is the heard time that this relay can send, from proofs or stamps, and vouchedAt the latest that it has sent.
@@ -186,6 +189,8 @@ func (r *Route) reviewSelected() {
 		refreshAt := r.heardAt + timing.RefreshAge
 		if !o.lacksLeases(r.peer) { // Otherwise stamps have taken another path, and do not help the relays of this one.
 			refreshAt = max(refreshAt, o.getHeardAt(r.selected, len(r.chain), false)+timing.RefreshAge)
+		} else if len(r.chain) >= longChainLength || o.getDelay() >= timing.LongPathDelay {
+			refreshAt = r.heardAt + timing.EarlyRefreshAge
 		}
 		if o.scheduleReview(refreshAt); now >= refreshAt && r.needsRefresh() {
 			r.refreshProof(now - timing.ProbeInterval)

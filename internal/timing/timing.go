@@ -28,6 +28,8 @@ const (
 	FreshAge = 3 * time.Second
 	// RefreshAge is the age from which a lease is renewed by every available means.
 	RefreshAge = 2250 * time.Millisecond
+	// EarlyRefreshAge replaces it on a long path without leases, whose relays hurry only the answer to a probe.
+	EarlyRefreshAge = 1250 * time.Millisecond
 	// UrgentStampAge is the age from which a stamp that has come a long way does not wait for a heartbeat.
 	UrgentStampAge = 1500 * time.Millisecond
 	// LongPathDelay is the one-way delay from which a lease can reach RefreshAge without a fault or overload.

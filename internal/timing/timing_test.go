@@ -21,6 +21,7 @@ func TestTimersSatisfyTheirInequalities(t *testing.T) {
 		{Lease + Resolution + Tick, endLimit, "an expired lease ends its broadcast in time, with a tick to reach the subscriber"},
 		{FreshAge + BackupStampInterval + Tick, Lease, "a broadcast that has just started survives until the next stamp from outside its tree"},
 		{UrgentStampAge + Tick, RefreshAge, "stamps are hurried before any probe is sent"},
+		{EarlyRefreshAge + 2*ProbeInterval, RefreshAge, "a long path without leases has been probed twice by the time that any other is"},
 		{RefreshAge + ProbeInterval, FreshAge, "a probe is answered before the route stops counting as working"},
 		{AcknowledgementTimeout + Hold + 2*Tick, RefreshAge, "a dead link's routes have moved before their leases need probes"},
 		{BackupStampInterval + Tick, RefreshAge, "stamps from outside the tree renew a lease without probes"},
