@@ -213,7 +213,8 @@ func (o *origin) reviewBackups() {
 func (o *origin) reviewDetour() {
 	now := o.table.clock.Now
 	isLate := o.hasDetour && slices.ContainsFunc(o.routes, func(r *Route) bool { return !r.isWorking && !r.selected.IsEmpty() })
-	isMissing := o.hasDetour && o.depth != 0 && o.routed.IsEmpty() && !o.announced.IsEmpty()
+	isMissing := o.hasDetour && o.depth != 0 && o.routed.IsEmpty() && now-o.lostAt < timing.Retention && !o.allocated.IsSubsetOf(o.ended)
+	isLate = isLate || o.feedsParent()
 	if isLate || isMissing {
 		o.scheduleReview(now)
 	}
@@ -223,6 +224,11 @@ func (o *origin) reviewDetour() {
 		o.hidesPath = hidesPath
 		o.queueDistances(true)
 	}
+}
+
+// feedsParent reports whether a detour has been found for a parent without leases that has no route itself, and so would not ask for one.
+func (o *origin) feedsParent() bool {
+	return o.needsDetour && !o.routed.IsEmpty() && o.parent != nil && o.parent.leases == nil && o.findShortestRoute(o.parent) == nil
 }
 
 func (o *origin) reserveBackups() bool {
