@@ -74,9 +74,13 @@ func (o *origin) requestTreeReview() {
 	o.requestReview()
 }
 
-// getDelay estimates the one-way delay from the origin.
+// getDelay estimates the one-way delay from the origin. That of a path of fewest hops is unknown.
 func (o *origin) getDelay() time.Duration {
-	return min(time.Duration(o.cost%unstableCost)*time.Millisecond, time.Second)
+	delay := min(time.Duration(o.cost%unstableCost)*time.Millisecond, time.Second)
+	if o.shortestDepth != 0 {
+		return max(delay, timing.LongPathDelay)
+	}
+	return delay
 }
 
 // getPathThrough returns the path through a peer. An external relay reports none, and a relay
@@ -242,7 +246,7 @@ func (o *origin) needsShortest() bool {
 // reviewHopLimit requests routes of fewest hops if a relay behind this one would be beyond the limit. A
 // chain shows that at once. The tree shows it only when it is stable, since a count to infinity passes every depth.
 func (o *origin) reviewHopLimit() {
-	now, requestAt := o.table.clock.Now, o.changedAt+timing.StableTree
+	now, requestAt := o.table.clock.Now, max(o.changedAt, o.table.clock.ResumedAt)+timing.StableTree
 	if slices.ContainsFunc(o.routes, func(r *Route) bool { return len(r.chain) == chain.MaxHops && !r.selected.IsEmpty() }) {
 		requestAt = o.changedAt + timing.Hold
 	} else if o.depth <= chain.MaxHops {
