@@ -23,7 +23,7 @@ type downstream struct {
 	// isCounted is set while it is part of Forwarder.CountPeerSubscriptions.
 	isCounted bool
 
-	isOpening   bool // A writer waits for its stream. One does at a time.
+	isOpening   bool // A writer waits for its stream or, to a relay, for its first write. One does at a time.
 	hasBlocked  bool // The last write took minBlockingDuration.
 	isAccepted  bool
 	isRemoved   bool

@@ -76,7 +76,12 @@ func (w *groupWriter) runTask() {
 	w.cancelIfExpiredLocked(now)
 	needsHeader := w.stream == nil
 	if needsHeader {
-		w.openStreamLocked()
+		// A congested link blocks the first write. Later groups then wait in the cache, without a stream or a goroutine.
+		if w.openStreamLocked(); d.isRelay {
+			defer d.openNextStreamLocked()
+		} else {
+			d.openNextStreamLocked()
+		}
 	}
 	if w.isRemoved {
 		return
@@ -101,7 +106,7 @@ func (w *groupWriter) runTask() {
 	}
 }
 
-// openStreamLocked releases the mutex while it waits for stream credit. It then lets the next writer do so.
+// openStreamLocked releases the mutex while it waits for stream credit.
 func (w *groupWriter) openStreamLocked() {
 	d := w.downstream
 	if mutex := &d.track.broadcast.mutex; !w.isRemoved {
@@ -125,6 +130,10 @@ func (w *groupWriter) openStreamLocked() {
 			d.recordSentGroupLocked(w.group.sequence)
 		}
 	}
+}
+
+// openNextStreamLocked lets the oldest writer without a stream open one.
+func (d *downstream) openNextStreamLocked() {
 	d.isOpening = false
 	if index := slices.IndexFunc(d.writers, func(next *groupWriter) bool { return next.stream == nil }); index >= 0 {
 		d.writers[index].scheduleWriteLocked(time.Now())
@@ -193,9 +202,9 @@ func (w *groupWriter) cancelIfExpiredLocked(now time.Time) {
 	}
 }
 
-// lowerPriorityLocked lets a newer group overtake a group that is waiting for the network.
+// lowerPriorityLocked lets a newer group overtake a group that is waiting for the network, unless it has to wait for that one's first write.
 func (w *groupWriter) lowerPriorityLocked() {
-	if stream := w.stream; stream != nil && w.offset < w.group.endOffset {
+	if stream := w.stream; stream != nil && w.offset < w.group.endOffset && (w.offset > 0 || !w.downstream.isRelay) {
 		w.downstream.getForwarder().executor.submitTask(func() { stream.SetPriority(transport.PriorityMedia + 1) })
 	}
 }

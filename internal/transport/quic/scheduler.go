@@ -2,6 +2,7 @@ package quic
 
 import (
 	"math/bits"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
@@ -10,6 +11,9 @@ const (
 	lowestPriority = transport.Priority(7)
 	// blockedList holds the streams that wait for the connection's flow control credit.
 	blockedList = lowestPriority + 1
+	// A connection is backlogged once it has had more than maxShortQueueLength streams to send for maxBurstDuration.
+	maxShortQueueLength = 64
+	maxBurstDuration    = 100 * time.Millisecond
 )
 
 // schedulerLink places a stream in one circular list. next is nil if it is in none.
@@ -22,6 +26,19 @@ type schedulerLink struct {
 type scheduler struct {
 	heads        [blockedList + 1]*Stream
 	nonEmptyBits uint16
+	streamCount  int
+	// backlogTime is when the current burst becomes a backlog, or 0 without a burst.
+	backlogTime  time.Duration
+	isBacklogged bool
+}
+
+func (s *scheduler) updateBacklog(now time.Duration) {
+	if s.streamCount <= maxShortQueueLength {
+		s.backlogTime = 0
+	} else if s.backlogTime == 0 {
+		s.backlogTime = now + maxBurstDuration
+	}
+	s.isBacklogged = s.backlogTime != 0 && now >= s.backlogTime
 }
 
 // getNextStream returns the first stream of the highest priority, or nil if that is below lowest.
@@ -35,6 +52,7 @@ func (s *scheduler) getNextStream(lowest transport.Priority) *Stream {
 // appendStream moves stream to the end of list.
 func (s *scheduler) appendStream(stream *Stream, list transport.Priority) {
 	s.removeStream(stream)
+	s.streamCount++
 	if head := s.heads[list]; head != nil {
 		stream.link = schedulerLink{head.link.previous, head, list}
 		head.link.previous.link.next, head.link.previous = stream, stream
@@ -42,6 +60,12 @@ func (s *scheduler) appendStream(stream *Stream, list transport.Priority) {
 		stream.link, s.heads[list] = schedulerLink{stream, stream, list}, stream
 		s.nonEmptyBits |= 1 << list
 	}
+}
+
+// prependStream moves stream to the start of list.
+func (s *scheduler) prependStream(stream *Stream, list transport.Priority) {
+	s.appendStream(stream, list)
+	s.heads[list] = stream
 }
 
 func (s *scheduler) removeStream(stream *Stream) {
@@ -57,4 +81,5 @@ func (s *scheduler) removeStream(stream *Stream) {
 	}
 	link.previous.link.next, link.next.link.previous = link.next, link.previous
 	stream.link = schedulerLink{}
+	s.streamCount--
 }

@@ -50,7 +50,10 @@ func (s *Stream) Lend(data []byte) error {
 		return err
 	}
 	s.output.borrowed = data
-	s.copyBorrowedData(0)
+	// In a backlog the owner must wait even for a short stream. Otherwise nothing bounds or cancels such streams.
+	if !s.connection.streams.scheduler.isBacklogged || s.output.priority < transport.PriorityMedia {
+		s.copyBorrowedData(0)
+	}
 	s.scheduleOutput()
 	return nil
 }
@@ -130,6 +133,9 @@ func (s *Stream) scheduleOutput() {
 	case s.connection.closure.err != nil:
 	case !hasFrame || output.reset != nil:
 		scheduler.removeStream(s)
+	case output.priority >= transport.PriorityMedia && output.isFinished && output.sentOffset > 0 && unsentBytes <= maxCopiedBytes:
+		// The short rest of a started stream goes first, since both sides hold the stream until it arrives.
+		scheduler.prependStream(s, transport.PriorityMedia)
 	case s.link.next == nil || s.link.list != output.priority:
 		scheduler.appendStream(s, output.priority)
 	}
