@@ -214,21 +214,32 @@ func (o *origin) reviewDetour() {
 	now := o.table.clock.Now
 	isLate := o.hasDetour && slices.ContainsFunc(o.routes, func(r *Route) bool { return !r.isWorking && !r.selected.IsEmpty() })
 	isMissing := o.hasDetour && o.depth != 0 && o.routed.IsEmpty() && now-o.lostAt < timing.Retention && !o.allocated.IsSubsetOf(o.ended)
-	isLate = isLate || o.feedsParent()
+	fedParent := o.findUnroutedParent()
+	isLate = isLate || fedParent != nil && o.needsDetour
 	if isLate || isMissing {
 		o.scheduleReview(now)
 	}
 	isMissing = isMissing && now-o.lostAt >= timing.ProbeInterval
 	o.needsDetour = (isLate || isMissing) && !o.table.isDraining && !mutation.IsActive(mutation.BackupRequest) && (o.needsDetour || o.reserveBackups())
+	if !o.needsDetour {
+		fedParent = nil
+	}
+	if fedParent != o.fedParent {
+		o.fedParent = fedParent
+		o.queueExports(ClassStarts)
+	}
 	if hidesPath := isMissing && o.needsDetour; hidesPath != o.hidesPath {
 		o.hidesPath = hidesPath
 		o.queueDistances(true)
 	}
 }
 
-// feedsParent reports whether a detour has been found for a parent without leases that has no route itself, and so would not ask for one.
-func (o *origin) feedsParent() bool {
-	return o.needsDetour && !o.routed.IsEmpty() && o.parent != nil && o.parent.leases == nil && o.findShortestRoute(o.parent) == nil
+// findUnroutedParent returns a parent without leases that lacks the route which this relay has, or nil. It would not ask for one.
+func (o *origin) findUnroutedParent() *Peer {
+	if o.parent != nil && o.parent.leases == nil && !o.routed.IsEmpty() && o.findShortestRoute(o.parent) == nil {
+		return o.parent
+	}
+	return nil
 }
 
 func (o *origin) reserveBackups() bool {

@@ -68,11 +68,12 @@ func (r *Route) isProbePending() bool {
 	return r.wasProbedRecently() && r.provenAt < r.probedFor-driftTolerance
 }
 
-// isProbeOverdue allows the round trip to the origin. An answer is dated about when its probe was sent.
+// isProbeOverdue allows the round trip to the origin. While probes overlap, it runs from the one after the last that was answered.
 func (r *Route) isProbeOverdue() bool {
 	clock := r.table.clock
 	timeout := timing.ProbeInterval + 2*r.origin.getDelay()
-	return r.isProbePending() && clock.Now-max(r.probingSince, r.provenAt, clock.ResumedAt) >= timeout
+	answeredProbeAt := r.provenAt + min(r.probedAt-r.probedFor, timing.ProbeInterval)
+	return r.isProbePending() && clock.Now-max(r.probingSince, answeredProbeAt+timing.Tick, clock.ResumedAt) >= timeout
 }
 
 // getHeardAt returns the latest evidence for all selected members.

@@ -51,6 +51,8 @@ type tree struct {
 	supplier      *Peer
 	shortestDepth uint8
 
+	fedParent *Peer // The parent, while it is sent the claims of a detour.
+
 	// heldPath is the path before it worsened, until holdUntil.
 	heldPath  path
 	holdUntil timing.Time
