@@ -126,8 +126,12 @@ func addOneWayCutEvidence(timeline *trace.Trace) {
 
 // addFailureDetections makes the 3 s begin again when a link or relay fails silently, and again
 // when that is detected: until then a relay waits for the route that it has selected. An
-// instant in which no link works interrupts the checker's count.
+// instant in which no link works interrupts the checker's count. It applies only where the release
+// runs: live sets and stamps do not cross it, and so cannot show that a claim is overdue.
 func addFailureDetections(timeline *trace.Trace) {
+	if !timeline.HasOldBuild() {
+		return
+	}
 	var instants []time.Duration
 	for _, event := range timeline.Events {
 		if event.Type == trace.Kill || event.Type == trace.Pause || event.Type == trace.Cut || isDegradation(event) {

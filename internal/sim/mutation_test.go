@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -85,6 +86,14 @@ var optimizations = map[mutation.Rule]optimization{
 			return len(states) > 0 && states[0].IsAnnounced && table.GetTime()-states[0].HeardAt > time.Second
 		})
 	}, 1.5},
+	mutation.Hold: {"distances sent in a count to infinity", func() int {
+		var log strings.Builder
+		schedule := newScript("A-B:5 B-C:1 C-D:1 D-B:1 D-E:1 E-B:1 E-C:1", allV1).publish(0, "A", "x").cut(2000, "A", "B").build(6000)
+		for schedule.Seed = range seedsPerScript {
+			Run(schedule, Options{Log: &log})
+		}
+		return strings.Count(log.String(), " distance: A ")
+	}, 1.5},
 	mutation.Handover: {"milliseconds without a route after a drain", func() int {
 		s := newScript(formatLine(8, 40)+"r7-r0:40", alternating).publish(0, "r0", "x").stop(12000, "r1")
 		return measureTime(s.build(18000), func(_ *process, table *routing.Table) bool { return table.GetStatistics().UnroutedCount > 0 })
@@ -96,6 +105,9 @@ var optimizations = map[mutation.Rule]optimization{
 		return measureTimeOnFailedLink(func(s script, faultTime int) script { return s.addFault(faultTime, stallControl, "A", "B") })
 	}, 1.5},
 }
+
+// rareSchedules need a rule by a coincidence that Generate seldom produces.
+var rareSchedules = map[mutation.Rule]string{mutation.ProofCoverage: "testdata/proof-coverage.jsonl"}
 
 // TestEachRuleIsNeeded switches each rule off. A random schedule must then fail, or for an optimization its cost must rise.
 func TestEachRuleIsNeeded(t *testing.T) {
@@ -110,13 +122,18 @@ func TestEachRuleIsNeeded(t *testing.T) {
 				assert.Greater(t, float64(costWithoutRule), measured.minRatio*float64(costWithRule))
 				return
 			}
+			generate := Generate
+			if path, isRare := rareSchedules[rule]; isRare {
+				schedule := readScheduleFile(t, path)
+				generate = func(uint64) Schedule { return schedule }
+			}
 			mutation.Set(rule)
-			summary := runBatch(Generate, maxSearchCount, 1)
+			summary := runBatch(generate, maxSearchCount, 1)
 			t.Log(summary)
 			require.NotEmpty(t, summary.failingSeeds)
 			mutation.Set("")
 			for _, seeds := range summary.failingSeeds {
-				assert.Empty(t, Run(Generate(seeds[0]), Options{}).Violations, "seed %d fails with the rule too", seeds[0])
+				assert.Empty(t, Run(generate(seeds[0]), Options{}).Violations, "seed %d fails with the rule too", seeds[0])
 			}
 		})
 	}
