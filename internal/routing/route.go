@@ -120,8 +120,11 @@ func (o *origin) comparePreference(a, b *Route) int {
 	if byLength != 0 && o.needsShortest() {
 		return byLength
 	}
-	return cmp.Or(
-		compareFlags(a.peer == o.supplier, b.peer == o.supplier), compareFlags(!a.selected.IsEmpty(), !b.selected.IsEmpty()), byLength)
+	bySupplier, byUse := compareFlags(a.peer == o.supplier, b.peer == o.supplier), compareFlags(!a.selected.IsEmpty(), !b.selected.IsEmpty())
+	if !o.isLeasedPath && o.table.clock.Now < o.holdUntil { // Relays without leases can count to infinity for seconds, with a new parent at each step.
+		return cmp.Or(byUse, bySupplier, byLength)
+	}
+	return cmp.Or(bySupplier, byUse, byLength)
 }
 
 // compareFlags orders true before false.
