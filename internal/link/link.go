@@ -167,9 +167,6 @@ func (l *Link) closeWithError(cause error) {
 // GetPeer returns nil until the peer's first control frame has arrived.
 func (l *Link) GetPeer() *routing.Peer { return l.peer }
 
-// HasLeases reports whether the peer has negotiated live sets and stamps.
-func (l *Link) HasLeases() bool { return l.leases != nil }
-
 // SetPolicy replaces Config.Cost and Config.IsBackup.
 func (l *Link) SetPolicy(cost time.Duration, isBackup bool) {
 	if l.config.Cost, l.config.IsBackup = cost, isBackup; l.peer != nil {
