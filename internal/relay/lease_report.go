@@ -119,6 +119,9 @@ func (l *leaseReporter) convertOutputLocked(output []byte, sources []announceSou
 			report.Leases = l.appendOriginLeasesLocked(report.Leases, originID, sources, now)
 		}
 		output = v1.AppendLeaseReport(output, report)
+		if delay := getDelayToLeaseEnd(report.Leases); delay < reportInterval {
+			l.timer.Reset(delay)
+		}
 	}
 	return output
 }
@@ -151,6 +154,16 @@ func (l *leaseReporter) appendOriginLeasesLocked(leases []v1.Lease, originID uin
 	}
 	l.heardAt[originID] = heardAt
 	return append(leases, originLease)
+}
+
+// getDelayToLeaseEnd returns when the relay will have either renewed or ended the oldest of leases.
+// The client's lease is only a little longer, so it must hear of a late renewal then.
+func getDelayToLeaseEnd(leases []v1.Lease) time.Duration {
+	delay := timing.Lease
+	for _, lease := range leases {
+		delay = min(delay, timing.Lease-time.Duration(lease.AgeMilliseconds)*time.Millisecond)
+	}
+	return max(delay, reportAlignment)
 }
 
 // newLease rounds age up.
