@@ -52,9 +52,21 @@ Two faults have one cause: an announcement does not say how much of its lease is
 | Reports that the relay dates, pushed by a timer | The client cannot tell their delay, so they do not prove "heard after my end". |
 | **A lease per origin, in the announce stream, dated by the client's polls** | Chosen. |
 
-The price is packets. 1,000 idle watchers take 24 to 31% of a core, against 11 to 14% with keep-alives alone. A poll every 450 ms, to
+The price was packets: 1,000 idle watchers took 24 to 31% of a core, against 11 to 14% with keep-alives alone. A poll every 450 ms, to
 replace the keep-alive for certain, changed nothing (27%). A poll every second would leave too little of the lease for noticing a
 silent relay and reconnecting. `Subscribe` reports no events, so it uses an ordinary stream and costs nothing more.
+
+Rejecting a timer was a mistake: one clock reading dates all later reports. The relay now sends them by a timer, on a grid of 50 ms, and the client
+sends a reading every 10 s. The two changes were not measured separately. Three alternating runs, 1,000 idle watchers, relay on one core:
+
+| Release | Polls | Timer |
+| --- | --- | --- |
+| 16; 14; 16% | 23; 23; 18% | 17; 15; 16% |
+
+The first lease per origin was the minimum over its publications. One silent publisher aged it to 4.55 s, the next report came up to 0.5 s later,
+and the client ended all of the origin's broadcasts: 122 false ends in a calm mesh of 16. The origin's lease is now its best evidence, and each started
+publication that lags gets its own. Above 256 of those, the origin's lease is 1 s older instead, so that a slow publisher with many names needs no list.
+A report is also due when the oldest lease ends at the relay, since under overload a renewal can arrive just before that.
 
 ## Admin queries
 

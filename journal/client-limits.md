@@ -50,6 +50,10 @@ initial limit cannot be raised later. So the simultaneous case is not bounded, a
 much a connection holds, so the order of closing is a guess: the newest sessions of the credential that has the most. The limit was a
 setting in these runs, and the peak is the kernel's `VmHWM`. No run had a control group that enforced it.
 
+A later run of the simultaneous case reached 308 to 317 MiB over raw QUIC. A relay-wide budget of stream credit was rejected by reasoning: the limit is
+fixed before the handshake, when a publisher cannot be told from a viewer, so idle viewers would leave a later publisher only the minimum.
+A minimum that a publisher can use bounds nothing.
+
 ## Packet size
 
 quic-go starts at 1,280 bytes of payload, which a path with an MTU of 1,280 drops, and it never lowers a discovered size. Client sessions therefore

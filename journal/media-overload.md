@@ -98,3 +98,16 @@ With 2,000 viewers, collecting at 200% whenever a relay had many sessions cost 1
 
 Reading peers' group streams on the event loop would save a goroutine per track, and by the profile a fifth of that time. It was not built,
 because the fan-out of a frame to thousands of viewers would then run ahead of announcements.
+
+## Short groups on a congested peer link
+
+A write of up to 1,500 bytes was copied and returned at once, so nothing bounded or cancelled such streams. 240 tracks send one group of 600 bytes
+every 100 ms over a line of three relays, whose first link has 1 Mbit/s for 40 s. Single runs:
+
+| Version | Sender's RSS, MiB | Next relay's RSS after the recovery, MiB |
+| --- | --- | --- |
+| Before | 334 and rising | 297, with 22,900 goroutines |
+| Writes block in a backlog, and the short rest of a started stream goes first | 481: each cached group had a stream and a goroutine | 124 |
+| Also one new stream per subscription at a time (kept) | 108, level after 24 s | 124 |
+
+Groups leave oldest first, so an outage shorter than the cache loses none. The price is that frames are up to 15 s late while the congestion lasts.
