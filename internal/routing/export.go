@@ -229,7 +229,7 @@ func (x *exporter) encodeOrigin() {
 		surplus.RemoveAll(o.ended)
 		isComplete := true
 		for _, r := range o.routes {
-			if !r.selected.IsEmpty() && r.chain.CanExport(x.config.ID) && (!r.isDoubted || x.findExport(r) != nil) {
+			if !r.selected.IsEmpty() && r.chain.CanExport(x.config.ID) && (!r.isDoubted || x.keepsDoubted(r)) {
 				desired := t.copySet(r.selected)
 				desired.RetainAll(allowed)
 				surplus.RemoveAll(desired)
@@ -259,6 +259,13 @@ func (x *exporter) encodeOrigin() {
 		o.scheduleReview(t.clock.Now)
 		return true
 	})
+}
+
+// keepsDoubted reports whether the peer holds a doubted route and may keep it. One without leases
+// moves only after a withdrawal, so it gets one when the path is lost, unless a drain is the cause.
+func (x *exporter) keepsDoubted(r *Route) bool {
+	o := x.origin
+	return x.findExport(r) != nil && (x.leases != nil || o.depth != 0 || o.shortestDepth != 0 || x.table.drainingCount > 0)
 }
 
 // keepLostClaims removes from surplus the announced publications that a failed link has left without a

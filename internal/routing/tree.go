@@ -134,7 +134,7 @@ func (o *origin) reviewTree() {
 	if o.isLeasedPath == previous.isLeasedPath && o.path == previous.path && o.parent == previous.parent && o.supplier == previous.supplier && o.shortestDepth == previous.shortestDepth {
 		return
 	}
-	if previous.isLeasedPath && !o.isLeasedPath {
+	if previous.isLeasedPath && !o.isLeasedPath || o.hasDetour && o.depth == 0 {
 		o.queueExports(ClassBulk)
 	}
 	// Round trips that were first measured under load keep falling for a while.
