@@ -83,3 +83,12 @@ Two relays, a round trip of 80 ms, 6.3 Mbit/s of media and 40 events a second, o
 - All links of a relay share one goroutine and one mutex, where quic-go encrypted each link on its own core.
 - Beside a Reno flow at 17 ms it takes 4.5 of 10 Mbit/s, not 6.5. A sustained transfer at 100 Mbit/s and 1% loss has an overhead of 1.13, not 1.09.
 - A listener sends no Retry. Forged Initial packets can use its spare CPU time, and more than 512 of them within one round trip displace a real handshake.
+
+## The first names over a new link
+
+A restarted relay needed four round trips for its first name, and the release two. A v2 dialer now sends its control stream without waiting for the
+listener's SUBSCRIBE. On lines of three relays with up to 450 ms per link, the latest start went from 4.98 s to 4.07 s, and the late starts from 18 to 14
+(one run each). The worst that remains is a v1 line, whose peer may choose any subscribe ID. Another round trip goes to choosing a parent before
+claims are sent; that was not changed.
+
+A lost Finished message cost a probe timeout of three round trips, by which time the link was suspended. On a long path the dialer now sends that flight twice.

@@ -110,6 +110,11 @@ func (p *peer) requestStreams() error {
 	if err != nil {
 		return err
 	}
+	if p.sendsControlUnasked() {
+		if err := p.openControlStream(link.ControlSubscribeID); err != nil {
+			return fmt.Errorf("opening the control stream: %w", err)
+		}
+	}
 	_, err = v1.ReadSubscribeResponse(subscription)
 	reset, isReset := errors.AsType[*transport.Error](err)
 	switch {
@@ -156,21 +161,33 @@ func (p *peer) handleSubscribe(stream transport.Stream, request v1.Subscribe) {
 	}
 }
 
+// sendsControlUnasked reports whether the control stream precedes the peer's SUBSCRIBE, which saves the
+// new link a round trip. Only a listener's arrives late, and only v2 shows that the peer will send one.
+func (p *peer) sendsControlUnasked() bool {
+	return p.peerSession.IsDialer() && p.session.GetProtocol() == transport.ProtocolV2
+}
+
 func (p *peer) acceptControlSubscription(subscription transport.Stream, subscribeID uint64) {
-	var control transport.SendStream
 	err := writeHeader(subscription, v1.AppendSubscribeOK(nil, v1.Options{}), transport.PriorityControl)
-	if err == nil {
-		control, err = p.openSendStream(v1.AppendGroup([]byte{v1.StreamGroup}, v1.Group{SubscribeID: subscribeID}), transport.PriorityControl)
+	if err == nil && !p.sendsControlUnasked() {
+		err = p.openControlStream(subscribeID)
 	}
 	if err != nil {
 		p.closeWithError(fmt.Errorf("serving the control track: %w", err))
-		return
+	}
+}
+
+func (p *peer) openControlStream(subscribeID uint64) error {
+	control, err := p.openSendStream(v1.AppendGroup([]byte{v1.StreamGroup}, v1.Group{SubscribeID: subscribeID}), transport.PriorityControl)
+	if err != nil {
+		return err
 	}
 	p.attachStream(func(*link.Link) {
 		p.streams.controlOutput = p.peerSession.QueueStream(control, 0, nil)
 		p.streams.SendControl(p.streams.unsentControl)
 		p.streams.unsentControl = nil
 	})
+	return nil
 }
 
 func (p *peer) readReceiveStream(stream transport.ReceiveStream, streamType uint64) func() {

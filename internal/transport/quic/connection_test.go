@@ -194,3 +194,19 @@ func TestSteadyTrafficAllocatesNothing(t *testing.T) {
 	}))
 	require.Less(t, p.dialer.application.sent.packets.getLength()+p.dialer.application.sent.frames.getLength(), 10)
 }
+
+func TestLossOfTheDialersLastFlightCostsNoTimeOnALongPath(t *testing.T) {
+	const delay = 90 * time.Millisecond
+	p := newConnectionPair(t, delay)
+	hasLostFlight := false
+	p.listDelays = func(isForDialer bool) []time.Duration {
+		if !isForDialer && p.dialer.isEstablished && !hasLostFlight {
+			hasLostFlight = true
+			return nil
+		}
+		return []time.Duration{0}
+	}
+	p.advanceTime(3*delay + time.Millisecond)
+	require.True(t, hasLostFlight)
+	require.True(t, p.listener.isEstablished)
+}

@@ -47,6 +47,8 @@ type handshake struct {
 
 	earlyPackets [][]byte
 	hasNewKeys   bool
+	// hasRepeatedFinished is set once a dialer has queued the copy of its last flight.
+	hasRepeatedFinished bool
 	// lastSendTime starts the probe timeout, which probeCount has doubled.
 	lastSendTime time.Duration
 	probeCount   int

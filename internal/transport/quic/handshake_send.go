@@ -9,6 +9,8 @@ const (
 	amplificationFactor = 3
 	// minCoalescedBytes is the least room for the payload of a second packet in a datagram.
 	minCoalescedBytes = 128
+	// From a probe timeout of minRepeatedProbeDelay, a dialer sends its last flight twice.
+	minRepeatedProbeDelay = 200 * time.Millisecond
 )
 
 // writeHandshakeDatagram coalesces an Initial and a Handshake packet. They are outside congestion control.
@@ -41,6 +43,11 @@ func (c *Connection) writeHandshakeDatagram(now time.Duration, buffer []byte) []
 	}
 	if payloads[1] != nil && c.isDialer {
 		h.initial.discardLevel() // RFC 9001, section 4.9.1.
+	}
+	// Until the last flight arrives the listener acknowledges nothing, and on a long path its probe would follow the link's suspension.
+	if c.isDialer && c.isEstablished && !h.hasRepeatedFinished && !h.private.output.hasData() && c.recovery.getProbeDelay() >= minRepeatedProbeDelay {
+		h.hasRepeatedFinished = true
+		c.requeueOldestPackets(&h.private.packetSpace, maxTrackedPacketCount)
 	}
 	return buffer
 }
