@@ -2,7 +2,39 @@
 
 The lab's checker and the simulation share their authors' reading of the promises. The audits used trace generators and
 checkers written from the public formats, without reading `internal/lab/check` or `internal/sim` first. They are
-model-written and are not in the repository. The third and fourth audits extended the tools of the second; the fifth has new ones.
+model-written and are not in the repository. The third and fourth audits extended the tools of the second; the fifth and sixth have new ones.
+
+## Sixth audit: commits a5583e0 to a22a2c7
+
+### Workload
+
+200 runs of 20 to 75 s on one machine, with 2 to 32 relays and up to 44,000 names, on two to six cores. There was no run on several machines or with
+external relays. The graphs were hypercubes, ladders, barbells, wheels, spines with leaves without transit, chains of triangles, theta graphs,
+three-hub stars, and lines and rings with paths near 1 s, with v1, v2 and the release mixed. The faults were kills, drains, crash loops, pauses, cuts,
+one-way cuts, loss, narrow links, storms, silent departures, standbys, and half of a mesh at once. For overload all relays shared one core.
+
+A client of the Go package watched each relay and logged frames, in some runs others failed over between relays, and routes and link protocols were polled. That gave
+53 million starts and ends, 5.7 million frames and 271,000 chains. The checker detected each of 11 corruptions of a passing run.
+
+### Findings
+
+| Finding | State at a22a2c7 |
+| --- | --- |
+| One silent publisher made the Go client end all live broadcasts of its origin: 122 false ends in a mesh of 16 with no other fault. The reported lease was the minimum over the origin. | Fixed in 7e5a1e6 |
+| A congested peer link queued groups below 1,500 bytes without limit: 7 MiB/s, and no recovery afterwards. | Fixed in e6b0c0a: level at 109 MiB, 135 MiB during the recovery |
+| With 31 relays on one core, ends reach subscribers late, mostly at a relay that resumes. The worst run, at 236599d, had 2,254 stale names, by up to 5.2 s, and 9,427 false ends. | **Remains** in 3 of 5 runs: up to 1,172 stale names, by up to 1.4 s, and no false end |
+| 100 sessions that open all their streams at once exceed `max-memory-mib` 256 (308 to 317 MiB, 3 of 3 runs). Over WebTransport another tenant's broadcast ends instead (3 of 3). The sequential test in `test/sessions` is less strict and hides this. | **Not fixed**; last measured at ce8facf |
+| A restarted relay needed 4 round trips for its first name, and the release 2. At 250 ms one way and 5% loss, 3 of 72 starts were late. | Improved in 6171747: 4 runs of that case passed. **Remains** at 450 ms per link without loss: 14 starts after up to 5.1 s, where the release has 5 after up to 3.2 s |
+| False ends when the only detour is long and passes relays of the release: 8 to 18 in a run, at first also at a new relay | **Remains**: 9 in 2 of 2 runs, at a relay of the release |
+| A Go client that fails over lacks a name for up to 4.7 s, when the newest of three publishers has left and the second is silent. | **Remains** |
+
+The fixed set of 17 cases ran at 5b8bbd9 and, with two cases replaced, at a22a2c7, where 15 passed. The two others show the third and fifth findings.
+No run had a bad chain, a wrong encoding, starts and ends that do not alternate, or mixed or repeated frames. Overload delayed starts by up to 8 s, which is allowed.
+A review of the peer QUIC found only the second finding. Its key update was read and not run.
+
+Not explained: runs that a 600-relay mesh on the same cores starved, clients included, had stale names and false ends, and three of them reappearances (221 at the lab's
+observers, in a run that was invalid). Those that were repeated without that load had none. Also, 7,502 times a name started just after its last publisher had left and an earlier
+publication had ended. The manual allows that, but `formats.md` read by name does not.
 
 ## Fifth audit: commit bc5500f
 
