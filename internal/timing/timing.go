@@ -90,8 +90,9 @@ const (
 
 // Links.
 const (
-	// UrgentInterval is the least time between two transmissions of distances, or of stamps, on one link.
-	UrgentInterval = 25 * time.Millisecond
+	// These are the least times between two transmissions of distances, and of stamps, on one link.
+	UrgentDistanceInterval = 25 * time.Millisecond
+	UrgentStampInterval    = 60 * time.Millisecond
 	// StormFlushDelay is how long a storm of ends waits on a link outside its trees.
 	StormFlushDelay = 100 * time.Millisecond
 	// AcknowledgementTimeout suspends a link whose transport is silent. Both sides of a one-way cut observe it.
