@@ -63,7 +63,8 @@ func (l *Link) requestFrame() {
 	l.queueTask(TaskWriteControl)
 }
 
-func (l *Link) requestHeartbeat() {
+// RequestHeartbeat must be called once after each Tick.
+func (l *Link) RequestHeartbeat() {
 	l.isHeartbeatDue = true
 	l.requestFrame()
 }

@@ -15,7 +15,7 @@ const (
 
 const (
 	// maxProbeBackoff bounds the exponential backoff, so that a link recovers soon after an outage.
-	maxProbeBackoff  = time.Second
+	maxProbeBackoff  = 200 * time.Millisecond
 	maxProbeExponent = 10
 	// deferralPause follows the loss of a packet together with its copy. Losses on such a
 	// path are correlated, so only prompt acknowledgements repair them within a round trip.
