@@ -31,7 +31,7 @@ const (
 	// EarlyRefreshAge replaces it on a long path without leases, whose relays hurry only the answer to a probe.
 	EarlyRefreshAge = 1250 * time.Millisecond
 	// UrgentStampAge is the age from which a stamp that has come a long way does not wait for a heartbeat.
-	UrgentStampAge = 900 * time.Millisecond
+	UrgentStampAge = 1150 * time.Millisecond
 	// LongPathDelay is the one-way delay from which a lease can reach RefreshAge without a fault or overload.
 	LongPathDelay = 400 * time.Millisecond
 	// BackupStampInterval is the period of an origin's stamps on a link outside its tree.

@@ -17,6 +17,8 @@ const (
 	// maxProbeBackoff bounds the exponential backoff, so that a link recovers soon after an outage.
 	maxProbeBackoff  = 200 * time.Millisecond
 	maxProbeExponent = 10
+	// minOutageDuration without any acknowledgement is a cut, not a bottleneck, which would deliver some packets.
+	minOutageDuration = 750 * time.Millisecond
 	// deferralPause follows the loss of a packet together with its copy. Losses on such a
 	// path are correlated, so only prompt acknowledgements repair them within a round trip.
 	deferralPause = 10 * time.Second
@@ -32,10 +34,12 @@ type recovery struct {
 	bytesInFlight      int
 	classBytesInFlight [classCount]int
 	// promptCount is the packets in flight whose acknowledgement is not deferred.
-	promptCount                     int
-	lastSendTime, lastPromptTime    time.Duration
-	probeExponent, pendingProbes    int
-	lastAcknowledgement             time.Duration
+	promptCount                  int
+	lastSendTime, lastPromptTime time.Duration
+	probeExponent, pendingProbes int
+	lastAcknowledgement          time.Duration
+	// Packets that were sent before outageEndTime say nothing about the path's rate if they are lost.
+	outageEndTime                   time.Duration
 	pacingDeadline, deferralEndTime time.Duration
 }
 
@@ -131,6 +135,9 @@ func (c *Connection) handleAcknowledgedRanges(now time.Duration, space *packetSp
 			}
 		}
 	}
+	if hasProgress && r.probeExponent > 1 && now-r.lastAcknowledgement >= minOutageDuration {
+		r.outageEndTime = now
+	}
 	c.detectLoss(now, space)
 	if space != &c.application {
 		return
@@ -164,7 +171,9 @@ func (c *Connection) detectLoss(now time.Duration, space *packetSpace) {
 		}
 		if packet.flightBytes > 0 {
 			r.countFlight(packet, -1)
-			r.controller.HandlePacketLost(number, int(packet.flightBytes))
+			if packet.sentTime >= r.outageEndTime {
+				r.controller.HandlePacketLost(number, int(packet.flightBytes))
+			}
 		}
 	}
 	c.builder.hasCopy = false // The records of its frames may be removed.
