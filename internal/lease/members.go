@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 )
 
@@ -15,10 +16,9 @@ type Member struct {
 // memberList is sorted by ID. An origin mints ascending IDs, so a start is an append and
 // touches one cache line, where a map touches several. An end leaves a hole in state Left.
 type memberList struct {
-	members     []Member
-	holeCount   int
-	prefetchSum State // Never read.
-	cursor      int   // The position after the last member that was found. Claims tend to arrive in order.
+	members   []Member
+	holeCount int
+	cursor    int // The position after the last member that was found. Claims tend to arrive in order.
 }
 
 func (l *memberList) findPosition(id uint64) (position int, isFound bool) {
@@ -27,25 +27,10 @@ func (l *memberList) findPosition(id uint64) (position int, isFound bool) {
 	} else if count := len(l.members); count == 0 || l.members[count-1].ID < id {
 		return count, false
 	} else {
-		for ; count > 1; count -= count / 2 { // slices.BinarySearchFunc spends more on its calls than on the search.
-			if l.members[position+count/2-1].ID < id {
-				position += count / 2
-			}
-		}
-		isFound = l.members[position].ID == id
+		position, isFound = slices.BinarySearchFunc(l.members, id, func(m Member, id uint64) int { return cmp.Compare(m.ID, id) })
 	}
 	l.cursor = position + 1
 	return position, isFound
-}
-
-// prefetchMembers loads a list that is small for so many searches in one sweep, whose cache misses overlap, unlike those of a search.
-func (l *memberList) prefetchMembers(searchCount int) {
-	const membersPerLine, linesPerSearch = 4, 16
-	if len(l.members) <= searchCount*membersPerLine*linesPerSearch && searchCount > 1 {
-		for position := 0; position < len(l.members); position += membersPerLine {
-			l.prefetchSum += l.members[position].State
-		}
-	}
 }
 
 // FindMember returns a member that has not left, or nil. The pointer is valid until the set changes.

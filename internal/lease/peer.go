@@ -282,7 +282,6 @@ func (p *Peer) readVersion(r *field.Reader, itemType uint64) {
 		p.snapshot = nil
 	case version == s.version+1: // After a gap the peer has yet to learn that this relay forgot the set.
 		if changes := readChanges(r, make([]Member, 0, 64)); r.Err == nil {
-			s.prefetchMembers(len(changes))
 			for _, applied := range changes {
 				s.setState(applied.ID, applied.State)
 			}

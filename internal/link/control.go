@@ -40,13 +40,13 @@ type controlState struct {
 	negotiatedAt timing.Time
 	heldProofs   []heldProof
 	messageCount uint64
-	// These are when stamps and distances may next be sent without a heartbeat.
-	nextStampsAt, nextDistancesAt timing.Time
+	// nextUrgentAt is when distances or stamps may next be sent without a heartbeat.
+	nextUrgentAt timing.Time
 
 	hasSentFrame     bool
 	isFrameDue       bool
 	isHeartbeatDue   bool
-	isThrottled      bool // Distances or stamps wait for their turn.
+	isThrottled      bool // Distances or stamps wait for nextUrgentAt.
 	isCapped         bool // The last stamps were dated at a silence of the link.
 	isRecovering     bool // Input has arrived since.
 	isSettled        bool
@@ -63,8 +63,7 @@ func (l *Link) requestFrame() {
 	l.queueTask(TaskWriteControl)
 }
 
-// RequestHeartbeat must be called once after each Tick.
-func (l *Link) RequestHeartbeat() {
+func (l *Link) requestHeartbeat() {
 	l.isHeartbeatDue = true
 	l.requestFrame()
 }
@@ -212,10 +211,17 @@ func (l *Link) writeControl() (byteCount int) {
 	if l.peer != nil {
 		dating = l.getDating()
 		sendsStamps = l.leases != nil && l.leases.HasUrgentStamps() || l.isRecovering
+		l.isFrameDue = l.isFrameDue || l.isRecovering && now >= l.nextUrgentAt
 		sendsDistances := l.peer.HasUrgentDistances()
-		sendsStamps = l.leases != nil && l.isHeartbeatDue || sendsStamps && l.takeTurn(&l.nextStampsAt, timing.UrgentStampInterval)
-		sendsDistances = l.isHeartbeatDue || sendsDistances && l.takeTurn(&l.nextDistancesAt, timing.UrgentDistanceInterval)
-		l.isFrameDue = l.isFrameDue || l.isRecovering && sendsStamps
+		switch {
+		case l.isHeartbeatDue:
+			sendsStamps, sendsDistances = l.leases != nil, true
+		case (sendsStamps || sendsDistances) && now < l.nextUrgentAt:
+			sendsStamps, sendsDistances, l.isThrottled = false, false, true
+			l.scheduler.SetTimeout(l.nextUrgentAt)
+		case sendsStamps || sendsDistances:
+			l.nextUrgentAt = now + timing.UrgentInterval
+		}
 		if sendsDistances {
 			due.Distances = l.peer.TakeDistances(due.Distances)
 		}
@@ -235,23 +241,12 @@ func (l *Link) writeControl() (byteCount int) {
 	l.isHeartbeatDue = false
 	byteCount = l.sendFrames(due.Proofs, due.Probes, subscriptions, due.Distances, l.buffers.leases)
 	if sendsStamps {
-		l.isRecovering, l.nextStampsAt = false, now+timing.UrgentStampInterval
+		l.isRecovering = false
 		l.isCapped = now+dating.Offset-dating.MaxTime > cappedAge+l.config.Transport.GetMinRoundTrip()
 		l.buffers.leases = l.leases.AppendStamps(l.buffers.leases[:0], dating)
 		byteCount += l.sendMessages(l.buffers.leases)
 	}
 	return byteCount
-}
-
-// takeTurn reports whether nextAt has come, and then advances it. Otherwise it sets a timeout.
-func (l *Link) takeTurn(nextAt *timing.Time, interval timing.Time) bool {
-	if l.clock.Now < *nextAt {
-		l.isThrottled = true
-		l.scheduler.SetTimeout(*nextAt)
-		return false
-	}
-	*nextAt = l.clock.Now + interval
-	return true
 }
 
 func (l *Link) sendFrames(

@@ -122,7 +122,7 @@ type Link struct {
 // New returns a link that will send its first heartbeat. All links of a relay share buffers.
 func New(config Config, table *routing.Table, clock *timing.Clock, scheduler Scheduler, buffers *Buffers) *Link {
 	l := &Link{config: config, table: table, clock: clock, scheduler: scheduler, buffers: buffers, liveness: newLiveness(clock.Now)}
-	l.RequestHeartbeat()
+	l.requestHeartbeat()
 	l.HandleControlReadable()
 	return l
 }
@@ -227,6 +227,7 @@ func (l *Link) Tick() {
 		return
 	}
 	l.updateSuspension()
+	l.requestHeartbeat()
 	age, roundTrip := l.clock.Now-l.negotiatedAt, l.config.Transport.GetMinRoundTrip()
 	switch {
 	case l.isSuspended && l.clock.Now-l.suspendedAt >= timing.CloseTimeout:

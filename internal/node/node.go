@@ -54,7 +54,6 @@ type Node struct {
 	tasks   [link.TaskCount][]*link.Link
 
 	nextTick    timing.Time
-	heartbeatAt timing.Time // At the latest.
 	linkTimeout timing.Time
 	flushAt     timing.Time // When a storm of ends leaves its trees.
 	endCount    int         // Since the last tick or flush.
@@ -66,7 +65,7 @@ func New(config Config, now timing.Time) *Node {
 	now = now.Truncate(time.Microsecond)
 	n := &Node{
 		config: config, clock: timing.NewClock(now), nextTick: now + timing.Tick,
-		heartbeatAt: timing.Infinity, linkTimeout: timing.Infinity, flushAt: timing.Infinity, pacer: newPacer(),
+		linkTimeout: timing.Infinity, flushAt: timing.Infinity, pacer: newPacer(),
 	}
 	n.Announcer, n.Table = announce.New(routing.Config{
 		RelayID: config.RelayID, Seed: config.Seed, WallClockAtZero: config.WallClockAtZero, MaxBroadcasts: config.MaxBroadcasts, NoTransit: config.NoTransit,
@@ -124,7 +123,7 @@ func (n *Node) Run() (next timing.Time) {
 	}
 	n.runTasks(link.TaskWriteControl, 0)
 
-	next = min(n.nextTick, n.heartbeatAt, n.linkTimeout, n.flushAt, n.Table.GetNextTimeout())
+	next = min(n.nextTick, n.linkTimeout, n.flushAt, n.Table.GetNextTimeout())
 	if n.hasUrgentWork() {
 		next = now
 	} else if n.hasBulkWork() {
@@ -135,7 +134,7 @@ func (n *Node) Run() (next timing.Time) {
 }
 
 func (n *Node) hasUrgentWork() bool {
-	return n.Table.NeedsReview() || n.isHeartbeatDue() || len(n.tasks[link.TaskReadControl])+len(n.tasks[taskWriteEnds])+len(n.tasks[link.TaskWriteControl]) > 0
+	return n.Table.NeedsReview() || len(n.tasks[link.TaskReadControl])+len(n.tasks[taskWriteEnds])+len(n.tasks[link.TaskWriteControl]) > 0
 }
 
 func (n *Node) hasBulkWork() bool {
@@ -160,13 +159,6 @@ func (n *Node) applyTimeouts() {
 	} else if now >= n.Table.GetNextTimeout() {
 		n.Table.ApplyTimeouts()
 	}
-	if n.isHeartbeatDue() {
-		n.heartbeatAt, n.flushAt, n.endCount = timing.Infinity, timing.Infinity, 0
-		n.Table.RenewLocalLease()
-		for _, l := range n.links {
-			l.RequestHeartbeat()
-		}
-	}
 	if now >= n.linkTimeout {
 		n.linkTimeout = timing.Infinity
 		for _, l := range n.links {
@@ -181,16 +173,12 @@ func (n *Node) applyTimeouts() {
 	}
 }
 
-func (n *Node) isHeartbeatDue() bool {
-	return n.clock.Now >= n.heartbeatAt || n.heartbeatAt != timing.Infinity && n.Table.HasHeardPublishers()
-}
-
 func (n *Node) runTick() {
 	if n.clock.Now < n.nextTick {
 		return
 	}
 	n.nextTick += (n.clock.Now - n.nextTick).Truncate(timing.Tick) + timing.Tick
-	n.heartbeatAt = min(n.heartbeatAt, n.clock.Now+timing.PingWait)
+	n.flushAt, n.endCount = timing.Infinity, 0
 	n.clock.RecordTick()
 	n.links = slices.DeleteFunc(n.links, (*link.Link).IsClosed)
 	for _, l := range n.links {

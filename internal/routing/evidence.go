@@ -58,12 +58,6 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) 
 	if !isKnown {
 		return
 	}
-	if member.State == lease.Left && !mutation.IsActive(mutation.End) {
-		if member.Handle != 0 && set.OriginID != t.config.RelayID {
-			t.departures = append(t.departures, member.Handle)
-		}
-		return
-	}
 	o := l.origin
 	if member.Handle == 0 && member.State != lease.Left {
 		o.listedAt = t.clock.Now
@@ -77,6 +71,10 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) 
 	case p == nil && member.State.IsStamped():
 		o.awaitClaims()
 	case p == nil:
+	case member.State == lease.Left && !mutation.IsActive(mutation.End):
+		if !o.isLocal() {
+			t.departures = append(t.departures, p)
+		}
 	default:
 		l.setState(p, member.State)
 		o.requestSelection()
@@ -90,27 +88,19 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) 
 // The first two loops are plain loads, so that the processor overlaps the cache misses of a whole batch.
 func (t *Table) ApplyDepartures() {
 	for batch := range slices.Chunk(t.departures, 32) {
-		for _, handle := range batch {
-			t.prefetchSum += t.getByHandle(handle).flags
+		for _, p := range batch {
+			t.prefetchSum += p.flags
 		}
-		for _, handle := range batch {
-			if p := t.getByHandle(handle); p.Name != "" {
-				t.prefetchSum += p.Name[0] + p.Name[len(p.Name)-1] + p.origin.prefetchSets(p.slot)
+		for _, p := range batch {
+			if name := p.Name; name != "" {
+				t.prefetchSum += name[0] + name[len(name)-1]
 			}
 		}
-		for _, handle := range batch {
-			p := t.getByHandle(handle)
+		for _, p := range batch {
 			p.origin.endPublication(p, true)
 		}
 	}
 	t.departures = t.departures[:0]
-}
-
-func (o *origin) prefetchSets(slot uint32) uint8 {
-	if o.ended.Contains(slot) != o.announced.Contains(slot) != o.hasUnqueuedEnds {
-		return 1
-	}
-	return 0
 }
 
 func (t leaseListener) HandleRenewal(set *lease.Set) { set.Owner.(*listing).origin.handleNewEvidence() }

@@ -288,7 +288,7 @@ func (p *Peer) HandleProbe(probe control.Probe) {
 	switch r.updateVouchable(); {
 	case r.getProvenTime() >= requiredAt:
 	case r == t.localRoute:
-		t.RenewLocalLease()
+		t.renewLocalLease()
 	default:
 		r.requestProof(requiredAt)
 	}

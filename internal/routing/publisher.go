@@ -43,9 +43,8 @@ type localState struct {
 	owners       map[*Publication]ownership
 	replacements []replacement
 	// stampedAt is the heard time of the last stamp.
-	stampedAt       timing.Time
-	unansweredCount int // Publishers with isAwaited.
-	lastID          uint64
+	stampedAt timing.Time
+	lastID    uint64
 }
 
 // replacement is a publication whose end waits until its successor has arrived everywhere.
@@ -69,7 +68,6 @@ type Publisher struct {
 	inputAt      timing.Time
 	recentBytes  int // Of the names that it has started, less recentBytesPerTick.
 	state        lease.State
-	isAwaited    bool // It is Live, and has not answered since the last tick.
 	isListed     bool // The publisher is in Table.publishers.
 }
 
@@ -215,9 +213,6 @@ func (p *Publisher) HandleInput(inputAt timing.Time) { p.inputAt = max(p.inputAt
 // HandleHeard records that the session was alive at some time since heardAt.
 func (p *Publisher) HandleHeard(heardAt timing.Time) {
 	t := p.table
-	if p.isAwaited && heardAt > p.heardAt {
-		p.isAwaited, t.unansweredCount = false, t.unansweredCount-1
-	}
 	p.heardAt = max(p.heardAt, min(heardAt, t.clock.Now))
 	// The stamps and proofs that were sent meanwhile will also cover the publications in their new state.
 	switch {
@@ -241,10 +236,9 @@ func (p *Publisher) setState(state lease.State) {
 // reviewPublishers runs at each tick. A short stall of this relay is not held against them.
 func (t *Table) reviewPublishers() {
 	t.publishers = slices.DeleteFunc(t.publishers, func(p *Publisher) bool {
-		p.isListed, p.isAwaited = len(p.publications) > 0, false
+		p.isListed = len(p.publications) > 0
 		return !p.isListed
 	})
-	t.unansweredCount = 0
 	for _, p := range t.publishers {
 		now, resumedAt := t.clock.Now, t.clock.ResumedAt
 		p.recentBytes = max(0, min(p.recentBytes, 2*maxRecentBytes)-recentBytesPerTick)
@@ -254,21 +248,15 @@ func (t *Table) reviewPublishers() {
 		} else if p.state == lease.Live && now-p.heardAt > timing.SlowPublisherAge && !mutation.IsActive(mutation.SlowPublisher) {
 			p.setState(lease.Slow)
 		}
-		if p.isAwaited = p.state == lease.Live; p.isAwaited {
-			t.unansweredCount++
-		}
 	}
 	for ; len(t.replacements) > 0 && t.clock.Now-t.replacements[0].leftAt >= timing.StandbyTimeout; t.replacements = t.replacements[1:] {
 		t.endLocalPublication(t.replacements[0].publication)
 	}
-	t.RenewLocalLease()
+	t.renewLocalLease()
 }
 
-// HasHeardPublishers reports whether each prompt publisher has answered since the last tick.
-func (t *Table) HasHeardPublishers() bool { return t.unansweredCount == 0 }
-
-// RenewLocalLease makes a stamp and a proof. While a publisher is silent both lag, so that the answer to a ping in flight lets it return.
-func (t *Table) RenewLocalLease() {
+// renewLocalLease makes a stamp and a proof. While a publisher is silent both lag, so that the answer to a ping in flight lets it return.
+func (t *Table) renewLocalLease() {
 	clock := t.clock
 	heardAt := clock.TickedAt
 	if len(t.owners) == 0 {

@@ -71,8 +71,8 @@ type Table struct {
 
 	reportsAllRoutes bool
 	statistics       Statistics
-	departures       []uint32 // Handles.
-	prefetchSum      uint8    // Never read; see ApplyDepartures.
+	departures       []*Publication
+	prefetchSum      uint8 // Never read; see ApplyDepartures.
 	scratchSets      []bitset.Set
 }
 

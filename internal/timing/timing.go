@@ -31,7 +31,7 @@ const (
 	// EarlyRefreshAge replaces it on a long path without leases, whose relays hurry only the answer to a probe.
 	EarlyRefreshAge = 1250 * time.Millisecond
 	// UrgentStampAge is the age from which a stamp that has come a long way does not wait for a heartbeat.
-	UrgentStampAge = 1150 * time.Millisecond
+	UrgentStampAge = 1500 * time.Millisecond
 	// LongPathDelay is the one-way delay from which a lease can reach RefreshAge without a fault or overload.
 	LongPathDelay = 400 * time.Millisecond
 	// BackupStampInterval is the period of an origin's stamps on a link outside its tree.
@@ -52,8 +52,6 @@ const (
 	// SlowPublisherAge is the age from which a publisher's lease is SlowPublisherLag behind its origin's stamps.
 	SlowPublisherAge = 750 * time.Millisecond
 	SlowPublisherLag = time.Second
-	// PingWait is how long a heartbeat waits for the answers to its tick's pings, which make its stamp a tick younger.
-	PingWait = 100 * time.Millisecond
 	// PublisherTimeout is the time without input after which a publisher is silent.
 	PublisherTimeout = 1250 * time.Millisecond
 	// SilentPublisherAge is the age at which a publisher is silent although its input arrives.
@@ -92,9 +90,8 @@ const (
 
 // Links.
 const (
-	// These are the least times between two transmissions of distances, and of stamps, on one link.
-	UrgentDistanceInterval = 25 * time.Millisecond
-	UrgentStampInterval    = 60 * time.Millisecond
+	// UrgentInterval is the least time between two transmissions of distances, or of stamps, on one link.
+	UrgentInterval = 25 * time.Millisecond
 	// StormFlushDelay is how long a storm of ends waits on a link outside its trees.
 	StormFlushDelay = 100 * time.Millisecond
 	// AcknowledgementTimeout suspends a link whose transport is silent. Both sides of a one-way cut observe it.

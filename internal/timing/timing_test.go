@@ -40,7 +40,7 @@ func TestTimersSatisfyTheirInequalities(t *testing.T) {
 		{StandbyTimeout + Tick, startLimit, "a standby starts in time although a newer publication never does"},
 		{startLimit, NewPublicationAge, "a start that arrives in time is treated as new"},
 
-		{2 * UrgentStampInterval, Hold, "a worsened distance reaches a child, and its answer returns, within the hold"},
+		{2 * UrgentInterval, Hold, "a worsened distance reaches a child, and its answer returns, within the hold"},
 		{Resolution, Hold, "the end of a hold is not delayed by the resolution of timeouts"},
 		{Tick + StormFlushDelay, ClaimTimeout, "a claim that waits for one heartbeat causes no request for backups"},
 		{2*ClaimTimeout + Hold, startLimit, "a claim that is requested from other peers still starts in time"},

@@ -15,10 +15,8 @@ const (
 
 const (
 	// maxProbeBackoff bounds the exponential backoff, so that a link recovers soon after an outage.
-	maxProbeBackoff  = 200 * time.Millisecond
+	maxProbeBackoff  = time.Second
 	maxProbeExponent = 10
-	// minOutageDuration without any acknowledgement is a cut, not a bottleneck, which would deliver some packets.
-	minOutageDuration = 750 * time.Millisecond
 	// deferralPause follows the loss of a packet together with its copy. Losses on such a
 	// path are correlated, so only prompt acknowledgements repair them within a round trip.
 	deferralPause = 10 * time.Second
@@ -34,12 +32,10 @@ type recovery struct {
 	bytesInFlight      int
 	classBytesInFlight [classCount]int
 	// promptCount is the packets in flight whose acknowledgement is not deferred.
-	promptCount                  int
-	lastSendTime, lastPromptTime time.Duration
-	probeExponent, pendingProbes int
-	lastAcknowledgement          time.Duration
-	// Packets that were sent before outageEndTime say nothing about the path's rate if they are lost.
-	outageEndTime                   time.Duration
+	promptCount                     int
+	lastSendTime, lastPromptTime    time.Duration
+	probeExponent, pendingProbes    int
+	lastAcknowledgement             time.Duration
 	pacingDeadline, deferralEndTime time.Duration
 }
 
@@ -135,9 +131,6 @@ func (c *Connection) handleAcknowledgedRanges(now time.Duration, space *packetSp
 			}
 		}
 	}
-	if hasProgress && r.probeExponent > 1 && now-r.lastAcknowledgement >= minOutageDuration {
-		r.outageEndTime = now
-	}
 	c.detectLoss(now, space)
 	if space != &c.application {
 		return
@@ -171,9 +164,7 @@ func (c *Connection) detectLoss(now time.Duration, space *packetSpace) {
 		}
 		if packet.flightBytes > 0 {
 			r.countFlight(packet, -1)
-			if packet.sentTime >= r.outageEndTime {
-				r.controller.HandlePacketLost(number, int(packet.flightBytes))
-			}
+			r.controller.HandlePacketLost(number, int(packet.flightBytes))
 		}
 	}
 	c.builder.hasCopy = false // The records of its frames may be removed.
