@@ -52,6 +52,8 @@ func TestCheckerReportsMissingRule(t *testing.T) {
 		expectedKind check.Kind
 	}{
 		{mutation.Lease, "testdata/ghost.jsonl", check.Stale},
+		// Both publishers stay for more than check.StaleLimit after time 0, however long the preload
+		// takes. The checker accepts the start of a younger publication as one that was in flight.
 		{mutation.RestartGate, "testdata/reappearance.jsonl", check.Reappearance},
 	} {
 		t.Run(string(testCase.rule)+"/on", func(t *testing.T) {
