@@ -17,6 +17,8 @@ const (
 	windowBytesPerSecond = 8 << 20
 	// confirmationBytes is the announce input after which the receiver reports it without waiting for a heartbeat.
 	confirmationBytes = minWindowBytes / 2
+	// frozenConfirmationBytes replaces it for a peer without leases, whose window can be as small as 32 KiB.
+	frozenConfirmationBytes = 16 << 10
 )
 
 // announceState has offsets into the two announce streams.
@@ -44,7 +46,7 @@ func (l *Link) readAnnounce() (int, error) {
 	l.config.Transport.DiscardAnnounce(byteCount)
 	l.consumedOffset += uint64(byteCount)
 	l.releaseProofs()
-	if l.consumedOffset-l.reportedOffset >= confirmationBytes {
+	if unreportedBytes := l.consumedOffset - l.reportedOffset; unreportedBytes >= confirmationBytes || l.leases == nil && unreportedBytes >= frozenConfirmationBytes {
 		l.requestFrame()
 	}
 	if l.translator.HasUpdates(routing.ClassStarts) {
@@ -55,8 +57,11 @@ func (l *Link) readAnnounce() (int, error) {
 
 // HandleWritable is called when Transport.GetAnnounceCredit may have risen.
 func (l *Link) HandleWritable() {
+	if l.translator == nil {
+		return
+	}
 	for class := range routing.ClassCount {
-		if l.translator != nil && l.translator.HasUpdates(class) {
+		if l.translator.HasUpdates(class) {
 			l.queueTask(TaskWriteAnnounce + Task(class))
 		}
 	}
@@ -91,15 +96,18 @@ func (l *Link) writeAnnounce(class routing.Class) int {
 
 // HasOutput reports whether updates are waiting to be sent to a peer that responds.
 func (l *Link) HasOutput() bool {
+	if l.isClosed || l.isSuspended || l.translator == nil {
+		return false
+	}
 	for class := range routing.ClassCount {
-		if !l.isClosed && !l.isSuspended && l.translator != nil && l.translator.HasUpdates(class) {
+		if l.translator.HasUpdates(class) {
 			return true
 		}
 	}
 	return false
 }
 
-// IsPeerBusy reports whether the peer is overloaded, or has sent a window of announcements that have not been applied.
+// IsPeerBusy reports whether the peer is overloaded, or has sent over half of minWindowBytes that have not been applied.
 func (l *Link) IsPeerBusy() bool {
-	return !l.isSuspended && (l.isPeerOverloaded || l.expectedOffset > l.consumedOffset+confirmationBytes)
+	return !l.isSuspended && (l.isPeerOverloaded || l.expectedOffset > l.consumedOffset+minWindowBytes/2)
 }
