@@ -112,7 +112,7 @@ type Counters struct {
 	Starts uint64 `json:"starts"`
 	// CleanEnds counts broadcasts that ended because the publisher left.
 	CleanEnds uint64 `json:"clean_ends"`
-	// FaultEnds counts broadcasts that ended because a grace period or lease expired.
+	// FaultEnds counts broadcasts that ended without a departure: an expired lease or a takeover.
 	FaultEnds uint64 `json:"fault_ends"`
 	Reroutes  uint64 `json:"reroutes"`
 	// RefusedClaims is keyed by reason. A reason is a metric label: it comes

@@ -145,7 +145,7 @@ func explainState(route admin.Route) string {
 	case route.Selected != nil:
 		return "live, through " + route.Selected.Peer
 	case route.State == admin.RouteGrace:
-		return "in grace: the route is lost, and subscribers see an end unless another is proven in time"
+		return "announced without a route: no frames arrive, and it ends unless its lease is renewed"
 	case route.State == admin.RouteWaitingForProof:
 		return "waiting for proof: a peer claims it, but its origin has not confirmed that it is live"
 	case route.State == admin.RouteEnded:
