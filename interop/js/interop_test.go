@@ -42,7 +42,7 @@ func TestBroadcastsSurviveTheLossOfATransitRelay(t *testing.T) {
 			for _, path := range paths {
 				gateway.waitForNextHop(t, "room/"+path, "transit-2")
 			}
-			subscribers[0].waitForGroups(125, paths...) // 5 s, which is longer than the grace period and the lease.
+			subscribers[0].waitForGroups(125, paths...) // 5 s, which is longer than the lease.
 			for _, subscriber := range subscribers {
 				subscriber.waitForGroups(10, paths...)
 				subscriber.requireAnnouncements(paths, "start")
@@ -109,8 +109,8 @@ func TestClosedTabEndsItsWebTransportBroadcast(t *testing.T) {
 	assert.LessOrEqual(t, delay, 5*time.Second)
 }
 
-// The page sends nothing for 4 s, longer than the publisher timeout and the grace
-// period together, so only the browser's answers to the relay's pings keep it live.
+// The page sends nothing for 6 s, which is longer than the lease, so
+// only the browser's answers to the relay's pings keep it live.
 func TestBlockedPageStaysLive(t *testing.T) {
 	for _, kind := range clientKinds[1:] {
 		t.Run(kind.getName(), func(t *testing.T) {

@@ -162,7 +162,10 @@ func TestRouteThatFirstPassedThroughTheReceiverIsUsedLater(t *testing.T) {
 	observers.requireNoFurtherEvent(1, quietDuration, "x")
 	assert.Equal(t, "D", m.getSelectedClaim("c", "x").Peer)
 	observers.subscribeTrack("x")()
-	externalObservers.subscribeTrack("x")() // moq-relay 0.22 restarts a broadcast for its own subscribers when its route changes.
+	externalObservers.subscribeTrack("x")()
+	if !restartsOnRouteChange {
+		externalObservers.requireNoFurtherEvent(1, 0, "x")
+	}
 }
 
 // What B buffered before its pause is no evidence when it resumes.
@@ -294,7 +297,7 @@ func TestForeignGhostBetweenTwoExternalRelaysEnds(t *testing.T) {
 	m.requireEmptyTables("x", "a", "c")
 }
 
-// Foreign publication IDs have no order, so a successor may have to wait for the grace period.
+// Foreign publication IDs have no order, so a successor may have to wait for the end of the previous lease.
 func TestForeignPublisherIsSucceededByAnother(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, lan, "O-a-B-c")

@@ -30,6 +30,8 @@ var (
 	// These arguments of moq-relay 0.17 differ in 0.22.
 	keepAliveFlag     = "--quic-keep-alive"
 	externalArguments = []string{"--auth-public=**", "--connect-bind=127.0.0.1:0"}
+	// restartsOnRouteChange is set for moq-relay 0.22, which does that to its own subscribers.
+	restartsOnRouteChange bool
 )
 
 func TestMain(m *testing.M) {
@@ -39,6 +41,7 @@ func TestMain(m *testing.M) {
 	}
 	if strings.Contains(string(help), "--quic-ping-interval") {
 		keepAliveFlag, externalArguments = "--quic-ping-interval", []string{"--auth-public="}
+		restartsOnRouteChange = true
 	}
 	testsupport.RunWithBinary(m, &binaryPath)
 }

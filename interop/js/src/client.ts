@@ -27,7 +27,7 @@ export type Command = "unpublish" | "close" | "block";
 
 const TRACK_NAME = "video";
 const GROUP_INTERVAL_MS = 40;
-const BLOCK_DURATION_MS = 4000;
+const BLOCK_DURATION_MS = 6000;
 // The first frame spans several QMux messages, and 50 groups exceed the client's connection window.
 const FRAME_LENGTHS = [20_000, 1000, 0, 1000];
 
