@@ -157,7 +157,7 @@ func (c *Client) unfollowName(name string) {
 	}
 	c.mutex.Unlock()
 	if isUnused {
-		followed.view.release()
+		followed.view.releaseReference()
 	}
 }
 

@@ -35,7 +35,7 @@ func (c *Client) Watch(ctx context.Context, prefix string, handleEvents func(eve
 	c.mutex.Lock()
 	v := c.startViewLocked(prefix, handleEvents)
 	c.mutex.Unlock()
-	defer v.release()
+	defer v.releaseReference()
 	defer v.removeHandler()
 	select {
 	case <-ctx.Done():
@@ -91,7 +91,7 @@ func (c *Client) startViewLocked(prefix string, handleEvents func([]Event)) *vie
 	return v
 }
 
-func (v *view) release() {
+func (v *view) releaseReference() {
 	v.client.mutex.Lock()
 	defer v.client.mutex.Unlock()
 	if v.referenceCount--; v.referenceCount == 0 {

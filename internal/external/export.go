@@ -16,7 +16,7 @@ func (l *Link) isExportableLocked(p *routing.Publication) bool {
 // getExportLocked returns the publication to announce for b, or 0. announced is its announced record, or nil.
 //
 // An external relay passes each Ended on to its subscribers at once. So the
-// announcement outlasts a grace period and a change of the chain.
+// announcement outlasts the loss of the route and a change of the chain.
 func (l *Link) getExportLocked(b *broadcast, announced *routing.Publication) uint64 {
 	for r := range b.responders {
 		if r.isDeliveringEnd && r.publication == b.exported {
@@ -27,8 +27,8 @@ func (l *Link) getExportLocked(b *broadcast, announced *routing.Publication) uin
 		return 0
 	}
 	publication := announced.ID
-	isInGrace := !announced.IsRouted() && !l.Table.IsDraining()
-	if l.isExportableLocked(announced) || isInGrace && publication == b.exported {
+	isUnrouted := !announced.IsRouted() && !l.Table.IsDraining()
+	if l.isExportableLocked(announced) || isUnrouted && publication == b.exported {
 		return publication
 	}
 	return 0

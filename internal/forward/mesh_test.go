@@ -45,8 +45,8 @@ type node struct {
 	*Forwarder
 	t       testing.TB
 	isRelay bool
-	// isBaseline makes a relay name no publication in SUBSCRIBE, and ignore the one that a peer names.
-	isBaseline bool
+	// omitsPublicationID makes a relay name no publication in SUBSCRIBE, and ignore the one that a peer names.
+	omitsPublicationID bool
 
 	routeMutex   sync.Mutex
 	route        Route
@@ -119,7 +119,7 @@ func (n *node) getRouteThrough(nextHop *node, publicationID uint64) Route {
 }
 
 func (n *node) getSessionConfig(remote *node) SessionConfig {
-	return SessionConfig{IsRelay: remote.isRelay, IsPeer: remote.isRelay && n.isRelay && !n.isBaseline}
+	return SessionConfig{IsRelay: remote.isRelay, IsPeer: remote.isRelay && n.isRelay && !n.omitsPublicationID}
 }
 
 func (n *node) enterGrace() {

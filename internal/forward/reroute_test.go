@@ -24,10 +24,10 @@ type diamond struct {
 
 func newDiamond(t *testing.T, frameBytes int) *diamond { return buildDiamond(t, frameBytes, false) }
 
-func buildDiamond(t *testing.T, frameBytes int, isEdgeBaseline bool) *diamond {
+func buildDiamond(t *testing.T, frameBytes int, edgeOmitsPublicationID bool) *diamond {
 	d := &diamond{source: &counterSource{frameBytes: frameBytes}}
 	d.origin, d.transit, d.standby, d.edge, d.viewer = newRelay(t), newRelay(t), newRelay(t), newRelay(t), newNode(t, false)
-	d.edge.isBaseline = isEdgeBaseline
+	d.edge.omitsPublicationID = edgeOmitsPublicationID
 	links := buildRoute(newPublisher(t, d.source.produceFrames), d.origin, d.transit, d.edge, d.viewer)
 	d.transitUpstreamLink, d.transitDownstreamLink = links[1], links[2]
 	buildRoute(d.origin, newRelay(t), d.standby)

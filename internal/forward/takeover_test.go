@@ -47,10 +47,10 @@ func requireSteadyFrames(t *testing.T, r *recorder, frameCount int) {
 }
 
 func TestTakeoverUpstreamDoesNotPauseTheShownPublication(t *testing.T) {
-	for _, isEdgeBaseline := range []bool{false, true} {
-		t.Run(fmt.Sprint("baseline edge ", isEdgeBaseline), func(t *testing.T) {
+	for _, edgeOmitsPublicationID := range []bool{false, true} {
+		t.Run(fmt.Sprint("edge omits the publication ID: ", edgeOmitsPublicationID), func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
-				d := buildDiamond(t, 8, isEdgeBaseline)
+				d := buildDiamond(t, 8, edgeOmitsPublicationID)
 				recorder := d.viewer.startRecorder()
 				advanceTime(1500 * time.Millisecond)
 				d.startTakeover(t)

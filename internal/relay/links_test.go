@@ -139,8 +139,9 @@ func TestLinkThatResumesIsNotReplaced(t *testing.T) {
 		b.setCut(a, true)
 		observer.waitForEvents("x", active, ended)
 		// The lease at b runs during a stall of the process, and the link timeout does not.
-		// TestCutSuspendsBothSidesBeforeTheBroadcastEnds in the package node checks their order.
+		// TestOneWayCutSuspendsBothSidesBeforeTheBroadcastEnds in the package node checks their order.
 		a.waitForPeerState("b", admin.PeerSuspended)
+		a.waitForLog(`msg="peer link suspended" peer=b`)
 		a.setCut(b, false)
 		b.setCut(a, false)
 		observer.waitForEvents("x", active, ended, active)

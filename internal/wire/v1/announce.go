@@ -61,21 +61,6 @@ func AppendAnnounce(buffer []byte, active bool, suffix []byte, hops []uint64) []
 	return buffer
 }
 
-// PeekSuffixes appends the unchecked suffixes of the leading complete ANNOUNCEs of buffer, until suffixes is full.
-func PeekSuffixes(suffixes [][]byte, buffer []byte) [][]byte {
-	for len(suffixes) < cap(suffixes) {
-		var d decoder
-		d.startMessage(buffer)
-		d.readByte("status")
-		suffix := d.readBytes("suffix")
-		if d.err != nil {
-			break
-		}
-		suffixes, buffer = append(suffixes, suffix), buffer[d.byteCount:]
-	}
-	return suffixes
-}
-
 // ParseAnnounce decodes an ANNOUNCE. It does not allocate once message has
 // been used for a hop list of the same length.
 func ParseAnnounce(buffer []byte, message *Announce) (byteCount int, err error) {

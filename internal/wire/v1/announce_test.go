@@ -75,14 +75,3 @@ func BenchmarkAppendAnnounce(b *testing.B) {
 		AppendAnnounce(buffer, true, typicalName, typicalHops)
 	}
 }
-
-func TestPeekSuffixesStopsAtCapacityOrIncompleteMessage(t *testing.T) {
-	expected := [][]byte{[]byte("first"), typicalName, []byte("last")}
-	var buffer []byte
-	for _, suffix := range expected {
-		buffer = AppendAnnounce(buffer, true, suffix, []uint64{1, 2})
-	}
-	assert.Equal(t, expected, PeekSuffixes(make([][]byte, 0, 4), buffer))
-	assert.Equal(t, expected[:1], PeekSuffixes(make([][]byte, 0, 1), buffer))
-	assert.Equal(t, expected[:2], PeekSuffixes(make([][]byte, 0, 4), buffer[:len(buffer)-1]))
-}
