@@ -31,6 +31,10 @@ fix that. And I blamed the machine for three runs of `bench sessions` on 16 proc
 same load. A write of more than one packet blocks, and its worker was replaced only after a scheduling delay, so throughput fell just when
 frames began to combine. On one core that same delay is what keeps the run queue short.
 
+A relay with nine viewers on a busy host shed one of them 0.4 s after a reroute, in the Chromium suite. Each group's writer added its own wait to that
+of the subscription, so the 30 groups of a backlog multiplied it. A time now counts once. Every writer that was held back also asked again every 10 ms;
+now only the first of a subscription does. In `TestGroupsThatWaitTogetherShedNoSubscriber` that lowers the cost per viewer from 67,000 to 9,000 units.
+
 ## Memory
 
 The release trimmed a track only when it was written, kept at least 256 KiB of each, counted lengths and not allocations, and kept a read

@@ -25,6 +25,7 @@ type downstream struct {
 
 	isOpening   bool // A writer waits for its stream or, to a relay, for its first write. One does at a time.
 	hasBlocked  bool // The last write took minBlockingDuration.
+	isRetryDue  bool // A timer will resume a writer that is held back.
 	isAccepted  bool
 	isRemoved   bool
 	options     v1.Options
@@ -34,9 +35,9 @@ type downstream struct {
 	offeredBelow uint64
 	writers      []*groupWriter // The groups that are not fully sent, in order of arrival.
 	precedence   precedence
-	queueWait    queueWait // Since the subscription last had no unsent data.
 	responses    responseQueue
 	sentGroups   sentGroups
+	queueState
 }
 
 func (d *downstream) getForwarder() *Forwarder { return d.track.broadcast.forwarder }
@@ -158,10 +159,9 @@ func (d *downstream) offerGroupLocked(g *group, now time.Time) {
 
 // reviewWritersLocked applies the limits on time and memory to the unsent groups, before next is added to them.
 func (d *downstream) reviewWritersLocked(next *group, now time.Time) {
+	d.shedIfStarvedLocked(now)
 	for index := len(d.writers) - 1; index >= 0 && !d.isRemoved; index-- {
-		w := d.writers[index]
-		w.shedIfStarvedLocked(now)
-		w.cancelIfExpiredLocked(now)
+		d.writers[index].cancelIfExpiredLocked(now)
 	}
 	if !d.getForwarder().mayAddStream(len(d.writers)) {
 		d.writers[0].cancelStreamLocked(transport.CodeGroupTooOld)

@@ -34,13 +34,10 @@ type groupWriter struct {
 	offset     int // Bytes of the group that were written.
 	// pendingSince is when the writer last began to have unsent data.
 	pendingSince time.Time
-	// queueTime is when the writer entered the executor's queue, and queueCost the executor's clientCost then.
-	// queueTime is zero outside the queue.
-	queueTime time.Time
-	queueCost int64
 	// cancelOpen is set while the writer waits for stream credit.
 	cancelOpen context.CancelFunc
 	isRunning  bool // It is queued, held back or writing.
+	isHeldBack bool
 	isRemoved  bool
 	resetCode  transport.ErrorCode
 }
@@ -49,7 +46,7 @@ type groupWriter struct {
 func (w *groupWriter) scheduleWriteLocked(now time.Time) {
 	switch d := w.downstream; {
 	case w.isRunning:
-		w.shedIfStarvedLocked(now)
+		d.shedIfStarvedLocked(now)
 	case w.stream != nil:
 		w.pendingSince = now
 		w.submitLocked(now, false)
@@ -60,9 +57,11 @@ func (w *groupWriter) scheduleWriteLocked(now time.Time) {
 }
 
 func (w *groupWriter) submitLocked(now time.Time, isContinuation bool) {
-	executor := &w.downstream.getForwarder().executor
-	w.isRunning, w.queueTime, w.queueCost = true, now, executor.clientCost.Load()
-	executor.submitWrite(w, w.downstream, min(w.group.endOffset-w.offset, maxWriteBytes), isContinuation)
+	d := w.downstream
+	d.updateQueueWaitLocked(now)
+	d.queuedCount++
+	w.isRunning = true
+	d.getForwarder().executor.submitWrite(w, d, min(w.group.endOffset-w.offset, maxWriteBytes), isContinuation)
 }
 
 // runTask makes one write, after it has opened the stream if necessary.
@@ -72,7 +71,8 @@ func (w *groupWriter) runTask() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now := time.Now()
-	d.queueWait, w.queueTime = w.getQueueWaitLocked(now), time.Time{}
+	d.updateQueueWaitLocked(now)
+	d.queuedCount--
 	w.cancelIfExpiredLocked(now)
 	needsHeader := w.stream == nil
 	if needsHeader {
@@ -89,7 +89,8 @@ func (w *groupWriter) runTask() {
 	data := g.getBytes(w.offset)
 	if len(data) > 0 && !w.acquirePrecedenceLocked(now) {
 		if !needsHeader {
-			b.runAfter(precedenceRetryDelay, func() { w.submitLocked(time.Now(), true) })
+			w.isHeldBack = true
+			d.scheduleRetryLocked()
 			return
 		}
 		data = nil // The header tells the subscriber that the group exists.

@@ -106,6 +106,37 @@ func TestPauseShedsNoSubscriber(t *testing.T) {
 	})
 }
 
+// After a reroute many groups arrive together. The sum of their waits exceeds maxQueueDuration long before the subscription's wait does.
+func TestGroupsThatWaitTogetherShedNoSubscriber(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const groupCount, frameCount = 60, 3
+		relay := newRelay(t)
+		buildRoute(newPublisher(t, func(ctx context.Context, track *TrackWriter) error {
+			time.Sleep(2 * time.Second)
+			for index := range groupCount {
+				for range frameCount {
+					assert.NoError(t, track.WriteFrame(make([]byte, 15_000)))
+				}
+				track.FinishGroup()
+				if index >= groupCount/2 {
+					time.Sleep(20 * time.Millisecond)
+				}
+			}
+			<-ctx.Done()
+			return nil
+		}), relay)
+		relay.limitTaskRate(func() int { return 300 })
+		recorders := startRecorders(t, relay, 15)
+		advanceTime(10 * time.Second)
+		const writeCost = groupCount * frameCount * 15_000 / bytesPerCost
+		assert.Less(t, int(relay.executor.clientCost.Load())/len(recorders), 10*writeCost, "writers that are held back must not all poll")
+		for _, r := range recorders {
+			require.Empty(t, r.getResults())
+			require.Equal(t, groupCount*frameCount, len(r.getFrames()))
+		}
+	})
+}
+
 func TestDuplicateSubscriptionsBeyondTheLimitAreRefused(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		publisher := newPublisher(t, produceOneFrame(1))

@@ -8,7 +8,7 @@ import (
 const (
 	// precedenceTimeout is how long one blocked write holds back others. A stream that its subscriber does not read stops no other.
 	precedenceTimeout = 500 * time.Millisecond
-	// precedenceRetryDelay is when a writer that was held back asks again.
+	// precedenceRetryDelay is when the first of a subscription's writers that are held back asks again.
 	precedenceRetryDelay = 10 * time.Millisecond
 )
 
@@ -40,18 +40,50 @@ func (p *precedence) releaseHolder(w *groupWriter) {
 	}
 }
 
+func (w *groupWriter) getRankLocked() uint64 {
+	if w.downstream.options.Ordered {
+		return ^w.group.sequence
+	}
+	return w.group.sequence
+}
+
 // acquirePrecedenceLocked applies the subscription's group order, and then its priority within the session.
 func (w *groupWriter) acquirePrecedenceLocked(now time.Time) bool {
-	d, groupRank := w.downstream, w.group.sequence
-	if d.options.Ordered {
-		groupRank = ^groupRank
-	}
-	return d.isRelay || d.precedence.tryAcquire(w, groupRank, now) && d.session.precedence.tryAcquire(w, uint64(d.options.Priority), now)
+	d := w.downstream
+	return d.isRelay || d.precedence.tryAcquire(w, w.getRankLocked(), now) && d.session.precedence.tryAcquire(w, uint64(d.options.Priority), now)
 }
 
 func (w *groupWriter) releasePrecedenceLocked() {
 	if d := w.downstream; !d.isRelay {
 		d.precedence.releaseHolder(w)
 		d.session.precedence.releaseHolder(w)
+		if !w.isHeldBack {
+			d.resumeWriterLocked()
+		}
+	}
+}
+
+// resumeWriterLocked queues only the held-back writer of the highest rank, so the cost of waiting does not grow with the backlog.
+func (d *downstream) resumeWriterLocked() {
+	var first *groupWriter
+	for _, w := range d.writers {
+		if w.isHeldBack && (first == nil || w.getRankLocked() > first.getRankLocked()) {
+			first = w
+		}
+	}
+	if first != nil {
+		first.isHeldBack = false
+		first.submitLocked(time.Now(), true)
+		d.scheduleRetryLocked()
+	}
+}
+
+func (d *downstream) scheduleRetryLocked() {
+	if !d.isRetryDue {
+		d.isRetryDue = true
+		d.track.broadcast.runAfter(precedenceRetryDelay, func() {
+			d.isRetryDue = false
+			d.resumeWriterLocked()
+		})
 	}
 }

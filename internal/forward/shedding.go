@@ -17,13 +17,22 @@ type queueWait struct {
 	cost     int64
 }
 
-// getQueueWaitLocked returns how far the executor has kept the subscription behind, including the current wait of w.
-func (w *groupWriter) getQueueWaitLocked(now time.Time) queueWait {
-	d := w.downstream
-	return queueWait{
-		duration: d.queueWait.duration + now.Sub(w.queueTime),
-		cost:     d.queueWait.cost + d.getForwarder().executor.clientCost.Load() - w.queueCost,
+// queueState measures the wait of a subscription. A time in which several of its writers are queued counts once.
+type queueState struct {
+	queueWait   queueWait // Since the subscription last had no unsent data, and up to queueTime.
+	queuedCount int
+	queueTime   time.Time
+	queueCost   int64 // The executor's clientCost at queueTime.
+}
+
+// updateQueueWaitLocked extends queueWait up to now. It must precede each change of queuedCount.
+func (d *downstream) updateQueueWaitLocked(now time.Time) {
+	cost := d.getForwarder().executor.clientCost.Load()
+	if d.queuedCount > 0 {
+		d.queueWait.duration += now.Sub(d.queueTime)
+		d.queueWait.cost += cost - d.queueCost
 	}
+	d.queueTime, d.queueCost = now, cost
 }
 
 // creditQueueWaitLocked offsets the time that a write waited for the network, so a slow client is not taken for a slow relay.
@@ -34,12 +43,11 @@ func (d *downstream) creditQueueWaitLocked(writeDuration time.Duration) {
 }
 
 // shedIfStarvedLocked resets the subscription of a client for which the relay has no CPU time.
-func (w *groupWriter) shedIfStarvedLocked(now time.Time) {
-	d := w.downstream
-	if d.isRelay || w.queueTime.IsZero() || d.isRemoved {
+func (d *downstream) shedIfStarvedLocked(now time.Time) {
+	if d.isRelay || d.queuedCount == 0 || d.isRemoved {
 		return
 	}
-	if wait := w.getQueueWaitLocked(now); wait.duration >= maxQueueDuration && wait.cost >= minCompetingCost {
+	if d.updateQueueWaitLocked(now); d.queueWait.duration >= maxQueueDuration && d.queueWait.cost >= minCompetingCost {
 		d.track.shedTime = now
 		d.resetSubscriptionLocked(d.getForwarder().recordRefusal(refusalShed, d.track.broadcast.name))
 	}
