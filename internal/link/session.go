@@ -22,9 +22,6 @@ const (
 	// ResumptionWait, with a round trip, is how long a dialer observes a silent link before it commits to a new
 	// session. A peer that was paused answers the handshake before its old link resumes.
 	ResumptionWait = 600 * time.Millisecond
-	// HandshakeInterval is the least time between the handshakes to a silent address.
-	// Each resolves the host name again, and adds to the retransmissions, which are up to 0.4 s apart.
-	HandshakeInterval = 650 * time.Millisecond
 	// StableAge is the age of a session after which the next dial needs no backoff.
 	StableAge = time.Second
 

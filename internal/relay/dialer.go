@@ -21,6 +21,8 @@ const (
 	configurationBackoff = 5 * time.Second
 	// resolutionInterval is how often the host name of a linked peer is resolved again.
 	resolutionInterval = 10 * time.Second
+	// resolutionTimeout bounds that lookup, which delays a dial.
+	resolutionTimeout = 650 * time.Millisecond
 )
 
 // dialer keeps a link to the relay at one configured address.
@@ -79,6 +81,7 @@ func (r *Relay) identifyDialerLocked(p *peer) {
 	for _, d := range r.dialers {
 		if d.address == remoteAddress || d.remoteAddress.String() == remoteAddress {
 			d.peerName, d.peerID, d.confirmedLink, d.isOwnAddress = p.peerName, p.id, p, false
+			d.notifyChange()
 		}
 	}
 }
@@ -95,11 +98,16 @@ func (r *Relay) findDialerLocked(peerID uint64) *dialer {
 func (r *Relay) wakeDialersLocked(peerID uint64) {
 	for _, d := range r.dialers {
 		if d.peerID == peerID {
-			select {
-			case d.wakeUp <- struct{}{}:
-			default:
-			}
+			d.notifyChange()
 		}
+	}
+}
+
+// notifyChange makes the dialer check whether it needs a session.
+func (d *dialer) notifyChange() {
+	select {
+	case d.wakeUp <- struct{}{}:
+	default:
 	}
 }
 
@@ -167,7 +175,7 @@ func (d *dialer) waitUntilNeeded(ctx context.Context) bool {
 
 // checkResolution causes a dial if the host name has moved away from the linked peer. A failed lookup changes nothing.
 func (d *dialer) checkResolution(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, link.HandshakeInterval)
+	ctx, cancel := context.WithTimeout(ctx, resolutionTimeout)
 	defer cancel()
 	addresses, err := addressrace.ResolveAddresses(ctx, d.address)
 	d.relay.mutex.Lock()
@@ -177,44 +185,31 @@ func (d *dialer) checkResolution(ctx context.Context) {
 	}
 }
 
-// dialAddress runs one handshake to its timeout, which an overloaded peer may need,
-// and beside it a series of short ones, which resolve the address again. Both results are nil if a link appears meanwhile.
+// dialAddress runs one handshake, whose retransmissions cost a busy peer nothing, where further
+// handshakes would add to its backlog. Both results are nil if a link appears meanwhile.
 func (d *dialer) dialAddress(ctx context.Context) (transport.PeerSession, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	type result struct {
-		session transport.PeerSession
-		err     error
-	}
-	results := make(chan result)
-	runHandshake := func(handshakeContext context.Context) {
-		session, err := d.relay.peerEndpoint.Dial(handshakeContext, d.address)
-		if err != nil && handshakeContext.Err() != nil {
-			return
-		}
+	var session transport.PeerSession
+	result := make(chan error)
+	go func() {
+		var err error
+		session, err = d.relay.peerEndpoint.Dial(ctx, d.address)
+		result <- err
+	}()
+	for {
 		select {
-		case results <- result{session, err}:
-		case <-ctx.Done():
-			if session != nil {
-				session.Close(transport.CodeDuplicate, reasonDuplicate)
+		case err := <-result:
+			if ctx.Err() != nil {
+				err = nil
+			}
+			return session, err
+		case <-d.wakeUp:
+			if !d.needsSession() {
+				cancel()
 			}
 		}
 	}
-	go runHandshake(ctx)
-	for isFirst := true; ctx.Err() == nil && d.needsSession(); isFirst = false {
-		intervalContext, cancelInterval := context.WithTimeout(ctx, link.HandshakeInterval+rand.N(link.HandshakeInterval/4))
-		if !isFirst {
-			go runHandshake(intervalContext)
-		}
-		select {
-		case outcome := <-results:
-			cancelInterval()
-			return outcome.session, outcome.err
-		case <-intervalContext.Done():
-			cancelInterval()
-		}
-	}
-	return nil, ctx.Err()
 }
 
 func (d *dialer) commitSession(session transport.PeerSession) bool {

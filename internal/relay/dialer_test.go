@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/relay"
+	"github.com/relaymesh/relaymesh/internal/transport/quic"
 )
 
 func (r *testRelay) getPeerStates() map[string]admin.PeerState {
@@ -43,4 +45,21 @@ func TestAddressThatPassesToAnotherRelayIsDialedAgain(t *testing.T) {
 	waitUntilEqual(t, map[string]admin.PeerState{"dialer": admin.PeerUp}, moved.getPeerStates)
 	startRelay(t, "second", func(options *relay.Options) { options.Settings.PeerListen = address })
 	waitUntilEqual(t, map[string]admin.PeerState{"first": admin.PeerUp, "second": admin.PeerUp}, dialer.getPeerStates)
+}
+
+// Each further handshake would cost a peer that is slow to answer another key exchange.
+func TestUnansweredDialRepeatsOneHandshake(t *testing.T) {
+	t.Parallel()
+	unanswered, err := net.ListenPacket("udp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = unanswered.Close() })
+	startRelay(t, "a", func(options *relay.Options) { options.Settings.Peers = []string{unanswered.LocalAddr().String()} })
+	connectionIDs, buffer := map[string]bool{}, make([]byte, quic.MaxDatagramBytes)
+	for range 6 {
+		byteCount, _, err := unanswered.ReadFrom(buffer)
+		require.NoError(t, err)
+		header, _ := quic.ParseHeader(buffer[:byteCount])
+		connectionIDs[string(header.DestinationID)] = true
+	}
+	assert.Len(t, connectionIDs, 1)
 }

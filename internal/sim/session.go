@@ -11,8 +11,8 @@ import (
 // dialBothLabel is the label of a mark which makes both ends of each link dial, from the start.
 const dialBothLabel = "dial-both"
 
-// helloIntervals are QUIC's first retransmissions, and then the start of the next handshake with its mean jitter.
-var helloIntervals = []time.Duration{200 * time.Millisecond, 400 * time.Millisecond, link.HandshakeInterval*9/8 - 600*time.Millisecond}
+// The first retransmission of a handshake, and the period of the later ones.
+const firstHelloInterval, helloInterval = 200 * time.Millisecond, 400 * time.Millisecond
 
 // dialer keeps a session from one side of a peering.
 type dialer struct {
@@ -63,7 +63,7 @@ func (d *dialer) sendHello() {
 	if delay, isDelivered := d.paths[d.side].drawDelay(maxPacketBytes); isDelivered {
 		s.queue.pushEvent(s.now+delay, event{kind: eventHello, target: d, process: d.relays[1-d.side].latest, value: d.dialCount})
 	}
-	interval := helloIntervals[d.helloCount%len(helloIntervals)]
+	interval := min(firstHelloInterval<<min(d.helloCount, 1), helloInterval)
 	d.helloCount++
 	s.queue.pushEvent(s.now+interval, event{kind: eventDial, target: d, process: d.process, value: d.dialCount})
 }

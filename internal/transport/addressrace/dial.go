@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -16,21 +17,19 @@ const (
 	maxAttemptDelay = 250 * time.Millisecond
 	// maxTotalDelay is the time by which all attempts have started.
 	maxTotalDelay = 750 * time.Millisecond
+	// resolutionInterval is how often the host name is resolved again while no attempt has succeeded.
+	resolutionInterval = 650 * time.Millisecond
 )
 
-// Dial resolves hostPort and returns the first successful result of dial, or the errors of all
-// addresses. dial must return once its context is done. Further successful results go to discard.
+// Dial resolves hostPort and returns the first successful result of dial, or the errors of all addresses. Addresses that
+// the name gains meanwhile are dialed too. dial must return once its context is done. Further successful results go to discard.
 func Dial[Result any](
 	ctx context.Context, hostPort string, dial func(context.Context, netip.AddrPort) (Result, error), discard func(Result),
-) (result Result, err error) {
-	addresses, err := ResolveAddresses(ctx, hostPort)
-	if err != nil {
-		return result, err
+) (Result, error) {
+	if address, err := netip.ParseAddrPort(hostPort); err == nil {
+		return dial(ctx, netip.AddrPortFrom(address.Addr().Unmap(), address.Port()))
 	}
-	if len(addresses) == 1 {
-		return dial(ctx, addresses[0])
-	}
-	return raceAddresses(ctx, interleaveFamilies(addresses), dial, discard)
+	return raceAddresses(ctx, func(ctx context.Context) ([]netip.AddrPort, error) { return ResolveAddresses(ctx, hostPort) }, dial, discard)
 }
 
 // ResolveAddresses returns the addresses that Dial would try.
@@ -57,7 +56,7 @@ func interleaveFamilies(addresses []netip.AddrPort) (result []netip.AddrPort) {
 	for _, address := range addresses {
 		families[address.Addr().Is4()] = append(families[address.Addr().Is4()], address)
 	}
-	for isIPv4 := addresses[0].Addr().Is4(); len(result) < len(addresses); isIPv4 = !isIPv4 {
+	for isIPv4 := len(addresses) > 0 && addresses[0].Addr().Is4(); len(result) < len(addresses); isIPv4 = !isIPv4 {
 		if family := families[isIPv4]; len(family) > 0 {
 			result, families[isIPv4] = append(result, family[0]), family[1:]
 		}
@@ -66,39 +65,72 @@ func interleaveFamilies(addresses []netip.AddrPort) (result []netip.AddrPort) {
 }
 
 func raceAddresses[Result any](
-	ctx context.Context, addresses []netip.AddrPort, dial func(context.Context, netip.AddrPort) (Result, error), discard func(Result),
+	ctx context.Context, resolve func(context.Context) ([]netip.AddrPort, error),
+	dial func(context.Context, netip.AddrPort) (Result, error), discard func(Result),
 ) (result Result, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results, failures, finished := make(chan Result), make(chan error, len(addresses)), make(chan struct{})
+	results, failures, resolutions, finished := make(chan Result), make(chan error), make(chan resolution), make(chan struct{})
 	defer close(finished)
 	runAttempt := func(address netip.AddrPort) {
-		result, err := dial(ctx, address)
-		if err != nil {
-			failures <- fmt.Errorf("%s: %w", address, err)
-			return
-		}
-		select {
-		case results <- result:
-		case <-finished:
+		if result, err := dial(ctx, address); err != nil {
+			sendUnlessFinished(failures, fmt.Errorf("%s: %w", address, err), finished)
+		} else if !sendUnlessFinished(results, result, finished) {
 			discard(result)
 		}
 	}
-	attemptDelay := min(maxAttemptDelay, maxTotalDelay/time.Duration(len(addresses)-1))
-	var errs []error
-	for unstarted := addresses; len(errs) < len(addresses); {
-		var nextStart <-chan time.Time
-		if len(unstarted) > 0 {
-			go runAttempt(unstarted[0])
-			unstarted, nextStart = unstarted[1:], time.After(attemptDelay)
+	runResolution := func() {
+		addresses, err := resolve(ctx)
+		sendUnlessFinished(resolutions, resolution{addresses, err}, finished)
+	}
+	var (
+		addresses    []netip.AddrPort
+		errs         []error
+		startedCount int
+		nextStart    <-chan time.Time
+	)
+	go runResolution()
+	for resolutionTicks := time.Tick(resolutionInterval); len(errs) == 0 || len(errs) < len(addresses); {
+		if nextStart == nil && startedCount < len(addresses) {
+			go runAttempt(addresses[startedCount])
+			startedCount, nextStart = startedCount+1, time.After(min(maxAttemptDelay, maxTotalDelay/time.Duration(max(len(addresses)-1, 1))))
 		}
 		select {
 		case result = <-results:
 			return result, nil
 		case err := <-failures:
-			errs = append(errs, err)
+			errs, nextStart = append(errs, err), nil
 		case <-nextStart:
+			nextStart = nil
+		case <-resolutionTicks:
+			go runResolution()
+		case resolved := <-resolutions:
+			if resolved.err != nil && len(addresses) == 0 {
+				return result, resolved.err
+			}
+			for _, address := range interleaveFamilies(resolved.addresses) {
+				if !slices.Contains(addresses, address) {
+					addresses = append(addresses, address)
+				}
+			}
 		}
 	}
+	if len(errs) == 1 {
+		return result, errors.Unwrap(errs[0])
+	}
 	return result, errors.Join(errs...)
+}
+
+type resolution struct {
+	addresses []netip.AddrPort
+	err       error
+}
+
+func sendUnlessFinished[Value any](channel chan<- Value, value Value, finished <-chan struct{}) (isSent bool) {
+	select {
+	case channel <- value:
+		return true
+	case <-finished:
+		return false
+	}
 }

@@ -40,18 +40,21 @@ func TestRaceReachesTheWorkingAddressWithinASecond(t *testing.T) {
 	answerAtOnce := answerAfter(0)
 	for name, testCase := range map[string]struct {
 		behaviors []behavior
-		expected  outcome
+		// laterCount addresses, the last ones, are resolved only after 1 s.
+		laterCount int
+		expected   outcome
 	}{
-		"first works":   {[]behavior{answerAtOnce, answerAtOnce}, outcome{}},
-		"first is dead": {[]behavior{stayUnanswered, answerAtOnce}, outcome{index: 1, duration: 250 * millisecond}},
-		"first refuses": {[]behavior{refuseDial, answerAtOnce}, outcome{index: 1}},
-		"first is slow": {[]behavior{answerAfter(time.Second), answerAtOnce}, outcome{index: 1, duration: 250 * millisecond, discardedCount: 1}},
+		"first works":   {[]behavior{answerAtOnce, answerAtOnce}, 0, outcome{}},
+		"first is dead": {[]behavior{stayUnanswered, answerAtOnce}, 0, outcome{index: 1, duration: 250 * millisecond}},
+		"first refuses": {[]behavior{refuseDial, answerAtOnce}, 0, outcome{index: 1}},
+		"first is slow": {[]behavior{answerAfter(time.Second), answerAtOnce}, 0, outcome{index: 1, duration: 250 * millisecond, discardedCount: 1}},
 		"five are dead": {
-			[]behavior{stayUnanswered, stayUnanswered, stayUnanswered, stayUnanswered, stayUnanswered, answerAtOnce},
+			[]behavior{stayUnanswered, stayUnanswered, stayUnanswered, stayUnanswered, stayUnanswered, answerAtOnce}, 0,
 			outcome{index: 5, duration: 750 * millisecond},
 		},
+		"the name moves": {[]behavior{stayUnanswered, answerAtOnce}, 1, outcome{index: 1, duration: 2 * resolutionInterval}},
 		"none works": {
-			[]behavior{stayUnanswered, refuseDial},
+			[]behavior{stayUnanswered, refuseDial}, 0,
 			outcome{duration: 3 * time.Second, errorText: "192.0.2.1:1: refused\n192.0.2.1:0: context deadline exceeded"},
 		},
 	} {
@@ -64,7 +67,12 @@ func TestRaceReachesTheWorkingAddressWithinASecond(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 				defer cancel()
 				startTime, discarded := time.Now(), make(chan int, len(addresses))
-				index, err := raceAddresses(ctx, addresses, func(ctx context.Context, address netip.AddrPort) (int, error) {
+				index, err := raceAddresses(ctx, func(context.Context) ([]netip.AddrPort, error) {
+					if time.Since(startTime) < time.Second {
+						return addresses[:len(addresses)-testCase.laterCount], nil
+					}
+					return addresses, nil
+				}, func(ctx context.Context, address netip.AddrPort) (int, error) {
 					return int(address.Port()), testCase.behaviors[address.Port()](ctx)
 				}, func(index int) { discarded <- index })
 				actual := outcome{index: index, duration: time.Since(startTime)}

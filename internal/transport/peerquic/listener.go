@@ -20,11 +20,17 @@ var errHandshakeEvicted = errors.New("too many handshakes are in progress")
 
 // listener is the state of incoming sessions before Accept returns them.
 type listener struct {
-	// firstDatagrams wait for their TLS work, of which an iteration does one.
-	firstDatagrams []udploop.Message
-	handshakes     []*session // Oldest first.
+	// firstDatagrams wait for their TLS work. An iteration starts one handshake.
+	firstDatagrams []firstDatagram // Oldest first.
+	handshakes     []*session      // Oldest first.
 	unaccepted     []*session
 	hasSession     condition
+}
+
+type firstDatagram struct {
+	udploop.Path
+	data, destinationID []byte
+	arrivalTime         time.Duration
 }
 
 // Accept returns the next session that a peer dialed. It logs and skips refused
@@ -62,26 +68,54 @@ func (e *Endpoint) handleFirstDatagramLocked(now time.Duration, header *quic.Hea
 	} else if s := e.sessions.findSession(header.SourceID); s != nil && s.isDialer && !s.connection.IsEstablished() {
 		s.connection.Abort(errOwnAddress)
 		s.activateLocked()
-	} else if len(l.firstDatagrams) < maxPendingCount && len(datagram) <= 2*quic.MaxDatagramBytes {
-		l.firstDatagrams = append(l.firstDatagrams, udploop.Message{Path: path, Data: bytes.Clone(datagram)})
+	} else if len(datagram) <= 2*quic.MaxDatagramBytes {
+		if len(l.firstDatagrams) == maxPendingCount {
+			l.firstDatagrams = slices.Delete(l.firstDatagrams, 0, 1)
+		}
+		l.firstDatagrams = append(l.firstDatagrams, firstDatagram{path, bytes.Clone(datagram), bytes.Clone(header.DestinationID), now})
 	}
 }
 
+// startNextHandshakeLocked serves the dialer that was heard last, which is still waiting however long the backlog is.
 func (e *Endpoint) startNextHandshakeLocked(now time.Duration) {
 	l := &e.listener
-	if len(l.firstDatagrams) == 0 || e.isClosed {
+	if len(l.firstDatagrams) == 0 {
 		return
 	}
-	first := l.firstDatagrams[0]
-	l.firstDatagrams = slices.Delete(l.firstDatagrams, 0, 1)
-	header, _ := quic.ParseHeader(first.Data)
-	if s := l.findHandshake(header.DestinationID); s != nil {
-		s.handleDatagramLocked(now, first.Data, first.Path)
+	newest := l.firstDatagrams[len(l.firstDatagrams)-1]
+	if e.isClosed || now-newest.arrivalTime > quic.HandshakeTimeout {
+		l.firstDatagrams = nil
 		return
 	}
-	connection := quic.Accept(now, &e.config, first.Data, first.Remote)
+	isSameDial := func(queued firstDatagram) bool { return bytes.Equal(queued.destinationID, newest.destinationID) }
+	isBusy := slices.ContainsFunc(l.firstDatagrams, func(queued firstDatagram) bool { return !isSameDial(queued) })
+	if !isBusy || !e.hasPrecedingDialLocked(newest) {
+		var s *session
+		for _, queued := range slices.Backward(l.firstDatagrams) { // The close of a cancelled dial then spares the key exchange.
+			if isSameDial(queued) && s == nil {
+				s = e.acceptConnectionLocked(now, queued)
+			} else if isSameDial(queued) {
+				s.handleDatagramLocked(now, queued.data, queued.Path)
+			}
+		}
+	}
+	l.firstDatagrams = slices.DeleteFunc(l.firstDatagrams, isSameDial)
+}
+
+// hasPrecedingDialLocked reports whether this endpoint's own dial of the sender makes the sender's dial redundant.
+// Both sides compare the same two connection IDs, so they never both drop the other's.
+func (e *Endpoint) hasPrecedingDialLocked(first firstDatagram) bool {
+	return slices.ContainsFunc(e.sessions.list, func(s *session) bool {
+		return s.isDialer && s.connection.GetRemoteAddress() == first.Remote && s.connection.PrecedesDial(first.destinationID)
+	})
+}
+
+// acceptConnectionLocked returns nil if the datagram is not authentic.
+func (e *Endpoint) acceptConnectionLocked(now time.Duration, first firstDatagram) *session {
+	l := &e.listener
+	connection := quic.Accept(now, &e.config, first.data, first.Remote)
 	if connection == nil {
-		return
+		return nil
 	}
 	if len(l.handshakes) == maxPendingCount {
 		oldest := l.handshakes[0]
@@ -90,8 +124,9 @@ func (e *Endpoint) startNextHandshakeLocked(now time.Duration) {
 		oldest.publishStateLocked()
 	}
 	s := e.addSessionLocked(connection, false)
-	s.localHost, s.firstDestinationID = first.Local, bytes.Clone(header.DestinationID)
+	s.localHost, s.firstDestinationID = first.Local, first.destinationID
 	l.handshakes = append(l.handshakes, s)
+	return s
 }
 
 // finishIncomingHandshakeLocked is called once s is established, or has ended before that.

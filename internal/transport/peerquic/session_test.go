@@ -218,7 +218,9 @@ func TestAbandonedHandshakesAreBoundedAndDoNotBlockAPeer(t *testing.T) {
 			return len(listener.sessions.list)
 		}
 		require.Equal(t, maxPendingCount, countSessions())
-		time.Sleep(quic.HandshakeTimeout + time.Second)
+		time.Sleep(quic.IdleTimeout - time.Second)
+		connectEndpoints(t, dialer, listener)
+		time.Sleep(2 * time.Second)
 		require.Equal(t, 1, countSessions())
 	})
 }

@@ -15,9 +15,12 @@ import (
 )
 
 const (
-	// HandshakeTimeout bounds the wait for the peer's first packet, and then the rest of the handshake.
+	// HandshakeTimeout bounds a dialer's wait for the listener's first packet.
 	HandshakeTimeout = 5 * time.Second
-	// IdleTimeout ends a connection that receives nothing, unless the peer asks for less.
+	// flightTimeout bounds its wait for the rest of that flight, which a listener that has restarted never sends.
+	flightTimeout = 2 * time.Second
+	// IdleTimeout ends a connection that receives nothing, unless the peer asks for less. It also bounds
+	// a listener's handshake, since both sides have done their key exchange when a busy dialer answers late.
 	IdleTimeout = 30 * time.Second
 	// Never is a deadline that does not expire.
 	Never = time.Duration(math.MaxInt64)

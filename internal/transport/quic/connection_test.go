@@ -33,7 +33,7 @@ func TestListenerSendsAtMostThreeTimesItsInputToAnUnvalidatedAddress(t *testing.
 	p := newConnectionPair(t, time.Millisecond)
 	p.advanceTime(0)
 	p.dialer.Abort(ErrHandshakeTimeout)
-	p.advanceTime(2 * HandshakeTimeout)
+	p.advanceTime(2 * IdleTimeout)
 	statistics := p.listener.GetStatistics()
 	require.Greater(t, statistics.BytesSent, 2*statistics.BytesReceived)
 	require.LessOrEqual(t, statistics.BytesSent, 3*statistics.BytesReceived)

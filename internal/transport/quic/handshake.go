@@ -64,6 +64,12 @@ func Dial(now time.Duration, config *Config, remoteAddress netip.AddrPort) *Conn
 	return c
 }
 
+// PrecedesDial reports whether this dial is in progress, and is either answered or ordered before the peer's dial with destinationID.
+func (c *Connection) PrecedesDial(destinationID []byte) bool {
+	h := c.handshake
+	return h != nil && c.closure.err == nil && (h.peerSourceID != nil || bytes.Compare(h.originalDestinationID, destinationID) < 0)
+}
+
 // Accept starts a connection for a datagram whose header CanStartConnection. It returns nil if the datagram is not authentic.
 func Accept(now time.Duration, config *Config, datagram []byte, source netip.AddrPort) *Connection {
 	header, _ := ParseHeader(datagram)

@@ -120,7 +120,9 @@ func (c *Connection) handleAuthenticLongHeader(now time.Duration, header *Header
 	if h.peerSourceID == nil {
 		h.peerSourceID = bytes.Clone(header.SourceID)
 		c.ids.peerIDs[0].id = h.peerSourceID
-		c.idleDeadline = now + HandshakeTimeout
+		if c.idleDeadline = now + IdleTimeout; c.isDialer {
+			c.idleDeadline = now + flightTimeout
+		}
 	}
 	if header.packetType == packetHandshake && !h.isAddressValidated {
 		h.isAddressValidated = true
