@@ -58,7 +58,7 @@ func (a *Announcer) HandleNewPublication(p *routing.Publication) {
 		p.SetSubscribed(a.IsSubscribed(p.Name))
 	}
 	for sibling := range p.IterateSiblings() {
-		if sibling.WasAnnounced && !sibling.IsAnnounced() && a.isGatedBy(p, sibling) {
+		if sibling.WasAnnounced && !sibling.IsAnnounced() && isGatedBy(p, sibling) {
 			p.RaiseGate(sibling.Gate)
 		}
 	}
@@ -87,8 +87,9 @@ func (a *Announcer) HandleChange(changed *routing.Publication) {
 			ready.AwaitTick()
 			return
 		}
-		wasRouted := current.IsRouted()
-		if a.hide(current); !wasRouted { // Its publisher may have left, so the gate applies as after any end.
+		// Both publishers may just have left, so the gate applies as after any end. Only an origin knows that one has not.
+		isKnownLive := current.IsRouted() && current.GetOriginID() == a.table.GetRelayID()
+		if a.hide(current); !isKnownLive {
 			a.HandleChange(changed)
 			return
 		}
@@ -167,9 +168,9 @@ func (a *Announcer) isJustStarted(p *routing.Publication) bool {
 	return !p.WasAnnounced && a.table.IsNewID(p.ID)
 }
 
-// isGatedBy reports whether the end of hidden makes p wait for later evidence. A newer publication that has just started need not.
-func (a *Announcer) isGatedBy(p, hidden *routing.Publication) bool {
-	return p.ID <= hidden.ID || !a.isJustStarted(p)
+// isGatedBy reports whether the end of hidden makes p wait for later evidence. The first start of a newer, young publication need not.
+func isGatedBy(p, hidden *routing.Publication) bool {
+	return p.ID <= hidden.ID || p.WasAnnounced || !p.IsYoungerThanLease()
 }
 
 func (a *Announcer) announce(p *routing.Publication) {
@@ -204,7 +205,7 @@ func (a *Announcer) hide(hidden *routing.Publication) {
 		if p.ID == hidden.ID {
 			p.SetOwnGate(a.clock.Now)
 		}
-		if a.isGatedBy(p, hidden) {
+		if isGatedBy(p, hidden) {
 			p.RaiseGate(a.clock.Now)
 			p.IsTakingOver = false
 		}

@@ -217,7 +217,7 @@ func (p *Publisher) HandleHeard(heardAt timing.Time) {
 	// The stamps and proofs that were sent meanwhile will also cover the publications in their new state.
 	switch {
 	case p.state == lease.Live || p.heardAt < t.localRoute.heardAt:
-	case p.heardAt >= t.stampedAt && t.clock.Now-p.heardAt < timing.SlowPublisherAge-timing.Tick:
+	case p.heardAt >= t.stampedAt && t.clock.Now-p.heardAt < timing.SlowPublisherAge.Truncate(timing.Tick):
 		p.setState(lease.Live)
 	case p.heardAt >= t.stampedAt-timing.SlowPublisherLag:
 		p.setState(lease.Slow)
@@ -266,7 +266,7 @@ func (t *Table) renewLocalLease() {
 	for _, p := range t.publishers {
 		switch {
 		case len(p.publications) == 0:
-		case p.state == lease.Live:
+		case p.state == lease.Live || clock.Now-p.heardAt <= timing.SlowPublisherAge: // The stamps wait for one that has recovered.
 			heardAt, stampedAt = min(heardAt, p.heardAt), min(stampedAt, p.heardAt)
 		case p.state == lease.Slow:
 			heardAt, stampedAt = min(heardAt, p.heardAt), min(stampedAt, p.heardAt+timing.SlowPublisherLag)
@@ -291,6 +291,12 @@ func (t *Table) getClockID(at timing.Time) uint64 {
 // IsNewID reports whether a publication has just started, by the wall clock. A wrong clock only costs time.
 func (t *Table) IsNewID(id uint64) bool {
 	return id >= t.getClockID(t.clock.Now-timing.NewPublicationAge)
+}
+
+// IsYoungerThanLease judges by the wall clock. It rejects an ID from a clock that is ahead, which would pass for that much longer.
+func (p *Publication) IsYoungerThanLease() bool {
+	t := p.origin.table
+	return p.ID >= t.getClockID(t.clock.Now-timing.Lease) && p.ID < t.getClockID(t.clock.Now+timing.Tick)
 }
 
 // mintPublicationID returns an ID that this origin has not used, above those of first and its siblings where the range allows.

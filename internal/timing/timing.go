@@ -50,7 +50,8 @@ func IsUrgent(age time.Duration, hopCount int) bool {
 // Publishers.
 const (
 	// SlowPublisherAge is the age from which a publisher's lease is SlowPublisherLag behind its origin's stamps.
-	SlowPublisherAge = 750 * time.Millisecond
+	// With one ping per tick, that takes a round trip of more than three ticks.
+	SlowPublisherAge = 875 * time.Millisecond
 	SlowPublisherLag = time.Second
 	// PublisherTimeout is the time without input after which a publisher is silent.
 	PublisherTimeout = 1250 * time.Millisecond

@@ -32,6 +32,7 @@ func TestTimersSatisfyTheirInequalities(t *testing.T) {
 
 		{2 * Tick, SlowPublisherAge, "one late ping does not make a publisher slow"},
 		{SlowPublisherAge + Tick, PublisherTimeout, "a publisher becomes slow before it becomes silent, and so stops aging the stamps"},
+		{3*Tick + Resolution, SlowPublisherAge, "a publisher with the longest round trip that the promises assume is not slow"},
 		{SilentPublisherAge - SlowPublisherLag, SlowPublisherAge + Tick, "a slow publisher ages the stamps no more than one that is about to become slow"},
 		{SilentPublisherAge + Tick, FreshAge, "the broadcasts of every publisher that is not silent can start"},
 		{PublisherTimeout, SilentPublisherAge, "input that arrives postpones the timeout"},
