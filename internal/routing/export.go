@@ -287,9 +287,10 @@ func (o *origin) mayKeepLostClaims() bool { return o.isLeasedPath && !o.hasTwins
 // relay, and one whose claims a peer without leases still uses, only maintain what was sent.
 func (x *exporter) getAllowed() bitset.Set {
 	t, o := x.table, x.origin
-	allowed := t.copySet(nil)
+	allowed := o.getOffers(x.Peer)
 	switch isRequested := o.isRequestedBy(x.Peer); {
 	case t.hasWithdrawn || !o.isExportable():
+		allowed.Clear()
 	case isRequested && !t.isDraining:
 		allowed.Assign(o.routed)
 	case isRequested || x.leases == nil && slices.ContainsFunc(x.neighbor.exports, func(e *export) bool { return e.isFollowed }):

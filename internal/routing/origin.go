@@ -35,6 +35,7 @@ type origin struct {
 	listings  []*listing
 	neighbors []neighbor // By the peer's column.
 	tree
+	offers
 
 	lostAt timing.Time // The last loss of a route.
 	// progressAt is when a claim last arrived, or when a live set last had no member without one.
@@ -128,6 +129,7 @@ func (o *origin) review() {
 	o.reviewLeases()
 	o.reviewProofs()
 	o.reviewRequests()
+	o.reviewOffers()
 	o.reviewDeferredEnds()
 	o.rotateRecent()
 	o.sweepPublications()

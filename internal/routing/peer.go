@@ -64,6 +64,9 @@ func (t *Table) AddPeer(config PeerConfig, leases *lease.Peer, roundTrip time.Du
 		t.forEachOrigin(func(o *origin) { o.neighbors = append(o.neighbors, neighbor{}) })
 	}
 	t.peers[p.column], p.cost = p, p.computeCost(roundTrip)
+	if p.isUnleased() {
+		t.unleasedPeerCount++
+	}
 	t.forEachOrigin(func(o *origin) {
 		o.neighbors[p.column].isRequestDue = true
 		p.queueDistance(o, true)
@@ -90,7 +93,9 @@ func (p *Peer) Remove() {
 		}
 	})
 	t.Review()
-	t.peers[p.column] = nil
+	if t.peers[p.column] = nil; p.isUnleased() {
+		t.unleasedPeerCount--
+	}
 	t.forEachOrigin(func(o *origin) {
 		for _, e := range o.neighbors[p.column].exports {
 			e.route.exportCount--

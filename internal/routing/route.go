@@ -220,6 +220,7 @@ func (o *origin) reportChanges(changed, wasRouted bitset.Set) {
 		reported.RetainAll(o.subscribed)
 	}
 	changed.RemoveAll(wasRouted)
+	o.recordNewRoutes(changed)
 	changed.RemoveAll(o.announced)
 	for slot := range changed.IterateMembers() {
 		t.listener.HandleChange(o.getSlot(slot))

@@ -61,8 +61,9 @@ type Table struct {
 	origins     map[uint64]*origin
 	routesByKey map[chain.Key]*Route
 	// unclaimedRoutes are those whose proof has arrived before their first claim.
-	unclaimedRoutes []*Route
-	peers           []*Peer // By column; nil for a free column.
+	unclaimedRoutes   []*Route
+	peers             []*Peer // By column; nil for a free column.
+	unleasedPeerCount int
 
 	schedule
 	budget

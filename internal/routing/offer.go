@@ -1,0 +1,77 @@
+package routing
+
+import (
+	"github.com/relaymesh/relaymesh/internal/bitset"
+	"github.com/relaymesh/relaymesh/internal/mutation"
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
+
+// A peer without leases cannot know that a start is overdue, and so asks nobody for it. It claims each publication
+// that it has, though. One that gains a route here, and that the peer has not claimed in time, is therefore offered to it.
+
+// offers has three generations of the publications that have gained a route. They advance at offerAt.
+type offers struct {
+	newlyRouted, pendingOffers, offered bitset.Set
+	offerAt                             timing.Time
+}
+
+func (o *origin) recordNewRoutes(slots bitset.Set) {
+	if o.table.unleasedPeerCount > 0 && !mutation.IsActive(mutation.Offer) {
+		o.newlyRouted.AddAll(slots)
+	}
+}
+
+// reviewOffers runs within the budget for backups.
+func (o *origin) reviewOffers() {
+	if len(o.newlyRouted)+len(o.pendingOffers)+len(o.offered) == 0 {
+		return
+	}
+	if now := o.table.clock.Now; now >= o.offerAt {
+		if o.offers = (offers{pendingOffers: o.newlyRouted, offered: o.pendingOffers}); len(o.pendingOffers)+len(o.offered) == 0 {
+			return
+		}
+		o.offerAt = now + timing.ProbeInterval
+		o.queueOffers()
+	}
+	o.scheduleReview(o.offerAt)
+}
+
+func (o *origin) queueOffers() {
+	t := o.table
+	for _, p := range t.peers {
+		if p == nil || p.isSuspended || o.isRequestedBy(p) {
+			continue
+		}
+		unsent := o.getOffers(p)
+		for _, e := range o.neighbors[p.column].exports {
+			unsent.RemoveAll(e.members)
+		}
+		if count := unsent.CountMembers(); count > t.backupBudget || t.moveBudget <= 0 {
+			o.offered = nil
+		} else if count > 0 {
+			t.backupBudget -= count
+			p.queueOrigin(o, ClassStarts)
+		}
+		t.releaseSet(unsent)
+	}
+}
+
+// getOffers returns a temporary set of the publications that the peer is offered.
+func (o *origin) getOffers(p *Peer) bitset.Set {
+	lacking := o.table.copySet(nil)
+	if p.isUnleased() && !p.isDraining && !o.table.isDraining {
+		lacking.Assign(o.offered)
+		lacking.RetainAll(o.routed)
+		for _, r := range o.routes {
+			if r.peer == p {
+				lacking.RemoveAll(r.members)
+			} else if !r.chain.CanExport(p.config.ID) {
+				lacking.RemoveAll(r.selected)
+			}
+		}
+	}
+	return lacking
+}
+
+// isUnleased reports whether the peer runs the previous release.
+func (p *Peer) isUnleased() bool { return p.leases == nil && !p.config.IsExternal }
