@@ -2,7 +2,9 @@ package sim
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -11,79 +13,78 @@ import (
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
-const (
-	// detectionTime is the longest time in which a relay notices a silent failure of a link.
-	detectionTime = 2750 * time.Millisecond
-	// flapInterval is the period at which a link with heavy loss counts as failing and returning.
-	flapInterval = 5 * time.Second
-)
+// flapInterval is the period at which a link with heavy loss counts as failing and returning.
+const flapInterval = 5 * time.Second
 
-// conditions are the three cases, stated in docs/guarantees.md, in which the lab's checker demands
-// more than a relay can know. Each adds events to a timeline that express its case in the checker's
-// terms. The result is used for violations of one kind only.
-var conditions = []struct {
-	kind      check.Kind
-	addEvents func(timeline *trace.Trace)
-}{
-	{check.Stale, addOneWayCutEvidence},
-	{check.Missing, addFailureDetections},
-	{check.ExcessRestart, addFlaps},
+// condition is a case, stated in docs/guarantees.md, in which the lab's checker demands more than a relay can do.
+type condition struct {
+	name  string
+	kinds []check.Kind
+	// Either addEvents expresses the case in the checker's terms, or isExcused recognizes its violations.
+	addEvents func(s *simulation, timeline *trace.Trace)
+	isExcused func(s *simulation, violation check.Violation) bool
 }
 
-// judgeHistory runs the checker, and runs it again under the condition for each kind that it has found.
+// listConditions returns them in the order in which they are tried.
+func listConditions() []condition {
+	return []condition{
+		{name: "one-way-cut", kinds: []check.Kind{check.Stale}, addEvents: (*simulation).addOneWayCutEvidence},
+		{name: "flapping", kinds: []check.Kind{check.ExcessRestart}, addEvents: (*simulation).addFlaps},
+		{name: "overlapping-faults", kinds: []check.Kind{check.FalseEnd}, addEvents: (*simulation).addOverlappingFaults},
+		{name: "release-detection", kinds: []check.Kind{check.Missing}, addEvents: (*simulation).addFailureDetections},
+		{name: "overload", kinds: []check.Kind{check.Missing}, isExcused: (*simulation).isDelayedByOverload},
+		{name: "release-evidence", kinds: []check.Kind{check.FalseEnd}, isExcused: (*simulation).isEvidenceLostInRelease},
+		{name: "release-alone", kinds: []check.Kind{check.Missing, check.ExcessRestart, check.Reappearance}, isExcused: (*simulation).isReproducedByRelease},
+	}
+}
+
+// judgeHistory runs the checker, and runs it again under the conditions for each kind that it has found.
 func (s *simulation) judgeHistory() {
 	var mutex sync.Mutex
-	var falseEnds []check.Violation // Those of current relays. The verdict has only a few examples.
-	verdict := judgeTimeline(s.timeline, s.History.Observations, check.Options{HandleSamples: func(relay int, samples []check.Sample) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, sample := range samples {
-			switch sample.Kind {
-			case check.CleanEndSample:
-				s.CleanEnds.addLatencies(Latencies{1, sample.Latency})
-			case check.FaultEndSample:
-				s.FaultEnds.addLatencies(Latencies{1, sample.Latency})
-			case check.FalseEndSample:
-				if s.relays[relay].wasRelease(sample.Time) {
+	verdict := judgeTimeline(s.timeline, s.History.Observations, check.Options{
+		IsExcused: s.isReleaseFalseEnd,
+		HandleSamples: func(relay int, samples []check.Sample) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, sample := range samples {
+				switch {
+				case sample.Kind == check.CleanEndSample:
+					s.CleanEnds.addLatencies(Latencies{1, sample.Latency})
+				case sample.Kind == check.FaultEndSample:
+					s.FaultEnds.addLatencies(Latencies{1, sample.Latency})
+				case sample.Kind == check.FalseEndSample && s.relays[relay].wasRelease(sample.Time):
 					s.ReleaseFalseEnds++
-				} else {
-					falseEnds = append(falseEnds, check.Violation{Kind: check.FalseEnd, Time: sample.Time, Relay: s.relays[relay].name})
 				}
 			}
-		}
-	}})
+		},
+	})
 	s.Restarts, s.UndisturbedRestarts = verdict.Restarts, verdict.UndisturbedRestarts
-	violations := s.removeReleaseFalseEnds(verdict.Violations, falseEnds)
-	for _, condition := range conditions {
-		if verdict.ViolationCounts[condition.kind] == 0 {
-			continue
-		}
-		s.ConditionalKinds = append(s.ConditionalKinds, condition.kind)
-		violations = slices.DeleteFunc(violations, func(violation check.Violation) bool { return violation.Kind == condition.kind })
-		extended := cloneTrace(s.timeline)
-		condition.addEvents(extended)
-		observations := append(slices.Clone(s.History.Observations), nil) // For a relay that the condition may add.
-		for _, violation := range judgeTimeline(extended, observations, check.Options{}).Violations {
-			if violation.Kind == condition.kind {
-				violations = append(violations, violation)
-			}
-		}
+	for _, kind := range slices.Sorted(maps.Keys(verdict.ViolationCounts)) {
+		s.Violations = append(s.Violations, s.applyConditions(kind, verdict)...)
 	}
-	s.Violations = append(s.Violations, violations...)
+	slices.SortStableFunc(s.Violations, func(a, b check.Violation) int { return cmp.Compare(a.Time, b.Time) })
 }
 
-// removeReleaseFalseEnds accepts the false ends at relays of the release, which ends a broadcast after 2.5 s
-// without a route. If that removes all examples, the earliest of currentFalseEnds replaces them.
-func (s *simulation) removeReleaseFalseEnds(violations, currentFalseEnds []check.Violation) []check.Violation {
-	violations = slices.DeleteFunc(violations, func(violation check.Violation) bool {
-		return violation.Kind == check.FalseEnd && s.relays[s.schedule.FindRelay(violation.Relay)].wasRelease(violation.Time)
-	})
-	if len(currentFalseEnds) == 0 || slices.ContainsFunc(violations, func(violation check.Violation) bool { return violation.Kind == check.FalseEnd }) {
-		return violations
+// applyConditions returns the violations of kind that no condition explains, and records the conditions that explain any.
+func (s *simulation) applyConditions(kind check.Kind, verdict *check.Result) []check.Violation {
+	extended := cloneTrace(s.timeline)
+	observations := append(slices.Clone(s.History.Observations), nil) // For a relay that a condition may add.
+	for _, tried := range listConditions() {
+		previousCount := verdict.ViolationCounts[kind]
+		if previousCount == 0 || !slices.Contains(tried.kinds, kind) {
+			continue
+		}
+		if tried.addEvents != nil {
+			tried.addEvents(s, extended)
+		}
+		verdict = judgeTimeline(extended, observations, check.Options{IsExcused: func(violation check.Violation) bool {
+			return violation.Kind != kind || s.isReleaseFalseEnd(violation) || tried.isExcused != nil && tried.isExcused(s, violation)
+		}})
+		if verdict.ViolationCounts[kind] < previousCount {
+			s.Conditions = append(s.Conditions, tried.name)
+		}
 	}
-	return append(violations, slices.MinFunc(currentFalseEnds, func(a, b check.Violation) int {
-		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Relay, b.Relay))
-	}))
+	return slices.DeleteFunc(slices.Clone(verdict.Violations), func(violation check.Violation) bool { return violation.Kind != kind })
 }
 
 func judgeTimeline(timeline *trace.Trace, observations [][]history.Observation, options check.Options) *check.Result {
@@ -99,7 +100,7 @@ func judgeTimeline(timeline *trace.Trace, observations [][]history.Observation, 
 // What passed the link just before the cut may be answered after it, once another fault has
 // ended, and that cannot be told from a slow round trip. An added relay, linked to all others
 // for an instant, makes every live publisher reachable at the time of each such cut.
-func addOneWayCutEvidence(timeline *trace.Trace) {
+func (*simulation) addOneWayCutEvidence(timeline *trace.Trace) {
 	hub, original := len(timeline.Relays), timeline.Events
 	timeline.Relays, timeline.Events = append(timeline.Relays, trace.Relay{Name: "hub", Version: 2}), nil
 	for relay := range hub {
@@ -124,31 +125,29 @@ func addOneWayCutEvidence(timeline *trace.Trace) {
 	}
 }
 
-// addFailureDetections makes the 3 s begin again when a link or relay fails silently, and again
-// when that is detected: until then a relay waits for the route that it has selected. An
-// instant in which no link works interrupts the checker's count. It applies only where the release
-// runs: live sets and stamps do not cross it, and so cannot show that a claim is overdue.
-func addFailureDetections(timeline *trace.Trace) {
-	if !timeline.HasOldBuild() {
-		return
-	}
-	var instants []time.Duration
-	for _, event := range timeline.Events {
-		if event.Type == trace.Kill || event.Type == trace.Pause || event.Type == trace.Cut || isDegradation(event) {
-			instants = append(instants, event.Time, event.Time+detectionTime)
-		}
-	}
+// addOverlappingFaults requires no lease to outlast the interruption of a link that begins within check.StartLimit
+// after another fault. The lease has aged since that fault, and the mesh has that long to use another path.
+func (*simulation) addOverlappingFaults(timeline *trace.Trace) {
 	original := timeline.Events
-	for _, at := range instants {
-		for link := range timeline.Links {
-			appendInterruption(timeline, original, at, link)
+	for index, event := range original {
+		if (event.Type == trace.Cut || isDegradation(event)) && slices.ContainsFunc(original[:index], func(earlier trace.Event) bool {
+			return (isSilentFailure(earlier) || earlier.Type == trace.Stop) && earlier.Time < event.Time && event.Time-earlier.Time < check.StartLimit
+		}) {
+			appendInterruption(timeline, original, event.Time-time.Microsecond, event.Link)
 		}
 	}
 }
 
+// isDelayedByOverload reports whether a start of a storm's name was due while a relay was overloaded.
+// A schedule that limits the CPU time has a deadline for those starts instead.
+func (s *simulation) isDelayedByOverload(missing check.Violation) bool {
+	return !s.hasCPULimit && strings.HasPrefix(missing.Name, bulkPrefix) &&
+		slices.ContainsFunc(s.overloadTimes, func(at time.Duration) bool { return missing.Time-check.StartLimit < at && at < missing.Time })
+}
+
 // addFlaps counts a link with heavy loss as failing and returning once in each flapInterval,
 // and when a further fault hits it, since the checker sees one change only.
-func addFlaps(timeline *trace.Trace) {
+func (*simulation) addFlaps(timeline *trace.Trace) {
 	original := timeline.Events
 	for index, event := range original {
 		if !isDegradation(event) {
@@ -167,6 +166,10 @@ func addFlaps(timeline *trace.Trace) {
 			appendInterruption(timeline, original, at, event.Link)
 		}
 	}
+}
+
+func isSilentFailure(event trace.Event) bool {
+	return event.Type == trace.Kill || event.Type == trace.Pause || event.Type == trace.Cut || isDegradation(event)
 }
 
 func isDegradation(event trace.Event) bool {

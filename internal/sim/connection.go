@@ -40,6 +40,7 @@ type connection struct {
 	// isOutputAllowed is false until the peer's requests have arrived.
 	isOutputAllowed bool
 	isClosed        bool
+	wasUsable       bool // The link was not suspended after the release's last round.
 
 	streams             [streamCount]sendStream
 	messages            []message

@@ -22,6 +22,7 @@ type core interface {
 	removeWatcher(removed coreWatcher)
 	startDrain()
 	hasWithdrawn() bool
+	IsOverloaded() bool
 
 	// inspectName returns the publications of name.
 	inspectName(name []byte) []publicationState
@@ -57,8 +58,9 @@ type coreWatcher interface {
 type publicationState struct {
 	id                            uint64
 	isLocal, isAnnounced, isEnded bool
-	claims                        []claimState // Only the accepted ones.
-	details                       string       // For the log.
+	heardAt                       time.Duration // On the relay's clock.
+	claims                        []claimState  // Only the accepted ones.
+	details                       string        // For the log.
 }
 
 type claimState struct {

@@ -51,7 +51,9 @@ func (c currentCore) hasWithdrawn() bool          { return c.Table.HasWithdrawn(
 
 func (c currentCore) inspectName(name []byte) (states []publicationState) {
 	for _, inspected := range c.Table.Inspect(name) {
-		state := publicationState{id: inspected.Publication, isLocal: inspected.IsLocal, isAnnounced: inspected.IsAnnounced, isEnded: inspected.IsEnded}
+		state := publicationState{
+			id: inspected.Publication, isLocal: inspected.IsLocal, isAnnounced: inspected.IsAnnounced, isEnded: inspected.IsEnded, heardAt: inspected.HeardAt,
+		}
 		if inspected.NeedsShortest {
 			state.details = " shortest"
 		}

@@ -92,12 +92,15 @@ func (c *releaseCore) addWatcher(wake func()) coreWatcher {
 }
 
 func (c *releaseCore) removeWatcher(removed coreWatcher) { c.RemoveWatcher(removed.(*node.Watcher)) }
+func (c *releaseCore) IsOverloaded() bool                { return c.GetTable().IsShortOfCPU() }
 func (c *releaseCore) startDrain()                       { c.GetTable().Drain() }
 func (c *releaseCore) hasWithdrawn() bool                { return c.GetTable().HasWithdrawn() }
 
 func (c *releaseCore) inspectName(name []byte) (states []publicationState) {
 	for _, inspected := range c.GetTable().Inspect(name) {
-		state := publicationState{id: inspected.Publication, isLocal: inspected.IsLocal, isAnnounced: inspected.IsShown, isEnded: inspected.IsEnded}
+		state := publicationState{
+			id: inspected.Publication, isLocal: inspected.IsLocal, isAnnounced: inspected.IsShown, isEnded: inspected.IsEnded, heardAt: inspected.HeardAt,
+		}
 		for _, claim := range inspected.Claims {
 			if claim.Refusal == routing.RefusalNone {
 				state.claims = append(state.claims, claimState{claim.PeerID, claim.Hops, claim.IsSelected})

@@ -15,6 +15,7 @@ import (
 var families = map[string]func(seed uint64) Schedule{
 	"general":       Generate,
 	"lossy-route":   generateLossyRoute,
+	"short-cut":     generateShortCut,
 	"late-end":      generateLateEnd,
 	"bulk-reroute":  generateBulkReroute,
 	"slow-standby":  generateSlowStandby,
@@ -66,6 +67,23 @@ func generateSlowStandby(seed uint64) Schedule {
 		g.addEvent(trace.Event{Type: trace.Publish, Time: time.Duration(index) * 3 * time.Second, Relay: origin, Name: familyBroadcast})
 	}
 	g.addEvent(trace.Event{Type: trace.Unpublish, Time: g.drawDuration(7*time.Second, 12*time.Second), Relay: newestOrigin, Name: familyBroadcast})
+	g.drawMark(seed, slowPublishersLabel, 1)
+	return g.finishSchedule(seed)
+}
+
+// generateShortCut cuts a line for almost as long as a lease must bridge.
+func generateShortCut(seed uint64) Schedule {
+	g := &generator{random: newRandom(seed, "short-cut"), schedule: &trace.Trace{}}
+	g.addPath(2+g.IntN(drawElement(g.random, 6, 15)), false)
+	g.drawLinkProperties()
+	for index := range 1 + g.IntN(2) {
+		g.addEvent(trace.Event{Type: trace.Publish, Time: g.drawDuration(0, time.Second), Name: fmt.Sprintf("live/%c", 'a'+index)})
+	}
+	a, b := g.drawDirection()
+	cutAt := g.drawDuration(4*time.Second, 6*time.Second)
+	g.addEvent(trace.Event{Type: trace.Cut, Time: cutAt, A: a, B: b, OneWay: g.drawBool(0.5)})
+	g.addEvent(trace.Event{Type: trace.Heal, Time: cutAt + g.drawDuration(1700*time.Millisecond, 2500*time.Millisecond), A: a, B: b})
+	g.drawMark(seed, slowPublishersLabel, 0.5)
 	return g.finishSchedule(seed)
 }
 

@@ -72,7 +72,7 @@ func (i *interaction) runDirective(t *testing.T, directive *datadriven.TestData)
 	var log strings.Builder
 	result := Run(script{cloneTrace(i.Trace)}.build(i.now), Options{Log: &log, hasExactWallClocks: true})
 	require.Empty(t, result.Violations, directive.Pos)
-	require.Empty(t, result.ConditionalKinds, directive.Pos)
+	require.Empty(t, result.Conditions, directive.Pos)
 	return filterLog(log.String(), startTime, toDuration(i.now), getValues(directive, "show"), getValues(directive, "at"))
 }
 

@@ -109,6 +109,16 @@ var optimizations = map[mutation.Rule]optimization{
 // rareSchedules need a rule by a coincidence that Generate seldom produces.
 var rareSchedules = map[mutation.Rule]string{mutation.ProofCoverage: "testdata/proof-coverage.jsonl"}
 
+// requireOffer needs the release, without which the rule has no effect.
+func requireOffer(t *testing.T) {
+	t.Helper()
+	if !isReleaseAvailable() {
+		t.Skip("the schedule needs the build tag release")
+	}
+	mutation.Set(mutation.Offer)
+	assert.Equal(t, []string{"release-detection"}, Run(readScheduleFile(t, "testdata/offer.jsonl"), Options{}).Conditions)
+}
+
 // TestEachRuleIsNeeded switches each rule off. A random schedule must then fail, or for an optimization its cost must rise.
 func TestEachRuleIsNeeded(t *testing.T) {
 	for _, rule := range mutation.Rules {
@@ -120,6 +130,10 @@ func TestEachRuleIsNeeded(t *testing.T) {
 				costWithoutRule := measured.measureCost()
 				t.Logf("%s: %d with the rule, %d without", measured.cost, costWithRule, costWithoutRule)
 				assert.Greater(t, float64(costWithoutRule), measured.minRatio*float64(costWithRule))
+				return
+			}
+			if rule == mutation.Offer {
+				requireOffer(t)
 				return
 			}
 			generate := Generate

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/lab/check"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
@@ -17,7 +18,7 @@ type path struct {
 	isCut         bool
 	isStalled     [2]bool // By stream: the receiver does not read.
 	isBlocked     bool    // The announce stream is stalled, and the sender has no flow control credit.
-	isWithholding bool    // A stall has had an effect.
+	isWithholding [2]bool // By stream: a stall has had an effect.
 
 	idleAt time.Duration // When the last queued packet has been sent.
 
@@ -93,6 +94,19 @@ func (p *peering) getSide(relayIndex int) int {
 	return 1
 }
 
+// isDegraded reports whether the link has heavy loss or withholds data.
+func (p *peering) isDegraded() bool { return p.getEffectiveLoss() > check.MaxWorkingLoss }
+
+// isWorking applies the checker's definition to the present state.
+func (p *peering) isWorking() bool {
+	for side, relay := range p.relays {
+		if process := relay.latest; p.paths[side].isCut || process.hasExited || process.isPaused || process.isDraining {
+			return false
+		}
+	}
+	return !p.isDegraded()
+}
+
 func (p *peering) applyFault(applied fault) {
 	side := p.getSide(applied.from)
 	path, sender, receiver := &p.paths[side], p.connections[side], p.connections[1-side]
@@ -104,7 +118,7 @@ func (p *peering) applyFault(applied fault) {
 	case blockAnnounce:
 		path.isStalled[announceStream], path.isBlocked = true, true
 	case unstall:
-		path.isStalled, path.isBlocked, path.isWithholding = [2]bool{}, false, false
+		path.isStalled, path.isBlocked, path.isWithholding = [2]bool{}, false, [2]bool{}
 		p.simulation.recordLinkCondition(p)
 		for _, affected := range []*connection{sender, receiver} {
 			if affected != nil {

@@ -25,7 +25,7 @@ import (
 var (
 	scheduleCount   = flag.Int("schedules", 5000, "number of random schedules")
 	firstSeed       = flag.Uint64("seed", 0, "seed of the first random schedule")
-	familyName      = flag.String("family", "general", "family of random schedules: general, lossy-route, late-end, bulk-reroute, slow-standby, standby-drain or overload")
+	familyName      = flag.String("family", "general", "family of random schedules: general, lossy-route, short-cut, late-end, bulk-reroute, slow-standby, standby-drain or overload")
 	buildName       = flag.String("build", "", "build of every relay of a random schedule, new or old; by default the tag release mixes them")
 	exampleCount    = flag.Int("examples", 1, "failing schedules to minimize and print for each kind of violation")
 	outputDirectory = flag.String("output", "", "existing directory to which the minimized schedules are also written")
@@ -35,7 +35,7 @@ var (
 // batch summarizes the runs of consecutive seeds.
 type batch struct {
 	failingSeeds     map[check.Kind][]uint64 // By the kind of the first violation.
-	conditionalSeeds map[check.Kind][]uint64
+	conditionalSeeds map[string][]uint64
 	Measurements
 	runCount int
 }
@@ -43,7 +43,7 @@ type batch struct {
 // runBatch runs count schedules of a family from -seed. It starts no more once maxFailureCount have failed.
 func runBatch(generate func(seed uint64) Schedule, count, maxFailureCount int) batch {
 	defer debug.SetGCPercent(debug.SetGCPercent(1600))
-	summary := batch{failingSeeds: map[check.Kind][]uint64{}, conditionalSeeds: map[check.Kind][]uint64{}}
+	summary := batch{failingSeeds: map[check.Kind][]uint64{}, conditionalSeeds: map[string][]uint64{}}
 	var mutex sync.Mutex
 	var startedCount, failureCount atomic.Int64
 	var group sync.WaitGroup
@@ -58,8 +58,8 @@ func runBatch(generate func(seed uint64) Schedule, count, maxFailureCount int) b
 					kind := result.Violations[0].Kind
 					summary.failingSeeds[kind] = append(summary.failingSeeds[kind], seed)
 				}
-				for _, kind := range result.ConditionalKinds {
-					summary.conditionalSeeds[kind] = append(summary.conditionalSeeds[kind], seed)
+				for _, name := range result.Conditions {
+					summary.conditionalSeeds[name] = append(summary.conditionalSeeds[name], seed)
 				}
 				summary.Restarts += result.Restarts
 				summary.UndisturbedRestarts += result.UndisturbedRestarts
@@ -157,6 +157,11 @@ func TestSlowStandbys(t *testing.T) {
 	assert.Empty(t, runBatch(generateSlowStandby, count, count).failingSeeds)
 }
 
+func TestShortCuts(t *testing.T) {
+	const count = 1500
+	assert.Empty(t, runBatch(withBuild(generateShortCut, trace.NewBuild), count, count).failingSeeds)
+}
+
 func readScheduleFile(t *testing.T, path string) Schedule {
 	t.Helper()
 	text, err := os.ReadFile(path)
@@ -166,7 +171,7 @@ func readScheduleFile(t *testing.T, path string) Schedule {
 	return schedule
 }
 
-// TestReplay runs the schedules that once failed, or the one that -replay names.
+// TestReplay runs the schedules that once failed and an example of each condition, or the schedule that -replay names.
 func TestReplay(t *testing.T) {
 	if *replayPath != "" {
 		assert.Empty(t, Run(readScheduleFile(t, *replayPath), Options{Log: t.Output()}).Violations)
@@ -174,13 +179,21 @@ func TestReplay(t *testing.T) {
 	}
 	paths, err := filepath.Glob("testdata/*.jsonl")
 	require.NoError(t, err)
-	for _, path := range paths {
+	conditionPaths, err := filepath.Glob("testdata/conditions/*.jsonl")
+	require.NoError(t, err)
+	for _, path := range slices.Concat(paths, conditionPaths) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			schedule := readScheduleFile(t, path)
 			if schedule.Trace.HasOldBuild() && !isReleaseAvailable() {
 				t.Skip("the schedule needs the build tag release")
 			}
-			assert.Empty(t, Run(schedule, Options{}).Violations)
+			result := Run(schedule, Options{})
+			assert.Empty(t, result.Violations)
+			if filepath.Base(filepath.Dir(path)) == "conditions" {
+				assert.Equal(t, []string{strings.TrimSuffix(filepath.Base(path), ".jsonl")}, result.Conditions)
+			} else {
+				assert.Empty(t, result.Conditions)
+			}
 		})
 	}
 }

@@ -227,8 +227,13 @@ func (p *process) runCore() {
 		p.hasNewClaims = false
 		s.checkChains(p)
 	}
+	if p.isRelease {
+		p.recordReleaseLinkChanges()
+	}
 	if p.isTickDue {
-		p.isTickDue = false
+		if p.isTickDue = false; p.core.IsOverloaded() {
+			s.overloadTimes = append(s.overloadTimes, s.now)
+		}
 		for _, peering := range p.peerings {
 			peering.superviseSession(peering.getSide(p.index))
 		}

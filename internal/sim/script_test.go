@@ -127,7 +127,7 @@ func runScript(t *testing.T, schedule Schedule, checkOutcome func(outcome)) {
 	for schedule.Seed = range seedsPerScript {
 		result := Run(schedule, Options{})
 		require.Empty(t, result.Violations, "%v", schedule)
-		require.Empty(t, result.ConditionalKinds, "%v", schedule)
+		require.Empty(t, result.Conditions, "%v", schedule)
 		if checkOutcome != nil {
 			checkOutcome(outcome{t, result, schedule})
 		}

@@ -47,8 +47,8 @@ const (
 // Result is the outcome of a run.
 type Result struct {
 	Violations []check.Violation // Empty if the run passed.
-	// ConditionalKinds lists the kinds of violation that were judged under their condition.
-	ConditionalKinds []check.Kind
+	// Conditions names those of docs/guarantees.md without which the run would have had more violations.
+	Conditions []string
 	Measurements
 	History *history.History
 	// SessionCount counts the sessions that were established.
@@ -105,6 +105,9 @@ type simulation struct {
 	hasCPULimit       bool
 	dialsBothWays     bool
 	hasSlowPublishers bool
+	overloadTimes     []time.Duration // The ticks at which a relay was overloaded.
+	// releaseLinkChanges has the times at which the release started or stopped using a link that did not work.
+	releaseLinkChanges []time.Duration
 
 	broadcastByName map[string]int32
 	relayByID       map[uint64]*relay
@@ -119,24 +122,29 @@ func Run(schedule Schedule, options Options) (result Result) {
 	if schedule.Trace.HasOldBuild() && !isReleaseAvailable() {
 		panic("the schedule has a relay of the old build: run scripts/extract-release-core, and build with the tag release")
 	}
-	extended := appendEpilogue(schedule.Trace)
-	s := newSimulation(schedule.Seed, extended, options)
+	s := newSimulation(schedule.Seed, appendEpilogue(schedule.Trace), options)
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.reportViolation(KindPanic, "%v\n%s", cause, debug.Stack())
 			result = s.Result
 		}
 	}()
-	for index := range extended.Events {
-		event := &extended.Events[index]
-		if s.runUntil(event.Time); s.isAborted() {
-			return s.Result
+	if s.runSchedule(never); !s.isAborted() {
+		s.checkQuiescence()
+		s.judgeHistory()
+	}
+	return s.Result
+}
+
+// runSchedule runs a new simulation until limit, the last event or the first violation.
+func (s *simulation) runSchedule(limit time.Duration) {
+	for index := range s.schedule.Events {
+		event := &s.schedule.Events[index]
+		if s.runUntil(min(event.Time, limit)); s.isAborted() || event.Time > limit {
+			return
 		}
 		s.applyEvent(event)
 	}
-	s.checkQuiescence()
-	s.judgeHistory()
-	return s.Result
 }
 
 func newSimulation(seed uint64, schedule *trace.Trace, options Options) *simulation {
@@ -198,6 +206,9 @@ func (s *simulation) applyEvent(event *trace.Event) {
 	}
 	switch {
 	case event.Type.HasRelay():
+		if event.Type == trace.Stop && s.relays[event.Relay].latest.isPaused { // It runs for an instant before it handles the signal.
+			s.recordEvent(trace.Event{Type: trace.Resume, Time: event.Time, Relay: event.Relay})
+		}
 		s.recordEvent(*event)
 		s.relays[event.Relay].applyRelayEvent(event)
 	case event.Type.HasLink():

@@ -60,7 +60,7 @@ func (c *connection) readStream(stream int) {
 		return
 	}
 	if c.remote.path.isStalled[stream] {
-		c.remote.path.recordStall()
+		c.remote.path.recordStall(stream)
 		return
 	}
 	source.readableOffset = source.receivedOffset
@@ -186,7 +186,7 @@ func (c *connection) Close(err error) {
 	switch {
 	case errors.Is(err, link.ErrTimedOut):
 		// The next session works until a stall withholds data from it too.
-		peering.paths[0].isWithholding, peering.paths[1].isWithholding = false, false
+		peering.paths[0].isWithholding, peering.paths[1].isWithholding = [2]bool{}, [2]bool{}
 		s.recordLinkCondition(peering)
 	case !errors.Is(err, link.ErrResynchronize):
 		s.reportViolation(KindProtocol, "%s rejects the input from %s: %v", c.process.name, c.remote.process.name, err)

@@ -3,11 +3,12 @@ package sim
 import (
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/lab/check"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
-// degradedLoss describes a link that neither works nor is cut.
-const degradedLoss = 0.5
+// degradedLoss describes a link that neither works nor is cut. No schedule has this loss.
+const degradedLoss = 0.45
 
 // The functions in this file write simulation.timeline: the run so far, as a trace that the
 // checker can read. For the promises, a link with a stalled stream is one with heavy loss.
@@ -21,19 +22,22 @@ func (s *simulation) recordEvent(event trace.Event) {
 }
 
 // recordStall records that a stall withholds data. Until then the link has worked.
-func (p *path) recordStall() {
-	if !p.isWithholding {
-		p.isWithholding = true
+func (p *path) recordStall(stream int) {
+	if !p.isWithholding[stream] {
+		p.isWithholding[stream] = true
 		p.peering.simulation.recordLinkCondition(p.peering)
 	}
 }
 
 func (s *simulation) recordLinkCondition(recorded *peering) {
-	if recorded.paths[0].isWithholding || recorded.paths[1].isWithholding {
-		s.recordLoss(recorded, degradedLoss)
-	} else {
-		s.recordLoss(recorded, recorded.paths[0].Loss)
+	s.recordLoss(recorded, recorded.getEffectiveLoss())
+}
+
+func (p *peering) getEffectiveLoss() float64 {
+	if isWithholding := p.paths[0].isWithholding != [2]bool{} || p.paths[1].isWithholding != [2]bool{}; isWithholding && p.paths[0].Loss <= check.MaxWorkingLoss {
+		return degradedLoss
 	}
+	return p.paths[0].Loss
 }
 
 func (s *simulation) recordLoss(recorded *peering, loss float64) {

@@ -161,6 +161,8 @@ type Options struct {
 	ClockError time.Duration
 	// HandleSamples receives each relay's samples once. Calls are concurrent, and must not retain samples.
 	HandleSamples func(relay int, samples []Sample)
+	// IsExcused removes a violation of a relay from the verdict. Its Detail is empty. Calls are concurrent.
+	IsExcused func(violation Violation) bool
 }
 
 // JudgeHistory judges recorded, a run of the resolved trace workload. It modifies
@@ -174,7 +176,7 @@ func JudgeHistory(workload *trace.Trace, recorded *history.History, options Opti
 	var mutex sync.Mutex // guards result
 	var nextRelay atomic.Int64
 	runWorker := func() {
-		checker := newRelayChecker(timeline, options.HandleSamples != nil)
+		checker := newRelayChecker(timeline, options)
 		for relay := int(nextRelay.Add(1) - 1); relay < len(workload.Relays); relay = int(nextRelay.Add(1) - 1) {
 			checker.checkRelay(relay, recorded.Observations[relay])
 			checker.checkFrames(framesByRelay[relay], options.FrameInterval)

@@ -193,6 +193,8 @@ func TestVerdicts(t *testing.T) {
 		{"observer notices late that a pause ended its session", "AB", "1 publish A; 5 pause B; 10 resume B", "A +1; B +1 d14 c14.1 +14.2", ""},
 		{"paused observer catches up", "AB", "1 publish A; 5 pause B; 6 unpublish A; 15 resume B", "A +1 -6; B +1 -15.5", ""},
 		{"paused observer stays stale", "AB", "1 publish A; 5 pause B; 6 unpublish A; 15 resume B", "A +1 -6; B +1 -18", "stale B 16"},
+		{"a long pause and its end are two route changes", "AB", "1 publish B; 2 pause B; 3 publish A; 15 resume B", "A +3; B +1 -15 +15.1 -16 +16.1", ""},
+		{"a pause allows no further restart", "AB", "1 publish B; 2 pause B; 15 resume B", "A +1 -6 +15.1; B +1 -15 +15.1 -15.5 +15.6 -15.8 +15.9", "excess_restart B 15.9"},
 		{"paused observer misses a start", "AB", "1 pause B; 2 publish A; 15 resume B", "A +2; B d11 c16 +18.5", ""},
 		{"stopped while paused, it reads its buffered claims", "AB", "1 pause B; 2 publish A; 3 stop B", "A +2; B +3.1 d4", ""},
 		{"stale behind a paused relay", lineOf3, "1 publish A; 5 pause B; 15 resume B", "ABC +1", "stale C 10"},

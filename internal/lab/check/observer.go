@@ -29,6 +29,7 @@ const noShowing = -1
 type relayChecker struct {
 	reachability
 	result         Result
+	isExcused      func(violation Violation) bool
 	collectSamples bool
 	samples        []Sample
 
@@ -46,10 +47,11 @@ type relayChecker struct {
 	isMissingRecorded bool
 }
 
-func newRelayChecker(timeline *timeline, collectSamples bool) *relayChecker {
+func newRelayChecker(timeline *timeline, options Options) *relayChecker {
 	return &relayChecker{
 		reachability:   reachability{timeline: timeline, periods: make([][]reachPeriod, len(timeline.neighbors))},
-		collectSamples: collectSamples,
+		isExcused:      options.IsExcused,
+		collectSamples: options.HandleSamples != nil,
 		lastShowings:   make([]int32, len(timeline.broadcasts)),
 		isShown:        make([]bool, len(timeline.broadcasts)),
 	}
@@ -90,7 +92,9 @@ func (c *relayChecker) recordViolation(kind Kind, at time.Duration, format strin
 	if kind != InvalidRun {
 		violation.Name = c.workload.Names[c.broadcastIndex]
 	}
-	c.result.recordViolation(violation, format, arguments...)
+	if c.isExcused == nil || !c.isExcused(violation) {
+		c.result.recordViolation(violation, format, arguments...)
+	}
 }
 
 // collectShowings turns the observations into showings. A session's showings

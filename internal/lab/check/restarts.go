@@ -88,12 +88,23 @@ func (c *relayChecker) checkRestarts() {
 		if c.isUndisturbed(endTime-restartWindow, shown.start) {
 			c.result.UndisturbedRestarts++
 		}
-		if event := c.findRouteChange(firstUnusedEvent, endTime-restartWindow, shown.start); event < len(c.events) {
+		if event := c.findRouteChange(firstUnusedEvent, min(endTime-restartWindow, c.findPauseBefore(endTime)), shown.start); event < len(c.events) {
 			firstUnusedEvent = event + 1
 		} else {
 			c.recordViolation(ExcessRestart, shown.start, "ended at %v and announced again, with no real route change of its own", endTime)
 		}
 	}
+}
+
+// findPauseBefore returns the start of the relay's pause that may have delayed an end until endTime, or infinity.
+func (c *relayChecker) findPauseBefore(endTime time.Duration) time.Duration {
+	start := infinity
+	for index := c.findEpoch(endTime); index >= 0 && (c.epochs[index].end+resumeAllowance > endTime || c.epochs[index].end == start); index-- {
+		if c.epochs[index].relays[c.relay] == paused {
+			start = c.epochs[index].start
+		}
+	}
+	return start
 }
 
 // findRouteChange returns the first real route change within [from, to] whose index is firstEvent or more, or len(c.events).

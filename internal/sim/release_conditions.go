@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/lab/check"
+	"github.com/relaymesh/relaymesh/internal/lab/trace"
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
+
+// The conditions in this file cover the outcomes that the frozen code of the release decides.
+
+const (
+	// detectionTime is the longest time in which a relay notices a silent failure of a link.
+	detectionTime = 2750 * time.Millisecond
+	// evidenceTransferTime is the time in which a relay must get the evidence that a relay of the release holds.
+	evidenceTransferTime = 500 * time.Millisecond
+)
+
+// isReleaseFalseEnd accepts the false ends at relays of the release, which ends a broadcast after 2.5 s without a route.
+func (s *simulation) isReleaseFalseEnd(violation check.Violation) bool {
+	return violation.Kind == check.FalseEnd && s.wasAtRelease(violation)
+}
+
+func (s *simulation) wasAtRelease(violation check.Violation) bool {
+	return s.relays[s.schedule.FindRelay(violation.Relay)].wasRelease(violation.Time)
+}
+
+// recordReleaseLinkChanges records when the release starts or stops using a link that does not work.
+func (p *process) recordReleaseLinkChanges() {
+	for _, peering := range p.peerings {
+		if c := peering.connections[peering.getSide(p.index)]; c != nil && c.link != nil && c.wasUsable == c.link.IsSuspended() {
+			if c.wasUsable = !c.wasUsable; peering.isDegraded() {
+				p.simulation.releaseLinkChanges = append(p.simulation.releaseLinkChanges, p.simulation.now)
+			}
+		}
+	}
+}
+
+// addFailureDetections makes the 3 s of a path through the release begin again when a link or relay fails silently, and again
+// when that is detected: until then the release waits for the route that it has selected. It also returns to a link that does not
+// work whenever that delivers something. An instant in which the release's links do not work interrupts the checker's count.
+func (s *simulation) addFailureDetections(timeline *trace.Trace) {
+	instants, original := slices.Clone(s.releaseLinkChanges), timeline.Events
+	for _, event := range original {
+		if isSilentFailure(event) {
+			instants = append(instants, event.Time, event.Time+detectionTime)
+		}
+	}
+	for _, at := range instants {
+		for index, link := range timeline.Links {
+			if s.relays[link.A].wasRelease(at) || s.relays[link.B].wasRelease(at) {
+				appendInterruption(timeline, original, at, index)
+			}
+		}
+	}
+}
+
+// isEvidenceLostInRelease reports whether relays of the release separate the relay of a false end from the publisher,
+// and neither they nor any relay on this side had the evidence to renew its lease. It repeats the run to inspect them.
+func (s *simulation) isEvidenceLostInRelease(falseEnd check.Violation) bool {
+	inspectedAt := falseEnd.Time - evidenceTransferTime
+	repeated := newSimulation(s.seed, s.schedule, Options{hasExactWallClocks: s.options.hasExactWallClocks})
+	repeated.runSchedule(inspectedAt)
+	region := []*process{repeated.relays[s.schedule.FindRelay(falseEnd.Relay)].latest}
+	name := []byte(falseEnd.Name)
+	endedID := findAnnounced(region[0].core.inspectName(name)).id
+	for index := 0; index < len(region); index++ {
+		p := region[index]
+		if slices.ContainsFunc(p.core.inspectName(name), func(state publicationState) bool {
+			return state.id == endedID && state.heardAt > p.convertToLocalTime(falseEnd.Time-timing.Lease+evidenceTransferTime)
+		}) {
+			return false
+		}
+		for _, peering := range p.peerings {
+			if peer := peering.relays[1-peering.getSide(p.index)].latest; !p.isRelease && peering.isWorking() && !slices.Contains(region, peer) {
+				region = append(region, peer)
+			}
+		}
+	}
+	return slices.ContainsFunc(region, func(p *process) bool { return p.isRelease })
+}
+
+// isReproducedByRelease reports whether a violation is at a relay of the release,
+// which has one of the same kind and name, at about that time, when all relays of the schedule run the release.
+func (s *simulation) isReproducedByRelease(violation check.Violation) bool {
+	if !s.wasAtRelease(violation) {
+		return false
+	}
+	schedule := cloneTrace(s.schedule)
+	assignBuilds(schedule, func(int) trace.Build { return trace.OldBuild }, func() bool { return false })
+	repeated := newSimulation(s.seed, normalizeTrace(schedule), Options{hasExactWallClocks: s.options.hasExactWallClocks})
+	if repeated.runSchedule(never); repeated.isAborted() {
+		return false
+	}
+	return judgeTimeline(repeated.timeline, repeated.History.Observations, check.Options{IsExcused: func(other check.Violation) bool {
+		return other.Kind != violation.Kind || other.Relay != violation.Relay || other.Name != violation.Name || (other.Time-violation.Time).Abs() > check.StartLimit
+	}}).ViolationCounts[violation.Kind] > 0
+}
