@@ -1,8 +1,8 @@
 package lease
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 )
 
 // Member is one publication of a live set.
@@ -27,7 +27,8 @@ func (l *memberList) findPosition(id uint64) (position int, isFound bool) {
 	} else if count := len(l.members); count == 0 || l.members[count-1].ID < id {
 		return count, false
 	} else {
-		position, isFound = slices.BinarySearchFunc(l.members, id, func(m Member, id uint64) int { return cmp.Compare(m.ID, id) })
+		position = sort.Search(count, func(index int) bool { return l.members[index].ID >= id })
+		isFound = l.members[position].ID == id
 	}
 	l.cursor = position + 1
 	return position, isFound

@@ -150,6 +150,7 @@ func beginKeyItem(output []byte, itemType uint64, key setKey) (extended []byte, 
 }
 
 func appendSnapshot(output []byte, s *Set) []byte {
+	s.table.ApplyVersions()
 	members := s.ListMembers()
 	for ; len(members) > maxChangesPerItem; members = members[maxChangesPerItem:] {
 		output = appendVersionItem(output, typeSnapshotPart, s.index, s.version, appendChanges(nil, members[:maxChangesPerItem]))
@@ -185,7 +186,7 @@ func readChanges(r *field.Reader, changes []Member) []Member {
 	return changes
 }
 
-// HandleItems applies whole items of the control stream. After an error the link must be closed.
+// HandleItems takes whole items of the control stream. Table.ApplyVersions must follow. After an error the link must be closed.
 func (p *Peer) HandleItems(items []byte) error { return p.handleItems(items, true) }
 
 // HandleStamps is HandleItems for a message, which may have overtaken others.
@@ -281,10 +282,7 @@ func (p *Peer) readVersion(r *field.Reader, itemType uint64) {
 		}
 		p.snapshot = nil
 	case version == s.version+1: // After a gap the peer has yet to learn that this relay forgot the set.
-		if changes := readChanges(r, make([]Member, 0, 64)); r.Err == nil {
-			for _, applied := range changes {
-				s.setState(applied.ID, applied.State)
-			}
+		if p.table.queueVersion(s, r); r.Err == nil {
 			s.recordVersion(encodedChanges, p)
 		}
 	}

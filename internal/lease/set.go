@@ -53,6 +53,8 @@ type Set struct {
 	// heardAt[hops] is the newest stamp that has taken at most that many links.
 	heardAt       [chain.MaxHops + 1]timing.Time
 	pendingStamps []stamp // Those of versions that have not arrived.
+	// maxHeardAt keeps the stamps of a version from the members until Table.ApplyVersions has reached it.
+	maxHeardAt timing.Time
 }
 
 func (s *Set) getKey() setKey { return setKey{s.OriginID, s.incarnation} }
@@ -61,7 +63,9 @@ func (s *Set) getKey() setKey { return setKey{s.OriginID, s.incarnation} }
 func (s *Set) CountStamped() int { return s.stampedCount }
 
 // GetHeardAt returns the newest stamp that has taken at most maxHops links.
-func (s *Set) GetHeardAt(maxHops int) timing.Time { return s.heardAt[min(maxHops, chain.MaxHops)] }
+func (s *Set) GetHeardAt(maxHops int) timing.Time {
+	return min(s.heardAt[min(maxHops, chain.MaxHops)], s.maxHeardAt)
+}
 
 func (s *Set) isLeased() bool { return s.table.clock.Now-s.heardAt[chain.MaxHops] < timing.Lease }
 
@@ -109,7 +113,6 @@ func (s *Set) recordVersion(encodedChanges []byte, sender *Peer) {
 // the tree shows that the tree is broken further up, so it goes to the parent too.
 func (s *Set) advanceVersion(version uint64, sender *Peer) {
 	t := s.table
-	s.removeHoles()
 	s.version, s.changedAt, t.summaries[s.index].version = version, t.clock.Now, version
 	for _, p := range t.peers {
 		if p != sender && (p.views[s.index].isChild || p == s.parent || version == finalVersion) {
@@ -125,6 +128,7 @@ func (s *Set) advanceVersion(version uint64, sender *Peer) {
 
 // applySnapshot replaces the members. The caller has checked that version is newer.
 func (s *Set) applySnapshot(version uint64, members []Member, sender *Peer) {
+	s.table.ApplyVersions()
 	snapshot := memberList{members: members}
 	for _, member := range s.ListMembers() {
 		if snapshot.FindMember(member.ID) == nil {
@@ -135,6 +139,7 @@ func (s *Set) applySnapshot(version uint64, members []Member, sender *Peer) {
 	for _, member := range members {
 		s.setState(member.ID, member.State)
 	}
+	s.removeHoles()
 	s.log = changeLog{}
 	for _, p := range s.table.peers {
 		p.views[s.index].isBound = false // A new binding tells the peer that it need not send a snapshot too.

@@ -48,7 +48,7 @@ func (s *Set) applyStamp(received stamp) {
 		s.pendingStamps = append(s.pendingStamps, received)
 		return
 	}
-	now, wasLeased := t.clock.Now, s.isLeased()
+	now := t.clock.Now
 	for hops := received.hops; hops < len(s.heardAt) && s.heardAt[hops] < received.heardAt; hops++ {
 		s.heardAt[hops] = received.heardAt
 	}
@@ -59,11 +59,12 @@ func (s *Set) applyStamp(received stamp) {
 	isUrgent := now-previousAt > timing.FreshAge || timing.IsUrgent(now-current.heardAt, received.hops)
 	if isUrgent && current.heardAt > previousAt && !mutation.IsActive(mutation.UrgentStamps) {
 		for _, p := range t.peers {
-			if v := &p.views[s.index]; v.isChild && !wasLeased {
-				p.queueSet(s)
-			} else if v.isBound && (v.isChild || now-v.exchangedAt > timing.FreshAge) && !p.hasUrgentStamps {
-				p.hasUrgentStamps = true
-				p.wake()
+			if v := &p.views[s.index]; v.isChild || v.isBound && now-v.exchangedAt > timing.FreshAge {
+				p.queueSet(s) // A stamp applies only with its version.
+				if v.isBound && !p.hasUrgentStamps {
+					p.hasUrgentStamps = true
+					p.wake()
+				}
 			}
 		}
 	}

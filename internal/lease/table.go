@@ -36,6 +36,7 @@ type Table struct {
 	local    *Set
 	// localChanges will be the local set's next version.
 	localChanges []Member
+	backlog
 
 	sets        []*Set    // By index. A free index has nil.
 	summaries   []summary // By index.
@@ -77,7 +78,7 @@ func (t *Table) getSet(key setKey) *Set {
 	if s := t.setsByKey[key]; s != nil {
 		return s
 	}
-	s := &Set{OriginID: key.originID, table: t, incarnation: key.incarnation, createdAt: t.clock.Now, routeHops: chain.MaxHops}
+	s := &Set{OriginID: key.originID, table: t, incarnation: key.incarnation, createdAt: t.clock.Now, routeHops: chain.MaxHops, maxHeardAt: timing.Infinity}
 	for hops := range s.heardAt {
 		s.heardAt[hops] = timing.Never
 	}
@@ -112,6 +113,7 @@ func (t *Table) SetLocalState(id uint64, state State) {
 // FlushLocalChanges makes a version of the changes since the last call.
 func (t *Table) FlushLocalChanges() {
 	if len(t.localChanges) > 0 {
+		t.local.removeHoles()
 		t.local.recordVersion(appendChanges(nil, t.localChanges), nil)
 		t.localChanges = t.localChanges[:0]
 	}

@@ -121,8 +121,7 @@ func (l *Link) handleFrame(frame *control.Frame) error {
 	}
 	l.handleHeartbeat(frame)
 	if l.isPeerOverloaded = frame.IsOverloaded; l.leases != nil {
-		err := l.leases.HandleItems(frame.LeaseItems)
-		if l.table.ApplyDepartures(); err != nil {
+		if err := l.leases.HandleItems(frame.LeaseItems); err != nil {
 			return err
 		}
 	}
@@ -241,12 +240,30 @@ func (l *Link) writeControl() (byteCount int) {
 	l.isHeartbeatDue = false
 	byteCount = l.sendFrames(due.Proofs, due.Probes, subscriptions, due.Distances, l.buffers.leases)
 	if sendsStamps {
-		l.isRecovering = false
-		l.isCapped = now+dating.Offset-dating.MaxTime > cappedAge+l.config.Transport.GetMinRoundTrip()
-		l.buffers.leases = l.leases.AppendStamps(l.buffers.leases[:0], dating)
-		byteCount += l.sendMessages(l.buffers.leases)
+		byteCount += l.sendStamps(dating)
 	}
 	return byteCount
+}
+
+// ForwardLeases sends the versions and stamps that are due. Unlike other output, they need no review of the table.
+func (l *Link) ForwardLeases() {
+	if l.leases == nil || l.isClosed {
+		return
+	}
+	dating := l.getDating()
+	l.buffers.leases = l.leases.AppendChanges(l.buffers.leases[:0], dating)
+	byteCount := l.sendFrames(nil, nil, nil, nil, l.buffers.leases)
+	if l.leases.HasUrgentStamps() {
+		byteCount += l.sendStamps(dating)
+	}
+	l.statistics.SentBytes += uint64(byteCount)
+}
+
+func (l *Link) sendStamps(dating lease.Dating) (byteCount int) {
+	l.isRecovering = false
+	l.isCapped = l.clock.Now+dating.Offset-dating.MaxTime > cappedAge+l.config.Transport.GetMinRoundTrip()
+	l.buffers.leases = l.leases.AppendStamps(l.buffers.leases[:0], dating)
+	return l.sendMessages(l.buffers.leases)
 }
 
 func (l *Link) sendFrames(

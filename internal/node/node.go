@@ -26,14 +26,20 @@ type Config struct {
 	OnTick func()
 	// Wake, if not nil, asks for Run soon. It is called by RequestRun only.
 	Wake func()
+	// Flush, if not nil, transmits the output so far. It is called by Run only.
+	Flush func()
 }
 
 const (
 	// roundBytes is the announce input of one round, and roundOutputBytes its output.
 	roundBytes       = 32 << 10
 	roundOutputBytes = 64 << 10
+	// treeReviewBytes is the announce input that costs as much as the review of one tree.
+	treeReviewBytes = 256
 	// stormEndCount is the number of ends within a tick from which they do not wait for heartbeats outside their trees.
 	stormEndCount = 64
+	// longReviewItems is the size of a review that takes longer than a packet of its own costs.
+	longReviewItems = 128
 )
 
 const (
@@ -73,12 +79,9 @@ func New(config Config, now timing.Time) *Node {
 	return n
 }
 
-// Advance sets the time of the following calls. After a stall it first ends the leases that have expired meanwhile.
+// Advance sets the time of the following calls.
 func (n *Node) Advance(now timing.Time) {
 	n.clock.SetTime(now.Truncate(time.Microsecond)) // The resolution of the wire.
-	if n.clock.ResumedAt == n.clock.Now {
-		n.runTick()
-	}
 }
 
 // AddLink adds a session with a peer. There must be no other link to that peer.
@@ -105,10 +108,14 @@ func (n *Node) Run() (next timing.Time) {
 	now := n.clock.Now
 	n.pacer.beginRound(now)
 	n.runTasks(link.TaskReadControl, 0)
+	if n.Table.CountReviewItems() >= longReviewItems {
+		n.forwardLeases()
+	}
+	n.Table.ApplyLiveSets()
 	n.applyTimeouts()
 	isPaused, bulkBytes := now < n.pacer.pausedUntil, 0
 	if !isPaused {
-		bulkBytes = n.runTasks(link.TaskReadAnnounce, roundBytes)
+		bulkBytes = n.Table.ReviewTrees(roundBytes/treeReviewBytes)*treeReviewBytes + n.runTasks(link.TaskReadAnnounce, roundBytes)
 	}
 	n.Table.Review()
 	if n.endCount += n.Table.Leases.TakeEndCount(); n.endCount >= stormEndCount {
@@ -133,12 +140,22 @@ func (n *Node) Run() (next timing.Time) {
 	return next
 }
 
+// forwardLeases lets the relays of a path apply a storm, or recover from an outage, at the same time instead of in turn.
+func (n *Node) forwardLeases() {
+	for _, l := range n.tasks[link.TaskWriteControl] {
+		l.ForwardLeases()
+	}
+	if n.config.Flush != nil {
+		n.config.Flush()
+	}
+}
+
 func (n *Node) hasUrgentWork() bool {
 	return n.Table.NeedsReview() || len(n.tasks[link.TaskReadControl])+len(n.tasks[taskWriteEnds])+len(n.tasks[link.TaskWriteControl]) > 0
 }
 
 func (n *Node) hasBulkWork() bool {
-	return n.Announcer.HasBulkWork() || len(n.tasks[link.TaskReadAnnounce])+len(n.tasks[taskWriteStarts])+len(n.tasks[taskWriteBulk]) > 0
+	return n.Table.HasQueuedTrees() || n.Announcer.HasBulkWork() || len(n.tasks[link.TaskReadAnnounce])+len(n.tasks[taskWriteStarts])+len(n.tasks[taskWriteBulk]) > 0
 }
 
 // runTasks serves the links that wait for a task in turn, until they have handled limit bytes. With a limit of 0 each has one turn.
@@ -174,9 +191,6 @@ func (n *Node) applyTimeouts() {
 }
 
 func (n *Node) runTick() {
-	if n.clock.Now < n.nextTick {
-		return
-	}
 	n.nextTick += (n.clock.Now - n.nextTick).Truncate(timing.Tick) + timing.Tick
 	n.flushAt, n.endCount = timing.Infinity, 0
 	n.clock.RecordTick()

@@ -133,6 +133,7 @@ func Start(options Options) (*Relay, error) {
 		OnRouteChange:   r.handleRouteChangeLocked,
 		OnTick:          r.handleTickLocked,
 		Wake:            func() { r.peerEndpoint.Wake() },
+		Flush:           func() { r.peerEndpoint.Flush() },
 	}, 0)
 	if err := r.bindSockets(options.PeerSocket); err != nil {
 		return nil, err

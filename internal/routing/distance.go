@@ -55,8 +55,9 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 	reported := path{distance.Cost, distance.Depth}
 	if reported != n.path || distance.ShortestDepth != n.shortestDepth || distance.IsChild != n.isChild || distance.IsDraining != n.isDraining ||
 		distance.LacksLeases != n.lacksLeases {
-		o.requestTreeReview()
+		o.queueTreeReview()
 	}
+	wasFed := n.isChild || n.needsClaims
 	if n.needsClaims && !distance.NeedsClaims {
 		t.recordHandover()
 	}
@@ -74,8 +75,10 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 	} else if wasRequested && !isRequested {
 		p.queueOrigin(o, ClassBulk)
 	}
-	for _, l := range o.listings {
-		l.updateChild(p)
+	if wasFed != (n.isChild || n.needsClaims) {
+		for _, l := range o.listings {
+			l.updateChild(p)
+		}
 	}
 }
 

@@ -84,9 +84,10 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) 
 	}
 }
 
-// ApplyDepartures ends the publications that have left their live sets. It must follow lease.Peer.HandleItems.
+// ApplyLiveSets applies the versions that have arrived, and ends the publications that have left.
 // The first two loops are plain loads, so that the processor overlaps the cache misses of a whole batch.
-func (t *Table) ApplyDepartures() {
+func (t *Table) ApplyLiveSets() {
+	t.Leases.ApplyVersions()
 	for batch := range slices.Chunk(t.departures, 32) {
 		for _, p := range batch {
 			t.prefetchSum += p.flags

@@ -48,6 +48,7 @@ type origin struct {
 	sweepAt          timing.Time // When a publication may next be freed.
 
 	isReviewDue        bool
+	isTreeQueued       bool
 	isReviewExact      bool // The scheduled review does not wait for a tick.
 	isSelectionDue     bool
 	hasNewEvidence     bool
@@ -222,7 +223,7 @@ func (o *origin) sweepPublications() {
 func (o *origin) removeIfUnused() {
 	t := o.table
 	o.routes = slices.DeleteFunc(o.routes, (*Route).removeIfUnused)
-	if o.isReviewDue || o.hasUnqueuedEnds || len(o.routes)+len(o.listings) > 0 || o.countPublications() > 0 || o.depth != 0 {
+	if o.isReviewDue || o.isTreeQueued || o.hasUnqueuedEnds || len(o.routes)+len(o.listings) > 0 || o.countPublications() > 0 || o.depth != 0 {
 		return
 	}
 	if o.needsShortest() || slices.ContainsFunc(o.neighbors, func(n neighbor) bool { return n.isInUse() }) {

@@ -73,7 +73,7 @@ type Table struct {
 	reportsAllRoutes bool
 	statistics       Statistics
 	departures       []*Publication
-	prefetchSum      uint8 // Never read; see ApplyDepartures.
+	prefetchSum      uint8 // Never read; see ApplyLiveSets.
 	scratchSets      []bitset.Set
 }
 
@@ -82,6 +82,7 @@ type schedule struct {
 	originsByIndex []*origin     // Nil for a free index.
 	reviewTimes    []timing.Time // By the same index. They are checked at each tick.
 	dueOrigins     []*origin
+	queuedTrees    []*origin
 	endedOrigins   []*origin // Those with ends that no peer has been queued for.
 	nextTimeout    timing.Time
 }
@@ -112,6 +113,7 @@ func (t *Table) GetNextTimeout() timing.Time { return t.nextTimeout }
 
 // Tick must be called every timing.Tick. While isOverloaded, no optional work begins.
 func (t *Table) Tick(isOverloaded bool) {
+	t.ApplyLiveSets()
 	t.refillBudget(isOverloaded)
 	t.reviewPublishers()
 	t.Leases.Tick()
@@ -145,10 +147,14 @@ func (t *Table) setTimeout(at timing.Time) {
 }
 
 // NeedsReview reports whether Review has work.
-func (t *Table) NeedsReview() bool { return len(t.dueOrigins)+len(t.endedOrigins) > 0 }
+func (t *Table) NeedsReview() bool { return t.CountReviewItems()+len(t.endedOrigins) > 0 }
+
+// CountReviewItems estimates the work of the next Review, in changes of live sets and in origins.
+func (t *Table) CountReviewItems() int { return t.Leases.CountQueuedChanges() + len(t.dueOrigins) }
 
 // Review derives the consequences of all events so far. It must precede any output to a peer.
 func (t *Table) Review() {
+	t.ApplyLiveSets()
 	t.Leases.FlushLocalChanges()
 	for index := 0; index < len(t.dueOrigins); index++ { //nolint:intrange // A review can request another.
 		t.dueOrigins[index].review()

@@ -123,7 +123,7 @@ func NewClock(now Time) *Clock {
 
 // SetTime sets the time of the following events. It must not decrease.
 func (c *Clock) SetTime(now Time) {
-	if now-c.TickedAt > 2*Tick {
+	if now-max(c.TickedAt, c.ResumedAt) > 2*Tick {
 		c.StalledAt, c.ResumedAt = c.Now, now
 	}
 	c.Now = now

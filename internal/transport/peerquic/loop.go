@@ -40,6 +40,14 @@ func (e *Endpoint) Wake() {
 	e.interruptLoop()
 }
 
+// Flush sends what the loop's handler has queued so far. Only the handler may call it.
+func (e *Endpoint) Flush() {
+	e.mutex.Lock()
+	e.sendDatagramsLocked()
+	e.mutex.Unlock()
+	e.loop.batch.SendTo(e.socket)
+}
+
 func (e *Endpoint) interruptLoop() {
 	if e.isWaiting.Load() && e.isWaiting.Swap(false) {
 		e.socket.Interrupt()
