@@ -53,15 +53,15 @@ func (r *relay) getHeardAt() timing.Time { return r.set.GetHeardAt(chain.MaxHops
 // direction is one side's output on a link.
 type direction struct {
 	clock            *timing.Clock
-	from             *relay
+	from, to         *relay
 	sender, receiver *lease.Peer
 }
 
 func addLink(clock *timing.Clock, from, to *relay) direction {
-	return direction{clock, from, from.AddPeer(func() {}), to.AddPeer(func() {})}
+	return direction{clock, from, to, from.AddPeer(func() {}), to.AddPeer(func() {})}
 }
 
-func (d direction) reverse() direction { return direction{d.clock, nil, d.receiver, d.sender} }
+func (d direction) reverse() direction { return direction{d.clock, nil, d.from, d.receiver, d.sender} }
 
 func (d direction) takeChanges() []byte {
 	d.sender.QueueAllSets(true)
@@ -79,6 +79,7 @@ func (d direction) sendHeartbeat(t *testing.T) {
 	}
 	require.NoError(t, d.receiver.HandleItems(d.takeChanges()))
 	require.NoError(t, d.receiver.HandleStamps(d.takeStamps()))
+	d.to.ApplyVersions()
 }
 
 // path is relays in a line from the origin.
@@ -132,6 +133,7 @@ func TestItemsHaveExpectedBytes(t *testing.T) {
 	)
 	require.Equal(t, []byte(binding+changes+stamps), d.takeChanges())
 	require.NoError(t, d.receiver.HandleItems([]byte(binding+changes+stamps)))
+	d.to.ApplyVersions()
 	require.Equal(t, members{5: lease.Live, 3: lease.Slow}, p.relays[1].members)
 	require.Equal(t, -3*time.Millisecond, p.relays[1].getHeardAt(), "an age is rounded up")
 }
@@ -169,6 +171,11 @@ func TestStampWaitsForTheChangesThatItHasOvertaken(t *testing.T) {
 	require.Equal(t, timing.Tick, receiver.getHeardAt())
 	require.Len(t, receiver.members, 1, "a message carries only stamps")
 	require.NoError(t, d.receiver.HandleItems(changes))
+	require.Equal(t, timing.Tick, receiver.getHeardAt(), "the members do not reflect the version yet")
+	next := addLink(p.clock, receiver, newRelay(p.clock, 9, 9, true))
+	next.sendHeartbeat(t)
+	require.Equal(t, 2*timing.Tick, next.to.getHeardAt(), "the version and its stamp are forwarded before they are applied")
+	receiver.ApplyVersions()
 	require.Equal(t, 2*timing.Tick, receiver.getHeardAt())
 	require.Empty(t, receiver.members)
 }

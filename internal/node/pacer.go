@@ -18,7 +18,7 @@ const (
 	pauseFactor = 8
 )
 
-// overloadDuration is how long rounds must have left work over for the relay to be overloaded.
+// overloadDuration is how late rounds must be, or how long they must have left work over, for the relay to be overloaded.
 const overloadDuration = 50 * time.Millisecond
 
 // pacer decides when bulk work runs, and is the core's only signal of overload.
@@ -27,7 +27,7 @@ type pacer struct {
 	lateness    time.Duration // Of recent rounds, smoothed.
 	bulkBytes   int           // Since the last pause.
 	pausedUntil timing.Time
-	// busySince is the first of the consecutive rounds that left work over, and overloadedAt the last that did so for overloadDuration.
+	// busySince is the first of the consecutive rounds that left work over, and overloadedAt the last that met overloadDuration.
 	busySince, overloadedAt timing.Time
 }
 
@@ -37,7 +37,9 @@ func newPacer() pacer {
 
 func (p *pacer) beginRound(now timing.Time) {
 	if now >= p.dueAt {
-		p.lateness += (min(now-p.dueAt, timing.Tick) - p.lateness) / 4
+		if p.lateness += (min(now-p.dueAt, timing.Tick) - p.lateness) / 4; p.lateness >= overloadDuration {
+			p.overloadedAt = now
+		}
 	}
 }
 

@@ -234,13 +234,20 @@ func (p *Publisher) setState(state lease.State) {
 }
 
 // reviewPublishers runs at each tick. A short stall of this relay is not held against them.
-func (t *Table) reviewPublishers() {
+func (t *Table) reviewPublishers(isOverloaded bool) {
 	t.publishers = slices.DeleteFunc(t.publishers, func(p *Publisher) bool {
 		p.isListed = len(p.publications) > 0
 		return !p.isListed
 	})
+	now, resumedAt := t.clock.Now, t.clock.ResumedAt
+	if isOverloaded { // All answers may be late. A change of state protects only those of other publishers that are not.
+		heardAt := timing.Never
+		for _, p := range t.publishers {
+			heardAt = max(heardAt, p.heardAt)
+		}
+		now = min(now, heardAt+timing.Tick)
+	}
 	for _, p := range t.publishers {
-		now, resumedAt := t.clock.Now, t.clock.ResumedAt
 		p.recentBytes = max(0, min(p.recentBytes, 2*maxRecentBytes)-recentBytesPerTick)
 		isSilent := now-max(p.heardAt, p.inputAt, resumedAt) >= timing.PublisherTimeout || now-p.heardAt >= timing.SilentPublisherAge
 		if isSilent && !mutation.IsActive(mutation.PublisherTimeout) {

@@ -115,7 +115,7 @@ func (t *Table) GetNextTimeout() timing.Time { return t.nextTimeout }
 func (t *Table) Tick(isOverloaded bool) {
 	t.ApplyLiveSets()
 	t.refillBudget(isOverloaded)
-	t.reviewPublishers()
+	t.reviewPublishers(isOverloaded)
 	t.Leases.Tick()
 	t.unclaimedRoutes = slices.DeleteFunc(t.unclaimedRoutes, func(r *Route) bool {
 		if r.origin == nil && t.clock.Now-r.selectedAt > timing.ProbeInterval {

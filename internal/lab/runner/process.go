@@ -20,6 +20,9 @@ const spawnThreadCount = 8
 // twice: epoll's timeout is rounded down to milliseconds. See journal/steady-cpu.md.
 const timerSlack = 2 * time.Millisecond
 
+// emulatorNiceIncrement keeps the emulator on time on an overloaded machine. A real network does not compete for its hosts' cores.
+const emulatorNiceIncrement = -10
+
 // schedulingPolicy holds the attributes that a child inherits from the thread that starts it.
 type schedulingPolicy struct {
 	niceIncrement int
@@ -50,10 +53,8 @@ func (s *spawner) serveRequests(policy schedulingPolicy) {
 	runtime.LockOSThread() // Never unlocked: the thread and its attributes end with the goroutine.
 	var allowed unix.CPUSet
 	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0) // 20 minus the nice value.
-	setupErr := errors.Join(err,
-		unix.SchedGetaffinity(0, &allowed),
-		unix.Setpriority(unix.PRIO_PROCESS, 0, 20-priority+policy.niceIncrement),
-	)
+	setupErr := errors.Join(err, unix.SchedGetaffinity(0, &allowed))
+	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, 20-priority+policy.niceIncrement) // Only a decrease can fail, for lack of privilege.
 	if policy.niceIncrement > 0 {
 		// A SCHED_BATCH process that wakes up does not preempt the emulator that woke it. Some sandboxes refuse the call.
 		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(20 - priority + policy.niceIncrement)}, 0)

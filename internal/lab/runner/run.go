@@ -113,7 +113,7 @@ func (r *run) runMesh() (err error) {
 		}
 		defer r.cluster.closeCluster()
 	}
-	emulatorSpawner := newSpawner(schedulingPolicy{}, 1)
+	emulatorSpawner := newSpawner(schedulingPolicy{niceIncrement: emulatorNiceIncrement}, 1)
 	defer emulatorSpawner.stopThreads()
 	if r.network, err = r.startNetwork(emulatorSpawner); err != nil {
 		return err
