@@ -25,9 +25,11 @@ type neighbor struct {
 
 	isAsked       bool // This relay asks the peer for its claims.
 	isDistanceDue bool
-	isRepeatDue   bool  // The next distance asks for the claims again.
-	isRequestDue  bool  // The next distance carries the request for fewest hops, if one holds.
-	queuedClasses uint8 // A bit for each Class in whose queue the origin is.
+	// isImprovementDeferred is set while the peer has not been told of a cheaper path that does not affect it.
+	isImprovementDeferred bool
+	isRepeatDue           bool  // The next distance asks for the claims again.
+	isRequestDue          bool  // The next distance carries the request for fewest hops, if one holds.
+	queuedClasses         uint8 // A bit for each Class in whose queue the origin is.
 }
 
 func (n *neighbor) isInUse() bool {
@@ -53,8 +55,8 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 	}
 	n, wasRequested := &o.neighbors[p.column], o.isRequestedBy(p)
 	reported := path{distance.Cost, distance.Depth}
-	if reported != n.path || distance.ShortestDepth != n.shortestDepth || distance.IsChild != n.isChild || distance.IsDraining != n.isDraining ||
-		distance.LacksLeases != n.lacksLeases {
+	hasNewPath := reported != n.path
+	if distance.ShortestDepth != n.shortestDepth || distance.IsChild != n.isChild || distance.IsDraining != n.isDraining || distance.LacksLeases != n.lacksLeases {
 		o.queueTreeReview()
 	}
 	wasFed := n.isChild || n.needsClaims
@@ -63,6 +65,12 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 	}
 	n.path, n.shortestDepth, n.isDraining = reported, distance.ShortestDepth, distance.IsDraining
 	n.isChild, n.needsClaims, n.lacksLeases = distance.IsChild, distance.NeedsClaims, distance.LacksLeases
+	if hasNewPath && o.mayChangeParent(p) {
+		o.queueTreeReview()
+	}
+	if n.isImprovementDeferred && o.isAffectedBy(p) {
+		p.queueDistance(o, true)
+	}
 	if distance.NeedsRepeat {
 		for _, e := range n.exports {
 			e.repeated.Assign(e.members)
@@ -102,7 +110,7 @@ func (p *Peer) queueDistance(o *origin, isUrgent bool) {
 		return
 	}
 	if n := &o.neighbors[p.column]; !n.isDistanceDue {
-		n.isDistanceDue, p.dueDistances = true, append(p.dueDistances, o)
+		n.isDistanceDue, n.isImprovementDeferred, p.dueDistances = true, false, append(p.dueDistances, o)
 	}
 	if isUrgent && !p.hasUrgentDistances {
 		p.hasUrgentDistances = true

@@ -125,6 +125,7 @@ func (o *origin) review() {
 	o.isReviewDue, o.isReviewExact, o.table.reviewTimes[o.index] = false, false, timing.Infinity
 	o.applyEnds()
 	o.reviewTree()
+	o.reviewDeferredImprovement()
 	o.selectRoutes()
 	o.reviewHopLimit()
 	o.reviewLeases()

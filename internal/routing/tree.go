@@ -59,6 +59,7 @@ type tree struct {
 
 	shortestRequestedAt timing.Time
 	changedAt           timing.Time // The last change of depth.
+	improvementDueAt    timing.Time
 
 	isDraining       bool // The origin is, as the parent reports.
 	isLeasedPath     bool // Every link has leases, of the path through the supplier and of the routes in use. It outlasts the loss of the path.
@@ -68,7 +69,7 @@ type tree struct {
 }
 
 func newTree() tree {
-	return tree{isLeasedPath: true, holdUntil: timing.Never, shortestRequestedAt: timing.Never}
+	return tree{isLeasedPath: true, holdUntil: timing.Never, shortestRequestedAt: timing.Never, improvementDueAt: timing.Infinity}
 }
 
 func (o *origin) requestTreeReview() {
@@ -161,7 +162,11 @@ func (o *origin) reviewTree() {
 	}
 	// Round trips that were first measured under load keep falling for a while.
 	isRefinement := o.parent == previous.parent && o.depth == previous.depth && o.cost < previous.cost && o.shortestDepth == previous.shortestDepth
-	o.queueDistances(!isRefinement && (o.countPublications() > 0 || previous.depth == 0 || o.depth == 0))
+	if isUrgent := !isRefinement && (o.countPublications() > 0 || previous.depth == 0 || o.depth == 0); o.hasOnlyImproved(&previous) {
+		o.queueImprovement(previous.parent, isUrgent)
+	} else {
+		o.queueDistances(isUrgent)
+	}
 	o.isSelectionDue, o.isRequestReviewDue = true, true
 	o.updateSets()
 	if o.depth != previous.depth {
