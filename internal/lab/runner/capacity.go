@@ -25,11 +25,11 @@ type capacity struct {
 // Costs per item, for estimateDemand.
 const (
 	labBytes             = 100 << 20
-	relayBytes           = 16 << 20 // An idle relay and its clients.
-	bytesPerRelayAndName = 400      // A table entry, and the packets and history that carry it.
-	subscriptionBytes    = 64 << 10 // At the relay and in the lab.
-	relaysPerCore        = 100      // Heartbeats alone would saturate a core with many more.
-	threadsPerRelay      = 8        // Including the one that waits for it.
+	relayBytes           = 16 << 20              // An idle relay and its clients.
+	bytesPerRelayAndName = 400 + logBytesPerName // A table entry, and the packets and history that carry it.
+	subscriptionBytes    = 64 << 10              // At the relay and in the lab.
+	relaysPerCore        = 100                   // Heartbeats alone would saturate a core with many more.
+	threadsPerRelay      = 8                     // Including the one that waits for it.
 	descriptorsPerRelay  = 6
 	linkEndsPerSocket    = 6 // With the kernel's default net.core.rmem_max; more with a higher one.
 )

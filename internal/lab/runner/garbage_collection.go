@@ -25,9 +25,10 @@ func (p *plan) configureCollector() (restore func()) {
 	return func() { debug.SetGCPercent(previousPercent) }
 }
 
-// collectBeforePhase makes a collection in the first moments of the next phase unlikely.
+// collectBeforePhase makes a collection in the first moments of the next phase unlikely, and moves the heap to huge pages.
 func (p *plan) collectBeforePhase() {
 	if !p.hasLargeHeap() {
 		runtime.GC()
+		moveHeapToHugePages()
 	}
 }

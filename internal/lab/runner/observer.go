@@ -3,14 +3,16 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 
+	"github.com/relaymesh/relaymesh/internal/bitset"
 	"github.com/relaymesh/relaymesh/internal/lab/history"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
-	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // observer follows all names at one relay and records what it receives, unfiltered.
@@ -19,16 +21,17 @@ type observer struct {
 	// instanceMutex is held while a process is observed, so that the records of two processes never interleave.
 	instanceMutex sync.Mutex
 
-	mutex           sync.Mutex // Guards the fields below.
-	isShown         []bool     // By broadcast.
-	isFollowed      []bool     // By broadcast: the relay has subscribers for it.
-	connectionError error      // Nil while connected.
+	mutex sync.Mutex // Guards the fields below.
+	log   announceLog
+	shown bitset.Set // Of broadcasts, as far as log is decoded.
+	// awaited holds the broadcasts whose next start wakes the subscribers.
+	awaited         map[int32]struct{}
+	connectionError error // Nil while connected.
 }
 
-func newObserver(observed *relay) *observer {
-	nameCount := len(observed.run.plan.Names)
+func newObserver(observed *relay, logBuffer []byte) *observer {
 	return &observer{
-		relay: observed, isShown: make([]bool, nameCount), isFollowed: make([]bool, nameCount),
+		relay: observed, log: announceLog{buffer: logBuffer[:0]}, awaited: map[int32]struct{}{},
 		connectionError: errors.New("no handshake has completed"),
 	}
 }
@@ -43,7 +46,8 @@ func (o *observer) observeInstance(target *instance) {
 func (o *observer) serveSession(ctx context.Context, session *moqclient.Session) {
 	o.relay.records.addObservation(history.Observation{Time: getTime(), Type: history.Connected})
 	o.resetView(nil)
-	err := session.Watch(ctx, "", o.recordBatch)
+	err := session.WatchEncoded(ctx, "", o.readStream)
+	o.decodeLog()
 	o.relay.records.addObservation(history.Observation{Time: getTime(), Type: history.Disconnected})
 	o.resetView(err)
 }
@@ -51,38 +55,57 @@ func (o *observer) serveSession(ctx context.Context, session *moqclient.Session)
 func (o *observer) resetView(connectionError error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	clear(o.isShown)
+	o.shown.Clear()
+	o.log = announceLog{buffer: o.log.buffer[:0]}
 	o.connectionError = connectionError
 }
 
-// recordBatch is the lab's hot path: a storm brings millions of messages in a fraction of a second.
-func (o *observer) recordBatch(batch []v1.Announce) {
-	now := getTime()
-	broadcasts := o.relay.run.plan.pathIndex.findBroadcasts(batch)
-	o.relay.run.announcementCount.Add(int64(len(batch)))
-	hasFollowedStart := false
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	first := 0
-	for index, broadcast := range broadcasts {
-		message := &batch[index]
-		if broadcast == unknownBroadcast {
-			o.relay.run.cancel(fmt.Errorf("relay %q announced %q, which the trace never publishes", o.relay.spec.Name, message.Suffix))
-			return
+// readStream is the lab's hot path: a storm brings millions of messages in a fraction of a second. It decodes them
+// at once only for a waiting subscriber, for a full log, or for a host that may be lost with its history.
+func (o *observer) readStream(stream io.Reader) error {
+	for freeSpace := o.log.getFreeSpace(); ; {
+		byteCount, err := stream.Read(freeSpace)
+		readTime := getTime()
+		o.relay.run.announcedBytes.Add(int64(byteCount))
+		o.mutex.Lock()
+		o.log.addRead(readTime, byteCount)
+		if len(o.awaited) > 0 || len(freeSpace)-byteCount < minReadBytes || o.relay.run.cluster != nil {
+			o.decodeLogLocked()
 		}
-		o.isShown[broadcast] = message.Active
-		hasFollowedStart = hasFollowedStart || message.Active && o.isFollowed[broadcast]
-		if index+1 == len(batch) || batch[index+1].Active != message.Active {
-			observation := history.Observation{Time: now, Type: history.Ended, Broadcasts: broadcasts[first : index+1]}
-			if message.Active {
-				observation.Type = history.Active
-			}
-			o.relay.records.addObservation(observation)
-			first = index + 1
+		o.log.discardDecodedBytes()
+		freeSpace = o.log.getFreeSpace()
+		o.mutex.Unlock()
+		if err = cmp.Or(err, o.relay.run.ctx.Err()); err != nil {
+			return err
 		}
 	}
-	if hasFollowedStart {
+}
+
+// decodeLog records all that the observer has read.
+func (o *observer) decodeLog() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.decodeLogLocked()
+}
+
+func (o *observer) decodeLogLocked() {
+	awaitedCount := len(o.awaited)
+	if err := o.log.decodeReads(o.relay.run.plan.pathIndex, o.recordObservationLocked); err != nil {
+		o.relay.run.cancel(fmt.Errorf("relay %q sent an invalid announcement: %w", o.relay.spec.Name, err))
+	}
+	if len(o.awaited) < awaitedCount {
 		o.relay.subscribers.wakeSessions()
+	}
+}
+
+func (o *observer) recordObservationLocked(observation history.Observation) {
+	o.relay.records.addObservation(observation)
+	for _, broadcast := range observation.Broadcasts {
+		if observation.Type == history.Ended {
+			o.shown.Remove(uint32(broadcast))
+		} else if o.shown.Add(uint32(broadcast)); len(o.awaited) > 0 {
+			delete(o.awaited, broadcast)
+		}
 	}
 }
 
@@ -99,16 +122,21 @@ func (o *observer) getConnectionError() error {
 func (o *observer) skipShownBroadcasts(broadcasts []int32) []int32 {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for len(broadcasts) > 0 && o.isShown[broadcasts[0]] {
+	o.decodeLogLocked()
+	for len(broadcasts) > 0 && o.shown.Contains(uint32(broadcasts[0])) {
 		broadcasts = broadcasts[1:]
 	}
 	return broadcasts
 }
 
-// followBroadcast reports whether the relay shows broadcast, and makes its later starts wake the subscribers.
-func (o *observer) followBroadcast(broadcast int) bool {
+// followBroadcast reports whether the relay shows broadcast. If not, or if isRestartExpected, its next start wakes the subscribers.
+func (o *observer) followBroadcast(broadcast int, isRestartExpected bool) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.isFollowed[broadcast] = true
-	return o.isShown[broadcast]
+	o.decodeLogLocked()
+	isShown := o.shown.Contains(uint32(broadcast))
+	if !isShown || isRestartExpected {
+		o.awaited[int32(broadcast)] = struct{}{}
+	}
+	return isShown
 }

@@ -21,8 +21,8 @@ const (
 	burstLead, burstDuration = sampleLead, 750 * time.Millisecond
 	// A storm is more than stormEventCount events within stormWindow.
 	stormEventCount, stormWindow = 50, 50 * time.Millisecond
-	// More than burstAnnouncementCount announcements in one burstPollInterval are a burst too, such as the ends after a lease.
-	burstAnnouncementCount, burstPollInterval = 10_000, 25 * time.Millisecond
+	// More than burstBytes of announcements in one burstPollInterval are a burst too, such as the ends after a lease.
+	burstBytes, burstPollInterval = 600_000, 25 * time.Millisecond
 	// A processor count is kept while its utilization is within these bounds.
 	minUtilization, maxUtilization = 0.6, 0.85
 	minProcessorCount              = 2
@@ -60,7 +60,8 @@ func (r *run) adjustParallelism(ctx context.Context) error {
 	var previousTime, previousCPUTime time.Duration
 	quietCount := min(max(len(r.plan.localRelays)/relaysPerProcessor, minProcessorCount), maxProcessorCount)
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, burstPollInterval) {
-		now, isBurst := getTime(), r.announcementCount.Swap(0) > burstAnnouncementCount || r.isNearBurst()
+		now, isBurst := getTime(), r.announcedBytes.Swap(0) > burstBytes || r.isNearBurst()
+		r.isInBurst.Store(isBurst)
 		if !isBurst && now-previousTime < parallelismInterval {
 			continue
 		}

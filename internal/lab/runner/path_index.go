@@ -9,7 +9,10 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-const unknownBroadcast = -1
+const (
+	unknownBroadcast = -1
+	lookupBatchSize  = 256
+)
 
 // pathIndex finds a broadcast by a 64-bit hash of its path. A storm makes millions of lookups with cold
 // caches: a map[string] waits for three misses in each, and here the misses of a whole batch overlap.
@@ -51,7 +54,7 @@ func (i *pathIndex) findSlot(hash uint64) *pathSlot {
 
 // findBroadcasts returns the broadcast of each message's suffix, or unknownBroadcast.
 func (i *pathIndex) findBroadcasts(messages []v1.Announce) []int32 {
-	var storage [256]uint64
+	var storage [lookupBatchSize]uint64
 	hashes, broadcasts := storage[:0], make([]int32, len(messages))
 	for position := range messages {
 		hashes = append(hashes, maphash.Bytes(i.seed, messages[position].Suffix))

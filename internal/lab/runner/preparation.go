@@ -18,7 +18,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
-func (r *run) createRelays() error {
+// createRelays divides announceLogs among the observers.
+func (r *run) createRelays(announceLogs []byte) error {
 	// The lab's own settings must not configure the relays.
 	r.relayEnvironment = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "RELAYMESH_") })
 	// Publishers leave at a stop. A build that lacks the setting ignores the variable, unlike a flag.
@@ -50,7 +51,8 @@ func (r *run) createRelays() error {
 				NoTransit:     r.plan.Relays[index].NoTransit, PeerCosts: map[string]time.Duration{},
 			},
 		}
-		created.observer, created.subscribers = newObserver(created), &subscriberSet{relay: created}
+		logBytes := r.plan.getAnnounceLogBytes()
+		created.observer, created.subscribers = newObserver(created, announceLogs[position*logBytes:][:0:logBytes]), &subscriberSet{relay: created}
 		var err error
 		if created.spec.Files, err = r.issuer.issueRelay(created.spec.Name, address); err != nil {
 			return err
@@ -107,6 +109,7 @@ func (r *run) prepareMesh() error {
 	if err := r.waitForLinks(); err != nil {
 		return err
 	}
+	r.plan.collectBeforePhase()
 	preload, _ := splitPreload(r.plan.localEvents)
 	for _, event := range preload {
 		if event.Type == trace.Mark {

@@ -150,7 +150,7 @@ func (r *run) waitForSubscribers(preload []*trace.Event) error {
 			if next == nil {
 				return errors.New("a subscribe event has not been applied")
 			}
-			if broadcast := next.event.Broadcast; broadcast >= 0 && checked.observer.followBroadcast(broadcast) && !next.isReceiving() {
+			if broadcast := next.event.Broadcast; broadcast >= 0 && checked.observer.followBroadcast(broadcast, false) && !next.isReceiving() {
 				return fmt.Errorf("a subscriber of %q has had no frame", r.plan.Names[broadcast])
 			}
 		}

@@ -47,7 +47,14 @@ type recorder struct {
 	global  recordList // Link events, marks and the end.
 }
 
-// flushRecords writes the records so far. Calls must not overlap.
+// flushHistory writes all that has happened so far. Calls must not overlap.
+func (r *run) flushHistory() error {
+	for _, index := range r.plan.localRelays {
+		r.relays[index].observer.decodeLog()
+	}
+	return r.recorder.flushRecords(r.timeZero)
+}
+
 func (r *recorder) flushRecords(timeZero time.Duration) error {
 	// Taking all lists before encoding any ends a lost host's history at one time for all its relays.
 	taken := make([]recordList, len(r.byRelay)+1)
@@ -73,16 +80,16 @@ func (r *recorder) flushRecords(timeZero time.Duration) error {
 	return r.writer.Flush()
 }
 
-// flushPeriodically skips up to maxSkippedFlushes flushes in a row around a storm or fault. With
+// flushPeriodically skips up to maxSkippedFlushes flushes in a row during a burst. With
 // several hosts it skips none, because the checker dates the loss of a host from its last line.
 func (r *run) flushPeriodically(ctx context.Context) error {
 	for skippedCount := 0; wait.Sleep(ctx, flushInterval); {
-		if r.cluster == nil && skippedCount < maxSkippedFlushes && r.isNearBurst() {
+		if r.cluster == nil && skippedCount < maxSkippedFlushes && r.isInBurst.Load() {
 			skippedCount++
 			continue
 		}
 		skippedCount = 0
-		if err := r.recorder.flushRecords(r.timeZero); err != nil {
+		if err := r.flushHistory(); err != nil {
 			return err
 		}
 	}

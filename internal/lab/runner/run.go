@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/relaymesh/relaymesh/internal/lab/history"
@@ -54,8 +55,10 @@ type run struct {
 	cpuLoad          []*process
 	// appliers holds the relays' event loops, and clients all their other goroutines.
 	appliers, clients sync.WaitGroup
-	// announcementCount counts what the observers received since adjustParallelism last read it.
-	announcementCount atomic.Int64
+	// announcedBytes counts what the observers received since adjustParallelism last read it.
+	announcedBytes atomic.Int64
+	// isInBurst is set while the clients use all processors.
+	isInBurst atomic.Bool
 
 	timeZero, clockError time.Duration
 	samples              []*sample
@@ -103,7 +106,12 @@ func (r *run) runMesh() (err error) {
 	if r.issuer, err = newIssuer(r.options.AuthorityDirectory, credentialDirectory); err != nil {
 		return err
 	}
-	if err := r.createRelays(); err != nil {
+	announceLogs, err := mapResidentMemory(len(r.plan.localRelays) * r.plan.getAnnounceLogBytes())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = unix.Munmap(announceLogs) }()
+	if err := r.createRelays(announceLogs); err != nil {
 		return err
 	}
 	if len(r.options.Hosts) > 1 {
@@ -131,7 +139,7 @@ func (r *run) runMesh() (err error) {
 		r.timeZero = getTime()
 	}
 	if err != nil {
-		err = errors.Join(cmp.Or(context.Cause(r.ctx), err), r.recorder.flushRecords(r.timeZero))
+		err = errors.Join(cmp.Or(context.Cause(r.ctx), err), r.flushHistory())
 	}
 	r.stopMesh()
 	if err != nil {
@@ -188,7 +196,7 @@ func (r *run) executeTrace() error {
 		r.clockError += r.cluster.measureDrift(driftContext)
 	}
 	r.appliers.Wait()
-	if err := r.recorder.flushRecords(r.timeZero); err != nil {
+	if err := r.flushHistory(); err != nil {
 		return err
 	}
 	profiles.Wait()

@@ -182,7 +182,7 @@ func (s *subscriberSession) serveSession(ctx context.Context, session *moqclient
 		s.idle = nil
 		s.mutex.Unlock()
 		s.addIdle(slices.DeleteFunc(idle, func(candidate subscriber) bool {
-			return s.relay.observer.followBroadcast(candidate.event.Broadcast) &&
+			return s.relay.observer.followBroadcast(candidate.event.Broadcast, false) &&
 				s.relay.run.subscribeLimiter.Wait(ctx) == nil && s.openSubscription(session, candidate)
 		})...)
 		select {
@@ -209,6 +209,7 @@ func (s *subscriberSession) openSubscription(session *moqclient.Session, member 
 		},
 		OnEnd: func(error) {
 			s.addIdle(member)
+			s.relay.observer.followBroadcast(member.event.Broadcast, true)
 			s.retryTimer.Reset(redialDelay)
 		},
 	})
