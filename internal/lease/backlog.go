@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"slices"
+
 	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/wire/field"
 )
@@ -12,6 +14,8 @@ type backlog struct {
 	encoded     []byte // The changes of all versions, in order.
 	changeCount int
 	scratch     []Member
+	// prefetchSum is never read. Loops of plain loads add to it, so that the processor overlaps the cache misses of a batch.
+	prefetchSum uint64
 }
 
 type queuedVersion struct {
@@ -36,13 +40,18 @@ func (b *backlog) CountQueuedChanges() int { return b.changeCount }
 // ApplyVersions brings the members of all sets up to the versions that have arrived.
 func (b *backlog) ApplyVersions() {
 	encoded := b.encoded
-	for _, version := range b.versions {
-		b.scratch, encoded = readChanges(&field.Reader{Rest: encoded[:version.byteCount]}, b.scratch[:0]), encoded[version.byteCount:]
-		version.set.maxHeardAt = version.heardAt
-		for _, change := range b.scratch {
-			version.set.setState(change.ID, change.State)
+	for batch := range slices.Chunk(b.versions, 16) {
+		for _, version := range batch {
+			b.prefetchSum += version.set.prefetchMembers(version.byteCount)
 		}
-		version.set.removeHoles()
+		for _, version := range batch {
+			b.scratch, encoded = readChanges(&field.Reader{Rest: encoded[:version.byteCount]}, b.scratch[:0]), encoded[version.byteCount:]
+			version.set.maxHeardAt = version.heardAt
+			for _, change := range b.scratch {
+				version.set.setState(change.ID, change.State)
+			}
+			version.set.removeHoles()
+		}
 	}
 	for _, version := range b.versions {
 		version.set.maxHeardAt = timing.Infinity

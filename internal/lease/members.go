@@ -34,6 +34,17 @@ func (l *memberList) findPosition(id uint64) (position int, isFound bool) {
 	return position, isFound
 }
 
+// prefetchMembers reads the whole list if changes of that many bytes will search most of it.
+func (l *memberList) prefetchMembers(changeBytes int) (sum uint64) {
+	const membersPerCacheLine = 4
+	if len(l.members) <= 2*membersPerCacheLine*changeBytes {
+		for position := 0; position < len(l.members); position += membersPerCacheLine {
+			sum += l.members[position].ID
+		}
+	}
+	return sum
+}
+
 // FindMember returns a member that has not left, or nil. The pointer is valid until the set changes.
 func (l *memberList) FindMember(id uint64) *Member {
 	if position, isFound := l.findPosition(id); isFound && l.members[position].State != Left {

@@ -267,12 +267,14 @@ func (p *Peer) getBoundHandle(index uint64) uint32 {
 }
 
 func (p *Peer) readVersion(r *field.Reader, itemType uint64) {
-	s, version := p.getBoundSet(r.ReadUnsigned("set index", maxSets-1)), r.ReadUnsigned("version", finalVersion-1)
-	if s != nil {
-		p.views[s.index].version = max(p.views[s.index].version, version)
+	t := p.table
+	handle, version := p.getBoundHandle(r.ReadUnsigned("set index", maxSets-1)), r.ReadUnsigned("version", finalVersion-1)
+	var s *Set
+	if handle != 0 {
+		s, p.views[handle-1].version = t.sets[handle-1], max(p.views[handle-1].version, version)
 	}
 	switch encodedChanges := r.Rest; {
-	case s == nil || s == p.table.local || version <= s.version:
+	case s == nil || s == t.local || version <= t.summaries[handle-1].version: // A duplicate does not touch the set.
 		p.snapshot = nil
 	case itemType == typeSnapshotPart:
 		p.snapshot = readChanges(r, p.snapshot)
@@ -282,7 +284,7 @@ func (p *Peer) readVersion(r *field.Reader, itemType uint64) {
 		}
 		p.snapshot = nil
 	case version == s.version+1: // After a gap the peer has yet to learn that this relay forgot the set.
-		if p.table.queueVersion(s, r); r.Err == nil {
+		if t.queueVersion(s, r); r.Err == nil {
 			s.recordVersion(encodedChanges, p)
 		}
 	}

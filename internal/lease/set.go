@@ -31,30 +31,29 @@ type setKey struct{ originID, incarnation uint64 }
 
 // Set is the live set of one process of an origin.
 type Set struct {
-	OriginID uint64
-	// IsObserved and Owner belong to the Listener.
-	IsObserved bool
-	Owner      any
-
-	table       *Table
-	incarnation uint64
-	index       uint32
-	isRemoved   bool
-	routeHops   int   // The length of this relay's route from the origin.
-	parent      *Peer // Its next hop, if that peer has leases.
-
-	version uint64
-	memberList
-	stampedCount int
-	log          changeLog
-	createdAt    timing.Time
-	changedAt    timing.Time
-
-	// heardAt[hops] is the newest stamp that has taken at most that many links.
-	heardAt       [chain.MaxHops + 1]timing.Time
+	// The fields are ordered by how often they are read. Stamps read the first line and heardAt.
+	table         *Table
+	version       uint64
+	routeHops     int     // The length of this relay's route from the origin.
 	pendingStamps []stamp // Those of versions that have not arrived.
 	// maxHeardAt keeps the stamps of a version from the members until Table.ApplyVersions has reached it.
 	maxHeardAt timing.Time
+	index      uint32
+	isRemoved  bool
+	// IsObserved and Owner belong to the Listener.
+	IsObserved bool
+	// heardAt[hops] is the newest stamp that has taken at most that many links.
+	heardAt [chain.MaxHops + 1]timing.Time
+
+	parent    *Peer // The next hop of the route, if that peer has leases.
+	changedAt timing.Time
+	log       changeLog
+	memberList
+	stampedCount int
+	Owner        any
+	OriginID     uint64
+	incarnation  uint64
+	createdAt    timing.Time
 }
 
 func (s *Set) getKey() setKey { return setKey{s.OriginID, s.incarnation} }
@@ -140,7 +139,7 @@ func (s *Set) applySnapshot(version uint64, members []Member, sender *Peer) {
 		s.setState(member.ID, member.State)
 	}
 	s.removeHoles()
-	s.log = changeLog{}
+	s.log.removeAll()
 	for _, p := range s.table.peers {
 		p.views[s.index].isBound = false // A new binding tells the peer that it need not send a snapshot too.
 	}
@@ -159,8 +158,18 @@ type changeLog struct {
 	offsets []int // Into items, oldest first.
 }
 
-// maxLogBytes bounds a log. A peer that is further behind gets a snapshot.
-const maxLogBytes = 128 << 10
+const (
+	// maxLogBytes bounds a log. A peer that is further behind gets a snapshot.
+	maxLogBytes = 128 << 10
+	// minLogBytes is the memory that an empty log keeps, so that a storm over all origins allocates none.
+	minLogBytes = 128
+)
+
+func (l *changeLog) removeAll() {
+	if l.items, l.offsets = l.items[:0], l.offsets[:0]; cap(l.items) > minLogBytes {
+		*l = changeLog{}
+	}
+}
 
 func (l *changeLog) appendVersion(index uint32, version uint64, encodedChanges []byte) {
 	if len(l.items) > maxLogBytes {
@@ -170,6 +179,9 @@ func (l *changeLog) appendVersion(index uint32, version uint64, encodedChanges [
 		for position := range l.offsets {
 			l.offsets[position] -= start
 		}
+	}
+	if l.items == nil {
+		l.items = make([]byte, 0, minLogBytes)
 	}
 	l.offsets = append(l.offsets, len(l.items))
 	l.items = appendVersionItem(l.items, typeChanges, index, version, encodedChanges)

@@ -26,6 +26,11 @@ type stamp struct {
 	hops    int
 }
 
+type addressedStamp struct {
+	stamp
+	set *Set
+}
+
 // Dating converts this relay's times to a peer's clock.
 type Dating struct {
 	Offset time.Duration // A lower bound of the peer's clock minus ours.
@@ -159,6 +164,7 @@ func (w *stampWriter) finishItem() []byte {
 func (p *Peer) readStamps(r *field.Reader) {
 	const maxMicroseconds = 1 << 49
 	t := p.table
+	t.newStamps = t.newStamps[:0]
 	baseTime := time.Duration(r.ReadDelta("stamp time", 0, -maxMicroseconds, maxMicroseconds)) * time.Microsecond
 	for index := uint64(0); len(r.Rest) > 0; {
 		position := r.ReadUnsigned("stamp index", maxSets*chain.MaxHops)
@@ -173,8 +179,14 @@ func (p *Peer) readStamps(r *field.Reader) {
 				v.exchangedAt = max(v.exchangedAt, received.heardAt)
 			}
 			if received.heardAt > current.heardAt || received.hops < int(current.hops) {
-				t.sets[handle-1].applyStamp(received)
+				t.newStamps = append(t.newStamps, addressedStamp{received, t.sets[handle-1]})
 			}
 		}
+	}
+	for _, received := range t.newStamps {
+		t.prefetchSum += received.set.version + uint64(received.set.heardAt[received.hops]+received.set.heardAt[chain.MaxHops])
+	}
+	for _, received := range t.newStamps {
+		received.set.applyStamp(received.stamp)
 	}
 }

@@ -49,6 +49,7 @@ type Table struct {
 	// recentEndCount counts the ends since TakeEndCount.
 	recentEndCount int
 	tickCount      int
+	newStamps      []addressedStamp // Scratch space.
 }
 
 // summary is what each heartbeat reads of a set. A dense array of them spares a cache miss per set and link.
@@ -147,7 +148,7 @@ func (t *Table) Tick() {
 		case s != t.local && now-max(s.createdAt, s.heardAt[chain.MaxHops]) > timing.Retention:
 			t.removeSet(s)
 		case now-s.changedAt > timing.Lease:
-			s.log = changeLog{}
+			s.log.removeAll()
 		}
 	}
 }

@@ -54,12 +54,18 @@ func (t leaseListener) HandleNewSet(set *lease.Set) {
 }
 
 func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) {
+	if member.State == lease.Left && !mutation.IsActive(mutation.End) {
+		if member.Handle != 0 && set.OriginID != t.config.RelayID {
+			t.departures = append(t.departures, t.getByHandle(member.Handle))
+		}
+		return
+	}
 	l, isKnown := set.Owner.(*listing)
 	if !isKnown {
 		return
 	}
 	o := l.origin
-	if member.Handle == 0 && member.State != lease.Left {
+	if member.Handle == 0 {
 		o.listedAt = t.clock.Now
 		if p := o.byID[member.ID]; p != nil { // The claim has overtaken the live set.
 			if member.Handle = p.getHandle(); !o.isLocal() {
@@ -71,10 +77,6 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) 
 	case p == nil && member.State.IsStamped():
 		o.awaitClaims()
 	case p == nil:
-	case member.State == lease.Left && !mutation.IsActive(mutation.End):
-		if !o.isLocal() {
-			t.departures = append(t.departures, p)
-		}
 	default:
 		l.setState(p, member.State)
 		o.requestSelection()
@@ -85,16 +87,22 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) 
 }
 
 // ApplyLiveSets applies the versions that have arrived, and ends the publications that have left.
-// The first two loops are plain loads, so that the processor overlaps the cache misses of a whole batch.
+// The first three loops are plain loads, so that the processor overlaps the cache misses of a whole batch.
 func (t *Table) ApplyLiveSets() {
 	t.Leases.ApplyVersions()
-	for batch := range slices.Chunk(t.departures, 32) {
+	for batch := range slices.Chunk(t.departures, 64) {
 		for _, p := range batch {
 			t.prefetchSum += p.flags
 		}
 		for _, p := range batch {
 			if name := p.Name; name != "" {
 				t.prefetchSum += name[0] + name[len(name)-1]
+			}
+			t.prefetchSum += uint8(p.origin.index + len(p.origin.ended) + len(p.origin.announced) + int(p.origin.sweepAt))
+		}
+		for _, p := range batch {
+			if p.origin.ended.Contains(p.slot) != p.origin.announced.Contains(p.slot) {
+				t.prefetchSum++
 			}
 		}
 		for _, p := range batch {

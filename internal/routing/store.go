@@ -108,7 +108,7 @@ const (
 
 // store holds the publications in pages, so that they are adjacent and growth copies nothing.
 type store struct {
-	pages       []*[pageSize]Publication
+	pages       [][]Publication // A pointer to an array would cost a load of its first byte at each use.
 	freeIndexes []uint32
 	indexLimit  uint32
 	nameIndex
@@ -190,7 +190,7 @@ func (o *origin) insertPublication(name []byte, hash uint32, id uint64, first *P
 	index := takeIndex(&t.freeIndexes, t.indexLimit)
 	if index == t.indexLimit {
 		if t.indexLimit++; index%pageSize == 0 {
-			t.pages = append(t.pages, new([pageSize]Publication))
+			t.pages = append(t.pages, make([]Publication, pageSize))
 		}
 	}
 	p := t.getByHandle(index + 1)

@@ -80,7 +80,8 @@ const (
 	// ClaimTimeout is how long a start may be known from a live set before other peers are asked for its claim.
 	ClaimTimeout = 750 * time.Millisecond
 	// EndDeferral is how long the message for an end waits if a live set has delivered that end.
-	EndDeferral = time.Second
+	// It outlasts the starts that come with a storm.
+	EndDeferral = 3 * time.Second
 	// ShortestRequestInterval is the period of a request for routes of fewest hops, which holds for ShortestDuration.
 	ShortestRequestInterval = 5 * time.Second
 	ShortestDuration        = 3 * ShortestRequestInterval
