@@ -113,7 +113,7 @@ func (l *Link) handleFrame(frame *control.Frame) error {
 	now := l.clock.Now
 	l.handleClockSample(frame.SentAt)
 	if l.peer == nil {
-		l.addPeer(frame.Capabilities&control.CapabilityLeases != 0)
+		l.addPeer(frame.Capabilities)
 	}
 	if confirmedOffset := min(frame.ConsumedOffset, l.producedOffset); confirmedOffset > l.confirmedOffset {
 		l.confirmedOffset = confirmedOffset
@@ -279,7 +279,9 @@ func (l *Link) sendFrames(
 	}
 	for b.output = b.output[:0]; l.isFrameDue || len(proofs)+len(probes)+len(subscriptions)+len(distances)+len(leaseItems) > 0; {
 		if frame.Capabilities = 0; !l.hasSentFrame {
-			frame.Capabilities = control.CapabilityLeases
+			if frame.Capabilities = control.CapabilityLeases; l.config.NeedsAllClaims {
+				frame.Capabilities |= control.CapabilityAllClaims
+			}
 		}
 		frame.Proofs, frame.Probes, frame.Subscriptions = takeEntries(&proofs), takeEntries(&probes), takeEntries(&subscriptions)
 		frame.Distances, frame.LeaseItems = takeEntries(&distances), takeItems(&leaseItems)

@@ -11,6 +11,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/translate"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
 
 // The control stream is group 0 of this track, which a link subscribes to with ControlSubscribeID. Messages are its later groups.
@@ -55,6 +56,8 @@ type Transport interface {
 type Config struct {
 	PeerID uint64
 	IsV1   bool
+	// NeedsAllClaims is set by the node.
+	NeedsAllClaims bool
 	// Owner is returned by routing.Publication.GetOwner.
 	Owner any
 	// Cost is added to the link's delay. A link that IsBackup is used only where no other path exists.
@@ -128,9 +131,9 @@ func New(config Config, table *routing.Table, clock *timing.Clock, scheduler Sch
 }
 
 // addPeer completes the negotiation.
-func (l *Link) addPeer(hasLeases bool) {
+func (l *Link) addPeer(capabilities uint64) {
 	wakeControl := func() { l.queueTask(TaskWriteControl) }
-	if hasLeases {
+	if capabilities&control.CapabilityLeases != 0 {
 		l.leases = l.table.Leases.AddPeer(wakeControl)
 		l.leases.QueueAllSets(false)
 	}
@@ -138,7 +141,9 @@ func (l *Link) addPeer(hasLeases bool) {
 		ID: l.config.PeerID, Owner: l.config.Owner, Cost: l.config.Cost, IsBackup: l.config.IsBackup, WakeControl: wakeControl,
 		WakeAnnounce: func(class routing.Class) { l.queueTask(TaskWriteAnnounce + Task(class)) },
 	}, l.leases, l.config.Transport.GetMinRoundTrip())
-	l.peer.SetSuspended(l.isSuspended)
+	if l.peer.SetSuspended(l.isSuspended); l.leases != nil && capabilities&control.CapabilityAllClaims != 0 {
+		l.peer.RequestAllClaims()
+	}
 	l.translator, l.negotiatedAt = translate.New(l.table, l.peer, l.config.IsV1), l.clock.Now
 	l.HandleAnnounceReadable()
 }

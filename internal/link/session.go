@@ -14,10 +14,10 @@ import (
 //     the dialer has restarted or given that link up.
 //  3. The exception is a simultaneous dial, which the relay with the lower ID wins.
 //     That relay holds the other's session while its own is new, and the other,
-//     following rule 2, closes it.
+//     following rule 2, closes it. A session on which no frame has arrived stays new, even
+//     if it is suspended: the other may yet take it, and both sessions would be closed.
 const (
-	// SimultaneousDialWindow is how long a link is new, and how long rule 3 holds a
-	// session. It exceeds the time after which a dead link is suspended.
+	// SimultaneousDialWindow is how long a link is new. It exceeds the time after which a dead link is suspended.
 	SimultaneousDialWindow = 1500 * time.Millisecond
 	// ResumptionWait, with a round trip, is how long a dialer observes a silent link before it commits to a new
 	// session. A peer that was paused answers the handshake before its old link resumes.
@@ -35,6 +35,11 @@ func GetRedialBackoff(failureCount int) time.Duration {
 	return min(minRedialBackoff<<min(failureCount-1, 8), maxRedialBackoff)
 }
 
+// GetHoldTimeout returns how long rule 3 holds a session. That allows two retransmissions of the winner's last handshake flight.
+func GetHoldTimeout(roundTrip time.Duration) time.Duration {
+	return SimultaneousDialWindow + 3*roundTrip
+}
+
 // NeedsRedial reports whether one direction has been silent for so long that the peer is dialed beside the link.
 func (l *Link) NeedsRedial() bool {
 	return l.isSuspended && l.clock.Now-min(l.config.Transport.GetLastAcknowledgement(), l.heartbeatAt) >= redialSilence
@@ -42,7 +47,7 @@ func (l *Link) NeedsRedial() bool {
 
 // WinsSimultaneousDial reports whether rule 3 prefers the link to a session that the peer has dialed.
 func (l *Link) WinsSimultaneousDial(isDialer bool) bool {
-	return isDialer && l.table.GetRelayID() < l.config.PeerID && !l.isSuspended && (l.GetAge() < SimultaneousDialWindow || l.peer == nil)
+	return isDialer && l.table.GetRelayID() < l.config.PeerID && (l.peer == nil || !l.isSuspended && l.GetAge() < SimultaneousDialWindow)
 }
 
 // GetAge returns the time since the link was added.

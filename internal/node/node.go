@@ -86,6 +86,8 @@ func (n *Node) Advance(now timing.Time) {
 
 // AddLink adds a session with a peer. There must be no other link to that peer.
 func (n *Node) AddLink(config link.Config) *link.Link {
+	n.links = slices.DeleteFunc(n.links, (*link.Link).IsClosed)
+	config.NeedsAllClaims = n.Table.NeedsAllClaims(len(n.links), config.Transport.GetMinRoundTrip())
 	l := link.New(config, n.Table, n.clock, scheduler{n}, &n.buffers)
 	n.links = append(n.links, l)
 	return l

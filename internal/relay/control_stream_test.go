@@ -8,15 +8,18 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/link"
-	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/peerquic"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-func TestV2DialerSendsItsControlStreamBeforeTheSubscription(t *testing.T) {
+func TestDialerSendsItsControlStreamBeforeTheSubscription(t *testing.T) {
+	runCases(t, peerProtocols, requireEarlyControlStream)
+}
+
+func requireEarlyControlStream(t *testing.T, protocol string) {
 	credentials, err := identity.GenerateDevCredentials("listener")
 	require.NoError(t, err)
-	endpoint, err := peerquic.Listen(peerquic.Options{Address: "127.0.0.1:0", Credentials: identity.NewStore(credentials), Protocol: transport.ProtocolV2})
+	endpoint, err := peerquic.Listen(peerquic.Options{Address: "127.0.0.1:0", Credentials: identity.NewStore(credentials), Protocol: protocol})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = endpoint.Close() })
 	dialer := startRelay(t, "dialer")

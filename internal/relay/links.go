@@ -41,7 +41,7 @@ func (r *Relay) serveAcceptedPeer(p *peer) {
 		return
 	}
 	isReplaced := func(current *peer) bool { return !current.link.WinsSimultaneousDial(current.peerSession.IsDialer()) }
-	if r.installLink(p, isReplaced, link.SimultaneousDialWindow, (*link.Link).IsSuspended) {
+	if r.installLink(p, isReplaced, link.GetHoldTimeout(p.peerSession.GetMinRoundTrip()), (*link.Link).IsSuspended) {
 		p.serveLink(firstStream)
 	}
 }

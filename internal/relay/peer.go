@@ -110,7 +110,8 @@ func (p *peer) requestStreams() error {
 	if err != nil {
 		return err
 	}
-	if p.sendsControlUnasked() {
+	// Every listener subscribes with the same ID, so a dialer saves the round trip for which it would wait for that.
+	if p.peerSession.IsDialer() {
 		if err := p.openControlStream(link.ControlSubscribeID); err != nil {
 			return fmt.Errorf("opening the control stream: %w", err)
 		}
@@ -161,15 +162,9 @@ func (p *peer) handleSubscribe(stream transport.Stream, request v1.Subscribe) {
 	}
 }
 
-// sendsControlUnasked reports whether the control stream precedes the peer's SUBSCRIBE, which saves the
-// new link a round trip. Only a listener's arrives late, and only v2 shows that the peer will send one.
-func (p *peer) sendsControlUnasked() bool {
-	return p.peerSession.IsDialer() && p.session.GetProtocol() == transport.ProtocolV2
-}
-
 func (p *peer) acceptControlSubscription(subscription transport.Stream, subscribeID uint64) {
 	err := writeHeader(subscription, v1.AppendSubscribeOK(nil, v1.Options{}), transport.PriorityControl)
-	if err == nil && !p.sendsControlUnasked() {
+	if err == nil && !p.peerSession.IsDialer() {
 		err = p.openControlStream(subscribeID)
 	}
 	if err != nil {

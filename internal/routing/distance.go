@@ -169,7 +169,7 @@ func (o *origin) reviewRequests() {
 		}
 		isInUse := func(r *Route) bool { return r.peer == p && !r.selected.IsEmpty() }
 		n := &o.neighbors[column]
-		isAsked := p == o.supplier || o.needsBackups || o.needsDetour && o.lacksLeases(p) ||
+		isAsked := p == o.supplier || o.hasDefaultSupplier(p) || o.needsBackups || o.needsDetour && o.lacksLeases(p) ||
 			(n.isAsked || p.leases == nil) && slices.ContainsFunc(o.routes, isInUse)
 		if isAsked != n.isAsked {
 			n.isAsked = isAsked

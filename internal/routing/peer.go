@@ -77,6 +77,7 @@ func (t *Table) AddPeer(config PeerConfig, leases *lease.Peer, roundTrip time.Du
 			o.requestReview()
 		}
 	})
+	t.offerDefaultSupplier(p)
 	return p
 }
 
@@ -84,6 +85,7 @@ func (t *Table) AddPeer(config PeerConfig, leases *lease.Peer, roundTrip time.Du
 func (p *Peer) Remove() {
 	t := p.table
 	p.SetSuspended(true)
+	t.expireDefaultSupplier()
 	t.forEachOrigin(func(o *origin) {
 		for _, r := range o.routes {
 			if r.peer == p {

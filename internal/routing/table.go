@@ -69,6 +69,7 @@ type Table struct {
 	budget
 	localState
 	drainState
+	defaultSupplier defaultSupplier
 
 	reportsAllRoutes bool
 	statistics       Statistics
@@ -116,6 +117,7 @@ func (t *Table) Tick(isOverloaded bool) {
 	t.ApplyLiveSets()
 	t.refillBudget(isOverloaded)
 	t.reviewPublishers(isOverloaded)
+	t.expireDefaultSupplier()
 	t.Leases.Tick()
 	t.unclaimedRoutes = slices.DeleteFunc(t.unclaimedRoutes, func(r *Route) bool {
 		if r.origin == nil && t.clock.Now-r.selectedAt > timing.ProbeInterval {

@@ -120,7 +120,7 @@ func (p *peering) acceptConnection(accepted *connection) {
 		accepted.isClosed = true
 	case current != nil && current.link.WinsSimultaneousDial(current.isDialer):
 		accepted.isHeld, p.held[accepted.side] = true, accepted
-		accepted.process.scheduleEvent(link.SimultaneousDialWindow, eventHoldTimeout, accepted)
+		accepted.process.scheduleEvent(link.GetHoldTimeout(accepted.GetMinRoundTrip()), eventHoldTimeout, accepted)
 	default:
 		p.attachLink(accepted)
 	}

@@ -213,7 +213,8 @@ func (c *Connection) getHandshakeProbeTime() time.Duration {
 	if !c.isDialer && len(h.initial.output.queue.data)+len(h.private.output.queue.data) == 0 {
 		return Never
 	}
-	delay := c.recovery.getProbeDelay()
+	// A single sample makes the probe timeout three round trips, which on a long path outlasts the new link.
+	delay := min(c.recovery.getProbeDelay(), max(minRepeatedProbeDelay, c.recovery.roundTrips.Smoothed*5/4))
 	return h.lastSendTime + max(delay, min(delay<<h.probeCount, maxHandshakeBackoff))
 }
 

@@ -35,8 +35,13 @@ const (
 	FirstLeaseType = 16
 )
 
-// CapabilityLeases offers live sets and stamps, and claims on request only.
-const CapabilityLeases = 1
+// Bits of Frame.Capabilities.
+const (
+	// CapabilityLeases offers live sets and stamps, and claims on request only.
+	CapabilityLeases = 1 << iota
+	// CapabilityAllClaims asks for the claims of every origin, since the sender has none.
+	CapabilityAllClaims
+)
 
 // Proof says that each claim held on a chain was live at its origin at ProvenAt or later, and
 // that its publisher was heard at HeardAt or later.
