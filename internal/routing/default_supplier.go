@@ -12,7 +12,7 @@ import (
 // supplier, is therefore asked at once for the origins to which this relay has no path. More would send each name once per link.
 
 // defaultSupplierDuration lets a peer that has just restarted find its own paths.
-const defaultSupplierDuration = 10 * timing.Tick
+const defaultSupplierDuration = 20 * timing.Tick
 
 type defaultSupplier struct {
 	peer  *Peer

@@ -7,11 +7,13 @@ import (
 	"net"
 	"net/netip"
 	"strconv"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/addressrace"
 	"github.com/relaymesh/relaymesh/internal/transport/quic"
 	"github.com/relaymesh/relaymesh/internal/transport/udploop"
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 var errOwnAddress = errors.New("the address is this relay's own")
@@ -68,6 +70,9 @@ func (e *Endpoint) dialAddress(ctx context.Context, address netip.AddrPort) (*se
 	for !s.isHandshakeOver && err == nil {
 		err = e.waitLocked(ctx, &s.hasNewState)
 	}
+	if err == nil && connection.IsEstablished() {
+		err = e.awaitEarlierDialLocked(ctx, s)
+	}
 	switch {
 	case err != nil:
 		s.closeLocked(transport.CodeCancelled, "the dial was cancelled")
@@ -83,4 +88,24 @@ func (e *Endpoint) dialAddress(ctx context.Context, address netip.AddrPort) (*se
 		return nil, connection.GetError()
 	}
 	return s, nil
+}
+
+// awaitEarlierDialLocked delays a dial until the session is due that the peer began to dial at least a quarter of a round trip
+// earlier. The peer uses that one already, and would lose a round trip if the caller replaced it.
+func (e *Endpoint) awaitEarlierDialLocked(ctx context.Context, dialed *session) error {
+	const schedulingDelay = 10 * time.Millisecond
+	var delay time.Duration
+	now, roundTrip := e.readClock(), dialed.connection.GetMinRoundTrip()
+	for _, s := range e.sessions.list {
+		if age := now - s.acceptTime; !s.isDialer && age > roundTrip*3/4 && s.connection.GetRemoteAddress() == dialed.connection.GetRemoteAddress() {
+			delay = max(delay, roundTrip*5/4+schedulingDelay-age)
+		}
+	}
+	if delay > 0 {
+		e.mutex.Unlock()
+		defer e.mutex.Lock()
+		wait.Sleep(ctx, delay)
+		return ctx.Err()
+	}
+	return nil
 }

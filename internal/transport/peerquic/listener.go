@@ -124,7 +124,7 @@ func (e *Endpoint) acceptConnectionLocked(now time.Duration, first firstDatagram
 		oldest.publishStateLocked()
 	}
 	s := e.addSessionLocked(connection, false)
-	s.localHost, s.firstDestinationID = first.Local, first.destinationID
+	s.localHost, s.firstDestinationID, s.acceptTime = first.Local, first.destinationID, now
 	l.handshakes = append(l.handshakes, s)
 	return s
 }

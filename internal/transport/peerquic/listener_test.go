@@ -1,8 +1,11 @@
 package peerquic
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,4 +70,25 @@ func TestBusyEndpointsAnswerOneOfTwoCrossingDials(t *testing.T) {
 	b.receiveDatagram(1, a.startDial(2))
 	a.receiveDatagram(2, b.startDial(1))
 	require.Contains(t, [][]uint16{{2, 3, 3}, {3, 1, 3}}, append(a.startHandshakes(), b.startHandshakes()...))
+}
+
+func TestDialReturnsAfterTheSessionThatThePeerDialedEarlier(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 400 * time.Millisecond
+		path := startPath(t, 0, pathProperties{roundTrip: roundTrip})
+		earlier, later := path.startEndpoint(t, "192.0.2.1"), path.startEndpoint(t, "198.51.100.1")
+		events := make(chan string, 3)
+		go func() {
+			_, err := earlier.Dial(t.Context(), later.GetLocalAddress().String())
+			events <- fmt.Sprint("earlier dial ", err)
+		}()
+		go func() {
+			_, err := later.Accept(t.Context())
+			events <- fmt.Sprint("accept ", err)
+		}()
+		time.Sleep(roundTrip * 2 / 5)
+		_, err := later.Dial(t.Context(), earlier.GetLocalAddress().String())
+		events <- fmt.Sprint("later dial ", err)
+		require.Equal(t, []string{"earlier dial <nil>", "accept <nil>", "later dial <nil>"}, []string{<-events, <-events, <-events})
+	})
 }

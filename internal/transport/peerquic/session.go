@@ -29,9 +29,10 @@ type session struct {
 
 	// The fields below are guarded by Endpoint.mutex.
 	connection *quic.Connection
-	// localHost and firstDestinationID are set for an incoming session only.
+	// localHost, firstDestinationID and acceptTime are set for an incoming session only.
 	localHost                 netip.Addr
 	firstDestinationID        []byte
+	acceptTime                time.Duration
 	tableIndex                int
 	isActive, isRemoved       bool
 	isHandshakeOver, hasEnded bool
