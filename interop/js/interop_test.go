@@ -6,11 +6,15 @@ package js
 
 import (
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // Every kind of client publishes at origin and subscribes to all the others at edge:
@@ -124,6 +128,18 @@ func TestBlockedPageStaysLive(t *testing.T) {
 			subscriber.requireAnnouncements([]string{kind.getName()}, "start")
 		})
 	}
+}
+
+func TestChromiumReceivesFramesAtAPathMTUOf1280(t *testing.T) {
+	const headerBytes = 28 // Of IPv4 and UDP.
+	var maxPayloadBytes atomic.Int64
+	maxPayloadBytes.Store(1280 - headerBytes)
+	m := newMesh(t, false)
+	origin := m.startRelay("origin", "v2")
+	m.startClient(clientKinds[0], "publisher", origin, m.buildURL(origin, "--put", ""))
+	narrowAddress := testsupport.StartNarrowPath(t, origin.clientAddress, &maxPayloadBytes)
+	url := strings.Replace(m.buildURL(origin, "--get", ""), origin.clientAddress, narrowAddress, 1)
+	m.startClient(clientKind{"chromium", "webtransport"}, "subscriber", origin, url).waitForGroups(25, clientKinds[0].getName())
 }
 
 func TestTokenMustBeValidForTheWholeSession(t *testing.T) {

@@ -5,7 +5,6 @@ package sessions_test
 import (
 	"bufio"
 	"fmt"
-	"net"
 	"os"
 	"regexp"
 	"strings"
@@ -16,6 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestRelayServesAndDrainsWithoutALogReader(t *testing.T) {
@@ -56,32 +57,6 @@ func TestRelayServesAndDrainsWithoutALogReader(t *testing.T) {
 	}
 }
 
-// startNarrowPath forwards one client's UDP packets to relayAddress, and drops those above maxPayloadBytes in both directions.
-func startNarrowPath(t *testing.T, relayAddress string, maxPayloadBytes *atomic.Int64) (address string) {
-	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { socket.Close() })
-	relay, err := net.ResolveUDPAddr("udp", relayAddress)
-	require.NoError(t, err)
-	go func() {
-		var client net.Addr
-		for buffer := make([]byte, 1<<16); ; {
-			byteCount, sender, err := socket.ReadFrom(buffer)
-			if err != nil {
-				return
-			}
-			destination := client
-			if sender.String() != relayAddress {
-				client, destination = sender, relay
-			}
-			if int64(byteCount) <= maxPayloadBytes.Load() {
-				_, _ = socket.WriteTo(buffer[:byteCount], destination)
-			}
-		}
-	}()
-	return socket.LocalAddr().String()
-}
-
 func TestClientsCarryOnWhenThePathMTUIsLowOrFalls(t *testing.T) {
 	const headerBytes, nameCount = 48, 2000 // Of IPv6 and UDP.
 	_, relayAddress := startRelay(t)
@@ -90,7 +65,7 @@ func TestClientsCarryOnWhenThePathMTUIsLowOrFalls(t *testing.T) {
 			t.Run(fmt.Sprint(scheme, initialMTU), func(t *testing.T) {
 				var maxPayloadBytes atomic.Int64
 				maxPayloadBytes.Store(initialMTU - headerBytes)
-				tenant := dialClient(t, scheme+startNarrowPath(t, relayAddress, &maxPayloadBytes))
+				tenant := dialClient(t, scheme+testsupport.StartNarrowPath(t, relayAddress, &maxPayloadBytes))
 				waitForEvents := startWatch(t, tenant)
 				names := make([]string, nameCount)
 				for index := range names {
