@@ -75,7 +75,10 @@ func (a *Announcer) HandleChange(changed *routing.Publication) {
 	case ready == nil:
 		return
 	case ready == newest || mutation.IsActive(mutation.TakeoverDelay):
-	case a.clock.Now-max(newest.Gate, a.clock.ResumedAt) < timing.StandbyTimeout, current != nil && a.isOnlyLate(newest):
+	case a.clock.Now < max(newest.Gate, a.clock.ResumedAt)+timing.StandbyTimeout:
+		ready.AwaitTime(max(newest.Gate, a.clock.ResumedAt) + timing.StandbyTimeout)
+		return
+	case current != nil && a.isOnlyLate(newest):
 		ready.AwaitTick()
 		return
 	case a.isOnlyLate(newest):

@@ -252,6 +252,12 @@ func (p *Publication) SetAnnounced(isAnnounced bool) {
 // AwaitTick asks for Listener.HandleChange at the next tick, or sooner.
 func (p *Publication) AwaitTick() { p.addWaiting(timing.Never) }
 
+// AwaitTime is AwaitTick, with a further call at a time between two ticks.
+func (p *Publication) AwaitTime(at timing.Time) {
+	p.AwaitTick()
+	p.origin.table.setTimeout(at)
+}
+
 // AwaitEvidence asks for evidence that is fresh and from gate or later, and for Listener.HandleChange once that may have arrived.
 func (p *Publication) AwaitEvidence(gate timing.Time) {
 	p.addWaiting(gate)

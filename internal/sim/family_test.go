@@ -16,6 +16,7 @@ var families = map[string]func(seed uint64) Schedule{
 	"general":       Generate,
 	"lossy-route":   generateLossyRoute,
 	"short-cut":     generateShortCut,
+	"detour":  generateDetour,
 	"late-end":      generateLateEnd,
 	"bulk-reroute":  generateBulkReroute,
 	"slow-standby":  generateSlowStandby,
@@ -50,6 +51,21 @@ func generateLossyRoute(seed uint64) Schedule {
 		g.addEvent(trace.Event{Type: trace.Start, Time: gateAt, Relay: relay, Version: 1 + g.IntN(2)})
 	}
 	g.addEvent(trace.Event{Type: trace.Mark, Time: gateAt + 3*time.Second, Label: "start deadline"})
+	return g.finishSchedule(seed)
+}
+
+// generateDetour breaks a ring silently, once or twice, after a publication has been established or just as it starts.
+func generateDetour(seed uint64) Schedule {
+	g := &generator{random: newRandom(seed, "detour"), schedule: &trace.Trace{}}
+	g.addPath(4+g.IntN(drawElement(g.random, 6, 14, 28)), true)
+	g.addRandomLinks(drawElement(g.random, 0, 0, 1, 2))
+	g.drawLinkProperties()
+	const faultAt = 5 * time.Second
+	g.addEvent(trace.Event{Type: trace.Publish, Relay: g.drawRelay(), Name: familyBroadcast})
+	g.addEvent(trace.Event{Type: trace.Publish, Time: faultAt + g.drawDuration(0, time.Second), Relay: g.drawRelay(), Name: "live/b"})
+	for range 1 + g.IntN(2) {
+		drawElement(g.random, g.addCut, g.addStall, g.addPause, g.addCrash)(faultAt + g.drawDuration(0, 2*time.Second))
+	}
 	return g.finishSchedule(seed)
 }
 

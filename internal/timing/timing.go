@@ -66,7 +66,7 @@ const (
 	// TakeoverDelay lets publications that become reachable together cause one restart.
 	TakeoverDelay = time.Second
 	// StandbyTimeout is how long a publication that could start waits for a newer one.
-	StandbyTimeout = 2500 * time.Millisecond
+	StandbyTimeout = 2750 * time.Millisecond
 )
 
 // Routes.
