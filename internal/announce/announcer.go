@@ -52,7 +52,7 @@ func findAnnounced(first *routing.Publication) *routing.Publication {
 	return nil
 }
 
-// HandleNewPublication gives p the gate that hide would have given it.
+// HandleNewPublication gives p the gate that hidePublication would have given it.
 func (a *Announcer) HandleNewPublication(p *routing.Publication) {
 	if len(a.subscribedNames) > 0 {
 		p.SetSubscribed(a.IsSubscribed(p.Name))
@@ -92,12 +92,12 @@ func (a *Announcer) HandleChange(changed *routing.Publication) {
 		}
 		// Both publishers may just have left, so the gate applies as after any end. Only an origin knows that one has not.
 		isKnownLive := current.IsRouted() && current.GetOriginID() == a.table.GetRelayID()
-		if a.hide(current); !isKnownLive {
+		if a.hidePublication(current); !isKnownLive {
 			a.HandleChange(changed)
 			return
 		}
 	}
-	a.announce(ready)
+	a.announcePublication(ready)
 }
 
 // findCandidates returns the newest publication above current that has a route or is about to
@@ -176,7 +176,7 @@ func isGatedBy(p, hidden *routing.Publication) bool {
 	return p.ID <= hidden.ID || p.WasAnnounced || !p.IsYoungerThanLease()
 }
 
-func (a *Announcer) announce(p *routing.Publication) {
+func (a *Announcer) announcePublication(p *routing.Publication) {
 	p.SetAnnounced(true)
 	p.WasAnnounced, p.IsTakingOver = true, false
 	a.statistics.StartCount++
@@ -196,13 +196,13 @@ func (a *Announcer) replaceOrHide(p *routing.Publication) *routing.Publication {
 			return twin
 		}
 	}
-	a.hide(p)
+	a.hidePublication(p)
 	return nil
 }
 
-// hide reports an end. From now on the name starts again only with evidence that a
+// hidePublication reports an end. From now on the name starts again only with evidence that a
 // publisher was alive after this moment, which is why nothing reappears.
-func (a *Announcer) hide(hidden *routing.Publication) {
+func (a *Announcer) hidePublication(hidden *routing.Publication) {
 	hidden.SetAnnounced(false)
 	for p := range hidden.IterateSiblings() {
 		if p.ID == hidden.ID {

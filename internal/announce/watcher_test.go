@@ -159,6 +159,34 @@ func TestSlowWatcherGetsNoStartOnEvidenceFromBeforeItsEnd(t *testing.T) {
 	}
 }
 
+// The ends are output at once, but a subscriber needs time to read that many.
+func TestStartAfterManyEndsNeedsEvidenceFromAfterTheirDelivery(t *testing.T) {
+	for _, hasPublisherLeft := range []bool{false, true} {
+		m := nodetest.NewPath(t, 2, false)
+		origin, edge, names := m.Relays[0], m.Relays[1], nodetest.GenerateNames(0, 2000)
+		link, watcher := origin.GetEndpoint(edge), edge.AddWatcher("")
+		origin.Publish(names...)
+		m.AdvanceTime(time.Second)
+		require.Len(t, watcher.ReadEvents(), len(names))
+
+		for link.Disconnect(); edge.CountAnnounced() > 0; {
+			m.AdvanceTime(nodetest.Step)
+		}
+		require.Len(t, watcher.ReadEvents(), len(names))
+		link.Reconnect()
+		m.AdvanceTime(350 * time.Millisecond)
+		expectedCount := len(names)
+		if link.Delay = timing.Tick; hasPublisherLeft {
+			origin.Unpublish(names...)
+			expectedCount = 0
+		}
+		require.Equal(t, len(names), edge.CountAnnounced())
+		require.Empty(t, watcher.ReadEvents())
+		m.AdvanceTime(2 * time.Second)
+		require.Len(t, watcher.ReadEvents(), expectedCount)
+	}
+}
+
 // The newer publisher is silent and stays announced for its lease, so only the standby can give evidence.
 func TestSlowWatcherGetsAStartOnEvidenceOfAStandby(t *testing.T) {
 	m := nodetest.NewPath(t, 2, false)

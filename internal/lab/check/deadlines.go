@@ -24,7 +24,12 @@ func (c *relayChecker) findLastValidity(at time.Duration) (end time.Duration, en
 // checkStaleness requires every instant of every showing to lie within StaleLimit of a live, reachable publisher.
 func (c *relayChecker) checkStaleness() {
 	for _, shown := range c.showings {
+		// A start that was written before a pause of the relay can reach the subscriber after it.
+		writtenAt := min(shown.start, c.findPauseBefore(shown.start))
 		validUntil, _, _ := c.findLastValidity(shown.start)
+		if validBeforePause, _, _ := c.findLastValidity(writtenAt); validBeforePause+StaleLimit >= writtenAt && writtenAt < shown.start {
+			validUntil = max(validUntil, shown.start-StaleLimit)
+		}
 		if validUntil+StaleLimit < shown.end {
 			// The announcement may have outrun the detection of a fault.
 			validUntil = max(validUntil, c.findFreshestEvidence(c.broadcast, shown.start, leaking))

@@ -96,10 +96,10 @@ func (c *relayChecker) checkRestarts() {
 	}
 }
 
-// findPauseBefore returns the start of the relay's pause that may have delayed an end until endTime, or infinity.
-func (c *relayChecker) findPauseBefore(endTime time.Duration) time.Duration {
+// findPauseBefore returns the start of the relay's pause that may have delayed its output until at, or infinity.
+func (c *relayChecker) findPauseBefore(at time.Duration) time.Duration {
 	start := infinity
-	for index := c.findEpoch(endTime); index >= 0 && (c.epochs[index].end+resumeAllowance > endTime || c.epochs[index].end == start); index-- {
+	for index := c.findEpoch(at); index >= 0 && (c.epochs[index].end+resumeAllowance > at || c.epochs[index].end == start); index-- {
 		if c.epochs[index].relays[c.relay] == paused {
 			start = c.epochs[index].start
 		}
