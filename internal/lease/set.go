@@ -115,6 +115,9 @@ func (s *Set) advanceVersion(version uint64, sender *Peer) {
 	s.version, s.changedAt, t.summaries[s.index].version = version, t.clock.Now, version
 	for _, p := range t.peers {
 		if p != sender && (p.views[s.index].isChild || p == s.parent || version == finalVersion) {
+			if p == s.parent {
+				p.views[s.index].lagTicks = snapshotDelayTicks
+			}
 			p.queueSet(s)
 		}
 	}

@@ -127,7 +127,7 @@ func (p *Peer) TakeDistances(distances []control.Distance) []control.Distance {
 	for _, o := range p.dueDistances {
 		n := &o.neighbors[p.column]
 		distance := control.Distance{OriginID: o.id, IsChild: o.parent == p, IsDraining: o.isDraining, NeedsClaims: n.isAsked}
-		if o.isExportable() && (p.leases != nil || !o.hidesPath) {
+		if o.isExportable() {
 			distance.Cost, distance.Depth = o.cost, o.depth
 		}
 		if p.leases != nil {
@@ -148,9 +148,8 @@ func (p *Peer) TakeDistances(distances []control.Distance) []control.Distance {
 
 // reviewRequests asks the supplier for its claims, and any other peer for as long as its route is in use.
 func (o *origin) reviewRequests() {
-	hadBackups, hadDetour := o.needsBackups, o.needsDetour
+	hadBackups := o.needsBackups
 	o.reviewBackups()
-	o.reviewDetour()
 	o.reviewDroppedClaims()
 	for _, r := range o.routes {
 		if r.wasInUse == r.selected.IsEmpty() {
@@ -159,7 +158,7 @@ func (o *origin) reviewRequests() {
 			}
 		}
 	}
-	if !o.isRequestReviewDue && o.needsBackups == hadBackups && o.needsDetour == hadDetour {
+	if !o.isRequestReviewDue && o.needsBackups == hadBackups {
 		return
 	}
 	o.isRequestReviewDue = false
@@ -169,8 +168,7 @@ func (o *origin) reviewRequests() {
 		}
 		isInUse := func(r *Route) bool { return r.peer == p && !r.selected.IsEmpty() }
 		n := &o.neighbors[column]
-		isAsked := p == o.supplier || o.hasDefaultSupplier(p) || o.needsBackups || o.needsDetour && o.lacksLeases(p) ||
-			(n.isAsked || p.leases == nil) && slices.ContainsFunc(o.routes, isInUse)
+		isAsked := p == o.supplier || o.hasDefaultSupplier(p) || o.needsBackups || (n.isAsked || p.leases == nil) && slices.ContainsFunc(o.routes, isInUse)
 		if isAsked != n.isAsked {
 			n.isAsked = isAsked
 			p.queueDistance(o, isAsked || p.isDraining)
@@ -205,7 +203,7 @@ func (o *origin) reviewBackups() {
 		o.awaitClaims()
 	}
 	o.isAwaitingClaims = isUnclaimed
-	isOverdue := isFresh && !o.hasDroppedClaims && now-max(o.progressAt, t.clock.ResumedAt) >= timing.ClaimTimeout
+	isOverdue := o.needsDetour() || isFresh && !o.hasDroppedClaims && now-max(o.progressAt, t.clock.ResumedAt) >= timing.ClaimTimeout
 	for _, r := range o.routes {
 		if !r.selected.IsEmpty() && r.isProbePending() {
 			isOverdue = isOverdue || r.isProbeOverdue()
@@ -219,38 +217,19 @@ func (o *origin) reviewBackups() {
 	o.needsBackups = o.needsBackups || o.reserveBackups()
 }
 
-// reviewDetour asks for the claims on paths without leases while the route has no fresh evidence, or is missing although the
-// tree has a path. Stamps arrive by every other path unasked. A relay without leases seeks a detour only if its parent has no path.
-func (o *origin) reviewDetour() {
+// needsDetour reports whether the route has no fresh evidence, or is missing although the tree has a path. That matters only beside
+// a path without leases, whose evidence must be requested. Stamps arrive by every other path without a request.
+func (o *origin) needsDetour() bool {
+	if !o.hasDetour {
+		return false
+	}
 	now := o.table.clock.Now
-	isLate := o.hasDetour && slices.ContainsFunc(o.routes, func(r *Route) bool { return !r.isWorking && !r.selected.IsEmpty() })
-	isMissing := o.hasDetour && o.depth != 0 && o.routed.IsEmpty() && now-o.lostAt < timing.Retention && !o.allocated.IsSubsetOf(o.ended)
-	fedParent := o.findUnroutedParent()
-	isLate = isLate || fedParent != nil && o.needsDetour
+	isLate := slices.ContainsFunc(o.routes, func(r *Route) bool { return !r.isWorking && !r.selected.IsEmpty() })
+	isMissing := o.depth != 0 && o.routed.IsEmpty() && now-o.lostAt < timing.Retention && !o.allocated.IsSubsetOf(o.ended)
 	if isLate || isMissing {
 		o.scheduleReview(now)
 	}
-	isMissing = isMissing && now-o.lostAt >= timing.ProbeInterval
-	o.needsDetour = (isLate || isMissing) && !o.table.isDraining && !mutation.IsActive(mutation.BackupRequest) && (o.needsDetour || o.reserveBackups())
-	if !o.needsDetour {
-		fedParent = nil
-	}
-	if fedParent != o.fedParent {
-		o.fedParent = fedParent
-		o.queueExports(ClassStarts)
-	}
-	if hidesPath := isMissing && o.needsDetour; hidesPath != o.hidesPath {
-		o.hidesPath = hidesPath
-		o.queueDistances(true)
-	}
-}
-
-// findUnroutedParent returns a parent without leases that lacks the route which this relay has, or nil. It would not ask for one.
-func (o *origin) findUnroutedParent() *Peer {
-	if o.parent != nil && o.parent.leases == nil && !o.routed.IsEmpty() && o.findShortestRoute(o.parent) == nil {
-		return o.parent
-	}
-	return nil
+	return isLate || isMissing && now-o.lostAt >= timing.ProbeInterval
 }
 
 func (o *origin) reserveBackups() bool {

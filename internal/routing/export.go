@@ -127,7 +127,7 @@ func (o *origin) isRequestedBy(p *Peer) bool {
 	if p.leases != nil || p.config.IsExternal {
 		return n.needsClaims
 	}
-	return n.needsClaims || n.isChild || o.needsShortest() || p == o.fedParent || n.depth == 0 && p.isSettled && !p.isDraining && o.table.drainingCount == 0
+	return n.needsClaims || n.isChild || o.needsShortest() || n.depth == 0 && p.isSettled && !p.isDraining && o.table.drainingCount == 0
 }
 
 func (p *Peer) queueOrigin(o *origin, class Class) {

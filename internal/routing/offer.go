@@ -7,27 +7,28 @@ import (
 )
 
 // A peer without leases cannot know that a start is overdue, and so asks nobody for it. It claims each publication
-// that it has, though. One that gains a route here, and that the peer has not claimed in time, is therefore offered to it.
+// that it has, though. One that has a route here, and that the peer has not claimed in time, is therefore offered to it.
 
-// offers has three generations of the publications that have gained a route. They advance at offerAt.
+// offers has three generations of the publications that have gained a route or another tree, or that such a peer has
+// withdrawn. They advance at offerAt.
 type offers struct {
-	newlyRouted, pendingOffers, offered bitset.Set
-	offerAt                             timing.Time
+	offerCandidates, pendingOffers, offered bitset.Set
+	offerAt                                 timing.Time
 }
 
-func (o *origin) recordNewRoutes(slots bitset.Set) {
+func (o *origin) addOfferCandidates(slots bitset.Set) {
 	if o.table.unleasedPeerCount > 0 && !mutation.IsActive(mutation.Offer) {
-		o.newlyRouted.AddAll(slots)
+		o.offerCandidates.AddAll(slots)
 	}
 }
 
 // reviewOffers runs within the budget for backups.
 func (o *origin) reviewOffers() {
-	if len(o.newlyRouted)+len(o.pendingOffers)+len(o.offered) == 0 {
+	if len(o.offerCandidates)+len(o.pendingOffers)+len(o.offered) == 0 {
 		return
 	}
 	if now := o.table.clock.Now; now >= o.offerAt {
-		if o.offers = (offers{pendingOffers: o.newlyRouted, offered: o.pendingOffers}); len(o.pendingOffers)+len(o.offered) == 0 {
+		if o.offers = (offers{pendingOffers: o.offerCandidates, offered: o.pendingOffers}); len(o.pendingOffers)+len(o.offered) == 0 {
 			return
 		}
 		o.offerAt = now + timing.ProbeInterval

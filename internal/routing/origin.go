@@ -37,7 +37,8 @@ type origin struct {
 	tree
 	offers
 
-	lostAt timing.Time // The last loss of a route.
+	lostAt          timing.Time // The last loss of a route.
+	backupHeldUntil timing.Time // A backup that has just been selected stays while it works.
 	// progressAt is when a claim last arrived, or when a live set last had no member without one.
 	progressAt timing.Time
 	listedAt   timing.Time // When a live set last gained a member.
@@ -60,8 +61,6 @@ type origin struct {
 	hasTwins           bool // A claim has waited for the removal of a twin's, or the reverse.
 	hasDroppedClaims   bool // The table had no room for them.
 	needsBackups       bool // All peers are asked for their claims.
-	needsDetour        bool // Those are whose path lacks leases.
-	hidesPath          bool // Peers without leases are told that the origin is unreachable.
 }
 
 // getOrigin creates an origin if necessary. It returns nil if there are too many.
@@ -71,7 +70,7 @@ func (t *Table) getOrigin(id uint64) *origin {
 	}
 	o := &origin{
 		table: t, id: id, index: slices.Index(t.originsByIndex, nil), neighbors: make([]neighbor, len(t.peers)),
-		tree: newTree(), lostAt: timing.Never, progressAt: t.clock.Now, endsDueAt: timing.Infinity, sweepAt: timing.Infinity,
+		tree: newTree(), lostAt: timing.Never, backupHeldUntil: timing.Never, progressAt: t.clock.Now, endsDueAt: timing.Infinity, sweepAt: timing.Infinity,
 	}
 	if o.index < 0 {
 		o.index, t.originsByIndex, t.reviewTimes = len(t.originsByIndex), append(t.originsByIndex, nil), append(t.reviewTimes, 0)
@@ -120,8 +119,8 @@ func (o *origin) scheduleExactReview(at timing.Time) {
 	o.table.setTimeout(at)
 }
 
-// review derives the origin's state from its inputs. Each step schedules the review that it needs next.
-func (o *origin) review() {
+// reviewState derives the origin's state from its inputs. Each step schedules the review that it needs next.
+func (o *origin) reviewState() {
 	o.isReviewDue, o.isReviewExact, o.table.reviewTimes[o.index] = false, false, timing.Infinity
 	o.applyEnds()
 	o.reviewTree()

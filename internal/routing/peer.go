@@ -73,7 +73,7 @@ func (t *Table) AddPeer(config PeerConfig, leases *lease.Peer, roundTrip time.Du
 		if o.isRequestedBy(p) {
 			p.queueOrigin(o, ClassStarts)
 		}
-		if o.isRequestReviewDue = true; o.needsBackups || o.needsDetour {
+		if o.isRequestReviewDue = true; o.needsBackups {
 			o.requestReview()
 		}
 	})
@@ -90,7 +90,7 @@ func (p *Peer) Remove() {
 		for _, r := range o.routes {
 			if r.peer == p {
 				r.removeMembers(r.members)
-				r.disconnect()
+				r.disconnectPeer()
 			}
 		}
 	})
@@ -107,14 +107,14 @@ func (p *Peer) Remove() {
 	})
 	for _, r := range t.unclaimedRoutes {
 		if r.peer == p {
-			r.disconnect()
+			r.disconnectPeer()
 		}
 	}
 	t.recordHandover()
 }
 
-// disconnect forgets the proofs, which say nothing about the claims of another session.
-func (r *Route) disconnect() { r.peer, r.proofState = nil, newProofState(r.vouchedAt) }
+// disconnectPeer forgets the proofs, which say nothing about the claims of another session.
+func (r *Route) disconnectPeer() { r.peer, r.proofState = nil, newProofState(r.vouchedAt) }
 
 // SetSuspended makes the peer's claims unusable without forgetting them, or usable again.
 func (p *Peer) SetSuspended(isSuspended bool) {

@@ -92,7 +92,9 @@ func (r *Route) removeMembers(removed bitset.Set) {
 
 func (r *Route) removeMember(p *Publication) {
 	if r.members.Remove(p.slot) && !p.IsEnded() {
-		p.heardAt = max(p.heardAt, r.heardAt)
+		if p.heardAt = max(p.heardAt, r.heardAt); r.peer != nil && r.peer.isUnleased() && !mutation.IsActive(mutation.Offer) {
+			r.origin.offerCandidates.Add(p.slot)
+		}
 		r.origin.requestSelection()
 		r.origin.scheduleSweep(r.table.clock.Now + sweepInterval)
 	}
@@ -111,7 +113,7 @@ func (r *Route) isConnected() bool {
 func (r *Route) isSelectable() bool {
 	o := r.origin
 	return r.isConnected() &&
-		(r.peer == nil || r.peer == o.supplier || !r.selected.IsEmpty() || o.neighbors[r.peer.column].isAsked && !o.needsBackups && !o.needsDetour || r.hasFreshEvidence())
+		(r.peer == nil || r.peer == o.supplier || !r.selected.IsEmpty() || o.neighbors[r.peer.column].isAsked && !o.needsBackups || r.hasFreshEvidence())
 }
 
 // comparePreference orders two routes that both work, the preferred one first.
@@ -121,7 +123,9 @@ func (o *origin) comparePreference(a, b *Route) int {
 		return byLength
 	}
 	bySupplier, byUse := compareFlags(a.peer == o.supplier, b.peer == o.supplier), compareFlags(!a.selected.IsEmpty(), !b.selected.IsEmpty())
-	if !o.isLeasedPath && o.table.clock.Now < o.holdUntil { // Relays without leases can count to infinity for seconds, with a new parent at each step.
+	// Relays without leases can count to infinity for seconds, with a new parent at each step. Two
+	// neighbors that each prefer the other's claim would alternate as fast as their link allows.
+	if now := o.table.clock.Now; !o.isLeasedPath && now < o.holdUntil || now < o.backupHeldUntil {
 		return cmp.Or(byUse, bySupplier, byLength)
 	}
 	return cmp.Or(bySupplier, byUse, byLength)
@@ -170,13 +174,19 @@ func (o *origin) selectRoutes() {
 		}
 		routed.AddAll(selected)
 		if r.selected.IsEmpty() {
-			r.selectedAt = t.clock.Now
+			if r.selectedAt = t.clock.Now; !selected.IsEmpty() && r.peer != o.supplier && o.needsBackups {
+				o.backupHeldUntil = t.clock.Now + timing.Hold
+			}
 		}
 		r.lost.AddAll(r.selected)
 		r.selected, selected = selected, r.selected
 		selected.ToggleAll(r.selected)
 		changed.AddAll(selected)
 		t.releaseSet(selected)
+	}
+	if t.clock.Now < o.backupHeldUntil {
+		o.isSelectionDue = true
+		o.scheduleReview(o.backupHeldUntil)
 	}
 	if !o.routed.IsSubsetOf(routed) {
 		o.lostAt = t.clock.Now
@@ -220,7 +230,7 @@ func (o *origin) reportChanges(changed, wasRouted bitset.Set) {
 		reported.RetainAll(o.subscribed)
 	}
 	changed.RemoveAll(wasRouted)
-	o.recordNewRoutes(changed)
+	o.addOfferCandidates(changed)
 	changed.RemoveAll(o.announced)
 	for slot := range changed.IterateMembers() {
 		t.listener.HandleChange(o.getSlot(slot))

@@ -159,7 +159,7 @@ func (t *Table) Review() {
 	t.ApplyLiveSets()
 	t.Leases.FlushLocalChanges()
 	for index := 0; index < len(t.dueOrigins); index++ { //nolint:intrange // A review can request another.
-		t.dueOrigins[index].review()
+		t.dueOrigins[index].reviewState()
 	}
 	for _, o := range t.endedOrigins {
 		o.queueEnds()

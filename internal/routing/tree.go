@@ -51,8 +51,6 @@ type tree struct {
 	supplier      *Peer
 	shortestDepth uint8
 
-	fedParent *Peer // The parent, while it is sent the claims of a detour.
-
 	// heldPath is the path before it worsened, until holdUntil.
 	heldPath  path
 	holdUntil timing.Time
@@ -169,6 +167,7 @@ func (o *origin) reviewTree() {
 	}
 	o.isSelectionDue, o.isRequestReviewDue = true, true
 	o.updateSets()
+	o.addOfferCandidates(o.routed)
 	if o.depth != previous.depth {
 		o.changedAt = o.table.clock.Now
 	}
@@ -187,7 +186,7 @@ func (o *origin) selectParent() {
 	}
 	hasWorsened := current.compareCost(o.path) > 0
 	for _, r := range o.routes {
-		if hasWorsened && r.peer != nil && r.peer.leases != nil && !r.selected.IsEmpty() {
+		if hasWorsened && r.peer != nil && (r.peer == o.parent || r.peer == o.supplier) && r.peer.leases != nil && !r.selected.IsEmpty() {
 			r.isDoubted, r.doubtedAt = true, r.getHeardAt()
 		}
 	}
