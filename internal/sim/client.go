@@ -144,7 +144,8 @@ type observer struct {
 	isReadPending bool
 	readDelay     time.Duration // Changes within it are coalesced, as for a slow client.
 	tap           announceTap
-	shown         []*publication // By name.
+	announced     []*publication         // By name.
+	previous      []previousAnnouncement // By name.
 }
 
 func (o *observer) handleEvent(event event) {
@@ -155,7 +156,8 @@ func (o *observer) handleEvent(event event) {
 		if o.watcher != nil {
 			p.core.removeWatcher(o.watcher)
 		}
-		o.isConnected, o.tap, o.shown = true, announceTap{}, make([]*publication, len(p.simulation.names))
+		o.isConnected, o.tap, o.announced = true, announceTap{}, make([]*publication, len(p.simulation.names))
+		o.previous = make([]previousAnnouncement, len(o.announced))
 		o.readDelay = drawElement(p.random, 0, 0, 0, maxReadDelay)
 		o.recordObservation(history.Connected)
 		o.watcher = p.core.addWatcher(o.requestRead)
@@ -198,6 +200,7 @@ func (o *observer) readAnnouncements() {
 			case message.Active:
 				o.recordObservation(history.Active, broadcast)
 				o.checkStart(publicationKey{int(broadcast), message.Hops[0]})
+				o.recordStart(publicationKey{int(broadcast), message.Hops[0]}, message.Hops[1:])
 			default:
 				o.checkEnd(int(broadcast))
 				o.recordObservation(history.Ended, broadcast)
@@ -213,7 +216,7 @@ func (o *observer) recordDisconnection() {
 	if o.isConnected {
 		o.isConnected = false
 		o.recordObservation(history.Disconnected)
-		for name := range o.shown {
+		for name := range o.announced {
 			o.checkEnd(name)
 		}
 	}

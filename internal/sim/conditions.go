@@ -30,6 +30,7 @@ func listConditions() []condition {
 	return []condition{
 		{name: "one-way-cut", kinds: []check.Kind{check.Stale}, addEvents: (*simulation).addOneWayCutEvidence},
 		{name: "flapping", kinds: []check.Kind{check.ExcessRestart}, addEvents: (*simulation).addFlaps},
+		{name: "distant-standby", kinds: []check.Kind{check.ExcessRestart}, isExcused: (*simulation).isTakeoverByDistantStandby},
 		{name: "overlapping-faults", kinds: []check.Kind{check.FalseEnd}, addEvents: (*simulation).addOverlappingFaults},
 		{name: "release-detection", kinds: []check.Kind{check.Missing}, addEvents: (*simulation).addFailureDetections},
 		{name: "overload", kinds: []check.Kind{check.Missing}, isExcused: (*simulation).isDelayedByOverload},
@@ -143,6 +144,14 @@ func (*simulation) addOverlappingFaults(timeline *trace.Trace) {
 func (s *simulation) isDelayedByOverload(missing check.Violation) bool {
 	return !s.hasCPULimit && strings.HasPrefix(missing.Name, bulkPrefix) &&
 		slices.ContainsFunc(s.overloadTimes, func(at time.Duration) bool { return missing.Time-check.StartLimit < at && at < missing.Time })
+}
+
+// isTakeoverByDistantStandby reports whether the relay had announced an older publication only after a wait
+// for as long as promise 2 allows, and the evidence of the newer one needs nearly all of that time.
+func (s *simulation) isTakeoverByDistantStandby(restart check.Violation) bool {
+	return slices.ContainsFunc(s.distantTakeovers, func(takeover check.Violation) bool {
+		return takeover.Relay == restart.Relay && takeover.Name == restart.Name && takeover.Time == restart.Time
+	})
 }
 
 // addFlaps counts a link with heavy loss as failing and returning once in each flapInterval,

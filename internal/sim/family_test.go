@@ -16,7 +16,7 @@ var families = map[string]func(seed uint64) Schedule{
 	"general":       Generate,
 	"lossy-route":   generateLossyRoute,
 	"short-cut":     generateShortCut,
-	"detour":  generateDetour,
+	"detour":        generateDetour,
 	"late-end":      generateLateEnd,
 	"bulk-reroute":  generateBulkReroute,
 	"slow-standby":  generateSlowStandby,
@@ -185,7 +185,7 @@ func generateBulkReroute(seed uint64) Schedule {
 	return g.finishSchedule(seed)
 }
 
-// addChurn makes each tick a storm, so that the lazy queues wait for as long as they can.
+// addChurn makes each tick a storm, so that the deferred queues wait for as long as they can.
 func (g *generator) addChurn(startTime, duration time.Duration) {
 	relay := g.drawRelay()
 	for at := startTime; at < startTime+duration; at += timing.Tick {

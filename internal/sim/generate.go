@@ -167,7 +167,7 @@ func (g *generator) addOverload(at time.Duration) {
 	}
 }
 
-// addStorm starts, and perhaps ends, enough names to delay the lazy queues. Long ones also close a link's window.
+// addStorm starts, and perhaps ends, enough names to delay the deferred queues. Long ones also close a link's window.
 func (g *generator) addStorm(at time.Duration) {
 	relay, endTime, isEnded := g.drawRelay(), at+g.drawInterval(), g.drawBool(0.7)
 	padding := strings.Repeat("x", drawElement(g.random, 0, 900))

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/check"
@@ -64,7 +65,7 @@ func (o *observer) checkStart(key publicationKey) {
 		s.reportViolation(KindPublication, "%s starts %q with the ID %d, which no origin minted", o.process.name, s.names[key.name], key.id)
 		return
 	}
-	o.shown[key.name] = started
+	o.announced[key.name] = started
 	// A process knows nothing of the ends that its predecessor reported, so it depends on the origin.
 	leftAt, knownAt := started.getDeparture()
 	if end := started.lastEnds[o.process.relay]; end.at > knownAt || end.at > leftAt && end.process == o.process {
@@ -73,13 +74,45 @@ func (o *observer) checkStart(key publicationKey) {
 	}
 }
 
+// previousAnnouncement is what an observer last saw of a name.
+type previousAnnouncement struct {
+	id      uint64
+	endedAt time.Duration
+	wasLate bool // The name had been absent for as long as a relay waits for a newer standby.
+}
+
+// recordStart records the takeovers that the condition on distant standbys covers.
+func (o *observer) recordStart(key publicationKey, hops []uint64) {
+	const (
+		releaseStandbyTimeout = 2500 * time.Millisecond
+		// distantRoundTrip leaves less than a period of pings and a retransmission until that timeout.
+		distantRoundTrip = 2 * time.Second
+	)
+	s, previous := o.process.simulation, &o.previous[key.name]
+	if started := s.publications[key]; started != nil && previous.wasLate && key.id > previous.id &&
+		started.publishers[0].roundTrip+2*s.sumLinkDelays(hops) >= distantRoundTrip {
+		s.distantTakeovers = append(s.distantTakeovers, check.Violation{Relay: o.process.name, Name: string(s.names[key.name]), Time: s.now})
+	}
+	previous.id, previous.wasLate = key.id, previous.id != 0 && s.now-previous.endedAt >= releaseStandbyTimeout-2*maxReadDelay
+}
+
+func (s *simulation) sumLinkDelays(hops []uint64) (sum time.Duration) {
+	for _, link := range s.schedule.Links {
+		if a, b := slices.Index(hops, s.relays[link.A].id), slices.Index(hops, s.relays[link.B].id); a >= 0 && b >= 0 && (a == b+1 || b == a+1) {
+			sum += link.Delay
+		}
+	}
+	return sum
+}
+
 func (o *observer) checkEnd(name int) {
-	p, ended := o.process, o.shown[name]
+	p, ended := o.process, o.announced[name]
 	if ended == nil {
 		return
 	}
 	s := p.simulation
-	o.shown[name], ended.lastEnds[p.relay] = nil, observedEnd{p, s.now - o.readDelay}
+	o.previous[name].endedAt = s.now
+	o.announced[name], ended.lastEnds[p.relay] = nil, observedEnd{p, s.now - o.readDelay}
 	// A paused relay owes its ends at the moment at which it resumes.
 	isExcused := p.isPaused || s.now-p.resumedAt <= timing.Tick+2*maxReadDelay
 	if leftAt, _ := ended.getDeparture(); s.now-leftAt > check.StaleLimit && !isExcused {

@@ -69,7 +69,8 @@ func (s *simulation) isEvidenceLostInRelease(falseEnd check.Violation) bool {
 	for index := 0; index < len(region); index++ {
 		p := region[index]
 		if slices.ContainsFunc(p.core.inspectName(name), func(state publicationState) bool {
-			return state.id == endedID && state.heardAt > p.convertToLocalTime(falseEnd.Time-timing.Lease+evidenceTransferTime)
+			_, isRouted := state.getRoute() // The release passes on evidence only with a claim.
+			return state.id == endedID && (isRouted || !p.isRelease) && state.heardAt > p.convertToLocalTime(falseEnd.Time-timing.Lease+evidenceTransferTime)
 		}) {
 			return false
 		}

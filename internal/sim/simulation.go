@@ -105,7 +105,8 @@ type simulation struct {
 	hasCPULimit       bool
 	dialsBothWays     bool
 	hasSlowPublishers bool
-	overloadTimes     []time.Duration // The ticks at which a relay was overloaded.
+	distantTakeovers  []check.Violation // Their relays, names and times.
+	overloadTimes     []time.Duration   // The ticks at which a relay was overloaded.
 	// releaseLinkChanges has the times at which the release started or stopped using a link that did not work.
 	releaseLinkChanges []time.Duration
 
