@@ -134,6 +134,10 @@ func (p *Peer) SetSuspended(isSuspended bool) {
 func (p *Peer) Settle() {
 	if p.isSettled = true; p.leases == nil {
 		p.queueRequested()
+		p.table.forEachOrigin(func(o *origin) {
+			o.addOfferCandidates(o.routed)
+			o.scheduleReview(p.table.clock.Now)
+		})
 	}
 }
 
