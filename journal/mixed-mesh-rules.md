@@ -64,7 +64,9 @@ In all 7 that were minimized the late relay ran the release, and in 5 of them a 
 **Flapping** stays. About 1 schedule in 17,000 needs it, with either build. The smallest is two relays and one link with 70% loss. It delivers nothing for a whole
 lease several times, so each end is required by promise 1 and each start by promise 2, while the checker sees one change.
 
-## What still fails
+## What still failed
+
+[A million schedules](a-million-schedules.md) continues from here.
 
 The last batches had 3 failures in 90,000 mixed schedules (from seed 10,000,000) and none in 60,000 all-current ones (from 9,000,000).
 
