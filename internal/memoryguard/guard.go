@@ -25,6 +25,8 @@ const (
 	collectorUsedShare = 0.7
 	// Above emergencyUsedShare the collector is not keeping up.
 	emergencyUsedShare = 0.76
+	// Heavy sessions are closed down to reliefShare, since each relief costs a collection.
+	reliefShare = 0.4
 	// minGrowthShare is the growth after which sessions are shed again if that has freed nothing before.
 	minGrowthShare = 0.02
 )
@@ -54,68 +56,94 @@ var ReadLimit = sync.OnceValue(func() int64 {
 	return int64(limitBytes)
 })
 
-// Guard watches the memory of the process. The zero value never reports a shortage.
-type Guard struct{ isShort atomic.Bool }
+// Guard watches the memory of the process.
+type Guard struct {
+	limit              float64
+	shedHeavySessions  func(excessBytes int64) bool
+	shedNewestSessions func(fraction float64)
+
+	isShort atomic.Bool
+	// checkTime is when IsInEmergency last set isInEmergency, in nanoseconds since startTime.
+	checkTime     atomic.Int64
+	isInEmergency atomic.Bool
+	startTime     time.Time
+}
+
+// New returns a guard that does nothing unless limitBytes is positive. When memory is short, it calls shedHeavySessions,
+// which reports whether it has closed sessions that held a good part of excessBytes. If there are none
+// and live memory keeps growing, it calls shedNewestSessions with the fraction of the sessions to close.
+func New(limitBytes int64, shedHeavySessions func(excessBytes int64) bool, shedNewestSessions func(fraction float64)) *Guard {
+	return &Guard{limit: float64(limitBytes), shedHeavySessions: shedHeavySessions, shedNewestSessions: shedNewestSessions, startTime: time.Now()}
+}
 
 // IsShortOfMemory reports whether new sessions must be refused.
 func (g *Guard) IsShortOfMemory() bool { return g.isShort.Load() }
 
-type usage struct {
-	usedBytes, liveBytes float64
-	collectionCount      uint64
-}
+type usage struct{ usedBytes, liveBytes float64 }
 
 func readUsage() usage {
 	samples := []metrics.Sample{
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
-		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
 	}
 	metrics.Read(samples)
 	getValue := func(index int) float64 { return float64(samples[index].Value.Uint64()) }
-	return usage{getValue(0) - getValue(1) - getValue(2), getValue(3) + getValue(4), samples[5].Value.Uint64()}
+	return usage{getValue(0) - getValue(1) - getValue(2), getValue(3) + getValue(4)}
 }
 
-// WatchMemory lowers the collector's memory limit to a share of limitBytes, and returns when ctx is done.
-// When that does not suffice, it calls shedSessions with the fraction of the sessions to close.
-func (g *Guard) WatchMemory(ctx context.Context, limitBytes int64, shedSessions func(fraction float64)) {
-	limit := float64(limitBytes)
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(collectorUsedShare*limit)))
-	policy := sheddingPolicy{limit: limit}
-	var collectionCount uint64
+// IsInEmergency reports whether input that can claim memory must wait. It is cheap enough for each packet.
+func (g *Guard) IsInEmergency() bool {
+	now, checkTime := int64(time.Since(g.startTime)), g.checkTime.Load()
+	if g.limit > 0 && now-checkTime >= int64(minCheckInterval) && g.checkTime.CompareAndSwap(checkTime, now) {
+		g.isInEmergency.Store(readUsage().usedBytes > emergencyUsedShare*g.limit)
+	}
+	return g.isInEmergency.Load()
+}
+
+// WatchMemory lowers the collector's memory limit to a share of the guard's, and returns when ctx is done.
+func (g *Guard) WatchMemory(ctx context.Context) {
+	if g.limit <= 0 {
+		return
+	}
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(collectorUsedShare*g.limit)))
+	policy := sheddingPolicy{limit: g.limit}
 	var collectionTime time.Time
 	for interval := time.Duration(0); wait.Sleep(ctx, interval); {
 		current := readUsage()
-		if current.collectionCount != collectionCount {
-			collectionCount, collectionTime = current.collectionCount, time.Now()
+		isInEmergency := current.usedBytes > emergencyUsedShare*g.limit
+		g.isShort.Store(isInEmergency || current.liveBytes > refusalLiveShare*g.limit)
+		if !g.IsShortOfMemory() {
+			policy, collectionTime = sheddingPolicy{limit: g.limit}, time.Now()
+		} else if isInEmergency || policy.isSheddingDue(current.liveBytes) || time.Since(collectionTime) > maxCollectionInterval {
+			g.handleShortage(ctx, &policy, current)
+			collectionTime = time.Now()
 		}
-		fraction := policy.getFraction(current)
-		g.isShort.Store(fraction > 0 || current.liveBytes > refusalLiveShare*limit)
-		if fraction > 0 {
-			shedSessions(fraction)
-			wait.Sleep(ctx, releaseDelay)
-		}
-		if fraction > 0 || g.IsShortOfMemory() && time.Since(collectionTime) > maxCollectionInterval {
-			collectGarbage(ctx, limit)
-		}
-		seconds := (refusalLiveShare*limit - current.usedBytes) / maxGrowthPerCore / float64(min(runtime.GOMAXPROCS(0), maxAllocatingCores))
+		seconds := (refusalLiveShare*g.limit - current.usedBytes) / maxGrowthPerCore / float64(min(runtime.GOMAXPROCS(0), maxAllocatingCores))
 		interval = max(minCheckInterval, time.Duration(seconds*float64(time.Second)))
 	}
 }
 
-// collectGarbage returns after a collection, or earlier if used memory grows in an emergency.
-func collectGarbage(ctx context.Context, limit float64) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	maxUsedBytes := max(emergencyUsedShare*limit, readUsage().usedBytes+minGrowthShare*limit)
-	go func() {
+// handleShortage closes sessions that hold little only if a collection confirms the need, and no others hold much.
+func (g *Guard) handleShortage(ctx context.Context, policy *sheddingPolicy, current usage) {
+	shedHeavySessions := func(heldBytes float64) bool {
+		return heldBytes > sheddingLiveShare*g.limit && g.shedHeavySessions(int64(heldBytes-reliefShare*g.limit))
+	}
+	heldBytes := current.liveBytes
+	if current.usedBytes > emergencyUsedShare*g.limit {
+		heldBytes = current.usedBytes
+	}
+	if !shedHeavySessions(heldBytes) {
 		runtime.GC()
-		cancel()
-	}()
-	for wait.Sleep(ctx, minCheckInterval) {
-		if readUsage().usedBytes > maxUsedBytes {
-			return
+		if liveBytes := readUsage().liveBytes; !shedHeavySessions(liveBytes) {
+			fraction := policy.getFraction(liveBytes)
+			if fraction == 0 {
+				return
+			}
+			g.shedNewestSessions(fraction)
 		}
 	}
+	wait.Sleep(ctx, releaseDelay)
+	runtime.GC()
 }
 
 // sheddingPolicy decides how many sessions to close.
@@ -125,17 +153,16 @@ type sheddingPolicy struct {
 	lastFraction, lastLiveBytes float64
 }
 
-func (p *sheddingPolicy) getFraction(current usage) float64 {
-	if current.usedBytes <= emergencyUsedShare*p.limit {
-		if current.liveBytes <= sheddingLiveShare*p.limit {
-			*p = sheddingPolicy{limit: p.limit}
-			return 0
-		}
-		if current.liveBytes < p.lastLiveBytes+minGrowthShare*p.limit { // The table or the cache may hold it.
-			p.lastFraction = 0
-			return 0
-		}
+// isSheddingDue is false while memory is stable after a shedding, since the table or the cache may hold it.
+func (p *sheddingPolicy) isSheddingDue(liveBytes float64) bool {
+	return liveBytes > sheddingLiveShare*p.limit && (liveBytes >= p.lastLiveBytes+minGrowthShare*p.limit || liveBytes > emergencyUsedShare*p.limit)
+}
+
+func (p *sheddingPolicy) getFraction(liveBytes float64) float64 {
+	if !p.isSheddingDue(liveBytes) {
+		p.lastFraction, p.lastLiveBytes = 0, min(p.lastLiveBytes, liveBytes)
+		return 0
 	}
-	p.lastFraction, p.lastLiveBytes = min(max(2*p.lastFraction, firstSheddingFraction), maxSheddingFraction), current.liveBytes
+	p.lastFraction, p.lastLiveBytes = min(max(2*p.lastFraction, firstSheddingFraction), maxSheddingFraction), liveBytes
 	return p.lastFraction
 }

@@ -168,6 +168,13 @@ func (s *Session) CountCredentialSessions() int {
 	return int(s.accounts[scopeCredential].amounts[resourceSessions])
 }
 
+// GetAmount returns how much of resource the session holds.
+func (s *Session) GetAmount(resource Resource) int {
+	s.ledger.mutex.Lock()
+	defer s.ledger.mutex.Unlock()
+	return int(s.accounts[scopeSession].amounts[resource])
+}
+
 // Acquire adds amount of resource to the session's accounts, or returns the limit that this would exceed.
 func (s *Session) Acquire(resource Resource, amount int) *Refusal {
 	s.ledger.mutex.Lock()

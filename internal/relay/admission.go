@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	admissionStepCount    = 7
 	// admissionBurst broadcasts are admitted together, so that they share packets.
 	admissionBurst = 32
+
+	requestTurnsPerCore = 4
 )
 
 // admissionLimiter limits how fast clients add broadcasts to those that the relay forwards, each of
@@ -26,6 +29,8 @@ const (
 type admissionLimiter struct {
 	monitor       cpuload.Monitor
 	reductionTime atomic.Pointer[time.Time]
+	// requestTurns makes the sessions that have a backlog of requests take turns, so that the run queue does not grow with their number.
+	requestTurns chan struct{}
 	// turn is a semaphore that guards the fields below. Only its holder sleeps, so a new rate applies to all that wait.
 	turn          chan struct{}
 	burstTime     time.Time
@@ -33,7 +38,7 @@ type admissionLimiter struct {
 }
 
 func newAdmissionLimiter() *admissionLimiter {
-	a := &admissionLimiter{turn: make(chan struct{}, 1)}
+	a := &admissionLimiter{turn: make(chan struct{}, 1), requestTurns: make(chan struct{}, requestTurnsPerCore*runtime.GOMAXPROCS(0))}
 	a.reductionTime.Store(&time.Time{})
 	return a
 }

@@ -17,12 +17,8 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-const (
-	// reservedPrefix begins the names and tracks that only relays may use.
-	reservedPrefix = external.ReservedPrefix
-
-	maxClientPendingHeaders = 64
-)
+// reservedPrefix begins the names and tracks that only relays may use.
+const reservedPrefix = external.ReservedPrefix
 
 // MaxSubscribeRate limits how many subscriptions a session opens per second, after a burst
 // of its subscription limit. Each can cost work at every relay up to the publisher.
@@ -64,7 +60,8 @@ func (r *Relay) serveClient(session *clientlisten.Session, grant auth.Grant) {
 				Root: grant.Root, MaxSubscriptions: r.limits.MaxSessionSubscriptions,
 				OnSubscriptionEnd: func() { session.Quota.Release(quota.Subscriptions, 1) },
 			}),
-			pendingHeaders: make(chan struct{}, maxClientPendingHeaders),
+			pendingHeaders: session.PendingHeaders,
+			requestTurns:   r.admission.requestTurns,
 		},
 		clientSession:    session,
 		grant:            grant,

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -37,6 +38,7 @@ func (c *client) readAnnouncements() {
 	if err != nil {
 		return
 	}
+	defer context.AfterFunc(c.session.Context(), func() { stream.CancelRead(transport.CodeCancelled) })()
 	reader := announceReader{client: c}
 	err = readMessages(stream, idleClientBytes, reader.handleBytes)
 	c.closePublisher()

@@ -35,11 +35,13 @@ type endpoint struct {
 	// pendingHeaders is a semaphore for the streams whose header has not arrived.
 	// While it is full no stream is accepted, which bounds their goroutines.
 	pendingHeaders chan struct{}
+	// requestTurns is nil for a peer, whose requests never wait for those of clients.
+	requestTurns chan struct{}
 }
 
 // acceptStreams serves bidirectional streams until the session ends.
 func (e *endpoint) acceptStreams(handler streamHandler, first transport.Stream) {
-	acceptEach(e, e.session.AcceptStream, first, func(stream transport.Stream, streamType uint64) func() {
+	acceptEach(e, e.session.AcceptStream, e.requestTurns, first, func(stream transport.Stream, streamType uint64) func() {
 		if err := readRequest(handler, stream, streamType); err != nil {
 			transport.ResetStream(stream, getErrorCode(err))
 		}
@@ -49,7 +51,7 @@ func (e *endpoint) acceptStreams(handler streamHandler, first transport.Stream) 
 
 // acceptReceiveStreams serves unidirectional streams until the session ends.
 func (e *endpoint) acceptReceiveStreams(handler streamHandler) {
-	acceptEach(e, e.session.AcceptReceiveStream, nil, func(stream transport.ReceiveStream, streamType uint64) func() {
+	acceptEach(e, e.session.AcceptReceiveStream, nil, nil, func(stream transport.ReceiveStream, streamType uint64) func() {
 		readBody := handler.readReceiveStream(stream, streamType)
 		if readBody == nil {
 			stream.CancelRead(transport.CodeCancelled)
@@ -61,7 +63,7 @@ func (e *endpoint) acceptReceiveStreams(handler streamHandler) {
 // acceptEach starts a goroutine for first, unless it is nil, and for each accepted
 // stream. It calls readHeader, and then the function that readHeader returns, if any.
 func acceptEach[Stream transport.ReceiveStream](
-	e *endpoint, accept func(context.Context) (Stream, error), first Stream, readHeader func(Stream, uint64) func(),
+	e *endpoint, accept func(context.Context) (Stream, error), turns chan struct{}, first Stream, readHeader func(Stream, uint64) func(),
 ) {
 	ctx := e.session.Context()
 	serveStream := func(stream Stream) {
@@ -83,7 +85,7 @@ func acceptEach[Stream transport.ReceiveStream](
 	if any(stream) == nil {
 		stream, err = accept(ctx)
 	}
-	for yielder := (forward.Yielder{}); err == nil; stream, err = accept(ctx) {
+	for yielder := (forward.Yielder{Turns: turns}); err == nil; stream, err = accept(ctx) {
 		select {
 		case e.pendingHeaders <- struct{}{}:
 			go serveStream(stream)

@@ -4,6 +4,7 @@ package sessions_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"regexp"
@@ -17,13 +18,19 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	"github.com/relaymesh/relaymesh/internal/transport/qmux"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-const maxMemoryMiB = 256
+var (
+	maxMemoryMiB = flag.Int("max-memory-mib", 256, "max-memory-mib of the relay")
+	sessionCount = flag.Int("sessions", 160, "number of sessions that send their input at once")
+	loadDuration = flag.Duration("load-duration", 3*time.Second, "time that the relay gets for the streams of the sessions")
+	relayCores   = flag.Int("relay-cores", 1, "GOMAXPROCS of the relay")
+)
 
 var sessionDialers = map[string]func(ctx context.Context, address string) (transport.Session, error){
 	"raw QUIC": func(ctx context.Context, address string) (transport.Session, error) {
@@ -41,16 +48,38 @@ var sessionDialers = map[string]func(ctx context.Context, address string) (trans
 	},
 }
 
-// openAllStreams opens as many streams as the session may have, and completes the header of none.
-func openAllStreams(ctx context.Context, session transport.Session) {
-	ctx, cancel := context.WithTimeout(ctx, 30*time.Millisecond)
-	defer cancel()
-	var last transport.Stream
-	for stream, err := session.OpenStream(ctx); err == nil; stream, err = session.OpenStream(ctx) {
+// openAllStreams opens as many streams of both kinds as the session may have, without sending
+// anything. The function that it returns writes to the last ones, which opens all of them at the relay.
+func openAllStreams(ctx context.Context, session transport.Session) (send func()) {
+	lastStreams := []transport.SendStream{openLastStream(ctx, session.OpenStream), openLastStream(ctx, session.OpenSendStream)}
+	return func() {
+		for _, stream := range lastStreams {
+			if stream != nil {
+				_, _ = stream.Write([]byte{v1.StreamSubscribe}) // The relay may have closed the session.
+			}
+		}
+	}
+}
+
+func openLastStream[Stream any](ctx context.Context, open func(context.Context) (Stream, error)) (last Stream) {
+	for {
+		ctx, cancel := context.WithTimeout(ctx, time.Millisecond)
+		stream, err := open(ctx)
+		if cancel(); err != nil {
+			return last
+		}
 		last = stream
 	}
-	if last != nil {
-		_, _ = last.Write([]byte{v1.StreamSubscribe}) // The relay may have closed the session.
+}
+
+// openWatchers opens as many announce streams as the session may have.
+func openWatchers(ctx context.Context, session transport.Session) {
+	for index := range quota.MaxWatchedPrefixes {
+		stream, err := session.OpenStream(ctx)
+		if err != nil {
+			return
+		}
+		_, _ = stream.Write(v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{Prefix: strconv.Itoa(index)}))
 	}
 }
 
@@ -82,26 +111,37 @@ func readPeakMemoryMiB(t *testing.T, processID int) int {
 // load opens sessions whose input is within a session's limits, until together they exceed the relay's memory.
 type load func(t *testing.T, dial func() (transport.Session, error), isShortOfMemory func() bool)
 
-// openStreamsInTurn lets each new session open its streams before the next one dials.
-func openStreamsInTurn(t *testing.T, dial func() (transport.Session, error), isShortOfMemory func() bool) {
-	require.Eventually(t, func() bool {
-		if session, err := dial(); err == nil {
-			openAllStreams(t.Context(), session)
-		}
-		return isShortOfMemory()
-	}, waitTimeout, time.Millisecond)
-}
-
-// fillWindowsAtOnce opens all sessions first, so that only closing some can bound the memory.
-func fillWindowsAtOnce(t *testing.T, dial func() (transport.Session, error), isShortOfMemory func() bool) {
-	const sessionCount = 160
-	var sessions []transport.Session
+// openSessions lets the input follow all handshakes, so that only closing sessions can bound the memory.
+func openSessions(t *testing.T, dial func() (transport.Session, error), sessionCount int) (sessions []transport.Session) {
 	require.Eventually(t, func() bool {
 		if session, err := dial(); err == nil { // A relay that is short of CPU time refuses some.
 			sessions = append(sessions, session)
 		}
 		return len(sessions) == sessionCount
 	}, waitTimeout, time.Millisecond)
+	return sessions
+}
+
+func openStreamsAtOnce(t *testing.T, dial func() (transport.Session, error), _ func() bool) {
+	var senders []func()
+	for _, session := range openSessions(t, dial, *sessionCount) {
+		senders = append(senders, openAllStreams(t.Context(), session))
+	}
+	for _, send := range senders {
+		send()
+	}
+	time.Sleep(*loadDuration)
+}
+
+func openWatchersAtOnce(t *testing.T, dial func() (transport.Session, error), _ func() bool) {
+	for _, session := range openSessions(t, dial, *sessionCount) {
+		go openWatchers(t.Context(), session)
+	}
+	time.Sleep(*loadDuration)
+}
+
+func fillWindowsAtOnce(t *testing.T, dial func() (transport.Session, error), isShortOfMemory func() bool) {
+	sessions := openSessions(t, dial, *sessionCount)
 	require.Eventually(t, func() bool {
 		var senders sync.WaitGroup
 		for _, session := range sessions {
@@ -117,11 +157,12 @@ func TestSessionsAtTheirLimitsLeaveTheRelayWithinItsMemory(t *testing.T) {
 		inputName, transportName string
 		applyLoad                load
 	}{
-		{"streams", "raw QUIC", openStreamsInTurn}, {"streams", "WebTransport", openStreamsInTurn},
+		{"streams", "raw QUIC", openStreamsAtOnce}, {"streams", "WebTransport", openStreamsAtOnce}, {"streams", "WebSocket", openStreamsAtOnce},
+		{"watchers", "WebTransport", openWatchersAtOnce},
 		{"unread data", "raw QUIC", fillWindowsAtOnce}, {"unread data", "WebSocket", fillWindowsAtOnce},
 	} {
 		t.Run(testCase.inputName+" over "+testCase.transportName, func(t *testing.T) {
-			relay, address := startRelay(t, fmt.Sprint("RELAYMESH_MAX_MEMORY_MIB=", maxMemoryMiB), "GOMAXPROCS=1")
+			relay, address := startRelay(t, fmt.Sprint("RELAYMESH_MAX_MEMORY_MIB=", *maxMemoryMiB), fmt.Sprint("GOMAXPROCS=", *relayCores))
 			tenant := dialClient(t, address)
 			waitForEvents := startWatch(t, tenant)
 			require.NoError(t, tenant.Publish(nil, "first"))
@@ -142,7 +183,7 @@ func TestSessionsAtTheirLimitsLeaveTheRelayWithinItsMemory(t *testing.T) {
 			dialClient(t, address)
 			peakMiB := readPeakMemoryMiB(t, relay.Pid)
 			t.Logf("peak RSS: %d MiB", peakMiB)
-			assert.LessOrEqual(t, peakMiB, maxMemoryMiB)
+			assert.LessOrEqual(t, peakMiB, *maxMemoryMiB)
 		})
 	}
 }

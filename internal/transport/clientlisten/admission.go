@@ -6,8 +6,6 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/quic-go/quic-go"
-
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -17,16 +15,17 @@ import (
 // hostPrefixBits is the part of an IPv6 address that one host cannot choose.
 const hostPrefixBits = 64
 
+const maxPendingHeaders = 64
+
 // Session is an authenticated session.
 type Session struct {
 	clientquic.Session
 	// Quota is closed when the session ends.
 	Quota *quota.Session
+	// PendingHeaders is a semaphore for the accepted streams whose header has not been handled.
+	PendingHeaders chan struct{}
 
-	http3Conn *quic.Conn // Nil unless the session is WebTransport.
-	// The fields below are guarded by Listener.mutex.
 	startTime time.Time
-	isShed    bool
 }
 
 // identifyHost returns the IPv4 address or the IPv6 prefix of remoteAddress, which has the form IP:PORT.
@@ -72,6 +71,7 @@ func isLimitError(err error) bool {
 
 // deliverSession blocks until Accept has taken session, it has ended, or the listener has stopped.
 func (l *Listener) deliverSession(session *Session, grant auth.Grant) {
+	session.PendingHeaders = make(chan struct{}, maxPendingHeaders)
 	l.mutex.Lock()
 	l.sessions[session], session.startTime = struct{}{}, time.Now()
 	l.mutex.Unlock()

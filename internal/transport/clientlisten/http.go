@@ -80,6 +80,7 @@ func (l *Listener) serveWebSocket(writer http.ResponseWriter, request *http.Requ
 		ConnectionWindowBytes: maxStreamWindowBytes,
 		MaxIncomingStreams:    uint64(l.options.getStreamLimit()),
 		IdleTimeout:           idleTimeout,
+		MustDelayMessage:      func(byteCount int) bool { return byteCount > maxEmergencyInputBytes && l.memoryGuard.IsInEmergency() },
 	})}, grant)
 }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/net/ipv6"
 
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+	quicpacket "github.com/relaymesh/relaymesh/internal/transport/quic"
 	"github.com/relaymesh/relaymesh/internal/transport/udpsocket"
 )
 
@@ -29,6 +30,7 @@ const (
 type initialFilter struct {
 	*udpsocket.Socket
 	owner *Listener
+	gate  *streamGate
 
 	// The fields below belong to the reading goroutine. Their keys are hashes of a client's address and connection ID.
 	seed              maphash.Seed
@@ -59,7 +61,7 @@ func (s *recentSet) hasKey(key uint64, now time.Time) bool {
 
 func newInitialFilter(socket *udpsocket.Socket, owner *Listener) *initialFilter {
 	return &initialFilter{
-		Socket: socket, owner: owner, seed: maphash.MakeSeed(),
+		Socket: socket, owner: owner, gate: newStreamGate(owner), seed: maphash.MakeSeed(),
 		admitted: recentSet{lifetime: requestTimeout}, refused: recentSet{lifetime: flightDuration},
 	}
 }
@@ -69,7 +71,10 @@ func (f *initialFilter) ReadBatch(packets []ipv4.Message, flags int) (int, error
 	packetCount, err := f.Socket.ReadBatch(packets, flags)
 	for index := range max(packetCount, 0) {
 		packet := &packets[index]
-		if header, isInitial := parseInitialHeader(packet.Buffers[0][:packet.N]); isInitial && !f.admitPacket(packet, header) {
+		datagram := packet.Buffers[0][:packet.N]
+		if header, isInitial := parseInitialHeader(datagram); isInitial && !f.admitPacket(packet, header) {
+			packet.N = 0
+		} else if short := quicpacket.FindShortPacket(datagram); short != nil && !f.gate.admitPacket(short, packet.Addr.(*net.UDPAddr).AddrPort()) {
 			packet.N = 0
 		}
 	}

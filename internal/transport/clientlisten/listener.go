@@ -17,13 +17,14 @@ import (
 	"time"
 
 	"github.com/quic-go/quic-go"
-	"github.com/quic-go/webtransport-go"
+	"github.com/quic-go/quic-go/http3"
 	"golang.org/x/time/rate"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/memoryguard"
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
 
 // MaxSessionStreams bounds the concurrent streams of each kind that a client
@@ -32,8 +33,7 @@ import (
 // bounds the memory that a single packet can claim.
 const MaxSessionStreams = 1 << 15
 
-// memoryBytesPerStream reduces MaxSessionStreams on a relay with less than 4 GiB. A stream without a header
-// costs 1 KiB, or 7 KiB over WebTransport, and nothing can interrupt the allocation that one packet causes.
+// memoryBytesPerStream reduces MaxSessionStreams on a relay with less than 4 GiB, so that one packet claims under 2% of its memory.
 const memoryBytesPerStream = 128 << 10
 
 func (o Options) getStreamLimit() int64 {
@@ -56,6 +56,8 @@ const (
 	maxHeaderBytes = 2 * auth.MaxTokenBytes
 	// bindAttemptCount applies to port 0, where the free UDP port may be in use for TCP.
 	bindAttemptCount = 16
+
+	reasonShutdown = "the relay is shutting down"
 )
 
 // Options configure a Listener.
@@ -88,7 +90,7 @@ type acceptedSession struct {
 type Listener struct {
 	options        Options
 	quicTransports []*quic.Transport // One per shard.
-	webTransport   *webtransport.Server
+	http3Server    *http3.Server
 	httpServer     *http.Server
 	accepted       chan acceptedSession
 
@@ -96,8 +98,9 @@ type Listener struct {
 	pendingQUIC, pendingTCP pendingSet
 	cpuBudget               cpuBudget
 	retrySchedule           retrySchedule
-	memoryGuard             memoryguard.Guard
+	memoryGuard             *memoryguard.Guard
 	guaranteedHandshakes    *rate.Limiter
+	streamRate              *rate.Limiter
 
 	// acceptContext is cancelled by StopAccepting.
 	acceptContext context.Context
@@ -105,7 +108,7 @@ type Listener struct {
 
 	mutex                     sync.Mutex // Guards the fields below.
 	sessions                  map[*Session]struct{}
-	connectionsWithoutSession map[*quic.Conn]struct{}
+	connectionsWithoutSession map[*clientquic.HTTP3Connection]struct{}
 }
 
 // Listen binds options.Address and starts to serve it.
@@ -116,17 +119,17 @@ func Listen(options Options) (*Listener, error) {
 		return nil, fmt.Errorf("listen for clients: %w", err)
 	}
 	l := &Listener{options: options, accepted: make(chan acceptedSession), sessions: map[*Session]struct{}{}}
-	l.connectionsWithoutSession = map[*quic.Conn]struct{}{}
+	l.connectionsWithoutSession = map[*clientquic.HTTP3Connection]struct{}{}
 	l.cpuBudget.takeSample = newProcessSampler()
 	l.guaranteedHandshakes = rate.NewLimiter(guaranteedHandshakeRate, guaranteedHandshakeBurst)
+	l.streamRate = newStreamRateLimiter(options.getStreamLimit())
+	l.memoryGuard = memoryguard.New(options.MaxMemoryBytes, l.shedHeavySessions, l.shedNewestSessions)
 	l.acceptContext, l.cancelAccept = context.WithCancel(context.Background())
 	if err := l.startQUIC(udpConn.(*net.UDPConn)); err != nil {
 		return nil, errors.Join(fmt.Errorf("listen for clients: %w", err), tcpListener.Close())
 	}
 	l.startHTTP(tcpListener)
-	if options.MaxMemoryBytes > 0 {
-		go l.memoryGuard.WatchMemory(l.acceptContext, options.MaxMemoryBytes, l.shedSessions)
-	}
+	go l.memoryGuard.WatchMemory(l.acceptContext)
 	return l, nil
 }
 
@@ -180,13 +183,16 @@ func (l *Listener) Close() error {
 			<-session.Done()
 		})
 	}
+	for conn := range l.connectionsWithoutSession {
+		group.Go(func() { conn.Abort(reasonShutdown) })
+	}
 	l.mutex.Unlock()
 	group.Wait()
-	return errors.Join(l.webTransport.Close(), l.closeQUIC())
+	return l.closeQUIC()
 }
 
 func closeForShutdown(session transport.Session) {
-	session.Close(transport.CodeClosed, "the relay is shutting down")
+	session.Close(transport.CodeClosed, reasonShutdown)
 }
 
 func (l *Listener) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {

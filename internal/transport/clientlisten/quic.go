@@ -23,9 +23,10 @@ import (
 // connectionState is the value under connectionStateKey in a QUIC connection's context.
 type connectionState struct {
 	finishHandshake func()
+	secretWriter    secretWriter
 	// The fields below are set for HTTP/3 only.
-	conn *quic.Conn
-	// requestTimer closes conn unless a session stops it first.
+	http3Conn *clientquic.HTTP3Connection
+	// requestTimer closes http3Conn unless a session stops it first.
 	requestTimer *time.Timer
 }
 
@@ -48,31 +49,25 @@ func (l *Listener) startQUIC(udpConn *net.UDPConn) error {
 			StatelessResetKey:     (*quic.StatelessResetKey)(&l.options.StatelessResetKey),
 			VerifySourceAddress:   l.pendingQUIC.needsAddressValidation,
 			ConnContext: func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
-				return l.admitConnection(ctx, client.RemoteAddr.String(), filter.takeAdmission())
+				return l.admitConnection(ctx, client.RemoteAddr.(*net.UDPAddr), filter)
 			},
 		})
 	}
-	l.webTransport = &webtransport.Server{
-		H3:                   &http3.Server{Handler: http.HandlerFunc(l.serveWebTransport), MaxHeaderBytes: maxHeaderBytes},
-		ApplicationProtocols: []string{transport.ProtocolV1},
-		CheckOrigin:          func(*http.Request) bool { return true }, // See checkOrigin.
-	}
+	l.http3Server = &http3.Server{Handler: http.HandlerFunc(l.serveWebTransport), MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: requestTimeout}
+	webtransport.ConfigureHTTP3Server(l.http3Server)
 	// Only raw QUIC requests a certificate, since a browser would prompt its user
 	// for one. The authenticator verifies it, so that a refusal states its reason.
 	// Resumption is off: its tickets would be useless after a restart.
-	rawConfig := &tls.Config{
-		GetCertificate: l.getCertificate, NextProtos: []string{transport.ProtocolV1},
-		ClientAuth: tls.RequestClientCert, SessionTicketsDisabled: true,
-	}
-	tlsConfig := &tls.Config{
-		GetCertificate: l.getCertificate, NextProtos: []string{http3.NextProtoH3}, SessionTicketsDisabled: true,
-		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			if slices.Contains(hello.SupportedProtos, transport.ProtocolV1) {
-				return rawConfig, nil
-			}
-			return nil, nil
-		},
-	}
+	tlsConfig := &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		config := &tls.Config{
+			GetCertificate: l.getCertificate, NextProtos: []string{http3.NextProtoH3}, SessionTicketsDisabled: true,
+			KeyLogWriter: getConnectionState(hello.Context()).secretWriter,
+		}
+		if slices.Contains(hello.SupportedProtos, transport.ProtocolV1) {
+			config.NextProtos, config.ClientAuth = []string{transport.ProtocolV1}, tls.RequestClientCert
+		}
+		return config, nil
+	}, SessionTicketsDisabled: true}
 	quicConfig := &quic.Config{
 		MaxIdleTimeout:                   idleTimeout,
 		KeepAlivePeriod:                  idleTimeout / 2, // Sent only if nothing has arrived for that long.
@@ -99,7 +94,8 @@ func (l *Listener) startQUIC(udpConn *net.UDPConn) error {
 }
 
 // admitConnection is a quic.Transport's ConnContext. An error refuses the handshake at once, whereas a closed listener ignores it.
-func (l *Listener) admitConnection(ctx context.Context, remoteAddress string, hasCapacity bool) (context.Context, error) {
+func (l *Listener) admitConnection(ctx context.Context, address *net.UDPAddr, filter *initialFilter) (context.Context, error) {
+	remoteAddress, hasCapacity := address.String(), filter.takeAdmission()
 	if err := cmp.Or(l.acceptContext.Err(), l.checkCordon(remoteAddress)); err != nil {
 		return nil, err
 	}
@@ -108,7 +104,7 @@ func (l *Listener) admitConnection(ctx context.Context, remoteAddress string, ha
 		return nil, err
 	}
 	context.AfterFunc(ctx, finish)
-	return context.WithValue(ctx, connectionStateKey{}, &connectionState{finishHandshake: finish}), nil
+	return context.WithValue(ctx, connectionStateKey{}, &connectionState{finishHandshake: finish, secretWriter: secretWriter{filter.gate, ctx, address.AddrPort()}}), nil
 }
 
 // closeQUIC closes all transports before any socket, since closing a socket renumbers the shards.
@@ -156,15 +152,14 @@ func (l *Listener) serveRawQUIC(conn *quic.Conn) {
 
 func (l *Listener) serveHTTP3(conn *quic.Conn) {
 	state := getConnectionState(conn.Context())
-	state.conn = conn
+	state.http3Conn = clientquic.NewHTTP3Connection(conn)
 	state.requestTimer = time.AfterFunc(requestTimeout, func() { clientquic.CloseHTTP3Connection(conn) })
 	defer state.requestTimer.Stop()
-	l.setWithoutSession(conn, true)
-	defer l.setWithoutSession(conn, false)
-	if err := l.webTransport.ServeQUICConn(conn); err != nil {
+	l.setWithoutSession(state.http3Conn, true)
+	defer l.setWithoutSession(state.http3Conn, false)
+	if err := state.http3Conn.Serve(l.http3Server); err != nil {
 		l.options.Logger.Debug("HTTP/3 connection failed", "address", conn.RemoteAddr(), "error", err)
 	}
-	clientquic.CloseHTTP3Connection(conn)
 }
 
 func (l *Listener) serveWebTransport(writer http.ResponseWriter, request *http.Request) {
@@ -180,15 +175,14 @@ func (l *Listener) serveWebTransport(writer http.ResponseWriter, request *http.R
 	if account == nil {
 		return
 	}
-	session, err := l.webTransport.Upgrade(writer, request) // Refuses a second session on the connection.
-	if err != nil {
+	state := getConnectionState(request.Context())
+	if err := state.http3Conn.Upgrade(writer, request); err != nil {
 		account.Close()
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	state := getConnectionState(request.Context())
 	state.requestTimer.Stop()
 	state.finishHandshake()
-	l.setWithoutSession(state.conn, false)
-	l.deliverSession(&Session{Session: clientquic.NewWebTransportSession(state.conn, session), Quota: account, http3Conn: state.conn}, grant)
+	l.setWithoutSession(state.http3Conn, false)
+	l.deliverSession(&Session{Session: state.http3Conn, Quota: account}, grant)
 }

@@ -2,56 +2,106 @@ package clientlisten
 
 import (
 	"cmp"
+	"maps"
 	"math"
+	"math/bits"
 	"slices"
-
-	"github.com/quic-go/quic-go"
-	"github.com/quic-go/quic-go/http3"
+	"sync"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+)
+
+// The memory that a client can make the relay hold outside the limits of the table and the cache.
+const (
+	streamBytes        = 1 << 10
+	pendingHeaderBytes = 8 << 10
+	watcherBytes       = 6 << 10
+	// minHeavyBytes is well above what a viewer or an ordinary publisher holds.
+	minHeavyBytes = 256 << 10
+	// Heavy sessions are the cause of a shortage if they hold at least one part in maxExcessRatio of the excess.
+	maxExcessRatio = 8
 )
 
 var errShortOfMemory = &quota.Refusal{Reason: quota.ReasonMemory, Description: "the relay is short of memory (max-memory-mib)"}
 
-// shedSessions closes the HTTP/3 connections without a session, and fraction of the sessions. The libraries do not
-// tell which connection holds memory, so it takes the newest sessions of the credentials that have the most.
-func (l *Listener) shedSessions(fraction float64) {
-	type candidate struct {
-		*Session
-		credentialSessionCount int
-	}
+// candidate is a session, or an HTTP/3 connection without one.
+type candidate struct {
+	clientquic.Session
+	heldBytes              int64
+	credentialSessionCount int
+	startTime              time.Time
+}
+
+// listCandidates omits the backlog from heldBytes.
+func (l *Listener) listCandidates() (candidates []candidate) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	sessions := slices.Collect(maps.Keys(l.sessions))
 	for conn := range l.connectionsWithoutSession {
-		go abortHTTP3Connection(conn)
+		candidates = append(candidates, candidate{Session: conn, credentialSessionCount: math.MaxInt})
 	}
-	candidates := make([]candidate, 0, len(l.sessions))
-	for session := range l.sessions {
-		if !session.isShed {
-			candidates = append(candidates, candidate{session, session.Quota.CountCredentialSessions()})
+	l.mutex.Unlock()
+	for _, session := range sessions {
+		heldBytes := len(session.PendingHeaders)*pendingHeaderBytes + session.Quota.GetAmount(quota.WatchedPrefixes)*watcherBytes
+		candidates = append(candidates, candidate{session.Session, int64(heldBytes), session.Quota.CountCredentialSessions(), session.startTime})
+	}
+	return slices.DeleteFunc(candidates, func(c candidate) bool { return c.Context().Err() != nil })
+}
+
+// compareCandidates puts the connections without a session first, and then the newest sessions of the credentials that have the most.
+func compareCandidates(a, b candidate) int {
+	return cmp.Or(cmp.Compare(b.credentialSessionCount, a.credentialSessionCount), b.startTime.Compare(a.startTime))
+}
+
+// shedHeavySessions closes the sessions that hold the most, up to excessBytes, and reports whether it has closed any.
+func (l *Listener) shedHeavySessions(excessBytes int64) bool {
+	var heavy []candidate
+	var totalBytes int64
+	for _, c := range l.listCandidates() {
+		streamCount, unreadBytes := c.GetBacklog()
+		if c.heldBytes += int64(streamCount)*streamBytes + unreadBytes; c.heldBytes >= minHeavyBytes {
+			heavy, totalBytes = append(heavy, c), totalBytes+c.heldBytes
 		}
 	}
-	slices.SortFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(b.credentialSessionCount, a.credentialSessionCount), b.startTime.Compare(a.startTime))
+	if totalBytes*maxExcessRatio < excessBytes {
+		return false
+	}
+	slices.SortFunc(heavy, func(a, b candidate) int { // The estimates count as equal within a factor of two.
+		return cmp.Or(cmp.Compare(bits.Len64(uint64(b.heldBytes)), bits.Len64(uint64(a.heldBytes))), compareCandidates(a, b))
 	})
-	// The last one always remains: one session cannot hold much of the memory.
-	for _, session := range candidates[:int(math.Ceil(fraction*float64(max(len(candidates)-1, 0))))] {
-		session.isShed = true
-		l.recordRefusal(session.GetRemoteAddress().String(), errShortOfMemory.Reason, errShortOfMemory)
-		if session.http3Conn != nil { // Its session's Close would leave the connection open for a second.
-			go abortHTTP3Connection(session.http3Conn)
-		} else {
-			go session.Close(transport.CodeLimitExceeded, errShortOfMemory.Description)
-		}
+	count := 0
+	for ; count < len(heavy) && excessBytes > 0; count++ {
+		excessBytes -= heavy[count].heldBytes
+	}
+	l.shedCandidates(heavy[:count])
+	return true
+}
+
+// shedNewestSessions closes fraction of the candidates, but never the last one.
+func (l *Listener) shedNewestSessions(fraction float64) {
+	candidates := l.listCandidates()
+	slices.SortFunc(candidates, compareCandidates)
+	l.shedCandidates(candidates[:int(math.Ceil(fraction*float64(max(len(candidates)-1, 0))))])
+}
+
+func (l *Listener) shedCandidates(candidates []candidate) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	for _, c := range candidates {
+		l.recordRefusal(c.GetRemoteAddress().String(), errShortOfMemory.Reason, errShortOfMemory)
+		group.Go(func() {
+			if conn, isHTTP3 := c.Session.(*clientquic.HTTP3Connection); isHTTP3 { // Close would leave the connection open for a second.
+				conn.Abort(errShortOfMemory.Description)
+			} else {
+				c.Close(transport.CodeLimitExceeded, errShortOfMemory.Description)
+			}
+		})
 	}
 }
 
-func abortHTTP3Connection(conn *quic.Conn) {
-	_ = conn.CloseWithError(quic.ApplicationErrorCode(http3.ErrCodeExcessiveLoad), errShortOfMemory.Description) // Always returns nil.
-}
-
-func (l *Listener) setWithoutSession(conn *quic.Conn, isWithoutSession bool) {
+func (l *Listener) setWithoutSession(conn *clientquic.HTTP3Connection, isWithoutSession bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if isWithoutSession {

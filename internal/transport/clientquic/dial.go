@@ -119,7 +119,7 @@ func Dial(ctx context.Context, address string, options DialOptions) (transport.S
 		return nil, fmt.Errorf("dial relay %s: %w", target.Host, err)
 	}
 	session.startKeepAlive(keepAlivePeriod)
-	return dialedWebTransportSession{session}, nil
+	return session, nil
 }
 
 func dialConnection(ctx context.Context, target *url.URL, protocol string, options DialOptions) (*quic.Conn, error) {

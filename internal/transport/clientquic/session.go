@@ -19,6 +19,8 @@ type Session interface {
 	transport.ClientSession
 	// Done is closed once the connection is closed, at most a second after the session has ended.
 	Done() <-chan struct{}
+	// GetBacklog returns the streams that wait to be accepted, and the received data that has not been read.
+	GetBacklog() (streamCount int, unreadBytes int64)
 }
 
 // connection is the part of a session that does not depend on the layer above QUIC.
@@ -27,6 +29,8 @@ type connection struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	liveness.Pinger
+
+	consumedBytes atomic.Int64 // Read from streams.
 
 	sendDatagram   func(payload []byte) error
 	isSendingProbe atomic.Bool
@@ -39,6 +43,10 @@ func (c *connection) initializeConnection(conn *quic.Conn, sendDatagram func(pay
 	c.Pinger = liveness.Pinger{SessionContext: c.ctx, SendProbe: c.sendProbe, GetMeasurement: c.getMeasurement}
 }
 
+func (c *connection) countConsumedBytes(byteCount int) { c.consumedBytes.Add(int64(byteCount)) }
+
+func (*connection) encodeStreamCode(code transport.ErrorCode) uint64 { return uint64(code) }
+
 func (c *connection) GetProtocol() string        { return transport.ProtocolV1 }
 func (c *connection) GetRemoteAddress() net.Addr { return c.conn.RemoteAddr() }
 func (c *connection) Context() context.Context   { return c.ctx }
@@ -50,6 +58,9 @@ const creditBatchSize = 32
 
 type rawSession struct {
 	connection
+	streams        acceptQueue[*quic.Stream]
+	receiveStreams acceptQueue[*quic.ReceiveStream]
+
 	creditMutex       sync.Mutex
 	uncreditedStreams []*quic.ReceiveStream // Guarded by creditMutex.
 }
@@ -59,9 +70,14 @@ func NewSession(conn *quic.Conn) Session { return newRawSession(conn) }
 
 func newRawSession(conn *quic.Conn) *rawSession {
 	session := &rawSession{}
-	session.initializeConnection(conn, conn.SendDatagram)
-	context.AfterFunc(conn.Context(), func() { session.cancel(translateError(context.Cause(conn.Context()))) })
+	session.initializeSession(conn, conn.SendDatagram, translateError)
 	return session
+}
+
+func (s *rawSession) initializeSession(conn *quic.Conn, sendDatagram func(payload []byte) error, translateCause func(error) error) {
+	s.initializeConnection(conn, sendDatagram)
+	s.streams.accept, s.receiveStreams.accept = conn.AcceptStream, conn.AcceptUniStream
+	context.AfterFunc(conn.Context(), func() { s.cancel(translateCause(context.Cause(conn.Context()))) })
 }
 
 func (s *rawSession) translateError(err error) error { return translateError(err) }
@@ -83,18 +99,33 @@ func (s *rawSession) OpenSendStream(ctx context.Context) (transport.SendStream, 
 }
 
 func (s *rawSession) AcceptStream(ctx context.Context) (transport.Stream, error) {
-	inner, err := s.conn.AcceptStream(ctx)
+	inner, err := s.takeStream(ctx)
 	if err != nil {
 		return nil, s.translateError(err)
 	}
-	inner.ReleaseStreamCredit() // Takes effect when the stream completes.
 	return wrapStream[quic.StreamErrorCode](s, inner), nil
 }
 
 func (s *rawSession) AcceptReceiveStream(ctx context.Context) (transport.ReceiveStream, error) {
-	inner, err := s.conn.AcceptUniStream(ctx)
+	inner, err := s.takeReceiveStream(ctx)
 	if err != nil {
 		return nil, s.translateError(err)
+	}
+	return receiveStream[quic.StreamErrorCode]{inner, s}, nil
+}
+
+func (s *rawSession) takeStream(ctx context.Context) (*quic.Stream, error) {
+	inner, err := s.streams.takeStream(ctx)
+	if err == nil {
+		inner.ReleaseStreamCredit() // Takes effect when the stream completes.
+	}
+	return inner, err
+}
+
+func (s *rawSession) takeReceiveStream(ctx context.Context) (*quic.ReceiveStream, error) {
+	inner, err := s.receiveStreams.takeStream(ctx)
+	if err != nil {
+		return nil, err
 	}
 	s.creditMutex.Lock()
 	defer s.creditMutex.Unlock()
@@ -104,7 +135,7 @@ func (s *rawSession) AcceptReceiveStream(ctx context.Context) (transport.Receive
 		}
 		s.uncreditedStreams = nil
 	}
-	return receiveStream[quic.StreamErrorCode]{inner, s}, nil
+	return inner, nil
 }
 
 func (s *rawSession) Close(code transport.ErrorCode, reason string) {

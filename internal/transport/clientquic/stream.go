@@ -28,12 +28,16 @@ type libraryReceiveStream[Code streamErrorCode] interface {
 	SetReadDeadline(deadline time.Time) error
 }
 
-// errorTranslator converts the errors of a session's streams.
-type errorTranslator interface{ translateError(err error) error }
+// streamOwner is the session of a stream.
+type streamOwner interface {
+	translateError(err error) error
+	encodeStreamCode(code transport.ErrorCode) uint64
+	countConsumedBytes(byteCount int)
+}
 
 type sendStream[Code streamErrorCode] struct {
 	librarySendStream[Code]
-	session errorTranslator
+	session streamOwner
 }
 
 func (s sendStream[Code]) Write(data []byte) (int, error) {
@@ -44,10 +48,10 @@ func (s sendStream[Code]) Write(data []byte) (int, error) {
 func (s sendStream[Code]) Close() error { return s.session.translateError(s.librarySendStream.Close()) }
 
 func (s sendStream[Code]) CancelWrite(code transport.ErrorCode) {
-	s.librarySendStream.CancelWrite(Code(code))
+	s.librarySendStream.CancelWrite(Code(s.session.encodeStreamCode(code)))
 }
 
-// SetPriority has no effect over WebTransport, whose library exposes no priorities.
+// SetPriority has no effect on a dialed WebTransport session, whose library exposes no priorities.
 func (s sendStream[Code]) SetPriority(priority transport.Priority) {
 	if stream, hasPriority := s.librarySendStream.(interface{ SetPriority(int8, bool) }); hasPriority {
 		stream.SetPriority(int8(priority), true)
@@ -56,16 +60,17 @@ func (s sendStream[Code]) SetPriority(priority transport.Priority) {
 
 type receiveStream[Code streamErrorCode] struct {
 	libraryReceiveStream[Code]
-	session errorTranslator
+	session streamOwner
 }
 
 func (s receiveStream[Code]) Read(buffer []byte) (int, error) {
 	byteCount, err := s.libraryReceiveStream.Read(buffer)
+	s.session.countConsumedBytes(byteCount)
 	return byteCount, s.session.translateError(err)
 }
 
 func (s receiveStream[Code]) CancelRead(code transport.ErrorCode) {
-	s.libraryReceiveStream.CancelRead(Code(code))
+	s.libraryReceiveStream.CancelRead(Code(s.session.encodeStreamCode(code)))
 }
 
 type stream[Code streamErrorCode] struct {
@@ -73,7 +78,7 @@ type stream[Code streamErrorCode] struct {
 	receiveStream[Code]
 }
 
-func wrapStream[Code streamErrorCode](session errorTranslator, inner interface {
+func wrapStream[Code streamErrorCode](session streamOwner, inner interface {
 	librarySendStream[Code]
 	libraryReceiveStream[Code]
 },

@@ -18,15 +18,10 @@ import (
 // close code, which travels on a stream that closing the connection would discard.
 const closeLinger = time.Second
 
+// webTransportSession is the client's side of a WebTransport session, the only one on its connection.
 type webTransportSession struct {
 	connection
 	session *webtransport.Session
-}
-
-// NewWebTransportSession returns the adapter of session, the only session on
-// conn. It closes conn after the session has ended.
-func NewWebTransportSession(conn *quic.Conn, session *webtransport.Session) Session {
-	return newWebTransportSession(conn, session)
 }
 
 func newWebTransportSession(conn *quic.Conn, session *webtransport.Session) *webTransportSession {
@@ -64,7 +59,7 @@ func (s *webTransportSession) cancelWithCloseError() {
 // reports every read error of the CONNECT stream as H3_DATAGRAM_ERROR, and keeps only its text.
 func (s *webTransportSession) resolveConnectStreamError(cause *http3.Error) error {
 	if readError, _, _ := strings.Cut(cause.ErrorMessage, ":"); readError == io.EOF.Error() || readError == http3.ErrCodeNoError.String() {
-		return &transport.Error{Code: transport.CodeCancelled, IsSession: true, IsRemote: true}
+		return errClosedWithoutCapsule
 	}
 	CloseHTTP3Connection(s.conn) // A connection that has failed keeps its cause, such as a timeout.
 	if err := context.Cause(s.conn.Context()); !isConnectionClose(err) {
@@ -124,12 +119,5 @@ func (s *webTransportSession) AcceptReceiveStream(ctx context.Context) (transpor
 func (s *webTransportSession) Close(code transport.ErrorCode, reason string) {
 	_ = s.session.CloseWithError(webtransport.SessionErrorCode(code), reason) // Always returns nil.
 	s.cancelWithCloseError()
-}
-
-// dialedWebTransportSession lets a client program exit as soon as Close returns.
-type dialedWebTransportSession struct{ *webTransportSession }
-
-func (s dialedWebTransportSession) Close(code transport.ErrorCode, reason string) {
-	s.webTransportSession.Close(code, reason)
-	<-s.Done()
+	<-s.Done() // A client program may exit as soon as Close returns.
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -43,6 +44,9 @@ func (s *Session) readMessage() error {
 	}
 	if err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a truncated message.
 		return fmt.Errorf("qmux: %w", err)
+	}
+	for s.config.MustDelayMessage != nil && s.config.MustDelayMessage(byteCount) && s.ctx.Err() == nil {
+		time.Sleep(delayPollInterval)
 	}
 
 	s.mutex.Lock()
@@ -146,11 +150,10 @@ func (s *Session) resolveStreamLocked(streamID uint64) (*stream, error) {
 	case s.isLocal(streamID):
 	case index >= space.incomingCredit.limit:
 		return nil, fmt.Errorf("stream %d exceeds the limit of %d streams", streamID, space.incomingCredit.limit)
-	default:
-		for ; space.incomingCount <= index; space.incomingCount++ {
-			space.acceptQueue = append(space.acceptQueue, s.addStreamLocked(space.incomingCount<<2|streamID&3))
-			space.acceptCondition.Broadcast()
-		}
+	case index >= space.acceptedCount && s.streams[streamID] == nil:
+		s.addStreamLocked(streamID)
+		space.incomingCount = max(space.incomingCount, index+1)
+		space.acceptCondition.Broadcast()
 	}
 	return s.streams[streamID], nil
 }

@@ -33,6 +33,8 @@ const (
 	// closeTimeout is how long the remote side has to read the close frame.
 	closeTimeout  = time.Second
 	priorityCount = 8
+	// delayPollInterval applies to Config.MustDelayMessage.
+	delayPollInterval = 10 * time.Millisecond
 
 	streamIDServerBit = 0x01
 	streamIDUniBit    = 0x02
@@ -52,6 +54,8 @@ type Config struct {
 	// IdleTimeout ends a silent session, and one that grants no credit for waiting
 	// data. A ping is sent after half of it.
 	IdleTimeout time.Duration
+	// MustDelayMessage, if not nil, is polled until it allows a received message to be handled.
+	MustDelayMessage func(byteCount int) bool
 }
 
 // streamSpace is the state of either the bidirectional or the unidirectional streams.
@@ -62,10 +66,10 @@ type streamSpace struct {
 	openedCount, openLimit uint64
 	openCondition          sync.Cond
 
-	incomingCount   uint64
-	incomingCredit  receiveCredit
-	acceptQueue     []*stream
-	acceptCondition sync.Cond
+	// An incoming stream is allocated by its first frame or when it is accepted, so one frame cannot allocate many.
+	incomingCount, acceptedCount uint64
+	incomingCredit               receiveCredit
+	acceptCondition              sync.Cond
 }
 
 // Session is a QMux session. It implements transport.ClientSession.
@@ -141,6 +145,14 @@ func (s *Session) Context() context.Context { return s.ctx }
 // Done is closed once the WebSocket is closed, at most a second after the session has ended.
 func (s *Session) Done() <-chan struct{} { return s.done }
 
+// GetBacklog returns the streams that wait to be accepted, and the received data that has not been read.
+func (s *Session) GetBacklog() (streamCount int, unreadBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	streamCount = min(len(s.streams), int(s.bidi.incomingCount-s.bidi.acceptedCount+s.uni.incomingCount-s.uni.acceptedCount))
+	return streamCount, int64(s.receivedBytes - s.receiveCredit.consumed)
+}
+
 // OpenStream implements transport.Session.
 func (s *Session) OpenStream(ctx context.Context) (transport.Stream, error) {
 	return s.openStream(ctx, &s.bidi)
@@ -174,11 +186,16 @@ func (s *Session) openStream(ctx context.Context, space *streamSpace) (transport
 func (s *Session) acceptStream(ctx context.Context, space *streamSpace) (transport.Stream, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.waitUntilReadyLocked(ctx, &space.acceptCondition, func() bool { return len(space.acceptQueue) > 0 }); err != nil {
+	if err := s.waitUntilReadyLocked(ctx, &space.acceptCondition, func() bool { return space.acceptedCount < space.incomingCount }); err != nil {
 		return nil, err
 	}
-	accepted := space.acceptQueue[0]
-	space.acceptQueue[0], space.acceptQueue = nil, space.acceptQueue[1:]
+	streamID := space.acceptedCount<<2 | space.uniBit | (s.getLocalBit() ^ streamIDServerBit)
+	accepted := s.streams[streamID]
+	if accepted == nil {
+		accepted = s.addStreamLocked(streamID)
+	}
+	space.acceptedCount++
+	accepted.removeIfCompleteLocked()
 	return accepted, nil
 }
 
@@ -256,7 +273,6 @@ func (s *Session) endSessionLocked(cause error) {
 	for _, space := range []*streamSpace{&s.bidi, &s.uni} {
 		space.openCondition.Broadcast()
 		space.acceptCondition.Broadcast()
-		space.acceptQueue = nil
 	}
 	for _, openStream := range s.streams {
 		openStream.condition.Broadcast()

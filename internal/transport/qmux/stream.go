@@ -67,8 +67,12 @@ func (st *stream) removeIfCompleteLocked() {
 	if st.writeErr == nil || !st.isReadDone || !st.hasFinalSize && !isUnused || s.streams[st.id] == nil {
 		return
 	}
+	space := s.getSpace(st.id)
+	if !s.isLocal(st.id) && st.id>>2 >= space.acceptedCount { // acceptStream calls it again.
+		return
+	}
 	delete(s.streams, st.id)
-	if space := s.getSpace(st.id); !s.isLocal(st.id) && space.incomingCredit.releaseUnits(1) {
+	if !s.isLocal(st.id) && space.incomingCredit.releaseUnits(1) {
 		s.queueFrameLocked(frame{frameType: space.maxStreamsType, value: space.incomingCredit.limit})
 	}
 }
