@@ -11,6 +11,9 @@ import (
 	"time"
 )
 
+// DefaultDrainTimeout is the default of Settings.DrainTimeout.
+const DefaultDrainTimeout = 1500 * time.Millisecond
+
 // Protocol values.
 const (
 	// ProtocolV1 offers and decodes v1 only.
@@ -77,7 +80,7 @@ func NewSettings() Settings {
 	return Settings{
 		Protocol:     ProtocolV2,
 		AdminListen:  "127.0.0.1:4445",
-		DrainTimeout: Duration(1500 * time.Millisecond),
+		DrainTimeout: Duration(DefaultDrainTimeout),
 		Limits: Limits{
 			MaxClientSessions:       100_000,
 			MaxSessionBroadcasts:    200_000,

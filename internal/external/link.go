@@ -171,7 +171,7 @@ func (l *Link) HandleRouteChangeLocked(name string) {
 	sendSignal(l.refreshSignal)
 }
 
-// HandleDrainLocked must be called after routing.Table.Drain.
+// HandleDrainLocked must be called after routing.Table.HandOverRoutes.
 func (l *Link) HandleDrainLocked() {
 	for name := range l.broadcasts {
 		l.HandleRouteChangeLocked(name)

@@ -231,8 +231,15 @@ func TestRestartedOriginEmptiesThePreviousSet(t *testing.T) {
 	p.advanceTick()
 	require.Len(t, p.relays[2].members, 1)
 
-	p.links[0] = addLink(p.clock, newRelay(p.clock, originID, 8, true), p.relays[1])
+	restarted := newRelay(p.clock, originID, 8, true)
+	p.clock.StartedAt, p.links[0] = p.clock.Now, addLink(p.clock, restarted, p.relays[1])
 	p.links[0].reverse().sendHeartbeat(t)
+	for range timing.RestartGrace / timing.Tick {
+		restarted.Tick()
+		p.advanceTick()
+		require.Len(t, p.relays[2].members, 1, "its publisher may return")
+	}
+	restarted.Tick()
 	p.advanceTick()
 	require.Empty(t, p.relays[2].members)
 }

@@ -46,6 +46,8 @@ type Table struct {
 
 	isTransit  bool
 	isDraining bool
+	// predecessors are the sets of this relay's earlier processes that have no final version yet.
+	predecessors []*Set
 	// recentEndCount counts the ends since TakeEndCount.
 	recentEndCount int
 	tickCount      int
@@ -97,9 +99,21 @@ func (t *Table) getSet(key setKey) *Set {
 	}
 	t.listener.HandleNewSet(s)
 	if t.local != nil && s.OriginID == t.local.OriginID {
-		s.applyFinalVersion() // This relay's predecessor has exited, and its publishers with it.
+		t.predecessors = append(t.predecessors, s)
+		t.endPredecessors()
 	}
 	return s
+}
+
+// endPredecessors ends the publications of this relay's earlier processes, once their publishers have had the time to take them over.
+func (t *Table) endPredecessors() {
+	if t.clock.Now-t.clock.StartedAt < timing.RestartGrace {
+		return
+	}
+	for _, s := range t.predecessors {
+		s.applyFinalVersion()
+	}
+	t.predecessors = nil
 }
 
 // SetLocalState changes the state of one of this relay's publications. Unless that is Left or
@@ -142,6 +156,7 @@ func (t *Table) CountSets() int { return len(t.setsByKey) }
 func (t *Table) Tick() {
 	const stride = 16
 	t.tickCount++
+	t.endPredecessors()
 	for index := t.tickCount % stride; index < len(t.sets); index += stride {
 		switch s, now := t.sets[index], t.clock.Now; {
 		case s == nil:

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -15,13 +17,17 @@ import (
 
 const (
 	// minDrainDuration is the time that clients and routes share. With closeTimeout it is under 5 s.
-	minDrainDuration = 4600 * time.Millisecond
-	// minHandoverDuration is the time that routes get after the longest wait for clients.
-	minHandoverDuration = 3100 * time.Millisecond
+	minDrainDuration = config.DefaultDrainTimeout + minHandoverDuration
+	// minHandoverDuration is the time that routes get after the longest wait for clients. The table withdraws its claims at a tick.
+	minHandoverDuration = timing.HandoverTimeout + timing.Tick + deliveryReserve
 	// deliveryReserve is the part of the handover that is kept for the last output to arrive.
-	deliveryReserve = 400 * time.Millisecond
+	deliveryReserve     = minDeliveryDelay + retransmissionDelay
+	retransmissionDelay = 100 * time.Millisecond
 	// subscriptionIdleTimeout spares the wait for peers that have no other route, whose leases are running out.
-	subscriptionIdleTimeout = 750 * time.Millisecond
+	// One that has a route has its claims by then.
+	subscriptionIdleTimeout = timing.ClaimTimeout
+	// renewalDuration lets the broadcasts of a short drain end within 5 s of its start, as they would after a kill.
+	renewalDuration = 5*time.Second - timing.Lease - timing.Resolution
 	// closeTimeout bounds the wait for WebSocket clients to answer the close.
 	closeTimeout      = 300 * time.Millisecond
 	drainPollInterval = 10 * time.Millisecond
@@ -36,8 +42,11 @@ const (
 )
 
 // Drain cordons the relay, asks its clients to leave and waits up to the setting drain-timeout
-// for them. It then ends the remaining publications, hands over every route and closes the
-// relay. It takes less than 5 s with the default drain-timeout, and 3.5 s more than a longer one.
+// for them. It then hands over every route and closes the relay. It takes
+// less than 5 s with the default drain-timeout, and 3.5 s more than a longer one.
+//
+// A publisher that stays is served to the end, and its broadcasts keep their leases, as after a kill.
+// So it can take them over from the restarted relay. With a drain-timeout of 0 they end at once instead.
 func (r *Relay) Drain() error {
 	startTime := time.Now()
 	r.mutex.Lock()
@@ -45,11 +54,16 @@ func (r *Relay) Drain() error {
 	r.clientListener.SetCordoned(true)
 	clientTimeout, clients := r.health.drainTimeout, slices.Collect(maps.Keys(r.clients))
 	r.mutex.Unlock()
+	// Subscribers need no handover, so a large number of them can use the remaining time.
+	moveDuration := min(minDrainDuration, time.Duration(len(clients))*moveDurationPerClient)
+	if max(clientTimeout, moveDuration) <= config.DefaultDrainTimeout {
+		defer time.AfterFunc(renewalDuration, r.stopLocalRenewals).Stop()
+	}
 	r.logger.Info("draining", "client_sessions", len(clients), "drain_timeout", clientTimeout)
 	moveClients(clients, clientTimeout)
-	r.handOverRoutes(max(minHandoverDuration, minDrainDuration-time.Since(startTime)))
-	if clientTimeout > 0 { // Subscribers need no handover, so a large number of them can use the remaining time.
-		waitForClients(clients, min(minDrainDuration, time.Duration(len(clients))*moveDurationPerClient)-time.Since(startTime))
+	r.handOverRoutes(max(minHandoverDuration, minDrainDuration-time.Since(startTime)), clientTimeout == 0)
+	if clientTimeout > 0 {
+		waitForClients(clients, moveDuration-time.Since(startTime))
 	}
 
 	closeResult := make(chan error, 1)
@@ -60,6 +74,12 @@ func (r *Relay) Drain() error {
 	case <-time.After(closeTimeout):
 		return nil
 	}
+}
+
+func (r *Relay) stopLocalRenewals() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.node.Table.StopLocalRenewals()
 }
 
 // moveClients sends GOAWAY to clients, and returns when they have left or after timeout.
@@ -90,10 +110,9 @@ func (c *client) sendGoaway() {
 	}
 }
 
-// handOverRoutes ends the local publications, and forwards frames until the peers have moved
-// their subscriptions. It closes the publishers' sessions at once, so that they reconnect to
-// another relay while their broadcasts end. Other clients receive frames until the relay closes.
-func (r *Relay) handOverRoutes(timeout time.Duration) {
+// handOverRoutes forwards frames until the peers have moved their subscriptions. If endsPublications
+// is set, it also closes the publishers' sessions, so that they reconnect while their broadcasts end.
+func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	moveContext, cancelMove := context.WithTimeout(ctx, timeout-deliveryReserve)
@@ -102,10 +121,14 @@ func (r *Relay) handOverRoutes(timeout time.Duration) {
 	r.stopDialers()
 	r.lockAndAdvance()
 	r.isDraining = true
-	for c := range r.publishingClients {
-		go c.session.Close(transport.CodeClosed, reasonDraining)
+	if endsPublications {
+		for c := range r.publishingClients {
+			go c.session.Close(transport.CodeClosed, reasonDraining)
+		}
+		r.node.Table.Drain()
+	} else {
+		r.node.Table.HandOverRoutes()
 	}
-	r.node.Table.Drain()
 	for _, p := range r.externalPeers {
 		p.link.Load().HandleDrainLocked()
 	}
@@ -159,7 +182,7 @@ func (r *Relay) getDeliveryDelay() time.Duration {
 	defer r.mutex.Unlock()
 	delay := minDeliveryDelay
 	for _, p := range r.peers {
-		delay = max(delay, 2*p.peerSession.GetStatistics().SmoothedRoundTrip+100*time.Millisecond)
+		delay = max(delay, 2*p.peerSession.GetStatistics().SmoothedRoundTrip+retransmissionDelay)
 	}
 	return delay
 }

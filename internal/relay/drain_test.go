@@ -135,10 +135,10 @@ func TestDrainMovesAPublisherWithOneRestartAndNoGap(t *testing.T) {
 	assert.Equal(t, "fallback", remote.getRoute("x").Selected.Peer)
 }
 
-// A client that ignores GOAWAY can reconnect only when its session closes.
-func TestDrainServesUntilItsTimeoutAndThenClosesPublishersFirst(t *testing.T) {
+// A client that ignores GOAWAY, or has no other relay, reconnects when its session closes.
+func TestDrainLeavesABroadcastForItsPublisherToTakeOver(t *testing.T) {
 	t.Parallel()
-	const timeout = time.Second
+	const timeout = 2 * time.Second
 	draining, remote := startRelay(t, "draining", withDrainTimeout(timeout)), startRelay(t, "remote")
 	linkPath(t, draining, remote)
 	publisher, subscriber := draining.publishNames("local", "x"), connectClient(t, draining.GetClientAddress())
@@ -156,13 +156,34 @@ func TestDrainServesUntilItsTimeoutAndThenClosesPublishersFirst(t *testing.T) {
 	}
 	assert.Equal(t, admin.StateDraining, draining.getStatus().State)
 	require.ErrorContains(t, draining.SetCordoned(false), "cannot be undone")
-	observer.waitForEvents("x", active, ended)
+	for _, c := range []*testClient{publisher, subscriber} {
+		waitForClose(t, c.Context(), transport.CodeClosed)
+		assert.Contains(t, fmt.Sprint(context.Cause(c.Context())), "shutting down")
+	}
 	assert.GreaterOrEqual(t, time.Since(startTime), timeout)
-	waitForClose(t, publisher.Context(), transport.CodeClosed)
-	assert.Contains(t, fmt.Sprint(context.Cause(publisher.Context())), "relay is draining")
 	require.NoError(t, <-drainResult)
-	waitForClose(t, subscriber.Context(), transport.CodeClosed)
-	assert.Contains(t, fmt.Sprint(context.Cause(subscriber.Context())), "shutting down")
+	assert.Equal(t, 1, remote.getStatus().Counts.AnnouncedBroadcasts)
+	remote.publishNames("local", "x")
+	observer.waitForEvents("x", active, ended, active)
+}
+
+func TestBroadcastsOfAShortDrainEndWithoutTheirPublisher(t *testing.T) {
+	for timeout, reason := range map[time.Duration]string{0: "relay is draining", config.DefaultDrainTimeout: "shutting down"} {
+		t.Run(timeout.String(), func(t *testing.T) {
+			t.Parallel()
+			draining, remote := startRelay(t, "draining", withDrainTimeout(timeout)), startRelay(t, "remote")
+			linkPath(t, draining, remote)
+			publisher, observer := draining.publishNames("local", "x"), remote.observeAll()
+			observer.waitForEvents("x", active)
+			startTime := time.Now()
+			require.NoError(t, draining.Drain())
+			observer.waitForEvents("x", active, ended)
+			// Renewals until the handover would take more than 5.5 s.
+			assert.Less(t, time.Since(startTime), 5500*time.Millisecond)
+			waitForClose(t, publisher.Context(), transport.CodeClosed)
+			assert.Contains(t, fmt.Sprint(context.Cause(publisher.Context())), reason)
+		})
+	}
 }
 
 func TestDrainGivesManySubscribersMoreTimeThanItsTimeout(t *testing.T) {

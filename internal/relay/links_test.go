@@ -220,7 +220,7 @@ func TestDrainMovesSubscriptionsBeforeClosing(t *testing.T) {
 		b.waitForLog("msg=drained peer_subscriptions=0")
 		waitForClose(t, localPublisher.Context(), transport.CodeClosed)
 		observer.waitForEvents("local", active, ended)
-		assert.EqualValues(t, 1, d.getStatus().Counters.CleanEnds)
+		assert.EqualValues(t, 1, d.getStatus().Counters.FaultEnds, "the lease has ended, since the publisher might have returned")
 		receiver.waitForFrames("origin")
 		assert.Equal(t, []string{active}, observer.getEvents("x"))
 

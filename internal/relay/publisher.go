@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -38,7 +37,6 @@ func (c *client) readAnnouncements() {
 	if err != nil {
 		return
 	}
-	defer context.AfterFunc(c.session.Context(), func() { stream.CancelRead(transport.CodeCancelled) })()
 	reader := announceReader{client: c}
 	err = readMessages(stream, idleClientBytes, reader.handleBytes)
 	c.closePublisher()
@@ -170,7 +168,9 @@ func (c *client) closePublisher() {
 	}
 	c.relay.lockAndAdvance()
 	defer c.relay.unlockAndRun()
-	c.publisher.Close()
+	if !c.relay.isClosed { // The publisher has not left if the relay does.
+		c.publisher.Close()
+	}
 	c.publisher = nil
 	c.quota.ReleaseAllBroadcasts()
 	delete(c.relay.publishingClients, c)

@@ -10,20 +10,30 @@ import (
 // A draining relay leaves all trees and keeps its claims, so each peer has a route until that of its new parent arrives.
 
 type drainState struct {
-	isDraining     bool
-	hasWithdrawn   bool
-	drainStartedAt timing.Time
-	handedOverAt   timing.Time // When a peer last gave up a route.
-	drainingCount  int         // The origins that are flagged as draining.
+	isDraining         bool
+	hasWithdrawn       bool
+	drainStartedAt     timing.Time
+	handedOverAt       timing.Time // When a peer last gave up a route.
+	hasStoppedRenewals bool
+	drainingCount      int // The origins that are flagged as draining.
 }
 
-// Drain ends the local publications and asks the peers to move their routes, and then withdraws
-// all claims for good. Routes are kept, so that frames flow until the peers have moved.
+// Drain ends the local publications and calls HandOverRoutes.
 func (t *Table) Drain() {
-	t.isDraining, t.drainStartedAt, t.handedOverAt = true, t.clock.Now, t.clock.Now
+	t.isDraining = true
 	for _, publisher := range t.publishers {
 		publisher.Close()
 	}
+	t.HandOverRoutes()
+}
+
+// StopLocalRenewals lets the leases of the local publications run from now, as if the relay had failed.
+func (t *Table) StopLocalRenewals() { t.hasStoppedRenewals = true }
+
+// HandOverRoutes asks the peers to move their routes, and then withdraws all claims for good. Routes are kept, so that
+// frames flow until the peers have moved. A local publication stays announced until its lease ends or another takes over.
+func (t *Table) HandOverRoutes() {
+	t.isDraining, t.drainStartedAt, t.handedOverAt = true, t.clock.Now, t.clock.Now
 	t.Leases.Drain()
 	t.localRoute.origin.setDraining(true)
 	t.forEachOrigin((*origin).requestTreeReview)
@@ -32,7 +42,7 @@ func (t *Table) Drain() {
 	}
 }
 
-// IsDraining reports whether Drain has been called.
+// IsDraining reports whether HandOverRoutes has been called.
 func (t *Table) IsDraining() bool { return t.isDraining }
 
 // HasWithdrawn reports whether a drain has queued the withdrawal of all claims.

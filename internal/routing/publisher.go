@@ -283,6 +283,9 @@ func (t *Table) renewLocalLease() {
 			heardAt = min(heardAt, clock.Now-2*timing.Tick)
 		}
 	}
+	if t.hasStoppedRenewals {
+		heardAt, stampedAt = timing.Never, timing.Never
+	}
 	t.stampedAt = max(t.stampedAt, stampedAt)
 	t.Leases.StampLocalSet(t.stampedAt)
 	t.localRoute.improveProof(clock.Now, max(heardAt, t.localRoute.heardAt))
