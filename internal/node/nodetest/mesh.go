@@ -77,7 +77,7 @@ func RunVersions(t *testing.T, test func(t *testing.T, isV1 bool)) {
 	t.Run("v2", func(t *testing.T) { test(t, false) })
 }
 
-// AddRelay starts a relay. Of config it uses the limit and the policy.
+// AddRelay starts a relay. Of config it uses the limit, the policy and Flush.
 func (m *Mesh) AddRelay(config node.Config) *Relay {
 	r := &Relay{ID: 1<<40 + uint64(len(m.Relays)), mesh: m, config: config}
 	r.config.RelayID, r.config.WallClockAtZero, r.config.OnRouteChange = r.ID, time.Unix(1_800_000_000, 0), func(string) { r.RouteChangeCount++ }

@@ -1,0 +1,75 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/node"
+	"github.com/relaymesh/relaymesh/internal/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
+)
+
+func TestStormIsForwardedBeforeItIsApplied(t *testing.T) {
+	const nameCount = 1000
+	m, names, onFlush := nodetest.NewMesh(t, 2), nodetest.GenerateNames(0, nameCount), func() {}
+	transit := m.AddRelay(node.Config{Flush: func() { onFlush() }})
+	m.AddLink(0, 2, false)
+	output := m.AddLink(2, 1, false)
+	m.Relays[0].Publish(names...)
+	m.AdvanceTime(2 * time.Second)
+
+	var announcedCount, sentBytes int
+	output.SentBytes, onFlush = 0, func() { announcedCount, sentBytes = transit.CountAnnounced(), output.SentBytes }
+	m.Relays[0].Unpublish(names...)
+	require.Equal(t, nameCount, announcedCount)
+	require.GreaterOrEqual(t, sentBytes, nameCount)
+	require.Zero(t, transit.CountAnnounced()+m.Relays[1].CountAnnounced())
+}
+
+func TestRoundReviewsABoundedNumberOfTrees(t *testing.T) {
+	const originCount = 1000
+	m := nodetest.NewPath(t, 2, false)
+	r := m.Relays[0]
+	for id := range uint64(originCount) {
+		r.GetEndpoint(m.Relays[1]).Link.GetPeer().HandleDistance(control.Distance{OriginID: 1<<41 + id, Cost: 10, Depth: 2})
+	}
+	roundCount := 1
+	for r.Run() == m.Now {
+		roundCount++
+	}
+	require.False(t, r.Table.HasQueuedTrees())
+	require.Greater(t, roundCount, 4)
+}
+
+// starveRelay runs only that relay, with each round late, and answers no ping.
+func starveRelay(m *nodetest.Mesh, r *nodetest.Relay, duration time.Duration) {
+	const lateness = 200 * time.Millisecond
+	for endTime := m.Now + duration; m.Now < endTime; {
+		m.Now = max(m.Now, r.Run()) + lateness
+		r.Advance(m.Now)
+	}
+	r.Run()
+}
+
+func TestLateRelayKeepsPublishersWhoseAnswersAreAllLate(t *testing.T) {
+	for _, isOtherHeard := range []bool{false, true} {
+		m := nodetest.NewMesh(t, 1)
+		r := m.Relays[0]
+		other := r.AddPublisher()
+		r.Publish("late")
+		other.Publish("other")
+		m.AdvanceTime(time.Second)
+		for endTime := m.Now + timing.SilentPublisherAge + 2*timing.Tick; m.Now < endTime; {
+			if starveRelay(m, r, timing.Tick); isOtherHeard {
+				other.Session.HandleHeard(m.Now)
+			}
+		}
+		require.True(t, r.IsOverloaded())
+		require.Equal(t, !isOtherHeard, r.FindAnnounced("late").IsRouted(), "isOtherHeard=%v", isOtherHeard)
+		starveRelay(m, r, timing.Lease-timing.SilentPublisherAge)
+		require.Nil(t, r.FindAnnounced("late"), "the lease expires all the same")
+	}
+}
