@@ -108,7 +108,7 @@ func (a *Announcer) findCandidates(first, current *routing.Publication) (newest,
 			continue
 		}
 		heardAt, isRouted := p.GetHeardAt(), p.IsRouted()
-		if !isRouted && !a.isLeased(heardAt) && a.clock.Now-a.clock.ResumedAt >= timing.StandbyTimeout {
+		if !isRouted && (!a.isLeased(heardAt) || p.IsSilent()) && a.clock.Now-a.clock.ResumedAt >= timing.StandbyTimeout {
 			p.IsTakingOver = false
 			continue
 		}

@@ -202,6 +202,11 @@ func (p *Publication) GetHeardAt() timing.Time {
 	return result
 }
 
+// IsSilent reports whether the origin's live set has the publication, but says that its publisher does not answer.
+func (p *Publication) IsSilent() bool {
+	return p.HasUniqueID() && !slices.ContainsFunc(p.origin.listings, func(l *listing) bool { return l.live.Contains(p.slot) || l.slow.Contains(p.slot) })
+}
+
 // GetListedAt returns a time by which this relay knew of the publication. A live set may have told of it before any claim.
 func (p *Publication) GetListedAt() timing.Time {
 	if p.HasUniqueID() {

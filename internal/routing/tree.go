@@ -277,7 +277,7 @@ func (o *origin) reviewHopLimit() {
 	now, requestAt := o.table.clock.Now, max(o.changedAt, o.table.clock.ResumedAt)+timing.StableTree
 	if slices.ContainsFunc(o.routes, func(r *Route) bool { return len(r.chain) == chain.MaxHops && !r.selected.IsEmpty() }) {
 		requestAt = o.changedAt + timing.Hold
-	} else if o.depth <= chain.MaxHops {
+	} else if o.depth <= chain.MaxHops || len(o.table.origins) <= chain.MaxHops { // Each relay of a real path is an origin.
 		return
 	}
 	requestAt = max(requestAt, o.shortestRequestedAt+timing.ShortestRequestInterval)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -139,11 +138,13 @@ func (*simulation) addOverlappingFaults(timeline *trace.Trace) {
 	}
 }
 
-// isDelayedByOverload reports whether a start of a storm's name was due while a relay was overloaded.
-// A schedule that limits the CPU time has a deadline for those starts instead.
+// isDelayedByOverload reports whether the late relay or a peer was overloaded, so that it asked no
+// other peer for claims. A schedule that limits the CPU time has a deadline for those starts instead.
 func (s *simulation) isDelayedByOverload(missing check.Violation) bool {
-	return !s.hasCPULimit && strings.HasPrefix(missing.Name, bulkPrefix) &&
-		slices.ContainsFunc(s.overloadTimes, func(at time.Duration) bool { return missing.Time-check.StartLimit < at && at < missing.Time })
+	isInDelay := func(at time.Duration) bool { return missing.Time-check.StartLimit < at && at < missing.Time }
+	return !s.hasCPULimit && slices.ContainsFunc(s.relays[s.schedule.FindRelay(missing.Relay)].peerings, func(p *peering) bool {
+		return slices.ContainsFunc(p.relays[0].overloadTimes, isInDelay) || slices.ContainsFunc(p.relays[1].overloadTimes, isInDelay)
+	})
 }
 
 // isTakeoverByDistantStandby reports whether the relay had announced an older publication only after a wait

@@ -22,14 +22,15 @@ const (
 // relay is one relay of the topology, across its restarts.
 type relay struct {
 	random
-	simulation *simulation
-	index      int
-	name       string
-	id         uint64
-	noTransit  bool
-	peerings   []*peering
-	builds     []startedBuild // Of each process.
-	latest     *process       // It may have exited.
+	simulation    *simulation
+	index         int
+	name          string
+	id            uint64
+	noTransit     bool
+	peerings      []*peering
+	builds        []startedBuild  // Of each process.
+	overloadTimes []time.Duration // The ticks at which it was overloaded.
+	latest        *process        // It may have exited.
 }
 
 type startedBuild struct {
@@ -232,7 +233,7 @@ func (p *process) runCore() {
 	}
 	if p.isTickDue {
 		if p.isTickDue = false; p.core.IsOverloaded() {
-			s.overloadTimes = append(s.overloadTimes, s.now)
+			p.overloadTimes = append(p.overloadTimes, s.now)
 		}
 		for _, peering := range p.peerings {
 			peering.superviseSession(peering.getSide(p.index))

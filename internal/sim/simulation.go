@@ -106,7 +106,6 @@ type simulation struct {
 	dialsBothWays     bool
 	hasSlowPublishers bool
 	distantTakeovers  []check.Violation // Their relays, names and times.
-	overloadTimes     []time.Duration   // The ticks at which a relay was overloaded.
 	// releaseLinkChanges has the times at which the release started or stopped using a link that did not work.
 	releaseLinkChanges []time.Duration
 
