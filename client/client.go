@@ -251,7 +251,8 @@ func (c *Client) reconnectSession(lost *moqclient.Session, dialerIndex *int, del
 		c.logger.Warn("connection lost, reconnecting", "error", err)
 	}
 	if len(c.dialers) == 1 && hasErrorCode(err, transport.CodeClosed) {
-		delays.drainEndTime = time.Now().Add(maxExitDelay)
+		// An attempt before the restart would be lost, and QUIC repeats it only after 200 ms.
+		delays.drainEndTime, delays.nextDelay = time.Now().Add(maxExitDelay), 2*firstRetryDelay
 	}
 	for !errors.Is(err, ErrUnauthorized) {
 		if !wait.Sleep(c.ctx, delays.getDelay(err)) {

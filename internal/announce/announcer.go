@@ -117,10 +117,10 @@ func (a *Announcer) findCandidates(first, current *routing.Publication) (newest,
 		}
 		if isRouted && current != nil && !p.IsTakingOver && !mutation.IsActive(mutation.TakeoverDelay) {
 			// The claim of a publisher that has already left may still be in flight.
-			if p.IsTakingOver = true; a.isJustStarted(p) {
-				p.RaiseGate(p.GetListedAt())
-			} else {
+			if p.IsTakingOver = true; !a.isJustStarted(p) {
 				p.RaiseGate(a.clock.Now)
+			} else if current.IsRouted() { // Otherwise subscribers have no frames to lose, and a publisher has probably reconnected.
+				p.RaiseGate(p.GetListedAt())
 			}
 		}
 		if gate := a.adjustGate(p, p.Gate); isRouted && a.clock.Now-heardAt < timing.FreshAge && heardAt >= gate {
