@@ -36,7 +36,7 @@ func moveHeapToHugePages() {
 		var start, end uintptr
 		var permissions string
 		_, _ = fmt.Sscanf(line, "%x-%x %s", &start, &end, &permissions)
-		if permissions == "rw-p" && max(start, heapAddress)-min(start, heapAddress) < maxHeapDistanceBytes {
+		if permissions == "rw-p" && uint64(max(start, heapAddress)-min(start, heapAddress)) < maxHeapDistanceBytes {
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_HUGEPAGE)
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_COLLAPSE)
 		}
