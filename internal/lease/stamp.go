@@ -161,10 +161,25 @@ func (w *stampWriter) finishItem() []byte {
 	return w.output
 }
 
+// prefetchViews loads the link's state in order. Stamps visit it in the peer's order, with one cache miss after another.
+func (p *Peer) prefetchViews() {
+	var sum uint64
+	for index := 0; index < len(p.views); index += 2 {
+		sum += p.views[index].version
+	}
+	for index := 0; index < len(p.boundSets); index += 16 {
+		sum += uint64(p.boundSets[index])
+	}
+	p.table.prefetchSum += sum
+}
+
 func (p *Peer) readStamps(r *field.Reader) {
 	const maxMicroseconds = 1 << 49
 	t := p.table
 	t.newStamps = t.newStamps[:0]
+	if len(r.Rest) >= len(p.views)/4 {
+		p.prefetchViews()
+	}
 	baseTime := time.Duration(r.ReadDelta("stamp time", 0, -maxMicroseconds, maxMicroseconds)) * time.Microsecond
 	for index := uint64(0); len(r.Rest) > 0; {
 		position := r.ReadUnsigned("stamp index", maxSets*chain.MaxHops)
