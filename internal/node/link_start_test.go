@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/chain"
 	"github.com/relaymesh/relaymesh/internal/link"
 	"github.com/relaymesh/relaymesh/internal/node"
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
@@ -66,4 +67,23 @@ func TestSuspendedSessionWithoutAFrameStillWinsASimultaneousDial(t *testing.T) {
 	require.True(t, lower.Link.IsSuspended())
 	require.True(t, lower.Link.WinsSimultaneousDial(true))
 	require.False(t, lower.Remote.Link.WinsSimultaneousDial(true))
+}
+
+func TestPeerLearnsOfAnImprovedPathThatItDoesNotUse(t *testing.T) {
+	const origin, improved, alternative, receiver = 0, 1, 2, 3
+	m := nodetest.NewMesh(t, 4)
+	improvedLink := addDelayedLink(m, origin, improved, false, 400*time.Millisecond)
+	direct := addDelayedLink(m, origin, receiver, false, 200*time.Millisecond)
+	addDelayedLink(m, origin, alternative, false, 250*time.Millisecond)
+	addDelayedLink(m, improved, receiver, false, 200*time.Millisecond)
+	fromAlternative := addDelayedLink(m, alternative, receiver, false, 200*time.Millisecond)
+	m.Relays[origin].Publish("x")
+	m.AdvanceTime(6 * time.Second)
+	improvedLink.SetDelay(100 * time.Millisecond)
+	m.AdvanceTime(startLimit)
+
+	fromAlternative.OnAnnounce = func([]byte) { t.Error("the receiver has asked for the claims of the slower path") }
+	direct.Disconnect()
+	m.AdvanceTime(startLimit)
+	require.Equal(t, chain.Chain{m.Relays[origin].ID, m.Relays[improved].ID}, m.Relays[receiver].FindAnnounced("x").GetChain())
 }
