@@ -86,9 +86,7 @@ Two relays, a round trip of 80 ms, 6.3 Mbit/s of media and 40 events a second, o
 
 ## The first names over a new link
 
-A restarted relay needed four round trips for its first name, and the release two. A v2 dialer now sends its control stream without waiting for the
-listener's SUBSCRIBE. On lines of three relays with up to 450 ms per link, the latest start went from 4.98 s to 4.07 s, and the late starts from 18 to 14
-(one run each). The worst that remains is a v1 line: v1 is frozen, and sends no group before its SUBSCRIBE. Another round trip goes to choosing a parent before
-claims are sent; that was not changed.
+A restarted relay needed four round trips for its first name, and the release two. Letting a v2 dialer send its control stream without waiting for the
+listener's SUBSCRIBE took the latest start on lines of three relays with up to 450 ms per link from 4.98 s to 4.07 s (one run each). [Link start](link-start.md) removes the rest.
 
 A lost Finished message cost a probe timeout of three round trips, by which time the link was suspended. On a long path the dialer now sends that flight twice.
