@@ -12,9 +12,9 @@ import (
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
-// coresPerShard leaves the emulator enough threads for a storm: the kernel's
-// work of delivering a packet to a relay runs on the emulator's thread.
-const coresPerShard = 2
+// The emulator needs enough threads for a storm: the kernel's work of delivering a packet to a relay runs on the
+// emulator's thread. Without the privilege to raise its priority, each thread shares its core with that core's relays.
+const coresPerShard, relaysPerShard = 2, 32
 
 // network is this host's share of the links, emulated in a child process.
 type network struct {
@@ -68,7 +68,7 @@ func (r *run) startNetwork(parent *spawner) (*network, error) {
 	if err != nil {
 		return nil, err
 	}
-	shardCount := max(1, min(runtime.NumCPU()/coresPerShard, len(links)/16))
+	shardCount := max(1, min(max(runtime.NumCPU()/coresPerShard, len(r.plan.localRelays)/relaysPerShard), len(links)/16))
 	command := r.options.BuildWorkerCommand(WorkerEmulator)
 	// Spare Ps keep the runtime from taking a shard's P during a system call.
 	command.Env, command.Stderr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", 2*shardCount+1)), os.Stderr
