@@ -37,8 +37,8 @@ type origin struct {
 	tree
 	offers
 
-	lostAt          timing.Time // The last loss of a route.
-	backupHeldUntil timing.Time // A backup that has just been selected stays while it works.
+	lostAt             timing.Time // The last loss of a route.
+	selectionHeldUntil timing.Time // After a route has been selected that is not the supplier's, the routes in use stay until then.
 	// progressAt is when a claim last arrived, or when a live set last had no member without one.
 	progressAt timing.Time
 	listedAt   timing.Time // When a live set last gained a member.
@@ -70,7 +70,7 @@ func (t *Table) getOrigin(id uint64) *origin {
 	}
 	o := &origin{
 		table: t, id: id, index: slices.Index(t.originsByIndex, nil), neighbors: make([]neighbor, len(t.peers)),
-		tree: newTree(), lostAt: timing.Never, backupHeldUntil: timing.Never, progressAt: t.clock.Now, endsDueAt: timing.Infinity, sweepAt: timing.Infinity,
+		tree: newTree(), lostAt: timing.Never, selectionHeldUntil: timing.Never, progressAt: t.clock.Now, endsDueAt: timing.Infinity, sweepAt: timing.Infinity,
 	}
 	if o.index < 0 {
 		o.index, t.originsByIndex, t.reviewTimes = len(t.originsByIndex), append(t.originsByIndex, nil), append(t.reviewTimes, 0)

@@ -123,9 +123,7 @@ func (o *origin) comparePreference(a, b *Route) int {
 		return byLength
 	}
 	bySupplier, byUse := compareFlags(a.peer == o.supplier, b.peer == o.supplier), compareFlags(!a.selected.IsEmpty(), !b.selected.IsEmpty())
-	// Relays without leases can count to infinity for seconds, with a new parent at each step. Two
-	// neighbors that each prefer the other's claim would alternate as fast as their link allows.
-	if now := o.table.clock.Now; !o.isLeasedPath && now < o.holdUntil || now < o.backupHeldUntil {
+	if !o.isLeasedPath && o.table.clock.Now < o.holdUntil { // Relays without leases can count to infinity for seconds, with a new parent at each step.
 		return cmp.Or(byUse, bySupplier, byLength)
 	}
 	return cmp.Or(bySupplier, byUse, byLength)
@@ -157,8 +155,10 @@ func (o *origin) selectRoutes() {
 	for _, r := range o.routes {
 		r.isWorking = len(o.routes) == 1 && r.isWorking || r.hasFreshEvidence()
 	}
+	// Two neighbors that each prefer the other's claim would alternate as fast as their link allows.
+	isHeld := t.clock.Now < o.selectionHeldUntil
 	slices.SortStableFunc(o.routes, func(a, b *Route) int {
-		return cmp.Or(compareFlags(a.isWorking, b.isWorking), o.comparePreference(a, b))
+		return cmp.Or(compareFlags(isHeld && !a.selected.IsEmpty(), isHeld && !b.selected.IsEmpty()), compareFlags(a.isWorking, b.isWorking), o.comparePreference(a, b))
 	})
 
 	routed, changed := t.copySet(nil), t.copySet(nil)
@@ -174,8 +174,8 @@ func (o *origin) selectRoutes() {
 		}
 		routed.AddAll(selected)
 		if r.selected.IsEmpty() {
-			if r.selectedAt = t.clock.Now; !selected.IsEmpty() && r.peer != o.supplier && o.needsBackups {
-				o.backupHeldUntil = t.clock.Now + timing.Hold
+			if r.selectedAt = t.clock.Now; !selected.IsEmpty() && r.peer != o.supplier && len(o.routes) > 1 {
+				o.selectionHeldUntil = t.clock.Now + timing.Hold
 			}
 		}
 		r.lost.AddAll(r.selected)
@@ -184,9 +184,9 @@ func (o *origin) selectRoutes() {
 		changed.AddAll(selected)
 		t.releaseSet(selected)
 	}
-	if t.clock.Now < o.backupHeldUntil {
+	if t.clock.Now < o.selectionHeldUntil {
 		o.isSelectionDue = true
-		o.scheduleReview(o.backupHeldUntil)
+		o.scheduleExactReview(o.selectionHeldUntil)
 	}
 	if !o.routed.IsSubsetOf(routed) {
 		o.lostAt = t.clock.Now

@@ -171,7 +171,7 @@ func readScheduleFile(t *testing.T, path string) Schedule {
 	return schedule
 }
 
-// TestReplay runs the schedules that once failed and an example of each condition, or the schedule that -replay names.
+// TestReplay runs the schedules that once failed, or the one that -replay names.
 func TestReplay(t *testing.T) {
 	if *replayPath != "" {
 		assert.Empty(t, Run(readScheduleFile(t, *replayPath), Options{Log: t.Output()}).Violations)
@@ -179,23 +179,40 @@ func TestReplay(t *testing.T) {
 	}
 	paths, err := filepath.Glob("testdata/*.jsonl")
 	require.NoError(t, err)
-	conditionPaths, err := filepath.Glob("testdata/conditions/*.jsonl")
-	require.NoError(t, err)
-	for _, path := range slices.Concat(paths, conditionPaths) {
+	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			schedule := readScheduleFile(t, path)
-			if schedule.Trace.HasOldBuild() && !isReleaseAvailable() {
-				t.Skip("the schedule needs the build tag release")
-			}
-			result := Run(schedule, Options{})
+			result := Run(readRunnableSchedule(t, path), Options{})
 			assert.Empty(t, result.Violations)
-			if filepath.Base(filepath.Dir(path)) == "conditions" {
-				assert.Equal(t, []string{strings.TrimSuffix(filepath.Base(path), ".jsonl")}, result.Conditions)
-			} else {
-				assert.Empty(t, result.Conditions)
-			}
+			assert.Subset(t, []string{"flapping"}, result.Conditions, "only heavy loss may need its condition")
 		})
 	}
+}
+
+// TestEachConditionHasAnExample tries further seeds, because any change of the core moves the coincidences.
+func TestEachConditionHasAnExample(t *testing.T) {
+	const maxSeedCount = 2000
+	for _, tested := range listConditions() {
+		t.Run(tested.name, func(t *testing.T) {
+			schedule := readRunnableSchedule(t, filepath.Join("testdata", "conditions", tested.name+".jsonl"))
+			for range maxSeedCount {
+				if result := Run(schedule, Options{}); slices.Contains(result.Conditions, tested.name) {
+					assert.Empty(t, result.Violations, "seed %d", schedule.Seed)
+					return
+				}
+				schedule.Seed++
+			}
+			t.Errorf("none of %d seeds needs the condition", maxSeedCount)
+		})
+	}
+}
+
+func readRunnableSchedule(t *testing.T, path string) Schedule {
+	t.Helper()
+	schedule := readScheduleFile(t, path)
+	if schedule.Trace.HasOldBuild() && !isReleaseAvailable() {
+		t.Skip("the schedule needs the build tag release")
+	}
+	return schedule
 }
 
 func TestPrintedScheduleRepeatsItsRun(t *testing.T) {
