@@ -120,6 +120,13 @@ func (v *verifier) verifyCurrentRoute() error {
 	switch {
 	case err != nil:
 		return err
+	case route.publication != v.publication:
+		// An external relay can change to another publisher without any message. The new hint replaces this verifier.
+		v.runUnderLock(func() {
+			v.broadcast.hint = route
+			v.link.refreshBroadcastLocked(v.broadcast)
+		})
+		return errNoRoute
 	case route.isFromMesh():
 		return v.followProofTrack(route)
 	}
@@ -147,7 +154,7 @@ func (v *verifier) queryRoute() (announcement, error) {
 		if message, err = v1.ReadMessage(messages, v1.ParseAnnounce); errors.Is(err, v1.ErrNameLimit) {
 			err = nil // It concerns another name under this one.
 		} else if err == nil && len(message.Suffix) == 0 {
-			if route, isValid := parseHops(message.Hops); message.Active && isValid && route.publication == v.publication {
+			if route, isValid := parseHops(message.Hops); message.Active && isValid {
 				return route, nil
 			}
 			err = errNoRoute

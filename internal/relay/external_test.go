@@ -125,6 +125,19 @@ func TestForeignBroadcastIsShownWhileTheExternalRelayConfirmsIt(t *testing.T) {
 	assert.Equal(t, []string{"x"}, observer.listNames())
 }
 
+func TestExternalRelayMayChangeItsPublisherWithoutAnAnnouncement(t *testing.T) {
+	t.Parallel()
+	const previousID, successorID = 9, 8
+	r := startRelayWithExternalPeer(t)
+	e := linkExternal(t, r)
+	e.output.writeActive("x", previousID, externalID)
+	waitUntil(t, "x is live", func() bool {
+		e.confirmForeign("x", successorID, externalID)
+		return r.getRoute("x").State == admin.RouteLive
+	})
+	assert.EqualValues(t, successorID, r.getRoute("x").Selected.PublicationID)
+}
+
 func TestRelayAnswersProofTrackUntilThePublisherLeaves(t *testing.T) {
 	t.Parallel()
 	r := startRelayWithExternalPeer(t)

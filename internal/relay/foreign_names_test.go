@@ -20,6 +20,10 @@ var unportableNames = []string{`a\b`, "a/./b", "a/..", "a/*", "a*", "\uFEFFa", "
 // publishForeign announces name with hops, and confirms it until the publisher counts as heard after the relay's start.
 func (e *scriptedExternal) publishForeign(name string, hops ...uint64) {
 	e.output.writeActive(name, hops...)
+	e.confirmForeign(name, hops...)
+}
+
+func (e *scriptedExternal) confirmForeign(name string, hops ...uint64) {
 	for deadline := time.Now().Add(2 * time.Second); time.Now().Before(deadline); {
 		query, request := acceptAnnounceRequest(e.t, e.session)
 		require.Equal(e.t, name, request.Prefix)

@@ -417,3 +417,16 @@ func TestForeignBroadcastReachesTheHopLimit(t *testing.T) {
 	observers.requireNoFurtherEvent(1, quietDuration, "x")
 	observers.requireEvent(2, p.unpublishNames("x"), endLimit, "x")
 }
+
+// moq-relay may replace a publisher by another without any message on an open announce stream.
+func TestForeignPublisherIsSucceededByOneThatOverlapsIt(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, lan, "O-a-B-c")
+	observers, current := m.startObservers("a", "c"), m.openPublisher("O")
+	observers.requireEvent(1, current.publishNames("x"), startLimit, "x")
+	time.Sleep(time.Second)
+	m.openPublisher("O").publishNames("x")
+	time.Sleep(100 * time.Millisecond)
+	observers.requireEvent(3, current.unpublishNames("x"), endLimit, "x")
+	observers.subscribeTrack("x")()
+}
