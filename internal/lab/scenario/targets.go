@@ -27,9 +27,9 @@ func (g *generator) selectRelays(event Event) ([]int, error) {
 		return nil, g.newKeyError(g.key+".relay", "conflicts with select and region")
 	case event.Select == "all" || event.Select == "" && event.Region != "":
 		matches = func(int) bool { return true }
-	case event.Select == "gateways":
+	case event.Select == "gateways" || event.Select == "edges":
 		gateways := g.listGateways()
-		matches = func(relay int) bool { return slices.Contains(gateways, relay) }
+		matches = func(relay int) bool { return slices.Contains(gateways, relay) == (event.Select == "gateways") }
 	case event.Select == "busiest_gateway":
 		busiest, gateways := -1, g.listGateways()
 		for index, relay := range g.relays {
@@ -47,7 +47,7 @@ func (g *generator) selectRelays(event Event) ([]int, error) {
 		busiest := slices.Index(publisherCounts, slices.Max(publisherCounts))
 		matches = func(relay int) bool { return relay == busiest }
 	default:
-		return nil, g.newKeyError(g.key+".select", "is %q, expected all, gateways, busiest_gateway or busiest_origin, or the key relay or region", event.Select)
+		return nil, g.newKeyError(g.key+".select", "is %q, expected all, gateways, edges, busiest_gateway or busiest_origin, or the key relay or region", event.Select)
 	}
 	var relays []int
 	for index, relay := range g.relays {
