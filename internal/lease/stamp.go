@@ -16,6 +16,8 @@ const (
 	stampResolution  = 4 * time.Millisecond
 	maxPendingStamps = 16
 	maxStampsPerItem = 1024
+	// unusedSetInterval replaces timing.BackupStampInterval for a set that has never had a member, and so renews no lease.
+	unusedSetInterval = timing.FreshAge
 )
 
 // stamp says that the publisher of each Live member of a set was heard at heardAt or later. That
@@ -64,7 +66,7 @@ func (s *Set) applyStamp(received stamp) {
 	isUrgent := now-previousAt > timing.FreshAge || timing.IsUrgent(now-current.heardAt, received.hops)
 	if isUrgent && current.heardAt > previousAt && !mutation.IsActive(mutation.UrgentStamps) {
 		for _, p := range t.peers {
-			if v := &p.views[s.index]; v.isChild || v.isBound && now-v.exchangedAt > timing.FreshAge {
+			if v := &p.views[s.index]; v.isChild || v.isBound && s.version > 0 && now-v.exchangedAt > timing.FreshAge {
 				p.queueSet(s) // A stamp applies only with its version.
 				if v.isBound && !p.hasUrgentStamps {
 					p.hasUrgentStamps = true
@@ -103,7 +105,11 @@ func (p *Peer) AppendStamps(output []byte, dating Dating) []byte {
 	now := p.table.clock.Now
 	for index := range p.table.summaries {
 		v, gain := &p.views[index], p.table.summaries[index].heardAt-p.views[index].exchangedAt
-		if gain > 0 && v.isBound && (v.isChild || gain >= timing.BackupStampInterval || now-v.exchangedAt > timing.RefreshAge) {
+		isBackupDue := gain >= timing.BackupStampInterval || now-v.exchangedAt > timing.RefreshAge
+		if p.table.summaries[index].version == 0 {
+			isBackupDue = gain >= unusedSetInterval
+		}
+		if gain > 0 && v.isBound && (v.isChild || isBackupDue) {
 			p.writeStamps(&w, uint32(index))
 		}
 	}

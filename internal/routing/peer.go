@@ -171,7 +171,11 @@ func (p *Peer) SetRoundTrip(roundTrip time.Duration) {
 	cost := p.computeCost(roundTrip)
 	if difference := cost - p.cost; max(difference, -difference) > 1+int(roundTrip.Milliseconds())/64 {
 		p.cost = cost
-		p.table.forEachOrigin((*origin).requestTreeReview)
+		p.table.forEachOrigin(func(o *origin) {
+			if o.mayChangeParent(p) {
+				o.requestTreeReview()
+			}
+		})
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -65,7 +66,8 @@ func listWorkingNeighbors(workload *trace.Trace) [][]int {
 // waitForLinks returns once every observer is connected and every working link is up.
 func (r *run) waitForLinks() error {
 	neighbors := listWorkingNeighbors(r.plan.Trace)
-	interval := 50*time.Millisecond + time.Duration(len(r.plan.localRelays))*time.Millisecond
+	// A poll costs its relay time for each link and origin.
+	interval := time.Duration(50+len(r.plan.localRelays)+len(r.network.links)/runtime.NumCPU()) * time.Millisecond
 	return r.waitForRelays("connecting links", interval, func(ctx context.Context, checked *relay) error {
 		if err := checked.observer.getConnectionError(); err != nil {
 			return err

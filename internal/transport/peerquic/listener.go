@@ -13,18 +13,25 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport/udploop"
 )
 
-// maxPendingCount bounds each of the listener's three lists.
-const maxPendingCount = 512
+const (
+	// maxPendingCount bounds each of the listener's three lists.
+	maxPendingCount = 512
+	// An iteration starts one handshake. Where a lack of CPU time makes iterations
+	// rare, it starts another for each handshakeInterval since the last, up to maxHandshakeBatch.
+	handshakeInterval = 50 * time.Millisecond
+	maxHandshakeBatch = 8
+)
 
 var errHandshakeEvicted = errors.New("too many handshakes are in progress")
 
 // listener is the state of incoming sessions before Accept returns them.
 type listener struct {
-	// firstDatagrams wait for their TLS work. An iteration starts one handshake.
-	firstDatagrams []firstDatagram // Oldest first.
-	handshakes     []*session      // Oldest first.
-	unaccepted     []*session
-	hasSession     condition
+	// firstDatagrams wait for their TLS work.
+	firstDatagrams    []firstDatagram // Oldest first.
+	handshakes        []*session      // Oldest first.
+	unaccepted        []*session
+	hasSession        condition
+	lastIterationTime time.Duration
 }
 
 type firstDatagram struct {
@@ -76,12 +83,17 @@ func (e *Endpoint) handleFirstDatagramLocked(now time.Duration, header *quic.Hea
 	}
 }
 
+func (e *Endpoint) startHandshakesLocked(now time.Duration) {
+	l := &e.listener
+	for count := min(1+(now-l.lastIterationTime)/handshakeInterval, maxHandshakeBatch); count > 0 && len(l.firstDatagrams) > 0; count-- {
+		e.startNextHandshakeLocked(now)
+	}
+	l.lastIterationTime = now
+}
+
 // startNextHandshakeLocked serves the dialer that was heard last, which is still waiting however long the backlog is.
 func (e *Endpoint) startNextHandshakeLocked(now time.Duration) {
 	l := &e.listener
-	if len(l.firstDatagrams) == 0 {
-		return
-	}
 	newest := l.firstDatagrams[len(l.firstDatagrams)-1]
 	if e.isClosed || now-newest.arrivalTime > quic.HandshakeTimeout {
 		l.firstDatagrams = nil

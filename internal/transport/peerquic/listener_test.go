@@ -92,3 +92,14 @@ func TestDialReturnsAfterTheSessionThatThePeerDialedEarlier(t *testing.T) {
 		require.Equal(t, []string{"earlier dial <nil>", "accept <nil>", "later dial <nil>"}, []string{<-events, <-events, <-events})
 	})
 }
+
+func TestRareIterationsStartSeveralHandshakes(t *testing.T) {
+	listener, dialer := newBacklog(t), newBacklog(t)
+	for port := range uint16(2 * maxHandshakeBatch) {
+		listener.receiveDatagram(1+port, dialer.startDial(9))
+	}
+	listener.startHandshakesLocked(time.Millisecond)
+	require.Len(t, listener.listener.handshakes, 1)
+	listener.startHandshakesLocked(time.Second)
+	require.Len(t, listener.listener.handshakes, 1+maxHandshakeBatch)
+}

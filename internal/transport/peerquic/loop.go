@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// maxReceiveDuration is the input after which an iteration goes on to the handler and the output.
-	maxReceiveDuration = time.Millisecond
+	// An iteration goes on to the handler and the output after maxReceiveDuration of input, if that had minDatagramsPerSession.
+	// Timers drive the output, so a process that often waits for a core would otherwise send more than it reads.
+	maxReceiveDuration     = time.Millisecond
+	minDatagramsPerSession = 8
 	// maxDatagramsPerTurn is one session's output in an iteration: one segmented message.
 	maxDatagramsPerTurn = 54
 	maxWaitDuration     = time.Hour
@@ -59,7 +61,7 @@ func (e *Endpoint) runIteration() (deadline time.Time, isDone bool) {
 	now, hasMoreInput := e.receiveDatagrams()
 
 	e.mutex.Lock()
-	e.startNextHandshakeLocked(now)
+	e.startHandshakesLocked(now)
 	for index, sessionDeadline := range e.sessions.deadlines {
 		if s := e.sessions.list[index]; now >= sessionDeadline {
 			s.connection.HandleTimeout(now)
@@ -103,7 +105,7 @@ func (e *Endpoint) runHandler() {
 }
 
 func (e *Endpoint) receiveDatagrams() (now time.Duration, hasMore bool) {
-	for endTime := quic.Never; ; {
+	for endTime, datagramCount := quic.Never, 0; ; {
 		var messages []udploop.Message
 		messages, hasMore = e.socket.Receive()
 		now = e.readClock()
@@ -111,10 +113,12 @@ func (e *Endpoint) receiveDatagrams() (now time.Duration, hasMore bool) {
 		for _, message := range messages {
 			for datagram := range slices.Chunk(message.Data, message.SegmentBytes) {
 				e.handleDatagramLocked(now, datagram, message.Path)
+				datagramCount++
 			}
 		}
+		isEnough := datagramCount >= minDatagramsPerSession*len(e.sessions.list)
 		e.mutex.Unlock()
-		if endTime = min(endTime, now+maxReceiveDuration); !hasMore || now >= endTime {
+		if endTime = min(endTime, now+maxReceiveDuration); !hasMore || now >= endTime && isEnough {
 			return now, hasMore
 		}
 	}
