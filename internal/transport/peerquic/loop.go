@@ -9,10 +9,9 @@ import (
 )
 
 const (
-	// An iteration goes on to the handler and the output after maxReceiveDuration of input, if that had minDatagramsPerSession.
-	// Timers drive the output, so a process that often waits for a core would otherwise send more than it reads.
-	maxReceiveDuration     = time.Millisecond
-	minDatagramsPerSession = 8
+	// maxReceiveDatagrams is the input after which an iteration goes on to the handler and the output. It is about what the
+	// socket holds, so that no heartbeat waits there for several iterations. A limit on the time would shrink with the CPU share.
+	maxReceiveDatagrams = 4096
 	// maxDatagramsPerTurn is one session's output in an iteration: one segmented message.
 	maxDatagramsPerTurn = 54
 	maxWaitDuration     = time.Hour
@@ -105,7 +104,7 @@ func (e *Endpoint) runHandler() {
 }
 
 func (e *Endpoint) receiveDatagrams() (now time.Duration, hasMore bool) {
-	for endTime, datagramCount := quic.Never, 0; ; {
+	for datagramCount := 0; ; {
 		var messages []udploop.Message
 		messages, hasMore = e.socket.Receive()
 		now = e.readClock()
@@ -116,9 +115,8 @@ func (e *Endpoint) receiveDatagrams() (now time.Duration, hasMore bool) {
 				datagramCount++
 			}
 		}
-		isEnough := datagramCount >= minDatagramsPerSession*len(e.sessions.list)
 		e.mutex.Unlock()
-		if endTime = min(endTime, now+maxReceiveDuration); !hasMore || now >= endTime && isEnough {
+		if !hasMore || datagramCount >= maxReceiveDatagrams {
 			return now, hasMore
 		}
 	}
