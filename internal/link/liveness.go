@@ -1,6 +1,8 @@
 package link
 
 import (
+	"time"
+
 	"github.com/relaymesh/relaymesh/internal/mutation"
 	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
@@ -13,12 +15,16 @@ type liveness struct {
 	progressAt     timing.Time
 	receivedOffset uint64
 	suspendedAt    timing.Time
+	// heartbeatSentAt is on the peer's clock. Its gaps show the peer's stalls, whatever the network does to the frames.
+	heartbeatSentAt  timing.Time
+	timeoutExtension time.Duration
+	extendedUntil    timing.Time
 	// Only its receiver notices a stalled stream, so either side's finding suspends both.
 	isSilent, isSilentAtPeer, isSuspended bool
 }
 
 func newLiveness(now timing.Time) liveness {
-	return liveness{createdAt: now, heartbeatAt: now, progressAt: now}
+	return liveness{createdAt: now, heartbeatAt: now, progressAt: now, heartbeatSentAt: timing.Infinity}
 }
 
 // IsSuspended reports whether the peer's claims are unusable because the link is silent.
@@ -56,13 +62,29 @@ func (l *Link) updateProgress() {
 
 func (l *Link) isSilentSince(start timing.Time) bool {
 	now := l.clock.Now
+	if now < l.extendedUntil {
+		now -= l.timeoutExtension
+	}
 	l.updateProgress()
 	isUnacknowledged := now-max(start, l.createdAt, l.config.Transport.GetLastAcknowledgement()) >= timing.AcknowledgementTimeout
 	isStalled := now-max(start, min(l.heartbeatAt, l.progressAt)) >= timing.StreamTimeout
 	return isUnacknowledged && !mutation.IsActive(mutation.LinkTimeout) || isStalled && !mutation.IsActive(mutation.StreamTimeout)
 }
 
+// extendTimeouts allows for a peer that is short of CPU time. To suspend its links would cause reroutes, and so more load.
+func (l *Link) extendTimeouts(heartbeatGap time.Duration) {
+	const stallFactor = 4
+	extension := min(stallFactor*(heartbeatGap-timing.Tick-timing.Resolution), timing.MaxTimeoutExtension)
+	if extension > 0 && (extension >= l.timeoutExtension || l.clock.Now >= l.extendedUntil) && heartbeatGap < timing.AcknowledgementTimeout+timing.MaxTimeoutExtension {
+		l.timeoutExtension, l.extendedUntil = extension, l.clock.Now+timing.Lease
+	}
+}
+
 func (l *Link) handleHeartbeat(frame *control.Frame) {
+	if l.heartbeatSentAt < frame.SentAt {
+		l.extendTimeouts(frame.SentAt - l.heartbeatSentAt)
+	}
+	l.heartbeatSentAt = frame.SentAt
 	l.heartbeatAt, l.expectedOffset, l.isSilentAtPeer = l.clock.Now, frame.AnnounceOffset, frame.IsLinkSilent
 	if l.isSuspended || l.isSilentAtPeer {
 		wasSilent := l.isSilent

@@ -34,8 +34,8 @@ const (
 	// roundBytes is the announce input of one round, and roundOutputBytes its output.
 	roundBytes       = 32 << 10
 	roundOutputBytes = 64 << 10
-	// treeReviewBytes is the announce input that costs as much as the review of one tree.
-	treeReviewBytes = 256
+	// reviewBytes is the announce input that costs as much as the review of one origin.
+	reviewBytes = 256
 	// stormEndCount is the number of ends within a tick from which they do not wait for heartbeats outside their trees.
 	stormEndCount = 64
 	// longReviewItems is the size of a review that takes longer than a packet of its own costs.
@@ -117,7 +117,7 @@ func (n *Node) Run() (next timing.Time) {
 	n.applyTimeouts()
 	isPaused, bulkBytes := now < n.pacer.pausedUntil, 0
 	if !isPaused {
-		bulkBytes = n.Table.ReviewTrees(roundBytes/treeReviewBytes)*treeReviewBytes + n.runTasks(link.TaskReadAnnounce, roundBytes)
+		bulkBytes = n.Table.ReleaseReviews(roundBytes/reviewBytes)*reviewBytes + n.runTasks(link.TaskReadAnnounce, roundBytes)
 	}
 	n.Table.Review()
 	if n.endCount += n.Table.Leases.TakeEndCount(); n.endCount >= stormEndCount {
@@ -157,7 +157,7 @@ func (n *Node) hasUrgentWork() bool {
 }
 
 func (n *Node) hasBulkWork() bool {
-	return n.Table.HasQueuedTrees() || n.Announcer.HasBulkWork() || len(n.tasks[link.TaskReadAnnounce])+len(n.tasks[taskWriteStarts])+len(n.tasks[taskWriteBulk]) > 0
+	return n.Table.HasQueuedReviews() || n.Announcer.HasBulkWork() || len(n.tasks[link.TaskReadAnnounce])+len(n.tasks[taskWriteStarts])+len(n.tasks[taskWriteBulk]) > 0
 }
 
 // runTasks serves the links that wait for a task in turn, until they have handled limit bytes. With a limit of 0 each has one turn.

@@ -40,7 +40,7 @@ func TestRoundReviewsABoundedNumberOfTrees(t *testing.T) {
 	for r.Run() == m.Now {
 		roundCount++
 	}
-	require.False(t, r.Table.HasQueuedTrees())
+	require.False(t, r.Table.HasQueuedReviews())
 	require.Greater(t, roundCount, 4)
 }
 

@@ -244,7 +244,8 @@ func (p *Publication) SetAnnounced(isAnnounced bool) {
 	o := p.origin
 	if p.setFlag(flagAnnounced, isAnnounced); isAnnounced {
 		o.announced.Add(p.slot)
-		o.scheduleReview(o.table.clock.Now + timing.Tick)
+		o.leaseReviewAt = min(o.leaseReviewAt, o.table.clock.Now+timing.Tick)
+		o.scheduleReview(o.leaseReviewAt)
 	} else {
 		o.announced.Remove(p.slot)
 		if !p.IsEnded() && !p.IsRouted() { // Peers may still hold its claim.
@@ -286,8 +287,8 @@ func (p *Publication) addWaiting(gate timing.Time) {
 func (o *origin) reviewLeases() {
 	t, now := o.table, o.table.clock.Now
 	const horizon = 2 * timing.Tick
-	if expiresAt := o.getHeardAt(o.announced, chain.MaxHops, true) + timing.Lease; expiresAt > now+horizon {
-		o.scheduleReview(expiresAt - horizon)
+	if o.leaseReviewAt = o.getHeardAt(o.announced, chain.MaxHops, true) + timing.Lease - horizon; o.leaseReviewAt > now {
+		o.scheduleReview(o.leaseReviewAt)
 	} else if !mutation.IsActive(mutation.Lease) {
 		o.scheduleReview(now)
 		endangered := t.copySet(o.announced)

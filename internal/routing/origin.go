@@ -45,11 +45,12 @@ type origin struct {
 	rotateAt   timing.Time
 	// A waiting publication needs evidence from minGate or later, and some may need it from maxGate.
 	minGate, maxGate timing.Time
+	leaseReviewAt    timing.Time // From then on a lease may be about to expire.
 	endsDueAt        timing.Time // When deferred ends are sent.
 	sweepAt          timing.Time // When a publication may next be freed.
 
 	isReviewDue        bool
-	isTreeQueued       bool
+	isReviewQueued     bool
 	isReviewExact      bool // The scheduled review does not wait for a tick.
 	isSelectionDue     bool
 	hasNewEvidence     bool
@@ -99,6 +100,13 @@ func (o *origin) requestReview() {
 	if !o.isReviewDue {
 		o.isReviewDue = true
 		o.table.dueOrigins = append(o.table.dueOrigins, o)
+	}
+}
+
+// queueReview leaves the review to Table.ReleaseReviews, unless an event requests it first.
+func (o *origin) queueReview() {
+	if !o.isReviewQueued {
+		o.isReviewQueued, o.table.queuedOrigins = true, append(o.table.queuedOrigins, o)
 	}
 }
 
@@ -223,7 +231,7 @@ func (o *origin) sweepPublications() {
 func (o *origin) removeIfUnused() {
 	t := o.table
 	o.routes = slices.DeleteFunc(o.routes, (*Route).removeIfUnused)
-	if o.isReviewDue || o.isTreeQueued || o.hasUnqueuedEnds || len(o.routes)+len(o.listings) > 0 || o.countPublications() > 0 || o.depth != 0 {
+	if o.isReviewDue || o.isReviewQueued || o.hasUnqueuedEnds || len(o.routes)+len(o.listings) > 0 || o.countPublications() > 0 || o.depth != 0 {
 		return
 	}
 	if o.needsShortest() || slices.ContainsFunc(o.neighbors, func(n neighbor) bool { return n.isInUse() }) {

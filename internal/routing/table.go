@@ -83,7 +83,7 @@ type schedule struct {
 	originsByIndex []*origin     // Nil for a free index.
 	reviewTimes    []timing.Time // By the same index. They are checked at each tick.
 	dueOrigins     []*origin
-	queuedTrees    []*origin
+	queuedOrigins  []*origin // Their reviews are bulk work.
 	endedOrigins   []*origin // Those with ends that no peer has been queued for.
 	nextTimeout    timing.Time
 }
@@ -130,18 +130,37 @@ func (t *Table) Tick(isOverloaded bool) {
 	t.ApplyTimeouts()
 }
 
-// ApplyTimeouts reviews the origins whose time has come.
+// ApplyTimeouts reviews the origins whose time has come, if a lease may depend on that. It queues the others.
 func (t *Table) ApplyTimeouts() {
+	now := t.clock.Now
 	t.nextTimeout = timing.Infinity
 	for index, reviewAt := range t.reviewTimes {
-		if reviewAt <= t.clock.Now {
-			t.originsByIndex[index].hasNewEvidence = true
-			t.originsByIndex[index].requestReview()
-		} else if reviewAt < t.clock.Now+timing.Tick && t.originsByIndex[index].isReviewExact {
+		switch o := t.originsByIndex[index]; {
+		case reviewAt <= now && (now >= o.leaseReviewAt || !o.isLeasedPath):
+			o.handleNewEvidence()
+		case reviewAt <= now:
+			o.hasNewEvidence, t.reviewTimes[index] = true, o.leaseReviewAt
+			o.queueReview()
+		case reviewAt < now+timing.Tick && o.isReviewExact:
 			t.setTimeout(reviewAt)
 		}
 	}
 	t.Review()
+}
+
+// HasQueuedReviews reports whether ReleaseReviews has work.
+func (t *Table) HasQueuedReviews() bool { return len(t.queuedOrigins) > 0 }
+
+// ReleaseReviews adds at most limit queued origins to the next Review, and returns their number. They have new distances or
+// timeouts. A failure can change every tree many times, and such changes coalesce while they wait.
+func (t *Table) ReleaseReviews(limit int) (originCount int) {
+	originCount = min(limit, len(t.queuedOrigins))
+	for _, o := range t.queuedOrigins[:originCount] {
+		o.isReviewQueued = false
+		o.requestReview()
+	}
+	t.queuedOrigins = slices.Delete(t.queuedOrigins, 0, originCount)
+	return originCount
 }
 
 func (t *Table) setTimeout(at timing.Time) {

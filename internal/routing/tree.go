@@ -75,26 +75,9 @@ func (o *origin) requestTreeReview() {
 	o.requestReview()
 }
 
-// queueTreeReview leaves the review to Table.ReviewTrees, unless another event requests it first.
 func (o *origin) queueTreeReview() {
-	if o.isTreeDue = true; !o.isTreeQueued {
-		o.isTreeQueued, o.table.queuedTrees = true, append(o.table.queuedTrees, o)
-	}
-}
-
-// HasQueuedTrees reports whether ReviewTrees has work.
-func (t *Table) HasQueuedTrees() bool { return len(t.queuedTrees) > 0 }
-
-// ReviewTrees makes the next Review apply new distances to at most limit origins, and returns their number.
-// That is bulk work: a failure can change every tree many times, and the changes coalesce while they wait.
-func (t *Table) ReviewTrees(limit int) (originCount int) {
-	originCount = min(limit, len(t.queuedTrees))
-	for _, o := range t.queuedTrees[:originCount] {
-		o.isTreeQueued = false
-		o.requestReview()
-	}
-	t.queuedTrees = slices.Delete(t.queuedTrees, 0, originCount)
-	return originCount
+	o.isTreeDue = true
+	o.queueReview()
 }
 
 // getDelay estimates the one-way delay from the origin. That of a path of fewest hops is unknown.

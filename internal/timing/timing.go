@@ -102,6 +102,8 @@ const (
 	AcknowledgementTimeout = 1250 * time.Millisecond
 	// StreamTimeout suspends a link on which one stream delivers nothing.
 	StreamTimeout = 2500 * time.Millisecond
+	// MaxTimeoutExtension is the most that both timeouts grow, for one Lease, after the peer has sent a heartbeat late.
+	MaxTimeoutExtension = 2 * time.Second
 	// StableLink is how long after a suspension the trees avoid a link. One that loses most packets resumes every few seconds.
 	StableLink = 4 * time.Second
 	// CloseTimeout is how long a link may stay suspended.
