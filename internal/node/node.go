@@ -127,7 +127,7 @@ func (n *Node) Run() (next timing.Time) {
 	if !isPaused {
 		outputBytes := n.runTasks(taskWriteStarts, roundOutputBytes)
 		outputBytes += n.runTasks(taskWriteBulk, max(roundOutputBytes-outputBytes, 1))
-		n.pacer.recordBulkWork(now, bulkBytes+outputBytes*roundBytes/roundOutputBytes)
+		n.pacer.recordBulkWork(now, bulkBytes+outputBytes*roundBytes/roundOutputBytes, len(n.links))
 		n.Announcer.RunBulkWork()
 	}
 	n.runTasks(link.TaskWriteControl, 0)

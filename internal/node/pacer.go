@@ -16,6 +16,8 @@ const (
 	targetLateness = 10 * time.Millisecond
 	// pauseFactor converts the excess to the length of a pause, which is at most a tick.
 	pauseFactor = 8
+	// linksPerQuantum links add one round of bulk work between two pauses.
+	linksPerQuantum = 8
 )
 
 // overloadDuration is how late rounds must be, or how long they must have left work over, for the relay to be overloaded.
@@ -43,9 +45,9 @@ func (p *pacer) beginRound(now timing.Time) {
 	}
 }
 
-// recordBulkWork starts a pause once a whole quantum has been handled.
-func (p *pacer) recordBulkWork(now timing.Time, byteCount int) {
-	if p.bulkBytes += byteCount; p.bulkBytes >= roundBytes {
+// recordBulkWork starts a pause once a whole quantum has been handled. That grows with the links: all their peers wait for this relay's work.
+func (p *pacer) recordBulkWork(now timing.Time, byteCount, linkCount int) {
+	if p.bulkBytes += byteCount; p.bulkBytes >= roundBytes*(1+linkCount/linksPerQuantum) {
 		p.bulkBytes, p.pausedUntil = 0, now+min(pauseFactor*(p.lateness-targetLateness), timing.Tick).Truncate(time.Microsecond)
 	}
 }
