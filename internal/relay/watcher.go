@@ -125,10 +125,10 @@ func (w *announceWriter) writeOutput(lane watcherLane) {
 	// Input that is already readable is handled first, so that one packet carries its results.
 	runtime.Gosched()
 	r := w.client.relay
-	for {
-		var output []byte
-		var pooled *largeBuffer
-		r.runWatcherTask(lane, func() { output, pooled = w.takeOutputLocked() })
+	var output []byte
+	var pooled *largeBuffer
+	for takeOutputLocked := func() { output, pooled = w.takeOutputLocked() }; ; {
+		r.runWatcherTask(lane, takeOutputLocked)
 		if len(output) == 0 {
 			return
 		}

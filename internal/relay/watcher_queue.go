@@ -33,19 +33,39 @@ type watcherTask struct {
 
 // runWatcherTask returns once runLocked has run under Relay.mutex.
 func (r *Relay) runWatcherTask(lane watcherLane, runLocked func()) {
-	q, task := &r.watcherQueue, watcherTask{runLocked, make(chan struct{})}
-	q.mutex.Lock()
-	q.tasks[lane] = append(q.tasks[lane], task)
-	wasRunning := q.isRunning
-	q.isRunning = true
-	q.mutex.Unlock()
-	if !wasRunning && r.runWatcherBatch() {
+	done := r.watcherQueue.addTaskIfRunning(lane, runLocked)
+	if done != nil {
+		<-done
+		return
+	}
+	r.lockAndAdvance()
+	runLocked()
+	r.unlockAndRun()
+	if !r.watcherQueue.stopIfEmpty() {
 		go func() {
 			for r.runWatcherBatch() {
 			}
 		}()
 	}
-	<-task.done
+}
+
+// addTaskIfRunning returns nil if the queue was idle. The caller must then run the task, and those that follow it.
+func (q *watcherQueue) addTaskIfRunning(lane watcherLane, runLocked func()) (done chan struct{}) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isRunning {
+		done = make(chan struct{})
+		q.tasks[lane] = append(q.tasks[lane], watcherTask{runLocked, done})
+	}
+	q.isRunning = true
+	return done
+}
+
+func (q *watcherQueue) stopIfEmpty() (isStopped bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isRunning = len(q.tasks[laneLive])+len(q.tasks[laneTable]) > 0
+	return !q.isRunning
 }
 
 // runWatcherBatch reports whether the caller must run another batch.
