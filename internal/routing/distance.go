@@ -46,6 +46,7 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 	if o == nil {
 		return
 	}
+	o.handleHint(distance)
 	if distance.NeedsShortest {
 		o.applyShortestRequest(t.clock.Now - distance.RequestAge)
 	}
@@ -131,6 +132,7 @@ func (p *Peer) TakeDistances(distances []control.Distance) []control.Distance {
 			distance.Cost, distance.Depth = o.cost, o.depth
 		}
 		if p.leases != nil {
+			o.addHint(p, &distance)
 			distance.HasNames, distance.LacksLeases, distance.NeedsRepeat = n.isAsked && o.countPublications() > 0, !o.isLeasedPath && o.isExportable(), n.isRepeatDue
 			if distance.ShortestDepth = o.shortestDepth; o.shortestDepth != 0 && (o.supplier == p || !o.isExportable()) {
 				distance.ShortestDepth = maxDepth
@@ -203,7 +205,8 @@ func (o *origin) reviewBackups() {
 		o.awaitClaims()
 	}
 	o.isAwaitingClaims = isUnclaimed
-	isOverdue := o.needsDetour() || isFresh && !o.hasDroppedClaims && now-max(o.progressAt, t.clock.ResumedAt) >= timing.ClaimTimeout
+	isHintOverdue := o.isHintOverdue()
+	isOverdue := o.needsDetour() || isHintOverdue || isFresh && !o.hasDroppedClaims && now-max(o.progressAt, t.clock.ResumedAt) >= timing.ClaimTimeout
 	for _, r := range o.routes {
 		if !r.selected.IsEmpty() && r.isProbePending() {
 			isOverdue = isOverdue || r.isProbeOverdue()
@@ -211,7 +214,7 @@ func (o *origin) reviewBackups() {
 		}
 	}
 	if !isOverdue || t.isDraining || mutation.IsActive(mutation.BackupRequest) {
-		o.needsBackups = o.needsBackups && isFresh && !t.isDraining
+		o.needsBackups = o.needsBackups && (isFresh || o.hintedID != 0) && !t.isDraining
 		return
 	}
 	o.needsBackups = o.needsBackups || o.reserveBackups()
@@ -234,7 +237,7 @@ func (o *origin) needsDetour() bool {
 
 func (o *origin) reserveBackups() bool {
 	t := o.table
-	cost := max(o.countPublications(), o.countStamped()) * len(t.peers)
+	cost := max(o.countPublications(), o.countStamped(), o.hintedCount) * len(t.peers)
 	if t.moveBudget <= 0 || cost > t.backupBudget {
 		return false
 	}

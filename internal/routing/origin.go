@@ -36,9 +36,10 @@ type origin struct {
 	neighbors []neighbor // By the peer's column.
 	tree
 	offers
+	hints
 
 	lostAt             timing.Time // The last loss of a route.
-	selectionHeldUntil timing.Time // After a route has been selected that is not the supplier's, the routes in use stay until then.
+	selectionHeldUntil timing.Time // See getHeld.
 	// progressAt is when a claim last arrived, or when a live set last had no member without one.
 	progressAt timing.Time
 	listedAt   timing.Time // When a live set last gained a member.

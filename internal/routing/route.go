@@ -155,13 +155,11 @@ func (o *origin) selectRoutes() {
 	for _, r := range o.routes {
 		r.isWorking = len(o.routes) == 1 && r.isWorking || r.hasFreshEvidence()
 	}
-	// Two neighbors that each prefer the other's claim would alternate as fast as their link allows.
-	isHeld := t.clock.Now < o.selectionHeldUntil
 	slices.SortStableFunc(o.routes, func(a, b *Route) int {
-		return cmp.Or(compareFlags(isHeld && !a.selected.IsEmpty(), isHeld && !b.selected.IsEmpty()), compareFlags(a.isWorking, b.isWorking), o.comparePreference(a, b))
+		return cmp.Or(compareFlags(a.isWorking, b.isWorking), o.comparePreference(a, b))
 	})
 
-	routed, changed := t.copySet(nil), t.copySet(nil)
+	routed, changed, held := t.copySet(nil), t.copySet(nil), o.getHeld()
 	for _, r := range o.routes {
 		if r.selected.IsEmpty() && r.members.IsSubsetOf(routed) {
 			continue
@@ -171,17 +169,19 @@ func (o *origin) selectRoutes() {
 			selected.Assign(r.members)
 			selected.RemoveAll(routed)
 			r.removeUncovered(selected)
+			r.removeHeldElsewhere(selected, held)
 		}
 		routed.AddAll(selected)
 		if r.selected.IsEmpty() {
-			if r.selectedAt = t.clock.Now; !selected.IsEmpty() && r.peer != o.supplier && len(o.routes) > 1 {
-				o.selectionHeldUntil = t.clock.Now + timing.Hold
-			}
+			r.selectedAt = t.clock.Now
 		}
 		r.lost.AddAll(r.selected)
 		r.selected, selected = selected, r.selected
 		selected.ToggleAll(r.selected)
 		changed.AddAll(selected)
+		if selected.RetainAll(r.selected); r.peer != o.supplier && selected.Intersects(o.routed) {
+			o.selectionHeldUntil = t.clock.Now + timing.Hold
+		}
 		t.releaseSet(selected)
 	}
 	if t.clock.Now < o.selectionHeldUntil {
@@ -200,6 +200,31 @@ func (o *origin) selectRoutes() {
 	}
 	t.releaseSet(routed)
 	t.releaseSet(changed)
+	t.releaseSet(held)
+}
+
+// getHeld returns a temporary set of the publications that keep their route because one has just moved to a peer other
+// than the supplier. Two neighbors that each prefer the other's claim would otherwise alternate as fast as their link allows.
+func (o *origin) getHeld() bitset.Set {
+	held := o.table.copySet(nil)
+	for _, r := range o.routes {
+		if o.table.clock.Now < o.selectionHeldUntil && r.isConnected() {
+			kept := o.table.copySet(r.selected)
+			kept.RetainAll(r.members)
+			held.AddAll(kept)
+			o.table.releaseSet(kept)
+		}
+	}
+	return held
+}
+
+func (r *Route) removeHeldElsewhere(candidates, held bitset.Set) {
+	if len(held) > 0 {
+		elsewhere := r.table.copySet(held)
+		elsewhere.RemoveAll(r.selected)
+		candidates.RemoveAll(elsewhere)
+		r.table.releaseSet(elsewhere)
+	}
 }
 
 // removeUncovered removes from candidates each new one for which the proofs that were sent for the chain do not hold.
@@ -231,6 +256,7 @@ func (o *origin) reportChanges(changed, wasRouted bitset.Set) {
 	}
 	changed.RemoveAll(wasRouted)
 	o.addOfferCandidates(changed)
+	o.queueHint(changed)
 	changed.RemoveAll(o.announced)
 	for slot := range changed.IterateMembers() {
 		t.listener.HandleChange(o.getSlot(slot))

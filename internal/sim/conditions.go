@@ -69,6 +69,7 @@ func (s *simulation) judgeHistory() {
 func (s *simulation) applyConditions(kind check.Kind, verdict *check.Result) []check.Violation {
 	extended := cloneTrace(s.timeline)
 	observations := append(slices.Clone(s.History.Observations), nil) // For a relay that a condition may add.
+	var excuses []condition
 	for _, tried := range listConditions() {
 		previousCount := verdict.ViolationCounts[kind]
 		if previousCount == 0 || !slices.Contains(tried.kinds, kind) {
@@ -76,9 +77,12 @@ func (s *simulation) applyConditions(kind check.Kind, verdict *check.Result) []c
 		}
 		if tried.addEvents != nil {
 			tried.addEvents(s, extended)
+		} else {
+			excuses = append(excuses, tried)
 		}
 		verdict = judgeTimeline(extended, observations, check.Options{IsExcused: func(violation check.Violation) bool {
-			return violation.Kind != kind || s.isReleaseFalseEnd(violation) || tried.isExcused != nil && tried.isExcused(s, violation)
+			return violation.Kind != kind || s.isReleaseFalseEnd(violation) ||
+				slices.ContainsFunc(excuses, func(excuse condition) bool { return excuse.isExcused(s, violation) })
 		}})
 		if verdict.ViolationCounts[kind] < previousCount {
 			s.Conditions = append(s.Conditions, tried.name)
@@ -138,13 +142,11 @@ func (*simulation) addOverlappingFaults(timeline *trace.Trace) {
 	}
 }
 
-// isDelayedByOverload reports whether the late relay or a peer was overloaded, so that it asked no
-// other peer for claims. A schedule that limits the CPU time has a deadline for those starts instead.
+// isDelayedByOverload reports whether a relay was overloaded during a late start, so that its peers asked no
+// others for claims. A schedule that limits the CPU time has a deadline for those starts instead.
 func (s *simulation) isDelayedByOverload(missing check.Violation) bool {
 	isInDelay := func(at time.Duration) bool { return missing.Time-check.StartLimit < at && at < missing.Time }
-	return !s.hasCPULimit && slices.ContainsFunc(s.relays[s.schedule.FindRelay(missing.Relay)].peerings, func(p *peering) bool {
-		return slices.ContainsFunc(p.relays[0].overloadTimes, isInDelay) || slices.ContainsFunc(p.relays[1].overloadTimes, isInDelay)
-	})
+	return !s.hasCPULimit && slices.ContainsFunc(s.relays, func(r *relay) bool { return slices.ContainsFunc(r.overloadTimes, isInDelay) })
 }
 
 // isTakeoverByDistantStandby reports whether the relay had announced an older publication only after a wait

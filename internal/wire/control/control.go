@@ -31,6 +31,7 @@ const (
 	typeCapabilities
 	typeOverload
 	typeRouteDetails
+	typeHints
 	// FirstLeaseType and the types above it belong to package lease.
 	FirstLeaseType = 16
 )
@@ -81,6 +82,8 @@ type Distance struct {
 	HasNames      bool // The sender knows names of the origin, so IDs may suffice.
 	LacksLeases   bool // A link of the sender's path has no leases, so stamps may not follow it.
 	NeedsRepeat   bool // The sender has dropped claims of the origin, and asks for all of them again.
+	// HintedID is the latest publication that has gained a route at the sender and is in no live set, or 0. HintedCount is the number that it knows.
+	HintedID, HintedCount uint64
 }
 
 // Frame is one control frame. Times are whole microseconds.
@@ -148,7 +151,7 @@ func AppendPayload(buffer []byte, frame *Frame) []byte {
 // appendDistanceDetails always appends the first item, from which a peer learns that drains are understood.
 func appendDistanceDetails(buffer []byte, distances []Distance) []byte {
 	buffer, valueOffset := field.BeginItem(buffer, typeDistanceDetails)
-	var detailed []int
+	var detailed, hinted []int
 	for position, distance := range distances {
 		if distance.IsDraining || distance.NeedsClaims || distance.RequestAge > 0 {
 			buffer = appendFlag(appendFlag(binary.AppendUvarint(buffer, uint64(position)), distance.IsDraining), distance.NeedsClaims)
@@ -157,8 +160,15 @@ func appendDistanceDetails(buffer []byte, distances []Distance) []byte {
 		if distance.ShortestDepth != 0 || distance.HasNames || distance.LacksLeases || distance.NeedsRepeat {
 			detailed = append(detailed, position)
 		}
+		if distance.HintedID != 0 {
+			hinted = append(hinted, position)
+		}
 	}
-	return appendItem(field.FinishItem(buffer, valueOffset), typeRouteDetails, detailed, func(buffer []byte, position int) []byte {
+	buffer = appendItem(field.FinishItem(buffer, valueOffset), typeHints, hinted, func(buffer []byte, position int) []byte {
+		buffer = binary.AppendUvarint(buffer, uint64(position))
+		return binary.AppendUvarint(binary.AppendUvarint(buffer, distances[position].HintedID), distances[position].HintedCount)
+	})
+	return appendItem(buffer, typeRouteDetails, detailed, func(buffer []byte, position int) []byte {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(position)), uint64(distances[position].ShortestDepth))
 		return appendFlag(appendFlag(appendFlag(buffer, distances[position].HasNames), distances[position].LacksLeases), distances[position].NeedsRepeat)
 	})
@@ -238,6 +248,9 @@ func (f *Frame) parseItem(itemType uint64, value []byte) error {
 				Depth: uint8(r.ReadUnsigned("depth", math.MaxUint8)), IsChild: r.ReadUnsigned("child flag", 1) == 1,
 				NeedsShortest: r.ReadUnsigned("shortest flag", 1) == 1,
 			})
+		case typeHints:
+			distance := f.readPosition(&r)
+			distance.HintedID, distance.HintedCount = r.ReadUnsigned("hinted ID", 1<<62-1), r.ReadUnsigned("hinted count", 1<<31-1)
 		case typeDistanceDetails:
 			distance := f.readPosition(&r)
 			distance.IsDraining, distance.NeedsClaims = r.ReadUnsigned("drain flag", 1) == 1, r.ReadUnsigned("claims flag", 1) == 1

@@ -60,11 +60,12 @@ func TestExampleHasExpectedBytes(t *testing.T) {
 func TestNegotiatedItemsHaveExpectedBytes(t *testing.T) {
 	const leaseItems = "\x10\x01\xff" + "\x01\x00"
 	frame := control.Frame{
-		Distances:    []control.Distance{{OriginID: key}, {OriginID: key, ShortestDepth: 4, HasNames: true, NeedsRepeat: true}},
+		Distances:    []control.Distance{{OriginID: key}, {OriginID: key, ShortestDepth: 4, HasNames: true, NeedsRepeat: true, HintedID: 7, HintedCount: 3}},
 		Capabilities: control.CapabilityLeases, IsOverloaded: true, LeaseItems: []byte(leaseItems),
 	}
 	const distance = encodedKey + "\x00\x00\x00\x00"
-	payload := []byte("\x00\x00\x00\x00\x00" + "\x04\x18" + distance + distance + "\x05\x00" + "\x08\x05\x01\x04\x01\x00\x01" + "\x06\x01\x01" + "\x07\x00" + leaseItems)
+	payload := []byte("\x00\x00\x00\x00\x00" + "\x04\x18" + distance + distance + "\x05\x00" + "\x09\x03\x01\x07\x03" +
+		"\x08\x05\x01\x04\x01\x00\x01" + "\x06\x01\x01" + "\x07\x00" + leaseItems)
 	require.Equal(t, payload, control.AppendPayload(nil, &frame))
 	require.Equal(t, frame, parsePayload(t, payload))
 }
@@ -110,7 +111,7 @@ func TestMaxEntriesFitIntoOneFrame(t *testing.T) {
 		Probes:        slices.Repeat([]control.Probe{{RequiredAt: -maxTime}}, control.MaxEntries),
 		Subscriptions: make([]control.ProofSubscription, control.MaxEntries),
 		Distances: slices.Repeat([]control.Distance{{
-			Cost: math.MaxUint16, Depth: math.MaxUint8, IsDraining: true, RequestAge: maxTime, ShortestDepth: math.MaxUint8,
+			Cost: math.MaxUint16, Depth: math.MaxUint8, IsDraining: true, RequestAge: maxTime, ShortestDepth: math.MaxUint8, HintedID: 1 << 53, HintedCount: 1 << 30,
 		}}, control.MaxEntries),
 		Capabilities: math.MaxUint64, IsOverloaded: true,
 	}
