@@ -13,7 +13,7 @@ import (
 )
 
 // MaxEntries is the number of entries of each kind that always fit into one frame of MaxFrameBytes.
-const MaxEntries = 512
+const MaxEntries = 496
 
 // MaxFrameBytes limits the payload of a frame.
 const MaxFrameBytes = field.MaxItemBytes
