@@ -40,6 +40,22 @@ at first, as on a busy host. The unit is one origin on one link end, of which `d
 What remains is cache misses. The full mesh of 60 takes 1.7 to 2.0 cores for its relays and 0.7 for the lab when it is idle, mostly for one wake-up per heartbeat that arrives.
 Holding input back for a few milliseconds would batch those, but a saturated host does that by itself, and any other would only gain latency. It was not built.
 
+## A saturated host
+
+With all of the above, the 600 relays still had not all links after 50 s. The reproduction lacked two things: the origins, which a scratch build supplied by giving each relay nine more, and slower
+cores, for which it ran on two instead of three. It then failed in the same way.
+
+Counters showed starved relays with two iterations a second. Each ran a whole tick, started one handshake while up to 512 first packets waited, and left input in the socket. Most of the 200 KB that it
+sent were stamps: once stamps are late, each new one goes to every link.
+
+| Change | Gain |
+| --- | --- |
+| An iteration reads 8 datagrams per session (the change that was dropped above), and starts up to 8 handshakes if the last was long ago. A set that has never had a member is stamped every 3 s outside its tree. A new round trip reviews only the trees that it can change. The lab polls less often, which had taken a tenth of the CPU time. | All links after 11.9 and 15.1 s, and after 17.6 s with 16 datagrams; before, not within 22 and 30 s. On three cores 8.1 s, not 11.8 s. Not measured apart. |
+| A suspension reviews only the origins that the link can affect | The preload took 4.8 and 3.9 s, not 10.5 and 10.9 s with 2,870 and 748 false ends. The links took 20.4 and 16.9 s in those runs, so part of that may be a calmer start of the preload. |
+
+The idle mesh then takes 2.0 cores for the relays and 0.6 for the lab out of three, or 1.2 to 1.5 and 0.45 out of two, so little is left for a storm. Stamps are about an eighth of that. A receiver could ask each of many peers for a share of the
+backup stamps, but a gateway would then thin out its few independent paths together with its many edges. That was not built.
+
 ## Round trips until the first name
 
 A restarted relay needed four round trips on v1 and three on v2: one for the handshake, one for the listener's SUBSCRIBE, one for the distances and one for the claims of the chosen parent.

@@ -1,6 +1,10 @@
 package routing
 
-import "github.com/relaymesh/relaymesh/internal/timing"
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
 
 // While the links of a dense mesh come up, each path improves many times, and few of a relay's peers gain from
 // that. The others get only the final distance. Until then they overestimate a path that they do not use.
@@ -46,4 +50,11 @@ func (o *origin) reviewDeferredImprovement() {
 // mayChangeParent reports whether the peer's latest path needs a review of the tree.
 func (o *origin) mayChangeParent(p *Peer) bool {
 	return p == o.parent || o.shortestDepth != 0 || p.leases == nil || o.getPathThrough(p).compareCost(o.path) < 0
+}
+
+// dependsOn reports whether the suspension or resumption of a link can change anything for the origin.
+func (o *origin) dependsOn(p *Peer) bool {
+	n := &o.neighbors[p.column]
+	return o.mayChangeParent(p) || o.depth == 0 || o.needsBackups || n.isAsked || n.needsClaims || n.lacksLeases || len(n.exports) > 0 ||
+		slices.ContainsFunc(o.routes, func(r *Route) bool { return r.peer == p })
 }

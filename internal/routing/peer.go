@@ -124,8 +124,10 @@ func (p *Peer) SetSuspended(isSuspended bool) {
 		}
 		p.isSuspended, p.isUnstable, p.changedAt = isSuspended, true, p.table.clock.Now
 		p.table.forEachOrigin(func(o *origin) {
-			o.isSelectionDue, o.isRequestReviewDue = true, true
-			o.requestTreeReview()
+			if o.dependsOn(p) {
+				o.isSelectionDue, o.isRequestReviewDue = true, true
+				o.requestTreeReview()
+			}
 		})
 	}
 }
