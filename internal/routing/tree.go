@@ -143,7 +143,9 @@ func (o *origin) reviewTree() {
 	}
 	// Round trips that were first measured under load keep falling for a while.
 	isRefinement := o.parent == previous.parent && o.depth == previous.depth && o.cost < previous.cost && o.shortestDepth == previous.shortestDepth
-	if isUrgent := !isRefinement && (o.countPublications() > 0 || previous.depth == 0 || o.depth == 0); o.hasOnlyImproved(&previous) {
+	// A slow count to infinity would outbid an unstable link for longer than a start may take.
+	isNeeded := o.countPublications() > 0 || o.cost > previous.cost && o.countStamped() > 0
+	if isUrgent := !isRefinement && (isNeeded || previous.depth == 0 || o.depth == 0); o.hasOnlyImproved(&previous) {
 		o.queueImprovement(previous.parent, isUrgent)
 	} else {
 		o.queueDistances(isUrgent)
