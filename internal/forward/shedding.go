@@ -4,9 +4,9 @@ import "time"
 
 const (
 	// A client's subscription is shed once it has waited maxQueueDuration for the executor, if the writes to other clients
-	// had minCompetingCost meanwhile. A pause, or a shortage of CPU time that clients do not cause, therefore sheds none.
+	// had minCompetingCost meanwhile. A pause, or a shortage of CPU time that handshakes or announcements cause, therefore sheds none.
 	maxQueueDuration = 1500 * time.Millisecond
-	minCompetingCost = 10_000
+	minCompetingCost = 40_000 // About half of what one core can do in that time.
 	// refusalDuration is how long a track refuses new clients after it has shed one.
 	refusalDuration = 250 * time.Millisecond
 )
