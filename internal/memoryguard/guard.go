@@ -100,6 +100,15 @@ func (g *Guard) IsInEmergency() bool {
 	return g.isInEmergency.Load()
 }
 
+// WaitForMemory returns when there is no emergency, or ctx is done.
+func (g *Guard) WaitForMemory(ctx context.Context) {
+	for g.IsInEmergency() {
+		if !wait.Sleep(ctx, releaseDelay) {
+			return
+		}
+	}
+}
+
 // WatchMemory lowers the collector's memory limit to a share of the guard's, and returns when ctx is done.
 func (g *Guard) WatchMemory(ctx context.Context) {
 	if g.limit <= 0 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
+	"github.com/relaymesh/relaymesh/internal/memoryguard"
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
@@ -25,7 +26,17 @@ type Session struct {
 	// PendingHeaders is a semaphore for the accepted streams whose header has not been handled.
 	PendingHeaders chan struct{}
 
-	startTime time.Time
+	startTime   time.Time
+	memoryGuard *memoryguard.Guard
+}
+
+// AcceptStream returns no request while memory is exhausted, since a backlog of them could claim the rest.
+func (s *Session) AcceptStream(ctx context.Context) (transport.Stream, error) {
+	stream, err := s.Session.AcceptStream(ctx)
+	if err == nil {
+		s.memoryGuard.WaitForMemory(s.Context())
+	}
+	return stream, err
 }
 
 // identifyHost returns the IPv4 address or the IPv6 prefix of remoteAddress, which has the form IP:PORT.
@@ -71,7 +82,7 @@ func isLimitError(err error) bool {
 
 // deliverSession blocks until Accept has taken session, it has ended, or the listener has stopped.
 func (l *Listener) deliverSession(session *Session, grant auth.Grant) {
-	session.PendingHeaders = make(chan struct{}, maxPendingHeaders)
+	session.PendingHeaders, session.memoryGuard = make(chan struct{}, maxPendingHeaders), l.memoryGuard
 	l.mutex.Lock()
 	l.sessions[session], session.startTime = struct{}{}, time.Now()
 	l.mutex.Unlock()

@@ -1,6 +1,7 @@
 package clientlisten
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"errors"
@@ -80,7 +81,11 @@ func (l *Listener) serveWebSocket(writer http.ResponseWriter, request *http.Requ
 		ConnectionWindowBytes: maxStreamWindowBytes,
 		MaxIncomingStreams:    uint64(l.options.getStreamLimit()),
 		IdleTimeout:           idleTimeout,
-		MustDelayMessage:      func(byteCount int) bool { return byteCount > maxEmergencyInputBytes && l.memoryGuard.IsInEmergency() },
+		BeforeMessage: func(ctx context.Context, byteCount int) {
+			if byteCount > maxEmergencyInputBytes {
+				l.memoryGuard.WaitForMemory(ctx)
+			}
+		},
 	})}, grant)
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"time"
 
 	"github.com/coder/websocket"
 
@@ -45,8 +44,8 @@ func (s *Session) readMessage() error {
 	if err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a truncated message.
 		return fmt.Errorf("qmux: %w", err)
 	}
-	for s.config.MustDelayMessage != nil && s.config.MustDelayMessage(byteCount) && s.ctx.Err() == nil {
-		time.Sleep(delayPollInterval)
+	if s.config.BeforeMessage != nil {
+		s.config.BeforeMessage(s.ctx, byteCount)
 	}
 
 	s.mutex.Lock()

@@ -33,8 +33,6 @@ const (
 	// closeTimeout is how long the remote side has to read the close frame.
 	closeTimeout  = time.Second
 	priorityCount = 8
-	// delayPollInterval applies to Config.MustDelayMessage.
-	delayPollInterval = 10 * time.Millisecond
 
 	streamIDServerBit = 0x01
 	streamIDUniBit    = 0x02
@@ -54,8 +52,8 @@ type Config struct {
 	// IdleTimeout ends a silent session, and one that grants no credit for waiting
 	// data. A ping is sent after half of it.
 	IdleTimeout time.Duration
-	// MustDelayMessage, if not nil, is polled until it allows a received message to be handled.
-	MustDelayMessage func(byteCount int) bool
+	// BeforeMessage, if not nil, is called with the session's context before a received message is handled. It may block.
+	BeforeMessage func(ctx context.Context, byteCount int)
 }
 
 // streamSpace is the state of either the bidirectional or the unidirectional streams.
