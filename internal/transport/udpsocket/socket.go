@@ -7,12 +7,17 @@ import (
 	"net"
 	"runtime"
 	"syscall"
+	"time"
 
 	"golang.org/x/net/ipv4"
 )
 
-// yieldPacketCount is well below the 256 packets that quic-go queues per connection.
-const yieldPacketCount = 64
+const (
+	// minYieldPacketCount is well below the 256 packets that quic-go queues per connection.
+	minYieldPacketCount = 64
+	// yieldTimePerPacket exceeds the time that a connection needs for a packet, so long rounds do not cause longer ones.
+	yieldTimePerPacket = 100 * time.Microsecond
+)
 
 // Socket is a quic.OOBCapablePacketConn. Its packets must be read with ReadBatch,
 // by one goroutine, as quic-go does.
@@ -20,6 +25,7 @@ type Socket struct {
 	*net.UDPConn
 	system            *systemSocket
 	packetsSinceYield int
+	yieldDuration     time.Duration // Of the last yield.
 }
 
 // Wrap takes over connection.
@@ -29,11 +35,13 @@ func Wrap(connection *net.UDPConn) *Socket {
 
 // ReadBatch lets the connections run while it drains a backlog. On one core,
 // quic-go would otherwise move the whole backlog into a connection's queue and
-// drop what exceeds it.
+// drop what exceeds it. The longer the others have run, the more it reads,
+// so that a quiet client's packets do not wait for seconds behind those of busy ones.
 func (s *Socket) ReadBatch(packets []ipv4.Message, flags int) (int, error) {
-	if s.packetsSinceYield >= yieldPacketCount {
-		s.packetsSinceYield = 0
+	if s.packetsSinceYield >= max(minYieldPacketCount, int(s.yieldDuration/yieldTimePerPacket)) {
+		startTime := time.Now()
 		runtime.Gosched()
+		s.packetsSinceYield, s.yieldDuration = 0, time.Since(startTime)
 	}
 	packetCount, err := s.system.ReadBatch(packets, flags)
 	s.packetsSinceYield += packetCount
