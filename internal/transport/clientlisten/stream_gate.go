@@ -110,8 +110,8 @@ func (g *streamGate) setAddressLocked(conn *gatedConnection, address netip.AddrP
 // admitPacket reports whether quic-go may handle packet, which has a short header. One that the gate cannot attribute
 // passes: it may need a stateless reset, or be of a client that has changed its address and connection ID together.
 func (g *streamGate) admitPacket(packet []byte, address netip.AddrPort) bool {
-	isInEmergency := g.owner.memoryGuard.IsInEmergency()
-	if isInEmergency && len(packet) > maxEmergencyInputBytes {
+	// The guard is asked last: it reads the runtime's metrics, which an acknowledgement must not pay for.
+	if len(packet) > maxEmergencyInputBytes && g.owner.memoryGuard.IsInEmergency() {
 		return false
 	}
 	g.mutex.Lock()
@@ -125,7 +125,7 @@ func (g *streamGate) admitPacket(packet []byte, address netip.AddrPort) bool {
 		counts[direction] = max(counts[direction], previous)
 		newCount += min(counts[direction]-previous, g.owner.options.getStreamLimit())
 	}
-	if newCount > freeStreamsPerPacket && (isInEmergency || !g.owner.streamRate.AllowN(time.Now(), int(newCount-freeStreamsPerPacket))) {
+	if newCount > freeStreamsPerPacket && (g.owner.memoryGuard.IsInEmergency() || !g.owner.streamRate.AllowN(time.Now(), int(newCount-freeStreamsPerPacket))) {
 		return false
 	}
 	conn.streamCounts = counts
