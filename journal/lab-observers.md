@@ -9,7 +9,7 @@ third of the relays' share was their output to the observers. The cold table cos
 
 `regional` with 56 relays, 40,000 names and storms of 5,000 ends on 3 cores, which is the load per core of `production`. CPU time is read
 from each process's clock, from 20 ms before a storm until 350 ms after it, as the mean of five storms. Other work shared the machine.
-Runs in which it took more than a tenth of these cores during the storms are left out of the tables: 5 of 18 for the first. Even so,
+The first five rows leave out the 4 of 12 runs in which it took over a tenth of these cores during the storms. Even so,
 the p99 of one build ranged from 230 to 320 ms, so only the CPU times support a conclusion. Nothing here was measured at 600 relays.
 
 ## Roofline
@@ -34,6 +34,8 @@ ends. That was not built, because clients and the client port are to stay on qui
 | A watcher's task runs directly when none is queued; the writer's share of a steady relay, % | 6.1, 6.2, 6.1 | 5.0, 5.0, 4.9 |
 | The same; in a storm | 3.8, 3.3, 3.9 | 3.0, 3.1, 3.2 |
 | One emulator thread per 32 relays at least; p99 lateness with 120 relays on 3 cores and no raised priority, ms | 852, and twice no preload | 7.7, 8.2, 7.2 |
+
+The client port also read the runtime's memory metrics for acknowledgements, 0.9% of a relay's storm in one profile. It no longer does.
 
 An observer appends each read and its time to a resident buffer, and decodes when the history is written. It decodes at once if a
 subscriber waits for a start, if the buffer is full, or on several hosts, where a lost host's history must be complete. The cold
