@@ -226,8 +226,17 @@ func (p *Peer) getRoute(received chain.Chain) (*Route, Refusal) {
 		return nil, RefusalTableFull
 	}
 	if r.origin == nil {
+		for _, other := range o.routes {
+			if len(other.chain) > 0 && other.chain[len(other.chain)-1] == p.config.ID {
+				other.sharesPeer, r.sharesPeer = true, true
+			}
+		}
 		r.origin, r.chain, o.routes = o, slices.Clone(received), append(o.routes, r)
-		o.requestTreeReview()
+		if o.isTreeDue = true; p == o.supplier || o.supplier == nil || o.shortestDepth != 0 {
+			o.requestReview()
+		} else {
+			o.scheduleReview(t.clock.Now)
+		}
 	}
 	p.lastRoute = r
 	return r, RefusalNone
@@ -291,14 +300,17 @@ func (p *Peer) HandleRepeatedClaim(received chain.Chain, claimed *Publication) {
 
 func (r *Route) addMember(claimed *Publication) {
 	o := r.origin
-	for _, other := range o.routes {
-		if other.peer == r.peer && other != r {
-			other.removeMember(claimed)
+	if r.sharesPeer {
+		for _, other := range o.routes {
+			if other.peer == r.peer && other != r {
+				other.removeMember(claimed)
+			}
 		}
 	}
 	r.members.Add(claimed.slot)
-	o.progressAt = r.table.clock.Now
-	o.requestSelection()
+	if o.progressAt = r.table.clock.Now; !r.isRedundant() {
+		o.requestSelection()
+	}
 }
 
 // HandleMove replaces the chain of all claims on the chain that the peer calls from. An empty chain withdraws them.

@@ -23,6 +23,9 @@ const probeLifetime = 2 * timing.ProbeInterval
 // longChainLength is the number of relays whose waits for heartbeats leave a lease too little time to outlast a short outage.
 const longChainLength = 9
 
+// maxCandidates is the number of an origin's routes that are probed to replace the one in use. At a gateway, a late proof would otherwise cause a probe on each link.
+const maxCandidates = 8
+
 type proofState struct {
 	provenAt, heardAt timing.Time // As received.
 	// vouchableAt is the heard time that this relay can send, from proofs or stamps, and vouchedAt the latest that it has sent.
@@ -57,7 +60,11 @@ func (r *Route) improveProof(provenAt, heardAt timing.Time) {
 		return // A relay of the chain is draining, or cannot hear its peer. That answers no probe.
 	}
 	r.provenAt, r.heardAt = max(r.provenAt, min(provenAt, now)), max(r.heardAt, min(heardAt, now))
-	if r.origin != nil {
+	switch {
+	case r.origin == nil:
+	case r.isRedundant() && !r.wasProbedRecently():
+		r.setFollowing(false)
+	default:
 		r.origin.handleNewEvidence()
 	}
 }
@@ -142,7 +149,7 @@ func (r *Route) needsRefresh() bool {
 func (o *origin) reviewProofs() {
 	now := o.table.clock.Now
 	var best *Route // The most preferred route that is in use and works.
-	isObserved := !o.waiting.IsEmpty()
+	isObserved, candidateCount := !o.waiting.IsEmpty(), 0
 	for _, r := range o.routes {
 		if r.members.IsEmpty() {
 			r.setFollowing(false)
@@ -157,7 +164,7 @@ func (o *origin) reviewProofs() {
 		isCandidate := r.isConnected() && !r.members.IsSubsetOf(r.selected) &&
 			(best == nil || best == r || !r.members.IsSubsetOf(o.routed) || o.comparePreference(r, best) < 0)
 		if isCandidate {
-			if r.selected.IsEmpty() || now-o.progressAt >= timing.Tick {
+			if candidateCount++; candidateCount <= maxCandidates && (r.selected.IsEmpty() || now-o.progressAt >= timing.Tick) {
 				r.refreshProof(max(o.lostAt, o.table.clock.TickedAt))
 			}
 			o.isSelectionDue, isObserved = true, true

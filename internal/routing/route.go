@@ -27,6 +27,8 @@ type Route struct {
 	selectedAt  timing.Time // Or when it was created.
 	exportCount int
 	wasInUse    bool // As of the last review.
+	// sharesPeer is set if the origin has had another route through the same peer.
+	sharesPeer bool
 
 	// A route is doubted from a worsening of the path until its evidence passes doubtedAt. Its claims may have been
 	// kept behind a failed link, and would follow a count to infinity if they were sent to further peers.
@@ -95,9 +97,22 @@ func (r *Route) removeMember(p *Publication) {
 		if p.heardAt = max(p.heardAt, r.heardAt); r.peer != nil && r.peer.isUnleased() && !mutation.IsActive(mutation.Offer) {
 			r.origin.offerCandidates.Add(p.slot)
 		}
-		r.origin.requestSelection()
+		if r.isRedundant() {
+			r.origin.scheduleReview(r.table.clock.Now)
+		} else {
+			r.origin.requestSelection()
+		}
 		r.origin.scheduleSweep(r.table.clock.Now + sweepInterval)
 	}
+}
+
+// isRedundant reports whether the supplier's route works and is selected for all members of this one. The previous release sends such backups
+// unasked, so a gateway can have a hundred for each origin. A review visits all of them, and so must not follow each of their events.
+func (r *Route) isRedundant() bool {
+	o := r.origin
+	first := o.routes[0]
+	return first != r && first.isWorking && first.peer != nil && first.peer == o.supplier && !o.needsShortest() &&
+		r.selected.IsEmpty() && r.members.IsSubsetOf(first.selected) && r.members.IsSubsetOf(first.members) && o.waiting.IsEmpty()
 }
 
 func (r *Route) hasMember(p *Publication) bool {
@@ -153,7 +168,7 @@ func (o *origin) selectRoutes() {
 		}
 	}
 	for _, r := range o.routes {
-		r.isWorking = len(o.routes) == 1 && r.isWorking || r.hasFreshEvidence()
+		r.isWorking = len(o.routes) == 1 && r.isWorking || !r.isRedundant() && r.hasFreshEvidence()
 	}
 	slices.SortStableFunc(o.routes, func(a, b *Route) int {
 		return cmp.Or(compareFlags(a.isWorking, b.isWorking), o.comparePreference(a, b))
