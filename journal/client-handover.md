@@ -19,12 +19,24 @@ Closing the publishers' sessions when their publications end gives the second ro
 end it reads the old subscription for 0.5 s more. GOAWAY, and 3 s in which the client has both sessions, give the third row.
 The new publication takes over before the old one ends, so there is no clean end to wait for.
 
-**A publisher with one address is still worse off than after a kill**: its name is absent for half a second, against 30 ms. A kill
+**A publisher with one address was still worse off than after a kill**: its name was absent for half a second, against 30 ms. A kill
 sends no end, and the lease hides the restart. The first version had 0.9 to 1.5 s. Two changes together removed most of that: the drain
 no longer waits 0.5 s for the teardown of ended broadcasts, and the client does not take the cordon of its only relay for overload. With
 the release's client, which has only the first change, 1.1 to 1.3 s became 0.54 to 0.63 s. The new routing core then took it to 1.7 s, because
 a drain waited 1 s for peers to find another path to the draining relay itself. The table has the figures with that origin excluded.
-To remove the rest, the core would have to keep local publications during the handover of routes. That was not built.
+
+The rest took four more changes. The figures are for one address and an immediate restart, in one to three runs each.
+
+| Change, each on top of the last | Name absent: drain; kill | Freeze: drain; kill |
+| --- | --- | --- |
+| A drain serves the publishers that stay until its exit, and sends no end for them | 0.07 to 0.19 s; 0.01 to 0.07 s | 0.55 to 0.71 s; 0.55 to 0.67 s |
+| A restarted relay ends its predecessor's publications only after 0.75 s | 0; 0 | 0.49 to 0.51 s; 0.53 s |
+| A new publication does not wait for further evidence if the announced one has no route | 0; 0 | 0.24 s; 0.07 to 0.29 s |
+| The Go client waits 50 to 100 ms before its first attempt, which was lost and repeated after 200 ms | 0; 0 | 0.10 to 0.13 s; 0.08 to 0.28 s |
+
+A publisher that never returns would now be announced until 6 s after SIGTERM, against 4.1 s after a kill. So a default drain stops renewing its
+leases after 0.4 s, and the name ends at 4.6 s. That leaves a restart about 2 s at an edge, and 1 s at a transit relay whose peers have no other path.
+In two such runs of nine, on a loaded machine and before the last three changes, the name was absent for 0.5 and 0.8 s.
 
 The default wait is 1.5 s, because the whole drain must stay under 5 s and routes need 3 s. With 1,000 viewers and a fallback relay of
 one core, the relay exited after 2.3 s, and 0 to 295 viewers had not moved and saw a restart (five runs). Viewers need no handover, so they now
@@ -67,6 +79,18 @@ The first lease per origin was the minimum over its publications. One silent pub
 and the client ended all of the origin's broadcasts: 122 false ends in a calm mesh of 16. The origin's lease is now its best evidence, and each started
 publication that lags gets its own. Above 256 of those, the origin's lease is 1 s older instead, so that a slow publisher with many names needs no list.
 A report is also due when the oldest lease ends at the relay, since under overload a renewal can arrive just before that.
+
+## A standby after a failover
+
+A client that has seen a silent publication end can move to a relay that still announces it. It then lacks the name for up to 4.7 s although a standby is live.
+
+| Option | Why not |
+| --- | --- |
+| Show the silent publication | It would reappear after its publisher has left, and promise 1 wins. |
+| The relay replaces a silent publication by its standby at once | Every publisher that pauses for 1.25 s would cost all subscribers two restarts. |
+| The relay announces the standby to that client alone | It needs a publication per watcher and name, and a way to name it in a subscription, which moq-lite-04 lacks. It is possible, but not compact. |
+
+So it stays a known defect. No subscriber of that relay has frames meanwhile: the others see a name without frames, and this one sees no name.
 
 ## Admin queries
 

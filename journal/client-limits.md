@@ -45,14 +45,43 @@ field that v1 lacks. Instead a credential may hold only as many broadcasts at a 
 | 8 streams per MiB of memory | 100 sessions open all streams at the same moment: raw QUIC; WebTransport | 265; the tenant restarted |
 | The same | Sessions open all streams one after another: raw QUIC; WebTransport | 183 to 188; 187 |
 
-Open: quic-go allocates every stream below the highest ID in one uninterruptible loop, webtransport-go then starts a goroutine for each, and the
-initial limit cannot be raised later. So the simultaneous case is not bounded, and the test has the sequential one. Neither library tells how
-much a connection holds, so the order of closing is a guess: the newest sessions of the credential that has the most. The limit was a
-setting in these runs, and the peak is the kernel's `VmHWM`. No run had a control group that enforced it.
+Neither library tells how much a connection holds, so the order of closing was at first a guess: the newest sessions of the credential that has the most.
+The limit is a setting in all these runs, and the peak is the kernel's `VmHWM`. No run had a control group that enforced it.
 
-A later run of the simultaneous case reached 308 to 317 MiB over raw QUIC. A relay-wide budget of stream credit was rejected by reasoning: the limit is
-fixed before the handshake, when a publisher cannot be told from a viewer, so idle viewers would leave a later publisher only the minimum.
-A minimum that a publisher can use bounds nothing.
+## Streams that open at once
+
+quic-go allocates every stream below the highest ID in one uninterruptible loop, about 1 KiB each, and a connection's limit cannot change after its
+handshake. webtransport-go then starts a goroutine for each. 100 sessions that each sent one packet took the relay to 308 to 317 MiB of 256, and over
+WebTransport ended another tenant's broadcast. The rows below are 160 sessions that open both kinds of streams, with `max-memory-mib` 256 and one core.
+
+| Option | Result |
+| --- | --- |
+| A relay-wide budget of stream credit, or a low limit | Rejected by reasoning. The limit is fixed before a publisher can be told from a viewer, so idle viewers would leave a later publisher the minimum. A minimum that it can use bounds nothing. |
+| quic-go's tracer, to count each connection's streams | Rejected by reading: it is called after the allocation, and allocates for every packet. |
+| An own server side of WebTransport, with 32 goroutines per kind of stream; close the sessions with the largest backlog; stop reading the socket meanwhile | 467 MiB, and the tenant restarted: its packets waited behind the others. |
+| That, with half the stream limit, and only as many packets per scheduler round as the free memory could hold | 337 and 348 MiB. I took a yield for a barrier. During a collection the connections wait in assists, and the reader runs on. |
+| **The first two parts of that, and a gate that decrypts each packet before quic-go and limits the rate of new streams** | 209 MiB over raw QUIC, 218 over WebTransport; the tenant noticed nothing. With 600 sessions, 219. |
+| WebSocket: allocate a stream at its first frame, or when it is accepted | 234 MiB became 60. |
+
+The gate reuses the packet keys of the peer transport. It costs 3.6% of the CPU time in `bench sessions`, and 1.7 KiB per session. It finds a connection
+by its address, so it passes the packets of a client that changes address and connection ID together, or speaks QUIC version 2. The guard remains for those.
+
+Chromium's page crashed in about half of the closes by the new server side, until that reset all streams before the capsule, as the draft requires.
+Two wrong guesses came first: the connection's early close, and a missing STOP_SENDING on the CONNECT stream.
+
+## Input at each limit
+
+`go test ./test/sessions -run TestSessionsAt -v -every-input -load-duration 5s` sends ten inputs over each transport. It found these:
+
+| Finding | Change | After |
+| --- | --- | --- |
+| 160 sessions with 1,024 watchers each ended the tenant's broadcast: each started 8 requests per round. | Four sessions per core take turns. | No end in 3 of 3 runs |
+| On four cores, requests that had already arrived took the relay to 265 MiB. | No request is accepted above 76%. | See the last paragraph |
+| The socket's reader took 64 packets per round, however long that was. | It takes one per 100 µs of the last round. | With ten times the viewers, the tenant's slowest start fell from 814 to 155 ms (one run each). |
+
+**Not solved:** 600 to 1,000 established sessions that each send 1,100 requests at once to one core can end the tenant's broadcast, with 4 GiB too.
+A round then takes 300 to 800 ms, mostly for the connections' output, and a ping needs about six rounds. Dropping bursts of requests at the gate while
+CPU time is short did not help, and was removed. Output to watchers would have to be paced across sessions, as frames are.
 
 ## Packet size
 

@@ -89,6 +89,19 @@ system calls 18%. That profile is flat: a frame and its acknowledgement each wak
 CPU's cache. Without the forwarder about 65 µs would remain. After a collection a viewer holds about 45 KiB of heap, mostly TLS and QUIC state,
 and 28 KiB in six goroutine stacks; the rest is fragmentation and garbage. Both targets need clients on a QUIC event loop.
 
+A later profile, of 1,980 viewers on two processors with the stream gate, had 70 µs and 120 KiB:
+
+| Part | Share of the CPU time |
+| --- | --- |
+| quic-go's connection loops: packing 24%, acknowledgements 15%, the rest mostly `select` and timers | 49% |
+| Its send goroutines, of which `sendmsg` is three quarters | 21% |
+| Its socket reader, with `recvmsg` 6% and the gate 3.6% | 14% |
+| The forwarder, half of it in quic-go's `Write` | 13% |
+
+This project's own code is about a tenth, so on quic-go the bound is near 63 µs. Live memory is 50 KiB of heap, of which TLS and packet keys are a third, and
+28 KiB of stacks, so the bound is near 78 KiB with no garbage at all. Nothing was changed for raw QUIC. The own server side of WebTransport has three goroutines fewer:
+after a herd of 3,333 the relay had 483 and 563 MiB, against 650 (single runs).
+
 With 2,000 viewers, collecting at 200% whenever a relay had many sessions cost 129 KiB per viewer. It now applies only while sessions arrive.
 
 ## Cost per frame across a link

@@ -50,3 +50,6 @@ On two cores the herd's own process is probably the cause of the losses: one of 
 With other work on all cores, earlier versions needed 10 to 12 s for 3,333.
 
 A served client costs 100 to 150 µs a second, nearly all in quic-go and the kernel, so the second half of a herd gets in more slowly than the first.
+
+Later runs shed 2 to 12 of the 3,333 viewers, whose frames had used a sixth of the core while they waited. Shedding now needs four times the competing
+cost, about half of a core, and three runs served all in 8.5, 9.6 and 9.7 s at a load average of 28. Over WebTransport the same herd needed 14 and 18 s.
