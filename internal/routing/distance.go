@@ -245,11 +245,11 @@ func (o *origin) reserveBackups() bool {
 	return true
 }
 
-// isBehindSilentPeer reports whether a route that stamps do not renew leads through a peer whose own stamps have stopped.
+// isBehindSilentPeer reports whether a detour without leases exists, and the route leads through a peer whose own stamps have stopped.
 // That peer's last report of overload must not keep this relay from a detour until the lease has expired.
 func (o *origin) isBehindSilentPeer() bool {
 	t := o.table
-	return !o.isLeasedPath && slices.ContainsFunc(o.routes, func(r *Route) bool {
+	return o.hasDetour && slices.ContainsFunc(o.routes, func(r *Route) bool {
 		if r.selected.IsEmpty() || r.peer == nil || r.peer.leases == nil || t.origins[r.peer.config.ID] == nil {
 			return false
 		}
