@@ -42,6 +42,7 @@ type Set struct {
 	isRemoved  bool
 	// IsObserved and Owner belong to the Listener.
 	IsObserved bool
+	renewedAt  timing.Time // When the newest stamp arrived.
 	// heardAt[hops] is the newest stamp that has taken at most that many links.
 	heardAt [chain.MaxHops + 1]timing.Time
 
@@ -65,6 +66,9 @@ func (s *Set) CountStamped() int { return s.stampedCount }
 func (s *Set) GetHeardAt(maxHops int) timing.Time {
 	return min(s.heardAt[min(maxHops, chain.MaxHops)], s.maxHeardAt)
 }
+
+// GetRenewedAt returns when the newest stamp arrived.
+func (s *Set) GetRenewedAt() timing.Time { return s.renewedAt }
 
 func (s *Set) isLeased() bool { return s.table.clock.Now-s.heardAt[chain.MaxHops] < timing.Lease }
 

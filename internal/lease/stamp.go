@@ -56,6 +56,9 @@ func (s *Set) applyStamp(received stamp) {
 		return
 	}
 	now := t.clock.Now
+	if received.heardAt > s.heardAt[chain.MaxHops] {
+		s.renewedAt = now
+	}
 	for hops := received.hops; hops < len(s.heardAt) && s.heardAt[hops] < received.heardAt; hops++ {
 		s.heardAt[hops] = received.heardAt
 	}

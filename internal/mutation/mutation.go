@@ -29,6 +29,7 @@ const (
 	TakeoverDelay    Rule = "takeover-delay"    // Standby publications settle before one is announced.
 	BackupRequest    Rule = "backup-request"    // An overdue claim or proof is requested from other peers.
 	Offer            Rule = "offer"             // A peer without leases is sent a start that it lacks.
+	StampTimeout     Rule = "stamp-timeout"     // No new parent is taken once an origin's stamps have stopped.
 	Hold             Rule = "hold"              // A worsened path takes no possible descendant as its parent.
 	Handover         Rule = "handover"          // A draining relay keeps its claims until its peers have moved.
 	LinkTimeout      Rule = "link-timeout"      // A link without acknowledgements is suspended.
@@ -39,5 +40,5 @@ const (
 var Rules = []Rule{
 	ChainTranslation, LoopCheck, HopLimit, ShortestRequest, End, Lease, TwoWayLease, Stamps,
 	StampHopLimit, StampVersion, UrgentStamps, FinalVersion, SlowPublisher, PublisherTimeout, Barrier, ProofCoverage,
-	StartupGate, RestartGate, TakeoverDelay, BackupRequest, Offer, Hold, Handover, LinkTimeout, StreamTimeout,
+	StartupGate, RestartGate, TakeoverDelay, BackupRequest, Offer, StampTimeout, Hold, Handover, LinkTimeout, StreamTimeout,
 }

@@ -73,3 +73,21 @@ func TestLateRelayKeepsPublishersWhoseAnswersAreAllLate(t *testing.T) {
 		require.Nil(t, r.FindAnnounced("late"), "the lease expires all the same")
 	}
 }
+
+func TestLinkTimeoutGrowsAfterAStallOfThePeer(t *testing.T) {
+	for _, stall := range []time.Duration{0, time.Second} {
+		m := nodetest.NewPath(t, 2, false)
+		relays, input := m.Relays, m.Relays[1].GetEndpoint(m.Relays[0])
+		m.Relays = relays[:1]
+		m.AdvanceTime(stall)
+		m.Relays = relays
+		relays[1].Advance(m.Now)
+		m.AdvanceTime(2 * timing.Tick)
+
+		input.IsCut, input.Remote.IsCut = true, true
+		m.AdvanceTime(timing.AcknowledgementTimeout + timing.Tick)
+		require.Equal(t, stall == 0, input.Remote.Link.IsSuspended(), "stall=%v", stall)
+		m.AdvanceTime(timing.MaxTimeoutExtension)
+		require.True(t, input.Remote.Link.IsSuspended(), "stall=%v", stall)
+	}
+}

@@ -46,6 +46,7 @@ func (t leaseListener) HandleNewSet(set *lease.Set) {
 	if o := t.getOrigin(set.OriginID); o != nil {
 		l := &listing{origin: o, set: set}
 		set.Owner, o.listings = l, append(o.listings, l)
+		set.IsObserved = o.isAwaitingStamp
 		o.updateSets()
 		for _, p := range t.peers {
 			l.updateChild(p)
@@ -112,12 +113,16 @@ func (t *Table) ApplyLiveSets() {
 	t.departures = t.departures[:0]
 }
 
-func (t leaseListener) HandleRenewal(set *lease.Set) { set.Owner.(*listing).origin.handleNewEvidence() }
+func (t leaseListener) HandleRenewal(set *lease.Set) {
+	o := set.Owner.(*listing).origin
+	o.isTreeDue = o.isTreeDue || o.isAwaitingStamp
+	o.handleNewEvidence()
+}
 
 func (t leaseListener) HandleRemovedSet(set *lease.Set) {
 	if l, isKnown := set.Owner.(*listing); isKnown {
 		l.origin.listings = slices.DeleteFunc(l.origin.listings, func(other *listing) bool { return other == l })
-		l.origin.requestReview()
+		l.origin.requestTreeReview()
 		for _, member := range set.ListMembers() {
 			if member.Handle != 0 {
 				l.origin.addByID(t.getByHandle(member.Handle))
@@ -287,20 +292,12 @@ func (p *Publication) addWaiting(gate timing.Time) {
 func (o *origin) reviewLeases() {
 	t, now := o.table, o.table.clock.Now
 	const horizon = 2 * timing.Tick
-	if o.leaseReviewAt = o.getHeardAt(o.announced, chain.MaxHops, true) + timing.Lease - horizon; o.leaseReviewAt > now {
+	if expiresAt := o.expireLeases(); expiresAt > now+horizon {
+		o.leaseReviewAt = expiresAt - horizon
 		o.scheduleReview(o.leaseReviewAt)
-	} else if !mutation.IsActive(mutation.Lease) {
-		o.scheduleReview(now)
-		endangered := t.copySet(o.announced)
-		o.removeCovered(endangered, now+horizon-timing.Lease, chain.MaxHops)
-		for slot := range endangered.IterateMembers() {
-			if expiresAt := o.getSlot(slot).GetHeardAt() + timing.Lease; expiresAt <= now {
-				t.listener.HandleChange(o.getSlot(slot))
-			} else if expiresAt < now+horizon {
-				t.setTimeout(expiresAt)
-			}
-		}
-		t.releaseSet(endangered)
+	} else {
+		o.leaseReviewAt = expiresAt
+		o.scheduleExactReview(expiresAt)
 	}
 	if o.hasNewEvidence && o.canEndWait() {
 		waiting := t.copySet(o.waiting)
@@ -320,6 +317,29 @@ func (o *origin) reviewLeases() {
 			r.requestEvidence(o.maxGate)
 		}
 	}
+}
+
+// expireLeases returns when the next lease can expire. It visits a publication only once the evidence that it shares with others has expired.
+func (o *origin) expireLeases() (nextExpiry timing.Time) {
+	t, now := o.table, o.table.clock.Now
+	if nextExpiry = o.getHeardAt(o.announced, chain.MaxHops, true) + timing.Lease; nextExpiry > now {
+		return nextExpiry
+	}
+	o.leaseReviewAt = timing.Infinity // The listener lowers it if it announces another publication.
+	covered, uncovered := t.copySet(o.announced), t.copySet(o.announced)
+	o.removeCovered(uncovered, now-timing.Lease+1, chain.MaxHops)
+	covered.RemoveAll(uncovered)
+	nextExpiry = o.getHeardAt(covered, chain.MaxHops, true) + timing.Lease
+	for slot := range uncovered.IterateMembers() {
+		if p := o.getSlot(slot); p.heardAt+timing.Lease > now {
+			nextExpiry = min(nextExpiry, p.heardAt+timing.Lease)
+		} else if !mutation.IsActive(mutation.Lease) {
+			t.listener.HandleChange(p)
+		}
+	}
+	t.releaseSet(covered)
+	t.releaseSet(uncovered)
+	return min(nextExpiry, o.leaseReviewAt)
 }
 
 // canEndWait spares the visit of each waiting publication while evidence is late.

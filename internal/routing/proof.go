@@ -175,7 +175,7 @@ func (o *origin) reviewProofs() {
 	}
 	o.queueProofs()
 	for _, l := range o.listings {
-		l.set.IsObserved = isObserved || o.hasFollowers
+		l.set.IsObserved = isObserved || o.hasFollowers || o.isAwaitingStamp
 	}
 }
 

@@ -135,14 +135,20 @@ func (t *Table) ApplyTimeouts() {
 	now := t.clock.Now
 	t.nextTimeout = timing.Infinity
 	for index, reviewAt := range t.reviewTimes {
+		if reviewAt >= now+timing.Tick {
+			continue
+		}
 		switch o := t.originsByIndex[index]; {
 		case reviewAt <= now && (now >= o.leaseReviewAt || !o.isLeasedPath):
 			o.handleNewEvidence()
 		case reviewAt <= now:
 			o.hasNewEvidence, t.reviewTimes[index] = true, o.leaseReviewAt
 			o.queueReview()
-		case reviewAt < now+timing.Tick && o.isReviewExact:
-			t.setTimeout(reviewAt)
+			fallthrough
+		default:
+			if o.isReviewExact && t.reviewTimes[index] < now+timing.Tick {
+				t.setTimeout(t.reviewTimes[index])
+			}
 		}
 	}
 	t.Review()

@@ -63,6 +63,7 @@ type tree struct {
 	isLeasedPath     bool // Every link has leases, of the path through the supplier and of the routes in use. It outlasts the loss of the path.
 	hasDetour        bool // A peer has a path that stamps do not follow.
 	isTreeDue        bool
+	isAwaitingStamp  bool // A better parent waits for one.
 	isAwaitingClaims bool // A live set may have members that no peer has claimed.
 }
 
@@ -178,7 +179,8 @@ func (o *origin) selectParent() {
 	if hasWorsened && now >= o.holdUntil && !mutation.IsActive(mutation.Hold) {
 		o.heldPath, o.holdUntil = o.path, now+timing.Hold
 	}
-	best, bestPath := o.parent, current
+	best, bestPath, hasStampsStopped := o.parent, current, o.hasStampsStopped()
+	o.isAwaitingStamp = false
 	for _, p := range t.peers {
 		if p == nil || p == o.parent {
 			continue
@@ -187,7 +189,11 @@ func (o *origin) selectParent() {
 		if reported := o.neighbors[p.column].path; now < o.holdUntil && reported.cost >= o.heldPath.cost && reported.depth > o.heldPath.depth {
 			continue
 		}
-		if through := o.getPathThrough(p); through.compareCost(bestPath) < 0 {
+		switch through := o.getPathThrough(p); {
+		case through.compareCost(bestPath) >= 0:
+		case hasStampsStopped && !o.lacksLeases(p):
+			o.isAwaitingStamp = true
+		default:
 			best, bestPath = p, through
 		}
 	}
@@ -205,6 +211,13 @@ func (o *origin) selectParent() {
 		o.isTreeDue = true
 		o.scheduleReview(now + timing.ProbeInterval)
 	}
+}
+
+// hasStampsStopped reports whether no path with leases can work, since each would deliver stamps. To try
+// them would count to infinity for every origin behind a partition, and repeat its names at each step.
+func (o *origin) hasStampsStopped() bool {
+	isRenewed := func(l *listing) bool { return o.table.clock.Now-l.set.GetRenewedAt() < timing.StampTimeout }
+	return len(o.listings) > 0 && o.countPublications() > 0 && !slices.ContainsFunc(o.listings, isRenewed) && !mutation.IsActive(mutation.StampTimeout)
 }
 
 // reserveMove reports whether working routes may move to a better parent now.

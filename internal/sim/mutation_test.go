@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -86,13 +87,11 @@ var optimizations = map[mutation.Rule]optimization{
 			return len(states) > 0 && states[0].IsAnnounced && table.GetTime()-states[0].HeardAt > time.Second
 		})
 	}, 1.5},
-	mutation.Hold: {"distances sent in a count to infinity", func() int {
-		var log strings.Builder
-		schedule := newScript("A-B:5 B-C:1 C-D:1 D-B:1 D-E:1 E-B:1 E-C:1", allV1).publish(0, "A", "x").cut(2000, "A", "B").build(6000)
-		for schedule.Seed = range seedsPerScript {
-			Run(schedule, Options{Log: &log})
-		}
-		return strings.Count(log.String(), " distance: A ")
+	mutation.Hold: {"distances sent after an origin has drained", func() int {
+		return countDistances(1, func(s script) script { return s.stop(2000, "A") })
+	}, 1.5},
+	mutation.StampTimeout: {"distances sent after an origin has been cut off", func() int {
+		return countDistances(160, func(s script) script { return s.cut(2000, "A", "B").cut(2000, "A", "E") })
 	}, 1.5},
 	mutation.Handover: {"milliseconds without a route after a drain", func() int {
 		s := newScript(formatLine(8, 40)+"r7-r0:40", alternating).publish(0, "r0", "x").stop(12000, "r1")
@@ -104,6 +103,17 @@ var optimizations = map[mutation.Rule]optimization{
 	mutation.StreamTimeout: {"milliseconds on a route over a link whose control stream has stalled", func() int {
 		return measureTimeOnFailedLink(func(s script, faultTime int) script { return s.addFault(faultTime, stallControl, "A", "B") })
 	}, 1.5},
+}
+
+// countDistances counts the distances of A that a fault causes in a mesh with many cycles.
+func countDistances(delayMilliseconds int, addFault func(script) script) int {
+	var log strings.Builder
+	links := fmt.Sprintf("A-B:5 A-E:5 B-C:%[1]d C-D:%[1]d D-B:%[1]d D-E:%[1]d E-B:%[1]d E-C:%[1]d", delayMilliseconds)
+	schedule := addFault(newScript(links, allV1).publish(0, "A", "x")).build(8000)
+	for schedule.Seed = range seedsPerScript {
+		Run(schedule, Options{Log: &log})
+	}
+	return strings.Count(log.String(), " distance: A ")
 }
 
 // rareSchedules need a rule by a coincidence that Generate seldom produces.

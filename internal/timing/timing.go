@@ -36,6 +36,8 @@ const (
 	LongPathDelay = 400 * time.Millisecond
 	// BackupStampInterval is the period of an origin's stamps on a link outside its tree.
 	BackupStampInterval = time.Second
+	// StampTimeout is the time without a new stamp after which no path to the origin is taken to work.
+	StampTimeout = BackupStampInterval + Tick
 	// Retention is how long a publication is remembered after its end, and a live set after its last stamp.
 	Retention = 10 * time.Second
 )

@@ -23,6 +23,8 @@ const (
 	stormEventCount, stormWindow = 50, 50 * time.Millisecond
 	// More than burstBytes of announcements in one burstPollInterval are a burst too, such as the ends after a lease.
 	burstBytes, burstPollInterval = 600_000, 25 * time.Millisecond
+	// All processors are also used for burstDuration after a poll was more than maxPollLateness late.
+	maxPollLateness = 20 * time.Millisecond
 	// A processor count is kept while its utilization is within these bounds.
 	minUtilization, maxUtilization = 0.6, 0.85
 	minProcessorCount              = 2
@@ -57,12 +59,16 @@ func (r *run) isNearBurst() bool {
 // doubles the cost of a lone packet. See journal/lab-clients.md.
 func (r *run) adjustParallelism(ctx context.Context) error {
 	defer runtime.GOMAXPROCS(maxProcessorCount)
-	var previousTime, previousCPUTime time.Duration
+	var previousTime, previousCPUTime, polledAt, starvedUntil time.Duration
 	quietCount := min(max(len(r.plan.localRelays)/relaysPerProcessor, minProcessorCount), maxProcessorCount)
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, burstPollInterval) {
 		now, isBurst := getTime(), r.announcedBytes.Swap(0) > burstBytes || r.isNearBurst()
 		r.isInBurst.Store(isBurst)
-		if !isBurst && now-previousTime < parallelismInterval {
+		// On a saturated machine each thread gets only a part of a core, so the CPU time understates the load.
+		if polledAt > 0 && now-polledAt > burstPollInterval+maxPollLateness {
+			starvedUntil = now + burstDuration
+		}
+		if polledAt, isBurst = now, isBurst || now < starvedUntil; !isBurst && now-previousTime < parallelismInterval {
 			continue
 		}
 		cpuTime, err := readOwnCPUTime()
