@@ -47,7 +47,7 @@ var defaultSizes = []string{
 }
 
 type growthCommand struct {
-	Sizes     []string  `arg:"" optional:"" help:"RELAYSxNAMES for the production scenario with storms of an eighth of the names, or a scenario that has its phases (default: those of docs/growth.csv)."`
+	Sizes     []string  `arg:"" optional:"" help:"RELAYSxNAMES for the production scenario with storms of an eighth of the names, or a scenario that has its phases (default: 60 to 1,000 relays, 4,000 to 400,000 names, production-1000 and hub-100)."`
 	V1Shares  []float64 `name:"v1-shares" default:"0.5,0" help:"Fractions of v1 relays, one run each."`
 	Overrides []string  `name:"set" sep:"none" placeholder:"KEY=VALUE" help:"Override a scenario key (repeatable)."`
 }

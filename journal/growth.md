@@ -30,7 +30,7 @@ One row per run of `go run ./bench growth`. "Ends" and "Starts" are a storm's p9
 | | 1000x40000 | 50% | | | | | | No preload in 90 s |
 | | 1000x40000 | 0% | 13,590 | 1,398 | 6,199 | 28.6 + 4.0 | 35.5 | 1,154,088 restarts, 12.3 million missing, 27,190 stale, 38 invalid |
 
-[docs/growth.csv](../docs/growth.csv) has the current runs. Those at 0fadb8e are in its history, and its rows `600x40000` then were the runs of the next section, which is the same
+`docs/growth.csv` at commit 0556bc2 has the runs of the release. Those at 0fadb8e are in its history, and its rows `600x40000` then were the runs of the next section, which is the same
 trace. 800 relays failed there at 50% v1, after passing at 337259f; with one run each, that shows the edge and not a regression.
 
 The bound on one machine is steady CPU time. A relay takes 0.028 to 0.04 cores at 40,000 names, so 1,000 of them and the lab use all 32 before any storm,

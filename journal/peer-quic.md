@@ -51,6 +51,23 @@ on 4 cores, seeds 2, 3 and 4, alternating. The floors are 144, 144 and 160 ms. E
 
 At this size the first row gains only 8 to 15%, since the floor is most of it.
 
+### The adoption test
+
+`production` with 600 relays at f219177, with only the transport exchanged, on a machine of 32 cores that ran nothing else. The builds alternated, with the same seed and the same lab.
+
+| Family | | The fork | Own QUIC | Gain |
+| --- | --- | --- | --- | --- |
+| `regional`, seeds 811 to 813 | 5,000 ends, p99, ms | 507, 482, 439 | 373, 357, 329 | 26%, 26%, 25% |
+| | 5,000 starts | 3,067, 2,375, 2,382 | 2,011, 1,541, 1,142 | |
+| | Cold table, s | 9.1, 8.7, 8.6 | 7.5, 5.8, 5.3 | |
+| | Relays' steady cores | 20.6, 19.4, 19.0 | 10.2, 9.4, 8.7 | |
+| `tiered`, seeds 814 and 815 | 5,000 ends, p99, ms | 457, 433 | 280, 286 | 39%, 34% |
+| | 5,000 starts | 2,064, 2,211 | 970, 1,086 | |
+| | Cold table, s | 6.5, 6.6 | 4.0, 4.3 | |
+| | Relays' steady cores | 15.5, 15.4 | 6.0, 6.1 | |
+
+The required gain of a quarter is met, on `regional` only just. The fork's first run failed with 41,087 late starts, and the other nine passed.
+
 ## Decisions
 
 | Question | Choice | Alternatives |

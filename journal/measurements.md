@@ -1,0 +1,3 @@
+# Measurements of the rebuilt core
+
+The runs behind [docs/performance.md](../docs/performance.md).
