@@ -113,3 +113,6 @@ I expected short steps to suffice. But the query always had a goroutine ready to
 | Chromium, both transports and publishers | 313 to 387 ms | 87 to 163 ms |
 | Go viewer and publisher of this build | 314 to 340 ms | 49 to 51 ms |
 | Go viewer and publisher of the release | 294 to 329 ms | 536 to 548 ms |
+
+With the drain that serves publishers until its exit, two runs had 316 to 413 ms in the upgrade. In the rollback the new Go publisher had 48 to 111 ms. The
+release's, which ignores GOAWAY, had 413 to 469 ms at every viewer: better for Go viewers than before, and worse for Chromium.

@@ -76,8 +76,8 @@ Two wrong guesses came first: the connection's early close, and a missing STOP_S
 | Finding | Change | After |
 | --- | --- | --- |
 | 160 sessions with 1,024 watchers each ended the tenant's broadcast: each started 8 requests per round. | Four sessions per core take turns. | No end in 3 of 3 runs |
-| On four cores, requests that had already arrived took the relay to 265 MiB. | No request is accepted above 76%. | See the last paragraph |
-| The socket's reader took 64 packets per round, however long that was. | It takes one per 100 µs of the last round. | With ten times the viewers, the tenant's slowest start fell from 814 to 155 ms (one run each). |
+| On four cores, requests that had already arrived took the relay to 265 MiB. | No request is accepted above 76%. | 206 to 220 MiB in six runs |
+| The socket's reader took 64 packets per round, however long that was. | It takes one per 100 µs of the last round. | With ten times the viewers, the tenant's slowest start and end were 155 and 55 ms, against 814 and 287 (one run each). Three later runs had 0.9 to 1.0 s and 116 to 269 ms, so the gain is not established. |
 
 **Not solved:** 600 to 1,000 established sessions that each send 1,100 requests at once to one core can end the tenant's broadcast, with 4 GiB too.
 A round then takes 300 to 800 ms, mostly for the connections' output, and a ping needs about six rounds. Dropping bursts of requests at the gate while

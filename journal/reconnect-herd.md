@@ -53,3 +53,7 @@ A served client costs 100 to 150 µs a second, nearly all in quic-go and the ker
 
 Later runs shed 2 to 12 of the 3,333 viewers, whose frames had used a sixth of the core while they waited. Shedding now needs four times the competing
 cost, about half of a core, and three runs served all in 8.5, 9.6 and 9.7 s at a load average of 28. Over WebTransport the same herd needed 14 and 18 s.
+
+That margin is thin. In alternating runs at load averages of 110 to 340, the build before the stream gate and that change needed 6.7 to 9.3 s (five runs), and the
+build with them 9.4 to 13.6 s (six runs). The gate is 2.3% of the herd's profile, and its commit alone gave 8.7 and 10.7 s against 8.3 and 9.1, so the cause is
+not established. Shares of 96 and 97% instead of 90%, and a longer second burst, gained nothing that exceeded the noise.
