@@ -15,6 +15,8 @@ const (
 	acknowledgementDelay = 35 * time.Millisecond
 	// maxProbeInterval leaves six attempts within the publisher timeout of 1.25 s.
 	maxProbeInterval = 200 * time.Millisecond
+	// maxTimerLateness is the delay from which this process is taken to be short of CPU time.
+	maxTimerLateness = 100 * time.Millisecond
 	// maxPingGap is the longest time without a measurement after which the receive
 	// buffers count as empty. It exceeds two of the relay's ticks.
 	maxPingGap = 600 * time.Millisecond
@@ -45,7 +47,7 @@ type Pinger struct {
 // It returns at any input, so that a publisher whose media inflates its round trip stays
 // live. That needs a recent successful Ping: after a gap, such as a pause of this process,
 // input may have waited in a buffer since before the client left. Ping then requires a
-// round trip that began during the call.
+// round trip that began during the call, or if its own timer is late, returns the start of an earlier one.
 //
 // quic-go reports arrivals only through its statistics, or through a tracer that allocates
 // for every packet. Ping therefore measures when the acknowledgement is due, and assumes
@@ -64,7 +66,8 @@ func (p *Pinger) Ping(ctx context.Context) (aliveTime time.Time, err error) {
 		}
 		currentTime, current := time.Now(), p.GetMeasurement()
 		hasSample := current.SampleID != previous.SampleID
-		if sendTime := previousTime.Add(-current.LatestRoundTrip); hasSample && sendTime.After(startTime) {
+		sendTime := previousTime.Add(-current.LatestRoundTrip)
+		if hasSample && sendTime.After(startTime) {
 			p.raiseNoBacklogTime(previousTime)
 			return sendTime, nil
 		}
@@ -74,6 +77,9 @@ func (p *Pinger) Ping(ctx context.Context) (aliveTime time.Time, err error) {
 				return startTime.Add(-min(current.LatestRoundTrip, MaxInputDelay)), nil
 			}
 			return startTime.Add(-MaxInputDelay), nil
+		}
+		if hasSample && previousTime.After(startTime) && currentTime.Sub(previousTime) > interval+maxTimerLateness { // A later result would be older by the time that it arrives.
+			return sendTime, nil
 		}
 		if currentTime.Sub(previousTime) > maxPingGap { // This process was paused.
 			startTime = currentTime

@@ -94,3 +94,16 @@ func TestPingIgnoresASampleThatWaitedThroughAPause(t *testing.T) {
 		c.requireNoAnswer(t)
 	})
 }
+
+func TestStarvedPingReturnsTheStartOfAnEarlierRoundTrip(t *testing.T) {
+	runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
+		const stall, roundTrip = 300 * time.Millisecond, time.Second
+		time.Sleep(time.Second)
+		startTime := time.Now()
+		c.SendProbe = func() { time.Sleep(stall) }
+		c.scheduleInput(2*stall, roundTrip)
+		aliveTime, err := c.Ping(t.Context())
+		require.NoError(t, err)
+		assert.WithinRange(t, aliveTime, startTime.Add(stall-roundTrip), startTime.Add(2*stall-roundTrip))
+	})
+}
