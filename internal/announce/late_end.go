@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"hash/maphash"
 	"maps"
 	"time"
 
@@ -17,37 +18,48 @@ const (
 
 // A broadcast starts again only if its publisher was heard after the end was queued. A slow
 // reader gets that end much later, perhaps after the publisher has left, and the start would
-// be a reappearance. Its starts therefore wait for evidence from after the delivery.
+// be a reappearance. The starts of that name therefore wait for evidence from after the delivery.
 type lateEndGate struct {
-	faultEnds  []uint64               // The IDs of the publications whose end without a departure is queued.
-	faultEndAt timing.Time            // When the first of them was queued.
-	gateAt     timing.Time            // By when the last late output of such ends has been delivered, or 0.
-	lateEnds   map[uint64]timing.Time // That time, by publication ID.
-	heldStarts []uint32
+	faultEnds  []faultEnd  // The queued ends without a departure.
+	faultEndAt timing.Time // When the first of them was queued.
+	// lateEnds has those whose output was late, by the hash of the name. lastDeliveredAt is their latest deliveredAt.
+	lateEnds        map[uint64]lateEnd
+	lastDeliveredAt timing.Time
+	heldStarts      []uint32
 }
 
-func (w *Watcher) recordFaultEnd(id uint64) {
+type faultEnd struct{ nameHash, id uint64 }
+
+type lateEnd struct {
+	id          uint64
+	deliveredAt timing.Time // The subscriber has read the end by then.
+}
+
+var nameSeed = maphash.MakeSeed()
+
+func (w *Watcher) recordFaultEnd(p *routing.Publication) {
 	if len(w.faultEnds) == 0 {
 		w.faultEndAt = w.announcer.clock.Now
 	}
-	w.faultEnds = append(w.faultEnds, id)
+	w.faultEnds = append(w.faultEnds, faultEnd{maphash.String(nameSeed, p.Name), p.ID})
 }
 
 func (w *Watcher) handleEndsOutput() {
 	now := w.announcer.clock.Now
+	if now-w.lastDeliveredAt > timing.Lease {
+		w.lateEnds = nil
+	}
 	if len(w.faultEnds) > maxPromptEndCount || len(w.faultEnds) > 0 && now-w.faultEndAt > timing.Tick {
-		if w.gateAt = max(w.gateAt, now); len(w.faultEnds) > maxPromptEndCount {
-			w.gateAt = now + endDeliveryTime
+		if w.lastDeliveredAt = max(w.lastDeliveredAt, now); len(w.faultEnds) > maxPromptEndCount {
+			w.lastDeliveredAt = now + endDeliveryTime
 		}
 		if w.lateEnds == nil {
-			w.lateEnds = map[uint64]timing.Time{}
+			w.lateEnds = make(map[uint64]lateEnd, len(w.faultEnds))
 		}
-		maps.DeleteFunc(w.lateEnds, func(_ uint64, deliveredAt timing.Time) bool { return now-deliveredAt > timing.Lease })
-		for _, id := range w.faultEnds {
-			w.lateEnds[id] = w.gateAt
+		maps.DeleteFunc(w.lateEnds, func(_ uint64, end lateEnd) bool { return now-end.deliveredAt > timing.Lease })
+		for _, end := range w.faultEnds {
+			w.lateEnds[end.nameHash] = lateEnd{end.id, w.lastDeliveredAt}
 		}
-	} else if now-w.gateAt > timing.Lease {
-		w.lateEnds = nil
 	}
 	w.faultEnds = nil
 }
@@ -56,14 +68,15 @@ func (w *Watcher) handleEndsOutput() {
 // publication. For the name any publisher suffices: a silent one may stay announced for its
 // whole lease, and a live standby must not be missing for that long.
 func (w *Watcher) hasPassedGate(p *routing.Publication) bool {
-	if w.gateAt == 0 {
+	if w.lateEnds == nil {
 		return true
 	}
-	if deliveredAt, wasEndedLate := w.lateEnds[p.ID]; wasEndedLate && !w.confirmPublisher(p, deliveredAt) {
-		return false
+	end, wasEndedLate := w.lateEnds[maphash.String(nameSeed, p.Name)]
+	if !wasEndedLate {
+		return true
 	}
 	for sibling := range p.IterateSiblings() {
-		if w.confirmPublisher(sibling, w.gateAt) {
+		if (sibling == p || p.ID != end.id) && w.confirmPublisher(sibling, end.deliveredAt) {
 			return true
 		}
 	}

@@ -132,7 +132,7 @@ func (a *Announcer) queueEnd(p *routing.Publication) {
 				encoded = group.encodeEnd(suffix, a.hops)
 			}
 			if w.queueEnd(encoded); !p.IsEnded() {
-				w.recordFaultEnd(p.ID)
+				w.recordFaultEnd(p)
 			}
 		}
 	}

@@ -108,6 +108,8 @@ func (l *Link) HasOutput() bool {
 }
 
 // IsPeerBusy reports whether the peer is overloaded, or has sent over half of minWindowBytes that have not been applied.
+// The last report of a peer that has fallen silent does not count, since it would keep this relay from seeking another route.
 func (l *Link) IsPeerBusy() bool {
-	return !l.isSuspended && (l.isPeerOverloaded || l.expectedOffset > l.consumedOffset+minWindowBytes/2)
+	return !l.isSuspended && l.clock.Now-l.heartbeatAt < timing.AcknowledgementTimeout-timing.Tick &&
+		(l.isPeerOverloaded || l.expectedOffset > l.consumedOffset+minWindowBytes/2)
 }

@@ -238,25 +238,11 @@ func (o *origin) needsDetour() bool {
 func (o *origin) reserveBackups() bool {
 	t := o.table
 	cost := max(o.countPublications(), o.countStamped(), o.hintedCount) * len(t.peers)
-	if t.moveBudget <= 0 && !o.isBehindSilentPeer() || cost > t.backupBudget {
+	if t.moveBudget <= 0 || cost > t.backupBudget {
 		return false
 	}
 	t.backupBudget -= cost
 	return true
-}
-
-// isBehindSilentPeer reports whether a detour without leases exists, and the route leads through a peer whose own stamps have stopped.
-// That peer's last report of overload must not keep this relay from a detour until the lease has expired.
-func (o *origin) isBehindSilentPeer() bool {
-	t := o.table
-	return o.hasDetour && slices.ContainsFunc(o.routes, func(r *Route) bool {
-		if r.selected.IsEmpty() || r.peer == nil || r.peer.leases == nil || t.origins[r.peer.config.ID] == nil {
-			return false
-		}
-		return !slices.ContainsFunc(t.origins[r.peer.config.ID].listings, func(l *listing) bool {
-			return t.clock.Now-l.set.GetHeardAt(chain.MaxHops) < timing.RefreshAge
-		})
-	})
 }
 
 func (o *origin) countStamped() (count int) {
