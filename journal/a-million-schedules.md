@@ -17,6 +17,12 @@ families, and a corpus of about 100 minimized schedules, each run with 8 or 12 s
 | Two neighbors each preferred the other's claim, and alternated every 0.3 ms. | 23026822 | A backup is kept for 150 ms. | The schedule passes. |
 | A live set from outside the tree waited 1 s per hop on its way to the parent. | 23175683 | The parent gets the snapshot at once. | The schedule passes. |
 | The oldest of three publications started 2.5 to 2.75 s after the end, just before the evidence of the second arrived. | slow-standby 13692, 20064 | The wait is exactly 2.75 s. | Both pass. They were the only failures in 20,000 all-current schedules. |
+| A brief publication restarted the wait for a standby that had gone silent. | 24067538 | A publication that its live set marks as silent is not awaited. | The schedule passes. |
+| Two kills stopped a count to infinity at depth 17, in a mesh of 6. | 24041882 | The tree requests the fewest hops only if 17 origins are known. | The schedule passes. |
+| Neighbors also alternated without backups, and between two routes that were both in use. | 25221071, 26016681 | The hold applies to each name, after any move to a peer other than the supplier. | Both pass. Holding whole routes fixed only the first. |
+| A release parent's distance stayed stale; its code drops a pending update when it recreates a tree. Its child then never got a new name. | 26061983 | Hints (`routing/hint.go`), which are also passed to the supplier. | Corpus, runs that needed the allowance for detection: 36, then 28 with hints, and 13 with passing them on. |
+| A count to infinity at one step per heartbeat outbid a healed link with its penalty. | 27230569 | Worsening distances are urgent if a live set has members. | 27 of 2,000 seeds of that schedule failed, now 0. |
+| A silent peer's last report of overload blocked the detour through the release. | 31060181, 32147970 | That request ignores overload once the peer's own stamps have stopped. | 107 and 166 of 300 seeds of the minimized schedules failed, now 0. For 27072358, 283 fell to 20. |
 | A subscriber read 40,000 ends 200 ms after their output, and their publisher left in between. | `peak-relays-paused` | After more than 1,024 ends by lease, starts need evidence from 400 ms later. | Unit test only; not repeated at 600 relays. |
 
 Deleted: the separate request for detours, sending a detour to a release parent, and hiding the path from the release. `lossy-route`, 6,000 schedules, needed an
@@ -31,7 +37,8 @@ Without the request for a late route one run failed. Without the early refresh, 
 - Dating a publication by its live set instead of its ID. The stamp before its listing is too old after a cut, so it did not spare the gap where it was needed.
   An origin that replaces its own live publisher needs no gap, which was enough.
 - Refreshing every path without leases early: 17 in place of 21 on the corpus, but false ends at release relays rose from 16 to 24 in `short-cut`, and it probes all the time.
-- A current relay behind the release still learns nothing of a start that its own path does not deliver. A hint in the distances could tell it. That is most of what `release-detection` still covers, and was not built.
+- Offering claims to current peers in place of hints would cost a claim per start and link, so it was not built.
+- Allowing every detour during overload might remove the remaining false ends behind a stalling relay. It adds claims at overloaded release gateways, and was not tried.
 - Overlapping faults (20135766, all current) need stamps at the full rate on every link, four times today's on the links outside the trees. That is a choice of cost, not physics.
 - The profile of the simulation is flat, at about 11 ms per schedule.
 
@@ -52,3 +59,17 @@ Without the request for a late route one run failed. Without the early refresh, 
 - `short-cut` 1588, mixed: a false end after a cut of 1.8 s on a round trip of 0.64 s behind the release. `short-cut` 2849 and 3288: late starts on paths near 1 s with a slow publisher.
 - 23091310: three session resets within 2 s, of which the last loses its close. The next session takes 3 s.
 - The audit's wheel (F7), in the simulation with 40 seeds: no false end at a current relay, 5 at release relays. In 5 seeds a release relay had no route at the instant of the convergence check, when a request for fewest hops expired.
+  On real processes that case passed 3 of 3 runs.
+- 26220758: release relays beyond depth 20 keep an origin's drain flag for good, and then refuse a shorter route. 27130079: a silent publisher at a release origin, and then a cut of 2.1 s.
+
+## The million
+
+Commit 9dd804b, seeds 32,000,000 to 32,999,999, mixed: 6 failures. The earlier batches, of 200,000 to 250,000 on other seeds and commits, had 6, 7, 1, 4, 3, 1, 4, 5 and 2; the first two had no new allowances.
+
+| Seeds | Violation | Cause |
+| --- | --- | --- |
+| 32459386, 32601650 | False end | They pass after d477b29, which lets a leased route ask for a detour beside a silent peer. |
+| 32147970, 32635878 | False end | A relay stalls, and the detour passes the release. Its report of overload is the likely cause; they were minimized but not traced. |
+| 32169000, 32831384 | Late start, 3.4 and 3.2 s | No fault: a path of about 0.9 s through the release has 17 links, and the one with 16 must be requested. |
+
+Allowances: `one-way-cut` 78, `flapping` 44, `overlapping-faults` 6, `release-evidence` 6, `release-detection` 5, `overload` 4. Relays of the release had 1,248 false ends of their own, 1,098 of them in one batch of 100,000.
