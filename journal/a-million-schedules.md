@@ -73,3 +73,5 @@ Commit 9dd804b, seeds 32,000,000 to 32,999,999, mixed: 6 failures. The earlier b
 | 32169000, 32831384 | Late start, 3.4 and 3.2 s | No fault: a path of about 0.9 s through the release has 17 links, and the one with 16 must be requested. |
 
 Allowances: `one-way-cut` 78, `flapping` 44, `overlapping-faults` 6, `release-evidence` 6, `release-detection` 5, `overload` 4. Relays of the release had 1,248 false ends of their own, 1,098 of them in one batch of 100,000.
+
+Commit 97ca837 replaced the exception for a silent peer: its report of overload now expires. With it 32147970 passes too, and the other three still fail.
