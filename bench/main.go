@@ -23,7 +23,7 @@ import (
 
 const (
 	// relayNice keeps the relays of every system from delaying the clients that measure them.
-	relayNice = 15
+	relayNice = 10
 	// minAvailableBytes ends a benchmark before the kernel's out-of-memory killer does.
 	minAvailableBytes = 1 << 30
 )

@@ -37,7 +37,7 @@ type labRunCommand struct {
 	RelayLogLevel string   `group:"Relays" default:"info" enum:"debug,info,warn,error" help:"Level of the relays' logs."`
 	Profile       []string `group:"Relays" sep:"none" placeholder:"RELAY" help:"Save this relay's CPU, heap and goroutine profiles (repeatable)."`
 	CPULoad       int      `group:"Relays" name:"cpu-load" placeholder:"COUNT" help:"Busy processes that compete with the relays from time 0."`
-	RelayNice     int      `group:"Relays" default:"15" help:"Nice value of the relays, relative to the link emulator and the clients."`
+	RelayNice     int      `group:"Relays" default:"10" help:"Nice value of the relays, relative to the link emulator and the clients."`
 	PinRelays     bool     `group:"Relays" help:"Restrict each relay to one core, which can shorten storms on an otherwise idle machine."`
 
 	Hosts       []string `group:"Several machines" placeholder:"HOST[:PORT]" help:"All hosts of the run, in the same order on each. A host uses ports from PORT (default 10000) to 16383."`
