@@ -67,7 +67,7 @@ func (a *Announcer) HandleNewPublication(p *routing.Publication) {
 // HandleChange decides which publication of a name subscribers see: the newest that has a route and has passed its gate.
 func (a *Announcer) HandleChange(changed *routing.Publication) {
 	current := findAnnounced(changed)
-	if current != nil && (current.IsEnded() || !a.isLeased(current.GetHeardAt())) {
+	if current != nil && (current.IsEnded() || !a.isLeased(current.GetHeardAt()) && a.clock.Now >= a.table.GetEarliestExpiry()) {
 		current = a.replaceOrHide(current)
 	}
 	newest, ready := a.findCandidates(changed, current)

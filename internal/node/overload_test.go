@@ -91,3 +91,22 @@ func TestLinkTimeoutGrowsAfterAStallOfThePeer(t *testing.T) {
 		require.True(t, input.Remote.Link.IsSuspended(), "stall=%v", stall)
 	}
 }
+
+func TestPausedRelayWithALargeTableEndsOnlyWhatIsNotRenewed(t *testing.T) {
+	const nameCount = 10_000
+	m := nodetest.NewMesh(t, 3)
+	live, dead, paused := m.Relays[0], m.Relays[1], m.Relays[2]
+	m.AddLink(0, 2, false).SetDelay(50 * time.Millisecond)
+	m.AddLink(1, 2, false)
+	live.Publish(nodetest.GenerateNames(0, nameCount)...)
+	dead.Publish("dead")
+	m.AdvanceUntil(5*time.Second, "all names are announced", func() bool { return paused.CountAnnounced() == nameCount+1 })
+
+	m.Relays, dead.IsSilent = m.Relays[:2], true
+	m.AdvanceTime(6 * time.Second)
+	m.Relays = append(m.Relays, paused)
+	paused.Advance(m.Now)
+	m.AdvanceTime(timing.RenewalTimeout + 2*timing.Resolution)
+	require.Nil(t, paused.FindAnnounced("dead"))
+	require.EqualValues(t, 1, paused.Announcer.GetStatistics().FaultEndCount)
+}

@@ -319,10 +319,22 @@ func (o *origin) reviewLeases() {
 	}
 }
 
+// largeTableSize is the number of publications whose ends take longer to write than the peers take to renew their leases.
+const largeTableSize = 8192
+
+// GetEarliestExpiry returns the time before which no lease expires. A long pause outlasts all of them. To end a
+// large table at once would put the ends of publishers that have left behind those of all that have not.
+func (t *Table) GetEarliestExpiry() timing.Time {
+	if t.clock.ResumedAt-t.clock.StalledAt >= timing.LongPause && t.countPublications() >= largeTableSize {
+		return t.clock.ResumedAt + timing.RenewalTimeout
+	}
+	return timing.Never
+}
+
 // expireLeases returns when the next lease can expire. It visits a publication only once the evidence that it shares with others has expired.
 func (o *origin) expireLeases() (nextExpiry timing.Time) {
 	t, now := o.table, o.table.clock.Now
-	if nextExpiry = o.getHeardAt(o.announced, chain.MaxHops, true) + timing.Lease; nextExpiry > now {
+	if nextExpiry = max(o.getHeardAt(o.announced, chain.MaxHops, true)+timing.Lease, t.GetEarliestExpiry()); nextExpiry > now {
 		return nextExpiry
 	}
 	o.leaseReviewAt = timing.Infinity // The listener lowers it if it announces another publication.

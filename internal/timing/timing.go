@@ -38,6 +38,9 @@ const (
 	BackupStampInterval = time.Second
 	// StampTimeout is the time without a new stamp after which no path to the origin is taken to work.
 	StampTimeout = BackupStampInterval + Tick
+	// RenewalTimeout is how long a large table waits for stamps after a pause of LongPause or more, before its leases expire.
+	RenewalTimeout = 400 * time.Millisecond
+	LongPause      = 2 * time.Second
 	// Retention is how long a publication is remembered after its end, and a live set after its last stamp.
 	Retention = 10 * time.Second
 )
