@@ -42,7 +42,34 @@ The last row has two causes that the log showed only once the first was gone.
 - The emulator competed with the relays, and ran 330 to 460 ms late with 4,000 dropped packets. That is a queue which no relay can see. `--relay-nice 19` removed it, but a relay that
   shared a core with a thread of the lab then got 1.2% of that core, and two runs had 106 and 55 false ends. Raising only the emulator keeps it within 50 ms.
 
-## Considered and not built
+The kernel's pressure figures would let light relays yield to starved ones. That was not built: they describe the machine and not the relay, and mean nothing where a relay has its own host.
 
-- Freezing an origin's tree while its stamps stand still would remove the count to infinity altogether. It would also delay a reroute to a much slower path by up to 2 s.
-- The kernel's pressure figures would let light relays yield to starved ones. They describe the machine and not the relay, and mean nothing where a relay has its own host.
+## Gateways that are starved
+
+A gateway with 74 links needs 7 to 10% of a core without any fault. On a saturated machine it gets 3 to 6%, because the scheduler first serves the relays that ask for less.
+These changes came from `region-cut` on the scale-free family, `upgrade` on two tiers, and a restarted gateway among 98 relays of the release. Figures are single runs.
+
+| Cause | Change | Effect |
+| --- | --- | --- |
+| An iteration read the socket for 1 ms of wall time, which was a few datagrams. Stamps and acknowledgements waited there, and the dating counted that wait twice. | An iteration drains the socket. | The gateway's median lease age fell from 2.2 to 0.9 s, and 490 false ends to none. |
+| Origins that waited for a claim, a move or newer evidence were reviewed at each tick as urgent work: 12% of all CPU time. | Only a lease makes a timed review urgent. The same commit extends a link's timeouts after a stall of the peer. | The run passed twice, with recoveries of 9.9 and 9.3 s against 10.5 to 11.7. The extension's own gain was not measured: the 480 suspensions of that run were the cut links. |
+| A gateway paused after the same 32 KiB as an edge. | One more round between pauses for every 8 links | Starts in an upgrade batch: p99 from 3.07 to 2.65 s. The scale-free recovery was 11.0 s in the next run. |
+| The release sends backups unasked, and each claim or proof of one caused a review of all 98 routes of its origin. | A redundant route causes no review, and at most 8 candidates are probed. | A full core for 1.5 s instead of 7 s; the table after 1.4 s instead of 1.7 |
+| A partition counted to infinity for seconds, and each lease that was about to expire was visited ten times. The lab's clients had also shrunk to two threads, because a starved process uses little CPU time, and answered pings 5 s late. | No new parent while stamps have stopped; one review at the expiry; the lab watches its own lateness. | `peak-region-cut` at 600 relays: from 4.6 million stale names and 2.7 million false ends to 8 and none, on a shared machine. In the simulation the first change cuts the distances after a partition from 5,025 to 644. |
+| A starved origin never completed a ping, because it waited for a round trip that had begun during the call. | It takes an earlier round trip, dated at its start. | Not measured alone |
+
+The rule for stopped stamps makes a small mesh with fast links slightly worse (625 distances against 544), where the hold already suffices. The
+mutation test of `hold` therefore now measures a drain.
+
+## What did not work
+
+- **A stricter pacer** (a target of 0.5 to 2 ms, factors of 24 to 48) shortened a gateway's starvation from 5 to 2 s. The recovery took 14 s instead of 11, and the cold table up to 10.6 s instead of 6.4.
+- **Relays at nice 15 or 16.** 520 relays on 8 cores then passed, where the lab's clients starve at nice 10. On 32 cores, `peak-relays-paused` had 42,000 false ends at nice 15 and none at 10. Nice 5 to 7 gave fewer late starts there. The default stays 10.
+- **Waiting 400 ms for stamps after any long pause.** The simulation requires overdue ends at once, and promise 1 wins. It is kept only for large tables, where it spares a million restarts in `peak-relays-paused`.
+  It did not bring the last ends of a resumed relay within the checker's 1 s: they took 1.05 to 1.45 s. The first round after the pause costs 50 ms of CPU time, which is a second at that relay's share.
+- **Pausing bulk work for 650 ms after such a pause:** 2,287, 17 and 21,342 stale names, against 26,190, 20,582 and 5,091. Not kept.
+
+## What remains
+
+Fair scheduling gives a relay that needs several times the average no way to get it while the machine is saturated. Each remaining failure under overload is of that kind: a resumed relay,
+a gateway among 1,000 relays, and the dense family. The last needs links that idle more cheaply, since 19,800 links take about 26 of the 32 cores for heartbeats and stamps alone (scaled from 60 relays).
