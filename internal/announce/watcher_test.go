@@ -187,6 +187,23 @@ func TestStartAfterManyEndsNeedsEvidenceFromAfterTheirDelivery(t *testing.T) {
 	}
 }
 
+// Otherwise a series of such ends would delay every start for as long as the series lasts.
+func TestManyEndsDelayNoStartOfAnotherName(t *testing.T) {
+	m := nodetest.NewPath(t, 3, false)
+	cutOrigin, edge, otherOrigin, names := m.Relays[0], m.Relays[1], m.Relays[2], nodetest.GenerateNames(0, 2000)
+	watcher := edge.AddWatcher("")
+	cutOrigin.Publish(names...)
+	m.AdvanceTime(time.Second)
+	require.Len(t, watcher.ReadEvents(), len(names))
+
+	for cutOrigin.GetEndpoint(edge).Disconnect(); edge.CountAnnounced() > 0; {
+		m.AdvanceTime(nodetest.Step)
+	}
+	require.Len(t, watcher.ReadEvents(), len(names))
+	otherOrigin.Publish("unrelated")
+	require.Equal(t, []string{"+unrelated"}, watcher.ReadEvents())
+}
+
 // The newer publisher is silent and stays announced for its lease, so only the standby can give evidence.
 func TestSlowWatcherGetsAStartOnEvidenceOfAStandby(t *testing.T) {
 	m := nodetest.NewPath(t, 2, false)

@@ -15,7 +15,9 @@ import (
 // flapInterval is the period at which a link with heavy loss counts as failing and returning.
 const flapInterval = 5 * time.Second
 
-// condition is a case, stated in docs/guarantees.md, in which the lab's checker demands more than a relay can do.
+// condition is a case, stated in docs/guarantees.md, in which the simulation accepts a run that the lab's checker fails.
+// Most follow from what a relay can know, or from the code of the release. overlapping-faults does not: it accepts
+// the one restart that promise 3 allows, which stamps at the full rate on every link would avoid at a higher cost.
 type condition struct {
 	name  string
 	kinds []check.Kind
@@ -32,7 +34,6 @@ func listConditions() []condition {
 		{name: "distant-standby", kinds: []check.Kind{check.ExcessRestart}, isExcused: (*simulation).isTakeoverByDistantStandby},
 		{name: "overlapping-faults", kinds: []check.Kind{check.FalseEnd}, addEvents: (*simulation).addOverlappingFaults},
 		{name: "release-detection", kinds: []check.Kind{check.Missing}, addEvents: (*simulation).addFailureDetections},
-		{name: "overload", kinds: []check.Kind{check.Missing}, isExcused: (*simulation).isDelayedByOverload},
 		{name: "release-evidence", kinds: []check.Kind{check.FalseEnd}, isExcused: (*simulation).isEvidenceLostInRelease},
 		{name: "release-alone", kinds: []check.Kind{check.Missing, check.ExcessRestart, check.Reappearance}, isExcused: (*simulation).isReproducedByRelease},
 	}
@@ -140,13 +141,6 @@ func (*simulation) addOverlappingFaults(timeline *trace.Trace) {
 			appendInterruption(timeline, original, event.Time-time.Microsecond, event.Link)
 		}
 	}
-}
-
-// isDelayedByOverload reports whether a relay was overloaded during a late start, so that its peers asked no
-// others for claims. A schedule that limits the CPU time has a deadline for those starts instead.
-func (s *simulation) isDelayedByOverload(missing check.Violation) bool {
-	isInDelay := func(at time.Duration) bool { return missing.Time-check.StartLimit < at && at < missing.Time }
-	return !s.hasCPULimit && slices.ContainsFunc(s.relays, func(r *relay) bool { return slices.ContainsFunc(r.overloadTimes, isInDelay) })
 }
 
 // isTakeoverByDistantStandby reports whether the relay had announced an older publication only after a wait

@@ -22,7 +22,6 @@ type core interface {
 	removeWatcher(removed coreWatcher)
 	startDrain()
 	hasWithdrawn() bool
-	IsOverloaded() bool
 
 	// inspectName returns the publications of name.
 	inspectName(name []byte) []publicationState

@@ -92,7 +92,6 @@ func (c *releaseCore) addWatcher(wake func()) coreWatcher {
 }
 
 func (c *releaseCore) removeWatcher(removed coreWatcher) { c.RemoveWatcher(removed.(*node.Watcher)) }
-func (c *releaseCore) IsOverloaded() bool                { return c.GetTable().IsShortOfCPU() }
 func (c *releaseCore) startDrain()                       { c.GetTable().Drain() }
 func (c *releaseCore) hasWithdrawn() bool                { return c.GetTable().HasWithdrawn() }
 

@@ -158,3 +158,12 @@ func TestOneDirectionRenewsNoLease(t *testing.T) {
 		return newScript("A-B", mix).publish(0, "A", "x").cutOneWay(2000, "B", "A").pause(3000, "B").resume(4700, "B").build(12000)
 	}, func(o outcome) { o.requireTransitions("x", 2, 2, "B") })
 }
+
+// B reports overload when it resumes, and then fails. That report must not keep D from requesting the route through C.
+func TestOverloadReportOfSilentPeerDelaysNoStart(t *testing.T) {
+	for _, pauseTime := range []int{2950, 3050, 3300, 3900} {
+		runScript(t, newScript("A-B:10 B-D:10 A-C:40 C-D:40", allV2).publish(0, "A", "y").
+			pause(2000, "B").resume(2900, "B").pause(pauseTime, "B").publish(pauseTime+20, "A", "x").build(9000),
+			func(o outcome) { o.requireTransitions("x", 1, 1, "C", "D") })
+	}
+}

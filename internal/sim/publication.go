@@ -85,7 +85,7 @@ type previousAnnouncement struct {
 func (o *observer) recordStart(key publicationKey, hops []uint64) {
 	const (
 		releaseStandbyTimeout = 2500 * time.Millisecond
-		// distantRoundTrip leaves less than a period of pings and a retransmission until that timeout.
+		// distantRoundTrip leaves too little of either standby timeout for a period of pings and a retransmission.
 		distantRoundTrip = 2 * time.Second
 	)
 	s, previous := o.process.simulation, &o.previous[key.name]
@@ -93,7 +93,11 @@ func (o *observer) recordStart(key publicationKey, hops []uint64) {
 		started.publishers[0].roundTrip+2*s.sumLinkDelays(hops) >= distantRoundTrip {
 		s.distantTakeovers = append(s.distantTakeovers, check.Violation{Relay: o.process.name, Name: string(s.names[key.name]), Time: s.now})
 	}
-	previous.id, previous.wasLate = key.id, previous.id != 0 && s.now-previous.endedAt >= releaseStandbyTimeout-2*maxReadDelay
+	standbyTimeout := timing.StandbyTimeout
+	if o.process.isRelease {
+		standbyTimeout = releaseStandbyTimeout
+	}
+	previous.id, previous.wasLate = key.id, previous.id != 0 && s.now-previous.endedAt >= standbyTimeout-2*maxReadDelay
 }
 
 func (s *simulation) sumLinkDelays(hops []uint64) (sum time.Duration) {

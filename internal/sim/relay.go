@@ -22,15 +22,14 @@ const (
 // relay is one relay of the topology, across its restarts.
 type relay struct {
 	random
-	simulation    *simulation
-	index         int
-	name          string
-	id            uint64
-	noTransit     bool
-	peerings      []*peering
-	builds        []startedBuild  // Of each process.
-	overloadTimes []time.Duration // The ticks at which it was overloaded.
-	latest        *process        // It may have exited.
+	simulation *simulation
+	index      int
+	name       string
+	id         uint64
+	noTransit  bool
+	peerings   []*peering
+	builds     []startedBuild // Of each process.
+	latest     *process       // It may have exited.
 }
 
 type startedBuild struct {
@@ -232,9 +231,7 @@ func (p *process) runCore() {
 		p.recordReleaseLinkChanges()
 	}
 	if p.isTickDue {
-		if p.isTickDue = false; p.core.IsOverloaded() {
-			p.overloadTimes = append(p.overloadTimes, s.now)
-		}
+		p.isTickDue = false
 		for _, peering := range p.peerings {
 			peering.superviseSession(peering.getSide(p.index))
 		}
