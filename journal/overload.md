@@ -56,6 +56,7 @@ These changes came from `region-cut` on the scale-free family, `upgrade` on two 
 | A gateway paused after the same 32 KiB as an edge. | One more round between pauses for every 8 links | Starts in an upgrade batch: p99 from 3.07 to 2.65 s. The scale-free recovery was 11.0 s in the next run. |
 | The release sends backups unasked, and each claim or proof of one caused a review of all 98 routes of its origin. | A redundant route causes no review, and at most 8 candidates are probed. | A full core for 1.5 s instead of 7 s; the table after 1.4 s instead of 1.7 |
 | A partition counted to infinity for seconds, and each lease that was about to expire was visited ten times. The lab's clients had also shrunk to two threads, because a starved process uses little CPU time, and answered pings 5 s late. | No new parent while stamps have stopped; one review at the expiry; the lab watches its own lateness. | `peak-region-cut` at 600 relays: from 4.6 million stale names and 2.7 million false ends to 8 and none, on a shared machine. In the simulation the first change cuts the distances after a partition from 5,025 to 644. |
+| With the release as half of the mesh, leases are proofs, which wait for the announce stream. The pacer paused that stream. | No pause while a proof waits | 300 relays on 12 cores: 114, 139 and 0 false ends against 5,120 and 31,155. The release alone had 14,429. |
 | A starved origin never completed a ping, because it waited for a round trip that had begun during the call. | It takes an earlier round trip, dated at its start. | Not measured alone |
 
 The rule for stopped stamps makes a small mesh with fast links slightly worse (625 distances against 544), where the hold already suffices. The

@@ -158,6 +158,11 @@ func (l *Link) handleClockSample(sentAt timing.Time) {
 	}
 }
 
+// IsBlockingProofs reports whether proofs wait for announce input or output.
+func (l *Link) IsBlockingProofs() bool {
+	return !l.isClosed && !l.isSuspended && (len(l.heldProofs) > 0 || l.peer != nil && l.peer.HasWithheldProofs())
+}
+
 // releaseProofs applies the proofs whose barrier has been consumed.
 func (l *Link) releaseProofs() {
 	releasedCount := 0

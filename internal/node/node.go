@@ -115,6 +115,9 @@ func (n *Node) Run() (next timing.Time) {
 	}
 	n.Table.ApplyLiveSets()
 	n.applyTimeouts()
+	if now < n.pacer.pausedUntil && n.Table.DependsOnProofs() && slices.ContainsFunc(n.links, (*link.Link).IsBlockingProofs) {
+		n.pacer.pausedUntil = now // Without stamps, leases wait for the bulk work.
+	}
 	isPaused, bulkBytes := now < n.pacer.pausedUntil, 0
 	if !isPaused {
 		bulkBytes = n.Table.ReleaseReviews(roundBytes/reviewBytes)*reviewBytes + n.runTasks(link.TaskReadAnnounce, roundBytes)

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 func TestStormIsForwardedBeforeItIsApplied(t *testing.T) {
@@ -109,4 +111,21 @@ func TestPausedRelayWithALargeTableEndsOnlyWhatIsNotRenewed(t *testing.T) {
 	m.AdvanceTime(timing.RenewalTimeout + 2*timing.Resolution)
 	require.Nil(t, paused.FindAnnounced("dead"))
 	require.EqualValues(t, 1, paused.Announcer.GetStatistics().FaultEndCount)
+}
+
+func TestLateRelayPausesAnnounceInputUnlessAProofWaitsForIt(t *testing.T) {
+	backlog := bytes.Repeat(v1.AppendAnnounce(nil, false, []byte("never/announced"), nil), 20_000)
+	for _, proofs := range [][]control.Proof{nil, {{Key: 1}}} {
+		m := nodetest.NewMesh(t, 2)
+		r, input := m.Relays[0], m.AddLink(0, 1, true)
+		input.Remote.Link.Close()
+		input.ReceiveControl(v1.AppendFrame(nil, control.AppendPayload(nil, &control.Frame{BarrierOffset: uint64(len(backlog)), Proofs: proofs})))
+		starveRelay(m, r, time.Second)
+
+		input.ReceiveAnnounce(backlog)
+		for range 100 {
+			r.Run()
+		}
+		require.Equal(t, proofs != nil, len(input.PeekAnnounce()) == 0, "proofs=%v", proofs)
+	}
 }

@@ -50,6 +50,7 @@ type Peer struct {
 
 	queues             [ClassCount][]*origin
 	hasUrgentDistances bool
+	hasWithheldProofs  bool
 	dueDistances       []*origin
 	dueProofs          []*export
 	dueProbes          []*Route

@@ -148,6 +148,9 @@ func (r *Route) needsRefresh() bool {
 // reviewProofs asks for the proofs that stamps do not replace, and queues those that peers follow.
 func (o *origin) reviewProofs() {
 	now := o.table.clock.Now
+	if !o.isLeasedPath {
+		o.table.unleasedPathAt = now
+	}
 	var best *Route // The most preferred route that is in use and works.
 	isObserved, candidateCount := !o.waiting.IsEmpty(), 0
 	for _, r := range o.routes {
@@ -334,7 +337,16 @@ func (p *Peer) TakeProofs(proofs []control.Proof) []control.Proof {
 		}
 		return true
 	})
+	p.hasWithheldProofs = len(p.dueProofs) > 0
 	return proofs
+}
+
+// HasWithheldProofs reports whether the last TakeProofs left any for later updates.
+func (p *Peer) HasWithheldProofs() bool { return p.hasWithheldProofs }
+
+// DependsOnProofs reports whether some leases of this relay or of its peers have no stamps.
+func (t *Table) DependsOnProofs() bool {
+	return t.unleasedPeerCount > 0 || t.clock.Now-t.unleasedPathAt < timing.Lease
 }
 
 // TakeProbes appends the probes that are due.

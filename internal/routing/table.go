@@ -71,6 +71,7 @@ type Table struct {
 	drainState
 	defaultSupplier defaultSupplier
 
+	unleasedPathAt   timing.Time // The last review of an origin whose path lacks leases.
 	reportsAllRoutes bool
 	statistics       Statistics
 	departures       []*Publication
@@ -96,6 +97,7 @@ func NewTable(config Config, clock *timing.Clock, listener Listener) *Table {
 	t := &Table{
 		config: config, clock: clock, listener: listener, random: rand.New(rand.NewPCG(config.Seed, config.RelayID)),
 		store: newStore(), origins: map[uint64]*origin{}, routesByKey: map[chain.Key]*Route{}, schedule: schedule{nextTimeout: timing.Infinity},
+		unleasedPathAt: timing.Never,
 	}
 	t.createLocalRoute()
 	t.Leases = lease.NewTable(clock, leaseListener{t}, config.RelayID, t.random.Uint64(), !config.NoTransit)
