@@ -119,8 +119,9 @@ func TestLateRelayPausesAnnounceInputUnlessAProofWaitsForIt(t *testing.T) {
 		m := nodetest.NewMesh(t, 2)
 		r, input := m.Relays[0], m.AddLink(0, 1, true)
 		input.Remote.Link.Close()
-		input.ReceiveControl(v1.AppendFrame(nil, control.AppendPayload(nil, &control.Frame{BarrierOffset: uint64(len(backlog)), Proofs: proofs})))
-		starveRelay(m, r, time.Second)
+		frame := control.Frame{AnnounceOffset: uint64(len(backlog)), BarrierOffset: uint64(len(backlog)), Proofs: proofs}
+		input.ReceiveControl(v1.AppendFrame(nil, control.AppendPayload(nil, &frame)))
+		starveRelay(m, r, 2*timing.Tick)
 
 		input.ReceiveAnnounce(backlog)
 		for range 100 {
