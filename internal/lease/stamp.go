@@ -48,16 +48,20 @@ func (s *Set) applyStamp(received stamp) {
 	if received.heardAt <= s.heardAt[received.hops] {
 		return
 	}
+	now, isNewest := t.clock.Now, received.heardAt > s.heardAt[chain.MaxHops]
+	if isNewest {
+		s.renewedAt = now
+	}
 	if received.version > s.version && !mutation.IsActive(mutation.StampVersion) {
 		if len(s.pendingStamps) == maxPendingStamps {
 			s.pendingStamps = slices.Delete(s.pendingStamps, 0, 1)
 		}
 		s.pendingStamps = append(s.pendingStamps, received)
+		// It shows that a path works, and only a parent sends a snapshot of its version without delay.
+		if isNewest && s.IsObserved {
+			t.listener.HandleRenewal(s)
+		}
 		return
-	}
-	now := t.clock.Now
-	if received.heardAt > s.heardAt[chain.MaxHops] {
-		s.renewedAt = now
 	}
 	for hops := received.hops; hops < len(s.heardAt) && s.heardAt[hops] < received.heardAt; hops++ {
 		s.heardAt[hops] = received.heardAt

@@ -167,3 +167,9 @@ func TestOverloadReportOfSilentPeerDelaysNoStart(t *testing.T) {
 			func(o outcome) { o.requireTransitions("x", 1, 1, "C", "D") })
 	}
 }
+
+// The restarted r1 has no log of the changes that the others have missed, so each needs a snapshot, which only a parent sends at once.
+func TestStampThatAwaitsItsVersionAllowsANewParent(t *testing.T) {
+	runScript(t, newScript(formatLine(12, 30), allV2).publish(0, "r0", "x").publish(0, "r0", "y").
+		pause(1500, "r0").kill(2000, "r1").start(6000, "r1").resume(6000, "r0").silence(6000, "r0", "y").build(14000), nil)
+}
