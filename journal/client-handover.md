@@ -34,6 +34,8 @@ The rest took four more changes. The figures are for one address and an immediat
 | A new publication does not wait for further evidence if the announced one has no route | 0; 0 | 0.24 s; 0.07 to 0.29 s |
 | The Go client waits 50 to 100 ms before its first attempt, which was lost and repeated after 200 ms | 0; 0 | 0.10 to 0.13 s; 0.08 to 0.28 s |
 
+The 0.75 s later became 0.5 s, so that the ends after a crash and restart stay within 1 s on long paths.
+
 A publisher that never returns would now be announced until 6 s after SIGTERM, against 4.1 s after a kill. So a default drain stops renewing its
 leases after 0.4 s, and the name ends at 4.6 s. That leaves a restart about 2 s at an edge, and 1 s at a transit relay whose peers have no other path.
 In two such runs of nine, on a loaded machine and before the last three changes, the name was absent for 0.5 and 0.8 s.

@@ -92,6 +92,7 @@ func (p *Publication) GetPublisherHop() uint64 { return p.origin.table.owners[p]
 // Publish starts a publication of name. One of another session becomes its standby. hopID is the publisher's own ID, or 0.
 func (p *Publisher) Publish(name []byte, hopID uint64) error {
 	t, clock := p.table, p.table.clock
+	t.ApplyLiveSets() // An insertion can free a tombstone that a queued departure refers to.
 	if err := v1.CheckName(name); err != nil {
 		return err
 	}

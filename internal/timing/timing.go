@@ -63,7 +63,7 @@ const (
 	// SilentPublisherAge is the age at which a publisher is silent although its input arrives.
 	SilentPublisherAge = 2 * time.Second
 	// RestartGrace is the time after a relay's start in which its publishers can return without a gap in their broadcasts.
-	RestartGrace = 3 * Tick
+	RestartGrace = 2 * Tick
 )
 
 // Several publishers of one name.
