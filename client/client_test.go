@@ -81,6 +81,8 @@ func TestWatchHidesAReconnection(t *testing.T) {
 		relay.restartAfter(reconnectGrace + 100*time.Millisecond)
 		assert.ElementsMatch(t, []Event{{"same", false, firstID}, {"replaced", false, secondID}}, events.takeItems())
 		relay.send(relay.acceptAnnounceStream(""), encodeActive("same", firstID))
+		assert.Empty(t, events.takeItems(), "without leases, the relay may still announce a publisher that has left")
+		advanceTime(staleLimit + silenceDetectionTime)
 		assert.Equal(t, []Event{{"same", true, firstID}}, events.takeItems())
 
 		relay.client.Close()

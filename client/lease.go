@@ -63,7 +63,7 @@ func (v *view) holdStartLocked(name string, next entry) bool {
 	if source.leases == nil {
 		// Without leases, the proof is that the relay has neither ended the publication in time nor failed.
 		delay := time.Until(lost.endTime.Add(staleLimit))
-		if delay <= 0 || lost.reporter == nil {
+		if delay <= 0 {
 			return false
 		}
 		time.AfterFunc(delay+silenceDetectionTime, func() {

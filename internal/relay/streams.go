@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/forward"
@@ -175,7 +176,7 @@ func isTimeout(err error) bool {
 func writeWithTimeout(stream transport.SendStream, data []byte, timeout time.Duration) error {
 	_ = stream.SetWriteDeadline(time.Now().Add(timeout)) // It fails only on a stream whose writes fail too.
 	_, err := stream.Write(data)
-	if isTimeout(err) {
+	if errors.Is(err, os.ErrDeadlineExceeded) { // An idle timeout of the session is no stall.
 		return errStalled
 	}
 	return err
