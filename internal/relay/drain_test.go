@@ -178,8 +178,7 @@ func TestBroadcastsOfAShortDrainEndWithoutTheirPublisher(t *testing.T) {
 			startTime := time.Now()
 			require.NoError(t, draining.Drain())
 			observer.waitForEvents("x", active, ended)
-			// Renewals until the handover would take more than 5.5 s.
-			assert.Less(t, time.Since(startTime), 5500*time.Millisecond)
+			assert.Less(t, time.Since(startTime), 5*time.Second)
 			waitForClose(t, publisher.Context(), transport.CodeClosed)
 			assert.Contains(t, fmt.Sprint(context.Cause(publisher.Context())), reason)
 		})

@@ -6,6 +6,7 @@ package sessions_test
 import (
 	"context"
 	"crypto/tls"
+	"log"
 	"os"
 	"os/exec"
 	"sync"
@@ -26,7 +27,13 @@ var (
 	unverifiedTLS = &tls.Config{InsecureSkipVerify: true}
 )
 
-func TestMain(m *testing.M) { testsupport.RunWithBinary(m, &binaryPath) }
+func TestMain(m *testing.M) {
+	if address := os.Getenv(tenantVariable); address == "" {
+		testsupport.RunWithBinary(m, &binaryPath)
+	} else if err := runTenant(address); err != nil {
+		log.Fatal(err)
+	}
+}
 
 func newRelayCommand(environment ...string) *exec.Cmd {
 	const freePort = "127.0.0.1:0"

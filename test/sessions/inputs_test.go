@@ -23,17 +23,19 @@ var sessionInputs = []struct {
 	// prepareSession returns the function that sends the input. It returns at the latest when the session has ended.
 	prepareSession func(ctx context.Context, session transport.Session) (send func())
 	prepareRelay   func(t *testing.T, address string)
+	// exceedsMemory marks an input that the relay would hold in full, so that it has to close sessions.
+	exceedsMemory bool
 }{
-	{"streams", "raw QUIC, WebTransport", openAllStreams, nil},
-	{"unread data", "raw QUIC, WebSocket", fillReceiveWindow, nil},
-	{"one byte per stream", "", sendRequests(func(int) []byte { return []byte{v1.StreamSubscribe} }), nil},
-	{"incomplete messages", "", sendRequests(func(int) []byte { return v1.AppendVarint([]byte{v1.StreamSubscribe}, v1.MaxMessageBytes) }), nil},
-	{"watchers", "", sendRequests(func(index int) []byte { return encodeAnnounceRequest(strconv.Itoa(index)) }), nil},
-	{"unread announcements", "raw QUIC", sendRequests(func(int) []byte { return encodeAnnounceRequest("") }), publishBroadcasts(10_000, 0)},
-	{"subscriptions", "", sendRequests(encodeSubscribe), publishBroadcasts(1, 100)},
-	{"unread frames", "", sendRequests(encodeSubscribe), publishBroadcasts(1, 0x4000)},
-	{"names", "raw QUIC", announceNames, nil},
-	{"largest frames", "", sendLargestFrames, nil},
+	{"streams", "raw QUIC, WebTransport", openAllStreams, nil, false},
+	{"unread data", "raw QUIC, WebTransport, WebSocket", fillReceiveWindow, nil, true},
+	{"one byte per stream", "", sendRequests(func(int) []byte { return []byte{v1.StreamSubscribe} }), nil, false},
+	{"incomplete messages", "", sendRequests(func(int) []byte { return v1.AppendVarint([]byte{v1.StreamSubscribe}, v1.MaxMessageBytes) }), nil, false},
+	{"watchers", "", sendRequests(func(index int) []byte { return encodeAnnounceRequest(strconv.Itoa(index)) }), nil, false},
+	{"unread announcements", "raw QUIC", sendRequests(func(int) []byte { return encodeAnnounceRequest("") }), publishBroadcasts(10_000, 0), false},
+	{"subscriptions", "", sendRequests(encodeSubscribe), publishBroadcasts(1, 100), false},
+	{"unread frames", "", sendRequests(encodeSubscribe), publishBroadcasts(1, 0x4000), false},
+	{"names", "raw QUIC", announceNames, nil, false},
+	{"largest frames", "", sendLargestFrames, nil, false},
 }
 
 // openAllStreams opens the streams of both kinds without sending anything. A write to the last ones then opens all at the relay.

@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	"github.com/relaymesh/relaymesh/internal/transport/qmux"
@@ -70,26 +68,6 @@ func openSessions(ctx context.Context, t *testing.T, transportName, address stri
 	return sessions
 }
 
-// startTenant publishes and watches a broadcast. The function that it returns requires that this has not ended, and that another starts.
-func startTenant(t *testing.T, address string) (requireUndisturbed func()) {
-	tenant := dialClient(t, address)
-	var startCount, endCount atomic.Int64
-	go func() {
-		_ = tenant.Watch(t.Context(), "tenant", func(events []client.Event) { // A failure shows in the counts.
-			for _, event := range events {
-				map[bool]*atomic.Int64{true: &startCount, false: &endCount}[event.IsActive].Add(1)
-			}
-		})
-	}()
-	publishName := func(name string, expectedCount int64) {
-		require.NoError(t, tenant.Publish(nil, name))
-		require.Eventually(t, func() bool { return startCount.Load() >= expectedCount }, waitTimeout, time.Millisecond, "%s has not started", name)
-		require.Zero(t, endCount.Load(), "a broadcast of the tenant has ended")
-	}
-	publishName("tenant/first", 1)
-	return func() { publishName("tenant/second", 2) }
-}
-
 func TestSessionsAtTheirLimitsLeaveTheRelayWithinItsMemory(t *testing.T) {
 	for _, input := range sessionInputs {
 		for transportName := range sessionDialers {
@@ -110,6 +88,9 @@ func TestSessionsAtTheirLimitsLeaveTheRelayWithinItsMemory(t *testing.T) {
 				}
 				for _, send := range senders {
 					go send()
+				}
+				if input.exceedsMemory {
+					relay.WaitForLog(t, "reason=max-memory-mib")
 				}
 				time.Sleep(*loadDuration)
 				startTime := time.Now()
