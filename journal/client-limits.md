@@ -64,7 +64,8 @@ WebTransport ended another tenant's broadcast. The rows below are 160 sessions t
 | WebSocket: allocate a stream at its first frame, or when it is accepted | 234 MiB became 60. |
 
 The gate reuses the packet keys of the peer transport. It costs 3.6% of the CPU time in `bench sessions`, and 1.7 KiB per session. It finds a connection
-by its address, so it passes the packets of a client that changes address and connection ID together, or speaks QUIC version 2. The guard remains for those.
+by its address, so it passes the packets of a client that changes address and connection ID together. The guard remains for those.
+QUIC version 2 has other keys and passed it too, so the listener now offers only version 1.
 
 Chromium's page crashed in about half of the closes by the new server side, until that reset all streams before the capsule, as the draft requires.
 Two wrong guesses came first: the connection's early close, and a missing STOP_SENDING on the CONNECT stream.
@@ -79,9 +80,24 @@ Two wrong guesses came first: the connection's early close, and a missing STOP_S
 | On four cores, requests that had already arrived took the relay to 265 MiB. | No request is accepted above 76%. | 206 to 220 MiB in six runs |
 | The socket's reader took 64 packets per round, however long that was. | It takes one per 100 µs of the last round. | With ten times the viewers, the tenant's slowest start and end were 155 and 55 ms, against 814 and 287 (one run each). Three later runs had 0.9 to 1.0 s and 116 to 269 ms, so the gain is not established. |
 
-**Not solved:** 600 to 1,000 established sessions that each send 1,100 requests at once to one core can end the tenant's broadcast, with 4 GiB too.
-A round then takes 300 to 800 ms, mostly for the connections' output, and a ping needs about six rounds. Dropping bursts of requests at the gate while
-CPU time is short did not help, and was removed. Output to watchers would have to be paced across sessions, as frames are.
+## A million requests at once
+
+`go test ./test/sessions -run TestSessionsAt -v -every-input -sessions 1000 -max-memory-mib 4096 -load-duration 6s` makes 1,000 established sessions
+send 1,100 requests each to one core. That ended the tenant's broadcast, because a ping needs about six rounds of the scheduler.
+The table has the longest round of each half second, in single runs.
+
+| Step, each on top of the last | Watchers of empty prefixes | Watchers of 10,000 names |
+| --- | --- | --- |
+| Before | 230 to 715 ms | 140 to 860 ms with 600 sessions, and an end |
+| Drop bursts at the gate while CPU time is short | No gain; removed | |
+| The gate limits requests to 5,000 a second per core, beyond an allowance per connection | 0 to 120 ms | 35 to 680 ms |
+| Large outputs for new watchers take turns, 16 per core and round, and one per session | | 5 to 80 ms |
+
+The output was first taken for the only cause. A profile showed a third of the CPU time in quic-go's allocation of streams that nobody had accepted yet,
+and nearly all of those were within the 32 free streams of a packet. One end remained while the rounds were short. The tenant then shared a process with the load, which
+probably starved it. It now has its own.
+
+WebSocket clients do not pass the gate. Their streams are allocated one message at a time.
 
 ## Packet size
 

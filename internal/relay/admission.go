@@ -31,6 +31,7 @@ type admissionLimiter struct {
 	reductionTime atomic.Pointer[time.Time]
 	// requestTurns makes the sessions that have a backlog of requests take turns, so that the run queue does not grow with their number.
 	requestTurns chan struct{}
+	tableTurns   chan struct{} // See tablePacer.
 	// turn is a semaphore that guards the fields below. Only its holder sleeps, so a new rate applies to all that wait.
 	turn          chan struct{}
 	burstTime     time.Time
@@ -39,6 +40,7 @@ type admissionLimiter struct {
 
 func newAdmissionLimiter() *admissionLimiter {
 	a := &admissionLimiter{turn: make(chan struct{}, 1), requestTurns: make(chan struct{}, requestTurnsPerCore*runtime.GOMAXPROCS(0))}
+	a.tableTurns = make(chan struct{}, tableTurnsPerCore*runtime.GOMAXPROCS(0))
 	a.reductionTime.Store(&time.Time{})
 	return a
 }

@@ -33,6 +33,7 @@ type client struct {
 	quota            *quota.Session
 	watchLimiter     *rate.Limiter
 	subscribeLimiter *rate.Limiter
+	tablePacer       tablePacer
 
 	// The fields below are guarded by Relay.mutex.
 	// publisher is nil until the first broadcast. Only readAnnouncements changes it.

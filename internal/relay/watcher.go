@@ -124,16 +124,23 @@ func (r *Relay) runAnnounceWorker(job announceJob) {
 func (w *announceWriter) writeOutput(lane watcherLane) {
 	// Input that is already readable is handled first, so that one packet carries its results.
 	runtime.Gosched()
-	r := w.client.relay
+	r, pacer := w.client.relay, &w.client.tablePacer
 	var output []byte
 	var pooled *largeBuffer
 	for takeOutputLocked := func() { output, pooled = w.takeOutputLocked() }; ; {
+		if lane == laneTable && (pooled != nil || pacer.largeWriteCount.Load() > 0) {
+			pacer.waitForTurn(r.admission.tableTurns)
+		}
 		r.runWatcherTask(lane, takeOutputLocked)
 		if len(output) == 0 {
 			return
 		}
+		if pooled != nil {
+			pacer.largeWriteCount.Add(1)
+		}
 		err := writeWithTimeout(w.stream, output, r.stallTimeout)
 		if pooled != nil {
+			pacer.largeWriteCount.Add(-1)
 			largeBuffers.Put(pooled)
 		}
 		if errors.Is(err, errStalled) && w.client.session.Context().Err() == nil {

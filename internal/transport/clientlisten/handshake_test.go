@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quic-go/quic-go"
+	"github.com/quic-go/quic-go/http3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -56,6 +58,16 @@ func TestBusyRelayRefusesHandshakesBeforeTLSAndKeepsItsSessions(t *testing.T) {
 		f.setCPUShare(0.5)
 		f.connectPair(kind, "/")
 	})
+}
+
+func TestClientThatPrefersQUICVersion2GetsVersion1(t *testing.T) {
+	f := newFixture(t, nil)
+	tlsConfig := f.clientTLS.Clone()
+	tlsConfig.NextProtos = []string{http3.NextProtoH3}
+	conn, err := quic.DialAddr(f.ctx, f.address, tlsConfig, &quic.Config{Versions: []quic.Version{quic.Version2, quic.Version1}})
+	require.NoError(t, err)
+	defer clientquic.CloseHTTP3Connection(conn)
+	assert.Equal(t, quic.Version1, conn.ConnectionState().Version)
 }
 
 func TestRefusalComesFromTheDialedAddress(t *testing.T) {

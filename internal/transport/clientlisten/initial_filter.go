@@ -135,7 +135,7 @@ func (f *initialFilter) hasQueueRoom(now time.Time) bool {
 }
 
 // takeAdmission reports whether the filter has admitted a handshake that quic-go has not begun. It has not
-// seen one of another QUIC version, or a second one with the same address and connection ID.
+// seen a second one with the same address and connection ID.
 func (f *initialFilter) takeAdmission() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

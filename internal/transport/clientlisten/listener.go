@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -100,7 +101,7 @@ type Listener struct {
 	retrySchedule           retrySchedule
 	memoryGuard             *memoryguard.Guard
 	guaranteedHandshakes    *rate.Limiter
-	streamRate              *rate.Limiter
+	streamRate, requestRate *rate.Limiter
 
 	// acceptContext is cancelled by StopAccepting.
 	acceptContext context.Context
@@ -123,6 +124,7 @@ func Listen(options Options) (*Listener, error) {
 	l.cpuBudget.takeSample = newProcessSampler()
 	l.guaranteedHandshakes = rate.NewLimiter(guaranteedHandshakeRate, guaranteedHandshakeBurst)
 	l.streamRate = newStreamRateLimiter(options.getStreamLimit())
+	l.requestRate = rate.NewLimiter(rate.Limit(maxRequestRatePerCore*runtime.GOMAXPROCS(0)), int(options.getStreamLimit()))
 	l.memoryGuard = memoryguard.New(options.MaxMemoryBytes, l.shedHeavySessions, l.shedNewestSessions)
 	l.acceptContext, l.cancelAccept = context.WithCancel(context.Background())
 	if err := l.startQUIC(udpConn.(*net.UDPConn)); err != nil {

@@ -69,6 +69,7 @@ func (l *Listener) startQUIC(udpConn *net.UDPConn) error {
 		return config, nil
 	}, SessionTicketsDisabled: true}
 	quicConfig := &quic.Config{
+		Versions:                         []quic.Version{quic.Version1}, // initialFilter and streamGate can read no other.
 		MaxIdleTimeout:                   idleTimeout,
 		KeepAlivePeriod:                  idleTimeout / 2, // Sent only if nothing has arrived for that long.
 		InitialStreamReceiveWindow:       initialStreamWindowBytes,

@@ -17,13 +17,18 @@ import (
 
 // journal/client-limits.md has the measurements.
 const (
-	// freeStreamsPerPacket is more than a packet of real requests or groups opens. Further streams count against the relay's rate.
+	// freeStreamsPerPacket is more than a packet of real requests or groups opens. Further streams count against streamRate.
 	freeStreamsPerPacket = 32
 	// The rate, per second, and its burst are multiples of a session's stream limit, which follows the relay's memory.
 	streamRateFactor  = 16
 	streamBurstFactor = 3
-	// maxStreamRatePerCore takes about a quarter of a core.
+	// maxStreamRatePerCore takes a quarter of a core for the allocation, and more for the garbage collection.
 	maxStreamRatePerCore = 100_000
+	// A connection's requests, which are its bidirectional streams, count against the relay's
+	// maxRequestRatePerCore only beyond freeRequestBurst and freeRequestRate. The rates are per second.
+	maxRequestRatePerCore = 5000
+	freeRequestRate       = 4
+	freeRequestBurst      = 16
 	// maxEmergencyInputBytes lets acknowledgements and single announcements pass while memory is exhausted.
 	maxEmergencyInputBytes = 256
 	// maxFailedTrialRate, per second, bounds the work for packets that belong to none of the connections at their address.
@@ -53,6 +58,7 @@ type connectionID [connectionIDBytes]byte
 type gatedConnection struct {
 	inspector    *quicpacket.Inspector
 	streamCounts quicpacket.StreamCounts // Of the packets that have passed.
+	freeRequests *rate.Limiter
 	// ids are the latest connection IDs that the client has used, the newest last.
 	ids     [4]connectionID
 	address netip.AddrPort
@@ -80,7 +86,7 @@ func (w secretWriter) Write(line []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	g, conn := w.gate, &gatedConnection{inspector: quicpacket.NewInspector(secret)}
+	g, conn := w.gate, &gatedConnection{inspector: quicpacket.NewInspector(secret), freeRequests: rate.NewLimiter(freeRequestRate, freeRequestBurst)}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.setAddressLocked(conn, w.address)
@@ -120,12 +126,17 @@ func (g *streamGate) admitPacket(packet []byte, address netip.AddrPort) bool {
 	if conn == nil {
 		return true
 	}
-	var newCount int64
+	var newCounts [len(counts)]int
 	for direction, previous := range conn.streamCounts {
 		counts[direction] = max(counts[direction], previous)
-		newCount += min(counts[direction]-previous, g.owner.options.getStreamLimit())
+		newCounts[direction] = int(min(counts[direction]-previous, g.owner.options.getStreamLimit()))
 	}
-	if newCount > freeStreamsPerPacket && (g.owner.memoryGuard.IsInEmergency() || !g.owner.streamRate.AllowN(time.Now(), int(newCount-freeStreamsPerPacket))) {
+	requestCount := newCounts[quicpacket.Bidirectional]
+	if requestCount > 0 && !conn.freeRequests.AllowN(time.Now(), requestCount) && !g.owner.requestRate.AllowN(time.Now(), requestCount) {
+		return false
+	}
+	newCount := requestCount + newCounts[quicpacket.Unidirectional]
+	if newCount > freeStreamsPerPacket && (g.owner.memoryGuard.IsInEmergency() || !g.owner.streamRate.AllowN(time.Now(), newCount-freeStreamsPerPacket)) {
 		return false
 	}
 	conn.streamCounts = counts
