@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lease"
 	"github.com/relaymesh/relaymesh/internal/mutation"
@@ -22,6 +23,9 @@ const (
 	controlQuantumBytes = 32 << 10
 	// cappedAge is how far, beyond a round trip, the dating of a link that works can lag.
 	cappedAge = 3 * timing.Tick
+	// acknowledgementAllowance is how long after an acknowledgement a link counts as working. Together with the 300 ms
+	// for which that acknowledgement can have been deferred, it fits into what a lease leaves of the promised 5 s.
+	acknowledgementAllowance = 100 * time.Millisecond
 	// firstMessageSequence gives every message's group header the same length.
 	firstMessageSequence = 1 << 30
 )
@@ -202,7 +206,7 @@ func (l *Link) getDating() lease.Dating {
 	if mutation.IsActive(mutation.TwoWayLease) {
 		return lease.Dating{Offset: offset, MaxTime: l.clock.Now + offset}
 	}
-	return lease.Dating{Offset: offset, MaxTime: min(l.peerClock.lastSentAt, l.config.Transport.GetLastAcknowledgement()+timing.Tick+offset)}
+	return lease.Dating{Offset: offset, MaxTime: min(l.peerClock.lastSentAt, l.config.Transport.GetLastAcknowledgement()+acknowledgementAllowance+offset)}
 }
 
 // writeControl sends one frame, or more if the items exceed its size, and the stamps that are due.
