@@ -54,6 +54,20 @@ A served client costs 100 to 150 µs a second, nearly all in quic-go and the ker
 Later runs shed 2 to 12 of the 3,333 viewers, whose frames had used a sixth of the core while they waited. Shedding now needs four times the competing
 cost, about half of a core, and three runs served all in 8.5, 9.6 and 9.7 s at a load average of 28. Over WebTransport the same herd needed 14 and 18 s.
 
-That margin is thin. In alternating runs at load averages of 110 to 340, the build before the stream gate and that change needed 6.7 to 9.3 s (five runs), and the
-build with them 9.4 to 13.6 s (six runs). The gate is 2.3% of the herd's profile, and its commit alone gave 8.7 and 10.7 s against 8.3 and 9.1, so the cause is
-not established. Shares of 96 and 97% instead of 90%, and a longer second burst, gained nothing that exceeded the noise.
+## The margin
+
+That margin is thin. These are alternating runs on 8 cores, at load averages of 30 to 190, and the time is that of the last client's first frame.
+
+| Build | Runs | Median | Range | Runs above 10 s |
+| --- | --- | --- | --- | --- |
+| Before the [stream gate](client-limits.md) | 8 | 8.8 s | 7.0 to 9.9 s | 0 |
+| With it | 14 | 9.5 s | 7.4 to 11.6 s | 5 |
+| That, with the gate disabled | 2 | | 7.0 and 9.0 s | 0 |
+| With the gate, and the socket's reader taking a fixed 64 packets per round | 2 | | 10.3 and 11.7 s | 2 |
+| With the gate, a share of 97% instead of 90%, and a second burst of 2.75 s | 8 | 9.9 s | 7.5 to 11.9 s | 4 |
+
+The gate is the only difference that the profiles show: 3% of the CPU time while handshakes dominate, and 6% once most clients are served. The last clients get
+only what the others leave, about a third of the core, so that cost counts about twice. The gate stays, since any packet can open thousands of streams.
+The higher share was not kept.
+
+One run with 10,000 clients for 30 s had no restart, and a slowest start and end of 1.1 s. 5,838 clients got a frame, but only 4,300 in the last 3 s. The cause of that loss was not traced.
