@@ -59,7 +59,8 @@ These changes came from `region-cut` on the scale-free family, `upgrade` on two 
 | With the release as half of the mesh, leases are proofs, which wait for the announce stream. The pacer paused that stream. | No pause while a proof waits | 300 relays on 12 cores: 114, 139 and 0 false ends against 5,120 and 31,155. The release alone had 14,429. |
 | A starved origin never completed a ping, because it waited for a round trip that had begun during the call. | It takes an earlier round trip, dated at its start. | Not measured alone |
 
-The rule for stopped stamps makes a small mesh with fast links slightly worse (625 distances against 544), where the hold already suffices. The
+As first written, the rule for stopped stamps waited for a stamp to be applied. That needs a snapshot, which only a parent sends at once, so after an outage a name advanced one hop per second.
+The simulation found that, and the arrival of a stamp now suffices. The rule makes a small mesh with fast links slightly worse (625 distances against 544), where the hold already suffices. The
 mutation test of `hold` therefore now measures a drain.
 
 ## What did not work

@@ -65,10 +65,13 @@ func TestShortageOfCPUTimeShedsOnlyTheNewestSubscribers(t *testing.T) {
 		relay := newRelay(t)
 		source := &counterSource{frameBytes: 15_000}
 		buildRoute(newPublisher(t, source.produceFrames), relay)
-		relay.limitTaskRate(func() int { return 15 })
+		var addedTaskCount atomic.Int64
+		relay.limitTaskRate(func() int { return 15 + int(addedTaskCount.Load()) })
 		established := startRecorders(t, relay, 20)
 		excess := startRecorders(t, relay, 400)
 		advanceTime(5 * time.Second)
+		addedTaskCount.Store(10_000) // The reset of the last subscriber that was shed may still wait for the processor.
+		advanceTime(100 * time.Millisecond)
 		shedCount := countResets(t, excess, transport.CodeOverloaded)
 		assert.InDelta(t, 320, shedCount, 60)
 		assert.EqualValues(t, shedCount, relay.GetStatistics().Refusals["cpu_shed"])
