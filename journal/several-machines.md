@@ -158,5 +158,5 @@ On 12 hosts the reroute around the paused relays keeps a host saturated until th
 40,000 ends are real, but it cannot know which before it has read its peers. Reading them first, and ending the rest only if no proof follows, was
 considered and not built: it would delay ends that are already overdue.
 
-The [audit's](audit.md#misses-1) trace in which three gateways pause in a storm fails on 4 hosts, at 9 relays per core. On 12 hosts, without the audit's own clients,
+The [audit's](audit.md#earlier-audits) trace in which three gateways pause in a storm fails on 4 hosts, at 9 relays per core. On 12 hosts, without the audit's own clients,
 it passed `lab check` in three runs of three, and the longest start took 2.04 s. So CPU time is the cause.

@@ -50,7 +50,7 @@ The sender still heard its peer, so it wrote fresh proofs that arrived at the he
 5.19 s after the cut. The earlier judgement, that no relay can tell this from a slow link, was wrong: the sender gets no acknowledgements.
 The heard time is now capped at one tick after the last one. Without that tick of slack the cap would delay the answers to probes; that variant was not built.
 
-The cap has a cost. On a 920 ms path with 10% loss per link, [the audit](audit.md#misses) counted 27 restarts in 40 runs, against 7 before; in 32 of those runs, 20 with the cap and 11 without.
+The cap has a cost. On a 920 ms path with 10% loss per link, [the audit](audit.md#earlier-audits) counted 27 restarts in 40 runs, against 7 before; in 32 of those runs, 20 with the cap and 11 without.
 A build that logged each proof showed what precedes such a restart, in the seven that were read. Proofs arrive 2.1 s old. In five, none then arrived for 1.8 to 2.5 s.
 That fits two or three successive retransmissions on a control stream, although duplication covers them; packets were not captured. Two were in a link's first seconds, and duplication begins only at its first loss.
 
