@@ -75,3 +75,39 @@ Commit 9dd804b, seeds 32,000,000 to 32,999,999, mixed: 6 failures. The earlier b
 Allowances: `one-way-cut` 78, `flapping` 44, `overlapping-faults` 6, `release-evidence` 6, `release-detection` 5, `overload` 4. Relays of the release had 1,248 false ends of their own, 1,098 of them in one batch of 100,000.
 
 Commit 97ca837 replaced the exception for a silent peer: its report of overload now expires. With it 32147970 passes too, and the other three still fail.
+
+## The allowance `overload` is deleted
+
+An independent audit, by a model that had not written the code, found that it hid a real defect: it accepted any late start while any relay reported overload, and each resumption from a pause reports it.
+Commit 97ca837 fixed that defect, but the allowance's own example still fails (3.14 s; a relay runs for 10 ms between stalls of about 1 s). A narrower allowance, for a relay that runs and stays
+overloaded throughout, would not have covered it, so the case is now a known defect and counts as a failure. `distant-standby` now requires an absence of 2.75 s at current relays, where it took the release's 2.5 s.
+
+## The second million
+
+A first attempt, on 93596a8 from seed 41,000,000, was stopped after 200,000 schedules with 4 failures, because one of them was a regression.
+
+| Seeds | Violation | Cause |
+| --- | --- | --- |
+| 41075982, 41153032 | Late start, 3.8 and 3.6 s | The rule `stamp-timeout` allowed a new parent only after a stamp had been applied. The stamp waited for a snapshot, which a peer other than the parent sends after 1 s, so a name advanced one hop per second. The second seed was not traced; it passes with the fix. |
+| 41164775 | Stale by 52 ms | As 42121935 below |
+| 41140366 | Late start, 3.07 s | All current: on a ring of 17, one relay of the route pauses and the next is killed while a standby waits for evidence. The other path has 14 hops. Not fixed. |
+
+Commit 43b29ce lets a stamp that waits for its version allow a new parent. In a line of 12 relays the start took up to 6.6 s, and 17 of 20 seeds failed; now none does. The minimized 41075982 fell from 3.77 to 1.52 s (0.98 s without the rule).
+The rule's own gain is unchanged, 644 distances against 5,025. Sending the snapshot at once to every peer after a silence was not tried, since it would send one per link after a partition.
+
+The million then ran on 43b29ce, seeds 42,000,000 to 42,999,999, mixed, as ten batches in 15.6 minutes on 12 shared cores: 7 failures. Each was minimized, and read only as far as the cause below.
+
+| Seed | Violation | Cause |
+| --- | --- | --- |
+| 42121935 | Stale by 28 ms | All current: a one-way cut heals after the relay before it has begun to drain. Evidence was dated up to 250 ms after the last acknowledgement, which can itself be deferred by 300 ms. Commit 9f3ea06, after this run, allows 100 ms, and both stale seeds pass with it. |
+| 42002537 | Late start, 3.24 s | No fault: the fastest path has 17 links, and the one within the hop limit passes the release. |
+| 42290187 | Late start, 3.94 s | All current: a relay on the fastest path stalls repeatedly. This is the kind that `overload` accepted. |
+| 42834622 | Late start, 3.03 s | All current: after a restart and a heal, the only link (98 ms, 5% loss) takes 1.7 s to reconnect, and its first messages are late too. |
+| 42338817 | Extra restart | A release origin replaces a publisher. Its new start arrives 107 ms after its end on a link with loss, and a standby starts in between. |
+| 42400582 | Extra restart | At a release relay behind a link with a blocked writer, a live name ends for 1.1 s together with another name of its origin, whose publisher is silent. Not traced further. |
+| 42360053 | False end | A kill on a ring of 27, where the other path has 15 hops and passes the release. |
+
+Allowances: `one-way-cut` 83, `flapping` 65, `overlapping-faults` 9, `release-evidence` 5, `release-detection` 5, `distant-standby` and `release-alone` none. Relays of the release had 271 false ends of their own.
+
+Earlier failures in targeted families pass with their own seeds now, but that is chance. With 200 other seeds of the same schedules on 93596a8, `detour` 7713 failed 115 times, `short-cut` 1588 failed 7 times and 2849 failed 10 times.
+23091310 and `short-cut` 3288 did not fail. No change was aimed at the former, so it stays listed as a defect.
