@@ -111,3 +111,11 @@ Allowances: `one-way-cut` 83, `flapping` 65, `overlapping-faults` 9, `release-ev
 
 Earlier failures in targeted families pass with their own seeds now, but that is chance. With 200 other seeds of the same schedules on 93596a8, `detour` 7713 failed 115 times, `short-cut` 1588 failed 7 times and 2849 failed 10 times.
 23091310 and `short-cut` 3288 did not fail. No change was aimed at the former, so it stays listed as a defect.
+
+After 9f3ea06, 500,000 more ran on a6fe28b, seeds 43,000,000 to 43,499,999: 4 failures, none of them a stale name or a reappearance. The six unfixed seeds of the million still fail there.
+
+| Seeds | Violation | Cause |
+| --- | --- | --- |
+| 43074663, 43220724 | False end | A relay on the route stalls repeatedly, and the detour passes the release. |
+| 43010936 | Extra restart | At a release relay: the origin of the newest of three publications drains, and the second arrives 1.5 s after the oldest, over a detour. |
+| 43418372 | Late start, 3.03 s | All current: a cut heals while the announce stream of the next link is stalled. |
