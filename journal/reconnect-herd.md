@@ -71,3 +71,6 @@ only what the others leave, about a third of the core, so that cost counts about
 The higher share was not kept.
 
 One run with 10,000 clients for 30 s had no restart, and a slowest start and end of 1.1 s. 5,838 clients got a frame, but only 4,300 in the last 3 s. The cause of that loss was not traced.
+
+On a machine without other load, the final code served the 3,333 in 5.5, 9.5 and 9.8 s. With 10,000 clients, all that got a frame still did at the end, in three runs.
+With 2,000 viewers of 3 Mbit/s the tenant had no restart, its slowest start took 1.15 s, and 282 to 354 viewers were fully served.
