@@ -49,9 +49,9 @@ The missed targets were not profiled in these runs. The relays spend 117 to 268 
 | `peak-region-cut` | tiered (0b95467), regional (b8934b0) | regional, seed 151507 (76f421b): 4.2 million stale. Fixed before b8934b0. |
 | `peak-region-restarted` | tiered (0b95467), regional (b8934b0) | deep, seed 153684 (76f421b): 357,644 late starts |
 | `peak-relays-paused` | tiered (a36f4a6) | tiered (0b95467): 1 reappearance. flat (76f421b): 2,798 stale, 52 late starts. regional: 16,034 stale (b8934b0), and 4,267 with seed 359857 (a36f4a6). The listed ones are at resumed relays. |
-| `upgrade` on tiered | Its first 29 s (b8934b0) | Seed 811820 (341e191): 8,924 false ends and 2.5 million late starts. Its first 21 s (76f421b): 92,825 late starts. |
+| `upgrade` on tiered | Its first 29 s (b8934b0). In full with seed 881666 (5368d33), without a late start. | Seed 811820 (341e191): 8,924 false ends and 2.5 million late starts. Its first 21 s (76f421b): 92,825 late starts. |
 
-The other combinations were not run, and no full `upgrade` was run after the fixes.
+The other combinations were not run.
 
 ## Other failures on 32 cores
 
@@ -72,7 +72,7 @@ had false ends (70,000 to 1.3 million), so an overload of that kind gave wrong a
 | --- | --- | --- |
 | Two tiers, 110 edges: no fault, restart or pause of a gateway | 48 of 51. Three paused gateways delivered a start that was in the send buffer before the pause. | 45 of 45. Ends: 134 to 281 ms, 128 to 320 ms and 143 to 332 ms. |
 | `reroute`, `drain-gateways`, `region-cut`, `cold` | 17 of 17 (341e191) | 12 of 12. Longest recovery: 3.9, 5.6, 7.6 and 4.0 s. |
-| `long-lossy-paths`, side by side | 20 runs of 600 s, no restart (0b95467) | 28 runs of 480 s, no restart |
+| `long-lossy-paths`, side by side | 20 runs of 600 s, no restart (0b95467) | 28 runs of 480 s, no restart. At 5368d33, on 32 cores: 56 runs of 190 s, no restart. |
 | `origin-restart`: from the crash to the end | 277 ms (0b95467) | 975 ms. At a36f4a6, on 32 cores: 721 to 723 ms in three runs. |
 | A gateway of 99 links with 40,000, 120,000 and 400,000 names (1e02c20) | Cold table: 1.9, 4.5 and 8.6 core-s. RSS: 71, 111 and 217 MiB. The last run had late starts in its storm of 50,000. | |
 
