@@ -75,3 +75,6 @@ mutation test of `hold` therefore now measures a drain.
 
 Fair scheduling gives a relay that needs several times the average no way to get it while the machine is saturated. Each remaining failure under overload is of that kind: a resumed relay,
 a gateway among 1,000 relays, and the dense family. The last needs links that idle more cheaply, since 19,800 links take about 26 of the 32 cores for heartbeats and stamps alone (scaled from 60 relays).
+
+With the release as half of 600 relays on `regional`, the storm of starts still causes 6 to 9 million false ends, where the release alone had 1,962. In one profile of that phase the current relays used as much CPU time as the
+release's, and 36% of it went to reviews: 25% from timeouts, which are urgent for every origin whose path lacks leases. That is the first thing to cut. It is not traced further.
