@@ -114,9 +114,8 @@ func (t *Table) GetTime() timing.Time { return t.clock.Now }
 // GetNextTimeout returns when ApplyTimeouts has work between two ticks.
 func (t *Table) GetNextTimeout() timing.Time { return t.nextTimeout }
 
-// Tick must be called every timing.Tick. While isOverloaded, no optional work begins.
+// Tick must be called every timing.Tick, after ApplyLiveSets. While isOverloaded, no optional work begins.
 func (t *Table) Tick(isOverloaded bool) {
-	t.ApplyLiveSets()
 	t.refillBudget(isOverloaded)
 	t.reviewPublishers(isOverloaded)
 	t.expireDefaultSupplier()
@@ -140,17 +139,18 @@ func (t *Table) ApplyTimeouts() {
 		if reviewAt >= now+timing.Tick {
 			continue
 		}
-		switch o := t.originsByIndex[index]; {
-		case reviewAt <= now && (now >= o.leaseReviewAt || !o.isLeasedPath):
-			o.handleNewEvidence()
-		case reviewAt <= now:
-			o.hasNewEvidence, t.reviewTimes[index] = true, o.leaseReviewAt
-			o.queueReview()
-			fallthrough
-		default:
-			if o.isReviewExact && t.reviewTimes[index] < now+timing.Tick {
-				t.setTimeout(t.reviewTimes[index])
+		o := t.originsByIndex[index]
+		if reviewAt <= now {
+			if now >= o.leaseReviewAt || !o.isLeasedPath {
+				o.handleNewEvidence()
+				continue
 			}
+			reviewAt = o.leaseReviewAt
+			o.hasNewEvidence, t.reviewTimes[index] = true, reviewAt
+			o.queueReview()
+		}
+		if o.isReviewExact && reviewAt < now+timing.Tick {
+			t.setTimeout(reviewAt)
 		}
 	}
 	t.Review()
