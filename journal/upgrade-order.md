@@ -31,3 +31,5 @@ One run each, with the release's binary (0556bc2). The first five had 24 hosts a
 The runbook and the scenario replace the edges first, so that no gateway restarts among edges of the release, and then one gateway at a time. The scenario's storms
 now follow the last gateway. **That is a lighter workload than the first one**: a storm that meets a batch while the release's gateways still run causes false ends, which the new build cannot prevent.
 The pace and `GOMAXPROCS` were not varied alone. Gateways first was not run, because it restarts every gateway among edges of the release.
+
+`upgrade-release` was at first changed to the order that passes, which hid a failing fault test. It has its original workload again, and still fails. The runbook's order is the separate scenario `upgrade-release-ordered`.
