@@ -9,12 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// releaseCommit is the oldest build from which a mesh can be upgraded.
-const releaseCommit = "0556bc2"
+// The commits of the builds from which a mesh can be upgraded.
+const (
+	FirstRelease  = "0556bc2"
+	SecondRelease = "de8415a"
+)
 
 // BuildRelease returns the path of the binary of releaseCommit. It skips the test in a copy without that commit.
 // The working directory must be two levels below the repository's root.
-func BuildRelease(t *testing.T) string {
+func BuildRelease(t *testing.T, releaseCommit string) string {
 	archive, err := exec.Command("git", "-C", "../..", "archive", releaseCommit).Output()
 	if err != nil {
 		t.Skipf("git archive %s failed, so this copy lacks the project's history: %v", releaseCommit, err)

@@ -13,7 +13,7 @@ import (
 )
 
 func TestUpgradeFromReleaseAndRollbackDisturbNoSubscriber(t *testing.T) {
-	releasePath := testsupport.BuildRelease(t) // Before the parallel tests, whose relays the compiler would starve.
+	releasePath := testsupport.BuildRelease(t, testsupport.FirstRelease) // Before the parallel tests, whose relays the compiler would starve.
 	t.Parallel()
 	lab := startLab(t, "testdata/upgrade.toml", "--old-binary", releasePath)
 	workload := lab.waitForTrace(t)

@@ -1,0 +1,103 @@
+//go:build linux
+
+// Package faults_test tests the promises on relay processes under faults. The files harness_*_test.go
+// start the relays, the emulated paths and the clients. Tests that saturate cores have the build tag load.
+package faults_test
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+)
+
+const (
+	// The promises.
+	maxStartDelay = 3 * time.Second
+	maxEndDelay   = 5 * time.Second
+
+	setupTimeout = 30 * time.Second
+	pollInterval = 10 * time.Millisecond
+)
+
+var (
+	binaryPath string
+	hostCount  atomic.Int32
+)
+
+func TestMain(m *testing.M) { testsupport.RunWithBinary(m, &binaryPath) }
+
+// relayProcess is a relay on a loopback address of its own, so its ports stay free while it restarts.
+type relayProcess struct {
+	testsupport.Process
+	clientAddress, peerAddress string
+	admin                      admin.Client
+
+	// The fields below apply at the next startProcess.
+	executablePath         string // Empty for this build.
+	arguments, environment []string
+}
+
+// newRelay returns a relay that is not running yet. It has --dev unless arguments has --config or --tls-ca.
+func newRelay(name string, arguments ...string) *relayProcess {
+	hostIndex := hostCount.Add(1)
+	host := fmt.Sprintf("127.%d.%d.%d", 64+os.Getpid()%128, hostIndex/250, 1+hostIndex%250)
+	r := &relayProcess{clientAddress: host + ":14443", peerAddress: host + ":14444", admin: admin.Client{Address: host + ":14445"}}
+	r.arguments = append([]string{"relay", "--name", name, "--listen", r.clientAddress, "--peer-listen", r.peerAddress, "--admin-listen", r.admin.Address}, arguments...)
+	if !slices.Contains(arguments, "--config") && !slices.Contains(arguments, "--tls-ca") {
+		r.arguments = append(r.arguments, "--dev")
+	}
+	return r
+}
+
+// startRelay starts a relay. The arguments "--peer" and the peerAddress of another relay, or the address of a path to it, link the two.
+func startRelay(t *testing.T, name string, arguments ...string) *relayProcess {
+	t.Helper()
+	r := newRelay(name, arguments...)
+	r.startProcess(t)
+	return r
+}
+
+func (r *relayProcess) startProcess(t *testing.T) {
+	t.Helper()
+	command := exec.Command(cmp.Or(r.executablePath, binaryPath), r.arguments...)
+	command.Env = append(os.Environ(), r.environment...)
+	r.Process = testsupport.StartProcess(t, command, nil)
+	r.WaitForRelayAddresses(t)
+}
+
+// stopProcess sends SIGKILL for a crash or SIGTERM for a drain, and waits for the exit.
+func (r *relayProcess) stopProcess(t *testing.T, signal syscall.Signal) {
+	t.Helper()
+	require.NoError(t, r.Signal(signal))
+	_, err := r.Wait()
+	require.NoError(t, err)
+}
+
+// pauseProcess returns when the relay has resumed. Any goroutine may call it.
+func (r *relayProcess) pauseProcess(t *testing.T, duration time.Duration) {
+	assert.NoError(t, r.Signal(syscall.SIGSTOP))
+	time.Sleep(duration)
+	assert.NoError(t, r.Signal(syscall.SIGCONT))
+}
+
+// waitForLinks waits until exactly expectedCount links are up.
+func (r *relayProcess) waitForLinks(t *testing.T, expectedCount int) {
+	t.Helper()
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		peers, err := r.admin.ListPeers(t.Context())
+		require.NoError(collect, err)
+		assert.Len(collect, slices.DeleteFunc(peers, func(peer admin.Peer) bool { return peer.State != admin.PeerUp }), expectedCount)
+	}, setupTimeout, pollInterval)
+}
