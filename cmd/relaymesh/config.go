@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/x509"
 	"fmt"
 	"os"
 	"time"
@@ -37,14 +36,19 @@ func (c *configCheckCommand) Run() error {
 		return toml.NewEncoder(os.Stdout).Encode(settings)
 	}
 	fmt.Printf("The configuration of relay %q is valid.\n", settings.Name)
-	printExpiry("tls-cert", settings.TLSCert, keys.Credentials.Certificate.Leaf)
-	printExpiry("public-cert", settings.PublicCert, keys.ClientCertificate.Leaf)
+	printExpiry("tls-cert", settings.TLSCert, keys.Credentials.Expiry)
+	printExpiry("public-cert", settings.PublicCert, keys.ClientCertificate.Leaf.NotAfter)
+	for _, key := range keys.Policy.Keys {
+		if key.HasScope() {
+			fmt.Printf("token-key %q has a scope.\n", key.KeyID)
+		}
+	}
 	return nil
 }
 
 // printExpiry prints nothing if the setting key has no path.
-func printExpiry(key, path string, certificate *x509.Certificate) {
+func printExpiry(key, path string, expiry time.Time) {
 	if path != "" {
-		fmt.Printf("%s %s has the expiry date %s.\n", key, path, certificate.NotAfter.Format(time.DateOnly))
+		fmt.Printf("%s %s has the expiry date %s.\n", key, path, expiry.Format(time.DateOnly))
 	}
 }

@@ -47,12 +47,20 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	logger.Info("admin server started", "admin_listen", adminListener.Addr().String())
 	adminContext, stopAdmin := context.WithCancel(context.WithoutCancel(ctx)) // It reports the drain.
 	defer stopAdmin()
-	adminResult := make(chan error, 1)
+	adminResult, drainResult := make(chan error, 1), make(chan error, 1)
 	var controller admin.Controller
 	if settings.AdminWrite {
 		controller = running
 	}
 	go func() { adminResult <- admin.Serve(adminContext, adminListener, running, controller) }()
+	go func() {
+		var adminErr error
+		select {
+		case adminErr = <-adminResult:
+		case <-ctx.Done():
+		}
+		drainResult <- errors.Join(adminErr, running.Drain())
+	}()
 
 	for {
 		select {
@@ -63,11 +71,9 @@ func (c *relayCommand) Run(ctx context.Context) error {
 				logLevel.Set(settings.LogLevel)
 			}
 		case received := <-cordons:
-			_ = running.SetCordoned(cordonSignals[received]) // It fails only during the drain, which follows this loop.
-		case err := <-adminResult:
-			return errors.Join(err, running.Drain())
-		case <-ctx.Done():
-			return running.Drain()
+			_ = running.SetCordoned(cordonSignals[received]) // It fails only during the drain.
+		case err := <-drainResult:
+			return err
 		}
 	}
 }

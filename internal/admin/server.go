@@ -200,7 +200,11 @@ func writeJSON(writer http.ResponseWriter, value any, sourceError error) error {
 	if sourceError != nil {
 		return sourceError
 	}
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
 	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(value) // Fails only if the client has disconnected.
+	_, _ = writer.Write(append(encoded, '\n')) // Fails only if the client has disconnected.
 	return nil
 }

@@ -60,6 +60,7 @@ type grantSource struct {
 	chain       []*x509.Certificate
 	policy      *Policy
 	key         *Key // The member of policy.Keys that has signed token.
+	expiry      *grantExpiry
 }
 
 // AuthenticateURL returns the grant of a WebTransport or WebSocket session, given
@@ -79,6 +80,7 @@ func (a *Authenticator) AuthenticateCertificate(chain []*x509.Certificate) (Gran
 }
 
 // CheckGrant returns an error if the credentials of grant, a result of a, would no longer obtain all of it.
+// Otherwise it updates GetCurrentExpiry.
 func (a *Authenticator) CheckGrant(grant Grant) error {
 	source, policy := grant.source, a.policy.Load()
 	if source.policy == policy {
@@ -93,6 +95,8 @@ func (a *Authenticator) CheckGrant(grant Grant) error {
 	current, err := a.authenticateSource(*source)
 	if err == nil && !current.coversGrant(grant) {
 		err = fmt.Errorf("%w: the relay now grants less than when the session began", ErrForbidden)
+	} else if err == nil {
+		source.expiry.setTime(current.Expiry)
 	}
 	return err
 }
@@ -110,7 +114,7 @@ func (a *Authenticator) authenticateSource(source grantSource) (grant Grant, err
 	if err = cmp.Or(err, policy.checkSubject(grant.Subject)); err != nil {
 		return Grant{}, err
 	}
-	source.policy, grant.source = policy, &source
+	source.policy, source.expiry, grant.source = policy, &grantExpiry{time: grant.Expiry}, &source
 	return grant, nil
 }
 

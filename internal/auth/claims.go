@@ -23,7 +23,13 @@ var (
 	tokenMembers = append([]string{"exp", "nbf"}, grantMembers...)
 	// restrictingMembers grant more when they are absent. Each maps to the start of its name in full words.
 	restrictingMembers = map[string]string{"root": "root", "exp": "expir", "nbf": "notbefore", "scope": "scope"}
-	separatorRemover   = strings.NewReplacer("_", "", "-", "", " ", "")
+	// restrictionSynonyms are other words for the restricting claims, in lower case and without separators.
+	restrictionSynonyms = map[string][]string{
+		"root": {"path", "pathprefix", "prefix", "base", "basepath", "namespace"},
+		"exp":  {"ttl", "lifetime", "maxage", "validuntil", "validto", "notafter"},
+		"nbf":  {"validfrom", "validafter"},
+	}
+	separatorRemover = strings.NewReplacer("_", "", "-", "", " ", "")
 )
 
 // jsonObject is the claims of a token, a key or a key's scope, with its members undecoded.
@@ -42,7 +48,7 @@ func (o jsonObject) decodeMember(name, expected string, target any) error {
 // resembles a restricting one that is absent. Any other unknown member is the issuer's own.
 func (o jsonObject) checkSpelling(knownNames ...string) error {
 	for _, name := range slices.Sorted(maps.Keys(o)) {
-		folded := separatorRemover.Replace(strings.ToLower(name))
+		folded := foldName(name)
 		for _, known := range knownNames {
 			stem, isRestricting := restrictingMembers[known]
 			isSimilar := isRestricting && o[known] == nil && (strings.HasPrefix(folded, stem) || differsByOneEdit(folded, known))
@@ -53,6 +59,22 @@ func (o jsonObject) checkSpelling(knownNames ...string) error {
 	}
 	return nil
 }
+
+// checkSynonyms refuses a token that lacks a restriction, and has a claim with another word for it.
+// A missing root counts only if the token would grant every name, since put and get may hold whole names.
+func (o jsonObject) checkSynonyms(grant Grant) error {
+	grantsEveryName := grant.AllowsPut(nil) || grant.AllowsGet("")
+	for _, name := range slices.Sorted(maps.Keys(o)) {
+		for known, synonyms := range restrictionSynonyms {
+			if o[known] == nil && (known != "root" || grantsEveryName) && slices.Contains(synonyms, foldName(name)) {
+				return fmt.Errorf("%.64q is unknown and restricts nothing: rename it to %q, or add that claim", name, known)
+			}
+		}
+	}
+	return nil
+}
+
+func foldName(name string) string { return separatorRemover.Replace(strings.ToLower(name)) }
 
 // differsByOneEdit reports whether at most one insertion, deletion, substitution or transposition turns a into b.
 func differsByOneEdit(a, b string) bool {
@@ -125,7 +147,7 @@ func parseClaims(payload []byte, now time.Time) (Grant, error) {
 	if string(claims["sub"]) != "null" {
 		subjectErr = claims.decodeMember("sub", "a string", &grant.Subject)
 	}
-	switch err := cmp.Or(claims.checkSpelling(tokenMembers...), grantErr, expiryErr, notBeforeErr, subjectErr); {
+	switch err := cmp.Or(claims.checkSpelling(tokenMembers...), grantErr, claims.checkSynonyms(grant), expiryErr, notBeforeErr, subjectErr); {
 	case err != nil:
 		return Grant{}, fmt.Errorf("invalid token claims: %w", err)
 	case !expiry.IsZero() && !now.Before(expiry):

@@ -1,10 +1,13 @@
 package auth
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestClaimThatWouldWidenTheGrantIsRefusedByName(t *testing.T) {
@@ -19,6 +22,9 @@ func TestClaimThatWouldWidenTheGrantIsRefusedByName(t *testing.T) {
 		`"roto":"a"`:              `"roto" is unknown`,
 		`"rooot":"a"`:             `"rooot" is unknown`,
 		`"root_path":"a"`:         `"root_path" is unknown`,
+		`"path":"a"`:              `"path" is unknown and restricts nothing: rename it to "root"`,
+		`"validUntil":1`:          `rename it to "exp"`,
+		`"valid_from":4102444800`: `rename it to "nbf"`,
 		`"PUT":""`:                `resembles "put"`,
 		`"Exp":1`:                 `resembles "exp"`,
 		`"expiresAt":1`:           `resembles "exp"`,
@@ -44,6 +50,8 @@ func TestClaimsOfMoqToolsAndOtherIssuersAreAccepted(t *testing.T) {
 		`{"publish":["a/b/**","c"],"subscribe":["**"],"jti":"1"}`: {Put: []string{"a/b", "c"}, Get: []string{""}},
 		`{"subscribe":["a"],"push":["b"],"listen":["c"]}`:         {Get: []string{"a"}},
 		`{"get":"a","exp":253402300799.0,"sub":null}`:             {Get: []string{"a"}, Expiry: time.Unix(maxUnixSeconds, 0)},
+		`{"get":"a","path":"/login"}`:                             {Get: []string{"a"}},
+		`{"get":"","root":"","path":"/login"}`:                    {Get: []string{""}},
 		`{"get":"a","root":"r","room":"42"}`:                      {Root: "r", Get: []string{"a"}},
 
 		`{"get":"a","iss":"i","aud":["a"],"iat":1,"azp":"z","scope":"s","role":"r","email":"e","env":1}`: {Get: []string{"a"}},
@@ -59,4 +67,12 @@ func TestUnenforceablePublishClaimIsRefused(t *testing.T) {
 		_, err := testKeys.VerifyToken(buildToken(`{"publish":`+value+`}`), time.Now())
 		assert.ErrorContains(t, err, "invalid token claims: publish", value)
 	}
+}
+
+func TestKnownIssueTokenForAnotherAudienceIsAccepted(t *testing.T) {
+	var violation error
+	if _, err := testKeys.VerifyToken(buildToken(`{"get":"","aud":"another-service"}`), time.Now()); err == nil {
+		violation = errors.New("a token for another audience was accepted")
+	}
+	testsupport.ExpectFailure(t, violation)
 }

@@ -134,8 +134,11 @@ func (k Key) checkSize() error {
 	return nil
 }
 
+// HasScope reports whether k limits what its tokens may grant.
+func (k Key) HasScope() bool { return k.scope != nil }
+
 func (k Key) checkScope(grant Grant) error {
-	if k.scope != nil && !k.scope.coversGrant(grant) {
+	if k.HasScope() && !k.scope.coversGrant(grant) {
 		return fmt.Errorf("the token grants more than the scope of key %q", k.KeyID)
 	}
 	return nil

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/url"
+	"slices"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
@@ -45,6 +47,19 @@ func IssueToken(key Key, grant Grant, now time.Time) (string, error) {
 		Subject: grant.Subject, Root: grant.Root, Put: grant.Put, Get: grant.Get,
 		Expiry: jwt.NewNumericDate(grant.Expiry), IssuedAt: jwt.NewNumericDate(now),
 	}).Serialize()
+}
+
+// ExtractToken returns the jwt parameter of a URL's query, or "" if the client has certainly presented no token.
+func ExtractToken(rawQuery string) (string, error) {
+	query, err := url.ParseQuery(rawQuery)
+	token := query.Get("jwt")
+	switch {
+	case slices.ContainsFunc(query["jwt"], func(other string) bool { return other != token }):
+		return "", fmt.Errorf("%w: the URL has %d parameters jwt, expected one", ErrUnauthenticated, len(query["jwt"]))
+	case token == "" && err != nil: // ParseQuery omits a malformed parameter, which may be the token.
+		return "", fmt.Errorf("%w: the URL's query is malformed: %w", ErrUnauthenticated, err)
+	}
+	return token, nil
 }
 
 // VerifyToken returns the grant that token carries, if one of the keys signed it

@@ -83,9 +83,8 @@ func (f ConnectionFlags) loadTLSConfig() (*tls.Config, error) {
 		if err != nil {
 			return nil, fmt.Errorf("--ca: %w", err)
 		}
-		tlsConfig.RootCAs = x509.NewCertPool()
-		if !tlsConfig.RootCAs.AppendCertsFromPEM(authorityPEM) {
-			return nil, fmt.Errorf("--ca: %s holds no PEM certificate", f.CA)
+		if tlsConfig.RootCAs, err = identity.ParseAuthorities(authorityPEM); err != nil {
+			return nil, fmt.Errorf("--ca: %s: %w", f.CA, err)
 		}
 	}
 	if f.Cert != "" {

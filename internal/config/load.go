@@ -6,6 +6,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/alecthomas/kong"
 )
@@ -39,7 +40,19 @@ func (f *Flags) AfterApply(parsed *kong.Context) error {
 			flag.Target.SetZero()
 		}
 	}
+	f.Overrides.DeniedClients = expandDeniedClients(f.Overrides.DeniedClients)
 	return nil
+}
+
+// expandDeniedClients returns both readings of each value: one name, which may contain commas, and a list of names.
+func expandDeniedClients(values []string) []string {
+	names := slices.Clone(values)
+	for item := range strings.FieldsFuncSeq(strings.Join(values, ","), func(character rune) bool { return character == ',' || character == '\n' }) {
+		if name := strings.TrimSpace(item); name != "" && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // LoadSettings reads the file, applies the overrides and validates the result. Each

@@ -189,3 +189,16 @@ func TestEachSettingHasOneName(t *testing.T) {
 	}
 	assert.Equal(t, expectedFlags, actualFlags)
 }
+
+func TestListOfDeniedClientsDeniesEachName(t *testing.T) {
+	const file = "name = 'a'\ndev = true\ndeny-client = ['Doe, Jane']"
+	assertDenied := func(expected []string, arguments ...string) {
+		actual, err := loadFile(t, file, arguments...)
+		require.NoError(t, err)
+		assert.Equal(t, expected, actual.DeniedClients)
+	}
+	assertDenied([]string{"Doe, Jane"})
+	assertDenied([]string{"alice, bob,", "carol", "alice", "bob"}, "--deny-client", "alice, bob,", "--deny-client", "carol")
+	t.Setenv("RELAYMESH_DENY_CLIENT", "alice,bob")
+	assertDenied([]string{"alice,bob", "alice", "bob"})
+}

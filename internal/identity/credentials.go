@@ -58,11 +58,11 @@ func LoadCredentials(files Files) (*Credentials, error) {
 // ParseCredentials returns the credentials of the relay that holds keyPair. It
 // fails if a peer that trusts authorityPEM would refuse the certificate.
 func ParseCredentials(authorityPEM []byte, keyPair KeyPair) (*Credentials, error) {
-	credentials := &Credentials{roots: x509.NewCertPool()}
-	if !credentials.roots.AppendCertsFromPEM(authorityPEM) {
-		return nil, errors.New("the CA file holds no PEM certificate")
+	roots, err := ParseAuthorities(authorityPEM)
+	if err != nil {
+		return nil, err
 	}
-	var err error
+	credentials := &Credentials{roots: roots}
 	if credentials.Certificate, err = keyPair.ParseCertificate(); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package identity
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"os"
 
 	"github.com/relaymesh/relaymesh/internal/textfile"
@@ -26,7 +27,10 @@ func ReadKeyPair(certificatePath, keyPath string) (KeyPair, error) {
 
 // ParseCertificate returns the pair as a TLS certificate with Leaf set.
 func (p KeyPair) ParseCertificate() (tls.Certificate, error) {
-	return tls.X509KeyPair(p.CertificatePEM, p.KeyPEM)
+	if _, err := parseCertificates(p.CertificatePEM); err != nil {
+		return tls.Certificate{}, fmt.Errorf("in the certificate file, %w", err)
+	}
+	return tls.X509KeyPair(repairPEM(p.CertificatePEM), repairPEM(p.KeyPEM))
 }
 
 // WriteFiles writes the pair, the key with mode 0600. If either file exists, it

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"maps"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
@@ -17,13 +18,19 @@ type health struct {
 	isStopping   bool
 	drainTimeout time.Duration
 	// lostPeers holds, by name, the peers that had dialed this relay and whose session has ended since the last reload.
-	lostPeers         map[string]admin.Peer
+	lostPeers         map[string]lostPeer
 	failedReloadCount uint64
 	hasReloadFailed   bool
 }
 
+// lostPeer is a peer without a session. Unless it has closed that itself it may still run, so an isolated relay keeps it at a reload.
+type lostPeer struct {
+	admin.Peer
+	hasClosed bool
+}
+
 func newHealth(settings config.Settings) health {
-	return health{drainTimeout: time.Duration(settings.DrainTimeout), lostPeers: map[string]admin.Peer{}}
+	return health{drainTimeout: time.Duration(settings.DrainTimeout), lostPeers: map[string]lostPeer{}}
 }
 
 // SetCordoned implements admin.Controller.
@@ -54,7 +61,8 @@ func (r *Relay) ReloadFrom(loadSettings func() (config.Settings, error)) (config
 		r.health.failedReloadCount++
 	} else {
 		r.health.drainTimeout = time.Duration(settings.DrainTimeout)
-		clear(r.health.lostPeers)
+		isIsolated := r.isIsolatedLocked()
+		maps.DeleteFunc(r.health.lostPeers, func(_ string, lost lostPeer) bool { return lost.hasClosed || !isIsolated })
 	}
 	return settings, err
 }
@@ -62,12 +70,13 @@ func (r *Relay) ReloadFrom(loadSettings func() (config.Settings, error)) (config
 // recordPeerLossLocked keeps a peer that had dialed this relay in the list of peers, unless one side has removed the link.
 func (r *Relay) recordPeerLossLocked(p *peer) {
 	cause := context.Cause(p.session.Context())
-	if closure, isClosure := errors.AsType[*transport.Error](cause); isClosure && closure.Reason == reasonPeerRemoved {
+	closure, isClosure := errors.AsType[*transport.Error](cause)
+	if isClosure && closure.Reason == reasonPeerRemoved {
 		delete(r.health.lostPeers, p.peerName)
 	} else if !p.peerSession.IsDialer() {
-		r.health.lostPeers[p.peerName] = admin.Peer{
+		r.health.lostPeers[p.peerName] = lostPeer{hasClosed: isClosure && closure.IsRemote && closure.Code == transport.CodeClosed, Peer: admin.Peer{
 			Name: p.peerName, ID: p.id, Address: p.session.GetRemoteAddress().String(), State: admin.PeerDown, LastError: cause.Error(),
-		}
+		}}
 	}
 }
 

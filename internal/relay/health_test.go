@@ -108,3 +108,30 @@ func TestListsSpanSeveralHoldsOfTheMutex(t *testing.T) {
 	require.Len(t, list.Sessions, 1)
 	assert.Equal(t, 6000, list.Sessions[0].Broadcasts)
 }
+
+func TestRelayThatDialsNobodyIsNotReadyWithoutTheTableOfItsPeer(t *testing.T) {
+	t.Parallel()
+	const nameCount = 3000
+	dialer := startRelay(t, "dialer")
+	dialer.publishNames("", generateNames("live/", nameCount)...)
+	dialer.observeAll().waitForActiveCount(nameCount)
+	acceptor := startRelay(t, "acceptor")
+	assert.Equal(t, admin.StateSynchronizing, acceptor.getStatus().State)
+	dialer.dialPeers(acceptor)
+	acceptor.waitForPeerState("dialer", admin.PeerUp)
+	acceptor.waitForState(admin.StateReady)
+	assert.Equal(t, nameCount, acceptor.getStatus().Counts.AnnouncedBroadcasts)
+}
+
+func TestReloadDoesNotMakeARelayReadyWhosePeersStillRun(t *testing.T) {
+	t.Parallel()
+	dialer, acceptor := startRelay(t, "dialer"), startRelay(t, "acceptor")
+	linkPath(t, dialer, acceptor)
+	dialer.settings.DeniedPeers = []string{"acceptor"}
+	dialer.reloadSettings()
+	acceptor.waitForPeerState("dialer", admin.PeerDown)
+	acceptor.waitForState(admin.StateIsolated)
+	_, err := acceptor.ReloadFrom(func() (config.Settings, error) { return acceptor.settings, nil })
+	require.NoError(t, err)
+	assert.Equal(t, admin.StateIsolated, acceptor.getStatus().State)
+}

@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
 const (
-	// unreachableTimeout is how long after its start a relay waits for a configured peer's link.
+	// unreachableTimeout is how long after its start a relay waits for the link of a configured peer, or for any peer to dial it.
 	unreachableTimeout = 2 * time.Second
 	// synchronizationTimeout is how long it waits for the tables of linked peers.
 	synchronizationTimeout = 10 * time.Second
@@ -25,10 +26,12 @@ type synchronization struct {
 	hasHeartbeat   bool
 	tickBytes      int
 	quietTickCount int
+	duration       time.Duration
 }
 
 func (s *synchronization) handleTick() {
 	if !s.isComplete() {
+		s.duration += timing.Tick
 		s.quietTickCount++
 		if !s.hasHeartbeat || s.tickBytes > quietTickBytes {
 			s.quietTickCount = 0
@@ -37,17 +40,24 @@ func (s *synchronization) handleTick() {
 	s.tickBytes = 0
 }
 
-func (s *synchronization) isComplete() bool { return s.quietTickCount >= quietTickCount }
+func (s *synchronization) isComplete() bool {
+	return s.quietTickCount >= quietTickCount || s.duration >= synchronizationTimeout
+}
 
-// isSynchronizedLocked reports whether the relay has the table of each reachable configured peer.
+// isSynchronizedLocked reports whether the relay has a peer's table, and waits for no other.
 func (r *Relay) isSynchronizedLocked(now time.Duration) bool {
 	for _, d := range r.dialers {
-		p := r.peers[d.peerID]
-		if p == nil && !d.isOwnAddress && now < unreachableTimeout || p != nil && !p.synchronization.isComplete() && now < synchronizationTimeout {
+		if r.peers[d.peerID] == nil && !d.isOwnAddress && now < unreachableTimeout {
 			return false
 		}
 	}
-	return true
+	completeCount := 0
+	for _, p := range r.peers {
+		if p.synchronization.isComplete() {
+			completeCount++
+		}
+	}
+	return completeCount > 0 && (completeCount == len(r.peers) || now >= synchronizationTimeout)
 }
 
 // getStateLocked returns the first reason why the relay should get no new clients, or admin.StateReady.
@@ -60,7 +70,7 @@ func (r *Relay) getStateLocked() admin.State {
 		return admin.StateCordoned
 	case slices.ContainsFunc(slices.Collect(maps.Values(r.getCertificateExpiries())), isExpired):
 		return admin.StateCertificateExpired
-	case !r.isSynchronized:
+	case !r.isSynchronized && (len(r.peers) > 0 || time.Since(r.startTime) < unreachableTimeout):
 		return admin.StateSynchronizing
 	case r.isIsolatedLocked():
 		return admin.StateIsolated

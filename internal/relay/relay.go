@@ -118,7 +118,6 @@ func Start(options Options) (*Relay, error) {
 		policy:            settings.Policy,
 		clientRefusals:    newRefusalCounters(),
 		health:            newHealth(settings),
-		isSynchronized:    len(settings.Peers) == 0,
 	}
 	r.idleAnnounceWorker.jobs = make(chan announceJob)
 	r.clientCertificate.Store(keys.ClientCertificate)

@@ -175,7 +175,7 @@ func (r *Relay) appendUnlinkedPeersLocked(linkedPeers []admin.Peer) []admin.Peer
 		}
 	}
 	for _, lost := range r.health.lostPeers {
-		appendIfAbsent(lost)
+		appendIfAbsent(lost.Peer)
 	}
 	for _, name := range r.externalNames {
 		appendIfAbsent(admin.Peer{Name: name, State: admin.PeerDown, External: true})
@@ -236,7 +236,7 @@ func (r *Relay) ListSessions(ctx context.Context, limit int) (admin.SessionList,
 	var sessions []admin.Session
 	err := r.visitClients(ctx, func(c *client) {
 		sessions = append(sessions, admin.Session{
-			Address: c.session.GetRemoteAddress().String(), Subject: c.grant.Subject, Root: c.grant.Root, Expiry: c.grant.Expiry,
+			Address: c.session.GetRemoteAddress().String(), Subject: c.grant.Subject, Root: c.grant.Root, Expiry: c.grant.GetCurrentExpiry().UTC(),
 			Broadcasts: c.countBroadcastsLocked(), Subscriptions: c.media.CountSubscriptions(),
 		})
 	})

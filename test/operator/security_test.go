@@ -4,11 +4,13 @@ package operator_test
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func formatCertificateKeys(name string) string {
@@ -82,4 +84,12 @@ func TestErrorsNameTheCorrection(t *testing.T) {
 	assert.Contains(t, runCommand(t, 1, "watch", "--relay", withHost.clientAddress), "pass the mesh's CA with --ca")
 	assert.Contains(t, runCommand(t, 1, "watch", "--relay", "https://"+withHost.clientAddress, "--ca", "mesh/ca.crt",
 		"--cert", "mesh/camera.crt", "--key", "mesh/camera.key"), "--cert applies only to raw QUIC")
+}
+
+// The rollback in docs/upgrade.md depends on this line.
+func TestConfigCheckNamesEachKeyWithAScope(t *testing.T) {
+	t.Chdir(t.TempDir())
+	key := `{"kid":"acme","k":"` + strings.Repeat("A", 43) + `","scope":{"root":"acme","put":[""]}}`
+	require.NoError(t, os.WriteFile("acme.jwk", []byte(key), 0o600))
+	assert.Contains(t, runCommand(t, 0, "config", "check", "--dev", "--name", "a", "--token-key", "acme.jwk"), `token-key "acme" has a scope.`)
 }

@@ -92,12 +92,7 @@ func (l *Listener) deliverSession(session *Session, grant auth.Grant) {
 		defer l.mutex.Unlock()
 		delete(l.sessions, session)
 	})
-	if !grant.Expiry.IsZero() {
-		timer := time.AfterFunc(time.Until(grant.Expiry), func() {
-			session.Close(transport.CodeUnauthorized, "the credentials have expired")
-		})
-		context.AfterFunc(session.Context(), func() { timer.Stop() })
-	}
+	grant.ScheduleExpiry(session.Context(), func() { session.Close(transport.CodeUnauthorized, "the credentials have expired") })
 	select {
 	case l.accepted <- acceptedSession{session, grant}:
 	case <-session.Context().Done():

@@ -1,6 +1,7 @@
 package clientlisten
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
@@ -101,9 +102,8 @@ func offersProtocol(request *http.Request, header string, supported ...string) b
 
 // admitRequest authenticates request and calls reserveSession, or sends the refusal and returns a nil account.
 func (l *Listener) admitRequest(writer http.ResponseWriter, request *http.Request) (grant auth.Grant, account *quota.Session) {
-	token := request.URL.Query().Get("jwt")
-	err := l.checkOrigin(request.Header.Get("Origin"))
-	if err == nil {
+	token, err := auth.ExtractToken(request.URL.RawQuery)
+	if err = cmp.Or(l.checkOrigin(request.Header.Get("Origin")), err); err == nil {
 		grant, err = l.options.Authenticator.AuthenticateURL(request.URL.Path, token)
 	}
 	switch account, err = l.reserveSession(request.RemoteAddr, auth.IdentifyToken(token), err); {
