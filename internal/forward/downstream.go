@@ -23,7 +23,8 @@ type downstream struct {
 	// isCounted is set while it is part of Forwarder.CountPeerSubscriptions.
 	isCounted bool
 
-	isOpening   bool // A writer waits for its stream or, to a relay, for its first write. One does at a time.
+	isOpening   bool // A writer waits for its stream or for its first write. One does at a time.
+	isCongested bool // The writers without a stream have waited behind one that took minCongestedDuration.
 	hasBlocked  bool // The last write took minBlockingDuration.
 	isRetryDue  bool // A timer will resume a writer that is held back.
 	isAccepted  bool
@@ -153,7 +154,7 @@ func (d *downstream) offerGroupLocked(g *group, now time.Time) {
 	d.offeredBelow = max(d.offeredBelow, g.sequence+1)
 	w := &groupWriter{downstream: d, group: g, index: len(g.writers), pendingSince: now}
 	g.writers, d.writers = append(g.writers, w), append(d.writers, w)
-	d.getForwarder().countStreams(len(d.writers)-1, len(d.writers))
+	d.countStreams(len(d.writers)-1, len(d.writers))
 	w.scheduleWriteLocked(now)
 }
 
@@ -163,7 +164,7 @@ func (d *downstream) reviewWritersLocked(next *group, now time.Time) {
 	for index := len(d.writers) - 1; index >= 0 && !d.isRemoved; index-- {
 		d.writers[index].cancelIfExpiredLocked(now)
 	}
-	if !d.getForwarder().mayAddStream(len(d.writers)) {
+	if !d.mayAddWriterLocked() {
 		d.writers[0].cancelStreamLocked(transport.CodeGroupTooOld)
 	}
 	if count := len(d.writers); count > 0 && !d.options.Ordered && d.writers[count-1].group.sequence < next.sequence {
@@ -178,7 +179,7 @@ func (d *downstream) removeWriterLocked(w *groupWriter) {
 	w.group.writers = deleteUnordered(w.group.writers, w.index)
 	index := slices.Index(d.writers, w)
 	d.writers = slices.Delete(d.writers, index, index+1)
-	d.getForwarder().countStreams(len(d.writers)+1, len(d.writers))
+	d.countStreams(len(d.writers)+1, len(d.writers))
 	d.scheduleFINLocked()
 }
 

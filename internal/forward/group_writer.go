@@ -3,7 +3,6 @@ package forward
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +17,8 @@ const (
 	maxWriteBytes = 16 << 10
 	// minBlockingDuration is the duration from which a write has probably waited for another goroutine.
 	minBlockingDuration = 100 * time.Microsecond
+	// minCongestedDuration is the duration from which a stream's first write has probably waited for the network.
+	minCongestedDuration = 10 * time.Millisecond
 )
 
 // headerBuffer holds a stream's type, its GROUP message and the coalesced data.
@@ -39,7 +40,9 @@ type groupWriter struct {
 	isRunning  bool // It is queued, held back or writing.
 	isHeldBack bool
 	isRemoved  bool
-	resetCode  transport.ErrorCode
+	// isInFirstWrite postpones the expiry. Resets precede announcements, so there must not be more of them than the link carries streams.
+	isInFirstWrite bool
+	resetCode      transport.ErrorCode
 }
 
 // scheduleWriteLocked makes sure that the new data or state of the group will be sent.
@@ -77,11 +80,12 @@ func (w *groupWriter) runTask() {
 	needsHeader := w.stream == nil
 	if needsHeader {
 		// A congested link blocks the first write. Later groups then wait in the cache, without a stream or a goroutine.
-		if w.openStreamLocked(); d.isRelay {
-			defer d.openNextStreamLocked()
-		} else {
+		w.openStreamLocked()
+		w.isInFirstWrite = true
+		defer func() {
+			w.isInFirstWrite, d.isCongested = false, d.isCongested || time.Since(now) >= minCongestedDuration
 			d.openNextStreamLocked()
-		}
+		}()
 	}
 	if w.isRemoved {
 		return
@@ -133,12 +137,20 @@ func (w *groupWriter) openStreamLocked() {
 	}
 }
 
-// openNextStreamLocked lets the oldest writer without a stream open one.
+// openNextStreamLocked lets a writer without a stream open one: the oldest, or the newest for a congested client that prefers it.
 func (d *downstream) openNextStreamLocked() {
 	d.isOpening = false
-	if index := slices.IndexFunc(d.writers, func(next *groupWriter) bool { return next.stream == nil }); index >= 0 {
-		d.writers[index].scheduleWriteLocked(time.Now())
+	isNewestFirst := d.isCongested && !d.isRelay && !d.options.Ordered && d.options.EndGroup == 0
+	for index := range d.writers {
+		if isNewestFirst {
+			index = len(d.writers) - 1 - index
+		}
+		if next := d.writers[index]; next.stream == nil {
+			next.scheduleWriteLocked(time.Now())
+			return
+		}
 	}
+	d.isCongested = false
 }
 
 // writeLocked sends the start of data, after the stream's header if needsHeader. It releases the mutex meanwhile.
@@ -192,7 +204,7 @@ func (w *groupWriter) becomeIdleLocked() {
 // The time counts from when the data was there to be sent, so the groups that a reroute has delayed still arrive.
 func (w *groupWriter) cancelIfExpiredLocked(now time.Time) {
 	d := w.downstream
-	if d.isRelay || !w.isRunning && w.stream != nil || w.group.successorTime.IsZero() {
+	if d.isRelay || w.isInFirstWrite || !w.isRunning && w.stream != nil || w.group.successorTime.IsZero() {
 		return
 	}
 	const maxLagMilliseconds = uint64(maxClientLag / time.Millisecond)
@@ -205,7 +217,7 @@ func (w *groupWriter) cancelIfExpiredLocked(now time.Time) {
 
 // lowerPriorityLocked lets a newer group overtake a group that is waiting for the network, unless it has to wait for that one's first write.
 func (w *groupWriter) lowerPriorityLocked() {
-	if stream := w.stream; stream != nil && w.offset < w.group.endOffset && (w.offset > 0 || !w.downstream.isRelay) {
+	if stream := w.stream; stream != nil && w.offset < w.group.endOffset && !w.isInFirstWrite {
 		w.downstream.getForwarder().executor.submitTask(func() { stream.SetPriority(transport.PriorityMedia + 1) })
 	}
 }

@@ -22,6 +22,9 @@ const (
 	residentPercent = 200
 )
 
+// guaranteedStreamCount applies to each track and subscription, since a group's start can overtake the end of the previous one.
+const guaranteedStreamCount = 2
+
 func (t *track) getOverheadBytes() int64 {
 	return trackOverheadBytes + 2*int64(len(t.broadcast.name)+len(t.key.name))
 }
@@ -43,16 +46,29 @@ func (f *Forwarder) IsMemoryScarce() bool {
 }
 
 // countStreams records that a track or a subscription has gone from oldCount to newCount group streams.
-func (f *Forwarder) countStreams(oldCount, newCount int) {
-	if change := max(newCount, 1) - max(oldCount, 1); change != 0 {
-		f.overheadBytes.Add(int64(change) * streamOverheadBytes)
+func (f *Forwarder) countStreams(oldCount, newCount int) (addedBytes int64) {
+	if addedBytes = int64(max(newCount, 1)-max(oldCount, 1)) * streamOverheadBytes; addedBytes != 0 {
+		f.overheadBytes.Add(addedBytes)
 	}
+	return addedBytes
 }
 
-// mayAddStream reports whether a track or a subscription with streamCount group streams may have
-// another. Two always may, since a group's start can overtake the end of the previous one.
+func (d *downstream) countStreams(oldCount, newCount int) {
+	d.session.backlogBytes.Add(d.getForwarder().countStreams(oldCount, newCount))
+}
+
+// mayAddWriterLocked limits a client's backlog to the overhead capacity that is still free, so slow clients always leave some to others.
+func (d *downstream) mayAddWriterLocked() bool {
+	f := d.getForwarder()
+	if d.isRelay || len(d.writers) < guaranteedStreamCount {
+		return f.mayAddStream(len(d.writers))
+	}
+	return d.session.backlogBytes.Load() < f.getOverheadLimit()-f.overheadBytes.Load()
+}
+
+// mayAddStream reports whether a track or a subscription with streamCount group streams may have another.
 func (f *Forwarder) mayAddStream(streamCount int) bool {
-	return streamCount < 2 || f.hasOverheadCapacity()
+	return streamCount < guaranteedStreamCount || f.hasOverheadCapacity()
 }
 
 // enforceCacheLimit frees an eighth of a full cache. It is called after each write, without any lock,

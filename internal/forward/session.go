@@ -39,6 +39,8 @@ type Session struct {
 	config            SessionConfig
 	subscriptionCount atomic.Int64
 	precedence        precedence
+	// backlogBytes is the part of Forwarder.overheadBytes for the groups that wait to be sent to the remote side.
+	backlogBytes atomic.Int64
 
 	mutex           sync.Mutex
 	nextSubscribeID uint64

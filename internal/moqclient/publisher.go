@@ -13,6 +13,9 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
+// maxAnnounceWriteBytes bounds the starts that an end can wait for on a slow link.
+const maxAnnounceWriteBytes = 16 << 10
+
 // Publisher is a set of broadcasts. It is independent of any session: each
 // Session that has it in its Options announces the set and serves its tracks.
 // It is safe for concurrent use, and no method waits for the network.
@@ -36,8 +39,10 @@ type publication struct {
 type announcer struct {
 	prefix    string
 	hasChange chan struct{}
-	// changedNames lists the keys of announcedNumbers in order of their first change.
+	// changedNames lists the keys of announcedNumbers in order of their first change, and names that have been sent ahead of their turn.
 	changedNames []string
+	// endedNames are the keys of announcedNumbers whose end goes first.
+	endedNames map[string]struct{}
 	// announcedNumbers is the publication that the relay knows for each changed name.
 	announcedNumbers map[string]uint64
 }
@@ -53,7 +58,7 @@ func NewPublisher() *Publisher {
 	return p
 }
 
-// Publish announces names in one write. produce generates their tracks on
+// Publish announces names. produce generates their tracks on
 // demand; if it is nil they have none. A name that is already published ends and
 // starts again. If one name is invalid, none is published.
 func (p *Publisher) Publish(produce forward.Producer, names ...string) error {
@@ -89,7 +94,7 @@ func (p *Publisher) setPublications(produce forward.Producer, names []string) {
 	for _, name := range names {
 		name = v1.NormalizePath(name)
 		for a := range p.announcers {
-			a.markChangedLocked(name, p.publications[name].number)
+			a.markChangedLocked(name, p.publications[name].number, produce == nil)
 		}
 		if produce == nil {
 			delete(p.publications, name)
@@ -111,14 +116,25 @@ func (p *Publisher) resolveRoute(name string) forward.Route {
 	return forward.Route{State: forward.RouteActive, PublicationID: current.number, Producer: current.produce}
 }
 
-func (a *announcer) markChangedLocked(name string, previousNumber uint64) {
-	if _, isMarked := a.announcedNumbers[name]; isMarked || !v1.HasPrefix(name, a.prefix) {
+func (a *announcer) markChangedLocked(name string, previousNumber uint64, isEnd bool) {
+	if !v1.HasPrefix(name, a.prefix) {
 		return
 	}
-	a.announcedNumbers[name] = previousNumber
-	a.changedNames = append(a.changedNames, name)
-	if len(a.changedNames) == 1 {
-		a.hasChange <- struct{}{}
+	if _, isMarked := a.announcedNumbers[name]; !isMarked {
+		a.announcedNumbers[name] = previousNumber
+		a.changedNames = append(a.changedNames, name)
+	}
+	if a.endedNames == nil {
+		a.endedNames = map[string]struct{}{}
+	}
+	if isEnd {
+		a.endedNames[name] = struct{}{}
+	} else {
+		delete(a.endedNames, name)
+	}
+	select {
+	case a.hasChange <- struct{}{}:
+	default:
 	}
 }
 
@@ -128,15 +144,17 @@ func (p *Publisher) serveAnnouncements(stream transport.Stream, prefix string) {
 	p.mutex.Lock()
 	p.announcers[a] = struct{}{}
 	for name := range p.publications {
-		a.markChangedLocked(name, 0)
+		a.markChangedLocked(name, 0, false)
 	}
 	p.mutex.Unlock()
 	stream.SetPriority(transport.PriorityAnnounce)
 	go func() {
 		var err error
 		for range a.hasChange {
-			if batch := p.encodeChanges(a); err == nil {
-				_, err = stream.Write(batch)
+			for batch := p.encodeChanges(a); len(batch) > 0; batch = p.encodeChanges(a) {
+				if err == nil {
+					_, err = stream.Write(batch)
+				}
 			}
 		}
 	}()
@@ -147,20 +165,35 @@ func (p *Publisher) serveAnnouncements(stream transport.Stream, prefix string) {
 	close(a.hasChange)
 }
 
-func (p *Publisher) encodeChanges(a *announcer) []byte {
+// encodeChanges returns the oldest changes up to maxAnnounceWriteBytes, and all other pending ends.
+func (p *Publisher) encodeChanges(a *announcer) (batch []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	var batch []byte
-	for _, name := range a.changedNames {
-		announcedNumber, currentNumber := a.announcedNumbers[name], p.publications[name].number
-		suffix, _ := v1.CutPrefix(name, a.prefix)
-		if announcedNumber != 0 {
-			batch = v1.AppendAnnounce(batch, false, []byte(suffix), nil)
-		}
-		if currentNumber != 0 {
-			batch = v1.AppendAnnounce(batch, true, []byte(suffix), p.hops)
-		}
+	for ; len(a.changedNames) > 0 && len(batch) < maxAnnounceWriteBytes; a.changedNames = a.changedNames[1:] {
+		batch = p.appendChangeLocked(batch, a, a.changedNames[0])
 	}
-	a.changedNames, a.announcedNumbers = nil, map[string]uint64{}
+	for _, name := range slices.Sorted(maps.Keys(a.endedNames)) {
+		batch = p.appendChangeLocked(batch, a, name)
+	}
+	a.endedNames = nil
+	if len(a.announcedNumbers) == 0 {
+		a.changedNames, a.announcedNumbers = nil, map[string]uint64{}
+	}
+	return batch
+}
+
+func (p *Publisher) appendChangeLocked(batch []byte, a *announcer, name string) []byte {
+	announcedNumber, isChanged := a.announcedNumbers[name]
+	if !isChanged {
+		return batch
+	}
+	delete(a.announcedNumbers, name)
+	suffix, _ := v1.CutPrefix(name, a.prefix)
+	if announcedNumber != 0 {
+		batch = v1.AppendAnnounce(batch, false, []byte(suffix), nil)
+	}
+	if p.publications[name].number != 0 {
+		batch = v1.AppendAnnounce(batch, true, []byte(suffix), p.hops)
+	}
 	return batch
 }

@@ -160,6 +160,9 @@ func (a admittingListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		if finish, err := a.owner.admitHandshake(&a.owner.pendingTCP, conn.RemoteAddr().String(), false); err == nil {
+			if err := limitUnsentData(conn.(*net.TCPConn)); err != nil {
+				a.owner.options.Logger.Debug("cannot set TCP_NOTSENT_LOWAT", "address", conn.RemoteAddr(), "error", err)
+			}
 			return pendingConn{conn, finish}, nil
 		}
 		conn.Close()

@@ -136,12 +136,14 @@ func Listen(options Options) (*Listener, error) {
 }
 
 func bindSockets(address string) (net.PacketConn, net.Listener, error) {
+	var tcpConfig net.ListenConfig
+	tcpConfig.SetMultipathTCP(false) // Its subflows have send buffers that limitUnsentData does not bound.
 	for attempt := 1; ; attempt++ {
 		udpConn, err := net.ListenPacket("udp", address)
 		if err != nil {
 			return nil, nil, err
 		}
-		tcpListener, err := net.Listen("tcp", udpConn.LocalAddr().String())
+		tcpListener, err := tcpConfig.Listen(context.Background(), "tcp", udpConn.LocalAddr().String())
 		if err == nil {
 			return udpConn, tcpListener, nil
 		}

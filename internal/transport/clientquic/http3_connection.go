@@ -122,7 +122,7 @@ func acceptSessionStream[Stream any](ctx context.Context, c *HTTP3Connection, d 
 			}
 			rejectStream(next.stream, webtransport.WTBufferedStreamRejectedErrorCode)
 		case <-ctx.Done():
-			return none, c.translateError(ctx.Err())
+			return none, c.getStreamOwner().translateError(ctx.Err())
 		case <-c.ctx.Done():
 			return none, context.Cause(c.ctx)
 		}
@@ -149,7 +149,7 @@ func (c *HTTP3Connection) AcceptReceiveStream(ctx context.Context) (transport.Re
 
 // OpenStream implements transport.Session.
 func (c *HTTP3Connection) OpenStream(ctx context.Context) (transport.Stream, error) {
-	inner, err := openSessionStream(ctx, c, c.conn.OpenStreamSync, bidirectionalStreamType)
+	inner, err := openSessionStream(ctx, c.getStreamOwner(), c.getSessionID(), c.conn.OpenStreamSync, bidirectionalStreamType)
 	if err != nil {
 		return nil, err
 	}
@@ -158,21 +158,26 @@ func (c *HTTP3Connection) OpenStream(ctx context.Context) (transport.Stream, err
 
 // OpenSendStream implements transport.Session.
 func (c *HTTP3Connection) OpenSendStream(ctx context.Context) (transport.SendStream, error) {
-	inner, err := openSessionStream(ctx, c, c.conn.OpenUniStreamSync, unidirectionalStreamType)
+	return c.getStreamOwner().openGroupStream(ctx, c.getSessionID(), &c.openStreams)
+}
+
+func (c webTransportOwner) openGroupStream(ctx context.Context, sessionID uint64, openStreams *streamSet) (transport.SendStream, error) {
+	inner, err := openSessionStream(ctx, c, sessionID, c.conn.OpenUniStreamSync, unidirectionalStreamType)
 	if err != nil {
 		return nil, err
 	}
-	return c.wrapSendHalf(inner), nil
+	openStreams.addHalf(sendHalf{inner})
+	return c.newGroupStream(inner, c), nil
 }
 
 func openSessionStream[Stream interface {
 	io.Writer
 	SetReliableBoundary()
-}](ctx context.Context, c *HTTP3Connection, open func(context.Context) (Stream, error), streamType uint64) (Stream, error) {
+}](ctx context.Context, c webTransportOwner, sessionID uint64, open func(context.Context) (Stream, error), streamType uint64) (Stream, error) {
 	stream, err := open(ctx)
 	if err == nil {
 		// quic-go buffers so short a write. A reset delivers it, so that the client can attribute the stream.
-		_, err = stream.Write(quicvarint.Append(quicvarint.Append(make([]byte, 0, 8), streamType), c.getSessionID()))
+		_, err = stream.Write(quicvarint.Append(quicvarint.Append(make([]byte, 0, 8), streamType), sessionID))
 		stream.SetReliableBoundary()
 	}
 	return stream, c.translateError(err)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -100,7 +99,7 @@ func translateConnectionError(err error) error {
 
 // Close implements transport.Session.
 func (c *HTTP3Connection) Close(code transport.ErrorCode, reason string) {
-	cause := &transport.Error{Code: code, Reason: strings.ToValidUTF8(reason[:min(len(reason), maxCloseReasonBytes)], ""), IsSession: true}
+	cause := &transport.Error{Code: code, Reason: truncateReason(reason), IsSession: true}
 	if c.cancel(cause); context.Cause(c.ctx) != error(cause) { //nolint:errorlint // Only the first call proceeds.
 		return
 	}
@@ -119,12 +118,17 @@ func (c *HTTP3Connection) Abort(reason string) {
 	_ = c.conn.CloseWithError(quic.ApplicationErrorCode(http3.ErrCodeExcessiveLoad), reason) // Always returns nil.
 }
 
-func (*HTTP3Connection) encodeStreamCode(code transport.ErrorCode) uint64 {
+// webTransportOwner is the streamOwner of the QUIC streams that belong to a connection's WebTransport session.
+type webTransportOwner struct{ *connection }
+
+func (c *HTTP3Connection) getStreamOwner() webTransportOwner { return webTransportOwner{&c.connection} }
+
+func (webTransportOwner) encodeStreamCode(code transport.ErrorCode) uint64 {
 	return firstStreamCode + uint64(code) + uint64(code)/(reservedCodePeriod-1)
 }
 
 // translateError returns the session's cause once that has ended, even if err is nil.
-func (c *HTTP3Connection) translateError(err error) error {
+func (c webTransportOwner) translateError(err error) error {
 	reset, isReset := errors.AsType[*quic.StreamError](err)
 	if isReset && reset.ErrorCode == webtransport.WTSessionGoneErrorCode { // It can overtake the capsule.
 		defer time.AfterFunc(closeLinger, func() { CloseHTTP3Connection(c.conn) }).Stop()

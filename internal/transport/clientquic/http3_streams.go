@@ -86,11 +86,11 @@ func (c *HTTP3Connection) wrapSendHalf(inner interface {
 },
 ) sendStream[quic.StreamErrorCode] {
 	c.openStreams.addHalf(sendHalf{inner})
-	return sendStream[quic.StreamErrorCode]{inner, c}
+	return sendStream[quic.StreamErrorCode]{inner, c.getStreamOwner()}
 }
 
 func (c *HTTP3Connection) wrapReceiveHalf(inner libraryReceiveStream[quic.StreamErrorCode]) receiveStream[quic.StreamErrorCode] {
 	half := &receiveHalf{libraryReceiveStream: inner}
 	c.openStreams.addHalf(half)
-	return receiveStream[quic.StreamErrorCode]{half, c}
+	return receiveStream[quic.StreamErrorCode]{half, c.getStreamOwner()}
 }

@@ -5,6 +5,7 @@ package clientquic
 import (
 	"context"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -31,6 +32,7 @@ type connection struct {
 	liveness.Pinger
 
 	consumedBytes atomic.Int64 // Read from streams.
+	sendAccount   sendAccount
 
 	sendDatagram   func(payload []byte) error
 	isSendingProbe atomic.Bool
@@ -95,7 +97,7 @@ func (s *rawSession) OpenSendStream(ctx context.Context) (transport.SendStream, 
 	if err != nil {
 		return nil, s.translateError(err)
 	}
-	return sendStream[quic.StreamErrorCode]{inner, s}, nil
+	return s.newGroupStream(inner, s), nil
 }
 
 func (s *rawSession) AcceptStream(ctx context.Context) (transport.Stream, error) {
@@ -139,6 +141,11 @@ func (s *rawSession) takeReceiveStream(ctx context.Context) (*quic.ReceiveStream
 }
 
 func (s *rawSession) Close(code transport.ErrorCode, reason string) {
-	_ = s.conn.CloseWithError(quic.ApplicationErrorCode(code), reason) // Always returns nil.
+	_ = s.conn.CloseWithError(quic.ApplicationErrorCode(code), truncateReason(reason)) // Always returns nil.
 	s.cancel(translateError(context.Cause(s.conn.Context())))
+}
+
+// truncateReason makes reason fit a close capsule, and a packet: quic-go sends no CONNECTION_CLOSE that exceeds one.
+func truncateReason(reason string) string {
+	return strings.ToValidUTF8(reason[:min(len(reason), maxCloseReasonBytes)], "")
 }

@@ -51,7 +51,7 @@ func (s sendStream[Code]) CancelWrite(code transport.ErrorCode) {
 	s.librarySendStream.CancelWrite(Code(s.session.encodeStreamCode(code)))
 }
 
-// SetPriority has no effect on a dialed WebTransport session, whose library exposes no priorities.
+// SetPriority has no effect on a bidirectional stream of a dialed WebTransport session, which keeps PriorityDefault.
 func (s sendStream[Code]) SetPriority(priority transport.Priority) {
 	if stream, hasPriority := s.librarySendStream.(interface{ SetPriority(int8, bool) }); hasPriority {
 		stream.SetPriority(int8(priority), true)

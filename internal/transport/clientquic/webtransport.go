@@ -21,7 +21,8 @@ const closeLinger = time.Second
 // webTransportSession is the client's side of a WebTransport session, the only one on its connection.
 type webTransportSession struct {
 	connection
-	session *webtransport.Session
+	session      *webtransport.Session
+	groupStreams streamSet
 }
 
 func newWebTransportSession(conn *quic.Conn, session *webtransport.Session) *webTransportSession {
@@ -29,6 +30,7 @@ func newWebTransportSession(conn *quic.Conn, session *webtransport.Session) *web
 	adapter.initializeConnection(conn, session.SendDatagram)
 	context.AfterFunc(session.Context(), func() {
 		adapter.cancelWithCloseError()
+		adapter.groupStreams.resetAll()
 		if cause, hasCode := errors.AsType[*transport.Error](context.Cause(adapter.ctx)); hasCode && !cause.IsRemote {
 			select {
 			case <-adapter.Done():
@@ -92,12 +94,10 @@ func (s *webTransportSession) OpenStream(ctx context.Context) (transport.Stream,
 	return wrapStream[webtransport.StreamErrorCode](s, inner), nil
 }
 
+// OpenSendStream bypasses the library, whose streams have no priorities, so that frames go after announcements.
 func (s *webTransportSession) OpenSendStream(ctx context.Context) (transport.SendStream, error) {
-	inner, err := s.session.OpenUniStreamSync(ctx)
-	if err != nil {
-		return nil, s.translateError(err)
-	}
-	return sendStream[webtransport.StreamErrorCode]{inner, s}, nil
+	const sessionID = 0 // The CONNECT request is the connection's first bidirectional stream.
+	return webTransportOwner{&s.connection}.openGroupStream(ctx, sessionID, &s.groupStreams)
 }
 
 func (s *webTransportSession) AcceptStream(ctx context.Context) (transport.Stream, error) {

@@ -25,6 +25,7 @@ type Options struct {
 	DelayStep       time.Duration // Each packet takes this much longer than the previous one.
 	DropEveryPacket int64         // If not 0, every packet with a multiple of this number is lost.
 	MaxGroupStreams int64         // Unidirectional stream credit; 0 for plenty.
+	BitsPerSecond   int           // In each direction; 0 for no limit.
 }
 
 // Link is a connection. It closes when the test ends.
@@ -62,7 +63,8 @@ func NewLink(t testing.TB, options Options) *Link {
 	var endpoints [2]*quic.Transport
 	for index := range endpoints {
 		address := &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1 + index}
-		endpoints[index] = &quic.Transport{Conn: network.NewEndpoint(address, simnet.NodeBiDiLinkSettings{LatencyFunc: getDelay})}
+		settings := simnet.NodeBiDiLinkSettings{LatencyFunc: getDelay, Uplink: simnet.LinkSettings{Bandwidth: options.BitsPerSecond}}
+		endpoints[index] = &quic.Transport{Conn: network.NewEndpoint(address, settings)}
 		t.Cleanup(func() {
 			_ = endpoints[index].Close()
 			_ = endpoints[index].Conn.Close()

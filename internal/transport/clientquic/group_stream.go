@@ -1,0 +1,65 @@
+package clientquic
+
+import (
+	"sync/atomic"
+
+	"github.com/quic-go/quic-go"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+const (
+	// maxUnconfirmedBytes bounds the data of a connection's groups that waits in quic-go after its write has returned.
+	maxUnconfirmedBytes = 8 << 10
+	// writeOverheadBytes is charged for each write, so that the number of small ones is bounded too.
+	writeOverheadBytes = 128
+)
+
+// sendAccount counts the bytes that a connection's group streams have passed to quic-go.
+type sendAccount struct {
+	writtenBytes atomic.Int64
+	// confirmedBytes is a value of writtenBytes up to which every write has had its turn in a packet.
+	confirmedBytes atomic.Int64
+}
+
+// groupStream is a unidirectional stream whose writes block on a congested connection.
+//
+// quic-go copies about one packet per stream without blocking, so small groups would queue there without
+// limit, where they can neither expire nor be counted. A write with a limiter is never copied. Streams of one
+// priority take turns, so its return also confirms the copied writes before it.
+type groupStream struct {
+	sendStream[quic.StreamErrorCode]
+	inner   *quic.SendStream
+	account *sendAccount
+	// isDemoted is set while other groups go first, whose writes therefore confirm none of this stream.
+	isDemoted atomic.Bool
+}
+
+func (c *connection) newGroupStream(inner *quic.SendStream, owner streamOwner) *groupStream {
+	return &groupStream{sendStream: sendStream[quic.StreamErrorCode]{inner, owner}, inner: inner, account: &c.sendAccount}
+}
+
+func (s *groupStream) Write(data []byte) (int, error) {
+	position := s.account.writtenBytes.Add(int64(len(data)) + writeOverheadBytes)
+	if position-s.account.confirmedBytes.Load() <= maxUnconfirmedBytes && !s.isDemoted.Load() {
+		return s.sendStream.Write(data)
+	}
+	byteCount, err := s.inner.WriteWithLimit(data, func(maxBytes int) int { return maxBytes })
+	if byteCount > 0 && position > s.account.confirmedBytes.Load() {
+		s.account.confirmedBytes.Store(position) // A lost update leaves a lower value, which is also true.
+	}
+	return byteCount, s.session.translateError(err)
+}
+
+func (s *groupStream) SetPriority(priority transport.Priority) {
+	s.isDemoted.Store(priority > transport.PriorityMedia)
+	s.sendStream.SetPriority(priority)
+}
+
+// CancelWrite undoes a demotion, since quic-go keeps a reset WebTransport stream until its header has been sent.
+func (s *groupStream) CancelWrite(code transport.ErrorCode) {
+	s.sendStream.CancelWrite(code)
+	if s.isDemoted.Load() {
+		s.SetPriority(transport.PriorityMedia)
+	}
+}

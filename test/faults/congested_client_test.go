@@ -1,0 +1,50 @@
+//go:build linux
+
+package faults_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/lab/netem"
+)
+
+func TestEndPassesTheFramesOfACongestedWebTransportPublisher(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t, "a")
+	path := startPath(t, relay.clientAddress, netem.Properties{MbitPerSecond: 0.5})
+	publisher, viewer := dialClient(t, "https://"+path.address), dialClient(t, relay.clientAddress)
+	require.NoError(t, publisher.Publish(func(ctx context.Context, track client.TrackWriter) error {
+		for ; ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
+			if err := track.WriteFrame(make([]byte, 1000)); err != nil {
+				return err
+			}
+			track.FinishGroup()
+		}
+		return nil
+	}, "live/a"))
+	recorder := recordWatch(t, viewer, "live")
+	recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+	go func() { _ = viewer.Subscribe(t.Context(), "live/a", "data", func(client.Frame) {}) }()
+	time.Sleep(4 * time.Second)
+
+	publisher.Unpublish("live/a")
+	recorder.waitForCounts(t, eventCounts{startCount: 1, endCount: 1}, maxEndDelay)
+}
+
+func TestEndPassesTheStartsOfAPublisherWithASlowLink(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t, "a")
+	publisher := dialClient(t, startPath(t, relay.clientAddress, netem.Properties{MbitPerSecond: 0.5}).address)
+	require.NoError(t, publisher.Publish(nil, "live/a"))
+	recorder := recordWatch(t, dialClient(t, relay.clientAddress), "live")
+	recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+
+	require.NoError(t, publisher.Publish(nil, generateNames("table", 40_000)...))
+	publisher.Unpublish("live/a")
+	recorder.waitForCounts(t, eventCounts{startCount: 1, endCount: 1}, maxEndDelay)
+}
