@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 )
@@ -16,7 +17,10 @@ type Member struct {
 // memberList is sorted by ID. An origin mints ascending IDs, so a start is an append and
 // touches one cache line, where a map touches several. An end leaves a hole in state Left.
 type memberList struct {
-	members   []Member
+	members []Member
+	// unsorted has the positions of the last members, which have arrived out of order, until removeHoles merges them.
+	// To insert each in place would take quadratic time.
+	unsorted  map[uint64]int
 	holeCount int
 	cursor    int // The position after the last member that was found. Claims tend to arrive in order.
 }
@@ -24,7 +28,9 @@ type memberList struct {
 func (l *memberList) findPosition(id uint64) (position int, isFound bool) {
 	if l.cursor < len(l.members) && l.members[l.cursor].ID == id {
 		position, isFound = l.cursor, true
-	} else if count := len(l.members); count == 0 || l.members[count-1].ID < id {
+	} else if position, isFound = l.unsorted[id]; isFound {
+		return position, true
+	} else if count := len(l.members) - len(l.unsorted); count == 0 || l.members[count-1].ID < id {
 		return count, false
 	} else {
 		position = sort.Search(count, func(index int) bool { return l.members[index].ID >= id })
@@ -67,12 +73,36 @@ func (l *memberList) insertHole(id uint64) *Member {
 		if len(l.members) >= maxMembers {
 			return nil
 		}
-		l.members, l.holeCount = slices.Insert(l.members, position, Member{ID: id}), l.holeCount+1
+		if position < len(l.members) {
+			if position = len(l.members); l.unsorted == nil {
+				l.unsorted = map[uint64]int{}
+			}
+			l.unsorted[id] = position
+		}
+		l.members, l.holeCount = append(l.members, Member{ID: id}), l.holeCount+1
 	}
 	return &l.members[position]
 }
 
+// mergeUnsorted moves each sorted member at most once.
+func (l *memberList) mergeUnsorted() {
+	end := len(l.members) - len(l.unsorted)
+	added := slices.SortedFunc(slices.Values(l.members[end:]), compareIDs)
+	for precedingCount, member := range slices.Backward(added) {
+		start, _ := slices.BinarySearchFunc(l.members[:end], member, compareIDs)
+		copy(l.members[start+precedingCount+1:], l.members[start:end])
+		l.members[start+precedingCount], end = member, start
+	}
+	l.unsorted = nil
+}
+
+func compareIDs(a, b Member) int { return cmp.Compare(a.ID, b.ID) }
+
+// removeHoles follows the changes of each version.
 func (l *memberList) removeHoles() {
+	if l.unsorted != nil {
+		l.mergeUnsorted()
+	}
 	if l.holeCount > len(l.members)/2 {
 		l.members, l.holeCount = l.ListMembers(), 0
 	}

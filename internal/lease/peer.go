@@ -151,6 +151,7 @@ func beginKeyItem(output []byte, itemType uint64, key setKey) (extended []byte, 
 
 func appendSnapshot(output []byte, s *Set) []byte {
 	s.table.ApplyVersions()
+	s.removeHoles() // A snapshot is sorted.
 	members := s.ListMembers()
 	for ; len(members) > maxChangesPerItem; members = members[maxChangesPerItem:] {
 		output = appendVersionItem(output, typeSnapshotPart, s.index, s.version, appendChanges(nil, members[:maxChangesPerItem]))
@@ -187,7 +188,10 @@ func readChanges(r *field.Reader, changes []Member) []Member {
 }
 
 // HandleItems takes whole items of the control stream. Table.ApplyVersions must follow. After an error the link must be closed.
-func (p *Peer) HandleItems(items []byte) error { return p.handleItems(items, true) }
+func (p *Peer) HandleItems(items []byte) error {
+	defer p.table.endPredecessors() // The first stamp of a set follows its binding.
+	return p.handleItems(items, true)
+}
 
 // HandleStamps is HandleItems for a message, which may have overtaken others.
 func (p *Peer) HandleStamps(items []byte) error { return p.handleItems(items, false) }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/chain"
-	"github.com/relaymesh/relaymesh/internal/mutation"
 	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
@@ -151,12 +150,6 @@ func (s *Set) applySnapshot(version uint64, members []Member, sender *Peer) {
 		p.views[s.index].isBound = false // A new binding tells the peer that it need not send a snapshot too.
 	}
 	s.advanceVersion(version, sender)
-}
-
-func (s *Set) applyFinalVersion() {
-	if s.version != finalVersion && s != s.table.local && !mutation.IsActive(mutation.FinalVersion) {
-		s.applySnapshot(finalVersion, nil, nil)
-	}
 }
 
 // changeLog holds the items of a set's latest versions, encoded once for all links.

@@ -46,8 +46,9 @@ type Table struct {
 
 	isTransit  bool
 	isDraining bool
-	// predecessors are the sets of this relay's earlier processes that have no final version yet.
-	predecessors []*Set
+	// predecessors are the sets of this relay's other processes that endPredecessors has not examined yet.
+	predecessors    []*Set
+	isLocalSetEnded bool
 	// recentEndCount counts the ends since TakeEndCount.
 	recentEndCount int
 	tickCount      int
@@ -100,20 +101,8 @@ func (t *Table) getSet(key setKey) *Set {
 	t.listener.HandleNewSet(s)
 	if t.local != nil && s.OriginID == t.local.OriginID {
 		t.predecessors = append(t.predecessors, s)
-		t.endPredecessors()
 	}
 	return s
-}
-
-// endPredecessors ends the publications of this relay's earlier processes, once their publishers have had the time to take them over.
-func (t *Table) endPredecessors() {
-	if t.clock.Now-t.clock.StartedAt < timing.RestartGrace {
-		return
-	}
-	for _, s := range t.predecessors {
-		s.applyFinalVersion()
-	}
-	t.predecessors = nil
 }
 
 // SetLocalState changes the state of one of this relay's publications. Unless that is Left or

@@ -107,7 +107,7 @@ func (t *Table) ApplyLiveSets() {
 			}
 		}
 		for _, p := range batch {
-			p.origin.endPublication(p, true)
+			p.endByLiveSet()
 		}
 	}
 	t.departures = t.departures[:0]

@@ -37,6 +37,8 @@ type Encoder interface {
 	AppendClaim(publication *Publication, claimed chain.Chain, knowledge Knowledge)
 	AppendWithdrawal(publication *Publication)
 	AppendEnd(publication *Publication)
+	// AppendUpstreamEnd is AppendEnd for a peer that holds no claim of that name and ID.
+	AppendUpstreamEnd(end UpstreamEnd)
 	// AppendMove replaces the chain of all claims on one chain, or withdraws them if
 	// isWithdrawal. It reports false if the version cannot express that.
 	AppendMove(from chain.Key, to chain.Chain, isWithdrawal bool) bool
@@ -175,12 +177,17 @@ func (o *origin) reviewDeferredEnds() {
 	o.scheduleReview(o.endsDueAt)
 }
 
-// HasUpdates reports whether an origin is queued in class.
-func (p *Peer) HasUpdates(class Class) bool { return len(p.queues[class]) > 0 }
+// HasUpdates reports whether EncodeUpdates has work in class.
+func (p *Peer) HasUpdates(class Class) bool {
+	return len(p.queues[class]) > 0 || class == ClassStarts && len(p.upstreamEnds) > 0
+}
 
 // EncodeUpdates serves the origins of one class in turn, until the encoder is full. It reports
 // whether a claim was ended, withdrawn or replaced, which later proofs must not overtake.
 func (p *Peer) EncodeUpdates(class Class, encoder Encoder) (needsBarrier bool) {
+	if class == ClassStarts {
+		p.encodeUpstreamEnds(encoder)
+	}
 	x := exporter{Peer: p, encoder: encoder, class: class}
 	queue, servedCount := p.queues[class], 0
 	var hasTwins bool

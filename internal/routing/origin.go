@@ -159,6 +159,7 @@ func (o *origin) endPublication(p *Publication, isFlooded bool) {
 	if t.statistics.TombstoneCount++; t.statistics.TombstoneCount > t.config.MaxBroadcasts {
 		o.scheduleSweep(t.clock.Now)
 	}
+	p.endTwins()
 	t.listener.HandleChange(p)
 	if p.IsSubscribed() || t.reportsAllRoutes {
 		t.listener.HandleRouteChange(p)

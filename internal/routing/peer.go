@@ -49,6 +49,7 @@ type Peer struct {
 	droppedCount int // Claims that the table had no room for, and that the peer cannot be asked to repeat.
 
 	queues             [ClassCount][]*origin
+	upstreamEnds       []UpstreamEnd
 	hasUrgentDistances bool
 	hasWithheldProofs  bool
 	dueDistances       []*origin
@@ -250,6 +251,7 @@ func (p *Peer) HandleClaim(received chain.Chain, id uint64, name []byte) *Public
 	hash := t.hashName(name)
 	first := t.findHashedName(name, hash)
 	var claimed *Publication
+	var hasEndedTwin bool
 	for sibling := range first.IterateSiblings() {
 		switch {
 		case sibling.ID != id:
@@ -257,6 +259,7 @@ func (p *Peer) HandleClaim(received chain.Chain, id uint64, name []byte) *Public
 			claimed = sibling
 		default: // Two origins have minted the same ID.
 			p.HandleWithdrawal(sibling)
+			hasEndedTwin = hasEndedTwin || sibling.IsEnded()
 			if r != nil && t.owners[sibling].publisher != nil {
 				t.replaceIfLocal(sibling)
 				return p.HandleClaim(received, id, name)
@@ -267,11 +270,15 @@ func (p *Peer) HandleClaim(received chain.Chain, id uint64, name []byte) *Public
 	case r == nil:
 	case first == nil && v1.CheckName(name) != nil:
 		refusal = RefusalInvalidName
+	case hasEndedTwin:
+		p.queueUpstreamEnd(UpstreamEnd{first.Name, r.origin.id, id})
+		refusal = RefusalEnded
 	case claimed == nil:
 		if claimed = r.origin.insertPublication(name, hash, id, first); claimed == nil {
 			refusal = RefusalTableFull
 		}
 	case claimed.IsEnded():
+		claimed.reportEndToOrigin(r)
 		t.statistics.Refusals[RefusalEnded]++
 		return nil
 	}
@@ -348,10 +355,12 @@ func (p *Peer) HandleEnd(ended *Publication) {
 	switch {
 	case mutation.IsActive(mutation.End):
 		p.HandleWithdrawal(ended)
+	case ended.origin.isLocal() && p.table.Leases.IsLocalSetEnded():
+		p.table.replaceEndedIncarnation()
 	case ended.origin.isLocal():
 		p.table.replaceIfLocal(ended)
 	default:
-		ended.origin.endPublication(ended, false)
+		ended.endOutsideLiveSet(p)
 	}
 }
 

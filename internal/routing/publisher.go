@@ -3,7 +3,6 @@ package routing
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/relaymesh/relaymesh/internal/chain"
 	"github.com/relaymesh/relaymesh/internal/lease"
@@ -17,15 +16,6 @@ var (
 	ErrDraining  = errors.New("the relay is draining")
 	ErrTableFull = errors.New("the relay's limit on broadcasts is reached")
 	ErrDuplicate = errors.New("the session publishes the name already")
-)
-
-// A publication ID is 2^52, plus the milliseconds since 2025 shifted left, plus
-// random bits. That is above every relay ID and below 2^53 until the year 2094.
-const (
-	minPublicationID      = 1 << 52
-	maxPublicationID      = 1<<53 - 1
-	publicationRandomBits = 11
-	publicationEpochMilli = 1735689600000
 )
 
 // A publisher that starts more than maxRecentBytes of names at once gets IDs with bulkIDBit, which
@@ -44,7 +34,9 @@ type localState struct {
 	replacements []replacement
 	// stampedAt is the heard time of the last stamp.
 	stampedAt timing.Time
-	lastID    uint64
+	// nextIncarnationAt is the earliest time for replaceEndedIncarnation.
+	nextIncarnationAt timing.Time
+	idSequence
 }
 
 // replacement is a publication whose end waits until its successor has arrived everywhere.
@@ -76,6 +68,7 @@ func (t *Table) createLocalRoute() {
 	t.localRoute = t.addRoute(chain.EmptyKey)
 	t.localRoute.origin, o.routes, o.depth = o, []*Route{t.localRoute}, 1
 	t.owners, t.stampedAt = map[*Publication]ownership{}, timing.Never
+	t.nextIncarnationAt, t.idSequence = timing.Never, newIDSequence(t.config.WallClockAtZero, t.random)
 }
 
 // OpenPublisher registers a session. owner is returned by Publication.GetOwner.
@@ -199,7 +192,7 @@ func (t *Table) hasSuccessorAndStandby(ended *Publication) bool {
 	return hasSuccessor && hasStandby && !t.isDraining && !mutation.IsActive(mutation.TakeoverDelay)
 }
 
-// replaceIfLocal gives a local publication a new ID, because another origin has minted the same one for its name.
+// replaceIfLocal gives a local publication a new ID, because other relays have ended it or another origin has minted the same one for its name.
 func (t *Table) replaceIfLocal(replaced *Publication) {
 	if owned := t.owners[replaced]; owned.publisher != nil {
 		_ = owned.publisher.addPublication([]byte(replaced.Name), owned.hopID) // In a full table the broadcast ends.
@@ -290,44 +283,4 @@ func (t *Table) renewLocalLease() {
 	t.stampedAt = max(t.stampedAt, stampedAt)
 	t.Leases.StampLocalSet(t.stampedAt)
 	t.localRoute.improveProof(clock.Now, max(heardAt, t.localRoute.heardAt))
-}
-
-// getClockID returns the smallest publication ID that is minted at a time.
-func (t *Table) getClockID(at timing.Time) uint64 {
-	milliseconds := t.config.WallClockAtZero.UnixMilli() + int64(at/time.Millisecond) - publicationEpochMilli
-	const maxMilliseconds = (maxPublicationID-minPublicationID)>>publicationRandomBits - 1<<20
-	return minPublicationID + uint64(min(max(milliseconds, 0), maxMilliseconds))<<publicationRandomBits
-}
-
-// IsNewID reports whether a publication has just started, by the wall clock. A wrong clock only costs time.
-func (t *Table) IsNewID(id uint64) bool {
-	return id >= t.getClockID(t.clock.Now-timing.NewPublicationAge)
-}
-
-// IsYoungerThanLease judges by the wall clock. It rejects an ID from a clock that is ahead, which would pass for that much longer.
-func (p *Publication) IsYoungerThanLease() bool {
-	t := p.origin.table
-	return p.ID >= t.getClockID(t.clock.Now-timing.Lease) && p.ID < t.getClockID(t.clock.Now+timing.Tick)
-}
-
-// mintPublicationID returns an ID that this origin has not used, above those of first and its siblings where the range allows.
-func (t *Table) mintPublicationID(first *Publication, isBulk bool) uint64 {
-	const randomRange = 1 << publicationRandomBits
-	id := t.lastID + 2 // Consecutive IDs take one byte each in a live set.
-	if clockID := t.getClockID(t.clock.Now); id < clockID {
-		id = clockID + t.random.Uint64N(randomRange)
-	}
-	t.lastID = id
-	for sibling := range first.IterateSiblings() {
-		if sibling.ID >= id && sibling.ID < maxPublicationID-2*randomRange {
-			id = sibling.ID + 1 + t.random.Uint64N(randomRange)
-		}
-	}
-	if id += id & bulkIDBit; isBulk {
-		id |= bulkIDBit
-	}
-	for t.localRoute.origin.byID[id] != nil {
-		id += 2
-	}
-	return id
 }

@@ -68,7 +68,7 @@ func (p *Publication) IsEnded() bool { return p.flags&flagEnded != 0 }
 // IsAnnounced returns the value of the last SetAnnounced.
 func (p *Publication) IsAnnounced() bool { return p.flags&flagAnnounced != 0 }
 
-// HasUniqueID reports whether the origin and the ID identify the publication without its name.
+// HasUniqueID reports whether the publication has been in a live set.
 func (p *Publication) HasUniqueID() bool { return p.flags&flagUniqueID != 0 }
 
 // GetOriginID returns the ID of the relay at which the publisher is connected.

@@ -117,6 +117,7 @@ func (t *Table) GetNextTimeout() timing.Time { return t.nextTimeout }
 // Tick must be called every timing.Tick, after ApplyLiveSets. While isOverloaded, no optional work begins.
 func (t *Table) Tick(isOverloaded bool) {
 	t.refillBudget(isOverloaded)
+	t.replaceEndedIncarnation()
 	t.reviewPublishers(isOverloaded)
 	t.expireDefaultSupplier()
 	t.Leases.Tick()

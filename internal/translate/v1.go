@@ -139,6 +139,17 @@ func (t *v1Translator) AppendEnd(p *routing.Publication) {
 	delete(t.sentAliases, p)
 }
 
+// AppendUpstreamEnd uses an alias, because the plain path may be occupied. An Active without a relay claims nothing.
+func (t *v1Translator) AppendUpstreamEnd(end routing.UpstreamEnd) {
+	path, hops := []byte(formatAlias(end.Name, end.ID)), []uint64{end.ID}
+	t.output = v1.AppendAnnounce(v1.AppendAnnounce(t.output, true, path, hops), false, path, hops)
+	t.sentCount += 2
+}
+
+func formatAlias(name string, id uint64) string {
+	return name + v1.AliasSeparator + strconv.FormatUint(id, 10)
+}
+
 func (t *v1Translator) isPlainPathOccupied(p *routing.Publication) bool {
 	for sibling := range p.IterateSiblings() {
 		_, isExported := t.peer.FindExportedChain(sibling)
@@ -152,7 +163,7 @@ func (t *v1Translator) isPlainPathOccupied(p *routing.Publication) bool {
 func (t *v1Translator) appendMessage(p *routing.Publication, isActive bool, hops []uint64) {
 	path := p.Name
 	if _, isAlias := t.sentAliases[p]; isAlias {
-		path += v1.AliasSeparator + strconv.FormatUint(p.ID, 10)
+		path = formatAlias(p.Name, p.ID)
 	}
 	t.output = v1.AppendAnnounce(t.output, isActive, []byte(path), hops)
 	t.sentCount++

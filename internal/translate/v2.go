@@ -120,7 +120,7 @@ func (t *v2Translator) extendChain(exported chain.Chain) []uint64 {
 }
 
 func (t *v2Translator) AppendClaim(p *routing.Publication, claimed chain.Chain, knowledge routing.Knowledge) {
-	t.encoder.AppendEntry(v2.TypeClaim, t.extendChain(claimed), p.ID, p.Name, knowledge == routing.KnowsNothing || !p.HasUniqueID())
+	t.encoder.AppendEntry(v2.TypeClaim, t.extendChain(claimed), p.ID, p.Name, knowledge == routing.KnowsNothing || !p.IsIdentifiedByID())
 }
 
 func (t *v2Translator) AppendMove(from chain.Key, to chain.Chain, isWithdrawal bool) bool {
@@ -136,7 +136,12 @@ func (t *v2Translator) AppendWithdrawal(p *routing.Publication) { t.appendRemova
 
 func (t *v2Translator) AppendEnd(p *routing.Publication) { t.appendRemoval(v2.TypeEnd, p) }
 
+func (t *v2Translator) AppendUpstreamEnd(end routing.UpstreamEnd) {
+	t.hops = append(t.hops[:0], end.OriginID)
+	t.encoder.AppendEntry(v2.TypeEnd, t.hops, end.ID, end.Name, true)
+}
+
 func (t *v2Translator) appendRemoval(messageType v2.Type, p *routing.Publication) {
 	t.hops = append(t.hops[:0], p.GetOriginID())
-	t.encoder.AppendEntry(messageType, t.hops, p.ID, p.Name, !p.HasUniqueID())
+	t.encoder.AppendEntry(messageType, t.hops, p.ID, p.Name, !p.IsIdentifiedByID())
 }

@@ -97,6 +97,20 @@ func (r *Relay) Restart() {
 	r.Publisher = r.AddPublisher()
 }
 
+// RestartWithClockStep is Restart on a host whose wall clock has been changed by step.
+func (r *Relay) RestartWithClockStep(step time.Duration) {
+	r.config.WallClockAtZero = r.config.WallClockAtZero.Add(step)
+	r.Restart()
+}
+
+// AddSecondProcess starts another relay with the ID of r.
+func (r *Relay) AddSecondProcess() *Relay {
+	second := &Relay{ID: r.ID, mesh: r.mesh, config: r.config}
+	second.Restart()
+	r.mesh.Relays = append(r.mesh.Relays, second)
+	return second
+}
+
 // AddPublisher opens another session.
 func (r *Relay) AddPublisher() *Publisher {
 	p := &Publisher{mesh: r.mesh}

@@ -1,0 +1,92 @@
+package routing_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/chain"
+	"github.com/relaymesh/relaymesh/internal/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
+
+const year = 365 * 24 * time.Hour
+
+// requireNewIDs adds the IDs that origin has minted for names to usedIDs.
+func requireNewIDs(t *testing.T, origin *nodetest.Relay, names []string, usedIDs map[uint64]bool) {
+	t.Helper()
+	for _, name := range names {
+		newest := origin.Table.Inspect([]byte(name))[0]
+		require.True(t, newest.IsLocal, "the local publication of %q has the highest ID", name)
+		require.False(t, usedIDs[newest.Publication], "the ID %d of %q has been used before", newest.Publication, name)
+		require.Less(t, newest.Publication, uint64(1<<53))
+		usedIDs[newest.Publication] = true
+	}
+}
+
+func TestIDsAboveASiblingFromTheFutureAreNotReused(t *testing.T) {
+	for _, clockLead := range []time.Duration{2 * time.Minute, 30 * time.Hour, 60 * year} {
+		m, names, usedIDs := nodetest.NewMesh(t, 2), nodetest.GenerateNames(0, 500), map[uint64]bool{}
+		standby, origin := m.Relays[0], m.Relays[1]
+		standby.RestartWithClockStep(clockLead)
+		standby.Publish(names...)
+		for range 2 {
+			origin.Restart()
+			endpoint := m.AddLink(0, 1, false)
+			for range 2 {
+				m.AdvanceTime(timing.Retention + 2*time.Second)
+				origin.Publish(names...)
+				requireNewIDs(t, origin, names, usedIDs)
+				origin.Unpublish(names...)
+			}
+			endpoint.Disconnect()
+		}
+	}
+}
+
+func TestProcessesWithAWallClockOutOfRangeMintDifferentIDs(t *testing.T) {
+	for _, step := range []time.Duration{-50 * year, 100 * year} {
+		m, names, usedIDs := nodetest.NewMesh(t, 1), nodetest.GenerateNames(0, 2000), map[uint64]bool{}
+		origin := m.Relays[0]
+		origin.RestartWithClockStep(step)
+		for range 2 {
+			origin.Publish(names...)
+			requireNewIDs(t, origin, names, usedIDs)
+			m.AdvanceTime(time.Second)
+			origin.Restart()
+		}
+	}
+}
+
+func TestSuccessorThatRepeatsIDsKeepsItsNames(t *testing.T) {
+	m := nodetest.NewPath(t, 4, false)
+	origin, names := m.Relays[0], nodetest.GenerateNames(0, 6000)
+	origin.Publish(names[:3000]...)
+	m.AdvanceTime(time.Second)
+	origin.GetEndpoint(m.Relays[1]).Disconnect()
+	origin.RestartWithClockStep(-2 * time.Second)
+	m.AddLink(0, 1, false)
+	m.AdvanceTime(time.Second)
+	origin.Publish(names[3000:]...)
+	m.AdvanceTime(2 * timing.Retention)
+	require.Equal(t, 3000, m.Relays[3].CountAnnounced())
+	require.Nil(t, m.Relays[3].FindAnnounced(names[1500]))
+}
+
+func TestEndOfAnEqualIDGivesTheLivePublicationANewOne(t *testing.T) {
+	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
+		m := nodetest.NewPath(t, 4, isV1)
+		edge, otherOrigin := m.Relays[2], m.Relays[3]
+		m.Relays[0].Publish("x")
+		m.AdvanceTime(time.Second)
+		sharedID, endpoint := edge.FindAnnounced("x").ID, edge.GetEndpoint(otherOrigin)
+		peer := endpoint.Link.GetPeer()
+		peer.HandleEnd(peer.HandleClaim(chain.Chain{otherOrigin.ID}, sharedID, []byte("x")))
+		m.AdvanceTime(time.Second)
+		for index, r := range m.Relays {
+			require.NotNil(t, r.FindAnnounced("x"), "relay %d", index)
+			require.Greater(t, r.FindAnnounced("x").ID, sharedID, "relay %d", index)
+		}
+	})
+}

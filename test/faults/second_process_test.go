@@ -1,0 +1,46 @@
+//go:build linux
+
+package faults_test
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/lab/netem"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+)
+
+func TestBroadcastsReturnAfterASecondProcessHasEndedThem(t *testing.T) {
+	releasePath := testsupport.BuildRelease(t, testsupport.SecondRelease)
+	for _, role := range []string{"survivor", "neighbor"} {
+		t.Run("the "+role+" runs "+testsupport.SecondRelease, func(t *testing.T) {
+			t.Parallel()
+			startRole := func(name string, arguments ...string) *relayProcess {
+				r := newRelay(name, arguments...)
+				if name == role {
+					r.executablePath = releasePath
+				}
+				r.startProcess(t)
+				return r
+			}
+			neighbor := startRole("neighbor")
+			path := startPath(t, neighbor.peerAddress, netem.Properties{})
+			survivor := startRole("survivor", "--peer", path.address)
+			recorder := recordWatch(t, dialClient(t, neighbor.clientAddress), "")
+			require.NoError(t, dialClient(t, survivor.clientAddress).Publish(nil, generateNames("live", 10)...))
+			recorder.waitForCounts(t, eventCounts{10, 0}, setupTimeout)
+
+			path.setProperties(netem.Properties{IsCut: true})
+			secondProcess := startRelay(t, "survivor", "--peer", neighbor.peerAddress)
+			recorder.waitForCounts(t, eventCounts{10, 10}, setupTimeout)
+			secondProcess.stopProcess(t, syscall.SIGKILL)
+			path.setProperties(netem.Properties{})
+			exitTime := time.Now()
+			assert.Less(t, recorder.waitForCounts(t, eventCounts{20, 10}, setupTimeout).Sub(exitTime), maxStartDelay)
+		})
+	}
+}
