@@ -37,7 +37,8 @@ type client struct {
 
 	// The fields below are guarded by Relay.mutex.
 	// publisher is nil until the first broadcast. Only readAnnouncements changes it.
-	publisher        *routing.Publisher
+	publisher        *routing.PublisherSession
+	cancelListing    context.CancelFunc // Nil unless a listing is requested.
 	pendingPingCount int
 }
 

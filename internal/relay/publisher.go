@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -23,6 +24,7 @@ const (
 // announceReader publishes what a client announces within its grant.
 type announceReader struct {
 	client         *client
+	listingContext context.Context // Nil except on the stream of a listing, which only confirms broadcasts.
 	message        v1.Announce
 	name           []byte // The absolute name of message.
 	batch          quota.Batch
@@ -32,8 +34,7 @@ type announceReader struct {
 // readAnnouncements returns when the stream or the session has ended, and with it the client's broadcasts.
 // It requests every name, whatever the grant, so that a refusal can be reported.
 func (c *client) readAnnouncements() {
-	stream, err := c.openStream(v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce},
-		v1.AnnounceRequest{ExcludeHop: c.relay.id}), transport.PriorityAnnounce)
+	stream, err := c.requestAnnouncements(c.session.Context(), "")
 	if err != nil {
 		return
 	}
@@ -46,6 +47,15 @@ func (c *client) readAnnouncements() {
 	}
 	c.logRefusal("closing a client session", "error", err)
 	c.closeWithError(err)
+}
+
+func (c *client) requestAnnouncements(ctx context.Context, prefix string) (transport.Stream, error) {
+	stream, err := c.session.OpenStream(ctx)
+	if err != nil {
+		return nil, err
+	}
+	request := v1.AnnounceRequest{Prefix: prefix, ExcludeHop: c.relay.id}
+	return stream, writeHeader(stream, v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, request), transport.PriorityAnnounce)
 }
 
 // handleBytes enforces the announce rate by delaying the next read.
@@ -76,12 +86,18 @@ func (c *client) waitForRate(delay time.Duration) error {
 	}
 }
 
-// handleBatch counts every message but the end of a live broadcast, which its start has paid for.
+// handleBatch counts every message but the end or the confirmation of a live broadcast, which its start has paid for.
 func (a *announceReader) handleBatch(data []byte) (consumedBytes int, err error) {
 	c, r := a.client, a.client.relay
-	now := r.lockAndAdvance()
+	r.lockAndAdvance()
 	defer r.unlockAndRun()
+	if a.listingContext != nil {
+		if err := c.recordListingInputLocked(a.listingContext); err != nil {
+			return 0, err
+		}
+	}
 	a.batch = c.quota.StartBatch(r.node.Table.CountFreeCapacity())
+	hasEnd := false
 	for !a.batch.IsFull() {
 		byteCount, err := v1.ParseAnnounce(data[consumedBytes:], &a.message)
 		if errors.Is(err, v1.ErrIncomplete) {
@@ -91,17 +107,27 @@ func (a *announceReader) handleBatch(data []byte) (consumedBytes int, err error)
 		}
 		consumedBytes += byteCount
 		a.name = v1.AppendJoinedPath(a.name[:0], c.grant.Root, a.message.Suffix)
-		if a.message.Active {
+		switch {
+		case a.listingContext != nil:
+			if !c.publisher.HandleListedName(a.name, a.message.Active) {
+				a.batch.MessageCount++
+			}
+		case a.message.Active:
 			a.batch.MessageCount++
 			if err := a.publishNameLocked(); err != nil {
 				return consumedBytes, err
 			}
-		} else if !c.unpublishNameLocked(a.name) { // The hop list is ignored: a client ends only its own broadcasts.
+		case !c.unpublishNameLocked(a.name): // The hop list is ignored: a client ends only its own broadcasts.
 			a.batch.MessageCount++
+		default:
+			hasEnd = true
 		}
 	}
 	if c.publisher != nil {
-		c.publisher.HandleInput(now)
+		c.publisher.HandleStreamInput()
+	}
+	if hasEnd && a.batch.MessageCount > 0 {
+		r.node.Table.Review() // A name that has ended and started again does so in one step for subscribers.
 	}
 	r.tickBytes += consumedBytes
 	return consumedBytes, nil
@@ -155,7 +181,7 @@ func (c *client) unpublishNameLocked(name []byte) bool {
 
 func (c *client) openPublisherLocked() {
 	if c.publisher == nil {
-		c.publisher = c.relay.node.Table.OpenPublisher(&c.endpoint)
+		c.publisher = c.relay.node.Table.OpenPublisherSession(&c.endpoint, c.setListingLocked)
 		c.relay.publishingClients[c] = struct{}{}
 		// Only a publisher sends groups, so other sessions do without this goroutine.
 		go c.acceptReceiveStreams(c)
@@ -171,6 +197,7 @@ func (c *client) closePublisher() {
 	if !c.relay.isClosed { // The publisher has not left if the relay does.
 		c.publisher.Close()
 	}
+	c.setListingLocked(false)
 	c.publisher = nil
 	c.quota.ReleaseAllBroadcasts()
 	delete(c.relay.publishingClients, c)
@@ -191,12 +218,11 @@ func (c *client) startPingLocked() {
 	c.pendingPingCount++
 	go func() {
 		aliveTime, err := c.clientSession.Ping(c.session.Context())
-		now := c.relay.lockAndAdvance()
+		c.relay.lockAndAdvance()
 		defer c.relay.unlockAndRun()
 		c.pendingPingCount--
 		if err == nil && c.publisher != nil {
-			c.publisher.HandleInput(now)
-			c.publisher.HandleHeard(aliveTime.Sub(c.relay.startTime))
+			c.publisher.HandlePingAnswer(aliveTime.Sub(c.relay.startTime))
 		}
 	}()
 }
