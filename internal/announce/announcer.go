@@ -3,6 +3,7 @@
 package announce
 
 import (
+	"github.com/relaymesh/relaymesh/internal/bitset"
 	"github.com/relaymesh/relaymesh/internal/mutation"
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/timing"
@@ -24,6 +25,9 @@ type Announcer struct {
 	subscribedNames  map[string]struct{}
 	reportsAllRoutes bool
 	statistics       Statistics
+	// successors may start without passing their gate, but only at succeededAt: the instant at which their names ended.
+	successors  bitset.Set
+	succeededAt timing.Time
 
 	watchers
 }
@@ -57,9 +61,10 @@ func (a *Announcer) HandleNewPublication(p *routing.Publication) {
 	if len(a.subscribedNames) > 0 {
 		p.SetSubscribed(a.IsSubscribed(p.Name))
 	}
+	a.successors.Remove(p.Index)
 	for sibling := range p.IterateSiblings() {
-		if sibling.WasAnnounced && !sibling.IsAnnounced() && isGatedBy(p, sibling) {
-			p.RaiseGate(sibling.Gate)
+		if sibling.WasAnnounced && !sibling.IsAnnounced() {
+			a.applyGate(p, sibling)
 		}
 	}
 }
@@ -75,8 +80,8 @@ func (a *Announcer) HandleChange(changed *routing.Publication) {
 	case ready == nil:
 		return
 	case ready == newest || mutation.IsActive(mutation.TakeoverDelay):
-	case a.clock.Now < max(newest.Gate, a.clock.ResumedAt)+timing.StandbyTimeout:
-		ready.AwaitTime(max(newest.Gate, a.clock.ResumedAt) + timing.StandbyTimeout)
+	case a.clock.Now < a.getStandbyDeadline(newest):
+		ready.AwaitTime(a.getStandbyDeadline(newest))
 		return
 	case current != nil && a.isOnlyLate(newest):
 		ready.AwaitTick()
@@ -92,12 +97,34 @@ func (a *Announcer) HandleChange(changed *routing.Publication) {
 		}
 		// Both publishers may just have left, so the gate applies as after any end. Only an origin knows that one has not.
 		isKnownLive := current.IsRouted() && current.GetOriginID() == a.table.GetRelayID()
-		if a.hidePublication(current); !isKnownLive {
+		isOneStep := isKnownLive || isSuccessor(ready, current)
+		if a.hidePublication(current); !isOneStep {
+			a.queueEnd(current)
 			a.HandleChange(changed)
 			return
 		}
+		a.queueRestart(current, ready)
+	} else {
+		a.queueStart(ready)
 	}
 	a.announcePublication(ready)
+}
+
+// getStandbyDeadline returns the time until which an older publication waits for newest.
+func (a *Announcer) getStandbyDeadline(newest *routing.Publication) timing.Time {
+	return max(newest.Gate+timing.StandbyTimeout, a.getRecoveryDeadline(newest.GetHeardAt()))
+}
+
+// getRecoveryDeadline returns the time until which the last stall of this relay explains why a publication that was heard at heardAt
+// lacks a route or evidence. It explains nothing if the evidence was old before it, so repeated stalls do not add up.
+func (a *Announcer) getRecoveryDeadline(heardAt timing.Time) timing.Time {
+	if a.clock.StalledAt-heardAt >= timing.FreshAge {
+		return timing.Never
+	}
+	if duration := a.clock.ResumedAt - a.clock.StalledAt; duration < timing.AcknowledgementTimeout-timing.Tick { // No link was suspended.
+		return a.clock.ResumedAt + timing.Tick
+	}
+	return a.clock.ResumedAt + timing.StandbyTimeout
 }
 
 // findCandidates returns the newest publication above current that has a route or is about to
@@ -108,7 +135,7 @@ func (a *Announcer) findCandidates(first, current *routing.Publication) (newest,
 			continue
 		}
 		heardAt, isRouted := p.GetHeardAt(), p.IsRouted()
-		if !isRouted && (!a.isLeased(heardAt) || p.IsSilent()) && a.clock.Now-a.clock.ResumedAt >= timing.StandbyTimeout {
+		if !isRouted && (!a.isLeased(heardAt) || p.IsSilent()) && a.clock.Now >= a.getRecoveryDeadline(heardAt) {
 			p.IsTakingOver = false
 			continue
 		}
@@ -123,7 +150,7 @@ func (a *Announcer) findCandidates(first, current *routing.Publication) (newest,
 				p.RaiseGate(p.GetListedAt())
 			}
 		}
-		if gate := a.adjustGate(p, p.Gate); isRouted && a.clock.Now-heardAt < timing.FreshAge && heardAt >= gate {
+		if gate := a.adjustGate(a.getGate(p)); isRouted && a.clock.Now-heardAt < timing.FreshAge && heardAt >= gate {
 			if isNewer(p, ready) {
 				ready = p
 			}
@@ -145,13 +172,13 @@ func (a *Announcer) isLeased(heardAt timing.Time) bool {
 	return a.clock.Now-heardAt < timing.Lease || mutation.IsActive(mutation.Lease)
 }
 
-// adjustGate returns the time from which the publisher must have been heard for p to start.
-func (a *Announcer) adjustGate(p *routing.Publication, gate timing.Time) timing.Time {
+// adjustGate returns the time from which a publisher must have been heard for its publication to start.
+func (a *Announcer) adjustGate(gate timing.Time) timing.Time {
 	switch {
 	case mutation.IsActive(mutation.RestartGate):
 		gate = timing.Never
-	case p.WasAnnounced && gate > a.clock.StalledAt-timing.Tick:
-		gate = max(gate, a.clock.ResumedAt) // An end from just before a stall reaches subscribers after it.
+	case gate != timing.Never:
+		gate = a.deferPastStall(gate)
 	}
 	if mutation.IsActive(mutation.StartupGate) {
 		return gate
@@ -160,10 +187,18 @@ func (a *Announcer) adjustGate(p *routing.Publication, gate timing.Time) timing.
 	return max(gate, a.clock.StartedAt)
 }
 
+// deferPastStall returns the time by which an end from endedAt has left the relay. One from just before a stall leaves after it.
+func (a *Announcer) deferPastStall(endedAt timing.Time) timing.Time {
+	if endedAt > a.clock.StalledAt-timing.Tick {
+		return max(endedAt, a.clock.ResumedAt)
+	}
+	return endedAt
+}
+
 // isOnlyLate reports whether p would still be announced had it never been hidden, and cannot be a reappearance of itself.
 func (a *Announcer) isOnlyLate(p *routing.Publication) bool {
 	heardAt := p.GetHeardAt()
-	return p.IsRouted() && a.isLeased(heardAt) && heardAt >= a.adjustGate(p, p.GetOwnGate())
+	return p.IsRouted() && a.isLeased(heardAt) && heardAt >= a.adjustGate(p.GetOwnGate())
 }
 
 // isJustStarted reports whether subscribers are learning of a new publisher rather than of an old one that has become reachable.
@@ -171,16 +206,34 @@ func (a *Announcer) isJustStarted(p *routing.Publication) bool {
 	return !p.WasAnnounced && a.table.IsNewID(p.ID)
 }
 
-// isGatedBy reports whether the end of hidden makes p wait for later evidence. The first start of a newer, young publication need not.
-func isGatedBy(p, hidden *routing.Publication) bool {
-	return p.ID <= hidden.ID || p.WasAnnounced || !p.IsYoungerThanLease()
+// isSuccessor reports whether p may replace hidden in one step: its start is the first of a newer, young publication.
+func isSuccessor(p, hidden *routing.Publication) bool {
+	return p.ID > hidden.ID && !p.WasAnnounced && p.IsYoungerThanLease()
+}
+
+// applyGate makes p wait for evidence from after the end of hidden. A successor whose
+// claim arrives together with that end is a takeover, and its name is never absent.
+func (a *Announcer) applyGate(p, hidden *routing.Publication) {
+	if p.RaiseGate(hidden.Gate); hidden.GetOwnGate() == a.clock.Now && !p.IsTakingOver && isSuccessor(p, hidden) {
+		if a.succeededAt != a.clock.Now {
+			a.successors.Clear()
+			a.succeededAt = a.clock.Now
+		}
+		a.successors.Add(p.Index)
+	}
+}
+
+func (a *Announcer) getGate(p *routing.Publication) timing.Time {
+	if a.succeededAt == a.clock.Now && a.successors.Contains(p.Index) && !p.WasAnnounced && !p.IsTakingOver {
+		return timing.Never
+	}
+	return p.Gate
 }
 
 func (a *Announcer) announcePublication(p *routing.Publication) {
 	p.SetAnnounced(true)
 	p.WasAnnounced, p.IsTakingOver = true, false
 	a.statistics.StartCount++
-	a.queueStart(p)
 	a.HandleRouteChange(p)
 }
 
@@ -197,27 +250,26 @@ func (a *Announcer) replaceOrHide(p *routing.Publication) *routing.Publication {
 		}
 	}
 	a.hidePublication(p)
+	a.queueEnd(p)
 	return nil
 }
 
-// hidePublication reports an end. From now on the name starts again only with evidence that a
+// hidePublication records an end. From now on the name starts again only with evidence that a
 // publisher was alive after this moment, which is why nothing reappears.
 func (a *Announcer) hidePublication(hidden *routing.Publication) {
 	hidden.SetAnnounced(false)
+	hidden.SetOwnGate(a.clock.Now)
 	for p := range hidden.IterateSiblings() {
 		if p.ID == hidden.ID {
 			p.SetOwnGate(a.clock.Now)
 		}
-		if isGatedBy(p, hidden) {
-			p.RaiseGate(a.clock.Now)
-			p.IsTakingOver = false
-		}
+		a.applyGate(p, hidden)
+		p.IsTakingOver = false
 	}
 	if hidden.IsEnded() {
 		a.statistics.CleanEndCount++
 	} else {
 		a.statistics.FaultEndCount++
 	}
-	a.queueEnd(hidden)
 	a.HandleRouteChange(hidden)
 }

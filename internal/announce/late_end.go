@@ -1,8 +1,7 @@
 package announce
 
 import (
-	"hash/maphash"
-	"maps"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/routing"
@@ -14,73 +13,89 @@ const (
 	endDeliveryTime = 400 * time.Millisecond
 	// maxPromptEndCount is the number of ends that a subscriber reads without a notable delay.
 	maxPromptEndCount = 1024
+	// packetBytes of output reach a subscriber together.
+	packetBytes = 1200
 )
 
 // A broadcast starts again only if its publisher was heard after the end was queued. A slow
 // reader gets that end much later, perhaps after the publisher has left, and the start would
 // be a reappearance. The starts of that name therefore wait for evidence from after the delivery.
+// The Gate of a publication tells when its name last ended, so a watcher keeps no record per name.
 type lateEndGate struct {
-	faultEnds  []faultEnd  // The queued ends without a departure.
-	faultEndAt timing.Time // When the first of them was queued.
-	// lateEnds has those whose output was late, by the hash of the name. lastDeliveredAt is their latest deliveredAt.
-	lateEnds        map[uint64]lateEnd
-	lastDeliveredAt timing.Time
-	heldStarts      []uint32
+	// queuedEnds describes Watcher.ends, and writtenEnds those that the reader has taken and may still be writing.
+	queuedEnds, writtenEnds endBatch
+	lateDeliveries          []endDelivery // Oldest first.
+	heldStarts              []uint32
 }
 
-type faultEnd struct{ nameHash, id uint64 }
-
-type lateEnd struct {
-	id          uint64
-	deliveredAt timing.Time // The subscriber has read the end by then.
+type endBatch struct {
+	queuedAt              timing.Time // Of the first end.
+	byteCount, faultCount int
 }
 
-var nameSeed = maphash.MakeSeed()
+// endDelivery says that the subscriber had read, by deliveredAt, the ends from queuedAt until then.
+type endDelivery struct{ queuedAt, deliveredAt timing.Time }
 
-func (w *Watcher) recordFaultEnd(p *routing.Publication) {
-	if len(w.faultEnds) == 0 {
-		w.faultEndAt = w.announcer.clock.Now
+func (b *endBatch) addEnd(now timing.Time, byteCount int, isFault bool) {
+	if b.byteCount == 0 {
+		b.queuedAt = now
 	}
-	w.faultEnds = append(w.faultEnds, faultEnd{maphash.String(nameSeed, p.Name), p.ID})
+	if b.byteCount += byteCount; isFault {
+		b.faultCount++
+	}
 }
 
+// handleEndsOutput ignores a prompt output of one packet, which the transport takes at once.
 func (w *Watcher) handleEndsOutput() {
+	if w.queuedEnds.byteCount > packetBytes || w.announcer.clock.Now-w.queuedEnds.queuedAt > timing.Tick {
+		w.writtenEnds = w.queuedEnds
+	}
+	w.ends, w.queuedEnds = nil, endBatch{}
+}
+
+// recordDelivery runs when the reader asks for more output, which shows that its transport has sent the previous one.
+func (w *Watcher) recordDelivery() {
 	now := w.announcer.clock.Now
-	if now-w.lastDeliveredAt > timing.Lease {
-		w.lateEnds = nil
+	deliveredAt := now
+	if w.writtenEnds.faultCount > maxPromptEndCount {
+		deliveredAt += endDeliveryTime
 	}
-	if len(w.faultEnds) > maxPromptEndCount || len(w.faultEnds) > 0 && now-w.faultEndAt > timing.Tick {
-		if w.lastDeliveredAt = max(w.lastDeliveredAt, now); len(w.faultEnds) > maxPromptEndCount {
-			w.lastDeliveredAt = now + endDeliveryTime
-		}
-		if w.lateEnds == nil {
-			w.lateEnds = make(map[uint64]lateEnd, len(w.faultEnds))
-		}
-		maps.DeleteFunc(w.lateEnds, func(_ uint64, end lateEnd) bool { return now-end.deliveredAt > timing.Lease })
-		for _, end := range w.faultEnds {
-			w.lateEnds[end.nameHash] = lateEnd{end.id, w.lastDeliveredAt}
-		}
+	for len(w.lateDeliveries) > 0 && now-w.lateDeliveries[0].deliveredAt > timing.Lease {
+		w.lateDeliveries = w.lateDeliveries[1:]
 	}
-	w.faultEnds = nil
+	if w.writtenEnds.byteCount > 0 && deliveredAt-w.writtenEnds.queuedAt > timing.Resolution {
+		w.lateDeliveries = append(w.lateDeliveries, endDelivery{w.writtenEnds.queuedAt, deliveredAt})
+	}
+	w.writtenEnds = endBatch{}
+}
+
+// mayHaveEnded reports whether the name of p can have ended between two times. The table forgets an end after timing.Retention.
+func mayHaveEnded(p *routing.Publication, from, until timing.Time) bool {
+	return p.Gate >= from || until-from >= timing.Retention-timing.FreshAge
+}
+
+// isAwaitingWrite reports whether the start of p must not join the current output, which can take any time to send.
+func (w *Watcher) isAwaitingWrite(p *routing.Publication) bool {
+	return p != nil && w.writtenEnds.byteCount > 0 && mayHaveEnded(p, w.writtenEnds.queuedAt, w.announcer.clock.Now)
 }
 
 // hasPassedGate reports whether a start is no reappearance, either of the name or of the
 // publication. For the name any publisher suffices: a silent one may stay announced for its
 // whole lease, and a live standby must not be missing for that long.
 func (w *Watcher) hasPassedGate(p *routing.Publication) bool {
-	if w.lateEnds == nil {
-		return true
-	}
-	end, wasEndedLate := w.lateEnds[maphash.String(nameSeed, p.Name)]
-	if !wasEndedLate {
-		return true
-	}
-	for sibling := range p.IterateSiblings() {
-		if (sibling == p || p.ID != end.id) && w.confirmPublisher(sibling, end.deliveredAt) {
-			return true
+	for _, delivery := range slices.Backward(w.lateDeliveries) {
+		if !mayHaveEnded(p, delivery.queuedAt, delivery.deliveredAt) {
+			continue
 		}
+		gate := w.announcer.deferPastStall(delivery.deliveredAt)
+		for sibling := range p.IterateSiblings() {
+			if (sibling == p || p.GetOwnGate() < delivery.queuedAt) && w.confirmPublisher(sibling, gate) {
+				return true
+			}
+		}
+		return false
 	}
-	return false
+	return true
 }
 
 // confirmPublisher reports whether the publisher was heard at gate or later, and asks for evidence if not.

@@ -32,17 +32,25 @@ type Watcher struct {
 	ends   [][]byte // Encoded messages. They precede all starts.
 	starts []uint32
 	queued indexSet // The members of starts and heldStarts.
+	// restarts are takeovers, whose Ended and Active are output together. They follow the ends and precede the starts.
+	restarts   []uint32
+	restarting indexSet // The members of restarts for which the subscriber still has the replaced publication.
 
-	// The initial scan continues at nextIndex for the empty prefix, and at nextName for any other.
-	isScanning bool
-	nextIndex  uint32
-	nextName   string
+	// A scan continues at nextIndex for the empty prefix, and at nextName for any other. With isScanDue another follows it.
+	isScanning, isScanDue bool
+	isAwaitingSort        bool
+	nextIndex             uint32
+	nextName              string
 
 	lateEndGate
 }
 
-// scanQuantum is the number of publications that the initial scan queues at once.
-const scanQuantum = 256
+const (
+	// scanQuantum is the number of publications that a scan queues at once.
+	scanQuantum = 256
+	// maxSkippedStarts is the number of starts without output after which AppendStarts returns.
+	maxSkippedStarts = 4096
+)
 
 // HasStarted reports whether the Active of the publication with this Index was output, and its Ended is not queued.
 func (w *Watcher) HasStarted(index uint32) bool { return w.active.hasIndex(index) }
@@ -61,8 +69,26 @@ func (w *Watcher) queueStart(index uint32) {
 	}
 }
 
+func (w *Watcher) queueRestart(index uint32) {
+	w.restarting.addIndex(index)
+	w.restarts = append(w.restarts, index)
+	w.wakeReader()
+}
+
+func (w *Watcher) requestScan() {
+	w.isScanDue = true
+	w.wakeReader()
+}
+
+func (w *Watcher) queueScanned(index uint32) {
+	if !w.HasStarted(index) {
+		w.queueStart(index)
+	}
+}
+
 // queueEnd extends the last slice if encoded follows it in memory.
-func (w *Watcher) queueEnd(encoded []byte) {
+func (w *Watcher) queueEnd(encoded []byte, isFault bool) {
+	w.queuedEnds.addEnd(w.announcer.clock.Now, len(encoded), isFault)
 	if count := len(w.ends); count > 0 {
 		if last := w.ends[count-1]; cap(last) > len(last) && &last[:cap(last)][len(last)] == &encoded[0] {
 			w.ends[count-1] = last[:len(last)+len(encoded)]
@@ -75,37 +101,74 @@ func (w *Watcher) queueEnd(encoded []byte) {
 	w.wakeReader()
 }
 
-// AppendOutput appends whole messages until it has appended limit bytes or more.
-// The caller repeats it until it appends nothing.
+// AppendOutput appends whole messages until it has appended limit bytes or more. The caller
+// repeats it, once it has sent that output, until it appends nothing and HasQueuedStarts is false.
 func (w *Watcher) AppendOutput(output []byte, limit int) []byte {
+	limit += len(output)
+	output = w.AppendEnds(output, limit-len(output))
+	return w.AppendStarts(output, limit-len(output))
+}
+
+// AppendEnds is the first half of AppendOutput, for a stream that has several watchers.
+func (w *Watcher) AppendEnds(output []byte, limit int) []byte {
+	w.recordDelivery()
+	for limit += len(output); len(output) < limit && len(w.ends) > 0; {
+		output = append(output, w.ends[0]...)
+		if w.ends[0], w.ends = nil, w.ends[1:]; len(w.ends) == 0 {
+			w.group.readerCount--
+			w.handleEndsOutput()
+		}
+	}
+	return output
+}
+
+// AppendStarts is the second half of AppendOutput. limit must not be positive unless AppendEnds has taken all ends.
+func (w *Watcher) AppendStarts(output []byte, limit int) []byte {
 	w.isAwake = true // The scan queues starts.
 	defer func() { w.isAwake = false }()
-	for limit += len(output); len(output) < limit; {
+	skippedCount := 0
+	for limit += len(output); len(output) < limit && skippedCount < maxSkippedStarts; {
 		switch {
-		case len(w.ends) > 0:
-			output = append(output, w.ends[0]...)
-			if w.ends[0], w.ends = nil, w.ends[1:]; len(w.ends) == 0 {
-				w.group.readerCount--
-				w.handleEndsOutput()
-			}
+		case len(w.restarts) > 0:
+			output, w.restarts = w.appendRestart(output, w.restarts[0]), w.restarts[1:]
 		case len(w.starts) > 0:
+			p, previousLength := w.announcer.table.GetPublication(w.starts[0]), len(output)
+			if w.isAwaitingWrite(p) {
+				return output
+			}
 			w.queued.removeIndex(w.starts[0])
-			output, w.starts = w.appendStart(output, w.starts[0]), w.starts[1:]
+			if output, w.starts = w.appendStart(output, p, false), w.starts[1:]; len(output) == previousLength {
+				skippedCount++
+			}
 		case !w.continueScan():
-			w.ends, w.starts = nil, nil
+			w.restarts, w.starts = nil, nil
 			return output
 		}
 	}
 	return output
 }
 
-// continueScan queues the next matches of the initial scan. It reports false if there are none for now.
+// HasQueuedEnds reports whether AppendEnds has something to append.
+func (w *Watcher) HasQueuedEnds() bool { return len(w.ends) > 0 }
+
+// HasQueuedStarts reports whether AppendStarts has work left, although it may have appended nothing.
+func (w *Watcher) HasQueuedStarts() bool {
+	return len(w.starts) > 0 || w.IsScanning() && !w.isAwaitingSort
+}
+
+// IsScanning reports whether the watcher has yet to visit the table, or a part of it.
+func (w *Watcher) IsScanning() bool { return w.isScanning || w.isScanDue }
+
+// continueScan queues the next matches of the scan. It reports false if there are none for now.
 func (w *Watcher) continueScan() bool {
 	a, prefix := w.announcer, w.config.Prefix
-	if !w.isScanning {
+	if !w.IsScanning() {
 		return false
 	}
-	if prefix != "" && !a.sortNames() {
+	if !w.isScanning {
+		w.isScanning, w.isScanDue, w.nextIndex, w.nextName = true, false, 0, prefix
+	}
+	if w.isAwaitingSort = prefix != "" && !a.sortNames(); w.isAwaitingSort {
 		a.waitingWatchers = append(a.waitingWatchers, w)
 		return false
 	}
@@ -116,12 +179,12 @@ func (w *Watcher) continueScan() bool {
 				w.isScanning, w.nextIndex = true, index
 				break
 			}
-			w.queueStart(index)
+			w.queueScanned(index)
 		}
 		return true
 	}
 	if p := a.FindAnnounced([]byte(prefix)); p != nil && w.nextName == prefix {
-		w.queueStart(p.Index)
+		w.queueScanned(p.Index)
 	}
 	directory := prefix + "/"
 	a.sorted.Ascend(&routing.Publication{Name: max(w.nextName, directory)}, func(p *routing.Publication) bool {
@@ -132,15 +195,23 @@ func (w *Watcher) continueScan() bool {
 			w.isScanning, w.nextName = true, strings.Clone(p.Name)
 			return false
 		}
-		w.queueStart(p.Index)
+		w.queueScanned(p.Index)
 		return true
 	})
 	return true
 }
 
-func (w *Watcher) appendStart(output []byte, index uint32) []byte {
+func (w *Watcher) appendRestart(output []byte, index uint32) []byte {
+	if !w.restarting.removeIndex(index) {
+		return output
+	}
+	p := w.announcer.table.GetPublication(index)
+	suffix, _ := v1.CutPrefix(p.Name, w.config.Prefix)
+	return w.appendStart(v1.AppendAnnounce(output, false, []byte(suffix), nil), p, true)
+}
+
+func (w *Watcher) appendStart(output []byte, p *routing.Publication, isRestart bool) []byte {
 	a := w.announcer
-	p := a.table.GetPublication(index)
 	if p == nil || !p.IsAnnounced() {
 		return output
 	}
@@ -151,9 +222,11 @@ func (w *Watcher) appendStart(output []byte, index uint32) []byte {
 	chain, relayID, excluded := p.GetChain(), a.table.GetRelayID(), w.config.ExcludeHop
 	switch {
 	case excluded != 0 && (excluded == p.ID || excluded == relayID || excluded == p.GetOriginID() || excluded == p.GetPublisherHop()):
-	case slices.Contains(chain, excluded) || !w.hasPassedGate(p):
-		w.holdStart(index)
-	case w.active.addIndex(index) || w.config.RepeatsStarts:
+	case slices.Contains(chain, excluded):
+		w.excludeOrigin(p.GetOriginID())
+	case !isRestart && !w.hasPassedGate(p):
+		w.holdStart(p.Index)
+	case w.active.addIndex(p.Index) || w.config.RepeatsStarts:
 		a.hops = v1.AppendSubscriberHops(a.hops[:0], p.ID, chain, relayID)
 		return v1.AppendAnnounce(output, true, []byte(suffix), a.hops)
 	}

@@ -213,6 +213,9 @@ func TestSlowWatcherGetsAStartOnEvidenceOfAStandby(t *testing.T) {
 	m.AdvanceTime(time.Second)
 	require.Equal(t, []string{"+live"}, watcher.ReadEvents())
 
+	edge.Unpublish("live")
+	edge.Publish("live")
+	m.AdvanceTime(time.Second)
 	origin.Publish("live")
 	m.AdvanceTime(time.Second)
 	origin.GetEndpoint(edge).IsCut = true

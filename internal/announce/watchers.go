@@ -16,6 +16,7 @@ type watchers struct {
 	rootGroup       *watcherGroup // Of the empty prefix, which needs no lookup.
 	groups          map[string]*watcherGroup
 	holdingWatchers []*Watcher // Those with heldStarts.
+	excludedOrigins map[*Watcher]map[uint64]struct{}
 	hops            []uint64
 
 	// sorted lets a new watcher visit only its matches. A start enters it when the next such watcher needs it, so storms do not pay for it.
@@ -31,7 +32,10 @@ const sortQuantum = 256
 
 func newWatchers() watchers {
 	isLess := func(a, b *routing.Publication) bool { return a.Name < b.Name }
-	return watchers{groups: map[string]*watcherGroup{}, sorted: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})}
+	return watchers{
+		groups: map[string]*watcherGroup{}, excludedOrigins: map[*Watcher]map[uint64]struct{}{},
+		sorted: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}),
+	}
 }
 
 // watcherGroup is the watchers of one prefix. They share the encoding of each end.
@@ -97,6 +101,10 @@ func (s *watchers) replaceInWatchers(p, twin *routing.Publication) {
 	s.addAnnounced(twin)
 	for group := range s.iterateGroups(p.Name) {
 		for _, w := range group.watchers {
+			if w.restarting.removeIndex(p.Index) {
+				w.queueRestart(twin.Index)
+				continue
+			}
 			isStarted := w.active.removeIndex(p.Index)
 			if isStarted {
 				w.active.addIndex(twin.Index)
@@ -117,6 +125,21 @@ func (a *Announcer) queueStart(p *routing.Publication) {
 	}
 }
 
+// queueRestart ends replaced and starts successor in one step.
+func (a *Announcer) queueRestart(replaced, successor *routing.Publication) {
+	a.removeAnnounced(replaced)
+	a.addAnnounced(successor)
+	for group := range a.iterateGroups(replaced.Name) {
+		for _, w := range group.watchers {
+			if w.active.removeIndex(replaced.Index) || w.restarting.removeIndex(replaced.Index) {
+				w.queueRestart(successor.Index)
+			} else {
+				w.queueStart(successor.Index)
+			}
+		}
+	}
+}
+
 func (a *Announcer) queueEnd(p *routing.Publication) {
 	a.removeAnnounced(p)
 	if a.hops = a.hops[:0]; p.IsEnded() {
@@ -125,15 +148,16 @@ func (a *Announcer) queueEnd(p *routing.Publication) {
 	for group, suffix := range a.iterateGroups(p.Name) {
 		var encoded []byte
 		for _, w := range group.watchers {
+			if len(w.restarts) > 0 && w.restarting.removeIndex(p.Index) { // The subscriber has the replaced publication.
+				w.queueEnd(group.encodeEnd(suffix, nil), true)
+			}
 			if !w.active.removeIndex(p.Index) {
 				continue
 			}
 			if encoded == nil {
 				encoded = group.encodeEnd(suffix, a.hops)
 			}
-			if w.queueEnd(encoded); !p.IsEnded() {
-				w.recordFaultEnd(p)
-			}
+			w.queueEnd(encoded, !p.IsEnded())
 		}
 	}
 }
@@ -176,6 +200,7 @@ func (a *Announcer) Tick() {
 		}
 	}
 	a.holdingWatchers = nil
+	a.rescanAfterReroutes()
 }
 
 // AddWatcher adds a watcher, whose first output is all matching broadcasts that are announced.
@@ -186,18 +211,19 @@ func (a *Announcer) AddWatcher(config WatcherConfig) *Watcher {
 		a.groups[config.Prefix] = group
 		a.rootGroup = a.groups[""]
 	}
-	w := &Watcher{announcer: a, group: group, config: config, position: len(group.watchers), isScanning: true}
+	w := &Watcher{announcer: a, group: group, config: config, position: len(group.watchers), restarting: newSparseSet()}
 	if config.Prefix != "" {
-		w.active, w.queued, w.nextName = newSparseSet(), newSparseSet(), config.Prefix
+		w.active, w.queued = newSparseSet(), newSparseSet()
 	}
 	group.watchers = append(group.watchers, w)
-	w.wakeReader()
+	w.requestScan()
 	return w
 }
 
 // RemoveWatcher removes a watcher.
 func (a *Announcer) RemoveWatcher(w *Watcher) {
 	w.heldStarts, w.isAwake = nil, true
+	delete(a.excludedOrigins, w)
 	group := w.group
 	if len(w.ends) > 0 {
 		w.ends = nil

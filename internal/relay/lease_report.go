@@ -112,8 +112,8 @@ func (l *leaseReporter) convertOutputLocked(output []byte, sources []announceSou
 	// A start follows its first lease.
 	report := v1.LeaseReport{ClientMilliseconds: uint64(max(0, (now + l.clockOffset).Milliseconds())), Leases: leases}
 	output = append(v1.AppendLeaseReport(nil, report), converted...)
-	// A lease must not overtake an end that it no longer covers. A watcher writes its ends before its starts.
-	if l.isReportDue && (isComplete || message.Active && len(sources) == 1) {
+	// A lease must not overtake an end that it no longer covers. The ends of all sources precede any start.
+	if l.isReportDue && (isComplete || message.Active) {
 		report.Leases, l.isReportDue = leases[:0], false
 		for originID := range l.heardAt {
 			report.Leases = l.appendOriginLeasesLocked(report.Leases, originID, sources, now)

@@ -29,9 +29,10 @@ type announceWriter struct {
 	leases *leaseReporter // Nil for an ordinary announce stream.
 
 	// The fields below are guarded by Relay.mutex.
-	sources   []announceSource
-	isWriting bool
-	lane      watcherLane // laneTable until the first output is complete.
+	sources         []announceSource
+	nextSourceIndex int // Of the source whose starts come first in the next output.
+	isWriting       bool
+	lane            watcherLane // laneTable from the beginning of a scan until the output is complete.
 }
 
 // announceSource is a granted part of the requested prefix.
@@ -127,13 +128,22 @@ func (w *announceWriter) writeOutput(lane watcherLane) {
 	r, pacer := w.client.relay, &w.client.tablePacer
 	var output []byte
 	var pooled *largeBuffer
-	for takeOutputLocked := func() { output, pooled = w.takeOutputLocked() }; ; {
+	var isWriting bool
+	takeOutputLocked := func() {
+		output, pooled = w.takeOutputLocked()
+		isWriting, lane = w.isWriting, w.lane
+	}
+	for {
 		if lane == laneTable && (pooled != nil || pacer.largeWriteCount.Load() > 0) {
 			pacer.waitForTurn(r.admission.tableTurns)
 		}
 		r.runWatcherTask(lane, takeOutputLocked)
-		if len(output) == 0 {
+		if !isWriting {
 			return
+		}
+		if len(output) == 0 {
+			runtime.Gosched() // No write lets others take the mutex.
+			continue
 		}
 		if pooled != nil {
 			pacer.largeWriteCount.Add(1)
@@ -158,16 +168,17 @@ func (w *announceWriter) writeOutput(lane watcherLane) {
 func (w *announceWriter) takeOutputLocked() (output []byte, pooled *largeBuffer) {
 	r := w.client.relay
 	pooled = largeBuffers.Get().(*largeBuffer)
-	output = pooled[:0]
+	output = w.appendMessagesLocked(pooled[:0])
+	hasQueuedStarts := false
 	for _, source := range w.sources {
-		if len(output) < maxChunkBytes/2 {
-			output = source.appendOutput(output, maxChunkBytes/2)
+		if hasQueuedStarts = hasQueuedStarts || source.watcher.HasQueuedStarts(); source.watcher.IsScanning() {
+			w.lane = laneTable
 		}
 	}
 	if w.leases != nil && w.sources != nil {
 		output = w.leases.convertOutputLocked(output, w.sources, len(output) < maxChunkBytes/2)
 	}
-	if len(output) == 0 {
+	if len(output) == 0 && !hasQueuedStarts {
 		w.isWriting, w.lane = false, laneLive
 		r.busyWatcherCount--
 	}
@@ -179,15 +190,29 @@ func (w *announceWriter) takeOutputLocked() (output []byte, pooled *largeBuffer)
 	return bytes.Clone(output), nil
 }
 
-func (s announceSource) appendOutput(output []byte, limit int) []byte {
+// appendMessagesLocked appends the ends of all sources before any start. The sources take turns with their starts.
+func (w *announceWriter) appendMessagesLocked(output []byte) []byte {
+	firstIndex := w.nextSourceIndex
+	for _, appendMessages := range []messageAppender{(*announce.Watcher).AppendEnds, (*announce.Watcher).AppendStarts} {
+		for offset := 0; offset < len(w.sources) && len(output) < maxChunkBytes/2; offset++ {
+			index := (firstIndex + offset) % len(w.sources)
+			output, w.nextSourceIndex = w.sources[index].appendOutput(output, maxChunkBytes/2-len(output), appendMessages), index+1
+		}
+	}
+	return output
+}
+
+type messageAppender func(watcher *announce.Watcher, output []byte, limit int) []byte
+
+func (s announceSource) appendOutput(output []byte, limit int, appendMessages messageAppender) []byte {
 	if s.suffixPrefix == "" {
-		return s.watcher.AppendOutput(output, limit)
+		return appendMessages(s.watcher, output, limit)
 	}
 	buffer := largeBuffers.Get().(*largeBuffer)
 	defer largeBuffers.Put(buffer)
 	var message v1.Announce
 	var suffix []byte
-	for encoded := s.watcher.AppendOutput(buffer[:0], limit); len(encoded) > 0; {
+	for encoded := appendMessages(s.watcher, buffer[:0], limit); len(encoded) > 0; {
 		encoded = encoded[parseWatcherOutput(encoded, &message):]
 		suffix = v1.AppendJoinedPath(suffix[:0], s.suffixPrefix, message.Suffix)
 		output = v1.AppendAnnounce(output, message.Active, suffix, message.Hops)

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/bitset"
@@ -25,6 +26,7 @@ type Route struct {
 	selected    bitset.Set  // The members that use this route.
 	lost        bitset.Set  // The publications without a route that used this one last.
 	selectedAt  timing.Time // Or when it was created.
+	reroutedAt  timing.Time // When an announced publication last moved to it.
 	exportCount int
 	wasInUse    bool // As of the last review.
 	// sharesPeer is set if the origin has had another route through the same peer.
@@ -39,7 +41,7 @@ type Route struct {
 }
 
 func (t *Table) addRoute(key chain.Key) *Route {
-	r := &Route{table: t, key: key, selectedAt: t.clock.Now, proofState: newProofState(timing.Never)}
+	r := &Route{table: t, key: key, selectedAt: t.clock.Now, reroutedAt: timing.Never, proofState: newProofState(timing.Never)}
 	t.routesByKey[key] = r
 	return r
 }
@@ -197,6 +199,9 @@ func (o *origin) selectRoutes() {
 		if selected.RetainAll(r.selected); r.peer != o.supplier && selected.Intersects(o.routed) {
 			o.selectionHeldUntil = t.clock.Now + timing.Hold
 		}
+		if selected.Intersects(o.announced) {
+			r.reroutedAt = t.clock.Now
+		}
 		t.releaseSet(selected)
 	}
 	if t.clock.Now < o.selectionHeldUntil {
@@ -280,6 +285,17 @@ func (o *origin) reportChanges(changed, wasRouted bitset.Set) {
 		t.listener.HandleRouteChange(o.getSlot(slot))
 	}
 	t.releaseSet(reported)
+}
+
+// IterateReroutes yields the origin and the chain of each route to which an announced publication has moved at since or later.
+func (t *Table) IterateReroutes(since timing.Time) iter.Seq2[uint64, chain.Chain] {
+	return func(yield func(uint64, chain.Chain) bool) {
+		for _, r := range t.routesByKey {
+			if r.reroutedAt >= since && !yield(r.origin.id, r.chain) {
+				return
+			}
+		}
+	}
 }
 
 // getRoute returns the selected route, or nil.

@@ -1,0 +1,116 @@
+package announce_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/announce"
+	"github.com/relaymesh/relaymesh/internal/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
+
+func TestNewPublicationOfAnAbsentNameNeedsEvidenceFromAfterTheEnd(t *testing.T) {
+	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
+		for _, hasPublisherLeft := range []bool{false, true} {
+			m := nodetest.NewPath(t, 2, isV1)
+			near, far := m.Relays[0], m.Relays[1]
+			near.GetEndpoint(far).SetDelay(150 * time.Millisecond)
+			watcher := near.AddWatcher("")
+			near.Publish("live")
+			m.AdvanceTime(2 * time.Second)
+			require.Equal(t, []string{"+live"}, watcher.ReadEvents())
+
+			far.Publish("live")
+			m.AdvanceTime(100 * time.Millisecond)
+			expected := []string{"-live", "+live"}
+			if near.Unpublish("live"); hasPublisherLeft {
+				far.Unpublish("live")
+				expected = expected[:1]
+			}
+			require.Equal(t, expected, readEventsFor(m, watcher, 3*time.Second))
+		}
+	})
+}
+
+func readEventsFor(m *nodetest.Mesh, watcher *nodetest.Watcher, duration time.Duration) []string {
+	events := watcher.ReadEvents()
+	for range duration / nodetest.Step {
+		m.AdvanceTime(nodetest.Step)
+		events = append(events, watcher.ReadEvents()...)
+	}
+	return events
+}
+
+// The reader takes the ends at once, and its transport needs 2 s to send them.
+func TestStartNeedsEvidenceFromAfterTheWriteOfItsEnd(t *testing.T) {
+	for _, hasPublisherLeft := range []bool{false, true} {
+		m := nodetest.NewPath(t, 2, false)
+		origin, edge, names := m.Relays[0], m.Relays[1], nodetest.GenerateNames(0, 200)
+		link, watcher := origin.GetEndpoint(edge), edge.AddWatcher("")
+		origin.Publish(names...)
+		require.Len(t, watcher.ReadEvents(), len(names))
+
+		for link.Disconnect(); edge.CountAnnounced() > 0; {
+			m.AdvanceTime(nodetest.Step)
+		}
+		require.Len(t, nodetest.DecodeAnnouncements(t, watcher.AppendOutput(nil, 1<<30)), len(names))
+		link.Reconnect()
+		m.AdvanceTime(2*time.Second + nodetest.Step)
+		require.Equal(t, len(names), edge.CountAnnounced())
+		expectedCount := len(names)
+		if link.Delay = timing.Tick; hasPublisherLeft {
+			origin.Unpublish(names...)
+			expectedCount = 0
+		}
+		require.Len(t, readEventsFor(m, watcher, 2*time.Second), expectedCount)
+	}
+}
+
+func TestEachEndOfALargeTakeoverIsFollowedByItsStart(t *testing.T) {
+	m := nodetest.NewPath(t, 3, false)
+	first, edge, second, names := m.Relays[0], m.Relays[1], m.Relays[2], nodetest.GenerateNames(0, 2000)
+	watcher := edge.AddWatcher("")
+	first.Publish(append(names, "other")...)
+	require.Len(t, readEventsFor(m, watcher, time.Second), len(names)+1)
+
+	second.Publish(names...)
+	m.AdvanceTime(time.Second)
+	first.Session.Close()
+	second.Unpublish(names[1000])
+	events := watcher.ReadEvents()
+	require.ElementsMatch(t, []string{"-other", "-" + names[1000]}, events[:2], "ends precede restarts")
+	require.Len(t, events, 2*len(names))
+	for index := 2; index < len(events); index += 2 {
+		require.Equal(t, "-"+events[index+1][1:], events[index])
+	}
+}
+
+func TestRepeatedStallsDoNotHideAStandby(t *testing.T) {
+	for _, stall := range []time.Duration{550 * time.Millisecond, 1500 * time.Millisecond} {
+		m := nodetest.NewMesh(t, 1)
+		newer, standby := addContender(m, 1), addContender(m, 0)
+		newer.peer.HandleWithdrawal(newer.Publication)
+		for deadline := m.Now + timing.Lease + 3*time.Second; !standby.IsAnnounced(); {
+			require.Less(t, m.Now, deadline, "stall %v", stall)
+			m.Now += stall
+			m.Relays[0].Advance(m.Now)
+			advanceWithProofs(m, 2*timing.Tick, standby)
+		}
+	}
+}
+
+func TestStartWithAnExcludedHopWaitsForARerouteWithoutWakeUps(t *testing.T) {
+	m := nodetest.NewPath(t, 3, false)
+	origin, transit, edge, wakeCount := m.Relays[0], m.Relays[1], m.Relays[2], 0
+	origin.Publish("live")
+	watcher := edge.AddCustomWatcher(announce.WatcherConfig{ExcludeHop: transit.ID, Wake: func() { wakeCount++ }})
+	require.Empty(t, readEventsFor(m, watcher, 3*time.Second))
+	require.Equal(t, 1, wakeCount)
+
+	m.AddLink(0, 2, false)
+	origin.GetEndpoint(transit).Disconnect()
+	require.Equal(t, []string{"+live"}, readEventsFor(m, watcher, 2*time.Second))
+	require.NotContains(t, watcher.Hops["live"], transit.ID)
+}
