@@ -13,9 +13,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
 
-// hostPrefixBits is the part of an IPv6 address that one host cannot choose.
-const hostPrefixBits = 64
-
 const maxPendingHeaders = 64
 
 // Session is an authenticated session.
@@ -45,7 +42,7 @@ func identifyHost(remoteAddress string) string {
 	if address.Is4() {
 		return address.String()
 	}
-	return netip.PrefixFrom(address, hostPrefixBits).Masked().String()
+	return transport.GetHostPrefix(address).String()
 }
 
 // reserveSession counts a new session of credential, which is empty for an anonymous client, unless authenticationErr

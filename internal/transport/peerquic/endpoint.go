@@ -21,11 +21,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport/udploop"
 )
 
-const (
-	shutdownReason = "relay is shutting down"
-	// statelessResponseRate, per second, lets a restarted gateway reset all its links at once.
-	statelessResponseRate = 2000
-)
+const shutdownReason = "relay is shutting down"
 
 // Options configure an Endpoint.
 type Options struct {
@@ -43,14 +39,14 @@ type Options struct {
 
 // Endpoint accepts and dials peer sessions on one UDP socket. It is safe for concurrent use.
 type Endpoint struct {
-	credentials                 *identity.Store
-	logger                      *slog.Logger
-	logLimiter, responseLimiter *rate.Limiter
-	config                      quic.Config
-	socket                      udploop.Socket
-	localAddress                net.Addr
-	startTime                   time.Time
-	loopDone                    chan struct{}
+	credentials  *identity.Store
+	logger       *slog.Logger
+	logLimiter   *rate.Limiter
+	config       quic.Config
+	socket       udploop.Socket
+	localAddress net.Addr
+	startTime    time.Time
+	loopDone     chan struct{}
 
 	// isWaiting is set while the loop needs an interrupt to see new work.
 	isWaiting, isHandlerDue atomic.Bool
@@ -64,6 +60,7 @@ type Endpoint struct {
 	activeSessions []*session
 	events         eventQueue
 	listener       listener
+	sourceLimits   sourceLimits
 	isClosed       bool
 }
 
@@ -73,7 +70,7 @@ func Listen(options Options) (*Endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	resetKey, err := options.Credentials.GetCredentials().DeriveSecret("peer stateless reset")
+	resetKey, err := options.Credentials.GetCredentials().DeriveSecret(resetKeyPurpose)
 	if err != nil {
 		return nil, err
 	}
@@ -88,22 +85,22 @@ func Listen(options Options) (*Endpoint, error) {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
 	e := &Endpoint{
-		credentials:     options.Credentials,
-		logger:          cmp.Or(options.Logger, slog.Default()),
-		logLimiter:      rate.NewLimiter(1, 10),
-		responseLimiter: rate.NewLimiter(statelessResponseRate, statelessResponseRate),
-		config:          quic.Config{TLS: tlsConfig, ResetKey: resetKey},
-		socket:          socket,
-		localAddress:    connection.LocalAddr(),
-		startTime:       time.Now(),
-		loopDone:        make(chan struct{}),
-		loop:            loopState{handlerDeadline: quic.Never},
-		sessions:        sessionTable{byKey: map[quic.RoutingKey]*session{}},
+		credentials:  options.Credentials,
+		logger:       cmp.Or(options.Logger, slog.Default()),
+		logLimiter:   rate.NewLimiter(1, 10),
+		config:       quic.Config{TLS: tlsConfig, ResetKey: resetKey},
+		socket:       socket,
+		localAddress: connection.LocalAddr(),
+		startTime:    time.Now(),
+		loopDone:     make(chan struct{}),
+		loop:         loopState{handlerDeadline: quic.Never},
+		sessions:     sessionTable{byKey: map[quic.RoutingKey]*session{}},
 	}
 	go func() {
 		defer close(e.loopDone)
 		socket.Run(e.runIteration)
 	}()
+	go e.followResetKey()
 	return e, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -14,8 +15,12 @@ import (
 )
 
 const (
-	// maxPendingCount bounds each of the listener's three lists.
+	// maxPendingCount bounds the waiting datagrams, the handshakes and the unaccepted sessions.
 	maxPendingCount = 512
+	// maxFailedCount bounds the failed handshakes that stay to repeat their CONNECTION_CLOSE.
+	maxFailedCount = 64
+	// maxDatagramsPerDial bounds the waiting datagrams with one destination ID.
+	maxDatagramsPerDial = 8
 	// An iteration starts one handshake. Where a lack of CPU time makes iterations
 	// rare, it starts another for each handshakeInterval since the last, up to maxHandshakeBatch.
 	handshakeInterval = 50 * time.Millisecond
@@ -29,6 +34,7 @@ type listener struct {
 	// firstDatagrams wait for their TLS work.
 	firstDatagrams    []firstDatagram // Oldest first.
 	handshakes        []*session      // Oldest first.
+	failed            []*session      // Oldest first.
 	unaccepted        []*session
 	hasSession        condition
 	lastIterationTime time.Duration
@@ -37,7 +43,11 @@ type listener struct {
 type firstDatagram struct {
 	udploop.Path
 	data, destinationID []byte
-	arrivalTime         time.Duration
+	// originalID is the destination ID before any Retry.
+	originalID []byte
+	// validatedHost is zero unless the sender has answered a Retry.
+	validatedHost netip.Prefix
+	arrivalTime   time.Duration
 }
 
 // Accept returns the next session that a peer dialed. It logs and skips refused
@@ -76,11 +86,38 @@ func (e *Endpoint) handleFirstDatagramLocked(now time.Duration, header *quic.Hea
 		s.connection.Abort(errOwnAddress)
 		s.activateLocked()
 	} else if len(datagram) <= 2*quic.MaxDatagramBytes {
-		if len(l.firstDatagrams) == maxPendingCount {
-			l.firstDatagrams = slices.Delete(l.firstDatagrams, 0, 1)
-		}
-		l.firstDatagrams = append(l.firstDatagrams, firstDatagram{path, bytes.Clone(datagram), bytes.Clone(header.DestinationID), now})
+		e.queueFirstDatagramLocked(now, header, datagram, path)
 	}
+}
+
+// queueFirstDatagramLocked applies the source limits to each new dial. Beyond that of unvalidated senders it answers with a Retry, which keeps no state.
+func (e *Endpoint) queueFirstDatagramLocked(now time.Duration, header *quic.Header, datagram []byte, path udploop.Path) {
+	l := &e.listener
+	first := firstDatagram{Path: path, originalID: header.DestinationID, arrivalTime: now}
+	if originalID := header.VerifyRetryToken(now, path.Remote); originalID != nil {
+		first.originalID, first.validatedHost = originalID, transport.GetHostPrefix(path.Remote.Addr())
+	}
+	queuedCount, oldestIndex := 0, 0
+	for index := len(l.firstDatagrams) - 1; index >= 0; index-- {
+		if bytes.Equal(l.firstDatagrams[index].destinationID, header.DestinationID) {
+			queuedCount, oldestIndex = queuedCount+1, index
+		}
+	}
+	switch {
+	case queuedCount > 0:
+	case first.validatedHost.IsValid():
+		if !e.sourceLimits.admitValidatedHandshake(now, path.Remote) {
+			return
+		}
+	case !e.sourceLimits.admitUnvalidatedHandshake(now):
+		e.loop.batch.AddDatagram(len(quic.AppendRetry(e.getResponseBufferLocked(), now, header, path.Remote)), path)
+		return
+	}
+	if queuedCount == maxDatagramsPerDial || len(l.firstDatagrams) == maxPendingCount {
+		l.firstDatagrams = slices.Delete(l.firstDatagrams, oldestIndex, oldestIndex+1)
+	}
+	first.data, first.destinationID, first.originalID = bytes.Clone(datagram), bytes.Clone(header.DestinationID), bytes.Clone(first.originalID)
+	l.firstDatagrams = append(l.firstDatagrams, first)
 }
 
 func (e *Endpoint) startHandshakesLocked(now time.Duration) {
@@ -118,7 +155,7 @@ func (e *Endpoint) startNextHandshakeLocked(now time.Duration) {
 // Both sides compare the same two connection IDs, so they never both drop the other's.
 func (e *Endpoint) hasPrecedingDialLocked(first firstDatagram) bool {
 	return slices.ContainsFunc(e.sessions.list, func(s *session) bool {
-		return s.isDialer && s.connection.GetRemoteAddress() == first.Remote && s.connection.PrecedesDial(first.destinationID)
+		return s.isDialer && s.connection.GetRemoteAddress() == first.Remote && s.connection.PrecedesDial(first.originalID)
 	})
 }
 
@@ -130,21 +167,41 @@ func (e *Endpoint) acceptConnectionLocked(now time.Duration, first firstDatagram
 		return nil
 	}
 	if len(l.handshakes) == maxPendingCount {
-		oldest := l.handshakes[0]
+		oldest := l.selectEvictedHandshake()
 		oldest.connection.Abort(errHandshakeEvicted)
 		oldest.activateLocked()
 		oldest.publishStateLocked()
 	}
 	s := e.addSessionLocked(connection, false)
-	s.localHost, s.firstDestinationID, s.acceptTime = first.Local, first.destinationID, now
+	s.localHost, s.firstDestinationID, s.validatedHost, s.acceptTime = first.Local, first.destinationID, first.validatedHost, now
 	l.handshakes = append(l.handshakes, s)
 	return s
+}
+
+// selectEvictedHandshake returns the oldest handshake of the host that has the most. Unvalidated senders count as one host.
+func (l *listener) selectEvictedHandshake() *session {
+	counts := map[netip.Prefix]int{}
+	for _, s := range l.handshakes {
+		counts[s.validatedHost]++
+	}
+	return slices.MaxFunc(l.handshakes, func(a, b *session) int { return counts[a.validatedHost] - counts[b.validatedHost] })
+}
+
+func (l *listener) addFailedHandshake(s *session) {
+	if l.failed = append(l.failed, s); len(l.failed) > maxFailedCount {
+		l.failed[0].connection.SkipClosingPeriod()
+		l.failed[0].activateLocked()
+		l.failed = slices.Delete(l.failed, 0, 1)
+	}
 }
 
 // finishIncomingHandshakeLocked is called once s is established, or has ended before that.
 func (e *Endpoint) finishIncomingHandshakeLocked(s *session) {
 	l := &e.listener
 	l.handshakes = slices.DeleteFunc(l.handshakes, func(other *session) bool { return other == s })
+	if !s.connection.IsEstablished() {
+		l.addFailedHandshake(s)
+	}
 	failure, isFailure := errors.AsType[*quic.TransportError](s.connection.GetError())
 	switch {
 	case s.identityError != nil:

@@ -141,9 +141,19 @@ func (e *Endpoint) handleDatagramLocked(now time.Duration, datagram []byte, path
 			return
 		}
 	}
-	if buffer := e.loop.batch.GetBuffer(quic.MaxDatagramBytes); buffer != nil && e.responseLimiter.Allow() {
-		e.loop.batch.AddDatagram(len(e.config.AppendStatelessResponse(buffer, &header, len(datagram))), path)
+	if e.sourceLimits.admitResponse(now, path.Remote) {
+		e.loop.batch.AddDatagram(len(e.config.AppendStatelessResponse(e.getResponseBufferLocked(), &header, len(datagram))), path)
 	}
+}
+
+// getResponseBufferLocked returns room for a datagram. It releases the mutex while it sends a full batch.
+func (e *Endpoint) getResponseBufferLocked() []byte {
+	if e.loop.batch.GetBuffer(quic.MaxDatagramBytes) == nil {
+		e.mutex.Unlock()
+		e.loop.batch.SendTo(e.socket)
+		e.mutex.Lock()
+	}
+	return e.loop.batch.GetBuffer(quic.MaxDatagramBytes)
 }
 
 // sendDatagramsLocked gives each active session one turn, and returns the earliest deadline of all sessions.

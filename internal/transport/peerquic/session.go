@@ -33,6 +33,7 @@ type session struct {
 	localHost                 netip.Addr
 	firstDestinationID        []byte
 	acceptTime                time.Duration
+	validatedHost             netip.Prefix // See firstDatagram.
 	tableIndex                int
 	isActive, isRemoved       bool
 	isHandshakeOver, hasEnded bool

@@ -41,6 +41,9 @@ func (c *Connection) Close(err error) {
 // Abort ends the connection without telling the peer.
 func (c *Connection) Abort(err error) { c.endConnection(closure{err: err, isSilent: true}) }
 
+// SkipClosingPeriod makes a connection that has ended finish once it has no more output.
+func (c *Connection) SkipClosingPeriod() { c.closure.endTime = 0 }
+
 func (c *Connection) endConnection(state closure) {
 	if c.closure.err != nil {
 		return

@@ -42,6 +42,8 @@ type connectionIDs struct {
 	key            RoutingKey
 	localSequences [localIDCount]int64
 	isLocalPending [localIDCount]bool
+	// The peer is asked to retire the local IDs below obsoleteBelow.
+	obsoleteBelow int64
 
 	peerIDs []peerID // The first is in use.
 	// Peer IDs below retiredBelow have been retired, or will be on arrival.
@@ -55,6 +57,15 @@ func newConnectionIDs() connectionIDs {
 	return ids
 }
 
+// ReplaceLocalIDs moves the peer to new IDs, whose reset tokens follow from the current Config.ResetKey.
+func (c *Connection) ReplaceLocalIDs() {
+	ids := &c.ids
+	ids.obsoleteBelow = slices.Max(ids.localSequences[:]) + 1
+	for index := range ids.localSequences {
+		ids.localSequences[index], ids.isLocalPending[index] = ids.obsoleteBelow+int64(index), true
+	}
+}
+
 func (c *connectionIDs) getLocalID(sequence int64) []byte {
 	return binary.BigEndian.AppendUint32(bytes.Clone(c.key[:]), uint32(sequence))
 }
@@ -65,7 +76,7 @@ func (c *connectionIDs) hasPendingFrames() bool {
 
 func (c *connectionIDs) appendFrames(builder *packetBuilder, resetKey *ResetKey) {
 	for index, sequence := range c.localSequences {
-		if c.isLocalPending[index] && builder.addControlFrame(sentFrame{frameType: frameNewConnectionID, value: sequence}, sequence, 0) {
+		if c.isLocalPending[index] && builder.addControlFrame(sentFrame{frameType: frameNewConnectionID, value: sequence}, sequence, c.obsoleteBelow) {
 			id := c.getLocalID(sequence)
 			builder.payload = append(appendShortBytes(builder.payload, id), resetKey.deriveToken(id)...)
 			c.isLocalPending[index] = false

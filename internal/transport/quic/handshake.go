@@ -14,15 +14,13 @@ import (
 
 const (
 	maxCryptoBytes = 64 << 10
+	// maxInitialCryptoBytes is several times a ClientHello with a post-quantum key share.
+	maxInitialCryptoBytes = 8 << 10
 	// maxEarlyPacketCount bounds the packets that wait for their keys.
 	maxEarlyPacketCount = 32
 	// maxHandshakeBackoff keeps retransmissions frequent, so that a peer is reached soon after its start.
 	maxHandshakeBackoff = 400 * time.Millisecond
 	maxTokenBytes       = 512
-
-	// The key and nonce of the Retry integrity tag (RFC 9001, section 5.8).
-	retryKey   = "\xbe\x0c\x69\x0b\x9f\x66\x57\x5a\x1d\x76\x6b\x54\xe3\x68\xc8\x4e"
-	retryNonce = "\x46\x15\x99\xd3\x5d\x63\x2b\xf2\x23\x98\x25\xbb"
 )
 
 // handshakeLevel is the Initial or the Handshake encryption level.
@@ -60,7 +58,7 @@ type handshake struct {
 func Dial(now time.Duration, config *Config, remoteAddress netip.AddrPort) *Connection {
 	c := newConnection(now, config, remoteAddress, true)
 	c.ids.peerIDs[0].id = []byte(rand.Text()[:connectionIDBytes-1]) // Its length tells it from a local ID.
-	c.startHandshake(now, tls.QUICClient, c.ids.peerIDs[0].id)
+	c.startHandshake(now, tls.QUICClient, c.ids.peerIDs[0].id, nil)
 	return c
 }
 
@@ -74,7 +72,7 @@ func (c *Connection) PrecedesDial(destinationID []byte) bool {
 func Accept(now time.Duration, config *Config, datagram []byte, source netip.AddrPort) *Connection {
 	header, _ := ParseHeader(datagram)
 	c := newConnection(now, config, source, false)
-	c.startHandshake(now, tls.QUICServer, bytes.Clone(header.DestinationID))
+	c.startHandshake(now, tls.QUICServer, bytes.Clone(header.DestinationID), bytes.Clone(header.VerifyRetryToken(now, source)))
 	if c.HandleDatagram(now, datagram, source); c.statistics.PacketsReceived == 0 {
 		c.Abort(errPacketRefused)
 		return nil
@@ -82,7 +80,8 @@ func Accept(now time.Duration, config *Config, datagram []byte, source netip.Add
 	return c
 }
 
-func (c *Connection) startHandshake(now time.Duration, newTLS func(*tls.QUICConfig) *tls.QUICConn, destinationID []byte) {
+// startHandshake takes a non-nil idBeforeRetry at a listener that has validated the address.
+func (c *Connection) startHandshake(now time.Duration, newTLS func(*tls.QUICConfig) *tls.QUICConn, destinationID, idBeforeRetry []byte) {
 	c.handshake = &handshake{
 		tls:                   newTLS(&tls.QUICConfig{TLSConfig: c.config.TLS}),
 		initial:               handshakeLevel{packetSpace: newPacketSpace(), tlsLevel: tls.QUICEncryptionLevelInitial, packetType: packetInitial},
@@ -90,6 +89,9 @@ func (c *Connection) startHandshake(now time.Duration, newTLS func(*tls.QUICConf
 		originalDestinationID: destinationID,
 		lastSendTime:          now,
 		isAddressValidated:    c.isDialer,
+	}
+	if h := c.handshake; idBeforeRetry != nil {
+		h.originalDestinationID, h.retrySourceID, h.isAddressValidated = idBeforeRetry, destinationID, true
 	}
 	c.setInitialKeys(destinationID)
 	c.handshake.tls.SetTransportParameters(c.encodeParameters())
@@ -112,8 +114,12 @@ func (l *handshakeLevel) discardLevel() {
 }
 
 func (c *Connection) handleCryptoData(now time.Duration, level *handshakeLevel, offset int64, data []byte) error {
-	if end := offset + int64(len(data)); end > maxCryptoBytes {
-		return newTransportError(codeCryptoBuffer, "CRYPTO data ends at offset %d, expected at most %d", end, maxCryptoBytes)
+	maxBytes := int64(maxCryptoBytes)
+	if level.packetType == packetInitial {
+		maxBytes = maxInitialCryptoBytes
+	}
+	if end := offset + int64(len(data)); end > maxBytes {
+		return newTransportError(codeCryptoBuffer, "CRYPTO data ends at offset %d, expected at most %d", end, maxBytes)
 	}
 	if err := level.input.insertData(offset, data); err != nil || len(level.input.peekData()) == 0 {
 		return err
@@ -174,8 +180,8 @@ func (c *Connection) handleParameters(encoded []byte) error {
 	isEqual := func(actual, expected []byte) bool {
 		return (actual == nil) == (expected == nil) && bytes.Equal(actual, expected)
 	}
-	if !isEqual(peer.initialSourceID, h.peerSourceID) || !isEqual(peer.retrySourceID, h.retrySourceID) ||
-		c.isDialer && !isEqual(peer.originalDestinationID, h.originalDestinationID) {
+	if !isEqual(peer.initialSourceID, h.peerSourceID) ||
+		c.isDialer && (!isEqual(peer.retrySourceID, h.retrySourceID) || !isEqual(peer.originalDestinationID, h.originalDestinationID)) {
 		return newTransportError(codeTransportParameter, "the connection IDs in the transport parameters differ from those in the packets")
 	}
 	c.peer, c.ids.peerIDs[0].resetToken = peer, peer.resetToken
@@ -196,8 +202,7 @@ func (c *Connection) handleRetry(header *Header, packet []byte) {
 	if !c.isDialer || h.peerSourceID != nil || h.token != nil || tagOffset <= header.numberOffset || tagOffset > header.numberOffset+maxTokenBytes {
 		return
 	}
-	pseudoPacket := append(appendShortBytes(nil, h.originalDestinationID), packet[:tagOffset]...)
-	if _, err := newGCM([]byte(retryKey)).Open(nil, []byte(retryNonce), packet[tagOffset:], pseudoPacket); err != nil {
+	if !bytes.Equal(packet[tagOffset:], computeRetryTag(h.originalDestinationID, packet[:tagOffset])) {
 		return
 	}
 	h.token, h.retrySourceID = bytes.Clone(packet[header.numberOffset:tagOffset]), bytes.Clone(header.SourceID)

@@ -36,6 +36,7 @@ const (
 type Header struct {
 	DestinationID, SourceID []byte
 
+	token        []byte // Of an Initial packet.
 	packetType   packetType
 	version      uint32
 	numberOffset int
@@ -65,7 +66,7 @@ func ParseHeader(datagram []byte) (header Header, isValid bool) {
 	}
 	header.packetType, header.numberOffset = packetType(datagram[0]>>4&3), len(datagram)-len(fields.data)
 	if header.packetType == packetInitial {
-		fields.readBytes(fields.readVarint()) // The token. This listener issues none.
+		header.token = fields.readBytes(fields.readVarint())
 	}
 	if header.packetType != packetRetry {
 		body := fields.readBytes(fields.readVarint())

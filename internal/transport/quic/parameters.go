@@ -70,6 +70,9 @@ func (c *Connection) encodeParameters() (output []byte) {
 	if !c.isDialer {
 		appendParameter(parameterOriginalDestinationID, c.handshake.originalDestinationID)
 		appendParameter(parameterResetToken, c.config.ResetKey.deriveToken(firstID))
+		if c.handshake.retrySourceID != nil {
+			appendParameter(parameterRetrySourceID, c.handshake.retrySourceID)
+		}
 	}
 	return output
 }

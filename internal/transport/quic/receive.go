@@ -124,7 +124,7 @@ func (c *Connection) handleAuthenticLongHeader(now time.Duration, header *Header
 			c.idleDeadline = now + flightTimeout
 		}
 	}
-	if header.packetType == packetHandshake && !h.isAddressValidated {
+	if header.packetType == packetHandshake && !c.isDialer && !h.initial.isDiscarded {
 		h.isAddressValidated = true
 		h.initial.discardLevel() // RFC 9001, section 4.9.1.
 	}

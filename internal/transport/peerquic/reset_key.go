@@ -1,0 +1,34 @@
+package peerquic
+
+const resetKeyPurpose = "peer stateless reset"
+
+// followResetKey keeps the reset tokens of all sessions valid for the next process, which derives
+// its key from the current credentials. It returns when the endpoint is closed.
+func (e *Endpoint) followResetKey() {
+	for {
+		credentials, replaced := e.credentials.WatchCredentials()
+		if key, err := credentials.DeriveSecret(resetKeyPurpose); err == nil {
+			e.setResetKey(key)
+		} else {
+			e.logger.Warn("cannot derive the stateless reset key from the new private key", "error", err)
+		}
+		select {
+		case <-replaced:
+		case <-e.loopDone:
+			return
+		}
+	}
+}
+
+func (e *Endpoint) setResetKey(key [32]byte) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if key == e.config.ResetKey {
+		return
+	}
+	e.config.ResetKey = key
+	for _, s := range e.sessions.list {
+		s.connection.ReplaceLocalIDs()
+		s.activateLocked()
+	}
+}
