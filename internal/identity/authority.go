@@ -77,7 +77,13 @@ func (a *Authority) IssueRelay(name string, hosts []string, lifetime time.Durati
 	if err != nil {
 		return KeyPair{}, err
 	}
-	return createKeyPair(template, lifetime, &a.signer)
+	keyPair, err := createKeyPair(template, lifetime, &a.signer)
+	if err != nil {
+		return KeyPair{}, err
+	}
+	secretPEM, err := a.encodeRelaySecret(name)
+	keyPair.KeyPEM = append(keyPair.KeyPEM, secretPEM...)
+	return keyPair, err
 }
 
 // IssueClient returns a certificate that carries client's grant.

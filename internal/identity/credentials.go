@@ -2,8 +2,6 @@ package identity
 
 import (
 	"bytes"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -29,6 +27,7 @@ type Credentials struct {
 	Expiry      time.Time
 	roots       *x509.CertPool // Nil for development credentials.
 	deniedPeers []string
+	relaySecret []byte // Nil if the key file has none.
 }
 
 // Files are the paths of a relay's PEM files. CA may hold several certificates.
@@ -62,7 +61,7 @@ func ParseCredentials(authorityPEM []byte, keyPair KeyPair) (*Credentials, error
 	if err != nil {
 		return nil, err
 	}
-	credentials := &Credentials{roots: roots}
+	credentials := &Credentials{roots: roots, relaySecret: parseRelaySecret(keyPair.KeyPEM)}
 	if credentials.Certificate, err = keyPair.ParseCertificate(); err != nil {
 		return nil, err
 	}
@@ -187,9 +186,5 @@ func (c *Credentials) DeriveSecret(purpose string) ([32]byte, error) {
 			return [32]byte{}, err
 		}
 	}
-	secret, err := hkdf.Key(sha256.New, keyMaterial, []byte(c.Name), purpose, 32)
-	if err != nil {
-		return [32]byte{}, err
-	}
-	return [32]byte(secret), nil
+	return expandSecret(keyMaterial, c.Name, purpose)
 }

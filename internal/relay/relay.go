@@ -151,7 +151,7 @@ func Start(options Options) (*Relay, error) {
 
 func (r *Relay) bindSockets(peerSocket net.PacketConn) error {
 	settings := r.initialSettings
-	resetKey, err := r.credentials.GetCredentials().DeriveSecret("client stateless reset")
+	resetKey, err := r.credentials.GetCredentials().DeriveStableSecret("client stateless reset")
 	if err != nil {
 		return err
 	}
