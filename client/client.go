@@ -37,8 +37,6 @@ const (
 	// sessionOverlap is how long a session outlives its replacement: the time in which a
 	// new publication reaches every relay, so that it takes over before the old one ends.
 	sessionOverlap = 3 * time.Second
-	// closeDelay is the time that the last frames get before Close ends the session.
-	closeDelay = 500 * time.Millisecond
 )
 
 var (
@@ -81,6 +79,8 @@ type Client struct {
 	views         map[*view]struct{}
 	followedNames map[string]*followedName
 	tombstones    tombstoneSet
+	// retiringSessions holds the sessions that were replaced within sessionOverlap, and whether the relay then had subscriptions on them.
+	retiringSessions map[*moqclient.Session]bool
 }
 
 // dialer opens a session to one relay.
@@ -123,8 +123,10 @@ func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*C
 		sessionChange: make(chan struct{}),
 		views:         map[*view]struct{}{},
 		followedNames: map[string]*followedName{},
+
+		retiringSessions: map[*moqclient.Session]bool{},
 	}
-	c.receiver = forward.New(forward.RouterFunc(c.resolveRoute))
+	c.receiver = forward.New(forward.DepartureRouter{RouterFunc: c.resolveRoute, HasPublisherLeft: c.hasPublisherLeft})
 	delays, startTime := backoff{addressCount: 1}, time.Now()
 	for timeout := dialTimeout; ; {
 		var failures error
@@ -153,19 +155,6 @@ func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*C
 // or wraps ErrUnauthorized, as after the expiry of a token.
 func (c *Client) Context() context.Context { return c.ctx }
 
-// Close ends the client's broadcasts, makes Watch and Subscribe return, and closes
-// the connection. If a track has subscribers, it gives the last frames 0.5 s.
-func (c *Client) Close() {
-	c.cancel(ErrClosed)
-	session, _ := c.getSession()
-	hasSubscribers := session.GetMediaSession().CountSubscriptions() > 0
-	c.publisher.UnpublishAll()
-	if hasSubscribers {
-		wait.Sleep(session.Context(), closeDelay)
-	}
-	session.Close()
-}
-
 func (c *Client) openSession(ctx context.Context, dialerIndex int) (*moqclient.Session, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
@@ -178,6 +167,9 @@ func (c *Client) openSession(ctx context.Context, dialerIndex int) (*moqclient.S
 	session := moqclient.NewSession(connection, moqclient.Options{Publisher: c.publisher, ResumesSubscriptions: true, OnRefusal: c.queueRefusal})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.session != nil && c.session.Context().Err() == nil {
+		c.retireSessionLocked(c.session)
+	}
 	close(c.sessionChange)
 	c.session, c.sessionChange = session, make(chan struct{})
 	return session, nil
@@ -228,20 +220,11 @@ func (c *Client) moveSession(current *moqclient.Session, dialerIndex *int) *moqc
 		next, err := c.openNextSession(dialerIndex)
 		if err == nil {
 			c.logger.Info("moved to another relay at the request of the previous one")
-			go c.retireSession(current)
 			return next
 		}
 		wait.Sleep(ctx, delays.getDelay(err))
 	}
 	return nil
-}
-
-// retireSession closes a replaced session once the subscriptions and publications have had the time to move.
-func (c *Client) retireSession(session *moqclient.Session) {
-	if !wait.Sleep(c.ctx, sessionOverlap) {
-		wait.Sleep(session.Context(), closeDelay)
-	}
-	session.Close()
 }
 
 // reconnectSession opens the next session after lost has ended. It returns nil if the client stops.

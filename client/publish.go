@@ -19,6 +19,8 @@ var (
 	ErrTrackNotFound = forward.ErrTrackNotFound
 	// ErrTrackClosed means that a frame was written after the track had ended or lost its subscribers.
 	ErrTrackClosed = forward.ErrTrackClosed
+	// ErrFramesMissing is wrapped by the result of Subscribe or Shutdown if frames were lost, apart from the old groups that a slow subscriber skips.
+	ErrFramesMissing = forward.ErrFramesMissing
 )
 
 // Producer generates one track. It is called on a new goroutine when the track
@@ -62,13 +64,17 @@ func (c *Client) Publish(produce Producer, names ...string) error {
 // stay live, and a reconnection announces all again. At most 64 errors wait to be read.
 func (c *Client) GetRefusals() <-chan error { return c.refusals }
 
-func (c *Client) queueRefusal(refusal v1.Refusal) {
+func convertRefusal(refusal v1.Refusal) error {
 	err := fmt.Errorf("the relay refused to publish %q: %s", refusal.Broadcast, refusal.Reason)
 	if refusal.Code == uint64(transport.CodeUnauthorized) {
 		err = fmt.Errorf("%w: %w", ErrUnauthorized, err)
 	}
+	return err
+}
+
+func (c *Client) queueRefusal(refusal v1.Refusal) {
 	select {
-	case c.refusals <- err:
+	case c.refusals <- convertRefusal(refusal):
 	default:
 	}
 }

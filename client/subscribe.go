@@ -3,11 +3,16 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
+
+// grantCheckDelay spares a broadcast that is announced at once the check of its grant.
+const grantCheckDelay = 500 * time.Millisecond
 
 // Frame is a received frame.
 type Frame struct {
@@ -20,11 +25,13 @@ type Frame struct {
 // Subscribe calls handleFrame with the frames of a track, from the start of its
 // newest group. It waits for the broadcast, follows it when it restarts, and after
 // a reconnection within 2 s continues with no lost or repeated frame. It returns
-// nil when the publisher completes the track, and an error when the track is
-// refused, ctx is done or the client stops.
+// nil once handleFrame has had the last frames of a track that the publisher completed, and
+// ErrFramesMissing instead if any were lost. It returns another error when the track is
+// refused, the credentials do not grant name, ctx is done or the client stops.
 //
 // The calls are sequential. The frames of a group are in order, but a group can
-// overtake an earlier one after packet loss or a reroute. A slow handler loses old groups.
+// overtake an earlier one after packet loss or a reroute. A subscriber that is 5 s behind, because of
+// its link or its handler, skips old groups. That is no error, and delays no other call.
 //
 // Subscribe follows name with an announce stream of its own unless a running Watch
 // covers it. Watch a common prefix before subscribing to many broadcasts.
@@ -38,6 +45,7 @@ func (c *Client) Subscribe(ctx context.Context, name, trackName string, handleFr
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(followed.view.ctx, func() { cancel(context.Cause(followed.view.ctx)) })()
+	defer time.AfterFunc(grantCheckDelay, func() { c.checkGrant(ctx, name, cancel) }).Stop()
 	filter := &repeatFilter{handleFrame: handleFrame}
 	for {
 		c.mutex.Lock()
@@ -46,6 +54,9 @@ func (c *Client) Subscribe(ctx context.Context, name, trackName string, handleFr
 		err := c.receivePublication(ctx, startContext, name, trackName, filter)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
+		}
+		if err == nil && filter.hasGap {
+			return fmt.Errorf("%w from the completed track: the broadcast was unreachable for too long to resume it", ErrFramesMissing)
 		}
 		if err == nil || !forward.IsRouteFailure(err) {
 			return translateError(err)
@@ -63,25 +74,46 @@ func (c *Client) Subscribe(ctx context.Context, name, trackName string, handleFr
 	}
 }
 
+// checkGrant calls cancel if name is not announced because the credentials do not grant it. A relay leaves such an announce stream empty.
+func (c *Client) checkGrant(ctx context.Context, name string, cancel context.CancelCauseFunc) {
+	for ctx.Err() == nil && c.resolveRoute(name).State == forward.RouteAbsent {
+		session, sessionChange := c.getSession()
+		if err := session.CheckSubscribeGrant(ctx, name); hasErrorCode(err, transport.CodeUnauthorized) {
+			cancel(fmt.Errorf("%w: the credentials do not grant a subscription to %q: %w", ErrUnauthorized, name, err))
+		} else if session.Context().Err() == nil {
+			return
+		}
+		select {
+		case <-sessionChange:
+		case <-ctx.Done():
+		}
+	}
+}
+
 // receivePublication returns when one subscription has ended and its last frame was handled.
 // It passes no frame after startContext is done.
 func (c *Client) receivePublication(ctx, startContext context.Context, name, trackName string, filter *repeatFilter) error {
 	result := make(chan error, 1)
-	filter.resumePosition = filter.newestPosition
+	filter.resumePosition, filter.hasResumed = filter.newestPosition, false
 	subscription, err := c.receiver.Subscribe(name, trackName, forward.Handler{
 		OnFrame: func(frame forward.Frame) {
 			if startContext.Err() == nil {
 				filter.passFrame(frame)
 			}
 		},
-		OnEnd: func(err error) { result <- err },
+		OnLoss: func() { c.logger.Warn("frames were lost", "name", name, "track", trackName) },
+		OnEnd:  func(err error) { result <- err },
 	})
 	if err != nil {
 		return err
 	}
 	defer context.AfterFunc(ctx, subscription.Close)()
 	defer context.AfterFunc(startContext, subscription.Close)()
-	return <-result
+	if err = <-result; err == nil {
+		err = startContext.Err() // Frames may have been withheld.
+	}
+	filter.recordSubscriptionEnd(subscription.GetPublicationID(), err == nil)
+	return err
 }
 
 // framePosition is the position after a frame.
@@ -94,12 +126,24 @@ type framePosition struct {
 type repeatFilter struct {
 	handleFrame                    func(Frame)
 	newestPosition, resumePosition framePosition
+	hasResumed                     bool // The current subscription has had the group of resumePosition.
+	hasGap                         bool // Frames of the current publication may lie between two subscriptions.
+}
+
+func (f *repeatFilter) recordSubscriptionEnd(publicationID uint64, isComplete bool) {
+	if publicationID != f.resumePosition.publicationID || f.resumePosition.frameCount == 0 {
+		f.hasGap = false
+	} else if !f.hasResumed && (isComplete || f.newestPosition != f.resumePosition) {
+		f.hasGap = true
+	}
 }
 
 func (f *repeatFilter) passFrame(frame forward.Frame) {
 	resume := f.resumePosition
-	if frame.PublicationID == resume.publicationID && frame.Group == resume.group && frame.Index < resume.frameCount {
-		return
+	if frame.PublicationID == resume.publicationID && frame.Group == resume.group {
+		if f.hasResumed = true; frame.Index < resume.frameCount {
+			return
+		}
 	}
 	if frame.PublicationID != f.newestPosition.publicationID || frame.Group >= f.newestPosition.group {
 		f.newestPosition = framePosition{publicationID: frame.PublicationID, group: frame.Group, frameCount: frame.Index + 1}
@@ -197,4 +241,10 @@ func (c *Client) resolveRoute(name string) forward.Route {
 		PublicationID: current.publicationID,
 		Upstream:      current.source.session.GetMediaSession(),
 	}
+}
+
+func (c *Client) hasPublisherLeft(name string, publicationID uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.tombstones.hasKey(publicationKey{name: name, id: publicationID})
 }

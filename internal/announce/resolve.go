@@ -64,3 +64,13 @@ func (a *Announcer) IsSubscribed(name string) bool {
 	_, isSubscribed := a.subscribedNames[name]
 	return isSubscribed
 }
+
+// HasPublisherLeft reports whether a publication is known to have been ended by its publisher.
+func (a *Announcer) HasPublisherLeft(name []byte, id uint64) bool {
+	for p := range a.table.FindName(name).IterateSiblings() {
+		if p.ID == id && p.IsEnded() {
+			return true
+		}
+	}
+	return false
+}

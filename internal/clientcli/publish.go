@@ -3,6 +3,7 @@ package clientcli
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,12 +11,17 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/forward"
 )
 
 const (
 	byteOrderMark = "\ufeff"
 	// lineGroupDuration keeps a burst of lines in one group, and so in order.
 	lineGroupDuration = time.Second
+	// maxUnsentLineBytes is the backlog at which the input is no longer read.
+	maxUnsentLineBytes = 256 << 10
+	// interruptionTimeout is the time that the last frames get after a signal.
+	interruptionTimeout = 500 * time.Millisecond
 )
 
 // PublishFlags describe the broadcasts of the publish command.
@@ -44,9 +50,17 @@ func (f PublishFlags) Validate() error {
 }
 
 // Publish announces the broadcasts until ctx is done or, without f.Synthetic,
-// until input ends. It fails if the relay refuses a name. It reads input only while the track
-// has a subscriber.
+// until input ends. It then shuts mesh down. It fails if the relay refuses a name or may not have received
+// every line. It reads input only while the track has a subscriber, and no faster than the relay receives it.
 func (f PublishFlags) Publish(ctx context.Context, mesh *client.Client, input io.Reader) error {
+	err := f.produceBroadcasts(ctx, mesh, input)
+	shutdownContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(interruptionTimeout, cancel) })()
+	return cmp.Or(err, mesh.Shutdown(shutdownContext))
+}
+
+func (f PublishFlags) produceBroadcasts(ctx context.Context, mesh *client.Client, input io.Reader) error {
 	produce, inputResult := f.produceSyntheticFrames, make(chan error, 1)
 	if !f.Synthetic {
 		produce = startLineProducer(input, inputResult)
@@ -114,11 +128,11 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 		for groupStartTime := time.Now(); ; {
 			select {
 			case line := <-lines:
-				if time.Since(groupStartTime) >= lineGroupDuration {
-					track.FinishGroup()
+				startsGroup := time.Since(groupStartTime) >= lineGroupDuration
+				err := writeLine(ctx, track, line, startsGroup)
+				if startsGroup {
 					groupStartTime = time.Now()
 				}
-				err := track.WriteFrame(line)
 				if isWritten <- err == nil; err != nil {
 					return err
 				}
@@ -127,4 +141,26 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 			}
 		}
 	}
+}
+
+// pacedTrack is the part of the client's TrackWriter with which a producer can wait for the network.
+type pacedTrack interface {
+	WaitForSubscribers(ctx context.Context, maxUnsentBytes int) error
+}
+
+var _ pacedTrack = (*forward.TrackWriter)(nil)
+
+// writeLine waits until the backlog of track is small, or empty if a new group could overtake it.
+func writeLine(ctx context.Context, track client.TrackWriter, line []byte, startsGroup bool) error {
+	maxUnsentBytes := maxUnsentLineBytes
+	if startsGroup {
+		track.FinishGroup()
+		maxUnsentBytes = 0
+	}
+	if paced, isPaced := track.(pacedTrack); isPaced {
+		if err := paced.WaitForSubscribers(ctx, maxUnsentBytes); err != nil {
+			return err
+		}
+	}
+	return track.WriteFrame(line)
 }

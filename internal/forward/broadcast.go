@@ -31,6 +31,8 @@ type broadcast struct {
 	hiddenRoutes map[uint64]Route
 	tracks       map[trackKey]*track // The tracks that admit subscribers.
 	openTracks   []*track            // All tracks that are not closed.
+	// retainedTracks holds the completed tracks that an origin keeps, oldest first. It is usually nil.
+	retainedTracks map[trackKey][]*track
 	// endedDownstreams are the subscriptions that began their teardown since the last start.
 	endedDownstreams []*downstream
 }
@@ -98,14 +100,29 @@ func (b *broadcast) resolveRequestLocked(session *Session, request v1.Subscribe)
 	return b.getRouteLocked(publicationID)
 }
 
+// findTrackLocked returns the track for a subscription with the start group option startGroup, or nil if it needs a new one.
+// A completed track stays available to the subscribers that resume it, also after a later subscriber has started it again.
+func (b *broadcast) findTrackLocked(key trackKey, startGroup uint64) *track {
+	latest := b.tracks[key]
+	if startGroup == 0 && latest != nil && latest.isEnding {
+		return nil
+	}
+	if startGroup == 0 || latest != nil && latest.cache.includesStart(startGroup) {
+		return latest
+	}
+	for _, t := range b.retainedTracks[key] {
+		if startGroup <= t.cache.getEndSequence() {
+			return t
+		}
+	}
+	return latest
+}
+
 // admitSubscriptionLocked adds d to the requested track, or returns the code of its refusal.
 func (b *broadcast) admitSubscriptionLocked(d *downstream, request v1.Subscribe) (code transport.ErrorCode, isAdmitted bool) {
 	f, route := b.forwarder, b.resolveRequestLocked(d.session, request)
 	key := trackKey{publicationID: route.PublicationID, name: request.Track}
-	t := b.tracks[key]
-	if t != nil && t.isEnding && request.Options.StartGroup == 0 {
-		t = nil
-	}
+	t := b.findTrackLocked(key, request.Options.StartGroup)
 	switch {
 	case route.State == RouteAbsent || route.passesThrough(d.session):
 		return transport.CodeNoRoute, false
@@ -129,6 +146,7 @@ func (b *broadcast) admitSubscriptionLocked(d *downstream, request v1.Subscribe)
 	if d.isCounted = d.isRelay && !d.track.isEnding; d.isCounted {
 		f.peerSubscriptionCount.Add(1)
 	}
+	d.readReportRequest()
 	d.track.addDownstreamLocked(d)
 	go d.readUpdates()
 	return 0, true

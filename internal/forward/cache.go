@@ -35,12 +35,15 @@ type group struct {
 	writers       []*groupWriter
 	activityTime  time.Time     // Of the last write, or of the next group's arrival.
 	successorTime time.Time     // When a group with a higher sequence first existed.
-	arrivalFlow   time.Duration // The cache's flowDuration when the group was added.
+	arrivalFlow   time.Duration // The cache's flowDuration when the gap before the group last changed.
+	// firstFrameBytes is the size of the first FRAME message, or 0 before it has begun.
+	firstFrameBytes int
+	handlerProgress
+}
 
-	// Progress of a local Subscription. Its deliveryMutex guards the last two.
-	deliveredOffset     int
-	deliveredFrameCount int
-	partialFrame        []byte
+// isLaterThan reports whether g has had a successor, and has been waiting since pendingSince, for more than maxLatency.
+func (g *group) isLaterThan(maxLatency time.Duration, pendingSince, now time.Time) bool {
+	return !g.successorTime.IsZero() && now.Sub(pendingSince) > maxLatency && now.Sub(g.successorTime) > maxLatency
 }
 
 // cache is the recent groups of a track.
@@ -59,13 +62,36 @@ type cache struct {
 	sourceNewestGroup uint64
 }
 
-// getNewestOption returns the start group option of the track's newest group, or 0 if that is unknown.
-func (c *cache) getNewestOption() uint64 {
+// getEndSequence returns the sequence of the newest cached group plus 1, or 0 if there is none.
+func (c *cache) getEndSequence() uint64 {
 	if len(c.groups) == 0 {
-		return c.sourceNewestGroup
+		return 0
 	}
-	return max(c.sourceNewestGroup, c.groups[len(c.groups)-1].sequence+1)
+	return c.groups[len(c.groups)-1].sequence + 1
 }
+
+func searchGroups(groups []*group, sequence uint64) (index int, isFound bool) {
+	return slices.BinarySearchFunc(groups, sequence, func(g *group, sequence uint64) int { return cmp.Compare(g.sequence, sequence) })
+}
+
+// findGroup returns nil if no group with sequence is cached.
+func (c *cache) findGroup(sequence uint64) *group {
+	if index, isCached := searchGroups(c.groups, sequence); isCached {
+		return c.groups[index]
+	}
+	return nil
+}
+
+// includesStart reports whether the track is known to have begun at or before the start group option startGroup.
+func (c *cache) includesStart(startGroup uint64) bool {
+	if len(c.groups) == 0 {
+		return c.sourceNewestGroup > startAtOldestGroup && c.sourceNewestGroup <= startGroup
+	}
+	return c.groups[0].sequence < startGroup
+}
+
+// getNewestOption returns the start group option of the track's newest group, or 0 if that is unknown.
+func (c *cache) getNewestOption() uint64 { return max(c.sourceNewestGroup, c.getEndSequence()) }
 
 // getFirstSequence returns the lowest sequence that the cache has or expects. groups is not empty.
 func (c *cache) getFirstSequence() uint64 {
@@ -100,14 +126,14 @@ func (c *cache) getFirstAvailableOption() uint64 {
 // getResumeOption returns the start group option that covers everything that is missing.
 //
 // A gap between sequences may be a group that its successor has overtaken, or unused numbers, as when
-// a publisher numbers groups by timestamp. It is the latter if it has the track's usual size, or has outlasted gapTimeout.
+// a publisher numbers groups by timestamp. It is the latter if it has outlasted gapTimeout.
 func (c *cache) getResumeOption() uint64 {
 	if len(c.groups) == 0 {
 		return c.startGroup
 	}
-	usualGap, sequence := c.getUsualGap(), c.getFirstSequence()
+	sequence := c.getFirstSequence()
 	for _, g := range c.groups {
-		if g.sequence-sequence > usualGap && c.flowDuration-g.arrivalFlow < gapTimeout {
+		if g.sequence > sequence && c.flowDuration-g.arrivalFlow < gapTimeout {
 			break
 		}
 		if sequence = g.sequence; g.state == groupOpen {
@@ -118,26 +144,10 @@ func (c *cache) getResumeOption() uint64 {
 	return min(sequence, c.groups[len(c.groups)-1].sequence, v1.MaxVarint-1) + 1
 }
 
-// getUsualGap returns the largest number of unused sequences that is too small to hide a group.
-func (c *cache) getUsualGap() uint64 {
-	// Fewer groups, or smaller steps, can be what packet loss has left of consecutive numbers.
-	const minGroupCount, minStep = 3, 16
-	step := uint64(math.MaxUint64)
-	for index := 1; index < len(c.groups); index++ {
-		step = min(step, c.groups[index].sequence-c.groups[index-1].sequence)
-	}
-	if len(c.groups) < minGroupCount || step < minStep {
-		return 0
-	}
-	return step + step/2
-}
-
 // openGroupLocked returns the group with sequence, which it adds if necessary, or nil if that was evicted.
 func (t *track) openGroupLocked(sequence uint64) *group {
 	c := &t.cache
-	index, isCached := slices.BinarySearchFunc(c.groups, sequence, func(g *group, sequence uint64) int {
-		return cmp.Compare(g.sequence, sequence)
-	})
+	index, isCached := searchGroups(c.groups, sequence)
 	if isCached {
 		return c.groups[index]
 	}
@@ -147,7 +157,7 @@ func (t *track) openGroupLocked(sequence uint64) *group {
 	now := time.Now()
 	g := &group{sequence: sequence, activityTime: now, arrivalFlow: c.flowDuration}
 	if index < len(c.groups) {
-		g.successorTime = now
+		g.successorTime, c.groups[index].arrivalFlow = now, c.flowDuration
 	} else if index > 0 {
 		c.groups[index-1].activityTime, c.groups[index-1].successorTime = now, now
 	}
@@ -173,7 +183,9 @@ func (t *track) writeGroupLocked(g *group, offset int, data []byte, hasFrameEnd 
 		return errRenumbered
 	}
 	c, now := &t.cache, time.Now()
-	c.flowDuration += min(now.Sub(c.lastWriteTime), gapTimeout/4)
+	if t.previous == nil { // Otherwise the data may come from an upstream that was not asked for the gaps.
+		c.flowDuration += min(now.Sub(c.lastWriteTime), gapTimeout/4)
+	}
 	g.activityTime, c.lastWriteTime = now, now
 	t.retry = retryState{}
 	if c.byteCount > maxTrackBytes || now.After(c.expiryTime) {
@@ -181,7 +193,10 @@ func (t *track) writeGroupLocked(g *group, offset int, data []byte, hasFrameEnd 
 	}
 	if g.state == groupOpen {
 		allocatedBytes, endOffset := g.allocatedBytes, g.endOffset
-		g.appendBytes(data)
+		if g.appendBytes(data); endOffset == 0 {
+			payloadBytes, prefixBytes, _ := v1.ParseVarint(data) // No source stores a part of a frame's size.
+			g.firstFrameBytes = prefixBytes + int(payloadBytes)
+		}
 		t.addCachedBytesLocked(g.allocatedBytes - allocatedBytes)
 		if hasFrameEnd || g.endOffset/maxWriteBytes > endOffset/maxWriteBytes {
 			g.notifyWritersLocked(now)
@@ -200,7 +215,9 @@ func (g *group) completeGroupLocked() {
 // abandonGroupLocked discards g and resets the streams that have not sent all of it.
 func (t *track) abandonGroupLocked(g *group, code transport.ErrorCode) {
 	g.state = groupAbandoned
-	t.trimGroupLocked(g, math.MaxInt, code)
+	if !g.isPending { // A local handler still gets the frames that have arrived.
+		t.trimGroupLocked(g, math.MaxInt, code)
+	}
 	for _, w := range slices.Backward(g.writers) {
 		w.cancelStreamLocked(code)
 	}
@@ -214,22 +231,41 @@ func (g *group) notifyWritersLocked(now time.Time) {
 }
 
 // evictGroupsLocked applies a track's limits. The newest group stays, but loses its start if it alone exceeds them.
+// Only the maximum latency and the limit of all caches apply to the groups that wait for a local handler.
 func (t *track) evictGroupsLocked(now time.Time) {
 	c := &t.cache
-	for len(c.groups) > 1 &&
+	if subscription := t.key.subscription; subscription != nil {
+		subscription.dropExpiredGroupsLocked(now)
+	}
+	for len(c.groups) > 1 && !c.groups[0].isPending &&
 		(c.byteCount > maxTrackBytes || len(c.groups) > maxTrackGroupCount || now.Sub(c.groups[0].activityTime) > cacheDuration) {
 		t.evictOldestGroupLocked()
 	}
 	c.expiryTime = c.groups[0].activityTime.Add(cacheDuration)
 	if g := c.groups[0]; c.byteCount > maxTrackBytes {
-		t.trimGroupLocked(g, g.startOffset+(g.endOffset-g.startOffset)/4, transport.CodeReaderTooSlow)
+		offset := g.startOffset + (g.endOffset-g.startOffset)/4
+		if g.isPending {
+			offset = g.deliveredOffset
+		}
+		t.trimGroupLocked(g, offset, transport.CodeReaderTooSlow)
 	}
 }
 
 func (t *track) evictOldestGroupLocked() {
-	c := &t.cache
-	c.evictedBelow = c.groups[0].sequence + 1
-	t.abandonGroupLocked(c.groups[0], transport.CodeGroupTooOld)
+	c, g, now := &t.cache, t.cache.groups[0], time.Now()
+	for _, w := range slices.Backward(g.writers) {
+		w.cancelIfExpiredLocked(now)
+	}
+	switch g.state {
+	case groupOpen:
+		t.recordLossLocked(g.getRange())
+	case groupComplete:
+		t.recordTruncationLocked(g, g.endOffset)
+	case groupAbandoned:
+	}
+	c.evictedBelow = g.sequence + 1
+	t.abandonGroupLocked(g, transport.CodeGroupTooOld)
+	t.trimGroupLocked(g, math.MaxInt, transport.CodeGroupTooOld)
 	t.addCachedBytesLocked(-groupOverheadBytes)
 	c.groups[0] = nil
 	c.groups = c.groups[1:]
@@ -238,7 +274,9 @@ func (t *track) evictOldestGroupLocked() {
 // trimGroupLocked releases the chunks before offset, resets the streams that need them, and reports whether there were any.
 func (t *track) trimGroupLocked(g *group, offset int, code transport.ErrorCode) bool {
 	allocatedBytes := g.allocatedBytes
-	g.trimBefore(offset)
+	if g.trimBefore(offset); g.state != groupAbandoned {
+		t.recordTruncationLocked(g, g.startOffset)
+	}
 	t.addCachedBytesLocked(g.allocatedBytes - allocatedBytes)
 	for _, w := range slices.Backward(g.writers) {
 		if w.offset < g.startOffset {

@@ -38,6 +38,7 @@ type downstream struct {
 	precedence   precedence
 	responses    responseQueue
 	sentGroups   sentGroups
+	delivery     delivery
 	queueState
 }
 
@@ -81,6 +82,10 @@ func (d *downstream) handleReadError(err error) {
 	}
 	b := d.track.broadcast
 	b.mutex.Lock()
+	if d.responses.resetTimer != nil {
+		d.responses.resetTimer.Stop()
+	}
+	d.checkAcknowledgementLocked(err)
 	d.recordInterruptionLocked(err)
 	d.resetSubscriptionLocked(code)
 	d.stopCountingLocked()
@@ -121,6 +126,10 @@ func (d *downstream) acceptSubscriptionLocked() {
 	newestGroup := d.track.cache.getNewestOption()
 	d.minSequence = max(min(newestGroup, cmp.Or(d.options.StartGroup, newestGroup)), startAtOldestGroup) - 1
 	d.answerRequestLocked()
+	d.recordLossLocked(d.track.lostGroups)
+	if d.options.StartGroup > 0 {
+		d.recordLossLocked(groupRange{d.options.StartGroup - 1, d.track.cache.getFirstAvailableOption() - 1})
+	}
 	d.offerCachedGroupsLocked(d.minSequence)
 	if !d.track.isFinished {
 		d.scheduleFINLocked()
@@ -147,28 +156,26 @@ func (d *downstream) offerGroupLocked(g *group, now time.Time) {
 		}
 		return
 	}
-	if d.reviewWritersLocked(g, now); d.isRemoved {
+	if d.reviewWritersLocked(now); d.isRemoved {
 		return
 	}
 	d.resolveStartLocked(g.sequence)
 	d.offeredBelow = max(d.offeredBelow, g.sequence+1)
-	w := &groupWriter{downstream: d, group: g, index: len(g.writers), pendingSince: now}
+	w := &groupWriter{downstream: d, group: g, index: len(g.writers), pendingSince: now, offset: d.getStartOffsetLocked(g)}
 	g.writers, d.writers = append(g.writers, w), append(d.writers, w)
 	d.countStreams(len(d.writers)-1, len(d.writers))
 	w.scheduleWriteLocked(now)
 }
 
-// reviewWritersLocked applies the limits on time and memory to the unsent groups, before next is added to them.
-func (d *downstream) reviewWritersLocked(next *group, now time.Time) {
+// reviewWritersLocked applies the limits on time and memory to the unsent groups, before another is added to them.
+func (d *downstream) reviewWritersLocked(now time.Time) {
 	d.shedIfStarvedLocked(now)
 	for index := len(d.writers) - 1; index >= 0 && !d.isRemoved; index-- {
 		d.writers[index].cancelIfExpiredLocked(now)
 	}
 	if !d.mayAddWriterLocked() {
+		d.recordLossLocked(d.writers[0].group.getRange())
 		d.writers[0].cancelStreamLocked(transport.CodeGroupTooOld)
-	}
-	if count := len(d.writers); count > 0 && !d.options.Ordered && d.writers[count-1].group.sequence < next.sequence {
-		d.writers[count-1].lowerPriorityLocked()
 	}
 }
 
@@ -191,20 +198,6 @@ func deleteUnordered[Element any](elements []Element, index int) []Element {
 	}
 	elements[index] = elements[lastIndex]
 	return slices.Delete(elements, lastIndex, lastIndex+1)
-}
-
-// finishSubscriptionLocked sends FIN, after the complete groups if the subscriber reads them within maxClientLag.
-func (d *downstream) finishSubscriptionLocked() {
-	if len(d.writers) == 0 {
-		d.queueFINLocked()
-		return
-	}
-	for _, w := range slices.Backward(d.writers) {
-		if w.group.state == groupOpen {
-			w.cancelStreamLocked(transport.CodeCancelled)
-		}
-	}
-	d.track.broadcast.runAfter(maxClientLag, func() { d.resetSubscriptionLocked(transport.CodeReaderTooSlow) })
 }
 
 func (d *downstream) resetSubscriptionLocked(code transport.ErrorCode) {

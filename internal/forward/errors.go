@@ -2,6 +2,7 @@ package forward
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
@@ -9,10 +10,19 @@ import (
 // ErrBroadcastEnded means that the publication ended, was replaced or has no route.
 var ErrBroadcastEnded = errors.New("broadcast is not announced")
 
+// ErrFramesMissing means that a track has ended without frames that the maximum latency does not account for.
+var ErrFramesMissing = errors.New("frames are missing")
+
+// errIncomplete is the result of a local Subscription to a completed track that has lost groups.
+var errIncomplete = fmt.Errorf("%w from the completed track: they exceeded the limits of a cache before they were delivered, or their route failed", ErrFramesMissing)
+
 // getResetCode returns the code that passes err on to a subscriber.
 func getResetCode(err error) transport.ErrorCode {
 	if reset, ok := errors.AsType[*transport.Error](err); ok && !reset.IsSession {
 		return transport.DecodeStreamCode(reset.Code)
+	}
+	if errors.Is(err, ErrFramesMissing) {
+		return transport.CodeReaderTooSlow
 	}
 	return transport.CodeNoRoute
 }

@@ -75,9 +75,10 @@ func TestRerouteResumesAtTheFirstGroupThatMayBeMissing(t *testing.T) {
 		offsets          []uint64
 		expectedSequence uint64
 	}{
-		"regular timestamps":       {100 * time.Millisecond, []uint64{0, 1000, 2001, 3000, 4033}, 4033},
-		"overtaken timestamp":      {100 * time.Millisecond, []uint64{0, 1000, 2000, 4000, 5000}, 2001},
-		"irregular timestamps":     {time.Second, []uint64{0, 100, 2000, 9000, 9100, 9200, 9300, 9400}, 9400},
+		"regular timestamps":       {100 * time.Millisecond, []uint64{0, 1000, 2001, 3000, 4033}, 1},
+		"short overtaken group":    {time.Second, []uint64{0, 1000, 2000, 3000, 4000, 5100}, 2001},
+		"overtaken timestamp":      {100 * time.Millisecond, []uint64{0, 1000, 2000, 4000, 5000}, 1},
+		"irregular timestamps":     {time.Second, []uint64{0, 100, 2000, 9000, 9100, 9200, 9300, 9400}, 9101},
 		"overtaken number":         {100 * time.Millisecond, []uint64{0, 1, 2, 4, 5}, 3},
 		"number skipped long ago":  {time.Second, []uint64{0, 1, 3, 4, 5, 6, 7}, 7},
 		"one number after another": {100 * time.Millisecond, []uint64{0, 2}, 1},

@@ -2,7 +2,7 @@
 // it on peer links and client sessions alike, and clients use it to serve and
 // receive tracks. docs/clients.md describes its behavior.
 //
-// Lock order: Forwarder.evictionMutex or Subscription.deliveryMutex, broadcast.mutex,
+// Lock order: Forwarder.evictionMutex, broadcast.mutex,
 // the Router's locks, then any one of the other mutexes. No stream method
 // is called while broadcast.mutex is held.
 package forward
@@ -45,6 +45,8 @@ const (
 	reconnectTimeout = 5 * time.Second
 	// maxClientLag is how long a client may leave a superseded group unread.
 	maxClientLag = 5 * time.Second
+	// stallTimeout is how long the last groups of a track may make no progress.
+	stallTimeout = cacheDuration
 )
 
 // Forwarder holds the tracks that have subscribers. It is safe for concurrent
@@ -55,6 +57,9 @@ type Forwarder struct {
 	MaxMemoryBytes, MaxCacheBytes int64
 	// OnRefusal, if set before the first use, is called for each refused or shed subscription. It must not block.
 	OnRefusal func(reason, name string)
+	// OnUndelivered, if set before the first use, is called when frames of a produced track may not
+	// have reached a subscriber. err wraps ErrFramesMissing. It must not block or call the Forwarder.
+	OnUndelivered func(err error)
 
 	router                Router
 	executor              executor

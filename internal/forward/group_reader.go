@@ -72,7 +72,13 @@ func (u *upstream) receiveGroup(stream transport.ReceiveStream, sequence uint64)
 	b := t.broadcast
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	u.streamCount++
+	defer t.reviewEndLocked()
 	if len(t.readers) >= 2*maxTrackGroupCount || !b.forwarder.mayAddStream(len(t.readers)) {
+		if g := t.cache.findGroup(sequence); g == nil || g.state == groupOpen {
+			u.hasRefusedGroup = true
+			t.recordLossLocked(groupRange{sequence, sequence + 1})
+		}
 		return
 	}
 	t.readers = append(t.readers, reader)
@@ -107,6 +113,9 @@ func (u *upstream) beginGroupLocked(sequence uint64) *group {
 		// a publisher starts again only after its origin has waited for cacheDuration.
 		t.closeTrackLocked(errRenumbered)
 	}
+	if g == nil && sequence+1 >= u.startGroup && sequence >= u.knownEndSequence {
+		t.recordLossLocked(groupRange{sequence, sequence + 1})
+	}
 	if g == nil || g.state == groupAbandoned {
 		return nil
 	}
@@ -124,7 +133,7 @@ func (u *upstream) readFrames(stream io.Reader, g *group) error {
 	}
 	buffer := ownBuffer
 	defer func() { returnReadBuffer(buffer) }()
-	for offset, keptBytes := 0, 0; ; {
+	for offset, keptBytes := u.getStartOffset(g), 0; ; {
 		readBytes, readErr := stream.Read(buffer[keptBytes:])
 		input := buffer[:keptBytes+readBytes]
 		batch, consumedBytes, err := scanner.scanBatch(input)
@@ -164,9 +173,6 @@ func (u *upstream) storeBatch(g *group, offset int, batch []byte, hasFrameEnd bo
 	t.broadcast.mutex.Lock()
 	needsMore = u.storeBatchLocked(g, offset, batch, hasFrameEnd)
 	t.broadcast.mutex.Unlock()
-	if subscription := t.key.subscription; needsMore && subscription != nil {
-		subscription.deliverFrames(g)
-	}
 	t.broadcast.forwarder.enforceCacheLimit()
 	return needsMore
 }
@@ -180,6 +186,10 @@ func (u *upstream) storeBatchLocked(g *group, offset int, batch []byte, hasFrame
 		t.closeTrackLocked(err)
 		return false
 	}
+	u.readBytes += len(batch)
+	if subscription := t.key.subscription; subscription != nil && subscription.queueGroupLocked(g) {
+		subscription.startDeliveryLocked()
+	}
 	if t.previous != nil && offset+len(batch) >= g.endOffset && g.sequence+1 >= t.cache.getNewestOption() {
 		t.releasePreviousLocked(u)
 	}
@@ -191,6 +201,9 @@ func (u *upstream) endGroupLocked(g *group, err error) {
 	t := u.track
 	abandonGroup := func() {
 		if u == t.current && !t.isFinished && g.state == groupOpen {
+			if getResetCode(err) == transport.CodeReaderTooSlow && !u.isReported {
+				t.recordLossLocked(g.getRange())
+			}
 			t.abandonGroupLocked(g, getResetCode(err))
 		}
 	}

@@ -35,6 +35,8 @@ type groupWriter struct {
 	offset     int // Bytes of the group that were written.
 	// pendingSince is when the writer last began to have unsent data.
 	pendingSince time.Time
+	// precedenceTime is when the writer last acquired the precedence, or zero.
+	precedenceTime time.Time
 	// cancelOpen is set while the writer waits for stream credit.
 	cancelOpen context.CancelFunc
 	isRunning  bool // It is queued, held back or writing.
@@ -64,7 +66,7 @@ func (w *groupWriter) submitLocked(now time.Time, isContinuation bool) {
 	d.updateQueueWaitLocked(now)
 	d.queuedCount++
 	w.isRunning = true
-	d.getForwarder().executor.submitWrite(w, d, min(w.group.endOffset-w.offset, maxWriteBytes), isContinuation)
+	d.getForwarder().executor.submitWrite(w, d, min(max(w.group.endOffset-w.offset, 0), maxWriteBytes), isContinuation)
 }
 
 // runTask makes one write, after it has opened the stream if necessary.
@@ -91,7 +93,8 @@ func (w *groupWriter) runTask() {
 		return
 	}
 	data := g.getBytes(w.offset)
-	if len(data) > 0 && !w.acquirePrecedenceLocked(now) {
+	// A relay gets the start of each group in order, so small groups do not overtake each other.
+	if len(data) > 0 && (!needsHeader || !d.isRelay) && !w.acquirePrecedenceLocked(now) {
 		if !needsHeader {
 			w.isHeldBack = true
 			d.scheduleRetryLocked()
@@ -165,7 +168,7 @@ func (w *groupWriter) writeLocked(needsHeader bool, data []byte) {
 		output = v1.AppendGroup(append(buffer[:0], v1.StreamGroup), v1.Group{SubscribeID: d.id, Sequence: w.group.sequence})
 		output = append(output, data[:byteCount]...)
 	}
-	isLast := w.group.state == groupComplete && w.offset+byteCount == w.group.endOffset
+	isLast := w.group.state == groupComplete && w.offset+byteCount >= w.group.endOffset
 	var err error
 	d.track.broadcast.mutex.Unlock()
 	startTime := time.Now()
@@ -175,7 +178,8 @@ func (w *groupWriter) writeLocked(needsHeader bool, data []byte) {
 	if isLast && err == nil {
 		err = w.stream.Close() // At once, so that FIN shares the last packet.
 	}
-	hasBlocked := time.Since(startTime) >= minBlockingDuration
+	endTime := time.Now()
+	hasBlocked := endTime.Sub(startTime) >= minBlockingDuration
 	d.track.broadcast.mutex.Lock()
 	w.offset, d.hasBlocked = w.offset+byteCount, hasBlocked
 	if !d.isRelay {
@@ -183,7 +187,11 @@ func (w *groupWriter) writeLocked(needsHeader bool, data []byte) {
 	}
 	if err != nil {
 		w.cancelStreamLocked(transport.CodeCancelled)
-	} else if isLast && !w.isRemoved {
+	}
+	if w.isRemoved {
+		return
+	}
+	if d.recordWriteLocked(w.group, isLast, endTime); isLast {
 		d.queueWait = d.getRemainingQueueWaitLocked(w)
 		d.removeWriterLocked(w)
 	}
@@ -204,21 +212,17 @@ func (w *groupWriter) becomeIdleLocked() {
 // The time counts from when the data was there to be sent, so the groups that a reroute has delayed still arrive.
 func (w *groupWriter) cancelIfExpiredLocked(now time.Time) {
 	d := w.downstream
-	if d.isRelay || w.isInFirstWrite || !w.isRunning && w.stream != nil || w.group.successorTime.IsZero() {
+	if d.isRelay || w.isInFirstWrite || !w.isRunning && w.stream != nil || w.isInFirstFrameLocked() && now.Sub(w.precedenceTime) < maxClientLag {
+		return
+	}
+	if d.delivery.isReported && d.track.isEnding { // The subscriber waits for the last groups, and there are no newer ones to reach.
 		return
 	}
 	const maxLagMilliseconds = uint64(maxClientLag / time.Millisecond)
 	// A maximum latency of 0 is the default of most clients, which expect every frame.
 	maxLatency := time.Duration(min(cmp.Or(d.options.MaxLatencyMilliseconds, maxLagMilliseconds), maxLagMilliseconds)) * time.Millisecond
-	if now.Sub(w.pendingSince) > maxLatency && now.Sub(w.group.successorTime) > maxLatency {
+	if w.group.isLaterThan(maxLatency, w.pendingSince, now) {
 		w.cancelStreamLocked(transport.CodeGroupTooOld)
-	}
-}
-
-// lowerPriorityLocked lets a newer group overtake a group that is waiting for the network, unless it has to wait for that one's first write.
-func (w *groupWriter) lowerPriorityLocked() {
-	if stream := w.stream; stream != nil && w.offset < w.group.endOffset && !w.isInFirstWrite {
-		w.downstream.getForwarder().executor.submitTask(func() { stream.SetPriority(transport.PriorityMedia + 1) })
 	}
 }
 

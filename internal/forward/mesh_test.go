@@ -93,7 +93,7 @@ func (n *node) ResolveRoute(string) Route {
 func (n *node) ResolveHiddenRoute(_ string, publicationID uint64) Route {
 	n.routeMutex.Lock()
 	defer n.routeMutex.Unlock()
-	if n.hiddenRoute.PublicationID != publicationID {
+	if n.hiddenRoute.State != RouteAbsent && n.hiddenRoute.PublicationID != publicationID {
 		return Route{}
 	}
 	return n.hiddenRoute
@@ -107,6 +107,13 @@ func (n *node) setRoutes(shown, hidden Route) {
 	n.route, n.hiddenRoute = shown, hidden
 	for name := range n.watchedNames {
 		n.HandleRouteChange(name)
+	}
+}
+
+// endPublication tells the nodes that the publisher has left.
+func endPublication(nodes ...*node) {
+	for _, n := range nodes {
+		n.setRoutes(Route{}, Route{HasPublisherLeft: true})
 	}
 }
 

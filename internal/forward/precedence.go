@@ -1,8 +1,11 @@
 package forward
 
 import (
+	"math"
 	"sync"
 	"time"
+
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 const (
@@ -22,13 +25,13 @@ type precedence struct {
 }
 
 // tryAcquire reports whether w may write now.
-func (p *precedence) tryAcquire(w *groupWriter, rank uint64, now time.Time) bool {
+func (p *precedence) tryAcquire(w *groupWriter, rank uint64, now time.Time, timeout time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.holder != nil && p.holder != w && p.rank > rank && now.Before(p.deadline) {
 		return false
 	}
-	p.holder, p.rank, p.deadline = w, rank, now.Add(precedenceTimeout)
+	p.holder, p.rank, p.deadline = w, rank, now.Add(timeout)
 	return true
 }
 
@@ -40,26 +43,43 @@ func (p *precedence) releaseHolder(w *groupWriter) {
 	}
 }
 
+// isInFirstFrameLocked reports whether w has begun its group's first frame and not finished it. Such a writer is not
+// interrupted: on a link that is slower than the track, every group would otherwise be given up before its first frame is complete.
+func (w *groupWriter) isInFirstFrameLocked() bool {
+	return !w.precedenceTime.IsZero() && w.offset < w.group.firstFrameBytes
+}
+
 func (w *groupWriter) getRankLocked() uint64 {
-	if w.downstream.options.Ordered {
-		return ^w.group.sequence
+	switch {
+	case w.isInFirstFrameLocked():
+		return math.MaxUint64
+	case w.downstream.options.Ordered:
+		return v1.MaxVarint - w.group.sequence
 	}
 	return w.group.sequence
 }
 
-// acquirePrecedenceLocked applies the subscription's group order, and then its priority within the session.
+// acquirePrecedenceLocked applies the subscription's group order, and then its priority within a client's session.
 func (w *groupWriter) acquirePrecedenceLocked(now time.Time) bool {
 	d := w.downstream
-	return d.isRelay || d.precedence.tryAcquire(w, w.getRankLocked(), now) && d.session.precedence.tryAcquire(w, uint64(d.options.Priority), now)
+	isAcquired := d.precedence.tryAcquire(w, w.getRankLocked(), now, precedenceTimeout) &&
+		(d.isRelay || d.session.precedence.tryAcquire(w, uint64(d.options.Priority), now, precedenceTimeout))
+	if !isAcquired {
+		return false
+	}
+	if w.precedenceTime = now; w.isInFirstFrameLocked() {
+		d.precedence.tryAcquire(w, w.getRankLocked(), now, maxClientLag)
+	}
+	return true
 }
 
 func (w *groupWriter) releasePrecedenceLocked() {
-	if d := w.downstream; !d.isRelay {
-		d.precedence.releaseHolder(w)
+	d := w.downstream
+	if d.precedence.releaseHolder(w); !d.isRelay {
 		d.session.precedence.releaseHolder(w)
-		if !w.isHeldBack {
-			d.resumeWriterLocked()
-		}
+	}
+	if !w.isHeldBack {
+		d.resumeWriterLocked()
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -23,17 +24,19 @@ var (
 )
 
 // TrackWriter adds frames to a produced track. Its methods are safe for
-// concurrent use and never wait for a subscriber.
+// concurrent use, and only WaitForSubscribers waits for a subscriber.
 type TrackWriter struct {
-	track        *track
-	cancel       context.CancelFunc
-	group        *group // Nil between groups.
-	nextSequence uint64
+	track                *track
+	cancel               context.CancelFunc
+	group                *group // Nil between groups.
+	nextSequence         uint64
+	progress             chan struct{} // Wakes WaitForSubscribers.
+	lastDownstreamNumber int64         // That of the track's latest subscription.
 }
 
 func (t *track) startProducerLocked(produce Producer) {
 	ctx, cancel := context.WithCancel(context.Background())
-	t.writer = &TrackWriter{track: t, cancel: cancel, nextSequence: t.broadcast.forwarder.nextSequence.Load()}
+	t.writer = &TrackWriter{track: t, cancel: cancel, progress: make(chan struct{}, 1), nextSequence: t.broadcast.forwarder.nextSequence.Load()}
 	go func() {
 		err := produce(ctx, t.writer)
 		t.broadcast.mutex.Lock()
@@ -58,7 +61,7 @@ func (w *TrackWriter) WriteFrame(payload []byte) error {
 	}
 	g, err := w.appendFrame(v1.AppendFrame(make([]byte, 0, len(payload)+4), payload))
 	if subscription := w.track.key.subscription; err == nil && subscription != nil {
-		subscription.deliverFrames(g)
+		subscription.deliverProducedGroup(g)
 	}
 	w.track.broadcast.forwarder.enforceCacheLimit()
 	return err
@@ -93,5 +96,36 @@ func (w *TrackWriter) finishGroupLocked() {
 	if w.group != nil {
 		w.group.completeGroupLocked()
 		w.group = nil
+	}
+}
+
+// WaitForSubscribers blocks until the track has a remote subscriber, and none has more than
+// maxUnsentBytes waiting. It returns ErrTrackClosed if ctx, which is the Producer's, is done first.
+// One call may run at a time.
+func (w *TrackWriter) WaitForSubscribers(ctx context.Context, maxUnsentBytes int) error {
+	t := w.track
+	isBehind := func(d *downstream) bool { return d.countUnsentBytesLocked() > maxUnsentBytes }
+	for {
+		t.broadcast.mutex.Lock()
+		isReady := len(t.downstreams) > 0 && !slices.ContainsFunc(t.downstreams, isBehind)
+		t.broadcast.mutex.Unlock()
+		if isReady {
+			return nil
+		}
+		select {
+		case <-w.progress:
+		case <-ctx.Done():
+			return ErrTrackClosed
+		}
+	}
+}
+
+// notifyProgress follows each write to a subscriber, and each change of the subscribers. w may be nil.
+func (w *TrackWriter) notifyProgress() {
+	if w != nil {
+		select {
+		case w.progress <- struct{}{}:
+		default:
+		}
 	}
 }

@@ -15,13 +15,15 @@ const firstGroupTimeout = 500 * time.Millisecond
 // responseQueue holds what is yet to be written to a subscribe stream.
 //
 // The JavaScript clients read only the first response, and notice no FIN that follows another.
-// Later ones are therefore sent only to a client that has asked for a start group or an end group.
+// Later ones are therefore sent only to a client that has asked for a start group, an end group or a delivery report.
 type responseQueue struct {
 	data       []byte
 	hasOK      bool
 	isResolved bool // A SUBSCRIBE_OK has stated the start group.
 	hasFIN     bool
+	hasReport  bool // The subscriber will answer the FIN.
 	isSending  bool
+	resetTimer *time.Timer // Runs from the FIN until the subscription has ended.
 }
 
 // answerRequestLocked queues the first SUBSCRIBE_OK. A relay is told the newest group, where it starts
@@ -61,6 +63,7 @@ func (d *downstream) resolveStartLocked(sequence uint64) {
 
 func (d *downstream) queueOKLocked(startGroup uint64) {
 	options := v1.Options{Priority: d.track.priority, StartGroup: min(startGroup, v1.MaxPortableID), EndGroup: getPublicationTag(d.track.key.publicationID)}
+	options.MaxLatencyMilliseconds = d.getReportConfirmationLocked()
 	if d.isBoundedLocked() {
 		options.EndGroup = d.options.EndGroup
 	}
@@ -77,21 +80,34 @@ func (d *downstream) queueDropLocked(first, last uint64) {
 }
 
 // queueFINLocked ends the subscription, after it has accounted for every group of a bounded one.
+// Without a delivery report, FIN would claim a complete track, so any other end is a reset.
 func (d *downstream) queueFINLocked() {
+	t := d.track
+	hasReport := d.delivery.isReported && d.isAccepted && t.isFinished
+	switch {
+	case hasReport:
+	case t.isFinished && !t.isComplete:
+		d.resetSubscriptionLocked(getResetCode(ErrBroadcastEnded))
+		return
+	case d.delivery.hasLoss && !d.isBoundedLocked(), !d.isAccepted:
+		d.resetSubscriptionLocked(getResetCode(ErrFramesMissing))
+		return
+	}
 	d.queueUnresolvedOKLocked()
 	if d.isBoundedLocked() && d.responses.isResolved {
 		d.dropGroupsBeforeLocked(d.options.EndGroup)
 	}
-	if d.removeSubscriptionLocked() {
-		d.responses.hasFIN = true
-		d.flushResponsesLocked()
-		// A subscriber that withholds the credit for the responses must not keep the subscription's memory.
-		d.track.broadcast.runAfter(maxClientLag, func() {
-			if d.responses.isSending {
-				d.resetStreamLocked(transport.CodeReaderTooSlow)
-			}
-		})
+	if !d.removeSubscriptionLocked() {
+		return
 	}
+	timeout := maxClientLag
+	if hasReport {
+		d.responses.data, timeout = d.appendReportLocked(d.responses.data), stallTimeout
+	}
+	d.responses.hasFIN, d.responses.hasReport = true, hasReport
+	d.flushResponsesLocked()
+	// A subscriber that withholds its acknowledgement, or the credit for the responses, must not keep the subscription's memory.
+	d.responses.resetTimer = t.broadcast.runAfter(timeout, func() { d.resetStreamLocked(transport.CodeReaderTooSlow) })
 }
 
 func (d *downstream) flushResponsesLocked() {
@@ -104,18 +120,20 @@ func (d *downstream) flushResponsesLocked() {
 func (d *downstream) sendResponses() {
 	mutex := &d.track.broadcast.mutex
 	mutex.Lock()
-	for len(d.responses.data) > 0 {
-		data := d.responses.data
+	for d.responses.hasOK && (len(d.responses.data) > 0 || !d.delivery.unsentLoss.isEmpty()) {
+		data := d.delivery.appendUnsentLoss(d.responses.data)
 		d.responses.data = nil
 		mutex.Unlock()
 		_, _ = d.stream.Write(data) // A subscriber that has left is noticed by readUpdates.
 		mutex.Lock()
 	}
-	hasFIN := d.responses.hasFIN
+	hasFIN, hasReport := d.responses.hasFIN, d.responses.hasReport
 	d.responses.isSending = false
 	mutex.Unlock()
 	if hasFIN {
 		_ = d.stream.Close()
+	}
+	if hasFIN && !hasReport {
 		d.stream.CancelRead(transport.CodeCancelled)
 	}
 }
@@ -169,7 +187,8 @@ func (d *downstream) dropGroupsBeforeLocked(endSequence uint64) {
 	}
 }
 
-// scheduleFINLocked ends a subscription that has nothing more to send. Subscribers discard groups that arrive after the FIN, so it waits.
+// scheduleFINLocked ends a subscription that has nothing more to send. Without a delivery
+// report, subscribers discard groups that arrive after the FIN, so it waits.
 func (d *downstream) scheduleFINLocked() {
 	t := d.track
 	isComplete := func() bool {
@@ -180,7 +199,14 @@ func (d *downstream) scheduleFINLocked() {
 		return
 	}
 	delay := teardownDelay
-	if !t.isFinished && d.sentGroups.next < d.options.EndGroup {
+	switch {
+	case t.isFinished && d.delivery.isReported:
+		delay = 0
+	case t.isFinished && t.isRouteAbsent:
+		delay -= min(time.Since(d.delivery.writeTime), time.Since(t.endTime))
+	case t.isFinished:
+		delay -= min(time.Since(d.delivery.writeTime), teardownDelay)
+	case d.sentGroups.next < d.options.EndGroup:
 		delay = gapTimeout
 	}
 	if d.sentGroups.timer != nil {

@@ -22,6 +22,10 @@ type Route struct {
 	Upstream *Session
 	// Producer, if set instead of Upstream, generates the tracks in this process.
 	Producer Producer
+	// ActiveCount, if not 0, is the number of Active messages that were read from the publisher at Upstream.
+	ActiveCount uint64
+	// HasPublisherLeft is set in an absent hidden route if the publisher ended the publication. Its last frames are then still delivered.
+	HasPublisherLeft bool
 }
 
 // hasSameSource ignores Producer, which changes only with PublicationID.
@@ -45,6 +49,17 @@ type Router interface {
 	ResolveRoute(name string) Route
 	// ResolveHiddenRoute returns the route of another publication of the name, which a peer may show.
 	ResolveHiddenRoute(name string, publicationID uint64) Route
+}
+
+// DepartureRouter is a RouterFunc that knows which publications were ended by their publishers.
+type DepartureRouter struct {
+	RouterFunc
+	HasPublisherLeft func(name string, publicationID uint64) bool
+}
+
+// ResolveHiddenRoute returns an absent route.
+func (r DepartureRouter) ResolveHiddenRoute(name string, publicationID uint64) Route {
+	return Route{HasPublisherLeft: r.HasPublisherLeft(name, publicationID)}
 }
 
 // RouterFunc is a Router that calls HandleRouteChange for every name, watched or not.

@@ -30,6 +30,8 @@ type SessionConfig struct {
 	FirstSubscribeID uint64
 	// OnSubscriptionEnd, if set, is called once per call of HandleSubscribe, when the subscription is refused or has ended.
 	OnSubscriptionEnd func()
+	// GetActiveNumber, if set, returns the number of the Active message that announces the current publication of name to the remote side, or 0.
+	GetActiveNumber func(name string) uint64
 }
 
 // Session is the media state of one transport session. It needs no closing:

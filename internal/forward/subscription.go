@@ -2,7 +2,6 @@ package forward
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -20,10 +19,12 @@ type Frame struct {
 type Handler struct {
 	// OnFrame is called once per frame. The frames of a group are in order, but a
 	// group can overtake an earlier one after packet loss or a reroute. While it
-	// blocks, the subscription falls behind and eventually loses groups.
+	// blocks, frames wait in the cache, and a group that has a successor is dropped after 5 s.
 	OnFrame func(frame Frame)
+	// OnLoss, if set, is called once, with the frames that follow a loss of frames that the maximum latency does not account for.
+	OnLoss func()
 	// OnEnd, if set, is called once, last. err is nil if the publisher completed
-	// the track, and context.Canceled after Subscription.Close.
+	// the track and there was no such loss, and context.Canceled after Subscription.Close.
 	OnEnd func(err error)
 }
 
@@ -33,8 +34,11 @@ type Subscription struct {
 	handler     Handler
 	isCancelled atomic.Bool
 
-	deliveryMutex sync.Mutex
-	isEnded       bool
+	// The fields below are guarded by broadcast.mutex.
+	pendingGroups   []*group // Those with bytes that the handler has not had, by ascending sequence.
+	isDelivering    bool     // A goroutine runs deliverFrames. It stays set after OnEnd.
+	hasReportedLoss bool
+	result          error // Valid once the track is closed.
 }
 
 // Subscribe follows trackName of the current publication of name, across route
@@ -59,6 +63,9 @@ func (f *Forwarder) Subscribe(name, trackName string, handler Handler) (*Subscri
 	return s, nil
 }
 
+// GetPublicationID returns the ID of the publication that the subscription follows.
+func (s *Subscription) GetPublicationID() uint64 { return s.track.key.publicationID }
+
 // Close ends the subscription. It does not wait for a running OnFrame, which may call it.
 func (s *Subscription) Close() {
 	s.isCancelled.Store(true)
@@ -66,46 +73,4 @@ func (s *Subscription) Close() {
 	defer s.track.broadcast.mutex.Unlock()
 	s.track.current.markDeparture()
 	s.track.closeTrackLocked(context.Canceled)
-}
-
-// deliverFrames passes the complete frames of g that are new to the handler.
-func (s *Subscription) deliverFrames(g *group) {
-	s.deliveryMutex.Lock()
-	defer s.deliveryMutex.Unlock()
-	for hasMore := true; hasMore; {
-		s.track.broadcast.mutex.Lock()
-		data := g.getBytes(g.deliveredOffset)
-		g.deliveredOffset += len(data)
-		hasMore = len(data) > 0 && g.deliveredOffset < g.endOffset
-		s.track.broadcast.mutex.Unlock()
-		if len(g.partialFrame) == 0 {
-			g.partialFrame = data // It has no spare capacity, so an append copies it.
-		} else {
-			g.partialFrame = append(g.partialFrame, data...)
-		}
-		s.deliverCompleteFrames(g)
-	}
-}
-
-func (s *Subscription) deliverCompleteFrames(g *group) {
-	for len(g.partialFrame) > 0 && !s.isEnded && !s.isCancelled.Load() {
-		frame := Frame{PublicationID: s.track.key.publicationID, Group: g.sequence, Index: g.deliveredFrameCount}
-		byteCount, err := v1.ParseFrame(g.partialFrame, &frame.Payload)
-		if err != nil {
-			return
-		}
-		g.partialFrame = g.partialFrame[byteCount:]
-		g.deliveredFrameCount++
-		s.handler.OnFrame(frame)
-	}
-	g.partialFrame = nil
-}
-
-func (s *Subscription) deliverEnd(err error) {
-	s.deliveryMutex.Lock()
-	defer s.deliveryMutex.Unlock()
-	s.isEnded = true
-	if s.handler.OnEnd != nil {
-		s.handler.OnEnd(err)
-	}
 }

@@ -5,17 +5,24 @@ import (
 	"time"
 )
 
-// startIdleTimerLocked closes the track unless a subscriber arrives. An interruption
+// startIdleTimerLocked closes a track without subscribers unless one arrives. An interruption
 // travels up the route as a reset, and only the origin waits for the whole cacheDuration.
 func (t *track) startIdleTimerLocked() {
 	resumeDeadline := t.interruptionTime.Add(cacheDuration)
-	deadline := t.reconnectDeadline
-	if t.isAtOrigin() {
-		deadline = resumeDeadline
+	delay := max(teardownDelay, time.Until(t.reconnectDeadline))
+	switch {
+	case t.isClosed || t.isEnding && !t.isFinished:
+		return
+	case t.isRetained:
+		delay = max(time.Until(t.endTime.Add(cacheDuration)), time.Until(resumeDeadline))
+	case t.isFinished:
+		delay = 0
+	case t.isAtOrigin():
+		delay = max(teardownDelay, time.Until(resumeDeadline))
 	}
 	var timer *time.Timer
-	timer = t.broadcast.runAfter(max(teardownDelay, time.Until(deadline)), func() {
-		if t.idleTimer == timer && len(t.downstreams) == 0 && !t.isEnding {
+	timer = t.broadcast.runAfter(delay, func() {
+		if t.idleTimer == timer && len(t.downstreams) == 0 && (!t.isEnding || t.isFinished) {
 			if !time.Now().Before(resumeDeadline) {
 				t.current.markDeparture()
 			}
@@ -26,12 +33,25 @@ func (t *track) startIdleTimerLocked() {
 }
 
 // leaveRouteLocked ends the track of a publication whose route is absent.
-func (t *track) leaveRouteLocked() {
-	if !t.isEnding {
-		t.broadcast.endedDownstreams = append(t.broadcast.endedDownstreams, t.downstreams...)
-	}
+func (t *track) leaveRouteLocked(hasPublisherLeft bool) {
 	t.stopAdmittingLocked()
-	t.endTrackLocked(ErrBroadcastEnded, teardownDelay)
+	if t.isEnding {
+		return
+	}
+	t.broadcast.endedDownstreams = append(t.broadcast.endedDownstreams, t.downstreams...)
+	t.isRouteAbsent, t.hasPublisherLeft = true, hasPublisherLeft
+	t.markEndingLocked()
+	if t.writer != nil && hasPublisherLeft {
+		t.finishTrackLocked()
+	} else {
+		t.reviewEndLocked()
+	}
+}
+
+// isSupersededLocked reports whether the subscribers of an ended publication have had teardownDelay, and another one is shown.
+func (t *track) isSupersededLocked() bool {
+	b := t.broadcast
+	return t.isRouteAbsent && b.route.State != RouteAbsent && !b.isShownLocked(t.key.publicationID) && time.Since(t.endTime) >= teardownDelay
 }
 
 // endUnboundSubscriptionsLocked applies to a publication that is routed but not shown.
@@ -59,35 +79,11 @@ func (b *broadcast) resetEndedDownstreamsLocked() {
 	b.endedDownstreams = nil
 }
 
-// endTrackLocked stops following the route, and closes the track after delay. Frames flow until
-// then. err is nil for a complete track, which its origin keeps for subscribers that resume.
-func (t *track) endTrackLocked(err error, delay time.Duration) {
+func (t *track) markEndingLocked() {
 	if t.isEnding {
 		return
 	}
-	t.markEndingLocked()
-	isRetained := err == nil && t.isAtOrigin()
-	if !isRetained {
-		t.stopAdmittingLocked()
-	}
-	deadline := time.Now().Add(maxClientLag)
-	var closeWhenDrained func()
-	closeWhenDrained = func() {
-		switch {
-		case err == nil && len(t.readers) > 0 && time.Now().Before(deadline):
-			t.broadcast.runAfter(teardownDelay, closeWhenDrained)
-		case isRetained:
-			t.finishTrackLocked(nil)
-			t.broadcast.runAfter(cacheDuration, func() { t.closeTrackLocked(nil) })
-		default:
-			t.closeTrackLocked(err)
-		}
-	}
-	t.broadcast.runAfter(delay, closeWhenDrained)
-}
-
-func (t *track) markEndingLocked() {
-	t.isEnding = true
+	t.isEnding, t.endTime = true, time.Now()
 	for _, d := range t.downstreams {
 		d.stopCountingLocked()
 	}
@@ -102,11 +98,7 @@ func (t *track) stopAdmittingLocked() {
 	}
 }
 
-// finishTrackLocked releases the source and ends the subscriptions, with FIN if err is nil.
-func (t *track) finishTrackLocked(err error) {
-	if t.isFinished {
-		return
-	}
+func (t *track) releaseSourceLocked() {
 	t.markEndingLocked()
 	t.isFinished = true
 	t.current.releaseSubscription()
@@ -114,27 +106,68 @@ func (t *track) finishTrackLocked(err error) {
 	if t.writer != nil {
 		t.writer.cancel()
 	}
-	for _, d := range slices.Backward(t.downstreams) {
-		if err == nil {
-			d.finishSubscriptionLocked()
-		} else {
-			d.resetSubscriptionLocked(getResetCode(err))
-		}
+}
+
+// finishTrackLocked ends each subscription after its remaining groups. The publisher has
+// completed the track or has left. The origin keeps a completed track for subscribers that resume.
+func (t *track) finishTrackLocked() {
+	if t.isFinished {
+		return
 	}
-	if subscription := t.key.subscription; subscription != nil {
-		t.broadcast.forwarder.executor.submitTask(func() { subscription.deliverEnd(err) })
+	if t.key.subscription != nil {
+		t.closeTrackLocked(t.getResultLocked())
+		return
+	}
+	t.releaseSourceLocked()
+	if t.isRetained = t.isComplete && t.isAtOrigin() && !t.isRouteAbsent; !t.isRetained {
+		t.stopAdmittingLocked()
+	} else if b := t.broadcast; b.retainedTracks == nil {
+		b.retainedTracks = map[trackKey][]*track{t.key: {t}}
+	} else {
+		b.retainedTracks[t.key] = append(b.retainedTracks[t.key], t)
+	}
+	if len(t.downstreams) == 0 {
+		t.startIdleTimerLocked()
+	}
+	for _, d := range slices.Backward(t.downstreams) {
+		d.finishSubscriptionLocked()
 	}
 }
 
-// closeTrackLocked finishes the track and releases its cache.
+// getResultLocked returns the result of a local Subscription whose publisher has completed the track or has left.
+func (t *track) getResultLocked() error {
+	switch {
+	case !t.isComplete:
+		return ErrBroadcastEnded
+	case !t.lostGroups.isEmpty():
+		return errIncomplete
+	}
+	return nil
+}
+
+// closeTrackLocked releases the source and the cache, and ends the remaining subscriptions with err.
 func (t *track) closeTrackLocked(err error) {
 	if t.isClosed {
 		return
 	}
+	b := t.broadcast
 	t.isClosed = true
 	t.stopAdmittingLocked()
-	t.finishTrackLocked(err)
-	t.broadcast.forwarder.cachedBytes.Add(-int64(t.cache.byteCount))
+	t.releaseSourceLocked()
+	for _, d := range slices.Backward(t.downstreams) {
+		d.resetSubscriptionLocked(getResetCode(err))
+	}
+	if subscription := t.key.subscription; subscription != nil {
+		subscription.result = err
+		subscription.startDeliveryLocked()
+	}
+	if t.isRetained {
+		b.retainedTracks[t.key] = slices.DeleteFunc(b.retainedTracks[t.key], func(other *track) bool { return other == t })
+		if len(b.retainedTracks[t.key]) == 0 {
+			delete(b.retainedTracks, t.key)
+		}
+	}
+	b.forwarder.cachedBytes.Add(-int64(t.cache.byteCount))
 	t.cache = cache{}
-	t.broadcast.removeTrackLocked(t)
+	b.removeTrackLocked(t)
 }

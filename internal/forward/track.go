@@ -13,7 +13,7 @@ const (
 	maxRetryDelay   = time.Second
 )
 
-// catchUpTimeout is how long the previous upstream outlives the acceptance of one that is slower or has no data.
+// catchUpTimeout is how long the previous upstream is kept while the accepted one does not gain on it.
 const catchUpTimeout = 500 * time.Millisecond
 
 // retryState describes consecutive failures of the upstream subscription. The zero value is none.
@@ -43,9 +43,17 @@ type track struct {
 	interruptionTime time.Time
 	// reconnectDeadline is reconnectTimeout after the last failure of a subscriber's session.
 	reconnectDeadline time.Time
-	isEnding          bool // The source has ended, or its route has.
-	isFinished        bool // No more frames arrive.
-	isClosed          bool // The cache is released.
+	reviewTimer       *time.Timer // Calls reviewEndLocked.
+	endTime           time.Time   // When isEnding was set.
+	lostGroups        groupRange  // Covers the groups of which frames never reached the cache.
+
+	isRouteAbsent    bool
+	hasPublisherLeft bool // The route is absent because the publisher ended the broadcast.
+	isComplete       bool // The publisher has completed the track. Its last groups may be in flight.
+	isRetained       bool // It is in broadcast.retainedTracks.
+	isEnding         bool // The source has ended, or its route has.
+	isFinished       bool // No more frames arrive.
+	isClosed         bool // The cache is released.
 }
 
 // isAtOrigin reports whether the source is a publisher's session. A publisher
@@ -60,7 +68,7 @@ func (t *track) getRouteLocked() Route { return t.broadcast.getRouteLocked(t.key
 func (t *track) followRouteLocked() {
 	b, route := t.broadcast, t.getRouteLocked()
 	if route.State == RouteAbsent {
-		t.leaveRouteLocked()
+		t.leaveRouteLocked(b.forwarder.router.ResolveHiddenRoute(b.name, t.key.publicationID).HasPublisherLeft)
 		return
 	}
 	if !b.isShownLocked(t.key.publicationID) {
@@ -125,11 +133,12 @@ func (t *track) addDownstreamLocked(d *downstream) {
 	if t.idleTimer != nil {
 		t.idleTimer.Stop()
 	}
-	if t.cache.needsBackfill(d.options.StartGroup) {
+	if !t.isFinished && t.cache.needsBackfill(d.options.StartGroup) {
 		if len(t.cache.groups) > 0 {
 			for _, other := range t.downstreams { // They did not ask for the older groups.
 				other.minSequence = max(other.minSequence, t.cache.getFirstSequence())
 			}
+			t.cache.groups[0].arrivalFlow = t.cache.flowDuration // The gap before it is requested only now.
 		}
 		t.cache.startGroup = d.options.StartGroup
 		if t.current != nil && t.current.session.config.IsRelay {
@@ -138,8 +147,12 @@ func (t *track) addDownstreamLocked(d *downstream) {
 	}
 	d.index = len(t.downstreams)
 	t.downstreams = append(t.downstreams, d)
-	if t.retry.delay == 0 { // Otherwise a retry may be scheduled.
+	if t.retry.delay == 0 && !t.isFinished { // Otherwise a retry may be scheduled.
 		t.connectSourceLocked()
+	}
+	if t.writer != nil {
+		t.writer.lastDownstreamNumber = d.number
+		t.writer.notifyProgress()
 	}
 	if t.isSourceReadyLocked() {
 		d.acceptSubscriptionLocked()
@@ -151,9 +164,10 @@ func (t *track) addDownstreamLocked(d *downstream) {
 
 func (t *track) removeDownstreamLocked(d *downstream) {
 	t.downstreams[len(t.downstreams)-1].index = d.index
-	if t.downstreams = deleteUnordered(t.downstreams, d.index); len(t.downstreams) == 0 && !t.isEnding {
+	if t.downstreams = deleteUnordered(t.downstreams, d.index); len(t.downstreams) == 0 {
 		t.startIdleTimerLocked()
 	}
+	t.writer.notifyProgress()
 }
 
 // handleUpstreamAcceptedLocked handles SUBSCRIBE_OK. newestGroup is the start
@@ -167,10 +181,22 @@ func (t *track) handleUpstreamAcceptedLocked(u *upstream, newestGroup uint64) {
 	}
 	if u == t.current {
 		if t.previous != nil {
-			t.broadcast.runAfter(catchUpTimeout, func() { t.releasePreviousLocked(u) })
+			t.watchCatchUpLocked(u, t.previous)
 		}
 		t.acceptDownstreamsLocked()
 	}
+}
+
+// watchCatchUpLocked keeps previous for as long as u, which repeats what previous has delivered, reads faster.
+func (t *track) watchCatchUpLocked(u, previous *upstream) {
+	leadBytes := previous.readBytes - u.readBytes
+	t.broadcast.runAfter(catchUpTimeout, func() {
+		if t.previous == previous && u == t.current && !t.isFinished && !previous.end.hasFailed && previous.readBytes-u.readBytes < leadBytes {
+			t.watchCatchUpLocked(u, previous)
+		} else {
+			t.releasePreviousLocked(u)
+		}
+	})
 }
 
 // releasePreviousLocked completes the move to u, unless u has been replaced.
@@ -183,24 +209,38 @@ func (t *track) releasePreviousLocked(u *upstream) {
 
 // handleUpstreamEndLocked handles the end of a subscribe stream. err is nil after FIN.
 func (t *track) handleUpstreamEndLocked(u *upstream, err error) {
+	if u.end.hasFailed = err != nil; err == nil {
+		u.end.finTime = time.Now()
+	}
 	switch {
-	case u != t.current || t.isEnding:
-	case err == nil && u.session.config.IsRelay:
-		// A relay has delayed its FIN already, so the delay does not add up along the route.
-		t.endTrackLocked(nil, teardownDelay-time.Since(t.cache.lastWriteTime))
-	case err != nil && u.session.config.IsRelay && (IsRouteFailure(err) || len(t.cache.groups) > 0 && u.session.mayBeTransient(err)):
+	case err == nil || t.isEnding:
+		t.reviewEndLocked()
+	case u != t.current:
+	case u.session.config.IsRelay && (IsRouteFailure(err) || len(t.cache.groups) > 0 && u.session.mayBeTransient(err)):
 		t.retryUpstreamLocked(err)
 	default:
 		t.handleSourceEndLocked(err)
 	}
 }
 
-// handleSourceEndLocked passes on the end of the track, at once if it is a refusal.
+// handleSourceEndLocked passes on the result of a Producer or the failure of an upstream:
+// at once if it is a refusal, and otherwise after teardownDelay, during which frames flow.
 func (t *track) handleSourceEndLocked(err error) {
-	if err != nil && len(t.cache.groups) == 0 && !t.isEnding {
+	switch {
+	case t.isEnding:
+	case err != nil && len(t.cache.groups) == 0:
 		t.closeTrackLocked(err)
-	} else {
-		t.endTrackLocked(err, teardownDelay)
+	default:
+		t.isComplete = err == nil
+		t.markEndingLocked()
+		t.stopAdmittingLocked()
+		t.broadcast.runAfter(teardownDelay, func() {
+			if err == nil {
+				t.finishTrackLocked()
+			} else {
+				t.closeTrackLocked(err)
+			}
+		})
 	}
 }
 

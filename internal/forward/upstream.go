@@ -36,17 +36,29 @@ type upstream struct {
 	mayLag bool
 	// hasLargeReads is set once a read of a group has filled firstReadBytes.
 	hasLargeReads atomic.Bool
+
+	isReported       bool   // SUBSCRIBE_OK has confirmed the delivery report.
+	resumeOffset     int    // In the start group. It applies if isReported is set.
+	knownEndSequence uint64 // That of the cache at the request. Lower groups may be duplicates.
+	activeCount      uint64 // That of the route at the request.
+	readBytes        int
+	streamCount      uint64 // Of the group streams that have arrived.
+	hasRefusedGroup  bool
+	end              upstreamEnd
 }
 
 // errUnsubscribed is the cause of upstream.ctx if no subscriber will resume the track.
 var errUnsubscribed = errors.New("track has no subscribers")
 
 func (t *track) startUpstreamLocked(session *Session) *upstream {
-	u := &upstream{track: t, session: session, accepted: make(chan struct{})}
+	u := &upstream{track: t, session: session, accepted: make(chan struct{}), activeCount: t.getRouteLocked().ActiveCount}
 	u.ctx, u.cancel = context.WithCancelCause(context.Background())
 	// A publisher has no group that its origin relay lacks, and might wait for a future one.
 	if session.config.IsRelay {
-		u.startGroup = t.cache.getResumeOption()
+		u.startGroup, u.knownEndSequence = t.cache.getResumeOption(), t.cache.getEndSequence()
+		if g := t.cache.findGroup(u.startGroup - 1); g != nil {
+			u.resumeOffset = g.lastFrameOffset
+		}
 	}
 	session.addUpstream(u)
 	t.broadcast.forwarder.executor.submitTask(func() {
@@ -111,27 +123,53 @@ func (u *upstream) sendSubscribe() (transport.Stream, error) {
 		MaxLatencyMilliseconds: uint64(cacheDuration / time.Millisecond),
 		StartGroup:             u.startGroup,
 	}}
-	if u.session.config.IsPeer && t.key.publicationID >= minNamedPublicationID {
-		request.Options.MaxLatencyMilliseconds = t.key.publicationID
+	switch config := u.session.config; {
+	case config.IsPeer:
+		request.Options.Ordered = true // It requests the delivery report.
+		if t.key.publicationID >= minNamedPublicationID {
+			request.Options.MaxLatencyMilliseconds = t.key.publicationID
+		}
+	case !config.IsExternal:
+		request.Options.MaxLatencyMilliseconds = v1.EncodeMarker(v1.MarkerReportRequest, uint64(u.resumeOffset))
 	}
 	// If the write fails, the read returns the remote side's reason.
 	_, _ = stream.Write(v1.AppendSubscribe([]byte{v1.StreamSubscribe}, request))
 	return stream, nil
 }
 
+// getStartOffset returns the offset in g at which u's stream of it begins. u is accepted.
+func (u *upstream) getStartOffset(g *group) int {
+	if u.isReported && g.sequence+1 == u.startGroup {
+		return u.resumeOffset
+	}
+	return 0
+}
+
 // readResponses runs until either side ends the subscription.
 func (u *upstream) readResponses(stream transport.Stream) {
 	err := u.readAcceptance(stream)
 	if err == nil {
-		// Later responses change nothing: a dropped group expires like any incomplete one.
-		for discarded := make([]byte, 16); err == nil; {
-			_, err = stream.Read(discarded)
-		}
-		if errors.Is(err, io.EOF) {
+		if err = u.readReport(stream); errors.Is(err, io.EOF) {
 			err = nil
 		}
 	}
 	u.reportEnd(err)
+}
+
+// readReport reads the responses after SUBSCRIBE_OK. Those outside a delivery report change nothing: a dropped group expires like any incomplete one.
+func (u *upstream) readReport(stream transport.Stream) (err error) {
+	for discarded := make([]byte, 16); err == nil && !u.isReported; {
+		_, err = stream.Read(discarded)
+	}
+	for mutex := &u.track.broadcast.mutex; err == nil; {
+		var response v1.SubscribeResponse
+		if response, err = v1.ReadSubscribeResponse(stream); err == nil && response.Type == v1.ResponseDrop {
+			mutex.Lock()
+			err = u.applyReportLocked(response.Drop)
+			mutex.Unlock()
+		}
+	}
+	return err
 }
 
 // readAcceptance waits for SUBSCRIBE_OK.
@@ -158,9 +196,33 @@ func (u *upstream) readAcceptance(stream transport.Stream) error {
 	}
 	t.broadcast.mutex.Lock()
 	defer t.broadcast.mutex.Unlock()
+	activeNumber, isReported := response.Options.DecodeMarker(v1.MarkerReportConfirmation)
+	if u.isReported = isReported; !u.session.config.IsRelay && t.key.subscription == nil {
+		if u.servesLaterPublicationLocked(activeNumber) {
+			return fmt.Errorf("the publisher has replaced publication %d", t.key.publicationID)
+		}
+		if isReported { // It states its first group, so a subscriber that resumes at an earlier one has missed frames.
+			newestGroup = max(response.Options.StartGroup, startAtOldestGroup)
+			t.lostGroups.end = max(t.lostGroups.end, newestGroup-1)
+		}
+	}
 	t.handleUpstreamAcceptedLocked(u, newestGroup)
 	close(u.accepted)
 	return nil
+}
+
+// servesLaterPublicationLocked reports whether the publisher may have published the name again before SUBSCRIBE,
+// which names no publication, reached it. activeNumber is that of its SUBSCRIBE_OK, or 0 if that states none.
+func (u *upstream) servesLaterPublicationLocked(activeNumber uint64) bool {
+	t, b := u.track, u.track.broadcast
+	if activeNumber > 0 && u.activeCount > 0 {
+		return activeNumber > u.activeCount
+	}
+	if b.isReleased {
+		return false
+	}
+	route := b.forwarder.router.ResolveRoute(b.name)
+	return route.Upstream == u.session && route.PublicationID != t.key.publicationID
 }
 
 // getPublicationTag returns the end group option of a SUBSCRIBE_OK. A SUBSCRIBE

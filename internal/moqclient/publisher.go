@@ -1,12 +1,14 @@
 package moqclient
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -20,8 +22,9 @@ const maxAnnounceWriteBytes = 16 << 10
 // Session that has it in its Options announces the set and serves its tracks.
 // It is safe for concurrent use, and no method waits for the network.
 type Publisher struct {
-	hops      []uint64 // The publisher's random ID.
-	forwarder *forward.Forwarder
+	hops          []uint64 // The publisher's random ID.
+	forwarder     *forward.Forwarder
+	deliveryError atomic.Pointer[error]
 
 	mutex           sync.Mutex
 	publications    map[string]publication
@@ -45,6 +48,12 @@ type announcer struct {
 	endedNames map[string]struct{}
 	// announcedNumbers is the publication that the relay knows for each changed name.
 	announcedNumbers map[string]uint64
+
+	activeCount uint64
+	// activeNumbers has the activeCount at each announced name's Active. It is nil except on a session's first stream.
+	activeNumbers map[string]uint64
+	isFinishing   bool  // FIN follows the pending changes.
+	result        error // Not nil once the relay has ended the request.
 }
 
 // NewPublisher returns a Publisher with no broadcasts.
@@ -54,8 +63,24 @@ func NewPublisher() *Publisher {
 		publications: map[string]publication{},
 		announcers:   map[*announcer]struct{}{},
 	}
-	p.forwarder = forward.New(forward.RouterFunc(p.resolveRoute))
+	p.forwarder = forward.New(forward.DepartureRouter{RouterFunc: p.resolveRoute, HasPublisherLeft: func(string, uint64) bool { return true }})
+	p.forwarder.OnUndelivered = func(err error) { p.deliveryError.CompareAndSwap(nil, &err) }
 	return p
+}
+
+// GetDeliveryError returns the first cause for which frames of a subscribed track may not have reached a relay, or nil.
+func (p *Publisher) GetDeliveryError() error {
+	if err := p.deliveryError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// CountBroadcasts returns how many names are published.
+func (p *Publisher) CountBroadcasts() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.publications)
 }
 
 // Publish announces names. produce generates their tracks on
@@ -132,6 +157,10 @@ func (a *announcer) markChangedLocked(name string, previousNumber uint64, isEnd 
 	} else {
 		delete(a.endedNames, name)
 	}
+	a.notifyWriterLocked()
+}
+
+func (a *announcer) notifyWriterLocked() {
 	select {
 	case a.hasChange <- struct{}{}:
 	default:
@@ -139,10 +168,13 @@ func (a *announcer) markChangedLocked(name string, previousNumber uint64, isEnd 
 }
 
 // serveAnnouncements returns when the relay cancels the request or the session ends.
-func (p *Publisher) serveAnnouncements(stream transport.Stream, prefix string) {
+func (p *Publisher) serveAnnouncements(session *Session, stream transport.Stream, prefix string) {
 	a := &announcer{prefix: prefix, hasChange: make(chan struct{}, 1), announcedNumbers: map[string]uint64{}}
 	p.mutex.Lock()
 	p.announcers[a] = struct{}{}
+	if session.announcer == nil {
+		session.announcer, a.activeNumbers = a, map[string]uint64{}
+	}
 	for name := range p.publications {
 		a.markChangedLocked(name, 0, false)
 	}
@@ -156,13 +188,23 @@ func (p *Publisher) serveAnnouncements(stream transport.Stream, prefix string) {
 					_, err = stream.Write(batch)
 				}
 			}
+			if p.isFinished(a) {
+				_ = stream.Close() // A failure also ends the read.
+			}
 		}
 	}()
-	_, _ = io.ReadFull(stream, make([]byte, 1)) // The relay sends nothing but FIN or a reset.
+	_, err := io.ReadFull(stream, make([]byte, 1)) // The relay sends nothing but FIN or a reset.
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	delete(p.announcers, a)
 	close(a.hasChange)
+	a.result = cmp.Or(err, io.EOF)
+}
+
+func (p *Publisher) isFinished(a *announcer) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return a.isFinishing && len(a.announcedNumbers) == 0
 }
 
 // encodeChanges returns the oldest changes up to maxAnnounceWriteBytes, and all other pending ends.
@@ -191,9 +233,13 @@ func (p *Publisher) appendChangeLocked(batch []byte, a *announcer, name string) 
 	suffix, _ := v1.CutPrefix(name, a.prefix)
 	if announcedNumber != 0 {
 		batch = v1.AppendAnnounce(batch, false, []byte(suffix), nil)
+		delete(a.activeNumbers, name)
 	}
 	if p.publications[name].number != 0 {
 		batch = v1.AppendAnnounce(batch, true, []byte(suffix), p.hops)
+		if a.activeCount++; a.activeNumbers != nil {
+			a.activeNumbers[name] = a.activeCount
+		}
 	}
 	return batch
 }

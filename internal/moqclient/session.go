@@ -32,6 +32,9 @@ type Session struct {
 	receiver  *forward.Forwarder
 	onRefusal func(v1.Refusal)
 
+	announcer    *announcer // That of the relay's first request. It is guarded by the Publisher's mutex.
+	firstRefusal atomic.Pointer[v1.Refusal]
+
 	goaway      chan struct{}
 	goawayOnce  sync.Once
 	hasNoLeases atomic.Bool // The relay has refused a leased announce stream.
@@ -41,7 +44,6 @@ type Session struct {
 func NewSession(session transport.Session, options Options) *Session {
 	s := &Session{
 		transport: session,
-		media:     forward.NewSession(session, forward.SessionConfig{IsRelay: options.ResumesSubscriptions}),
 		publisher: options.Publisher,
 		onRefusal: options.OnRefusal,
 		goaway:    make(chan struct{}),
@@ -49,6 +51,7 @@ func NewSession(session transport.Session, options Options) *Session {
 	if s.publisher == nil {
 		s.publisher = NewPublisher()
 	}
+	s.media = forward.NewSession(session, forward.SessionConfig{IsRelay: options.ResumesSubscriptions, GetActiveNumber: s.getActiveNumber})
 	s.receiver = forward.New(forward.RouterFunc(func(string) forward.Route {
 		return forward.Route{State: forward.RouteActive, Upstream: s.media}
 	}))
@@ -93,7 +96,7 @@ func (s *Session) serveStream(stream transport.Stream) {
 	case err != nil:
 	case streamType == v1.StreamAnnounce:
 		if request, err := v1.ReadMessage(stream, v1.ParseAnnounceRequest); err == nil {
-			s.publisher.serveAnnouncements(stream, request.Prefix)
+			s.publisher.serveAnnouncements(s, stream, request.Prefix)
 		}
 	case streamType == v1.StreamSubscribe:
 		if request, err := v1.ReadMessage(stream, v1.ParseSubscribe); err == nil {
@@ -110,6 +113,7 @@ func (s *Session) serveStream(stream transport.Stream) {
 			if err != nil {
 				break
 			}
+			s.firstRefusal.CompareAndSwap(nil, &refusal)
 			s.onRefusal(refusal)
 		}
 	}

@@ -30,13 +30,16 @@ func (r router) ResolveRoute(name string) forward.Route {
 func (r router) ResolveHiddenRoute(name string, publicationID uint64) forward.Route {
 	r.lockAndAdvance()
 	defer r.mutex.Unlock()
-	return convertRoute(r.node.Announcer.ResolvePublication([]byte(name), publicationID))
+	route := convertRoute(r.node.Announcer.ResolvePublication([]byte(name), publicationID))
+	route.HasPublisherLeft = route.State == forward.RouteAbsent && r.node.Announcer.HasPublisherLeft([]byte(name), publicationID)
+	return route
 }
 
 func convertRoute(route announce.Route) forward.Route {
 	switch {
 	case route.Owner != nil:
-		return forward.Route{State: forward.RouteActive, PublicationID: route.PublicationID, Upstream: route.Owner.(*endpoint).media}
+		owner := route.Owner.(*endpoint)
+		return forward.Route{State: forward.RouteActive, PublicationID: route.PublicationID, Upstream: owner.media, ActiveCount: owner.activeCount}
 	case route.PublicationID != 0:
 		return forward.Route{State: forward.RouteGrace, PublicationID: route.PublicationID}
 	}

@@ -38,6 +38,8 @@ type endpoint struct {
 	pendingHeaders chan struct{}
 	// requestTurns is nil for a peer, whose requests never wait for those of clients.
 	requestTurns chan struct{}
+	// activeCount is the number of Active messages on a client's announce stream. It is guarded by Relay.mutex.
+	activeCount uint64
 }
 
 // acceptStreams serves bidirectional streams until the session ends.

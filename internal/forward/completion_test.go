@@ -1,0 +1,282 @@
+package forward
+
+import (
+	"context"
+	"encoding/binary"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// finiteSource produces numbered frames in its first call, and completes the track at once in later calls.
+type finiteSource struct {
+	frameCount, groupFrameCount, frameBytes int
+	interval                                time.Duration
+	callCount                               atomic.Int64
+}
+
+func (s *finiteSource) produceFrames(_ context.Context, track *TrackWriter) error {
+	if s.callCount.Add(1) > 1 {
+		return nil
+	}
+	for number := range s.frameCount {
+		if time.Sleep(s.interval); number%s.groupFrameCount == 0 {
+			track.FinishGroup()
+		}
+		payload := make([]byte, max(s.frameBytes, 8))
+		binary.BigEndian.PutUint64(payload, uint64(number))
+		if err := track.WriteFrame(payload); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *recorder) requireCompletion(t *testing.T, expectedFrameCount int) {
+	t.Helper()
+	require.Equal(t, []error{nil}, r.getResults())
+	actualFrameCount := len(r.getFrames())
+	require.Equal(t, expectedFrameCount, actualFrameCount)
+}
+
+// connectSlowly connects two nodes by a link that carries bytesPerSecond of groups.
+func connectSlowly(upstream, downstream *node, bytesPerSecond int) {
+	link := transporttest.NewLink(upstream.t, transporttest.Options{Delay: linkDelay})
+	upstream.sessions[downstream] = upstream.serveSession(slowSession{link.Listener, bytesPerSecond, make(chan struct{}, 1)}, upstream.getSessionConfig(downstream))
+	downstream.sessions[upstream] = downstream.serveSession(link.Dialer, downstream.getSessionConfig(upstream))
+}
+
+var linkNames = []string{"publisher's link", "peer link", "viewer's link"}
+
+// buildSlowRoute returns a publisher, two relays and a viewer. slowLinkIndex is an index of linkNames.
+func buildSlowRoute(t *testing.T, produce Producer, slowLinkIndex, bytesPerSecond int) []*node {
+	nodes := []*node{newPublisher(t, produce), newRelay(t), newRelay(t), newNode(t, false)}
+	for index, n := range nodes[1:] {
+		if index == slowLinkIndex {
+			connectSlowly(nodes[index], n, bytesPerSecond)
+		} else {
+			connectNodes(nodes[index], n)
+		}
+		n.routeThrough(nodes[index], firstPublication)
+	}
+	return nodes
+}
+
+func runForEachLink(t *testing.T, test func(t *testing.T, linkIndex int)) {
+	for linkIndex, linkName := range linkNames {
+		t.Run(linkName, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) { test(t, linkIndex) })
+		})
+	}
+}
+
+func TestCompletionWaitsForTheBacklogOfASlowLink(t *testing.T) {
+	runForEachLink(t, func(t *testing.T, linkIndex int) {
+		source := &finiteSource{frameCount: 200, groupFrameCount: 1, frameBytes: 1000}
+		nodes := buildSlowRoute(t, source.produceFrames, linkIndex, 10_000)
+		recorder := nodes[3].startRecorder()
+		advanceTime(time.Minute)
+		recorder.requireCompletion(t, source.frameCount)
+		for _, n := range nodes {
+			n.requireIdle()
+		}
+	})
+}
+
+func TestCompletionWaitsForTheGroupsThatACutHasDelayed(t *testing.T) {
+	runForEachLink(t, func(t *testing.T, linkIndex int) {
+		source, viewer := &finiteSource{frameCount: 30, groupFrameCount: 1, frameBytes: 500, interval: 50 * time.Millisecond}, newNode(t, false)
+		links := buildRoute(newPublisher(t, source.produceFrames), newRelay(t), newRelay(t), viewer)
+		recorder := viewer.startRecorder()
+		advanceTime(1300 * time.Millisecond)
+		links[linkIndex].Cut()
+		advanceTime(3 * time.Second)
+		links[linkIndex].Heal()
+		advanceTime(10 * time.Second)
+		recorder.requireCompletion(t, source.frameCount)
+	})
+}
+
+func TestCompletionFailsAfterALossToTheCacheLimits(t *testing.T) {
+	for name, source := range map[string]*finiteSource{
+		"group count": {frameCount: maxTrackGroupCount + 200, groupFrameCount: 1},
+		"byte count":  {frameCount: 40, groupFrameCount: 40, frameBytes: 1 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				recorder := buildSlowRoute(t, source.produceFrames, 0, 1_000_000)[3].startRecorder()
+				advanceTime(10 * time.Second)
+				require.Len(t, recorder.getResults(), 1)
+				require.ErrorContains(t, recorder.getResults()[0], "frames are missing")
+			})
+		})
+	}
+}
+
+func TestCompletionThatTheEndOfTheBroadcastOvertakesIsDelivered(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		source := &finiteSource{frameCount: 10, groupFrameCount: 10}
+		nodes := buildSlowRoute(t, source.produceFrames, 0, 1_000_000)
+		recorder := nodes[3].startRecorder()
+		advanceTime(200 * time.Millisecond)
+		endPublication(nodes...)
+		advanceTime(2 * time.Second)
+		recorder.requireCompletion(t, source.frameCount)
+	})
+}
+
+func TestLastFramesOfAPublisherThatHasLeftCrossASlowLink(t *testing.T) {
+	runForEachLink(t, func(t *testing.T, linkIndex int) {
+		source := &finiteSource{frameCount: 100, groupFrameCount: 50, frameBytes: 1000}
+		nodes := buildSlowRoute(t, func(ctx context.Context, track *TrackWriter) error {
+			defer func() { <-ctx.Done() }()
+			return source.produceFrames(ctx, track)
+		}, linkIndex, 10_000)
+		recorder := nodes[3].startRecorder()
+		advanceTime(200 * time.Millisecond)
+		endPublication(nodes...)
+		advanceTime(13 * time.Second)
+		require.Equal(t, []error{ErrBroadcastEnded}, recorder.getResults())
+		require.Len(t, recorder.getSortedNumbers(), source.frameCount)
+		for _, n := range nodes {
+			n.requireIdle()
+		}
+	})
+}
+
+func TestResumptionFindsTheCompletedTrackAfterALaterSubscriber(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		d, source := newDiamond(t, 8), &finiteSource{frameCount: 20, groupFrameCount: 5, interval: 50 * time.Millisecond}
+		buildRoute(newPublisher(t, source.produceFrames), d.origin)
+		recorder := d.viewer.startRecorder()
+		advanceTime(700 * time.Millisecond)
+		d.transitDownstreamLink.Cut()
+		advanceTime(2 * time.Second)
+		laterRecorder := startViewer(t, d.origin)
+		advanceTime(2 * time.Second)
+		d.edge.routeThrough(d.standby, firstPublication)
+		advanceTime(5 * time.Second)
+		recorder.requireCompletion(t, source.frameCount)
+		laterRecorder.requireCompletion(t, 0)
+	})
+}
+
+func TestResumptionAfterTheOriginHasReleasedTheCompletedTrackFails(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		d, source := newDiamond(t, 8), &finiteSource{frameCount: 20, groupFrameCount: 1, interval: 50 * time.Millisecond}
+		buildRoute(newPublisher(t, source.produceFrames), d.origin)
+		recorder := d.viewer.startRecorder()
+		advanceTime(700 * time.Millisecond)
+		d.transitDownstreamLink.Cut()
+		advanceTime(2 * cacheDuration)
+		d.edge.routeThrough(d.standby, firstPublication)
+		advanceTime(5 * time.Second)
+		require.Len(t, recorder.getResults(), 1)
+		require.ErrorContains(t, recorder.getResults()[0], "frames are missing")
+	})
+}
+
+func TestRerouteBackfillsATrackThatIsOlderThanTheGapTimeout(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		d := newDiamond(t, 8)
+		recorder := d.viewer.startRecorder()
+		advanceTime(1500 * time.Millisecond)
+		d.transitDownstreamLink.Cut()
+		advanceTime(2 * time.Second)
+		startViewer(t, d.standby)
+		advanceTime(2 * gapTimeout)
+		d.edge.routeThrough(d.standby, firstPublication)
+		requireEveryFrame(t, d.source, 0, recorder)
+	})
+}
+
+func TestMoveToAnotherRelayDoesNotRepeatTheCurrentGroup(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		source := &finiteSource{frameCount: 150, groupFrameCount: 150, frameBytes: 5000, interval: frameInterval}
+		origin, fallback, viewer := newRelay(t), newRelay(t), newNode(t, false)
+		buildRoute(newPublisher(t, source.produceFrames), origin, fallback)
+		firstLink := buildRoute(origin, viewer)[0]
+		connectSlowly(fallback, viewer, 100_000)
+		recorder := viewer.startRecorder()
+		advanceTime(8 * time.Second)
+		firstLink.Close()
+		viewer.routeThrough(fallback, firstPublication)
+		advanceTime(time.Second)
+		require.Greater(t, len(recorder.getFrames()), 85)
+		advanceTime(10 * time.Second)
+		recorder.requireCompletion(t, source.frameCount)
+	})
+}
+
+func TestPreviousPeerDeliversWhileTheNewOneRepeatsALongGroup(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		d, source := newDiamond(t, 8), &finiteSource{frameCount: 150, groupFrameCount: 150, frameBytes: 5000, interval: frameInterval}
+		buildRoute(newPublisher(t, source.produceFrames), d.origin)
+		connectSlowly(d.origin, d.edge, 150_000)
+		recorder := d.viewer.startRecorder()
+		advanceTime(8 * time.Second)
+		d.edge.routeThrough(d.origin, firstPublication)
+		advanceTime(2 * time.Second)
+		require.Greater(t, len(recorder.getFrames()), 95)
+		advanceTime(4 * time.Second)
+		require.Zero(t, d.transit.CountPeerSubscriptions())
+	})
+}
+
+func TestAnswerOfAPublisherThatHasPublishedAgainIsRefused(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		relay := newRelay(t)
+		source := routeToScriptedSource(t, relay, SessionConfig{})
+		recorder := startViewer(t, relay)
+		source.stream, source.request = acceptSubscribe(t, source.session)
+		route := relay.ResolveRoute(broadcastName)
+		route.PublicationID = secondPublication
+		relay.setRoute(route)
+		writeBytes(t, source.stream, v1.AppendSubscribeOK(nil, v1.Options{}))
+		source.sendGroups(time.Second, 0)
+		require.Empty(t, recorder.getFrames())
+		recorder.Close()
+	})
+}
+
+// subscribeSlowly subscribes with a handler that takes frameDuration.
+func (n *node) subscribeSlowly(name string, frameDuration time.Duration) (frameCount *atomic.Int64, result chan error) {
+	frameCount, result = &atomic.Int64{}, make(chan error, 1)
+	subscription, err := n.Subscribe(broadcastName, name, Handler{
+		OnFrame: func(Frame) {
+			time.Sleep(frameDuration)
+			frameCount.Add(1)
+		},
+		OnEnd: func(err error) { result <- err },
+	})
+	require.NoError(n.t, err)
+	n.t.Cleanup(subscription.Close)
+	return frameCount, result
+}
+
+func TestSlowHandlerSkipsOldGroupsWithoutAnError(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		source, viewer := &finiteSource{frameCount: 300, groupFrameCount: 10, interval: frameInterval}, newNode(t, false)
+		buildRoute(newPublisher(t, source.produceFrames), newRelay(t), viewer)
+		frameCount, result := viewer.subscribeSlowly(trackName, 3*frameInterval)
+		require.NoError(t, <-result)
+		require.InDelta(t, 160, frameCount.Load(), 20, "a third of the frames, and the backlog at the end")
+	})
+}
+
+func TestLinkWithThreeQuartersOfTheRateDeliversMostSingleFrameGroups(t *testing.T) {
+	runForEachLink(t, func(t *testing.T, linkIndex int) {
+		source := &finiteSource{frameCount: 200, groupFrameCount: 1, frameBytes: 50_000, interval: 250 * time.Millisecond}
+		recorder := buildSlowRoute(t, source.produceFrames, linkIndex, 150_000)[3].startRecorder()
+		advanceTime(35 * time.Second)
+		earlierCount := len(recorder.getFrames())
+		advanceTime(10 * time.Second)
+		require.GreaterOrEqual(t, len(recorder.getFrames())-earlierCount, 27, "of 40 frames")
+		recorder.Close()
+	})
+}

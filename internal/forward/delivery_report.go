@@ -1,0 +1,143 @@
+package forward
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// delivery is what a downstream has sent. FIN can overtake any group, so a subscriber
+// that has requested a delivery report is told what to wait for, and answers with FIN once it has that.
+type delivery struct {
+	isReported   bool
+	resumeOffset int // The bytes of the start group that the subscriber has.
+	streamCount  uint64
+	sentRanges   []groupRange // The latest groups whose streams were ended with FIN.
+	writeTime    time.Time    // When the latest write of a group returned.
+	hasLoss      bool
+	unsentLoss   groupRange
+}
+
+// readReportRequest applies the marker of a SUBSCRIBE. A peer's maximum latency is a publication ID, so it sets the ordered flag instead.
+func (d *downstream) readReportRequest() {
+	if d.session.config.IsPeer {
+		d.delivery.isReported, d.options.Ordered = d.options.Ordered, false
+		return
+	}
+	resumeOffset, isReported := d.options.DecodeMarker(v1.MarkerReportRequest)
+	d.delivery.resumeOffset, d.delivery.isReported = int(resumeOffset), isReported
+}
+
+// getReportConfirmationLocked returns the maximum latency of SUBSCRIBE_OK.
+func (d *downstream) getReportConfirmationLocked() uint64 {
+	if !d.delivery.isReported {
+		return 0
+	}
+	var activeNumber uint64
+	if getActiveNumber := d.session.config.GetActiveNumber; getActiveNumber != nil {
+		activeNumber = getActiveNumber(d.track.broadcast.name)
+	}
+	return v1.EncodeMarker(v1.MarkerReportConfirmation, activeNumber)
+}
+
+// getStartOffsetLocked returns the offset in g from which the subscriber is sent it.
+func (d *downstream) getStartOffsetLocked(g *group) int {
+	if g.sequence+1 == d.options.StartGroup {
+		return d.delivery.resumeOffset
+	}
+	return 0
+}
+
+// recordWriteLocked follows each successful write of g. isLast is set if it ended the stream.
+func (d *downstream) recordWriteLocked(g *group, isLast bool, now time.Time) {
+	report := &d.delivery
+	report.writeTime = now
+	d.track.writer.notifyProgress()
+	if !isLast || !report.isReported {
+		return
+	}
+	report.streamCount++
+	if count := len(report.sentRanges); count > 0 && report.sentRanges[count-1].end == g.sequence {
+		report.sentRanges[count-1].end++
+		return
+	}
+	for len(report.sentRanges) >= maxTrackGroupCount || len(report.sentRanges) > 0 && report.sentRanges[0].end <= d.track.cache.evictedBelow {
+		report.sentRanges = report.sentRanges[1:]
+	}
+	report.sentRanges = append(report.sentRanges, g.getRange())
+}
+
+// appendUnsentLoss moves the losses since the last call into one message.
+func (r *delivery) appendUnsentLoss(buffer []byte) []byte {
+	if lost := r.unsentLoss; !lost.isEmpty() {
+		r.unsentLoss = groupRange{}
+		return v1.AppendSubscribeDrop(buffer, v1.SubscribeDrop{FirstGroup: lost.first, LastGroup: lost.end - 1, ErrorCode: v1.ReportLost})
+	}
+	return buffer
+}
+
+// appendReportLocked appends the messages that precede the FIN of a finished track.
+func (d *downstream) appendReportLocked(buffer []byte) []byte {
+	t := d.track
+	buffer = d.delivery.appendUnsentLoss(buffer)
+	for _, sent := range d.delivery.sentRanges {
+		buffer = v1.AppendSubscribeDrop(buffer, v1.SubscribeDrop{FirstGroup: sent.first, LastGroup: sent.end - 1, ErrorCode: v1.ReportSent})
+	}
+	last := v1.SubscribeDrop{FirstGroup: d.delivery.streamCount, LastGroup: min(t.cache.getEndSequence(), v1.MaxVarint), ErrorCode: v1.ReportCompleted}
+	if !t.isComplete {
+		last.ErrorCode = v1.ReportPublisherLeft
+	}
+	return v1.AppendSubscribeDrop(buffer, last)
+}
+
+// finishSubscriptionLocked ends the subscription to a finished track, after its complete groups.
+func (d *downstream) finishSubscriptionLocked() {
+	for _, w := range slices.Backward(d.writers) {
+		if w.group.state == groupOpen {
+			w.cancelStreamLocked(transport.CodeCancelled)
+		}
+	}
+	d.scheduleFINLocked()
+	d.watchLastWritesLocked(time.Now())
+}
+
+// watchLastWritesLocked resets a subscription whose last groups make no progress, or would follow the next publication's frames.
+func (d *downstream) watchLastWritesLocked(finishTime time.Time) {
+	switch t := d.track; {
+	case d.isRemoved:
+	case !t.isComplete && t.isSupersededLocked():
+		d.resetSubscriptionLocked(getResetCode(ErrBroadcastEnded))
+	case min(time.Since(finishTime), time.Since(d.delivery.writeTime)) >= stallTimeout:
+		t.reportUndeliveredLocked(fmt.Errorf("the relay accepted no data for %s", stallTimeout))
+		d.resetSubscriptionLocked(transport.CodeReaderTooSlow)
+	default:
+		t.broadcast.runAfter(teardownDelay, func() { d.watchLastWritesLocked(finishTime) })
+	}
+}
+
+// countUnsentBytesLocked returns the bytes of the subscription that the transport has yet to accept.
+func (d *downstream) countUnsentBytesLocked() (byteCount int) {
+	for _, w := range d.writers {
+		byteCount += w.group.endOffset - w.offset
+	}
+	return byteCount
+}
+
+// checkAcknowledgementLocked reports a produced track's frames as undelivered if err, which ended
+// the subscription, leaves that open. A later subscription, as after a move to another relay, continues the track instead.
+func (d *downstream) checkAcknowledgementLocked(err error) {
+	t := d.track
+	if t.writer == nil || errors.Is(err, io.EOF) || d.offeredBelow == 0 || d.number < t.writer.lastDownstreamNumber {
+		return
+	}
+	reset, hasCode := errors.AsType[*transport.Error](err)
+	hasSessionFailed := !d.isRemoved && (!hasCode || reset.IsSession)
+	if d.delivery.isReported || hasSessionFailed || d.countUnsentBytesLocked() > 0 {
+		t.reportUndeliveredLocked(fmt.Errorf("the subscription ended before the relay acknowledged them: %w", err))
+	}
+}

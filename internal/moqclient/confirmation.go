@@ -1,0 +1,94 @@
+package moqclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/wait"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+const (
+	// confirmationTimeout is how long a relay may take to request the announcements, or to read them.
+	confirmationTimeout  = 15 * time.Second
+	announcePollInterval = 5 * time.Millisecond
+	// probeTrack is reserved, so a subscription to it reaches no publisher.
+	probeTrack = ".relaymesh-probe"
+)
+
+// CheckSubscribeGrant returns the relay's answer to a SUBSCRIBE for name that starts no track. That has
+// transport.CodeUnauthorized if the credentials do not grant name, whether or not it is announced.
+func (s *Session) CheckSubscribeGrant(ctx context.Context, name string) error {
+	result := make(chan error, 1)
+	subscription, err := s.Subscribe(name, probeTrack, forward.Handler{OnFrame: func(forward.Frame) {}, OnEnd: func(err error) { result <- err }})
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, subscription.Close)()
+	return <-result
+}
+
+// GetFirstRefusal returns the first announcement that the relay has reported as refused, if there is one.
+func (s *Session) GetFirstRefusal() (refusal v1.Refusal, isRefused bool) {
+	if first := s.firstRefusal.Load(); first != nil {
+		return *first, true
+	}
+	return v1.Refusal{}, false
+}
+
+// WaitUntilAnnounced blocks until the relay has requested the announcements and all of them are being sent.
+func (s *Session) WaitUntilAnnounced(ctx context.Context) error {
+	return s.waitForAnnouncer(ctx, func(a *announcer) bool { return len(a.announcedNumbers) == 0 || a.result != nil })
+}
+
+// FinishAnnouncements ends the announce stream with FIN. It blocks until the relay has read that, and
+// until the refusal has arrived if the relay's answer says that there is one. It follows WaitUntilAnnounced.
+func (s *Session) FinishAnnouncements(ctx context.Context) error {
+	return s.waitForAnnouncer(ctx, func(a *announcer) bool {
+		if a.result == nil {
+			a.isFinishing = true
+			a.notifyWriterLocked()
+			return false
+		}
+		reset, hasCode := errors.AsType[*transport.Error](a.result)
+		if _, isRefused := s.GetFirstRefusal(); isRefused || !hasCode {
+			return s.Context().Err() == nil
+		}
+		return !reset.IsSession && transport.DecodeStreamCode(reset.Code) == transport.CodeCancelled
+	})
+}
+
+// waitForAnnouncer calls isDoneLocked with the Publisher's mutex held.
+func (s *Session) waitForAnnouncer(ctx context.Context, isDoneLocked func(*announcer) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	for {
+		s.publisher.mutex.Lock()
+		isDone := s.announcer != nil && isDoneLocked(s.announcer)
+		s.publisher.mutex.Unlock()
+		if isDone {
+			return nil
+		}
+		if !wait.Sleep(ctx, announcePollInterval) || s.Context().Err() != nil {
+			return fmt.Errorf("the relay did not confirm the announcements: %w", errors.Join(context.Cause(ctx), context.Cause(s.Context())))
+		}
+	}
+}
+
+// getActiveNumber implements forward.SessionConfig.GetActiveNumber.
+func (s *Session) getActiveNumber(name string) uint64 {
+	s.publisher.mutex.Lock()
+	defer s.publisher.mutex.Unlock()
+	a := s.announcer
+	if a == nil {
+		return 0
+	}
+	if _, isUnsent := a.announcedNumbers[name]; isUnsent && s.publisher.publications[name].number != 0 {
+		return a.activeCount + 1
+	}
+	return a.activeNumbers[name]
+}

@@ -1,0 +1,38 @@
+package v1
+
+// A delivery report tells a subscriber which groups precede the FIN of its subscription. It is a private use
+// of SUBSCRIBE_DROP, which the subscriber requests and the other side confirms. docs/wire-v1.md specifies it.
+
+// Markers in the low 16 bits of a maximum latency. They differ, because other implementations copy the request's value into SUBSCRIBE_OK.
+const (
+	// MarkerReportRequest is in SUBSCRIBE. Its argument is the byte offset at which to resume the start group.
+	MarkerReportRequest = 15_019
+	// MarkerReportConfirmation is in SUBSCRIBE_OK. A publisher's argument is the number, from 1, of the Active that announced the served publication.
+	MarkerReportConfirmation = 15_020
+
+	markerBits = 16
+)
+
+// Error codes of the SUBSCRIBE_DROP messages of a delivery report.
+const (
+	// ReportSent says that the streams of the groups from FirstGroup to LastGroup were ended with FIN.
+	ReportSent = 0x2400
+	// ReportLost says that frames of groups from FirstGroup to LastGroup were lost, other than to the subscriber's maximum latency.
+	ReportLost = 0x2401
+	// ReportCompleted is the last message if the publisher completed the track. FirstGroup is the number of
+	// group streams that were ended with FIN, and LastGroup is the track's last sequence number plus 1, or 0.
+	ReportCompleted = 0x2402
+	// ReportPublisherLeft replaces ReportCompleted if the publisher ended the broadcast first.
+	ReportPublisherLeft = 0x2403
+)
+
+// EncodeMarker returns the maximum latency that carries marker and argument, which is below 2^36.
+func EncodeMarker(marker, argument uint64) uint64 { return argument<<markerBits | marker }
+
+// DecodeMarker returns the argument of marker in the maximum latency, or 0 and false if that has no such marker.
+func (o Options) DecodeMarker(marker uint64) (argument uint64, hasMarker bool) {
+	if o.MaxLatencyMilliseconds&(1<<markerBits-1) != marker {
+		return 0, false
+	}
+	return o.MaxLatencyMilliseconds >> markerBits, true
+}
