@@ -29,6 +29,8 @@ type announceReader struct {
 	name           []byte // The absolute name of message.
 	batch          quota.Batch
 	unsentRefusals chan v1.Refusal // Nil until the first refusal.
+	// refusalCode is that of the latest refusal, or 0. The stream is reset with it, which tells a client that has sent FIN to wait for a REFUSAL.
+	refusalCode transport.ErrorCode
 }
 
 // readAnnouncements returns when the stream or the session has ended, and with it the client's broadcasts.
@@ -42,7 +44,7 @@ func (c *client) readAnnouncements() {
 	err = readMessages(stream, idleClientBytes, reader.handleBytes)
 	c.closePublisher()
 	if _, isTransportError := errors.AsType[*transport.Error](err); isTransportError || errors.Is(err, io.EOF) || isTimeout(err) || c.session.Context().Err() != nil {
-		transport.ResetStream(stream, transport.CodeCancelled)
+		transport.ResetStream(stream, reader.refusalCode)
 		return
 	}
 	c.logRefusal("closing a client session", "error", err)
@@ -113,6 +115,7 @@ func (a *announceReader) handleBatch(data []byte) (consumedBytes int, err error)
 				a.batch.MessageCount++
 			}
 		case a.message.Active:
+			c.activeCount++
 			a.batch.MessageCount++
 			if err := a.publishNameLocked(); err != nil {
 				return consumedBytes, err

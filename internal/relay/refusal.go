@@ -63,6 +63,7 @@ func (c *client) refuseRequest(stream transport.Stream, refusal quota.Refusal) {
 // refuseAnnouncementLocked counts and logs the refusal of the current message, and queues it for the client.
 func (a *announceReader) refuseAnnouncementLocked(reason announceRefusal) {
 	c := a.client
+	a.refusalCode = reason.code
 	c.relay.clientRefusals[reason.claimLabel]++
 	if c.relay.ledger.CountRefusal(reason.Reason) {
 		name := string(a.name[:min(len(a.name), v1.MaxNameBytes)])
