@@ -72,7 +72,7 @@ func (a *Announcer) HandleNewPublication(p *routing.Publication) {
 // HandleChange decides which publication of a name subscribers see: the newest that has a route and has passed its gate.
 func (a *Announcer) HandleChange(changed *routing.Publication) {
 	current := findAnnounced(changed)
-	if current != nil && (current.IsEnded() || !a.isLeased(current.GetHeardAt()) && a.clock.Now >= a.table.GetEarliestExpiry()) {
+	if current != nil && (current.IsEnded() || !a.isLeased(current.GetHeardAt()) && a.clock.Now >= current.GetLeaseExpiry()) {
 		current = a.replaceOrHide(current)
 	}
 	newest, ready := a.findCandidates(changed, current)
@@ -170,6 +170,11 @@ func isNewer(p, other *routing.Publication) bool {
 
 func (a *Announcer) isLeased(heardAt timing.Time) bool {
 	return a.clock.Now-heardAt < timing.Lease || mutation.IsActive(mutation.Lease)
+}
+
+// isAwaitingRenewal reports whether p is announced beyond its lease, because this relay has just resumed from a pause.
+func (a *Announcer) isAwaitingRenewal(p *routing.Publication) bool {
+	return a.clock.Now-a.clock.ResumedAt < timing.Lease && !a.isLeased(p.GetHeardAt())
 }
 
 // adjustGate returns the time from which a publisher must have been heard for its publication to start.

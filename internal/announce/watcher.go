@@ -224,7 +224,7 @@ func (w *Watcher) appendStart(output []byte, p *routing.Publication, isRestart b
 	case excluded != 0 && (excluded == p.ID || excluded == relayID || excluded == p.GetOriginID() || excluded == p.GetPublisherHop()):
 	case slices.Contains(chain, excluded):
 		w.excludeOrigin(p.GetOriginID())
-	case !isRestart && !w.hasPassedGate(p):
+	case !isRestart && !w.hasPassedGate(p), a.isAwaitingRenewal(p):
 		w.holdStart(p.Index)
 	case w.active.addIndex(p.Index) || w.config.RepeatsStarts:
 		a.hops = v1.AppendSubscriberHops(a.hops[:0], p.ID, chain, relayID)

@@ -30,14 +30,8 @@ func newLiveness(now timing.Time) liveness {
 // IsSuspended reports whether the peer's claims are unusable because the link is silent.
 func (l *Link) IsSuspended() bool { return l.isSuspended }
 
-// updateSuspension does not count the time for which this relay was not running
-// against the peer. That is safe, since stale input carries no recent evidence.
 func (l *Link) updateSuspension() {
-	if l.isSilent {
-		l.isSilent = l.isSilentSince(timing.Never)
-	} else {
-		l.isSilent = l.isSilentSince(l.clock.ResumedAt)
-	}
+	l.isSilent = l.checkSilence()
 	if l.isSuspended == (l.isSilent || l.isSilentAtPeer) {
 		return
 	}
@@ -60,14 +54,23 @@ func (l *Link) updateProgress() {
 	}
 }
 
-func (l *Link) isSilentSince(start timing.Time) bool {
-	now := l.clock.Now
-	if now < l.extendedUntil {
-		now -= l.timeoutExtension
+// getSilenceDuration does not count a stall of this relay against a peer that was not silent
+// before it. That is safe, since stale input carries no recent evidence.
+func (l *Link) getSilenceDuration(since timing.Time) time.Duration {
+	duration := l.clock.Now - since
+	if !l.isSilent {
+		duration = l.clock.GetWaitDuration(since)
 	}
+	if l.clock.Now < l.extendedUntil {
+		duration -= l.timeoutExtension
+	}
+	return duration
+}
+
+func (l *Link) checkSilence() bool {
 	l.updateProgress()
-	isUnacknowledged := now-max(start, l.createdAt, l.config.Transport.GetLastAcknowledgement()) >= timing.AcknowledgementTimeout
-	isStalled := now-max(start, min(l.heartbeatAt, l.progressAt)) >= timing.StreamTimeout
+	isUnacknowledged := l.getSilenceDuration(max(l.createdAt, l.config.Transport.GetLastAcknowledgement())) >= timing.AcknowledgementTimeout
+	isStalled := l.getSilenceDuration(min(l.heartbeatAt, l.progressAt)) >= timing.StreamTimeout
 	return isUnacknowledged && !mutation.IsActive(mutation.LinkTimeout) || isStalled && !mutation.IsActive(mutation.StreamTimeout)
 }
 

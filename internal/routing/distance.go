@@ -206,7 +206,7 @@ func (o *origin) reviewBackups() {
 	}
 	o.isAwaitingClaims = isUnclaimed
 	isHintOverdue := o.isHintOverdue()
-	isOverdue := o.needsDetour() || isHintOverdue || isFresh && !o.hasDroppedClaims && now-max(o.progressAt, t.clock.ResumedAt) >= timing.ClaimTimeout
+	isOverdue := o.needsDetour() || isHintOverdue || isFresh && !o.hasDroppedClaims && t.clock.GetWaitDuration(o.progressAt) >= timing.ClaimTimeout
 	for _, r := range o.routes {
 		if !r.selected.IsEmpty() && r.isProbePending() {
 			isOverdue = isOverdue || r.isProbeOverdue()

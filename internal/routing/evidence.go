@@ -319,32 +319,35 @@ func (o *origin) reviewLeases() {
 	}
 }
 
-// largeTableSize is the number of publications whose ends take longer to write than the peers take to renew their leases.
-const largeTableSize = 8192
-
-// GetEarliestExpiry returns the time before which no lease expires. A long pause outlasts all of them. To end a
-// large table at once would put the ends of publishers that have left behind those of all that have not.
-func (t *Table) GetEarliestExpiry() timing.Time {
-	if t.clock.ResumedAt-t.clock.StalledAt >= timing.LongPause && t.countPublications() >= largeTableSize {
-		return t.clock.ResumedAt + timing.RenewalTimeout
+// getLeaseExpiry returns when a lease from heardAt expires. No evidence reaches a paused relay,
+// so the first long pause after heardAt is followed by the time that the next hop needs to renew it. That wait delays
+// the ends of publishers that have left, so it never exceeds the time for which the ends of the whole table could.
+func (o *origin) getLeaseExpiry(heardAt timing.Time) timing.Time {
+	timeout := timing.RenewalTimeout
+	if len(o.routes) > 0 && o.routes[0].peer != nil {
+		timeout = min(max(timeout, o.routes[0].peer.roundTrip+timing.Tick), timing.MaxRenewalTimeout)
 	}
-	return timing.Never
+	timeout = min(timeout, (timing.Time(o.table.countPublications()) * timing.EndDuration).Truncate(timing.Resolution))
+	return max(heardAt+timing.Lease, o.table.clock.FindResumption(heardAt, timing.LongPause)+timeout)
 }
+
+// GetLeaseExpiry returns when an announced publication ends without further evidence.
+func (p *Publication) GetLeaseExpiry() timing.Time { return p.origin.getLeaseExpiry(p.GetHeardAt()) }
 
 // expireLeases returns when the next lease can expire. It visits a publication only once the evidence that it shares with others has expired.
 func (o *origin) expireLeases() (nextExpiry timing.Time) {
 	t, now := o.table, o.table.clock.Now
-	if nextExpiry = max(o.getHeardAt(o.announced, chain.MaxHops, true)+timing.Lease, t.GetEarliestExpiry()); nextExpiry > now {
+	if nextExpiry = o.getLeaseExpiry(o.getHeardAt(o.announced, chain.MaxHops, true)); nextExpiry > now {
 		return nextExpiry
 	}
 	o.leaseReviewAt = timing.Infinity // The listener lowers it if it announces another publication.
 	covered, uncovered := t.copySet(o.announced), t.copySet(o.announced)
 	o.removeCovered(uncovered, now-timing.Lease+1, chain.MaxHops)
 	covered.RemoveAll(uncovered)
-	nextExpiry = o.getHeardAt(covered, chain.MaxHops, true) + timing.Lease
+	nextExpiry = o.getLeaseExpiry(o.getHeardAt(covered, chain.MaxHops, true))
 	for slot := range uncovered.IterateMembers() {
-		if p := o.getSlot(slot); p.heardAt+timing.Lease > now {
-			nextExpiry = min(nextExpiry, p.heardAt+timing.Lease)
+		if p := o.getSlot(slot); p.GetLeaseExpiry() > now {
+			nextExpiry = min(nextExpiry, p.GetLeaseExpiry())
 		} else if !mutation.IsActive(mutation.Lease) {
 			t.listener.HandleChange(p)
 		}

@@ -85,5 +85,5 @@ func (o *origin) isHintOverdue() bool {
 	}
 	clock := o.table.clock
 	o.scheduleReview(clock.Now)
-	return !o.hasDroppedClaims && clock.Now-max(o.hintedAt, o.progressAt, clock.ResumedAt) >= timing.ClaimTimeout
+	return !o.hasDroppedClaims && clock.GetWaitDuration(max(o.hintedAt, o.progressAt)) >= timing.ClaimTimeout
 }

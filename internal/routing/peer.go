@@ -31,11 +31,12 @@ type PeerConfig struct {
 
 // Peer is the table's side of one link.
 type Peer struct {
-	table  *Table
-	config PeerConfig
-	column int
-	leases *lease.Peer // Nil unless the peer has negotiated them.
-	cost   int         // In milliseconds.
+	table     *Table
+	config    PeerConfig
+	column    int
+	leases    *lease.Peer // Nil unless the peer has negotiated them.
+	cost      int         // In milliseconds.
+	roundTrip time.Duration
 
 	isSuspended bool
 	isUnstable  bool
@@ -60,7 +61,7 @@ type Peer struct {
 
 // AddPeer adds a link. leases is nil unless the peer has negotiated them.
 func (t *Table) AddPeer(config PeerConfig, leases *lease.Peer, roundTrip time.Duration) *Peer {
-	p := &Peer{table: t, config: config, column: slices.Index(t.peers, nil), leases: leases}
+	p := &Peer{table: t, config: config, column: slices.Index(t.peers, nil), leases: leases, roundTrip: roundTrip}
 	if p.column < 0 {
 		p.column, t.peers = len(t.peers), append(t.peers, nil)
 		t.forEachOrigin(func(o *origin) { o.neighbors = append(o.neighbors, neighbor{}) })
@@ -172,6 +173,7 @@ func (p *Peer) SetPolicy(cost time.Duration, isBackup bool) {
 // SetRoundTrip sets the link's round-trip time. Small changes are ignored.
 func (p *Peer) SetRoundTrip(roundTrip time.Duration) {
 	p.isUnstable = p.isUnstable && (p.isSuspended || p.table.clock.Now-p.changedAt < timing.StableLink)
+	p.roundTrip = roundTrip
 	cost := p.computeCost(roundTrip)
 	if difference := cost - p.cost; max(difference, -difference) > 1+int(roundTrip.Milliseconds())/64 {
 		p.cost = cost

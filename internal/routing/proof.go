@@ -80,7 +80,7 @@ func (r *Route) isProbeOverdue() bool {
 	clock := r.table.clock
 	timeout := timing.ProbeInterval + 2*r.origin.getDelay()
 	answeredProbeAt := r.provenAt + min(r.probedAt-r.probedFor, timing.ProbeInterval)
-	return r.isProbePending() && clock.Now-max(r.probingSince, answeredProbeAt+timing.Tick, clock.ResumedAt) >= timeout
+	return r.isProbePending() && clock.GetWaitDuration(max(r.probingSince, answeredProbeAt+timing.Tick)) >= timeout
 }
 
 // getHeardAt returns the latest evidence for all selected members.

@@ -272,7 +272,7 @@ func (o *origin) needsShortest() bool {
 // reviewHopLimit requests routes of fewest hops if a relay behind this one would be beyond the limit. A
 // chain shows that at once. The tree shows it only when it is stable, since a count to infinity passes every depth.
 func (o *origin) reviewHopLimit() {
-	now, requestAt := o.table.clock.Now, max(o.changedAt, o.table.clock.ResumedAt)+timing.StableTree
+	now, requestAt := o.table.clock.Now, o.table.clock.GetWaitStart(o.changedAt)+timing.StableTree
 	if slices.ContainsFunc(o.routes, func(r *Route) bool { return len(r.chain) == chain.MaxHops && !r.selected.IsEmpty() }) {
 		requestAt = o.changedAt + timing.Hold
 	} else if o.depth <= chain.MaxHops || len(o.table.origins) <= chain.MaxHops { // Each relay of a real path is an origin.

@@ -38,9 +38,13 @@ const (
 	BackupStampInterval = time.Second
 	// StampTimeout is the time without a new stamp after which no path to the origin is taken to work.
 	StampTimeout = BackupStampInterval + Tick
-	// RenewalTimeout is how long a large table waits for stamps after a pause of LongPause or more, before its leases expire.
-	RenewalTimeout = 400 * time.Millisecond
-	LongPause      = 2 * time.Second
+	// RenewalTimeout is how long a lease waits for evidence after a pause of LongPause or more, before it expires. Behind
+	// a long link it waits for a round trip and a Tick, but at most for MaxRenewalTimeout, because overdue ends have 1 s.
+	RenewalTimeout    = 400 * time.Millisecond
+	MaxRenewalTimeout = 800 * time.Millisecond
+	LongPause         = 2 * time.Second
+	// EndDuration is the time that the end of one publication takes at a relay that is short of CPU time.
+	EndDuration = 100 * time.Microsecond
 	// Retention is how long a publication is remembered after its end, and a live set after its last stamp.
 	Retention = 10 * time.Second
 )
@@ -123,9 +127,9 @@ type Clock struct {
 	StartedAt Time
 	// TickedAt is the latest tick. PreviousTickAt precedes the arrival of all current input, unless a stall was noticed.
 	TickedAt, PreviousTickAt Time
-	// StalledAt and ResumedAt bound the last period in which the relay was not running. Silence
-	// before ResumedAt is no evidence against a peer or a publisher.
+	// StalledAt and ResumedAt bound the last period in which the relay was not running.
 	StalledAt, ResumedAt Time
+	stalls               []stall // The latest ones, oldest first.
 }
 
 // NewClock returns the clock of a relay that starts at now.
@@ -136,7 +140,7 @@ func NewClock(now Time) *Clock {
 // SetTime sets the time of the following events. It must not decrease.
 func (c *Clock) SetTime(now Time) {
 	if now-max(c.TickedAt, c.ResumedAt) > 2*Tick {
-		c.StalledAt, c.ResumedAt = c.Now, now
+		c.recordStall(now)
 	}
 	c.Now = now
 }

@@ -3,6 +3,7 @@ package nodetest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -103,6 +104,15 @@ func (r *Relay) RestartWithClockStep(step time.Duration) {
 	r.Restart()
 }
 
+// PauseProcess runs the other relays for duration, and then resumes this one.
+func (r *Relay) PauseProcess(duration time.Duration) {
+	m, all := r.mesh, r.mesh.Relays
+	m.Relays = slices.DeleteFunc(slices.Clone(all), func(other *Relay) bool { return other == r })
+	m.AdvanceTime(duration - Step)
+	m.Relays = all
+	m.advanceStep()
+}
+
 // AddSecondProcess starts another relay with the ID of r.
 func (r *Relay) AddSecondProcess() *Relay {
 	second := &Relay{ID: r.ID, mesh: r.mesh, config: r.config}
@@ -156,21 +166,25 @@ func (m *Mesh) RunUntilIdle() {
 func (m *Mesh) AdvanceTime(duration time.Duration) {
 	m.RunUntilIdle()
 	for range duration / Step {
-		m.Now += Step
-		for _, r := range m.Relays {
-			r.Advance(m.Now)
-			for _, p := range r.publishers {
-				if pingedAt := m.Now - p.RoundTrip; !p.IsSilent && pingedAt%timing.Tick == 0 {
-					p.Session.HandleInput(m.Now)
-					p.Session.HandleHeard(pingedAt)
-				}
-			}
-			for _, e := range r.endpoints {
-				e.refillCredit()
+		m.advanceStep()
+	}
+}
+
+func (m *Mesh) advanceStep() {
+	m.Now += Step
+	for _, r := range m.Relays {
+		r.Advance(m.Now)
+		for _, p := range r.publishers {
+			if pingedAt := m.Now - p.RoundTrip; !p.IsSilent && pingedAt%timing.Tick == 0 {
+				p.Session.HandleInput(m.Now)
+				p.Session.HandleHeard(pingedAt)
 			}
 		}
-		m.RunUntilIdle()
+		for _, e := range r.endpoints {
+			e.refillCredit()
+		}
 	}
+	m.RunUntilIdle()
 }
 
 // AdvanceUntil runs the mesh until condition holds, and fails the test if that takes more than timeout.
