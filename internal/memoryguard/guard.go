@@ -71,7 +71,7 @@ type Guard struct {
 
 // New returns a guard that does nothing unless limitBytes is positive. When memory is short, it calls shedHeavySessions,
 // which reports whether it has closed sessions that held a good part of excessBytes. If there are none
-// and live memory keeps growing, it calls shedNewestSessions with the fraction of the sessions to close.
+// and live memory keeps growing or an emergency lasts, it calls shedNewestSessions with the fraction of the sessions to close.
 func New(limitBytes int64, shedHeavySessions func(excessBytes int64) bool, shedNewestSessions func(fraction float64)) *Guard {
 	return &Guard{limit: float64(limitBytes), shedHeavySessions: shedHeavySessions, shedNewestSessions: shedNewestSessions, startTime: time.Now()}
 }
@@ -143,7 +143,7 @@ func (g *Guard) handleShortage(ctx context.Context, policy *sheddingPolicy, curr
 	}
 	if !shedHeavySessions(heldBytes) {
 		runtime.GC()
-		if liveBytes := readUsage().liveBytes; !shedHeavySessions(liveBytes) {
+		if liveBytes := policy.getRetainedBytes(current, readUsage()); !shedHeavySessions(liveBytes) {
 			fraction := policy.getFraction(liveBytes)
 			if fraction == 0 {
 				return
@@ -160,6 +160,21 @@ type sheddingPolicy struct {
 	limit float64
 	// lastFraction and lastLiveBytes are those of the last shedding in this shortage, or 0.
 	lastFraction, lastLiveBytes float64
+	// futileCount is the number of consecutive collections in an emergency that have missed the collector's limit.
+	futileCount int
+}
+
+// getRetainedBytes returns the memory that only shedding can free, given the usage before and after a collection. That is the
+// live memory, unless collections cannot end an emergency: the rest is then fragmentation and metadata, not garbage.
+func (p *sheddingPolicy) getRetainedBytes(before, after usage) float64 {
+	if after.usedBytes <= collectorUsedShare*p.limit {
+		p.futileCount = 0
+	} else if before.usedBytes > emergencyUsedShare*p.limit {
+		if p.futileCount++; p.futileCount > 1 { // One collection keeps the garbage that is allocated while it runs.
+			return before.usedBytes
+		}
+	}
+	return after.liveBytes
 }
 
 // isSheddingDue is false while memory is stable after a shedding, since the table or the cache may hold it.
