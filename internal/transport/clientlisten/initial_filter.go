@@ -59,6 +59,11 @@ func (s *recentSet) hasKey(key uint64, now time.Time) bool {
 	return s.current[key] || s.previous[key]
 }
 
+func (s *recentSet) addKey(key uint64, now time.Time) {
+	s.hasKey(key, now)
+	s.current[key] = true
+}
+
 func newInitialFilter(socket *udpsocket.Socket, owner *Listener) *initialFilter {
 	return &initialFilter{
 		Socket: socket, owner: owner, gate: newStreamGate(owner), seed: maphash.MakeSeed(),

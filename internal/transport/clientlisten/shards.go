@@ -2,6 +2,7 @@ package clientlisten
 
 import (
 	"crypto/rand"
+	"hash/maphash"
 
 	"github.com/quic-go/quic-go"
 )
@@ -22,11 +23,21 @@ type shard struct{ index, count int }
 
 // GenerateConnectionID implements quic.ConnectionIDGenerator.
 func (s shard) GenerateConnectionID() (quic.ConnectionID, error) {
-	var id [connectionIDBytes]byte
+	var id connectionID
 	rand.Read(id[:])
 	id[0] = byte(int(id[0])%(256/s.count)*s.count + s.index)
+	id[connectionIDBytes-1] = id.computeCheckByte()
 	return quic.ConnectionIDFromBytes(id[:]), nil
 }
+
+var checkByteSeed = maphash.MakeSeed()
+
+func (id connectionID) computeCheckByte() byte {
+	return byte(maphash.Bytes(checkByteSeed, id[:connectionIDBytes-1]))
+}
+
+// isIssued is true for the IDs of this process, and for one in 256 of all others.
+func (id connectionID) isIssued() bool { return id[connectionIDBytes-1] == id.computeCheckByte() }
 
 // ConnectionIDLen implements quic.ConnectionIDGenerator.
 func (shard) ConnectionIDLen() int { return connectionIDBytes }

@@ -3,6 +3,7 @@ package clientlisten
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/hex"
 	"net/netip"
 	"runtime"
@@ -17,7 +18,7 @@ import (
 
 // journal/client-limits.md has the measurements.
 const (
-	// freeStreamsPerPacket is more than a packet of real requests or groups opens. Further streams count against streamRate.
+	// freeStreamsPerPacket is more than a packet of real groups opens. Further streams count against streamRate.
 	freeStreamsPerPacket = 32
 	// The rate, per second, and its burst are multiples of a session's stream limit, which follows the relay's memory.
 	streamRateFactor  = 16
@@ -29,10 +30,16 @@ const (
 	maxRequestRatePerCore = 5000
 	freeRequestRate       = 4
 	freeRequestBurst      = 16
+	// maxRequestOverdraft is the number of the smallest requests that fit a packet.
+	maxRequestOverdraft = 80
 	// maxEmergencyInputBytes lets acknowledgements and single announcements pass while memory is exhausted.
 	maxEmergencyInputBytes = 256
 	// maxFailedTrialRate, per second, bounds the work for packets that belong to none of the connections at their address.
 	maxFailedTrialRate = 100_000
+	// The connections of an address that has at most maxFreeTrialCount are always tried.
+	maxFreeTrialCount = 8
+	// unknownIDLifetime is how long a connection ID that has matched no connection is not searched for again.
+	unknownIDLifetime = time.Second
 )
 
 func newStreamRateLimiter(streamLimit int64) *rate.Limiter {
@@ -46,11 +53,13 @@ func newStreamRateLimiter(streamLimit int64) *rate.Limiter {
 type streamGate struct {
 	owner *Listener
 
-	mutex        sync.Mutex // Guards the fields below.
-	byAddress    map[netip.AddrPort][]*gatedConnection
-	byID         map[connectionID]*gatedConnection
-	failedTrials *rate.Limiter
-	buffer       []byte
+	mutex     sync.Mutex // Guards the fields below.
+	byAddress map[netip.AddrPort][]*gatedConnection
+	byID      map[connectionID]*gatedConnection
+	// addressTrials limits the search among the connections of one address, and migrationTrials that among all.
+	addressTrials, migrationTrials *rate.Limiter
+	unknownIDs                     recentSet
+	buffer                         []byte
 }
 
 type connectionID [connectionIDBytes]byte
@@ -67,7 +76,8 @@ type gatedConnection struct {
 func newStreamGate(owner *Listener) *streamGate {
 	return &streamGate{
 		owner: owner, byAddress: map[netip.AddrPort][]*gatedConnection{}, byID: map[connectionID]*gatedConnection{},
-		failedTrials: rate.NewLimiter(maxFailedTrialRate, maxFailedTrialRate),
+		addressTrials: rate.NewLimiter(maxFailedTrialRate, maxFailedTrialRate), migrationTrials: rate.NewLimiter(maxFailedTrialRate, maxFailedTrialRate),
+		unknownIDs: recentSet{lifetime: unknownIDLifetime},
 	}
 }
 
@@ -96,6 +106,7 @@ func (w secretWriter) Write(line []byte) (int, error) {
 		g.setAddressLocked(conn, netip.AddrPort{})
 		for _, id := range conn.ids {
 			delete(g.byID, id)
+			g.unknownIDs.addKey(binary.BigEndian.Uint64(id[:]), time.Now()) // Its last packets must not use up the trials.
 		}
 	})
 	return len(line), nil
@@ -113,9 +124,13 @@ func (g *streamGate) setAddressLocked(conn *gatedConnection, address netip.AddrP
 	}
 }
 
-// admitPacket reports whether quic-go may handle packet, which has a short header. One that the gate cannot attribute
-// passes: it may need a stateless reset, or be of a client that has changed its address and connection ID together.
+// admitPacket reports whether quic-go may handle packet, which has a short header. One that the gate cannot decrypt
+// passes with a changed packet number: it can then get a stateless reset or a CONNECTION_CLOSE, but open no stream.
 func (g *streamGate) admitPacket(packet []byte, address netip.AddrPort) bool {
+	const numberOffset = 1 + connectionIDBytes
+	if len(packet) <= numberOffset {
+		return false
+	}
 	// The guard is asked last: it reads the runtime's metrics, which an acknowledgement must not pay for.
 	if len(packet) > maxEmergencyInputBytes && g.owner.memoryGuard.IsInEmergency() {
 		return false
@@ -124,6 +139,7 @@ func (g *streamGate) admitPacket(packet []byte, address netip.AddrPort) bool {
 	defer g.mutex.Unlock()
 	conn, counts := g.inspectPacketLocked(packet, address)
 	if conn == nil {
+		packet[numberOffset] ^= 1
 		return true
 	}
 	var newCounts [len(counts)]int
@@ -132,7 +148,9 @@ func (g *streamGate) admitPacket(packet []byte, address netip.AddrPort) bool {
 		newCounts[direction] = int(min(counts[direction]-previous, g.owner.options.getStreamLimit()))
 	}
 	requestCount := newCounts[quicpacket.Bidirectional]
-	if requestCount > 0 && !conn.freeRequests.AllowN(time.Now(), requestCount) && !g.owner.requestRate.AllowN(time.Now(), requestCount) {
+	if allowRequests(conn.freeRequests, requestCount) {
+		requestCount = 0 // No limit that other sessions can exhaust applies to these.
+	} else if !allowRequests(g.owner.requestRate, requestCount) {
 		return false
 	}
 	newCount := requestCount + newCounts[quicpacket.Unidirectional]
@@ -143,29 +161,74 @@ func (g *streamGate) admitPacket(packet []byte, address netip.AddrPort) bool {
 	return true
 }
 
-// inspectPacketLocked finds the connection of a new ID by trying the keys of those at address, the newest first.
-func (g *streamGate) inspectPacketLocked(packet []byte, address netip.AddrPort) (*gatedConnection, quicpacket.StreamCounts) {
-	if len(packet) <= connectionIDBytes {
-		return nil, quicpacket.StreamCounts{}
+// allowRequests takes the tokens for one packet, which passes whole or not at all. One token suffices, and the
+// rest is owed. Otherwise a full packet would exceed a session's burst, and lose every shared token to single requests.
+func allowRequests(limiter *rate.Limiter, requestCount int) bool {
+	if requestCount == 0 {
+		return true
 	}
+	now := time.Now()
+	if limiter.AllowN(now, requestCount) {
+		return true
+	}
+	if tokenCount := int(limiter.TokensAt(now)); tokenCount < 1 || requestCount > tokenCount+maxRequestOverdraft {
+		return false
+	}
+	for range requestCount { // ReserveN refuses more than the burst.
+		limiter.ReserveN(now, 1)
+	}
+	return true
+}
+
+// inspectPacketLocked returns nil unless packet is authentic. It finds the connection of a new ID by trying the keys of
+// those at address, and then those of all others, since a client can change its address and its ID together.
+func (g *streamGate) inspectPacketLocked(packet []byte, address netip.AddrPort) (conn *gatedConnection, counts quicpacket.StreamCounts) {
 	id := connectionID(packet[1:])
-	if conn := g.byID[id]; conn != nil {
-		counts, isAuthentic := conn.inspector.InspectPacket(packet, connectionIDBytes, &g.buffer)
-		if isAuthentic && conn.address != address {
-			g.setAddressLocked(conn, address)
-		}
+	if known := g.byID[id]; known != nil {
+		return g.tryConnectionsLocked(packet, address, []*gatedConnection{known})
+	}
+	now, key, candidates := time.Now(), binary.BigEndian.Uint64(id[:]), g.byAddress[address]
+	isLimited, isUnknown := len(candidates) > maxFreeTrialCount, !id.isIssued() || g.unknownIDs.hasKey(key, now)
+	if isLimited && (isUnknown || g.addressTrials.TokensAt(now) <= 0) {
+		return nil, counts
+	}
+	if conn, counts = g.tryConnectionsLocked(packet, address, candidates); conn != nil {
 		return conn, counts
 	}
-	if candidates := g.byAddress[address]; len(candidates) > 0 && g.failedTrials.Tokens() > 0 {
-		for _, conn := range slices.Backward(candidates) {
-			if counts, isAuthentic := conn.inspector.InspectPacket(packet, connectionIDBytes, &g.buffer); isAuthentic {
-				delete(g.byID, conn.ids[0])
-				copy(conn.ids[:], conn.ids[1:])
-				conn.ids[len(conn.ids)-1], g.byID[id] = id, conn
+	if isLimited {
+		g.addressTrials.ReserveN(now, min(len(candidates), maxFailedTrialRate))
+	}
+	if isUnknown || g.migrationTrials.TokensAt(now) <= 0 {
+		return nil, counts
+	}
+	for otherAddress, candidates := range g.byAddress {
+		if otherAddress != address {
+			g.migrationTrials.ReserveN(now, min(len(candidates), maxFailedTrialRate))
+			if conn, counts = g.tryConnectionsLocked(packet, address, candidates); conn != nil {
 				return conn, counts
 			}
 		}
-		g.failedTrials.ReserveN(time.Now(), min(len(candidates), maxFailedTrialRate))
+	}
+	g.unknownIDs.addKey(key, now)
+	return nil, counts
+}
+
+// tryConnectionsLocked tries the newest candidate first, and records the ID and the address of the one that matches.
+func (g *streamGate) tryConnectionsLocked(packet []byte, address netip.AddrPort, candidates []*gatedConnection) (*gatedConnection, quicpacket.StreamCounts) {
+	for _, conn := range slices.Backward(candidates) {
+		counts, isAuthentic := conn.inspector.InspectPacket(packet, connectionIDBytes, &g.buffer)
+		if !isAuthentic {
+			continue
+		}
+		if id := connectionID(packet[1:]); !slices.Contains(conn.ids[:], id) {
+			delete(g.byID, conn.ids[0])
+			copy(conn.ids[:], conn.ids[1:])
+			conn.ids[len(conn.ids)-1], g.byID[id] = id, conn
+		}
+		if conn.address != address {
+			g.setAddressLocked(conn, address)
+		}
+		return conn, counts
 	}
 	return nil, quicpacket.StreamCounts{}
 }
