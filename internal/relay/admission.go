@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,7 @@ type admissionLimiter struct {
 	// requestTurns makes the sessions that have a backlog of requests take turns, so that the run queue does not grow with their number.
 	requestTurns chan struct{}
 	tableTurns   chan struct{} // See tablePacer.
+	queues       keyedQueues
 	// turn is a semaphore that guards the fields below. Only its holder sleeps, so a new rate applies to all that wait.
 	turn          chan struct{}
 	burstTime     time.Time
@@ -41,6 +43,7 @@ type admissionLimiter struct {
 func newAdmissionLimiter() *admissionLimiter {
 	a := &admissionLimiter{turn: make(chan struct{}, 1), requestTurns: make(chan struct{}, requestTurnsPerCore*runtime.GOMAXPROCS(0))}
 	a.tableTurns = make(chan struct{}, tableTurnsPerCore*runtime.GOMAXPROCS(0))
+	a.queues.tails = map[any]chan struct{}{}
 	a.reductionTime.Store(&time.Time{})
 	return a
 }
@@ -59,9 +62,13 @@ func (a *admissionLimiter) getInterval() time.Duration {
 	return 0
 }
 
-// admitSubscription calls subscribe, at the current rate unless isCheap reports that it adds no broadcast.
-func (a *admissionLimiter) admitSubscription(ctx context.Context, isCheap func() bool, subscribe func()) {
+// admitSubscription calls subscribe, at the current rate unless isCheap reports that it adds no broadcast. Of the
+// requests with one queue key, only one waits for the next key or for the relay's turn, so a backlog delays no other queue.
+func (a *admissionLimiter) admitSubscription(ctx context.Context, isCheap func() bool, subscribe func(), queueKeys ...any) {
 	if !isCheap() && a.getInterval() > 0 {
+		for _, key := range queueKeys {
+			defer a.queues.acquireTurn(key)()
+		}
 		a.turn <- struct{}{}
 		defer func() { <-a.turn }()
 		if !isCheap() && ctx.Err() == nil {
@@ -73,4 +80,29 @@ func (a *admissionLimiter) admitSubscription(ctx context.Context, isCheap func()
 		}
 	}
 	subscribe()
+}
+
+// keyedQueues is a first-in, first-out lock for each key that is in use.
+type keyedQueues struct {
+	mutex sync.Mutex
+	// tails has the channel that the last caller with each key closes after its turn.
+	tails map[any]chan struct{}
+}
+
+func (q *keyedQueues) acquireTurn(key any) (release func()) {
+	done := make(chan struct{})
+	q.mutex.Lock()
+	previous := q.tails[key]
+	q.tails[key] = done
+	q.mutex.Unlock()
+	if previous != nil {
+		<-previous
+	}
+	return func() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		if close(done); q.tails[key] == done {
+			delete(q.tails, key)
+		}
+	}
 }

@@ -98,11 +98,26 @@ func (c *client) handleSubscribe(stream transport.Stream, request v1.Subscribe) 
 			c.refuseRequest(stream, *refusal)
 			return
 		}
-		forwarder := c.relay.forwarder
-		c.relay.admission.admitSubscription(c.session.Context(),
-			func() bool { return forwarder.IsRequestCheap(name) },
-			func() { forwarder.HandleSubscribe(c.media, stream, request, name) })
+		c.forwardSubscription(stream, request, name)
 	}
+}
+
+// forwardSubscription passes an authorized request to the forwarder. The sessions of one tenant, which have equal grants, share a queue.
+func (c *client) forwardSubscription(stream transport.Stream, request v1.Subscribe, name string) {
+	r, isCancelled := c.relay, false
+	isCheap := func() bool {
+		_, err := stream.Write(nil) // It fails after the client's STOP_SENDING.
+		isCancelled = err != nil
+		return isCancelled || r.forwarder.IsRequestCheap(name) || router{r}.ResolveRoute(name).State == forward.RouteAbsent
+	}
+	r.admission.admitSubscription(c.session.Context(), isCheap, func() {
+		if isCancelled {
+			c.quota.Release(quota.Subscriptions, 1)
+			transport.ResetStream(stream, transport.CodeCancelled)
+		} else {
+			r.forwarder.HandleSubscribe(c.media, stream, request, name)
+		}
+	}, c, [...]string{c.grant.Root, strings.Join(c.grant.Get, "\n")})
 }
 
 func (c *client) readReceiveStream(stream transport.ReceiveStream, streamType uint64) (readBody func()) {

@@ -182,7 +182,6 @@ func (w *announceWriter) takeOutputLocked() (output []byte, pooled *largeBuffer)
 		w.isWriting, w.lane = false, laneLive
 		r.busyWatcherCount--
 	}
-	r.tickBytes += len(output)
 	if len(output) > maxCopiedOutputBytes {
 		return output, pooled
 	}
