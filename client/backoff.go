@@ -24,13 +24,11 @@ const (
 	maxBusyDialTime = time.Minute
 )
 
-// backoff spaces the attempts to connect during one outage. Its jitter spreads the clients of a restarted relay.
+// backoff spaces the attempts to connect to one address during one outage. Its jitter spreads the clients of a restarted relay.
 type backoff struct {
-	addressCount     int
 	nextDelay        time.Duration
-	refusalCount     int
 	firstRefusalTime time.Time
-	// drainEndTime is until when a refusal means that the only relay is about to restart, not that it is busy.
+	// drainEndTime is until when a refusal means that the relay is about to restart, not that it is busy.
 	drainEndTime time.Time
 }
 
@@ -41,11 +39,8 @@ func (b *backoff) getDelay(err error) time.Duration {
 		b.nextDelay = min(max(2*delay, firstRetryDelay), maxRetryDelay)
 		return delay - rand.N(delay/2+1)
 	}
-	if b.refusalCount++; b.refusalCount == 1 {
+	if b.firstRefusalTime.IsZero() {
 		b.firstRefusalTime = time.Now()
-	}
-	if b.refusalCount%b.addressCount != 0 { // The next address may have room.
-		return 0
 	}
 	if busy, isBusy := errors.AsType[*clientquic.BusyError](err); isBusy {
 		return max(minBusyDelay+rand.N(minBusyDelay), busy.RetryDelay)

@@ -63,19 +63,13 @@ func TestDialRepeatsOnlyARefusedHandshake(t *testing.T) {
 	}
 }
 
-func TestBackoffTriesEveryAddressBeforeItWaits(t *testing.T) {
-	delays := backoff{addressCount: 2}
-	assert.Zero(t, delays.getDelay(clientquic.ErrHandshakeRefused))
-	assert.GreaterOrEqual(t, delays.getDelay(clientquic.ErrHandshakeRefused), maxRetryDelay/4)
-}
-
 func TestBackoffRetriesADrainingRelayAsOneThatIsDown(t *testing.T) {
-	delays := backoff{addressCount: 1, drainEndTime: time.Now().Add(time.Hour)}
+	delays := backoff{drainEndTime: time.Now().Add(time.Hour)}
 	assert.Zero(t, delays.getDelay(clientquic.ErrHandshakeRefused))
 	assert.LessOrEqual(t, delays.getDelay(clientquic.ErrHandshakeRefused), firstRetryDelay)
 }
 
 func TestBackoffWaitsForTheTimeThatABusyRelayNames(t *testing.T) {
-	delays := backoff{addressCount: 1}
+	delays := backoff{}
 	assert.Equal(t, 7*time.Second, delays.getDelay(&clientquic.BusyError{RetryDelay: 7 * time.Second}))
 }

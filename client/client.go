@@ -16,13 +16,13 @@ import (
 	"log/slog"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
-	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 const (
@@ -55,7 +55,7 @@ type Options struct {
 	TLS *tls.Config
 	// Token is a JWT. It requires https:// addresses.
 	Token string
-	// FallbackAddresses are other relays of the same mesh. They are tried in turn after a
+	// FallbackAddresses are other relays of the same mesh. They are tried in turn, all within 750 ms, after a
 	// failure, and when a relay drains: the client then connects before it leaves that relay.
 	FallbackAddresses []string
 	// Logger records lost and restored connections. Nil discards the records.
@@ -67,7 +67,7 @@ type Client struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	logger    *slog.Logger
-	dialers   []dialer
+	addresses *addressList
 	publisher *moqclient.Publisher
 	receiver  *forward.Forwarder
 	refusals  chan error
@@ -82,9 +82,6 @@ type Client struct {
 	// retiringSessions holds the sessions that were replaced within sessionOverlap, and whether the relay then had subscriptions on them.
 	retiringSessions map[*moqclient.Session]bool
 }
-
-// dialer opens a session to one relay.
-type dialer func(ctx context.Context) (transport.Session, error)
 
 // Dial connects to the relay at address: HOST:PORT for QUIC, or
 // https://HOST:PORT/PATH for WebTransport, where names are relative to PATH. It
@@ -117,7 +114,7 @@ func newDialOptions(tlsConfig *tls.Config) clientquic.DialOptions {
 func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*Client, error) {
 	c := &Client{
 		logger:        cmp.Or(logger, slog.New(slog.DiscardHandler)),
-		dialers:       dialers,
+		addresses:     newAddressList(dialers),
 		publisher:     moqclient.NewPublisher(),
 		refusals:      make(chan error, maxUnreadRefusals),
 		sessionChange: make(chan struct{}),
@@ -127,43 +124,20 @@ func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*C
 		retiringSessions: map[*moqclient.Session]bool{},
 	}
 	c.receiver = forward.New(forward.DepartureRouter{RouterFunc: c.resolveRoute, HasPublisherLeft: c.hasPublisherLeft})
-	delays, startTime := backoff{addressCount: 1}, time.Now()
-	for timeout := dialTimeout; ; {
-		var failures error
-		for index := range dialers {
-			session, err := c.openSession(ctx, index)
-			if err == nil {
-				c.ctx, c.cancel = context.WithCancelCause(context.Background())
-				go c.maintainSession(session, index)
-				return c, nil
-			}
-			failures = errors.Join(failures, err)
-		}
-		refusal := clientquic.ErrHandshakeRefused
-		if busy, isBusy := errors.AsType[*clientquic.BusyError](failures); isBusy {
-			refusal, timeout = busy, maxBusyDialTime
-		}
-		// A relay that is busy enough to refuse may also leave an attempt unanswered.
-		isTemporary := errors.Is(failures, clientquic.ErrHandshakeRefused) || errors.Is(failures, context.DeadlineExceeded)
-		if !isTemporary || time.Since(startTime) >= timeout || !wait.Sleep(ctx, delays.getDelay(refusal)) {
-			return nil, failures
-		}
+	connection, err := c.addresses.dialFirstSession(ctx)
+	if err != nil {
+		return nil, err
 	}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	go c.maintainSession(c.startSession(connection))
+	return c, nil
 }
 
 // Context is cancelled when the client stops for good. Its cause is ErrClosed
 // or wraps ErrUnauthorized, as after the expiry of a token.
 func (c *Client) Context() context.Context { return c.ctx }
 
-func (c *Client) openSession(ctx context.Context, dialerIndex int) (*moqclient.Session, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	connection, err := c.dialers[dialerIndex](ctx)
-	if errors.Is(err, context.DeadlineExceeded) {
-		return nil, fmt.Errorf("no relay answered: %w", err)
-	} else if err != nil {
-		return nil, translateError(err)
-	}
+func (c *Client) startSession(connection transport.Session) *moqclient.Session {
 	session := moqclient.NewSession(connection, moqclient.Options{Publisher: c.publisher, ResumesSubscriptions: true, OnRefusal: c.queueRefusal})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -172,7 +146,7 @@ func (c *Client) openSession(ctx context.Context, dialerIndex int) (*moqclient.S
 	}
 	close(c.sessionChange)
 	c.session, c.sessionChange = session, make(chan struct{})
-	return session, nil
+	return session
 }
 
 func (c *Client) getSession() (session *moqclient.Session, change <-chan struct{}) {
@@ -182,8 +156,7 @@ func (c *Client) getSession() (session *moqclient.Session, change <-chan struct{
 }
 
 // maintainSession replaces each session that ends or gets GOAWAY, until the client stops.
-func (c *Client) maintainSession(session *moqclient.Session, dialerIndex int) {
-	delays := backoff{addressCount: len(c.dialers)}
+func (c *Client) maintainSession(session *moqclient.Session) {
 	for {
 		connectTime := time.Now()
 		select {
@@ -191,74 +164,62 @@ func (c *Client) maintainSession(session *moqclient.Session, dialerIndex int) {
 		case <-session.GetGoaway():
 		case <-c.ctx.Done():
 		}
-		if c.ctx.Err() != nil {
-			return
-		}
 		if time.Since(connectTime) > maxRetryDelay {
-			delays = backoff{addressCount: len(c.dialers)}
+			c.addresses.resetDelays()
 		}
-		next := c.moveSession(session, &dialerIndex)
-		if next == nil && c.ctx.Err() == nil {
-			next = c.reconnectSession(session, &dialerIndex, &delays)
+		next, err := c.moveSession(session)
+		if err != nil && c.ctx.Err() == nil {
+			next, err = c.reconnectSession(session)
 		}
-		if c.ctx.Err() != nil {
-			if next != nil { // Close may have missed it.
-				next.Close()
-			}
+		if err != nil {
+			c.cancel(err)
 			return
 		}
-		session = next
+		if session = c.startSession(next); c.ctx.Err() != nil { // Close may have missed it.
+			session.Close()
+			return
+		}
 	}
 }
 
-// moveSession opens the next session while current still works. It returns nil if current ends first, or the client stops.
-func (c *Client) moveSession(current *moqclient.Session, dialerIndex *int) *moqclient.Session {
-	ctx, cancel := context.WithCancel(current.Context())
+// moveSession opens the next session while current still works. It fails if current ends first, or the client stops.
+func (c *Client) moveSession(current *moqclient.Session) (transport.Session, error) {
+	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
-	defer context.AfterFunc(c.ctx, cancel)()
-	for delays := (backoff{addressCount: len(c.dialers)}); ctx.Err() == nil; {
-		next, err := c.openNextSession(dialerIndex)
-		if err == nil {
-			c.logger.Info("moved to another relay at the request of the previous one")
-			return next
-		}
-		wait.Sleep(ctx, delays.getDelay(err))
+	if err := cmp.Or(ctx.Err(), current.Context().Err()); err != nil {
+		return nil, err
 	}
-	return nil
+	defer context.AfterFunc(current.Context(), cancel)()
+	next, err := c.addresses.raceAddresses(ctx, dialPolicy{needsAcceptance: true, isRetryable: func(err error) bool {
+		c.logger.Debug("move failed", "error", err)
+		return true
+	}})
+	if err == nil {
+		c.logger.Info("moved to another relay at the request of the previous one")
+	}
+	return next, err
 }
 
-// reconnectSession opens the next session after lost has ended. It returns nil if the client stops.
-func (c *Client) reconnectSession(lost *moqclient.Session, dialerIndex *int, delays *backoff) *moqclient.Session {
-	err := translateError(context.Cause(lost.Context()))
-	if !errors.Is(err, ErrUnauthorized) {
-		c.logger.Warn("connection lost, reconnecting", "error", err)
+// reconnectSession opens the next session after lost has ended. It fails if the client stops, or if one relay refuses the
+// credentials and no other accepts them. The end of lost is no such refusal: a new handshake may present a renewed certificate.
+func (c *Client) reconnectSession(lost *moqclient.Session) (transport.Session, error) {
+	cause := context.Cause(lost.Context())
+	c.logger.Warn("connection lost, reconnecting", "error", cause)
+	c.addresses.recordSessionEnd(cause)
+	var isUnauthorized atomic.Bool
+	next, err := c.addresses.raceAddresses(c.ctx, dialPolicy{
+		needsAcceptance: hasErrorCode(cause, transport.CodeUnauthorized) || hasErrorCode(cause, transport.CodeLimitExceeded),
+		isRetryable: func(err error) bool {
+			if c.logger.Debug("reconnection failed", "error", err); errors.Is(err, ErrUnauthorized) {
+				isUnauthorized.Store(true)
+			}
+			return !isUnauthorized.Load()
+		},
+	})
+	if err == nil {
+		c.logger.Info("connection restored")
 	}
-	if len(c.dialers) == 1 && hasErrorCode(err, transport.CodeClosed) {
-		// An attempt before the restart would be lost, and QUIC repeats it only after 200 ms.
-		delays.drainEndTime, delays.nextDelay = time.Now().Add(maxExitDelay), 2*firstRetryDelay
-	}
-	for !errors.Is(err, ErrUnauthorized) {
-		if !wait.Sleep(c.ctx, delays.getDelay(err)) {
-			return nil
-		}
-		var next *moqclient.Session
-		if next, err = c.openNextSession(dialerIndex); err == nil {
-			c.logger.Info("connection restored")
-			return next
-		}
-	}
-	c.cancel(err)
-	return nil
-}
-
-// openNextSession advances dialerIndex and tries that address.
-func (c *Client) openNextSession(dialerIndex *int) (*moqclient.Session, error) {
-	*dialerIndex = (*dialerIndex + 1) % len(c.dialers)
-	session, err := c.openSession(c.ctx, *dialerIndex)
-	if err != nil {
-		c.logger.Debug("reconnection failed", "error", err)
-	}
-	return session, err
+	return next, err
 }
 
 func hasErrorCode(err error, code transport.ErrorCode) bool {

@@ -235,6 +235,9 @@ func TestPublishAnnouncesAgainAfterAReconnection(t *testing.T) {
 func TestRefusedCredentialsStopTheClient(t *testing.T) {
 	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
 		events, frames := relay.startWatch("live"), relay.startSubscribe("other")
+		previous := relay.session
+		relay.start()
+		previous.Close(transport.CodeUnauthorized, "token expired")
 		relay.session.Close(transport.CodeUnauthorized, "token expired")
 		assert.ErrorIs(t, <-events.result, ErrUnauthorized)
 		assert.ErrorContains(t, <-frames.result, "token expired")

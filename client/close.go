@@ -86,12 +86,13 @@ func (c *Client) areSubscribersMoving() bool {
 // retireSessionLocked closes a replaced session once the subscriptions and publications have had the time to move.
 func (c *Client) retireSessionLocked(session *moqclient.Session) {
 	c.retiringSessions[session] = hasSubscriptions(session)
-	time.AfterFunc(sessionOverlap, func() {
+	go func() {
+		c.waitForHandover()
 		session.Close()
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		delete(c.retiringSessions, session)
-	})
+	}()
 }
 
 func (c *Client) listSessions() []*moqclient.Session {

@@ -52,18 +52,29 @@ type heldStart struct {
 	endTime time.Time
 }
 
+// isProven reports whether the publisher has a lease from after the end.
+func (h *heldStart) isProven() bool {
+	heardAt := h.source.getHeardAt(h.entry)
+	return heardAt.After(h.endTime) && time.Since(heardAt) < leaseDuration
+}
+
 // holdStartLocked reports whether a start must wait, and then arranges for its release.
 func (v *view) holdStartLocked(name string, next entry) bool {
 	source := next.source
-	lost, wasLost := v.lostEnds.getValue(publicationKey{name, next.publicationID})
+	lost, wasLost := v.lostEnds.getValue(publicationKey{name: name})
 	if !wasLost || lost.reporter == source.session {
 		return false
 	}
 	held := &heldStart{next, lost.endTime}
+	isNewer := next.publicationID > lost.maxPublicationID
+	if isNewer && held.isProven() { // An older one waits for the next report, which a takeover may precede.
+		return false
+	}
 	if source.leases == nil {
 		// Without leases, the proof is that the relay has neither ended the publication in time nor failed.
+		// That takes 8 s, which a newer publication does not wait.
 		delay := time.Until(lost.endTime.Add(staleLimit))
-		if delay <= 0 {
+		if delay <= 0 || isNewer {
 			return false
 		}
 		time.AfterFunc(delay+silenceDetectionTime, func() {
@@ -80,7 +91,7 @@ func (v *view) holdStartLocked(name string, next entry) bool {
 
 func (v *view) releaseStartLocked(name string, held *heldStart) {
 	delete(held.source.heldStarts, name)
-	if !v.client.tombstones.hasKey(publicationKey{name, held.publicationID}) {
+	if !held.source.isReplaced() && !v.client.tombstones.hasKey(publicationKey{name, held.publicationID}) {
 		v.showEntryLocked(name, held.entry)
 	}
 }
@@ -98,7 +109,7 @@ func (v *view) applyLeasesLocked(source *announceStream, leases []moqclient.Leas
 		source.leases[lease.OriginID].applyLease(lease)
 	}
 	for name, held := range source.heldStarts {
-		if heardAt := source.getHeardAt(held.entry); heardAt.After(held.endTime) && time.Since(heardAt) < leaseDuration {
+		if held.isProven() {
 			v.releaseStartLocked(name, held)
 		}
 	}

@@ -76,7 +76,7 @@ func acceptRequest[Message any](
 	require.NoError(r.t, err)
 	streamType, err := v1.ReadVarint(stream)
 	require.NoError(r.t, err)
-	if streamType == v1.StreamLeasedAnnounce && expectedType == v1.StreamAnnounce { // As a relay without leases does.
+	if streamType == v1.StreamProbe || streamType == v1.StreamLeasedAnnounce && expectedType == v1.StreamAnnounce { // As a relay without leases does.
 		transport.ResetStream(stream, transport.CodeCancelled)
 		return acceptRequest(r, expectedType, parse)
 	}

@@ -80,7 +80,7 @@ func TestHeldStartDoesNotOutliveASilentRelay(t *testing.T) {
 		endTime := time.Now()
 		relay.client.mutex.Lock()
 		for v := range relay.client.views { // As if an earlier session had reported the end.
-			v.lostEnds.setValue(publicationKey{"left", firstID}, lostEnd{&moqclient.Session{}, endTime}, endTime)
+			v.lostEnds.setValue(publicationKey{name: "left"}, lostEnd{&moqclient.Session{}, endTime, firstID}, endTime)
 		}
 		relay.client.mutex.Unlock()
 		relay.send(stream, encodeActive("left", firstID))

@@ -18,10 +18,11 @@ type publicationKey struct {
 	id   uint64
 }
 
-// lostEnd is an end without a departure. The publisher may have left silently.
+// lostEnd is the latest end of a name. Each of its publishers may have left silently before that.
 type lostEnd struct {
-	reporter *moqclient.Session // Nil if the client itself ended the publication.
-	endTime  time.Time
+	reporter         *moqclient.Session // Nil if the client itself ended the publication.
+	endTime          time.Time
+	maxPublicationID uint64 // Of the publications that have ended.
 }
 
 // tombstoneMap holds publications that have ended, each for at least

@@ -24,8 +24,8 @@ type Event struct {
 // the call only, and the result is never nil.
 //
 // A publication ends within 5 s after its publisher has left, even if the relay fails
-// meanwhile, and then never starts again. One that became unreachable starts again once
-// its publisher has been heard since. A move to another relay, or a reconnection within
+// meanwhile, and then never starts again. A name that has ended starts again only once
+// a publisher has been heard since. A move to another relay, or a reconnection within
 // 2 s, causes no event for a publication that is still there.
 func (c *Client) Watch(ctx context.Context, prefix string, handleEvents func(events []Event)) error {
 	prefix = v1.NormalizePath(prefix)
@@ -46,7 +46,7 @@ func (c *Client) Watch(ctx context.Context, prefix string, handleEvents func(eve
 }
 
 // view is the set of live broadcasts under a prefix. It has one announce stream
-// at a time, and serves one Watch call and any number of Subscribe calls.
+// per session, and serves one Watch call and any number of Subscribe calls.
 type view struct {
 	client *Client
 	prefix string
@@ -56,8 +56,10 @@ type view struct {
 	cancel    context.CancelCauseFunc
 
 	entries        map[string]entry
-	lostEnds       tombstoneMap[lostEnd]
+	lostEnds       tombstoneMap[lostEnd] // By name: the ID of each key is 0.
 	referenceCount int
+	// progressTime is when a session last began or took over an entry, plus the time that handleEvents has delayed the input since.
+	progressTime time.Time
 
 	// deliveryMutex orders the batches of events. It is taken before Client.mutex.
 	deliveryMutex sync.Mutex
@@ -67,7 +69,8 @@ type view struct {
 
 // announceStream identifies one announce stream of a view.
 type announceStream struct {
-	session *moqclient.Session
+	session       *moqclient.Session
+	sessionChange <-chan struct{}
 
 	// The fields below are guarded by the view's deliveryMutex.
 	heldStarts map[string]*heldStart   // By name.
@@ -109,44 +112,41 @@ func (v *view) removeHandler() {
 func (v *view) followAnnouncements() {
 	for v.ctx.Err() == nil {
 		session, sessionChange := v.client.getSession()
-		source := &announceStream{session: session, heldStarts: map[string]*heldStart{}}
-		err := v.readStream(source, sessionChange)
-		reset, hasCode := errors.AsType[*transport.Error](err)
-		if hasCode && !reset.IsSession && (reset.Code == transport.CodeUnauthorized || reset.Code == transport.CodeLimitExceeded) {
-			v.cancel(translateError(err))
-		}
-		v.changeEntries(func() { clear(source.heldStarts) })
-		// Nothing marks the end of the next stream's initial set, so a timer ends what it does not repeat.
-		time.AfterFunc(reconnectGrace, func() { v.expireEntries(source) })
+		source := &announceStream{session: session, sessionChange: sessionChange, heldStarts: map[string]*heldStart{}}
+		retry := make(chan struct{})
+		go func() {
+			err := v.readStream(source)
+			reset, hasCode := errors.AsType[*transport.Error](err)
+			if hasCode && !reset.IsSession && (reset.Code == transport.CodeUnauthorized || reset.Code == transport.CodeLimitExceeded) {
+				v.cancel(translateError(err))
+			}
+			v.scheduleExpiry(source)
+			v.changeEntries(func() { clear(source.heldStarts) })
+			time.AfterFunc(maxRetryDelay, func() { close(retry) }) // The stream may have failed alone.
+		}()
 		select {
 		case <-sessionChange:
-		case <-time.After(maxRetryDelay): // The stream may have failed alone.
+			v.client.mutex.Lock()
+			v.progressTime = time.Now()
+			v.client.mutex.Unlock()
+		case <-retry:
 		case <-v.ctx.Done():
 		}
 	}
 }
 
-// readStream applies the messages of one announce stream until it fails or the client has another session.
-func (v *view) readStream(source *announceStream, sessionChange <-chan struct{}) error {
-	ctx, cancel := context.WithCancel(v.ctx)
-	defer cancel()
-	go func() {
-		select {
-		case <-sessionChange:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
+// readStream applies the messages of one announce stream until it fails.
+func (v *view) readStream(source *announceStream) error {
 	handleBatch := func(batch []v1.Announce) { v.applyInput(source, func() { v.applyBatchLocked(source, batch) }) }
 	if v.isWatched {
-		err := source.session.WatchLeases(ctx, v.prefix, handleBatch, func(leases []moqclient.Lease) {
+		err := source.session.WatchLeases(v.ctx, v.prefix, handleBatch, func(leases []moqclient.Lease) {
 			v.applyInput(source, func() { v.applyLeasesLocked(source, leases) })
 		})
 		if !errors.Is(err, moqclient.ErrNoLeases) {
 			return err
 		}
 	}
-	return source.session.Watch(ctx, v.prefix, handleBatch)
+	return source.session.Watch(v.ctx, v.prefix, handleBatch)
 }
 
 // changeEntries runs change with Client.mutex held, and then delivers the events that it caused.
@@ -163,7 +163,11 @@ func (v *view) changeAndDeliver(change func()) {
 	change()
 	v.client.mutex.Unlock()
 	if len(v.events) > 0 && v.handleEvents != nil {
+		startTime := time.Now()
 		v.handleEvents(v.events)
+		v.client.mutex.Lock()
+		v.progressTime = v.progressTime.Add(time.Since(startTime))
+		v.client.mutex.Unlock()
 	}
 }
 
@@ -185,6 +189,10 @@ func (v *view) applyBatchLocked(source *announceStream, batch []v1.Announce) {
 		current, isShown := v.entries[name]
 		isSame := isShown && current.publicationID == key.id
 		switch {
+		case source.isReplaced():
+			if !message.Active {
+				v.applyReplacedEndLocked(source, name)
+			}
 		case !message.Active || v.client.tombstones.hasKey(key):
 			if isSame || current.source == source { // The previous stream may have announced another publication.
 				v.removeEntryLocked(name, source.session)
@@ -195,19 +203,13 @@ func (v *view) applyBatchLocked(source *announceStream, batch []v1.Announce) {
 	}
 }
 
-func (v *view) expireEntries(source *announceStream) {
-	v.changeEntries(func() {
-		for name, current := range v.entries {
-			if current.source == source {
-				v.removeEntryLocked(name, nil)
-			}
-		}
-	})
-}
-
 func (v *view) showEntryLocked(name string, next entry) {
 	var start *Event
-	if current, isShown := v.entries[name]; !isShown || current.publicationID != next.publicationID {
+	current, isShown := v.entries[name]
+	if isShown && current.source != next.source {
+		v.progressTime = time.Now()
+	}
+	if !isShown || current.publicationID != next.publicationID {
 		v.removeEntryLocked(name, nil)
 		start = &Event{Name: name, IsActive: true, PublicationID: next.publicationID}
 		v.events = append(v.events, *start)
@@ -219,8 +221,9 @@ func (v *view) showEntryLocked(name string, next entry) {
 // removeEntryLocked ends name. reporter is the session whose relay ended it, or nil if the client did.
 func (v *view) removeEntryLocked(name string, reporter *moqclient.Session) {
 	if current, isShown := v.entries[name]; isShown {
-		if key, now := (publicationKey{name, current.publicationID}), time.Now(); v.isWatched && !v.client.tombstones.hasKey(key) {
-			v.lostEnds.setValue(key, lostEnd{reporter, now}, now)
+		if key, now := (publicationKey{name: name}), time.Now(); v.isWatched {
+			previous, _ := v.lostEnds.getValue(key)
+			v.lostEnds.setValue(key, lostEnd{reporter, now, max(previous.maxPublicationID, current.publicationID)}, now)
 		}
 		if lease := current.source.leases[current.originID]; lease != nil && reporter != nil {
 			delete(lease.exceptions, current.publicationID) // It does not apply to a later start.

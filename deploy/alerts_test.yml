@@ -131,7 +131,9 @@ tests:
     input_series:
       - {series: 'relaymesh_table_records{instance="a"}', values: 81x9}
       - {series: 'relaymesh_max_broadcasts{instance="a"}', values: 100x9}
-      - {series: 'relaymesh_table_records{instance="b"}', values: 79x9}
+      - {series: 'relaymesh_table_records{instance="b"}', values: 129x9}
+      - {series: 'relaymesh_tombstones{instance="a"}', values: 0x9}
+      - {series: 'relaymesh_tombstones{instance="b"}', values: 50x9}
       - {series: 'relaymesh_max_broadcasts{instance="b"}', values: 100x9}
     alert_rule_test:
       - alertname: RoutingTableNearlyFull

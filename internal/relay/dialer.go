@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -58,7 +59,7 @@ func (r *Relay) setPeerAddresses(addresses []string) {
 		}
 	}
 	for _, id := range removedIDs {
-		if p := r.peers[id]; p != nil && p.peerSession.IsDialer() && r.findDialerLocked(id) == nil {
+		if p := r.peers[id]; p != nil && p.peerSession.IsDialer() && !slices.ContainsFunc(slices.Collect(maps.Values(r.dialers)), p.isAtAddressLocked) {
 			go p.session.Close(transport.CodeClosed, "the peer was removed from the configuration")
 		}
 	}
@@ -75,24 +76,19 @@ func (r *Relay) setPeerAddresses(addresses []string) {
 	}
 }
 
+func (p *peer) isAtAddressLocked(d *dialer) bool {
+	remoteAddress := p.session.GetRemoteAddress().String()
+	return d.address == remoteAddress || d.remoteAddress.String() == remoteAddress
+}
+
 // identifyDialerLocked spares a handshake: a relay dials from the address on which it listens.
 func (r *Relay) identifyDialerLocked(p *peer) {
-	remoteAddress := p.session.GetRemoteAddress().String()
 	for _, d := range r.dialers {
-		if d.address == remoteAddress || d.remoteAddress.String() == remoteAddress {
+		if p.isAtAddressLocked(d) {
 			d.peerName, d.peerID, d.confirmedLink, d.isOwnAddress = p.peerName, p.id, p, false
 			d.notifyChange()
 		}
 	}
-}
-
-func (r *Relay) findDialerLocked(peerID uint64) *dialer {
-	for _, d := range r.dialers {
-		if d.peerID == peerID {
-			return d
-		}
-	}
-	return nil
 }
 
 func (r *Relay) wakeDialersLocked(peerID uint64) {

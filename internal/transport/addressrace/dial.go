@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -22,32 +21,22 @@ const (
 )
 
 // Dial resolves hostPort and returns the first successful result of dial, or the errors of all addresses. Addresses that
-// the name gains meanwhile are dialed too. dial must return once its context is done. Further successful results go to discard.
+// the name gains meanwhile are dialed too, and failed ones again while another is pending.
+// dial must return once its context is done. Further successful results go to discard.
 func Dial[Result any](
 	ctx context.Context, hostPort string, dial func(context.Context, netip.AddrPort) (Result, error), discard func(Result),
 ) (Result, error) {
 	if address, err := netip.ParseAddrPort(hostPort); err == nil {
 		return dial(ctx, netip.AddrPortFrom(address.Addr().Unmap(), address.Port()))
 	}
-	return raceAddresses(ctx, func(ctx context.Context) ([]netip.AddrPort, error) { return ResolveAddresses(ctx, hostPort) }, dial, discard)
+	return raceAddresses(ctx, func(ctx context.Context) ([]netip.AddrPort, error) { return resolveForDial(ctx, hostPort) }, dial, discard)
 }
 
-// ResolveAddresses returns the addresses that Dial would try.
-func ResolveAddresses(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
-	host, service, err := net.SplitHostPort(hostPort)
-	if err != nil {
-		return nil, err
-	}
-	port, err := net.DefaultResolver.LookupPort(ctx, "udp", service)
-	if err != nil {
-		return nil, err
-	}
-	hosts, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	addresses := make([]netip.AddrPort, len(hosts))
-	for index, address := range hosts {
-		addresses[index] = netip.AddrPortFrom(address.Unmap(), uint16(port))
-	}
-	return addresses, err
+// DialTargets is Dial for a fixed list, which must not be empty. It dials each target once.
+func DialTargets[Target comparable, Result any](
+	ctx context.Context, targets []Target, dial func(context.Context, Target) (Result, error), discard func(Result),
+) (Result, error) {
+	return raceTargets(ctx, nil, func(context.Context) ([]Target, error) { return targets, nil }, dial, discard)
 }
 
 // interleaveFamilies keeps the resolver's order within each family, and its first address.
@@ -67,30 +56,40 @@ func interleaveFamilies(addresses []netip.AddrPort) (result []netip.AddrPort) {
 func raceAddresses[Result any](
 	ctx context.Context, resolve func(context.Context) ([]netip.AddrPort, error),
 	dial func(context.Context, netip.AddrPort) (Result, error), discard func(Result),
+) (Result, error) {
+	return raceTargets(ctx, time.Tick(resolutionInterval), func(ctx context.Context) ([]netip.AddrPort, error) {
+		addresses, err := resolve(ctx)
+		return interleaveFamilies(addresses), err
+	}, dial, discard)
+}
+
+func raceTargets[Target comparable, Result any](
+	ctx context.Context, resolutionTicks <-chan time.Time, resolve func(context.Context) ([]Target, error),
+	dial func(context.Context, Target) (Result, error), discard func(Result),
 ) (result Result, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results, failures, resolutions, finished := make(chan Result), make(chan error), make(chan resolution), make(chan struct{})
+	results, failures, resolutions, finished := make(chan Result), make(chan failure[Target]), make(chan resolution[Target]), make(chan struct{})
 	defer close(finished)
-	runAttempt := func(address netip.AddrPort) {
+	runAttempt := func(address Target) {
 		if result, err := dial(ctx, address); err != nil {
-			sendUnlessFinished(failures, fmt.Errorf("%s: %w", address, err), finished)
+			sendUnlessFinished(failures, failure[Target]{address, err}, finished)
 		} else if !sendUnlessFinished(results, result, finished) {
 			discard(result)
 		}
 	}
 	runResolution := func() {
 		addresses, err := resolve(ctx)
-		sendUnlessFinished(resolutions, resolution{addresses, err}, finished)
+		sendUnlessFinished(resolutions, resolution[Target]{addresses, err}, finished)
 	}
 	var (
-		addresses    []netip.AddrPort
-		errs         []error
-		startedCount int
-		nextStart    <-chan time.Time
+		addresses, failedAddresses []Target
+		errs                       []error
+		startedCount               int
+		nextStart                  <-chan time.Time
 	)
 	go runResolution()
-	for resolutionTicks := time.Tick(resolutionInterval); len(errs) == 0 || len(errs) < len(addresses); {
+	for len(errs) == 0 || len(errs) < len(addresses) {
 		if nextStart == nil && startedCount < len(addresses) {
 			go runAttempt(addresses[startedCount])
 			startedCount, nextStart = startedCount+1, time.After(min(maxAttemptDelay, maxTotalDelay/time.Duration(max(len(addresses)-1, 1))))
@@ -98,17 +97,21 @@ func raceAddresses[Result any](
 		select {
 		case result = <-results:
 			return result, nil
-		case err := <-failures:
-			errs, nextStart = append(errs, err), nil
+		case failed := <-failures:
+			failedAddresses, errs, nextStart = append(failedAddresses, failed.address), append(errs, fmt.Errorf("%v: %w", failed.address, failed.err)), nil
 		case <-nextStart:
 			nextStart = nil
 		case <-resolutionTicks:
 			go runResolution()
+			for _, address := range failedAddresses {
+				go runAttempt(address)
+			}
+			failedAddresses, errs = nil, nil
 		case resolved := <-resolutions:
 			if resolved.err != nil && len(addresses) == 0 {
 				return result, resolved.err
 			}
-			for _, address := range interleaveFamilies(resolved.addresses) {
+			for _, address := range resolved.addresses {
 				if !slices.Contains(addresses, address) {
 					addresses = append(addresses, address)
 				}
@@ -121,8 +124,13 @@ func raceAddresses[Result any](
 	return result, errors.Join(errs...)
 }
 
-type resolution struct {
-	addresses []netip.AddrPort
+type failure[Target any] struct {
+	address Target
+	err     error
+}
+
+type resolution[Target any] struct {
+	addresses []Target
 	err       error
 }
 

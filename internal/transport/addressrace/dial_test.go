@@ -37,7 +37,7 @@ func TestRaceReachesTheWorkingAddressWithinASecond(t *testing.T) {
 		errorText             string
 	}
 	const millisecond = time.Millisecond
-	answerAtOnce := answerAfter(0)
+	answerAtOnce, refusalCount := answerAfter(0), 0
 	for name, testCase := range map[string]struct {
 		behaviors []behavior
 		// laterCount addresses, the last ones, are resolved only after 1 s.
@@ -53,6 +53,12 @@ func TestRaceReachesTheWorkingAddressWithinASecond(t *testing.T) {
 			outcome{index: 5, duration: 750 * millisecond},
 		},
 		"the name moves": {[]behavior{stayUnanswered, answerAtOnce}, 1, outcome{index: 1, duration: 2 * resolutionInterval}},
+		"a refusal ends": {[]behavior{stayUnanswered, func(context.Context) error {
+			if refusalCount++; refusalCount == 1 {
+				return errors.New("refused")
+			}
+			return nil
+		}}, 0, outcome{index: 1, duration: resolutionInterval}},
 		"none works": {
 			[]behavior{stayUnanswered, refuseDial}, 0,
 			outcome{duration: 3 * time.Second, errorText: "192.0.2.1:1: refused\n192.0.2.1:0: context deadline exceeded"},

@@ -1,0 +1,158 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/addressrace"
+	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+	"github.com/relaymesh/relaymesh/internal/wait"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// dialer opens a session to one relay.
+type dialer func(ctx context.Context) (transport.Session, error)
+
+// addressList dials a client's addresses with staggered starts. Each address
+// repeats its own attempts, so one that does not answer delays no other.
+type addressList struct {
+	addresses []*relayAddress
+	current   *relayAddress // Of the latest session.
+}
+
+type relayAddress struct {
+	index int
+	dial  dialer
+
+	mutex     sync.Mutex // Guards the fields below. An attempt can outlive its race.
+	delays    backoff
+	retryTime time.Time
+}
+
+func (a *relayAddress) String() string { return fmt.Sprint("address ", a.index+1) }
+
+func (a *relayAddress) recordFailureLocked(err error) {
+	a.retryTime = time.Now().Add(a.delays.getDelay(err))
+}
+
+func newAddressList(dialers []dialer) *addressList {
+	list := &addressList{}
+	for index, dial := range dialers {
+		list.current = &relayAddress{index: index, dial: dial}
+		list.addresses = append(list.addresses, list.current)
+	}
+	return list
+}
+
+// dialPolicy says how raceAddresses treats an attempt.
+type dialPolicy struct {
+	// needsAcceptance is set if the client is going to leave a working session for the new one, or has just been refused.
+	needsAcceptance bool
+	isRetryable     func(err error) bool
+}
+
+// dialFirstSession repeats only the attempts at a relay that is busy or out of service.
+func (l *addressList) dialFirstSession(ctx context.Context) (transport.Session, error) {
+	var isAnyBusy atomic.Bool
+	startTime := time.Now()
+	return l.raceAddresses(ctx, dialPolicy{isRetryable: func(err error) bool {
+		if _, isBusy := errors.AsType[*clientquic.BusyError](err); isBusy {
+			isAnyBusy.Store(true)
+		}
+		// A relay that is busy enough to refuse may also leave an attempt unanswered.
+		isTemporary := errors.Is(err, clientquic.ErrHandshakeRefused) || errors.Is(err, context.DeadlineExceeded)
+		return isTemporary && (time.Since(startTime) < dialTimeout || isAnyBusy.Load() && time.Since(startTime) < maxBusyDialTime)
+	}})
+}
+
+func (l *addressList) resetDelays() {
+	for _, a := range l.addresses {
+		a.mutex.Lock()
+		a.delays, a.retryTime = backoff{}, time.Time{}
+		a.mutex.Unlock()
+	}
+}
+
+func (l *addressList) recordSessionEnd(cause error) {
+	a := l.current
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if hasErrorCode(cause, transport.CodeClosed) {
+		// An attempt before the restart would be lost, and QUIC repeats it only after 200 ms.
+		a.delays = backoff{drainEndTime: time.Now().Add(maxExitDelay), nextDelay: 2 * firstRetryDelay}
+	}
+	a.recordFailureLocked(cause)
+}
+
+// raceAddresses begins with the address after the current one. It fails once each has had an error that is not retryable.
+func (l *addressList) raceAddresses(ctx context.Context, policy dialPolicy) (transport.Session, error) {
+	type connection struct {
+		session transport.Session
+		address *relayAddress
+	}
+	nextIndex, startTime := l.current.index+1, time.Now()
+	winner, err := addressrace.DialTargets(ctx, slices.Concat(l.addresses[nextIndex:], l.addresses[:nextIndex]),
+		func(ctx context.Context, a *relayAddress) (connection, error) {
+			session, err := a.repeatAttempts(ctx, policy, startTime)
+			return connection{session, a}, err
+		}, func(loser connection) { loser.session.Close(transport.CodeCancelled, "") })
+	if err == nil {
+		l.current = winner.address
+	}
+	return winner.session, err
+}
+
+func (a *relayAddress) repeatAttempts(ctx context.Context, policy dialPolicy, startTime time.Time) (transport.Session, error) {
+	var lastErr error
+	for timeout := dialTimeout - time.Since(startTime); ; timeout = dialTimeout {
+		a.mutex.Lock()
+		if lastErr != nil {
+			a.recordFailureLocked(lastErr)
+		}
+		delay := time.Until(a.retryTime)
+		a.mutex.Unlock()
+		if !wait.Sleep(ctx, delay) {
+			return nil, errors.Join(lastErr, ctx.Err())
+		}
+		session, err := a.attemptSession(ctx, timeout, policy.needsAcceptance)
+		if lastErr = err; err == nil || ctx.Err() != nil || !policy.isRetryable(err) {
+			return session, err
+		}
+	}
+}
+
+func (a *relayAddress) attemptSession(ctx context.Context, timeout time.Duration, needsAcceptance bool) (transport.Session, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	session, err := a.dial(ctx)
+	if err == nil && needsAcceptance {
+		err = waitForAcceptance(ctx, session)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, fmt.Errorf("no relay answered: %w", err)
+	}
+	return session, translateError(err)
+}
+
+// waitForAcceptance returns the relay's refusal, which over raw QUIC follows the handshake. A relay answers
+// or resets a request only on a session that it has accepted. One that is still open when ctx ends counts as accepted.
+func waitForAcceptance(ctx context.Context, session transport.Session) error {
+	stream, err := session.OpenStream(ctx)
+	if err == nil {
+		cancelStream := func() { transport.ResetStream(stream, transport.CodeCancelled) }
+		defer cancelStream()
+		defer context.AfterFunc(ctx, cancelStream)()
+		_, _ = stream.Write([]byte{v1.StreamProbe}) // The read fails too.
+		_, err = stream.Read(make([]byte, 1))
+	}
+	if closure, hasCode := errors.AsType[*transport.Error](err); hasCode && closure.IsSession {
+		return err
+	}
+	return context.Cause(session.Context())
+}

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
+)
+
+func dialSilentAddress(ctx context.Context) (transport.Session, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestSilentAndRefusingAddressesDelayNoOtherAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { advanceTime(time.Minute) })
+		startTime := time.Now()
+		_, err := startClient(t.Context(), []dialer{dialSilentAddress, dialSilentAddress}, nil)
+		assert.ErrorContains(t, err, "no relay answered")
+		assert.Equal(t, dialTimeout, time.Since(startTime))
+
+		var refusalTime time.Time
+		startTime = time.Now()
+		client, err := startClient(t.Context(), []dialer{
+			func(context.Context) (transport.Session, error) {
+				assert.GreaterOrEqual(t, time.Since(refusalTime), maxRetryDelay/4)
+				refusalTime = time.Now()
+				return nil, clientquic.ErrHandshakeRefused
+			},
+			dialSilentAddress, dialSilentAddress,
+			func(context.Context) (transport.Session, error) {
+				return transporttest.NewLink(t, transporttest.Options{}).Dialer, nil
+			},
+		}, nil)
+		require.NoError(t, err)
+		assert.LessOrEqual(t, time.Since(startTime), 750*time.Millisecond)
+		client.Close()
+	})
+}
+
+func TestClientKeepsItsSessionWhileTheNextRelayRefusesAfterTheHandshake(t *testing.T) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		previous := *relay
+		relay.start()
+		previous.sendGoaway()
+		relay.session.Close(transport.CodeLimitExceeded, "max-client-sessions")
+		advanceTime(time.Minute)
+		assert.NoError(t, context.Cause(previous.session.Context()))
+	})
+}
+
+func TestClientPresentsItsCredentialsAgainAfterARevocation(t *testing.T) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		events := relay.startWatch("")
+		relay.send(relay.acceptLeasedStream(time.Time{}), encodeActive("a", firstID))
+		relay.session.Close(transport.CodeUnauthorized, "the CA was removed")
+		relay.start()
+		relay.send(relay.acceptLeasedStream(time.Time{}), encodeActive("a", firstID))
+		advanceTime(time.Minute)
+		assert.NoError(t, context.Cause(relay.client.Context()))
+		assert.Equal(t, []Event{{"a", true, firstID}}, events.takeItems())
+	})
+}

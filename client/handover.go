@@ -1,0 +1,86 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+// After a move or a reconnection, an entry belongs to the previous announce stream until the next one repeats it.
+// Nothing marks the end of that initial table, and it can take many seconds.
+
+// isReplaced reports whether the client has a newer session. Such a stream still ends and renews its entries, but starts none.
+func (s *announceStream) isReplaced() bool {
+	select {
+	case <-s.sessionChange:
+		return true
+	default:
+		return false
+	}
+}
+
+// applyReplacedEndLocked applies an end from a replaced stream. Unless the publisher has left,
+// it may be half of a takeover or an effect of the drain, so the next stream has the rest of the lease to repeat the name.
+func (v *view) applyReplacedEndLocked(source *announceStream, name string) {
+	current, isShown := v.entries[name]
+	if isShown && v.client.tombstones.hasKey(publicationKey{name, current.publicationID}) {
+		v.removeEntryLocked(name, source.session)
+		return
+	}
+	if current.source != source {
+		return
+	}
+	delay := reconnectGrace
+	if source.leases != nil {
+		delay = time.Until(source.getHeardAt(current).Add(leaseDuration))
+	}
+	time.AfterFunc(delay, func() {
+		v.changeEntries(func() {
+			if v.entries[name] == current {
+				v.removeEntryLocked(name, nil)
+			}
+		})
+	})
+}
+
+// scheduleExpiry ends the entries of source, which has just ended, once the view has made no progress for reconnectGrace.
+func (v *view) scheduleExpiry(source *announceStream) {
+	deadline := time.Now().Add(leaseDuration)
+	cause := context.Cause(source.session.Context())
+	if _, wasClosed := errors.AsType[*transport.Error](cause); cause != nil && !wasClosed && v.isWatched && source.leases == nil {
+		deadline = deadline.Add(-silenceDetectionTime) // No lease covers the time for which the relay has been silent.
+	}
+	var expireEntries func()
+	expireEntries = func() {
+		v.changeEntries(func() {
+			if delay := min(time.Until(v.progressTime.Add(reconnectGrace)), time.Until(deadline)); delay > 0 {
+				time.AfterFunc(delay, expireEntries)
+				return
+			}
+			for name, current := range v.entries {
+				if current.source == source {
+					v.removeEntryLocked(name, nil)
+				}
+			}
+		})
+	}
+	time.AfterFunc(reconnectGrace, expireEntries)
+}
+
+// waitForHandover returns sessionOverlap after the latest session has sent the client's names, and has last taken over an entry.
+func (c *Client) waitForHandover() {
+	if session, _ := c.getSession(); c.publisher.CountBroadcasts() > 0 {
+		_ = session.WaitUntilAnnounced(c.ctx) // After a failure, the next session has the overlap to announce them.
+	}
+	for delay := sessionOverlap; delay > 0; {
+		time.Sleep(delay)
+		delay = 0
+		c.mutex.Lock()
+		for v := range c.views {
+			delay = max(delay, time.Until(v.progressTime.Add(sessionOverlap)))
+		}
+		c.mutex.Unlock()
+	}
+}
