@@ -54,6 +54,7 @@ type view struct {
 	isBound     bool
 	isChild     bool
 	isDue       bool // The set is in dueSets.
+	isStampDue  bool // On the control stream.
 }
 
 func (p *Peer) resetView(index uint32) {
@@ -64,7 +65,7 @@ func (p *Peer) resetView(index uint32) {
 }
 
 func (p *Peer) queueSet(s *Set) {
-	if v := &p.views[s.index]; !v.isDue && (!v.isBound || v.version < s.version && p.table.isForwarded(s)) {
+	if v := &p.views[s.index]; !v.isDue && (!v.isBound || v.isStampDue || v.version < s.version && p.table.isForwarded(s)) {
 		v.isDue, p.dueSets = true, append(p.dueSets, s)
 		p.wake()
 	}
@@ -111,12 +112,12 @@ func (p *Peer) AppendChanges(output []byte, dating Dating) []byte {
 // appendSet offers a set only while it is leased, so that one of a dead origin cannot circulate.
 func (p *Peer) appendSet(output []byte, s *Set, dating Dating) []byte {
 	v := &p.views[s.index]
-	v.isDue = false
+	needsStamp := !v.isBound || v.isStampDue
+	v.isDue, v.isStampDue = false, false
 	isBehind := v.version < s.version && p.table.isForwarded(s)
 	if !s.isLeased() && (!isBehind || v.version == 0 && s.version != finalVersion) {
 		return output
 	}
-	needsStamp := !v.isBound
 	if !v.isBound {
 		var valueOffset int
 		output, valueOffset = beginKeyItem(output, typeBinding, s.getKey())
@@ -215,15 +216,25 @@ func (p *Peer) handleItems(items []byte, isOrdered bool) error {
 		case typeChanges, typeSnapshotPart, typeSnapshot:
 			p.readVersion(&r, itemType)
 		case typeForget:
-			if s := p.table.setsByKey[readKey(&r)]; s != nil {
-				p.views[s.index].version, p.views[s.index].exchangedAt = 0, timing.Never
-			}
+			p.forgetSet(readKey(&r))
 		}
 		if r.Err != nil {
 			return r.Err
 		}
 	}
 	return nil
+}
+
+// forgetSet also removes the binding, so that no stamp of the next set with that index is taken for this one's.
+func (p *Peer) forgetSet(key setKey) {
+	if s := p.table.setsByKey[key]; s != nil {
+		p.views[s.index].version, p.views[s.index].exchangedAt = 0, timing.Never
+	}
+	for index, boundKey := range p.boundKeys {
+		if boundKey == key {
+			p.boundKeys[index], p.boundSets[index] = setKey{}, 0
+		}
+	}
 }
 
 func readKey(r *field.Reader) setKey {

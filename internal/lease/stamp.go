@@ -116,7 +116,12 @@ func (p *Peer) AppendStamps(output []byte, dating Dating) []byte {
 		if p.table.summaries[index].version == 0 {
 			isBackupDue = gain >= unusedSetInterval
 		}
-		if gain > 0 && v.isBound && (v.isChild || isBackupDue) {
+		switch {
+		case gain <= 0 || !v.isBound || !v.isChild && !isBackupDue:
+		case p.table.summaries[index].needsOrderedStamps:
+			v.isStampDue = true
+			p.queueSet(p.table.sets[index])
+		default:
 			p.writeStamps(&w, uint32(index))
 		}
 	}

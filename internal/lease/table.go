@@ -15,7 +15,8 @@ import (
 const (
 	maxSets    = 1 << 14
 	maxMembers = 1 << 22
-	// indexQuarantine keeps a stamp that overtakes the control stream from being taken for another set's.
+	// indexQuarantine keeps a stamp from being taken for another set's. An index stays free for that long, since
+	// messages can be late. Its next set then uses no messages for that long, since they can overtake the binding.
 	indexQuarantine = 2 * timing.CloseTimeout
 )
 
@@ -63,6 +64,8 @@ type summary struct {
 	hops         uint8
 	// isSplit is set if stamps of several hop counts are forwarded, of which heardAt is the newest.
 	isSplit bool
+	// needsOrderedStamps is set while a peer may still have the index bound to its previous set.
+	needsOrderedStamps bool
 }
 
 type freeIndex struct {
@@ -86,15 +89,16 @@ func (t *Table) getSet(key setKey) *Set {
 	for hops := range s.heardAt {
 		s.heardAt[hops] = timing.Never
 	}
+	isIndexReused := len(t.freeIndexes) > 0 && t.clock.Now-t.freeIndexes[0].freedAt >= indexQuarantine
 	switch {
-	case len(t.freeIndexes) > 0 && t.clock.Now-t.freeIndexes[0].freedAt >= indexQuarantine:
+	case isIndexReused:
 		s.index, t.freeIndexes = t.freeIndexes[0].index, t.freeIndexes[1:]
 	case len(t.sets) < maxSets:
 		s.index, t.sets, t.summaries = uint32(len(t.sets)), append(t.sets, nil), append(t.summaries, summary{})
 	default:
 		return nil
 	}
-	t.sets[s.index], t.summaries[s.index], t.setsByKey[key] = s, summary{heardAt: timing.Never}, s
+	t.sets[s.index], t.summaries[s.index], t.setsByKey[key] = s, summary{heardAt: timing.Never, needsOrderedStamps: isIndexReused}, s
 	for _, p := range t.peers {
 		p.resetView(s.index)
 	}
@@ -151,6 +155,8 @@ func (t *Table) Tick() {
 		case s == nil:
 		case s != t.local && now-max(s.createdAt, s.heardAt[chain.MaxHops]) > timing.Retention:
 			t.removeSet(s)
+		case t.summaries[index].needsOrderedStamps && now-s.createdAt >= indexQuarantine:
+			t.summaries[index].needsOrderedStamps = false
 		case now-s.changedAt > timing.Lease:
 			s.log.removeAll()
 		}
@@ -160,7 +166,7 @@ func (t *Table) Tick() {
 func (t *Table) removeSet(s *Set) {
 	t.listener.HandleRemovedSet(s)
 	for _, p := range t.peers {
-		if p.views[s.index].version > 0 {
+		if v := p.views[s.index]; v.version > 0 || v.isBound {
 			p.forgottenKeys = append(p.forgottenKeys, s.getKey())
 		}
 		p.resetView(s.index)
