@@ -1,9 +1,17 @@
 package announce
 
+import (
+	"iter"
+	"math/bits"
+
+	"github.com/relaymesh/relaymesh/internal/bitset"
+)
+
 // indexSet is a bit set of publications. The zero value is dense, which suits a watcher of all names.
 type indexSet struct {
 	denseWords  []uint64
 	sparseWords map[uint32]uint64 // The words that are not zero, or nil if the set is dense.
+	memberCount int
 }
 
 // newSparseSet returns a set that is small for a narrow prefix, and under a byte per name for a wide one.
@@ -31,7 +39,28 @@ func (s *indexSet) setMember(index uint32, isMember bool) bool {
 	default:
 		s.sparseWords[wordIndex] = word ^ bit
 	}
+	if isMember {
+		s.memberCount++
+	} else {
+		s.memberCount--
+	}
 	return true
+}
+
+// iterateIndexes yields the members in any order.
+func (s *indexSet) iterateIndexes() iter.Seq[uint32] {
+	if s.sparseWords == nil {
+		return bitset.Set(s.denseWords).IterateMembers()
+	}
+	return func(yield func(uint32) bool) {
+		for wordIndex, word := range s.sparseWords {
+			for ; word != 0; word &= word - 1 {
+				if !yield(wordIndex*64 + uint32(bits.TrailingZeros64(word))) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // addIndex reports whether index was absent.

@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -54,6 +55,25 @@ const (
 
 // HasStarted reports whether the Active of the publication with this Index was output, and its Ended is not queued.
 func (w *Watcher) HasStarted(index uint32) bool { return w.active.hasIndex(index) }
+
+// IterateStarted yields the members of set for which HasStarted holds. It visits the smaller of the two sets.
+func (w *Watcher) IterateStarted(set *routing.PublicationSet) iter.Seq[*routing.Publication] {
+	return func(yield func(*routing.Publication) bool) {
+		if set.MaxCount <= w.active.memberCount {
+			for p := range set.IteratePublications() {
+				if w.active.hasIndex(p.Index) && !yield(p) {
+					return
+				}
+			}
+			return
+		}
+		for index := range w.active.iterateIndexes() {
+			if p := w.announcer.table.GetPublication(index); set.HasPublication(p) && !yield(p) {
+				return
+			}
+		}
+	}
+}
 
 func (w *Watcher) wakeReader() {
 	if !w.isAwake {

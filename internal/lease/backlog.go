@@ -56,5 +56,7 @@ func (b *backlog) ApplyVersions() {
 	for _, version := range b.versions {
 		version.set.maxHeardAt = timing.Infinity
 	}
-	b.versions, b.encoded, b.changeCount = b.versions[:0], b.encoded[:0], 0
+	if b.versions, b.encoded, b.changeCount = b.versions[:0], b.encoded[:0], 0; cap(b.encoded) > maxLogBytes {
+		b.versions, b.encoded = nil, nil
+	}
 }

@@ -104,6 +104,6 @@ func (l *memberList) removeHoles() {
 		l.mergeUnsorted()
 	}
 	if l.holeCount > len(l.members)/2 {
-		l.members, l.holeCount = l.ListMembers(), 0
+		l.members, l.holeCount = append([]Member(nil), slices.DeleteFunc(l.members, isHole)...), 0
 	}
 }

@@ -287,7 +287,8 @@ func FuzzNode(f *testing.F) {
 			r.mesh.RunUntilIdle()
 			r.checkWatcher()
 			statistics := r.Table.GetStatistics()
-			require.LessOrEqual(t, statistics.RecordCount-statistics.TombstoneCount, fuzzMaxBroadcasts)
+			require.LessOrEqual(t, statistics.RecordCount-statistics.TombstoneCount-statistics.UncountedCount, fuzzMaxBroadcasts)
+			require.LessOrEqual(t, statistics.RecordCount-statistics.TombstoneCount, 4*fuzzMaxBroadcasts)
 			for _, p := range r.peers {
 				if p.Link.IsClosed() {
 					r.reconnectPeer(p)
@@ -303,7 +304,7 @@ func FuzzNode(f *testing.F) {
 		r.Session.Close()
 		r.advanceTicks(int(3 * timing.Retention / timing.Tick))
 		remaining := r.Table.GetStatistics()
-		require.Zero(t, remaining.RecordCount|remaining.ChainCount|remaining.AnnouncedCount|remaining.TombstoneCount|remaining.WaitingCount, "%+v", remaining)
+		require.Zero(t, remaining.RecordCount|remaining.ChainCount|remaining.AnnouncedCount|remaining.TombstoneCount|remaining.UncountedCount|remaining.WaitingCount, "%+v", remaining)
 		require.Equal(t, 1, r.Table.Leases.CountSets())
 	})
 }

@@ -70,11 +70,16 @@ func (b *Batch) IsFull() bool {
 //
 // No relay knows what a credential publishes at the others. Each allows it only as many
 // records as the table has free, so that at N relays it leaves 1/(N+1) of the table.
-func (b *Batch) AcquireBroadcast(nameBytes int) *Refusal {
+func (b *Batch) AcquireBroadcast(nameBytes int) *Refusal { return b.acquireBroadcast(nameBytes, 1) }
+
+// AcquireTakeover is AcquireBroadcast for a start that needs no room in the routing table.
+func (b *Batch) AcquireTakeover(nameBytes int) *Refusal { return b.acquireBroadcast(nameBytes, 0) }
+
+func (b *Batch) acquireBroadcast(nameBytes int, recordCount int64) *Refusal {
 	s := b.session
 	s.ledger.mutex.Lock()
 	defer s.ledger.mutex.Unlock()
-	if s.accounts[scopeCredential].amounts[resourceBroadcasts] >= max(minTableShare, b.freeRecordCount) {
+	if recordCount > 0 && s.accounts[scopeCredential].amounts[resourceBroadcasts] >= max(minTableShare, b.freeRecordCount) {
 		return refusalTableShare
 	}
 	if refusal := s.acquireLocked(resourceBroadcasts, 1); refusal != nil {
@@ -84,7 +89,7 @@ func (b *Batch) AcquireBroadcast(nameBytes int) *Refusal {
 		s.addLocked(resourceBroadcasts, -1)
 		return refusal
 	}
-	b.freeRecordCount--
+	b.freeRecordCount -= recordCount
 	b.nameBytes += nameBytes
 	return nil
 }

@@ -1,11 +1,12 @@
 package relay
 
 import (
-	"slices"
+	"math"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
@@ -129,21 +130,18 @@ func (l *leaseReporter) convertOutputLocked(output []byte, sources []announceSou
 // appendOriginLeasesLocked appends the leases of the started publications that lag behind their origin,
 // and then the origin's. It forgets an origin that has no announced broadcast.
 func (l *leaseReporter) appendOriginLeasesLocked(leases []v1.Lease, originID uint64, sources []announceSource, now timing.Time) []v1.Lease {
-	table := l.relay.node.Table
-	var lagging []v1.Lease
-	heardAt, isAnnounced := table.GetOriginHeardAt(originID, func(index uint32) {
-		if slices.ContainsFunc(sources, func(s announceSource) bool { return s.watcher.HasStarted(index) }) {
-			p := table.GetPublication(index)
-			lagging = append(lagging, newLease(originID, p.ID, now-p.GetHeardAt()))
-		}
-	})
-	if !isAnnounced {
+	evidence := l.relay.node.Table.GetOriginLease(originID)
+	if evidence == nil {
 		delete(l.heardAt, originID)
 		return leases
 	}
-	isFresh := now-heardAt < timing.FreshAge
-	if len(lagging) > maxExactLeaseCount && isFresh { // A slow publisher can lag for as long as it is connected.
-		heardAt -= timing.SlowPublisherLag
+	heardAt, isFresh, maxCount := evidence.HeardAt, now-evidence.HeardAt < timing.FreshAge, math.MaxInt
+	if isFresh {
+		maxCount = maxExactLeaseCount + 1
+	}
+	lagging := listStartedLeases(sources, &evidence.Lagging, maxCount, now)
+	if len(lagging) == maxCount { // A slow publisher can lag for as long as it is connected.
+		heardAt, lagging = heardAt-timing.SlowPublisherLag, listStartedLeases(sources, &evidence.Late, math.MaxInt, now)
 	}
 	originLease := newLease(originID, 0, now-heardAt)
 	for _, lease := range lagging {
@@ -154,6 +152,18 @@ func (l *leaseReporter) appendOriginLeasesLocked(leases []v1.Lease, originID uin
 	}
 	l.heardAt[originID] = heardAt
 	return append(leases, originLease)
+}
+
+// listStartedLeases returns the leases of at most maxCount members of set that sources have started.
+func listStartedLeases(sources []announceSource, set *routing.PublicationSet, maxCount int, now timing.Time) (leases []v1.Lease) {
+	for _, source := range sources {
+		for p := range source.watcher.IterateStarted(set) {
+			if leases = append(leases, newLease(p.GetOriginID(), p.ID, now-p.GetHeardAt())); len(leases) == maxCount {
+				return leases
+			}
+		}
+	}
+	return leases
 }
 
 // getDelayToLeaseEnd returns when the relay will have either renewed or ended the oldest of leases.

@@ -82,7 +82,7 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) 
 		l.setState(p, member.State)
 		o.requestSelection()
 		if o.waiting.Remove(p.slot) {
-			t.listener.HandleChange(p)
+			t.reportChange(p)
 		}
 	}
 }
@@ -90,6 +90,7 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) 
 // ApplyLiveSets applies the versions that have arrived, and ends the publications that have left.
 // The first three loops are plain loads, so that the processor overlaps the cache misses of a whole batch.
 func (t *Table) ApplyLiveSets() {
+	t.isBatchingChanges = true
 	t.Leases.ApplyVersions()
 	for batch := range slices.Chunk(t.departures, 64) {
 		for _, p := range batch {
@@ -110,7 +111,8 @@ func (t *Table) ApplyLiveSets() {
 			p.endByLiveSet()
 		}
 	}
-	t.departures = t.departures[:0]
+	t.departures = nil
+	t.reportBatchedChanges()
 }
 
 func (t leaseListener) HandleRenewal(set *lease.Set) {
@@ -220,28 +222,6 @@ func (p *Publication) GetListedAt() timing.Time {
 	return p.origin.table.clock.Now
 }
 
-// GetOriginHeardAt returns the latest evidence for any of an origin's announced publications, if there are any.
-// It passes the Index of each announced publication that this evidence does not cover to visitUncovered.
-func (t *Table) GetOriginHeardAt(originID uint64, visitUncovered func(index uint32)) (heardAt timing.Time, isAnnounced bool) {
-	o := t.origins[originID]
-	if o == nil || o.announced.IsEmpty() {
-		return timing.Never, false
-	}
-	heardAt = timing.Never
-	for evidenceAt, covered := range o.iterateEvidence(chain.MaxHops, true) {
-		if evidenceAt > heardAt && covered.Intersects(o.announced) {
-			heardAt = evidenceAt
-		}
-	}
-	uncovered := t.copySet(o.announced)
-	o.removeCovered(uncovered, heardAt, chain.MaxHops)
-	for slot := range uncovered.IterateMembers() {
-		visitUncovered(o.slots[slot] - 1)
-	}
-	t.releaseSet(uncovered)
-	return heardAt, true
-}
-
 func (t *Table) isFresh(heardAt timing.Time) bool { return t.clock.Now-heardAt < timing.FreshAge }
 
 // SetAnnounced records whether subscribers see the publication. The table then watches its lease.
@@ -249,6 +229,7 @@ func (p *Publication) SetAnnounced(isAnnounced bool) {
 	o := p.origin
 	if p.setFlag(flagAnnounced, isAnnounced); isAnnounced {
 		o.announced.Add(p.slot)
+		o.addToLease(p)
 		o.leaseReviewAt = min(o.leaseReviewAt, o.table.clock.Now+timing.Tick)
 		o.scheduleReview(o.leaseReviewAt)
 	} else {
@@ -303,7 +284,7 @@ func (o *origin) reviewLeases() {
 		waiting := t.copySet(o.waiting)
 		o.waiting.Clear()
 		for slot := range waiting.IterateMembers() {
-			t.listener.HandleChange(o.getSlot(slot))
+			t.reportChange(o.getSlot(slot))
 		}
 		t.releaseSet(waiting)
 	}
@@ -349,7 +330,7 @@ func (o *origin) expireLeases() (nextExpiry timing.Time) {
 		if p := o.getSlot(slot); p.GetLeaseExpiry() > now {
 			nextExpiry = min(nextExpiry, p.GetLeaseExpiry())
 		} else if !mutation.IsActive(mutation.Lease) {
-			t.listener.HandleChange(p)
+			t.reportChange(p)
 		}
 	}
 	t.releaseSet(covered)

@@ -16,6 +16,7 @@ type Statistics struct {
 	UnroutedCount  int // Announced publications without a route.
 	LocalCount     int
 	TombstoneCount int
+	UncountedCount int // Publications that have not ended, and that Config.MaxBroadcasts does not count.
 	ChainCount     int // Without the local one.
 	WaitingCount   int // Publications that wait for evidence.
 	LongestRoute   int // In hops.

@@ -41,16 +41,20 @@ func (s *store) findEntry(name []byte, hash uint32) uint32 {
 
 func (s *store) addName(hash uint32, p *Publication) {
 	if s.nameCount++; s.nameCount*4 > len(s.entries)*3 {
-		previous := s.entries
-		s.entries = make([]nameEntry, 2*len(previous))
-		clear(s.entries) // A fresh page that is first read and then written faults twice.
-		for _, entry := range previous {
-			if entry.handle != 0 {
-				s.insertEntry(entry)
-			}
-		}
+		s.resizeEntries(2 * len(s.entries))
 	}
 	s.insertEntry(nameEntry{hash, p.getHandle()})
+}
+
+func (s *store) resizeEntries(entryCount int) {
+	previous := s.entries
+	s.entries = make([]nameEntry, entryCount)
+	clear(s.entries) // A fresh page that is first read and then written faults twice.
+	for _, entry := range previous {
+		if entry.handle != 0 {
+			s.insertEntry(entry)
+		}
+	}
 }
 
 func (s *store) insertEntry(entry nameEntry) {
@@ -76,7 +80,9 @@ func (s *store) replaceName(p, replacement *Publication) {
 		}
 	}
 	s.entries[gap] = nameEntry{}
-	s.nameCount--
+	if s.nameCount--; max(s.nameCount, pageSize)*16 < len(s.entries) {
+		s.resizeEntries(len(s.entries) / 4)
+	}
 }
 
 // nameArena cuts names from chunks, which spares the garbage collector an object for each.

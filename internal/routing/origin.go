@@ -10,6 +10,9 @@ import (
 // sweepInterval is the least time between two attempts to free a publication.
 const sweepInterval = 4 * timing.Tick
 
+// maxSweepVisits bounds one sweep, whose remainder is bulk work. To free a publication visits each of its siblings.
+const maxSweepVisits = 1 << 17
+
 // origin is everything that this relay knows about the publications of one relay.
 type origin struct {
 	table *Table
@@ -18,12 +21,14 @@ type origin struct {
 
 	slots     []uint32 // Handles.
 	freeSlots []uint32
+	peakCount int // Of the publications, since releaseMemory last had an effect.
 	// byID has the local publications, and those for which no live set has a handle.
 	byID map[uint64]*Publication
 
 	// Sets of slots. An end is only added to ended; applyEnds removes it from the routes.
 	allocated  bitset.Set
 	ended      bitset.Set
+	expired    bitset.Set // Those with flagExpired.
 	routed     bitset.Set // The union of the routes' selections.
 	announced  bitset.Set
 	waiting    bitset.Set // For evidence.
@@ -34,6 +39,10 @@ type origin struct {
 	routes    []*Route
 	listings  []*listing
 	neighbors []neighbor // By the peer's column.
+	lease     *OriginLease
+	// namesAtLimit are the names of which a claim was refused for maxSiblings.
+	namesAtLimit  map[string]struct{}
+	limitReviewAt timing.Time
 	tree
 	offers
 	hints
@@ -138,10 +147,12 @@ func (o *origin) reviewState() {
 	o.reviewHopLimit()
 	o.reviewLeases()
 	o.reviewProofs()
+	o.reviewNamesAtLimit()
 	o.reviewRequests()
 	o.reviewOffers()
 	o.reviewDeferredEnds()
 	o.rotateRecent()
+	o.reviewExpired()
 	o.sweepPublications()
 	o.removeIfUnused()
 }
@@ -152,7 +163,8 @@ func (o *origin) endPublication(p *Publication, isFlooded bool) {
 		return
 	}
 	t := o.table
-	p.flags, p.heardAt, o.hasUnappliedEnds = p.flags|flagEnded, t.clock.Now, true
+	p.setCountedFlag(flagEnded, true)
+	p.heardAt, o.hasUnappliedEnds = t.clock.Now, true
 	o.ended.Add(p.slot)
 	o.markEnds(!isFlooded)
 	o.scheduleSweep(t.clock.Now + timing.Retention)
@@ -160,7 +172,7 @@ func (o *origin) endPublication(p *Publication, isFlooded bool) {
 		o.scheduleSweep(t.clock.Now)
 	}
 	p.endTwins()
-	t.listener.HandleChange(p)
+	t.reportChange(p)
 	if p.IsSubscribed() || t.reportsAllRoutes {
 		t.listener.HandleRouteChange(p)
 	}
@@ -218,16 +230,24 @@ func (o *origin) sweepPublications() {
 	for _, r := range o.routes {
 		unused.RemoveAll(r.members)
 	}
+	visitCount := 0
 	for slot := range unused.IterateMembers() {
+		if visitCount >= maxSweepVisits {
+			o.sweepAt = now
+			o.queueReview()
+			return
+		}
 		p := o.getSlot(slot)
 		expiresAt := max(p.heardAt, p.Gate) + timing.Retention
 		if (now >= expiresAt || p.IsEnded() && t.statistics.TombstoneCount > t.config.MaxBroadcasts) &&
 			!p.IsAnnounced() && !o.isExported(p) && (!o.isLocal() || p.IsEnded()) {
+			visitCount += countSiblings(p, 0)
 			o.freePublication(p)
 		} else {
 			o.scheduleSweep(max(expiresAt, now+sweepInterval))
 		}
 	}
+	o.releaseMemory()
 }
 
 func (o *origin) removeIfUnused() {

@@ -286,8 +286,7 @@ func (p *Peer) HandleClaim(received chain.Chain, id uint64, name []byte) *Public
 	}
 	if refusal != RefusalNone {
 		if t.statistics.Refusals[refusal]++; refusal == RefusalTableFull && r != nil && p.leases != nil {
-			r.origin.hasDroppedClaims = true
-			r.origin.scheduleReview(t.clock.Now)
+			r.origin.recordDroppedClaim(name)
 		} else if refusal == RefusalTableFull {
 			p.droppedCount++
 		}

@@ -279,7 +279,7 @@ func (o *origin) reportChanges(changed, wasRouted bitset.Set) {
 	o.queueHint(changed)
 	changed.RemoveAll(o.announced)
 	for slot := range changed.IterateMembers() {
-		t.listener.HandleChange(o.getSlot(slot))
+		t.reportChange(o.getSlot(slot))
 	}
 	for slot := range reported.IterateMembers() {
 		t.listener.HandleRouteChange(o.getSlot(slot))

@@ -36,6 +36,9 @@ const (
 	flagSubscribed
 	flagUniqueID // It has been in a live set.
 	flagInByID
+	flagTwin    // It has had a twin.
+	flagExpired // It is not announced, and no link that works has a claim of it.
+	flagExempt  // A sibling counts against Config.MaxBroadcasts in its place.
 )
 
 func (p *Publication) setFlag(flag uint8, isSet bool) {
@@ -90,6 +93,9 @@ func (p *Publication) IterateSiblings() iter.Seq[*Publication] {
 // has one for each external relay at which a chain of it begins.
 func (p *Publication) IterateTwins() iter.Seq[*Publication] {
 	return func(yield func(*Publication) bool) {
+		if p.flags&flagTwin == 0 {
+			return
+		}
 		for sibling := range p.IterateSiblings() {
 			if sibling != p && sibling.ID == p.ID && !yield(sibling) {
 				return
@@ -103,14 +109,14 @@ const (
 	pageSize = 512
 	// maxEndedSiblings bounds the cost of a publisher that starts and ends in a loop.
 	maxEndedSiblings = 16
-	maxSiblings      = 1024
 )
 
 // store holds the publications in pages, so that they are adjacent and growth copies nothing.
 type store struct {
-	pages       [][]Publication // A pointer to an array would cost a load of its first byte at each use.
-	freeIndexes []uint32
-	indexLimit  uint32
+	pages         [][]Publication // A pointer to an array would cost a load of its first byte at each use.
+	pageUseCounts []uint16
+	freeIndexes   []uint32
+	indexLimit    uint32
 	nameIndex
 	nameArena
 }
@@ -172,28 +178,15 @@ func (o *origin) removeByID(p *Publication) {
 	p.flags &^= flagInByID
 }
 
-// IsFull reports whether a new publication would be refused.
-func (t *Table) IsFull() bool { return t.CountFreeCapacity() <= 0 }
-
-// CountFreeCapacity returns how many more publications the table takes.
-func (t *Table) CountFreeCapacity() int {
-	return t.config.MaxBroadcasts - t.countPublications() + t.statistics.TombstoneCount
-}
-
 // insertPublication returns a new publication, or nil if a limit is reached. first is any one of the same name, or nil.
 func (o *origin) insertPublication(name []byte, hash uint32, id uint64, first *Publication) *Publication {
 	t := o.table
 	first, siblingCount := pruneSiblings(first)
-	if t.IsFull() || siblingCount >= maxSiblings {
+	if !t.hasCapacity(first) || siblingCount >= maxSiblings {
 		return nil
 	}
-	index := takeIndex(&t.freeIndexes, t.indexLimit)
-	if index == t.indexLimit {
-		if t.indexLimit++; index%pageSize == 0 {
-			t.pages = append(t.pages, make([]Publication, pageSize))
-		}
-	}
-	p := t.getByHandle(index + 1)
+	p := t.allocatePublication()
+	index := p.Index
 	*p = Publication{
 		ID: id, Name: t.copyName(name), Gate: timing.Never, origin: o, heardAt: timing.Never,
 		Index: index, slot: takeIndex(&o.freeSlots, uint32(len(o.slots))), sibling: index,
@@ -202,11 +195,13 @@ func (o *origin) insertPublication(name []byte, hash uint32, id uint64, first *P
 		t.addName(hash, p)
 	} else {
 		p.sibling, first.sibling = first.sibling, index
+		p.markTwins()
+		updateExemption(first)
 	}
 	if int(p.slot) == len(o.slots) {
 		o.slots = append(o.slots, 0)
 	}
-	o.slots[p.slot] = p.getHandle()
+	o.slots[p.slot], o.peakCount = p.getHandle(), max(o.peakCount, o.countPublications())
 	o.allocated.Add(p.slot)
 	for _, l := range o.listings {
 		if member := l.set.FindMember(id); member != nil && member.Handle == 0 {
@@ -224,6 +219,14 @@ func (o *origin) insertPublication(name []byte, hash uint32, id uint64, first *P
 	return p
 }
 
+func (p *Publication) markTwins() {
+	for sibling := range p.IterateSiblings() {
+		if sibling != p && sibling.ID == p.ID {
+			p.flags, sibling.flags = p.flags|flagTwin, sibling.flags|flagTwin
+		}
+	}
+}
+
 // takeIndex removes and returns a free index, or returns next if there is none.
 func takeIndex(freeIndexes *[]uint32, next uint32) uint32 {
 	if last := len(*freeIndexes) - 1; last >= 0 {
@@ -232,7 +235,7 @@ func takeIndex(freeIndexes *[]uint32, next uint32) uint32 {
 	return next
 }
 
-// pruneSiblings frees the oldest tombstone of a name that has too many, and returns a publication that remains.
+// pruneSiblings frees the oldest tombstone of a name that has too many, and returns a publication that remains. siblingCount excludes tombstones.
 func pruneSiblings(first *Publication) (remaining *Publication, siblingCount int) {
 	var oldest *Publication
 	endedCount := 0
@@ -244,7 +247,7 @@ func pruneSiblings(first *Publication) (remaining *Publication, siblingCount int
 		}
 	}
 	if endedCount < maxEndedSiblings {
-		return first, siblingCount
+		return first, siblingCount - endedCount
 	}
 	first.origin.markEnds(true)
 	if oldest != nil {
@@ -252,7 +255,7 @@ func pruneSiblings(first *Publication) (remaining *Publication, siblingCount int
 		oldest.origin.applyEnds()
 		oldest.origin.freePublication(oldest)
 	}
-	return first, siblingCount
+	return first, siblingCount - endedCount
 }
 
 // freePublication requires that no route, export or subscriber refers to p.
@@ -268,7 +271,10 @@ func (o *origin) freePublication(p *Publication) {
 		previous.sibling = p.sibling
 	}
 	o.removeByID(p)
-	if p.IsEnded() {
+	if p.isLive() {
+		updateExemption(previous)
+	}
+	if p.setCountedFlag(flagExpired|flagExempt, false); p.IsEnded() {
 		t.statistics.TombstoneCount--
 	}
 	for _, l := range o.listings {
@@ -284,8 +290,9 @@ func (o *origin) freePublication(p *Publication) {
 	o.newest.Remove(p.slot)
 	o.waiting.Remove(p.slot)
 	o.subscribed.Remove(p.slot)
-	o.slots[p.slot], o.freeSlots, t.freeIndexes = 0, append(o.freeSlots, p.slot), append(t.freeIndexes, p.Index)
+	o.expired.Remove(p.slot)
+	o.slots[p.slot], o.freeSlots = 0, append(o.freeSlots, p.slot)
 	name := p.Name
-	*p = Publication{}
+	t.releasePublication(p)
 	t.releaseName(name)
 }

@@ -21,6 +21,7 @@ import (
 type Listener interface {
 	// HandleChange is called when a publication ends; when it gains a route, unless it is
 	// announced; when its lease expires while it is announced; and after AwaitEvidence.
+	// One call can stand for the changes of several publications of a name.
 	HandleChange(publication *Publication)
 	// HandleNewPublication is called before any other method for a publication.
 	HandleNewPublication(publication *Publication)
@@ -35,7 +36,7 @@ type Config struct {
 	Seed uint64
 	// WallClockAtZero is the wall clock at Time 0. It orders concurrent publishers and has no influence on any promise.
 	WallClockAtZero time.Time
-	// MaxBroadcasts limits the publications that have not ended. Zero means MaxPublications.
+	// MaxBroadcasts limits the live publications, as capacity.go counts them. Zero means MaxPublications.
 	MaxBroadcasts int
 	// NoTransit restricts exports to this relay's own publications.
 	NoTransit bool
@@ -69,6 +70,7 @@ type Table struct {
 	budget
 	localState
 	drainState
+	changeBatch
 	defaultSupplier defaultSupplier
 
 	unleasedPathAt   timing.Time // The last review of an origin whose path lacks leases.
@@ -186,8 +188,11 @@ func (t *Table) CountReviewItems() int { return t.Leases.CountQueuedChanges() + 
 func (t *Table) Review() {
 	t.ApplyLiveSets()
 	t.Leases.FlushLocalChanges()
-	for index := 0; index < len(t.dueOrigins); index++ { //nolint:intrange // A review can request another.
-		t.dueOrigins[index].reviewState()
+	for index := 0; index < len(t.dueOrigins); { // A review or a report can request another review.
+		for t.isBatchingChanges = true; index < len(t.dueOrigins); index++ {
+			t.dueOrigins[index].reviewState()
+		}
+		t.reportBatchedChanges()
 	}
 	for _, o := range t.endedOrigins {
 		o.queueEnds()
