@@ -34,12 +34,12 @@ type client struct {
 	watchLimiter     *rate.Limiter
 	subscribeLimiter *rate.Limiter
 	tablePacer       tablePacer
+	evidence         clientEvidence
 
 	// The fields below are guarded by Relay.mutex.
 	// publisher is nil until the first broadcast. Only readAnnouncements changes it.
-	publisher        *routing.PublisherSession
-	cancelListing    context.CancelFunc // Nil unless a listing is requested.
-	pendingPingCount int
+	publisher     *routing.PublisherSession
+	cancelListing context.CancelFunc // Nil unless a listing is requested.
 }
 
 func (r *Relay) acceptClients() {

@@ -9,17 +9,12 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/routing"
-	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-const (
-	idleClientBytes = 256
-	// maxPendingPings lets a publisher be pinged at each tick up to the round trip at which it counts as silent.
-	maxPendingPings = int(timing.SilentPublisherAge / timing.Tick)
-)
+const idleClientBytes = 256
 
 // announceReader publishes what a client announces within its grant.
 type announceReader struct {
@@ -41,7 +36,7 @@ func (c *client) readAnnouncements() {
 		return
 	}
 	reader := announceReader{client: c}
-	err = readMessages(stream, idleClientBytes, reader.handleBytes)
+	err = readMessages(&backlogReader{stream: stream, evidence: &c.evidence}, idleClientBytes, reader.handleBytes)
 	c.closePublisher()
 	if _, isTransportError := errors.AsType[*transport.Error](err); isTransportError || errors.Is(err, io.EOF) || isTimeout(err) || c.session.Context().Err() != nil {
 		transport.ResetStream(stream, reader.refusalCode)
@@ -80,12 +75,10 @@ func (c *client) waitForRate(delay time.Duration) error {
 	if delay == 0 {
 		return nil
 	}
+	c.evidence.hasBacklog.Store(false) // The limit delays starts, and must not end the live broadcasts.
 	wait.Sleep(c.session.Context(), delay)
-	for resumeTime := time.Now(); ; {
-		if aliveTime, err := c.clientSession.Ping(c.session.Context()); err != nil || aliveTime.After(resumeTime) {
-			return err
-		}
-	}
+	_, err := c.clientSession.Ping(c.session.Context())
+	return err
 }
 
 // handleBatch counts every message but the end or the confirmation of a live broadcast, which its start has paid for.
@@ -211,21 +204,4 @@ func (c *client) countBroadcastsLocked() int {
 		return 0
 	}
 	return c.publisher.GetBroadcastCount()
-}
-
-// startPingLocked runs at each tick.
-func (c *client) startPingLocked() {
-	if c.pendingPingCount >= maxPendingPings || c.countBroadcastsLocked() == 0 {
-		return
-	}
-	c.pendingPingCount++
-	go func() {
-		aliveTime, err := c.clientSession.Ping(c.session.Context())
-		c.relay.lockAndAdvance()
-		defer c.relay.unlockAndRun()
-		c.pendingPingCount--
-		if err == nil && c.publisher != nil {
-			c.publisher.HandlePingAnswer(aliveTime.Sub(c.relay.startTime))
-		}
-	}()
 }

@@ -80,6 +80,7 @@ type Relay struct {
 	dialers               map[string]*dialer
 	clients               map[*client]struct{}
 	publishingClients     map[*client]struct{}
+	pings                 pingRound
 	clientRefusals        map[string]uint64
 	busyWatcherCount      int
 	closedLinkSuspensions uint64
@@ -216,8 +217,9 @@ func (r *Relay) unlockAndRun() {
 
 // runRound is the handler of the event loop, which reads the peer socket between two calls.
 func (r *Relay) runRound() (next time.Time) {
-	r.lockAndAdvance()
+	now := r.lockAndAdvance()
 	defer r.mutex.Unlock()
+	r.pollPingsLocked(now)
 	return r.startTime.Add(r.node.Run())
 }
 
@@ -229,9 +231,7 @@ func (r *Relay) handleTickLocked() {
 			r.wakeDialersLocked(p.id)
 		}
 	}
-	for c := range r.publishingClients {
-		c.startPingLocked()
-	}
+	r.pingPublishersLocked()
 	r.isSynchronized = r.isSynchronized || r.isSynchronizedLocked(now)
 	r.yieldToAnnouncementsLocked()
 	r.tickBytes = 0

@@ -94,15 +94,13 @@ func (p *Publisher) Publish(name []byte, hopID uint64) error {
 		return ErrDraining
 	case p.findPublication(name) != nil:
 		return ErrDuplicate
+	case len(p.publications) > 0: // A start says nothing about the other names, whose ends may follow it in a backlog.
 	case clock.Now-clock.ResumedAt > 2*timing.Tick:
 		// A stall too short to notice may have delayed the announcement.
 		p.HandleHeard(max(clock.PreviousTickAt, t.stampedAt, t.localRoute.heardAt))
-	case len(p.publications) == 0 && p.heardAt < max(t.stampedAt, t.localRoute.heardAt):
+	case p.heardAt < max(t.stampedAt, t.localRoute.heardAt):
 		// The announcement may have been buffered during a stall. A ping must confirm it.
 		p.state = lease.Silent
-	}
-	if !p.isListed {
-		p.isListed, t.publishers = true, append(t.publishers, p)
 	}
 	return p.addPublication(name, hopID)
 }
@@ -117,9 +115,26 @@ func (p *Publisher) addPublication(name []byte, hopID uint64) error {
 		t.statistics.Refusals[RefusalTableFull]++
 		return ErrTableFull
 	}
-	t.owners[added], p.publications = ownership{p, len(p.publications), hopID}, append(p.publications, added)
+	p.attachPublication(added, hopID)
 	p.applyState(added)
 	return nil
+}
+
+func (p *Publisher) attachPublication(added *Publication, hopID uint64) {
+	t := p.table
+	t.owners[added], p.publications = ownership{p, len(p.publications), hopID}, append(p.publications, added)
+	if !p.isListed {
+		p.isListed, t.publishers = true, append(t.publishers, p)
+	}
+}
+
+// detachPublication leaves the entry of removed in Table.owners to the caller.
+func (p *Publisher) detachPublication(removed *Publication) {
+	t := p.table
+	position, last := t.owners[removed].position, len(p.publications)-1
+	moved := t.owners[p.publications[last]]
+	moved.position, p.publications[position] = position, p.publications[last]
+	t.owners[p.publications[last]], p.publications = moved, p.publications[:last]
 }
 
 func (p *Publisher) applyState(publication *Publication) {
@@ -158,10 +173,7 @@ func (p *Publisher) Close() {
 
 func (p *Publisher) endPublication(ended *Publication) {
 	t := p.table
-	position, last := t.owners[ended].position, len(p.publications)-1
-	moved := t.owners[p.publications[last]]
-	moved.position, p.publications[position] = position, p.publications[last]
-	t.owners[p.publications[last]], p.publications = moved, p.publications[:last]
+	p.detachPublication(ended)
 	if t.hasSuccessorAndStandby(ended) {
 		// The end could outrun the successor's claim, and subscribers would see the standby in between.
 		t.Leases.SetLocalState(ended.ID, lease.Silent)

@@ -197,20 +197,3 @@ func (p *Publisher) movePublication(moved *Publication, destination *Publisher) 
 		destination.applyState(moved)
 	}
 }
-
-func (p *Publisher) attachPublication(added *Publication, hopID uint64) {
-	t := p.table
-	t.owners[added], p.publications = ownership{p, len(p.publications), hopID}, append(p.publications, added)
-	if !p.isListed {
-		p.isListed, t.publishers = true, append(t.publishers, p)
-	}
-}
-
-// detachPublication leaves the entry of removed in Table.owners to the caller.
-func (p *Publisher) detachPublication(removed *Publication) {
-	t := p.table
-	position, last := t.owners[removed].position, len(p.publications)-1
-	moved := t.owners[p.publications[last]]
-	moved.position, p.publications[position] = position, p.publications[last]
-	t.owners[p.publications[last]], p.publications = moved, p.publications[:last]
-}

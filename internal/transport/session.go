@@ -9,6 +9,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"github.com/relaymesh/relaymesh/internal/transport/liveness"
 )
 
 // ALPN identifiers of the two protocol versions.
@@ -92,10 +94,11 @@ type Session interface {
 type ClientSession interface {
 	Session
 	// Ping sends something that every conforming client acknowledges without
-	// application involvement, and returns once input has arrived, ctx is done or the
-	// session has ended. The client was alive at or after aliveTime, which can precede
-	// the call by up to liveness.MaxInputDelay.
+	// application involvement. It returns once the client is known to have been alive at or
+	// after aliveTime, which is during the call, or once ctx is done or the session has ended.
 	Ping(ctx context.Context) (aliveTime time.Time, err error)
+	// GetPinger gives access to the steps of Ping, which do not block.
+	GetPinger() *liveness.Pinger
 }
 
 // PeerSession is a mutually authenticated session between two relays.

@@ -9,10 +9,12 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	quicpacket "github.com/relaymesh/relaymesh/internal/transport/quic"
 )
 
@@ -68,6 +70,7 @@ type gatedConnection struct {
 	inspector    *quicpacket.Inspector
 	streamCounts quicpacket.StreamCounts // Of the packets that have passed.
 	freeRequests *rate.Limiter
+	packetCount  *atomic.Uint64 // Of those that have passed.
 	// ids are the latest connection IDs that the client has used, the newest last.
 	ids     [4]connectionID
 	address netip.AddrPort
@@ -97,6 +100,7 @@ func (w secretWriter) Write(line []byte) (int, error) {
 		return 0, err
 	}
 	g, conn := w.gate, &gatedConnection{inspector: quicpacket.NewInspector(secret), freeRequests: rate.NewLimiter(freeRequestRate, freeRequestBurst)}
+	conn.packetCount = clientquic.GetPacketCounter(w.ctx)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.setAddressLocked(conn, w.address)
@@ -158,6 +162,7 @@ func (g *streamGate) admitPacket(packet []byte, address netip.AddrPort) bool {
 		return false
 	}
 	conn.streamCounts = counts
+	conn.packetCount.Add(1)
 	return true
 }
 

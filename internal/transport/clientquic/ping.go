@@ -1,6 +1,8 @@
 package clientquic
 
 import (
+	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport/liveness"
@@ -25,14 +27,34 @@ func (c *connection) sendProbe() {
 		// reset before its header for an abandoned group.
 		if probeStream, err := c.conn.OpenUniStream(); err == nil {
 			probeStream.CancelWrite(0)
+		} else {
+			c.padding.sendByte(c.conn)
 		}
 	}()
 }
 
+type packetCounterKey struct{}
+
+// WithPacketCounter returns a context for a connection whose socket counts the 1-RTT packets that it passes to quic-go.
+func WithPacketCounter(ctx context.Context) context.Context {
+	return context.WithValue(ctx, packetCounterKey{}, new(atomic.Uint64))
+}
+
+// GetPacketCounter returns the counter of WithPacketCounter, or nil.
+func GetPacketCounter(ctx context.Context) *atomic.Uint64 {
+	counter, _ := ctx.Value(packetCounterKey{}).(*atomic.Uint64)
+	return counter
+}
+
 func (c *connection) getMeasurement() liveness.Measurement {
 	statistics := c.conn.ConnectionStats()
+	var queuedCount int64
+	if c.readPacketCount != nil {
+		queuedCount = int64(c.readPacketCount.Load() - statistics.PacketsReceived)
+	}
 	return liveness.Measurement{
 		InputCount:        statistics.PacketsReceived,
+		QueuedCount:       queuedCount,
 		SampleID:          int64(statistics.LatestRTT), // quic-go does not count its samples.
 		LatestRoundTrip:   statistics.LatestRTT,
 		ExpectedRoundTrip: statistics.SmoothedRTT + 2*statistics.MeanDeviation,

@@ -3,7 +3,7 @@ package liveness
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
@@ -15,9 +15,7 @@ const (
 	acknowledgementDelay = 35 * time.Millisecond
 	// maxProbeInterval leaves six attempts within the publisher timeout of 1.25 s.
 	maxProbeInterval = 200 * time.Millisecond
-	// maxTimerLateness is the delay from which this process is taken to be short of CPU time.
-	maxTimerLateness = 100 * time.Millisecond
-	// maxPingGap is the longest time without a measurement after which the receive
+	// maxPingGap is the longest time without input after which the receive
 	// buffers count as empty. It exceeds two of the relay's ticks.
 	maxPingGap = 600 * time.Millisecond
 )
@@ -25,37 +23,73 @@ const (
 // Measurement is a snapshot of a connection's input.
 type Measurement struct {
 	InputCount uint64 // Of packets or messages.
+	// QueuedCount is the number of packets that were read from the socket and are not in InputCount, the discarded ones included.
+	QueuedCount int64
 	// SampleID changes with each sample of the round trip.
 	SampleID          int64
 	LatestRoundTrip   time.Duration
 	ExpectedRoundTrip time.Duration
 }
 
-// Pinger implements transport.ClientSession's Ping. It is safe for concurrent use.
+// Pinger dates a client by the input of its connection. It is safe for concurrent use.
 type Pinger struct {
 	SessionContext context.Context
-	// SendProbe sends something whose acknowledgement yields a sample. It must not block.
+	// SendProbe sends something whose acknowledgement yields a sample. Neither it nor GetMeasurement may block.
 	SendProbe      func()
 	GetMeasurement func() Measurement
 
-	// noBacklogTime is the latest time at which the input was known to have no backlog.
-	noBacklogTime atomic.Pointer[time.Time]
+	mutex    sync.Mutex // Guards the fields below.
+	previous Measurement
+	// pollTime is the time of previous. Input that previous lacks was read at readTime or later.
+	pollTime, readTime time.Time
+	// backlogTime is the latest time at which the input may have had a backlog, and inputTime the last poll that found input.
+	backlogTime, inputTime time.Time
+	aliveTime              time.Time
+}
+
+// PollAliveTime returns the latest time at or after which the client is known to have been alive, or the zero time.
+//
+// quic-go reports arrivals only through its statistics, or through a tracer that allocates for every
+// packet. The result therefore assumes the earliest arrival, and is the more recent the more often it is polled.
+//
+// Any input counts, so that a publisher whose media inflates its round trip stays live. After a gap, such as a pause
+// of this process, input may have waited in a buffer since before the client left. Only samples count then, until a
+// round trip has begun after the gap.
+func (p *Pinger) PollAliveTime() time.Time {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now, current := time.Now(), p.GetMeasurement()
+	if current.SampleID != p.previous.SampleID && !p.readTime.IsZero() {
+		p.raiseAliveTime(p.readTime.Add(-current.LatestRoundTrip))
+	}
+	if now.Sub(p.inputTime) > maxPingGap {
+		p.backlogTime = now
+	}
+	if current.InputCount > p.previous.InputCount {
+		if p.inputTime = now; p.aliveTime.After(p.backlogTime) {
+			p.raiseAliveTime(p.readTime.Add(-MaxInputDelay))
+		}
+	}
+	// quic-go times a packet when it reads it, which a stall can separate from its processing.
+	if p.readTime = now; current.QueuedCount > p.previous.QueuedCount {
+		p.readTime = p.pollTime
+	}
+	p.previous, p.pollTime = current, now
+	return p.aliveTime
+}
+
+func (p *Pinger) raiseAliveTime(aliveTime time.Time) {
+	if aliveTime.After(p.aliveTime) {
+		p.aliveTime = aliveTime
+	}
 }
 
 // Ping implements transport.ClientSession.
-//
-// It returns at any input, so that a publisher whose media inflates its round trip stays
-// live. That needs a recent successful Ping: after a gap, such as a pause of this process,
-// input may have waited in a buffer since before the client left. Ping then requires a
-// round trip that began during the call, or if its own timer is late, returns the start of an earlier one.
-//
-// quic-go reports arrivals only through its statistics, or through a tracer that allocates
-// for every packet. Ping therefore measures when the acknowledgement is due, and assumes
-// the earliest arrival: just after the previous measurement.
 func (p *Pinger) Ping(ctx context.Context) (aliveTime time.Time, err error) {
-	startTime, previous := time.Now(), p.GetMeasurement()
-	interval := min(previous.ExpectedRoundTrip+acknowledgementDelay, maxProbeInterval)
-	for previousTime := startTime; ; {
+	p.PollAliveTime()
+	startTime, interval := time.Now(), p.GetMeasurement().ExpectedRoundTrip+acknowledgementDelay
+	for ; !aliveTime.After(startTime); interval *= 2 {
+		interval = min(interval, maxProbeInterval)
 		p.SendProbe()
 		select {
 		case <-time.After(interval):
@@ -64,38 +98,10 @@ func (p *Pinger) Ping(ctx context.Context) (aliveTime time.Time, err error) {
 		case <-p.SessionContext.Done():
 			return time.Time{}, context.Cause(p.SessionContext)
 		}
-		currentTime, current := time.Now(), p.GetMeasurement()
-		hasSample := current.SampleID != previous.SampleID
-		sendTime := previousTime.Add(-current.LatestRoundTrip)
-		if hasSample && sendTime.After(startTime) {
-			p.raiseNoBacklogTime(previousTime)
-			return sendTime, nil
-		}
-		if current.InputCount > previous.InputCount && p.hasNoBacklog(startTime) {
-			p.raiseNoBacklogTime(startTime)
-			if hasSample {
-				return startTime.Add(-min(current.LatestRoundTrip, MaxInputDelay)), nil
-			}
-			return startTime.Add(-MaxInputDelay), nil
-		}
-		if hasSample && previousTime.After(startTime) && currentTime.Sub(previousTime) > interval+maxTimerLateness { // A later result would be older by the time that it arrives.
-			return sendTime, nil
-		}
-		if currentTime.Sub(previousTime) > maxPingGap { // This process was paused.
-			startTime = currentTime
-		}
-		previousTime, previous, interval = currentTime, current, min(2*interval, maxProbeInterval)
+		aliveTime = p.PollAliveTime()
 	}
+	return aliveTime, nil
 }
 
-func (p *Pinger) hasNoBacklog(at time.Time) bool {
-	noBacklogTime := p.noBacklogTime.Load()
-	return noBacklogTime != nil && at.Sub(*noBacklogTime) <= maxPingGap
-}
-
-// raiseNoBacklogTime may lose a concurrent update, which leaves a time that is also true.
-func (p *Pinger) raiseNoBacklogTime(at time.Time) {
-	if previous := p.noBacklogTime.Load(); previous == nil || at.After(*previous) {
-		p.noBacklogTime.Store(&at)
-	}
-}
+// GetPinger implements transport.ClientSession for a session that embeds p.
+func (p *Pinger) GetPinger() *Pinger { return p }

@@ -20,7 +20,7 @@ type scriptedConnection struct {
 	pauseDuration time.Duration
 }
 
-// runAfterRoundTrip calls test in virtual time, on a connection whose first Ping has succeeded.
+// runAfterRoundTrip calls test in virtual time, on a connection that has completed two round trips.
 func runAfterRoundTrip(t *testing.T, test func(*testing.T, *scriptedConnection)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &scriptedConnection{}
@@ -37,6 +37,8 @@ func runAfterRoundTrip(t *testing.T, test func(*testing.T, *scriptedConnection))
 		c.scheduleInput(50*time.Millisecond, time.Millisecond)
 		_, err := c.Ping(t.Context())
 		require.NoError(t, err)
+		time.Sleep(acknowledgementDelay)
+		c.pollAfterInput(time.Millisecond)
 		test(t, c)
 	})
 }
@@ -47,11 +49,19 @@ func (c *scriptedConnection) scheduleInput(delay, roundTrip time.Duration) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.measurement.InputCount++
+		c.measurement.QueuedCount = 0
 		if roundTrip > 0 {
 			c.measurement.SampleID++
 			c.measurement.LatestRoundTrip = roundTrip
 		}
 	})
+}
+
+func (c *scriptedConnection) pollAfterInput(roundTrip time.Duration) time.Time {
+	c.PollAliveTime()
+	c.scheduleInput(time.Millisecond, roundTrip)
+	time.Sleep(acknowledgementDelay)
+	return c.PollAliveTime()
 }
 
 func (c *scriptedConnection) requireNoAnswer(t *testing.T) {
@@ -67,10 +77,11 @@ func TestPingSubtractsTheDelayOfTheInput(t *testing.T) {
 		20 * time.Millisecond: 20 * time.Millisecond, 3 * time.Second: MaxInputDelay, 0: MaxInputDelay,
 	} {
 		runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
+			for range time.Second / acknowledgementDelay {
+				c.pollAfterInput(0)
+			}
 			startTime := time.Now()
-			c.scheduleInput(time.Millisecond, roundTrip)
-			aliveTime, err := c.Ping(t.Context())
-			require.NoError(t, err)
+			aliveTime := c.pollAfterInput(roundTrip)
 			assert.Equal(t, expectedAge, startTime.Sub(aliveTime), "round trip %v", roundTrip)
 		})
 	}
@@ -90,20 +101,37 @@ func TestPingAfterAGapIgnoresRoundTripsThatBeganBeforeTheCall(t *testing.T) {
 func TestPingIgnoresASampleThatWaitedThroughAPause(t *testing.T) {
 	runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
 		c.pauseDuration = 3 * time.Second
+		time.AfterFunc(time.Millisecond, c.queuePacket)
 		c.scheduleInput(c.pauseDuration+acknowledgementDelay+time.Millisecond, time.Millisecond)
 		c.requireNoAnswer(t)
 	})
 }
 
-func TestStarvedPingReturnsTheStartOfAnEarlierRoundTrip(t *testing.T) {
+func (c *scriptedConnection) queuePacket() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.measurement.QueuedCount++
+}
+
+func TestSampleThatWaitedThroughAShortStallIsNotDatedLate(t *testing.T) {
 	runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
-		const stall, roundTrip = 300 * time.Millisecond, time.Second
-		time.Sleep(time.Second)
-		startTime := time.Now()
-		c.SendProbe = func() { time.Sleep(stall) }
-		c.scheduleInput(2*stall, roundTrip)
-		aliveTime, err := c.Ping(t.Context())
-		require.NoError(t, err)
-		assert.WithinRange(t, aliveTime, startTime.Add(stall-roundTrip), startTime.Add(2*stall-roundTrip))
+		readTime := time.Now()
+		c.queuePacket()
+		time.Sleep(300 * time.Millisecond)
+		assert.False(t, c.pollAfterInput(time.Millisecond).After(readTime))
 	})
+}
+
+func TestStarvedPollReturnsTheStartOfAnEarlierRoundTrip(t *testing.T) {
+	for _, stall := range []time.Duration{300 * time.Millisecond, time.Second} {
+		runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
+			const roundTrip = time.Second
+			time.Sleep(time.Second)
+			startTime := time.Now()
+			c.PollAliveTime()
+			c.scheduleInput(stall/2, roundTrip)
+			time.Sleep(stall)
+			assert.Equal(t, startTime.Add(-roundTrip), c.PollAliveTime())
+		})
+	}
 }

@@ -15,6 +15,9 @@ func (s *Session) Ping(ctx context.Context) (aliveTime time.Time, err error) {
 	return s.pinger.Ping(ctx)
 }
 
+// GetPinger implements transport.ClientSession.
+func (s *Session) GetPinger() *liveness.Pinger { return &s.pinger }
+
 // sendProbe sends a WebSocket ping. It exists in every QMux draft, and a browser answers
 // it while the page's script is busy, which is not true of QMux's own ping.
 func (s *Session) sendProbe() {

@@ -1,0 +1,79 @@
+package relay
+
+import (
+	"bytes"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/liveness"
+)
+
+// pingFixture is a relay with one publisher of the name "live", in virtual time.
+type pingFixture struct {
+	transport.ClientSession
+	mesh        *nodetest.Mesh
+	client      *client
+	pinger      liveness.Pinger
+	measurement liveness.Measurement
+	isAnswering bool
+	probeCount  int
+}
+
+func (f *pingFixture) GetPinger() *liveness.Pinger { return &f.pinger }
+
+func newPingFixture(t *testing.T) *pingFixture {
+	f := &pingFixture{mesh: nodetest.NewMesh(t, 1), isAnswering: true}
+	f.pinger.GetMeasurement = func() liveness.Measurement { return f.measurement }
+	f.pinger.SendProbe = func() {
+		if f.probeCount++; f.isAnswering {
+			f.measurement.InputCount++
+			f.measurement.SampleID++
+		}
+	}
+	r := &Relay{node: f.mesh.Relays[0].Node, startTime: time.Now()}
+	f.client = &client{endpoint: endpoint{relay: r}, clientSession: f, publisher: r.node.Table.OpenPublisherSession(nil, func(bool) {})}
+	r.publishingClients = map[*client]struct{}{f.client: {}}
+	require.NoError(t, f.client.publisher.Publish([]byte("live"), 0))
+	f.runTicks(4)
+	return f
+}
+
+func (f *pingFixture) runTicks(tickCount int) {
+	for range tickCount {
+		f.client.relay.pingPublishersLocked()
+		time.Sleep(timing.Tick)
+		f.mesh.AdvanceTime(timing.Tick - nodetest.Step)
+		f.client.relay.pollPingsLocked(f.mesh.Now)
+		f.mesh.AdvanceTime(nodetest.Step)
+	}
+}
+
+func TestLateAnswersCauseNoFurtherProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPingFixture(t)
+		f.isAnswering, f.probeCount = false, 0
+		f.runTicks(8)
+		require.Equal(t, 8, f.probeCount)
+	})
+}
+
+func TestEvidenceDoesNotOvertakeABacklogOfAnnouncements(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPingFixture(t)
+		publication, backlogAt := f.mesh.Relays[0].FindAnnounced("live"), f.mesh.Now
+		require.Equal(t, backlogAt-timing.Tick, publication.GetHeardAt())
+		reader := &backlogReader{stream: bytes.NewReader(make([]byte, 2*idleClientBytes)), evidence: &f.client.evidence}
+		_, err := reader.Read(make([]byte, idleClientBytes))
+		require.NoError(t, err)
+		f.runTicks(2)
+		require.NoError(t, f.client.publisher.Publish([]byte("other"), 0))
+		f.runTicks(1)
+		require.Less(t, publication.GetHeardAt(), backlogAt)
+	})
+}
