@@ -23,6 +23,8 @@ const (
 	refusalLiveShare   = 0.55
 	sheddingLiveShare  = 0.65
 	collectorUsedShare = 0.7
+	// Above overrunUsedShare the guard tests whether a collection helps, so that it can shed before input has to wait.
+	overrunUsedShare = 0.72
 	// Above emergencyUsedShare the collector is not keeping up.
 	emergencyUsedShare = 0.76
 	// Heavy sessions are closed down to reliefShare, since each relief costs a collection.
@@ -71,7 +73,7 @@ type Guard struct {
 
 // New returns a guard that does nothing unless limitBytes is positive. When memory is short, it calls shedHeavySessions,
 // which reports whether it has closed sessions that held a good part of excessBytes. If there are none
-// and live memory keeps growing or an emergency lasts, it calls shedNewestSessions with the fraction of the sessions to close.
+// and live memory keeps growing or collections free too little, it calls shedNewestSessions with the fraction of the sessions to close.
 func New(limitBytes int64, shedHeavySessions func(excessBytes int64) bool, shedNewestSessions func(fraction float64)) *Guard {
 	return &Guard{limit: float64(limitBytes), shedHeavySessions: shedHeavySessions, shedNewestSessions: shedNewestSessions, startTime: time.Now()}
 }
@@ -121,9 +123,9 @@ func (g *Guard) WatchMemory(ctx context.Context) {
 		current := readUsage()
 		isInEmergency := current.usedBytes > emergencyUsedShare*g.limit
 		g.isShort.Store(isInEmergency || current.liveBytes > refusalLiveShare*g.limit)
-		if !g.IsShortOfMemory() {
+		if isOverrun := current.usedBytes > overrunUsedShare*g.limit; !isOverrun && !g.IsShortOfMemory() {
 			policy, collectionTime = sheddingPolicy{limit: g.limit}, time.Now()
-		} else if isInEmergency || policy.isSheddingDue(current.liveBytes) || time.Since(collectionTime) > maxCollectionInterval {
+		} else if isOverrun || policy.isSheddingDue(current.liveBytes) || time.Since(collectionTime) > maxCollectionInterval {
 			g.handleShortage(ctx, &policy, current)
 			collectionTime = time.Now()
 		}
@@ -160,16 +162,16 @@ type sheddingPolicy struct {
 	limit float64
 	// lastFraction and lastLiveBytes are those of the last shedding in this shortage, or 0.
 	lastFraction, lastLiveBytes float64
-	// futileCount is the number of consecutive collections in an emergency that have missed the collector's limit.
+	// futileCount is the number of consecutive collections after an overrun that have missed the collector's limit.
 	futileCount int
 }
 
 // getRetainedBytes returns the memory that only shedding can free, given the usage before and after a collection. That is the
-// live memory, unless collections cannot end an emergency: the rest is then fragmentation and metadata, not garbage.
+// live memory, unless collections cannot end an overrun: the rest is then fragmentation and metadata, not garbage.
 func (p *sheddingPolicy) getRetainedBytes(before, after usage) float64 {
 	if after.usedBytes <= collectorUsedShare*p.limit {
 		p.futileCount = 0
-	} else if before.usedBytes > emergencyUsedShare*p.limit {
+	} else if before.usedBytes > overrunUsedShare*p.limit {
 		if p.futileCount++; p.futileCount > 1 { // One collection keeps the garbage that is allocated while it runs.
 			return before.usedBytes
 		}
