@@ -15,8 +15,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/coder/websocket"
-
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport/qmux"
@@ -66,16 +64,7 @@ func (l *Listener) serveWebSocket(writer http.ResponseWriter, request *http.Requ
 	if account == nil {
 		return
 	}
-	conn, err := websocket.Accept(writer, request, &websocket.AcceptOptions{
-		Subprotocols:       qmux.Subprotocols,
-		InsecureSkipVerify: true, // Of the origin; see checkOrigin.
-	})
-	if err != nil { // Accept has sent the response.
-		account.Close()
-		return
-	}
-	request.Context().Value(pendingConnKey{}).(pendingConn).finish()
-	l.deliverSession(&Session{Quota: account, Session: qmux.NewSession(conn, qmux.Config{
+	session, err := qmux.Accept(writer, request, qmux.Config{
 		IsServer:              true,
 		RemoteAddress:         net.TCPAddrFromAddrPort(netip.MustParseAddrPort(request.RemoteAddr)),
 		StreamWindowBytes:     initialStreamWindowBytes,
@@ -87,7 +76,13 @@ func (l *Listener) serveWebSocket(writer http.ResponseWriter, request *http.Requ
 				l.memoryGuard.WaitForMemory(ctx)
 			}
 		},
-	})}, grant)
+	})
+	if err != nil { // Accept has sent the response.
+		account.Close()
+		return
+	}
+	request.Context().Value(pendingConnKey{}).(pendingConn).finish()
+	l.deliverSession(&Session{Quota: account, Session: session}, grant)
 }
 
 // offersProtocol reports whether the list in the named header has one of the supported items.

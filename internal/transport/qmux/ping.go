@@ -1,14 +1,22 @@
 package qmux
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport/liveness"
 )
 
-// maxPendingPings covers a ping at each of the relay's ticks for a round trip of 2 s.
-const maxPendingPings = 8
+const (
+	// maxPendingPings covers a round trip of 3 s.
+	maxPendingPings = 32
+	// minPingInterval applies while a ping has no answer. TCP loses none, so more would add nothing.
+	minPingInterval = 100 * time.Millisecond
+	// Input that arrives later than maxPongDelay after an unanswered ping may have waited for longer than liveness assumes.
+	maxPongDelay = liveness.MaxInputDelay + 250*time.Millisecond
+)
 
 // Ping implements transport.ClientSession.
 func (s *Session) Ping(ctx context.Context) (aliveTime time.Time, err error) {
@@ -23,7 +31,10 @@ func (s *Session) GetPinger() *liveness.Pinger { return &s.pinger }
 func (s *Session) sendProbe() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.startPingLocked()
+	s.scriptProbe.isEnabled = s.conn.Subprotocol() != singleFrameSubprotocol // That draft has no ping.
+	if count := len(s.pingTimes); count == 0 || time.Since(s.pingTimes[count-1]) >= minPingInterval {
+		s.startPingLocked()
+	}
 }
 
 func (s *Session) getMeasurement() liveness.Measurement {
@@ -33,29 +44,40 @@ func (s *Session) getMeasurement() liveness.Measurement {
 }
 
 func (s *Session) startPingLocked() {
-	if s.pendingPingCount >= maxPendingPings || s.closeErr != nil {
+	if len(s.pingTimes) >= maxPendingPings || s.closeErr != nil {
 		return
 	}
-	s.pendingPingCount++
+	sendTime := time.Now()
+	s.pingTimes = append(s.pingTimes, sendTime)
 	go func() {
-		sendTime := time.Now()
 		// The library closes the connection if a context ends during a write, so the caller's is unsuitable.
-		err := s.conn.Ping(context.Background())
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.pendingPingCount--
-		if err == nil {
-			s.recordArrivalLocked()
-			roundTrip := s.lastReceiveTime.Sub(sendTime)
-			s.measurement.SampleID++
-			s.measurement.LatestRoundTrip, s.measurement.ExpectedRoundTrip = roundTrip, roundTrip
+		ctx, cancel := context.WithTimeout(context.Background(), s.config.IdleTimeout+closeTimeout)
+		defer cancel()
+		if s.conn.Ping(ctx) == nil {
+			s.handlePong(sendTime)
 		}
 	}()
 }
 
+// handlePong also settles the earlier pings, which a client need not answer (RFC 6455, section 5.5.3).
+func (s *Session) handlePong(sendTime time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.recordArrivalLocked()
+	s.pingTimes = slices.DeleteFunc(s.pingTimes, func(pingTime time.Time) bool { return !pingTime.After(sendTime) })
+	roundTrip := s.lastReceiveTime.Sub(sendTime)
+	s.measurement.SampleID++
+	s.measurement.LatestRoundTrip, s.measurement.ExpectedRoundTrip = roundTrip, roundTrip
+	s.minRoundTrip = min(cmp.Or(s.minRoundTrip, roundTrip), roundTrip)
+	s.scriptProbe.handlePong(sendTime)
+}
+
+// recordArrivalLocked uses the order of TCP: the client sent this input before it read the oldest unanswered ping.
 func (s *Session) recordArrivalLocked() {
 	s.lastReceiveTime = time.Now()
-	s.measurement.InputCount++
+	if len(s.pingTimes) == 0 || s.lastReceiveTime.Sub(s.pingTimes[0]) <= maxPongDelay {
+		s.measurement.InputCount++
+	}
 }
 
 // queueKeepAliveLocked answers a message if nothing was sent for a quarter of the remote side's

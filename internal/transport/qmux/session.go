@@ -54,6 +54,8 @@ type Config struct {
 	IdleTimeout time.Duration
 	// BeforeMessage, if not nil, is called with the session's context before a received message is handled. It may block.
 	BeforeMessage func(ctx context.Context, byteCount int)
+
+	output *bufferedConn // Nil unless Accept has made the session.
 }
 
 // streamSpace is the state of either the bidirectional or the unidirectional streams.
@@ -67,6 +69,7 @@ type streamSpace struct {
 	// An incoming stream is allocated by its first frame or when it is accepted, so one frame cannot allocate many.
 	incomingCount, acceptedCount uint64
 	incomingCredit               receiveCredit
+	recentStreams                decayingCount
 	acceptCondition              sync.Cond
 }
 
@@ -87,6 +90,7 @@ type Session struct {
 	bidi, uni        streamSpace
 
 	receivedBytes uint64
+	recentBytes   decayingCount
 	receiveCredit receiveCredit
 
 	sentBytes, sendLimit uint64
@@ -96,10 +100,12 @@ type Session struct {
 	lastSendTime         time.Time
 	creditTimer          *time.Timer // Non-nil from when data first waits for sendLimit until that rises.
 
-	lastReceiveTime  time.Time
-	measurement      liveness.Measurement
-	pendingPingCount int
-	idleTimer        *time.Timer
+	lastReceiveTime time.Time
+	measurement     liveness.Measurement
+	pingTimes       []time.Time   // Of the pings after the last one that was answered, oldest first.
+	minRoundTrip    time.Duration // 0 until the first pong.
+	scriptProbe     scriptProbe
+	idleTimer       *time.Timer
 }
 
 // NewSession starts a session on conn, which it owns and which has negotiated one of Subprotocols.
@@ -116,16 +122,18 @@ func NewSession(conn *websocket.Conn, config Config) *Session {
 		space.openCondition.L, space.acceptCondition.L = &s.mutex, &s.mutex
 		space.incomingCredit = newReceiveCredit(config.MaxIncomingStreams)
 	}
+	s.receiveCredit.limit = min(config.ConnectionWindowBytes, initialCreditBytes)
+	s.uni.incomingCredit.limit = min(config.MaxIncomingStreams, minCreditStreams)
 	conn.SetReadLimit(maxReceivedMessageBytes)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.idleTimer = time.AfterFunc(config.IdleTimeout/2, s.checkIdleTimeout)
 	s.queueFrameLocked(frame{frameType: typeParameters, data: encodeParameters(parameters{
-		maxData:                config.ConnectionWindowBytes,
+		maxData:                s.receiveCredit.limit,
 		maxStreamDataBidiLocal: config.StreamWindowBytes, maxStreamDataBidiRemote: config.StreamWindowBytes,
 		maxStreamDataUni: config.StreamWindowBytes,
-		maxStreamsBidi:   config.MaxIncomingStreams, maxStreamsUni: config.MaxIncomingStreams,
+		maxStreamsBidi:   config.MaxIncomingStreams, maxStreamsUni: s.uni.incomingCredit.limit,
 	})})
 	go s.runReader()
 	return s
@@ -143,12 +151,12 @@ func (s *Session) Context() context.Context { return s.ctx }
 // Done is closed once the WebSocket is closed, at most a second after the session has ended.
 func (s *Session) Done() <-chan struct{} { return s.done }
 
-// GetBacklog returns the streams that wait to be accepted, and the received data that has not been read.
+// GetBacklog returns the streams that wait to be accepted, and the size of the unread data and the unsent replies.
 func (s *Session) GetBacklog() (streamCount int, unreadBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	streamCount = min(len(s.streams), int(s.bidi.incomingCount-s.bidi.acceptedCount+s.uni.incomingCount-s.uni.acceptedCount))
-	return streamCount, int64(s.receivedBytes - s.receiveCredit.consumed)
+	return streamCount, int64(s.receivedBytes-s.receiveCredit.consumed) + int64(len(s.controlQueue))*queuedFrameBytes
 }
 
 // OpenStream implements transport.Session.

@@ -15,6 +15,9 @@ import (
 // read. It allows a reset of both halves of 32,768 streams at once.
 const maxQueuedControlFrames = 1 << 17
 
+// queuedFrameBytes is the memory of one of those.
+const queuedFrameBytes = 64
+
 // messageBuffer has room to detect an oversized message.
 type messageBuffer [maxReceivedMessageBytes + 1]byte
 
@@ -45,7 +48,8 @@ func (s *Session) runWriter() {
 	defer messagePool.Put(buffer)
 	for {
 		s.mutex.Lock()
-		message := s.buildMessageLocked(buffer[:0])
+		s.completeScriptProbeLocked()
+		message := s.buildMessageLocked(s.appendScriptProbeLocked(buffer[:0]))
 		if s.isWriterRunning = len(message) > 0; s.isWriterRunning {
 			s.lastSendTime = time.Now()
 		}
@@ -53,7 +57,11 @@ func (s *Session) runWriter() {
 		if len(message) == 0 {
 			return
 		}
-		if err := s.conn.Write(context.Background(), websocket.MessageBinary, message); err != nil {
+		err := s.conn.Write(context.Background(), websocket.MessageBinary, message)
+		if err == nil && s.config.output != nil {
+			err = s.config.output.waitForFlush()
+		}
+		if err != nil {
 			s.abortSession(fmt.Errorf("qmux: %w", err))
 			return
 		}
@@ -89,7 +97,7 @@ func (s *Session) appendNextFrameLocked(message []byte) []byte {
 	}
 	for priority := range s.readyStreams {
 		element := s.readyStreams[priority].Front()
-		if element == nil {
+		if element == nil || s.scriptProbe.isBusy && priority >= int(transport.PriorityMedia) {
 			continue
 		}
 		if s.sentBytes == s.sendLimit {

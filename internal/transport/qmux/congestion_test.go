@@ -1,0 +1,187 @@
+package qmux
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+// acceptingUpgrader starts the server's session with Accept.
+type acceptingUpgrader struct {
+	pipeUpgrader
+	session *Session
+}
+
+func (u *acceptingUpgrader) RoundTrip(request *http.Request) (response *http.Response, err error) {
+	u.session, err = Accept(u, request, Config{
+		IsServer: true, StreamWindowBytes: 1 << 30, ConnectionWindowBytes: 4 << 20, MaxIncomingStreams: 1 << 15, IdleTimeout: testConfig.IdleTimeout,
+	})
+	response = u.Result()
+	response.Body = u.clientPipe
+	return response, err
+}
+
+// acceptScriptedClient returns a session with large windows. answerPing decides on each pong, unless it is nil.
+func acceptScriptedClient(t *testing.T, clientParameters parameters, answerPing func(context.Context, []byte) bool) (*Session, *scriptedClient) {
+	upgrader := &acceptingUpgrader{pipeUpgrader: pipeUpgrader{ResponseRecorder: httptest.NewRecorder()}}
+	upgrader.serverPipe, upgrader.clientPipe = net.Pipe()
+	conn, _, err := websocket.Dial(t.Context(), "ws://pipe", &websocket.DialOptions{ //nolint:bodyclose // The body is the connection.
+		HTTPClient: &http.Client{Transport: upgrader}, Subprotocols: Subprotocols, OnPingReceived: answerPing,
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		_ = conn.CloseNow() // Fails if the session has closed it.
+		time.Sleep(time.Minute)
+	})
+	client := &scriptedClient{t: t, conn: conn, pipe: upgrader.clientPipe}
+	client.sendFrames(frame{frameType: typeParameters, data: encodeParameters(clientParameters)})
+	return upgrader.session, client
+}
+
+// handleFrames returns when the connection has closed.
+func (c *scriptedClient) handleFrames(handleFrame func(frame)) {
+	for {
+		_, message, err := c.conn.Read(context.Background())
+		for err == nil && len(message) > 0 {
+			var incoming frame
+			incoming, message, err = parseFrame(message)
+			handleFrame(incoming)
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+func TestPingsDoNotCloseACongestedSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		session, client := acceptScriptedClient(t, unlimitedParameters, nil)
+		client.readFrame()
+		go func() { _ = client.conn.Ping(t.Context()) }() // The client reads no pong.
+		session.sendProbe()
+		time.Sleep(testConfig.IdleTimeout / 2)
+		require.NoError(t, context.Cause(session.Context()))
+	})
+}
+
+func TestOmittedPongsDoNotStopLaterPings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pingCount atomic.Int64
+		session, client := acceptScriptedClient(t, unlimitedParameters, func(context.Context, []byte) bool { return pingCount.Add(1)%2 == 0 })
+		go client.handleFrames(func(frame) {})
+		for range 100 {
+			_, err := session.Ping(t.Context())
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestInputAheadOfAnOverduePongIsNoEvidence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		session, client := acceptScriptedClient(t, unlimitedParameters, func(context.Context, []byte) bool { return false })
+		go client.handleFrames(func(frame) {})
+		session.sendProbe()
+		time.Sleep(1100 * time.Millisecond)
+		expected := session.getMeasurement()
+		client.sendFrames(buildStreamFrame(2, 1000))
+		synctest.Wait()
+		require.Equal(t, expected, session.getMeasurement())
+	})
+}
+
+func TestUnusedCreditFollowsTheRateOfTheClient(t *testing.T) {
+	for _, groupsPerSecond := range []uint64{25, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			const groupBytes = 2000
+			session, client := acceptScriptedClient(t, unlimitedParameters, nil)
+			go client.handleFrames(func(frame) {})
+			for index := range 5 * groupsPerSecond {
+				client.sendFrames(frame{frameType: typeStream, streamID: index<<2 | streamIDUniBit, data: make([]byte, groupBytes), isFin: true})
+				group, err := session.AcceptReceiveStream(t.Context())
+				require.NoError(t, err)
+				_, err = io.Copy(io.Discard, group)
+				require.NoError(t, err)
+				time.Sleep(time.Second / time.Duration(groupsPerSecond))
+			}
+			session.mutex.Lock()
+			defer session.mutex.Unlock()
+			require.InEpsilon(t, groupsPerSecond*groupBytes, session.receiveCredit.limit-session.receivedBytes, 0.33)
+			require.InEpsilon(t, groupsPerSecond, session.uni.incomingCredit.limit-session.uni.incomingCount, 0.33)
+		})
+	}
+}
+
+func TestFramesWaitWhileTheScriptOfAPublisherIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		session, client := acceptScriptedClient(t, unlimitedParameters, nil)
+		var isBusy atomic.Bool
+		var receivedBytes atomic.Int64
+		go client.handleFrames(func(incoming frame) {
+			if receivedBytes.Add(int64(len(incoming.data))); incoming.frameType == typePingRequest && !isBusy.Load() {
+				client.sendFrames(frame{frameType: typePingResponse, value: incoming.value})
+			}
+		})
+		session.sendProbe()
+		group, err := session.OpenSendStream(t.Context())
+		require.NoError(t, err)
+		group.SetPriority(transport.PriorityMedia)
+		go func() {
+			for err := error(nil); err == nil; time.Sleep(10 * time.Millisecond) {
+				_, err = group.Write(make([]byte, 10_000))
+			}
+		}()
+		measureSecond := func() int64 {
+			time.Sleep(time.Second + time.Millisecond)
+			return receivedBytes.Swap(0)
+		}
+		require.Greater(t, measureSecond(), int64(900_000))
+		isBusy.Store(true)
+		require.Less(t, measureSecond(), int64(64<<10))
+		isBusy.Store(false)
+		client.sendFrames(frame{frameType: typePingResponse})
+		require.Greater(t, measureSecond(), int64(900_000))
+	})
+}
+
+// The client does what @moq/qmux does: it ignores the data of a stream that it has cancelled, and returns no credit for it.
+func TestClientThatCancelsGroupsKeepsItsSession(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		limited := unlimitedParameters
+		const windowBytes = 1 << 20
+		limited.maxData = windowBytes
+		var consumedBytes uint64
+		session, client := acceptScriptedClient(t, limited, nil)
+		go client.handleFrames(func(incoming frame) {
+			if incoming.frameType == typeStream && incoming.value == 0 {
+				if consumedBytes += uint64(len(incoming.data)); limited.maxData-consumedBytes <= windowBytes/2 {
+					limited.maxData = consumedBytes + windowBytes
+				}
+				time.Sleep(10 * time.Millisecond)
+				client.sendFrames(frame{frameType: typeStopSending, streamID: incoming.streamID}, frame{frameType: typeMaxData, value: limited.maxData})
+			}
+		})
+		for index := range 200 {
+			group, err := session.OpenSendStream(t.Context())
+			if err != nil {
+				violation = fmt.Errorf("the session ended after %d cancelled groups: %w", index, err)
+				return
+			}
+			_, _ = group.Write(make([]byte, 100_000)) // The client cancels it.
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
+}
