@@ -177,7 +177,7 @@ func (c *client) unpublishNameLocked(name []byte) bool {
 
 func (c *client) openPublisherLocked() {
 	if c.publisher == nil {
-		c.publisher = c.relay.node.Table.OpenPublisherSession(&c.endpoint, c.setListingLocked)
+		c.publisher = c.relay.node.Table.OpenPublisherSession(&c.endpoint, c.setRequestLocked)
 		c.relay.publishingClients[c] = struct{}{}
 		// Only a publisher sends groups, so other sessions do without this goroutine.
 		go c.acceptReceiveStreams(c)
@@ -193,7 +193,7 @@ func (c *client) closePublisher() {
 	if !c.relay.isClosed { // The publisher has not left if the relay does.
 		c.publisher.Close()
 	}
-	c.setListingLocked(false)
+	c.setRequestLocked(routing.RequestNothing)
 	c.publisher = nil
 	c.quota.ReleaseAllBroadcasts()
 	delete(c.relay.publishingClients, c)

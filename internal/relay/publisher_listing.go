@@ -3,20 +3,26 @@ package relay
 import (
 	"context"
 
+	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// setListingLocked is the callback of routing.PublisherSession.
-func (c *client) setListingLocked(isRequested bool) {
+// setRequestLocked is the callback of routing.PublisherSession.
+func (c *client) setRequestLocked(request routing.ClientRequest) {
 	if c.cancelListing != nil {
 		c.cancelListing()
 		c.cancelListing = nil
 	}
-	if isRequested {
-		ctx, cancel := context.WithCancel(c.session.Context())
-		c.cancelListing = cancel
+	if request == routing.RequestNothing {
+		return
+	}
+	ctx, cancel := context.WithCancel(c.session.Context())
+	c.cancelListing = cancel
+	if request == routing.RequestListing {
 		go c.readListing(ctx)
+	} else {
+		go c.probeSending(ctx)
 	}
 }
 

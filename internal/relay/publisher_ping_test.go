@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/liveness"
@@ -37,7 +38,7 @@ func newPingFixture(t *testing.T) *pingFixture {
 		}
 	}
 	r := &Relay{node: f.mesh.Relays[0].Node, startTime: time.Now()}
-	f.client = &client{endpoint: endpoint{relay: r}, clientSession: f, publisher: r.node.Table.OpenPublisherSession(nil, func(bool) {})}
+	f.client = &client{endpoint: endpoint{relay: r}, clientSession: f, publisher: r.node.Table.OpenPublisherSession(nil, func(routing.ClientRequest) {})}
 	r.publishingClients = map[*client]struct{}{f.client: {}}
 	require.NoError(t, f.client.publisher.Publish([]byte("live"), 0))
 	f.runTicks(4)

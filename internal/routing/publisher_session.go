@@ -9,8 +9,19 @@ import (
 )
 
 // An answered ping shows that a session is alive, but not that it still has its names: ends from during
-// an interruption can wait for seconds for a retransmission or for the congestion window. A session that
-// returns is therefore asked for a listing, which is the answer to a new ANNOUNCE_REQUEST.
+// an interruption can wait for seconds for a retransmission or for the congestion window. After a short
+// interruption the names get evidence again once those ends have arrived. After a long one a lease may have
+// expired, so each name must also be in a listing, which is the answer to a new ANNOUNCE_REQUEST.
+
+// ClientRequest is what a PublisherSession needs from its client.
+type ClientRequest int
+
+// Each request includes the previous ones.
+const (
+	RequestNothing     ClientRequest = iota
+	RequestStreamInput               // Anything that leads to HandleStreamInput.
+	RequestListing
+)
 
 const (
 	// backlogTimeout is the time without progress after which a session that can send has no backlog of announcements.
@@ -22,31 +33,33 @@ const (
 
 var listingSeed = maphash.MakeSeed()
 
-// PublisherSession is a Publisher whose publications get no evidence after an interruption until the client has listed them again.
+// PublisherSession is a Publisher whose publications get no evidence after an interruption until they are confirmed.
 type PublisherSession struct {
 	confirmed    *Publisher
 	confirmation *confirmation // Nil unless the session is returning from an interruption.
 	inputAt      timing.Time
-	setListing   func(isRequested bool)
+	setRequest   func(ClientRequest)
 }
 
 type confirmation struct {
-	unconfirmed *Publisher // It gets no evidence.
+	unconfirmed   *Publisher // It gets no evidence.
+	interruptedAt timing.Time
+	needsListing  bool
 	// minUnconfirmedCount is the fewest broadcasts that unconfirmed has had, and progressAt when it reached that number.
 	// Until the session is known to send, progressAt is the latest time of its next retransmission.
 	minUnconfirmedCount int
 	progressAt          timing.Time
 
 	requestedAt timing.Time
-	// listedNames has the hashes of the listing's active names. It is nil unless the client is answering.
+	// listedNames has the hashes of the listing's active names. It is nil until its first message.
 	listedNames      map[uint64]struct{}
 	hasUnlistedStart bool
+	servesListings   bool // The client has answered a request, and has not closed its stream.
 }
 
-// OpenPublisherSession is OpenPublisher for a client on a network. setListing cancels the previous
-// request for a listing, and makes a new one if isRequested is set.
-func (t *Table) OpenPublisherSession(owner any, setListing func(isRequested bool)) *PublisherSession {
-	return &PublisherSession{confirmed: t.OpenPublisher(owner), setListing: setListing}
+// OpenPublisherSession is OpenPublisher for a client on a network. Each call of setRequest cancels the previous request.
+func (t *Table) OpenPublisherSession(owner any, setRequest func(ClientRequest)) *PublisherSession {
+	return &PublisherSession{confirmed: t.OpenPublisher(owner), setRequest: setRequest}
 }
 
 // GetBroadcastCount includes the unconfirmed broadcasts.
@@ -58,7 +71,7 @@ func (s *PublisherSession) GetBroadcastCount() int {
 	return count
 }
 
-// Publish is Publisher.Publish. After an interruption a start needs the listing too, because its end may follow in the backlog.
+// Publish is Publisher.Publish. After an interruption a start needs confirmation too, because its end may follow in the backlog.
 func (s *PublisherSession) Publish(name []byte, hopID uint64) error {
 	s.HandleStreamInput()
 	c := s.confirmation
@@ -106,13 +119,17 @@ func (s *PublisherSession) HandlePingAnswer(heardAt timing.Time) {
 		return
 	}
 	switch count := c.unconfirmed.GetBroadcastCount(); {
+	case !c.needsListing && s.inputAt-c.interruptedAt >= timing.FreshAge: // A longer wait would let the leases expire.
+		s.finishConfirmation()
 	case count < c.minUnconfirmedCount:
 		c.minUnconfirmedCount, c.progressAt = count, s.inputAt
+	case !c.needsListing && heardAt >= c.progressAt: // A round trip has brought no further end.
+		s.finishConfirmation()
 	case heardAt < c.progressAt+backlogTimeout:
-	case count == 0 || c.listedNames == nil: // A client that serves only one request has the names that it has not ended by now.
+	case count == 0 || !c.servesListings: // A client that serves only one request has the names that it has not ended by now.
 		s.finishConfirmation()
 	case c.hasUnlistedStart: // listedNames may have been full, or the client may have missed the change.
-		s.requestListing()
+		s.sendRequest()
 	}
 }
 
@@ -120,7 +137,7 @@ func (s *PublisherSession) HandlePingAnswer(heardAt timing.Time) {
 func (s *PublisherSession) HandleListedName(name []byte, isActive bool) bool {
 	c, hash := s.confirmation, maphash.Bytes(listingSeed, name)
 	if c.listedNames == nil {
-		c.listedNames = map[uint64]struct{}{}
+		c.listedNames, c.servesListings = map[uint64]struct{}{}, true
 		s.confirmed.HandleHeard(c.requestedAt)
 	}
 	if !isActive {
@@ -138,7 +155,7 @@ func (s *PublisherSession) HandleListedName(name []byte, isActive bool) bool {
 }
 
 // HandleListingEnd records that the client has closed or reset the stream of the listing.
-func (s *PublisherSession) HandleListingEnd() { s.confirmation.listedNames = nil }
+func (s *PublisherSession) HandleListingEnd() { s.confirmation.servesListings = false }
 
 // recordInput starts a confirmation if the input ends an interruption. A relay that is paused or overloaded marks
 // no publisher as silent, so any gap in which a lease could expire counts too.
@@ -154,28 +171,35 @@ func (s *PublisherSession) recordInput() {
 
 func (s *PublisherSession) startConfirmation(gap time.Duration) {
 	t, unconfirmed := s.confirmed.table, s.confirmed
+	interruptedAt := s.inputAt
 	if s.confirmation == nil {
 		s.confirmed = t.OpenPublisher(unconfirmed.owner)
 	} else {
-		unconfirmed = s.confirmation.unconfirmed
+		unconfirmed, interruptedAt = s.confirmation.unconfirmed, s.confirmation.interruptedAt
 		s.confirmed.moveAllPublications(unconfirmed)
 	}
 	// A retransmission timeout doubles, so the next one is at most as far away as the first loss (RFC 9002, section 6.2.1).
-	s.confirmation = &confirmation{unconfirmed: unconfirmed, progressAt: t.clock.Now + gap}
-	s.requestListing()
+	s.confirmation = &confirmation{
+		unconfirmed: unconfirmed, interruptedAt: interruptedAt, needsListing: t.clock.Now-interruptedAt >= timing.FreshAge, progressAt: t.clock.Now + gap,
+	}
+	s.sendRequest()
 }
 
-func (s *PublisherSession) requestListing() {
+func (s *PublisherSession) sendRequest() {
 	c, now := s.confirmation, s.confirmed.table.clock.Now
 	c.minUnconfirmedCount, c.progressAt = c.unconfirmed.GetBroadcastCount(), max(c.progressAt, now)
 	c.requestedAt, c.listedNames, c.hasUnlistedStart = now, nil, false
-	s.setListing(true)
+	if c.needsListing {
+		s.setRequest(RequestListing)
+	} else {
+		s.setRequest(RequestStreamInput)
+	}
 }
 
 func (s *PublisherSession) finishConfirmation() {
 	s.confirmation.unconfirmed.moveAllPublications(s.confirmed)
 	s.confirmation = nil
-	s.setListing(false)
+	s.setRequest(RequestNothing)
 }
 
 func (p *Publisher) moveAllPublications(destination *Publisher) {
