@@ -56,7 +56,7 @@ func (c *Client) Subscribe(ctx context.Context, name, trackName string, handleFr
 			return context.Cause(ctx)
 		}
 		if err == nil && filter.hasGap {
-			return fmt.Errorf("%w from the completed track: the broadcast was unreachable for too long to resume it", ErrFramesMissing)
+			return fmt.Errorf("%w of the track: the broadcast was unreachable for too long to resume it", ErrFramesMissing)
 		}
 		if err == nil || !forward.IsRouteFailure(err) {
 			return translateError(err)

@@ -2,6 +2,7 @@ package clientcli
 
 import (
 	"context"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -95,4 +96,17 @@ func TestPrintedLinesAreCountedAndFreeOfControlCharacters(t *testing.T) {
 		}))
 		assert.Equal(t, expected, output.String())
 	}
+}
+
+func TestSignalEndsACommandWhoseOutputIsBlocked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, output := io.Pipe()
+		defer reader.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, OutputFlags{}.printLines(ctx, output, func(_ context.Context, printLine linePrinter) error {
+			printLine(nil, "unread")
+			return nil
+		}), context.DeadlineExceeded)
+	})
 }

@@ -109,6 +109,7 @@ func (f PublishFlags) produceSyntheticFrames(ctx context.Context, track client.T
 // endings. It sends to result after the last line was written, or after a read error.
 func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 	lines, isWritten := make(chan []byte), make(chan bool)
+	flushTrack := func() {} // That of the last written line. isWritten orders its accesses.
 	go func() {
 		scanner := bufio.NewScanner(input)
 		scanner.Buffer(nil, client.MaxFrameBytes+len("\n"))
@@ -118,6 +119,7 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 				lines <- line
 			}
 		}
+		flushTrack() // A relay of an earlier release discards what follows the end of the broadcast by 0.5 s.
 		err := scanner.Err()
 		if errors.Is(err, bufio.ErrTooLong) {
 			err = fmt.Errorf("a line of the input exceeds the frame limit of %d bytes", client.MaxFrameBytes)
@@ -125,6 +127,7 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 		result <- err
 	}()
 	return func(ctx context.Context, track client.TrackWriter) error {
+		flushOwnTrack := func() { _ = waitForSubscribers(ctx, track, 0) } // Shutdown reports a loss.
 		for groupStartTime := time.Now(); ; {
 			select {
 			case line := <-lines:
@@ -133,6 +136,7 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 				if startsGroup {
 					groupStartTime = time.Now()
 				}
+				flushTrack = flushOwnTrack
 				if isWritten <- err == nil; err != nil {
 					return err
 				}
@@ -150,6 +154,13 @@ type pacedTrack interface {
 
 var _ pacedTrack = (*forward.TrackWriter)(nil)
 
+func waitForSubscribers(ctx context.Context, track client.TrackWriter, maxUnsentBytes int) error {
+	if paced, isPaced := track.(pacedTrack); isPaced {
+		return paced.WaitForSubscribers(ctx, maxUnsentBytes)
+	}
+	return nil
+}
+
 // writeLine waits until the backlog of track is small, or empty if a new group could overtake it.
 func writeLine(ctx context.Context, track client.TrackWriter, line []byte, startsGroup bool) error {
 	maxUnsentBytes := maxUnsentLineBytes
@@ -157,10 +168,8 @@ func writeLine(ctx context.Context, track client.TrackWriter, line []byte, start
 		track.FinishGroup()
 		maxUnsentBytes = 0
 	}
-	if paced, isPaced := track.(pacedTrack); isPaced {
-		if err := paced.WaitForSubscribers(ctx, maxUnsentBytes); err != nil {
-			return err
-		}
+	if err := waitForSubscribers(ctx, track, maxUnsentBytes); err != nil {
+		return err
 	}
 	return track.WriteFrame(line)
 }

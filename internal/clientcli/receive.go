@@ -77,8 +77,16 @@ type linePrinter func(record any, text string)
 
 var errCountReached = errors.New("line count reached")
 
-// printLines calls run, and cancels it after f.Count lines or a write error.
+// printLines is printLinesBlocking, but does not wait for a write to output that is blocked when ctx is done.
 func (f OutputFlags) printLines(ctx context.Context, output io.Writer, run func(context.Context, linePrinter) error) error {
+	result := make(chan error, 2)
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(interruptionTimeout, func() { result <- context.Cause(ctx) }) })()
+	go func() { result <- f.printLinesBlocking(ctx, output, run) }()
+	return <-result
+}
+
+// printLinesBlocking calls run, and cancels it after f.Count lines or a write error.
+func (f OutputFlags) printLinesBlocking(ctx context.Context, output io.Writer, run func(context.Context, linePrinter) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var lineCount uint

@@ -102,7 +102,7 @@ func (u *upstream) mayDeliverLastFramesLocked() bool {
 // reviewEndLocked finishes a track whose upstream has sent FIN, or whose route is absent, once no more groups can arrive.
 func (t *track) reviewEndLocked() {
 	u := t.current
-	if t.isRouteAbsent && !u.isAcceptedLocked() && t.previous != nil {
+	if t.hasPublisherLeft && !u.isAcceptedLocked() && t.previous != nil {
 		u = t.previous
 	}
 	if t.isFinished || !t.isRouteAbsent && !u.hasFINLocked() {
@@ -128,7 +128,8 @@ func (t *track) reviewEndLocked() {
 		t.completeTrackLocked(u)
 	case !t.isRouteAbsent && u.session.config.IsRelay && (!isCompleted || u.session.transport.Context().Err() != nil):
 		t.retryUpstreamLocked(ErrBroadcastEnded)
-	case t.isComplete:
+	// The subscribers of a relay that has only lost its route may get the rest on another.
+	case t.isComplete && (!t.isRouteAbsent || t.hasPublisherLeft || t.key.subscription != nil):
 		t.recordLossLocked(allGroups)
 		t.finishTrackLocked()
 	case !t.isRouteAbsent: // The publisher's report has overtaken its announcement.

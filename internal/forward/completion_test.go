@@ -3,6 +3,8 @@ package forward
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -39,8 +41,9 @@ func (s *finiteSource) produceFrames(_ context.Context, track *TrackWriter) erro
 
 func (r *recorder) requireCompletion(t *testing.T, expectedFrameCount int) {
 	t.Helper()
-	require.Equal(t, []error{nil}, r.getResults())
 	actualFrameCount := len(r.getFrames())
+	require.Len(t, r.getResults(), 1)
+	require.NoError(t, r.getResults()[0], "after %d of %d frames", actualFrameCount, expectedFrameCount)
 	require.Equal(t, expectedFrameCount, actualFrameCount)
 }
 
@@ -112,7 +115,7 @@ func TestCompletionFailsAfterALossToTheCacheLimits(t *testing.T) {
 				recorder := buildSlowRoute(t, source.produceFrames, 0, 1_000_000)[3].startRecorder()
 				advanceTime(10 * time.Second)
 				require.Len(t, recorder.getResults(), 1)
-				require.ErrorContains(t, recorder.getResults()[0], "frames are missing")
+				require.ErrorContains(t, recorder.getResults()[0], "incomplete delivery")
 			})
 		})
 	}
@@ -177,7 +180,7 @@ func TestResumptionAfterTheOriginHasReleasedTheCompletedTrackFails(t *testing.T)
 		d.edge.routeThrough(d.standby, firstPublication)
 		advanceTime(5 * time.Second)
 		require.Len(t, recorder.getResults(), 1)
-		require.ErrorContains(t, recorder.getResults()[0], "frames are missing")
+		require.ErrorContains(t, recorder.getResults()[0], "incomplete delivery")
 	})
 }
 
@@ -279,4 +282,27 @@ func TestLinkWithThreeQuartersOfTheRateDeliversMostSingleFrameGroups(t *testing.
 		require.GreaterOrEqual(t, len(recorder.getFrames())-earlierCount, 27, "of 40 frames")
 		recorder.Close()
 	})
+}
+
+// The track completes at a random time during reroutes and cuts, while other viewers join at random relays.
+func TestCompletionDuringRandomOutagesDeliversEveryFrame(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) { runRandomCompletion(t, rand.New(rand.NewPCG(seed, 2))) })
+		})
+	}
+}
+
+func runRandomCompletion(t *testing.T, random *rand.Rand) {
+	source := &finiteSource{frameCount: 20 + random.IntN(60), groupFrameCount: 1 + random.IntN(12), frameBytes: random.IntN(4000), interval: frameInterval}
+	mesh := newRandomMesh(t, random, source.produceFrames)
+	recorder := mesh.viewer.startRecorder()
+	advanceTime(2 * time.Second)
+	for range 12 {
+		if mesh.injectFault(); random.IntN(6) == 0 {
+			defer startViewer(t, mesh.relays[random.IntN(len(mesh.relays))]).Close()
+		}
+	}
+	mesh.convergeRoutes()
+	recorder.requireCompletion(t, source.frameCount)
 }

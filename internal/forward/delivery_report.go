@@ -137,7 +137,8 @@ func (d *downstream) checkAcknowledgementLocked(err error) {
 	}
 	reset, hasCode := errors.AsType[*transport.Error](err)
 	hasSessionFailed := !d.isRemoved && (!hasCode || reset.IsSession)
-	if d.delivery.isReported || hasSessionFailed || d.countUnsentBytesLocked() > 0 {
-		t.reportUndeliveredLocked(fmt.Errorf("the subscription ended before the relay acknowledged them: %w", err))
+	mayBeInFlight := t.isEnding || time.Since(d.delivery.writeTime) < stallTimeout
+	if (d.delivery.isReported || hasSessionFailed) && mayBeInFlight || d.countUnsentBytesLocked() > 0 {
+		t.reportUndeliveredLocked(fmt.Errorf("the subscription ended before the relay acknowledged its frames: %w", err))
 	}
 }

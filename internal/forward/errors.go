@@ -11,10 +11,10 @@ import (
 var ErrBroadcastEnded = errors.New("broadcast is not announced")
 
 // ErrFramesMissing means that a track has ended without frames that the maximum latency does not account for.
-var ErrFramesMissing = errors.New("frames are missing")
+var ErrFramesMissing = errors.New("incomplete delivery")
 
-// errIncomplete is the result of a local Subscription to a completed track that has lost groups.
-var errIncomplete = fmt.Errorf("%w from the completed track: they exceeded the limits of a cache before they were delivered, or their route failed", ErrFramesMissing)
+// errIncomplete is the result of a local Subscription whose track has ended with lost groups.
+var errIncomplete = fmt.Errorf("%w of the track: frames exceeded the limits of a cache before they were delivered, or their route failed", ErrFramesMissing)
 
 // getResetCode returns the code that passes err on to a subscriber.
 func getResetCode(err error) transport.ErrorCode {

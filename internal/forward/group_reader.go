@@ -108,6 +108,7 @@ func (u *upstream) beginGroupLocked(sequence uint64) *group {
 		return nil
 	}
 	g := t.openGroupLocked(sequence)
+	t.restoreDeferredStartLocked()
 	if g == nil && sequence+1 < u.startGroup && time.Since(t.cache.lastWriteTime) > cacheDuration {
 		// The group is neither requested nor recent. A relay that lags sends one too, but
 		// a publisher starts again only after its origin has waited for cacheDuration.

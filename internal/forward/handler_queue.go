@@ -77,18 +77,22 @@ func (s *Subscription) removeFirstGroupLocked() {
 func (s *Subscription) deliverFrames() {
 	mutex := &s.track.broadcast.mutex
 	mutex.Lock()
-	for ; len(s.pendingGroups) > 0 && !s.isCancelled.Load(); s.dropExpiredGroupsLocked(time.Now()) {
+	for !s.isCancelled.Load() {
+		if !s.hasReportedLoss && !s.track.lostGroups.isEmpty() && s.handler.OnLoss != nil {
+			s.hasReportedLoss = true
+			mutex.Unlock()
+			s.handler.OnLoss()
+			mutex.Lock()
+		}
+		if s.dropExpiredGroupsLocked(time.Now()); len(s.pendingGroups) == 0 {
+			break
+		}
 		g := s.pendingGroups[0]
 		data := g.getBytes(g.deliveredOffset)
 		if g.deliveredOffset += len(data); len(data) == 0 || g.deliveredOffset == g.endOffset {
 			s.removeFirstGroupLocked()
 		}
-		hasNewLoss := !s.hasReportedLoss && !s.track.lostGroups.isEmpty()
-		s.hasReportedLoss = s.hasReportedLoss || hasNewLoss
 		mutex.Unlock()
-		if hasNewLoss && s.handler.OnLoss != nil {
-			s.handler.OnLoss()
-		}
 		s.deliverCompleteFrames(g, data)
 		mutex.Lock()
 		g.lastFrameOffset = g.deliveredOffset - len(g.partialFrame) - g.lastFrameBytes

@@ -13,7 +13,7 @@ type groupRange struct{ first, end uint64 }
 // allGroups stands for lost groups whose sequences are unknown.
 var allGroups = groupRange{0, v1.MaxVarint + 1}
 
-var errEvictedUnsent = errors.New("they exceeded the limits of the track's cache before they were sent")
+var errEvictedUnsent = errors.New("frames exceeded the limits of the track's cache before they were sent")
 
 func (g *group) getRange() groupRange { return groupRange{g.sequence, g.sequence + 1} }
 
@@ -31,6 +31,9 @@ func (r *groupRange) extendRange(other groupRange) {
 // track continues, but the subscriptions that needed them cannot end with success.
 func (t *track) recordLossLocked(lost groupRange) {
 	t.lostGroups.extendRange(lost)
+	if subscription := t.key.subscription; subscription != nil {
+		subscription.startDeliveryLocked()
+	}
 	for _, d := range t.downstreams {
 		d.recordLossLocked(lost)
 	}
@@ -66,6 +69,6 @@ func (t *track) recordTruncationLocked(g *group, offset int) {
 // reportUndeliveredLocked calls Forwarder.OnUndelivered if this process produces the track.
 func (t *track) reportUndeliveredLocked(cause error) {
 	if onUndelivered := t.broadcast.forwarder.OnUndelivered; onUndelivered != nil && t.writer != nil {
-		onUndelivered(fmt.Errorf("%w from track %q of %q: %w", ErrFramesMissing, t.key.name, t.broadcast.name, cause))
+		onUndelivered(fmt.Errorf("%w of track %q of %q: %w", ErrFramesMissing, t.key.name, t.broadcast.name, cause))
 	}
 }

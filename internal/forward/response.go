@@ -31,18 +31,20 @@ type responseQueue struct {
 func (d *downstream) answerRequestLocked() {
 	t, requested := d.track, d.options.StartGroup
 	switch newest := t.cache.getNewestOption(); {
+	case t.writer != nil && newest == 0 && (d.isRelay || requested == 0):
+		d.queueOKLocked(t.writer.nextSequence + 1)
 	case d.isRelay:
 		d.queueOKLocked(newest)
 	case requested > 0:
 		resolved := max(requested, t.cache.getFirstAvailableOption())
-		d.queueOKLocked(resolved)
+		if d.queueOKLocked(resolved); !d.delivery.isReported {
+			d.sentGroups.startGap = groupRange{resolved - 1, allGroups.end}
+		}
 		if last := min(resolved-1, cmp.Or(d.options.EndGroup, resolved)); last >= requested {
 			d.queueDropLocked(requested-1, last-1)
 		}
 	case len(t.cache.groups) > 0 || newest > startAtOldestGroup:
 		d.queueOKLocked(max(newest, t.cache.getFirstAvailableOption()))
-	case t.writer != nil:
-		d.queueOKLocked(t.writer.nextSequence + 1)
 	default:
 		t.broadcast.runAfter(firstGroupTimeout, d.queueUnresolvedOKLocked)
 	}
@@ -86,10 +88,10 @@ func (d *downstream) queueFINLocked() {
 	hasReport := d.delivery.isReported && d.isAccepted && t.isFinished
 	switch {
 	case hasReport:
-	case t.isFinished && !t.isComplete:
+	case t.isFinished && !t.isComplete, !d.isAccepted:
 		d.resetSubscriptionLocked(getResetCode(ErrBroadcastEnded))
 		return
-	case d.delivery.hasLoss && !d.isBoundedLocked(), !d.isAccepted:
+	case d.delivery.hasLoss && !d.isBoundedLocked():
 		d.resetSubscriptionLocked(getResetCode(ErrFramesMissing))
 		return
 	}
@@ -143,6 +145,8 @@ type sentGroups struct {
 	next  uint64   // All lower sequences are accounted for.
 	later []uint64 // Ascending.
 	timer *time.Timer
+	// startGap lies between the start that SUBSCRIBE_OK has stated to an unbounded subscription and its lowest group so far.
+	startGap groupRange
 }
 
 // isBoundedLocked reports whether the subscription ends after its end group. A relay's
@@ -152,6 +156,7 @@ func (d *downstream) isBoundedLocked() bool { return d.options.EndGroup > 0 && !
 func (d *downstream) recordSentGroupLocked(sequence uint64) {
 	switch s := &d.sentGroups; {
 	case !d.isBoundedLocked():
+		d.watchStartGapLocked(sequence)
 		s.next = max(s.next, sequence+1)
 	case sequence >= s.next:
 		index, _ := slices.BinarySearch(s.later, sequence)
@@ -164,6 +169,27 @@ func (d *downstream) recordSentGroupLocked(sequence uint64) {
 			d.dropGroupsBeforeLocked(s.next)
 		}
 	}
+}
+
+// watchStartGapLocked reports the groups before a subscription's lowest one once no lower one has followed for gapTimeout.
+func (d *downstream) watchStartGapLocked(sequence uint64) {
+	gap := &d.sentGroups.startGap
+	if sequence > gap.end {
+		return
+	}
+	if gap.end = sequence; gap.isEmpty() {
+		return
+	}
+	d.track.broadcast.runAfter(gapTimeout, func() {
+		switch {
+		case d.isRemoved || gap.end != sequence:
+		case d.track.isSourceReadyLocked():
+			d.queueDropLocked(gap.first, gap.end-1)
+			*gap = groupRange{}
+		default: // The next route may have them.
+			d.watchStartGapLocked(sequence)
+		}
+	})
 }
 
 // dropGroupsBeforeLocked reports the groups below endSequence that were not sent, and skips those that were.
@@ -187,15 +213,17 @@ func (d *downstream) dropGroupsBeforeLocked(endSequence uint64) {
 	}
 }
 
+func (d *downstream) hasSentAllLocked() bool {
+	t := d.track
+	return len(d.writers) == 0 && !d.isRemoved &&
+		(t.isFinished || d.isAccepted && d.isBoundedLocked() && t.cache.getNewestOption() >= d.options.EndGroup)
+}
+
 // scheduleFINLocked ends a subscription that has nothing more to send. Without a delivery
 // report, subscribers discard groups that arrive after the FIN, so it waits.
 func (d *downstream) scheduleFINLocked() {
 	t := d.track
-	isComplete := func() bool {
-		return len(d.writers) == 0 && !d.isRemoved &&
-			(t.isFinished || d.isAccepted && d.isBoundedLocked() && t.cache.getNewestOption() >= d.options.EndGroup)
-	}
-	if !isComplete() {
+	if !d.hasSentAllLocked() {
 		return
 	}
 	delay := teardownDelay
@@ -214,11 +242,13 @@ func (d *downstream) scheduleFINLocked() {
 	}
 	d.sentGroups.timer = t.broadcast.runAfter(delay, func() {
 		switch {
-		case !isComplete():
-		case t.isFinished || d.sentGroups.next >= d.options.EndGroup || t.isSourceReadyLocked():
+		case !d.hasSentAllLocked():
+		case !t.isFinished && d.sentGroups.next < d.options.EndGroup && !t.isSourceReadyLocked():
+			d.scheduleFINLocked() // The next route may have the missing groups.
+		case t.isFinished && (d.delivery.isReported || !t.isComplete), d.session.config.IsExternal: // An external link has no heartbeats to acknowledge.
 			d.queueFINLocked()
-		default: // The next route may have the missing groups.
-			d.scheduleFINLocked()
+		default:
+			d.queueFINAfterRoundTripsLocked()
 		}
 	})
 }

@@ -213,53 +213,70 @@ func TestRandomOutagesLoseNoFrame(t *testing.T) {
 	}
 }
 
+// randomMesh is a publisher, five fully linked relays and a viewer.
+type randomMesh struct {
+	random *rand.Rand
+	viewer *node
+	relays []*node // From the origin to the viewer's relay.
+	links  []*transporttest.Link
+}
+
+func newRandomMesh(t *testing.T, random *rand.Rand, produce Producer) *randomMesh {
+	m := &randomMesh{random: random, viewer: newNode(t, false), relays: []*node{newRelay(t), newRelay(t), newRelay(t), newRelay(t), newRelay(t)}}
+	buildRoute(newPublisher(t, produce), m.relays[0])
+	buildRoute(m.relays[len(m.relays)-1], m.viewer)
+	for index, relay := range m.relays {
+		for _, other := range m.relays[:index] {
+			m.links = append(m.links, connectWithOptions(other, relay, transporttest.Options{Delay: time.Duration(1+random.IntN(80)) * time.Millisecond}))
+		}
+	}
+	m.convergeRoutes()
+	return m
+}
+
+func (m *randomMesh) convergeRoutes() {
+	for _, link := range m.links {
+		link.Heal()
+	}
+	for index, relay := range m.relays[1:] {
+		relay.routeThrough(m.relays[m.random.IntN(index+1)], firstPublication)
+	}
+	advanceTime(8 * time.Second)
+}
+
+func (m *randomMesh) injectFault() {
+	random, relays := m.random, m.relays
+	relay, nextHop := relays[1+random.IntN(len(relays)-1)], relays[random.IntN(len(relays))]
+	switch fault := random.IntN(5); {
+	case fault == 0 && relay != relays[len(relays)-1]:
+		relay.setRoute(Route{})
+	case fault == 1:
+		relay.enterGrace()
+	case fault == 2:
+		link := m.links[random.IntN(len(m.links))]
+		link.Cut()
+		time.AfterFunc(time.Duration(random.IntN(2200))*time.Millisecond, link.Heal)
+	case nextHop != relay:
+		relay.routeThrough(nextHop, firstPublication)
+	}
+	advanceTime(time.Duration(random.IntN(1000)) * time.Millisecond)
+}
+
 func runRandomOutages(t *testing.T, random *rand.Rand) {
-	source, viewer := &counterSource{}, newNode(t, false)
-	relays := []*node{newRelay(t), newRelay(t), newRelay(t), newRelay(t), newRelay(t)}
-	origin, edge := relays[0], relays[len(relays)-1]
-	buildRoute(newPublisher(t, source.produceFrames), origin)
-	buildRoute(edge, viewer)
-	var links []*transporttest.Link
-	for index, relay := range relays {
-		for _, other := range relays[:index] {
-			links = append(links, connectWithOptions(other, relay, transporttest.Options{Delay: time.Duration(1+random.IntN(80)) * time.Millisecond}))
-		}
-	}
-	convergeRoutes := func() {
-		for _, link := range links {
-			link.Heal()
-		}
-		for index, relay := range relays[1:] {
-			relay.routeThrough(relays[random.IntN(index+1)], firstPublication)
-		}
-		advanceTime(8 * time.Second)
-	}
-	convergeRoutes()
-	recorder := viewer.startRecorder()
+	source := &counterSource{}
+	mesh := newRandomMesh(t, random, source.produceFrames)
+	recorder := mesh.viewer.startRecorder()
 	advanceTime(2 * time.Second)
 	for range 6 {
 		for range 12 {
-			relay, nextHop := relays[1+random.IntN(len(relays)-1)], relays[random.IntN(len(relays))]
-			switch fault := random.IntN(5); {
-			case fault == 0 && relay != edge:
-				relay.setRoute(Route{})
-			case fault == 1:
-				relay.enterGrace()
-			case fault == 2:
-				link := links[random.IntN(len(links))]
-				link.Cut()
-				time.AfterFunc(time.Duration(random.IntN(2200))*time.Millisecond, link.Heal)
-			case nextHop != relay:
-				relay.routeThrough(nextHop, firstPublication)
-			}
-			advanceTime(time.Duration(random.IntN(1000)) * time.Millisecond)
+			mesh.injectFault()
 		}
-		convergeRoutes()
+		mesh.convergeRoutes()
 	}
 	requireEveryFrame(t, source, 0, recorder)
 	recorder.Close()
 	advanceTime(time.Minute)
-	for _, relay := range relays {
+	for _, relay := range mesh.relays {
 		relay.requireIdle()
 	}
 }

@@ -21,7 +21,7 @@ type Handler struct {
 	// group can overtake an earlier one after packet loss or a reroute. While it
 	// blocks, frames wait in the cache, and a group that has a successor is dropped after 5 s.
 	OnFrame func(frame Frame)
-	// OnLoss, if set, is called once, with the frames that follow a loss of frames that the maximum latency does not account for.
+	// OnLoss, if set, is called at the first loss of frames that the maximum latency does not account for.
 	OnLoss func()
 	// OnEnd, if set, is called once, last. err is nil if the publisher completed
 	// the track and there was no such loss, and context.Canceled after Subscription.Close.

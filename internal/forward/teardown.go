@@ -135,12 +135,13 @@ func (t *track) finishTrackLocked() {
 }
 
 // getResultLocked returns the result of a local Subscription whose publisher has completed the track or has left.
+// In the latter case only the loss of the last group is an error, so a live viewer follows a restart whatever it missed earlier.
 func (t *track) getResultLocked() error {
 	switch {
+	case !t.lostGroups.isEmpty() && (t.isComplete || t.lostGroups.end >= t.cache.getEndSequence()):
+		return errIncomplete
 	case !t.isComplete:
 		return ErrBroadcastEnded
-	case !t.lostGroups.isEmpty():
-		return errIncomplete
 	}
 	return nil
 }

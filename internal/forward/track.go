@@ -38,6 +38,9 @@ type track struct {
 	shedTime time.Time      // When a subscriber was last shed.
 	index    int            // In broadcast.openTracks.
 
+	// deferredStartGroup is a start group option that an external relay did not answer with a group, or 0.
+	deferredStartGroup uint64
+
 	idleTimer *time.Timer
 	// interruptionTime is when a subscriber that may resume on another route was last removed.
 	interruptionTime time.Time
@@ -138,12 +141,8 @@ func (t *track) addDownstreamLocked(d *downstream) {
 			for _, other := range t.downstreams { // They did not ask for the older groups.
 				other.minSequence = max(other.minSequence, t.cache.getFirstSequence())
 			}
-			t.cache.groups[0].arrivalFlow = t.cache.flowDuration // The gap before it is requested only now.
 		}
-		t.cache.startGroup = d.options.StartGroup
-		if t.current != nil && t.current.session.config.IsRelay {
-			t.replaceUpstreamLocked(t.current.session)
-		}
+		t.requestBackfillLocked(d.options.StartGroup)
 	}
 	d.index = len(t.downstreams)
 	t.downstreams = append(t.downstreams, d)
@@ -183,7 +182,36 @@ func (t *track) handleUpstreamAcceptedLocked(u *upstream, newestGroup uint64) {
 		if t.previous != nil {
 			t.watchCatchUpLocked(u, t.previous)
 		}
+		if u.startGroup > 0 && u.session.config.IsExternal {
+			t.broadcast.runAfter(firstGroupTimeout, func() { t.abandonFutureStartLocked(u) })
+		}
 		t.acceptDownstreamsLocked()
+	}
+}
+
+// abandonFutureStartLocked subscribes to the newest group if u has delivered none. Another implementation
+// waits for a start group that lies ahead, which one subscriber must not impose on the others.
+func (t *track) abandonFutureStartLocked(u *upstream) {
+	if u == t.current && !t.isEnding && len(t.cache.groups) == 0 {
+		t.deferredStartGroup, t.cache.startGroup = t.cache.startGroup, 0
+		t.replaceUpstreamLocked(u.session)
+	}
+}
+
+// restoreDeferredStartLocked follows the arrival of a group, which shows whether the abandoned start group did lie ahead.
+func (t *track) restoreDeferredStartLocked() {
+	startGroup := t.deferredStartGroup
+	if t.deferredStartGroup = 0; t.cache.needsBackfill(startGroup) {
+		t.requestBackfillLocked(startGroup)
+	}
+}
+
+func (t *track) requestBackfillLocked(startGroup uint64) {
+	if t.cache.startGroup = startGroup; len(t.cache.groups) > 0 {
+		t.cache.groups[0].arrivalFlow = t.cache.flowDuration // The gap before it is requested only now.
+	}
+	if t.current != nil && t.current.session.config.IsRelay {
+		t.replaceUpstreamLocked(t.current.session)
 	}
 }
 

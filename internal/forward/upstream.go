@@ -185,6 +185,11 @@ func (u *upstream) readAcceptance(stream transport.Stream) error {
 	if tag := response.Options.EndGroup; u.session.config.IsRelay && tag != 0 && tag != getPublicationTag(t.key.publicationID) {
 		return fmt.Errorf("upstream serves publication %d, expected %d", tag, t.key.publicationID)
 	}
+	if !u.session.config.IsRelay && t.key.subscription == nil && response.Options.EndGroup != 0 && response.Options.MaxLatencyMilliseconds == 0 {
+		// The Go publisher of earlier releases interrupts a frame for each newer group, and so completes none on a slow link.
+		ordered := v1.Options{Priority: t.priority, Ordered: true, MaxLatencyMilliseconds: uint64(cacheDuration / time.Millisecond)}
+		_, _ = stream.Write(v1.AppendSubscribeUpdate(nil, ordered)) // The next read returns the reason of a failure.
+	}
 	var newestGroup uint64
 	if !u.session.config.IsRelay {
 		newestGroup = startAtOldestGroup // No subscriber has missed a group that a publisher has yet to send.

@@ -24,6 +24,8 @@ const reservedPrefix = external.ReservedPrefix
 // of its subscription limit. Each can cost work at every relay up to the publisher.
 const MaxSubscribeRate = 2000
 
+var refusalOutsideGetPrefixes = quota.Refusal{Reason: quota.ReasonUnauthorized, Description: "the name is outside the get prefixes of the credentials"}
+
 // client is one session with a publisher or subscriber.
 type client struct {
 	endpoint
@@ -88,10 +90,12 @@ func (r *Relay) serveClient(session *clientlisten.Session, grant auth.Grant) {
 func (c *client) handleSubscribe(stream transport.Stream, request v1.Subscribe) {
 	name := v1.JoinPath(c.grant.Root, request.Broadcast)
 	switch {
-	case strings.HasPrefix(name, reservedPrefix), strings.HasPrefix(request.Track, reservedPrefix):
+	case strings.HasPrefix(name, reservedPrefix):
 		transport.ResetStream(stream, transport.CodeNotFound)
 	case !c.grant.AllowsGet(request.Broadcast):
-		c.refuseRequest(stream, quota.Refusal{Reason: quota.ReasonUnauthorized, Description: "the name is outside the get prefixes of the credentials"})
+		c.refuseRequest(stream, refusalOutsideGetPrefixes)
+	case strings.HasPrefix(request.Track, reservedPrefix): // After the grant, which the Go package checks with such a track.
+		transport.ResetStream(stream, transport.CodeNotFound)
 	default:
 		wait.Sleep(c.session.Context(), c.subscribeLimiter.Reserve().Delay())
 		if refusal := c.quota.Acquire(quota.Subscriptions, 1); refusal != nil {

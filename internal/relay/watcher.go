@@ -47,8 +47,12 @@ func (c *client) handleAnnounceRequest(stream transport.Stream, request v1.Annou
 }
 
 func (c *client) serveAnnouncements(stream transport.Stream, request v1.AnnounceRequest, leases *leaseReporter) {
-	// With nothing granted the stream stays open and empty, as at other relays.
+	// With nothing granted the stream stays open and empty, as at other relays. Only the Go package is known to handle a refusal.
 	prefixes := c.grant.IntersectGet(request.Prefix)
+	if len(prefixes) == 0 && leases != nil {
+		c.refuseRequest(stream, refusalOutsideGetPrefixes)
+		return
+	}
 	prefixCount := max(len(prefixes), 1)
 	if refusal := c.quota.Acquire(quota.WatchedPrefixes, prefixCount); refusal != nil {
 		c.refuseRequest(stream, *refusal)

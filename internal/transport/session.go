@@ -90,6 +90,9 @@ type Session interface {
 	Close(code ErrorCode, reason string)
 }
 
+// RetransmissionRoundTripCount allows for the detection of a lost packet, and for two retransmissions.
+const RetransmissionRoundTripCount = 3
+
 // ClientSession is the relay's side of a session with a publisher or subscriber.
 type ClientSession interface {
 	Session
@@ -97,6 +100,8 @@ type ClientSession interface {
 	// application involvement. It returns once the client is known to have been alive at or
 	// after aliveTime, which is during the call, or once ctx is done or the session has ended.
 	Ping(ctx context.Context) (aliveTime time.Time, err error)
+	// WaitForRetransmissions returns once later data should no longer overtake the data that was written before the call.
+	WaitForRetransmissions(ctx context.Context) error
 	// GetPinger gives access to the steps of Ping, which do not block.
 	GetPinger() *liveness.Pinger
 }

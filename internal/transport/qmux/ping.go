@@ -26,6 +26,9 @@ func (s *Session) Ping(ctx context.Context) (aliveTime time.Time, err error) {
 // GetPinger implements transport.ClientSession.
 func (s *Session) GetPinger() *liveness.Pinger { return &s.pinger }
 
+// WaitForRetransmissions implements transport.ClientSession. It returns at once, since TCP keeps the order of all streams.
+func (*Session) WaitForRetransmissions(context.Context) error { return nil }
+
 // sendProbe sends a WebSocket ping. It exists in every QMux draft, and a browser answers
 // it while the page's script is busy, which is not true of QMux's own ping.
 func (s *Session) sendProbe() {

@@ -1,0 +1,228 @@
+//go:build linux
+
+package faults_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/lab/netem"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+)
+
+// linePipeline is `publish` and `subscribe` of one name.
+type linePipeline struct {
+	publisher  testsupport.Process
+	input      io.WriteCloser
+	output     testsupport.OutputBuffer
+	inputCount int
+}
+
+// startLinePipeline returns when a first line has passed.
+func startLinePipeline(t *testing.T, viewerAddress string, publisherAddresses ...string) *linePipeline {
+	t.Helper()
+	pipeline, publish := &linePipeline{}, exec.Command(binaryPath, "publish", "live/log", "--dev")
+	for _, address := range publisherAddresses {
+		publish.Args = append(publish.Args, "--relay", address)
+	}
+	var err error
+	pipeline.input, err = publish.StdinPipe()
+	require.NoError(t, err)
+	pipeline.publisher = testsupport.StartProcess(t, publish, nil)
+	subscribe := exec.Command(binaryPath, "subscribe", "live/log", "--dev", "--relay", viewerAddress)
+	subscribe.Stdout = &pipeline.output
+	testsupport.StartProcess(t, subscribe, nil)
+	pipeline.writeLines(t, 1)
+	pipeline.waitForEveryLine(t)
+	return pipeline
+}
+
+func (p *linePipeline) writeLines(t *testing.T, lineCount int) {
+	t.Helper()
+	var lines []byte
+	for range lineCount {
+		p.inputCount++
+		lines = fmt.Appendf(lines, "%099d\n", p.inputCount)
+	}
+	_, err := p.input.Write(lines)
+	require.NoError(t, err)
+}
+
+func (p *linePipeline) closeInput(t *testing.T, expectedExitCode int) {
+	t.Helper()
+	require.NoError(t, p.input.Close())
+	state, err := p.publisher.Wait()
+	require.NoError(t, err)
+	require.Equal(t, expectedExitCode, state.ExitCode())
+}
+
+// waitForEveryLine ignores the lines that a restart repeats.
+func (p *linePipeline) waitForEveryLine(t *testing.T) {
+	t.Helper()
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		distinctCount := len(slices.Compact(slices.Sorted(strings.Lines(p.output.String()))))
+		assert.Equal(collect, p.inputCount, distinctCount)
+	}, setupTimeout, 10*pollInterval)
+}
+
+func TestPublishDeliversItsWholeInputOverASlowLink(t *testing.T) {
+	t.Parallel()
+	for slowIndex, name := range []string{"publisher's link", "peer link", "viewer's link"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var properties [3]netem.Properties
+			properties[slowIndex] = netem.Properties{Delay: 20 * time.Millisecond, MbitPerSecond: 4}
+			origin := startRelay(t, "origin")
+			edge := startRelay(t, "edge", "--peer", startPath(t, origin.peerAddress, properties[1]).address)
+			pipeline := startLinePipeline(t, startPath(t, edge.clientAddress, properties[2]).address, startPath(t, origin.clientAddress, properties[0]).address)
+			pipeline.writeLines(t, 10_000)
+			pipeline.closeInput(t, 0)
+			pipeline.waitForEveryLine(t)
+		})
+	}
+}
+
+func TestPublishFailsIfItsRelayNeverGetsTheLastLines(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t, "a")
+	path := startPath(t, relay.clientAddress, netem.Properties{})
+	pipeline := startLinePipeline(t, relay.clientAddress, path.address)
+	path.setProperties(netem.Properties{IsCut: true})
+	pipeline.writeLines(t, 2)
+	pipeline.closeInput(t, 1)
+	pipeline.publisher.WaitForLog(t, "incomplete delivery")
+}
+
+func TestPublishDeliversTheLinesThatFollowAMove(t *testing.T) {
+	t.Parallel()
+	edge := startRelay(t, "edge")
+	first, fallback := startRelay(t, "first", "--peer", edge.peerAddress, "--drain-timeout", "10s"), startRelay(t, "fallback", "--peer", edge.peerAddress)
+	edge.waitForLinks(t, 2)
+	properties := netem.Properties{Delay: 100 * time.Millisecond}
+	pipeline := startLinePipeline(t, edge.clientAddress, startPath(t, first.clientAddress, properties).address, startPath(t, fallback.clientAddress, properties).address)
+	require.NoError(t, first.Signal(syscall.SIGTERM))
+	pipeline.publisher.WaitForLog(t, "moved to another relay")
+	pipeline.writeLines(t, 1000)
+	pipeline.closeInput(t, 0)
+	pipeline.waitForEveryLine(t)
+}
+
+func TestCommandsFailForANameOutsideTheGrant(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	runCommand := func(t *testing.T, expectedExitCode int, arguments ...string) string {
+		ctx, cancel := context.WithTimeout(t.Context(), setupTimeout)
+		defer cancel()
+		command := exec.CommandContext(ctx, binaryPath, arguments...)
+		command.Dir = directory
+		return testsupport.RunCommand(t, command, expectedExitCode)
+	}
+	runCommand(t, 0, "token", "key")
+	token := runCommand(t, 0, "token", "issue", "--get", "granted", "--put", "granted")
+	relay := startRelay(t, "a", "--token-key", filepath.Join(directory, "token.pub.jwk"))
+	connection := []string{"--dev", "--relay", "https://" + relay.clientAddress, "--token", token}
+	for _, command := range []string{"publish", "subscribe", "watch"} {
+		t.Run(command, func(t *testing.T) {
+			assert.Contains(t, runCommand(t, 1, append([]string{command, "live/a"}, connection...)...), "unauthorized")
+		})
+	}
+	runCommand(t, 0, append([]string{"publish", "granted/a"}, connection...)...)
+}
+
+// newPeriodicProducer writes payload every 20 ms, in groups of 25 frames.
+func newPeriodicProducer(payload []byte) client.Producer {
+	return func(_ context.Context, track client.TrackWriter) error {
+		for frameCount := 1; ; frameCount++ {
+			if err := track.WriteFrame(payload); err != nil {
+				return err
+			}
+			if time.Sleep(20 * time.Millisecond); frameCount%25 == 0 {
+				track.FinishGroup()
+			}
+		}
+	}
+}
+
+func TestBlockedHandlerDoesNotStopAnotherSubscription(t *testing.T) {
+	relay := startRelay(t, "a")
+	publisher, viewer := dialClient(t, relay.clientAddress), dialClient(t, relay.clientAddress)
+	require.NoError(t, publisher.Publish(newPeriodicProducer(make([]byte, 100_000)), "live/video"))
+	require.NoError(t, publisher.Publish(newPeriodicProducer([]byte("text")), "live/chat"))
+	events := recordWatch(t, viewer, "live")
+	events.waitForCounts(t, eventCounts{2, 0}, setupTimeout)
+	frameTimes := make(chan time.Time, 10_000)
+	go func() {
+		_ = viewer.Subscribe(t.Context(), "live/video", "data", func(client.Frame) { <-t.Context().Done() })
+	}()
+	go func() {
+		_ = viewer.Subscribe(t.Context(), "live/chat", "data", func(client.Frame) { frameTimes <- time.Now() })
+	}()
+	for startTime := time.Now(); time.Since(startTime) < 8*time.Second; {
+		select {
+		case <-frameTimes:
+		case <-time.After(2 * time.Second):
+			t.Fatal("live/chat had no frame for 2 s")
+		}
+	}
+	assert.Equal(t, eventCounts{2, 0}, events.getCounts())
+}
+
+func TestFramesOfARepublishedNameCarryItsNewPublicationID(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t, "a")
+	publisher := dialClient(t, startPath(t, relay.clientAddress, netem.Properties{Delay: 100 * time.Millisecond}).address)
+	viewer := dialClient(t, relay.clientAddress)
+	events := recordWatch(t, viewer, "live")
+	publishGeneration := func(generation int) {
+		require.NoError(t, publisher.Publish(newPeriodicProducer([]byte(strconv.Itoa(generation))), "live/a"))
+	}
+	publishGeneration(1)
+	events.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
+	publishGeneration(2)
+	ctx, cancel := context.WithTimeout(t.Context(), setupTimeout)
+	defer cancel()
+	require.ErrorIs(t, viewer.Subscribe(ctx, "live/a", "data", func(frame client.Frame) {
+		assert.Equal(t, "2", string(frame.Payload))
+		assert.NotEqual(t, events.listEvents()[0].PublicationID, frame.PublicationID)
+		cancel()
+	}), context.Canceled)
+}
+
+func TestTrackThatCompletesDuringAFailoverDeliversEveryFrame(t *testing.T) {
+	t.Parallel()
+	const expectedFrameCount = 50
+	origin := startRelay(t, "origin")
+	edge := startRelay(t, "edge", "--peer", origin.peerAddress)
+	require.NoError(t, dialClient(t, origin.clientAddress).Publish(func(_ context.Context, track client.TrackWriter) error {
+		for range expectedFrameCount {
+			if err := track.WriteFrame([]byte("frame")); err != nil {
+				return err
+			}
+			track.FinishGroup()
+			time.Sleep(20 * time.Millisecond)
+		}
+		return nil
+	}, "live/a"))
+	ctx, cancel := context.WithTimeout(t.Context(), setupTimeout)
+	defer cancel()
+	frameCount := 0
+	require.NoError(t, dialClient(t, edge.clientAddress, origin.clientAddress).Subscribe(ctx, "live/a", "data", func(client.Frame) {
+		if frameCount++; frameCount == expectedFrameCount/2 {
+			assert.NoError(t, edge.Signal(syscall.SIGKILL))
+		}
+	}))
+	require.Equal(t, expectedFrameCount, frameCount)
+}
