@@ -12,9 +12,9 @@ type liveness struct {
 	createdAt   timing.Time
 	heartbeatAt timing.Time // The arrival of the last control frame.
 	// progressAt is when the announce stream last delivered bytes or had none outstanding. Their application may take any time.
-	progressAt     timing.Time
-	receivedOffset uint64
-	suspendedAt    timing.Time
+	progressAt             timing.Time
+	receivedOffset         uint64
+	suspendedAt, resumedAt timing.Time
 	// heartbeatSentAt is on the peer's clock. Its gaps show the peer's stalls, whatever the network does to the frames.
 	heartbeatSentAt  timing.Time
 	timeoutExtension time.Duration
@@ -24,7 +24,7 @@ type liveness struct {
 }
 
 func newLiveness(now timing.Time) liveness {
-	return liveness{createdAt: now, heartbeatAt: now, progressAt: now, heartbeatSentAt: timing.Infinity}
+	return liveness{createdAt: now, heartbeatAt: now, progressAt: now, resumedAt: timing.Never, heartbeatSentAt: timing.Infinity}
 }
 
 // IsSuspended reports whether the peer's claims are unusable because the link is silent.
@@ -38,6 +38,8 @@ func (l *Link) updateSuspension() {
 	if l.isSuspended = !l.isSuspended; l.isSuspended {
 		l.statistics.SuspensionCount++
 		l.suspendedAt = l.clock.Now
+	} else {
+		l.resumedAt = l.clock.Now
 	}
 	if l.peer != nil {
 		l.peer.SetSuspended(l.isSuspended)
@@ -83,12 +85,17 @@ func (l *Link) extendTimeouts(heartbeatGap time.Duration) {
 	}
 }
 
+// precedesResumption reports whether the peer sent frame before it could know of the last resumption. The frames of a whole outage arrive after it.
+func (l *Link) precedesResumption(frame *control.Frame) bool {
+	return frame.SentAt-l.peerClock.getOffset(l.clock.Now) < l.resumedAt+l.config.Transport.GetMinRoundTrip()+timing.Tick
+}
+
 func (l *Link) handleHeartbeat(frame *control.Frame) {
 	if l.heartbeatSentAt < frame.SentAt {
 		l.extendTimeouts(frame.SentAt - l.heartbeatSentAt)
 	}
 	l.heartbeatSentAt = frame.SentAt
-	l.heartbeatAt, l.expectedOffset, l.isSilentAtPeer = l.clock.Now, frame.AnnounceOffset, frame.IsLinkSilent
+	l.heartbeatAt, l.expectedOffset, l.isSilentAtPeer = l.clock.Now, frame.AnnounceOffset, frame.IsLinkSilent && !l.precedesResumption(frame)
 	if l.isSuspended || l.isSilentAtPeer {
 		wasSilent := l.isSilent
 		if l.updateSuspension(); wasSilent && !l.isSilent {

@@ -66,3 +66,14 @@ func TestNewSubscriberOfAResumedRelayGetsNoExpiredBroadcast(t *testing.T) {
 	m.AdvanceTime(time.Second)
 	require.Zero(t, eventCount+len(watcher.ReadEvents()))
 }
+
+func TestOneOutageCountsAsOneSuspension(t *testing.T) {
+	m, edge := startOriginAndEdge(t, 1, 25*time.Millisecond)
+	endpoint := edge.GetEndpoint(m.Relays[0])
+	endpoint.SetDelay(4 * time.Second) // Later frames wait behind these.
+	m.AdvanceTime(timing.Tick)
+	endpoint.SetDelay(25 * time.Millisecond)
+	m.AdvanceTime(5 * time.Second)
+	require.False(t, endpoint.Link.IsSuspended())
+	require.EqualValues(t, 1, endpoint.Link.GetStatistics().SuspensionCount)
+}
