@@ -170,7 +170,7 @@ func (o *origin) reviewRequests() {
 		}
 		isInUse := func(r *Route) bool { return r.peer == p && !r.selected.IsEmpty() }
 		n := &o.neighbors[column]
-		isAsked := p == o.supplier || o.hasDefaultSupplier(p) || o.needsBackups || (n.isAsked || p.leases == nil) && slices.ContainsFunc(o.routes, isInUse)
+		isAsked := p == o.supplier || p == o.trialSupplier || o.hasDefaultSupplier(p) || o.needsBackups || (n.isAsked || p.leases == nil) && slices.ContainsFunc(o.routes, isInUse)
 		if isAsked != n.isAsked {
 			n.isAsked = isAsked
 			p.queueDistance(o, isAsked || p.isDraining)

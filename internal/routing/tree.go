@@ -14,9 +14,6 @@ import (
 // Relays exchange distance vectors of link delays, which give each origin a tree of fastest paths.
 // A relay asks only its parent for the origin's claims. The chains of the claims keep routes free
 // of loops, so a wrong tree only delays a start.
-//
-// A fastest path can exceed the hop limit where a slower one does not. A relay that finds the tree
-// at the limit floods a request, and while that holds, claims follow a second tree of fewest hops.
 
 const (
 	// hopCost is added to the delay of each link, in milliseconds, for the time in a relay.
@@ -30,8 +27,6 @@ const (
 	maxCost           = 1<<16 - 2
 	// maxDepth ends a count to infinity.
 	maxDepth = chain.MaxHops + 4
-	// minShortestRequestGap tells a repeated request from a copy, which is dated later by the delay of its path.
-	minShortestRequestGap = 3 * time.Second
 )
 
 // path is a way from the origin to a relay. A depth of 0 means that there is none.
@@ -56,8 +51,9 @@ type tree struct {
 	holdUntil timing.Time
 
 	shortestRequestedAt timing.Time
-	changedAt           timing.Time // The last change of depth.
-	improvementDueAt    timing.Time
+	shortestTrial
+	changedAt        timing.Time // The last change of depth.
+	improvementDueAt timing.Time
 
 	isDraining       bool // The origin is, as the parent reports.
 	isLeasedPath     bool // Every link has leases, of the path through the supplier and of the routes in use. It outlasts the loss of the path.
@@ -128,6 +124,7 @@ func (o *origin) reviewTree() {
 	previous := o.tree
 	o.selectParent()
 	o.selectSupplier()
+	o.updateShortestTrial(&previous)
 	if o.parent != nil {
 		o.setDraining(o.neighbors[o.parent.column].isDraining)
 	}
@@ -262,44 +259,6 @@ func (o *origin) selectSupplier() {
 			o.supplier, o.shortestDepth = p, depth+1
 		}
 	}
-}
-
-// needsShortest reports whether the origin's routes must have the fewest hops.
-func (o *origin) needsShortest() bool {
-	return o.table.clock.Now-o.shortestRequestedAt < timing.ShortestDuration
-}
-
-// reviewHopLimit requests routes of fewest hops if a relay behind this one would be beyond the limit. A
-// chain shows that at once. The tree shows it only when it is stable, since a count to infinity passes every depth.
-func (o *origin) reviewHopLimit() {
-	now, requestAt := o.table.clock.Now, o.table.clock.GetWaitStart(o.changedAt)+timing.StableTree
-	if slices.ContainsFunc(o.routes, func(r *Route) bool { return len(r.chain) == chain.MaxHops && !r.selected.IsEmpty() }) {
-		requestAt = o.changedAt + timing.Hold
-	} else if o.depth <= chain.MaxHops || len(o.table.origins) <= chain.MaxHops { // Each relay of a real path is an origin.
-		return
-	}
-	requestAt = max(requestAt, o.shortestRequestedAt+timing.ShortestRequestInterval)
-	if now >= requestAt {
-		o.applyShortestRequest(now)
-		requestAt = now + timing.ShortestRequestInterval
-	}
-	o.scheduleExactReview(requestAt)
-}
-
-// applyShortestRequest records a request and passes it on. It keeps its time at every relay, so it cannot renew itself.
-func (o *origin) applyShortestRequest(requestedAt timing.Time) {
-	if requestedAt-o.shortestRequestedAt < minShortestRequestGap || mutation.IsActive(mutation.ShortestRequest) {
-		return
-	}
-	if !o.needsShortest() {
-		defer o.queueExports(ClassStarts)
-	}
-	o.shortestRequestedAt, o.isSelectionDue = requestedAt, true
-	for column := range o.neighbors {
-		o.neighbors[column].isRequestDue = true
-	}
-	o.queueDistances(true)
-	o.requestTreeReview()
 }
 
 // updateSets tells the origin's live sets about its tree.

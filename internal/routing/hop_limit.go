@@ -1,0 +1,92 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/chain"
+	"github.com/relaymesh/relaymesh/internal/mutation"
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
+
+// A fastest path can exceed the hop limit where a slower one does not. A relay that finds the tree
+// at the limit floods a request, and while that holds, claims follow a second tree of fewest hops.
+
+const (
+	// minShortestRequestGap tells a repeated request from a copy, which is dated later by the delay of its path.
+	minShortestRequestGap = 3 * time.Second
+)
+
+// A relay of 0556bc2 stops its requests once its route is short, because that release never moves back to the fastest path. The
+// return to that path is therefore a trial. If a request follows it, this relay renews that request until its own path changes.
+type shortestTrial struct {
+	// trialSupplier was the next hop of the fewest hops. It stays asked until trialEndsAt, so a failed trial is undone within a lease.
+	trialSupplier  *Peer
+	trialEndsAt    timing.Time
+	hasFailedTrial bool
+}
+
+func (o *origin) updateShortestTrial(previous *tree) {
+	if o.parent != previous.parent || o.depth != previous.depth || o.supplier == o.parent && !o.needsShortest() {
+		o.hasFailedTrial = false
+	}
+	if previous.shortestDepth != 0 && o.shortestDepth == 0 && previous.supplier != o.supplier {
+		o.trialSupplier, o.trialEndsAt = previous.supplier, o.table.clock.Now+timing.ShortestRequestInterval
+	}
+}
+
+func (o *origin) reviewShortestTrial() {
+	switch {
+	case o.trialSupplier == nil:
+	case o.needsShortest() || o.table.clock.Now >= o.trialEndsAt:
+		o.shortestTrial, o.isRequestReviewDue = shortestTrial{hasFailedTrial: o.needsShortest()}, true
+	default:
+		o.scheduleReview(o.trialEndsAt)
+	}
+}
+
+// needsShortest reports whether the origin's routes must have the fewest hops.
+func (o *origin) needsShortest() bool {
+	return o.table.clock.Now-o.shortestRequestedAt < timing.ShortestDuration
+}
+
+// reviewHopLimit requests routes of fewest hops if a relay behind this one would be beyond the limit. A
+// chain shows that at once. The tree shows it only when it is stable, since a count to infinity passes every depth.
+func (o *origin) reviewHopLimit() {
+	o.reviewShortestTrial()
+	now, requestAt := o.table.clock.Now, o.table.clock.GetWaitStart(o.changedAt)+timing.StableTree
+	if o.hasFailedTrial || slices.ContainsFunc(o.routes, func(r *Route) bool { return len(r.chain) == chain.MaxHops && !r.selected.IsEmpty() }) {
+		requestAt = o.changedAt + timing.Hold
+	} else if !o.isTreeAtHopLimit() || len(o.table.origins) <= chain.MaxHops { // Each relay of a real path is an origin.
+		return
+	}
+	requestAt = max(requestAt, o.shortestRequestedAt+timing.ShortestRequestInterval)
+	if now >= requestAt {
+		o.applyShortestRequest(now)
+		requestAt = now + timing.ShortestRequestInterval
+	}
+	o.scheduleExactReview(requestAt)
+}
+
+// isTreeAtHopLimit includes the children, because a relay of 0556bc2 would make its request only once a start has arrived.
+func (o *origin) isTreeAtHopLimit() bool {
+	return o.depth > chain.MaxHops || o.depth == chain.MaxHops && slices.ContainsFunc(o.table.peers, func(p *Peer) bool {
+		return p != nil && p.isUnleased() && !p.isSuspended && o.neighbors[p.column].isChild
+	})
+}
+
+// applyShortestRequest records a request and passes it on. It keeps its time at every relay, so it cannot renew itself.
+func (o *origin) applyShortestRequest(requestedAt timing.Time) {
+	if requestedAt-o.shortestRequestedAt < minShortestRequestGap || mutation.IsActive(mutation.ShortestRequest) {
+		return
+	}
+	if !o.needsShortest() {
+		defer o.queueExports(ClassStarts)
+	}
+	o.shortestRequestedAt, o.isSelectionDue = requestedAt, true
+	for column := range o.neighbors {
+		o.neighbors[column].isRequestDue = true
+	}
+	o.queueDistances(true)
+	o.requestTreeReview()
+}
