@@ -27,7 +27,8 @@ const (
 	// One that has a route has its claims by then.
 	subscriptionIdleTimeout = timing.ClaimTimeout
 	// renewalDuration lets the broadcasts of a short drain end within 5 s of its start, as they would after a kill.
-	renewalDuration = 5*time.Second - timing.Lease - timing.Resolution
+	// It leaves a tick for the delivery of their ends.
+	renewalDuration = 5*time.Second - timing.Lease - timing.Resolution - timing.Tick
 	// closeTimeout bounds the wait for WebSocket clients to answer the close.
 	closeTimeout      = 300 * time.Millisecond
 	drainPollInterval = 10 * time.Millisecond
@@ -76,10 +77,15 @@ func (r *Relay) Drain() error {
 	}
 }
 
+// stopLocalRenewals leaves a publisher that stays one lease for the rest of the drain, the
+// restart and its takeover. The peers therefore move their routes while the clients still have time.
 func (r *Relay) stopLocalRenewals() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.node.Table.StopLocalRenewals()
+	r.lockAndAdvance()
+	defer r.unlockAndRun()
+	if r.node.Table.StopLocalRenewals(); r.node.Table.GetStatistics().LocalCount > 0 {
+		r.isDraining = true
+		r.node.Table.LeaveTrees()
+	}
 }
 
 // moveClients sends GOAWAY to clients, and returns when they have left or after timeout.

@@ -126,13 +126,16 @@ func (r *Relay) removeLinkLocked(p *peer) {
 }
 
 func (r *Relay) handlePeerClosed(p *peer) {
+	cause := context.Cause(p.session.Context())
+	closure, isClosure := errors.AsType[*transport.Error](cause)
 	r.lockAndAdvance()
+	if r.health.isStopping && p.link != nil && isClosure && closure.Code == transport.CodeDuplicate {
+		r.stopDialers() // A dial would take the link back from this relay's replacement.
+	}
 	r.removeLinkLocked(p)
 	r.recordPeerLossLocked(p)
 	r.unlockAndRun()
-	cause := context.Cause(p.session.Context())
-	if closure, isClosure := errors.AsType[*transport.Error](cause); isClosure &&
-		(closure.Code == transport.CodeClosed || closure.Code == transport.CodeDuplicate) {
+	if isClosure && (closure.Code == transport.CodeClosed || closure.Code == transport.CodeDuplicate) {
 		r.logger.Info("peer session closed", "peer", p.peerName, "cause", cause)
 	} else {
 		r.logLimited("peer session failed", "peer", p.peerName, "error", cause)

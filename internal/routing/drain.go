@@ -11,6 +11,7 @@ import (
 
 type drainState struct {
 	isDraining         bool
+	mayWithdraw        bool
 	hasWithdrawn       bool
 	drainStartedAt     timing.Time
 	handedOverAt       timing.Time // When a peer last gave up a route.
@@ -33,16 +34,25 @@ func (t *Table) StopLocalRenewals() { t.hasStoppedRenewals = true }
 // HandOverRoutes asks the peers to move their routes, and then withdraws all claims for good. Routes are kept, so that
 // frames flow until the peers have moved. A local publication stays announced until its lease ends or another takes over.
 func (t *Table) HandOverRoutes() {
-	t.isDraining, t.drainStartedAt, t.handedOverAt = true, t.clock.Now, t.clock.Now
-	t.Leases.Drain()
-	t.localRoute.origin.setDraining(true)
-	t.forEachOrigin((*origin).requestTreeReview)
+	t.LeaveTrees()
+	t.mayWithdraw = true
 	if mutation.IsActive(mutation.Handover) {
 		t.withdrawAll()
 	}
 }
 
-// IsDraining reports whether HandOverRoutes has been called.
+// LeaveTrees is the first step of HandOverRoutes: it asks the peers to move their routes. Later calls do nothing.
+func (t *Table) LeaveTrees() {
+	if t.localRoute.origin.isDraining {
+		return
+	}
+	t.isDraining, t.drainStartedAt, t.handedOverAt = true, t.clock.Now, t.clock.Now
+	t.Leases.Drain()
+	t.localRoute.origin.setDraining(true)
+	t.forEachOrigin((*origin).requestTreeReview)
+}
+
+// IsDraining reports whether LeaveTrees has been called.
 func (t *Table) IsDraining() bool { return t.isDraining }
 
 // HasWithdrawn reports whether a drain has queued the withdrawal of all claims.
@@ -52,7 +62,7 @@ func (t *Table) recordHandover() { t.handedOverAt = t.clock.Now }
 
 // advanceDrain runs at each tick. Peers that have no other path never move, and are not waited for.
 func (t *Table) advanceDrain() {
-	if now := t.clock.Now; t.isDraining && !t.hasWithdrawn && (now-t.drainStartedAt >= timing.HandoverTimeout ||
+	if now := t.clock.Now; t.mayWithdraw && !t.hasWithdrawn && (now-t.drainStartedAt >= timing.HandoverTimeout ||
 		now-t.handedOverAt >= timing.HandoverIdleTimeout || !slices.ContainsFunc(t.originsByIndex, (*origin).isUsedByPeer)) {
 		t.withdrawAll()
 	}
