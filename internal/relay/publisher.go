@@ -141,7 +141,7 @@ func (a *announceReader) publishNameLocked() error {
 	case nameErr != nil:
 		a.refuseAnnouncementLocked(newInvalidNameRefusal(nameErr))
 	default:
-		if refusal := a.batch.AcquireBroadcast(len(a.name)); refusal != nil {
+		if refusal := a.acquireBroadcastLocked(); refusal != nil {
 			a.refuseAnnouncementLocked(newLimitRefusal(*refusal))
 			break
 		}
@@ -164,6 +164,13 @@ func (a *announceReader) publishNameLocked() error {
 		c.quota.ReleaseBroadcast(len(a.name))
 	}
 	return nil
+}
+
+func (a *announceReader) acquireBroadcastLocked() *quota.Refusal {
+	if a.client.relay.node.Table.NeedsCapacity(a.name) {
+		return a.batch.AcquireBroadcast(len(a.name))
+	}
+	return a.batch.AcquireTakeover(len(a.name))
 }
 
 // unpublishNameLocked reports whether the client was publishing name.

@@ -42,6 +42,7 @@ type localState struct {
 // replacement is a publication whose end waits until its successor has arrived everywhere.
 type replacement struct {
 	publication *Publication
+	id          uint64 // The publication may end sooner, and its memory be reused.
 	leftAt      timing.Time
 }
 
@@ -135,6 +136,9 @@ func (p *Publisher) detachPublication(removed *Publication) {
 	moved := t.owners[p.publications[last]]
 	moved.position, p.publications[position] = position, p.publications[last]
 	t.owners[p.publications[last]], p.publications = moved, p.publications[:last]
+	if last <= cap(p.publications)/4 { // The unused capacity keeps pages of publications from the garbage collector.
+		p.publications = slices.Concat(p.publications)
+	}
 }
 
 func (p *Publisher) applyState(publication *Publication) {
@@ -178,10 +182,23 @@ func (p *Publisher) endPublication(ended *Publication) {
 		// The end could outrun the successor's claim, and subscribers would see the standby in between.
 		t.Leases.SetLocalState(ended.ID, lease.Silent)
 		t.localRoute.removeMember(ended)
-		t.owners[ended], t.replacements = ownership{}, append(t.replacements, replacement{ended, t.clock.Now})
-	} else {
-		t.endLocalPublication(ended)
+		t.owners[ended], t.replacements = ownership{}, append(t.replacements, replacement{ended, ended.ID, t.clock.Now})
+		return
 	}
+	t.endLocalPublication(ended)
+	if len(t.replacements) == 0 {
+		return
+	}
+	for sibling := range ended.IterateSiblings() {
+		if t.isEndDeferred(sibling) && !t.hasSuccessorAndStandby(sibling) {
+			t.endLocalPublication(sibling)
+		}
+	}
+}
+
+func (t *Table) isEndDeferred(p *Publication) bool {
+	owned, isLocal := t.owners[p]
+	return isLocal && owned.publisher == nil
 }
 
 func (t *Table) endLocalPublication(ended *Publication) {
@@ -263,7 +280,9 @@ func (t *Table) reviewPublishers(isOverloaded bool) {
 		}
 	}
 	for ; len(t.replacements) > 0 && t.clock.Now-t.replacements[0].leftAt >= timing.StandbyTimeout; t.replacements = t.replacements[1:] {
-		t.endLocalPublication(t.replacements[0].publication)
+		if due := t.replacements[0]; due.publication.ID == due.id && t.isEndDeferred(due.publication) {
+			t.endLocalPublication(due.publication)
+		}
 	}
 	t.renewLocalLease()
 }

@@ -1,0 +1,21 @@
+package relay_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/relay"
+)
+
+func TestPublisherOfHalfOfTheTableCanMoveToAnotherRelay(t *testing.T) {
+	t.Parallel()
+	const nameCount = 3000
+	limitTable := func(options *relay.Options) { options.Settings.MaxBroadcasts = 2 * nameCount }
+	first, fallback, names := startRelay(t, "first", limitTable), startRelay(t, "fallback", limitTable), generateNames("live", nameCount)
+	linkPath(t, first, fallback)
+	require.NoError(t, first.newCredential()().Publish(nil, names...))
+	fallback.observeAll().waitForActiveCount(nameCount)
+	require.NoError(t, fallback.newCredential()().Publish(nil, names...))
+	waitUntilEqual(t, nameCount, func() int { return fallback.getStatus().Counts.LocalPublications })
+}
