@@ -45,6 +45,24 @@ func TestIDsAboveASiblingFromTheFutureAreNotReused(t *testing.T) {
 	}
 }
 
+func TestIDsReturnToTheClockSoonAfterASiblingFromTheFuture(t *testing.T) {
+	m, names, usedIDs := nodetest.NewMesh(t, 3), nodetest.GenerateNames(0, 30_000), map[uint64]bool{}
+	standby, origin, unlinked := m.Relays[0], m.Relays[1], m.Relays[2]
+	standby.RestartWithClockStep(time.Second)
+	m.AddLink(0, 1, false)
+	m.AdvanceTime(time.Second)
+	standby.Publish(names...)
+	origin.Publish(names...)
+	requireNewIDs(t, origin, names, usedIDs)
+	for _, name := range nodetest.GenerateNames(len(names), int(1500*time.Millisecond/nodetest.Step)) {
+		m.AdvanceTime(nodetest.Step)
+		origin.Publish(name)
+		requireNewIDs(t, origin, []string{name}, usedIDs)
+	}
+	unlinked.Publish(names[0])
+	require.Greater(t, unlinked.FindAnnounced(names[0]).ID, origin.FindAnnounced(names[0]).ID)
+}
+
 func TestProcessesWithAWallClockOutOfRangeMintDifferentIDs(t *testing.T) {
 	for _, step := range []time.Duration{-50 * year, 100 * year} {
 		m, names, usedIDs := nodetest.NewMesh(t, 1), nodetest.GenerateNames(0, 2000), map[uint64]bool{}
