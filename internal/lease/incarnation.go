@@ -16,12 +16,15 @@ func (t *Table) endPredecessors() {
 	if t.clock.Now-t.clock.StartedAt < timing.RestartGrace {
 		return
 	}
-	for _, s := range t.predecessors {
+	t.predecessors = slices.DeleteFunc(t.predecessors, func(s *Set) bool {
+		if t.local.stampedCount > 0 && t.clock.Now-s.createdAt < timing.RestartGrace {
+			return false // The link is new, and the final version would overtake the claims of the publishers that have returned.
+		}
 		if !s.hasRunSince(t.clock.StartedAt) {
 			s.applyFinalVersion()
 		}
-	}
-	t.predecessors = nil
+		return true
+	})
 }
 
 // hasRunSince reports whether the set's process is known to have run at or after a time. Peers offer only leased sets.

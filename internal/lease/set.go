@@ -54,6 +54,8 @@ type Set struct {
 	OriginID     uint64
 	incarnation  uint64
 	createdAt    timing.Time
+	// isSuccessor is set if the origin had another set. Relays then wait for a stamp before they take a parent, so the first one goes to all peers at once.
+	isSuccessor bool
 }
 
 func (s *Set) getKey() setKey { return setKey{s.OriginID, s.incarnation} }

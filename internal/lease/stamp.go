@@ -73,7 +73,7 @@ func (s *Set) applyStamp(received stamp) {
 	isUrgent := now-previousAt > timing.FreshAge || timing.IsUrgent(now-current.heardAt, received.hops)
 	if isUrgent && current.heardAt > previousAt && !mutation.IsActive(mutation.UrgentStamps) {
 		for _, p := range t.peers {
-			if v := &p.views[s.index]; v.isChild || v.isBound && s.version > 0 && now-v.exchangedAt > timing.FreshAge {
+			if v := &p.views[s.index]; v.isChild || !v.isBound && s.isSuccessor || v.isBound && s.version > 0 && now-v.exchangedAt > timing.FreshAge {
 				p.queueSet(s) // A stamp applies only with its version.
 				if v.isBound && !p.hasUrgentStamps {
 					p.hasUrgentStamps = true

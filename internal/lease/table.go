@@ -89,6 +89,7 @@ func (t *Table) getSet(key setKey) *Set {
 	for hops := range s.heardAt {
 		s.heardAt[hops] = timing.Never
 	}
+	s.isSuccessor = slices.ContainsFunc(t.sets, func(other *Set) bool { return other != nil && other.OriginID == s.OriginID })
 	isIndexReused := len(t.freeIndexes) > 0 && t.clock.Now-t.freeIndexes[0].freedAt >= indexQuarantine
 	switch {
 	case isIndexReused:

@@ -1,0 +1,39 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/node/nodetest"
+)
+
+func TestPublisherTakesOverWithoutAGapAfterADrainAndARestart(t *testing.T) {
+	const relayCount, delay = 12, 100 * time.Millisecond
+	m := nodetest.NewMesh(t, relayCount)
+	for index := range relayCount {
+		m.AddLink(index, (index+1)%relayCount, false).SetDelay(delay)
+	}
+	origin := m.Relays[0]
+	origin.Publish("x")
+	m.AdvanceTime(10 * time.Second)
+	origin.Table.HandOverRoutes()
+	m.AdvanceTime(2000 * time.Millisecond)
+	neighborIndexes := []int{1, relayCount - 1}
+	for _, index := range neighborIndexes {
+		origin.GetEndpoint(m.Relays[index]).Disconnect()
+	}
+	origin.Restart()
+	origin.Publish("x")
+	m.AdvanceTime(4 * delay)
+	for _, index := range neighborIndexes {
+		m.AddLink(0, index, false).SetDelay(delay)
+	}
+	for range 2 * time.Second / nodetest.Step {
+		m.AdvanceTime(nodetest.Step)
+		for index, r := range m.Relays[1:] {
+			require.NotNil(t, r.FindAnnounced("x"), "relay %d at %v", index+1, m.Now)
+		}
+	}
+}

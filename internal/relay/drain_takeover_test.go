@@ -1,0 +1,24 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
+
+func TestShortDrainWaitsForClientsAndRoutesAtTheSameTime(t *testing.T) {
+	t.Parallel()
+	origin, draining, edge := startRelay(t, "origin"), startRelay(t, "draining", withDrainTimeout(config.DefaultDrainTimeout)), startRelay(t, "edge")
+	linkPath(t, origin, draining, edge)
+	origin.publishNames("", "transit")
+	draining.publishNames("", "local")
+	edge.observeAll().waitForActiveCount(2)
+	startTime := time.Now()
+	require.NoError(t, draining.Drain())
+	assert.Less(t, time.Since(startTime), config.DefaultDrainTimeout+timing.HandoverIdleTimeout+timing.Tick)
+}
