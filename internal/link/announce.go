@@ -7,22 +7,12 @@ import (
 	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
-const (
-	// quantumBytes is the announce input or output of one task.
-	quantumBytes = 8 << 10
-
-	// The window limits the announce bytes that the peer has not applied. Whatever queues at a busy
-	// peer delays the starts behind it. At the sender the same backlog is only state, which later changes overwrite.
-	minWindowBytes       = 128 << 10
-	windowBytesPerSecond = 8 << 20
-	// confirmationBytes is the announce input after which the receiver reports it without waiting for a heartbeat.
-	confirmationBytes = minWindowBytes / 2
-	// frozenConfirmationBytes replaces it for a peer without leases, whose window can be as small as 32 KiB.
-	frozenConfirmationBytes = 16 << 10
-)
+// quantumBytes is the announce input or output of one task.
+const quantumBytes = 8 << 10
 
 // announceState has offsets into the two announce streams.
 type announceState struct {
+	window
 	producedOffset  uint64
 	barrierOffset   uint64 // After the last message that took a claim back.
 	confirmedOffset uint64 // The peer has applied this much.
@@ -46,7 +36,7 @@ func (l *Link) readAnnounce() (int, error) {
 	l.config.Transport.DiscardAnnounce(byteCount)
 	l.consumedOffset += uint64(byteCount)
 	l.releaseProofs()
-	if unreportedBytes := l.consumedOffset - l.reportedOffset; unreportedBytes >= confirmationBytes || l.leases == nil && unreportedBytes >= frozenConfirmationBytes {
+	if l.consumedOffset-l.reportedOffset >= uint64(l.getConfirmationBytes()) {
 		l.requestFrame()
 	}
 	if l.translator.HasUpdates(routing.ClassStarts) {
@@ -67,12 +57,6 @@ func (l *Link) HandleWritable() {
 	}
 }
 
-// getWindowCredit gives each more urgent class twice the window, so that it passes a backlog.
-func (l *Link) getWindowCredit(class routing.Class) int {
-	windowBytes := minWindowBytes + int(windowBytesPerSecond*l.config.Transport.GetMinRoundTrip().Seconds())
-	return windowBytes<<(routing.ClassBulk-class) - int(l.producedOffset-l.confirmedOffset)
-}
-
 func (l *Link) writeAnnounce(class routing.Class) int {
 	credit := l.config.Transport.GetAnnounceCredit()
 	if !l.isBlocked {
@@ -87,6 +71,7 @@ func (l *Link) writeAnnounce(class routing.Class) int {
 	}
 	if l.producedOffset += uint64(len(output)); needsBarrier {
 		l.barrierOffset = l.producedOffset
+		l.peer.SetBarrier(l.barrierOffset)
 	}
 	if l.translator.HasUpdates(class) {
 		l.queueTask(TaskWriteAnnounce + Task(class))
@@ -107,9 +92,9 @@ func (l *Link) HasOutput() bool {
 	return false
 }
 
-// IsPeerBusy reports whether the peer is overloaded, or has sent over half of minWindowBytes that have not been applied.
+// IsPeerBusy reports whether the peer is overloaded, or has sent over half of baseWindowBytes that have not been applied.
 // The last report of a peer that has fallen silent does not count, since it would keep this relay from seeking another route.
 func (l *Link) IsPeerBusy() bool {
 	return !l.isSuspended && l.clock.Now-l.heartbeatAt < timing.AcknowledgementTimeout-timing.Tick &&
-		(l.isPeerOverloaded || l.expectedOffset > l.consumedOffset+minWindowBytes/2)
+		(l.isPeerOverloaded || l.expectedOffset > l.consumedOffset+baseWindowBytes/2)
 }

@@ -36,6 +36,7 @@ var MessagePrefix = []byte{v1.StreamGroup, 9, ControlSubscribeID}
 // Buffers are scratch space.
 type Buffers struct {
 	frame                   control.Frame
+	blockedProofs           []control.Proof
 	output, payload, leases []byte
 }
 
@@ -119,10 +120,7 @@ func (l *Link) handleFrame(frame *control.Frame) error {
 	if l.peer == nil {
 		l.addPeer(frame.Capabilities)
 	}
-	if confirmedOffset := min(frame.ConsumedOffset, l.producedOffset); confirmedOffset > l.confirmedOffset {
-		l.confirmedOffset = confirmedOffset
-		l.HandleWritable()
-	}
+	l.handleConfirmation(frame.ConsumedOffset, frame.IsOverloaded)
 	l.handleHeartbeat(frame)
 	if l.isPeerOverloaded = frame.IsOverloaded; l.leases != nil {
 		if err := l.leases.HandleItems(frame.LeaseItems); err != nil {
@@ -216,6 +214,7 @@ func (l *Link) writeControl() (byteCount int) {
 	var subscriptions []control.ProofSubscription
 	var dating lease.Dating
 	var sendsStamps bool
+	var unblockedCount int
 	if l.peer != nil {
 		dating = l.getDating()
 		sendsStamps = l.leases != nil && l.leases.HasUrgentStamps() || l.isRecovering
@@ -233,7 +232,9 @@ func (l *Link) writeControl() (byteCount int) {
 		if sendsDistances {
 			due.Distances = l.peer.TakeDistances(due.Distances)
 		}
-		due.Proofs, due.Probes = l.peer.TakeProofs(due.Proofs), l.peer.TakeProbes(due.Probes)
+		due.Proofs, l.buffers.blockedProofs = l.peer.TakeProofs(due.Proofs, l.buffers.blockedProofs[:0], l.confirmedOffset)
+		unblockedCount = len(due.Proofs)
+		due.Proofs, due.Probes = append(due.Proofs, l.buffers.blockedProofs...), l.peer.TakeProbes(due.Probes)
 		for index := range due.Proofs {
 			proof := &due.Proofs[index]
 			proof.ProvenAt, proof.HeardAt = min(proof.ProvenAt+dating.Offset, l.peerClock.lastSentAt), dating.ConvertTime(proof.HeardAt)
@@ -247,7 +248,7 @@ func (l *Link) writeControl() (byteCount int) {
 		l.buffers.leases = l.leases.AppendChanges(l.buffers.leases, dating)
 	}
 	l.isHeartbeatDue = false
-	byteCount = l.sendFrames(due.Proofs, due.Probes, subscriptions, due.Distances, l.buffers.leases)
+	byteCount = l.sendFrames(due.Proofs[:unblockedCount], due.Proofs[unblockedCount:], due.Probes, subscriptions, due.Distances, l.buffers.leases)
 	if sendsStamps {
 		byteCount += l.sendStamps(dating)
 	}
@@ -261,7 +262,7 @@ func (l *Link) ForwardLeases() {
 	}
 	dating := l.getDating()
 	l.buffers.leases = l.leases.AppendChanges(l.buffers.leases[:0], dating)
-	byteCount := l.sendFrames(nil, nil, nil, nil, l.buffers.leases)
+	byteCount := l.sendFrames(nil, nil, nil, nil, nil, l.buffers.leases)
 	if l.leases.HasUrgentStamps() {
 		byteCount += l.sendStamps(dating)
 	}
@@ -275,8 +276,9 @@ func (l *Link) sendStamps(dating lease.Dating) (byteCount int) {
 	return l.sendMessages(l.buffers.leases)
 }
 
+// sendFrames sends unblockedProofs in frames of their own, whose barrier the peer has passed.
 func (l *Link) sendFrames(
-	proofs []control.Proof, probes []control.Probe, subscriptions []control.ProofSubscription, distances []control.Distance, leaseItems []byte,
+	unblockedProofs, proofs []control.Proof, probes []control.Probe, subscriptions []control.ProofSubscription, distances []control.Distance, leaseItems []byte,
 ) int {
 	b := l.buffers
 	frame := control.Frame{
@@ -286,13 +288,18 @@ func (l *Link) sendFrames(
 	if l.isBlocked && l.HasOutput() {
 		frame.AnnounceOffset++ // The peer must notice if they can never be written.
 	}
-	for b.output = b.output[:0]; l.isFrameDue || len(proofs)+len(probes)+len(subscriptions)+len(distances)+len(leaseItems) > 0; {
+	for b.output = b.output[:0]; l.isFrameDue || len(unblockedProofs)+len(proofs)+len(probes)+len(subscriptions)+len(distances)+len(leaseItems) > 0; {
 		if frame.Capabilities = 0; !l.hasSentFrame {
 			if frame.Capabilities = control.CapabilityLeases; l.config.NeedsAllClaims {
 				frame.Capabilities |= control.CapabilityAllClaims
 			}
 		}
-		frame.Proofs, frame.Probes, frame.Subscriptions = takeEntries(&proofs), takeEntries(&probes), takeEntries(&subscriptions)
+		if len(unblockedProofs) > 0 {
+			frame.Proofs, frame.BarrierOffset = takeEntries(&unblockedProofs), min(l.barrierOffset, l.confirmedOffset)
+		} else {
+			frame.Proofs, frame.BarrierOffset = takeEntries(&proofs), l.barrierOffset
+		}
+		frame.Probes, frame.Subscriptions = takeEntries(&probes), takeEntries(&subscriptions)
 		frame.Distances, frame.LeaseItems = takeEntries(&distances), takeItems(&leaseItems)
 		b.payload = control.AppendPayload(b.payload[:0], &frame)
 		b.output = v1.AppendFrame(b.output, b.payload)

@@ -243,6 +243,7 @@ func (l *Link) Tick() {
 	case l.peer.NeedsResynchronization(age):
 		l.closeWithError(ErrResynchronize)
 	default:
+		l.peer.SetBusy(l.IsPeerBusy())
 		if l.peer.SetRoundTrip(roundTrip); !l.isSettled && age >= roundTrip+timing.Tick {
 			l.isSettled = true
 			l.peer.Settle()

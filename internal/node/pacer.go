@@ -23,6 +23,9 @@ const (
 // overloadDuration is how late rounds must be, or how long they must have left work over, for the relay to be overloaded.
 const overloadDuration = 50 * time.Millisecond
 
+// shortagePeriod is as long as evidence that a late relay has delayed remains in use.
+const shortagePeriod = timing.FreshAge
+
 // pacer decides when bulk work runs, and is the core's only signal of overload.
 type pacer struct {
 	dueAt       timing.Time   // When the next round was asked for.
@@ -31,10 +34,12 @@ type pacer struct {
 	pausedUntil timing.Time
 	// busySince is the first of the consecutive rounds that left work over, and overloadedAt the last that met overloadDuration.
 	busySince, overloadedAt timing.Time
+	// lateTickAt and previousLateTickAt are the last two ticks that exceeded targetLateness.
+	lateTickAt, previousLateTickAt timing.Time
 }
 
 func newPacer() pacer {
-	return pacer{dueAt: timing.Infinity, pausedUntil: timing.Never, busySince: timing.Infinity, overloadedAt: timing.Never}
+	return pacer{dueAt: timing.Infinity, pausedUntil: timing.Never, busySince: timing.Infinity, overloadedAt: timing.Never, lateTickAt: timing.Never, previousLateTickAt: timing.Never}
 }
 
 func (p *pacer) beginRound(now timing.Time) {
@@ -43,6 +48,14 @@ func (p *pacer) beginRound(now timing.Time) {
 			p.overloadedAt = now
 		}
 	}
+}
+
+// recordTick reports whether the relay is short of CPU time: two ticks within shortagePeriod were late. One may be a pause.
+func (p *pacer) recordTick(now, dueAt timing.Time) (isShortOfCPU bool) {
+	if now-dueAt > targetLateness {
+		p.previousLateTickAt, p.lateTickAt = p.lateTickAt, now
+	}
+	return now-p.previousLateTickAt < shortagePeriod
 }
 
 // recordBulkWork starts a pause once a whole quantum has been handled. That grows with the links: all their peers wait for this relay's work.

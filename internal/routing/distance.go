@@ -3,8 +3,6 @@ package routing
 import (
 	"slices"
 
-	"github.com/relaymesh/relaymesh/internal/chain"
-	"github.com/relaymesh/relaymesh/internal/mutation"
 	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
@@ -12,6 +10,8 @@ import (
 // neighbor is the state of one origin on one link.
 type neighbor struct {
 	exports []*export
+	// barrierOffset follows the last message of the announce stream that took a claim back.
+	barrierOffset uint64
 
 	// As the peer reports them.
 	path
@@ -24,6 +24,7 @@ type neighbor struct {
 	hasNames bool
 
 	isAsked       bool // This relay asks the peer for its claims.
+	isBackup      bool // It does so because the route in use is overdue.
 	isDistanceDue bool
 	// isImprovementDeferred is set while the peer has not been told of a cheaper path that does not affect it.
 	isImprovementDeferred bool
@@ -150,7 +151,6 @@ func (p *Peer) TakeDistances(distances []control.Distance) []control.Distance {
 
 // reviewRequests asks the supplier for its claims, and any other peer for as long as its route is in use.
 func (o *origin) reviewRequests() {
-	hadBackups := o.needsBackups
 	o.reviewBackups()
 	o.reviewDroppedClaims()
 	for _, r := range o.routes {
@@ -160,7 +160,7 @@ func (o *origin) reviewRequests() {
 			}
 		}
 	}
-	if !o.isRequestReviewDue && o.needsBackups == hadBackups {
+	if !o.isRequestReviewDue {
 		return
 	}
 	o.isRequestReviewDue = false
@@ -170,7 +170,8 @@ func (o *origin) reviewRequests() {
 		}
 		isInUse := func(r *Route) bool { return r.peer == p && !r.selected.IsEmpty() }
 		n := &o.neighbors[column]
-		isAsked := p == o.supplier || p == o.trialSupplier || o.hasDefaultSupplier(p) || o.needsBackups || (n.isAsked || p.leases == nil) && slices.ContainsFunc(o.routes, isInUse)
+		isAsked := p == o.supplier || p == o.trialSupplier || o.hasDefaultSupplier(p) || o.asksAllPeers || n.isBackup ||
+			(n.isAsked || p.leases == nil) && slices.ContainsFunc(o.routes, isInUse)
 		if isAsked != n.isAsked {
 			n.isAsked = isAsked
 			p.queueDistance(o, isAsked || p.isDraining)
@@ -194,82 +195,4 @@ func (o *origin) reviewDroppedClaims() {
 			p.queueDistance(o, true)
 		}
 	}
-}
-
-// reviewBackups asks all peers for their claims while the route delivers no claim or no proof that is
-// due. A link with heavy loss can delay both for seconds, and a silent one is noticed too late for a start.
-func (o *origin) reviewBackups() {
-	t, now := o.table, o.table.clock.Now
-	isUnclaimed, isFresh := o.findUnclaimedMembers()
-	if isUnclaimed && !o.hasDroppedClaims {
-		o.awaitClaims()
-	}
-	o.isAwaitingClaims = isUnclaimed
-	isHintOverdue := o.isHintOverdue()
-	isOverdue := o.needsDetour() || isHintOverdue || isFresh && !o.hasDroppedClaims && t.clock.GetWaitDuration(o.progressAt) >= timing.ClaimTimeout
-	for _, r := range o.routes {
-		if !r.selected.IsEmpty() && r.isProbePending() {
-			isOverdue = isOverdue || r.isProbeOverdue()
-			o.scheduleReview(now)
-		}
-	}
-	if !isOverdue || t.isDraining || mutation.IsActive(mutation.BackupRequest) {
-		o.needsBackups = o.needsBackups && (isFresh || o.hintedID != 0) && !t.isDraining
-		return
-	}
-	o.needsBackups = o.needsBackups || o.reserveBackups()
-}
-
-// needsDetour reports whether the route has no fresh evidence, or is missing although the tree has a path. That matters only beside
-// a path without leases, whose evidence must be requested. Stamps arrive by every other path without a request.
-func (o *origin) needsDetour() bool {
-	if !o.hasDetour {
-		return false
-	}
-	now := o.table.clock.Now
-	isLate := slices.ContainsFunc(o.routes, func(r *Route) bool { return !r.isWorking && !r.selected.IsEmpty() })
-	isMissing := o.depth != 0 && o.routed.IsEmpty() && now-o.lostAt < timing.Retention && !o.allocated.IsSubsetOf(o.ended)
-	if isLate || isMissing {
-		o.scheduleReview(now)
-	}
-	return isLate || isMissing && now-o.lostAt >= timing.ProbeInterval
-}
-
-func (o *origin) reserveBackups() bool {
-	t := o.table
-	cost := max(o.countPublications(), o.countStamped(), o.hintedCount) * len(t.peers)
-	if t.moveBudget <= 0 || cost > t.backupBudget {
-		return false
-	}
-	t.backupBudget -= cost
-	return true
-}
-
-func (o *origin) countStamped() (count int) {
-	for _, l := range o.listings {
-		count += l.set.CountStamped()
-	}
-	return count
-}
-
-func (o *origin) awaitClaims() {
-	if !o.isAwaitingClaims {
-		o.isAwaitingClaims, o.progressAt = true, o.table.clock.Now
-	}
-	o.scheduleReview(o.progressAt + timing.ClaimTimeout)
-}
-
-// findUnclaimedMembers reports whether a live set has a member that needs a claim to start, and whether such a set is fresh.
-func (o *origin) findUnclaimedMembers() (exists, isFresh bool) {
-	for _, l := range o.listings {
-		unclaimed := o.table.copySet(l.live)
-		unclaimed.AddAll(l.slow)
-		hasUnknownName := l.set.CountStamped() > unclaimed.CountMembers()
-		unclaimed.RemoveAll(o.routed)
-		if hasUnknownName || !unclaimed.IsSubsetOf(o.announced) {
-			exists, isFresh = true, isFresh || o.table.isFresh(l.set.GetHeardAt(chain.MaxHops))
-		}
-		o.table.releaseSet(unclaimed)
-	}
-	return exists, isFresh
 }

@@ -194,7 +194,10 @@ func (p *Peer) EncodeUpdates(class Class, encoder Encoder) (needsBarrier bool) {
 	for ; servedCount < len(queue) && !encoder.IsFull(); servedCount++ {
 		x.origin, x.neighbor = queue[servedCount], &queue[servedCount].neighbors[p.column]
 		hasTwins = hasTwins || x.origin.hasTwins
-		if x.encodeOrigin(); encoder.IsFull() {
+		if x.encodeOrigin(); x.needsBarrier {
+			needsBarrier, x.needsBarrier, p.barrierOrigins = true, false, append(p.barrierOrigins, x.origin)
+		}
+		if encoder.IsFull() {
 			queue = append(queue, x.origin)
 		} else {
 			x.neighbor.queuedClasses &^= 1 << class
@@ -203,14 +206,14 @@ func (p *Peer) EncodeUpdates(class Class, encoder Encoder) (needsBarrier bool) {
 	if p.queues[class] = queue[servedCount:]; servedCount == len(queue) {
 		p.queues[class] = queue[:0]
 	}
-	if hasTwins && x.needsBarrier {
+	if hasTwins && needsBarrier {
 		p.table.forEachOrigin(func(o *origin) {
 			if o.hasTwins {
 				p.queueOrigin(o, ClassStarts)
 			}
 		})
 	}
-	return x.needsBarrier
+	return needsBarrier
 }
 
 // exporter brings one peer's view of one origin up to date.
@@ -230,6 +233,7 @@ func (x *exporter) encodeOrigin() {
 		x.encodeRemovals(o.ended, x.encoder.AppendEnd)
 	}
 	if x.class != ClassEnds {
+		x.encodeBlockingWithdrawals()
 		allowed := x.getAllowed()
 		// surplus is what the peer holds and should not.
 		surplus := t.copySet(o.allocated)

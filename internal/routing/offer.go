@@ -9,10 +9,6 @@ import (
 // A peer without leases cannot know that a start is overdue, and so asks nobody for it. It claims each publication
 // that it has, though. One that has a route here, and that the peer has not claimed in time, is therefore offered to it.
 
-// maxOfferCount is the part of the budget for backups that offers may use at once. A peer
-// that has just restarted lacks everything, and must not get it from all of its neighbors.
-const maxOfferCount = 1024
-
 // offers has three generations of the publications that have gained a route, another tree or such a peer, or that
 // one has withdrawn. They advance at offerAt.
 type offers struct {
@@ -26,7 +22,6 @@ func (o *origin) addOfferCandidates(slots bitset.Set) {
 	}
 }
 
-// reviewOffers runs within the budget for backups.
 func (o *origin) reviewOffers() {
 	if len(o.offerCandidates)+len(o.pendingOffers)+len(o.offered) == 0 {
 		return
@@ -51,10 +46,10 @@ func (o *origin) queueOffers() {
 		for _, e := range o.neighbors[p.column].exports {
 			unsent.RemoveAll(e.members)
 		}
-		if count := unsent.CountMembers(); count > t.backupBudget-(maxBackupBudget-maxOfferCount) || t.moveBudget <= 0 {
+		if count := unsent.CountMembers(); count > t.offerBudget {
 			o.offered = nil
 		} else if count > 0 {
-			t.backupBudget -= count
+			t.offerBudget -= count
 			p.queueOrigin(o, ClassStarts)
 		}
 		t.releaseSet(unsent)

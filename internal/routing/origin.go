@@ -50,9 +50,10 @@ type origin struct {
 	lostAt             timing.Time // The last loss of a route.
 	selectionHeldUntil timing.Time // See getHeld.
 	// progressAt is when a claim last arrived, or when a live set last had no member without one.
-	progressAt timing.Time
-	listedAt   timing.Time // When a live set last gained a member.
-	rotateAt   timing.Time
+	progressAt    timing.Time
+	listedAt      timing.Time // When a live set last gained a member.
+	rotateAt      timing.Time
+	backupAskedAt timing.Time // When a single further peer was last asked.
 	// A waiting publication needs evidence from minGate or later, and some may need it from maxGate.
 	minGate, maxGate timing.Time
 	leaseReviewAt    timing.Time // From then on a lease may be about to expire.
@@ -71,7 +72,8 @@ type origin struct {
 	isRequestReviewDue bool
 	hasTwins           bool // A claim has waited for the removal of a twin's, or the reverse.
 	hasDroppedClaims   bool // The table had no room for them.
-	needsBackups       bool // All peers are asked for their claims.
+	needsBackups       bool // Further peers are asked for their claims.
+	asksAllPeers       bool
 }
 
 // getOrigin creates an origin if necessary. It returns nil if there are too many.
@@ -80,7 +82,7 @@ func (t *Table) getOrigin(id uint64) *origin {
 		return o
 	}
 	o := &origin{
-		table: t, id: id, index: slices.Index(t.originsByIndex, nil), neighbors: make([]neighbor, len(t.peers)),
+		table: t, id: id, index: slices.Index(t.originsByIndex, nil), neighbors: t.newNeighbors(),
 		tree: newTree(), lostAt: timing.Never, selectionHeldUntil: timing.Never, progressAt: t.clock.Now, endsDueAt: timing.Infinity, sweepAt: timing.Infinity,
 	}
 	if o.index < 0 {

@@ -40,6 +40,7 @@ type Peer struct {
 
 	isSuspended bool
 	isUnstable  bool
+	isBusy      bool
 	changedAt   timing.Time // The last suspension or resumption.
 	isDraining  bool
 	// isSettled is set once a peer without leases has had the time to report its distances.
@@ -53,6 +54,8 @@ type Peer struct {
 	upstreamEnds       []UpstreamEnd
 	hasUrgentDistances bool
 	hasWithheldProofs  bool
+	barrierOrigins     []*origin // They wait for SetBarrier.
+	barrierOffset      uint64
 	dueDistances       []*origin
 	dueProofs          []*export
 	dueProbes          []*Route

@@ -1,11 +1,9 @@
 package routing
 
 import (
-	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/chain"
-	"github.com/relaymesh/relaymesh/internal/mutation"
 	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
@@ -28,6 +26,7 @@ const maxCandidates = 8
 
 type proofState struct {
 	provenAt, heardAt timing.Time // As received.
+	renewedAt         timing.Time // When heardAt last advanced.
 	// vouchableAt is the heard time that this relay can send, from proofs or stamps, and vouchedAt the latest that it has sent.
 	vouchableAt, vouchedAt timing.Time
 
@@ -43,7 +42,7 @@ type proofState struct {
 
 func newProofState(vouchedAt timing.Time) proofState {
 	const never = timing.Never
-	return proofState{provenAt: never, heardAt: never, vouchableAt: never, vouchedAt: vouchedAt, probedAt: never, probedFor: never, unfollowedAt: never}
+	return proofState{provenAt: never, heardAt: never, renewedAt: never, vouchableAt: never, vouchedAt: vouchedAt, probedAt: never, probedFor: never, unfollowedAt: never}
 }
 
 // HandleProof applies a proof. The caller must first have applied every update that precedes its barrier.
@@ -58,6 +57,9 @@ func (r *Route) improveProof(provenAt, heardAt timing.Time) {
 	now := r.table.clock.Now
 	if now-heardAt >= timing.Lease {
 		return // A relay of the chain is draining, or cannot hear its peer. That answers no probe.
+	}
+	if heardAt > r.heardAt {
+		r.renewedAt = now
 	}
 	r.provenAt, r.heardAt = max(r.provenAt, min(provenAt, now)), max(r.heardAt, min(heardAt, now))
 	switch {
@@ -80,7 +82,7 @@ func (r *Route) isProbeOverdue() bool {
 	clock := r.table.clock
 	timeout := timing.ProbeInterval + 2*r.origin.getDelay()
 	answeredProbeAt := r.provenAt + min(r.probedAt-r.probedFor, timing.ProbeInterval)
-	return r.isProbePending() && clock.GetWaitDuration(max(r.probingSince, answeredProbeAt+timing.Tick)) >= timeout
+	return r.isProbePending() && !r.isDelayedByOverload() && clock.GetWaitDuration(max(r.probingSince, answeredProbeAt+timing.Tick)) >= timeout
 }
 
 // getHeardAt returns the latest evidence for all selected members.
@@ -91,14 +93,18 @@ func (r *Route) getHeardAt() timing.Time {
 // hasFreshEvidence also requires evidence from after the last loss, unless the route is in use.
 func (r *Route) hasFreshEvidence() bool {
 	stampedAt := r.origin.getHeardAt(r.members, len(r.chain), false)
-	return r.isConnected() && !r.isProbeOverdue() && r.table.isFresh(max(r.heardAt, stampedAt)) &&
+	return r.isConnected() && !r.isProbeOverdue() && (r.table.isFresh(max(r.heardAt, stampedAt)) || r.isDelayedByOverload()) &&
 		(!r.selected.IsEmpty() || max(r.provenAt, stampedAt) >= r.origin.lostAt-driftTolerance)
 }
 
 // requestProof probes the chain, unless a recent probe already asks for as much.
 func (r *Route) requestProof(requiredAt timing.Time) {
 	p, now := r.peer, r.table.clock.Now
-	if r.provenAt >= requiredAt || p == nil || p.isSuspended || p.config.IsExternal || requiredAt <= r.probedFor && now-r.probedAt < timing.ProbeInterval {
+	if r.provenAt >= requiredAt || p == nil || p.isSuspended || p.config.IsExternal {
+		return
+	}
+	// A probe subscribes to the chain, so pushed proofs answer the ones that overload suppresses.
+	if (requiredAt <= r.probedFor || r.table.isShortOfCPU) && now-r.probedAt < timing.ProbeInterval {
 		return
 	}
 	if !r.isProbePending() {
@@ -197,13 +203,14 @@ func (r *Route) reviewSelected() {
 	}
 	r.setFollowing(!r.isStamped() || r.wasProbedRecently())
 	if r.isFollowing || len(o.routes) > 1 || r.needsRefresh() {
-		refreshAt := r.heardAt + timing.RefreshAge
+		heardAt, maxAge := r.heardAt, timing.RefreshAge
 		if !o.lacksLeases(r.peer) { // Otherwise stamps have taken another path, and do not help the relays of this one.
-			refreshAt = max(refreshAt, o.getHeardAt(r.selected, len(r.chain), false)+timing.RefreshAge)
+			heardAt = max(heardAt, o.getHeardAt(r.selected, len(r.chain), false))
 		} else if len(r.chain) >= longChainLength || o.getDelay() >= timing.LongPathDelay {
-			refreshAt = r.heardAt + timing.EarlyRefreshAge
+			maxAge = timing.EarlyRefreshAge
 		}
-		if o.scheduleReview(refreshAt); now >= refreshAt && r.needsRefresh() {
+		refreshAt, isDeferred := heardAt+maxAge, r.table.isFresh(heardAt) && r.isDelayedByOverload()
+		if o.scheduleReview(refreshAt); now >= refreshAt && !isDeferred && r.needsRefresh() {
 			r.refreshProof(now - timing.ProbeInterval)
 		}
 	}
@@ -259,13 +266,14 @@ func (o *origin) queueProofs() {
 
 // queueProof makes the chain's proof part of the peer's next control frame, if it is newer than the last one.
 func (p *Peer) queueProof(e *export) {
-	if e.sentAt >= e.route.getProvenTime() {
+	proof, _ := p.getProof(e)
+	if e.sentAt >= proof.ProvenAt {
 		return
 	}
 	if !e.isProofDue {
 		e.isProofDue, p.dueProofs = true, append(p.dueProofs, e)
 	}
-	if e.sentAt < e.requiredAt || timing.IsUrgent(p.table.clock.Now-e.route.vouchableAt, len(e.route.chain)) {
+	if e.sentAt < e.requiredAt || timing.IsUrgent(p.table.clock.Now-proof.HeardAt, len(e.route.chain)) {
 		p.config.WakeControl()
 	}
 }
@@ -318,31 +326,6 @@ func (p *Peer) HandleSubscription(subscription control.ProofSubscription) {
 		p.table.recordHandover()
 	}
 }
-
-// TakeProofs appends the proofs that are due. Each waits until the peer has been told of every claim that left its chain.
-func (p *Peer) TakeProofs(proofs []control.Proof) []control.Proof {
-	t := p.table
-	p.dueProofs = slices.DeleteFunc(p.dueProofs, func(e *export) bool {
-		r := e.route
-		if (!e.members.IsSubsetOf(r.members) || e.members.Intersects(r.origin.ended)) && !mutation.IsActive(mutation.Barrier) {
-			return false
-		}
-		if e.isProofDue = false; !e.members.IsEmpty() && r.vouchableAt != timing.Never {
-			e.sentAt, r.vouchedAt = r.getProvenTime(), max(r.vouchedAt, r.vouchableAt)
-			proof := control.Proof{Key: r.key, ProvenAt: e.sentAt, HeardAt: r.vouchableAt}
-			if t.isDraining { // A draining relay renews no lease, so what is reachable only through it ends within one.
-				proof.HeardAt = timing.Never
-			}
-			proofs = append(proofs, proof)
-		}
-		return true
-	})
-	p.hasWithheldProofs = len(p.dueProofs) > 0
-	return proofs
-}
-
-// HasWithheldProofs reports whether the last TakeProofs left any for later updates.
-func (p *Peer) HasWithheldProofs() bool { return p.hasWithheldProofs }
 
 // DependsOnProofs reports whether some leases of this relay or of its peers have no stamps.
 func (t *Table) DependsOnProofs() bool {

@@ -263,7 +263,7 @@ func (r *Route) removeUncovered(candidates bitset.Set) {
 func (o *origin) reportChanges(changed, wasRouted bitset.Set) {
 	t := o.table
 	class := ClassBulk
-	if changed.Intersects(o.recent) || changed.Intersects(o.subscribed) {
+	if changed.Intersects(o.recent) || changed.Intersects(o.subscribed) || o.hasFollowers && !changed.IsSubsetOf(o.routed) {
 		class = ClassStarts
 	}
 	o.queueExports(class)

@@ -211,25 +211,3 @@ func (t *Table) copySet(source bitset.Set) (copied bitset.Set) {
 }
 
 func (t *Table) releaseSet(released bitset.Set) { t.scratchSets = append(t.scratchSets, released) }
-
-// budget limits optional work, counted in claims, so that lateness and overload add none.
-type budget struct {
-	// moveBudget is for moving working routes to a better parent, and backupBudget for asking further peers for claims.
-	moveBudget, backupBudget int
-}
-
-const (
-	moveBudgetPerTick   = 4096
-	backupBudgetPerTick = 256
-	maxBackupBudget     = 16384
-)
-
-func (t *Table) refillBudget(isOverloaded bool) {
-	if t.moveBudget = moveBudgetPerTick; isOverloaded {
-		t.moveBudget = 0
-	}
-	if t.clock.Now == t.clock.StartedAt {
-		t.backupBudget = maxBackupBudget
-	}
-	t.backupBudget = min(t.backupBudget+backupBudgetPerTick, maxBackupBudget)
-}

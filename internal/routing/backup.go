@@ -1,0 +1,121 @@
+package routing
+
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/chain"
+	"github.com/relaymesh/relaymesh/internal/mutation"
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
+
+// reviewBackups asks other peers for their claims while the route delivers no claim or no proof that is
+// due. A link with heavy loss can delay both for seconds, and a silent one is noticed too late for a start.
+func (o *origin) reviewBackups() {
+	t, now := o.table, o.table.clock.Now
+	isUnclaimed, isFresh := o.findUnclaimedMembers()
+	if isUnclaimed && !o.hasDroppedClaims {
+		o.awaitClaims()
+	}
+	o.isAwaitingClaims = isUnclaimed
+	isHintOverdue := o.isHintOverdue()
+	isOverdue := o.needsDetour() || isHintOverdue || isFresh && !o.hasDroppedClaims && t.clock.GetWaitDuration(o.progressAt) >= timing.ClaimTimeout
+	for _, r := range o.routes {
+		if !r.selected.IsEmpty() && r.isProbePending() {
+			isOverdue = isOverdue || r.isProbeOverdue()
+			o.scheduleReview(now)
+		}
+	}
+	if !isOverdue || t.isDraining || mutation.IsActive(mutation.BackupRequest) {
+		if o.needsBackups && (!isFresh && o.hintedID == 0 || t.isDraining) {
+			o.clearBackups()
+		}
+		return
+	}
+	o.requestBackups()
+}
+
+// needsDetour reports whether the route has no fresh evidence, or is missing although the tree has a path. That matters only beside
+// a path without leases, whose evidence must be requested. Stamps arrive by every other path without a request.
+func (o *origin) needsDetour() bool {
+	if !o.hasDetour {
+		return false
+	}
+	now := o.table.clock.Now
+	isLate := slices.ContainsFunc(o.routes, func(r *Route) bool { return !r.isWorking && !r.selected.IsEmpty() })
+	isMissing := o.depth != 0 && o.routed.IsEmpty() && now-o.lostAt < timing.Retention && !o.allocated.IsSubsetOf(o.ended)
+	if isLate || isMissing {
+		o.scheduleReview(now)
+	}
+	return isLate || isMissing && now-o.lostAt >= timing.ProbeInterval
+}
+
+// requestBackups asks all peers if the budget covers their claims. Otherwise it asks one more peer
+// per timing.ProbeInterval in which no claim arrives, which costs no more than a reroute, whatever the origin's size.
+func (o *origin) requestBackups() {
+	t, now := o.table, o.table.clock.Now
+	if o.asksAllPeers {
+		return
+	}
+	nameCount := max(o.countPublications(), o.countStamped(), o.hintedCount)
+	if cost := nameCount * len(t.peers); t.mayAskAllPeers && cost <= t.backupBudget {
+		t.backupBudget -= cost
+		o.needsBackups, o.asksAllPeers, o.isRequestReviewDue = true, true, true
+		return
+	}
+	if t.singleBackupBudget <= 0 || o.needsBackups && now-max(o.backupAskedAt, o.progressAt) < timing.ProbeInterval {
+		return
+	}
+	if p := o.findBackupPeer(); p != nil {
+		t.singleBackupBudget -= nameCount
+		o.needsBackups, o.neighbors[p.column].isBackup, o.backupAskedAt, o.isRequestReviewDue = true, true, now, true
+	}
+}
+
+// findBackupPeer returns the peer with the cheapest path among those that are neither asked nor busy, or nil.
+func (o *origin) findBackupPeer() (best *Peer) {
+	for column, p := range o.table.peers {
+		if p == nil || p.isSuspended || p.isBusy || p.config.IsExternal || o.neighbors[column].isAsked {
+			continue
+		}
+		if best == nil || o.getPathThrough(p).compareCost(o.getPathThrough(best)) < 0 {
+			best = p
+		}
+	}
+	return best
+}
+
+func (o *origin) clearBackups() {
+	o.needsBackups, o.asksAllPeers, o.isRequestReviewDue = false, false, true
+	for column := range o.neighbors {
+		o.neighbors[column].isBackup = false
+	}
+}
+
+func (o *origin) countStamped() (count int) {
+	for _, l := range o.listings {
+		count += l.set.CountStamped()
+	}
+	return count
+}
+
+func (o *origin) awaitClaims() {
+	if !o.isAwaitingClaims {
+		o.isAwaitingClaims, o.progressAt = true, o.table.clock.Now
+	}
+	o.scheduleReview(o.progressAt + timing.ClaimTimeout)
+}
+
+// findUnclaimedMembers reports whether a live set has a member that needs a claim to start, and whether such a set is fresh.
+func (o *origin) findUnclaimedMembers() (exists, isFresh bool) {
+	for _, l := range o.listings {
+		unclaimed := o.table.copySet(l.live)
+		unclaimed.AddAll(l.slow)
+		hasUnknownName := l.set.CountStamped() > unclaimed.CountMembers()
+		unclaimed.RemoveAll(o.routed)
+		if hasUnknownName || !unclaimed.IsSubsetOf(o.announced) {
+			exists, isFresh = true, isFresh || o.table.isFresh(l.set.GetHeardAt(chain.MaxHops))
+		}
+		o.table.releaseSet(unclaimed)
+	}
+	return exists, isFresh
+}
