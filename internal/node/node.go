@@ -127,7 +127,7 @@ func (n *Node) Run() (next timing.Time) {
 		n.flushAt = min(n.flushAt, now+timing.StormFlushDelay)
 	}
 	n.runTasks(taskWriteEnds, roundOutputBytes)
-	if !isPaused {
+	if !isPaused && len(n.tasks[taskWriteEnds]) == 0 {
 		outputBytes := n.runTasks(taskWriteStarts, roundOutputBytes)
 		outputBytes += n.runTasks(taskWriteBulk, max(roundOutputBytes-outputBytes, 1))
 		n.pacer.recordBulkWork(now, bulkBytes+outputBytes*roundBytes/roundOutputBytes, len(n.links))
