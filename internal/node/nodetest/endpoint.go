@@ -5,8 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/relaymesh/relaymesh/internal/link"
 	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // maxCreditBytes is the announce output that a transport buffers.
@@ -21,12 +25,16 @@ type Endpoint struct {
 	Delay          time.Duration
 	BytesPerSecond int
 	IsCut          bool
+	// ReadBytesPerSecond limits how fast this side applies announcements, as a lack of CPU time does, unless it is 0.
+	ReadBytesPerSecond int
 	// DiscardsOutput leaves the remote side with only the input that a test gives it.
 	DiscardsOutput bool
 	// SentBytes counts all output.
 	SentBytes int
 	// OnAnnounce, if not nil, is called with the announce output.
 	OnAnnounce func(data []byte)
+	// EditFrame, if not nil, may change each control frame of the output.
+	EditFrame func(frame *control.Frame)
 	// OnClose, if not nil, is called instead of failing the test when the link closes itself.
 	OnClose func(cause error)
 
@@ -39,6 +47,7 @@ type session struct {
 	inFlight                    []packet // Towards this endpoint.
 	controlInput, announceInput []byte
 	receivedAnnounceBytes       uint64
+	readCreditBytes             int
 	creditBytes                 int
 	acknowledgedAt              timing.Time
 }
@@ -60,6 +69,14 @@ func (m *Mesh) AddLink(first, second int, isV1 bool) *Endpoint {
 	e.Remote = addEndpoint(m.Relays[second], m.Relays[first])
 	e.Remote.Remote = e
 	e.Reconnect()
+	return e
+}
+
+// AddLinkWithoutLeases adds a v1 link on which each relay takes the other for the first release.
+func (m *Mesh) AddLinkWithoutLeases(first, second int) *Endpoint {
+	e := m.AddLink(first, second, true)
+	e.EditFrame = func(frame *control.Frame) { frame.Capabilities = 0 }
+	e.Remote.EditFrame = e.EditFrame
 	return e
 }
 
@@ -121,6 +138,10 @@ func (e *Endpoint) refillCredit() {
 	if !e.IsCut && !e.Remote.IsCut {
 		e.acknowledgedAt = e.relay.mesh.Now
 	}
+	if e.ReadBytesPerSecond != 0 && len(e.announceInput) > 0 {
+		e.readCreditBytes = min(e.readCreditBytes+e.ReadBytesPerSecond/int(time.Second/Step), len(e.announceInput))
+		e.Link.HandleAnnounceReadable()
+	}
 	if e.creditBytes < maxCreditBytes {
 		e.creditBytes += e.BytesPerSecond / int(time.Second/Step) // A fast link drains its buffer several times within a Step.
 		e.Link.HandleWritable()
@@ -144,6 +165,33 @@ func (e *Endpoint) SendAnnounce(data []byte) {
 	e.sendPacket((*Endpoint).ReceiveAnnounce, data)
 }
 
+// SendControl implements link.Transport.
+func (e *Endpoint) SendControl(data []byte) {
+	var edited []byte
+	for e.EditFrame != nil && len(data) > 0 {
+		var payload []byte
+		var frame control.Frame
+		frameBytes, err := v1.ParseFrame(data, &payload)
+		require.NoError(e.relay.mesh.tb, errors.Join(err, control.ParsePayload(payload, &frame)))
+		e.EditFrame(&frame)
+		edited, data = v1.AppendFrame(edited, control.AppendPayload(nil, &frame)), data[frameBytes:]
+	}
+	e.sendPacket((*Endpoint).ReceiveControl, append(edited, data...))
+}
+
+// PeekAnnounce implements link.Transport.
+func (e *Endpoint) PeekAnnounce() []byte {
+	if e.ReadBytesPerSecond != 0 {
+		return e.announceInput[:e.readCreditBytes]
+	}
+	return e.announceInput
+}
+
+// DiscardAnnounce implements link.Transport.
+func (e *Endpoint) DiscardAnnounce(byteCount int) {
+	e.announceInput, e.readCreditBytes = e.announceInput[byteCount:], max(0, e.readCreditBytes-byteCount)
+}
+
 // Close implements link.Transport. Like a relay's dialer, it replaces a session that asks for that.
 func (e *Endpoint) Close(cause error) {
 	switch {
@@ -158,12 +206,9 @@ func (e *Endpoint) Close(cause error) {
 
 //revive:disable:exported The remaining methods implement link.Transport.
 
-func (e *Endpoint) SendControl(data []byte)             { e.sendPacket((*Endpoint).ReceiveControl, data) }
 func (e *Endpoint) SendMessage(data []byte)             { e.sendPacket((*Endpoint).ReceiveMessage, data) }
 func (e *Endpoint) PeekControl() []byte                 { return e.controlInput }
 func (e *Endpoint) DiscardControl(byteCount int)        { e.controlInput = e.controlInput[byteCount:] }
-func (e *Endpoint) PeekAnnounce() []byte                { return e.announceInput }
-func (e *Endpoint) DiscardAnnounce(byteCount int)       { e.announceInput = e.announceInput[byteCount:] }
 func (e *Endpoint) GetReceivedAnnounceBytes() uint64    { return e.receivedAnnounceBytes }
 func (e *Endpoint) GetAnnounceCredit() int              { return e.creditBytes }
 func (e *Endpoint) GetLastAcknowledgement() timing.Time { return e.acknowledgedAt }
