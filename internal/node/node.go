@@ -127,9 +127,8 @@ func (n *Node) Run() (next timing.Time) {
 		n.flushAt = min(n.flushAt, now+timing.StormFlushDelay)
 	}
 	n.runTasks(taskWriteEnds, roundOutputBytes)
-	if !isPaused && len(n.tasks[taskWriteEnds]) == 0 {
-		outputBytes := n.runTasks(taskWriteStarts, roundOutputBytes)
-		outputBytes += n.runTasks(taskWriteBulk, max(roundOutputBytes-outputBytes, 1))
+	if !isPaused {
+		outputBytes := n.writeClaims()
 		n.pacer.recordBulkWork(now, bulkBytes+outputBytes*roundBytes/roundOutputBytes, len(n.links))
 		n.Announcer.RunBulkWork()
 	}
@@ -143,6 +142,15 @@ func (n *Node) Run() (next timing.Time) {
 	}
 	n.pacer.endRound(now, next, n.hasBulkWork())
 	return next
+}
+
+// writeClaims gives one link one turn while ends are left over, since proofs wait for those.
+func (n *Node) writeClaims() (byteCount int) {
+	if len(n.tasks[taskWriteEnds]) > 0 {
+		return n.runTasks(taskWriteStarts, 1)
+	}
+	byteCount = n.runTasks(taskWriteStarts, roundOutputBytes)
+	return byteCount + n.runTasks(taskWriteBulk, max(roundOutputBytes-byteCount, 1))
 }
 
 // forwardLeases lets the relays of a path apply a storm, or recover from an outage, at the same time instead of in turn.
