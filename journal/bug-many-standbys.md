@@ -1,0 +1,8 @@
+# Many publishers of the same names stalled other relays
+
+- **Found by** an independent model tester of the core.
+- **How it showed:** With 1,000 sessions of the same 200 names, unrelated starts and ends took up to 30 s.
+- **Cause:** The table reported each changed publication, and the announcer visited all of its siblings each time. Sweeps and the search for twins were quadratic too. A claim beyond the limit of one name made the relay request all of the origin's claims twice a second.
+- **Fix:** A review reports each name once. A sweep is bounded, a flag marks twins, and such a claim is requested only once its name has room.
+- **Test:** `TestReviewReportsANameOnceForAllOfItsPublications`, `TestClaimBeyondTheLimitOfOneNameIsRequestedOnlyOnceThereIsRoom`.
+- **Cost:** None measured. Those starts and ends take 0.5 s.
