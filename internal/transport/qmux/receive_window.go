@@ -10,9 +10,11 @@ import (
 const (
 	creditDuration = 750 * time.Millisecond
 	minCreditBytes = 8 << 10
-	// initialCreditBytes takes a first key frame.
+	// initialCreditBytes is the minimum while pongs show no queue.
 	initialCreditBytes = 64 << 10
-	minCreditStreams   = 8
+	// minOutageDuration is the silence after which late pongs show an outage, not a queue.
+	minOutageDuration = 2 * time.Second
+	minCreditStreams  = 8
 )
 
 // decayingCount sums arrivals, whose weight falls by the factor e in each period.
@@ -28,9 +30,20 @@ func (c *decayingCount) addArrivals(count uint64, period time.Duration) {
 
 func (s *Session) getCreditPeriodLocked() time.Duration { return creditDuration + s.minRoundTrip }
 
+// canDrainCreditLocked reports whether all that the client has credit for can arrive within duration, at its recent rate.
+func (s *Session) canDrainCreditLocked(duration time.Duration) bool {
+	period := s.getCreditPeriodLocked()
+	s.recentBytes.addArrivals(0, period)
+	return float64(s.receiveCredit.limit-s.receivedBytes) <= s.recentBytes.count*duration.Seconds()/period.Seconds()
+}
+
 // releaseBytesLocked records that byteCount bytes were consumed, and sends new credit if that is due.
 func (s *Session) releaseBytesLocked(byteCount uint64) {
-	if s.receiveCredit.releaseUnitsUpTo(byteCount, s.receivedBytes, minCreditBytes+uint64(s.recentBytes.count)) {
+	baseBytes := uint64(initialCreditBytes)
+	if time.Since(s.noQueueTime) > maxPongDelay {
+		baseBytes = minCreditBytes
+	}
+	if s.receiveCredit.releaseUnitsUpTo(byteCount, s.receivedBytes, baseBytes+uint64(s.recentBytes.count)) {
 		s.queueFrameLocked(frame{frameType: typeMaxData, value: s.receiveCredit.limit})
 	}
 }

@@ -104,6 +104,7 @@ type Session struct {
 	measurement     liveness.Measurement
 	pingTimes       []time.Time   // Of the pings after the last one that was answered, oldest first.
 	minRoundTrip    time.Duration // 0 until the first pong.
+	noQueueTime     time.Time     // The last prompt pong, or the end of the last outage.
 	scriptProbe     scriptProbe
 	idleTimer       *time.Timer
 }
