@@ -65,6 +65,7 @@ func (r *Relay) serveClient(session *clientlisten.Session, grant auth.Grant) {
 				OnSubscriptionEnd: func() { session.Quota.Release(quota.Subscriptions, 1) },
 			}),
 			pendingHeaders: session.PendingHeaders,
+			pendingGroups:  session.PendingGroups,
 			requestTurns:   r.admission.requestTurns,
 		},
 		clientSession:    session,

@@ -84,7 +84,7 @@ type Relay struct {
 	clientRefusals        map[string]uint64
 	busyWatcherCount      int
 	closedLinkSuspensions uint64
-	tickBytes             int // Announce bytes sent and received since the last tick.
+	tickBytes             int // Announce bytes of peers and publishers since the last tick.
 	herdDetector          herdDetector
 	hasManyTracks         bool
 	health                health

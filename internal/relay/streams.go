@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -36,6 +37,8 @@ type endpoint struct {
 	// pendingHeaders is a semaphore for the streams whose header has not arrived.
 	// While it is full no stream is accepted, which bounds their goroutines.
 	pendingHeaders chan struct{}
+	// pendingGroups is the same for a client's groups, which must not wait for the admission of its requests.
+	pendingGroups chan struct{}
 	// requestTurns is nil for a peer, whose requests never wait for those of clients.
 	requestTurns chan struct{}
 	// activeCount is the number of Active messages on a client's announce stream. It is guarded by Relay.mutex.
@@ -44,7 +47,7 @@ type endpoint struct {
 
 // acceptStreams serves bidirectional streams until the session ends.
 func (e *endpoint) acceptStreams(handler streamHandler, first transport.Stream) {
-	acceptEach(e, e.session.AcceptStream, e.requestTurns, first, func(stream transport.Stream, streamType uint64) func() {
+	acceptEach(e, e.session.AcceptStream, e.pendingHeaders, e.requestTurns, first, func(stream transport.Stream, streamType uint64) func() {
 		if err := readRequest(handler, stream, streamType); err != nil {
 			transport.ResetStream(stream, getErrorCode(err))
 		}
@@ -54,7 +57,7 @@ func (e *endpoint) acceptStreams(handler streamHandler, first transport.Stream) 
 
 // acceptReceiveStreams serves unidirectional streams until the session ends.
 func (e *endpoint) acceptReceiveStreams(handler streamHandler) {
-	acceptEach(e, e.session.AcceptReceiveStream, nil, nil, func(stream transport.ReceiveStream, streamType uint64) func() {
+	acceptEach(e, e.session.AcceptReceiveStream, cmp.Or(e.pendingGroups, e.pendingHeaders), nil, nil, func(stream transport.ReceiveStream, streamType uint64) func() {
 		readBody := handler.readReceiveStream(stream, streamType)
 		if readBody == nil {
 			stream.CancelRead(transport.CodeCancelled)
@@ -66,7 +69,7 @@ func (e *endpoint) acceptReceiveStreams(handler streamHandler) {
 // acceptEach starts a goroutine for first, unless it is nil, and for each accepted
 // stream. It calls readHeader, and then the function that readHeader returns, if any.
 func acceptEach[Stream transport.ReceiveStream](
-	e *endpoint, accept func(context.Context) (Stream, error), turns chan struct{}, first Stream, readHeader func(Stream, uint64) func(),
+	e *endpoint, accept func(context.Context) (Stream, error), pendingHeaders, turns chan struct{}, first Stream, readHeader func(Stream, uint64) func(),
 ) {
 	ctx := e.session.Context()
 	serveStream := func(stream Stream) {
@@ -77,7 +80,7 @@ func acceptEach[Stream transport.ReceiveStream](
 		} else {
 			transport.ResetStream(stream, transport.CodeCancelled)
 		}
-		<-e.pendingHeaders
+		<-pendingHeaders
 		if readBody != nil {
 			clearReadDeadline(stream)
 			readBody()
@@ -90,7 +93,7 @@ func acceptEach[Stream transport.ReceiveStream](
 	}
 	for yielder := (forward.Yielder{Turns: turns}); err == nil; stream, err = accept(ctx) {
 		select {
-		case e.pendingHeaders <- struct{}{}:
+		case pendingHeaders <- struct{}{}:
 			go serveStream(stream)
 			yielder.CountStream()
 		case <-ctx.Done():

@@ -9,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	"github.com/relaymesh/relaymesh/internal/wait"
@@ -43,4 +46,24 @@ func TestRequestsForAnAbsentNameDoNotWaitForAdmission(t *testing.T) {
 		_, err := stream.Read(make([]byte, 1))
 		require.Equal(t, &transport.Error{Code: transport.CodeNoRoute, IsRemote: true}, err)
 	}
+}
+
+func TestWaitingRequestsOfAPublisherDoNotStallItsFrames(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t, "a")
+	connection, err := clientquic.Dial(t.Context(), relay.clientAddress, clientquic.DialOptions{TLS: unverifiedTLS})
+	require.NoError(t, err)
+	for range 100 {
+		stream, err := connection.OpenStream(t.Context())
+		require.NoError(t, err)
+		_, err = stream.Write([]byte{v1.StreamSubscribe})
+		require.NoError(t, err)
+	}
+	publisher := moqclient.NewPublisher()
+	require.NoError(t, publisher.Publish(func(_ context.Context, track *forward.TrackWriter) error { return track.WriteFrame([]byte("frame")) }, "live/a"))
+	defer moqclient.NewSession(connection, moqclient.Options{Publisher: publisher}).Close()
+
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	require.ErrorIs(t, dialClient(t, relay.clientAddress).Subscribe(ctx, "live/a", "data", func(client.Frame) { cancel() }), context.Canceled)
 }

@@ -20,8 +20,8 @@ type Session struct {
 	clientquic.Session
 	// Quota is closed when the session ends.
 	Quota *quota.Session
-	// PendingHeaders is a semaphore for the accepted streams whose header has not been handled.
-	PendingHeaders chan struct{}
+	// PendingHeaders and PendingGroups are semaphores for the accepted requests and groups whose header has not been handled.
+	PendingHeaders, PendingGroups chan struct{}
 
 	startTime   time.Time
 	memoryGuard *memoryguard.Guard
@@ -80,6 +80,7 @@ func isLimitError(err error) bool {
 // deliverSession blocks until Accept has taken session, it has ended, or the listener has stopped.
 func (l *Listener) deliverSession(session *Session, grant auth.Grant) {
 	session.PendingHeaders, session.memoryGuard = make(chan struct{}, maxPendingHeaders), l.memoryGuard
+	session.PendingGroups = make(chan struct{}, maxPendingHeaders)
 	l.mutex.Lock()
 	l.sessions[session], session.startTime = struct{}{}, time.Now()
 	l.mutex.Unlock()

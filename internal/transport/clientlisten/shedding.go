@@ -44,7 +44,7 @@ func (l *Listener) listCandidates() (candidates []candidate) {
 	}
 	l.mutex.Unlock()
 	for _, session := range sessions {
-		heldBytes := len(session.PendingHeaders)*pendingHeaderBytes + session.Quota.GetAmount(quota.WatchedPrefixes)*watcherBytes
+		heldBytes := (len(session.PendingHeaders)+len(session.PendingGroups))*pendingHeaderBytes + session.Quota.GetAmount(quota.WatchedPrefixes)*watcherBytes
 		candidates = append(candidates, candidate{session.Session, int64(heldBytes), session.Quota.CountCredentialSessions(), session.startTime})
 	}
 	return slices.DeleteFunc(candidates, func(c candidate) bool { return c.Context().Err() != nil })

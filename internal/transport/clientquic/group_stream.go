@@ -4,8 +4,6 @@ import (
 	"sync/atomic"
 
 	"github.com/quic-go/quic-go"
-
-	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
 const (
@@ -31,8 +29,6 @@ type groupStream struct {
 	sendStream[quic.StreamErrorCode]
 	inner   *quic.SendStream
 	account *sendAccount
-	// isDemoted is set while other groups go first, whose writes therefore confirm none of this stream.
-	isDemoted atomic.Bool
 }
 
 func (c *connection) newGroupStream(inner *quic.SendStream, owner streamOwner) *groupStream {
@@ -41,7 +37,7 @@ func (c *connection) newGroupStream(inner *quic.SendStream, owner streamOwner) *
 
 func (s *groupStream) Write(data []byte) (int, error) {
 	position := s.account.writtenBytes.Add(int64(len(data)) + writeOverheadBytes)
-	if position-s.account.confirmedBytes.Load() <= maxUnconfirmedBytes && !s.isDemoted.Load() {
+	if position-s.account.confirmedBytes.Load() <= maxUnconfirmedBytes {
 		return s.sendStream.Write(data)
 	}
 	byteCount, err := s.inner.WriteWithLimit(data, func(maxBytes int) int { return maxBytes })
@@ -49,17 +45,4 @@ func (s *groupStream) Write(data []byte) (int, error) {
 		s.account.confirmedBytes.Store(position) // A lost update leaves a lower value, which is also true.
 	}
 	return byteCount, s.session.translateError(err)
-}
-
-func (s *groupStream) SetPriority(priority transport.Priority) {
-	s.isDemoted.Store(priority > transport.PriorityMedia)
-	s.sendStream.SetPriority(priority)
-}
-
-// CancelWrite undoes a demotion, since quic-go keeps a reset WebTransport stream until its header has been sent.
-func (s *groupStream) CancelWrite(code transport.ErrorCode) {
-	s.sendStream.CancelWrite(code)
-	if s.isDemoted.Load() {
-		s.SetPriority(transport.PriorityMedia)
-	}
 }
