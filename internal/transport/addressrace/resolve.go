@@ -2,7 +2,6 @@ package addressrace
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"sync"
@@ -36,7 +35,7 @@ func ResolveAddresses(ctx context.Context, hostPort string) ([]netip.AddrPort, e
 	return addresses, nil
 }
 
-// resolveForDial is ResolveAddresses, but returns the known addresses if the DNS server fails or takes more than maxAttemptDelay.
+// resolveForDial is ResolveAddresses, but returns the known addresses if the lookup fails or takes more than maxAttemptDelay.
 func resolveForDial(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
 	known, isKnown := knownAddresses.Load(hostPort)
 	if !isKnown {
@@ -49,8 +48,8 @@ func resolveForDial(ctx context.Context, hostPort string) ([]netip.AddrPort, err
 	}()
 	select {
 	case resolved := <-result:
-		if failure, isFailure := errors.AsType[*net.DNSError](resolved.err); !isFailure || failure.IsNotFound {
-			return resolved.addresses, resolved.err
+		if resolved.err == nil { // "No such host" can also mean that one of the two queries failed.
+			return resolved.addresses, nil
 		}
 	case <-time.After(maxAttemptDelay):
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // startDNSServer resolves every name to 127.0.0.1 for the default resolver. getCode selects each answer's code, or drops the query.
-func startDNSServer(t *testing.T, getCode func() (code dnsmessage.RCode, isAnswered bool)) {
+func startDNSServer(t *testing.T, getCode func(dnsmessage.Type) (code dnsmessage.RCode, isAnswered bool)) {
 	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
@@ -28,7 +28,7 @@ func startDNSServer(t *testing.T, getCode func() (code dnsmessage.RCode, isAnswe
 			if err != nil || message.Unpack(buffer[:byteCount]) != nil {
 				return
 			}
-			if message.RCode, message.Response = getCode(); !message.Response {
+			if message.RCode, message.Response = getCode(message.Questions[0].Type); !message.Response {
 				continue
 			}
 			if question := message.Questions[0]; question.Type == dnsmessage.TypeA {
@@ -45,9 +45,9 @@ func startDNSServer(t *testing.T, getCode func() (code dnsmessage.RCode, isAnswe
 
 func TestDialOutlastsALostQueryAndAFailedDNSServer(t *testing.T) {
 	knownAddresses.Clear()
-	var isFailing, isSilent atomic.Bool
-	startDNSServer(t, func() (dnsmessage.RCode, bool) {
-		if isFailing.Load() {
+	var isFailing, isSilent, answersIPv6 atomic.Bool
+	startDNSServer(t, func(queryType dnsmessage.Type) (dnsmessage.RCode, bool) {
+		if isFailing.Load() && (queryType == dnsmessage.TypeA || !answersIPv6.Load()) {
 			return dnsmessage.RCodeServerFailure, true
 		}
 		return dnsmessage.RCodeSuccess, !isSilent.Load()
@@ -65,4 +65,6 @@ func TestDialOutlastsALostQueryAndAFailedDNSServer(t *testing.T) {
 	assert.NoError(t, dialHost(), "with a silent server")
 	isFailing.Store(true)
 	assert.NoError(t, dialHost(), "with a failing server")
+	answersIPv6.Store(true)
+	assert.NoError(t, dialHost(), "with a server that fails for one family")
 }
