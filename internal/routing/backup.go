@@ -107,12 +107,14 @@ func (o *origin) awaitClaims() {
 
 // findUnclaimedMembers reports whether a live set has a member that needs a claim to start, and whether such a set is fresh.
 func (o *origin) findUnclaimedMembers() (exists, isFresh bool) {
+	// A supplier that asks this relay has an overdue start, which may be one that is announced here without a route.
+	isAskedBySupplier := o.supplier != nil && o.neighbors[o.supplier.column].needsClaims
 	for _, l := range o.listings {
 		unclaimed := o.table.copySet(l.live)
 		unclaimed.AddAll(l.slow)
 		hasUnknownName := l.set.CountStamped() > unclaimed.CountMembers()
 		unclaimed.RemoveAll(o.routed)
-		if hasUnknownName || !unclaimed.IsSubsetOf(o.announced) {
+		if hasUnknownName || !unclaimed.IsSubsetOf(o.announced) || isAskedBySupplier && !unclaimed.IsEmpty() {
 			exists, isFresh = true, isFresh || o.table.isFresh(l.set.GetHeardAt(chain.MaxHops))
 		}
 		o.table.releaseSet(unclaimed)

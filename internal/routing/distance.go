@@ -130,7 +130,7 @@ func (p *Peer) TakeDistances(distances []control.Distance) []control.Distance {
 		n := &o.neighbors[p.column]
 		distance := control.Distance{OriginID: o.id, IsChild: o.parent == p, IsDraining: o.isDraining, NeedsClaims: n.isAsked}
 		if o.isExportable() {
-			distance.Cost, distance.Depth = o.cost, o.depth
+			distance.Cost, distance.Depth = o.cost, o.getReportedDepth(p)
 		}
 		if p.leases != nil {
 			o.addHint(p, &distance)

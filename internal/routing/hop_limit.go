@@ -90,3 +90,12 @@ func (o *origin) applyShortestRequest(requestedAt timing.Time) {
 	o.queueDistances(true)
 	o.requestTreeReview()
 }
+
+// getReportedDepth gives a relay of 0556bc2 the depth of the path that its claims take, if the fastest one is too long.
+// Beyond maxDepth it would have no parent, and so would never learn that a drain of the origin has ended.
+func (o *origin) getReportedDepth(p *Peer) uint8 {
+	if o.depth > chain.MaxHops && o.shortestDepth != 0 && p.isUnleased() && p != o.supplier {
+		return min(o.depth, o.shortestDepth)
+	}
+	return o.depth
+}
