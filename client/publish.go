@@ -41,6 +41,24 @@ type TrackWriter interface {
 	FinishGroup()
 }
 
+// clientTrack is the TrackWriter of a Producer. The publish command uses its further methods.
+type clientTrack struct {
+	*forward.TrackWriter
+	client *Client
+}
+
+// IsMoving reports whether the relay has asked the client to leave, or subscribers may still be following it to the next one.
+func (t clientTrack) IsMoving() bool {
+	t.client.mutex.Lock()
+	defer t.client.mutex.Unlock()
+	select {
+	case <-t.client.session.GetGoaway():
+		return true
+	default:
+		return len(t.client.retiringSessions) > 0
+	}
+}
+
 // Publish announces broadcasts, in one batch, until Unpublish or Close. produce
 // generates their tracks on demand; if it is nil they have none. A name that is
 // already published ends and starts again.
@@ -55,7 +73,7 @@ func (c *Client) Publish(produce Producer, names ...string) error {
 		return c.publisher.Publish(nil, names...)
 	}
 	return c.publisher.Publish(func(ctx context.Context, track *forward.TrackWriter) error {
-		return produce(ctx, track)
+		return produce(ctx, clientTrack{track, c})
 	}, names...)
 }
 

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/client"
-	"github.com/relaymesh/relaymesh/internal/forward"
 )
 
 const (
@@ -131,7 +130,7 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 		for groupStartTime := time.Now(); ; {
 			select {
 			case line := <-lines:
-				startsGroup := time.Since(groupStartTime) >= lineGroupDuration
+				startsGroup := time.Since(groupStartTime) >= lineGroupDuration && !isMoving(track)
 				err := writeLine(ctx, track, line, startsGroup)
 				if startsGroup {
 					groupStartTime = time.Now()
@@ -150,9 +149,14 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 // pacedTrack is the part of the client's TrackWriter with which a producer can wait for the network.
 type pacedTrack interface {
 	WaitForSubscribers(ctx context.Context, maxUnsentBytes int) error
+	IsMoving() bool
 }
 
-var _ pacedTrack = (*forward.TrackWriter)(nil)
+// isMoving reports whether the current group must stay the newest, because subscribers will restart at that one.
+func isMoving(track client.TrackWriter) bool {
+	paced, isPaced := track.(pacedTrack)
+	return isPaced && paced.IsMoving()
+}
 
 func waitForSubscribers(ctx context.Context, track client.TrackWriter, maxUnsentBytes int) error {
 	if paced, isPaced := track.(pacedTrack); isPaced {

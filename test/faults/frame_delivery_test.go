@@ -106,16 +106,37 @@ func TestPublishFailsIfItsRelayNeverGetsTheLastLines(t *testing.T) {
 	pipeline.publisher.WaitForLog(t, "incomplete delivery")
 }
 
-func TestPublishDeliversTheLinesThatFollowAMove(t *testing.T) {
-	t.Parallel()
+// startMovingPipeline returns when the publisher has moved from a draining relay, and its subscriber has not.
+func startMovingPipeline(t *testing.T, viewerDelay time.Duration) *linePipeline {
+	t.Helper()
 	edge := startRelay(t, "edge")
-	first, fallback := startRelay(t, "first", "--peer", edge.peerAddress, "--drain-timeout", "10s"), startRelay(t, "fallback", "--peer", edge.peerAddress)
+	first := startRelay(t, "first", "--peer", edge.peerAddress, "--drain-timeout", "10s")
+	fallback := startRelay(t, "fallback", "--peer", edge.peerAddress)
 	edge.waitForLinks(t, 2)
-	properties := netem.Properties{Delay: 100 * time.Millisecond}
-	pipeline := startLinePipeline(t, edge.clientAddress, startPath(t, first.clientAddress, properties).address, startPath(t, fallback.clientAddress, properties).address)
+	pipeline := startLinePipeline(t, startPath(t, edge.clientAddress, netem.Properties{Delay: viewerDelay}).address,
+		startPath(t, first.clientAddress, netem.Properties{Delay: 100 * time.Millisecond}).address,
+		startPath(t, fallback.clientAddress, netem.Properties{Delay: 100 * time.Millisecond}).address)
 	require.NoError(t, first.Signal(syscall.SIGTERM))
 	pipeline.publisher.WaitForLog(t, "moved to another relay")
+	return pipeline
+}
+
+func TestPublishDeliversAnInputThatEndsDuringAMove(t *testing.T) {
+	t.Parallel()
+	pipeline := startMovingPipeline(t, 0)
 	pipeline.writeLines(t, 1000)
+	pipeline.closeInput(t, 0)
+	pipeline.waitForEveryLine(t)
+}
+
+// The viewer's round trip exceeds the duration of a group, so one would end between its two subscriptions.
+func TestPublishSkipsNoLineDuringAMove(t *testing.T) {
+	t.Parallel()
+	pipeline := startMovingPipeline(t, 550*time.Millisecond)
+	for range 150 {
+		pipeline.writeLines(t, 1)
+		time.Sleep(20 * time.Millisecond)
+	}
 	pipeline.closeInput(t, 0)
 	pipeline.waitForEveryLine(t)
 }
