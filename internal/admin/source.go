@@ -43,6 +43,8 @@ const (
 	StateCertificateExpired State = "certificate_expired"
 	// StateIsolated has peers, of which none is up.
 	StateIsolated State = "isolated"
+	// StateShortOfMemory refuses new sessions because of max-memory-mib.
+	StateShortOfMemory State = "short_of_memory"
 )
 
 // RelayID identifies a relay. It is a hash of the relay's name, except for external relays.

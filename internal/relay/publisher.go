@@ -168,6 +168,9 @@ func (a *announceReader) publishNameLocked() error {
 
 func (a *announceReader) acquireBroadcastLocked() *quota.Refusal {
 	if a.client.relay.node.Table.NeedsCapacity(a.name) {
+		if refusal := a.client.relay.clientListener.CheckBroadcastMemory(a.client.quota); refusal != nil {
+			return refusal
+		}
 		return a.batch.AcquireBroadcast(len(a.name))
 	}
 	return a.batch.AcquireTakeover(len(a.name))

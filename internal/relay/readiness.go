@@ -74,6 +74,8 @@ func (r *Relay) getStateLocked() admin.State {
 		return admin.StateSynchronizing
 	case r.isIsolatedLocked():
 		return admin.StateIsolated
+	case r.clientListener.IsShortOfMemory():
+		return admin.StateShortOfMemory
 	}
 	return admin.StateReady
 }

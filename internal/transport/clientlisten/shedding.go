@@ -23,6 +23,8 @@ const (
 	minHeavyBytes = 256 << 10
 	// Heavy sessions are the cause of a shortage if they hold at least one part in maxExcessRatio of the excess.
 	maxExcessRatio = 8
+	// While memory is short, a credential's broadcasts may grow only to one part in tableShareDivisor of it.
+	tableShareDivisor = 8
 )
 
 var errShortOfMemory = &quota.Refusal{Reason: quota.ReasonMemory, Description: "the relay is short of memory (max-memory-mib)"}
@@ -109,4 +111,15 @@ func (l *Listener) setWithoutSession(conn *clientquic.HTTP3Connection, isWithout
 	} else {
 		delete(l.connectionsWithoutSession, conn)
 	}
+}
+
+// IsShortOfMemory reports whether the listener refuses new sessions for lack of memory.
+func (l *Listener) IsShortOfMemory() bool { return l.memoryGuard.IsShortOfMemory() }
+
+// CheckBroadcastMemory returns a refusal if a further broadcast of account's credential could cost other clients their sessions.
+func (l *Listener) CheckBroadcastMemory(account *quota.Session) *quota.Refusal {
+	if l.IsShortOfMemory() && account.GetCredentialTableBytes() > l.options.MaxMemoryBytes/tableShareDivisor {
+		return errShortOfMemory
+	}
+	return nil
 }

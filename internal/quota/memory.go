@@ -1,0 +1,12 @@
+package quota
+
+// broadcastOverheadBytes is the memory of a publication at its origin, without its name.
+const broadcastOverheadBytes = 200
+
+// GetCredentialTableBytes estimates the memory of the broadcasts that the session's credential publishes at this relay.
+func (s *Session) GetCredentialTableBytes() int64 {
+	s.ledger.mutex.Lock()
+	defer s.ledger.mutex.Unlock()
+	amounts := &s.accounts[scopeCredential].amounts
+	return amounts[resourceBroadcasts]*broadcastOverheadBytes + amounts[resourceNameBytes]
+}
