@@ -3,7 +3,6 @@ package qmux
 import (
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -16,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -89,39 +89,26 @@ func TestOmittedPongsDoNotStopLaterPings(t *testing.T) {
 	})
 }
 
-func TestInputAheadOfAnOverduePongIsNoEvidence(t *testing.T) {
+// The client leaves while its TCP buffer holds 6 s of frames, which its close follows.
+func TestQueuedFramesOfAClientThatHasLeftRenewNoLease(t *testing.T) {
+	var violation error
 	synctest.Test(t, func(t *testing.T) {
-		session, client := acceptScriptedClient(t, unlimitedParameters, func(context.Context, []byte) bool { return false })
+		const maxEndDelay = 5 * time.Second
+		leaveTime := time.Now().Add(time.Second)
+		session, client := acceptScriptedClient(t, unlimitedParameters, func(context.Context, []byte) bool { return time.Now().Before(leaveTime) })
 		go client.handleFrames(func(frame) {})
-		session.sendProbe()
-		time.Sleep(1100 * time.Millisecond)
-		expected := session.getMeasurement()
-		client.sendFrames(buildStreamFrame(2, 1000))
-		synctest.Wait()
-		require.Equal(t, expected, session.getMeasurement())
+		var aliveTime time.Time
+		for time.Since(leaveTime) < 6*time.Second {
+			session.sendProbe()
+			client.sendFrames(buildStreamFrame(2, 5000))
+			time.Sleep(100 * time.Millisecond)
+			aliveTime = session.GetPinger().PollAliveTime()
+		}
+		if leaseDuration := aliveTime.Sub(leaveTime) + timing.Lease; leaseDuration > maxEndDelay {
+			violation = fmt.Errorf("the lease lasts until %s after the client has left, expected at most %s", leaseDuration, maxEndDelay)
+		}
 	})
-}
-
-func TestUnusedCreditFollowsTheRateOfTheClient(t *testing.T) {
-	for _, groupsPerSecond := range []uint64{25, 1000} {
-		synctest.Test(t, func(t *testing.T) {
-			const groupBytes = 2000
-			session, client := acceptScriptedClient(t, unlimitedParameters, nil)
-			go client.handleFrames(func(frame) {})
-			for index := range 5 * groupsPerSecond {
-				client.sendFrames(frame{frameType: typeStream, streamID: index<<2 | streamIDUniBit, data: make([]byte, groupBytes), isFin: true})
-				group, err := session.AcceptReceiveStream(t.Context())
-				require.NoError(t, err)
-				_, err = io.Copy(io.Discard, group)
-				require.NoError(t, err)
-				time.Sleep(time.Second / time.Duration(groupsPerSecond))
-			}
-			session.mutex.Lock()
-			defer session.mutex.Unlock()
-			require.InEpsilon(t, groupsPerSecond*groupBytes, session.receiveCredit.limit-session.receivedBytes, 0.33)
-			require.InEpsilon(t, groupsPerSecond, session.uni.incomingCredit.limit-session.uni.incomingCount, 0.33)
-		})
-	}
+	testsupport.ExpectFailure(t, violation)
 }
 
 func TestFramesWaitWhileTheScriptOfAPublisherIsBusy(t *testing.T) {

@@ -16,19 +16,13 @@ func newReceiveCredit(window uint64) receiveCredit {
 
 // releaseUnits records consumption and reports whether limit has risen and must be sent.
 func (c *receiveCredit) releaseUnits(count uint64) bool {
-	return c.releaseUnitsUpTo(count, c.consumed+count, c.window)
-}
-
-// releaseUnitsUpTo is releaseUnits, except that it raises limit to at most maxUnusedCount beyond receivedCount.
-func (c *receiveCredit) releaseUnitsUpTo(count, receivedCount, maxUnusedCount uint64) bool {
 	c.consumed += count
-	limit := min(c.consumed+c.window, receivedCount+maxUnusedCount)
 	// A low threshold keeps the remote side's credit usable while most of the
 	// window is held by long-lived streams or unread data.
-	if limit < c.limit+max(1, min(c.limit-c.consumed, maxUnusedCount)/16) {
+	if c.consumed+c.window-c.limit < max(1, (c.limit-c.consumed)/16) {
 		return false
 	}
-	c.limit = limit
+	c.limit = c.consumed + c.window
 	return true
 }
 

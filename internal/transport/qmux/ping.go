@@ -1,7 +1,6 @@
 package qmux
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -14,10 +13,6 @@ const (
 	maxPendingPings = 32
 	// minPingInterval applies while a ping has no answer. TCP loses none, so more would add nothing.
 	minPingInterval = 100 * time.Millisecond
-	// Input that arrives later than maxPongDelay after an unanswered ping may have waited for longer than liveness assumes.
-	maxPongDelay = liveness.MaxInputDelay + 250*time.Millisecond
-	// maxQueueDuration is the longest queue behind which an end still arrives in time without the lease.
-	maxQueueDuration = 3500 * time.Millisecond
 )
 
 // Ping implements transport.ClientSession.
@@ -73,25 +68,12 @@ func (s *Session) handlePong(sendTime time.Time) {
 	roundTrip := s.lastReceiveTime.Sub(sendTime)
 	s.measurement.SampleID++
 	s.measurement.LatestRoundTrip, s.measurement.ExpectedRoundTrip = roundTrip, roundTrip
-	s.minRoundTrip = min(cmp.Or(s.minRoundTrip, roundTrip), roundTrip)
-	if roundTrip <= s.minRoundTrip+creditDuration/2 {
-		s.noQueueTime = s.lastReceiveTime
-	}
 	s.scriptProbe.handlePong(sendTime)
 }
 
-// recordArrivalLocked uses the order of TCP: the client sent this input before it read the oldest unanswered ping.
 func (s *Session) recordArrivalLocked() {
-	now, pongDelay := time.Now(), time.Duration(0)
-	if now.Sub(s.lastReceiveTime) >= minOutageDuration {
-		s.noQueueTime = now
-	}
-	if s.lastReceiveTime = now; len(s.pingTimes) > 0 {
-		pongDelay = now.Sub(s.pingTimes[0])
-	}
-	if pongDelay <= maxPongDelay || pongDelay <= maxQueueDuration && s.canDrainCreditLocked(maxQueueDuration) {
-		s.measurement.InputCount++
-	}
+	s.lastReceiveTime = time.Now()
+	s.measurement.InputCount++
 }
 
 // queueKeepAliveLocked answers a message if nothing was sent for a quarter of the remote side's

@@ -61,8 +61,6 @@ func (s *Session) readMessage() error {
 	if err != nil {
 		s.closeWithCodeLocked(transport.CodeProtocolViolation, "qmux: "+err.Error())
 	}
-	s.releaseBytesLocked(0)
-	s.releaseStreamsLocked(&s.uni, 0)
 	s.queueKeepAliveLocked()
 	return nil
 }
@@ -155,7 +153,6 @@ func (s *Session) resolveStreamLocked(streamID uint64) (*stream, error) {
 		return nil, fmt.Errorf("stream %d exceeds the limit of %d streams", streamID, space.incomingCredit.limit)
 	case index >= space.acceptedCount && s.streams[streamID] == nil:
 		s.addStreamLocked(streamID)
-		space.recentStreams.addArrivals(1, s.getCreditPeriodLocked())
 		space.incomingCount = max(space.incomingCount, index+1)
 		space.acceptCondition.Broadcast()
 	}
@@ -202,7 +199,6 @@ func (st *stream) chargeBytesLocked(byteCount uint64) error {
 }
 
 func (s *Session) chargeBytesLocked(byteCount uint64) error {
-	s.recentBytes.addArrivals(byteCount, s.getCreditPeriodLocked())
 	if s.receivedBytes += byteCount; s.receivedBytes > s.receiveCredit.limit {
 		return fmt.Errorf("the session has %d bytes, the flow control limit is %d", s.receivedBytes, s.receiveCredit.limit)
 	}
@@ -215,4 +211,10 @@ func (s *Session) discardBytesLocked(byteCount uint64) error {
 	}
 	s.releaseBytesLocked(byteCount)
 	return nil
+}
+
+func (s *Session) releaseBytesLocked(byteCount uint64) {
+	if s.receiveCredit.releaseUnits(byteCount) {
+		s.queueFrameLocked(frame{frameType: typeMaxData, value: s.receiveCredit.limit})
+	}
 }

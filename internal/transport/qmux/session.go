@@ -69,7 +69,6 @@ type streamSpace struct {
 	// An incoming stream is allocated by its first frame or when it is accepted, so one frame cannot allocate many.
 	incomingCount, acceptedCount uint64
 	incomingCredit               receiveCredit
-	recentStreams                decayingCount
 	acceptCondition              sync.Cond
 }
 
@@ -90,7 +89,6 @@ type Session struct {
 	bidi, uni        streamSpace
 
 	receivedBytes uint64
-	recentBytes   decayingCount
 	receiveCredit receiveCredit
 
 	sentBytes, sendLimit uint64
@@ -102,9 +100,7 @@ type Session struct {
 
 	lastReceiveTime time.Time
 	measurement     liveness.Measurement
-	pingTimes       []time.Time   // Of the pings after the last one that was answered, oldest first.
-	minRoundTrip    time.Duration // 0 until the first pong.
-	noQueueTime     time.Time     // The last prompt pong, or the end of the last outage.
+	pingTimes       []time.Time // Of the pings after the last one that was answered, oldest first.
 	scriptProbe     scriptProbe
 	idleTimer       *time.Timer
 }
@@ -123,18 +119,16 @@ func NewSession(conn *websocket.Conn, config Config) *Session {
 		space.openCondition.L, space.acceptCondition.L = &s.mutex, &s.mutex
 		space.incomingCredit = newReceiveCredit(config.MaxIncomingStreams)
 	}
-	s.receiveCredit.limit = min(config.ConnectionWindowBytes, initialCreditBytes)
-	s.uni.incomingCredit.limit = min(config.MaxIncomingStreams, minCreditStreams)
 	conn.SetReadLimit(maxReceivedMessageBytes)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.idleTimer = time.AfterFunc(config.IdleTimeout/2, s.checkIdleTimeout)
 	s.queueFrameLocked(frame{frameType: typeParameters, data: encodeParameters(parameters{
-		maxData:                s.receiveCredit.limit,
+		maxData:                config.ConnectionWindowBytes,
 		maxStreamDataBidiLocal: config.StreamWindowBytes, maxStreamDataBidiRemote: config.StreamWindowBytes,
 		maxStreamDataUni: config.StreamWindowBytes,
-		maxStreamsBidi:   config.MaxIncomingStreams, maxStreamsUni: s.uni.incomingCredit.limit,
+		maxStreamsBidi:   config.MaxIncomingStreams, maxStreamsUni: config.MaxIncomingStreams,
 	})})
 	go s.runReader()
 	return s

@@ -72,8 +72,8 @@ func (st *stream) removeIfCompleteLocked() {
 		return
 	}
 	delete(s.streams, st.id)
-	if !s.isLocal(st.id) {
-		s.releaseStreamsLocked(space, 1)
+	if !s.isLocal(st.id) && space.incomingCredit.releaseUnits(1) {
+		s.queueFrameLocked(frame{frameType: space.maxStreamsType, value: space.incomingCredit.limit})
 	}
 }
 
