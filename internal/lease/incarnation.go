@@ -33,20 +33,6 @@ func (s *Set) hasRunSince(since timing.Time) bool {
 		slices.ContainsFunc(s.pendingStamps, func(pending stamp) bool { return pending.heardAt > since })
 }
 
-// isEndedByPredecessor reports whether a final version of a remote set can only come from an earlier process of its origin.
-// A relay of de8415a ends the set of its own replacement for as long as both run.
-func (s *Set) isEndedByPredecessor() (hasPredecessor bool) {
-	for _, other := range s.table.sets {
-		if other != nil && other != s && other.OriginID == s.OriginID {
-			if other.createdAt >= s.createdAt {
-				return false
-			}
-			hasPredecessor = hasPredecessor || other.isLeased()
-		}
-	}
-	return hasPredecessor && s.OriginID != s.table.local.OriginID
-}
-
 // IsFinal reports whether a process of the origin has ended the set.
 func (s *Set) IsFinal() bool { return s.version == finalVersion }
 

@@ -254,7 +254,7 @@ func (p *Peer) readBinding(r *field.Reader) {
 		return // The flood of a final version ends where the set is unknown.
 	}
 	if s := p.getBoundSet(index); s != nil {
-		if p.views[s.index].version = max(p.views[s.index].version, version); version == finalVersion && !s.isEndedByPredecessor() {
+		if p.views[s.index].version = max(p.views[s.index].version, version); version == finalVersion {
 			s.applyFinalVersion()
 		}
 	}

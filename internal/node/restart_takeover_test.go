@@ -37,3 +37,12 @@ func TestPublisherTakesOverWithoutAGapAfterADrainAndARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayThatHasLeftTheTreesRenewsTransitLeasesUntilItsHandover(t *testing.T) {
+	m := nodetest.NewPath(t, 3, false)
+	m.Relays[0].Publish("x")
+	m.AdvanceTime(time.Second)
+	m.Relays[1].Table.LeaveTrees()
+	m.AdvanceTime(1500 * time.Millisecond)
+	require.Less(t, m.Now-m.Relays[2].FindAnnounced("x").GetHeardAt(), time.Second)
+}

@@ -99,7 +99,7 @@ func (p *Peer) TakeProofs(unblocked, blocked []control.Proof, confirmedOffset ui
 			return true
 		}
 		e.sentAt, r.vouchedAt = proof.ProvenAt, max(r.vouchedAt, proof.HeardAt)
-		if p.table.isDraining { // A draining relay renews no lease, so what is reachable only through it ends within one.
+		if p.table.isHandingOver { // A draining relay renews no lease, so what is reachable only through it ends within one.
 			proof.HeardAt = timing.Never
 		}
 		if r.origin.neighbors[p.column].barrierOffset <= confirmedOffset {

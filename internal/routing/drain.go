@@ -11,7 +11,7 @@ import (
 
 type drainState struct {
 	isDraining         bool
-	mayWithdraw        bool
+	isHandingOver      bool
 	hasWithdrawn       bool
 	drainStartedAt     timing.Time
 	handedOverAt       timing.Time // When a peer last gave up a route.
@@ -35,7 +35,8 @@ func (t *Table) StopLocalRenewals() { t.hasStoppedRenewals = true }
 // frames flow until the peers have moved. A local publication stays announced until its lease ends or another takes over.
 func (t *Table) HandOverRoutes() {
 	t.LeaveTrees()
-	t.mayWithdraw = true
+	t.Leases.Drain()
+	t.isHandingOver = true
 	if mutation.IsActive(mutation.Handover) {
 		t.withdrawAll()
 	}
@@ -47,7 +48,6 @@ func (t *Table) LeaveTrees() {
 		return
 	}
 	t.isDraining, t.drainStartedAt, t.handedOverAt = true, t.clock.Now, t.clock.Now
-	t.Leases.Drain()
 	t.localRoute.origin.setDraining(true)
 	t.forEachOrigin((*origin).requestTreeReview)
 }
@@ -62,7 +62,7 @@ func (t *Table) recordHandover() { t.handedOverAt = t.clock.Now }
 
 // advanceDrain runs at each tick. Peers that have no other path never move, and are not waited for.
 func (t *Table) advanceDrain() {
-	if now := t.clock.Now; t.mayWithdraw && !t.hasWithdrawn && (now-t.drainStartedAt >= timing.HandoverTimeout ||
+	if now := t.clock.Now; t.isHandingOver && !t.hasWithdrawn && (now-t.drainStartedAt >= timing.HandoverTimeout ||
 		now-t.handedOverAt >= timing.HandoverIdleTimeout || !slices.ContainsFunc(t.originsByIndex, (*origin).isUsedByPeer)) {
 		t.withdrawAll()
 	}

@@ -323,7 +323,9 @@ func (p *Peer) HandleSubscription(subscription control.ProofSubscription) {
 	} else if e != nil {
 		e.isFollowed = false
 		p.queueOrigin(r.origin, ClassBulk)
-		p.table.recordHandover()
+		if p.leases == nil { // Any other peer also unsubscribes from a route that it keeps.
+			p.table.recordHandover()
+		}
 	}
 }
 

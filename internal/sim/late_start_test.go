@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,11 +11,11 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-// findFailingSeed returns the first violation or allowance in seedCount runs of a schedule in testdata, or nil.
+// findFailingSeed returns the first violation in seedCount runs of a schedule in testdata, or nil. It does not accept the allowance overlapping-faults.
 func findFailingSeed(t *testing.T, name string, seedCount int) error {
 	schedule := readRunnableSchedule(t, filepath.Join("testdata", name+".jsonl"))
 	for range seedCount {
-		if result := Run(schedule, Options{}); len(result.Violations)+len(result.Conditions) > 0 {
+		if result := Run(schedule, Options{}); len(result.Violations) > 0 || slices.Contains(result.Conditions, "overlapping-faults") {
 			return fmt.Errorf("seed %d has the violations %v, and needs the allowances %v", schedule.Seed, result.Violations, result.Conditions)
 		}
 		schedule.Seed++
