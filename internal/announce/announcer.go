@@ -28,6 +28,9 @@ type Announcer struct {
 	// successors may start without passing their gate, but only at succeededAt: the instant at which their names ended.
 	successors  bitset.Set
 	succeededAt timing.Time
+	// maxArrivingID is the result of Table.FindMaxArrivingID until arrivalsExpireAt.
+	maxArrivingID    uint64
+	arrivalsExpireAt timing.Time
 
 	watchers
 }
@@ -91,7 +94,7 @@ func (a *Announcer) HandleChange(changed *routing.Publication) {
 		ready = newest
 	}
 	if current != nil {
-		if !a.isJustStarted(ready) && a.clock.Now-ready.Gate < timing.TakeoverDelay && !mutation.IsActive(mutation.TakeoverDelay) {
+		if a.mayHaveNewerSibling(ready, current) && !mutation.IsActive(mutation.TakeoverDelay) {
 			ready.AwaitTick()
 			return
 		}
@@ -108,6 +111,17 @@ func (a *Announcer) HandleChange(changed *routing.Publication) {
 		a.queueStart(ready)
 	}
 	a.announcePublication(ready)
+}
+
+// mayHaveNewerSibling reports whether a newer publication can have become reachable together with ready, and still lack its claim.
+func (a *Announcer) mayHaveNewerSibling(ready, current *routing.Publication) bool {
+	if a.isJustStarted(ready) {
+		return false
+	}
+	if a.clock.Now >= a.arrivalsExpireAt {
+		a.maxArrivingID, a.arrivalsExpireAt = a.table.FindMaxArrivingID(), a.clock.Now+timing.Tick
+	}
+	return a.clock.Now-ready.Gate < timing.TakeoverDelay || current.IsRouted() && a.maxArrivingID > ready.ID
 }
 
 // getStandbyDeadline returns the time until which an older publication waits for newest.

@@ -115,10 +115,18 @@ func (w *Watcher) queueEnd(encoded []byte, isFault bool) {
 			return
 		}
 	} else {
-		w.group.readerCount++
+		w.addReaders(1)
 	}
 	w.ends = append(w.ends, encoded)
 	w.wakeReader()
+}
+
+func (w *Watcher) addReaders(count int) {
+	if w.announcer.readerCount == 0 {
+		w.announcer.endsQueuedAt = w.announcer.clock.Now
+	}
+	w.group.readerCount += count
+	w.announcer.readerCount += count
 }
 
 // AppendOutput appends whole messages until it has appended limit bytes or more. The caller
@@ -135,7 +143,7 @@ func (w *Watcher) AppendEnds(output []byte, limit int) []byte {
 	for limit += len(output); len(output) < limit && len(w.ends) > 0; {
 		output = append(output, w.ends[0]...)
 		if w.ends[0], w.ends = nil, w.ends[1:]; len(w.ends) == 0 {
-			w.group.readerCount--
+			w.addReaders(-1)
 			w.handleEndsOutput()
 		}
 	}
@@ -167,9 +175,6 @@ func (w *Watcher) AppendStarts(output []byte, limit int) []byte {
 	}
 	return output
 }
-
-// HasQueuedEnds reports whether AppendEnds has something to append.
-func (w *Watcher) HasQueuedEnds() bool { return len(w.ends) > 0 }
 
 // HasQueuedStarts reports whether AppendStarts has work left, although it may have appended nothing.
 func (w *Watcher) HasQueuedStarts() bool {

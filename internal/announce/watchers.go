@@ -8,6 +8,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/bitset"
 	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -16,6 +17,8 @@ type watchers struct {
 	rootGroup       *watcherGroup // Of the empty prefix, which needs no lookup.
 	groups          map[string]*watcherGroup
 	holdingWatchers []*Watcher // Those with heldStarts.
+	readerCount     int        // The sum over groups, which has been positive since endsQueuedAt.
+	endsQueuedAt    timing.Time
 	excludedOrigins map[*Watcher]map[uint64]struct{}
 	hops            []uint64
 
@@ -162,6 +165,11 @@ func (a *Announcer) queueEnd(p *routing.Publication) {
 	}
 }
 
+// HasEndBacklog reports whether watchers have had queued ends for longer than a writer needs to wake up.
+func (a *Announcer) HasEndBacklog() bool {
+	return a.readerCount > 0 && a.clock.Now-a.endsQueuedAt >= timing.UrgentInterval
+}
+
 // HasBulkWork reports whether RunBulkWork has something to do.
 func (a *Announcer) HasBulkWork() bool { return len(a.waitingWatchers) > 0 }
 
@@ -227,7 +235,7 @@ func (a *Announcer) RemoveWatcher(w *Watcher) {
 	group := w.group
 	if len(w.ends) > 0 {
 		w.ends = nil
-		group.readerCount--
+		w.addReaders(-1)
 	}
 	last := len(group.watchers) - 1
 	group.watchers[last].position, group.watchers[w.position] = w.position, group.watchers[last]

@@ -64,6 +64,7 @@ type Node struct {
 	flushAt     timing.Time // When a storm of ends leaves its trees.
 	endCount    int         // Since the last tick or flush.
 	pacer       pacer
+	endPriority endPriority
 }
 
 // New returns the state of a relay that starts at now.
@@ -115,6 +116,7 @@ func (n *Node) Run() (next timing.Time) {
 	}
 	n.Table.ApplyLiveSets()
 	n.applyTimeouts()
+	n.yieldToEnds()
 	if now < n.pacer.pausedUntil && n.Table.DependsOnProofs() && slices.ContainsFunc(n.links, (*link.Link).IsBlockingProofs) {
 		n.pacer.pausedUntil = now // Without stamps, leases wait for the bulk work.
 	}

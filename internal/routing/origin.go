@@ -222,7 +222,7 @@ func (o *origin) scheduleSweep(at timing.Time) {
 // sweepPublications frees the publications to which nothing refers, once their ends and gates have expired.
 func (o *origin) sweepPublications() {
 	t, now := o.table, o.table.clock.Now
-	if now < o.sweepAt {
+	if now < o.sweepAt || o.isSweepDeferred() {
 		o.scheduleReview(o.sweepAt)
 		return
 	}

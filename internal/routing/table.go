@@ -83,12 +83,13 @@ type Table struct {
 
 // schedule says when each origin is reviewed.
 type schedule struct {
-	originsByIndex []*origin     // Nil for a free index.
-	reviewTimes    []timing.Time // By the same index. They are checked at each tick.
-	dueOrigins     []*origin
-	queuedOrigins  []*origin // Their reviews are bulk work.
-	endedOrigins   []*origin // Those with ends that no peer has been queued for.
-	nextTimeout    timing.Time
+	originsByIndex      []*origin     // Nil for a free index.
+	reviewTimes         []timing.Time // By the same index. They are checked at each tick.
+	dueOrigins          []*origin
+	sweepsDeferredUntil timing.Time // See DeferSweeps.
+	queuedOrigins       []*origin   // Their reviews are bulk work.
+	endedOrigins        []*origin   // Those with ends that no peer has been queued for.
+	nextTimeout         timing.Time
 }
 
 // NewTable returns an empty table.
