@@ -24,8 +24,10 @@ const (
 type lateEndGate struct {
 	// queuedEnds describes Watcher.ends, and writtenEnds those that the reader has taken and may still be writing.
 	queuedEnds, writtenEnds endBatch
-	lateDeliveries          []endDelivery // Oldest first.
-	heldStarts              []uint32
+	// promptUntil is the time by which writtenEnds must be sent to count as prompt. It is timing.Never if they are late or exceed a packet.
+	promptUntil    timing.Time
+	lateDeliveries []endDelivery // Oldest first.
+	heldStarts     []uint32
 }
 
 type endBatch struct {
@@ -45,12 +47,12 @@ func (b *endBatch) addEnd(now timing.Time, byteCount int, isFault bool) {
 	}
 }
 
-// handleEndsOutput ignores a prompt output of one packet, which the transport takes at once.
 func (w *Watcher) handleEndsOutput() {
-	if w.queuedEnds.byteCount > packetBytes || w.announcer.clock.Now-w.queuedEnds.queuedAt > timing.Tick {
-		w.writtenEnds = w.queuedEnds
+	now := w.announcer.clock.Now
+	w.ends, w.writtenEnds, w.queuedEnds, w.promptUntil = nil, w.queuedEnds, endBatch{}, timing.Never
+	if w.writtenEnds.byteCount <= packetBytes && now-w.writtenEnds.queuedAt <= timing.Tick {
+		w.promptUntil = now + timing.Tick
 	}
-	w.ends, w.queuedEnds = nil, endBatch{}
 }
 
 // recordDelivery runs when the reader asks for more output, which shows that its transport has sent the previous one.
@@ -63,7 +65,7 @@ func (w *Watcher) recordDelivery() {
 	for len(w.lateDeliveries) > 0 && now-w.lateDeliveries[0].deliveredAt > timing.Lease {
 		w.lateDeliveries = w.lateDeliveries[1:]
 	}
-	if w.writtenEnds.byteCount > 0 && deliveredAt-w.writtenEnds.queuedAt > timing.Resolution {
+	if w.writtenEnds.byteCount > 0 && now > w.promptUntil && deliveredAt-w.writtenEnds.queuedAt > timing.Resolution {
 		w.lateDeliveries = append(w.lateDeliveries, endDelivery{w.writtenEnds.queuedAt, deliveredAt})
 	}
 	w.writtenEnds = endBatch{}
@@ -76,7 +78,7 @@ func mayHaveEnded(p *routing.Publication, from, until timing.Time) bool {
 
 // isAwaitingWrite reports whether the start of p must not join the current output, which can take any time to send.
 func (w *Watcher) isAwaitingWrite(p *routing.Publication) bool {
-	return p != nil && w.writtenEnds.byteCount > 0 && mayHaveEnded(p, w.writtenEnds.queuedAt, w.announcer.clock.Now)
+	return p != nil && w.writtenEnds.byteCount > 0 && w.promptUntil == timing.Never && mayHaveEnded(p, w.writtenEnds.queuedAt, w.announcer.clock.Now)
 }
 
 // hasPassedGate reports whether a start is no reappearance, either of the name or of the

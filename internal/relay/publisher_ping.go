@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"cmp"
 	"io"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -9,16 +11,36 @@ import (
 	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
-// The event loop probes each publisher once per tick, and reads the answers itself. A relay that is short
-// of CPU time has fewer ticks and so sends fewer probes, and no answer waits for Relay.mutex.
+// The event loop probes each publisher once per tick, and reads the answers itself, so that none waits for Relay.mutex.
+// A relay whose ticks are late spreads the probes over several ticks, since they would take the CPU time of its ends.
 
-// minPollInterval is the least time between two polls outside a tick.
-const minPollInterval = 25 * time.Millisecond
+const (
+	// minPollInterval is the least time between two polls outside a tick.
+	minPollInterval = 25 * time.Millisecond
+	// minProbesPerTick take about 2 ms of CPU time.
+	minProbesPerTick = 48
+	// maxSkippedTicks keeps the stamps fresh behind a long path.
+	maxSkippedTicks = 5
+	// pingRecoveryInterval is the time without a late tick after which one tick fewer is skipped.
+	pingRecoveryInterval = 2 * time.Second
+)
 
 // pingRound is guarded by Relay.mutex.
 type pingRound struct {
+	dueClients        []*client // Those that have not been probed in this round.
 	unansweredClients []*client
-	polledAt          timing.Time
+	// skippedTickCount is the number of ticks between two probes of one client, and adjustedAt its last review.
+	skippedTickCount               int
+	adjustedAt, tickedAt, polledAt timing.Time
+}
+
+func (p *pingRound) adjustPeriod(now timing.Time, clientCount int) {
+	if now-p.tickedAt > timing.Tick+timing.Resolution {
+		p.skippedTickCount, p.adjustedAt = min(2*p.skippedTickCount+1, maxSkippedTicks, clientCount/minProbesPerTick), now
+	} else if now-p.adjustedAt >= pingRecoveryInterval {
+		p.skippedTickCount, p.adjustedAt = max(p.skippedTickCount-1, 0), now
+	}
+	p.tickedAt = now
 }
 
 // clientEvidence holds times on the core's clock at or after which a client was alive.
@@ -27,16 +49,30 @@ type clientEvidence struct {
 	// While hasBacklog is set, the ends in the backlog may precede any evidence after drainedAt.
 	hasBacklog atomic.Bool
 	drainedAt  atomic.Int64
+
+	probedAt, answeredAt timing.Time // Guarded by Relay.mutex.
 }
 
 func (r *Relay) pingPublishersLocked() {
-	clear(r.pings.unansweredClients)
-	r.pings.unansweredClients = r.pings.unansweredClients[:0]
+	p, now, clientCount := &r.pings, r.node.Table.GetTime(), len(r.publishingClients)
+	p.adjustPeriod(now, clientCount)
+	r.node.Table.SetPingDelay(time.Duration(p.skippedTickCount) * timing.Tick)
 	for c := range r.publishingClients {
-		if c.countBroadcastsLocked() > 0 {
-			c.pollPingLocked()
+		c.pollPingLocked()
+	}
+	if len(p.dueClients) == 0 {
+		if p.dueClients = slices.Collect(maps.Keys(r.publishingClients)); p.skippedTickCount > 0 {
+			slices.SortFunc(p.dueClients, func(a, b *client) int { return cmp.Compare(a.evidence.latestAt.Load(), b.evidence.latestAt.Load()) })
+		}
+	}
+	probeCount := min(len(p.dueClients), clientCount/(p.skippedTickCount+1)+1)
+	p.unansweredClients, p.dueClients = p.dueClients[:probeCount], p.dueClients[probeCount:]
+	for _, c := range p.unansweredClients {
+		// The transport repeats a probe whose answer is overdue. A late relay adds none, since that answer may wait in its socket.
+		isPending := p.skippedTickCount > 0 && c.evidence.probedAt >= c.evidence.answeredAt && now-c.evidence.probedAt < timing.FreshAge
+		if c.countBroadcastsLocked() > 0 && !isPending {
+			c.evidence.probedAt = now
 			c.clientSession.GetPinger().SendProbe()
-			r.pings.unansweredClients = append(r.pings.unansweredClients, c)
 		}
 	}
 }
@@ -58,12 +94,13 @@ func (c *client) pollPingLocked() bool {
 	if int64(aliveAt) <= c.evidence.latestAt.Load() {
 		return false
 	}
+	c.evidence.answeredAt = c.relay.node.Table.GetTime()
 	if c.evidence.latestAt.Store(int64(aliveAt)); c.evidence.hasBacklog.Load() {
 		c.publisher.HandlePingAnswer(timing.Time(c.evidence.drainedAt.Load()))
 	} else {
 		c.publisher.HandlePingAnswer(aliveAt)
 	}
-	return c.relay.node.Table.GetTime()-aliveAt < timing.Tick
+	return c.evidence.answeredAt-aliveAt < timing.Tick
 }
 
 // backlogReader records whether a client has announcements that have arrived and are not applied yet.

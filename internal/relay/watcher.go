@@ -152,7 +152,7 @@ func (w *announceWriter) writeOutput(lane watcherLane) {
 		if pooled != nil {
 			pacer.largeWriteCount.Add(1)
 		}
-		err := writeWithTimeout(w.stream, output, r.stallTimeout)
+		err := writeWithTimeout(unbufferedStream{w.stream}, output, r.stallTimeout)
 		if pooled != nil {
 			pacer.largeWriteCount.Add(-1)
 			largeBuffers.Put(pooled)
@@ -166,6 +166,16 @@ func (w *announceWriter) writeOutput(lane watcherLane) {
 			w.stream.CancelRead(transport.CodeCancelled)
 		}
 	}
+}
+
+// unbufferedStream lets a watcher know when its ends have left the relay.
+type unbufferedStream struct{ transport.SendStream }
+
+func (s unbufferedStream) Write(data []byte) (int, error) {
+	if stream, isQUIC := s.SendStream.(interface{ WriteUnbuffered([]byte) (int, error) }); isQUIC {
+		return stream.WriteUnbuffered(data)
+	}
+	return s.SendStream.Write(data)
 }
 
 // takeOutputLocked clears isWriting if there is no output. A long output is in pooled, which the caller releases.

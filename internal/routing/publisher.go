@@ -34,6 +34,7 @@ type localState struct {
 	replacements []replacement
 	// stampedAt is the heard time of the last stamp.
 	stampedAt timing.Time
+	pingDelay timing.Time // See SetPingDelay.
 	// nextIncarnationAt is the earliest time for replaceEndedIncarnation.
 	nextIncarnationAt timing.Time
 	idSequence
@@ -256,6 +257,9 @@ func (p *Publisher) setState(state lease.State) {
 	}
 }
 
+// SetPingDelay says by how much the period of pings exceeds a tick. That time is not held against the publishers.
+func (t *Table) SetPingDelay(delay timing.Time) { t.pingDelay = delay }
+
 // reviewPublishers runs at each tick. A short stall of this relay is not held against them.
 func (t *Table) reviewPublishers(isOverloaded bool) {
 	t.publishers = slices.DeleteFunc(t.publishers, func(p *Publisher) bool {
@@ -270,6 +274,7 @@ func (t *Table) reviewPublishers(isOverloaded bool) {
 		}
 		now = min(now, heardAt+timing.Tick)
 	}
+	now -= t.pingDelay
 	for _, p := range t.publishers {
 		p.recentBytes = max(0, min(p.recentBytes, 2*maxRecentBytes)-recentBytesPerTick)
 		isSilent := now-max(p.heardAt, p.inputAt, resumedAt) >= timing.PublisherTimeout || now-p.heardAt >= timing.SilentPublisherAge

@@ -162,7 +162,7 @@ func (s *PublisherSession) HandleListingEnd() { s.confirmation.servesListings = 
 func (s *PublisherSession) recordInput() {
 	now := s.confirmed.table.clock.Now
 	isSilent := s.confirmed.state == lease.Silent || s.confirmed.GetBroadcastCount() == 0
-	if gap := now - s.inputAt; s.GetBroadcastCount() > 0 && (gap >= timing.FreshAge || gap >= timing.PublisherTimeout && isSilent) {
+	if gap := now - s.inputAt; s.GetBroadcastCount() > 0 && (gap >= timing.FreshAge || gap >= timing.PublisherTimeout+s.confirmed.table.pingDelay && isSilent) {
 		s.startConfirmation(gap)
 	}
 	s.inputAt = now

@@ -27,12 +27,11 @@ type sendAccount struct {
 // priority take turns, so its return also confirms the copied writes before it.
 type groupStream struct {
 	sendStream[quic.StreamErrorCode]
-	inner   *quic.SendStream
 	account *sendAccount
 }
 
 func (c *connection) newGroupStream(inner *quic.SendStream, owner streamOwner) *groupStream {
-	return &groupStream{sendStream: sendStream[quic.StreamErrorCode]{inner, owner}, inner: inner, account: &c.sendAccount}
+	return &groupStream{sendStream: sendStream[quic.StreamErrorCode]{inner, owner}, account: &c.sendAccount}
 }
 
 func (s *groupStream) Write(data []byte) (int, error) {
@@ -40,9 +39,9 @@ func (s *groupStream) Write(data []byte) (int, error) {
 	if position-s.account.confirmedBytes.Load() <= maxUnconfirmedBytes {
 		return s.sendStream.Write(data)
 	}
-	byteCount, err := s.inner.WriteWithLimit(data, func(maxBytes int) int { return maxBytes })
+	byteCount, err := s.WriteUnbuffered(data)
 	if byteCount > 0 && position > s.account.confirmedBytes.Load() {
 		s.account.confirmedBytes.Store(position) // A lost update leaves a lower value, which is also true.
 	}
-	return byteCount, s.session.translateError(err)
+	return byteCount, err
 }
