@@ -222,28 +222,74 @@ func TestFramesOfARepublishedNameCarryItsNewPublicationID(t *testing.T) {
 	}), context.Canceled)
 }
 
-func TestTrackThatCompletesDuringAFailoverDeliversEveryFrame(t *testing.T) {
-	t.Parallel()
-	const expectedFrameCount = 50
-	origin := startRelay(t, "origin")
-	edge := startRelay(t, "edge", "--peer", origin.peerAddress)
-	require.NoError(t, dialClient(t, origin.clientAddress).Publish(func(_ context.Context, track client.TrackWriter) error {
-		for range expectedFrameCount {
-			if err := track.WriteFrame([]byte("frame")); err != nil {
+// publishSingleFrameGroups publishes live/a with a track of frameCount groups, one every 50 ms.
+func publishSingleFrameGroups(t *testing.T, publisher *client.Client, frameCount, frameBytes int) {
+	t.Helper()
+	require.NoError(t, publisher.Publish(func(_ context.Context, track client.TrackWriter) error {
+		for range frameCount {
+			if err := track.WriteFrame(make([]byte, frameBytes)); err != nil {
 				return err
 			}
 			track.FinishGroup()
-			time.Sleep(20 * time.Millisecond)
+			time.Sleep(50 * time.Millisecond)
 		}
 		return nil
 	}, "live/a"))
+}
+
+// requireCompletionDespiteFault calls injectFault five frames before the end of a track.
+func requireCompletionDespiteFault(t *testing.T, publisher, viewer *client.Client, injectFault func()) {
+	t.Helper()
+	const expectedFrameCount = 30
+	publishSingleFrameGroups(t, publisher, expectedFrameCount, 500)
 	ctx, cancel := context.WithTimeout(t.Context(), setupTimeout)
 	defer cancel()
 	frameCount := 0
-	require.NoError(t, dialClient(t, edge.clientAddress, origin.clientAddress).Subscribe(ctx, "live/a", "data", func(client.Frame) {
-		if frameCount++; frameCount == expectedFrameCount/2 {
-			assert.NoError(t, edge.Signal(syscall.SIGKILL))
+	require.NoError(t, viewer.Subscribe(ctx, "live/a", "data", func(client.Frame) {
+		if frameCount++; frameCount == expectedFrameCount-5 {
+			injectFault()
 		}
 	}))
 	require.Equal(t, expectedFrameCount, frameCount)
+}
+
+func TestTrackThatCompletesDuringAFailoverDeliversEveryFrame(t *testing.T) {
+	t.Parallel()
+	origin := startRelay(t, "origin")
+	edge := startRelay(t, "edge", "--peer", origin.peerAddress)
+	requireCompletionDespiteFault(t, dialClient(t, origin.clientAddress), dialClient(t, edge.clientAddress, origin.clientAddress), func() {
+		assert.NoError(t, edge.Signal(syscall.SIGKILL))
+	})
+}
+
+func TestTrackThatCompletesDuringACutDeliversEveryFrame(t *testing.T) {
+	t.Parallel()
+	origin, properties := startRelay(t, "origin"), netem.Properties{Delay: 20 * time.Millisecond}
+	path := startPath(t, origin.peerAddress, properties)
+	edge := startRelay(t, "edge", "--peer", path.address)
+	requireCompletionDespiteFault(t, dialClient(t, origin.clientAddress), dialClient(t, edge.clientAddress), func() {
+		path.setProperties(netem.Properties{IsCut: true})
+		time.Sleep(1500 * time.Millisecond)
+		path.setProperties(properties)
+	})
+}
+
+func TestSlowLinkTowardsARelayDeliversWholeFrames(t *testing.T) {
+	t.Parallel()
+	for slowIndex, name := range []string{"publisher's link", "peer link"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var properties [2]netem.Properties
+			properties[slowIndex] = netem.Properties{Delay: 20 * time.Millisecond, MbitPerSecond: 2}
+			origin := startRelay(t, "origin")
+			edge := startRelay(t, "edge", "--peer", startPath(t, origin.peerAddress, properties[1]).address)
+			edge.waitForLinks(t, 1)
+			publishSingleFrameGroups(t, dialClient(t, startPath(t, origin.clientAddress, properties[0]).address), 1000, 25_000)
+			ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+			defer cancel()
+			frameCount := 0
+			require.ErrorIs(t, dialClient(t, edge.clientAddress).Subscribe(ctx, "live/a", "data", func(client.Frame) { frameCount++ }), context.DeadlineExceeded)
+			require.Greater(t, frameCount, 35, "the link can carry 80")
+		})
+	}
 }
