@@ -70,3 +70,21 @@ func TestRelayThatIsShortOfCPUForwardsOneProbePerInterval(t *testing.T) {
 	}
 	require.EqualValues(t, duration/timing.ProbeInterval, r.Table.GetStatistics().ProbeCount-probeCount)
 }
+
+func TestRelayThatIsShortOfCPURequestsNoShortestRoutesForADetour(t *testing.T) {
+	for _, lateness := range []time.Duration{0, tickLateness} {
+		m := newMeshWithLateRelay(t, 2, lateness)
+		r, input := m.Relays[0], m.AddLinkWithoutLeases(0, 1)
+		m.AdvanceTime(2 * time.Second)
+
+		detour := make(chain.Chain, chain.MaxHops)
+		for index := range detour {
+			detour[index] = 1<<41 + uint64(index)
+		}
+		detour[chain.MaxHops-1] = m.Relays[1].ID
+		input.Link.GetPeer().HandleDistance(control.Distance{OriginID: detour[0], Cost: 50, Depth: 5})
+		input.Link.GetPeer().HandleClaim(detour, 1<<52, []byte("live"))
+		m.AdvanceTime(time.Second)
+		require.Equal(t, lateness == 0, r.Table.Inspect([]byte("live"))[0].NeedsShortest, "lateness=%v", lateness)
+	}
+}

@@ -23,8 +23,8 @@ const (
 // overloadDuration is how late rounds must be, or how long they must have left work over, for the relay to be overloaded.
 const overloadDuration = 50 * time.Millisecond
 
-// shortagePeriod is as long as evidence that a late relay has delayed remains in use.
-const shortagePeriod = timing.FreshAge
+// shortagePeriod is the time without a late tick that ends a shortage of CPU time.
+const shortagePeriod = 4 * timing.Tick
 
 // pacer decides when bulk work runs, and is the core's only signal of overload.
 type pacer struct {
@@ -50,12 +50,12 @@ func (p *pacer) beginRound(now timing.Time) {
 	}
 }
 
-// recordTick reports whether the relay is short of CPU time: two ticks within shortagePeriod were late. One may be a pause.
+// recordTick reports whether the relay is short of CPU time: a recent tick was late, and so was one shortly before. One alone may be a pause.
 func (p *pacer) recordTick(now, dueAt timing.Time) (isShortOfCPU bool) {
 	if now-dueAt > targetLateness {
 		p.previousLateTickAt, p.lateTickAt = p.lateTickAt, now
 	}
-	return now-p.previousLateTickAt < shortagePeriod
+	return now-p.lateTickAt < shortagePeriod && p.lateTickAt-p.previousLateTickAt < 2*shortagePeriod
 }
 
 // recordBulkWork starts a pause once a whole quantum has been handled. That grows with the links: all their peers wait for this relay's work.

@@ -18,20 +18,21 @@ func (o *origin) reviewBackups() {
 	}
 	o.isAwaitingClaims = isUnclaimed
 	isHintOverdue := o.isHintOverdue()
-	isOverdue := o.needsDetour() || isHintOverdue || isFresh && !o.hasDroppedClaims && t.clock.GetWaitDuration(o.progressAt) >= timing.ClaimTimeout
+	hasEvidenceStopped := o.needsDetour()
+	isStartOverdue := isHintOverdue || isFresh && !o.hasDroppedClaims && t.clock.GetWaitDuration(o.progressAt) >= timing.ClaimTimeout
 	for _, r := range o.routes {
 		if !r.selected.IsEmpty() && r.isProbePending() {
-			isOverdue = isOverdue || r.isProbeOverdue()
+			hasEvidenceStopped = hasEvidenceStopped || r.isProbeOverdue()
 			o.scheduleReview(now)
 		}
 	}
-	if !isOverdue || t.isDraining || mutation.IsActive(mutation.BackupRequest) {
+	if !isStartOverdue && !hasEvidenceStopped || t.isDraining || mutation.IsActive(mutation.BackupRequest) {
 		if o.needsBackups && (!isFresh && o.hintedID == 0 || t.isDraining) {
 			o.clearBackups()
 		}
 		return
 	}
-	o.requestBackups()
+	o.requestBackups(hasEvidenceStopped)
 }
 
 // needsDetour reports whether the route has no fresh evidence, or is missing although the tree has a path. That matters only beside
@@ -51,7 +52,8 @@ func (o *origin) needsDetour() bool {
 
 // requestBackups asks all peers if the budget covers their claims. Otherwise it asks one more peer
 // per timing.ProbeInterval in which no claim arrives, which costs no more than a reroute, whatever the origin's size.
-func (o *origin) requestBackups() {
+// A relay that is short of CPU time does that only to save a lease.
+func (o *origin) requestBackups(hasEvidenceStopped bool) {
 	t, now := o.table, o.table.clock.Now
 	if o.asksAllPeers {
 		return
@@ -62,7 +64,7 @@ func (o *origin) requestBackups() {
 		o.needsBackups, o.asksAllPeers, o.isRequestReviewDue = true, true, true
 		return
 	}
-	if t.singleBackupBudget <= 0 || o.needsBackups && now-max(o.backupAskedAt, o.progressAt) < timing.ProbeInterval {
+	if t.singleBackupBudget <= 0 || t.isShortOfCPU && !hasEvidenceStopped || o.needsBackups && now-max(o.backupAskedAt, o.progressAt) < timing.ProbeInterval {
 		return
 	}
 	if p := o.findBackupPeer(); p != nil {

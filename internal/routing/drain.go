@@ -62,6 +62,9 @@ func (t *Table) recordHandover() { t.handedOverAt = t.clock.Now }
 
 // advanceDrain runs at each tick. Peers that have no other path never move, and are not waited for.
 func (t *Table) advanceDrain() {
+	if t.drainingCount > 0 {
+		t.forEachOrigin((*origin).expireDrainFlag)
+	}
 	if now := t.clock.Now; t.isHandingOver && !t.hasWithdrawn && (now-t.drainStartedAt >= timing.HandoverTimeout ||
 		now-t.handedOverAt >= timing.HandoverIdleTimeout || !slices.ContainsFunc(t.originsByIndex, (*origin).isUsedByPeer)) {
 		t.withdrawAll()
@@ -82,7 +85,23 @@ func (t *Table) withdrawAll() {
 	t.forEachOrigin(func(o *origin) { o.queueExports(ClassBulk) })
 }
 
-// setDraining passes the drain flag down the origin's tree. Only relays without leases act on it.
+// passesDrainingRelay reports whether a transit relay of the chain has stopped renewing leases.
+func (r *Route) passesDrainingRelay() bool {
+	t := r.table
+	return t.drainingCount > 0 && len(r.chain) > 1 && slices.ContainsFunc(r.chain[1:], func(id uint64) bool {
+		transit := t.origins[id]
+		return transit != nil && transit.isDraining
+	})
+}
+
+// expireDrainFlag clears the flag of a relay that has exited. A stale distance of the first release can keep its origin for good.
+func (o *origin) expireDrainFlag() {
+	if o.depth == 0 && o.table.clock.Now-o.changedAt >= timing.Retention {
+		o.setDraining(false)
+	}
+}
+
+// setDraining passes the drain flag down the origin's tree.
 func (o *origin) setDraining(isDraining bool) {
 	t := o.table
 	if o.isDraining == isDraining {

@@ -55,7 +55,7 @@ func (o *origin) needsShortest() bool {
 func (o *origin) reviewHopLimit() {
 	o.reviewShortestTrial()
 	now, requestAt := o.table.clock.Now, o.table.clock.GetWaitStart(o.changedAt)+timing.StableTree
-	if o.hasFailedTrial || slices.ContainsFunc(o.routes, func(r *Route) bool { return len(r.chain) == chain.MaxHops && !r.selected.IsEmpty() }) {
+	if o.hasFailedTrial || o.isRouteAtHopLimit() {
 		requestAt = o.changedAt + timing.Hold
 	} else if !o.isTreeAtHopLimit() || len(o.table.origins) <= chain.MaxHops { // Each relay of a real path is an origin.
 		return
@@ -66,6 +66,13 @@ func (o *origin) reviewHopLimit() {
 		requestAt = now + timing.ShortestRequestInterval
 	}
 	o.scheduleExactReview(requestAt)
+}
+
+// isRouteAtHopLimit ignores a detour that a relay of 0556bc2 has taken under overload. That relay shortens
+// the chain by itself, whereas a request would reroute the origin's names in the whole mesh, twice.
+func (o *origin) isRouteAtHopLimit() bool {
+	isDetour := o.table.isShortOfCPU && !o.isLeasedPath && o.depth != 0 && o.depth <= chain.MaxHops
+	return !isDetour && slices.ContainsFunc(o.routes, func(r *Route) bool { return len(r.chain) == chain.MaxHops && !r.selected.IsEmpty() })
 }
 
 // isTreeAtHopLimit includes the children, because a relay of 0556bc2 would make its request only once a start has arrived.

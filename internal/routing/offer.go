@@ -61,7 +61,9 @@ func (o *origin) getOffers(p *Peer) bitset.Set {
 	lacking := o.table.copySet(nil)
 	if p.isUnleased() && !p.isDraining && !o.table.isDraining {
 		lacking.Assign(o.offered)
-		lacking.RetainAll(o.routed)
+		if lacking.RetainAll(o.routed); o.table.isShortOfCPU { // A peer on the same host defers its claims of older publications.
+			lacking.RetainAll(o.recent)
+		}
 		for _, r := range o.routes {
 			if r.peer == p {
 				lacking.RemoveAll(r.members)

@@ -40,7 +40,7 @@ func (t *Table) refillBudget(isOverloaded bool) {
 		t.moveBudget, t.singleBackupBudget, t.offerBudget = 0, backupBudgetPerTick, 0
 	}
 	if t.isShortOfCPU {
-		t.singleBackupBudget, t.offerBudget = 0, min(t.offerBudget, shortageOfferBudget)
+		t.singleBackupBudget, t.offerBudget = backupBudgetPerTick, min(t.offerBudget, shortageOfferBudget)
 	}
 	if t.isShortOfCPU && t.DependsOnProofs() { // Each replaced claim also delays proofs.
 		t.moveBudget, t.mayAskAllPeers = min(t.moveBudget, backupBudgetPerTick), false

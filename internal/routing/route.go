@@ -137,7 +137,7 @@ func (r *Route) isSelectable() bool {
 func (o *origin) comparePreference(a, b *Route) int {
 	byLength := cmp.Compare(len(a.chain), len(b.chain))
 	if byLength != 0 && o.needsShortest() {
-		return byLength
+		return cmp.Or(compareFlags(b.passesDrainingRelay(), a.passesDrainingRelay()), byLength)
 	}
 	bySupplier, byUse := compareFlags(a.peer == o.supplier, b.peer == o.supplier), compareFlags(!a.selected.IsEmpty(), !b.selected.IsEmpty())
 	if !o.isLeasedPath && o.table.clock.Now < o.holdUntil { // Relays without leases can count to infinity for seconds, with a new parent at each step.

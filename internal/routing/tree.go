@@ -248,7 +248,7 @@ func (o *origin) selectSupplier() {
 		n := &o.neighbors[p.column]
 		depth := cmp.Or(n.shortestDepth, n.depth)
 		if p.leases == nil && !p.isDraining {
-			if r := o.findShortestRoute(p); r != nil {
+			if r := o.findShortestRoute(p); r != nil && !r.passesDrainingRelay() {
 				depth = uint8(len(r.chain))
 			} else if n.isChild {
 				continue
