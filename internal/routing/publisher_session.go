@@ -11,7 +11,7 @@ import (
 // An answered ping shows that a session is alive, but not that it still has its names: ends from during
 // an interruption can wait for seconds for a retransmission or for the congestion window. After a short
 // interruption the names get evidence again once those ends have arrived. After a long one a lease may have
-// expired, so each name must also be in a listing, which is the answer to a new ANNOUNCE_REQUEST.
+// expired, so the relay also asks for a listing of the names, which is the answer to a new ANNOUNCE_REQUEST.
 
 // ClientRequest is what a PublisherSession needs from its client.
 type ClientRequest int
@@ -36,21 +36,20 @@ var listingSeed = maphash.MakeSeed()
 // PublisherSession is a Publisher whose publications get no evidence after an interruption until they are confirmed.
 type PublisherSession struct {
 	confirmed    *Publisher
-	confirmation *confirmation // Nil unless the session is returning from an interruption.
+	hold         *evidenceHold // Nil unless the session is returning from a short interruption.
+	confirmation *confirmation // Nil unless it is returning from a long one.
 	inputAt      timing.Time
 	setRequest   func(ClientRequest)
 }
 
 type confirmation struct {
-	unconfirmed   *Publisher // It gets no evidence.
-	interruptedAt timing.Time
-	needsListing  bool
-	// minUnconfirmedCount is the fewest broadcasts that unconfirmed has had, and progressAt when it reached that number.
+	unconfirmed *Publisher // It gets no evidence.
+	// minUnconfirmedCount is the fewest broadcasts that unconfirmed has had, and progressAt when an end last lowered that.
 	// Until the session is known to send, progressAt is the latest time of its next retransmission.
 	minUnconfirmedCount int
 	progressAt          timing.Time
 
-	requestedAt timing.Time
+	requestedAt, listedAt timing.Time // Of the listing, and when that last confirmed a name.
 	// listedNames has the hashes of the listing's active names. It is nil until its first message.
 	listedNames      map[uint64]struct{}
 	hasUnlistedStart bool
@@ -90,7 +89,17 @@ func (s *PublisherSession) Publish(name []byte, hopID uint64) error {
 
 // Unpublish is Publisher.Unpublish.
 func (s *PublisherSession) Unpublish(name []byte) bool {
-	return s.confirmed.Unpublish(name) || s.confirmation != nil && s.confirmation.unconfirmed.Unpublish(name)
+	c, now := s.confirmation, s.confirmed.table.clock.Now
+	if s.hold != nil {
+		s.hold.progressAt = now
+	}
+	if c == nil || !c.unconfirmed.Unpublish(name) {
+		return s.confirmed.Unpublish(name)
+	}
+	if count := c.unconfirmed.GetBroadcastCount(); count < c.minUnconfirmedCount {
+		c.minUnconfirmedCount, c.progressAt = count, now
+	}
+	return true
 }
 
 // Close ends all of the session's publications.
@@ -107,29 +116,27 @@ func (s *PublisherSession) HandleStreamInput() {
 	s.recordInput()
 	if c := s.confirmation; c != nil {
 		c.progressAt = min(c.progressAt, s.inputAt)
+	} else if s.hold != nil {
+		s.hold.progressAt = min(s.hold.progressAt, s.inputAt)
 	}
 }
 
 // HandlePingAnswer records that the session was alive at some time since heardAt.
 func (s *PublisherSession) HandlePingAnswer(heardAt timing.Time) {
-	s.recordInput()
-	s.confirmed.HandleHeard(heardAt)
+	if s.recordInput(); s.releaseHold(heardAt) {
+		s.confirmed.HandleHeard(heardAt)
+	}
 	c := s.confirmation
 	if c == nil {
 		return
 	}
 	switch count := c.unconfirmed.GetBroadcastCount(); {
-	case !c.needsListing && s.inputAt-c.interruptedAt >= timing.FreshAge: // A longer wait would let the leases expire.
-		s.finishConfirmation()
-	case count < c.minUnconfirmedCount:
-		c.minUnconfirmedCount, c.progressAt = count, s.inputAt
-	case !c.needsListing && heardAt >= c.progressAt: // A round trip has brought no further end.
-		s.finishConfirmation()
 	case heardAt < c.progressAt+backlogTimeout:
-	case count == 0 || !c.servesListings: // A client that serves only one request has the names that it has not ended by now.
+	case count == 0 || !c.servesListings || c.listedAt >= c.progressAt+backlogTimeout:
+		// A client that serves only one request, or whose listing is still arriving, has the names that it has not ended by now.
 		s.finishConfirmation()
 	case c.hasUnlistedStart: // listedNames may have been full, or the client may have missed the change.
-		s.sendRequest()
+		s.requestListing()
 	}
 }
 
@@ -150,6 +157,7 @@ func (s *PublisherSession) HandleListedName(name []byte, isActive bool) bool {
 	publication := c.unconfirmed.findPublication(name)
 	if publication != nil {
 		c.unconfirmed.movePublication(publication, s.confirmed)
+		c.minUnconfirmedCount, c.listedAt = min(c.minUnconfirmedCount, c.unconfirmed.GetBroadcastCount()), s.inputAt
 	}
 	return publication != nil
 }
@@ -157,43 +165,37 @@ func (s *PublisherSession) HandleListedName(name []byte, isActive bool) bool {
 // HandleListingEnd records that the client has closed or reset the stream of the listing.
 func (s *PublisherSession) HandleListingEnd() { s.confirmation.servesListings = false }
 
-// recordInput starts a confirmation if the input ends an interruption. A relay that is paused or overloaded marks
-// no publisher as silent, so any gap in which a lease could expire counts too.
+// recordInput starts a confirmation or a hold if the input ends an interruption.
 func (s *PublisherSession) recordInput() {
-	now := s.confirmed.table.clock.Now
-	isSilent := s.confirmed.state == lease.Silent || s.confirmed.GetBroadcastCount() == 0
-	if gap := now - s.inputAt; s.GetBroadcastCount() > 0 && (gap >= timing.FreshAge || gap >= timing.PublisherTimeout+s.confirmed.table.pingDelay && isSilent) {
+	t := s.confirmed.table
+	switch gap := t.clock.Now - s.inputAt; {
+	case s.GetBroadcastCount() == 0:
+	case gap >= timing.FreshAge || s.confirmation != nil && gap >= timing.PublisherTimeout+t.pingDelay:
 		s.startConfirmation(gap)
+	case s.confirmation == nil:
+		s.holdAfterGap(gap)
 	}
-	s.inputAt = now
-	s.confirmed.HandleInput(now)
+	s.inputAt = t.clock.Now
+	s.confirmed.HandleInput(s.inputAt)
 }
 
 func (s *PublisherSession) startConfirmation(gap time.Duration) {
 	t, unconfirmed := s.confirmed.table, s.confirmed
-	interruptedAt := s.inputAt
 	if s.confirmation == nil {
 		s.confirmed = t.OpenPublisher(unconfirmed.owner)
 	} else {
-		unconfirmed, interruptedAt = s.confirmation.unconfirmed, s.confirmation.interruptedAt
+		unconfirmed = s.confirmation.unconfirmed
 		s.confirmed.moveAllPublications(unconfirmed)
 	}
-	// A retransmission timeout doubles, so the next one is at most as far away as the first loss (RFC 9002, section 6.2.1).
-	s.confirmation = &confirmation{
-		unconfirmed: unconfirmed, interruptedAt: interruptedAt, needsListing: t.clock.Now-interruptedAt >= timing.FreshAge, progressAt: t.clock.Now + gap,
-	}
-	s.sendRequest()
+	s.hold, s.confirmation = nil, &confirmation{unconfirmed: unconfirmed, progressAt: t.getRetransmissionDeadline(gap)}
+	s.requestListing()
 }
 
-func (s *PublisherSession) sendRequest() {
+func (s *PublisherSession) requestListing() {
 	c, now := s.confirmation, s.confirmed.table.clock.Now
 	c.minUnconfirmedCount, c.progressAt = c.unconfirmed.GetBroadcastCount(), max(c.progressAt, now)
 	c.requestedAt, c.listedNames, c.hasUnlistedStart = now, nil, false
-	if c.needsListing {
-		s.setRequest(RequestListing)
-	} else {
-		s.setRequest(RequestStreamInput)
-	}
+	s.setRequest(RequestListing)
 }
 
 func (s *PublisherSession) finishConfirmation() {

@@ -1,6 +1,7 @@
 package routing_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
@@ -72,4 +74,52 @@ func TestOnlyListedNamesReturnAfterALongInterruption(t *testing.T) {
 	s.advanceTime(2*time.Second, true)
 	require.Equal(t, routing.RequestNothing, s.request)
 	require.Equal(t, 2, s.GetBroadcastCount())
+}
+
+func TestSlowListingDoesNotDelayTheNamesThatHaveNotEnded(t *testing.T) {
+	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 100)
+	for _, name := range names {
+		require.NoError(t, s.Publish([]byte(name), 0))
+	}
+	s.advanceTime(6*time.Second, false)
+	for _, name := range names[:2*time.Second/timing.Tick] {
+		if s.HandleStreamInput(); s.request == routing.RequestListing {
+			s.HandleListedName([]byte(name), true)
+		}
+		s.advanceTime(timing.Tick, true)
+	}
+	require.Equal(t, s.GetBroadcastCount(), s.mesh.Relays[1].CountAnnounced())
+}
+
+func TestStandbyWhoseEndAwaitsARetransmissionDoesNotStart(t *testing.T) {
+	s := newInterruptedSession(t, 0)
+	edge := s.mesh.Relays[1]
+	edge.Publish("kept", "ended")
+	s.advanceTime(time.Second, true)
+	s.events = nil
+	s.advanceTime(timing.Tick, false)
+	edge.Unpublish("kept", "ended")
+	s.advanceTime(timing.Tick, false)
+	s.advanceTime(3*timing.Tick, true)
+	require.True(t, s.Unpublish([]byte("ended")))
+	s.advanceTime(time.Second, true)
+	require.Equal(t, []string{"-kept", "-ended", "+kept"}, s.events)
+}
+
+// Only the packet with the standby's end is lost, so no ping is missed.
+func TestStandbyWhoseEndAloneIsLostDoesNotStart(t *testing.T) {
+	s := newInterruptedSession(t, 0)
+	edge := s.mesh.Relays[1]
+	edge.Publish("ended")
+	s.advanceTime(time.Second, true)
+	s.events = nil
+	edge.Unpublish("ended")
+	s.advanceTime(3*timing.Tick, true)
+	require.True(t, s.Unpublish([]byte("ended")))
+	s.advanceTime(time.Second, true)
+	var violation error
+	if len(s.events) > 1 {
+		violation = fmt.Errorf("the events after both departures are %v", s.events)
+	}
+	testsupport.ExpectFailure(t, violation)
 }
