@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/announce"
+	"github.com/relaymesh/relaymesh/internal/node"
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/timing"
 )
@@ -113,4 +114,21 @@ func TestStartWithAnExcludedHopWaitsForARerouteWithoutWakeUps(t *testing.T) {
 	origin.GetEndpoint(transit).Disconnect()
 	require.Equal(t, []string{"+live"}, readEventsFor(m, watcher, 2*time.Second))
 	require.NotContains(t, watcher.Hops["live"], transit.ID)
+}
+
+func TestTakeoverWaitsForATableThatIsStillArriving(t *testing.T) {
+	m := nodetest.NewPath(t, 3, false)
+	second, gateway, newest, edge := m.Relays[0], m.Relays[1], m.Relays[2], m.AddRelay(node.Config{})
+	watcher := edge.AddWatcher("live")
+	newest.Publish(nodetest.GenerateNames(0, 10_000)...)
+	for _, origin := range []*nodetest.Relay{edge, second, newest} {
+		origin.Publish("live/x")
+		m.AdvanceTime(2 * timing.NewPublicationAge)
+	}
+	require.Equal(t, []string{"+x"}, watcher.ReadEvents())
+
+	m.AddLink(1, 3, false)
+	gateway.GetEndpoint(edge).BytesPerSecond = 200_000
+	require.Equal(t, []string{"-x", "+x"}, readEventsFor(m, watcher, 10*time.Second))
+	require.Equal(t, newest.ID, watcher.Hops["x"][1])
 }

@@ -78,3 +78,24 @@ func TestEvidenceDoesNotOvertakeABacklogOfAnnouncements(t *testing.T) {
 		require.Less(t, publication.GetHeardAt(), backlogAt)
 	})
 }
+
+func TestLateRelaySpreadsItsProbesAndKeepsItsPublishers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPingFixture(t)
+		r := f.client.relay
+		for range maxSkippedTicks * minProbesPerTick {
+			r.publishingClients[&client{}] = struct{}{}
+		}
+		f.probeCount = 0
+		for range 40 {
+			r.pings.tickedAt -= timing.Tick
+			f.runTicks(1)
+			require.True(t, f.mesh.Relays[0].FindAnnounced("live").IsRouted())
+		}
+		require.Less(t, f.probeCount, 10)
+		f.runTicks(maxSkippedTicks * int(pingRecoveryInterval/timing.Tick+1))
+		f.probeCount = 0
+		f.runTicks(8)
+		require.Equal(t, 8, f.probeCount)
+	})
+}
