@@ -15,9 +15,11 @@ const (
 	acknowledgementDelay = 35 * time.Millisecond
 	// maxProbeInterval leaves six attempts within the publisher timeout of 1.25 s.
 	maxProbeInterval = 200 * time.Millisecond
-	// maxPingGap is the longest time without input after which the receive
+	// maxPingGap is the longest time without a poll after which the receive
 	// buffers count as empty. It exceeds two of the relay's ticks.
 	maxPingGap = 600 * time.Millisecond
+	// maxInputGap is the same for a time without input. It is the publisher timeout, since a congested link has shorter gaps all the time.
+	maxInputGap = 1250 * time.Millisecond
 )
 
 // Measurement is a snapshot of a connection's input.
@@ -62,7 +64,7 @@ func (p *Pinger) PollAliveTime() time.Time {
 	if current.SampleID != p.previous.SampleID && !p.readTime.IsZero() {
 		p.raiseAliveTime(p.readTime.Add(-current.LatestRoundTrip))
 	}
-	if now.Sub(p.inputTime) > maxPingGap {
+	if now.Sub(p.pollTime) > maxPingGap || now.Sub(p.inputTime) > maxInputGap {
 		p.backlogTime = now
 	}
 	if current.InputCount > p.previous.InputCount {
