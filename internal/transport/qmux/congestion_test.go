@@ -172,3 +172,26 @@ func TestClientThatCancelsGroupsKeepsItsSession(t *testing.T) {
 	})
 	testsupport.ExpectFailure(t, violation)
 }
+
+// The client's output resumes at the first retransmission after the outage, as that of TCP does.
+func TestPublisherSurvivesAnOutageThatTCPProlongs(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		const outageDuration, firstRetransmissionTimeout = 2300 * time.Millisecond, 320 * time.Millisecond
+		outageTime := time.Now().Add(time.Second)
+		session, client := acceptScriptedClient(t, unlimitedParameters, func(context.Context, []byte) bool {
+			for timeout := firstRetransmissionTimeout; !time.Now().Before(outageTime) && time.Since(outageTime) < outageDuration; timeout *= 2 {
+				time.Sleep(timeout)
+			}
+			return true
+		})
+		go client.handleFrames(func(frame) {})
+		for ; time.Since(outageTime) < 2*timing.Lease; time.Sleep(timing.Tick) {
+			if age := time.Since(session.GetPinger().PollAliveTime()); time.Now().After(outageTime) && age > timing.Lease {
+				violation = fmt.Errorf("the evidence is %s old after an outage of %s, expected at most %s", age, outageDuration, timing.Lease)
+			}
+			session.sendProbe()
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
+}

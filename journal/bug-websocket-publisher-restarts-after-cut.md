@@ -1,0 +1,9 @@
+# A short outage restarts a WebSocket publisher (open)
+
+- **Found by** an independent model tester of the clients.
+- **How it showed:** About one in four cuts of 2.3 s ends and restarts the name.
+- **Cause:** Probably the backoff of the client's TCP: its first frame after such a cut came up to 6 s after the last, which exceeds the lease.
+- **Fix:** None. A relay that hears nothing for a lease must end the name.
+- **Failed attempt:** With `TCP_THIN_LINEAR_TIMEOUTS` and a `TCP_RTO_MAX_MS` of 1 s on the relay's socket, 7 of 16 cuts restarted the name, as many as without.
+- **Test:** Expected to fail: `TestPublisherSurvivesAnOutageThatTCPProlongs`.
+- **Cost:** None.
