@@ -27,8 +27,29 @@ const (
 	CodeNoRoute           ErrorCode = 30
 )
 
-// ConvertErrorCode saturates a code beyond 32 bits, so that it is not taken for a known one.
+// WebTransport maps the 32-bit codes into this range of HTTP/3, in which every 31st value is reserved.
+// moq-relay 0.17 does so on raw QUIC too, and understands no other codes.
+const (
+	firstWebTransportCode = 0x52e4a40fa8db
+	lastWebTransportCode  = 0x52e5ac983162
+)
+
+// IsWebTransportCode reports whether a QUIC application error code is in the range of WebTransport.
+func IsWebTransportCode(code uint64) bool {
+	return code >= firstWebTransportCode && code <= lastWebTransportCode
+}
+
+// EncodeWebTransportCode maps code into the range of WebTransport.
+func EncodeWebTransportCode(code ErrorCode) uint64 {
+	return firstWebTransportCode + uint64(code) + uint64(code)/30
+}
+
+// ConvertErrorCode decodes the range of WebTransport. It saturates any other code beyond 32 bits, so that it is not taken for a known one.
 func ConvertErrorCode[Code ~uint32 | ~uint64](code Code) ErrorCode {
+	if IsWebTransportCode(uint64(code)) {
+		offset := uint64(code) - firstWebTransportCode
+		return ErrorCode(offset - offset/31)
+	}
 	return ErrorCode(min(code, math.MaxUint32))
 }
 

@@ -133,6 +133,8 @@ type Statistics struct {
 	PacketsSent       uint64
 	PacketsReceived   uint64
 	PacketsLost       uint64
+	// StreamLimit is the number of bidirectional streams that the remote side granted in its handshake.
+	StreamLimit int64
 }
 
 // ResetStream cancels both halves of stream, or its only one.

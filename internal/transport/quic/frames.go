@@ -146,9 +146,9 @@ func (c *Connection) handleStreamControlFrame(frameType int64, fields *decoder) 
 	switch {
 	case stream == nil:
 	case frameType == frameResetStream:
-		err = stream.handleReset(newRemoteReset(value), finalSize)
+		err = stream.handleReset(c.streams.decodeReset(value), finalSize)
 	case frameType == frameStopSending:
-		stream.resetOutput(newRemoteReset(value))
+		stream.resetOutput(c.streams.decodeReset(value))
 	case frameType == frameMaxStreamData:
 		stream.output.limit = max(stream.output.limit, value)
 		stream.scheduleOutput()

@@ -186,6 +186,7 @@ func (c *Connection) handleParameters(encoded []byte) error {
 	}
 	c.peer, c.ids.peerIDs[0].resetToken = peer, peer.resetToken
 	c.streams.applyParameters(&c.peer)
+	c.statistics.StreamLimit = c.peer.maxStreams[Bidirectional]
 	return nil
 }
 

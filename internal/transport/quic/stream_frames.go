@@ -30,10 +30,10 @@ func (t *streamTable) appendControlFrames(b *packetBuilder) {
 	for t.controlQueue.getLength() > 0 && b.getFreeBytes() >= minFreeBytes {
 		s := t.controlQueue.popFront()
 		if s.pendingFrames&(1<<frameResetStream) != 0 {
-			b.addControlFrame(sentFrame{frameType: frameResetStream, streamID: s.id}, s.id, int64(s.output.reset.Code), s.output.sentOffset)
+			b.addControlFrame(sentFrame{frameType: frameResetStream, streamID: s.id}, s.id, s.connection.streams.encodeReset(s.output.reset), s.output.sentOffset)
 		}
 		if s.pendingFrames&(1<<frameStopSending) != 0 && !s.input.isComplete {
-			b.addControlFrame(sentFrame{frameType: frameStopSending, streamID: s.id}, s.id, int64(s.input.reset.Code))
+			b.addControlFrame(sentFrame{frameType: frameStopSending, streamID: s.id}, s.id, s.connection.streams.encodeReset(s.input.reset))
 		} else if s.pendingFrames&(1<<frameMaxStreamData) != 0 && s.input.finalSize == unknownSize {
 			b.addControlFrame(sentFrame{frameType: frameMaxStreamData, streamID: s.id}, s.id, s.input.limit)
 		}

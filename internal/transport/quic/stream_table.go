@@ -38,6 +38,8 @@ type streamTable struct {
 	controlQueue deque[*Stream]
 	flow         flowControl
 	messages     messageState
+	// usesWebTransportCodes is set once the peer has reset or stopped a stream with a code in that range.
+	usesWebTransportCodes bool
 }
 
 func (t *streamTable) initializeTable(isDialer bool) {
