@@ -32,6 +32,8 @@ type leaseReporter struct {
 	prefix string // Absolute.
 	// heardAt has the reported lease of the origin of each broadcast that the stream has started and not ended.
 	heardAt map[uint64]timing.Time
+	// aliases has the same for the aliases of each such origin that the stream has used. It is usually nil.
+	aliases map[uint64]map[uint64]timing.Time
 	// clockOffset is at most the client's time minus the relay's.
 	clockOffset time.Duration
 	isReportDue bool
@@ -100,13 +102,20 @@ func (l *leaseReporter) convertOutputLocked(output []byte, sources []announceSou
 		if message.Active {
 			name = v1.AppendJoinedPath(name[:0], l.prefix, message.Suffix)
 			p := l.relay.node.Announcer.FindAnnounced(name)
-			originID := p.GetOriginID()
-			if originHeardAt, isKnown := l.heardAt[originID]; !isKnown {
+			originID, aliasID := p.GetOriginID(), getOriginAlias(p)
+			reportedAt, isKnown := l.heardAt[originID]
+			if !isKnown {
 				leases = l.appendOriginLeasesLocked(leases, originID, sources, now)
-			} else if heardAt := p.GetHeardAt(); heardAt < originHeardAt || now-originHeardAt >= timing.FreshAge {
-				leases = append(leases, newLease(originID, p.ID, now-heardAt))
 			}
-			message.Hops = append(message.Hops[:1], originID)
+			if aliasID != originID {
+				if reportedAt, isKnown = l.aliases[originID][aliasID]; !isKnown {
+					leases = append(leases, l.setAliasLeaseLocked(originID, aliasID, p.GetHeardAt(), now))
+				}
+			}
+			if heardAt := p.GetHeardAt(); isKnown && (heardAt < reportedAt || now-reportedAt >= timing.FreshAge) {
+				leases = append(leases, newLease(aliasID, p.ID, now-heardAt))
+			}
+			message.Hops = append(message.Hops[:1], aliasID)
 		}
 		converted = v1.AppendAnnounce(converted, message.Active, message.Suffix, message.Hops)
 	}
@@ -133,6 +142,7 @@ func (l *leaseReporter) appendOriginLeasesLocked(leases []v1.Lease, originID uin
 	evidence := l.relay.node.Table.GetOriginLease(originID)
 	if evidence == nil {
 		delete(l.heardAt, originID)
+		delete(l.aliases, originID)
 		return leases
 	}
 	heardAt, isFresh, maxCount := evidence.HeardAt, now-evidence.HeardAt < timing.FreshAge, math.MaxInt
@@ -150,6 +160,9 @@ func (l *leaseReporter) appendOriginLeasesLocked(leases []v1.Lease, originID uin
 			leases = append(leases, lease)
 		}
 	}
+	for aliasID := range l.aliases[originID] {
+		leases = append(leases, l.setAliasLeaseLocked(originID, aliasID, heardAt, now))
+	}
 	l.heardAt[originID] = heardAt
 	return append(leases, originLease)
 }
@@ -158,7 +171,7 @@ func (l *leaseReporter) appendOriginLeasesLocked(leases []v1.Lease, originID uin
 func listStartedLeases(sources []announceSource, set *routing.PublicationSet, maxCount int, now timing.Time) (leases []v1.Lease) {
 	for _, source := range sources {
 		for p := range source.watcher.IterateStarted(set) {
-			if leases = append(leases, newLease(p.GetOriginID(), p.ID, now-p.GetHeardAt())); len(leases) == maxCount {
+			if leases = append(leases, newLease(getOriginAlias(p), p.ID, now-p.GetHeardAt())); len(leases) == maxCount {
 				return leases
 			}
 		}

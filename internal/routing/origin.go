@@ -24,6 +24,8 @@ type origin struct {
 	peakCount int // Of the publications, since releaseMemory last had an effect.
 	// byID has the local publications, and those for which no live set has a handle.
 	byID map[uint64]*Publication
+	// sharedIDs is nil unless several publications have one ID.
+	sharedIDs *sharedIDs
 
 	// Sets of slots. An end is only added to ended; applyEnds removes it from the routes.
 	allocated  bitset.Set

@@ -210,6 +210,7 @@ func (o *origin) insertPublication(name []byte, hash uint32, id uint64, first *P
 		}
 	}
 	if !p.HasUniqueID() {
+		o.assignOrdinal(p)
 		o.addByID(p)
 	}
 	if t.IsNewID(id) && (id&bulkIDBit == 0 || !p.HasUniqueID() && !o.isLocal()) {
@@ -271,6 +272,7 @@ func (o *origin) freePublication(p *Publication) {
 		previous.sibling = p.sibling
 	}
 	o.removeByID(p)
+	o.releaseOrdinal(p)
 	if p.isLive() {
 		updateExemption(previous)
 	}
