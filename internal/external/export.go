@@ -34,6 +34,18 @@ func (l *Link) getExportLocked(b *broadcast, announced *routing.Publication) uin
 	return 0
 }
 
+// IsExportSuperseded reports whether the external relay has yet to be told that name shows
+// another publication. It would pass the frames of a new subscription on as the previous one's.
+func (l *Link) IsExportSuperseded(name string) (isSuperseded bool) {
+	l.runUnderLock(func() {
+		if b := l.broadcasts[name]; b != nil && b.exported != 0 {
+			announced := l.Announcer.FindAnnounced(b.name)
+			isSuperseded = announced != nil && announced.ID != b.exported
+		}
+	})
+	return isSuperseded
+}
+
 // writeExports returns the error that ends the link.
 func (l *Link) writeExports(stream transport.SendStream) error {
 	stream.SetPriority(transport.PriorityAnnounce)

@@ -3,7 +3,9 @@ package external
 import (
 	"context"
 	"errors"
+	"time"
 
+	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -14,6 +16,7 @@ func (l *Link) readAnnouncements() error {
 	if err != nil {
 		return err
 	}
+	go l.elicitReset()
 	reader := v1.NewBatchReader(v1.SkipOversizedMessages(stream, maxBatchBytes), maxBatchBytes)
 	for consumedBytes := 0; err == nil && l.ctx.Err() == nil; {
 		var data []byte
@@ -22,6 +25,17 @@ func (l *Link) readAnnouncements() error {
 		}
 	}
 	return errors.Join(err, context.Cause(l.ctx))
+}
+
+// elicitReset resets an empty stream, which the external relay answers with a reset. The transport
+// learns from it how that relay encodes error codes, before this one has to refuse a subscription.
+func (l *Link) elicitReset() {
+	if stream, err := l.Session.OpenStream(l.ctx); err == nil {
+		stream.CancelWrite(transport.CodeCancelled)
+		_ = stream.SetReadDeadline(time.Now().Add(l.StallTimeout)) // It fails only on a stream whose reads fail too.
+		_, _ = stream.Read(make([]byte, 1))
+		stream.CancelRead(transport.CodeCancelled)
+	}
 }
 
 func (l *Link) handleAnnounceBytesLocked(data []byte) (consumedBytes int, err error) {
@@ -45,12 +59,15 @@ func (l *Link) handleAnnounceBytesLocked(data []byte) (consumedBytes int, err er
 
 func (l *Link) handleAnnounceLocked(message v1.Announce) {
 	b := l.getBroadcastLocked(string(message.Suffix))
-	if b.hint.publication != 0 {
+	if b.announceCount++; b.hint.publication != 0 {
+		if !message.Active && !b.hint.isFromMesh() {
+			b.endedHint = b.hint
+		}
 		b.hint = announcement{}
 		l.hintCount--
 	}
 	if hint, isValid := parseHops(message.Hops); message.Active && isValid && l.hintCount < l.MaxAnnouncements {
-		b.hint = hint
+		l.setHintLocked(b, hint)
 		l.hintCount++
 	}
 	l.refreshBroadcastLocked(b)

@@ -19,6 +19,11 @@ type announcement struct {
 
 func (a announcement) isFromMesh() bool { return a.externalIndex > 0 }
 
+// leadsTo reports whether responderID is the last mesh relay of the route.
+func (a announcement) leadsTo(responderID uint64) bool {
+	return a.isFromMesh() && a.relays[a.externalIndex-1] == responderID
+}
+
 // parseHops interprets a hop list. The first ID, that of a foreign publisher too,
 // is the publication ID, so that external relays recognize the routes that the mesh
 // offers them as the same content. A publisher without an ID gets that of its relay.
@@ -42,7 +47,7 @@ func parseHops(hops []uint64) (parsed announcement, isValid bool) {
 // The relays between it and the responder are then unknown, and assumed to be none.
 func (a announcement) completeChain(responderChain []uint64) []uint64 {
 	externalRelays := a.relays[a.externalIndex:]
-	if a.relays[a.externalIndex-1] != responderChain[len(responderChain)-1] {
+	if !a.leadsTo(responderChain[len(responderChain)-1]) {
 		externalRelays = externalRelays[len(externalRelays)-1:]
 	}
 	return slices.Concat(responderChain, externalRelays)

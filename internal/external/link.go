@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/relaymesh/relaymesh/internal/announce"
 	"github.com/relaymesh/relaymesh/internal/chain"
 	"github.com/relaymesh/relaymesh/internal/routing"
@@ -54,6 +56,9 @@ type Config struct {
 	// Cost and IsBackup are those of routing.PeerConfig.
 	Cost     time.Duration
 	IsBackup bool
+	// StreamLimit is the number of concurrent bidirectional streams that the external relay grants.
+	StreamLimit int
+	RoundTrip   time.Duration
 	// Locker guards Table and the Link. Its Lock method sets the table's time.
 	Locker sync.Locker
 	// Owner is returned by announce.Announcer.Resolve for routes through the link.
@@ -74,7 +79,10 @@ type Link struct {
 	refreshSignal  chan struct{}
 	exportSignal   chan struct{}
 	proofReceivers proofReceivers
-	versionOffset  uint64 // See frame.version.
+	mediaStreams   streamBudget
+	// resubscriptions limits the proof subscriptions that overlap another one.
+	resubscriptions *rate.Limiter
+	versionOffset   uint64 // See frame.version.
 
 	// The fields below are guarded by Locker.
 	peer       *routing.Peer
@@ -83,18 +91,28 @@ type Link struct {
 	dueExports map[*broadcast]struct{}
 	responders map[*responder]struct{}
 	// sentProofs has the ProvenAt that the responders last sent, by chain key.
-	sentProofs    map[chain.Key]timing.Time
-	groups        map[string]*claimGroup // By encoded chain.
-	hintCount     int
-	verifierCount int
-	statistics    Statistics
+	sentProofs      map[chain.Key]timing.Time
+	groups          map[string]*claimGroup // By encoded chain.
+	hintCount       int
+	verifierCount   int
+	followerCount   int // Of the verifiers that follow a proof track.
+	hintQueryCount  int // Of the broadcasts with isQueryPending.
+	responderClocks map[responderClockKey]*responderClock
+	statistics      Statistics
 }
 
 // broadcast is the state of one name on the link.
 type broadcast struct {
 	name []byte
 	// hint is the external relay's announcement. Its publication is 0 if there is none.
-	hint       announcement
+	hint announcement
+	// endedHint is the last hint of foreign origin that has ended, for as long as the table has its publication.
+	endedHint announcement
+	// announceCount counts the ANNOUNCE messages for the name. The answer to a query is obsolete if it has changed meanwhile.
+	announceCount  uint64
+	hintedAt       timing.Time // When hint was last set or queried.
+	isQueryPending bool
+
 	verifier   *verifier
 	exported   uint64 // The publication that is announced to the external relay, or 0.
 	responders map[*responder]struct{}
@@ -112,17 +130,20 @@ type Statistics struct {
 // NewLinkLocked adds a link to the table. The caller must call Run and CloseLocked.
 func NewLinkLocked(config Config) *Link {
 	l := &Link{
-		Config:        config,
-		refreshSignal: make(chan struct{}, 1),
-		versionOffset: 1<<60 + rand.Uint64N(1<<60),
-		exportSignal:  make(chan struct{}, 1),
-		peer:          config.Table.AddPeer(routing.PeerConfig{ID: config.PeerID, IsExternal: true, Owner: config.Owner, Cost: config.Cost, IsBackup: config.IsBackup}, nil, 0),
-		broadcasts:    map[string]*broadcast{},
-		dirtyNames:    map[string]struct{}{},
-		dueExports:    map[*broadcast]struct{}{},
-		responders:    map[*responder]struct{}{},
-		groups:        map[string]*claimGroup{},
+		Config:          config,
+		refreshSignal:   make(chan struct{}, 1),
+		resubscriptions: rate.NewLimiter(maxResubscriptionRate, maxResubscriptionRate),
+		versionOffset:   1<<60 + rand.Uint64N(1<<60),
+		exportSignal:    make(chan struct{}, 1),
+		peer:            config.Table.AddPeer(routing.PeerConfig{ID: config.PeerID, IsExternal: true, Owner: config.Owner, Cost: config.Cost, IsBackup: config.IsBackup}, nil, 0),
+		broadcasts:      map[string]*broadcast{},
+		dirtyNames:      map[string]struct{}{},
+		dueExports:      map[*broadcast]struct{}{},
+		responders:      map[*responder]struct{}{},
+		groups:          map[string]*claimGroup{},
+		responderClocks: map[responderClockKey]*responderClock{},
 	}
+	l.mediaStreams.setLimit(l.computeMediaLimitLocked())
 	l.ctx, l.cancel = context.WithCancelCause(config.Session.Context())
 	for index := range config.Table.GetIndexLimit() {
 		if p := config.Table.GetPublication(index); p != nil {
@@ -147,6 +168,7 @@ func (l *Link) Run(announceOutput transport.SendStream) error {
 			l.runUnderLock(func() {
 				l.applyProofsLocked()
 				l.sendProofsLocked()
+				l.mediaStreams.setLimit(l.computeMediaLimitLocked())
 			})
 		case <-sweepTicks:
 			wasLimited := isLimited
@@ -250,8 +272,10 @@ func (l *Link) refreshDirtyNamesLocked() {
 
 // refreshAllLocked reports whether MaxVerifiedBroadcasts leaves a needed hint unverified.
 func (l *Link) refreshAllLocked() (isLimited bool) {
+	l.expireResponderClocksLocked()
 	for _, b := range l.broadcasts {
 		l.refreshBroadcastLocked(b)
+		l.queryHintIfDueLocked(b)
 		isLimited = isLimited || l.verifierCount == MaxVerifiedBroadcasts && b.verifier == nil && l.isHintNeededLocked(b)
 	}
 	return isLimited
@@ -267,7 +291,7 @@ func (l *Link) refreshBroadcastLocked(b *broadcast) {
 	if l.getExportLocked(b, announced) != b.exported {
 		l.dueExports[b] = struct{}{}
 		sendSignal(l.exportSignal)
-	} else if announced == nil && b.exported == 0 && b.hint.publication == 0 && len(b.responders) == 0 {
+	} else if announced == nil && b.exported == 0 && b.hint.publication == 0 && len(b.responders) == 0 && l.findRecordLocked(b, b.endedHint.publication) == nil {
 		delete(l.broadcasts, string(b.name))
 		delete(l.dueExports, b)
 	}

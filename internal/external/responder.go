@@ -20,6 +20,10 @@ const (
 	// that is every second tick. Later links pass each such step on without a delay,
 	// so the age of a proof does not grow with the number of external relays.
 	minProofStep = 350 * time.Millisecond
+	// agedProofStep replaces it for a lease that is older than agedLeaseAge, as that of a foreign publisher
+	// always is. Such a lease has to outlast the time that an external relay needs to notice a failure.
+	agedProofStep = 200 * time.Millisecond
+	agedLeaseAge  = 1250 * time.Millisecond
 	// maxProofAge is the age from which a responder probes its route.
 	maxProofAge = 500 * time.Millisecond
 	// maxFrameInterval keeps a subscription alive while the proof does not improve.
@@ -148,14 +152,17 @@ func (l *Link) sendProofLocked(r *responder, sentProofs map[chain.Key]timing.Tim
 		return
 	}
 	sentProof, wasSent := l.sentProofs[proof.Key]
-	isImproved := !wasSent || proof.ProvenAt-sentProof >= minProofStep
+	now, step := l.Table.GetTime(), minProofStep
+	if now-proof.HeardAt > agedLeaseAge {
+		step = agedProofStep
+	}
+	isImproved := !wasSent || proof.ProvenAt-sentProof >= step
 	if isImproved {
 		sentProof = proof.ProvenAt
 	}
 	if sentProofs != nil {
 		sentProofs[proof.Key] = sentProof
 	}
-	now := l.Table.GetTime()
 	if isImproved || proof.Key != r.sentChainKey || now-r.sentAt >= maxFrameInterval {
 		r.sentAt, r.sentChainKey = now, proof.Key
 		r.queueFrameLocked(frame{

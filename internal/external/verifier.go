@@ -3,7 +3,6 @@ package external
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -11,14 +10,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 const (
-	// evidenceTimeout is how long a claim is held after its last evidence was sent.
+	// evidenceTimeout is how long a claim is held after its last frame, and the age from which a frame is ignored.
 	// It covers maxFrameInterval, a round trip to the responder and a retransmission.
 	evidenceTimeout = 2 * time.Second
 	// queryTimeout is how long an announce stream stays silent before the name counts as absent.
@@ -55,6 +53,7 @@ type verifier struct {
 	// The fields below are guarded by Link.Locker.
 	// heldGroup has the claim that is in the table, and pendingGroup one that is to replace it.
 	heldGroup, pendingGroup *claimGroup
+	isFollowing             bool // It is in followProofTrack.
 }
 
 // isHintNeededLocked is false while the table has an equal or better route over another link.
@@ -108,24 +107,14 @@ func (v *verifier) runUnderLock(action func()) {
 	})
 }
 
-func (v *verifier) getTime() (now timing.Time) {
-	v.link.runUnderLock(func() { now = v.link.Table.GetTime() })
-	return now
-}
-
 // verifyCurrentRoute returns nil if the claim may be held during the next attempt.
 func (v *verifier) verifyCurrentRoute() error {
-	sentAt := v.getTime()
-	route, err := v.queryRoute()
+	l := v.link
+	route, sentAt, err := l.refreshHint(v.ctx, v.broadcast)
 	switch {
 	case err != nil:
 		return err
-	case route.publication != v.publication:
-		// An external relay can change to another publisher without any message. The new hint replaces this verifier.
-		v.runUnderLock(func() {
-			v.broadcast.hint = route
-			v.link.refreshBroadcastLocked(v.broadcast)
-		})
+	case route.publication != v.publication: // The new hint has replaced this verifier.
 		return errNoRoute
 	case route.isFromMesh():
 		return v.followProofTrack(route)
@@ -133,8 +122,9 @@ func (v *verifier) verifyCurrentRoute() error {
 	// No relay on the route answers a proof track, so the external relay is believed.
 	var delay time.Duration
 	v.runUnderLock(func() {
-		delay = min(max(time.Duration(v.link.verifierCount)*queryIntervalPerBroadcast, minQueryInterval), maxQueryInterval)
-		if v.handleEvidenceLocked(route.relays, evidence{provenAt: sentAt, heardAt: sentAt + delay - foreignLeaseAge}) {
+		interval := l.getQueryIntervalLocked()
+		delay = sentAt + interval - l.Table.GetTime()
+		if v.handleEvidenceLocked(route.relays, evidence{provenAt: sentAt, heardAt: sentAt + interval - foreignLeaseAge}) {
 			delay = minRetryDelay
 		}
 	})
@@ -142,67 +132,8 @@ func (v *verifier) verifyCurrentRoute() error {
 	return nil
 }
 
-// queryRoute returns the external relay's current route that avoids this relay. Only
-// a new announce stream reveals it, since moq-lite-04 cannot update a route.
-func (v *verifier) queryRoute() (announcement, error) {
-	ctx, cancel := context.WithTimeout(v.ctx, queryTimeout)
-	defer cancel()
-	stream, err := v.link.openRequest(ctx, v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce},
-		v1.AnnounceRequest{Prefix: string(v.broadcast.name), ExcludeHop: v.link.Table.GetRelayID()}))
-	for messages := v1.SkipOversizedMessages(stream, queryBufferBytes); err == nil; {
-		var message v1.Announce
-		if message, err = v1.ReadMessage(messages, v1.ParseAnnounce); errors.Is(err, v1.ErrNameLimit) {
-			err = nil // It concerns another name under this one.
-		} else if err == nil && len(message.Suffix) == 0 {
-			if route, isValid := parseHops(message.Hops); message.Active && isValid {
-				return route, nil
-			}
-			err = errNoRoute
-		}
-	}
-	return announcement{}, err
-}
-
-// followProofTrack subscribes through the external relay to the nearest mesh relay
-// on route. It returns nil if a track that has delivered evidence must be renewed.
-func (v *verifier) followProofTrack(route announcement) error {
-	ctx, cancel := context.WithCancel(v.ctx)
-	defer cancel()
-	timeout := time.AfterFunc(evidenceTimeout, cancel)
-	defer timeout.Stop()
-	// The subscription arrives after it is sent, so times that count from here are never too late.
-	subscribedAt := v.getTime()
-	group, err := v.openProofTrack(ctx)
-	for frameCount := 0; err == nil; frameCount++ {
-		var payload []byte
-		if payload, err = v1.ReadFrame(group, maxFrameBytes); err != nil {
-			if frameCount > 0 && ctx.Err() == nil {
-				return nil // The group is complete, or the external relay has changed its route.
-			}
-			break
-		}
-		var f frame
-		if f, err = parseFrame(payload); err != nil {
-			break
-		}
-		v.runUnderLock(func() {
-			switch f.kind {
-			case frameEnded:
-				v.endPublicationLocked()
-			case frameLive:
-				now := v.link.Table.GetTime()
-				subscribedAt = min(subscribedAt, now-f.elapsed) // The responder's clock may run faster.
-				sentAt := subscribedAt + f.elapsed
-				timeout.Reset(sentAt + evidenceTimeout - now)
-				v.handleEvidenceLocked(route.completeChain(f.chain),
-					evidence{provenAt: sentAt - f.provenAge, heardAt: sentAt - f.heardAge, version: f.version})
-			}
-		})
-		if f.kind != frameLive {
-			return errNoRoute
-		}
-	}
-	return fmt.Errorf("proof track: %w", err)
+func (l *Link) getQueryIntervalLocked() time.Duration {
+	return min(max(time.Duration(l.verifierCount)*queryIntervalPerBroadcast, minQueryInterval), maxQueryInterval)
 }
 
 // openProofTrack returns the first group of a new proof track. Both end when ctx is done.

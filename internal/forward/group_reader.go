@@ -91,6 +91,11 @@ func (u *upstream) receiveGroup(stream transport.ReceiveStream, sequence uint64)
 		}
 		b.mutex.Lock()
 	}
+	if u.session.config.ExternalLink != nil {
+		b.mutex.Unlock()
+		u.firstGroupConfirmation.Do(u.confirmFirstGroup)
+		b.mutex.Lock()
+	}
 	if reader.group = u.beginGroupLocked(sequence); reader.group != nil {
 		b.mutex.Unlock()
 		err := u.readFrames(stream, reader.group)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,8 @@ type upstream struct {
 	mayLag bool
 	// hasLargeReads is set once a read of a group has filled firstReadBytes.
 	hasLargeReads atomic.Bool
+	// firstGroupConfirmation runs the query of confirmFirstGroup.
+	firstGroupConfirmation sync.Once
 
 	isReported       bool   // SUBSCRIBE_OK has confirmed the delivery report.
 	resumeOffset     int    // In the start group. It applies if isReported is set.
@@ -108,11 +111,14 @@ func (u *upstream) sendSubscribe() (transport.Stream, error) {
 	if !isUnderRoot {
 		return nil, fmt.Errorf("broadcast %q is outside the upstream session's root %q", t.broadcast.name, u.session.config.Root)
 	}
+	if link := u.session.config.ExternalLink; link != nil && !link.ReserveStream(u.ctx, func() { u.reportEnd(u.recordStreamLimit()) }) {
+		return nil, u.recordStreamLimit()
+	}
 	ctx, cancel := context.WithTimeout(u.ctx, streamCreditTimeout)
 	defer cancel()
 	stream, err := u.session.transport.OpenStream(ctx)
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		return nil, &transport.Error{Code: t.broadcast.forwarder.recordRefusal(refusalUpstreamLimit, t.broadcast.name)}
+		return nil, u.recordStreamLimit()
 	} else if err != nil {
 		return nil, err
 	}
@@ -137,6 +143,12 @@ func (u *upstream) sendSubscribe() (transport.Stream, error) {
 	return stream, nil
 }
 
+// recordStreamLimit returns the error of a subscription for which the upstream session has no stream.
+func (u *upstream) recordStreamLimit() error {
+	b := u.track.broadcast
+	return &transport.Error{Code: b.forwarder.recordRefusal(refusalUpstreamLimit, b.name)}
+}
+
 // getStartOffset returns the offset in g at which u's stream of it begins. u is accepted.
 func (u *upstream) getStartOffset(g *group) int {
 	if u.isReported && g.sequence+1 == u.startGroup {
@@ -153,7 +165,7 @@ func (u *upstream) readResponses(stream transport.Stream) {
 			err = nil
 		}
 	}
-	u.reportEnd(err)
+	u.reportEnd(u.classifyExternalRefusal(err))
 }
 
 // readReport reads the responses after SUBSCRIBE_OK. Those outside a delivery report change nothing: a dropped group expires like any incomplete one.
@@ -175,6 +187,9 @@ func (u *upstream) readReport(stream transport.Stream) (err error) {
 // readAcceptance waits for SUBSCRIBE_OK.
 func (u *upstream) readAcceptance(stream transport.Stream) error {
 	t := u.track
+	if err := u.confirmPublication(); err != nil {
+		return err
+	}
 	response, err := v1.ReadSubscribeResponse(stream)
 	if err != nil {
 		return fmt.Errorf("subscribing to track %q: %w", t.key.name, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -58,10 +59,10 @@ func (r *Relay) serveExternalPeer(session transport.PeerSession) {
 	p := &externalPeer{peerSession: session, endpoint: endpoint{
 		relay:          r,
 		session:        session,
-		media:          forward.NewSession(session, forward.SessionConfig{IsRelay: true, IsExternal: true}),
 		peerName:       session.GetPeerName(),
 		pendingHeaders: make(chan struct{}, maxPeerPendingHeaders),
 	}}
+	p.media = forward.NewSession(session, forward.SessionConfig{IsRelay: true, IsExternal: true, ExternalLink: p})
 	defer time.AfterFunc(commitTimeout, func() {
 		if p.link.Load() == nil {
 			session.Close(transport.CodeTimeout, "the dialer requested no announcements")
@@ -96,7 +97,7 @@ func (p *externalPeer) handleAnnounceRequest(stream transport.Stream, request v1
 
 // installLink replaces any link with the peer's name: that relay has restarted or given the link up.
 func (p *externalPeer) installLink(request v1.AnnounceRequest) (*external.Link, error) {
-	r, id := p.relay, request.ExcludeHop
+	r, id, statistics := p.relay, request.ExcludeHop, p.peerSession.GetStatistics()
 	r.lockAndAdvance()
 	defer r.mutex.Unlock()
 	switch holder := r.findExternalPeerLocked(id); {
@@ -112,7 +113,7 @@ func (p *externalPeer) installLink(request v1.AnnounceRequest) (*external.Link, 
 	}
 	cost, isBackup := r.policy.GetLinkPolicy(p.peerName)
 	link := external.NewLinkLocked(external.Config{
-		Cost: cost, IsBackup: isBackup,
+		Cost: cost, IsBackup: isBackup, StreamLimit: int(min(statistics.StreamLimit, math.MaxInt32)), RoundTrip: statistics.MinRoundTrip,
 		Session: p.session, PeerID: id, Table: r.node.Table, Announcer: r.node.Announcer, Locker: coreLocker{r}, Owner: &p.endpoint,
 		MaxAnnouncements: r.limits.MaxBroadcasts, StallTimeout: r.stallTimeout,
 		OnVerificationLimit: func() {
@@ -142,12 +143,28 @@ func (r *Relay) findExternalPeerLocked(id uint64) *externalPeer {
 	return nil
 }
 
+// ReserveStream implements forward.ExternalLink. A route through p implies that its link is set.
+func (p *externalPeer) ReserveStream(ctx context.Context, onRevoked func()) bool {
+	return p.link.Load().ReserveStream(ctx, onRevoked)
+}
+
+// ConfirmPublication implements forward.ExternalLink.
+func (p *externalPeer) ConfirmPublication(ctx context.Context, name string, publicationID uint64) error {
+	currentID, err := p.link.Load().QueryPublication(ctx, name)
+	if err == nil && currentID != publicationID {
+		return fmt.Errorf("%w: ID %d, expected %d", forward.ErrOtherPublication, currentID, publicationID)
+	}
+	return err
+}
+
 func (p *externalPeer) handleSubscribe(stream transport.Stream, request v1.Subscribe) {
 	switch link := p.link.Load(); {
 	case link == nil:
 		transport.ResetStream(stream, transport.CodeNotFound)
 	case strings.HasPrefix(request.Track, external.ReservedPrefix):
 		link.HandleSubscribe(stream, request)
+	case link.IsExportSuperseded(request.Broadcast):
+		transport.ResetStream(stream, transport.EncodeStreamCode(transport.CodeNoRoute))
 	default:
 		p.relay.forwarder.HandleSubscribe(p.media, stream, request, request.Broadcast)
 	}

@@ -46,6 +46,9 @@ func linkExternal(t *testing.T, target *testRelay) *scriptedExternal {
 	var request v1.AnnounceRequest
 	e.output, request = acceptAnnounceRequest(t, e.session)
 	require.Zero(t, request)
+	emptyStream, err := e.session.AcceptStream(t.Context())
+	require.NoError(t, err)
+	transport.ResetStream(emptyStream, transport.CodeCancelled)
 	return e
 }
 

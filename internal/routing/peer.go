@@ -382,7 +382,8 @@ func (p *Peer) IsClaimUseful(claimed *Publication, hopCount int) bool {
 		return false
 	}
 	r := claimed.getRoute()
-	return r == nil || r.peer == p || !r.isWorking || len(r.chain) > hopCount
+	return r == nil || r.peer == p || !r.isWorking || len(r.chain) > hopCount ||
+		hopCount*unreportedHopCost+p.cost < int(claimed.origin.cost)
 }
 
 // RefreshProof returns the proof that this relay can give for a routed publication's

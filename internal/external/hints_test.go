@@ -1,0 +1,75 @@
+package external
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/relaymesh/relaymesh/internal/node"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+func TestForeignHintTakesTheLatestGenerationInTheTable(t *testing.T) {
+	const publisherID = 9
+	f := newClaimFixture()
+	for _, id := range []uint64{publisherID + generationStride, publisherID + 2*generationStride, publisherID + 3*generationStride + 1} {
+		f.peer.HandleClaim(directChain, id, []byte("x"))
+	}
+	resolveHops := func(name string, hops ...uint64) uint64 {
+		route, _ := parseHops(hops)
+		return f.resolvePublicationLocked(&broadcast{name: []byte(name)}, route)
+	}
+	assert.EqualValues(t, publisherID+2*generationStride, resolveHops("x", publisherID, externalID))
+	assert.EqualValues(t, publisherID, resolveHops("y", publisherID, externalID))
+	assert.EqualValues(t, publisherID-1, resolveHops("x", publisherID-1, externalID))
+	assert.EqualValues(t, publisherID, resolveHops("x", publisherID, originID, meshMarker, 4, externalID))
+}
+
+func TestNamesOfAForeignPublisherKeepDistinctOrdinalsThatAreReused(t *testing.T) {
+	f := newClaimFixture()
+	claimName := func(name string) uint32 { return f.peer.HandleClaim(directChain, 9, []byte(name)).GetOrdinal() }
+	assert.Equal(t, []uint32{0, 1, 2}, []uint32{claimName("a"), claimName("b"), claimName("c")})
+	f.peer.HandleWithdrawal(f.Table.FindName([]byte("a")))
+	f.peer.HandleWithdrawal(f.Table.FindName([]byte("c")))
+	for end := f.Table.GetTime() + 2*timing.Retention; f.Table.GetTime() < end; f.node.Run() {
+		f.node.Advance(f.Table.GetTime() + timing.Tick)
+	}
+	assert.EqualValues(t, 1, claimName("b"))
+	assert.ElementsMatch(t, []uint32{0, 2, 3}, []uint32{claimName("d"), claimName("e"), claimName("f")})
+}
+
+// blockedSession has no stream credit.
+type blockedSession struct{ transport.Session }
+
+func (blockedSession) Context() context.Context { return context.Background() }
+
+func (blockedSession) OpenStream(ctx context.Context) (transport.Stream, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestEveryBroadcastOfAnExternalRelayIsVerified(t *testing.T) {
+	const broadcastCount = MaxVerifiedBroadcasts + 1
+	n := node.New(node.Config{RelayID: receiverID, OnRouteChange: func(string) {}}, time.Second)
+	l := NewLinkLocked(Config{
+		Session: blockedSession{}, PeerID: externalID, Table: n.Table, Announcer: n.Announcer, Locker: &sync.Mutex{}, MaxAnnouncements: broadcastCount,
+	})
+	var violation error
+	l.runUnderLock(func() {
+		for index := range broadcastCount {
+			l.handleAnnounceLocked(v1.Announce{Active: true, Suffix: fmt.Append(nil, index), Hops: []uint64{9, meshMarker, originID, externalID}})
+		}
+		if l.verifierCount < broadcastCount {
+			violation = fmt.Errorf("%d of %d broadcasts have a verifier", l.verifierCount, broadcastCount)
+		}
+		l.CloseLocked()
+	})
+	testsupport.ExpectFailure(t, violation)
+}

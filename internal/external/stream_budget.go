@@ -1,0 +1,52 @@
+package external
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+)
+
+// streamBudget keeps media subscriptions from taking the streams that verification needs.
+type streamBudget struct {
+	mutex   sync.Mutex
+	limit   int
+	holders list.List // Their onRevoked functions, oldest first.
+}
+
+// ReserveStream reports whether a media subscription may hold a stream until ctx is done.
+// onRevoked is called if verification needs that stream before then.
+func (l *Link) ReserveStream(ctx context.Context, onRevoked func()) bool {
+	b := &l.mediaStreams
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.holders.Len() >= b.limit {
+		return false
+	}
+	holder := b.holders.PushBack(onRevoked)
+	context.AfterFunc(ctx, func() {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.holders.Remove(holder)
+	})
+	return true
+}
+
+// setLimit revokes the newest reservations that exceed limit.
+func (b *streamBudget) setLimit(limit int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for b.limit = limit; b.holders.Len() > limit; {
+		go b.holders.Remove(b.holders.Back()).(func())()
+	}
+}
+
+// computeMediaLimitLocked returns the number of streams that verification leaves. The QUIC stack of moq-relay
+// returns stream credit in steps of 1/8 of its limit, and a further 1/32 is for short-lived requests.
+func (l *Link) computeMediaLimitLocked() int {
+	// A query holds its stream for the answer and for the reset, and a verifier has at most two that do.
+	interval := l.getQueryIntervalLocked()
+	queryDuration := min(2*l.RoundTrip+proofInterval, 2*interval)
+	queryCount := int(time.Duration(l.verifierCount-l.followerCount) * queryDuration / interval)
+	return max(0, l.StreamLimit-l.StreamLimit/8-l.StreamLimit/32-l.followerCount-queryCount)
+}
