@@ -188,6 +188,7 @@ func (c *client) unpublishNameLocked(name []byte) bool {
 func (c *client) openPublisherLocked() {
 	if c.publisher == nil {
 		c.publisher = c.relay.node.Table.OpenPublisherSession(&c.endpoint, c.setRequestLocked)
+		c.publisher.IsOrdered = c.session.GetRemoteAddress().Network() == "tcp"
 		c.relay.publishingClients[c] = struct{}{}
 		// Only a publisher sends groups, so other sessions do without this goroutine.
 		go c.acceptReceiveStreams(c)

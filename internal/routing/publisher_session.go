@@ -35,6 +35,9 @@ var listingSeed = maphash.MakeSeed()
 
 // PublisherSession is a Publisher whose publications get no evidence after an interruption until they are confirmed.
 type PublisherSession struct {
+	// IsOrdered is set for a transport such as TCP, on which the answer to a ping overtakes nothing.
+	IsOrdered bool
+
 	confirmed    *Publisher
 	hold         *evidenceHold // Nil unless the session is returning from a short interruption.
 	confirmation *confirmation // Nil unless it is returning from a long one.
@@ -123,6 +126,9 @@ func (s *PublisherSession) HandleStreamInput() {
 
 // HandlePingAnswer records that the session was alive at some time since heardAt.
 func (s *PublisherSession) HandlePingAnswer(heardAt timing.Time) {
+	if s.IsOrdered {
+		s.HandleStreamInput()
+	}
 	if s.recordInput(); s.releaseHold(heardAt) {
 		s.confirmed.HandleHeard(heardAt)
 	}
@@ -170,7 +176,7 @@ func (s *PublisherSession) recordInput() {
 	t := s.confirmed.table
 	switch gap := t.clock.Now - s.inputAt; {
 	case s.GetBroadcastCount() == 0:
-	case gap >= timing.FreshAge || s.confirmation != nil && gap >= timing.PublisherTimeout+t.pingDelay:
+	case gap >= timing.Lease || s.confirmation != nil && gap >= timing.PublisherTimeout+t.pingDelay:
 		s.startConfirmation(gap)
 	case s.confirmation == nil:
 		s.holdAfterGap(gap)

@@ -123,3 +123,21 @@ func TestStandbyWhoseEndAloneIsLostDoesNotStart(t *testing.T) {
 	}
 	testsupport.ExpectFailure(t, violation)
 }
+
+func TestInterruptionOfAlmostALeaseEndsNoNameOfAClientThatCanSend(t *testing.T) {
+	for _, isOrdered := range []bool{false, true} {
+		s := newInterruptedSession(t, 3500*time.Millisecond)
+		if s.IsOrdered = isOrdered; !isOrdered {
+			s.HandleStreamInput()
+		}
+		s.advanceTime(2*timing.Lease, true)
+		require.Empty(t, s.events, "isOrdered %t", isOrdered)
+	}
+}
+
+func TestHoldThatOutlastsTheLeaseIsFollowedByAListing(t *testing.T) {
+	s := newInterruptedSession(t, 3500*time.Millisecond)
+	s.advanceTime(3*time.Second, true)
+	require.Equal(t, []string{"-kept", "-ended"}, s.events)
+	require.Equal(t, routing.RequestListing, s.request)
+}
