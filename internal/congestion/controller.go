@@ -42,6 +42,10 @@ const (
 	// overflowGain times the bandwidth-delay product, which still fills a path with 10% random loss.
 	moderateLossFraction = 0.05
 	overflowGain         = 1.125
+	// Random loss also satisfies that rule, and only a larger window shows whether the bottleneck still exists. The rule therefore
+	// lasts minOverflowRoundCount window-limited rounds, or maxOverflowRoundCount if heavy loss then returns at the same bandwidth.
+	minOverflowRoundCount = 8
+	maxOverflowRoundCount = 64
 
 	// queueTolerance is the delay above the base round trip that is not yet a queue.
 	queueTolerance = 20 * time.Millisecond
@@ -71,17 +75,19 @@ type round struct {
 	hasLoss         bool
 	isWindowLimited bool
 	isPacerLimited  bool
+	isMediaLimited  bool
 }
 
 // Controller decides when one connection may send. Sizes are in bytes, and times are
 // on any monotonic clock. It is not safe for concurrent use.
 type Controller struct {
-	roundTrips *RoundTrips
-	pacer      pacer
-	sampler    sampler
-	probe      bottleneckProbe
-	duplicates duplicateBudget
-	media      mediaWindow
+	roundTrips    *RoundTrips
+	pacer         pacer
+	sampler       sampler
+	probe         bottleneckProbe
+	duplicates    duplicateBudget
+	media         mediaWindow
+	delayIncrease delayIncrease
 
 	window float64
 	// bandwidth is the path's estimated rate, at most optimisticBandwidth.
@@ -89,6 +95,10 @@ type Controller struct {
 	bottleneckExpiry time.Duration // Zero unless heavy loss confirmed bandwidth.
 	// bottleneckMemory is zero unless heavy loss showed a bottleneck, and no fast flight has followed.
 	bottleneckMemory time.Duration
+	// confirmedBandwidth is the bandwidth at the last heavy loss.
+	confirmedBandwidth float64
+	// remainingOverflowRounds is the count of window-limited rounds for which moderate loss still shrinks the window.
+	remainingOverflowRounds int
 	// hasUnexplainedLoss is set from heavy loss until the rate is known. A slow path delivers too little of one flight to measure it.
 	hasUnexplainedLoss bool
 	// baseRoundTrip is the round trip without a queue of this connection's making.
@@ -107,6 +117,9 @@ type Controller struct {
 	// the decrease's effect on it has been seen. Otherwise it is zero.
 	delayBeforeDecrease time.Duration
 
+	// urgentBytesInFlight is the data other than media that was in flight after largestSent.
+	urgentBytesInFlight float64
+
 	largestSent       int64
 	acknowledgedBytes float64
 	lostBytes         float64
@@ -117,7 +130,7 @@ type Controller struct {
 func NewController(now time.Duration, roundTrips *RoundTrips) *Controller {
 	return &Controller{
 		roundTrips:        roundTrips,
-		media:             mediaWindow{limit: math.Inf(1)},
+		media:             mediaWindow{limit: initialMediaWindow, baseRoundTrip: roundTrips.Min},
 		window:            initialWindow,
 		bandwidth:         optimisticBandwidth,
 		baseRoundTrip:     roundTrips.Min,
@@ -129,8 +142,8 @@ func NewController(now time.Duration, roundTrips *RoundTrips) *Controller {
 // GetWindow returns the limit on the bytes in flight.
 func (c *Controller) GetWindow() int { return int(c.window) }
 
-// GetMediaWindow returns the bytes in flight at which media must wait. It is at most GetWindow.
-func (c *Controller) GetMediaWindow() int { return int(min(c.window, c.media.limit)) }
+// CanSendMedia reports whether media may use the free part of GetWindow.
+func (c *Controller) CanSendMedia() bool { return c.media.canSend() }
 
 // GetPacingTime returns the earliest time for the next packet.
 func (c *Controller) GetPacingTime() time.Duration { return c.pacer.resumeTime }
@@ -147,13 +160,17 @@ func (c *Controller) HandlePacketSent(now time.Duration, packet SentPacket, byte
 	c.largestSent = packet.Number
 	c.current.peakInFlight = max(c.current.peakInFlight, float64(bytesInFlight))
 	c.current.isWindowLimited = c.current.isWindowLimited || bytesInFlight >= c.GetWindow()
-	c.media.sentBytes += packet.Size
 	if packet.IsMedia {
-		c.media.mediaBytes += packet.Size
+		c.media.handleSentBytes(float64(packet.Size))
+		c.current.isMediaLimited = c.current.isMediaLimited || !c.media.canSend()
 	}
+	c.urgentBytesInFlight = float64(bytesInFlight) - c.media.bytesInFlight
 	bytesPerSecond := max(c.bandwidth, pacingGain*c.window/c.roundTrips.Smoothed.Seconds())
 	if c.probe.isArmed {
 		bytesPerSecond = max(bytesPerSecond, optimisticBandwidth)
+	}
+	if packet.IsMedia && c.media.phase == phaseMeasuring { // One burst of the whole limit would start the next drain.
+		bytesPerSecond = min(bytesPerSecond, c.media.limit/c.media.baseRoundTrip.Seconds())
 	}
 	c.pacer.consumeTokens(now, float64(packet.Size), bytesPerSecond)
 	if c.probe.isArmed && bytesInFlight >= probeBytes {
@@ -164,25 +181,37 @@ func (c *Controller) HandlePacketSent(now time.Duration, packet SentPacket, byte
 }
 
 // HandlePacketLost records a lost packet. FinishLossDetection must follow.
-func (c *Controller) HandlePacketLost(number int64, size int) {
-	c.lostBytes += float64(size)
-	if number > c.recoveryPacket {
+func (c *Controller) HandlePacketLost(packet SentPacket) {
+	size := float64(packet.Size)
+	c.lostBytes += size
+	if packet.IsMedia {
+		c.media.bytesInFlight -= size
+	}
+	if packet.Number > c.recoveryPacket {
 		c.current.hasLoss = true
-		c.lossFraction += (1 - c.lossFraction) * float64(size) / lossAverageBytes
+		c.lossFraction += (1 - c.lossFraction) * size / lossAverageBytes
 	}
 }
 
 // HandlePacketAcknowledged records an acknowledged packet. FinishAcknowledgement must follow.
-func (c *Controller) HandlePacketAcknowledged(size int) {
-	c.acknowledgedBytes += float64(size)
-	c.lossFraction -= c.lossFraction * float64(size) / lossAverageBytes
-	c.adjustWindow(float64(size))
+func (c *Controller) HandlePacketAcknowledged(now time.Duration, packet SentPacket) {
+	size := float64(packet.Size)
+	c.acknowledgedBytes += size
+	c.lossFraction -= c.lossFraction * size / lossAverageBytes
+	c.adjustWindow(size)
+	if packet.IsMedia {
+		c.media.handleAcknowledgedBytes(now, size, c.roundTrips.Latest)
+	}
 }
 
 // FinishAcknowledgement follows the acknowledged and lost packets of one ACK frame. FinishLossDetection must follow.
 func (c *Controller) FinishAcknowledgement(now time.Duration, largestAcknowledged int64) {
 	roundTrip := c.roundTrips.Latest
-	// Min is a placeholder if the handshake yielded no sample.
+	c.updateMinRoundTrip(now)
+	if c.media.finishAcknowledgement(now, c.roundTrips, largestAcknowledged) && c.urgentBytesInFlight < initialMediaWindow {
+		c.baseRoundTrip = c.media.baseRoundTrip
+	}
+	// Min rises on a longer path, and is a placeholder if the handshake yielded no sample.
 	c.baseRoundTrip = max(min(c.baseRoundTrip, roundTrip), c.roundTrips.Min)
 	c.peakRoundTrip = max(c.peakRoundTrip, roundTrip)
 	c.current.minRoundTrip = min(c.current.minRoundTrip, roundTrip)
@@ -201,6 +230,7 @@ func (c *Controller) FinishAcknowledgement(now time.Duration, largestAcknowledge
 
 // FinishLossDetection reacts to the losses of one ACK frame or timeout.
 func (c *Controller) FinishLossDetection(now time.Duration) {
+	c.media.finishDrainIfEmpty(now, c.largestSent)
 	if c.lossFraction > heavyLossFraction {
 		c.handleHeavyLoss()
 	}

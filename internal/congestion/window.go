@@ -48,7 +48,7 @@ func (c *Controller) hasSpareCapacity() bool {
 // isOverflowingQueue reports moderate loss at a window beyond what a known
 // bottleneck delivers. A short queue overflows before its delay shows.
 func (c *Controller) isOverflowingQueue() bool {
-	return c.bottleneckMemory > 0 && c.lossFraction > moderateLossFraction &&
+	return c.bottleneckMemory > 0 && c.remainingOverflowRounds > 0 && c.lossFraction > moderateLossFraction &&
 		c.window > max(minWindow, overflowGain*c.bandwidth*c.baseRoundTrip.Seconds())
 }
 
@@ -94,13 +94,19 @@ func (c *Controller) confirmBottleneck(now time.Duration) {
 	}
 	c.bottleneckExpiry, c.probe, c.hasUnexplainedLoss = now+c.bottleneckMemory, bottleneckProbe{}, false
 	c.window = min(c.window, c.computeWindow(c.bandwidth))
+	if c.remainingOverflowRounds == 0 && math.Abs(c.bandwidth-c.confirmedBandwidth) < c.bandwidth/8 {
+		c.remainingOverflowRounds = maxOverflowRoundCount
+	}
+	c.remainingOverflowRounds, c.confirmedBandwidth = max(c.remainingOverflowRounds, minOverflowRoundCount), c.bandwidth
 }
 
 // finishRound judges a round by its least round trip, which a standing queue
 // raises and noise does not.
 func (c *Controller) finishRound(now time.Duration) {
 	finished := c.current
-	c.media.finishRound(finished, c.baseRoundTrip, c.window)
+	if finished.isWindowLimited {
+		c.remainingOverflowRounds = max(c.remainingOverflowRounds-1, 0)
+	}
 	isAfterRecovery := c.previous.lastPacket >= c.recoveryPacket
 	switch {
 	case !c.isWindowLimited() && !finished.isPacerLimited && !c.previous.isPacerLimited:
@@ -113,7 +119,9 @@ func (c *Controller) finishRound(now time.Duration) {
 		c.delayBeforeDecrease = 0
 	case !isAfterRecovery:
 	case c.isInSlowStart() && c.queuedRounds < toleratedQueuedRounds:
-		c.queuedRounds++
+		if c.queuedRounds++; c.queuedRounds == toleratedQueuedRounds/2 {
+			c.media.startDrain(now) // The delay may be a longer path.
+		}
 	case c.delayBeforeDecrease > 0:
 		// A delay that a decrease did not reduce is a longer path or another flow's queue.
 		if finished.minRoundTrip > c.delayBeforeDecrease*19/20 {

@@ -31,6 +31,9 @@ func (p pathProperties) String() string {
 	if p.maxPause > 0 {
 		name += fmt.Sprintf(",pause=%s", p.maxPause)
 	}
+	if p.maxReordering > 0 {
+		name += fmt.Sprintf(",reordering=%s", p.maxReordering)
+	}
 	return name
 }
 

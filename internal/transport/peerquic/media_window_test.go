@@ -15,18 +15,22 @@ import (
 
 // startMedia offers bytesPerSecond of media in frames of 100 ms, and returns the count of bytes that were read.
 func (l *simulatedLink) startMedia(t *testing.T, bytesPerSecond int) *atomic.Int64 {
-	time.Sleep(time.Second)
-	_, _ = l.sendBurst(t, 1) // Both of the link's own streams have been accepted.
-	media, err := l.sender.OpenSendStream(t.Context())
-	require.NoError(t, err)
-	media.SetPriority(transport.PriorityMedia)
-	go func() {
+	return l.startMediaWriter(t, func(media io.Writer) {
 		for range time.Tick(100 * millisecond) {
 			if _, err := media.Write(make([]byte, bytesPerSecond/10)); err != nil {
 				return
 			}
 		}
-	}()
+	})
+}
+
+func (l *simulatedLink) startMediaWriter(t *testing.T, writeMedia func(io.Writer)) *atomic.Int64 {
+	time.Sleep(time.Second)
+	_, _ = l.sendBurst(t, 1) // Both of the link's own streams have been accepted.
+	media, err := l.sender.OpenSendStream(t.Context())
+	require.NoError(t, err)
+	media.SetPriority(transport.PriorityMedia)
+	go writeMedia(media)
 	received, err := l.receiver.AcceptReceiveStream(t.Context())
 	require.NoError(t, err)
 	counter := &simulatedLink{}

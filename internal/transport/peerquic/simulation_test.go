@@ -32,7 +32,9 @@ type pathProperties struct {
 	queueDelay    time.Duration // Length of the drop-tail queue; 0 means 100 ms.
 	// The receiver of each direction runs only at random times, at most maxPause apart.
 	maxPause time.Duration
-	mtu      int // Larger IP packets are dropped silently; 0 means no limit.
+	// Each packet is delayed by up to maxReordering more, independently of the others.
+	maxReordering time.Duration
+	mtu           int // Larger IP packets are dropped silently; 0 means no limit.
 }
 
 type delayedPacket struct {
@@ -105,6 +107,11 @@ func (p *simulatedPath) SendPacket(packet simnet.Packet) error {
 	dueTime := link.idleTime.Add(properties.roundTrip / 2)
 	if dueTime.After(link.wakeTime) {
 		link.wakeTime = dueTime.Add(time.Duration(p.random.Int64N(int64(properties.maxPause) + 1)))
+	}
+	if properties.maxReordering > 0 {
+		delay := link.wakeTime.Sub(now) + time.Duration(p.random.Int64N(int64(properties.maxReordering)))
+		time.AfterFunc(delay, func() { _ = p.PerfectRouter.SendPacket(packet) })
+		return nil
 	}
 	link.packets <- delayedPacket{packet, link.wakeTime}
 	return nil

@@ -10,6 +10,8 @@ const (
 	deferredAckDelay = 300 * time.Millisecond
 	// maxAckRangeCount keeps an ACK frame's range count in one byte.
 	maxAckRangeCount = 64
+	// maxReceivedRangeCount holds the gaps of a reordered burst. A packet below the oldest range is discarded.
+	maxReceivedRangeCount = 256
 )
 
 type ackUrgency int
@@ -48,7 +50,7 @@ func (r *receivedPackets) recordPacket(now time.Duration, number int64, urgency 
 	if number > r.largest {
 		r.largest, r.largestTime = number, now
 	}
-	if r.numbers.addInterval(number, number+1); len(r.numbers) > maxAckRangeCount {
+	if r.numbers.addInterval(number, number+1); len(r.numbers) > maxReceivedRangeCount {
 		r.forgetBelow(r.numbers[1].start)
 	}
 	if urgency == ackPrompt {
@@ -79,7 +81,7 @@ func (r *receivedPackets) appendAckFrame(now time.Duration, payload []byte, maxB
 	payload = appendVarints(payload, frameAck, r.largest, (now-r.largestTime).Microseconds()>>ackDelayExponent)
 	countOffset := len(payload)
 	payload = appendVarints(payload, 0, r.largest-r.numbers[index].start)
-	for ; index > 0 && len(payload) < maxBytes; index-- {
+	for ; index > 0 && len(payload) < maxBytes && payload[countOffset] < maxAckRangeCount-1; index-- {
 		older := r.numbers[index-1]
 		payload = appendVarints(payload, r.numbers[index].start-older.end-1, older.end-1-older.start)
 		payload[countOffset]++

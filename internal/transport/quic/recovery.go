@@ -85,6 +85,7 @@ func (c *Connection) handleAckFrame(now time.Duration, space *packetSpace, field
 		if first < 0 || fields.isTruncated {
 			return newTransportError(codeFrameEncoding, "ACK range starts at packet %d", first)
 		}
+		sent.reordering.detectSpuriousLoss(now, interval{first, last + 1}, c.recovery.roundTrips.Smoothed)
 		if last >= sent.packets.start {
 			ranges = append(ranges, interval{max(first, sent.packets.start), last + 1})
 		}
@@ -96,16 +97,17 @@ func (c *Connection) handleAckFrame(now time.Duration, space *packetSpace, field
 	if hasECN {
 		_, _, _ = fields.readVarint(), fields.readVarint(), fields.readVarint()
 	}
-	sent.largestAcknowledged = max(sent.largestAcknowledged, largest)
+	previousLargest := sent.largestAcknowledged
+	sent.largestAcknowledged = max(previousLargest, largest)
 	if len(ranges) > 0 {
 		peerDelay := time.Duration(min(reportedDelay, maxReportedDelay)<<c.peer.ackDelayExponent) * time.Microsecond
-		c.handleAcknowledgedRanges(now, space, ranges, peerDelay)
+		c.handleAcknowledgedRanges(now, space, ranges, previousLargest, peerDelay)
 	}
 	return nil
 }
 
-// handleAcknowledgedRanges takes descending ranges of recorded packets.
-func (c *Connection) handleAcknowledgedRanges(now time.Duration, space *packetSpace, ranges []interval, peerDelay time.Duration) {
+// handleAcknowledgedRanges takes descending ranges of recorded packets, and the largest number of all earlier ACK frames.
+func (c *Connection) handleAcknowledgedRanges(now time.Duration, space *packetSpace, ranges []interval, previousLargest int64, peerDelay time.Duration) {
 	r, largest := &c.recovery, ranges[0].end-1
 	if newest := space.sent.packets.getElement(largest); !newest.isResolved {
 		if space != &c.application {
@@ -123,11 +125,14 @@ func (c *Connection) handleAcknowledgedRanges(now time.Duration, space *packetSp
 				continue
 			}
 			packet.isResolved, hasProgress = true, hasProgress || packet.isAckEliciting
+			if number <= previousLargest-reorderingThreshold {
+				space.sent.reordering.renewWindow(now)
+			}
 			space.received.forgetBelow(packet.largestReported) // RFC 9000, section 13.2.4.
 			c.resolveFrames(space, packet, false)
 			if packet.flightBytes > 0 {
 				r.countFlight(packet, -1)
-				r.controller.HandlePacketAcknowledged(int(packet.flightBytes))
+				r.controller.HandlePacketAcknowledged(now, packet.describeFlight(number))
 			}
 		}
 	}
@@ -146,25 +151,27 @@ func (c *Connection) handleAcknowledgedRanges(now time.Duration, space *packetSp
 // detectLoss follows RFC 9002, section 6.1.
 func (c *Connection) detectLoss(now time.Duration, space *packetSpace) {
 	r, sent := &c.recovery, &space.sent
-	lossDelay := max(max(r.roundTrips.Smoothed, r.roundTrips.Latest)*9/8, timerGranularity)
+	roundTrip, reorderingWindow := max(r.roundTrips.Smoothed, r.roundTrips.Latest), sent.reordering.getWindow(now)
+	lossDelay := max(roundTrip+max(roundTrip/8, reorderingWindow), timerGranularity)
 	sent.lossTime = Never
 	for number := sent.packets.start; number < sent.largestAcknowledged; number++ {
 		packet := sent.packets.getElement(number)
 		if packet.isResolved {
 			continue
 		}
-		if number > sent.largestAcknowledged-reorderingThreshold && now < packet.sentTime+lossDelay {
+		if (reorderingWindow > 0 || number > sent.largestAcknowledged-reorderingThreshold) && now < packet.sentTime+lossDelay {
 			sent.lossTime = packet.sentTime + lossDelay
 			break
 		}
 		packet.isResolved = true
 		c.statistics.PacketsLost++
+		sent.reordering.recordLoss(now, number, packet.sentTime)
 		if c.resolveFrames(space, packet, true) && packet.isDeferred {
 			r.deferralEndTime = now + deferralPause
 		}
 		if packet.flightBytes > 0 {
 			r.countFlight(packet, -1)
-			r.controller.HandlePacketLost(number, int(packet.flightBytes))
+			r.controller.HandlePacketLost(packet.describeFlight(number))
 		}
 	}
 	c.builder.hasCopy = false // The records of its frames may be removed.

@@ -54,7 +54,7 @@ func (c *Connection) getLowestSendablePriority(now time.Duration) transport.Prio
 		return lowestPriority
 	case c.application.sent.packets.getLength() >= maxTrackedPacketCount:
 		return priorityNone
-	case r.bytesInFlight < r.controller.GetMediaWindow():
+	case r.bytesInFlight < r.controller.GetWindow() && r.controller.CanSendMedia():
 		inWindow = lowestPriority
 	case r.bytesInFlight < r.controller.GetWindow():
 		inWindow = transport.PriorityAnnounce
@@ -113,7 +113,7 @@ func (c *Connection) addToFlight(now time.Duration, packet *sentPacket, isProbe 
 		})
 	}
 	packet.isDeferred = c.peer.deferredAckDelay > 0 && !isProbe && (!b.needsRepair || b.hasCopy && now >= r.deferralEndTime) &&
-		r.bytesInFlight < min(maxDeferredBytes, r.controller.GetMediaWindow()/2)
+		r.bytesInFlight < min(maxDeferredBytes, r.controller.GetWindow()/2)
 	if !packet.isDeferred {
 		r.lastPromptTime = now
 		if isProbe || c.peer.deferredAckDelay > 0 {
@@ -124,9 +124,7 @@ func (c *Connection) addToFlight(now time.Duration, packet *sentPacket, isProbe 
 	packet.class, packet.flightBytes = b.class, uint16(b.getShortPacketBytes())
 	r.countFlight(packet, 1)
 	r.lastSendTime, r.pendingProbes = now, max(r.pendingProbes-1, 0)
-	r.controller.HandlePacketSent(now, congestion.SentPacket{
-		Number: c.application.sent.packets.end, Size: int(packet.flightBytes), IsMedia: b.class == classMedia,
-	}, r.bytesInFlight)
+	r.controller.HandlePacketSent(now, packet.describeFlight(c.application.sent.packets.end), r.bytesInFlight)
 	if !c.hasSentSinceReceiving {
 		c.hasSentSinceReceiving = true
 		c.restartIdleTimer(now)

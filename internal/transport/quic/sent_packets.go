@@ -1,6 +1,10 @@
 package quic
 
-import "time"
+import (
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/congestion"
+)
 
 const (
 	// maxTrackedPacketCount stops data that would exceed it. Acknowledgements may add as many again.
@@ -44,12 +48,17 @@ type sentPacket struct {
 	isResolved bool
 }
 
+func (p *sentPacket) describeFlight(number int64) congestion.SentPacket {
+	return congestion.SentPacket{Number: number, Size: int(p.flightBytes), IsMedia: p.class == classMedia}
+}
+
 // sentPackets are the packets from the oldest unresolved one on. Their indexes are their numbers.
 type sentPackets struct {
 	packets             deque[sentPacket]
 	frames              deque[sentFrame]
 	largestAcknowledged int64
 	lossTime            time.Duration
+	reordering          reordering
 }
 
 // trimRecords removes the oldest records while they are not needed.
