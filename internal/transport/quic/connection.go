@@ -19,6 +19,8 @@ const (
 	HandshakeTimeout = 5 * time.Second
 	// flightTimeout bounds its wait for the rest of that flight, which a listener that has restarted never sends.
 	flightTimeout = 2 * time.Second
+	// flightRoundTripCount round trips extend it, for a flight above the amplification limit and for one retransmission.
+	flightRoundTripCount = 2
 	// IdleTimeout ends a connection that receives nothing, unless the peer asks for less. It also bounds
 	// a listener's handshake, since both sides have done their key exchange when a busy dialer answers late.
 	IdleTimeout = 30 * time.Second
@@ -56,6 +58,8 @@ type Connection struct {
 	needsHandshakeDone         bool
 	idleDeadline               time.Duration
 	hasSentSinceReceiving      bool
+	// firstPacketTime is when the first authentic packet of the peer arrived.
+	firstPacketTime time.Duration
 
 	closure     closure
 	handshake   *handshake // Nil once the handshake is confirmed.
@@ -121,7 +125,8 @@ func (c *Connection) GetDeadline() time.Duration {
 }
 
 func (c *Connection) getApplicationDeadline() time.Duration {
-	return min(c.idleDeadline, c.application.received.ackDeadline, c.recovery.pacingDeadline, c.application.sent.lossTime, c.getProbeTime())
+	return min(c.idleDeadline, c.application.received.ackDeadline, c.recovery.pacingDeadline, c.application.sent.lossTime,
+		c.getProbeTime(), c.streams.flow.getExtraCreditTime())
 }
 
 // HandleTimeout acts on the deadlines that have expired at now.
@@ -145,6 +150,9 @@ func (c *Connection) HandleTimeout(now time.Duration) {
 // restartIdleTimer follows RFC 9000, section 10.1.
 func (c *Connection) restartIdleTimer(now time.Duration) {
 	if !c.isEstablished {
+		if c.isDialer {
+			c.idleDeadline = c.firstPacketTime + flightTimeout + flightRoundTripCount*c.recovery.roundTrips.Min
+		}
 		return
 	}
 	timeout := IdleTimeout

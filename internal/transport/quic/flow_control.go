@@ -1,6 +1,10 @@
 package quic
 
-import "github.com/relaymesh/relaymesh/internal/transport"
+import (
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
 
 const (
 	// streamWindow holds a whole table, so that its sender never waits for credit.
@@ -14,6 +18,12 @@ const (
 	// that the peer does not read therefore never blocks a stream of a higher priority.
 	mediaReserveDivisor    = 4
 	announceReserveDivisor = 16
+
+	// Other implementations keep no such reserve. A peer without credit gets extraCreditBytes per extraCreditInterval,
+	// which it spends on its most urgent streams, until the unread data exceeds connectionWindow by maxExtraCreditBytes.
+	extraCreditBytes    = 32 << 10
+	extraCreditInterval = 125 * time.Millisecond
+	maxExtraCreditBytes = 16 << 20
 )
 
 // flowControl is the credit of a whole connection (RFC 9000, section 4.1).
@@ -21,6 +31,7 @@ type flowControl struct {
 	sentBytes, sendLimit, peerWindow           int64
 	receivedBytes, consumedBytes, receiveLimit int64
 	isLimitPending                             bool
+	nextExtraCreditTime                        time.Duration
 }
 
 func (f *flowControl) getSendCredit(priority transport.Priority) int64 {
@@ -44,6 +55,21 @@ func (f *flowControl) receiveBytes(byteCount int64) error {
 func (f *flowControl) consumeBytes(byteCount int64) {
 	if f.consumedBytes += byteCount; f.consumedBytes+connectionWindow-f.receiveLimit >= creditStepBytes {
 		f.receiveLimit, f.isLimitPending = f.consumedBytes+connectionWindow, true
+	}
+}
+
+// getExtraCreditTime returns when grantExtraCredit is due, or Never.
+func (f *flowControl) getExtraCreditTime() time.Duration {
+	if f.receivedBytes < f.receiveLimit || f.receiveLimit-f.consumedBytes >= connectionWindow+maxExtraCreditBytes {
+		return Never
+	}
+	return f.nextExtraCreditTime
+}
+
+func (f *flowControl) grantExtraCredit(now time.Duration) {
+	if now >= f.getExtraCreditTime() {
+		f.receiveLimit += extraCreditBytes
+		f.isLimitPending, f.nextExtraCreditTime = true, now+extraCreditInterval
 	}
 }
 

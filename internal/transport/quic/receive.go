@@ -120,9 +120,7 @@ func (c *Connection) handleAuthenticLongHeader(now time.Duration, header *Header
 	if h.peerSourceID == nil {
 		h.peerSourceID = bytes.Clone(header.SourceID)
 		c.ids.peerIDs[0].id = h.peerSourceID
-		if c.idleDeadline = now + IdleTimeout; c.isDialer {
-			c.idleDeadline = now + flightTimeout
-		}
+		c.idleDeadline, c.firstPacketTime = now+IdleTimeout, now
 	}
 	if header.packetType == packetHandshake && !c.isDialer && !h.initial.isDiscarded {
 		h.isAddressValidated = true

@@ -75,6 +75,7 @@ func (c *Connection) getLowestSendablePriority(now time.Duration) transport.Prio
 
 func (c *Connection) writeShortPacket(now time.Duration, buffer []byte) []byte {
 	c.streams.scheduler.updateBacklog(now)
+	c.streams.flow.grantExtraCredit(now)
 	received, b := &c.application.received, &c.builder
 	priority, isProbe := c.getLowestSendablePriority(now), c.recovery.pendingProbes > 0
 	isDue := isProbe || now >= received.ackDeadline
