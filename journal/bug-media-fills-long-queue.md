@@ -1,0 +1,9 @@
+# Media on a slow link with a long queue ended live names
+
+- **Found by:** An independent model tester of the peer transport.
+- **How it showed:** 8 Mbit/s of video on a link of 1 Mbit/s with a queue of 5 s ended every live name. In 8 of 34 runs with a restart, that repeated every 9 s.
+- **Cause:** Media could use the whole initial window of 550 KiB, and stamps waited 4.6 s behind it. Each false end or new session restored that window.
+- **Fix:** The media window is always finite. It starts at 32 KiB, grows with acknowledgements, and expires when unused. The first acknowledgement with 200 ms of extra delay pauses media, which measures the rate and the base round trip.
+- **Failed attempts:** Without pacing after the pause, one burst started the next pause, and a link of 1 Mbit/s and 300 ms carried 0.68 Mbit/s instead of 0.87.
+- **Tests:** `TestMediaDoesNotFillLongQueue`, `TestMediaStopsWhenRateFallsBeforeLongQueue` and `TestUnusedMediaWindowExpires` in `internal/transport/peerquic`.
+- **Cost:** In virtual time, the first 350 KB of media on a link take 4.5 round trips instead of 1.5. In 240 random scenarios, media used a mean of 86% of the possible rate, against 82% before. Several with 300 ms of jitter became slower, for example from 100% to 57%. In one, a fall from 10 to 1 Mbit/s still delayed an announcement by 4.2 s, against 5.3 s before, behind bytes that had already been sent.
