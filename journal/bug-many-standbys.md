@@ -5,4 +5,4 @@
 - **Cause:** The table reported each changed publication, and the announcer visited all of its siblings each time. Sweeps and the search for twins were quadratic too. A claim beyond the limit of one name made the relay request all of the origin's claims twice a second.
 - **Fix:** A review reports each name once. A sweep is bounded, a flag marks twins, and such a claim is requested only once its name has room.
 - **Test:** `TestReviewReportsANameOnceForAllOfItsPublications`, `TestClaimBeyondTheLimitOfOneNameIsRequestedOnlyOnceThereIsRoom`.
-- **Cost:** None measured. Those starts and ends take 0.5 s.
+- **Cost:** None measured. Those starts and ends took at most 0.5 s in one run, and 2.2 s beside other tests.

@@ -5,4 +5,4 @@
 - **Cause:** Pages, the name index, slot lists, member lists and two maps never shrank.
 - **Fix:** Empty pages are freed, and the other structures are rebuilt when they have become small.
 - **Test:** `TestTableReturnsItsMemoryAfterALargePublisherHasLeft`.
-- **Cost:** Not measured. One remaining publication keeps its page of 32 KiB.
+- **Cost:** That relay now reports 49 MiB, against 4 MiB after a small table. One remaining publication keeps its page of 32 KiB.

@@ -49,7 +49,7 @@ func (c *client) serveLeasedAnnouncements(stream transport.Stream) error {
 	clearReadDeadline(stream)
 	c.serveAnnouncements(stream, request, &leaseReporter{
 		relay: c.relay, prefix: v1.JoinPath(c.grant.Root, request.Prefix),
-		heardAt: map[uint64]timing.Time{}, clockOffset: -time.Since(c.relay.startTime),
+		heardAt: map[uint64]timing.Time{}, clockOffset: -c.relay.clock.ReadElapsed(),
 	})
 	return nil
 }
@@ -67,7 +67,7 @@ func (w *announceWriter) readUntilCancelled() {
 		if err != nil {
 			return
 		}
-		clockOffset := time.Duration(clientMilliseconds)*time.Millisecond - time.Since(r.startTime)
+		clockOffset := time.Duration(clientMilliseconds)*time.Millisecond - r.clock.ReadElapsed()
 		r.runWatcherTask(laneLive, func() { l.clockOffset = clockOffset })
 	}
 }
@@ -79,7 +79,7 @@ func (w *announceWriter) requestReport() {
 		if w.sources == nil {
 			return
 		}
-		w.leases.timer.Reset(reportInterval - time.Since(r.startTime)%reportAlignment)
+		w.leases.timer.Reset(reportInterval - r.clock.ReadElapsed()%reportAlignment)
 		if w.leases.isReportDue = len(w.leases.heardAt) > 0; w.leases.isReportDue && !w.isWriting {
 			w.isWriting, isWriter = true, true
 			r.busyWatcherCount++
@@ -96,7 +96,7 @@ func (l *leaseReporter) convertOutputLocked(output []byte, sources []announceSou
 	var message v1.Announce
 	var converted, name []byte
 	var leases []v1.Lease
-	now := time.Since(l.relay.startTime)
+	now := l.relay.clock.ReadElapsed()
 	for len(output) > 0 {
 		output = output[parseWatcherOutput(output, &message):]
 		if message.Active {

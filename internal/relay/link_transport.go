@@ -82,7 +82,7 @@ func (t *linkTransport) GetAnnounceCredit() int {
 }
 
 func (t *linkTransport) GetLastAcknowledgement() time.Duration {
-	return t.peer.peerSession.GetLastAcknowledgement().Sub(t.peer.relay.startTime)
+	return t.peer.relay.clock.ConvertToElapsed(t.peer.peerSession.GetLastAcknowledgement())
 }
 
 func (t *linkTransport) GetMinRoundTrip() time.Duration { return t.peer.peerSession.GetMinRoundTrip() }

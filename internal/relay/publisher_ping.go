@@ -90,7 +90,7 @@ func (c *client) pollPingLocked() bool {
 	if c.publisher == nil {
 		return true
 	}
-	aliveAt := c.clientSession.GetPinger().PollAliveTime().Sub(c.relay.startTime)
+	aliveAt := c.relay.clock.ConvertToElapsed(c.clientSession.GetPinger().PollAliveTime())
 	if int64(aliveAt) <= c.evidence.latestAt.Load() {
 		return false
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/bootclock"
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/timing"
@@ -37,7 +38,7 @@ func newPingFixture(t *testing.T) *pingFixture {
 			f.measurement.SampleID++
 		}
 	}
-	r := &Relay{node: f.mesh.Relays[0].Node, startTime: time.Now()}
+	r := &Relay{node: f.mesh.Relays[0].Node, clock: bootclock.New(time.Now())}
 	f.client = &client{endpoint: endpoint{relay: r}, clientSession: f, publisher: r.node.Table.OpenPublisherSession(nil, func(routing.ClientRequest) {})}
 	r.publishingClients = map[*client]struct{}{f.client: {}}
 	require.NoError(t, f.client.publisher.Publish([]byte("live"), 0))

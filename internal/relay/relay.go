@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
+	"github.com/relaymesh/relaymesh/internal/bootclock"
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/identity"
@@ -51,7 +52,8 @@ type Relay struct {
 	initialSettings config.Settings
 	limits          config.Limits
 	stallTimeout    time.Duration
-	startTime       time.Time // The zero of the core's clock.
+	startTime       time.Time
+	clock           *bootclock.Clock // The core's clock, whose zero is startTime.
 	logger          *slog.Logger
 	logLimiter      *rate.Limiter
 
@@ -120,6 +122,7 @@ func Start(options Options) (*Relay, error) {
 		clientRefusals:    newRefusalCounters(),
 		health:            newHealth(settings),
 	}
+	r.clock = bootclock.New(r.startTime)
 	r.idleAnnounceWorker.jobs = make(chan announceJob)
 	r.clientCertificate.Store(keys.ClientCertificate)
 	r.authenticator = auth.NewAuthenticator(keys.Policy, r.credentials)
@@ -204,7 +207,7 @@ func (r *Relay) Close() error {
 // lockAndAdvance takes the mutex and brings the core to the current time, which it returns.
 func (r *Relay) lockAndAdvance() time.Duration {
 	r.mutex.Lock()
-	now := time.Since(r.startTime)
+	now := r.clock.ReadElapsed()
 	r.node.Advance(now)
 	return now
 }
@@ -220,7 +223,7 @@ func (r *Relay) runRound() (next time.Time) {
 	now := r.lockAndAdvance()
 	defer r.mutex.Unlock()
 	r.pollPingsLocked(now)
-	return r.startTime.Add(r.node.Run())
+	return r.clock.ConvertToTime(r.node.Run())
 }
 
 // handleTickLocked is all of the relay's periodic work, so that it costs one wake-up.

@@ -73,7 +73,7 @@ func (r *Relay) runWatcherBatch() bool {
 	deadline := r.lockAndAdvance() + watcherBatchDuration
 	defer r.unlockAndRun()
 	// Every batch begins with a table task, if there is one, so that neither lane starves.
-	for lane := laneTable; time.Since(r.startTime) < deadline; lane = laneLive {
+	for lane := laneTable; r.clock.ReadElapsed() < deadline; lane = laneLive {
 		task, exists := r.watcherQueue.takeTask(lane)
 		if !exists {
 			return false
