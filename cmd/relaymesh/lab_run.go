@@ -113,6 +113,7 @@ func (c *labRunCommand) buildOptions() (runner.Options, error) {
 		return runner.Options{}, err
 	}
 	options := runner.Options{
+		RecordsRoutes: true,
 		Launchers: map[int]runner.Launcher{
 			1: runner.NativeLauncher{Binary: cmp.Or(c.V1Binary, c.Binary, executable), LogLevel: c.RelayLogLevel},
 			2: runner.NativeLauncher{Binary: cmp.Or(c.Binary, executable), LogLevel: c.RelayLogLevel},

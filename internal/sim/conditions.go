@@ -16,8 +16,7 @@ import (
 const flapInterval = 5 * time.Second
 
 // condition is a case, stated in docs/guarantees.md, in which the simulation accepts a run that the lab's checker fails.
-// Most follow from what a relay can know, or from the code of the release. overlapping-faults does not: it accepts
-// the one restart that promise 3 allows, which stamps at the full rate on every link would avoid at a higher cost.
+// Most follow from what a relay can know, or from the code of the release. one-step-takeover does not: it is a known issue.
 type condition struct {
 	name  string
 	kinds []check.Kind
@@ -32,7 +31,7 @@ func listConditions() []condition {
 		{name: "one-way-cut", kinds: []check.Kind{check.Stale}, addEvents: (*simulation).addOneWayCutEvidence},
 		{name: "flapping", kinds: []check.Kind{check.ExcessRestart}, addEvents: (*simulation).addFlaps},
 		{name: "distant-standby", kinds: []check.Kind{check.ExcessRestart}, isExcused: (*simulation).isTakeoverByDistantStandby},
-		{name: "overlapping-faults", kinds: []check.Kind{check.FalseEnd}, addEvents: (*simulation).addOverlappingFaults},
+		{name: "one-step-takeover", kinds: []check.Kind{check.NameReappearance}, isExcused: (*simulation).isOneStepTakeover},
 		{name: "release-detection", kinds: []check.Kind{check.Missing}, addEvents: (*simulation).addFailureDetections},
 		{name: "release-evidence", kinds: []check.Kind{check.FalseEnd}, isExcused: (*simulation).isEvidenceLostInRelease},
 		{name: "release-alone", kinds: []check.Kind{check.Missing, check.ExcessRestart, check.Reappearance}, isExcused: (*simulation).isReproducedByRelease},
@@ -43,7 +42,7 @@ func listConditions() []condition {
 func (s *simulation) judgeHistory() {
 	var mutex sync.Mutex
 	verdict := judgeTimeline(s.timeline, s.History.Observations, check.Options{
-		IsExcused: s.isReleaseFalseEnd,
+		IsExcused: s.isReleaseDefect,
 		HandleSamples: func(relay int, samples []check.Sample) {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -82,7 +81,7 @@ func (s *simulation) applyConditions(kind check.Kind, verdict *check.Result) []c
 			excuses = append(excuses, tried)
 		}
 		verdict = judgeTimeline(extended, observations, check.Options{IsExcused: func(violation check.Violation) bool {
-			return violation.Kind != kind || s.isReleaseFalseEnd(violation) ||
+			return violation.Kind != kind || s.isReleaseDefect(violation) ||
 				slices.ContainsFunc(excuses, func(excuse condition) bool { return excuse.isExcused(s, violation) })
 		}})
 		if verdict.ViolationCounts[kind] < previousCount {
@@ -130,17 +129,12 @@ func (*simulation) addOneWayCutEvidence(timeline *trace.Trace) {
 	}
 }
 
-// addOverlappingFaults requires no lease to outlast the interruption of a link that begins within check.StartLimit
-// after another fault. The lease has aged since that fault, and the mesh has that long to use another path.
-func (*simulation) addOverlappingFaults(timeline *trace.Trace) {
-	original := timeline.Events
-	for index, event := range original {
-		if (event.Type == trace.Cut || isDegradation(event)) && slices.ContainsFunc(original[:index], func(earlier trace.Event) bool {
-			return (isSilentFailure(earlier) || earlier.Type == trace.Stop) && earlier.Time < event.Time && event.Time-earlier.Time < check.StartLimit
-		}) {
-			appendInterruption(timeline, original, event.Time-time.Microsecond, event.Link)
-		}
-	}
+// isOneStepTakeover reports whether the observer read a start together with the preceding end, so that the name was never absent.
+func (s *simulation) isOneStepTakeover(start check.Violation) bool {
+	return slices.ContainsFunc(s.History.Observations[s.schedule.FindRelay(start.Relay)], func(observation history.Observation) bool {
+		return observation.Type == history.Ended && observation.Time <= start.Time && start.Time-observation.Time <= maxReadDelay &&
+			observation.Broadcasts[0] == s.broadcastByName[start.Name]
+	})
 }
 
 // isTakeoverByDistantStandby reports whether the relay had announced an older publication only after a wait

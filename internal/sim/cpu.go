@@ -26,6 +26,12 @@ const (
 	coresLabelFormat = coresLabel + " %g"
 )
 
+// costlyNamesLabel is the label of a mark with which one name stands for ten, so that a byte of the announce stream costs costlyAnnounceByteCost.
+const (
+	costlyNamesLabel       = "costly-names"
+	costlyAnnounceByteCost = 300 * time.Nanosecond
+)
+
 func newCoresEvent(at time.Duration, coreCount float64) trace.Event {
 	return trace.Event{Type: trace.Mark, Time: at, Label: fmt.Sprintf(coresLabelFormat, coreCount)}
 }
@@ -111,10 +117,13 @@ func (p *process) chargeOutput(byteCount int) {
 }
 
 func (p *process) chargeInput(stream, byteCount int) {
-	if stream == announceStream {
-		p.unpaidCost += time.Duration(byteCount) * announceByteCost
-	} else {
+	switch {
+	case stream != announceStream:
 		p.unpaidCost += time.Duration(byteCount) * controlByteCost
+	case p.simulation.hasCostlyNames:
+		p.unpaidCost += time.Duration(byteCount) * costlyAnnounceByteCost
+	default:
+		p.unpaidCost += time.Duration(byteCount) * announceByteCost
 	}
 }
 

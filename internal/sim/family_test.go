@@ -13,15 +13,18 @@ import (
 // families are the generators that -family selects. Each targeted one makes a
 // coincidence frequent that Generate produces about once in a million schedules.
 var families = map[string]func(seed uint64) Schedule{
-	"general":       Generate,
-	"lossy-route":   generateLossyRoute,
-	"short-cut":     generateShortCut,
-	"detour":        generateDetour,
-	"late-end":      generateLateEnd,
-	"bulk-reroute":  generateBulkReroute,
-	"slow-standby":  generateSlowStandby,
-	"standby-drain": generateStandbyDrain,
-	"overload":      withBuild(generateOverload, trace.NewBuild),
+	"general":         Generate,
+	"lossy-route":     generateLossyRoute,
+	"short-cut":       generateShortCut,
+	"detour":          generateDetour,
+	"late-end":        generateLateEnd,
+	"bulk-reroute":    generateBulkReroute,
+	"slow-standby":    generateSlowStandby,
+	"standby-drain":   generateStandbyDrain,
+	"overload":        withBuild(generateOverload, trace.NewBuild),
+	"severe-overload": withBuild(generateSevereOverload, trace.NewBuild),
+	"mixed-overload":  generateOverload,
+	"default-drain":   generateDefaultDrain,
 }
 
 const familyBroadcast = "live/a"
@@ -119,6 +122,14 @@ func generateStandbyDrain(seed uint64) Schedule {
 	}
 	g.addEvent(trace.Event{Type: trace.Mark, Time: drainAt + 4*time.Second, Label: "start deadline"})
 	return g.finishSchedule(seed)
+}
+
+// generateDefaultDrain returns a schedule of the family general or standby-drain in which current relays drain with the default drain-timeout.
+func generateDefaultDrain(seed uint64) Schedule {
+	schedule := drawElement(newRandom(seed, defaultDrainLabel), Generate, generateStandbyDrain)(seed)
+	schedule.Trace.Events = slices.Insert(schedule.Trace.Events, 0, trace.Event{Type: trace.Mark, Label: defaultDrainLabel})
+	normalizeTrace(schedule.Trace)
+	return schedule
 }
 
 // generateLateEnd pauses a relay between an end and its delivery to the observer, and lets one of two

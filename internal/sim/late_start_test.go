@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,11 +10,11 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-// findFailingSeed returns the first violation in seedCount runs of a schedule in testdata, or nil. It does not accept the allowance overlapping-faults.
+// findFailingSeed returns the first violation in seedCount runs of a schedule in testdata, or nil.
 func findFailingSeed(t *testing.T, name string, seedCount int) error {
 	schedule := readRunnableSchedule(t, filepath.Join("testdata", name+".jsonl"))
 	for range seedCount {
-		if result := Run(schedule, Options{}); len(result.Violations) > 0 || slices.Contains(result.Conditions, "overlapping-faults") {
+		if result := Run(schedule, Options{}); len(result.Violations) > 0 {
 			return fmt.Errorf("seed %d has the violations %v, and needs the allowances %v", schedule.Seed, result.Violations, result.Conditions)
 		}
 		schedule.Seed++
@@ -49,5 +48,5 @@ func TestStartDuringALossyReconnectionIsTimely(t *testing.T) {
 }
 
 func TestShortCutAfterAnotherFaultCausesNoFalseEnd(t *testing.T) {
-	testsupport.ExpectFailure(t, findFailingSeed(t, "conditions/overlapping-faults", 2000))
+	testsupport.ExpectFailure(t, findFailingSeed(t, "recorded/overlapping-faults", 2000))
 }

@@ -23,19 +23,37 @@ const (
 
 // generateOverload makes storms and faults strike two tiers of relays that have far too little CPU time.
 func generateOverload(seed uint64) Schedule {
+	formatName := func(index int) string { return fmt.Sprintf("%d/%s", index, strings.Repeat("x", overloadNameBytes)) }
+	return generateTierStorms(seed, formatName, func(g *generator) {
+		// With 250 relays on 8 cores, each has 0.032. The smallest share needs 5 s to read the table once.
+		coresPerRelay := drawElement(g.random, 0.01, 0.02, 0.03)
+		g.addEvent(newCoresEvent(overloadStart, coresPerRelay*float64(len(g.schedule.Relays))))
+	})
+}
+
+// generateSevereOverload is generateOverload with about 0.004 cores per relay, and short names whose bytes cost four times as much.
+func generateSevereOverload(seed uint64) Schedule {
+	// coresPerLink is about ten times what an idle mesh needs, and a storm needs several seconds of it.
+	const coresPerLink = 0.002
+	formatName := func(index int) string { return fmt.Sprintf("event/%08x/camera", index) }
+	return generateTierStorms(seed, formatName, func(g *generator) {
+		g.addEvent(newCoresEvent(overloadStart, coresPerLink*float64(len(g.schedule.Links))))
+		g.drawMark(seed, costlyNamesLabel, 1)
+	})
+}
+
+// generateTierStorms calls limitCPU to add the events that apply from overloadStart.
+func generateTierStorms(seed uint64, formatName func(index int) string, limitCPU func(g *generator)) Schedule {
 	g := &generator{random: newRandom(seed, "overload"), schedule: &trace.Trace{}}
 	g.schedule.Expectations.MaxRecoveryMS = new(overloadRecoveryMS)
 	gateways, edges := g.addTiers()
 	g.addEvent(newCoresEvent(0, float64(len(g.schedule.Relays))))
 	publishes := make([]trace.Event, 2000+g.IntN(2000))
 	for index := range publishes {
-		name := fmt.Sprintf("%s%d/%s", bulkPrefix, index, strings.Repeat("x", overloadNameBytes))
-		publishes[index] = trace.Event{Type: trace.Publish, Relay: drawElement(g.random, edges...), Name: name}
+		publishes[index] = trace.Event{Type: trace.Publish, Relay: drawElement(g.random, edges...), Name: bulkPrefix + formatName(index)}
 		g.addEvent(publishes[index])
 	}
-	// With 250 relays on 8 cores, each has 0.032. The smallest share needs 5 s to read the table once.
-	coresPerRelay := drawElement(g.random, 0.01, 0.02, 0.03)
-	g.addEvent(newCoresEvent(overloadStart, coresPerRelay*float64(len(g.schedule.Relays))))
+	limitCPU(g)
 
 	// Each storm replaces an eighth of the names, and a fault strikes during it.
 	at, stormSize := overloadStart, len(publishes)/8

@@ -50,14 +50,15 @@ func (r *relay) wasRelease(at time.Duration) (isRelease bool) {
 // process is one run of a relay, from its start to its exit.
 type process struct {
 	*relay
-	core            core
-	isRelease       bool
-	isV1            bool
-	isBusy          bool // It is paying for its last round.
-	isPaused        bool
-	isDraining      bool
-	isExitScheduled bool
-	hasExited       bool
+	core              core
+	isRelease         bool
+	isV1              bool
+	isBusy            bool // It is paying for its last round.
+	isPaused          bool
+	isDraining        bool
+	isAwaitingClients bool // It is in the part of a default drain in which it still carries routes.
+	isExitScheduled   bool
+	hasExited         bool
 
 	isRunDue, isTickDue bool
 	wasCoreCalled       bool
@@ -160,7 +161,11 @@ func (p *process) handleEvent(event event) {
 		}
 	case eventDrain:
 		p.advanceClock()
-		p.core.startDrain()
+		if p.usesDefaultDrain() {
+			p.startDefaultDrain()
+		} else {
+			p.core.startDrain()
+		}
 		p.requestRun()
 	case eventExit:
 		p.closeProcess()
@@ -287,7 +292,9 @@ func (p *process) resumeProcess() {
 }
 
 func (p *process) startDrain() {
-	p.isDraining = true
+	if p.isDraining = true; p.usesDefaultDrain() {
+		p.movePublishers()
+	}
 	p.removeAllPublishers()
 	// As in the lab, a paused process is resumed so that it can handle the signal.
 	p.scheduleEvent(0, eventDrain, p)

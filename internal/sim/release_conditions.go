@@ -18,9 +18,10 @@ const (
 	evidenceTransferTime = 500 * time.Millisecond
 )
 
-// isReleaseFalseEnd accepts the false ends at relays of the release, which ends a broadcast after 2.5 s without a route.
-func (s *simulation) isReleaseFalseEnd(violation check.Violation) bool {
-	return violation.Kind == check.FalseEnd && s.wasAtRelease(violation)
+// isReleaseDefect accepts two kinds of violation at relays of the release. It ends a broadcast after 2.5 s
+// without a route, and starts a young publication without evidence from after the name's last end.
+func (s *simulation) isReleaseDefect(violation check.Violation) bool {
+	return (violation.Kind == check.FalseEnd || violation.Kind == check.NameReappearance) && s.wasAtRelease(violation)
 }
 
 func (s *simulation) wasAtRelease(violation check.Violation) bool {

@@ -105,6 +105,8 @@ type simulation struct {
 	hasCPULimit       bool
 	dialsBothWays     bool
 	hasSlowPublishers bool
+	hasCostlyNames    bool
+	hasDefaultDrain   bool
 	distantTakeovers  []check.Violation // Their relays, names and times.
 	// releaseLinkChanges has the times at which the release started or stopped using a link that did not work.
 	releaseLinkChanges []time.Duration
@@ -154,6 +156,7 @@ func newSimulation(seed uint64, schedule *trace.Trace, options Options) *simulat
 	s.timeline = &trace.Trace{Relays: schedule.Relays, Links: schedule.Links, Expectations: schedule.Expectations}
 	s.hasCPULimit, s.dialsBothWays, s.logLabels = hasMark(schedule, coresLabel), hasMark(schedule, dialBothLabel), newLogLabels()
 	s.hasSlowPublishers = hasMark(schedule, slowPublishersLabel)
+	s.hasCostlyNames, s.hasDefaultDrain = hasMark(schedule, costlyNamesLabel), hasMark(schedule, defaultDrainLabel)
 	s.invariants = newInvariants(schedule.Names, s.hasCPULimit)
 	for index, name := range schedule.Names {
 		s.broadcastByName[name] = int32(index)
@@ -209,7 +212,7 @@ func (s *simulation) applyEvent(event *trace.Event) {
 		if event.Type == trace.Stop && s.relays[event.Relay].latest.isPaused { // It runs for an instant before it handles the signal.
 			s.recordEvent(trace.Event{Type: trace.Resume, Time: event.Time, Relay: event.Relay})
 		}
-		s.recordEvent(*event)
+		s.relays[event.Relay].latest.recordRelayEvent(*event)
 		s.relays[event.Relay].applyRelayEvent(event)
 	case event.Type.HasLink():
 		s.applyLinkEvent(event)

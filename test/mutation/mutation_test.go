@@ -52,15 +52,18 @@ func TestCheckerReportsMissingRule(t *testing.T) {
 		expectedKind check.Kind
 	}{
 		{mutation.Lease, "testdata/ghost.jsonl", check.Stale},
+		{mutation.ChainTranslation, "testdata/mixed-line.jsonl", check.WrongChain},
+		{mutation.Lease, "testdata/mixed-line.jsonl", check.StalePublication},
 		// Both publishers stay for more than check.StaleLimit after time 0, however long the preload
-		// takes. The checker accepts the start of a younger publication as one that was in flight.
+		// takes. The start of a younger publication would be a check.NameReappearance.
 		{mutation.RestartGate, "testdata/reappearance.jsonl", check.Reappearance},
 	} {
-		t.Run(string(testCase.rule)+"/on", func(t *testing.T) {
+		name := fmt.Sprintf("%s/%s", testCase.rule, testCase.expectedKind)
+		t.Run(name+"/on", func(t *testing.T) {
 			t.Parallel()
 			assert.Empty(t, runLab(t, binary, testCase.tracePath, "").Violations)
 		})
-		t.Run(string(testCase.rule)+"/off", func(t *testing.T) {
+		t.Run(name+"/off", func(t *testing.T) {
 			t.Parallel()
 			assert.Contains(t, runLab(t, binary, testCase.tracePath, testCase.rule).ViolationCounts, testCase.expectedKind)
 		})

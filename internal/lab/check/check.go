@@ -34,6 +34,8 @@ const (
 	restartWindow = StaleLimit + StartLimit
 	// resumeAllowance is the time in which a resumed relay delivers the ends that fell due during its pause.
 	resumeAllowance = time.Second
+	// deliveryAllowance is the time between a relay's decision to end a name and the observer's record of that end.
+	deliveryAllowance = 10 * time.Millisecond
 	// reconnectLimit is the time in which an observer reconnects to a started or resumed relay.
 	reconnectLimit = 5 * time.Second
 	// silenceDetectionTime is the time in which an origin learns that a publisher has gone silent.
@@ -58,6 +60,16 @@ const (
 	Stale Kind = "stale"
 	// Reappearance: announced again, with no live publisher, after an end that followed the departure.
 	Reappearance Kind = "reappearance"
+	// NameReappearance: a Reappearance in which the start can be that of another departed publication than the one that ended.
+	NameReappearance Kind = "name_reappearance"
+	// StalePublication: one of a name's publications was shown more than StaleLimit after its own publisher left.
+	StalePublication Kind = "stale_publication"
+	// WrongChain: announced with a chain that is no loop-free path of at most MaxHops links from a publisher's relay.
+	WrongChain Kind = "wrong_chain"
+	// WrongFrames: a subscriber received frames that no publisher of its broadcast wrote.
+	WrongFrames Kind = "wrong_frames"
+	// StoppedFrames: a subscriber stalled, as defined at Totals.StalledSubscriptions, and received no frame afterwards.
+	StoppedFrames Kind = "stopped_frames"
 	// Missing: not shown for more than StartLimit while a publisher was live and reachable.
 	Missing Kind = "missing"
 	// FalseEnd: ended although a publisher was live and reachable, with no takeover and no outage that could force the end.
@@ -122,8 +134,8 @@ type Totals struct {
 	FalseEnds           int `json:"false_ends"`
 	// LateStarts counts the absences longer than StartLimit, including those that max_recovery_ms allows.
 	LateStarts int `json:"late_starts"`
-	// InFlightStarts counts announcements that fit the wording of a reappearance but
-	// belong to a publication whose end the observer had not seen.
+	// InFlightStarts counts announcements that fit the wording of a reappearance, but
+	// whose publisher left while the preceding end was on its way to the observer.
 	InFlightStarts              int `json:"in_flight_starts"`
 	UndisturbedLostFrames       int `json:"undisturbed_lost_frames"`
 	UndisturbedDuplicatedFrames int `json:"undisturbed_duplicated_frames"`

@@ -55,7 +55,12 @@ func (c *relayChecker) extendDeadline(deadline time.Duration) time.Duration {
 	if validUntil, _, _ := c.findLastValidity(deadline); validUntil+StaleLimit > deadline {
 		return validUntil + StaleLimit
 	}
-	extended := c.findFreshestEvidence(c.broadcast, deadline, passable) + StaleLimit
+	return max(c.findFreshestEvidence(c.broadcast, deadline, passable)+StaleLimit, c.extendPastPause(deadline))
+}
+
+// extendPastPause returns a later deadline if a pause of the relay delays an end that is due at deadline.
+func (c *relayChecker) extendPastPause(deadline time.Duration) time.Duration {
+	extended := deadline
 	for index := c.findEpoch(deadline); index >= 0 && c.epochs[index].end+resumeAllowance > deadline; index-- {
 		if c.epochs[index].relays[c.relay] == paused {
 			extended = max(extended, c.epochs[index].end+resumeAllowance)
@@ -115,13 +120,17 @@ func (c *relayChecker) checkGaps(origin int, from, to time.Duration) {
 	}
 }
 
+// isWithinRecovery reports whether max_recovery_ms allows an absence that ends at endTime.
+func (c *relayChecker) isWithinRecovery(endTime time.Duration) bool {
+	limit := c.workload.Expectations.MaxRecoveryMS
+	return limit != nil && endTime < c.horizon && endTime <= c.lastFaultTime+time.Duration(*limit)*time.Millisecond
+}
+
 // recordLateStart records at most one violation per relay and broadcast, and none for an absence that ended within max_recovery_ms.
 func (c *relayChecker) recordLateStart(origin int, from, to time.Duration) {
 	c.result.LateStarts++
 	c.result.LastLateTime = max(c.result.LastLateTime, to)
-	limit := c.workload.Expectations.MaxRecoveryMS
-	isAllowed := limit != nil && to < c.horizon && to <= c.lastFaultTime+time.Duration(*limit)*time.Millisecond
-	if !isAllowed && !c.isMissingRecorded {
+	if !c.isWithinRecovery(to) && !c.isMissingRecorded {
 		c.isMissingRecorded = true
 		c.recordViolation(Missing, from+StartLimit, "not shown from %v to %v, with a live and reachable publisher at %q", from, to, c.workload.Relays[origin].Name)
 	}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/history"
@@ -36,7 +37,8 @@ func groupFrames(workload *trace.Trace, summaries []history.FrameSummary, result
 // outage explains. Those that no gap locates in time are explained by one at any time of the run.
 func (c *relayChecker) checkFrames(subscriptions []subscription, frameInterval time.Duration) {
 	for _, subscription := range subscriptions {
-		c.broadcast = &c.broadcasts[subscription.event.Broadcast]
+		c.broadcastIndex, c.broadcast = subscription.event.Broadcast, &c.broadcasts[subscription.event.Broadcast]
+		c.checkFrameSources(subscription)
 		unlocated := history.FrameGap{EndMicroseconds: c.horizon.Microseconds(), Lost: subscription.Lost, Duplicated: subscription.Duplicated}
 		for _, gap := range subscription.Gaps {
 			c.countFrameGap(gap)
@@ -49,26 +51,55 @@ func (c *relayChecker) checkFrames(subscriptions []subscription, frameInterval t
 	}
 }
 
-// checkStalls counts the subscription if it had no frame for longer than limit while one publisher stayed live and reachable.
-func (c *relayChecker) checkStalls(checked subscription, limit time.Duration) {
-	start, end := max(checked.event.Time, 0).Microseconds(), c.horizon.Microseconds()
-	silences := []history.FrameGap{{StartMicroseconds: start, EndMicroseconds: end}}
-	if first, last := checked.FirstFrameMicroseconds, checked.LastFrameMicroseconds; first != nil && last != nil {
-		silences = append([]history.FrameGap{{StartMicroseconds: start, EndMicroseconds: *first}, {StartMicroseconds: *last, EndMicroseconds: end}}, checked.Gaps...)
+// checkFrameSources requires every frame to be intact and from a publisher of the subscribed broadcast.
+func (c *relayChecker) checkFrameSources(checked subscription) {
+	if checked.Corrupted > 0 {
+		c.recordViolation(WrongFrames, checked.event.Time, "the subscribers of trace line %d received %d corrupted frames", checked.Line, checked.Corrupted)
 	}
-	for _, silence := range silences {
-		from, to := time.Duration(silence.StartMicroseconds)*time.Microsecond, time.Duration(silence.EndMicroseconds)*time.Microsecond
-		for _, live := range c.broadcast.iteratePublications(from, to) {
-			for _, period := range c.periods[live.origin] {
-				// After a real route change, the old route may be followed for StaleLimit before limit starts.
-				stallStart, stallEnd := max(from, live.start, period.observedStart), min(to, live.end, period.end)
-				if stallStart+limit < stallEnd && c.findRouteChange(0, stallEnd-limit-StaleLimit, stallEnd-1) == len(c.events) {
-					c.result.StalledSubscriptions++
-					return
+	for _, line := range checked.PublisherLines {
+		index, exists := c.workload.FindEvent(line)
+		if !exists || c.workload.Events[index].Type != trace.Publish || c.workload.Events[index].Broadcast != c.broadcastIndex {
+			c.recordViolation(WrongFrames, checked.event.Time, "the subscribers of trace line %d received frames of line %d, which does not publish this name", checked.Line, line)
+		}
+	}
+}
+
+// checkStalls counts the subscription if it stalled, and records a violation if no frame followed the stall.
+func (c *relayChecker) checkStalls(checked subscription, limit time.Duration) {
+	lastFrameTime := max(checked.event.Time, 0)
+	var silences []history.FrameGap
+	if first, last := checked.FirstFrameMicroseconds, checked.LastFrameMicroseconds; first != nil && last != nil {
+		silences = append([]history.FrameGap{{StartMicroseconds: lastFrameTime.Microseconds(), EndMicroseconds: *first}}, checked.Gaps...)
+		lastFrameTime = time.Duration(*last) * time.Microsecond
+	}
+	stallEnd := c.findStallEnd(lastFrameTime, c.horizon, limit)
+	if stallEnd != -infinity && !c.isWithinRecovery(stallEnd) {
+		c.recordViolation(StoppedFrames, lastFrameTime, "a subscriber of trace line %d received no further frame, with a live and reachable publisher at %v", checked.Line, stallEnd)
+	}
+	if stallEnd != -infinity || slices.ContainsFunc(silences, func(silence history.FrameGap) bool {
+		return c.findStallEnd(time.Duration(silence.StartMicroseconds)*time.Microsecond, time.Duration(silence.EndMicroseconds)*time.Microsecond, limit) != -infinity
+	}) {
+		c.result.StalledSubscriptions++
+	}
+}
+
+// findStallEnd returns the latest time within the silence [from, to] at which one publisher had been live and reachable
+// for longer than limit, or -infinity. After a real route change, the old route may be followed for StaleLimit before limit starts.
+func (c *relayChecker) findStallEnd(from, to, limit time.Duration) time.Duration {
+	latest := -infinity
+	for _, live := range c.broadcast.iteratePublications(from, to) {
+		for _, period := range c.periods[live.origin] {
+			for start, end := max(from, live.start, period.observedStart), min(to, live.end, period.end); start+limit < end; {
+				change := c.findRouteChange(0, end-limit-StaleLimit, end-1)
+				if change == len(c.events) {
+					latest = max(latest, end)
+					break
 				}
+				end = c.events[change].earliest
 			}
 		}
 	}
+	return latest
 }
 
 func (c *relayChecker) countFrameGap(gap history.FrameGap) {

@@ -20,7 +20,8 @@ const (
 type showing struct {
 	start, end time.Duration
 	cause      closeCause
-	previous   int32 // index of the broadcast's previous showing, or noShowing
+	previous   int32          // index of the broadcast's previous showing, or noShowing
+	route      *history.Route // nil if the history does not have it
 }
 
 const noShowing = -1
@@ -65,6 +66,7 @@ func (c *relayChecker) checkRelay(relay int, observations []history.Observation)
 		c.broadcastIndex, c.broadcast, c.showings = index, &c.broadcasts[index], c.showings[:0]
 		c.appendShowings(c.lastShowings[index])
 		c.checkStaleness()
+		c.checkRoutes()
 		c.checkPresence()
 		c.checkFalseEnds()
 		if len(c.showings) > 1 {
@@ -133,8 +135,13 @@ func (c *relayChecker) collectShowings(observations []history.Observation) {
 				}
 			}
 		default:
+			routes := observation.Routes
 			for _, index := range observation.Broadcasts {
 				c.broadcastIndex = int(index)
+				var route *history.Route
+				if len(routes) > 0 && routes[0].Broadcast == index {
+					route, routes = &routes[0], routes[1:]
+				}
 				switch isActive := observation.Type == history.Active; {
 				case isActive && c.isShown[index]:
 					c.recordViolation(DoubleActive, previousTime, "announced while already shown")
@@ -143,12 +150,15 @@ func (c *relayChecker) collectShowings(observations []history.Observation) {
 				case !isActive:
 					c.closeShowing(index, previousTime, closedByEnd)
 				case previousTime <= sessionLimit:
-					c.allShowings = append(c.allShowings, showing{previousTime, sessionLimit, limitCause, c.lastShowings[index]})
+					c.allShowings = append(c.allShowings, showing{previousTime, sessionLimit, limitCause, c.lastShowings[index], route})
 					c.lastShowings[index] = int32(len(c.allShowings) - 1)
 					fallthrough
 				default:
 					c.isShown[index] = true
 				}
+			}
+			if len(routes) > 0 {
+				c.recordViolation(InvalidRun, previousTime, "the route of broadcast %d matches no entry of its line's broadcasts", routes[0].Broadcast)
 			}
 		}
 	}

@@ -7,18 +7,20 @@ import (
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
-// checkReappearances applies the rule per publication. Observers see names only, so each end is
-// attributed to a publication, and a later announcement needs another that may still be in flight.
+// checkReappearances requires that a start after an end has a publisher that was live when the relay wrote that end, or later.
+// Each end is attributed to a publication, which tells the two kinds of reappearance apart.
 func (c *relayChecker) checkReappearances() {
 	c.wasSeenEnding = append(c.wasSeenEnding[:0], make([]bool, len(c.broadcast.publications))...)
 	lastEnd, lastSeenDeparture := -infinity, -infinity
 	for _, shown := range c.showings {
 		if c.hasAllDepartedBy(lastEnd, shown.start) {
-			if c.hasStartInFlight(shown.start, lastEnd, lastSeenDeparture) {
+			switch {
+			case !c.hasStartInFlight(shown.start, lastEnd, lastSeenDeparture):
+				c.recordReappearance(Reappearance, shown.start, lastEnd)
+			case !c.hasUnendedPublication(c.findEarliestWrite(lastEnd), shown.start):
+				c.recordReappearance(NameReappearance, shown.start, lastEnd)
+			default:
 				c.result.InFlightStarts++
-			} else {
-				c.recordViolation(Reappearance, shown.start, "announced with no live publisher, after its end at %v", lastEnd)
-				c.appendSample(Sample{Kind: ReappearanceSample, Time: shown.start})
 			}
 		}
 		// A subscriber sees the exit of its relay as the end of every broadcast.
@@ -31,6 +33,21 @@ func (c *relayChecker) checkReappearances() {
 			lastSeenDeparture = max(lastSeenDeparture, c.broadcast.publications[index].knownEnd)
 		}
 	}
+}
+
+func (c *relayChecker) recordReappearance(kind Kind, at, lastEnd time.Duration) {
+	c.recordViolation(kind, at, "announced with no live publisher, after its end at %v", lastEnd)
+	c.appendSample(Sample{Kind: ReappearanceSample, Time: at})
+}
+
+// hasUnendedPublication reports whether a publication whose end the observer has not seen was live within [from, to].
+func (c *relayChecker) hasUnendedPublication(from, to time.Duration) bool {
+	for index := range c.broadcast.iteratePublications(from, to) {
+		if !c.wasSeenEnding[index] {
+			return true
+		}
+	}
+	return false
 }
 
 // hasAllDepartedBy reports whether every publisher that started by startLimit had left before at.
@@ -94,6 +111,11 @@ func (c *relayChecker) checkRestarts() {
 			c.recordViolation(ExcessRestart, shown.start, "ended at %v and announced again, with no real route change of its own", endTime)
 		}
 	}
+}
+
+// findEarliestWrite returns the earliest time at which the relay may have written what its observer read at readTime.
+func (c *relayChecker) findEarliestWrite(readTime time.Duration) time.Duration {
+	return min(readTime, c.findPauseBefore(readTime)) - deliveryAllowance
 }
 
 // findPauseBefore returns the start of the relay's pause that may have delayed its output until at, or infinity.

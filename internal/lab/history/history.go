@@ -36,7 +36,19 @@ type Observation struct {
 	Time       time.Duration
 	Type       ObservationType
 	Broadcasts []int32 // Active, Ended: indexes into the trace's Names
+	Routes     []Route // Active: for some of Broadcasts, in the same order
 }
+
+// Route is the hop list with which a broadcast was announced.
+type Route struct {
+	Broadcast     int32  `json:"broadcast"`
+	PublicationID uint64 `json:"publication"`
+	// Chain holds indexes into the trace's Relays, or UnknownRelay, from the origin to the observer's relay.
+	Chain []int `json:"chain"`
+}
+
+// UnknownRelay stands for a hop ID that no relay of the trace has.
+const UnknownRelay = -1
 
 // Applied records that the event on trace line Line was issued at Time.
 type Applied struct {

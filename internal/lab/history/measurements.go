@@ -44,6 +44,10 @@ type FrameSummary struct {
 	// Lost counts sequence numbers skipped between two received frames of one publisher.
 	Lost       int64 `json:"lost"`
 	Duplicated int64 `json:"duplicated"`
+	// Corrupted counts the frames whose length or padding is not what a publisher writes.
+	Corrupted int64 `json:"corrupted,omitempty"`
+	// PublisherLines holds the distinct trace lines that the frames name as their publisher, in ascending order.
+	PublisherLines []int `json:"publisher_lines,omitempty"`
 	// LongestGapMicroseconds is the longest time between consecutive frames of one subscriber.
 	LongestGapMicroseconds int64 `json:"longest_gap_us"`
 	// Every subscriber had its first frame by FirstFrameMicroseconds, and its last at LastFrameMicroseconds

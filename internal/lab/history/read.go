@@ -148,6 +148,7 @@ func (p lineParser) parseLine(parsed *block, line []byte) error {
 		Line       int       `json:"line"`
 		Relay      string    `json:"relay"`
 		Broadcasts indexList `json:"broadcasts"`
+		Routes     []Route   `json:"routes"`
 	}
 	if err := json.Unmarshal(line, &fields); err != nil {
 		return fmt.Errorf("invalid JSON: %w", err)
@@ -173,7 +174,7 @@ func (p lineParser) parseLine(parsed *block, line []byte) error {
 	}
 	parsed.relays = append(parsed.relays, relay)
 	parsed.observations = append(parsed.observations,
-		Observation{Time: lineTime, Type: ObservationType(observationType), Broadcasts: fields.Broadcasts})
+		Observation{Time: lineTime, Type: ObservationType(observationType), Broadcasts: fields.Broadcasts, Routes: fields.Routes})
 	return nil
 }
 

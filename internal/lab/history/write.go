@@ -48,7 +48,11 @@ func (w *Writer) WriteObservation(relay int, observation Observation) {
 			}
 			line = strconv.AppendInt(line, int64(broadcast), 10)
 		}
-		return append(line, ']')
+		if line = append(line, ']'); len(observation.Routes) > 0 {
+			routes, _ := json.Marshal(observation.Routes) // encoding integers cannot fail
+			line = append(append(line, `,"routes":`...), routes...)
+		}
+		return line
 	})
 }
 

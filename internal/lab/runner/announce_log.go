@@ -55,7 +55,7 @@ type messageBatch [lookupBatchSize]v1.Announce
 var messageBatches = sync.Pool{New: func() any { return new(messageBatch) }}
 
 // decodeReads passes the messages that are complete and not yet decoded to handleObservation, in order.
-func (l *announceLog) decodeReads(index *pathIndex, handleObservation func(history.Observation)) error {
+func (l *announceLog) decodeReads(index *pathIndex, sampler *routeSampler, handleObservation func(history.Observation)) error {
 	storage := messageBatches.Get().(*messageBatch)
 	defer messageBatches.Put(storage)
 	reads, endOffset := l.reads, len(l.buffer)
@@ -67,7 +67,7 @@ func (l *announceLog) decodeReads(index *pathIndex, handleObservation func(histo
 		endOffset += read.byteCount
 		for hasMore := true; hasMore; {
 			messages, err := l.parseMessages(storage, endOffset)
-			if err = errors.Join(convertMessages(messages, read.time, index, handleObservation), err); err != nil {
+			if err = errors.Join(convertMessages(messages, read.time, index, sampler, handleObservation), err); err != nil {
 				return err
 			}
 			hasMore = len(messages) == len(storage)
@@ -92,7 +92,7 @@ func (l *announceLog) parseMessages(storage *messageBatch, endOffset int) ([]v1.
 }
 
 // convertMessages makes one observation of each sequence of starts or of ends.
-func convertMessages(messages []v1.Announce, readTime time.Duration, index *pathIndex, handleObservation func(history.Observation)) error {
+func convertMessages(messages []v1.Announce, readTime time.Duration, index *pathIndex, sampler *routeSampler, handleObservation func(history.Observation)) error {
 	broadcasts, first := index.findBroadcasts(messages), 0
 	for position, broadcast := range broadcasts {
 		message := &messages[position]
@@ -102,7 +102,7 @@ func convertMessages(messages []v1.Announce, readTime time.Duration, index *path
 		if position+1 == len(messages) || messages[position+1].Active != message.Active {
 			observation := history.Observation{Time: readTime, Type: history.Ended, Broadcasts: broadcasts[first : position+1]}
 			if message.Active {
-				observation.Type = history.Active
+				observation.Type, observation.Routes = history.Active, sampler.convertRoutes(messages[first:], observation.Broadcasts)
 			}
 			handleObservation(observation)
 			first = position + 1

@@ -33,7 +33,7 @@ func TestAnnounceLogDatesEachMessageByTheReadThatCompletesIt(t *testing.T) {
 	}
 	index, log := newPathIndex(paths), announceLog{buffer: make([]byte, 0, len(stream))}
 	decodeLog := func() {
-		require.NoError(t, log.decodeReads(index, func(observation history.Observation) {
+		require.NoError(t, log.decodeReads(index, &routeSampler{}, func(observation history.Observation) {
 			for _, broadcast := range observation.Broadcasts {
 				actual = append(actual, record{expected[broadcast].endOffset, observation.Time, observation.Type == history.Active, broadcast})
 			}
@@ -61,6 +61,6 @@ func TestAnnounceLogRejectsUnknownNamesAndMalformedMessages(t *testing.T) {
 	} {
 		log := announceLog{buffer: stream[:0]}
 		log.addRead(1, len(stream))
-		require.ErrorContains(t, log.decodeReads(newPathIndex([]string{"live"}), nil), expectedError)
+		require.ErrorContains(t, log.decodeReads(newPathIndex([]string{"live"}), &routeSampler{}, nil), expectedError)
 	}
 }

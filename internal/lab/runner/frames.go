@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
@@ -53,6 +54,9 @@ type sequenceChecker struct {
 	longestGap    time.Duration
 	gaps          []frameGap
 
+	corruptedCount int64
+	publisherLines []int // One entry per change of publisher.
+
 	publisher, first, highest uint64
 	firstTime, lastTime       time.Duration
 	// Bit i of each window stands for sequence number highest-i. Only a frame that
@@ -61,6 +65,13 @@ type sequenceChecker struct {
 }
 
 func (c *sequenceChecker) beginSubscription() { c.hasSubscribed, c.subscriptionWindow = true, 0 }
+
+// checkPayload counts a frame that encodeFrame cannot have returned for byteCount.
+func (c *sequenceChecker) checkPayload(frame []byte, byteCount int) {
+	if len(frame) != byteCount || bytes.Count(frame[MinFrameBytes:], []byte{0}) != byteCount-MinFrameBytes {
+		c.corruptedCount++
+	}
+}
 
 // checkFrame records a frame that arrived at now. A silence above longSilence is a gap.
 func (c *sequenceChecker) checkFrame(frame []byte, now, longSilence time.Duration) {
@@ -73,7 +84,8 @@ func (c *sequenceChecker) checkFrame(frame []byte, now, longSilence time.Duratio
 	}
 	gap := frameGap{start: c.lastTime, end: now, publisher: publisher, nextSequence: sequence}
 	switch bit := uint64(1) << (c.highest - sequence); {
-	case publisher != c.publisher:
+	case publisher != c.publisher || c.receivedCount == 1:
+		c.publisherLines = append(c.publisherLines, int(publisher))
 		c.publisher, c.first, c.highest, c.receivedWindow, c.subscriptionWindow = publisher, sequence, sequence, 1, 1
 	case sequence > c.highest:
 		advance := sequence - c.highest
@@ -122,7 +134,11 @@ func summarizeFrames(line int, checkers []sequenceChecker, timeZero, duration, l
 		summary.Received += checker.receivedCount
 		summary.LongestGapMicroseconds = max(summary.LongestGapMicroseconds, checker.longestGap.Microseconds())
 		gaps = append(gaps, checker.gaps...)
+		summary.Corrupted += checker.corruptedCount
+		summary.PublisherLines = append(summary.PublisherLines, checker.publisherLines...)
 	}
+	slices.Sort(summary.PublisherLines)
+	summary.PublisherLines = slices.Compact(summary.PublisherLines)
 	if hasAllReceived {
 		summary.FirstFrameMicroseconds, summary.LastFrameMicroseconds = new((firstTime - timeZero).Microseconds()), new((lastTime - timeZero).Microseconds())
 	}

@@ -58,7 +58,7 @@ func TestSummaryMergesOverlappingGapsOfSubscribers(t *testing.T) {
 		checkers[index].checkFrame(encodeFrame(64, 1, 3), 14*time.Second+offset, time.Minute)
 	}
 	expected := &history.FrameSummary{
-		Line: 9, Received: 4, Lost: 4, LongestGapMicroseconds: 3e6,
+		Line: 9, PublisherLines: []int{1}, Received: 4, Lost: 4, LongestGapMicroseconds: 3e6,
 		FirstFrameMicroseconds: new(int64(1_001_000)), LastFrameMicroseconds: new(int64(4e6)),
 		Gaps: []history.FrameGap{{StartMicroseconds: 1e6, EndMicroseconds: 4_001_000, Lost: 4}},
 	}
@@ -78,4 +78,17 @@ func TestManyGapsStaySeparateAndReorderingLeavesNone(t *testing.T) {
 	summary := summarizeFrames(1, []sequenceChecker{checker}, 0, now, time.Minute)
 	require.EqualValues(t, 1000, summary.Lost)
 	require.Equal(t, history.FrameGap{StartMicroseconds: 3999e6, EndMicroseconds: 4000e6, Lost: 1}, summary.Gaps[999])
+}
+
+func TestSummaryHasEveryPublisherAndTheCorruptedFrames(t *testing.T) {
+	var checker sequenceChecker
+	flipped := encodeFrame(64, 7, 1)
+	flipped[63] = 1
+	for _, frame := range [][]byte{encodeFrame(64, 7, 0), flipped, encodeFrame(64, 3, 0), encodeFrame(63, 7, 2), nil} {
+		checker.checkPayload(frame, 64)
+		checker.checkFrame(frame, time.Second, time.Minute)
+	}
+	summary := summarizeFrames(1, []sequenceChecker{checker}, 0, time.Minute, time.Minute)
+	require.Equal(t, []int{3, 7}, summary.PublisherLines)
+	require.EqualValues(t, 3, summary.Corrupted)
 }

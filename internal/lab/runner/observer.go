@@ -90,7 +90,7 @@ func (o *observer) decodeLog() {
 
 func (o *observer) decodeLogLocked() {
 	awaitedCount := len(o.awaited)
-	if err := o.log.decodeReads(o.relay.run.plan.pathIndex, o.recordObservationLocked); err != nil {
+	if err := o.log.decodeReads(o.relay.run.plan.pathIndex, &o.relay.run.routeSampler, o.recordObservationLocked); err != nil {
 		o.relay.run.cancel(fmt.Errorf("relay %q sent an invalid announcement: %w", o.relay.spec.Name, err))
 	}
 	if len(o.awaited) < awaitedCount {

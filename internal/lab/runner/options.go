@@ -31,6 +31,8 @@ type Options struct {
 	// SubscribeSample is the fraction of subscribe events to apply, or nil to choose one.
 	SubscribeSample *float64
 	Frames          FrameOptions
+	// RecordsRoutes adds hop lists to the history. It requires relays that derive their IDs as relaymesh does.
+	RecordsRoutes bool
 	// Seed seeds the subscribe sample, and the loss and jitter of links.
 	Seed uint64
 	// ReadyTimeout bounds each wait before time 0.

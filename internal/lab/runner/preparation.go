@@ -30,6 +30,9 @@ func (r *run) createRelays(announceLogs []byte) error {
 	if err := os.MkdirAll(filepath.Join(r.options.OutputDirectory, logDirectoryName), 0o755); err != nil {
 		return err
 	}
+	if r.options.RecordsRoutes {
+		r.routeSampler = newRouteSampler(r.plan.Trace, r.plan.relayNames)
+	}
 	eventCounts, lastPublishLines := make([]int, len(r.plan.Relays)), make([]int, len(r.plan.Relays))
 	for _, event := range r.plan.localEvents {
 		eventCounts[event.Relay]++

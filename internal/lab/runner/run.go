@@ -49,6 +49,7 @@ type run struct {
 	cluster          *cluster // Nil on one machine.
 	network          *network
 	relaySpawner     *spawner
+	routeSampler     routeSampler
 	relayEnvironment []string
 	subscribeLimiter *rate.Limiter
 	relays           []*relay // Indexed like the trace's; nil for those of other hosts.

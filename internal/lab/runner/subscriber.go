@@ -205,6 +205,7 @@ func (s *subscriberSession) openSubscription(session *moqclient.Session, member 
 		OnFrame: func(frame forward.Frame) {
 			member.mutex.Lock()
 			defer member.mutex.Unlock()
+			checker.checkPayload(frame.Payload, s.relay.run.options.Frames.Bytes)
 			checker.checkFrame(frame.Payload, getTime(), longSilence)
 		},
 		OnEnd: func(error) {

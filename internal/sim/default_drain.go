@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/lab/trace"
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
+
+// defaultDrainLabel is the label of a mark with which current relays call their core as relay.Drain does
+// with the default drain-timeout. Without it they drain as with a drain-timeout of 0.
+const defaultDrainLabel = "default-drain"
+
+// renewalDuration equals the constant of the package relay.
+const renewalDuration = 5*time.Second - timing.Lease - timing.Resolution - timing.Tick
+
+// drainStep is a timer of a default drain.
+type drainStep struct {
+	process *process
+	runStep func()
+}
+
+func (d *drainStep) handleEvent(event) {
+	d.process.advanceClock()
+	d.runStep()
+	d.process.requestRun()
+}
+
+func (p *process) usesDefaultDrain() bool { return p.simulation.hasDefaultDrain && !p.isRelease }
+
+// movePublishers closes the sessions of the publishers that follow GOAWAY. The others leave theirs open.
+func (p *process) movePublishers() {
+	for _, name := range slices.Sorted(maps.Keys(p.publishers)) {
+		isSilent := p.drawBool(0.5) || p.isPaused
+		p.simulation.recordEvent(trace.Event{Type: trace.Unpublish, Time: p.simulation.now, Relay: p.index, Name: name, Silent: isSilent})
+		p.removePublisher(name, isSilent)
+	}
+}
+
+// startDefaultDrain schedules the end of the local renewals, and the handover that follows the wait for clients.
+func (p *process) startDefaultDrain() {
+	table := p.core.(currentCore).Table
+	p.scheduleEvent(renewalDuration, eventDrain, &drainStep{p, func() {
+		if table.StopLocalRenewals(); table.GetStatistics().LocalCount > 0 {
+			p.recordDeferredStop()
+			table.LeaveTrees()
+		}
+	}})
+	clientDuration := drawElement(p.random, config.DefaultDrainTimeout, p.drawDuration(0, config.DefaultDrainTimeout))
+	p.scheduleEvent(clientDuration, eventDrain, &drainStep{p, func() {
+		p.recordDeferredStop()
+		table.HandOverRoutes()
+	}})
+}
+
+// recordRelayEvent adds an event of p to the checker's timeline. There, a relay that waits for
+// its clients is running, because it carries routes as before. It ignores the same events as any draining relay.
+func (p *process) recordRelayEvent(applied trace.Event) {
+	switch {
+	case applied.Type == trace.Start || applied.Type == trace.Kill:
+		p.recordDeferredStop()
+	case applied.Type == trace.Stop && p.usesDefaultDrain() && !p.isDraining && !p.hasExited:
+		p.isAwaitingClients = true
+	case applied.Type == trace.Publish && p.isAwaitingClients: // It is refused, but the order of publish events defines the indexes of names.
+		p.simulation.recordEvent(applied)
+		p.simulation.recordEvent(trace.Event{Type: trace.Unpublish, Time: applied.Time, Relay: p.index, Name: applied.Name})
+	}
+	if !p.isAwaitingClients {
+		p.simulation.recordEvent(applied)
+	}
+}
+
+func (p *process) recordDeferredStop() {
+	if p.isAwaitingClients {
+		p.isAwaitingClients = false
+		p.simulation.recordEvent(trace.Event{Type: trace.Stop, Time: p.simulation.now, Relay: p.index})
+	}
+}
