@@ -5,7 +5,9 @@ package mesh_test
 import (
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"testing"
@@ -38,14 +40,30 @@ func TestScenariosKeepThePromises(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			lab := startLab(t, name)
-			lab.requireSuccess(t)
-			content, err := os.ReadFile(lab.getPath(report.JSONFileName))
-			require.NoError(t, err)
-			var result report.Report
-			require.NoError(t, json.Unmarshal(content, &result))
-			require.Positive(t, result.Subscribers.ReceivedFrames, lab.output.String())
-			require.Zero(t, result.Check.StalledSubscriptions, lab.output.String())
+			startLab(t, name).requireSuccessWithFrames(t)
 		})
 	}
+}
+
+func TestScenariosKeepThePromisesWithTheDefaultDrain(t *testing.T) {
+	// Before the parallel tests: a child that is forked during the write would make the script's exec fail with ETXTBSY.
+	wrapperPath := filepath.Join(t.TempDir(), "relay")
+	require.NoError(t, os.WriteFile(wrapperPath, fmt.Appendf(nil, "#!/bin/sh\nunset RELAYMESH_DRAIN_TIMEOUT\nexec '%s' \"$@\"\n", binaryPath), 0o755))
+	t.Parallel()
+	for _, source := range []string{"drain", "testdata/default-drain.toml"} {
+		t.Run(filepath.Base(source), func(t *testing.T) {
+			t.Parallel()
+			startLab(t, source, "--binary", wrapperPath).requireSuccessWithFrames(t)
+		})
+	}
+}
+
+func (l *labRun) requireSuccessWithFrames(t *testing.T) {
+	l.requireSuccess(t)
+	content, err := os.ReadFile(l.getPath(report.JSONFileName))
+	require.NoError(t, err)
+	var result report.Report
+	require.NoError(t, json.Unmarshal(content, &result))
+	require.Positive(t, result.Subscribers.ReceivedFrames, l.output.String())
+	require.Zero(t, result.Check.StalledSubscriptions, l.output.String())
 }
