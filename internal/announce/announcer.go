@@ -164,7 +164,7 @@ func (a *Announcer) findCandidates(first, current *routing.Publication) (newest,
 				p.RaiseGate(p.GetListedAt())
 			}
 		}
-		if gate := a.adjustGate(a.getGate(p)); isRouted && a.clock.Now-heardAt < timing.FreshAge && heardAt >= gate {
+		if gate := a.adjustGate(a.getGate(p)); isRouted && (a.clock.Now-heardAt < timing.FreshAge || p.HasSteadyForeignLease()) && heardAt >= gate {
 			if isNewer(p, ready) {
 				ready = p
 			}

@@ -80,9 +80,9 @@ type Link struct {
 	exportSignal   chan struct{}
 	proofReceivers proofReceivers
 	mediaStreams   streamBudget
-	// resubscriptions limits the proof subscriptions that overlap another one.
-	resubscriptions *rate.Limiter
-	versionOffset   uint64 // See frame.version.
+	// These limit the proof subscriptions and the queries that overlap another one of their broadcast.
+	resubscriptions, overlappingQueries *rate.Limiter
+	versionOffset                       uint64 // See frame.version.
 
 	// The fields below are guarded by Locker.
 	peer       *routing.Peer
@@ -130,18 +130,19 @@ type Statistics struct {
 // NewLinkLocked adds a link to the table. The caller must call Run and CloseLocked.
 func NewLinkLocked(config Config) *Link {
 	l := &Link{
-		Config:          config,
-		refreshSignal:   make(chan struct{}, 1),
-		resubscriptions: rate.NewLimiter(maxResubscriptionRate, maxResubscriptionRate),
-		versionOffset:   1<<60 + rand.Uint64N(1<<60),
-		exportSignal:    make(chan struct{}, 1),
-		peer:            config.Table.AddPeer(routing.PeerConfig{ID: config.PeerID, IsExternal: true, Owner: config.Owner, Cost: config.Cost, IsBackup: config.IsBackup}, nil, 0),
-		broadcasts:      map[string]*broadcast{},
-		dirtyNames:      map[string]struct{}{},
-		dueExports:      map[*broadcast]struct{}{},
-		responders:      map[*responder]struct{}{},
-		groups:          map[string]*claimGroup{},
-		responderClocks: map[responderClockKey]*responderClock{},
+		Config:             config,
+		refreshSignal:      make(chan struct{}, 1),
+		resubscriptions:    rate.NewLimiter(maxResubscriptionRate, maxResubscriptionRate),
+		overlappingQueries: rate.NewLimiter(maxOverlappingQueryRate, maxOverlappingQueryRate),
+		versionOffset:      1<<60 + rand.Uint64N(1<<60),
+		exportSignal:       make(chan struct{}, 1),
+		peer:               config.Table.AddPeer(routing.PeerConfig{ID: config.PeerID, IsExternal: true, Owner: config.Owner, Cost: config.Cost, IsBackup: config.IsBackup}, nil, 0),
+		broadcasts:         map[string]*broadcast{},
+		dirtyNames:         map[string]struct{}{},
+		dueExports:         map[*broadcast]struct{}{},
+		responders:         map[*responder]struct{}{},
+		groups:             map[string]*claimGroup{},
+		responderClocks:    map[responderClockKey]*responderClock{},
 	}
 	l.mediaStreams.setLimit(l.computeMediaLimitLocked())
 	l.ctx, l.cancel = context.WithCancelCause(config.Session.Context())

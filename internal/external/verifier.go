@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -29,6 +30,8 @@ const (
 	// foreignLeaseAge is the age of a foreign publisher's lease when its next confirmation is due. An external
 	// relay offers a vanished publisher until its idle timeout, so a confirmation counts as older than it is.
 	foreignLeaseAge = 1600 * time.Millisecond
+	// maxOverlappingQueryRate is per second and link.
+	maxOverlappingQueryRate = 250
 	// queryBufferBytes holds a typical answer to a query.
 	queryBufferBytes = 128
 
@@ -53,7 +56,8 @@ type verifier struct {
 	// The fields below are guarded by Link.Locker.
 	// heldGroup has the claim that is in the table, and pendingGroup one that is to replace it.
 	heldGroup, pendingGroup *claimGroup
-	isFollowing             bool // It is in followProofTrack.
+	isFollowing             bool        // It is in followProofTrack.
+	confirmedAt             timing.Time // When the latest query was sent that showed a foreign route.
 }
 
 // isHintNeededLocked is false while the table has an equal or better route over another link.
@@ -123,13 +127,36 @@ func (v *verifier) verifyCurrentRoute() error {
 	var delay time.Duration
 	v.runUnderLock(func() {
 		interval := l.getQueryIntervalLocked()
-		delay = sentAt + interval - l.Table.GetTime()
-		if v.handleEvidenceLocked(route.relays, evidence{provenAt: sentAt, heardAt: sentAt + interval - foreignLeaseAge}) {
+		if delay = sentAt + interval - l.Table.GetTime(); v.handleConfirmationLocked(route, sentAt) {
 			delay = minRetryDelay
+		}
+		// On a long link, further queries keep the interval while the next one is in flight.
+		for offset := interval; offset < l.RoundTrip && l.overlappingQueries.Allow(); offset += interval {
+			time.AfterFunc(offset, v.confirmForeignRoute)
 		}
 	})
 	wait.Sleep(v.ctx, delay)
 	return nil
+}
+
+// confirmForeignRoute leaves any result but a confirmation to verifyCurrentRoute.
+func (v *verifier) confirmForeignRoute() {
+	if route, sentAt, err := v.link.refreshHint(v.ctx, v.broadcast); err == nil && !route.isFromMesh() {
+		v.runUnderLock(func() {
+			if v.heldGroup != nil && !v.isFollowing {
+				v.handleConfirmationLocked(route, sentAt)
+			}
+		})
+	}
+}
+
+// handleConfirmationLocked ignores an answer that a later one has overtaken.
+func (v *verifier) handleConfirmationLocked(route announcement, sentAt timing.Time) (isTooOld bool) {
+	if sentAt < v.confirmedAt {
+		return false
+	}
+	v.confirmedAt = sentAt
+	return v.handleEvidenceLocked(route.relays, evidence{provenAt: sentAt, heardAt: sentAt + v.link.getQueryIntervalLocked() - foreignLeaseAge})
 }
 
 func (l *Link) getQueryIntervalLocked() time.Duration {

@@ -13,6 +13,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -178,20 +179,35 @@ func TestRouteThatBecomesShorterWithoutAnAnnouncementIsVerified(t *testing.T) {
 	waitUntil(t, "the external relay has a claim", func() bool { return edge.getPeer("external").ClaimsReceived == 1 })
 }
 
-func TestForeignNameStartsAtTheEndOfALongPath(t *testing.T) {
-	t.Parallel()
+// publishOverLongPath returns the relays of a path with a round trip of 1.89 s, and an observer at its end.
+func publishOverLongPath(t *testing.T) ([]*testRelay, *observer) {
 	relays := []*testRelay{startRelayWithExternalPeer(t), startRelay(t, "b"), startRelay(t, "c"), startRelay(t, "z")}
 	for _, r := range relays {
 		r.socket.applyChange(func() { r.socket.delay = 270 * time.Millisecond })
 	}
 	linkPath(t, relays...)
 	external, observer := linkMockExternal(t, relays[0], 0), relays[3].observeAll()
-	time.Sleep(2 * time.Second) // A foreign publisher counts as heard before the relays' start until then.
 	external.setRoute("x", newForeignRoute(""))
-	time.Sleep(3 * time.Second)
+	return relays, observer
+}
+
+func TestForeignNameStartsAtTheEndOfALongPath(t *testing.T) {
+	t.Parallel()
+	_, observer := publishOverLongPath(t)
+	observer.waitForEvents("x", active)
+}
+
+func TestForeignNameOutlastsAShortCutOfALongPath(t *testing.T) {
+	t.Parallel()
+	relays, observer := publishOverLongPath(t)
+	observer.waitForEvents("x", active)
+	relays[0].setCut(relays[1], true)
+	time.Sleep(600 * time.Millisecond)
+	relays[0].setCut(relays[1], false)
+	time.Sleep(timing.Lease)
 	var violation error
-	if len(observer.getEvents("x")) == 0 {
-		violation = fmt.Errorf("x is %s after 3 s", relays[3].getRoute("x").State)
+	if events := observer.getEvents("x"); len(events) > 1 {
+		violation = fmt.Errorf("events of x are %v after a cut of 0.6 s", events)
 	}
-	testsupport.ExpectFailure(t, violation)
+	testsupport.ExpectIntermittentFailure(t, violation)
 }

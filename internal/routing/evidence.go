@@ -345,5 +345,6 @@ func (o *origin) canEndWait() bool {
 			return true
 		}
 	}
-	return o.minGate == timing.Never && len(o.waiting) > 0 || !o.waiting.IsSubsetOf(o.routed)
+	return slices.ContainsFunc(o.routes, (*Route).hasSteadyForeignLease) ||
+		o.minGate == timing.Never && len(o.waiting) > 0 || !o.waiting.IsSubsetOf(o.routed)
 }

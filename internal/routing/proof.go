@@ -25,8 +25,9 @@ const longChainLength = 9
 const maxCandidates = 8
 
 type proofState struct {
-	provenAt, heardAt timing.Time // As received.
-	renewedAt         timing.Time // When heardAt last advanced.
+	provenAt, heardAt timing.Time   // As received.
+	renewedAt         timing.Time   // When heardAt last advanced.
+	renewalAge        time.Duration // The age of the lease just before that.
 	// vouchableAt is the heard time that this relay can send, from proofs or stamps, and vouchedAt the latest that it has sent.
 	vouchableAt, vouchedAt timing.Time
 
@@ -59,7 +60,7 @@ func (r *Route) improveProof(provenAt, heardAt timing.Time) {
 		return // A relay of the chain is draining, or cannot hear its peer. That answers no probe.
 	}
 	if heardAt > r.heardAt {
-		r.renewedAt = now
+		r.renewedAt, r.renewalAge = now, now-r.heardAt
 	}
 	r.provenAt, r.heardAt = max(r.provenAt, min(provenAt, now)), max(r.heardAt, min(heardAt, now))
 	switch {
@@ -93,7 +94,7 @@ func (r *Route) getHeardAt() timing.Time {
 // hasFreshEvidence also requires evidence from after the last loss, unless the route is in use.
 func (r *Route) hasFreshEvidence() bool {
 	stampedAt := r.origin.getHeardAt(r.members, len(r.chain), false)
-	return r.isConnected() && !r.isProbeOverdue() && (r.table.isFresh(max(r.heardAt, stampedAt)) || r.isDelayedByOverload()) &&
+	return r.isConnected() && !r.isProbeOverdue() && (r.table.isFresh(max(r.heardAt, stampedAt)) || r.isDelayedByOverload() || r.hasSteadyForeignLease()) &&
 		(!r.selected.IsEmpty() || max(r.provenAt, stampedAt) >= r.origin.lostAt-driftTolerance)
 }
 

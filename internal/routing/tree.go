@@ -95,7 +95,7 @@ func (o *origin) getPathThrough(p *Peer) path {
 	}
 	reported := n.path
 	if reported.depth == 0 && p.leases == nil && !p.isDraining {
-		if r := o.findShortestRoute(p); r != nil && o.table.isFresh(r.heardAt) {
+		if r := o.findShortestRoute(p); r != nil && (o.table.isFresh(r.heardAt) || r.hasSteadyForeignLease()) {
 			if reported = (path{uint16(len(r.chain) * unreportedHopCost), uint8(len(r.chain))}); !p.config.IsExternal {
 				reported.cost += 3 * backupCost // The peer may have lost its path, so any reported one is better.
 			}

@@ -1,0 +1,23 @@
+package routing
+
+import "github.com/relaymesh/relaymesh/internal/timing"
+
+// A foreign publisher counts as heard well before its proof was made, so on a long path its evidence is never fresh.
+// Freshness is to keep a lease from expiring before its renewal, which the last renewal shows as well.
+const (
+	// minForeignLag is the difference between the two times of a proof from which it is taken for a foreign publisher's.
+	minForeignLag = timing.SlowPublisherLag
+	// maxRenewalAge leaves the next renewal time to be late.
+	maxRenewalAge = timing.Lease - 2*timing.Tick
+)
+
+func (r *Route) hasSteadyForeignLease() bool {
+	return len(r.origin.listings) == 0 && r.provenAt-r.heardAt > minForeignLag &&
+		max(r.renewalAge, r.table.clock.Now-r.heardAt) < maxRenewalAge
+}
+
+// HasSteadyForeignLease reports whether the publication may start without fresh evidence, because its route renews the lease in time.
+func (p *Publication) HasSteadyForeignLease() bool {
+	r := p.getRoute()
+	return r != nil && r.hasSteadyForeignLease()
+}

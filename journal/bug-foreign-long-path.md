@@ -1,0 +1,11 @@
+# A foreign name never started at the end of a long path
+
+- **Found by** an independent model tester of the connectors, with the unmodified `moq-relay` 0.17.10.
+- **How it showed:** Behind four links of 235 ms, the name was `waiting_for_proof` after 40 s.
+- **Cause:** A foreign publisher counts as heard 1.35 s before its confirmation, and the path's round trip kept that above the 3 s of fresh evidence.
+- **Fix:** Such a name also starts once a renewal has arrived with 0.5 s of its lease left. Queries overlap on a long link, so renewals keep their interval.
+  Without the overlap, a name behind two links of 470 ms still did not start. A freshness of 3.6 s for all names passed the case too, but leaves other leases too little time.
+- **Test:** `TestForeignNameStartsAtTheEndOfALongPath`.
+- **Cost:** On a path of 1.2 s, which is beyond the limit, the name restarted once in 70 s.
+- **Still open:** The lease has about 1 s to spare on such a path. With 1% loss, one of three runs of 70 s had a false end, and behind two links of 470 ms the start took 3.18 s.
+  The 1.35 s cannot go, because `moq-relay` offers a vanished publisher until its idle timeout. `TestForeignNameOutlastsAShortCutOfALongPath` is expected to fail.
