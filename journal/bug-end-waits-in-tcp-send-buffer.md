@@ -5,4 +5,4 @@
 - **Cause:** Priorities applied only before the kernel, which held 500 KB.
 - **Fix:** Each connection has a `TCP_NOTSENT_LOWAT` of 4 KiB, on Linux and macOS. The listener no longer uses Multipath TCP, where that had no effect.
 - **Test:** `TestCongestedWebSocketLeavesItsBacklogToTheRelay`.
-- **Cost:** No Multipath TCP for clients. The end took 0.2 s.
+- **Cost:** No Multipath TCP for clients. The end took 0.12 to 0.34 s.
