@@ -19,6 +19,9 @@ const (
 	windowGain = 2
 )
 
+// windowQuarters is the largest window of each class, in quarters of that of bulk work.
+var windowQuarters = [routing.ClassCount]int{routing.ClassEnds: 16, routing.ClassStarts: 8, routing.ClassLateStarts: 5, routing.ClassBulk: 4}
+
 // window measures the rate at which the peer applies announcements.
 type window struct {
 	// recentBytes is the sum of the confirmed bytes, which decays within a round trip plus half a tick.
@@ -48,10 +51,10 @@ func (l *Link) handleConfirmation(consumedOffset uint64, isPeerOverloaded bool) 
 // rate if it is overloaded. Where leases depend on proofs they always do, since one burst can outlast a lease.
 func (l *Link) getWindowCredit(class routing.Class) int {
 	roundTripSeconds := l.config.Transport.GetMinRoundTrip().Seconds()
-	windowBytes := (baseWindowBytes + int(maxWindowBytesPerSecond*roundTripSeconds)) << (routing.ClassBulk - class)
+	windowBytes := (baseWindowBytes + int(maxWindowBytesPerSecond*roundTripSeconds)) * windowQuarters[class] / 4
 	if class != routing.ClassEnds && (l.clock.Now < l.limitedUntil || l.table.DependsOnProofs()) {
 		minBytes := max(minWindowBytes, l.getConfirmationBytes()) + int(minWindowBytesPerSecond*roundTripSeconds)
-		reservedBytes := 2 * quantumBytes * int(routing.ClassBulk-class)
+		reservedBytes := quantumBytes * int(routing.ClassBulk-class)
 		windowBytes = min(windowBytes, max(minBytes, int(windowGain*l.getRecentBytes()))+reservedBytes)
 	}
 	return windowBytes - int(l.producedOffset-l.confirmedOffset)

@@ -43,9 +43,10 @@ const (
 )
 
 const (
-	taskWriteEnds   = link.TaskWriteAnnounce + link.Task(routing.ClassEnds)
-	taskWriteStarts = link.TaskWriteAnnounce + link.Task(routing.ClassStarts)
-	taskWriteBulk   = link.TaskWriteAnnounce + link.Task(routing.ClassBulk)
+	taskWriteEnds       = link.TaskWriteAnnounce + link.Task(routing.ClassEnds)
+	taskWriteStarts     = link.TaskWriteAnnounce + link.Task(routing.ClassStarts)
+	taskWriteLateStarts = link.TaskWriteAnnounce + link.Task(routing.ClassLateStarts)
+	taskWriteBulk       = link.TaskWriteAnnounce + link.Task(routing.ClassBulk)
 )
 
 // Node is the protocol state of one relay.
@@ -151,8 +152,10 @@ func (n *Node) writeClaims() (byteCount int) {
 	if len(n.tasks[taskWriteEnds]) > 0 {
 		return n.runTasks(taskWriteStarts, 1)
 	}
-	byteCount = n.runTasks(taskWriteStarts, roundOutputBytes)
-	return byteCount + n.runTasks(taskWriteBulk, max(roundOutputBytes-byteCount, 1))
+	for task := taskWriteStarts; task <= taskWriteBulk; task++ {
+		byteCount += n.runTasks(task, max(roundOutputBytes-byteCount, 1))
+	}
+	return byteCount
 }
 
 // forwardLeases lets the relays of a path apply a storm, or recover from an outage, at the same time instead of in turn.
@@ -170,7 +173,8 @@ func (n *Node) hasUrgentWork() bool {
 }
 
 func (n *Node) hasBulkWork() bool {
-	return n.Table.HasQueuedReviews() || n.Announcer.HasBulkWork() || len(n.tasks[link.TaskReadAnnounce])+len(n.tasks[taskWriteStarts])+len(n.tasks[taskWriteBulk]) > 0
+	return n.Table.HasQueuedReviews() || n.Announcer.HasBulkWork() ||
+		len(n.tasks[link.TaskReadAnnounce])+len(n.tasks[taskWriteStarts])+len(n.tasks[taskWriteLateStarts])+len(n.tasks[taskWriteBulk]) > 0
 }
 
 // runTasks serves the links that wait for a task in turn, until they have handled limit bytes. With a limit of 0 each has one turn.

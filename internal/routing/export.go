@@ -16,9 +16,10 @@ type Class uint8
 
 // Values of Class.
 const (
-	ClassEnds   Class = iota
-	ClassStarts       // Claims of publications that have just started, or that have subscribers.
-	ClassBulk         // Table transfers, reroutes, withdrawals, and ends that a live set has delivered.
+	ClassEnds       Class = iota
+	ClassStarts           // Claims of publications that have just started, or that have subscribers.
+	ClassLateStarts       // First claims of publications that are younger than maxStartDelay.
+	ClassBulk             // Table transfers, reroutes, withdrawals, and ends that a live set has delivered.
 	ClassCount
 )
 
@@ -253,7 +254,7 @@ func (x *exporter) encodeOrigin() {
 			x.encodeMove(nil, surplus)
 			x.encodeRemovals(surplus, x.encoder.AppendWithdrawal)
 		} else if !isComplete || slices.ContainsFunc(n.exports, func(e *export) bool { return e.members.Intersects(surplus) }) {
-			x.queueOrigin(o, ClassBulk)
+			x.queueOrigin(o, x.class+1)
 		}
 		n.hasNames = n.hasNames && (!isComplete || x.encoder.IsFull())
 		t.releaseSet(allowed)
@@ -323,9 +324,8 @@ func (x *exporter) encodeClaims(r *Route, desired bitset.Set) (isComplete bool) 
 		desired.RemoveAll(e.members)
 		desired.AddAll(e.repeated)
 	}
-	if isComplete = true; x.class == ClassStarts {
-		urgent := x.table.copySet(o.recent)
-		urgent.AddAll(o.subscribed)
+	if isComplete = true; x.class != ClassBulk {
+		urgent := x.getUrgentSlots()
 		isComplete = desired.IsSubsetOf(urgent)
 		desired.RetainAll(urgent)
 		x.table.releaseSet(urgent)
@@ -348,7 +348,7 @@ func (x *exporter) encodeClaims(r *Route, desired bitset.Set) (isComplete bool) 
 		if holder := n.findHolder(slot); holder != nil {
 			holder.members.Remove(slot)
 			knowledge, x.needsBarrier = HoldsClaim, true
-		} else if n.hasNames && !o.recent.Contains(slot) {
+		} else if n.hasNames && !o.recent.slots.Contains(slot) {
 			knowledge = KnowsName
 		}
 		x.encoder.AppendClaim(claimed, r.chain, knowledge)

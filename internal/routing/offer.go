@@ -62,7 +62,7 @@ func (o *origin) getOffers(p *Peer) bitset.Set {
 	if p.isUnleased() && !p.isDraining && !o.table.isDraining {
 		lacking.Assign(o.offered)
 		if lacking.RetainAll(o.routed); o.table.isShortOfCPU { // A peer on the same host defers its claims of older publications.
-			lacking.RetainAll(o.recent)
+			lacking.RetainAll(o.recent.slots)
 		}
 		for _, r := range o.routes {
 			if r.peer == p {

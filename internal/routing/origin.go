@@ -35,8 +35,9 @@ type origin struct {
 	announced  bitset.Set
 	waiting    bitset.Set // For evidence.
 	subscribed bitset.Set
-	recent     bitset.Set // Publications that have just started.
-	newest     bitset.Set // Those that remain recent at rotateAt.
+
+	// recent has the publications that have just started, and lateStarts those that overload may still be delaying.
+	recent, lateStarts expiringSet
 
 	routes    []*Route
 	listings  []*listing
@@ -54,7 +55,6 @@ type origin struct {
 	// progressAt is when a claim last arrived, or when a live set last had no member without one.
 	progressAt    timing.Time
 	listedAt      timing.Time // When a live set last gained a member.
-	rotateAt      timing.Time
 	backupAskedAt timing.Time // When a single further peer was last asked.
 	// A waiting publication needs evidence from minGate or later, and some may need it from maxGate.
 	minGate, maxGate timing.Time
@@ -155,7 +155,7 @@ func (o *origin) reviewState() {
 	o.reviewRequests()
 	o.reviewOffers()
 	o.reviewDeferredEnds()
-	o.rotateRecent()
+	o.reviewStartPriorities()
 	o.reviewExpired()
 	o.sweepPublications()
 	o.removeIfUnused()
@@ -196,23 +196,6 @@ func (o *origin) applyEnds() {
 	for _, l := range o.listings {
 		l.live.RemoveAll(o.ended)
 		l.slow.RemoveAll(o.ended)
-	}
-}
-
-func (o *origin) addRecent(slot uint32) {
-	if len(o.recent) == 0 {
-		o.rotateAt = o.table.clock.Now + timing.NewPublicationAge
-	}
-	o.recent.Add(slot)
-	o.newest.Add(slot)
-}
-
-func (o *origin) rotateRecent() {
-	if now := o.table.clock.Now; len(o.recent) > 0 && now >= o.rotateAt {
-		o.recent, o.newest, o.rotateAt = o.newest, o.recent[:0], now+timing.NewPublicationAge
-	}
-	if len(o.recent) > 0 {
-		o.scheduleReview(o.rotateAt)
 	}
 }
 

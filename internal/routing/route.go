@@ -263,8 +263,10 @@ func (r *Route) removeUncovered(candidates bitset.Set) {
 func (o *origin) reportChanges(changed, wasRouted bitset.Set) {
 	t := o.table
 	class := ClassBulk
-	if changed.Intersects(o.recent) || changed.Intersects(o.subscribed) || o.hasFollowers && !changed.IsSubsetOf(o.routed) {
+	if changed.Intersects(o.recent.slots) || changed.Intersects(o.subscribed) || o.hasFollowers && !changed.IsSubsetOf(o.routed) {
 		class = ClassStarts
+	} else if changed.Intersects(o.lateStarts.slots) {
+		class = ClassLateStarts
 	}
 	o.queueExports(class)
 

@@ -213,9 +213,7 @@ func (o *origin) insertPublication(name []byte, hash uint32, id uint64, first *P
 		o.assignOrdinal(p)
 		o.addByID(p)
 	}
-	if t.IsNewID(id) && (id&bulkIDBit == 0 || !p.HasUniqueID() && !o.isLocal()) {
-		o.addRecent(p.slot)
-	}
+	o.prioritizeStart(p)
 	t.listener.HandleNewPublication(p)
 	return p
 }
@@ -288,8 +286,8 @@ func (o *origin) freePublication(p *Publication) {
 	}
 	o.allocated.Remove(p.slot)
 	o.ended.Remove(p.slot)
-	o.recent.Remove(p.slot)
-	o.newest.Remove(p.slot)
+	o.recent.removeSlot(p.slot)
+	o.lateStarts.removeSlot(p.slot)
 	o.waiting.Remove(p.slot)
 	o.subscribed.Remove(p.slot)
 	o.expired.Remove(p.slot)
