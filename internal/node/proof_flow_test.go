@@ -6,9 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/chain"
 	"github.com/relaymesh/relaymesh/internal/node"
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
 
 // newPathBehindRelease returns three relays in a line whose first link has no leases, and the second relay's side of the other link.
@@ -126,4 +128,16 @@ func TestEndsToAllPeersPrecedeClaims(t *testing.T) {
 	hub.Publish(names[nameCount:]...)
 	require.Equal(t, peerCount*nameCount, endCount)
 	require.Less(t, earlyClaimCount, endCount/8)
+}
+
+func TestRoutineProofCausesNoReview(t *testing.T) {
+	m, _ := newPathBehindRelease(t)
+	r := m.Relays[1]
+	m.Relays[0].Publish("live")
+	m.AdvanceTime(2 * timing.Lease)
+	requireNoFalseEnds(t, m.Relays[2])
+
+	r.GetEndpoint(m.Relays[0]).Link.GetPeer().HandleProof(control.Proof{Key: chain.EmptyKey, ProvenAt: m.Now, HeardAt: m.Now})
+	require.Equal(t, m.Now, r.FindAnnounced("live").GetHeardAt())
+	require.False(t, r.Table.NeedsReview())
 }

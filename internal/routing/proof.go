@@ -67,9 +67,19 @@ func (r *Route) improveProof(provenAt, heardAt timing.Time) {
 	case r.origin == nil:
 	case r.isRedundant() && !r.wasProbedRecently():
 		r.setFollowing(false)
+	case r.isRoutineRenewal():
+		r.origin.queueProofs()
 	default:
 		r.origin.handleNewEvidence()
 	}
+}
+
+// isRoutineRenewal reports whether a new proof only extends the lease of a working route, which the scheduled reviews will see.
+// A review for each proof of each origin would take a quarter of a relay's CPU time in a mixed mesh.
+func (r *Route) isRoutineRenewal() bool {
+	o := r.origin
+	return r.isWorking && !r.isDoubted && !r.selected.IsEmpty() && !r.wasProbedRecently() &&
+		!o.isLeasedPath && !o.isSelectionDue && !o.isTreeDue && !o.hasUnappliedEnds && !o.needsBackups && o.waiting.IsEmpty()
 }
 
 func (r *Route) wasProbedRecently() bool { return r.table.clock.Now-r.probedAt <= probeLifetime }
