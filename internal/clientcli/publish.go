@@ -130,9 +130,10 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 		for groupStartTime := time.Now(); ; {
 			select {
 			case line := <-lines:
-				startsGroup := time.Since(groupStartTime) >= lineGroupDuration && !isMoving(track)
+				wasMoving := isMoving(track)
+				startsGroup := time.Since(groupStartTime) >= lineGroupDuration && !wasMoving
 				err := writeLine(ctx, track, line, startsGroup)
-				if startsGroup {
+				if startsGroup || wasMoving {
 					groupStartTime = time.Now()
 				}
 				flushTrack = flushOwnTrack

@@ -16,6 +16,9 @@ var errEarlierProduction = errors.New("upstream completed an earlier production 
 type upstreamEnd struct {
 	finTime   time.Time // Zero before FIN.
 	hasFailed bool      // The subscribe stream ended without FIN.
+	// probeTime is the start of the latest round trips that an upstream without a report has answered.
+	probeTime time.Time
+	isProbing bool
 
 	// The fields below are those of the delivery report.
 	code          uint64 // v1.ReportCompleted or v1.ReportPublisherLeft, or 0 without a report.
@@ -65,6 +68,12 @@ func (u *upstream) getRemainingWaitLocked() (remaining time.Duration, hasAllGrou
 	case u.hasFINLocked() && !isUnreported && !isReading && u.hasReportedGroupsLocked():
 		return 0, true
 	// Without a report, nothing but a pause shows that no group is in flight.
+	case isUnreported && !isReading && !u.hasAnsweredDuringPauseLocked():
+		if u.session.transport.Context().Err() != nil {
+			return 0, false
+		}
+		u.probePauseLocked()
+		return stallTimeout - idleDuration, false
 	case isUnreported && !isReading && t.cache.getResumeOption() < t.cache.getEndSequence():
 		return gapTimeout - idleDuration, true
 	case isUnreported && !isReading:

@@ -306,3 +306,17 @@ func runRandomCompletion(t *testing.T, random *rand.Rand) {
 	mesh.convergeRoutes()
 	recorder.requireCompletion(t, source.frameCount)
 }
+
+func TestFINWithoutAReportWaitsForTheGroupsOfALongRoundTrip(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const roundTrip = 600 * time.Millisecond
+		relay, link := newRelay(t), transporttest.NewLink(t, transporttest.Options{Delay: roundTrip / 2})
+		relay.setRoute(Route{State: RouteActive, PublicationID: firstPublication, Upstream: relay.serveSession(link.Listener, SessionConfig{})})
+		recorder, source := startViewer(t, relay), &scriptedSource{t: t, session: link.Dialer}
+		source.acceptRequest()
+		require.NoError(t, source.stream.Close())
+		source.sendGroups(roundTrip, 0, 1, 2, 3, 4)
+		advanceTime(10 * time.Second)
+		recorder.requireCompletion(t, 5)
+	})
+}

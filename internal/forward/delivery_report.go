@@ -1,9 +1,7 @@
 package forward
 
 import (
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -14,13 +12,15 @@ import (
 // delivery is what a downstream has sent. FIN can overtake any group, so a subscriber
 // that has requested a delivery report is told what to wait for, and answers with FIN once it has that.
 type delivery struct {
-	isReported   bool
-	resumeOffset int // The bytes of the start group that the subscriber has.
-	streamCount  uint64
-	sentRanges   []groupRange // The latest groups whose streams were ended with FIN.
-	writeTime    time.Time    // When the latest write of a group returned.
-	hasLoss      bool
-	unsentLoss   groupRange
+	isReported    bool
+	resumeOffset  int // The bytes of the start group that the subscriber has.
+	streamCount   uint64
+	sentRanges    []groupRange // The latest groups whose streams were ended with FIN.
+	writeTime     time.Time    // When the latest write of a group returned.
+	finTime       time.Time    // When the latest group stream was ended.
+	confirmedTime time.Time    // Earlier writes have arrived.
+	hasLoss       bool
+	unsentLoss    groupRange
 }
 
 // readReportRequest applies the marker of a SUBSCRIBE. A peer's maximum latency is a publication ID, so it sets the ordered flag instead.
@@ -56,7 +56,9 @@ func (d *downstream) getStartOffsetLocked(g *group) int {
 // recordWriteLocked follows each successful write of g. isLast is set if it ended the stream.
 func (d *downstream) recordWriteLocked(g *group, isLast bool, now time.Time) {
 	report := &d.delivery
-	report.writeTime = now
+	if report.writeTime = now; isLast {
+		report.finTime = now
+	}
 	d.track.writer.notifyProgress()
 	if !isLast || !report.isReported {
 		return
@@ -126,19 +128,4 @@ func (d *downstream) countUnsentBytesLocked() (byteCount int) {
 		byteCount += w.group.endOffset - w.offset
 	}
 	return byteCount
-}
-
-// checkAcknowledgementLocked reports a produced track's frames as undelivered if err, which ended
-// the subscription, leaves that open. A later subscription, as after a move to another relay, continues the track instead.
-func (d *downstream) checkAcknowledgementLocked(err error) {
-	t := d.track
-	if t.writer == nil || errors.Is(err, io.EOF) || d.offeredBelow == 0 || d.number < t.writer.lastDownstreamNumber {
-		return
-	}
-	reset, hasCode := errors.AsType[*transport.Error](err)
-	hasSessionFailed := !d.isRemoved && (!hasCode || reset.IsSession)
-	mayBeInFlight := t.isEnding || time.Since(d.delivery.writeTime) < stallTimeout
-	if (d.delivery.isReported || hasSessionFailed) && mayBeInFlight || d.countUnsentBytesLocked() > 0 {
-		t.reportUndeliveredLocked(fmt.Errorf("the subscription ended before the relay acknowledged its frames: %w", err))
-	}
 }

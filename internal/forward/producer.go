@@ -32,6 +32,8 @@ type TrackWriter struct {
 	nextSequence         uint64
 	progress             chan struct{} // Wakes WaitForSubscribers.
 	lastDownstreamNumber int64         // That of the track's latest subscription.
+	unconfirmedGroup     *group
+	unconfirmedCause     error
 }
 
 func (t *track) startProducerLocked(produce Producer) {

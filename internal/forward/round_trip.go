@@ -2,6 +2,7 @@ package forward
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -44,4 +45,39 @@ func waitForRetransmissions(ctx context.Context, session transport.Session) erro
 		}
 	}
 	return nil
+}
+
+// hasAnsweredDuringPauseLocked reports whether the pause since the track's last data is not one of the
+// connection, such as a cut or a wait for credit. A session that was closed on purpose has nothing more to send.
+func (u *upstream) hasAnsweredDuringPauseLocked() bool {
+	_, isClosed := errors.AsType[*transport.Error](context.Cause(u.session.transport.Context()))
+	return isClosed || !u.end.probeTime.IsZero() && !u.end.probeTime.Before(u.track.cache.lastWriteTime)
+}
+
+func (u *upstream) probePauseLocked() {
+	if u.end.isProbing {
+		return
+	}
+	u.end.isProbing = true
+	go func() {
+		startTime := time.Now()
+		err := u.waitForRoundTrips()
+		u.track.broadcast.mutex.Lock()
+		defer u.track.broadcast.mutex.Unlock()
+		if u.end.isProbing = false; err == nil {
+			u.end.probeTime = startTime
+			u.track.reviewEndLocked()
+		}
+	}()
+}
+
+func (u *upstream) waitForRoundTrips() error {
+	if client, isClient := u.session.transport.(transport.ClientSession); isClient {
+		return client.GetPinger().WaitForRoundTrips(u.ctx, transport.RetransmissionRoundTripCount)
+	}
+	if peer, isPeer := u.session.transport.(transport.PeerSession); isPeer && u.session.config.IsExternal { // It has no heartbeats to acknowledge.
+		wait.Sleep(u.ctx, transport.RetransmissionRoundTripCount*peer.GetStatistics().SmoothedRoundTrip)
+		return u.ctx.Err()
+	}
+	return waitForRetransmissions(u.ctx, u.session.transport)
 }

@@ -104,6 +104,7 @@ func (t *track) releaseSourceLocked() {
 	t.current.releaseSubscription()
 	t.previous.releaseSubscription()
 	if t.writer != nil {
+		t.writer.resolveUnconfirmedGroupLocked()
 		t.writer.cancel()
 	}
 }

@@ -156,6 +156,7 @@ func (t *track) addDownstreamLocked(d *downstream) {
 	if t.isSourceReadyLocked() {
 		d.acceptSubscriptionLocked()
 	}
+	t.writer.resolveUnconfirmedGroupLocked()
 	if t.isFinished {
 		d.finishSubscriptionLocked()
 	}

@@ -70,6 +70,7 @@ func NewPublisher() *Publisher {
 
 // GetDeliveryError returns the first cause for which frames of a subscribed track may not have reached a relay, or nil.
 func (p *Publisher) GetDeliveryError() error {
+	p.forwarder.ReportUnconfirmedGroups()
 	if err := p.deliveryError.Load(); err != nil {
 		return *err
 	}

@@ -105,7 +105,7 @@ func (s *Session) serveStream(stream transport.Stream) {
 		}
 	case streamType == v1.StreamGoaway:
 		if _, err := v1.ReadMessage(stream, v1.ParseGoaway); err == nil {
-			s.goawayOnce.Do(func() { close(s.goaway) })
+			s.goawayOnce.Do(s.handleGoaway)
 		}
 	case streamType == v1.StreamRefusal && s.onRefusal != nil:
 		for {
@@ -118,4 +118,11 @@ func (s *Session) serveStream(stream transport.Stream) {
 		}
 	}
 	transport.ResetStream(stream, transport.CodeCancelled)
+}
+
+func (s *Session) handleGoaway() {
+	close(s.goaway)
+	if s.media.CountSubscriptions() > 0 {
+		go s.publisher.forwarder.ConfirmWrites(s.media) // The relay will close the session without an acknowledgement.
+	}
 }

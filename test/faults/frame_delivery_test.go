@@ -141,6 +141,23 @@ func TestPublishSkipsNoLineDuringAMove(t *testing.T) {
 	pipeline.waitForEveryLine(t)
 }
 
+func TestPublishSucceedsAcrossADrainAndRestartOfItsOnlyRelay(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t, "a")
+	pipeline := startLinePipeline(t, relay.clientAddress, relay.clientAddress)
+	require.NoError(t, relay.Signal(syscall.SIGTERM))
+	for range 100 {
+		pipeline.writeLines(t, 1)
+		time.Sleep(20 * time.Millisecond)
+	}
+	_, err := relay.Wait()
+	require.NoError(t, err)
+	relay.startProcess(t)
+	pipeline.writeLines(t, 1)
+	pipeline.closeInput(t, 0)
+	pipeline.waitForEveryLine(t)
+}
+
 func TestCommandsFailForANameOutsideTheGrant(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
