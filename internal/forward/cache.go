@@ -38,6 +38,8 @@ type group struct {
 	arrivalFlow   time.Duration // The cache's flowDuration when the gap before the group last changed.
 	// firstFrameBytes is the size of the first FRAME message, or 0 before it has begun.
 	firstFrameBytes int
+	// lastFrameOffset is the start of the last frame from an upstream. A resumed stream repeats that frame, which detects a reused group number.
+	lastFrameOffset int
 	handlerProgress
 }
 

@@ -3,6 +3,7 @@ package forward
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -221,6 +223,7 @@ func TestPreviousPeerDeliversWhileTheNewOneRepeatsALongGroup(t *testing.T) {
 		d, source := newDiamond(t, 8), &finiteSource{frameCount: 150, groupFrameCount: 150, frameBytes: 5000, interval: frameInterval}
 		buildRoute(newPublisher(t, source.produceFrames), d.origin)
 		connectSlowly(d.origin, d.edge, 150_000)
+		d.origin.sessions[d.edge].config.IsPeer = false // It then ignores the request for a delivery report, as an earlier release does.
 		recorder := d.viewer.startRecorder()
 		advanceTime(8 * time.Second)
 		d.edge.routeThrough(d.origin, firstPublication)
@@ -229,6 +232,43 @@ func TestPreviousPeerDeliversWhileTheNewOneRepeatsALongGroup(t *testing.T) {
 		advanceTime(4 * time.Second)
 		require.Zero(t, d.transit.CountPeerSubscriptions())
 	})
+}
+
+func TestRerouteToAnotherPeerDoesNotRepeatTheCurrentGroup(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		d, source := newDiamond(t, 8), &finiteSource{frameCount: 150, groupFrameCount: 150, frameBytes: 5000, interval: frameInterval}
+		buildRoute(newPublisher(t, source.produceFrames), d.origin)
+		connectSlowly(d.origin, d.edge, 100_000)
+		recorder := d.viewer.startRecorder()
+		advanceTime(8 * time.Second)
+		d.transitDownstreamLink.Close()
+		d.edge.routeThrough(d.origin, firstPublication)
+		advanceTime(time.Second)
+		require.Greater(t, len(recorder.getFrames()), 85)
+		advanceTime(10 * time.Second)
+		recorder.requireCompletion(t, source.frameCount)
+	})
+}
+
+// An ended publication has no routes, so the edge relay cannot fetch the rest from the origin.
+func TestCompletionSurvivesARouteFailureAfterThePublisherHasLeft(t *testing.T) {
+	var violation error
+	runInVirtualTime(t, func(t *testing.T) {
+		d, source := newDiamond(t, 8), &finiteSource{frameCount: 20, groupFrameCount: 5, interval: 50 * time.Millisecond}
+		publisher := newPublisher(t, source.produceFrames)
+		buildRoute(publisher, d.origin)
+		recorder := d.viewer.startRecorder()
+		advanceTime(time.Second)
+		d.transitDownstreamLink.Cut()
+		advanceTime(time.Second)
+		endPublication(publisher, d.origin, d.transit, d.standby, d.edge, d.viewer)
+		advanceTime(time.Minute)
+		require.Len(t, recorder.getResults(), 1)
+		if err := recorder.getResults()[0]; errors.Is(err, ErrBroadcastEnded) {
+			violation = fmt.Errorf("the subscriber of a completed track had %d of %d frames, and only the result: %w", len(recorder.getFrames()), source.frameCount, err)
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
 }
 
 func TestAnswerOfAPublisherThatHasPublishedAgainIsRefused(t *testing.T) {

@@ -13,13 +13,14 @@ type frameScanner struct {
 	remainingBytes uint64 // Of the current frame's payload.
 	frameCount     *atomic.Uint64
 	hasFrameEnd    bool // The latest batch completed a frame.
+	lastFrameIndex int  // Where in the latest batch its last frame starts, or -1 if none does.
 }
 
 // scanBatch checks the frame sizes in batch and rewrites them, in place, in their
 // shortest encoding, which makes offsets independent of the route. It does not
 // consume an incomplete size.
 func (s *frameScanner) scanBatch(batch []byte) (canonical []byte, consumedBytes int, err error) {
-	canonical, s.hasFrameEnd = batch[:0], false
+	canonical, s.hasFrameEnd, s.lastFrameIndex = batch[:0], false, -1
 	for consumedBytes < len(batch) {
 		if s.remainingBytes == 0 {
 			payloadBytes, prefixBytes, err := v1.ParseVarint(batch[consumedBytes:])
@@ -29,6 +30,7 @@ func (s *frameScanner) scanBatch(batch []byte) (canonical []byte, consumedBytes 
 			if payloadBytes > MaxFrameBytes {
 				return nil, 0, &transport.Error{Code: transport.CodeFrameTooLarge}
 			}
+			s.lastFrameIndex = len(canonical)
 			canonical = v1.AppendVarint(canonical, payloadBytes)
 			consumedBytes += prefixBytes
 			s.remainingBytes = payloadBytes

@@ -146,7 +146,7 @@ func (u *upstream) readFrames(stream io.Reader, g *group) error {
 		if err != nil {
 			return err
 		}
-		if len(batch) > 0 && !u.storeBatch(g, offset, batch, scanner.hasFrameEnd) {
+		if len(batch) > 0 && !u.storeBatch(g, offset, batch, &scanner) {
 			return nil
 		}
 		offset += len(batch)
@@ -174,25 +174,27 @@ func (u *upstream) readFrames(stream io.Reader, g *group) error {
 	}
 }
 
-func (u *upstream) storeBatch(g *group, offset int, batch []byte, hasFrameEnd bool) (needsMore bool) {
+func (u *upstream) storeBatch(g *group, offset int, batch []byte, scanner *frameScanner) (needsMore bool) {
 	t := u.track
 	t.broadcast.mutex.Lock()
-	needsMore = u.storeBatchLocked(g, offset, batch, hasFrameEnd)
+	needsMore = u.storeBatchLocked(g, offset, batch, scanner)
 	t.broadcast.mutex.Unlock()
 	t.broadcast.forwarder.enforceCacheLimit()
 	return needsMore
 }
 
-func (u *upstream) storeBatchLocked(g *group, offset int, batch []byte, hasFrameEnd bool) (needsMore bool) {
+func (u *upstream) storeBatchLocked(g *group, offset int, batch []byte, scanner *frameScanner) (needsMore bool) {
 	t := u.track
 	if t.isFinished || g.state == groupAbandoned {
 		return false
 	}
-	if err := t.writeGroupLocked(g, offset, batch, hasFrameEnd); err != nil {
+	if err := t.writeGroupLocked(g, offset, batch, scanner.hasFrameEnd); err != nil {
 		t.closeTrackLocked(err)
 		return false
 	}
-	u.readBytes += len(batch)
+	if u.readBytes += len(batch); scanner.lastFrameIndex >= 0 {
+		g.lastFrameOffset = max(g.lastFrameOffset, offset+scanner.lastFrameIndex)
+	}
 	if subscription := t.key.subscription; subscription != nil && subscription.queueGroupLocked(g) {
 		subscription.startDeliveryLocked()
 	}

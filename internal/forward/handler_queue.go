@@ -13,13 +13,11 @@ import (
 // the cache. In their streams they would use up the connection's flow control credit, and block its other streams.
 type handlerProgress struct {
 	deliveredOffset int
-	lastFrameOffset int  // The start of the last delivered frame. A resumed stream repeats that frame, which detects a reused group number.
 	isPending       bool // The group is in Subscription.pendingGroups.
 	pendingSince    time.Time
 
 	// The fields below belong to the goroutine that runs deliverFrames.
 	deliveredFrameCount int
-	lastFrameBytes      int
 	partialFrame        []byte
 }
 
@@ -95,7 +93,6 @@ func (s *Subscription) deliverFrames() {
 		mutex.Unlock()
 		s.deliverCompleteFrames(g, data)
 		mutex.Lock()
-		g.lastFrameOffset = g.deliveredOffset - len(g.partialFrame) - g.lastFrameBytes
 	}
 	isClosed := s.track.isClosed
 	if s.isDelivering = isClosed; isClosed {
@@ -127,7 +124,7 @@ func (s *Subscription) deliverCompleteFrames(g *group, data []byte) {
 		if err != nil {
 			return
 		}
-		g.partialFrame, g.lastFrameBytes = g.partialFrame[byteCount:], byteCount
+		g.partialFrame = g.partialFrame[byteCount:]
 		g.deliveredFrameCount++
 		s.handler.OnFrame(frame)
 	}

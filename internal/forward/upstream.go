@@ -132,6 +132,7 @@ func (u *upstream) sendSubscribe() (transport.Stream, error) {
 	switch config := u.session.config; {
 	case config.IsPeer:
 		request.Options.Ordered = true // It requests the delivery report.
+		request.Options.EndGroup = v1.EncodePeerResumeOffset(uint64(u.resumeOffset))
 		if t.key.publicationID >= minNamedPublicationID {
 			request.Options.MaxLatencyMilliseconds = t.key.publicationID
 		}

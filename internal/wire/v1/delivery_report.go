@@ -36,3 +36,19 @@ func (o Options) DecodeMarker(marker uint64) (argument uint64, hasMarker bool) {
 	}
 	return o.MaxLatencyMilliseconds >> markerBits, true
 }
+
+// EncodePeerResumeOffset returns the end group with which a peer requests the start group from offset. A relay that reads it as a limit never reaches it.
+func EncodePeerResumeOffset(offset uint64) uint64 {
+	if offset == 0 {
+		return 0
+	}
+	return MaxVarint - offset
+}
+
+// DecodePeerResumeOffset returns the argument of EncodePeerResumeOffset, or 0 for an ordinary end group.
+func (o Options) DecodePeerResumeOffset() uint64 {
+	if offset := MaxVarint - o.EndGroup; offset <= MaxPortableID {
+		return offset
+	}
+	return 0
+}
