@@ -27,7 +27,7 @@ type delivery struct {
 func (d *downstream) readReportRequest() {
 	if d.session.config.IsPeer {
 		d.delivery.isReported, d.options.Ordered = d.options.Ordered, false
-		if resumeOffset := d.options.DecodePeerResumeOffset(); resumeOffset > 0 && d.delivery.isReported {
+		if resumeOffset := v1.DecodePeerResumeOffset(d.options.EndGroup); resumeOffset > 0 && d.delivery.isReported {
 			d.delivery.resumeOffset, d.options.EndGroup = int(resumeOffset), 0
 		}
 		return

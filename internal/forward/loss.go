@@ -49,6 +49,9 @@ func (d *downstream) recordLossLocked(lost groupRange) {
 		d.track.reportUndeliveredLocked(errEvictedUnsent)
 	}
 	if d.delivery.isReported { // At once, because the subscriber may complete the track on another route.
+		if lost.end == allGroups.end { // Strict decoders accept no integer above v1.MaxPortableID.
+			lost.end = min(max(v1.MaxPortableID, lost.first, d.track.cache.getNewestOption())+1, allGroups.end)
+		}
 		d.delivery.unsentLoss.extendRange(lost)
 		d.flushResponsesLocked()
 	}

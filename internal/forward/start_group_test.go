@@ -78,3 +78,13 @@ func TestFINOfASubscriberWithoutADeliveryReportFollowsTheGroupsThatACutHasDelaye
 		require.EqualValues(t, source.frameCount, groupCount.Load())
 	})
 }
+
+// The relays of earlier releases never set the ordered flag.
+func TestPeerThatRequestsNoDeliveryReportGetsNone(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		relay := newRelay(t)
+		buildRoute(newPublisher(t, (&finiteSource{frameCount: 3, groupFrameCount: 1}).produceFrames), relay)
+		_, peer := relay.connectScriptedClient(SessionConfig{IsRelay: true, IsPeer: true}, transporttest.Options{})
+		requireResponsesAndFIN(t, sendSubscribe(t, peer, 1, v1.Options{MaxLatencyMilliseconds: firstPublication}), newOK(0+1, firstPublication))
+	})
+}

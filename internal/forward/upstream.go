@@ -29,6 +29,7 @@ type upstream struct {
 	session    *Session
 	id         uint64
 	startGroup uint64
+	endGroup   uint64
 	ctx        context.Context // Cancelled by releaseSubscription.
 	cancel     context.CancelCauseFunc
 	accepted   chan struct{} // Closed after acceptTime is set.
@@ -62,6 +63,10 @@ func (t *track) startUpstreamLocked(session *Session) *upstream {
 		if g := t.cache.findGroup(u.startGroup - 1); g != nil {
 			u.resumeOffset = g.lastFrameOffset
 		}
+	}
+	if session.config.IsPeer {
+		u.endGroup = v1.EncodePeerResumeOffset(u.startGroup, uint64(u.resumeOffset))
+		u.resumeOffset = int(v1.DecodePeerResumeOffset(u.endGroup))
 	}
 	session.addUpstream(u)
 	t.broadcast.forwarder.executor.submitTask(func() {
@@ -132,7 +137,7 @@ func (u *upstream) sendSubscribe() (transport.Stream, error) {
 	switch config := u.session.config; {
 	case config.IsPeer:
 		request.Options.Ordered = true // It requests the delivery report.
-		request.Options.EndGroup = v1.EncodePeerResumeOffset(uint64(u.resumeOffset))
+		request.Options.EndGroup = u.endGroup
 		if t.key.publicationID >= minNamedPublicationID {
 			request.Options.MaxLatencyMilliseconds = t.key.publicationID
 		}

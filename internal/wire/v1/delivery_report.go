@@ -37,18 +37,22 @@ func (o Options) DecodeMarker(marker uint64) (argument uint64, hasMarker bool) {
 	return o.MaxLatencyMilliseconds >> markerBits, true
 }
 
-// EncodePeerResumeOffset returns the end group with which a peer requests the start group from offset. A relay that reads it as a limit never reaches it.
-func EncodePeerResumeOffset(offset uint64) uint64 {
-	if offset == 0 {
+// minResumeEndGroup is the lowest end group that holds a peer's resume offset.
+const minResumeEndGroup = 1 << 52
+
+// EncodePeerResumeOffset returns the end group with which a peer requests startGroup from offset. An earlier
+// release reads it as a limit, so the result is 0, for the whole group, if the track's sequence numbers could reach it.
+func EncodePeerResumeOffset(startGroup, offset uint64) uint64 {
+	if offset == 0 || startGroup >= minResumeEndGroup {
 		return 0
 	}
-	return MaxVarint - offset
+	return MaxPortableID - offset
 }
 
-// DecodePeerResumeOffset returns the argument of EncodePeerResumeOffset, or 0 for an ordinary end group.
-func (o Options) DecodePeerResumeOffset() uint64 {
-	if offset := MaxVarint - o.EndGroup; offset <= MaxPortableID {
-		return offset
+// DecodePeerResumeOffset returns the offset in a result of EncodePeerResumeOffset, or 0 for an ordinary end group.
+func DecodePeerResumeOffset(endGroup uint64) uint64 {
+	if endGroup < minResumeEndGroup || endGroup > MaxPortableID {
+		return 0
 	}
-	return 0
+	return MaxPortableID - endGroup
 }
