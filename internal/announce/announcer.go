@@ -230,10 +230,11 @@ func isSuccessor(p, hidden *routing.Publication) bool {
 	return p.ID > hidden.ID && !p.WasAnnounced && p.IsYoungerThanLease()
 }
 
-// applyGate makes p wait for evidence from after the end of hidden. A successor whose
-// claim arrives together with that end is a takeover, and its name is never absent.
+// applyGate makes p wait for evidence from after the end of hidden. A successor at the same origin
+// whose claim arrives together with that end is a takeover, and its name is never absent.
 func (a *Announcer) applyGate(p, hidden *routing.Publication) {
-	if p.RaiseGate(hidden.Gate); hidden.GetOwnGate() == a.clock.Now && !p.IsTakingOver && isSuccessor(p, hidden) {
+	p.RaiseGate(hidden.Gate)
+	if hidden.GetOwnGate() == a.clock.Now && p.GetOriginID() == hidden.GetOriginID() && !p.IsTakingOver && isSuccessor(p, hidden) {
 		if a.succeededAt != a.clock.Now {
 			a.successors.Clear()
 			a.succeededAt = a.clock.Now

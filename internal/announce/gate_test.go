@@ -132,3 +132,19 @@ func TestTakeoverWaitsForATableThatIsStillArriving(t *testing.T) {
 	require.Equal(t, []string{"-x", "+x"}, readEventsFor(m, watcher, 10*time.Second))
 	require.Equal(t, newest.ID, watcher.Hops["x"][1])
 }
+
+func TestClaimInTheRoundOfAnEndIsATakeoverOnlyAtTheSameOrigin(t *testing.T) {
+	for _, isSameOrigin := range []bool{false, true} {
+		m := nodetest.NewPath(t, 3, false)
+		first, edge, second := m.Relays[0], m.Relays[1], m.Relays[2]
+		watcher, expected := edge.AddWatcher(""), []string{"-live"}
+		if isSameOrigin {
+			second, expected = first, append(expected, "+live")
+		}
+		first.Publish("live")
+		require.Equal(t, []string{"+live"}, readEventsFor(m, watcher, time.Second+nodetest.Step))
+		first.Unpublish("live")
+		second.Publish("live")
+		require.Equal(t, expected, watcher.ReadEvents())
+	}
+}
