@@ -90,8 +90,8 @@ func TestEveryEventTypeIsAppliedAndObserved(t *testing.T) {
 	}
 }
 
+// It is not parallel, because its busy process would compete with the relays of other tests.
 func TestNoProcessOutlivesTheLab(t *testing.T) {
-	t.Parallel()
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGINT} {
 		lab := startLab(t, writePairTrace(t, `{"type":"pause","time_ms":0,"relay":"a"}`, `{"type":"end","time_ms":600000}`),
 			"--cpu-load", "1", "--relay-nice", "1") // A positive value selects the scheduling policy of the default.

@@ -46,9 +46,7 @@ func TestScenariosKeepThePromises(t *testing.T) {
 }
 
 func TestScenariosKeepThePromisesWithTheDefaultDrain(t *testing.T) {
-	// Before the parallel tests: a child that is forked during the write would make the script's exec fail with ETXTBSY.
-	wrapperPath := filepath.Join(t.TempDir(), "relay")
-	require.NoError(t, os.WriteFile(wrapperPath, fmt.Appendf(nil, "#!/bin/sh\nunset RELAYMESH_DRAIN_TIMEOUT\nexec '%s' \"$@\"\n", binaryPath), 0o755))
+	wrapperPath := writeRelayWrapper(t, binaryPath, "unset RELAYMESH_DRAIN_TIMEOUT")
 	t.Parallel()
 	for _, source := range []string{"drain", "testdata/default-drain.toml"} {
 		t.Run(filepath.Base(source), func(t *testing.T) {
@@ -66,4 +64,12 @@ func (l *labRun) requireSuccessWithFrames(t *testing.T) {
 	require.NoError(t, json.Unmarshal(content, &result))
 	require.Positive(t, result.Subscribers.ReceivedFrames, l.output.String())
 	require.Zero(t, result.Check.StalledSubscriptions, l.output.String())
+}
+
+// writeRelayWrapper returns a script that runs shellCommand and then relayPath. Call it before t.Parallel:
+// a child that is forked during the write would make the script's exec fail with ETXTBSY.
+func writeRelayWrapper(t *testing.T, relayPath, shellCommand string) string {
+	path := filepath.Join(t.TempDir(), "relay")
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "#!/bin/sh\n%s\nexec '%s' \"$@\"\n", shellCommand, relayPath), 0o755))
+	return path
 }

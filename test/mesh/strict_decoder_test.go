@@ -22,6 +22,13 @@ const (
 	maxSegmentCount = 32
 )
 
+// The negotiation of a delivery report and its error codes, from docs/wire-v1.md.
+const (
+	reportConfirmationMarker = 15_020
+	firstReportCode          = 0x2400
+	lastReportCode           = 0x2403
+)
+
 // strictDecoder decodes one direction of one moq-lite-04 stream. It shares no code with the relay's
 // codec, and refuses whatever any implementation refuses, and every encoding that is not canonical.
 type strictDecoder struct {
@@ -29,6 +36,8 @@ type strictDecoder struct {
 	err  error // The first one. It is io.ErrUnexpectedEOF if data ends inside a message.
 	// messageCounts is keyed by a description of the message.
 	messageCounts map[string]int
+	marker        uint16 // The low bits of the last maximum latency.
+	isOrdered     bool   // The last ordered flag, with which a peer requests a delivery report.
 }
 
 func (d *strictDecoder) requireCondition(isMet bool, format string, arguments ...any) {
@@ -90,9 +99,40 @@ func (d *strictDecoder) readMessage(readFields func(body *strictDecoder) string)
 }
 
 func (d *strictDecoder) readOptions() string {
-	_, _ = d.readBytes(1), d.readBoolean()
-	_, _, _ = d.readVarint(), d.readVarint(), d.readVarint()
+	_, d.isOrdered = d.readBytes(1), d.readBoolean()
+	d.marker, _, _ = uint16(d.readVarint()), d.readVarint(), d.readVarint()
 	return "options"
+}
+
+func (d *strictDecoder) readSubscribe() string {
+	_, _, _, _ = d.readVarint(), d.readPath(), d.readString(), d.readOptions()
+	return "subscribe"
+}
+
+// hasReportRequest reports whether the SUBSCRIBE at the start of requestStream asks for a delivery report.
+func hasReportRequest(requestStream []byte) bool {
+	d := &strictDecoder{data: requestStream}
+	_, _, _ = d.readVarint(), d.readVarint(), d.readSubscribe()
+	return d.err == nil && d.isOrdered
+}
+
+// readSubscribeResponse reads SUBSCRIBE_DROP only in a negotiated delivery report, because some clients read nothing after the first SUBSCRIBE_OK.
+func (d *strictDecoder) readSubscribeResponse(isReportRequested bool) {
+	hasReport := false
+	d.requireCondition(d.readVarint() == 0, "the first response is not SUBSCRIBE_OK")
+	d.readMessage(func(body *strictDecoder) string {
+		description := body.readOptions()
+		hasReport = isReportRequested && body.marker == reportConfirmationMarker
+		return description
+	})
+	for hasReport && d.hasInput() {
+		d.requireCondition(d.readVarint() == 1, "a later response is not SUBSCRIBE_DROP")
+		d.readMessage(func(body *strictDecoder) string {
+			_, _, code := body.readVarint(), body.readVarint(), body.readVarint()
+			body.requireCondition(code >= firstReportCode && code <= lastReportCode, "error code is %#x", code)
+			return "delivery report"
+		})
+	}
 }
 
 func (d *strictDecoder) readAnnouncements() {
@@ -122,6 +162,7 @@ const (
 	request
 	announceResponse
 	subscribeResponse
+	reportResponse // To a SUBSCRIBE that asks for a delivery report.
 )
 
 // decodeStream adds the messages in data to messageCounts. Unless hasFIN, data may end inside a message.
@@ -131,9 +172,8 @@ func decodeStream(role streamRole, data []byte, hasFIN bool, messageCounts map[s
 	case len(data) == 0:
 	case role == announceResponse:
 		d.readAnnouncements()
-	case role == subscribeResponse: // Some clients read nothing after the first SUBSCRIBE_OK.
-		d.requireCondition(d.readVarint() == 0, "the first response is not SUBSCRIBE_OK")
-		d.readMessage((*strictDecoder).readOptions)
+	case role == subscribeResponse || role == reportResponse:
+		d.readSubscribeResponse(role == reportResponse)
 	case role == unidirectional && d.readVarint() == 0:
 		d.readMessage(func(body *strictDecoder) string { _, _ = body.readVarint(), body.readVarint(); return "group" })
 		for d.hasInput() {
@@ -144,10 +184,7 @@ func decodeStream(role streamRole, data []byte, hasFIN bool, messageCounts map[s
 		d.readMessage(func(body *strictDecoder) string { _, _ = body.readPath(), body.readVarint(); return "announce request" })
 	case role == request && data[0] == 2:
 		d.readVarint()
-		d.readMessage(func(body *strictDecoder) string {
-			_, _, _, _ = body.readVarint(), body.readPath(), body.readString(), body.readOptions()
-			return "subscribe"
-		})
+		d.readMessage((*strictDecoder).readSubscribe)
 		for d.hasInput() {
 			d.readMessage((*strictDecoder).readOptions)
 		}
@@ -159,6 +196,13 @@ func decodeStream(role streamRole, data []byte, hasFIN bool, messageCounts map[s
 		return nil
 	}
 	return d.err
+}
+
+func TestStrictDecoderAcceptsOnlyANegotiatedDeliveryReport(t *testing.T) {
+	const confirmation, copiedRequest, report = "\x00\x06\x00\x00\x7a\xac\x00\x00", "\x00\x06\x00\x00\x7a\xab\x00\x00", "\x01\x04\x00\x00\x64\x00"
+	require.NoError(t, decodeStream(reportResponse, []byte(confirmation+report), true, map[string]int{}))
+	require.ErrorContains(t, decodeStream(subscribeResponse, []byte(confirmation+report), true, map[string]int{}), "follow the last message")
+	require.ErrorContains(t, decodeStream(reportResponse, []byte(copiedRequest+report), true, map[string]int{}), "follow the last message")
 }
 
 func TestStrictDecoderRefusesDeviations(t *testing.T) {

@@ -48,6 +48,8 @@ func (c *capturedStream) getRole() streamRole {
 		return request
 	case slices.Index(c.request.data, 1) == 0:
 		return announceResponse
+	case hasReportRequest(c.request.data):
+		return reportResponse
 	}
 	return subscribeResponse
 }
@@ -213,7 +215,7 @@ func TestV1RelaysReceiveOnlyStrictV1(t *testing.T) {
 			}
 			continue
 		}
-		require.NoError(t, err, "direction %+v, role %d", stream.direction, stream.getRole())
+		require.NoError(t, err, "direction %+v, role %d, data %.64x, request %.64x", stream.direction, stream.getRole(), stream.data, cmp.Or(stream.request, stream).data)
 		frameCounts[stream.direction] += counts["frame"]
 		for description, count := range counts {
 			countsBySenderVersion[workload.Relays[stream.sender].Version][description] += count
