@@ -3,6 +3,8 @@ package external
 import (
 	"slices"
 
+	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -29,7 +31,7 @@ func (l *Link) setHintLocked(b *broadcast, route announcement) {
 }
 
 // resolvePublicationLocked returns the publication ID for a result of parseHops. For a foreign publisher that is the
-// latest generation in the table, so a relay that has not seen a restart offers a route to the same publication.
+// latest generation that has a lease, so a relay that has not seen a restart offers a route to the same publication.
 func (l *Link) resolvePublicationLocked(b *broadcast, route announcement) uint64 {
 	latest := route.publication
 	if route.isFromMesh() {
@@ -42,7 +44,9 @@ func (l *Link) resolvePublicationLocked(b *broadcast, route announcement) uint64
 	}
 	addCandidate(b.hint.publication)
 	for p := range l.Table.FindName(b.name).IterateSiblings() {
-		addCandidate(p.ID)
+		if l.isLeasedLocked(p) {
+			addCandidate(p.ID)
+		}
 	}
 	if l.isRestartLocked(b, route) {
 		addCandidate(b.endedHint.publication + generationStride)
@@ -52,7 +56,8 @@ func (l *Link) resolvePublicationLocked(b *broadcast, route announcement) uint64
 
 // isRestartLocked tells a publisher's restart from a change of route, which an external relay can announce with the
 // same messages. A restart returns on the same chain, and has left no route that the Ended does not contradict.
-func (l *Link) isRestartLocked(b *broadcast, route announcement) bool {
+// One after the lease does not count, because subscribers have seen the end.
+func (l *Link) isRestartLocked(b *broadcast, route announcement) (isRestart bool) {
 	if !slices.Equal(route.relays, b.endedHint.relays) {
 		return false
 	}
@@ -60,6 +65,11 @@ func (l *Link) isRestartLocked(b *broadcast, route announcement) bool {
 		if p.IsRouted() && p.GetOwner() != l.Owner && p.GetOriginID() != l.PeerID {
 			return false
 		}
+		isRestart = isRestart || l.isLeasedLocked(p)
 	}
-	return true
+	return isRestart
+}
+
+func (l *Link) isLeasedLocked(p *routing.Publication) bool {
+	return l.Table.GetTime()-p.GetHeardAt() < timing.Lease
 }

@@ -20,7 +20,9 @@ func TestForeignHintTakesTheLatestGenerationInTheTable(t *testing.T) {
 	const publisherID = 9
 	f := newClaimFixture()
 	for _, id := range []uint64{publisherID + generationStride, publisherID + 2*generationStride, publisherID + 3*generationStride + 1} {
-		f.peer.HandleClaim(directChain, id, []byte("x"))
+		v := f.newVerifier("x")
+		v.publication = id
+		v.handleEvidenceLocked(directChain, newEvidence(9000, 0))
 	}
 	resolveHops := func(name string, hops ...uint64) uint64 {
 		route, _ := parseHops(hops)

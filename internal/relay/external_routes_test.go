@@ -61,6 +61,17 @@ func TestForeignPublisherThatStartsANameAgainCausesOneRestart(t *testing.T) {
 	})
 }
 
+// Other links would start the name with the publisher's ID, and a later generation would then restart it.
+func TestForeignNameThatReturnsAfterItsLeaseKeepsThePublisherID(t *testing.T) {
+	t.Parallel()
+	f := newExternalFixture(t, newForeignRoute(""))
+	f.external.setRoute("x", nil)
+	f.observer.waitForEvents("x", active, ended)
+	f.external.setRoute("x", newForeignRoute(""))
+	f.observer.waitForEvents("x", active, ended, active)
+	assert.EqualValues(t, 9, f.getRoute("x").Selected.PublicationID)
+}
+
 func TestForeignNameThatReturnsOnAnotherRouteCausesNoRestart(t *testing.T) {
 	t.Parallel()
 	f := newExternalFixture(t, &mockRoute{hops: []uint64{9, 10, externalID}})
