@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 const (
@@ -129,6 +130,31 @@ func (g *generator) addTierFault(at time.Duration, gateways []int) {
 func TestOverloadOnlyDelaysStarts(t *testing.T) {
 	const count = 4
 	assert.Empty(t, runBatch(families["overload"], count, count).failingSeeds)
+}
+
+// findOverloadFailure runs count seeds of a family from firstSeed, and describes the failures or returns nil.
+func findOverloadFailure(family string, firstSeed uint64, count int) error {
+	summary := runBatch(func(seed uint64) Schedule { return families[family](firstSeed + seed) }, count, 1)
+	if len(summary.failingSeeds) == 0 {
+		return nil
+	}
+	return fmt.Errorf("these offsets from seed %d fail: %v", firstSeed, summary.failingSeeds)
+}
+
+func TestSevereOverloadOnlyDelaysStarts(t *testing.T) {
+	testsupport.ExpectFailure(t, findOverloadFailure("severe-overload", 0, 12))
+}
+
+func TestOverloadOfAMixedMeshOnlyDelaysStarts(t *testing.T) {
+	if !isReleaseAvailable() {
+		t.Skip("this test needs the build tag release")
+	}
+	testsupport.ExpectFailure(t, findOverloadFailure("mixed-overload", 0, 4))
+}
+
+// Any change of the core can select other seeds.
+func TestRoutesConvergeAfterOverload(t *testing.T) {
+	testsupport.ExpectIntermittentFailure(t, findOverloadFailure("overload", 31, 1))
 }
 
 func TestReleaseFailsUnderOverload(t *testing.T) {

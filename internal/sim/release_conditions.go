@@ -10,6 +10,7 @@ import (
 )
 
 // The conditions in this file cover the outcomes that the frozen code of the release decides.
+// Those that repeat the run for each violation accept nothing under a CPU limit, where a run can have thousands.
 
 const (
 	// detectionTime is the longest time in which a relay notices a silent failure of a link.
@@ -61,6 +62,9 @@ func (s *simulation) addFailureDetections(timeline *trace.Trace) {
 // isEvidenceLostInRelease reports whether relays of the release separate the relay of a false end from the publisher,
 // and neither they nor any relay on this side had the evidence to renew its lease. It repeats the run to inspect them.
 func (s *simulation) isEvidenceLostInRelease(falseEnd check.Violation) bool {
+	if s.hasCPULimit {
+		return false
+	}
 	inspectedAt := falseEnd.Time - evidenceTransferTime
 	repeated := newSimulation(s.seed, s.schedule, Options{hasExactWallClocks: s.options.hasExactWallClocks})
 	repeated.runSchedule(inspectedAt)
@@ -87,7 +91,7 @@ func (s *simulation) isEvidenceLostInRelease(falseEnd check.Violation) bool {
 // isReproducedByRelease reports whether a violation is at a relay of the release,
 // which has one of the same kind and name, at about that time, when all relays of the schedule run the release.
 func (s *simulation) isReproducedByRelease(violation check.Violation) bool {
-	if !s.wasAtRelease(violation) {
+	if s.hasCPULimit || !s.wasAtRelease(violation) {
 		return false
 	}
 	schedule := cloneTrace(s.schedule)
