@@ -1,0 +1,12 @@
+# Some starts waited for most of a minute while others passed (reduced, still open)
+
+- **Found by** an independent model tester of overload.
+- **How it showed:** In a rolling upgrade on a saturated host, single starts took 27 to 73 s.
+- **Causes:** A start lost its priority at an age of 3 s, and then waited behind all v1 reroutes at each further hop. A link also queued over 1 MB at a starved reader.
+- **Fix:** First claims of publications under 30 s old have a class between starts and bulk work. The window follows the rate of an overloaded peer.
+- **Result:** In five simulated rolling restarts of 40 relays with 0.006 cores each, the slowest start fell from 39 to 49 s, with three runs incomplete, to 12 to 27 s.
+  Without restarts the same storm takes 5.4 to 5.9 s. The final code was not measured on relay processes. With only the new window, one run with counters had a slowest start of 36 s, against 23 s for de8415a without counters.
+- **Failed attempts:** Extending the priority only at overloaded relays left 17 to 37 s, because restarted relays get their names from idle peers. A smaller window for bulk work changed little.
+- **Tests:** `TestStartPassesATableThatAnOverloadedPeerReadsSlowly`, and `TestLateStartsPassTheReroutesOfARollingRestart`. The latter requires 30 s, and is expected to fail the promised 3 s.
+- **Cost:** Two more bits per publication.
+- **Remainder:** Starts are late while the host is saturated. The reroutes of v1 keep it saturated for tens of seconds after the last restart. A table that is itself under a minute old shares the new class.

@@ -1,0 +1,43 @@
+# A mesh with the first release collapsed in a storm (reduced, still open)
+
+- **Found by** the project's own runs at 600 relays. An independent model tester of mixed meshes traced the first cause.
+- **How it showed:** `production` with 0556bc2 as half of the relays had 11 million false ends, although each build alone passed.
+
+## Causes and fixes
+
+Counters in 400 relays on 5 cores showed probes rise from about 1,000 to 86,000 a second, and reroutes to 157,000 a second. Neither fell again before the run ended.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| A route whose proof was 3 s old was left for any backup, and taken again later. Each move cost two v1 messages per name. | A relay that is short of CPU time keeps a route whose evidence still arrives. | `TestRelayThatIsShortOfCPUKeepsARouteWhoseProofsAreOnlyLate` |
+| Every probe was forwarded, and long chains were probed from 1.25 s. | It sends one per chain in 500 ms, from 3 s. | `TestRelayThatIsShortOfCPUForwardsOneProbePerInterval` |
+| One detour of 16 hops rerouted an origin in the whole mesh. | It leaves that detour to the release. | `TestRelayThatIsShortOfCPURequestsNoShortestRoutesForADetour` |
+| Megabytes of starts queued at a slow reader, ahead of an end and its proofs. | The window follows the reader's rate. | `TestStormOfStartsDelaysNoProofAtASlowReader` |
+| One end held the proofs of all origins. | Each origin has its own barrier. | `TestProofWaitsOnlyForTheEndsOfItsOwnOrigin` |
+| A gateway wrote as many bytes of starts as of ends, and withheld proofs meanwhile. | Starts get one turn per round while ends wait. | `TestEndsToAllPeersPrecedeClaims` |
+| A withdrawal waited behind starts, and withheld its chain's proofs. | It goes first. | `TestWithdrawalThatWithholdsProofsPassesAStormOfStarts` |
+| Each proof caused a review of its origin: 720,000 a second at 600 relays. Reviews took a third of the event loop. | A proof that only extends a lease causes none. | `TestRoutineProofCausesNoReview` |
+
+## Runs
+
+`production --seed 232639` with 600 relays, one run each, before the last fix in the table. The host's speed varied: on 32 cores de8415a passed too that day.
+
+| Builds | 32 cores | 22 cores |
+| --- | --- | --- |
+| de8415a and 0556bc2 | Passed | 12,716,090 false ends, 1,095,939 stale names, 13.3 million late starts |
+| This build and 0556bc2 | Passed, also with the seed 901771 | 7,291 false ends, no stale name, 111,826 late starts |
+| 0556bc2 alone | Not run | Passed |
+| This build alone | Passed | Not run |
+
+With 400 relays on 5 cores, which are 96% busy at rest, de8415a had 1,088,512 false ends and the release alone 3,872. Five variants of the fix had
+0, 24,680, 35,216, 41,940 and 187,850, so that case cannot rank them. On `deep` with 170 relays the three figures were 195,531, 2,127 and 1,302.
+
+## Attempts that were not kept
+
+- No starts at all while ends wait: one publisher's ends then delayed another's starts beyond 3 s on a slow link.
+- Pausing the output of claims while proofs are held: no false end in one run on 22 cores, but 666,314 on 5 cores. With a further pause while proofs are late, 469,594.
+
+## Cost and remainder
+
+In a mixed mesh a storm needs more round trips on a long link, while its window grows. The p99 of storm starts on 32 cores was 1.19 s with another seed and 1.72 s
+with counters and a profiler, against 1.18 s. A saturated mixed mesh can still end live names: `TestOverloadDuringAnUpgradeOnlyDelaysStarts` is expected to fail.
