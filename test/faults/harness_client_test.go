@@ -76,12 +76,12 @@ func recordWatch(t *testing.T, connection *client.Client, prefix string) *eventR
 }
 
 // recordAnnouncements records the messages of a plain announce stream. A failure shows as missing events.
-func recordAnnouncements(t *testing.T, session *moqclient.Session, prefix string) *eventRecorder {
+func recordAnnouncements(t *testing.T, session *moqclient.Session) *eventRecorder {
 	recorder := &eventRecorder{}
 	go func() {
-		_ = session.Watch(t.Context(), prefix, func(batch []v1.Announce) {
+		_ = session.Watch(t.Context(), "", func(batch []v1.Announce) {
 			for _, message := range batch {
-				event := client.Event{Name: v1.JoinPath(prefix, string(message.Suffix)), IsActive: message.Active}
+				event := client.Event{Name: string(message.Suffix), IsActive: message.Active}
 				if len(message.Hops) > 0 {
 					event.PublicationID = message.Hops[0]
 				}

@@ -67,7 +67,7 @@ func TestNamesThatEndDuringAnInterruptionDoNotReturnWithTheOthers(t *testing.T) 
 			origin := startRelay(t, "origin")
 			edge := startRelay(t, "edge", "--peer", origin.peerAddress)
 			edge.waitForLinks(t, 1)
-			recorder := recordAnnouncements(t, dialSession(t, edge.clientAddress, nil), "")
+			recorder := recordAnnouncements(t, dialSession(t, edge.clientAddress, nil))
 			properties := netem.Properties{Delay: 100 * time.Millisecond}
 			path := startPath(t, origin.clientAddress, properties)
 			announce, names := testCase.dial(t, testCase.scheme+path.address), generateNames("live/a-name-of-typical-length", 1+testCase.endedCount)

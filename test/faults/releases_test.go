@@ -27,7 +27,7 @@ func TestBroadcastsStartAndEndOnceAcrossARelayOfEachRelease(t *testing.T) {
 			transit.waitForLinks(t, 2)
 			recorders := []*eventRecorder{
 				recordWatch(t, dialClient(t, edge.clientAddress), ""),
-				recordAnnouncements(t, dialSession(t, edge.clientAddress, nil), ""),
+				recordAnnouncements(t, dialSession(t, edge.clientAddress, nil)),
 			}
 			publisher, names := dialClient(t, origin.clientAddress), generateNames("live", 10)
 			expectEvents := func(expected eventCounts, maxDelay time.Duration, cause func()) {

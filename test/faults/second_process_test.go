@@ -50,7 +50,7 @@ func TestDrainingProcessLeavesItsLinksToItsReplacement(t *testing.T) {
 	neighbor := startRelay(t, "neighbor")
 	draining := startRelay(t, "origin", "--peer", neighbor.peerAddress, "--drain-timeout", "1m")
 	draining.waitForLinks(t, 1)
-	recorder := recordAnnouncements(t, dialSession(t, draining.clientAddress, nil), "") // This session ignores GOAWAY.
+	recorder := recordAnnouncements(t, dialSession(t, draining.clientAddress, nil)) // This session ignores GOAWAY.
 	require.NoError(t, dialClient(t, neighbor.clientAddress).Publish(nil, "first"))
 	recorder.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
 	require.NoError(t, draining.Signal(syscall.SIGTERM))

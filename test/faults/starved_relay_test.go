@@ -17,7 +17,7 @@ func TestStarvedRelayEndsManyNamesInTime(t *testing.T) {
 	t.Parallel()
 	origin := startRelay(t, "origin")
 	edge := startRelay(t, "edge", "--peer", origin.peerAddress)
-	recorder, names := recordAnnouncements(t, dialSession(t, edge.clientAddress, nil), ""), generateNames(strings.Repeat("x", 140), 20_000)
+	recorder, names := recordAnnouncements(t, dialSession(t, edge.clientAddress, nil)), generateNames(strings.Repeat("x", 140), 20_000)
 	dialConformingPublisher(t, origin.clientAddress)(true, names)
 	recorder.waitForCounts(t, eventCounts{len(names), 0}, setupTimeout)
 
