@@ -30,7 +30,7 @@ func (l *Link) readAnnounce() (int, error) {
 	if err != nil {
 		return 0, fmt.Errorf("announce stream: %w", err)
 	}
-	if byteCount >= quantumBytes && byteCount < len(data) {
+	if (byteCount >= quantumBytes || l.table.HasSpentClaimBudget()) && byteCount < len(data) {
 		l.queueTask(TaskReadAnnounce)
 	}
 	l.config.Transport.DiscardAnnounce(byteCount)

@@ -182,6 +182,9 @@ func (n *Node) runTasks(task link.Task, limit int) (byteCount int) {
 	queue := &n.tasks[task]
 	servedCount := 0
 	for turnCount := len(*queue); servedCount < len(*queue) && (byteCount < limit || limit == 0 && servedCount < turnCount); servedCount++ {
+		if task == link.TaskReadAnnounce && n.Table.HasSpentClaimBudget() {
+			break
+		}
 		byteCount += (*queue)[servedCount].RunTask(task)
 	}
 	*queue = slices.Delete(*queue, 0, servedCount)

@@ -64,13 +64,17 @@ func (p *Publication) setCountedFlag(flag uint8, isSet bool) {
 
 // updateExemption gives flagExempt to the second live publication of a name, and to no other.
 func updateExemption(first *Publication) {
-	liveCount := 0
+	liveCount, hasPassedExempt := 0, false
 	for p := range first.IterateSiblings() {
 		if p.isLive() {
 			liveCount++
 		}
-		if isExempt := p.isLive() && liveCount == 2; isExempt != (p.flags&flagExempt != 0) {
+		wasExempt, isExempt := p.flags&flagExempt != 0, p.isLive() && liveCount == 2
+		if isExempt != wasExempt {
 			p.setCountedFlag(flagExempt, isExempt)
+		}
+		if hasPassedExempt = hasPassedExempt || wasExempt; hasPassedExempt && liveCount >= 2 {
+			return
 		}
 	}
 }

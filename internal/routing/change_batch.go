@@ -32,3 +32,10 @@ func (t *Table) reportBatchedChanges() {
 		}
 	}
 }
+
+// maxSiblingVisits take about as long as the other announce input of a round.
+const maxSiblingVisits = 1 << 15
+
+// HasSpentClaimBudget reports whether further claims should wait for the next round. A claim visits each
+// publication of its name, so the bytes of the input do not bound its cost.
+func (t *Table) HasSpentClaimBudget() bool { return t.siblingVisitCount >= maxSiblingVisits }

@@ -258,7 +258,7 @@ func (p *Peer) HandleClaim(received chain.Chain, id uint64, name []byte) *Public
 	var claimed *Publication
 	var hasEndedTwin bool
 	for sibling := range first.IterateSiblings() {
-		switch {
+		switch t.siblingVisitCount++; {
 		case sibling.ID != id:
 		case r != nil && sibling.origin == r.origin:
 			claimed = sibling

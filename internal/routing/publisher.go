@@ -151,11 +151,19 @@ func (p *Publisher) applyState(publication *Publication) {
 	}
 }
 
+// findPublication searches the name's publications and the session's in step, so it costs only as much as the shorter list.
 func (p *Publisher) findPublication(name []byte) *Publication {
+	remaining := p.publications
 	for sibling := range p.table.FindName(name).IterateSiblings() {
-		if p.table.owners[sibling].publisher == p {
+		switch {
+		case len(remaining) == 0:
+			return nil
+		case p.table.owners[sibling].publisher == p:
 			return sibling
+		case remaining[0].Name == string(name):
+			return remaining[0]
 		}
+		remaining = remaining[1:]
 	}
 	return nil
 }

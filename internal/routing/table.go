@@ -73,12 +73,13 @@ type Table struct {
 	changeBatch
 	defaultSupplier defaultSupplier
 
-	unleasedPathAt   timing.Time // The last review of an origin whose path lacks leases.
-	reportsAllRoutes bool
-	statistics       Statistics
-	departures       []*Publication
-	prefetchSum      uint8 // Never read; see ApplyLiveSets.
-	scratchSets      []bitset.Set
+	unleasedPathAt    timing.Time // The last review of an origin whose path lacks leases.
+	siblingVisitCount int         // By claims, since the last Review.
+	reportsAllRoutes  bool
+	statistics        Statistics
+	departures        []*Publication
+	prefetchSum       uint8 // Never read; see ApplyLiveSets.
+	scratchSets       []bitset.Set
 }
 
 // schedule says when each origin is reviewed.
@@ -187,6 +188,7 @@ func (t *Table) CountReviewItems() int { return t.Leases.CountQueuedChanges() + 
 
 // Review derives the consequences of all events so far. It must precede any output to a peer.
 func (t *Table) Review() {
+	t.siblingVisitCount = 0
 	t.ApplyLiveSets()
 	t.Leases.FlushLocalChanges()
 	for index := 0; index < len(t.dueOrigins); { // A review or a report can request another review.

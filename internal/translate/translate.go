@@ -10,7 +10,8 @@ import "github.com/relaymesh/relaymesh/internal/routing"
 
 // Translator is one link's announce stream, in both directions.
 type Translator interface {
-	// HandleMessages applies whole messages of data until it has applied limit bytes or more. After an error the link must be closed.
+	// HandleMessages applies whole messages of data until it has applied limit bytes or more,
+	// or has spent the table's budget for claims. After an error the link must be closed.
 	HandleMessages(data []byte, limit int) (byteCount int, err error)
 	// AppendUpdates appends messages of one class until it has appended limit bytes or more. It
 	// reports whether they take a claim back, which later proofs must not overtake.
@@ -39,7 +40,7 @@ type base struct {
 
 // handleEach calls handleMessage, which returns 0 for an incomplete message, up to limit.
 func (b *base) handleEach(data []byte, limit int, handleMessage func([]byte) (int, error)) (byteCount int, err error) {
-	for byteCount < min(len(data), limit) {
+	for byteCount < min(len(data), limit) && (byteCount == 0 || !b.table.HasSpentClaimBudget()) {
 		messageBytes, err := handleMessage(data[byteCount:])
 		if err != nil || messageBytes == 0 {
 			return byteCount, err
