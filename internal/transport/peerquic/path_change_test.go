@@ -1,6 +1,7 @@
 package peerquic
 
 import (
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -75,15 +77,30 @@ func TestUnusedMediaWindowExpires(t *testing.T) {
 	})
 }
 
-func TestMediaStopsWhenRateFallsBeforeLongQueue(t *testing.T) {
-	slowPath := pathProperties{roundTrip: 40 * millisecond, mbitPerSecond: 2, queueDelay: 5 * time.Second}
+// runRateDecrease limits a link with 8 Mbit/s of media to mbitPerSecond, and calls checkDelay with the longest delay of an announcement.
+func runRateDecrease(t *testing.T, mbitPerSecond float64, checkDelay func(t *testing.T, milliseconds float64)) {
+	slowPath := pathProperties{roundTrip: 40 * millisecond, mbitPerSecond: mbitPerSecond, queueDelay: 5 * time.Second}
 	runScenario(t, pathProperties{roundTrip: slowPath.roundTrip}, transport.PriorityAnnounce, func(t *testing.T, link *simulatedLink, results figures) {
 		link.startMedia(t, videoBytesPerSecond)
 		time.Sleep(4 * time.Second)
 		link.setProperties(slowPath)
 		link.measureAnnouncements(t, 20*time.Second, results)
 	}, func(t *testing.T, results figures) {
-		assert.Less(t, slices.Max(results["announcement ms"]), 1250.0)
+		checkDelay(t, slices.Max(results["announcement ms"]))
+	})
+}
+
+func TestMediaStopsWhenRateFallsBeforeLongQueue(t *testing.T) {
+	runRateDecrease(t, 2, func(t *testing.T, milliseconds float64) { assert.Less(t, milliseconds, 1250.0) })
+}
+
+func TestAnnouncementIsTimelyAfterExtremeRateDecrease(t *testing.T) {
+	runRateDecrease(t, 0.2, func(t *testing.T, milliseconds float64) {
+		var violation error
+		if milliseconds > 3000 {
+			violation = fmt.Errorf("an announcement waited %.0f ms behind media in flight, expected at most 3000", milliseconds)
+		}
+		testsupport.ExpectFailure(t, violation)
 	})
 }
 
