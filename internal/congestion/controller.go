@@ -43,12 +43,14 @@ const (
 	moderateLossFraction = 0.05
 	overflowGain         = 1.125
 	// Random loss also satisfies that rule, and only a larger window shows whether the bottleneck still exists. The rule therefore
-	// lasts minOverflowRoundCount window-limited rounds, or maxOverflowRoundCount if heavy loss then returns at the same bandwidth.
+	// lasts minOverflowRoundCount window-limited rounds, or maxOverflowRoundCount if congestion then returns at the same bandwidth.
 	minOverflowRoundCount = 8
 	maxOverflowRoundCount = 64
 
 	// queueTolerance is the delay above the base round trip that is not yet a queue.
 	queueTolerance = 20 * time.Millisecond
+	// Twice the variation of the round trip is added to it, up to maxJitterTolerance.
+	maxJitterTolerance = 40 * time.Millisecond
 	// A queue is congestion even without loss if it exceeds maxQueueDelay or lasts maxQueuedRounds.
 	maxQueueDelay   = 250 * time.Millisecond
 	maxQueuedRounds = 16

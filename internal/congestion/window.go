@@ -5,8 +5,10 @@ import (
 	"time"
 )
 
+// hasQueue allows for jitter. A small window yields too few samples per round for their minimum to exclude it,
+// and random loss would then keep the window small.
 func (c *Controller) hasQueue(roundTrip time.Duration) bool {
-	return roundTrip > c.baseRoundTrip+queueTolerance
+	return roundTrip > c.baseRoundTrip+queueTolerance+min(maxJitterTolerance, 2*c.roundTrips.Variation)
 }
 
 func (c *Controller) isWindowLimited() bool {
@@ -67,20 +69,24 @@ func (c *Controller) updateBandwidth() {
 	}
 }
 
-func (c *Controller) decreaseWindow() {
-	c.window = max(minWindow, decreaseFactor*c.window)
+func (c *Controller) decreaseWindow(factor float64) {
+	c.window = max(minWindow, factor*c.window)
 	c.recoveryPacket = c.largestSent
 	c.uncongestedRounds, c.queuedRounds = 0, 0
 	c.lossFraction = 0
 }
 
 func (c *Controller) handleHeavyLoss() {
-	c.decreaseWindow()
+	c.decreaseWindow(decreaseFactor)
 	// A pause or blackout causes heavy loss once, and only a bottleneck causes it again.
 	if rate, isLimited := c.sampler.getBottleneckRate(); isLimited || rate > 0 && c.hasUnexplainedLoss {
 		c.bandwidth = min(c.bandwidth, rate)
 	}
 	c.hasUnexplainedLoss = true
+}
+
+func (c *Controller) isAtConfirmedBandwidth() bool {
+	return math.Abs(c.bandwidth-c.confirmedBandwidth) < c.bandwidth/8
 }
 
 // confirmBottleneck remembers the bandwidth that explains heavy loss.
@@ -94,7 +100,7 @@ func (c *Controller) confirmBottleneck(now time.Duration) {
 	}
 	c.bottleneckExpiry, c.probe, c.hasUnexplainedLoss = now+c.bottleneckMemory, bottleneckProbe{}, false
 	c.window = min(c.window, c.computeWindow(c.bandwidth))
-	if c.remainingOverflowRounds == 0 && math.Abs(c.bandwidth-c.confirmedBandwidth) < c.bandwidth/8 {
+	if c.remainingOverflowRounds == 0 && c.isAtConfirmedBandwidth() {
 		c.remainingOverflowRounds = maxOverflowRoundCount
 	}
 	c.remainingOverflowRounds, c.confirmedBandwidth = max(c.remainingOverflowRounds, minOverflowRoundCount), c.bandwidth
@@ -129,7 +135,13 @@ func (c *Controller) finishRound(now time.Duration) {
 		}
 		c.delayBeforeDecrease = 0
 	case finished.hasLoss || finished.minRoundTrip > c.baseRoundTrip+maxQueueDelay || c.queuedRounds >= maxQueuedRounds:
-		c.decreaseWindow()
+		factor := decreaseFactor
+		if !finished.hasLoss { // To remove much more than the queue would leave a long path idle.
+			factor = max(factor, float64(c.baseRoundTrip*19/20)/float64(finished.minRoundTrip))
+		} else if c.isAtConfirmedBandwidth() {
+			c.remainingOverflowRounds = maxOverflowRoundCount
+		}
+		c.decreaseWindow(factor)
 		c.delayBeforeDecrease = finished.minRoundTrip
 	default:
 		c.queuedRounds++
