@@ -5,7 +5,9 @@
 - **Causes:** A start lost its priority at an age of 3 s, and then waited behind all v1 reroutes at each further hop. A link also queued over 1 MB at a starved reader.
 - **Fix:** First claims of publications under 30 s old have a class between starts and bulk work. The window follows the rate of an overloaded peer.
 - **Result:** In five simulated rolling restarts of 40 relays with 0.006 cores each, the slowest start fell from 39 to 49 s, with three runs incomplete, to 12 to 27 s.
-  Without restarts the same storm takes 5.4 to 5.9 s. The final code was not measured on relay processes. With only the new window, one run with counters had a slowest start of 36 s, against 23 s for de8415a without counters.
+  Without restarts the same storm takes 5.4 to 5.9 s. **Relay processes show no gain:** with 120 relays on 2 cores the slowest start took 48 s, against 38 s for de8415a, on a busy machine.
+  With only the new window it took 36 s with counters, against 23 s without. The lab's table is under a minute old. `production-1000` on `tiered` had 11.3 million late starts and a preload of 29 s
+  with 6,269 false ends, and another run had no table after 30 s. The earlier record is 12.4 million, 21 s and 126 false ends; de8415a was not run beside it.
 - **Failed attempts:** Extending the priority only at overloaded relays left 17 to 37 s, because restarted relays get their names from idle peers. A smaller window for bulk work changed little.
 - **Tests:** `TestStartPassesATableThatAnOverloadedPeerReadsSlowly`, and `TestLateStartsPassTheReroutesOfARollingRestart`. The latter requires 30 s, and is expected to fail the promised 3 s.
 - **Cost:** Two more bits per publication.

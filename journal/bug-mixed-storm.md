@@ -29,6 +29,14 @@ Counters in 400 relays on 5 cores showed probes rise from about 1,000 to 86,000 
 | 0556bc2 alone | Not run | Passed |
 | This build alone | Passed | Not run |
 
+With the last fix, one run on 22 cores had 169 false ends, no stale name and 10,496 late starts. Two other cases still fail badly:
+
+- **48 relays on one core** behind two gateways, with 14,400 ends and starts and five pauses. The final code passed 3 of 10 runs. The others had 900 to 102,800 false ends, and four had
+  up to 9,354 stale names. de8415a had 36,485 to 126,000 false ends in 4 of 4 runs, and the release alone none in 3. Two earlier commits of the fix passed 6 of 10 runs, with at most
+  4,538 false ends and no stale name, so a later change may have made it worse. That was not traced.
+- **A shortened `upgrade-release`** (600 relays on two tiers, six batches in random order, two storms, 32 cores) had 15.1 million false ends and 472 stale names from the storm of starts on,
+  and 214 false ends in the preload, when only the release ran. The first three batches and the storm of ends had none. The release alone was not run. With 120 relays on 5 cores both passed.
+
 With 400 relays on 5 cores, which are 96% busy at rest, de8415a had 1,088,512 false ends and the release alone 3,872. Five variants of the fix had
 0, 24,680, 35,216, 41,940 and 187,850, so that case cannot rank them. On `deep` with 170 relays the three figures were 195,531, 2,127 and 1,302.
 
