@@ -6,5 +6,5 @@
 - **Fix:** The media window is always finite. It starts at 32 KiB, grows with acknowledgements, and expires when unused. The first acknowledgement with 200 ms of extra delay pauses media, which measures the rate and the base round trip.
 - **Failed attempts:** Without pacing after the pause, one burst started the next pause, and a link of 1 Mbit/s and 300 ms carried 0.68 Mbit/s instead of 0.87.
 - **Tests:** `TestMediaDoesNotFillLongQueue`, `TestMediaStopsWhenRateFallsBeforeLongQueue` and `TestUnusedMediaWindowExpires` in `internal/transport/peerquic`.
-- **Cost:** In virtual time, the first 350 KB of media on a link take 4.5 round trips instead of 1.5. In 240 random scenarios, media used a mean of 86% of the possible rate, against 82% before. Several with 300 ms of jitter became slower, for example from 100% to 57%. In one, a fall from 10 to 1 Mbit/s still delayed an announcement by 4.2 s, against 5.3 s before, behind bytes that had already been sent.
+- **Cost:** In virtual time, the first 350 KB of media on a link take 4.5 round trips instead of 1.5. In 240 random scenarios, media used a mean of 89% of the possible rate, against 82% before. Several with 300 ms of jitter became slower, for example from 100% to 79%. In one, a fall from 10 to 1 Mbit/s still delayed an announcement by 4.2 s, against 5.3 s before, behind bytes that had already been sent.
 - **Still open:** A sudden fall to a small fraction of the media's rate delays urgent data once, behind the media in flight. From 8 Mbit/s, a fall to 0.3 Mbit/s costs 2.8 s, and one to 0.2 Mbit/s more than 3 s. `TestAnnouncementIsTimelyAfterExtremeRateDecrease` shows it as an expected failure.
