@@ -195,6 +195,9 @@ func (u *upstream) storeBatchLocked(g *group, offset int, batch []byte, scanner 
 	if u.readBytes += len(batch); scanner.lastFrameIndex >= 0 {
 		g.lastFrameOffset = max(g.lastFrameOffset, offset+scanner.lastFrameIndex)
 	}
+	if g.lastFrameOffset > 0 {
+		u.requestNewestFirstLocked()
+	}
 	if subscription := t.key.subscription; subscription != nil && subscription.queueGroupLocked(g) {
 		subscription.startDeliveryLocked()
 	}

@@ -49,6 +49,7 @@ type upstream struct {
 	streamCount      uint64 // Of the group streams that have arrived.
 	hasRefusedGroup  bool
 	end              upstreamEnd
+	orderedRequest   *orderedRequest // Nil unless an earlier release sends the oldest group first.
 }
 
 // errUnsubscribed is the cause of upstream.ctx if no subscriber will resume the track.
@@ -128,25 +129,32 @@ func (u *upstream) sendSubscribe() (transport.Stream, error) {
 		return nil, err
 	}
 	context.AfterFunc(u.ctx, func() { u.closeStream(stream) })
-	request := v1.Subscribe{ID: u.id, Broadcast: path, Track: t.key.name, Options: v1.Options{
+	request := v1.Subscribe{ID: u.id, Broadcast: path, Track: t.key.name, Options: u.getRequestOptions()}
+	// If the write fails, the read returns the remote side's reason.
+	_, _ = stream.Write(v1.AppendSubscribe([]byte{v1.StreamSubscribe}, request))
+	return stream, nil
+}
+
+// getRequestOptions returns the options of SUBSCRIBE.
+func (u *upstream) getRequestOptions() v1.Options {
+	t := u.track
+	options := v1.Options{
 		Priority:               t.priority,
 		Ordered:                t.key.subscription != nil,
 		MaxLatencyMilliseconds: uint64(cacheDuration / time.Millisecond),
 		StartGroup:             u.startGroup,
-	}}
+	}
 	switch config := u.session.config; {
 	case config.IsPeer:
-		request.Options.Ordered = true // It requests the delivery report.
-		request.Options.EndGroup = u.endGroup
+		options.Ordered = true // It requests the delivery report.
+		options.EndGroup = u.endGroup
 		if t.key.publicationID >= minNamedPublicationID {
-			request.Options.MaxLatencyMilliseconds = t.key.publicationID
+			options.MaxLatencyMilliseconds = t.key.publicationID
 		}
 	case !config.IsExternal:
-		request.Options.MaxLatencyMilliseconds = v1.EncodeMarker(v1.MarkerReportRequest, uint64(u.resumeOffset))
+		options.MaxLatencyMilliseconds = v1.EncodeMarker(v1.MarkerReportRequest, uint64(u.resumeOffset))
 	}
-	// If the write fails, the read returns the remote side's reason.
-	_, _ = stream.Write(v1.AppendSubscribe([]byte{v1.StreamSubscribe}, request))
-	return stream, nil
+	return options
 }
 
 // recordStreamLimit returns the error of a subscription for which the upstream session has no stream.
@@ -206,10 +214,11 @@ func (u *upstream) readAcceptance(stream transport.Stream) error {
 	if tag := response.Options.EndGroup; u.session.config.IsRelay && tag != 0 && tag != getPublicationTag(t.key.publicationID) {
 		return fmt.Errorf("upstream serves publication %d, expected %d", tag, t.key.publicationID)
 	}
+	var ordered *orderedRequest
 	if !u.session.config.IsRelay && t.key.subscription == nil && response.Options.EndGroup != 0 && response.Options.MaxLatencyMilliseconds == 0 {
-		// The Go publisher of earlier releases interrupts a frame for each newer group, and so completes none on a slow link.
-		ordered := v1.Options{Priority: t.priority, Ordered: true, MaxLatencyMilliseconds: uint64(cacheDuration / time.Millisecond)}
-		_, _ = stream.Write(v1.AppendSubscribeUpdate(nil, ordered)) // The next read returns the reason of a failure.
+		// Only the Go publisher of earlier releases answers like this.
+		ordered = &orderedRequest{stream, v1.Options{Priority: t.priority, Ordered: true, MaxLatencyMilliseconds: uint64(cacheDuration / time.Millisecond)}}
+		_, _ = stream.Write(v1.AppendSubscribeUpdate(nil, ordered.options)) // The next read returns the reason of a failure.
 	}
 	var newestGroup uint64
 	if !u.session.config.IsRelay {
@@ -223,6 +232,10 @@ func (u *upstream) readAcceptance(stream transport.Stream) error {
 	t.broadcast.mutex.Lock()
 	defer t.broadcast.mutex.Unlock()
 	activeNumber, isReported := response.Options.DecodeMarker(v1.MarkerReportConfirmation)
+	if u.session.config.IsPeer && !isReported {
+		ordered = &orderedRequest{stream, u.getRequestOptions()}
+	}
+	u.orderedRequest = ordered
 	if u.isReported = isReported; !u.session.config.IsRelay && t.key.subscription == nil {
 		if u.servesLaterPublicationLocked(activeNumber) {
 			return fmt.Errorf("the publisher has replaced publication %d", t.key.publicationID)
