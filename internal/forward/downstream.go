@@ -150,9 +150,15 @@ func (d *downstream) offerGroupLocked(g *group, now time.Time) {
 	// its subscribers asked for a later start.
 	isBeforeStart := g.sequence < d.minSequence || !d.isRelay && g.sequence+1 < d.options.StartGroup
 	isAfterEnd := d.options.EndGroup > 0 && g.sequence >= d.options.EndGroup
-	if !d.isAccepted || isBeforeStart || isAfterEnd || g.state == groupAbandoned || g.startOffset > 0 {
+	if !d.isAccepted || isBeforeStart || isAfterEnd || g.state == groupAbandoned {
 		if isAfterEnd && d.sentGroups.timer == nil {
 			d.scheduleFINLocked()
+		}
+		return
+	}
+	if g.startOffset > 0 {
+		if d.delivery.isReported { // The SUBSCRIBE_OK of any other client has stated a later start.
+			d.recordLossLocked(g.getRange())
 		}
 		return
 	}
