@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/forward"
@@ -51,7 +52,7 @@ func (c *Client) Subscribe(ctx context.Context, name, trackName string, handleFr
 		c.mutex.Lock()
 		change, startContext := followed.change, followed.startContext
 		c.mutex.Unlock()
-		err := c.receivePublication(ctx, startContext, name, trackName, filter)
+		err := c.receivePublication(ctx, startContext, followed, name, trackName, filter)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
@@ -92,7 +93,7 @@ func (c *Client) checkGrant(ctx context.Context, name string, cancel context.Can
 
 // receivePublication returns when one subscription has ended and its last frame was handled.
 // It passes no frame after startContext is done.
-func (c *Client) receivePublication(ctx, startContext context.Context, name, trackName string, filter *repeatFilter) error {
+func (c *Client) receivePublication(ctx, startContext context.Context, followed *followedName, name, trackName string, filter *repeatFilter) error {
 	result := make(chan error, 1)
 	filter.resumePosition, filter.hasResumed = filter.newestPosition, false
 	subscription, err := c.receiver.Subscribe(name, trackName, forward.Handler{
@@ -107,13 +108,26 @@ func (c *Client) receivePublication(ctx, startContext context.Context, name, tra
 	if err != nil {
 		return err
 	}
+	defer c.registerSubscription(followed, subscription)()
 	defer context.AfterFunc(ctx, subscription.Close)()
 	defer context.AfterFunc(startContext, subscription.Close)()
 	if err = <-result; err == nil {
 		err = startContext.Err() // Frames may have been withheld.
 	}
-	filter.recordSubscriptionEnd(subscription.GetPublicationID(), err == nil)
+	filter.recordSubscriptionEnd(subscription.GetPublicationID(), subscription.GetStartGroup(), err == nil)
 	return err
+}
+
+// registerSubscription adds subscription to those that are told of the next publication of followed.
+func (c *Client) registerSubscription(followed *followedName, subscription *forward.Subscription) (unregister func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	followed.subscriptions = append(followed.subscriptions, subscription)
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		followed.subscriptions = slices.DeleteFunc(followed.subscriptions, func(other *forward.Subscription) bool { return other == subscription })
+	}
 }
 
 // framePosition is the position after a frame.
@@ -126,13 +140,21 @@ type framePosition struct {
 type repeatFilter struct {
 	handleFrame                    func(Frame)
 	newestPosition, resumePosition framePosition
-	hasResumed                     bool // The current subscription has had the group of resumePosition.
-	hasGap                         bool // Frames of the current publication may lie between two subscriptions.
+	hasResumed                     bool   // The current subscription has had the group of resumePosition.
+	hasGap                         bool   // Frames of the current publication may lie between two subscriptions.
+	publicationID                  uint64 // That of the last subscription that has ended.
+	firstStartGroup                uint64 // The first nonzero Subscription.GetStartGroup of that publication.
 }
 
-func (f *repeatFilter) recordSubscriptionEnd(publicationID uint64, isComplete bool) {
+func (f *repeatFilter) recordSubscriptionEnd(publicationID, startGroup uint64, isComplete bool) {
+	if publicationID != f.publicationID {
+		f.publicationID, f.firstStartGroup, f.hasGap = publicationID, 0, false
+	}
+	if f.firstStartGroup == 0 {
+		f.firstStartGroup = startGroup
+	}
 	if publicationID != f.resumePosition.publicationID || f.resumePosition.frameCount == 0 {
-		f.hasGap = false
+		f.hasGap = f.hasGap || startGroup > f.firstStartGroup
 	} else if !f.hasResumed && (isComplete || f.newestPosition != f.resumePosition) {
 		f.hasGap = true
 	}
@@ -161,6 +183,7 @@ type followedName struct {
 	cancelStart  context.CancelFunc
 	// hasPublisherLeft describes the latest end. The last frames of such a publication may follow the next start.
 	hasPublisherLeft bool
+	subscriptions    []*forward.Subscription
 }
 
 func (f *followedName) renewStartContext() {
@@ -218,6 +241,12 @@ func (c *Client) notifyFollowersLocked(v *view, name string, event *Event) {
 	case !followed.hasPublisherLeft:
 		followed.cancelStart()
 		followed.renewStartContext()
+	default:
+		for _, subscription := range followed.subscriptions {
+			if subscription.GetPublicationID() != event.PublicationID {
+				subscription.HandleNextPublication()
+			}
+		}
 	}
 	close(followed.change)
 	followed.change = make(chan struct{})

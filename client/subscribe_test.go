@@ -1,10 +1,14 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 func TestSubscribeFailsIfATrackCompletesAfterAnOutageThatSkippedGroups(t *testing.T) {
@@ -22,5 +26,55 @@ func TestSubscribeFailsIfATrackCompletesAfterAnOutageThatSkippedGroups(t *testin
 		advanceTime(10 * time.Second)
 		require.Len(t, frames.result, 1)
 		require.ErrorContains(t, <-frames.result, "incomplete delivery")
+	})
+}
+
+// acceptSubscription answers a SUBSCRIBE as a relay does whose newest group of publication firstID is sequence.
+func (r *scriptedRelay) acceptSubscription(sequence uint64) (transport.Stream, v1.Subscribe) {
+	stream, request := acceptRequest(r, v1.StreamSubscribe, v1.ParseSubscribe)
+	r.send(stream, v1.AppendSubscribeOK(nil, v1.Options{StartGroup: sequence + 1, EndGroup: firstID}))
+	return stream, request
+}
+
+func TestOutageBeforeTheFirstFrameFailsSubscribeOnlyIfItSkippedGroups(t *testing.T) {
+	for resumedSequence, expectedError := range map[uint64]error{7: nil, 8: ErrFramesMissing} {
+		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+			frames := relay.startSubscribe("a")
+			announcements := relay.acceptAnnounceStream("a")
+			relay.send(announcements, encodeActive("", firstID))
+			relay.acceptSubscription(7)
+			advanceTime(time.Second)
+			relay.send(announcements, encodeEnded(""))
+			advanceTime(10 * time.Second)
+			relay.send(announcements, encodeActive("", firstID))
+			stream, request := relay.acceptSubscription(resumedSequence)
+			relay.sendGroup(request, resumedSequence, "after the outage")
+			require.NoError(t, stream.Close())
+			advanceTime(10 * time.Second)
+			require.Len(t, frames.result, 1)
+			require.ErrorIs(t, <-frames.result, expectedError)
+		})
+	}
+}
+
+func TestSlowHandlerFollowsARestartWithoutTheBacklogOfTheEndedPublication(t *testing.T) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		frames := &recorder[Frame]{result: make(chan error, 1)}
+		go func() {
+			frames.result <- relay.client.Subscribe(t.Context(), "a", "data", func(frame Frame) {
+				frames.addItems(frame)
+				time.Sleep(100 * time.Millisecond)
+			})
+		}()
+		announcements := relay.acceptAnnounceStream("a")
+		relay.send(announcements, encodeActive("", firstID))
+		relay.serveGroup(0, slices.Repeat([]string{"first publication"}, 300)...)
+		advanceTime(time.Second)
+		restartTime := time.Now()
+		relay.send(announcements, encodeEnded("", firstID), encodeActive("", secondID))
+		relay.serveGroup(0, "second publication")
+		require.Less(t, time.Since(restartTime), time.Second)
+		received := frames.takeItems()
+		require.EqualValues(t, secondID, received[len(received)-1].PublicationID)
 	})
 }

@@ -76,7 +76,7 @@ func (s *Subscription) deliverFrames() {
 	mutex := &s.track.broadcast.mutex
 	mutex.Lock()
 	for !s.isCancelled.Load() {
-		if !s.hasReportedLoss && !s.track.lostGroups.isEmpty() && s.handler.OnLoss != nil {
+		if !s.hasReportedLoss && (s.hasDiscardedFrames || !s.track.lostGroups.isEmpty()) && s.handler.OnLoss != nil {
 			s.hasReportedLoss = true
 			mutex.Unlock()
 			s.handler.OnLoss()
@@ -123,6 +123,10 @@ func (s *Subscription) deliverCompleteFrames(g *group, data []byte) {
 		byteCount, err := v1.ParseFrame(g.partialFrame, &frame.Payload)
 		if err != nil {
 			return
+		}
+		if s.isBacklogExpired.Load() {
+			s.hasDiscardedFrames = true
+			break
 		}
 		g.partialFrame = g.partialFrame[byteCount:]
 		g.deliveredFrameCount++

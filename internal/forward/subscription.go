@@ -33,12 +33,18 @@ type Subscription struct {
 	track       *track
 	handler     Handler
 	isCancelled atomic.Bool
+	// isBacklogExpired makes deliverFrames discard the remaining frames.
+	isBacklogExpired atomic.Bool
+	// hasDiscardedFrames belongs to the goroutine that runs deliverFrames.
+	hasDiscardedFrames bool
 
 	// The fields below are guarded by broadcast.mutex.
 	pendingGroups   []*group // Those with bytes that the handler has not had, by ascending sequence.
 	isDelivering    bool     // A goroutine runs deliverFrames. It stays set after OnEnd.
 	hasReportedLoss bool
-	result          error // Valid once the track is closed.
+	isSuperseded    bool   // A later publication started at least teardownDelay ago.
+	result          error  // Valid once the track is closed.
+	startGroup      uint64 // That of the cache. Valid once the track is closed.
 }
 
 // Subscribe follows trackName of the current publication of name, across route
@@ -65,6 +71,22 @@ func (f *Forwarder) Subscribe(name, trackName string, handler Handler) (*Subscri
 
 // GetPublicationID returns the ID of the publication that the subscription follows.
 func (s *Subscription) GetPublicationID() uint64 { return s.track.key.publicationID }
+
+// GetStartGroup returns the sequence at which the relay accepted the subscription plus 1, or 0 if that is unknown. It is valid from OnEnd on.
+func (s *Subscription) GetStartGroup() uint64 { return s.startGroup }
+
+// HandleNextPublication reports that another publication of the name has started. Unless the track is
+// complete, the frames that still wait for the handler after teardownDelay are discarded, with a call of OnLoss. It does not block.
+func (s *Subscription) HandleNextPublication() {
+	s.track.broadcast.runAfter(teardownDelay, func() {
+		s.isSuperseded = true
+		s.reviewBacklogLocked()
+	})
+}
+
+func (s *Subscription) reviewBacklogLocked() {
+	s.isBacklogExpired.Store(s.isSuperseded && s.track.isClosed && !s.track.isComplete)
+}
 
 // Close ends the subscription. It does not wait for a running OnFrame, which may call it.
 func (s *Subscription) Close() {

@@ -160,7 +160,8 @@ func (t *track) closeTrackLocked(err error) {
 		d.resetSubscriptionLocked(getResetCode(err))
 	}
 	if subscription := t.key.subscription; subscription != nil {
-		subscription.result = err
+		subscription.result, subscription.startGroup = err, t.cache.startGroup
+		subscription.reviewBacklogLocked()
 		subscription.startDeliveryLocked()
 	}
 	if t.isRetained {
