@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io"
 	"maps"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,7 +13,7 @@ import (
 )
 
 // The event loop probes each publisher once per tick, and reads the answers itself, so that none waits for Relay.mutex.
-// A relay whose ticks are late spreads the probes over several ticks, since they would take the CPU time of its ends.
+// A relay whose ticks are mostly late spreads the probes over several ticks, since they would take the CPU time of its ends.
 
 const (
 	// minPollInterval is the least time between two polls outside a tick.
@@ -21,7 +22,9 @@ const (
 	minProbesPerTick = 48
 	// maxSkippedTicks keeps the stamps fresh behind a long path.
 	maxSkippedTicks = 5
-	// pingRecoveryInterval is the time without a late tick after which one tick fewer is skipped.
+	// minLateTickCount of the last eight ticks are late at a relay that lacks CPU time, but not at one that stalls now and then.
+	minLateTickCount = 4
+	// pingRecoveryInterval is the time without that lack after which one tick fewer is skipped.
 	pingRecoveryInterval = 2 * time.Second
 )
 
@@ -32,10 +35,17 @@ type pingRound struct {
 	// skippedTickCount is the number of ticks between two probes of one client, and adjustedAt its last review.
 	skippedTickCount               int
 	adjustedAt, tickedAt, polledAt timing.Time
+	lateTicks                      uint8 // One bit per tick, the latest lowest.
 }
 
 func (p *pingRound) adjustPeriod(now timing.Time, clientCount int) {
-	if now-p.tickedAt > timing.Tick+timing.Resolution {
+	isLate := now-p.tickedAt > timing.Tick+timing.Resolution
+	for range min(max((now-p.tickedAt)/timing.Tick, 1), 8) { // The missed ticks count too.
+		if p.lateTicks <<= 1; isLate {
+			p.lateTicks |= 1
+		}
+	}
+	if isLate && bits.OnesCount8(p.lateTicks) >= minLateTickCount {
 		p.skippedTickCount, p.adjustedAt = min(2*p.skippedTickCount+1, maxSkippedTicks, clientCount/minProbesPerTick), now
 	} else if now-p.adjustedAt >= pingRecoveryInterval {
 		p.skippedTickCount, p.adjustedAt = max(p.skippedTickCount-1, 0), now

@@ -100,3 +100,15 @@ func TestLateRelaySpreadsItsProbesAndKeepsItsPublishers(t *testing.T) {
 		require.Equal(t, 8, f.probeCount)
 	})
 }
+
+func TestOccasionalStallsDoNotSpreadTheProbes(t *testing.T) {
+	var round pingRound
+	for tick := range 100 {
+		interval := timing.Tick
+		if tick%4 == 0 {
+			interval += 150 * time.Millisecond
+		}
+		round.adjustPeriod(round.tickedAt+interval, 1000)
+		require.Zero(t, round.skippedTickCount)
+	}
+}
