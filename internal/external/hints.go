@@ -61,9 +61,12 @@ func (l *Link) handleAnnounceLocked(message v1.Announce) {
 	b := l.getBroadcastLocked(string(message.Suffix))
 	if b.announceCount++; b.hint.publication != 0 {
 		if !message.Active && !b.hint.isFromMesh() {
-			b.endedHint = b.hint
+			// The answer to a query can overtake the Ended of the route that it replaces.
+			if b.endedHint = b.hint; b.formerRelays != nil && l.Table.GetTime()-b.reroutedAt < queryTimeout {
+				b.endedHint.relays = b.formerRelays
+			}
 		}
-		b.hint = announcement{}
+		b.hint, b.formerRelays = announcement{}, nil
 		l.hintCount--
 	}
 	if hint, isValid := parseHops(message.Hops); message.Active && isValid && l.hintCount < l.MaxAnnouncements {

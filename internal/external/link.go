@@ -103,6 +103,10 @@ type Link struct {
 
 // broadcast is the state of one name on the link.
 type broadcast struct {
+	// formerRelays is the route of hint before a query found another, at reroutedAt.
+	formerRelays []uint64
+	reroutedAt   timing.Time
+
 	name []byte
 	// hint is the external relay's announcement. Its publication is 0 if there is none.
 	hint announcement

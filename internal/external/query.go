@@ -3,6 +3,7 @@ package external
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/timing"
@@ -48,7 +49,9 @@ func (l *Link) refreshHint(ctx context.Context, b *broadcast) (route announcemen
 	err = errNoRoute
 	l.runUnderLock(func() {
 		if previous := b.hint; b.announceCount == announceCount && previous.publication != 0 {
-			l.setHintLocked(b, route)
+			if l.setHintLocked(b, route); b.hint.publication == previous.publication && !slices.Equal(route.relays, previous.relays) {
+				b.formerRelays, b.reroutedAt = previous.relays, l.Table.GetTime()
+			}
 			if route, err = b.hint, nil; route.publication != previous.publication || len(route.relays) != len(previous.relays) {
 				l.refreshBroadcastLocked(b)
 			}

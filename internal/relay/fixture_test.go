@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -128,11 +130,24 @@ func withProtocol(protocol string) func(*relay.Options) {
 	return func(options *relay.Options) { options.Settings.Protocol = protocol }
 }
 
+var reservedPortCount atomic.Int32
+
+// reservePeerAddress returns a free port below the ephemeral range, so that no other socket takes it while its relay restarts.
+func reservePeerAddress() string {
+	for {
+		address := fmt.Sprint("127.0.0.1:", 15000+(os.Getpid()*1009+int(reservedPortCount.Add(1)))%17000)
+		if socket, err := net.ListenPacket("udp", address); err == nil {
+			socket.Close()
+			return address
+		}
+	}
+}
+
 func startRelay(t *testing.T, name string, changes ...func(*relay.Options)) *testRelay {
 	t.Helper()
 	options := relay.Options{Settings: config.NewSettings()}
 	options.Settings.Name, options.Settings.Dev = name, true
-	options.Settings.Listen, options.Settings.PeerListen = "127.0.0.1:0", "127.0.0.1:0"
+	options.Settings.Listen, options.Settings.PeerListen = "127.0.0.1:0", reservePeerAddress()
 	for _, change := range changes {
 		change(&options)
 	}

@@ -26,6 +26,9 @@ func (s *PublisherSession) holdAfterGap(gap time.Duration) {
 	case s.IsOrdered || !hasMissedPing && gap < timing.FreshAge:
 	case gap >= timing.FreshAge || s.hold != nil && s.hold.maxAge == timing.Lease:
 		s.startHold(gap, timing.Lease)
+	case !slices.ContainsFunc(p.publications, (*Publication).IsAnnounced) && slices.ContainsFunc(p.publications, (*Publication).hasSibling):
+		// A session that has only standbys loses no announced name by waiting.
+		s.startHold(gap, timing.Lease)
 	case p.state == lease.Silent:
 		s.startHold(gap, timing.FreshAge)
 	case slices.ContainsFunc(p.publications, (*Publication).hasSibling):

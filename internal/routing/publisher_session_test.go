@@ -141,3 +141,29 @@ func TestHoldThatOutlastsTheLeaseIsFollowedByAListing(t *testing.T) {
 	require.Equal(t, []string{"-kept", "-ended"}, s.events)
 	require.Equal(t, routing.RequestListing, s.request)
 }
+
+func TestStandbyThatEndsDuringAnOutageOfSecondsDoesNotStart(t *testing.T) {
+	s := newInterruptedSession(t, 0)
+	edge := s.mesh.Relays[1]
+	edge.Publish("kept", "ended")
+	s.advanceTime(time.Second, true)
+	s.events = nil
+	s.advanceTime(timing.Tick, false)
+	edge.Unpublish("kept", "ended")
+	s.advanceTime(9*timing.Tick, false)
+	s.advanceTime(time.Second, true)
+	require.True(t, s.Unpublish([]byte("ended")))
+	s.advanceTime(time.Second, true)
+	require.Equal(t, []string{"-kept", "-ended", "+kept"}, s.events)
+}
+
+// Media has filled the client's congestion window, so it sends only acknowledgements until its next retransmission.
+func TestPublisherThatCannotSendAfterALongOutageReturnsInTime(t *testing.T) {
+	s := newInterruptedSession(t, 6*time.Second)
+	s.advanceTime(3*time.Second, true)
+	var violation error
+	if len(s.events) < 4 {
+		violation = fmt.Errorf("3 s after the outage the events are %v", s.events)
+	}
+	testsupport.ExpectFailure(t, violation)
+}
