@@ -159,7 +159,8 @@ func (w *mediaWindow) finishMeasurement(now, roundTrip time.Duration) {
 	isPathLonger := roundTrip > w.baseRoundTrip+targetMediaDelay
 	w.baseRoundTrip = roundTrip
 	if isPathLonger {
-		w.limit, w.slowGrowthLimit = w.limitBeforeDrain, 0
+		// Jitter can imitate a longer path, so the measured rate bounds the result.
+		w.limit, w.slowGrowthLimit = min(w.limitBeforeDrain, w.computeTargetLimit()*5/4), 0
 	} else {
 		// Compressed acknowledgements overstate the rate, so limitBeforeDrain bounds the result.
 		w.slowGrowthLimit = min(w.limitBeforeDrain*5/4, w.delivery.getBytesPer(roundTrip+maxMediaDelay+targetMediaDelay/2))
