@@ -34,16 +34,17 @@ type proofState struct {
 	probedAt  timing.Time
 	probedFor timing.Time // The time that the last probe required.
 	// probingSince is the time of the last probe that was sent while all earlier ones were answered.
-	probingSince timing.Time
-	unfollowedAt timing.Time
-	isProbeDue   bool
-	isFollowing  bool // The peer pushes the chain's proofs.
-	isWorking    bool // hasFreshEvidence, as of the last selection.
+	probingSince     timing.Time
+	unfollowedAt     timing.Time
+	refreshCheckedAt timing.Time // See Publication.RequestEvidence.
+	isProbeDue       bool
+	isFollowing      bool // The peer pushes the chain's proofs.
+	isWorking        bool // hasFreshEvidence, as of the last selection.
 }
 
 func newProofState(vouchedAt timing.Time) proofState {
 	const never = timing.Never
-	return proofState{provenAt: never, heardAt: never, renewedAt: never, vouchableAt: never, vouchedAt: vouchedAt, probedAt: never, probedFor: never, unfollowedAt: never}
+	return proofState{provenAt: never, heardAt: never, renewedAt: never, vouchableAt: never, vouchedAt: vouchedAt, probedAt: never, probedFor: never, unfollowedAt: never, refreshCheckedAt: never}
 }
 
 // HandleProof applies a proof. The caller must first have applied every update that precedes its barrier.
@@ -138,9 +139,17 @@ func (r *Route) refreshProof(requiredAt timing.Time) {
 
 // RequestEvidence probes the publication's route if the evidence that arrives unasked would not pass gate in time.
 func (p *Publication) RequestEvidence(gate timing.Time) {
-	if r := p.getRoute(); r != nil {
-		r.requestEvidence(gate)
+	r := p.getRoute()
+	if r == nil {
+		return
 	}
+	if t := r.table; !t.isFresh(gate) { // The request then depends only on the route, and visits all of its members.
+		if r.refreshCheckedAt == t.clock.Now {
+			return
+		}
+		r.refreshCheckedAt = t.clock.Now
+	}
+	r.requestEvidence(gate)
 }
 
 func (r *Route) requestEvidence(gate timing.Time) {
