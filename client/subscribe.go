@@ -9,6 +9,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -46,7 +47,7 @@ func (c *Client) Subscribe(ctx context.Context, name, trackName string, handleFr
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(followed.view.ctx, func() { cancel(context.Cause(followed.view.ctx)) })()
-	defer time.AfterFunc(grantCheckDelay, func() { c.checkGrant(ctx, name, cancel) }).Stop()
+	go c.checkGrant(ctx, name, cancel)
 	filter := &repeatFilter{handleFrame: handleFrame}
 	for {
 		c.mutex.Lock()
@@ -76,13 +77,14 @@ func (c *Client) Subscribe(ctx context.Context, name, trackName string, handleFr
 }
 
 // checkGrant calls cancel if name is not announced because the credentials do not grant it. A relay leaves such an announce stream empty.
+// It checks each session, since a reload can narrow the grant.
 func (c *Client) checkGrant(ctx context.Context, name string, cancel context.CancelCauseFunc) {
-	for ctx.Err() == nil && c.resolveRoute(name).State == forward.RouteAbsent {
+	for wait.Sleep(ctx, grantCheckDelay) {
 		session, sessionChange := c.getSession()
-		if err := session.CheckSubscribeGrant(ctx, name); hasErrorCode(err, transport.CodeUnauthorized) {
-			cancel(fmt.Errorf("%w: the credentials do not grant a subscription to %q: %w", ErrUnauthorized, name, err))
-		} else if session.Context().Err() == nil {
-			return
+		if c.resolveRoute(name).Upstream != session.GetMediaSession() {
+			if err := session.CheckSubscribeGrant(ctx, name); hasErrorCode(err, transport.CodeUnauthorized) && session.Context().Err() == nil {
+				cancel(fmt.Errorf("%w: the credentials do not grant a subscription to %q: %w", ErrUnauthorized, name, err))
+			}
 		}
 		select {
 		case <-sessionChange:

@@ -37,7 +37,7 @@ func (l *Link) getRecentBytes() float64 {
 }
 
 func (l *Link) handleConfirmation(consumedOffset uint64, isPeerOverloaded bool) {
-	if isPeerOverloaded {
+	if isPeerOverloaded || l.leases == nil && l.scheduler.IsOverloaded() { // 0556bc2 reports no overload, but shares this relay's load.
 		l.limitedUntil = l.clock.Now + timing.Lease
 	}
 	if confirmedOffset := min(consumedOffset, l.producedOffset); confirmedOffset > l.confirmedOffset {
@@ -49,10 +49,11 @@ func (l *Link) handleConfirmation(consumedOffset uint64, isPeerOverloaded bool) 
 
 // getWindowCredit gives each more urgent class a larger window, so that it passes a backlog. Claims follow the peer's
 // rate if it is overloaded. Where leases depend on proofs they always do, since one burst can outlast a lease.
+// That excludes a peer of 0556bc2, which ends a name whose new claim takes 2.5 s.
 func (l *Link) getWindowCredit(class routing.Class) int {
 	roundTripSeconds := l.config.Transport.GetMinRoundTrip().Seconds()
 	windowBytes := (baseWindowBytes + int(maxWindowBytesPerSecond*roundTripSeconds)) * windowQuarters[class] / 4
-	if class != routing.ClassEnds && (l.clock.Now < l.limitedUntil || l.table.DependsOnProofs()) {
+	if class != routing.ClassEnds && (l.clock.Now < l.limitedUntil || l.leases != nil && l.table.DependsOnProofs()) {
 		minBytes := max(minWindowBytes, l.getConfirmationBytes()) + int(minWindowBytesPerSecond*roundTripSeconds)
 		reservedBytes := quantumBytes * int(routing.ClassBulk-class)
 		windowBytes = min(windowBytes, max(minBytes, int(windowGain*l.getRecentBytes()))+reservedBytes)

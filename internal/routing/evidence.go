@@ -309,7 +309,7 @@ func (o *origin) getLeaseExpiry(heardAt timing.Time) timing.Time {
 		timeout = min(max(timeout, o.routes[0].peer.roundTrip+timing.Tick), timing.MaxRenewalTimeout)
 	}
 	timeout = min(timeout, (timing.Time(o.table.countPublications()) * timing.EndDuration).Truncate(timing.Resolution))
-	return max(heardAt+timing.Lease, o.table.clock.FindResumption(heardAt, timing.LongPause)+timeout)
+	return max(heardAt+timing.Lease, o.table.clock.FindPauseEnd(heardAt)+timeout)
 }
 
 // GetLeaseExpiry returns when an announced publication ends without further evidence.

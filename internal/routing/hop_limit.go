@@ -39,7 +39,7 @@ func (o *origin) reviewShortestTrial() {
 	switch {
 	case o.trialSupplier == nil:
 	case o.needsShortest() || o.table.clock.Now >= o.trialEndsAt:
-		o.shortestTrial, o.isRequestReviewDue = shortestTrial{hasFailedTrial: o.needsShortest()}, true
+		o.shortestTrial, o.isRequestReviewDue = shortestTrial{hasFailedTrial: o.needsShortest() && o.table.DependsOnProofs()}, true
 	default:
 		o.scheduleReview(o.trialEndsAt)
 	}

@@ -30,6 +30,17 @@ func (c *Clock) FindResumption(since Time, minDuration time.Duration) Time {
 	return Never
 }
 
+// FindPauseEnd returns the end of the first LongPause after the arrival of evidence from heardAt, or Never.
+// Evidence that is dated within a pause has arrived after it, so the next pause applies if there is one.
+func (c *Clock) FindPauseEnd(heardAt Time) Time {
+	for _, s := range c.stalls {
+		if s.stalledAt >= heardAt && s.resumedAt-s.stalledAt >= LongPause {
+			return s.resumedAt
+		}
+	}
+	return c.FindResumption(heardAt, LongPause)
+}
+
 // GetWaitStart returns the time from which a wait that began at since counts.
 func (c *Clock) GetWaitStart(since Time) Time { return max(since, c.FindResumption(since, 0)) }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -139,4 +140,19 @@ func TestSessionListHasATokenThatExpiresAtTheEndOfTheYear9999(t *testing.T) {
 		require.Len(collect, list.Sessions, 1)
 		assert.Equal(collect, expiry, list.Sessions[0].Expiry)
 	}, setupTimeout, pollInterval)
+}
+
+func TestSubscribeFailsAfterAReloadHasNarrowedItsGrant(t *testing.T) {
+	t.Parallel()
+	relay := startSecuredRelay(t, "--anonymous-put", "live")
+	relay.reloadFile(t, "config", []byte(`anonymous-get = ["live"]`))
+	relay.WaitForLog(t, "configuration reloaded")
+	ctx, cancel := context.WithTimeout(t.Context(), setupTimeout)
+	defer cancel()
+	viewer, result := dialClient(t, relay.clientAddress), make(chan error, 1)
+	go func() { result <- viewer.Subscribe(ctx, "live/a", "data", func(client.Frame) {}) }()
+	time.Sleep(2 * time.Second) // The grant of the first session has been checked.
+	require.Empty(t, result)
+	relay.reloadFile(t, "config", nil)
+	assert.ErrorIs(t, <-result, client.ErrUnauthorized)
 }

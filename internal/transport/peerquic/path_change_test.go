@@ -177,3 +177,15 @@ func TestReorderingIsNotLoss(t *testing.T) {
 		})
 	}
 }
+
+func TestMediaIsTimelyOnANewLongLink(t *testing.T) {
+	runScenario(t, pathProperties{roundTrip: time.Second}, transport.PriorityAnnounce, func(t *testing.T, link *simulatedLink, results figures) {
+		results.addValue("peak lag ms", getMilliseconds(link.startTimedMedia(t, videoBytesPerSecond)(15*time.Second)))
+	}, func(t *testing.T, results figures) {
+		var violation error
+		if milliseconds := slices.Max(results["peak lag ms"]); milliseconds > 2000 {
+			violation = fmt.Errorf("media was %.0f ms late, expected at most 2000", milliseconds)
+		}
+		testsupport.ExpectIntermittentFailure(t, violation)
+	})
+}
