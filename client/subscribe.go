@@ -77,18 +77,20 @@ func (c *Client) Subscribe(ctx context.Context, name, trackName string, handleFr
 }
 
 // checkGrant calls cancel if name is not announced because the credentials do not grant it. A relay leaves such an announce stream empty.
-// It checks each session, since a reload can narrow the grant.
+// It checks again after a revoked session, since a reload can narrow the grant.
 func (c *Client) checkGrant(ctx context.Context, name string, cancel context.CancelCauseFunc) {
-	for wait.Sleep(ctx, grantCheckDelay) {
+	for isDue := true; !isDue || wait.Sleep(ctx, grantCheckDelay); {
 		session, sessionChange := c.getSession()
-		if c.resolveRoute(name).Upstream != session.GetMediaSession() {
+		if isDue && c.resolveRoute(name).Upstream != session.GetMediaSession() {
 			if err := session.CheckSubscribeGrant(ctx, name); hasErrorCode(err, transport.CodeUnauthorized) && session.Context().Err() == nil {
 				cancel(fmt.Errorf("%w: the credentials do not grant a subscription to %q: %w", ErrUnauthorized, name, err))
 			}
 		}
 		select {
 		case <-sessionChange:
+			isDue = isDue && c.resolveRoute(name).State == forward.RouteAbsent || hasErrorCode(context.Cause(session.Context()), transport.CodeUnauthorized)
 		case <-ctx.Done():
+			return
 		}
 	}
 }
