@@ -5,16 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/forward"
-	"github.com/relaymesh/relaymesh/internal/transport"
-	"github.com/relaymesh/relaymesh/internal/wait"
+	"github.com/relaymesh/relaymesh/internal/moqclient"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
-
-// grantCheckDelay spares a broadcast that is announced at once the check of its grant.
-const grantCheckDelay = 500 * time.Millisecond
 
 // Frame is a received frame.
 type Frame struct {
@@ -47,7 +44,7 @@ func (c *Client) Subscribe(ctx context.Context, name, trackName string, handleFr
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(followed.view.ctx, func() { cancel(context.Cause(followed.view.ctx)) })()
-	go c.checkGrant(ctx, name, cancel)
+	waiter := &broadcastWaiter{client: c, name: name, followed: followed, handleRefusal: cancel}
 	filter := &repeatFilter{handleFrame: handleFrame}
 	for {
 		c.mutex.Lock()
@@ -67,30 +64,8 @@ func (c *Client) Subscribe(ctx context.Context, name, trackName string, handleFr
 		if !errors.Is(err, forward.ErrBroadcastEnded) {
 			retry = time.After(maxRetryDelay)
 		}
-		select {
-		case <-change:
-		case <-retry:
-		case <-ctx.Done():
+		if waiter.waitForChange(ctx, change, retry); ctx.Err() != nil {
 			return context.Cause(ctx)
-		}
-	}
-}
-
-// checkGrant calls cancel if name is not announced because the credentials do not grant it. A relay leaves such an announce stream empty.
-// It checks again after a revoked session, since a reload can narrow the grant.
-func (c *Client) checkGrant(ctx context.Context, name string, cancel context.CancelCauseFunc) {
-	for isDue := true; !isDue || wait.Sleep(ctx, grantCheckDelay); {
-		session, sessionChange := c.getSession()
-		if isDue && c.resolveRoute(name).Upstream != session.GetMediaSession() {
-			if err := session.CheckSubscribeGrant(ctx, name); hasErrorCode(err, transport.CodeUnauthorized) && session.Context().Err() == nil {
-				cancel(fmt.Errorf("%w: the credentials do not grant a subscription to %q: %w", ErrUnauthorized, name, err))
-			}
-		}
-		select {
-		case <-sessionChange:
-			isDue = isDue && c.resolveRoute(name).State == forward.RouteAbsent || hasErrorCode(context.Cause(session.Context()), transport.CodeUnauthorized)
-		case <-ctx.Done():
-			return
 		}
 	}
 }
@@ -188,6 +163,8 @@ type followedName struct {
 	// hasPublisherLeft describes the latest end. The last frames of such a publication may follow the next start.
 	hasPublisherLeft bool
 	subscriptions    []*forward.Subscription
+	// routedSession is the session of the latest route. It has announced the name, and so grants it.
+	routedSession atomic.Pointer[moqclient.Session]
 }
 
 func (f *followedName) renewStartContext() {
@@ -269,6 +246,7 @@ func (c *Client) resolveRoute(name string) forward.Route {
 	if !isShown {
 		return forward.Route{}
 	}
+	followed.routedSession.Store(current.source.session)
 	return forward.Route{
 		State:         forward.RouteActive,
 		PublicationID: current.publicationID,

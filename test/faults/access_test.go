@@ -142,17 +142,34 @@ func TestSessionListHasATokenThatExpiresAtTheEndOfTheYear9999(t *testing.T) {
 	}, setupTimeout, pollInterval)
 }
 
-func TestSubscribeFailsAfterAReloadHasNarrowedItsGrant(t *testing.T) {
+func TestSubscribeFailsAfterItsGrantHasBeenNarrowed(t *testing.T) {
 	t.Parallel()
-	relay := startSecuredRelay(t, "--anonymous-put", "live")
-	relay.reloadFile(t, "config", []byte(`anonymous-get = ["live"]`))
-	relay.WaitForLog(t, "configuration reloaded")
-	ctx, cancel := context.WithTimeout(t.Context(), setupTimeout)
-	defer cancel()
-	viewer, result := dialClient(t, relay.clientAddress), make(chan error, 1)
-	go func() { result <- viewer.Subscribe(ctx, "live/a", "data", func(client.Frame) {}) }()
-	time.Sleep(2 * time.Second) // The grant of the first session has been checked.
-	require.Empty(t, result)
-	relay.reloadFile(t, "config", nil)
-	assert.ErrorIs(t, <-result, client.ErrUnauthorized)
+	for name, narrowGrant := range map[string]func(*testing.T, *securedRelay){
+		"reload": func(t *testing.T, relay *securedRelay) { relay.reloadFile(t, "config", nil) },
+		"restart while the name is live": func(t *testing.T, relay *securedRelay) {
+			require.NoError(t, dialClient(t, relay.clientAddress).Publish(func(ctx context.Context, _ client.TrackWriter) error {
+				<-ctx.Done()
+				return ctx.Err()
+			}, "live/a"))
+			time.Sleep(time.Second)
+			relay.stopProcess(t, syscall.SIGKILL)
+			relay.writeFile(t, "config", nil)
+			relay.startProcess(t)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relay := startSecuredRelay(t, "--anonymous-put", "live")
+			relay.reloadFile(t, "config", []byte(`anonymous-get = ["live"]`))
+			relay.WaitForLog(t, "configuration reloaded")
+			ctx, cancel := context.WithTimeout(t.Context(), setupTimeout)
+			defer cancel()
+			viewer, result := dialClient(t, relay.clientAddress), make(chan error, 1)
+			go func() { result <- viewer.Subscribe(ctx, "live/a", "data", func(client.Frame) {}) }()
+			time.Sleep(2 * time.Second) // The grant of the first session has been checked.
+			require.Empty(t, result)
+			narrowGrant(t, relay)
+			assert.ErrorIs(t, <-result, client.ErrUnauthorized)
+		})
+	}
 }
