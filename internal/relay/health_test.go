@@ -3,12 +3,14 @@ package relay_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
 
@@ -134,4 +136,17 @@ func TestReloadDoesNotMakeARelayReadyWhosePeersStillRun(t *testing.T) {
 	_, err := acceptor.ReloadFrom(func() (config.Settings, error) { return acceptor.settings, nil })
 	require.NoError(t, err)
 	assert.Equal(t, admin.StateIsolated, acceptor.getStatus().State)
+}
+
+func TestRelayIsNotReadyWhileItsPeerIsStalledBeforeItsTable(t *testing.T) {
+	t.Parallel()
+	acceptor := startRelay(t, "acceptor")
+	peer := startScriptedPeer(t, acceptor, scriptedPeerOptions{protocol: peerProtocols["v2"]})
+	peer.publishName("live")
+	peer.runInCore(func() {
+		time.Sleep(4 * timing.Tick)
+		assert.Equal(t, admin.StateSynchronizing, acceptor.getStatus().State)
+	})
+	acceptor.waitForState(admin.StateReady)
+	assert.Equal(t, 1, acceptor.getStatus().Counts.AnnouncedBroadcasts)
 }

@@ -39,7 +39,7 @@ func (t *linkTransport) PeekAnnounce() []byte { return t.peekStream("announce", 
 func (t *linkTransport) DiscardControl(byteCount int) {
 	if byteCount > 0 {
 		t.controlInput.Discard(byteCount)
-		t.peer.synchronization.hasHeartbeat = true
+		t.peer.synchronization.hasTickHeartbeat = true
 	}
 }
 

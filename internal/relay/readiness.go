@@ -20,24 +20,26 @@ const (
 	quietTickCount = 2
 )
 
-// synchronization finds the end of a peer's initial table, which v1 does not mark:
-// heartbeats arrive, and the announce stream has become quiet.
+// synchronization finds the end of a peer's initial table, which v1 does not mark: the peer
+// has had a round trip to answer, and its heartbeats arrive while its announce stream is quiet.
 type synchronization struct {
-	hasHeartbeat   bool
-	tickBytes      int
-	quietTickCount int
-	duration       time.Duration
+	hasTickHeartbeat bool
+	tickBytes        int
+	quietTickCount   int
+	duration         time.Duration
 }
 
-func (s *synchronization) handleTick() {
+// handleTick does not count a tick without a heartbeat, in which the peer may have had no CPU time.
+func (s *synchronization) handleTick(roundTrip time.Duration, isPeerBusy bool) {
 	if !s.isComplete() {
 		s.duration += timing.Tick
-		s.quietTickCount++
-		if !s.hasHeartbeat || s.tickBytes > quietTickBytes {
+		if s.tickBytes > quietTickBytes || isPeerBusy || s.duration < 2*roundTrip { // The first round trip negotiates.
 			s.quietTickCount = 0
+		} else if s.hasTickHeartbeat {
+			s.quietTickCount++
 		}
 	}
-	s.tickBytes = 0
+	s.hasTickHeartbeat, s.tickBytes = false, 0
 }
 
 func (s *synchronization) isComplete() bool {
@@ -57,7 +59,7 @@ func (r *Relay) isSynchronizedLocked(now time.Duration) bool {
 			completeCount++
 		}
 	}
-	return completeCount > 0 && (completeCount == len(r.peers) || now >= synchronizationTimeout)
+	return completeCount > 0 && (completeCount == len(r.peers) && !r.node.Table.IsReceivingTable() || now >= synchronizationTimeout)
 }
 
 // getStateLocked returns the first reason why the relay should get no new clients, or admin.StateReady.

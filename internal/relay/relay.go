@@ -230,7 +230,7 @@ func (r *Relay) runRound() (next time.Time) {
 func (r *Relay) handleTickLocked() {
 	now := r.node.Table.GetTime()
 	for _, p := range r.peers {
-		if p.synchronization.handleTick(); p.link.NeedsRedial() {
+		if p.synchronization.handleTick(p.peerSession.GetMinRoundTrip(), p.link.IsPeerBusy()); p.link.NeedsRedial() {
 			r.wakeDialersLocked(p.id)
 		}
 	}

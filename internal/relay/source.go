@@ -218,7 +218,7 @@ func (p *peer) getStateLocked() admin.PeerState {
 	switch {
 	case p.link.IsSuspended():
 		return admin.PeerSuspended
-	case !p.synchronization.hasHeartbeat:
+	case p.link.GetPeer() == nil:
 		return admin.PeerConnecting
 	}
 	return admin.PeerUp
