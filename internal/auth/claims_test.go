@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
@@ -73,6 +74,16 @@ func TestKnownIssueTokenForAnotherAudienceIsAccepted(t *testing.T) {
 	var violation error
 	if _, err := testKeys.VerifyToken(buildToken(`{"get":"","aud":"another-service"}`), time.Now()); err == nil {
 		violation = errors.New("a token for another audience was accepted")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueExactNameOfMoqAuthGrantsAPrefix(t *testing.T) {
+	grant, err := testKeys.VerifyToken(buildToken(`{"publish":["a"]}`), time.Now())
+	require.NoError(t, err)
+	var violation error
+	if grant.AllowsPut([]byte("a/b")) {
+		violation = errors.New("a token that moq auth 0.14 means for the name a also grants a/b")
 	}
 	testsupport.ExpectFailure(t, violation)
 }

@@ -189,3 +189,18 @@ func TestMediaIsTimelyOnANewLongLink(t *testing.T) {
 		testsupport.ExpectIntermittentFailure(t, violation)
 	})
 }
+
+func TestMediaKeepsItsRateWithExtremeJitter(t *testing.T) {
+	path := pathProperties{roundTrip: 80 * millisecond, maxPause: 300 * millisecond, loss: 0.02}
+	runScenario(t, path, transport.PriorityAnnounce, func(t *testing.T, link *simulatedLink, results figures) {
+		mediaBytes := link.startMedia(t, videoBytesPerSecond)
+		time.Sleep(30 * time.Second)
+		results.addValue("delivered percent", 100*float64(mediaBytes.Load())/(30*videoBytesPerSecond))
+	}, func(t *testing.T, results figures) {
+		var violation error
+		if percent := results.getMedian("delivered percent"); percent < 90 {
+			violation = fmt.Errorf("the link delivered %.0f%% of the media, expected at least 90%%", percent)
+		}
+		testsupport.ExpectIntermittentFailure(t, violation)
+	})
+}
