@@ -4,5 +4,5 @@
 - **How it showed:** `deploy_relay` replaced `relay.env`, and with it any `RELAYMESH_DENY_CLIENT`.
 - **Cause:** It wrote the protocol with `>`.
 - **Fix:** It replaces only that variable.
-- **Test:** None, since the function needs `ssh` and systemd.
+- **Test:** `TestRunbookKeepsTheOtherVariablesOfARelay`, with mocks of `ssh`, `scp` and `systemctl`.
 - **Cost:** None.

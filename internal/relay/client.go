@@ -71,6 +71,7 @@ func (r *Relay) serveClient(session *clientlisten.Session, grant auth.Grant) {
 		clientSession:    session,
 		grant:            grant,
 		quota:            session.Quota,
+		tablePacer:       tablePacer{largeWriteCount: &session.LargeWriteCount},
 		watchLimiter:     rate.NewLimiter(watchRate, quota.MaxWatchedPrefixes),
 		subscribeLimiter: rate.NewLimiter(MaxSubscribeRate, r.limits.MaxSessionSubscriptions),
 	}

@@ -12,8 +12,8 @@ const tableTurnsPerCore = 16
 // tablePacer bounds the large outputs for new watchers that all sessions start in one round of the
 // scheduler. The excess waits here, and not in the run queue, where publishers' pings would wait behind it.
 type tablePacer struct {
-	// largeWriteCount is the number of the session's large outputs that are being written.
-	largeWriteCount atomic.Int32
+	// largeWriteCount is the session's clientlisten.Session.LargeWriteCount.
+	largeWriteCount *atomic.Int32
 	// mutex lets one watcher of the session wait for a turn, so that sessions get equal shares.
 	mutex sync.Mutex
 }

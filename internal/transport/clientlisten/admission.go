@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
@@ -22,6 +23,8 @@ type Session struct {
 	Quota *quota.Session
 	// PendingHeaders and PendingGroups are semaphores for the accepted requests and groups whose header has not been handled.
 	PendingHeaders, PendingGroups chan struct{}
+	// LargeWriteCount is the number of large outputs of announcements that are being written.
+	LargeWriteCount atomic.Int32
 
 	startTime   time.Time
 	memoryGuard *memoryguard.Guard

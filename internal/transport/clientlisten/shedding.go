@@ -19,6 +19,7 @@ const (
 	streamBytes        = 1 << 10
 	pendingHeaderBytes = 8 << 10
 	watcherBytes       = 6 << 10
+	largeWriteBytes    = 72 << 10
 	// minHeavyBytes is well above what a viewer or an ordinary publisher holds.
 	minHeavyBytes = 256 << 10
 	// Heavy sessions are the cause of a shortage if they hold at least one part in maxExcessRatio of the excess.
@@ -46,7 +47,8 @@ func (l *Listener) listCandidates() (candidates []candidate) {
 	}
 	l.mutex.Unlock()
 	for _, session := range sessions {
-		heldBytes := (len(session.PendingHeaders)+len(session.PendingGroups))*pendingHeaderBytes + session.Quota.GetAmount(quota.WatchedPrefixes)*watcherBytes
+		heldBytes := (len(session.PendingHeaders)+len(session.PendingGroups))*pendingHeaderBytes + session.Quota.GetAmount(quota.WatchedPrefixes)*watcherBytes +
+			int(session.LargeWriteCount.Load())*largeWriteBytes
 		candidates = append(candidates, candidate{session.Session, int64(heldBytes), session.Quota.CountCredentialSessions(), session.startTime})
 	}
 	return slices.DeleteFunc(candidates, func(c candidate) bool { return c.Context().Err() != nil })
