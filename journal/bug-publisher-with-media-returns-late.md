@@ -1,8 +1,8 @@
-# A publisher with media returns late after a long outage (open)
+# A publisher with media returned late after a long outage
 
-- **Found by** an independent model tester of the fixes.
+- **Found by** an independent model tester of the fixes, before any release had it.
 - **How it showed:** After outages of 5 to 19 s, about half of the names started 3.1 to 4.7 s after the path returned (de8415a: 0.15 s).
-- **Cause:** The relay now waits for the ends from during an outage. Media has filled the client's congestion window, so it sends only acknowledgements until its next retransmission.
-- **Fix:** None. An end would wait for the same retransmission, so an earlier start could be a reappearance. The Go package is not affected, because it reconnects.
-- **Test:** `TestPublisherThatCannotSendAfterALongOutageReturnsInTime` is an expected failure.
-- **Cost:** This is a cost of the fix in bug-ping-revives-ended-names.md.
+- **Cause:** The relay waits for the ends from during an outage. Media has filled the client's congestion window, so it sends only acknowledgements. quic-go acknowledges none of those, so the client detected its losses only at its next probe timeout.
+- **Fix:** The stream gate adds a PING frame to a publisher's packet that follows a loss, before quic-go reads it. The resulting ACK frees the client's window within a round trip. quic-go has no call for this. RFC 9000, section 13.2.1, forbids answering an ACK with an ACK because of loops; here only a loss causes one.
+- **Test:** `TestPublisherThatCannotSendAfterALongOutageReturnsInTime`.
+- **Cost:** The names return after 0.2 to 0.4 s. An outage restarts them from 3.8 s on, where de8415a tolerated 4 s.

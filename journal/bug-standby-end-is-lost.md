@@ -1,9 +1,10 @@
 # A standby started although its end was only awaiting a retransmission
 
-- **Found by** an independent model tester of the core.
-- **How it showed:** Both publishers left while the standby's path dropped packets for 500 ms. The name ended and started again in 120 of 240 trials.
-- **Cause:** An acknowledgement passed the lost packet, and counted as evidence from after the gate.
-- **Fix:** A session that shares a name with another publication has its evidence held after any missed ping. The case then had 0 of 240 in two runs.
-- **Test:** `TestStandbyWhoseEndAwaitsARetransmissionDoesNotStart`.
-- **Cost:** One stream per missed ping of such a session.
-- **Still open:** If only the packet with the end is lost, no ping is missed (`TestStandbyWhoseEndAloneIsLostDoesNotStart`). With 10% loss and 150 ms of delay that showed in 2 of 240 trials before the fix, and in 0 of 240 after it. quic-go does not report gaps in the packets that it receives.
+- **Found by** an independent model tester of the core. A second tester saw 863 reappearances in one run with 8% loss at the publishers.
+- **How it showed:** Both publishers left, and the packet with the standby's end was lost. The name ended and started again. With 8% loss and round trips of 400 to 700 ms, 7 to 35 of 480 names did so. One packet carries many ends, and each watcher counts, which fits the 863. That run did not repeat in five attempts.
+- **Cause:** The acknowledgement of a ping passed the lost packet, and counted as evidence from after the gate.
+- **Fix:** The stream gate already decrypts each packet. It now records gaps in the packet numbers, and full packets, which show a queue. A standby's evidence is the time before which all of its client's data has arrived. Under continuous loss it gets the answers 0.5 s late, and must be listed on a new announce stream once the origin has ended the name. This replaces three holds that guessed a loss from a missed ping.
+- **Failed attempts:** A hold after each missed ping did not see a lost end alone. A listing of all names took up to 16.5 s in a session with 10,000, so the request has the common prefix of the names in question. A delay of 1.25 s instead of 0.5 s added 1 s to a standby's start.
+- **Test:** `TestStandbysWhoseEndsAreLostDoNotStart`, `TestAnswerShowsDeliveryOnlyWithoutALossOrAQueue`, and `internal/routing/publisher_session_test.go`. Seven settings had 60 reappearances in 2,592 trials before the fix, and none after it.
+- **Cost:** With loss or congestion, the median start of a standby took up to 0.3 s longer.
+- **Limit:** The origin sees no gate of a relay that alone has lost the primary. Under continuous loss, such a relay has only the 0.5 s.

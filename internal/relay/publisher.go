@@ -19,6 +19,7 @@ const idleClientBytes = 256
 // announceReader publishes what a client announces within its grant.
 type announceReader struct {
 	client         *client
+	root           string          // The absolute prefix of the stream's request.
 	listingContext context.Context // Nil except on the stream of a listing, which only confirms broadcasts.
 	message        v1.Announce
 	name           []byte // The absolute name of message.
@@ -35,7 +36,7 @@ func (c *client) readAnnouncements() {
 	if err != nil {
 		return
 	}
-	reader := announceReader{client: c}
+	reader := announceReader{client: c, root: c.grant.Root}
 	err = readMessages(&backlogReader{stream: stream, evidence: &c.evidence}, idleClientBytes, reader.handleBytes)
 	c.closePublisher()
 	if _, isTransportError := errors.AsType[*transport.Error](err); isTransportError || errors.Is(err, io.EOF) || isTimeout(err) || c.session.Context().Err() != nil {
@@ -101,7 +102,7 @@ func (a *announceReader) handleBatch(data []byte) (consumedBytes int, err error)
 			return consumedBytes, err
 		}
 		consumedBytes += byteCount
-		a.name = v1.AppendJoinedPath(a.name[:0], c.grant.Root, a.message.Suffix)
+		a.name = v1.AppendJoinedPath(a.name[:0], a.root, a.message.Suffix)
 		switch {
 		case a.listingContext != nil:
 			if !c.publisher.HandleListedName(a.name, a.message.Active) {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -20,21 +21,25 @@ func (c *client) setRequestLocked(request routing.ClientRequest) {
 	ctx, cancel := context.WithCancel(c.session.Context())
 	c.cancelListing = cancel
 	if request == routing.RequestListing {
-		go c.readListing(ctx)
+		prefix, _ := v1.CutPrefix(c.publisher.GetListingPrefix(), c.grant.Root)
+		go c.readListing(ctx, prefix)
 	} else {
-		go c.probeSending(ctx)
+		go func() {
+			c.probeSending(ctx)
+			c.renewEvidence(ctx)
+		}()
 	}
 }
 
-// readListing requests the client's names on a second stream, and reads them until ctx is cancelled.
-func (c *client) readListing(ctx context.Context) {
-	stream, err := c.requestAnnouncements(ctx, "")
+// readListing requests the client's names under prefix on a second stream, and reads them until ctx is cancelled.
+func (c *client) readListing(ctx context.Context, prefix string) {
+	stream, err := c.requestAnnouncements(ctx, prefix)
 	if err != nil {
 		return
 	}
 	context.AfterFunc(ctx, func() { cancelAnnounceRequest(stream) })
 	go c.probeSending(ctx)
-	reader := announceReader{client: c, listingContext: ctx}
+	reader := announceReader{client: c, root: v1.JoinPath(c.grant.Root, prefix), listingContext: ctx}
 	_ = readMessages(stream, idleClientBytes, reader.handleBytes) // A client may refuse a second request in any way.
 	c.relay.lockAndAdvance()
 	defer c.relay.unlockAndRun()
@@ -58,6 +63,17 @@ func (c *client) probeSending(ctx context.Context) {
 	c.relay.lockAndAdvance()
 	defer c.relay.unlockAndRun()
 	_ = c.recordListingInputLocked(ctx)
+}
+
+// renewEvidence pings the client without waiting for the ticks, which can take the rest of a lease.
+func (c *client) renewEvidence(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, timing.PublisherTimeout)
+	defer cancel()
+	if _, err := c.clientSession.Ping(ctx); err == nil {
+		c.relay.lockAndAdvance()
+		defer c.relay.unlockAndRun()
+		c.pollPingLocked()
+	}
 }
 
 // recordListingInputLocked returns an error if the listing of ctx is cancelled, which input that ends another interruption causes too.

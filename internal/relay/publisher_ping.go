@@ -59,6 +59,8 @@ type clientEvidence struct {
 	// While hasBacklog is set, the ends in the backlog may precede any evidence after drainedAt.
 	hasBacklog atomic.Bool
 	drainedAt  atomic.Int64
+	// hasUnappliedInput is hasBacklog, but stays set while the announce rate delays the next read.
+	hasUnappliedInput atomic.Bool
 
 	probedAt, answeredAt timing.Time // Guarded by Relay.mutex.
 }
@@ -100,7 +102,12 @@ func (c *client) pollPingLocked() bool {
 	if c.publisher == nil {
 		return true
 	}
-	aliveAt := c.relay.clock.ConvertToElapsed(c.clientSession.GetPinger().PollAliveTime())
+	pinger := c.clientSession.GetPinger()
+	aliveAt, deliveredAt := c.relay.clock.ConvertToElapsed(pinger.PollAliveTime()), c.relay.clock.ConvertToElapsed(pinger.GetDeliveredTime())
+	if c.evidence.hasUnappliedInput.Load() {
+		deliveredAt = timing.Never
+	}
+	c.publisher.HandleDelivery(deliveredAt)
 	if int64(aliveAt) <= c.evidence.latestAt.Load() {
 		return false
 	}
@@ -124,7 +131,9 @@ type backlogReader struct {
 func (b *backlogReader) Read(buffer []byte) (int, error) {
 	b.evidence.drainedAt.Store(b.drainedAt)
 	b.evidence.hasBacklog.Store(false)
+	b.evidence.hasUnappliedInput.Store(false)
 	byteCount, err := b.stream.Read(buffer)
+	b.evidence.hasUnappliedInput.Store(true)
 	if b.evidence.hasBacklog.Store(true); byteCount < len(buffer) {
 		b.drainedAt = b.evidence.latestAt.Load()
 	}

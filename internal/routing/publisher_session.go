@@ -8,10 +8,10 @@ import (
 	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
-// An answered ping shows that a session is alive, but not that it still has its names: ends from during
-// an interruption can wait for seconds for a retransmission or for the congestion window. After a short
-// interruption the names get evidence again once those ends have arrived. After a long one a lease may have
-// expired, so the relay also asks for a listing of the names, which is the answer to a new ANNOUNCE_REQUEST.
+// An answered ping shows that a session is alive, but not that it still has its names: an end can wait for a
+// retransmission or for the congestion window. That matters wherever the answer can pass a gate: for a standby
+// (standby_evidence.go), after an interruption of almost a lease (evidence_hold.go), and after a longer one.
+// The relay then asks for a listing of the names, which is the answer to a new ANNOUNCE_REQUEST.
 
 // ClientRequest is what a PublisherSession needs from its client.
 type ClientRequest int
@@ -39,20 +39,27 @@ type PublisherSession struct {
 	IsOrdered bool
 
 	confirmed    *Publisher
-	hold         *evidenceHold // Nil unless the session is returning from a short interruption.
-	confirmation *confirmation // Nil unless it is returning from a long one.
-	inputAt      timing.Time
+	guarded      *Publisher    // It has the publications that can meet a gate, and perhaps others while nothing is undelivered.
+	hold         *evidenceHold // Nil unless the session is returning from an interruption of almost a lease.
+	confirmation *confirmation // Nil unless a listing is requested.
 	setRequest   func(ClientRequest)
+
+	inputAt, heardAt, deliveredAt timing.Time
+	// retransmissionDeadline is the time by which the client repeats what it has lost, or from which it is known to send.
+	retransmissionDeadline timing.Time
+	// minUnconfirmedGate is the earliest gate for which no listing has been requested.
+	minUnconfirmedGate timing.Time
 }
 
 type confirmation struct {
 	unconfirmed *Publisher // It gets no evidence.
+	isPartial   bool       // Only the publications that have been given a gate need it, not the whole session.
 	// minUnconfirmedCount is the fewest broadcasts that unconfirmed has had, and progressAt when an end last lowered that.
 	// Until the session is known to send, progressAt is the latest time of its next retransmission.
 	minUnconfirmedCount int
 	progressAt          timing.Time
 
-	requestedAt, listedAt timing.Time // Of the listing, and when that last confirmed a name.
+	requestedAt, listedAt timing.Time // Of the listing, and when that last made progress.
 	// listedNames has the hashes of the listing's active names. It is nil until its first message.
 	listedNames      map[uint64]struct{}
 	hasUnlistedStart bool
@@ -61,12 +68,15 @@ type confirmation struct {
 
 // OpenPublisherSession is OpenPublisher for a client on a network. Each call of setRequest cancels the previous request.
 func (t *Table) OpenPublisherSession(owner any, setRequest func(ClientRequest)) *PublisherSession {
-	return &PublisherSession{confirmed: t.OpenPublisher(owner), setRequest: setRequest}
+	return &PublisherSession{
+		confirmed: t.OpenPublisher(owner), guarded: t.OpenPublisher(owner), setRequest: setRequest,
+		inputAt: t.clock.Now, heardAt: timing.Never, deliveredAt: timing.Never,
+	}
 }
 
 // GetBroadcastCount includes the unconfirmed broadcasts.
 func (s *PublisherSession) GetBroadcastCount() int {
-	count := s.confirmed.GetBroadcastCount()
+	count := s.confirmed.GetBroadcastCount() + s.guarded.GetBroadcastCount()
 	if s.confirmation != nil {
 		count += s.confirmation.unconfirmed.GetBroadcastCount()
 	}
@@ -76,16 +86,19 @@ func (s *PublisherSession) GetBroadcastCount() int {
 // Publish is Publisher.Publish. After an interruption a start needs confirmation too, because its end may follow in the backlog.
 func (s *PublisherSession) Publish(name []byte, hopID uint64) error {
 	s.HandleStreamInput()
-	c := s.confirmation
-	if c != nil && c.unconfirmed.findPublication(name) != nil {
+	c, publisher := s.confirmation, s.confirmed
+	if s.guarded.findPublication(name) != nil || c != nil && c.unconfirmed.findPublication(name) != nil {
 		return ErrDuplicate
 	}
-	if err := s.confirmed.Publish(name, hopID); err != nil || c == nil {
+	if publisher.GetBroadcastCount() == 0 && s.guarded.GetBroadcastCount() > 0 {
+		publisher = s.guarded // Only the first start of a session is evidence.
+	}
+	if err := publisher.Publish(name, hopID); err != nil || c == nil || c.isPartial {
 		return err
 	}
 	if _, isListed := c.listedNames[maphash.Bytes(listingSeed, name)]; !isListed {
 		c.hasUnlistedStart = true
-		s.confirmed.movePublication(s.confirmed.findPublication(name), c.unconfirmed)
+		publisher.movePublication(publisher.findPublication(name), c.unconfirmed)
 	}
 	return nil
 }
@@ -97,7 +110,7 @@ func (s *PublisherSession) Unpublish(name []byte) bool {
 		s.hold.progressAt = now
 	}
 	if c == nil || !c.unconfirmed.Unpublish(name) {
-		return s.confirmed.Unpublish(name)
+		return s.confirmed.Unpublish(name) || s.guarded.Unpublish(name)
 	}
 	if count := c.unconfirmed.GetBroadcastCount(); count < c.minUnconfirmedCount {
 		c.minUnconfirmedCount, c.progressAt = count, now
@@ -108,6 +121,7 @@ func (s *PublisherSession) Unpublish(name []byte) bool {
 // Close ends all of the session's publications.
 func (s *PublisherSession) Close() {
 	s.confirmed.Close()
+	s.guarded.Close()
 	if s.confirmation != nil {
 		s.confirmation.unconfirmed.Close()
 		s.finishConfirmation()
@@ -117,9 +131,11 @@ func (s *PublisherSession) Close() {
 // HandleStreamInput records input that needed room in the client's congestion window, unlike an acknowledgement.
 func (s *PublisherSession) HandleStreamInput() {
 	s.recordInput()
+	s.retransmissionDeadline = s.inputAt
 	if c := s.confirmation; c != nil {
 		c.progressAt = min(c.progressAt, s.inputAt)
-	} else if s.hold != nil {
+	}
+	if s.hold != nil {
 		s.hold.progressAt = min(s.hold.progressAt, s.inputAt)
 	}
 }
@@ -130,13 +146,19 @@ func (s *PublisherSession) HandlePingAnswer(heardAt timing.Time) {
 		s.HandleStreamInput()
 	}
 	if s.recordInput(); s.releaseHold(heardAt) {
-		s.confirmed.HandleHeard(heardAt)
+		s.heardAt = max(s.heardAt, heardAt)
+	} else {
+		s.heardAt = max(s.heardAt, min(heardAt, s.deliveredAt))
 	}
+	s.applyEvidence()
 	c := s.confirmation
 	if c == nil {
 		return
 	}
 	switch count := c.unconfirmed.GetBroadcastCount(); {
+	case s.hold != nil:
+	case c.isPartial && (count == 0 || s.deliveredAt >= max(c.progressAt, s.minUnconfirmedGate)):
+		s.finishConfirmation()
 	case heardAt < c.progressAt+backlogTimeout:
 	case count == 0 || !c.servesListings || c.listedAt >= c.progressAt+backlogTimeout:
 		// A client that serves only one request, or whose listing is still arriving, has the names that it has not ended by now.
@@ -163,7 +185,10 @@ func (s *PublisherSession) HandleListedName(name []byte, isActive bool) bool {
 	publication := c.unconfirmed.findPublication(name)
 	if publication != nil {
 		c.unconfirmed.movePublication(publication, s.confirmed)
-		c.minUnconfirmedCount, c.listedAt = min(c.minUnconfirmedCount, c.unconfirmed.GetBroadcastCount()), s.inputAt
+		c.minUnconfirmedCount = min(c.minUnconfirmedCount, c.unconfirmed.GetBroadcastCount())
+	}
+	if publication != nil || c.isPartial {
+		c.listedAt = s.inputAt
 	}
 	return publication != nil
 }
@@ -174,18 +199,25 @@ func (s *PublisherSession) HandleListingEnd() { s.confirmation.servesListings = 
 // recordInput starts a confirmation or a hold if the input ends an interruption.
 func (s *PublisherSession) recordInput() {
 	t := s.confirmed.table
-	switch gap := t.clock.Now - s.inputAt; {
-	case s.GetBroadcastCount() == 0:
-	case gap >= timing.Lease || s.confirmation != nil && gap >= timing.PublisherTimeout+t.pingDelay:
-		s.startConfirmation(gap)
-	case s.confirmation == nil:
-		s.holdAfterGap(gap)
+	gap, isConfirming := t.clock.Now-s.inputAt, s.confirmation != nil && !s.confirmation.isPartial
+	// The client's timeout doubles, so the next one is at most as far away as the first loss (RFC 9002, section 6.2.1).
+	s.inputAt, s.retransmissionDeadline = t.clock.Now, max(s.retransmissionDeadline, t.clock.Now+gap)
+	if s.confirmation != nil && gap >= timing.SlowPublisherAge+t.pingDelay {
+		s.confirmation.progressAt = s.retransmissionDeadline
 	}
-	s.inputAt = t.clock.Now
+	switch {
+	case s.GetBroadcastCount() == 0:
+		s.deliveredAt = max(s.deliveredAt, t.clock.PreviousTickAt)
+	case gap >= timing.Lease || isConfirming && gap >= timing.PublisherTimeout+t.pingDelay:
+		s.startConfirmation(s.retransmissionDeadline)
+	case gap >= timing.FreshAge && !s.IsOrdered:
+		s.startHold()
+	}
 	s.confirmed.HandleInput(s.inputAt)
+	s.guarded.HandleInput(s.inputAt)
 }
 
-func (s *PublisherSession) startConfirmation(gap time.Duration) {
+func (s *PublisherSession) startConfirmation(progressAt timing.Time) {
 	t, unconfirmed := s.confirmed.table, s.confirmed
 	if s.confirmation == nil {
 		s.confirmed = t.OpenPublisher(unconfirmed.owner)
@@ -193,7 +225,8 @@ func (s *PublisherSession) startConfirmation(gap time.Duration) {
 		unconfirmed = s.confirmation.unconfirmed
 		s.confirmed.moveAllPublications(unconfirmed)
 	}
-	s.hold, s.confirmation = nil, &confirmation{unconfirmed: unconfirmed, progressAt: t.getRetransmissionDeadline(gap)}
+	s.guarded.moveAllPublications(unconfirmed)
+	s.hold, s.confirmation, s.minUnconfirmedGate = nil, &confirmation{unconfirmed: unconfirmed, progressAt: progressAt}, t.clock.Now
 	s.requestListing()
 }
 

@@ -1,7 +1,6 @@
 package routing_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/routing"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
@@ -20,6 +18,8 @@ type interruptedSession struct {
 	watcher *nodetest.Watcher
 	events  []string
 	request routing.ClientRequest
+	// hasUndeliveredData is set by an interruption, as a gap in the packet numbers would show.
+	hasUndeliveredData bool
 }
 
 func newInterruptedSession(t *testing.T, duration time.Duration) *interruptedSession {
@@ -37,18 +37,41 @@ func newInterruptedSession(t *testing.T, duration time.Duration) *interruptedSes
 
 func (s *interruptedSession) advanceTime(duration time.Duration, isAnswering bool) {
 	for range duration / timing.Tick {
-		if s.mesh.AdvanceTime(timing.Tick); isAnswering {
+		s.mesh.AdvanceTime(timing.Tick)
+		deliveredAt := s.mesh.Now
+		if s.hasUndeliveredData = s.hasUndeliveredData || !isAnswering; s.hasUndeliveredData {
+			deliveredAt = timing.Never
+		}
+		if s.HandleDelivery(deliveredAt); isAnswering {
 			s.HandlePingAnswer(s.mesh.Now)
 		}
 		s.events = append(s.events, s.watcher.ReadEvents()...)
 	}
 }
 
+// deliverEnd applies the retransmitted end of "ended", and runs for 1 s.
+func (s *interruptedSession) deliverEnd(t *testing.T) {
+	require.True(t, s.Unpublish([]byte("ended")))
+	s.HandleStreamInput()
+	s.hasUndeliveredData = false
+	s.advanceTime(time.Second, true)
+}
+
+// addPrimary makes the session's publications of names standbys.
+func (s *interruptedSession) addPrimary(names ...string) *nodetest.Relay {
+	edge := s.mesh.Relays[1]
+	edge.Publish(names...)
+	s.advanceTime(timing.Lease, true)
+	s.mesh.AdvanceTime(nodetest.Step) // The last answer precedes any departure.
+	s.events = nil
+	return edge
+}
+
 func TestShortInterruptionEndsNoNameAndNeedsNoListing(t *testing.T) {
 	for duration := timing.PublisherTimeout; duration <= 2500*time.Millisecond; duration += timing.Tick {
 		s := newInterruptedSession(t, duration)
 		s.advanceTime(timing.Tick, true)
-		require.Equal(t, routing.RequestStreamInput, s.request)
+		require.Equal(t, routing.RequestNothing, s.request)
 		s.advanceTime(2*timing.Lease, true)
 		require.Empty(t, s.events, "duration %v", duration)
 		require.Equal(t, routing.RequestNothing, s.request)
@@ -101,27 +124,68 @@ func TestStandbyWhoseEndAwaitsARetransmissionDoesNotStart(t *testing.T) {
 	edge.Unpublish("kept", "ended")
 	s.advanceTime(timing.Tick, false)
 	s.advanceTime(3*timing.Tick, true)
-	require.True(t, s.Unpublish([]byte("ended")))
-	s.advanceTime(time.Second, true)
+	s.deliverEnd(t)
 	require.Equal(t, []string{"-kept", "-ended", "+kept"}, s.events)
 }
 
 // Only the packet with the standby's end is lost, so no ping is missed.
 func TestStandbyWhoseEndAloneIsLostDoesNotStart(t *testing.T) {
 	s := newInterruptedSession(t, 0)
-	edge := s.mesh.Relays[1]
-	edge.Publish("ended")
-	s.advanceTime(time.Second, true)
-	s.events = nil
-	edge.Unpublish("ended")
+	s.addPrimary("ended").Unpublish("ended")
+	s.hasUndeliveredData = true
 	s.advanceTime(3*timing.Tick, true)
-	require.True(t, s.Unpublish([]byte("ended")))
-	s.advanceTime(time.Second, true)
-	var violation error
-	if len(s.events) > 1 {
-		violation = fmt.Errorf("the events after both departures are %v", s.events)
+	s.deliverEnd(t)
+	require.Equal(t, []string{"-ended"}, s.events)
+}
+
+func TestStandbyBesideAnAnnouncedNameDoesNotStartAfterAnOutage(t *testing.T) {
+	for duration := timing.Tick; duration <= timing.FreshAge; duration += timing.Tick {
+		s := newInterruptedSession(t, 0)
+		s.addPrimary("ended").Unpublish("ended")
+		s.advanceTime(duration, false)
+		s.advanceTime(3*timing.Tick, true)
+		s.deliverEnd(t)
+		s.advanceTime(timing.Lease, true)
+		require.Equal(t, []string{"-ended"}, s.events, "duration %v", duration)
 	}
-	testsupport.ExpectFailure(t, violation)
+}
+
+func TestStandbyUnderContinuousLossKeepsItsRouteAndStartsOnlyIfListed(t *testing.T) {
+	for _, delay := range []time.Duration{0, 400 * time.Millisecond} {
+		s := newInterruptedSession(t, 0)
+		s.mesh.Relays[0].GetEndpoint(s.mesh.Relays[1]).SetDelay(delay)
+		edge := s.addPrimary("kept", "ended")
+		s.hasUndeliveredData = true
+		for range 2 * timing.Lease / timing.Tick {
+			s.advanceTime(timing.Tick, true)
+			for p := range edge.Table.FindName([]byte("kept")).IterateSiblings() {
+				require.True(t, p.IsRouted())
+			}
+			require.Equal(t, routing.RequestNothing, s.request)
+		}
+		edge.Unpublish("kept", "ended")
+		s.advanceTime(3*timing.Tick, true)
+		require.Equal(t, routing.RequestListing, s.request)
+		s.HandleStreamInput()
+		require.True(t, s.HandleListedName([]byte("kept"), true))
+		s.advanceTime(2*time.Second, true)
+		expected := []string{"-kept", "-ended", "+kept"}
+		require.Equal(t, expected, s.events, "delay %v", delay)
+		s.advanceTime(2*timing.Lease, true)
+		s.deliverEnd(t)
+		require.Equal(t, expected, s.events, "delay %v", delay)
+		require.Equal(t, routing.RequestNothing, s.request)
+	}
+}
+
+func TestStandbyUnderContinuousLossStartsIfItsClientServesNoListing(t *testing.T) {
+	s := newInterruptedSession(t, 0)
+	edge := s.addPrimary("kept")
+	s.hasUndeliveredData = true
+	s.advanceTime(timing.Lease, true)
+	edge.Unpublish("kept")
+	s.advanceTime(2500*time.Millisecond, true)
+	require.Equal(t, []string{"-kept", "+kept"}, s.events)
 }
 
 func TestInterruptionOfAlmostALeaseEndsNoNameOfAClientThatCanSend(t *testing.T) {
@@ -152,18 +216,43 @@ func TestStandbyThatEndsDuringAnOutageOfSecondsDoesNotStart(t *testing.T) {
 	edge.Unpublish("kept", "ended")
 	s.advanceTime(9*timing.Tick, false)
 	s.advanceTime(time.Second, true)
-	require.True(t, s.Unpublish([]byte("ended")))
-	s.advanceTime(time.Second, true)
+	s.deliverEnd(t)
 	require.Equal(t, []string{"-kept", "-ended", "+kept"}, s.events)
 }
 
-// Media has filled the client's congestion window, so it sends only acknowledgements until its next retransmission.
-func TestPublisherThatCannotSendAfterALongOutageReturnsInTime(t *testing.T) {
-	s := newInterruptedSession(t, 6*time.Second)
-	s.advanceTime(3*time.Second, true)
-	var violation error
-	if len(s.events) < 4 {
-		violation = fmt.Errorf("3 s after the outage the events are %v", s.events)
+func TestStandbyStartsWhileItsSessionKeepsEndingOtherNames(t *testing.T) {
+	for _, duration := range []time.Duration{2 * timing.Tick, timing.FreshAge} {
+		s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 6)
+		for _, name := range names {
+			require.NoError(t, s.Publish([]byte(name), 0))
+		}
+		edge := s.addPrimary(append(names, "kept", "ended")...)
+		s.advanceTime(duration, false)
+		edge.Unpublish("kept")
+		for _, name := range names {
+			s.mesh.AdvanceTime(timing.Tick)
+			s.Unpublish([]byte(name))
+			s.HandleDelivery(s.mesh.Now - timing.Resolution)
+			s.HandlePingAnswer(s.mesh.Now - timing.Resolution)
+		}
+		require.NotNil(t, edge.FindAnnounced("kept"), "duration %v", duration)
 	}
-	testsupport.ExpectFailure(t, violation)
+}
+
+func TestListingForAStandbyOmitsTheOtherNames(t *testing.T) {
+	s, names := newInterruptedSession(t, 0), []string{"a/b/c", "a/b/cd", "a/e"}
+	for _, name := range names {
+		require.NoError(t, s.Publish([]byte(name), 0))
+	}
+	s.addPrimary(names...).Unpublish(names[:2]...)
+	s.hasUndeliveredData = true
+	s.advanceTime(3*timing.Tick, true)
+	require.Equal(t, "a/b", s.GetListingPrefix())
+}
+
+func TestPauseWithoutLossEndsNoName(t *testing.T) {
+	s := newInterruptedSession(t, 3500*time.Millisecond)
+	s.hasUndeliveredData = false
+	s.advanceTime(2*timing.Lease, true)
+	require.Empty(t, s.events)
 }

@@ -3,6 +3,7 @@
 package faults_test
 
 import (
+	"context"
 	"slices"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
@@ -94,5 +96,67 @@ func TestNamesThatEndDuringAnInterruptionDoNotReturnWithTheOthers(t *testing.T) 
 				assert.Less(t, recorder.waitForCounts(t, expected, time.Second).Sub(returnTime), maxStartDelay)
 			}
 		})
+	}
+}
+
+// The standby's path drops its packets for 30 ms at each end, which is rarely the answer to a ping.
+func TestStandbysWhoseEndsAreLostDoNotStart(t *testing.T) {
+	t.Parallel()
+	origin, names := startRelay(t, "origin"), generateNames("live", 8)
+	recorder, properties := recordAnnouncements(t, dialSession(t, origin.clientAddress, nil)), netem.Properties{Delay: 300 * time.Millisecond}
+	var paths []*emulatedPath
+	var standbys []announceFunc
+	for index := range names {
+		paths = append(paths, startPath(t, origin.clientAddress, properties))
+		standbys = append(standbys, dialConformingPublisher(t, []string{"", "https://"}[index%2]+paths[index].address))
+		standbys[index](true, names[index:][:1])
+	}
+	recorder.waitForCounts(t, eventCounts{len(names), 0}, setupTimeout)
+	announcePrimary := dialConformingPublisher(t, origin.clientAddress)
+	announcePrimary(true, names)
+	recorder.waitForCounts(t, eventCounts{2 * len(names), len(names)}, setupTimeout)
+
+	for index, path := range paths {
+		path.setDirection(towardsRelay, netem.Properties{Delay: properties.Delay, Loss: 1})
+		standbys[index](false, names[index:][:1])
+		announcePrimary(false, names[index:][:1])
+		time.Sleep(30 * time.Millisecond)
+		path.setProperties(properties)
+	}
+	time.Sleep(maxEndDelay)
+	assert.Equal(t, eventCounts{2 * len(names), 2 * len(names)}, recorder.getCounts())
+}
+
+// Media fills each client's congestion window, so it sends only acknowledgements until it detects the loss.
+// The outages differ in length, so that one ends early in the client's probe timeout.
+func TestPublisherThatCannotSendAfterALongOutageReturnsInTime(t *testing.T) {
+	t.Parallel()
+	origin, names := startRelay(t, "origin"), generateNames("live", 4)
+	viewer, properties := dialSession(t, origin.clientAddress, nil), netem.Properties{Delay: 20 * time.Millisecond}
+	recorder := recordAnnouncements(t, viewer)
+	var paths []*emulatedPath
+	for index, name := range names {
+		paths = append(paths, startPath(t, origin.clientAddress, properties))
+		publisher := moqclient.NewPublisher()
+		dialSession(t, paths[index].address, publisher)
+		require.NoError(t, publisher.Publish(func(ctx context.Context, writer *forward.TrackWriter) (err error) {
+			for ; ctx.Err() == nil && err == nil; time.Sleep(40 * time.Millisecond) {
+				err = writer.WriteFrame(make([]byte, 4000))
+			}
+			return err
+		}, name))
+		recorder.waitForCounts(t, eventCounts{index + 1, 0}, setupTimeout)
+		_, err := viewer.Subscribe(name, "data", forward.Handler{OnFrame: func(forward.Frame) {}})
+		require.NoError(t, err)
+	}
+	time.Sleep(time.Second)
+	for _, path := range paths {
+		path.setProperties(netem.Properties{Loss: 1})
+	}
+	time.Sleep(6 * time.Second)
+	for index, path := range paths {
+		path.setProperties(properties)
+		recorder.waitForCounts(t, eventCounts{len(names) + index + 1, len(names)}, maxStartDelay)
+		time.Sleep(700 * time.Millisecond)
 	}
 }

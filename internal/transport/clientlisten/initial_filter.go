@@ -79,8 +79,11 @@ func (f *initialFilter) ReadBatch(packets []ipv4.Message, flags int) (int, error
 		datagram := packet.Buffers[0][:packet.N]
 		if header, isInitial := parseInitialHeader(datagram); isInitial && !f.admitPacket(packet, header) {
 			packet.N = 0
-		} else if short := quicpacket.FindShortPacket(datagram); short != nil && !f.gate.admitPacket(short, packet.Addr.(*net.UDPAddr).AddrPort()) {
-			packet.N = 0
+		} else if short := quicpacket.FindShortPacket(datagram); short != nil {
+			shortBytes := f.gate.admitPacket(short, packet.Addr.(*net.UDPAddr).AddrPort())
+			if packet.N += shortBytes - len(short); shortBytes == 0 {
+				packet.N = 0
+			}
 		}
 	}
 	return packetCount, err

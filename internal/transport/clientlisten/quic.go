@@ -105,7 +105,7 @@ func (l *Listener) admitConnection(ctx context.Context, address *net.UDPAddr, fi
 		return nil, err
 	}
 	context.AfterFunc(ctx, finish)
-	ctx = clientquic.WithPacketCounter(ctx)
+	ctx = clientquic.WithPacketLog(ctx)
 	return context.WithValue(ctx, connectionStateKey{}, &connectionState{finishHandshake: finish, secretWriter: secretWriter{filter.gate, ctx, address.AddrPort()}}), nil
 }
 

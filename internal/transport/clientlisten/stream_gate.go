@@ -9,7 +9,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -70,7 +69,7 @@ type gatedConnection struct {
 	inspector    *quicpacket.Inspector
 	streamCounts quicpacket.StreamCounts // Of the packets that have passed.
 	freeRequests *rate.Limiter
-	packetCount  *atomic.Uint64 // Of those that have passed.
+	packetLog    *clientquic.PacketLog // Of those that have passed.
 	// ids are the latest connection IDs that the client has used, the newest last.
 	ids     [4]connectionID
 	address netip.AddrPort
@@ -100,7 +99,7 @@ func (w secretWriter) Write(line []byte) (int, error) {
 		return 0, err
 	}
 	g, conn := w.gate, &gatedConnection{inspector: quicpacket.NewInspector(secret), freeRequests: rate.NewLimiter(freeRequestRate, freeRequestBurst)}
-	conn.packetCount = clientquic.GetPacketCounter(w.ctx)
+	conn.packetLog = clientquic.GetPacketLog(w.ctx)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.setAddressLocked(conn, w.address)
@@ -128,24 +127,25 @@ func (g *streamGate) setAddressLocked(conn *gatedConnection, address netip.AddrP
 	}
 }
 
-// admitPacket reports whether quic-go may handle packet, which has a short header. One that the gate cannot decrypt
+// admitPacket returns the size with which quic-go may handle packet, which has a short header, or 0. One that the gate cannot decrypt
 // passes with a changed packet number: it can then get a stateless reset or a CONNECTION_CLOSE, but open no stream.
-func (g *streamGate) admitPacket(packet []byte, address netip.AddrPort) bool {
+func (g *streamGate) admitPacket(packet []byte, address netip.AddrPort) (packetBytes int) {
 	const numberOffset = 1 + connectionIDBytes
 	if len(packet) <= numberOffset {
-		return false
+		return 0
 	}
 	// The guard is asked last: it reads the runtime's metrics, which an acknowledgement must not pay for.
 	if len(packet) > maxEmergencyInputBytes && g.owner.memoryGuard.IsInEmergency() {
-		return false
+		return 0
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	conn, counts := g.inspectPacketLocked(packet, address)
+	conn, summary := g.inspectPacketLocked(packet, address)
 	if conn == nil {
 		packet[numberOffset] ^= 1
-		return true
+		return len(packet)
 	}
+	counts := summary.StreamCounts
 	var newCounts [len(counts)]int
 	for direction, previous := range conn.streamCounts {
 		counts[direction] = max(counts[direction], previous)
@@ -155,15 +155,20 @@ func (g *streamGate) admitPacket(packet []byte, address netip.AddrPort) bool {
 	if allowRequests(conn.freeRequests, requestCount) {
 		requestCount = 0 // No limit that other sessions can exhaust applies to these.
 	} else if !allowRequests(g.owner.requestRate, requestCount) {
-		return false
+		return 0
 	}
 	newCount := requestCount + newCounts[quicpacket.Unidirectional]
 	if newCount > freeStreamsPerPacket && (g.owner.memoryGuard.IsInEmergency() || !g.owner.streamRate.AllowN(time.Now(), newCount-freeStreamsPerPacket)) {
-		return false
+		return 0
 	}
 	conn.streamCounts = counts
-	conn.packetCount.Add(1)
-	return true
+	if conn.packetLog.RecordPacket(clientquic.ReceivedPacket{
+		Number: summary.Number, ByteCount: len(packet), HasStreamData: summary.HasStreamData, AckStart: summary.AckStart, AckEnd: summary.AckEnd,
+	}) {
+		// quic-go has no call that sends an ACK. Without one, the client repeats nothing until its probe timeout, which an outage has doubled many times.
+		packet = conn.inspector.AppendPing(packet, summary, g.buffer)
+	}
+	return len(packet)
 }
 
 // allowRequests takes the tokens for one packet, which passes whole or not at all. One token suffices, and the
@@ -187,7 +192,7 @@ func allowRequests(limiter *rate.Limiter, requestCount int) bool {
 
 // inspectPacketLocked returns nil unless packet is authentic. It finds the connection of a new ID by trying the keys of
 // those at address, and then those of all others, since a client can change its address and its ID together.
-func (g *streamGate) inspectPacketLocked(packet []byte, address netip.AddrPort) (conn *gatedConnection, counts quicpacket.StreamCounts) {
+func (g *streamGate) inspectPacketLocked(packet []byte, address netip.AddrPort) (conn *gatedConnection, summary quicpacket.PacketSummary) {
 	id := connectionID(packet[1:])
 	if known := g.byID[id]; known != nil {
 		return g.tryConnectionsLocked(packet, address, []*gatedConnection{known})
@@ -195,33 +200,33 @@ func (g *streamGate) inspectPacketLocked(packet []byte, address netip.AddrPort) 
 	now, key, candidates := time.Now(), binary.BigEndian.Uint64(id[:]), g.byAddress[address]
 	isLimited, isUnknown := len(candidates) > maxFreeTrialCount, !id.isIssued() || g.unknownIDs.hasKey(key, now)
 	if isLimited && (isUnknown || g.addressTrials.TokensAt(now) <= 0) {
-		return nil, counts
+		return nil, summary
 	}
-	if conn, counts = g.tryConnectionsLocked(packet, address, candidates); conn != nil {
-		return conn, counts
+	if conn, summary = g.tryConnectionsLocked(packet, address, candidates); conn != nil {
+		return conn, summary
 	}
 	if isLimited {
 		g.addressTrials.ReserveN(now, min(len(candidates), maxFailedTrialRate))
 	}
 	if isUnknown || g.migrationTrials.TokensAt(now) <= 0 {
-		return nil, counts
+		return nil, summary
 	}
 	for otherAddress, candidates := range g.byAddress {
 		if otherAddress != address {
 			g.migrationTrials.ReserveN(now, min(len(candidates), maxFailedTrialRate))
-			if conn, counts = g.tryConnectionsLocked(packet, address, candidates); conn != nil {
-				return conn, counts
+			if conn, summary = g.tryConnectionsLocked(packet, address, candidates); conn != nil {
+				return conn, summary
 			}
 		}
 	}
 	g.unknownIDs.addKey(key, now)
-	return nil, counts
+	return nil, summary
 }
 
 // tryConnectionsLocked tries the newest candidate first, and records the ID and the address of the one that matches.
-func (g *streamGate) tryConnectionsLocked(packet []byte, address netip.AddrPort, candidates []*gatedConnection) (*gatedConnection, quicpacket.StreamCounts) {
+func (g *streamGate) tryConnectionsLocked(packet []byte, address netip.AddrPort, candidates []*gatedConnection) (*gatedConnection, quicpacket.PacketSummary) {
 	for _, conn := range slices.Backward(candidates) {
-		counts, isAuthentic := conn.inspector.InspectPacket(packet, connectionIDBytes, &g.buffer)
+		summary, isAuthentic := conn.inspector.InspectPacket(packet, connectionIDBytes, &g.buffer)
 		if !isAuthentic {
 			continue
 		}
@@ -233,7 +238,7 @@ func (g *streamGate) tryConnectionsLocked(packet []byte, address netip.AddrPort,
 		if conn.address != address {
 			g.setAddressLocked(conn, address)
 		}
-		return conn, counts
+		return conn, summary
 	}
-	return nil, quicpacket.StreamCounts{}
+	return nil, quicpacket.PacketSummary{}
 }

@@ -1,8 +1,6 @@
 package clientquic
 
 import (
-	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport/liveness"
@@ -15,6 +13,9 @@ var probePayload [24]byte
 // sendProbe sends a packet that the remote QUIC stack must acknowledge, since
 // quic-go has no call that sends PING. It never blocks.
 func (c *connection) sendProbe() {
+	if c.packetLog != nil {
+		c.packetLog.isProbed.Store(true)
+	}
 	if !c.isSendingProbe.CompareAndSwap(false, true) {
 		return
 	}
@@ -33,28 +34,16 @@ func (c *connection) sendProbe() {
 	}()
 }
 
-type packetCounterKey struct{}
-
-// WithPacketCounter returns a context for a connection whose socket counts the 1-RTT packets that it passes to quic-go.
-func WithPacketCounter(ctx context.Context) context.Context {
-	return context.WithValue(ctx, packetCounterKey{}, new(atomic.Uint64))
-}
-
-// GetPacketCounter returns the counter of WithPacketCounter, or nil.
-func GetPacketCounter(ctx context.Context) *atomic.Uint64 {
-	counter, _ := ctx.Value(packetCounterKey{}).(*atomic.Uint64)
-	return counter
-}
-
 func (c *connection) getMeasurement() liveness.Measurement {
 	statistics := c.conn.ConnectionStats()
-	var queuedCount int64
-	if c.readPacketCount != nil {
-		queuedCount = int64(c.readPacketCount.Load() - statistics.PacketsReceived)
+	readCount, delivery := statistics.PacketsReceived, liveness.Delivery{}
+	if c.packetLog != nil { // It is read last, so that it has every packet in statistics.
+		readCount, delivery = c.packetLog.getSummary()
 	}
 	return liveness.Measurement{
 		InputCount:        statistics.PacketsReceived,
-		QueuedCount:       queuedCount,
+		QueuedCount:       int64(readCount - statistics.PacketsReceived),
+		Delivery:          delivery,
 		SampleID:          int64(statistics.LatestRTT), // quic-go does not count its samples.
 		LatestRoundTrip:   statistics.LatestRTT,
 		ExpectedRoundTrip: statistics.SmoothedRTT + 2*statistics.MeanDeviation,

@@ -34,17 +34,17 @@ type connection struct {
 	consumedBytes atomic.Int64 // Read from streams.
 	sendAccount   sendAccount
 
-	sendDatagram    func(payload []byte) error
-	isSendingProbe  atomic.Bool
-	padding         paddingStream  // Guarded by isSendingProbe.
-	readPacketCount *atomic.Uint64 // Nil without WithPacketCounter.
+	sendDatagram   func(payload []byte) error
+	isSendingProbe atomic.Bool
+	padding        paddingStream // Guarded by isSendingProbe.
+	packetLog      *PacketLog    // Nil without WithPacketLog.
 }
 
 func (c *connection) initializeConnection(conn *quic.Conn, sendDatagram func(payload []byte) error) {
 	c.conn = conn
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.sendDatagram = sendDatagram
-	c.readPacketCount = GetPacketCounter(conn.Context())
+	c.packetLog = GetPacketLog(conn.Context())
 	c.Pinger = liveness.Pinger{SessionContext: c.ctx, SendProbe: c.sendProbe, GetMeasurement: c.getMeasurement}
 }
 

@@ -31,6 +31,7 @@ type Measurement struct {
 	SampleID          int64
 	LatestRoundTrip   time.Duration
 	ExpectedRoundTrip time.Duration
+	Delivery
 }
 
 // Pinger dates a client by the input of its connection. It is safe for concurrent use.
@@ -47,6 +48,7 @@ type Pinger struct {
 	// backlogTime is the latest time at which the input may have had a backlog, and inputTime the last poll that found input.
 	backlogTime, inputTime time.Time
 	aliveTime              time.Time
+	deliveryState
 }
 
 // PollAliveTime returns the latest time at or after which the client is known to have been alive, or the zero time.
@@ -60,7 +62,7 @@ type Pinger struct {
 func (p *Pinger) PollAliveTime() time.Time {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now, current := time.Now(), p.GetMeasurement()
+	now, current, previousAliveTime := time.Now(), p.GetMeasurement(), p.aliveTime
 	if current.SampleID != p.previous.SampleID && !p.readTime.IsZero() {
 		p.raiseAliveTime(p.readTime.Add(-current.LatestRoundTrip))
 	}
@@ -72,6 +74,7 @@ func (p *Pinger) PollAliveTime() time.Time {
 			p.raiseAliveTime(p.readTime.Add(-MaxInputDelay))
 		}
 	}
+	p.updateDeliveredTime(now, previousAliveTime, current)
 	// quic-go times a packet when it reads it, which a stall can separate from its processing.
 	if p.readTime = now; current.QueuedCount > p.previous.QueuedCount {
 		p.readTime = p.pollTime

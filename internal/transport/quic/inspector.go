@@ -12,7 +12,7 @@ const (
 )
 
 // Inspector reads a client's short packets before the QUIC stack that serves the connection does, to find
-// the streams that they open. It is not safe for concurrent use.
+// the streams that they open and the packets that were lost. It is not safe for concurrent use.
 type Inspector struct {
 	// keys has an element for each cipher suite that the secret allows, until a packet has proven one.
 	keys           []packetKeys
@@ -22,6 +22,16 @@ type Inspector struct {
 
 // StreamCounts holds, for each Direction, the number of the client's streams up to the highest ID.
 type StreamCounts [2]int64
+
+// PacketSummary is what an Inspector has found in a packet.
+type PacketSummary struct {
+	Number                        int64
+	StreamCounts                  StreamCounts
+	HasStreamData, IsAckEliciting bool
+	// AckStart and AckEnd are the half-open range of the highest packets that it acknowledges, or 0.
+	AckStart, AckEnd int64
+	headerBytes      int
+}
 
 // NewInspector returns the inspector of the connection that has the TLS secret client_application_traffic_secret_0.
 func NewInspector(secret []byte) *Inspector {
@@ -48,9 +58,9 @@ func FindShortPacket(datagram []byte) []byte {
 	return datagram
 }
 
-// InspectPacket returns the streams that packet refers to, and whether it belongs to the
+// InspectPacket returns the summary of packet, and whether it belongs to the
 // connection. idBytes is the size of its connection ID. It overwrites buffer, and leaves packet unchanged.
-func (i *Inspector) InspectPacket(packet []byte, idBytes int, buffer *[]byte) (counts StreamCounts, isAuthentic bool) {
+func (i *Inspector) InspectPacket(packet []byte, idBytes int, buffer *[]byte) (summary PacketSummary, isAuthentic bool) {
 	for index := range i.keys {
 		*buffer = append((*buffer)[:0], packet...)
 		keys, opened := &i.keys[index], *buffer
@@ -67,29 +77,49 @@ func (i *Inspector) InspectPacket(packet []byte, idBytes int, buffer *[]byte) (c
 			if len(i.keys) > 1 {
 				i.keys = []packetKeys{*keys}
 			}
-			return countClientStreams(payload), true
+			summary = summarizeFrames(payload)
+			summary.Number, summary.headerBytes = number, headerBytes
+			return summary, true
 		}
 	}
-	return counts, false
+	return summary, false
 }
 
-// countClientStreams stops at an unknown frame, as a QUIC stack does.
-func countClientStreams(payload []byte) (counts StreamCounts) {
+// AppendPing makes packet ack-eliciting for the local QUIC stack, in place, if it has the capacity for one more byte.
+// summary and buffer are from its InspectPacket, which must be the latest. The result reuses a nonce, so it must not leave the process.
+func (i *Inspector) AppendPing(packet []byte, summary PacketSummary, buffer []byte) []byte {
+	if summary.IsAckEliciting || len(packet) == cap(packet) {
+		return packet
+	}
+	copy(packet, buffer[:summary.headerBytes])
+	return i.keys[0].sealPacket(packet[:summary.headerBytes], append(buffer[summary.headerBytes:len(buffer)-tagBytes], framePing), summary.Number)
+}
+
+// summarizeFrames stops at an unknown frame, as a QUIC stack does.
+func summarizeFrames(payload []byte) (summary PacketSummary) {
 	const serverBit = 0x01
 	for fields := (decoder{data: payload}); len(fields.data) > 0; {
 		frameType := fields.readVarint()
+		isAck := frameType == frameAck || frameType == frameAckWithECN
+		summary.HasStreamData = summary.HasStreamData || frameType&^streamFlagBits == frameStream
+		summary.IsAckEliciting = summary.IsAckEliciting || !isAck && frameType != framePadding
 		switch {
+		case isAck:
+			ack := fields
+			largest := ack.readVarint()
+			ack.skipVarints(2)
+			summary.AckStart, summary.AckEnd = largest-ack.readVarint(), largest+1
 		case frameType&^streamFlagBits == frameStream, frameType == frameResetStream, frameType == frameResetStreamAt,
 			frameType == frameStopSending, frameType == frameMaxStreamData, frameType == frameStreamDataBlocked:
 			if id := fields.readVarint(); id&serverBit == 0 {
-				counts[getDirection(id)] = max(counts[getDirection(id)], id>>2+1)
+				summary.StreamCounts[getDirection(id)] = max(summary.StreamCounts[getDirection(id)], id>>2+1)
 			}
 		}
 		if !fields.skipFrameBody(frameType) {
 			break
 		}
 	}
-	return counts
+	return summary
 }
 
 // skipFrameBody skips what follows a frame's type and stream ID, and reports whether another frame can follow.

@@ -20,9 +20,9 @@ func TestInspectorFollowsEachCipherSuiteThroughKeyUpdates(t *testing.T) {
 			header := appendNumber(append([]byte{fixedBit | byte(number%2)*keyPhaseBit | 3}, make([]byte, idBytes)...), number, 4)
 			packet := keys.sealPacket(header, appendVarints(nil, frameStream, 4*number), number)
 			original := slices.Clone(packet)
-			counts, isAuthentic := inspector.InspectPacket(packet, idBytes, &buffer)
+			summary, isAuthentic := inspector.InspectPacket(packet, idBytes, &buffer)
 			require.True(t, isAuthentic, "suite %#x, packet %d", suite, number)
-			assert.Equal(t, StreamCounts{number + 1, 0}, counts)
+			assert.Equal(t, StreamCounts{number + 1, 0}, summary.StreamCounts)
 			_, isAuthentic = otherInspector.InspectPacket(packet, idBytes, &buffer)
 			assert.False(t, isAuthentic)
 			assert.Equal(t, original, packet)
@@ -50,6 +50,6 @@ func TestInspectorFindsAStreamBehindEveryFrame(t *testing.T) {
 		{frameDatagramWithLength, 1, 9},
 	} {
 		payload := appendVarints(frame, frameStopSending, 4*999, 0, frameStream, 4*49+2)
-		assert.Equal(t, StreamCounts{1000, 50}, countClientStreams(payload), "frame type %#x", frame[0])
+		assert.Equal(t, StreamCounts{1000, 50}, summarizeFrames(payload).StreamCounts, "frame type %#x", frame[0])
 	}
 }

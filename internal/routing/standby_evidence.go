@@ -1,0 +1,105 @@
+package routing
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/timing"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// Any relay can set a gate for a standby at any time, and would start it on an answer that has overtaken its end. A publication
+// that can meet a gate is therefore guarded: its evidence is the time up to which all that its client wrote has arrived.
+//
+// Under continuous loss or congestion that time does not advance, and the standby must not lose its lease. It then gets
+// the answers maxGuardDelay late. By then the origin has set the same gate, and has the client list the name first.
+
+const (
+	// maxPathDelay is the longest time by which two relays differ in when they end a name.
+	maxPathDelay = time.Second
+	// maxGuardDelay allows for a retransmission of the end that sets the gate. Its path needs no
+	// allowance, since a distant relay counts evidence as that much older. A longer delay would make the publisher slow.
+	maxGuardDelay = 2 * timing.Tick
+)
+
+// HandleDelivery records that all announcements that the client wrote before deliveredAt are applied.
+// It must be called at each tick, and before HandlePingAnswer if one answer advances both times.
+func (s *PublisherSession) HandleDelivery(deliveredAt timing.Time) {
+	s.deliveredAt = max(s.deliveredAt, deliveredAt)
+	s.applyEvidence()
+}
+
+func (s *PublisherSession) applyEvidence() {
+	guardedAt := min(s.heardAt, max(s.deliveredAt, s.confirmed.table.clock.TickedAt-maxGuardDelay))
+	if s.deliveredAt < s.heardAt && (s.heardAt > s.confirmed.heardAt || guardedAt > s.guarded.heardAt) {
+		if s.selectGuarded(); guardedAt > s.deliveredAt {
+			s.confirmGatedPublications()
+		}
+	}
+	if s.heardAt > s.confirmed.heardAt {
+		s.confirmed.HandleHeard(s.heardAt)
+	}
+	if guardedAt > s.guarded.heardAt {
+		s.guarded.HandleHeard(guardedAt)
+	}
+}
+
+// canMeetGate reports whether a relay can be waiting for evidence after heardAt to start p.
+func (p *Publication) canMeetGate(heardAt timing.Time) bool {
+	return !p.IsAnnounced() && p.sibling != p.Index || heardAt < p.Gate+maxPathDelay
+}
+
+func (s *PublisherSession) selectGuarded() {
+	for _, p := range slices.Backward(s.guarded.publications) {
+		if !p.canMeetGate(s.guarded.heardAt) {
+			s.guarded.moveWithEvidence(p, s.confirmed)
+		}
+	}
+	for _, p := range slices.Backward(s.confirmed.publications) {
+		if p.canMeetGate(s.confirmed.heardAt) {
+			s.confirmed.moveWithEvidence(p, s.guarded)
+		}
+	}
+}
+
+// confirmGatedPublications requests a listing for the guarded publications that have been given a gate since their last confirmation.
+func (s *PublisherSession) confirmGatedPublications() {
+	t := s.confirmed.table
+	for _, p := range slices.Backward(s.guarded.publications) {
+		if p.IsAnnounced() || p.Gate <= s.deliveredAt || p.Gate < s.minUnconfirmedGate {
+			continue
+		}
+		if s.confirmation == nil {
+			s.confirmation = &confirmation{unconfirmed: t.OpenPublisher(s.guarded.owner), isPartial: true, progressAt: s.retransmissionDeadline}
+			defer s.requestListing()
+		}
+		s.confirmation.hasUnlistedStart = true
+		s.confirmation.unconfirmed.HandleInput(s.inputAt)
+		s.guarded.moveWithEvidence(p, s.confirmation.unconfirmed)
+	}
+	s.minUnconfirmedGate = t.clock.Now
+}
+
+// GetListingPrefix returns the prefix of the names that the current RequestListing needs.
+func (s *PublisherSession) GetListingPrefix() string {
+	unconfirmed := s.confirmation.unconfirmed.publications
+	if !s.confirmation.isPartial || len(unconfirmed) == 0 {
+		return ""
+	}
+	prefix := unconfirmed[0].Name
+	for _, p := range unconfirmed {
+		for !v1.HasPrefix(p.Name, prefix) {
+			prefix = prefix[:max(strings.LastIndexByte(prefix, '/'), 0)]
+		}
+	}
+	return strings.Clone(prefix)
+}
+
+// moveWithEvidence is movePublication, except that an empty destination first gets the evidence of p.
+func (p *Publisher) moveWithEvidence(moved *Publication, destination *Publisher) {
+	if len(destination.publications) == 0 {
+		destination.heardAt = max(destination.heardAt, p.heardAt)
+	}
+	p.movePublication(moved, destination)
+}

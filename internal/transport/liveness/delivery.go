@@ -1,0 +1,60 @@
+package liveness
+
+import "time"
+
+// On QUIC the answer to a probe overtakes stream data that was lost or waits for the congestion window. The client's
+// packets show both: a loss as a gap in their numbers, and a queue as full packets.
+
+// Delivery is what shows whether a client has undelivered data. It is zero on a transport that keeps the order of all input.
+type Delivery struct {
+	// InputLossTime is when a gap in the client's packets last appeared, and OutputLossTime one in those that it acknowledges.
+	InputLossTime, OutputLossTime time.Time
+	// A data packet has stream data. A short one has left the client's send queue empty.
+	DataPacketCount, ShortDataPacketCount uint64
+	IsLastDataPacketFull                  bool
+}
+
+// deliveryState is guarded by Pinger.mutex.
+type deliveryState struct {
+	// repairTime is the time after which a probe reaches a client that has detected all known losses.
+	repairTime time.Time
+	// dataTime is the last poll that found a data packet.
+	dataTime      time.Time
+	deliveredTime time.Time
+}
+
+// GetDeliveredTime returns the time before which all that the client wrote had arrived by the last PollAliveTime, whose result it never exceeds.
+func (p *Pinger) GetDeliveredTime() time.Time {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.deliveredTime
+}
+
+// updateDeliveredTime runs after current has updated p.aliveTime from previousAliveTime, and before it replaces p.previous.
+func (p *Pinger) updateDeliveredTime(now, previousAliveTime time.Time, current Measurement) {
+	var lossTime time.Time
+	switch {
+	case current.QueuedCount > p.previous.QueuedCount: // quic-go may have discarded a packet.
+		lossTime = now
+	case current.OutputLossTime.After(p.previous.OutputLossTime) && current.OutputLossTime.After(current.InputLossTime) &&
+		(previousAliveTime.Before(p.repairTime) || current.InputLossTime.After(p.previous.InputLossTime)):
+		lossTime = current.OutputLossTime // It may have been the acknowledgement that reports the gap.
+	case current.InputLossTime.After(p.previous.InputLossTime):
+		lossTime = current.InputLossTime
+	}
+	if !lossTime.IsZero() { // A client waits for a fraction of the round trip for a reordered packet (RFC 9002, section 6.1.2).
+		p.repairTime = lossTime.Add(acknowledgementDelay + min(current.ExpectedRoundTrip, MaxInputDelay)/4)
+	}
+	if current.DataPacketCount > p.previous.DataPacketCount {
+		p.dataTime = now
+	}
+	var drainedTime time.Time
+	if !current.IsLastDataPacketFull || p.aliveTime.Sub(p.dataTime) > acknowledgementDelay {
+		drainedTime = p.aliveTime
+	} else if current.ShortDataPacketCount > p.previous.ShortDataPacketCount {
+		drainedTime = previousAliveTime
+	}
+	if drainedTime.After(p.repairTime) {
+		p.deliveredTime = drainedTime
+	}
+}

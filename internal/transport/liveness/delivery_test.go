@@ -1,0 +1,44 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestAnswerShowsDeliveryOnlyWithoutALossOrAQueue(t *testing.T) {
+	keepIdle := func(*Measurement) {}
+	loseInput := func(m *Measurement) { m.InputLossTime = time.Now() }
+	loseOutput := func(m *Measurement) { m.OutputLossTime = time.Now() }
+	discardPacket := func(m *Measurement) { m.QueuedCount++ }
+	sendFullPacket := func(m *Measurement) { m.DataPacketCount, m.IsLastDataPacketFull = m.DataPacketCount+1, true }
+	sendShortPacket := func(m *Measurement) {
+		m.DataPacketCount, m.ShortDataPacketCount, m.IsLastDataPacketFull = m.DataPacketCount+1, m.ShortDataPacketCount+1, false
+	}
+	for name, testCase := range map[string]struct {
+		inputs   []func(*Measurement) // Each arrives with an answer.
+		expected []bool
+	}{
+		"lost packet":          {[]func(*Measurement){keepIdle, loseInput, keepIdle, keepIdle}, []bool{true, false, false, true}},
+		"lost retransmission":  {[]func(*Measurement){loseInput, keepIdle, loseInput, keepIdle, keepIdle}, []bool{false, false, false, false, true}},
+		"lost acknowledgement": {[]func(*Measurement){loseInput, loseOutput, keepIdle, keepIdle}, []bool{false, false, false, true}},
+		"lost probe":           {[]func(*Measurement){loseOutput, loseOutput}, []bool{true, true}},
+		"discarded packet":     {[]func(*Measurement){discardPacket, keepIdle, keepIdle}, []bool{false, false, true}},
+		"queue":                {[]func(*Measurement){sendFullPacket, sendFullPacket, sendShortPacket}, []bool{false, false, true}},
+		"last packet is full":  {[]func(*Measurement){sendFullPacket, keepIdle, keepIdle}, []bool{false, false, true}},
+	} {
+		runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
+			var actual []bool
+			for _, applyInput := range testCase.inputs {
+				time.Sleep(250 * time.Millisecond)
+				applyInput(&c.measurement)
+				c.measurement.InputCount++
+				c.measurement.SampleID++
+				aliveTime := c.PollAliveTime()
+				actual = append(actual, c.GetDeliveredTime().Equal(aliveTime))
+			}
+			assert.Equal(t, testCase.expected, actual, name)
+		})
+	}
+}
