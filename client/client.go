@@ -123,7 +123,7 @@ func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*C
 
 		retiringSessions: map[*moqclient.Session]bool{},
 	}
-	c.receiver = forward.New(forward.DepartureRouter{RouterFunc: c.resolveRoute, HasPublisherLeft: c.hasPublisherLeft})
+	c.receiver = forward.New(forward.DepartureRouter{RouterFunc: c.resolveRoute, HasPublisherLeft: c.hasPublisherLeft, GetResumeUpstream: c.getMediaSession})
 	connection, err := c.addresses.dialFirstSession(ctx)
 	if err != nil {
 		return nil, err
@@ -153,6 +153,11 @@ func (c *Client) getSession() (session *moqclient.Session, change <-chan struct{
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.session, c.sessionChange
+}
+
+func (c *Client) getMediaSession() *forward.Session {
+	session, _ := c.getSession()
+	return session.GetMediaSession()
 }
 
 // maintainSession replaces each session that ends or gets GOAWAY, until the client stops.

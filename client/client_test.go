@@ -104,30 +104,34 @@ func TestWatchSkipsAnOversizedNameAndReopensAFailedStream(t *testing.T) {
 	})
 }
 
+// lastFramesDelay is how long the next publication's frames wait for those of a relay without delivery reports.
+const lastFramesDelay = 500 * time.Millisecond
+
 func TestSubscribeFollowsReconnectionsAndRestarts(t *testing.T) {
 	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
 		frames := relay.startSubscribe("live/a")
 		relay.send(relay.acceptAnnounceStream("live/a"), encodeActive("child", secondID), encodeActive("", firstID))
 		relay.serveGroup(7, "0")
-		assert.Equal(t, []Frame{{firstID, 7, 0, []byte("0")}}, frames.takeItems())
+		assert.Equal(t, []Frame{{firstID, 7, 0, []byte("0"), false}}, frames.takeItems())
 
 		relay.restartAfter(500 * time.Millisecond)
 		announcements := relay.acceptAnnounceStream("live/a")
 		relay.send(announcements, encodeActive("", firstID))
 		_, request := relay.serveGroup(7, "0", "1")
 		assert.EqualValues(t, 7+1, request.Options.StartGroup)
-		assert.Equal(t, []Frame{{firstID, 7, 1, []byte("1")}}, frames.takeItems())
+		assert.Equal(t, []Frame{{firstID, 7, 1, []byte("1"), false}}, frames.takeItems())
 
 		relay.send(announcements, encodeEnded(""))
 		advanceTime(time.Minute)
 		relay.send(announcements, encodeActive("", firstID))
 		relay.serveGroup(7, "0", "1", "2")
-		assert.Equal(t, []Frame{{firstID, 7, 2, []byte("2")}}, frames.takeItems())
+		assert.Equal(t, []Frame{{firstID, 7, 2, []byte("2"), false}}, frames.takeItems())
 
 		relay.send(announcements, encodeEnded("", firstID), encodeActive("", secondID))
 		stream, request := relay.serveGroup(0, "new")
 		assert.Zero(t, request.Options.StartGroup)
-		assert.Equal(t, []Frame{{secondID, 0, 0, []byte("new")}}, frames.takeItems())
+		advanceTime(lastFramesDelay)
+		assert.Equal(t, []Frame{{secondID, 0, 0, []byte("new"), false}}, frames.takeItems())
 
 		require.NoError(t, stream.Close())
 		assert.NoError(t, <-frames.result)
@@ -144,7 +148,7 @@ func TestFramesOfAnEndedSubscriptionFollowAStartOnlyIfTheirPublisherLeft(t *test
 	}{
 		"route returns":  {nextID: firstID},
 		"takeover":       {nextID: secondID},
-		"publisher left": {endHops: []uint64{firstID}, nextID: secondID, expected: []Frame{{firstID, 9, 0, []byte("after the start")}}},
+		"publisher left": {endHops: []uint64{firstID}, nextID: secondID, expected: []Frame{{firstID, 9, 0, []byte("after the start"), false}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
@@ -161,7 +165,10 @@ func TestFramesOfAnEndedSubscriptionFollowAStartOnlyIfTheirPublisherLeft(t *test
 				assert.Equal(t, testCase.expected, frames.takeItems())
 				_, request = relay.serveGroup(12, "newest")
 				assert.Zero(t, request.Options.StartGroup)
-				assert.Equal(t, []Frame{{testCase.nextID, 12, 0, []byte("newest")}}, frames.takeItems())
+				if testCase.endHops != nil {
+					advanceTime(lastFramesDelay)
+				}
+				assert.Equal(t, []Frame{{testCase.nextID, 12, 0, []byte("newest"), false}}, frames.takeItems())
 			})
 		})
 	}

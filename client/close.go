@@ -88,6 +88,8 @@ func (c *Client) retireSessionLocked(session *moqclient.Session) {
 	c.retiringSessions[session] = hasSubscriptions(session)
 	go func() {
 		c.waitForHandover()
+		// The relay may be the only one that has the last frames of a track.
+		waitUntil(session.Context(), func() bool { return !session.GetMediaSession().HasUpstreams() })
 		session.Close()
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

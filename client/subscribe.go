@@ -3,8 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,13 +17,17 @@ type Frame struct {
 	Group         uint64 // The sequence number of its group.
 	Index         int    // Its index in the group, from 0.
 	Payload       []byte // Read-only. It stays valid after the handler returns.
+	// IsRepeated is set if the handler has had this frame under an earlier PublicationID. That happens
+	// when a publisher changes relays, because each group of a publication is passed from its first frame.
+	IsRepeated bool
 }
 
 // Subscribe calls handleFrame with the frames of a track, from the start of its
 // newest group. It waits for the broadcast, follows it when it restarts, and after
 // a reconnection within 2 s continues with no lost or repeated frame. It returns
 // nil once handleFrame has had the last frames of a track that the publisher completed, and
-// ErrFramesMissing instead if any were lost. It returns another error when the track is
+// ErrFramesMissing instead if any were lost. It also returns that if a publisher has left, its
+// last frames cannot be fetched, and no publication follows within 15 s. It returns another error when the track is
 // refused, the credentials do not grant name, ctx is done or the client stops.
 //
 // The calls are sequential. The frames of a group are in order, but a group can
@@ -45,68 +47,11 @@ func (c *Client) Subscribe(ctx context.Context, name, trackName string, handleFr
 	defer cancel(nil)
 	defer context.AfterFunc(followed.view.ctx, func() { cancel(context.Cause(followed.view.ctx)) })()
 	waiter := &broadcastWaiter{client: c, name: name, followed: followed, handleRefusal: cancel}
-	filter := &repeatFilter{handleFrame: handleFrame}
-	for {
-		c.mutex.Lock()
-		change, startContext := followed.change, followed.startContext
-		c.mutex.Unlock()
-		err := c.receivePublication(ctx, startContext, followed, name, trackName, filter)
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		if err == nil && filter.hasGap {
-			return fmt.Errorf("%w of the track: the broadcast was unreachable for too long to resume it", ErrFramesMissing)
-		}
-		if err == nil || !forward.IsRouteFailure(err) {
-			return translateError(err)
-		}
-		var retry <-chan time.Time
-		if !errors.Is(err, forward.ErrBroadcastEnded) {
-			retry = time.After(maxRetryDelay)
-		}
-		if waiter.waitForChange(ctx, change, retry); ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
+	receiver := &trackReceiver{
+		client: c, followed: followed, name: name, trackName: trackName,
+		filter: repeatFilter{handleFrame: handleFrame}, wake: make(chan time.Time, 1),
 	}
-}
-
-// receivePublication returns when one subscription has ended and its last frame was handled.
-// It passes no frame after startContext is done.
-func (c *Client) receivePublication(ctx, startContext context.Context, followed *followedName, name, trackName string, filter *repeatFilter) error {
-	result := make(chan error, 1)
-	filter.resumePosition, filter.hasResumed = filter.newestPosition, false
-	subscription, err := c.receiver.Subscribe(name, trackName, forward.Handler{
-		OnFrame: func(frame forward.Frame) {
-			if startContext.Err() == nil {
-				filter.passFrame(frame)
-			}
-		},
-		OnLoss: func() { c.logger.Warn("frames were lost", "name", name, "track", trackName) },
-		OnEnd:  func(err error) { result <- err },
-	})
-	if err != nil {
-		return err
-	}
-	defer c.registerSubscription(followed, subscription)()
-	defer context.AfterFunc(ctx, subscription.Close)()
-	defer context.AfterFunc(startContext, subscription.Close)()
-	if err = <-result; err == nil {
-		err = startContext.Err() // Frames may have been withheld.
-	}
-	filter.recordSubscriptionEnd(subscription.GetPublicationID(), subscription.GetStartGroup(), err == nil)
-	return err
-}
-
-// registerSubscription adds subscription to those that are told of the next publication of followed.
-func (c *Client) registerSubscription(followed *followedName, subscription *forward.Subscription) (unregister func()) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	followed.subscriptions = append(followed.subscriptions, subscription)
-	return func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		followed.subscriptions = slices.DeleteFunc(followed.subscriptions, func(other *forward.Subscription) bool { return other == subscription })
-	}
+	return receiver.receiveTrack(ctx, waiter)
 }
 
 // framePosition is the position after a frame.
@@ -119,6 +64,7 @@ type framePosition struct {
 type repeatFilter struct {
 	handleFrame                    func(Frame)
 	newestPosition, resumePosition framePosition
+	handledFrames                  handledFrames
 	hasResumed                     bool   // The current subscription has had the group of resumePosition.
 	hasGap                         bool   // Frames of the current publication may lie between two subscriptions.
 	publicationID                  uint64 // That of the last subscription that has ended.
@@ -149,7 +95,10 @@ func (f *repeatFilter) passFrame(frame forward.Frame) {
 	if frame.PublicationID != f.newestPosition.publicationID || frame.Group >= f.newestPosition.group {
 		f.newestPosition = framePosition{publicationID: frame.PublicationID, group: frame.Group, frameCount: frame.Index + 1}
 	}
-	f.handleFrame(Frame(frame))
+	f.handleFrame(Frame{
+		PublicationID: frame.PublicationID, Group: frame.Group, Index: frame.Index,
+		Payload: frame.Payload, IsRepeated: f.handledFrames.addFrame(frame),
+	})
 }
 
 // followedName is a name that has running Subscribe calls.
@@ -157,18 +106,12 @@ type followedName struct {
 	view           *view
 	referenceCount int
 	change         chan struct{} // Closed and replaced when the view's entry for the name changes.
-	// startContext is cancelled and replaced at a start, which ends the teardown of earlier subscriptions.
-	startContext context.Context
-	cancelStart  context.CancelFunc
 	// hasPublisherLeft describes the latest end. The last frames of such a publication may follow the next start.
 	hasPublisherLeft bool
-	subscriptions    []*forward.Subscription
+	endTime          time.Time
+	receptions       []*reception
 	// routedSession is the session of the latest route. It has announced the name, and so grants it.
 	routedSession atomic.Pointer[moqclient.Session]
-}
-
-func (f *followedName) renewStartContext() {
-	f.startContext, f.cancelStart = context.WithCancel(context.Background())
 }
 
 func (c *Client) followName(name string) *followedName {
@@ -177,7 +120,6 @@ func (c *Client) followName(name string) *followedName {
 	followed := c.followedNames[name]
 	if followed == nil {
 		followed = &followedName{view: c.acquireViewLocked(name), change: make(chan struct{})}
-		followed.renewStartContext()
 		c.followedNames[name] = followed
 	}
 	followed.referenceCount++
@@ -219,13 +161,12 @@ func (c *Client) notifyFollowersLocked(v *view, name string, event *Event) {
 	case event == nil:
 	case !event.IsActive:
 		followed.hasPublisherLeft = c.tombstones.hasKey(publicationKey{name: name, id: event.PublicationID})
-	case !followed.hasPublisherLeft:
-		followed.cancelStart()
-		followed.renewStartContext()
-	default:
-		for _, subscription := range followed.subscriptions {
-			if subscription.GetPublicationID() != event.PublicationID {
-				subscription.HandleNextPublication()
+		followed.endTime = time.Now()
+	default: // A start ends the teardown of earlier subscriptions, unless they await last frames.
+		for _, earlier := range followed.receptions {
+			isComplete := earlier.subscription != nil && earlier.subscription.IsComplete()
+			if !isComplete && !c.tombstones.hasKey(publicationKey{name: name, id: earlier.publicationID}) {
+				earlier.cancel()
 			}
 		}
 	}

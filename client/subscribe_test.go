@@ -57,24 +57,36 @@ func TestOutageBeforeTheFirstFrameFailsSubscribeOnlyIfItSkippedGroups(t *testing
 	}
 }
 
-func TestSlowHandlerFollowsARestartWithoutTheBacklogOfTheEndedPublication(t *testing.T) {
-	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
-		frames := &recorder[Frame]{result: make(chan error, 1)}
-		go func() {
-			frames.result <- relay.client.Subscribe(t.Context(), "a", "data", func(frame Frame) {
-				frames.addItems(frame)
-				time.Sleep(100 * time.Millisecond)
+func TestSlowHandlerSkipsTheBacklogOfAnEndedPublicationOnlyBeyondTheMaximumLatency(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		frameCount, minFrameCount int
+		lag, maxRestartDelay      time.Duration
+	}{
+		"6 s behind":         {frameCount: 300, lag: 6 * time.Second, maxRestartDelay: time.Second},
+		"falling 5 s behind": {frameCount: 300, lag: time.Second, maxRestartDelay: 4500 * time.Millisecond, minFrameCount: 50},
+		"at most 4 s behind": {frameCount: 40, lag: time.Second, maxRestartDelay: 3500 * time.Millisecond, minFrameCount: 40},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+				frames := &recorder[Frame]{result: make(chan error, 1)}
+				go func() {
+					frames.result <- relay.client.Subscribe(t.Context(), "a", "data", func(frame Frame) {
+						frames.addItems(frame)
+						time.Sleep(100 * time.Millisecond)
+					})
+				}()
+				announcements := relay.acceptAnnounceStream("a")
+				relay.send(announcements, encodeActive("", firstID))
+				relay.serveGroup(0, slices.Repeat([]string{"first publication"}, testCase.frameCount)...)
+				advanceTime(testCase.lag)
+				deadline := time.Now().Add(testCase.maxRestartDelay)
+				relay.send(announcements, encodeEnded("", firstID), encodeActive("", secondID))
+				relay.serveGroup(0, "second publication")
+				advanceTime(time.Until(deadline))
+				received := frames.takeItems()
+				require.EqualValues(t, secondID, received[len(received)-1].PublicationID)
+				require.Greater(t, len(received), testCase.minFrameCount)
 			})
-		}()
-		announcements := relay.acceptAnnounceStream("a")
-		relay.send(announcements, encodeActive("", firstID))
-		relay.serveGroup(0, slices.Repeat([]string{"first publication"}, 300)...)
-		advanceTime(time.Second)
-		restartTime := time.Now()
-		relay.send(announcements, encodeEnded("", firstID), encodeActive("", secondID))
-		relay.serveGroup(0, "second publication")
-		require.Less(t, time.Since(restartTime), time.Second)
-		received := frames.takeItems()
-		require.EqualValues(t, secondID, received[len(received)-1].PublicationID)
-	})
+		})
+	}
 }

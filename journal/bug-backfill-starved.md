@@ -1,7 +1,8 @@
-# Open: a short cut loses frames on a peer link with little spare capacity
+# A short cut lost frames on a peer link with little spare capacity
 
 - **Found by** an independent model tester of frame delivery.
 - **How it showed:** After a cut of 2.3 s with 15 to 20% of spare capacity, 880 to 894 of 900 frames arrived, with `ErrFramesMissing`.
 - **Cause:** The newest group goes first, so the oldest missed one is evicted after 15 s.
-- **Fix:** None tried.
-- **Test:** `TestBackfillCompletesOnAPeerLinkWithLittleSpareCapacity`, an expected failure.
+- **Fix:** After the newest group a relay is sent the oldest. A group is kept for up to 60 s while that relay has all of the newest group and is being sent older ones.
+- **Test:** `TestBackfillCompletesOnAPeerLinkWithLittleSpareCapacity`.
+- **Cost:** Such a track holds more of its 32 MiB. The median latency on a link with 75% of a track's rate stayed at 0.33 to 0.37 s.

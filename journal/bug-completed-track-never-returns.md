@@ -6,4 +6,4 @@
 - **Fix:** An ending track accepts FIN. If the publisher has left, it also waits for the upstream's delivery report.
 - **Test:** `TestCompletionThatTheEndOfTheBroadcastOvertakesIsDelivered`.
 - **Cost:** If the upstream is silent, the reset after a publisher's departure comes after 15 s instead of 0.5 s, unless the name starts again. The announcement of the end is not delayed.
-- **Still open:** An ended publication has no routes. If a route fails before it has carried the report, and the publisher leaves before the reroute, the subscriber misses the last frames and waits for the next publication. `TestCompletionSurvivesARouteFailureAfterThePublisherHasLeft` shows it. No fix was tried: it needs routes that outlive the end, or an end that waits for all subscribers. Behind a relay of an earlier release, the original bug remains.
+- **Limit:** Behind a relay of an earlier release, the original bug remains.

@@ -3,6 +3,7 @@
 - **Found by** an independent model tester of frame delivery.
 - **How it showed:** At 50 frames/s and 80 ms per frame, the first frame of a restarted broadcast came after 20 to 24 s.
 - **Cause:** A regression. `Subscribe` passed the whole handler queue of a publisher that had left before it subscribed again.
-- **Fix:** 0.5 s after the next start, the queue of a track that is not complete is discarded, and the loss is logged. The first frame came after 1.0 s in three runs.
-- **Test:** `TestSlowHandlerFollowsARestartWithoutTheBacklogOfTheEndedPublication`, `TestNextPublicationDiscardsOnlyTheBacklogOfAnIncompleteTrack`.
+- **Fix:** Once the next publication is live, the queue of a track that is not complete is discarded if it is 5 s behind, and that is logged. The first frame came after 1.1 s.
+- **Failed attempt:** Discarding every such queue after 0.5 s lost the frames of handlers that were within the maximum latency.
+- **Test:** `TestSlowHandlerSkipsTheBacklogOfAnEndedPublicationOnlyBeyondTheMaximumLatency`, `TestNextPublicationExpiresOnlyTheLateBacklogOfAnIncompleteTrack`.
 - **Cost:** A slow handler misses those frames.

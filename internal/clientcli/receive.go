@@ -56,6 +56,9 @@ func (f OutputFlags) Watch(ctx context.Context, mesh *client.Client, prefix stri
 func (f OutputFlags) Subscribe(ctx context.Context, mesh *client.Client, name, trackName string, output io.Writer) error {
 	err := f.printLines(ctx, output, func(ctx context.Context, printLine linePrinter) error {
 		return mesh.Subscribe(ctx, name, trackName, func(frame client.Frame) {
+			if frame.IsRepeated {
+				return
+			}
 			record := frameRecord{Time: time.Now(), PublicationID: frame.PublicationID, Group: frame.Group, Index: frame.Index}
 			text := string(frame.Payload)
 			if utf8.ValidString(text) {

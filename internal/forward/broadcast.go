@@ -15,6 +15,8 @@ type trackKey struct {
 	publicationID uint64
 	name          string
 	subscription  *Subscription
+	// endSequence, if not 0, selects a production of the track that ended below this sequence.
+	endSequence uint64
 }
 
 // broadcast is a watched name.
@@ -31,7 +33,7 @@ type broadcast struct {
 	hiddenRoutes map[uint64]Route
 	tracks       map[trackKey]*track // The tracks that admit subscribers.
 	openTracks   []*track            // All tracks that are not closed.
-	// retainedTracks holds the completed tracks that an origin keeps, oldest first. It is usually nil.
+	// retainedTracks holds the tracks that admit only subscribers that resume, oldest first. It is usually nil.
 	retainedTracks map[trackKey][]*track
 	// endedDownstreams are the subscriptions that began their teardown since the last start.
 	endedDownstreams []*downstream
@@ -88,16 +90,24 @@ func (b *broadcast) refreshHiddenRouteLocked(publicationID uint64) (hasChanged b
 	return hasChanged
 }
 
-// resolveRequestLocked returns the route of the publication that a peer's request names, or else of the shown one.
-func (b *broadcast) resolveRequestLocked(session *Session, request v1.Subscribe) Route {
-	publicationID := request.Options.MaxLatencyMilliseconds
-	if !session.config.IsPeer || publicationID < minNamedPublicationID {
+// resolveRequestLocked returns the route of the publication that d names, or else of the shown one.
+// HasPublisherLeft is set only for a subscriber with a delivery report.
+func (b *broadcast) resolveRequestLocked(d *downstream) Route {
+	publicationID := d.delivery.publicationID
+	if publicationID == 0 || b.isShownLocked(publicationID) {
 		return b.route
 	}
-	if _, isResolved := b.hiddenRoutes[publicationID]; !isResolved {
+	if _, isResolved := b.hiddenRoutes[publicationID]; !isResolved && d.session.config.IsPeer {
 		b.refreshHiddenRouteLocked(publicationID)
 	}
-	return b.getRouteLocked(publicationID)
+	if route, isRouted := b.hiddenRoutes[publicationID]; isRouted && d.session.config.IsPeer {
+		return route
+	}
+	route := b.forwarder.router.ResolveHiddenRoute(b.name, publicationID)
+	if route.PublicationID = publicationID; route.HasPublisherLeft && d.delivery.isReported {
+		return route
+	}
+	return Route{}
 }
 
 // findTrackLocked returns the track for a subscription with the start group option startGroup, or nil if it needs a new one.
@@ -120,16 +130,26 @@ func (b *broadcast) findTrackLocked(key trackKey, startGroup uint64) *track {
 
 // admitSubscriptionLocked adds d to the requested track, or returns the code of its refusal.
 func (b *broadcast) admitSubscriptionLocked(d *downstream, request v1.Subscribe) (code transport.ErrorCode, isAdmitted bool) {
-	f, route := b.forwarder, b.resolveRequestLocked(d.session, request)
+	d.readReportRequest(b.name)
+	f, route := b.forwarder, b.resolveRequestLocked(d)
 	key := trackKey{publicationID: route.PublicationID, name: request.Track}
-	t := b.findTrackLocked(key, request.Options.StartGroup)
+	var t *track
+	if route.HasPublisherLeft {
+		t = b.findEndedTrackLocked(key, request.Options.StartGroup)
+	} else {
+		key = b.selectProductionLocked(key, request.Options.StartGroup)
+		t = b.findTrackLocked(key, request.Options.StartGroup)
+	}
 	switch {
-	case route.State == RouteAbsent || route.passesThrough(d.session):
+	case route.State == RouteAbsent && (!route.HasPublisherLeft || t == nil && route.ResumeUpstream == nil),
+		route.passesThrough(d.session), d.delivery.isForReplacedPublication, d.isReplayOfEndedProduction(route, t):
 		return transport.CodeNoRoute, false
 	case !f.hasOverheadCapacity():
 		return f.recordRefusal(refusalMemory, b.name), false
 	case t != nil && !d.isRelay && time.Since(t.shedTime) < refusalDuration:
 		return f.recordRefusal(refusalCPU, b.name), false
+	case t == nil && route.HasPublisherLeft && len(b.retainedTracks[key]) >= MaxDuplicateSubscriptions:
+		return f.recordRefusal(refusalDuplicateLimit, b.name), false
 	case t == nil && route.Upstream != nil && route.Upstream.countUpstreams() >= MaxLinkSubscriptions:
 		return f.recordRefusal(refusalUpstreamLimit, b.name), false
 	}
@@ -146,8 +166,14 @@ func (b *broadcast) admitSubscriptionLocked(d *downstream, request v1.Subscribe)
 	if d.isCounted = d.isRelay && !d.track.isEnding; d.isCounted {
 		f.peerSubscriptionCount.Add(1)
 	}
-	d.readReportRequest()
+	if d.delivery.isReported {
+		d.track.lastFrames.unacknowledgedCount++
+	}
 	d.track.addDownstreamLocked(d)
+	if t == nil && route.HasPublisherLeft {
+		d.track.lastFrames.isResumable = true
+		d.track.leaveRouteLocked(true)
+	}
 	go d.readUpdates()
 	return 0, true
 }

@@ -40,6 +40,7 @@ type group struct {
 	firstFrameBytes int
 	// lastFrameOffset is the start of the last frame from an upstream. A resumed stream repeats that frame, which detects a reused group number.
 	lastFrameOffset int
+	hasPartialFrame bool // That frame is incomplete.
 	handlerProgress
 }
 
@@ -240,7 +241,7 @@ func (t *track) evictGroupsLocked(now time.Time) {
 		subscription.dropExpiredGroupsLocked(now)
 	}
 	for len(c.groups) > 1 && !c.groups[0].isPending &&
-		(c.byteCount > maxTrackBytes || len(c.groups) > maxTrackGroupCount || now.Sub(c.groups[0].activityTime) > cacheDuration) {
+		(c.byteCount > maxTrackBytes || len(c.groups) > maxTrackGroupCount || c.groups[0].isExpiredLocked(now)) {
 		t.evictOldestGroupLocked()
 	}
 	c.expiryTime = c.groups[0].activityTime.Add(cacheDuration)

@@ -24,6 +24,7 @@ type upstreamEnd struct {
 	code          uint64 // v1.ReportCompleted or v1.ReportPublisherLeft, or 0 without a report.
 	streamCount   uint64
 	endSequence   uint64
+	isUnconfirmed bool
 	pendingRanges []groupRange // The sent groups, less those that are known to have arrived.
 }
 
@@ -44,6 +45,12 @@ func (u *upstream) applyReportLocked(message v1.SubscribeDrop) error {
 		if !groups.isEmpty() && u.ctx.Err() == nil {
 			t.recordLossLocked(groups)
 		}
+	case v1.ReportCompleting, v1.ReportLeaving:
+		if u.ctx.Err() == nil && message.LastGroup >= t.cache.getEndSequence() { // Otherwise it is that of an earlier production.
+			t.applyEndNoticeLocked(message.LastGroup, message.ErrorCode == v1.ReportCompleting)
+		}
+	case v1.ReportUnconfirmed:
+		u.end.isUnconfirmed = true
 	case v1.ReportCompleted, v1.ReportPublisherLeft:
 		u.end.code, u.end.streamCount, u.end.endSequence = message.ErrorCode, message.FirstGroup, message.LastGroup
 	}
@@ -52,6 +59,11 @@ func (u *upstream) applyReportLocked(message v1.SubscribeDrop) error {
 
 // hasFINLocked reports whether the subscribe stream has ended with FIN. u may be nil.
 func (u *upstream) hasFINLocked() bool { return u != nil && !u.end.finTime.IsZero() }
+
+// hasFailedLocked reports whether u can deliver nothing more. u may be nil.
+func (u *upstream) hasFailedLocked() bool {
+	return u == nil || u.end.hasFailed || u.session.transport.Context().Err() != nil
+}
 
 // getIdleDurationLocked returns the time since the track's last data, its end or u's FIN, whichever is latest.
 func (u *upstream) getIdleDurationLocked() time.Duration {
@@ -78,7 +90,7 @@ func (u *upstream) getRemainingWaitLocked() (remaining time.Duration, hasAllGrou
 		return gapTimeout - idleDuration, true
 	case isUnreported && !isReading:
 		return teardownDelay - idleDuration, true
-	case u.end.hasFailed || u.session.transport.Context().Err() != nil:
+	case u.hasFailedLocked():
 		return 0, false
 	case isUnreported && !u.session.config.IsPeer && !t.isEnding: // Another implementation may never end its last group.
 		return maxClientLag - idleDuration, true
@@ -102,16 +114,18 @@ func (u *upstream) hasReportedGroupsLocked() bool {
 	return true
 }
 
-// mayDeliverLastFramesLocked reports whether u, which has sent no FIN, will state where the track of a publisher that has left ends.
+// mayDeliverLastFramesLocked reports whether u, which has sent no FIN, will state where a track without a route ends.
 func (u *upstream) mayDeliverLastFramesLocked() bool {
-	return u != nil && u.track.hasPublisherLeft && !u.track.isSupersededLocked() &&
-		(u.isReported || !u.isAcceptedLocked() && !u.session.config.IsExternal)
+	if u == nil || !u.track.hasPublisherLeft && !u.track.isComplete {
+		return false
+	}
+	return u.isReported || !u.isAcceptedLocked() && !u.session.config.IsExternal
 }
 
 // reviewEndLocked finishes a track whose upstream has sent FIN, or whose route is absent, once no more groups can arrive.
 func (t *track) reviewEndLocked() {
 	u := t.current
-	if t.hasPublisherLeft && !u.isAcceptedLocked() && t.previous != nil {
+	if t.isRouteAbsent && !u.isAcceptedLocked() && t.previous != nil {
 		u = t.previous
 	}
 	if t.isFinished || !t.isRouteAbsent && !u.hasFINLocked() {
@@ -119,23 +133,30 @@ func (t *track) reviewEndLocked() {
 	}
 	isCompleted := u.hasFINLocked() && u.end.code != v1.ReportPublisherLeft
 	t.isComplete = t.isComplete || isCompleted
+	t.hasPublisherLeft = t.hasPublisherLeft || t.isRouteAbsent && u.hasFINLocked() && !isCompleted
 	var remaining time.Duration
 	var hasAllGroups bool
-	if u.hasFINLocked() && (isCompleted || !t.isSupersededLocked()) || u.mayDeliverLastFramesLocked() {
+	if u.hasFINLocked() || u.mayDeliverLastFramesLocked() {
 		remaining, hasAllGroups = u.getRemainingWaitLocked()
 	}
 	if remaining <= 0 && hasAllGroups && u.end.code != 0 {
 		u.markDeparture() // The FIN acknowledges the report.
 	}
+	if t.isRouteAbsent && !hasAllGroups {
+		remaining = t.awaitLastFramesLocked(remaining)
+	}
 	if t.isRouteAbsent && !isCompleted {
 		remaining = max(remaining, teardownDelay-time.Since(t.endTime))
 	}
 	switch {
+	// A publisher waits for the acknowledgement of its report.
+	case t.isRouteAbsent && !hasAllGroups && (remaining <= 0 || !t.isAtOrigin()) && t.hasNoticedGroupsLocked():
+		t.finishTrackLocked()
 	case remaining > 0:
 		t.scheduleReviewLocked(min(remaining, teardownDelay))
 	case isCompleted && hasAllGroups:
 		t.completeTrackLocked(u)
-	case !t.isRouteAbsent && u.session.config.IsRelay && (!isCompleted || u.session.transport.Context().Err() != nil):
+	case !t.isRouteAbsent && !hasAllGroups && u.session.config.IsRelay && (!isCompleted || u.session.transport.Context().Err() != nil):
 		t.retryUpstreamLocked(ErrBroadcastEnded)
 	// The subscribers of a relay that has only lost its route may get the rest on another.
 	case t.isComplete && (!t.isRouteAbsent || t.hasPublisherLeft || t.key.subscription != nil):
@@ -144,7 +165,7 @@ func (t *track) reviewEndLocked() {
 	case !t.isRouteAbsent: // The publisher's report has overtaken its announcement.
 		t.leaveRouteLocked(true)
 	case t.hasPublisherLeft:
-		t.finishTrackLocked()
+		t.finishEndedTrackLocked(u, hasAllGroups)
 	default:
 		t.closeTrackLocked(ErrBroadcastEnded)
 	}

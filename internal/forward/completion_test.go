@@ -3,7 +3,6 @@ package forward
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -248,27 +246,6 @@ func TestRerouteToAnotherPeerDoesNotRepeatTheCurrentGroup(t *testing.T) {
 		advanceTime(10 * time.Second)
 		recorder.requireCompletion(t, source.frameCount)
 	})
-}
-
-// An ended publication has no routes, so the edge relay cannot fetch the rest from the origin.
-func TestCompletionSurvivesARouteFailureAfterThePublisherHasLeft(t *testing.T) {
-	var violation error
-	runInVirtualTime(t, func(t *testing.T) {
-		d, source := newDiamond(t, 8), &finiteSource{frameCount: 20, groupFrameCount: 5, interval: 50 * time.Millisecond}
-		publisher := newPublisher(t, source.produceFrames)
-		buildRoute(publisher, d.origin)
-		recorder := d.viewer.startRecorder()
-		advanceTime(time.Second)
-		d.transitDownstreamLink.Cut()
-		advanceTime(time.Second)
-		endPublication(publisher, d.origin, d.transit, d.standby, d.edge, d.viewer)
-		advanceTime(time.Minute)
-		require.Len(t, recorder.getResults(), 1)
-		if err := recorder.getResults()[0]; errors.Is(err, ErrBroadcastEnded) {
-			violation = fmt.Errorf("the subscriber of a completed track had %d of %d frames, and only the result: %w", len(recorder.getFrames()), source.frameCount, err)
-		}
-	})
-	testsupport.ExpectFailure(t, violation)
 }
 
 func TestAnswerOfAPublisherThatHasPublishedAgainIsRefused(t *testing.T) {

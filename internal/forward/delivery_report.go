@@ -21,19 +21,38 @@ type delivery struct {
 	confirmedTime time.Time    // Earlier writes have arrived.
 	hasLoss       bool
 	unsentLoss    groupRange
+	hasEndNotice  bool
+	publicationID uint64 // That which the request names, or 0.
+	activeNumber  uint64 // SessionConfig.GetActiveNumber at the request.
+	// isForReplacedPublication is set if the relay subscribed before it read the Active of the name's current publication.
+	isForReplacedPublication bool
 }
 
 // readReportRequest applies the marker of a SUBSCRIBE. A peer's maximum latency is a publication ID, so it sets the ordered flag instead.
-func (d *downstream) readReportRequest() {
-	if d.session.config.IsPeer {
-		d.delivery.isReported, d.options.Ordered = d.options.Ordered, false
-		if resumeOffset := v1.DecodePeerResumeOffset(d.options.EndGroup); resumeOffset > 0 && d.delivery.isReported {
-			d.delivery.resumeOffset, d.options.EndGroup = int(resumeOffset), 0
+func (d *downstream) readReportRequest(name string) {
+	r, config := &d.delivery, &d.session.config
+	if config.IsPeer {
+		r.isReported, d.options.Ordered = d.options.Ordered, false
+		if resumeOffset := v1.DecodePeerResumeOffset(d.options.EndGroup); resumeOffset > 0 && r.isReported {
+			r.resumeOffset, d.options.EndGroup = int(resumeOffset), 0
+		}
+		if d.options.MaxLatencyMilliseconds >= minNamedPublicationID {
+			r.publicationID = d.options.MaxLatencyMilliseconds
 		}
 		return
 	}
-	resumeOffset, isReported := d.options.DecodeMarker(v1.MarkerReportRequest)
-	d.delivery.resumeOffset, d.delivery.isReported = int(resumeOffset), isReported
+	argument, isReported := d.options.DecodeMarker(v1.MarkerResumeRequest)
+	if isReported {
+		r.publicationID, d.options.EndGroup = d.options.EndGroup, 0
+	} else {
+		argument, isReported = d.options.DecodeMarker(v1.MarkerReportRequest)
+	}
+	if r.isReported = isReported; config.GetActiveNumber == nil {
+		r.resumeOffset = int(argument)
+		return
+	}
+	r.activeNumber = config.GetActiveNumber(name)
+	r.isForReplacedPublication = argument > 0 && r.activeNumber > argument
 }
 
 // getReportConfirmationLocked returns the maximum latency of SUBSCRIBE_OK.
@@ -41,11 +60,7 @@ func (d *downstream) getReportConfirmationLocked() uint64 {
 	if !d.delivery.isReported {
 		return 0
 	}
-	var activeNumber uint64
-	if getActiveNumber := d.session.config.GetActiveNumber; getActiveNumber != nil {
-		activeNumber = getActiveNumber(d.track.broadcast.name)
-	}
-	return v1.EncodeMarker(v1.MarkerReportConfirmation, activeNumber)
+	return v1.EncodeMarker(v1.MarkerReportConfirmation, d.delivery.activeNumber)
 }
 
 // getStartOffsetLocked returns the offset in g from which the subscriber is sent it.
@@ -93,6 +108,9 @@ func (d *downstream) appendReportLocked(buffer []byte) []byte {
 	for _, sent := range d.delivery.sentRanges {
 		buffer = v1.AppendSubscribeDrop(buffer, v1.SubscribeDrop{FirstGroup: sent.first, LastGroup: sent.end - 1, ErrorCode: v1.ReportSent})
 	}
+	if t.lastFrames.isUnconfirmed {
+		buffer = v1.AppendSubscribeDrop(buffer, v1.SubscribeDrop{ErrorCode: v1.ReportUnconfirmed})
+	}
 	last := v1.SubscribeDrop{FirstGroup: d.delivery.streamCount, LastGroup: min(t.cache.getEndSequence(), v1.MaxVarint), ErrorCode: v1.ReportCompleted}
 	if !t.isComplete {
 		last.ErrorCode = v1.ReportPublisherLeft
@@ -107,6 +125,9 @@ func (d *downstream) finishSubscriptionLocked() {
 			w.cancelStreamLocked(transport.CodeCancelled)
 		}
 	}
+	if d.countUnsentBytesLocked() > 0 {
+		d.queueEndNoticeLocked(d.track.cache.getEndSequence())
+	}
 	d.scheduleFINLocked()
 	d.watchLastWritesLocked(time.Now())
 }
@@ -115,7 +136,7 @@ func (d *downstream) finishSubscriptionLocked() {
 func (d *downstream) watchLastWritesLocked(finishTime time.Time) {
 	switch t := d.track; {
 	case d.isRemoved:
-	case !t.isComplete && t.isSupersededLocked():
+	case d.isSupersededLocked():
 		d.resetSubscriptionLocked(getResetCode(ErrBroadcastEnded))
 	case min(time.Since(finishTime), time.Since(d.delivery.writeTime)) >= stallTimeout:
 		t.reportUndeliveredLocked(fmt.Errorf("the relay accepted no data for %s", stallTimeout))

@@ -33,12 +33,15 @@ type downstream struct {
 	index       int // In track.downstreams.
 	minSequence uint64
 	// offeredBelow is above the sequence of every group that has had a writer.
-	offeredBelow uint64
-	writers      []*groupWriter // The groups that are not fully sent, in order of arrival.
-	precedence   precedence
-	responses    responseQueue
-	sentGroups   sentGroups
-	delivery     delivery
+	offeredBelow    uint64
+	writers         []*groupWriter // The groups that are not fully sent, in order of arrival.
+	precedence      precedence
+	usesBacklogSlot bool      // A writer waits for the session's backlogSlot, or holds it.
+	congestionTime  time.Time // When a write that took minCongestedDuration last returned.
+	catchUpTime     time.Time // See recordBacklogWriteLocked.
+	responses       responseQueue
+	sentGroups      sentGroups
+	delivery        delivery
 	queueState
 }
 
@@ -89,6 +92,9 @@ func (d *downstream) handleReadError(err error) {
 	d.recordInterruptionLocked(err)
 	d.resetSubscriptionLocked(code)
 	d.stopCountingLocked()
+	if d.delivery.isReported {
+		d.track.lastFrames.unacknowledgedCount--
+	}
 	b.mutex.Unlock()
 	d.session.removeSubscription(d.track)
 	d.session.config.OnSubscriptionEnd()
@@ -127,6 +133,10 @@ func (d *downstream) acceptSubscriptionLocked() {
 	d.minSequence = max(min(newestGroup, cmp.Or(d.options.StartGroup, newestGroup)), startAtOldestGroup) - 1
 	d.answerRequestLocked()
 	d.recordLossLocked(d.track.lostGroups)
+	d.recordLossLocked(groupRange{0, d.track.production.requestedSequence})
+	if last := &d.track.lastFrames; last.hasNotice {
+		d.queueEndNoticeLocked(last.endSequence)
+	}
 	if d.options.StartGroup > 0 {
 		d.recordLossLocked(groupRange{d.options.StartGroup - 1, d.track.cache.getFirstAvailableOption() - 1})
 	}

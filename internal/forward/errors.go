@@ -16,6 +16,9 @@ var ErrFramesMissing = errors.New("incomplete delivery")
 // errIncomplete is the result of a local Subscription whose track has ended with lost groups.
 var errIncomplete = fmt.Errorf("%w of the track: frames exceeded the limits of a cache before they were delivered, or their route failed", ErrFramesMissing)
 
+// ErrUnconfirmedEnd means that a publisher has left, and that no route has delivered the report of its track. It wraps ErrFramesMissing.
+var ErrUnconfirmedEnd = fmt.Errorf("%w of the track: the publisher has left, and no route has delivered the end of the track", ErrFramesMissing)
+
 // getResetCode returns the code that passes err on to a subscriber.
 func getResetCode(err error) transport.ErrorCode {
 	if reset, ok := errors.AsType[*transport.Error](err); ok && !reset.IsSession {

@@ -10,6 +10,7 @@ package forward
 import (
 	"maps"
 	"math"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -75,6 +76,9 @@ type Forwarder struct {
 	// nextSequence numbers the first group of a produced track, so that a track
 	// that is produced a second time does not reuse group numbers.
 	nextSequence atomic.Uint64
+	// publisherID and productionCount form the ID of a production.
+	publisherID     uint32
+	productionCount atomic.Uint64
 
 	mutex      sync.Mutex
 	broadcasts map[string]*broadcast
@@ -84,6 +88,7 @@ type Forwarder struct {
 func New(router Router) *Forwarder {
 	f := &Forwarder{MaxMemoryBytes: math.MaxInt64, MaxCacheBytes: defaultMaxCacheBytes, router: router, broadcasts: map[string]*broadcast{}}
 	f.executor.trackCount, f.executor.processorCount = &f.trackCount, runtime.GOMAXPROCS(0)
+	f.publisherID = rand.Uint32()
 	return f
 }
 

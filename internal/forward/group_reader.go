@@ -195,6 +195,9 @@ func (u *upstream) storeBatchLocked(g *group, offset int, batch []byte, scanner 
 	if u.readBytes += len(batch); scanner.lastFrameIndex >= 0 {
 		g.lastFrameOffset = max(g.lastFrameOffset, offset+scanner.lastFrameIndex)
 	}
+	if offset+len(batch) >= g.endOffset {
+		g.hasPartialFrame = scanner.remainingBytes > 0
+	}
 	if g.lastFrameOffset > 0 {
 		u.requestNewestFirstLocked()
 	}

@@ -102,6 +102,7 @@ func (w *groupWriter) runTask() {
 		}
 		data = nil // The header tells the subscriber that the group exists.
 	}
+	w.recordBacklogWriteLocked(now)
 	w.writeLocked(needsHeader, data)
 	switch {
 	case w.isRemoved:
@@ -170,7 +171,12 @@ func (w *groupWriter) writeLocked(needsHeader bool, data []byte) {
 	}
 	isLast := w.group.state == groupComplete && w.offset+byteCount >= w.group.endOffset
 	var err error
+	needsSlot, releaseSlot := !needsHeader && byteCount > 0 && d.needsBacklogSlotLocked(), func() {}
+	d.usesBacklogSlot = d.usesBacklogSlot || needsSlot
 	d.track.broadcast.mutex.Unlock()
+	if needsSlot {
+		releaseSlot = d.session.acquireBacklogSlot()
+	}
 	startTime := time.Now()
 	if len(output) > 0 {
 		_, err = w.stream.Write(output)
@@ -179,9 +185,13 @@ func (w *groupWriter) writeLocked(needsHeader bool, data []byte) {
 		err = w.stream.Close() // At once, so that FIN shares the last packet.
 	}
 	endTime := time.Now()
+	releaseSlot()
 	hasBlocked := endTime.Sub(startTime) >= minBlockingDuration
 	d.track.broadcast.mutex.Lock()
 	w.offset, d.hasBlocked = w.offset+byteCount, hasBlocked
+	if d.usesBacklogSlot = d.usesBacklogSlot && !needsSlot; endTime.Sub(startTime) >= minCongestedDuration {
+		d.congestionTime = endTime
+	}
 	if !d.isRelay {
 		d.getForwarder().clientBytes.Add(uint64(byteCount))
 	}
@@ -215,7 +225,7 @@ func (w *groupWriter) cancelIfExpiredLocked(now time.Time) {
 	if d.isRelay || w.isInFirstWrite || !w.isRunning && w.stream != nil || w.isInFirstFrameLocked() && now.Sub(w.precedenceTime) < maxClientLag {
 		return
 	}
-	if d.delivery.isReported && d.track.isEnding { // The subscriber waits for the last groups, and there are no newer ones to reach.
+	if d.delivery.isReported && !d.track.isLiveLocked() { // The subscriber waits for the last groups, and there are no newer ones to reach.
 		return
 	}
 	const maxLagMilliseconds = uint64(maxClientLag / time.Millisecond)

@@ -29,6 +29,9 @@ func (s *Subscription) queueGroupLocked(g *group) bool {
 	index, _ := searchGroups(s.pendingGroups, g.sequence)
 	s.pendingGroups = slices.Insert(s.pendingGroups, index, g)
 	g.isPending, g.pendingSince = true, g.activityTime
+	if s.firstDataTime.IsZero() {
+		s.firstDataTime = g.activityTime
+	}
 	return true
 }
 
@@ -52,7 +55,7 @@ func (s *Subscription) deliverProducedGroup(g *group) {
 
 // dropExpiredGroupsLocked drops the superseded groups that have waited for maxClientLag. An ending track has no newer frames to reach.
 func (s *Subscription) dropExpiredGroupsLocked(now time.Time) {
-	for len(s.pendingGroups) > 0 && !s.track.isEnding {
+	for len(s.pendingGroups) > 0 && s.track.isLiveLocked() {
 		g := s.pendingGroups[0]
 		if !g.isLaterThan(maxClientLag, g.pendingSince, now) {
 			return
@@ -76,7 +79,7 @@ func (s *Subscription) deliverFrames() {
 	mutex := &s.track.broadcast.mutex
 	mutex.Lock()
 	for !s.isCancelled.Load() {
-		if !s.hasReportedLoss && (s.hasDiscardedFrames || !s.track.lostGroups.isEmpty()) && s.handler.OnLoss != nil {
+		if !s.hasReportedLoss && !s.track.lostGroups.isEmpty() && s.handler.OnLoss != nil {
 			s.hasReportedLoss = true
 			mutex.Unlock()
 			s.handler.OnLoss()
@@ -90,10 +93,13 @@ func (s *Subscription) deliverFrames() {
 		if g.deliveredOffset += len(data); len(data) == 0 || g.deliveredOffset == g.endOffset {
 			s.removeFirstGroupLocked()
 		}
+		s.backlogTime, s.backlogSequence = g.pendingSince, g.sequence
+		productionID := s.track.production.id
 		mutex.Unlock()
-		s.deliverCompleteFrames(g, data)
+		s.deliverCompleteFrames(g, data, productionID)
 		mutex.Lock()
 	}
+	s.backlogTime = time.Time{}
 	isClosed := s.track.isClosed
 	if s.isDelivering = isClosed; isClosed {
 		s.pendingGroups = nil
@@ -112,21 +118,17 @@ func (s *Subscription) getResult() error {
 	return s.result
 }
 
-func (s *Subscription) deliverCompleteFrames(g *group, data []byte) {
+func (s *Subscription) deliverCompleteFrames(g *group, data []byte, productionID uint64) {
 	if len(g.partialFrame) == 0 {
 		g.partialFrame = data // It has no spare capacity, so an append copies it.
 	} else {
 		g.partialFrame = append(g.partialFrame, data...)
 	}
 	for len(g.partialFrame) > 0 && !s.isCancelled.Load() {
-		frame := Frame{PublicationID: s.track.key.publicationID, Group: g.sequence, Index: g.deliveredFrameCount}
+		frame := Frame{PublicationID: s.track.key.publicationID, ProductionID: productionID, Group: g.sequence, Index: g.deliveredFrameCount}
 		byteCount, err := v1.ParseFrame(g.partialFrame, &frame.Payload)
 		if err != nil {
 			return
-		}
-		if s.isBacklogExpired.Load() {
-			s.hasDiscardedFrames = true
-			break
 		}
 		g.partialFrame = g.partialFrame[byteCount:]
 		g.deliveredFrameCount++

@@ -14,15 +14,15 @@ func (s *finiteSource) produceWithoutCompletion(ctx context.Context, track *Trac
 	return s.produceFrames(ctx, track)
 }
 
-func TestNextPublicationDiscardsOnlyTheBacklogOfAnIncompleteTrack(t *testing.T) {
+func TestNextPublicationExpiresOnlyTheLateBacklogOfAnIncompleteTrack(t *testing.T) {
 	for name, test := range map[string]struct {
-		frameDuration           time.Duration
-		isComplete, expectsLoss bool
-		expectedResult          error
+		frameDuration                           time.Duration
+		isComplete, hasNextEnded, expectsExpiry bool
 	}{
-		"slow handler":    {frameDuration: frameInterval, expectsLoss: true, expectedResult: ErrBroadcastEnded},
-		"fast handler":    {expectedResult: ErrBroadcastEnded},
-		"completed track": {frameDuration: frameInterval, isComplete: true},
+		"handler is 10 s behind":     {frameDuration: frameInterval, expectsExpiry: true},
+		"handler is 4 s behind":      {frameDuration: 40 * time.Millisecond},
+		"completed track":            {frameDuration: frameInterval, isComplete: true},
+		"next publication has ended": {frameDuration: frameInterval, hasNextEnded: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
@@ -32,19 +32,30 @@ func TestNextPublicationDiscardsOnlyTheBacklogOfAnIncompleteTrack(t *testing.T) 
 					produce = source.produceFrames
 				}
 				nodes := buildSlowRoute(t, produce, 0, 1_000_000)
-				frameCount, hasLoss, result := 0, false, make(chan error, 1)
+				frameCount, result := 0, make(chan error, 1)
 				subscription, err := nodes[3].Subscribe(broadcastName, trackName, Handler{
 					OnFrame: func(Frame) { frameCount++; time.Sleep(test.frameDuration) },
-					OnLoss:  func() { hasLoss = true },
 					OnEnd:   func(err error) { result <- err },
 				})
 				require.NoError(t, err)
 				advanceTime(200 * time.Millisecond)
 				endPublication(nodes...)
-				subscription.HandleNextPublication()
-				require.ErrorIs(t, <-result, test.expectedResult)
-				require.Equal(t, test.expectsLoss, hasLoss)
-				require.Equal(t, test.expectsLoss, frameCount < source.frameCount)
+				nextNodes := buildSlowRoute(t, (&counterSource{}).produceFrames, 0, 1_000_000)
+				next := nextNodes[3].startRecorder()
+				defer next.Close()
+				if advanceTime(300 * time.Millisecond); test.hasNextEnded {
+					endPublication(nextNodes...)
+				}
+				for ; len(result) == 0; advanceTime(frameInterval) {
+					if subscription.ReviewBacklog(next.Subscription) {
+						subscription.Close()
+					}
+				}
+				if test.expectsExpiry {
+					require.InDelta(t, 51, frameCount, 2)
+				} else {
+					require.Equal(t, source.frameCount, frameCount)
+				}
 			})
 		})
 	}

@@ -53,7 +53,9 @@ func (w *groupWriter) getRankLocked() uint64 {
 	switch {
 	case w.isInFirstFrameLocked():
 		return math.MaxUint64
-	case w.downstream.options.Ordered:
+	case w.downstream.isRelay && !w.downstream.options.Ordered && w.group.successorTime.IsZero():
+		return math.MaxUint64 - 1
+	case w.downstream.isRelay || w.downstream.options.Ordered: // After the newest group, a relay gets the one that expires first.
 		return v1.MaxVarint - w.group.sequence
 	}
 	return w.group.sequence
@@ -62,7 +64,7 @@ func (w *groupWriter) getRankLocked() uint64 {
 // acquirePrecedenceLocked applies the subscription's group order, and then its priority within a client's session.
 func (w *groupWriter) acquirePrecedenceLocked(now time.Time) bool {
 	d := w.downstream
-	isAcquired := d.precedence.tryAcquire(w, w.getRankLocked(), now, precedenceTimeout) &&
+	isAcquired := !d.usesBacklogSlot && d.precedence.tryAcquire(w, w.getRankLocked(), now, precedenceTimeout) &&
 		(d.isRelay || d.session.precedence.tryAcquire(w, uint64(d.options.Priority), now, precedenceTimeout))
 	if !isAcquired {
 		return false

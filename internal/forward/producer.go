@@ -39,6 +39,7 @@ type TrackWriter struct {
 func (t *track) startProducerLocked(produce Producer) {
 	ctx, cancel := context.WithCancel(context.Background())
 	t.writer = &TrackWriter{track: t, cancel: cancel, progress: make(chan struct{}, 1), nextSequence: t.broadcast.forwarder.nextSequence.Load()}
+	t.production = t.broadcast.forwarder.newProduction(t.writer.nextSequence)
 	go func() {
 		err := produce(ctx, t.writer)
 		t.broadcast.mutex.Lock()

@@ -26,6 +26,8 @@ type Route struct {
 	ActiveCount uint64
 	// HasPublisherLeft is set in an absent hidden route if the publisher ended the publication. Its last frames are then still delivered.
 	HasPublisherLeft bool
+	// ResumeUpstream, in an absent hidden route, is the relay from which to request the publication's last frames, or nil.
+	ResumeUpstream *Session
 }
 
 // hasSameSource ignores Producer, which changes only with PublicationID.
@@ -55,11 +57,17 @@ type Router interface {
 type DepartureRouter struct {
 	RouterFunc
 	HasPublisherLeft func(name string, publicationID uint64) bool
+	// GetResumeUpstream, if set, returns Route.ResumeUpstream.
+	GetResumeUpstream func() *Session
 }
 
 // ResolveHiddenRoute returns an absent route.
 func (r DepartureRouter) ResolveHiddenRoute(name string, publicationID uint64) Route {
-	return Route{HasPublisherLeft: r.HasPublisherLeft(name, publicationID)}
+	route := Route{HasPublisherLeft: r.HasPublisherLeft(name, publicationID)}
+	if r.GetResumeUpstream != nil {
+		route.ResumeUpstream = r.GetResumeUpstream()
+	}
+	return route
 }
 
 // RouterFunc is a Router that calls HandleRouteChange for every name, watched or not.

@@ -43,6 +43,9 @@ type Session struct {
 	config            SessionConfig
 	subscriptionCount atomic.Int64
 	precedence        precedence
+	backlogSlot       chan struct{} // A semaphore: see needsBacklogSlotLocked.
+	// hasLiveBacklog is set if a live track has been several groups behind since backlogSlot was last released.
+	hasLiveBacklog atomic.Bool
 	// backlogBytes is the part of Forwarder.overheadBytes for the groups that wait to be sent to the remote side.
 	backlogBytes atomic.Int64
 
@@ -66,6 +69,7 @@ func NewSession(session transport.Session, config SessionConfig) *Session {
 		transport:       session,
 		config:          config,
 		nextSubscribeID: config.FirstSubscribeID,
+		backlogSlot:     make(chan struct{}, 1),
 		upstreams:       map[uint64]*upstream{},
 		duplicateCounts: map[*track]int32{},
 	}
@@ -75,6 +79,9 @@ func NewSession(session transport.Session, config SessionConfig) *Session {
 func (s *Session) CountSubscriptions() int {
 	return int(s.subscriptionCount.Load())
 }
+
+// HasUpstreams reports whether this process holds subscriptions on the session.
+func (s *Session) HasUpstreams() bool { return s.countUpstreams() > 0 }
 
 // AcceptGroups serves all unidirectional streams until the session ends. A caller
 // that has streams of its own accepts them itself and calls HandleGroup.

@@ -3,6 +3,7 @@ package forward
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -13,6 +14,8 @@ type Frame struct {
 	Group         uint64 // The sequence number of its group.
 	Index         int    // Its index in the group, from 0.
 	Payload       []byte // Read-only. It stays valid after the handler returns.
+	// ProductionID identifies the call of a Producer, which outlives a publication if the publisher moves to another relay. It is 0 if unknown.
+	ProductionID uint64
 }
 
 // Handler receives a track. Its functions are never called concurrently.
@@ -33,18 +36,18 @@ type Subscription struct {
 	track       *track
 	handler     Handler
 	isCancelled atomic.Bool
-	// isBacklogExpired makes deliverFrames discard the remaining frames.
-	isBacklogExpired atomic.Bool
-	// hasDiscardedFrames belongs to the goroutine that runs deliverFrames.
-	hasDiscardedFrames bool
+	isComplete  atomic.Bool
 
 	// The fields below are guarded by broadcast.mutex.
 	pendingGroups   []*group // Those with bytes that the handler has not had, by ascending sequence.
 	isDelivering    bool     // A goroutine runs deliverFrames. It stays set after OnEnd.
 	hasReportedLoss bool
-	isSuperseded    bool   // A later publication started at least teardownDelay ago.
-	result          error  // Valid once the track is closed.
-	startGroup      uint64 // That of the cache. Valid once the track is closed.
+	firstDataTime   time.Time
+	backlogTime     time.Time // The pendingSince of the group that the handler is getting, or zero.
+	backlogSequence uint64    // That of the same group.
+	position        Position  // The argument of ContinueProduction, and then the result of GetPosition.
+	result          error     // Valid once the track is closed.
+	startGroup      uint64    // That of the cache. Valid once the track is closed.
 }
 
 // Subscribe follows trackName of the current publication of name, across route
@@ -75,17 +78,34 @@ func (s *Subscription) GetPublicationID() uint64 { return s.track.key.publicatio
 // GetStartGroup returns the sequence at which the relay accepted the subscription plus 1, or 0 if that is unknown. It is valid from OnEnd on.
 func (s *Subscription) GetStartGroup() uint64 { return s.startGroup }
 
-// HandleNextPublication reports that another publication of the name has started. Unless the track is
-// complete, the frames that still wait for the handler after teardownDelay are discarded, with a call of OnLoss. It does not block.
-func (s *Subscription) HandleNextPublication() {
-	s.track.broadcast.runAfter(teardownDelay, func() {
-		s.isSuperseded = true
-		s.reviewBacklogLocked()
-	})
+// IsComplete reports whether the publisher is known to have completed the track. Its last frames may be in flight. It takes no lock.
+func (s *Subscription) IsComplete() bool { return s.isComplete.Load() }
+
+// IsInterrupted reports whether the subscription was due a delivery report, and ended while its publisher was not known to have left. It is valid from OnEnd on.
+func (s *Subscription) IsInterrupted() bool {
+	s.track.broadcast.mutex.Lock()
+	defer s.track.broadcast.mutex.Unlock()
+	return s.track.lastFrames.isResumable && !s.track.hasPublisherLeft
 }
 
-func (s *Subscription) reviewBacklogLocked() {
-	s.isBacklogExpired.Store(s.isSuperseded && s.track.isClosed && !s.track.isComplete)
+// ReviewBacklog is called repeatedly while the frames of latest, a subscription to a later publication, wait for the end of s.
+// It ends s if its route has been silent for gapTimeout. It reports whether the remaining frames of s exceed
+// the maximum latency, which they never do if s is complete or latest has no newer frames to reach.
+func (s *Subscription) ReviewBacklog(latest *Subscription) (isExpired bool) {
+	latest.track.broadcast.mutex.Lock()
+	waitStartTime, isLive := latest.firstDataTime, latest.track.isLiveLocked()
+	latest.track.broadcast.mutex.Unlock()
+	t := s.track
+	t.broadcast.mutex.Lock()
+	defer t.broadcast.mutex.Unlock()
+	waitDuration := time.Since(waitStartTime)
+	if t.isComplete || waitStartTime.IsZero() || waitDuration < teardownDelay {
+		return false
+	}
+	if !t.isFinished && !t.lastFrames.hasNotice && min(waitDuration, time.Since(t.cache.lastWriteTime)) >= gapTimeout {
+		t.finishEndedTrackLocked(t.current, false)
+	}
+	return isLive && (waitDuration > maxClientLag || !s.backlogTime.IsZero() && time.Since(s.backlogTime) > maxClientLag)
 }
 
 // Close ends the subscription. It does not wait for a running OnFrame, which may call it.
@@ -95,4 +115,5 @@ func (s *Subscription) Close() {
 	defer s.track.broadcast.mutex.Unlock()
 	s.track.current.markDeparture()
 	s.track.closeTrackLocked(context.Canceled)
+	s.rewindPositionLocked()
 }

@@ -13,6 +13,8 @@ func (t *track) startIdleTimerLocked() {
 	switch {
 	case t.isClosed || t.isEnding && !t.isFinished:
 		return
+	case t.isRetained && t.isRouteAbsent:
+		delay = time.Until(t.endTime.Add(endedTrackRetention))
 	case t.isRetained:
 		delay = max(time.Until(t.endTime.Add(cacheDuration)), time.Until(resumeDeadline))
 	case t.isFinished:
@@ -41,6 +43,7 @@ func (t *track) leaveRouteLocked(hasPublisherLeft bool) {
 	t.broadcast.endedDownstreams = append(t.broadcast.endedDownstreams, t.downstreams...)
 	t.isRouteAbsent, t.hasPublisherLeft = true, hasPublisherLeft
 	t.markEndingLocked()
+	t.setRetainedLocked(hasPublisherLeft && t.key.subscription == nil)
 	if t.writer != nil && hasPublisherLeft {
 		t.finishTrackLocked()
 	} else {
@@ -54,9 +57,16 @@ func (t *track) isSupersededLocked() bool {
 	return t.isRouteAbsent && b.route.State != RouteAbsent && !b.isShownLocked(t.key.publicationID) && time.Since(t.endTime) >= teardownDelay
 }
 
+// isSupersededLocked reports whether the last frames would mix with those of the next publication. A subscriber with a delivery report orders them itself.
+func (d *downstream) isSupersededLocked() bool {
+	return !d.delivery.isReported && !d.track.isComplete && d.track.isSupersededLocked()
+}
+
 // endUnboundSubscriptionsLocked applies to a publication that is routed but not shown.
 func (t *track) endUnboundSubscriptionsLocked() {
-	unbound := slices.DeleteFunc(slices.Clone(t.downstreams), (*downstream).isBoundToPublicationLocked)
+	unbound := slices.DeleteFunc(slices.Clone(t.downstreams), func(d *downstream) bool {
+		return d.isBoundToPublicationLocked() || d.awaitsCompletionLocked()
+	})
 	if len(unbound) == 0 || t.isEnding {
 		return
 	}
@@ -72,7 +82,7 @@ func (t *track) endUnboundSubscriptionsLocked() {
 // should follow. The last frames of a publication that is absent, as after its publisher left, still do.
 func (b *broadcast) resetEndedDownstreamsLocked() {
 	for _, d := range b.endedDownstreams {
-		if d.track.getRouteLocked().State != RouteAbsent {
+		if d.track.getRouteLocked().State != RouteAbsent && !d.track.hasPublisherLeft && !d.awaitsCompletionLocked() {
 			d.resetSubscriptionLocked(getResetCode(ErrBroadcastEnded))
 		}
 	}
@@ -110,22 +120,20 @@ func (t *track) releaseSourceLocked() {
 }
 
 // finishTrackLocked ends each subscription after its remaining groups. The publisher has
-// completed the track or has left. The origin keeps a completed track for subscribers that resume.
+// completed the track or has left. The origin keeps the track for subscribers that resume.
 func (t *track) finishTrackLocked() {
 	if t.isFinished {
 		return
 	}
 	if t.key.subscription != nil {
+		t.recordUnansweredBackfillLocked()
 		t.closeTrackLocked(t.getResultLocked())
 		return
 	}
 	t.releaseSourceLocked()
-	if t.isRetained = t.isComplete && t.isAtOrigin() && !t.isRouteAbsent; !t.isRetained {
+	isResumable := t.isComplete && !t.isRouteAbsent || t.hasPublisherLeft && t.broadcast.forwarder.hasOverheadCapacity()
+	if t.setRetainedLocked(isResumable && t.isAtOrigin() && t.current.isAcceptedLocked()); !t.isRetained {
 		t.stopAdmittingLocked()
-	} else if b := t.broadcast; b.retainedTracks == nil {
-		b.retainedTracks = map[trackKey][]*track{t.key: {t}}
-	} else {
-		b.retainedTracks[t.key] = append(b.retainedTracks[t.key], t)
 	}
 	if len(t.downstreams) == 0 {
 		t.startIdleTimerLocked()
@@ -135,12 +143,29 @@ func (t *track) finishTrackLocked() {
 	}
 }
 
+func (t *track) setRetainedLocked(isRetained bool) {
+	switch b := t.broadcast; {
+	case isRetained == t.isRetained:
+	case isRetained && b.retainedTracks == nil:
+		b.retainedTracks = map[trackKey][]*track{t.key: {t}}
+	case isRetained:
+		b.retainedTracks[t.key] = append(b.retainedTracks[t.key], t)
+	case len(b.retainedTracks[t.key]) == 1:
+		delete(b.retainedTracks, t.key)
+	default:
+		b.retainedTracks[t.key] = slices.DeleteFunc(b.retainedTracks[t.key], func(other *track) bool { return other == t })
+	}
+	t.isRetained = isRetained
+}
+
 // getResultLocked returns the result of a local Subscription whose publisher has completed the track or has left.
 // In the latter case only the loss of the last group is an error, so a live viewer follows a restart whatever it missed earlier.
 func (t *track) getResultLocked() error {
 	switch {
 	case !t.lostGroups.isEmpty() && (t.isComplete || t.lostGroups.end >= t.cache.getEndSequence()):
 		return errIncomplete
+	case t.lastFrames.isUnconfirmed:
+		return ErrUnconfirmedEnd
 	case !t.isComplete:
 		return ErrBroadcastEnded
 	}
@@ -161,15 +186,10 @@ func (t *track) closeTrackLocked(err error) {
 	}
 	if subscription := t.key.subscription; subscription != nil {
 		subscription.result, subscription.startGroup = err, t.cache.startGroup
-		subscription.reviewBacklogLocked()
+		subscription.recordPositionLocked()
 		subscription.startDeliveryLocked()
 	}
-	if t.isRetained {
-		b.retainedTracks[t.key] = slices.DeleteFunc(b.retainedTracks[t.key], func(other *track) bool { return other == t })
-		if len(b.retainedTracks[t.key]) == 0 {
-			delete(b.retainedTracks, t.key)
-		}
-	}
+	t.setRetainedLocked(false)
 	b.forwarder.cachedBytes.Add(-int64(t.cache.byteCount))
 	t.cache = cache{}
 	b.removeTrackLocked(t)

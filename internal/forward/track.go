@@ -49,6 +49,8 @@ type track struct {
 	reviewTimer       *time.Timer // Calls reviewEndLocked.
 	endTime           time.Time   // When isEnding was set.
 	lostGroups        groupRange  // Covers the groups of which frames never reached the cache.
+	production        production
+	lastFrames        lastFrames
 
 	isRouteAbsent    bool
 	hasPublisherLeft bool // The route is absent because the publisher ended the broadcast.
@@ -59,8 +61,8 @@ type track struct {
 	isClosed         bool // The cache is released.
 }
 
-// isAtOrigin reports whether the source is a publisher's session. A publisher
-// replays no group, so this cache is the one from which every reroute can resume.
+// isAtOrigin reports whether the source is a publisher's session. Most publishers
+// replay no group, so this cache is the one from which every reroute can resume.
 func (t *track) isAtOrigin() bool {
 	return t.key.subscription == nil && t.current != nil && !t.current.session.config.IsRelay
 }
@@ -211,7 +213,7 @@ func (t *track) requestBackfillLocked(startGroup uint64) {
 	if t.cache.startGroup = startGroup; len(t.cache.groups) > 0 {
 		t.cache.groups[0].arrivalFlow = t.cache.flowDuration // The gap before it is requested only now.
 	}
-	if t.current != nil && t.current.session.config.IsRelay {
+	if t.current != nil && (t.current.session.config.IsRelay || t.production.isReplayable(startGroup)) {
 		t.replaceUpstreamLocked(t.current.session)
 	}
 }
@@ -242,6 +244,10 @@ func (t *track) handleUpstreamEndLocked(u *upstream, err error) {
 		u.end.finTime = time.Now()
 	}
 	switch {
+	case u == t.current && !u.isAcceptedLocked() && t.isAtOrigin() && !t.isFinished && !t.previous.hasFailedLocked() && t.previous.session == u.session:
+		t.abandonReplayLocked()
+	case err != nil && u == t.current && t.isAtOrigin() && t.hasNoticedGroupsLocked():
+		t.finishTrackLocked()
 	case err == nil || t.isEnding:
 		t.reviewEndLocked()
 	case u != t.current:
@@ -262,7 +268,11 @@ func (t *track) handleSourceEndLocked(err error) {
 	default:
 		t.isComplete = err == nil
 		t.markEndingLocked()
-		t.stopAdmittingLocked()
+		if t.isComplete { // It still admits a replay.
+			t.applyEndNoticeLocked(t.cache.getEndSequence(), true)
+		} else {
+			t.stopAdmittingLocked()
+		}
 		t.broadcast.runAfter(teardownDelay, func() {
 			if err == nil {
 				t.finishTrackLocked()

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,7 @@ type upstream struct {
 	firstGroupConfirmation sync.Once
 
 	isReported       bool   // SUBSCRIBE_OK has confirmed the delivery report.
+	isAfterEnd       bool   // The route was absent at the request.
 	resumeOffset     int    // In the start group. It applies if isReported is set.
 	knownEndSequence uint64 // That of the cache at the request. Lower groups may be duplicates.
 	activeCount      uint64 // That of the route at the request.
@@ -58,7 +60,13 @@ var errUnsubscribed = errors.New("track has no subscribers")
 func (t *track) startUpstreamLocked(session *Session) *upstream {
 	u := &upstream{track: t, session: session, accepted: make(chan struct{}), activeCount: t.getRouteLocked().ActiveCount}
 	u.ctx, u.cancel = context.WithCancelCause(context.Background())
-	// A publisher has no group that its origin relay lacks, and might wait for a future one.
+	if u.isAfterEnd = t.isRouteAbsent; t.lastFrames.acceptedSession == nil {
+		t.lastFrames.isResumable = session.config.IsRelay && !session.config.IsExternal
+	}
+	// Any other publisher has no group that its origin relay lacks, and might wait for a future one.
+	if !session.config.IsRelay && t.production.isReplayable(t.cache.startGroup) {
+		u.startGroup = t.cache.startGroup
+	}
 	if session.config.IsRelay {
 		u.startGroup, u.knownEndSequence = t.cache.getResumeOption(), t.cache.getEndSequence()
 		if g := t.cache.findGroup(u.startGroup - 1); g != nil {
@@ -151,7 +159,12 @@ func (u *upstream) getRequestOptions() v1.Options {
 		if t.key.publicationID >= minNamedPublicationID {
 			options.MaxLatencyMilliseconds = t.key.publicationID
 		}
-	case !config.IsExternal:
+	case !config.IsRelay:
+		options.MaxLatencyMilliseconds = v1.EncodeMarker(v1.MarkerReportRequest, u.activeCount)
+	case config.IsExternal:
+	case u.isAfterEnd:
+		options.MaxLatencyMilliseconds, options.EndGroup = v1.EncodeMarker(v1.MarkerResumeRequest, uint64(u.resumeOffset)), t.key.publicationID
+	default:
 		options.MaxLatencyMilliseconds = v1.EncodeMarker(v1.MarkerReportRequest, uint64(u.resumeOffset))
 	}
 	return options
@@ -229,9 +242,23 @@ func (u *upstream) readAcceptance(stream transport.Stream) error {
 			newestGroup = max(newestGroup, startAtOldestGroup) // A client is told 0 if the track has no group yet.
 		}
 	}
+	activeNumber, isReported := response.Options.DecodeMarker(v1.MarkerReportConfirmation)
+	if u.isAfterEnd && !isReported {
+		return fmt.Errorf("the relay cannot resume the ended publication %d", t.key.publicationID)
+	}
+	var production v1.SubscribeResponse
+	if isReported && response.Options.Ordered {
+		if production, err = v1.ReadSubscribeResponse(stream); err != nil {
+			return fmt.Errorf("reading the production of track %q: %w", t.key.name, err)
+		}
+	}
 	t.broadcast.mutex.Lock()
 	defer t.broadcast.mutex.Unlock()
-	activeNumber, isReported := response.Options.DecodeMarker(v1.MarkerReportConfirmation)
+	if u.ctx.Err() != nil {
+		return u.ctx.Err()
+	}
+	t.applyProductionLocked(production.Drop)
+	t.lastFrames.isResumable, t.lastFrames.acceptedSession = isReported && u.session.config.IsRelay, u.session
 	if u.session.config.IsPeer && !isReported {
 		ordered = &orderedRequest{stream, u.getRequestOptions()}
 	}
@@ -242,11 +269,14 @@ func (u *upstream) readAcceptance(stream transport.Stream) error {
 		}
 		if isReported { // It states its first group, so a subscriber that resumes at an earlier one has missed frames.
 			newestGroup = max(response.Options.StartGroup, startAtOldestGroup)
-			t.lostGroups.end = max(t.lostGroups.end, newestGroup-1)
+			t.production.requestedSequence = cmp.Or(u.startGroup, newestGroup) - 1
 		}
 	}
 	t.handleUpstreamAcceptedLocked(u, newestGroup)
 	close(u.accepted)
+	if subscription := t.key.subscription; subscription != nil {
+		subscription.requestMissedGroupsLocked()
+	}
 	return nil
 }
 

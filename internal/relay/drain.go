@@ -142,6 +142,7 @@ func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications bool) {
 
 	pollUntil(moveContext, r.hasWithdrawn)
 	r.waitForSubscriptionsToMove(moveContext)
+	pollUntil(moveContext, r.hasDeliveredLastFrames)
 	pollUntil(moveContext, r.isOutputWritten)
 	// Closing a session discards what is in flight, and what its receiver has not read.
 	wait.Sleep(ctx, r.getDeliveryDelay())
@@ -157,6 +158,15 @@ func (r *Relay) waitForSubscriptionsToMove(ctx context.Context) {
 		}
 		return leastCount == 0 || time.Since(progressTime) >= subscriptionIdleTimeout
 	})
+}
+
+// hasDeliveredLastFrames reports whether the drain need not wait for ended tracks that only this relay has.
+// A publisher that has stayed takes precedence, since its lease must outlast the restart.
+func (r *Relay) hasDeliveredLastFrames() bool {
+	r.lockAndAdvance()
+	localCount := r.node.Table.GetStatistics().LocalCount
+	r.mutex.Unlock()
+	return localCount > 0 || !r.forwarder.HasUndeliveredLastFrames()
 }
 
 func pollUntil(ctx context.Context, isDone func() bool) {

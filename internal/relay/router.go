@@ -32,6 +32,11 @@ func (r router) ResolveHiddenRoute(name string, publicationID uint64) forward.Ro
 	defer r.mutex.Unlock()
 	route := convertRoute(r.node.Announcer.ResolvePublication([]byte(name), publicationID))
 	route.HasPublisherLeft = route.State == forward.RouteAbsent && r.node.Announcer.HasPublisherLeft([]byte(name), publicationID)
+	if route.HasPublisherLeft {
+		if parent, hasParent := r.node.Table.FindParentOwner([]byte(name), publicationID).(*endpoint); hasParent {
+			route.ResumeUpstream = parent.media
+		}
+	}
 	return route
 }
 

@@ -69,13 +69,14 @@ func (p *linePipeline) closeInput(t *testing.T, expectedExitCode int) {
 	require.Equal(t, expectedExitCode, state.ExitCode())
 }
 
-// waitForEveryLine ignores the lines that a restart repeats.
+// waitForEveryLine requires each line once.
 func (p *linePipeline) waitForEveryLine(t *testing.T) {
 	t.Helper()
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		distinctCount := len(slices.Compact(slices.Sorted(strings.Lines(p.output.String()))))
 		assert.Equal(collect, p.inputCount, distinctCount)
 	}, setupTimeout, 10*pollInterval)
+	require.Equal(t, p.inputCount, strings.Count(p.output.String(), "\n"))
 }
 
 func TestPublishDeliversItsWholeInputOverASlowLink(t *testing.T) {

@@ -6,9 +6,12 @@ package v1
 // Markers in the low 16 bits of a maximum latency. They differ, because other implementations copy the request's value into SUBSCRIBE_OK.
 const (
 	// MarkerReportRequest is in SUBSCRIBE. Its argument is the byte offset at which to resume the start group.
+	// Towards a publisher it is the number of Actives that the relay has read, or 0.
 	MarkerReportRequest = 15_019
 	// MarkerReportConfirmation is in SUBSCRIBE_OK. A publisher's argument is the number, from 1, of the Active that announced the served publication.
 	MarkerReportConfirmation = 15_020
+	// MarkerResumeRequest is a client's MarkerReportRequest for a publication that may have ended. The end group is its ID.
+	MarkerResumeRequest = 15_021
 
 	markerBits = 16
 )
@@ -24,6 +27,15 @@ const (
 	ReportCompleted = 0x2402
 	// ReportPublisherLeft replaces ReportCompleted if the publisher ended the broadcast first.
 	ReportPublisherLeft = 0x2403
+	// ReportCompleting precedes the last groups of a completed track. LastGroup is that of ReportCompleted.
+	ReportCompleting = 0x2404
+	// ReportLeaving replaces ReportCompleting if the publisher ended the broadcast first.
+	ReportLeaving = 0x2405
+	// ReportUnconfirmed precedes ReportPublisherLeft if the sender's own route failed before it had a report.
+	ReportUnconfirmed = 0x2406
+	// ReportProduction directly follows a confirmation that has the ordered flag. LastGroup identifies
+	// one call of the publisher's producer, and sequence numbers below FirstGroup belong to earlier calls.
+	ReportProduction = 0x2407
 )
 
 // EncodeMarker returns the maximum latency that carries marker and argument, which is below 2^36.

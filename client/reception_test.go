@@ -1,0 +1,125 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// serveReportedGroup accepts a subscription with a delivery report, and sends payloads as the unfinished group 0.
+func (r *scriptedRelay) serveReportedGroup(publicationID, productionID uint64, payloads ...string) transport.Stream {
+	stream, request := acceptRequest(r, v1.StreamSubscribe, v1.ParseSubscribe)
+	options := v1.Options{Ordered: true, MaxLatencyMilliseconds: v1.MarkerReportConfirmation, StartGroup: 1, EndGroup: publicationID}
+	r.send(stream, v1.AppendSubscribeOK(nil, options), v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{LastGroup: productionID, ErrorCode: v1.ReportProduction}))
+	if len(payloads) > 0 {
+		r.sendGroup(request, 0, payloads...)
+	}
+	return stream
+}
+
+// endWithoutReport ends the publication firstID, and refuses each resumption.
+func (r *scriptedRelay) endWithoutReport(announcements, subscription transport.Stream) {
+	r.send(announcements, encodeEnded("", firstID))
+	transport.ResetStream(subscription, transport.CodeNoRoute)
+	for range 4 {
+		stream, request := acceptRequest(r, v1.StreamSubscribe, v1.ParseSubscribe)
+		require.EqualValues(r.t, firstID, request.Options.EndGroup)
+		transport.ResetStream(stream, transport.CodeNoRoute)
+	}
+}
+
+// reportDeparture ends a subscription that has had no group, and its publication.
+func (r *scriptedRelay) reportDeparture(announcements, subscription transport.Stream, publicationID uint64) {
+	r.send(subscription, v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{ErrorCode: v1.ReportPublisherLeft}))
+	require.NoError(r.t, subscription.Close())
+	r.send(announcements, encodeEnded("", publicationID))
+}
+
+func runWithReportedSubscription(t *testing.T, test func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, subscription transport.Stream)) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		frames := relay.startSubscribe("a")
+		announcements := relay.acceptAnnounceStream("a")
+		relay.send(announcements, encodeActive("", firstID))
+		subscription := relay.serveReportedGroup(firstID, 1, "first")
+		require.Len(t, frames.takeItems(), 1)
+		test(t, relay, frames, announcements, subscription)
+	})
+}
+
+func TestSubscribeFailsIfNoPublicationFollowsAnUnconfirmedEnd(t *testing.T) {
+	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, subscription transport.Stream) {
+		relay.endWithoutReport(announcements, subscription)
+		advanceTime(restartTimeout)
+		require.Len(t, frames.result, 1)
+		require.ErrorIs(t, <-frames.result, ErrFramesMissing)
+	})
+}
+
+func TestSubscribeFollowsARestartAfterAnUnconfirmedEndButReportsNoSuccess(t *testing.T) {
+	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, subscription transport.Stream) {
+		relay.endWithoutReport(announcements, subscription)
+		advanceTime(restartTimeout / 2)
+		relay.send(announcements, encodeActive("", secondID))
+		stream, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
+		relay.send(stream, v1.AppendSubscribeOK(nil, v1.Options{StartGroup: 1, EndGroup: secondID}))
+		relay.sendGroup(request, 0, "second")
+		advanceTime(time.Minute)
+		require.Len(t, frames.takeItems(), 1)
+		require.Empty(t, frames.result)
+		require.NoError(t, stream.Close())
+		require.ErrorContains(t, <-frames.result, "lost before a restart")
+	})
+}
+
+func TestSubscribeFailsIfThePublicationThatTookOverEndsBeforeItsAcceptance(t *testing.T) {
+	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
+		relay.send(announcements, encodeEnded(""), encodeActive("", secondID), encodeEnded("", secondID))
+		advanceTime(restartTimeout)
+		require.Len(t, frames.result, 1)
+		require.ErrorIs(t, <-frames.result, ErrFramesMissing)
+	})
+}
+
+// The first production has ended between the two subscriptions, so the second subscription has called the Producer again.
+func TestSubscribeFailsIfAMovingPublisherLeavesAfterTheEndOfTheInterruptedProduction(t *testing.T) {
+	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
+		relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
+		relay.reportDeparture(announcements, relay.serveReportedGroup(secondID, 2), secondID)
+		advanceTime(restartTimeout)
+		require.Len(t, frames.result, 1)
+		require.ErrorIs(t, <-frames.result, ErrFramesMissing)
+	})
+}
+
+func TestSubscribeKeepsWaitingAfterALostRoute(t *testing.T) {
+	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
+		relay.send(announcements, encodeEnded(""))
+		advanceTime(time.Hour)
+		require.Empty(t, frames.result)
+	})
+}
+
+func TestSubscribeKeepsWaitingAfterAReportedDeparture(t *testing.T) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		frames := relay.startSubscribe("a")
+		announcements := relay.acceptAnnounceStream("a")
+		relay.send(announcements, encodeActive("", firstID))
+		relay.reportDeparture(announcements, relay.serveReportedGroup(firstID, 1), firstID)
+		advanceTime(time.Hour)
+		require.Empty(t, frames.result)
+	})
+}
+
+func TestFrameIsRepeatedOnlyWithinOneProduction(t *testing.T) {
+	for productionID, isRepeated := range map[uint64]bool{1: true, 2: false} {
+		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
+			relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
+			relay.serveReportedGroup(secondID, productionID, "first", "second")
+			require.Equal(t, []Frame{{secondID, 0, 0, []byte("first"), isRepeated}, {secondID, 0, 1, []byte("second"), false}}, frames.takeItems())
+		})
+	}
+}

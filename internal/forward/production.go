@@ -1,0 +1,165 @@
+package forward
+
+import (
+	"time"
+
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// production is one call of a Producer. One publication can have several in succession,
+// and one production continues under a new publication when its publisher changes relays.
+type production struct {
+	id uint64 // 0 if the source states none.
+	// firstSequence is above the groups of earlier productions. A relay is told 0 unless the origin retains one.
+	firstSequence uint64
+	// statementTime is when the source stated firstSequence.
+	statementTime time.Time
+	// requestedSequence is the first group that the publisher sends to this origin.
+	requestedSequence uint64
+}
+
+// productionNumberBits are the low bits of a production's ID. The others identify the publisher.
+const productionNumberBits = 20
+
+func (f *Forwarder) newProduction(firstSequence uint64) production {
+	number := f.productionCount.Add(1) % (1 << productionNumberBits)
+	return production{id: (1+uint64(f.publisherID))<<productionNumberBits | number, firstSequence: firstSequence}
+}
+
+// isReplayable reports whether the publisher may have the groups from the start group option startGroup that its origin lacks.
+func (p *production) isReplayable(startGroup uint64) bool {
+	return p.id != 0 && p.firstSequence < startGroup && startGroup <= p.requestedSequence
+}
+
+// isReplayOfEndedProduction reports whether d is a replay request that a publisher cannot serve from t, which may be nil.
+func (d *downstream) isReplayOfEndedProduction(route Route, t *track) bool {
+	startGroup := d.options.StartGroup
+	return route.Producer != nil && d.delivery.isReported && startGroup > 0 && (t == nil || startGroup <= t.production.firstSequence)
+}
+
+// abandonReplayLocked returns to the previous subscription after the publisher has refused a replay.
+func (t *track) abandonReplayLocked() {
+	t.current.releaseSubscription()
+	t.current, t.previous = t.previous, nil
+	t.acceptDownstreamsLocked()
+	t.reviewEndLocked()
+}
+
+// applyProductionLocked applies the message that follows SUBSCRIBE_OK, which is the zero value if there is none.
+func (t *track) applyProductionLocked(message v1.SubscribeDrop) {
+	if p := &t.production; message.ErrorCode == v1.ReportProduction {
+		p.id, p.firstSequence, p.statementTime = message.LastGroup&v1.MaxPortableID, min(message.FirstGroup, v1.MaxPortableID), time.Now()
+	}
+}
+
+func (t *track) describeProductionLocked() v1.SubscribeDrop {
+	return v1.SubscribeDrop{FirstGroup: t.getEarlierProductionEndLocked(), LastGroup: t.production.id, ErrorCode: v1.ReportProduction}
+}
+
+// getEarlierProductionEndLocked returns the sequence below which a subscriber resumes an earlier production, or 0.
+func (t *track) getEarlierProductionEndLocked() uint64 {
+	switch {
+	case t.writer != nil:
+	case t.isAtOrigin():
+		if retained := t.broadcast.retainedTracks[t.key]; len(retained) == 0 || retained[0] == t {
+			return 0
+		}
+	case time.Since(t.production.statementTime) > cacheDuration:
+		return 0
+	}
+	return t.production.firstSequence
+}
+
+// selectProductionLocked returns the key of the track for the start group option startGroup. A relay that is
+// not the origin fetches an earlier production into a track of its own, because one cache would join the two.
+func (b *broadcast) selectProductionLocked(key trackKey, startGroup uint64) trackKey {
+	for t := b.tracks[key]; t != nil && !t.isAtOrigin() && t.writer == nil && startGroup > 0; t = b.tracks[key] {
+		endSequence := t.getEarlierProductionEndLocked()
+		if startGroup > endSequence || key.endSequence != 0 && endSequence >= key.endSequence {
+			break
+		}
+		key.endSequence = endSequence
+	}
+	return key
+}
+
+// Position is where a Subscription has stopped in a production. The zero value is unknown.
+type Position struct {
+	publicationID, productionID uint64
+	startGroup                  uint64 // The start group option of the first group that the handler has not had entirely.
+}
+
+// HasSameProduction reports whether both positions are known to be in one production.
+func (p Position) HasSameProduction(other Position) bool {
+	return p.productionID != 0 && p.productionID == other.productionID
+}
+
+// IsLaterProduction reports whether p is in another production of the publisher of earlier.
+func (p Position) IsLaterProduction(earlier Position) bool {
+	return p.productionID != earlier.productionID && p.productionID>>productionNumberBits == earlier.productionID>>productionNumberBits
+}
+
+// GetPosition returns the argument for ContinueProduction of the next subscription. It is valid from OnEnd on.
+func (s *Subscription) GetPosition() Position {
+	s.track.broadcast.mutex.Lock()
+	defer s.track.broadcast.mutex.Unlock()
+	return s.position
+}
+
+// recordPositionLocked precedes the release of the cache.
+func (s *Subscription) recordPositionLocked() {
+	t := s.track
+	s.isComplete.Store(t.isComplete)
+	startGroup := t.cache.getResumeOption()
+	if g := t.cache.findGroup(startGroup - 1); g != nil && g.state == groupComplete {
+		startGroup++
+	}
+	s.position = Position{t.key.publicationID, t.production.id, startGroup}
+}
+
+// rewindPositionLocked moves the position before the frames that Close discards.
+func (s *Subscription) rewindPositionLocked() {
+	if len(s.pendingGroups) > 0 {
+		s.position.startGroup = min(s.position.startGroup, s.pendingGroups[0].sequence+1)
+	}
+	if !s.backlogTime.IsZero() {
+		s.position.startGroup = min(s.position.startGroup, s.backlogSequence+1)
+	}
+}
+
+// ContinueProduction makes s also fetch the groups from previous on, if it follows another publication of the same production.
+// It reports false if s has ended without them.
+func (s *Subscription) ContinueProduction(previous Position) bool {
+	t := s.track
+	t.broadcast.mutex.Lock()
+	defer t.broadcast.mutex.Unlock()
+	if t.isClosed && t.lastFrames.acceptedSession != nil {
+		return !previous.precedesStartLocked(t, s.startGroup)
+	}
+	s.position = previous
+	s.requestMissedGroupsLocked()
+	return true
+}
+
+func (p Position) precedesStartLocked(t *track, startGroup uint64) bool {
+	isContinued := p.productionID != 0 && p.productionID == t.production.id && p.publicationID != t.key.publicationID
+	return isContinued && 0 < p.startGroup && p.startGroup < startGroup
+}
+
+func (s *Subscription) requestMissedGroupsLocked() {
+	if t := s.track; s.position.precedesStartLocked(t, t.cache.startGroup) {
+		if t.cache.needsBackfill(s.position.startGroup) {
+			t.requestBackfillLocked(s.position.startGroup)
+		} else if t.cache.evictedBelow > 0 {
+			t.recordLossLocked(groupRange{s.position.startGroup - 1, t.cache.startGroup - 1})
+		}
+	}
+}
+
+// recordUnansweredBackfillLocked applies if the previous upstream has finished the track while earlier groups were being requested.
+func (t *track) recordUnansweredBackfillLocked() {
+	if c := &t.cache; t.previous != nil && !t.current.isAcceptedLocked() && len(c.groups) > 0 &&
+		t.key.subscription.position.precedesStartLocked(t, c.groups[0].sequence+1) && c.evictedBelow == 0 {
+		t.recordLossLocked(groupRange{0, c.groups[0].sequence})
+	}
+}
