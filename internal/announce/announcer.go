@@ -75,7 +75,7 @@ func (a *Announcer) HandleNewPublication(p *routing.Publication) {
 // HandleChange decides which publication of a name subscribers see: the newest that has a route and has passed its gate.
 func (a *Announcer) HandleChange(changed *routing.Publication) {
 	current := findAnnounced(changed)
-	if current != nil && (current.IsEnded() || !a.isLeased(current.GetHeardAt()) && a.clock.Now >= current.GetLeaseExpiry()) {
+	if current != nil && (current.IsEnded() || a.hasLeaseExpired(current)) {
 		current = a.replaceOrHide(current)
 	}
 	newest, ready := a.findCandidates(changed, current)
@@ -186,6 +186,10 @@ func (a *Announcer) isLeased(heardAt timing.Time) bool {
 	return a.clock.Now-heardAt < timing.Lease || mutation.IsActive(mutation.Lease)
 }
 
+func (a *Announcer) hasLeaseExpired(p *routing.Publication) bool {
+	return !a.isLeased(p.GetHeardAt()-a.clock.ExpiryLead) && a.clock.Now >= p.GetLeaseExpiry()
+}
+
 // isAwaitingRenewal reports whether p is announced beyond its lease, because this relay has just resumed from a pause.
 func (a *Announcer) isAwaitingRenewal(p *routing.Publication) bool {
 	return a.clock.Now-a.clock.ResumedAt < timing.Lease && !a.isLeased(p.GetHeardAt())
@@ -260,7 +264,7 @@ func (a *Announcer) announcePublication(p *routing.Publication) {
 // replaceOrHide lets a twin continue a publication whose lease has expired, which subscribers do not notice. It returns that twin or nil.
 func (a *Announcer) replaceOrHide(p *routing.Publication) *routing.Publication {
 	for twin := range p.IterateTwins() {
-		if !p.IsEnded() && a.isLeased(twin.GetHeardAt()) {
+		if !p.IsEnded() && a.isLeased(twin.GetHeardAt()) && !a.hasLeaseExpired(twin) {
 			p.SetAnnounced(false)
 			twin.SetAnnounced(true)
 			twin.WasAnnounced = true

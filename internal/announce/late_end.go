@@ -22,7 +22,7 @@ const (
 // be a reappearance. The starts of that name therefore wait for evidence from after the delivery.
 // The Gate of a publication tells when its name last ended, so a watcher keeps no record per name.
 type lateEndGate struct {
-	// queuedEnds describes Watcher.ends, and writtenEnds those that the reader has taken and may still be writing.
+	// queuedEnds describes both endQueues, and writtenEnds those that the reader has taken and may still be writing.
 	queuedEnds, writtenEnds endBatch
 	// promptUntil is the time by which writtenEnds must be sent to count as prompt. It is timing.Never if they are late or exceed a packet.
 	promptUntil    timing.Time
@@ -49,7 +49,7 @@ func (b *endBatch) addEnd(now timing.Time, byteCount int, isFault bool) {
 
 func (w *Watcher) handleEndsOutput() {
 	now := w.announcer.clock.Now
-	w.ends, w.writtenEnds, w.queuedEnds, w.promptUntil = nil, w.queuedEnds, endBatch{}, timing.Never
+	w.writtenEnds, w.queuedEnds, w.promptUntil = w.queuedEnds, endBatch{}, timing.Never
 	if w.writtenEnds.byteCount <= packetBytes && now-w.writtenEnds.queuedAt <= timing.Tick {
 		w.promptUntil = now + timing.Tick
 	}

@@ -29,10 +29,10 @@ type Watcher struct {
 
 	isAwake bool
 	// Publications are held by their Index, and checked again when they are output.
-	active indexSet // Those whose Active was output, and whose Ended is not queued.
-	ends   [][]byte // Encoded messages. They precede all starts.
-	starts []uint32
-	queued indexSet // The members of starts and heldStarts.
+	active               indexSet // Those whose Active was output, and whose Ended is not queued.
+	faultEnds, cleanEnds endQueue // They precede all starts.
+	starts               []uint32
+	queued               indexSet // The members of starts and heldStarts.
 	// restarts are takeovers, whose Ended and Active are output together. They follow the ends and precede the starts.
 	restarts   []uint32
 	restarting indexSet // The members of restarts for which the subscriber still has the replaced publication.
@@ -106,24 +106,9 @@ func (w *Watcher) queueScanned(index uint32) {
 	}
 }
 
-// queueEnd extends the last slice if encoded follows it in memory.
-func (w *Watcher) queueEnd(encoded []byte, isFault bool) {
-	w.queuedEnds.addEnd(w.announcer.clock.Now, len(encoded), isFault)
-	if count := len(w.ends); count > 0 {
-		if last := w.ends[count-1]; cap(last) > len(last) && &last[:cap(last)][len(last)] == &encoded[0] {
-			w.ends[count-1] = last[:len(last)+len(encoded)]
-			return
-		}
-	} else {
-		w.addReaders(1)
-	}
-	w.ends = append(w.ends, encoded)
-	w.wakeReader()
-}
-
 func (w *Watcher) addReaders(count int) {
 	if w.announcer.readerCount == 0 {
-		w.announcer.endsQueuedAt = w.announcer.clock.Now
+		w.announcer.endsQueuedAt, w.announcer.backlogEndCount = w.announcer.clock.Now, 0
 	}
 	w.group.readerCount += count
 	w.announcer.readerCount += count
@@ -135,19 +120,6 @@ func (w *Watcher) AppendOutput(output []byte, limit int) []byte {
 	limit += len(output)
 	output = w.AppendEnds(output, limit-len(output))
 	return w.AppendStarts(output, limit-len(output))
-}
-
-// AppendEnds is the first half of AppendOutput, for a stream that has several watchers.
-func (w *Watcher) AppendEnds(output []byte, limit int) []byte {
-	w.recordDelivery()
-	for limit += len(output); len(output) < limit && len(w.ends) > 0; {
-		output = append(output, w.ends[0]...)
-		if w.ends[0], w.ends = nil, w.ends[1:]; len(w.ends) == 0 {
-			w.addReaders(-1)
-			w.handleEndsOutput()
-		}
-	}
-	return output
 }
 
 // AppendStarts is the second half of AppendOutput. limit must not be positive unless AppendEnds has taken all ends.

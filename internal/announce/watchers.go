@@ -19,6 +19,7 @@ type watchers struct {
 	holdingWatchers []*Watcher // Those with heldStarts.
 	readerCount     int        // The sum over groups, which has been positive since endsQueuedAt.
 	endsQueuedAt    timing.Time
+	backlogEndCount int // The names that have ended since endsQueuedAt.
 	excludedOrigins map[*Watcher]map[uint64]struct{}
 	hops            []uint64
 
@@ -29,6 +30,9 @@ type watchers struct {
 	unsortedCount   int
 	waitingWatchers []*Watcher // For unsorted to be empty.
 }
+
+// minBacklogEndCount ends take a writer more than one wake-up.
+const minBacklogEndCount = 256
 
 // sortQuantum is the number of names that are sorted at once.
 const sortQuantum = 256
@@ -145,6 +149,7 @@ func (a *Announcer) queueRestart(replaced, successor *routing.Publication) {
 
 func (a *Announcer) queueEnd(p *routing.Publication) {
 	a.removeAnnounced(p)
+	a.backlogEndCount++
 	if a.hops = a.hops[:0]; p.IsEnded() {
 		a.hops = append(a.hops, p.ID)
 	}
@@ -165,9 +170,9 @@ func (a *Announcer) queueEnd(p *routing.Publication) {
 	}
 }
 
-// HasEndBacklog reports whether watchers have had queued ends for longer than a writer needs to wake up.
+// HasEndBacklog reports whether watchers have many queued ends, or have had some for longer than a writer needs to wake up.
 func (a *Announcer) HasEndBacklog() bool {
-	return a.readerCount > 0 && a.clock.Now-a.endsQueuedAt >= timing.UrgentInterval
+	return a.readerCount > 0 && (a.backlogEndCount >= minBacklogEndCount || a.clock.Now-a.endsQueuedAt >= timing.UrgentInterval)
 }
 
 // HasBulkWork reports whether RunBulkWork has something to do.
@@ -233,8 +238,8 @@ func (a *Announcer) RemoveWatcher(w *Watcher) {
 	w.heldStarts, w.isAwake = nil, true
 	delete(a.excludedOrigins, w)
 	group := w.group
-	if len(w.ends) > 0 {
-		w.ends = nil
+	if w.hasQueuedEnds() {
+		w.faultEnds, w.cleanEnds = nil, nil
 		w.addReaders(-1)
 	}
 	last := len(group.watchers) - 1

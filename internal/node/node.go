@@ -214,6 +214,7 @@ func (n *Node) applyTimeouts() {
 
 func (n *Node) runTick() {
 	n.Table.SetShortOfCPU(n.pacer.recordTick(n.clock.Now, n.nextTick))
+	n.prepareForExpiry(n.clock.Now - n.nextTick)
 	n.nextTick += (n.clock.Now - n.nextTick).Truncate(timing.Tick) + timing.Tick
 	n.flushAt, n.endCount = timing.Infinity, 0
 	n.clock.RecordTick()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/timing"
@@ -14,13 +15,46 @@ const (
 	expiryLeadTime = time.Second
 	// maxYieldDuration bounds the delay of a quantum of bulk work, because a slow subscriber can always have queued ends.
 	maxYieldDuration = time.Second
+	// An end waits for the scheduler minWakeUpCount times: for its round, for the previous write and for its own.
+	minWakeUpCount = 3
+	// endsPerWakeUp fit into the ten packets that quic-go's pacer allows at once.
+	endsPerWakeUp = 128
+	// peakDecayTicks is the time constant of endPriority.peakDelay.
+	peakDecayTicks = 64
 )
 
 // endPriority is the state of yieldToEnds.
 type endPriority struct {
-	isExpiryNear bool        // As of the last tick.
-	lateUntil    timing.Time // The pause itself ends the lateness, so that counts for maxYieldDuration.
-	bulkWorkAt   timing.Time // When bulk work last had its turn.
+	isExpiryNear bool             // As of the last tick.
+	lateUntil    timing.Time      // The pause itself ends the lateness, so that counts for maxYieldDuration.
+	bulkWorkAt   timing.Time      // When bulk work last had its turn.
+	tickDelays   [8]time.Duration // By how much the latest ticks were late, the latest first.
+	// schedulingDelay is the longest of tickDelays, but at most twice the second longest, since one alone may be a pause.
+	schedulingDelay time.Duration
+	// peakDelay is the decaying maximum of schedulingDelay. It predicts the delay once all relays of the host end a table together.
+	peakDelay time.Duration
+}
+
+// IsScheduledLate reports whether the relay's goroutines have recently had to wait for a processor.
+func (n *Node) IsScheduledLate() bool {
+	return n.clock.Now < n.endPriority.lateUntil || max(n.pacer.lateness, n.endPriority.schedulingDelay) > targetLateness
+}
+
+// prepareForExpiry estimates at each tick how long the next ends by lease will take to leave the relay.
+func (n *Node) prepareForExpiry(tickDelay time.Duration) {
+	e := &n.endPriority
+	copy(e.tickDelays[1:], e.tickDelays[:])
+	e.tickDelays[0] = tickDelay
+	sortedDelays := e.tickDelays
+	slices.Sort(sortedDelays[:])
+	e.schedulingDelay = min(sortedDelays[len(sortedDelays)-1], 2*sortedDelays[len(sortedDelays)-2])
+	var expiringCount int
+	if e.peakDelay = max(e.schedulingDelay, e.peakDelay-e.peakDelay/peakDecayTicks); n.IsScheduledLate() || e.peakDelay > targetLateness {
+		expiringCount = n.Table.CountExpiringBy(n.clock.Now + expiryLeadTime)
+	}
+	e.isExpiryNear = expiringCount > 0
+	deliveryTime := e.schedulingDelay*minWakeUpCount + e.peakDelay*time.Duration(expiringCount/endsPerWakeUp)
+	n.Table.SetExpiryLead(min(deliveryTime.Truncate(timing.Tick), timing.MaxExpiryLead))
 }
 
 // yieldToEnds extends the pause of bulk work.
@@ -28,9 +62,6 @@ func (n *Node) yieldToEnds() {
 	now, e := n.clock.Now, &n.endPriority
 	if n.pacer.lateness > targetLateness {
 		e.lateUntil = now + maxYieldDuration
-	}
-	if now == n.clock.TickedAt {
-		e.isExpiryNear = now < e.lateUntil && n.Table.HasOriginExpiringBy(now+expiryLeadTime)
 	}
 	hasUrgentEnds := now < e.lateUntil && (e.isExpiryNear || n.Announcer.HasEndBacklog())
 	if hasUrgentEnds {

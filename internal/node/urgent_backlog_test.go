@@ -12,14 +12,7 @@ import (
 
 // runLateRounds runs every relay about 100 ms after its next tick is due.
 func runLateRounds(m *nodetest.Mesh, roundCount int) {
-	for range roundCount {
-		m.Now = m.Now.Truncate(timing.Tick) + timing.Tick + 100*time.Millisecond
-		for _, r := range m.Relays {
-			r.Advance(m.Now)
-			r.Session.HandleHeard(m.Now)
-		}
-		m.RunUntilIdle()
-	}
+	runLateTicks(m, 100*time.Millisecond, time.Duration(roundCount)*timing.Tick)
 }
 
 func TestLateRelayDefersBulkWorkForQueuedEndsButNotIndefinitely(t *testing.T) {

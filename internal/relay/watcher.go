@@ -21,6 +21,10 @@ const watchRate = 200
 // maxCopiedOutputBytes keeps one end for thousands of watchers from occupying a large buffer for each.
 const maxCopiedOutputBytes = 1024
 
+// lateOutputBytes is the size of an output at a relay that is scheduled late. quic-go's pacer sends ten
+// packets per wake-up, and an end cannot pass the output that is being written.
+const lateOutputBytes = 8 << 10
+
 // announceWriter answers one ANNOUNCE_REQUEST of a client. It has a writing
 // goroutine only while there is output.
 type announceWriter struct {
@@ -182,7 +186,11 @@ func (s unbufferedStream) Write(data []byte) (int, error) {
 func (w *announceWriter) takeOutputLocked() (output []byte, pooled *largeBuffer) {
 	r := w.client.relay
 	pooled = largeBuffers.Get().(*largeBuffer)
-	output = w.appendMessagesLocked(pooled[:0])
+	limit := maxChunkBytes / 2
+	if r.node.IsScheduledLate() {
+		limit = lateOutputBytes
+	}
+	output = w.appendMessagesLocked(pooled[:0], limit)
 	hasQueuedStarts := false
 	for _, source := range w.sources {
 		if hasQueuedStarts = hasQueuedStarts || source.watcher.HasQueuedStarts(); source.watcher.IsScanning() {
@@ -190,7 +198,7 @@ func (w *announceWriter) takeOutputLocked() (output []byte, pooled *largeBuffer)
 		}
 	}
 	if w.leases != nil && w.sources != nil {
-		output = w.leases.convertOutputLocked(output, w.sources, len(output) < maxChunkBytes/2)
+		output = w.leases.convertOutputLocked(output, w.sources, len(output) < limit)
 	}
 	if len(output) == 0 && !hasQueuedStarts {
 		w.isWriting, w.lane = false, laneLive
@@ -204,12 +212,12 @@ func (w *announceWriter) takeOutputLocked() (output []byte, pooled *largeBuffer)
 }
 
 // appendMessagesLocked appends the ends of all sources before any start. The sources take turns with their starts.
-func (w *announceWriter) appendMessagesLocked(output []byte) []byte {
+func (w *announceWriter) appendMessagesLocked(output []byte, limit int) []byte {
 	firstIndex := w.nextSourceIndex
 	for _, appendMessages := range []messageAppender{(*announce.Watcher).AppendEnds, (*announce.Watcher).AppendStarts} {
-		for offset := 0; offset < len(w.sources) && len(output) < maxChunkBytes/2; offset++ {
+		for offset := 0; offset < len(w.sources) && len(output) < limit; offset++ {
 			index := (firstIndex + offset) % len(w.sources)
-			output, w.nextSourceIndex = w.sources[index].appendOutput(output, maxChunkBytes/2-len(output), appendMessages), index+1
+			output, w.nextSourceIndex = w.sources[index].appendOutput(output, limit-len(output), appendMessages), index+1
 		}
 	}
 	return output

@@ -309,7 +309,7 @@ func (o *origin) getLeaseExpiry(heardAt timing.Time) timing.Time {
 		timeout = min(max(timeout, o.routes[0].peer.roundTrip+timing.Tick), timing.MaxRenewalTimeout)
 	}
 	timeout = min(timeout, (timing.Time(o.table.countPublications()) * timing.EndDuration).Truncate(timing.Resolution))
-	return max(heardAt+timing.Lease, o.table.clock.FindPauseEnd(heardAt)+timeout)
+	return max(o.getLeaseEnd(heardAt), o.table.clock.FindPauseEnd(heardAt)+timeout)
 }
 
 // GetLeaseExpiry returns when an announced publication ends without further evidence.
@@ -323,7 +323,7 @@ func (o *origin) expireLeases() (nextExpiry timing.Time) {
 	}
 	o.leaseReviewAt = timing.Infinity // The listener lowers it if it announces another publication.
 	covered, uncovered := t.copySet(o.announced), t.copySet(o.announced)
-	o.removeCovered(uncovered, now-timing.Lease+1, chain.MaxHops)
+	o.removeCovered(uncovered, now-timing.Lease+t.clock.ExpiryLead+1, chain.MaxHops)
 	covered.RemoveAll(uncovered)
 	nextExpiry = o.getLeaseExpiry(o.getHeardAt(covered, chain.MaxHops, true))
 	for slot := range uncovered.IterateMembers() {

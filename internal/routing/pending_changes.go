@@ -5,23 +5,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
-// HasOriginExpiringBy reports whether all announced publications of an origin end by deadline without further evidence.
-func (t *Table) HasOriginExpiringBy(deadline timing.Time) bool {
-	for _, o := range t.origins {
-		if o.leaseReviewAt > deadline || o.announced.IsEmpty() {
-			continue
-		}
-		newestAt := timing.Never
-		for heardAt := range o.iterateEvidence(chain.MaxHops, true) {
-			newestAt = max(newestAt, heardAt)
-		}
-		if newestAt+timing.Lease <= deadline {
-			return true
-		}
-	}
-	return false
-}
-
 // DeferSweeps keeps unused publications until a time, but for at most one more lease.
 func (t *Table) DeferSweeps(until timing.Time) { t.sweepsDeferredUntil = until }
 

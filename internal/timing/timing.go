@@ -22,6 +22,10 @@ const Tick = 250 * time.Millisecond
 const (
 	// Lease is the age at which a broadcast ends.
 	Lease = 4550 * time.Millisecond
+	// MaxExpiryLead is the most by which a relay that is short of CPU time shortens a lease, so that its end is in time.
+	MaxExpiryLead = 3 * Tick
+	// OriginTimeout is the time without any evidence from an unreachable origin before that applies. It outlasts a cut of 2.5 s and the recovery.
+	OriginTimeout = 3500 * time.Millisecond
 	// Resolution is the least time between two timeouts that are applied outside a tick.
 	Resolution = 50 * time.Millisecond
 	// FreshAge is the age up to which a broadcast starts. An older lease could expire before its renewal.
@@ -129,7 +133,9 @@ type Clock struct {
 	TickedAt, PreviousTickAt Time
 	// StalledAt and ResumedAt bound the last period in which the relay was not running.
 	StalledAt, ResumedAt Time
-	stalls               []stall // The latest ones, oldest first.
+	// ExpiryLead is the time that ends need to leave the relay, beyond what a lease allows for.
+	ExpiryLead time.Duration
+	stalls     []stall // The latest ones, oldest first.
 }
 
 // NewClock returns the clock of a relay that starts at now.
