@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -32,16 +33,24 @@ func (r *testRelay) waitForNextHop(name, expected string) {
 	})
 }
 
-// requireConsecutiveGroups requires every group from the first that the receiver got, each once.
+// requireConsecutiveGroups requires every group from the lowest to the highest that the receiver has now, each once.
+// A group can overtake another, so the missing ones may still be in flight.
 func (r *receiver) requireConsecutiveGroups() {
 	r.t.Helper()
-	counts, frames := map[uint64]int{}, r.getFrames()
-	for _, frame := range frames {
-		counts[frame.Group]++
+	listGroups := func() (groups []uint64) {
+		for _, frame := range r.getFrames() {
+			groups = append(groups, frame.Group)
+		}
+		slices.Sort(groups)
+		return groups
 	}
-	for offset := range uint64(len(frames)) {
-		require.Equal(r.t, 1, counts[frames[0].Group+offset], "group %d of %d", offset, len(frames))
-	}
+	initial := listGroups()
+	first, last := initial[0], initial[len(initial)-1]
+	waitUntilEqual(r.t, int(last-first+1), func() int {
+		return len(slices.DeleteFunc(slices.Compact(listGroups()), func(group uint64) bool { return group < first || group > last }))
+	})
+	groups := listGroups()
+	require.Equal(r.t, slices.Compact(slices.Clone(groups)), groups, "no group is repeated")
 }
 
 func TestRoutesReturnToThePreferredPath(t *testing.T) {
