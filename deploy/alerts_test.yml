@@ -129,11 +129,11 @@ tests:
             exp_annotations: {summary: "a refuses broadcasts because its routing table is full"}
   - interval: 1m
     input_series:
-      - {series: 'relaymesh_table_records{instance="a"}', values: 81x9}
+      - {series: 'relaymesh_table_free_capacity{instance="a"}', values: 19x9}
       - {series: 'relaymesh_max_broadcasts{instance="a"}', values: 100x9}
-      - {series: 'relaymesh_table_records{instance="b"}', values: 129x9}
-      - {series: 'relaymesh_tombstones{instance="a"}', values: 0x9}
-      - {series: 'relaymesh_tombstones{instance="b"}', values: 50x9}
+      - {series: 'relaymesh_table_records{instance="b"}', values: 158x9}
+      - {series: 'relaymesh_tombstones{instance="b"}', values: 0x9}
+      - {series: 'relaymesh_table_free_capacity{instance="b"}', values: 21x9}
       - {series: 'relaymesh_max_broadcasts{instance="b"}', values: 100x9}
     alert_rule_test:
       - alertname: RoutingTableNearlyFull

@@ -62,6 +62,7 @@ func (s metricSet) addStatus(status Status) {
 		"names_in_grace":       status.Counts.NamesInGrace,
 		"table_records":        status.Counts.TableRecords,
 		"max_broadcasts":       status.MaxBroadcasts,
+		"table_free_capacity":  status.Counts.TableFreeCapacity,
 		"tombstones":           status.Counts.Tombstones,
 		"chains":               status.Counts.Chains,
 		"client_sessions":      status.Counts.ClientSessions,

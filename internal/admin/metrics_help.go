@@ -23,6 +23,7 @@ var metricHelpTexts = map[string]string{
 	"table_records":                        "Publications in the routing table.",
 	"max_broadcasts":                       "The setting max-broadcasts, which limits relaymesh_table_records.",
 	"table_full":                           "1 while the routing table refuses publications for lack of space.",
+	"table_free_capacity":                  "Further names that max-broadcasts allows.",
 	"tombstones":                           "Ended publications that the routing table remembers.",
 	"chains":                               "Distinct chains in the routing table.",
 	"longest_route_hops":                   "Hops of the longest selected route. The limit is 16.",

@@ -98,12 +98,14 @@ type Counts struct {
 	LocalPublications   int `json:"local_publications"`
 	NamesInGrace        int `json:"names_in_grace"`
 	TableRecords        int `json:"table_records"`
-	Tombstones          int `json:"tombstones"`
-	Chains              int `json:"chains"`
-	ClientSessions      int `json:"client_sessions"`
-	Subscriptions       int `json:"subscriptions"`
-	Tracks              int `json:"tracks"`
-	Goroutines          int `json:"goroutines"`
+	// TableFreeCapacity is the number of further names that max-broadcasts allows.
+	TableFreeCapacity int `json:"table_free_capacity"`
+	Tombstones        int `json:"tombstones"`
+	Chains            int `json:"chains"`
+	ClientSessions    int `json:"client_sessions"`
+	Subscriptions     int `json:"subscriptions"`
+	Tracks            int `json:"tracks"`
+	Goroutines        int `json:"goroutines"`
 	// MediaMemoryBytes is the memory of tracks, subscriptions and cached frames.
 	MediaMemoryBytes    int64 `json:"media_memory_bytes"`
 	MaxMediaMemoryBytes int64 `json:"max_media_memory_bytes"`

@@ -107,6 +107,7 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 			LocalPublications:   table.LocalCount,
 			NamesInGrace:        table.UnroutedCount,
 			TableRecords:        table.RecordCount,
+			TableFreeCapacity:   r.node.Table.CountFreeCapacity(),
 			Tombstones:          table.TombstoneCount,
 			Chains:              table.ChainCount,
 			ClientSessions:      len(r.clients),

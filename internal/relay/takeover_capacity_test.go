@@ -19,3 +19,13 @@ func TestPublisherOfHalfOfTheTableCanMoveToAnotherRelay(t *testing.T) {
 	require.NoError(t, fallback.newCredential()().Publish(nil, names...))
 	waitUntilEqual(t, nameCount, func() int { return fallback.getStatus().Counts.LocalPublications })
 }
+
+func TestFreeCapacityOmitsStandbys(t *testing.T) {
+	t.Parallel()
+	r := startRelay(t, "a")
+	r.publishNames("standby", "x", "y")
+	r.publishNames("primary", "x", "y")
+	waitUntilEqual(t, 4, func() int { return r.getStatus().Counts.TableRecords })
+	status := r.getStatus()
+	require.Equal(t, status.MaxBroadcasts-2, status.Counts.TableFreeCapacity)
+}
