@@ -17,10 +17,12 @@ func (t *Table) endPredecessors() {
 		return
 	}
 	t.predecessors = slices.DeleteFunc(t.predecessors, func(s *Set) bool {
-		if t.local.stampedCount > 0 && t.clock.Now-s.createdAt < timing.RestartGrace {
-			return false // The link is new, and the final version would overtake the claims of the publishers that have returned.
-		}
-		if !s.hasRunSince(t.clock.StartedAt) {
+		switch stampedAt, isNew := s.getNewestStamp(), t.clock.Now-s.createdAt < timing.RestartGrace; {
+		case isNew && (stampedAt == timing.Never || t.local.stampedCount > 0):
+			return false // Its first stamp is due, or the final version would overtake the claims of the publishers that have returned.
+		case t.clock.StartedAt-stampedAt >= timing.SilentPublisherAge && t.clock.Now-stampedAt < timing.Lease:
+			return false // A drain stops the stamps that early, and leaves its publishers the rest of the lease.
+		case !s.hasRunSince(t.clock.StartedAt):
 			s.applyFinalVersion()
 		}
 		return true
@@ -29,8 +31,16 @@ func (t *Table) endPredecessors() {
 
 // hasRunSince reports whether the set's process is known to have run at or after a time. Peers offer only leased sets.
 func (s *Set) hasRunSince(since timing.Time) bool {
-	return max(s.heardAt[chain.MaxHops], s.createdAt-timing.Lease) > since ||
-		slices.ContainsFunc(s.pendingStamps, func(pending stamp) bool { return pending.heardAt > since })
+	return max(s.getNewestStamp(), s.createdAt-timing.Lease) > since
+}
+
+// getNewestStamp includes the stamps of versions that have not arrived.
+func (s *Set) getNewestStamp() timing.Time {
+	heardAt := s.heardAt[chain.MaxHops]
+	for _, pending := range s.pendingStamps {
+		heardAt = max(heardAt, pending.heardAt)
+	}
+	return heardAt
 }
 
 // IsFinal reports whether a process of the origin has ended the set.

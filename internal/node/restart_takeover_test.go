@@ -10,6 +10,12 @@ import (
 )
 
 func TestPublisherTakesOverWithoutAGapAfterADrainAndARestart(t *testing.T) {
+	for _, reconnectionDelay := range []time.Duration{0, time.Second} {
+		t.Run(reconnectionDelay.String(), func(t *testing.T) { runDrainAndRestart(t, reconnectionDelay) })
+	}
+}
+
+func runDrainAndRestart(t *testing.T, reconnectionDelay time.Duration) {
 	const relayCount, delay = 12, 100 * time.Millisecond
 	m := nodetest.NewMesh(t, relayCount)
 	for index := range relayCount {
@@ -25,12 +31,15 @@ func TestPublisherTakesOverWithoutAGapAfterADrainAndARestart(t *testing.T) {
 		origin.GetEndpoint(m.Relays[index]).Disconnect()
 	}
 	origin.Restart()
-	origin.Publish("x")
-	m.AdvanceTime(4 * delay)
-	for _, index := range neighborIndexes {
-		m.AddLink(0, index, false).SetDelay(delay)
-	}
-	for range 2 * time.Second / nodetest.Step {
+	for elapsed := time.Duration(0); elapsed < 4*time.Second; elapsed += nodetest.Step {
+		if elapsed == reconnectionDelay {
+			origin.Publish("x")
+		}
+		if elapsed == 4*delay {
+			for _, index := range neighborIndexes {
+				m.AddLink(0, index, false).SetDelay(delay)
+			}
+		}
 		m.AdvanceTime(nodetest.Step)
 		for index, r := range m.Relays[1:] {
 			require.NotNil(t, r.FindAnnounced("x"), "relay %d at %v", index+1, m.Now)

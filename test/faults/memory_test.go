@@ -5,14 +5,17 @@ package faults_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/quic-go/quic-go"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 func TestNamesOfOneCredentialCostNoViewerItsSession(t *testing.T) {
@@ -32,4 +35,33 @@ func TestNamesOfOneCredentialCostNoViewerItsSession(t *testing.T) {
 	status, err := relay.admin.GetStatus(t.Context())
 	require.NoError(t, err)
 	require.False(t, status.Ready, "the relay refuses new sessions")
+}
+
+func TestWatchersThatDoNotReadCostNoViewerItsSession(t *testing.T) {
+	const sessionCount, watchersPerSession = 60, 30 // Only its unread output makes such a session heavy.
+	relay := startRelay(t, "a", "--max-memory-mib", "128")
+	publisher := moqclient.NewPublisher()
+	require.NoError(t, publisher.Publish(nil, generateNames(strings.Repeat("n", 1000), 100)...))
+	recordAnnouncements(t, dialSession(t, relay.clientAddress, publisher)).waitForCounts(t, eventCounts{startCount: 100}, setupTimeout)
+	tlsConfig := unverifiedTLS.Clone()
+	tlsConfig.NextProtos = []string{transport.ProtocolV1}
+	var connections []*quic.Conn
+	for range sessionCount + 1 {
+		connection, err := quic.DialAddr(t.Context(), relay.clientAddress, tlsConfig, &quic.Config{InitialStreamReceiveWindow: 1024, KeepAlivePeriod: time.Second})
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.CloseWithError(0, "") })
+		connections = append(connections, connection)
+	}
+
+	for _, connection := range connections[:sessionCount] {
+		for range watchersPerSession {
+			if stream, err := connection.OpenStream(); err == nil { // Both calls fail once the relay has closed the session.
+				_, _ = stream.Write(v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{}))
+			}
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	relay.WaitForLog(t, "max-memory-mib")
+	time.Sleep(time.Second)
+	require.NoError(t, context.Cause(connections[sessionCount].Context()))
 }
