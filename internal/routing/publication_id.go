@@ -89,6 +89,29 @@ func (t *Table) mintPublicationID(first *Publication, isBulk bool) uint64 {
 	}
 }
 
+// mintStandbyID returns a random ID between those of replaced and of its next newer live sibling, so that a standby stays one.
+// It returns 0 if replaced is nil or the newest, or if it finds no ID that is absent from the table.
+func (t *Table) mintStandbyID(replaced *Publication, isBulk bool) uint64 {
+	const maxAttemptCount = 8
+	var siblingIDs []uint64
+	limit := uint64(maxSiblingID)
+	for sibling := range replaced.IterateSiblings() {
+		if siblingIDs = append(siblingIDs, sibling.ID); sibling.ID > replaced.ID && !sibling.IsEnded() {
+			limit = min(limit, sibling.ID)
+		}
+	}
+	for attempt := 0; attempt < maxAttemptCount && limit < maxSiblingID; attempt++ {
+		id := (replaced.ID + t.random.Uint64N(limit-replaced.ID)) &^ bulkIDBit
+		if isBulk {
+			id |= bulkIDBit
+		}
+		if id > replaced.ID && t.localRoute.origin.byID[id] == nil && !slices.Contains(siblingIDs, id) {
+			return id
+		}
+	}
+	return 0
+}
+
 // getNextID returns the lowest higher ID without bulkIDBit. Consecutive IDs take one byte each in a live set.
 func getNextID(id uint64) uint64 { return id | bulkIDBit + 1 }
 

@@ -81,6 +81,9 @@ func (t *Table) OpenPublisher(owner any) *Publisher {
 // GetBroadcastCount returns the number of broadcasts that the session publishes.
 func (p *Publisher) GetBroadcastCount() int { return len(p.publications) }
 
+// GetEndedAt returns when this relay learned of the end of a publication that has ended.
+func (p *Publication) GetEndedAt() timing.Time { return p.heardAt }
+
 // GetPublisherHop returns the hopID with which a local publication was published, or 0.
 func (p *Publication) GetPublisherHop() uint64 { return p.origin.table.owners[p].hopID }
 
@@ -104,15 +107,21 @@ func (p *Publisher) Publish(name []byte, hopID uint64) error {
 		// The announcement may have been buffered during a stall. A ping must confirm it.
 		p.state = lease.Silent
 	}
-	return p.addPublication(name, hopID)
+	return p.addPublication(name, hopID, nil)
 }
 
-func (p *Publisher) addPublication(name []byte, hopID uint64) error {
+// addPublication accepts nil for replaced.
+func (p *Publisher) addPublication(name []byte, hopID uint64, replaced *Publication) error {
 	t := p.table
 	hash := t.hashName(name)
 	first := t.findHashedName(name, hash)
 	p.recentBytes += len(name)
-	added := t.localRoute.origin.insertPublication(name, hash, t.mintPublicationID(first, p.recentBytes > maxRecentBytes), first)
+	isBulk := p.recentBytes > maxRecentBytes
+	id := t.mintStandbyID(replaced, isBulk)
+	if id == 0 {
+		id = t.mintPublicationID(first, isBulk)
+	}
+	added := t.localRoute.origin.insertPublication(name, hash, id, first)
 	if added == nil {
 		t.statistics.Refusals[RefusalTableFull]++
 		return ErrTableFull
@@ -233,7 +242,7 @@ func (t *Table) hasSuccessorAndStandby(ended *Publication) bool {
 // replaceIfLocal gives a local publication a new ID, because other relays have ended it or another origin has minted the same one for its name.
 func (t *Table) replaceIfLocal(replaced *Publication) {
 	if owned := t.owners[replaced]; owned.publisher != nil {
-		_ = owned.publisher.addPublication([]byte(replaced.Name), owned.hopID) // In a full table the broadcast ends.
+		_ = owned.publisher.addPublication([]byte(replaced.Name), owned.hopID, replaced) // In a full table the broadcast ends.
 		owned.publisher.endPublication(replaced)
 	}
 }

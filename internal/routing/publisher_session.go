@@ -27,6 +27,8 @@ const (
 	// backlogTimeout is the time without progress after which a session that can send has no backlog of announcements.
 	// It exceeds the longest round trip of a publisher.
 	backlogTimeout = time.Second
+	// maxRetransmissionDelay is the idle timeout of a session.
+	maxRetransmissionDelay = 30 * time.Second
 	// maxUnknownListedNames is the number of names that a listing keeps beyond the session's broadcast count.
 	maxUnknownListedNames = 1024
 )
@@ -47,6 +49,7 @@ type PublisherSession struct {
 	inputAt, heardAt, deliveredAt timing.Time
 	// retransmissionDeadline is the time by which the client repeats what it has lost, or from which it is known to send.
 	retransmissionDeadline timing.Time
+	interruptedAt          timing.Time // The beginning of the outages that have set it.
 	// minUnconfirmedGate is the earliest gate for which no listing has been requested.
 	minUnconfirmedGate timing.Time
 }
@@ -200,11 +203,8 @@ func (s *PublisherSession) HandleListingEnd() { s.confirmation.servesListings = 
 func (s *PublisherSession) recordInput() {
 	t := s.confirmed.table
 	gap, isConfirming := t.clock.Now-s.inputAt, s.confirmation != nil && !s.confirmation.isPartial
-	// The client's timeout doubles, so the next one is at most as far away as the first loss (RFC 9002, section 6.2.1).
-	s.inputAt, s.retransmissionDeadline = t.clock.Now, max(s.retransmissionDeadline, t.clock.Now+gap)
-	if s.confirmation != nil && gap >= timing.SlowPublisherAge+t.pingDelay {
-		s.confirmation.progressAt = s.retransmissionDeadline
-	}
+	s.extendRetransmissionDeadline(gap)
+	s.inputAt = t.clock.Now
 	switch {
 	case s.GetBroadcastCount() == 0:
 		s.deliveredAt = max(s.deliveredAt, t.clock.PreviousTickAt)
@@ -215,6 +215,24 @@ func (s *PublisherSession) recordInput() {
 	}
 	s.confirmed.HandleInput(s.inputAt)
 	s.guarded.HandleInput(s.inputAt)
+}
+
+// extendRetransmissionDeadline follows a gap in the input. The client's timeout doubles, so the
+// next one is at most as far away as the first loss that it has not repeated (RFC 9002, section 6.2.1).
+func (s *PublisherSession) extendRetransmissionDeadline(gap time.Duration) {
+	t := s.confirmed.table
+	now, minOutage := t.clock.Now, timing.SlowPublisherAge+t.pingDelay
+	if gap < minOutage {
+		s.retransmissionDeadline = max(s.retransmissionDeadline, now+gap)
+		return
+	}
+	if s.retransmissionDeadline < s.inputAt+minOutage {
+		s.interruptedAt = s.inputAt
+	}
+	s.retransmissionDeadline = now + min(now-s.interruptedAt, maxRetransmissionDelay)
+	if s.confirmation != nil {
+		s.confirmation.progressAt = s.retransmissionDeadline
+	}
 }
 
 func (s *PublisherSession) startConfirmation(progressAt timing.Time) {

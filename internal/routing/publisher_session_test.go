@@ -256,3 +256,20 @@ func TestPauseWithoutLossEndsNoName(t *testing.T) {
 	s.advanceTime(2*timing.Lease, true)
 	require.Empty(t, s.events)
 }
+
+// The client's probe timeout has grown since the first outage, and it has not sent anything but acknowledgements.
+func TestNameThatEndsInTheFirstOfTwoOutagesDoesNotReturn(t *testing.T) {
+	s := newInterruptedSession(t, 8*time.Second)
+	s.advanceTime(2*timing.Tick, true)
+	s.advanceTime(1500*time.Millisecond, false)
+	s.advanceTime(9*time.Second, true)
+	require.Equal(t, []string{"-kept", "-ended"}, s.events)
+}
+
+func TestAnswersBetweenTwoShortOutagesRenewTheLease(t *testing.T) {
+	s := newInterruptedSession(t, 2*time.Second)
+	s.advanceTime(2*timing.Tick, true)
+	s.advanceTime(2*time.Second, false)
+	s.advanceTime(timing.Lease, true)
+	require.Empty(t, s.events)
+}

@@ -48,3 +48,25 @@ func TestRunningProcessDoesNotEndTheBroadcastsOfALaterOne(t *testing.T) {
 		require.EqualValues(t, 1, r.Announcer.GetStatistics().StartCount)
 	}
 }
+
+func TestStandbyStaysOneAfterASecondProcess(t *testing.T) {
+	m, names := nodetest.NewPath(t, 2, false), nodetest.GenerateNames(0, 20)
+	survivor, hub := m.Relays[0], m.Relays[1]
+	for _, origin := range m.Relays {
+		origin.Publish(names...)
+		m.AdvanceTime(time.Second)
+	}
+	displaced := survivor.GetEndpoint(hub)
+	displaced.Disconnect()
+	survivor.AddSecondProcess()
+	displacing := m.AddLink(2, 1, false)
+	m.AdvanceTime(time.Second)
+	displacing.Disconnect()
+	displaced.Reconnect()
+	m.AdvanceTime(timing.Lease)
+	require.EqualValues(t, 2*len(names), hub.Announcer.GetStatistics().StartCount)
+
+	hub.Unpublish(names...)
+	m.AdvanceTime(time.Second)
+	require.Equal(t, len(names), hub.CountAnnounced())
+}
