@@ -70,21 +70,36 @@ func (s *Set) applyStamp(received stamp) {
 	previousAt := current.heardAt
 	current.stampVersion = max(current.stampVersion, received.version)
 	s.updateSummary()
-	isUrgent := now-previousAt > timing.FreshAge || timing.IsUrgent(now-current.heardAt, received.hops)
+	isUrgent := now-previousAt > timing.FreshAge || timing.IsUrgent(now-current.heardAt, received.hops) || t.isLagging(previousAt, current.heardAt, current)
 	if isUrgent && current.heardAt > previousAt && !mutation.IsActive(mutation.UrgentStamps) {
-		for _, p := range t.peers {
-			if v := &p.views[s.index]; v.isChild || !v.isBound && s.isSuccessor || v.isBound && s.version > 0 && now-v.exchangedAt > timing.FreshAge {
-				p.queueSet(s) // A stamp applies only with its version.
-				if v.isBound && !p.hasUrgentStamps {
-					p.hasUrgentStamps = true
-					p.wake()
-				}
-			}
-		}
+		s.queueUrgentStamp()
 	}
 	if s.IsObserved {
 		t.listener.HandleRenewal(s)
 	}
+}
+
+// queueUrgentStamp includes a parent whose evidence lags, because the tree is then broken further up.
+func (s *Set) queueUrgentStamp() {
+	t := s.table
+	current := &t.summaries[s.index]
+	for _, p := range t.peers {
+		v := &p.views[s.index]
+		if v.isChild || !v.isBound && s.isSuccessor || v.isBound && s.version > 0 && t.clock.Now-v.exchangedAt > timing.FreshAge ||
+			p == s.parent && t.isLagging(v.exchangedAt, current.heardAt, current) {
+			p.queueSet(s) // A stamp applies only with its version.
+			if v.isBound && !p.hasUrgentStamps {
+				p.hasUrgentStamps = true
+				p.wake()
+			}
+		}
+	}
+}
+
+// isLagging reports whether a lease from heardAt may not outlast a short cut, and a stamp from newerAt is over one tick newer.
+// Under overload all stamps are late, and more of them would add load.
+func (t *Table) isLagging(heardAt, newerAt timing.Time, current *summary) bool {
+	return newerAt-heardAt > timing.Tick+timing.Resolution && t.clock.Now-heardAt > timing.UrgentStampAge && current.version > 0 && !t.isOverloaded
 }
 
 // updateSummary chooses the stamp to forward. One that has taken no more hops than the route reaches
@@ -92,7 +107,8 @@ func (s *Set) applyStamp(received stamp) {
 func (s *Set) updateSummary() {
 	const maxForwardedHops = chain.MaxHops - 1
 	current, hops := &s.table.summaries[s.index], min(s.routeHops, maxForwardedHops)
-	if current.isSplit = s.heardAt[maxForwardedHops]-s.heardAt[hops] > timing.BackupStampInterval; current.isSplit {
+	routeAt, newestAt := s.heardAt[hops], s.heardAt[maxForwardedHops]
+	if current.isSplit = newestAt-routeAt > timing.BackupStampInterval || s.table.isLagging(routeAt, newestAt, current); current.isSplit {
 		hops = maxForwardedHops
 	}
 	for hops > 0 && s.heardAt[hops-1] == s.heardAt[hops] {
@@ -111,14 +127,15 @@ func (p *Peer) AppendStamps(output []byte, dating Dating) []byte {
 	w := stampWriter{output: output, dating: dating}
 	now := p.table.clock.Now
 	for index := range p.table.summaries {
-		v, gain := &p.views[index], p.table.summaries[index].heardAt-p.views[index].exchangedAt
-		isBackupDue := gain >= timing.BackupStampInterval || now-v.exchangedAt > timing.RefreshAge
-		if p.table.summaries[index].version == 0 {
+		v, current := &p.views[index], &p.table.summaries[index]
+		gain := current.heardAt - v.exchangedAt
+		isBackupDue := gain >= timing.BackupStampInterval || now-v.exchangedAt > timing.RefreshAge || p.table.isLagging(v.exchangedAt, current.heardAt, current)
+		if current.version == 0 {
 			isBackupDue = gain >= unusedSetInterval
 		}
 		switch {
 		case gain <= 0 || !v.isBound || !v.isChild && !isBackupDue:
-		case p.table.summaries[index].needsOrderedStamps:
+		case current.needsOrderedStamps:
 			v.isStampDue = true
 			p.queueSet(p.table.sets[index])
 		default:

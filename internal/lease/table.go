@@ -45,8 +45,9 @@ type Table struct {
 	freeIndexes []freeIndex // Oldest first.
 	peers       []*Peer
 
-	isTransit  bool
-	isDraining bool
+	isTransit    bool
+	isDraining   bool
+	isOverloaded bool
 	// predecessors are the sets of this relay's other processes that endPredecessors has not examined yet.
 	predecessors    []*Set
 	isLocalSetEnded bool
@@ -136,6 +137,9 @@ func (t *Table) StampLocalSet(heardAt timing.Time) {
 
 // Drain stops the sending of stamps: a draining relay is no path. Ends still pass.
 func (t *Table) Drain() { t.isDraining = true }
+
+// SetOverloaded records whether the relay lacks the CPU time for optional stamps.
+func (t *Table) SetOverloaded(isOverloaded bool) { t.isOverloaded = isOverloaded }
 
 // TakeEndCount returns the number of ends since the last call.
 func (t *Table) TakeEndCount() (count int) {

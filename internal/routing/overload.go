@@ -31,6 +31,7 @@ const (
 )
 
 func (t *Table) refillBudget(isOverloaded bool) {
+	t.Leases.SetOverloaded(t.isShortOfCPU)
 	if t.clock.Now == t.clock.StartedAt {
 		t.backupBudget, t.offerBudget = maxBackupBudget, maxOfferBudget
 	}

@@ -16,6 +16,7 @@ var families = map[string]func(seed uint64) Schedule{
 	"general":         Generate,
 	"lossy-route":     generateLossyRoute,
 	"short-cut":       generateShortCut,
+	"second-cut":      generateSecondCut,
 	"detour":          generateDetour,
 	"late-end":        generateLateEnd,
 	"bulk-reroute":    generateBulkReroute,
@@ -103,6 +104,27 @@ func generateShortCut(seed uint64) Schedule {
 	g.addEvent(trace.Event{Type: trace.Cut, Time: cutAt, A: a, B: b, OneWay: g.drawBool(0.5)})
 	g.addEvent(trace.Event{Type: trace.Heal, Time: cutAt + g.drawDuration(1700*time.Millisecond, 2500*time.Millisecond), A: a, B: b})
 	g.drawMark(seed, slowPublishersLabel, 0.5)
+	return g.finishSchedule(seed)
+}
+
+// generateSecondCut breaks a ring, and within 3 s cuts the link of a leaf for almost as long as a lease must bridge.
+func generateSecondCut(seed uint64) Schedule {
+	g := &generator{random: newRandom(seed, "second-cut"), schedule: &trace.Trace{}}
+	leaf := 3 + g.IntN(drawElement(g.random, 6, 14))
+	g.addPath(leaf+1, false)
+	g.addLink(0, leaf-1)
+	maxDelay, loss := drawElement[time.Duration](g.random, 4, 20, 60)*time.Millisecond, drawElement(g.random, 0, 0.01)
+	var totalDelay time.Duration
+	for index := range g.schedule.Links {
+		g.schedule.Links[index].LinkProperties = trace.LinkProperties{Delay: g.drawDuration(time.Millisecond, maxDelay), Loss: loss}
+		totalDelay += g.schedule.Links[index].Delay
+	}
+	const cutAt = 6 * time.Second
+	broken := g.IntN(leaf)
+	g.addEvent(trace.Event{Type: trace.Publish, Relay: g.IntN(leaf - 1), Name: familyBroadcast})
+	g.addEvent(trace.Event{Type: trace.Cut, Time: cutAt - g.drawDuration(0, 3*time.Second), A: broken, B: (broken + 1) % leaf})
+	g.addEvent(trace.Event{Type: trace.Cut, Time: cutAt, A: leaf - 1, B: leaf, OneWay: g.drawBool(0.5)})
+	g.addEvent(trace.Event{Type: trace.Heal, Time: cutAt + 2500*time.Millisecond - g.drawDuration(totalDelay, 2*totalDelay), A: leaf - 1, B: leaf})
 	return g.finishSchedule(seed)
 }
 

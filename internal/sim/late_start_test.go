@@ -35,7 +35,8 @@ func TestStartAtTheHopLimitIsTimely(t *testing.T) {
 }
 
 func TestStartAfterTwoSilentFailuresIsTimely(t *testing.T) {
-	testsupport.ExpectFailure(t, findFailingSeed(t, "late-starts/two-faults", 500))
+	t.Parallel()
+	require.NoError(t, findFailingSeed(t, "late-starts/two-faults", 500))
 }
 
 func TestStartAfterACutOfALongPathThroughTheReleaseIsTimely(t *testing.T) {
@@ -48,5 +49,6 @@ func TestStartDuringALossyReconnectionIsTimely(t *testing.T) {
 }
 
 func TestShortCutAfterAnotherFaultCausesNoFalseEnd(t *testing.T) {
-	testsupport.ExpectFailure(t, findFailingSeed(t, "recorded/overlapping-faults", 2000))
+	t.Parallel()
+	require.NoError(t, findFailingSeed(t, "recorded/overlapping-faults", 2000))
 }

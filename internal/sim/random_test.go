@@ -27,7 +27,7 @@ import (
 var (
 	scheduleCount   = flag.Int("schedules", 5000, "number of random schedules")
 	firstSeed       = flag.Uint64("seed", 0, "seed of the first random schedule")
-	familyName      = flag.String("family", "general", "family of random schedules: general, lossy-route, detour, short-cut, late-end, bulk-reroute, slow-standby, standby-drain, default-drain, overload, severe-overload or mixed-overload")
+	familyName      = flag.String("family", "general", "family of random schedules: general, lossy-route, detour, short-cut, second-cut, late-end, bulk-reroute, slow-standby, standby-drain, default-drain, overload, severe-overload or mixed-overload")
 	buildName       = flag.String("build", "", "build of every relay of a random schedule, new or old; by default the tag release mixes them")
 	exampleCount    = flag.Int("examples", 1, "failing schedules to minimize and print for each kind of violation")
 	outputDirectory = flag.String("output", "", "existing directory to which the minimized schedules are also written")
@@ -162,6 +162,11 @@ func TestSlowStandbys(t *testing.T) {
 func TestShortCuts(t *testing.T) {
 	const count = 1500
 	assert.Empty(t, runBatch(withBuild(generateShortCut, trace.NewBuild), count, count).failingSeeds)
+}
+
+func TestSecondCuts(t *testing.T) {
+	const count = 1500
+	assert.Empty(t, runBatch(withBuild(generateSecondCut, trace.NewBuild), count, count).failingSeeds)
 }
 
 // The count for short-cut includes the seeds 1588, 2849 and 3288, which have failed.

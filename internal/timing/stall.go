@@ -22,23 +22,22 @@ func (c *Clock) recordStall(resumedAt Time) {
 
 // FindResumption returns the end of the first stall of at least minDuration that ended after since, or Never.
 func (c *Clock) FindResumption(since Time, minDuration time.Duration) Time {
-	for _, s := range c.stalls {
-		if s.resumedAt > since && s.resumedAt-s.stalledAt >= minDuration {
-			return s.resumedAt
-		}
-	}
-	return Never
+	return c.findStallEnd(minDuration, func(s stall) bool { return s.resumedAt > since })
 }
 
 // FindPauseEnd returns the end of the first LongPause after the arrival of evidence from heardAt, or Never.
 // Evidence that is dated within a pause has arrived after it, so the next pause applies if there is one.
 func (c *Clock) FindPauseEnd(heardAt Time) Time {
+	return max(c.FindResumption(heardAt, LongPause), c.findStallEnd(LongPause, func(s stall) bool { return s.stalledAt >= heardAt }))
+}
+
+func (c *Clock) findStallEnd(minDuration time.Duration, isMatch func(stall) bool) Time {
 	for _, s := range c.stalls {
-		if s.stalledAt >= heardAt && s.resumedAt-s.stalledAt >= LongPause {
+		if isMatch(s) && s.resumedAt-s.stalledAt >= minDuration {
 			return s.resumedAt
 		}
 	}
-	return c.FindResumption(heardAt, LongPause)
+	return Never
 }
 
 // GetWaitStart returns the time from which a wait that began at since counts.
