@@ -136,13 +136,13 @@ func (w *announceWriter) writeOutput(lane watcherLane) {
 	r, pacer := w.client.relay, &w.client.tablePacer
 	var output []byte
 	var pooled *largeBuffer
-	var isWriting bool
+	var isWriting, wasLarge bool
 	takeOutputLocked := func() {
 		output, pooled = w.takeOutputLocked()
 		isWriting, lane = w.isWriting, w.lane
 	}
 	for {
-		if lane == laneTable && (pooled != nil || pacer.largeWriteCount.Load() > 0) {
+		if lane == laneTable && (wasLarge || pacer.largeWriteCount.Load() > 0) {
 			pacer.waitForTurn(r.admission.tableTurns)
 		}
 		r.runWatcherTask(lane, takeOutputLocked)
@@ -157,9 +157,10 @@ func (w *announceWriter) writeOutput(lane watcherLane) {
 			pacer.largeWriteCount.Add(1)
 		}
 		err := writeWithTimeout(unbufferedStream{w.stream}, output, r.stallTimeout)
-		if pooled != nil {
+		if wasLarge = pooled != nil; wasLarge {
 			pacer.largeWriteCount.Add(-1)
 			largeBuffers.Put(pooled)
+			output, pooled = nil, nil // The next task can wait for long, and no estimate counts the buffer meanwhile.
 		}
 		if errors.Is(err, errStalled) && w.client.session.Context().Err() == nil {
 			w.client.logRefusal("closing a client session", "error", err)
