@@ -34,6 +34,8 @@ const (
 	silenceDetectionTime = 2*keepAlivePeriod + idleTimeout
 
 	dialTimeout = 3 * time.Second
+	// maxRestartTime is how long a client waits for the relay that has accepted its credentials, if another refuses them.
+	maxRestartTime = time.Minute
 	// sessionOverlap is how long a session outlives its replacement: the time in which a
 	// new publication reaches every relay, so that it takes over before the old one ends.
 	sessionOverlap = 3 * time.Second
@@ -100,9 +102,7 @@ func Dial(ctx context.Context, address string, options Options) (*Client, error)
 			}
 			target.RawQuery = url.Values{"jwt": {options.Token}}.Encode()
 		}
-		dialers = append(dialers, func(ctx context.Context) (transport.Session, error) {
-			return clientquic.Dial(ctx, target.String(), newDialOptions(options.TLS))
-		})
+		dialers = append(dialers, newDialer(target.String(), newDialOptions(options.TLS)))
 	}
 	return startClient(ctx, dialers, options.Logger)
 }
@@ -195,7 +195,7 @@ func (c *Client) moveSession(current *moqclient.Session) (transport.Session, err
 		return nil, err
 	}
 	defer context.AfterFunc(current.Context(), cancel)()
-	next, err := c.addresses.raceAddresses(ctx, dialPolicy{needsAcceptance: true, isRetryable: func(err error) bool {
+	next, err := c.addresses.raceAddresses(ctx, dialPolicy{needsAcceptance: true, isRetryable: func(_ *relayAddress, err error) bool {
 		c.logger.Debug("move failed", "error", err)
 		return true
 	}})
@@ -211,14 +211,17 @@ func (c *Client) reconnectSession(lost *moqclient.Session) (transport.Session, e
 	cause := context.Cause(lost.Context())
 	c.logger.Warn("connection lost, reconnecting", "error", cause)
 	c.addresses.recordSessionEnd(cause)
-	var isUnauthorized atomic.Bool
+	var hasAnyRefused, hasPreviousRefused atomic.Bool
+	previous, startTime := c.addresses.current, time.Now()
 	next, err := c.addresses.raceAddresses(c.ctx, dialPolicy{
 		needsAcceptance: hasErrorCode(cause, transport.CodeUnauthorized) || hasErrorCode(cause, transport.CodeLimitExceeded),
-		isRetryable: func(err error) bool {
+		isRetryable: func(address *relayAddress, err error) bool {
 			if c.logger.Debug("reconnection failed", "error", err); errors.Is(err, ErrUnauthorized) {
-				isUnauthorized.Store(true)
+				hasAnyRefused.Store(true)
+				hasPreviousRefused.CompareAndSwap(false, address == previous)
+				return false
 			}
-			return !isUnauthorized.Load()
+			return !hasAnyRefused.Load() || !hasPreviousRefused.Load() && time.Since(startTime) < maxRestartTime
 		},
 	})
 	if err == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,22 @@ import (
 
 // dialer opens a session to one relay.
 type dialer func(ctx context.Context) (transport.Session, error)
+
+// newDialer returns a dialer that passes a relay of the host name that is full, which raw QUIC reports only after the handshake.
+func newDialer(address string, options clientquic.DialOptions) dialer {
+	var previous atomic.Pointer[transport.Session]
+	return func(ctx context.Context) (transport.Session, error) {
+		options := options
+		if session := previous.Load(); session != nil && hasErrorCode(context.Cause((*session).Context()), transport.CodeLimitExceeded) {
+			options.RefusedAddress, _ = netip.ParseAddrPort((*session).GetRemoteAddress().String()) // It is a UDP address.
+		}
+		session, err := clientquic.Dial(ctx, address, options)
+		if err == nil {
+			previous.Store(&session)
+		}
+		return session, err
+	}
+}
 
 // addressList dials a client's addresses with staggered starts. Each address
 // repeats its own attempts, so one that does not answer delays no other.
@@ -54,14 +71,14 @@ func newAddressList(dialers []dialer) *addressList {
 type dialPolicy struct {
 	// needsAcceptance is set if the client is going to leave a working session for the new one, or has just been refused.
 	needsAcceptance bool
-	isRetryable     func(err error) bool
+	isRetryable     func(address *relayAddress, err error) bool
 }
 
 // dialFirstSession repeats only the attempts at a relay that is busy or out of service.
 func (l *addressList) dialFirstSession(ctx context.Context) (transport.Session, error) {
 	var isAnyBusy atomic.Bool
 	startTime := time.Now()
-	return l.raceAddresses(ctx, dialPolicy{isRetryable: func(err error) bool {
+	return l.raceAddresses(ctx, dialPolicy{isRetryable: func(_ *relayAddress, err error) bool {
 		if _, isBusy := errors.AsType[*clientquic.BusyError](err); isBusy {
 			isAnyBusy.Store(true)
 		}
@@ -121,7 +138,7 @@ func (a *relayAddress) repeatAttempts(ctx context.Context, policy dialPolicy, st
 			return nil, errors.Join(lastErr, ctx.Err())
 		}
 		session, err := a.attemptSession(ctx, timeout, policy.needsAcceptance)
-		if lastErr = err; err == nil || ctx.Err() != nil || !policy.isRetryable(err) {
+		if lastErr = err; err == nil || ctx.Err() != nil || !policy.isRetryable(a, err) {
 			return session, err
 		}
 	}

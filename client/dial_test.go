@@ -69,3 +69,30 @@ func TestClientPresentsItsCredentialsAgainAfterARevocation(t *testing.T) {
 		assert.Equal(t, []Event{{"a", true, firstID}}, events.takeItems())
 	})
 }
+
+func TestRefusalOfAFallbackStopsTheClientOnlyIfItsOwnRelayStaysAway(t *testing.T) {
+	for downtime, expectedErr := range map[time.Duration]error{10 * time.Second: nil, time.Hour: ErrUnauthorized} {
+		synctest.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { advanceTime(time.Minute) })
+			startTime := time.Now()
+			client, err := startClient(t.Context(), []dialer{
+				func(ctx context.Context) (transport.Session, error) {
+					if elapsed := time.Since(startTime); elapsed > 0 && elapsed < downtime {
+						return dialSilentAddress(ctx)
+					}
+					return transporttest.NewLink(t, transporttest.Options{}).Dialer, nil
+				},
+				func(context.Context) (transport.Session, error) {
+					return nil, &transport.Error{Code: transport.CodeUnauthorized, IsSession: true, IsRemote: true}
+				},
+			}, nil)
+			require.NoError(t, err)
+			defer client.Close()
+			advanceTime(time.Second)
+			session, _ := client.getSession()
+			session.Close()
+			advanceTime(2 * time.Minute)
+			assert.ErrorIs(t, context.Cause(client.Context()), expectedErr, "downtime %v", downtime)
+		})
+	}
+}

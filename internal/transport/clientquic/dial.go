@@ -66,6 +66,8 @@ type DialOptions struct {
 	KeepAlivePeriod time.Duration
 	// IdleTimeout ends a session that has received no packet for that long.
 	IdleTimeout time.Duration
+	// RefusedAddress is dialed last if the host name has several addresses.
+	RefusedAddress netip.AddrPort
 }
 
 // ParseAddress validates a relay address: HOST:PORT or moql://HOST:PORT for raw
@@ -99,13 +101,35 @@ func Dial(ctx context.Context, address string, options DialOptions) (transport.S
 	if err != nil {
 		return nil, err
 	}
+	type answer struct {
+		session transport.Session
+		refusal error
+	}
+	first, err := addressrace.Dial(ctx, target.Host, options.RefusedAddress, func(ctx context.Context, address netip.AddrPort) (answer, error) {
+		session, err := dialSession(ctx, target, address, options)
+		if refusal, isRefusal := errors.AsType[*transport.Error](err); isRefusal && refusal.Code == transport.CodeUnauthorized {
+			return answer{refusal: err}, nil // It need not wait for a silent address.
+		}
+		return answer{session: session}, err
+	}, func(unused answer) {
+		if unused.session != nil {
+			unused.session.Close(transport.CodeCancelled, "")
+		}
+	})
+	if err = cmp.Or(err, first.refusal); err != nil {
+		return nil, fmt.Errorf("dial relay %s: %w", target.Host, err)
+	}
+	return first.session, nil
+}
+
+func dialSession(ctx context.Context, target *url.URL, address netip.AddrPort, options DialOptions) (transport.Session, error) {
 	protocol := transport.ProtocolV1
 	if target.Scheme == "https" {
 		protocol = http3.NextProtoH3
 	}
-	conn, err := dialConnection(ctx, target, protocol, options)
+	conn, err := dialConnection(ctx, target, address, protocol, options)
 	if err != nil {
-		return nil, fmt.Errorf("dial relay %s: %w", target.Host, translateError(err))
+		return nil, translateError(err)
 	}
 	keepAlivePeriod := cmp.Or(options.KeepAlivePeriod, defaultKeepAlivePeriod)
 	if protocol == transport.ProtocolV1 {
@@ -116,13 +140,13 @@ func Dial(ctx context.Context, address string, options DialOptions) (transport.S
 	session, err := dialWebTransport(ctx, conn, target)
 	if err != nil {
 		CloseHTTP3Connection(conn)
-		return nil, fmt.Errorf("dial relay %s: %w", target.Host, err)
+		return nil, err
 	}
 	session.startKeepAlive(keepAlivePeriod)
 	return session, nil
 }
 
-func dialConnection(ctx context.Context, target *url.URL, protocol string, options DialOptions) (*quic.Conn, error) {
+func dialConnection(ctx context.Context, target *url.URL, address netip.AddrPort, protocol string, options DialOptions) (*quic.Conn, error) {
 	tlsConfig := cmp.Or(options.TLS, &tls.Config{}).Clone()
 	tlsConfig.NextProtos = []string{protocol}
 	tlsConfig.ServerName = cmp.Or(tlsConfig.ServerName, target.Hostname())
@@ -140,14 +164,12 @@ func dialConnection(ctx context.Context, target *url.URL, protocol string, optio
 		InitialPacketSize:                PacketBytes,
 		DisablePathMTUDiscovery:          true,
 	}
-	return addressrace.Dial(ctx, target.Host, func(ctx context.Context, address netip.AddrPort) (*quic.Conn, error) {
-		remoteAddress := net.UDPAddrFromAddrPort(address)
-		remoteAddress.IP = remoteAddress.IP.To16() // The form of package net's resolver, which a simulated network compares.
-		if options.Socket != nil {
-			return options.Socket.transport.Dial(ctx, remoteAddress, tlsConfig, config)
-		}
-		return dialFromNewSocket(ctx, remoteAddress, tlsConfig, config)
-	}, func(conn *quic.Conn) { _ = conn.CloseWithError(0, "") }) // Always returns nil.
+	remoteAddress := net.UDPAddrFromAddrPort(address)
+	remoteAddress.IP = remoteAddress.IP.To16() // The form of package net's resolver, which a simulated network compares.
+	if options.Socket != nil {
+		return options.Socket.transport.Dial(ctx, remoteAddress, tlsConfig, config)
+	}
+	return dialFromNewSocket(ctx, remoteAddress, tlsConfig, config)
 }
 
 // dialFromNewSocket returns a connection whose socket closes with it.

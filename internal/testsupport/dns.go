@@ -1,0 +1,45 @@
+package testsupport
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/dns/dnsmessage"
+)
+
+// StartDNSServer makes the default resolver give the IPv4 addresses hosts for every name, so t must not be parallel.
+// getCode selects each answer's code, or drops the query.
+func StartDNSServer(t *testing.T, getCode func(dnsmessage.Type) (code dnsmessage.RCode, isAnswered bool), hosts ...netip.Addr) {
+	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		return net.Dial("udp", socket.LocalAddr().String())
+	}}
+	go func() {
+		for buffer := make([]byte, 1500); ; {
+			byteCount, sender, err := socket.ReadFrom(buffer)
+			var message dnsmessage.Message
+			if err != nil || message.Unpack(buffer[:byteCount]) != nil {
+				return
+			}
+			question := message.Questions[0]
+			if message.RCode, message.Response = getCode(question.Type); !message.Response {
+				continue
+			}
+			if question.Type == dnsmessage.TypeA {
+				for _, host := range hosts {
+					message.Answers = append(message.Answers, dnsmessage.Resource{
+						Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}, Body: &dnsmessage.AResource{A: host.As4()},
+					})
+				}
+			}
+			message.Authoritative = true
+			answer, _ := message.Pack()
+			_, _ = socket.WriteTo(answer, sender)
+		}
+	}()
+}

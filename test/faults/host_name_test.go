@@ -1,0 +1,33 @@
+//go:build linux
+
+package faults_test
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/dns/dnsmessage"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+)
+
+func TestClientPassesTheFullRelayOfAHostName(t *testing.T) {
+	full, free := startRelay(t, "full", "--max-client-sessions", "1"), startRelay(t, "free")
+	for _, relay := range []*relayProcess{full, free} {
+		publisher := dialClient(t, relay.clientAddress)
+		require.NoError(t, publisher.Publish(nil, "live"))
+		recordWatch(t, publisher, "").waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+	}
+	first, second := netip.MustParseAddrPort(full.clientAddress), netip.MustParseAddrPort(free.clientAddress)
+	defer func(resolver *net.Resolver) { net.DefaultResolver = resolver }(net.DefaultResolver)
+	testsupport.StartDNSServer(t, func(dnsmessage.Type) (dnsmessage.RCode, bool) { return dnsmessage.RCodeSuccess, true }, first.Addr(), second.Addr())
+	for _, scheme := range []string{"moql", "https"} {
+		t.Run(scheme, func(t *testing.T) {
+			watcher := dialClient(t, fmt.Sprintf("%s://relays.test.:%d", scheme, first.Port()))
+			recordWatch(t, watcher, "").waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+		})
+	}
+}
