@@ -134,7 +134,6 @@ func (a *announceReader) handleBatch(data []byte) (consumedBytes int, err error)
 func (a *announceReader) publishNameLocked() error {
 	c := a.client
 	switch nameErr := v1.CheckName(a.name); {
-	case c.relay.isDraining:
 	case !c.grant.AllowsPut(a.message.Suffix):
 		a.refuseAnnouncementLocked(refusalOutsideGrant)
 	case len(a.message.Hops) > 1:
@@ -157,6 +156,7 @@ func (a *announceReader) publishNameLocked() error {
 			return fmt.Errorf("%w for %q", errDuplicateActive, a.name)
 		case err == nil:
 			return nil
+		case errors.Is(err, routing.ErrDraining): // The publisher repeats the name at its next relay.
 		case errors.Is(err, routing.ErrTableFull):
 			a.refuseAnnouncementLocked(refusalTableFull)
 		default:

@@ -95,7 +95,7 @@ func (p *Publisher) Publish(name []byte, hopID uint64) error {
 		return err
 	}
 	switch {
-	case t.isDraining:
+	case t.isHandingOver:
 		return ErrDraining
 	case p.findPublication(name) != nil:
 		return ErrDuplicate
