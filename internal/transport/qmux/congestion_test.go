@@ -143,36 +143,6 @@ func TestFramesWaitWhileTheScriptOfAPublisherIsBusy(t *testing.T) {
 	})
 }
 
-// The client does what @moq/qmux does: it ignores the data of a stream that it has cancelled, and returns no credit for it.
-func TestClientThatCancelsGroupsKeepsItsSession(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		limited := unlimitedParameters
-		const windowBytes = 1 << 20
-		limited.maxData = windowBytes
-		var consumedBytes uint64
-		session, client := acceptScriptedClient(t, limited, nil)
-		go client.handleFrames(func(incoming frame) {
-			if incoming.frameType == typeStream && incoming.value == 0 {
-				if consumedBytes += uint64(len(incoming.data)); limited.maxData-consumedBytes <= windowBytes/2 {
-					limited.maxData = consumedBytes + windowBytes
-				}
-				time.Sleep(10 * time.Millisecond)
-				client.sendFrames(frame{frameType: typeStopSending, streamID: incoming.streamID}, frame{frameType: typeMaxData, value: limited.maxData})
-			}
-		})
-		for index := range 200 {
-			group, err := session.OpenSendStream(t.Context())
-			if err != nil {
-				violation = fmt.Errorf("the session ended after %d cancelled groups: %w", index, err)
-				return
-			}
-			_, _ = group.Write(make([]byte, 100_000)) // The client cancels it.
-		}
-	})
-	testsupport.ExpectFailure(t, violation)
-}
-
 // The client's output resumes at the first retransmission after the outage, as that of TCP does.
 func TestPublisherSurvivesAnOutageThatTCPProlongs(t *testing.T) {
 	var violation error

@@ -34,10 +34,10 @@ func (s *Session) raiseSendLimitLocked(limit uint64) {
 	}
 }
 
-// startCreditTimerLocked closes the session unless sendLimit rises, so that the client reconnects. @moq/qmux
-// returns no credit for bytes in flight to a stream that it has cancelled, and in the end stalls for good.
+// startCreditTimerLocked closes the session unless sendLimit rises, so that the client reconnects.
 func (s *Session) startCreditTimerLocked() {
 	if s.creditTimer == nil {
+		s.probeCreditLocked()
 		s.creditTimer = time.AfterFunc(s.config.IdleTimeout, func() {
 			s.Close(transport.CodeReaderTooSlow, fmt.Sprintf("qmux: no MAX_DATA for %s", s.config.IdleTimeout))
 		})

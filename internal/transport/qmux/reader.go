@@ -98,7 +98,7 @@ func (s *Session) handleFrameLocked(incoming frame) error {
 	case typeStream, typeResetStream, typeStopSending, typeMaxStreamData:
 		return s.handleStreamFrameLocked(incoming)
 	case typeMaxData:
-		s.raiseSendLimitLocked(incoming.value)
+		s.applyMaxDataLocked(incoming.value)
 	case typeMaxStreamsBidi:
 		s.bidi.raiseOpenLimitLocked(incoming.value)
 	case typeMaxStreamsUni:
@@ -122,6 +122,9 @@ func (s *Session) handleStreamFrameLocked(incoming frame) error {
 		return fmt.Errorf("frame type %#x has the wrong direction for stream %d", uint64(incoming.frameType), incoming.streamID)
 	}
 	st, err := s.resolveStreamLocked(incoming.streamID)
+	if incoming.frameType == typeStopSending {
+		s.recordStopSendingLocked(st)
+	}
 	switch {
 	case err != nil:
 		return err

@@ -9,6 +9,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"strings"
 	"sync"
@@ -96,6 +97,7 @@ type Session struct {
 	readyStreams         [priorityCount]list.List // Of *stream that has data and stream credit.
 	isWriterRunning      bool
 	lastSendTime         time.Time
+	ignored              ignoredBytes
 	creditTimer          *time.Timer // Non-nil from when data first waits for sendLimit until that rises.
 
 	lastReceiveTime time.Time
@@ -257,6 +259,9 @@ func (s *Session) closeWithCodeLocked(code transport.ErrorCode, reason string) {
 
 // abortSession ends the session without a close frame.
 func (s *Session) abortSession(cause error) {
+	if errors.Is(cause, io.EOF) { // Streams return the cause, and their readers would take it for FIN.
+		cause = errors.New("qmux: the TCP connection ended without a close frame")
+	}
 	s.mutex.Lock()
 	s.endSessionLocked(cause)
 	s.mutex.Unlock()

@@ -109,6 +109,7 @@ func (s *Session) appendNextFrameLocked(message []byte) []byte {
 		message = appendFrame(message, frame{frameType: typeStream, streamID: st.id, value: st.sentBytes, data: st.unsentData[:byteCount]})
 		st.sentBytes += byteCount
 		s.sentBytes += byteCount
+		s.ignored.maxStreamBytes = max(s.ignored.maxStreamBytes, st.sentBytes)
 		if st.unsentData = st.unsentData[byteCount:]; len(st.unsentData) == 0 {
 			st.condition.Broadcast()
 		}
