@@ -187,7 +187,7 @@ func (r *trackReceiver) activateFirstReception() {
 	if !first.subscription.ContinueProduction(r.position) {
 		r.recordLoss()
 	}
-	r.filter.resumePosition, r.filter.hasResumed = r.filter.newestPosition, false
+	r.filter.recordSubscriptionStart()
 	close(first.activated)
 }
 

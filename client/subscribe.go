@@ -54,53 +54,6 @@ func (c *Client) Subscribe(ctx context.Context, name, trackName string, handleFr
 	return receiver.receiveTrack(ctx, waiter)
 }
 
-// framePosition is the position after a frame.
-type framePosition struct {
-	publicationID, group uint64
-	frameCount           int
-}
-
-// repeatFilter drops the frames that a new subscription repeats when a publication returns within one group.
-type repeatFilter struct {
-	handleFrame                    func(Frame)
-	newestPosition, resumePosition framePosition
-	handledFrames                  handledFrames
-	hasResumed                     bool   // The current subscription has had the group of resumePosition.
-	hasGap                         bool   // Frames of the current publication may lie between two subscriptions.
-	publicationID                  uint64 // That of the last subscription that has ended.
-	firstStartGroup                uint64 // The first nonzero Subscription.GetStartGroup of that publication.
-}
-
-func (f *repeatFilter) recordSubscriptionEnd(publicationID, startGroup uint64, isComplete bool) {
-	if publicationID != f.publicationID {
-		f.publicationID, f.firstStartGroup, f.hasGap = publicationID, 0, false
-	}
-	if f.firstStartGroup == 0 {
-		f.firstStartGroup = startGroup
-	}
-	if publicationID != f.resumePosition.publicationID || f.resumePosition.frameCount == 0 {
-		f.hasGap = f.hasGap || startGroup > f.firstStartGroup
-	} else if !f.hasResumed && (isComplete || f.newestPosition != f.resumePosition) {
-		f.hasGap = true
-	}
-}
-
-func (f *repeatFilter) passFrame(frame forward.Frame) {
-	resume := f.resumePosition
-	if frame.PublicationID == resume.publicationID && frame.Group == resume.group {
-		if f.hasResumed = true; frame.Index < resume.frameCount {
-			return
-		}
-	}
-	if frame.PublicationID != f.newestPosition.publicationID || frame.Group >= f.newestPosition.group {
-		f.newestPosition = framePosition{publicationID: frame.PublicationID, group: frame.Group, frameCount: frame.Index + 1}
-	}
-	f.handleFrame(Frame{
-		PublicationID: frame.PublicationID, Group: frame.Group, Index: frame.Index,
-		Payload: frame.Payload, IsRepeated: f.handledFrames.addFrame(frame),
-	})
-}
-
 // followedName is a name that has running Subscribe calls.
 type followedName struct {
 	view           *view

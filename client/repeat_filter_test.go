@@ -1,0 +1,31 @@
+package client
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A publisher at an external relay keeps its ID for a new broadcast of a name, and numbers its groups from 0 again.
+func TestReturningPublicationSkipsOnlyFramesWithTheSameContent(t *testing.T) {
+	for returned, expected := range map[string]string{"a b c d": "d", "x y": "x y", "a b x y": "a b x y"} {
+		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+			frames := relay.startSubscribe("a")
+			announcements := relay.acceptAnnounceStream("a")
+			relay.send(announcements, encodeActive("", firstID))
+			relay.serveGroup(0, "a", "b", "c")
+			relay.send(announcements, encodeEnded(""))
+			advanceTime(time.Minute)
+			require.Len(t, frames.takeItems(), 3)
+			relay.send(announcements, encodeActive("", firstID))
+			relay.serveGroup(0, strings.Fields(returned)...)
+			var payloads []string
+			for _, frame := range frames.takeItems() {
+				payloads = append(payloads, string(frame.Payload))
+			}
+			require.Equal(t, strings.Fields(expected), payloads)
+		})
+	}
+}
