@@ -22,6 +22,8 @@ func (d *downstream) checkAcknowledgementLocked(err error) {
 	isUnconfirmed := (sent.isReported || hasSessionFailed) && mayBeInFlight || d.countUnsentBytesLocked() > 0
 	cause := fmt.Errorf("the subscription ended before the relay acknowledged its frames: %w", err)
 	switch {
+	case !isUnconfirmed && !sent.isReported && d.isRelay && !hasSessionFailed && !t.isEnding:
+		d.recordUnreportedResetLocked()
 	case !isUnconfirmed:
 	case len(d.writers) == 1 && d.writers[0].group == t.writer.group && sent.finTime.Before(sent.confirmedTime):
 		t.writer.unconfirmedGroup, t.writer.unconfirmedCause = t.writer.group, cause
@@ -33,6 +35,9 @@ func (d *downstream) checkAcknowledgementLocked(err error) {
 // resolveUnconfirmedGroupLocked runs at a new subscription and at the end of the track. It reports the group that
 // an interrupted subscription has left unconfirmed, unless that is being sent again from its first frame. w may be nil.
 func (w *TrackWriter) resolveUnconfirmedGroupLocked() {
+	if w.takeResendLocked() > 0 {
+		w.track.reportUndeliveredLocked(errResetBeforeClose)
+	}
 	if w != nil && w.unconfirmedGroup != nil {
 		if len(w.unconfirmedGroup.writers) == 0 {
 			w.track.reportUndeliveredLocked(w.unconfirmedCause)

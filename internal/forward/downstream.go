@@ -35,6 +35,7 @@ type downstream struct {
 	// offeredBelow is above the sequence of every group that has had a writer.
 	offeredBelow    uint64
 	writers         []*groupWriter // The groups that are not fully sent, in order of arrival.
+	streamCount     int            // Of the writers with isStreamCounted.
 	precedence      precedence
 	usesBacklogSlot bool      // A writer waits for the session's backlogSlot, or holds it.
 	congestionTime  time.Time // When a write that took minCongestedDuration last returned.
@@ -179,7 +180,7 @@ func (d *downstream) offerGroupLocked(g *group, now time.Time) {
 	d.offeredBelow = max(d.offeredBelow, g.sequence+1)
 	w := &groupWriter{downstream: d, group: g, index: len(g.writers), pendingSince: now, offset: d.getStartOffsetLocked(g)}
 	g.writers, d.writers = append(g.writers, w), append(d.writers, w)
-	d.countStreams(len(d.writers)-1, len(d.writers))
+	d.countWriters(len(d.writers)-1, len(d.writers))
 	w.scheduleWriteLocked(now)
 }
 
@@ -189,9 +190,8 @@ func (d *downstream) reviewWritersLocked(now time.Time) {
 	for index := len(d.writers) - 1; index >= 0 && !d.isRemoved; index-- {
 		d.writers[index].cancelIfExpiredLocked(now)
 	}
-	if !d.mayAddWriterLocked() {
-		d.recordLossLocked(d.writers[0].group.getRange())
-		d.writers[0].cancelStreamLocked(transport.CodeGroupTooOld)
+	if !d.mayExtendBacklogLocked(len(d.writers)) {
+		d.writers[0].dropGroupLocked()
 	}
 }
 
@@ -202,7 +202,8 @@ func (d *downstream) removeWriterLocked(w *groupWriter) {
 	w.group.writers = deleteUnordered(w.group.writers, w.index)
 	index := slices.Index(d.writers, w)
 	d.writers = slices.Delete(d.writers, index, index+1)
-	d.countStreams(len(d.writers)+1, len(d.writers))
+	w.setStreamCountedLocked(false)
+	d.countWriters(len(d.writers)+1, len(d.writers))
 	d.scheduleFINLocked()
 }
 

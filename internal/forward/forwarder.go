@@ -67,6 +67,7 @@ type Forwarder struct {
 	evictionMutex         sync.Mutex
 	cachedBytes           atomic.Int64 // Heap memory.
 	overheadBytes         atomic.Int64
+	backlogBytes          atomic.Int64 // The sum of Session.backlogBytes.
 	clientBytes           atomic.Uint64
 	refusalCounts         [refusalReasonCount]atomic.Uint64
 	downstreamCount       atomic.Int64 // Since the start.

@@ -42,6 +42,8 @@ type groupWriter struct {
 	isRunning  bool // It is queued, held back or writing.
 	isHeldBack bool
 	isRemoved  bool
+	// isStreamCounted is set while the stream counts towards the memory limit.
+	isStreamCounted bool
 	// isInFirstWrite postpones the expiry. Resets precede announcements, so there must not be more of them than the link carries streams.
 	isInFirstWrite bool
 	resetCode      transport.ErrorCode
@@ -119,6 +121,7 @@ func (w *groupWriter) runTask() {
 func (w *groupWriter) openStreamLocked() {
 	d := w.downstream
 	if mutex := &d.track.broadcast.mutex; !w.isRemoved {
+		w.reserveStreamLocked()
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
 		w.cancelOpen = cancel

@@ -157,6 +157,19 @@ func (t *track) finishEndedTrackLocked(u *upstream, hasAllGroups bool) {
 	t.finishTrackLocked()
 }
 
+// failTrackLocked ends the subscriptions with err, unless that only shows the departure of the publisher. The close
+// of its session, or the reset with which another implementation ends its tracks, can precede the end of the broadcast.
+func (t *track) failTrackLocked(err error) {
+	b, u := t.broadcast, t.current
+	if t.isFinished || !u.isAcceptedLocked() || u.isReported && !IsRouteFailure(err) ||
+		!b.forwarder.router.ResolveHiddenRoute(b.name, t.key.publicationID).HasPublisherLeft {
+		t.closeTrackLocked(err)
+		return
+	}
+	t.isRouteAbsent, t.hasPublisherLeft = true, true
+	t.finishEndedTrackLocked(u, false)
+}
+
 // completeInterruptedGroupsLocked lets subscribers with a delivery report receive the whole frames of the groups that the publisher left open.
 func (t *track) completeInterruptedGroupsLocked() {
 	for _, g := range t.cache.groups {

@@ -165,16 +165,22 @@ func TestLastFramesOnASlowLinkSurviveTheNextPublication(t *testing.T) {
 
 // Another implementation can close its session without ending its last group.
 func TestOpenGroupOfAPublisherThatHasLeftCrossesASlowLink(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		source := &finiteSource{frameCount: 30, groupFrameCount: 30, frameBytes: 1000}
-		nodes := buildSlowRoute(t, source.produceWithoutCompletion, 2, 10_000)
-		recorder := nodes[3].startRecorder()
-		advanceTime(500 * time.Millisecond)
-		nodes[0].sessions[nodes[1]].transport.Close(0, "")
-		endPublication(nodes...)
-		advanceTime(time.Minute)
-		require.Len(t, recorder.getFrames(), source.frameCount)
-	})
+	for _, frameCount := range []int{30, 0} {
+		for _, endDelay := range []time.Duration{0, frameInterval} {
+			runInVirtualTime(t, func(t *testing.T) {
+				source := &finiteSource{frameCount: frameCount, groupFrameCount: 30, frameBytes: 1000}
+				nodes := buildSlowRoute(t, source.produceWithoutCompletion, 2, 10_000)
+				recorder := nodes[3].startRecorder()
+				advanceTime(time.Second)
+				nodes[0].sessions[nodes[1]].transport.Close(0, "")
+				advanceTime(endDelay)
+				endPublication(nodes...)
+				advanceTime(time.Minute)
+				require.Len(t, recorder.getFrames(), frameCount)
+				recorder.requireError(t, ErrBroadcastEnded)
+			})
+		}
+	}
 }
 
 // Both relays between the origin and the edge can fail, one after the other, around the publisher's departure.

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -16,6 +17,8 @@ const (
 	subscriptionOverheadBytes = 12 << 10
 	// streamOverheadBytes is for each further group stream.
 	streamOverheadBytes = 12 << 10
+	// writerOverheadBytes is for each further group that waits for a subscriber, with or without a stream.
+	writerOverheadBytes = 256
 	// groupOverheadBytes is the heap memory of a cached group without its frames.
 	groupOverheadBytes = 256
 	// residentPercent is the resident memory per 100 bytes of cache, with fragmentation, while the heap grows by half between collections.
@@ -29,15 +32,18 @@ func (t *track) getOverheadBytes() int64 {
 	return trackOverheadBytes + 2*int64(len(t.broadcast.name)+len(t.key.name))
 }
 
-// getOverheadLimit leaves at least a quarter of the memory to the cache.
+// getOverheadLimit leaves at least a quarter of the memory to groups.
 func (f *Forwarder) getOverheadLimit() int64 { return f.MaxMemoryBytes / 4 * 3 }
 
-// hasOverheadCapacity reports whether another track, subscription or group stream may be added.
+// getGroupOverheadLimit applies to the groups of admitted subscriptions, so that further subscriptions cannot displace them.
+func (f *Forwarder) getGroupOverheadLimit() int64 { return f.MaxMemoryBytes / 8 * 7 }
+
+// hasOverheadCapacity reports whether another track or subscription may be added.
 func (f *Forwarder) hasOverheadCapacity() bool { return f.overheadBytes.Load() < f.getOverheadLimit() }
 
 // getCacheLimit returns the limit of cachedBytes.
 func (f *Forwarder) getCacheLimit() int64 {
-	return min(f.MaxCacheBytes, f.MaxMemoryBytes-min(f.overheadBytes.Load(), f.getOverheadLimit())) / residentPercent * 100
+	return min(f.MaxCacheBytes, f.MaxMemoryBytes-min(f.overheadBytes.Load(), f.getGroupOverheadLimit())) / residentPercent * 100
 }
 
 // IsMemoryScarce reports whether the limits hold only if the heap grows by at most half between collections.
@@ -53,22 +59,61 @@ func (f *Forwarder) countStreams(oldCount, newCount int) (addedBytes int64) {
 	return addedBytes
 }
 
-func (d *downstream) countStreams(oldCount, newCount int) {
-	d.session.backlogBytes.Add(d.getForwarder().countStreams(oldCount, newCount))
-}
-
-// mayAddWriterLocked limits a client's backlog to the overhead capacity that is still free, so slow clients always leave some to others.
-func (d *downstream) mayAddWriterLocked() bool {
-	f := d.getForwarder()
-	if d.isRelay || len(d.writers) < guaranteedStreamCount {
-		return f.mayAddStream(len(d.writers))
+func (d *downstream) countWriters(oldCount, newCount int) {
+	if addedBytes := int64(max(newCount, 1)-max(oldCount, 1)) * writerOverheadBytes; addedBytes != 0 {
+		d.getForwarder().overheadBytes.Add(addedBytes)
+		d.addBacklogBytes(addedBytes)
 	}
-	return d.session.backlogBytes.Load() < f.getOverheadLimit()-f.overheadBytes.Load()
 }
 
-// mayAddStream reports whether a track or a subscription with streamCount group streams may have another.
+func (d *downstream) addBacklogBytes(byteCount int64) {
+	if byteCount != 0 {
+		d.session.backlogBytes.Add(byteCount)
+		d.getForwarder().backlogBytes.Add(byteCount)
+	}
+}
+
+// setStreamCountedLocked records whether w has a stream, or is opening one.
+func (w *groupWriter) setStreamCountedLocked(isCounted bool) {
+	d, oldCount := w.downstream, w.downstream.streamCount
+	switch {
+	case isCounted == w.isStreamCounted:
+		return
+	case isCounted:
+		d.streamCount++
+	default:
+		d.streamCount--
+	}
+	w.isStreamCounted = isCounted
+	d.addBacklogBytes(d.getForwarder().countStreams(oldCount, d.streamCount))
+}
+
+// mayExtendBacklogLocked reports whether a subscription with count writers, or streams, may have another.
+// It limits a session's backlog to the capacity that is still free, so slow sessions always leave some to others.
+func (d *downstream) mayExtendBacklogLocked(count int) bool {
+	f := d.getForwarder()
+	overheadBytes := f.overheadBytes.Load()
+	reservedBytes := f.getGroupOverheadLimit() - max(overheadBytes, f.getOverheadLimit()+f.backlogBytes.Load())
+	freeBytes := max(f.getOverheadLimit()-overheadBytes, reservedBytes)
+	return count < guaranteedStreamCount || d.session.backlogBytes.Load() < freeBytes
+}
+
+// reserveStreamLocked drops the subscription's oldest stream if there is no memory for that of w.
+func (w *groupWriter) reserveStreamLocked() {
+	if d := w.downstream; !d.mayExtendBacklogLocked(d.streamCount) {
+		d.writers[slices.IndexFunc(d.writers, func(other *groupWriter) bool { return other.isStreamCounted })].dropGroupLocked()
+	}
+	w.setStreamCountedLocked(true)
+}
+
+func (w *groupWriter) dropGroupLocked() {
+	w.downstream.recordLossLocked(w.group.getRange())
+	w.cancelStreamLocked(transport.CodeGroupTooOld)
+}
+
+// mayAddStream reports whether a track with streamCount group streams may have another.
 func (f *Forwarder) mayAddStream(streamCount int) bool {
-	return streamCount < guaranteedStreamCount || f.hasOverheadCapacity()
+	return streamCount < guaranteedStreamCount || f.overheadBytes.Load() < f.getGroupOverheadLimit()
 }
 
 // enforceCacheLimit frees an eighth of a full cache. It is called after each write, without any lock,

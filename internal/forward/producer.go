@@ -34,6 +34,7 @@ type TrackWriter struct {
 	lastDownstreamNumber int64         // That of the track's latest subscription.
 	unconfirmedGroup     *group
 	unconfirmedCause     error
+	resend               resend
 }
 
 func (t *track) startProducerLocked(produce Producer) {

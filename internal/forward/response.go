@@ -33,6 +33,8 @@ func (d *downstream) answerRequestLocked() {
 	switch newest := t.cache.getNewestOption(); {
 	case t.writer != nil && newest == 0 && (d.isRelay || requested == 0):
 		d.queueOKLocked(t.writer.nextSequence + 1)
+	case d.isRelay && t.writer != nil && requested > 0: // The origin starts its subscribers there.
+		d.queueOKLocked(min(newest, requested))
 	case d.isRelay:
 		d.queueOKLocked(newest)
 	case requested > 0:

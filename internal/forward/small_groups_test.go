@@ -61,7 +61,7 @@ func TestNewestSmallGroupGoesFirst(t *testing.T) {
 func TestSlowViewerLeavesOverheadCapacityToOthers(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		publisher := newPublisher(t, produceSmallGroups)
-		publisher.MaxMemoryBytes = 16 << 20
+		publisher.MaxMemoryBytes = 2 << 20
 		link := transporttest.NewLink(t, transporttest.Options{Delay: linkDelay, BitsPerSecond: 200_000})
 		publisher.serveSession(link.Listener, SessionConfig{})
 		go discardGroups(link.Dialer)

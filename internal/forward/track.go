@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -153,6 +154,7 @@ func (t *track) addDownstreamLocked(d *downstream) {
 	}
 	if t.writer != nil {
 		t.writer.lastDownstreamNumber = d.number
+		d.options.StartGroup = cmp.Or(d.options.StartGroup, t.writer.takeResendLocked())
 		t.writer.notifyProgress()
 	}
 	if t.isSourceReadyLocked() {
@@ -263,7 +265,7 @@ func (t *track) handleUpstreamEndLocked(u *upstream, err error) {
 func (t *track) handleSourceEndLocked(err error) {
 	switch {
 	case t.isEnding:
-	case err != nil && len(t.cache.groups) == 0:
+	case err != nil && len(t.cache.groups) == 0 && (!t.current.isAcceptedLocked() || !IsRouteFailure(err)):
 		t.closeTrackLocked(err)
 	default:
 		t.isComplete = err == nil
@@ -277,7 +279,7 @@ func (t *track) handleSourceEndLocked(err error) {
 			if err == nil {
 				t.finishTrackLocked()
 			} else {
-				t.closeTrackLocked(err)
+				t.failTrackLocked(err)
 			}
 		})
 	}

@@ -1,0 +1,41 @@
+package forward
+
+import (
+	"errors"
+	"time"
+)
+
+// resendWindow covers the frames that are in flight when a relay resets a subscription, and those that it discarded just before.
+const resendWindow = time.Second
+
+var errResetBeforeClose = errors.New("the relay reset the subscription while frames were in flight, and then closed the session")
+
+// resend describes the frames that a relay without delivery reports may have discarded. A draining relay
+// of the first release resets a subscription as if its last subscriber had left. Only the close of its session shows the difference.
+type resend struct {
+	session    *Session // Nil if there are no such frames.
+	startGroup uint64
+}
+
+// recordUnreportedResetLocked keeps a produced track until a drain of d's relay would have closed the session.
+func (d *downstream) recordUnreportedResetLocked() {
+	t := d.track
+	for _, g := range t.cache.groups {
+		if time.Since(g.activityTime) < resendWindow {
+			t.writer.resend, t.reconnectDeadline = resend{d.session, g.sequence + 1}, time.Now().Add(reconnectTimeout)
+			return
+		}
+	}
+}
+
+// takeResendLocked returns the start group option of the frames that a drain has discarded, or 0. w may be nil.
+func (w *TrackWriter) takeResendLocked() uint64 {
+	if w == nil || w.resend.session == nil {
+		return 0
+	}
+	pending := w.resend
+	if w.resend = (resend{}); pending.session.transport.Context().Err() == nil {
+		return 0
+	}
+	return pending.startGroup
+}
