@@ -78,6 +78,11 @@ func (a *Announcer) HandleChange(changed *routing.Publication) {
 	if current != nil && (current.IsEnded() || a.hasLeaseExpired(current)) {
 		current = a.replaceOrHide(current)
 	}
+	if current != nil && isDisplacedElsewhere(current) {
+		a.hidePublication(current)
+		a.queueEnd(current)
+		current = nil
+	}
 	newest, ready := a.findCandidates(changed, current)
 	switch {
 	case ready == nil:

@@ -3,7 +3,6 @@
 package faults_test
 
 import (
-	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // The newest of three publishers leaves, the second goes silent, and the subscriber's relay drains.
@@ -36,9 +34,5 @@ func TestStandbyStartsInTimeAfterAFailover(t *testing.T) {
 		events = recorder.listEvents()
 		return events[len(events)-1].Event == events[0].Event
 	}, setupTimeout, pollInterval, "the standby starts")
-	var violation error
-	if absence := events[len(events)-1].time.Sub(events[len(events)-2].time); absence > maxStartDelay {
-		violation = fmt.Errorf("the name was absent for %v while its standby was live", absence)
-	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.LessOrEqual(t, events[len(events)-1].time.Sub(events[len(events)-2].time), maxStartDelay)
 }

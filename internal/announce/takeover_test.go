@@ -1,0 +1,104 @@
+package announce_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
+
+// runLossOfAnnouncedPublication returns the events in the 3 s after loseSecond, at a relay that has a standby.
+func runLossOfAnnouncedPublication(t *testing.T, hasMissedTakeover bool, loseSecond func(second, edge *nodetest.Relay)) []string {
+	m := nodetest.NewPath(t, 3, false)
+	second, edge, newest := m.Relays[0], m.Relays[1], m.Relays[2]
+	edge.GetEndpoint(newest).SetDelay(200 * time.Millisecond)
+	watcher := edge.AddWatcher("")
+	for _, origin := range []*nodetest.Relay{edge, second} {
+		origin.Publish("live")
+		readEventsFor(m, watcher, timing.Lease)
+	}
+	if hasMissedTakeover {
+		newest.Publish("live")
+		m.AdvanceTime(100 * time.Millisecond)
+		newest.Unpublish("live")
+		m.AdvanceTime(200 * time.Millisecond)
+	}
+	loseSecond(second, edge)
+	return readEventsFor(m, watcher, 3*time.Second)
+}
+
+func TestStandbyReplacesASilentPublicationEarlyOnlyAfterAMissedTakeover(t *testing.T) {
+	silencePublisher := func(second, _ *nodetest.Relay) { second.IsSilent = true }
+	require.Empty(t, runLossOfAnnouncedPublication(t, false, silencePublisher))
+	require.Equal(t, []string{"-live", "+live"}, runLossOfAnnouncedPublication(t, true, silencePublisher))
+}
+
+func TestStandbyReplacesAnUnreachablePublicationEarlyAfterAMissedTakeover(t *testing.T) {
+	var violation error
+	if events := runLossOfAnnouncedPublication(t, true, func(second, edge *nodetest.Relay) { second.GetEndpoint(edge).Disconnect() }); len(events) < 2 {
+		violation = errors.New("the standby has not started after 3 s")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+// Until its takeover the edge has the same input, whether or not both publishers have left 100 ms before.
+// It can avoid that start only by a gap in every takeover. The end must follow as soon as the news arrives.
+func TestTakeoverThatBothDeparturesOvertakeEndsAtOnce(t *testing.T) {
+	const delay = 200 * time.Millisecond
+	runTakeover := func(departureAt timing.Time) (eventTimes []timing.Time) {
+		m := nodetest.NewPath(t, 3, false)
+		first, edge, second := m.Relays[0], m.Relays[1], m.Relays[2]
+		edge.GetEndpoint(first).SetDelay(delay)
+		edge.GetEndpoint(second).SetDelay(delay)
+		watcher := edge.AddWatcher("")
+		first.Publish("live")
+		readEventsFor(m, watcher, timing.Lease)
+		second.Publish("live")
+		for range timing.Lease / nodetest.Step {
+			if m.AdvanceTime(nodetest.Step); m.Now == departureAt {
+				first.Unpublish("live")
+				second.Unpublish("live")
+			}
+			for range watcher.ReadEvents() {
+				eventTimes = append(eventTimes, m.Now)
+			}
+		}
+		return eventTimes
+	}
+	restart := runTakeover(timing.Never)
+	require.Equal(t, []timing.Time{restart[0], restart[0]}, restart)
+	eventTimes := runTakeover(restart[0] - delay/2)
+	require.Len(t, eventTimes, 3)
+	require.Equal(t, restart, eventTimes[:2])
+	require.LessOrEqual(t, eventTimes[2], restart[0]+delay/2+nodetest.Step)
+}
+
+// The end takes one path delay, and evidence from after it a round trip.
+func TestNameThatIsPublishedAgainStartsInTimeOnALongPath(t *testing.T) {
+	m := nodetest.NewPath(t, 5, false)
+	for index, r := range m.Relays[1:] {
+		link := r.GetEndpoint(m.Relays[index])
+		link.Disconnect() // The new session measures the clock offset with the delay.
+		link.SetDelay(250 * time.Millisecond)
+		link.Reconnect()
+	}
+	origin, edge := m.Relays[0], m.Relays[4]
+	origin.RoundTrip = 100 * time.Millisecond
+	origin.Publish("live")
+	m.AdvanceTime(timing.Retention)
+	origin.Unpublish("live")
+	m.AdvanceTime(30 * time.Millisecond)
+	origin.Publish("live")
+	m.AdvanceTime(3 * time.Second)
+	var violation error
+	if edge.FindAnnounced("live") == nil {
+		violation = errors.New("the name is absent 3 s after its publication")
+	}
+	m.AdvanceUntil(time.Second, "the name starts", func() bool { return edge.FindAnnounced("live") != nil })
+	testsupport.ExpectFailure(t, violation)
+}
