@@ -16,7 +16,7 @@ import (
 const flapInterval = 5 * time.Second
 
 // condition is a case, stated in docs/guarantees.md, in which the simulation accepts a run that the lab's checker fails.
-// Most follow from what a relay can know, or from the code of the release. one-step-takeover does not: it is a known issue.
+// Each follows from what a relay can know, or from the code of the release.
 type condition struct {
 	name  string
 	kinds []check.Kind
