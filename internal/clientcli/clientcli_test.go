@@ -110,3 +110,15 @@ func TestSignalEndsACommandWhoseOutputIsBlocked(t *testing.T) {
 		}), context.DeadlineExceeded)
 	})
 }
+
+func TestLineGroupsFitAnExternalRelayAndKeepTheirInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lineCount = 20_000
+		result, track, startTime := make(chan error, 1), &recordingTrack{frameLimit: lineCount}, time.Now()
+		produce := startLineProducer(strings.NewReader(strings.Repeat("line\n", lineCount)), result)
+		go func() { _ = produce(t.Context(), track) }()
+		require.NoError(t, <-result)
+		assert.Equal(t, []int{8192, 16384}, track.groupStart)
+		assert.Equal(t, 2*lineGroupDuration, time.Since(startTime))
+	})
+}

@@ -11,12 +11,15 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 const (
 	byteOrderMark = "\ufeff"
 	// lineGroupDuration keeps a burst of lines in one group, and so in order.
 	lineGroupDuration = time.Second
+	// maxGroupLineCount is the frame count above which moq-relay discards a group.
+	maxGroupLineCount = 8192
 	// maxUnsentLineBytes is the backlog at which the input is no longer read.
 	maxUnsentLineBytes = 256 << 10
 	// interruptionTimeout is the time that the last frames get after a signal.
@@ -127,11 +130,18 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 	}()
 	return func(ctx context.Context, track client.TrackWriter) error {
 		flushOwnTrack := func() { _ = waitForSubscribers(ctx, track, 0) } // Shutdown reports a loss.
-		for groupStartTime := time.Now(); ; {
+		for groupStartTime, groupLineCount := time.Now(), 0; ; {
 			select {
 			case line := <-lines:
+				isGroupFull := groupLineCount == maxGroupLineCount
+				if isGroupFull { // Relays send the newest group first, so one that followed at once would overtake this one.
+					wait.Sleep(ctx, lineGroupDuration-time.Since(groupStartTime))
+				}
 				wasMoving := isMoving(track)
-				startsGroup := time.Since(groupStartTime) >= lineGroupDuration && !wasMoving
+				startsGroup := isGroupFull || time.Since(groupStartTime) >= lineGroupDuration && !wasMoving
+				if groupLineCount++; startsGroup {
+					groupLineCount = 1
+				}
 				err := writeLine(ctx, track, line, startsGroup)
 				if startsGroup || wasMoving {
 					groupStartTime = time.Now()
