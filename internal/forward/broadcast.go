@@ -133,6 +133,9 @@ func (b *broadcast) admitSubscriptionLocked(d *downstream, request v1.Subscribe)
 	d.readReportRequest(b.name)
 	f, route := b.forwarder, b.resolveRequestLocked(d)
 	key := trackKey{publicationID: route.PublicationID, name: request.Track}
+	if failure, hasFailed := d.session.findFailure(b.name, key); hasFailed {
+		return failure, false
+	}
 	var t *track
 	if route.HasPublisherLeft {
 		t = b.findEndedTrackLocked(key, request.Options.StartGroup)

@@ -40,6 +40,9 @@ func IsRouteFailure(err error) bool {
 // mayBeTransient reports whether err, from the relay of s, should not end a track that has had groups: that
 // relay is at a limit, or is another implementation, whose codes 0 and 1 do not tell the route from the publisher.
 func (s *Session) mayBeTransient(err error) bool {
+	if reset, ok := errors.AsType[*transport.Error](err); ok && reset.Code == transport.CodeTrackFailed {
+		return false
+	}
 	code := getResetCode(err)
 	return s.config.IsPeer && (code == transport.CodeOverloaded || code == transport.CodeLimitExceeded) ||
 		s.config.IsExternal && code == transport.CodeCancelled

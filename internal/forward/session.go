@@ -48,6 +48,7 @@ type Session struct {
 	hasLiveBacklog atomic.Bool
 	// backlogBytes is the part of Forwarder.overheadBytes for the groups that wait to be sent to the remote side.
 	backlogBytes atomic.Int64
+	failedTracks sync.Map // From failedTrackKey to transport.ErrorCode.
 
 	mutex           sync.Mutex
 	nextSubscribeID uint64

@@ -182,6 +182,7 @@ func (t *track) closeTrackLocked(err error) {
 	t.stopAdmittingLocked()
 	t.releaseSourceLocked()
 	for _, d := range slices.Backward(t.downstreams) {
+		d.recordFailureLocked(err)
 		d.resetSubscriptionLocked(getResetCode(err))
 	}
 	if subscription := t.key.subscription; subscription != nil {

@@ -25,6 +25,9 @@ const (
 	CodeReaderTooSlow     ErrorCode = 26
 	CodeFrameTooLarge     ErrorCode = 27
 	CodeNoRoute           ErrorCode = 30
+	// CodeTrackFailed replaces CodeCancelled across an external relay, whose own code 0 can also mean a failed
+	// route. It is one of moq-lite's application codes, which relays forward unchanged.
+	CodeTrackFailed ErrorCode = 0x726d
 )
 
 // WebTransport maps the 32-bit codes into this range of HTTP/3, in which every 31st value is reserved.
@@ -63,9 +66,11 @@ var currentStreamCodes = [...]struct{ own, current ErrorCode }{
 	{CodeNotFound, 51},
 	{CodeGroupTooOld, 52},
 	{CodeReaderTooSlow, 53}, // Evicted from the cache.
+	{CodeReaderTooSlow, 50}, // The group exceeds the limits of the cache.
 	{CodeFrameTooLarge, 56},
 	{CodeUnauthorized, 59},
 	{CodeCancelled, 1},
+	{CodeCancelled, CodeTrackFailed},
 }
 
 // DecodeStreamCode converts a stream's reset code from the current table of moq-dev. It returns any other code unchanged.

@@ -50,7 +50,12 @@ func (c *connection) initializeConnection(conn *quic.Conn, sendDatagram func(pay
 
 func (c *connection) countConsumedBytes(byteCount int) { c.consumedBytes.Add(int64(byteCount)) }
 
-func (*connection) encodeStreamCode(code transport.ErrorCode) uint64 { return uint64(code) }
+func (*connection) encodeStreamCode(code transport.ErrorCode) uint64 {
+	if code == transport.CodeTrackFailed { // It is meant for moq-relay.
+		return transport.EncodeWebTransportCode(code)
+	}
+	return uint64(code)
+}
 
 func (c *connection) GetProtocol() string        { return transport.ProtocolV1 }
 func (c *connection) GetRemoteAddress() net.Addr { return c.conn.RemoteAddr() }
