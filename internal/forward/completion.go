@@ -75,7 +75,7 @@ func (u *upstream) getIdleDurationLocked() time.Duration {
 func (u *upstream) getRemainingWaitLocked() (remaining time.Duration, hasAllGroups bool) {
 	t, idleDuration := u.track, u.getIdleDurationLocked()
 	isReading := slices.ContainsFunc(t.readers, func(reader *groupReader) bool { return reader.upstream == u })
-	isUnreported := u.hasFINLocked() && u.end.code == 0
+	isUnreported := u.hasFINLocked() && u.end.code == 0 || u.hasExternalLastFramesLocked()
 	switch {
 	case u.hasFINLocked() && !isUnreported && !isReading && u.hasReportedGroupsLocked():
 		return 0, true
@@ -136,7 +136,7 @@ func (t *track) reviewEndLocked() {
 	t.hasPublisherLeft = t.hasPublisherLeft || t.isRouteAbsent && u.hasFINLocked() && !isCompleted
 	var remaining time.Duration
 	var hasAllGroups bool
-	if u.hasFINLocked() || u.mayDeliverLastFramesLocked() {
+	if u.hasFINLocked() || u.mayDeliverLastFramesLocked() || u.hasExternalLastFramesLocked() {
 		remaining, hasAllGroups = u.getRemainingWaitLocked()
 	}
 	if remaining <= 0 && hasAllGroups && u.end.code != 0 {

@@ -147,6 +147,8 @@ func (t *track) finishEndedTrackLocked(u *upstream, hasAllGroups bool) {
 	switch last := &t.lastFrames; {
 	case t.isAtOrigin():
 		t.completeInterruptedGroupsLocked()
+	case !u.hasFINLocked() && t.isExternalEndUnconfirmedLocked(hasAllGroups):
+		last.isUnconfirmed = true
 	case hasAllGroups:
 		last.isUnconfirmed = u.end.isUnconfirmed
 	case last.hasNotice || u.hasFINLocked():
@@ -170,14 +172,14 @@ func (t *track) failTrackLocked(err error) {
 	t.finishEndedTrackLocked(u, false)
 }
 
-// completeInterruptedGroupsLocked lets subscribers with a delivery report receive the whole frames of the groups that the publisher left open.
+// completeInterruptedGroupsLocked lets external relays and subscribers with a delivery report receive the whole frames of the groups that the publisher left open.
 func (t *track) completeInterruptedGroupsLocked() {
 	for _, g := range t.cache.groups {
 		if g.state != groupOpen || g.hasPartialFrame {
 			continue
 		}
 		for _, w := range slices.Backward(g.writers) {
-			if !w.downstream.delivery.isReported {
+			if !w.downstream.delivery.isReported && !w.downstream.session.config.IsExternal {
 				w.cancelStreamLocked(transport.CodeCancelled)
 			}
 		}

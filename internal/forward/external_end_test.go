@@ -1,0 +1,143 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// externalViewer is a viewer that has had the first frame of an open group through an external relay.
+type externalViewer struct {
+	*recorder
+	relay, viewer *node
+	source        *scriptedSource
+	group         transport.SendStream
+}
+
+func startExternalViewer(t *testing.T) externalViewer {
+	v := externalViewer{relay: newRelay(t), viewer: newNode(t, false)}
+	v.source = routeToScriptedSource(t, v.relay, externalConfig)
+	buildRoute(v.relay, v.viewer)
+	v.recorder = v.viewer.startRecorder()
+	v.source.acceptRequest()
+	v.group = v.source.openGroup(0)
+	advanceTime(time.Second)
+	return v
+}
+
+// sendLastFrames completes the group with three further frames in 3 s.
+func (v externalViewer) sendLastFrames() {
+	for range 3 {
+		advanceTime(time.Second)
+		_, _ = v.group.Write([]byte("\x04last"))
+	}
+	_ = v.group.Close()
+	advanceTime(2 * time.Second)
+}
+
+func TestLastFramesOfAnExternalRelayFollowTheEnd(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		v := startExternalViewer(t)
+		endPublication(v.relay, v.viewer)
+		v.sendLastFrames()
+		require.Len(t, v.getFrames(), 4)
+		require.Equal(t, []error{ErrBroadcastEnded}, v.getResults())
+	})
+}
+
+func TestLastFramesOfAForeignPublisherOutlastItsLease(t *testing.T) {
+	var violation error
+	runInVirtualTime(t, func(t *testing.T) {
+		v := startExternalViewer(t)
+		v.relay.setRoute(Route{})
+		v.viewer.setRoute(Route{})
+		v.sendLastFrames()
+		if frameCount := len(v.getFrames()); frameCount < 4 && !errors.Is(v.getResults()[0], ErrFramesMissing) {
+			violation = fmt.Errorf("%d of 4 frames have arrived, and no loss was reported", frameCount)
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
+}
+
+func TestLastGroupThatAnExternalRelayDiscardsIsReported(t *testing.T) {
+	const groupTooLargeCode = 50
+	for _, code := range []transport.ErrorCode{0, groupTooLargeCode, 54} {
+		runInVirtualTime(t, func(t *testing.T) {
+			v := startExternalViewer(t)
+			endPublication(v.relay, v.viewer)
+			v.group.CancelWrite(code)
+			advanceTime(3 * time.Second)
+			v.requireError(t, ErrFramesMissing)
+			require.Equal(t, code == groupTooLargeCode, errors.Is(v.getResults()[0], errIncomplete))
+		})
+	}
+}
+
+func TestResetOfAnExternalRelayAfterItsLastGroupIsNoLoss(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		v := startExternalViewer(t)
+		require.NoError(t, v.group.Close())
+		endPublication(v.relay, v.viewer)
+		v.source.stream.CancelWrite(54)
+		advanceTime(3 * time.Second)
+		require.Equal(t, []error{ErrBroadcastEnded}, v.getResults())
+	})
+}
+
+// runForEachExternalSubscriber gives test the session of an external relay with a relay, and with a publisher.
+func runForEachExternalSubscriber(t *testing.T, produce Producer, test func(t *testing.T, session transport.Session, nodes []*node)) {
+	for name, config := range map[string]SessionConfig{"relay": externalConfig, "publisher": {IsRelay: true}} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				nodes := []*node{newPublisher(t, produce)}
+				if config.IsExternal {
+					nodes = append(nodes, newRelay(t))
+					buildRoute(nodes...)
+				}
+				_, session := nodes[len(nodes)-1].connectScriptedClient(config, transporttest.Options{})
+				test(t, session, nodes)
+			})
+		})
+	}
+}
+
+func TestResubscriptionOfAnExternalRelayDoesNotRestartAFailedProducer(t *testing.T) {
+	var productionCount atomic.Int64
+	produce := func(_ context.Context, track *TrackWriter) error {
+		productionCount.Add(1)
+		return errors.Join(track.WriteFrame([]byte("frame")), errors.New("the encoder has failed"))
+	}
+	runForEachExternalSubscriber(t, produce, func(t *testing.T, session transport.Session, _ []*node) {
+		productionCount.Store(0)
+		for id, expected := range []transport.ErrorCode{transport.CodeCancelled, transport.CodeTrackFailed, transport.CodeTrackFailed} {
+			_, err := io.ReadAll(sendSubscribe(t, session, uint64(id), v1.Options{}))
+			requireResetCode(t, expected, err)
+		}
+		require.EqualValues(t, 1, productionCount.Load())
+
+		advanceTime(3 * time.Second)
+		_, _ = io.ReadAll(sendSubscribe(t, session, 3, v1.Options{}))
+		require.EqualValues(t, 2, productionCount.Load())
+	})
+}
+
+func TestFailureOfAProducerBehindAnExternalRelayIsNotRetried(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		v := startExternalViewer(t)
+		v.source.stream.CancelWrite(transport.CodeTrackFailed)
+		advanceTime(2 * time.Second)
+		require.Len(t, v.getResults(), 1)
+		requireResetCode(t, transport.CodeCancelled, v.getResults()[0])
+	})
+}
