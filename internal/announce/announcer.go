@@ -120,7 +120,7 @@ func (a *Announcer) HandleChange(changed *routing.Publication) {
 
 // mayHaveNewerSibling reports whether a newer publication can have become reachable together with ready, and still lack its claim.
 func (a *Announcer) mayHaveNewerSibling(ready, current *routing.Publication) bool {
-	if a.isJustStarted(ready) {
+	if a.isJustStarted(ready, current) {
 		return false
 	}
 	if a.clock.Now >= a.arrivalsExpireAt {
@@ -163,7 +163,7 @@ func (a *Announcer) findCandidates(first, current *routing.Publication) (newest,
 		}
 		if isRouted && current != nil && !p.IsTakingOver && !mutation.IsActive(mutation.TakeoverDelay) {
 			// The claim of a publisher that has already left may still be in flight.
-			if p.IsTakingOver = true; !a.isJustStarted(p) {
+			if p.IsTakingOver = true; !a.isJustStarted(p, current) {
 				p.RaiseGate(a.clock.Now)
 			} else if current.IsRouted() { // Otherwise subscribers have no frames to lose, and a publisher has probably reconnected.
 				p.RaiseGate(p.GetListedAt())
@@ -230,13 +230,13 @@ func (a *Announcer) isOnlyLate(p *routing.Publication) bool {
 }
 
 // isJustStarted reports whether subscribers are learning of a new publisher rather than of an old one that has become reachable.
-func (a *Announcer) isJustStarted(p *routing.Publication) bool {
-	return !p.WasAnnounced && a.table.IsNewID(p.ID)
+func (a *Announcer) isJustStarted(p, current *routing.Publication) bool {
+	return !p.WasAnnounced && (a.table.IsNewID(p.ID) || routing.IsLaterGeneration(p.ID, current.ID))
 }
 
 // isSuccessor reports whether p may replace hidden in one step: its start is the first of a newer, young publication.
 func isSuccessor(p, hidden *routing.Publication) bool {
-	return p.ID > hidden.ID && !p.WasAnnounced && p.IsYoungerThanLease()
+	return p.ID > hidden.ID && !p.WasAnnounced && (p.IsYoungerThanLease() || routing.IsLaterGeneration(p.ID, hidden.ID))
 }
 
 // applyGate makes p wait for evidence from after the end of hidden. A successor at the same origin

@@ -1,6 +1,8 @@
 package external
 
 import (
+	"cmp"
+	"context"
 	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/routing"
@@ -8,26 +10,39 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// A foreign publisher keeps its hop ID when it starts a name again. Each such generation
-// gets a publication ID that is higher by generationStride, so subscribers see a restart.
-const (
-	// generationStride is a prime, so that hop IDs which an operator has chosen are no generations of each other.
-	generationStride = 16_777_259
-	maxGeneration    = 1 << 20
-)
+const generationStride = routing.GenerationStride
 
 func isGenerationOf(publisherID, publication uint64) bool {
-	offset := publication - publisherID
-	return publication <= v1.MaxVarint && offset%generationStride == 0 && offset/generationStride <= maxGeneration
+	return publication <= v1.MaxVarint && (publication == publisherID || routing.IsLaterGeneration(publication, publisherID))
 }
 
 // setHintLocked replaces the hint with a result of parseHops.
 func (l *Link) setHintLocked(b *broadcast, route announcement) {
-	publisherID := route.publication
+	publisherID, previousID := route.publication, cmp.Or(b.hint.publication, b.endedHint.publication)
 	route.publication = l.resolvePublicationLocked(b, route)
 	if b.hint, b.hintedAt = route, l.Table.GetTime(); !route.isFromMesh() && isGenerationOf(publisherID, b.endedHint.publication) {
 		b.endedHint = announcement{}
 	}
+	if b.generation != nil && routing.IsLaterGeneration(route.publication, previousID) {
+		b.endGeneration()
+		b.generation = nil
+	}
+}
+
+// WatchRestart returns a context that is done once the foreign publisher of name has started it again, or nil for a route from the mesh.
+// moq-relay takes that for a change of route, and continues its subscriptions with the new frames.
+func (l *Link) WatchRestart(name string) (generation context.Context) {
+	l.runUnderLock(func() {
+		b := l.getBroadcastLocked(name)
+		if b.hint.isFromMesh() {
+			return
+		}
+		if b.generation == nil {
+			b.generation, b.endGeneration = context.WithCancel(context.Background())
+		}
+		generation = b.generation
+	})
+	return generation
 }
 
 // resolvePublicationLocked returns the publication ID for a result of parseHops. For a foreign publisher that is the

@@ -116,6 +116,9 @@ type broadcast struct {
 	announceCount  uint64
 	hintedAt       timing.Time // When hint was last set or queried.
 	isQueryPending bool
+	// generation is done when the publisher of hint has started the name again. It is nil without a call of WatchRestart.
+	generation    context.Context
+	endGeneration context.CancelFunc
 
 	verifier   *verifier
 	exported   uint64 // The publication that is announced to the external relay, or 0.

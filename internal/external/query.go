@@ -3,6 +3,7 @@ package external
 import (
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -20,43 +21,67 @@ const (
 	maxHintQueryCount = 512
 )
 
-// queryRoute returns the external relay's current route of name that avoids excludedHop, or errNoRoute.
-func (l *Link) queryRoute(ctx context.Context, name string, excludedHop uint64) (announcement, error) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	stream, err := l.openRequest(ctx, v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{Prefix: name, ExcludeHop: excludedHop}))
-	for messages := v1.SkipOversizedMessages(stream, queryBufferBytes); err == nil; {
-		var message v1.Announce
-		if message, err = v1.ReadMessage(messages, v1.ParseAnnounce); errors.Is(err, v1.ErrNameLimit) {
-			err = nil // It concerns another name under this one.
-		} else if err == nil && len(message.Suffix) == 0 {
-			if route, isValid := parseHops(message.Hops); message.Active && isValid {
-				return route, nil
-			}
-			err = errNoRoute
+// query is an announce stream for one name. It is reset by cancel, which timeout calls.
+type query struct {
+	messages io.Reader
+	timeout  *time.Timer
+	cancel   context.CancelFunc
+}
+
+func (q *query) closeStream() {
+	q.timeout.Stop()
+	q.cancel()
+}
+
+// readMessage skips the messages about other names under the queried one.
+func (q *query) readMessage() (v1.Announce, error) {
+	for {
+		message, err := v1.ReadMessage(q.messages, v1.ParseAnnounce)
+		if !errors.Is(err, v1.ErrNameLimit) && (err != nil || len(message.Suffix) == 0) {
+			return message, err
 		}
 	}
-	return announcement{}, errNoRoute
+}
+
+// queryRoute returns the external relay's current route of name that avoids excludedHop, or errNoRoute. Without an error the caller must close the query.
+func (l *Link) queryRoute(ctx context.Context, name string, excludedHop uint64) (announcement, *query, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	q := &query{timeout: time.AfterFunc(queryTimeout, cancel), cancel: cancel}
+	stream, err := l.openRequest(ctx, v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{Prefix: name, ExcludeHop: excludedHop}))
+	if err == nil {
+		q.messages = v1.SkipOversizedMessages(stream, queryBufferBytes)
+		message, err := q.readMessage()
+		if route, isValid := parseHops(message.Hops); err == nil && message.Active && isValid {
+			return route, q, nil
+		}
+	}
+	q.closeStream()
+	return announcement{}, nil, errNoRoute
 }
 
 // refreshHint replaces the hint with the current route that avoids this relay. It returns that, and when the query was sent.
 func (l *Link) refreshHint(ctx context.Context, b *broadcast) (route announcement, sentAt timing.Time, err error) {
 	var announceCount uint64
 	l.runUnderLock(func() { sentAt, announceCount = l.Table.GetTime(), b.announceCount })
-	if route, err = l.queryRoute(ctx, string(b.name), l.Table.GetRelayID()); err != nil {
+	answer, q, err := l.queryRoute(ctx, string(b.name), l.Table.GetRelayID())
+	if err != nil {
 		return route, sentAt, err
 	}
 	err = errNoRoute
+	var isWatched bool
 	l.runUnderLock(func() {
 		if previous := b.hint; b.announceCount == announceCount && previous.publication != 0 {
-			if l.setHintLocked(b, route); b.hint.publication == previous.publication && !slices.Equal(route.relays, previous.relays) {
-				b.formerRelays, b.reroutedAt = previous.relays, l.Table.GetTime()
+			if l.setHintLocked(b, answer); b.hint.publication == previous.publication && !slices.Equal(answer.relays, previous.relays) {
+				isWatched = l.watchRerouteLocked(b, q, previous.relays, answer.publication)
 			}
 			if route, err = b.hint, nil; route.publication != previous.publication || len(route.relays) != len(previous.relays) {
 				l.refreshBroadcastLocked(b)
 			}
 		}
 	})
+	if !isWatched {
+		q.closeStream()
+	}
 	return route, sentAt, err
 }
 
@@ -91,10 +116,11 @@ func (l *Link) queryHintIfDueLocked(b *broadcast) {
 // QueryPublication returns the publication from which the external relay serves a new subscription to name.
 // Such a subscription excludes no hop.
 func (l *Link) QueryPublication(ctx context.Context, name string) (publication uint64, err error) {
-	route, err := l.queryRoute(ctx, name, 0)
+	route, q, err := l.queryRoute(ctx, name, 0)
 	if err != nil {
 		return 0, err
 	}
+	q.closeStream()
 	err = errNoRoute
 	l.runUnderLock(func() {
 		if b := l.broadcasts[name]; b != nil && b.hint.publication != 0 {

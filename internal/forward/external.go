@@ -4,9 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
+
+// restartAnnouncementDelay lets the announcement of a restart be applied before a group that has arrived together with it. QUIC does not order their streams.
+const restartAnnouncementDelay = 10 * time.Millisecond
 
 // ErrOtherPublication means that an external relay serves new subscriptions from another publication than the expected one.
 var ErrOtherPublication = errors.New("the external relay serves another publication")
@@ -18,6 +23,33 @@ type ExternalLink interface {
 	// ConfirmPublication asks the external relay for its current route of name. It returns
 	// nil if that leads to publicationID, ErrOtherPublication, or another error without an answer.
 	ConfirmPublication(ctx context.Context, name string, publicationID uint64) error
+	// WatchRestart returns a context that is done once the external relay serves the open subscriptions to name from its next publication.
+	// It returns nil if that cannot happen.
+	WatchRestart(name string) context.Context
+}
+
+// watchRestart ends u when the external relay continues it with another publication.
+func (u *upstream) watchRestart() {
+	if link := u.session.config.ExternalLink; link != nil {
+		u.generation = link.WatchRestart(u.track.broadcast.name)
+	}
+	if u.generation != nil {
+		stop := context.AfterFunc(u.generation, func() { u.rejectPublication(ErrOtherPublication) })
+		context.AfterFunc(u.ctx, func() { stop() })
+	}
+}
+
+// confirmGroup ends u if the group that has just arrived may be another publication's. u is accepted.
+func (u *upstream) confirmGroup() {
+	u.firstGroupConfirmation.Do(u.confirmFirstGroup)
+	if u.generation != nil && !wait.Sleep(u.generation, restartAnnouncementDelay) {
+		u.rejectPublication(ErrOtherPublication)
+	}
+}
+
+func (u *upstream) rejectPublication(err error) {
+	u.reportEnd(err)
+	u.cancel(err)
 }
 
 // confirmPublication follows SUBSCRIBE at once. An external relay serves a subscription from
@@ -33,8 +65,7 @@ func (u *upstream) confirmPublication() error {
 // A missing route does not count, because the last groups of a broadcast can follow its end.
 func (u *upstream) confirmFirstGroup() {
 	if err := u.confirmPublication(); errors.Is(err, ErrOtherPublication) {
-		u.reportEnd(err)
-		u.cancel(err)
+		u.rejectPublication(err)
 	}
 }
 

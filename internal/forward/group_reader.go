@@ -91,9 +91,9 @@ func (u *upstream) receiveGroup(stream transport.ReceiveStream, sequence uint64)
 		}
 		b.mutex.Lock()
 	}
-	if u.session.config.ExternalLink != nil {
+	if u.session.config.ExternalLink != nil && u.isAcceptedLocked() {
 		b.mutex.Unlock()
-		u.firstGroupConfirmation.Do(u.confirmFirstGroup)
+		u.confirmGroup()
 		b.mutex.Lock()
 	}
 	if reader.group = u.beginGroupLocked(sequence); reader.group != nil {

@@ -41,6 +41,8 @@ type upstream struct {
 	hasLargeReads atomic.Bool
 	// firstGroupConfirmation runs the query of confirmFirstGroup.
 	firstGroupConfirmation sync.Once
+	// generation is the result of ExternalLink.WatchRestart, or nil. It is set before accepted is closed.
+	generation context.Context
 
 	isReported       bool   // SUBSCRIBE_OK has confirmed the delivery report.
 	isAfterEnd       bool   // The route was absent at the request.
@@ -214,6 +216,7 @@ func (u *upstream) readReport(stream transport.Stream) (err error) {
 // readAcceptance waits for SUBSCRIBE_OK.
 func (u *upstream) readAcceptance(stream transport.Stream) error {
 	t := u.track
+	u.watchRestart()
 	if err := u.confirmPublication(); err != nil {
 		return err
 	}

@@ -148,6 +148,11 @@ func (p *externalPeer) ReserveStream(ctx context.Context, onRevoked func()) bool
 	return p.link.Load().ReserveStream(ctx, onRevoked)
 }
 
+// WatchRestart implements forward.ExternalLink.
+func (p *externalPeer) WatchRestart(name string) context.Context {
+	return p.link.Load().WatchRestart(name)
+}
+
 // ConfirmPublication implements forward.ExternalLink.
 func (p *externalPeer) ConfirmPublication(ctx context.Context, name string, publicationID uint64) error {
 	currentID, err := p.link.Load().QueryPublication(ctx, name)

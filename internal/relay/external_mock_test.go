@@ -45,7 +45,8 @@ type mockExternal struct {
 	mutex         sync.Mutex
 	routes        map[string]*mockRoute
 	announcements *quic.Stream
-	mediaCount    int // Of the subscriptions so far.
+	queries       map[*quic.Stream]string // The names of those that were answered and are open.
+	mediaCount    int                     // Of the subscriptions so far.
 }
 
 // linkMockExternal grants streamLimit streams, or 10,000 for 0.
@@ -57,7 +58,7 @@ func linkMockExternal(t *testing.T, target *testRelay, streamLimit int64) *mockE
 		&quic.Config{MaxIncomingStreams: cmp.Or(streamLimit, 10_000), KeepAlivePeriod: 250 * time.Millisecond})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.CloseWithError(0, "") })
-	m := &mockExternal{t: t, connection: connection, startTime: time.Now(), routes: map[string]*mockRoute{}}
+	m := &mockExternal{t: t, connection: connection, startTime: time.Now(), routes: map[string]*mockRoute{}, queries: map[*quic.Stream]string{}}
 	exports := m.openStream(v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{ExcludeHop: externalID}))
 	go func() { _, _ = io.Copy(io.Discard, exports) }()
 	go func() {
@@ -94,6 +95,11 @@ func (m *mockExternal) setRoute(name string, route *mockRoute) {
 			_, err := m.announcements.Write(v1.AppendAnnounce(nil, route != nil, []byte(name), cmp.Or(route, previous).hops))
 			require.NoError(m.t, err)
 		}
+		for stream, queriedName := range m.queries {
+			if route == nil && queriedName == name {
+				_, _ = stream.Write(v1.AppendAnnounce(nil, false, nil, nil))
+			}
+		}
 		m.routes[name] = route
 	})
 }
@@ -112,8 +118,9 @@ func (m *mockExternal) serveStream(stream *quic.Stream) {
 	case v1.StreamAnnounce:
 		if request, err := v1.ReadMessage(stream, v1.ParseAnnounceRequest); err == nil && request.Prefix == "" {
 			m.applyChange(func() { m.announcements = stream })
-		} else if route := m.getRoute(request.Prefix); route != nil {
-			_, _ = stream.Write(v1.AppendAnnounce(nil, true, nil, route.hops))
+		} else {
+			m.answerQuery(stream, request.Prefix)
+			defer m.applyChange(func() { delete(m.queries, stream) })
 		}
 		_, _ = io.Copy(io.Discard, stream)
 	case v1.StreamSubscribe:
@@ -121,6 +128,15 @@ func (m *mockExternal) serveStream(stream *quic.Stream) {
 			code = m.serveSubscription(stream, request)
 		}
 	}
+}
+
+func (m *mockExternal) answerQuery(stream *quic.Stream, name string) {
+	m.applyChange(func() {
+		if route := m.routes[name]; route != nil {
+			m.queries[stream] = name
+			_, _ = stream.Write(v1.AppendAnnounce(nil, true, nil, route.hops))
+		}
+	})
 }
 
 // serveSubscription returns the code with which to reset stream.

@@ -32,8 +32,8 @@ func newExternalFixture(t *testing.T, route *mockRoute) externalFixture {
 	return f
 }
 
-func (r *testRelay) getChain(name string) []uint64 {
-	if selected := r.getRoute(name).Selected; selected != nil {
+func (r *testRelay) getChain() []uint64 {
+	if selected := r.getRoute("x").Selected; selected != nil {
 		return selected.Chain
 	}
 	return nil
@@ -77,7 +77,7 @@ func TestForeignNameThatReturnsOnAnotherRouteCausesNoRestart(t *testing.T) {
 	f := newExternalFixture(t, &mockRoute{hops: []uint64{9, 10, externalID}})
 	f.external.setRoute("x", nil)
 	f.external.setRoute("x", &mockRoute{hops: []uint64{9, 10, 11, externalID}})
-	waitUntilEqual(t, []uint64{10, 11, externalID}, func() []uint64 { return f.getChain("x") })
+	waitUntilEqual(t, []uint64{10, 11, externalID}, f.getChain)
 	assert.EqualValues(t, 9, f.getRoute("x").Selected.PublicationID)
 	assert.Equal(t, []string{active}, f.observer.getEvents("x"))
 }
@@ -147,7 +147,7 @@ func TestProofTrackThatStallsAtARerouteIsReplacedBeforeItsClaimIsWithdrawn(t *te
 	f.external.applyChange(func() { first.isStalled = true })
 	var chain []uint64
 	waitUntil(t, "the route changes", func() bool {
-		chain = f.getChain("x")
+		chain = f.getChain()
 		return !slices.Equal(chain, []uint64{4, responderID, externalID})
 	})
 	assert.Equal(t, []uint64{4, 6, externalID}, chain)
@@ -157,7 +157,7 @@ func TestChainNamesTheExternalRelaysOfARouteThatChangedWithoutAnAnnouncement(t *
 	t.Parallel()
 	f := newExternalFixture(t, newMeshRoute(responderID))
 	f.external.setRoute("x", &mockRoute{hops: []uint64{externalPublication, meshMarker, responderID, 10, externalID}})
-	waitUntilEqual(t, []uint64{responderID, 10, externalID}, func() []uint64 { return f.getChain("x") })
+	waitUntilEqual(t, []uint64{responderID, 10, externalID}, f.getChain)
 }
 
 // linkExternalBesidePeers publishes the name "live" at the end of a path of peers.

@@ -21,3 +21,17 @@ func (p *Publication) HasSteadyForeignLease() bool {
 	r := p.getRoute()
 	return r != nil && r.hasSteadyForeignLease()
 }
+
+// A foreign publisher keeps its hop ID when it starts a name again. Each such generation
+// gets a publication ID that is higher by GenerationStride, so subscribers see a restart.
+const (
+	// GenerationStride is a prime, so that hop IDs which an operator has chosen are no generations of each other.
+	GenerationStride = 16_777_259
+	maxGeneration    = 1 << 20
+)
+
+// IsLaterGeneration reports whether id results from earlierID by restarts of a foreign publisher's name.
+func IsLaterGeneration(id, earlierID uint64) bool {
+	offset := id - earlierID
+	return id > earlierID && offset%GenerationStride == 0 && offset/GenerationStride <= maxGeneration
+}

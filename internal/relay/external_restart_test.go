@@ -1,0 +1,45 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestForeignNameThatRestartsWithinItsLeaseStartsInTime(t *testing.T) {
+	t.Parallel()
+	f := newExternalFixture(t, newForeignRoute("first"))
+	f.external.setRoute("x", nil)
+	f.external.setRoute("x", newForeignRoute("second"))
+	startTime := time.Now()
+	f.observer.waitForEvents("x", active, ended, active)
+	assert.Less(t, time.Since(startTime), 2*time.Second)
+}
+
+func TestForeignRestartJustAfterAnUnannouncedRerouteCausesOneRestart(t *testing.T) {
+	t.Parallel()
+	f, hops := newExternalFixture(t, &mockRoute{hops: []uint64{9, 10, externalID}}), []uint64{9, 10, 11, externalID}
+	f.external.setRoute("x", &mockRoute{hops: hops})
+	waitUntilEqual(t, hops[1:], f.getChain)
+	f.external.setRoute("x", nil)
+	f.external.setRoute("x", &mockRoute{hops: hops, label: "second"})
+	f.observer.waitForEvents("x", active, ended, active)
+	f.subscribeVideo("x").waitForFrames("second")
+}
+
+func TestFramesOfARestartedForeignNameDoNotContinueItsSubscriptions(t *testing.T) {
+	t.Parallel()
+	route := newForeignRoute("first")
+	f := newExternalFixture(t, route)
+	receiver := f.subscribeVideo("x")
+	receiver.waitForFrames("first")
+	f.external.setRoute("x", nil)
+	f.external.setRoute("x", route)
+	f.observer.waitForEvents("x", active, ended, active)
+	f.external.applyChange(func() { route.label = "second" })
+	_ = receiver.waitForEnd()
+	for _, frame := range receiver.getFrames() {
+		assert.Equal(t, "first", string(frame.Payload))
+	}
+}
