@@ -112,6 +112,23 @@ func runForEachExternalSubscriber(t *testing.T, produce Producer, test func(t *t
 	}
 }
 
+func TestSubscriptionOfAnExternalRelayOutlastsThePublisher(t *testing.T) {
+	produce := func(ctx context.Context, track *TrackWriter) error {
+		err := track.WriteFrame([]byte("frame"))
+		<-ctx.Done()
+		return err
+	}
+	runForEachExternalSubscriber(t, produce, func(t *testing.T, session transport.Session, nodes []*node) {
+		stream := sendSubscribe(t, session, 0, v1.Options{})
+		advanceTime(time.Second)
+		endPublication(nodes...)
+		endTime := time.Now()
+		_, err := io.ReadAll(stream)
+		require.Equal(t, transport.CodeNoRoute, getResetCode(err))
+		require.WithinRange(t, time.Now(), endTime.Add(4*time.Second), endTime.Add(11*time.Second))
+	})
+}
+
 func TestResubscriptionOfAnExternalRelayDoesNotRestartAFailedProducer(t *testing.T) {
 	var productionCount atomic.Int64
 	produce := func(_ context.Context, track *TrackWriter) error {

@@ -236,7 +236,7 @@ func (d *downstream) scheduleFINLocked() {
 	case t.isFinished && d.delivery.isReported:
 		delay = 0
 	case t.isFinished && t.isRouteAbsent:
-		delay -= min(time.Since(d.delivery.writeTime), time.Since(t.endTime))
+		delay = max(delay-time.Since(t.endTime), time.Until(d.delivery.writeTime.Add(d.getResetDelayLocked())))
 	case t.isFinished:
 		delay -= min(time.Since(d.delivery.writeTime), teardownDelay)
 	case d.sentGroups.next < d.options.EndGroup:
