@@ -1,6 +1,7 @@
 package routing_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
@@ -272,4 +274,18 @@ func TestAnswersBetweenTwoShortOutagesRenewTheLease(t *testing.T) {
 	s.advanceTime(2*time.Second, false)
 	s.advanceTime(timing.Lease, true)
 	require.Empty(t, s.events)
+}
+
+// Frames keep arriving, but the end and the answers wait behind 6 s of them.
+func TestStandbyWhoseEndWaitsInATCPBufferDoesNotStart(t *testing.T) {
+	s := newInterruptedSession(t, 0)
+	s.addPrimary("ended").Unpublish("ended")
+	s.IsOrdered, s.hasUndeliveredData = true, true
+	s.advanceTime(6*time.Second, true)
+	s.deliverEnd(t)
+	var violation error
+	if len(s.events) > 1 {
+		violation = fmt.Errorf("the events after both departures are %v", s.events)
+	}
+	testsupport.ExpectFailure(t, violation)
 }

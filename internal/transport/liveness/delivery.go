@@ -16,6 +16,8 @@ type Delivery struct {
 
 // deliveryState is guarded by Pinger.mutex.
 type deliveryState struct {
+	// answerTime is the alive time by the samples alone. Other input may have waited in a queue for any time.
+	answerTime time.Time
 	// repairTime is the time after which a probe reaches a client that has detected all known losses.
 	repairTime time.Time
 	// dataTime is the last poll that found a data packet.
@@ -30,14 +32,14 @@ func (p *Pinger) GetDeliveredTime() time.Time {
 	return p.deliveredTime
 }
 
-// updateDeliveredTime runs after current has updated p.aliveTime from previousAliveTime, and before it replaces p.previous.
-func (p *Pinger) updateDeliveredTime(now, previousAliveTime time.Time, current Measurement) {
+// updateDeliveredTime runs after current has updated p.answerTime from previousAnswerTime, and before it replaces p.previous.
+func (p *Pinger) updateDeliveredTime(now, previousAnswerTime time.Time, current Measurement) {
 	var lossTime time.Time
 	switch {
 	case current.QueuedCount > p.previous.QueuedCount: // quic-go may have discarded a packet.
 		lossTime = now
 	case current.OutputLossTime.After(p.previous.OutputLossTime) && current.OutputLossTime.After(current.InputLossTime) &&
-		(previousAliveTime.Before(p.repairTime) || current.InputLossTime.After(p.previous.InputLossTime)):
+		(previousAnswerTime.Before(p.repairTime) || current.InputLossTime.After(p.previous.InputLossTime)):
 		lossTime = current.OutputLossTime // It may have been the acknowledgement that reports the gap.
 	case current.InputLossTime.After(p.previous.InputLossTime):
 		lossTime = current.InputLossTime
@@ -49,10 +51,10 @@ func (p *Pinger) updateDeliveredTime(now, previousAliveTime time.Time, current M
 		p.dataTime = now
 	}
 	var drainedTime time.Time
-	if !current.IsLastDataPacketFull || p.aliveTime.Sub(p.dataTime) > acknowledgementDelay {
-		drainedTime = p.aliveTime
+	if !current.IsLastDataPacketFull || p.answerTime.Sub(p.dataTime) > acknowledgementDelay {
+		drainedTime = p.answerTime
 	} else if current.ShortDataPacketCount > p.previous.ShortDataPacketCount {
-		drainedTime = previousAliveTime
+		drainedTime = previousAnswerTime
 	}
 	if drainedTime.After(p.repairTime) {
 		p.deliveredTime = drainedTime

@@ -42,3 +42,16 @@ func TestAnswerShowsDeliveryOnlyWithoutALossOrAQueue(t *testing.T) {
 		})
 	}
 }
+
+func TestInputAheadOfAnOverdueAnswerShowsNoDelivery(t *testing.T) {
+	runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
+		expected := c.GetDeliveredTime()
+		for range 8 {
+			time.Sleep(250 * time.Millisecond)
+			c.measurement.InputCount++
+			c.PollAliveTime()
+		}
+		assert.True(t, c.PollAliveTime().After(expected))
+		assert.Equal(t, expected, c.GetDeliveredTime())
+	})
+}

@@ -62,9 +62,12 @@ type Pinger struct {
 func (p *Pinger) PollAliveTime() time.Time {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now, current, previousAliveTime := time.Now(), p.GetMeasurement(), p.aliveTime
+	now, current, previousAnswerTime := time.Now(), p.GetMeasurement(), p.answerTime
 	if current.SampleID != p.previous.SampleID && !p.readTime.IsZero() {
-		p.raiseAliveTime(p.readTime.Add(-current.LatestRoundTrip))
+		if answerTime := p.readTime.Add(-current.LatestRoundTrip); answerTime.After(p.answerTime) {
+			p.answerTime = answerTime
+			p.raiseAliveTime(answerTime)
+		}
 	}
 	if now.Sub(p.pollTime) > maxPingGap || now.Sub(p.inputTime) > maxInputGap {
 		p.backlogTime = now
@@ -74,7 +77,7 @@ func (p *Pinger) PollAliveTime() time.Time {
 			p.raiseAliveTime(p.readTime.Add(-MaxInputDelay))
 		}
 	}
-	p.updateDeliveredTime(now, previousAliveTime, current)
+	p.updateDeliveredTime(now, previousAnswerTime, current)
 	// quic-go times a packet when it reads it, which a stall can separate from its processing.
 	if p.readTime = now; current.QueuedCount > p.previous.QueuedCount {
 		p.readTime = p.pollTime
