@@ -16,6 +16,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
+	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -26,10 +27,18 @@ const (
 	startLimit = 3 * time.Second
 )
 
-func (m *mesh) openSession(relayName string, publisher *moqclient.Publisher) *moqclient.Session {
+func (m *mesh) dialTransport(relayName string) transport.Session {
 	session, err := clientquic.Dial(m.t.Context(), m.relays[relayName].clientAddress, clientquic.DialOptions{TLS: &tls.Config{InsecureSkipVerify: true}})
 	require.NoError(m.t, err)
-	opened := moqclient.NewSession(session, moqclient.Options{Publisher: publisher})
+	return session
+}
+
+func (m *mesh) openSession(relayName string, publisher *moqclient.Publisher) *moqclient.Session {
+	return m.openSessionWithOptions(relayName, moqclient.Options{Publisher: publisher})
+}
+
+func (m *mesh) openSessionWithOptions(relayName string, options moqclient.Options) *moqclient.Session {
+	opened := moqclient.NewSession(m.dialTransport(relayName), options)
 	m.t.Cleanup(opened.Close)
 	return opened
 }

@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -19,12 +17,18 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
+// insertClientLink returns the link through which later clients reach the relay.
+func (m *mesh) insertClientLink(relayName string) *link {
+	r, l := m.relays[relayName], startLink(m.t, lan)
+	l.acceptorAddress.Store(net.UDPAddrFromAddrPort(netip.MustParseAddrPort(r.clientAddress)))
+	r.clientAddress = l.getAddress()
+	return l
+}
+
 func TestVanishedForeignPublisherEndsWithDefaultTimeouts(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, meshOptions{usesDefaultTimeouts: true}, "O-a")
-	observers, publisherLink := m.startObservers("a"), startLink(t, lan)
-	publisherLink.acceptorAddress.Store(net.UDPAddrFromAddrPort(netip.MustParseAddrPort(m.relays["O"].clientAddress)))
-	m.relays["O"].clientAddress = publisherLink.getAddress()
+	observers, publisherLink := m.startObservers("a"), m.insertClientLink("O")
 	observers.requireEvent(1, m.openPublisher("O").publishNames("x"), startLimit, "x")
 
 	publisherLink.isCut.Store(true)
@@ -36,28 +40,12 @@ func TestVanishedForeignPublisherEndsWithDefaultTimeouts(t *testing.T) {
 	testsupport.ExpectFailure(t, violation)
 }
 
+// Its publisher, unlike the Go package, keeps no frames after its relay has unsubscribed.
 func TestFailoverBesideAForeignOriginLosesNoGroup(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, meshOptions{oneWayDelay: 75 * time.Millisecond}, "O-P-b-c", "O-Q-v-w-c")
-	observers := m.startObservers("c")
-	observers.requireEvent(1, m.openPublisher("O").publishNames("x"), startLimit, "x")
-	var mutex sync.Mutex
-	var groups []uint64
-	_, err := observers.list[0].session.Subscribe("x", "video", forward.Handler{OnFrame: func(frame forward.Frame) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		groups = append(groups, frame.Group)
-	}})
-	require.NoError(t, err)
-	time.Sleep(startLimit)
-
-	m.links["P-O"].isCut.Store(true)
-	time.Sleep(quietDuration)
-	mutex.Lock()
-	defer mutex.Unlock()
-	require.NotEmpty(t, groups)
 	var violation error
-	if missingCount := int(slices.Max(groups)-slices.Min(groups)) + 1 - len(groups); missingCount > 0 {
+	if missingCount := m.countGroupsLostAtCut(m.openPublisher("O"), "P-O"); missingCount > 0 {
 		violation = fmt.Errorf("%d groups are missing", missingCount)
 	}
 	testsupport.ExpectIntermittentFailure(t, violation)

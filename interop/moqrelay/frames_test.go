@@ -1,0 +1,140 @@
+//go:build interop
+
+package moqrelay
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/clientcli"
+	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/moqclient"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+func (m *mesh) dialClient(relayName string) *client.Client {
+	dialed, err := client.Dial(m.t.Context(), m.relays[relayName].clientAddress, client.Options{TLS: &tls.Config{InsecureSkipVerify: true}})
+	require.NoError(m.t, err)
+	m.t.Cleanup(func() { _ = dialed.Shutdown(context.Background()) })
+	return dialed
+}
+
+// countGroupsLostAtCut cuts a link while a viewer at c follows a track of p.
+func (m *mesh) countGroupsLostAtCut(p publisher, linkName string) int {
+	t := m.t
+	observers := m.startObservers("c")
+	observers.requireEvent(1, p.publishNames("x"), startLimit, "x")
+	var mutex sync.Mutex
+	var groups []uint64
+	_, err := observers.list[0].session.Subscribe("x", "video", forward.Handler{OnFrame: func(frame forward.Frame) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		groups = append(groups, frame.Group)
+	}})
+	require.NoError(t, err)
+	time.Sleep(startLimit)
+
+	m.links[linkName].isCut.Store(true)
+	time.Sleep(quietDuration)
+	mutex.Lock()
+	defer mutex.Unlock()
+	require.NotEmpty(t, groups)
+	return int(slices.Max(groups)-slices.Min(groups)) + 1 - len(groups)
+}
+
+func TestFailoverBesideAnExternalRelayLosesNoGroupOfTheGoPackage(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, meshOptions{oneWayDelay: 75 * time.Millisecond}, "O-P-b-c", "O-Q-v-w-c")
+	p := publisher{moqclient.NewPublisher(), t}
+	m.openSessionWithOptions("O", moqclient.Options{Publisher: p.Publisher, ResumesSubscriptions: true})
+	require.Zero(t, m.countGroupsLostAtCut(p, "P-O"))
+}
+
+func TestFailoverBehindAnExternalRelayLosesNoGroup(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, meshOptions{oneWayDelay: 75 * time.Millisecond}, "a-B-c", "a-D-v-w-c")
+	require.Zero(t, m.countGroupsLostAtCut(m.openPublisher("a"), "B-c"))
+}
+
+var publisherPaths = map[string][]string{"transit": {"a-B-c"}, "foreign origin": {"B-c"}, "two external relays": {"a-B-D-c"}}
+
+func TestBurstOfLinesBeforeTheEndArrives(t *testing.T) {
+	runCases(t, publisherPaths, func(t *testing.T, paths []string) {
+		m := startMesh(t, meshOptions{oneWayDelay: 40 * time.Millisecond}, paths...)
+		var expected, actual []string
+		for index := range 10_000 {
+			expected = append(expected, strconv.Itoa(index))
+		}
+		source, result := m.dialClient(paths[0][:1]), make(chan error, 1)
+		go func() {
+			flags := clientcli.PublishFlags{Names: []string{"x"}, Track: "data"}
+			result <- flags.Publish(t.Context(), source, strings.NewReader(strings.Join(expected, "\n")))
+		}()
+		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+		defer cancel()
+		err := m.dialClient("c").Subscribe(ctx, "x", "data", func(frame client.Frame) {
+			if actual = append(actual, string(frame.Payload)); len(actual) == len(expected) {
+				cancel()
+			}
+		})
+		require.ErrorIs(t, err, context.Canceled, "after %d lines", len(actual))
+		require.True(t, slices.Equal(expected, actual), "the lines are out of order")
+		require.NoError(t, <-result)
+	})
+}
+
+func TestErrorOfAProducerFailsItsSubscription(t *testing.T) {
+	runCases(t, publisherPaths, func(t *testing.T, paths []string) {
+		m := startMesh(t, lan, paths...)
+		var productionCount atomic.Int64
+		require.NoError(t, m.dialClient(paths[0][:1]).Publish(func(_ context.Context, track client.TrackWriter) error {
+			productionCount.Add(1)
+			return errors.Join(track.WriteFrame([]byte("frame")), errors.New("the encoder has failed"))
+		}, "x"))
+		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+		defer cancel()
+		require.Error(t, m.dialClient("c").Subscribe(ctx, "x", "video", func(client.Frame) {}))
+		require.NoError(t, ctx.Err())
+		require.EqualValues(t, 1, productionCount.Load())
+	})
+}
+
+// A subscription is the only request that moq-relay forwards, and it cannot replace the idle timeout as evidence of a publisher.
+func TestSubscriptionToAVanishedPublisherLooksLikeOneToAnIdleTrack(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, meshOptions{usesDefaultTimeouts: true}, "O-a")
+	observers := m.startObservers("O")
+	session, publisherLink := m.dialTransport("O"), m.insertClientLink("O")
+	startTime := time.Now()
+	require.NoError(t, m.openPublisher("O").Publish(func(ctx context.Context, _ *forward.TrackWriter) error {
+		<-ctx.Done()
+		return nil
+	}, "x"))
+	observers.requireEvent(1, startTime, startLimit, "x")
+	readResponses := func(id uint64, trackName string) []byte {
+		stream, err := session.OpenStream(t.Context())
+		require.NoError(t, err)
+		_, err = stream.Write(v1.AppendSubscribe([]byte{v1.StreamSubscribe}, v1.Subscribe{ID: id, Broadcast: "x", Track: trackName}))
+		require.NoError(t, errors.Join(err, stream.SetReadDeadline(time.Now().Add(endLimit))))
+		responses, err := io.ReadAll(stream)
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		return responses
+	}
+	liveResponses := readResponses(0, "first")
+	publisherLink.isCut.Store(true)
+	require.NotEmpty(t, liveResponses)
+	require.Equal(t, liveResponses, readResponses(1, "second"))
+}
