@@ -6,4 +6,3 @@
 - **Fix:** Each accepted subscription is told where its production begins. A relay fetches an earlier one into a track of its own.
 - **Test:** `TestFailoverDoesNotJoinTwoProductionsOfACompletedTrack`.
 - **Cost:** One more message per subscription, and a second upstream subscription while a viewer resumes.
-- **Limit:** Only the Go publisher states its productions.

@@ -177,7 +177,7 @@ func (b *broadcast) admitSubscriptionLocked(d *downstream, request v1.Subscribe)
 		d.track.lastFrames.isResumable = true
 		d.track.leaveRouteLocked(true)
 	}
-	go d.readUpdates()
+	go d.readUpdates(b)
 	return 0, true
 }
 

@@ -337,3 +337,23 @@ func TestFINWithoutAReportWaitsForTheGroupsOfALongRoundTrip(t *testing.T) {
 		recorder.requireCompletion(t, 5)
 	})
 }
+
+func TestFINWithoutAReportWaitsForGroupsBehindTheFramesOfAnotherTrack(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		relay, viewer := newRelay(t), newNode(t, false)
+		source := routeToScriptedSource(t, relay, SessionConfig{})
+		buildRoute(relay, viewer)
+		viewer.subscribeSlowly("other", 0)
+		source.acceptRequest()
+		otherGroup := sendGroup(t, source.session, v1.Group{SubscribeID: source.request.ID}, "\x05fra")
+		recorder := viewer.startRecorder()
+		source.acceptRequest()
+		source.sendGroups(frameInterval, 0)
+		require.NoError(t, source.stream.Close())
+		advanceTime(3 * time.Second)
+		writeBytes(t, otherGroup, []byte("me"))
+		source.sendGroups(frameInterval, 1)
+		advanceTime(2 * time.Second)
+		recorder.requireCompletion(t, 2)
+	})
+}

@@ -55,16 +55,16 @@ func (d *downstream) isBoundToPublicationLocked() bool {
 }
 
 // readUpdates runs until either side ends the subscription.
-func (d *downstream) readUpdates() {
+func (d *downstream) readUpdates(b *broadcast) {
 	for {
 		options, err := v1.ReadMessage(d.stream, v1.ParseSubscribeUpdate)
 		if err != nil {
-			d.handleReadError(err)
+			d.handleReadError(b, err)
 			return
 		}
-		d.track.broadcast.mutex.Lock()
+		b.mutex.Lock()
 		d.updateOptionsLocked(options)
-		d.track.broadcast.mutex.Unlock()
+		b.mutex.Unlock()
 	}
 }
 
@@ -79,12 +79,11 @@ func (d *downstream) updateOptionsLocked(options v1.Options) {
 	d.scheduleFINLocked()
 }
 
-func (d *downstream) handleReadError(err error) {
+func (d *downstream) handleReadError(b *broadcast, err error) {
 	code := transport.CodeCancelled
 	if errors.Is(err, v1.ErrMalformed) || errors.Is(err, io.ErrUnexpectedEOF) {
 		code = transport.CodeDecodingFailed
 	}
-	b := d.track.broadcast
 	b.mutex.Lock()
 	if d.responses.resetTimer != nil {
 		d.responses.resetTimer.Stop()

@@ -139,6 +139,8 @@ func (u *upstream) readFrames(stream io.Reader, g *group) error {
 	}
 	buffer := ownBuffer
 	defer func() { returnReadBuffer(buffer) }()
+	isCounted := false
+	defer u.countPartialFrame(&isCounted, false)
 	for offset, keptBytes := u.getStartOffset(g), 0; ; {
 		readBytes, readErr := stream.Read(buffer[keptBytes:])
 		input := buffer[:keptBytes+readBytes]
@@ -150,6 +152,7 @@ func (u *upstream) readFrames(stream io.Reader, g *group) error {
 			return nil
 		}
 		offset += len(batch)
+		u.countPartialFrame(&isCounted, scanner.remainingBytes > 0)
 		if errors.Is(readErr, io.EOF) && (scanner.remainingBytes > 0 || consumedBytes < len(input)) {
 			return &transport.Error{Code: transport.CodeDecodingFailed}
 		} else if readErr != nil {

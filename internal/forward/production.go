@@ -16,6 +16,8 @@ type production struct {
 	statementTime time.Time
 	// requestedSequence is the first group that the publisher sends to this origin.
 	requestedSequence uint64
+	// retainedEndSequence, if not 0, is the end of a production that the origin had finished before the request.
+	retainedEndSequence uint64
 }
 
 // productionNumberBits are the low bits of a production's ID. The others identify the publisher.
@@ -47,12 +49,19 @@ func (t *track) abandonReplayLocked() {
 
 // applyProductionLocked applies the message that follows SUBSCRIBE_OK, which is the zero value if there is none.
 func (t *track) applyProductionLocked(message v1.SubscribeDrop) {
-	if p := &t.production; message.ErrorCode == v1.ReportProduction {
+	switch p := &t.production; message.ErrorCode {
+	case v1.ReportRetainedProduction:
+		p.id, p.retainedEndSequence = message.LastGroup&v1.MaxPortableID, message.FirstGroup
+	case v1.ReportProduction:
 		p.id, p.firstSequence, p.statementTime = message.LastGroup&v1.MaxPortableID, min(message.FirstGroup, v1.MaxPortableID), time.Now()
 	}
 }
 
 func (t *track) describeProductionLocked() v1.SubscribeDrop {
+	if p := &t.production; t.isRetainedProductionLocked() {
+		endSequence := min(max(p.retainedEndSequence, t.cache.getEndSequence()), v1.MaxVarint)
+		return v1.SubscribeDrop{FirstGroup: endSequence, LastGroup: p.id, ErrorCode: v1.ReportRetainedProduction}
+	}
 	return v1.SubscribeDrop{FirstGroup: t.getEarlierProductionEndLocked(), LastGroup: t.production.id, ErrorCode: v1.ReportProduction}
 }
 

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 func TestFailoverDoesNotJoinTwoProductionsOfACompletedTrack(t *testing.T) {
@@ -33,6 +35,32 @@ func TestFailoverDoesNotJoinTwoProductionsOfACompletedTrack(t *testing.T) {
 		recorder.requireCompletion(t, frameCount)
 		laterRecorder.requireCompletion(t, frameCount)
 	})
+}
+
+func TestRequestForAnEarlierProductionDoesNotEndOtherSubscriptions(t *testing.T) {
+	const frameCount = 30
+	for _, joinOffset := range []time.Duration{-500, -30, 10, 30, 70, 110, 150, 190} {
+		t.Run(fmt.Sprint(int(joinOffset), " ms"), func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				origin, edge := newRelay(t), newRelay(t)
+				buildRoute(newPublisher(t, func(ctx context.Context, track *TrackWriter) error {
+					return (&finiteSource{frameCount: frameCount, groupFrameCount: 10, interval: frameInterval}).produceFrames(ctx, track)
+				}), origin, newRelay(t), edge)
+				startViewer(t, origin)
+				advanceTime(5 * time.Second)
+				_, rangeClient := edge.connectScriptedClient(SessionConfig{}, transporttest.Options{})
+				time.AfterFunc(time.Second, func() { sendSubscribe(t, rangeClient, 0, v1.Options{StartGroup: startAtOldestGroup}) })
+				advanceTime(time.Second + joinOffset*time.Millisecond)
+				recorder := startViewer(t, edge)
+				_, header, err := acceptGroup(t, rangeClient)
+				require.NoError(t, err)
+				require.Less(t, header.Sequence, uint64(3))
+				advanceTime(time.Minute)
+				recorder.requireCompletion(t, frameCount)
+				edge.requireIdle()
+			})
+		})
+	}
 }
 
 // The viewer is several groups behind when the publisher moves.

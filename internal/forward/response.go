@@ -73,7 +73,7 @@ func (d *downstream) queueOKLocked(startGroup uint64) {
 	}
 	d.responses.hasOK, d.responses.isResolved = true, startGroup > 0
 	d.sentGroups.next = max(startGroup, 1) - 1
-	options.Ordered = d.delivery.isReported && d.track.production.id != 0
+	options.Ordered = d.delivery.isReported && (d.track.production.id != 0 || d.track.isRetainedProductionLocked())
 	if d.responses.data = v1.AppendSubscribeOK(d.responses.data, options); options.Ordered {
 		d.responses.data = v1.AppendSubscribeDrop(d.responses.data, d.track.describeProductionLocked())
 	}

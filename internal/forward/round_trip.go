@@ -9,7 +9,11 @@ import (
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
-const acknowledgementPollInterval = 20 * time.Millisecond
+const (
+	acknowledgementPollInterval = 20 * time.Millisecond
+	// publisherBacklogTimeout limits the wait for groups that may be queued at a publisher behind the frames of its other tracks.
+	publisherBacklogTimeout = 2 * maxClientLag
+)
 
 // queueFINAfterRoundTripsLocked keeps the FIN of a subscriber without a delivery report behind its groups.
 func (d *downstream) queueFINAfterRoundTripsLocked() {
@@ -54,17 +58,30 @@ func (u *upstream) hasAnsweredDuringPauseLocked() bool {
 	return isClosed || !u.end.probeTime.IsZero() && !u.end.probeTime.Before(u.track.cache.lastWriteTime)
 }
 
+// countPartialFrame updates one stream's part of Session.partialFrameCount.
+func (u *upstream) countPartialFrame(isCounted *bool, isPartial bool) {
+	switch {
+	case isPartial == *isCounted || u.session.config.IsRelay:
+	case isPartial:
+		u.session.partialFrameCount.Add(1)
+	default:
+		u.session.partialFrameCount.Add(-1)
+	}
+	*isCounted = isPartial
+}
+
 func (u *upstream) probePauseLocked() {
 	if u.end.isProbing {
 		return
 	}
 	u.end.isProbing = true
 	go func() {
-		startTime := time.Now()
+		startTime, hasBacklog := time.Now(), u.session.partialFrameCount.Load() > 0
 		err := u.waitForRoundTrips()
+		hasBacklog = hasBacklog || u.session.partialFrameCount.Load() > 0
 		u.track.broadcast.mutex.Lock()
 		defer u.track.broadcast.mutex.Unlock()
-		if u.end.isProbing = false; err == nil {
+		if u.end.isProbing = false; err == nil && (!hasBacklog || u.getIdleDurationLocked() >= publisherBacklogTimeout) {
 			u.end.probeTime = startTime
 			u.track.reviewEndLocked()
 		}

@@ -46,6 +46,8 @@ type Session struct {
 	backlogSlot       chan struct{} // A semaphore: see needsBacklogSlotLocked.
 	// hasLiveBacklog is set if a live track has been several groups behind since backlogSlot was last released.
 	hasLiveBacklog atomic.Bool
+	// partialFrameCount is the number of group streams from a publisher that are within a frame.
+	partialFrameCount atomic.Int64
 	// backlogBytes is the part of Forwarder.overheadBytes for the groups that wait to be sent to the remote side.
 	backlogBytes atomic.Int64
 	failedTracks sync.Map // From failedTrackKey to transport.ErrorCode.

@@ -260,6 +260,9 @@ func (u *upstream) readAcceptance(stream transport.Stream) error {
 	if u.ctx.Err() != nil {
 		return u.ctx.Err()
 	}
+	if production.Drop.ErrorCode == v1.ReportRetainedProduction && t.separateProductionLocked(u, production.Drop.FirstGroup) {
+		return errEarlierProduction
+	}
 	t.applyProductionLocked(production.Drop)
 	t.lastFrames.isResumable, t.lastFrames.acceptedSession = isReported && u.session.config.IsRelay, u.session
 	if u.session.config.IsPeer && !isReported {

@@ -26,7 +26,7 @@ const (
 const (
 	reportConfirmationMarker = 15_020
 	firstReportCode          = 0x2400
-	lastReportCode           = 0x2407
+	lastReportCode           = 0x2408
 )
 
 // strictDecoder decodes one direction of one moq-lite-04 stream. It shares no code with the relay's

@@ -36,6 +36,8 @@ const (
 	// ReportProduction directly follows a confirmation that has the ordered flag. LastGroup identifies
 	// one call of the publisher's producer, and sequence numbers below FirstGroup belong to earlier calls.
 	ReportProduction = 0x2407
+	// ReportRetainedProduction replaces ReportProduction if the origin had finished the track before the request. FirstGroup is its last sequence number plus 1.
+	ReportRetainedProduction = 0x2408
 )
 
 // EncodeMarker returns the maximum latency that carries marker and argument, which is below 2^36.
