@@ -25,7 +25,7 @@ type Listener interface {
 	HandleNewSet(set *Set)
 	// HandleMemberChange follows a change of the member's state.
 	HandleMemberChange(set *Set, member *Member)
-	// HandleRenewal reports a new stamp of a set whose IsObserved is true.
+	// HandleRenewal reports a new stamp of a set whose IsObserved is true, or one that has taken chain.MaxHops links.
 	HandleRenewal(set *Set)
 	HandleRemovedSet(set *Set)
 }

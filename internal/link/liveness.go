@@ -32,6 +32,10 @@ func (l *Link) IsSuspended() bool { return l.isSuspended }
 
 func (l *Link) updateSuspension() {
 	l.isSilent = l.checkSilence()
+	// The retransmission of one lost heartbeat takes no longer than this.
+	if l.peer != nil && l.getSilenceDuration(l.heartbeatAt) > 2*timing.Tick+l.config.Transport.GetMinRoundTrip() {
+		l.peer.RecordLateHeartbeat()
+	}
 	if l.isSuspended == (l.isSilent || l.isSilentAtPeer) {
 		return
 	}

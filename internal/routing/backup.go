@@ -27,7 +27,9 @@ func (o *origin) reviewBackups() {
 		}
 	}
 	if !isStartOverdue && !hasEvidenceStopped || t.isDraining || mutation.IsActive(mutation.BackupRequest) {
-		if o.needsBackups && (!isFresh && o.hintedID == 0 || t.isDraining) {
+		// A request that is cancelled and soon repeated withdraws the first claim that it has brought.
+		isUnrouted := o.hasDetour && o.routed.IsEmpty() && !o.announced.IsEmpty()
+		if o.needsBackups && (!isFresh && o.hintedID == 0 && !isUnrouted || t.isDraining) {
 			o.clearBackups()
 		}
 		return
@@ -43,11 +45,29 @@ func (o *origin) needsDetour() bool {
 	}
 	now := o.table.clock.Now
 	isLate := slices.ContainsFunc(o.routes, func(r *Route) bool { return !r.isWorking && !r.selected.IsEmpty() })
+	// The first proof of a route follows its first claim.
+	isNew := !slices.ContainsFunc(o.routes, func(r *Route) bool { return r.heardAt != timing.Never || now-r.selectedAt >= timing.Hold })
 	isMissing := o.depth != 0 && o.routed.IsEmpty() && now-o.lostAt < timing.Retention && !o.allocated.IsSubsetOf(o.ended)
 	if isLate || isMissing {
 		o.scheduleReview(now)
 	}
-	return isLate || isMissing && now-o.lostAt >= timing.ProbeInterval
+	return isLate && !isNew || isMissing && now-o.lostAt >= timing.ProbeInterval
+}
+
+// hasEvidenceStopped reports whether the lease of a selected route is old and no longer renewed. To detect
+// a failed link takes over 3 s after a late heartbeat, which would leave a detour too little of the lease.
+func (r *Route) hasEvidenceStopped() bool {
+	const timeout = 4 * timing.Tick
+	if !r.origin.hasDetour || r.selected.IsEmpty() || r.table.isShortOfCPU || r.peer == nil || r.peer.config.IsExternal {
+		return false
+	}
+	renewedAt := max(r.renewedAt, r.selectedAt)
+	for _, l := range r.origin.listings {
+		renewedAt = max(renewedAt, l.set.GetRenewedAt())
+	}
+	refreshAt := r.getHeardAt() + timing.RefreshAge
+	r.origin.scheduleReview(max(refreshAt, renewedAt+timeout))
+	return r.table.clock.Now >= refreshAt && r.table.clock.GetWaitDuration(renewedAt) >= timeout
 }
 
 // requestBackups asks all peers if the budget covers their claims. Otherwise it asks one more peer

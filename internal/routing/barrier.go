@@ -41,7 +41,7 @@ func (p *Peer) getProof(e *export) (proof control.Proof, isValid bool) {
 	if e.members.IsSubsetOf(r.selected) {
 		return proof, true
 	}
-	isValid = e.members.IsSubsetOf(r.members)
+	isValid = e.members.IsSubsetOf(r.members) && !e.members.Intersects(r.silent)
 	if heardAt := p.getReroutedEvidence(e); heardAt != timing.Never && (!isValid || heardAt > proof.HeardAt) {
 		return control.Proof{Key: r.key, ProvenAt: heardAt, HeardAt: heardAt}, true
 	}
@@ -99,7 +99,7 @@ func (p *Peer) TakeProofs(unblocked, blocked []control.Proof, confirmedOffset ui
 			return true
 		}
 		e.sentAt, r.vouchedAt = proof.ProvenAt, max(r.vouchedAt, proof.HeardAt)
-		if p.table.isHandingOver { // A draining relay renews no lease, so what is reachable only through it ends within one.
+		if p.table.isDraining { // A draining relay renews no lease, so what is reachable only through it ends within one.
 			proof.HeardAt = timing.Never
 		}
 		if r.origin.neighbors[p.column].barrierOffset <= confirmedOffset {

@@ -61,6 +61,9 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 	if distance.ShortestDepth != n.shortestDepth || distance.IsChild != n.isChild || distance.IsDraining != n.isDraining || distance.LacksLeases != n.lacksLeases {
 		o.queueTreeReview()
 	}
+	if hasNewPath && reported.depth == 0 || p == o.supplier && n.shortestDepth < maxDepth && distance.ShortestDepth == maxDepth {
+		o.markRoutesCutOff(p)
+	}
 	wasFed := n.isChild || n.needsClaims
 	if n.needsClaims && !distance.NeedsClaims {
 		t.recordHandover()
@@ -130,7 +133,7 @@ func (p *Peer) TakeDistances(distances []control.Distance) []control.Distance {
 		n := &o.neighbors[p.column]
 		distance := control.Distance{OriginID: o.id, IsChild: o.parent == p, IsDraining: o.isDraining, NeedsClaims: n.isAsked}
 		if o.isExportable() {
-			distance.Cost, distance.Depth = o.cost, o.getReportedDepth(p)
+			distance.Cost, distance.Depth = o.getReportedCost(), o.getReportedDepth(p)
 		}
 		if p.leases != nil {
 			o.addHint(p, &distance)

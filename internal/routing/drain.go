@@ -9,9 +9,11 @@ import (
 
 // A draining relay leaves all trees and keeps its claims, so each peer has a route until that of its new parent arrives.
 
+// lastResortCost is added to the reported paths between LeaveTrees and HandOverRoutes. A path over a backup link is cheaper.
+const lastResortCost = 2 * backupCost
+
 type drainState struct {
 	isDraining         bool
-	isHandingOver      bool
 	hasWithdrawn       bool
 	drainStartedAt     timing.Time
 	handedOverAt       timing.Time // When a peer last gave up a route.
@@ -36,23 +38,36 @@ func (t *Table) StopLocalRenewals() { t.hasStoppedRenewals = true }
 func (t *Table) HandOverRoutes() {
 	t.LeaveTrees()
 	t.Leases.Drain()
-	t.isHandingOver = true
+	t.isDraining = true
+	t.forEachOrigin(func(o *origin) {
+		if o.requestTreeReview(); o.needsShortest() && o.isUsedByPeer() { // Routes of fewest hops have ignored lastResortCost.
+			t.drainStartedAt, t.handedOverAt = t.clock.Now, t.clock.Now
+		}
+	})
 	if mutation.IsActive(mutation.Handover) {
 		t.withdrawAll()
 	}
 }
 
-// LeaveTrees is the first step of HandOverRoutes: it asks the peers to move their routes. Later calls do nothing.
+// LeaveTrees is the first step of HandOverRoutes: it asks the peers to move their routes. The relay
+// remains a working path for those that have no other, and for its own clients. Later calls do nothing.
 func (t *Table) LeaveTrees() {
 	if t.localRoute.origin.isDraining {
 		return
 	}
-	t.isDraining, t.drainStartedAt, t.handedOverAt = true, t.clock.Now, t.clock.Now
+	t.drainStartedAt, t.handedOverAt = t.clock.Now, t.clock.Now
 	t.localRoute.origin.setDraining(true)
-	t.forEachOrigin((*origin).requestTreeReview)
+	t.forEachOrigin(func(o *origin) { o.queueDistances(true) })
 }
 
-// IsDraining reports whether LeaveTrees has been called.
+func (o *origin) getReportedCost() uint16 {
+	if o.depth != 0 && !o.isLocal() && o.table.localRoute.origin.isDraining {
+		return uint16(min(int(o.cost)+lastResortCost, maxCost))
+	}
+	return o.cost
+}
+
+// IsDraining reports whether HandOverRoutes has been called.
 func (t *Table) IsDraining() bool { return t.isDraining }
 
 // HasWithdrawn reports whether a drain has queued the withdrawal of all claims.
@@ -65,7 +80,7 @@ func (t *Table) advanceDrain() {
 	if t.drainingCount > 0 {
 		t.forEachOrigin((*origin).expireDrainFlag)
 	}
-	if now := t.clock.Now; t.isHandingOver && !t.hasWithdrawn && (now-t.drainStartedAt >= timing.HandoverTimeout ||
+	if now := t.clock.Now; t.isDraining && !t.hasWithdrawn && (now-t.drainStartedAt >= timing.HandoverTimeout ||
 		now-t.handedOverAt >= timing.HandoverIdleTimeout || !slices.ContainsFunc(t.originsByIndex, (*origin).isUsedByPeer)) {
 		t.withdrawAll()
 	}

@@ -277,7 +277,8 @@ func (x *exporter) encodeOrigin() {
 // moves only after a withdrawal, so it gets one when the path is lost, unless a drain is the cause.
 func (x *exporter) keepsDoubted(r *Route) bool {
 	o := x.origin
-	return x.findExport(r) != nil && (x.leases != nil || o.depth != 0 || o.shortestDepth != 0 || x.table.drainingCount > 0)
+	needsWithdrawal := r.isCutOff && o.lacksLeases(o.parent) || x.leases == nil && o.depth == 0 && o.shortestDepth == 0
+	return x.findExport(r) != nil && (!needsWithdrawal || x.table.drainingCount > 0)
 }
 
 // keepLostClaims removes from surplus the announced publications that a failed link has left without a

@@ -15,20 +15,25 @@ import (
 const (
 	// minShortestRequestGap tells a repeated request from a copy, which is dated later by the delay of its path.
 	minShortestRequestGap = 3 * time.Second
+	// maxTrialBackoff bounds the time for which a failed trial keeps the routes on the fewest hops.
+	maxTrialBackoff = 10 * time.Minute
 )
 
 // A relay of 0556bc2 stops its requests once its route is short, because that release never moves back to the fastest path. The
-// return to that path is therefore a trial. If a request follows it, this relay renews that request until its own path changes.
+// return to that path is therefore a trial. If a request follows it, this relay renews that request, with an exponential backoff.
+// It cannot tell such a request from one that a new outage has caused, nor when that relay is upgraded.
 type shortestTrial struct {
 	// trialSupplier was the next hop of the fewest hops. It stays asked until trialEndsAt, so a failed trial is undone within a lease.
-	trialSupplier  *Peer
-	trialEndsAt    timing.Time
-	hasFailedTrial bool
+	trialSupplier *Peer
+	trialEndsAt   timing.Time
+	// trialBackoff is for how long the next failure is followed by renewals, which last until nextTrialAt.
+	trialBackoff time.Duration
+	nextTrialAt  timing.Time
 }
 
 func (o *origin) updateShortestTrial(previous *tree) {
-	if o.parent != previous.parent || o.depth != previous.depth || o.supplier == o.parent && !o.needsShortest() {
-		o.hasFailedTrial = false
+	if o.parent != previous.parent || o.depth != previous.depth {
+		o.trialBackoff, o.nextTrialAt = 0, timing.Never
 	}
 	if previous.shortestDepth != 0 && o.shortestDepth == 0 && previous.supplier != o.supplier {
 		o.trialSupplier, o.trialEndsAt = previous.supplier, o.table.clock.Now+timing.ShortestRequestInterval
@@ -36,10 +41,13 @@ func (o *origin) updateShortestTrial(previous *tree) {
 }
 
 func (o *origin) reviewShortestTrial() {
-	switch {
+	switch now := o.table.clock.Now; {
 	case o.trialSupplier == nil:
-	case o.needsShortest() || o.table.clock.Now >= o.trialEndsAt:
-		o.shortestTrial, o.isRequestReviewDue = shortestTrial{hasFailedTrial: o.needsShortest() && o.table.DependsOnProofs()}, true
+	case o.needsShortest() && o.table.DependsOnProofs():
+		o.trialSupplier, o.nextTrialAt, o.isRequestReviewDue = nil, now+o.trialBackoff, true
+		o.trialBackoff = min(max(2*o.trialBackoff, 2*timing.ShortestDuration), maxTrialBackoff)
+	case o.needsShortest() || now >= o.trialEndsAt:
+		o.trialSupplier, o.trialBackoff, o.isRequestReviewDue = nil, 0, true
 	default:
 		o.scheduleReview(o.trialEndsAt)
 	}
@@ -55,10 +63,15 @@ func (o *origin) needsShortest() bool {
 func (o *origin) reviewHopLimit() {
 	o.reviewShortestTrial()
 	now, requestAt := o.table.clock.Now, o.table.clock.GetWaitStart(o.changedAt)+timing.StableTree
-	if o.hasFailedTrial || o.isRouteAtHopLimit() {
+	switch {
+	case slices.ContainsFunc(o.listings, (*listing).isAtHopLimit):
+		requestAt = now
+	case now < o.nextTrialAt || o.isRouteAtHopLimit():
 		requestAt = o.changedAt + timing.Hold
-	} else if !o.isTreeAtHopLimit() || len(o.table.origins) <= chain.MaxHops { // Each relay of a real path is an origin.
+	case !o.isTreeAtHopLimit() || len(o.table.origins) <= chain.MaxHops: // Each relay of a real path is an origin.
 		return
+	case o.isHopLimitUrgent():
+		requestAt = now
 	}
 	requestAt = max(requestAt, o.shortestRequestedAt+timing.ShortestRequestInterval)
 	if now >= requestAt {
@@ -66,6 +79,18 @@ func (o *origin) reviewHopLimit() {
 		requestAt = now + timing.ShortestRequestInterval
 	}
 	o.scheduleExactReview(requestAt)
+}
+
+// isHopLimitUrgent reports whether the path is too slow for a start to cross it three times, as a claim, a
+// request and another claim. A path that has never worsened is no step of a count to infinity.
+func (o *origin) isHopLimitUrgent() bool {
+	return o.getDelay() >= timing.LongPathDelay && !o.hasEverWorsened && !o.table.isShortOfCPU
+}
+
+// isAtHopLimit reports whether only paths of chain.MaxHops links deliver stamps. That shows before a failed link is detected.
+func (l *listing) isAtHopLimit() bool {
+	heardAt := l.set.GetHeardAt(chain.MaxHops)
+	return l.set.CountStamped() > 0 && l.origin.table.isFresh(heardAt) && heardAt-l.set.GetHeardAt(chain.MaxHops-1) > timing.Tick+timing.Resolution
 }
 
 // isRouteAtHopLimit ignores a detour that a relay of 0556bc2 has taken under overload. That relay shortens

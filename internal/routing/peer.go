@@ -41,7 +41,7 @@ type Peer struct {
 	isSuspended bool
 	isUnstable  bool
 	isBusy      bool
-	changedAt   timing.Time // The last suspension or resumption.
+	changedAt   timing.Time // The last suspension, resumption or late heartbeat.
 	isDraining  bool
 	// isSettled is set once a peer without leases has had the time to report its distances.
 	isSettled bool
@@ -137,6 +137,9 @@ func (p *Peer) SetSuspended(isSuspended bool) {
 		})
 	}
 }
+
+// RecordLateHeartbeat restarts the timing.StableLink of a link that has been suspended. Heavy loss need not suspend it again in that time.
+func (p *Peer) RecordLateHeartbeat() { p.changedAt = p.table.clock.Now }
 
 // Settle is called once the peer has had the time to report its distances.
 func (p *Peer) Settle() {

@@ -105,7 +105,8 @@ func (r *Route) getHeardAt() timing.Time {
 // hasFreshEvidence also requires evidence from after the last loss, unless the route is in use.
 func (r *Route) hasFreshEvidence() bool {
 	stampedAt := r.origin.getHeardAt(r.members, len(r.chain), false)
-	return r.isConnected() && !r.isProbeOverdue() && (r.table.isFresh(max(r.heardAt, stampedAt)) || r.isDelayedByOverload() || r.hasSteadyForeignLease()) &&
+	return r.isConnected() && !r.isProbeOverdue() && !r.hasEvidenceStopped() &&
+		(r.table.isFresh(max(r.heardAt, stampedAt)) || r.isDelayedByOverload() || r.hasSteadyForeignLease()) &&
 		(!r.selected.IsEmpty() || max(r.provenAt, stampedAt) >= r.origin.lostAt-driftTolerance)
 }
 
@@ -216,10 +217,13 @@ func (r *Route) reviewSelected() {
 		return
 	}
 	if r.isDoubted && r.getHeardAt() > r.doubtedAt {
-		r.isDoubted = false
+		r.isDoubted, r.isCutOff = false, false
 		o.queueExports(ClassStarts)
 	} else if r.isDoubted {
 		o.scheduleReview(now)
+	}
+	if o.hasFollowers && len(o.listings) > 0 && r.hasSelectedSilentMember() {
+		o.requestSelection()
 	}
 	r.setFollowing(!r.isStamped() || r.wasProbedRecently())
 	if r.isFollowing || len(o.routes) > 1 || r.needsRefresh() {
@@ -259,9 +263,12 @@ func (r *Route) getProvenTime() timing.Time { return max(r.provenAt, r.vouchable
 
 // updateVouchable uses only evidence that has taken no more links than the route, so that none passes the hop limit.
 func (r *Route) updateVouchable() {
-	if r.vouchableAt = r.heardAt; !r.members.IsEmpty() {
-		r.vouchableAt = max(r.heardAt, r.origin.getHeardAt(r.members, len(r.chain), true))
+	covered := r.table.copySet(r.members)
+	covered.RemoveAll(r.silent)
+	if r.vouchableAt = r.heardAt; !covered.IsEmpty() {
+		r.vouchableAt = max(r.heardAt, r.origin.getHeardAt(covered, len(r.chain), true))
 	}
+	r.table.releaseSet(covered)
 }
 
 func (o *origin) queueProofs() {

@@ -95,7 +95,7 @@ func (p *Publisher) Publish(name []byte, hopID uint64) error {
 		return err
 	}
 	switch {
-	case t.isHandingOver:
+	case t.isDraining:
 		return ErrDraining
 	case p.findPublication(name) != nil:
 		return ErrDuplicate

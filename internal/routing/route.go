@@ -25,6 +25,7 @@ type Route struct {
 	members     bitset.Set
 	selected    bitset.Set  // The members that use this route.
 	lost        bitset.Set  // The publications without a route that used this one last.
+	silent      bitset.Set  // The members that the last selection has left out because their publisher is silent.
 	selectedAt  timing.Time // Or when it was created.
 	reroutedAt  timing.Time // When an announced publication last moved to it.
 	exportCount int
@@ -36,6 +37,8 @@ type Route struct {
 	// kept behind a failed link, and would follow a count to infinity if they were sent to further peers.
 	isDoubted bool
 	doubtedAt timing.Time
+	// isCutOff is set during that time if the peer has lost its path.
+	isCutOff bool
 
 	proofState
 }
@@ -164,9 +167,15 @@ func (o *origin) selectRoutes() {
 	}
 	o.isSelectionDue = false
 	t := o.table
+	failedAt := timing.Never
 	for _, r := range o.routes {
-		if !r.selected.IsEmpty() && r.isProbeOverdue() { // It yields only to newer evidence than its own.
-			o.lostAt = max(o.lostAt, r.probingSince, r.provenAt+timing.Tick)
+		if r.selected.IsEmpty() {
+			continue
+		}
+		if failedAt = max(failedAt, r.getLatestFailureTime()); r.isProbeOverdue() { // It yields only to newer evidence than its own.
+			o.lostAt = max(o.lostAt, min(r.probingSince, r.getLatestFailureTime()), r.provenAt+timing.Tick)
+		} else if r.hasEvidenceStopped() {
+			o.lostAt = max(o.lostAt, max(r.provenAt, r.getHeardAt())+timing.Tick)
 		}
 	}
 	for _, r := range o.routes {
@@ -185,6 +194,7 @@ func (o *origin) selectRoutes() {
 		if r.isSelectable() {
 			selected.Assign(r.members)
 			selected.RemoveAll(routed)
+			r.removeSilentMembers(selected)
 			r.removeUncovered(selected)
 			r.removeHeldElsewhere(selected, held)
 		}
@@ -209,7 +219,7 @@ func (o *origin) selectRoutes() {
 		o.scheduleExactReview(o.selectionHeldUntil)
 	}
 	if !o.routed.IsSubsetOf(routed) {
-		o.lostAt = t.clock.Now
+		o.lostAt = max(o.lostAt, failedAt)
 	}
 	for _, r := range o.routes {
 		r.lost.RemoveAll(routed)
@@ -221,6 +231,15 @@ func (o *origin) selectRoutes() {
 	t.releaseSet(routed)
 	t.releaseSet(changed)
 	t.releaseSet(held)
+}
+
+// getLatestFailureTime returns the time by which a selected route has failed, if it has. Evidence from then on shows that another
+// route has survived. To require it from the detection of a silent failure would cost a further round trip of an old lease.
+func (r *Route) getLatestFailureTime() timing.Time {
+	if heardAt := max(r.provenAt, r.getHeardAt()); heardAt != timing.Never {
+		return min(r.table.clock.Now, heardAt+timing.BackupStampInterval)
+	}
+	return r.table.clock.Now
 }
 
 // getHeld returns a temporary set of the publications that keep their route because one has just moved to a peer other

@@ -58,6 +58,7 @@ type tree struct {
 	isDraining       bool // The origin is, as the parent reports.
 	isLeasedPath     bool // Every link has leases, of the path through the supplier and of the routes in use. It outlasts the loss of the path.
 	hasDetour        bool // A peer has a path that stamps do not follow.
+	hasEverWorsened  bool
 	isTreeDue        bool
 	isAwaitingStamp  bool // A better parent waits for one.
 	isAwaitingClaims bool // A live set may have members that no peer has claimed.
@@ -168,6 +169,7 @@ func (o *origin) selectParent() {
 		current = o.getPathThrough(o.parent)
 	}
 	hasWorsened := current.compareCost(o.path) > 0
+	o.hasEverWorsened = o.hasEverWorsened || hasWorsened
 	for _, r := range o.routes {
 		if hasWorsened && r.peer != nil && (r.peer == o.parent || r.peer == o.supplier) && r.peer.leases != nil && !r.selected.IsEmpty() {
 			r.isDoubted, r.doubtedAt = true, r.getHeardAt()
@@ -207,6 +209,21 @@ func (o *origin) selectParent() {
 	} else if len(o.routes) > 0 && (best == nil || o.neighbors[best.column].depth == 0) { // The path depends on the routes.
 		o.isTreeDue = true
 		o.scheduleReview(now + timing.ProbeInterval)
+	}
+}
+
+// markRoutesCutOff is called when p has lost its path, and may keep its claims. A relay without leases on the remaining
+// path can have selected such a claim. It then supplies no other, and moves only after a withdrawal.
+func (o *origin) markRoutesCutOff(p *Peer) {
+	if p.leases == nil || !o.hasDetour {
+		return
+	}
+	for _, r := range o.routes {
+		if r.peer == p && !r.selected.IsEmpty() {
+			r.isDoubted, r.isCutOff, r.doubtedAt = true, true, r.getHeardAt()
+			o.queueExports(ClassBulk)
+			o.requestReview()
+		}
 	}
 }
 

@@ -45,7 +45,6 @@ func (p *process) startDefaultDrain() {
 	table := p.core.(currentCore).Table
 	p.scheduleEvent(renewalDuration, eventDrain, &drainStep{p, func() {
 		if table.StopLocalRenewals(); table.GetStatistics().LocalCount > 0 {
-			p.recordDeferredStop()
 			table.LeaveTrees()
 		}
 	}})

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// nextHop is a relay's next hop for the name x from a time on.
+type nextHop struct {
+	since time.Duration
+	name  string
+}
+
+// listNextHops requires that schedule passes, and returns the changes of a relay's next hop before the epilogue.
+func listNextHops(t *testing.T, schedule Schedule, relay string) (changes []nextHop) {
+	t.Helper()
+	result := Run(schedule, Options{inspectProcess: func(p *process) {
+		if p.name != relay || p.simulation.now >= schedule.Trace.GetDuration() {
+			return
+		}
+		if hops, _ := findAnnounced(p.core.inspectName([]byte("x"))).getRoute(); len(hops) > 0 {
+			if name := p.simulation.getRelayName(hops[len(hops)-1]); len(changes) == 0 || changes[len(changes)-1].name != name {
+				changes = append(changes, nextHop{p.simulation.now, name})
+			}
+		}
+	}})
+	require.Empty(t, result.Violations, "seed %d", schedule.Seed)
+	require.Zero(t, result.ReleaseFalseEnds, "seed %d", schedule.Seed)
+	return changes
+}
+
+func requireFinalNextHop(t *testing.T, schedule Schedule, relay, expected string) {
+	t.Helper()
+	for schedule.Seed = range seedsPerScript {
+		changes := listNextHops(t, schedule, relay)
+		require.Greater(t, len(changes), 1, "the route has not changed with the seed %d", schedule.Seed)
+		require.Equal(t, expected, changes[len(changes)-1].name, "seed %d has the next hops %v", schedule.Seed, changes)
+	}
+}
+
+// Each outage makes the fastest path exceed the hop limit, and the second one follows the return to that path.
+func TestRouteLeavesABackupLinkAfterTwoOutagesAtTheHopLimit(t *testing.T) {
+	for _, leafBuild := range []string{"current", "release"} {
+		t.Run(leafBuild, func(t *testing.T) {
+			s := newScript("r0-r4:100 "+formatLine(18, 2)+"r8-r13:2 r4-r18:2", allV2)
+			if s.Links[0].IsBackup = true; leafBuild == "release" {
+				s.withRelease(t, 18)
+			}
+			s.publish(3000, "r0", "x").cut(6000, "r8", "r13").heal(11_000, "r8", "r13").cut(28_000, "r8", "r13").heal(33_000, "r8", "r13")
+			requireFinalNextHop(t, s.build(70_000), "r4", "r3")
+		})
+	}
+}
+
+func TestRoutesRarelyReturnToALinkWithHeavyLoss(t *testing.T) {
+	const seedCount, maxReturnCount = 100, 100
+	s := newScript("A-B:5 B-C:50 C-A:50", allV2).publish(0, "A", "x")
+	schedule, returnCount := s.addEvent(2000, newLossEvent(0, 0, 1, 0.5)).build(60_000), 0
+	for schedule.Seed = range seedCount {
+		for _, change := range listNextHops(t, schedule, "B") {
+			if change.name == "A" && change.since > 10*time.Second {
+				returnCount++
+			}
+		}
+	}
+	require.LessOrEqual(t, returnCount, maxReturnCount)
+}
