@@ -55,7 +55,7 @@ func (g *group) isExpiredLocked(now time.Time) bool {
 		return false
 	}
 	for _, w := range g.writers {
-		if now.Sub(w.downstream.catchUpTime) < gapTimeout {
+		if now.Sub(w.downstream.catchUpTime) < cacheDuration { // With little spare capacity, such writes are seconds apart.
 			return age > maxBackfillDuration
 		}
 	}
