@@ -5,9 +5,6 @@ import "time"
 const (
 	// initialMediaWindow is the media in flight on a path of unknown rate. It takes 1.1 s at 250 kbit/s.
 	initialMediaWindow = 32 << 10
-	// maxStartupGain is the growth per round trip on a long path that has shown no queue. A token bucket
-	// hides a slow path for the duration of its burst, so the queue behind one can reach that many bursts.
-	maxStartupGain = 8
 	// minMediaWindow is also the media in flight at which a drain is complete.
 	minMediaWindow = minWindow / 2
 	// A queue above maxMediaDelay starts a drain, after which the limit leaves a queue of targetMediaDelay.
@@ -69,7 +66,6 @@ type mediaWindow struct {
 	// hasReachedLimit covers the same period as delivery.
 	hasReachedLimit bool
 
-	// limitBeforeDrain is 0 if there has been no drain since the link was last without media for a validationInterval.
 	limitBeforeDrain float64
 	// lastDrainPacket is the largest packet number that was sent before the last drain ended.
 	lastDrainPacket int64
@@ -92,8 +88,6 @@ func (w *mediaWindow) handleAcknowledgedBytes(now time.Duration, byteCount float
 	case w.phase != phaseGrowing || w.limit >= 2*w.peakInFlight || w.needsDrain(roundTrip):
 	case w.limit < w.slowGrowthLimit && queueDelay > queueTolerance:
 		w.limit += byteCount * float64(mediaDelayStep) / float64(roundTrip)
-	case w.limitBeforeDrain == 0 && queueDelay <= queueTolerance:
-		w.limit += byteCount * (min(max(2, float64(w.baseRoundTrip)/float64(queueTolerance)), maxStartupGain) - 1)
 	default:
 		w.limit += byteCount
 	}
@@ -138,9 +132,6 @@ func (w *mediaWindow) startPhase(now time.Duration, phase mediaPhase) {
 func (w *mediaWindow) validateLimit(now time.Duration) {
 	if now-w.validationTime >= validationInterval {
 		w.limit = min(w.limit, max(initialMediaWindow, 2*w.peakInFlight))
-		if w.peakInFlight == 0 {
-			w.limitBeforeDrain = 0
-		}
 		w.peakInFlight, w.validationTime = w.bytesInFlight, now
 	}
 	if !w.hasReachedLimit {

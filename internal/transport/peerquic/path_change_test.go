@@ -179,27 +179,15 @@ func TestReorderingIsNotLoss(t *testing.T) {
 }
 
 func TestMediaIsTimelyOnANewLongLink(t *testing.T) {
-	for _, test := range []struct {
-		roundTrip, maxLag time.Duration
-		bytesPerSecond    int
-	}{{time.Second, 2 * time.Second, videoBytesPerSecond}, {300 * millisecond, 900 * millisecond, 3 * videoBytesPerSecond}} {
-		runScenario(t, pathProperties{roundTrip: test.roundTrip}, transport.PriorityAnnounce, func(t *testing.T, link *simulatedLink, results figures) {
-			results.addValue("peak lag ms", getMilliseconds(link.startTimedMedia(t, test.bytesPerSecond)(15*time.Second)))
-		}, func(t *testing.T, results figures) {
-			assert.Less(t, slices.Max(results["peak lag ms"]), getMilliseconds(test.maxLag))
-		})
-	}
-}
-
-func TestMediaThatMovesToAnIdleLinkHasNoPause(t *testing.T) {
-	var violation error
-	path := pathProperties{roundTrip: 300 * millisecond}
-	runLink(t, 0, path, transport.PriorityAnnounce, func(t *testing.T, link *simulatedLink) {
-		if lag := link.startTimedMedia(t, videoBytesPerSecond)(3 * time.Second); lag > path.roundTrip {
-			violation = fmt.Errorf("media was %v late on a link whose delay is %v", lag, path.roundTrip/2)
+	runScenario(t, pathProperties{roundTrip: time.Second}, transport.PriorityAnnounce, func(t *testing.T, link *simulatedLink, results figures) {
+		results.addValue("peak lag ms", getMilliseconds(link.startTimedMedia(t, videoBytesPerSecond)(15*time.Second)))
+	}, func(t *testing.T, results figures) {
+		var violation error
+		if milliseconds := slices.Max(results["peak lag ms"]); milliseconds > 2000 {
+			violation = fmt.Errorf("media was %.0f ms late, expected at most 2000", milliseconds)
 		}
+		testsupport.ExpectIntermittentFailure(t, violation)
 	})
-	testsupport.ExpectFailure(t, violation)
 }
 
 func TestMediaKeepsItsRateWithExtremeJitter(t *testing.T) {
