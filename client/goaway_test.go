@@ -56,3 +56,25 @@ func TestWatchKeepsATakeoverThatTheNextRelayHasYetToSee(t *testing.T) {
 		assert.Empty(t, events.takeItems())
 	})
 }
+
+func TestRetiringSessionGetsEndsButNoNewStarts(t *testing.T) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		require.NoError(t, relay.client.Publish(nil, "old"))
+		stream, err := relay.session.OpenStream(t.Context())
+		require.NoError(t, err)
+		relay.send(stream, v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{}))
+		previous := *relay
+		relay.start()
+		previous.sendGoaway()
+		advanceTime(dialTimeout + time.Second)
+		require.NoError(t, relay.client.Publish(nil, "new"))
+		advanceTime(time.Second)
+		relay.client.Unpublish("new", "old")
+		for _, isActive := range []bool{true, false} {
+			message, err := v1.ReadMessage(stream, v1.ParseAnnounce)
+			require.NoError(t, err)
+			assert.Equal(t, "old", string(message.Suffix))
+			assert.Equal(t, isActive, message.Active)
+		}
+	})
+}

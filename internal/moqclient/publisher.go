@@ -40,6 +40,7 @@ type publication struct {
 
 // announcer is the state of one announce stream.
 type announcer struct {
+	session   *Session
 	prefix    string
 	hasChange chan struct{}
 	// changedNames lists the keys of announcedNumbers in order of their first change, and names that have been sent ahead of their turn.
@@ -170,7 +171,7 @@ func (a *announcer) notifyWriterLocked() {
 
 // serveAnnouncements returns when the relay cancels the request or the session ends.
 func (p *Publisher) serveAnnouncements(session *Session, stream transport.Stream, prefix string) {
-	a := &announcer{prefix: prefix, hasChange: make(chan struct{}, 1), announcedNumbers: map[string]uint64{}}
+	a := &announcer{session: session, prefix: prefix, hasChange: make(chan struct{}, 1), announcedNumbers: map[string]uint64{}}
 	p.mutex.Lock()
 	p.announcers[a] = struct{}{}
 	if session.announcer == nil {
@@ -232,11 +233,11 @@ func (p *Publisher) appendChangeLocked(batch []byte, a *announcer, name string) 
 	}
 	delete(a.announcedNumbers, name)
 	suffix, _ := v1.CutPrefix(name, a.prefix)
-	if announcedNumber != 0 {
+	if a.session.announcesLocked(announcedNumber) {
 		batch = v1.AppendAnnounce(batch, false, []byte(suffix), nil)
 		delete(a.activeNumbers, name)
 	}
-	if p.publications[name].number != 0 {
+	if a.session.announcesLocked(p.publications[name].number) {
 		batch = v1.AppendAnnounce(batch, true, []byte(suffix), p.hops)
 		if a.activeCount++; a.activeNumbers != nil {
 			a.activeNumbers[name] = a.activeCount

@@ -34,6 +34,8 @@ type Session struct {
 
 	announcer    *announcer // That of the relay's first request. It is guarded by the Publisher's mutex.
 	firstRefusal atomic.Pointer[v1.Refusal]
+	// firstWithheldNumber is 0 until WithholdNewPublications. It is guarded by the Publisher's mutex.
+	firstWithheldNumber uint64
 
 	goaway      chan struct{}
 	goawayOnce  sync.Once
@@ -69,6 +71,17 @@ func (s *Session) Close() { s.transport.Close(transport.CodeCancelled, "") }
 // GetGoaway returns a channel that is closed when the relay asks the client to move to another.
 // The URL in the request is ignored, so that credentials go only to addresses that the caller chose.
 func (s *Session) GetGoaway() <-chan struct{} { return s.goaway }
+
+// WithholdNewPublications keeps the publications that start from now on out of this session.
+func (s *Session) WithholdNewPublications() {
+	s.publisher.mutex.Lock()
+	defer s.publisher.mutex.Unlock()
+	s.firstWithheldNumber = s.publisher.lastPublication + 1
+}
+
+func (s *Session) announcesLocked(publicationNumber uint64) bool {
+	return publicationNumber != 0 && (s.firstWithheldNumber == 0 || publicationNumber < s.firstWithheldNumber)
+}
 
 // GetMediaSession returns the session as an upstream for a forward.Route.
 func (s *Session) GetMediaSession() *forward.Session { return s.media }

@@ -37,7 +37,7 @@ func TestReadAnnouncementsAllocatesNothingPerMessage(t *testing.T) {
 func TestSlowAnnounceStreamGetsOnlyTheLatestState(t *testing.T) {
 	publisher := NewPublisher()
 	require.NoError(t, publisher.Publish(nil, "replaced", "ended"))
-	stream := &announcer{hasChange: make(chan struct{}, 1), announcedNumbers: map[string]uint64{}}
+	stream := &announcer{session: &Session{}, hasChange: make(chan struct{}, 1), announcedNumbers: map[string]uint64{}}
 	publisher.announcers[stream] = struct{}{}
 	for range 100 {
 		publisher.Unpublish("replaced", "ended", "transient")

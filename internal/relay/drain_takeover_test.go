@@ -22,3 +22,17 @@ func TestShortDrainWaitsForClientsAndRoutesAtTheSameTime(t *testing.T) {
 	require.NoError(t, draining.Drain())
 	assert.Less(t, time.Since(startTime), config.DefaultDrainTimeout+timing.HandoverIdleTimeout+timing.Tick)
 }
+
+func TestPublisherThatStaysCanStartANameDuringTheClientsTimeOfADrain(t *testing.T) {
+	t.Parallel()
+	draining, edge := startRelay(t, "draining", withDrainTimeout(config.DefaultDrainTimeout)), startRelay(t, "edge")
+	linkPath(t, draining, edge)
+	publisher, observer := draining.publishNames("", "first"), edge.observeAll()
+	observer.waitForActiveCount(1)
+	result := make(chan error, 1)
+	go func() { result <- draining.Drain() }()
+	time.Sleep(config.DefaultDrainTimeout / 4)
+	require.NoError(t, publisher.Publish(nil, "second"))
+	observer.waitForActiveCount(2)
+	require.NoError(t, <-result)
+}
