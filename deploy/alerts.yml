@@ -79,7 +79,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses broadcasts because its routing table is full"
       - alert: RoutingTableNearlyFull
-        expr: relaymesh_table_free_capacity < 0.2 * relaymesh_max_broadcasts
+        # Earlier builds lack the first series.
+        expr: >-
+          (relaymesh_table_free_capacity or relaymesh_max_broadcasts - relaymesh_table_records + relaymesh_tombstones)
+          < 0.2 * relaymesh_max_broadcasts
         for: 5m
         labels: {severity: warning}
         annotations:

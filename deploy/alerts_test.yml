@@ -134,6 +134,9 @@ tests:
       - {series: 'relaymesh_table_records{instance="b"}', values: 158x9}
       - {series: 'relaymesh_tombstones{instance="b"}', values: 0x9}
       - {series: 'relaymesh_table_free_capacity{instance="b"}', values: 21x9}
+      - {series: 'relaymesh_table_records{instance="old"}', values: 81x9}
+      - {series: 'relaymesh_tombstones{instance="old"}', values: 0x9}
+      - {series: 'relaymesh_max_broadcasts{instance="old"}', values: 100x9}
       - {series: 'relaymesh_max_broadcasts{instance="b"}', values: 100x9}
     alert_rule_test:
       - alertname: RoutingTableNearlyFull
@@ -141,6 +144,8 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "a uses more than 80% of max-broadcasts"}
+          - exp_labels: {instance: old, severity: warning}
+            exp_annotations: {summary: "old uses more than 80% of max-broadcasts"}
   - interval: 1m
     input_series:
       - {series: 'relaymesh_client_refusals_total{instance="a",reason="max-client-sessions"}', values: 0+1x15}

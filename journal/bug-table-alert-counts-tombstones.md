@@ -5,4 +5,4 @@
 - **Cause:** The rule counted ended publications and standbys, and the limit does not.
 - **Fix:** The rule reads the free capacity that the table itself computes. Subtracting the ended publications, the first fix, missed the standbys.
 - **Test:** `promtool test rules deploy/alerts_test.yml`, `TestFreeCapacityOmitsStandbys`.
-- **Cost:** One more metric. The alert does not cover relays of earlier builds.
+- **Cost:** One more metric. At relays of earlier builds the rule still counts standbys, as their limit does.
