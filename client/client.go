@@ -212,7 +212,7 @@ func (c *Client) reconnectSession(lost *moqclient.Session) (transport.Session, e
 	c.logger.Warn("connection lost, reconnecting", "error", cause)
 	c.addresses.recordSessionEnd(cause)
 	var hasAnyRefused, hasPreviousRefused atomic.Bool
-	previous, startTime := c.addresses.current, time.Now()
+	previous, startTime := c.addresses.accepting, c.addresses.acceptedUntil
 	next, err := c.addresses.raceAddresses(c.ctx, dialPolicy{
 		needsAcceptance: hasErrorCode(cause, transport.CodeUnauthorized) || hasErrorCode(cause, transport.CodeLimitExceeded),
 		isRetryable: func(address *relayAddress, err error) bool {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,7 +25,7 @@ func newDialer(address string, options clientquic.DialOptions) dialer {
 	return func(ctx context.Context) (transport.Session, error) {
 		options := options
 		if session := previous.Load(); session != nil && hasErrorCode(context.Cause((*session).Context()), transport.CodeLimitExceeded) {
-			options.RefusedAddress, _ = netip.ParseAddrPort((*session).GetRemoteAddress().String()) // It is a UDP address.
+			options.WaitForAcceptance = waitForAcceptance
 		}
 		session, err := clientquic.Dial(ctx, address, options)
 		if err == nil {
@@ -41,6 +40,9 @@ func newDialer(address string, options clientquic.DialOptions) dialer {
 type addressList struct {
 	addresses []*relayAddress
 	current   *relayAddress // Of the latest session.
+	// accepting is that of the last session that ended without a refusal of the credentials, at acceptedUntil.
+	accepting     *relayAddress
+	acceptedUntil time.Time
 }
 
 type relayAddress struct {
@@ -98,6 +100,9 @@ func (l *addressList) resetDelays() {
 
 func (l *addressList) recordSessionEnd(cause error) {
 	a := l.current
+	if !hasErrorCode(cause, transport.CodeUnauthorized) {
+		l.accepting, l.acceptedUntil = a, time.Now()
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if hasErrorCode(cause, transport.CodeClosed) {

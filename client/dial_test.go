@@ -83,7 +83,9 @@ func TestRefusalOfAFallbackStopsTheClientOnlyIfItsOwnRelayStaysAway(t *testing.T
 					return transporttest.NewLink(t, transporttest.Options{}).Dialer, nil
 				},
 				func(context.Context) (transport.Session, error) {
-					return nil, &transport.Error{Code: transport.CodeUnauthorized, IsSession: true, IsRemote: true}
+					link := transporttest.NewLink(t, transporttest.Options{})
+					link.Listener.Close(transport.CodeUnauthorized, "raw QUIC refuses after the handshake")
+					return link.Dialer, nil
 				},
 			}, nil)
 			require.NoError(t, err)

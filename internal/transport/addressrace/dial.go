@@ -22,15 +22,14 @@ const (
 
 // Dial resolves hostPort and returns the first successful result of dial, or the errors of all addresses. Addresses that
 // the name gains meanwhile are dialed too, and failed ones again while another is pending.
-// If the name has refusedAddress, the attempts begin with the address after it.
 // dial must return once its context is done. Further successful results go to discard.
 func Dial[Result any](
-	ctx context.Context, hostPort string, refusedAddress netip.AddrPort, dial func(context.Context, netip.AddrPort) (Result, error), discard func(Result),
+	ctx context.Context, hostPort string, dial func(context.Context, netip.AddrPort) (Result, error), discard func(Result),
 ) (Result, error) {
 	if address, err := netip.ParseAddrPort(hostPort); err == nil {
 		return dial(ctx, netip.AddrPortFrom(address.Addr().Unmap(), address.Port()))
 	}
-	return raceAddresses(ctx, refusedAddress, func(ctx context.Context) ([]netip.AddrPort, error) { return resolveForDial(ctx, hostPort) }, dial, discard)
+	return raceAddresses(ctx, func(ctx context.Context) ([]netip.AddrPort, error) { return resolveForDial(ctx, hostPort) }, dial, discard)
 }
 
 // DialTargets is Dial for a fixed list, which must not be empty. It dials each target once.
@@ -55,14 +54,12 @@ func interleaveFamilies(addresses []netip.AddrPort) (result []netip.AddrPort) {
 }
 
 func raceAddresses[Result any](
-	ctx context.Context, refusedAddress netip.AddrPort, resolve func(context.Context) ([]netip.AddrPort, error),
+	ctx context.Context, resolve func(context.Context) ([]netip.AddrPort, error),
 	dial func(context.Context, netip.AddrPort) (Result, error), discard func(Result),
 ) (Result, error) {
 	return raceTargets(ctx, time.Tick(resolutionInterval), func(ctx context.Context) ([]netip.AddrPort, error) {
 		addresses, err := resolve(ctx)
-		addresses = interleaveFamilies(addresses)
-		firstIndex := slices.Index(addresses, refusedAddress) + 1
-		return slices.Concat(addresses[firstIndex:], addresses[:firstIndex]), err
+		return interleaveFamilies(addresses), err
 	}, dial, discard)
 }
 

@@ -73,7 +73,7 @@ func TestRaceReachesTheWorkingAddressWithinASecond(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 				defer cancel()
 				startTime, discarded := time.Now(), make(chan int, len(addresses))
-				index, err := raceAddresses(ctx, netip.AddrPort{}, func(context.Context) ([]netip.AddrPort, error) {
+				index, err := raceAddresses(ctx, func(context.Context) ([]netip.AddrPort, error) {
 					if time.Since(startTime) < time.Second {
 						return addresses[:len(addresses)-testCase.laterCount], nil
 					}

@@ -25,7 +25,7 @@ func TestDialOutlastsALostQueryAndAFailedDNSServer(t *testing.T) {
 	dialHost := func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 		defer cancel()
-		_, err := Dial(ctx, "relay.test.:1", netip.AddrPort{}, func(ctx context.Context, _ netip.AddrPort) (bool, error) { return true, ctx.Err() }, func(bool) {})
+		_, err := Dial(ctx, "relay.test.:1", func(ctx context.Context, _ netip.AddrPort) (bool, error) { return true, ctx.Err() }, func(bool) {})
 		return err
 	}
 	isSilent.Store(true)

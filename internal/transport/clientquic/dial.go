@@ -66,8 +66,8 @@ type DialOptions struct {
 	KeepAlivePeriod time.Duration
 	// IdleTimeout ends a session that has received no packet for that long.
 	IdleTimeout time.Duration
-	// RefusedAddress is dialed last if the host name has several addresses.
-	RefusedAddress netip.AddrPort
+	// WaitForAcceptance, if set, returns the relay's refusal of a session. The other addresses of the host name are dialed meanwhile.
+	WaitForAcceptance func(ctx context.Context, session transport.Session) error
 }
 
 // ParseAddress validates a relay address: HOST:PORT or moql://HOST:PORT for raw
@@ -105,8 +105,11 @@ func Dial(ctx context.Context, address string, options DialOptions) (transport.S
 		session transport.Session
 		refusal error
 	}
-	first, err := addressrace.Dial(ctx, target.Host, options.RefusedAddress, func(ctx context.Context, address netip.AddrPort) (answer, error) {
+	first, err := addressrace.Dial(ctx, target.Host, func(ctx context.Context, address netip.AddrPort) (answer, error) {
 		session, err := dialSession(ctx, target, address, options)
+		if err == nil && options.WaitForAcceptance != nil {
+			err = options.WaitForAcceptance(ctx, session)
+		}
 		if refusal, isRefusal := errors.AsType[*transport.Error](err); isRefusal && refusal.Code == transport.CodeUnauthorized {
 			return answer{refusal: err}, nil // It need not wait for a silent address.
 		}

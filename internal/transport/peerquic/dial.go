@@ -27,7 +27,7 @@ func IsOwnAddress(err error) bool {
 // its addresses in parallel, and fails after 5 s without an answer. In TLS 1.3 the peer checks this relay's
 // certificate after Dial has returned; if it refuses, the session ends with that cause.
 func (e *Endpoint) Dial(ctx context.Context, address string) (transport.PeerSession, error) {
-	s, err := addressrace.Dial(ctx, address, netip.AddrPort{}, e.dialAddress, func(s *session) {
+	s, err := addressrace.Dial(ctx, address, e.dialAddress, func(s *session) {
 		s.Close(transport.CodeDuplicate, "another address answered first")
 	})
 	if err != nil {
