@@ -36,10 +36,13 @@ type pingRound struct {
 	skippedTickCount               int
 	adjustedAt, tickedAt, polledAt timing.Time
 	lateTicks                      uint8 // One bit per tick, the latest lowest.
+
+	probePacer
+	probeShedder
 }
 
 func (p *pingRound) adjustPeriod(now timing.Time, clientCount int) {
-	isLate := now-p.tickedAt > timing.Tick+timing.Resolution
+	isLate := now-p.tickedAt > timing.Tick+timing.Resolution || p.probeBudget > 0
 	for range min(max((now-p.tickedAt)/timing.Tick, 1), 8) { // The missed ticks count too.
 		if p.lateTicks <<= 1; isLate {
 			p.lateTicks |= 1
@@ -67,19 +70,25 @@ type clientEvidence struct {
 
 func (r *Relay) pingPublishersLocked() {
 	p, now, clientCount := &r.pings, r.node.Table.GetTime(), len(r.publishingClients)
+	probeLimit := p.updateProbeLimit(now, now-p.tickedAt, p.probeBudget > 0, clientCount)
 	p.adjustPeriod(now, clientCount)
 	r.node.Table.SetPingDelay(time.Duration(p.skippedTickCount) * timing.Tick)
 	for c := range r.publishingClients {
 		c.pollPingLocked()
 	}
 	if len(p.dueClients) == 0 {
+		p.startRound(now)
 		if p.dueClients = slices.Collect(maps.Keys(r.publishingClients)); p.skippedTickCount > 0 {
 			slices.SortFunc(p.dueClients, func(a, b *client) int { return cmp.Compare(a.evidence.latestAt.Load(), b.evidence.latestAt.Load()) })
 		}
 	}
-	probeCount := min(len(p.dueClients), clientCount/(p.skippedTickCount+1)+1)
-	p.unansweredClients, p.dueClients = p.dueClients[:probeCount], p.dueClients[probeCount:]
-	for _, c := range p.unansweredClients {
+	p.startProbeBatches(now, min(len(p.dueClients), probeLimit, clientCount/(p.skippedTickCount+1)+1))
+}
+
+func (p *pingRound) sendProbes(now timing.Time, probeCount int) {
+	batch := p.dueClients[:probeCount]
+	p.dueClients, p.unansweredClients, p.probeBudget = p.dueClients[probeCount:], append(p.unansweredClients, batch...), p.probeBudget-probeCount
+	for _, c := range batch {
 		// The transport repeats a probe whose answer is overdue. A late relay adds none, since that answer may wait in its socket.
 		isPending := p.skippedTickCount > 0 && c.evidence.probedAt >= c.evidence.answeredAt && now-c.evidence.probedAt < timing.FreshAge
 		if c.countBroadcastsLocked() > 0 && !isPending {

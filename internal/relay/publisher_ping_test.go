@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,6 +50,7 @@ func newPingFixture(t *testing.T) *pingFixture {
 func (f *pingFixture) runTicks(tickCount int) {
 	for range tickCount {
 		f.client.relay.pingPublishersLocked()
+		f.client.relay.pings.sendProbeBatch(f.mesh.Now+batchInterval, func() processLoad { return processLoad{freeSlotCount: math.MaxInt} })
 		time.Sleep(timing.Tick)
 		f.mesh.AdvanceTime(timing.Tick - nodetest.Step)
 		f.client.relay.pollPingsLocked(f.mesh.Now)

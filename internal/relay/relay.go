@@ -223,7 +223,8 @@ func (r *Relay) runRound() (next time.Time) {
 	now := r.lockAndAdvance()
 	defer r.mutex.Unlock()
 	r.pollPingsLocked(now)
-	return r.clock.ConvertToTime(r.node.Run())
+	dueAt := r.node.Run()
+	return r.clock.ConvertToTime(min(dueAt, r.pings.sendProbeBatch(r.clock.ReadElapsed(), readProcessLoad)))
 }
 
 // handleTickLocked is all of the relay's periodic work, so that it costs one wake-up.

@@ -63,5 +63,5 @@ func (b *cpuBudget) hasSpareCPU(sessionCount int) bool {
 
 func newProcessSampler() func() cpuSample {
 	var monitor cpuload.Monitor
-	return func() cpuSample { return cpuSample{time.Now(), readCPUTime(), monitor.IsShortOfCPU()} }
+	return func() cpuSample { return cpuSample{time.Now(), cpuload.ReadCPUTime(), monitor.IsShortOfCPU()} }
 }

@@ -1,13 +1,14 @@
 //go:build unix
 
-package clientlisten
+package cpuload
 
 import (
 	"syscall"
 	"time"
 )
 
-func readCPUTime() time.Duration {
+// ReadCPUTime returns the CPU time that the process has used.
+func ReadCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -1,0 +1,56 @@
+package relay
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
+
+func (f *pingFixture) setClientCount(clientCount int) {
+	for r := f.client.relay; len(r.publishingClients) < clientCount; {
+		r.publishingClients[&client{endpoint: endpoint{relay: r}, clientSession: f, publisher: f.client.publisher}] = struct{}{}
+	}
+}
+
+func TestRelayThatCannotKeepItsLeasesStopsProbingUntilItsTicksAreTimely(t *testing.T) {
+	for clientCount, isShed := range map[int]bool{200: false, 400: true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newPingFixture(t)
+			f.setClientCount(clientCount)
+			for range 12 { // The run queue has no room for a second batch.
+				f.mesh.AdvanceTime(2 * timing.Tick)
+				f.probeCount = 0
+				f.client.relay.pingPublishersLocked()
+			}
+			require.Equal(t, isShed, f.probeCount == 0)
+			f.runTicks(16)
+			require.GreaterOrEqual(t, f.probeCount, clientCount)
+		})
+	}
+}
+
+func TestProbesWaitForRoomInTheRunQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount = 400
+		f := newPingFixture(t)
+		r, now := f.client.relay, f.mesh.Now
+		f.setClientCount(clientCount)
+		countBatchProbes := func(load processLoad) int {
+			now, f.probeCount = now+batchInterval, 0
+			r.pings.sendProbeBatch(now, func() processLoad { return load })
+			return f.probeCount
+		}
+		f.probeCount = 0
+		r.pingPublishersLocked()
+		require.Equal(t, maxRunnablePerCore, f.probeCount)
+		require.Zero(t, countBatchProbes(processLoad{time.Second, -100}))
+		require.Equal(t, 5, countBatchProbes(processLoad{time.Second, 5}))
+		require.Equal(t, 20, countBatchProbes(processLoad{time.Second + 20*cpuTimePerProbe, -100}), "other work does not displace the probes")
+		require.Equal(t, clientCount-maxRunnablePerCore-25, countBatchProbes(processLoad{2 * time.Second, clientCount}))
+		require.Equal(t, timing.Infinity, r.pings.sendProbeBatch(now, nil))
+	})
+}
