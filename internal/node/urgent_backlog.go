@@ -15,6 +15,8 @@ const (
 	expiryLeadTime = time.Second
 	// maxYieldDuration bounds the delay of a quantum of bulk work, because a slow subscriber can always have queued ends.
 	maxYieldDuration = time.Second
+	// starvationDelay of one round endangers ends and stamps, so bulk work then pauses for as long as that round was late.
+	starvationDelay = 200 * time.Millisecond
 	// An end waits for the scheduler minWakeUpCount times: for its round, for the previous write and for its own.
 	minWakeUpCount = 3
 	// endsPerWakeUp fit into the ten packets that quic-go's pacer allows at once.
@@ -25,15 +27,19 @@ const (
 
 // endPriority is the state of yieldToEnds.
 type endPriority struct {
-	isExpiryNear bool             // As of the last tick.
-	lateUntil    timing.Time      // The pause itself ends the lateness, so that counts for maxYieldDuration.
-	bulkWorkAt   timing.Time      // When bulk work last had its turn.
-	tickDelays   [8]time.Duration // By how much the latest ticks were late, the latest first.
+	isExpiryNear  bool             // As of the last tick.
+	lateUntil     timing.Time      // The pause itself ends the lateness, so that counts for maxYieldDuration.
+	deferredUntil timing.Time      // See DeferBulkWork.
+	bulkWorkAt    timing.Time      // When bulk work last had its turn.
+	tickDelays    [8]time.Duration // By how much the latest ticks were late, the latest first.
 	// schedulingDelay is the longest of tickDelays, but at most twice the second longest, since one alone may be a pause.
 	schedulingDelay time.Duration
 	// peakDelay is the decaying maximum of schedulingDelay. It predicts the delay once all relays of the host end a table together.
 	peakDelay time.Duration
 }
+
+// GetSchedulingDelay returns by how much recent ticks were late. A single pause does not count.
+func (n *Node) GetSchedulingDelay() time.Duration { return n.endPriority.schedulingDelay }
 
 // IsScheduledLate reports whether the relay's goroutines have recently had to wait for a processor.
 func (n *Node) IsScheduledLate() bool {
@@ -57,13 +63,21 @@ func (n *Node) prepareForExpiry(tickDelay time.Duration) {
 	n.Table.SetExpiryLead(min(deliveryTime.Truncate(timing.Tick), timing.MaxExpiryLead))
 }
 
+// DeferBulkWork leaves the CPU time of a late relay to its other goroutines. Bulk work keeps one turn per maxYieldDuration.
+func (n *Node) DeferBulkWork(duration time.Duration) {
+	n.endPriority.deferredUntil = max(n.endPriority.deferredUntil, n.clock.Now+duration)
+}
+
 // yieldToEnds extends the pause of bulk work.
 func (n *Node) yieldToEnds() {
 	now, e := n.clock.Now, &n.endPriority
 	if n.pacer.lateness > targetLateness {
 		e.lateUntil = now + maxYieldDuration
 	}
-	hasUrgentEnds := now < e.lateUntil && (e.isExpiryNear || n.Announcer.HasEndBacklog())
+	if delay := now - n.pacer.dueAt; delay > starvationDelay && e.schedulingDelay > targetLateness {
+		n.DeferBulkWork(min(delay, maxYieldDuration))
+	}
+	hasUrgentEnds := now < e.lateUntil && (now < e.deferredUntil || e.isExpiryNear || n.Announcer.HasEndBacklog())
 	if hasUrgentEnds {
 		n.Table.DeferSweeps(now + maxYieldDuration)
 	}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -15,6 +16,12 @@ const (
 	// of the heap is then streams and goroutine stacks, and frequent collections delay proofs. See journal/subscriptions.md.
 	forwardingCollectionPercent = 200
 	largeTrackCount             = 512
+
+	// starvedCollectionPercent applies for starvedCollectionDuration after a scheduling delay of starvedSchedulingDelay.
+	// One collection takes 10 to 50 ms of CPU time, which delays the ends and stamps of such a relay by seconds.
+	starvedCollectionPercent  = 400
+	starvedSchedulingDelay    = 50 * time.Millisecond
+	starvedCollectionDuration = 5 * time.Second
 
 	// busyTickBytes is the announce traffic of one tick that is more than ordinary churn.
 	busyTickBytes = 64 << 10
@@ -43,14 +50,37 @@ func (r *Relay) manageMemoryLocked(now time.Duration) {
 	switch trackCount := r.forwarder.CountTracks() + arrivalCount; {
 	case !r.hasManyTracks && trackCount >= largeTrackCount && !r.forwarder.IsMemoryScarce():
 		r.hasManyTracks = true
-		setCollectionPercent(forwardingCollectionPercent)
 	case r.hasManyTracks && (trackCount < largeTrackCount/2 || r.forwarder.IsMemoryScarce()):
 		r.hasManyTracks = false
-		setCollectionPercent(garbageCollectionPercent)
+	}
+	if percent, hasChanged := r.collectionTarget.updatePercent(now, r.node.GetSchedulingDelay(), r.hasManyTracks, r.forwarder.IsMemoryScarce); hasChanged {
+		setCollectionPercent(percent)
 	}
 	if hasHerdEnded && r.forwarder.CountTracks() < largeTrackCount {
 		go releaseMemory()
 	}
+}
+
+// collectionTarget selects the value for debug.SetGCPercent.
+type collectionTarget struct {
+	percent      int // Zero until the first update.
+	starvedUntil time.Duration
+}
+
+func (c *collectionTarget) updatePercent(now, schedulingDelay time.Duration, hasManyTracks bool, isMemoryScarce func() bool) (percent int, hasChanged bool) {
+	if schedulingDelay >= starvedSchedulingDelay {
+		c.starvedUntil = now + starvedCollectionDuration
+	}
+	previous := cmp.Or(c.percent, garbageCollectionPercent)
+	switch {
+	case now < c.starvedUntil && !isMemoryScarce():
+		c.percent = starvedCollectionPercent
+	case hasManyTracks:
+		c.percent = forwardingCollectionPercent
+	default:
+		c.percent = garbageCollectionPercent
+	}
+	return c.percent, c.percent != previous
 }
 
 // herdDetector finds the end of a burst of new sessions, whose handshakes leave more garbage than the sessions keep.

@@ -60,8 +60,9 @@ func (p *pingRound) adjustPeriod(now timing.Time, clientCount int) {
 type clientEvidence struct {
 	latestAt atomic.Int64
 	// While hasBacklog is set, the ends in the backlog may precede any evidence after drainedAt.
-	hasBacklog atomic.Bool
-	drainedAt  atomic.Int64
+	hasBacklog    atomic.Bool
+	drainedAt     atomic.Int64
+	isBacklogLong atomic.Bool // The last Read returned at least minLongBacklogBytes.
 	// hasUnappliedInput is hasBacklog, but stays set while the announce rate delays the next read.
 	hasUnappliedInput atomic.Bool
 
@@ -111,6 +112,9 @@ func (c *client) pollPingLocked() bool {
 	if c.publisher == nil {
 		return true
 	}
+	if c.evidence.hasBacklog.Load() && c.evidence.isBacklogLong.Load() { // The client's leases wait for its reader.
+		c.relay.node.DeferBulkWork(timing.Tick)
+	}
 	pinger := c.clientSession.GetPinger()
 	aliveAt, deliveredAt := c.relay.clock.ConvertToElapsed(pinger.PollAliveTime()), c.relay.clock.ConvertToElapsed(pinger.GetDeliveredTime())
 	if c.evidence.hasUnappliedInput.Load() {
@@ -129,6 +133,9 @@ func (c *client) pollPingLocked() bool {
 	return c.evidence.answeredAt-aliveAt < timing.Tick
 }
 
+// minLongBacklogBytes are about 100 announcements.
+const minLongBacklogBytes = 8 << 10
+
 // backlogReader records whether a client has announcements that have arrived and are not applied yet.
 // The caller applies the result of one Read before the next.
 type backlogReader struct {
@@ -143,6 +150,7 @@ func (b *backlogReader) Read(buffer []byte) (int, error) {
 	b.evidence.hasUnappliedInput.Store(false)
 	byteCount, err := b.stream.Read(buffer)
 	b.evidence.hasUnappliedInput.Store(true)
+	b.evidence.isBacklogLong.Store(byteCount >= minLongBacklogBytes)
 	if b.evidence.hasBacklog.Store(true); byteCount < len(buffer) {
 		b.drainedAt = b.evidence.latestAt.Load()
 	}

@@ -88,6 +88,7 @@ type Relay struct {
 	closedLinkSuspensions uint64
 	tickBytes             int // Announce bytes of peers and publishers since the last tick.
 	herdDetector          herdDetector
+	collectionTarget      collectionTarget
 	hasManyTracks         bool
 	health                health
 	isSynchronized        bool
