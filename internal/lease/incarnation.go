@@ -20,14 +20,17 @@ func (t *Table) endPredecessors() {
 		switch stampedAt, isNew := s.getNewestStamp(), t.clock.Now-s.createdAt < timing.RestartGrace; {
 		case isNew && (stampedAt == timing.Never || t.local.stampedCount > 0):
 			return false // Its first stamp is due, or the final version would overtake the claims of the publishers that have returned.
-		case t.clock.StartedAt-stampedAt >= timing.SilentPublisherAge && t.clock.Now-stampedAt < timing.Lease:
-			return false // A drain stops the stamps that early, and leaves its publishers the rest of the lease.
+		case t.hasPredecessorDrained && t.clock.Now-stampedAt < timing.Lease:
+			return false // A drain leaves its publishers the rest of the lease.
 		case !s.hasRunSince(t.clock.StartedAt):
 			s.applyFinalVersion()
 		}
 		return true
 	})
 }
+
+// HandlePredecessorDrain records a peer's report that this relay's previous process has drained.
+func (t *Table) HandlePredecessorDrain() { t.hasPredecessorDrained = true }
 
 // hasRunSince reports whether the set's process is known to have run at or after a time. Peers offer only leased sets.
 func (s *Set) hasRunSince(since timing.Time) bool {

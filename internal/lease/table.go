@@ -49,8 +49,9 @@ type Table struct {
 	isDraining   bool
 	isOverloaded bool
 	// predecessors are the sets of this relay's other processes that endPredecessors has not examined yet.
-	predecessors    []*Set
-	isLocalSetEnded bool
+	predecessors          []*Set
+	hasPredecessorDrained bool
+	isLocalSetEnded       bool
 	// recentEndCount counts the ends since TakeEndCount.
 	recentEndCount int
 	tickCount      int

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
 func TestPublisherTakesOverWithoutAGapAfterADrainAndARestart(t *testing.T) {
@@ -54,4 +55,17 @@ func TestRelayThatHasLeftTheTreesRenewsTransitLeasesUntilItsHandover(t *testing.
 	m.Relays[1].Table.LeaveTrees()
 	m.AdvanceTime(1500 * time.Millisecond)
 	require.Less(t, m.Now-m.Relays[2].FindAnnounced("x").GetHeardAt(), time.Second)
+}
+
+func TestRestartLongAfterACrashEndsThePreviousBroadcastsBeforeTheirLease(t *testing.T) {
+	m := nodetest.NewPath(t, 2, false)
+	origin, edge := m.Relays[0], m.Relays[1]
+	origin.Publish("x")
+	m.AdvanceTime(time.Second)
+	origin.GetEndpoint(edge).Disconnect()
+	m.AdvanceTime(2500 * time.Millisecond)
+	origin.Restart()
+	m.AddLink(0, 1, false)
+	m.AdvanceTime(timing.RestartGrace + 2*timing.Tick)
+	require.Nil(t, edge.FindAnnounced("x"))
 }

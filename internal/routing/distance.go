@@ -47,6 +47,9 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 	if o == nil {
 		return
 	}
+	if o.isLocal() && distance.IsDraining && !o.isDraining {
+		t.Leases.HandlePredecessorDrain()
+	}
 	o.handleHint(distance)
 	if distance.NeedsShortest {
 		o.applyShortestRequest(t.clock.Now - distance.RequestAge)
@@ -132,6 +135,9 @@ func (p *Peer) TakeDistances(distances []control.Distance) []control.Distance {
 	for _, o := range p.dueDistances {
 		n := &o.neighbors[p.column]
 		distance := control.Distance{OriginID: o.id, IsChild: o.parent == p, IsDraining: o.isDraining, NeedsClaims: n.isAsked}
+		if p.isDrainReportDue && o.id == p.config.ID {
+			distance.IsDraining, p.isDrainReportDue = true, false
+		}
 		if o.isExportable() {
 			distance.Cost, distance.Depth = o.getReportedCost(), o.getReportedDepth(p)
 		}

@@ -43,6 +43,8 @@ type Peer struct {
 	isBusy      bool
 	changedAt   timing.Time // The last suspension, resumption or late heartbeat.
 	isDraining  bool
+	// isDrainReportDue is set until a peer that has restarted is told of its predecessor's drain, whose flag its own distance clears.
+	isDrainReportDue bool
 	// isSettled is set once a peer without leases has had the time to report its distances.
 	isSettled bool
 
@@ -75,6 +77,7 @@ func (t *Table) AddPeer(config PeerConfig, leases *lease.Peer, roundTrip time.Du
 	}
 	t.forEachOrigin(func(o *origin) {
 		o.neighbors[p.column].isRequestDue = true
+		p.isDrainReportDue = p.isDrainReportDue || o.id == config.ID && o.isDraining
 		p.queueDistance(o, true)
 		if o.isRequestedBy(p) {
 			p.queueOrigin(o, ClassStarts)
