@@ -34,6 +34,8 @@ const (
 type Peer struct {
 	table *Table
 	wake  func()
+	// RelayID identifies the peer. The caller of AddPeer sets it.
+	RelayID uint64
 
 	views           []view // By this relay's index of the set.
 	dueSets         []*Set
@@ -115,7 +117,7 @@ func (p *Peer) appendSet(output []byte, s *Set, dating Dating) []byte {
 	needsStamp := !v.isBound || v.isStampDue
 	v.isDue, v.isStampDue = false, false
 	isBehind := v.version < s.version && p.table.isForwarded(s)
-	if !s.isLeased() && (!isBehind || v.version == 0 && s.version != finalVersion) {
+	if !s.isLeased() && (!isBehind || v.version == 0 && s.version != finalVersion) || p.mayBeReplacedBy(s) {
 		return output
 	}
 	if !v.isBound {
@@ -249,7 +251,9 @@ func (p *Peer) readBinding(r *field.Reader) {
 	for uint64(len(p.boundKeys)) <= index {
 		p.boundKeys, p.boundSets = append(p.boundKeys, setKey{}), append(p.boundSets, 0)
 	}
-	p.boundKeys[index], p.boundSets[index] = key, 0
+	if p.boundKeys[index], p.boundSets[index] = key, 0; index == 0 {
+		p.QueueAllSets(false) // See mayBeReplacedBy.
+	}
 	if version == finalVersion && p.table.setsByKey[key] == nil {
 		return // The flood of a final version ends where the set is unknown.
 	}

@@ -135,6 +135,7 @@ func (l *Link) addPeer(capabilities uint64) {
 	wakeControl := func() { l.queueTask(TaskWriteControl) }
 	if capabilities&control.CapabilityLeases != 0 {
 		l.leases = l.table.Leases.AddPeer(wakeControl)
+		l.leases.RelayID = l.config.PeerID
 		l.leases.QueueAllSets(false)
 	}
 	l.peer = l.table.AddPeer(routing.PeerConfig{

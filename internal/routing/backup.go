@@ -12,6 +12,7 @@ import (
 // due. A link with heavy loss can delay both for seconds, and a silent one is noticed too late for a start.
 func (o *origin) reviewBackups() {
 	t, now := o.table, o.table.clock.Now
+	o.reviewFailback()
 	isUnclaimed, isFresh := o.findUnclaimedMembers()
 	if isUnclaimed && !o.hasDroppedClaims {
 		o.awaitClaims()

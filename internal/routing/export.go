@@ -130,7 +130,8 @@ func (o *origin) isRequestedBy(p *Peer) bool {
 	if p.leases != nil || p.config.IsExternal {
 		return n.needsClaims
 	}
-	return n.needsClaims || n.isChild || o.needsShortest() || n.depth == 0 && p.isSettled && !p.isDraining && o.table.drainingCount == 0
+	return n.needsClaims || n.isChild || o.needsShortest() || o.getFailbackState(p) == failbackRestored ||
+		n.depth == 0 && p.isSettled && !p.isDraining && o.table.drainingCount == 0
 }
 
 func (p *Peer) queueOrigin(o *origin, class Class) {
@@ -302,7 +303,7 @@ func (x *exporter) getAllowed() bitset.Set {
 	t, o := x.table, x.origin
 	allowed := o.getOffers(x.Peer)
 	switch isRequested := o.isRequestedBy(x.Peer); {
-	case t.hasWithdrawn || !o.isExportable():
+	case t.hasWithdrawn || !o.isExportable() || o.getFailbackState(x.Peer) == failbackWithdrawn:
 		allowed.Clear()
 	case isRequested && !t.isDraining:
 		allowed.Assign(o.routed)

@@ -52,6 +52,7 @@ type tree struct {
 
 	shortestRequestedAt timing.Time
 	shortestTrial
+	failback
 	changedAt        timing.Time // The last change of depth.
 	improvementDueAt timing.Time
 
@@ -126,6 +127,9 @@ func (o *origin) reviewTree() {
 	o.selectParent()
 	o.selectSupplier()
 	o.updateShortestTrial(&previous)
+	if o.supplier != previous.supplier || o.depth != previous.depth {
+		o.resetFailback()
+	}
 	if o.parent != nil {
 		o.setDraining(o.neighbors[o.parent.column].isDraining)
 	}

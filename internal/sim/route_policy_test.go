@@ -40,6 +40,18 @@ func requireFinalNextHop(t *testing.T, schedule Schedule, relay, expected string
 	}
 }
 
+// While r1 restarts, the release at r2 moves to the claim that has crossed the backup link. It leaves that only for one with fewer hops.
+func TestRouteLeavesABackupLinkBesideTheRelease(t *testing.T) {
+	for links, expected := range map[string]string{
+		"r0-r3:100 r0-r1:5 r1-r2:5 r2-r3:5":                    "r2",
+		"r0-r3:100 r0-r1:80 r1-r4:80 r4-r2:80 r2-r5:5 r5-r3:5": "r5",
+	} {
+		s := newScript(links, allV2).withRelease(t, 2)
+		s.Links[0].IsBackup = true
+		requireFinalNextHop(t, s.publish(2000, "r0", "x").stop(6000, "r1").start(12_000, "r1").build(40_000), "r3", expected)
+	}
+}
+
 // Each outage makes the fastest path exceed the hop limit, and the second one follows the return to that path.
 func TestRouteLeavesABackupLinkAfterTwoOutagesAtTheHopLimit(t *testing.T) {
 	for _, leafBuild := range []string{"current", "release"} {
