@@ -241,7 +241,7 @@ func (t *track) evictGroupsLocked(now time.Time) {
 		subscription.dropExpiredGroupsLocked(now)
 	}
 	for len(c.groups) > 1 && !c.groups[0].isPending &&
-		(c.byteCount > maxTrackBytes || len(c.groups) > maxTrackGroupCount || c.groups[0].isExpiredLocked(now)) {
+		(c.byteCount > maxTrackBytes || len(c.groups) > maxTrackGroupCount || t.isLiveLocked() && c.groups[0].isExpiredLocked(now)) {
 		t.evictOldestGroupLocked()
 	}
 	c.expiryTime = c.groups[0].activityTime.Add(cacheDuration)
