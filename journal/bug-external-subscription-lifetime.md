@@ -2,8 +2,12 @@
 
 - **Found by** an independent model tester of the connectors (the late producer), and by the model that fixed its finds, with that tester's random faults (the lost frames).
 - **How it showed:** Behind a transit `moq-relay`, a producer stopped 16 s after its last viewer had left. With the publisher at `moq-relay`,
-  a cut of that relay's link lost 10 or 11 frames, about 0.5 s. Each of the six gaps that were examined coincided with a stop and a start of the producer.
-- **Cause:** `moq-relay` ends its upstream subscription in the same way whenever its last subscriber is gone. A relaymesh origin keeps the track for 15 s, so a failover loses nothing.
-  A publisher at `moq-relay` stops, and no relay has the frames that it wrote meanwhile.
-- **Attempts:** None. Either side can trade one symptom for the other, but nothing on the wire tells the two cases apart.
+  a cut of that relay's link lost 10 or 11 frames, about 0.5 s.
+- **Cause:** `moq-relay` ends its upstream subscription by the same code whenever its last subscriber is gone (`ServeEnd::Idle` in `lite/subscriber.rs` of `moq-net` 0.3.18).
+  A relaymesh origin keeps the track for 15 s, so a failover loses nothing. A publisher at `moq-relay` stopped, and no relay had the frames that it wrote meanwhile.
+- **Fixed for the Go package:** It keeps a track for 5 s after such a reset, and the new route resumes it.
+  `TestFailoverBesideAnExternalRelayLosesNoGroupOfTheGoPackage` loses 10 groups without that.
+- **Other publishers:** Their frames exist nowhere else. The mesh cannot subscribe on the other route earlier, because it learns of the cut from the same idle timeout
+  that makes `moq-relay` unsubscribe. Only receiving every track on two routes at all times would prevent it, which was not tried.
+- **Failed attempt for the late producer:** The origin took the reset for a departure. The producer then stopped in time, but `TestFailoverBehindAnExternalRelayLosesNoGroup` lost 49 groups, which is worse.
 - **Tests:** `TestProducerStopsAfterItsLastViewerBehindAnExternalRelay` and `TestFailoverBesideAForeignOriginLosesNoGroup` in `interop/moqrelay`, which are expected to fail.

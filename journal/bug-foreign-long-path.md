@@ -8,4 +8,6 @@
 - **Test:** `TestForeignNameStartsAtTheEndOfALongPath`.
 - **Cost:** On a path of 1.2 s, which is beyond the limit, the name restarted once in 70 s.
 - **Still open:** The lease has about 1 s to spare on such a path. With 1% loss, one of three runs of 70 s had a false end, and behind two links of 470 ms the start took 3.18 s.
-  The 1.35 s cannot go, because `moq-relay` offers a vanished publisher until its idle timeout. `TestForeignNameOutlastsAShortCutOfALongPath` is expected to fail.
+  `TestForeignNameOutlastsAShortCutOfALongPath` is expected to fail.
+- **Failed attempt:** Without the 1.35 s, that test had no false end in three runs, but a vanished publisher ended after 6.05 s in `TestForeignBroadcastEndsWhenItsPublisherFallsSilent`.
+  `moq-relay` offers such a publisher for 1.5 s, and a relay behind a cut cannot tell whether its last confirmation was one of those. A timely end takes precedence.

@@ -6,4 +6,4 @@
 - **Fix:** A name that ends and returns on the same chain within its lease gets a higher ID, which every adjacent relay derives or adopts. This replaces the statement that such a publisher causes no restart: its groups begin at 0 again, so its tracks cannot continue. A final end was ruled out, because Go clients remember an ended ID for longer than relays do.
 - **Failed attempt:** The ID first rose after the lease too. Links could disagree on that, and `TestBroadcastOfForeignOrigin` got no frames after the second start in one of two runs. `TestForeignNameThatReturnsAfterItsLeaseKeepsThePublisherID` covers it.
 - **Test:** `TestForeignPublisherThatStartsANameAgainCausesOneRestart`, with `TestForeignNameThatReturnsOnAnotherRouteCausesNoRestart` as its control.
-- **Cost:** The new start took 1.5 to 3 s. An external relay does not splice the mesh's route of such a name with a direct one.
+- **Cost:** An external relay does not splice the mesh's route of such a name with a direct one.

@@ -1,10 +1,13 @@
 package relay_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestForeignNameThatRestartsWithinItsLeaseStartsInTime(t *testing.T) {
@@ -42,4 +45,22 @@ func TestFramesOfARestartedForeignNameDoNotContinueItsSubscriptions(t *testing.T
 	for _, frame := range receiver.getFrames() {
 		assert.Equal(t, "first", string(frame.Payload))
 	}
+}
+
+func TestGroupsThatOvertakeAForeignRestartAreNotForwarded(t *testing.T) {
+	t.Parallel()
+	route := newForeignRoute("first")
+	f := newExternalFixture(t, route)
+	receiver := f.subscribeVideo("x")
+	receiver.waitForFrames("first")
+	f.external.applyChange(func() { route.label = "second" })
+	time.Sleep(300 * time.Millisecond) // The announcements wait for their retransmission.
+	f.external.setRoute("x", nil)
+	f.external.setRoute("x", route)
+	_ = receiver.waitForEnd()
+	var violation error
+	if frames := receiver.getFrames(); string(frames[len(frames)-1].Payload) == "second" {
+		violation = errors.New("the subscription to the first publication got frames of the second")
+	}
+	testsupport.ExpectIntermittentFailure(t, violation)
 }

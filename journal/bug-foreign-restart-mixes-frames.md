@@ -1,0 +1,11 @@
+# A name that restarted at moq-relay delivered its new frames under the old ID
+
+- **Found by** an independent model tester of the clients, with the unmodified `moq-relay` 0.17.10.
+- **How it showed:** A Go publisher published a name again without a pause. In 30 of 30 restarts its new catalog arrived under the old publication ID.
+- **Cause:** The first hop is unchanged, so `moq-relay` takes the restart for a change of route and continues its subscriptions from the new source (`source_closed` in `model/front.rs` of `moq-net` 0.3.18).
+- **Fix:** The announcement of the restart ends the relay's subscriptions to that name. Each group of a foreign publication waits 10 ms for such an announcement.
+- **Failed attempt:** Without the wait, 0 to 7 of 30 restarts still mixed frames in five runs: a publisher on the host of `moq-relay` answers so fast that both arrive together. With it, none did in five runs.
+- **Test:** `TestFramesOfARestartedForeignNameDoNotContinueItsSubscriptions`.
+- **Cost:** 10 ms at the start of each such group.
+- **Still open:** If the announcement's packet is lost, the groups that overtake it pass as the old publication's. A group names no publication and QUIC does not order streams, so no wait is always long enough.
+  `TestGroupsThatOvertakeAForeignRestartAreNotForwarded` is expected to fail.
