@@ -29,6 +29,7 @@ type PacketLog struct {
 	packetCount        uint64
 	nextNumber, ackEnd int64
 	delivery           liveness.Delivery
+	firstAckTime       time.Time // Since takeFirstAckTime.
 }
 
 type packetLogKey struct{}
@@ -55,6 +56,9 @@ func (l *PacketLog) RecordPacket(packet ReceivedPacket) (needsAcknowledgement bo
 		l.delivery.OutputLossTime, needsAcknowledgement = time.Now(), true
 	}
 	l.packetCount, l.nextNumber, l.ackEnd = l.packetCount+1, max(l.nextNumber, packet.Number+1), max(l.ackEnd, packet.AckEnd)
+	if packet.AckEnd > 0 && l.firstAckTime.IsZero() {
+		l.firstAckTime = time.Now()
+	}
 	if packet.HasStreamData {
 		l.delivery.DataPacketCount++
 		if l.delivery.IsLastDataPacketFull = packet.ByteCount >= minFullPacketBytes; !l.delivery.IsLastDataPacketFull {
@@ -62,6 +66,13 @@ func (l *PacketLog) RecordPacket(packet ReceivedPacket) (needsAcknowledgement bo
 		}
 	}
 	return needsAcknowledgement && l.isProbed.Load()
+}
+
+func (l *PacketLog) takeFirstAckTime() (ackTime time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	ackTime, l.firstAckTime = l.firstAckTime, time.Time{}
+	return ackTime
 }
 
 func (l *PacketLog) getSummary() (packetCount uint64, delivery liveness.Delivery) {

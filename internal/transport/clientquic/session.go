@@ -46,6 +46,9 @@ func (c *connection) initializeConnection(conn *quic.Conn, sendDatagram func(pay
 	c.sendDatagram = sendDatagram
 	c.packetLog = GetPacketLog(conn.Context())
 	c.Pinger = liveness.Pinger{SessionContext: c.ctx, SendProbe: c.sendProbe, GetMeasurement: c.getMeasurement}
+	if c.packetLog != nil {
+		c.TakeFirstAckTime = c.packetLog.takeFirstAckTime
+	}
 }
 
 func (c *connection) countConsumedBytes(byteCount int) { c.consumedBytes.Add(int64(byteCount)) }

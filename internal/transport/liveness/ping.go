@@ -40,9 +40,12 @@ type Pinger struct {
 	// SendProbe sends something whose acknowledgement yields a sample. Neither it nor GetMeasurement may block.
 	SendProbe      func()
 	GetMeasurement func() Measurement
+	// TakeFirstAckTime, if not nil, returns when the first acknowledgement since its last call was read, or the zero time.
+	TakeFirstAckTime func() time.Time
 
-	mutex    sync.Mutex // Guards the fields below.
-	previous Measurement
+	mutex          sync.Mutex // Guards the fields below.
+	previous       Measurement
+	minQueuedCount int64 // Of all polls.
 	// pollTime is the time of previous. Input that previous lacks was read at readTime or later.
 	pollTime, readTime time.Time
 	// backlogTime is the latest time at which the input may have had a backlog, and inputTime the last poll that found input.
@@ -62,9 +65,10 @@ type Pinger struct {
 func (p *Pinger) PollAliveTime() time.Time {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now, current, previousAnswerTime := time.Now(), p.GetMeasurement(), p.answerTime
-	if current.SampleID != p.previous.SampleID && !p.readTime.IsZero() {
-		if answerTime := p.readTime.Add(-current.LatestRoundTrip); answerTime.After(p.answerTime) {
+	now, ackTime := time.Now(), p.takeEarliestAckTime()
+	current, previousAnswerTime := p.GetMeasurement(), p.answerTime
+	if current.SampleID != p.previous.SampleID && !ackTime.IsZero() {
+		if answerTime := ackTime.Add(-current.LatestRoundTrip); answerTime.After(p.answerTime) {
 			p.answerTime = answerTime
 			p.raiseAliveTime(answerTime)
 		}
@@ -82,8 +86,23 @@ func (p *Pinger) PollAliveTime() time.Time {
 	if p.readTime = now; current.QueuedCount > p.previous.QueuedCount {
 		p.readTime = p.pollTime
 	}
+	if p.pollTime.IsZero() || current.QueuedCount < p.minQueuedCount {
+		p.minQueuedCount = current.QueuedCount
+	}
 	p.previous, p.pollTime = current, now
 	return p.aliveTime
+}
+
+// takeEarliestAckTime returns a lower bound for the reading of the next sample. A sample includes a stall of this
+// process, so dating it by the poll before that stall would subtract the stall twice.
+func (p *Pinger) takeEarliestAckTime() time.Time {
+	if p.TakeFirstAckTime != nil {
+		hadQueuedInput := p.pollTime.IsZero() || p.previous.QueuedCount > p.minQueuedCount
+		if ackTime := p.TakeFirstAckTime(); !ackTime.IsZero() && !hadQueuedInput {
+			return ackTime
+		}
+	}
+	return p.readTime
 }
 
 func (p *Pinger) raiseAliveTime(aliveTime time.Time) {

@@ -135,3 +135,22 @@ func TestStarvedPollReturnsTheStartOfAnEarlierRoundTrip(t *testing.T) {
 		})
 	}
 }
+
+func TestStallIsSubtractedFromASampleOnlyOnce(t *testing.T) {
+	for _, hasQueuedInput := range []bool{false, true} {
+		runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
+			const stallDuration = 800 * time.Millisecond
+			if time.Sleep(100 * time.Millisecond); hasQueuedInput {
+				c.measurement.QueuedCount++
+			}
+			expectedTime, probeTime := c.PollAliveTime(), time.Now()
+			if !hasQueuedInput { // Otherwise the sample may be from the queued packet.
+				expectedTime = probeTime
+			}
+			c.TakeFirstAckTime = func() time.Time { return probeTime.Add(stallDuration) }
+			c.scheduleInput(stallDuration, stallDuration)
+			time.Sleep(stallDuration + time.Millisecond)
+			require.Equal(t, expectedTime, c.PollAliveTime())
+		})
+	}
+}
