@@ -31,7 +31,7 @@ func (l *Link) readAnnounce() (int, error) {
 		return 0, fmt.Errorf("announce stream: %w", err)
 	}
 	if (byteCount >= quantumBytes || l.table.HasSpentClaimBudget()) && byteCount < len(data) {
-		l.queueTask(TaskReadAnnounce)
+		l.HandleAnnounceReadable()
 	}
 	l.config.Transport.DiscardAnnounce(byteCount)
 	l.consumedOffset += uint64(byteCount)
@@ -65,6 +65,9 @@ func (l *Link) writeAnnounce(class routing.Class) int {
 	if l.isBlocked = credit <= 0; l.isBlocked || l.getWindowCredit(class) <= 0 {
 		return 0
 	}
+	if l.isDeferred(class) {
+		credit = min(credit, l.getWindowCredit(class))
+	}
 	output, needsBarrier := l.translator.AppendUpdates(l.buffers.output[:0], class, min(credit, quantumBytes))
 	if l.buffers.output = output; len(output) > 0 {
 		l.config.Transport.SendAnnounce(output)
@@ -77,6 +80,15 @@ func (l *Link) writeAnnounce(class routing.Class) int {
 		l.queueTask(TaskWriteAnnounce + Task(class))
 	}
 	return len(output)
+}
+
+// WriteRepairs gives a link with repairs a further turn of routing.ClassStarts, and returns the bytes that it has sent.
+func (l *Link) WriteRepairs() (byteCount int) {
+	if l.HasRepairs() {
+		byteCount = l.writeAnnounce(routing.ClassStarts)
+		l.statistics.SentBytes += uint64(byteCount)
+	}
+	return byteCount
 }
 
 // HasOutput reports whether updates are waiting to be sent to a peer that responds.
@@ -96,5 +108,5 @@ func (l *Link) HasOutput() bool {
 // The last report of a peer that has fallen silent does not count, since it would keep this relay from seeking another route.
 func (l *Link) IsPeerBusy() bool {
 	return !l.isSuspended && l.clock.Now-l.heartbeatAt < timing.AcknowledgementTimeout-timing.Tick &&
-		(l.isPeerOverloaded || l.expectedOffset > l.consumedOffset+baseWindowBytes/2)
+		(l.isPeerOverloaded || l.isConfirmationOverdue() || l.expectedOffset > l.consumedOffset+baseWindowBytes/2)
 }

@@ -132,6 +132,7 @@ func (l *Link) handleFrame(frame *control.Frame) error {
 			l.peer.HandleProof(proof)
 		} else if len(l.heldProofs) < maxHeldProofs {
 			l.heldProofs = append(l.heldProofs, heldProof{proof, frame.BarrierOffset})
+			l.queueBarrierInput()
 		}
 	}
 	for _, subscription := range frame.Subscriptions {
@@ -160,10 +161,15 @@ func (l *Link) handleClockSample(sentAt timing.Time) {
 	}
 }
 
-// IsBlockingProofs reports whether proofs wait for announce input or output.
-func (l *Link) IsBlockingProofs() bool {
-	return !l.isClosed && !l.isSuspended && (len(l.heldProofs) > 0 || l.peer != nil && l.peer.HasWithheldProofs())
+// IsBlockingLeases reports whether leases of the peer wait for announce output.
+func (l *Link) IsBlockingLeases() bool {
+	return l.HasRepairs() || l.isUsable() && l.peer.HasWithheldProofs()
 }
+
+// HasRepairs reports whether the peer waits for claims that replace a route which it has lost.
+func (l *Link) HasRepairs() bool { return l.isUsable() && l.peer.HasRepairs() }
+
+func (l *Link) isUsable() bool { return !l.isClosed && !l.isSuspended && l.peer != nil }
 
 // releaseProofs applies the proofs whose barrier has been consumed.
 func (l *Link) releaseProofs() {

@@ -76,6 +76,7 @@ type Task uint8
 // Values of Task. The announce output has one for each routing.Class.
 const (
 	TaskReadControl Task = iota
+	TaskReadBarrier      // The announce input for which received proofs wait.
 	TaskReadAnnounce
 	TaskWriteAnnounce
 	TaskWriteControl = TaskWriteAnnounce + Task(routing.ClassCount)
@@ -199,7 +200,16 @@ func (l *Link) queueTask(task Task) {
 func (l *Link) HandleControlReadable() { l.queueTask(TaskReadControl) }
 
 // HandleAnnounceReadable is called when announce bytes have arrived.
-func (l *Link) HandleAnnounceReadable() { l.queueTask(TaskReadAnnounce) }
+func (l *Link) HandleAnnounceReadable() {
+	l.queueTask(TaskReadAnnounce)
+	l.queueBarrierInput()
+}
+
+func (l *Link) queueBarrierInput() {
+	if len(l.heldProofs) > 0 && l.table.DependsOnProofs() {
+		l.queueTask(TaskReadBarrier)
+	}
+}
 
 // RunTask does one quantum of a task, queues it again if more remains, and returns the bytes that it has handled.
 func (l *Link) RunTask(task Task) (byteCount int) {
@@ -211,7 +221,7 @@ func (l *Link) RunTask(task Task) (byteCount int) {
 	case task == TaskWriteControl:
 		byteCount = l.writeControl()
 	case l.peer == nil:
-	case task == TaskReadAnnounce:
+	case task == TaskReadBarrier || task == TaskReadAnnounce:
 		byteCount, err = l.readAnnounce()
 	default:
 		byteCount = l.writeAnnounce(routing.Class(task - TaskWriteAnnounce))
@@ -234,6 +244,7 @@ func (l *Link) Tick() {
 	}
 	l.updateSuspension()
 	l.requestHeartbeat()
+	l.reviewWindow()
 	age, roundTrip := l.clock.Now-l.negotiatedAt, l.config.Transport.GetMinRoundTrip()
 	switch {
 	case l.isSuspended && l.clock.Now-l.suspendedAt >= timing.CloseTimeout:

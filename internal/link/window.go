@@ -15,6 +15,8 @@ const (
 	// It is at least minWindowBytes, or the bytes that elicit a confirmation, plus a round trip at minWindowBytesPerSecond.
 	minWindowBytes          = 32 << 10
 	minWindowBytesPerSecond = 256 << 10
+	// deferredWindowBytes replaces the window of bulk work while the relay defers claims. It still carries ordinary churn.
+	deferredWindowBytes = 1 << 10
 	// windowGain is the ratio of the window to the recently confirmed bytes, and so its growth per round trip.
 	windowGain = 2
 )
@@ -27,8 +29,11 @@ type window struct {
 	// recentBytes is the sum of the confirmed bytes, which decays within a round trip plus half a tick.
 	recentBytes float64
 	confirmedAt timing.Time
-	// limitedUntil is one timing.Lease after the peer's last report of overload.
+	// limitedUntil is one timing.Lease after the last sign of the peer's overload.
 	limitedUntil timing.Time
+	// timedOffset had been produced at the tick timedAt. The next offset is timed once the peer has confirmed it.
+	timedOffset uint64
+	timedAt     timing.Time
 }
 
 func (l *Link) getRecentBytes() float64 {
@@ -37,7 +42,7 @@ func (l *Link) getRecentBytes() float64 {
 }
 
 func (l *Link) handleConfirmation(consumedOffset uint64, isPeerOverloaded bool) {
-	if isPeerOverloaded || l.leases == nil && l.scheduler.IsOverloaded() { // 0556bc2 reports no overload, but shares this relay's load.
+	if isPeerOverloaded {
 		l.limitedUntil = l.clock.Now + timing.Lease
 	}
 	if confirmedOffset := min(consumedOffset, l.producedOffset); confirmedOffset > l.confirmedOffset {
@@ -47,14 +52,48 @@ func (l *Link) handleConfirmation(consumedOffset uint64, isPeerOverloaded bool) 
 	}
 }
 
+// reviewWindow runs at each tick. A peer of 0556bc2 reports no overload, so its late heartbeats and confirmations stand for that.
+func (l *Link) reviewWindow() {
+	if l.confirmedOffset >= l.timedOffset {
+		l.timedOffset, l.timedAt = l.producedOffset, l.clock.Now
+	}
+	if l.isConfirmationOverdue() {
+		l.limitedUntil = l.clock.Now + timing.Lease
+	} else if l.leases == nil {
+		l.limitedUntil = max(l.limitedUntil, l.extendedUntil)
+	}
+	if l.table.DependsOnProofs() { // This tick may end a deferral.
+		l.HandleWritable()
+	}
+}
+
+// isConfirmationOverdue reports whether a peer of 0556bc2 has sent heartbeats without applying
+// the timed output, for longer than its retransmission after two losses would take.
+func (l *Link) isConfirmationOverdue() bool {
+	return l.leases == nil && l.confirmedOffset < l.timedOffset && l.heartbeatAt-l.timedAt > 2*timing.Tick+3*l.config.Transport.GetMinRoundTrip()
+}
+
+// isDeferred reports whether class waits for this relay's late proofs.
+func (l *Link) isDeferred(class routing.Class) bool {
+	return l.table.IsDeferringClaims() && class != routing.ClassEnds && (class != routing.ClassStarts || !l.IsBlockingLeases())
+}
+
 // getWindowCredit gives each more urgent class a larger window, so that it passes a backlog. Claims follow the peer's
 // rate if it is overloaded. Where leases depend on proofs they always do, since one burst can outlast a lease.
-// That excludes a peer of 0556bc2, which ends a name whose new claim takes 2.5 s.
+// Repairs never do, because a peer of 0556bc2 ends a name whose new claim takes 2.5 s.
 func (l *Link) getWindowCredit(class routing.Class) int {
 	roundTripSeconds := l.config.Transport.GetMinRoundTrip().Seconds()
-	windowBytes := (baseWindowBytes + int(maxWindowBytesPerSecond*roundTripSeconds)) * windowQuarters[class] / 4
-	if class != routing.ClassEnds && (l.clock.Now < l.limitedUntil || l.leases != nil && l.table.DependsOnProofs()) {
-		minBytes := max(minWindowBytes, l.getConfirmationBytes()) + int(minWindowBytesPerSecond*roundTripSeconds)
+	pathBytes := int(maxWindowBytesPerSecond * roundTripSeconds)
+	windowBytes, isLimited := (baseWindowBytes+pathBytes)*windowQuarters[class]/4, l.clock.Now < l.limitedUntil
+	switch {
+	case class == routing.ClassEnds || class == routing.ClassStarts && l.HasRepairs():
+	case l.isDeferred(class):
+		windowBytes = deferredWindowBytes * windowQuarters[class] / 4
+	case isLimited || l.table.DependsOnProofs():
+		if isLimited || l.leases != nil { // Otherwise a long link starts with a full path, as it does in 0556bc2.
+			pathBytes = int(minWindowBytesPerSecond * roundTripSeconds)
+		}
+		minBytes := max(minWindowBytes, l.getConfirmationBytes()) + pathBytes
 		reservedBytes := quantumBytes * int(routing.ClassBulk-class)
 		windowBytes = min(windowBytes, max(minBytes, int(windowGain*l.getRecentBytes()))+reservedBytes)
 	}

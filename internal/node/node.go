@@ -118,9 +118,10 @@ func (n *Node) Run() (next timing.Time) {
 	n.Table.ApplyLiveSets()
 	n.applyTimeouts()
 	n.yieldToEnds()
-	if now < n.pacer.pausedUntil && n.Table.DependsOnProofs() && slices.ContainsFunc(n.links, (*link.Link).IsBlockingProofs) {
+	if now < n.pacer.pausedUntil && n.Table.DependsOnProofs() && slices.ContainsFunc(n.links, (*link.Link).IsBlockingLeases) {
 		n.pacer.pausedUntil = now // Without stamps, leases wait for the bulk work.
 	}
+	n.runLeaseTasks(link.TaskReadBarrier)
 	isPaused, bulkBytes := now < n.pacer.pausedUntil, 0
 	if !isPaused {
 		bulkBytes = n.Table.ReleaseReviews(roundBytes/reviewBytes)*reviewBytes + n.runTasks(link.TaskReadAnnounce, roundBytes)
@@ -129,7 +130,7 @@ func (n *Node) Run() (next timing.Time) {
 	if n.endCount += n.Table.Leases.TakeEndCount(); n.endCount >= stormEndCount {
 		n.flushAt = min(n.flushAt, now+timing.StormFlushDelay)
 	}
-	n.runTasks(taskWriteEnds, roundOutputBytes)
+	n.runLeaseTasks(taskWriteEnds)
 	if !isPaused {
 		outputBytes := n.writeClaims()
 		n.pacer.recordBulkWork(now, bulkBytes+outputBytes*roundBytes/roundOutputBytes, len(n.links))
@@ -147,10 +148,23 @@ func (n *Node) Run() (next timing.Time) {
 	return next
 }
 
-// writeClaims gives one link one turn while ends are left over, since proofs wait for those.
+// runLeaseTasks runs announce work for which proofs wait. Its limit grows with the waiting links, like the other
+// urgent work of a round. A fixed one would leave it almost none of the CPU time of a starved gateway.
+func (n *Node) runLeaseTasks(task link.Task) {
+	n.runTasks(task, max(roundOutputBytes, len(n.tasks[task])*roundBytes))
+}
+
+func (n *Node) hasLeaseTasks() bool {
+	return len(n.tasks[link.TaskReadBarrier])+len(n.tasks[taskWriteEnds]) > 0
+}
+
+// writeClaims gives each link with repairs a turn. Beyond that, only one link gets one while proofs wait for other work.
 func (n *Node) writeClaims() (byteCount int) {
-	if len(n.tasks[taskWriteEnds]) > 0 {
-		return n.runTasks(taskWriteStarts, 1)
+	for _, l := range n.tasks[taskWriteStarts] {
+		byteCount += l.WriteRepairs()
+	}
+	if n.hasLeaseTasks() {
+		return byteCount + n.runTasks(taskWriteStarts, 1)
 	}
 	for task := taskWriteStarts; task <= taskWriteBulk; task++ {
 		byteCount += n.runTasks(task, max(roundOutputBytes-byteCount, 1))
@@ -169,7 +183,7 @@ func (n *Node) forwardLeases() {
 }
 
 func (n *Node) hasUrgentWork() bool {
-	return n.Table.NeedsReview() || len(n.tasks[link.TaskReadControl])+len(n.tasks[taskWriteEnds])+len(n.tasks[link.TaskWriteControl]) > 0
+	return n.Table.NeedsReview() || n.hasLeaseTasks() || len(n.tasks[link.TaskReadControl])+len(n.tasks[link.TaskWriteControl]) > 0
 }
 
 func (n *Node) hasBulkWork() bool {
@@ -182,7 +196,7 @@ func (n *Node) runTasks(task link.Task, limit int) (byteCount int) {
 	queue := &n.tasks[task]
 	servedCount := 0
 	for turnCount := len(*queue); servedCount < len(*queue) && (byteCount < limit || limit == 0 && servedCount < turnCount); servedCount++ {
-		if task == link.TaskReadAnnounce && n.Table.HasSpentClaimBudget() {
+		if (task == link.TaskReadBarrier || task == link.TaskReadAnnounce) && n.Table.HasSpentClaimBudget() {
 			break
 		}
 		byteCount += (*queue)[servedCount].RunTask(task)

@@ -83,7 +83,7 @@ func (n *Node) yieldToEnds() {
 	}
 	switch {
 	case now < n.pacer.pausedUntil:
-	case hasUrgentEnds && now-e.bulkWorkAt < maxYieldDuration:
+	case hasUrgentEnds && now-e.bulkWorkAt < maxYieldDuration && !n.Table.DependsOnProofs(): // Without stamps, announce input renews leases.
 		n.pacer.pausedUntil = now + timing.Resolution
 	default:
 		e.bulkWorkAt = now

@@ -12,6 +12,7 @@ type neighbor struct {
 	exports []*export
 	// barrierOffset follows the last message of the announce stream that took a claim back.
 	barrierOffset uint64
+	repairUntil   timing.Time // See requestRepair.
 
 	// As the peer reports them.
 	path
@@ -60,7 +61,7 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 	}
 	n, wasRequested := &o.neighbors[p.column], o.isRequestedBy(p)
 	reported := path{distance.Cost, distance.Depth}
-	hasNewPath := reported != n.path
+	hasNewPath, needsRepair := reported != n.path, p.reportsLostRoute(o, distance)
 	if distance.ShortestDepth != n.shortestDepth || distance.IsChild != n.isChild || distance.IsDraining != n.isDraining || distance.LacksLeases != n.lacksLeases {
 		o.queueTreeReview()
 	}
@@ -88,8 +89,12 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 	if isRequested := o.isRequestedBy(p); isRequested && !wasRequested {
 		n.hasNames = distance.HasNames
 		p.queueOrigin(o, ClassStarts)
+		p.queueRepair(o)
 	} else if wasRequested && !isRequested {
 		p.queueOrigin(o, ClassBulk)
+	}
+	if needsRepair {
+		p.requestRepair(o)
 	}
 	if wasFed != (n.isChild || n.needsClaims) {
 		for _, l := range o.listings {

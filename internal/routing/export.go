@@ -54,7 +54,7 @@ type export struct {
 	// repeated is the members that the peer has asked for again.
 	repeated bitset.Set
 	// cursors are the slots at which each Class has filled its last quantum. Reused lower slots wait for the higher ones.
-	cursors [ClassCount]uint32
+	cursors [classRepairs + 1]uint32
 
 	sentAt     timing.Time // The proven time of the last proof sent.
 	requiredAt timing.Time // Proofs are sent at once until one reaches this time.
@@ -138,6 +138,9 @@ func (p *Peer) queueOrigin(o *origin, class Class) {
 	if n := &o.neighbors[p.column]; n.queuedClasses&(1<<class) == 0 && (len(n.exports) > 0 || !o.routed.IsEmpty()) {
 		n.queuedClasses |= 1 << class
 		if p.queues[class] = append(p.queues[class], o); len(p.queues[class]) == 1 {
+			if class == classRepairs {
+				class = ClassStarts
+			}
 			p.config.WakeAnnounce(class)
 		}
 	}
@@ -147,6 +150,7 @@ func (o *origin) queueExports(class Class) {
 	for column, p := range o.table.peers {
 		if p != nil && (len(o.neighbors[column].exports) > 0 || o.isExportable() && o.isRequestedBy(p)) {
 			p.queueOrigin(o, class)
+			p.queueRepair(o)
 		}
 	}
 }
@@ -181,7 +185,7 @@ func (o *origin) reviewDeferredEnds() {
 
 // HasUpdates reports whether EncodeUpdates has work in class.
 func (p *Peer) HasUpdates(class Class) bool {
-	return len(p.queues[class]) > 0 || class == ClassStarts && len(p.upstreamEnds) > 0
+	return len(p.queues[class]) > 0 || class == ClassStarts && (len(p.upstreamEnds) > 0 || p.HasRepairs())
 }
 
 // EncodeUpdates serves the origins of one class in turn, until the encoder is full. It reports
@@ -190,6 +194,7 @@ func (p *Peer) EncodeUpdates(class Class, encoder Encoder) (needsBarrier bool) {
 	if class == ClassStarts {
 		p.encodeUpstreamEnds(encoder)
 	}
+	class = p.selectQueue(class)
 	x := exporter{Peer: p, encoder: encoder, class: class}
 	queue, servedCount := p.queues[class], 0
 	var hasTwins bool
@@ -255,7 +260,7 @@ func (x *exporter) encodeOrigin() {
 			x.encodeMove(nil, surplus)
 			x.encodeRemovals(surplus, x.encoder.AppendWithdrawal)
 		} else if !isComplete || slices.ContainsFunc(n.exports, func(e *export) bool { return e.members.Intersects(surplus) }) {
-			x.queueOrigin(o, x.class+1)
+			x.queueOrigin(o, min(x.class+1, ClassBulk))
 		}
 		n.hasNames = n.hasNames && (!isComplete || x.encoder.IsFull())
 		t.releaseSet(allowed)

@@ -52,7 +52,8 @@ type Peer struct {
 	lastRefusal  RefusedClaim
 	droppedCount int // Claims that the table had no room for, and that the peer cannot be asked to repeat.
 
-	queues             [ClassCount][]*origin
+	queues             [classRepairs + 1][]*origin
+	isRepairTurn       bool
 	upstreamEnds       []UpstreamEnd
 	hasUrgentDistances bool
 	hasWithheldProofs  bool
@@ -355,6 +356,9 @@ func (p *Peer) HandleMove(from chain.Key, to chain.Chain) {
 func (p *Peer) HandleWithdrawal(withdrawn *Publication) {
 	for _, r := range withdrawn.origin.routes {
 		if r.peer == p {
+			if p.isUnleased() && r.hasMember(withdrawn) {
+				p.requestRepair(withdrawn.origin)
+			}
 			r.removeMember(withdrawn)
 		}
 	}

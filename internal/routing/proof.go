@@ -194,7 +194,7 @@ func (o *origin) reviewProofs() {
 		isCandidate := r.isConnected() && !r.members.IsSubsetOf(r.selected) &&
 			(best == nil || best == r || !r.members.IsSubsetOf(o.routed) || o.comparePreference(r, best) < 0)
 		if isCandidate {
-			if candidateCount++; candidateCount <= maxCandidates && (r.selected.IsEmpty() || now-o.progressAt >= timing.Tick) {
+			if candidateCount++; candidateCount <= r.getCandidateLimit() && (r.selected.IsEmpty() || now-o.progressAt >= timing.Tick) {
 				r.refreshProof(max(o.lostAt, o.table.clock.TickedAt))
 			}
 			o.isSelectionDue, isObserved = true, true
@@ -207,6 +207,14 @@ func (o *origin) reviewProofs() {
 	for _, l := range o.listings {
 		l.set.IsObserved = isObserved || o.hasFollowers || o.isAwaitingStamp
 	}
+}
+
+// getCandidateLimit spares the peers while all proofs are late. A probe makes a relay of 0556bc2 review its whole table.
+func (r *Route) getCandidateLimit() int {
+	if r.table.hadLateProofs() && r.members.IsSubsetOf(r.origin.routed) {
+		return 1
+	}
+	return maxCandidates
 }
 
 // reviewSelected keeps the lease of a route in use.
@@ -329,8 +337,11 @@ func (p *Peer) HandleProbe(probe control.Probe) {
 	requiredAt := min(probe.RequiredAt, t.clock.Now)
 	// The peer has dated the last proof earlier than this relay does, so it is sent again.
 	e.requiredAt, e.sentAt = max(e.requiredAt, requiredAt), min(e.sentAt, requiredAt-1)
-	p.startFollowing(e)
-	switch r.updateVouchable(); {
+	if !e.isFollowed {
+		p.startFollowing(e)
+	}
+	r.updateVouchable()
+	switch p.queueProof(e); {
 	case r.getProvenTime() >= requiredAt:
 	case r == t.localRoute:
 		t.renewLocalLease()

@@ -60,7 +60,7 @@ func (o *origin) reviewStartPriorities() {
 	o.scheduleReview(min(o.recent.expireSlots(now, timing.NewPublicationAge), o.lateStarts.expireSlots(now, maxStartDelay)))
 }
 
-// getUrgentSlots returns a temporary set of the publications whose claims belong to ClassStarts or ClassLateStarts.
+// getUrgentSlots returns a temporary set of the publications whose claims belong to x.class.
 func (x *exporter) getUrgentSlots() bitset.Set {
 	o := x.origin
 	if x.class == ClassStarts {
@@ -69,6 +69,10 @@ func (x *exporter) getUrgentSlots() bitset.Set {
 		return urgent
 	}
 	urgent := x.table.copySet(o.lateStarts.slots)
+	if x.class == classRepairs {
+		urgent.Assign(o.announced)
+		urgent.RemoveAll(o.recent.slots)
+	}
 	for _, e := range x.neighbor.exports {
 		urgent.RemoveAll(e.members)
 	}

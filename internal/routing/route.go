@@ -143,7 +143,9 @@ func (o *origin) comparePreference(a, b *Route) int {
 		return cmp.Or(compareFlags(b.passesDrainingRelay(), a.passesDrainingRelay()), byLength)
 	}
 	bySupplier, byUse := compareFlags(a.peer == o.supplier, b.peer == o.supplier), compareFlags(!a.selected.IsEmpty(), !b.selected.IsEmpty())
-	if !o.isLeasedPath && o.table.clock.Now < o.holdUntil { // Relays without leases can count to infinity for seconds, with a new parent at each step.
+	// Relays without leases can count to infinity for seconds, with a new parent at each step. To
+	// return to the supplier just after late proofs would replace each claim and delay proofs again.
+	if t := o.table; !o.isLeasedPath && (t.clock.Now < o.holdUntil || t.hadLateProofs() && t.drainingCount == 0) {
 		return cmp.Or(byUse, bySupplier, byLength)
 	}
 	return cmp.Or(bySupplier, byUse, byLength)

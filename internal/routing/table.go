@@ -68,6 +68,7 @@ type Table struct {
 
 	schedule
 	budget
+	proofLateness
 	localState
 	drainState
 	changeBatch
@@ -101,7 +102,7 @@ func NewTable(config Config, clock *timing.Clock, listener Listener) *Table {
 	t := &Table{
 		config: config, clock: clock, listener: listener, random: rand.New(rand.NewPCG(config.Seed, config.RelayID)),
 		store: newStore(), origins: map[uint64]*origin{}, routesByKey: map[chain.Key]*Route{}, schedule: schedule{nextTimeout: timing.Infinity},
-		unleasedPathAt: timing.Never,
+		unleasedPathAt: timing.Never, proofLateness: proofLateness{timing.Never, timing.Never},
 	}
 	t.createLocalRoute()
 	t.Leases = lease.NewTable(clock, leaseListener{t}, config.RelayID, t.random.Uint64(), !config.NoTransit)
@@ -121,6 +122,7 @@ func (t *Table) GetNextTimeout() timing.Time { return t.nextTimeout }
 // Tick must be called every timing.Tick, after ApplyLiveSets. While isOverloaded, no optional work begins.
 func (t *Table) Tick(isOverloaded bool) {
 	t.refillBudget(isOverloaded)
+	t.reviewProofLateness()
 	t.replaceEndedIncarnation()
 	t.reviewPublishers(isOverloaded)
 	t.expireDefaultSupplier()

@@ -18,6 +18,9 @@ import (
 const (
 	// hopCost is added to the delay of each link, in milliseconds, for the time in a relay.
 	hopCost = 5
+	// unleasedPenalty decides between two about equally fast parents. The first release spends more on a child, and has no stamps
+	// for it. The penalty is not reported, and is below hopCost so that two neighbors never prefer each other.
+	unleasedPenalty = hopCost - 1
 	// unstableCost is added for timing.StableLink after a suspension. It exceeds the delay of any path.
 	unstableCost = 2_500
 	// backupCost exceeds the cost of any path without a backup link.
@@ -37,6 +40,14 @@ type path struct {
 
 func (p path) compareCost(other path) int {
 	return cmp.Or(compareFlags(p.depth != 0, other.depth != 0), cmp.Compare(p.cost, other.cost), cmp.Compare(p.depth, other.depth))
+}
+
+// addPenalty returns the value by which the path through nextHop is ranked. nextHop may be nil if there is no path.
+func (p path) addPenalty(nextHop *Peer) path {
+	if p.depth != 0 && nextHop.isUnleased() {
+		p.cost = uint16(min(int(p.cost)+unleasedPenalty, maxCost))
+	}
+	return p
 }
 
 type tree struct {
@@ -193,14 +204,14 @@ func (o *origin) selectParent() {
 			continue
 		}
 		switch through := o.getPathThrough(p); {
-		case through.compareCost(bestPath) >= 0:
+		case through.addPenalty(p).compareCost(bestPath.addPenalty(best)) >= 0:
 		case hasStampsStopped && !o.lacksLeases(p):
 			o.isAwaitingStamp = true
 		default:
 			best, bestPath = p, through
 		}
 	}
-	if best != o.parent && current.depth != 0 && !o.routed.IsEmpty() && !o.reserveMove(current, bestPath) {
+	if best != o.parent && current.depth != 0 && !o.routed.IsEmpty() && !o.reserveMove(current.addPenalty(o.parent), bestPath.addPenalty(best), hasWorsened) {
 		best, bestPath = o.parent, current
 	}
 	if bestPath.depth == 0 || t.isDraining {
@@ -239,12 +250,12 @@ func (o *origin) hasStampsStopped() bool {
 }
 
 // reserveMove reports whether working routes may move to a better parent now.
-func (o *origin) reserveMove(current, better path) bool {
+func (o *origin) reserveMove(current, better path, hasWorsened bool) bool {
 	t := o.table
 	switch {
 	case current.cost-better.cost <= 1+current.cost/32 && current.depth <= better.depth:
 		return false
-	case current.compareCost(o.path) > 0: // The chain is changing anyway.
+	case hasWorsened: // The chain is changing anyway.
 		return true
 	case t.moveBudget > 0:
 		t.moveBudget -= o.routed.CountMembers()
