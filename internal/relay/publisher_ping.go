@@ -43,7 +43,7 @@ type pingRound struct {
 
 func (p *pingRound) adjustPeriod(now timing.Time, clientCount int) {
 	isLate := now-p.tickedAt > timing.Tick+timing.Resolution || p.probeBudget > 0
-	for range min(max((now-p.tickedAt)/timing.Tick, 1), 8) { // The missed ticks count too.
+	for range min(max((now-p.tickedAt)/timing.Tick, 1), minLateTickCount-1) { // The missed ticks count too, but one pause is no lack of CPU time.
 		if p.lateTicks <<= 1; isLate {
 			p.lateTicks |= 1
 		}

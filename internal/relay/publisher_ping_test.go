@@ -136,3 +136,11 @@ func TestLateRelayReadsAPublishersBacklogBeforeBulkWork(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyARepeatedPauseSpreadsTheProbes(t *testing.T) {
+	var round pingRound
+	round.adjustPeriod(2400*time.Millisecond, 1000)
+	require.Zero(t, round.skippedTickCount)
+	round.adjustPeriod(round.tickedAt+time.Second, 1000)
+	require.Positive(t, round.skippedTickCount)
+}

@@ -52,6 +52,7 @@ type PublisherSession struct {
 	interruptedAt          timing.Time // The beginning of the outages that have set it.
 	// minUnconfirmedGate is the earliest gate for which no listing has been requested.
 	minUnconfirmedGate timing.Time
+	announceRate
 }
 
 type confirmation struct {
@@ -89,6 +90,7 @@ func (s *PublisherSession) GetBroadcastCount() int {
 // Publish is Publisher.Publish. After an interruption a start needs confirmation too, because its end may follow in the backlog.
 func (s *PublisherSession) Publish(name []byte, hopID uint64) error {
 	s.HandleStreamInput()
+	s.recordAnnouncement(name)
 	c, publisher := s.confirmation, s.confirmed
 	if s.guarded.findPublication(name) != nil || c != nil && c.unconfirmed.findPublication(name) != nil {
 		return ErrDuplicate
@@ -108,6 +110,7 @@ func (s *PublisherSession) Publish(name []byte, hopID uint64) error {
 
 // Unpublish is Publisher.Unpublish.
 func (s *PublisherSession) Unpublish(name []byte) bool {
+	s.recordAnnouncement(name)
 	c, now := s.confirmation, s.confirmed.table.clock.Now
 	if s.hold != nil {
 		s.hold.progressAt = now
@@ -115,7 +118,7 @@ func (s *PublisherSession) Unpublish(name []byte) bool {
 	if c == nil || !c.unconfirmed.Unpublish(name) {
 		return s.confirmed.Unpublish(name) || s.guarded.Unpublish(name)
 	}
-	if count := c.unconfirmed.GetBroadcastCount(); count < c.minUnconfirmedCount {
+	if count := c.unconfirmed.GetBroadcastCount(); count < c.minUnconfirmedCount && !c.isPartial {
 		c.minUnconfirmedCount, c.progressAt = count, now
 	}
 	return true
@@ -158,15 +161,16 @@ func (s *PublisherSession) HandlePingAnswer(heardAt timing.Time) {
 	if c == nil {
 		return
 	}
+	isListing, hasBacklog := c.listedAt >= c.progressAt+backlogTimeout, c.isPartial && heardAt < s.backlogAt+backlogTimeout
 	switch count := c.unconfirmed.GetBroadcastCount(); {
 	case s.hold != nil:
 	case c.isPartial && (count == 0 || s.deliveredAt >= max(c.progressAt, s.minUnconfirmedGate)):
 		s.finishConfirmation()
 	case heardAt < c.progressAt+backlogTimeout:
-	case count == 0 || !c.servesListings || c.listedAt >= c.progressAt+backlogTimeout:
+	case count == 0 || (!c.servesListings || isListing) && !hasBacklog:
 		// A client that serves only one request, or whose listing is still arriving, has the names that it has not ended by now.
 		s.finishConfirmation()
-	case c.hasUnlistedStart: // listedNames may have been full, or the client may have missed the change.
+	case c.hasUnlistedStart && !isListing: // listedNames may have been full, or the client may have missed the change.
 		s.requestListing()
 	}
 }

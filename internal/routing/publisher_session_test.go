@@ -2,6 +2,7 @@ package routing_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,6 +49,12 @@ func (s *interruptedSession) advanceTime(duration time.Duration, isAnswering boo
 			s.HandlePingAnswer(s.mesh.Now)
 		}
 		s.events = append(s.events, s.watcher.ReadEvents()...)
+	}
+}
+
+func (s *interruptedSession) publishNames(t *testing.T, names []string) {
+	for _, name := range names {
+		require.NoError(t, s.Publish([]byte(name), 0))
 	}
 }
 
@@ -103,9 +110,7 @@ func TestOnlyListedNamesReturnAfterALongInterruption(t *testing.T) {
 
 func TestSlowListingDoesNotDelayTheNamesThatHaveNotEnded(t *testing.T) {
 	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 100)
-	for _, name := range names {
-		require.NoError(t, s.Publish([]byte(name), 0))
-	}
+	s.publishNames(t, names)
 	s.advanceTime(6*time.Second, false)
 	for _, name := range names[:2*time.Second/timing.Tick] {
 		if s.HandleStreamInput(); s.request == routing.RequestListing {
@@ -225,9 +230,7 @@ func TestStandbyThatEndsDuringAnOutageOfSecondsDoesNotStart(t *testing.T) {
 func TestStandbyStartsWhileItsSessionKeepsEndingOtherNames(t *testing.T) {
 	for _, duration := range []time.Duration{2 * timing.Tick, timing.FreshAge} {
 		s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 6)
-		for _, name := range names {
-			require.NoError(t, s.Publish([]byte(name), 0))
-		}
+		s.publishNames(t, names)
 		edge := s.addPrimary(append(names, "kept", "ended")...)
 		s.advanceTime(duration, false)
 		edge.Unpublish("kept")
@@ -243,9 +246,7 @@ func TestStandbyStartsWhileItsSessionKeepsEndingOtherNames(t *testing.T) {
 
 func TestListingForAStandbyOmitsTheOtherNames(t *testing.T) {
 	s, names := newInterruptedSession(t, 0), []string{"a/b/c", "a/b/cd", "a/e"}
-	for _, name := range names {
-		require.NoError(t, s.Publish([]byte(name), 0))
-	}
+	s.publishNames(t, names)
 	s.addPrimary(names...).Unpublish(names[:2]...)
 	s.hasUndeliveredData = true
 	s.advanceTime(3*timing.Tick, true)
@@ -286,6 +287,50 @@ func TestStandbyWhoseEndWaitsInATCPBufferDoesNotStart(t *testing.T) {
 	var violation error
 	if len(s.events) > 1 {
 		violation = fmt.Errorf("the events after both departures are %v", s.events)
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+func TestStandbyWhoseEndWaitsBehindOtherEndsDoesNotStart(t *testing.T) {
+	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 1600)
+	s.publishNames(t, names)
+	s.addPrimary("ended").Unpublish("ended")
+	s.hasUndeliveredData = true
+	for batch := range slices.Chunk(names, 100) {
+		for _, name := range batch {
+			s.Unpublish([]byte(name))
+		}
+		s.HandleStreamInput()
+		s.advanceTime(timing.Tick, true)
+	}
+	s.deliverEnd(t)
+	require.NotContains(t, s.events, "+ended")
+}
+
+func TestOccasionalEndsDoNotMakeStandbysWaitForAWholeListing(t *testing.T) {
+	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 20)
+	s.publishNames(t, names)
+	edge := s.addPrimary(append(names, "kept")...)
+	edge.Session.Close()
+	s.hasUndeliveredData = true
+	for pair := range slices.Chunk(names, 2) {
+		s.Unpublish([]byte(pair[0]))
+		if s.HandleStreamInput(); s.request == routing.RequestListing {
+			s.HandleListedName([]byte(pair[1]), true)
+		}
+		s.advanceTime(timing.Tick, true)
+	}
+	require.Contains(t, s.events, "+kept")
+}
+
+// The service between the outages lasts for one answer, but not for the retransmission of the end.
+func TestNameThatEndsInTheFirstOfTwoShortOutagesEndsInTime(t *testing.T) {
+	s := newInterruptedSession(t, 2250*time.Millisecond)
+	s.advanceTime(timing.Tick, true)
+	s.advanceTime(2750*time.Millisecond, false)
+	var violation error
+	if !slices.Contains(s.events, "-ended") {
+		violation = fmt.Errorf("the events 5.25 s after the end are %v", s.events)
 	}
 	testsupport.ExpectFailure(t, violation)
 }

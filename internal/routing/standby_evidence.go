@@ -21,7 +21,27 @@ const (
 	// maxGuardDelay allows for a retransmission of the end that sets the gate. Its path needs no
 	// allowance, since a distant relay counts evidence as that much older. A longer delay would make the publisher slow.
 	maxGuardDelay = 2 * timing.Tick
+	// minBacklogBytes of announcements in one tick are about a full packet, so an end may wait behind more of them.
+	minBacklogBytes = 800
+	// announceOverheadBytes is the least that an ANNOUNCE has beside its name.
+	announceOverheadBytes = 4
 )
+
+// announceRate detects a backlog on a session's announce stream.
+type announceRate struct {
+	tickedAt, backlogAt timing.Time
+	announcedBytes      int // Since tickedAt.
+}
+
+func (s *PublisherSession) recordAnnouncement(name []byte) {
+	clock := s.confirmed.table.clock
+	if s.tickedAt != clock.TickedAt {
+		s.tickedAt, s.announcedBytes = clock.TickedAt, 0
+	}
+	if s.announcedBytes += len(name) + announceOverheadBytes; s.announcedBytes >= minBacklogBytes {
+		s.backlogAt = clock.Now
+	}
+}
 
 // HandleDelivery records that all announcements that the client wrote before deliveredAt are applied.
 // It must be called at each tick, and before HandlePingAnswer if one answer advances both times.

@@ -163,7 +163,8 @@ func (g *streamGate) admitPacket(packet []byte, address netip.AddrPort) (packetB
 	}
 	conn.streamCounts = counts
 	if conn.packetLog.RecordPacket(clientquic.ReceivedPacket{
-		Number: summary.Number, ByteCount: len(packet), HasStreamData: summary.HasStreamData, AckStart: summary.AckStart, AckEnd: summary.AckEnd,
+		Number: summary.Number, ByteCount: len(packet), HasStreamData: summary.HasStreamData, IsAckEliciting: summary.IsAckEliciting,
+		AckStart: summary.AckStart, AckEnd: summary.AckEnd,
 	}) {
 		// quic-go has no call that sends an ACK. Without one, the client repeats nothing until its probe timeout, which an outage has doubled many times.
 		packet = conn.inspector.AppendPing(packet, summary, g.buffer)

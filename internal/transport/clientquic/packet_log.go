@@ -12,11 +12,15 @@ import (
 // minFullPacketBytes is the smallest MTU of QUIC less what a sender leaves unused although it has further data.
 const minFullPacketBytes = 1000
 
+// maxAckRetryCount bounds the acknowledgements that one loss causes. The client acknowledges them too, which resets the
+// backoff of quic-go's probe timeout. Without that backoff it never gets a sample of a round trip that has risen sharply.
+const maxAckRetryCount = 2
+
 // ReceivedPacket describes a 1-RTT packet of a client.
 type ReceivedPacket struct {
-	Number        int64
-	ByteCount     int
-	HasStreamData bool
+	Number                        int64
+	ByteCount                     int
+	HasStreamData, IsAckEliciting bool
 	// AckStart and AckEnd are the half-open range of the highest packets that it acknowledges, or 0.
 	AckStart, AckEnd int64
 }
@@ -28,6 +32,7 @@ type PacketLog struct {
 	mutex              sync.Mutex // Guards the fields below.
 	packetCount        uint64
 	nextNumber, ackEnd int64
+	ackRetryCount      int // Those that remain.
 	delivery           liveness.Delivery
 	firstAckTime       time.Time // Since takeFirstAckTime.
 }
@@ -50,10 +55,15 @@ func (l *PacketLog) RecordPacket(packet ReceivedPacket) (needsAcknowledgement bo
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.packetCount > 0 && packet.Number > l.nextNumber {
-		l.delivery.InputLossTime, needsAcknowledgement = time.Now(), true
+		l.delivery.InputLossTime, needsAcknowledgement = time.Now(), !packet.IsAckEliciting
+	}
+	if needsAcknowledgement {
+		l.ackRetryCount = maxAckRetryCount
 	}
 	if l.ackEnd > 0 && packet.AckStart > l.ackEnd {
-		l.delivery.OutputLossTime, needsAcknowledgement = time.Now(), true
+		if l.delivery.OutputLossTime = time.Now(); !needsAcknowledgement && l.ackRetryCount > 0 {
+			l.ackRetryCount, needsAcknowledgement = l.ackRetryCount-1, true
+		}
 	}
 	l.packetCount, l.nextNumber, l.ackEnd = l.packetCount+1, max(l.nextNumber, packet.Number+1), max(l.ackEnd, packet.AckEnd)
 	if packet.AckEnd > 0 && l.firstAckTime.IsZero() {

@@ -5,6 +5,9 @@ import "time"
 // On QUIC the answer to a probe overtakes stream data that was lost or waits for the congestion window. The client's
 // packets show both: a loss as a gap in their numbers, and a queue as full packets.
 
+// minOverflowPacketCount packets between two polls can make quic-go discard one. It queues 256 per connection.
+const minOverflowPacketCount = 64
+
 // Delivery is what shows whether a client has undelivered data. It is zero on a transport that keeps the order of all input.
 type Delivery struct {
 	// InputLossTime is when a gap in the client's packets last appeared, and OutputLossTime one in those that it acknowledges.
@@ -35,8 +38,9 @@ func (p *Pinger) GetDeliveredTime() time.Time {
 // updateDeliveredTime runs after current has updated p.answerTime from previousAnswerTime, and before it replaces p.previous.
 func (p *Pinger) updateDeliveredTime(now, previousAnswerTime time.Time, current Measurement) {
 	var lossTime time.Time
+	addedCount := current.QueuedCount - p.previous.QueuedCount
 	switch {
-	case current.QueuedCount > p.previous.QueuedCount: // quic-go may have discarded a packet.
+	case addedCount > 0 && addedCount+int64(current.InputCount-p.previous.InputCount) >= minOverflowPacketCount:
 		lossTime = now
 	case current.OutputLossTime.After(p.previous.OutputLossTime) && current.OutputLossTime.After(current.InputLossTime) &&
 		(previousAnswerTime.Before(p.repairTime) || current.InputLossTime.After(p.previous.InputLossTime)):

@@ -11,7 +11,8 @@ func TestAnswerShowsDeliveryOnlyWithoutALossOrAQueue(t *testing.T) {
 	keepIdle := func(*Measurement) {}
 	loseInput := func(m *Measurement) { m.InputLossTime = time.Now() }
 	loseOutput := func(m *Measurement) { m.OutputLossTime = time.Now() }
-	discardPacket := func(m *Measurement) { m.QueuedCount++ }
+	queuePacket := func(m *Measurement) { m.QueuedCount++ }
+	discardPacket := func(m *Measurement) { m.QueuedCount, m.InputCount = m.QueuedCount+1, m.InputCount+256 }
 	sendFullPacket := func(m *Measurement) { m.DataPacketCount, m.IsLastDataPacketFull = m.DataPacketCount+1, true }
 	sendShortPacket := func(m *Measurement) {
 		m.DataPacketCount, m.ShortDataPacketCount, m.IsLastDataPacketFull = m.DataPacketCount+1, m.ShortDataPacketCount+1, false
@@ -25,6 +26,7 @@ func TestAnswerShowsDeliveryOnlyWithoutALossOrAQueue(t *testing.T) {
 		"lost acknowledgement": {[]func(*Measurement){loseInput, loseOutput, keepIdle, keepIdle}, []bool{false, false, false, true}},
 		"lost probe":           {[]func(*Measurement){loseOutput, loseOutput}, []bool{true, true}},
 		"discarded packet":     {[]func(*Measurement){discardPacket, keepIdle, keepIdle}, []bool{false, false, true}},
+		"queued packet":        {[]func(*Measurement){queuePacket}, []bool{true}},
 		"queue":                {[]func(*Measurement){sendFullPacket, sendFullPacket, sendShortPacket}, []bool{false, false, true}},
 		"last packet is full":  {[]func(*Measurement){sendFullPacket, keepIdle, keepIdle}, []bool{false, false, true}},
 	} {
