@@ -5,7 +5,9 @@
 - **Cause:** The first hop is unchanged, so `moq-relay` takes the restart for a change of route and continues its subscriptions from the new source (`source_closed` in `model/front.rs` of `moq-net` 0.3.18).
 - **Fix:** The announcement of the restart ends the relay's subscriptions to that name. Each group of a foreign publication waits 10 ms for such an announcement.
 - **Failed attempt:** Without the wait, 0 to 7 of 30 restarts still mixed frames in five runs: a publisher on the host of `moq-relay` answers so fast that both arrive together. With it, none did in five runs.
-- **Test:** `TestFramesOfARestartedForeignNameDoNotContinueItsSubscriptions`.
-- **Cost:** 10 ms at the start of each such group.
+- **The reverse mix:** Another independent model tester then saw the old last group under the new ID in 14 of 20 restarts, because `moq-relay` still had it cached.
+  The relay now discards its subscriptions of the first 0.7 s. Retrying during that time failed in three of four runs, because `moq-relay` fetches new groups only while a subscription stays open.
+- **Tests:** `TestFramesOfARestartedForeignNameDoNotContinueItsSubscriptions` and `TestCachedGroupsOfARestartedForeignNameDoNotPassAsTheNewOnes`.
+- **Cost:** 10 ms at the start of each such group. After a restart without a pause, viewers start at the group of 0.7 s later.
 - **Still open:** If the announcement's packet is lost, the groups that overtake it pass as the old publication's. A group names no publication and QUIC does not order streams, so no wait is always long enough.
-  `TestGroupsThatOvertakeAForeignRestartAreNotForwarded` is expected to fail.
+  `TestGroupsThatOvertakeAForeignRestartAreNotForwarded` is expected to fail. Likewise, the old last group passes if the first new one takes over 0.7 s.

@@ -4,13 +4,21 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-const generationStride = routing.GenerationStride
+const (
+	generationStride = routing.GenerationStride
+
+	// moq-relay keeps the tracks of a name that restarts without a pause, and starts a subscription at their newest
+	// group. That is the previous generation's for a round trip of the publisher, which staleGroupDuration covers.
+	maxContinuedPause  = 100 * time.Millisecond
+	staleGroupDuration = 700 * time.Millisecond
+)
 
 func isGenerationOf(publisherID, publication uint64) bool {
 	return publication <= v1.MaxVarint && (publication == publisherID || routing.IsLaterGeneration(publication, publisherID))
@@ -20,10 +28,14 @@ func isGenerationOf(publisherID, publication uint64) bool {
 func (l *Link) setHintLocked(b *broadcast, route announcement) {
 	publisherID, previousID := route.publication, cmp.Or(b.hint.publication, b.endedHint.publication)
 	route.publication = l.resolvePublicationLocked(b, route)
+	isRestart := routing.IsLaterGeneration(route.publication, previousID)
+	if now := l.Table.GetTime(); isRestart && now-b.hintedAt < maxContinuedPause {
+		b.staleUntil = now + staleGroupDuration
+	}
 	if b.hint, b.hintedAt = route, l.Table.GetTime(); !route.isFromMesh() && isGenerationOf(publisherID, b.endedHint.publication) {
 		b.endedHint = announcement{}
 	}
-	if b.generation != nil && routing.IsLaterGeneration(route.publication, previousID) {
+	if b.generation != nil && isRestart {
 		b.endGeneration()
 		b.generation = nil
 	}

@@ -66,7 +66,7 @@ func (l *Link) handleAnnounceLocked(message v1.Announce) {
 				b.endedHint.relays = b.formerRelays
 			}
 		}
-		b.hint, b.formerRelays = announcement{}, nil
+		b.hint, b.formerRelays, b.hintedAt = announcement{}, nil, l.Table.GetTime()
 		l.hintCount--
 	}
 	if hint, isValid := parseHops(message.Hops); message.Active && isValid && l.hintCount < l.MaxAnnouncements {

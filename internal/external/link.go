@@ -114,11 +114,13 @@ type broadcast struct {
 	endedHint announcement
 	// announceCount counts the ANNOUNCE messages for the name. The answer to a query is obsolete if it has changed meanwhile.
 	announceCount  uint64
-	hintedAt       timing.Time // When hint was last set or queried.
+	hintedAt       timing.Time // When hint was last set, queried or ended.
 	isQueryPending bool
 	// generation is done when the publisher of hint has started the name again. It is nil without a call of WatchRestart.
 	generation    context.Context
 	endGeneration context.CancelFunc
+	// staleUntil is the time until which the external relay may serve groups of the previous generation.
+	staleUntil timing.Time
 
 	verifier   *verifier
 	exported   uint64 // The publication that is announced to the external relay, or 0.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -116,6 +117,11 @@ func (l *Link) queryHintIfDueLocked(b *broadcast) {
 // QueryPublication returns the publication from which the external relay serves a new subscription to name.
 // Such a subscription excludes no hop.
 func (l *Link) QueryPublication(ctx context.Context, name string) (publication uint64, err error) {
+	var staleDuration time.Duration
+	if l.runUnderLock(func() { staleDuration = l.getBroadcastLocked(name).staleUntil - l.Table.GetTime() }); staleDuration > 0 {
+		wait.Sleep(ctx, staleDuration) // Meanwhile the caller's subscription makes the external relay fetch new groups.
+		return 0, errNoRoute
+	}
 	route, q, err := l.queryRoute(ctx, name, 0)
 	if err != nil {
 		return 0, err

@@ -64,3 +64,16 @@ func TestGroupsThatOvertakeAForeignRestartAreNotForwarded(t *testing.T) {
 	}
 	testsupport.ExpectIntermittentFailure(t, violation)
 }
+
+func TestCachedGroupsOfARestartedForeignNameDoNotPassAsTheNewOnes(t *testing.T) {
+	t.Parallel()
+	route := newForeignRoute("first")
+	f := newExternalFixture(t, route)
+	f.external.setRoute("x", nil)
+	f.external.setRoute("x", route)
+	time.AfterFunc(400*time.Millisecond, func() { f.external.applyChange(func() { route.label = "second" }) })
+	f.observer.waitForEvents("x", active, ended, active)
+	receiver := f.subscribeVideo("x")
+	waitUntil(t, "a frame has arrived", func() bool { return len(receiver.getFrames()) > 0 })
+	assert.Equal(t, "second", string(receiver.getFrames()[0].Payload))
+}
