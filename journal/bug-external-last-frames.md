@@ -6,10 +6,14 @@
   - `moq-relay` discards a group at its 8,193rd frame (`MAX_GROUP_FRAMES` in `moq-net` 0.3.18), and `publish` put a whole burst into one. Relays did not take its code 50 for a loss.
   - It also discards what it has not forwarded when its subscription is reset, which followed the last write by 0.5 s.
   - The next relay stopped reading 0.5 s after the end.
-- **Fix:** `publish` writes at most 8,192 lines to a group. The reset waits for `moq-relay` to unsubscribe, for up to 10 s after the last write at a relay and 5 s at a Go publisher.
+- **Fix:** `publish` writes at most 8,192 lines to a group if its relay may be `moq-relay`, or says that it has subscribed for one. The reset waits for `moq-relay` to unsubscribe, for up to 10 s after the last write at a relay and 5 s at a Go publisher.
   The next relay reads on while groups arrive, and reports an end as unconfirmed if the last group was cut or the route had failed.
 - **Tests:** `TestBurstOfLinesBeforeTheEndArrives` in `interop/moqrelay`, `TestLineGroupsFitAnExternalRelayAndKeepTheirInterval`,
   `TestSubscriptionOfAnExternalRelayOutlastsThePublisher`, `TestLastFramesOfAnExternalRelayFollowTheEnd` and `TestLastGroupThatAnExternalRelayDiscardsIsReported`.
-- **Cost:** `publish` sends at most 8,192 lines a second, on any route. It cannot know its route, and a group that followed at once could overtake the full one.
+- **Failed attempts:** Another independent model tester found both. With the limit on every route, 100,000 lines took 12 s, and a paused reader skipped 29% of them.
+  A reset during a backlog was not reported, because the newest group was complete (`TestResetOfAnExternalRelayDuringItsBacklogIsReported`).
+- **Cost:** On such a route, and at an origin of an earlier release, `publish` sends at most 8,192 lines a second, because a group that followed at once could overtake the full one.
+  At `moq-relay` it exits 3.7 s after its input has ended, not 0.5 s.
 - **Still open:** A foreign publisher's end looks like a lost route, so the frames that `moq-relay` still holds when the lease expires are lost without an error.
-  `TestLastFramesOfAForeignPublisherOutlastItsLease` is expected to fail. No fix of that was attempted.
+  `TestLastFramesOfAForeignPublisherOutlastItsLease` is expected to fail. A completed track's frames have only 0.5 s, and those of a publisher in the mesh 10 s.
+  `publish` does not learn of an external relay beyond its origin's neighbors, so a large burst is lost there, with an error (`TestBurstOfLinesCrossesADistantExternalRelay`). No further fix of these was attempted.

@@ -22,7 +22,10 @@ type recordingTrack struct {
 	frameLimit int
 	frames     []string
 	groupStart []int
+	isExternal bool
 }
+
+func (r *recordingTrack) MayReachExternalRelay() bool { return r.isExternal }
 
 func (r *recordingTrack) FinishGroup() { r.groupStart = append(r.groupStart, len(r.frames)) }
 
@@ -112,13 +115,15 @@ func TestSignalEndsACommandWhoseOutputIsBlocked(t *testing.T) {
 }
 
 func TestLineGroupsFitAnExternalRelayAndKeepTheirInterval(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const lineCount = 20_000
-		result, track, startTime := make(chan error, 1), &recordingTrack{frameLimit: lineCount}, time.Now()
-		produce := startLineProducer(strings.NewReader(strings.Repeat("line\n", lineCount)), result)
-		go func() { _ = produce(t.Context(), track) }()
-		require.NoError(t, <-result)
-		assert.Equal(t, []int{8192, 16384}, track.groupStart)
-		assert.Equal(t, 2*lineGroupDuration, time.Since(startTime))
-	})
+	for isExternal, expectedStarts := range map[bool][]int{true: {8192, 16384}, false: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			const lineCount = 20_000
+			result, track, startTime := make(chan error, 1), &recordingTrack{frameLimit: lineCount, isExternal: isExternal}, time.Now()
+			produce := startLineProducer(strings.NewReader(strings.Repeat("line\n", lineCount)), result)
+			go func() { _ = produce(t.Context(), track) }()
+			require.NoError(t, <-result)
+			assert.Equal(t, expectedStarts, track.groupStart)
+			assert.Equal(t, time.Duration(len(expectedStarts))*lineGroupDuration, time.Since(startTime))
+		})
+	}
 }

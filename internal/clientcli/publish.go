@@ -133,7 +133,7 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 		for groupStartTime, groupLineCount := time.Now(), 0; ; {
 			select {
 			case line := <-lines:
-				isGroupFull := groupLineCount == maxGroupLineCount
+				isGroupFull := groupLineCount >= maxGroupLineCount && mayReachExternalRelay(track)
 				if isGroupFull { // Relays send the newest group first, so one that followed at once would overtake this one.
 					wait.Sleep(ctx, lineGroupDuration-time.Since(groupStartTime))
 				}
@@ -161,6 +161,11 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 type pacedTrack interface {
 	WaitForSubscribers(ctx context.Context, maxUnsentBytes int) error
 	IsMoving() bool
+}
+
+func mayReachExternalRelay(track client.TrackWriter) bool {
+	routed, isRouted := track.(interface{ MayReachExternalRelay() bool })
+	return isRouted && routed.MayReachExternalRelay()
 }
 
 // isMoving reports whether the current group must stay the newest, because subscribers will restart at that one.

@@ -26,6 +26,7 @@ type delivery struct {
 	activeNumber  uint64 // SessionConfig.GetActiveNumber at the request.
 	// isForReplacedPublication is set if the relay subscribed before it read the Active of the name's current publication.
 	isForReplacedPublication bool
+	isForExternalRelay       bool
 }
 
 // readReportRequest applies the marker of a SUBSCRIBE. A peer's maximum latency is a publication ID, so it sets the ordered flag instead.
@@ -44,6 +45,8 @@ func (d *downstream) readReportRequest(name string) {
 	argument, isReported := d.options.DecodeMarker(v1.MarkerResumeRequest)
 	if isReported {
 		r.publicationID, d.options.EndGroup = d.options.EndGroup, 0
+	} else if argument, isReported = d.options.DecodeMarker(v1.MarkerExternalRequest); isReported {
+		r.isForExternalRelay = true
 	} else {
 		argument, isReported = d.options.DecodeMarker(v1.MarkerReportRequest)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -82,4 +83,15 @@ func (u *upstream) classifyExternalRefusal(err error) error {
 		return err
 	}
 	return cmp.Or(u.confirmPublication(), err)
+}
+
+func (d *downstream) mayLeadToExternalRelay() bool {
+	return d.session.config.IsExternal || d.track.writer != nil && (!d.delivery.isReported || d.delivery.isForExternalRelay)
+}
+
+// MayReachExternalRelay reports whether the publisher's relay may be another implementation, or has subscribed for one.
+func (w *TrackWriter) MayReachExternalRelay() bool {
+	w.track.broadcast.mutex.Lock()
+	defer w.track.broadcast.mutex.Unlock()
+	return slices.ContainsFunc(w.track.downstreams, (*downstream).mayLeadToExternalRelay)
 }

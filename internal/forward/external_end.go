@@ -25,11 +25,13 @@ func (u *upstream) hasExternalLastFramesLocked() bool {
 	return u.isAcceptedLocked() && u.session.config.IsExternal && u.track.hasPublisherLeft
 }
 
-// isExternalEndUnconfirmedLocked reports whether the route through an external relay has failed before the end of the track, or has cut its last group.
+// isExternalEndUnconfirmedLocked reports whether the route through an external relay has failed before the end of the track, or has cut its last groups.
 func (t *track) isExternalEndUnconfirmedLocked(hasAllGroups bool) bool {
 	session, groups := t.lastFrames.acceptedSession, t.cache.groups
 	if session == nil || !session.config.IsExternal {
 		return false
 	}
-	return !hasAllGroups || len(groups) > 0 && groups[len(groups)-1].state != groupComplete
+	// The newest group goes first, so a reset during a backlog can leave it complete.
+	wasBacklogReset := t.current.hasFailedLocked() && t.cache.lastWriteTime.Sub(t.endTime) > gapTimeout
+	return !hasAllGroups || wasBacklogReset || len(groups) > 0 && groups[len(groups)-1].state != groupComplete
 }

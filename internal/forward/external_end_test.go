@@ -158,3 +158,18 @@ func TestFailureOfAProducerBehindAnExternalRelayIsNotRetried(t *testing.T) {
 		requireResetCode(t, transport.CodeCancelled, v.getResults()[0])
 	})
 }
+
+func TestResetOfAnExternalRelayDuringItsBacklogIsReported(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		v := startExternalViewer(t)
+		v.source.sendGroups(linkDelay, 2)
+		endPublication(v.relay, v.viewer)
+		advanceTime(endedTrackRetention)
+		writeBytes(t, v.group, []byte("\x04last"))
+		advanceTime(2 * linkDelay)
+		v.group.CancelWrite(54)
+		v.source.stream.CancelWrite(54)
+		advanceTime(3 * time.Second)
+		v.requireError(t, ErrFramesMissing)
+	})
+}

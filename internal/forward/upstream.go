@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +49,7 @@ type upstream struct {
 	isAfterEnd       bool   // The route was absent at the request.
 	resumeOffset     int    // In the start group. It applies if isReported is set.
 	knownEndSequence uint64 // That of the cache at the request. Lower groups may be duplicates.
+	publisherMarker  uint64 // That of the request, if the session is a publisher's.
 	activeCount      uint64 // That of the route at the request.
 	readBytes        int
 	streamCount      uint64 // Of the group streams that have arrived.
@@ -78,6 +80,9 @@ func (t *track) startUpstreamLocked(session *Session) *upstream {
 	if session.config.IsPeer {
 		u.endGroup = v1.EncodePeerResumeOffset(u.startGroup, uint64(u.resumeOffset))
 		u.resumeOffset = int(v1.DecodePeerResumeOffset(u.endGroup))
+	}
+	if u.publisherMarker = v1.MarkerReportRequest; !session.config.IsRelay && slices.ContainsFunc(t.downstreams, (*downstream).mayLeadToExternalRelay) {
+		u.publisherMarker = v1.MarkerExternalRequest
 	}
 	session.addUpstream(u)
 	t.broadcast.forwarder.executor.submitTask(func() {
@@ -162,7 +167,7 @@ func (u *upstream) getRequestOptions() v1.Options {
 			options.MaxLatencyMilliseconds = t.key.publicationID
 		}
 	case !config.IsRelay:
-		options.MaxLatencyMilliseconds = v1.EncodeMarker(v1.MarkerReportRequest, u.activeCount)
+		options.MaxLatencyMilliseconds = v1.EncodeMarker(u.publisherMarker, u.activeCount)
 	case config.IsExternal:
 	case u.isAfterEnd:
 		options.MaxLatencyMilliseconds, options.EndGroup = v1.EncodeMarker(v1.MarkerResumeRequest, uint64(u.resumeOffset)), t.key.publicationID

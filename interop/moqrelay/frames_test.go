@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -71,29 +72,33 @@ func TestFailoverBehindAnExternalRelayLosesNoGroup(t *testing.T) {
 
 var publisherPaths = map[string][]string{"transit": {"a-B-c"}, "foreign origin": {"B-c"}, "two external relays": {"a-B-D-c"}}
 
-func TestBurstOfLinesBeforeTheEndArrives(t *testing.T) {
-	runCases(t, publisherPaths, func(t *testing.T, paths []string) {
-		m := startMesh(t, meshOptions{oneWayDelay: 40 * time.Millisecond}, paths...)
-		var expected, actual []string
-		for index := range 10_000 {
-			expected = append(expected, strconv.Itoa(index))
+// transferLineBurst returns an error unless 10,000 lines arrive at c, the end of path, in order.
+func transferLineBurst(t *testing.T, path string) error {
+	m := startMesh(t, meshOptions{oneWayDelay: 40 * time.Millisecond}, path)
+	var expected, actual []string
+	for index := range 10_000 {
+		expected = append(expected, strconv.Itoa(index))
+	}
+	source, result := m.dialClient(path[:1]), make(chan error, 1)
+	go func() {
+		flags := clientcli.PublishFlags{Names: []string{"x"}, Track: "data"}
+		result <- flags.Publish(t.Context(), source, strings.NewReader(strings.Join(expected, "\n")))
+	}()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	err := m.dialClient("c").Subscribe(ctx, "x", "data", func(frame client.Frame) {
+		if actual = append(actual, string(frame.Payload)); len(actual) == len(expected) {
+			cancel()
 		}
-		source, result := m.dialClient(paths[0][:1]), make(chan error, 1)
-		go func() {
-			flags := clientcli.PublishFlags{Names: []string{"x"}, Track: "data"}
-			result <- flags.Publish(t.Context(), source, strings.NewReader(strings.Join(expected, "\n")))
-		}()
-		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-		defer cancel()
-		err := m.dialClient("c").Subscribe(ctx, "x", "data", func(frame client.Frame) {
-			if actual = append(actual, string(frame.Payload)); len(actual) == len(expected) {
-				cancel()
-			}
-		})
-		require.ErrorIs(t, err, context.Canceled, "after %d lines", len(actual))
-		require.True(t, slices.Equal(expected, actual), "the lines are out of order")
-		require.NoError(t, <-result)
 	})
+	if !slices.Equal(expected, actual) {
+		return fmt.Errorf("%d lines have arrived, expected %d in order: %w", len(actual), len(expected), err)
+	}
+	return <-result
+}
+
+func TestBurstOfLinesBeforeTheEndArrives(t *testing.T) {
+	runCases(t, publisherPaths, func(t *testing.T, paths []string) { require.NoError(t, transferLineBurst(t, paths[0])) })
 }
 
 func TestErrorOfAProducerFailsItsSubscription(t *testing.T) {

@@ -75,3 +75,8 @@ func TestProducerStopsAfterItsLastViewerBehindAnExternalRelay(t *testing.T) {
 	}
 	testsupport.ExpectFailure(t, violation)
 }
+
+func TestBurstOfLinesCrossesADistantExternalRelay(t *testing.T) {
+	t.Parallel()
+	testsupport.ExpectIntermittentFailure(t, transferLineBurst(t, "a-b-D-c"))
+}

@@ -12,6 +12,8 @@ const (
 	MarkerReportConfirmation = 15_020
 	// MarkerResumeRequest is a client's MarkerReportRequest for a publication that may have ended. The end group is its ID.
 	MarkerResumeRequest = 15_021
+	// MarkerExternalRequest replaces MarkerReportRequest towards a publisher if the track's subscriber is an external relay.
+	MarkerExternalRequest = 15_022
 
 	markerBits = 16
 )
