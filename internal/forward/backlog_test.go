@@ -49,7 +49,7 @@ func TestBacklogOfCompletedTracksDoesNotStarveALiveTrack(t *testing.T) {
 
 func TestGroupOfACompletedTrackOutlastsTheCacheDurationBehindTheNewestOne(t *testing.T) {
 	runForEachLink(t, func(t *testing.T, linkIndex int) {
-		source := &finiteSource{frameCount: 200, groupFrameCount: 100, frameBytes: 10_000}
+		source := &finiteSource{frameCount: 200, groupFrameCount: 100, frameBytes: 10_000, interval: 10 * time.Millisecond}
 		recorder := buildSlowRoute(t, source.produceFrames, linkIndex, 50_000)[3].startRecorder()
 		advanceTime(time.Minute)
 		recorder.requireCompletion(t, source.frameCount)
