@@ -1,7 +1,9 @@
-# A route stays on a backup link beside the first release (open)
+# A route stayed on a backup link beside the first release
 
 - **Found by** an independent model tester of mixed meshes.
 - **How it showed:** The preferred path passes a relay of 0556bc2. After a restart on that path, the route stayed on the backup link. No name ended.
 - **Cause:** During the outage the release moved to this relay's claim. It leaves a working route only for one with fewer hops, and cannot claim that route back.
-- **Not attempted:** Only a withdrawal or a stop of its proofs would move it. Either ends live names if the release has no other working claim, which its messages do not tell.
-- **Test:** `TestRouteLeavesABackupLinkBesideTheRelease` is expected to fail.
+- **Fix:** Once the preferred path has been stable for 4 s, a relay whose route uses a backup link, or one with a cost, withdraws the claim from its parent. It restores it after 1 s if no claim follows, and does not repeat that until the tree changes.
+- **Rejected:** Withholding proofs would also move the release, but it would spend 2 s of the lease of every relay behind it.
+- **Test:** `TestRouteLeavesABackupLinkBesideTheRelease`.
+- **Cost:** The release has no route until its probe is answered, so its frames pause for that long. That was not measured.

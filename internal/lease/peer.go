@@ -260,6 +260,9 @@ func (p *Peer) readBinding(r *field.Reader) {
 	if s := p.getBoundSet(index); s != nil {
 		if p.views[s.index].version = max(p.views[s.index].version, version); version == finalVersion {
 			s.applyFinalVersion()
+		} else if s.IsFinal() { // The peer may have forgotten the final version.
+			p.views[s.index].isBound = false
+			p.queueSet(s)
 		}
 	}
 }

@@ -18,6 +18,9 @@ const (
 	// indexQuarantine keeps a stamp from being taken for another set's. An index stays free for that long, since
 	// messages can be late. Its next set then uses no messages for that long, since they can overtake the binding.
 	indexQuarantine = 2 * timing.CloseTimeout
+	// finalSetRetention outlasts the ended publications of a final set at all relays. Those refuse the claims
+	// of an owner that still runs and returns, so it must get the final version, upon which it mints new IDs.
+	finalSetRetention = timing.Retention + timing.Lease
 )
 
 // Listener is told about all live sets, the local one included.
@@ -159,7 +162,7 @@ func (t *Table) Tick() {
 	for index := t.tickCount % stride; index < len(t.sets); index += stride {
 		switch s, now := t.sets[index], t.clock.Now; {
 		case s == nil:
-		case s != t.local && now-max(s.createdAt, s.heardAt[chain.MaxHops]) > timing.Retention:
+		case s != t.local && now-max(s.createdAt, s.heardAt[chain.MaxHops]) > timing.Retention && (!s.IsFinal() || now-s.changedAt > finalSetRetention):
 			t.removeSet(s)
 		case t.summaries[index].needsOrderedStamps && now-s.createdAt >= indexQuarantine:
 			t.summaries[index].needsOrderedStamps = false

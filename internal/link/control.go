@@ -82,6 +82,7 @@ func (l *Link) FlushChanges() {
 
 // ApplyTimeouts sends what has been throttled.
 func (l *Link) ApplyTimeouts() {
+	l.pollSilentPeer()
 	if l.isThrottled {
 		l.isThrottled = false
 		l.queueTask(TaskWriteControl)

@@ -19,6 +19,7 @@ type liveness struct {
 	heartbeatSentAt  timing.Time
 	timeoutExtension time.Duration
 	extendedUntil    timing.Time
+	nextPollAt       timing.Time
 	// Only its receiver notices a stalled stream, so either side's finding suspends both.
 	isSilent, isSilentAtPeer, isSuspended bool
 }
@@ -32,6 +33,7 @@ func (l *Link) IsSuspended() bool { return l.isSuspended }
 
 func (l *Link) updateSuspension() {
 	l.isSilent = l.checkSilence()
+	l.pollSilentPeer()
 	// The retransmission of one lost heartbeat takes no longer than this.
 	if l.peer != nil && l.getSilenceDuration(l.heartbeatAt) > 2*timing.Tick+l.config.Transport.GetMinRoundTrip() {
 		l.peer.RecordLateHeartbeat()
@@ -51,6 +53,21 @@ func (l *Link) updateSuspension() {
 	if l.config.OnSuspension != nil {
 		l.config.OnSuspension(l.isSuspended)
 	}
+}
+
+// pollSilentPeer sends a frame every timing.Resolution while the leases behind a silent link run out. The peer
+// can date no evidence later than the last frame that it has received, so the wait for a heartbeat would prolong each cut.
+func (l *Link) pollSilentPeer() {
+	now := l.clock.Now
+	silence := now - max(l.createdAt, l.config.Transport.GetLastAcknowledgement())
+	if !l.isSilent || l.isClosed || l.peer == nil || silence < timing.AcknowledgementTimeout || silence > timing.FreshAge || l.scheduler.IsOverloaded() {
+		return
+	}
+	if now >= l.nextPollAt {
+		l.nextPollAt = now + timing.Resolution
+		l.requestFrame()
+	}
+	l.scheduler.SetTimeout(l.nextPollAt)
 }
 
 func (l *Link) updateProgress() {

@@ -125,7 +125,11 @@ func (o *origin) awaitClaims() {
 	if !o.isAwaitingClaims {
 		o.isAwaitingClaims, o.progressAt = true, o.table.clock.Now
 	}
-	o.scheduleReview(o.progressAt + timing.ClaimTimeout)
+	if dueAt := o.progressAt + timing.ClaimTimeout; dueAt > o.table.clock.Now {
+		o.scheduleExactReview(dueAt)
+	} else {
+		o.scheduleReview(dueAt)
+	}
 }
 
 // findUnclaimedMembers reports whether a live set has a member that needs a claim to start, and whether such a set is fresh.

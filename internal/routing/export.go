@@ -71,14 +71,14 @@ func (p *Peer) findExport(r *Route) *export {
 	return nil
 }
 
-// getExport creates an export if necessary. Unless stamps reach the peer, its proofs are pushed until the peer declines them.
+// getExport creates an export if necessary. Unless stamps reach the peer in time, its proofs are pushed until the peer declines them.
 func (p *Peer) getExport(r *Route) *export {
 	e := p.findExport(r)
 	if e == nil {
 		e = &export{route: r, sentAt: timing.Never, requiredAt: timing.Never + 1}
 		n := &r.origin.neighbors[p.column]
 		n.exports = append(n.exports, e)
-		if r.exportCount++; p.leases == nil || !r.isStamped() {
+		if r.exportCount++; p.leases == nil || !r.isStamped() || r.wasProbedRecently() {
 			e.isFollowed, r.origin.hasFollowers = true, true
 			r.origin.scheduleReview(p.table.clock.Now)
 			r.updateVouchable()

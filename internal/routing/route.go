@@ -238,7 +238,7 @@ func (o *origin) selectRoutes() {
 // getLatestFailureTime returns the time by which a selected route has failed, if it has. Evidence from then on shows that another
 // route has survived. To require it from the detection of a silent failure would cost a further round trip of an old lease.
 func (r *Route) getLatestFailureTime() timing.Time {
-	if heardAt := max(r.provenAt, r.getHeardAt()); heardAt != timing.Never {
+	if heardAt := max(r.provenAt, r.origin.getHeardAt(r.selected, len(r.chain), false)); heardAt != timing.Never {
 		return min(r.table.clock.Now, heardAt+timing.BackupStampInterval)
 	}
 	return r.table.clock.Now

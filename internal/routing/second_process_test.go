@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
@@ -32,6 +33,32 @@ func TestProcessWhoseLiveSetWasEndedContinuesWithANewOne(t *testing.T) {
 		require.True(t, edge.FindAnnounced(names[0]).HasUniqueID(), "a live set has the publication")
 		require.EqualValues(t, 2*len(names), edge.Announcer.GetStatistics().StartCount)
 	})
+}
+
+// Relays forget the final version and the ended publications at different times.
+func TestNamesReturnAfterAnyOutageOfAProcessWhoseLiveSetWasEnded(t *testing.T) {
+	for outage := 5 * time.Second; outage < 3*timing.Retention; outage += timing.Tick {
+		m := nodetest.NewPath(t, 4, false)
+		survivor, edge := m.Relays[0], m.Relays[3]
+		survivor.Publish("x")
+		m.AdvanceTime(time.Second + 5*outage%(4*time.Second)) // Sets are removed at a tick that recurs every 4 s.
+		displaced := survivor.GetEndpoint(m.Relays[1])
+		displaced.Disconnect()
+		m.AdvanceTime(time.Second)
+		survivor.AddSecondProcess()
+		displacing := m.AddLink(4, 1, false)
+		m.AdvanceTime(time.Second)
+		require.Equal(t, 1, edge.Table.GetStatistics().TombstoneCount)
+		displacing.Disconnect()
+		m.AdvanceTime(outage)
+
+		displaced.Reconnect()
+		m.AdvanceTime(3 * time.Second)
+		assert.Equal(t, 1, edge.CountAnnounced(), "after an outage of %v", outage)
+		m.AdvanceTime(2 * timing.Retention)
+		assert.Equal(t, 1, edge.CountAnnounced(), "long after an outage of %v", outage)
+		assert.EqualValues(t, 2, edge.Announcer.GetStatistics().StartCount, "after an outage of %v", outage)
+	}
 }
 
 func TestRunningProcessDoesNotEndTheBroadcastsOfALaterOne(t *testing.T) {

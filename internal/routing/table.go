@@ -123,7 +123,6 @@ func (t *Table) GetNextTimeout() timing.Time { return t.nextTimeout }
 func (t *Table) Tick(isOverloaded bool) {
 	t.refillBudget(isOverloaded)
 	t.reviewProofLateness()
-	t.replaceEndedIncarnation()
 	t.reviewPublishers(isOverloaded)
 	t.expireDefaultSupplier()
 	t.Leases.Tick()
@@ -191,6 +190,7 @@ func (t *Table) CountReviewItems() int { return t.Leases.CountQueuedChanges() + 
 // Review derives the consequences of all events so far. It must precede any output to a peer.
 func (t *Table) Review() {
 	t.siblingVisitCount = 0
+	t.replaceEndedIncarnation()
 	t.ApplyLiveSets()
 	t.Leases.FlushLocalChanges()
 	for index := 0; index < len(t.dueOrigins); { // A review or a report can request another review.

@@ -81,7 +81,7 @@ func (p *Publication) reportEndToOrigin(r *Route) {
 	}
 }
 
-// replaceEndedIncarnation runs at each tick. If another process of this relay has ended its live set, all local publications move to a new one.
+// replaceEndedIncarnation precedes any output. If another process of this relay has ended its live set, all local publications move to a new one.
 func (t *Table) replaceEndedIncarnation() {
 	if !t.Leases.IsLocalSetEnded() || t.isDraining || t.hasStoppedRenewals || t.clock.Now < t.nextIncarnationAt || !t.Leases.ReplaceLocalSet(t.random.Uint64()) {
 		return

@@ -31,7 +31,16 @@ func TestReleaseBeyondTheDeepestTreeLearnsThatADrainHasEnded(t *testing.T) {
 }
 
 func TestStartAtTheHopLimitIsTimely(t *testing.T) {
-	testsupport.ExpectFailure(t, findFailingSeed(t, "late-starts/hop-limit", 500))
+	testsupport.ExpectIntermittentFailure(t, findFailingSeed(t, "late-starts/hop-limit", 500))
+}
+
+// The stall prolongs the timeouts of r1's links, and the other path to r4 has 16 links.
+func TestStartIsTimelyWhenARelayStallsAndIsKilled(t *testing.T) {
+	s := newScript(formatLine(20, 58)+"r19-r0:58", allV2).publish(0, "r0", "x").pause(8000, "r1").resume(8900, "r1").kill(9000, "r1")
+	for index := range 30 {
+		s.publish(8000+100*index, "r0", fmt.Sprint("new/", index))
+	}
+	runScript(t, s.build(16_000), nil)
 }
 
 func TestStartAfterTwoSilentFailuresIsTimely(t *testing.T) {
@@ -51,4 +60,24 @@ func TestStartDuringALossyReconnectionIsTimely(t *testing.T) {
 func TestShortCutAfterAnotherFaultCausesNoFalseEnd(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, findFailingSeed(t, "recorded/overlapping-faults", 2000))
+}
+
+// Without frames between the heartbeats, 14 of 100 seeds fail.
+func TestShortCutBehindTheReleaseRarelyCausesAFalseEnd(t *testing.T) {
+	const seedCount, maxFailureCount = 100, 5
+	schedule := readRunnableSchedule(t, "testdata/recorded/short-cut-behind-release.jsonl")
+	failureCount := 0
+	for range seedCount {
+		failureCount += min(1, len(Run(schedule, Options{}).Violations))
+		schedule.Seed++
+	}
+	require.LessOrEqual(t, failureCount, maxFailureCount)
+}
+
+func TestShortCutBehindTheReleaseCausesNoFalseEnd(t *testing.T) {
+	testsupport.ExpectIntermittentFailure(t, findFailingSeed(t, "recorded/short-cut-behind-release", 500))
+}
+
+func TestStartAfterACutOfALongPathWithASlowPublisherIsTimely(t *testing.T) {
+	testsupport.ExpectIntermittentFailure(t, findFailingSeed(t, "late-starts/slow-publisher", 500))
 }

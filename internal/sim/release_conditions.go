@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/check"
@@ -34,7 +35,8 @@ func (p *process) recordReleaseLinkChanges() {
 	for _, peering := range p.peerings {
 		if c := peering.connections[peering.getSide(p.index)]; c != nil && c.link != nil && c.wasUsable == c.link.IsSuspended() {
 			if c.wasUsable = !c.wasUsable; peering.isDegraded() {
-				p.simulation.releaseLinkChanges = append(p.simulation.releaseLinkChanges, p.simulation.now)
+				s := p.simulation
+				s.releaseLinkChanges = append(s.releaseLinkChanges, trace.Event{Type: trace.Impair, Time: s.now, Link: slices.Index(s.peerings, peering)})
 			}
 		}
 	}
@@ -43,20 +45,54 @@ func (p *process) recordReleaseLinkChanges() {
 // addFailureDetections makes the 3 s of a path through the release begin again when a link or relay fails silently, and again
 // when that is detected: until then the release waits for the route that it has selected. It also returns to a link that does not
 // work whenever that delivers something. An instant in which the release's links do not work interrupts the checker's count.
+// It applies only to links on a cycle with the failure, because no other can be part of a detour.
 func (s *simulation) addFailureDetections(timeline *trace.Trace) {
-	instants, original := slices.Clone(s.releaseLinkChanges), timeline.Events
+	failures, original := slices.Clone(s.releaseLinkChanges), timeline.Events
 	for _, event := range original {
-		if isSilentFailure(event) {
-			instants = append(instants, event.Time, event.Time+detectionTime)
+		if detection := event; isSilentFailure(event) {
+			detection.Time += detectionTime
+			failures = append(failures, event, detection)
 		}
 	}
-	for _, at := range instants {
+	labels := labelBiconnectedLinks(timeline)
+	for _, failure := range failures {
+		var failedLabels []string
 		for index, link := range timeline.Links {
-			if s.relays[link.A].wasRelease(at) || s.relays[link.B].wasRelease(at) {
+			if failure.Type.HasLink() && failure.Link == index || failure.Type.HasRelay() && (link.A == failure.Relay || link.B == failure.Relay) {
+				failedLabels = append(failedLabels, labels[index])
+			}
+		}
+		for index, link := range timeline.Links {
+			if at := failure.Time; slices.Contains(failedLabels, labels[index]) && (s.relays[link.A].wasRelease(at) || s.relays[link.B].wasRelease(at)) &&
+				slices.Contains(slices.Concat(labels[:index], labels[index+1:]), labels[index]) {
 				appendInterruption(timeline, original, at, index)
 			}
 		}
 	}
+}
+
+// labelBiconnectedLinks gives two links the same label if they lie on a common cycle, which means that no single relay separates them.
+func labelBiconnectedLinks(topology *trace.Trace) []string {
+	labels := make([]string, len(topology.Links))
+	for removed := range topology.Relays {
+		components := make([]int, len(topology.Relays))
+		for relay := range components {
+			components[relay] = relay
+		}
+		for hasChanged := true; hasChanged; {
+			hasChanged = false
+			for _, link := range topology.Links {
+				if a, b := components[link.A], components[link.B]; a != b && link.A != removed && link.B != removed {
+					components[link.A], components[link.B], hasChanged = min(a, b), min(a, b), true
+				}
+			}
+		}
+		components[removed] = -1
+		for index, link := range topology.Links {
+			labels[index] += strconv.Itoa(max(components[link.A], components[link.B])) + " "
+		}
+	}
+	return labels
 }
 
 // isEvidenceLostInRelease reports whether relays of the release separate the relay of a false end from the publisher,

@@ -108,8 +108,8 @@ type simulation struct {
 	hasCostlyNames    bool
 	hasDefaultDrain   bool
 	distantTakeovers  []check.Violation // Their relays, names and times.
-	// releaseLinkChanges has the times at which the release started or stopped using a link that did not work.
-	releaseLinkChanges []time.Duration
+	// releaseLinkChanges has an event for each time at which the release started or stopped using a link that did not work.
+	releaseLinkChanges []trace.Event
 
 	broadcastByName map[string]int32
 	relayByID       map[uint64]*relay

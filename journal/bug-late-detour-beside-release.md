@@ -1,0 +1,14 @@
+# A detour beside the first release came too late for the lease
+
+- **Found by** the simulation, with the seeds 42360053 and 50001404.
+- **How it showed:** Current relays ended a live name after a kill or a pause, although a path through a relay of 0556bc2 worked. The first schedule failed with 43 of 200 seeds.
+
+| Cause | Fix |
+| --- | --- |
+| Relays behind a failure keep their claims and report the loss in a distance. That distance stops at a relay whose fastest path passes the release, so the release kept a dead route and supplied no other. | Such a relay withdraws the route. |
+| Other peers were asked only when the evidence was 3 s old. | They are asked from 2.25 s if no evidence has arrived for 1 s, unless the relay is short of CPU time. |
+| A detour needed evidence from after the detection of the failure, which cost a round trip. | Evidence that is 1 s newer than the failed route's suffices. |
+| A request that was cancelled and repeated withdrew the claim that it had just brought. | It stays while an announced name has no route. A first claim that only awaits its proof causes none. |
+
+- **Test:** `TestRecordedSchedulesPass/general-42360053` and `general-50001404`.
+- **Cost:** Together with the earlier request for fewest hops, 4,000 general schedules had 3.6% more announce bytes. `detour` and `lossy-route` had 2.5 to 3% fewer.
