@@ -334,3 +334,17 @@ func TestNameThatEndsInTheFirstOfTwoShortOutagesEndsInTime(t *testing.T) {
 	}
 	testsupport.ExpectFailure(t, violation)
 }
+
+func TestTakeoverInEitherDirectionNeedsNoListing(t *testing.T) {
+	s := newInterruptedSession(t, 0)
+	edge := s.addPrimary("taken")
+	s.hasUndeliveredData = true
+	s.advanceTime(time.Second, true)
+	s.publishNames(t, []string{"taken"})
+	edge.Publish("kept")
+	for range 2 * time.Second / timing.Tick {
+		s.advanceTime(timing.Tick, true)
+		require.Equal(t, routing.RequestNothing, s.request)
+	}
+	require.ElementsMatch(t, []string{"-kept", "+kept", "-taken", "+taken"}, s.events)
+}

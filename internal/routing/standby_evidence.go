@@ -70,6 +70,18 @@ func (p *Publication) canMeetGate(heardAt timing.Time) bool {
 	return !p.IsAnnounced() && p.sibling != p.Index || heardAt < p.Gate+maxPathDelay
 }
 
+// isGatedByTakeover reports whether p is replacing an announced sibling or was replaced by one, so that its name is not absent.
+func (p *Publication) isGatedByTakeover() bool {
+	if p.WasAnnounced && p.GetOwnGate() == p.Gate {
+		for sibling := range p.IterateSiblings() {
+			if sibling.IsAnnounced() {
+				return true
+			}
+		}
+	}
+	return p.IsTakingOver
+}
+
 func (s *PublisherSession) selectGuarded() {
 	for _, p := range slices.Backward(s.guarded.publications) {
 		if !p.canMeetGate(s.guarded.heardAt) {
@@ -87,7 +99,7 @@ func (s *PublisherSession) selectGuarded() {
 func (s *PublisherSession) confirmGatedPublications() {
 	t := s.confirmed.table
 	for _, p := range slices.Backward(s.guarded.publications) {
-		if p.IsAnnounced() || p.Gate <= s.deliveredAt || p.Gate < s.minUnconfirmedGate {
+		if p.IsAnnounced() || p.Gate <= s.deliveredAt || p.Gate < s.minUnconfirmedGate || p.isGatedByTakeover() {
 			continue
 		}
 		if s.confirmation == nil {

@@ -56,9 +56,9 @@ func (l *PacketLog) RecordPacket(packet ReceivedPacket) (needsAcknowledgement bo
 	defer l.mutex.Unlock()
 	if l.packetCount > 0 && packet.Number > l.nextNumber {
 		l.delivery.InputLossTime, needsAcknowledgement = time.Now(), !packet.IsAckEliciting
-	}
-	if needsAcknowledgement {
-		l.ackRetryCount = maxAckRetryCount
+		if needsAcknowledgement || packet.HasStreamData {
+			l.ackRetryCount = maxAckRetryCount
+		}
 	}
 	if l.ackEnd > 0 && packet.AckStart > l.ackEnd {
 		if l.delivery.OutputLossTime = time.Now(); !needsAcknowledgement && l.ackRetryCount > 0 {
