@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
 const (
@@ -18,6 +19,9 @@ const (
 	// backlogReviewInterval applies while a publication waits for the last frames of an earlier one.
 	backlogReviewInterval = 100 * time.Millisecond
 	maxReceptionCount     = 64
+	// overlapTimeout is how long a refusal at a limit is retried after a restart, while the ended subscriptions may still count towards it.
+	overlapTimeout    = 5 * time.Second
+	overlapRetryDelay = 250 * time.Millisecond
 )
 
 // reception is the subscription of a Subscribe call to one publication.
@@ -30,6 +34,8 @@ type reception struct {
 	activated     chan struct{} // Closed when the earlier receptions have ended.
 	ended         chan struct{} // Closed after the last call of the handler.
 	result        error
+	hasFrames     atomic.Bool
+	release       atomic.Pointer[chan struct{}] // Not nil after holdFrames.
 }
 
 func (r *reception) hasEnded() bool {
@@ -53,6 +59,9 @@ type trackReceiver struct {
 
 	receptions []*reception // Oldest first.
 	position   forward.Position
+	// acceptedEndTime is when the latest accepted subscription ended, and hasPublisherLeft whether its publisher was then known to have left.
+	acceptedEndTime  time.Time
+	hasPublisherLeft bool
 	// lastChange and retryTime postpone another subscription after one has ended. retryTime may be zero.
 	lastChange <-chan struct{}
 	retryTime  time.Time
@@ -88,12 +97,14 @@ func (r *trackReceiver) receiveTrack(ctx context.Context, waiter *broadcastWaite
 		shown, isShown := r.followed.view.entries[r.name]
 		change, hasPublisherLeft, endTime := r.followed.change, r.followed.hasPublisherLeft, r.followed.endTime
 		r.client.mutex.Unlock()
-		switch {
+		switch isTakeoverPending := r.reviewTakeovers(); {
 		case isShown && r.needsReception(shown.publicationID, change):
 			r.startReception(ctx, shown.publicationID, change)
 			continue
 		case len(r.receptions) > 1:
 			r.dropExpiredBacklog()
+			timer.Reset(backlogReviewInterval)
+		case isTakeoverPending:
 			timer.Reset(backlogReviewInterval)
 		case len(r.receptions) == 1:
 		case isShown && !r.retryTime.IsZero():
@@ -129,9 +140,12 @@ func (r *trackReceiver) startReception(ctx context.Context, publicationID uint64
 	r.receptions = append(r.receptions, next)
 	subscription, err := c.receiver.Subscribe(r.name, r.trackName, forward.Handler{
 		OnFrame: func(frame forward.Frame) {
-			select {
-			case <-next.activated:
-			case <-isClosed:
+			if !next.hasFrames.Swap(true) {
+				r.requestWake()
+			}
+			waitForEither(next.activated, isClosed)
+			if release := next.release.Load(); release != nil {
+				waitForEither(*release, isClosed)
 			}
 			if next.ctx.Err() == nil {
 				r.filter.passFrame(frame)
@@ -164,6 +178,13 @@ func (r *trackReceiver) startReception(ctx context.Context, publicationID uint64
 	} else if len(r.receptions) > maxReceptionCount {
 		r.removeReception(1)
 		r.recordLoss()
+	}
+}
+
+func waitForEither(first, second <-chan struct{}) {
+	select {
+	case <-first:
+	case <-second:
 	}
 }
 
@@ -200,6 +221,11 @@ func (r *trackReceiver) finishFirstReception() (isFinal bool, err error) {
 	if r.isUnconfirmed && isAccepted && !position.HasSameProduction(r.position) {
 		r.hasLoss.Store(true)
 	}
+	if isAccepted && !r.hasPublisherLeft && r.position.MayPrecedeGap(position, subscription.GetStartGroup()) {
+		r.hasLoss.Store(true)
+	}
+	isRefusedInOverlap := !isAccepted && time.Since(r.acceptedEndTime) < overlapTimeout &&
+		(hasErrorCode(err, transport.CodeOverloaded) || hasErrorCode(err, transport.CodeLimitExceeded))
 	r.filter.recordSubscriptionEnd(first.publicationID, subscription.GetStartGroup(), err == nil)
 	switch {
 	case err == nil && r.filter.hasGap:
@@ -208,6 +234,7 @@ func (r *trackReceiver) finishFirstReception() (isFinal bool, err error) {
 		return true, fmt.Errorf("%w of the track: frames were lost before a restart of the broadcast", ErrFramesMissing)
 	case isUnconfirmed:
 		r.client.logger.Warn("the last frames of an ended publication may be lost", "name", r.name, "track", r.trackName)
+	case isRefusedInOverlap:
 	case err == nil || !forward.IsRouteFailure(err):
 		return true, translateError(err)
 	}
@@ -218,8 +245,11 @@ func (r *trackReceiver) finishFirstReception() (isFinal bool, err error) {
 			r.interruptionTime = time.Time{}
 		}
 		r.position, r.isUnconfirmed = position, isUnconfirmed
+		r.acceptedEndTime, r.hasPublisherLeft = time.Now(), r.client.hasPublisherLeft(r.name, first.publicationID)
 	}
-	if r.lastChange, r.retryTime = first.change, (time.Time{}); !errors.Is(err, forward.ErrBroadcastEnded) && !isUnconfirmed {
+	if r.lastChange, r.retryTime = first.change, (time.Time{}); isRefusedInOverlap {
+		r.retryTime = time.Now().Add(overlapRetryDelay)
+	} else if !errors.Is(err, forward.ErrBroadcastEnded) && !isUnconfirmed {
 		r.retryTime = time.Now().Add(maxRetryDelay)
 	}
 	if len(r.receptions) > 0 {

@@ -123,3 +123,74 @@ func TestFrameIsRepeatedOnlyWithinOneProduction(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusalAtALimitIsRetriedOnlyJustAfterARestart(t *testing.T) {
+	for _, code := range []transport.ErrorCode{transport.CodeOverloaded, transport.CodeLimitExceeded} {
+		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+			frames := relay.startSubscribe("a")
+			announcements := relay.acceptAnnounceStream("a")
+			relay.send(announcements, encodeActive("", firstID))
+			relay.acceptSubscription(0)
+			relay.send(announcements, encodeEnded("", firstID), encodeActive("", secondID))
+			restartTime := time.Now()
+			for len(frames.result) == 0 {
+				stream, _ := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
+				stream.CancelWrite(code)
+				advanceTime(50 * time.Millisecond)
+			}
+			require.InDelta(t, overlapTimeout, time.Since(restartTime), float64(time.Second))
+		})
+	}
+}
+
+func TestFramesAfterATakeoverArePassedOnlyIfTheReplacedTrackHasEnded(t *testing.T) {
+	for _, hasEnded := range []bool{true, false} {
+		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, subscription transport.Stream) {
+			relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
+			advanceTime(time.Second)
+			relay.sendGroup(v1.Subscribe{}, 1, "last")
+			require.Empty(t, frames.takeItems())
+			expected := Frame{PublicationID: firstID, Group: 1, Payload: []byte("last")}
+			if hasEnded {
+				relay.send(subscription, v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{LastGroup: 2, ErrorCode: v1.ReportLeaving}))
+				advanceTime(backlogReviewInterval)
+			} else {
+				relay.serveReportedGroup(secondID, 2, "next")
+				expected = Frame{PublicationID: secondID, Payload: []byte("next")}
+			}
+			require.Equal(t, []Frame{expected}, frames.takeItems())
+		})
+	}
+}
+
+func TestNextRelayIsAskedForTheLastFramesOfAPublicationThatItHasReplaced(t *testing.T) {
+	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], _, _ transport.Stream) {
+		relay.restartAfter(500 * time.Millisecond)
+		relay.send(relay.acceptAnnounceStream("a"), encodeActive("", secondID))
+		var namedIDs []uint64
+		for range 2 {
+			_, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
+			namedIDs = append(namedIDs, request.Options.EndGroup)
+		}
+		require.ElementsMatch(t, []uint64{firstID, 0}, namedIDs)
+		require.Empty(t, frames.result)
+	})
+}
+
+func TestSubscribeFailsIfATakeoverWithoutProductionsSkipsGroups(t *testing.T) {
+	for nextSequence, expectedError := range map[uint64]error{0: nil, 7: nil, 12: ErrFramesMissing} {
+		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+			frames := relay.startSubscribe("a")
+			announcements := relay.acceptAnnounceStream("a")
+			relay.send(announcements, encodeActive("", firstID))
+			_, request := relay.acceptSubscription(7)
+			relay.sendGroup(request, 7, "before the outage")
+			relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
+			stream, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
+			relay.send(stream, v1.AppendSubscribeOK(nil, v1.Options{StartGroup: nextSequence + 1, EndGroup: secondID}))
+			relay.sendGroup(request, nextSequence, "after the outage")
+			require.NoError(t, stream.Close())
+			require.ErrorIs(t, <-frames.result, expectedError)
+		})
+	}
+}

@@ -117,9 +117,13 @@ func (c *Client) notifyFollowersLocked(v *view, name string, event *Event) {
 		followed.endTime = time.Now()
 	default: // A start ends the teardown of earlier subscriptions, unless they await last frames.
 		for _, earlier := range followed.receptions {
-			isComplete := earlier.subscription != nil && earlier.subscription.IsComplete()
-			if !isComplete && !c.tombstones.hasKey(publicationKey{name: name, id: earlier.publicationID}) {
+			switch {
+			case earlier.subscription != nil && earlier.subscription.IsComplete():
+			case c.tombstones.hasKey(publicationKey{name: name, id: earlier.publicationID}):
+			case earlier.publicationID == event.PublicationID:
 				earlier.cancel()
+			default:
+				earlier.holdFrames()
 			}
 		}
 	}

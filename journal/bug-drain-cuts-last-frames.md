@@ -8,4 +8,3 @@
 - **Failed attempt:** Only making the drain wait gave 69 to 74 of 200 frames instead of 56. A first version of the notice failed 20 of 180 viewers that had every frame when the origin was killed; a track with every sequence number now needs no report.
 - **Test:** `TestLastFramesOnASlowLinkSurviveTheExitOfARelay`, `TestDrainingOriginDeliversAShortBacklogAndFailsTheViewerOfALongOne`, `TestLastFramesInATransitRelaySurviveTheDrainOfTheOrigin`.
 - **Cost:** One more message per subscription. Such an origin's drain can take its whole time.
-- **Limit:** If a publisher unpublishes within a round trip after its own move, its viewers miss the last frames and get `ErrFramesMissing` (5 to 8 of 180 staggered tracks). They used to wait without an error.

@@ -192,7 +192,11 @@ func (b *broadcast) removeTrackLocked(t *track) {
 	b.openTracks[len(b.openTracks)-1].index = t.index
 	b.openTracks = deleteUnordered(b.openTracks, t.index)
 	b.forwarder.trackCount.Add(-1)
-	b.forwarder.overheadBytes.Add(-t.getOverheadBytes())
+	if t.lastFrames.isUncounted {
+		b.forwarder.uncountedTrackCount.Add(-1)
+	} else {
+		b.forwarder.overheadBytes.Add(-t.getOverheadBytes())
+	}
 	b.releaseIfUnusedLocked()
 }
 

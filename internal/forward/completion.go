@@ -116,7 +116,7 @@ func (u *upstream) hasReportedGroupsLocked() bool {
 
 // mayDeliverLastFramesLocked reports whether u, which has sent no FIN, will state where a track without a route ends.
 func (u *upstream) mayDeliverLastFramesLocked() bool {
-	if u == nil || !u.track.hasPublisherLeft && !u.track.isComplete {
+	if u == nil || !u.track.hasPublisherLeft && !u.track.isComplete && !u.track.lastFrames.isReplaced {
 		return false
 	}
 	return u.isReported || !u.isAcceptedLocked() && !u.session.config.IsExternal

@@ -72,6 +72,7 @@ type Forwarder struct {
 	refusalCounts         [refusalReasonCount]atomic.Uint64
 	downstreamCount       atomic.Int64 // Since the start.
 	peerSubscriptionCount atomic.Int64
+	uncountedTrackCount   atomic.Int64 // See retainEndedTrackLocked.
 	trackCount            atomic.Int64
 	receivedFrameCount    atomic.Uint64
 	// nextSequence numbers the first group of a produced track, so that a track

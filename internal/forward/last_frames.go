@@ -25,6 +25,8 @@ const (
 type lastFrames struct {
 	hasNotice     bool
 	endSequence   uint64 // That of the notice.
+	isReplaced    bool   // See Subscription.ReviewTakeover.
+	isUncounted   bool   // See retainEndedTrackLocked.
 	isUnconfirmed bool   // The publisher has left, and no report has come from the origin.
 	// unacknowledgedCount is the number of subscriptions with a delivery report whose subscriber has not ended them.
 	unacknowledgedCount int

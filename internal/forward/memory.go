@@ -19,6 +19,8 @@ const (
 	streamOverheadBytes = 12 << 10
 	// writerOverheadBytes is for each further group that waits for a subscriber, with or without a stream.
 	writerOverheadBytes = 256
+	// endedTrackOverheadBytes is that of a finished track, which has no streams.
+	endedTrackOverheadBytes = 4 << 10
 	// groupOverheadBytes is the heap memory of a cached group without its frames.
 	groupOverheadBytes = 256
 	// residentPercent is the resident memory per 100 bytes of cache, with fragmentation, while the heap grows by half between collections.
@@ -32,6 +34,21 @@ func (t *track) getOverheadBytes() int64 {
 	return trackOverheadBytes + 2*int64(len(t.broadcast.name)+len(t.key.name))
 }
 
+// retainEndedTrackLocked reports whether a finished track fits the sixteenth of the memory that such tracks may
+// take from the cache. It then no longer counts towards the overhead, so that it displaces no subscription.
+func (t *track) retainEndedTrackLocked() bool {
+	f := t.broadcast.forwarder
+	if t.lastFrames.isUncounted = f.getEndedTrackBytes() < f.MaxMemoryBytes/16; t.lastFrames.isUncounted {
+		f.uncountedTrackCount.Add(1)
+		f.overheadBytes.Add(-t.getOverheadBytes())
+	}
+	return t.lastFrames.isUncounted
+}
+
+func (f *Forwarder) getEndedTrackBytes() int64 {
+	return f.uncountedTrackCount.Load() * endedTrackOverheadBytes
+}
+
 // getOverheadLimit leaves at least a quarter of the memory to groups.
 func (f *Forwarder) getOverheadLimit() int64 { return f.MaxMemoryBytes / 4 * 3 }
 
@@ -43,7 +60,7 @@ func (f *Forwarder) hasOverheadCapacity() bool { return f.overheadBytes.Load() <
 
 // getCacheLimit returns the limit of cachedBytes.
 func (f *Forwarder) getCacheLimit() int64 {
-	return min(f.MaxCacheBytes, f.MaxMemoryBytes-min(f.overheadBytes.Load(), f.getGroupOverheadLimit())) / residentPercent * 100
+	return min(f.MaxCacheBytes, f.MaxMemoryBytes-f.getEndedTrackBytes()-min(f.overheadBytes.Load(), f.getGroupOverheadLimit())) / residentPercent * 100
 }
 
 // IsMemoryScarce reports whether the limits hold only if the heap grows by at most half between collections.

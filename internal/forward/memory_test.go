@@ -62,3 +62,17 @@ func TestSubscriptionsUpToTheMemoryLimitLeaveRoomForTheGroupsOfOthers(t *testing
 		recorder.requireCompletion(t, source.frameCount)
 	})
 }
+
+func TestRetainedTracksOfAnEndedPublicationDisplaceNoSubscription(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		nodes := buildSlowRoute(t, (&counterSource{}).produceFrames, 0, 1_000_000)
+		nodes[3].startRecorder()
+		advanceTime(time.Second)
+		endPublication(nodes...)
+		advanceTime(time.Second)
+		require.Equal(t, 1, nodes[1].CountTracks())
+		require.Zero(t, nodes[1].overheadBytes.Load())
+		advanceTime(endedTrackRetention)
+		require.Zero(t, nodes[1].GetStatistics().MemoryBytes)
+	})
+}

@@ -108,6 +108,12 @@ func (p Position) IsLaterProduction(earlier Position) bool {
 	return p.productionID != earlier.productionID && p.productionID>>productionNumberBits == earlier.productionID>>productionNumberBits
 }
 
+// MayPrecedeGap reports whether the subscription of next, which began at startGroup, may have
+// skipped groups of the production of p. A relay without delivery reports passes on no production.
+func (p Position) MayPrecedeGap(next Position, startGroup uint64) bool {
+	return min(p.productionID, next.productionID) == 0 && p.publicationID != next.publicationID && 0 < p.startGroup && p.startGroup < startGroup
+}
+
 // GetPosition returns the argument for ContinueProduction of the next subscription. It is valid from OnEnd on.
 func (s *Subscription) GetPosition() Position {
 	s.track.broadcast.mutex.Lock()

@@ -50,7 +50,7 @@ type Statistics struct {
 func (f *Forwarder) GetStatistics() Statistics {
 	statistics := Statistics{
 		ClientBytes:    f.clientBytes.Load(),
-		MemoryBytes:    f.overheadBytes.Load() + f.cachedBytes.Load()*residentPercent/100,
+		MemoryBytes:    f.overheadBytes.Load() + f.getEndedTrackBytes() + f.cachedBytes.Load()*residentPercent/100,
 		MaxMemoryBytes: f.MaxMemoryBytes,
 		Refusals:       map[string]uint64{},
 	}

@@ -88,6 +88,24 @@ func (s *Subscription) IsInterrupted() bool {
 	return s.track.lastFrames.isResumable && !s.track.hasPublisherLeft
 }
 
+// ReviewTakeover is called repeatedly after another publication has replaced that of s. hasEnded reports that the publisher of s has
+// completed the track or has left, so that its last frames will follow. isObsolete reports that s need not wait for that any longer.
+func (s *Subscription) ReviewTakeover(hasLaterFrames bool) (hasEnded, isObsolete bool) {
+	t, last := s.track, &s.track.lastFrames
+	t.broadcast.mutex.Lock()
+	defer t.broadcast.mutex.Unlock()
+	isReported := last.isResumable && last.acceptedSession != nil
+	if isReported && !last.isReplaced && !t.isClosed {
+		last.isReplaced = true
+		if t.broadcast.refreshRoutesLocked(); t.isRouteAbsent && !t.isClosed {
+			last.isResuming, last.resumeTime = t.resumeEndedTrackLocked(), time.Now()
+		}
+	}
+	isResuming := !t.current.hasFailedLocked() && t.current.isAfterEnd
+	hasEnded = t.isComplete || t.hasPublisherLeft || last.hasNotice || isResuming && t.current.isAcceptedLocked()
+	return hasEnded, t.isClosed || !isReported || hasLaterFrames && !isResuming
+}
+
 // ReviewBacklog is called repeatedly while the frames of latest, a subscription to a later publication, wait for the end of s.
 // It ends s if its route has been silent for gapTimeout. It reports whether the remaining frames of s exceed
 // the maximum latency, which they never do if s is complete or latest has no newer frames to reach.

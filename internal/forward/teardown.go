@@ -71,18 +71,24 @@ func (t *track) endUnboundSubscriptionsLocked() {
 		return
 	}
 	t.broadcast.endedDownstreams = append(t.broadcast.endedDownstreams, unbound...)
-	t.broadcast.runAfter(teardownDelay, func() {
-		for _, d := range unbound {
-			d.resetSubscriptionLocked(getResetCode(ErrBroadcastEnded))
-		}
-	})
+	// A subscriber with a delivery report unsubscribes once the next publication delivers. The track may end before that.
+	for isReported, delay := range map[bool]time.Duration{false: teardownDelay, true: gapTimeout} {
+		t.broadcast.runAfter(delay, func() {
+			for _, d := range unbound {
+				if d.delivery.isReported == isReported && (!isReported || t.isLiveLocked()) {
+					d.resetSubscriptionLocked(getResetCode(ErrBroadcastEnded))
+				}
+			}
+		})
+	}
 }
 
 // resetEndedDownstreamsLocked cuts the teardown short at a start, which no frame of an ended subscription
 // should follow. The last frames of a publication that is absent, as after its publisher left, still do.
 func (b *broadcast) resetEndedDownstreamsLocked() {
 	for _, d := range b.endedDownstreams {
-		if d.track.getRouteLocked().State != RouteAbsent && !d.track.hasPublisherLeft && !d.awaitsCompletionLocked() {
+		isReplaced := d.delivery.isReported && d.isAccepted && !b.isShownLocked(d.track.key.publicationID)
+		if d.track.getRouteLocked().State != RouteAbsent && !d.track.hasPublisherLeft && !d.awaitsCompletionLocked() && !isReplaced {
 			d.resetSubscriptionLocked(getResetCode(ErrBroadcastEnded))
 		}
 	}
@@ -131,8 +137,9 @@ func (t *track) finishTrackLocked() {
 		return
 	}
 	t.releaseSourceLocked()
-	isResumable := t.isComplete && !t.isRouteAbsent || t.hasPublisherLeft && t.broadcast.forwarder.hasOverheadCapacity()
-	if t.setRetainedLocked(isResumable && t.isAtOrigin() && t.current.isAcceptedLocked()); !t.isRetained {
+	isResumable := t.isComplete && !t.isRouteAbsent || t.hasPublisherLeft
+	isResumable = isResumable && t.isAtOrigin() && t.current.isAcceptedLocked()
+	if t.setRetainedLocked(isResumable && (!t.hasPublisherLeft || t.retainEndedTrackLocked())); !t.isRetained {
 		t.stopAdmittingLocked()
 	}
 	if len(t.downstreams) == 0 {
