@@ -2,6 +2,7 @@ package routing
 
 import (
 	"slices"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/timing"
 )
@@ -9,8 +10,13 @@ import (
 // A relay of 0556bc2 leaves a working route only for one with fewer hops. During an outage it can select a claim that has crossed
 // a backup link, and then cannot supply that claim's sender over the preferred path. Only a withdrawal moves it back.
 
-// failbackTimeout is how long that withdrawal lasts if no claim follows. The release ends a name after 2.5 s without a route.
-const failbackTimeout = 4 * timing.Tick
+const (
+	// failbackTimeout, plus the path's round trip, is how long that withdrawal lasts if no claim follows. maxFailbackTimeout
+	// is below the 2.5 s after which the release ends a name without a route, and below the rest of a lease that it is about to probe.
+	failbackTimeout    = 4 * timing.Tick
+	maxFailbackTimeout = 7 * timing.Tick
+	minFailbackBackoff = 15 * time.Second
+)
 
 type failbackState uint8
 
@@ -18,12 +24,13 @@ const (
 	failbackNone failbackState = iota
 	failbackPending
 	failbackWithdrawn
-	failbackRestored // It is not repeated until the tree changes.
+	failbackRestored
 )
 
 type failback struct {
-	failbackState failbackState
-	failbackDueAt timing.Time // Of the next state.
+	failbackState   failbackState
+	failbackDueAt   timing.Time // Of the next state.
+	failbackBackoff time.Duration
 }
 
 func (o *origin) reviewFailback() {
@@ -35,25 +42,28 @@ func (o *origin) reviewFailback() {
 		return
 	case previous == failbackNone:
 		o.failbackState, o.failbackDueAt = failbackPending, now+timing.StableLink
-	case previous == failbackRestored:
-		return
 	case now < o.failbackDueAt:
 	case previous == failbackWithdrawn:
-		o.failbackState = failbackRestored
+		o.failbackBackoff = max(4*o.failbackBackoff, minFailbackBackoff)
+		o.failbackState, o.failbackDueAt = failbackRestored, now+o.failbackBackoff
 		o.supplier.queueOrigin(o, ClassStarts)
 	case t.moveBudget > 0 && !t.isShortOfCPU && now-r.getHeardAt() < timing.UrgentStampAge:
 		t.moveBudget -= r.selected.CountMembers()
-		o.failbackState, o.failbackDueAt = failbackWithdrawn, now+failbackTimeout
+		o.failbackState, o.failbackDueAt = failbackWithdrawn, now+min(failbackTimeout+2*o.getDelay(), maxFailbackTimeout)
 		o.supplier.queueOrigin(o, ClassBulk)
 	}
-	o.scheduleReview(o.failbackDueAt)
+	if o.failbackState == failbackWithdrawn {
+		o.scheduleExactReview(o.failbackDueAt)
+	} else {
+		o.scheduleReview(o.failbackDueAt)
+	}
 }
 
 func (o *origin) resetFailback() {
 	if o.failbackState == failbackWithdrawn {
 		o.queueExports(ClassStarts)
 	}
-	o.failbackState = failbackNone
+	o.failback = failback{}
 }
 
 // findPenalizedRoute returns a selected route whose link is a backup or has a cost, although the supplier has a stable path. It may return nil.

@@ -52,6 +52,12 @@ func TestRouteLeavesABackupLinkBesideTheRelease(t *testing.T) {
 	}
 }
 
+func TestRouteLeavesABackupLinkBesideALongPathOfTheRelease(t *testing.T) {
+	s := newScript("r0-r4:20 "+formatLine(5, 200), allV2).withRelease(t, 1, 2, 3)
+	s.Links[0].IsBackup = true
+	requireFinalNextHop(t, s.publish(2000, "r0", "x").cut(6000, "r0", "r1").heal(14_000, "r0", "r1").build(30_000), "r4", "r3")
+}
+
 // Each outage makes the fastest path exceed the hop limit, and the second one follows the return to that path.
 func TestRouteLeavesABackupLinkAfterTwoOutagesAtTheHopLimit(t *testing.T) {
 	for _, leafBuild := range []string{"current", "release"} {

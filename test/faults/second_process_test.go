@@ -3,6 +3,7 @@
 package faults_test
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -57,4 +58,45 @@ func TestDrainingProcessLeavesItsLinksToItsReplacement(t *testing.T) {
 	replacement := startRelay(t, "origin", "--peer", neighbor.peerAddress)
 	recorder.waitForCounts(t, eventCounts{1, 1}, setupTimeout)
 	replacement.waitForLinks(t, 1)
+}
+
+// A process of de8415a ends each live set of its own relay that a neighbor offers it.
+func TestReplacementOfARunningSecondReleaseKeepsItsBroadcasts(t *testing.T) {
+	t.Parallel()
+	releasePath := testsupport.BuildRelease(t, testsupport.SecondRelease)
+	for _, neighborBuild := range []string{"this build", testsupport.SecondRelease} {
+		t.Run("its neighbor runs "+neighborBuild, func(t *testing.T) {
+			t.Parallel()
+			neighbor := newRelay("neighbor")
+			if neighborBuild == testsupport.SecondRelease {
+				neighbor.executablePath = releasePath
+			}
+			neighbor.startProcess(t)
+			gateway, replaced := startRelay(t, "gateway", "--peer", neighbor.peerAddress), newRelay("origin", "--peer", neighbor.peerAddress)
+			replaced.executablePath = releasePath
+			replaced.startProcess(t)
+			recorder := recordAnnouncements(t, dialSession(t, gateway.clientAddress, nil))
+			require.NoError(t, dialClient(t, replaced.clientAddress).Publish(nil, "first"))
+			recorder.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
+
+			// The path opens after the publication, so that the first live set has it.
+			path := startPath(t, gateway.peerAddress, netem.Properties{IsCut: true})
+			replacement := startRelay(t, "origin", "--peer", path.address)
+			local := recordWatch(t, dialClient(t, replacement.clientAddress), "live")
+			require.NoError(t, dialClient(t, replacement.clientAddress).Publish(nil, "live/x"))
+			local.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
+			path.setProperties(netem.Properties{})
+			replacement.waitForLinks(t, 1)
+			time.Sleep(maxStartDelay)
+			var violation error
+			if counts := local.getCounts(); counts != (eventCounts{1, 0}) {
+				violation = fmt.Errorf("the replacement's broadcast has the counts %+v, expected one start", counts)
+			}
+			if neighborBuild == testsupport.SecondRelease {
+				testsupport.ExpectFailure(t, violation)
+			} else {
+				require.NoError(t, violation)
+			}
+		})
+	}
 }
