@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -21,7 +20,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/lab/check"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 var (
@@ -173,11 +171,7 @@ func TestSecondCuts(t *testing.T) {
 func TestTargetedFamilies(t *testing.T) {
 	for name, count := range map[string]int{"detour": 1000, "lossy-route": 1000, "late-end": 1000, "standby-drain": 1000, "default-drain": 2000, "short-cut": 4000} {
 		t.Run(name, func(t *testing.T) {
-			failingSeeds := runBatch(families[name], count, count).failingSeeds
-			if name == "short-cut" && len(failingSeeds) == 1 && slices.Equal(failingSeeds[check.Missing], []uint64{3288}) {
-				testsupport.ExpectFailure(t, errors.New("seed 3288 has a late start on a path of about 1 s with a slow publisher"))
-			}
-			assert.Empty(t, failingSeeds)
+			assert.Empty(t, runBatch(families[name], count, count).failingSeeds)
 		})
 	}
 }
