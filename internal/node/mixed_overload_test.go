@@ -186,3 +186,14 @@ func TestWindowTowardsTheFirstReleaseFollowsOnlyThatPeersLoad(t *testing.T) {
 		require.Equal(t, isPeerSlow, output.SentBytes-sentBytes < 512<<10, "isPeerSlow=%v, sent %d bytes", isPeerSlow, output.SentBytes-sentBytes)
 	}
 }
+
+func TestPreferenceForLeasesAddsNoHop(t *testing.T) {
+	m := nodetest.NewMesh(t, 3)
+	direct := m.AddLinkWithoutLeases(2, 0)
+	direct.SetDelay(4 * time.Millisecond)
+	m.AddLinkWithoutLeases(0, 1)
+	m.AddLink(1, 2, false)
+	m.Relays[0].Publish("live")
+	m.AdvanceTime(2 * time.Second)
+	require.Len(t, m.Relays[2].FindAnnounced("live").GetChain(), 1)
+}

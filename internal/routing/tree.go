@@ -19,7 +19,7 @@ const (
 	// hopCost is added to the delay of each link, in milliseconds, for the time in a relay.
 	hopCost = 5
 	// unleasedPenalty decides between two about equally fast parents. The first release spends more on a child, and has no stamps
-	// for it. The penalty is not reported, and is below hopCost so that two neighbors never prefer each other.
+	// for it. The penalty is not reported, and never adds a hop.
 	unleasedPenalty = hopCost - 1
 	// unstableCost is added for timing.StableLink after a suspension. It exceeds the delay of any path.
 	unstableCost = 2_500
@@ -40,14 +40,6 @@ type path struct {
 
 func (p path) compareCost(other path) int {
 	return cmp.Or(compareFlags(p.depth != 0, other.depth != 0), cmp.Compare(p.cost, other.cost), cmp.Compare(p.depth, other.depth))
-}
-
-// addPenalty returns the value by which the path through nextHop is ranked. nextHop may be nil if there is no path.
-func (p path) addPenalty(nextHop *Peer) path {
-	if p.depth != 0 && nextHop.isUnleased() {
-		p.cost = uint16(min(int(p.cost)+unleasedPenalty, maxCost))
-	}
-	return p
 }
 
 type tree struct {
@@ -193,25 +185,20 @@ func (o *origin) selectParent() {
 	if hasWorsened && now >= o.holdUntil && !mutation.IsActive(mutation.Hold) {
 		o.heldPath, o.holdUntil = o.path, now+timing.Hold
 	}
-	best, bestPath, hasStampsStopped := o.parent, current, o.hasStampsStopped()
 	o.isAwaitingStamp = false
-	for _, p := range t.peers {
-		if p == nil || p == o.parent {
-			continue
+	best, bestPath := o.findFastestPeer(func(*Peer, path) bool { return true })
+	rankedCurrent := current
+	if bestPath.depth != 0 && best.isUnleased() {
+		isAboutAsGood := func(p *Peer, through path) bool {
+			return p.leases != nil && through.depth <= bestPath.depth && int(through.cost) < int(bestPath.cost)+unleasedPenalty
 		}
-		// A descendant reports more than the held path, in both cost and depth.
-		if reported := o.neighbors[p.column].path; now < o.holdUntil && reported.cost >= o.heldPath.cost && reported.depth > o.heldPath.depth {
-			continue
-		}
-		switch through := o.getPathThrough(p); {
-		case through.addPenalty(p).compareCost(bestPath.addPenalty(best)) >= 0:
-		case hasStampsStopped && !o.lacksLeases(p):
-			o.isAwaitingStamp = true
-		default:
-			best, bestPath = p, through
+		if leased, leasedPath := o.findFastestPeer(isAboutAsGood); leasedPath.depth != 0 {
+			if best, bestPath = leased, leasedPath; o.parent != nil && o.parent.isUnleased() {
+				rankedCurrent.cost = uint16(min(int(current.cost)+unleasedPenalty, maxCost))
+			}
 		}
 	}
-	if best != o.parent && current.depth != 0 && !o.routed.IsEmpty() && !o.reserveMove(current.addPenalty(o.parent), bestPath.addPenalty(best), hasWorsened) {
+	if best != o.parent && current.depth != 0 && !o.routed.IsEmpty() && !o.reserveMove(rankedCurrent, bestPath, hasWorsened) {
 		best, bestPath = o.parent, current
 	}
 	if bestPath.depth == 0 || t.isDraining {
@@ -225,6 +212,33 @@ func (o *origin) selectParent() {
 		o.isTreeDue = true
 		o.scheduleReview(now + timing.ProbeInterval)
 	}
+}
+
+// findFastestPeer returns the possible parent with the fastest path for which isEligible holds. A tie keeps the parent.
+func (o *origin) findFastestPeer(isEligible func(p *Peer, through path) bool) (best *Peer, bestPath path) {
+	now, hasStampsStopped := o.table.clock.Now, o.hasStampsStopped()
+	if o.parent != nil {
+		if through := o.getPathThrough(o.parent); isEligible(o.parent, through) {
+			best, bestPath = o.parent, through
+		}
+	}
+	for _, p := range o.table.peers {
+		if p == nil || p == o.parent {
+			continue
+		}
+		// A descendant reports more than the held path, in both cost and depth.
+		if reported := o.neighbors[p.column].path; now < o.holdUntil && reported.cost >= o.heldPath.cost && reported.depth > o.heldPath.depth {
+			continue
+		}
+		switch through := o.getPathThrough(p); {
+		case through.compareCost(bestPath) >= 0 || !isEligible(p, through):
+		case hasStampsStopped && !o.lacksLeases(p):
+			o.isAwaitingStamp = true
+		default:
+			best, bestPath = p, through
+		}
+	}
+	return best, bestPath
 }
 
 // markRoutesCutOff is called when p has lost its path, and may keep its claims. A relay without leases on the remaining
