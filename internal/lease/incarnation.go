@@ -17,10 +17,10 @@ func (t *Table) endPredecessors() {
 		return
 	}
 	t.predecessors = slices.DeleteFunc(t.predecessors, func(s *Set) bool {
-		switch stampedAt, isNew := s.getNewestStamp(), t.clock.Now-s.createdAt < timing.RestartGrace; {
-		case isNew && (stampedAt == timing.Never || t.local.stampedCount > 0):
+		switch {
+		case t.clock.Now-s.createdAt < timing.RestartGrace && (s.getNewestStamp() == timing.Never || t.local.stampedCount > 0):
 			return false // Its first stamp is due, or the final version would overtake the claims of the publishers that have returned.
-		case t.hasPredecessorDrained && t.clock.Now-stampedAt < timing.Lease:
+		case t.hasPredecessorDrained && t.clock.Now-t.clock.StartedAt < timing.Lease:
 			return false // A drain leaves its publishers the rest of the lease.
 		case !s.hasRunSince(t.clock.StartedAt):
 			s.applyFinalVersion()

@@ -244,6 +244,21 @@ func TestRestartedOriginEmptiesThePreviousSet(t *testing.T) {
 	require.Empty(t, p.relays[2].members)
 }
 
+func TestDrainedPredecessorKeepsItsSetEvenIfNoStampOfItArrives(t *testing.T) {
+	p := newPath(t, 1)
+	p.origin.SetLocalState(5, lease.Live)
+	p.advanceTick()
+	restarted := newRelay(p.clock, originID, 8, true)
+	p.clock.StartedAt, p.links[0] = p.clock.Now, addLink(p.clock, restarted, p.relays[1])
+	require.NoError(t, p.links[0].sender.HandleItems(p.links[0].reverse().takeChanges()))
+	restarted.HandlePredecessorDrain()
+	for range timing.Lease / timing.Tick {
+		restarted.Tick()
+		p.advanceTick()
+		require.Len(t, p.relays[1].members, 1)
+	}
+}
+
 func TestSetThatWasForgottenIsSentAgain(t *testing.T) {
 	p := newPath(t, 1)
 	receiver := p.relays[1]
