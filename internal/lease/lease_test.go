@@ -250,7 +250,8 @@ func TestDrainedPredecessorKeepsItsSetEvenIfNoStampOfItArrives(t *testing.T) {
 	p.advanceTick()
 	restarted := newRelay(p.clock, originID, 8, true)
 	p.clock.StartedAt, p.links[0] = p.clock.Now, addLink(p.clock, restarted, p.relays[1])
-	require.NoError(t, p.links[0].sender.HandleItems(p.links[0].reverse().takeChanges()))
+	p.links[0].receiver.QueueAllSets(true)
+	require.NoError(t, p.links[0].sender.HandleItems(p.links[0].receiver.AppendChanges(nil, lease.Dating{MaxTime: -time.Minute})))
 	restarted.HandlePredecessorDrain()
 	for range timing.Lease / timing.Tick {
 		restarted.Tick()
