@@ -49,6 +49,9 @@ type clientTrack struct {
 
 // IsMoving reports whether the relay has asked the client to leave, or subscribers may still be following it to the next one.
 func (t clientTrack) IsMoving() bool {
+	if t.HasResentWithin(sessionOverlap) {
+		return true
+	}
 	t.client.mutex.Lock()
 	defer t.client.mutex.Unlock()
 	select {

@@ -34,7 +34,7 @@ type reception struct {
 	activated     chan struct{} // Closed when the earlier receptions have ended.
 	ended         chan struct{} // Closed after the last call of the handler.
 	result        error
-	hasFrames     atomic.Bool
+	firstFrame    atomic.Pointer[forward.Frame]
 	release       atomic.Pointer[chan struct{}] // Not nil after holdFrames.
 }
 
@@ -140,7 +140,8 @@ func (r *trackReceiver) startReception(ctx context.Context, publicationID uint64
 	r.receptions = append(r.receptions, next)
 	subscription, err := c.receiver.Subscribe(r.name, r.trackName, forward.Handler{
 		OnFrame: func(frame forward.Frame) {
-			if !next.hasFrames.Swap(true) {
+			if next.firstFrame.Load() == nil {
+				next.firstFrame.Store(&forward.Frame{ProductionID: frame.ProductionID, Group: frame.Group})
 				r.requestWake()
 			}
 			waitForEither(next.activated, isClosed)

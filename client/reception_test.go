@@ -194,3 +194,13 @@ func TestSubscribeFailsIfATakeoverWithoutProductionsSkipsGroups(t *testing.T) {
 		})
 	}
 }
+
+func TestFramesAfterATakeoverFillTheGapBeforeTheNextSubscriptionToTheirProduction(t *testing.T) {
+	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
+		relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
+		relay.sendGroup(v1.Subscribe{}, 1, "held")
+		relay.serveReportedGroup(secondID, 1)
+		relay.sendGroup(v1.Subscribe{ID: 1}, 2, "next")
+		require.Equal(t, []Frame{{firstID, 1, 0, []byte("held"), false}, {secondID, 2, 0, []byte("next"), false}}, frames.takeItems())
+	})
+}

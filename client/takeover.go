@@ -1,10 +1,14 @@
 package client
 
-import "slices"
+import (
+	"cmp"
+
+	"github.com/relaymesh/relaymesh/internal/forward"
+)
 
 // A takeover can hide the end of the replaced publication: its publisher may leave before the next
 // subscription reaches it, or may have left while the client changed relays. The replaced subscription
-// therefore stays until the next one delivers. Its further frames are passed only if its track has ended.
+// therefore stays until the next one delivers. Its further frames are passed only if its track has ended, or to fill a gap.
 
 // holdFrames blocks the reception's further frames until reviewTakeovers has decided on them.
 func (r *reception) holdFrames() {
@@ -17,9 +21,12 @@ func (r *trackReceiver) reviewTakeovers() (isPending bool) {
 		if replaced.release.Load() == nil || replaced.ctx.Err() != nil {
 			continue
 		}
-		hasLaterFrames := slices.ContainsFunc(r.receptions[index+1:], func(later *reception) bool { return later.hasFrames.Load() })
-		switch hasEnded, isObsolete := replaced.subscription.ReviewTakeover(hasLaterFrames); {
-		case hasEnded:
+		var laterFrame *forward.Frame
+		for _, later := range r.receptions[index+1:] {
+			laterFrame = cmp.Or(laterFrame, later.firstFrame.Load())
+		}
+		switch isNeeded, isObsolete := replaced.subscription.ReviewTakeover(laterFrame); {
+		case isNeeded:
 			close(*replaced.release.Swap(nil))
 		case isObsolete:
 			replaced.cancel()

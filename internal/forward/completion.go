@@ -145,7 +145,7 @@ func (t *track) reviewEndLocked() {
 	if t.isRouteAbsent && !hasAllGroups {
 		remaining = t.awaitLastFramesLocked(remaining)
 	}
-	if t.isRouteAbsent && !isCompleted {
+	if t.isRouteAbsent && !isCompleted && !t.isRefusedLocked() {
 		remaining = max(remaining, teardownDelay-time.Since(t.endTime))
 	}
 	switch {

@@ -36,10 +36,17 @@ type lastFrames struct {
 	isResuming      bool     // The latest result of resumeEndedTrackLocked.
 	resumeTime      time.Time
 	refusalCount    int
+	refusingSession *Session // That of the latest upstream that ended unaccepted.
 }
 
 // isLiveLocked reports whether the publisher may add groups to the track.
 func (t *track) isLiveLocked() bool { return !t.isEnding && !t.lastFrames.hasNotice }
+
+// isRefusedLocked reports whether the source has refused the track, which resumes no earlier subscription.
+func (t *track) isRefusedLocked() bool {
+	last := &t.lastFrames
+	return last.refusingSession != nil && last.refusingSession.transport.Context().Err() == nil && last.acceptedSession == nil && t.cache.startGroup == 0
+}
 
 // awaitsCompletionLocked reports whether the subscriber needs the rest of this track whichever publication is shown.
 func (d *downstream) awaitsCompletionLocked() bool {
@@ -108,6 +115,9 @@ func (t *track) awaitLastFramesLocked(upstreamWait time.Duration) time.Duration 
 	if len(t.downstreams) == 0 && t.key.subscription == nil && !t.isAtOrigin() {
 		return 0
 	}
+	if t.isRefusedLocked() {
+		return upstreamWait
+	}
 	last := &t.lastFrames
 	isDue := time.Since(last.resumeTime) >= teardownDelay && (t.current.hasFailedLocked() || time.Since(t.endTime) >= teardownDelay)
 	if last.isResumable && isDue {
@@ -137,7 +147,7 @@ func (t *track) resumeEndedTrackLocked() bool {
 	if u != nil && u.isAfterEnd && !u.isAcceptedLocked() {
 		last.refusalCount++
 	}
-	if last.refusalCount >= maxResumeRefusalCount || last.refusalCount > 0 && t.cache.startGroup == 0 {
+	if last.refusalCount >= maxResumeRefusalCount {
 		return false
 	}
 	t.replaceUpstreamLocked(session)

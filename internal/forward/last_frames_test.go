@@ -221,3 +221,18 @@ func TestDepartureDuringRandomRouteFailuresDeliversEveryFrame(t *testing.T) {
 		})
 	}
 }
+
+func TestSubscriptionThatIsRefusedAtTheEndIsNotResumed(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		nodes := []*node{newNode(t, false), newRelay(t), newRelay(t), newRelay(t), newNode(t, false)}
+		buildRoute(nodes...)
+		recorder := nodes[4].startRecorder()
+		advanceTime(3 * linkDelay / 2)
+		endPublication(nodes[1])
+		for index, n := range nodes[2:] {
+			n.resumeThrough(nodes[index+1])
+		}
+		advanceTime(teardownDelay)
+		recorder.requireError(t, ErrBroadcastEnded)
+	})
+}

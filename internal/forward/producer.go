@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -35,6 +36,7 @@ type TrackWriter struct {
 	unconfirmedGroup     *group
 	unconfirmedCause     error
 	resend               resend
+	resendTime           time.Time
 }
 
 func (t *track) startProducerLocked(produce Producer) {

@@ -37,5 +37,13 @@ func (w *TrackWriter) takeResendLocked() uint64 {
 	if w.resend = (resend{}); pending.session.transport.Context().Err() == nil {
 		return 0
 	}
+	w.resendTime = time.Now()
 	return pending.startGroup
+}
+
+// HasResentWithin reports whether groups may yet be sent again to another relay, or were within duration.
+func (w *TrackWriter) HasResentWithin(duration time.Duration) bool {
+	w.track.broadcast.mutex.Lock()
+	defer w.track.broadcast.mutex.Unlock()
+	return w.resend.session != nil || time.Since(w.resendTime) < duration
 }

@@ -1,12 +1,15 @@
 package forward
 
 import (
+	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -21,14 +24,14 @@ func TestFramesInFlightAtTheDrainOfTheFirstReleaseAreSentAgainOrReported(t *test
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
 				source := &counterSource{}
-				publisher := newPublisher(t, source.produceFrames)
+				var writer atomic.Pointer[TrackWriter]
+				publisher := newPublisher(t, func(ctx context.Context, track *TrackWriter) error {
+					writer.Store(track)
+					return source.produceFrames(ctx, track)
+				})
 				var hasError atomic.Bool
 				publisher.OnUndelivered = func(error) { hasError.Store(true) }
-				_, draining := publisher.connectScriptedClient(SessionConfig{IsRelay: true}, transporttest.Options{})
-				go discardGroups(draining)
-				stream := sendSubscribe(t, draining, 0, v1.Options{})
-				advanceTime(3050 * time.Millisecond)
-				transport.ResetStream(stream, transport.CodeCancelled)
+				draining := resetUnreportedSubscription(t, publisher)
 				if advanceTime(3 * time.Second); test.closesSession {
 					draining.Close(transport.CodeClosed, "")
 				}
@@ -37,6 +40,7 @@ func TestFramesInFlightAtTheDrainOfTheFirstReleaseAreSentAgainOrReported(t *test
 					buildRoute(publisher, relay)
 					recorder := startViewer(t, relay)
 					advanceTime(time.Second)
+					require.True(t, writer.Load().HasResentWithin(2*time.Second))
 					requireEveryFrame(t, source, 20, recorder)
 					recorder.Close()
 				}
@@ -45,4 +49,34 @@ func TestFramesInFlightAtTheDrainOfTheFirstReleaseAreSentAgainOrReported(t *test
 			})
 		})
 	}
+}
+
+// resetUnreportedSubscription resets a relay's subscription just after the first frame of group 3, and returns the relay's session.
+func resetUnreportedSubscription(t *testing.T, publisher *node) transport.Session {
+	_, relay := publisher.connectScriptedClient(SessionConfig{IsRelay: true}, transporttest.Options{})
+	go discardGroups(relay)
+	stream := sendSubscribe(t, relay, 0, v1.Options{})
+	advanceTime(3050 * time.Millisecond)
+	transport.ResetStream(stream, transport.CodeCancelled)
+	return relay
+}
+
+func TestResentGroupsReachAViewerThatSubscribesLater(t *testing.T) {
+	var violation error
+	runInVirtualTime(t, func(t *testing.T) {
+		publisher, relay := newPublisher(t, (&counterSource{}).produceFrames), newRelay(t)
+		draining := resetUnreportedSubscription(t, publisher)
+		advanceTime(frameInterval)
+		draining.Close(transport.CodeClosed, "")
+		buildRoute(publisher, relay)
+		defer startViewer(t, relay).Close()
+		advanceTime(2 * frameInterval)
+		recorder := startViewer(t, relay)
+		defer recorder.Close()
+		advanceTime(2 * frameInterval)
+		if firstNumber := recorder.getSortedNumbers()[0]; firstNumber > 29 {
+			violation = fmt.Errorf("the viewer starts at frame %d, but frame 29 may have been in flight at the reset", firstNumber)
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
 }

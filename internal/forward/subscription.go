@@ -88,9 +88,10 @@ func (s *Subscription) IsInterrupted() bool {
 	return s.track.lastFrames.isResumable && !s.track.hasPublisherLeft
 }
 
-// ReviewTakeover is called repeatedly after another publication has replaced that of s. hasEnded reports that the publisher of s has
-// completed the track or has left, so that its last frames will follow. isObsolete reports that s need not wait for that any longer.
-func (s *Subscription) ReviewTakeover(hasLaterFrames bool) (hasEnded, isObsolete bool) {
+// ReviewTakeover is called repeatedly after another publication has replaced that of s. laterFrame is its first frame, or nil.
+// isNeeded reports that the track of s has ended, or that s has groups of the same production before laterFrame.
+// Otherwise isObsolete reports that s need not wait for its end any longer.
+func (s *Subscription) ReviewTakeover(laterFrame *Frame) (isNeeded, isObsolete bool) {
 	t, last := s.track, &s.track.lastFrames
 	t.broadcast.mutex.Lock()
 	defer t.broadcast.mutex.Unlock()
@@ -102,8 +103,13 @@ func (s *Subscription) ReviewTakeover(hasLaterFrames bool) (hasEnded, isObsolete
 		}
 	}
 	isResuming := !t.current.hasFailedLocked() && t.current.isAfterEnd
-	hasEnded = t.isComplete || t.hasPublisherLeft || last.hasNotice || isResuming && t.current.isAcceptedLocked()
-	return hasEnded, t.isClosed || !isReported || hasLaterFrames && !isResuming
+	hasEnded := t.isComplete || t.hasPublisherLeft || last.hasNotice || isResuming && t.current.isAcceptedLocked()
+	if laterFrame != nil && laterFrame.ProductionID != 0 && laterFrame.ProductionID == t.production.id &&
+		!s.backlogTime.IsZero() && s.backlogSequence < laterFrame.Group && !hasEnded && !isResuming {
+		t.closeTrackLocked(ErrBroadcastEnded)
+		return true, false
+	}
+	return hasEnded, t.isClosed || !isReported || laterFrame != nil && !isResuming
 }
 
 // ReviewBacklog is called repeatedly while the frames of latest, a subscription to a later publication, wait for the end of s.

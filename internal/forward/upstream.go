@@ -316,5 +316,8 @@ func getPublicationTag(publicationID uint64) uint64 {
 func (u *upstream) reportEnd(err error) {
 	u.track.broadcast.mutex.Lock()
 	defer u.track.broadcast.mutex.Unlock()
+	if u == u.track.current && !u.isAcceptedLocked() {
+		u.track.lastFrames.refusingSession = u.session
+	}
 	u.track.handleUpstreamEndLocked(u, err)
 }
