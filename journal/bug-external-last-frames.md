@@ -12,8 +12,10 @@
   `TestSubscriptionOfAnExternalRelayOutlastsThePublisher`, `TestLastFramesOfAnExternalRelayFollowTheEnd` and `TestLastGroupThatAnExternalRelayDiscardsIsReported`.
 - **Failed attempts:** Another independent model tester found both. With the limit on every route, 100,000 lines took 12 s, and a paused reader skipped 29% of them.
   A reset during a backlog was not reported, because the newest group was complete (`TestResetOfAnExternalRelayDuringItsBacklogIsReported`).
-- **Cost:** On such a route, and at an origin of an earlier release, `publish` sends at most 8,192 lines a second, because a group that followed at once could overtake the full one.
+  A completed track's publisher still closed its session after 0.5 s (`TestPublisherAwaitsTheUnsubscriptionOnlyOfAnExternalRelay`).
+- **Cost:** On such a route `publish` sends at most 8,192 lines a second, because a group that followed at once could overtake the full one.
   At `moq-relay` it exits 3.7 s after its input has ended, not 0.5 s.
 - **Still open:** A foreign publisher's end looks like a lost route, so the frames that `moq-relay` still holds when the lease expires are lost without an error.
-  `TestLastFramesOfAForeignPublisherOutlastItsLease` is expected to fail. A completed track's frames have only 0.5 s, and those of a publisher in the mesh 10 s.
-  `publish` does not learn of an external relay beyond its origin's neighbors, so a large burst is lost there, with an error (`TestBurstOfLinesCrossesADistantExternalRelay`). No further fix of these was attempted.
+  `TestLastFramesOfAForeignPublisherOutlastItsLease` is expected to fail. Reading on while frames arrive after any lost route kept the subscriptions of an ended broadcast for 10 s instead of 0.5 s,
+  which `TestEndOfBroadcastDefersTeardown` forbids. The frames of a publisher in the mesh have 10 s, and cannot be resumed through `moq-relay`, which refuses an ended name.
+  `publish` does not learn of an external relay beyond its origin's neighbors, so a large burst is lost there, with an error (`TestBurstOfLinesCrossesADistantExternalRelay`). No further fix of the last three was attempted.

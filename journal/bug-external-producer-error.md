@@ -7,4 +7,4 @@
 - **Fix:** For 2.5 s, the session is refused the failed track. The refusal has an application code, which `moq-relay` forwards and no relay retries.
 - **Tests:** `TestErrorOfAProducerFailsItsSubscription` in `interop/moqrelay`, `TestResubscriptionOfAnExternalRelayDoesNotRestartAFailedProducer`
   and `TestFailureOfAProducerBehindAnExternalRelayIsNotRetried`.
-- **Cost:** A new viewer within those 2.5 s fails too, since its subscription looks the same. A Go publisher cannot tell `moq-relay` from an earlier release, so that also applies there.
+- **Cost:** A new viewer within those 2.5 s fails too, since its subscription looks the same.

@@ -114,13 +114,16 @@ func (l *Link) queryHintIfDueLocked(b *broadcast) {
 	}
 }
 
+// ErrRecentRestart means that the first group of a subscription may have been that of the previous generation.
+var ErrRecentRestart = errors.New("the name has just restarted at the external relay")
+
 // QueryPublication returns the publication from which the external relay serves a new subscription to name.
 // Such a subscription excludes no hop.
 func (l *Link) QueryPublication(ctx context.Context, name string) (publication uint64, err error) {
 	var staleDuration time.Duration
 	if l.runUnderLock(func() { staleDuration = l.getBroadcastLocked(name).staleUntil - l.Table.GetTime() }); staleDuration > 0 {
 		wait.Sleep(ctx, staleDuration) // Meanwhile the caller's subscription makes the external relay fetch new groups.
-		return 0, errNoRoute
+		return 0, ErrRecentRestart
 	}
 	route, q, err := l.queryRoute(ctx, name, 0)
 	if err != nil {

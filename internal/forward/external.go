@@ -9,20 +9,27 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // restartAnnouncementDelay lets the announcement of a restart be applied before a group that has arrived together with it. QUIC does not order their streams.
 const restartAnnouncementDelay = 10 * time.Millisecond
 
+// earlierReleaseLatencyMilliseconds is in each SUBSCRIBE from a relay of an earlier release to its publisher.
+const earlierReleaseLatencyMilliseconds = 15_000
+
 // ErrOtherPublication means that an external relay serves new subscriptions from another publication than the expected one.
 var ErrOtherPublication = errors.New("the external relay serves another publication")
+
+// ErrStaleFirstGroup means that an external relay may have started a subscription at the previous publication's last group.
+var ErrStaleFirstGroup = errors.New("the external relay's first group may be another publication's")
 
 // ExternalLink supplies what the responses of another implementation lack. Its methods are called without a lock.
 type ExternalLink interface {
 	// ReserveStream reports whether a subscription may hold a stream until ctx is done. onRevoked asks it to end earlier.
 	ReserveStream(ctx context.Context, onRevoked func()) bool
 	// ConfirmPublication asks the external relay for its current route of name. It returns
-	// nil if that leads to publicationID, ErrOtherPublication, or another error without an answer.
+	// nil if that leads to publicationID, ErrOtherPublication, ErrStaleFirstGroup, or another error without an answer.
 	ConfirmPublication(ctx context.Context, name string, publicationID uint64) error
 	// WatchRestart returns a context that is done once the external relay serves the open subscriptions to name from its next publication.
 	// It returns nil if that cannot happen.
@@ -55,11 +62,30 @@ func (u *upstream) rejectPublication(err error) {
 
 // confirmPublication follows SUBSCRIBE at once. An external relay serves a subscription from
 // whichever publisher it prefers at that time, and its SUBSCRIBE_OK names no publication.
-func (u *upstream) confirmPublication() error {
+func (u *upstream) confirmPublication() (err error) {
 	if link := u.session.config.ExternalLink; link != nil {
-		return link.ConfirmPublication(u.ctx, u.track.broadcast.name, u.track.key.publicationID)
+		err = link.ConfirmPublication(u.ctx, u.track.broadcast.name, u.track.key.publicationID)
 	}
-	return nil
+	if errors.Is(err, ErrStaleFirstGroup) {
+		u.skipFirstGroup()
+	}
+	return err
+}
+
+// skipFirstGroup makes the next subscription start after the lowest group that waits for u's acceptance. A single group is requested again as the newest.
+func (u *upstream) skipFirstGroup() {
+	t := u.track
+	t.broadcast.mutex.Lock()
+	defer t.broadcast.mutex.Unlock()
+	var groups groupRange
+	for _, reader := range t.readers {
+		if reader.upstream == u {
+			groups.extendRange(groupRange{reader.sequence, reader.sequence + 1})
+		}
+	}
+	if t.cache.startGroup == 0 && groups.end > groups.first+1 {
+		t.cache.startGroup = min(groups.first+2, v1.MaxVarint)
+	}
 }
 
 // confirmFirstGroup ends u if the publisher has changed while SUBSCRIBE travelled to it.
@@ -86,7 +112,13 @@ func (u *upstream) classifyExternalRefusal(err error) error {
 }
 
 func (d *downstream) mayLeadToExternalRelay() bool {
-	return d.session.config.IsExternal || d.track.writer != nil && (!d.delivery.isReported || d.delivery.isForExternalRelay)
+	return d.mayBeExternalRelay() || d.track.writer != nil && d.delivery.isForExternalRelay
+}
+
+// mayBeExternalRelay is exact at a relay. A publisher recognizes the earlier releases by their maximum latency.
+func (d *downstream) mayBeExternalRelay() bool {
+	isEarlierRelease := d.options.MaxLatencyMilliseconds == earlierReleaseLatencyMilliseconds
+	return d.session.config.IsExternal || d.track.writer != nil && !d.delivery.isReported && !isEarlierRelease
 }
 
 // MayReachExternalRelay reports whether the publisher's relay may be another implementation, or has subscribed for one.

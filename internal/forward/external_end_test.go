@@ -173,3 +173,43 @@ func TestResetOfAnExternalRelayDuringItsBacklogIsReported(t *testing.T) {
 		v.requireError(t, ErrFramesMissing)
 	})
 }
+
+// restartedLink is an ExternalLink whose first subscription follows a restart.
+type restartedLink struct{ hasConfirmed atomic.Bool }
+
+func (*restartedLink) ReserveStream(context.Context, func()) bool { return true }
+
+func (*restartedLink) WatchRestart(string) context.Context { return nil }
+
+func (l *restartedLink) ConfirmPublication(context.Context, string, uint64) error {
+	if l.hasConfirmed.Swap(true) {
+		return nil
+	}
+	time.Sleep(time.Second)
+	return ErrStaleFirstGroup
+}
+
+func TestOnlyTheFirstGroupAfterAForeignRestartIsSkipped(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		relay := newRelay(t)
+		source := routeToScriptedSource(t, relay, SessionConfig{IsRelay: true, IsExternal: true, ExternalLink: &restartedLink{}})
+		startViewer(t, relay)
+		source.acceptRequest()
+		source.sendGroups(linkDelay, 7, 8, 9)
+		source.acceptRequest()
+		require.EqualValues(t, 8+1, source.request.Options.StartGroup)
+	})
+}
+
+func TestPublisherAwaitsTheUnsubscriptionOnlyOfAnExternalRelay(t *testing.T) {
+	for maxLatency, expectedCount := range map[uint64]int{5000: 1, earlierReleaseLatencyMilliseconds: 0} {
+		runInVirtualTime(t, func(t *testing.T) {
+			publisher := newPublisher(t, func(_ context.Context, track *TrackWriter) error { return track.WriteFrame([]byte("frame")) })
+			local, remote := publisher.connectScriptedClient(SessionConfig{IsRelay: true}, transporttest.Options{})
+			_, err := io.ReadAll(sendSubscribe(t, remote, 0, v1.Options{MaxLatencyMilliseconds: maxLatency}))
+			require.NoError(t, err)
+			advanceTime(time.Second)
+			require.Equal(t, expectedCount, local.CountSubscriptions())
+		})
+	}
+}

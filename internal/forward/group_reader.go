@@ -54,6 +54,7 @@ func returnReadBuffer(buffer []byte) {
 type groupReader struct {
 	upstream *upstream
 	stream   transport.ReceiveStream
+	sequence uint64
 	group    *group // Nil until the subscription is accepted.
 }
 
@@ -68,7 +69,7 @@ func (t *track) cancelReadersLocked(isSelected func(*groupReader) bool) {
 
 // receiveGroup copies a group stream into the track.
 func (u *upstream) receiveGroup(stream transport.ReceiveStream, sequence uint64) {
-	t, reader := u.track, &groupReader{upstream: u, stream: stream}
+	t, reader := u.track, &groupReader{upstream: u, stream: stream, sequence: sequence}
 	b := t.broadcast
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

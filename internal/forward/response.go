@@ -135,12 +135,14 @@ func (d *downstream) sendResponses() {
 		mutex.Lock()
 	}
 	hasFIN, hasReport := d.responses.hasFIN, d.responses.hasReport
+	// A publisher's session must outlast the subscription, because moq-relay discards its unsent frames at the close.
+	awaitsAnswer := hasReport || d.track.writer != nil && d.mayBeExternalRelay()
 	d.responses.isSending = false
 	mutex.Unlock()
 	if hasFIN {
 		_ = d.stream.Close()
 	}
-	if hasFIN && !hasReport {
+	if hasFIN && !awaitsAnswer {
 		d.stream.CancelRead(transport.CodeCancelled)
 	}
 }

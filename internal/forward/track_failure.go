@@ -20,8 +20,7 @@ type failedTrackKey struct {
 // recordFailureLocked precedes the reset of d with err.
 func (d *downstream) recordFailureLocked(err error) {
 	t, s, code := d.track, d.session, getResetCode(err)
-	mayBeExternal := s.config.IsExternal || t.writer != nil && !d.delivery.isReported
-	if !mayBeExternal || IsRouteFailure(err) || len(t.cache.groups) == 0 {
+	if !d.mayBeExternalRelay() || IsRouteFailure(err) || len(t.cache.groups) == 0 {
 		return
 	}
 	if code == transport.CodeCancelled || !s.config.IsExternal {

@@ -156,6 +156,9 @@ func (p *externalPeer) WatchRestart(name string) context.Context {
 // ConfirmPublication implements forward.ExternalLink.
 func (p *externalPeer) ConfirmPublication(ctx context.Context, name string, publicationID uint64) error {
 	currentID, err := p.link.Load().QueryPublication(ctx, name)
+	if errors.Is(err, external.ErrRecentRestart) {
+		return forward.ErrStaleFirstGroup
+	}
 	if err == nil && currentID != publicationID {
 		return fmt.Errorf("%w: ID %d, expected %d", forward.ErrOtherPublication, currentID, publicationID)
 	}
