@@ -46,9 +46,11 @@ func (q *query) readMessage() (v1.Announce, error) {
 
 // queryRoute returns the external relay's current route of name that avoids excludedHop, or errNoRoute. Without an error the caller must close the query.
 func (l *Link) queryRoute(ctx context.Context, name string, excludedHop uint64) (announcement, *query, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	// An answered query outlasts ctx, because the Ended that it may be watching for also cancels the verifier.
+	streamContext, cancel := context.WithCancel(l.ctx)
+	defer context.AfterFunc(ctx, cancel)()
 	q := &query{timeout: time.AfterFunc(queryTimeout, cancel), cancel: cancel}
-	stream, err := l.openRequest(ctx, v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{Prefix: name, ExcludeHop: excludedHop}))
+	stream, err := l.openRequest(streamContext, v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{Prefix: name, ExcludeHop: excludedHop}))
 	if err == nil {
 		q.messages = v1.SkipOversizedMessages(stream, queryBufferBytes)
 		message, err := q.readMessage()
