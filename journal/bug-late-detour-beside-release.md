@@ -6,9 +6,10 @@
 | Cause | Fix |
 | --- | --- |
 | Relays behind a failure keep their claims and report the loss in a distance. That distance stops at a relay whose fastest path passes the release, so the release kept a dead route and supplied no other. | Such a relay withdraws the route. |
+| The release allows twice a path's cost for the answer to a probe, which is 40 s behind a backup link. The seed 8005513 had false ends in 60 of 60 runs, and none with that release alone. | A relay on such a path withdraws a route whose evidence has stopped. |
 | Other peers were asked only when the evidence was 3 s old. | They are asked from 2.25 s if no evidence has arrived for 1 s, unless the relay is short of CPU time. |
 | A detour needed evidence from after the detection of the failure, which cost a round trip. | Evidence that is 1 s newer than the failed route's suffices. |
 | A request that was cancelled and repeated withdrew the claim that it had just brought. | It stays while an announced name has no route. A first claim that only awaits its proof causes none. |
 
-- **Test:** `TestRecordedSchedulesPass/general-42360053` and `general-50001404`.
+- **Test:** `TestRecordedSchedulesPass/general-42360053` and `general-50001404`, and `TestReplay/release-behind-backup-link.jsonl`.
 - **Cost:** Together with the earlier request for fewest hops, 4,000 general schedules had 3.6% more announce bytes. `detour` and `lossy-route` had 2.5 to 3% fewer.

@@ -74,7 +74,7 @@ func (s *Set) applyStamp(received stamp) {
 	if isUrgent && current.heardAt > previousAt && !mutation.IsActive(mutation.UrgentStamps) {
 		s.queueUrgentStamp()
 	}
-	if s.IsObserved || received.hops == chain.MaxHops {
+	if s.IsObserved || received.hops == chain.MaxHops && s.Owner != nil {
 		t.listener.HandleRenewal(s)
 	}
 }

@@ -22,6 +22,10 @@ func (o *origin) reviewBackups() {
 	hasEvidenceStopped := o.needsDetour()
 	isStartOverdue := isHintOverdue || isFresh && !o.hasDroppedClaims && t.clock.GetWaitDuration(o.progressAt) >= timing.ClaimTimeout
 	for _, r := range o.routes {
+		// The first release takes a penalty for a delay, and so would wait for the answer to its probe for longer than a lease.
+		if o.cost >= unstableCost && !r.isCutOff && r.hasEvidenceStopped() {
+			r.markCutOff()
+		}
 		if !r.selected.IsEmpty() && r.isProbePending() {
 			hasEvidenceStopped = hasEvidenceStopped || r.isProbeOverdue()
 			o.scheduleReview(now)
@@ -48,11 +52,11 @@ func (o *origin) needsDetour() bool {
 	isLate := slices.ContainsFunc(o.routes, func(r *Route) bool { return !r.isWorking && !r.selected.IsEmpty() })
 	// The first proof of a route follows its first claim.
 	isNew := !slices.ContainsFunc(o.routes, func(r *Route) bool { return r.heardAt != timing.Never || now-r.selectedAt >= timing.Hold })
-	isMissing := o.depth != 0 && o.routed.IsEmpty() && now-o.lostAt < timing.Retention && !o.allocated.IsSubsetOf(o.ended)
+	isMissing := o.depth != 0 && o.routed.IsEmpty() && now-o.unroutedAt < timing.Retention && !o.allocated.IsSubsetOf(o.ended)
 	if isLate || isMissing {
 		o.scheduleReview(now)
 	}
-	return isLate && !isNew || isMissing && now-o.lostAt >= timing.ProbeInterval
+	return isLate && !isNew || isMissing && now-o.unroutedAt >= timing.ProbeInterval
 }
 
 // hasEvidenceStopped reports whether the lease of a selected route is old and no longer renewed. To detect

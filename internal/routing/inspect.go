@@ -106,7 +106,7 @@ func (t *Table) Inspect(name []byte) (states []PublicationState) {
 		o := p.origin
 		state := PublicationState{
 			Publication: p.ID, OriginID: o.id, IsAnnounced: p.IsAnnounced(), IsRouted: p.IsRouted(), IsLocal: t.owners[p].publisher != nil,
-			IsEnded: p.IsEnded(), NeedsShortest: o.needsShortest(), HeardAt: p.GetHeardAt(), EndedAt: timing.Never, LostAt: o.lostAt, HiddenAt: timing.Never,
+			IsEnded: p.IsEnded(), NeedsShortest: o.needsShortest(), HeardAt: p.GetHeardAt(), EndedAt: timing.Never, LostAt: o.unroutedAt, HiddenAt: timing.Never,
 		}
 		if p.WasAnnounced {
 			state.HiddenAt = p.GetOwnGate()

@@ -50,7 +50,8 @@ type origin struct {
 	offers
 	hints
 
-	lostAt             timing.Time // The last loss of a route.
+	lostAt             timing.Time // The last failure of a route.
+	unroutedAt         timing.Time // When a publication last lost its route.
 	selectionHeldUntil timing.Time // See getHeld.
 	// progressAt is when a claim last arrived, or when a live set last had no member without one.
 	progressAt    timing.Time
@@ -85,7 +86,8 @@ func (t *Table) getOrigin(id uint64) *origin {
 	}
 	o := &origin{
 		table: t, id: id, index: slices.Index(t.originsByIndex, nil), neighbors: t.newNeighbors(),
-		tree: newTree(), lostAt: timing.Never, selectionHeldUntil: timing.Never, progressAt: t.clock.Now, endsDueAt: timing.Infinity, sweepAt: timing.Infinity,
+		tree: newTree(), lostAt: timing.Never, unroutedAt: timing.Never, selectionHeldUntil: timing.Never,
+		progressAt: t.clock.Now, endsDueAt: timing.Infinity, sweepAt: timing.Infinity,
 	}
 	if o.index < 0 {
 		o.index, t.originsByIndex, t.reviewTimes = len(t.originsByIndex), append(t.originsByIndex, nil), append(t.reviewTimes, 0)

@@ -37,7 +37,7 @@ type Route struct {
 	// kept behind a failed link, and would follow a count to infinity if they were sent to further peers.
 	isDoubted bool
 	doubtedAt timing.Time
-	// isCutOff is set during that time if the peer has lost its path.
+	// isCutOff is set during that time if the peer has lost its path, or the evidence has stopped on a path with a penalty.
 	isCutOff bool
 
 	proofState
@@ -221,7 +221,7 @@ func (o *origin) selectRoutes() {
 		o.scheduleExactReview(o.selectionHeldUntil)
 	}
 	if !o.routed.IsSubsetOf(routed) {
-		o.lostAt = max(o.lostAt, failedAt)
+		o.lostAt, o.unroutedAt = max(o.lostAt, failedAt), t.clock.Now
 	}
 	for _, r := range o.routes {
 		r.lost.RemoveAll(routed)
@@ -238,7 +238,7 @@ func (o *origin) selectRoutes() {
 // getLatestFailureTime returns the time by which a selected route has failed, if it has. Evidence from then on shows that another
 // route has survived. To require it from the detection of a silent failure would cost a further round trip of an old lease.
 func (r *Route) getLatestFailureTime() timing.Time {
-	if heardAt := max(r.provenAt, r.origin.getHeardAt(r.selected, len(r.chain), false)); heardAt != timing.Never {
+	if heardAt := max(r.provenAt, r.origin.getHeardAt(r.selected, len(r.chain), false)); r.table.clock.Now-heardAt < timing.Lease {
 		return min(r.table.clock.Now, heardAt+timing.BackupStampInterval)
 	}
 	return r.table.clock.Now

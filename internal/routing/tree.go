@@ -249,11 +249,15 @@ func (o *origin) markRoutesCutOff(p *Peer) {
 	}
 	for _, r := range o.routes {
 		if r.peer == p && !r.selected.IsEmpty() {
-			r.isDoubted, r.isCutOff, r.doubtedAt = true, true, r.getHeardAt()
-			o.queueExports(ClassBulk)
-			o.requestReview()
+			r.markCutOff()
 		}
 	}
+}
+
+func (r *Route) markCutOff() {
+	r.isDoubted, r.isCutOff, r.doubtedAt = true, true, r.getHeardAt()
+	r.origin.queueExports(ClassBulk)
+	r.origin.requestReview()
 }
 
 // hasStampsStopped reports whether no path with leases can work, since each would deliver stamps. To try
