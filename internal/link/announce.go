@@ -82,6 +82,9 @@ func (l *Link) writeAnnounce(class routing.Class) int {
 	return len(output)
 }
 
+// HasWithheldProofs reports whether proofs wait for announce output.
+func (l *Link) HasWithheldProofs() bool { return l.isUsable() && l.peer.HasWithheldProofs() }
+
 // WriteRepairs gives a link with repairs a further turn of routing.ClassStarts, and returns the bytes that it has sent.
 func (l *Link) WriteRepairs() (byteCount int) {
 	if l.HasRepairs() {

@@ -80,13 +80,12 @@ func (l *Link) isDeferred(class routing.Class) bool {
 
 // getWindowCredit gives each more urgent class a larger window, so that it passes a backlog. Claims follow the peer's
 // rate if it is overloaded. Where leases depend on proofs they always do, since one burst can outlast a lease.
-// Repairs never do, because a peer of 0556bc2 ends a name whose new claim takes 2.5 s.
 func (l *Link) getWindowCredit(class routing.Class) int {
 	roundTripSeconds := l.config.Transport.GetMinRoundTrip().Seconds()
 	pathBytes := int(maxWindowBytesPerSecond * roundTripSeconds)
 	windowBytes, isLimited := (baseWindowBytes+pathBytes)*windowQuarters[class]/4, l.clock.Now < l.limitedUntil
 	switch {
-	case class == routing.ClassEnds || class == routing.ClassStarts && l.HasRepairs():
+	case class == routing.ClassEnds || class == routing.ClassStarts && l.peer.MayBurstRepairs():
 	case l.isDeferred(class):
 		windowBytes = deferredWindowBytes * windowQuarters[class] / 4
 	case isLimited || l.table.DependsOnProofs():

@@ -98,6 +98,22 @@ func TestStartPassesClaimsThatSaveALease(t *testing.T) {
 	m.AdvanceUntil(time.Second, "the start has arrived", func() bool { return m.Relays[3].FindAnnounced("new") != nil })
 }
 
+func TestRepairsFollowTheRateOfASlowPeer(t *testing.T) {
+	for _, hasEdgeLeases := range []bool{true, false} {
+		m, used, spare := newEdgeWithTwoGateways(t, hasEdgeLeases)
+		m.Relays[0].Publish(nodetest.GenerateNames(0, 5000)...)
+		m.AdvanceTime(8 * time.Second)
+		spare.Remote.ReadBytesPerSecond = 1
+		m.Relays[2].Publish("unread")
+		m.AdvanceTime(2 * time.Second)
+
+		sentBytes := spare.SentBytes
+		used.Disconnect()
+		m.AdvanceTime(time.Second)
+		require.InDelta(t, 64<<10, spare.SentBytes-sentBytes, 32<<10, "hasEdgeLeases=%v", hasEdgeLeases)
+	}
+}
+
 func TestLateRelayKeepsReadingClaimsIfLeasesDependOnProofs(t *testing.T) {
 	m, _ := newHubOfReleasePeers(t, 1)
 	origin, edge := m.Relays[0], m.Relays[1]

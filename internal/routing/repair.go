@@ -35,6 +35,12 @@ func (p *Peer) reportsLostRoute(o *origin, distance control.Distance) bool {
 // HasRepairs reports whether leases of the peer wait for output of ClassStarts.
 func (p *Peer) HasRepairs() bool { return len(p.queues[classRepairs]) > 0 }
 
+// MayBurstRepairs reports whether repairs may exceed the peer's recent rate. A peer of 0556bc2 ends a name whose
+// new claim takes 2.5 s. Under overload routes are lost all the time, and such bursts would sustain it.
+func (p *Peer) MayBurstRepairs() bool {
+	return p.HasRepairs() && p.isUnleased() && !p.isBusy && !p.table.hadLateProofs()
+}
+
 // selectQueue returns the class whose queue gets this turn of class.
 func (p *Peer) selectQueue(class Class) Class {
 	if class != ClassStarts {
