@@ -1,5 +1,7 @@
 package announce
 
+import "github.com/relaymesh/relaymesh/internal/timing"
+
 // maxEndRunBytes bounds the ends that a watcher outputs beyond its limit.
 const maxEndRunBytes = 4 << 10
 
@@ -28,13 +30,19 @@ func (q *endQueue) appendEnds(output []byte, maxLength int) []byte {
 	return output
 }
 
+// PrefersFaultEnds reports whether an expired lease, which has used most of the time for its end,
+// passes the queued clean ends. After a long pause those are overdue themselves.
+func (a *Announcer) PrefersFaultEnds() bool {
+	return a.clock.FindResumption(a.clock.Now-timing.Lease, timing.LongPause) == timing.Never
+}
+
 func (w *Watcher) hasQueuedEnds() bool { return len(w.faultEnds)+len(w.cleanEnds) > 0 }
 
 func (w *Watcher) queueEnd(encoded []byte, isFault bool) {
 	if w.queuedEnds.addEnd(w.announcer.clock.Now, len(encoded), isFault); !w.hasQueuedEnds() {
 		w.addReaders(1)
 	}
-	if isFault {
+	if isFault && w.announcer.PrefersFaultEnds() {
 		w.faultEnds.addEnd(encoded)
 	} else {
 		w.cleanEnds.addEnd(encoded)
@@ -43,7 +51,6 @@ func (w *Watcher) queueEnd(encoded []byte, isFault bool) {
 }
 
 // AppendEnds is the first half of AppendOutput, for a stream that has several watchers.
-// An expired lease has used most of the time for its end, so it precedes the clean ends.
 func (w *Watcher) AppendEnds(output []byte, limit int) []byte {
 	if w.recordDelivery(); !w.hasQueuedEnds() {
 		return output

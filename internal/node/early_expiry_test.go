@@ -89,3 +89,18 @@ func TestExpiredLeasePassesQueuedCleanEnds(t *testing.T) {
 		require.Less(t, len(output), 6<<10)
 	}
 }
+
+func TestOverdueEndsOfAPausePrecedeExpiredLeases(t *testing.T) {
+	m := nodetest.NewPath(t, 3, false)
+	edge := m.Relays[1]
+	watcher := edge.AddWatcher("")
+	m.Relays[0].Publish("ended")
+	m.Relays[2].Publish("expiring")
+	require.Len(t, watcher.ReadEvents(), 2)
+	m.Relays[2].GetEndpoint(edge).Disconnect()
+	m.Relays[0].Unpublish("ended")
+	edge.PauseProcess(6 * time.Second)
+	messages := nodetest.DecodeAnnouncements(t, watcher.AppendOutput(nil, 1024))
+	require.Len(t, messages, 2)
+	require.Equal(t, "ended", string(messages[0].Suffix))
+}

@@ -187,11 +187,11 @@ func (s unbufferedStream) Write(data []byte) (int, error) {
 func (w *announceWriter) takeOutputLocked() (output []byte, pooled *largeBuffer) {
 	r := w.client.relay
 	pooled = largeBuffers.Get().(*largeBuffer)
-	limit := maxChunkBytes / 2
-	if r.node.IsScheduledLate() {
-		limit = lateOutputBytes
+	endLimit, limit := maxChunkBytes, maxChunkBytes/2
+	if r.node.IsScheduledLate() && r.node.Announcer.PrefersFaultEnds() {
+		endLimit, limit = lateOutputBytes, lateOutputBytes
 	}
-	output = w.appendMessagesLocked(pooled[:0], limit)
+	output = w.appendMessagesLocked(pooled[:0], endLimit, limit)
 	hasQueuedStarts := false
 	for _, source := range w.sources {
 		if hasQueuedStarts = hasQueuedStarts || source.watcher.HasQueuedStarts(); source.watcher.IsScanning() {
@@ -213,14 +213,16 @@ func (w *announceWriter) takeOutputLocked() (output []byte, pooled *largeBuffer)
 }
 
 // appendMessagesLocked appends the ends of all sources before any start. The sources take turns with their starts.
-func (w *announceWriter) appendMessagesLocked(output []byte, limit int) []byte {
+func (w *announceWriter) appendMessagesLocked(output []byte, endLimit, startLimit int) []byte {
 	firstIndex := w.nextSourceIndex
-	for _, appendMessages := range []messageAppender{(*announce.Watcher).AppendEnds, (*announce.Watcher).AppendStarts} {
+	appendFromSources := func(appendMessages messageAppender, limit int) {
 		for offset := 0; offset < len(w.sources) && len(output) < limit; offset++ {
 			index := (firstIndex + offset) % len(w.sources)
 			output, w.nextSourceIndex = w.sources[index].appendOutput(output, limit-len(output), appendMessages), index+1
 		}
 	}
+	appendFromSources((*announce.Watcher).AppendEnds, endLimit)
+	appendFromSources((*announce.Watcher).AppendStarts, startLimit)
 	return output
 }
 
