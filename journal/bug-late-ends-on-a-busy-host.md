@@ -7,4 +7,23 @@
 - **Failed attempts:** Deferring only the claims left 28,000 to 141,000 stale names in four runs.
 - **Test:** `TestLateRelayDefersBulkWorkForQueuedEndsButNotIndefinitely`, `TestLateRelayFreesNoTombstoneJustBeforeLeasesExpire`.
 - **Cost:** Those runs had 1.2 to 1.6 million late starts, against 1.2 million in one run just before.
-- **Still open:** A lease leaves 450 ms for delivery, which a starved relay misses (`TestStarvedRelayEndsManyNamesInTime`). Silent departures in a storm left 22 and 48 stale names, by up to 1.5 s, and an upgrade 0 and 1. A relay with 2% of a core and 400 publishers ended names after up to 16 s, against 28 to 46 s before, with megabytes unread in its client socket. One run of it, beside a full test run on the same cores, also had 142 false ends. A paused relay beside 160 busy loops still needs up to 2.9 s for its overdue ends, and restarted its 4,000 live names in two of three runs.
+
+## Second attempt
+
+- **Cause:** A lease leaves 450 ms for delivery. An expired lease waited behind thousands of clean ends, in writes of 64 KiB that took 400 to 750 ms. Ticks were up to 1.2 s apart, during bulk work and garbage collections.
+- **Fix:** Expired leases pass clean ends, and a late relay writes 8 KiB at a time. It pauses bulk work after a round that was 200 ms late, and postpones garbage collection.
+  It also subtracts its estimated delivery time, at most 750 ms, from the leases of silent publishers and unreachable origins.
+- **Result:** Silent departures in a storm left no stale name in two runs, against 53 and 0. The upgrade had 0 and 2,814, against 10 and 9,949; the machine's speed varied widely between these runs.
+  In two simultaneous pairs with 60 relays on one core each, long names left 4,039 and 10,995 stale names, against 27,334 and 45,922.
+- **Failed attempts:** Shorter leases for reachable origins too caused 11,594 false ends in one preload. Shortening them whenever eight origins expire together gave no gain.
+  Small writes only after a slow one left 920 stale names. A frame sent before the first round after a pause prevented no restart.
+  Small writes and the new order delayed the overdue ends of a pause, so they do not apply after one.
+- **Test:** `internal/node/early_expiry_test.go`, `TestStarvedRelayDefersBulkWorkButNotIndefinitely`, `TestStarvedRelayPostponesGarbageCollectionUnlessMemoryIsScarce`. The size of a write has no test.
+- **Cost:** Such a relay can end a name after 3.8 s without evidence, and its heap can grow to five times the live size. The median start of the two pairs was 4.9 and 6.9 s, against 8.7 and 7.6 s.
+
+## Still open
+
+- quic-go's pacer sends ten packets per wake-up, once the relay's own delays have raised the round trip. At 70 to 200 ms per wake-up, 5,000 ends of 150 bytes take over 4 s (`TestStarvedRelayEndsManyNamesInTime`). The library has no setting for that.
+- A relay that resumes beside 160 busy loops gets 6 ms of CPU time a second, and needs 7 to 20 ms for 8,000 overdue ends. It misses the limit of 1 s, and restarts its live names in about half of the runs.
+  Beside a full test run, the median of its last end was 4.5 s in seven runs, against 2.8 s in eight before the second attempt. Three later pairs with instrumented builds showed no clear difference.
+- With 66 links per relay, 600 relays and the lab use 27 of 32 cores without a storm. The table now loads in 12 s, but the storm of starts caused 950,000 false ends and 191,000 stale names.
