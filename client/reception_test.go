@@ -115,7 +115,7 @@ func TestSubscribeKeepsWaitingAfterAReportedDeparture(t *testing.T) {
 }
 
 func TestFrameIsRepeatedOnlyWithinOneProduction(t *testing.T) {
-	for productionID, isRepeated := range map[uint64]bool{1: true, 2: false} {
+	for productionID, isRepeated := range map[uint64]bool{1: true, 1 << 20: false} {
 		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
 			relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
 			relay.serveReportedGroup(secondID, productionID, "first", "second")
@@ -155,7 +155,8 @@ func TestFramesAfterATakeoverArePassedOnlyIfTheReplacedTrackHasEnded(t *testing.
 				relay.send(subscription, v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{LastGroup: 2, ErrorCode: v1.ReportLeaving}))
 				advanceTime(backlogReviewInterval)
 			} else {
-				relay.serveReportedGroup(secondID, 2, "next")
+				const otherPublishersProduction = 1 << 20
+				relay.serveReportedGroup(secondID, otherPublishersProduction, "next")
 				expected = Frame{PublicationID: secondID, Payload: []byte("next")}
 			}
 			require.Equal(t, []Frame{expected}, frames.takeItems())
@@ -202,5 +203,14 @@ func TestFramesAfterATakeoverFillTheGapBeforeTheNextSubscriptionToTheirProductio
 		relay.serveReportedGroup(secondID, 1)
 		relay.sendGroup(v1.Subscribe{ID: 1}, 2, "next")
 		require.Equal(t, []Frame{{firstID, 1, 0, []byte("held"), false}, {secondID, 2, 0, []byte("next"), false}}, frames.takeItems())
+	})
+}
+
+func TestLaterProductionOfTheSamePublisherShowsThatTheReplacedTrackHasEnded(t *testing.T) {
+	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
+		relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
+		relay.serveReportedGroup(secondID, 2, "next")
+		relay.sendGroup(v1.Subscribe{}, 1, "last")
+		require.Equal(t, []Frame{{firstID, 1, 0, []byte("last"), false}}, frames.takeItems())
 	})
 }

@@ -7,4 +7,4 @@
 - **Fix:** The subscription stays, with its frames held, until the next one delivers. After a change of relays it is resumed. If its track has ended, or the next subscription starts at a later group of the same production, its frames go first.
   Without a production, a takeover that begins at a later group counts as a loss.
 - **Test:** `TestFramesAfterATakeoverArePassedOnlyIfTheReplacedTrackHasEnded`, `TestNextRelayIsAskedForTheLastFramesOfAPublicationThatItHasReplaced`, `TestSubscribeFailsIfATakeoverWithoutProductionsSkipsGroups`.
-- **Cost:** Both publications are sent for about a round trip. A takeover by another implementation with higher group numbers turns a later completion into `ErrFramesMissing`.
+- **Cost:** Both publications are sent for about a round trip. If an origin has failed and the Producer is called again, the next frames can wait for 2 s. A takeover by another implementation with higher group numbers turns a later completion into `ErrFramesMissing`.

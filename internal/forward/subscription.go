@@ -104,6 +104,9 @@ func (s *Subscription) ReviewTakeover(laterFrame *Frame) (isNeeded, isObsolete b
 	}
 	isResuming := !t.current.hasFailedLocked() && t.current.isAfterEnd
 	hasEnded := t.isComplete || t.hasPublisherLeft || last.hasNotice || isResuming && t.current.isAcceptedLocked()
+	if laterFrame != nil && t.production.id != 0 { // A publisher runs one production of a track at a time.
+		hasEnded = hasEnded || Position{productionID: laterFrame.ProductionID}.IsLaterProduction(Position{productionID: t.production.id})
+	}
 	if laterFrame != nil && laterFrame.ProductionID != 0 && laterFrame.ProductionID == t.production.id &&
 		!s.backlogTime.IsZero() && s.backlogSequence < laterFrame.Group && !hasEnded && !isResuming {
 		t.closeTrackLocked(ErrBroadcastEnded)
@@ -127,7 +130,11 @@ func (s *Subscription) ReviewBacklog(latest *Subscription) (isExpired bool) {
 		return false
 	}
 	if !t.isFinished && !t.lastFrames.hasNotice && min(waitDuration, time.Since(t.cache.lastWriteTime)) >= gapTimeout {
-		t.finishEndedTrackLocked(t.current, false)
+		if t.lastFrames.isReplaced && !t.hasPublisherLeft {
+			t.closeTrackLocked(ErrBroadcastEnded)
+		} else {
+			t.finishEndedTrackLocked(t.current, false)
+		}
 	}
 	return isLive && (waitDuration > maxClientLag || !s.backlogTime.IsZero() && time.Since(s.backlogTime) > maxClientLag)
 }
