@@ -1,6 +1,7 @@
 package routing_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -278,15 +279,16 @@ func TestAnswersBetweenTwoShortOutagesRenewTheLease(t *testing.T) {
 }
 
 // Frames keep arriving, but the end and the answers wait behind 6 s of them.
-func TestStandbyWhoseEndWaitsInATCPBufferDoesNotStart(t *testing.T) {
-	s := newInterruptedSession(t, 0)
-	s.addPrimary("ended").Unpublish("ended")
-	s.IsOrdered, s.hasUndeliveredData = true, true
-	s.advanceTime(6*time.Second, true)
-	s.deliverEnd(t)
+func TestStandbyWhoseEndWaitsInItsClientDoesNotStart(t *testing.T) {
 	var violation error
-	if len(s.events) > 1 {
-		violation = fmt.Errorf("the events after both departures are %v", s.events)
+	for _, isOrdered := range []bool{false, true} {
+		s := newInterruptedSession(t, 0)
+		s.addPrimary("ended").Unpublish("ended")
+		s.IsOrdered, s.hasUndeliveredData = isOrdered, true
+		s.advanceTime(6*time.Second, true)
+		if s.deliverEnd(t); len(s.events) > 1 {
+			violation = errors.Join(violation, fmt.Errorf("isOrdered %t: the events after both departures are %v", isOrdered, s.events))
+		}
 	}
 	testsupport.ExpectFailure(t, violation)
 }
@@ -347,4 +349,41 @@ func TestTakeoverInEitherDirectionNeedsNoListing(t *testing.T) {
 		require.Equal(t, routing.RequestNothing, s.request)
 	}
 	require.ElementsMatch(t, []string{"-kept", "+kept", "-taken", "+taken"}, s.events)
+}
+
+func TestStartThatArrivesAfterItsGateNeedsNoListing(t *testing.T) {
+	s := newInterruptedSession(t, 0)
+	s.addPrimary("moved").Unpublish("moved")
+	s.hasUndeliveredData = true
+	s.advanceTime(timing.Tick, false)
+	s.publishNames(t, []string{"moved"})
+	for range 4 {
+		s.advanceTime(timing.Tick, true)
+		require.Equal(t, routing.RequestNothing, s.request)
+	}
+	require.Equal(t, []string{"-moved", "+moved"}, s.events)
+}
+
+// hasStandbyStartedBesideBatches reports the state 3 s after the primary's end. The session starts batchNameCount names every 500 ms.
+func hasStandbyStartedBesideBatches(t *testing.T, batchNameCount int) bool {
+	s := newInterruptedSession(t, 0)
+	s.addPrimary("kept").Unpublish("kept")
+	s.hasUndeliveredData = true
+	for batch := range slices.Chunk(nodetest.GenerateNames(0, 6*batchNameCount), batchNameCount) {
+		s.publishNames(t, batch)
+		s.advanceTime(2*timing.Tick, true)
+	}
+	return slices.Contains(s.events, "+kept")
+}
+
+func TestOccasionalBatchesOfStartsAreNoBacklog(t *testing.T) {
+	require.True(t, hasStandbyStartedBesideBatches(t, 20))
+}
+
+func TestUnlistedStandbyStartsInTimeBesideLargeBatchesOfStarts(t *testing.T) {
+	var violation error
+	if !hasStandbyStartedBesideBatches(t, 100) {
+		violation = errors.New("the standby has not started after 3 s")
+	}
+	testsupport.ExpectFailure(t, violation)
 }

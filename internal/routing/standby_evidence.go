@@ -21,8 +21,10 @@ const (
 	// maxGuardDelay allows for a retransmission of the end that sets the gate. Its path needs no
 	// allowance, since a distant relay counts evidence as that much older. A longer delay would make the publisher slow.
 	maxGuardDelay = 2 * timing.Tick
-	// minBacklogBytes of announcements in one tick are about a full packet, so an end may wait behind more of them.
+	// minBacklogBytes of announcements are about a full packet. If two ticks in succession have as many, an end may wait behind more.
 	minBacklogBytes = 800
+	// minBurstBytes in a single tick show the same. A loss makes a backlog arrive in bursts.
+	minBurstBytes = 3 * minBacklogBytes
 	// announceOverheadBytes is the least that an ANNOUNCE has beside its name.
 	announceOverheadBytes = 4
 )
@@ -30,15 +32,19 @@ const (
 // announceRate detects a backlog on a session's announce stream.
 type announceRate struct {
 	tickedAt, backlogAt timing.Time
-	announcedBytes      int // Since tickedAt.
+	// announcedBytes have arrived since tickedAt, and previousBytes in the tick before.
+	announcedBytes, previousBytes int
 }
 
 func (s *PublisherSession) recordAnnouncement(name []byte) {
 	clock := s.confirmed.table.clock
 	if s.tickedAt != clock.TickedAt {
+		if s.previousBytes = 0; s.tickedAt == clock.PreviousTickAt {
+			s.previousBytes = s.announcedBytes
+		}
 		s.tickedAt, s.announcedBytes = clock.TickedAt, 0
 	}
-	if s.announcedBytes += len(name) + announceOverheadBytes; s.announcedBytes >= minBacklogBytes {
+	if s.announcedBytes += len(name) + announceOverheadBytes; min(s.announcedBytes, s.previousBytes) >= minBacklogBytes || s.announcedBytes >= minBurstBytes {
 		s.backlogAt = clock.Now
 	}
 }
@@ -70,6 +76,11 @@ func (p *Publication) canMeetGate(heardAt timing.Time) bool {
 	return !p.IsAnnounced() && p.sibling != p.Index || heardAt < p.Gate+maxPathDelay
 }
 
+// hasStartedAfterGate reports whether the start of a local publication has arrived after its gate, and so takes the place of a listing.
+func (p *Publication) hasStartedAfterGate() bool {
+	return !p.WasAnnounced && p.IsYoungerThanLease() && p.ID >= p.origin.table.getClockID(p.Gate)
+}
+
 // isGatedByTakeover reports whether p is replacing an announced sibling or was replaced by one, so that its name is not absent.
 func (p *Publication) isGatedByTakeover() bool {
 	if p.WasAnnounced && p.GetOwnGate() == p.Gate {
@@ -99,7 +110,7 @@ func (s *PublisherSession) selectGuarded() {
 func (s *PublisherSession) confirmGatedPublications() {
 	t := s.confirmed.table
 	for _, p := range slices.Backward(s.guarded.publications) {
-		if p.IsAnnounced() || p.Gate <= s.deliveredAt || p.Gate < s.minUnconfirmedGate || p.isGatedByTakeover() {
+		if p.IsAnnounced() || p.Gate <= s.deliveredAt || p.Gate < s.minUnconfirmedGate || p.hasStartedAfterGate() || p.isGatedByTakeover() {
 			continue
 		}
 		if s.confirmation == nil {
