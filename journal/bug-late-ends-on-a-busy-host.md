@@ -11,14 +11,14 @@
 ## Second attempt
 
 - **Cause:** A lease leaves 450 ms for delivery. An expired lease waited behind thousands of clean ends, in writes of 64 KiB that took 400 to 750 ms. Ticks were up to 1.2 s apart, during bulk work and garbage collections.
-- **Fix:** Expired leases pass clean ends, and a late relay writes 8 KiB at a time. It pauses bulk work after a round that was 200 ms late, and postpones garbage collection.
+- **Fix:** Expired leases pass clean ends, and a late relay writes 8 KiB at a time. It postpones garbage collection.
   It also subtracts its estimated delivery time, at most 750 ms, from the leases of silent publishers and unreachable origins.
-- **Result:** Silent departures in a storm left no stale name in two runs, against 53 and 0. The upgrade had 0 and 2,814, against 10 and 9,949; the machine's speed varied widely between these runs.
+- **Result,** with a pause of bulk work that was [removed later](bug-stalls-defer-starts-and-probes.md): Silent departures in a storm left no stale name in two runs, against 53 and 0. The upgrade had 0 and 2,814, against 10 and 9,949; the machine's speed varied widely between these runs.
   In two simultaneous pairs with 60 relays on one core each, long names left 4,039 and 10,995 stale names, against 27,334 and 45,922.
 - **Failed attempts:** Shorter leases for reachable origins too caused 11,594 false ends in one preload. Shortening them whenever eight origins expire together gave no gain.
   Small writes only after a slow one left 920 stale names. A frame sent before the first round after a pause prevented no restart.
   Small writes and the new order delayed the overdue ends of a pause, so they do not apply after one.
-- **Test:** `internal/node/early_expiry_test.go`, `TestStarvedRelayDefersBulkWorkButNotIndefinitely`, `TestStarvedRelayPostponesGarbageCollectionUnlessMemoryIsScarce`. The size of a write has no test.
+- **Test:** `internal/node/early_expiry_test.go`, `TestStarvedRelayPostponesGarbageCollectionUnlessMemoryIsScarce`. The size of a write has no test.
 - **Cost:** Such a relay can end a name after 3.8 s without evidence, and its heap can grow to five times the live size. The median start of the two pairs was 4.9 and 6.9 s, against 8.7 and 7.6 s.
 
 ## Still open

@@ -15,8 +15,6 @@ const (
 	expiryLeadTime = time.Second
 	// maxYieldDuration bounds the delay of a quantum of bulk work, because a slow subscriber can always have queued ends.
 	maxYieldDuration = time.Second
-	// starvationDelay of one round endangers ends and stamps, so bulk work then pauses for as long as that round was late.
-	starvationDelay = 200 * time.Millisecond
 	// An end waits for the scheduler minWakeUpCount times: for its round, for the previous write and for its own.
 	minWakeUpCount = 3
 	// endsPerWakeUp fit into the ten packets that quic-go's pacer allows at once.
@@ -73,9 +71,6 @@ func (n *Node) yieldToEnds() {
 	now, e := n.clock.Now, &n.endPriority
 	if n.pacer.lateness > targetLateness {
 		e.lateUntil = now + maxYieldDuration
-	}
-	if delay := now - n.pacer.dueAt; delay > starvationDelay && e.schedulingDelay > targetLateness {
-		n.DeferBulkWork(min(delay, maxYieldDuration))
 	}
 	hasUrgentEnds := now < e.lateUntil && (now < e.deferredUntil || e.isExpiryNear || n.Announcer.HasEndBacklog())
 	if hasUrgentEnds {

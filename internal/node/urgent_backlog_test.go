@@ -42,13 +42,9 @@ func TestLateRelayFreesNoTombstoneJustBeforeLeasesExpire(t *testing.T) {
 	require.Zero(t, edge.Table.GetStatistics().TombstoneCount)
 }
 
-func TestStarvedRelayDefersBulkWorkButNotIndefinitely(t *testing.T) {
-	for delay, isDeferred := range map[time.Duration]bool{100 * time.Millisecond: false, 210 * time.Millisecond: true} {
-		m := nodetest.NewPath(t, 2, false)
-		runLateTicks(m, delay, 2*timing.Tick)
-		m.Relays[0].Publish("started")
-		require.Equal(t, isDeferred, m.Relays[1].FindAnnounced("started") == nil, "delay %v", delay)
-		runLateTicks(m, delay, 3*time.Second)
-		require.NotNil(t, m.Relays[1].FindAnnounced("started"), "delay %v", delay)
-	}
+func TestRepeatedStallsAloneDeferNoStart(t *testing.T) {
+	m := nodetest.NewPath(t, 2, false)
+	runLateTicks(m, 210*time.Millisecond, 2*timing.Tick)
+	m.Relays[0].Publish("started")
+	require.NotNil(t, m.Relays[1].FindAnnounced("started"))
 }

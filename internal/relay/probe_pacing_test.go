@@ -54,3 +54,16 @@ func TestProbesWaitForRoomInTheRunQueue(t *testing.T) {
 		require.Equal(t, timing.Infinity, r.pings.sendProbeBatch(now, nil))
 	})
 }
+
+func TestStallsBetweenQuickRoundsDoNotSpreadTheProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPingFixture(t)
+		f.setClientCount(250)
+		for range 12 {
+			f.mesh.AdvanceTime(150 * time.Millisecond)
+			f.probeCount = 0
+			f.runTicks(1)
+			require.Equal(t, 250, f.probeCount)
+		}
+	})
+}

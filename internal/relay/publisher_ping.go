@@ -42,7 +42,9 @@ type pingRound struct {
 }
 
 func (p *pingRound) adjustPeriod(now timing.Time, clientCount int) {
-	isLate := now-p.tickedAt > timing.Tick+timing.Resolution || p.probeBudget > 0
+	// A relay that stalls between quick rounds of probes has the CPU time for them.
+	wereProbesSlow := p.nextBatchAt-p.tickedAt > timing.Resolution
+	isLate := wereProbesSlow && now-p.tickedAt > timing.Tick+timing.Resolution || p.probeBudget > 0
 	for range min(max((now-p.tickedAt)/timing.Tick, 1), minLateTickCount-1) { // The missed ticks count too, but one pause is no lack of CPU time.
 		if p.lateTicks <<= 1; isLate {
 			p.lateTicks |= 1

@@ -111,6 +111,7 @@ func TestOccasionalStallsDoNotSpreadTheProbes(t *testing.T) {
 		if tick%4 == 0 {
 			interval += 150 * time.Millisecond
 		}
+		round.nextBatchAt = round.tickedAt + interval
 		round.adjustPeriod(round.tickedAt+interval, 1000)
 		require.Zero(t, round.skippedTickCount)
 	}
@@ -139,6 +140,7 @@ func TestLateRelayReadsAPublishersBacklogBeforeBulkWork(t *testing.T) {
 
 func TestOnlyARepeatedPauseSpreadsTheProbes(t *testing.T) {
 	var round pingRound
+	round.nextBatchAt = timing.Infinity // The probes of each tick are slow.
 	round.adjustPeriod(2400*time.Millisecond, 1000)
 	require.Zero(t, round.skippedTickCount)
 	round.adjustPeriod(round.tickedAt+time.Second, 1000)
