@@ -162,11 +162,6 @@ func (l *Link) handleClockSample(sentAt timing.Time) {
 	}
 }
 
-// IsBlockingLeases reports whether leases of the peer wait for announce output.
-func (l *Link) IsBlockingLeases() bool {
-	return l.HasRepairs() || l.isUsable() && l.peer.HasWithheldProofs()
-}
-
 // HasRepairs reports whether the peer waits for claims that replace a route which it has lost.
 func (l *Link) HasRepairs() bool { return l.isUsable() && l.peer.HasRepairs() }
 

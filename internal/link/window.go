@@ -75,7 +75,7 @@ func (l *Link) isConfirmationOverdue() bool {
 
 // isDeferred reports whether class waits for this relay's late proofs.
 func (l *Link) isDeferred(class routing.Class) bool {
-	return l.table.IsDeferringClaims() && class != routing.ClassEnds && (class != routing.ClassStarts || !l.IsBlockingLeases())
+	return l.table.IsDeferringClaims() && class != routing.ClassEnds && !l.HasWithheldProofs() && (class != routing.ClassStarts || !l.HasRepairs())
 }
 
 // getWindowCredit gives each more urgent class a larger window, so that it passes a backlog. Claims follow the peer's

@@ -44,6 +44,26 @@ func TestOneRoundReadsTheInputThatHoldsTheProofsOfEachLink(t *testing.T) {
 	require.Equal(t, peerCount, hub.CountAnnounced())
 }
 
+func TestInputThatHoldsProofsDoesNotStarveClaims(t *testing.T) {
+	m, endpoints := newHubOfReleasePeers(t, 1)
+	hub, input, names := m.Relays[0], endpoints[0], nodetest.GenerateNames(0, 5000)
+	m.Relays[1].Publish(names...)
+	m.AdvanceTime(2 * time.Second)
+	input.ReadBytesPerSecond = 1
+	m.Relays[1].Unpublish(names[1:]...)
+	m.AdvanceTime(2 * timing.Tick)
+
+	input.ReadBytesPerSecond = 0
+	input.Link.HandleAnnounceReadable()
+	claimCount := 0
+	input.OnAnnounce = func(data []byte) { claimCount += len(nodetest.DecodeAnnouncements(t, data)) }
+	for _, name := range nodetest.GenerateNames(len(names), 300) {
+		require.NoError(t, hub.Session.Publish([]byte(name), 0))
+	}
+	hub.Run()
+	require.Equal(t, 300, claimCount)
+}
+
 func TestOneRoundWritesEndsToEachLink(t *testing.T) {
 	m, outputs := newHubOfReleasePeers(t, 20)
 	hub, names, endCount := m.Relays[0], nodetest.GenerateNames(0, 300), 0

@@ -154,16 +154,12 @@ func (n *Node) runLeaseTasks(task link.Task) {
 	n.runTasks(task, max(roundOutputBytes, len(n.tasks[task])*roundBytes))
 }
 
-func (n *Node) hasLeaseTasks() bool {
-	return len(n.tasks[link.TaskReadBarrier])+len(n.tasks[taskWriteEnds]) > 0
-}
-
-// writeClaims gives each link with repairs a turn. Beyond that, only one link gets one while proofs wait for other work.
+// writeClaims gives each link with repairs a turn. Beyond that, only one link gets one while ends are left over, since proofs wait for those.
 func (n *Node) writeClaims() (byteCount int) {
 	for _, l := range n.tasks[taskWriteStarts] {
 		byteCount += l.WriteRepairs()
 	}
-	if n.hasLeaseTasks() {
+	if len(n.tasks[taskWriteEnds]) > 0 {
 		return byteCount + n.runTasks(taskWriteStarts, 1)
 	}
 	for task := taskWriteStarts; task <= taskWriteBulk; task++ {
@@ -183,7 +179,8 @@ func (n *Node) forwardLeases() {
 }
 
 func (n *Node) hasUrgentWork() bool {
-	return n.Table.NeedsReview() || n.hasLeaseTasks() || len(n.tasks[link.TaskReadControl])+len(n.tasks[link.TaskWriteControl]) > 0
+	return n.Table.NeedsReview() ||
+		len(n.tasks[link.TaskReadControl])+len(n.tasks[link.TaskReadBarrier])+len(n.tasks[taskWriteEnds])+len(n.tasks[link.TaskWriteControl]) > 0
 }
 
 func (n *Node) hasBulkWork() bool {

@@ -8,7 +8,7 @@ import "github.com/relaymesh/relaymesh/internal/timing"
 // lateRouteDivisor is the inverse of the fraction of routes that must be late.
 const lateRouteDivisor = 8
 
-// proofLateness bounds the latest run of ticks at which proofs were late.
+// proofLateness bounds the latest period of late proofs, which a timing.Lease without any ends.
 type proofLateness struct{ lateProofsSince, lateProofsAt timing.Time }
 
 // reviewProofLateness runs at each tick.
@@ -30,7 +30,7 @@ func (t *Table) reviewProofLateness() {
 	if lateCount*lateRouteDivisor <= routeCount {
 		return
 	}
-	if t.lateProofsAt < t.clock.PreviousTickAt {
+	if now-t.lateProofsAt >= timing.Lease {
 		t.lateProofsSince = now
 	}
 	t.lateProofsAt = now
