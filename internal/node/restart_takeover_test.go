@@ -69,3 +69,17 @@ func TestRestartLongAfterACrashEndsThePreviousBroadcastsBeforeTheirLease(t *test
 	m.AdvanceTime(timing.RestartGrace + 2*timing.Tick)
 	require.Nil(t, edge.FindAnnounced("x"))
 }
+
+// At the handover the leaf loses its paths, and cancels its request for the origin without names.
+func TestLeafDoesNotProlongTheHandoverAfterTheWaitForClients(t *testing.T) {
+	for phase := time.Duration(0); phase < 250*time.Millisecond; phase += 50 * time.Millisecond {
+		m := nodetest.NewPath(t, 4, false)
+		gateway := m.Relays[2].Table
+		m.Relays[0].Publish("x")
+		m.AdvanceTime(6*time.Second + phase)
+		gateway.LeaveTrees()
+		m.AdvanceTime(1500 * time.Millisecond)
+		gateway.HandOverRoutes()
+		m.AdvanceUntil(300*time.Millisecond, "the gateway withdraws its claims", gateway.HasWithdrawn)
+	}
+}

@@ -69,7 +69,7 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 		o.markRoutesCutOff(p)
 	}
 	wasFed := n.isChild || n.needsClaims
-	if n.needsClaims && !distance.NeedsClaims {
+	if n.needsClaims && !distance.NeedsClaims && distance.Depth != 0 { // A peer without a path has not moved.
 		t.recordHandover()
 	}
 	n.path, n.shortestDepth, n.isDraining = reported, distance.ShortestDepth, distance.IsDraining
