@@ -233,3 +233,19 @@ func TestPreferenceForLeasesAddsNoHop(t *testing.T) {
 	m.AdvanceTime(2 * time.Second)
 	require.Len(t, m.Relays[2].FindAnnounced("live").GetChain(), 1)
 }
+
+// While a mesh starts, the first path from an origin can be long and deep, and only ever improves.
+func TestDeepPathOfAnOriginWithoutNamesCausesNoEarlyRequestForFewestHops(t *testing.T) {
+	m, endpoints := newHubOfReleasePeers(t, 1)
+	endpoints[0].EditFrame = func(frame *control.Frame) {
+		for _, distance := range frame.Distances {
+			require.False(t, distance.NeedsShortest)
+		}
+	}
+	for _, depth := range []uint8{chain.MaxHops + 1, 5} {
+		for index := range uint64(chain.MaxHops + 1) {
+			endpoints[0].Link.GetPeer().HandleDistance(control.Distance{OriginID: 1<<41 + index, Cost: 30 * uint16(depth), Depth: depth})
+		}
+		m.AdvanceTime(2 * time.Second)
+	}
+}

@@ -82,9 +82,10 @@ func (o *origin) reviewHopLimit() {
 }
 
 // isHopLimitUrgent reports whether the path is too slow for a start to cross it three times, as a claim, a
-// request and another claim. A path that has never worsened is no step of a count to infinity.
+// request and another claim. A path that has never worsened is no step of a count to infinity. An origin without
+// names can wait: while the links of a mesh come up, many such paths are too deep for a moment.
 func (o *origin) isHopLimitUrgent() bool {
-	return o.getDelay() >= timing.LongPathDelay && !o.hasEverWorsened && !o.table.isShortOfCPU
+	return o.getDelay() >= timing.LongPathDelay && !o.hasEverWorsened && !o.table.isShortOfCPU && o.countPublications()+o.countStamped() > 0
 }
 
 // isAtHopLimit reports whether only paths of chain.MaxHops links deliver stamps. That shows before a failed link is detected.
