@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -189,7 +190,10 @@ func (w *announceWriter) takeOutputLocked() (output []byte, pooled *largeBuffer)
 	pooled = largeBuffers.Get().(*largeBuffer)
 	endLimit, limit := maxChunkBytes, maxChunkBytes/2
 	if r.node.IsScheduledLate() && r.node.Announcer.PrefersFaultEnds() {
-		endLimit, limit = lateOutputBytes, lateOutputBytes
+		// A table keeps its size, because tablePacer counts outputs: smaller ones would let far more watchers begin at once.
+		if endLimit = lateOutputBytes; !slices.ContainsFunc(w.sources, func(s announceSource) bool { return s.watcher.IsScanning() }) {
+			limit = lateOutputBytes
+		}
 	}
 	output = w.appendMessagesLocked(pooled[:0], endLimit, limit)
 	hasQueuedStarts := false
