@@ -6,4 +6,4 @@
 - **Fix:** Answered round trips count only if no stream of that publisher was within a frame at their start or their end, or after 10 s. No group was late in 18 subscriptions.
 - **Test:** `TestFINWithoutAReportWaitsForGroupsBehindTheFramesOfAnotherTrack`.
 - **Cost:** Beside a busy track of such a publisher, a completion can be up to 10 s later.
-- **Limit:** moq-lite-04 states no last group, so a longer backlog, or one of small frames only, can still be missed.
+- **Still open:** moq-lite-04 states no last group, so a longer backlog, or one of small frames only, can still be missed (`TestFINWithoutAReportWaitsForGroupsBehindALongBacklog`).

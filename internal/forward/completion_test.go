@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -339,6 +340,21 @@ func TestFINWithoutAReportWaitsForTheGroupsOfALongRoundTrip(t *testing.T) {
 }
 
 func TestFINWithoutAReportWaitsForGroupsBehindTheFramesOfAnotherTrack(t *testing.T) {
+	receiveGroupBehindBacklog(t, 3*time.Second).requireCompletion(t, 2)
+}
+
+func TestFINWithoutAReportWaitsForGroupsBehindALongBacklog(t *testing.T) {
+	recorder := receiveGroupBehindBacklog(t, 12*time.Second)
+	require.Len(t, recorder.getResults(), 1)
+	var violation error
+	if frameCount := len(recorder.getFrames()); frameCount < 2 && recorder.getResults()[0] == nil {
+		violation = fmt.Errorf("the subscription succeeded with %d of 2 frames", frameCount)
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+// receiveGroupBehindBacklog records a track whose second group follows its FIN by backlogDuration.
+func receiveGroupBehindBacklog(t *testing.T, backlogDuration time.Duration) (result *recorder) {
 	runInVirtualTime(t, func(t *testing.T) {
 		relay, viewer := newRelay(t), newNode(t, false)
 		source := routeToScriptedSource(t, relay, SessionConfig{})
@@ -346,14 +362,14 @@ func TestFINWithoutAReportWaitsForGroupsBehindTheFramesOfAnotherTrack(t *testing
 		viewer.subscribeSlowly("other", 0)
 		source.acceptRequest()
 		otherGroup := sendGroup(t, source.session, v1.Group{SubscribeID: source.request.ID}, "\x05fra")
-		recorder := viewer.startRecorder()
+		result = viewer.startRecorder()
 		source.acceptRequest()
 		source.sendGroups(frameInterval, 0)
 		require.NoError(t, source.stream.Close())
-		advanceTime(3 * time.Second)
+		advanceTime(backlogDuration)
 		writeBytes(t, otherGroup, []byte("me"))
 		source.sendGroups(frameInterval, 1)
 		advanceTime(2 * time.Second)
-		recorder.requireCompletion(t, 2)
 	})
+	return result
 }
