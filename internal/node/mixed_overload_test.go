@@ -249,3 +249,16 @@ func TestDeepPathOfAnOriginWithoutNamesCausesNoEarlyRequestForFewestHops(t *test
 		m.AdvanceTime(2 * time.Second)
 	}
 }
+
+// Stamps need 16 links, but the route crosses the first release and has one.
+func TestStampsAtTheHopLimitCauseNoRequestForFewestHopsBesideAShortRoute(t *testing.T) {
+	m := nodetest.NewMesh(t, chain.MaxHops+1)
+	m.AddLinkWithoutLeases(0, chain.MaxHops)
+	for index := range chain.MaxHops {
+		m.AddLink(index, index+1, false)
+	}
+	m.AdvanceTime(2 * time.Second)
+	m.Relays[0].Publish("live")
+	m.AdvanceTime(10 * time.Second)
+	require.False(t, m.Relays[0].Table.Inspect([]byte("live"))[0].NeedsShortest)
+}

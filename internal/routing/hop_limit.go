@@ -64,7 +64,7 @@ func (o *origin) reviewHopLimit() {
 	o.reviewShortestTrial()
 	now, requestAt := o.table.clock.Now, o.table.clock.GetWaitStart(o.changedAt)+timing.StableTree
 	switch {
-	case slices.ContainsFunc(o.listings, (*listing).isAtHopLimit):
+	case o.isLeasedPath && slices.ContainsFunc(o.listings, (*listing).isAtHopLimit): // Stamps take long detours around 0556bc2.
 		requestAt = now
 	case now < o.nextTrialAt || o.isRouteAtHopLimit():
 		requestAt = o.changedAt + timing.Hold
