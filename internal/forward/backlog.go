@@ -24,7 +24,7 @@ func (s *Session) acquireBacklogSlot() (releaseSlot func()) {
 		startTime := time.Now()
 		return func() {
 			if s.hasLiveBacklog.Swap(false) {
-				time.AfterFunc(min(time.Since(startTime), precedenceTimeout), func() { <-s.backlogSlot })
+				time.AfterFunc(min(time.Since(startTime)+minTimerDelay, precedenceTimeout), func() { <-s.backlogSlot })
 			} else {
 				<-s.backlogSlot
 			}

@@ -211,9 +211,12 @@ func (b *broadcast) releaseIfUnusedLocked() {
 	delete(b.forwarder.broadcasts, b.name)
 }
 
+// minTimerDelay avoids a crash of Go 1.26 under -race, when two goroutines of a synctest bubble each start a timer that is already due.
+const minTimerDelay = time.Nanosecond
+
 // runAfter calls action with the mutex held after delay.
 func (b *broadcast) runAfter(delay time.Duration, action func()) *time.Timer {
-	return time.AfterFunc(delay, func() {
+	return time.AfterFunc(max(delay, minTimerDelay), func() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		action()
