@@ -30,6 +30,9 @@ type endPriority struct {
 	deferredUntil timing.Time      // See DeferBulkWork.
 	bulkWorkAt    timing.Time      // When bulk work last had its turn.
 	tickDelays    [8]time.Duration // By how much the latest ticks were late, the latest first.
+	// wasWakeUpLate describes the last timer. After a timely one, queued ends wait for their subscriber and not for CPU time.
+	wasWakeUpLate bool
+	roundAt       timing.Time // The last round.
 	// schedulingDelay is the longest of tickDelays, but at most twice the second longest, since one alone may be a pause.
 	schedulingDelay time.Duration
 	// peakDelay is the decaying maximum of schedulingDelay. It predicts the delay once all relays of the host end a table together.
@@ -72,7 +75,11 @@ func (n *Node) yieldToEnds() {
 	if n.pacer.lateness > targetLateness {
 		e.lateUntil = now + maxYieldDuration
 	}
-	hasUrgentEnds := now < e.lateUntil && (now < e.deferredUntil || e.isExpiryNear || n.Announcer.HasEndBacklog())
+	if dueAt := n.pacer.dueAt; now >= dueAt && dueAt > e.roundAt {
+		e.wasWakeUpLate = now-dueAt > targetLateness
+	}
+	e.roundAt = now
+	hasUrgentEnds := now < e.lateUntil && (now < e.deferredUntil || e.isExpiryNear || e.wasWakeUpLate && n.Announcer.HasEndBacklog())
 	if hasUrgentEnds {
 		n.Table.DeferSweeps(now + maxYieldDuration)
 	}

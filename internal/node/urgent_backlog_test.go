@@ -48,3 +48,16 @@ func TestRepeatedStallsAloneDeferNoStart(t *testing.T) {
 	m.Relays[0].Publish("started")
 	require.NotNil(t, m.Relays[1].FindAnnounced("started"))
 }
+
+func TestSlowWatcherDefersNoStartAfterATimelyWakeUp(t *testing.T) {
+	m := nodetest.NewPath(t, 2, false)
+	origin, edge := m.Relays[0], m.Relays[1]
+	watcher := edge.AddWatcher("")
+	origin.Publish("ended")
+	require.Len(t, watcher.ReadEvents(), 1)
+	origin.Unpublish("ended")
+	runLateRounds(m, 1)
+	origin.Publish("started")
+	m.AdvanceTime(timing.Tick)
+	require.NotNil(t, edge.FindAnnounced("started"))
+}

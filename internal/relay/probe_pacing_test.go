@@ -16,23 +16,6 @@ func (f *pingFixture) setClientCount(clientCount int) {
 	}
 }
 
-func TestRelayThatCannotKeepItsLeasesStopsProbingUntilItsTicksAreTimely(t *testing.T) {
-	for clientCount, isShed := range map[int]bool{200: false, 400: true} {
-		synctest.Test(t, func(t *testing.T) {
-			f := newPingFixture(t)
-			f.setClientCount(clientCount)
-			for range 12 { // The run queue has no room for a second batch.
-				f.mesh.AdvanceTime(2 * timing.Tick)
-				f.probeCount = 0
-				f.client.relay.pingPublishersLocked()
-			}
-			require.Equal(t, isShed, f.probeCount == 0)
-			f.runTicks(16)
-			require.GreaterOrEqual(t, f.probeCount, clientCount)
-		})
-	}
-}
-
 func TestProbesWaitForRoomInTheRunQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clientCount = 400

@@ -38,7 +38,6 @@ type pingRound struct {
 	lateTicks                      uint8 // One bit per tick, the latest lowest.
 
 	probePacer
-	probeShedder
 }
 
 func (p *pingRound) adjustPeriod(now timing.Time, clientCount int) {
@@ -73,19 +72,17 @@ type clientEvidence struct {
 
 func (r *Relay) pingPublishersLocked() {
 	p, now, clientCount := &r.pings, r.node.Table.GetTime(), len(r.publishingClients)
-	probeLimit := p.updateProbeLimit(now, now-p.tickedAt, p.probeBudget > 0, clientCount)
 	p.adjustPeriod(now, clientCount)
 	r.node.Table.SetPingDelay(time.Duration(p.skippedTickCount) * timing.Tick)
 	for c := range r.publishingClients {
 		c.pollPingLocked()
 	}
 	if len(p.dueClients) == 0 {
-		p.startRound(now)
 		if p.dueClients = slices.Collect(maps.Keys(r.publishingClients)); p.skippedTickCount > 0 {
 			slices.SortFunc(p.dueClients, func(a, b *client) int { return cmp.Compare(a.evidence.latestAt.Load(), b.evidence.latestAt.Load()) })
 		}
 	}
-	p.startProbeBatches(now, min(len(p.dueClients), probeLimit, clientCount/(p.skippedTickCount+1)+1))
+	p.startProbeBatches(now, min(len(p.dueClients), clientCount/(p.skippedTickCount+1)+1))
 }
 
 func (p *pingRound) sendProbes(now timing.Time, probeCount int) {
