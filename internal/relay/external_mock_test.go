@@ -163,7 +163,7 @@ func (m *mockExternal) serveSubscription(stream *quic.Stream, request v1.Subscri
 		}
 		if group, err := m.connection.OpenUniStreamSync(ctx); err == nil {
 			header := v1.Group{SubscribeID: request.ID, Sequence: uint64(time.Since(m.startTime) / (50 * time.Millisecond))}
-			_, _ = group.Write(v1.AppendFrame(v1.AppendGroup([]byte{v1.StreamGroup}, header), []byte(route.label)))
+			_, _ = group.Write(v1.AppendFrame(v1.AppendGroup([]byte{v1.StreamGroup}, header), []byte(m.copyRoute(route).label)))
 			_ = group.Close()
 		}
 	}
