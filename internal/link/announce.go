@@ -85,6 +85,9 @@ func (l *Link) writeAnnounce(class routing.Class) int {
 // HasWithheldProofs reports whether proofs wait for announce output.
 func (l *Link) HasWithheldProofs() bool { return l.isUsable() && l.peer.HasWithheldProofs() }
 
+// IsBlockingLeases reports whether leases of the peer wait for announce output.
+func (l *Link) IsBlockingLeases() bool { return l.HasRepairs() || l.HasWithheldProofs() }
+
 // WriteRepairs gives a link with repairs a further turn of routing.ClassStarts, and returns the bytes that it has sent.
 func (l *Link) WriteRepairs() (byteCount int) {
 	if l.HasRepairs() {

@@ -134,6 +134,17 @@ func TestRepairsFollowTheRateOfASlowPeer(t *testing.T) {
 	}
 }
 
+func TestLateRelayDoesNotPauseRepairs(t *testing.T) {
+	const nameCount = 20_000
+	m, used, _ := newEdgeWithTwoGateways(t, false)
+	m.Relays[0].Publish(nodetest.GenerateNames(0, nameCount)...)
+	m.AdvanceTime(8 * time.Second)
+	runLateRounds(m, 4)
+	used.Disconnect()
+	runLateRounds(m, 4)
+	require.Equal(t, nameCount, m.Relays[3].Table.GetStatistics().RoutedCount)
+}
+
 func TestLateRelayKeepsReadingClaimsIfLeasesDependOnProofs(t *testing.T) {
 	m, _ := newHubOfReleasePeers(t, 1)
 	origin, edge := m.Relays[0], m.Relays[1]

@@ -118,7 +118,7 @@ func (n *Node) Run() (next timing.Time) {
 	n.Table.ApplyLiveSets()
 	n.applyTimeouts()
 	n.yieldToEnds()
-	if now < n.pacer.pausedUntil && n.Table.DependsOnProofs() && slices.ContainsFunc(n.links, (*link.Link).HasWithheldProofs) {
+	if now < n.pacer.pausedUntil && n.Table.DependsOnProofs() && slices.ContainsFunc(n.links, (*link.Link).IsBlockingLeases) {
 		n.pacer.pausedUntil = now // Without stamps, leases wait for the bulk work.
 	}
 	n.runLeaseTasks(link.TaskReadBarrier)
