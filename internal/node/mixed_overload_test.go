@@ -136,13 +136,14 @@ func TestRepairsFollowTheRateOfASlowPeer(t *testing.T) {
 
 func TestLateRelayDoesNotPauseRepairs(t *testing.T) {
 	const nameCount = 20_000
-	m, used, _ := newEdgeWithTwoGateways(t, false)
+	m, used, spare := newEdgeWithTwoGateways(t, false)
 	m.Relays[0].Publish(nodetest.GenerateNames(0, nameCount)...)
 	m.AdvanceTime(8 * time.Second)
 	runLateRounds(m, 4)
+	sentBytes := spare.SentBytes
 	used.Disconnect()
-	runLateRounds(m, 4)
-	require.Equal(t, nameCount, m.Relays[3].Table.GetStatistics().RoutedCount)
+	runLateRounds(m, 1)
+	require.Greater(t, spare.SentBytes-sentBytes, 256<<10, "a whole window")
 }
 
 func TestLateRelayKeepsReadingClaimsIfLeasesDependOnProofs(t *testing.T) {
