@@ -11,5 +11,6 @@
 | A detour needed evidence from after the detection of the failure, which cost a round trip. | Evidence that is 1 s newer than the failed route's suffices. |
 | A request that was cancelled and repeated withdrew the claim that it had just brought. | It stays while an announced name has no route. A first claim that only awaits its proof causes none. |
 
+- **What did not work:** At first, a peer whose fastest path was only too deep counted as having lost its path. A route at the hop limit then alternated for good (`general-63021580`).
 - **Test:** `TestRecordedSchedulesPass/general-42360053` and `general-50001404`, and `TestReplay/release-behind-backup-link.jsonl`.
 - **Cost:** Together with the earlier request for fewest hops, 4,000 general schedules had 3.6% more announce bytes. `detour` and `lossy-route` had 2.5 to 3% fewer.

@@ -5,6 +5,6 @@
 - **Cause:** Routes avoided a link for 4 s after a suspension. Heavy loss need not suspend it again in that time.
 - **Fix:** A heartbeat that is later than one retransmission explains restarts the 4 s. In 100 runs of 60 s with 50% loss, a route returned 58 times instead of 164.
 - **What did not work:** Keeping the penalty across a new session changed the failures only from 38 to 32 in 800 runs, and was removed.
-- **Still open:** The two schedules fail with 10 and 28 of 400 seeds (`TestRecordedSchedulesOfKnownIssues`). In the second, the other path has just healed and has the same penalty.
+- **Still open:** The two schedules fail with 1 and 25 of 200 seeds (`TestRecordedSchedulesOfKnownIssues`). In the second, the other path has just healed and has the same penalty.
 - **Test:** `TestRoutesRarelyReturnToALinkWithHeavyLoss`.
 - **Cost:** None measured.

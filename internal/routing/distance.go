@@ -65,7 +65,8 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 	if distance.ShortestDepth != n.shortestDepth || distance.IsChild != n.isChild || distance.IsDraining != n.isDraining || distance.LacksLeases != n.lacksLeases {
 		o.queueTreeReview()
 	}
-	if hasNewPath && reported.depth == 0 || p == o.supplier && n.shortestDepth < maxDepth && distance.ShortestDepth == maxDepth {
+	hasShortestPath := distance.ShortestDepth != 0 && distance.ShortestDepth < maxDepth // The fastest one may only exceed maxDepth.
+	if hasNewPath && reported.depth == 0 && !hasShortestPath || p == o.supplier && n.shortestDepth < maxDepth && distance.ShortestDepth == maxDepth {
 		o.markRoutesCutOff(p)
 	}
 	wasFed := n.isChild || n.needsClaims

@@ -31,7 +31,7 @@ func TestReleaseBeyondTheDeepestTreeLearnsThatADrainHasEnded(t *testing.T) {
 }
 
 func TestStartAtTheHopLimitIsTimely(t *testing.T) {
-	testsupport.ExpectIntermittentFailure(t, findFailingSeed(t, "late-starts/hop-limit", 500))
+	testsupport.ExpectFailure(t, findFailingSeed(t, "late-starts/hop-limit", 500))
 }
 
 // The stall prolongs the timeouts of r1's links, and the other path to r4 has 16 links.
@@ -79,5 +79,5 @@ func TestShortCutBehindTheReleaseCausesNoFalseEnd(t *testing.T) {
 }
 
 func TestStartAfterACutOfALongPathWithASlowPublisherIsTimely(t *testing.T) {
-	testsupport.ExpectIntermittentFailure(t, findFailingSeed(t, "late-starts/slow-publisher", 500))
+	testsupport.ExpectFailure(t, findFailingSeed(t, "late-starts/slow-publisher", 500))
 }
