@@ -40,8 +40,46 @@ With the last fix, one run on 22 cores had 169 false ends, no stale name and 10,
 With 400 relays on 5 cores, which are 96% busy at rest, de8415a had 1,088,512 false ends and the release alone 3,872. Five variants of the fix had
 0, 24,680, 35,216, 41,940 and 187,850, so that case cannot rank them. On `deep` with 170 relays the three figures were 195,531, 2,127 and 1,302.
 
+## A second trace
+
+Both builds were patched to log counters, the age of each proof and the state of each link twice a second. Following each expired lease up its chain showed these causes.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| A starved gateway ran about 20 rounds a second and read 32 KiB in each. 30 MB stayed unread, with proofs held behind them. | That input goes first, with a limit per link. | `TestOneRoundReadsTheInputThatHoldsTheProofsOfEachLink` |
+| It wrote 64 KiB of ends per round, and withheld proofs meanwhile. | The same limit | `TestOneRoundWritesEndsToEachLink` |
+| The claims that replace a lost route waited behind the storm. | They get every other turn. | `TestClaimsThatSaveALeasePassAStormOfStarts` |
+| The pause for subscribers' ends, an earlier fix, stopped the input that renews leases for up to 1 s. | It does not apply without stamps. | `TestLateRelayKeepsReadingClaimsIfLeasesDependOnProofs` |
+| Starts took the CPU time of other relays' ends. | Claims are deferred while proofs are late. | `TestRelayDefersClaimsForOneLeaseWhileItsProofsAreLate` |
+| Each probe caused a review. | Only the first does. | `TestProbeOfAFollowedChainCausesNoReview` |
+| Current edges loaded a gateway of the release although a current one was as fast. | A near tie goes to the current one. | `TestEquallyFastParentWithLeasesIsPreferred` |
+
+After late proofs a relay also probes one other route instead of eight, and does not move back at once. Those two rules have no test of their own.
+
+The first version had three regressions. The preference could add a hop (`TestPreferenceForLeasesAddsNoHop`). Input that held proofs stopped all reroutes
+(`TestInputThatHoldsProofsDoesNotStarveClaims`). Repairs lifted the window of a slow peer (`TestRepairsFollowTheRateOfASlowPeer`). The fix of the last made repairs pause,
+and an independent model tester showed up to 10,971 false ends from that (`TestLateRelayDoesNotPauseRepairs`).
+
+The host's speed varied severalfold, so only runs in one row compare.
+
+| Workload | With these fixes | Before | 0556bc2 alone |
+| --- | --- | --- | --- |
+| 48 relays on one core, final code | 4 of 6 passed; 300 and 4,174 false ends | | 3 of 3 passed |
+| The same on a busy host, before the last fixes | 0 of 6; up to 24,679 false ends, 2,400 at current relays; stale names in 4 | 0 of 3; 31,093 to 61,338, over 21,000 at current relays | |
+| The same with half of the relays on v1 | | | 0 of 3; 42,527 to 107,163 |
+| Simulated storm in 40 relays, sum of 10 seeds | 16,233 false ends | 104,183 | 109,155 with half on v1 |
+| `production`, 600 relays, 22 cores, a prototype | 149,368 late starts, nothing else | Passed, in a later run | |
+| Shortened `upgrade-release`, seed 7105, a prototype | 38.9 million false ends, 5,237 stale names; the lab marked the run invalid | | 37.3 million, 571 |
+
+That upgrade collapses in its first batch, while 570 relays still run the release. Its original workload was not run. In 180 to 200 relays on `regional` with 5 cores the fixes
+made no difference above the noise in false ends, and storms had more late starts: 189,000 to 545,000 against 53,000 to 92,000 at 180 relays.
+
 ## Attempts that were not kept
 
+- Reading all input during the pacer's pauses: proofs at neighbors became older.
+- Treating the release's backup requests as repairs: 21,000 to 82,000 false ends in 48 relays, since all edges answered one gateway.
+- One quantum per confirmation for a slow peer, ignoring backup requests, and asking busy peers: no effect in the simulation.
+- Letting a peer of the release keep claims without a route while stamps arrive: a third fewer false ends at such edges, but 3 of 4,000 schedules had an extra restart when the rule always applied.
 - No starts at all while ends wait: one publisher's ends then delayed another's starts beyond 3 s on a slow link.
 - Pausing the output of claims while proofs are held: no false end in one run on 22 cores, but 666,314 on 5 cores. With a further pause while proofs are late, 469,594.
 
