@@ -15,6 +15,8 @@
   It also subtracts its estimated delivery time, at most 750 ms, from the leases of silent publishers and unreachable origins.
 - **Result,** with a pause of bulk work that was [removed later](bug-stalls-defer-starts-and-probes.md): Silent departures in a storm left no stale name in two runs, against 53 and 0. The upgrade had 0 and 2,814, against 10 and 9,949; the machine's speed varied widely between these runs.
   In two simultaneous pairs with 60 relays on one core each, long names left 4,039 and 10,995 stale names, against 27,334 and 45,922.
+- **Result without that pause:** 0 and 8 stale names for silent departures (181 before, in a run between them), 0 for the upgrade and 320 for long names.
+  While the machine was slow, all five runs of a nearly final build failed, with up to 37,007 stale names and 462,718 false ends. The earlier build had 462,611 in such a period.
 - **Failed attempts:** Shorter leases for reachable origins too caused 11,594 false ends in one preload. Shortening them whenever eight origins expire together gave no gain.
   Small writes only after a slow one left 920 stale names. A frame sent before the first round after a pause prevented no restart.
   Small writes and the new order delayed the overdue ends of a pause, so they do not apply after one.
