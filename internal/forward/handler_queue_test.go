@@ -18,11 +18,12 @@ func TestNextPublicationExpiresOnlyTheLateBacklogOfAnIncompleteTrack(t *testing.
 	for name, test := range map[string]struct {
 		frameDuration                           time.Duration
 		isComplete, hasNextEnded, expectsExpiry bool
+		expectedResult                          error
 	}{
-		"handler is 10 s behind":     {frameDuration: frameInterval, expectsExpiry: true},
-		"handler is 4 s behind":      {frameDuration: 40 * time.Millisecond},
+		"handler is 10 s behind":     {frameDuration: frameInterval, expectsExpiry: true, expectedResult: context.Canceled},
+		"handler is 4 s behind":      {frameDuration: 40 * time.Millisecond, expectedResult: ErrBroadcastEnded},
 		"completed track":            {frameDuration: frameInterval, isComplete: true},
-		"next publication has ended": {frameDuration: frameInterval, hasNextEnded: true},
+		"next publication has ended": {frameDuration: frameInterval, hasNextEnded: true, expectedResult: ErrBroadcastEnded},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
@@ -35,6 +36,7 @@ func TestNextPublicationExpiresOnlyTheLateBacklogOfAnIncompleteTrack(t *testing.
 				frameCount, result := 0, make(chan error, 1)
 				subscription, err := nodes[3].Subscribe(broadcastName, trackName, Handler{
 					OnFrame: func(Frame) { frameCount++; time.Sleep(test.frameDuration) },
+					OnLoss:  func() { t.Error("unexpected call of OnLoss") },
 					OnEnd:   func(err error) { result <- err },
 				})
 				require.NoError(t, err)
@@ -51,6 +53,7 @@ func TestNextPublicationExpiresOnlyTheLateBacklogOfAnIncompleteTrack(t *testing.
 						subscription.Close()
 					}
 				}
+				require.ErrorIs(t, <-result, test.expectedResult)
 				if test.expectsExpiry {
 					require.InDelta(t, 51, frameCount, 2)
 				} else {
