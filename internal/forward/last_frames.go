@@ -115,18 +115,31 @@ func (t *track) awaitLastFramesLocked(upstreamWait time.Duration) time.Duration 
 	if len(t.downstreams) == 0 && t.key.subscription == nil && !t.isAtOrigin() {
 		return 0
 	}
-	if t.isRefusedLocked() {
+	last := &t.lastFrames
+	if t.isRefusedLocked() || !last.isResumable && !t.mayHaveLostUnreportedPeerLocked() {
 		return upstreamWait
 	}
-	last := &t.lastFrames
 	isDue := time.Since(last.resumeTime) >= teardownDelay && (t.current.hasFailedLocked() || time.Since(t.endTime) >= teardownDelay)
-	if last.isResumable && isDue {
+	if isDue {
 		last.isResuming, last.resumeTime = t.resumeEndedTrackLocked(), time.Now()
 	}
 	if !last.isResuming {
 		return upstreamWait
 	}
 	return max(upstreamWait, stallTimeout-min(time.Since(t.cache.lastWriteTime), time.Since(t.endTime)))
+}
+
+// mayHaveLostUnreportedPeerLocked reports whether a peer without delivery reports has failed, or has yet to end the subscription
+// to a publisher that has left. A working one does that after teardownDelay, and the origin's tree avoids a silent one within a lease.
+func (t *track) mayHaveLostUnreportedPeerLocked() bool {
+	session := t.lastFrames.acceptedSession
+	if !t.hasPublisherLeft || session == nil || !session.config.IsPeer || time.Since(t.endTime) >= timing.Lease {
+		return false
+	}
+	isOpen := func(u *upstream) bool {
+		return !u.hasFailedLocked() && !u.hasFINLocked() && (u.isAcceptedLocked() || u.isAfterEnd)
+	}
+	return session.transport.Context().Err() != nil || isOpen(t.current) || isOpen(t.previous)
 }
 
 // resumeEndedTrackLocked moves the subscription to the next hop towards the origin, and reports whether that may still deliver.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 )
 
@@ -43,7 +44,7 @@ func connectWithoutReports(upstream, downstream *node, config SessionConfig) *tr
 	return link
 }
 
-// resumeAfterDeparture cuts the edge relay's first link a second before its publisher leaves, and then offers the second one.
+// resumeAfterDeparture cuts the edge relay's first link a second before its publisher leaves, and offers the second one a second afterwards.
 // It returns an error if the viewer lacks frames.
 func resumeAfterDeparture(t *testing.T, connectFirst, connectSecond func(upstream, downstream *node) *transporttest.Link) (violation error) {
 	runInVirtualTime(t, func(t *testing.T) {
@@ -62,6 +63,8 @@ func resumeAfterDeparture(t *testing.T, connectFirst, connectSecond func(upstrea
 		advanceTime(time.Second)
 		endPublication(publisher, origin, first, viewer)
 		second.resumeThrough(origin)
+		edge.resumeThrough(first)
+		advanceTime(time.Second)
 		edge.resumeThrough(second)
 		advanceTime(time.Minute)
 		require.Len(t, recorder.getResults(), 1)
@@ -80,7 +83,23 @@ func TestLastFramesAreResumedThroughAnExternalRelay(t *testing.T) {
 }
 
 func TestLastFramesAreResumedAfterAFailureOfAnEarlierRelease(t *testing.T) {
-	testsupport.ExpectFailure(t, resumeAfterDeparture(t, func(upstream, downstream *node) *transporttest.Link {
+	require.NoError(t, resumeAfterDeparture(t, func(upstream, downstream *node) *transporttest.Link {
 		return connectWithoutReports(upstream, downstream, downstream.getSessionConfig(upstream))
 	}, connectNodes))
+}
+
+func TestResetOfAnEarlierReleaseEndsTheTrackWithoutAResumption(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		relay := newRelay(t)
+		source := routeToScriptedSource(t, relay, SessionConfig{IsRelay: true, IsPeer: true})
+		recorder := startViewer(t, relay)
+		source.acceptRequest()
+		source.sendGroups(time.Second, 0)
+		endPublication(relay)
+		advanceTime(teardownDelay)
+		source.stream.CancelWrite(transport.CodeNoRoute)
+		advanceTime(5 * linkDelay)
+		require.Len(t, recorder.getFrames(), 1)
+		require.Zero(t, relay.trackCount.Load())
+	})
 }
