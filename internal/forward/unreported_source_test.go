@@ -44,6 +44,10 @@ func connectWithoutReports(upstream, downstream *node, config SessionConfig) *tr
 	return link
 }
 
+func connectEarlierRelease(upstream, downstream *node) *transporttest.Link {
+	return connectWithoutReports(upstream, downstream, downstream.getSessionConfig(upstream))
+}
+
 // resumeAfterDeparture cuts the edge relay's first link a second before its publisher leaves, and offers the second one a second afterwards.
 // It returns an error if the viewer lacks frames.
 func resumeAfterDeparture(t *testing.T, connectFirst, connectSecond func(upstream, downstream *node) *transporttest.Link) (violation error) {
@@ -83,9 +87,7 @@ func TestLastFramesAreResumedThroughAnExternalRelay(t *testing.T) {
 }
 
 func TestLastFramesAreResumedAfterAFailureOfAnEarlierRelease(t *testing.T) {
-	require.NoError(t, resumeAfterDeparture(t, func(upstream, downstream *node) *transporttest.Link {
-		return connectWithoutReports(upstream, downstream, downstream.getSessionConfig(upstream))
-	}, connectNodes))
+	require.NoError(t, resumeAfterDeparture(t, connectEarlierRelease, connectNodes))
 }
 
 func TestResetOfAnEarlierReleaseEndsTheTrackWithoutAResumption(t *testing.T) {
@@ -102,4 +104,8 @@ func TestResetOfAnEarlierReleaseEndsTheTrackWithoutAResumption(t *testing.T) {
 		require.Len(t, recorder.getFrames(), 1)
 		require.Zero(t, relay.trackCount.Load())
 	})
+}
+
+func TestLastFramesAreResumedThroughAnEarlierRelease(t *testing.T) {
+	testsupport.ExpectFailure(t, resumeAfterDeparture(t, connectEarlierRelease, connectEarlierRelease))
 }
