@@ -1,0 +1,11 @@
+# A failure of an earlier release lost the last frames silently
+
+- **Found by** an independent model tester of the latest changes.
+- **How it showed:** Two parallel transit relays, one of them `de8415a`, were paused for 2 s in turn. 22 of 294 publications lost their last frames, with no error or warning.
+- **Cause:** A relay resumed an ended track only if its previous source had sent delivery reports. Otherwise it ended the track 0.5 s after the publisher had left.
+- **Fix:** While such a peer has failed, or has not ended the subscription, the relay waits for up to a lease, and resumes if the origin's tree has another next hop.
+  No publication was truncated in two runs of that case, one with `0556bc2` instead, and one with crashes of `de8415a`.
+- **Test:** `TestLastFramesAreResumedAfterAFailureOfAnEarlierRelease`. `TestResetOfAnEarlierReleaseEndsTheTrackWithoutAResumption` covers the end without a fault.
+- **Cost:** After such a failure, a subscription can end about 3 s after its broadcast instead of 0.5 s. The announcement is not delayed. Without a fault, a restart's first frame took 0.5 s before and after.
+- **Still open:** An earlier release refuses an ended name, so the frames are lost if the new path has one. That is silent if the failed path had one too: 2 and 11 of about 300 publications, against 18 and 19 before.
+  `TestLastFramesAreResumedThroughAnEarlierRelease` is expected to fail. By reading, a failure upstream of a working earlier release is silent too, since its reset looks like a clean end.
