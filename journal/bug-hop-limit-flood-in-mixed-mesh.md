@@ -7,4 +7,4 @@
 - **Fix:** the rule applies only if stamps follow the route.
 - **Failed attempt:** the early request for a slow, deep path was suspected first, and now waits until the origin has names. The flood remained.
 - **Tests:** `TestStampsAtTheHopLimitCauseNoRequestForFewestHopsBesideAShortRoute`, `TestDeepPathOfAnOriginWithoutNamesCausesNoEarlyRequestForFewestHops`.
-- **Result:** one run of 180 relays on 5 cores had no request and passed. Earlier ones had requests for 4 to 17 origins. It was not rerun with 600 relays.
+- **Result:** one run of 180 relays on 5 cores had no request and passed. Earlier ones had requests for 4 to 17 origins. With 600 relays, three runs had their table in 9 to 13 s.

@@ -69,6 +69,8 @@ The host's speed varied severalfold, so only runs in one row compare.
 | The same with half of the relays on v1 | | | 0 of 3; 42,527 to 107,163 |
 | Simulated storm in 40 relays, sum of 10 seeds | 16,233 false ends | 104,183 | 109,155 with half on v1 |
 | `production`, 600 relays, 22 cores, a prototype | 149,368 late starts, nothing else | Passed, in a later run | |
+| The same with the final code, while a test suite competed for five cores | 1,541 false ends, 218,339 late starts, 9 wrong hop lists | | |
+| Likewise on 32 cores, seeds 515151 and 626262 | 242,877 late starts; 2 wrong hop lists | | |
 | Shortened `upgrade-release`, seed 7105, a prototype | 38.9 million false ends, 5,237 stale names; the lab marked the run invalid | | 37.3 million, 571 |
 
 That upgrade collapses in its first batch, while 570 relays still run the release. Its original workload was not run. In 180 to 200 relays on `regional` with 5 cores the fixes
