@@ -90,15 +90,10 @@ func (p *Publication) GetPublisherHop() uint64 { return p.origin.table.owners[p]
 // Publish starts a publication of name. One of another session becomes its standby. hopID is the publisher's own ID, or 0.
 func (p *Publisher) Publish(name []byte, hopID uint64) error {
 	t, clock := p.table, p.table.clock
-	t.ApplyLiveSets() // An insertion can free a tombstone that a queued departure refers to.
-	if err := v1.CheckName(name); err != nil {
+	if err := p.prepareStart(name); err != nil {
 		return err
 	}
 	switch {
-	case t.isDraining:
-		return ErrDraining
-	case p.findPublication(name) != nil:
-		return ErrDuplicate
 	case len(p.publications) > 0: // A start says nothing about the other names, whose ends may follow it in a backlog.
 	case clock.Now-clock.ResumedAt > 2*timing.Tick:
 		// A stall too short to notice may have delayed the announcement.
@@ -108,6 +103,21 @@ func (p *Publisher) Publish(name []byte, hopID uint64) error {
 		p.state = lease.Silent
 	}
 	return p.addPublication(name, hopID, nil)
+}
+
+// prepareStart must precede addPublication for a client's start. It returns an error if the session cannot publish name.
+func (p *Publisher) prepareStart(name []byte) error {
+	p.table.ApplyLiveSets() // An insertion can free a tombstone that a queued departure refers to.
+	if err := v1.CheckName(name); err != nil {
+		return err
+	}
+	switch {
+	case p.table.isDraining:
+		return ErrDraining
+	case p.findPublication(name) != nil:
+		return ErrDuplicate
+	}
+	return nil
 }
 
 // addPublication accepts nil for replaced.

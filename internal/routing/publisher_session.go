@@ -95,13 +95,16 @@ func (s *PublisherSession) Publish(name []byte, hopID uint64) error {
 	if s.guarded.findPublication(name) != nil || c != nil && c.unconfirmed.findPublication(name) != nil {
 		return ErrDuplicate
 	}
+	if gate, isRequired := s.requiresStartConfirmation(name); isRequired {
+		return s.publishUnconfirmed(name, hopID, gate)
+	}
 	if publisher.GetBroadcastCount() == 0 && s.guarded.GetBroadcastCount() > 0 {
 		publisher = s.guarded // Only the first start of a session is evidence.
 	}
 	if err := publisher.Publish(name, hopID); err != nil || c == nil || c.isPartial {
 		return err
 	}
-	if _, isListed := c.listedNames[maphash.Bytes(listingSeed, name)]; !isListed {
+	if !c.hasListedName(name) {
 		c.hasUnlistedStart = true
 		publisher.movePublication(publisher.findPublication(name), c.unconfirmed)
 	}

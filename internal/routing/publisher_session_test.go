@@ -351,19 +351,6 @@ func TestTakeoverInEitherDirectionNeedsNoListing(t *testing.T) {
 	require.ElementsMatch(t, []string{"-kept", "+kept", "-taken", "+taken"}, s.events)
 }
 
-func TestStartThatArrivesAfterItsGateNeedsNoListing(t *testing.T) {
-	s := newInterruptedSession(t, 0)
-	s.addPrimary("moved").Unpublish("moved")
-	s.hasUndeliveredData = true
-	s.advanceTime(timing.Tick, false)
-	s.publishNames(t, []string{"moved"})
-	for range 4 {
-		s.advanceTime(timing.Tick, true)
-		require.Equal(t, routing.RequestNothing, s.request)
-	}
-	require.Equal(t, []string{"-moved", "+moved"}, s.events)
-}
-
 // hasStandbyStartedBesideBatches reports the state 3 s after the primary's end. The session starts batchNameCount names every 500 ms.
 func hasStandbyStartedBesideBatches(t *testing.T, batchNameCount int) bool {
 	s := newInterruptedSession(t, 0)

@@ -76,11 +76,6 @@ func (p *Publication) canMeetGate(heardAt timing.Time) bool {
 	return !p.IsAnnounced() && p.sibling != p.Index || heardAt < p.Gate+maxPathDelay
 }
 
-// hasStartedAfterGate reports whether the start of a local publication has arrived after its gate, and so takes the place of a listing.
-func (p *Publication) hasStartedAfterGate() bool {
-	return !p.WasAnnounced && p.IsYoungerThanLease() && p.ID >= p.origin.table.getClockID(p.Gate)
-}
-
 // isGatedByTakeover reports whether p is replacing an announced sibling or was replaced by one, so that its name is not absent.
 func (p *Publication) isGatedByTakeover() bool {
 	if p.WasAnnounced && p.GetOwnGate() == p.Gate {
@@ -110,11 +105,11 @@ func (s *PublisherSession) selectGuarded() {
 func (s *PublisherSession) confirmGatedPublications() {
 	t := s.confirmed.table
 	for _, p := range slices.Backward(s.guarded.publications) {
-		if p.IsAnnounced() || p.Gate <= s.deliveredAt || p.Gate < s.minUnconfirmedGate || p.hasStartedAfterGate() || p.isGatedByTakeover() {
+		if p.IsAnnounced() || p.Gate <= s.deliveredAt || p.Gate < s.minUnconfirmedGate || p.isGatedByTakeover() {
 			continue
 		}
 		if s.confirmation == nil {
-			s.confirmation = &confirmation{unconfirmed: t.OpenPublisher(s.guarded.owner), isPartial: true, progressAt: s.retransmissionDeadline}
+			s.startPartialConfirmation()
 			defer s.requestListing()
 		}
 		s.confirmation.hasUnlistedStart = true
@@ -122,6 +117,10 @@ func (s *PublisherSession) confirmGatedPublications() {
 		s.guarded.moveWithEvidence(p, s.confirmation.unconfirmed)
 	}
 	s.minUnconfirmedGate = t.clock.Now
+}
+
+func (s *PublisherSession) startPartialConfirmation() {
+	s.confirmation = &confirmation{unconfirmed: s.guarded.table.OpenPublisher(s.guarded.owner), isPartial: true, progressAt: s.retransmissionDeadline}
 }
 
 // GetListingPrefix returns the prefix of the names that the current RequestListing needs.

@@ -1,0 +1,60 @@
+package routing
+
+import (
+	"hash/maphash"
+
+	"github.com/relaymesh/relaymesh/internal/lease"
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
+
+// A start that waited in a backlog or for a retransmission may have been written before its name ended here, and its own end
+// may follow it. If the session's evidence has passed that gate meanwhile, the publication must begin without any.
+
+// requiresStartConfirmation reports whether the client may have written a start of name before gate,
+// which confirmGatedPublications has already handled, and has not listed name since.
+func (s *PublisherSession) requiresStartConfirmation(name []byte) (gate timing.Time, isRequired bool) {
+	if s.deliveredAt >= s.minUnconfirmedGate {
+		return timing.Never, false
+	}
+	gate = s.confirmed.table.findAbsentNameGate(name)
+	if c := s.confirmation; c != nil && c.requestedAt >= gate && c.hasListedName(name) {
+		return gate, false
+	}
+	return gate, gate > s.deliveredAt && gate < s.minUnconfirmedGate
+}
+
+func (c *confirmation) hasListedName(name []byte) bool {
+	_, isListed := c.listedNames[maphash.Bytes(listingSeed, name)]
+	return isListed
+}
+
+// findAbsentNameGate returns the gate that a new publication of name inherits, or timing.Never if name is announced.
+func (t *Table) findAbsentNameGate(name []byte) timing.Time {
+	gate := timing.Never
+	for sibling := range t.FindName(name).IterateSiblings() {
+		if sibling.IsAnnounced() {
+			return timing.Never
+		}
+		if sibling.WasAnnounced {
+			gate = max(gate, sibling.Gate)
+		}
+	}
+	return gate
+}
+
+// publishUnconfirmed starts a publication without evidence from after gate.
+func (s *PublisherSession) publishUnconfirmed(name []byte, hopID uint64, gate timing.Time) error {
+	if err := s.confirmed.prepareStart(name); err != nil {
+		return err
+	}
+	if s.confirmation == nil {
+		s.startPartialConfirmation()
+		defer s.requestListing()
+	}
+	c := s.confirmation
+	if c.unconfirmed.GetBroadcastCount() == 0 || c.unconfirmed.heardAt >= gate {
+		c.unconfirmed.setState(lease.Silent)
+	}
+	c.hasUnlistedStart = true
+	return c.unconfirmed.addPublication(name, hopID, nil)
+}

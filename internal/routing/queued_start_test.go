@@ -1,0 +1,117 @@
+package routing_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/timing"
+)
+
+// receiveBacklog starts 100 other names in each tick of duration.
+func (s *interruptedSession) receiveBacklog(t *testing.T, duration time.Duration) {
+	s.hasUndeliveredData = true
+	for range duration / timing.Tick {
+		for _, name := range nodetest.GenerateNames(0, 100) {
+			require.NoError(t, s.Publish(fmt.Appendf(nil, "%s/%d", name, s.GetBroadcastCount()), 0))
+		}
+		s.advanceTime(timing.Tick, true)
+	}
+}
+
+// newSessionWithQueuedStart has received the start of "moved" in a backlog, startDelay after the primary's end.
+func newSessionWithQueuedStart(t *testing.T, startDelay time.Duration) *interruptedSession {
+	s := newInterruptedSession(t, 0)
+	edge := s.addPrimary("moved")
+	s.receiveBacklog(t, time.Second)
+	s.mesh.AdvanceTime(nodetest.Step)
+	edge.Unpublish("moved")
+	s.mesh.AdvanceTime(timing.Tick / 5) // The end reaches the origin.
+	s.receiveBacklog(t, startDelay)
+	s.publishNames(t, []string{"moved"})
+	return s
+}
+
+func TestNameWhoseStartAndEndWaitInABacklogDoesNotReappear(t *testing.T) {
+	for startDelay := time.Duration(0); startDelay <= 3*time.Second; startDelay += timing.Tick {
+		s := newSessionWithQueuedStart(t, startDelay)
+		require.ErrorIs(t, s.Publish([]byte("moved"), 0), routing.ErrDuplicate)
+		s.receiveBacklog(t, 2*time.Second)
+		require.True(t, s.Unpublish([]byte("moved")))
+		s.deliverEnd(t)
+		require.False(t, slices.Contains(s.events, "+moved"), "startDelay %v", startDelay)
+		require.False(t, slices.Contains(s.events, "-kept"), "startDelay %v", startDelay)
+		require.Equal(t, routing.RequestNothing, s.request)
+	}
+}
+
+func TestUnlistedQueuedStartIsAnnouncedAfterItsBacklog(t *testing.T) {
+	for hasLoss, timeout := range map[bool]time.Duration{false: time.Second, true: 2 * time.Second} {
+		s := newSessionWithQueuedStart(t, timing.Tick)
+		s.hasUndeliveredData = hasLoss
+		s.advanceTime(timeout, true)
+		require.Equal(t, routing.RequestNothing, s.request, "hasLoss %t", hasLoss)
+		require.True(t, slices.Contains(s.events, "+moved"), "hasLoss %t", hasLoss)
+	}
+}
+
+func TestListingConfirmsAQueuedStartDuringItsBacklog(t *testing.T) {
+	s := newSessionWithQueuedStart(t, timing.Tick)
+	s.receiveBacklog(t, 5*timing.Tick)
+	require.Equal(t, routing.RequestListing, s.request)
+	require.True(t, s.HandleListedName([]byte("moved"), true))
+	s.receiveBacklog(t, 5*timing.Tick)
+	require.True(t, slices.Contains(s.events, "+moved"))
+}
+
+func TestUnlistedQueuedStartIsTimelyDuringALongBacklog(t *testing.T) {
+	s := newSessionWithQueuedStart(t, timing.Tick)
+	s.receiveBacklog(t, 3*time.Second)
+	var violation error
+	if !slices.Contains(s.events, "+moved") {
+		violation = errors.New("the name is absent 3 s after its start has arrived")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+// The start is retransmitted 1 s after both departures, and its end 0.5 s later. The session has no backlog of announcements.
+func TestNameWhoseStartAndEndAreLostSeparatelyDoesNotReappear(t *testing.T) {
+	s := newInterruptedSession(t, 0)
+	s.addPrimary("moved").Unpublish("moved")
+	s.hasUndeliveredData = true
+	s.advanceTime(time.Second, true)
+	s.publishNames(t, []string{"moved"})
+	s.advanceTime(2*timing.Tick, true)
+	require.True(t, s.Unpublish([]byte("moved")))
+	require.Equal(t, []string{"-moved"}, s.events)
+}
+
+// The primary ends the name after the takeover at the session's origin, but before it at the edge, so only the edge has a gate.
+func TestTakeoverThatOnlyItsOriginCompletesDoesNotReappear(t *testing.T) {
+	s := newInterruptedSession(t, 0)
+	origin, edge := s.mesh.Relays[0], s.addPrimary("moved")
+	origin.GetEndpoint(edge).SetDelay(400 * time.Millisecond)
+	s.receiveBacklog(t, time.Second)
+	primaryID := origin.FindAnnounced("moved").ID
+	s.publishNames(t, []string{"moved"})
+	for deadline := s.mesh.Now + timing.Lease; origin.FindAnnounced("moved").ID == primaryID; {
+		require.Less(t, s.mesh.Now, deadline)
+		s.receiveBacklog(t, timing.Tick)
+	}
+	require.Equal(t, primaryID, edge.FindAnnounced("moved").ID)
+	edge.Unpublish("moved")
+	s.receiveBacklog(t, 2*time.Second)
+	require.True(t, s.Unpublish([]byte("moved")))
+	var violation error
+	if slices.Contains(s.events, "+moved") {
+		violation = errors.New("the edge starts the name again while its end waits in the backlog")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
