@@ -47,6 +47,8 @@ type PublisherSession struct {
 	setRequest   func(ClientRequest)
 
 	inputAt, heardAt, deliveredAt timing.Time
+	// reportedDeliveryAt is the largest argument of HandleDelivery.
+	reportedDeliveryAt timing.Time
 	// retransmissionDeadline is the time by which the client repeats what it has lost, or from which it is known to send.
 	retransmissionDeadline timing.Time
 	interruptedAt          timing.Time // The beginning of the outages that have set it.
@@ -74,7 +76,7 @@ type confirmation struct {
 func (t *Table) OpenPublisherSession(owner any, setRequest func(ClientRequest)) *PublisherSession {
 	return &PublisherSession{
 		confirmed: t.OpenPublisher(owner), guarded: t.OpenPublisher(owner), setRequest: setRequest,
-		inputAt: t.clock.Now, heardAt: timing.Never, deliveredAt: timing.Never,
+		inputAt: t.clock.Now, heardAt: timing.Never, deliveredAt: timing.Never, reportedDeliveryAt: timing.Never,
 	}
 }
 

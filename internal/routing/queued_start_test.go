@@ -115,3 +115,20 @@ func TestTakeoverThatOnlyItsOriginCompletesDoesNotReappear(t *testing.T) {
 	}
 	testsupport.ExpectFailure(t, violation)
 }
+
+// A retransmission releases a burst of starts. The client was blocked until then, so that round trip has no gap and no full packet.
+func TestOneDeliveryReportDuringABacklogConfirmsNoStart(t *testing.T) {
+	for reportCount, isAnnounced := range map[int]bool{1: false, 2: true} {
+		s := newSessionWithQueuedStart(t, time.Second)
+		for batch := range slices.Chunk(nodetest.GenerateNames(0, 100*reportCount), 100) {
+			pingedAt := s.mesh.Now
+			s.mesh.AdvanceTime(timing.Tick)
+			s.publishNames(t, batch)
+			s.HandleDelivery(pingedAt)
+			s.HandlePingAnswer(pingedAt)
+			s.HandleDelivery(pingedAt) // Each tick repeats the last value.
+		}
+		s.receiveBacklog(t, 2*time.Second)
+		require.Equal(t, isAnnounced, slices.Contains(s.events, "+moved"), "reportCount %d", reportCount)
+	}
+}

@@ -52,7 +52,15 @@ func (s *PublisherSession) recordAnnouncement(name []byte) {
 // HandleDelivery records that all announcements that the client wrote before deliveredAt are applied.
 // It must be called at each tick, and before HandlePingAnswer if one answer advances both times.
 func (s *PublisherSession) HandleDelivery(deliveredAt timing.Time) {
-	s.deliveredAt = max(s.deliveredAt, deliveredAt)
+	if deliveredAt > s.reportedDeliveryAt {
+		previousDeliveryAt := s.reportedDeliveryAt
+		s.reportedDeliveryAt = deliveredAt
+		// A blocked client sends no full packet, so a round trip in which a backlog arrived counts only with the next report.
+		if c := s.confirmation; c != nil && c.isPartial && s.backlogAt > deliveredAt {
+			deliveredAt = previousDeliveryAt
+		}
+		s.deliveredAt = max(s.deliveredAt, deliveredAt)
+	}
 	s.applyEvidence()
 }
 
