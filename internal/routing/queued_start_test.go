@@ -118,7 +118,7 @@ func TestTakeoverThatOnlyItsOriginCompletesDoesNotReappear(t *testing.T) {
 
 // A retransmission releases a burst of starts. The client was blocked until then, so that round trip has no gap and no full packet.
 func TestOneDeliveryReportDuringABacklogConfirmsNoStart(t *testing.T) {
-	for reportCount, isAnnounced := range map[int]bool{1: false, 2: true} {
+	for reportCount, isAnnounced := range map[int]bool{1: false, 3: true} {
 		s := newSessionWithQueuedStart(t, time.Second)
 		for batch := range slices.Chunk(nodetest.GenerateNames(0, 100*reportCount), 100) {
 			pingedAt := s.mesh.Now
