@@ -21,4 +21,5 @@ The costs are in [the entry on detours](bug-late-detour-beside-release.md).
 | `TestStartAtTheHopLimitIsTimely` | After a kill, the far relay needs 1.3 s to learn that it is at the limit. Its request takes 0.6 s, the shortcut's round trip 0.27 s, and the claim 0.6 s: 2.8 s. One lost packet exceeds 3 s. | A request from 12 hops on cured two of three schedules. It was dropped, because it overrides link costs and backup links on routes that are within the limit. |
 | 32169000, 32831384 and 42002537 in `TestRecordedSchedulesOfKnownIssues` | The mesh is 2 s old, and 0556bc2 passes distances on with its heartbeats, so no relay knows of the limit before the start. Three crossings of 0.91 s and a shortcut's round trip of 0.1 s make 2.83 s, before any proof. That release alone is late with 49, 47 and 23 of 50 seeds. | They fail with 68, 199 and 32 of 200 seeds. The early request for origins without names too gave 13, 122 and 16, but flooded tables at each cold start of a loaded mixed mesh. |
 | `TestStartAfterACutOfALongPathThroughTheReleaseIsTimely`, `TestStartAfterACutOfALongPathWithASlowPublisherIsTimely` | After an end, a start needs evidence from after that end. That takes the path's round trip of 1.98 s, the publisher's of 0.74 s and up to 0.25 s until the next ping: 2.97 s before any jitter. | Frames between the heartbeats of a silent link made no clear difference. |
+| `slow-standby-702002` in `TestRecordedSchedulesOfKnownIssues` | Not traced. The standby's publisher is slow, and its path has 0.82 s, loss and relays of 0556bc2. Seed 702002 took 3.6 s at 3f70a3f and passes now. Of 1,500 seeds of its minimized schedule, 702924 takes 3.1 s, so the file has that seed. | None |
 | `TestStartDuringALossyReconnectionIsTimely` | A reset, a handshake, the negotiation and the claim take about five round trips of 0.2 s. Each lost packet adds 0.3 to 0.7 s, and 1 seed in 200 loses enough. | None. No fixed time covers every number of losses. |
