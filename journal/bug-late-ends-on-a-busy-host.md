@@ -17,6 +17,7 @@
   In two simultaneous pairs with 60 relays on one core each, long names left 4,039 and 10,995 stale names, against 27,334 and 45,922.
 - **Result without that pause:** 0 and 8 stale names for silent departures (181 before, in a run between them), 0 for the upgrade and 320 for long names.
   While the machine was slow, all five runs of a nearly final build failed, with up to 37,007 stale names and 462,718 false ends. The earlier build had 462,611 in such a period.
+- **The shorter leases alone:** In two alternating pairs of silent departures, the last end took 4.87 and 4.91 s with them. Without them it took 5.00 and 5.04 s, with one stale name each. No run had a false end.
 - **Failed attempts:** Shorter leases for reachable origins too caused 11,594 false ends in one preload. Shortening them whenever eight origins expire together gave no gain.
   Small writes only after a slow one left 920 stale names. A frame sent before the first round after a pause prevented no restart.
   Small writes and the new order delayed the overdue ends of a pause, so they do not apply after one.
