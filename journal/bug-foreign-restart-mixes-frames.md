@@ -11,3 +11,4 @@
 - **Cost:** 10 ms at the start of each such group. After a restart without a pause, the first frame is 0.7 s late, and the first group is skipped even if it was new: that viewer got 18 of 20 frames in three of four restarts.
 - **Still open:** If the announcement's packet is lost, the groups that overtake it pass as the old publication's. A group names no publication and QUIC does not order streams, so no wait is always long enough.
   `TestGroupsThatOvertakeAForeignRestartAreNotForwarded` is expected to fail. Likewise, the old last group passes if the first new one takes over 0.7 s.
+  With 3% loss and 800 groups a second, a further independent model tester saw 370 to 500 frames per track under an ID of two or three restarts earlier, in 3 of 17 runs. That delay was not traced.
