@@ -74,6 +74,9 @@ func TestShortageOfCPUTimeShedsOnlyTheNewestSubscribers(t *testing.T) {
 		advanceTime(100 * time.Millisecond)
 		shedCount := countResets(t, excess, transport.CodeOverloaded)
 		assert.InDelta(t, 320, shedCount, 60)
+		advanceTime(time.Second) // The relay counts a subscriber when it sheds it, so it also counts the resets that are in flight.
+		shedCount = countResets(t, excess, transport.CodeOverloaded)
+		assert.InDelta(t, 320, shedCount, 60)
 		assert.EqualValues(t, shedCount, relay.GetStatistics().Refusals["cpu_shed"])
 		requireEveryFrame(t, source, 0, established...)
 	})
