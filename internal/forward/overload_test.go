@@ -74,7 +74,7 @@ func TestShortageOfCPUTimeShedsOnlyTheNewestSubscribers(t *testing.T) {
 		advanceTime(100 * time.Millisecond)
 		shedCount := countResets(t, excess, transport.CodeOverloaded)
 		assert.InDelta(t, 320, shedCount, 60)
-		advanceTime(time.Second) // The relay counts a subscriber when it sheds it, so it also counts the resets that are in flight.
+		advanceTime(time.Second) // The relay counts a reset at once, and a viewer can report it teardownDelay later.
 		shedCount = countResets(t, excess, transport.CodeOverloaded)
 		assert.InDelta(t, 320, shedCount, 60)
 		assert.EqualValues(t, shedCount, relay.GetStatistics().Refusals["cpu_shed"])
