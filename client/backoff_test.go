@@ -24,12 +24,12 @@ func TestDialSpreadsItsAttemptsAtABusyRelay(t *testing.T) {
 		startTime, attemptCounts := time.Now(), map[time.Duration]int{}
 		for range clientCount {
 			clients.Go(func() {
-				_, err := startClient(t.Context(), []dialer{func(context.Context) (transport.Session, error) {
+				_, err := startScriptedClient(t, func(context.Context) (transport.Session, error) {
 					mutex.Lock()
 					defer mutex.Unlock()
 					attemptCounts[time.Since(startTime).Truncate(slotDuration)]++
 					return nil, &clientquic.BusyError{Cause: "it is busy"}
-				}}, nil)
+				})
 				assert.ErrorContains(t, err, "it is busy")
 				assert.GreaterOrEqual(t, time.Since(startTime), maxBusyDialTime)
 			})
@@ -49,12 +49,12 @@ func TestDialRepeatsOnlyARefusedHandshake(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			t.Cleanup(func() { advanceTime(time.Minute) })
 			attemptCount := 0
-			client, err := startClient(t.Context(), []dialer{func(context.Context) (transport.Session, error) {
+			client, err := startScriptedClient(t, func(context.Context) (transport.Session, error) {
 				if attemptCount++; attemptCount == 1 {
 					return nil, firstErr
 				}
 				return transporttest.NewLink(t, transporttest.Options{}).Dialer, nil
-			}}, nil)
+			})
 			require.Equal(t, expectsSession, err == nil, "first error: %v", firstErr)
 			if err == nil {
 				client.Close()

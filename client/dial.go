@@ -16,22 +16,17 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// dialer opens a session to one relay.
-type dialer func(ctx context.Context) (transport.Session, error)
+// dialer opens a session to one relay. If needsAcceptance is set, it returns the error of waitForAcceptance.
+type dialer func(ctx context.Context, needsAcceptance bool) (transport.Session, error)
 
-// newDialer returns a dialer that passes a relay of the host name that is full, which raw QUIC reports only after the handshake.
+// newDialer returns a dialer that tries the other relays of the host name while it waits for an acceptance.
 func newDialer(address string, options clientquic.DialOptions) dialer {
-	var previous atomic.Pointer[transport.Session]
-	return func(ctx context.Context) (transport.Session, error) {
+	return func(ctx context.Context, needsAcceptance bool) (transport.Session, error) {
 		options := options
-		if session := previous.Load(); session != nil && hasErrorCode(context.Cause((*session).Context()), transport.CodeLimitExceeded) {
+		if needsAcceptance {
 			options.WaitForAcceptance = waitForAcceptance
 		}
-		session, err := clientquic.Dial(ctx, address, options)
-		if err == nil {
-			previous.Store(&session)
-		}
-		return session, err
+		return clientquic.Dial(ctx, address, options)
 	}
 }
 
@@ -152,10 +147,7 @@ func (a *relayAddress) repeatAttempts(ctx context.Context, policy dialPolicy, st
 func (a *relayAddress) attemptSession(ctx context.Context, timeout time.Duration, needsAcceptance bool) (transport.Session, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	session, err := a.dial(ctx)
-	if err == nil && needsAcceptance {
-		err = waitForAcceptance(ctx, session)
-	}
+	session, err := a.dial(ctx, needsAcceptance)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return nil, fmt.Errorf("no relay answered: %w", err)
 	}

@@ -23,13 +23,13 @@ func TestSilentAndRefusingAddressesDelayNoOtherAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { advanceTime(time.Minute) })
 		startTime := time.Now()
-		_, err := startClient(t.Context(), []dialer{dialSilentAddress, dialSilentAddress}, nil)
+		_, err := startScriptedClient(t, dialSilentAddress, dialSilentAddress)
 		assert.ErrorContains(t, err, "no relay answered")
 		assert.Equal(t, dialTimeout, time.Since(startTime))
 
 		var refusalTime time.Time
 		startTime = time.Now()
-		client, err := startClient(t.Context(), []dialer{
+		client, err := startScriptedClient(t,
 			func(context.Context) (transport.Session, error) {
 				assert.GreaterOrEqual(t, time.Since(refusalTime), maxRetryDelay/4)
 				refusalTime = time.Now()
@@ -39,7 +39,7 @@ func TestSilentAndRefusingAddressesDelayNoOtherAddress(t *testing.T) {
 			func(context.Context) (transport.Session, error) {
 				return transporttest.NewLink(t, transporttest.Options{}).Dialer, nil
 			},
-		}, nil)
+		)
 		require.NoError(t, err)
 		assert.LessOrEqual(t, time.Since(startTime), 750*time.Millisecond)
 		client.Close()
@@ -75,7 +75,7 @@ func TestRefusalOfAFallbackStopsTheClientOnlyIfItsOwnRelayStaysAway(t *testing.T
 		synctest.Test(t, func(t *testing.T) {
 			t.Cleanup(func() { advanceTime(time.Minute) })
 			startTime := time.Now()
-			client, err := startClient(t.Context(), []dialer{
+			client, err := startScriptedClient(t,
 				func(ctx context.Context) (transport.Session, error) {
 					if elapsed := time.Since(startTime); elapsed > 0 && elapsed < downtime {
 						return dialSilentAddress(ctx)
@@ -87,7 +87,7 @@ func TestRefusalOfAFallbackStopsTheClientOnlyIfItsOwnRelayStaysAway(t *testing.T
 					link.Listener.Close(transport.CodeUnauthorized, "raw QUIC refuses after the handshake")
 					return link.Dialer, nil
 				},
-			}, nil)
+			)
 			require.NoError(t, err)
 			defer client.Close()
 			advanceTime(time.Second)

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/moqclient"
@@ -16,32 +15,33 @@ const grantCheckDelay = 500 * time.Millisecond
 // broadcastWaiter waits for the broadcast of one Subscribe call. A relay does not announce
 // a name that the credentials do not grant, so each session on which it waits is asked once.
 type broadcastWaiter struct {
-	client         *Client
-	name           string
-	followed       *followedName
-	handleRefusal  func(error)
-	checkedSession atomic.Pointer[moqclient.Session]
+	client        *Client
+	name          string
+	followed      *followedName
+	handleRefusal func(error)
+	session       *moqclient.Session // The latest one for which a check was scheduled.
 }
 
-// waitForChange returns at change or retry, or when ctx is done.
+// waitForChange returns at change, retry or a new session, or when ctx is done.
 func (w *broadcastWaiter) waitForChange(ctx context.Context, change <-chan struct{}, retry <-chan time.Time) {
-	for hasNewSession := true; hasNewSession; {
-		session, sessionChange := w.client.getSession()
-		timer := time.AfterFunc(grantCheckDelay, func() { w.checkGrant(ctx, session) })
-		hasNewSession = false
-		select {
-		case <-sessionChange:
-			hasNewSession = true
-		case <-change:
-		case <-retry:
-		case <-ctx.Done():
-		}
-		timer.Stop()
+	session, sessionChange := w.client.getSession()
+	if session != w.session {
+		w.session = session
+		time.AfterFunc(grantCheckDelay, func() { w.checkGrant(ctx, session) })
+	}
+	select {
+	case <-sessionChange:
+	case <-change:
+	case <-retry:
+	case <-ctx.Done():
 	}
 }
 
 func (w *broadcastWaiter) checkGrant(ctx context.Context, session *moqclient.Session) {
-	if w.followed.routedSession.Load() == session || w.checkedSession.Swap(session) == session {
+	w.client.mutex.Lock()
+	needsCheck := session == w.client.session && session != w.followed.announcingSession
+	w.client.mutex.Unlock()
+	if !needsCheck || ctx.Err() != nil {
 		return
 	}
 	if err := session.CheckSubscribeGrant(ctx, w.name); hasErrorCode(err, transport.CodeUnauthorized) && session.Context().Err() == nil {

@@ -30,20 +30,35 @@ type scriptedRelay struct {
 	dialed  chan transport.Session // The session for the next dial, which fails if there is none.
 }
 
+// startScriptedClient starts a client with one address for each function of openers.
+func startScriptedClient(t *testing.T, openers ...func(context.Context) (transport.Session, error)) (*Client, error) {
+	var dialers []dialer
+	for _, openSession := range openers {
+		dialers = append(dialers, func(ctx context.Context, needsAcceptance bool) (transport.Session, error) {
+			session, err := openSession(ctx)
+			if err == nil && needsAcceptance {
+				err = waitForAcceptance(ctx, session)
+			}
+			return session, err
+		})
+	}
+	return startClient(t.Context(), dialers, nil)
+}
+
 func runWithRelay(t *testing.T, test func(t *testing.T, relay *scriptedRelay)) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { advanceTime(time.Minute) })
 		relay := &scriptedRelay{t: t, dialed: make(chan transport.Session, 1)}
 		relay.start()
 		var err error
-		relay.client, err = startClient(t.Context(), []dialer{func(context.Context) (transport.Session, error) {
+		relay.client, err = startScriptedClient(t, func(context.Context) (transport.Session, error) {
 			select {
 			case session := <-relay.dialed:
 				return session, nil
 			default:
 				return nil, errors.New("relay is down")
 			}
-		}}, nil)
+		})
 		require.NoError(t, err)
 		defer relay.client.Close()
 		test(t, relay)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"crypto/tls"
 	"net"
 	"testing"
@@ -39,9 +38,7 @@ func startRelayWithTimeouts(t *testing.T) (relay *scriptedRelay, silenceRelay fu
 	require.NoError(t, err)
 	options := newDialOptions(tlsConfig)
 	options.Socket = socket
-	client, err := startClient(t.Context(), []dialer{func(ctx context.Context) (transport.Session, error) {
-		return clientquic.Dial(ctx, listener.Addr().String(), options)
-	}}, nil)
+	client, err := startClient(t.Context(), []dialer{newDialer(listener.Addr().String(), options)}, nil)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	connection, err := listener.Accept(t.Context())

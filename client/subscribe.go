@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/forward"
@@ -63,8 +62,14 @@ type followedName struct {
 	hasPublisherLeft bool
 	endTime          time.Time
 	receptions       []*reception
-	// routedSession is the session of the latest route. It has announced the name, and so grants it.
-	routedSession atomic.Pointer[moqclient.Session]
+	// announcingSession is the latest session that has announced the name, and so grants it.
+	announcingSession *moqclient.Session
+}
+
+func (f *followedName) recordAnnouncingSessionLocked(name string) {
+	if current, isShown := f.view.entries[name]; isShown {
+		f.announcingSession = current.source.session
+	}
 }
 
 func (c *Client) followName(name string) *followedName {
@@ -73,6 +78,7 @@ func (c *Client) followName(name string) *followedName {
 	followed := c.followedNames[name]
 	if followed == nil {
 		followed = &followedName{view: c.acquireViewLocked(name), change: make(chan struct{})}
+		followed.recordAnnouncingSessionLocked(name)
 		c.followedNames[name] = followed
 	}
 	followed.referenceCount++
@@ -110,6 +116,7 @@ func (c *Client) notifyFollowersLocked(v *view, name string, event *Event) {
 	if followed == nil || followed.view != v {
 		return
 	}
+	followed.recordAnnouncingSessionLocked(name)
 	switch {
 	case event == nil:
 	case !event.IsActive:
@@ -144,7 +151,6 @@ func (c *Client) resolveRoute(name string) forward.Route {
 	if !isShown {
 		return forward.Route{}
 	}
-	followed.routedSession.Store(current.source.session)
 	return forward.Route{
 		State:         forward.RouteActive,
 		PublicationID: current.publicationID,
