@@ -1,6 +1,7 @@
 package announce_test
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -267,4 +268,20 @@ func TestTwinRepeatsTheStartOnlyForAWatcherThatAsks(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, output, byteCount)
 	require.True(t, message.Active)
+}
+
+func TestOneStartAllocatesLittleForBlockedWatchersOfALargeTable(t *testing.T) {
+	const nameCount, watcherCount, maxBytesPerWatcher = 100_000, 1000, 1024
+	r := nodetest.NewMesh(t, 1).Relays[0]
+	r.Publish(nodetest.GenerateNames(0, nameCount)...)
+	var watcher *nodetest.Watcher
+	for range watcherCount {
+		watcher = r.AddWatcher("")
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	r.Publish("new")
+	runtime.ReadMemStats(&after)
+	require.Less(t, int(after.TotalAlloc-before.TotalAlloc)/watcherCount, maxBytesPerWatcher)
+	require.Equal(t, "+new", watcher.ReadEvents()[0])
 }

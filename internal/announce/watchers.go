@@ -224,9 +224,10 @@ func (a *Announcer) AddWatcher(config WatcherConfig) *Watcher {
 		a.groups[config.Prefix] = group
 		a.rootGroup = a.groups[""]
 	}
-	w := &Watcher{announcer: a, group: group, config: config, position: len(group.watchers), restarting: newSparseSet()}
+	// With a dense set queued, one start would grow that of every blocked watcher to the table's size at once.
+	w := &Watcher{announcer: a, group: group, config: config, position: len(group.watchers), queued: newSparseSet(), restarting: newSparseSet()}
 	if config.Prefix != "" {
-		w.active, w.queued = newSparseSet(), newSparseSet()
+		w.active = newSparseSet()
 	}
 	group.watchers = append(group.watchers, w)
 	w.requestScan()
