@@ -8,4 +8,5 @@
   With the real library, a subscriber of 5 MB/s stalled at its fifth subscription before, and completed 300 after.
 - **Failed attempt:** A wait of 0.75 s before every refund did not get through 600 subscriptions in 200 s.
 - **Test:** `TestClientThatCancelsGroupsKeepsItsSession`, `TestCancelledGroupsDoNotRaiseTheLimitOfAClientThatStopsReading`. Their client is a scripted model that enforces its limit.
+  Expected failures: `TestClientThatCancelsHalfAWindowGetsNoMoreThanItsLimit` and `TestClientWithoutPingsThatCancelsGroupsDoesNotStall`. The library and a client that enforces its limit can send the same frames, so a relay cannot serve both.
 - **Cost:** A client that cancels that much and then stops reading for 0.75 s, while it answers pings, closes its session with a flow control error. QMux 00 has no ping, so its sessions still stall.

@@ -1,6 +1,7 @@
 package qmux
 
 import (
+	"fmt"
 	"io"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 const clientWindowBytes = 1 << 20
@@ -84,6 +87,51 @@ func TestCancelledGroupsDoNotRaiseTheLimitOfAClientThatStopsReading(t *testing.T
 			})
 		}
 	}
+}
+
+// countBytesWithoutCredit returns how much a client receives that cancels each stream, answers pings and sends no MAX_DATA.
+// It stands both for @moq/qmux, which has ignored those bytes, and for a client that enforces its limit.
+func countBytesWithoutCredit(t *testing.T, subprotocol string) int64 {
+	var byteCount atomic.Int64
+	synctest.Test(t, func(t *testing.T) {
+		limited := unlimitedParameters
+		limited.maxData = clientWindowBytes
+		session, client := connectScriptedClient(t, subprotocol)
+		client.sendFrames(frame{frameType: typeParameters, data: encodeParameters(limited)})
+		go client.handleFrames(func(incoming frame) {
+			if incoming.frameType == typePingRequest {
+				client.sendFrames(frame{frameType: typePingResponse, value: incoming.value})
+			}
+			if incoming.frameType == typeStream {
+				byteCount.Add(int64(len(incoming.data)))
+				client.sendFrames(frame{frameType: typeStopSending, streamID: incoming.streamID})
+			}
+		})
+		for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline) && byteCount.Load() <= clientWindowBytes; {
+			group, err := session.OpenSendStream(t.Context())
+			require.NoError(t, err)
+			require.NoError(t, group.SetWriteDeadline(deadline))
+			_, _ = group.Write(make([]byte, 100_000)) // The client cancels it, or the deadline passes.
+		}
+	})
+	require.GreaterOrEqual(t, byteCount.Load(), int64(clientWindowBytes))
+	return byteCount.Load()
+}
+
+func TestClientThatCancelsHalfAWindowGetsNoMoreThanItsLimit(t *testing.T) {
+	var violation error
+	if byteCount := countBytesWithoutCredit(t, Subprotocols[0]); byteCount > clientWindowBytes {
+		violation = fmt.Errorf("the client has received %d bytes, and its limit is %d", byteCount, clientWindowBytes)
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+func TestClientWithoutPingsThatCancelsGroupsDoesNotStall(t *testing.T) {
+	var violation error
+	if byteCount := countBytesWithoutCredit(t, singleFrameSubprotocol); byteCount == clientWindowBytes {
+		violation = fmt.Errorf("the session has stalled after %d bytes", byteCount)
+	}
+	testsupport.ExpectFailure(t, violation)
 }
 
 func TestEndOfTheConnectionIsNoEndOfAStream(t *testing.T) {
