@@ -64,7 +64,7 @@ type Limits struct {
 	MaxSessionNameMiB       int `toml:"max-session-name-mib" name:"max-session-name-mib" env:"RELAYMESH_MAX_SESSION_NAME_MIB" placeholder:"MIB" help:"Total size of the names that one client session publishes at once (default 24)."`
 	MaxSessionAnnounceKiB   int `toml:"max-session-announce-kib" name:"max-session-announce-kib" env:"RELAYMESH_MAX_SESSION_ANNOUNCE_KIB" placeholder:"KIB" help:"Size of the names that one client session starts per second, after a burst of --max-session-name-mib (default 2048)."`
 
-	CredentialPublishFactor      int `toml:"credential-publish-factor" env:"RELAYMESH_CREDENTIAL_PUBLISH_FACTOR" placeholder:"COUNT" help:"All sessions of one credential may publish as much, and as fast, as this many sessions at their limits (default 2)."`
+	CredentialPublishFactor      int `toml:"credential-publish-factor" env:"RELAYMESH_CREDENTIAL_PUBLISH_FACTOR" placeholder:"COUNT" help:"All sessions of one credential may publish as much, and as fast, as this many sessions at their limits, with the burst of bytes of one session (default 2)."`
 	MaxCredentialSessions        int `toml:"max-credential-sessions" env:"RELAYMESH_MAX_CREDENTIAL_SESSIONS" placeholder:"COUNT" help:"Concurrent sessions of one token, certificate or anonymous host (default 50000)."`
 	MaxCredentialSubscriptions   int `toml:"max-credential-subscriptions" env:"RELAYMESH_MAX_CREDENTIAL_SUBSCRIPTIONS" placeholder:"COUNT" help:"Concurrent subscriptions of one credential (default 200000)."`
 	MaxCredentialWatchedPrefixes int `toml:"max-credential-watched-prefixes" env:"RELAYMESH_MAX_CREDENTIAL_WATCHED_PREFIXES" placeholder:"COUNT" help:"Prefixes that the sessions of one credential watch at once (default 100000)."`
