@@ -52,7 +52,9 @@ func (c *Client) deliverLastFrames(ctx context.Context) error {
 		wait.Sleep(ctx, closePollInterval) // A Producer that has signalled its completion to the caller may be about to return.
 	}
 	c.publisher.UnpublishAll()
-	if !waitUntil(ctx, func() bool { return !slices.ContainsFunc(c.listSessions(), hasSubscriptions) }) {
+	if !waitUntil(ctx, func() bool {
+		return c.publisher.CountBroadcasts() == 0 && !slices.ContainsFunc(c.listSessions(), hasSubscriptions)
+	}) {
 		return fmt.Errorf("%w: stopped waiting for the relay to acknowledge them: %w", ErrFramesMissing, context.Cause(ctx))
 	}
 	return c.publisher.GetDeliveryError()

@@ -69,6 +69,10 @@ func (d *downstream) readUpdates(b *broadcast) {
 }
 
 func (d *downstream) updateOptionsLocked(options v1.Options) {
+	if d.delivery.isReported && d.isRelay && options.MaxLatencyMilliseconds == v1.MarkerUnreportedPath {
+		d.markUnreportedPathLocked()
+		return
+	}
 	previousEnd := d.options.EndGroup
 	if d.options = options; options.EndGroup == previousEnd || d.isRemoved {
 		return
@@ -95,6 +99,7 @@ func (d *downstream) handleReadError(b *broadcast, err error) {
 	if d.delivery.isReported {
 		d.track.lastFrames.unacknowledgedCount--
 	}
+	d.releaseUnreportedPathLocked()
 	b.mutex.Unlock()
 	d.session.removeSubscription(d.track)
 	d.session.config.OnSubscriptionEnd()

@@ -11,7 +11,7 @@ func (t *track) startIdleTimerLocked() {
 	resumeDeadline := t.interruptionTime.Add(cacheDuration)
 	delay := max(teardownDelay, time.Until(t.reconnectDeadline))
 	switch {
-	case t.isClosed || t.isEnding && !t.isFinished:
+	case t.isClosed, t.isEnding && !t.isFinished, t.writer != nil && t.isHandingOverCompletionLocked():
 		return
 	case t.isRetained && t.isRouteAbsent:
 		delay = time.Until(t.endTime.Add(endedTrackRetention))

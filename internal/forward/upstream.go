@@ -55,7 +55,8 @@ type upstream struct {
 	streamCount      uint64 // Of the group streams that have arrived.
 	hasRefusedGroup  bool
 	end              upstreamEnd
-	orderedRequest   *orderedRequest // Nil unless an earlier release sends the oldest group first.
+	unmarkedStream   transport.Stream // The subscribe stream, from the confirmation of the report until sendUnreportedPathLocked uses it.
+	orderedRequest   *orderedRequest  // Nil unless an earlier release sends the oldest group first.
 }
 
 // errUnsubscribed is the cause of upstream.ctx if no subscriber will resume the track.
@@ -119,6 +120,7 @@ func (u *upstream) markDeparture() {
 
 func (u *upstream) closeStream(stream transport.Stream) {
 	if errors.Is(context.Cause(u.ctx), errUnsubscribed) {
+		u.track.waitForCompletionHandover()
 		_ = stream.Close() // It fails only if the remote side has ended the subscription.
 	} else {
 		stream.CancelWrite(transport.CodeCancelled)
@@ -282,6 +284,10 @@ func (u *upstream) readAcceptance(stream transport.Stream) error {
 			newestGroup = max(response.Options.StartGroup, startAtOldestGroup)
 			t.production.requestedSequence = cmp.Or(u.startGroup, newestGroup) - 1
 		}
+	}
+	if isReported {
+		u.unmarkedStream = stream
+		u.sendUnreportedPathLocked()
 	}
 	t.handleUpstreamAcceptedLocked(u, newestGroup)
 	close(u.accepted)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -101,9 +102,39 @@ func (p *Publisher) Publish(produce forward.Producer, names ...string) error {
 	return nil
 }
 
-// Unpublish ends names in one write. It ignores names that are not published.
+// Unpublish ends names in one write. It ignores names that are not published. A name with a completed track
+// ends separately, up to forward.CompletionHandoverTimeout later, if a relay would otherwise ignore the completion.
 func (p *Publisher) Unpublish(names ...string) {
-	p.setPublications(nil, names)
+	p.setPublications(nil, slices.DeleteFunc(slices.Clone(names), p.deferEnd))
+}
+
+// deferEnd reports whether name must wait for the handover of a completion, after which it ends. It starts no further track.
+func (p *Publisher) deferEnd(name string) (isDeferred bool) {
+	name = v1.NormalizePath(name)
+	if !p.forwarder.IsHandingOverCompletion(name) {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	ending, isPublished := p.publications[name]
+	if !isPublished {
+		return false
+	}
+	ending.produce = func(context.Context, *forward.TrackWriter) error {
+		return &transport.Error{Code: transport.CodeNoRoute}
+	}
+	p.publications[name] = ending
+	go func() {
+		for startTime := time.Now(); p.forwarder.IsHandingOverCompletion(name) && time.Since(startTime) < forward.CompletionHandoverTimeout; {
+			time.Sleep(announcePollInterval)
+		}
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.publications[name].number == ending.number {
+			p.setPublicationLocked(nil, name)
+		}
+	}()
+	return true
 }
 
 // UnpublishAll ends every broadcast.
@@ -119,18 +150,21 @@ func (p *Publisher) setPublications(produce forward.Producer, names []string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, name := range names {
-		name = v1.NormalizePath(name)
-		for a := range p.announcers {
-			a.markChangedLocked(name, p.publications[name].number, produce == nil)
-		}
-		if produce == nil {
-			delete(p.publications, name)
-		} else {
-			p.lastPublication++
-			p.publications[name] = publication{number: p.lastPublication, produce: produce}
-		}
-		p.forwarder.HandleRouteChange(name)
+		p.setPublicationLocked(produce, v1.NormalizePath(name))
 	}
+}
+
+func (p *Publisher) setPublicationLocked(produce forward.Producer, name string) {
+	for a := range p.announcers {
+		a.markChangedLocked(name, p.publications[name].number, produce == nil)
+	}
+	if produce == nil {
+		delete(p.publications, name)
+	} else {
+		p.lastPublication++
+		p.publications[name] = publication{number: p.lastPublication, produce: produce}
+	}
+	p.forwarder.HandleRouteChange(name)
 }
 
 func (p *Publisher) resolveRoute(name string) forward.Route {

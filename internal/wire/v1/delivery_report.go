@@ -14,6 +14,8 @@ const (
 	MarkerResumeRequest = 15_021
 	// MarkerExternalRequest replaces MarkerReportRequest towards a publisher if the track's subscriber is an external relay.
 	MarkerExternalRequest = 15_022
+	// MarkerUnreportedPath is in a SUBSCRIBE_UPDATE after a confirmation. It changes no option, and says that the subscription leads to a relay without delivery reports.
+	MarkerUnreportedPath = 15_030
 
 	markerBits = 16
 )
