@@ -26,16 +26,17 @@ const (
 
 // reception is the subscription of a Subscribe call to one publication.
 type reception struct {
-	publicationID uint64
-	subscription  *forward.Subscription // Written under Client.mutex.
-	change        <-chan struct{}       // That of the followedName at the start.
-	ctx           context.Context
-	cancel        context.CancelFunc
-	activated     chan struct{} // Closed when the earlier receptions have ended.
-	ended         chan struct{} // Closed after the last call of the handler.
-	result        error
-	firstFrame    atomic.Pointer[forward.Frame]
-	release       atomic.Pointer[chan struct{}] // Not nil after holdFrames.
+	publicationID   uint64
+	subscription    *forward.Subscription // Written under Client.mutex.
+	change          <-chan struct{}       // That of the followedName at the start.
+	ctx             context.Context
+	cancel          context.CancelFunc
+	activated       chan struct{} // Closed when the earlier receptions have ended.
+	ended           chan struct{} // Closed after the last call of the handler.
+	result          error
+	isStartReviewed bool
+	firstFrame      atomic.Pointer[forward.Frame]
+	release         atomic.Pointer[chan struct{}] // Not nil after holdFrames.
 }
 
 func (r *reception) hasEnded() bool {
@@ -58,16 +59,10 @@ type trackReceiver struct {
 	hasLoss         atomic.Bool
 
 	receptions []*reception // Oldest first.
-	position   forward.Position
-	// acceptedEndTime is when the latest accepted subscription ended, and hasPublisherLeft whether its publisher was then known to have left.
-	acceptedEndTime  time.Time
-	hasPublisherLeft bool
+	continuity continuity
 	// lastChange and retryTime postpone another subscription after one has ended. retryTime may be zero.
 	lastChange <-chan struct{}
 	retryTime  time.Time
-	// interruptionTime is when a subscription ended without a delivery report, or zero if a later one has continued it.
-	interruptionTime time.Time
-	isUnconfirmed    bool // The latest accepted subscription has ended with forward.ErrUnconfirmedEnd.
 }
 
 func (r *trackReceiver) requestWake() {
@@ -93,6 +88,9 @@ func (r *trackReceiver) receiveTrack(ctx context.Context, waiter *broadcastWaite
 			}
 			continue
 		}
+		if len(r.receptions) > 0 && r.receptions[0].firstFrame.Load() != nil {
+			r.reviewStart(r.receptions[0])
+		}
 		r.client.mutex.Lock()
 		shown, isShown := r.followed.view.entries[r.name]
 		change, hasPublisherLeft, endTime := r.followed.change, r.followed.hasPublisherLeft, r.followed.endTime
@@ -109,7 +107,7 @@ func (r *trackReceiver) receiveTrack(ctx context.Context, waiter *broadcastWaite
 		case len(r.receptions) == 1:
 		case isShown && !r.retryTime.IsZero():
 			timer.Reset(time.Until(r.retryTime))
-		case !isShown && (r.isUnconfirmed || hasPublisherLeft && endTime.Sub(r.interruptionTime) < restartTimeout):
+		case !isShown && (r.continuity.isUnconfirmed || hasPublisherLeft && endTime.Sub(r.continuity.interruptionTime) < restartTimeout):
 			if time.Since(endTime) >= restartTimeout {
 				return forward.ErrUnconfirmedEnd
 			}
@@ -125,7 +123,7 @@ func (r *trackReceiver) needsReception(publicationID uint64, change <-chan struc
 		return false
 	}
 	return !slices.ContainsFunc(r.receptions, func(queued *reception) bool {
-		return queued.ctx.Err() == nil && (queued.publicationID == publicationID || queued.subscription.IsComplete())
+		return queued.publicationID == publicationID || queued.ctx.Err() == nil && queued.subscription.IsComplete()
 	})
 }
 
@@ -137,8 +135,11 @@ func (r *trackReceiver) startReception(ctx context.Context, publicationID uint64
 	c.mutex.Lock()
 	r.followed.receptions = append(r.followed.receptions, next)
 	c.mutex.Unlock()
-	r.receptions = append(r.receptions, next)
-	subscription, err := c.receiver.Subscribe(r.name, r.trackName, forward.Handler{
+	var position forward.Position
+	if r.receptions = append(r.receptions, next); len(r.receptions) == 1 {
+		position = r.continuity.position
+	}
+	subscription, err := c.receiver.ResumeSubscription(r.name, r.trackName, position, forward.Handler{
 		OnFrame: func(frame forward.Frame) {
 			if next.firstFrame.Load() == nil {
 				next.firstFrame.Store(&forward.Frame{ProductionID: frame.ProductionID, Group: frame.Group})
@@ -206,52 +207,44 @@ func (r *trackReceiver) removeReception(index int) *reception {
 
 func (r *trackReceiver) activateFirstReception() {
 	first := r.receptions[0]
-	if !first.subscription.ContinueProduction(r.position) {
+	if !first.subscription.ContinueProduction(r.continuity.position) {
 		r.recordLoss()
 	}
 	r.filter.recordSubscriptionStart()
 	close(first.activated)
 }
 
+// reviewStart records, once, the loss of frames between the previous reception and first.
+func (r *trackReceiver) reviewStart(first *reception) (hasStarted bool) {
+	start, hasStarted := first.subscription.GetStart()
+	if hasStarted && !first.isStartReviewed && r.continuity.hasLossBefore(start) {
+		r.recordLoss()
+	}
+	first.isStartReviewed = true
+	return hasStarted
+}
+
 // finishFirstReception requires that it has ended. isFinal is set if Subscribe returns err.
 func (r *trackReceiver) finishFirstReception() (isFinal bool, err error) {
 	first := r.removeReception(0)
-	err = first.result
-	subscription, isUnconfirmed := first.subscription, errors.Is(err, forward.ErrUnconfirmedEnd)
-	isAccepted, position := subscription.GetStartGroup() != 0, subscription.GetPosition()
-	if r.isUnconfirmed && isAccepted && !position.HasSameProduction(r.position) {
-		r.hasLoss.Store(true)
+	hasStarted := r.reviewStart(first)
+	if hasStarted {
+		r.continuity.recordEnd(first, r.client.hasPublisherLeft(r.name, first.publicationID))
 	}
-	if isAccepted && !r.hasPublisherLeft && r.position.MayPrecedeGap(position, subscription.GetStartGroup()) {
-		r.hasLoss.Store(true)
-	}
-	isRefusedInOverlap := !isAccepted && time.Since(r.acceptedEndTime) < overlapTimeout &&
-		(hasErrorCode(err, transport.CodeOverloaded) || hasErrorCode(err, transport.CodeLimitExceeded))
-	r.filter.recordSubscriptionEnd(first.publicationID, subscription.GetStartGroup(), err == nil)
+	r.lastChange, r.retryTime, err = first.change, time.Time{}, first.result
+	isAtLimit := hasErrorCode(err, transport.CodeOverloaded) || hasErrorCode(err, transport.CodeLimitExceeded)
 	switch {
-	case err == nil && r.filter.hasGap:
-		return true, fmt.Errorf("%w of the track: the broadcast was unreachable for too long to resume it", ErrFramesMissing)
 	case err == nil && r.hasLoss.Load():
 		return true, fmt.Errorf("%w of the track: frames were lost before a restart of the broadcast", ErrFramesMissing)
-	case isUnconfirmed:
+	case errors.Is(err, forward.ErrBroadcastEnded):
+	case errors.Is(err, forward.ErrUnconfirmedEnd):
 		r.client.logger.Warn("the last frames of an ended publication may be lost", "name", r.name, "track", r.trackName)
-	case isRefusedInOverlap:
-	case err == nil || !forward.IsRouteFailure(err):
-		return true, translateError(err)
-	}
-	if isAccepted {
-		if subscription.IsInterrupted() {
-			r.interruptionTime = time.Now()
-		} else if !position.IsLaterProduction(r.position) {
-			r.interruptionTime = time.Time{}
-		}
-		r.position, r.isUnconfirmed = position, isUnconfirmed
-		r.acceptedEndTime, r.hasPublisherLeft = time.Now(), r.client.hasPublisherLeft(r.name, first.publicationID)
-	}
-	if r.lastChange, r.retryTime = first.change, (time.Time{}); isRefusedInOverlap {
+	case isAtLimit && !hasStarted && time.Since(r.continuity.endTime) < overlapTimeout:
 		r.retryTime = time.Now().Add(overlapRetryDelay)
-	} else if !errors.Is(err, forward.ErrBroadcastEnded) && !isUnconfirmed {
+	case err != nil && forward.IsRouteFailure(err):
 		r.retryTime = time.Now().Add(maxRetryDelay)
+	default:
+		return true, translateError(err)
 	}
 	if len(r.receptions) > 0 {
 		r.activateFirstReception()

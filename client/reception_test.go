@@ -13,12 +13,16 @@ import (
 // serveReportedGroup accepts a subscription with a delivery report, and sends payloads as the unfinished group 0.
 func (r *scriptedRelay) serveReportedGroup(publicationID, productionID uint64, payloads ...string) transport.Stream {
 	stream, request := acceptRequest(r, v1.StreamSubscribe, v1.ParseSubscribe)
-	options := v1.Options{Ordered: true, MaxLatencyMilliseconds: v1.MarkerReportConfirmation, StartGroup: 1, EndGroup: publicationID}
-	r.send(stream, v1.AppendSubscribeOK(nil, options), v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{LastGroup: productionID, ErrorCode: v1.ReportProduction}))
+	r.confirmReport(stream, publicationID, productionID)
 	if len(payloads) > 0 {
 		r.sendGroup(request, 0, payloads...)
 	}
 	return stream
+}
+
+func (r *scriptedRelay) confirmReport(stream transport.Stream, publicationID, productionID uint64) {
+	options := v1.Options{Ordered: true, MaxLatencyMilliseconds: v1.MarkerReportConfirmation, StartGroup: 1, EndGroup: publicationID}
+	r.send(stream, v1.AppendSubscribeOK(nil, options), v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{LastGroup: productionID, ErrorCode: v1.ReportProduction}))
 }
 
 // endWithoutReport ends the publication firstID, and refuses each resumption.
@@ -213,4 +217,41 @@ func TestLaterProductionOfTheSamePublisherShowsThatTheReplacedTrackHasEnded(t *t
 		relay.sendGroup(v1.Subscribe{}, 1, "last")
 		require.Equal(t, []Frame{{firstID, 1, 0, []byte("last"), false}}, frames.takeItems())
 	})
+}
+
+// completeTrack ends a subscription that has had no group with the report of a completion.
+func (r *scriptedRelay) completeTrack(subscription transport.Stream) {
+	r.send(subscription, v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{ErrorCode: v1.ReportCompleted}))
+	require.NoError(r.t, subscription.Close())
+}
+
+func TestCompletionFailsAfterAnInterruptedProductionOfTheSamePublisher(t *testing.T) {
+	const otherPublishersProduction = 1 << 20
+	for productionID, expectedError := range map[uint64]error{1: nil, 2: ErrFramesMissing, otherPublishersProduction: nil} {
+		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
+			relay.send(announcements, encodeEnded(""))
+			advanceTime(3 * time.Second)
+			relay.send(announcements, encodeActive("", secondID))
+			relay.completeTrack(relay.serveReportedGroup(secondID, productionID))
+			require.ErrorIs(t, <-frames.result, expectedError, "production %d", productionID)
+		})
+	}
+}
+
+func TestReturningPublicationIsResumedAtItsFirstIncompleteGroup(t *testing.T) {
+	for _, outage := range []time.Duration{0, 6 * time.Second} {
+		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
+			relay.sendGroup(v1.Subscribe{}, 1, "overtaking")
+			require.Len(t, frames.takeItems(), 1)
+			relay.send(announcements, encodeEnded(""))
+			advanceTime(outage)
+			relay.send(announcements, encodeActive("", firstID))
+			stream, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
+			require.EqualValues(t, 1, request.Options.StartGroup)
+			relay.confirmReport(stream, firstID, 1)
+			relay.sendGroup(request, 0, "first", "missed")
+			relay.sendGroup(request, 1, "overtaking")
+			require.Equal(t, []Frame{{firstID, 0, 1, []byte("missed"), false}}, frames.takeItems())
+		})
+	}
 }

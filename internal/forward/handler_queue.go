@@ -31,6 +31,7 @@ func (s *Subscription) queueGroupLocked(g *group) bool {
 	g.isPending, g.pendingSince = true, g.activityTime
 	if s.firstDataTime.IsZero() {
 		s.firstDataTime = g.activityTime
+		s.recordStartLocked()
 	}
 	return true
 }

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"time"
 
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -96,6 +97,9 @@ func (b *broadcast) selectProductionLocked(key trackKey, startGroup uint64) trac
 type Position struct {
 	publicationID, productionID uint64
 	startGroup                  uint64 // The start group option of the first group that the handler has not had entirely.
+	// resumeGroup is startGroup, or the group before it if startGroup has not begun. A relay finds a completed production by it.
+	resumeGroup uint64
+	isInferred  bool // The relay has stated no start group.
 }
 
 // HasSameProduction reports whether both positions are known to be in one production.
@@ -108,10 +112,27 @@ func (p Position) IsLaterProduction(earlier Position) bool {
 	return p.productionID != earlier.productionID && p.productionID>>productionNumberBits == earlier.productionID>>productionNumberBits
 }
 
-// MayPrecedeGap reports whether the subscription of next, which began at startGroup, may have
-// skipped groups of the production of p. A relay without delivery reports passes on no production.
-func (p Position) MayPrecedeGap(next Position, startGroup uint64) bool {
-	return min(p.productionID, next.productionID) == 0 && p.publicationID != next.publicationID && 0 < p.startGroup && p.startGroup < startGroup
+// MayPrecedeGap reports whether the subscription that began at start may have skipped
+// groups of the production of p. A relay without delivery reports passes on no production.
+func (p Position) MayPrecedeGap(start Position) bool {
+	isComparable := p.publicationID == start.publicationID || !start.isInferred
+	return min(p.productionID, start.productionID) == 0 && isComparable && 0 < p.startGroup && p.startGroup < start.startGroup
+}
+
+// GetStart returns where the subscription began. It is valid from the first call of OnFrame or OnEnd on.
+func (s *Subscription) GetStart() (start Position, hasStarted bool) {
+	s.track.broadcast.mutex.Lock()
+	defer s.track.broadcast.mutex.Unlock()
+	return s.start, s.start.startGroup != 0
+}
+
+func (s *Subscription) recordStartLocked() {
+	if t := s.track; s.start.startGroup == 0 && t.lastFrames.acceptedSession != nil {
+		s.start = Position{
+			publicationID: t.key.publicationID, productionID: t.production.id,
+			startGroup: cmp.Or(t.cache.startGroup, t.cache.getResumeOption()), isInferred: t.cache.startGroup == 0,
+		}
+	}
 }
 
 // GetPosition returns the argument for ContinueProduction of the next subscription. It is valid from OnEnd on.
@@ -125,11 +146,12 @@ func (s *Subscription) GetPosition() Position {
 func (s *Subscription) recordPositionLocked() {
 	t := s.track
 	s.isComplete.Store(t.isComplete)
-	startGroup := t.cache.getResumeOption()
-	if g := t.cache.findGroup(startGroup - 1); g != nil && g.state == groupComplete {
-		startGroup++
+	s.recordStartLocked()
+	resumeGroup := t.cache.getResumeOption()
+	s.position = Position{publicationID: t.key.publicationID, productionID: t.production.id, startGroup: resumeGroup, resumeGroup: resumeGroup}
+	if g := t.cache.findGroup(resumeGroup - 1); g != nil && g.state == groupComplete {
+		s.position.startGroup++
 	}
-	s.position = Position{t.key.publicationID, t.production.id, startGroup}
 }
 
 // rewindPositionLocked moves the position before the frames that Close discards.
@@ -142,14 +164,14 @@ func (s *Subscription) rewindPositionLocked() {
 	}
 }
 
-// ContinueProduction makes s also fetch the groups from previous on, if it follows another publication of the same production.
+// ContinueProduction makes s also fetch the groups from previous on, if it follows the same production.
 // It reports false if s has ended without them.
 func (s *Subscription) ContinueProduction(previous Position) bool {
 	t := s.track
 	t.broadcast.mutex.Lock()
 	defer t.broadcast.mutex.Unlock()
 	if t.isClosed && t.lastFrames.acceptedSession != nil {
-		return !previous.precedesStartLocked(t, s.startGroup)
+		return !previous.precedesStartLocked(t, s.start.startGroup)
 	}
 	s.position = previous
 	s.requestMissedGroupsLocked()
@@ -157,8 +179,7 @@ func (s *Subscription) ContinueProduction(previous Position) bool {
 }
 
 func (p Position) precedesStartLocked(t *track, startGroup uint64) bool {
-	isContinued := p.productionID != 0 && p.productionID == t.production.id && p.publicationID != t.key.publicationID
-	return isContinued && 0 < p.startGroup && p.startGroup < startGroup
+	return p.productionID != 0 && p.productionID == t.production.id && 0 < p.startGroup && p.startGroup < startGroup
 }
 
 func (s *Subscription) requestMissedGroupsLocked() {

@@ -47,12 +47,17 @@ type Subscription struct {
 	backlogSequence uint64    // That of the same group.
 	position        Position  // The argument of ContinueProduction, and then the result of GetPosition.
 	result          error     // Valid once the track is closed.
-	startGroup      uint64    // That of the cache. Valid once the track is closed.
+	start           Position  // See GetStart.
 }
 
 // Subscribe follows trackName of the current publication of name, across route
 // changes, or returns ErrBroadcastEnded. Each call has its own upstream subscription.
 func (f *Forwarder) Subscribe(name, trackName string, handler Handler) (*Subscription, error) {
+	return f.ResumeSubscription(name, trackName, Position{}, handler)
+}
+
+// ResumeSubscription is Subscribe, but starts at previous if that is in a known production of the current publication.
+func (f *Forwarder) ResumeSubscription(name, trackName string, previous Position, handler Handler) (*Subscription, error) {
 	if err := v1.CheckPath(name); err != nil {
 		return nil, err
 	}
@@ -67,6 +72,9 @@ func (f *Forwarder) Subscribe(name, trackName string, handler Handler) (*Subscri
 	}
 	s := &Subscription{handler: handler}
 	s.track = &track{broadcast: b, key: trackKey{publicationID: b.route.PublicationID, name: trackName, subscription: s}}
+	if previous.productionID != 0 && previous.publicationID == b.route.PublicationID {
+		s.track.cache.startGroup = min(previous.startGroup, previous.resumeGroup)
+	}
 	b.addTrackLocked(s.track)
 	s.track.connectSourceLocked()
 	return s, nil
@@ -74,9 +82,6 @@ func (f *Forwarder) Subscribe(name, trackName string, handler Handler) (*Subscri
 
 // GetPublicationID returns the ID of the publication that the subscription follows.
 func (s *Subscription) GetPublicationID() uint64 { return s.track.key.publicationID }
-
-// GetStartGroup returns the sequence at which the relay accepted the subscription plus 1, or 0 if that is unknown. It is valid from OnEnd on.
-func (s *Subscription) GetStartGroup() uint64 { return s.startGroup }
 
 // IsComplete reports whether the publisher is known to have completed the track. Its last frames may be in flight. It takes no lock.
 func (s *Subscription) IsComplete() bool { return s.isComplete.Load() }

@@ -193,7 +193,7 @@ func (t *track) closeTrackLocked(err error) {
 		d.resetSubscriptionLocked(getResetCode(err))
 	}
 	if subscription := t.key.subscription; subscription != nil {
-		subscription.result, subscription.startGroup = err, t.cache.startGroup
+		subscription.result = err
 		subscription.recordPositionLocked()
 		subscription.startDeliveryLocked()
 	}
