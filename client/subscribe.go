@@ -44,7 +44,7 @@ func (c *Client) Subscribe(ctx context.Context, name, trackName string, handleFr
 	defer c.unfollowName(name)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer context.AfterFunc(followed.view.ctx, func() { cancel(context.Cause(followed.view.ctx)) })()
+	defer context.AfterFunc(followed.ctx, func() { cancel(context.Cause(followed.ctx)) })()
 	waiter := &broadcastWaiter{client: c, name: name, followed: followed, handleRefusal: cancel}
 	receiver := &trackReceiver{
 		client: c, followed: followed, name: name, trackName: trackName,
@@ -55,7 +55,11 @@ func (c *Client) Subscribe(ctx context.Context, name, trackName string, handleFr
 
 // followedName is a name that has running Subscribe calls.
 type followedName struct {
-	view           *view
+	view             *view
+	ctx              context.Context // Cancelled with the view, until stopCancellation is called.
+	cancel           context.CancelCauseFunc
+	stopCancellation func() bool
+
 	referenceCount int
 	change         chan struct{} // Closed and replaced when the view's entry for the name changes.
 	// hasPublisherLeft describes the latest end. The last frames of such a publication may follow the next start.
@@ -64,6 +68,11 @@ type followedName struct {
 	receptions       []*reception
 	// announcingSession is the latest session that has announced the name, and so grants it.
 	announcingSession *moqclient.Session
+}
+
+// setViewLocked takes over a reference to v.
+func (f *followedName) setViewLocked(v *view) {
+	f.view, f.stopCancellation = v, context.AfterFunc(v.ctx, func() { f.cancel(context.Cause(v.ctx)) })
 }
 
 func (f *followedName) recordAnnouncingSessionLocked(name string) {
@@ -77,7 +86,9 @@ func (c *Client) followName(name string) *followedName {
 	defer c.mutex.Unlock()
 	followed := c.followedNames[name]
 	if followed == nil {
-		followed = &followedName{view: c.acquireViewLocked(name), change: make(chan struct{})}
+		followed = &followedName{change: make(chan struct{})}
+		followed.ctx, followed.cancel = context.WithCancelCause(context.Background())
+		followed.setViewLocked(c.acquireViewLocked(name))
 		followed.recordAnnouncingSessionLocked(name)
 		c.followedNames[name] = followed
 	}
@@ -85,28 +96,59 @@ func (c *Client) followName(name string) *followedName {
 	return followed
 }
 
-// acquireViewLocked returns a view that covers name, with a reference for the caller.
+// acquireViewLocked returns a view that covers name and has no slow handler, with a reference for the caller.
 func (c *Client) acquireViewLocked(name string) *view {
+	prefix := name
 	for v := range c.views {
-		if v1.HasPrefix(name, v.prefix) && v.ctx.Err() == nil {
+		switch {
+		case !v1.HasPrefix(name, v.prefix) || v.ctx.Err() != nil:
+		case v.hasSlowHandler:
+			prefix = v.prefix // One further announce stream serves all its names.
+		default:
 			v.referenceCount++
 			return v
 		}
 	}
-	return c.startViewLocked(name, nil)
+	return c.startViewLocked(prefix, nil)
+}
+
+// moveFollowers gives the Subscribe calls of v a view without a handler, because v reads no input while its handler runs.
+// Their entries stay until the new announce stream repeats them, as after a reconnection.
+func (v *view) moveFollowers() {
+	c := v.client
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	v.hasSlowHandler = true
+	var next *view
+	sources := map[*announceStream]struct{}{}
+	for name, followed := range c.followedNames {
+		if followed.view != v || !followed.stopCancellation() {
+			continue
+		}
+		if next == nil {
+			next = c.startViewLocked(v.prefix, nil)
+		} else {
+			next.referenceCount++
+		}
+		followed.setViewLocked(next)
+		v.releaseReferenceLocked()
+		if current, isShown := v.entries[name]; isShown {
+			next.entries[name], sources[current.source] = current, struct{}{}
+		}
+	}
+	for source := range sources {
+		next.scheduleExpiry(source)
+	}
 }
 
 func (c *Client) unfollowName(name string) {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	followed := c.followedNames[name]
-	followed.referenceCount--
-	isUnused := followed.referenceCount == 0
-	if isUnused {
+	if followed.referenceCount--; followed.referenceCount == 0 {
 		delete(c.followedNames, name)
-	}
-	c.mutex.Unlock()
-	if isUnused {
-		followed.view.releaseReference()
+		followed.stopCancellation()
+		followed.view.releaseReferenceLocked()
 	}
 }
 

@@ -11,6 +11,9 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
+// slowHandlerDuration is how long a Watch handler may delay the announcements for Subscribe.
+const slowHandlerDuration = 500 * time.Millisecond
+
 // Event is the start or the end of a broadcast. For one name they alternate.
 type Event struct {
 	Name          string // The whole name, with the prefix.
@@ -58,6 +61,7 @@ type view struct {
 	entries        map[string]entry
 	lostEnds       tombstoneMap[lostEnd] // By name: the ID of each key is 0.
 	referenceCount int
+	hasSlowHandler bool // A call of handleEvents has exceeded slowHandlerDuration.
 	// progressTime is when a session last began or took over an entry, plus the time that handleEvents has delayed the input since.
 	progressTime time.Time
 
@@ -97,6 +101,10 @@ func (c *Client) startViewLocked(prefix string, handleEvents func([]Event)) *vie
 func (v *view) releaseReference() {
 	v.client.mutex.Lock()
 	defer v.client.mutex.Unlock()
+	v.releaseReferenceLocked()
+}
+
+func (v *view) releaseReferenceLocked() {
 	if v.referenceCount--; v.referenceCount == 0 {
 		delete(v.client.views, v)
 		v.cancel(context.Canceled)
@@ -163,8 +171,9 @@ func (v *view) changeAndDeliver(change func()) {
 	change()
 	v.client.mutex.Unlock()
 	if len(v.events) > 0 && v.handleEvents != nil {
-		startTime := time.Now()
+		startTime, timer := time.Now(), time.AfterFunc(slowHandlerDuration, v.moveFollowers)
 		v.handleEvents(v.events)
+		timer.Stop()
 		v.client.mutex.Lock()
 		v.progressTime = v.progressTime.Add(time.Since(startTime))
 		v.client.mutex.Unlock()
