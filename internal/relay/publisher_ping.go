@@ -126,8 +126,8 @@ func (c *client) pollPingLocked() bool {
 	c.evidence.answeredAt = c.relay.node.Table.GetTime()
 	if c.evidence.latestAt.Store(int64(aliveAt)); c.evidence.hasBacklog.Load() {
 		c.publisher.HandlePingAnswer(timing.Time(c.evidence.drainedAt.Load()))
-	} else {
-		c.publisher.HandlePingAnswer(aliveAt)
+	} else if c.publisher.HandlePingAnswer(aliveAt) {
+		go c.renewEvidence(c.session.Context())
 	}
 	return c.evidence.answeredAt-aliveAt < timing.Tick
 }

@@ -33,3 +33,18 @@ func (s *PublisherSession) releaseHold(heardAt timing.Time) bool {
 	}
 	return s.hold == nil
 }
+
+// deferFirstAnswer reports whether an answer ends a shorter interruption, and therefore does not count. An end from during the
+// interruption is repeated a round trip later. If a second one prevented that, the answer would renew the name for a whole lease.
+//
+// The round trip that counts instead must end while the evidence is fresh. A slow publisher needs a longer interruption, or the wait would make it silent.
+func (s *PublisherSession) deferFirstAnswer(heardAt timing.Time) bool {
+	t := s.confirmed.table
+	now, previousAt := t.clock.Now, max(s.answeredAt, t.clock.ResumedAt)
+	roundTrip := now - heardAt
+	if s.answeredAt = now; s.IsOrdered || heardAt-previousAt <= 2*timing.Tick+t.pingDelay || s.deliveredAt >= heardAt {
+		return false
+	}
+	s.returnedAt = min(now, s.heardAt+timing.FreshAge+timing.Tick-roundTrip)
+	return heardAt <= s.returnedAt
+}

@@ -54,7 +54,9 @@ type PublisherSession struct {
 	interruptedAt          timing.Time // The beginning of the outages that have set it.
 	// minUnconfirmedGate is the earliest gate for which no listing has been requested.
 	minUnconfirmedGate timing.Time
-	announceRate
+	announcedAt        timing.Time // Of the latest ANNOUNCE outside a listing.
+	// answeredAt is the time of the latest HandlePingAnswer. See deferFirstAnswer for returnedAt.
+	answeredAt, returnedAt timing.Time
 }
 
 type confirmation struct {
@@ -65,18 +67,31 @@ type confirmation struct {
 	minUnconfirmedCount int
 	progressAt          timing.Time
 
-	requestedAt, listedAt timing.Time // Of the listing, and when that last made progress.
-	// listedNames has the hashes of the listing's active names. It is nil until its first message.
-	listedNames      map[uint64]struct{}
-	hasUnlistedStart bool
-	servesListings   bool // The client has answered a request, and has not closed its stream.
+	servesListings bool // The client has answered a request, and has not closed its stream.
+	listingState
 }
+
+// listingState is the state of one RequestListing.
+type listingState struct {
+	requestedAt timing.Time
+	// firstListedAt is the time of its first message, and listedAt when it last made progress.
+	firstListedAt, listedAt timing.Time
+	// listedNames has the hashes of its active names. It is nil until its first message.
+	listedNames map[uint64]struct{}
+	// listedCount counts its messages, and announcedCount those of the announce stream since requestedAt.
+	listedCount, announcedCount int
+	hasUnlistedStart            bool
+}
+
+// isStale reports whether the listing has waited in its client for too long to be evidence for a start.
+func (l *listingState) isStale() bool { return l.firstListedAt-l.requestedAt >= timing.FreshAge }
 
 // OpenPublisherSession is OpenPublisher for a client on a network. Each call of setRequest cancels the previous request.
 func (t *Table) OpenPublisherSession(owner any, setRequest func(ClientRequest)) *PublisherSession {
 	return &PublisherSession{
 		confirmed: t.OpenPublisher(owner), guarded: t.OpenPublisher(owner), setRequest: setRequest,
 		inputAt: t.clock.Now, heardAt: timing.Never, deliveredAt: timing.Never, reportedDeliveryAt: timing.Never,
+		answeredAt: t.clock.Now, returnedAt: timing.Never,
 	}
 }
 
@@ -92,7 +107,7 @@ func (s *PublisherSession) GetBroadcastCount() int {
 // Publish is Publisher.Publish. After an interruption a start needs confirmation too, because its end may follow in the backlog.
 func (s *PublisherSession) Publish(name []byte, hopID uint64) error {
 	s.HandleStreamInput()
-	s.recordAnnouncement(name)
+	s.recordAnnouncement()
 	c, publisher := s.confirmation, s.confirmed
 	if s.guarded.findPublication(name) != nil || c != nil && c.unconfirmed.findPublication(name) != nil {
 		return ErrDuplicate
@@ -115,7 +130,7 @@ func (s *PublisherSession) Publish(name []byte, hopID uint64) error {
 
 // Unpublish is Publisher.Unpublish.
 func (s *PublisherSession) Unpublish(name []byte) bool {
-	s.recordAnnouncement(name)
+	s.recordAnnouncement()
 	c, now := s.confirmation, s.confirmed.table.clock.Now
 	if s.hold != nil {
 		s.hold.progressAt = now
@@ -152,30 +167,38 @@ func (s *PublisherSession) HandleStreamInput() {
 }
 
 // HandlePingAnswer records that the session was alive at some time since heardAt.
-func (s *PublisherSession) HandlePingAnswer(heardAt timing.Time) {
+// It reports whether the session needs another ping without delay.
+func (s *PublisherSession) HandlePingAnswer(heardAt timing.Time) (needsPing bool) {
 	if s.IsOrdered {
 		s.HandleStreamInput()
 	}
-	if s.recordInput(); s.releaseHold(heardAt) {
+	needsPing = s.deferFirstAnswer(heardAt)
+	if s.recordInput(); s.releaseHold(heardAt) && heardAt > s.returnedAt {
 		s.heardAt = max(s.heardAt, heardAt)
 	} else {
 		s.heardAt = max(s.heardAt, min(heardAt, s.deliveredAt))
 	}
 	s.applyEvidence()
-	c := s.confirmation
-	if c == nil {
-		return
+	switch c := s.confirmation; {
+	case c == nil || s.hold != nil:
+	case c.isPartial:
+		s.reviewPartialConfirmation()
+	default:
+		s.reviewConfirmation(heardAt)
 	}
-	isListing, hasBacklog := c.listedAt >= c.progressAt+backlogTimeout, c.isPartial && heardAt < s.backlogAt+backlogTimeout
-	switch count := c.unconfirmed.GetBroadcastCount(); {
-	case s.hold != nil:
-	case c.isPartial && (count == 0 || s.deliveredAt >= max(c.progressAt, s.minUnconfirmedGate)):
-		s.finishConfirmation()
+	return needsPing
+}
+
+func (s *PublisherSession) reviewConfirmation(heardAt timing.Time) {
+	c := s.confirmation
+	switch isListing := c.listedAt >= max(c.progressAt, c.firstListedAt)+backlogTimeout; {
+	case c.isStale():
+		s.requestListing()
 	case heardAt < c.progressAt+backlogTimeout:
-	case count == 0 || (!c.servesListings || isListing) && !hasBacklog:
+	case c.unconfirmed.GetBroadcastCount() == 0 || !c.servesListings && s.deliveredAt >= c.progressAt || isListing:
 		// A client that serves only one request, or whose listing is still arriving, has the names that it has not ended by now.
 		s.finishConfirmation()
-	case c.hasUnlistedStart && !isListing: // listedNames may have been full, or the client may have missed the change.
+	case c.hasUnlistedStart: // listedNames may have been full, or the client may have missed the change.
 		s.requestListing()
 	}
 }
@@ -184,10 +207,10 @@ func (s *PublisherSession) HandlePingAnswer(heardAt timing.Time) {
 func (s *PublisherSession) HandleListedName(name []byte, isActive bool) bool {
 	c, hash := s.confirmation, maphash.Bytes(listingSeed, name)
 	if c.listedNames == nil {
-		c.listedNames, c.servesListings = map[uint64]struct{}{}, true
+		c.listedNames, c.servesListings, c.firstListedAt, c.listedAt = map[uint64]struct{}{}, true, s.inputAt, s.inputAt
 		s.confirmed.HandleHeard(c.requestedAt)
 	}
-	if !isActive {
+	if c.listedCount++; !isActive || c.isStale() {
 		delete(c.listedNames, hash)
 		return false
 	}
@@ -195,6 +218,9 @@ func (s *PublisherSession) HandleListedName(name []byte, isActive bool) bool {
 		c.listedNames[hash] = struct{}{}
 	}
 	publication := c.unconfirmed.findPublication(name)
+	if publication != nil && c.isPartial && publication.findLatestGate() > c.requestedAt {
+		publication, c.hasUnlistedStart = nil, true
+	}
 	if publication != nil {
 		c.unconfirmed.movePublication(publication, s.confirmed)
 		c.minUnconfirmedCount = min(c.minUnconfirmedCount, c.unconfirmed.GetBroadcastCount())
@@ -260,7 +286,7 @@ func (s *PublisherSession) startConfirmation(progressAt timing.Time) {
 func (s *PublisherSession) requestListing() {
 	c, now := s.confirmation, s.confirmed.table.clock.Now
 	c.minUnconfirmedCount, c.progressAt = c.unconfirmed.GetBroadcastCount(), max(c.progressAt, now)
-	c.requestedAt, c.listedNames, c.hasUnlistedStart = now, nil, false
+	c.listingState = listingState{requestedAt: now, firstListedAt: now, listedAt: now}
 	s.setRequest(RequestListing)
 }
 

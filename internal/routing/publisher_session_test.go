@@ -1,8 +1,6 @@
 package routing_test
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,8 +9,8 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/routing"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/transport/liveness"
 )
 
 // interruptedSession has published "kept" and "ended", and has then not answered for a time.
@@ -24,6 +22,8 @@ type interruptedSession struct {
 	request routing.ClientRequest
 	// hasUndeliveredData is set by an interruption, as a gap in the packet numbers would show.
 	hasUndeliveredData bool
+	// hasContinuousLoss delays the delivery by liveness.MaxRepairCount round trips.
+	hasContinuousLoss bool
 }
 
 func newInterruptedSession(t *testing.T, duration time.Duration) *interruptedSession {
@@ -45,6 +45,8 @@ func (s *interruptedSession) advanceTime(duration time.Duration, isAnswering boo
 		deliveredAt := s.mesh.Now
 		if s.hasUndeliveredData = s.hasUndeliveredData || !isAnswering; s.hasUndeliveredData {
 			deliveredAt = timing.Never
+		} else if s.hasContinuousLoss {
+			deliveredAt -= liveness.MaxRepairCount * timing.Tick
 		}
 		if s.HandleDelivery(deliveredAt); isAnswering {
 			s.HandlePingAnswer(s.mesh.Now)
@@ -75,6 +77,24 @@ func (s *interruptedSession) addPrimary(names ...string) *nodetest.Relay {
 	s.mesh.AdvanceTime(nodetest.Step) // The last answer precedes any departure.
 	s.events = nil
 	return edge
+}
+
+// newSessionWithGatedStandby has undelivered data, and the primary of name has just left. It also publishes otherNames.
+func newSessionWithGatedStandby(t *testing.T, name string, otherNames ...string) *interruptedSession {
+	s := newInterruptedSession(t, 0)
+	s.publishNames(t, otherNames)
+	s.addPrimary(name).Unpublish(name)
+	s.hasUndeliveredData = true
+	return s
+}
+
+// listNames answers the current listing, if there is one.
+func (s *interruptedSession) listNames(names ...string) {
+	if s.HandleStreamInput(); s.request == routing.RequestListing {
+		for _, name := range names {
+			s.HandleListedName([]byte(name), true)
+		}
+	}
 }
 
 func TestShortInterruptionEndsNoNameAndNeedsNoListing(t *testing.T) {
@@ -114,33 +134,31 @@ func TestSlowListingDoesNotDelayTheNamesThatHaveNotEnded(t *testing.T) {
 	s.publishNames(t, names)
 	s.advanceTime(6*time.Second, false)
 	for _, name := range names[:2*time.Second/timing.Tick] {
-		if s.HandleStreamInput(); s.request == routing.RequestListing {
-			s.HandleListedName([]byte(name), true)
-		}
+		s.listNames(name)
 		s.advanceTime(timing.Tick, true)
 	}
 	require.Equal(t, s.GetBroadcastCount(), s.mesh.Relays[1].CountAnnounced())
 }
 
 func TestStandbyWhoseEndAwaitsARetransmissionDoesNotStart(t *testing.T) {
-	s := newInterruptedSession(t, 0)
-	edge := s.mesh.Relays[1]
-	edge.Publish("kept", "ended")
-	s.advanceTime(time.Second, true)
-	s.events = nil
-	s.advanceTime(timing.Tick, false)
-	edge.Unpublish("kept", "ended")
-	s.advanceTime(timing.Tick, false)
-	s.advanceTime(3*timing.Tick, true)
-	s.deliverEnd(t)
-	require.Equal(t, []string{"-kept", "-ended", "+kept"}, s.events)
+	for outageDuration, retransmissionDelay := range map[time.Duration]time.Duration{timing.Tick: 3 * timing.Tick, 9 * timing.Tick: time.Second} {
+		s := newInterruptedSession(t, 0)
+		edge := s.mesh.Relays[1]
+		edge.Publish("kept", "ended")
+		s.advanceTime(time.Second, true)
+		s.events = nil
+		s.advanceTime(timing.Tick, false)
+		edge.Unpublish("kept", "ended")
+		s.advanceTime(outageDuration, false)
+		s.advanceTime(retransmissionDelay, true)
+		s.deliverEnd(t)
+		require.Equal(t, []string{"-kept", "-ended", "+kept"}, s.events, "outageDuration %v", outageDuration)
+	}
 }
 
 // Only the packet with the standby's end is lost, so no ping is missed.
 func TestStandbyWhoseEndAloneIsLostDoesNotStart(t *testing.T) {
-	s := newInterruptedSession(t, 0)
-	s.addPrimary("ended").Unpublish("ended")
-	s.hasUndeliveredData = true
+	s := newSessionWithGatedStandby(t, "ended")
 	s.advanceTime(3*timing.Tick, true)
 	s.deliverEnd(t)
 	require.Equal(t, []string{"-ended"}, s.events)
@@ -189,7 +207,7 @@ func TestStandbyUnderContinuousLossKeepsItsRouteAndStartsOnlyIfListed(t *testing
 func TestStandbyUnderContinuousLossStartsIfItsClientServesNoListing(t *testing.T) {
 	s := newInterruptedSession(t, 0)
 	edge := s.addPrimary("kept")
-	s.hasUndeliveredData = true
+	s.hasContinuousLoss = true
 	s.advanceTime(timing.Lease, true)
 	edge.Unpublish("kept")
 	s.advanceTime(2500*time.Millisecond, true)
@@ -212,20 +230,6 @@ func TestHoldThatOutlastsTheLeaseIsFollowedByAListing(t *testing.T) {
 	s.advanceTime(3*time.Second, true)
 	require.Equal(t, []string{"-kept", "-ended"}, s.events)
 	require.Equal(t, routing.RequestListing, s.request)
-}
-
-func TestStandbyThatEndsDuringAnOutageOfSecondsDoesNotStart(t *testing.T) {
-	s := newInterruptedSession(t, 0)
-	edge := s.mesh.Relays[1]
-	edge.Publish("kept", "ended")
-	s.advanceTime(time.Second, true)
-	s.events = nil
-	s.advanceTime(timing.Tick, false)
-	edge.Unpublish("kept", "ended")
-	s.advanceTime(9*timing.Tick, false)
-	s.advanceTime(time.Second, true)
-	s.deliverEnd(t)
-	require.Equal(t, []string{"-kept", "-ended", "+kept"}, s.events)
 }
 
 func TestStandbyStartsWhileItsSessionKeepsEndingOtherNames(t *testing.T) {
@@ -280,24 +284,52 @@ func TestAnswersBetweenTwoShortOutagesRenewTheLease(t *testing.T) {
 
 // Frames keep arriving, but the end and the answers wait behind 6 s of them.
 func TestStandbyWhoseEndWaitsInItsClientDoesNotStart(t *testing.T) {
-	var violation error
 	for _, isOrdered := range []bool{false, true} {
-		s := newInterruptedSession(t, 0)
-		s.addPrimary("ended").Unpublish("ended")
-		s.IsOrdered, s.hasUndeliveredData = isOrdered, true
+		s := newSessionWithGatedStandby(t, "ended")
+		s.IsOrdered = isOrdered
 		s.advanceTime(6*time.Second, true)
-		if s.deliverEnd(t); len(s.events) > 1 {
-			violation = errors.Join(violation, fmt.Errorf("isOrdered %t: the events after both departures are %v", isOrdered, s.events))
-		}
+		s.deliverEnd(t)
+		require.Equal(t, []string{"-ended"}, s.events, "isOrdered %t", isOrdered)
 	}
-	testsupport.ExpectFailure(t, violation)
+}
+
+// The reset that shows that the client can send overtakes its queue.
+func TestNameWhoseEndWaitsInItsClientDoesNotReturnAfterALongInterruption(t *testing.T) {
+	s := newInterruptedSession(t, 6*time.Second)
+	s.HandleStreamInput()
+	s.advanceTime(6*time.Second, true)
+	require.Equal(t, []string{"-kept", "-ended"}, s.events)
+	s.deliverEnd(t)
+	require.Equal(t, []string{"-kept", "-ended", "+kept"}, s.events)
+}
+
+func TestListingFromBeforeAGateDoesNotPassIt(t *testing.T) {
+	s := newInterruptedSession(t, 0)
+	edge := s.addPrimary("kept", "ended")
+	s.hasUndeliveredData = true
+	for _, name := range []string{"kept", "ended"} {
+		edge.Unpublish(name)
+		s.advanceTime(3*timing.Tick, true)
+		s.mesh.AdvanceTime(nodetest.Step)
+	}
+	s.listNames("kept", "ended")
+	s.advanceTime(2*timing.Tick, true)
+	require.Equal(t, []string{"-kept", "-ended", "+kept"}, s.events)
+}
+
+func TestListingThatWaitedForSecondsStartsNoStandby(t *testing.T) {
+	s := newSessionWithGatedStandby(t, "kept")
+	s.advanceTime(timing.Lease, true)
+	for _, expected := range [][]string{{"-kept"}, {"-kept", "+kept"}} {
+		s.listNames("kept")
+		s.advanceTime(time.Second, true)
+		require.Equal(t, expected, s.events)
+	}
 }
 
 func TestStandbyWhoseEndWaitsBehindOtherEndsDoesNotStart(t *testing.T) {
-	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 1600)
-	s.publishNames(t, names)
-	s.addPrimary("ended").Unpublish("ended")
-	s.hasUndeliveredData = true
+	names := nodetest.GenerateNames(0, 1600)
+	s := newSessionWithGatedStandby(t, "ended", names...)
 	for batch := range slices.Chunk(names, 100) {
 		for _, name := range batch {
 			s.Unpublish([]byte(name))
@@ -309,32 +341,31 @@ func TestStandbyWhoseEndWaitsBehindOtherEndsDoesNotStart(t *testing.T) {
 	require.NotContains(t, s.events, "+ended")
 }
 
-func TestOccasionalEndsDoNotMakeStandbysWaitForAWholeListing(t *testing.T) {
-	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 20)
-	s.publishNames(t, names)
-	edge := s.addPrimary(append(names, "kept")...)
-	edge.Session.Close()
-	s.hasUndeliveredData = true
-	for pair := range slices.Chunk(names, 2) {
-		s.Unpublish([]byte(pair[0]))
-		if s.HandleStreamInput(); s.request == routing.RequestListing {
-			s.HandleListedName([]byte(pair[1]), true)
+// Each tick has 500 names of the listing. "kept" is not among them.
+func TestStandbyWaitsForAWholeListingOnlyIfTheAnnounceStreamIsAsBusy(t *testing.T) {
+	const listedCount, tickCount = 500, 10
+	for endedCount, isStarted := range map[int]bool{1: true, 50: true, listedCount: false} {
+		names := nodetest.GenerateNames(0, 2*listedCount*tickCount)
+		s := newSessionWithGatedStandby(t, "kept", names...)
+		for batch := range slices.Chunk(names, 2*listedCount) {
+			for _, name := range batch[:endedCount] {
+				s.Unpublish([]byte(name))
+			}
+			s.listNames(batch[listedCount:]...)
+			s.advanceTime(timing.Tick, true)
 		}
-		s.advanceTime(timing.Tick, true)
+		require.Equal(t, isStarted, slices.Contains(s.events, "+kept"), "endedCount %d", endedCount)
 	}
-	require.Contains(t, s.events, "+kept")
 }
 
 // The service between the outages lasts for one answer, but not for the retransmission of the end.
 func TestNameThatEndsInTheFirstOfTwoShortOutagesEndsInTime(t *testing.T) {
-	s := newInterruptedSession(t, 2250*time.Millisecond)
-	s.advanceTime(timing.Tick, true)
-	s.advanceTime(2750*time.Millisecond, false)
-	var violation error
-	if !slices.Contains(s.events, "-ended") {
-		violation = fmt.Errorf("the events 5.25 s after the end are %v", s.events)
+	for duration := 2 * timing.Tick; duration <= 2500*time.Millisecond; duration += timing.Tick {
+		s := newInterruptedSession(t, duration)
+		s.advanceTime(timing.Tick, true)
+		s.advanceTime(5*time.Second-timing.Tick-duration, false)
+		require.Contains(t, s.events, "-ended", "duration %v", duration)
 	}
-	testsupport.ExpectFailure(t, violation)
 }
 
 func TestTakeoverInEitherDirectionNeedsNoListing(t *testing.T) {
@@ -351,26 +382,15 @@ func TestTakeoverInEitherDirectionNeedsNoListing(t *testing.T) {
 	require.ElementsMatch(t, []string{"-kept", "+kept", "-taken", "+taken"}, s.events)
 }
 
-// hasStandbyStartedBesideBatches reports the state 3 s after the primary's end. The session starts batchNameCount names every 500 ms.
-func hasStandbyStartedBesideBatches(t *testing.T, batchNameCount int) bool {
-	s := newInterruptedSession(t, 0)
-	s.addPrimary("kept").Unpublish("kept")
-	s.hasUndeliveredData = true
-	for batch := range slices.Chunk(nodetest.GenerateNames(0, 6*batchNameCount), batchNameCount) {
-		s.publishNames(t, batch)
-		s.advanceTime(2*timing.Tick, true)
-	}
-	return slices.Contains(s.events, "+kept")
-}
-
-func TestOccasionalBatchesOfStartsAreNoBacklog(t *testing.T) {
-	require.True(t, hasStandbyStartedBesideBatches(t, 20))
-}
-
+// The session starts a batch of names every 500 ms, for 3 s.
 func TestUnlistedStandbyStartsInTimeBesideLargeBatchesOfStarts(t *testing.T) {
-	var violation error
-	if !hasStandbyStartedBesideBatches(t, 100) {
-		violation = errors.New("the standby has not started after 3 s")
+	for _, batchNameCount := range []int{20, 100} {
+		s := newSessionWithGatedStandby(t, "kept")
+		s.hasUndeliveredData, s.hasContinuousLoss = false, true
+		for batch := range slices.Chunk(nodetest.GenerateNames(0, 6*batchNameCount), batchNameCount) {
+			s.publishNames(t, batch)
+			s.advanceTime(2*timing.Tick, true)
+		}
+		require.Contains(t, s.events, "+kept", "batchNameCount %d", batchNameCount)
 	}
-	testsupport.ExpectFailure(t, violation)
 }

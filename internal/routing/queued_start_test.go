@@ -55,7 +55,7 @@ func TestNameWhoseStartAndEndWaitInABacklogDoesNotReappear(t *testing.T) {
 func TestUnlistedQueuedStartIsAnnouncedAfterItsBacklog(t *testing.T) {
 	for hasLoss, timeout := range map[bool]time.Duration{false: time.Second, true: 2 * time.Second} {
 		s := newSessionWithQueuedStart(t, timing.Tick)
-		s.hasUndeliveredData = hasLoss
+		s.hasUndeliveredData, s.hasContinuousLoss = false, hasLoss
 		s.advanceTime(timeout, true)
 		require.Equal(t, routing.RequestNothing, s.request, "hasLoss %t", hasLoss)
 		require.True(t, slices.Contains(s.events, "+moved"), "hasLoss %t", hasLoss)
@@ -93,8 +93,8 @@ func TestNameWhoseStartAndEndAreLostSeparatelyDoesNotReappear(t *testing.T) {
 	require.Equal(t, []string{"-moved"}, s.events)
 }
 
-// The primary ends the name after the takeover at the session's origin, but before it at the edge, so only the edge has a gate.
-func TestTakeoverThatOnlyItsOriginCompletesDoesNotReappear(t *testing.T) {
+// newSessionWithPartialTakeover has replaced the primary of "moved" at its origin. That primary has left before the takeover at the edge, so only the edge has a gate.
+func newSessionWithPartialTakeover(t *testing.T) *interruptedSession {
 	s := newInterruptedSession(t, 0)
 	origin, edge := s.mesh.Relays[0], s.addPrimary("moved")
 	origin.GetEndpoint(edge).SetDelay(400 * time.Millisecond)
@@ -107,11 +107,26 @@ func TestTakeoverThatOnlyItsOriginCompletesDoesNotReappear(t *testing.T) {
 	}
 	require.Equal(t, primaryID, edge.FindAnnounced("moved").ID)
 	edge.Unpublish("moved")
+	return s
+}
+
+func TestTakeoverThatOnlyItsOriginCompletesDoesNotReappear(t *testing.T) {
+	s := newSessionWithPartialTakeover(t)
 	s.receiveBacklog(t, 2*time.Second)
 	require.True(t, s.Unpublish([]byte("moved")))
+	require.NotContains(t, s.events, "+moved")
+}
+
+// Both outcomes have the same input, and relays that announce the name share its evidence with those that do not.
+func TestPartialTakeoverDoesNotReappearAfterALongBacklog(t *testing.T) {
+	s := newSessionWithPartialTakeover(t)
+	for range 2 * timing.Lease / timing.Tick {
+		s.receiveBacklog(t, timing.Tick)
+		require.NotNil(t, s.mesh.Relays[0].FindAnnounced("moved"))
+	}
 	var violation error
 	if slices.Contains(s.events, "+moved") {
-		violation = errors.New("the edge starts the name again while its end waits in the backlog")
+		violation = errors.New("the edge starts the name again while its end may wait in the backlog")
 	}
 	testsupport.ExpectFailure(t, violation)
 }

@@ -14,6 +14,7 @@ import (
 //
 // Under continuous loss or congestion that time does not advance, and the standby must not lose its lease. It then gets
 // the answers maxGuardDelay late. By then the origin has set the same gate, and has the client list the name first.
+// No timeout replaces that listing, because an end can wait in its client for any time.
 
 const (
 	// maxPathDelay is the longest time by which two relays differ in when they end a name.
@@ -21,31 +22,17 @@ const (
 	// maxGuardDelay allows for a retransmission of the end that sets the gate. Its path needs no
 	// allowance, since a distant relay counts evidence as that much older. A longer delay would make the publisher slow.
 	maxGuardDelay = 2 * timing.Tick
-	// minBacklogBytes of announcements are about a full packet. If two ticks in succession have as many, an end may wait behind more.
-	minBacklogBytes = 800
-	// minBurstBytes in a single tick show the same. A loss makes a backlog arrive in bursts.
-	minBurstBytes = 3 * minBacklogBytes
-	// announceOverheadBytes is the least that an ANNOUNCE has beside its name.
-	announceOverheadBytes = 4
+	// maxTakeoverLag is the longest time by which another relay completes a takeover later than the new publication's origin.
+	maxTakeoverLag = 3 * maxPathDelay
+	// maxAnnouncedWait bounds the time for which an announced publication is unconfirmed, so that its lease does not expire.
+	maxAnnouncedWait = 2 * time.Second
+	// minListingLead is the factor by which a listing must be faster than the announce stream to show that the latter has no backlog.
+	minListingLead = 8
 )
 
-// announceRate detects a backlog on a session's announce stream.
-type announceRate struct {
-	tickedAt, backlogAt timing.Time
-	// announcedBytes have arrived since tickedAt, and previousBytes in the tick before.
-	announcedBytes, previousBytes int
-}
-
-func (s *PublisherSession) recordAnnouncement(name []byte) {
-	clock := s.confirmed.table.clock
-	if s.tickedAt != clock.TickedAt {
-		if s.previousBytes = 0; s.tickedAt == clock.PreviousTickAt {
-			s.previousBytes = s.announcedBytes
-		}
-		s.tickedAt, s.announcedBytes = clock.TickedAt, 0
-	}
-	if s.announcedBytes += len(name) + announceOverheadBytes; min(s.announcedBytes, s.previousBytes) >= minBacklogBytes || s.announcedBytes >= minBurstBytes {
-		s.backlogAt = clock.Now
+func (s *PublisherSession) recordAnnouncement() {
+	if s.announcedAt = s.confirmed.table.clock.Now; s.confirmation != nil {
+		s.confirmation.announcedCount++
 	}
 }
 
@@ -55,8 +42,8 @@ func (s *PublisherSession) HandleDelivery(deliveredAt timing.Time) {
 	if deliveredAt > s.reportedDeliveryAt {
 		previousDeliveryAt := s.reportedDeliveryAt
 		s.reportedDeliveryAt = deliveredAt
-		// A blocked client sends no full packet, so a round trip in which a backlog arrived counts only with the next report.
-		if c := s.confirmation; c != nil && c.isPartial && s.backlogAt > deliveredAt {
+		// A blocked client sends no full packet, so a round trip in which announcements arrived counts only with the next report.
+		if c := s.confirmation; c != nil && c.isPartial && s.announcedAt > deliveredAt {
 			deliveredAt = previousDeliveryAt
 		}
 		s.deliveredAt = max(s.deliveredAt, deliveredAt)
@@ -81,7 +68,22 @@ func (s *PublisherSession) applyEvidence() {
 
 // canMeetGate reports whether a relay can be waiting for evidence after heardAt to start p.
 func (p *Publication) canMeetGate(heardAt timing.Time) bool {
-	return !p.IsAnnounced() && p.sibling != p.Index || heardAt < p.Gate+maxPathDelay
+	return p.sibling != p.Index && (!p.IsAnnounced() || heardAt < p.Gate+maxTakeoverLag) || heardAt < p.Gate+maxPathDelay
+}
+
+// findLatestGate returns p.Gate unless p is announced. The end of a publication that it has just replaced then
+// sets a gate at each relay that has not completed that takeover. The result is timing.Never without such an end.
+func (p *Publication) findLatestGate() timing.Time {
+	if !p.IsAnnounced() {
+		return p.Gate
+	}
+	gate := timing.Never
+	for sibling := range p.IterateSiblings() {
+		if endedAt := sibling.GetEndedAt(); sibling.IsEnded() && sibling.WasAnnounced && endedAt > p.Gate && endedAt < p.Gate+maxTakeoverLag {
+			gate = max(gate, endedAt)
+		}
+	}
+	return gate
 }
 
 // isGatedByTakeover reports whether p is replacing an announced sibling or was replaced by one, so that its name is not absent.
@@ -113,7 +115,7 @@ func (s *PublisherSession) selectGuarded() {
 func (s *PublisherSession) confirmGatedPublications() {
 	t := s.confirmed.table
 	for _, p := range slices.Backward(s.guarded.publications) {
-		if p.IsAnnounced() || p.Gate <= s.deliveredAt || p.Gate < s.minUnconfirmedGate || p.isGatedByTakeover() {
+		if gate := p.findLatestGate(); gate <= s.deliveredAt || gate < s.minUnconfirmedGate || !p.IsAnnounced() && p.isGatedByTakeover() {
 			continue
 		}
 		if s.confirmation == nil {
@@ -128,7 +130,33 @@ func (s *PublisherSession) confirmGatedPublications() {
 }
 
 func (s *PublisherSession) startPartialConfirmation() {
-	s.confirmation = &confirmation{unconfirmed: s.guarded.table.OpenPublisher(s.guarded.owner), isPartial: true, progressAt: s.retransmissionDeadline}
+	s.confirmation = &confirmation{unconfirmed: s.guarded.table.OpenPublisher(s.guarded.owner), isPartial: true}
+}
+
+// reviewPartialConfirmation confirms the publications whose ends would have arrived, and renews the listing for the others.
+func (s *PublisherSession) reviewPartialConfirmation() {
+	c, now := s.confirmation, s.confirmed.table.clock.Now
+	// A client serves the two streams in turn, or the older first. backlogTimeout allows for a retransmission.
+	if c.listedAt >= c.firstListedAt+backlogTimeout && c.listedCount >= minListingLead*c.announcedCount {
+		s.deliveredAt = max(s.deliveredAt, c.requestedAt)
+	}
+	isListingNeeded := false
+	for _, p := range slices.Backward(c.unconfirmed.publications) {
+		if gate := p.findLatestGate(); gate <= s.deliveredAt || p.IsAnnounced() && now >= gate+maxAnnouncedWait {
+			c.unconfirmed.movePublication(p, s.confirmed)
+		} else if gate <= c.requestedAt {
+			isListingNeeded = true
+		}
+	}
+	timeout := backlogTimeout
+	if c.listedNames == nil {
+		timeout = timing.FreshAge
+	}
+	if c.unconfirmed.GetBroadcastCount() == 0 {
+		s.finishConfirmation()
+	} else if !isListingNeeded || c.isStale() || c.hasUnlistedStart && now >= c.listedAt+timeout {
+		s.requestListing()
+	}
 }
 
 // GetListingPrefix returns the prefix of the names that the current RequestListing needs.

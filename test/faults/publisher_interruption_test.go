@@ -127,6 +127,34 @@ func TestStandbysWhoseEndsAreLostDoNotStart(t *testing.T) {
 	assert.Equal(t, eventCounts{2 * len(names), 2 * len(names)}, recorder.getCounts())
 }
 
+// The starts need 2.7 s on the new publisher's uplink, and both publishers leave in the middle.
+func TestAbortedTakeoverOfALargeTableDoesNotReappear(t *testing.T) {
+	t.Parallel()
+	origin, names := startRelay(t, "origin"), generateNames("live/a-name-of-typical-length", 6000)
+	edge := startRelay(t, "edge", "--peer", startPath(t, origin.peerAddress, netem.Properties{Delay: 100 * time.Millisecond}).address)
+	edge.waitForLinks(t, 1)
+	announcePrimary := dialConformingPublisher(t, edge.clientAddress)
+	announcePrimary(true, names)
+	recordAnnouncements(t, dialSession(t, origin.clientAddress, nil)).waitForCounts(t, eventCounts{len(names), 0}, setupTimeout)
+	recorder := recordAnnouncements(t, dialSession(t, edge.clientAddress, nil))
+	announceSuccessor := dialConformingPublisher(t, startPath(t, origin.clientAddress, netem.Properties{Delay: 20 * time.Millisecond, MbitPerSecond: 1}).address)
+	announceSuccessor(true, names)
+	time.Sleep(1500 * time.Millisecond)
+	announceSuccessor(false, names)
+	announcePrimary(false, names)
+	departureTime := time.Now()
+	time.Sleep(maxEndDelay)
+
+	endTimes := map[string]time.Time{}
+	for _, event := range recorder.listEvents() {
+		if !event.IsActive {
+			endTimes[event.Name] = event.time
+		} else if endTime := endTimes[event.Name]; endTime.After(departureTime) {
+			require.Less(t, event.time.Sub(endTime), 250*time.Millisecond, "%s started after both departures, and not in one step", event.Name)
+		}
+	}
+}
+
 // Media fills each client's congestion window, so it sends only acknowledgements until it detects the loss.
 // The outages differ in length, so that one ends early in the client's probe timeout.
 func TestPublisherThatCannotSendAfterALongOutageReturnsInTime(t *testing.T) {

@@ -8,7 +8,10 @@ import "time"
 // minOverflowPacketCount packets between two polls can make quic-go discard one. It queues 256 per connection.
 const minOverflowPacketCount = 64
 
-// Delivery is what shows whether a client has undelivered data. It is zero on a transport that keeps the order of all input.
+// MaxRepairCount round trips deliver the data of a client without a queue, however many other packets are lost meanwhile.
+const MaxRepairCount = 6
+
+// Delivery is what shows whether a client has undelivered data. On TCP, the data ahead of one answer counts as a packet.
 type Delivery struct {
 	// InputLossTime is when a gap in the client's packets last appeared, and OutputLossTime one in those that it acknowledges.
 	InputLossTime, OutputLossTime time.Time
@@ -26,6 +29,10 @@ type deliveryState struct {
 	// dataTime is the last poll that found a data packet.
 	dataTime      time.Time
 	deliveredTime time.Time
+	// drainedTimes has a time at which the client had no queue from each of the last round trips, oldest first.
+	// The latest of those round trips ended at roundTripEndTime.
+	drainedTimes     [MaxRepairCount + 1]time.Time
+	roundTripEndTime time.Time
 }
 
 // GetDeliveredTime returns the time before which all that the client wrote had arrived by the last PollAliveTime, whose result it never exceeds.
@@ -62,5 +69,12 @@ func (p *Pinger) updateDeliveredTime(now, previousAnswerTime time.Time, current 
 	}
 	if drainedTime.After(p.repairTime) {
 		p.deliveredTime = drainedTime
+	}
+	if drainedTime.After(p.roundTripEndTime) {
+		copy(p.drainedTimes[:], p.drainedTimes[1:])
+		p.drainedTimes[MaxRepairCount], p.roundTripEndTime = drainedTime, now
+		if p.drainedTimes[0].After(p.deliveredTime) {
+			p.deliveredTime = p.drainedTimes[0]
+		}
 	}
 }

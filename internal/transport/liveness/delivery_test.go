@@ -57,3 +57,20 @@ func TestInputAheadOfAnOverdueAnswerShowsNoDelivery(t *testing.T) {
 		assert.Equal(t, expected, c.GetDeliveredTime())
 	})
 }
+
+func TestContinuousLossOnlyDelaysTheDeliveryOfAClientWithoutAQueue(t *testing.T) {
+	for _, hasQueue := range []bool{false, true} {
+		runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
+			writeTime := time.Now()
+			for roundTripCount := range 2 * MaxRepairCount {
+				time.Sleep(250 * time.Millisecond)
+				c.measurement.InputLossTime, c.measurement.IsLastDataPacketFull = time.Now(), hasQueue
+				c.measurement.DataPacketCount++
+				c.PollAliveTime()
+				c.pollAfterInput(time.Millisecond)
+				expected := !hasQueue && roundTripCount >= MaxRepairCount
+				assert.Equal(t, expected, c.GetDeliveredTime().After(writeTime), "hasQueue %t, roundTripCount %d", hasQueue, roundTripCount)
+			}
+		})
+	}
+}

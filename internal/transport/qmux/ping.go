@@ -13,6 +13,9 @@ const (
 	maxPendingPings = 32
 	// minPingInterval applies while a ping has no answer. TCP loses none, so more would add nothing.
 	minPingInterval = 100 * time.Millisecond
+	// A pong has waited in the client's send buffer if it follows minQueueBytes and is minQueueDelay later than the fastest one.
+	minQueueBytes = 4 << 10
+	minQueueDelay = 50 * time.Millisecond
 )
 
 // Ping implements transport.ClientSession.
@@ -47,20 +50,21 @@ func (s *Session) startPingLocked() {
 	if len(s.pingTimes) >= maxPendingPings || s.closeErr != nil {
 		return
 	}
-	sendTime := time.Now()
+	sendTime, receivedBytes := time.Now(), s.receivedBytes
 	s.pingTimes = append(s.pingTimes, sendTime)
 	go func() {
 		// The library closes the connection if a context ends during a write, so the caller's is unsuitable.
 		ctx, cancel := context.WithTimeout(context.Background(), s.config.IdleTimeout+closeTimeout)
 		defer cancel()
 		if s.conn.Ping(ctx) == nil {
-			s.handlePong(sendTime)
+			s.handlePong(sendTime, receivedBytes)
 		}
 	}()
 }
 
 // handlePong also settles the earlier pings, which a client need not answer (RFC 6455, section 5.5.3).
-func (s *Session) handlePong(sendTime time.Time) {
+// receivedBytes is the value of that field at sendTime.
+func (s *Session) handlePong(sendTime time.Time, receivedBytes uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.recordArrivalLocked()
@@ -68,6 +72,10 @@ func (s *Session) handlePong(sendTime time.Time) {
 	roundTrip := s.lastReceiveTime.Sub(sendTime)
 	s.measurement.SampleID++
 	s.measurement.LatestRoundTrip, s.measurement.ExpectedRoundTrip = roundTrip, roundTrip
+	// A browser's pong passes the messages that wait for room in the send buffer.
+	s.minRoundTrip = min(s.minRoundTrip, roundTrip)
+	s.measurement.DataPacketCount++
+	s.measurement.IsLastDataPacketFull = s.receivedBytes-receivedBytes >= minQueueBytes && roundTrip-s.minRoundTrip >= minQueueDelay
 	s.scriptProbe.handlePong(sendTime)
 }
 

@@ -103,6 +103,7 @@ type Session struct {
 	lastReceiveTime time.Time
 	measurement     liveness.Measurement
 	pingTimes       []time.Time // Of the pings after the last one that was answered, oldest first.
+	minRoundTrip    time.Duration
 	scriptProbe     scriptProbe
 	idleTimer       *time.Timer
 }
@@ -113,7 +114,7 @@ func NewSession(conn *websocket.Conn, config Config) *Session {
 		conn: conn, config: config, done: make(chan struct{}), streams: map[uint64]*stream{},
 		bidi:          streamSpace{maxStreamsType: typeMaxStreamsBidi},
 		uni:           streamSpace{maxStreamsType: typeMaxStreamsUni, uniBit: streamIDUniBit},
-		receiveCredit: newReceiveCredit(config.ConnectionWindowBytes), lastReceiveTime: time.Now(),
+		receiveCredit: newReceiveCredit(config.ConnectionWindowBytes), lastReceiveTime: time.Now(), minRoundTrip: liveness.MaxInputDelay,
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.pinger = liveness.Pinger{SessionContext: s.ctx, SendProbe: s.sendProbe, GetMeasurement: s.getMeasurement}
