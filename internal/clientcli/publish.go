@@ -20,6 +20,9 @@ const (
 	lineGroupDuration = time.Second
 	// maxGroupLineCount is the frame count above which moq-relay discards a group.
 	maxGroupLineCount = 8192
+	// A group that a move prolongs is sent again to the next relay, so it must stay short, and well within the cache of a track.
+	maxProlongedGroupDuration = 10 * time.Second
+	maxProlongedGroupBytes    = 8 << 20
 	// maxUnsentLineBytes is the backlog at which the input is no longer read.
 	maxUnsentLineBytes = 256 << 10
 	// interruptionTimeout is the time that the last frames get after a signal.
@@ -130,22 +133,23 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 	}()
 	return func(ctx context.Context, track client.TrackWriter) error {
 		flushOwnTrack := func() { _ = waitForSubscribers(ctx, track, 0) } // Shutdown reports a loss.
-		for groupStartTime, groupLineCount := time.Now(), 0; ; {
+		for group := newLineGroup(); ; {
 			select {
 			case line := <-lines:
-				isGroupFull := groupLineCount >= maxGroupLineCount && mayReachExternalRelay(track)
+				isGroupFull := group.lineCount >= maxGroupLineCount && mayReachExternalRelay(track)
 				if isGroupFull { // Relays send the newest group first, so one that followed at once would overtake this one.
-					wait.Sleep(ctx, lineGroupDuration-time.Since(groupStartTime))
+					wait.Sleep(ctx, time.Until(group.endTime))
 				}
-				wasMoving := isMoving(track)
-				startsGroup := isGroupFull || time.Since(groupStartTime) >= lineGroupDuration && !wasMoving
-				if groupLineCount++; startsGroup {
-					groupLineCount = 1
+				if group.mayBeProlonged() && isMoving(track) {
+					group.endTime = time.Now().Add(lineGroupDuration)
 				}
+				startsGroup := isGroupFull || time.Until(group.endTime) <= 0
 				err := writeLine(ctx, track, line, startsGroup)
-				if startsGroup || wasMoving {
-					groupStartTime = time.Now()
+				if startsGroup {
+					group = newLineGroup()
 				}
+				group.lineCount++
+				group.byteCount += len(line)
 				flushTrack = flushOwnTrack
 				if isWritten <- err == nil; err != nil {
 					return err
@@ -155,6 +159,20 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 			}
 		}
 	}
+}
+
+// lineGroup is the current group of a line producer.
+type lineGroup struct {
+	startTime, endTime   time.Time
+	lineCount, byteCount int
+}
+
+func newLineGroup() lineGroup {
+	return lineGroup{startTime: time.Now(), endTime: time.Now().Add(lineGroupDuration)}
+}
+
+func (g lineGroup) mayBeProlonged() bool {
+	return g.byteCount < maxProlongedGroupBytes && time.Since(g.startTime) < maxProlongedGroupDuration
 }
 
 // pacedTrack is the part of the client's TrackWriter with which a producer can wait for the network.
