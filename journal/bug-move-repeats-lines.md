@@ -7,3 +7,5 @@
 - **Failed attempt:** Such a request just after the Producer had returned called it again, and the origin joined both calls. The publisher now refuses it.
 - **Test:** `TestMoveOfPublishRepeatsAndSkipsNoLineOfASlowViewer`, `TestNextPublicationOfAProductionDeliversTheGroupsThatTheViewerMissed`.
 - **Cost:** The missed groups can follow newer ones.
+- **Still open** on a route through an earlier release, which an independent model tester of the operator's tools showed with 392 of 1,671 lines in an upgrade (`TestMoveOfPublishRepeatsNoLineBehindTheSecondRelease`).
+  Such a relay drops the ID. A second `publish` of the same input then sends the same groups as a move, so omitting equal frames would lose lines.
