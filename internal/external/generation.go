@@ -1,47 +1,45 @@
 package external
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-const (
-	generationStride = routing.GenerationStride
-
-	// moq-relay keeps the tracks of a name that restarts without a pause, and starts a subscription at their newest
-	// group. That is the previous generation's for a round trip of the publisher, which staleGroupDuration covers.
-	maxContinuedPause  = 100 * time.Millisecond
-	staleGroupDuration = 700 * time.Millisecond
-)
+const generationStride = v1.GenerationStride
 
 func isGenerationOf(publisherID, publication uint64) bool {
 	return publication <= v1.MaxVarint && (publication == publisherID || routing.IsLaterGeneration(publication, publisherID))
 }
 
+// isSamePublisher reports whether two foreign IDs are equal or generations of each other.
+func isSamePublisher(first, second uint64) bool {
+	return isGenerationOf(min(first, second), max(first, second))
+}
+
 // setHintLocked replaces the hint with a result of parseHops.
 func (l *Link) setHintLocked(b *broadcast, route announcement) {
-	publisherID, previousID := route.publication, cmp.Or(b.hint.publication, b.endedHint.publication)
+	previous, now := b.hint, l.Table.GetTime()
+	if previous.publication == 0 {
+		previous = b.endedHint
+	}
 	route.publication = l.resolvePublicationLocked(b, route)
-	isRestart := routing.IsLaterGeneration(route.publication, previousID)
-	if now := l.Table.GetTime(); isRestart && now-b.hintedAt < maxContinuedPause {
-		b.staleUntil = now + staleGroupDuration
+	if route.firstHop == previous.firstHop && routing.IsLaterGeneration(route.publication, previous.publication) {
+		b.trackCache.recordRestart(now, now-b.hintedAt)
+		if b.generation != nil {
+			b.endGeneration()
+			b.generation = nil
+		}
 	}
-	if b.hint, b.hintedAt = route, l.Table.GetTime(); !route.isFromMesh() && isGenerationOf(publisherID, b.endedHint.publication) {
+	if b.hint, b.hintedAt = route, now; !route.isFromMesh() && isSamePublisher(route.firstHop, b.endedHint.publication) {
 		b.endedHint = announcement{}
-	}
-	if b.generation != nil && isRestart {
-		b.endGeneration()
-		b.generation = nil
 	}
 }
 
-// WatchRestart returns a context that is done once the foreign publisher of name has started it again, or nil for a route from the mesh.
+// WatchRestart returns a context that is done once the foreign publisher of name has started it again with the same ID, or nil for a route from the mesh.
 // moq-relay takes that for a change of route, and continues its subscriptions with the new frames.
 func (l *Link) WatchRestart(name string) (generation context.Context) {
 	l.runUnderLock(func() {
@@ -60,12 +58,12 @@ func (l *Link) WatchRestart(name string) (generation context.Context) {
 // resolvePublicationLocked returns the publication ID for a result of parseHops. For a foreign publisher that is the
 // latest generation that has a lease, so a relay that has not seen a restart offers a route to the same publication.
 func (l *Link) resolvePublicationLocked(b *broadcast, route announcement) uint64 {
-	latest := route.publication
+	latest := route.firstHop
 	if route.isFromMesh() {
 		return latest
 	}
 	addCandidate := func(publication uint64) {
-		if publication > latest && isGenerationOf(route.publication, publication) {
+		if publication > latest && isGenerationOf(route.firstHop, publication) {
 			latest = publication
 		}
 	}
@@ -83,18 +81,29 @@ func (l *Link) resolvePublicationLocked(b *broadcast, route announcement) uint64
 
 // isRestartLocked tells a publisher's restart from a change of route, which an external relay can announce with the
 // same messages. A restart returns on the same chain, and has left no route that the Ended does not contradict.
-// One after the lease does not count, because subscribers have seen the end.
+// One after the leases of all generations does not count, because subscribers have seen the end. The
+// generation that has ended may have none, because it was too short to be verified.
 func (l *Link) isRestartLocked(b *broadcast, route announcement) (isRestart bool) {
 	if !slices.Equal(route.relays, b.endedHint.relays) {
 		return false
 	}
-	for p := range l.iterateRecordsLocked(b, b.endedHint.publication) {
-		if p.IsRouted() && p.GetOwner() != l.Owner && p.GetOriginID() != l.PeerID {
+	for p := range l.Table.FindName(b.name).IterateSiblings() {
+		if p.ID == b.endedHint.publication && p.IsRouted() && p.GetOwner() != l.Owner && p.GetOriginID() != l.PeerID {
 			return false
 		}
-		isRestart = isRestart || l.isLeasedLocked(p)
+		isRestart = isRestart || isSamePublisher(p.ID, b.endedHint.publication) && l.isLeasedLocked(p)
 	}
 	return isRestart
+}
+
+// hasEndedGenerationLocked reports whether the table has a generation of b.endedHint.
+func (l *Link) hasEndedGenerationLocked(b *broadcast) bool {
+	for p := range l.Table.FindName(b.name).IterateSiblings() {
+		if isSamePublisher(p.ID, b.endedHint.publication) {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *Link) isLeasedLocked(p *routing.Publication) bool {

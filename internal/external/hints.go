@@ -12,12 +12,14 @@ import (
 // readAnnouncements excludes no hop. moq-relay applies an exclusion once per broadcast,
 // so it would withhold for good a name that it first learned through this relay.
 func (l *Link) readAnnouncements() error {
+	requestTime := time.Now()
 	stream, err := l.openRequest(l.ctx, v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{}))
 	if err != nil {
 		return err
 	}
 	go l.elicitReset()
-	reader := v1.NewBatchReader(v1.SkipOversizedMessages(stream, maxBatchBytes), maxBatchBytes)
+	l.announceInput = newAnnounceInput(stream, requestTime)
+	reader := v1.NewBatchReader(v1.SkipOversizedMessages(l.announceInput, maxBatchBytes), maxBatchBytes)
 	for consumedBytes := 0; err == nil && l.ctx.Err() == nil; {
 		var data []byte
 		if data, err = reader.ReadBatch(consumedBytes); err == nil {

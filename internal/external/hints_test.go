@@ -48,7 +48,7 @@ func TestNamesOfAForeignPublisherKeepDistinctOrdinalsThatAreReused(t *testing.T)
 }
 
 // blockedSession has no stream credit.
-type blockedSession struct{ transport.Session }
+type blockedSession struct{ transport.PeerSession }
 
 func (blockedSession) Context() context.Context { return context.Background() }
 

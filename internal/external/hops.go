@@ -11,6 +11,8 @@ const meshMarker = 0x726d7368
 // announcement is the interpretation of a hop list from an external relay.
 type announcement struct {
 	publication uint64
+	// firstHop is the publication ID as announced. That of a foreign hint can be a later generation.
+	firstHop uint64
 	// relays is the chain, origin first, without meshMarker.
 	relays []uint64
 	// externalIndex is the index in relays after the last mesh relay, or 0 if there is none.
@@ -18,6 +20,10 @@ type announcement struct {
 }
 
 func (a announcement) isFromMesh() bool { return a.externalIndex > 0 }
+
+func (a announcement) hasSameHops(other announcement) bool {
+	return a.firstHop == other.firstHop && slices.Equal(a.relays, other.relays)
+}
 
 // leadsTo reports whether responderID is the last mesh relay of the route.
 func (a announcement) leadsTo(responderID uint64) bool {
@@ -30,7 +36,7 @@ func (a announcement) leadsTo(responderID uint64) bool {
 func parseHops(hops []uint64) (parsed announcement, isValid bool) {
 	for index, hop := range hops {
 		if parsed.publication == 0 {
-			parsed.publication = hop
+			parsed.publication, parsed.firstHop = hop, hop
 		}
 		switch {
 		case hop == meshMarker:

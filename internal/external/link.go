@@ -48,7 +48,7 @@ var ErrClosed = errors.New("the link was closed")
 
 // Config configures a Link.
 type Config struct {
-	Session transport.Session
+	Session transport.PeerSession
 	// PeerID is the external relay's own ID in hop lists.
 	PeerID    uint64
 	Table     *routing.Table
@@ -80,6 +80,7 @@ type Link struct {
 	exportSignal   chan struct{}
 	proofReceivers proofReceivers
 	mediaStreams   streamBudget
+	announceInput  *announceInput // Set before the first hint.
 	// These limit the proof subscriptions and the queries that overlap another one of their broadcast.
 	resubscriptions, overlappingQueries *rate.Limiter
 	versionOffset                       uint64 // See frame.version.
@@ -110,17 +111,16 @@ type broadcast struct {
 	name []byte
 	// hint is the external relay's announcement. Its publication is 0 if there is none.
 	hint announcement
-	// endedHint is the last hint of foreign origin that has ended, for as long as the table has its publication.
+	// endedHint is the last hint of foreign origin that has ended, for as long as the table has a generation of its publication.
 	endedHint announcement
 	// announceCount counts the ANNOUNCE messages for the name. The answer to a query is obsolete if it has changed meanwhile.
 	announceCount  uint64
 	hintedAt       timing.Time // When hint was last set, queried or ended.
 	isQueryPending bool
-	// generation is done when the publisher of hint has started the name again. It is nil without a call of WatchRestart.
+	// generation is done when the publisher of hint has started the name again with the same ID. It is nil without a call of WatchRestart.
 	generation    context.Context
 	endGeneration context.CancelFunc
-	// staleUntil is the time until which the external relay may serve groups of the previous generation.
-	staleUntil timing.Time
+	trackCache    trackCache
 
 	verifier   *verifier
 	exported   uint64 // The publication that is announced to the external relay, or 0.
@@ -301,7 +301,7 @@ func (l *Link) refreshBroadcastLocked(b *broadcast) {
 	if l.getExportLocked(b, announced) != b.exported {
 		l.dueExports[b] = struct{}{}
 		sendSignal(l.exportSignal)
-	} else if announced == nil && b.exported == 0 && b.hint.publication == 0 && len(b.responders) == 0 && l.findRecordLocked(b, b.endedHint.publication) == nil {
+	} else if announced == nil && b.exported == 0 && b.hint.publication == 0 && len(b.responders) == 0 && !l.hasEndedGenerationLocked(b) {
 		delete(l.broadcasts, string(b.name))
 		delete(l.dueExports, b)
 	}

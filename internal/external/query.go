@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/timing"
-	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -74,8 +72,8 @@ func (l *Link) refreshHint(ctx context.Context, b *broadcast) (route announcemen
 	var isWatched bool
 	l.runUnderLock(func() {
 		if previous := b.hint; b.announceCount == announceCount && previous.publication != 0 {
-			if l.setHintLocked(b, answer); b.hint.publication == previous.publication && !slices.Equal(answer.relays, previous.relays) {
-				isWatched = l.watchRerouteLocked(b, q, previous.relays, answer.publication)
+			if l.setHintLocked(b, answer); isSamePublisher(answer.firstHop, previous.firstHop) && !answer.hasSameHops(previous) {
+				isWatched = l.watchRerouteLocked(b, q, previous)
 			}
 			if route, err = b.hint, nil; route.publication != previous.publication || len(route.relays) != len(previous.relays) {
 				l.refreshBroadcastLocked(b)
@@ -116,17 +114,9 @@ func (l *Link) queryHintIfDueLocked(b *broadcast) {
 	}
 }
 
-// ErrRecentRestart means that the first group of a subscription may have been that of the previous generation.
-var ErrRecentRestart = errors.New("the name has just restarted at the external relay")
-
 // QueryPublication returns the publication from which the external relay serves a new subscription to name.
 // Such a subscription excludes no hop.
 func (l *Link) QueryPublication(ctx context.Context, name string) (publication uint64, err error) {
-	var staleDuration time.Duration
-	if l.runUnderLock(func() { staleDuration = l.getBroadcastLocked(name).staleUntil - l.Table.GetTime() }); staleDuration > 0 {
-		wait.Sleep(ctx, staleDuration) // Meanwhile the caller's subscription makes the external relay fetch new groups.
-		return 0, ErrRecentRestart
-	}
 	route, q, err := l.queryRoute(ctx, name, 0)
 	if err != nil {
 		return 0, err

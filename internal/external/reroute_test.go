@@ -28,7 +28,7 @@ func TestEndOnAQueryShowsARestartInAnyOrderOfTheStreams(t *testing.T) {
 			for _, message := range messages[:earlierCount] {
 				l.handleAnnounceLocked(message)
 			}
-			l.handleReroutedEndLocked(b, route, announceCount, publisherID)
+			l.handleReroutedEndLocked(b, route, announceCount)
 			for _, message := range messages[earlierCount:] {
 				l.handleAnnounceLocked(message)
 			}

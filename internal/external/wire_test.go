@@ -15,10 +15,10 @@ func TestParseHops(t *testing.T) {
 		hops     []uint64
 		expected announcement
 	}{
-		"from the mesh":           {[]uint64{9, 1, meshMarker, 2, 3, 4}, announcement{9, []uint64{1, 2, 3, 4}, 2}},
-		"foreign publisher":       {[]uint64{9, 3, 4}, announcement{9, []uint64{3, 4}, 0}},
-		"publisher without an ID": {[]uint64{0, 3, 4}, announcement{3, []uint64{3, 4}, 0}},
-		"the relay publishes":     {[]uint64{4}, announcement{4, []uint64{4}, 0}},
+		"from the mesh":           {[]uint64{9, 1, meshMarker, 2, 3, 4}, announcement{9, 9, []uint64{1, 2, 3, 4}, 2}},
+		"foreign publisher":       {[]uint64{9, 3, 4}, announcement{9, 9, []uint64{3, 4}, 0}},
+		"publisher without an ID": {[]uint64{0, 3, 4}, announcement{3, 3, []uint64{3, 4}, 0}},
+		"the relay publishes":     {[]uint64{4}, announcement{4, 4, []uint64{4}, 0}},
 	} {
 		actual, isValid := parseHops(testCase.hops)
 		assert.True(t, isValid, name)

@@ -5,15 +5,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
-	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
-
-// restartAnnouncementDelay lets the announcement of a restart be applied before a group that has arrived together with it. QUIC does not order their streams.
-const restartAnnouncementDelay = 10 * time.Millisecond
 
 // earlierReleaseLatencyMilliseconds is in each SUBSCRIBE from a relay of an earlier release to its publisher.
 const earlierReleaseLatencyMilliseconds = 15_000
@@ -21,19 +16,25 @@ const earlierReleaseLatencyMilliseconds = 15_000
 // ErrOtherPublication means that an external relay serves new subscriptions from another publication than the expected one.
 var ErrOtherPublication = errors.New("the external relay serves another publication")
 
-// ErrStaleFirstGroup means that an external relay may have started a subscription at the previous publication's last group.
-var ErrStaleFirstGroup = errors.New("the external relay's first group may be another publication's")
+// errStaleFirstGroup means that an external relay may have started a subscription at the previous publication's last group.
+var errStaleFirstGroup = errors.New("the external relay's first group may be another publication's")
 
 // ExternalLink supplies what the responses of another implementation lack. Its methods are called without a lock.
 type ExternalLink interface {
 	// ReserveStream reports whether a subscription may hold a stream until ctx is done. onRevoked asks it to end earlier.
 	ReserveStream(ctx context.Context, onRevoked func()) bool
 	// ConfirmPublication asks the external relay for its current route of name. It returns
-	// nil if that leads to publicationID, ErrOtherPublication, ErrStaleFirstGroup, or another error without an answer.
+	// nil if that leads to publicationID, ErrOtherPublication, or another error without an answer.
 	ConfirmPublication(ctx context.Context, name string, publicationID uint64) error
 	// WatchRestart returns a context that is done once the external relay serves the open subscriptions to name from its next publication.
 	// It returns nil if that cannot happen.
 	WatchRestart(name string) context.Context
+	// WaitForAnnouncements returns true once WatchRestart reflects the announcements that were sent before the groups that have arrived.
+	// It returns false if ctx or the link is done first.
+	WaitForAnnouncements(ctx context.Context) bool
+	// RefreshTrack reports whether a subscription, which has just been sent and lasts until ctx is
+	// done, may begin with a group of an earlier publication. If so, it first waits for later groups.
+	RefreshTrack(ctx context.Context, name, trackName string) (isStale bool)
 }
 
 // watchRestart ends u when the external relay continues it with another publication.
@@ -50,7 +51,7 @@ func (u *upstream) watchRestart() {
 // confirmGroup ends u if the group that has just arrived may be another publication's. u is accepted.
 func (u *upstream) confirmGroup() {
 	u.firstGroupConfirmation.Do(u.confirmFirstGroup)
-	if u.generation != nil && !wait.Sleep(u.generation, restartAnnouncementDelay) {
+	if u.generation != nil && (!u.session.config.ExternalLink.WaitForAnnouncements(u.ctx) || u.generation.Err() != nil) {
 		u.rejectPublication(ErrOtherPublication)
 	}
 }
@@ -60,19 +61,27 @@ func (u *upstream) rejectPublication(err error) {
 	u.cancel(err)
 }
 
-// confirmPublication follows SUBSCRIBE at once. An external relay serves a subscription from
+// confirmPublication asks for the current publisher. An external relay serves a subscription from
 // whichever publisher it prefers at that time, and its SUBSCRIBE_OK names no publication.
-func (u *upstream) confirmPublication() (err error) {
+func (u *upstream) confirmPublication() error {
 	if link := u.session.config.ExternalLink; link != nil {
-		err = link.ConfirmPublication(u.ctx, u.track.broadcast.name, u.track.key.publicationID)
+		return link.ConfirmPublication(u.ctx, u.track.broadcast.name, u.track.key.publicationID)
 	}
-	if errors.Is(err, ErrStaleFirstGroup) {
-		u.skipFirstGroup()
-	}
-	return err
+	return nil
 }
 
-// skipFirstGroup makes the next subscription start after the lowest group that waits for u's acceptance. A single group is requested again as the newest.
+// confirmSubscription follows SUBSCRIBE at once, and returns an error if u may deliver another publication's groups.
+func (u *upstream) confirmSubscription() error {
+	u.watchRestart()
+	if link := u.session.config.ExternalLink; link != nil && link.RefreshTrack(u.ctx, u.track.broadcast.name, u.track.key.name) {
+		u.skipFirstGroup()
+		return errStaleFirstGroup
+	}
+	return u.confirmPublication()
+}
+
+// skipFirstGroup makes the next subscription start after the lowest group that waits for u's acceptance.
+// That group counts as lost, because it may be this publication's. A single group is requested again as the newest.
 func (u *upstream) skipFirstGroup() {
 	t := u.track
 	t.broadcast.mutex.Lock()
@@ -83,8 +92,9 @@ func (u *upstream) skipFirstGroup() {
 			groups.extendRange(groupRange{reader.sequence, reader.sequence + 1})
 		}
 	}
-	if t.cache.startGroup == 0 && groups.end > groups.first+1 {
+	if t.cache.startGroup == 0 && len(t.cache.groups) == 0 && groups.end > groups.first+1 {
 		t.cache.startGroup = min(groups.first+2, v1.MaxVarint)
+		t.recordLossLocked(groupRange{groups.first, groups.first + 1})
 	}
 }
 

@@ -175,18 +175,22 @@ func TestResetOfAnExternalRelayDuringItsBacklogIsReported(t *testing.T) {
 }
 
 // restartedLink is an ExternalLink whose first subscription follows a restart.
-type restartedLink struct{ hasConfirmed atomic.Bool }
+type restartedLink struct{ isRefreshed atomic.Bool }
 
 func (*restartedLink) ReserveStream(context.Context, func()) bool { return true }
 
 func (*restartedLink) WatchRestart(string) context.Context { return nil }
 
-func (l *restartedLink) ConfirmPublication(context.Context, string, uint64) error {
-	if l.hasConfirmed.Swap(true) {
-		return nil
+func (*restartedLink) WaitForAnnouncements(context.Context) bool { return true }
+
+func (*restartedLink) ConfirmPublication(context.Context, string, uint64) error { return nil }
+
+func (l *restartedLink) RefreshTrack(context.Context, string, string) bool {
+	if l.isRefreshed.Swap(true) {
+		return false
 	}
 	time.Sleep(time.Second)
-	return ErrStaleFirstGroup
+	return true
 }
 
 func TestOnlyTheFirstGroupAfterAForeignRestartIsSkipped(t *testing.T) {

@@ -12,8 +12,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 )
 
-func TestNewFirstGroupAfterAForeignRestartIsDelivered(t *testing.T) {
-	var violation error
+func TestSkippedFirstGroupAfterAForeignRestartIsReported(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		const firstSequence, groupCount = 7, 3
 		relay := newRelay(t)
@@ -27,13 +26,9 @@ func TestNewFirstGroupAfterAForeignRestartIsDelivered(t *testing.T) {
 		}
 		require.NoError(t, source.stream.Close())
 		advanceTime(stallTimeout)
-		require.Len(t, recorder.getResults(), 1)
-		require.NotEmpty(t, recorder.getFrames())
-		if frameCount := len(recorder.getFrames()); frameCount < groupCount && recorder.getResults()[0] == nil {
-			violation = fmt.Errorf("the track completed with %d of %d frames", frameCount, groupCount)
-		}
+		require.Len(t, recorder.getFrames(), groupCount-1)
+		recorder.requireError(t, ErrFramesMissing)
 	})
-	testsupport.ExpectFailure(t, violation)
 }
 
 // connectWithoutReports connects two relays by a link on which upstream confirms no delivery report. config is that of downstream's session.

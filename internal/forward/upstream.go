@@ -223,8 +223,7 @@ func (u *upstream) readReport(stream transport.Stream) (err error) {
 // readAcceptance waits for SUBSCRIBE_OK.
 func (u *upstream) readAcceptance(stream transport.Stream) error {
 	t := u.track
-	u.watchRestart()
-	if err := u.confirmPublication(); err != nil {
+	if err := u.confirmSubscription(); err != nil {
 		return err
 	}
 	response, err := v1.ReadSubscribeResponse(stream)

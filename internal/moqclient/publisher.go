@@ -23,19 +23,22 @@ const maxAnnounceWriteBytes = 16 << 10
 // Session that has it in its Options announces the set and serves its tracks.
 // It is safe for concurrent use, and no method waits for the network.
 type Publisher struct {
-	hops          []uint64 // The publisher's random ID.
 	forwarder     *forward.Forwarder
 	deliveryError atomic.Pointer[error]
 
 	mutex           sync.Mutex
 	publications    map[string]publication
 	lastPublication uint64
-	announcers      map[*announcer]struct{}
+	// hopID is announced with new publications. It changes when one of them ends, because moq-relay takes
+	// a name that returns with the same ID for the same content, and mixes the groups of both publications.
+	hopID      uint64
+	announcers map[*announcer]struct{}
 }
 
 // publication is one Publish of a name. The zero value is an unpublished name.
 type publication struct {
 	number  uint64 // Local, from 1. The relay assigns the publication ID.
+	hopID   uint64
 	produce forward.Producer
 }
 
@@ -61,7 +64,7 @@ type announcer struct {
 // NewPublisher returns a Publisher with no broadcasts.
 func NewPublisher() *Publisher {
 	p := &Publisher{
-		hops:         []uint64{1 + rand.Uint64N(v1.MaxPortableID)},
+		hopID:        1 + rand.Uint64N(v1.MaxPortableID),
 		publications: map[string]publication{},
 		announcers:   map[*announcer]struct{}{},
 	}
@@ -158,11 +161,14 @@ func (p *Publisher) setPublicationLocked(produce forward.Producer, name string) 
 	for a := range p.announcers {
 		a.markChangedLocked(name, p.publications[name].number, produce == nil)
 	}
+	if p.publications[name].hopID == p.hopID {
+		p.hopID = 1 + (p.hopID-1+v1.GenerationStride)%v1.MaxPortableID
+	}
 	if produce == nil {
 		delete(p.publications, name)
 	} else {
 		p.lastPublication++
-		p.publications[name] = publication{number: p.lastPublication, produce: produce}
+		p.publications[name] = publication{number: p.lastPublication, hopID: p.hopID, produce: produce}
 	}
 	p.forwarder.HandleRouteChange(name)
 }
@@ -272,7 +278,7 @@ func (p *Publisher) appendChangeLocked(batch []byte, a *announcer, name string) 
 		delete(a.activeNumbers, name)
 	}
 	if a.session.announcesLocked(p.publications[name].number) {
-		batch = v1.AppendAnnounce(batch, true, []byte(suffix), p.hops)
+		batch = v1.AppendAnnounce(batch, true, []byte(suffix), []uint64{p.publications[name].hopID})
 		if a.activeCount++; a.activeNumbers != nil {
 			a.activeNumbers[name] = a.activeCount
 		}

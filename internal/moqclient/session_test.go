@@ -43,12 +43,26 @@ func TestSlowAnnounceStreamGetsOnlyTheLatestState(t *testing.T) {
 		publisher.Unpublish("replaced", "ended", "transient")
 		require.NoError(t, publisher.Publish(nil, "replaced", "transient", "started"))
 	}
+	hops := []uint64{publisher.hopID}
 	publisher.Unpublish("transient")
 
 	expected := v1.AppendAnnounce(nil, false, []byte("replaced"), nil)
-	expected = v1.AppendAnnounce(expected, true, []byte("replaced"), publisher.hops)
+	expected = v1.AppendAnnounce(expected, true, []byte("replaced"), hops)
 	expected = v1.AppendAnnounce(expected, false, []byte("ended"), nil)
-	expected = v1.AppendAnnounce(expected, true, []byte("started"), publisher.hops)
+	expected = v1.AppendAnnounce(expected, true, []byte("started"), hops)
 	assert.Equal(t, expected, publisher.encodeChanges(stream))
 	assert.Empty(t, publisher.encodeChanges(stream))
+}
+
+func TestNameThatIsPublishedAgainHasTheNextHopID(t *testing.T) {
+	publisher := NewPublisher()
+	publisher.hopID = 9
+	publishNames := func() uint64 {
+		require.NoError(t, publisher.Publish(nil, "x", "y"))
+		return publisher.publications["y"].hopID
+	}
+	assert.EqualValues(t, 9, publishNames())
+	assert.EqualValues(t, 9+v1.GenerationStride, publishNames())
+	publisher.Unpublish("y")
+	assert.EqualValues(t, 9+2*v1.GenerationStride, publishNames())
 }

@@ -114,7 +114,7 @@ func (p *externalPeer) installLink(request v1.AnnounceRequest) (*external.Link, 
 	cost, isBackup := r.policy.GetLinkPolicy(p.peerName)
 	link := external.NewLinkLocked(external.Config{
 		Cost: cost, IsBackup: isBackup, StreamLimit: int(min(statistics.StreamLimit, math.MaxInt32)), RoundTrip: statistics.MinRoundTrip,
-		Session: p.session, PeerID: id, Table: r.node.Table, Announcer: r.node.Announcer, Locker: coreLocker{r}, Owner: &p.endpoint,
+		Session: p.peerSession, PeerID: id, Table: r.node.Table, Announcer: r.node.Announcer, Locker: coreLocker{r}, Owner: &p.endpoint,
 		MaxAnnouncements: r.limits.MaxBroadcasts, StallTimeout: r.stallTimeout,
 		OnVerificationLimit: func() {
 			r.logLimited("ignoring broadcasts of an external relay beyond the limit", "peer", p.peerName, "limit", external.MaxVerifiedBroadcasts)
@@ -153,12 +153,19 @@ func (p *externalPeer) WatchRestart(name string) context.Context {
 	return p.link.Load().WatchRestart(name)
 }
 
+// WaitForAnnouncements implements forward.ExternalLink.
+func (p *externalPeer) WaitForAnnouncements(ctx context.Context) bool {
+	return p.link.Load().WaitForAnnouncements(ctx)
+}
+
+// RefreshTrack implements forward.ExternalLink.
+func (p *externalPeer) RefreshTrack(ctx context.Context, name, trackName string) bool {
+	return p.link.Load().RefreshTrack(ctx, name, trackName)
+}
+
 // ConfirmPublication implements forward.ExternalLink.
 func (p *externalPeer) ConfirmPublication(ctx context.Context, name string, publicationID uint64) error {
 	currentID, err := p.link.Load().QueryPublication(ctx, name)
-	if errors.Is(err, external.ErrRecentRestart) {
-		return forward.ErrStaleFirstGroup
-	}
 	if err == nil && currentID != publicationID {
 		return fmt.Errorf("%w: ID %d, expected %d", forward.ErrOtherPublication, currentID, publicationID)
 	}

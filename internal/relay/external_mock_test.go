@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"net"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -40,6 +42,7 @@ type mockRoute struct {
 // mockExternal behaves like moq-relay 0.17: it announces no change of a route, and a subscription stays on the route that it began with.
 type mockExternal struct {
 	t             *testing.T
+	socket        *faultySocket
 	connection    *quic.Conn
 	startTime     time.Time
 	mutex         sync.Mutex
@@ -53,12 +56,16 @@ type mockExternal struct {
 func linkMockExternal(t *testing.T, target *testRelay, streamLimit int64) *mockExternal {
 	credentials, err := identity.GenerateDevCredentials("external")
 	require.NoError(t, err)
-	connection, err := quic.DialAddr(t.Context(), target.GetPeerAddress(),
+	packetConnection, err := net.ListenPacket("udp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = packetConnection.Close() })
+	socket := &faultySocket{PacketConn: packetConnection}
+	connection, err := quic.Dial(t.Context(), socket, net.UDPAddrFromAddrPort(netip.MustParseAddrPort(target.GetPeerAddress())),
 		&tls.Config{Certificates: []tls.Certificate{credentials.Certificate}, InsecureSkipVerify: true, NextProtos: []string{transport.ProtocolV1}},
 		&quic.Config{MaxIncomingStreams: cmp.Or(streamLimit, 10_000), KeepAlivePeriod: 250 * time.Millisecond})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.CloseWithError(0, "") })
-	m := &mockExternal{t: t, connection: connection, startTime: time.Now(), routes: map[string]*mockRoute{}, queries: map[*quic.Stream]string{}}
+	m := &mockExternal{t: t, socket: socket, connection: connection, startTime: time.Now(), routes: map[string]*mockRoute{}, queries: map[*quic.Stream]string{}}
 	exports := m.openStream(v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{ExcludeHop: externalID}))
 	go func() { _, _ = io.Copy(io.Discard, exports) }()
 	go func() {

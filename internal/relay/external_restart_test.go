@@ -53,16 +53,40 @@ func TestGroupsThatOvertakeAForeignRestartAreNotForwarded(t *testing.T) {
 	f := newExternalFixture(t, route)
 	receiver := f.subscribeVideo("x")
 	receiver.waitForFrames("first")
+	f.socket.applyChange(func() { f.socket.delay = 300 * time.Millisecond }) // The announcements wait that long for their retransmission.
+	time.Sleep(time.Second)
+	socket := f.external.socket
+	socket.applyChange(func() { socket.isSilent = true })
+	f.external.restartName(route)
+	time.Sleep(20 * time.Millisecond)
+	socket.applyChange(func() { socket.isSilent = false })
 	f.external.applyChange(func() { route.label = "second" })
-	time.Sleep(300 * time.Millisecond) // The announcements wait for their retransmission.
-	f.external.setRoute("x", nil)
-	f.external.setRoute("x", route)
 	_ = receiver.waitForEnd()
-	var violation error
-	if frames := receiver.getFrames(); string(frames[len(frames)-1].Payload) == "second" {
-		violation = errors.New("the subscription to the first publication got frames of the second")
+	for _, frame := range receiver.getFrames() {
+		assert.Equal(t, "first", string(frame.Payload))
 	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+}
+
+func (m *mockExternal) restartName(route *mockRoute) {
+	m.setRoute("x", nil)
+	m.setRoute("x", route)
+}
+
+func TestForeignRestartAfterAnUnverifiedGenerationGetsANewID(t *testing.T) {
+	t.Parallel()
+	f := newExternalFixture(t, newForeignRoute("first"))
+	f.socket.applyChange(func() { f.socket.delay = 200 * time.Millisecond })
+	f.external.restartName(newForeignRoute("second"))
+	f.external.restartName(newForeignRoute("third"))
+	f.observer.waitForEvents("x", active, ended, active)
+}
+
+// getFirstFrame subscribes to x, and returns its first payload. The external relay gets the group "new" after groupDelay.
+func (f externalFixture) getFirstFrame(route *mockRoute, groupDelay time.Duration) string {
+	defer time.AfterFunc(groupDelay, func() { f.external.applyChange(func() { route.label = "new" }) }).Stop()
+	receiver := f.subscribeVideo("x")
+	waitUntil(f.t, "a frame has arrived", func() bool { return len(receiver.getFrames()) > 0 })
+	return string(receiver.getFrames()[0].Payload)
 }
 
 func TestCachedGroupsOfARestartedForeignNameDoNotPassAsTheNewOnes(t *testing.T) {
@@ -76,4 +100,31 @@ func TestCachedGroupsOfARestartedForeignNameDoNotPassAsTheNewOnes(t *testing.T) 
 	receiver := f.subscribeVideo("x")
 	waitUntil(t, "a frame has arrived", func() bool { return len(receiver.getFrames()) > 0 })
 	assert.Equal(t, "second", string(receiver.getFrames()[0].Payload))
+}
+
+func TestCachedGroupsOfAnIdleTrackDoNotPassAsTheNewOnes(t *testing.T) {
+	t.Parallel()
+	route := newForeignRoute("old")
+	f := newExternalFixture(t, route)
+	f.subscribeVideo("x").waitForFrames("old")
+	f.external.restartName(route)
+	f.observer.waitForEvents("x", active, ended, active)
+	time.Sleep(time.Second)
+	f.external.restartName(route)
+	f.observer.waitForEvents("x", active, ended, active, ended, active)
+	time.Sleep(time.Second)
+	assert.Equal(t, "new", f.getFirstFrame(route, 300*time.Millisecond))
+}
+
+func TestCachedGroupOfASlowForeignPublisherDoesNotPassAsANewOne(t *testing.T) {
+	t.Parallel()
+	route := newForeignRoute("old")
+	f := newExternalFixture(t, route)
+	f.external.restartName(route)
+	f.observer.waitForEvents("x", active, ended, active)
+	var violation error
+	if f.getFirstFrame(route, time.Minute) == "old" {
+		violation = errors.New("the subscription to the second publication got a frame of the first")
+	}
+	testsupport.ExpectFailure(t, violation)
 }

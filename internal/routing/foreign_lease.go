@@ -1,6 +1,9 @@
 package routing
 
-import "github.com/relaymesh/relaymesh/internal/timing"
+import (
+	"github.com/relaymesh/relaymesh/internal/timing"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
 
 // A foreign publisher counts as heard well before its proof was made, so on a long path its evidence is never fresh.
 // Freshness is to keep a lease from expiring before its renewal, which the last renewal shows as well.
@@ -22,16 +25,12 @@ func (p *Publication) HasSteadyForeignLease() bool {
 	return r != nil && r.hasSteadyForeignLease()
 }
 
-// A foreign publisher keeps its hop ID when it starts a name again. Each such generation
-// gets a publication ID that is higher by GenerationStride, so subscribers see a restart.
-const (
-	// GenerationStride is a prime, so that hop IDs which an operator has chosen are no generations of each other.
-	GenerationStride = 16_777_259
-	maxGeneration    = 1 << 20
-)
+// Each time that a foreign publisher starts a name again, that generation gets a publication
+// ID that is higher by a multiple of v1.GenerationStride, so subscribers see a restart.
+const maxGeneration = 1 << 20
 
 // IsLaterGeneration reports whether id results from earlierID by restarts of a foreign publisher's name.
 func IsLaterGeneration(id, earlierID uint64) bool {
 	offset := id - earlierID
-	return id > earlierID && offset%GenerationStride == 0 && offset/GenerationStride <= maxGeneration
+	return id > earlierID && offset%v1.GenerationStride == 0 && offset/v1.GenerationStride <= maxGeneration
 }

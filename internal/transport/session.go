@@ -121,6 +121,10 @@ type PeerSession interface {
 	GetLastAcknowledgement() time.Time
 	// GetMinRoundTrip returns Statistics.MinRoundTrip. It takes no lock.
 	GetMinRoundTrip() time.Duration
+	// GetLastInputGap returns when a packet last arrived before its predecessor, or a time before the handshake.
+	GetLastInputGap() time.Time
+	// GetHighestOffset returns the end of the data that has arrived on stream, which belongs to this session, in any order.
+	GetHighestOffset(stream ReceiveStream) int64
 	GetStatistics() Statistics
 }
 
@@ -135,6 +139,8 @@ type Statistics struct {
 	PacketsLost       uint64
 	// StreamLimit is the number of bidirectional streams that the remote side granted in its handshake.
 	StreamLimit int64
+	// IdleTimeout is the one that the remote side stated in its handshake, or 0 for none.
+	IdleTimeout time.Duration
 }
 
 // ResetStream cancels both halves of stream, or its only one.

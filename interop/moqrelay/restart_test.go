@@ -3,8 +3,13 @@
 package moqrelay
 
 import (
+	"context"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/client"
 )
 
 // The pauses end before, about at and after the expiry of the lease, and about when the table forgets the name.
@@ -23,4 +28,35 @@ func TestForeignNameRestartsOnceAtRelaysWithSeveralExternalLinks(t *testing.T) {
 			observers.requireNoFurtherEvent(3, quietDuration, "x")
 		})
 	})
+}
+
+func TestNewFirstGroupAfterAForeignRestartIsDelivered(t *testing.T) {
+	t.Parallel()
+	const publicationCount, groupCount = 4, 5
+	m := startMesh(t, lan, "O-c")
+	source, viewer := m.dialClient("O"), m.dialClient("c")
+	frames := make(chan client.Frame, 2*publicationCount*groupCount)
+	go func() { _ = viewer.Subscribe(t.Context(), "x", "video", func(frame client.Frame) { frames <- frame }) }()
+	numberByID := map[uint64]byte{}
+	for number := range byte(publicationCount) {
+		require.NoError(t, source.Publish(func(ctx context.Context, track client.TrackWriter) (err error) {
+			for index := byte(0); index < groupCount && err == nil; index++ {
+				err = track.WriteFrame([]byte{number, index})
+				track.FinishGroup()
+				time.Sleep(100 * time.Millisecond)
+			}
+			<-ctx.Done()
+			return err
+		}, "x"))
+		for index := range byte(groupCount) {
+			select {
+			case frame := <-frames:
+				require.Equal(t, []byte{number, index}, frame.Payload)
+				numberByID[frame.PublicationID] = number
+				require.Len(t, numberByID, int(number)+1)
+			case <-time.After(waitTimeout):
+				require.FailNow(t, "a frame is missing", "publication %d, group %d", number, index)
+			}
+		}
+	}
 }

@@ -176,6 +176,18 @@ func (s *session) GetLastAcknowledgement() time.Time {
 	return s.endpoint.startTime.Add(time.Duration(s.lastAcknowledgement.Load()))
 }
 
+func (s *session) GetLastInputGap() time.Time {
+	s.endpoint.mutex.Lock()
+	defer s.endpoint.mutex.Unlock()
+	return s.endpoint.startTime.Add(s.connection.GetLastInputGap())
+}
+
+func (*session) GetHighestOffset(receiveStream transport.ReceiveStream) int64 {
+	s := receiveStream.(*stream)
+	defer s.lockEndpoint().Unlock()
+	return s.state.GetHighestOffset()
+}
+
 func (s *session) GetRemoteAddress() net.Addr {
 	s.endpoint.mutex.Lock()
 	defer s.endpoint.mutex.Unlock()

@@ -110,8 +110,12 @@ func (c *Connection) GetMinRoundTrip() time.Duration { return c.recovery.roundTr
 func (c *Connection) GetStatistics() transport.Statistics {
 	statistics := c.statistics
 	statistics.SmoothedRoundTrip, statistics.MinRoundTrip = c.recovery.roundTrips.Smoothed, c.recovery.roundTrips.Min
+	statistics.IdleTimeout = c.peer.idleTimeout
 	return statistics
 }
+
+// GetLastInputGap returns when a packet last arrived before its predecessor, or 0.
+func (c *Connection) GetLastInputGap() time.Duration { return c.application.received.gapTime }
 
 // GetDeadline returns when HandleTimeout is due.
 func (c *Connection) GetDeadline() time.Duration {

@@ -30,6 +30,7 @@ type receivedPackets struct {
 	floor       int64
 	largest     int64
 	largestTime time.Duration
+	gapTime     time.Duration // When largest last skipped a number.
 	ackDeadline time.Duration
 	// lastAckTime is when the last packet was sent that had, or did not need, an ACK frame.
 	lastAckTime time.Duration
@@ -47,6 +48,9 @@ func (r *receivedPackets) isDuplicate(number int64) bool {
 // is therefore acknowledged at once, which costs less than a timer's wake-up.
 func (r *receivedPackets) recordPacket(now time.Duration, number int64, urgency ackUrgency) {
 	r.hasNewPackets, r.hasGap = true, r.hasGap || number != r.largest+1
+	if number > r.largest+1 {
+		r.gapTime = now
+	}
 	if number > r.largest {
 		r.largest, r.largestTime = number, now
 	}

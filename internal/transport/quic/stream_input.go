@@ -55,6 +55,9 @@ func (s *Stream) GetReadOffset() int64 { return s.input.readOffset }
 // GetReceivedOffset returns the count of bytes that have arrived in order.
 func (s *Stream) GetReceivedOffset() int64 { return s.input.contiguousOffset }
 
+// GetHighestOffset returns the end of the data that has arrived, in any order.
+func (s *Stream) GetHighestOffset() int64 { return s.input.highestOffset }
+
 // CancelRead discards the stream's input, and asks the peer to stop sending.
 func (s *Stream) CancelRead(code transport.ErrorCode) {
 	if s.input.reset != nil || s.input.isComplete || s.connection.closure.err != nil {

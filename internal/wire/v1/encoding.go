@@ -35,6 +35,10 @@ const (
 	MaxPortableID   = uint64(1<<53 - 1) // The largest hop ID that every implementation accepts.
 )
 
+// GenerationStride is the step between the IDs of successive publications of one foreign publisher.
+// It is a prime, so that hop IDs which an operator has chosen are no generations of each other.
+const GenerationStride = 16_777_259
+
 var (
 	// ErrIncomplete means that the buffer ends before the message. It is never wrapped.
 	ErrIncomplete = errors.New("incomplete message")
