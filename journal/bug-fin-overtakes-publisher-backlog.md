@@ -3,7 +3,9 @@
 - **Found by** an independent model tester of the clients, as a lead.
 - **How it showed:** At 3% loss and beside bursts of other tracks, 20 of 25 frames arrived in 6 of 40 subscriptions. A trace showed the last group arriving after the origin had completed the track.
 - **Cause:** FIN and the answers to pings pass the publisher's queue of frames, so the origin took the wait behind other tracks for the end.
-- **Fix:** Answered round trips count only if no stream of that publisher was within a frame at their start or their end, or after 10 s. No group was late in 18 subscriptions.
-- **Test:** `TestFINWithoutAReportWaitsForGroupsBehindTheFramesOfAnotherTrack`.
-- **Cost:** Beside a busy track of such a publisher, a completion can be up to 10 s later.
-- **Still open:** moq-lite-04 states no last group, so a longer backlog, or one of small frames only, can still be missed (`TestFINWithoutAReportWaitsForGroupsBehindALongBacklog`).
+- **Fix:** Answered round trips count only if no stream of that publisher was within a frame at their start or their end, and on QUIC not if it sent only full packets. After 15 s without such round trips the track ends with a loss.
+  No group was late in 18 subscriptions with the first rule alone. The rule for packets was tested only in virtual time.
+- **Failed attempt:** Completing the track after 10 s still returned nil without the groups behind a longer backlog.
+- **Test:** `TestFINWithoutAReportWaitsForGroupsBehindTheFramesOfAnotherTrack`, `TestFINWithoutAReportWaitsForGroupsBehindALongBacklog`, `TestFINWithoutAReportWaitsWhileThePublisherSendsOnlyFullPackets`.
+- **Cost:** If such a publisher's uplink stays saturated for 15 s, a track that it has completed ends with an error even if every group has arrived.
+- **Still open:** moq-lite-04 states no last group, and WebSocket shows no packets. A backlog of small frames looks like a live track there (`TestFINWithoutAReportWaitsForGroupsBehindSmallFramesOnWebSocket`).

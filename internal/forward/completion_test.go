@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/liveness"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -340,11 +342,16 @@ func TestFINWithoutAReportWaitsForTheGroupsOfALongRoundTrip(t *testing.T) {
 }
 
 func TestFINWithoutAReportWaitsForGroupsBehindTheFramesOfAnotherTrack(t *testing.T) {
-	receiveGroupBehindBacklog(t, 3*time.Second).requireCompletion(t, 2)
+	receiveGroupBehindBacklog(t, 3*time.Second, largeFramePart).requireCompletion(t, 2)
 }
 
 func TestFINWithoutAReportWaitsForGroupsBehindALongBacklog(t *testing.T) {
-	recorder := receiveGroupBehindBacklog(t, 12*time.Second)
+	receiveGroupBehindBacklog(t, 12*time.Second, largeFramePart).requireCompletion(t, 2)
+	receiveGroupBehindBacklog(t, stallTimeout+time.Second, largeFramePart).requireError(t, ErrFramesMissing)
+}
+
+func TestFINWithoutAReportWaitsForGroupsBehindSmallFramesOnWebSocket(t *testing.T) {
+	recorder := receiveGroupBehindBacklog(t, 3*time.Second, "\x05frame")
 	require.Len(t, recorder.getResults(), 1)
 	var violation error
 	if frameCount := len(recorder.getFrames()); frameCount < 2 && recorder.getResults()[0] == nil {
@@ -353,21 +360,52 @@ func TestFINWithoutAReportWaitsForGroupsBehindALongBacklog(t *testing.T) {
 	testsupport.ExpectFailure(t, violation)
 }
 
-// receiveGroupBehindBacklog records a track whose second group follows its FIN by backlogDuration.
-func receiveGroupBehindBacklog(t *testing.T, backlogDuration time.Duration) (result *recorder) {
+// measuredSession is a client's session whose packets pinger describes.
+type measuredSession struct {
+	transport.Session
+	*liveness.Pinger
+}
+
+func (measuredSession) WaitForRetransmissions(context.Context) error { return nil }
+
+func TestFINWithoutAReportWaitsWhileThePublisherSendsOnlyFullPackets(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const backlogDuration = 5 * time.Second
+		relay, link, startTime := newRelay(t), transporttest.NewLink(t, transporttest.Options{Delay: linkDelay}), time.Now()
+		pinger := &liveness.Pinger{SendProbe: func() {}, GetMeasurement: func() liveness.Measurement {
+			packetCount, shortCount := time.Since(startTime).Milliseconds(), max(time.Since(startTime)-backlogDuration, 0).Milliseconds()
+			return liveness.Measurement{InputCount: uint64(packetCount), Delivery: liveness.Delivery{DataPacketCount: uint64(packetCount), ShortDataPacketCount: uint64(shortCount)}}
+		}}
+		relay.setRoute(Route{State: RouteActive, PublicationID: firstPublication, Upstream: relay.serveSession(measuredSession{link.Listener, pinger}, SessionConfig{})})
+		recorder, source := startViewer(t, relay), &scriptedSource{t: t, session: link.Dialer}
+		source.acceptRequest()
+		require.NoError(t, source.stream.Close())
+		source.sendGroups(backlogDuration, 0, 1)
+		recorder.requireCompletion(t, 2)
+	})
+}
+
+// largeFramePart begins a frame of 16,383 bytes, or continues it.
+const largeFramePart = "\x7f\xff"
+
+// receiveGroupBehindBacklog records a track whose second group follows its FIN by backlogDuration. Another track repeats otherData meanwhile.
+func receiveGroupBehindBacklog(t *testing.T, backlogDuration time.Duration, otherData string) (result *recorder) {
 	runInVirtualTime(t, func(t *testing.T) {
 		relay, viewer := newRelay(t), newNode(t, false)
 		source := routeToScriptedSource(t, relay, SessionConfig{})
 		buildRoute(relay, viewer)
 		viewer.subscribeSlowly("other", 0)
 		source.acceptRequest()
-		otherGroup := sendGroup(t, source.session, v1.Group{SubscribeID: source.request.ID}, "\x05fra")
+		otherGroup := sendGroup(t, source.session, v1.Group{SubscribeID: source.request.ID}, otherData)
 		result = viewer.startRecorder()
 		source.acceptRequest()
 		source.sendGroups(frameInterval, 0)
 		require.NoError(t, source.stream.Close())
-		advanceTime(backlogDuration)
-		writeBytes(t, otherGroup, []byte("me"))
+		for range backlogDuration / frameInterval {
+			writeBytes(t, otherGroup, []byte(otherData))
+			advanceTime(frameInterval)
+		}
+		otherGroup.CancelWrite(transport.CodeCancelled)
 		source.sendGroups(frameInterval, 1)
 		advanceTime(2 * time.Second)
 	})

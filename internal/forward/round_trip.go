@@ -6,14 +6,11 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/liveness"
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
-const (
-	acknowledgementPollInterval = 20 * time.Millisecond
-	// publisherBacklogTimeout limits the wait for groups that may be queued at a publisher behind the frames of its other tracks.
-	publisherBacklogTimeout = 2 * maxClientLag
-)
+const acknowledgementPollInterval = 20 * time.Millisecond
 
 // queueFINAfterRoundTripsLocked keeps the FIN of a subscriber without a delivery report behind its groups.
 func (d *downstream) queueFINAfterRoundTripsLocked() {
@@ -76,16 +73,27 @@ func (u *upstream) probePauseLocked() {
 	}
 	u.end.isProbing = true
 	go func() {
-		startTime, hasBacklog := time.Now(), u.session.partialFrameCount.Load() > 0
+		startTime, wasInFrame, previous := time.Now(), u.session.partialFrameCount.Load() > 0, u.measureDelivery()
 		err := u.waitForRoundTrips()
-		hasBacklog = hasBacklog || u.session.partialFrameCount.Load() > 0
+		current := u.measureDelivery()
+		hasOnlyFullPackets := current.DataPacketCount > previous.DataPacketCount && current.ShortDataPacketCount == previous.ShortDataPacketCount
+		// FIN and the answers pass the groups that wait at a publisher behind those of its other tracks.
+		hasBacklog := wasInFrame || u.session.partialFrameCount.Load() > 0 || hasOnlyFullPackets
 		u.track.broadcast.mutex.Lock()
 		defer u.track.broadcast.mutex.Unlock()
-		if u.end.isProbing = false; err == nil && (!hasBacklog || u.getIdleDurationLocked() >= publisherBacklogTimeout) {
+		if u.end.isProbing = false; err == nil && !hasBacklog {
 			u.end.probeTime = startTime
 			u.track.reviewEndLocked()
 		}
 	}()
+}
+
+// measureDelivery returns the zero value unless the source is a publisher on QUIC.
+func (u *upstream) measureDelivery() liveness.Delivery {
+	if client, isClient := u.session.transport.(transport.ClientSession); isClient && !u.session.config.IsRelay {
+		return client.GetPinger().GetMeasurement().Delivery
+	}
+	return liveness.Delivery{}
 }
 
 func (u *upstream) waitForRoundTrips() error {
