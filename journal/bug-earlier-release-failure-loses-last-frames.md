@@ -7,5 +7,6 @@
   No publication was truncated in two runs of that case, one with `0556bc2` instead, and one with crashes of `de8415a`.
 - **Test:** `TestLastFramesAreResumedAfterAFailureOfAnEarlierRelease`. `TestResetOfAnEarlierReleaseEndsTheTrackWithoutAResumption` covers the end without a fault.
 - **Cost:** After such a failure, a subscription can end about 3 s after its broadcast instead of 0.5 s. The announcement is not delayed. Without a fault, a restart's first frame took 0.5 s before and after.
-- **Still open:** An earlier release refuses an ended name, so the frames are lost if the new path has one. That is silent if the failed path had one too: 2 and 11 of about 300 publications, against 18 and 19 before.
-  `TestLastFramesAreResumedThroughAnEarlierRelease` is expected to fail. By reading, a failure upstream of a working earlier release is silent too, since its reset looks like a clean end.
+- **Second fix:** An earlier release refuses an ended name, so the loss stayed silent if both paths had one: 2 and 11 of about 300 publications. The end is now unconfirmed if that route has failed, its reset is over 2 s late, or a group was cut
+  (`TestLastFramesThatAnEarlierReleaseCannotResumeAreReported`, `TestEndBehindAnEarlierReleaseIsUnconfirmedOnlyIfTheTrackWasCut`). A publisher that disconnects with an open, idle group looks the same, so its viewers get that error too.
+- **Still open:** Those frames are lost (`TestLastFramesAreResumedThroughAnEarlierRelease`). By reading, a working earlier release that lacks only whole groups, or the last 0.5 s of frames, still looks like a clean end.

@@ -130,19 +130,6 @@ func (t *track) awaitLastFramesLocked(upstreamWait time.Duration) time.Duration 
 	return max(upstreamWait, stallTimeout-min(time.Since(t.cache.lastWriteTime), time.Since(t.endTime)))
 }
 
-// mayHaveLostUnreportedPeerLocked reports whether a peer without delivery reports has failed, or has yet to end the subscription
-// to a publisher that has left. A working one does that after teardownDelay, and the origin's tree avoids a silent one within a lease.
-func (t *track) mayHaveLostUnreportedPeerLocked() bool {
-	session := t.lastFrames.acceptedSession
-	if !t.hasPublisherLeft || session == nil || !session.config.IsPeer || time.Since(t.endTime) >= timing.Lease {
-		return false
-	}
-	isOpen := func(u *upstream) bool {
-		return !u.hasFailedLocked() && !u.hasFINLocked() && (u.isAcceptedLocked() || u.isAfterEnd)
-	}
-	return session.transport.Context().Err() != nil || isOpen(t.current) || isOpen(t.previous)
-}
-
 // resumeEndedTrackLocked moves the subscription to the next hop towards the origin, and reports whether that may still deliver.
 func (t *track) resumeEndedTrackLocked() bool {
 	b, last, u := t.broadcast, &t.lastFrames, t.current
@@ -179,8 +166,10 @@ func (t *track) finishEndedTrackLocked(u *upstream, hasAllGroups bool) {
 		last.isUnconfirmed = u.end.isUnconfirmed
 	case last.hasNotice || u.hasFINLocked():
 		t.recordLossLocked(allGroups)
+	case last.isResumable:
+		last.isUnconfirmed = t.cache.startGroup != 0 // Otherwise no subscription was accepted.
 	default:
-		last.isUnconfirmed = last.isResumable && t.cache.startGroup != 0 // Otherwise no subscription was accepted.
+		last.isUnconfirmed = t.isCutByEarlierReleaseLocked(u)
 	}
 	t.finishTrackLocked()
 }
