@@ -1,12 +1,14 @@
 package client
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -57,6 +59,37 @@ func TestOutageBeforeTheFirstFrameFailsSubscribeOnlyIfItSkippedGroups(t *testing
 	}
 }
 
+// restartBehindSlowHandler returns what a handler that takes 100 ms per frame has had, duration after a restart that follows frameCount frames by lag.
+func restartBehindSlowHandler(t *testing.T, frameCount int, lag, duration time.Duration) (received []Frame) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		frames := &recorder[Frame]{result: make(chan error, 1)}
+		go func() {
+			frames.result <- relay.client.Subscribe(t.Context(), "a", "data", func(frame Frame) {
+				frames.addItems(frame)
+				time.Sleep(100 * time.Millisecond)
+			})
+		}()
+		announcements := relay.acceptAnnounceStream("a")
+		relay.send(announcements, encodeActive("", firstID))
+		relay.serveGroup(0, slices.Repeat([]string{"first publication"}, frameCount)...)
+		advanceTime(lag)
+		deadline := time.Now().Add(duration)
+		relay.send(announcements, encodeEnded("", firstID), encodeActive("", secondID))
+		relay.serveGroup(0, "second publication")
+		advanceTime(time.Until(deadline))
+		received = frames.takeItems()
+	})
+	return received
+}
+
+func TestSlowHandlerReachesARestartWithinASecond(t *testing.T) {
+	var violation error
+	if received := restartBehindSlowHandler(t, 40, time.Second, time.Second); received[len(received)-1].PublicationID != secondID {
+		violation = errors.New("the handler is on the first publication 1 s after the restart")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
 func TestSlowHandlerSkipsTheBacklogOfAnEndedPublicationOnlyBeyondTheMaximumLatency(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		frameCount, minFrameCount int
@@ -67,26 +100,9 @@ func TestSlowHandlerSkipsTheBacklogOfAnEndedPublicationOnlyBeyondTheMaximumLaten
 		"at most 4 s behind": {frameCount: 40, lag: time.Second, maxRestartDelay: 3500 * time.Millisecond, minFrameCount: 40},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
-				frames := &recorder[Frame]{result: make(chan error, 1)}
-				go func() {
-					frames.result <- relay.client.Subscribe(t.Context(), "a", "data", func(frame Frame) {
-						frames.addItems(frame)
-						time.Sleep(100 * time.Millisecond)
-					})
-				}()
-				announcements := relay.acceptAnnounceStream("a")
-				relay.send(announcements, encodeActive("", firstID))
-				relay.serveGroup(0, slices.Repeat([]string{"first publication"}, testCase.frameCount)...)
-				advanceTime(testCase.lag)
-				deadline := time.Now().Add(testCase.maxRestartDelay)
-				relay.send(announcements, encodeEnded("", firstID), encodeActive("", secondID))
-				relay.serveGroup(0, "second publication")
-				advanceTime(time.Until(deadline))
-				received := frames.takeItems()
-				require.EqualValues(t, secondID, received[len(received)-1].PublicationID)
-				require.Greater(t, len(received), testCase.minFrameCount)
-			})
+			received := restartBehindSlowHandler(t, testCase.frameCount, testCase.lag, testCase.maxRestartDelay)
+			require.EqualValues(t, secondID, received[len(received)-1].PublicationID)
+			require.Greater(t, len(received), testCase.minFrameCount)
 		})
 	}
 }

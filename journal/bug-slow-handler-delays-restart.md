@@ -7,3 +7,5 @@
 - **Failed attempt:** Discarding every such queue after 0.5 s lost the frames of handlers that were within the maximum latency.
 - **Test:** `TestSlowHandlerSkipsTheBacklogOfAnEndedPublicationOnlyBeyondTheMaximumLatency`, `TestNextPublicationExpiresOnlyTheLateBacklogOfAnIncompleteTrack`.
 - **Cost:** A slow handler misses those frames.
+- **Still open:** A viewer that is up to 5 s behind reaches a restart that much later; `de8415a` took 0.5 s (`TestSlowHandlerReachesARestartWithinASecond`). No fix is possible without a loss:
+  the calls are sequential and publications never mix, so the new frames can come sooner only if old ones are discarded. Those are within the maximum latency, and their publisher was told that they had arrived.
