@@ -255,3 +255,21 @@ func TestReturningPublicationIsResumedAtItsFirstIncompleteGroup(t *testing.T) {
 		})
 	}
 }
+
+func TestResentFrameIsRepeatedOnlyIfItsGroupHadTheSameContent(t *testing.T) {
+	for payload, isRepeated := range map[string]bool{"first": true, "another publisher's": false} {
+		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+			frames := relay.startSubscribe("a")
+			announcements := relay.acceptAnnounceStream("a")
+			relay.send(announcements, encodeActive("", firstID))
+			relay.serveGroup(0, payload)
+			require.Len(t, frames.takeItems(), 1)
+			relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
+			stream, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
+			options := v1.Options{Ordered: true, MaxLatencyMilliseconds: v1.MarkerReportConfirmation, StartGroup: 1, EndGroup: secondID}
+			relay.send(stream, v1.AppendSubscribeOK(nil, options), v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{FirstGroup: 1, LastGroup: 1, ErrorCode: v1.ReportResentProduction}))
+			relay.sendGroup(request, 0, "first", "second")
+			require.Equal(t, []Frame{{secondID, 0, 0, []byte("first"), isRepeated}, {secondID, 0, 1, []byte("second"), false}}, frames.takeItems())
+		})
+	}
+}

@@ -4,7 +4,9 @@
 - **How it showed:** With links of 80 ms, each of 8 publishers lost 8 to 10 lines and exited with 0.
 - **Cause:** That relay sends no GOAWAY, and resets its subscription seconds before it closes the session. The publisher took the reset for its last subscriber's departure.
 - **Fix:** After such a reset the publisher keeps the track for 5 s. If the session closes, the next subscription starts at the groups of the last second, or else `Shutdown` fails.
-- **Test:** `TestFramesInFlightAtTheDrainOfTheFirstReleaseAreSentAgainOrReported`.
-- **Cost:** At such relays a Producer can outlive its last subscriber by 5 s more, and a drain repeats those lines.
-- **Still open:** Only the viewers that wait for the next relay's first subscription start at the resent groups. `publish` starts no group for 3 s, so later ones get the newest of them, but can miss the end of the one before it
-  (`TestResentGroupsReachAViewerThatSubscribesLater`). If the input ends between the reset and the close, nothing tells the drain from a departure.
+  The publisher marks any production that it has moved from a relay without reports. For 3 s, each relay then starts new subscribers at the resent groups, and `Subscribe` sets `IsRepeated` on the frames that it has had.
+  In four drains of either release, `subscribe` repeated 31 to 87 of 500 lines without that mark, and none with it.
+- **Test:** `TestFramesInFlightAtTheDrainOfTheFirstReleaseAreSentAgainOrReported`, `TestResentGroupsReachAViewerThatSubscribesLater`, `TestProductionThatMovesFromARelayWithoutReportsIsMarkedAsResent`, `TestResentFrameIsRepeatedOnlyIfItsGroupHadTheSameContent`.
+- **Cost:** At such relays a Producer can outlive its last subscriber by 5 s more. A viewer that joins within 3 s after the move starts before the newest group.
+- **Still open:** An earlier release on the new path drops the mark. Viewers behind it get the resent lines twice, or can miss them if they subscribe late (`TestResentGroupsReachALaterViewerBehindAnEarlierRelease`).
+  Content alone cannot identify a repeat, since a second run of `publish` may send the same lines. If the input ends between the reset and the close, nothing tells the drain from a departure.

@@ -26,6 +26,7 @@ type delivery struct {
 	activeNumber  uint64 // SessionConfig.GetActiveNumber at the request.
 	// isForReplacedPublication is set if the relay subscribed before it read the Active of the name's current publication.
 	isForReplacedPublication bool
+	isResent                 bool // See v1.ReportResentProduction.
 	isUnreportedPath         bool
 	isForExternalRelay       bool
 }

@@ -134,6 +134,7 @@ func (d *downstream) acceptSubscriptionLocked() {
 		return
 	}
 	d.isAccepted = true
+	d.startAtResentGroupsLocked()
 	newestGroup := d.track.cache.getNewestOption()
 	d.minSequence = max(min(newestGroup, cmp.Or(d.options.StartGroup, newestGroup)), startAtOldestGroup) - 1
 	d.answerRequestLocked()

@@ -95,9 +95,10 @@ func (s *Subscription) deliverFrames() {
 			s.removeFirstGroupLocked()
 		}
 		s.backlogTime, s.backlogSequence = g.pendingSince, g.sequence
-		productionID := s.track.production.id
+		current := &s.track.production
+		template := Frame{PublicationID: s.track.key.publicationID, ProductionID: current.id, IsResent: current.resentStartGroup != 0, Group: g.sequence}
 		mutex.Unlock()
-		s.deliverCompleteFrames(g, data, productionID)
+		s.deliverCompleteFrames(g, data, template)
 		mutex.Lock()
 	}
 	s.backlogTime = time.Time{}
@@ -119,14 +120,15 @@ func (s *Subscription) getResult() error {
 	return s.result
 }
 
-func (s *Subscription) deliverCompleteFrames(g *group, data []byte, productionID uint64) {
+func (s *Subscription) deliverCompleteFrames(g *group, data []byte, template Frame) {
 	if len(g.partialFrame) == 0 {
 		g.partialFrame = data // It has no spare capacity, so an append copies it.
 	} else {
 		g.partialFrame = append(g.partialFrame, data...)
 	}
 	for len(g.partialFrame) > 0 && !s.isCancelled.Load() {
-		frame := Frame{PublicationID: s.track.key.publicationID, ProductionID: productionID, Group: g.sequence, Index: g.deliveredFrameCount}
+		frame := template
+		frame.Index = g.deliveredFrameCount
 		byteCount, err := v1.ParseFrame(g.partialFrame, &frame.Payload)
 		if err != nil {
 			return

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -35,8 +34,8 @@ type TrackWriter struct {
 	lastDownstreamNumber int64         // That of the track's latest subscription.
 	unconfirmedGroup     *group
 	unconfirmedCause     error
+	unreportedSession    *Session // That of the latest subscription, if it has no delivery report.
 	resend               resend
-	resendTime           time.Time
 }
 
 func (t *track) startProducerLocked(produce Producer) {

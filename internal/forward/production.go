@@ -19,6 +19,8 @@ type production struct {
 	requestedSequence uint64
 	// retainedEndSequence, if not 0, is the end of a production that the origin had finished before the request.
 	retainedEndSequence uint64
+	resentStartGroup    uint64 // See v1.ReportResentProduction.
+	resendTime          time.Time
 }
 
 // productionNumberBits are the low bits of a production's ID. The others identify the publisher.
@@ -53,15 +55,22 @@ func (t *track) applyProductionLocked(message v1.SubscribeDrop) {
 	switch p := &t.production; message.ErrorCode {
 	case v1.ReportRetainedProduction:
 		p.id, p.retainedEndSequence = message.LastGroup&v1.MaxPortableID, message.FirstGroup
+	case v1.ReportResentProduction:
+		p.id = message.LastGroup & v1.MaxPortableID
+		p.recordResend(min(message.FirstGroup, v1.MaxPortableID))
 	case v1.ReportProduction:
 		p.id, p.firstSequence, p.statementTime = message.LastGroup&v1.MaxPortableID, min(message.FirstGroup, v1.MaxPortableID), time.Now()
 	}
 }
 
-func (t *track) describeProductionLocked() v1.SubscribeDrop {
+func (d *downstream) describeProductionLocked() v1.SubscribeDrop {
+	t := d.track
 	if p := &t.production; t.isRetainedProductionLocked() {
 		endSequence := min(max(p.retainedEndSequence, t.cache.getEndSequence()), v1.MaxVarint)
 		return v1.SubscribeDrop{FirstGroup: endSequence, LastGroup: p.id, ErrorCode: v1.ReportRetainedProduction}
+	}
+	if d.delivery.isResent {
+		return v1.SubscribeDrop{FirstGroup: t.production.resentStartGroup, LastGroup: t.production.id, ErrorCode: v1.ReportResentProduction}
 	}
 	return v1.SubscribeDrop{FirstGroup: t.getEarlierProductionEndLocked(), LastGroup: t.production.id, ErrorCode: v1.ReportProduction}
 }
@@ -100,11 +109,12 @@ type Position struct {
 	// resumeGroup is startGroup, or the group before it if startGroup has not begun. A relay finds a completed production by it.
 	resumeGroup uint64
 	isInferred  bool // The relay has stated no start group.
+	isResent    bool // See Frame.IsResent.
 }
 
 // HasSameProduction reports whether both positions are known to be in one production.
 func (p Position) HasSameProduction(other Position) bool {
-	return p.productionID != 0 && p.productionID == other.productionID
+	return p.productionID != 0 && p.productionID == other.productionID || p.isResent && other.productionID == 0
 }
 
 // IsLaterProduction reports whether p is in another production of the publisher of earlier.
@@ -130,7 +140,7 @@ func (s *Subscription) recordStartLocked() {
 	if t := s.track; s.start.startGroup == 0 && t.lastFrames.acceptedSession != nil {
 		s.start = Position{
 			publicationID: t.key.publicationID, productionID: t.production.id,
-			startGroup: cmp.Or(t.cache.startGroup, t.cache.getResumeOption()), isInferred: t.cache.startGroup == 0,
+			startGroup: cmp.Or(t.cache.startGroup, t.cache.getResumeOption()), isInferred: t.cache.startGroup == 0, isResent: t.production.resentStartGroup != 0,
 		}
 	}
 }
@@ -179,7 +189,8 @@ func (s *Subscription) ContinueProduction(previous Position) bool {
 }
 
 func (p Position) precedesStartLocked(t *track, startGroup uint64) bool {
-	return p.productionID != 0 && p.productionID == t.production.id && 0 < p.startGroup && p.startGroup < startGroup
+	current := Position{productionID: t.production.id, isResent: t.production.resentStartGroup != 0}
+	return current.HasSameProduction(p) && 0 < p.startGroup && p.startGroup < startGroup
 }
 
 func (s *Subscription) requestMissedGroupsLocked() {

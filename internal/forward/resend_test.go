@@ -61,22 +61,62 @@ func resetUnreportedSubscription(t *testing.T, publisher *node) transport.Sessio
 	return relay
 }
 
+// moveAfterDrain returns the publisher's next relay, whose first viewer has had the resent groups.
+func moveAfterDrain(t *testing.T) (relay *node) {
+	publisher, relay := newPublisher(t, (&counterSource{}).produceFrames), newRelay(t)
+	draining := resetUnreportedSubscription(t, publisher)
+	advanceTime(frameInterval)
+	draining.Close(transport.CodeClosed, "")
+	buildRoute(publisher, relay)
+	getFirstNumber(t, relay)
+	return relay
+}
+
+// getFirstNumber returns the number of the frame at which a new viewer of relay starts.
+func getFirstNumber(t *testing.T, relay *node) uint64 {
+	recorder := startViewer(t, relay)
+	t.Cleanup(recorder.Close)
+	advanceTime(2 * frameInterval)
+	return recorder.getSortedNumbers()[0]
+}
+
 func TestResentGroupsReachAViewerThatSubscribesLater(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		relay, edge := moveAfterDrain(t), newRelay(t)
+		buildRoute(relay, edge)
+		for _, relay := range []*node{relay, edge, edge} {
+			require.LessOrEqual(t, getFirstNumber(t, relay), uint64(29), "frame 29 may have been in flight at the reset")
+		}
+		advanceTime(resendOfferDuration)
+		require.EqualValues(t, 70, getFirstNumber(t, edge), "the start of the newest group")
+	})
+}
+
+func TestResentGroupsReachALaterViewerBehindAnEarlierRelease(t *testing.T) {
 	var violation error
 	runInVirtualTime(t, func(t *testing.T) {
-		publisher, relay := newPublisher(t, (&counterSource{}).produceFrames), newRelay(t)
-		draining := resetUnreportedSubscription(t, publisher)
-		advanceTime(frameInterval)
-		draining.Close(transport.CodeClosed, "")
-		buildRoute(publisher, relay)
-		defer startViewer(t, relay).Close()
-		advanceTime(2 * frameInterval)
-		recorder := startViewer(t, relay)
-		defer recorder.Close()
-		advanceTime(2 * frameInterval)
-		if firstNumber := recorder.getSortedNumbers()[0]; firstNumber > 29 {
+		relay, edge := moveAfterDrain(t), newRelay(t)
+		connectEarlierRelease(relay, edge)
+		edge.routeThrough(relay, firstPublication)
+		getFirstNumber(t, edge)
+		if firstNumber := getFirstNumber(t, edge); firstNumber > 29 {
 			violation = fmt.Errorf("the viewer starts at frame %d, but frame 29 may have been in flight at the reset", firstNumber)
 		}
 	})
 	testsupport.ExpectFailure(t, violation)
+}
+
+func TestProductionThatMovesFromARelayWithoutReportsIsMarkedAsResent(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		publisher, relay := newPublisher(t, (&counterSource{}).produceFrames), newRelay(t)
+		_, previous := publisher.connectScriptedClient(SessionConfig{IsRelay: true}, transporttest.Options{})
+		go discardGroups(previous)
+		sendSubscribe(t, previous, 0, v1.Options{})
+		advanceTime(time.Second)
+		buildRoute(publisher, relay)
+		recorder := startViewer(t, relay)
+		defer recorder.Close()
+		advanceTime(time.Second)
+		require.True(t, recorder.getFrames()[0].IsResent)
+	})
 }

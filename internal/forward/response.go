@@ -33,7 +33,7 @@ func (d *downstream) answerRequestLocked() {
 	switch newest := t.cache.getNewestOption(); {
 	case t.writer != nil && newest == 0 && (d.isRelay || requested == 0):
 		d.queueOKLocked(t.writer.nextSequence + 1)
-	case d.isRelay && t.writer != nil && requested > 0: // The origin starts its subscribers there.
+	case d.isRelay && (t.writer != nil || d.delivery.isResent) && requested > 0: // That relay starts its subscribers there.
 		d.queueOKLocked(min(newest, requested))
 	case d.isRelay:
 		d.queueOKLocked(newest)
@@ -75,7 +75,7 @@ func (d *downstream) queueOKLocked(startGroup uint64) {
 	d.sentGroups.next = max(startGroup, 1) - 1
 	options.Ordered = d.delivery.isReported && (d.track.production.id != 0 || d.track.isRetainedProductionLocked())
 	if d.responses.data = v1.AppendSubscribeOK(d.responses.data, options); options.Ordered {
-		d.responses.data = v1.AppendSubscribeDrop(d.responses.data, d.track.describeProductionLocked())
+		d.responses.data = v1.AppendSubscribeDrop(d.responses.data, d.describeProductionLocked())
 	}
 	d.flushResponsesLocked()
 }

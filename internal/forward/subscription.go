@@ -16,6 +16,8 @@ type Frame struct {
 	Payload       []byte // Read-only. It stays valid after the handler returns.
 	// ProductionID identifies the call of a Producer, which outlives a publication if the publisher moves to another relay. It is 0 if unknown.
 	ProductionID uint64
+	// IsResent is set if the previous publication had this production too, but its relay did not state it.
+	IsResent bool
 }
 
 // Handler receives a track. Its functions are never called concurrently.

@@ -1,7 +1,6 @@
 package forward
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -154,7 +153,7 @@ func (t *track) addDownstreamLocked(d *downstream) {
 	}
 	if t.writer != nil {
 		t.writer.lastDownstreamNumber = d.number
-		d.options.StartGroup = cmp.Or(d.options.StartGroup, t.writer.takeResendLocked())
+		t.writer.prepareResendLocked(d)
 		t.writer.notifyProgress()
 	}
 	if t.isSourceReadyLocked() {
