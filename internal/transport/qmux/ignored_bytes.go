@@ -25,15 +25,19 @@ func (s *Session) recordStopSendingLocked(st *stream) {
 	if st != nil {
 		byteCount = st.sentBytes
 	}
-	s.ignored.maxByteCount += byteCount
+	s.ignored.maxByteCount = min(s.ignored.maxByteCount+byteCount, s.countUncreditedBytesLocked(s.sendLimit))
+}
+
+// countUncreditedBytesLocked returns the sent bytes that limit shows neither as consumed nor as refunded.
+func (s *Session) countUncreditedBytesLocked(limit uint64) uint64 {
+	return s.sentBytes - min(limit-s.remoteParameters.maxData, s.sentBytes)
 }
 
 // applyMaxDataLocked also lowers maxByteCount, since statedLimit shows how much the client has consumed.
 func (s *Session) applyMaxDataLocked(statedLimit uint64) {
 	limit := statedLimit + s.ignored.refundedByteCount
 	if limit > s.sendLimit {
-		accountedBytes := min(limit-s.remoteParameters.maxData, s.sentBytes)
-		s.ignored.maxByteCount = min(s.ignored.maxByteCount, s.sentBytes-accountedBytes)
+		s.ignored.maxByteCount = min(s.ignored.maxByteCount, s.countUncreditedBytesLocked(limit))
 		s.raiseSendLimitLocked(limit)
 	}
 }

@@ -113,6 +113,7 @@ func countBytesWithoutCredit(t *testing.T, subprotocol string) int64 {
 			require.NoError(t, group.SetWriteDeadline(deadline))
 			_, _ = group.Write(make([]byte, 100_000)) // The client cancels it, or the deadline passes.
 		}
+		synctest.Wait() // For the client's last STOP_SENDING.
 	})
 	require.GreaterOrEqual(t, byteCount.Load(), int64(clientWindowBytes))
 	return byteCount.Load()
