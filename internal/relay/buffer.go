@@ -23,9 +23,9 @@ var errMessageTooLarge = errors.New("message exceeds the read buffer")
 
 // readMessages passes the bytes of stream to handle, which returns how many it
 // has consumed, until either fails. It waits for input with a buffer of
-// idleBufferBytes, and uses a pooled one while more than that is readable.
-func readMessages(stream io.Reader, idleBufferBytes int, handle func(data []byte) (int, error)) error {
-	idleBuffer := make([]byte, idleBufferBytes)
+// idleClientBytes, and uses a pooled one while more than that is readable.
+func readMessages(stream io.Reader, handle func(data []byte) (int, error)) error {
+	idleBuffer := make([]byte, idleClientBytes)
 	var pooled *largeBuffer
 	buffer, length := idleBuffer, 0
 	for {

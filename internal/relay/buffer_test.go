@@ -33,7 +33,7 @@ func (r *burstReader) Read(buffer []byte) (int, error) {
 }
 
 func readFrames(stream io.Reader) (payloads [][]byte, err error) {
-	err = readMessages(stream, 256, func(data []byte) (consumedBytes int, err error) {
+	err = readMessages(stream, func(data []byte) (consumedBytes int, err error) {
 		for {
 			var payload []byte
 			byteCount, err := v1.ParseFrame(data[consumedBytes:], &payload)

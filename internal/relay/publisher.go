@@ -21,6 +21,7 @@ type announceReader struct {
 	client         *client
 	root           string          // The absolute prefix of the stream's request.
 	listingContext context.Context // Nil except on the stream of a listing, which only confirms broadcasts.
+	requestTime    time.Time       // Of the first announce stream. The client has written nothing before it.
 	message        v1.Announce
 	name           []byte // The absolute name of message.
 	batch          quota.Batch
@@ -32,12 +33,13 @@ type announceReader struct {
 // readAnnouncements returns when the stream or the session has ended, and with it the client's broadcasts.
 // It requests every name, whatever the grant, so that a refusal can be reported.
 func (c *client) readAnnouncements() {
+	requestTime := time.Now()
 	stream, err := c.requestAnnouncements(c.session.Context(), "")
 	if err != nil {
 		return
 	}
-	reader := announceReader{client: c, root: c.grant.Root}
-	err = readMessages(&backlogReader{stream: stream, evidence: &c.evidence}, idleClientBytes, reader.handleBytes)
+	reader := announceReader{client: c, root: c.grant.Root, requestTime: requestTime}
+	err = readMessages(&backlogReader{stream: stream, evidence: &c.evidence}, reader.handleBytes)
 	c.closePublisher()
 	if _, isTransportError := errors.AsType[*transport.Error](err); isTransportError || errors.Is(err, io.EOF) || isTimeout(err) || c.session.Context().Err() != nil {
 		transport.ResetStream(stream, reader.refusalCode)
@@ -145,7 +147,9 @@ func (a *announceReader) publishNameLocked() error {
 			a.refuseAnnouncementLocked(newLimitRefusal(*refusal))
 			break
 		}
-		c.openPublisherLocked()
+		if c.openPublisherLocked(a.requestTime); c.publisher.GetBroadcastCount() == 0 {
+			c.publisher.PrepareFirstStart(c.relay.clock.ConvertToElapsed(c.clientSession.GetPinger().GetMeasurement().InputLossTime))
+		}
 		var hopID uint64
 		if len(a.message.Hops) > 0 {
 			hopID = a.message.Hops[0]
@@ -186,10 +190,11 @@ func (c *client) unpublishNameLocked(name []byte) bool {
 	return true
 }
 
-func (c *client) openPublisherLocked() {
+func (c *client) openPublisherLocked(requestTime time.Time) {
 	if c.publisher == nil {
 		c.publisher = c.relay.node.Table.OpenPublisherSession(&c.endpoint, c.setRequestLocked)
 		c.publisher.IsOrdered = c.session.GetRemoteAddress().Network() == "tcp"
+		c.publisher.HandleDelivery(c.relay.clock.ConvertToElapsed(requestTime))
 		c.relay.publishingClients[c] = struct{}{}
 		// Only a publisher sends groups, so other sessions do without this goroutine.
 		go c.acceptReceiveStreams(c)

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"sync"
 
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/timing"
@@ -21,8 +22,7 @@ func (c *client) setRequestLocked(request routing.ClientRequest) {
 	ctx, cancel := context.WithCancel(c.session.Context())
 	c.cancelListing = cancel
 	if request == routing.RequestListing {
-		prefix, _ := v1.CutPrefix(c.publisher.GetListingPrefix(), c.grant.Root)
-		go c.readListing(ctx, prefix)
+		go c.requestListing(ctx, c.publisher.GetListingPrefixes())
 	} else {
 		go func() {
 			c.probeSending(ctx)
@@ -31,16 +31,39 @@ func (c *client) setRequestLocked(request routing.ClientRequest) {
 	}
 }
 
-// readListing requests the client's names under prefix on a second stream, and reads them until ctx is cancelled.
-func (c *client) readListing(ctx context.Context, prefix string) {
-	stream, err := c.requestAnnouncements(ctx, prefix)
-	if err != nil {
-		return
+// requestListing requests the client's names under each of prefixes on a further stream, and reads them until ctx is cancelled.
+func (c *client) requestListing(ctx context.Context, prefixes []string) {
+	for _, prefix := range prefixes {
+		prefix, _ = v1.CutPrefix(prefix, c.grant.Root)
+		stream, err := c.requestAnnouncements(ctx, prefix)
+		if err != nil {
+			return
+		}
+		cancelRequest := sync.OnceFunc(func() { cancelAnnounceRequest(stream) })
+		context.AfterFunc(ctx, cancelRequest)
+		reader := &announceReader{client: c, root: v1.JoinPath(c.grant.Root, prefix), listingContext: ctx}
+		if len(prefixes) == 1 {
+			go c.readListing(ctx, stream, reader)
+		} else {
+			go readListedName(stream, reader, cancelRequest)
+		}
 	}
-	context.AfterFunc(ctx, func() { cancelAnnounceRequest(stream) })
-	go c.probeSending(ctx)
-	reader := announceReader{client: c, root: v1.JoinPath(c.grant.Root, prefix), listingContext: ctx}
-	_ = readMessages(stream, idleClientBytes, reader.handleBytes) // A client may refuse a second request in any way.
+	c.probeSending(ctx)
+}
+
+// readListedName calls cancelRequest as soon as the requested name has arrived, since subscriptions need the client's stream credit too.
+func readListedName(stream transport.Stream, reader *announceReader, cancelRequest func()) {
+	_ = readMessages(stream, func(data []byte) (int, error) {
+		consumedBytes, err := reader.handleBytes(data)
+		if string(reader.name) == reader.root {
+			cancelRequest()
+		}
+		return consumedBytes, err
+	})
+}
+
+func (c *client) readListing(ctx context.Context, stream transport.Stream, reader *announceReader) {
+	_ = readMessages(stream, reader.handleBytes) // A client may refuse a second request in any way.
 	c.relay.lockAndAdvance()
 	defer c.relay.unlockAndRun()
 	if c.recordListingInputLocked(ctx) == nil {

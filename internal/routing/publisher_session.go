@@ -33,8 +33,6 @@ const (
 	maxUnknownListedNames = 1024
 )
 
-var listingSeed = maphash.MakeSeed()
-
 // PublisherSession is a Publisher whose publications get no evidence after an interruption until they are confirmed.
 type PublisherSession struct {
 	// IsOrdered is set for a transport such as TCP, on which the answer to a ping overtakes nothing.
@@ -54,7 +52,9 @@ type PublisherSession struct {
 	interruptedAt          timing.Time // The beginning of the outages that have set it.
 	// minUnconfirmedGate is the earliest gate for which no listing has been requested.
 	minUnconfirmedGate timing.Time
-	announcedAt        timing.Time // Of the latest ANNOUNCE outside a listing.
+	// forgottenGate is the latest gate that a queued start can have without a record in the table.
+	forgottenGate timing.Time
+	announcedAt   timing.Time // Of the latest ANNOUNCE outside a listing.
 	// answeredAt is the time of the latest HandlePingAnswer. See deferFirstAnswer for returnedAt.
 	answeredAt, returnedAt timing.Time
 }
@@ -71,27 +71,12 @@ type confirmation struct {
 	listingState
 }
 
-// listingState is the state of one RequestListing.
-type listingState struct {
-	requestedAt timing.Time
-	// firstListedAt is the time of its first message, and listedAt when it last made progress.
-	firstListedAt, listedAt timing.Time
-	// listedNames has the hashes of its active names. It is nil until its first message.
-	listedNames map[uint64]struct{}
-	// listedCount counts its messages, and announcedCount those of the announce stream since requestedAt.
-	listedCount, announcedCount int
-	hasUnlistedStart            bool
-}
-
-// isStale reports whether the listing has waited in its client for too long to be evidence for a start.
-func (l *listingState) isStale() bool { return l.firstListedAt-l.requestedAt >= timing.FreshAge }
-
 // OpenPublisherSession is OpenPublisher for a client on a network. Each call of setRequest cancels the previous request.
 func (t *Table) OpenPublisherSession(owner any, setRequest func(ClientRequest)) *PublisherSession {
 	return &PublisherSession{
 		confirmed: t.OpenPublisher(owner), guarded: t.OpenPublisher(owner), setRequest: setRequest,
 		inputAt: t.clock.Now, heardAt: timing.Never, deliveredAt: timing.Never, reportedDeliveryAt: timing.Never,
-		answeredAt: t.clock.Now, returnedAt: timing.Never,
+		answeredAt: t.clock.Now, returnedAt: timing.Never, forgottenGate: timing.Never,
 	}
 }
 
@@ -241,8 +226,8 @@ func (s *PublisherSession) recordInput() {
 	s.extendRetransmissionDeadline(gap)
 	s.inputAt = t.clock.Now
 	switch {
-	case s.GetBroadcastCount() == 0:
-		s.deliveredAt = max(s.deliveredAt, t.clock.PreviousTickAt)
+	case s.GetBroadcastCount() == 0: // The next start is evidence from up to the last tick, which must pass no gate.
+		s.minUnconfirmedGate = min(t.clock.TickedAt+1, t.clock.Now)
 	case gap >= timing.Lease || isConfirming && gap >= timing.PublisherTimeout+t.pingDelay:
 		s.startConfirmation(s.retransmissionDeadline)
 	case gap >= timing.FreshAge && !s.IsOrdered:
@@ -286,7 +271,7 @@ func (s *PublisherSession) startConfirmation(progressAt timing.Time) {
 func (s *PublisherSession) requestListing() {
 	c, now := s.confirmation, s.confirmed.table.clock.Now
 	c.minUnconfirmedCount, c.progressAt = c.unconfirmed.GetBroadcastCount(), max(c.progressAt, now)
-	c.listingState = listingState{requestedAt: now, firstListedAt: now, listedAt: now}
+	c.listingState = listingState{prefixes: s.selectListingPrefixes(), requestedAt: now, firstListedAt: now, listedAt: now}
 	s.setRequest(RequestListing)
 }
 

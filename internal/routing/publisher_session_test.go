@@ -255,7 +255,16 @@ func TestListingForAStandbyOmitsTheOtherNames(t *testing.T) {
 	s.addPrimary(names...).Unpublish(names[:2]...)
 	s.hasUndeliveredData = true
 	s.advanceTime(3*timing.Tick, true)
-	require.Equal(t, "a/b", s.GetListingPrefix())
+	require.Equal(t, []string{"a/b"}, s.GetListingPrefixes())
+}
+
+func TestFewStandbysOfALargeTableAreListedByName(t *testing.T) {
+	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 100)
+	s.publishNames(t, names)
+	s.addPrimary(names[:10]...).Unpublish(names[:10]...)
+	s.hasUndeliveredData = true
+	s.advanceTime(3*timing.Tick, true)
+	require.ElementsMatch(t, names[:10], s.GetListingPrefixes())
 }
 
 func TestPauseWithoutLossEndsNoName(t *testing.T) {

@@ -1,8 +1,6 @@
 package routing
 
 import (
-	"hash/maphash"
-
 	"github.com/relaymesh/relaymesh/internal/lease"
 	"github.com/relaymesh/relaymesh/internal/timing"
 )
@@ -16,22 +14,25 @@ func (s *PublisherSession) requiresStartConfirmation(name []byte) (gate timing.T
 	if s.deliveredAt >= s.minUnconfirmedGate {
 		return timing.Never, false
 	}
-	gate = s.confirmed.table.findAbsentNameGate(name)
+	gate = s.findAbsentNameGate(name)
 	if c := s.confirmation; c != nil && c.requestedAt >= gate && c.hasListedName(name) {
 		return gate, false
 	}
 	return gate, gate > s.deliveredAt && gate < s.minUnconfirmedGate
 }
 
-func (c *confirmation) hasListedName(name []byte) bool {
-	_, isListed := c.listedNames[maphash.Bytes(listingSeed, name)]
-	return isListed
+// PrepareFirstStart precedes a start while the session has no broadcast. It gets no pings then, so only a lost
+// packet, the latest at lossAt, shows that the start can have waited for longer than the table remembers a gate.
+func (s *PublisherSession) PrepareFirstStart(lossAt timing.Time) {
+	if s.IsOrdered || lossAt > s.deliveredAt {
+		s.forgottenGate = s.confirmed.table.clock.Now - timing.Retention
+	}
 }
 
 // findAbsentNameGate returns the gate that a new publication of name inherits, or timing.Never if name is announced.
-func (t *Table) findAbsentNameGate(name []byte) timing.Time {
-	gate := timing.Never
-	for sibling := range t.FindName(name).IterateSiblings() {
+func (s *PublisherSession) findAbsentNameGate(name []byte) timing.Time {
+	gate := s.forgottenGate
+	for sibling := range s.confirmed.table.FindName(name).IterateSiblings() {
 		if sibling.IsAnnounced() {
 			return timing.Never
 		}
@@ -56,5 +57,9 @@ func (s *PublisherSession) publishUnconfirmed(name []byte, hopID uint64, gate ti
 		c.unconfirmed.setState(lease.Silent)
 	}
 	c.hasUnlistedStart = true
-	return c.unconfirmed.addPublication(name, hopID, nil)
+	err := c.unconfirmed.addPublication(name, hopID, nil)
+	if err == nil {
+		c.unconfirmed.findPublication(name).RaiseGate(gate)
+	}
+	return err
 }

@@ -147,3 +147,21 @@ func TestOneDeliveryReportDuringABacklogConfirmsNoStart(t *testing.T) {
 		require.Equal(t, isAnnounced, slices.Contains(s.events, "+moved"), "reportCount %d", reportCount)
 	}
 }
+
+// The session has no broadcast when it starts and ends the names, during an outage in which their primary leaves too.
+func TestQueuedFirstStartsOfASessionDoNotReappear(t *testing.T) {
+	names := []string{"first", "second"}
+	for _, outageDuration := range []time.Duration{time.Second, 2 * timing.Retention} {
+		s := newInterruptedSession(t, 0)
+		s.Close()
+		s.addPrimary(names...).Unpublish(names...)
+		s.advanceTime(outageDuration, false)
+		s.PrepareFirstStart(s.mesh.Now)
+		s.publishNames(t, append(names, "ended"))
+		s.advanceTime(time.Second, true)
+		require.NotContains(t, s.events, "+first", "outageDuration %v", outageDuration)
+		require.NotContains(t, s.events, "+second", "outageDuration %v", outageDuration)
+		s.deliverEnd(t)
+		require.Contains(t, s.events, "+first", "outageDuration %v", outageDuration)
+	}
+}

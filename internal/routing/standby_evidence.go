@@ -2,11 +2,9 @@ package routing
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/timing"
-	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // Any relay can set a gate for a standby at any time, and would start it on an answer that has overtaken its end. A publication
@@ -144,7 +142,7 @@ func (s *PublisherSession) reviewPartialConfirmation() {
 	for _, p := range slices.Backward(c.unconfirmed.publications) {
 		if gate := p.findLatestGate(); gate <= s.deliveredAt || p.IsAnnounced() && now >= gate+maxAnnouncedWait {
 			c.unconfirmed.movePublication(p, s.confirmed)
-		} else if gate <= c.requestedAt {
+		} else if gate <= c.requestedAt && c.includesName(p.Name) {
 			isListingNeeded = true
 		}
 	}
@@ -157,21 +155,6 @@ func (s *PublisherSession) reviewPartialConfirmation() {
 	} else if !isListingNeeded || c.isStale() || c.hasUnlistedStart && now >= c.listedAt+timeout {
 		s.requestListing()
 	}
-}
-
-// GetListingPrefix returns the prefix of the names that the current RequestListing needs.
-func (s *PublisherSession) GetListingPrefix() string {
-	unconfirmed := s.confirmation.unconfirmed.publications
-	if !s.confirmation.isPartial || len(unconfirmed) == 0 {
-		return ""
-	}
-	prefix := unconfirmed[0].Name
-	for _, p := range unconfirmed {
-		for !v1.HasPrefix(p.Name, prefix) {
-			prefix = prefix[:max(strings.LastIndexByte(prefix, '/'), 0)]
-		}
-	}
-	return strings.Clone(prefix)
 }
 
 // moveWithEvidence is movePublication, except that an empty destination first gets the evidence of p.

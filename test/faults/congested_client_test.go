@@ -13,8 +13,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
 )
 
-func TestEndPassesTheFramesOfACongestedWebTransportPublisher(t *testing.T) {
-	t.Parallel()
+// startCongestedPublisher returns a publisher of "live/a" whose frames have exceeded its uplink for 4 s.
+func startCongestedPublisher(t *testing.T) (*client.Client, *eventRecorder) {
 	relay := startRelay(t, "a")
 	path := startPath(t, relay.clientAddress, netem.Properties{MbitPerSecond: 0.5})
 	publisher, viewer := dialClient(t, "https://"+path.address), dialClient(t, relay.clientAddress)
@@ -31,7 +31,24 @@ func TestEndPassesTheFramesOfACongestedWebTransportPublisher(t *testing.T) {
 	recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
 	go func() { _ = viewer.Subscribe(t.Context(), "live/a", "data", func(client.Frame) {}) }()
 	time.Sleep(4 * time.Second)
+	return publisher, recorder
+}
 
+func TestCongestedPublisherOfALargeTableRepublishesNamesInTime(t *testing.T) {
+	t.Parallel()
+	publisher, recorder := startCongestedPublisher(t)
+	names := generateNames("live", 1000)
+	require.NoError(t, publisher.Publish(nil, names...))
+	recorder.waitForCounts(t, eventCounts{startCount: 1001}, setupTimeout)
+	publisher.Unpublish(names[:10]...)
+	recorder.waitForCounts(t, eventCounts{startCount: 1001, endCount: 10}, maxEndDelay)
+	require.NoError(t, publisher.Publish(nil, names[:10]...))
+	recorder.waitForCounts(t, eventCounts{startCount: 1011, endCount: 10}, maxStartDelay)
+}
+
+func TestEndPassesTheFramesOfACongestedWebTransportPublisher(t *testing.T) {
+	t.Parallel()
+	publisher, recorder := startCongestedPublisher(t)
 	publisher.Unpublish("live/a")
 	recorder.waitForCounts(t, eventCounts{startCount: 1, endCount: 1}, maxEndDelay)
 }

@@ -1,0 +1,80 @@
+package routing
+
+import (
+	"hash/maphash"
+	"slices"
+	"strings"
+
+	"github.com/relaymesh/relaymesh/internal/timing"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+const (
+	// maxListingPrefixCount bounds the streams of one listing.
+	maxListingPrefixCount = 256
+	// listingStreamCost is the number of listed names that cost as much as a further stream.
+	listingStreamCost = 4
+)
+
+var listingSeed = maphash.MakeSeed()
+
+// listingState is the state of one RequestListing.
+type listingState struct {
+	prefixes    []string // One common prefix, or several names in ascending order.
+	requestedAt timing.Time
+	// firstListedAt is the time of its first message, and listedAt when it last made progress.
+	firstListedAt, listedAt timing.Time
+	// listedNames has the hashes of its active names. It is nil until its first message.
+	listedNames map[uint64]struct{}
+	// listedCount counts its messages, and announcedCount those of the announce stream since requestedAt.
+	listedCount, announcedCount int
+	hasUnlistedStart            bool
+}
+
+// isStale reports whether the listing has waited in its client for too long to be evidence for a start.
+func (l *listingState) isStale() bool { return l.firstListedAt-l.requestedAt >= timing.FreshAge }
+
+func (l *listingState) includesName(name string) bool {
+	_, isPrefix := slices.BinarySearch(l.prefixes, name)
+	return isPrefix || v1.HasPrefix(name, l.prefixes[0])
+}
+
+func (l *listingState) hasListedName(name []byte) bool {
+	_, isListed := l.listedNames[maphash.Bytes(listingSeed, name)]
+	return isListed
+}
+
+// GetListingPrefixes returns a prefix for each announce request of the current RequestListing. If there are several, each is a whole name.
+func (s *PublisherSession) GetListingPrefixes() []string { return s.confirmation.prefixes }
+
+// selectListingPrefixes omits the confirmed names where it can, because a listing takes its bandwidth from the client's frames.
+func (s *PublisherSession) selectListingPrefixes() []string {
+	unconfirmed := s.confirmation.unconfirmed.publications
+	if !s.confirmation.isPartial || len(unconfirmed) == 0 {
+		return []string{""}
+	}
+	prefix := unconfirmed[0].Name
+	for _, p := range unconfirmed {
+		for !v1.HasPrefix(p.Name, prefix) {
+			prefix = prefix[:max(strings.LastIndexByte(prefix, '/'), 0)]
+		}
+	}
+	if len(unconfirmed) > maxListingPrefixCount || s.confirmed.countNames(prefix)+s.guarded.countNames(prefix) < listingStreamCost*len(unconfirmed) {
+		return []string{strings.Clone(prefix)}
+	}
+	var names []string
+	for _, p := range unconfirmed {
+		names = append(names, strings.Clone(p.Name))
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (p *Publisher) countNames(prefix string) (nameCount int) {
+	for _, publication := range p.publications {
+		if v1.HasPrefix(publication.Name, prefix) {
+			nameCount++
+		}
+	}
+	return nameCount
+}
