@@ -36,15 +36,20 @@ type claimGroup struct {
 	appliedAt timing.Time
 }
 
-func (l *Link) getGroupLocked(hops chain.Chain) *claimGroup {
+func encodeKey(hops []uint64) string {
 	var key []byte
 	for _, hop := range hops {
 		key = v1.AppendVarint(key, hop)
 	}
-	g := l.groups[string(key)]
+	return string(key)
+}
+
+func (l *Link) getGroupLocked(hops chain.Chain) *claimGroup {
+	key := encodeKey(hops)
+	g := l.groups[key]
 	if g == nil {
 		g = &claimGroup{hops: hops, members: map[*verifier]evidence{}, applied: evidence{provenAt: timing.Never, heardAt: timing.Never}}
-		l.groups[string(key)] = g
+		l.groups[key] = g
 	}
 	return g
 }

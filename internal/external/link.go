@@ -59,6 +59,8 @@ type Config struct {
 	// StreamLimit is the number of concurrent bidirectional streams that the external relay grants.
 	StreamLimit int
 	RoundTrip   time.Duration
+	// IdleTimeout is that of the session, or 0 for none. The external relay applies it to its publishers too.
+	IdleTimeout time.Duration
 	// Locker guards Table and the Link. Its Lock method sets the table's time.
 	Locker sync.Locker
 	// Owner is returned by announce.Announcer.Resolve for routes through the link.
@@ -99,6 +101,8 @@ type Link struct {
 	followerCount   int // Of the verifiers that follow a proof track.
 	hintQueryCount  int // Of the broadcasts with isQueryPending.
 	responderClocks map[responderClockKey]*responderClock
+	publisherProbes map[string]*publisherProbe // By encoded publisher and chain.
+	hasLongPath     bool                       // The result of routing.Table.HasLongPath at the last sweep.
 	statistics      Statistics
 }
 
@@ -151,6 +155,8 @@ func NewLinkLocked(config Config) *Link {
 		dueExports:         map[*broadcast]struct{}{},
 		responders:         map[*responder]struct{}{},
 		groups:             map[string]*claimGroup{},
+		publisherProbes:    map[string]*publisherProbe{},
+		hasLongPath:        config.Table.HasLongPath(),
 		responderClocks:    map[responderClockKey]*responderClock{},
 	}
 	l.mediaStreams.setLimit(l.computeMediaLimitLocked())
@@ -283,6 +289,7 @@ func (l *Link) refreshDirtyNamesLocked() {
 // refreshAllLocked reports whether MaxVerifiedBroadcasts leaves a needed hint unverified.
 func (l *Link) refreshAllLocked() (isLimited bool) {
 	l.expireResponderClocksLocked()
+	l.hasLongPath = l.Table.HasLongPath()
 	for _, b := range l.broadcasts {
 		l.refreshBroadcastLocked(b)
 		l.queryHintIfDueLocked(b)

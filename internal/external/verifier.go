@@ -82,6 +82,9 @@ func (l *Link) refreshVerifierLocked(b *broadcast) {
 		b.verifier.ctx, b.verifier.cancel = context.WithCancel(l.ctx)
 		l.verifierCount++
 		go b.verifier.maintainClaim(b.hint)
+		if !b.hint.isFromMesh() {
+			l.probePublisherLocked(b.name, b.hint)
+		}
 	}
 }
 
@@ -156,17 +159,26 @@ func (v *verifier) handleConfirmationLocked(route announcement, sentAt timing.Ti
 		return false
 	}
 	v.confirmedAt = sentAt
-	return v.handleEvidenceLocked(route.relays, evidence{provenAt: sentAt, heardAt: sentAt + v.link.getQueryIntervalLocked() - foreignLeaseAge})
+	heardAt, isSilent := v.link.getForeignHeardAtLocked(v.broadcast.name, route, sentAt)
+	if isSilent {
+		v.withdrawClaimLocked()
+		return false
+	}
+	return v.handleEvidenceLocked(route.relays, evidence{provenAt: sentAt, heardAt: heardAt})
 }
 
 func (l *Link) getQueryIntervalLocked() time.Duration {
 	return min(max(time.Duration(l.verifierCount)*queryIntervalPerBroadcast, minQueryInterval), maxQueryInterval)
 }
 
+func (l *Link) allocateSubscribeID() uint64 {
+	return firstProofSubscribeID + l.proofReceivers.count.Add(1)
+}
+
 // openProofTrack returns the first group of a new proof track. Both end when ctx is done.
 func (v *verifier) openProofTrack(ctx context.Context) (transport.ReceiveStream, error) {
 	l := v.link
-	id, groups := firstProofSubscribeID+l.proofReceivers.count.Add(1), make(chan transport.ReceiveStream, 1)
+	id, groups := l.allocateSubscribeID(), make(chan transport.ReceiveStream, 1)
 	l.proofReceivers.byID.Store(id, proofReceiver{ctx, groups})
 	defer l.proofReceivers.byID.Delete(id)
 	stream, err := l.openRequest(ctx, v1.AppendSubscribe([]byte{v1.StreamSubscribe}, v1.Subscribe{

@@ -115,7 +115,7 @@ func (p *externalPeer) installLink(request v1.AnnounceRequest) (*external.Link, 
 	link := external.NewLinkLocked(external.Config{
 		Cost: cost, IsBackup: isBackup, StreamLimit: int(min(statistics.StreamLimit, math.MaxInt32)), RoundTrip: statistics.MinRoundTrip,
 		Session: p.peerSession, PeerID: id, Table: r.node.Table, Announcer: r.node.Announcer, Locker: coreLocker{r}, Owner: &p.endpoint,
-		MaxAnnouncements: r.limits.MaxBroadcasts, StallTimeout: r.stallTimeout,
+		IdleTimeout: statistics.IdleTimeout, MaxAnnouncements: r.limits.MaxBroadcasts, StallTimeout: r.stallTimeout,
 		OnVerificationLimit: func() {
 			r.logLimited("ignoring broadcasts of an external relay beyond the limit", "peer", p.peerName, "limit", external.MaxVerifiedBroadcasts)
 		},

@@ -35,8 +35,9 @@ type mockRoute struct {
 	label string // The payload of the track "video". Other tracks are idle, and "absent" is refused.
 	// subscribeDelay is the time that a SUBSCRIBE takes to the responder.
 	subscribeDelay time.Duration
+	refusesProbes  bool // As moq-relay 0.14 does.
 	// The fields below also apply to the open subscriptions.
-	isStalled, hasFailed, hasEnded bool
+	isStalled, hasFailed, hasEnded, hasVanished bool
 }
 
 // mockExternal behaves like moq-relay 0.17: it announces no change of a route, and a subscription stays on the route that it began with.
@@ -148,8 +149,9 @@ func (m *mockExternal) answerQuery(stream *quic.Stream, name string) {
 
 // serveSubscription returns the code with which to reset stream.
 func (m *mockExternal) serveSubscription(stream *quic.Stream, request v1.Subscribe) quic.StreamErrorCode {
-	route, isProofTrack := m.getRoute(request.Broadcast), strings.HasPrefix(request.Track, v1.ReservedPrefix)
-	if route == nil || request.Track == "absent" || isProofTrack && !slices.Contains(route.hops, meshMarker) {
+	name, isProbe := strings.CutSuffix(request.Broadcast, "/"+v1.ReservedPrefix)
+	route, isProofTrack := m.getRoute(name), strings.HasPrefix(request.Track, v1.ReservedPrefix)
+	if route == nil || request.Track == "absent" || isProbe && route.refusesProbes || isProofTrack && !slices.Contains(route.hops, meshMarker) {
 		return mockCodeNotFound
 	}
 	ctx, cancel := context.WithCancel(m.t.Context())
@@ -159,6 +161,13 @@ func (m *mockExternal) serveSubscription(stream *quic.Stream, request v1.Subscri
 		cancel()
 	}()
 	_, _ = stream.Write(v1.AppendSubscribeOK(nil, v1.Options{}))
+	if isProbe { // A route covers the names below it, which the publisher refuses.
+		if m.copyRoute(route).hasVanished {
+			<-ctx.Done()
+		}
+		wait.Sleep(ctx, 5*time.Millisecond)
+		return mockCodeInternal
+	}
 	if isProofTrack {
 		m.writeProofTrack(ctx, request.ID, route)
 		return mockCodeCancelled

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -191,34 +192,68 @@ func TestRouteThatBecomesShorterWithoutAnAnnouncementIsVerified(t *testing.T) {
 }
 
 // publishOverLongPath returns the relays of a path with a round trip of 1.89 s, and an observer at its end.
-func publishOverLongPath(t *testing.T) ([]*testRelay, *observer) {
+func publishOverLongPath(t *testing.T, route *mockRoute) ([]*testRelay, *observer) {
 	relays := []*testRelay{startRelayWithExternalPeer(t), startRelay(t, "b"), startRelay(t, "c"), startRelay(t, "z")}
 	for _, r := range relays {
 		r.socket.applyChange(func() { r.socket.delay = 270 * time.Millisecond })
 	}
 	linkPath(t, relays...)
 	external, observer := linkMockExternal(t, relays[0], 0), relays[3].observeAll()
-	external.setRoute("x", newForeignRoute(""))
+	external.setRoute("x", route)
 	return relays, observer
 }
 
 func TestForeignNameStartsAtTheEndOfALongPath(t *testing.T) {
 	t.Parallel()
-	_, observer := publishOverLongPath(t)
+	_, observer := publishOverLongPath(t, newForeignRoute(""))
 	observer.waitForEvents("x", active)
 }
 
-func TestForeignNameOutlastsAShortCutOfALongPath(t *testing.T) {
-	t.Parallel()
-	relays, observer := publishOverLongPath(t)
+// cutLongPath returns an error if a short cut of the path restarts the name.
+func cutLongPath(t *testing.T, route *mockRoute) error {
+	relays, observer := publishOverLongPath(t, route)
 	observer.waitForEvents("x", active)
 	relays[0].setCut(relays[1], true)
 	time.Sleep(600 * time.Millisecond)
 	relays[0].setCut(relays[1], false)
 	time.Sleep(timing.Lease)
-	var violation error
 	if events := observer.getEvents("x"); len(events) > 1 {
-		violation = fmt.Errorf("events of x are %v after a cut of 0.6 s", events)
+		return fmt.Errorf("events of x are %v after a cut of 0.6 s", events)
 	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	return nil
+}
+
+func TestForeignNameOutlastsAShortCutOfALongPath(t *testing.T) {
+	t.Parallel()
+	assert.NoError(t, cutLongPath(t, newForeignRoute("")))
+}
+
+func TestUnprobedForeignNameOutlastsAShortCutOfALongPath(t *testing.T) {
+	t.Parallel()
+	testsupport.ExpectIntermittentFailure(t, cutLongPath(t, &mockRoute{hops: []uint64{9, externalID}, refusesProbes: true}))
+}
+
+func TestVanishedPublisherEndsAtAnExternalRelayThatRefusesProbes(t *testing.T) {
+	t.Parallel()
+	f := newExternalFixture(t, &mockRoute{hops: []uint64{9, externalID}, refusesProbes: true, hasVanished: true})
+	time.Sleep(5 * time.Second)
+	var violation error
+	if len(f.observer.getEvents("x")) == 1 {
+		violation = errors.New("x is announced 5 s after its publisher has vanished")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+func TestOnlyTheNamesOfAVanishedForeignPublisherEnd(t *testing.T) {
+	t.Parallel()
+	route := newForeignRoute("")
+	f := newExternalFixture(t, route)
+	f.external.setRoute("y", route)
+	f.external.setRoute("other", &mockRoute{hops: []uint64{10, externalID}})
+	f.observer.waitForActiveCount(3)
+	f.external.applyChange(func() { route.hasVanished = true })
+	startTime := time.Now()
+	f.observer.waitForActiveCount(1)
+	assert.Less(t, time.Since(startTime), 5*time.Second)
+	assert.Equal(t, []string{active}, f.observer.getEvents("other"))
 }

@@ -52,6 +52,20 @@ func linkExternal(t *testing.T, target *testRelay) *scriptedExternal {
 	return e
 }
 
+// acceptQuery returns the relay's next announce stream, and refuses the probes before it.
+func (e *scriptedExternal) acceptQuery() (scriptedStream, v1.AnnounceRequest) {
+	for {
+		stream, err := e.session.AcceptStream(e.t.Context())
+		require.NoError(e.t, err)
+		if streamType, _ := v1.ReadVarint(stream); streamType == v1.StreamAnnounce {
+			request, err := v1.ReadMessage(stream, v1.ParseAnnounceRequest)
+			require.NoError(e.t, err)
+			return scriptedStream{stream, e.t}, request
+		}
+		transport.ResetStream(stream, transport.CodeNotFound)
+	}
+}
+
 // announceAndAnswer announces x, and returns a function that adds a frame of varints to the relay's proof track.
 func (e *scriptedExternal) announceAndAnswer() (writeFrame func(values ...uint64)) {
 	e.output.writeActive("x", externalPublication, meshMarker, responderID, externalID)
@@ -119,7 +133,7 @@ func TestForeignBroadcastIsShownWhileTheExternalRelayConfirmsIt(t *testing.T) {
 	observer, e := r.observeAll(), linkExternal(t, r)
 	e.output.writeActive(".relaymesh", 9, externalID)
 	e.output.writeActive("x", 9, externalID)
-	query, request := acceptAnnounceRequest(t, e.session)
+	query, request := e.acceptQuery()
 	assert.Equal(t, v1.AnnounceRequest{Prefix: "x", ExcludeHop: identity.DeriveRelayID("a")}, request)
 	assert.Equal(t, admin.RouteUnknown, r.getRoute("x").State)
 	query.writeActive("", 9, externalID)

@@ -25,7 +25,7 @@ func (e *scriptedExternal) publishForeign(name string, hops ...uint64) {
 
 func (e *scriptedExternal) confirmForeign(name string, hops ...uint64) {
 	for deadline := time.Now().Add(2 * time.Second); time.Now().Before(deadline); {
-		query, request := acceptAnnounceRequest(e.t, e.session)
+		query, request := e.acceptQuery()
 		require.Equal(e.t, name, request.Prefix)
 		query.writeActive(strings.Repeat("x", v1.MaxNameBytes+1), hops...)
 		query.writeActive(strings.Repeat("x", v1.MaxMessageBytes), hops...)

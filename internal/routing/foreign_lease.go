@@ -25,6 +25,16 @@ func (p *Publication) HasSteadyForeignLease() bool {
 	return r != nil && r.hasSteadyForeignLease()
 }
 
+// HasLongPath reports whether the path from some origin takes at least timing.LongPathDelay. It visits each origin.
+func (t *Table) HasLongPath() bool {
+	for _, o := range t.origins {
+		if o.parent != nil && o.getDelay() >= timing.LongPathDelay {
+			return true
+		}
+	}
+	return false
+}
+
 // Each time that a foreign publisher starts a name again, that generation gets a publication
 // ID that is higher by a multiple of v1.GenerationStride, so subscribers see a restart.
 const maxGeneration = 1 << 20

@@ -7,8 +7,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,7 +21,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/clientcli"
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
-	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 func (m *mesh) dialClient(relayName string) *client.Client {
@@ -115,31 +112,4 @@ func TestErrorOfAProducerFailsItsSubscription(t *testing.T) {
 		require.NoError(t, ctx.Err())
 		require.EqualValues(t, 1, productionCount.Load())
 	})
-}
-
-// A subscription is the only request that moq-relay forwards, and it cannot replace the idle timeout as evidence of a publisher.
-func TestSubscriptionToAVanishedPublisherLooksLikeOneToAnIdleTrack(t *testing.T) {
-	t.Parallel()
-	m := startMesh(t, meshOptions{usesDefaultTimeouts: true}, "O-a")
-	observers := m.startObservers("O")
-	session, publisherLink := m.dialTransport("O"), m.insertClientLink("O")
-	startTime := time.Now()
-	require.NoError(t, m.openPublisher("O").Publish(func(ctx context.Context, _ *forward.TrackWriter) error {
-		<-ctx.Done()
-		return nil
-	}, "x"))
-	observers.requireEvent(1, startTime, startLimit, "x")
-	readResponses := func(id uint64, trackName string) []byte {
-		stream, err := session.OpenStream(t.Context())
-		require.NoError(t, err)
-		_, err = stream.Write(v1.AppendSubscribe([]byte{v1.StreamSubscribe}, v1.Subscribe{ID: id, Broadcast: "x", Track: trackName}))
-		require.NoError(t, errors.Join(err, stream.SetReadDeadline(time.Now().Add(endLimit))))
-		responses, err := io.ReadAll(stream)
-		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-		return responses
-	}
-	liveResponses := readResponses(0, "first")
-	publisherLink.isCut.Store(true)
-	require.NotEmpty(t, liveResponses)
-	require.Equal(t, liveResponses, readResponses(1, "second"))
 }

@@ -6,8 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -16,29 +14,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
-
-// insertClientLink returns the link through which later clients reach the relay.
-func (m *mesh) insertClientLink(relayName string) *link {
-	r, l := m.relays[relayName], startLink(m.t, lan)
-	l.acceptorAddress.Store(net.UDPAddrFromAddrPort(netip.MustParseAddrPort(r.clientAddress)))
-	r.clientAddress = l.getAddress()
-	return l
-}
-
-func TestVanishedForeignPublisherEndsWithDefaultTimeouts(t *testing.T) {
-	t.Parallel()
-	m := startMesh(t, meshOptions{usesDefaultTimeouts: true}, "O-a")
-	observers, publisherLink := m.startObservers("a"), m.insertClientLink("O")
-	observers.requireEvent(1, m.openPublisher("O").publishNames("x"), startLimit, "x")
-
-	publisherLink.isCut.Store(true)
-	time.Sleep(endLimit)
-	var violation error
-	if len(observers.list[0].getEventTimes("x")) == 1 {
-		violation = errors.New("x is announced 5 s after its publisher has vanished")
-	}
-	testsupport.ExpectFailure(t, violation)
-}
 
 // Its publisher, unlike the Go package, keeps no frames after its relay has unsubscribed.
 func TestFailoverBesideAForeignOriginLosesNoGroup(t *testing.T) {
