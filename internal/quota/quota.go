@@ -89,7 +89,7 @@ func NewLedger(settings config.Limits) *Ledger {
 func (l *Ledger) setLimit(scope scope, resource Resource, reason Reason, factors ...int) {
 	maximum := multiplyFactors(factors...)
 	description := fmt.Sprintf("the limit is %d %s per %s (%s)", maximum, resourceUnits[resource], scopeNames[scope], reason)
-	l.limits[scope][resource] = limit{int64(maximum), &Refusal{reason, description}}
+	l.limits[scope][resource] = limit{int64(maximum), &Refusal{reason, description, scope == scopeCredential}}
 	l.addReasons(reason)
 }
 
@@ -166,6 +166,11 @@ func (s *Session) CountCredentialSessions() int {
 	s.ledger.mutex.Lock()
 	defer s.ledger.mutex.Unlock()
 	return int(s.accounts[scopeCredential].amounts[resourceSessions])
+}
+
+// HasSameCredential reports whether both sessions share an account.
+func (s *Session) HasSameCredential(other *Session) bool {
+	return s.accounts[scopeCredential] == other.accounts[scopeCredential]
 }
 
 // GetAmount returns how much of resource the session holds.

@@ -29,8 +29,9 @@ var refusalOutsideGetPrefixes = quota.Refusal{Reason: quota.ReasonUnauthorized, 
 // client is one session with a publisher or subscriber.
 type client struct {
 	endpoint
-	clientSession transport.ClientSession
-	grant         auth.Grant
+	clientSession   transport.ClientSession
+	listenerSession *clientlisten.Session
+	grant           auth.Grant
 
 	quota            *quota.Session
 	watchLimiter     *rate.Limiter
@@ -69,6 +70,7 @@ func (r *Relay) serveClient(session *clientlisten.Session, grant auth.Grant) {
 			requestTurns:   r.admission.requestTurns,
 		},
 		clientSession:    session,
+		listenerSession:  session,
 		grant:            grant,
 		quota:            session.Quota,
 		tablePacer:       tablePacer{largeWriteCount: &session.LargeWriteCount},
@@ -100,7 +102,7 @@ func (c *client) handleSubscribe(stream transport.Stream, request v1.Subscribe) 
 		transport.ResetStream(stream, transport.CodeNotFound)
 	default:
 		wait.Sleep(c.session.Context(), c.subscribeLimiter.Reserve().Delay())
-		if refusal := c.quota.Acquire(quota.Subscriptions, 1); refusal != nil {
+		if refusal := c.listenerSession.Acquire(quota.Subscriptions, 1); refusal != nil {
 			c.refuseRequest(stream, *refusal)
 			return
 		}

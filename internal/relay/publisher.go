@@ -16,6 +16,9 @@ import (
 
 const idleClientBytes = 256
 
+// errPredecessorCheckDue ends a batch before a start that a dead session of the same credential may be blocking.
+var errPredecessorCheckDue = errors.New("the credential's earlier sessions must be checked")
+
 // announceReader publishes what a client announces within its grant.
 type announceReader struct {
 	client         *client
@@ -28,6 +31,8 @@ type announceReader struct {
 	unsentRefusals chan v1.Refusal // Nil until the first refusal.
 	// refusalCode is that of the latest refusal, or 0. The stream is reset with it, which tells a client that has sent FIN to wait for a REFUSAL.
 	refusalCode transport.ErrorCode
+
+	hasCheckedPredecessors bool
 }
 
 // readAnnouncements returns when the stream or the session has ended, and with it the client's broadcasts.
@@ -63,23 +68,31 @@ func (a *announceReader) handleBytes(data []byte) (consumedBytes int, err error)
 	for {
 		byteCount, err := a.handleBatch(data[consumedBytes:])
 		consumedBytes += byteCount
+		isCheckDue := errors.Is(err, errPredecessorCheckDue)
+		if isCheckDue {
+			a.hasCheckedPredecessors, err = true, a.client.delayInput(a.client.listenerSession.CloseDeadPredecessors)
+		}
 		if err == nil {
 			err = a.client.waitForRate(a.batch.ReserveRate())
 		}
-		if err != nil || !a.batch.IsFull() {
+		if err != nil || !isCheckDue && !a.batch.IsFull() {
 			return consumedBytes, err
 		}
 	}
 }
 
-// waitForRate waits for delay. Input that has waited is no evidence
-// that the client is still alive, so a ping must confirm it.
 func (c *client) waitForRate(delay time.Duration) error {
 	if delay == 0 {
 		return nil
 	}
+	return c.delayInput(func() { wait.Sleep(c.session.Context(), delay) })
+}
+
+// delayInput calls waitForLimit. Input that has waited is no evidence
+// that the client is still alive, so a ping must confirm it.
+func (c *client) delayInput(waitForLimit func()) error {
 	c.evidence.hasBacklog.Store(false) // The limit delays starts, and must not end the live broadcasts.
-	wait.Sleep(c.session.Context(), delay)
+	waitForLimit()
 	_, err := c.clientSession.Ping(c.session.Context())
 	return err
 }
@@ -114,7 +127,8 @@ func (a *announceReader) handleBatch(data []byte) (consumedBytes int, err error)
 			c.activeCount++
 			a.batch.MessageCount++
 			if err := a.publishNameLocked(); err != nil {
-				return consumedBytes, err
+				c.activeCount--
+				return consumedBytes - byteCount, err
 			}
 		case !c.unpublishNameLocked(a.name): // The hop list is ignored: a client ends only its own broadcasts.
 			a.batch.MessageCount++
@@ -144,6 +158,9 @@ func (a *announceReader) publishNameLocked() error {
 		a.refuseAnnouncementLocked(newInvalidNameRefusal(nameErr))
 	default:
 		if refusal := a.acquireBroadcastLocked(); refusal != nil {
+			if refusal.IsCredentialLimit && !a.hasCheckedPredecessors {
+				return errPredecessorCheckDue
+			}
 			a.refuseAnnouncementLocked(newLimitRefusal(*refusal))
 			break
 		}

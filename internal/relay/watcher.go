@@ -59,7 +59,7 @@ func (c *client) serveAnnouncements(stream transport.Stream, request v1.Announce
 		return
 	}
 	prefixCount := max(len(prefixes), 1)
-	if refusal := c.quota.Acquire(quota.WatchedPrefixes, prefixCount); refusal != nil {
+	if refusal := c.listenerSession.Acquire(quota.WatchedPrefixes, prefixCount); refusal != nil {
 		c.refuseRequest(stream, *refusal)
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,8 +26,11 @@ type Session struct {
 	PendingHeaders, PendingGroups chan struct{}
 	// LargeWriteCount is the number of large outputs of announcements that are being written.
 	LargeWriteCount atomic.Int32
+	// CloseDeadPredecessors closes the earlier sessions of the credential that have fallen silent. Later calls only wait for the first.
+	CloseDeadPredecessors func()
 
 	startTime   time.Time
+	host        string // See identifyHost.
 	memoryGuard *memoryguard.Guard
 }
 
@@ -84,6 +88,8 @@ func isLimitError(err error) bool {
 func (l *Listener) deliverSession(session *Session, grant auth.Grant) {
 	session.PendingHeaders, session.memoryGuard = make(chan struct{}, maxPendingHeaders), l.memoryGuard
 	session.PendingGroups = make(chan struct{}, maxPendingHeaders)
+	session.host = identifyHost(session.GetRemoteAddress().String())
+	session.CloseDeadPredecessors = sync.OnceFunc(func() { l.closeDeadPredecessors(session) })
 	l.mutex.Lock()
 	l.sessions[session], session.startTime = struct{}{}, time.Now()
 	l.mutex.Unlock()

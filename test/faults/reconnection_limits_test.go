@@ -1,0 +1,57 @@
+//go:build linux
+
+package faults_test
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/lab/netem"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+)
+
+func TestDeadSessionTakesNoShareOfItsCredentialFromTheNext(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	runCommand := func(arguments ...string) string {
+		command := exec.Command(binaryPath, arguments...)
+		command.Dir = directory
+		return strings.TrimSpace(testsupport.RunCommand(t, command, 0))
+	}
+	runCommand("token", "key")
+	query := "/?jwt=" + runCommand("token", "issue", "--get", "", "--put", "")
+	otherQuery := "/?jwt=" + runCommand("token", "issue", "--get", "live", "--put", "live")
+	// Each function makes tenant use its whole limit, and returns when that has had its effect.
+	for limit, useLimit := range map[string]func(t *testing.T, tenant, other *client.Client, name string){
+		"max-session-broadcasts": func(t *testing.T, tenant, other *client.Client, name string) {
+			require.NoError(t, tenant.Publish(nil, name))
+			recordWatch(t, other, name).waitForCounts(t, eventCounts{1, 0}, 10*time.Second)
+		},
+		"max-credential-watched-prefixes": func(t *testing.T, tenant, other *client.Client, name string) {
+			require.NoError(t, other.Publish(nil, name))
+			recordWatch(t, tenant, name).waitForCounts(t, eventCounts{1, 0}, 10*time.Second)
+		},
+		"max-credential-subscriptions": func(t *testing.T, tenant, other *client.Client, name string) {
+			require.NoError(t, other.Publish(newPeriodicProducer([]byte("frame")), name))
+			var hasFrame atomic.Bool
+			go func() { _ = tenant.Subscribe(t.Context(), name, "data", func(client.Frame) { hasFrame.Store(true) }) }()
+			require.Eventually(t, hasFrame.Load, 10*time.Second, pollInterval)
+		},
+	} {
+		t.Run(limit, func(t *testing.T) {
+			t.Parallel()
+			relay := startRelay(t, "a", "--token-key", filepath.Join(directory, "token.pub.jwk"), "--credential-publish-factor", "1", "--"+limit, "1")
+			other, path := dialClient(t, "https://"+relay.clientAddress+otherQuery), startPath(t, relay.clientAddress, netem.Properties{})
+			useLimit(t, dialClient(t, "https://"+path.address+query), other, "live/first")
+			path.setProperties(netem.Properties{Loss: 1})
+			useLimit(t, dialClient(t, "https://"+relay.clientAddress+query), other, "live/second")
+		})
+	}
+}
