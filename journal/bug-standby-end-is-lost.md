@@ -8,4 +8,4 @@
 - **Test:** `TestStandbysWhoseEndsAreLostDoNotStart`, `TestAnswerShowsDeliveryOnlyWithoutALossOrAQueue`, and `internal/routing/publisher_session_test.go`. Seven settings had 60 reappearances in 2,592 trials before the fix, and none after it. With Chromium over WebTransport, 33 of 80 on a congested uplink and 3 of 80 on a lossy one became none.
 - **Cost:** With loss or congestion, the median start of a standby took up to 0.3 s longer, and 0.6 s with Chromium.
 - **Limit:** The origin sees no gate of a relay that alone has lost the primary. Under continuous loss, such a relay has only the 0.5 s.
-- **Still open:** A listing has no end marker, so after 1 s without one the relay takes the client for one that serves none. An end that is about 2 s late can thus still follow a start. In later runs of those settings, 2 of about 10,000 trials had a reappearance, both in one session, for 80 ms. That is the likely cause; it was not traced.
+- **The remainder,** 2 of about 10,000 trials, was probably [the timeout of the listing](bug-standby-end-waits-in-its-client.md).

@@ -9,7 +9,7 @@
 - **Fix:** The exemption is undone. A start whose gate was checked, and is later than the delivered data, begins without evidence until it is listed or delivered. During a backlog a delivery report counts only after the next one.
 - **Result:** On 0.2 Mbit/s no name reappears in 16 runs. On 1 Mbit/s, six runs had 0, 0, 0, 6, 7 and 11.
 - **Failed attempts:** The undo alone left 0 to 114 names, and 826 on 0.2 Mbit/s. Holding starts only during a detected backlog left 88 there. Without the third part, 5 of 16 runs had 826.
-- **Still open:** In the one traced run of the remainder, the origin had completed those takeovers and the other relay had not. Only that relay then has a gate, and the origin asks for no listing.
-  The origin would have to withhold evidence from announced names, which risks false ends in every move over a slow uplink. That was not tried (`TestTakeoverThatOnlyItsOriginCompletesDoesNotReappear`).
+- **The remainder** was [another bug](bug-partial-takeover-reappears.md).
 - **Test:** `TestNameWhoseStartAndEndWaitInABacklogDoesNotReappear`, `TestNameWhoseStartAndEndAreLostSeparatelyDoesNotReappear`, `TestOneDeliveryReportDuringABacklogConfirmsNoStart`.
 - **Cost:** A reconnection over 1 Mbit/s, 0.2 s after the close, takes 4.3 s instead of 2.3 s with 5,000 names, and 10.4 s with 12,000 (`TestUnlistedQueuedStartIsTimelyDuringALongBacklog`, expected to fail).
+- **Why that cost stays:** The relay has the same input whether or not an end follows the start in the backlog. Only the rest of the backlog or a second copy of the name tells them apart, and both need the same uplink.

@@ -1,6 +1,7 @@
 package routing_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport/liveness"
 )
@@ -402,4 +404,14 @@ func TestUnlistedStandbyStartsInTimeBesideLargeBatchesOfStarts(t *testing.T) {
 		}
 		require.Contains(t, s.events, "+kept", "batchNameCount %d", batchNameCount)
 	}
+}
+
+// The input is that of TestStandbyWhoseEndWaitsInItsClientDoesNotStart.
+func TestStandbyOfACongestedClientThatServesNoListingStartsInTime(t *testing.T) {
+	s := newSessionWithGatedStandby(t, "kept")
+	var violation error
+	if s.advanceTime(3*time.Second, true); !slices.Contains(s.events, "+kept") {
+		violation = errors.New("the standby has not started after 3 s")
+	}
+	testsupport.ExpectFailure(t, violation)
 }
