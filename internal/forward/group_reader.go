@@ -209,7 +209,7 @@ func (u *upstream) storeBatchLocked(g *group, offset int, batch []byte, scanner 
 		subscription.startDeliveryLocked()
 	}
 	if t.previous != nil && offset+len(batch) >= g.endOffset && g.sequence+1 >= t.cache.getNewestOption() {
-		t.releasePreviousLocked(u)
+		t.handleNewestDataLocked(u)
 	}
 	return true
 }

@@ -13,9 +13,6 @@ const (
 	maxRetryDelay   = time.Second
 )
 
-// catchUpTimeout is how long the previous upstream is kept while the accepted one does not gain on it.
-const catchUpTimeout = 500 * time.Millisecond
-
 // retryState describes consecutive failures of the upstream subscription. The zero value is none.
 type retryState struct {
 	delay    time.Duration // After the latest failure.
@@ -184,7 +181,7 @@ func (t *track) handleUpstreamAcceptedLocked(u *upstream, newestGroup uint64) {
 	}
 	if u == t.current {
 		if t.previous != nil {
-			t.watchCatchUpLocked(u, t.previous)
+			t.watchCatchUpLocked(u, t.previous, t.previous.readBytes)
 		}
 		if u.startGroup > 0 && u.session.config.IsExternal {
 			t.broadcast.runAfter(firstGroupTimeout, func() { t.abandonFutureStartLocked(u) })
@@ -216,26 +213,6 @@ func (t *track) requestBackfillLocked(startGroup uint64) {
 	}
 	if t.current != nil && (t.current.session.config.IsRelay || t.production.isReplayable(startGroup)) {
 		t.replaceUpstreamLocked(t.current.session)
-	}
-}
-
-// watchCatchUpLocked keeps previous for as long as u, which repeats what previous has delivered, reads faster.
-func (t *track) watchCatchUpLocked(u, previous *upstream) {
-	leadBytes := previous.readBytes - u.readBytes
-	t.broadcast.runAfter(catchUpTimeout, func() {
-		if t.previous == previous && u == t.current && !t.isFinished && !previous.end.hasFailed && previous.readBytes-u.readBytes < leadBytes {
-			t.watchCatchUpLocked(u, previous)
-		} else {
-			t.releasePreviousLocked(u)
-		}
-	})
-}
-
-// releasePreviousLocked completes the move to u, unless u has been replaced.
-func (t *track) releasePreviousLocked(u *upstream) {
-	if u == t.current {
-		t.previous.releaseSubscription()
-		t.previous = nil
 	}
 }
 

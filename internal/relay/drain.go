@@ -149,14 +149,18 @@ func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications bool) {
 	r.logger.Info("drained", "peer_subscriptions", r.forwarder.CountPeerSubscriptions())
 }
 
-// waitForSubscriptionsToMove returns when peers have no subscription left, or none has left for subscriptionIdleTimeout.
+// waitForSubscriptionsToMove returns when peers have no subscription left. If some may
+// have no other route, it also returns when none has left for subscriptionIdleTimeout.
 func (r *Relay) waitForSubscriptionsToMove(ctx context.Context) {
+	r.lockAndAdvance()
+	canAllMove := r.node.Table.HaveAllPeersMoved() && r.node.Table.GetStatistics().LocalCount == 0 && len(r.externalPeers) == 0
+	r.mutex.Unlock()
 	leastCount, progressTime := math.MaxInt, time.Now()
 	pollUntil(ctx, func() bool {
 		if count := r.forwarder.CountPeerSubscriptions(); count < leastCount {
 			leastCount, progressTime = count, time.Now()
 		}
-		return leastCount == 0 || time.Since(progressTime) >= subscriptionIdleTimeout
+		return leastCount == 0 || !canAllMove && time.Since(progressTime) >= subscriptionIdleTimeout
 	})
 }
 

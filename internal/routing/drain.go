@@ -15,6 +15,7 @@ const lastResortCost = 2 * backupCost
 type drainState struct {
 	isDraining         bool
 	hasWithdrawn       bool
+	haveAllPeersMoved  bool
 	drainStartedAt     timing.Time
 	handedOverAt       timing.Time // When a peer last gave up a route.
 	hasStoppedRenewals bool
@@ -73,6 +74,9 @@ func (t *Table) IsDraining() bool { return t.isDraining }
 // HasWithdrawn reports whether a drain has queued the withdrawal of all claims.
 func (t *Table) HasWithdrawn() bool { return t.hasWithdrawn }
 
+// HaveAllPeersMoved reports whether no peer used a transit route any more at that withdrawal.
+func (t *Table) HaveAllPeersMoved() bool { return t.haveAllPeersMoved }
+
 func (t *Table) recordHandover() { t.handedOverAt = t.clock.Now }
 
 // advanceDrain runs at each tick. Peers that have no other path never move, and are not waited for.
@@ -80,8 +84,11 @@ func (t *Table) advanceDrain() {
 	if t.drainingCount > 0 {
 		t.forEachOrigin((*origin).expireDrainFlag)
 	}
-	if now := t.clock.Now; t.isDraining && !t.hasWithdrawn && (now-t.drainStartedAt >= timing.HandoverTimeout ||
-		now-t.handedOverAt >= timing.HandoverIdleTimeout || !slices.ContainsFunc(t.originsByIndex, (*origin).isUsedByPeer)) {
+	if !t.isDraining || t.hasWithdrawn {
+		return
+	}
+	t.haveAllPeersMoved = !slices.ContainsFunc(t.originsByIndex, (*origin).isUsedByPeer)
+	if now := t.clock.Now; t.haveAllPeersMoved || now-t.drainStartedAt >= timing.HandoverTimeout || now-t.handedOverAt >= timing.HandoverIdleTimeout {
 		t.withdrawAll()
 	}
 }
