@@ -183,7 +183,10 @@ func TestNextRelayIsAskedForTheLastFramesOfAPublicationThatItHasReplaced(t *test
 }
 
 func TestSubscribeFailsIfATakeoverWithoutProductionsSkipsGroups(t *testing.T) {
-	for nextSequence, expectedError := range map[uint64]error{0: nil, 7: nil, 12: ErrFramesMissing} {
+	for _, test := range []struct {
+		nextSequence, statedStartGroup uint64
+		expectedError                  error
+	}{{0, 1, nil}, {7, 8, nil}, {12, 13, ErrFramesMissing}, {7, 0, nil}, {12, 0, ErrFramesMissing}} {
 		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
 			frames := relay.startSubscribe("a")
 			announcements := relay.acceptAnnounceStream("a")
@@ -192,10 +195,10 @@ func TestSubscribeFailsIfATakeoverWithoutProductionsSkipsGroups(t *testing.T) {
 			relay.sendGroup(request, 7, "before the outage")
 			relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
 			stream, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
-			relay.send(stream, v1.AppendSubscribeOK(nil, v1.Options{StartGroup: nextSequence + 1, EndGroup: secondID}))
-			relay.sendGroup(request, nextSequence, "after the outage")
+			relay.send(stream, v1.AppendSubscribeOK(nil, v1.Options{StartGroup: test.statedStartGroup, EndGroup: secondID}))
+			relay.sendGroup(request, test.nextSequence, "after the outage")
 			require.NoError(t, stream.Close())
-			require.ErrorIs(t, <-frames.result, expectedError)
+			require.ErrorIs(t, <-frames.result, test.expectedError)
 		})
 	}
 }

@@ -1,7 +1,6 @@
 package forward
 
 import (
-	"cmp"
 	"time"
 
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -108,7 +107,6 @@ type Position struct {
 	startGroup                  uint64 // The start group option of the first group that the handler has not had entirely.
 	// resumeGroup is startGroup, or the group before it if startGroup has not begun. A relay finds a completed production by it.
 	resumeGroup uint64
-	isInferred  bool // The relay has stated no start group.
 	isResent    bool // See Frame.IsResent.
 }
 
@@ -125,8 +123,7 @@ func (p Position) IsLaterProduction(earlier Position) bool {
 // MayPrecedeGap reports whether the subscription that began at start may have skipped
 // groups of the production of p. A relay without delivery reports passes on no production.
 func (p Position) MayPrecedeGap(start Position) bool {
-	isComparable := p.publicationID == start.publicationID || !start.isInferred
-	return min(p.productionID, start.productionID) == 0 && isComparable && 0 < p.startGroup && p.startGroup < start.startGroup
+	return min(p.productionID, start.productionID) == 0 && 0 < p.startGroup && p.startGroup < start.startGroup
 }
 
 // GetStart returns where the subscription began. It is valid from the first call of OnFrame or OnEnd on.
@@ -137,11 +134,14 @@ func (s *Subscription) GetStart() (start Position, hasStarted bool) {
 }
 
 func (s *Subscription) recordStartLocked() {
-	if t := s.track; s.start.startGroup == 0 && t.lastFrames.acceptedSession != nil {
-		s.start = Position{
-			publicationID: t.key.publicationID, productionID: t.production.id,
-			startGroup: cmp.Or(t.cache.startGroup, t.cache.getResumeOption()), isInferred: t.cache.startGroup == 0, isResent: t.production.resentStartGroup != 0,
-		}
+	t := s.track
+	if s.start.startGroup != 0 || t.lastFrames.acceptedSession == nil {
+		return
+	}
+	s.start = Position{publicationID: t.key.publicationID, productionID: t.production.id, startGroup: t.cache.startGroup, isResent: t.production.resentStartGroup != 0}
+	// The first release and other implementations state no start group.
+	if !t.lastFrames.isResumable && s.start.startGroup <= startAtOldestGroup && len(t.cache.groups) > 0 {
+		s.start.startGroup = t.cache.groups[0].sequence + 1
 	}
 }
 
