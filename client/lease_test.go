@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -134,5 +135,26 @@ func TestWatchEndsOnlyThePublicationWhoseOwnLeaseHasEnded(t *testing.T) {
 		stream.firstSilenceTime.Store(nil)
 		advanceTime(time.Second)
 		assert.Equal(t, []Event{{"silent", true, firstID}}, events.takeItems())
+	})
+}
+
+// With one call per report, a handler that is slower than the reports would never catch up.
+func TestBacklogOfLeaseReportsCausesFewWatchHandlerCalls(t *testing.T) {
+	const reportCount = 100
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		var callCount, eventCount atomic.Int64
+		go func() {
+			_ = relay.client.Watch(t.Context(), "", func(events []Event) {
+				callCount.Add(1)
+				eventCount.Add(int64(len(events)))
+			})
+		}()
+		var backlog []byte
+		for index := range reportCount {
+			backlog = v1.AppendLeaseReport(append(backlog, encodeActive(strconv.Itoa(index), firstID)...), v1.LeaseReport{Leases: []v1.Lease{{OriginID: relayID}}})
+		}
+		relay.send(relay.acceptLeasedStream(time.Time{}), backlog)
+		assert.EqualValues(t, reportCount, eventCount.Load())
+		assert.Less(t, callCount.Load(), int64(reportCount/10))
 	})
 }

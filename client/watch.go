@@ -145,16 +145,15 @@ func (v *view) followAnnouncements() {
 
 // readStream applies the messages of one announce stream until it fails.
 func (v *view) readStream(source *announceStream) error {
-	handleBatch := func(batch []v1.Announce) { v.applyInput(source, func() { v.applyBatchLocked(source, batch) }) }
+	applyInput := func(change func()) { v.applyInput(source, change) }
+	applyBatchLocked := func(batch []v1.Announce) { v.applyBatchLocked(source, batch) }
 	if v.isWatched {
-		err := source.session.WatchLeases(v.ctx, v.prefix, handleBatch, func(leases []moqclient.Lease) {
-			v.applyInput(source, func() { v.applyLeasesLocked(source, leases) })
-		})
+		err := source.session.WatchLeases(v.ctx, v.prefix, applyInput, applyBatchLocked, func(leases []moqclient.Lease) { v.applyLeasesLocked(source, leases) })
 		if !errors.Is(err, moqclient.ErrNoLeases) {
 			return err
 		}
 	}
-	return source.session.Watch(v.ctx, v.prefix, handleBatch)
+	return source.session.Watch(v.ctx, v.prefix, func(batch []v1.Announce) { applyInput(func() { applyBatchLocked(batch) }) })
 }
 
 // changeEntries runs change with Client.mutex held, and then delivers the events that it caused.

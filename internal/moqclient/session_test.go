@@ -20,7 +20,7 @@ func TestReadAnnouncementsAllocatesNothingPerMessage(t *testing.T) {
 		}
 		return testing.AllocsPerRun(1, func() {
 			messageCount := 0
-			err := readAnnouncements(bytes.NewReader(encoded), func(batch []v1.Announce) {
+			err := readAnnouncements(bytes.NewReader(encoded), nil, func(batch []v1.Announce) {
 				for _, message := range batch {
 					if message.Hops[0] == uint64(messageCount) {
 						messageCount++

@@ -39,13 +39,16 @@ type Lease struct {
 // stream fails; its result is io.EOF after the relay's FIN, and never nil.
 func (s *Session) Watch(ctx context.Context, prefix string, handleBatch func(batch []v1.Announce)) error {
 	return s.requestAnnouncements(ctx, v1.StreamAnnounce, prefix, func(stream transport.Stream) error {
-		return readAnnouncements(stream, handleBatch, nil)
+		return readAnnouncements(stream, nil, handleBatch, nil)
 	})
 }
 
 // WatchLeases is Watch on a v1.StreamLeasedAnnounce. It calls handleLeases in stream order: before
 // the first start of an origin, and twice a second for all origins. The result may be ErrNoLeases.
-func (s *Session) WatchLeases(ctx context.Context, prefix string, handleBatch func(batch []v1.Announce), handleLeases func(leases []Lease)) error {
+// Unless applyInput is nil, the calls for all input that has waited together are made by one handleInput, which applyInput must call.
+func (s *Session) WatchLeases(
+	ctx context.Context, prefix string, applyInput func(handleInput func()), handleBatch func(batch []v1.Announce), handleLeases func(leases []Lease),
+) error {
 	if s.hasNoLeases.Load() {
 		return ErrNoLeases
 	}
@@ -56,7 +59,7 @@ func (s *Session) WatchLeases(ctx context.Context, prefix string, handleBatch fu
 		clockRequests := make(chan struct{}, 1)
 		go sendClockReadings(clockContext, stream, requestTime, clockRequests)
 		var leases []Lease
-		err := readAnnouncements(stream, handleBatch, func(report v1.LeaseReport) {
+		err := readAnnouncements(stream, applyInput, handleBatch, func(report v1.LeaseReport) {
 			reportTime := requestTime.Add(time.Duration(report.ClientMilliseconds) * time.Millisecond)
 			lag := time.Since(reportTime)
 			if lag < 0 || lag > maxReportLag {
@@ -119,16 +122,14 @@ func (s *Session) requestAnnouncements(ctx context.Context, streamType byte, pre
 	return err
 }
 
-// readAnnouncements accepts lease reports between the announcements unless handleReport is nil.
-func readAnnouncements(stream io.Reader, handleBatch func([]v1.Announce), handleReport func(v1.LeaseReport)) error {
+// readAnnouncements accepts lease reports between the announcements unless handleReport is nil. applyInput is that of WatchLeases.
+func readAnnouncements(stream io.Reader, applyInput func(func()), handleBatch func([]v1.Announce), handleReport func(v1.LeaseReport)) (err error) {
 	reader := v1.NewBatchReader(stream, maxBatchBytes)
 	var report v1.LeaseReport
 	var messages []v1.Announce
-	for consumedBytes := 0; ; {
-		data, err := reader.ReadBatch(consumedBytes)
-		if err != nil {
-			return err
-		}
+	var data []byte
+	var consumedBytes int
+	handleInput := func() {
 		for consumedBytes = 0; err == nil; {
 			messageCount := 0
 			for err == nil && messageCount < maxBatchMessageCount {
@@ -153,6 +154,16 @@ func readAnnouncements(stream io.Reader, handleBatch func([]v1.Announce), handle
 					handleReport(report)
 				}
 			}
+		}
+	}
+	for {
+		if data, err = reader.ReadBatch(consumedBytes); err != nil {
+			return err
+		}
+		if applyInput != nil {
+			applyInput(handleInput)
+		} else {
+			handleInput()
 		}
 		if !errors.Is(err, v1.ErrIncomplete) {
 			return err
