@@ -22,7 +22,7 @@ const (
 const (
 	maxChangesPerItem = 1024
 	maxPublicationID  = 1<<53 - 1
-	// snapshotDelayTicks is how long a peer outside the tree is left to get a whole set from its own parent.
+	// snapshotDelayTicks is how long a peer outside the tree is left to get a whole set from its own parent, or on a redundant link any change.
 	snapshotDelayTicks = 4
 	// maxInitialVersions is the number of versions up to which a set is too new to be worth that delay.
 	maxInitialVersions = 4
@@ -36,6 +36,11 @@ type Peer struct {
 	wake  func()
 	// RelayID identifies the peer. The caller of AddPeer sets it.
 	RelayID uint64
+	// IsSuspended is set by that caller while the link is silent.
+	IsSuspended bool
+
+	neighborCount int
+	isRedundant   bool
 
 	views           []view // By this relay's index of the set.
 	dueSets         []*Set
@@ -52,12 +57,16 @@ type Peer struct {
 type view struct {
 	exchangedAt timing.Time // The newest stamp that was sent or received.
 	version     uint64      // The peer has it, or will once the control stream is delivered.
-	lagTicks    uint8       // For how long the peer has needed a snapshot.
+	lagTicks    uint8       // For how long the peer has lacked the version.
 	isBound     bool
 	isChild     bool
 	isDue       bool // The set is in dueSets.
 	isStampDue  bool // On the control stream.
+	isReportDue bool // The next stamp on a redundant link tells the peer this relay's version.
 }
+
+// isAwaited reports whether the peer cannot be left to get the set's version from its own parent.
+func (v *view) isAwaited() bool { return v.isChild || v.lagTicks == snapshotDelayTicks }
 
 func (p *Peer) resetView(index uint32) {
 	if int(index) == len(p.views) {
@@ -89,7 +98,9 @@ func (p *Peer) QueueAllSets(isHeartbeat bool) {
 		if isHeartbeat {
 			v.lagTicks = min(v.lagTicks+1, snapshotDelayTicks)
 		}
-		p.queueSet(t.sets[index])
+		if !p.isLimited() || !v.isBound || v.isAwaited() {
+			p.queueSet(t.sets[index])
+		}
 	}
 }
 
@@ -127,7 +138,7 @@ func (p *Peer) appendSet(output []byte, s *Set, dating Dating) []byte {
 		v.isBound = true
 	}
 	if isBehind {
-		changes, isAwaited := s.log.getLatest(s.version-v.version), v.isChild || v.lagTicks == snapshotDelayTicks
+		changes, isAwaited := s.log.getLatest(s.version-v.version), v.isAwaited()
 		switch {
 		case s.version == finalVersion: // The binding has said so.
 		case changes != nil && (v.version > 0 || s.version <= maxInitialVersions || isAwaited):
@@ -137,7 +148,9 @@ func (p *Peer) appendSet(output []byte, s *Set, dating Dating) []byte {
 		default:
 			return output
 		}
-		v.version = s.version
+		if v.version, v.isReportDue = s.version, false; p.isLimited() {
+			v.lagTicks = 0
+		}
 	}
 	if needsStamp || v.isChild && p.table.clock.Now-v.exchangedAt >= timing.Lease {
 		w := stampWriter{output: output, dating: dating}

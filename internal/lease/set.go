@@ -109,6 +109,7 @@ func (s *Set) setState(id uint64, state State) {
 
 // recordVersion follows the changes of one version. sender is nil for the local set.
 func (s *Set) recordVersion(encodedChanges []byte, sender *Peer) {
+	s.table.addChangeBytes(len(encodedChanges))
 	s.log.appendVersion(s.index, s.version+1, encodedChanges)
 	s.advanceVersion(s.version+1, sender)
 }
@@ -124,6 +125,8 @@ func (s *Set) advanceVersion(version uint64, sender *Peer) {
 				p.views[s.index].lagTicks = snapshotDelayTicks
 			}
 			p.queueSet(s)
+		} else if p != sender && p.isLimited() {
+			p.views[s.index].isReportDue = true
 		}
 	}
 	pending := s.pendingStamps

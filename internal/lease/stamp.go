@@ -85,7 +85,7 @@ func (s *Set) queueUrgentStamp() {
 	current := &t.summaries[s.index]
 	for _, p := range t.peers {
 		v := &p.views[s.index]
-		if v.isChild || !v.isBound && s.isSuccessor || v.isBound && s.version > 0 && t.clock.Now-v.exchangedAt > timing.FreshAge ||
+		if v.isChild || !v.isBound && s.isSuccessor || v.isBound && s.version > 0 && !p.isLimited() && t.clock.Now-v.exchangedAt > timing.FreshAge ||
 			p == s.parent && t.isLagging(v.exchangedAt, current.heardAt, current) {
 			p.queueSet(s) // A stamp applies only with its version.
 			if v.isBound && !p.hasUrgentStamps {
@@ -132,9 +132,11 @@ func (p *Peer) AppendStamps(output []byte, dating Dating) []byte {
 		isBackupDue := gain >= timing.BackupStampInterval || now-v.exchangedAt > timing.RefreshAge || p.table.isLagging(v.exchangedAt, current.heardAt, current)
 		if current.version == 0 {
 			isBackupDue = gain >= unusedSetInterval
+		} else if p.isLimited() {
+			isBackupDue = gain >= redundantStampInterval
 		}
 		switch {
-		case gain <= 0 || !v.isBound || !v.isChild && !isBackupDue:
+		case !v.isBound || !v.isReportDue && (gain <= 0 || !v.isChild && !isBackupDue):
 		case current.needsOrderedStamps:
 			v.isStampDue = true
 			p.queueSet(p.table.sets[index])
@@ -148,11 +150,15 @@ func (p *Peer) AppendStamps(output []byte, dating Dating) []byte {
 func (p *Peer) writeStamps(w *stampWriter, index uint32) {
 	t := p.table
 	current := &t.summaries[index]
+	version := current.stampVersion
+	if v := &p.views[index]; v.isReportDue {
+		version, v.isReportDue = current.version, false
+	}
 	if t.isDraining || !t.isTransit && index != t.local.index || t.clock.Now-current.heardAt >= timing.Lease || mutation.IsActive(mutation.Stamps) {
 		return
 	}
 	p.views[index].exchangedAt = w.dating.ConvertTime(current.heardAt) - w.dating.Offset
-	w.writeStamp(index, stamp{current.heardAt, current.stampVersion, int(current.hops)})
+	w.writeStamp(index, stamp{current.heardAt, version, int(current.hops)})
 	if current.isSplit {
 		heardAt := &t.sets[index].heardAt
 		for hops := range int(current.hops) {

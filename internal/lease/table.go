@@ -51,6 +51,9 @@ type Table struct {
 	isTransit    bool
 	isDraining   bool
 	isOverloaded bool
+	// limitedUntil and tickChangeBytes decide Peer.isLimited.
+	limitedUntil    timing.Time
+	tickChangeBytes int
 	// predecessors are the sets of this relay's other processes that endPredecessors has not examined yet.
 	predecessors          []*Set
 	hasPredecessorDrained bool
@@ -158,6 +161,7 @@ func (t *Table) CountSets() int { return len(t.setsByKey) }
 func (t *Table) Tick() {
 	const stride = 16
 	t.tickCount++
+	t.selectRedundantLinks()
 	t.endPredecessors()
 	for index := t.tickCount % stride; index < len(t.sets); index += stride {
 		switch s, now := t.sets[index], t.clock.Now; {

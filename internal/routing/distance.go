@@ -38,6 +38,9 @@ func (n *neighbor) isInUse() bool {
 	return n.depth != 0 || n.isChild || n.needsClaims || n.isAsked || n.isDistanceDue || n.queuedClasses != 0 || len(n.exports) > 0
 }
 
+// isDirect reports whether the path is a single link.
+func (p path) isDirect() bool { return p.depth == 2 }
+
 // HandleDistance applies an entry of the peer's distance vector.
 func (p *Peer) HandleDistance(distance control.Distance) {
 	t := p.table
@@ -72,6 +75,9 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 	wasFed := n.isChild || n.needsClaims
 	if n.needsClaims && !distance.NeedsClaims && distance.Depth != 0 { // A peer without a path has not moved.
 		t.recordHandover()
+	}
+	if p.leases != nil {
+		p.leases.AddNeighbors(compareFlags(n.isDirect(), reported.isDirect()))
 	}
 	n.path, n.shortestDepth, n.isDraining = reported, distance.ShortestDepth, distance.IsDraining
 	n.isChild, n.needsClaims, n.lacksLeases = distance.IsChild, distance.NeedsClaims, distance.LacksLeases

@@ -133,6 +133,9 @@ func (p *Peer) SetSuspended(isSuspended bool) {
 			p.cost += unstableCost
 		}
 		p.isSuspended, p.isUnstable, p.changedAt = isSuspended, true, p.table.clock.Now
+		if p.leases != nil {
+			p.leases.IsSuspended = isSuspended
+		}
 		p.table.forEachOrigin(func(o *origin) {
 			if o.dependsOn(p) {
 				o.isSelectionDue, o.isRequestReviewDue = true, true
