@@ -10,11 +10,14 @@ import (
 	"time"
 
 	"golang.org/x/net/ipv4"
+
+	"github.com/relaymesh/relaymesh/internal/cpuload"
 )
 
 const (
-	// minYieldPacketCount is well below the 256 packets that quic-go queues per connection.
-	minYieldPacketCount = 64
+	// minYieldPacketCount is well below the 256 packets that quic-go queues per connection. Each packet
+	// can wake another connection, and an end waits several times for all of them.
+	minYieldPacketCount = 16
 	// yieldTimePerPacket exceeds the time that a connection needs for a packet, so long rounds do not cause longer ones.
 	yieldTimePerPacket = 100 * time.Microsecond
 )
@@ -25,7 +28,8 @@ type Socket struct {
 	*net.UDPConn
 	system            *systemSocket
 	packetsSinceYield int
-	yieldDuration     time.Duration // Of the last yield.
+	// yieldDuration is the part of the last yield in which the process ran.
+	yieldDuration time.Duration
 }
 
 // Wrap takes over connection.
@@ -37,11 +41,12 @@ func Wrap(connection *net.UDPConn) *Socket {
 // quic-go would otherwise move the whole backlog into a connection's queue and
 // drop what exceeds it. The longer the others have run, the more it reads,
 // so that a quiet client's packets do not wait for seconds behind those of busy ones.
+// Time without a processor does not count: a starved process would wake all of its connections at once.
 func (s *Socket) ReadBatch(packets []ipv4.Message, flags int) (int, error) {
 	if s.packetsSinceYield >= max(minYieldPacketCount, int(s.yieldDuration/yieldTimePerPacket)) {
-		startTime := time.Now()
+		startTime, startCPUTime := time.Now(), cpuload.ReadCPUTime()
 		runtime.Gosched()
-		s.packetsSinceYield, s.yieldDuration = 0, time.Since(startTime)
+		s.packetsSinceYield, s.yieldDuration = 0, min(time.Since(startTime), cpuload.ReadCPUTime()-startCPUTime)
 	}
 	packetCount, err := s.system.ReadBatch(packets, flags)
 	s.packetsSinceYield += packetCount

@@ -125,3 +125,29 @@ func TestRefusedSendCountsAsLoss(t *testing.T) {
 	payloads, _ := readPackets(t, socket, 1)
 	require.Equal(t, [][]byte{[]byte("next")}, payloads)
 }
+
+// A raw system call keeps the only processor without using CPU time, as a wait in the operating system's run queue does.
+func TestTimeWithoutAProcessorDoesNotLengthenTheReadersTurn(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	socket, address := openSocket(t, "127.0.0.1")
+	const stallDuration = 300 * time.Millisecond
+	var hasStalled atomic.Bool
+	go func() {
+		for deadline := time.Now().Add(stallDuration); time.Now().Before(deadline); hasStalled.Store(true) {
+			duration := unix.NsecToTimespec(int64(time.Until(deadline)))
+			blockedSignals := ^uint64(0) // The runtime's signal for preemption would end the call.
+			_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, 0, 0, uintptr(unsafe.Pointer(&duration)), uintptr(unsafe.Pointer(&blockedSignals)), unsafe.Sizeof(blockedSignals), 0)
+		}
+	}()
+	readUntil := func(condition *atomic.Bool) (packetCount int) {
+		for ; !condition.Load(); packetCount++ {
+			writeMessage(t, socket, []byte{0}, nil, address)
+			readPackets(t, socket, 1)
+		}
+		return packetCount
+	}
+	readUntil(&hasStalled)
+	var hasOtherGoroutineRun atomic.Bool
+	go hasOtherGoroutineRun.Store(true)
+	require.Less(t, readUntil(&hasOtherGoroutineRun), int(stallDuration/yieldTimePerPacket/6))
+}
