@@ -148,6 +148,13 @@ func (n *Node) Run() (next timing.Time) {
 	return next
 }
 
+// RecordRoundEnd tells when the last Run returned, if that took time. A relay that resumes asks for no evidence before then.
+func (n *Node) RecordRoundEnd(endedAt timing.Time) {
+	if c := n.clock; c.Now == c.TickedAt && c.TickedAt-c.PreviousTickAt >= timing.LongPause {
+		c.ResumptionDelay = endedAt - c.FindResumption(c.PreviousTickAt, 0)
+	}
+}
+
 // runLeaseTasks runs announce work for which proofs wait. Its limit grows with the waiting links, like the other
 // urgent work of a round. A fixed one would leave it almost none of the CPU time of a starved gateway.
 func (n *Node) runLeaseTasks(task link.Task) {

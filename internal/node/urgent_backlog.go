@@ -69,6 +69,11 @@ func (n *Node) DeferBulkWork(duration time.Duration) {
 	n.endPriority.deferredUntil = max(n.endPriority.deferredUntil, n.clock.Now+duration)
 }
 
+// HasOverdueEnds reports whether the relay has just resumed from a long pause, and subscribers wait for the ends of that pause.
+func (n *Node) HasOverdueEnds() bool {
+	return n.Announcer.HasEndBacklog() && n.clock.FindResumption(n.clock.Now-maxYieldDuration, timing.LongPause) != timing.Never
+}
+
 // yieldToEnds extends the pause of bulk work.
 func (n *Node) yieldToEnds() {
 	now, e := n.clock.Now, &n.endPriority
@@ -80,12 +85,13 @@ func (n *Node) yieldToEnds() {
 	}
 	e.roundAt = now
 	hasUrgentEnds := now < e.lateUntil && (now < e.deferredUntil || e.isExpiryNear || e.wasWakeUpLate && n.Announcer.HasEndBacklog())
-	if hasUrgentEnds {
+	isOverdue := n.HasOverdueEnds()
+	if hasUrgentEnds || isOverdue {
 		n.Table.DeferSweeps(now + maxYieldDuration)
 	}
 	switch {
 	case now < n.pacer.pausedUntil:
-	case hasUrgentEnds && now-e.bulkWorkAt < maxYieldDuration && !n.Table.DependsOnProofs(): // Without stamps, announce input renews leases.
+	case (isOverdue || hasUrgentEnds && now-e.bulkWorkAt < maxYieldDuration) && !n.Table.DependsOnProofs(): // Without stamps, announce input renews leases.
 		n.pacer.pausedUntil = now + timing.Resolution
 	default:
 		e.bulkWorkAt = now

@@ -225,7 +225,10 @@ func (r *Relay) runRound() (next time.Time) {
 	defer r.mutex.Unlock()
 	r.pollPingsLocked(now)
 	dueAt := r.node.Run()
-	return r.clock.ConvertToTime(min(dueAt, r.pings.sendProbeBatch(r.clock.ReadElapsed(), readProcessLoad)))
+	now = r.clock.ReadElapsed()
+	r.node.RecordRoundEnd(now)
+	r.peerEndpoint.DeferHandshakes(r.node.HasOverdueEnds()) // Each peer has dialed during the pause.
+	return r.clock.ConvertToTime(min(dueAt, r.pings.sendProbeBatch(now, readProcessLoad)))
 }
 
 // handleTickLocked is all of the relay's periodic work, so that it costs one wake-up.

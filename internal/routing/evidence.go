@@ -306,8 +306,9 @@ func (o *origin) reviewLeases() {
 func (o *origin) getLeaseExpiry(heardAt timing.Time) timing.Time {
 	timeout := timing.RenewalTimeout
 	if len(o.routes) > 0 && o.routes[0].peer != nil {
-		timeout = min(max(timeout, o.routes[0].peer.roundTrip+timing.Tick), timing.MaxRenewalTimeout)
+		timeout = max(timeout, o.routes[0].peer.roundTrip+timing.Tick)
 	}
+	timeout = min(timeout+o.table.clock.ResumptionDelay, timing.MaxRenewalTimeout)
 	timeout = min(timeout, (timing.Time(o.table.countPublications()) * timing.EndDuration).Truncate(timing.Resolution))
 	return max(o.getLeaseEnd(heardAt), o.table.clock.FindPauseEnd(heardAt)+timeout)
 }

@@ -139,7 +139,11 @@ func (p *Peer) SetSuspended(isSuspended bool) {
 		p.table.forEachOrigin(func(o *origin) {
 			if o.dependsOn(p) {
 				o.isSelectionDue, o.isRequestReviewDue = true, true
-				o.requestTreeReview()
+				if isSuspended || !o.isLeasedPath {
+					o.requestTreeReview()
+				} else { // Like a new distance, a link that resumes renews no lease by its routes.
+					o.queueTreeReview()
+				}
 			}
 		})
 	}

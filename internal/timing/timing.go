@@ -133,6 +133,8 @@ type Clock struct {
 	TickedAt, PreviousTickAt Time
 	// StalledAt and ResumedAt bound the last period in which the relay was not running.
 	StalledAt, ResumedAt Time
+	// ResumptionDelay is the time from the end of the last LongPause until the relay could send anything.
+	ResumptionDelay time.Duration
 	// ExpiryLead is the time that ends need to leave the relay, beyond what a lease allows for.
 	ExpiryLead time.Duration
 	stalls     []stall // The latest ones, oldest first.

@@ -120,12 +120,13 @@ func (e *Endpoint) queueFirstDatagramLocked(now time.Duration, header *quic.Head
 	l.firstDatagrams = append(l.firstDatagrams, first)
 }
 
-func (e *Endpoint) startHandshakesLocked(now time.Duration) {
+func (e *Endpoint) startHandshakesLocked(now time.Duration) (hasMore bool) {
 	l := &e.listener
 	for count := min(1+(now-l.lastIterationTime)/handshakeInterval, maxHandshakeBatch); count > 0 && len(l.firstDatagrams) > 0; count-- {
 		e.startNextHandshakeLocked(now)
 	}
 	l.lastIterationTime = now
+	return len(l.firstDatagrams) > 0
 }
 
 // startNextHandshakeLocked serves the dialer that was heard last, which is still waiting however long the backlog is.

@@ -19,8 +19,9 @@ const (
 
 // loopState belongs to the loop goroutine.
 type loopState struct {
-	batch           udploop.Batch
-	handlerDeadline time.Duration
+	batch            udploop.Batch
+	handlerDeadline  time.Duration
+	defersHandshakes bool
 	// The spare values are exchanged with the endpoint's, and keep their capacity.
 	spareSessions []*session
 	spareEvents   eventQueue
@@ -49,6 +50,9 @@ func (e *Endpoint) Flush() {
 	e.loop.batch.SendTo(e.socket)
 }
 
+// DeferHandshakes sets whether incoming handshakes wait. Only the loop's handler may call it.
+func (e *Endpoint) DeferHandshakes(isDeferred bool) { e.loop.defersHandshakes = isDeferred }
+
 func (e *Endpoint) interruptLoop() {
 	if e.isWaiting.Load() && e.isWaiting.Swap(false) {
 		e.socket.Interrupt()
@@ -60,7 +64,6 @@ func (e *Endpoint) runIteration() (deadline time.Time, isDone bool) {
 	now, hasMoreInput := e.receiveDatagrams()
 
 	e.mutex.Lock()
-	e.startHandshakesLocked(now)
 	for index, sessionDeadline := range e.sessions.deadlines {
 		if s := e.sessions.list[index]; now >= sessionDeadline {
 			s.connection.HandleTimeout(now)
@@ -83,8 +86,9 @@ func (e *Endpoint) runIteration() (deadline time.Time, isDone bool) {
 
 	e.mutex.Lock()
 	isDone = e.isClosed
+	hasMoreHandshakes := !e.loop.defersHandshakes && e.startHandshakesLocked(e.readClock())
 	next := min(e.sendDatagramsLocked(), e.loop.handlerDeadline, now+maxWaitDuration)
-	hasWork := hasMoreInput || len(e.activeSessions) > 0 || !e.events.isEmpty() || len(e.listener.firstDatagrams) > 0
+	hasWork := hasMoreInput || len(e.activeSessions) > 0 || !e.events.isEmpty() || hasMoreHandshakes
 	e.isWaiting.Store(!hasWork)
 	e.mutex.Unlock()
 	e.loop.batch.SendTo(e.socket)

@@ -108,3 +108,20 @@ func TestMessagesAreDivertedByPrefix(t *testing.T) {
 		require.EqualValues(t, messageCount, intactCount.Load())
 	})
 }
+
+func TestDeferredHandshakeCompletesAfterTheDeferral(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := startPath(t, 0, pathProperties{})
+		dialer, listener := path.startEndpoint(t, "192.0.2.1"), path.startEndpoint(t, "198.51.100.1")
+		endTime := time.Now().Add(time.Second)
+		go listener.RunLoop(func() (next time.Time) {
+			if listener.DeferHandshakes(time.Now().Before(endTime)); time.Now().Before(endTime) {
+				next = endTime
+			}
+			return next
+		})
+		synctest.Wait()
+		connectEndpoints(t, dialer, listener)
+		require.WithinDuration(t, endTime, time.Now(), 50*millisecond)
+	})
+}
