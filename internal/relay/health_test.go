@@ -150,3 +150,18 @@ func TestRelayIsNotReadyWhileItsPeerIsStalledBeforeItsTable(t *testing.T) {
 	acceptor.waitForState(admin.StateReady)
 	assert.Equal(t, 1, acceptor.getStatus().Counts.AnnouncedBroadcasts)
 }
+
+func TestRelayThatHasLostEveryLinkIsNotReadyBeforeTheNextTable(t *testing.T) {
+	t.Parallel()
+	dialer, acceptor := startRelay(t, "dialer"), startRelay(t, "acceptor")
+	linkPath(t, dialer, acceptor)
+	acceptor.waitForState(admin.StateReady)
+	require.NoError(t, dialer.Close())
+	acceptor.waitForState(admin.StateIsolated)
+	time.Sleep(2 * timing.Tick)
+	startScriptedPeer(t, acceptor, scriptedPeerOptions{protocol: peerProtocols["v2"]}).runInCore(func() {
+		time.Sleep(2 * timing.Tick)
+		assert.Equal(t, admin.StateSynchronizing, acceptor.getStatus().State)
+	})
+	acceptor.waitForState(admin.StateReady)
+}

@@ -46,6 +46,12 @@ func (s *synchronization) isComplete() bool {
 	return s.quietTickCount >= quietTickCount || s.duration >= synchronizationTimeout
 }
 
+// updateSynchronizationLocked runs at each tick. A relay that has lost every link needs a table again.
+func (r *Relay) updateSynchronizationLocked(now time.Duration) {
+	hasLostTable := len(r.peers) == 0 && r.isIsolatedLocked()
+	r.isSynchronized = r.isSynchronized && !hasLostTable || r.isSynchronizedLocked(now)
+}
+
 // isSynchronizedLocked reports whether the relay has a peer's table, and waits for no other.
 func (r *Relay) isSynchronizedLocked(now time.Duration) bool {
 	for _, d := range r.dialers {

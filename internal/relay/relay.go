@@ -240,7 +240,7 @@ func (r *Relay) handleTickLocked() {
 		}
 	}
 	r.pingPublishersLocked()
-	r.isSynchronized = r.isSynchronized || r.isSynchronizedLocked(now)
+	r.updateSynchronizationLocked(now)
 	r.yieldToAnnouncementsLocked()
 	r.tickBytes = 0
 	r.manageMemoryLocked(now)

@@ -40,7 +40,7 @@ func (r *Relay) describeRouteLocked(name string, now time.Duration) admin.RouteD
 				detail.Events = append(detail.Events, admin.RouteEvent{Age: now - at, Description: description})
 			}
 		}
-		addEvent(publication.LostAt, "a route from its origin was lost")
+		addEvent(publication.LostAt, "a route from its origin was lost, for this or another name")
 		if addEvent(publication.EndedAt, "publisher left"); publication.HiddenAt != publication.EndedAt {
 			addEvent(publication.HiddenAt, "ended without a departure")
 		}

@@ -151,7 +151,7 @@ func explainState(route admin.Route) string {
 	case route.State == admin.RouteEnded:
 		return "ended: no usable claim remains"
 	case route.State == admin.RouteUnknown:
-		return "unknown: no publisher or peer has claimed this exact name recently"
+		return "unknown: no claim of this exact name was accepted recently; of the refused ones, each peer's latest is kept"
 	default:
 		return string(route.State)
 	}
