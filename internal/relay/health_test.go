@@ -159,7 +159,9 @@ func TestRelayThatHasLostEveryLinkIsNotReadyBeforeTheNextTable(t *testing.T) {
 	require.NoError(t, dialer.Close())
 	acceptor.waitForState(admin.StateIsolated)
 	time.Sleep(2 * timing.Tick)
-	startScriptedPeer(t, acceptor, scriptedPeerOptions{protocol: peerProtocols["v2"]}).runInCore(func() {
+	peer := startScriptedPeer(t, acceptor, scriptedPeerOptions{protocol: peerProtocols["v2"]})
+	waitUntilEqual(t, false, func() bool { return acceptor.getStatus().State == admin.StateIsolated })
+	peer.runInCore(func() {
 		time.Sleep(2 * timing.Tick)
 		assert.Equal(t, admin.StateSynchronizing, acceptor.getStatus().State)
 	})
