@@ -10,6 +10,7 @@
 | Other peers were asked only when the evidence was 3 s old. | They are asked from 2.25 s if no evidence has arrived for 1 s, unless the relay is short of CPU time. |
 | A detour needed evidence from after the detection of the failure, which cost a round trip. | Evidence that is 1 s newer than the failed route's suffices. |
 | A request that was cancelled and repeated withdrew the claim that it had just brought. | It stays while an announced name has no route. A first claim that only awaits its proof causes none. |
+| Each proof that crossed a link with 70% loss moved the route back from a working detour, whose claims were then withdrawn. | A working route stays for 2.5 s after a failure, and the previous one is [kept in reserve](bug-release-hop-list.md). `lossy-route-60210083` fails with 9 of 300 seeds instead of 38, and `lossy-route-60140209` with none instead of 3. |
 
 - **What did not work:** At first, a peer whose fastest path was only too deep counted as having lost its path. A route at the hop limit then alternated for good (`general-63021580`).
 - **Test:** `TestRecordedSchedulesPass/general-42360053` and `general-50001404`, and `TestReplay/release-behind-backup-link.jsonl`.

@@ -175,11 +175,7 @@ func (o *origin) reviewRequests() {
 	o.reviewBackups()
 	o.reviewDroppedClaims()
 	for _, r := range o.routes {
-		if r.wasInUse == r.selected.IsEmpty() {
-			if r.wasInUse, o.isRequestReviewDue = !r.wasInUse, true; o.hasDetour {
-				o.requestTreeReview()
-			}
-		}
+		r.reviewUse()
 	}
 	if !o.isRequestReviewDue {
 		return
@@ -189,7 +185,7 @@ func (o *origin) reviewRequests() {
 		if p == nil || p.isSuspended {
 			continue
 		}
-		isInUse := func(r *Route) bool { return r.peer == p && !r.selected.IsEmpty() }
+		isInUse := func(r *Route) bool { return r.peer == p && (r.wasInUse || r.isReserved) }
 		n := &o.neighbors[column]
 		isAsked := p == o.supplier || p == o.trialSupplier || o.hasDefaultSupplier(p) || o.asksAllPeers || n.isBackup ||
 			(n.isAsked || p.leases == nil) && slices.ContainsFunc(o.routes, isInUse)

@@ -166,7 +166,10 @@ func (o *origin) queueEnds() {
 	t := o.table
 	if o.hasUrgentEnds || o.hasFollowers {
 		for column, p := range t.peers {
-			if slices.ContainsFunc(o.neighbors[column].exports, func(e *export) bool { return e.isFollowed || o.hasUrgentEnds }) {
+			needsEnds := func(e *export) bool {
+				return e.isFollowed || o.hasUrgentEnds && (!p.isUnleased() || o.isRequestedBy(p) || e.mayBeSelected())
+			}
+			if slices.ContainsFunc(o.neighbors[column].exports, needsEnds) {
 				p.queueOrigin(o, ClassEnds)
 			}
 		}
@@ -302,8 +305,8 @@ func (x *exporter) keepLostClaims(r *Route, surplus bitset.Set) {
 // mayKeepLostClaims is false where a kept claim would block its replacement: a twin, or the route that a relay without leases has in reserve.
 func (o *origin) mayKeepLostClaims() bool { return o.isLeasedPath && !o.hasTwins }
 
-// getAllowed returns a temporary set of the publications that the peer may hold. A draining
-// relay, and one whose claims a peer without leases still uses, only maintain what was sent.
+// getAllowed returns a temporary set of the publications that the peer may hold. A draining relay only maintains what was sent. So does
+// any relay for a peer without leases that no longer asks, which would answer a withdrawal with its own claim. It loses only outdated, unused claims.
 func (x *exporter) getAllowed() bitset.Set {
 	t, o := x.table, x.origin
 	allowed := o.getOffers(x.Peer)
@@ -312,12 +315,21 @@ func (x *exporter) getAllowed() bitset.Set {
 		allowed.Clear()
 	case isRequested && !t.isDraining:
 		allowed.Assign(o.routed)
-	case isRequested || x.leases == nil && slices.ContainsFunc(x.neighbor.exports, func(e *export) bool { return e.isFollowed }):
+	case isRequested || x.leases == nil:
+		mayBeInUse := isRequested || slices.ContainsFunc(x.neighbor.exports, (*export).mayBeSelected)
 		for _, e := range x.neighbor.exports {
-			allowed.AddAll(e.members)
+			if mayBeInUse || e.members.Intersects(e.route.selected) {
+				allowed.AddAll(e.members)
+			}
 		}
 	}
 	return allowed
+}
+
+// mayBeSelected reports whether a peer without leases may use the export's claims. It selects a
+// claim on any fresh proof, and subscribes only at its next tick.
+func (e *export) mayBeSelected() bool {
+	return e.isFollowed || e.route.table.clock.Now-e.sentAt < timing.Lease
 }
 
 // encodeClaims sends those of desired that the peer does not hold on r. It modifies
@@ -361,6 +373,10 @@ func (x *exporter) encodeClaims(r *Route, desired bitset.Set) (isComplete bool) 
 		x.encoder.AppendClaim(claimed, r.chain, knowledge)
 		if e == nil {
 			e = x.getExport(r)
+		}
+		if x.isUnleased() && !e.isFollowed && knowledge != HoldsClaim { // The peer expects a proof, and would probe only at its next tick.
+			x.startFollowing(e)
+			e.requiredAt = max(e.requiredAt, x.table.clock.Now-timing.RefreshAge)
 		}
 		e.members.Add(slot)
 		e.repeated.Remove(slot)

@@ -41,7 +41,7 @@ func (o *origin) reviewFailback() {
 		o.resetFailback()
 		return
 	case previous == failbackNone:
-		o.failbackState, o.failbackDueAt = failbackPending, now+timing.StableLink
+		o.failbackState, o.failbackDueAt = failbackPending, now+timing.StableTree
 	case now < o.failbackDueAt:
 	case previous == failbackWithdrawn:
 		o.failbackBackoff = max(4*o.failbackBackoff, minFailbackBackoff)

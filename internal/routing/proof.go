@@ -21,6 +21,10 @@ const probeLifetime = 2 * timing.ProbeInterval
 // longChainLength is the number of relays whose waits for heartbeats leave a lease too little time to outlast a short outage.
 const longChainLength = 9
 
+// unstampedRefreshAge replaces timing.RefreshAge behind 0556bc2, where a lease can be that old without any
+// fault. The rest of the lease covers a cut of 2.5 s, the tick at which the probe leaves, and the next frame.
+const unstampedRefreshAge = timing.Lease - 2500*time.Millisecond - timing.Tick - timing.Resolution
+
 // maxCandidates is the number of an origin's routes that are probed to replace the one in use. At a gateway, a late proof would otherwise cause a probe on each link.
 const maxCandidates = 8
 
@@ -102,9 +106,23 @@ func (r *Route) getHeardAt() timing.Time {
 	return max(r.heardAt, r.origin.getHeardAt(r.selected, chain.MaxHops, false))
 }
 
+// getStampedAt returns the latest stamp for all members that a live set covers, or timing.Never if there are none. A claim
+// that has overtaken its live set, or whose publisher is silent, says nothing against the route of the others.
+func (r *Route) getStampedAt() timing.Time {
+	stamped := r.table.copySet(nil)
+	defer func() { r.table.releaseSet(stamped) }()
+	for _, covered := range r.origin.iterateEvidence(len(r.chain), false) {
+		stamped.AddAll(covered)
+	}
+	if stamped.RetainAll(r.members); stamped.IsEmpty() && !r.members.IsEmpty() {
+		return timing.Never
+	}
+	return r.origin.getHeardAt(stamped, len(r.chain), false)
+}
+
 // hasFreshEvidence also requires evidence from after the last loss, unless the route is in use.
 func (r *Route) hasFreshEvidence() bool {
-	stampedAt := r.origin.getHeardAt(r.members, len(r.chain), false)
+	stampedAt := r.getStampedAt()
 	return r.isConnected() && !r.isProbeOverdue() && !r.hasEvidenceStopped() &&
 		(r.table.isFresh(max(r.heardAt, stampedAt)) || r.isDelayedByOverload() || r.hasSteadyForeignLease()) &&
 		(!r.selected.IsEmpty() || max(r.provenAt, stampedAt) >= r.origin.lostAt-driftTolerance)
@@ -236,10 +254,13 @@ func (r *Route) reviewSelected() {
 	r.setFollowing(!r.isStamped() || r.wasProbedRecently())
 	if r.isFollowing || len(o.routes) > 1 || r.needsRefresh() {
 		heardAt, maxAge := r.heardAt, timing.RefreshAge
-		if !o.lacksLeases(r.peer) { // Otherwise stamps have taken another path, and do not help the relays of this one.
+		switch {
+		case !o.lacksLeases(r.peer): // Otherwise stamps have taken another path, and do not help the relays of this one.
 			heardAt = max(heardAt, o.getHeardAt(r.selected, len(r.chain), false))
-		} else if len(r.chain) >= longChainLength || o.getDelay() >= timing.LongPathDelay {
+		case len(r.chain) >= longChainLength || o.getDelay() >= timing.LongPathDelay:
 			maxAge = timing.EarlyRefreshAge
+		case !r.peer.config.IsExternal && !r.table.isShortOfCPU:
+			maxAge = unstampedRefreshAge
 		}
 		refreshAt, isDeferred := heardAt+maxAge, r.table.isFresh(heardAt) && r.isDelayedByOverload()
 		if o.scheduleReview(refreshAt); now >= refreshAt && !isDeferred && r.needsRefresh() {
@@ -247,7 +268,7 @@ func (r *Route) reviewSelected() {
 		}
 	}
 	if o.hasDetour && r.isWorking {
-		o.scheduleReview(max(o.getHeardAt(r.members, len(r.chain), false), r.heardAt) + timing.FreshAge)
+		o.scheduleReview(max(r.getStampedAt(), r.heardAt) + timing.FreshAge)
 	}
 	if isWorking := r.hasFreshEvidence(); isWorking != r.isWorking {
 		if r.isWorking = isWorking; len(o.routes) > 1 {

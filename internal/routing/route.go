@@ -30,6 +30,9 @@ type Route struct {
 	reroutedAt  timing.Time // When an announced publication last moved to it.
 	exportCount int
 	wasInUse    bool // As of the last review.
+	// A route isReserved from the end of its use until reservedUntil. See reviewUse.
+	isReserved    bool
+	reservedUntil timing.Time
 	// sharesPeer is set if the origin has had another route through the same peer.
 	sharesPeer bool
 
@@ -132,8 +135,36 @@ func (r *Route) isConnected() bool {
 // last loss. Otherwise a dead origin would be sought along every stale path.
 func (r *Route) isSelectable() bool {
 	o := r.origin
-	return r.isConnected() &&
-		(r.peer == nil || r.peer == o.supplier || !r.selected.IsEmpty() || o.neighbors[r.peer.column].isAsked && !o.needsBackups || r.hasFreshEvidence())
+	switch {
+	case !r.isConnected():
+		return false
+	case r.peer == nil || r.peer == o.supplier || !r.selected.IsEmpty():
+		return true
+	case o.neighbors[r.peer.column].isAsked:
+		return !o.needsBackups || r.hasFreshEvidence()
+	}
+	// A peer with leases is about to withdraw the claims that it is not asked for, and a relay of 0556bc2 would lose its route.
+	return (r.peer.leases == nil || !r.table.DependsOnProofs()) && r.hasFreshEvidence()
+}
+
+// reviewUse records whether the peer must still be asked for the route. The claims that have replaced it can be stale, with their
+// withdrawal in flight. Beside 0556bc2 the route therefore stays in reserve, since that release has no hop list without one.
+func (r *Route) reviewUse() {
+	o, t := r.origin, r.table
+	if r.wasInUse == r.selected.IsEmpty() {
+		r.isReserved = r.wasInUse && r.peer != nil && r.peer.leases != nil && t.DependsOnProofs()
+		r.reservedUntil = t.clock.Now + timing.ProbeInterval
+		if r.wasInUse, o.isRequestReviewDue = !r.wasInUse, true; o.hasDetour {
+			o.requestTreeReview()
+		}
+	}
+	switch {
+	case !r.isReserved:
+	case t.clock.Now < r.reservedUntil && t.drainingCount == 0:
+		o.scheduleReview(r.reservedUntil)
+	default:
+		r.isReserved, o.isRequestReviewDue = false, true
+	}
 }
 
 // comparePreference orders two routes that both work, the preferred one first.
@@ -143,12 +174,18 @@ func (o *origin) comparePreference(a, b *Route) int {
 		return cmp.Or(compareFlags(b.passesDrainingRelay(), a.passesDrainingRelay()), byLength)
 	}
 	bySupplier, byUse := compareFlags(a.peer == o.supplier, b.peer == o.supplier), compareFlags(!a.selected.IsEmpty(), !b.selected.IsEmpty())
-	// Relays without leases can count to infinity for seconds, with a new parent at each step. To
-	// return to the supplier just after late proofs would replace each claim and delay proofs again.
-	if t := o.table; !o.isLeasedPath && (t.clock.Now < o.holdUntil || t.hadLateProofs() && t.drainingCount == 0) {
+	if o.prefersRouteInUse() {
 		return cmp.Or(byUse, bySupplier, byLength)
 	}
 	return cmp.Or(bySupplier, byUse, byLength)
+}
+
+// prefersRouteInUse reports whether a working route does not yield to the supplier's. Relays without leases can count to infinity for
+// seconds, with a new parent at each step. A return just after late proofs would replace each claim and delay
+// proofs again, and one just after a failure would follow each proof that crosses a link with heavy loss.
+func (o *origin) prefersRouteInUse() bool {
+	t, now := o.table, o.table.clock.Now
+	return !o.isLeasedPath && (now < o.holdUntil || (t.hadLateProofs() || now-o.lostAt < timing.StableTree) && t.drainingCount == 0)
 }
 
 // compareFlags orders true before false.

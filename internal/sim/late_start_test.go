@@ -75,7 +75,8 @@ func TestShortCutBehindTheReleaseRarelyCausesAFalseEnd(t *testing.T) {
 }
 
 func TestShortCutBehindTheReleaseCausesNoFalseEnd(t *testing.T) {
-	testsupport.ExpectIntermittentFailure(t, findFailingSeed(t, "recorded/short-cut-behind-release", 500))
+	t.Parallel()
+	require.NoError(t, findFailingSeed(t, "recorded/short-cut-behind-release", 500))
 }
 
 func TestStartAfterACutOfALongPathWithASlowPublisherIsTimely(t *testing.T) {
