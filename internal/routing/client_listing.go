@@ -14,6 +14,8 @@ const (
 	maxListingPrefixCount = 256
 	// listingStreamCost is the number of listed names that cost as much as a further stream.
 	listingStreamCost = 4
+	// minBurstEndCount ends are about a packet.
+	minBurstEndCount = 16
 )
 
 var listingSeed = maphash.MakeSeed()
@@ -77,4 +79,32 @@ func (p *Publisher) countNames(prefix string) (nameCount int) {
 		}
 	}
 	return nameCount
+}
+
+// endRate follows the ends of the publications from before an interruption.
+type endRate struct {
+	endedCount, reviewedCount int
+	burstAt                   timing.Time // The last review that found minBurstEndCount new ends.
+}
+
+// countEnd accepts nil for ended.
+func (r *endRate) countEnd(ended *Publication) {
+	if ended != nil && ended.WasAnnounced {
+		r.endedCount++
+	}
+}
+
+// reviewEndBacklog reports whether the listing after an interruption may be ahead of the announce stream. A listed
+// name can then belong to a later publication, whose start follows the end of the unconfirmed one.
+func (s *PublisherSession) reviewEndBacklog(heardAt timing.Time) bool {
+	c := s.confirmation
+	if c.endedCount-c.reviewedCount >= minBurstEndCount {
+		c.burstAt = s.inputAt
+	}
+	c.reviewedCount = c.endedCount
+	hasBurst := heardAt < c.burstAt+2*timing.Tick
+	if s.inputAt < c.firstListedAt+backlogTimeout {
+		return hasBurst || s.deliveredAt < c.requestedAt
+	}
+	return hasBurst && c.listedCount < minListingLead*c.endedCount
 }

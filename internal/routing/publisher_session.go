@@ -2,6 +2,7 @@ package routing
 
 import (
 	"hash/maphash"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lease"
@@ -67,6 +68,7 @@ type confirmation struct {
 	minUnconfirmedCount int
 	progressAt          timing.Time
 
+	endRate
 	servesListings bool // The client has answered a request, and has not closed its stream.
 	listingState
 }
@@ -106,10 +108,8 @@ func (s *PublisherSession) Publish(name []byte, hopID uint64) error {
 	if err := publisher.Publish(name, hopID); err != nil || c == nil || c.isPartial {
 		return err
 	}
-	if !c.hasListedName(name) {
-		c.hasUnlistedStart = true
-		publisher.movePublication(publisher.findPublication(name), c.unconfirmed)
-	}
+	c.hasUnlistedStart = c.hasUnlistedStart || !c.hasListedName(name)
+	publisher.movePublication(publisher.findPublication(name), c.unconfirmed)
 	return nil
 }
 
@@ -119,6 +119,9 @@ func (s *PublisherSession) Unpublish(name []byte) bool {
 	c, now := s.confirmation, s.confirmed.table.clock.Now
 	if s.hold != nil {
 		s.hold.progressAt = now
+	}
+	if c != nil {
+		c.countEnd(c.unconfirmed.findPublication(name))
 	}
 	if c == nil || !c.unconfirmed.Unpublish(name) {
 		return s.confirmed.Unpublish(name) || s.guarded.Unpublish(name)
@@ -176,10 +179,14 @@ func (s *PublisherSession) HandlePingAnswer(heardAt timing.Time) (needsPing bool
 
 func (s *PublisherSession) reviewConfirmation(heardAt timing.Time) {
 	c := s.confirmation
+	mayEndFollow := s.reviewEndBacklog(heardAt)
+	if !mayEndFollow {
+		s.confirmListedPublications()
+	}
 	switch isListing := c.listedAt >= max(c.progressAt, c.firstListedAt)+backlogTimeout; {
 	case c.isStale():
 		s.requestListing()
-	case heardAt < c.progressAt+backlogTimeout:
+	case mayEndFollow || heardAt < c.progressAt+backlogTimeout:
 	case c.unconfirmed.GetBroadcastCount() == 0 || !c.servesListings && s.deliveredAt >= c.progressAt || isListing:
 		// A client that serves only one request, or whose listing is still arriving, has the names that it has not ended by now.
 		s.finishConfirmation()
@@ -188,7 +195,17 @@ func (s *PublisherSession) reviewConfirmation(heardAt timing.Time) {
 	}
 }
 
-// HandleListedName applies one ANNOUNCE of the listing, and reports whether that confirmed a publication.
+func (s *PublisherSession) confirmListedPublications() {
+	c := s.confirmation
+	for _, p := range slices.Backward(c.unconfirmed.publications) {
+		if c.hasListedName([]byte(p.Name)) {
+			c.unconfirmed.movePublication(p, s.confirmed)
+		}
+	}
+	c.minUnconfirmedCount = min(c.minUnconfirmedCount, c.unconfirmed.GetBroadcastCount())
+}
+
+// HandleListedName applies one ANNOUNCE of the listing, and reports whether an unconfirmed publication needed it.
 func (s *PublisherSession) HandleListedName(name []byte, isActive bool) bool {
 	c, hash := s.confirmation, maphash.Bytes(listingSeed, name)
 	if c.listedNames == nil {
@@ -199,21 +216,25 @@ func (s *PublisherSession) HandleListedName(name []byte, isActive bool) bool {
 		delete(c.listedNames, hash)
 		return false
 	}
+	_, wasListed := c.listedNames[hash]
+	publication := c.unconfirmed.findPublication(name)
 	if len(c.listedNames) < s.GetBroadcastCount()+maxUnknownListedNames {
 		c.listedNames[hash] = struct{}{}
-	}
-	publication := c.unconfirmed.findPublication(name)
-	if publication != nil && c.isPartial && publication.findLatestGate() > c.requestedAt {
-		publication, c.hasUnlistedStart = nil, true
-	}
-	if publication != nil {
-		c.unconfirmed.movePublication(publication, s.confirmed)
-		c.minUnconfirmedCount = min(c.minUnconfirmedCount, c.unconfirmed.GetBroadcastCount())
 	}
 	if publication != nil || c.isPartial {
 		c.listedAt = s.inputAt
 	}
-	return publication != nil
+	switch {
+	case publication == nil:
+		return false
+	case !c.isPartial:
+		return !wasListed
+	case publication.findLatestGate() > c.requestedAt:
+		c.hasUnlistedStart = true
+		return false
+	}
+	c.unconfirmed.movePublication(publication, s.confirmed)
+	return true
 }
 
 // HandleListingEnd records that the client has closed or reset the stream of the listing.

@@ -131,6 +131,41 @@ func TestOnlyListedNamesReturnAfterALongInterruption(t *testing.T) {
 	require.Equal(t, 2, s.GetBroadcastCount())
 }
 
+// The listing has the new publications, and arrives twice as fast as their ends and starts.
+func TestPublicationThatIsReplacedDuringALongInterruptionDoesNotReturn(t *testing.T) {
+	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 320)
+	s.Close()
+	s.publishNames(t, names)
+	s.advanceTime(6*time.Second, false)
+	s.events = nil
+	for index := 0; index < len(names); index += 20 {
+		s.listNames(names[max(len(names)-2*index-40, 0):max(len(names)-2*index, 0)]...)
+		for _, name := range names[index:][:20] {
+			require.True(t, s.Unpublish([]byte(name)))
+			require.NoError(t, s.Publish([]byte(name), 0))
+		}
+		s.advanceTime(timing.Tick, true)
+	}
+	s.advanceTime(time.Second, true)
+	require.Equal(t, len(names), s.mesh.Relays[1].CountAnnounced())
+	require.Len(t, s.events, len(names))
+}
+
+func TestListedNameReturnsWhileItsSessionKeepsReplacingOthers(t *testing.T) {
+	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 40)
+	s.publishNames(t, names)
+	s.advanceTime(6*time.Second, false)
+	s.listNames(append(names, "kept")...)
+	for batch := range slices.Chunk(names, 5) {
+		for _, name := range batch {
+			require.True(t, s.Unpublish([]byte(name)))
+		}
+		s.publishNames(t, batch)
+		s.advanceTime(timing.Tick, true)
+	}
+	require.Contains(t, s.events, "+kept")
+}
+
 func TestSlowListingDoesNotDelayTheNamesThatHaveNotEnded(t *testing.T) {
 	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 100)
 	s.publishNames(t, names)
