@@ -18,7 +18,9 @@ const (
 	restartTimeout = 15 * time.Second
 	// backlogReviewInterval applies while a publication waits for the last frames of an earlier one.
 	backlogReviewInterval = 100 * time.Millisecond
-	maxReceptionCount     = 64
+	// startReviewDelay lets the groups arrive that the first frame of a reception has overtaken.
+	startReviewDelay  = 2 * time.Second
+	maxReceptionCount = 64
 	// overlapTimeout is how long a refusal at a limit is retried after a restart, while the ended subscriptions may still count towards it.
 	overlapTimeout    = 5 * time.Second
 	overlapRetryDelay = 250 * time.Millisecond
@@ -34,6 +36,7 @@ type reception struct {
 	activated       chan struct{} // Closed when the earlier receptions have ended.
 	ended           chan struct{} // Closed after the last call of the handler.
 	result          error
+	isStartSettled  atomic.Bool // Set startReviewDelay after the first frame.
 	isStartReviewed bool
 	firstFrame      atomic.Pointer[forward.Frame]
 	release         atomic.Pointer[chan struct{}] // Not nil after holdFrames.
@@ -88,7 +91,7 @@ func (r *trackReceiver) receiveTrack(ctx context.Context, waiter *broadcastWaite
 			}
 			continue
 		}
-		if len(r.receptions) > 0 && r.receptions[0].firstFrame.Load() != nil {
+		if len(r.receptions) > 0 && r.receptions[0].isStartSettled.Load() {
 			r.reviewStart(r.receptions[0])
 		}
 		r.client.mutex.Lock()
@@ -144,6 +147,10 @@ func (r *trackReceiver) startReception(ctx context.Context, publicationID uint64
 			if next.firstFrame.Load() == nil {
 				next.firstFrame.Store(&forward.Frame{ProductionID: frame.ProductionID, Group: frame.Group})
 				r.requestWake()
+				time.AfterFunc(startReviewDelay, func() {
+					next.isStartSettled.Store(true)
+					r.requestWake()
+				})
 			}
 			waitForEither(next.activated, isClosed)
 			if release := next.release.Load(); release != nil {

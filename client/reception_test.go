@@ -276,3 +276,32 @@ func TestResentFrameIsRepeatedOnlyIfItsGroupHadTheSameContent(t *testing.T) {
 		})
 	}
 }
+
+func TestResumptionWithoutReportsFailsOnlyIfItsStartGroupDoesNotArrive(t *testing.T) {
+	for lowestSequence, expectedError := range map[uint64]error{0: nil, 1: ErrFramesMissing, 3: ErrFramesMissing} {
+		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
+			relay.send(announcements, encodeEnded(""))
+			advanceTime(time.Minute)
+			relay.send(announcements, encodeActive("", firstID))
+			stream, request := relay.acceptSubscription(0)
+			for endSequence := uint64(3); endSequence > lowestSequence; endSequence-- {
+				relay.sendGroup(request, endSequence-1, "first")
+			}
+			require.NoError(t, stream.Close())
+			require.ErrorIs(t, <-frames.result, expectedError)
+		})
+	}
+}
+
+func TestRestartAtAnotherImplementationIsNoLoss(t *testing.T) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		frames := relay.startSubscribe("a")
+		announcements := relay.acceptAnnounceStream("a")
+		relay.send(announcements, encodeActive("", firstID))
+		relay.serveGroup(0, "first")
+		relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
+		stream, _ := relay.serveGroup(5, "second")
+		require.NoError(t, stream.Close())
+		require.NoError(t, <-frames.result)
+	})
+}

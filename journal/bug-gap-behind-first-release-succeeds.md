@@ -5,4 +5,5 @@
 - **Cause:** The gap was measured from the start group in SUBSCRIBE_OK, which that release does not state.
 - **Fix:** The first group that arrives takes its place. The result is `ErrFramesMissing`, as at other relays.
 - **Test:** `TestSubscribeFailsIfATakeoverWithoutProductionsSkipsGroups`.
+- **Failed attempt:** At `moq-relay`, which does not tell a departure from a takeover, that made a plain restart a loss (`TestRestartAtAnotherImplementationIsNoLoss`).
 - **Cost:** At such a relay, a takeover by another publisher with higher group numbers counts as a loss too. The groups stay lost, since an earlier release requests no replay from its publisher.

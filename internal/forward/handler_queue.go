@@ -31,8 +31,8 @@ func (s *Subscription) queueGroupLocked(g *group) bool {
 	g.isPending, g.pendingSince = true, g.activityTime
 	if s.firstDataTime.IsZero() {
 		s.firstDataTime = g.activityTime
-		s.recordStartLocked()
 	}
+	s.recordStartLocked(g.sequence + 1)
 	return true
 }
 

@@ -107,6 +107,7 @@ type Position struct {
 	startGroup                  uint64 // The start group option of the first group that the handler has not had entirely.
 	// resumeGroup is startGroup, or the group before it if startGroup has not begun. A relay finds a completed production by it.
 	resumeGroup uint64
+	isUnstated  bool // The relay is another implementation, which states no start group and no departure of a publisher.
 	isResent    bool // See Frame.IsResent.
 }
 
@@ -117,31 +118,30 @@ func (p Position) HasSameProduction(other Position) bool {
 
 // IsLaterProduction reports whether p is in another production of the publisher of earlier.
 func (p Position) IsLaterProduction(earlier Position) bool {
-	return p.productionID != earlier.productionID && p.productionID>>productionNumberBits == earlier.productionID>>productionNumberBits
+	return p.productionID != 0 && p.productionID != earlier.productionID && p.productionID>>productionNumberBits == earlier.productionID>>productionNumberBits
 }
 
 // MayPrecedeGap reports whether the subscription that began at start may have skipped
 // groups of the production of p. A relay without delivery reports passes on no production.
 func (p Position) MayPrecedeGap(start Position) bool {
-	return min(p.productionID, start.productionID) == 0 && 0 < p.startGroup && p.startGroup < start.startGroup
+	isComparable := p.publicationID == start.publicationID || !start.isUnstated
+	return min(p.productionID, start.productionID) == 0 && isComparable && 0 < p.startGroup && p.startGroup < start.startGroup
 }
 
-// GetStart returns where the subscription began. It is valid from the first call of OnFrame or OnEnd on.
+// GetStart returns where the subscription began: at the lowest group that has arrived, or else at the one that the
+// relay has stated. It is valid from the first call of OnFrame or OnEnd on, and falls if a group was overtaken.
 func (s *Subscription) GetStart() (start Position, hasStarted bool) {
 	s.track.broadcast.mutex.Lock()
 	defer s.track.broadcast.mutex.Unlock()
 	return s.start, s.start.startGroup != 0
 }
 
-func (s *Subscription) recordStartLocked() {
-	t := s.track
-	if s.start.startGroup != 0 || t.lastFrames.acceptedSession == nil {
-		return
-	}
-	s.start = Position{publicationID: t.key.publicationID, productionID: t.production.id, startGroup: t.cache.startGroup, isResent: t.production.resentStartGroup != 0}
-	// The first release and other implementations state no start group.
-	if !t.lastFrames.isResumable && s.start.startGroup <= startAtOldestGroup && len(t.cache.groups) > 0 {
-		s.start.startGroup = t.cache.groups[0].sequence + 1
+func (s *Subscription) recordStartLocked(startGroup uint64) {
+	if t := s.track; s.start.startGroup == 0 || startGroup < s.start.startGroup {
+		s.start = Position{
+			publicationID: t.key.publicationID, productionID: t.production.id, startGroup: startGroup,
+			isUnstated: t.cache.startGroup == 0, isResent: t.production.resentStartGroup != 0,
+		}
 	}
 }
 
@@ -156,7 +156,13 @@ func (s *Subscription) GetPosition() Position {
 func (s *Subscription) recordPositionLocked() {
 	t := s.track
 	s.isComplete.Store(t.isComplete)
-	s.recordStartLocked()
+	switch {
+	case s.start.startGroup != 0 || t.lastFrames.acceptedSession == nil:
+	case t.isComplete && t.production.id == 0: // No group shows that it has continued an earlier subscription.
+		s.recordStartLocked(v1.MaxVarint)
+	default:
+		s.recordStartLocked(t.cache.startGroup)
+	}
 	resumeGroup := t.cache.getResumeOption()
 	s.position = Position{publicationID: t.key.publicationID, productionID: t.production.id, startGroup: resumeGroup, resumeGroup: resumeGroup}
 	if g := t.cache.findGroup(resumeGroup - 1); g != nil && g.state == groupComplete {
