@@ -113,14 +113,13 @@ func (c *Client) acquireViewLocked(name string) *view {
 }
 
 // moveFollowers gives the Subscribe calls of v a view without a handler, because v reads no input while its handler runs.
-// Their entries stay until the new announce stream repeats them, as after a reconnection.
+// Their entries stay until the new announce stream replaces them, however long its table takes.
 func (v *view) moveFollowers() {
 	c := v.client
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	v.hasSlowHandler = true
 	var next *view
-	sources := map[*announceStream]struct{}{}
 	for name, followed := range c.followedNames {
 		if followed.view != v || !followed.stopCancellation() {
 			continue
@@ -133,11 +132,8 @@ func (v *view) moveFollowers() {
 		followed.setViewLocked(next)
 		v.releaseReferenceLocked()
 		if current, isShown := v.entries[name]; isShown {
-			next.entries[name], sources[current.source] = current, struct{}{}
+			next.entries[name] = current
 		}
-	}
-	for source := range sources {
-		next.scheduleExpiry(source)
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// slowHandlerDuration is how long a Watch handler may delay the announcements for Subscribe.
-const slowHandlerDuration = 500 * time.Millisecond
+// slowHandlerDuration is how long a Watch handler may delay the announcements for Subscribe. From then on its view is stale.
+const slowHandlerDuration = staleLimit
 
 // Event is the start or the end of a broadcast. For one name they alternate.
 type Event struct {
