@@ -252,7 +252,8 @@ func (d *downstream) scheduleFINLocked() {
 		case !d.hasSentAllLocked():
 		case !t.isFinished && d.sentGroups.next < d.options.EndGroup && !t.isSourceReadyLocked():
 			d.scheduleFINLocked() // The next route may have the missing groups.
-		case t.isFinished && (d.delivery.isReported || !t.isComplete), d.session.config.IsExternal: // An external link has no heartbeats to acknowledge.
+		case t.isFinished && (d.delivery.isReported || !t.isComplete && !d.mayHaveUnconfirmedWritesLocked()),
+			d.session.config.IsExternal: // An external link has no heartbeats to acknowledge.
 			d.queueFINLocked()
 		default:
 			d.queueFINAfterRoundTripsLocked()

@@ -12,7 +12,7 @@ import (
 
 const acknowledgementPollInterval = 20 * time.Millisecond
 
-// queueFINAfterRoundTripsLocked keeps the FIN of a subscriber without a delivery report behind its groups.
+// queueFINAfterRoundTripsLocked keeps the FIN or the reset of a subscriber without a delivery report behind its groups.
 func (d *downstream) queueFINAfterRoundTripsLocked() {
 	timer := d.sentGroups.timer
 	go func() {
@@ -24,12 +24,19 @@ func (d *downstream) queueFINAfterRoundTripsLocked() {
 		defer d.track.broadcast.mutex.Unlock()
 		switch {
 		case d.sentGroups.timer != timer || !d.hasSentAllLocked(): // SUBSCRIBE_UPDATE has moved the end.
+		case err != nil && d.track.hasPublisherLeft:
+			d.resetSubscriptionLocked(getResetCode(ErrFramesMissing))
 		case err != nil:
 			d.resetSubscriptionLocked(transport.CodeNoRoute)
 		default:
 			d.queueFINLocked()
 		}
 	}()
+}
+
+// mayHaveUnconfirmedWritesLocked reports whether a client may still lack written frames. A relay without reports ends the track by its own timer.
+func (d *downstream) mayHaveUnconfirmedWritesLocked() bool {
+	return !d.isRelay && time.Since(d.delivery.writeTime) < stallTimeout
 }
 
 func waitForRetransmissions(ctx context.Context, session transport.Session) error {
