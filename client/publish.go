@@ -100,8 +100,7 @@ func (c *Client) queueRefusal(refusal v1.Refusal) {
 	}
 }
 
-// Unpublish ends broadcasts, in one batch. It ignores names that are not published. If a track has just
-// been completed, and passes an earlier release or another implementation, its broadcast ends up to 3 s later.
+// Unpublish ends broadcasts, in one batch. It ignores names that are not published.
 func (c *Client) Unpublish(names ...string) {
 	c.publisher.Unpublish(names...)
 }

@@ -5,8 +5,9 @@
 - **Cause,** by reading: FIN follows the last write by 0.5 s for a subscriber without delivery reports. The end of the broadcast overtakes it, and such a relay then does not pass the completion on.
   It is the rest of [an earlier bug](bug-completed-track-never-returns.md).
 - **Fix:** Relays tell the publisher that a subscription leads to a relay without reports, and acknowledge its completion only once that relay has the FIN.
-  `Unpublish`, `Close` and `Shutdown` end that broadcast after the acknowledgement.
+  `Close` and `Shutdown` end that broadcast after the acknowledgement.
+- **Failed attempt:** `Unpublish` deferred the end too. Another model tester showed that a crash or a drain of the origin then ended the name late, or started it again.
 - **Test:** `TestCompletionJustBeforeShutdownCrossesTheSecondRelease`, `TestCompletionHandoverLastsOnlyUntilARelayWithoutReportsHasTheFIN`.
 - **Cost:** Such a broadcast ends about 1 s after its completion on loopback, and at most 3 s after the call. Other broadcasts end at once.
-- **Still open:** Another publisher, or one that disconnects, does not wait (`TestCompletionJustBeforeADisconnectionCrossesTheSecondRelease`). A relay must not delay that end, and an earlier release
+- **Still open:** `Unpublish`, another publisher, and one that disconnects do not wait (`TestCompletionJustBeforeADisconnectionCrossesTheSecondRelease`). A relay must not delay that end, and an earlier release
   passes on neither FIN nor a reset code after it. An error after every departure behind such a relay would keep `Subscribe` from following a later restart.

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -105,47 +105,32 @@ func (p *Publisher) Publish(produce forward.Producer, names ...string) error {
 	return nil
 }
 
-// Unpublish ends names in one write. It ignores names that are not published. A name with a completed track
-// ends separately, up to forward.CompletionHandoverTimeout later, if a relay would otherwise ignore the completion.
+// Unpublish ends names in one write. It ignores names that are not published.
 func (p *Publisher) Unpublish(names ...string) {
-	p.setPublications(nil, slices.DeleteFunc(slices.Clone(names), p.deferEnd))
-}
-
-// deferEnd reports whether name must wait for the handover of a completion, after which it ends. It starts no further track.
-func (p *Publisher) deferEnd(name string) (isDeferred bool) {
-	name = v1.NormalizePath(name)
-	if !p.forwarder.IsHandingOverCompletion(name) {
-		return false
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	ending, isPublished := p.publications[name]
-	if !isPublished {
-		return false
-	}
-	ending.produce = func(context.Context, *forward.TrackWriter) error {
-		return &transport.Error{Code: transport.CodeNoRoute}
-	}
-	p.publications[name] = ending
-	go func() {
-		for startTime := time.Now(); p.forwarder.IsHandingOverCompletion(name) && time.Since(startTime) < forward.CompletionHandoverTimeout; {
-			time.Sleep(announcePollInterval)
-		}
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		if p.publications[name].number == ending.number {
-			p.setPublicationLocked(nil, name)
-		}
-	}()
-	return true
+	p.setPublications(nil, names)
 }
 
 // UnpublishAll ends every broadcast.
-func (p *Publisher) UnpublishAll() {
+func (p *Publisher) UnpublishAll() { p.Unpublish(p.listNames()...) }
+
+// UnpublishAfterCompletions is UnpublishAll, but blocks before it ends a broadcast whose completed track is
+// crossing a relay without delivery reports: until ctx is done, and for at most forward.CompletionHandoverTimeout.
+func (p *Publisher) UnpublishAfterCompletions(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, forward.CompletionHandoverTimeout)
+	defer cancel()
+	defer p.UnpublishAll()
+	for {
+		p.Unpublish(slices.DeleteFunc(p.listNames(), p.forwarder.IsHandingOverCompletion)...)
+		if p.CountBroadcasts() == 0 || !wait.Sleep(ctx, announcePollInterval) {
+			return
+		}
+	}
+}
+
+func (p *Publisher) listNames() []string {
 	p.mutex.Lock()
-	names := slices.Collect(maps.Keys(p.publications))
-	p.mutex.Unlock()
-	p.Unpublish(names...)
+	defer p.mutex.Unlock()
+	return slices.Collect(maps.Keys(p.publications))
 }
 
 // setPublications publishes names, or unpublishes them if produce is nil.

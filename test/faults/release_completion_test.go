@@ -23,7 +23,7 @@ func TestCompletionJustBeforeShutdownCrossesTheSecondRelease(t *testing.T) {
 	shutDown := func(publisher *client.Client) { require.NoError(t, publisher.Shutdown(t.Context())) }
 	assert.NoError(t, completeBeforeEnd(t, "live/neighbor", addresses[1], addresses[4], shutDown))
 	assert.NoError(t, completeBeforeEnd(t, "live/origin", addresses[2], addresses[4], shutDown))
-	assert.NoError(t, completeBeforeEnd(t, "live/distant", addresses[0], addresses[3], func(publisher *client.Client) { publisher.Unpublish("live/distant") }))
+	assert.NoError(t, completeBeforeEnd(t, "live/distant", addresses[0], addresses[3], shutDown))
 }
 
 func TestCompletionJustBeforeADisconnectionCrossesTheSecondRelease(t *testing.T) {
