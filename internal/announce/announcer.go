@@ -87,6 +87,9 @@ func (a *Announcer) HandleChange(changed *routing.Publication) {
 	switch {
 	case ready == nil:
 		return
+	case current == nil && a.clock.Now < getSuccessorDeadline(ready):
+		ready.AwaitTime(getSuccessorDeadline(ready))
+		return
 	case ready == newest || mutation.IsActive(mutation.TakeoverDelay):
 	case a.clock.Now < a.getStandbyDeadline(newest):
 		ready.AwaitTime(a.getStandbyDeadline(newest))
