@@ -3,6 +3,7 @@ package external
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/timing"
@@ -94,6 +95,16 @@ func (l *Link) isRestartLocked(b *broadcast, route announcement) (isRestart bool
 		isRestart = isRestart || isSamePublisher(p.ID, b.endedHint.publication) && l.isLeasedLocked(p)
 	}
 	return isRestart
+}
+
+// GetEndAgeLocked reports whether the external relay has ended a foreign publication, and a lower bound of the time since then.
+func (l *Link) GetEndAgeLocked(name string, publication uint64) (age time.Duration, hasEnded bool) {
+	b := l.broadcasts[name]
+	if b == nil {
+		return 0, false
+	}
+	hasRestarted := !b.hint.isFromMesh() && routing.IsLaterGeneration(b.hint.publication, publication)
+	return l.Table.GetTime() - b.hintedAt, hasRestarted || isGenerationOf(publication, b.endedHint.publication)
 }
 
 // hasEndedGenerationLocked reports whether the table has a generation of b.endedHint.

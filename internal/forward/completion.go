@@ -133,7 +133,10 @@ func (t *track) reviewEndLocked() {
 	}
 	isCompleted := u.hasFINLocked() && u.end.code != v1.ReportPublisherLeft
 	t.isComplete = t.isComplete || isCompleted
-	t.hasPublisherLeft = t.hasPublisherLeft || t.isRouteAbsent && u.hasFINLocked() && !isCompleted
+	if t.isRouteAbsent && !t.isComplete && t.reviewForeignEndLocked(u) {
+		return
+	}
+	t.hasPublisherLeft = t.hasPublisherLeft || t.isRouteAbsent && (u.hasFINLocked() && !isCompleted || t.lastFrames.hasNotice && !t.isComplete)
 	var remaining time.Duration
 	var hasAllGroups bool
 	if u.hasFINLocked() || u.mayDeliverLastFramesLocked() || u.hasExternalLastFramesLocked() {
@@ -190,6 +193,7 @@ func (t *track) completeTrackLocked(u *upstream) {
 		}
 		t.recordLossLocked(allGroups)
 	}
+	u.endResumptionLocked()
 	for _, g := range t.cache.groups {
 		isRead := func(reader *groupReader) bool { return reader.group == g && reader.upstream == u }
 		if g.state == groupOpen && !slices.ContainsFunc(t.readers, isRead) {

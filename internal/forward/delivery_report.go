@@ -36,6 +36,7 @@ func (d *downstream) readReportRequest(name string) {
 	r, config := &d.delivery, &d.session.config
 	if config.IsPeer {
 		r.isReported, d.options.Ordered = d.options.Ordered, false
+		r.isForExternalRelay = r.isReported && d.id%2 == 1
 		if resumeOffset := v1.DecodePeerResumeOffset(d.options.EndGroup); resumeOffset > 0 && r.isReported {
 			r.resumeOffset, d.options.EndGroup = int(resumeOffset), 0
 		}

@@ -104,6 +104,7 @@ func (u *upstream) confirmFirstGroup() {
 	if err := u.confirmPublication(); errors.Is(err, ErrOtherPublication) {
 		u.rejectPublication(err)
 	}
+	u.watchResumption()
 }
 
 // classifyExternalRefusal returns a route failure instead of err if an external relay has lost the
@@ -122,7 +123,7 @@ func (u *upstream) classifyExternalRefusal(err error) error {
 }
 
 func (d *downstream) mayLeadToExternalRelay() bool {
-	return d.mayBeExternalRelay() || d.track.writer != nil && d.delivery.isForExternalRelay
+	return d.mayBeExternalRelay() || (d.track.writer != nil || d.session.config.IsPeer) && d.delivery.isForExternalRelay
 }
 
 // mayBeExternalRelay is exact at a relay. A publisher recognizes the earlier releases by their maximum latency.

@@ -3,7 +3,6 @@ package forward
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"sync/atomic"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -57,17 +55,31 @@ func TestLastFramesOfAnExternalRelayFollowTheEnd(t *testing.T) {
 }
 
 func TestLastFramesOfAForeignPublisherOutlastItsLease(t *testing.T) {
-	var violation error
 	runInVirtualTime(t, func(t *testing.T) {
 		v := startExternalViewer(t)
-		v.relay.setRoute(Route{})
+		v.relay.endForeignPublication()
 		v.viewer.setRoute(Route{})
 		v.sendLastFrames()
-		if frameCount := len(v.getFrames()); frameCount < 4 && !errors.Is(v.getResults()[0], ErrFramesMissing) {
-			violation = fmt.Errorf("%d of 4 frames have arrived, and no loss was reported", frameCount)
-		}
+		require.Len(t, v.getFrames(), 4)
+		require.Equal(t, []error{ErrBroadcastEnded}, v.getResults())
 	})
-	testsupport.ExpectFailure(t, violation)
+}
+
+func TestForeignEndIsAnErrorOnlyIfItCutsABacklog(t *testing.T) {
+	for lastBytes, expected := range map[string]error{"\x04last": ErrBroadcastEnded, "\x04la": ErrUnconfirmedEnd} {
+		runInVirtualTime(t, func(t *testing.T) {
+			v := startExternalViewer(t)
+			writeBytes(t, v.group, []byte(lastBytes))
+			advanceTime(2 * linkDelay)
+			v.group.CancelWrite(54)
+			v.source.stream.CancelWrite(54)
+			advanceTime(2 * linkDelay)
+			v.relay.endForeignPublication()
+			v.viewer.setRoute(Route{})
+			advanceTime(time.Second)
+			require.Equal(t, []error{expected}, v.getResults())
+		})
+	}
 }
 
 func TestLastGroupThatAnExternalRelayDiscardsIsReported(t *testing.T) {
@@ -217,3 +229,6 @@ func TestPublisherAwaitsTheUnsubscriptionOfARelayWithoutReports(t *testing.T) {
 		})
 	}
 }
+
+// endForeignPublication tells the relay that the lease has expired after an external relay's Ended.
+func (n *node) endForeignPublication() { n.setRoutes(Route{}, Route{ForeignEndTime: time.Now()}) }

@@ -1,5 +1,7 @@
 package forward
 
+import "time"
+
 // RouteState says whether a broadcast can be subscribed to.
 type RouteState uint8
 
@@ -26,6 +28,8 @@ type Route struct {
 	ActiveCount uint64
 	// HasPublisherLeft is set in an absent hidden route if the publisher ended the publication. Its last frames are then still delivered.
 	HasPublisherLeft bool
+	// ForeignEndTime, in an absent hidden route, is when an external relay ended the publication of its own publisher, or zero.
+	ForeignEndTime time.Time
 	// ResumeUpstream, in an absent hidden route, is the relay from which to request the publication's last frames, or nil.
 	ResumeUpstream *Session
 }

@@ -173,6 +173,7 @@ func (p *externalPeer) ConfirmPublication(ctx context.Context, name string, publ
 }
 
 func (p *externalPeer) handleSubscribe(stream transport.Stream, request v1.Subscribe) {
+	request.Track = forward.ResolveBackfillTrack(request.Track)
 	switch link := p.link.Load(); {
 	case link == nil:
 		transport.ResetStream(stream, transport.CodeNotFound)

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"time"
+
 	"github.com/relaymesh/relaymesh/internal/announce"
 	"github.com/relaymesh/relaymesh/internal/forward"
 )
@@ -32,6 +34,11 @@ func (r router) ResolveHiddenRoute(name string, publicationID uint64) forward.Ro
 	defer r.mutex.Unlock()
 	route := convertRoute(r.node.Announcer.ResolvePublication([]byte(name), publicationID))
 	route.HasPublisherLeft = route.State == forward.RouteAbsent && r.node.Announcer.HasPublisherLeft([]byte(name), publicationID)
+	for _, p := range r.externalPeers {
+		if age, hasEnded := p.link.Load().GetEndAgeLocked(name, publicationID); hasEnded && route.State == forward.RouteAbsent {
+			route.ForeignEndTime = time.Now().Add(-age)
+		}
+	}
 	if route.HasPublisherLeft {
 		if parent, hasParent := r.node.Table.FindParentOwner([]byte(name), publicationID).(*endpoint); hasParent {
 			route.ResumeUpstream = parent.media

@@ -21,6 +21,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/clientcli"
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func (m *mesh) dialClient(relayName string) *client.Client {
@@ -32,12 +33,17 @@ func (m *mesh) dialClient(relayName string) *client.Client {
 
 // countGroupsLostAtCut cuts a link while a viewer at c follows a track of p.
 func (m *mesh) countGroupsLostAtCut(p publisher, linkName string) int {
+	return m.countGroupsLostAtCutWithHandler(p, linkName, func() { m.t.Error("a loss was reported") }, func() {})
+}
+
+// countGroupsLostAtCutWithHandler gives the viewer onLoss, and calls afterCut just after the cut.
+func (m *mesh) countGroupsLostAtCutWithHandler(p publisher, linkName string, onLoss, afterCut func()) int {
 	t := m.t
 	observers := m.startObservers("c")
 	observers.requireEvent(1, p.publishNames("x"), startLimit, "x")
 	var mutex sync.Mutex
 	var groups []uint64
-	_, err := observers.list[0].session.Subscribe("x", "video", forward.Handler{OnFrame: func(frame forward.Frame) {
+	_, err := observers.list[0].session.Subscribe("x", "video", forward.Handler{OnLoss: onLoss, OnFrame: func(frame forward.Frame) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		groups = append(groups, frame.Group)
@@ -46,6 +52,7 @@ func (m *mesh) countGroupsLostAtCut(p publisher, linkName string) int {
 	time.Sleep(startLimit)
 
 	m.links[linkName].isCut.Store(true)
+	afterCut()
 	time.Sleep(quietDuration)
 	mutex.Lock()
 	defer mutex.Unlock()
@@ -65,6 +72,28 @@ func TestFailoverBehindAnExternalRelayLosesNoGroup(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, meshOptions{oneWayDelay: 75 * time.Millisecond}, "a-B-c", "a-D-v-w-c")
 	require.Zero(t, m.countGroupsLostAtCut(m.openPublisher("a"), "B-c"))
+}
+
+func TestFailoverToAnExternalRelayWithAnotherViewerLosesNoGroup(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, lan, "a-c", "a-B-c")
+	require.Zero(t, m.countGroupsLostAtCutWithHandler(m.openPublisher("a"), "c-a", func() { t.Error("a loss was reported") }, func() {
+		time.Sleep(700 * time.Millisecond)
+		m.startObservers("B").subscribeTrack("x")()
+	}))
+}
+
+// Its publisher, unlike the Go package, keeps no frames after its relay has unsubscribed.
+func TestFailoverBesideAForeignOriginLosesNoGroup(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, meshOptions{oneWayDelay: 75 * time.Millisecond}, "O-P-b-c", "O-Q-v-w-c")
+	var isReported atomic.Bool
+	var violation error
+	if missingCount := m.countGroupsLostAtCutWithHandler(m.openPublisher("O"), "P-O", func() { isReported.Store(true) }, func() {}); missingCount > 0 {
+		require.Eventually(t, isReported.Load, waitTimeout, 20*time.Millisecond, "the loss of %d groups is not reported", missingCount)
+		violation = fmt.Errorf("%d groups are missing", missingCount)
+	}
+	testsupport.ExpectIntermittentFailure(t, violation)
 }
 
 var publisherPaths = map[string][]string{"transit": {"a-B-c"}, "foreign origin": {"B-c"}, "two external relays": {"a-B-D-c"}}
@@ -112,4 +141,30 @@ func TestErrorOfAProducerFailsItsSubscription(t *testing.T) {
 		require.NoError(t, ctx.Err())
 		require.EqualValues(t, 1, productionCount.Load())
 	})
+}
+
+func TestProducerStopsAfterItsLastViewerBehindAnExternalRelay(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, lan, "a-B-c")
+	observers, productions := m.startObservers("c"), make(chan context.Context, 1)
+	startTime := time.Now()
+	require.NoError(t, m.openPublisher("a").Publish(func(ctx context.Context, _ *forward.TrackWriter) error {
+		productions <- ctx
+		<-ctx.Done()
+		return nil
+	}, "x"))
+	observers.requireEvent(1, startTime, startLimit, "x")
+	subscription, err := observers.list[0].session.Subscribe("x", "video", forward.Handler{})
+	require.NoError(t, err)
+	time.Sleep(startLimit)
+	require.Len(t, productions, 1)
+
+	subscription.Close()
+	time.Sleep(endLimit)
+	require.Error(t, (<-productions).Err(), "the producer runs 5 s after its last viewer has left")
+}
+
+func TestBurstOfLinesCrossesADistantExternalRelay(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, transferLineBurst(t, "a-b-D-c"))
 }

@@ -12,10 +12,12 @@ const (
 	MarkerReportConfirmation = 15_020
 	// MarkerResumeRequest is a client's MarkerReportRequest for a publication that may have ended. The end group is its ID.
 	MarkerResumeRequest = 15_021
-	// MarkerExternalRequest replaces MarkerReportRequest towards a publisher if the track's subscriber is an external relay.
+	// MarkerExternalRequest replaces MarkerReportRequest towards a publisher if the subscription leads to an external relay.
 	MarkerExternalRequest = 15_022
 	// MarkerUnreportedPath is in a SUBSCRIBE_UPDATE after a confirmation. It changes no option, and says that the subscription leads to a relay without delivery reports.
 	MarkerUnreportedPath = 15_030
+	// MarkerDeparture is in the SUBSCRIBE_UPDATE before a FIN to an external relay. It is below the 5 s to which moq-relay limits the value.
+	MarkerDeparture = 4_021
 
 	markerBits = 16
 )
