@@ -3,6 +3,7 @@ package external
 import (
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -19,11 +20,16 @@ func (l *Link) readAnnouncements() error {
 	}
 	go l.elicitReset()
 	l.announceInput = newAnnounceInput(stream, requestTime)
-	reader := v1.NewBatchReader(v1.SkipOversizedMessages(l.announceInput, maxBatchBytes), maxBatchBytes)
+	return l.readAnnounceStream(l.announceInput, &l.statistics, l.handleAnnounceLocked)
+}
+
+// readAnnounceStream counts each message in statistics, and calls handleMessage under the lock if its name is valid.
+func (l *Link) readAnnounceStream(stream io.Reader, statistics *Statistics, handleMessage func(v1.Announce)) (err error) {
+	reader := v1.NewBatchReader(v1.SkipOversizedMessages(stream, maxBatchBytes), maxBatchBytes)
 	for consumedBytes := 0; err == nil && l.ctx.Err() == nil; {
 		var data []byte
 		if data, err = reader.ReadBatch(consumedBytes); err == nil {
-			l.runUnderLock(func() { consumedBytes, err = l.handleAnnounceBytesLocked(data) })
+			l.runUnderLock(func() { consumedBytes, err = parseAnnouncements(data, statistics, handleMessage) })
 		}
 	}
 	return errors.Join(err, context.Cause(l.ctx))
@@ -40,7 +46,7 @@ func (l *Link) elicitReset() {
 	}
 }
 
-func (l *Link) handleAnnounceBytesLocked(data []byte) (consumedBytes int, err error) {
+func parseAnnouncements(data []byte, statistics *Statistics, handleMessage func(v1.Announce)) (consumedBytes int, err error) {
 	var message v1.Announce
 	for {
 		byteCount, err := v1.ParseAnnounce(data[consumedBytes:], &message)
@@ -51,16 +57,17 @@ func (l *Link) handleAnnounceBytesLocked(data []byte) (consumedBytes int, err er
 		case err != nil:
 			return consumedBytes, err
 		case v1.CheckName(message.Suffix) == nil:
-			l.handleAnnounceLocked(message)
+			handleMessage(message)
 		}
 		consumedBytes += byteCount
-		l.statistics.ReceivedMessageCount++
-		l.statistics.ReceivedBytes += uint64(byteCount)
+		statistics.ReceivedMessageCount++
+		statistics.ReceivedBytes += uint64(byteCount)
 	}
 }
 
 func (l *Link) handleAnnounceLocked(message v1.Announce) {
 	b := l.getBroadcastLocked(string(message.Suffix))
+	b.announcedAt = l.Table.GetTime()
 	if b.announceCount++; b.hint.publication != 0 {
 		if !message.Active && !b.hint.isFromMesh() {
 			// The answer to a query can overtake the Ended of the route that it replaces.

@@ -30,7 +30,7 @@ const (
 	// ReservedPrefix begins the broadcast and track names that only relays may use.
 	ReservedPrefix = v1.ReservedPrefix
 
-	// MaxVerifiedBroadcasts limits the broadcasts that a link verifies at once. Each
+	// MaxVerifiedBroadcasts limits the broadcasts that a link verifies one by one. Each
 	// takes one of the 10,000 streams that moq-relay grants, and media needs the rest.
 	MaxVerifiedBroadcasts = 8000
 
@@ -69,7 +69,7 @@ type Config struct {
 	MaxAnnouncements int
 	// StallTimeout is how long the external relay may leave a stream unread.
 	StallTimeout time.Duration
-	// OnVerificationLimit is called, without the lock, when MaxVerifiedBroadcasts begins to hide broadcasts.
+	// OnVerificationLimit is called, without the lock, when broadcasts beyond MaxVerifiedBroadcasts begin to stay unverified.
 	OnVerificationLimit func()
 }
 
@@ -88,14 +88,16 @@ type Link struct {
 	versionOffset                       uint64 // See frame.version.
 
 	// The fields below are guarded by Locker.
-	peer       *routing.Peer
-	broadcasts map[string]*broadcast
-	dirtyNames map[string]struct{}
-	dueExports map[*broadcast]struct{}
-	responders map[*responder]struct{}
+	peer                *routing.Peer
+	broadcasts          map[string]*broadcast
+	dirtyNames          map[string]struct{}
+	dueExports          map[*broadcast]struct{}
+	responders          map[*responder]struct{}
+	tableResponderCount int
 	// sentProofs has the ProvenAt that the responders last sent, by chain key.
 	sentProofs      map[chain.Key]timing.Time
 	groups          map[string]*claimGroup // By encoded chain.
+	bulk            bulkVerification
 	hintCount       int
 	verifierCount   int
 	followerCount   int // Of the verifiers that follow a proof track.
@@ -120,6 +122,7 @@ type broadcast struct {
 	// announceCount counts the ANNOUNCE messages for the name. The answer to a query is obsolete if it has changed meanwhile.
 	announceCount  uint64
 	hintedAt       timing.Time // When hint was last set, queried or ended.
+	announcedAt    timing.Time // When announceCount last changed.
 	isQueryPending bool
 	// generation is done when the publisher of hint has started the name again with the same ID. It is nil without a call of WatchRestart.
 	generation    context.Context
@@ -157,6 +160,7 @@ func NewLinkLocked(config Config) *Link {
 		groups:             map[string]*claimGroup{},
 		publisherProbes:    map[string]*publisherProbe{},
 		hasLongPath:        config.Table.HasLongPath(),
+		bulk:               bulkVerification{verifiers: map[publicationKey]*verifier{}, followedIDs: map[uint64]struct{}{}},
 		responderClocks:    map[responderClockKey]*responderClock{},
 	}
 	l.mediaStreams.setLimit(l.computeMediaLimitLocked())
@@ -175,7 +179,7 @@ func NewLinkLocked(config Config) *Link {
 func (l *Link) Run(announceOutput transport.SendStream) error {
 	go func() { l.cancel(fmt.Errorf("reading announcements: %w", l.readAnnouncements())) }()
 	go func() { l.cancel(fmt.Errorf("writing announcements: %w", l.writeExports(announceOutput))) }()
-	proofTicks, sweepTicks := time.Tick(proofInterval), time.Tick(sweepInterval)
+	proofTicks, bulkTicks, sweepTicks := time.Tick(proofInterval), time.Tick(timing.Tick), time.Tick(sweepInterval)
 	for isLimited := false; ; {
 		select {
 		case <-l.refreshSignal:
@@ -186,6 +190,8 @@ func (l *Link) Run(announceOutput transport.SendStream) error {
 				l.sendProofsLocked()
 				l.mediaStreams.setLimit(l.computeMediaLimitLocked())
 			})
+		case <-bulkTicks:
+			l.runUnderLock(l.reviewBulkVerifiersLocked)
 		case <-sweepTicks:
 			wasLimited := isLimited
 			if l.runUnderLock(func() { isLimited = l.refreshAllLocked() }); isLimited && !wasLimited {
@@ -286,14 +292,14 @@ func (l *Link) refreshDirtyNamesLocked() {
 	}
 }
 
-// refreshAllLocked reports whether MaxVerifiedBroadcasts leaves a needed hint unverified.
+// refreshAllLocked reports whether a hint beyond MaxVerifiedBroadcasts stays unverified, as it does if an earlier release is its responder.
 func (l *Link) refreshAllLocked() (isLimited bool) {
 	l.expireResponderClocksLocked()
 	l.hasLongPath = l.Table.HasLongPath()
 	for _, b := range l.broadcasts {
 		l.refreshBroadcastLocked(b)
 		l.queryHintIfDueLocked(b)
-		isLimited = isLimited || l.verifierCount == MaxVerifiedBroadcasts && b.verifier == nil && l.isHintNeededLocked(b)
+		isLimited = isLimited || b.verifier != nil && b.verifier.isBulk && l.Table.GetTime()-b.verifier.bulkEvidenceAt > timing.Lease
 	}
 	return isLimited
 }

@@ -89,7 +89,7 @@ func (f *proofFollower) subscribeLocked(ctx context.Context) {
 		defer cancel()
 		timeout := time.AfterFunc(evidenceTimeout, cancel)
 		defer timeout.Stop()
-		group, err := f.openProofTrack(trackContext)
+		group, err := f.link.openProofTrack(trackContext, f.broadcast.name, f.publication)
 		for event := (proofEvent{subscription: s, err: err}); ; {
 			if event.err == nil {
 				var payload []byte
@@ -144,8 +144,7 @@ func (f *proofFollower) handleEventLocked(ctx context.Context, event proofEvent)
 	}
 	f.subscriptions, s.hasFrames, f.lastFrameTime = f.subscriptions[index:], true, time.Now()
 	f.overdueTimer.Reset(frameOverdueDuration)
-	f.handleEvidenceLocked(f.completeChainLocked(live.chain),
-		evidence{provenAt: sentAt - live.provenAge, heardAt: sentAt - live.heardAge, version: live.version})
+	f.handleEvidenceLocked(f.completeChainLocked(live.chain), live.getEvidence(sentAt))
 	if isSampleDue {
 		f.resubscribeLocked(ctx)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -52,6 +53,11 @@ type frame struct {
 	version uint64
 	// chain ends with the responder.
 	chain []uint64
+}
+
+// getEvidence applies to a live frame that was sent at sentAt.
+func (f frame) getEvidence(sentAt timing.Time) evidence {
+	return evidence{provenAt: sentAt - f.provenAge, heardAt: sentAt - f.heardAge, version: f.version}
 }
 
 func appendFrame(buffer []byte, f frame) []byte {

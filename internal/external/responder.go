@@ -12,6 +12,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -49,6 +50,7 @@ type responder struct {
 	subscribedAt, sentAt timing.Time
 	sentChainKey         chain.Key
 	isDeliveringEnd      bool
+	sentEntries          map[*broadcast]tableEntry // Those of a table track.
 }
 
 // HandleSubscribe takes over a subscription to a track under ReservedPrefix. It does not block.
@@ -77,7 +79,11 @@ func (l *Link) addResponder(request v1.Subscribe) (added *responder) {
 			return
 		}
 		r := &responder{proofRequest: parsed, broadcast: b, frames: make(chan frame, 1), subscribedAt: l.Table.GetTime(), sentAt: timing.Never}
-		if _, kind := l.findRouteLocked(r); kind == frameLost {
+		if parsed.publication == allPublications && l.tableResponderCount < maxTableResponderCount {
+			l.tableResponderCount, added = l.tableResponderCount+1, r
+			return
+		}
+		if _, kind := l.findRouteLocked(b, parsed); kind == frameLost {
 			return
 		}
 		if b.responders == nil {
@@ -90,14 +96,18 @@ func (l *Link) addResponder(request v1.Subscribe) (added *responder) {
 }
 
 func (l *Link) removeResponderLocked(r *responder) {
+	if r.publication == allPublications {
+		l.tableResponderCount--
+		return
+	}
 	delete(l.responders, r)
 	delete(r.broadcast.responders, r)
 	l.refreshBroadcastLocked(r.broadcast)
 }
 
-// findRouteLocked returns the record that r answers for, and the kind of frame that describes it.
-func (l *Link) findRouteLocked(r *responder) (*routing.Publication, frameKind) {
-	record := l.findRecordLocked(r.broadcast, r.publication)
+// findRouteLocked returns the record that r asks for, and the kind of frame that describes it.
+func (l *Link) findRouteLocked(b *broadcast, r proofRequest) (*routing.Publication, frameKind) {
+	record := l.findRecordLocked(b, r.publication)
 	switch {
 	case record != nil && record.IsEnded():
 		return record, frameEnded
@@ -113,7 +123,7 @@ func (l *Link) finishIfUnroutedLocked(r *responder) *routing.Publication {
 	if _, isActive := l.responders[r]; !isActive {
 		return nil
 	}
-	record, kind := l.findRouteLocked(r)
+	record, kind := l.findRouteLocked(r.broadcast, r.proofRequest)
 	if kind == frameLive {
 		return record
 	}
@@ -165,11 +175,16 @@ func (l *Link) sendProofLocked(r *responder, sentProofs map[chain.Key]timing.Tim
 	}
 	if isImproved || proof.Key != r.sentChainKey || now-r.sentAt >= maxFrameInterval {
 		r.sentAt, r.sentChainKey = now, proof.Key
-		r.queueFrameLocked(frame{
-			elapsed: now - r.subscribedAt, provenAge: now - proof.ProvenAt, heardAge: now - proof.HeardAt,
-			version: l.versionOffset + uint64((proof.ProvenAt + proof.HeardAt).Microseconds()),
-			chain:   slices.Concat(record.GetChain(), []uint64{l.Table.GetRelayID()}),
-		})
+		r.queueFrameLocked(l.buildLiveFrameLocked(r, record, proof))
+	}
+}
+
+func (l *Link) buildLiveFrameLocked(r *responder, record *routing.Publication, proof control.Proof) frame {
+	now := l.Table.GetTime()
+	return frame{
+		elapsed: now - r.subscribedAt, provenAge: now - proof.ProvenAt, heardAge: now - proof.HeardAt,
+		version: l.versionOffset + uint64((proof.ProvenAt + proof.HeardAt).Microseconds()),
+		chain:   slices.Concat(record.GetChain(), []uint64{l.Table.GetRelayID()}),
 	}
 }
 
@@ -193,13 +208,20 @@ func (l *Link) writeProofTrack(r *responder, subscription transport.Stream, requ
 	group.SetPriority(transport.PriorityAnnounce)
 	output := v1.AppendGroup([]byte{v1.StreamGroup}, v1.Group{SubscribeID: request.ID})
 	var f frame
+	var tableTicks <-chan time.Time
+	if r.publication == allPublications {
+		tableTicks = time.Tick(timing.Tick)
+	}
 	for remainingCount := minGroupFrameCount + rand.N(minGroupFrameCount); remainingCount > 0 && f.kind == frameLive; remainingCount-- {
 		select {
 		case f = <-r.frames:
+			output = appendFrame(output, f)
+		case <-tableTicks:
+			l.runUnderLock(func() { output = v1.AppendFrame(output, l.encodeTableLocked(r)) })
 		case <-ctx.Done():
 			return
 		}
-		if output = appendFrame(output, f); l.writeWithTimeout(group, output) != nil {
+		if l.writeWithTimeout(group, output) != nil {
 			return
 		}
 		output = output[:0]

@@ -47,6 +47,6 @@ func (l *Link) computeMediaLimitLocked() int {
 	// A query holds its stream for the answer and for the reset, and a verifier has at most two that do.
 	interval := l.getQueryIntervalLocked()
 	queryDuration := min(2*l.RoundTrip+proofInterval, 2*interval)
-	queryCount := int(time.Duration(l.verifierCount-l.followerCount) * queryDuration / interval)
+	queryCount := int(time.Duration(l.countSingleVerifiersLocked()-l.followerCount) * queryDuration / interval)
 	return max(0, l.StreamLimit-l.StreamLimit/8-l.StreamLimit/32-l.followerCount-queryCount)
 }

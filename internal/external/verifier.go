@@ -58,6 +58,8 @@ type verifier struct {
 	heldGroup, pendingGroup *claimGroup
 	isFollowing             bool        // It is in followProofTrack.
 	confirmedAt             timing.Time // When the latest query was sent that showed a foreign route.
+	isBulk                  bool        // It is in Link.bulk.
+	bulkEvidenceAt          timing.Time // When it was added there, or last got evidence there.
 }
 
 // isHintNeededLocked is false while the table has an equal or better route over another link.
@@ -74,17 +76,37 @@ func (l *Link) refreshVerifierLocked(b *broadcast) {
 	if v := b.verifier; v != nil && (!isNeeded || v.publication != b.hint.publication) {
 		v.cancel()
 		v.withdrawClaimLocked()
+		v.setBulkLocked(false)
 		b.verifier = nil
 		l.verifierCount--
 	}
-	if isNeeded && b.verifier == nil && l.verifierCount < MaxVerifiedBroadcasts {
-		b.verifier = &verifier{link: l, broadcast: b, publication: b.hint.publication}
+	if !isNeeded || b.verifier != nil && !b.verifier.isBulk {
+		return
+	}
+	isBulk := l.countSingleVerifiersLocked() >= MaxVerifiedBroadcasts
+	if b.verifier == nil {
+		b.verifier = &verifier{link: l, broadcast: b, publication: b.hint.publication, bulkEvidenceAt: l.Table.GetTime()}
 		b.verifier.ctx, b.verifier.cancel = context.WithCancel(l.ctx)
-		l.verifierCount++
-		go b.verifier.maintainClaim(b.hint)
-		if !b.hint.isFromMesh() {
+		if l.verifierCount++; !b.hint.isFromMesh() {
 			l.probePublisherLocked(b.name, b.hint)
 		}
+	}
+	if b.verifier.setBulkLocked(isBulk); !isBulk {
+		go b.verifier.maintainClaim(b.hint)
+	}
+}
+
+func (l *Link) countSingleVerifiersLocked() int { return l.verifierCount - len(l.bulk.verifiers) }
+
+func (v *verifier) setBulkLocked(isBulk bool) {
+	if isBulk == v.isBulk {
+		return
+	}
+	v.isBulk = isBulk
+	if key := computePublicationKey(v.broadcast.name, v.publication); isBulk {
+		v.link.bulk.verifiers[key] = v
+	} else {
+		delete(v.link.bulk.verifiers, key)
 	}
 }
 
@@ -176,14 +198,13 @@ func (l *Link) allocateSubscribeID() uint64 {
 }
 
 // openProofTrack returns the first group of a new proof track. Both end when ctx is done.
-func (v *verifier) openProofTrack(ctx context.Context) (transport.ReceiveStream, error) {
-	l := v.link
+func (l *Link) openProofTrack(ctx context.Context, name []byte, publication uint64) (transport.ReceiveStream, error) {
 	id, groups := l.allocateSubscribeID(), make(chan transport.ReceiveStream, 1)
 	l.proofReceivers.byID.Store(id, proofReceiver{ctx, groups})
 	defer l.proofReceivers.byID.Delete(id)
 	stream, err := l.openRequest(ctx, v1.AppendSubscribe([]byte{v1.StreamSubscribe}, v1.Subscribe{
-		ID: id, Broadcast: string(v.broadcast.name),
-		Track:   formatProofTrack(proofRequest{publication: v.publication, requesterID: l.Table.GetRelayID()}),
+		ID: id, Broadcast: string(name),
+		Track:   formatProofTrack(proofRequest{publication: publication, requesterID: l.Table.GetRelayID()}),
 		Options: v1.Options{Priority: math.MaxUint8},
 	}))
 	if err != nil {
