@@ -11,10 +11,17 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// The verifiers beyond MaxVerifiedBroadcasts have no goroutine and no stream. They share one table track
+// The verifiers beyond bulkThreshold have no goroutine and no stream. They share one table track
 // per responder, and one table query, an announce stream for all names, that takes the place of their queries.
 
 const (
+	// bulkThreshold keeps the start of a large table from overloading the external relay with subscriptions that then time out.
+	bulkThreshold = 1000
+	// A table track has a frame at an interval of bulkIntervalPerBroadcast for each name of the link, from proofInterval to maxBulkInterval.
+	bulkIntervalPerBroadcast = 10 * time.Microsecond
+	maxBulkInterval          = 400 * time.Millisecond
+	// minRefusalCount successive refusals of a table track show a responder of an earlier release. One can result from the end of a name.
+	minRefusalCount = 2
 	// maxTableQueryCount lets two answers overlap on a long link.
 	maxTableQueryCount = 2
 	// idleTableQueryInterval applies while no foreign route needs a confirmation, and no route has just lost its evidence.
@@ -23,15 +30,37 @@ const (
 
 // bulkVerification is guarded by Link.Locker.
 type bulkVerification struct {
-	verifiers   map[publicationKey]*verifier
-	followedIDs map[uint64]struct{} // The responders whose table track is subscribed.
-	queriedAt   timing.Time
-	queryCount  int // Of the pending table queries.
+	verifiers  map[publicationKey]*verifier
+	responders map[uint64]bulkResponder // By relay ID.
+	reviewedAt timing.Time
+	queriedAt  timing.Time
+	queryCount int // Of the pending table queries.
+}
+
+type bulkResponder struct {
+	isFollowed   bool // Its table track is subscribed.
+	refusalCount int
+}
+
+func (l *Link) getBulkIntervalLocked() time.Duration {
+	return min(max(time.Duration(len(l.broadcasts))*bulkIntervalPerBroadcast, proofInterval), maxBulkInterval)
+}
+
+// isBulkLocked reports whether a further verifier of hint is to share the table's requests.
+func (l *Link) isBulkLocked(hint announcement) bool {
+	if hint.isFromMesh() && l.bulk.responders[hint.getResponderID()].refusalCount >= minRefusalCount {
+		return l.countSingleVerifiersLocked() >= MaxVerifiedBroadcasts
+	}
+	return l.countSingleVerifiersLocked() >= bulkThreshold
 }
 
 // reviewBulkVerifiersLocked withdraws the claims without evidence, and sends the requests that are due.
 func (l *Link) reviewBulkVerifiersLocked() {
 	now, bulk, queryInterval := l.Table.GetTime(), &l.bulk, idleTableQueryInterval
+	if now-bulk.reviewedAt < l.getBulkIntervalLocked()/2 {
+		return
+	}
+	bulk.reviewedAt = now
 	for _, v := range bulk.verifiers {
 		hint, age := v.broadcast.hint, now-v.bulkEvidenceAt
 		if age > evidenceTimeout && (v.heldGroup != nil || v.pendingGroup != nil) {
@@ -43,13 +72,9 @@ func (l *Link) reviewBulkVerifiersLocked() {
 		if !hint.isFromMesh() || slices.Contains(hint.relays, l.Table.GetRelayID()) {
 			continue
 		}
-		responderID := hint.relays[hint.externalIndex-1]
-		if _, isFollowed := bulk.followedIDs[responderID]; !isFollowed {
-			bulk.followedIDs[responderID] = struct{}{}
-			go func() {
-				_ = l.followTableTrack(v.broadcast.name, responderID, now) // The next review subscribes again.
-				l.runUnderLock(func() { delete(bulk.followedIDs, responderID) })
-			}()
+		if id := hint.getResponderID(); !bulk.responders[id].isFollowed {
+			bulk.responders[id] = bulkResponder{true, bulk.responders[id].refusalCount}
+			go l.followTableTrack(v.broadcast.name, newTableFollower(id, now))
 		}
 	}
 	if len(bulk.verifiers) > 0 && bulk.queryCount < maxTableQueryCount && now-bulk.queriedAt >= queryInterval {
@@ -93,18 +118,22 @@ func (l *Link) queryTable(sentAt timing.Time) error {
 type tableFollower struct {
 	responderID  uint64
 	subscribedAt timing.Time
-	// Both have the live publications. A chain is a result of encodeKey.
+	// Both have the publications that the track has named. A chain is a result of encodeKey. A verifier is the last that got evidence, or nil.
 	chainByKey  map[publicationKey]string
-	keysByChain map[string]map[publicationKey]struct{}
+	keysByChain map[string]map[publicationKey]*verifier
 }
 
-// followTableTrack subscribes by way of name, whose route leads to responderID.
-func (l *Link) followTableTrack(name []byte, responderID uint64, subscribedAt timing.Time) error {
+func newTableFollower(responderID uint64, subscribedAt timing.Time) *tableFollower {
+	return &tableFollower{responderID, subscribedAt, map[publicationKey]string{}, map[string]map[publicationKey]*verifier{}}
+}
+
+// followTableTrack subscribes by way of name, whose route leads to the responder. After its end, the next review subscribes again.
+func (l *Link) followTableTrack(name []byte, f *tableFollower) {
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
 	timeout := time.AfterFunc(evidenceTimeout, cancel)
-	f := &tableFollower{responderID, subscribedAt, map[publicationKey]string{}, map[string]map[publicationKey]struct{}{}}
 	group, err := l.openProofTrack(ctx, name, allPublications)
+	isRefused := err != nil && ctx.Err() == nil
 	for err == nil {
 		var payload []byte
 		if payload, err = v1.ReadFrame(group, maxTableFrameBytes); err == nil {
@@ -112,7 +141,16 @@ func (l *Link) followTableTrack(name []byte, responderID uint64, subscribedAt ti
 			l.runUnderLock(func() { err = l.applyTableFrameLocked(f, bytes.NewReader(payload)) })
 		}
 	}
-	return err
+	l.runUnderLock(func() {
+		if !isRefused {
+			delete(l.bulk.responders, f.responderID)
+			return
+		}
+		refusalCount := l.bulk.responders[f.responderID].refusalCount + 1
+		if l.bulk.responders[f.responderID] = (bulkResponder{refusalCount: refusalCount}); refusalCount == minRefusalCount {
+			l.refreshAllLocked()
+		}
+	})
 }
 
 func (l *Link) applyTableFrameLocked(f *tableFollower, pairs *bytes.Reader) error {
@@ -128,8 +166,11 @@ func (l *Link) applyTableFrameLocked(f *tableFollower, pairs *bytes.Reader) erro
 		}
 		chainKey := encodeKey(parsed.chain)
 		for ; len(keys) >= len(publicationKey{}); keys = keys[len(publicationKey{}):] {
-			f.moveKey(publicationKey(keys), chainKey)
-			if v := l.bulk.verifiers[publicationKey(keys)]; v != nil && parsed.kind != frameLive && v.broadcast.hint.leadsTo(f.responderID) {
+			switch v := f.moveKey(publicationKey(keys), chainKey); {
+			case v == nil:
+			case parsed.kind == frameEnded:
+				v.endPublicationLocked()
+			case parsed.kind == frameLost && v.isBulk && v.broadcast.hint.leadsTo(f.responderID):
 				v.withdrawClaimLocked()
 			}
 		}
@@ -140,19 +181,19 @@ func (l *Link) applyTableFrameLocked(f *tableFollower, pairs *bytes.Reader) erro
 	return nil
 }
 
-// moveKey removes key if chainKey is empty.
-func (f *tableFollower) moveKey(key publicationKey, chainKey string) {
-	delete(f.keysByChain[f.chainByKey[key]], key)
-	if delete(f.chainByKey, key); chainKey == "" {
-		return
-	}
+// moveKey returns the verifier of key. chainKey is empty for a publication that is not live.
+func (f *tableFollower) moveKey(key publicationKey, chainKey string) *verifier {
+	previous := f.keysByChain[f.chainByKey[key]]
+	v := previous[key]
+	delete(previous, key)
 	if f.keysByChain[chainKey] == nil {
-		f.keysByChain[chainKey] = map[publicationKey]struct{}{}
+		f.keysByChain[chainKey] = map[publicationKey]*verifier{}
 	}
-	f.chainByKey[key], f.keysByChain[chainKey][key] = chainKey, struct{}{}
+	f.chainByKey[key], f.keysByChain[chainKey][key] = chainKey, v
+	return v
 }
 
-func (l *Link) applyChainProofLocked(f *tableFollower, live frame, keys map[publicationKey]struct{}) {
+func (l *Link) applyChainProofLocked(f *tableFollower, live frame, keys map[publicationKey]*verifier) {
 	now := l.Table.GetTime()
 	f.subscribedAt = min(f.subscribedAt, now-live.elapsed) // The responder's clock may run faster.
 	sentAt, _ := l.dateFrameLocked(live, f.subscribedAt)
@@ -161,7 +202,7 @@ func (l *Link) applyChainProofLocked(f *tableFollower, live frame, keys map[publ
 	}
 	for key := range keys {
 		if v := l.bulk.verifiers[key]; v != nil && v.broadcast.hint.leadsTo(f.responderID) {
-			v.bulkEvidenceAt = now
+			keys[key], v.bulkEvidenceAt = v, now
 			v.handleEvidenceLocked(v.broadcast.hint.completeChain(live.chain), live.getEvidence(sentAt))
 		}
 	}

@@ -97,7 +97,7 @@ func (v *verifier) endPublicationLocked() {
 	if p := v.link.findRecordLocked(v.broadcast, v.publication); p != nil {
 		v.link.peer.HandleEnd(p)
 	}
-	v.link.refreshBroadcastLocked(v.broadcast)
+	v.link.refreshBroadcastLocked(v.link.getBroadcastLocked(string(v.broadcast.name))) // A cancelled verifier can outlast its broadcast.
 }
 
 func (l *Link) applyProofsLocked() {

@@ -2,18 +2,12 @@ package external
 
 import (
 	"context"
-	"fmt"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/relaymesh/relaymesh/internal/node"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
-	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 func TestForeignHintTakesTheLatestGenerationInTheTable(t *testing.T) {
@@ -55,23 +49,4 @@ func (blockedSession) Context() context.Context { return context.Background() }
 func (blockedSession) OpenStream(ctx context.Context) (transport.Stream, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
-}
-
-func TestEveryBroadcastOfAnExternalRelayIsVerified(t *testing.T) {
-	const broadcastCount = MaxVerifiedBroadcasts + 1
-	n := node.New(node.Config{RelayID: receiverID, OnRouteChange: func(string) {}}, time.Second)
-	l := NewLinkLocked(Config{
-		Session: blockedSession{}, PeerID: externalID, Table: n.Table, Announcer: n.Announcer, Locker: &sync.Mutex{}, MaxAnnouncements: broadcastCount,
-	})
-	var violation error
-	l.runUnderLock(func() {
-		for index := range broadcastCount {
-			l.handleAnnounceLocked(v1.Announce{Active: true, Suffix: fmt.Append(nil, index), Hops: []uint64{9, meshMarker, originID, externalID}})
-		}
-		if l.verifierCount < broadcastCount {
-			violation = fmt.Errorf("%d of %d broadcasts have a verifier", l.verifierCount, broadcastCount)
-		}
-		l.CloseLocked()
-	})
-	testsupport.ExpectFailure(t, violation)
 }

@@ -25,9 +25,11 @@ func (a announcement) hasSameHops(other announcement) bool {
 	return a.firstHop == other.firstHop && slices.Equal(a.relays, other.relays)
 }
 
-// leadsTo reports whether responderID is the last mesh relay of the route.
+// getResponderID returns the last mesh relay of a route from the mesh.
+func (a announcement) getResponderID() uint64 { return a.relays[a.externalIndex-1] }
+
 func (a announcement) leadsTo(responderID uint64) bool {
-	return a.isFromMesh() && a.relays[a.externalIndex-1] == responderID
+	return a.isFromMesh() && a.getResponderID() == responderID
 }
 
 // parseHops interprets a hop list. The first ID, that of a foreign publisher too,

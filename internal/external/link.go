@@ -160,7 +160,7 @@ func NewLinkLocked(config Config) *Link {
 		groups:             map[string]*claimGroup{},
 		publisherProbes:    map[string]*publisherProbe{},
 		hasLongPath:        config.Table.HasLongPath(),
-		bulk:               bulkVerification{verifiers: map[publicationKey]*verifier{}, followedIDs: map[uint64]struct{}{}},
+		bulk:               bulkVerification{verifiers: map[publicationKey]*verifier{}, responders: map[uint64]bulkResponder{}},
 		responderClocks:    map[responderClockKey]*responderClock{},
 	}
 	l.mediaStreams.setLimit(l.computeMediaLimitLocked())
@@ -179,7 +179,7 @@ func NewLinkLocked(config Config) *Link {
 func (l *Link) Run(announceOutput transport.SendStream) error {
 	go func() { l.cancel(fmt.Errorf("reading announcements: %w", l.readAnnouncements())) }()
 	go func() { l.cancel(fmt.Errorf("writing announcements: %w", l.writeExports(announceOutput))) }()
-	proofTicks, bulkTicks, sweepTicks := time.Tick(proofInterval), time.Tick(timing.Tick), time.Tick(sweepInterval)
+	proofTicks, sweepTicks := time.Tick(proofInterval), time.Tick(sweepInterval)
 	for isLimited := false; ; {
 		select {
 		case <-l.refreshSignal:
@@ -188,10 +188,9 @@ func (l *Link) Run(announceOutput transport.SendStream) error {
 			l.runUnderLock(func() {
 				l.applyProofsLocked()
 				l.sendProofsLocked()
+				l.reviewBulkVerifiersLocked()
 				l.mediaStreams.setLimit(l.computeMediaLimitLocked())
 			})
-		case <-bulkTicks:
-			l.runUnderLock(l.reviewBulkVerifiersLocked)
 		case <-sweepTicks:
 			wasLimited := isLimited
 			if l.runUnderLock(func() { isLimited = l.refreshAllLocked() }); isLimited && !wasLimited {
@@ -299,7 +298,7 @@ func (l *Link) refreshAllLocked() (isLimited bool) {
 	for _, b := range l.broadcasts {
 		l.refreshBroadcastLocked(b)
 		l.queryHintIfDueLocked(b)
-		isLimited = isLimited || b.verifier != nil && b.verifier.isBulk && l.Table.GetTime()-b.verifier.bulkEvidenceAt > timing.Lease
+		isLimited = isLimited || l.countSingleVerifiersLocked() >= MaxVerifiedBroadcasts && b.verifier != nil && b.verifier.isBulk && l.Table.GetTime()-b.verifier.bulkEvidenceAt > timing.Lease
 	}
 	return isLimited
 }

@@ -208,16 +208,18 @@ func (l *Link) writeProofTrack(r *responder, subscription transport.Stream, requ
 	group.SetPriority(transport.PriorityAnnounce)
 	output := v1.AppendGroup([]byte{v1.StreamGroup}, v1.Group{SubscribeID: request.ID})
 	var f frame
-	var tableTicks <-chan time.Time
+	var tableTimer <-chan time.Time
 	if r.publication == allPublications {
-		tableTicks = time.Tick(timing.Tick)
+		tableTimer = time.After(0)
 	}
 	for remainingCount := minGroupFrameCount + rand.N(minGroupFrameCount); remainingCount > 0 && f.kind == frameLive; remainingCount-- {
 		select {
 		case f = <-r.frames:
 			output = appendFrame(output, f)
-		case <-tableTicks:
-			l.runUnderLock(func() { output = v1.AppendFrame(output, l.encodeTableLocked(r)) })
+		case <-tableTimer:
+			l.runUnderLock(func() {
+				output, tableTimer = v1.AppendFrame(output, l.encodeTableLocked(r)), time.After(l.getBulkIntervalLocked())
+			})
 		case <-ctx.Done():
 			return
 		}

@@ -17,7 +17,7 @@ import (
 const (
 	allPublications    = 0
 	maxTableFrameBytes = 16 << 20
-	// maxTableResponderCount is per link. Each visits all names at every tick.
+	// maxTableResponderCount is per link. Each visits all names for every frame.
 	maxTableResponderCount = 32
 )
 
@@ -33,6 +33,7 @@ func computePublicationKey(name []byte, publication uint64) publicationKey {
 type tableEntry struct {
 	publication uint64
 	chainKey    chain.Key
+	isLost      bool
 }
 
 // chainUpdate is one chain's part of a frame. proof holds for all of its publications, of which record is one.
@@ -59,20 +60,31 @@ func (l *Link) encodeTableLocked(r *responder) []byte {
 			update = &chainUpdate{record: record, proof: proof}
 			updates[proof.Key] = update
 		}
-		if entries[b] = (tableEntry{record.ID, proof.Key}); entries[b] != r.sentEntries[b] {
+		if entries[b] = (tableEntry{publication: record.ID, chainKey: proof.Key}); entries[b] != r.sentEntries[b] {
 			key := computePublicationKey(b.name, record.ID)
 			update.addedKeys = append(update.addedKeys, key[:]...)
 		}
 	}
-	var lostKeys []byte
+	removedKeys := map[frameKind][]byte{}
 	for b, sent := range r.sentEntries {
-		if entries[b].publication != sent.publication {
+		if entries[b].publication == sent.publication {
+			continue
+		}
+		record, kind := l.findRouteLocked(b, proofRequest{sent.publication, r.requesterID})
+		// A lost publication stays an entry, because its end can follow the withdrawal of its route.
+		if kind = max(kind, frameLost); kind == frameLost && record != nil && entries[b].publication == 0 {
+			entries[b] = tableEntry{publication: sent.publication, isLost: true}
+		}
+		if kind == frameEnded || !sent.isLost {
 			key := computePublicationKey(b.name, sent.publication)
-			lostKeys = append(lostKeys, key[:]...)
+			removedKeys[kind] = append(removedKeys[kind], key[:]...)
 		}
 	}
 	r.sentEntries = entries
-	payload := appendFrame(v1.AppendFrame(nil, lostKeys), frame{kind: frameLost})
+	var payload []byte
+	for kind, keys := range removedKeys {
+		payload = appendFrame(v1.AppendFrame(payload, keys), frame{kind: kind})
+	}
 	for _, update := range updates {
 		payload = appendFrame(v1.AppendFrame(payload, update.addedKeys), l.buildLiveFrameLocked(r, update.record, update.proof))
 	}

@@ -83,7 +83,7 @@ func (l *Link) refreshVerifierLocked(b *broadcast) {
 	if !isNeeded || b.verifier != nil && !b.verifier.isBulk {
 		return
 	}
-	isBulk := l.countSingleVerifiersLocked() >= MaxVerifiedBroadcasts
+	isBulk := l.isBulkLocked(b.hint)
 	if b.verifier == nil {
 		b.verifier = &verifier{link: l, broadcast: b, publication: b.hint.publication, bulkEvidenceAt: l.Table.GetTime()}
 		b.verifier.ctx, b.verifier.cancel = context.WithCancel(l.ctx)

@@ -148,9 +148,13 @@ func (s *Session) countUpstreams() int {
 	return len(s.upstreams)
 }
 
+// addUpstream assigns the ID. A peer's SUBSCRIBE has no room for v1.MarkerExternalRequest, so an odd ID stands for it.
 func (s *Session) addUpstream(u *upstream) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.config.IsPeer && (s.nextSubscribeID%2 == 1) != (u.publisherMarker == v1.MarkerExternalRequest) {
+		s.nextSubscribeID++
+	}
 	u.id = s.nextSubscribeID
 	s.nextSubscribeID++
 	s.upstreams[u.id] = u

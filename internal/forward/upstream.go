@@ -49,11 +49,12 @@ type upstream struct {
 	isAfterEnd       bool   // The route was absent at the request.
 	resumeOffset     int    // In the start group. It applies if isReported is set.
 	knownEndSequence uint64 // That of the cache at the request. Lower groups may be duplicates.
-	publisherMarker  uint64 // That of the request, if the session is a publisher's.
+	publisherMarker  uint64 // That of a request to a publisher. See also Session.addUpstream.
 	activeCount      uint64 // That of the route at the request.
 	readBytes        int
 	streamCount      uint64 // Of the group streams that have arrived.
 	hasRefusedGroup  bool
+	resumption       resumption
 	end              upstreamEnd
 	unmarkedStream   transport.Stream // The subscribe stream, from the confirmation of the report until sendUnreportedPathLocked uses it.
 	orderedRequest   *orderedRequest  // Nil unless an earlier release sends the oldest group first.
@@ -82,18 +83,22 @@ func (t *track) startUpstreamLocked(session *Session) *upstream {
 		u.endGroup = v1.EncodePeerResumeOffset(u.startGroup, uint64(u.resumeOffset))
 		u.resumeOffset = int(v1.DecodePeerResumeOffset(u.endGroup))
 	}
-	if u.publisherMarker = v1.MarkerReportRequest; !session.config.IsRelay && slices.ContainsFunc(t.downstreams, (*downstream).mayLeadToExternalRelay) {
+	if u.publisherMarker = v1.MarkerReportRequest; slices.ContainsFunc(t.downstreams, (*downstream).mayLeadToExternalRelay) {
 		u.publisherMarker = v1.MarkerExternalRequest
 	}
-	session.addUpstream(u)
-	t.broadcast.forwarder.executor.submitTask(func() {
+	u.requestSubscription()
+	return u
+}
+
+func (u *upstream) requestSubscription() {
+	u.session.addUpstream(u)
+	u.track.broadcast.forwarder.executor.submitTask(func() {
 		if stream, err := u.sendSubscribe(); err != nil {
 			u.reportEnd(err)
 		} else {
 			go u.readResponses(stream)
 		}
 	})
-	return u
 }
 
 // isAcceptedLocked reports whether SUBSCRIBE_OK has arrived. u may be nil.
@@ -121,6 +126,7 @@ func (u *upstream) markDeparture() {
 func (u *upstream) closeStream(stream transport.Stream) {
 	if errors.Is(context.Cause(u.ctx), errUnsubscribed) {
 		u.track.waitForCompletionHandover()
+		u.announceDeparture(stream)
 		_ = stream.Close() // It fails only if the remote side has ended the subscription.
 	} else {
 		stream.CancelWrite(transport.CodeCancelled)
@@ -146,7 +152,7 @@ func (u *upstream) sendSubscribe() (transport.Stream, error) {
 		return nil, err
 	}
 	context.AfterFunc(u.ctx, func() { u.closeStream(stream) })
-	request := v1.Subscribe{ID: u.id, Broadcast: path, Track: t.key.name, Options: u.getRequestOptions()}
+	request := v1.Subscribe{ID: u.id, Broadcast: path, Track: u.getTrackName(), Options: u.getRequestOptions()}
 	// If the write fails, the read returns the remote side's reason.
 	_, _ = stream.Write(v1.AppendSubscribe([]byte{v1.StreamSubscribe}, request))
 	return stream, nil
@@ -171,6 +177,7 @@ func (u *upstream) getRequestOptions() v1.Options {
 	case !config.IsRelay:
 		options.MaxLatencyMilliseconds = v1.EncodeMarker(u.publisherMarker, u.activeCount)
 	case config.IsExternal:
+		options.EndGroup = u.endGroup
 	case u.isAfterEnd:
 		options.MaxLatencyMilliseconds, options.EndGroup = v1.EncodeMarker(v1.MarkerResumeRequest, uint64(u.resumeOffset)), t.key.publicationID
 	default:
