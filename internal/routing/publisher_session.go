@@ -179,30 +179,36 @@ func (s *PublisherSession) HandlePingAnswer(heardAt timing.Time) (needsPing bool
 
 func (s *PublisherSession) reviewConfirmation(heardAt timing.Time) {
 	c := s.confirmation
-	mayEndFollow := s.reviewEndBacklog(heardAt)
-	if !mayEndFollow {
-		s.confirmListedPublications()
-	}
-	switch isListing := c.listedAt >= max(c.progressAt, c.firstListedAt)+backlogTimeout; {
-	case c.isStale():
+	if c.isStale() {
 		s.requestListing()
-	case mayEndFollow || heardAt < c.progressAt+backlogTimeout:
-	case c.unconfirmed.GetBroadcastCount() == 0 || !c.servesListings && s.deliveredAt >= c.progressAt || isListing:
-		// A client that serves only one request, or whose listing is still arriving, has the names that it has not ended by now.
+		return
+	}
+	if s.reviewEndBacklog(heardAt) {
+		return
+	}
+	isIdle, isListing := heardAt >= c.progressAt+backlogTimeout, c.listedAt >= max(c.progressAt, c.firstListedAt)+backlogTimeout
+	// A client that serves only one request, or whose listing is still arriving, has the names that it has not ended by now.
+	hasAllNames, gatedCount := isIdle && (!c.servesListings && s.deliveredAt >= c.progressAt || isListing), 0
+	for _, p := range slices.Backward(c.unconfirmed.publications) {
+		switch {
+		case !hasAllNames && !c.hasListedName([]byte(p.Name)):
+		case p.findLatestGate() > max(c.requestedAt, s.deliveredAt):
+			gatedCount, c.hasUnlistedStart = gatedCount+1, true
+		default:
+			c.unconfirmed.movePublication(p, s.confirmed)
+		}
+	}
+	count := c.unconfirmed.GetBroadcastCount()
+	switch c.minUnconfirmedCount = min(c.minUnconfirmedCount, count); {
+	case count > 0 && count == gatedCount:
+		c.isPartial = true
+		s.requestListing()
+	case !isIdle:
+	case count == 0:
 		s.finishConfirmation()
 	case c.hasUnlistedStart: // listedNames may have been full, or the client may have missed the change.
 		s.requestListing()
 	}
-}
-
-func (s *PublisherSession) confirmListedPublications() {
-	c := s.confirmation
-	for _, p := range slices.Backward(c.unconfirmed.publications) {
-		if c.hasListedName([]byte(p.Name)) {
-			c.unconfirmed.movePublication(p, s.confirmed)
-		}
-	}
-	c.minUnconfirmedCount = min(c.minUnconfirmedCount, c.unconfirmed.GetBroadcastCount())
 }
 
 // HandleListedName applies one ANNOUNCE of the listing, and reports whether an unconfirmed publication needed it.

@@ -363,6 +363,19 @@ func TestListingFromBeforeAGateDoesNotPassIt(t *testing.T) {
 	require.Equal(t, []string{"-kept", "-ended", "+kept"}, s.events)
 }
 
+func TestListingAfterAnInterruptionPassesNoLaterGate(t *testing.T) {
+	s := newInterruptedSession(t, 0)
+	edge := s.addPrimary("kept", "ended")
+	s.advanceTime(6*time.Second, false)
+	s.listNames("kept", "ended")
+	s.advanceTime(timing.Tick, true)
+	edge.Unpublish("kept", "ended")
+	s.advanceTime(1500*time.Millisecond, true)
+	s.listNames("kept")
+	s.advanceTime(2*timing.Tick, true)
+	require.Equal(t, []string{"-kept", "-ended", "+kept"}, s.events)
+}
+
 func TestListingThatWaitedForSecondsStartsNoStandby(t *testing.T) {
 	s := newSessionWithGatedStandby(t, "kept")
 	s.advanceTime(timing.Lease, true)
