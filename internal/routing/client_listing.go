@@ -36,6 +36,12 @@ type listingState struct {
 // isStale reports whether the listing has waited in its client for too long to be evidence for a start.
 func (l *listingState) isStale() bool { return l.firstListedAt-l.requestedAt >= timing.FreshAge }
 
+// outpacesAnnouncements reports whether the announce stream has had no backlog since the request. A
+// client serves the two streams in turn, or the older first. backlogTimeout allows for a retransmission.
+func (l *listingState) outpacesAnnouncements() bool {
+	return l.listedAt >= l.firstListedAt+backlogTimeout && l.listedCount >= minListingLead*l.announcedCount
+}
+
 func (l *listingState) includesName(name string) bool {
 	_, isPrefix := slices.BinarySearch(l.prefixes, name)
 	return isPrefix || v1.HasPrefix(name, l.prefixes[0])

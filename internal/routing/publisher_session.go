@@ -186,9 +186,9 @@ func (s *PublisherSession) reviewConfirmation(heardAt timing.Time) {
 	if s.reviewEndBacklog(heardAt) {
 		return
 	}
-	isIdle, isListing := heardAt >= c.progressAt+backlogTimeout, c.listedAt >= max(c.progressAt, c.firstListedAt)+backlogTimeout
+	isIdle := heardAt >= c.progressAt+backlogTimeout
 	// A client that serves only one request, or whose listing is still arriving, has the names that it has not ended by now.
-	hasAllNames, gatedCount := isIdle && (!c.servesListings && s.deliveredAt >= c.progressAt || isListing), 0
+	hasAllNames, gatedCount := isIdle && !c.servesListings && s.deliveredAt >= c.progressAt || c.outpacesAnnouncements(), 0
 	for _, p := range slices.Backward(c.unconfirmed.publications) {
 		switch {
 		case !hasAllNames && !c.hasListedName([]byte(p.Name)):
@@ -203,10 +203,9 @@ func (s *PublisherSession) reviewConfirmation(heardAt timing.Time) {
 	case count > 0 && count == gatedCount:
 		c.isPartial = true
 		s.requestListing()
-	case !isIdle:
-	case count == 0:
+	case count == 0 && (isIdle || hasAllNames):
 		s.finishConfirmation()
-	case c.hasUnlistedStart: // listedNames may have been full, or the client may have missed the change.
+	case c.hasUnlistedStart && isIdle && heardAt >= c.listedAt+backlogTimeout: // listedNames may have been full, or the client may have missed the change.
 		s.requestListing()
 	}
 }

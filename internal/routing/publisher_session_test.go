@@ -26,6 +26,7 @@ type interruptedSession struct {
 	hasUndeliveredData bool
 	// hasContinuousLoss delays the delivery by liveness.MaxRepairCount round trips.
 	hasContinuousLoss bool
+	roundTrip         time.Duration
 }
 
 func newInterruptedSession(t *testing.T, duration time.Duration) *interruptedSession {
@@ -51,7 +52,7 @@ func (s *interruptedSession) advanceTime(duration time.Duration, isAnswering boo
 			deliveredAt -= liveness.MaxRepairCount * timing.Tick
 		}
 		if s.HandleDelivery(deliveredAt); isAnswering {
-			s.HandlePingAnswer(s.mesh.Now)
+			s.HandlePingAnswer(s.mesh.Now - s.roundTrip)
 		}
 		s.events = append(s.events, s.watcher.ReadEvents()...)
 	}
@@ -175,6 +176,18 @@ func TestSlowListingDoesNotDelayTheNamesThatHaveNotEnded(t *testing.T) {
 		s.advanceTime(timing.Tick, true)
 	}
 	require.Equal(t, s.GetBroadcastCount(), s.mesh.Relays[1].CountAnnounced())
+}
+
+func TestOccasionalEndsDoNotDelayTheReturnOfALargeTable(t *testing.T) {
+	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 800)
+	s.publishNames(t, names)
+	s.advanceTime(6*time.Second, false)
+	for batch := range slices.Chunk(names, 100) {
+		s.listNames(batch[1:]...)
+		s.Unpublish([]byte(batch[0]))
+		s.advanceTime(timing.Tick, true)
+	}
+	require.Contains(t, s.events, "+kept")
 }
 
 func TestStandbyWhoseEndAwaitsARetransmissionDoesNotStart(t *testing.T) {

@@ -131,6 +131,27 @@ func TestPartialTakeoverDoesNotReappearAfterALongBacklog(t *testing.T) {
 	testsupport.ExpectFailure(t, violation)
 }
 
+func TestUnconfirmedTakeoverKeepsItsLeaseAtADistantRelay(t *testing.T) {
+	s := newInterruptedSession(t, 0)
+	edge := s.mesh.Relays[1]
+	s.mesh.Relays[0].Publish("other")
+	link := edge.GetEndpoint(s.mesh.Relays[0])
+	link.Disconnect() // The new session measures the delay.
+	link.SetDelay(900 * time.Millisecond)
+	link.Reconnect()
+	s.advanceTime(2*timing.Retention, true)
+	s.hasUndeliveredData, s.roundTrip = true, 700*time.Millisecond
+	s.publishNames(t, []string{"other"})
+	s.advanceTime(3*time.Second, true)
+	s.mesh.AdvanceTime(timing.Tick - nodetest.Step) // The evidence is oldest just before an answer.
+	s.mesh.Relays[0].Unpublish("other")
+	s.advanceTime(2*time.Second, true)
+	require.NotNil(t, edge.FindAnnounced("other"))
+	s.events = nil
+	s.advanceTime(timing.Retention, true)
+	require.Empty(t, s.events)
+}
+
 // A retransmission releases a burst of starts. The client was blocked until then, so that round trip has no gap and no full packet.
 func TestOneDeliveryReportDuringABacklogConfirmsNoStart(t *testing.T) {
 	for reportCount, isAnnounced := range map[int]bool{1: false, 3: true} {

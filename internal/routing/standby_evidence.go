@@ -22,8 +22,10 @@ const (
 	maxGuardDelay = 2 * timing.Tick
 	// maxTakeoverLag is the longest time by which another relay completes a takeover later than the new publication's origin.
 	maxTakeoverLag = 3 * maxPathDelay
-	// maxAnnouncedWait bounds the time for which an announced publication is unconfirmed, so that its lease does not expire.
-	maxAnnouncedWait = 2 * time.Second
+	// An announced publication is unconfirmed only until its evidence is maxUnconfirmedAge old here,
+	// or maxDistantAge at the most distant relay. The rest of the lease is for its renewal.
+	maxUnconfirmedAge = timing.FreshAge - timing.Tick
+	maxDistantAge     = timing.FreshAge + timing.Tick
 	// minListingLead is the factor by which a listing must be faster than the announce stream to show that the latter has no backlog.
 	minListingLead = 8
 )
@@ -134,13 +136,12 @@ func (s *PublisherSession) startPartialConfirmation() {
 // reviewPartialConfirmation confirms the publications whose ends would have arrived, and renews the listing for the others.
 func (s *PublisherSession) reviewPartialConfirmation() {
 	c, now := s.confirmation, s.confirmed.table.clock.Now
-	// A client serves the two streams in turn, or the older first. backlogTimeout allows for a retransmission.
-	if c.listedAt >= c.firstListedAt+backlogTimeout && c.listedCount >= minListingLead*c.announcedCount {
+	if c.outpacesAnnouncements() {
 		s.deliveredAt = max(s.deliveredAt, c.requestedAt)
 	}
-	isListingNeeded := false
+	isListingNeeded, maxAge := false, min(maxUnconfirmedAge, maxDistantAge-2*s.confirmed.table.findMaxDelay())
 	for _, p := range slices.Backward(c.unconfirmed.publications) {
-		if gate := p.findLatestGate(); gate <= s.deliveredAt || p.IsAnnounced() && now >= gate+maxAnnouncedWait {
+		if gate := p.findLatestGate(); gate <= s.deliveredAt || p.IsAnnounced() && now-p.GetHeardAt() >= maxAge {
 			c.unconfirmed.movePublication(p, s.confirmed)
 		} else if gate <= c.requestedAt && c.includesName(p.Name) {
 			isListingNeeded = true
@@ -155,6 +156,16 @@ func (s *PublisherSession) reviewPartialConfirmation() {
 	} else if !isListingNeeded || c.isStale() || c.hasUnlistedStart && now >= c.listedAt+timeout {
 		s.requestListing()
 	}
+}
+
+// findMaxDelay returns the delay from the most distant origin that has a path.
+func (t *Table) findMaxDelay() (delay time.Duration) {
+	for _, o := range t.origins {
+		if o.depth != 0 {
+			delay = max(delay, o.getDelay())
+		}
+	}
+	return delay
 }
 
 // moveWithEvidence is movePublication, except that an empty destination first gets the evidence of p.
