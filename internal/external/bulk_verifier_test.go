@@ -11,6 +11,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/node"
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -61,4 +62,21 @@ func TestEveryBroadcastOfAnExternalRelayIsVerified(t *testing.T) {
 		l.reviewBulkVerifiersLocked()
 		require.Zero(t, countClaims())
 	})
+}
+
+func TestEveryBroadcastOfAnEarlierReleaseBehindAnExternalRelayIsVerified(t *testing.T) {
+	l := newBlockedLink(node.New(node.Config{RelayID: receiverID, OnRouteChange: func(string) {}}, time.Second))
+	l.bulk.responders[originID] = bulkResponder{refusalCount: minRefusalCount}
+	var violation error
+	l.runUnderLock(func() {
+		defer l.CloseLocked()
+		for index := range MaxVerifiedBroadcasts + 1 {
+			l.handleAnnounceLocked(v1.Announce{Active: true, Suffix: fmt.Append(nil, index), Hops: []uint64{9, meshMarker, originID, l.PeerID}})
+		}
+		require.GreaterOrEqual(t, l.countSingleVerifiersLocked(), MaxVerifiedBroadcasts)
+		if waitingCount := len(l.bulk.verifiers); waitingCount > 0 {
+			violation = fmt.Errorf("%d broadcasts wait for a table track that their responder refuses", waitingCount)
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
 }

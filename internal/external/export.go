@@ -2,6 +2,7 @@ package external
 
 import (
 	"context"
+	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -63,6 +64,16 @@ func (l *Link) writeExports(stream transport.SendStream) error {
 	}
 }
 
+// buildHopsLocked adds the anonymous hop 0 to a route that may have come through an external relay. moq-relay ranks such
+// a route last. It takes any other of moq-lite-04 for one link, and would prefer it to the route from which it derives.
+func (l *Link) buildHopsLocked(p *routing.Publication) []uint64 {
+	hops := v1.AppendHops(nil, p.ID, p.GetChain(), meshMarker, l.Table.GetRelayID())
+	if p.MayCrossExternalRelay() {
+		hops = slices.Insert(hops, len(hops)-2, 0)
+	}
+	return hops
+}
+
 func (l *Link) takeExportsLocked() (output []byte) {
 	for b := range l.dueExports {
 		if len(output) >= maxBatchBytes {
@@ -81,8 +92,7 @@ func (l *Link) takeExportsLocked() (output []byte) {
 			l.statistics.Claims.Exported--
 		}
 		if b.exported = publication; publication != 0 {
-			hops := v1.AppendHops(nil, publication, announced.GetChain(), meshMarker, l.Table.GetRelayID())
-			output = v1.AppendAnnounce(output, true, b.name, hops)
+			output = v1.AppendAnnounce(output, true, b.name, l.buildHopsLocked(announced))
 			l.statistics.SentMessageCount++
 			l.statistics.Claims.Exported++
 		}

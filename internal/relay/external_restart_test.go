@@ -67,6 +67,23 @@ func TestGroupsThatOvertakeAForeignRestartAreNotForwarded(t *testing.T) {
 	}
 }
 
+func TestGroupsThatPrecedeADelayedForeignRestartAreNotForwarded(t *testing.T) {
+	t.Parallel()
+	route := newForeignRoute("first")
+	f := newExternalFixture(t, route)
+	receiver := f.subscribeVideo("x")
+	receiver.waitForFrames("first")
+	f.external.applyChange(func() { route.label = "second" })
+	time.Sleep(300 * time.Millisecond) // The announcements wait at or behind the external relay.
+	f.external.restartName(route)
+	_ = receiver.waitForEnd()
+	var violation error
+	if frames := receiver.getFrames(); string(frames[len(frames)-1].Payload) == "second" {
+		violation = errors.New("the subscription to the first publication got frames of the second")
+	}
+	testsupport.ExpectIntermittentFailure(t, violation)
+}
+
 func (m *mockExternal) restartName(route *mockRoute) {
 	m.setRoute("x", nil)
 	m.setRoute("x", route)

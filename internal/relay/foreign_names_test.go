@@ -87,6 +87,6 @@ func TestHopListForAnExternalRelayHasNoRepeatedID(t *testing.T) {
 		leaf := dialPeerSession(t, "leaf", transport.ProtocolV1, r)
 		exports := openScriptedStream(t, leaf, v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{ExcludeHop: externalID + 1}))
 		linkExternal(t, r).publishForeign("x", hops.announced...)
-		assert.Equal(t, append(hops.expectedExport, meshMarker, identity.DeriveRelayID("a")), readAnnounce(t, exports).Hops)
+		assert.Equal(t, append(hops.expectedExport, 0, meshMarker, identity.DeriveRelayID("a")), readAnnounce(t, exports).Hops)
 	})
 }

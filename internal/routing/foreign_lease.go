@@ -25,6 +25,12 @@ func (p *Publication) HasSteadyForeignLease() bool {
 	return r != nil && r.hasSteadyForeignLease()
 }
 
+// MayCrossExternalRelay reports whether the publication's next hop is an external relay, or its origin has no path with live sets.
+func (p *Publication) MayCrossExternalRelay() bool {
+	r := p.getRoute()
+	return !p.origin.isLocal() && (len(p.origin.listings) == 0 || r != nil && r.peer.config.IsExternal)
+}
+
 // HasLongPath reports whether the path from some origin takes at least timing.LongPathDelay. It visits each origin.
 func (t *Table) HasLongPath() bool {
 	for _, o := range t.origins {
