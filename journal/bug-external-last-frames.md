@@ -15,7 +15,9 @@
   A completed track's publisher still closed its session after 0.5 s (`TestPublisherAwaitsTheUnsubscriptionOnlyOfAnExternalRelay`).
 - **Cost:** On such a route `publish` sends at most 8,192 lines a second, because a group that followed at once could overtake the full one.
   At `moq-relay` it exits 3.7 s after its input has ended, not 0.5 s.
-- **Still open:** A foreign publisher's end looks like a lost route, so the frames that `moq-relay` still holds when the lease expires are lost without an error.
-  `TestLastFramesOfAForeignPublisherOutlastItsLease` is expected to fail. Reading on while frames arrive after any lost route kept the subscriptions of an ended broadcast for 10 s instead of 0.5 s,
-  which `TestEndOfBroadcastDefersTeardown` forbids. The frames of a publisher in the mesh have 10 s, and cannot be resumed through `moq-relay`, which refuses an ended name.
-  `publish` does not learn of an external relay beyond its origin's neighbors, so a large burst is lost there, with an error (`TestBurstOfLinesCrossesADistantExternalRelay`). No further fix of the last three was attempted.
+- **A foreign publisher's end** looked like a lost route, so each relay cut its backlog 0.5 s after the lease. Reading on after any lost route broke `TestEndOfBroadcastDefersTeardown`.
+  The relay that has had the Ended now takes it for a departure, and its end notice makes the others wait. With a link of 1 Mbit/s in the mesh or to the viewer, all 1,400 lines arrived instead of 403 to 432.
+  `TestLastFramesOfAForeignPublisherOutlastItsLease` and `TestForeignEndIsAnErrorOnlyIfItCutsABacklog` show it. The notice is too late for a relay that is over 0.5 s away.
+- **A distant external relay** is now made known to `publish` by the parity of each peer's subscribe ID (`TestPublisherLearnsOfADistantExternalRelay`, `TestBurstOfLinesCrossesADistantExternalRelay`).
+  That fails across an earlier release, and for a track that had another subscriber first. The viewer then gets an error.
+- **Unavoidable:** `moq-relay` discards its backlog when its own subscription ends (`ServeEnd::GiveBack` in `lite/subscriber.rs`). With the slow link directly behind it, 598 lines arrived, and now an error.

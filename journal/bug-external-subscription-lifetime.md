@@ -1,4 +1,4 @@
-# Open: moq-relay does not tell a departed viewer from a failed route
+# moq-relay does not tell a departed viewer from a failed route
 
 - **Found by** an independent model tester of the connectors (the late producer), and by the model that fixed its finds, with that tester's random faults (the lost frames).
 - **How it showed:** Behind a transit `moq-relay`, a producer stopped 16 s after its last viewer had left. With the publisher at `moq-relay`,
@@ -9,5 +9,9 @@
   `TestFailoverBesideAnExternalRelayLosesNoGroupOfTheGoPackage` loses 10 groups without that.
 - **Other publishers:** Their frames exist nowhere else. The mesh cannot subscribe on the other route earlier, because it learns of the cut from the same idle timeout
   that makes `moq-relay` unsubscribe. Only receiving every track on two routes at all times would prevent it, which was not tried.
+  The viewer now [gets an error](bug-external-skips-backfill.md) for the gap. `TestFailoverBesideAForeignOriginLosesNoGroup` requires that, and is expected to fail for the loss.
 - **Failed attempt for the late producer:** The origin took the reset for a departure. The producer then stopped in time, but `TestFailoverBehindAnExternalRelayLosesNoGroup` lost 49 groups, which is worse.
-- **Tests:** `TestProducerStopsAfterItsLastViewerBehindAnExternalRelay` and `TestFailoverBesideAForeignOriginLosesNoGroup` in `interop/moqrelay`, which are expected to fail.
+- **Fix for the late producer:** `moq-relay` forwards the highest maximum latency of its subscribers (`poll_combined` in `model/subscription.rs`). A relay lowers its own to a marker before it unsubscribes,
+  and the relay on the other side then keeps the track for 3 s instead of 15 s. A viewer of `moq-relay` itself sends no marker, so it still counts as a failed route.
+- **Tests:** `TestProducerStopsAfterItsLastViewerBehindAnExternalRelay` in `interop/moqrelay`, and `TestOnlyAMarkedUnsubscriptionOfAnExternalRelayStopsTheProducerEarly`.
+- **Cost:** A subscriber whose route through that `moq-relay` fails just as its last other subscriber leaves has 3 s to resume.

@@ -10,6 +10,7 @@
   A lease of any generation makes a return a restart.
 - **Result:** In seven runs of 60 s with 404 restarts, 250 groups a second and up to 8% loss, 3,513 frames had a wrong ID before and none afterwards. The publisher kept its hop ID in both.
 - **Failed attempt:** With three round trips, each of which needed its own answer, a viewer got 253 of 15,000 frames at 8% loss and a restart every 2 s. It now gets 4,850, and 11,200 from the Go package.
-- **Tests:** `TestGroupsThatOvertakeAForeignRestartAreNotForwarded` and `TestForeignRestartAfterAnUnverifiedGenerationGetsANewID`. The first now drops the announcement's packet. Before, its mock wrote the announcement 300 ms after the groups, which `moq-relay` does not.
+- **Tests:** `TestGroupsThatOvertakeAForeignRestartAreNotForwarded` and `TestForeignRestartAfterAnUnverifiedGenerationGetsANewID`.
 - **Cost:** None without loss, and the 10 ms are gone. The median delay across the link was 114 ms at a round trip of 80 ms with 3% loss, and 426 ms at 150 ms with 8%. The groups that wait at a restart with the same hop ID are discarded.
 - **Still open** for a publisher that keeps its hop ID: an announcement that is lost three times, whose gap's only acknowledgement is lost, that waits behind a backlog of other announcements, or that is lost between two external relays. None occurred in those runs.
+  Where no packet of the link is missing, the groups are the same bytes as without a restart, so no wait is always long enough. `TestGroupsThatPrecedeADelayedForeignRestartAreNotForwarded` is expected to fail.
