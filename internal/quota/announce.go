@@ -12,7 +12,7 @@ import (
 // minTableShare is the number of broadcasts that a credential may have while the table has any room.
 const minTableShare = 1000
 
-var refusalTableShare = &Refusal{ReasonTableShare, "the credential uses more of the routing table than is still free (max-broadcasts)", true}
+var refusalTableShare = &Refusal{ReasonTableShare, "the credential uses more of the routing table than is still free (max-broadcasts)", new(resourceBroadcasts)}
 
 // announceBudget is the rate limit of one account.
 type announceBudget struct {

@@ -89,7 +89,11 @@ func NewLedger(settings config.Limits) *Ledger {
 func (l *Ledger) setLimit(scope scope, resource Resource, reason Reason, factors ...int) {
 	maximum := multiplyFactors(factors...)
 	description := fmt.Sprintf("the limit is %d %s per %s (%s)", maximum, resourceUnits[resource], scopeNames[scope], reason)
-	l.limits[scope][resource] = limit{int64(maximum), &Refusal{reason, description, scope == scopeCredential}}
+	refusal := &Refusal{Reason: reason, Description: description}
+	if scope == scopeCredential {
+		refusal.SharedResource = &resource
+	}
+	l.limits[scope][resource] = limit{int64(maximum), refusal}
 	l.addReasons(reason)
 }
 

@@ -30,8 +30,8 @@ const (
 type Refusal struct {
 	Reason      Reason
 	Description string
-	// IsCredentialLimit is set if the credential's other sessions count towards the exceeded limit.
-	IsCredentialLimit bool
+	// SharedResource is nil unless the credential's other sessions count towards the exceeded limit.
+	SharedResource *Resource
 }
 
 func (r *Refusal) Error() string { return r.Description }

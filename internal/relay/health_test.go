@@ -167,3 +167,19 @@ func TestRelayThatHasLostEveryLinkIsNotReadyBeforeTheNextTable(t *testing.T) {
 	})
 	acceptor.waitForState(admin.StateReady)
 }
+
+func TestRelayIsNotReadyAfterACutBeforeItHasItsTableAgain(t *testing.T) {
+	t.Parallel()
+	const nameCount = 3000
+	dialer, acceptor := startRelay(t, "dialer"), startRelay(t, "acceptor")
+	linkPath(t, dialer, acceptor)
+	dialer.publishNames("", generateNames("live/", nameCount)...)
+	observer := acceptor.observeAll()
+	observer.waitForActiveCount(nameCount)
+	acceptor.waitForState(admin.StateReady)
+	dialer.setCut(acceptor, true)
+	observer.waitForActiveCount(0)
+	dialer.setCut(acceptor, false)
+	acceptor.waitForState(admin.StateReady)
+	assert.Equal(t, nameCount, acceptor.getStatus().Counts.AnnouncedBroadcasts)
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/quota"
@@ -32,7 +33,8 @@ type announceReader struct {
 	// refusalCode is that of the latest refusal, or 0. The stream is reset with it, which tells a client that has sent FIN to wait for a REFUSAL.
 	refusalCode transport.ErrorCode
 
-	hasCheckedPredecessors bool
+	// checkedResources are those for which errPredecessorCheckDue has been returned, in that order.
+	checkedResources []quota.Resource
 }
 
 // readAnnouncements returns when the stream or the session has ended, and with it the client's broadcasts.
@@ -70,7 +72,8 @@ func (a *announceReader) handleBytes(data []byte) (consumedBytes int, err error)
 		consumedBytes += byteCount
 		isCheckDue := errors.Is(err, errPredecessorCheckDue)
 		if isCheckDue {
-			a.hasCheckedPredecessors, err = true, a.client.delayInput(a.client.listenerSession.CloseDeadPredecessors)
+			resource := a.checkedResources[len(a.checkedResources)-1]
+			err = a.client.delayInput(func() { a.client.listenerSession.CloseDeadPredecessors(resource) })
 		}
 		if err == nil {
 			err = a.client.waitForRate(a.batch.ReserveRate())
@@ -158,7 +161,8 @@ func (a *announceReader) publishNameLocked() error {
 		a.refuseAnnouncementLocked(newInvalidNameRefusal(nameErr))
 	default:
 		if refusal := a.acquireBroadcastLocked(); refusal != nil {
-			if refusal.IsCredentialLimit && !a.hasCheckedPredecessors {
+			if shared := refusal.SharedResource; shared != nil && !slices.Contains(a.checkedResources, *shared) {
+				a.checkedResources = append(a.checkedResources, *shared)
 				return errPredecessorCheckDue
 			}
 			a.refuseAnnouncementLocked(newLimitRefusal(*refusal))

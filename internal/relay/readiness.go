@@ -46,10 +46,15 @@ func (s *synchronization) isComplete() bool {
 	return s.quietTickCount >= quietTickCount || s.duration >= synchronizationTimeout
 }
 
-// updateSynchronizationLocked runs at each tick. A relay that has lost every link needs a table again.
+// updateSynchronizationLocked runs at each tick. A relay that has been isolated needs a table again.
 func (r *Relay) updateSynchronizationLocked(now time.Duration) {
-	hasLostTable := len(r.peers) == 0 && r.isIsolatedLocked()
-	r.isSynchronized = r.isSynchronized && !hasLostTable || r.isSynchronizedLocked(now)
+	if (r.isSynchronized || r.isolatedAt > 0) && r.isIsolatedLocked() {
+		r.isSynchronized, r.isolatedAt = false, now
+		for _, p := range r.peers {
+			p.synchronization = synchronization{}
+		}
+	}
+	r.isSynchronized = r.isSynchronized || r.isSynchronizedLocked(now)
 }
 
 // isSynchronizedLocked reports whether the relay has a peer's table, and waits for no other.
@@ -65,12 +70,13 @@ func (r *Relay) isSynchronizedLocked(now time.Duration) bool {
 			completeCount++
 		}
 	}
-	return completeCount > 0 && (completeCount == len(r.peers) && !r.node.Table.IsReceivingTable() || now >= synchronizationTimeout)
+	return completeCount > 0 && (completeCount == len(r.peers) && !r.node.Table.IsReceivingTable() || now-r.isolatedAt >= synchronizationTimeout)
 }
 
 // getStateLocked returns the first reason why the relay should get no new clients, or admin.StateReady.
 func (r *Relay) getStateLocked() admin.State {
 	isExpired := func(expiry time.Time) bool { return time.Now().After(expiry) }
+	isSynchronizing := !r.isSynchronized && (len(r.peers) > 0 || time.Since(r.startTime) < unreachableTimeout)
 	switch {
 	case r.health.isStopping || r.isDraining:
 		return admin.StateDraining
@@ -78,10 +84,10 @@ func (r *Relay) getStateLocked() admin.State {
 		return admin.StateCordoned
 	case slices.ContainsFunc(slices.Collect(maps.Values(r.getCertificateExpiries())), isExpired):
 		return admin.StateCertificateExpired
-	case !r.isSynchronized && (len(r.peers) > 0 || time.Since(r.startTime) < unreachableTimeout):
-		return admin.StateSynchronizing
-	case r.isIsolatedLocked():
+	case r.isIsolatedLocked() && (r.isolatedAt > 0 || !isSynchronizing):
 		return admin.StateIsolated
+	case isSynchronizing:
+		return admin.StateSynchronizing
 	case r.clientListener.IsShortOfMemory():
 		return admin.StateShortOfMemory
 	}

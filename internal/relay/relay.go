@@ -92,6 +92,7 @@ type Relay struct {
 	hasManyTracks         bool
 	health                health
 	isSynchronized        bool
+	isolatedAt            time.Duration // The last tick without a working link since the first table, or 0.
 	isDraining            bool
 	isClosed              bool
 }

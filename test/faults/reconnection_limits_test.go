@@ -17,8 +17,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-func TestDeadSessionTakesNoShareOfItsCredentialFromTheNext(t *testing.T) {
-	t.Parallel()
+// startLimitedRelay sets limit to 1. It returns the paths and queries of the URLs for two credentials.
+func startLimitedRelay(t *testing.T, limit string) (relay *relayProcess, query, otherQuery string) {
 	directory := t.TempDir()
 	runCommand := func(arguments ...string) string {
 		command := exec.Command(binaryPath, arguments...)
@@ -26,8 +26,26 @@ func TestDeadSessionTakesNoShareOfItsCredentialFromTheNext(t *testing.T) {
 		return strings.TrimSpace(testsupport.RunCommand(t, command, 0))
 	}
 	runCommand("token", "key")
-	query := "/?jwt=" + runCommand("token", "issue", "--get", "", "--put", "")
-	otherQuery := "/?jwt=" + runCommand("token", "issue", "--get", "live", "--put", "live")
+	relay = startRelay(t, "a", "--token-key", filepath.Join(directory, "token.pub.jwk"), "--credential-publish-factor", "1", "--"+limit, "1")
+	return relay, "/?jwt=" + runCommand("token", "issue", "--get", "", "--put", ""), "/?jwt=" + runCommand("token", "issue", "--get", "live", "--put", "live")
+}
+
+func TestLimitClosesNoSilentSessionThatDoesNotCountTowardsIt(t *testing.T) {
+	t.Parallel()
+	relay, query, _ := startLimitedRelay(t, "max-credential-watched-prefixes")
+	path := startPath(t, relay.clientAddress, netem.Properties{})
+	require.NoError(t, dialClient(t, "https://"+path.address+query).Publish(nil, "live"))
+	events := recordWatch(t, dialClient(t, "https://"+relay.clientAddress+query), "")
+	events.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
+	excess := dialClient(t, "https://"+relay.clientAddress+query)
+	path.setProperties(netem.Properties{Loss: 1})
+	startTime := time.Now()
+	require.ErrorContains(t, excess.Watch(t.Context(), "", func([]client.Event) {}), "limit")
+	require.Less(t, time.Since(startTime), 2500*time.Millisecond, "the refusal has waited for the publisher")
+}
+
+func TestDeadSessionTakesNoShareOfItsCredentialFromTheNext(t *testing.T) {
+	t.Parallel()
 	// Each function makes tenant use its whole limit, and returns when that has had its effect.
 	for limit, useLimit := range map[string]func(t *testing.T, tenant, other *client.Client, name string){
 		"max-session-broadcasts": func(t *testing.T, tenant, other *client.Client, name string) {
@@ -47,7 +65,7 @@ func TestDeadSessionTakesNoShareOfItsCredentialFromTheNext(t *testing.T) {
 	} {
 		t.Run(limit, func(t *testing.T) {
 			t.Parallel()
-			relay := startRelay(t, "a", "--token-key", filepath.Join(directory, "token.pub.jwk"), "--credential-publish-factor", "1", "--"+limit, "1")
+			relay, query, otherQuery := startLimitedRelay(t, limit)
 			other, path := dialClient(t, "https://"+relay.clientAddress+otherQuery), startPath(t, relay.clientAddress, netem.Properties{})
 			useLimit(t, dialClient(t, "https://"+path.address+query), other, "live/first")
 			path.setProperties(netem.Properties{Loss: 1})

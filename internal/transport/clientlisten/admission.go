@@ -26,12 +26,13 @@ type Session struct {
 	PendingHeaders, PendingGroups chan struct{}
 	// LargeWriteCount is the number of large outputs of announcements that are being written.
 	LargeWriteCount atomic.Int32
-	// CloseDeadPredecessors closes the earlier sessions of the credential that have fallen silent. Later calls only wait for the first.
-	CloseDeadPredecessors func()
 
 	startTime   time.Time
 	host        string // See identifyHost.
 	memoryGuard *memoryguard.Guard
+	// predecessorChecks has a *sync.Once for each quota.Resource.
+	predecessorChecks sync.Map
+	listener          *Listener
 }
 
 // AcceptStream returns no request while memory is exhausted, since a backlog of them could claim the rest.
@@ -88,8 +89,7 @@ func isLimitError(err error) bool {
 func (l *Listener) deliverSession(session *Session, grant auth.Grant) {
 	session.PendingHeaders, session.memoryGuard = make(chan struct{}, maxPendingHeaders), l.memoryGuard
 	session.PendingGroups = make(chan struct{}, maxPendingHeaders)
-	session.host = identifyHost(session.GetRemoteAddress().String())
-	session.CloseDeadPredecessors = sync.OnceFunc(func() { l.closeDeadPredecessors(session) })
+	session.listener, session.host = l, identifyHost(session.GetRemoteAddress().String())
 	l.mutex.Lock()
 	l.sessions[session], session.startTime = struct{}{}, time.Now()
 	l.mutex.Unlock()

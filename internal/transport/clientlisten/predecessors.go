@@ -20,20 +20,26 @@ const (
 // Acquire is Quota.Acquire, except that dead predecessors cause no refusal.
 func (s *Session) Acquire(resource quota.Resource, amount int) *quota.Refusal {
 	refusal := s.Quota.Acquire(resource, amount)
-	if refusal == nil || !refusal.IsCredentialLimit {
+	if refusal == nil || refusal.SharedResource == nil {
 		return refusal
 	}
-	s.CloseDeadPredecessors()
+	s.CloseDeadPredecessors(resource)
 	return s.Quota.Acquire(resource, amount)
 }
 
+// CloseDeadPredecessors closes the credential's earlier sessions that hold resource and are silent. Later calls for resource only wait for the first.
+func (s *Session) CloseDeadPredecessors(resource quota.Resource) {
+	check, _ := s.predecessorChecks.LoadOrStore(resource, &sync.Once{})
+	check.(*sync.Once).Do(func() { s.listener.closeDeadPredecessors(s, resource) })
+}
+
 // closeDeadPredecessors returns when each predecessor of session has answered a ping or released its quota.
-func (l *Listener) closeDeadPredecessors(session *Session) {
+func (l *Listener) closeDeadPredecessors(session *Session, resource quota.Resource) {
 	ctx, cancel := context.WithTimeout(session.Context(), predecessorTimeout)
 	defer cancel()
 	var pings sync.WaitGroup
 	defer pings.Wait()
-	for _, predecessor := range l.listPredecessors(session) {
+	for _, predecessor := range l.listPredecessors(session, resource) {
 		pings.Go(func() {
 			inputCount := predecessor.GetPinger().GetMeasurement().InputCount
 			_, err := predecessor.Ping(ctx)
@@ -46,16 +52,18 @@ func (l *Listener) closeDeadPredecessors(session *Session) {
 	}
 }
 
-// listPredecessors returns earlier sessions with the credential of session, those of the same host first.
-func (l *Listener) listPredecessors(session *Session) []*Session {
+// listPredecessors returns earlier sessions with the credential of session that hold resource, those of the same host first.
+func (l *Listener) listPredecessors(session *Session, resource quota.Resource) []*Session {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var sameHost, otherHosts []*Session
 	for other := range l.sessions {
 		switch {
-		case !other.Quota.HasSameCredential(session.Quota) || !other.startTime.Before(session.startTime):
+		case !other.Quota.HasSameCredential(session.Quota) || !other.startTime.Before(session.startTime) || other.Quota.GetAmount(resource) == 0:
 		case other.host == session.host:
-			sameHost = append(sameHost, other)
+			if sameHost = append(sameHost, other); len(sameHost) == maxPredecessorCount {
+				return sameHost
+			}
 		case len(otherHosts) < maxPredecessorCount:
 			otherHosts = append(otherHosts, other)
 		}
