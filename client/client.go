@@ -242,6 +242,8 @@ func translateError(err error) error {
 		return fmt.Errorf("%w: %w", ErrUnauthorized, err)
 	case hasErrorCode(err, transport.CodeOverloaded):
 		return fmt.Errorf("%w: %w", ErrOverloaded, err)
+	case hasErrorCode(err, transport.CodeReaderTooSlow):
+		return fmt.Errorf("%w of the track: %w", ErrFramesMissing, err)
 	case hasErrorCode(err, transport.CodeNotFound):
 		return ErrTrackNotFound
 	case hasErrorCode(err, transport.CodeLimitExceeded):

@@ -179,9 +179,10 @@ func TestSubscribeSharesACoveringWatchAndReportsRefusals(t *testing.T) {
 		relay.startWatch("live")
 		relay.send(relay.acceptAnnounceStream("live"), encodeActive("a", firstID))
 		for code, expected := range map[transport.ErrorCode]error{
-			transport.CodeNotFound:     ErrTrackNotFound,
-			transport.CodeUnauthorized: ErrUnauthorized,
-			transport.CodeOverloaded:   ErrOverloaded,
+			transport.CodeNotFound:      ErrTrackNotFound,
+			transport.CodeUnauthorized:  ErrUnauthorized,
+			transport.CodeOverloaded:    ErrOverloaded,
+			transport.CodeReaderTooSlow: ErrFramesMissing,
 		} {
 			frames := relay.startSubscribe("live/a")
 			stream, _ := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
