@@ -10,3 +10,4 @@
 - **Second fix:** An earlier release refuses an ended name, so the loss stayed silent if both paths had one: 2 and 11 of about 300 publications. The end is now unconfirmed if that route has failed, its reset is over 2 s late, or a group was cut
   (`TestLastFramesThatAnEarlierReleaseCannotResumeAreReported`, `TestEndBehindAnEarlierReleaseIsUnconfirmedOnlyIfTheTrackWasCut`). A publisher that disconnects with an open, idle group looks the same, so its viewers get that error too.
 - **Still open:** Those frames are lost (`TestLastFramesAreResumedThroughAnEarlierRelease`). By reading, a working earlier release that lacks only whole groups, or the last 0.5 s of frames, still looks like a clean end.
+  A model tester's random schedule showed another silent case: the viewer's relay of the first release was killed, and the publisher left before the failover. The viewer then only knows that the name is unreachable.

@@ -8,32 +8,19 @@ import (
 )
 
 // A relay without delivery reports ignores a FIN that follows the end of its broadcast. A subscription that leads to
-// such a relay is an unreported path. Each relay on it tells its source so, and acknowledges the completion of the
-// track only after its own subscribers on such paths. The publisher ends the broadcast after that acknowledgement.
+// such a relay is an unreported path, and each relay on it tells its source so. A closing publisher then delays that end.
 
-// CompletionHandoverTimeout limits the delay of that acknowledgement, and of the end of the broadcast.
+// CompletionHandoverTimeout is the time that a completion gets to cross an unreported path, which acknowledges nothing.
 const CompletionHandoverTimeout = 3 * time.Second
 
 func (d *downstream) markUnreportedPathLocked() {
-	if !d.delivery.isUnreportedPath {
-		d.delivery.isUnreportedPath = true
-		d.track.lastFrames.unreportedPathCount++
-		d.track.current.sendUnreportedPathLocked()
-	}
-}
-
-// releaseUnreportedPathLocked follows the end of d's stream. A completed track stays open at its publisher until the last such call.
-func (d *downstream) releaseUnreportedPathLocked() {
-	if t := d.track; d.delivery.isUnreportedPath {
-		if t.lastFrames.unreportedPathCount--; t.writer != nil && t.isFinished && len(t.downstreams) == 0 {
-			t.startIdleTimerLocked()
-		}
-	}
+	d.track.lastFrames.hasUnreportedPath = true
+	d.track.current.sendUnreportedPathLocked()
 }
 
 // sendUnreportedPathLocked sends v1.MarkerUnreportedPath once, if it applies. u may be nil.
 func (u *upstream) sendUnreportedPathLocked() {
-	if u == nil || u.unmarkedStream == nil || u.track.lastFrames.unreportedPathCount == 0 {
+	if u == nil || u.unmarkedStream == nil || !u.track.lastFrames.hasUnreportedPath {
 		return
 	}
 	stream := u.unmarkedStream
@@ -44,19 +31,7 @@ func (u *upstream) sendUnreportedPathLocked() {
 }
 
 func (t *track) isHandingOverCompletionLocked() bool {
-	return t.isComplete && !t.isRouteAbsent && t.lastFrames.unreportedPathCount > 0
-}
-
-// waitForCompletionHandover precedes the FIN with which an upstream of t acknowledges its delivery report.
-func (t *track) waitForCompletionHandover() {
-	for startTime := time.Now(); time.Since(startTime) < CompletionHandoverTimeout; time.Sleep(acknowledgementPollInterval) {
-		t.broadcast.mutex.Lock()
-		isPending := t.isHandingOverCompletionLocked()
-		t.broadcast.mutex.Unlock()
-		if !isPending {
-			return
-		}
-	}
+	return t.isComplete && !t.isRouteAbsent && t.lastFrames.hasUnreportedPath
 }
 
 // IsHandingOverCompletion reports whether the completion of a track of name has yet to reach a relay without delivery reports.

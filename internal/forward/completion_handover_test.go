@@ -8,13 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestCompletionHandoverLastsOnlyUntilARelayWithoutReportsHasTheFIN(t *testing.T) {
+func TestCompletionIsHandedOverOnlyOnAnUnreportedPath(t *testing.T) {
 	for name, test := range map[string]struct {
 		isReported, isCut        bool
 		minDuration, maxDuration time.Duration
 	}{
 		"reports on every link": {isReported: true},
-		"earlier release":       {minDuration: teardownDelay, maxDuration: time.Second},
+		"earlier release":       {minDuration: CompletionHandoverTimeout, maxDuration: CompletionHandoverTimeout + time.Second},
 		"silent path":           {isCut: true, minDuration: CompletionHandoverTimeout, maxDuration: CompletionHandoverTimeout + time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {

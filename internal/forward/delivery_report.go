@@ -27,7 +27,6 @@ type delivery struct {
 	// isForReplacedPublication is set if the relay subscribed before it read the Active of the name's current publication.
 	isForReplacedPublication bool
 	isResent                 bool // See v1.ReportResentProduction.
-	isUnreportedPath         bool
 	isForExternalRelay       bool
 }
 

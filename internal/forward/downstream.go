@@ -99,7 +99,6 @@ func (d *downstream) handleReadError(b *broadcast, err error) {
 	if d.delivery.isReported {
 		d.track.lastFrames.unacknowledgedCount--
 	}
-	d.releaseUnreportedPathLocked()
 	b.mutex.Unlock()
 	d.session.removeSubscription(d.track)
 	d.session.config.OnSubscriptionEnd()

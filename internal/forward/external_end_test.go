@@ -217,15 +217,15 @@ func TestOnlyTheFirstGroupAfterAForeignRestartIsSkipped(t *testing.T) {
 	})
 }
 
-func TestPublisherAwaitsTheUnsubscriptionOfARelayWithoutReports(t *testing.T) {
-	for _, maxLatency := range []uint64{5000, earlierReleaseLatencyMilliseconds} {
+func TestPublisherAwaitsTheUnsubscriptionOnlyOfAnExternalRelay(t *testing.T) {
+	for maxLatency, expectedCount := range map[uint64]int{5000: 1, earlierReleaseLatencyMilliseconds: 0} {
 		runInVirtualTime(t, func(t *testing.T) {
 			publisher := newPublisher(t, func(_ context.Context, track *TrackWriter) error { return track.WriteFrame([]byte("frame")) })
 			local, remote := publisher.connectScriptedClient(SessionConfig{IsRelay: true}, transporttest.Options{})
 			_, err := io.ReadAll(sendSubscribe(t, remote, 0, v1.Options{MaxLatencyMilliseconds: maxLatency}))
 			require.NoError(t, err)
 			advanceTime(time.Second)
-			require.Equal(t, 1, local.CountSubscriptions())
+			require.Equal(t, expectedCount, local.CountSubscriptions())
 		})
 	}
 }

@@ -135,8 +135,8 @@ func (d *downstream) sendResponses() {
 		mutex.Lock()
 	}
 	hasFIN, hasReport := d.responses.hasFIN, d.responses.hasReport
-	// A relay without delivery reports has passed the track on when it unsubscribes. The publisher's broadcast and session must outlast that.
-	awaitsAnswer := hasReport || d.track.writer != nil
+	// A publisher's session must outlast the subscription, because moq-relay discards its unsent frames at the close.
+	awaitsAnswer := hasReport || d.track.writer != nil && d.mayBeExternalRelay()
 	d.responses.isSending = false
 	mutex.Unlock()
 	if hasFIN {

@@ -125,7 +125,6 @@ func (u *upstream) markDeparture() {
 
 func (u *upstream) closeStream(stream transport.Stream) {
 	if errors.Is(context.Cause(u.ctx), errUnsubscribed) {
-		u.track.waitForCompletionHandover()
 		u.announceDeparture(stream)
 		_ = stream.Close() // It fails only if the remote side has ended the subscription.
 	} else {

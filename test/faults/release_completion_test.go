@@ -19,11 +19,11 @@ import (
 func TestCompletionJustBeforeShutdownCrossesTheSecondRelease(t *testing.T) {
 	releasePath := testsupport.BuildRelease(t, testsupport.SecondRelease) // Before the parallel tests, whose relays the compiler would starve.
 	t.Parallel()
-	addresses := startRelayLine(t, "", "", releasePath, releasePath, "")
+	addresses := startRelayLine(t, "", "", releasePath, releasePath, "", releasePath)
 	shutDown := func(publisher *client.Client) { require.NoError(t, publisher.Shutdown(t.Context())) }
 	assert.NoError(t, completeBeforeEnd(t, "live/neighbor", addresses[1], addresses[4], shutDown))
 	assert.NoError(t, completeBeforeEnd(t, "live/origin", addresses[2], addresses[4], shutDown))
-	assert.NoError(t, completeBeforeEnd(t, "live/distant", addresses[0], addresses[3], shutDown))
+	assert.NoError(t, completeBeforeEnd(t, "live/distant", addresses[0], addresses[5], shutDown))
 }
 
 func TestCompletionJustBeforeADisconnectionCrossesTheSecondRelease(t *testing.T) {
