@@ -2,12 +2,14 @@ package forward
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -150,4 +152,40 @@ func TestPublisherLearnsOfADistantExternalRelay(t *testing.T) {
 			require.Equal(t, config.IsExternal, <-results)
 		})
 	}
+}
+
+func TestPublisherLearnsOfAnExternalRelayThatSubscribesLater(t *testing.T) {
+	var violation error
+	runInVirtualTime(t, func(t *testing.T) {
+		tracks, relay := make(chan *TrackWriter, 1), newRelay(t)
+		buildRoute(newPublisher(t, func(ctx context.Context, track *TrackWriter) error {
+			tracks <- track
+			<-ctx.Done()
+			return nil
+		}), relay)
+		for _, config := range []SessionConfig{{}, externalConfig} {
+			_, session := relay.connectScriptedClient(config, transporttest.Options{})
+			sendSubscribe(t, session, 0, v1.Options{})
+			advanceTime(time.Second)
+		}
+		if !(<-tracks).MayReachExternalRelay() {
+			violation = errors.New("MayReachExternalRelay is false 1 s after an external relay has subscribed")
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
+}
+
+func TestLastFramesOfAForeignPublisherReachADistantViewer(t *testing.T) {
+	var violation error
+	runInVirtualTime(t, func(t *testing.T) {
+		v := startExternalViewer(t)
+		v.viewer.setRoute(Route{})
+		advanceTime(700 * time.Millisecond) // The time that the end notice takes.
+		v.relay.endForeignPublication()
+		v.sendLastFrames()
+		if frameCount := len(v.getFrames()); frameCount < 4 && !errors.Is(v.getResults()[0], ErrFramesMissing) {
+			violation = fmt.Errorf("%d of 4 frames have arrived, and no loss was reported", frameCount)
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
 }
