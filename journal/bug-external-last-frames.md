@@ -17,7 +17,7 @@
   At `moq-relay` it exits 3.7 s after its input has ended, not 0.5 s.
 - **A foreign publisher's end** looked like a lost route, so each relay cut its backlog 0.5 s after the lease. Reading on after any lost route broke `TestEndOfBroadcastDefersTeardown`.
   The relay that has had the Ended now takes it for a departure, and its end notice makes the others wait. With a link of 1 Mbit/s in the mesh or to the viewer, all 1,400 lines arrived instead of 403 to 432.
-  `TestLastFramesOfAForeignPublisherOutlastItsLease` and `TestForeignEndIsAnErrorOnlyIfItCutsABacklog` show it. The notice is too late for a relay that is over 0.5 s away.
+  `TestLastFramesOfAForeignPublisherOutlastItsLease` and `TestForeignEndIsAnErrorOnlyIfItCutsABacklog` show it. The notice is too late for a relay that is over 0.5 s away, so `TestLastFramesOfAForeignPublisherReachADistantViewer` is expected to fail.
 - **A distant external relay** is now made known to `publish` by the parity of each peer's subscribe ID (`TestPublisherLearnsOfADistantExternalRelay`, `TestBurstOfLinesCrossesADistantExternalRelay`).
-  That fails across an earlier release, and for a track that had another subscriber first. The viewer then gets an error.
+  That fails across an earlier release, and for a track that had another subscriber first. The viewer then gets an error. `TestPublisherLearnsOfAnExternalRelayThatSubscribesLater` is expected to fail.
 - **Unavoidable:** `moq-relay` discards its backlog when its own subscription ends (`ServeEnd::GiveBack` in `lite/subscriber.rs`). With the slow link directly behind it, 598 lines arrived, and now an error.
