@@ -9,5 +9,5 @@
 - **Third failed attempt:** Frames ahead of a pong that is 1.15 s overdue did not count, and credit was not limited. The lease of a departed client then cannot exceed the 5 s. But a live publisher of 1.4 Mbit/s restarted two or three times in 40 s, over 0.5 and over 1 Mbit/s: each end empties the queue, and each start fills it.
 - **Standbys** of such a session [no longer start](bug-standby-end-waits-in-its-client.md).
 - **What is left:** Until its buffer has drained, a client that has left sends the same bytes as one that stays. Ending both would restart congested publishers in a loop. The relay could limit credit and also cancel old groups, which loses frames; that was not tried.
-- **Test:** Expected to fail: `TestQueuedFramesOfAClientThatHasLeftRenewNoLease`. Its client is a scripted model of the real one.
+- **Test:** Expected to fail: `TestQueuedFramesOfAClientThatHasLeftRenewNoLease`. Its client is a scripted model of the real one, which `TestCongestedWebSocketPublisherEndsInTime` runs.
 - **Cost:** None.

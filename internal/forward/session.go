@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -48,6 +49,8 @@ type Session struct {
 	hasLiveBacklog atomic.Bool
 	// partialFrameCount is the number of group streams from a publisher that are within a frame.
 	partialFrameCount atomic.Int64
+	// uplinkShedTime is when shedUplinkGroupLocked last refused a group.
+	uplinkShedTime atomic.Pointer[time.Time]
 	// backlogBytes is the part of Forwarder.overheadBytes for the groups that wait to be sent to the remote side.
 	backlogBytes atomic.Int64
 	failedTracks sync.Map // From failedTrackKey to transport.ErrorCode.

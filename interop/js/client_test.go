@@ -48,9 +48,9 @@ type history struct {
 	lastTimes     map[string]time.Time // By event type, as the client's process printed them.
 }
 
-func (m *mesh) startClient(kind clientKind, role string, target *relay, url string) *client {
+func (m *mesh) startClient(kind clientKind, role string, target *relay, url string, idlePaths ...string) *client {
 	t := m.t
-	options := map[string]string{"role": role, "url": url, "transport": kind.transport, "path": kind.getName()}
+	options := map[string]any{"role": role, "url": url, "transport": kind.transport, "path": kind.getName(), "idlePaths": idlePaths}
 	var browserArguments []string
 	if kind.runtime == "chromium" {
 		browserPath, err := exec.LookPath("chromium")

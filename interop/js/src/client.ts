@@ -8,6 +8,8 @@ export interface Options {
 	transport: "websocket" | "webtransport";
 	/** The publisher's broadcast path. */
 	path: string;
+	/** Further broadcasts of the publisher, which have no tracks and end with the first. */
+	idlePaths?: string[];
 	/** SHA-256 in hex of the relay's certificate, for WebTransport to an https:// URL. */
 	certificateHash?: string;
 	fallbacks?: Pick<Options, "url" | "certificateHash">[];
@@ -114,14 +116,16 @@ export async function startClient(options: Options, emit: EventSink): Promise<(c
 	connection.closed.then(reportClose, reportClose);
 
 	const broadcast = new Moq.Broadcast.Producer();
+	const idleBroadcast = new Moq.Broadcast.Producer();
 	if (options.role === "publisher") {
 		connection.publish(Moq.Path.from(options.path), broadcast);
 		serveTracks(broadcast).catch(reportError);
+		for (const path of options.idlePaths ?? []) connection.publish(Moq.Path.from(path), idleBroadcast);
 	} else {
 		followAnnouncements(connection, emit).catch(reportError);
 	}
 	return (command: Command): void => {
-		if (command === "unpublish") broadcast.close();
+		if (command === "unpublish") for (const ended of [broadcast, idleBroadcast]) ended.close();
 		if (command === "close") connection.close();
 		if (command === "block") for (const end = performance.now() + BLOCK_DURATION_MS; performance.now() < end; );
 	};
