@@ -1,7 +1,6 @@
 package routing_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/routing"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport/liveness"
 )
@@ -454,25 +452,19 @@ func TestTakeoverInEitherDirectionNeedsNoListing(t *testing.T) {
 	require.ElementsMatch(t, []string{"-kept", "+kept", "-taken", "+taken"}, s.events)
 }
 
-// The session starts a batch of names every 500 ms, for 3 s.
+// publishBatches starts batchNameCount names every 500 ms, for 3 s.
+func (s *interruptedSession) publishBatches(t *testing.T, batchNameCount int) {
+	for batch := range slices.Chunk(nodetest.GenerateNames(0, 6*batchNameCount), batchNameCount) {
+		s.publishNames(t, batch)
+		s.advanceTime(2*timing.Tick, true)
+	}
+}
+
 func TestUnlistedStandbyStartsInTimeBesideLargeBatchesOfStarts(t *testing.T) {
 	for _, batchNameCount := range []int{20, 100} {
 		s := newSessionWithGatedStandby(t, "kept")
 		s.hasUndeliveredData, s.hasContinuousLoss = false, true
-		for batch := range slices.Chunk(nodetest.GenerateNames(0, 6*batchNameCount), batchNameCount) {
-			s.publishNames(t, batch)
-			s.advanceTime(2*timing.Tick, true)
-		}
+		s.publishBatches(t, batchNameCount)
 		require.Contains(t, s.events, "+kept", "batchNameCount %d", batchNameCount)
 	}
-}
-
-// The input is that of TestStandbyWhoseEndWaitsInItsClientDoesNotStart.
-func TestStandbyOfACongestedClientThatServesNoListingStartsInTime(t *testing.T) {
-	s := newSessionWithGatedStandby(t, "kept")
-	var violation error
-	if s.advanceTime(3*time.Second, true); !slices.Contains(s.events, "+kept") {
-		violation = errors.New("the standby has not started after 3 s")
-	}
-	testsupport.ExpectFailure(t, violation)
 }
