@@ -76,8 +76,29 @@ The host's speed varied severalfold, so only runs in one row compare.
 That upgrade collapses in its first batch, while 570 relays still run the release. Its original workload was not run. In 180 to 200 relays on `regional` with 5 cores the fixes
 made no difference above the noise in false ends, and storms had more late starts: 189,000 to 545,000 against 53,000 to 92,000 at 180 relays.
 
+## A third trace
+
+The release was patched to count its input and output per peer. That found the [needless withdrawals](bug-release-hop-list.md) and led to the [needless reroutes](bug-claim-overtakes-live-set.md).
+With 600 relays, the withdrawals of unused claims by current relays fell from 710,866 to 29,978. Neither fix changed the outcome of a storm measurably:
+
+| Workload | With these fixes | Before | 0556bc2 alone |
+| --- | --- | --- | --- |
+| `production --seed 626262`, 600 relays, 32 cores | Passed | Not run | Not run |
+| The same on 22 cores | Passed; starts at a p99 of 2.4 s | Not run | Passed; 1.5 s |
+| The same on 18 cores | 40 false ends, 152,548 late starts | 243 and 9,774 | 86 and 71,334 |
+| 48 relays on one core, 26,400 ends and starts | 14 of 34 passed; 175,119 false ends in all | 15 of 34; 139,019 | 4 of 4 passed, on v2 |
+
+The failures that were traced began when a starved relay of the release suspended links whose acknowledgements were late, or when single processes were not scheduled for seconds.
+Two differences remain. The release sends a current neighbor about 60% more messages, because no claim of that neighbor suppresses its backups, and receives far fewer. It also
+forwards about 1,400 probes a second at rest in 600 relays, and almost none alone.
+
+**The collapse of an upgrade needs no current relay.** With 600 relays of the release on 32 cores and the seed 7105, a stop of 5% of them without any restart caused 18.6 million false ends in 15 s.
+With 150 relays on four cores it caused 5.0 million. No pacing by a restarted relay can prevent that. Whether pacing would shorten it was not tested on relay processes.
+
 ## Attempts that were not kept
 
+- Towards the release, a slow start on every link, a smallest window of 2 KiB, no bursts of repairs, and no backups for a busy peer: 529,000 to 594,000 false ends in eight simulated overloads, against 575,000. The release alone had 941,000.
+- No pauses of bulk work where leases depend on proofs: fewer false ends in two runs of 190 relays, but 723,000 in that simulation. With the release's initial window as well, one of two runs had 757,356.
 - Reading all input during the pacer's pauses: proofs at neighbors became older.
 - Treating the release's backup requests as repairs: 21,000 to 82,000 false ends in 48 relays, since all edges answered one gateway.
 - One quantum per confirmation for a slow peer, ignoring backup requests, and asking busy peers: no effect in the simulation.
