@@ -12,7 +12,32 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-// The edge runs for 3 ms in each 200 ms, as beside 60 busy processes on its core.
+// starveProcess lets the relay run for 3 ms in each 200 ms, as beside 60 busy processes on its core.
+func (r *relayProcess) starveProcess(t *testing.T, duration time.Duration) {
+	for startTime := time.Now(); time.Since(startTime) < duration; time.Sleep(3 * time.Millisecond) {
+		r.pauseProcess(t, 200*time.Millisecond)
+	}
+}
+
+func TestStarvedRelayKeepsTheNamesOfManyPublishers(t *testing.T) {
+	t.Parallel()
+	relay := newRelay("origin")
+	relay.environment = []string{"GOMAXPROCS=1"}
+	relay.startProcess(t)
+	recorder, names := recordAnnouncements(t, dialSession(t, relay.clientAddress, nil)), generateNames("live", 250)
+	for _, name := range names {
+		dialConformingPublisher(t, relay.clientAddress)(true, []string{name})
+	}
+	recorder.waitForCounts(t, eventCounts{len(names), 0}, setupTimeout)
+
+	relay.starveProcess(t, 2*maxEndDelay)
+	var violation error
+	if endCount := recorder.getCounts().endCount; endCount > 0 {
+		violation = fmt.Errorf("%d ends of %d live names", endCount, len(names))
+	}
+	testsupport.ExpectIntermittentFailure(t, violation)
+}
+
 func TestStarvedRelayEndsManyNamesInTime(t *testing.T) {
 	t.Parallel()
 	origin := startRelay(t, "origin")
@@ -22,9 +47,7 @@ func TestStarvedRelayEndsManyNamesInTime(t *testing.T) {
 	recorder.waitForCounts(t, eventCounts{len(names), 0}, setupTimeout)
 
 	origin.stopProcess(t, syscall.SIGKILL)
-	for killTime := time.Now(); time.Since(killTime) < maxEndDelay; time.Sleep(3 * time.Millisecond) {
-		edge.pauseProcess(t, 200*time.Millisecond)
-	}
+	edge.starveProcess(t, maxEndDelay)
 	var violation error
 	if staleCount := len(names) - recorder.getCounts().endCount; staleCount > 0 {
 		violation = fmt.Errorf("%d of %d names had not ended after %v", staleCount, len(names), maxEndDelay)
