@@ -24,9 +24,26 @@
 - **Test:** `internal/node/early_expiry_test.go`, `TestStarvedRelayPostponesGarbageCollectionUnlessMemoryIsScarce`. The size of a write has no test.
 - **Cost:** Such a relay can end a name after 3.8 s without evidence, and its heap can grow to five times the live size. The median start of the two pairs was 4.9 and 6.9 s, against 8.7 and 7.6 s.
 
+## Small writes exceeded the memory limit
+
+The writes of 8 KiB first applied to tables too. `tablePacer` counts outputs, so far more watchers began their tables at once, and a late relay exceeded `max-memory-mib`.
+Since 86381af, the outputs of a table keep their size. That commit added no test.
+
+## Whether the shorter leases are needed
+
+They stay, because they prevent late ends at a relay with 1.5% of a core. With 120 relays on two cores, the variation between runs hides any gain. Each figure is the stale names of one run.
+
+| Workload | With them | Without them |
+| --- | --- | --- |
+| 200 silent departures, seen at a relay with 1.5% of a core and 400 publishers | 0, 0, 0 | 2, 2, 3, by up to 0.14 s |
+| The same with 200 publishers; with 150 | 0; 26, 0 | 1; 0 |
+| Silent departures in a storm | 0, 0, 0, 21, 0 | 0, 23, 0, 0, 0 |
+| Long names and a partition | 5,159, 812 (later runs: 22,413, 0, 1,951) | 8,986, 18,757 |
+| The upgrade | 0 | 0 |
+
 ## Still open
 
-- quic-go's pacer sends ten packets per wake-up, once the relay's own delays have raised the round trip. At 70 to 200 ms per wake-up, 5,000 ends of 150 bytes take over 4 s (`TestStarvedRelayEndsManyNamesInTime`). The library has no setting for that.
-- A relay that resumes beside 160 busy loops gets 6 ms of CPU time a second, and needs 7 to 20 ms for 8,000 overdue ends. It misses the limit of 1 s, and restarts its live names in about half of the runs.
-  Beside a full test run, the median of its last end was 4.5 s in seven runs, against 2.8 s in eight before the second attempt. Three later pairs with instrumented builds showed no clear difference.
-- With 66 links per relay, 600 relays and the lab use 27 of 32 cores without a storm. The table now loads in 12 s, but the storm of starts caused 950,000 false ends and 191,000 stale names.
+- Ends need CPU time that a starved relay does not get. The 20,000 of `TestStarvedRelayEndsManyNamesInTime` take 13 to 20 ms, and the shortest lease leaves that relay 18 ms.
+  With long names, a relay behind the partition has 1.7 MB of ends and 17 ms a second. quic-go's pacer also sends only ten packets per wake-up, and has no setting for that.
+- One timely wake-up resumes bulk work although ends are queued. Keeping the pause for as long as the last round was late gave no gain, and was undone: 8,094 to 23,509 stale long names in three runs, against 2,250 and 6,044.
+- [A relay that resumes](bug-overdue-ends-wait-after-a-pause.md) and [the dense mesh](bug-dense-mesh-floods-changes.md) have their own entries.
