@@ -11,4 +11,5 @@
   A publisher that leaves such a subscription open, or grants no stream for it, is not announced.
 - **Still open** where the external relay refuses the probe itself: in version 0.14 (`run_subscribe` in `lite/publisher.rs` of `moq-net` 0.2.22), and for a name of 32 segments.
   No other request reaches the library then. A relay also sees only its neighbor's timeout, so it sends no probe if only a further external relay has the default.
+  An independent model tester also saw an adjacent relay of `de8415a`, which sends no probes, keep the name for the whole mesh.
   `TestVanishedPublisherEndsAtAnExternalRelayThatRefusesProbes` is expected to fail.

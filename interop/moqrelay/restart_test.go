@@ -4,12 +4,15 @@ package moqrelay
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/moqclient"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // The pauses end before, about at and after the expiry of the lease, and about when the table forgets the name.
@@ -59,4 +62,26 @@ func TestNewFirstGroupAfterAForeignRestartIsDelivered(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestCutBetweenExternalRelaysRepeatsNoFrame(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, lan, "O-P-c")
+	p := publisher{moqclient.NewPublisher(), t}
+	m.openSessionWithOptions("O", moqclient.Options{Publisher: p.Publisher, ResumesSubscriptions: true})
+	m.startObservers("c").requireEvent(1, p.publishNames("x"), startLimit, "x")
+	time.AfterFunc(startLimit, func() { m.links["P-O"].isCut.Store(true) })
+	time.AfterFunc(startLimit+3*time.Second, func() { m.links["P-O"].isCut.Store(false) })
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	var violation error
+	seenGroups := map[uint64]bool{}
+	_ = m.dialClient("c").Subscribe(ctx, "x", "video", func(frame client.Frame) {
+		if seenGroups[frame.Group] && !frame.IsRepeated {
+			violation = fmt.Errorf("group %d has arrived twice", frame.Group)
+		}
+		seenGroups[frame.Group] = true
+	})
+	require.NotEmpty(t, seenGroups)
+	testsupport.ExpectIntermittentFailure(t, violation)
 }
