@@ -9,6 +9,8 @@
   With only the new window it took 36 s with counters, against 23 s without. The lab's table is under a minute old. `production-1000` on `tiered` had 11.3 million late starts and a preload of 29 s
   with 6,269 false ends, and another run had no table after 30 s. The earlier record is 12.4 million, 21 s and 126 false ends; de8415a was not run beside it.
 - **Failed attempts:** Extending the priority only at overloaded relays left 17 to 37 s, because restarted relays get their names from idle peers. A smaller window for bulk work changed little.
+  A relay that defers its reroutes while it awaits late starts cut the slowest simulated start from 12 to 28 s to 10 to 20 s. An upgrade of 140 relays on 4 cores then had 269,173 and no late starts, against 500,514 and 511,569.
+  It was not adopted: one run of `peak-region-cut` at that size had 2,560 stale names with it, and one of an earlier build had none.
 - **Tests:** `TestStartPassesATableThatAnOverloadedPeerReadsSlowly`, and `TestLateStartsPassTheReroutesOfARollingRestart`. The latter requires 30 s, and is expected to fail the promised 3 s.
 - **Cost:** Two more bits per publication.
 - **Remainder:** Starts are late while the host is saturated. The reroutes of v1 keep it saturated for tens of seconds after the last restart. A table that is itself under a minute old shares the new class.

@@ -6,8 +6,8 @@
   1. The relay used 27 to 46 ms of CPU time until its last overdue end, at about 3% of a core. Claims, route reviews and the handshakes of peers that had dialed during the pause ran before or between the writes.
   2. The wait of 400 ms for evidence ran from the resumption, but the first frame left only after the first round, which took up to 400 ms there.
 - **Fix:** For up to 1 s, bulk work and incoming peer handshakes wait for the overdue ends. The reviews for a link that resumes are bulk work. The wait runs from the end of the first round, within the same limit of 800 ms.
-- **Result:** One run of 600 relays on 29 cores had no stale name and 11 late starts; the previous build was not run beside it. With 170 relays on 4 cores there was no gain:
-  21,389 and 31,784 stale names and 13,286 and 32,786 false ends without the longer wait, against 16,773 stale names and no false end before. That size was not repeated with the final build.
+- **Result:** One run of 600 relays on 29 cores had no stale name and 11 late starts; the previous build was not run beside it. 170 relays on 4 cores still fail.
+  Two alternating pairs had 7,373 and 19 stale names against 8,880 and 4,090, no false end, and about twice the late starts. Without the longer wait, two runs had 21,389 and 31,784 stale names, and 13,286 and 32,786 false ends.
 
 | Beside 160 busy loops | Runs | Median of the last end | Runs that restarted live names |
 | --- | --- | --- | --- |
