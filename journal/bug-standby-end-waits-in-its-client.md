@@ -12,3 +12,4 @@
 - **Test:** `TestStandbyWhoseEndWaitsInItsClientDoesNotStart` and the three tests after it, `TestPongThatWaitedBehindFramesShowsNoDelivery`, `TestContinuousLossOnlyDelaysTheDeliveryOfAClientWithoutAQueue`.
 - **Cost:** A live standby does not start while its uplink's queue exceeds 3 s, nor during any congestion if its client serves no listing (`TestStandbyOfACongestedClientThatServesNoListingStartsInTime`, expected to fail). The relay then has the same input as for one that has ended.
   With 8% loss at 700 ms, 4 of 240 starts took over 3 s instead of 2. Without listings 28 did, up to 7.2 s, and 7 at 400 ms, instead of none.
+  A congested Chromium publisher with 110 subscribed tracks has no stream left for a listing. An independent model tester saw its standby not start in 25 s, instead of 2 s. No fix was tried.

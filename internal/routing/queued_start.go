@@ -29,10 +29,21 @@ func (s *PublisherSession) PrepareFirstStart(lossAt timing.Time) {
 	}
 }
 
+// freedGateCount trades memory against the names that need a confirmation only because they share a hash.
+const freedGateCount = 4096
+
+func (s *store) recordFreedGate(p *Publication) {
+	if p.WasAnnounced {
+		gate := &s.freedGates[s.hashName([]byte(p.Name))%freedGateCount]
+		*gate = max(*gate, p.Gate)
+	}
+}
+
 // findAbsentNameGate returns the gate that a new publication of name inherits, or timing.Never if name is announced.
 func (s *PublisherSession) findAbsentNameGate(name []byte) timing.Time {
-	gate := s.forgottenGate
-	for sibling := range s.confirmed.table.FindName(name).IterateSiblings() {
+	t := s.confirmed.table
+	gate := min(s.forgottenGate, t.freedGates[t.hashName(name)%freedGateCount])
+	for sibling := range t.FindName(name).IterateSiblings() {
 		if sibling.IsAnnounced() {
 			return timing.Never
 		}

@@ -186,3 +186,14 @@ func TestQueuedFirstStartsOfASessionDoNotReappear(t *testing.T) {
 		require.Contains(t, s.events, "+first", "outageDuration %v", outageDuration)
 	}
 }
+
+func TestUnusedNameOfAnIdleSessionNeedsNoListing(t *testing.T) {
+	s := newInterruptedSession(t, 0)
+	s.advanceTime(timing.Tick, true)
+	idle := s.mesh.Relays[0].Table.OpenPublisherSession(nil, func(request routing.ClientRequest) { s.request = request })
+	idle.HandleDelivery(s.mesh.Now)
+	s.advanceTime(2*timing.Retention, true)
+	idle.PrepareFirstStart(s.mesh.Now)
+	require.NoError(t, idle.Publish([]byte("unused"), 0))
+	require.Equal(t, routing.RequestNothing, s.request)
+}

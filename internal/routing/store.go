@@ -113,6 +113,9 @@ const (
 
 // store holds the publications in pages, so that they are adjacent and growth copies nothing.
 type store struct {
+	// freedGates has the latest gate of the freed publications, by the hash of their names.
+	freedGates [freedGateCount]timing.Time
+
 	pages         [][]Publication // A pointer to an array would cost a load of its first byte at each use.
 	pageUseCounts []uint16
 	freeIndexes   []uint32
@@ -260,6 +263,7 @@ func pruneSiblings(first *Publication) (remaining *Publication, siblingCount int
 // freePublication requires that no route, export or subscriber refers to p.
 func (o *origin) freePublication(p *Publication) {
 	t := o.table
+	t.recordFreedGate(p)
 	var previous *Publication
 	for sibling := range p.IterateSiblings() {
 		if sibling != p {
