@@ -176,16 +176,26 @@ func TestPublisherLearnsOfAnExternalRelayThatSubscribesLater(t *testing.T) {
 }
 
 func TestLastFramesOfAForeignPublisherReachADistantViewer(t *testing.T) {
-	var violation error
+	testsupport.ExpectFailure(t, sendLastFramesAfterLease(t, func(relay *node) {
+		advanceTime(700 * time.Millisecond) // The time that the end notice takes.
+		relay.endForeignPublication()
+	}))
+}
+
+func TestLastFramesOfAForeignPublisherOutlastALeaseWithoutAnEnded(t *testing.T) {
+	testsupport.ExpectFailure(t, sendLastFramesAfterLease(t, func(relay *node) { relay.setRoute(Route{}) }))
+}
+
+// sendLastFramesAfterLease returns an error if frames that follow the viewer's lease and endRoute are lost silently.
+func sendLastFramesAfterLease(t *testing.T, endRoute func(relay *node)) (violation error) {
 	runInVirtualTime(t, func(t *testing.T) {
 		v := startExternalViewer(t)
 		v.viewer.setRoute(Route{})
-		advanceTime(700 * time.Millisecond) // The time that the end notice takes.
-		v.relay.endForeignPublication()
+		endRoute(v.relay)
 		v.sendLastFrames()
 		if frameCount := len(v.getFrames()); frameCount < 4 && !errors.Is(v.getResults()[0], ErrFramesMissing) {
 			violation = fmt.Errorf("%d of 4 frames have arrived, and no loss was reported", frameCount)
 		}
 	})
-	testsupport.ExpectFailure(t, violation)
+	return violation
 }
