@@ -17,7 +17,6 @@ const closePollInterval = 5 * time.Millisecond
 
 // Close ends the client's broadcasts, makes Watch and Subscribe return, and closes the connection. Before that, it waits
 // for the relay to receive the last frames of the subscribed tracks, unless they make no progress for 15 s. Shutdown reports the outcome.
-// It keeps a broadcast for up to 3 s while the completion of a track crosses an earlier release or another implementation.
 func (c *Client) Close() {
 	c.cancel(ErrClosed)
 	defer c.closeSessions()
@@ -52,7 +51,7 @@ func (c *Client) deliverLastFrames(ctx context.Context) error {
 	if slices.ContainsFunc(c.listSessions(), hasSubscriptions) {
 		wait.Sleep(ctx, closePollInterval) // A Producer that has signalled its completion to the caller may be about to return.
 	}
-	c.publisher.UnpublishAfterCompletions(ctx)
+	c.publisher.UnpublishAll()
 	if !waitUntil(ctx, func() bool { return !slices.ContainsFunc(c.listSessions(), hasSubscriptions) }) {
 		return fmt.Errorf("%w: stopped waiting for the relay to acknowledge them: %w", ErrFramesMissing, context.Cause(ctx))
 	}

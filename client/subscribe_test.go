@@ -121,6 +121,7 @@ func TestSubscribeFollowsARestartWhileACoveringWatchHandlerBlocks(t *testing.T) 
 		announcements := relay.acceptAnnounceStream("live")
 		advanceTime(time.Minute) // A large table precedes the name.
 		relay.send(announcements, encodeActive("a", firstID))
+		advanceTime(time.Minute)
 		relay.sendGroup(request, 1, "uninterrupted")
 		relay.send(announcements, encodeEnded("a", firstID), encodeActive("a", secondID))
 		relay.serveGroup(0, "restarted")

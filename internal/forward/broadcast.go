@@ -171,8 +171,6 @@ func (b *broadcast) admitSubscriptionLocked(d *downstream, request v1.Subscribe)
 	}
 	if d.delivery.isReported {
 		d.track.lastFrames.unacknowledgedCount++
-	} else if d.isRelay {
-		d.markUnreportedPathLocked()
 	}
 	d.track.addDownstreamLocked(d)
 	if t == nil && route.HasPublisherLeft {

@@ -69,10 +69,6 @@ func (d *downstream) readUpdates(b *broadcast) {
 }
 
 func (d *downstream) updateOptionsLocked(options v1.Options) {
-	if d.delivery.isReported && d.isRelay && options.MaxLatencyMilliseconds == v1.MarkerUnreportedPath {
-		d.markUnreportedPathLocked()
-		return
-	}
 	previousEnd := d.options.EndGroup
 	if d.options = options; options.EndGroup == previousEnd || d.isRemoved {
 		return

@@ -30,7 +30,6 @@ type lastFrames struct {
 	isUnconfirmed bool   // The publisher has left, and no report has come from the origin.
 	// unacknowledgedCount is the number of subscriptions with a delivery report whose subscriber has not ended them.
 	unacknowledgedCount int
-	hasUnreportedPath   bool // A subscription has led to a relay without delivery reports.
 
 	isResumable     bool     // The source is a relay that sends delivery reports, or has yet to answer.
 	acceptedSession *Session // That of the latest accepted upstream.

@@ -11,10 +11,8 @@ func (t *track) startIdleTimerLocked() {
 	resumeDeadline := t.interruptionTime.Add(cacheDuration)
 	delay := max(teardownDelay, time.Until(t.reconnectDeadline))
 	switch {
-	case t.isClosed, t.isEnding && !t.isFinished:
+	case t.isClosed || t.isEnding && !t.isFinished:
 		return
-	case t.writer != nil && t.isHandingOverCompletionLocked():
-		delay = time.Until(t.endTime.Add(CompletionHandoverTimeout))
 	case t.isRetained && t.isRouteAbsent:
 		delay = time.Until(t.endTime.Add(endedTrackRetention))
 	case t.isRetained:

@@ -56,8 +56,7 @@ type upstream struct {
 	hasRefusedGroup  bool
 	resumption       resumption
 	end              upstreamEnd
-	unmarkedStream   transport.Stream // The subscribe stream, from the confirmation of the report until sendUnreportedPathLocked uses it.
-	orderedRequest   *orderedRequest  // Nil unless an earlier release sends the oldest group first.
+	orderedRequest   *orderedRequest // Nil unless an earlier release sends the oldest group first.
 }
 
 // errUnsubscribed is the cause of upstream.ctx if no subscriber will resume the track.
@@ -289,10 +288,6 @@ func (u *upstream) readAcceptance(stream transport.Stream) error {
 			newestGroup = max(response.Options.StartGroup, startAtOldestGroup)
 			t.production.requestedSequence = cmp.Or(u.startGroup, newestGroup) - 1
 		}
-	}
-	if isReported {
-		u.unmarkedStream = stream
-		u.sendUnreportedPathLocked()
 	}
 	t.handleUpstreamAcceptedLocked(u, newestGroup)
 	close(u.accepted)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/transport"
-	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -111,26 +110,11 @@ func (p *Publisher) Unpublish(names ...string) {
 }
 
 // UnpublishAll ends every broadcast.
-func (p *Publisher) UnpublishAll() { p.Unpublish(p.listNames()...) }
-
-// UnpublishAfterCompletions is UnpublishAll, but blocks before it ends a broadcast whose completed track is
-// crossing a relay without delivery reports: until ctx is done, and for at most forward.CompletionHandoverTimeout.
-func (p *Publisher) UnpublishAfterCompletions(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, forward.CompletionHandoverTimeout)
-	defer cancel()
-	defer p.UnpublishAll()
-	for {
-		p.Unpublish(slices.DeleteFunc(p.listNames(), p.forwarder.IsHandingOverCompletion)...)
-		if p.CountBroadcasts() == 0 || !wait.Sleep(ctx, announcePollInterval) {
-			return
-		}
-	}
-}
-
-func (p *Publisher) listNames() []string {
+func (p *Publisher) UnpublishAll() {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return slices.Collect(maps.Keys(p.publications))
+	names := slices.Collect(maps.Keys(p.publications))
+	p.mutex.Unlock()
+	p.Unpublish(names...)
 }
 
 // setPublications publishes names, or unpublishes them if produce is nil.
