@@ -24,6 +24,8 @@ type SessionConfig struct {
 	IsPeer bool
 	// IsExternal is set, with IsRelay, if the remote side is another implementation. It is sent the current error codes of moq-lite.
 	IsExternal bool
+	// MayIgnorePriorities is set if the remote side may be a browser that sends all streams in turn.
+	MayIgnorePriorities bool
 	// ExternalLink, if set with IsExternal, admits and confirms the subscriptions to the remote side.
 	ExternalLink ExternalLink
 	// MaxSubscriptions limits the subscriptions that the remote side holds. 0 means

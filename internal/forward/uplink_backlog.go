@@ -15,7 +15,7 @@ const (
 // shedUplinkGroupLocked reports whether a publisher's new group must be refused, so that its older ones and its announcements arrive.
 // That begins when they exceed the maximum latency, as it does where the sender abandons groups itself.
 func (u *upstream) shedUplinkGroupLocked() bool {
-	if u.session.partialFrameCount.Load() < minBackloggedGroupCount || u.isReported || u.session.transport.GetRemoteAddress().Network() == "tcp" {
+	if u.session.partialFrameCount.Load() < minBackloggedGroupCount || u.isReported || !u.session.config.MayIgnorePriorities {
 		return false
 	}
 	now, maxLag, groupCount := time.Now(), maxClientLag, 0
