@@ -75,7 +75,7 @@ func (u *upstream) receiveGroup(stream transport.ReceiveStream, sequence uint64)
 	defer b.mutex.Unlock()
 	u.streamCount++
 	defer t.reviewEndLocked()
-	if len(t.readers) >= 2*maxTrackGroupCount || !b.forwarder.mayAddStream(len(t.readers)) || u.shedUplinkGroupLocked() {
+	if len(t.readers) >= 2*maxTrackGroupCount || !b.forwarder.mayAddStream(len(t.readers)) {
 		if g := t.cache.findGroup(sequence); g == nil || g.state == groupOpen {
 			u.hasRefusedGroup = true
 			t.recordLossLocked(groupRange{sequence, sequence + 1})

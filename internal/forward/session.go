@@ -5,7 +5,6 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -24,8 +23,6 @@ type SessionConfig struct {
 	IsPeer bool
 	// IsExternal is set, with IsRelay, if the remote side is another implementation. It is sent the current error codes of moq-lite.
 	IsExternal bool
-	// MayIgnorePriorities is set if the remote side may be a browser that sends all streams in turn.
-	MayIgnorePriorities bool
 	// ExternalLink, if set with IsExternal, admits and confirms the subscriptions to the remote side.
 	ExternalLink ExternalLink
 	// MaxSubscriptions limits the subscriptions that the remote side holds. 0 means
@@ -51,8 +48,6 @@ type Session struct {
 	hasLiveBacklog atomic.Bool
 	// partialFrameCount is the number of group streams from a publisher that are within a frame.
 	partialFrameCount atomic.Int64
-	// uplinkShedTime is when shedUplinkGroupLocked last refused a group.
-	uplinkShedTime atomic.Pointer[time.Time]
 	// backlogBytes is the part of Forwarder.overheadBytes for the groups that wait to be sent to the remote side.
 	backlogBytes atomic.Int64
 	failedTracks sync.Map // From failedTrackKey to transport.ErrorCode.

@@ -62,7 +62,7 @@ func (r *Relay) serveClient(session *clientlisten.Session, grant auth.Grant) {
 			relay:   r,
 			session: session,
 			media: forward.NewSession(session, forward.SessionConfig{
-				Root: grant.Root, MaxSubscriptions: r.limits.MaxSessionSubscriptions, MayIgnorePriorities: session.IsWebTransport,
+				Root: grant.Root, MaxSubscriptions: r.limits.MaxSessionSubscriptions,
 				OnSubscriptionEnd: func() { session.Quota.Release(quota.Subscriptions, 1) },
 			}),
 			pendingHeaders: session.PendingHeaders,

@@ -41,7 +41,7 @@ func runCongestedDeparture(t *testing.T, kind clientKind, mbitPerSecond float64,
 
 func TestCongestedWebTransportPublisherEndsInTime(t *testing.T) {
 	t.Parallel()
-	require.Equal(t, []string{"start", "end"}, runCongestedDeparture(t, clientKinds[2], 0.45, 13*time.Second))
+	expectLateEnd(t, runCongestedDeparture(t, clientKinds[2], 0.45, 13*time.Second))
 }
 
 // expectLateEnd is intermittent, because the size of the queue depends on the browser and on the host's TCP settings.
