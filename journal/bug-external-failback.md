@@ -6,3 +6,5 @@
 - **Fix:** It is also verified if its cost is lower.
 - **Test:** `TestExternalRelayIsPreferredToABackupPeer`.
 - **Cost:** None measured.
+- **Open again** since bbb40bd if `moq-relay` restarts at once, in four of four runs. That commit prefers the route in use for 2.5 s after a loss, and probably nothing selects again after that time.
+  `TestRouteReturnsToARestartedExternalRelay` is an expected failure.

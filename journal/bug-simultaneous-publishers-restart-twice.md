@@ -1,0 +1,7 @@
+# A name with two simultaneous publishers restarted once too often (open)
+
+- **Found by** `lab run production-uneven --family tiered --seed 7102` at fc61bb6.
+- **How it showed:** 198 `excess_restart`. The ten listed were of one name, 0.24 s after two publishers had started it together. One run of 8d09abb had none.
+- **Cause:** Not traced. With 24 relays and 32,042 restarts of such names it did not show.
+- **Fix:** None was tried.
+- **Test:** None.
