@@ -8,8 +8,8 @@
 - **Fix:** The names beyond 1,000 share one table track per responder, and one query for all names. [External relays](../docs/external-relays.md#mechanism) has the format.
 - **Result,** on three cores for all processes: 40,000 names on the ring started within 2.0 s, and outlasted a killed `moq-relay`. 12,000 foreign ones started within 1.2 s, but 40,000 took 4.6 s.
 - **Tests:** `TestEveryBroadcastOfAnExternalRelayIsVerified`, and `TestStorm` with `-broadcasts 12000`.
-- **Regression:** An independent model tester saw the names beyond 1,000 start after 3.2 to 3.4 s on long links. A new foreign name now causes a table query, and the first refusal of a table track allows 1,000 more proof tracks.
-  Those starts take 2.6 to 2.9 s (`TestNewForeignNameDoesNotWaitForThePeriodicTableQuery`, `TestFirstRefusalOfATableTrackAllowsFurtherProofTracks`).
+- **Regression:** An independent model tester saw the names beyond 1,000 start after 3.2 to 3.4 s on long links.
+- **Failed attempt:** A table query for each new foreign name reduced that to 2.9 s. Another such tester showed that five new names a second then filled a link of 4 Mbit/s and ended 203 live names, so it was undone.
 - **Cost:** The responder visits all its names for each frame. With 40,000, each of the two relays used 0.3 cores.
 - **Still open** if the responder is an earlier release, which refuses the table track and cannot change. `TestEveryBroadcastOfAnEarlierReleaseBehindAnExternalRelayIsVerified` is expected to fail.
 - **Slow links:** With 5,000 foreign names over 1.5 Mbit/s, that tester measured 6.9 s instead of 5.1 s. In one further run of each build, 3,204 names stayed missing, against 40 and 4,775 false ends before. The cause was not traced.

@@ -24,16 +24,9 @@ const (
 	minRefusalCount = 2
 	// maxTableQueryCount lets two answers overlap on a long link.
 	maxTableQueryCount = 2
-	// maxQueriedHintCount is the total of the pending answers up to which further ones may overlap.
-	maxQueriedHintCount = 32_000
-	// startQueryIntervalPerHint, times the link's hints, is the interval while a foreign name has yet to be queried.
-	startQueryIntervalPerHint = 100 * time.Microsecond
 	// idleTableQueryInterval applies while no foreign route needs a confirmation, and no route has just lost its evidence.
 	idleTableQueryInterval = 10 * time.Second
 )
-
-// singleVerifierLimits is indexed by the responder's successive refusals of a table track.
-var singleVerifierLimits = [minRefusalCount + 1]int{bulkThreshold, 2 * bulkThreshold, MaxVerifiedBroadcasts}
 
 // bulkVerification is guarded by Link.Locker.
 type bulkVerification struct {
@@ -55,11 +48,10 @@ func (l *Link) getBulkIntervalLocked() time.Duration {
 
 // isBulkLocked reports whether a further verifier of hint is to share the table's requests.
 func (l *Link) isBulkLocked(hint announcement) bool {
-	limit := bulkThreshold
-	if hint.isFromMesh() {
-		limit = singleVerifierLimits[min(l.bulk.responders[hint.getResponderID()].refusalCount, minRefusalCount)]
+	if hint.isFromMesh() && l.bulk.responders[hint.getResponderID()].refusalCount >= minRefusalCount {
+		return l.countSingleVerifiersLocked() >= MaxVerifiedBroadcasts
 	}
-	return l.countSingleVerifiersLocked() >= limit
+	return l.countSingleVerifiersLocked() >= bulkThreshold
 }
 
 // reviewBulkVerifiersLocked withdraws the claims without evidence, and sends the requests that are due.
@@ -75,10 +67,7 @@ func (l *Link) reviewBulkVerifiersLocked() {
 			v.withdrawClaimLocked()
 		}
 		if !hint.isFromMesh() || age > frameOverdueDuration && age < timing.Lease {
-			queryInterval = min(queryInterval, maxQueryInterval-timing.Tick)
-		}
-		if !hint.isFromMesh() && v.broadcast.announcedAt >= bulk.queriedAt {
-			queryInterval = min(queryInterval, time.Duration(l.hintCount)*startQueryIntervalPerHint)
+			queryInterval = maxQueryInterval - timing.Tick
 		}
 		if !hint.isFromMesh() || slices.Contains(hint.relays, l.Table.GetRelayID()) {
 			continue
@@ -88,7 +77,7 @@ func (l *Link) reviewBulkVerifiersLocked() {
 			go l.followTableTrack(v.broadcast.name, newTableFollower(id, now))
 		}
 	}
-	if len(bulk.verifiers) > 0 && (bulk.queryCount < maxTableQueryCount || bulk.queryCount*l.hintCount < maxQueriedHintCount) && now-bulk.queriedAt >= queryInterval {
+	if len(bulk.verifiers) > 0 && bulk.queryCount < maxTableQueryCount && now-bulk.queriedAt >= queryInterval {
 		bulk.queryCount, bulk.queriedAt = bulk.queryCount+1, now
 		go func() {
 			_ = l.queryTable(now) // Its answer has no end, so it always times out.

@@ -64,45 +64,15 @@ func TestEveryBroadcastOfAnExternalRelayIsVerified(t *testing.T) {
 	})
 }
 
-// runWithBlockedLink calls test under the link's lock. announceNames adds nameCount hints with hops and the external relay's ID.
-func runWithBlockedLink(test func(n *node.Node, l *Link, announceNames func(nameCount int, hops ...uint64))) {
-	n := node.New(node.Config{RelayID: receiverID, OnRouteChange: func(string) {}}, time.Second)
-	l := newBlockedLink(n)
+func TestEveryBroadcastOfAnEarlierReleaseBehindAnExternalRelayIsVerified(t *testing.T) {
+	l := newBlockedLink(node.New(node.Config{RelayID: receiverID, OnRouteChange: func(string) {}}, time.Second))
+	l.bulk.responders[originID] = bulkResponder{refusalCount: minRefusalCount}
+	var violation error
 	l.runUnderLock(func() {
 		defer l.CloseLocked()
-		test(n, l, func(nameCount int, hops ...uint64) {
-			for range nameCount {
-				l.handleAnnounceLocked(v1.Announce{Active: true, Suffix: fmt.Append(nil, l.hintCount), Hops: append(hops, l.PeerID)})
-			}
-		})
-	})
-}
-
-func TestNewForeignNameDoesNotWaitForThePeriodicTableQuery(t *testing.T) {
-	runWithBlockedLink(func(n *node.Node, l *Link, announceNames func(int, ...uint64)) {
-		countQueries := func(addedNameCount int) int {
-			announceNames(addedNameCount, 9)
-			n.Advance(l.Table.GetTime() + 200*time.Millisecond)
-			l.reviewBulkVerifiersLocked()
-			return l.bulk.queryCount
+		for index := range MaxVerifiedBroadcasts + 1 {
+			l.handleAnnounceLocked(v1.Announce{Active: true, Suffix: fmt.Append(nil, index), Hops: []uint64{9, meshMarker, originID, l.PeerID}})
 		}
-		require.Equal(t, []int{1, 1, 2}, []int{countQueries(bulkThreshold + 1), countQueries(0), countQueries(1)})
-	})
-}
-
-func TestFirstRefusalOfATableTrackAllowsFurtherProofTracks(t *testing.T) {
-	runWithBlockedLink(func(_ *node.Node, l *Link, announceNames func(int, ...uint64)) {
-		l.bulk.responders[originID] = bulkResponder{refusalCount: 1}
-		announceNames(MaxVerifiedBroadcasts, 9, meshMarker, originID)
-		require.Equal(t, 2*bulkThreshold, l.countSingleVerifiersLocked())
-	})
-}
-
-func TestEveryBroadcastOfAnEarlierReleaseBehindAnExternalRelayIsVerified(t *testing.T) {
-	var violation error
-	runWithBlockedLink(func(_ *node.Node, l *Link, announceNames func(int, ...uint64)) {
-		l.bulk.responders[originID] = bulkResponder{refusalCount: minRefusalCount}
-		announceNames(MaxVerifiedBroadcasts+1, 9, meshMarker, originID)
 		require.GreaterOrEqual(t, l.countSingleVerifiersLocked(), MaxVerifiedBroadcasts)
 		if waitingCount := len(l.bulk.verifiers); waitingCount > 0 {
 			violation = fmt.Errorf("%d broadcasts wait for a table track that their responder refuses", waitingCount)
