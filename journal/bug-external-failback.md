@@ -6,5 +6,5 @@
 - **Fix:** It is also verified if its cost is lower.
 - **Test:** `TestExternalRelayIsPreferredToABackupPeer`.
 - **Cost:** None measured.
-- **Open again** since bbb40bd if `moq-relay` restarts at once, in four of four runs. That commit prefers the route in use for 2.5 s after a loss, and probably nothing selects again after that time.
+- **Open again** since bbb40bd if `moq-relay` restarts at once, in four of four runs. The cause is not traced. That commit prefers the route in use for 2.5 s after a loss, but selecting again after that time did not help.
   `TestRouteReturnsToARestartedExternalRelay` is an expected failure.

@@ -1,0 +1,39 @@
+//go:build interop
+
+package moqrelay
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+)
+
+func TestRouteReturnsToARestartedExternalRelay(t *testing.T) {
+	t.Setenv("RELAYMESH_BACKUP_PEER", "b")
+	m := startMesh(t, meshOptions{}, "a-T-c", "a-b-c")
+	require.NoError(t, m.dialClient("a").Publish(nil, "x"))
+	waitForNextHop := func(expected string) {
+		waitUntil(t, func(c *assert.CollectT) {
+			selected := m.getRoute(c, "c", "x").Selected
+			require.NotNil(c, selected)
+			assert.Equal(c, expected, selected.Peer)
+		})
+	}
+	waitForNextHop("T")
+	m.sendSignal("T", syscall.SIGKILL)
+	waitForNextHop("b")
+	m.startRelays("T")
+	m.waitForLinks()
+	time.Sleep(10 * time.Second)
+	var violation error
+	if nextHop := m.getSelectedClaim("c", "x").Peer; nextHop != "T" {
+		violation = fmt.Errorf("the next hop is %s 10 s after the return of T", nextHop)
+	}
+	testsupport.ExpectIntermittentFailure(t, violation)
+}
