@@ -1,6 +1,8 @@
 package routing_test
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/chain"
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
@@ -106,5 +109,71 @@ func TestEndOfAnEqualIDGivesTheLivePublicationANewOne(t *testing.T) {
 			require.NotNil(t, r.FindAnnounced("x"), "relay %d", index)
 			require.Greater(t, r.FindAnnounced("x").ID, sharedID, "relay %d", index)
 		}
+	})
+}
+
+// publishWithEqualIDs advances the ID sequence that is behind, and then publishes name at both origins.
+func publishWithEqualIDs(t *testing.T, first, second *nodetest.Relay, name string) (sharedID uint64) {
+	mintID := func(origin *nodetest.Relay, name string) uint64 {
+		origin.Publish(name)
+		return origin.Table.FindName([]byte(name)).ID
+	}
+	firstID, secondID := mintID(first, "first"), mintID(second, "second")
+	for index := 0; firstID != secondID; index++ {
+		if otherName := nodetest.GenerateNames(index, 1)[0]; firstID < secondID {
+			firstID = mintID(first, otherName)
+		} else {
+			secondID = mintID(second, otherName)
+		}
+	}
+	sharedID = mintID(first, name)
+	require.Equal(t, sharedID, mintID(second, name))
+	return sharedID
+}
+
+// runIDCollision returns the most restarts that any relay has for two simultaneous publishers with equal IDs.
+func runIDCollision(t *testing.T, relayCount int, delay time.Duration, isV1 bool) (maxRestartCount uint64) {
+	m := nodetest.NewPath(t, relayCount, isV1)
+	for index, r := range m.Relays[1:] {
+		r.GetEndpoint(m.Relays[index]).SetDelay(delay)
+	}
+	m.AdvanceTime(timing.Lease)
+	watchers, eventCounts := make([]*nodetest.Watcher, relayCount), make([]uint64, relayCount)
+	for index, r := range m.Relays {
+		watchers[index] = r.AddWatcher("x")
+	}
+	first, second := m.Relays[1], m.Relays[relayCount-2]
+	sharedID := publishWithEqualIDs(t, first, second, "x")
+	for range 2 * timing.Lease / nodetest.Step {
+		m.AdvanceTime(nodetest.Step)
+		for index, watcher := range watchers {
+			eventCounts[index] += uint64(len(watcher.ReadEvents()))
+		}
+	}
+	newestID := second.FindAnnounced("x").ID
+	require.Greater(t, newestID, sharedID)
+	for index, r := range m.Relays {
+		maxRestartCount = max(maxRestartCount, eventCounts[index]/2)
+		require.Equal(t, newestID, r.FindAnnounced("x").ID)
+	}
+	second.Unpublish("x")
+	m.AdvanceTime(3 * time.Second)
+	for _, r := range m.Relays {
+		require.Equal(t, first.ID, r.FindAnnounced("x").GetOriginID())
+	}
+	return maxRestartCount
+}
+
+func TestSimultaneousPublishersWithEqualIDsRestartOnce(t *testing.T) {
+	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
+		var violation error
+		for _, relayCount := range []int{4, 5, 6} {
+			for _, delay := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 200 * time.Millisecond} {
+				if restartCount := runIDCollision(t, relayCount, delay, isV1); restartCount > 1 {
+					violation = errors.Join(violation, fmt.Errorf("%d restarts with relayCount %d and delay %v", restartCount, relayCount, delay))
+				}
+			}
+		}
+		testsupport.ExpectFailure(t, violation)
 	})
 }
