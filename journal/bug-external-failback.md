@@ -6,5 +6,11 @@
 - **Fix:** It is also verified if its cost is lower.
 - **Test:** `TestExternalRelayIsPreferredToABackupPeer`.
 - **Cost:** None measured.
-- **Open again** since bbb40bd if `moq-relay` restarts at once, in four of four runs. The cause is not traced. That commit prefers the route in use for 2.5 s after a loss, but selecting again after that time did not help.
-  `TestRouteReturnsToARestartedExternalRelay` is an expected failure.
+
+## After a restart of moq-relay
+
+- **Found by** that tester's script, which failed again from bbb40bd on.
+- **Causes:** That commit keeps the route in use for 2.5 s after a loss. The external relay had become the supplier meanwhile, so its cost was no longer lower, and its verification stopped.
+  When its claim returned, nothing reviewed the tree, because it reports no distance. That also prevented the return after a longer outage.
+- **Fix:** The supplier's hint is verified at an equal cost, and a proof of a cheaper path through an external relay causes a review of the tree.
+- **Tests:** `TestRouteReturnsToARestartedExternalRelay` and the longer outage of `TestRouteReturnsFromABackupPeerToAnExternalRelay` fail without it.

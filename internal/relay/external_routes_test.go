@@ -182,6 +182,26 @@ func TestExternalRelayIsPreferredToABackupPeer(t *testing.T) {
 	edge.waitForNextHop("live", "external")
 }
 
+func TestRouteReturnsFromABackupPeerToAnExternalRelay(t *testing.T) {
+	t.Parallel()
+	for _, outageDuration := range []time.Duration{0, timing.StableTree + time.Second} {
+		t.Run(outageDuration.String(), func(t *testing.T) {
+			t.Parallel()
+			edge := startRelayWithExternalPeer(t)
+			edge.reloadPolicy(config.Policy{BackupPeers: []string{"b"}})
+			external, publicationID, originID := linkExternalBesidePeers(t, edge, "b", "origin")
+			route := &mockRoute{hops: []uint64{publicationID, meshMarker, originID, externalID}}
+			external.setRoute("live", route)
+			edge.waitForNextHop("live", "external")
+			external.setRoute("live", nil)
+			edge.waitForNextHop("live", "b")
+			time.Sleep(outageDuration)
+			external.setRoute("live", route)
+			edge.waitForNextHop("live", "external")
+		})
+	}
+}
+
 func TestRouteThatBecomesShorterWithoutAnAnnouncementIsVerified(t *testing.T) {
 	t.Parallel()
 	edge := startRelayWithExternalPeer(t)

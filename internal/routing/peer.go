@@ -398,9 +398,9 @@ func (p *Peer) IsClaimUseful(claimed *Publication, hopCount int) bool {
 	if claimed.IsEnded() || claimed.origin.isLocal() {
 		return false
 	}
-	r := claimed.getRoute()
-	return r == nil || r.peer == p || !r.isWorking || len(r.chain) > hopCount ||
-		hopCount*unreportedHopCost+p.cost < int(claimed.origin.cost)
+	r, o, cost := claimed.getRoute(), claimed.origin, hopCount*unreportedHopCost+p.cost
+	// The origin has the supplier's cost before its routes have moved there.
+	return r == nil || r.peer == p || !r.isWorking || len(r.chain) > hopCount || cost < int(o.cost) || cost == int(o.cost) && p == o.supplier
 }
 
 // RefreshProof returns the proof that this relay can give for a routed publication's

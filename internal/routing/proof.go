@@ -70,6 +70,9 @@ func (r *Route) improveProof(provenAt, heardAt timing.Time) {
 	r.provenAt, r.heardAt = max(r.provenAt, min(provenAt, now)), max(r.heardAt, min(heardAt, now))
 	switch {
 	case r.origin == nil:
+	case r.provesCheaperPath():
+		r.origin.requestTreeReview()
+		r.origin.handleNewEvidence()
 	case r.isRedundant() && !r.wasProbedRecently():
 		r.setFollowing(false)
 	case r.isRoutineRenewal():
@@ -77,6 +80,12 @@ func (r *Route) improveProof(provenAt, heardAt timing.Time) {
 	default:
 		r.origin.handleNewEvidence()
 	}
+}
+
+// provesCheaperPath reports whether an external relay, whose proofs take the place of distances, may have to become the parent.
+func (r *Route) provesCheaperPath() bool {
+	o, p := r.origin, r.peer
+	return p != nil && p.config.IsExternal && p != o.parent && o.getPathThrough(p).compareCost(o.path) < 0
 }
 
 // isRoutineRenewal reports whether a new proof only extends the lease of a working route, which the scheduled reviews will see.

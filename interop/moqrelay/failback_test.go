@@ -3,15 +3,11 @@
 package moqrelay
 
 import (
-	"fmt"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestRouteReturnsToARestartedExternalRelay(t *testing.T) {
@@ -30,10 +26,5 @@ func TestRouteReturnsToARestartedExternalRelay(t *testing.T) {
 	waitForNextHop("b")
 	m.startRelays("T")
 	m.waitForLinks()
-	time.Sleep(10 * time.Second)
-	var violation error
-	if nextHop := m.getSelectedClaim("c", "x").Peer; nextHop != "T" {
-		violation = fmt.Errorf("the next hop is %s 10 s after the return of T", nextHop)
-	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	waitForNextHop("T")
 }
