@@ -12,4 +12,4 @@
 - **Failed attempt:** A table query for each new foreign name reduced that to 2.9 s. Another such tester showed that five new names a second then filled a link of 4 Mbit/s and ended 203 live names, so it was undone.
 - **Cost:** The responder visits all its names for each frame. With 40,000, each of the two relays used 0.3 cores.
 - **Still open** if the responder is an earlier release, which refuses the table track and cannot change. `TestEveryBroadcastOfAnEarlierReleaseBehindAnExternalRelayIsVerified` is expected to fail.
-- **Slow links:** With 5,000 foreign names over 1.5 Mbit/s, that tester measured 6.9 s instead of 5.1 s. In one further run of each build, 3,204 names stayed missing, against 40 and 4,775 false ends before. The cause was not traced.
+- **Slow and long links** have [their own entry](bug-bulk-verification-on-slow-links.md).

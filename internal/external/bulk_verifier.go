@@ -2,6 +2,7 @@ package external
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -22,11 +23,16 @@ const (
 	maxBulkInterval          = 400 * time.Millisecond
 	// minRefusalCount successive refusals of a table track show a responder of an earlier release. One can result from the end of a name.
 	minRefusalCount = 2
-	// maxTableQueryCount lets two answers overlap on a long link.
-	maxTableQueryCount = 2
+	// maxTableQueryCount keeps the interval on a long link, although each query is pending until queryTimeout after its answer.
+	maxTableQueryCount = 3
+	// tableAnswerPause is the silence of all answers that precedes a further table query. Two answers would delay each other on a slow link.
+	tableAnswerPause = 100 * time.Millisecond
 	// idleTableQueryInterval applies while no foreign route needs a confirmation, and no route has just lost its evidence.
 	idleTableQueryInterval = 10 * time.Second
 )
+
+// singleVerifierLimits is indexed by the responder's successive refusals of a table track.
+var singleVerifierLimits = [minRefusalCount + 1]int{bulkThreshold, 2 * bulkThreshold, MaxVerifiedBroadcasts}
 
 // bulkVerification is guarded by Link.Locker.
 type bulkVerification struct {
@@ -34,7 +40,8 @@ type bulkVerification struct {
 	responders map[uint64]bulkResponder // By relay ID.
 	reviewedAt timing.Time
 	queriedAt  timing.Time
-	queryCount int // Of the pending table queries.
+	answeredAt timing.Time // When the answer to a table query last made progress.
+	queryCount int         // Of the pending table queries.
 }
 
 type bulkResponder struct {
@@ -48,10 +55,21 @@ func (l *Link) getBulkIntervalLocked() time.Duration {
 
 // isBulkLocked reports whether a further verifier of hint is to share the table's requests.
 func (l *Link) isBulkLocked(hint announcement) bool {
-	if hint.isFromMesh() && l.bulk.responders[hint.getResponderID()].refusalCount >= minRefusalCount {
-		return l.countSingleVerifiersLocked() >= MaxVerifiedBroadcasts
+	limit := bulkThreshold
+	if hint.isFromMesh() {
+		limit = singleVerifierLimits[min(l.bulk.responders[hint.getResponderID()].refusalCount, minRefusalCount)]
 	}
-	return l.countSingleVerifiersLocked() >= bulkThreshold
+	return l.countSingleVerifiersLocked() >= limit
+}
+
+// isCoveredByTableQuery reports whether a single verifier's own queries would only load the link. The proof
+// of its chain is the oldest evidence of all members, so it advances no faster than that of a bulk verifier.
+func (v *verifier) isCoveredByTableQuery() (isCovered bool) {
+	v.runUnderLock(func() {
+		now, g := v.link.Table.GetTime(), v.heldGroup
+		isCovered = g != nil && now < g.bulkUntil && now-max(v.bulkEvidenceAt, v.confirmedAt) < evidenceTimeout
+	})
+	return isCovered
 }
 
 // reviewBulkVerifiersLocked withdraws the claims without evidence, and sends the requests that are due.
@@ -69,6 +87,9 @@ func (l *Link) reviewBulkVerifiersLocked() {
 		if !hint.isFromMesh() || age > frameOverdueDuration && age < timing.Lease {
 			queryInterval = maxQueryInterval - timing.Tick
 		}
+		if g := cmp.Or(v.heldGroup, v.pendingGroup); g != nil && !hint.isFromMesh() {
+			g.bulkUntil = now + maxBulkInterval
+		}
 		if !hint.isFromMesh() || slices.Contains(hint.relays, l.Table.GetRelayID()) {
 			continue
 		}
@@ -77,7 +98,7 @@ func (l *Link) reviewBulkVerifiersLocked() {
 			go l.followTableTrack(v.broadcast.name, newTableFollower(id, now))
 		}
 	}
-	if len(bulk.verifiers) > 0 && bulk.queryCount < maxTableQueryCount && now-bulk.queriedAt >= queryInterval {
+	if len(bulk.verifiers) > 0 && bulk.queryCount < maxTableQueryCount && now-bulk.queriedAt >= queryInterval && now-bulk.answeredAt >= tableAnswerPause {
 		bulk.queryCount, bulk.queriedAt = bulk.queryCount+1, now
 		go func() {
 			_ = l.queryTable(now) // Its answer has no end, so it always times out.
@@ -86,7 +107,7 @@ func (l *Link) reviewBulkVerifiersLocked() {
 	}
 }
 
-// queryTable applies the routes that avoid this relay. It ignores the names that have been announced since sentAt.
+// queryTable applies the routes that avoid this relay. A hint that was announced since sentAt can be newer than the answer, which may only confirm it.
 func (l *Link) queryTable(sentAt timing.Time) error {
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
@@ -97,19 +118,29 @@ func (l *Link) queryTable(sentAt timing.Time) error {
 	}
 	return l.readAnnounceStream(stream, &Statistics{}, func(message v1.Announce) {
 		b := l.broadcasts[string(message.Suffix)]
-		if b == nil || b.hint.publication == 0 || b.announcedAt >= sentAt || !message.Active {
+		if b == nil || b.hint.publication == 0 || !message.Active {
 			return
 		}
-		timeout.Reset(timing.Tick + 2*l.RoundTrip)
-		if b.verifier == nil || !b.verifier.isBulk {
+		isNewHint := b.announcedAt >= sentAt
+		if !isNewHint { // The stream also carries all later announcements.
+			timeout.Reset(queryTimeout)
+			l.bulk.answeredAt = l.Table.GetTime()
+		}
+		if b.verifier == nil {
 			return
 		}
-		if route, isValid := parseHops(message.Hops); isValid {
+		switch route, isValid := parseHops(message.Hops); {
+		case !isValid, isNewHint && sentAt < l.bulk.queriedAt:
+			return
+		case b.verifier.isBulk && !isNewHint:
 			l.setHintLocked(b, route)
-			if l.refreshVerifierLocked(b); b.verifier != nil && !route.isFromMesh() {
-				b.verifier.bulkEvidenceAt = l.Table.GetTime()
-				b.verifier.handleConfirmationLocked(b.hint, sentAt)
-			}
+			l.refreshVerifierLocked(b)
+		case route.isFromMesh() || !route.hasSameHops(b.hint):
+			return
+		}
+		if v := b.verifier; v != nil && !v.isFollowing && !b.hint.isFromMesh() {
+			v.bulkEvidenceAt = l.Table.GetTime()
+			v.handleConfirmationLocked(b.hint, sentAt)
 		}
 	})
 }
@@ -147,7 +178,7 @@ func (l *Link) followTableTrack(name []byte, f *tableFollower) {
 			return
 		}
 		refusalCount := l.bulk.responders[f.responderID].refusalCount + 1
-		if l.bulk.responders[f.responderID] = (bulkResponder{refusalCount: refusalCount}); refusalCount == minRefusalCount {
+		if l.bulk.responders[f.responderID] = (bulkResponder{refusalCount: refusalCount}); refusalCount <= minRefusalCount {
 			l.refreshAllLocked()
 		}
 	})

@@ -34,6 +34,7 @@ type claimGroup struct {
 	// applied is the proof that the table got at appliedAt.
 	applied   evidence
 	appliedAt timing.Time
+	bulkUntil timing.Time // Until then, it counts as having a foreign bulk verifier.
 }
 
 func encodeKey(hops []uint64) string {

@@ -59,7 +59,7 @@ type verifier struct {
 	isFollowing             bool        // It is in followProofTrack.
 	confirmedAt             timing.Time // When the latest query was sent that showed a foreign route.
 	isBulk                  bool        // It is in Link.bulk.
-	bulkEvidenceAt          timing.Time // When it was added there, or last got evidence there.
+	bulkEvidenceAt          timing.Time // When it was created, or last got evidence from a table track or a table query.
 }
 
 // isHintNeededLocked is false while the table has an equal or better route over another link.
@@ -160,7 +160,9 @@ func (v *verifier) verifyCurrentRoute() error {
 			time.AfterFunc(offset, v.confirmForeignRoute)
 		}
 	})
-	wait.Sleep(v.ctx, delay)
+	for wait.Sleep(v.ctx, delay) && v.isCoveredByTableQuery() {
+		delay = minQueryInterval
+	}
 	return nil
 }
 
