@@ -107,3 +107,19 @@ func TestMeasurementsSurviveWriteAndRead(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
+
+func TestTruncatedMeasurementsAreAnError(t *testing.T) {
+	const firstSample, lastSample = `{"resources":{"line":0,"relay":"a"}}` + "\n", `{"resources":{"line":9,"relay":"a"}}`
+	for writer, content := range map[string]string{
+		"lab":            firstSample + `{"link":{"from":"a"}}` + "\n" + lastSample + "\n" + `{"frames":{"line":3,"lost":1}}` + "\n" + `{"run":{"host_count":1}}`,
+		"BIRD benchmark": firstSample + lastSample,
+	} {
+		completePath := writeTemporaryFile(t, content)
+		_, err := ReadMeasurementFiles(completePath)
+		require.NoError(t, err, writer)
+		for byteCount := range len(content) {
+			_, err := ReadMeasurementFiles(completePath, writeTemporaryFile(t, content[:byteCount]))
+			require.ErrorContains(t, err, "is truncated", "the first %d bytes of a file of the %s", byteCount, writer)
+		}
+	}
+}

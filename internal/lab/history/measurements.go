@@ -118,7 +118,7 @@ func WriteMeasurementFile(directory string, lines []Measurement) error {
 	return os.WriteFile(filepath.Join(directory, MeasurementsFileName), content.Bytes(), 0o644)
 }
 
-// ReadMeasurementFiles reads and merges measurement files. It ignores an incomplete last line.
+// ReadMeasurementFiles reads and merges measurement files. It returns an error for a truncated one.
 func ReadMeasurementFiles(paths ...string) (*Measurements, error) {
 	merged := &Measurements{}
 	for _, path := range paths {
@@ -136,21 +136,28 @@ func (m *Measurements) mergeFile(path string) error {
 	}
 	defer file.Close()
 	decoder := json.NewDecoder(file)
+	// The lab writes the run record last. The BIRD benchmark writes only resource samples,
+	// whereas the lab's link samples precede any resource sample from after time 0.
+	hasRun, hasOnlyResources, lastSampleLine := false, true, 0
 	for recordNumber := 1; ; recordNumber++ {
 		var line Measurement
 		switch err := decoder.Decode(&line); {
 		case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
-			return nil
+			if hasRun || errors.Is(err, io.EOF) && hasOnlyResources && lastSampleLine > 0 {
+				return nil
+			}
+			return fmt.Errorf(`%s is truncated at record %d, expected a final record "run"`, path, recordNumber)
 		case err != nil:
 			return fmt.Errorf("%s: record %d: %w", path, recordNumber, err)
 		case line.Run != nil:
-			m.Runs = append(m.Runs, *line.Run)
+			m.Runs, hasRun = append(m.Runs, *line.Run), true
 		case line.Frames != nil:
 			m.Frames = append(m.Frames, *line.Frames)
 		case line.Resources != nil:
-			m.Resources = append(m.Resources, *line.Resources)
+			m.Resources, lastSampleLine = append(m.Resources, *line.Resources), line.Resources.Line
 		case line.Link != nil:
 			m.Links = append(m.Links, *line.Link)
 		}
+		hasOnlyResources = hasOnlyResources && line.Resources != nil
 	}
 }
