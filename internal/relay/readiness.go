@@ -48,7 +48,7 @@ func (s *synchronization) isComplete() bool {
 
 // updateSynchronizationLocked runs at each tick. A relay that has been isolated needs a table again.
 func (r *Relay) updateSynchronizationLocked(now time.Duration) {
-	if (r.isSynchronized || r.isolatedAt > 0) && r.isIsolatedLocked() {
+	if r.hasBecomeIsolatedLocked() {
 		r.isSynchronized, r.isolatedAt = false, now
 		for _, p := range r.peers {
 			p.synchronization = synchronization{}
@@ -84,7 +84,7 @@ func (r *Relay) getStateLocked() admin.State {
 		return admin.StateCordoned
 	case slices.ContainsFunc(slices.Collect(maps.Values(r.getCertificateExpiries())), isExpired):
 		return admin.StateCertificateExpired
-	case r.isIsolatedLocked() && (r.isolatedAt > 0 || !isSynchronizing):
+	case r.hasBecomeIsolatedLocked(), r.isIsolatedLocked() && !isSynchronizing:
 		return admin.StateIsolated
 	case isSynchronizing:
 		return admin.StateSynchronizing
@@ -92,6 +92,11 @@ func (r *Relay) getStateLocked() admin.State {
 		return admin.StateShortOfMemory
 	}
 	return admin.StateReady
+}
+
+// hasBecomeIsolatedLocked reports whether the relay is isolated after having had a table.
+func (r *Relay) hasBecomeIsolatedLocked() bool {
+	return (r.isSynchronized || r.isolatedAt > 0) && r.isIsolatedLocked()
 }
 
 // isIsolatedLocked reports whether the relay has peers, of which none is up.
