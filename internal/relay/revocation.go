@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"crypto/x509"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -47,7 +48,16 @@ func (r *Relay) enforcePeerCertificates(session transport.PeerSession) {
 // getRenewalDelay returns how long a link on which the relay has presented these credentials may last.
 func getRenewalDelay(presented, current *identity.Credentials) time.Duration {
 	delay := time.Until(presented.Certificate.Leaf.NotAfter)
-	if lead := min(delay/2, maxRenewalLead); lead > 0 && !bytes.Equal(presented.Certificate.Leaf.Raw, current.Certificate.Leaf.Raw) {
+	if slices.EqualFunc(presented.Certificate.Certificate, current.Certificate.Certificate, bytes.Equal) {
+		return delay
+	}
+	// An issuer can expire before the leaf. presented.Expiry is outdated if a reload has renewed the root.
+	if chain, err := x509.ParseCertificates(slices.Concat(presented.Certificate.Certificate...)); err == nil {
+		if expiry, err := current.GetPeerExpiry(chain); err == nil {
+			delay = time.Until(expiry)
+		}
+	}
+	if lead := min(delay/2, maxRenewalLead); lead > 0 {
 		return delay - rand.N(lead)
 	}
 	return delay
