@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // grantCheckDelay spares a broadcast that is announced at once the check of its grant.
@@ -47,4 +49,12 @@ func (w *broadcastWaiter) checkGrant(ctx context.Context, session *moqclient.Ses
 	if err := session.CheckSubscribeGrant(ctx, w.name); hasErrorCode(err, transport.CodeUnauthorized) && session.Context().Err() == nil {
 		w.handleRefusal(fmt.Errorf("%w: the credentials do not grant a subscription to %q: %w", ErrUnauthorized, w.name, err))
 	}
+}
+
+// explainRefusal adds the rule that name breaks to a refusal. Only the relay decides, since 0556bc2 accepts more names.
+func explainRefusal(name string, err error) error {
+	if nameErr := v1.CheckName([]byte(name)); nameErr != nil && errors.Is(err, ErrUnauthorized) {
+		return fmt.Errorf("%q: %w: %w", name, nameErr, err)
+	}
+	return err
 }

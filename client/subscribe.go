@@ -50,7 +50,7 @@ func (c *Client) Subscribe(ctx context.Context, name, trackName string, handleFr
 		client: c, followed: followed, name: name, trackName: trackName,
 		filter: repeatFilter{handleFrame: handleFrame}, wake: make(chan time.Time, 1),
 	}
-	return receiver.receiveTrack(ctx, waiter)
+	return explainRefusal(name, receiver.receiveTrack(ctx, waiter))
 }
 
 // followedName is a name that has running Subscribe calls.

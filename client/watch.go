@@ -44,7 +44,7 @@ func (c *Client) Watch(ctx context.Context, prefix string, handleEvents func(eve
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	case <-v.ctx.Done():
-		return context.Cause(v.ctx)
+		return explainRefusal(prefix, context.Cause(v.ctx))
 	}
 }
 

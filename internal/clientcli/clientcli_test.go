@@ -69,6 +69,8 @@ func TestInvalidFlagsNameTheirCause(t *testing.T) {
 		"pass --synthetic":       {Names: []string{"a", "b"}, FrameInterval: 1, GroupFrames: 1},
 		"--frame-interval is 0s": {GroupFrames: 1},
 		"--frame-bytes is -1":    {FrameInterval: 1, FrameBytes: -1, GroupFrames: 1},
+		"is reserved":            {Track: ".relaymeshx", FrameInterval: 1, GroupFrames: 1},
+		"not valid UTF-8":        {Track: "\xff", FrameInterval: 1, GroupFrames: 1},
 		"--group-frames is 0":    {FrameInterval: 1},
 	} {
 		assert.ErrorContains(t, flags.Validate(), expected)

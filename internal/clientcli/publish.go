@@ -8,10 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/wait"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 const (
@@ -44,6 +46,10 @@ func (f PublishFlags) Validate() error {
 	switch {
 	case len(f.Names) > 1 && !f.Synthetic:
 		return fmt.Errorf("standard input feeds one broadcast, not %d: pass --synthetic", len(f.Names))
+	case strings.HasPrefix(f.Track, v1.ReservedPrefix):
+		return fmt.Errorf("--track is %q, but the prefix %q is reserved", f.Track, v1.ReservedPrefix)
+	case v1.CheckTrackName(f.Track) != nil:
+		return fmt.Errorf("--track: %w", v1.CheckTrackName(f.Track))
 	case f.FrameInterval <= 0:
 		return fmt.Errorf("--frame-interval is %s, expected a positive duration", f.FrameInterval)
 	case f.FrameBytes < 0 || f.FrameBytes > client.MaxFrameBytes:

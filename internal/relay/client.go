@@ -26,6 +26,9 @@ const MaxSubscribeRate = 2000
 
 var refusalOutsideGetPrefixes = quota.Refusal{Reason: quota.ReasonUnauthorized, Description: "the name is outside the get prefixes of the credentials"}
 
+// refusalInvalidRequestName has a reason that the Go package treats as final.
+var refusalInvalidRequestName = quota.Refusal{Reason: quota.ReasonUnauthorized, Description: "no broadcast can have this name or prefix"}
+
 // client is one session with a publisher or subscriber.
 type client struct {
 	endpoint
@@ -91,9 +94,16 @@ func (r *Relay) serveClient(session *clientlisten.Session, grant auth.Grant) {
 		"cause", context.Cause(session.Context()))
 }
 
+// isInvalidName reports whether the table refuses relativeName, and so every name under it.
+func (c *client) isInvalidName(relativeName string) bool {
+	return v1.CheckName([]byte(v1.JoinPath(c.grant.Root, relativeName))) != nil
+}
+
 func (c *client) handleSubscribe(stream transport.Stream, request v1.Subscribe) {
 	name := v1.JoinPath(c.grant.Root, request.Broadcast)
 	switch {
+	case strings.HasPrefix(request.Track, reservedPrefix) && c.isInvalidName(request.Broadcast):
+		c.refuseRequest(stream, refusalInvalidRequestName)
 	case strings.HasPrefix(name, reservedPrefix):
 		transport.ResetStream(stream, transport.CodeNotFound)
 	case !c.grant.AllowsGet(request.Broadcast):

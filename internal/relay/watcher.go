@@ -58,6 +58,10 @@ func (c *client) serveAnnouncements(stream transport.Stream, request v1.Announce
 		c.refuseRequest(stream, refusalOutsideGetPrefixes)
 		return
 	}
+	if leases != nil && c.isInvalidName(request.Prefix) {
+		c.refuseRequest(stream, refusalInvalidRequestName)
+		return
+	}
 	prefixCount := max(len(prefixes), 1)
 	if refusal := c.listenerSession.Acquire(quota.WatchedPrefixes, prefixCount); refusal != nil {
 		c.refuseRequest(stream, *refusal)
