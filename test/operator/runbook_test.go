@@ -29,22 +29,42 @@ func readRunbookBlock(t *testing.T, text string) string {
 }
 
 func TestRunbookRollsBackTheGatewaysFirst(t *testing.T) {
-	const earlierSteps = `mapfile -t names <names.txt; replace_relays() { echo "${@:3}"; }; ./relaymesh-new() { :; }; `
-	command := exec.Command("bash", "-ec", earlierSteps+readRunbookBlock(t, "replace_relays ./relaymesh-old"))
-	command.Dir = t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(command.Dir, "names.txt"), []byte("edge-1\nedge-2\ngateway\n"), 0o600))
-	require.Equal(t, "gateway edge-2 edge-1", testsupport.RunCommand(t, command, 0))
+	const earlierSteps = `replace_relays() { echo "${@:3}"; }; ./relaymesh-new() { :; }; `
+	require.Equal(t, "gateway edge-2 edge-1", runWithNamesFile(t, earlierSteps+readRunbookBlock(t, "replace_relays ./relaymesh-old")))
 }
 
-func TestRunbookKeepsTheOtherVariablesOfARelay(t *testing.T) {
+func TestRunbookUpgradesOnlyTheNamesOfANamesFile(t *testing.T) {
+	const earlierSteps = `deploy_relay() { :; }; ./relaymesh-new() { :; }; `
+	require.Equal(t, "edge-1 runs ./relaymesh-new with v2\nedge-1 edge-2 gateway",
+		runWithNamesFile(t, earlierSteps+readRunbookBlock(t, "replace_relays() {")+`echo "${names[@]}"`))
+}
+
+func runWithNamesFile(t *testing.T, script string) string {
+	command := exec.Command("bash", "-ec", script)
+	command.Dir = t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(command.Dir, "names.txt"), []byte("# Edges\nedge-1\nedge-2\r\n\n # Gateways\ngateway"), 0o600))
+	return testsupport.RunCommand(t, command, 0)
+}
+
+// runDeployment runs deploy_relay with a binary that is binaryScript, and then finalScript.
+func runDeployment(t *testing.T, binaryScript, finalScript string) string {
 	// The mock of ssh runs its command here, with the absolute paths inside the working directory.
 	const mocks = `scp() { cp "$1" ".${2#*:}"; }; systemctl() { :; }
 		ssh() { local command=${2//\/usr\//usr/}; eval "${command//\/etc\//etc/}"; }
+		systemd-run() (set -a; while [[ $1 == -* ]]; do [[ $1 != --property=EnvironmentFile=-* ]] || . "${1#*=-}"; shift; done; "$@")
 		mkdir -p usr/local/bin etc/relaymesh
 		printf 'RELAYMESH_PROTOCOL=v1\nRELAYMESH_DENY_CLIENT=alice' >etc/relaymesh/relay.env
-		printf '#!/bin/sh\n' >binary && chmod +x binary
+		printf '#!/bin/sh\n%s\n' "$1" >binary && chmod +x binary
 		`
-	command := exec.Command("bash", "-ec", mocks+readRunbookBlock(t, "deploy_relay() {")+"deploy_relay edge-1 binary v2 && grep . etc/relaymesh/relay.env")
+	command := exec.Command("bash", "-ec", mocks+readRunbookBlock(t, "deploy_relay() {")+"deploy_relay edge-1 binary v2 && "+finalScript, "bash", binaryScript)
 	command.Dir = t.TempDir()
-	require.Equal(t, "RELAYMESH_DENY_CLIENT=alice\nRELAYMESH_PROTOCOL=v2", testsupport.RunCommand(t, command, 0))
+	return testsupport.RunCommand(t, command, 0)
+}
+
+func TestRunbookKeepsTheOtherVariablesOfARelay(t *testing.T) {
+	require.Equal(t, "RELAYMESH_DENY_CLIENT=alice\nRELAYMESH_PROTOCOL=v2", runDeployment(t, "", "grep . etc/relaymesh/relay.env"))
+}
+
+func TestRunbookChecksTheConfigurationWithTheVariablesOfTheRelay(t *testing.T) {
+	require.Equal(t, "check alice", runDeployment(t, `echo "$2 $RELAYMESH_DENY_CLIENT"`, ":"))
 }
