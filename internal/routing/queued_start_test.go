@@ -187,13 +187,31 @@ func TestQueuedFirstStartsOfASessionDoNotReappear(t *testing.T) {
 	}
 }
 
-func TestUnusedNameOfAnIdleSessionNeedsNoListing(t *testing.T) {
+// publishUnusedNameWhenIdle returns the request that follows the start, after endedCount other names have ended and been forgotten.
+func publishUnusedNameWhenIdle(t *testing.T, endedCount int) routing.ClientRequest {
+	t.Helper()
 	s := newInterruptedSession(t, 0)
 	s.advanceTime(timing.Tick, true)
 	idle := s.mesh.Relays[0].Table.OpenPublisherSession(nil, func(request routing.ClientRequest) { s.request = request })
 	idle.HandleDelivery(s.mesh.Now)
+	s.advanceTime(timing.Tick, true)
+	names := nodetest.GenerateNames(0, endedCount)
+	s.addPrimary(names...).Unpublish(names...)
 	s.advanceTime(2*timing.Retention, true)
 	idle.PrepareFirstStart(s.mesh.Now)
 	require.NoError(t, idle.Publish([]byte("unused"), 0))
-	require.Equal(t, routing.RequestNothing, s.request)
+	return s.request
+}
+
+func TestUnusedNameOfAnIdleSessionNeedsNoListing(t *testing.T) {
+	require.Equal(t, routing.RequestNothing, publishUnusedNameWhenIdle(t, 0))
+}
+
+// The hash of names has a random seed, so the name can miss all ended ones.
+func TestUnusedNameOfAnIdleSessionNeedsNoListingAfterManyEnds(t *testing.T) {
+	var violation error
+	if request := publishUnusedNameWhenIdle(t, 30_000); request != routing.RequestNothing {
+		violation = fmt.Errorf("the start of an unused name waits for the answer to request %v", request)
+	}
+	testsupport.ExpectIntermittentFailure(t, violation)
 }
