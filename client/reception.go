@@ -42,9 +42,17 @@ type reception struct {
 	release         atomic.Pointer[chan struct{}] // Not nil after holdFrames.
 }
 
-func (r *reception) hasEnded() bool {
+func (r *reception) hasEnded() bool { return isChannelClosed(r.ended) }
+
+// hasLostPublisher tells a lost publisher from a failed track, which another implementation ends with the same code.
+// The next subscription to a failed track gets no frame, and the name stays announced.
+func (r *reception) hasLostPublisher() bool {
+	return r.subscription.MayHaveLostPublisher() && (r.firstFrame.Load() != nil || isChannelClosed(r.change))
+}
+
+func isChannelClosed(channel <-chan struct{}) bool {
 	select {
-	case <-r.ended:
+	case <-channel:
 		return true
 	default:
 		return false
@@ -247,6 +255,11 @@ func (r *trackReceiver) finishFirstReception() (isFinal bool, err error) {
 	case errors.Is(err, forward.ErrUnconfirmedEnd):
 		r.client.logger.Warn("the last frames of an ended publication may be lost", "name", r.name, "track", r.trackName)
 	case isAtLimit && !hasStarted && time.Since(r.continuity.endTime) < overlapTimeout:
+		r.retryTime = time.Now().Add(overlapRetryDelay)
+	case first.hasLostPublisher():
+		if hasErrorCode(err, transport.CodeDuplicate) { // The relay has skipped the first groups of the next publisher.
+			r.recordLoss()
+		}
 		r.retryTime = time.Now().Add(overlapRetryDelay)
 	case err != nil && forward.IsRouteFailure(err):
 		r.retryTime = time.Now().Add(maxRetryDelay)

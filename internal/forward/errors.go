@@ -40,12 +40,27 @@ func IsRouteFailure(err error) bool {
 // mayBeTransient reports whether err, from the relay of s, should not end a track that has had groups: that
 // relay is at a limit, or is another implementation, whose codes 0 and 1 do not tell the route from the publisher.
 func (s *Session) mayBeTransient(err error) bool {
-	if reset, ok := errors.AsType[*transport.Error](err); ok && reset.Code == transport.CodeTrackFailed {
-		return false
-	}
 	code := getResetCode(err)
 	return s.config.IsPeer && (code == transport.CodeOverloaded || code == transport.CodeLimitExceeded) ||
-		s.config.IsExternal && code == transport.CodeCancelled
+		s.config.IsExternal && isUnspecificReset(err)
+}
+
+func isUnspecificReset(err error) bool {
+	reset, ok := errors.AsType[*transport.Error](err)
+	return ok && reset.Code != transport.CodeTrackFailed && getResetCode(err) == transport.CodeCancelled
+}
+
+// mayHaveLostPublisherLocked reports whether u is a client's subscription to another implementation, where err can result from the publisher's session
+// instead of its track. moq-relay resets with code 0 when that session fails, and may continue a group with the next publisher's. u may be nil.
+func (u *upstream) mayHaveLostPublisherLocked(err error) bool {
+	return u != nil && u.isUntagged && u.track.key.subscription != nil && (isUnspecificReset(err) || errors.Is(err, errRenumbered))
+}
+
+// MayHaveLostPublisher reports whether the subscription has ended with an error that its relay also causes when it loses the publisher. It is valid from OnEnd on.
+func (s *Subscription) MayHaveLostPublisher() bool {
+	s.track.broadcast.mutex.Lock()
+	defer s.track.broadcast.mutex.Unlock()
+	return s.track.current.mayHaveLostPublisherLocked(s.result)
 }
 
 // encodeCode returns the code with which to reset a stream of s.

@@ -241,7 +241,7 @@ func (t *track) handleUpstreamEndLocked(u *upstream, err error) {
 func (t *track) handleSourceEndLocked(err error) {
 	switch {
 	case t.isEnding:
-	case err != nil && len(t.cache.groups) == 0 && (!t.current.isAcceptedLocked() || !IsRouteFailure(err)):
+	case err != nil && len(t.cache.groups) == 0 && (!t.current.isAcceptedLocked() || !IsRouteFailure(err) && !t.current.mayHaveLostPublisherLocked(err)):
 		t.closeTrackLocked(err)
 	default:
 		t.isComplete = err == nil

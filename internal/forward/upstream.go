@@ -46,6 +46,7 @@ type upstream struct {
 	generation context.Context
 
 	isReported       bool   // SUBSCRIBE_OK has confirmed the delivery report.
+	isUntagged       bool   // SUBSCRIBE_OK is that of a relay of another implementation. See getPublicationTag.
 	isAfterEnd       bool   // The route was absent at the request.
 	resumeOffset     int    // In the start group. It applies if isReported is set.
 	knownEndSequence uint64 // That of the cache at the request. Lower groups may be duplicates.
@@ -279,7 +280,7 @@ func (u *upstream) readAcceptance(stream transport.Stream) error {
 	if u.session.config.IsPeer && !isReported {
 		ordered = &orderedRequest{stream, u.getRequestOptions()}
 	}
-	u.orderedRequest = ordered
+	u.orderedRequest, u.isUntagged = ordered, u.session.config.IsRelay && response.Options.EndGroup == 0
 	if u.isReported = isReported; !u.session.config.IsRelay && t.key.subscription == nil {
 		if u.servesLaterPublicationLocked(activeNumber) {
 			return fmt.Errorf("the publisher has replaced publication %d", t.key.publicationID)

@@ -25,7 +25,11 @@ import (
 )
 
 func (m *mesh) dialClient(relayName string) *client.Client {
-	dialed, err := client.Dial(m.t.Context(), m.relays[relayName].clientAddress, client.Options{TLS: &tls.Config{InsecureSkipVerify: true}})
+	return m.dialClientAddress(m.relays[relayName].clientAddress)
+}
+
+func (m *mesh) dialClientAddress(address string) *client.Client {
+	dialed, err := client.Dial(m.t.Context(), address, client.Options{TLS: &tls.Config{InsecureSkipVerify: true}})
 	require.NoError(m.t, err)
 	m.t.Cleanup(func() { _ = dialed.Shutdown(context.Background()) })
 	return dialed

@@ -1,0 +1,94 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// acceptUntaggedSubscription answers a SUBSCRIBE as moq-relay does.
+func (r *scriptedRelay) acceptUntaggedSubscription() transport.Stream {
+	stream, _ := acceptRequest(r, v1.StreamSubscribe, v1.ParseSubscribe)
+	r.send(stream, v1.AppendSubscribeOK(nil, v1.Options{}))
+	return stream
+}
+
+func TestResetBeforeTheEndAtAnotherImplementationIsARestart(t *testing.T) {
+	for _, hasFrame := range []bool{false, true} {
+		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+			frames := relay.startSubscribe("a")
+			announcements := relay.acceptAnnounceStream("a")
+			relay.send(announcements, encodeActive("", firstID))
+			var stream transport.Stream
+			if hasFrame {
+				stream, _ = relay.serveGroup(0, "before the outage")
+			} else {
+				stream = relay.acceptUntaggedSubscription()
+			}
+			transport.ResetStream(stream, transport.CodeCancelled)
+			advanceTime(50 * time.Millisecond)
+			relay.send(announcements, encodeEnded(""))
+			advanceTime(time.Minute)
+			require.Empty(t, frames.result)
+
+			frames.takeItems()
+			relay.send(announcements, encodeActive("", firstID))
+			relay.serveGroup(1, "after the outage")
+			require.Len(t, frames.takeItems(), 1)
+		})
+	}
+}
+
+func TestUnannouncedChangeOfPublisherAtAnotherImplementationIsFollowed(t *testing.T) {
+	for continuesGroup, expectedError := range map[bool]error{false: nil, true: ErrFramesMissing} {
+		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+			frames := relay.startSubscribe("a")
+			relay.send(relay.acceptAnnounceStream("a"), encodeActive("", firstID))
+			if stream, request := relay.serveGroup(3, "first publisher"); continuesGroup {
+				relay.sendGroup(request, 3, "other publisher")
+			} else {
+				transport.ResetStream(stream, transport.CodeCancelled)
+			}
+			stream, _ := relay.serveGroup(3, "other publisher")
+			require.NoError(t, stream.Close())
+			require.ErrorIs(t, <-frames.result, expectedError)
+			require.Len(t, frames.takeItems(), 2)
+		})
+	}
+}
+
+func TestFailedTrackAtAnotherImplementationFailsSubscribe(t *testing.T) {
+	for _, code := range []transport.ErrorCode{transport.CodeCancelled, transport.CodeTrackFailed} {
+		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+			frames := relay.startSubscribe("a")
+			relay.send(relay.acceptAnnounceStream("a"), encodeActive("", firstID))
+			stream, _ := relay.serveGroup(0, "frame")
+			if transport.ResetStream(stream, code); code == transport.CodeCancelled {
+				transport.ResetStream(relay.acceptUntaggedSubscription(), code)
+			}
+			advanceTime(time.Second)
+			require.Len(t, frames.result, 1)
+			require.True(t, hasErrorCode(<-frames.result, code))
+		})
+	}
+}
+
+func TestFailedTrackFailsSubscribeAlthoughItsBroadcastEnds(t *testing.T) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		frames := relay.startSubscribe("a")
+		announcements := relay.acceptAnnounceStream("a")
+		relay.send(announcements, encodeActive("", firstID))
+		stream, request := relay.acceptSubscription(0)
+		relay.sendGroup(request, 0, "frame")
+		transport.ResetStream(stream, transport.CodeCancelled)
+		advanceTime(50 * time.Millisecond)
+		relay.send(announcements, encodeEnded(""))
+		advanceTime(time.Second)
+		require.Len(t, frames.result, 1)
+		require.True(t, hasErrorCode(<-frames.result, transport.CodeCancelled))
+	})
+}

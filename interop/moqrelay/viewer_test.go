@@ -1,0 +1,74 @@
+//go:build interop
+
+package moqrelay
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/client"
+)
+
+// dialClientThroughLink returns a client whose own link can be cut.
+func (m *mesh) dialClientThroughLink(relayName string) (*client.Client, *link) {
+	address, err := net.ResolveUDPAddr("udp", m.relays[relayName].clientAddress)
+	require.NoError(m.t, err)
+	l := startLink(m.t, m.options)
+	l.acceptorAddress.Store(address)
+	return m.dialClientAddress(l.getAddress()), l
+}
+
+func TestViewerAtAnExternalRelayOutlastsAnOutageOfItsPublisher(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, lan, "O-c")
+	source, uplink := m.dialClientThroughLink("O")
+	require.NoError(t, source.Publish(func(_ context.Context, track client.TrackWriter) (err error) {
+		for ticks := time.Tick(50 * time.Millisecond); err == nil; <-ticks {
+			err = track.WriteFrame([]byte("frame"))
+			track.FinishGroup()
+		}
+		return err
+	}, "x"))
+	var frameCount atomic.Int64
+	viewer, result := m.dialClient("O"), make(chan error, 1)
+	go func() {
+		result <- viewer.Subscribe(t.Context(), "x", "video", func(client.Frame) { frameCount.Add(1) })
+	}()
+	for range 3 { // The reset precedes the end of the broadcast in about half of the outages.
+		waitUntil(t, func(c *assert.CollectT) { assert.Positive(c, frameCount.Load()) })
+		uplink.isCut.Store(true)
+		time.Sleep(3 * time.Second)
+		require.Empty(t, result)
+		frameCount.Store(0)
+		uplink.isCut.Store(false)
+	}
+	waitUntil(t, func(c *assert.CollectT) { assert.Positive(c, frameCount.Load()) })
+}
+
+func TestErrorOfAProducerFailsAViewerAtAnExternalRelay(t *testing.T) {
+	runCases(t, map[string][]string{"transit": {"a-B"}, "foreign origin": {"B-c"}}, func(t *testing.T, paths []string) {
+		runSubtests(t, map[string]int{"refusal": 0, "after a frame": 1}, func(t *testing.T, frameCount int) {
+			m := startMesh(t, lan, paths...)
+			var productionCount atomic.Int64
+			require.NoError(t, m.dialClient(paths[0][:1]).Publish(func(_ context.Context, track client.TrackWriter) error {
+				productionCount.Add(1)
+				for range frameCount {
+					assert.NoError(t, track.WriteFrame([]byte("frame")))
+				}
+				return errors.New("the encoder has failed")
+			}, "x"))
+			ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+			defer cancel()
+			require.Error(t, m.dialClient("B").Subscribe(ctx, "x", "video", func(client.Frame) {}))
+			require.NoError(t, ctx.Err())
+			require.EqualValues(t, 1, productionCount.Load())
+		})
+	})
+}
