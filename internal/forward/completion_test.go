@@ -350,7 +350,8 @@ func TestFINWithoutAReportWaitsForGroupsBehindALongBacklog(t *testing.T) {
 	receiveGroupBehindBacklog(t, stallTimeout+time.Second, largeFramePart).requireError(t, ErrFramesMissing)
 }
 
-func TestFINWithoutAReportWaitsForGroupsBehindSmallFramesOnWebSocket(t *testing.T) {
+// The transport shows no queue, as when the script of a browser is too busy to open the group's stream.
+func TestFINWithoutAReportWaitsForGroupsThatABusyPublisherWithholds(t *testing.T) {
 	recorder := receiveGroupBehindBacklog(t, 3*time.Second, "\x05frame")
 	require.Len(t, recorder.getResults(), 1)
 	var violation error

@@ -95,7 +95,7 @@ func (u *upstream) probePauseLocked() {
 	}()
 }
 
-// measureDelivery returns the zero value unless the source is a publisher on QUIC.
+// measureDelivery returns the zero value unless the source is a publisher.
 func (u *upstream) measureDelivery() liveness.Delivery {
 	if client, isClient := u.session.transport.(transport.ClientSession); isClient && !u.session.config.IsRelay {
 		return client.GetPinger().GetMeasurement().Delivery

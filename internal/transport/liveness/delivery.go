@@ -11,7 +11,8 @@ const minOverflowPacketCount = 64
 // MaxRepairCount round trips deliver the data of a client without a queue, however many other packets are lost meanwhile.
 const MaxRepairCount = 6
 
-// Delivery is what shows whether a client has undelivered data. On TCP, the data ahead of one answer counts as a packet.
+// Delivery is what shows whether a client has undelivered data. On TCP, each stream frame and each answer counts
+// as a data packet, and only an answer that has not waited behind data counts as a short one.
 type Delivery struct {
 	// InputLossTime is when a gap in the client's packets last appeared, and OutputLossTime one in those that it acknowledges.
 	InputLossTime, OutputLossTime time.Time

@@ -138,6 +138,31 @@ func TestPongThatWaitedBehindFramesShowsNoDelivery(t *testing.T) {
 	})
 }
 
+func TestOnlyAPromptPongCountsAsAShortPacket(t *testing.T) {
+	for pongDelay, expectedShortCount := range map[time.Duration]uint64{time.Millisecond: 1, 400 * time.Millisecond: 0, 2 * time.Second: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			var pingCount atomic.Int64
+			session, client := acceptScriptedClient(t, unlimitedParameters, func(context.Context, []byte) bool {
+				if pingCount.Add(1) > 1 {
+					time.Sleep(pongDelay)
+				}
+				return true
+			})
+			go client.handleFrames(func(frame) {})
+			_, err := session.Ping(t.Context())
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+			previous := session.getMeasurement()
+			session.sendProbe()
+			client.sendFrames(buildStreamFrame(2, 5000))
+			time.Sleep(time.Second)
+			current := session.getMeasurement()
+			require.Greater(t, current.DataPacketCount, previous.DataPacketCount, "pong delay %s", pongDelay)
+			require.Equal(t, expectedShortCount, current.ShortDataPacketCount-previous.ShortDataPacketCount, "pong delay %s", pongDelay)
+		})
+	}
+}
+
 func TestFramesWaitWhileTheScriptOfAPublisherIsBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		session, client := acceptScriptedClient(t, unlimitedParameters, nil)

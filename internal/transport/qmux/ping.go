@@ -76,6 +76,9 @@ func (s *Session) handlePong(sendTime time.Time, receivedBytes uint64) {
 	s.minRoundTrip = min(s.minRoundTrip, roundTrip)
 	s.measurement.DataPacketCount++
 	s.measurement.IsLastDataPacketFull = s.receivedBytes-receivedBytes >= minQueueBytes && roundTrip-s.minRoundTrip >= minQueueDelay
+	if !s.measurement.IsLastDataPacketFull {
+		s.measurement.ShortDataPacketCount++
+	}
 	s.scriptProbe.handlePong(sendTime)
 }
 

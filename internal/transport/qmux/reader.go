@@ -168,6 +168,7 @@ func (st *stream) handleDataLocked(incoming frame) error {
 	if err := st.chargeBytesLocked(byteCount); err != nil {
 		return err
 	}
+	st.session.measurement.DataPacketCount++
 	st.hasFinalSize = incoming.isFin
 	if st.isReadDone {
 		st.session.releaseBytesLocked(byteCount)

@@ -24,20 +24,42 @@ export interface ClientEvent {
 
 export type EventSink = (event: ClientEvent) => void;
 
-/** "unpublish" ends the broadcast, "close" the connection, and "block" stalls the event loop. */
-export type Command = "unpublish" | "close" | "block";
+/**
+ * "unpublish" ends the broadcast, "close" the connection, and "block" stalls the event loop.
+ * "complete" writes the last groups of the track "finite" and closes it.
+ */
+export type Command = "unpublish" | "close" | "block" | "complete";
 
 const TRACK_NAME = "video";
 const GROUP_INTERVAL_MS = 40;
 const BLOCK_DURATION_MS = 6000;
 // The first frame spans several QMux messages, and 50 groups exceed the client's connection window.
 const FRAME_LENGTHS = [20_000, 1000, 0, 1000];
+const LAST_GROUP_COUNT = 4;
+// The track "burst" is written at its request. Its frames are empty, so that a relay is never within one.
+const BURST_GROUP_COUNT = 60;
+const BURST_GROUP_FRAME_COUNT = 1000;
 
 function buildFrame(sequence: number, frameIndex: number): string {
 	return "".padEnd(FRAME_LENGTHS[frameIndex] ?? 0, `${sequence}.${frameIndex} `);
 }
 
-async function serveTracks(broadcast: Moq.Broadcast.Producer): Promise<void> {
+async function serveFiniteTrack(track: Moq.Track.Producer, completion: Promise<void>): Promise<void> {
+	track.writeString("first");
+	await completion;
+	for (let index = 0; index < LAST_GROUP_COUNT; index++) track.writeString("last");
+	track.close();
+}
+
+function serveBurst(track: Moq.Track.Producer): void {
+	for (let groupIndex = 0; groupIndex < BURST_GROUP_COUNT; groupIndex++) {
+		const group = track.appendGroup();
+		for (let index = 0; index < BURST_GROUP_FRAME_COUNT; index++) group.writeString("");
+		group.close();
+	}
+}
+
+async function serveTracks(broadcast: Moq.Broadcast.Producer, completion: Promise<void>): Promise<void> {
 	const tracks = new Set<Moq.Track.Producer>();
 	let sequence = 0;
 	const timer = setInterval(() => {
@@ -54,7 +76,9 @@ async function serveTracks(broadcast: Moq.Broadcast.Producer): Promise<void> {
 		sequence++;
 	}, GROUP_INTERVAL_MS);
 	for (let request = await broadcast.requested(); request; request = await broadcast.requested()) {
-		tracks.add(request.accept());
+		if (request.name === "finite") void serveFiniteTrack(request.accept(), completion);
+		else if (request.name === "burst") serveBurst(request.accept());
+		else tracks.add(request.accept());
 	}
 	clearInterval(timer);
 }
@@ -117,15 +141,17 @@ export async function startClient(options: Options, emit: EventSink): Promise<(c
 
 	const broadcast = new Moq.Broadcast.Producer();
 	const idleBroadcast = new Moq.Broadcast.Producer();
+	const completion = Promise.withResolvers<void>();
 	if (options.role === "publisher") {
 		connection.publish(Moq.Path.from(options.path), broadcast);
-		serveTracks(broadcast).catch(reportError);
+		serveTracks(broadcast, completion.promise).catch(reportError);
 		for (const path of options.idlePaths ?? []) connection.publish(Moq.Path.from(path), idleBroadcast);
 	} else {
 		followAnnouncements(connection, emit).catch(reportError);
 	}
 	return (command: Command): void => {
 		if (command === "unpublish") for (const ended of [broadcast, idleBroadcast]) ended.close();
+		if (command === "complete") completion.resolve();
 		if (command === "close") connection.close();
 		if (command === "block") for (const end = performance.now() + BLOCK_DURATION_MS; performance.now() < end; );
 	};

@@ -1,0 +1,96 @@
+//go:build interop && linux
+
+package js
+
+import (
+	"context"
+	"crypto/tls"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	goclient "github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// finiteFrameCount is the number of frames of the track "finite" in client.ts.
+const finiteFrameCount = 5
+
+var unverifiedTLS = &tls.Config{InsecureSkipVerify: true} //nolint:gosec // The relay's certificate is a throw-away one.
+
+// goSubscriber is a running Subscribe call of the Go package.
+type goSubscriber struct {
+	frameCount atomic.Int64
+	result     chan error
+}
+
+// startGoSubscriber returns after the first frame.
+func startGoSubscriber(t *testing.T, url, name, trackName string) *goSubscriber {
+	connection, err := goclient.Dial(t.Context(), url, goclient.Options{TLS: unverifiedTLS})
+	require.NoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	s := &goSubscriber{result: make(chan error, 1)}
+	go func() {
+		defer cancel()
+		s.result <- connection.Subscribe(ctx, name, trackName, func(goclient.Frame) { s.frameCount.Add(1) })
+	}()
+	waitUntil(t, func(c *assert.CollectT) { assert.Positive(c, s.frameCount.Load()) })
+	return s
+}
+
+func (s *goSubscriber) requireCompletion(t *testing.T) {
+	require.NoError(t, <-s.result)
+	require.EqualValues(t, finiteFrameCount, s.frameCount.Load())
+}
+
+func TestCleanEndOfAForeignPublisherCompletesSubscribe(t *testing.T) {
+	for name, commands := range map[string][]string{"track": {"complete"}, "broadcast": {"complete", "unpublish"}} {
+		for _, kind := range clientKinds {
+			t.Run(name+"/"+kind.getName(), func(t *testing.T) {
+				t.Parallel()
+				m := newMesh(t, false)
+				origin := m.startRelay("origin", "v2")
+				url := m.buildURL(origin, "--put", "", "--get", "")
+				publisher := m.startClient(kind, "publisher", origin, url)
+				startGoSubscriber(t, url, kind.getName(), "video")
+				finite := startGoSubscriber(t, url, kind.getName(), "finite")
+				publisher.sendCommand(strings.Join(commands, "\n"))
+				finite.requireCompletion(t)
+			})
+		}
+	}
+}
+
+// startBurst subscribes to the track "burst" with a higher priority than that of the Go package, and returns when its first group has begun.
+func startBurst(t *testing.T, url, name string) {
+	session, err := clientquic.Dial(t.Context(), url, clientquic.DialOptions{TLS: unverifiedTLS, IdleTimeout: waitTimeout})
+	require.NoError(t, err)
+	t.Cleanup(func() { session.Close(0, "") })
+	stream, err := session.OpenStream(t.Context())
+	require.NoError(t, err)
+	_, err = stream.Write(v1.AppendSubscribe([]byte{v1.StreamSubscribe}, v1.Subscribe{Broadcast: name, Track: "burst", Options: v1.Options{Priority: 1}}))
+	require.NoError(t, err)
+	_, err = session.AcceptReceiveStream(t.Context())
+	require.NoError(t, err)
+}
+
+// FIN passes the burst in the publisher's queue, and the last groups follow it.
+func TestCompletionWaitsForGroupsBehindSmallFramesOnWebSocket(t *testing.T) {
+	const mbitPerSecond = 3
+	t.Parallel()
+	m, kind := newMesh(t, false), clientKinds[0]
+	origin := m.startRelay("origin", "v2")
+	url := m.buildURL(origin, "--put", "", "--get", "")
+	publisher := m.startClient(kind, "publisher", origin, strings.Replace(url, origin.clientAddress, startSlowUplink(t, kind, origin, mbitPerSecond), 1))
+	finite := startGoSubscriber(t, url, kind.getName(), "finite")
+	time.Sleep(time.Second) // The relay's first ping must not wait behind the burst.
+	startBurst(t, url, kind.getName())
+	publisher.sendCommand("complete")
+	finite.requireCompletion(t)
+}
