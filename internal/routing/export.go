@@ -302,8 +302,26 @@ func (x *exporter) keepLostClaims(r *Route, surplus bitset.Set) {
 	}
 }
 
-// mayKeepLostClaims is false where a kept claim would block its replacement: a twin, or the route that a relay without leases has in reserve.
-func (o *origin) mayKeepLostClaims() bool { return o.isLeasedPath && !o.hasTwins }
+// mayKeepLostClaims is false where a kept claim would block its replacement: a twin, the route that
+// a relay without leases has in reserve, or a longer route while the fewest hops win.
+func (o *origin) mayKeepLostClaims() bool {
+	return o.isLeasedPath && !o.hasTwins && !o.isReplacementOverdue
+}
+
+// reviewLostClaims limits kept claims to timing.ClaimTimeout while routes have the fewest hops and a path exists. Peers then prefer
+// a kept claim to a longer one from their supplier, and its chain cannot return to this relay, so no replacement may ever arrive.
+func (o *origin) reviewLostClaims() {
+	isKept := func(r *Route) bool { return !r.isConnected() && r.lost.Intersects(o.announced) }
+	isPending := o.shortestDepth != 0 && o.shortestDepth != maxDepth && slices.ContainsFunc(o.routes, isKept)
+	dueAt := o.unroutedAt + timing.ClaimTimeout
+	isOverdue := isPending && o.table.clock.Now >= dueAt
+	if isPending && !isOverdue {
+		o.scheduleExactReview(dueAt)
+	} else if isOverdue && !o.isReplacementOverdue {
+		o.queueExports(ClassBulk)
+	}
+	o.isReplacementOverdue = isOverdue
+}
 
 // getAllowed returns a temporary set of the publications that the peer may hold. A draining relay only maintains what was sent. So does
 // any relay for a peer without leases that no longer asks, which would answer a withdrawal with its own claim. It loses only outdated, unused claims.

@@ -77,6 +77,8 @@ type origin struct {
 	hasDroppedClaims   bool // The table had no room for them.
 	needsBackups       bool // Further peers are asked for their claims.
 	asksAllPeers       bool
+
+	isReplacementOverdue bool // See reviewLostClaims.
 }
 
 // getOrigin creates an origin if necessary. It returns nil if there are too many.
@@ -151,6 +153,7 @@ func (o *origin) reviewState() {
 	o.reviewDeferredImprovement()
 	o.selectRoutes()
 	o.reviewHopLimit()
+	o.reviewLostClaims()
 	o.reviewLeases()
 	o.reviewProofs()
 	o.reviewNamesAtLimit()
