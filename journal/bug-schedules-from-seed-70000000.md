@@ -2,8 +2,8 @@
 
 - **Found by** the simulation on 3cfcc45 with the tag `release`. It ran 1,000,000 `general` schedules, and 20,000 each of `bulk-reroute`, `default-drain`, `detour`,
   `late-end`, `lossy-route`, `second-cut`, `short-cut`, `slow-standby` and `standby-drain`.
-- **Fix:** None was attempted. None of the failures was repeated on relay processes.
-- **Test:** `TestRecordedSchedulesOfKnownIssues` has each minimized schedule as an expected failure.
+- **Fix:** [Seed 70118909](bug-kept-claim-blocks-longer-route.md) and [seven that did not converge](bug-late-failback.md) are fixed.
+- **Test:** `TestRecordedSchedulesOfKnownIssues` has each other minimized schedule as an expected failure.
 
 | Family and seeds | How it showed | Builds in the minimized schedule |
 | --- | --- | --- |

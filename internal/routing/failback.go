@@ -35,14 +35,14 @@ type failback struct {
 
 func (o *origin) reviewFailback() {
 	t, now := o.table, o.table.clock.Now
-	r, previous := o.findPenalizedRoute(), o.failbackState
+	r, previous, isUnstable := o.findPenalizedRoute(), o.failbackState, o.cost >= unstableCost
 	switch {
-	case r == nil || previous <= failbackPending && o.supplier.findExport(r) == nil:
+	case r == nil || previous <= failbackPending && o.supplier.findExport(r) == nil || previous > failbackPending && isUnstable:
 		o.resetFailback()
 		return
 	case previous == failbackNone:
 		o.failbackState, o.failbackDueAt = failbackPending, now+timing.StableTree
-	case now < o.failbackDueAt:
+	case now < o.failbackDueAt || isUnstable: // timing.StableTree and the timing.StableLink of a healed link run concurrently.
 	case previous == failbackWithdrawn:
 		o.failbackBackoff = max(4*o.failbackBackoff, minFailbackBackoff)
 		o.failbackState, o.failbackDueAt = failbackRestored, now+o.failbackBackoff
@@ -66,9 +66,9 @@ func (o *origin) resetFailback() {
 	o.failback = failback{}
 }
 
-// findPenalizedRoute returns a selected route whose link is a backup or has a cost, although the supplier has a stable path. It may return nil.
+// findPenalizedRoute returns a selected route whose link is a backup or has a cost, although the supplier's path has no backup link. It may return nil.
 func (o *origin) findPenalizedRoute() *Route {
-	if !o.lacksLeases(o.supplier) || o.cost >= unstableCost || o.needsShortest() || o.table.drainingCount > 0 {
+	if !o.lacksLeases(o.supplier) || o.cost >= backupCost || o.needsShortest() || o.table.drainingCount > 0 {
 		return nil
 	}
 	index := slices.IndexFunc(o.routes, func(r *Route) bool {

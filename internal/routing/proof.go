@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/chain"
@@ -219,7 +220,7 @@ func (o *origin) reviewProofs() {
 		}
 		// A route that would be selected if it had evidence needs a proof.
 		isCandidate := r.isConnected() && !r.members.IsSubsetOf(r.selected) &&
-			(best == nil || best == r || !r.members.IsSubsetOf(o.routed) || o.comparePreference(r, best) < 0)
+			(best == nil || best == r || !r.members.IsSubsetOf(o.routed) || o.comparePreference(r, best) < 0 || r.replacesOtherPeer())
 		if isCandidate {
 			if candidateCount++; candidateCount <= r.getCandidateLimit() && (r.selected.IsEmpty() || now-o.progressAt >= timing.Tick) {
 				r.refreshProof(max(o.lostAt, o.table.clock.TickedAt))
@@ -234,6 +235,15 @@ func (o *origin) reviewProofs() {
 	for _, l := range o.listings {
 		l.set.IsObserved = isObserved || o.hasFollowers || o.isAwaitingStamp
 	}
+}
+
+// replacesOtherPeer reports whether r is the supplier's, and is preferred for a member whose route uses another peer.
+// A supplier of 0556bc2 selects per name, so the most preferred route in use need not have that member.
+func (r *Route) replacesOtherPeer() bool {
+	o := r.origin
+	return r.peer == o.supplier && slices.ContainsFunc(o.routes, func(other *Route) bool {
+		return other.peer != r.peer && other.selected.Intersects(r.members) && o.comparePreference(r, other) < 0
+	})
 }
 
 // getCandidateLimit spares the peers while all proofs are late. A probe makes a relay of 0556bc2 review its whole table.
