@@ -3,9 +3,11 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 )
@@ -39,5 +41,16 @@ func main() {
 		kong.Description("The announcement layer of a live media relay mesh."),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
+	command.FatalIfErrorf(checkArgumentEncoding(command.Args))
 	command.FatalIfErrorf(command.Run())
+}
+
+// checkArgumentEncoding refuses invalid UTF-8, which kong replaces with U+FFFD, so that distinct names become equal.
+func checkArgumentEncoding(arguments []string) error {
+	for _, argument := range arguments {
+		if !utf8.ValidString(argument) {
+			return fmt.Errorf("the argument %q is not valid UTF-8", argument)
+		}
+	}
+	return nil
 }

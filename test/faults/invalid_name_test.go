@@ -26,3 +26,14 @@ func TestCommandsFailForANameThatNoBroadcastCanHave(t *testing.T) {
 		})
 	}
 }
+
+func TestCommandsFailForAnArgumentThatIsNotUTF8(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t, "a")
+	ctx, cancel := context.WithTimeout(t.Context(), setupTimeout)
+	defer cancel()
+	for _, arguments := range [][]string{{"publish", "caf\xe9"}, {"subscribe", "live/a", "--track=caf\xe9"}, {"watch", "caf\xe9"}} {
+		command := exec.CommandContext(ctx, binaryPath, append(arguments, "--dev", "--relay", "https://"+relay.clientAddress)...)
+		assert.Contains(t, testsupport.RunCommand(t, command, 1), `caf\xe9" is not valid UTF-8`)
+	}
+}

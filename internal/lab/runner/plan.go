@@ -53,7 +53,7 @@ func newPlan(workload *trace.Trace, hostIndex, hostCount int, subscribeSample *f
 		}
 	}
 	for _, name := range workload.Names {
-		p.paths = append(p.paths, hashInvalidName(v1.NormalizePath(name) == name && v1.CheckPath(name) == nil, name))
+		p.paths = append(p.paths, hashInvalidName(v1.CheckName([]byte(name)) == nil, name))
 	}
 	p.pathIndex = newPathIndex(p.paths)
 	for _, link := range workload.Links {

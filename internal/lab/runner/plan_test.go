@@ -72,6 +72,13 @@ func TestNamesThatWouldCollideAtARelayStayDistinct(t *testing.T) {
 	require.NotContains(t, hostPlan.paths[1]+hostPlan.paths[2], "/")
 }
 
+func TestNamesThatARelayRefusesAreReplaced(t *testing.T) {
+	for _, name := range []string{"live/*", ".relaymesh", "a/../b", `a\b`, "a\tb"} {
+		hostPlan := newPlan(buildTrace(t, []string{"eu"}, trace.Event{Type: trace.Publish, Name: name}), 0, 1, nil, 1)
+		require.Regexp(t, `^sha256-[0-9a-f]+$`, hostPlan.paths[0], "name %q", name)
+	}
+}
+
 func TestPreloadWaitsOnlyForOriginsWithinSixteenWorkingLinks(t *testing.T) {
 	workload := buildTrace(t, make([]string, 20))
 	broadcastsByOrigin := make([][]int32, 20)
