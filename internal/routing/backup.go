@@ -138,17 +138,22 @@ func (o *origin) awaitClaims() {
 
 // findUnclaimedMembers reports whether a live set has a member that needs a claim to start, and whether such a set is fresh.
 func (o *origin) findUnclaimedMembers() (exists, isFresh bool) {
-	// A supplier that asks this relay has an overdue start, which may be one that is announced here without a route.
-	isAskedBySupplier := o.supplier != nil && o.neighbors[o.supplier.column].needsClaims
 	for _, l := range o.listings {
-		unclaimed := o.table.copySet(l.live)
-		unclaimed.AddAll(l.slow)
-		hasUnknownName := l.set.CountStamped() > unclaimed.CountMembers()
-		unclaimed.RemoveAll(o.routed)
-		if hasUnknownName || !unclaimed.IsSubsetOf(o.announced) || isAskedBySupplier && !unclaimed.IsEmpty() {
+		if l.hasUnclaimedMembers() {
 			exists, isFresh = true, isFresh || o.table.isFresh(l.set.GetHeardAt(chain.MaxHops))
 		}
-		o.table.releaseSet(unclaimed)
 	}
 	return exists, isFresh
+}
+
+func (l *listing) hasUnclaimedMembers() bool {
+	o := l.origin
+	// A supplier that asks this relay has an overdue start, which may be one that is announced here without a route.
+	isAskedBySupplier := o.supplier != nil && o.neighbors[o.supplier.column].needsClaims
+	unclaimed := o.table.copySet(l.live)
+	unclaimed.AddAll(l.slow)
+	hasUnknownName := l.set.CountStamped() > unclaimed.CountMembers()
+	unclaimed.RemoveAll(o.routed)
+	defer o.table.releaseSet(unclaimed)
+	return hasUnknownName || !unclaimed.IsSubsetOf(o.announced) || isAskedBySupplier && !unclaimed.IsEmpty()
 }

@@ -18,7 +18,7 @@ func (o *origin) isSweepDeferred() bool {
 func (t *Table) FindMaxArrivingID() (maxID uint64) {
 	for _, o := range t.origins {
 		for _, l := range o.listings {
-			if !o.isAwaitingClaims || !t.isFresh(min(o.progressAt, l.set.GetHeardAt(chain.MaxHops))) {
+			if o.isLocal() || !o.isAwaitingClaims || !t.isFresh(min(o.progressAt, l.set.GetHeardAt(chain.MaxHops))) {
 				continue
 			}
 			for _, member := range l.set.ListMembers() {
