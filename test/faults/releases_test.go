@@ -3,6 +3,7 @@
 package faults_test
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -43,4 +44,35 @@ func TestBroadcastsStartAndEndOnceAcrossARelayOfEachRelease(t *testing.T) {
 			expectEvents(eventCounts{10, 10}, maxEndDelay, func() { origin.stopProcess(t, syscall.SIGKILL) })
 		})
 	}
+}
+
+// Both names return with the same evidence. The end of one waits for the publisher's next retransmission.
+func TestNameThatEndsDuringAnOutageDoesNotReturnFromTheFirstRelease(t *testing.T) {
+	origin := newRelay("origin")
+	origin.executablePath = testsupport.BuildRelease(t, testsupport.FirstRelease) // Before the parallel tests, whose relays the compiler would starve.
+	t.Parallel()
+	origin.startProcess(t)
+	edge := startRelay(t, "edge", "--peer", origin.peerAddress)
+	recorder := recordAnnouncements(t, dialSession(t, edge.clientAddress, nil))
+	properties := netem.Properties{Delay: 20 * time.Millisecond}
+	path := startPath(t, origin.clientAddress, properties)
+	announce := dialConformingPublisher(t, path.address)
+	announce(true, []string{"ended", "live"})
+	recorder.waitForCounts(t, eventCounts{2, 0}, setupTimeout)
+
+	path.setProperties(netem.Properties{Loss: 1})
+	time.Sleep(time.Second)
+	announce(false, []string{"ended"})
+	time.Sleep(5 * time.Second)
+	path.setProperties(properties)
+	returnTime := time.Now()
+	time.Sleep(maxEndDelay)
+	var violation error
+	for _, event := range recorder.listEvents() {
+		t.Logf("%q is active: %v, %v after the outage", event.Name, event.IsActive, event.time.Sub(returnTime))
+		if event.Name == "ended" && event.IsActive && event.time.After(returnTime) {
+			violation = fmt.Errorf("the ended name started again %v after the outage", event.time.Sub(returnTime))
+		}
+	}
+	testsupport.ExpectIntermittentFailure(t, violation)
 }
