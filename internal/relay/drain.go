@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"io"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// minDrainDuration is the time that clients and routes share. With closeTimeout it is under 5 s.
+	// minDrainDuration is the time that clients and routes share. With minCloseTimeout and the 200 ms for a blocked log it is under 5 s.
 	minDrainDuration = config.DefaultDrainTimeout + minHandoverDuration
 	// minHandoverDuration is the time that routes get after the longest wait for clients. The table withdraws its claims at a tick.
 	minHandoverDuration = timing.HandoverTimeout + timing.Tick + deliveryReserve
@@ -29,13 +30,18 @@ const (
 	// renewalDuration lets the broadcasts of a short drain end within 5 s of its start, as they would after a kill.
 	// It leaves a tick for the delivery of their ends.
 	renewalDuration = 5*time.Second - timing.Lease - timing.Resolution - timing.Tick
-	// closeTimeout bounds the wait for WebSocket clients to answer the close.
-	closeTimeout      = 300 * time.Millisecond
+	// closeTimeout bounds the wait for WebSocket clients to answer the close. A handover that uses all of its time leaves minCloseTimeout.
+	closeTimeout    = 300 * time.Millisecond
+	minCloseTimeout = 100 * time.Millisecond
+	// maxMoveDuration leaves the whole closeTimeout to a large number of clients.
+	maxMoveDuration   = minDrainDuration + minCloseTimeout - closeTimeout
 	drainPollInterval = 10 * time.Millisecond
 	// minDeliveryDelay covers the clients, whose round trips are not known.
 	minDeliveryDelay = 250 * time.Millisecond
 	// goawaySpacing spreads the clients' handshakes at their next relays, within half of the drain timeout.
 	goawaySpacing = time.Millisecond
+	// goawayAnswerTimeout covers GOAWAY and the confirmation of a publisher's frames up to a round trip of 200 ms.
+	goawayAnswerTimeout = time.Second
 	// moveDurationPerClient is what a busy relay of one core needs to accept a client.
 	moveDurationPerClient = 5 * time.Millisecond
 
@@ -56,15 +62,19 @@ func (r *Relay) Drain() error {
 	clientTimeout, clients := r.health.drainTimeout, slices.Collect(maps.Keys(r.clients))
 	r.mutex.Unlock()
 	// Subscribers need no handover, so a large number of them can use the remaining time.
-	moveDuration := min(minDrainDuration, time.Duration(len(clients))*moveDurationPerClient)
+	moveDuration := min(maxMoveDuration, time.Duration(len(clients))*moveDurationPerClient)
+	maxClientTimeout := time.Duration(math.MaxInt64)
 	if max(clientTimeout, moveDuration) <= config.DefaultDrainTimeout {
+		maxClientTimeout = config.DefaultDrainTimeout // The leases that are no longer renewed would expire in a longer drain.
 		defer time.AfterFunc(renewalDuration, r.stopLocalRenewals).Stop()
 	}
 	r.logger.Info("draining", "client_sessions", len(clients), "drain_timeout", clientTimeout)
-	moveClients(clients, clientTimeout)
-	r.handOverRoutes(max(minHandoverDuration, minDrainDuration-time.Since(startTime)), clientTimeout == 0)
+	goawayAnswers := sendGoaways(clients, clientTimeout)
+	clientTimeout = r.waitForDrainTimeout(clients, startTime, maxClientTimeout)
+	handoverDeadline := time.Now().Add(max(minHandoverDuration, minDrainDuration-time.Since(startTime)))
+	r.handOverRoutes(time.Until(handoverDeadline), clientTimeout == 0, goawayAnswers)
 	if clientTimeout > 0 {
-		waitForClients(clients, moveDuration-time.Since(startTime))
+		waitForClients(clients, moveDuration-time.Since(startTime), nil)
 	}
 
 	closeResult := make(chan error, 1)
@@ -72,7 +82,7 @@ func (r *Relay) Drain() error {
 	select {
 	case err := <-closeResult:
 		return err
-	case <-time.After(closeTimeout):
+	case <-time.After(min(closeTimeout, minCloseTimeout+max(0, time.Until(handoverDeadline)))):
 		return nil
 	}
 }
@@ -88,37 +98,76 @@ func (r *Relay) stopLocalRenewals() {
 	}
 }
 
-// moveClients sends GOAWAY to clients, and returns when they have left or after timeout.
-func moveClients(clients []*client, timeout time.Duration) {
+// sendGoaways returns for each of clients a channel that is closed when it has ended the GOAWAY stream or its session.
+func sendGoaways(clients []*client, timeout time.Duration) map[*client]<-chan struct{} {
+	answers := make(map[*client]<-chan struct{}, len(clients))
 	spread := min(timeout/2, time.Duration(len(clients))*goawaySpacing)
 	for _, c := range clients {
-		time.AfterFunc(rand.N(spread+1), c.sendGoaway)
+		answer := make(chan struct{})
+		answers[c] = answer
+		time.AfterFunc(rand.N(spread+1), func() {
+			defer close(answer)
+			c.exchangeGoaway()
+		})
 	}
-	waitForClients(clients, timeout)
+	return answers
 }
 
-// waitForClients returns when the sessions of clients have ended, or after timeout.
-func waitForClients(clients []*client, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	for _, c := range clients {
-		select {
-		case <-c.session.Context().Done():
-		case <-ctx.Done():
-			return
+// waitForDrainTimeout returns when the sessions of clients have ended, or drain-timeout after
+// startTime. It follows reloads of that setting up to maxTimeout, and returns the value that has applied.
+func (r *Relay) waitForDrainTimeout(clients []*client, startTime time.Time, maxTimeout time.Duration) time.Duration {
+	for {
+		r.mutex.Lock()
+		timeout := r.health.drainTimeout
+		r.mutex.Unlock()
+		if timeout > maxTimeout {
+			r.logger.Warn("drain-timeout cannot prolong a short drain in progress", "drain_timeout", timeout, "applied", maxTimeout)
+			timeout = maxTimeout
+		}
+		if isInterrupted := waitForClients(clients, timeout-time.Since(startTime), r.health.drainTimeoutChange); !isInterrupted {
+			return timeout
 		}
 	}
 }
 
-func (c *client) sendGoaway() {
-	if stream, err := c.openStream(v1.AppendGoaway([]byte{v1.StreamGoaway}, v1.Goaway{}), transport.PriorityControl); err == nil {
-		_ = stream.Close() // It fails only if the client has reset the stream.
+// waitForClients returns when the sessions of clients have ended, after timeout, or at a value from interruption, which may be nil.
+func waitForClients(clients []*client, timeout time.Duration, interruption <-chan struct{}) (isInterrupted bool) {
+	expiry := time.After(timeout)
+	for _, c := range clients {
+		select {
+		case <-c.session.Context().Done():
+		case <-expiry:
+			return false
+		case <-interruption:
+			return true
+		}
 	}
+	return false
+}
+
+// exchangeGoaway sends GOAWAY, and returns when the client has ended the stream or the session has ended.
+func (c *client) exchangeGoaway() {
+	if stream, err := c.openStream(v1.AppendGoaway([]byte{v1.StreamGoaway}, v1.Goaway{}), transport.PriorityControl); err == nil {
+		_ = stream.Close()                          // It fails only if the client has reset the stream.
+		_, _ = io.ReadFull(stream, make([]byte, 1)) // The client sends nothing but FIN or a reset.
+	}
+}
+
+// closeAfterGoaway closes a publisher's session. One that sends delivery reports ends the GOAWAY stream once it knows that its earlier
+// frames have arrived, so the close waits for goawayAnswer. That is nil for a client that was sent no GOAWAY.
+func (c *client) closeAfterGoaway(goawayAnswer <-chan struct{}) {
+	if goawayAnswer != nil && c.media.HasReportedUpstreams() {
+		select {
+		case <-goawayAnswer:
+		case <-time.After(goawayAnswerTimeout):
+		}
+	}
+	c.session.Close(transport.CodeClosed, reasonDraining)
 }
 
 // handOverRoutes forwards frames until the peers have moved their subscriptions. If endsPublications
 // is set, it also closes the publishers' sessions, so that they reconnect while their broadcasts end.
-func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications bool) {
+func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications bool, goawayAnswers map[*client]<-chan struct{}) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	moveContext, cancelMove := context.WithTimeout(ctx, timeout-deliveryReserve)
@@ -127,9 +176,11 @@ func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications bool) {
 	r.stopDialers()
 	r.lockAndAdvance()
 	r.isDraining = true
+	var closedPublishers []*client
 	if endsPublications {
-		for c := range r.publishingClients {
-			go c.session.Close(transport.CodeClosed, reasonDraining)
+		closedPublishers = slices.Collect(maps.Keys(r.publishingClients))
+		for _, c := range closedPublishers {
+			go c.closeAfterGoaway(goawayAnswers[c])
 		}
 		r.node.Table.Drain()
 	} else {
@@ -140,6 +191,7 @@ func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications bool) {
 	}
 	r.unlockAndRun()
 
+	waitForClients(closedPublishers, goawayAnswerTimeout, nil)
 	pollUntil(moveContext, r.hasWithdrawn)
 	r.waitForSubscriptionsToMove(moveContext)
 	pollUntil(moveContext, r.hasDeliveredLastFrames)

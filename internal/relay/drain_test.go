@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/relay"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/qmux"
 )
 
 func withDrainTimeout(timeout time.Duration) func(*relay.Options) {
@@ -196,4 +198,53 @@ func TestDrainGivesManySubscribersMoreTimeThanItsTimeout(t *testing.T) {
 	startTime := time.Now()
 	require.NoError(t, draining.Drain())
 	assert.GreaterOrEqual(t, time.Since(startTime), time.Second)
+}
+
+func TestDrainFollowsAReloadedTimeout(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct{ initial, reloaded, expected time.Duration }{
+		"shorter":               {time.Minute, time.Second, time.Second},
+		"longer":                {2 * time.Second, 3 * time.Second, 3 * time.Second},
+		"longer than its lease": {time.Second, time.Minute, config.DefaultDrainTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			draining := startRelay(t, "draining", withDrainTimeout(testCase.initial))
+			draining.publishNames("local", "x")
+			waitUntilEqual(t, 1, func() int { return draining.getStatus().Counts.AnnouncedBroadcasts })
+			startTime, drainResult := time.Now(), make(chan error, 1)
+			go func() { drainResult <- draining.Drain() }()
+			draining.waitForState(admin.StateDraining)
+			settings := draining.settings
+			settings.DrainTimeout = config.Duration(testCase.reloaded)
+			_, err := draining.ReloadFrom(func() (config.Settings, error) { return settings, nil })
+			require.NoError(t, err)
+			require.NoError(t, <-drainResult)
+			assert.GreaterOrEqual(t, time.Since(startTime), testCase.expected)
+			assert.Less(t, time.Since(startTime), testCase.expected+3500*time.Millisecond)
+		})
+	}
+}
+
+// A blocked log delays the exit by 200 ms more. Load on the host only adds to the duration, so the shortest attempt counts.
+func TestLongestDefaultDrainLeavesTimeForTheExit(t *testing.T) {
+	t.Parallel()
+	const clientCount, maxDuration = 920, 4850 * time.Millisecond
+	duration := maxDuration
+	for attempt := 0; attempt < 5 && duration >= maxDuration; attempt++ {
+		draining := startRelay(t, "draining", withDrainTimeout(config.DefaultDrainTimeout))
+		for range clientCount { // These clients answer neither GOAWAY nor the close.
+			waitUntil(t, "the relay accepts a session", func() bool {
+				connection, _, err := websocket.Dial(t.Context(), "ws://"+draining.GetClientAddress(), &websocket.DialOptions{Subprotocols: qmux.Subprotocols})
+				if err == nil {
+					t.Cleanup(func() { _ = connection.CloseNow() })
+				}
+				return err == nil
+			})
+		}
+		startTime := time.Now()
+		require.NoError(t, draining.Drain())
+		duration = time.Since(startTime)
+	}
+	assert.Less(t, duration, maxDuration)
 }

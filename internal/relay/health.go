@@ -17,6 +17,8 @@ type health struct {
 	// isStopping is set for the whole drain, and Relay.isDraining only once the clients have had their time.
 	isStopping   bool
 	drainTimeout time.Duration
+	// drainTimeoutChange wakes a drain after a reload. The field never changes, so it needs no mutex.
+	drainTimeoutChange chan struct{}
 	// lostPeers holds, by name, the peers that had dialed this relay and whose session has ended since the last reload.
 	lostPeers         map[string]lostPeer
 	failedReloadCount uint64
@@ -30,7 +32,7 @@ type lostPeer struct {
 }
 
 func newHealth(settings config.Settings) health {
-	return health{drainTimeout: time.Duration(settings.DrainTimeout), lostPeers: map[string]lostPeer{}}
+	return health{drainTimeout: time.Duration(settings.DrainTimeout), drainTimeoutChange: make(chan struct{}, 1), lostPeers: map[string]lostPeer{}}
 }
 
 // SetCordoned implements admin.Controller.
@@ -61,6 +63,9 @@ func (r *Relay) ReloadFrom(loadSettings func() (config.Settings, error)) (config
 		r.health.failedReloadCount++
 	} else {
 		r.health.drainTimeout = time.Duration(settings.DrainTimeout)
+		if r.health.isStopping && len(r.health.drainTimeoutChange) == 0 {
+			r.health.drainTimeoutChange <- struct{}{}
+		}
 		isIsolated := r.isIsolatedLocked()
 		maps.DeleteFunc(r.health.lostPeers, func(_ string, lost lostPeer) bool { return lost.hasClosed || !isIsolated })
 	}

@@ -159,6 +159,20 @@ func TestPublishSucceedsAcrossADrainAndRestartOfItsOnlyRelay(t *testing.T) {
 	pipeline.waitForEveryLine(t)
 }
 
+func TestPublishSucceedsAcrossADrainWithATimeoutOfZero(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t, "a", "--drain-timeout", "0s")
+	pipeline := startLinePipeline(t, relay.clientAddress, relay.clientAddress)
+	time.Sleep(1100 * time.Millisecond) // The next line ends the first group, which is not sent again.
+	pipeline.writeLines(t, 1)
+	pipeline.waitForEveryLine(t)
+	relay.stopProcess(t, syscall.SIGTERM)
+	relay.startProcess(t)
+	pipeline.writeLines(t, 1)
+	pipeline.closeInput(t, 0)
+	pipeline.waitForEveryLine(t)
+}
+
 func TestCommandsFailForANameOutsideTheGrant(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
