@@ -169,6 +169,8 @@ func (t *track) reviewEndLocked() {
 		t.leaveRouteLocked(true)
 	case t.hasPublisherLeft:
 		t.finishEndedTrackLocked(u, hasAllGroups)
+	case t.pollDepartureLocked():
+		t.scheduleReviewLocked(teardownDelay)
 	default:
 		t.closeTrackLocked(ErrBroadcastEnded)
 	}

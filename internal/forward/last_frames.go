@@ -35,6 +35,7 @@ type lastFrames struct {
 	acceptedSession *Session // That of the latest accepted upstream.
 	isResuming      bool     // The latest result of resumeEndedTrackLocked.
 	resumeTime      time.Time
+	pollTime        time.Time // Zero until pollDepartureLocked has begun.
 	refusalCount    int
 	refusingSession *Session // That of the latest upstream that ended unaccepted.
 }
@@ -137,7 +138,8 @@ func (t *track) resumeEndedTrackLocked() bool {
 	session := cmp.Or(route.ResumeUpstream, t.getRouteLocked().Upstream)
 	isConnected := session != nil && session.transport.Context().Err() == nil
 	// A client's next relay does not tell it of an end that preceded the session.
-	mayHaveMissedEnd := t.key.subscription != nil && route.ResumeUpstream != nil && (session != last.acceptedSession || !isConnected || u != nil && u.isAfterEnd)
+	mayHaveMissedEnd := t.key.subscription != nil && route.ResumeUpstream != nil && last.pollTime.IsZero() &&
+		(session != last.acceptedSession || !isConnected || u != nil && u.isAfterEnd)
 	if !t.hasPublisherLeft && !t.isComplete && !mayHaveMissedEnd {
 		return false
 	}

@@ -102,6 +102,9 @@ func (s *Subscription) ReviewTakeover(laterFrame *Frame) (isNeeded, isObsolete b
 	t, last := s.track, &s.track.lastFrames
 	t.broadcast.mutex.Lock()
 	defer t.broadcast.mutex.Unlock()
+	if t.isPollingDepartureLocked() {
+		t.closeTrackLocked(ErrBroadcastEnded)
+	}
 	isReported := last.isResumable && last.acceptedSession != nil
 	if isReported && !last.isReplaced && !t.isClosed {
 		last.isReplaced = true

@@ -6,6 +6,7 @@ import (
 	"context"
 	"os/exec"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -145,4 +146,24 @@ func TestMoveOfPublishRepeatsAndSkipsNoLineOfASlowViewer(t *testing.T) {
 	}
 	pipeline.closeInput(t, 0)
 	pipeline.waitForEveryLine(t)
+}
+
+func TestTrackOfAPublisherThatLeavesDuringALongCutIsCompleted(t *testing.T) {
+	t.Parallel()
+	const cutDuration = 6 * time.Second
+	origin := startRelay(t, "origin")
+	path := startPath(t, origin.peerAddress, netem.Properties{})
+	edge := startRelay(t, "edge", "--peer", path.address)
+	publisher := dialClient(t, origin.clientAddress)
+	var fault sync.WaitGroup
+	defer fault.Wait()
+	requireCompletionDespiteFault(t, publisher, dialClient(t, edge.clientAddress), func() {
+		path.setProperties(netem.Properties{IsCut: true})
+		fault.Go(func() {
+			time.Sleep(cutDuration / 2)
+			assert.NoError(t, publisher.Shutdown(t.Context()))
+			time.Sleep(cutDuration / 2)
+			path.setProperties(netem.Properties{})
+		})
+	})
 }
