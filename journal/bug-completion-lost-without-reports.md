@@ -9,4 +9,5 @@
   and a reappearance if a successor came and left meanwhile. Both were undone.
 - **Why it stays:** No end may be delayed, and an earlier release passes on neither FIN nor a reset code after it. An error after every departure behind such a relay would keep `Subscribe` from following a later restart.
   `moq-relay` holds a completion for the subscription's maximum latency (`tail::grace` in `moq-net`), and an end 4 s later still overtook it.
+  An empty last group could carry the completion without a delay. That was not built: `moq-relay` gives a new subscriber only the last group of a completed track, and a foreign publisher's empty group would pass for a completion.
 - **Test:** `TestCompletionJustBeforeShutdownCrossesTheSecondRelease` and `TestCompletionJustBeforeShutdownCrossesAnExternalRelay` are expected failures.

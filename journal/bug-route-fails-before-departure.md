@@ -6,4 +6,4 @@
 - **Fix:** The origin keeps the track for 10 s, and relays resume along the origin's tree. A Go client names the publication at its next relay. An end without a report is passed on as unconfirmed, and `Subscribe` fails unless a publication follows within 15 s.
 - **Test:** `TestCompletionSurvivesARouteFailureAfterThePublisherHasLeft`, `TestDepartureDuringRandomRouteFailuresDeliversEveryFrame`, `TestLastFramesOnASlowLinkSurviveTheExitOfARelay`, `TestSubscribeFailsIfNoPublicationFollowsAnUnconfirmedEnd`.
 - **Cost:** The memory of ended tracks for 10 s. If an origin restarts within a lease and its publisher takes over 15 s to return, `Subscribe` fails instead of waiting.
-- **Limit:** If neither the completion nor the departure reaches the viewer's relay within the lease, it cannot tell them from a partition, and `Subscribe` waits.
+- **Limit:** If neither the completion nor the departure reaches the viewer's relay within the lease, the client [asks for them](bug-departure-during-a-cut.md).

@@ -342,17 +342,17 @@ func TestFINWithoutAReportWaitsForTheGroupsOfALongRoundTrip(t *testing.T) {
 }
 
 func TestFINWithoutAReportWaitsForGroupsBehindTheFramesOfAnotherTrack(t *testing.T) {
-	receiveGroupBehindBacklog(t, 3*time.Second, largeFramePart).requireCompletion(t, 2)
+	receiveGroupBehindBacklog(t, 3*time.Second, largeFramePart, 1).requireCompletion(t, 2)
 }
 
 func TestFINWithoutAReportWaitsForGroupsBehindALongBacklog(t *testing.T) {
-	receiveGroupBehindBacklog(t, 12*time.Second, largeFramePart).requireCompletion(t, 2)
-	receiveGroupBehindBacklog(t, stallTimeout+time.Second, largeFramePart).requireError(t, ErrFramesMissing)
+	receiveGroupBehindBacklog(t, 12*time.Second, largeFramePart, 1).requireCompletion(t, 2)
+	receiveGroupBehindBacklog(t, stallTimeout+time.Second, largeFramePart, 1).requireError(t, ErrFramesMissing)
 }
 
 // The transport shows no queue, as when the script of a browser is too busy to open the group's stream.
 func TestFINWithoutAReportWaitsForGroupsThatABusyPublisherWithholds(t *testing.T) {
-	recorder := receiveGroupBehindBacklog(t, 3*time.Second, "\x05frame")
+	recorder := receiveGroupBehindBacklog(t, 3*time.Second, "\x05frame", 1)
 	require.Len(t, recorder.getResults(), 1)
 	var violation error
 	if frameCount := len(recorder.getFrames()); frameCount < 2 && recorder.getResults()[0] == nil {
@@ -389,8 +389,8 @@ func TestFINWithoutAReportWaitsWhileThePublisherSendsOnlyFullPackets(t *testing.
 // largeFramePart begins a frame of 16,383 bytes, or continues it.
 const largeFramePart = "\x7f\xff"
 
-// receiveGroupBehindBacklog records a track whose second group follows its FIN by backlogDuration. Another track repeats otherData meanwhile.
-func receiveGroupBehindBacklog(t *testing.T, backlogDuration time.Duration, otherData string) (result *recorder) {
+// receiveGroupBehindBacklog records a track of which lateGroupCount groups follow its FIN by backlogDuration. Another track repeats otherData meanwhile.
+func receiveGroupBehindBacklog(t *testing.T, backlogDuration time.Duration, otherData string, lateGroupCount int) (result *recorder) {
 	runInVirtualTime(t, func(t *testing.T) {
 		relay, viewer := newRelay(t), newNode(t, false)
 		source := routeToScriptedSource(t, relay, SessionConfig{})
@@ -407,7 +407,9 @@ func receiveGroupBehindBacklog(t *testing.T, backlogDuration time.Duration, othe
 			advanceTime(frameInterval)
 		}
 		otherGroup.CancelWrite(transport.CodeCancelled)
-		source.sendGroups(frameInterval, 1)
+		for index := range uint64(lateGroupCount) {
+			source.sendGroups(frameInterval, 1+index)
+		}
 		advanceTime(2 * time.Second)
 	})
 	return result

@@ -27,7 +27,9 @@ func (t *track) pollDepartureLocked() bool {
 		last.pollTime, last.refusalCount = t.endTime, 0
 	case time.Since(last.pollTime) >= departurePollInterval && (t.current.hasFailedLocked() || t.current.session != session):
 		last.pollTime = time.Now()
-		t.replaceUpstreamLocked(session)
+		if t.replaceUpstreamLocked(session); t.previous.hasFailedLocked() {
+			t.previous.releaseSubscription() // A replaced session stays open while it has upstreams.
+		}
 	}
 	return true
 }
