@@ -64,10 +64,13 @@ func (l *Link) isBulkLocked(hint announcement) bool {
 
 // isCoveredByTableQuery reports whether a single verifier's own queries would only load the link. The proof
 // of its chain is the oldest evidence of all members, so it advances no faster than that of a bulk verifier.
+// A member that an answer lacks stops that proof for evidenceTimeout, which the lease outlasts only on a short path.
 func (v *verifier) isCoveredByTableQuery() (isCovered bool) {
 	v.runUnderLock(func() {
-		now, g := v.link.Table.GetTime(), v.heldGroup
-		isCovered = g != nil && now < g.bulkUntil && now-max(v.bulkEvidenceAt, v.confirmedAt) < evidenceTimeout
+		l, g := v.link, v.heldGroup
+		now, isShortPath := l.Table.GetTime(), !l.hasLongPath && l.RoundTrip < minQueryInterval
+		isCovered = isShortPath && !v.isContradicted && g != nil && now < g.bulkUntil && now-max(v.bulkEvidenceAt, v.confirmedAt) < evidenceTimeout
+		v.isContradicted = false
 	})
 	return isCovered
 }
@@ -87,8 +90,14 @@ func (l *Link) reviewBulkVerifiersLocked() {
 		if !hint.isFromMesh() || age > frameOverdueDuration && age < timing.Lease {
 			queryInterval = maxQueryInterval - timing.Tick
 		}
-		if g := cmp.Or(v.heldGroup, v.pendingGroup); g != nil && !hint.isFromMesh() {
-			g.bulkUntil = now + maxBulkInterval
+		if !hint.isFromMesh() {
+			g := cmp.Or(v.heldGroup, v.pendingGroup)
+			if g == nil { // On a slow link, the queries of the chain's other names would keep its first answer from arriving in time.
+				g = l.groups[encodeKey(hint.relays)]
+			}
+			if g != nil {
+				g.bulkUntil = now + maxBulkInterval
+			}
 		}
 		if !hint.isFromMesh() || slices.Contains(hint.relays, l.Table.GetRelayID()) {
 			continue
@@ -136,6 +145,7 @@ func (l *Link) queryTable(sentAt timing.Time) error {
 			l.setHintLocked(b, route)
 			l.refreshVerifierLocked(b)
 		case route.isFromMesh() || !route.hasSameHops(b.hint):
+			b.verifier.isContradicted = true
 			return
 		}
 		if v := b.verifier; v != nil && !v.isFollowing && !b.hint.isFromMesh() {

@@ -3,7 +3,9 @@ package external
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/node"
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -26,6 +29,7 @@ type querySession struct {
 	names                           []string
 	getPause                        func(index int) time.Duration
 	nameQueryCount, tableQueryCount atomic.Int64
+	successors                      sync.Map // From a name to the hops that replace foreignHops.
 }
 
 type queryStream struct {
@@ -40,16 +44,23 @@ func (s *querySession) OpenStream(context.Context) (transport.Stream, error) {
 	return &queryStream{session: s, reader: reader, writer: writer}, nil
 }
 
+func (s *querySession) getHops(name string) []uint64 {
+	if hops, isReplaced := s.successors.Load(name); isReplaced {
+		return hops.([]uint64)
+	}
+	return foreignHops
+}
+
 func (s *querySession) writeAnswer(output io.Writer, prefix string) {
 	if prefix != "" {
 		s.nameQueryCount.Add(1)
-		_, _ = output.Write(v1.AppendAnnounce(nil, true, nil, foreignHops))
+		_, _ = output.Write(v1.AppendAnnounce(nil, true, nil, s.getHops(prefix)))
 		return
 	}
 	s.tableQueryCount.Add(1)
 	for index, name := range s.names {
 		time.Sleep(s.getPause(index))
-		if _, err := output.Write(v1.AppendAnnounce(nil, true, []byte(name), foreignHops)); err != nil {
+		if _, err := output.Write(v1.AppendAnnounce(nil, true, []byte(name), s.getHops(name))); err != nil {
 			return
 		}
 	}
@@ -169,6 +180,41 @@ func TestTableQueriesReplaceTheNameQueriesOfTheirChain(t *testing.T) {
 	})
 }
 
+func TestNameQueriesPauseBeforeTheFirstAnswerToATableQuery(t *testing.T) {
+	runWithQueryFixture(t, pauseAtIndex(0, time.Second), func(t *testing.T, f queryFixture) {
+		f.announceNames(f.session.names)
+		f.advanceTime(900 * time.Millisecond)
+		require.EqualValues(t, bulkThreshold, f.session.nameQueryCount.Load())
+	})
+}
+
+func TestNameQueriesContinueBesideTableQueriesOnALongPath(t *testing.T) {
+	for name, lengthenPath := range map[string]func(*Link){
+		"external link": func(l *Link) { l.RoundTrip = minQueryInterval },
+		"mesh":          func(l *Link) { l.hasLongPath = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithQueryFixture(t, pauseAtIndex(0, 0), func(t *testing.T, f queryFixture) {
+				lengthenPath(f.Link)
+				f.announceNames(f.session.names)
+				f.advanceTime(time.Second)
+				require.GreaterOrEqual(t, f.session.nameQueryCount.Load(), int64(3*bulkThreshold))
+			})
+		})
+	}
+}
+
+func TestTableQueryThatShowsAnotherPublisherCausesANameQuery(t *testing.T) {
+	const successorID = 10
+	runWithQueryFixture(t, pauseAtIndex(0, 0), func(t *testing.T, f queryFixture) {
+		f.announceNames(f.session.names)
+		f.advanceTime(time.Second)
+		f.session.successors.Store(f.session.names[0], []uint64{successorID, externalID})
+		f.advanceTime(maxQueryInterval + minQueryInterval)
+		f.runUnderLock(func() { require.EqualValues(t, successorID, f.broadcasts[f.session.names[0]].hint.publication) })
+	})
+}
+
 func TestSlowAnswersToTableQueriesDoNotOverlap(t *testing.T) {
 	runWithQueryFixture(t, func(int) time.Duration { return time.Millisecond }, func(t *testing.T, f queryFixture) {
 		f.announceNames(f.session.names)
@@ -178,7 +224,7 @@ func TestSlowAnswersToTableQueriesDoNotOverlap(t *testing.T) {
 	})
 }
 
-func TestFirstRefusalOfATableTrackAllowsFurtherProofTracks(t *testing.T) {
+func countSingleVerifiersAfterFirstRefusal() (count int) {
 	l := newBlockedLink(node.New(node.Config{RelayID: receiverID, OnRouteChange: func(string) {}}, time.Second))
 	l.bulk.responders[originID] = bulkResponder{refusalCount: 1}
 	l.runUnderLock(func() {
@@ -186,6 +232,38 @@ func TestFirstRefusalOfATableTrackAllowsFurtherProofTracks(t *testing.T) {
 		for _, name := range nodetest.GenerateNames(0, 3*bulkThreshold) {
 			l.handleAnnounceLocked(v1.Announce{Active: true, Suffix: []byte(name), Hops: []uint64{9, meshMarker, originID, l.PeerID}})
 		}
-		require.Equal(t, 2*bulkThreshold, l.countSingleVerifiersLocked())
+		count = l.countSingleVerifiersLocked()
 	})
+	return count
+}
+
+func TestFirstRefusalOfATableTrackAllowsFurtherProofTracks(t *testing.T) {
+	require.Equal(t, 2*bulkThreshold, countSingleVerifiersAfterFirstRefusal())
+}
+
+// Its announcement and its confirmation each take 1.7 s, as those of 5,000 names do at 1 Mbit/s.
+func TestForeignTableThatFillsASlowLinkStartsInTime(t *testing.T) {
+	const batchSize, batchDuration, startLimit = 32, proofInterval, 3 * time.Second
+	runWithQueryFixture(t, func(int) time.Duration { return batchDuration / batchSize }, func(t *testing.T, f queryFixture) {
+		startTime := time.Now()
+		for batch := range slices.Chunk(f.session.names, batchSize) {
+			f.announceNames(batch)
+			f.advanceTime(batchDuration)
+		}
+		var violation error
+		if claimCount := f.advanceTime(startLimit - time.Since(startTime)); claimCount < len(f.session.names) {
+			violation = fmt.Errorf("%d of %d names have a claim after %s", claimCount, len(f.session.names), startLimit)
+		}
+		require.Equal(t, len(f.session.names), f.advanceTime(startLimit))
+		testsupport.ExpectFailure(t, violation)
+	})
+}
+
+// Each refusal takes a round trip to the responder.
+func TestAllNamesOfAnEarlierReleaseAreVerifiedAfterItsFirstRefusal(t *testing.T) {
+	var violation error
+	if count := countSingleVerifiersAfterFirstRefusal(); count < 3*bulkThreshold {
+		violation = fmt.Errorf("%d of %d names have a proof track", count, 3*bulkThreshold)
+	}
+	testsupport.ExpectFailure(t, violation)
 }

@@ -58,6 +58,7 @@ type verifier struct {
 	heldGroup, pendingGroup *claimGroup
 	isFollowing             bool        // It is in followProofTrack.
 	confirmedAt             timing.Time // When the latest query was sent that showed a foreign route.
+	isContradicted          bool        // A table query has shown another route, so the verifier's own query is due.
 	isBulk                  bool        // It is in Link.bulk.
 	bulkEvidenceAt          timing.Time // When it was created, or last got evidence from a table track or a table query.
 }
