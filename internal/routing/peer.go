@@ -279,7 +279,7 @@ func (p *Peer) HandleClaim(received chain.Chain, id uint64, name []byte) *Public
 		default: // Two origins have minted the same ID.
 			p.HandleWithdrawal(sibling)
 			hasEndedTwin = hasEndedTwin || sibling.IsEnded()
-			if r != nil && t.owners[sibling].publisher != nil {
+			if r != nil && t.owners[sibling].publisher != nil && !t.deferReplacement(sibling, r.origin) {
 				t.replaceIfLocal(sibling)
 				return p.HandleClaim(received, id, name)
 			}
@@ -378,6 +378,7 @@ func (p *Peer) HandleEnd(ended *Publication) {
 		p.HandleWithdrawal(ended)
 	case ended.origin.isLocal() && p.table.Leases.IsLocalSetEnded():
 		p.table.replaceEndedIncarnation()
+	case ended.origin.isLocal() && p.table.isReplacementDeferred(ended):
 	case ended.origin.isLocal():
 		p.table.replaceIfLocal(ended)
 	default:

@@ -1,7 +1,6 @@
 package routing_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -132,8 +131,8 @@ func publishWithEqualIDs(t *testing.T, first, second *nodetest.Relay, name strin
 }
 
 // runIDCollision returns the most restarts that any relay has for two simultaneous publishers with equal IDs.
-func runIDCollision(t *testing.T, relayCount int, delay time.Duration, isV1 bool) (maxRestartCount uint64) {
-	m := nodetest.NewPath(t, relayCount, isV1)
+func runIDCollision(t *testing.T, m *nodetest.Mesh, delay time.Duration) (maxRestartCount uint64) {
+	relayCount := len(m.Relays)
 	for index, r := range m.Relays[1:] {
 		r.GetEndpoint(m.Relays[index]).SetDelay(delay)
 	}
@@ -166,14 +165,49 @@ func runIDCollision(t *testing.T, relayCount int, delay time.Duration, isV1 bool
 
 func TestSimultaneousPublishersWithEqualIDsRestartOnce(t *testing.T) {
 	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
-		var violation error
 		for _, relayCount := range []int{4, 5, 6} {
 			for _, delay := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 200 * time.Millisecond} {
-				if restartCount := runIDCollision(t, relayCount, delay, isV1); restartCount > 1 {
-					violation = errors.Join(violation, fmt.Errorf("%d restarts with relayCount %d and delay %v", restartCount, relayCount, delay))
-				}
+				restartCount := runIDCollision(t, nodetest.NewPath(t, relayCount, isV1), delay)
+				require.LessOrEqual(t, restartCount, uint64(1), "restarts with relayCount %d and delay %v", relayCount, delay)
 			}
 		}
-		testsupport.ExpectFailure(t, violation)
 	})
+}
+
+// The origin with the lower relay ID waits for a replacement that the other origin never mints.
+func TestEqualIDIsReplacedIfTheOtherPublisherLeavesAtOnce(t *testing.T) {
+	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
+		m := nodetest.NewPath(t, 5, isV1)
+		for index, r := range m.Relays[1:] {
+			r.GetEndpoint(m.Relays[index]).SetDelay(100 * time.Millisecond)
+		}
+		m.AdvanceTime(timing.Lease)
+		first, second := m.Relays[1], m.Relays[3]
+		sharedID := publishWithEqualIDs(t, first, second, "x")
+		m.AdvanceTime(50 * time.Millisecond)
+		second.Unpublish("x")
+		m.AdvanceTime(2 * time.Second)
+		for index, r := range m.Relays {
+			require.NotNil(t, r.FindAnnounced("x"), "relay %d", index)
+			require.Greater(t, r.FindAnnounced("x").ID, sharedID, "relay %d", index)
+			require.Equal(t, first.ID, r.FindAnnounced("x").GetOriginID(), "relay %d", index)
+		}
+	})
+}
+
+func TestEqualIDsAcrossALinkWithoutLeasesRestartOnce(t *testing.T) {
+	const relayCount = 6
+	m := nodetest.NewMesh(t, relayCount)
+	for index := range relayCount - 1 {
+		if index == 2 {
+			m.AddLinkWithoutLeases(index, index+1)
+		} else {
+			m.AddLink(index, index+1, true)
+		}
+	}
+	var violation error
+	if restartCount := runIDCollision(t, m, 100*time.Millisecond); restartCount > 1 {
+		violation = fmt.Errorf("restartCount is %d, expected at most 1", restartCount)
+	}
+	testsupport.ExpectFailure(t, violation)
 }

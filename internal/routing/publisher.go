@@ -32,6 +32,7 @@ type localState struct {
 	publishers   []*Publisher
 	owners       map[*Publication]ownership
 	replacements []replacement
+	idCollisions
 	// stampedAt is the heard time of the last stamp.
 	stampedAt timing.Time
 	pingDelay timing.Time // See SetPingDelay.
@@ -232,6 +233,7 @@ func (t *Table) isEndDeferred(p *Publication) bool {
 func (t *Table) endLocalPublication(ended *Publication) {
 	ended.origin.endPublication(ended, true)
 	delete(t.owners, ended)
+	delete(t.replacementDeadlines, ended)
 	t.Leases.SetLocalState(ended.ID, lease.Left)
 }
 
@@ -316,6 +318,7 @@ func (t *Table) reviewPublishers(isOverloaded bool) {
 			t.endLocalPublication(due.publication)
 		}
 	}
+	t.reviewIDCollisions()
 	t.renewLocalLease()
 }
 
