@@ -217,3 +217,22 @@ func TestPublisherSurvivesAnOutageThatTCPProlongs(t *testing.T) {
 	})
 	testsupport.ExpectFailure(t, violation)
 }
+
+// A burst fills the client's TCP buffer before the first ping, so every pong waits behind it.
+func TestPublisherThatIsCongestedFromItsStartKeepsItsLease(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		session, client := acceptScriptedClient(t, unlimitedParameters, func(context.Context, []byte) bool { return false })
+		go client.handleFrames(func(frame) {})
+		var aliveTime time.Time
+		for startTime := time.Now(); time.Since(startTime) < timing.Lease; time.Sleep(timing.Tick) {
+			client.sendFrames(buildStreamFrame(2, 5000))
+			aliveTime = session.GetPinger().PollAliveTime()
+			session.sendProbe()
+		}
+		if time.Since(aliveTime) > timing.Lease {
+			violation = fmt.Errorf("the frames of %s have given no evidence", timing.Lease)
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
+}
