@@ -137,6 +137,23 @@ func TestGraceHoldsNewSubscriptions(t *testing.T) {
 	})
 }
 
+func TestSubscriptionThatIsAcceptedDuringGraceStartsAtTheFirstGroup(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		source := &counterSource{}
+		publisher, origin, edge, viewer := newPublisher(t, source.produceFrames), newRelay(t), newRelay(t), newNode(t, false)
+		buildRoute(publisher, origin, edge, viewer)
+		recorder := viewer.startRecorder()
+		advanceTime(linkDelay * 5 / 2) // SUBSCRIBE has left the origin.
+		origin.enterGrace()
+		edge.enterGrace()
+		advanceTime(3 * groupFrameCount * frameInterval)
+		origin.routeThrough(publisher, firstPublication)
+		edge.routeThrough(origin, firstPublication)
+		advanceTime(time.Second)
+		requireEveryFrame(t, source, 0, recorder)
+	})
+}
+
 func TestSubscriberThatNeverReadsDelaysNobody(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		const frameBytes = 20_000

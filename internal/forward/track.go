@@ -187,6 +187,20 @@ func (t *track) handleUpstreamAcceptedLocked(u *upstream, newestGroup uint64) {
 			t.broadcast.runAfter(firstGroupTimeout, func() { t.abandonFutureStartLocked(u) })
 		}
 		t.acceptDownstreamsLocked()
+		t.acceptNewSubscribersInGraceLocked()
+	}
+}
+
+// acceptNewSubscribersInGraceLocked follows a SUBSCRIBE_OK, which can precede the route's return after an outage.
+// A subscriber without a start group has no previous route to release, and would miss the groups that arrive while it waits.
+func (t *track) acceptNewSubscribersInGraceLocked() {
+	if t.getRouteLocked().State != RouteGrace {
+		return
+	}
+	for _, d := range slices.Backward(t.downstreams) {
+		if d.options.StartGroup == 0 && d.session != t.current.session {
+			d.acceptSubscriptionLocked()
+		}
 	}
 }
 
