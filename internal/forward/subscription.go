@@ -126,15 +126,20 @@ func (s *Subscription) ReviewTakeover(laterFrame *Frame) (isNeeded, isObsolete b
 }
 
 // ReviewBacklog is called repeatedly while the frames of latest, a subscription to a later publication, wait for the end of s.
-// It ends s if its route has been silent for gapTimeout. It reports whether the remaining frames of s exceed
-// the maximum latency, which they never do if s is complete or latest has no newer frames to reach.
+// It ends s if its route has been silent for gapTimeout, or for teardownDelay if latest continues its production and so can fetch
+// what s lacks. It reports whether the remaining frames of s exceed the maximum latency,
+// which they never do if s is complete or latest has no newer frames to reach.
 func (s *Subscription) ReviewBacklog(latest *Subscription) (isExpired bool) {
 	latest.track.broadcast.mutex.Lock()
-	waitStartTime, isLive := latest.firstDataTime, latest.track.isLiveLocked()
+	waitStartTime, isLive, latestProductionID := latest.firstDataTime, latest.track.isLiveLocked(), latest.track.production.id
 	latest.track.broadcast.mutex.Unlock()
 	t := s.track
 	t.broadcast.mutex.Lock()
 	defer t.broadcast.mutex.Unlock()
+	isContinued := isLive && !waitStartTime.IsZero() && latestProductionID != 0 && latestProductionID == t.production.id
+	if isContinued && t.hasPublisherLeft && !t.isComplete && !t.lastFrames.hasNotice && time.Since(t.cache.lastWriteTime) >= teardownDelay {
+		t.closeTrackLocked(ErrBroadcastEnded)
+	}
 	waitDuration := time.Since(waitStartTime)
 	if t.isComplete || waitStartTime.IsZero() || waitDuration < teardownDelay {
 		return false
