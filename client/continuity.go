@@ -9,11 +9,10 @@ import (
 
 // continuity describes the end of a Subscribe call's latest reception that had started.
 type continuity struct {
-	position         forward.Position
-	endTime          time.Time
-	hasPublisherLeft bool // As known at endTime.
-	isUnconfirmed    bool // Its result was forward.ErrUnconfirmedEnd.
-	isInterrupted    bool // See forward.Subscription.IsInterrupted.
+	position      forward.Position
+	endTime       time.Time
+	isUnconfirmed bool // Its result was forward.ErrUnconfirmedEnd.
+	isInterrupted bool // See forward.Subscription.IsInterrupted.
 	// interruptionTime is when any reception was last interrupted, or zero if a later one has continued it.
 	interruptionTime time.Time
 }
@@ -25,7 +24,8 @@ func (c *continuity) recordEnd(ended *reception, hasPublisherLeft bool) {
 	} else if !position.IsLaterProduction(c.position) {
 		c.interruptionTime = time.Time{}
 	}
-	c.position, c.endTime, c.hasPublisherLeft = position, time.Now(), hasPublisherLeft
+	position.HasPublisherLeft = hasPublisherLeft
+	c.position, c.endTime = position, time.Now()
 	c.isUnconfirmed = errors.Is(ended.result, forward.ErrUnconfirmedEnd)
 }
 
@@ -34,5 +34,5 @@ func (c *continuity) hasLossBefore(start forward.Position) bool {
 	if start.HasSameProduction(c.position) { // That reception fetches them, or reports their loss.
 		return false
 	}
-	return c.isUnconfirmed || c.isInterrupted && start.IsLaterProduction(c.position) || !c.hasPublisherLeft && c.position.MayPrecedeGap(start)
+	return c.isUnconfirmed || c.isInterrupted && start.IsLaterProduction(c.position) || c.position.MayPrecedeGap(start)
 }

@@ -225,7 +225,7 @@ func (r *trackReceiver) activateFirstReception() {
 	if !first.subscription.ContinueProduction(r.continuity.position) {
 		r.recordLoss()
 	}
-	r.filter.recordSubscriptionStart()
+	r.filter.recordSubscriptionStart(r.continuity.position, first.publicationID)
 	close(first.activated)
 }
 

@@ -23,9 +23,10 @@ func (d *downstream) checkAcknowledgementLocked(err error) {
 	mayBeInFlight := t.isEnding || time.Since(sent.writeTime) < stallTimeout && !sent.writeTime.Before(sent.confirmedTime)
 	isUnconfirmed := (sent.isReported || hasSessionFailed) && mayBeInFlight || d.countUnsentBytesLocked() > 0
 	cause := fmt.Errorf("the subscription ended before the relay acknowledged its frames: %w", err)
-	switch {
-	case !isUnconfirmed && !sent.isReported && d.isRelay && !hasSessionFailed && !t.isEnding:
+	if !sent.isReported && d.isRelay && !hasSessionFailed && !t.isEnding {
 		d.recordUnreportedResetLocked()
+	}
+	switch {
 	case !isUnconfirmed:
 	case len(d.writers) == 1 && d.writers[0].group == t.writer.group && sent.finTime.Before(sent.confirmedTime):
 		t.writer.unconfirmedGroup, t.writer.unconfirmedCause = t.writer.group, cause

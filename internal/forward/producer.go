@@ -34,7 +34,8 @@ type TrackWriter struct {
 	lastDownstreamNumber int64         // That of the track's latest subscription.
 	unconfirmedGroup     *group
 	unconfirmedCause     error
-	unreportedSession    *Session // That of the latest subscription, if it has no delivery report.
+	lastSession          *Session // That of the latest subscription.
+	isLastReported       bool     // That subscription has a delivery report.
 	resend               resend
 }
 

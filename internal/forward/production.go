@@ -41,7 +41,7 @@ func (d *downstream) isReplayOfEndedProduction(route Route, t *track) bool {
 	return route.Producer != nil && d.delivery.isReported && startGroup > 0 && (t == nil || startGroup <= t.production.firstSequence)
 }
 
-// abandonReplayLocked returns to the previous subscription after the publisher has refused a replay.
+// abandonReplayLocked returns to the previous subscription after a request for earlier groups has failed.
 func (t *track) abandonReplayLocked() {
 	t.current.releaseSubscription()
 	t.current, t.previous = t.previous, nil
@@ -109,6 +109,9 @@ type Position struct {
 	resumeGroup uint64
 	isUnstated  bool // The relay is another implementation, which states no start group and no departure of a publisher.
 	isResent    bool // See Frame.IsResent.
+	endTime     time.Time
+	// HasPublisherLeft is set by the caller if the relay has announced the departure of the publisher.
+	HasPublisherLeft bool
 }
 
 // HasSameProduction reports whether both positions are known to be in one production.
@@ -125,8 +128,20 @@ func (p Position) IsLaterProduction(earlier Position) bool {
 // groups of the production of p. A relay without delivery reports passes on no production.
 func (p Position) MayPrecedeGap(start Position) bool {
 	isComparable := p.publicationID == start.publicationID || !start.isUnstated
-	return min(p.productionID, start.productionID) == 0 && isComparable && 0 < p.startGroup && p.startGroup < start.startGroup
+	return min(p.productionID, start.productionID) == 0 && isComparable && !p.HasPublisherLeft && p.precedesGroup(start.startGroup)
 }
+
+func (p Position) precedesGroup(startGroup uint64) bool {
+	return 0 < p.startGroup && p.startGroup < startGroup
+}
+
+// MayPrecedeMove reports whether the publisher of p may have moved to publicationID. A standby has a lower ID.
+func (p Position) MayPrecedeMove(publicationID uint64) bool {
+	return p.publicationID < publicationID && time.Since(p.endTime) < cacheDuration
+}
+
+// MayPrecedeDeparture reports whether the relay has announced the departure of the publisher, or never announces one.
+func (p Position) MayPrecedeDeparture() bool { return p.HasPublisherLeft || p.isUnstated }
 
 // GetStart returns where the subscription began: at the lowest group that has arrived, or else at the one that the
 // relay has stated. It is valid from the first call of OnFrame or OnEnd on, and falls if a group was overtaken.
@@ -163,8 +178,15 @@ func (s *Subscription) recordPositionLocked() {
 	default:
 		s.recordStartLocked(t.cache.startGroup)
 	}
+	// The first release states group 0 if it has no group yet. After a move, that would cover the groups of earlier subscriptions.
+	if c := &t.cache; t.production.id == 0 && c.startGroup == startAtOldestGroup && len(c.groups) > 0 && s.position.startGroup > 0 {
+		c.startGroup = min(s.position.startGroup, c.groups[0].sequence+1)
+	}
 	resumeGroup := t.cache.getResumeOption()
-	s.position = Position{publicationID: t.key.publicationID, productionID: t.production.id, startGroup: resumeGroup, resumeGroup: resumeGroup}
+	s.position = Position{
+		publicationID: t.key.publicationID, productionID: t.production.id, startGroup: resumeGroup, resumeGroup: resumeGroup,
+		isUnstated: t.cache.startGroup == 0, endTime: time.Now(),
+	}
 	if g := t.cache.findGroup(resumeGroup - 1); g != nil && g.state == groupComplete {
 		s.position.startGroup++
 	}
@@ -180,7 +202,7 @@ func (s *Subscription) rewindPositionLocked() {
 	}
 }
 
-// ContinueProduction makes s also fetch the groups from previous on, if it follows the same production.
+// ContinueProduction makes s also fetch the groups from previous on, if it follows the same production or may do so after a move.
 // It reports false if s has ended without them.
 func (s *Subscription) ContinueProduction(previous Position) bool {
 	t := s.track
@@ -196,17 +218,38 @@ func (s *Subscription) ContinueProduction(previous Position) bool {
 
 func (p Position) precedesStartLocked(t *track, startGroup uint64) bool {
 	current := Position{productionID: t.production.id, isResent: t.production.resentStartGroup != 0}
-	return current.HasSameProduction(p) && 0 < p.startGroup && p.startGroup < startGroup
+	return current.HasSameProduction(p) && p.precedesGroup(startGroup)
+}
+
+// mayContinueUnknownProductionLocked reports whether t may be the production of p after a move, although an
+// earlier release has dropped its ID. The first release announces its own drain as the departure of the publisher.
+func (p Position) mayContinueUnknownProductionLocked(t *track) bool {
+	isUnknown := max(p.productionID, t.production.id) == 0 || min(p.productionID, t.production.id) == 0 && !p.HasPublisherLeft
+	return isUnknown && p.MayPrecedeMove(t.key.publicationID)
 }
 
 func (s *Subscription) requestMissedGroupsLocked() {
-	if t := s.track; s.position.precedesStartLocked(t, t.cache.startGroup) {
-		if t.cache.needsBackfill(s.position.startGroup) {
-			t.requestBackfillLocked(s.position.startGroup)
-		} else if t.cache.evictedBelow > 0 {
-			t.recordLossLocked(groupRange{s.position.startGroup - 1, t.cache.startGroup - 1})
-		}
+	t, previous := s.track, s.position
+	isSameProduction := previous.precedesStartLocked(t, t.cache.startGroup)
+	mayBeSameProduction := previous.precedesGroup(t.cache.startGroup) && previous.mayContinueUnknownProductionLocked(t)
+	switch {
+	case !isSameProduction && !mayBeSameProduction:
+	case t.cache.needsBackfill(previous.startGroup):
+		t.requestBackfillLocked(previous.startGroup)
+		t.watchBackfillLocked(t.current)
+	case isSameProduction && t.cache.evictedBelow > 0:
+		t.recordLossLocked(groupRange{previous.startGroup - 1, t.cache.startGroup - 1})
 	}
+}
+
+// watchBackfillLocked returns to the previous upstream, which may have ended meanwhile, if the relay does not answer u within stallTimeout.
+func (t *track) watchBackfillLocked(u *upstream) {
+	t.broadcast.runAfter(stallTimeout, func() {
+		if u != nil && u == t.current && !u.isAcceptedLocked() && !t.isFinished && !t.previous.hasFailedLocked() {
+			t.recordUnansweredBackfillLocked()
+			t.abandonReplayLocked()
+		}
+	})
 }
 
 // recordUnansweredBackfillLocked applies if the previous upstream has finished the track while earlier groups were being requested.

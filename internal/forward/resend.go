@@ -1,8 +1,11 @@
 package forward
 
 import (
+	"cmp"
 	"errors"
 	"time"
+
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // resendWindow covers the frames that are in flight when a relay resets a subscription, and those that it discarded just before.
@@ -23,12 +26,23 @@ type resend struct {
 // recordUnreportedResetLocked keeps a produced track until a drain of d's relay would have closed the session.
 func (d *downstream) recordUnreportedResetLocked() {
 	t := d.track
-	for _, g := range t.cache.groups {
-		if time.Since(g.activityTime) < resendWindow {
-			t.writer.resend, t.reconnectDeadline = resend{d.session, g.sequence + 1}, time.Now().Add(reconnectTimeout)
-			return
+	startGroup := t.cache.getFirstActiveOption(resendWindow)
+	if d.countUnsentBytesLocked() > 0 {
+		startGroup = min(cmp.Or(startGroup, v1.MaxVarint), d.writers[0].group.sequence+1)
+	}
+	if startGroup > 0 {
+		t.writer.resend, t.reconnectDeadline = resend{d.session, startGroup}, time.Now().Add(reconnectTimeout)
+	}
+}
+
+// getFirstActiveOption returns the start group option of the first group whose activityTime is within maxAge, or 0.
+func (c *cache) getFirstActiveOption(maxAge time.Duration) uint64 {
+	for _, g := range c.groups {
+		if time.Since(g.activityTime) < maxAge {
+			return g.sequence + 1
 		}
 	}
+	return 0
 }
 
 // takeResendLocked returns the start group option of the frames that a drain has discarded, or 0. w may be nil.
@@ -46,13 +60,15 @@ func (w *TrackWriter) takeResendLocked() uint64 {
 // prepareResendLocked precedes the acceptance of d. Viewers were not told the production if the previous relay had no delivery reports.
 func (w *TrackWriter) prepareResendLocked(d *downstream) {
 	startGroup := w.takeResendLocked()
-	if startGroup == 0 && w.unreportedSession != nil && w.unreportedSession != d.session {
-		startGroup = w.track.cache.getNewestOption()
+	switch c := &w.track.cache; {
+	case startGroup > 0 || w.lastSession == nil || w.lastSession == d.session || !w.lastSession.config.IsRelay:
+	case !d.delivery.isReported: // That relay requests no replay, so its cache must reach back to the move.
+		startGroup = c.getFirstActiveOption(min(time.Since(d.session.startTime), reconnectTimeout) + resendWindow)
+	case !w.isLastReported:
+		startGroup = c.getNewestOption()
 	}
 	w.track.production.recordResend(startGroup)
-	if w.unreportedSession = nil; d.isRelay && !d.delivery.isReported {
-		w.unreportedSession = d.session
-	}
+	w.lastSession, w.isLastReported = d.session, d.delivery.isReported
 }
 
 // recordResend does nothing if the start group option startGroup is 0.

@@ -2,14 +2,12 @@ package forward
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -93,17 +91,19 @@ func TestResentGroupsReachAViewerThatSubscribesLater(t *testing.T) {
 }
 
 func TestResentGroupsReachALaterViewerBehindAnEarlierRelease(t *testing.T) {
-	var violation error
 	runInVirtualTime(t, func(t *testing.T) {
 		relay, edge := moveAfterDrain(t), newRelay(t)
 		connectEarlierRelease(relay, edge)
 		edge.routeThrough(relay, firstPublication)
 		getFirstNumber(t, edge)
-		if firstNumber := getFirstNumber(t, edge); firstNumber > 29 {
-			violation = fmt.Errorf("the viewer starts at frame %d, but frame 29 may have been in flight at the reset", firstNumber)
-		}
+		viewer := newNode(t, false)
+		buildRoute(edge, viewer)
+		recorder := viewer.startRecorder()
+		defer recorder.Close()
+		recorder.ContinueProduction(Position{publicationID: firstPublication - 1, startGroup: 3, endTime: time.Now(), HasPublisherLeft: true})
+		advanceTime(2 * frameInterval)
+		require.LessOrEqual(t, recorder.getSortedNumbers()[0], uint64(29), "frame 29 may have been in flight at the reset")
 	})
-	testsupport.ExpectFailure(t, violation)
 }
 
 func TestProductionThatMovesFromARelayWithoutReportsIsMarkedAsResent(t *testing.T) {
@@ -118,5 +118,37 @@ func TestProductionThatMovesFromARelayWithoutReportsIsMarkedAsResent(t *testing.
 		defer recorder.Close()
 		advanceTime(time.Second)
 		require.True(t, recorder.getFrames()[0].IsResent)
+	})
+}
+
+func TestNextRelayWithoutReportsIsSentTheGroupsSinceTheMove(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		publisher, relay := newPublisher(t, (&counterSource{}).produceFrames), newRelay(t)
+		buildRoute(publisher, relay)
+		defer startViewer(t, relay).Close()
+		advanceTime(3500 * time.Millisecond)
+		_, next := publisher.connectScriptedClient(SessionConfig{IsRelay: true}, transporttest.Options{})
+		go discardGroups(next)
+		advanceTime(2 * time.Second)
+		response, err := v1.ReadSubscribeResponse(sendSubscribe(t, next, 0, v1.Options{}))
+		require.NoError(t, err)
+		require.EqualValues(t, 3, response.Options.StartGroup, "group 2 was open resendWindow before the move")
+	})
+}
+
+func TestFramesThatAreUnsentAtTheDrainOfTheFirstReleaseAreSentAgain(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		source := &counterSource{}
+		publisher, relay := newPublisher(t, source.produceFrames), newRelay(t)
+		_, draining := publisher.connectScriptedClient(SessionConfig{IsRelay: true}, transporttest.Options{MaxGroupStreams: 1})
+		stream := sendSubscribe(t, draining, 0, v1.Options{})
+		advanceTime(3500 * time.Millisecond)
+		transport.ResetStream(stream, transport.CodeCancelled)
+		advanceTime(time.Second)
+		draining.Close(transport.CodeClosed, "")
+		buildRoute(publisher, relay)
+		recorder := startViewer(t, relay)
+		defer recorder.Close()
+		requireEveryFrame(t, source, groupFrameCount, recorder) // Only group 0 has had a stream.
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -41,6 +42,7 @@ type SessionConfig struct {
 type Session struct {
 	transport         transport.Session
 	config            SessionConfig
+	startTime         time.Time
 	subscriptionCount atomic.Int64
 	precedence        precedence
 	backlogSlot       chan struct{} // A semaphore: see needsBacklogSlotLocked.
@@ -71,6 +73,7 @@ func NewSession(session transport.Session, config SessionConfig) *Session {
 	return &Session{
 		transport:       session,
 		config:          config,
+		startTime:       time.Now(),
 		nextSubscribeID: config.FirstSubscribeID,
 		backlogSlot:     make(chan struct{}, 1),
 		upstreams:       map[uint64]*upstream{},

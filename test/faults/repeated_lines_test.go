@@ -4,6 +4,7 @@ package faults_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,7 +15,9 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-func TestMoveOfPublishRepeatsNoLineBehindTheSecondRelease(t *testing.T) {
+// movePublishBehindTheSecondRelease drains the relay of publish during the group after firstGroupCount others.
+// It returns an error if subscribe repeats a line.
+func movePublishBehindTheSecondRelease(t *testing.T, firstGroupCount int) error {
 	edge := newRelay("edge")
 	edge.executablePath = testsupport.BuildRelease(t, testsupport.SecondRelease)
 	t.Parallel()
@@ -22,17 +25,30 @@ func TestMoveOfPublishRepeatsNoLineBehindTheSecondRelease(t *testing.T) {
 	first, fallback := startRelay(t, "first", "--peer", edge.peerAddress), startRelay(t, "fallback", "--peer", edge.peerAddress)
 	edge.waitForLinks(t, 2)
 	pipeline := startLinePipeline(t, edge.clientAddress, first.clientAddress, fallback.clientAddress)
+	for range firstGroupCount {
+		time.Sleep(1100 * time.Millisecond)
+		pipeline.writeLines(t, 1)
+		pipeline.waitForEveryLine(t)
+	}
 	require.NoError(t, first.Signal(syscall.SIGTERM))
 	for range 150 {
 		pipeline.writeLines(t, 1)
 		time.Sleep(20 * time.Millisecond)
 	}
 	pipeline.closeInput(t, 0)
-	lastLine := fmt.Sprintf("%099d\n", pipeline.inputCount)
-	require.Eventually(t, func() bool { return strings.Contains(pipeline.output.String(), lastLine) }, setupTimeout, pollInterval)
-	var violation error
+	require.Eventually(t, func() bool {
+		return len(slices.Compact(slices.Sorted(strings.Lines(pipeline.output.String())))) == pipeline.inputCount
+	}, setupTimeout, pollInterval)
 	if lineCount := strings.Count(pipeline.output.String(), "\n"); lineCount > pipeline.inputCount {
-		violation = fmt.Errorf("subscribe has printed %d lines for %d", lineCount, pipeline.inputCount)
+		return fmt.Errorf("subscribe has printed %d lines for %d", lineCount, pipeline.inputCount)
 	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	return nil
+}
+
+func TestMoveOfPublishRepeatsNoLineBehindTheSecondRelease(t *testing.T) {
+	require.NoError(t, movePublishBehindTheSecondRelease(t, 1))
+}
+
+func TestMoveOfPublishInItsFirstGroupRepeatsNoLineBehindTheSecondRelease(t *testing.T) {
+	testsupport.ExpectIntermittentFailure(t, movePublishBehindTheSecondRelease(t, 0))
 }
