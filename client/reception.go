@@ -71,6 +71,7 @@ type trackReceiver struct {
 
 	receptions []*reception // Oldest first.
 	continuity continuity
+	standbys   []standby // Oldest first.
 	// lastChange and retryTime postpone another subscription after one has ended. retryTime may be zero.
 	lastChange <-chan struct{}
 	retryTime  time.Time
@@ -222,6 +223,7 @@ func (r *trackReceiver) removeReception(index int) *reception {
 
 func (r *trackReceiver) activateFirstReception() {
 	first := r.receptions[0]
+	r.switchPublication(first.publicationID)
 	if !first.subscription.ContinueProduction(r.continuity.position) {
 		r.recordLoss()
 	}

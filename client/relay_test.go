@@ -115,7 +115,7 @@ func (r *scriptedRelay) serveGroup(sequence uint64, payloads ...string) (transpo
 	return stream, request
 }
 
-func (r *scriptedRelay) sendGroup(request v1.Subscribe, sequence uint64, payloads ...string) {
+func (r *scriptedRelay) sendGroup(request v1.Subscribe, sequence uint64, payloads ...string) transport.SendStream {
 	groupStream, err := r.session.OpenSendStream(r.t.Context())
 	require.NoError(r.t, err)
 	data := v1.AppendGroup([]byte{v1.StreamGroup}, v1.Group{SubscribeID: request.ID, Sequence: sequence})
@@ -123,6 +123,7 @@ func (r *scriptedRelay) sendGroup(request v1.Subscribe, sequence uint64, payload
 		data = v1.AppendFrame(data, []byte(payload))
 	}
 	r.send(groupStream, data)
+	return groupStream
 }
 
 // send writes messages and waits until the client has handled them.

@@ -1,7 +1,13 @@
-# Lines that `publish` reads during a short takeover are not printed (open)
+# Frames that a publisher wrote during a takeover were lost silently
 
 - **Found by** an independent model tester of the clients.
 - **How it showed:** Another publisher held the name for 0.6 to 4 s. `subscribe` lacked 23 to 76 of 600 lines, and `publish` exited with 0. Both earlier releases do the same.
-- **Cause:** The replaced subscription stays open, so `publish` reads on and its relay acknowledges the lines. The viewer follows the other publication, and returns at the newest group.
-- **Fix:** None was tried. Resuming the first publication would give every viewer of a standby seconds of old media at its return.
-- **Test:** `TestPublicationIsResumedAfterAShortTakeover` is an expected failure.
+- **Cause:** The end of the replaced subscription takes 0.5 s per relay to reach the Producer, which writes on. The viewer remembered only its latest publication, and returned at the newest group.
+- **Fix:** `Subscribe` keeps its position in up to four replaced publications, and treats the return of one like that after an outage.
+  It fetches the missed groups if the Producer still runs. Otherwise a gap in the group numbers is a loss: a warning, and `ErrFramesMissing` at the completion.
+- **Result:** On a path of two relays at 40 frames a second, takeovers of 0.6 to 1.2 s lost 5 to 34 frames before, and none now. An idle track repeated 10, and none now.
+  Takeovers of 2 and 4 s lose 62 or 63 as before, but `Subscribe` no longer returns nil. It still does for an idle track.
+- **Test:** `TestPublicationIsResumedAfterAShortTakeover`, `TestCompletionFailsIfAProductionEndedWithMissedGroupsDuringATakeover`.
+- **Cost:** A standby whose Producer has kept running returns with the missed groups. A group that was open when its Producer ended counts as lost even if it had no further frame.
+- **Still open:** The publisher has no error (`TestPublisherLearnsOfFramesThatATakeoverDiscards`), because it sees only that its last subscriber has left. A reset by the origin in place of FIN was
+  rejected without a trial: `Shutdown` would then fail after every planned handover to another publisher. Without a production ID, as behind an earlier release, the viewer notices nothing either.

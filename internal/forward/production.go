@@ -121,14 +121,25 @@ func (p Position) HasSameProduction(other Position) bool {
 
 // IsLaterProduction reports whether p is in another production of the publisher of earlier.
 func (p Position) IsLaterProduction(earlier Position) bool {
-	return p.productionID != 0 && p.productionID != earlier.productionID && p.productionID>>productionNumberBits == earlier.productionID>>productionNumberBits
+	return p.HasSamePublisher(earlier) && p.productionID != earlier.productionID
 }
 
+// HasSamePublisher reports whether both positions are in known productions of one publisher.
+func (p Position) HasSamePublisher(other Position) bool {
+	return p.productionID != 0 && p.productionID>>productionNumberBits == other.productionID>>productionNumberBits
+}
+
+// IsInKnownProduction reports whether the relay has stated the production.
+func (p Position) IsInKnownProduction() bool { return p.productionID != 0 }
+
+// GetPublicationID returns the ID of the publication that the subscription followed.
+func (p Position) GetPublicationID() uint64 { return p.publicationID }
+
 // MayPrecedeGap reports whether the subscription that began at start may have skipped
-// groups of the production of p. A relay without delivery reports passes on no production.
+// groups after p, unless both are in one production. A relay without delivery reports passes on no production.
 func (p Position) MayPrecedeGap(start Position) bool {
-	isComparable := p.publicationID == start.publicationID || !start.isUnstated
-	return min(p.productionID, start.productionID) == 0 && isComparable && !p.HasPublisherLeft && p.precedesGroup(start.startGroup)
+	isComparable := p.publicationID == start.publicationID || !start.isUnstated && min(p.productionID, start.productionID) == 0
+	return isComparable && !p.HasPublisherLeft && p.precedesGroup(start.startGroup)
 }
 
 func (p Position) precedesGroup(startGroup uint64) bool {

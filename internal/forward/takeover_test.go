@@ -3,11 +3,13 @@ package forward
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -224,4 +226,25 @@ func TestSubscriberAfterAnExpiredLeaseStartsAtTheNewestGroup(t *testing.T) {
 		advanceTime(3 * time.Second)
 		require.GreaterOrEqual(t, slices.Min(recorder.getSortedNumbers()), uint64(40))
 	})
+}
+
+func TestPublisherLearnsOfFramesThatATakeoverDiscards(t *testing.T) {
+	var violation error
+	runInVirtualTime(t, func(t *testing.T) {
+		source := &counterSource{}
+		publisher, relay, successor := newPublisher(t, source.produceFrames), newRelay(t), newPublisher(t, (&counterSource{}).produceFrames)
+		var hasError atomic.Bool
+		publisher.OnUndelivered = func(error) { hasError.Store(true) }
+		buildRoute(publisher, relay)
+		connectNodes(successor, relay)
+		recorder := startViewer(t, relay)
+		advanceTime(time.Second)
+		relay.showSecondPublication(successor)
+		recorder.Close()
+		advanceTime(time.Minute)
+		if missedCount := int(source.frameCount.Load()) - len(recorder.getFrames()); missedCount > 0 && !hasError.Load() {
+			violation = fmt.Errorf("%d frames have reached no viewer, and the publisher has no error", missedCount)
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
 }
