@@ -232,7 +232,7 @@ func (c *Client) reconnectSession(lost *moqclient.Session) (transport.Session, e
 
 func hasErrorCode(err error, code transport.ErrorCode) bool {
 	cause, hasCode := errors.AsType[*transport.Error](err)
-	return hasCode && cause.Code == code
+	return hasCode && (cause.Code == code || !cause.IsSession && transport.DecodeStreamCode(cause.Code) == code)
 }
 
 // translateError wraps the package's error for the code in err, if there is one.

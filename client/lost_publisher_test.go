@@ -92,3 +92,14 @@ func TestFailedTrackFailsSubscribeAlthoughItsBroadcastEnds(t *testing.T) {
 		require.True(t, hasErrorCode(<-frames.result, transport.CodeCancelled))
 	})
 }
+
+func TestCurrentStreamCodesOfAnotherImplementationAreTranslated(t *testing.T) {
+	for code, expectedError := range map[transport.ErrorCode]error{51: ErrTrackNotFound, 53: ErrFramesMissing, 59: ErrUnauthorized} {
+		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+			frames := relay.startSubscribe("a")
+			relay.send(relay.acceptAnnounceStream("a"), encodeActive("", firstID))
+			transport.ResetStream(relay.acceptUntaggedSubscription(), code)
+			require.ErrorIs(t, <-frames.result, expectedError)
+		})
+	}
+}

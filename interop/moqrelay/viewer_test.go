@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // dialClientThroughLink returns a client whose own link can be cut.
@@ -71,4 +72,30 @@ func TestErrorOfAProducerFailsAViewerAtAnExternalRelay(t *testing.T) {
 			require.EqualValues(t, 1, productionCount.Load())
 		})
 	})
+}
+
+// subscribeToMissingTrack returns the result of a viewer at the end of path, whose first relay has the publisher.
+func subscribeToMissingTrack(t *testing.T, path string) error {
+	m := startMesh(t, lan, path)
+	require.NoError(t, m.dialClient(path[:1]).Publish(nil, "x"))
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	err := m.dialClient(path[len(path)-1:]).Subscribe(ctx, "x", "video", func(client.Frame) {})
+	require.Error(t, err)
+	require.NoError(t, ctx.Err())
+	return err
+}
+
+func TestMissingTrackIsReportedAtAnExternalRelay(t *testing.T) {
+	t.Parallel()
+	require.ErrorIs(t, subscribeToMissingTrack(t, "a-B"), client.ErrTrackNotFound)
+}
+
+func TestMissingTrackOfAPublisherAtAnExternalRelayIsReported(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if err := subscribeToMissingTrack(t, "O-c"); !errors.Is(err, client.ErrTrackNotFound) {
+		violation = err
+	}
+	testsupport.ExpectFailure(t, violation)
 }
