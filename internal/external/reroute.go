@@ -7,6 +7,7 @@ package external
 func (l *Link) watchRerouteLocked(b *broadcast, q *query, former announcement) bool {
 	if b.formerRelays, b.reroutedAt = former.relays, l.Table.GetTime(); former.firstHop != b.hint.firstHop {
 		b.formerRelays = []uint64{} // The hint has the new generation already, so no route is a restart.
+		return false                // An Ended on q would belong to the next restart, and count it twice.
 	}
 	if b.hint.isFromMesh() || l.hintQueryCount >= maxHintQueryCount/2 || !q.timeout.Reset(2*queryTimeout) {
 		return false

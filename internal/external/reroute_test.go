@@ -1,8 +1,10 @@
 package external
 
 import (
+	"bytes"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -35,4 +37,32 @@ func TestEndOnAQueryShowsARestartInAnyOrderOfTheStreams(t *testing.T) {
 			assert.EqualValues(t, publisherID+generationStride, b.hint.publication, "after %d messages", earlierCount)
 		})
 	}
+}
+
+func TestEndOnAQueryThatShowedANewGenerationCountsNoFurtherRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const publisherID = 9
+		n := node.New(node.Config{RelayID: receiverID, OnRouteChange: func(string) {}}, time.Second)
+		l := NewLinkLocked(Config{Session: blockedSession{}, PeerID: externalID, Table: n.Table, Announcer: n.Announcer, Locker: &sync.Mutex{}, MaxAnnouncements: 1})
+		defer l.runUnderLock(l.CloseLocked)
+		announceGeneration := func(generation uint64) {
+			l.handleAnnounceLocked(v1.Announce{Suffix: []byte("x")})
+			l.handleAnnounceLocked(v1.Announce{Active: true, Suffix: []byte("x"), Hops: []uint64{publisherID + generation*generationStride, externalID}})
+			l.broadcasts["x"].verifier.handleEvidenceLocked([]uint64{externalID}, newEvidence(1000, 0))
+		}
+		l.runUnderLock(func() {
+			announceGeneration(0)
+			b := l.broadcasts["x"]
+			former := b.hint
+			answer, _ := parseHops([]uint64{publisherID + generationStride, externalID})
+			l.setHintLocked(b, answer)
+			l.watchRerouteLocked(b, &query{bytes.NewReader(v1.AppendAnnounce(nil, false, nil, nil)), time.NewTimer(time.Hour), func() {}}, former)
+			announceGeneration(1)
+		})
+		synctest.Wait()
+		l.runUnderLock(func() {
+			announceGeneration(2)
+			assert.EqualValues(t, publisherID+2*generationStride, l.broadcasts["x"].hint.publication)
+		})
+	})
 }
