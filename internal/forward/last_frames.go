@@ -38,6 +38,8 @@ type lastFrames struct {
 	pollTime        time.Time // Zero until pollDepartureLocked has begun.
 	refusalCount    int
 	refusingSession *Session // That of the latest upstream that ended unaccepted.
+	// hasUnansweredRequest is set once an upstream has been replaced without an answer. It may have started the publisher's production.
+	hasUnansweredRequest bool
 }
 
 // isLiveLocked reports whether the publisher may add groups to the track.
@@ -46,7 +48,19 @@ func (t *track) isLiveLocked() bool { return !t.isEnding && !t.lastFrames.hasNot
 // isRefusedLocked reports whether the source has refused the track, which resumes no earlier subscription.
 func (t *track) isRefusedLocked() bool {
 	last := &t.lastFrames
-	return last.refusingSession != nil && last.refusingSession.transport.Context().Err() == nil && last.acceptedSession == nil && t.cache.startGroup == 0
+	return last.refusingSession != nil && !last.hasLostRefusingSession() && !last.hasUnansweredRequest && last.acceptedSession == nil && t.cache.startGroup == 0
+}
+
+// hasLostRefusingSession reports whether the apparent refusal may have been the close of its session.
+func (last *lastFrames) hasLostRefusingSession() bool {
+	return last.refusingSession != nil && last.refusingSession.transport.Context().Err() != nil
+}
+
+// recordUnansweredRequestLocked precedes the replacement of the current upstream.
+func (t *track) recordUnansweredRequestLocked() {
+	if u := t.current; u != nil && !u.isAcceptedLocked() && !u.end.hasFailed || t.lastFrames.hasLostRefusingSession() {
+		t.lastFrames.hasUnansweredRequest = true
+	}
 }
 
 // awaitsCompletionLocked reports whether the subscriber needs the rest of this track whichever publication is shown.

@@ -104,6 +104,33 @@ func TestViewerResumesAnEndedPublicationAtItsNextRelay(t *testing.T) {
 	})
 }
 
+// The first request starts the production, and its replacement reaches a relay at which the publisher has left.
+func TestViewerThatMovesBeforeTheAnswerGetsTheFramesOfItsFirstRequest(t *testing.T) {
+	for _, isSessionClosed := range []bool{false, true} {
+		runInVirtualTime(t, func(t *testing.T) {
+			source := &finiteSource{frameCount: 10, groupFrameCount: 10}
+			publisher, origin, edge, fallback, viewer := newPublisher(t, source.produceWithoutCompletion), newRelay(t), newRelay(t), newRelay(t), newNode(t, false)
+			links := buildRoute(publisher, origin, edge, viewer)
+			connectNodes(origin, fallback)
+			connectNodes(fallback, viewer)
+			recorder := viewer.startRecorder()
+			advanceTime(linkDelay * 9 / 2) // The origin has the frames.
+			endPublication(publisher, origin)
+			fallback.resumeThrough(origin)
+			if isSessionClosed {
+				links[2].Close()
+				advanceTime(linkDelay / 4)
+			}
+			viewer.routeThrough(fallback, firstPublication)
+			advanceTime(3 * linkDelay)
+			viewer.resumeThrough(fallback)
+			advanceTime(3 * time.Second)
+			require.Len(t, recorder.getFrames(), 10, "isSessionClosed %v", isSessionClosed)
+			recorder.requireError(t, ErrBroadcastEnded)
+		})
+	}
+}
+
 func newBurstSource() *finiteSource {
 	return &finiteSource{frameCount: 100, groupFrameCount: 10, frameBytes: 1000}
 }

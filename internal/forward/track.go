@@ -109,6 +109,7 @@ func (t *track) needsNewestGroupLocked() bool {
 
 // replaceUpstreamLocked subscribes on session, and keeps the last accepted subscription until that delivers.
 func (t *track) replaceUpstreamLocked(session *Session) {
+	t.recordUnansweredRequestLocked()
 	if t.current.isAcceptedLocked() {
 		t.current, t.previous = t.previous, t.current
 	}
