@@ -137,7 +137,7 @@ func (s *Subscription) ReviewBacklog(latest *Subscription) (isExpired bool) {
 	t.broadcast.mutex.Lock()
 	defer t.broadcast.mutex.Unlock()
 	isContinued := isLive && !waitStartTime.IsZero() && latestProductionID != 0 && latestProductionID == t.production.id
-	if isContinued && t.hasPublisherLeft && !t.isComplete && !t.lastFrames.hasNotice && time.Since(t.cache.lastWriteTime) >= teardownDelay {
+	if isContinued && !t.isComplete && !t.lastFrames.hasNotice && time.Since(t.cache.lastWriteTime) >= teardownDelay {
 		t.closeTrackLocked(ErrBroadcastEnded)
 	}
 	waitDuration := time.Since(waitStartTime)
