@@ -1,11 +1,13 @@
 package client
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -102,4 +104,43 @@ func TestCurrentStreamCodesOfAnotherImplementationAreTranslated(t *testing.T) {
 			require.ErrorIs(t, <-frames.result, expectedError)
 		})
 	}
+}
+
+// completeAfterRestart returns the result of Subscribe at another implementation, where a publication
+// ends silence after the start of group 3, and the next one completes its track with the group nextSequence.
+func completeAfterRestart(t *testing.T, silence time.Duration, nextSequence uint64) (repeatedCount int, result error) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		frames := relay.startSubscribe("a")
+		announcements := relay.acceptAnnounceStream("a")
+		relay.send(announcements, encodeActive("", firstID))
+		relay.serveGroup(3, "frame")
+		advanceTime(silence)
+		relay.send(announcements, encodeEnded(""))
+		advanceTime(time.Second)
+		relay.send(announcements, encodeActive("", secondID))
+		stream, _ := relay.serveGroup(nextSequence, "frame")
+		require.NoError(t, stream.Close())
+		result = <-frames.result
+		for _, frame := range frames.takeItems() {
+			if frame.IsRepeated {
+				repeatedCount++
+			}
+		}
+	})
+	return repeatedCount, result
+}
+
+func TestGapAfterAnOutageAtAnotherImplementationIsALoss(t *testing.T) {
+	for nextSequence, expectedError := range map[uint64]error{0: nil, 3: nil, 4: ErrFramesMissing, 9: ErrFramesMissing} {
+		_, err := completeAfterRestart(t, 1500*time.Millisecond, nextSequence)
+		require.ErrorIs(t, err, expectedError, "group %d", nextSequence)
+	}
+}
+
+func TestEarlyReconnectionBehindAnotherImplementationMarksRepeatedFrames(t *testing.T) {
+	var violation error
+	if repeatedCount, _ := completeAfterRestart(t, 1500*time.Millisecond, 3); repeatedCount == 0 {
+		violation = errors.New("the frame of group 3 has arrived twice without IsRepeated")
+	}
+	testsupport.ExpectFailure(t, violation)
 }

@@ -101,6 +101,9 @@ func (b *broadcast) selectProductionLocked(key trackKey, startGroup uint64) trac
 	return key
 }
 
+// minOutageDuration is below the silence after which a relay gives up a publisher or a link.
+const minOutageDuration = time.Second
+
 // Position is where a Subscription has stopped in a production. The zero value is unknown.
 type Position struct {
 	publicationID, productionID uint64
@@ -109,7 +112,9 @@ type Position struct {
 	resumeGroup uint64
 	isUnstated  bool // The relay is another implementation, which states no start group and no departure of a publisher.
 	isResent    bool // See Frame.IsResent.
-	endTime     time.Time
+	// wasSilent is set if no data arrived for minOutageDuration before the end, which may then be an outage instead of a departure.
+	wasSilent bool
+	endTime   time.Time
 	// HasPublisherLeft is set by the caller if the relay has announced the departure of the publisher.
 	HasPublisherLeft bool
 }
@@ -138,7 +143,7 @@ func (p Position) GetPublicationID() uint64 { return p.publicationID }
 // MayPrecedeGap reports whether the subscription that began at start may have skipped
 // groups after p, unless both are in one production. A relay without delivery reports passes on no production.
 func (p Position) MayPrecedeGap(start Position) bool {
-	isComparable := p.publicationID == start.publicationID || !start.isUnstated && min(p.productionID, start.productionID) == 0
+	isComparable := p.publicationID == start.publicationID || (!start.isUnstated || p.wasSilent) && min(p.productionID, start.productionID) == 0
 	return isComparable && !p.HasPublisherLeft && p.precedesGroup(start.startGroup)
 }
 
@@ -196,7 +201,7 @@ func (s *Subscription) recordPositionLocked() {
 	resumeGroup := t.cache.getResumeOption()
 	s.position = Position{
 		publicationID: t.key.publicationID, productionID: t.production.id, startGroup: resumeGroup, resumeGroup: resumeGroup,
-		isUnstated: t.cache.startGroup == 0, endTime: time.Now(),
+		isUnstated: t.cache.startGroup == 0, wasSilent: t.endTime.Sub(t.cache.lastWriteTime) >= minOutageDuration, endTime: time.Now(),
 	}
 	if g := t.cache.findGroup(resumeGroup - 1); g != nil && g.state == groupComplete {
 		s.position.startGroup++
