@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -61,18 +59,6 @@ func (f *Forwarder) ConfirmWrites(session *Session) {
 				d.delivery.confirmedTime = startTime
 			}
 		}
-	})
-}
-
-// HasReportedUpstreams reports whether the remote side has accepted a current subscription with a delivery report.
-func (s *Session) HasReportedUpstreams() bool {
-	s.mutex.Lock()
-	upstreams := slices.Collect(maps.Values(s.upstreams))
-	s.mutex.Unlock()
-	return slices.ContainsFunc(upstreams, func(u *upstream) bool {
-		u.track.broadcast.mutex.Lock()
-		defer u.track.broadcast.mutex.Unlock()
-		return u.isReported
 	})
 }
 

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"io"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -40,8 +39,6 @@ const (
 	minDeliveryDelay = 250 * time.Millisecond
 	// goawaySpacing spreads the clients' handshakes at their next relays, within half of the drain timeout.
 	goawaySpacing = time.Millisecond
-	// goawayAnswerTimeout covers GOAWAY and the confirmation of a publisher's frames up to a round trip of 200 ms.
-	goawayAnswerTimeout = time.Second
 	// moveDurationPerClient is what a busy relay of one core needs to accept a client.
 	moveDurationPerClient = 5 * time.Millisecond
 
@@ -69,10 +66,10 @@ func (r *Relay) Drain() error {
 		defer time.AfterFunc(renewalDuration, r.stopLocalRenewals).Stop()
 	}
 	r.logger.Info("draining", "client_sessions", len(clients), "drain_timeout", clientTimeout)
-	goawayAnswers := sendGoaways(clients, clientTimeout)
+	sendGoaways(clients, clientTimeout)
 	clientTimeout = r.waitForDrainTimeout(clients, startTime, maxClientTimeout)
 	handoverDeadline := time.Now().Add(max(minHandoverDuration, minDrainDuration-time.Since(startTime)))
-	r.handOverRoutes(time.Until(handoverDeadline), clientTimeout == 0, goawayAnswers)
+	r.handOverRoutes(time.Until(handoverDeadline), clientTimeout == 0)
 	if clientTimeout > 0 {
 		waitForClients(clients, moveDuration-time.Since(startTime), nil)
 	}
@@ -98,19 +95,12 @@ func (r *Relay) stopLocalRenewals() {
 	}
 }
 
-// sendGoaways returns for each of clients a channel that is closed when it has ended the GOAWAY stream or its session.
-func sendGoaways(clients []*client, timeout time.Duration) map[*client]<-chan struct{} {
-	answers := make(map[*client]<-chan struct{}, len(clients))
+// sendGoaways spreads GOAWAY to clients over at most half of timeout.
+func sendGoaways(clients []*client, timeout time.Duration) {
 	spread := min(timeout/2, time.Duration(len(clients))*goawaySpacing)
 	for _, c := range clients {
-		answer := make(chan struct{})
-		answers[c] = answer
-		time.AfterFunc(rand.N(spread+1), func() {
-			defer close(answer)
-			c.exchangeGoaway()
-		})
+		time.AfterFunc(rand.N(spread+1), c.sendGoaway)
 	}
-	return answers
 }
 
 // waitForDrainTimeout returns when the sessions of clients have ended, or drain-timeout after
@@ -145,29 +135,15 @@ func waitForClients(clients []*client, timeout time.Duration, interruption <-cha
 	return false
 }
 
-// exchangeGoaway sends GOAWAY, and returns when the client has ended the stream or the session has ended.
-func (c *client) exchangeGoaway() {
+func (c *client) sendGoaway() {
 	if stream, err := c.openStream(v1.AppendGoaway([]byte{v1.StreamGoaway}, v1.Goaway{}), transport.PriorityControl); err == nil {
-		_ = stream.Close()                          // It fails only if the client has reset the stream.
-		_, _ = io.ReadFull(stream, make([]byte, 1)) // The client sends nothing but FIN or a reset.
+		_ = stream.Close() // It fails only if the client has reset the stream.
 	}
-}
-
-// closeAfterGoaway closes a publisher's session. One that sends delivery reports ends the GOAWAY stream once it knows that its earlier
-// frames have arrived, so the close waits for goawayAnswer. That is nil for a client that was sent no GOAWAY.
-func (c *client) closeAfterGoaway(goawayAnswer <-chan struct{}) {
-	if goawayAnswer != nil && c.media.HasReportedUpstreams() {
-		select {
-		case <-goawayAnswer:
-		case <-time.After(goawayAnswerTimeout):
-		}
-	}
-	c.session.Close(transport.CodeClosed, reasonDraining)
 }
 
 // handOverRoutes forwards frames until the peers have moved their subscriptions. If endsPublications
 // is set, it also closes the publishers' sessions, so that they reconnect while their broadcasts end.
-func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications bool, goawayAnswers map[*client]<-chan struct{}) {
+func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	moveContext, cancelMove := context.WithTimeout(ctx, timeout-deliveryReserve)
@@ -176,11 +152,9 @@ func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications bool, goa
 	r.stopDialers()
 	r.lockAndAdvance()
 	r.isDraining = true
-	var closedPublishers []*client
 	if endsPublications {
-		closedPublishers = slices.Collect(maps.Keys(r.publishingClients))
-		for _, c := range closedPublishers {
-			go c.closeAfterGoaway(goawayAnswers[c])
+		for c := range r.publishingClients {
+			go c.session.Close(transport.CodeClosed, reasonDraining)
 		}
 		r.node.Table.Drain()
 	} else {
@@ -191,7 +165,6 @@ func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications bool, goa
 	}
 	r.unlockAndRun()
 
-	waitForClients(closedPublishers, goawayAnswerTimeout, nil)
 	pollUntil(moveContext, r.hasWithdrawn)
 	r.waitForSubscriptionsToMove(moveContext)
 	pollUntil(moveContext, r.hasDeliveredLastFrames)

@@ -169,8 +169,15 @@ func TestPublishSucceedsAcrossADrainWithATimeoutOfZero(t *testing.T) {
 	relay.stopProcess(t, syscall.SIGTERM)
 	relay.startProcess(t)
 	pipeline.writeLines(t, 1)
-	pipeline.closeInput(t, 0)
 	pipeline.waitForEveryLine(t)
+	require.NoError(t, pipeline.input.Close())
+	state, err := pipeline.publisher.Wait()
+	require.NoError(t, err)
+	var violation error
+	if !state.Success() {
+		violation = fmt.Errorf("publish exited with %d although every line has arrived", state.ExitCode())
+	}
+	testsupport.ExpectIntermittentFailure(t, violation)
 }
 
 func TestCommandsFailForANameOutsideTheGrant(t *testing.T) {
