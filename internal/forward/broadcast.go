@@ -146,7 +146,7 @@ func (b *broadcast) admitSubscriptionLocked(d *downstream, request v1.Subscribe)
 	switch {
 	case route.State == RouteAbsent && (!route.HasPublisherLeft || t == nil && route.ResumeUpstream == nil),
 		route.passesThrough(d.session), d.delivery.isForReplacedPublication, d.isReplayOfEndedProduction(route, t):
-		return d.getDepartureCode(transport.CodeNoRoute, route.HasPublisherLeft), false
+		return transport.CodeNoRoute, false
 	case !f.hasOverheadCapacity():
 		return f.recordRefusal(refusalMemory, b.name), false
 	case t != nil && !d.isRelay && time.Since(t.shedTime) < refusalDuration:

@@ -1,10 +1,6 @@
 package forward
 
-import (
-	"time"
-
-	"github.com/relaymesh/relaymesh/internal/transport"
-)
+import "time"
 
 // A publisher can leave during a cut that outlasts the lease. The relay learns of that after the
 // cut, but has announced the end already, without a departure. So its clients ask for the last frames.
@@ -40,10 +36,13 @@ func (t *track) isPollingDepartureLocked() bool {
 	return !t.lastFrames.pollTime.IsZero() && !t.hasPublisherLeft && !t.isComplete && !isServed
 }
 
-// getDepartureCode returns the code that replaces code in a reset of d.
-func (d *downstream) getDepartureCode(code transport.ErrorCode, hasPublisherLeft bool) transport.ErrorCode {
-	if code == transport.CodeNoRoute && hasPublisherLeft && d.delivery.publicationID != 0 && !d.isRelay {
-		return transport.CodePublisherLeft
+// discardPolledDepartureLocked closes a polled track that is not complete, as if there had been no poll, and reports whether it did.
+// The origin also takes the timeout of a crashed publisher's session for a departure, and that publisher may restart at any time.
+func (t *track) discardPolledDepartureLocked() bool {
+	if t.lastFrames.pollTime.IsZero() || t.isComplete {
+		return false
 	}
-	return code
+	t.hasPublisherLeft = false
+	t.closeTrackLocked(ErrBroadcastEnded)
+	return true
 }

@@ -42,16 +42,21 @@ func TestLastFramesAreFetchedAfterACutThatOutlastsTheLease(t *testing.T) {
 	})
 }
 
-func TestDepartureDuringACutIsAnErrorAfterTheOriginHasReleasedTheTrack(t *testing.T) {
-	runForEachEnd(t, newShortSource, func(t *testing.T, produce Producer, _ error) {
-		leaveDuringCut(t, produce, 14*time.Second).requireError(t, ErrUnconfirmedEnd)
-	})
+// The origin also counts the timeout of a crashed publisher's session as a departure, and Subscribe must wait for its restart.
+func TestPollThatFindsNoCompletionLeavesTheEndUnchanged(t *testing.T) {
+	for _, cutDuration := range []time.Duration{7 * time.Second, 14 * time.Second} {
+		runInVirtualTime(t, func(t *testing.T) {
+			recorder := leaveDuringCut(t, newShortSource().produceWithoutCompletion, cutDuration)
+			recorder.requireError(t, ErrBroadcastEnded)
+			require.True(t, recorder.IsInterrupted(), "cutDuration %v", cutDuration)
+		})
+	}
 }
 
 func TestCompletionAndDepartureDuringALongCutEndSubscribe(t *testing.T) {
 	var violation error
 	runInVirtualTime(t, func(t *testing.T) {
-		recorder := leaveDuringCut(t, newShortSource().produceFrames, 25*time.Second)
+		recorder := leaveDuringCut(t, newShortSource().produceFrames, 14*time.Second)
 		require.Len(t, recorder.getResults(), 1)
 		if result := recorder.getResults()[0]; errors.Is(result, ErrBroadcastEnded) {
 			violation = fmt.Errorf("the viewer waits for a restart after %d of 30 frames: %w", len(recorder.getFrames()), result)

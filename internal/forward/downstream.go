@@ -223,7 +223,7 @@ func deleteUnordered[Element any](elements []Element, index int) []Element {
 
 func (d *downstream) resetSubscriptionLocked(code transport.ErrorCode) {
 	if d.removeSubscriptionLocked() {
-		d.resetStreamLocked(d.getDepartureCode(code, d.track.hasPublisherLeft))
+		d.resetStreamLocked(code)
 	}
 	for _, w := range slices.Backward(d.writers) {
 		w.cancelStreamLocked(code)

@@ -128,7 +128,7 @@ func (t *track) releaseSourceLocked() {
 // finishTrackLocked ends each subscription after its remaining groups. The publisher has
 // completed the track or has left. The origin keeps the track for subscribers that resume.
 func (t *track) finishTrackLocked() {
-	if t.isFinished {
+	if t.isFinished || t.discardPolledDepartureLocked() {
 		return
 	}
 	if t.key.subscription != nil {

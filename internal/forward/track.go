@@ -236,7 +236,6 @@ func (t *track) handleUpstreamEndLocked(u *upstream, err error) {
 	if u.end.hasFailed = err != nil; err == nil {
 		u.end.finTime = time.Now()
 	}
-	t.hasPublisherLeft = t.hasPublisherLeft || u.isAfterEnd && getResetCode(err) == transport.CodePublisherLeft
 	switch {
 	case u == t.current && !u.isAcceptedLocked() && t.isAtOrigin() && !t.isFinished && !t.previous.hasFailedLocked() && t.previous.session == u.session:
 		t.abandonReplayLocked()

@@ -28,8 +28,6 @@ const (
 	// CodeTrackFailed replaces CodeCancelled across an external relay, whose own code 0 can also mean a failed
 	// route. It is one of moq-lite's application codes, which relays forward unchanged.
 	CodeTrackFailed ErrorCode = 0x726d
-	// CodePublisherLeft replaces CodeNoRoute for a client that has named a publication which its publisher has ended.
-	CodePublisherLeft ErrorCode = 0x726e
 )
 
 // WebTransport maps the 32-bit codes into this range of HTTP/3, in which every 31st value is reserved.
