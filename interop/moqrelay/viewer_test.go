@@ -5,7 +5,9 @@ package moqrelay
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -98,4 +100,41 @@ func TestMissingTrackOfAPublisherAtAnExternalRelayIsReported(t *testing.T) {
 		violation = err
 	}
 	testsupport.ExpectFailure(t, violation)
+}
+
+func TestRestOfAGroupThatAForeignPublisherWritesDuringAnOutageIsNotLostSilently(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, lan, "O-c")
+	source, uplink := m.dialClientThroughLink("O")
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	frames := make(chan struct{}, 16)
+	var payloads []string
+	waitForFrame := func() {
+		select {
+		case <-frames:
+		case <-ctx.Done():
+		}
+	}
+	require.NoError(t, source.Publish(func(_ context.Context, track client.TrackWriter) error {
+		err := track.WriteFrame([]byte("before the outage"))
+		waitForFrame()
+		uplink.isCut.Store(true)
+		time.AfterFunc(3*time.Second, func() { uplink.isCut.Store(false) })
+		err = errors.Join(err, track.WriteFrame([]byte("during the outage")))
+		track.FinishGroup()
+		err = errors.Join(err, track.WriteFrame([]byte("next group")))
+		waitForFrame()
+		return err
+	}, "x"))
+	err := m.dialClient("c").Subscribe(ctx, "x", "video", func(frame client.Frame) {
+		payloads = append(payloads, string(frame.Payload))
+		frames <- struct{}{}
+	})
+	require.Contains(t, payloads, "next group")
+	var violation error
+	if err == nil && !slices.Contains(payloads, "during the outage") {
+		violation = fmt.Errorf("the result is nil after the frames %q", payloads)
+	}
+	testsupport.ExpectIntermittentFailure(t, violation)
 }
