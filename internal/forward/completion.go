@@ -195,6 +195,9 @@ func (t *track) completeTrackLocked(u *upstream) {
 		}
 		t.recordLossLocked(allGroups)
 	}
+	if u.mayHaveDiscardedGroupLocked() {
+		t.recordLossLocked(allGroups)
+	}
 	u.endResumptionLocked()
 	for _, g := range t.cache.groups {
 		isRead := func(reader *groupReader) bool { return reader.group == g && reader.upstream == u }

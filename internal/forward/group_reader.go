@@ -74,6 +74,7 @@ func (u *upstream) receiveGroup(stream transport.ReceiveStream, sequence uint64)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	u.streamCount++
+	u.arrivals.recordArrival(sequence)
 	defer t.reviewEndLocked()
 	if len(t.readers) >= 2*maxTrackGroupCount || !b.forwarder.mayAddStream(len(t.readers)) {
 		if g := t.cache.findGroup(sequence); g == nil || g.state == groupOpen {

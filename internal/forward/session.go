@@ -59,6 +59,8 @@ type Session struct {
 	upstreams       map[uint64]*upstream
 	// duplicateCounts has the number of the remote side's subscriptions to each track.
 	duplicateCounts map[*track]int32
+	// discardedAcceptTime is the latest accept time of a group stream that was discarded without its header.
+	discardedAcceptTime time.Time
 }
 
 // NewSession returns the media state of session.
@@ -98,9 +100,12 @@ func (s *Session) AcceptGroups() {
 			return
 		}
 		go func() {
+			acceptTime := time.Now()
 			if streamType, err := v1.ReadVarint(stream); err != nil || streamType != v1.StreamGroup {
+				s.RecordHeaderFailure(acceptTime, err)
 				stream.CancelRead(transport.CodeCancelled)
 			} else if header, err := v1.ReadMessage(stream, v1.ParseGroup); err != nil {
+				s.RecordHeaderFailure(acceptTime, err)
 				stream.CancelRead(transport.CodeDecodingFailed)
 			} else {
 				s.HandleGroup(stream, header)

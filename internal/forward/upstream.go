@@ -54,6 +54,7 @@ type upstream struct {
 	activeCount      uint64 // That of the route at the request.
 	readBytes        int
 	streamCount      uint64 // Of the group streams that have arrived.
+	arrivals         groupArrivals
 	hasRefusedGroup  bool
 	resumption       resumption
 	end              upstreamEnd
@@ -91,6 +92,7 @@ func (t *track) startUpstreamLocked(session *Session) *upstream {
 }
 
 func (u *upstream) requestSubscription() {
+	u.arrivals.requestTime = time.Now()
 	u.session.addUpstream(u)
 	u.track.broadcast.forwarder.executor.submitTask(func() {
 		if stream, err := u.sendSubscribe(); err != nil {

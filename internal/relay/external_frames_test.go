@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/relay"
 	"github.com/relaymesh/relaymesh/internal/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -82,4 +84,16 @@ func TestMediaLeavesStreamsOfAnExternalLinkForVerification(t *testing.T) {
 	}
 	observer.waitForActiveCount(1 + laterNameCount)
 	assert.Equal(t, []string{active}, observer.getEvents("x"))
+}
+
+func TestHeaderTimeoutOfAnExternalRelaysGroupIsALoss(t *testing.T) {
+	t.Parallel()
+	r := startRelay(t, "a", func(options *relay.Options) {
+		options.Settings.ExternalPeers, options.StallTimeout = []string{"external"}, 2*time.Second
+	})
+	observer := r.observeAll()
+	linkMockExternal(t, r, 0).setRoute("x", newMeshRoute(responderID))
+	observer.waitForEvents("x", active)
+	r.subscribeVideo("x").waitForFrames("mesh") // Its later streams make the relay accept the starved one.
+	require.ErrorIs(t, connectClient(t, r.GetClientAddress()).subscribeTrack("x", "starved").waitForEnd(), forward.ErrFramesMissing)
 }

@@ -173,6 +173,12 @@ func (m *mockExternal) serveSubscription(stream *quic.Stream, request v1.Subscri
 		return mockCodeCancelled
 	}
 	m.applyChange(func() { m.mediaCount++ })
+	if request.Track == "starved" { // It is complete, and FIN waits for a group of which no byte is sent.
+		if group, err := m.connection.OpenUniStreamSync(ctx); err == nil {
+			<-group.Context().Done()
+			_ = stream.Close()
+		}
+	}
 	for wait.Sleep(ctx, 50*time.Millisecond) && !m.copyRoute(route).hasFailed {
 		if request.Track != "video" {
 			continue

@@ -47,7 +47,7 @@ type endpoint struct {
 
 // acceptStreams serves bidirectional streams until the session ends.
 func (e *endpoint) acceptStreams(handler streamHandler, first transport.Stream) {
-	acceptEach(e, e.session.AcceptStream, e.pendingHeaders, e.requestTurns, first, func(stream transport.Stream, streamType uint64) func() {
+	acceptEach(e, e.session.AcceptStream, e.pendingHeaders, e.requestTurns, first, nil, func(stream transport.Stream, streamType uint64) func() {
 		if err := readRequest(handler, stream, streamType); err != nil {
 			transport.ResetStream(stream, getErrorCode(err))
 		}
@@ -57,7 +57,7 @@ func (e *endpoint) acceptStreams(handler streamHandler, first transport.Stream) 
 
 // acceptReceiveStreams serves unidirectional streams until the session ends.
 func (e *endpoint) acceptReceiveStreams(handler streamHandler) {
-	acceptEach(e, e.session.AcceptReceiveStream, cmp.Or(e.pendingGroups, e.pendingHeaders), nil, nil, func(stream transport.ReceiveStream, streamType uint64) func() {
+	acceptEach(e, e.session.AcceptReceiveStream, cmp.Or(e.pendingGroups, e.pendingHeaders), nil, nil, e.media.RecordHeaderFailure, func(stream transport.ReceiveStream, streamType uint64) func() {
 		readBody := handler.readReceiveStream(stream, streamType)
 		if readBody == nil {
 			stream.CancelRead(transport.CodeCancelled)
@@ -68,16 +68,22 @@ func (e *endpoint) acceptReceiveStreams(handler streamHandler) {
 
 // acceptEach starts a goroutine for first, unless it is nil, and for each accepted
 // stream. It calls readHeader, and then the function that readHeader returns, if any.
+// recordFailure, unless it is nil, is called instead if the stream type cannot be read.
 func acceptEach[Stream transport.ReceiveStream](
-	e *endpoint, accept func(context.Context) (Stream, error), pendingHeaders, turns chan struct{}, first Stream, readHeader func(Stream, uint64) func(),
+	e *endpoint, accept func(context.Context) (Stream, error), pendingHeaders, turns chan struct{}, first Stream,
+	recordFailure func(acceptTime time.Time, err error), readHeader func(Stream, uint64) func(),
 ) {
 	ctx := e.session.Context()
 	serveStream := func(stream Stream) {
 		var readBody func()
-		_ = stream.SetReadDeadline(time.Now().Add(e.relay.stallTimeout))
+		acceptTime := time.Now()
+		_ = stream.SetReadDeadline(acceptTime.Add(e.relay.stallTimeout))
 		if streamType, err := v1.ReadVarint(stream); err == nil {
 			readBody = readHeader(stream, streamType)
 		} else {
+			if recordFailure != nil {
+				recordFailure(acceptTime, err)
+			}
 			transport.ResetStream(stream, transport.CodeCancelled)
 		}
 		<-pendingHeaders
@@ -137,6 +143,7 @@ func readRequest(handler streamHandler, stream transport.Stream, streamType uint
 func (e *endpoint) readGroupHeader(stream transport.ReceiveStream) (header v1.Group, readBody func()) {
 	header, err := v1.ReadMessage(stream, v1.ParseGroup)
 	if err != nil {
+		e.media.RecordHeaderFailure(time.Now(), err)
 		return header, nil
 	}
 	return header, func() { e.media.HandleGroup(stream, header) }
