@@ -138,12 +138,14 @@ func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*C
 func (c *Client) Context() context.Context { return c.ctx }
 
 func (c *Client) startSession(connection transport.Session) *moqclient.Session {
-	session := moqclient.NewSession(connection, moqclient.Options{Publisher: c.publisher, ResumesSubscriptions: true, OnRefusal: c.queueRefusal})
+	options := moqclient.Options{Publisher: c.publisher, ResumesSubscriptions: true, OnRefusal: c.queueRefusal}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.session != nil && c.session.Context().Err() == nil {
+		options.Previous = c.session
 		c.retireSessionLocked(c.session)
 	}
+	session := moqclient.NewSession(connection, options)
 	close(c.sessionChange)
 	c.session, c.sessionChange = session, make(chan struct{})
 	return session

@@ -86,7 +86,6 @@ func (c *Client) areSubscribersMoving() bool {
 // retireSessionLocked closes a replaced session once the subscriptions and publications have had the time to move.
 func (c *Client) retireSessionLocked(session *moqclient.Session) {
 	c.retiringSessions[session] = hasSubscriptions(session)
-	session.WithholdNewPublications() // Such a copy could win, and would end with the session.
 	go func() {
 		c.waitForHandover()
 		// The relay may be the only one that has the last frames of a track.

@@ -2,12 +2,17 @@ package client
 
 import (
 	"context"
+	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -77,4 +82,88 @@ func TestRetiringSessionGetsEndsButNoNewStarts(t *testing.T) {
 			assert.Equal(t, isActive, message.Active)
 		}
 	})
+}
+
+// distantDelay is the one-way delay of the draining relay in startMoveToNearerRelay.
+const distantDelay = 150 * time.Millisecond
+
+// startMoveToNearerRelay publishes "live" as a cut of cutDuration to the draining relay begins, and completes
+// the move publicationAge later. It returns the announce streams of both relays.
+func startMoveToNearerRelay(t *testing.T, publicationAge, cutDuration time.Duration) (client *Client, previous, next transport.Stream) {
+	t.Cleanup(func() { advanceTime(time.Minute) })
+	distant := transporttest.NewLink(t, transporttest.Options{Delay: distantDelay})
+	near := transporttest.NewLink(t, transporttest.Options{Delay: time.Millisecond})
+	dialed := make(chan transport.Session, 1)
+	dialed <- distant.Dialer
+	client, err := startClient(t.Context(), []dialer{func(context.Context, bool) (transport.Session, error) { return <-dialed, nil }}, nil)
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	requestAnnouncements := func(link *transporttest.Link) transport.Stream {
+		stream, err := link.Listener.OpenStream(t.Context())
+		require.NoError(t, err)
+		(&scriptedRelay{t: t}).send(stream, v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{}))
+		return stream
+	}
+	previous, next = requestAnnouncements(distant), requestAnnouncements(near)
+	(&scriptedRelay{t: t, session: distant.Listener}).sendGoaway()
+	advanceTime(time.Second)
+	if cutDuration > 0 {
+		distant.Cut()
+		time.AfterFunc(cutDuration, distant.Heal)
+	}
+	require.NoError(t, client.Publish(nil, "live"))
+	advanceTime(publicationAge)
+	dialed <- near.Dialer
+	return client, previous, next
+}
+
+// waitForStart returns the time at which the start of expectedName arrives as the next message.
+func waitForStart(t *testing.T, stream transport.Stream, expectedName string) time.Time {
+	message, err := v1.ReadMessage(stream, v1.ParseAnnounce)
+	require.NoError(t, err)
+	require.True(t, message.Active)
+	require.Equal(t, expectedName, string(message.Suffix))
+	return time.Now()
+}
+
+// The relay that gets a start last assigns the higher publication ID.
+func TestStartJustBeforeAMoveReachesTheDrainingRelayFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, previous, next := startMoveToNearerRelay(t, 0, 0)
+		previousTime := waitForStart(t, previous, "live")
+		delay := waitForStart(t, next, "live").Sub(previousTime)
+		assert.Positive(t, delay)
+		assert.Less(t, delay, 4*distantDelay)
+	})
+}
+
+func TestMoveDelaysStartsUntilAtMostASecondAfterTheLatestPublish(t *testing.T) {
+	for _, publicationAge := range []time.Duration{0, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			_, _, next := startMoveToNearerRelay(t, publicationAge, 5*time.Second)
+			deadline := time.Now().Add(time.Second - publicationAge)
+			assert.Less(t, waitForStart(t, next, "live").Sub(deadline), 10*time.Millisecond)
+		})
+	}
+}
+
+func TestNameThatEndsWhileAMoveDelaysItsStartIsNotAnnounced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _, next := startMoveToNearerRelay(t, 0, 0)
+		advanceTime(distantDelay)
+		client.Unpublish("live")
+		require.NoError(t, client.Publish(nil, "other"))
+		waitForStart(t, next, "other")
+	})
+}
+
+func TestRetransmittedStartReachesTheDrainingRelayFirst(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		_, previous, next := startMoveToNearerRelay(t, 0, time.Second)
+		if previousTime := waitForStart(t, previous, "live"); !waitForStart(t, next, "live").After(previousTime) {
+			violation = errors.New("the next relay had the start before the draining one")
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
 }

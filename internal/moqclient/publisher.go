@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -28,6 +29,7 @@ type Publisher struct {
 	mutex           sync.Mutex
 	publications    map[string]publication
 	lastPublication uint64
+	lastStartTime   time.Time
 	// hopID is announced with new publications. It changes when one of them ends, because moq-relay takes
 	// a name that returns with the same ID for the same content, and mixes the groups of both publications.
 	hopID      uint64
@@ -124,6 +126,9 @@ func (p *Publisher) setPublications(produce forward.Producer, names []string) {
 	for _, name := range names {
 		p.setPublicationLocked(produce, v1.NormalizePath(name))
 	}
+	if produce != nil {
+		p.lastStartTime = time.Now()
+	}
 }
 
 func (p *Publisher) setPublicationLocked(produce forward.Producer, name string) {
@@ -192,6 +197,9 @@ func (p *Publisher) serveAnnouncements(session *Session, stream transport.Stream
 	p.mutex.Unlock()
 	stream.SetPriority(transport.PriorityAnnounce)
 	go func() {
+		if session.previousDelivery != nil {
+			<-session.previousDelivery
+		}
 		var err error
 		for range a.hasChange {
 			for batch := p.encodeChanges(a); len(batch) > 0; batch = p.encodeChanges(a) {

@@ -6,11 +6,15 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
+
+// startDeliveryTimeout is the age of the latest start up to which a new session waits for its delivery in the previous one.
+const startDeliveryTimeout = time.Second
 
 // Options configure a Session.
 type Options struct {
@@ -21,6 +25,9 @@ type Options struct {
 	ResumesSubscriptions bool
 	// OnRefusal, if set, is called for each announcement that the relay reports as refused.
 	OnRefusal func(refusal v1.Refusal)
+	// Previous, if set, is an open session of the same Publisher that this one replaces. It gets no further publications, and
+	// this session announces after it. Otherwise its relay could assign the higher publication ID, which would end with it.
+	Previous *Session
 }
 
 // Session is a client's session with a relay. It is safe for concurrent use and
@@ -34,8 +41,10 @@ type Session struct {
 
 	announcer    *announcer // That of the relay's first request. It is guarded by the Publisher's mutex.
 	firstRefusal atomic.Pointer[v1.Refusal]
-	// firstWithheldNumber is 0 until WithholdNewPublications. It is guarded by the Publisher's mutex.
+	// firstWithheldNumber is 0 until the session is replaced. It is guarded by the Publisher's mutex.
 	firstWithheldNumber uint64
+	// previousDelivery is closed once the starts of Options.Previous have arrived or timed out. It is nil without that option.
+	previousDelivery <-chan struct{}
 
 	goaway      chan struct{}
 	goawayOnce  sync.Once
@@ -52,6 +61,9 @@ func NewSession(session transport.Session, options Options) *Session {
 	}
 	if s.publisher == nil {
 		s.publisher = NewPublisher()
+	}
+	if options.Previous != nil {
+		s.previousDelivery = options.Previous.stopNewPublications()
 	}
 	s.media = forward.NewSession(session, forward.SessionConfig{IsRelay: options.ResumesSubscriptions, GetActiveNumber: s.getActiveNumber})
 	s.receiver = forward.New(forward.RouterFunc(func(string) forward.Route {
@@ -72,11 +84,20 @@ func (s *Session) Close() { s.transport.Close(transport.CodeCancelled, "") }
 // The URL in the request is ignored, so that credentials go only to addresses that the caller chose.
 func (s *Session) GetGoaway() <-chan struct{} { return s.goaway }
 
-// WithholdNewPublications keeps the publications that start from now on out of this session.
-func (s *Session) WithholdNewPublications() {
+// stopNewPublications keeps the publications that start from now on out of this session. The returned channel
+// is closed after a round trip, at the end of the session, or startDeliveryTimeout after the latest start.
+func (s *Session) stopNewPublications() <-chan struct{} {
 	s.publisher.mutex.Lock()
 	defer s.publisher.mutex.Unlock()
 	s.firstWithheldNumber = s.publisher.lastPublication + 1
+	ctx, cancel := context.WithDeadline(s.Context(), s.publisher.lastStartTime.Add(startDeliveryTimeout))
+	go func() {
+		defer cancel()
+		if client, isClient := s.transport.(transport.ClientSession); isClient && ctx.Err() == nil {
+			_ = client.GetPinger().WaitForRoundTrips(ctx, 1) // It fails only if ctx is done.
+		}
+	}()
+	return ctx.Done()
 }
 
 func (s *Session) announcesLocked(publicationNumber uint64) bool {
