@@ -154,10 +154,9 @@ func (s *Session) serveStream(stream transport.Stream) {
 	transport.ResetStream(stream, transport.CodeCancelled)
 }
 
-// handleGoaway precedes the end of the GOAWAY stream, for which a relay with a drain-timeout of 0 waits.
 func (s *Session) handleGoaway() {
 	close(s.goaway)
 	if s.media.CountSubscriptions() > 0 {
-		s.publisher.forwarder.ConfirmWrites(s.media) // The relay will close the session without an acknowledgement.
+		go s.publisher.forwarder.ConfirmWrites(s.media) // The relay will close the session without an acknowledgement.
 	}
 }
