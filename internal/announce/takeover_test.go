@@ -78,6 +78,81 @@ func TestTakeoverThatBothDeparturesOvertakeEndsAtOnce(t *testing.T) {
 	require.LessOrEqual(t, eventTimes[2], restart[0]+delay/2+nodetest.Step)
 }
 
+// The move precedes the draining relay's first message about its drain, which a long drain-timeout delays.
+func TestMoveOfAPublisherHasNoGapWithAWrongWallClock(t *testing.T) {
+	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
+		for _, offset := range []time.Duration{0, 2 * time.Second, time.Hour, -6 * time.Second, -time.Hour} {
+			m := nodetest.NewMesh(t, 3)
+			draining, next := m.Relays[0], m.Relays[2]
+			next.RestartWithClockStep(offset)
+			m.AddLink(0, 1, isV1).SetDelay(50 * time.Millisecond)
+			m.AddLink(1, 2, isV1).SetDelay(50 * time.Millisecond)
+			draining.Publish("live")
+			m.AdvanceTime(10 * time.Second)
+			draining.Table.StopLocalRenewals()
+			next.Publish("live")
+			for range timing.Lease / nodetest.Step {
+				m.AdvanceTime(nodetest.Step)
+				for index, r := range m.Relays {
+					require.NotNil(t, r.FindAnnounced("live"), "relay %d at %v, offset %v", index, m.Now, offset)
+				}
+			}
+			require.Equal(t, next.ID, m.Relays[1].FindAnnounced("live").GetOriginID())
+		}
+	})
+}
+
+// runTakeoverAfterAPartition returns the times of the events at an edge that gains a link to the origin of an old publication.
+func runTakeoverAfterAPartition(t *testing.T, offset time.Duration) (eventTimes []timing.Time) {
+	m := nodetest.NewMesh(t, 3)
+	first, edge, second := m.Relays[0], m.Relays[1], m.Relays[2]
+	second.RestartWithClockStep(offset)
+	m.AddLink(0, 1, false)
+	link := m.AddLink(1, 2, false)
+	link.SetDelay(50 * time.Millisecond)
+	first.Publish("live")
+	m.AdvanceTime(10 * time.Second)
+	link.Disconnect()
+	second.Publish("live")
+	watcher := edge.AddWatcher("")
+	require.Equal(t, []string{"+live"}, readEventsFor(m, watcher, 10*time.Second))
+	link.Reconnect()
+	for range timing.Lease / nodetest.Step {
+		m.AdvanceTime(nodetest.Step)
+		for range watcher.ReadEvents() {
+			eventTimes = append(eventTimes, m.Now)
+		}
+	}
+	return eventTimes
+}
+
+func TestOldPublicationThatBecomesReachablePassesTheGate(t *testing.T) {
+	for _, offset := range []time.Duration{0, time.Hour, -time.Hour} {
+		eventTimes := runTakeoverAfterAPartition(t, offset)
+		require.Len(t, eventTimes, 2, "offset %v", offset)
+		require.Less(t, eventTimes[0], eventTimes[1], "offset %v", offset)
+	}
+}
+
+func TestMoveToARelayThatHasJustStartedHasNoGapWithAWrongWallClock(t *testing.T) {
+	m := nodetest.NewMesh(t, 3)
+	draining, edge, next := m.Relays[0], m.Relays[1], m.Relays[2]
+	m.AddLink(0, 1, false)
+	draining.Publish("live")
+	m.AdvanceTime(10 * time.Second)
+	next.RestartWithClockStep(time.Hour)
+	m.AddLink(1, 2, false).SetDelay(50 * time.Millisecond)
+	next.Publish("live")
+	var violation error
+	for range timing.Lease / nodetest.Step {
+		if m.AdvanceTime(nodetest.Step); edge.FindAnnounced("live") == nil {
+			violation = errors.New("the name is absent during the takeover")
+		}
+	}
+	require.Equal(t, next.ID, edge.FindAnnounced("live").GetOriginID())
+	testsupport.ExpectFailure(t, violation)
+}
+
 // The end takes one path delay, and evidence from after it a round trip.
 func TestNameThatIsPublishedAgainStartsInTimeOnALongPath(t *testing.T) {
 	m := nodetest.NewPath(t, 5, false)
