@@ -34,5 +34,8 @@ func (c *continuity) hasLossBefore(start forward.Position) bool {
 	if start.HasSameProduction(c.position) { // That reception fetches them, or reports their loss.
 		return false
 	}
+	if c.position.IsContinuedBy(start) {
+		return false
+	}
 	return c.isUnconfirmed || c.isInterrupted && start.IsLaterProduction(c.position) || c.position.MayPrecedeGap(start)
 }

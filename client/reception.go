@@ -153,7 +153,8 @@ func (r *trackReceiver) startReception(ctx context.Context, publicationID uint64
 	}
 	subscription, err := c.receiver.ResumeSubscription(r.name, r.trackName, position, forward.Handler{
 		OnFrame: func(frame forward.Frame) {
-			if next.firstFrame.Load() == nil {
+			isFirstFrame := next.firstFrame.Load() == nil
+			if isFirstFrame {
 				next.firstFrame.Store(&forward.Frame{ProductionID: frame.ProductionID, Group: frame.Group})
 				r.requestWake()
 				time.AfterFunc(startReviewDelay, func() {
@@ -166,6 +167,9 @@ func (r *trackReceiver) startReception(ctx context.Context, publicationID uint64
 				waitForEither(*release, isClosed)
 			}
 			if next.ctx.Err() == nil {
+				if isFirstFrame {
+					r.restoreHandledFrames(frame.ProductionID)
+				}
 				r.filter.passFrame(frame)
 			} else {
 				<-isClosed // The frame must not count as handled.
@@ -224,7 +228,7 @@ func (r *trackReceiver) removeReception(index int) *reception {
 func (r *trackReceiver) activateFirstReception() {
 	first := r.receptions[0]
 	r.switchPublication(first.publicationID)
-	if !first.subscription.ContinueProduction(r.continuity.position) {
+	if !first.subscription.ContinueProduction(r.continuity.position, r.listStandbyPositions()...) {
 		r.recordLoss()
 	}
 	r.filter.recordSubscriptionStart(r.continuity.position, first.publicationID)
@@ -234,7 +238,7 @@ func (r *trackReceiver) activateFirstReception() {
 // reviewStart records, once, the loss of frames between the previous reception and first.
 func (r *trackReceiver) reviewStart(first *reception) (hasStarted bool) {
 	start, hasStarted := first.subscription.GetStart()
-	if hasStarted && !first.isStartReviewed && r.continuity.hasLossBefore(start) {
+	if hasStarted && !first.isStartReviewed && (r.continuity.hasLossBefore(start) || r.hasStandbyLossBefore(start)) {
 		r.recordLoss()
 	}
 	first.isStartReviewed = true

@@ -354,7 +354,6 @@ func TestSubscribeReturnsAfterFINIfItsRequestForSkippedGroupsIsNotAnswered(t *te
 // The first release states group 0 as the start of any track that has no group yet.
 func TestSecondMoveRequestsNoGroupFromBeforeTheFirst(t *testing.T) {
 	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
-		const thirdID = secondID + 1
 		relay.startSubscribe("a")
 		announcements := relay.acceptAnnounceStream("a")
 		relay.send(announcements, encodeActive("", firstID))

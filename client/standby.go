@@ -10,7 +10,7 @@ import (
 const maxStandbyCount = 4
 
 // standby is where a Subscribe call stopped in a publication that another has taken over. Its Producer runs on until
-// the end of the subscription reaches it. If the publication returns, those frames are fetched or count as lost, as after an outage.
+// the end of the subscription reaches it. If its publisher returns, also in a new publication, those frames are fetched or count as lost.
 type standby struct {
 	position forward.Position
 	filter   repeatFilter
@@ -20,8 +20,10 @@ type standby struct {
 func (r *trackReceiver) switchPublication(publicationID uint64) {
 	ended := r.continuity.position
 	r.standbys = slices.DeleteFunc(r.standbys, func(s standby) bool { return s.position.HasSamePublisher(ended) })
-	if ended.IsInKnownProduction() && r.continuity.isInterrupted && ended.GetPublicationID() != publicationID {
-		r.standbys = append(r.standbys[max(len(r.standbys)+1-maxStandbyCount, 0):], standby{ended, r.filter})
+	if ended.GetProductionID() != 0 && ended.GetPublicationID() != publicationID {
+		// A restarted relay announces the departure of its former publishers, whose productions may continue.
+		ended.HasPublisherLeft = ended.HasPublisherLeft || !r.continuity.isInterrupted
+		r.addStandby(standby{ended, r.filter})
 	}
 	index := slices.IndexFunc(r.standbys, func(s standby) bool { return s.position.GetPublicationID() == publicationID })
 	if index < 0 {
@@ -32,4 +34,35 @@ func (r *trackReceiver) switchPublication(publicationID uint64) {
 	}
 	r.continuity, r.filter = continuity{position: r.standbys[index].position, endTime: r.continuity.endTime}, r.standbys[index].filter
 	r.standbys = slices.Delete(r.standbys, index, index+1)
+}
+
+// addStandby evicts the oldest standby at maxStandbyCount, and prefers one whose publisher has left.
+func (r *trackReceiver) addStandby(added standby) {
+	if r.standbys = append(r.standbys, added); len(r.standbys) > maxStandbyCount {
+		index := max(slices.IndexFunc(r.standbys, func(s standby) bool { return s.position.HasPublisherLeft }), 0)
+		r.standbys = slices.Delete(r.standbys, index, index+1)
+	}
+}
+
+func (r *trackReceiver) listStandbyPositions() (positions []forward.Position) {
+	for _, s := range r.standbys {
+		positions = append(positions, s.position)
+	}
+	return positions
+}
+
+// restoreHandledFrames precedes the first frame of a reception, which may continue a standby's production in a new publication.
+func (r *trackReceiver) restoreHandledFrames(productionID uint64) {
+	for _, s := range r.standbys {
+		if s.position.GetProductionID() == productionID {
+			r.filter.handledFrames = s.filter.handledFrames
+		}
+	}
+}
+
+// hasStandbyLossBefore reports whether start is in a later production of a standby's publisher, and frames may be missing between the two.
+func (r *trackReceiver) hasStandbyLossBefore(start forward.Position) bool {
+	return slices.ContainsFunc(r.standbys, func(s standby) bool {
+		return start.IsLaterProduction(s.position) && s.position.MayPrecedeMissedFrames(start)
+	})
 }

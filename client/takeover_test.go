@@ -10,10 +10,12 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// returnAfterTakeover lets another publisher hold the name for a second, and accepts the next subscription to firstID.
-func (r *scriptedRelay) returnAfterTakeover(frames *recorder[Frame], announcements transport.Stream, productionID, startGroup uint64) transport.Stream {
+const thirdID = secondID + 1
+
+// returnAfterTakeover follows the end of firstID. It lets another publisher hold the name for a second, and accepts the next subscription to publicationID.
+func (r *scriptedRelay) returnAfterTakeover(frames *recorder[Frame], announcements transport.Stream, publicationID, productionID, startGroup uint64) transport.Stream {
 	const otherPublishersProduction = 1 << 20
-	r.send(announcements, encodeEnded(""), encodeActive("", secondID))
+	r.send(announcements, encodeActive("", secondID))
 	subscription, request := acceptRequest(r, v1.StreamSubscribe, v1.ParseSubscribe)
 	r.confirmReport(subscription, secondID, otherPublishersProduction)
 	require.NoError(r.t, r.sendGroup(request, 0, "other").Close())
@@ -23,16 +25,17 @@ func (r *scriptedRelay) returnAfterTakeover(frames *recorder[Frame], announcemen
 	require.NoError(r.t, subscription.Close())
 	r.send(announcements, encodeEnded("", secondID))
 	advanceTime(time.Second)
-	r.send(announcements, encodeActive("", firstID))
+	r.send(announcements, encodeActive("", publicationID))
 	subscription, _ = acceptRequest(r, v1.StreamSubscribe, v1.ParseSubscribe)
-	options := v1.Options{Ordered: true, MaxLatencyMilliseconds: v1.MarkerReportConfirmation, StartGroup: startGroup, EndGroup: firstID}
+	options := v1.Options{Ordered: true, MaxLatencyMilliseconds: v1.MarkerReportConfirmation, StartGroup: startGroup, EndGroup: publicationID}
 	r.send(subscription, v1.AppendSubscribeOK(nil, options), v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{LastGroup: productionID, ErrorCode: v1.ReportProduction}))
 	return subscription
 }
 
 func TestPublicationIsResumedAfterAShortTakeover(t *testing.T) {
 	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
-		relay.returnAfterTakeover(frames, announcements, 1, 3)
+		relay.send(announcements, encodeEnded(""))
+		relay.returnAfterTakeover(frames, announcements, firstID, 1, 3)
 		stream, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
 		require.EqualValues(t, 1, request.Options.StartGroup)
 		relay.confirmReport(stream, firstID, 1)
@@ -41,11 +44,38 @@ func TestPublicationIsResumedAfterAShortTakeover(t *testing.T) {
 	})
 }
 
-func TestCompletionFailsIfAProductionEndedWithMissedGroupsDuringATakeover(t *testing.T) {
-	for startGroup, expectedError := range map[uint64]error{1: nil, 3: ErrFramesMissing} {
-		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
-			relay.completeTrack(relay.returnAfterTakeover(frames, announcements, 2, startGroup))
-			require.ErrorIs(t, <-frames.result, expectedError, "start group option %d", startGroup)
+func TestProductionIsResumedInANewPublicationAfterATakeover(t *testing.T) {
+	for _, isDepartureAnnounced := range []bool{false, true} {
+		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, subscription transport.Stream) {
+			if isDepartureAnnounced { // As after a restart of the origin.
+				relay.endWithoutReport(announcements, subscription)
+				advanceTime(restartTimeout / 2)
+			} else {
+				relay.send(announcements, encodeEnded(""))
+			}
+			relay.returnAfterTakeover(frames, announcements, thirdID, 1, 3)
+			stream, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
+			require.EqualValues(t, 1, request.Options.StartGroup)
+			relay.confirmReport(stream, thirdID, 1)
+			relay.sendGroup(request, 0, "first", "missed")
+			require.Equal(t, []Frame{{thirdID, 0, 0, []byte("first"), true}, {thirdID, 0, 1, []byte("missed"), false}}, frames.takeItems())
 		})
+	}
+}
+
+func TestCompletionFailsIfAProductionEndedWithMissedGroupsDuringATakeover(t *testing.T) {
+	// The ID after production 1 has ended with 6 bytes in group 0, if the next one starts at group 2. See docs/wire-v1.md.
+	const derivedID = 206174
+	for _, publicationID := range []uint64{firstID, thirdID} {
+		for _, test := range []struct {
+			productionID, startGroup uint64
+			expectedError            error
+		}{{2, 1, nil}, {2, 3, ErrFramesMissing}, {derivedID, 3, nil}, {derivedID, 4, ErrFramesMissing}} {
+			runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
+				relay.send(announcements, encodeEnded(""))
+				relay.completeTrack(relay.returnAfterTakeover(frames, announcements, publicationID, test.productionID, test.startGroup))
+				require.ErrorIs(t, <-frames.result, test.expectedError, "publication %d, %+v", publicationID, test)
+			})
+		}
 	}
 }

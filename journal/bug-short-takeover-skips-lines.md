@@ -8,6 +8,6 @@
 - **Result:** On a path of two relays at 40 frames a second, takeovers of 0.6 to 1.2 s lost 5 to 34 frames before, and none now. An idle track repeated 10, and none now.
   Takeovers of 2 and 4 s lose 62 or 63 as before, but `Subscribe` no longer returns nil. It still does for an idle track.
 - **Test:** `TestPublicationIsResumedAfterAShortTakeover`, `TestCompletionFailsIfAProductionEndedWithMissedGroupsDuringATakeover`.
-- **Cost:** A standby whose Producer has kept running returns with the missed groups. A group that was open when its Producer ended counts as lost even if it had no further frame.
+- **Cost:** A standby whose Producer has kept running returns with the missed groups.
 - **Still open:** The publisher has no error (`TestPublisherLearnsOfFramesThatATakeoverDiscards`), because it sees only that its last subscriber has left. A reset by the origin in place of FIN was
   rejected without a trial: `Shutdown` would then fail after every planned handover to another publisher. Without a production ID, as behind an earlier release, the viewer notices nothing either.

@@ -81,6 +81,7 @@ type Forwarder struct {
 	// publisherID and productionCount form the ID of a production.
 	publisherID     uint32
 	productionCount atomic.Uint64
+	productionEnds  productionEnds
 
 	mutex      sync.Mutex
 	broadcasts map[string]*broadcast

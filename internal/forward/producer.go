@@ -30,6 +30,7 @@ type TrackWriter struct {
 	cancel               context.CancelFunc
 	group                *group // Nil between groups.
 	nextSequence         uint64
+	end                  productionEnd
 	progress             chan struct{} // Wakes WaitForSubscribers.
 	lastDownstreamNumber int64         // That of the track's latest subscription.
 	unconfirmedGroup     *group
@@ -42,7 +43,8 @@ type TrackWriter struct {
 func (t *track) startProducerLocked(produce Producer) {
 	ctx, cancel := context.WithCancel(context.Background())
 	t.writer = &TrackWriter{track: t, cancel: cancel, progress: make(chan struct{}, 1), nextSequence: t.broadcast.forwarder.nextSequence.Load()}
-	t.production = t.broadcast.forwarder.newProduction(t.writer.nextSequence)
+	t.production = t.broadcast.forwarder.newProduction(t, t.writer.nextSequence)
+	t.writer.end.productionID = t.production.id
 	go func() {
 		err := produce(ctx, t.writer)
 		t.broadcast.mutex.Lock()
@@ -87,6 +89,7 @@ func (w *TrackWriter) appendFrame(frame []byte) (*group, error) {
 			shared.Add(1)
 		}
 	}
+	w.end.endSequence, w.end.lastGroupBytes = w.nextSequence, uint64(w.group.endOffset+len(frame))
 	return w.group, t.writeGroupLocked(w.group, w.group.endOffset, frame, true)
 }
 
@@ -102,6 +105,13 @@ func (w *TrackWriter) finishGroupLocked() {
 	if w.group != nil {
 		w.group.completeGroupLocked()
 		w.group = nil
+	}
+}
+
+// finishProductionLocked follows the last frame.
+func (w *TrackWriter) finishProductionLocked() {
+	if w.finishGroupLocked(); !w.track.isComplete {
+		w.track.broadcast.forwarder.productionEnds.addEnd(w.track, w.end)
 	}
 }
 

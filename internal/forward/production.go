@@ -25,7 +25,10 @@ type production struct {
 // productionNumberBits are the low bits of a production's ID. The others identify the publisher.
 const productionNumberBits = 20
 
-func (f *Forwarder) newProduction(firstSequence uint64) production {
+func (f *Forwarder) newProduction(t *track, firstSequence uint64) production {
+	if end, isFound := f.productionEnds.takeEnd(t); isFound {
+		return production{id: end.deriveNextID(firstSequence), firstSequence: firstSequence}
+	}
 	number := f.productionCount.Add(1) % (1 << productionNumberBits)
 	return production{id: (1+uint64(f.publisherID))<<productionNumberBits | number, firstSequence: firstSequence}
 }
@@ -115,6 +118,7 @@ type Position struct {
 	// wasSilent is set if no data arrived for minOutageDuration before the end, which may then be an outage instead of a departure.
 	wasSilent bool
 	endTime   time.Time
+	end       productionEnd // It is unknown if the handler has not had all frames that arrived.
 	// HasPublisherLeft is set by the caller if the relay has announced the departure of the publisher.
 	HasPublisherLeft bool
 }
@@ -129,13 +133,18 @@ func (p Position) IsLaterProduction(earlier Position) bool {
 	return p.HasSamePublisher(earlier) && p.productionID != earlier.productionID
 }
 
+// IsContinuedBy reports whether the production of p has ended at p, and start is the first group of the track's next one.
+func (p Position) IsContinuedBy(start Position) bool {
+	return p.end.productionID != 0 && p.end.deriveNextID(start.startGroup-1) == start.productionID
+}
+
 // HasSamePublisher reports whether both positions are in known productions of one publisher.
 func (p Position) HasSamePublisher(other Position) bool {
 	return p.productionID != 0 && p.productionID>>productionNumberBits == other.productionID>>productionNumberBits
 }
 
-// IsInKnownProduction reports whether the relay has stated the production.
-func (p Position) IsInKnownProduction() bool { return p.productionID != 0 }
+// GetProductionID returns 0 unless the relay has stated the production.
+func (p Position) GetProductionID() uint64 { return p.productionID }
 
 // GetPublicationID returns the ID of the publication that the subscription followed.
 func (p Position) GetPublicationID() uint64 { return p.publicationID }
@@ -144,7 +153,12 @@ func (p Position) GetPublicationID() uint64 { return p.publicationID }
 // groups after p, unless both are in one production. A relay without delivery reports passes on no production.
 func (p Position) MayPrecedeGap(start Position) bool {
 	isComparable := p.publicationID == start.publicationID || (!start.isUnstated || p.wasSilent) && min(p.productionID, start.productionID) == 0
-	return isComparable && !p.HasPublisherLeft && p.precedesGroup(start.startGroup)
+	return isComparable && p.MayPrecedeMissedFrames(start)
+}
+
+// MayPrecedeMissedFrames reports whether frames may lie between p and start, given that both are of one publisher.
+func (p Position) MayPrecedeMissedFrames(start Position) bool {
+	return !p.HasPublisherLeft && p.precedesGroup(start.startGroup) && !p.IsContinuedBy(start)
 }
 
 func (p Position) precedesGroup(startGroup uint64) bool {
@@ -203,13 +217,21 @@ func (s *Subscription) recordPositionLocked() {
 		publicationID: t.key.publicationID, productionID: t.production.id, startGroup: resumeGroup, resumeGroup: resumeGroup,
 		isUnstated: t.cache.startGroup == 0, wasSilent: t.endTime.Sub(t.cache.lastWriteTime) >= minOutageDuration, endTime: time.Now(),
 	}
-	if g := t.cache.findGroup(resumeGroup - 1); g != nil && g.state == groupComplete {
-		s.position.startGroup++
+	if g := t.cache.findGroup(resumeGroup - 1); g != nil {
+		s.position.end = productionEnd{productionID: t.production.id, endSequence: resumeGroup, lastGroupBytes: uint64(g.endOffset)}
+		if g.state == groupComplete {
+			s.position.startGroup++
+		}
+	} else if len(t.cache.groups) == 0 {
+		s.position.end = productionEnd{productionID: t.production.id}
 	}
 }
 
 // rewindPositionLocked moves the position before the frames that Close discards.
 func (s *Subscription) rewindPositionLocked() {
+	if len(s.pendingGroups) > 0 || !s.backlogTime.IsZero() {
+		s.position.end = productionEnd{}
+	}
 	if len(s.pendingGroups) > 0 {
 		s.position.startGroup = min(s.position.startGroup, s.pendingGroups[0].sequence+1)
 	}
@@ -219,17 +241,27 @@ func (s *Subscription) rewindPositionLocked() {
 }
 
 // ContinueProduction makes s also fetch the groups from previous on, if it follows the same production or may do so after a move.
-// It reports false if s has ended without them.
-func (s *Subscription) ContinueProduction(previous Position) bool {
+// One of standbys replaces previous if s follows its production. It reports false if s has ended without the groups.
+func (s *Subscription) ContinueProduction(previous Position, standbys ...Position) bool {
 	t := s.track
 	t.broadcast.mutex.Lock()
 	defer t.broadcast.mutex.Unlock()
+	s.standbyPositions = standbys
 	if t.isClosed && t.lastFrames.acceptedSession != nil {
-		return !previous.precedesStartLocked(t, s.start.startGroup)
+		return !s.selectPositionLocked(previous).precedesStartLocked(t, s.start.startGroup)
 	}
 	s.position = previous
 	s.requestMissedGroupsLocked()
 	return true
+}
+
+func (s *Subscription) selectPositionLocked(previous Position) Position {
+	for _, standby := range s.standbyPositions {
+		if standby.productionID == s.track.production.id {
+			return standby
+		}
+	}
+	return previous
 }
 
 func (p Position) precedesStartLocked(t *track, startGroup uint64) bool {
@@ -245,6 +277,7 @@ func (p Position) mayContinueUnknownProductionLocked(t *track) bool {
 }
 
 func (s *Subscription) requestMissedGroupsLocked() {
+	s.position = s.selectPositionLocked(s.position)
 	t, previous := s.track, s.position
 	isSameProduction := previous.precedesStartLocked(t, t.cache.startGroup)
 	mayBeSameProduction := previous.precedesGroup(t.cache.startGroup) && previous.mayContinueUnknownProductionLocked(t)

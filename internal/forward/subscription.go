@@ -41,15 +41,16 @@ type Subscription struct {
 	isComplete  atomic.Bool
 
 	// The fields below are guarded by broadcast.mutex.
-	pendingGroups   []*group // Those with bytes that the handler has not had, by ascending sequence.
-	isDelivering    bool     // A goroutine runs deliverFrames. It stays set after OnEnd.
-	hasReportedLoss bool
-	firstDataTime   time.Time
-	backlogTime     time.Time // The pendingSince of the group that the handler is getting, or zero.
-	backlogSequence uint64    // That of the same group.
-	position        Position  // The argument of ContinueProduction, and then the result of GetPosition.
-	result          error     // Valid once the track is closed.
-	start           Position  // See GetStart.
+	pendingGroups    []*group // Those with bytes that the handler has not had, by ascending sequence.
+	isDelivering     bool     // A goroutine runs deliverFrames. It stays set after OnEnd.
+	hasReportedLoss  bool
+	firstDataTime    time.Time
+	backlogTime      time.Time  // The pendingSince of the group that the handler is getting, or zero.
+	backlogSequence  uint64     // That of the same group.
+	position         Position   // The argument of ContinueProduction, and then the result of GetPosition.
+	standbyPositions []Position // The further arguments of ContinueProduction.
+	result           error      // Valid once the track is closed.
+	start            Position   // See GetStart.
 }
 
 // Subscribe follows trackName of the current publication of name, across route

@@ -104,7 +104,7 @@ func (t *track) markEndingLocked() {
 		d.stopCountingLocked()
 	}
 	if t.writer != nil {
-		t.writer.finishGroupLocked()
+		t.writer.finishProductionLocked()
 	}
 }
 
