@@ -137,7 +137,7 @@ func TestGapAfterAnOutageAtAnotherImplementationIsALoss(t *testing.T) {
 	}
 }
 
-func TestEarlyReconnectionBehindAnotherImplementationMarksRepeatedFrames(t *testing.T) {
+func TestReconnectionBehindAnotherImplementationMarksRepeatedFrames(t *testing.T) {
 	var violation error
 	if repeatedCount, _ := completeAfterRestart(t, 1500*time.Millisecond, 3); repeatedCount == 0 {
 		violation = errors.New("the frame of group 3 has arrived twice without IsRepeated")

@@ -231,7 +231,7 @@ func (r *trackReceiver) activateFirstReception() {
 	if !first.subscription.ContinueProduction(r.continuity.position, r.listStandbyPositions()...) {
 		r.recordLoss()
 	}
-	r.filter.recordSubscriptionStart(r.continuity.position, first.publicationID)
+	r.filter.recordSubscriptionStart()
 	close(first.activated)
 }
 

@@ -21,14 +21,12 @@ type repeatFilter struct {
 	handleFrame                    func(Frame)
 	newestPosition, resumePosition framePosition
 	handledFrames                  handledFrames
-	recentGroups                   recentGroups
 	// checksums are those of the group of newestPosition, and resumeChecksums those of resumePosition.
 	checksums, resumeChecksums []uint32
 	matchedFrames              []forward.Frame // They are passed after all if a later frame of their group differs.
 }
 
-func (f *repeatFilter) recordSubscriptionStart(ended forward.Position, publicationID uint64) {
-	f.recentGroups.recordSubscriptionStart(ended, publicationID)
+func (f *repeatFilter) recordSubscriptionStart() {
 	f.resumePosition, f.resumeChecksums, f.matchedFrames = f.newestPosition, f.checksums, nil
 }
 
@@ -63,7 +61,6 @@ func (f *repeatFilter) passNewFrame(frame forward.Frame) {
 		}
 	}
 	if isDuplicate, isRepeated := f.handledFrames.addFrame(frame); !isDuplicate {
-		isRepeated = f.recentGroups.addFrame(frame) || isRepeated
 		f.handleFrame(Frame{PublicationID: frame.PublicationID, Group: frame.Group, Index: frame.Index, Payload: frame.Payload, IsRepeated: isRepeated})
 	}
 }

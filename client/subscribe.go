@@ -18,6 +18,7 @@ type Frame struct {
 	Payload       []byte // Read-only. It stays valid after the handler returns.
 	// IsRepeated is set if the handler has had this frame under an earlier PublicationID. That happens
 	// when a publisher changes relays, because each group of a publication is passed from its first frame.
+	// It stays unset if a relay of an earlier release or another implementation forwards the new publication.
 	IsRepeated bool
 }
 

@@ -8,5 +8,6 @@
   In four drains of either release, `subscribe` repeated 31 to 87 of 500 lines without that mark, and none with it.
 - **Test:** `TestFramesInFlightAtTheDrainOfTheFirstReleaseAreSentAgainOrReported`, `TestResentGroupsReachAViewerThatSubscribesLater`, `TestProductionThatMovesFromARelayWithoutReportsIsMarkedAsResent`, `TestResentFrameIsRepeatedOnlyIfItsGroupHadTheSameContent`.
 - **Cost:** At such relays a Producer can outlive its last subscriber by 5 s more. A viewer that joins within 3 s after the move starts before the newest group.
-- **Later:** An earlier release on the new path drops the mark. Viewers behind it now [request the groups](bug-rollback-drain-loses-frames.md) (`TestResentGroupsReachALaterViewerBehindAnEarlierRelease`), and [compare their content](bug-move-repeats-lines.md).
+- **Later:** An earlier release on the new path drops the mark. Viewers behind it now [request the groups](bug-rollback-drain-loses-frames.md) (`TestResentGroupsReachALaterViewerBehindAnEarlierRelease`), but [get some twice](bug-move-repeats-lines.md).
 - **Still open:** If the input ends between the reset and the close, nothing tells the drain from a departure.
+  A later viewer behind an earlier release that requests no start group still misses the resent groups (`TestResentGroupsReachALaterViewerWithoutAPositionBehindAnEarlierRelease`).

@@ -12,5 +12,5 @@
 - **Failed attempt:** Without a request after a departure, 8 mixes still lost 25 to 33 frames, because `0556bc2` announces its drain as one.
 - **Test:** `TestGroupsThatAMoveWithoutProductionsSkipsAreRequested`, `TestSubscribeReturnsAfterFINIfItsRequestForSkippedGroupsIsNotAnswered`,
   `TestNextRelayWithoutReportsIsSentTheGroupsSinceTheMove`, `TestFramesThatAreUnsentAtTheDrainOfTheFirstReleaseAreSentAgain`.
-- **Cost:** After a move to an earlier release or `moq-relay`, the publisher sends at least 1 s of groups again, which other clients get twice.
+- **Cost:** After a move to an earlier release or `moq-relay`, the publisher sends at least 1 s of groups again, which viewers can get twice.
   A viewer subscribes a second time at a restart of a foreign publisher whose group numbers jump.

@@ -165,13 +165,10 @@ func (p Position) precedesGroup(startGroup uint64) bool {
 	return 0 < p.startGroup && p.startGroup < startGroup
 }
 
-// MayPrecedeMove reports whether the publisher of p may have moved to publicationID. A standby has a lower ID.
-func (p Position) MayPrecedeMove(publicationID uint64) bool {
+// mayPrecedeMove reports whether the publisher of p may have moved to publicationID. A standby has a lower ID.
+func (p Position) mayPrecedeMove(publicationID uint64) bool {
 	return p.publicationID < publicationID && time.Since(p.endTime) < cacheDuration
 }
-
-// MayPrecedeDeparture reports whether the relay has announced the departure of the publisher, or never announces one.
-func (p Position) MayPrecedeDeparture() bool { return p.HasPublisherLeft || p.isUnstated }
 
 // GetStart returns where the subscription began: at the lowest group that has arrived, or else at the one that the
 // relay has stated. It is valid from the first call of OnFrame or OnEnd on, and falls if a group was overtaken.
@@ -273,7 +270,7 @@ func (p Position) precedesStartLocked(t *track, startGroup uint64) bool {
 // earlier release has dropped its ID. The first release announces its own drain as the departure of the publisher.
 func (p Position) mayContinueUnknownProductionLocked(t *track) bool {
 	isUnknown := max(p.productionID, t.production.id) == 0 || min(p.productionID, t.production.id) == 0 && !p.HasPublisherLeft
-	return isUnknown && p.MayPrecedeMove(t.key.publicationID)
+	return isUnknown && p.mayPrecedeMove(t.key.publicationID)
 }
 
 func (s *Subscription) requestMissedGroupsLocked() {

@@ -2,12 +2,14 @@ package forward
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -104,6 +106,20 @@ func TestResentGroupsReachALaterViewerBehindAnEarlierRelease(t *testing.T) {
 		advanceTime(2 * frameInterval)
 		require.LessOrEqual(t, recorder.getSortedNumbers()[0], uint64(29), "frame 29 may have been in flight at the reset")
 	})
+}
+
+func TestResentGroupsReachALaterViewerWithoutAPositionBehindAnEarlierRelease(t *testing.T) {
+	var violation error
+	runInVirtualTime(t, func(t *testing.T) {
+		relay, edge := moveAfterDrain(t), newRelay(t)
+		connectEarlierRelease(relay, edge)
+		edge.routeThrough(relay, firstPublication)
+		getFirstNumber(t, edge)
+		if firstNumber := getFirstNumber(t, edge); firstNumber > 29 {
+			violation = fmt.Errorf("the viewer starts at frame %d, but frame 29 may have been in flight at the reset", firstNumber)
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
 }
 
 func TestProductionThatMovesFromARelayWithoutReportsIsMarkedAsResent(t *testing.T) {
