@@ -14,19 +14,32 @@ const maxClaimLag = 2 * timing.Resolution
 
 type idCollisions struct {
 	// replacementDeadlines has the local publications that wait, and collidedPublications their order.
-	replacementDeadlines map[*Publication]timing.Time
+	replacementDeadlines map[*Publication]replacementCondition
 	collidedPublications []*Publication
+}
+
+// replacementCondition is what a local publication waits for before it gets a new ID. timing.Never disables either field.
+type replacementCondition struct {
+	twinDeadline timing.Time // Until then it waits for the replacement at the other origin.
+	minHeardAt   timing.Time // The arrival of an upstream end.
+}
+
+// scheduleReplacement keeps the condition of a publication that already waits, and ignores one that has ended.
+func (t *Table) scheduleReplacement(local *Publication, condition replacementCondition) {
+	if t.isReplacementDeferred(local) || t.owners[local].publisher == nil {
+		return
+	}
+	if t.replacementDeadlines == nil {
+		t.replacementDeadlines = map[*Publication]replacementCondition{}
+	}
+	t.replacementDeadlines[local], t.collidedPublications = condition, append(t.collidedPublications, local)
 }
 
 // deferReplacement reports whether local keeps its ID for now, although twinOrigin claims the same one.
 func (t *Table) deferReplacement(local *Publication, twinOrigin *origin) bool {
-	if !t.isReplacementDeferred(local) && twinOrigin.id > t.config.RelayID && len(twinOrigin.listings) > 0 {
-		if t.replacementDeadlines == nil {
-			t.replacementDeadlines = map[*Publication]timing.Time{}
-		}
+	if twinOrigin.id > t.config.RelayID && len(twinOrigin.listings) > 0 {
 		// The claims have crossed, so the replacement follows the twin by the one-way delay.
-		t.replacementDeadlines[local] = t.clock.Now + twinOrigin.getDelay() + timing.ProbeInterval
-		t.collidedPublications = append(t.collidedPublications, local)
+		t.scheduleReplacement(local, replacementCondition{twinDeadline: t.clock.Now + twinOrigin.getDelay() + timing.ProbeInterval, minHeardAt: timing.Never})
 	}
 	return t.isReplacementDeferred(local)
 }
@@ -39,13 +52,17 @@ func (t *Table) isReplacementDeferred(local *Publication) bool {
 // reviewIDCollisions runs at each tick. The deadline covers an origin that has failed, or that runs de8415a and keeps its ID.
 func (t *Table) reviewIDCollisions() {
 	t.collidedPublications = slices.DeleteFunc(t.collidedPublications, func(local *Publication) bool {
-		deadline, isDeferred := t.replacementDeadlines[local]
-		if isDeferred && t.clock.Now < deadline && local.isAwaitingOtherOrigin() {
+		condition, isDeferred := t.replacementDeadlines[local]
+		switch {
+		case !isDeferred:
+			return true
+		case t.Leases.IsLocalSetEnded(), // replaceEndedIncarnation would replace the new ID again.
+			t.clock.Now < condition.twinDeadline && local.isAwaitingOtherOrigin(),
+			t.owners[local].publisher.isAwaitingEvidence(condition.minHeardAt):
 			return false
 		}
-		if delete(t.replacementDeadlines, local); isDeferred {
-			t.replaceIfLocal(local)
-		}
+		delete(t.replacementDeadlines, local)
+		t.replaceIfLocal(local, timing.Never)
 		return true
 	})
 }

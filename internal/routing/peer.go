@@ -280,7 +280,7 @@ func (p *Peer) HandleClaim(received chain.Chain, id uint64, name []byte) *Public
 			p.HandleWithdrawal(sibling)
 			hasEndedTwin = hasEndedTwin || sibling.IsEnded()
 			if r != nil && t.owners[sibling].publisher != nil && !t.deferReplacement(sibling, r.origin) {
-				t.replaceIfLocal(sibling)
+				t.replaceIfLocal(sibling, timing.Never)
 				return p.HandleClaim(received, id, name)
 			}
 		}
@@ -378,9 +378,8 @@ func (p *Peer) HandleEnd(ended *Publication) {
 		p.HandleWithdrawal(ended)
 	case ended.origin.isLocal() && p.table.Leases.IsLocalSetEnded():
 		p.table.replaceEndedIncarnation()
-	case ended.origin.isLocal() && p.table.isReplacementDeferred(ended):
 	case ended.origin.isLocal():
-		p.table.replaceIfLocal(ended)
+		p.table.scheduleReplacement(ended, replacementCondition{twinDeadline: timing.Never, minHeardAt: p.table.clock.Now})
 	default:
 		ended.endOutsideLiveSet(p)
 	}

@@ -252,11 +252,20 @@ func (t *Table) hasSuccessorAndStandby(ended *Publication) bool {
 }
 
 // replaceIfLocal gives a local publication a new ID, because other relays have ended it or another origin has minted the same one for its name.
-func (t *Table) replaceIfLocal(replaced *Publication) {
-	if owned := t.owners[replaced]; owned.publisher != nil {
-		_ = owned.publisher.addPublication([]byte(replaced.Name), owned.hopID, replaced) // In a full table the broadcast ends.
-		owned.publisher.endPublication(replaced)
+// If replaced is announced, the new ID starts only on evidence from gate or later. With timing.Never it starts at once.
+func (t *Table) replaceIfLocal(replaced *Publication, gate timing.Time) {
+	owned := t.owners[replaced]
+	p := owned.publisher
+	if p == nil {
+		return
 	}
+	err := p.addPublication([]byte(replaced.Name), owned.hopID, replaced) // In a full table the broadcast ends.
+	if err == nil && gate != timing.Never && replaced.IsAnnounced() {
+		added := p.publications[len(p.publications)-1]
+		added.IsTakingOver = true // Otherwise the end of replaced would exempt it from its gate.
+		added.RaiseGate(gate)
+	}
+	p.endPublication(replaced)
 }
 
 // HandleInput records that input arrived from the session at or after inputAt. That postpones

@@ -97,3 +97,93 @@ func TestStandbyStaysOneAfterASecondProcess(t *testing.T) {
 	m.AdvanceTime(time.Second)
 	require.Equal(t, len(names), hub.CountAnnounced())
 }
+
+// The relay's address moves to a second process, so the first one keeps its link and viewers but loses a publisher.
+func TestReplacedProcessDoesNotRestartTheNameOfAnUnheardPublisher(t *testing.T) {
+	for silence := nodetest.Step; silence < timing.PublisherTimeout; silence += nodetest.Step {
+		m := nodetest.NewPath(t, 3, false)
+		leaf, replaced, hub := m.Relays[0], m.Relays[1], m.Relays[2]
+		watcher, unheard := replaced.AddWatcher(""), replaced.AddPublisher()
+		replaced.Publish("heard")
+		unheard.Publish("unheard")
+		m.AdvanceTime(time.Second)
+		require.Len(t, watcher.ReadEvents(), 2)
+
+		displaced := replaced.GetEndpoint(hub)
+		displaced.Disconnect()
+		replaced.AddSecondProcess()
+		displacing := m.AddLink(3, 2, false)
+		m.AdvanceTime(time.Second)
+		require.Zero(t, hub.CountAnnounced())
+		displacing.Disconnect()
+		unheard.IsSilent = true
+		m.AdvanceTime(silence)
+		displaced.Reconnect()
+
+		require.ElementsMatch(t, []string{"-heard", "+heard", "-unheard"}, collectEvents(m, watcher, 2*time.Second), "silence %v", silence)
+		if silence >= timing.RestartGrace { // After a shorter one, hub has evidence from after its end, and leaf sees a takeover.
+			require.Nil(t, hub.FindAnnounced("unheard"), "silence %v", silence)
+			require.EqualValues(t, 3, leaf.Announcer.GetStatistics().StartCount, "silence %v", silence)
+		}
+		require.NotNil(t, hub.FindAnnounced("heard"))
+
+		unheard.IsSilent = false
+		require.Equal(t, []string{"+unheard"}, collectEvents(m, watcher, time.Second), "silence %v", silence)
+		require.Equal(t, 2, hub.CountAnnounced(), "silence %v", silence)
+	}
+}
+
+// An upstream end can overtake the final version, which is on another stream.
+func TestUpstreamEndDoesNotRestartTheNameOfAnUnheardPublisher(t *testing.T) {
+	m := nodetest.NewPath(t, 2, false)
+	origin := m.Relays[0]
+	watcher, unheard := origin.AddWatcher(""), origin.AddPublisher()
+	origin.Publish("heard")
+	unheard.Publish("unheard")
+	m.AdvanceTime(time.Second + nodetest.Step)
+	require.Len(t, watcher.ReadEvents(), 2)
+
+	unheard.IsSilent = true
+	for _, name := range []string{"heard", "unheard"} {
+		origin.GetEndpoint(m.Relays[1]).Link.GetPeer().HandleEnd(origin.FindAnnounced(name))
+	}
+	require.Equal(t, []string{"-heard", "+heard", "-unheard"}, collectEvents(m, watcher, 2*time.Second))
+	unheard.IsSilent = false
+	require.Equal(t, []string{"+unheard"}, collectEvents(m, watcher, time.Second))
+}
+
+// collectEvents reads at each step, because a watcher omits the changes that cancel between two reads.
+func collectEvents(m *nodetest.Mesh, watcher *nodetest.Watcher, duration time.Duration) (events []string) {
+	for range duration / nodetest.Step {
+		m.AdvanceTime(nodetest.Step)
+		events = append(events, watcher.ReadEvents()...)
+	}
+	return events
+}
+
+func TestNamesOfAPublisherWithAnyRoundTripReturnAfterASecondProcess(t *testing.T) {
+	for roundTrip := time.Duration(0); roundTrip <= 600*time.Millisecond; roundTrip += 3 * nodetest.Step {
+		m := nodetest.NewPath(t, 2, false)
+		survivor, hub := m.Relays[0], m.Relays[1]
+		survivor.AddPublisher().Publish("x") // A standby, which answers first.
+		m.AdvanceTime(timing.Lease)
+		survivor.RoundTrip = roundTrip
+		survivor.Publish("x", "y")
+		m.AdvanceTime(2 * time.Second)
+		displaced := survivor.GetEndpoint(hub)
+		displaced.Disconnect()
+		survivor.AddSecondProcess()
+		displacing := m.AddLink(2, 1, false)
+		m.AdvanceTime(time.Second)
+		displacing.Disconnect()
+		displaced.Reconnect()
+		m.AdvanceTime(roundTrip + 3*timing.Tick)
+		for _, r := range []*nodetest.Relay{survivor, hub} {
+			require.Equal(t, 2, r.CountAnnounced(), "roundTrip %v", roundTrip)
+		}
+		m.AdvanceTime(timing.Lease)
+		for _, r := range []*nodetest.Relay{survivor, hub} {
+			require.EqualValues(t, 5, r.Announcer.GetStatistics().StartCount, "roundTrip %v", roundTrip)
+		}
+	}
+}

@@ -3,12 +3,15 @@ package routing
 import (
 	"slices"
 
+	"github.com/relaymesh/relaymesh/internal/lease"
 	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
 // An end is final for a name and an ID, at relays and at clients. It can reach a publication whose publisher has not left:
 // another origin has minted the same ID, or a second process of the origin has ended its live set. Such an end is
 // therefore passed up the route, and an origin that still has the publication gives it a new ID.
+//
+// A live successor passes no gate, although the publisher may have left since it was last heard. The new ID therefore needs later evidence.
 
 // UpstreamEnd is the end of a publication for a peer that claims it.
 type UpstreamEnd struct {
@@ -81,6 +84,11 @@ func (p *Publication) reportEndToOrigin(r *Route) {
 	}
 }
 
+// isAwaitingEvidence reports whether a new ID of p would start on evidence from before endedAt. One of a silent publisher does not start. It accepts nil.
+func (p *Publisher) isAwaitingEvidence(endedAt timing.Time) bool {
+	return p != nil && p.state != lease.Silent && p.heardAt < endedAt
+}
+
 // replaceEndedIncarnation precedes any output. If another process of this relay has ended its live set, all local publications move to a new one.
 func (t *Table) replaceEndedIncarnation() {
 	if !t.Leases.IsLocalSetEnded() || t.isDraining || t.hasStoppedRenewals || t.clock.Now < t.nextIncarnationAt || !t.Leases.ReplaceLocalSet(t.random.Uint64()) {
@@ -88,8 +96,14 @@ func (t *Table) replaceEndedIncarnation() {
 	}
 	t.nextIncarnationAt = t.clock.Now + timing.IncarnationInterval
 	for _, publisher := range t.publishers {
+		// A relay that gets the final version from this one gets the new IDs with it, and applies no gate. A publisher that
+		// has lost this relay's address to the other process has been without input for that process's timing.RestartGrace.
+		if t.clock.Now-max(publisher.heardAt, publisher.inputAt) >= timing.RestartGrace+t.pingDelay {
+			publisher.state = lease.Silent
+		}
 		for _, publication := range slices.Clone(publisher.publications) {
-			t.replaceIfLocal(publication)
+			// The new ID cannot wait for the publisher's next answer: a relay that has forgotten the old one would start that meanwhile.
+			t.replaceIfLocal(publication, t.clock.Now)
 		}
 	}
 }
