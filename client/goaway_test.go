@@ -157,6 +157,25 @@ func TestNameThatEndsWhileAMoveDelaysItsStartIsNotAnnounced(t *testing.T) {
 	})
 }
 
+// The second relay would assign the highest publication ID, and it is draining too.
+func TestSessionThatIsReplacedWhileItDelaysItsStartsAnnouncesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, previous, second := startMoveToNearerRelay(t, 0, 0)
+		advanceTime(10 * time.Millisecond)
+		link := transporttest.NewLink(t, transporttest.Options{Delay: time.Millisecond})
+		client.startSession(link.Dialer)
+		third, err := link.Listener.OpenStream(t.Context())
+		require.NoError(t, err)
+		_, err = third.Write(v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{}))
+		require.NoError(t, err)
+		previousTime := waitForStart(t, previous, "live")
+		assert.Positive(t, waitForStart(t, third, "live").Sub(previousTime))
+		time.AfterFunc(time.Second, func() { second.CancelRead(transport.CodeCancelled) })
+		_, err = v1.ReadMessage(second, v1.ParseAnnounce)
+		assert.Error(t, err)
+	})
+}
+
 func TestRetransmittedStartReachesTheDrainingRelayFirst(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {

@@ -19,7 +19,11 @@ type standby struct {
 // switchPublication saves the state of the previous reception, and restores that of publicationID if it is a standby. No handler is running.
 func (r *trackReceiver) switchPublication(publicationID uint64) {
 	ended := r.continuity.position
-	r.standbys = slices.DeleteFunc(r.standbys, func(s standby) bool { return s.position.HasSamePublisher(ended) })
+	r.standbys = slices.DeleteFunc(r.standbys, func(s standby) bool {
+		// An earlier release states no production, so that reception may have continued the standby's.
+		isOutdated := ended.GetProductionID() == 0 && s.position.GetPublicationID() != publicationID
+		return isOutdated || s.position.HasSamePublisher(ended)
+	})
 	if ended.GetProductionID() != 0 && ended.GetPublicationID() != publicationID {
 		// A restarted relay announces the departure of its former publishers, whose productions may continue.
 		ended.HasPublisherLeft = ended.HasPublisherLeft || !r.continuity.isInterrupted

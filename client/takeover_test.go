@@ -79,3 +79,20 @@ func TestCompletionFailsIfAProductionEndedWithMissedGroupsDuringATakeover(t *tes
 		}
 	}
 }
+
+func TestMoveBackFromAnEarlierReleaseContinuesAtTheLatestPosition(t *testing.T) {
+	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, _ *recorder[Frame], announcements, _ transport.Stream) {
+		relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
+		_, request := relay.acceptUnreportedSubscription(secondID, 1)
+		for sequence := range uint64(8) {
+			require.NoError(t, relay.sendGroup(request, sequence, "first").Close())
+		}
+		advanceTime(3 * time.Second)
+		relay.send(announcements, encodeEnded(""), encodeActive("", thirdID))
+		subscription, _ := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
+		options := v1.Options{Ordered: true, MaxLatencyMilliseconds: v1.MarkerReportConfirmation, StartGroup: 11, EndGroup: thirdID}
+		relay.send(subscription, v1.AppendSubscribeOK(nil, options), v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{LastGroup: 1, ErrorCode: v1.ReportProduction}))
+		_, request = acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
+		require.EqualValues(t, 9, request.Options.StartGroup)
+	})
+}

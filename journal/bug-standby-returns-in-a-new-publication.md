@@ -9,3 +9,5 @@
 - **Test:** `TestProductionIsResumedInANewPublicationAfterATakeover`, `TestCompletionFailsIfAProductionEndedWithMissedGroupsDuringATakeover`.
 - **Cost:** A replaced client that publishes the name again counts as returning, so frames that it wrote during the takeover fail the completion.
   An unconfirmed end counts as a loss once another publisher's frames follow it, even if the first publisher returns and its frames are then fetched.
+- **Regression, fixed:** An independent model tester of frame delivery moved a publisher from a current relay to an earlier release and back, 10 s apart. The viewer got 9 s of frames again, from the position saved at the first move.
+  A reception without a production ID now discards the saved positions (`TestMoveBackFromAnEarlierReleaseContinuesAtTheLatestPosition`).

@@ -8,3 +8,5 @@
 - **Test:** `TestStartJustBeforeAMoveReachesTheDrainingRelayFirst`, `TestMoveDelaysStartsUntilAtMostASecondAfterTheLatestPublish`, `TestNameThatEndsWhileAMoveDelaysItsStartIsNotAnnounced`.
 - **Cost:** After a `Publish` in the second before a move, the takeover and new names are later by that round trip and about 50 ms. Subscriptions do not wait.
 - **Still open:** By reading, the draining relay still wins if loss or a backlog delays the start beyond that wait. A longer wait would use up the lease in which all other names must move (`TestRetransmittedStartReachesTheDrainingRelayFirst`, expected to fail).
+- **Regression, fixed:** An independent model tester of the core drained the second relay during that wait. Its late start then won, frames paused for up to 2.4 s, and the name could end.
+  A session that is replaced during the wait now announces nothing (`TestSessionThatIsReplacedWhileItDelaysItsStartsAnnouncesNothing`).

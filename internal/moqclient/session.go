@@ -89,6 +89,14 @@ func (s *Session) GetGoaway() <-chan struct{} { return s.goaway }
 func (s *Session) stopNewPublications() <-chan struct{} {
 	s.publisher.mutex.Lock()
 	defer s.publisher.mutex.Unlock()
+	if s.previousDelivery != nil {
+		select {
+		case <-s.previousDelivery:
+		default: // This session has announced nothing, and its starts would follow those of the next one.
+			s.firstWithheldNumber = 1
+			return s.previousDelivery
+		}
+	}
 	s.firstWithheldNumber = s.publisher.lastPublication + 1
 	ctx, cancel := context.WithDeadline(s.Context(), s.publisher.lastStartTime.Add(startDeliveryTimeout))
 	go func() {
