@@ -138,7 +138,7 @@ func (d *downstream) acceptSubscriptionLocked() {
 	d.minSequence = max(min(newestGroup, cmp.Or(d.options.StartGroup, newestGroup)), startAtOldestGroup) - 1
 	d.answerRequestLocked()
 	d.recordLossLocked(d.track.lostGroups)
-	d.recordLossLocked(groupRange{0, d.track.production.requestedSequence})
+	d.recordLossLocked(groupRange{d.track.production.unusedBelow, d.track.production.requestedSequence})
 	if last := &d.track.lastFrames; last.hasNotice {
 		d.queueEndNoticeLocked(last.endSequence)
 	}

@@ -16,6 +16,8 @@ type production struct {
 	statementTime time.Time
 	// requestedSequence is the first group that the publisher sends to this origin.
 	requestedSequence uint64
+	// unusedBelow is the origin's firstSequence for the first production of a publication, which has no earlier group to lose. Otherwise it is 0.
+	unusedBelow uint64
 	// retainedEndSequence, if not 0, is the end of a production that the origin had finished before the request.
 	retainedEndSequence uint64
 	resentStartGroup    uint64 // See v1.ReportResentProduction.
@@ -62,6 +64,25 @@ func (t *track) applyProductionLocked(message v1.SubscribeDrop) {
 		p.recordResend(min(message.FirstGroup, v1.MaxPortableID))
 	case v1.ReportProduction:
 		p.id, p.firstSequence, p.statementTime = message.LastGroup&v1.MaxPortableID, min(message.FirstGroup, v1.MaxPortableID), time.Now()
+	}
+}
+
+// recordFirstProductionLocked follows the first SUBSCRIBE_OK of the publisher's session. Behind an earlier
+// release, a viewer cannot tell a move from another publisher's start, and requests groups from before that start.
+func (t *track) recordFirstProductionLocked(publisher *Session) {
+	publisher.mutex.Lock()
+	defer publisher.mutex.Unlock()
+	if t.key.publicationID > publisher.maxEndedPublicationID {
+		t.production.unusedBelow = t.production.firstSequence
+	}
+}
+
+// recordTrackEnd follows the end of a track that s has served. s may be nil.
+func (s *Session) recordTrackEnd(publicationID uint64) {
+	if s != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.maxEndedPublicationID = max(s.maxEndedPublicationID, publicationID)
 	}
 }
 

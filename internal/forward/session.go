@@ -61,6 +61,8 @@ type Session struct {
 	duplicateCounts map[*track]int32
 	// discardedAcceptTime is the latest accept time of a group stream that was discarded without its header.
 	discardedAcceptTime time.Time
+	// maxEndedPublicationID is the highest publication of which a track from the remote side has ended.
+	maxEndedPublicationID uint64
 }
 
 // NewSession returns the media state of session.

@@ -100,6 +100,7 @@ func (t *track) markEndingLocked() {
 		return
 	}
 	t.isEnding, t.endTime = true, time.Now()
+	t.lastFrames.acceptedSession.recordTrackEnd(t.key.publicationID)
 	for _, d := range t.downstreams {
 		d.stopCountingLocked()
 	}

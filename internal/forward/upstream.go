@@ -277,7 +277,9 @@ func (u *upstream) readAcceptance(stream transport.Stream) error {
 	if production.Drop.ErrorCode == v1.ReportRetainedProduction && t.separateProductionLocked(u, production.Drop.FirstGroup) {
 		return errEarlierProduction
 	}
-	t.applyProductionLocked(production.Drop)
+	if t.applyProductionLocked(production.Drop); !u.session.config.IsRelay && t.lastFrames.acceptedSession == nil {
+		t.recordFirstProductionLocked(u.session)
+	}
 	t.lastFrames.isResumable, t.lastFrames.acceptedSession = isReported && u.session.config.IsRelay, u.session
 	if u.session.config.IsPeer && !isReported {
 		ordered = &orderedRequest{stream, u.getRequestOptions()}
