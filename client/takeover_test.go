@@ -81,7 +81,12 @@ func TestCompletionFailsIfAProductionEndedWithMissedGroupsDuringATakeover(t *tes
 }
 
 func TestMoveBackFromAnEarlierReleaseContinuesAtTheLatestPosition(t *testing.T) {
-	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, _ *recorder[Frame], announcements, _ transport.Stream) {
+	const productionID = 1<<20 | 1 // The high bits identify the publisher.
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		relay.startSubscribe("a")
+		announcements := relay.acceptAnnounceStream("a")
+		relay.send(announcements, encodeActive("", firstID))
+		relay.serveReportedGroup(firstID, productionID, "first")
 		relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
 		_, request := relay.acceptUnreportedSubscription(secondID, 1)
 		for sequence := range uint64(8) {
@@ -91,7 +96,7 @@ func TestMoveBackFromAnEarlierReleaseContinuesAtTheLatestPosition(t *testing.T) 
 		relay.send(announcements, encodeEnded(""), encodeActive("", thirdID))
 		subscription, _ := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
 		options := v1.Options{Ordered: true, MaxLatencyMilliseconds: v1.MarkerReportConfirmation, StartGroup: 11, EndGroup: thirdID}
-		relay.send(subscription, v1.AppendSubscribeOK(nil, options), v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{LastGroup: 1, ErrorCode: v1.ReportProduction}))
+		relay.send(subscription, v1.AppendSubscribeOK(nil, options), v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{LastGroup: productionID, ErrorCode: v1.ReportProduction}))
 		_, request = acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
 		require.EqualValues(t, 9, request.Options.StartGroup)
 	})
