@@ -108,7 +108,7 @@ func (a *Announcer) HandleChange(changed *routing.Publication) {
 		}
 		// Both publishers may just have left, so the gate applies as after any end. Only an origin knows that one has not.
 		isKnownLive := current.IsRouted() && current.GetOriginID() == a.table.GetRelayID()
-		isOneStep := isKnownLive || isSuccessor(ready, current) || !ready.WasAnnounced && ready.IsRecentlyListed()
+		isOneStep := isKnownLive || isSuccessor(ready, current)
 		if a.hidePublication(current); !isOneStep {
 			a.queueEnd(current)
 			a.HandleChange(changed)

@@ -65,14 +65,6 @@ func (p *Publication) IsYoungerThanLease() bool {
 	return p.ID >= t.getClockID(t.clock.Now-timing.Lease) && p.ID < t.getClockID(t.clock.Now+timing.Tick)
 }
 
-// IsRecentlyListed replaces IsYoungerThanLease for a publication that has never been announced, if a wall clock is wrong. It reports
-// whether its origin's live set has grown within the last lease, and this relay has had a path to that origin for all of that time.
-func (p *Publication) IsRecentlyListed() bool {
-	o, clock := p.origin, p.origin.table.clock
-	return p.HasUniqueID() && o.depth != 0 && o.isLeasedPath &&
-		clock.Now-o.listedAt < timing.Lease && clock.Now-max(o.reachableSince, clock.ResumedAt) >= timing.Lease
-}
-
 // mintPublicationID returns an ID that this origin has not used, above those of first and its siblings where the range allows.
 func (t *Table) mintPublicationID(first *Publication, isBulk bool) uint64 {
 	var siblingID uint64

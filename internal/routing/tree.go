@@ -57,7 +57,6 @@ type tree struct {
 	shortestTrial
 	failback
 	changedAt        timing.Time // The last change of depth.
-	reachableSince   timing.Time // When depth last ceased to be 0.
 	improvementDueAt timing.Time
 
 	isDraining       bool // The origin is, as the parent reports.
@@ -162,9 +161,6 @@ func (o *origin) reviewTree() {
 	o.addOfferCandidates(o.routed)
 	if o.depth != previous.depth {
 		o.changedAt = o.table.clock.Now
-	}
-	if previous.depth == 0 {
-		o.reachableSince = o.table.clock.Now
 	}
 }
 
