@@ -33,6 +33,14 @@ func (h *handledFrames) isContinuedBy(frame forward.Frame) bool {
 	return frame.ProductionID == h.productionID || frame.IsResent && h.productionID == 0
 }
 
+// restartGroups makes the frames so far count as repeated instead of as duplicates.
+func (h *handledFrames) restartGroups() {
+	for sequence, group := range h.groups {
+		group.frameCount = 0
+		h.groups[sequence] = group
+	}
+}
+
 // addFrame reports whether frame was added before: in the same publication, and in any. Neither is known without a production.
 func (h *handledFrames) addFrame(frame forward.Frame) (isDuplicate, isRepeated bool) {
 	if h.groups == nil || !h.isContinuedBy(frame) {

@@ -12,8 +12,8 @@ const maxStandbyCount = 4
 // standby is where a Subscribe call stopped in a publication that another has taken over. Its Producer runs on until
 // the end of the subscription reaches it. If its publisher returns, also in a new publication, those frames are fetched or count as lost.
 type standby struct {
-	position forward.Position
-	filter   repeatFilter
+	position      forward.Position
+	handledFrames handledFrames
 }
 
 // switchPublication saves the state of the previous reception, and restores that of publicationID if it is a standby. No handler is running.
@@ -27,7 +27,7 @@ func (r *trackReceiver) switchPublication(publicationID uint64) {
 	if ended.GetProductionID() != 0 && ended.GetPublicationID() != publicationID {
 		// A restarted relay announces the departure of its former publishers, whose productions may continue.
 		ended.HasPublisherLeft = ended.HasPublisherLeft || !r.continuity.isInterrupted
-		r.addStandby(standby{ended, r.filter})
+		r.addStandby(standby{ended, r.filter.handledFrames})
 	}
 	index := slices.IndexFunc(r.standbys, func(s standby) bool { return s.position.GetPublicationID() == publicationID })
 	if index < 0 {
@@ -36,8 +36,7 @@ func (r *trackReceiver) switchPublication(publicationID uint64) {
 	if r.continuity.isUnconfirmed {
 		r.recordLoss()
 	}
-	r.continuity, r.filter = continuity{position: r.standbys[index].position, endTime: r.continuity.endTime}, r.standbys[index].filter
-	r.standbys = slices.Delete(r.standbys, index, index+1)
+	r.continuity = continuity{position: r.standbys[index].position, endTime: r.continuity.endTime}
 }
 
 // addStandby evicts the oldest standby at maxStandbyCount, and prefers one whose publisher has left.
@@ -55,11 +54,13 @@ func (r *trackReceiver) listStandbyPositions() (positions []forward.Position) {
 	return positions
 }
 
-// restoreHandledFrames precedes the first frame of a reception, which may continue a standby's production in a new publication.
+// restoreHandledFrames precedes the first frame of a reception, which may continue a standby's production.
+// After another publisher's frames the handler needs whole groups again, since an idle track may never have a further one.
 func (r *trackReceiver) restoreHandledFrames(productionID uint64) {
 	for _, s := range r.standbys {
-		if s.position.GetProductionID() == productionID {
-			r.filter.handledFrames = s.filter.handledFrames
+		if s.position.GetProductionID() == productionID && s.handledFrames.productionID == productionID && r.filter.handledFrames.productionID != productionID {
+			r.filter.handledFrames = s.handledFrames
+			r.filter.handledFrames.restartGroups()
 		}
 	}
 }

@@ -40,7 +40,7 @@ func TestPublicationIsResumedAfterAShortTakeover(t *testing.T) {
 		require.EqualValues(t, 1, request.Options.StartGroup)
 		relay.confirmReport(stream, firstID, 1)
 		relay.sendGroup(request, 0, "first", "missed")
-		require.Equal(t, []Frame{{firstID, 0, 1, []byte("missed"), false}}, frames.takeItems())
+		require.Equal(t, []Frame{{firstID, 0, 0, []byte("first"), true}, {firstID, 0, 1, []byte("missed"), false}}, frames.takeItems())
 	})
 }
 

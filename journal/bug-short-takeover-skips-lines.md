@@ -5,9 +5,10 @@
 - **Cause:** The end of the replaced subscription takes 0.5 s per relay to reach the Producer, which writes on. The viewer remembered only its latest publication, and returned at the newest group.
 - **Fix:** `Subscribe` keeps its position in up to four replaced publications, and treats the return of one like that after an outage.
   It fetches the missed groups if the Producer still runs. Otherwise a gap in the group numbers is a loss: a warning, and `ErrFramesMissing` at the completion.
-- **Result:** On a path of two relays at 40 frames a second, takeovers of 0.6 to 1.2 s lost 5 to 34 frames before, and none now. An idle track repeated 10, and none now.
+- **Result:** On a path of two relays at 40 frames a second, takeovers of 0.6 to 1.2 s lost 5 to 34 frames before, and none now.
   Takeovers of 2 and 4 s lose 62 or 63 as before, but `Subscribe` no longer returns nil. It still does for an idle track.
 - **Test:** `TestPublicationIsResumedAfterAShortTakeover`, `TestCompletionFailsIfAProductionEndedWithMissedGroupsDuringATakeover`.
+- **Regression, fixed:** The recorded case `random-takeovers` showed that an idle track which returned passed no frame, so the handler kept the other publisher's state. Its groups are now passed whole, with `IsRepeated`.
 - **Cost:** A standby whose Producer has kept running returns with the missed groups.
 - **Still open:** The publisher has no error (`TestPublisherLearnsOfFramesThatATakeoverDiscards`), because it sees only that its last subscriber has left. A reset by the origin in place of FIN was
   rejected without a trial: `Shutdown` would then fail after every planned handover to another publisher. Without a production ID, as behind an earlier release, the viewer notices nothing either.
