@@ -7,6 +7,6 @@
 - **Fix:** The groups before the first production of a publication are no loss. The origin knows that one by the highest publication of which a track has ended in the publisher's session.
 - **Result:** Both viewers got nil with either release as the last or as a transit relay.
 - **Test:** `TestGroupsBeforeTheFirstProductionAreNoLoss`, and `TestGroupsOfAnExpiredProductionOfThePublicationAreALoss` for the loss that must stay.
-- **Cost:** None was measured.
-- **Still open** if a track of the same or a newer publication has ended in that session before the first subscription, and for the first viewer behind `moq-relay`
-  (`TestGroupsBeforeTheFirstProductionAreNoLossBehindAnExternalRelay`). The relay behind `moq-relay` sees the same gap as after a real loss, so ignoring it would hide those.
+- **Behind `moq-relay`,** the viewer's relay sees the same gap as after a real loss. The viewer therefore ignores the loss of groups that it has requested after an announced departure (`TestGroupsBeforeTheFirstProductionAreNoLossBehindAnExternalRelay`).
+- **Cost:** If that departure was a drain of the first release and the request fails, the loss is not reported, as before `f00aaad`.
+- **Still open** behind an earlier release if a track of the same or a newer publication has ended in that session before the first subscription. That was found by reading, and has no test.

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // nextPublisherSequence is the first group of a publisher that has produced other tracks before.
@@ -62,7 +60,6 @@ func TestGroupsOfAnExpiredProductionOfThePublicationAreALoss(t *testing.T) {
 }
 
 func TestGroupsBeforeTheFirstProductionAreNoLossBehindAnExternalRelay(t *testing.T) {
-	var violation error
 	runInVirtualTime(t, func(t *testing.T) {
 		relay := newRelay(t)
 		link := &restartedLink{}
@@ -76,10 +73,6 @@ func TestGroupsBeforeTheFirstProductionAreNoLossBehindAnExternalRelay(t *testing
 		require.NoError(t, source.stream.Close())
 		advanceTime(time.Minute)
 		require.Len(t, viewer.getFrames(), 3)
-		require.Len(t, viewer.getResults(), 1)
-		if violation = viewer.getResults()[0]; violation != nil {
-			require.ErrorIs(t, violation, ErrFramesMissing)
-		}
+		require.Equal(t, []error{nil}, viewer.getResults())
 	})
-	testsupport.ExpectFailure(t, violation)
 }

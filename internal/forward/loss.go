@@ -19,6 +19,10 @@ func (g *group) getRange() groupRange { return groupRange{g.sequence, g.sequence
 
 func (r groupRange) isEmpty() bool { return r.first >= r.end }
 
+func (r groupRange) coversRange(other groupRange) bool {
+	return !r.isEmpty() && r.first <= other.first && other.end <= r.end
+}
+
 // extendRange makes r cover other, which is not empty.
 func (r *groupRange) extendRange(other groupRange) {
 	if r.isEmpty() {
@@ -30,8 +34,11 @@ func (r *groupRange) extendRange(other groupRange) {
 // recordLossLocked notes that frames of the groups in lost will never be in the cache. The
 // track continues, but the subscriptions that needed them cannot end with success.
 func (t *track) recordLossLocked(lost groupRange) {
-	t.lostGroups.extendRange(lost)
-	if subscription := t.key.subscription; subscription != nil {
+	subscription := t.key.subscription
+	if subscription != nil && subscription.optionalGroups.coversRange(lost) {
+		return
+	}
+	if t.lostGroups.extendRange(lost); subscription != nil {
 		subscription.startDeliveryLocked()
 	}
 	for _, d := range t.downstreams {

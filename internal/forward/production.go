@@ -302,6 +302,9 @@ func (s *Subscription) requestMissedGroupsLocked() {
 	switch {
 	case !isSameProduction && !mayBeSameProduction:
 	case t.cache.needsBackfill(previous.startGroup):
+		if !isSameProduction && previous.HasPublisherLeft {
+			s.optionalGroups = groupRange{previous.startGroup - 1, t.cache.startGroup - 1}
+		}
 		t.requestBackfillLocked(previous.startGroup)
 		t.watchBackfillLocked(t.current)
 	case isSameProduction && t.cache.evictedBelow > 0:

@@ -51,6 +51,8 @@ type Subscription struct {
 	standbyPositions []Position // The further arguments of ContinueProduction.
 	result           error      // Valid once the track is closed.
 	start            Position   // See GetStart.
+	// optionalGroups were requested after a departure that may have been a move. Another publisher never had them, so they are no loss.
+	optionalGroups groupRange
 }
 
 // Subscribe follows trackName of the current publication of name, across route
