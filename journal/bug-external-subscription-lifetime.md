@@ -11,7 +11,6 @@
   that makes `moq-relay` unsubscribe. Only receiving every track on two routes at all times would prevent it, which was not tried.
   The viewer now [gets an error](bug-external-skips-backfill.md) for the gap. `TestFailoverBesideAForeignOriginLosesNoGroup` requires that, and is expected to fail for the loss.
 - **Failed attempt for the late producer:** The origin took the reset for a departure. The producer then stopped in time, but `TestFailoverBehindAnExternalRelayLosesNoGroup` lost 49 groups, which is worse.
-- **Fix for the late producer:** `moq-relay` forwards the highest maximum latency of its subscribers (`poll_combined` in `model/subscription.rs`). A relay lowers its own to a marker before it unsubscribes,
-  and the relay on the other side then keeps the track for 3 s instead of 15 s. A viewer of `moq-relay` itself sends no marker, so it still counts as a failed route.
-- **Tests:** `TestProducerStopsAfterItsLastViewerBehindAnExternalRelay` in `interop/moqrelay`, and `TestOnlyAMarkedUnsubscriptionOfAnExternalRelayStopsTheProducerEarly`.
-- **Cost:** A subscriber whose route through that `moq-relay` fails just as its last other subscriber leaves has 3 s to resume.
+- **Undone fix for the late producer:** `moq-relay` forwards the highest maximum latency of its subscribers (`poll_combined` in `model/subscription.rs`). A relay lowered its own to a marker before it unsubscribed,
+  and the origin then released the track early. That exposed [a worse bug](bug-external-cache-serves-stopped-production.md).
+- **Test:** `TestProducerStopsAfterItsLastViewerBehindAnExternalRelay` in `interop/moqrelay`, expected to fail.

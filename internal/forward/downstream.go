@@ -117,10 +117,6 @@ func (d *downstream) recordInterruptionLocked(err error) {
 		return
 	}
 	now := time.Now()
-	if d.session.config.IsExternal && d.options.MaxLatencyMilliseconds == v1.MarkerDeparture {
-		d.track.reconnectDeadline = now.Add(max(externalDepartureDelay, d.track.reconnectDeadline.Sub(now)))
-		return
-	}
 	d.track.interruptionTime = now
 	if !hasCode || cause.IsSession {
 		d.track.reconnectDeadline = now.Add(reconnectTimeout)

@@ -3,28 +3,7 @@ package forward
 import (
 	"slices"
 	"time"
-
-	"github.com/relaymesh/relaymesh/internal/transport"
-	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
-
-const (
-	// departureMarkerDelay lets an external relay forward v1.MarkerDeparture before it unsubscribes.
-	departureMarkerDelay = 100 * time.Millisecond
-	// externalDepartureDelay keeps a track after that marker, for a subscriber whose route through the same external relay has just failed.
-	externalDepartureDelay = 3 * time.Second
-)
-
-// announceDeparture precedes the FIN of u. moq-relay forwards that like a failed
-// route, but it forwards the highest maximum latency of its remaining subscribers.
-func (u *upstream) announceDeparture(stream transport.Stream) {
-	if u.session.config.IsExternal {
-		options := u.getRequestOptions()
-		options.MaxLatencyMilliseconds = v1.MarkerDeparture
-		_, _ = stream.Write(v1.AppendSubscribeUpdate(nil, options)) // It fails only if the remote side has ended the subscription.
-		time.Sleep(departureMarkerDelay)
-	}
-}
 
 // moq-relay keeps a subscription after the end of its broadcast, but discards the frames that
 // it has not forwarded when the subscription is reset. It unsubscribes once its own subscribers have.

@@ -123,22 +123,6 @@ func TestSubscriptionsWaitForARouteWithoutATimeout(t *testing.T) {
 	})
 }
 
-func TestOnlyAMarkedUnsubscriptionOfAnExternalRelayStopsTheProducerEarly(t *testing.T) {
-	for maxLatency, isDeparture := range map[uint64]bool{v1.MarkerDeparture: true, 5000: false} {
-		runInVirtualTime(t, func(t *testing.T) {
-			publisher, relay := newPublisher(t, (&counterSource{}).produceFrames), newRelay(t)
-			buildRoute(publisher, relay)
-			_, session := relay.connectScriptedClient(externalConfig, transporttest.Options{})
-			stream := sendSubscribe(t, session, 0, v1.Options{})
-			writeBytes(t, stream, v1.AppendSubscribeUpdate(nil, v1.Options{MaxLatencyMilliseconds: maxLatency}))
-			advanceTime(time.Second)
-			transport.ResetStream(stream, 1)
-			advanceTime(4 * time.Second)
-			require.Equal(t, isDeparture, publisher.trackCount.Load() == 0)
-		})
-	}
-}
-
 func TestPublisherLearnsOfADistantExternalRelay(t *testing.T) {
 	for _, config := range []SessionConfig{externalConfig, {}} {
 		runInVirtualTime(t, func(t *testing.T) {

@@ -127,7 +127,6 @@ func (u *upstream) markDeparture() {
 
 func (u *upstream) closeStream(stream transport.Stream) {
 	if errors.Is(context.Cause(u.ctx), errUnsubscribed) {
-		u.announceDeparture(stream)
 		_ = stream.Close() // It fails only if the remote side has ended the subscription.
 	} else {
 		stream.CancelWrite(transport.CodeCancelled)

@@ -5,6 +5,7 @@ package moqrelay
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -165,7 +166,65 @@ func TestProducerStopsAfterItsLastViewerBehindAnExternalRelay(t *testing.T) {
 
 	subscription.Close()
 	time.Sleep(endLimit)
-	require.Error(t, (<-productions).Err(), "the producer runs 5 s after its last viewer has left")
+	var violation error
+	if (<-productions).Err() == nil {
+		violation = errors.New("the producer runs 5 s after its last viewer has left")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+// followPreviousViewer subscribes pause after the only other viewer has left, and returns an error unless the frames are consecutive.
+func followPreviousViewer(t *testing.T, pause time.Duration) error {
+	m := startMesh(t, lan, "a-B-c")
+	observers, startTime := m.startObservers("c"), time.Now()
+	require.NoError(t, m.openPublisher("a").Publish(func(ctx context.Context, track *forward.TrackWriter) error {
+		for number := uint64(0); ctx.Err() == nil; number++ {
+			if number%5 == 0 {
+				track.FinishGroup()
+			}
+			_ = track.WriteFrame(binary.BigEndian.AppendUint64(nil, number)) // It fails only if ctx is done.
+			time.Sleep(50 * time.Millisecond)
+		}
+		return nil
+	}, "x"))
+	observers.requireEvent(1, startTime, startLimit, "x")
+	receiveNumbers := func() (numbers []uint64) {
+		ended := make(chan struct{})
+		subscription, err := observers.list[0].session.Subscribe("x", "video", forward.Handler{
+			OnFrame: func(frame forward.Frame) { numbers = append(numbers, binary.BigEndian.Uint64(frame.Payload)) },
+			OnEnd:   func(error) { close(ended) },
+		})
+		require.NoError(t, err)
+		time.Sleep(startLimit)
+		subscription.Close()
+		<-ended
+		return numbers
+	}
+	receiveNumbers()
+	time.Sleep(pause)
+	numbers := receiveNumbers()
+	require.NotEmpty(t, numbers)
+	slices.Sort(numbers)
+	for index, number := range numbers {
+		if number != numbers[0]+uint64(index) {
+			return fmt.Errorf("the frames are not consecutive: %v", numbers)
+		}
+	}
+	return nil
+}
+
+func TestViewerThatFollowsAnotherBehindAnExternalRelayGetsConsecutiveFrames(t *testing.T) {
+	for _, pause := range []time.Duration{1400 * time.Millisecond, 4 * time.Second} {
+		t.Run(pause.String(), func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, followPreviousViewer(t, pause))
+		})
+	}
+}
+
+func TestViewerAfterAStoppedProducerGetsNoCachedGroupOfAnExternalRelay(t *testing.T) {
+	t.Parallel()
+	testsupport.ExpectIntermittentFailure(t, followPreviousViewer(t, 18*time.Second))
 }
 
 func TestBurstOfLinesCrossesADistantExternalRelay(t *testing.T) {

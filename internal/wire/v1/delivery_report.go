@@ -14,8 +14,6 @@ const (
 	MarkerResumeRequest = 15_021
 	// MarkerExternalRequest replaces MarkerReportRequest towards a publisher if the subscription leads to an external relay.
 	MarkerExternalRequest = 15_022
-	// MarkerDeparture is in the SUBSCRIBE_UPDATE before a FIN to an external relay. It is below the 5 s to which moq-relay limits the value.
-	MarkerDeparture = 4_021
 
 	markerBits = 16
 )
