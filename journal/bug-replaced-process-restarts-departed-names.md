@@ -8,3 +8,4 @@
 - **What remains:** If a publisher vanishes by chance within 0.5 s before the final version arrives, another relay can start its new ID on its last evidence, as in any takeover just after a departure.
 - **Test:** `TestReplacedProcessDoesNotRestartTheNameOfAnUnheardPublisher` and `TestUpstreamEndDoesNotRestartTheNameOfAnUnheardPublisher` fail without the fix. `TestNamesOfAPublisherWithAnyRoundTripReturnAfterASecondProcess` guards the recovery. On real processes the tester's case failed in 3 of 12 runs before, and in 0 of 12 after, in 6 of which the final version reached the first process.
 - **Cost:** At the viewers of a process whose set was ended, a live name's restart has a gap until its publisher answers the next ping. In the tester's case that publisher had moved, and the gap was 1.3 to 1.5 s. The new ID after an upstream end comes up to two ticks and the publisher's round trip later.
+  An independent model tester measured a gap of 0.7 to 0.9 s for a nearby publisher, at a relay that also had one with a round trip of 660 ms.

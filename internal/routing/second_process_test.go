@@ -1,6 +1,7 @@
 package routing_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
@@ -186,4 +188,28 @@ func TestNamesOfAPublisherWithAnyRoundTripReturnAfterASecondProcess(t *testing.T
 			require.EqualValues(t, 5, r.Announcer.GetStatistics().StartCount, "roundTrip %v", roundTrip)
 		}
 	}
+}
+
+func TestStandbyElsewhereDoesNotStartDuringTheRestartAfterASecondProcess(t *testing.T) {
+	m := nodetest.NewPath(t, 2, false)
+	survivor, hub := m.Relays[0], m.Relays[1]
+	hub.Publish("x")
+	m.AdvanceTime(timing.Lease)
+	survivor.Publish("x")
+	m.AdvanceTime(2 * time.Second)
+	startCount := hub.Announcer.GetStatistics().StartCount
+	displaced := survivor.GetEndpoint(hub)
+	displaced.Disconnect()
+	survivor.AddSecondProcess()
+	displacing := m.AddLink(2, 1, false)
+	m.AdvanceTime(time.Second)
+	displacing.Disconnect()
+	displaced.Reconnect()
+	m.AdvanceTime(timing.Lease)
+	require.Equal(t, survivor.ID, hub.FindAnnounced("x").GetOriginID())
+	var violation error
+	if restartCount := hub.Announcer.GetStatistics().StartCount - startCount; restartCount > 1 {
+		violation = fmt.Errorf("the name restarted %d times", restartCount)
+	}
+	testsupport.ExpectFailure(t, violation)
 }
