@@ -14,6 +14,7 @@ const maxStandbyCount = 4
 type standby struct {
 	position      forward.Position
 	handledFrames handledFrames
+	isRestored    bool // A reception has continued it, which outdates position.
 }
 
 // switchPublication saves the state of the previous reception, and restores that of publicationID if it is a standby. No handler is running.
@@ -21,13 +22,13 @@ func (r *trackReceiver) switchPublication(publicationID uint64) {
 	ended := r.continuity.position
 	r.standbys = slices.DeleteFunc(r.standbys, func(s standby) bool {
 		// An earlier release states no production, so that reception may have continued the standby's.
-		isOutdated := ended.GetProductionID() == 0 && s.position.GetPublicationID() != publicationID
+		isOutdated := ended.GetProductionID() == 0 && (s.isRestored || s.position.GetPublicationID() != publicationID)
 		return isOutdated || s.position.HasSamePublisher(ended)
 	})
 	if ended.GetProductionID() != 0 && ended.GetPublicationID() != publicationID {
 		// A restarted relay announces the departure of its former publishers, whose productions may continue.
 		ended.HasPublisherLeft = ended.HasPublisherLeft || !r.continuity.isInterrupted
-		r.addStandby(standby{ended, r.filter.handledFrames})
+		r.addStandby(standby{position: ended, handledFrames: r.filter.handledFrames})
 	}
 	index := slices.IndexFunc(r.standbys, func(s standby) bool { return s.position.GetPublicationID() == publicationID })
 	if index < 0 {
@@ -37,6 +38,7 @@ func (r *trackReceiver) switchPublication(publicationID uint64) {
 		r.recordLoss()
 	}
 	r.continuity = continuity{position: r.standbys[index].position, endTime: r.continuity.endTime}
+	r.standbys[index].isRestored = true
 }
 
 // addStandby evicts the oldest standby at maxStandbyCount, and prefers one whose publisher has left.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -99,5 +100,53 @@ func TestMoveBackFromAnEarlierReleaseContinuesAtTheLatestPosition(t *testing.T) 
 		relay.send(subscription, v1.AppendSubscribeOK(nil, options), v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{LastGroup: productionID, ErrorCode: v1.ReportProduction}))
 		_, request = acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
 		require.EqualValues(t, 9, request.Options.StartGroup)
+	})
+}
+
+func TestStandbyThatReturnedBehindAnEarlierReleaseIsNotRestoredAgain(t *testing.T) {
+	const productionID = 1<<20 | 1
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		relay.startSubscribe("a")
+		announcements := relay.acceptAnnounceStream("a")
+		relay.send(announcements, encodeActive("", firstID))
+		relay.serveReportedGroup(firstID, productionID, "first")
+		relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
+		_, request := relay.acceptUnreportedSubscription(secondID, 1)
+		relay.sendGroup(request, 0, "other")
+		relay.send(announcements, encodeEnded(""), encodeActive("", firstID))
+		_, request = relay.acceptUnreportedSubscription(firstID, 1)
+		for sequence := range uint64(8) {
+			require.NoError(t, relay.sendGroup(request, sequence, "first").Close())
+		}
+		advanceTime(3 * time.Second)
+		relay.send(announcements, encodeEnded(""))
+		advanceTime(time.Second)
+		relay.send(announcements, encodeActive("", firstID))
+		subscription, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
+		options := v1.Options{Ordered: true, MaxLatencyMilliseconds: v1.MarkerReportConfirmation, StartGroup: 9, EndGroup: firstID}
+		relay.send(subscription, v1.AppendSubscribeOK(nil, options), v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{LastGroup: productionID, ErrorCode: v1.ReportProduction}))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := relay.session.AcceptStream(ctx)
+		require.ErrorIs(t, err, context.DeadlineExceeded, "no groups are requested after %+v", request)
+	})
+}
+
+func TestProductionThatContinuesAfterADepartureIsResumedInItsLastGroup(t *testing.T) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		relay.startSubscribe("a")
+		announcements := relay.acceptAnnounceStream("a")
+		relay.send(announcements, encodeActive("", firstID))
+		subscription, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
+		relay.confirmReport(subscription, firstID, 1)
+		require.NoError(t, relay.sendGroup(request, 0, "first").Close()) // The origin has completed the open group.
+		relay.reportDeparture(announcements, subscription, firstID)
+		advanceTime(time.Second)
+		relay.send(announcements, encodeActive("", secondID))
+		subscription, _ = acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
+		options := v1.Options{Ordered: true, MaxLatencyMilliseconds: v1.MarkerReportConfirmation, StartGroup: 4, EndGroup: secondID}
+		relay.send(subscription, v1.AppendSubscribeOK(nil, options), v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{LastGroup: 1, ErrorCode: v1.ReportProduction}))
+		_, request = acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
+		require.EqualValues(t, 1, request.Options.StartGroup)
 	})
 }

@@ -276,8 +276,13 @@ func (s *Subscription) ContinueProduction(previous Position, standbys ...Positio
 func (s *Subscription) selectPositionLocked(previous Position) Position {
 	for _, standby := range s.standbyPositions {
 		if standby.productionID == s.track.production.id {
-			return standby
+			previous = standby
+			break
 		}
+	}
+	// An origin completes the group that its publisher leaves open, but a production that has moved continues it.
+	if previous.HasPublisherLeft && previous.productionID != 0 && previous.productionID == s.track.production.id {
+		previous.startGroup = min(previous.startGroup, previous.resumeGroup)
 	}
 	return previous
 }
