@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -149,4 +151,24 @@ func TestProductionThatContinuesAfterADepartureIsResumedInItsLastGroup(t *testin
 		_, request = acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
 		require.EqualValues(t, 1, request.Options.StartGroup)
 	})
+}
+
+func TestUnknownProductionThatContinuesAfterADepartureIsResumedInItsLastGroup(t *testing.T) {
+	var violation error
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		relay.startSubscribe("a")
+		announcements := relay.acceptAnnounceStream("a")
+		relay.send(announcements, encodeActive("", firstID))
+		subscription, request := relay.acceptUnreportedSubscription(firstID, 1)
+		require.NoError(t, relay.sendGroup(request, 0, "first").Close())
+		relay.send(announcements, encodeEnded("", firstID))
+		transport.ResetStream(subscription, transport.CodeNoRoute)
+		advanceTime(time.Second)
+		relay.send(announcements, encodeActive("", secondID))
+		relay.acceptUnreportedSubscription(secondID, 4)
+		if _, request = acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe); request.Options.StartGroup != 1 {
+			violation = fmt.Errorf("the start group option is %d, expected 1", request.Options.StartGroup)
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
 }

@@ -6,3 +6,4 @@
 - **Fix:** If the same production continues after a departure, the viewer resumes in its last group. None of 24 tracks then lost a frame.
 - **Test:** `TestProductionThatContinuesAfterADepartureIsResumedInItsLastGroup`.
 - **Cost:** That group is fetched again, and its earlier frames have `IsRepeated`.
+- **Still open** where the production is unknown: behind `de8415a` in 2 of 6 runs, and behind `moq-relay` in 2 of 8 (`TestUnknownProductionThatContinuesAfterADepartureIsResumedInItsLastGroup`, expected to fail).
