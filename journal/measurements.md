@@ -87,3 +87,17 @@ had false ends (70,000 to 1.3 million), so an overload of that kind gave wrong a
 | 93596a8 | `peak-gateway-killed`, a host of 50 relays lost at about 7.5 s | 8 | 229 late starts; those listed are of a publication at 8.19 s. An earlier attempt on 12 hosts was not checked, because the lost host's files were not collected. |
 
 BIRD was measured at b8934b0, and `bench sessions` at b8934b0 and 38aa856. The comparison with moq-relay was not repeated.
+
+## 2fa781b on 32 cores
+
+One run of each; no other was made on that host.
+
+| Run | Seeds | Result |
+| --- | --- | --- |
+| `production` on regional, with the first release as the v1 half | 232639, 910901, 910902 | Passed |
+| `production` on tiered; on regional; on flat | 7101 and 910903; 910904; 910905 | Passed. Ends 1.76x and 1.71x; 2.12x; 1.76x. Starts 7.2x and 10.1x; 6.6x; 7.1x. |
+| `production-uneven` on tiered; `peak-region-cut` on flat | 7102; 7103 | Passed |
+| `peak-relays-paused` | 359857 | 35 stale names |
+| `production` on dense | 910906 | 36,503 late starts |
+| `upgrade` on flat | 7104 | 941,392 late starts |
+| `production-1000` on tiered | 446720 | 13,261,170 late starts; the table took 35.6 s |
