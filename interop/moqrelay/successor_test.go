@@ -1,0 +1,48 @@
+//go:build interop
+
+package moqrelay
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+)
+
+// Only a successor whose random hop ID is lower than its predecessor's is late, so the test has several.
+func TestForeignSuccessorStartsInTimeOnALongPath(t *testing.T) {
+	t.Parallel()
+	const nameCount = 16
+	m := startMesh(t, meshOptions{oneWayDelay: 75 * time.Millisecond}, "O-a-B-c")
+	edge := m.startObservers("c").list[0]
+	replacePublishers := map[string]func() time.Time{}
+	for index := range nameCount {
+		name, current, successor := fmt.Sprint("live/", index), m.openPublisher("O"), m.openPublisher("O")
+		current.publishNames(name)
+		replacePublishers[name] = func() time.Time {
+			current.unpublishNames(name)
+			return successor.publishNames(name)
+		}
+	}
+	for name := range replacePublishers {
+		waitUntil(t, func(c *assert.CollectT) { assert.Len(c, edge.getEventTimes(name), 1) })
+	}
+	publishTimes := map[string]time.Time{}
+	for name, replacePublisher := range replacePublishers {
+		time.Sleep(70 * time.Millisecond)
+		publishTimes[name] = replacePublisher()
+	}
+	var maxDelay time.Duration
+	for name, publishTime := range publishTimes {
+		waitUntil(t, func(c *assert.CollectT) { assert.Len(c, edge.getEventTimes(name), 3) })
+		maxDelay = max(maxDelay, edge.getEventTimes(name)[2].Sub(publishTime))
+	}
+	var violation error
+	if maxDelay > endLimit {
+		violation = fmt.Errorf("a successor started after %v, the limit is %v", maxDelay, endLimit)
+	}
+	testsupport.ExpectIntermittentFailure(t, violation)
+}
