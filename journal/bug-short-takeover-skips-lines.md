@@ -10,6 +10,5 @@
 - **Test:** `TestPublicationIsResumedAfterAShortTakeover`, `TestCompletionFailsIfAProductionEndedWithMissedGroupsDuringATakeover`.
 - **Regression, fixed:** The recorded case `random-takeovers` showed that an idle track which returned passed no frame, so the handler kept the other publisher's state. Its groups are now passed whole, with `IsRepeated`.
 - **Cost:** A standby whose Producer has kept running returns with the missed groups.
-- **Still open:** The publisher has no error (`TestPublisherLearnsOfFramesThatATakeoverDiscards`), because it sees only that its last subscriber has left. A reset by the origin in place of FIN was
-  rejected without a trial: `Shutdown` would then fail after every planned handover to another publisher. Without a production ID, as behind an earlier release, the viewer notices nothing either.
+- **Still open:** Without a production ID, as behind an earlier release, the viewer notices nothing. The publisher's error is [a separate bug](bug-replaced-publisher-succeeds.md).
 - **Second regression, fixed:** An independent model tester got 190 old frames again after a publisher had returned behind an earlier release, because its saved position was used twice (`TestStandbyThatReturnedBehindAnEarlierReleaseIsNotRestoredAgain`).

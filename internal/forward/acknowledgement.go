@@ -36,6 +36,7 @@ func (d *downstream) checkAcknowledgementLocked(err error) {
 // resolveUnconfirmedGroupLocked runs at a new subscription and at the end of the track. It reports the group that
 // an interrupted subscription has left unconfirmed, unless that is being sent again from its first frame. w may be nil.
 func (w *TrackWriter) resolveUnconfirmedGroupLocked() {
+	w.reportTakeoverLossLocked()
 	if w.takeResendLocked() > 0 {
 		w.track.reportUndeliveredLocked(errResetBeforeClose)
 	}

@@ -63,7 +63,9 @@ func (d *downstream) readUpdates(b *broadcast) {
 			return
 		}
 		b.mutex.Lock()
-		d.updateOptionsLocked(options)
+		if !d.applyTakeoverNoticeLocked(options) {
+			d.updateOptionsLocked(options)
+		}
 		b.mutex.Unlock()
 	}
 }

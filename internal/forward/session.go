@@ -53,6 +53,7 @@ type Session struct {
 	// backlogBytes is the part of Forwarder.overheadBytes for the groups that wait to be sent to the remote side.
 	backlogBytes atomic.Int64
 	failedTracks sync.Map // From failedTrackKey to transport.ErrorCode.
+	isReplaced   atomic.Bool
 
 	mutex           sync.Mutex
 	nextSubscribeID uint64

@@ -246,5 +246,102 @@ func TestPublisherLearnsOfFramesThatATakeoverDiscards(t *testing.T) {
 			violation = fmt.Errorf("%d frames have reached no viewer, and the publisher has no error", missedCount)
 		}
 	})
+	require.NoError(t, violation)
+}
+
+// replaceablePublisher is a publisher whose only viewer has had frames for a second.
+type replaceablePublisher struct {
+	source                      counterSource
+	publisher, relay, successor *node
+	recorder                    *recorder
+	hasError                    atomic.Bool
+}
+
+func startReplaceablePublisher(t *testing.T) *replaceablePublisher {
+	p := &replaceablePublisher{relay: newRelay(t), successor: newPublisher(t, (&counterSource{}).produceFrames)}
+	p.publisher = newPublisher(t, p.source.produceFrames)
+	p.publisher.OnUndelivered = func(error) { p.hasError.Store(true) }
+	buildRoute(p.publisher, p.relay)
+	connectNodes(p.successor, p.relay)
+	p.recorder = startViewer(t, p.relay)
+	advanceTime(time.Second)
+	return p
+}
+
+func (p *replaceablePublisher) replacePublication() {
+	p.relay.showSecondPublication(p.successor)
+	p.recorder.Close()
+}
+
+func (p *replaceablePublisher) pauseSource() {
+	p.source.isPaused.Store(true)
+	advanceTime(frameInterval)
+}
+
+func TestTakeoverFailsOnlyAPublisherWithLaterFrames(t *testing.T) {
+	restoreAfter := func(delay time.Duration) func(*testing.T, *replaceablePublisher) {
+		return func(t *testing.T, p *replaceablePublisher) {
+			p.replacePublication()
+			advanceTime(delay)
+			p.relay.routeThrough(p.publisher, firstPublication)
+			recorder := startViewer(t, p.relay)
+			advanceTime(time.Second)
+			recorder.Close()
+		}
+	}
+	for name, testCase := range map[string]struct {
+		runScenario  func(*testing.T, *replaceablePublisher)
+		expectsError bool
+	}{
+		"viewer leaves": {func(_ *testing.T, p *replaceablePublisher) { p.recorder.Close() }, false},
+		"idle track": {func(_ *testing.T, p *replaceablePublisher) {
+			p.pauseSource()
+			p.replacePublication()
+		}, false},
+		"frame after the notice": {func(_ *testing.T, p *replaceablePublisher) {
+			p.pauseSource()
+			p.replacePublication()
+			advanceTime(teardownDelay + 2*frameInterval)
+			p.source.isPaused.Store(false)
+		}, true},
+		"publisher leaves before the notice": {func(_ *testing.T, p *replaceablePublisher) {
+			p.replacePublication()
+			advanceTime(2 * frameInterval)
+			endPublication(p.publisher)
+			p.relay.setRoutes(p.relay.ResolveRoute(broadcastName), Route{HasPublisherLeft: true})
+		}, true},
+		"publisher moves": {func(_ *testing.T, p *replaceablePublisher) {
+			p.publisher.sessions[p.relay].MarkReplaced()
+			p.replacePublication()
+		}, false},
+		"return before the notice":        {restoreAfter(teardownDelay / 2), false},
+		"return while the producer runs":  {restoreAfter(3 * teardownDelay / 2), false},
+		"return after the producer's end": {restoreAfter(4 * teardownDelay), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				p := startReplaceablePublisher(t)
+				testCase.runScenario(t, p)
+				advanceTime(time.Minute)
+				require.Equal(t, testCase.expectsError, p.hasError.Load())
+			})
+		})
+	}
+}
+
+// The takeover reaches the viewer first, and the track is idle from before it reaches the origin.
+func TestPublisherLearnsOfLastFramesThatPassItsOriginJustBeforeATakeover(t *testing.T) {
+	var violation error
+	runInVirtualTime(t, func(t *testing.T) {
+		p := startReplaceablePublisher(t)
+		p.recorder.Close()
+		advanceTime(2 * frameInterval)
+		p.pauseSource()
+		p.relay.showSecondPublication(p.successor)
+		advanceTime(time.Minute)
+		if missedCount := int(p.source.frameCount.Load()) - len(p.recorder.getFrames()); missedCount > 0 && !p.hasError.Load() {
+			violation = fmt.Errorf("%d frames have reached no viewer, and the publisher has no error", missedCount)
+		}
+	})
 	testsupport.ExpectFailure(t, violation)
 }

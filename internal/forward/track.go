@@ -48,6 +48,8 @@ type track struct {
 	lostGroups        groupRange  // Covers the groups of which frames never reached the cache.
 	production        production
 	lastFrames        lastFrames
+	// takeoverEnd is what the origin had of the track when a newer publication replaced it, or nil. Only the origin and the publisher set it.
+	takeoverEnd *productionEnd
 
 	isRouteAbsent    bool
 	hasPublisherLeft bool // The route is absent because the publisher ended the broadcast.
@@ -73,6 +75,7 @@ func (t *track) followRouteLocked() {
 		t.leaveRouteLocked(b.forwarder.router.ResolveHiddenRoute(b.name, t.key.publicationID).HasPublisherLeft)
 		return
 	}
+	t.recordTakeoverLocked()
 	if !b.isShownLocked(t.key.publicationID) {
 		t.endUnboundSubscriptionsLocked()
 	}
@@ -151,6 +154,7 @@ func (t *track) addDownstreamLocked(d *downstream) {
 	}
 	if t.writer != nil {
 		t.writer.lastDownstreamNumber = d.number
+		t.takeoverEnd = nil // The relay can request the missed groups.
 		t.writer.prepareResendLocked(d)
 		t.writer.notifyProgress()
 	}

@@ -59,6 +59,7 @@ type upstream struct {
 	resumption       resumption
 	end              upstreamEnd
 	orderedRequest   *orderedRequest // Nil unless an earlier release sends the oldest group first.
+	takeoverNotice   []byte          // It precedes FIN, and is set before ctx is cancelled.
 }
 
 // errUnsubscribed is the cause of upstream.ctx if no subscriber will resume the track.
@@ -120,13 +121,17 @@ func (u *upstream) releaseSubscription() {
 
 // markDeparture makes an accepted subscription end with FIN instead. It must precede releaseSubscription. u may be nil.
 func (u *upstream) markDeparture() {
-	if u.isAcceptedLocked() {
+	if u.isAcceptedLocked() && u.ctx.Err() == nil {
+		u.takeoverNotice = u.encodeTakeoverNoticeLocked()
 		u.cancel(errUnsubscribed)
 	}
 }
 
 func (u *upstream) closeStream(stream transport.Stream) {
 	if errors.Is(context.Cause(u.ctx), errUnsubscribed) {
+		if u.takeoverNotice != nil {
+			_, _ = stream.Write(u.takeoverNotice)
+		}
 		_ = stream.Close() // It fails only if the remote side has ended the subscription.
 	} else {
 		stream.CancelWrite(transport.CodeCancelled)

@@ -63,6 +63,7 @@ func NewSession(session transport.Session, options Options) *Session {
 		s.publisher = NewPublisher()
 	}
 	if options.Previous != nil {
+		options.Previous.media.MarkReplaced()
 		s.previousDelivery = options.Previous.stopNewPublications()
 	}
 	s.media = forward.NewSession(session, forward.SessionConfig{IsRelay: options.ResumesSubscriptions, GetActiveNumber: s.getActiveNumber})

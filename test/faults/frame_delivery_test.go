@@ -107,6 +107,23 @@ func TestPublishFailsIfItsRelayNeverGetsTheLastLines(t *testing.T) {
 	pipeline.publisher.WaitForLog(t, "incomplete delivery")
 }
 
+func TestPublishFailsOnlyIfLinesFollowATakeover(t *testing.T) {
+	t.Parallel()
+	for lineCount, expectedExitCode := range map[int]int{0: 0, 3: 1} {
+		t.Run(fmt.Sprint(lineCount, " lines"), func(t *testing.T) {
+			t.Parallel()
+			origin := startRelay(t, "origin")
+			edge := startRelay(t, "edge", "--peer", origin.peerAddress)
+			pipeline := startLinePipeline(t, edge.clientAddress, origin.clientAddress)
+			successor := dialClient(t, origin.clientAddress)
+			require.NoError(t, successor.Publish(newPeriodicProducer([]byte("successor")), "live/log"))
+			require.Eventually(t, func() bool { return strings.Contains(pipeline.output.String(), "successor") }, setupTimeout, pollInterval)
+			pipeline.writeLines(t, lineCount)
+			pipeline.closeInput(t, expectedExitCode)
+		})
+	}
+}
+
 // startMovingPipeline returns when the publisher has moved from a draining relay, and its subscriber has not.
 func startMovingPipeline(t *testing.T, viewerDelay time.Duration) *linePipeline {
 	t.Helper()
@@ -128,6 +145,28 @@ func TestPublishDeliversAnInputThatEndsDuringAMove(t *testing.T) {
 	pipeline.writeLines(t, 1000)
 	pipeline.closeInput(t, 0)
 	pipeline.waitForEveryLine(t)
+}
+
+// The draining relay sends a takeover notice, and the next relay never subscribes.
+func TestShutdownSucceedsIfTheViewerLeavesDuringAMove(t *testing.T) {
+	t.Parallel()
+	fallback := startRelay(t, "fallback")
+	first := startRelay(t, "first", "--peer", fallback.peerAddress, "--drain-timeout", "10s")
+	fallback.waitForLinks(t, 1)
+	publisher := dialClient(t, first.clientAddress, fallback.clientAddress)
+	productionContext, endProduction := context.WithTimeout(t.Context(), setupTimeout)
+	defer endProduction()
+	require.NoError(t, publisher.Publish(func(ctx context.Context, track client.TrackWriter) error {
+		defer endProduction()
+		return newPeriodicProducer([]byte("frame"))(ctx, track)
+	}, "live/a"))
+	viewer := dialClient(t, startPath(t, fallback.clientAddress, netem.Properties{Delay: 200 * time.Millisecond}).address)
+	ctx, cancel := context.WithCancel(productionContext)
+	defer cancel()
+	require.ErrorIs(t, viewer.Subscribe(ctx, "live/a", "data", func(client.Frame) { cancel() }), context.Canceled)
+	require.NoError(t, first.Signal(syscall.SIGTERM))
+	<-productionContext.Done()
+	require.NoError(t, publisher.Shutdown(t.Context()))
 }
 
 // The viewer's round trip exceeds the duration of a group, so one would end between its two subscriptions.

@@ -14,6 +14,9 @@ const (
 	MarkerResumeRequest = 15_021
 	// MarkerExternalRequest replaces MarkerReportRequest towards a publisher if the subscription leads to an external relay.
 	MarkerExternalRequest = 15_022
+	// MarkerTakeoverNotice is in a SUBSCRIBE_UPDATE to a replaced publisher. The start group is the
+	// origin's newest group at the takeover, and the argument is that group's length in bytes at that time.
+	MarkerTakeoverNotice = 15_023
 
 	markerBits = 16
 )
