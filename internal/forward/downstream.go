@@ -229,6 +229,9 @@ func (d *downstream) resetSubscriptionLocked(code transport.ErrorCode) {
 }
 
 func (d *downstream) resetStreamLocked(code transport.ErrorCode) {
+	if code == transport.CodeNotFound && d.mayBeExternalRelay() {
+		code = transport.CodeExternalNotFound
+	}
 	d.getForwarder().executor.submitTask(func() { transport.ResetStream(d.stream, d.session.encodeCode(code)) })
 }
 

@@ -25,6 +25,8 @@ const (
 	CodeReaderTooSlow     ErrorCode = 26
 	CodeFrameTooLarge     ErrorCode = 27
 	CodeNoRoute           ErrorCode = 30
+	// CodeExternalNotFound is CodeNotFound in the current table of moq-dev.
+	CodeExternalNotFound ErrorCode = 51
 	// CodeTrackFailed replaces CodeCancelled across an external relay, whose own code 0 can also mean a failed
 	// route. It is one of moq-lite's application codes, which relays forward unchanged.
 	CodeTrackFailed ErrorCode = 0x726d
@@ -63,7 +65,7 @@ var currentStreamCodes = [...]struct{ own, current ErrorCode }{
 	{CodeNoRoute, 3},  // The session has closed; in the older table, a timeout.
 	{CodeNoRoute, 4},  // The session is going away; in the older table, a transport error.
 	{CodeNoRoute, 49}, // The request has timed out.
-	{CodeNotFound, 51},
+	{CodeNotFound, CodeExternalNotFound},
 	{CodeGroupTooOld, 52},
 	{CodeReaderTooSlow, 53}, // Evicted from the cache.
 	{CodeReaderTooSlow, 50}, // The group exceeds the limits of the cache.

@@ -95,11 +95,9 @@ func TestMissingTrackIsReportedAtAnExternalRelay(t *testing.T) {
 
 func TestMissingTrackOfAPublisherAtAnExternalRelayIsReported(t *testing.T) {
 	t.Parallel()
-	var violation error
-	if err := subscribeToMissingTrack(t, "O-c"); !errors.Is(err, client.ErrTrackNotFound) {
-		violation = err
+	for _, path := range []string{"O-B", "O-c"} {
+		assert.ErrorIs(t, subscribeToMissingTrack(t, path), client.ErrTrackNotFound, path)
 	}
-	testsupport.ExpectFailure(t, violation)
 }
 
 func TestRestOfAGroupThatAForeignPublisherWritesDuringAnOutageIsNotLostSilently(t *testing.T) {

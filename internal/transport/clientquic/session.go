@@ -54,7 +54,7 @@ func (c *connection) initializeConnection(conn *quic.Conn, sendDatagram func(pay
 func (c *connection) countConsumedBytes(byteCount int) { c.consumedBytes.Add(int64(byteCount)) }
 
 func (*connection) encodeStreamCode(code transport.ErrorCode) uint64 {
-	if code == transport.CodeTrackFailed { // It is meant for moq-relay.
+	if code == transport.CodeTrackFailed || code == transport.CodeExternalNotFound { // They are meant for moq-relay.
 		return transport.EncodeWebTransportCode(code)
 	}
 	return uint64(code)
