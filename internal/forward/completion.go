@@ -49,6 +49,8 @@ func (u *upstream) applyReportLocked(message v1.SubscribeDrop) error {
 		if u.ctx.Err() == nil && message.LastGroup >= t.cache.getEndSequence() { // Otherwise it is that of an earlier production.
 			t.applyEndNoticeLocked(message.LastGroup, message.ErrorCode == v1.ReportCompleting)
 		}
+	case v1.ReportInterrupted:
+		t.lastFrames.interruptedGroups = groups
 	case v1.ReportUnconfirmed:
 		u.end.isUnconfirmed = true
 	case v1.ReportCompleted, v1.ReportPublisherLeft:

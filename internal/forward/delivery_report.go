@@ -113,6 +113,9 @@ func (d *downstream) appendReportLocked(buffer []byte) []byte {
 	for _, sent := range d.delivery.sentRanges {
 		buffer = v1.AppendSubscribeDrop(buffer, v1.SubscribeDrop{FirstGroup: sent.first, LastGroup: sent.end - 1, ErrorCode: v1.ReportSent})
 	}
+	if groups := t.lastFrames.interruptedGroups; !groups.isEmpty() {
+		buffer = v1.AppendSubscribeDrop(buffer, v1.SubscribeDrop{FirstGroup: groups.first, LastGroup: groups.end - 1, ErrorCode: v1.ReportInterrupted})
+	}
 	if t.lastFrames.isUnconfirmed {
 		buffer = v1.AppendSubscribeDrop(buffer, v1.SubscribeDrop{ErrorCode: v1.ReportUnconfirmed})
 	}

@@ -54,6 +54,11 @@ func (t *track) reviewForeignEndLocked(u *upstream) (isFinished bool) {
 		return false
 	}
 	t.lastFrames.isUnconfirmed = endTime.Sub(c.lastWriteTime) < teardownDelay && c.showsCutBacklog()
+	for _, g := range c.groups {
+		if g.state == groupOpen {
+			t.lastFrames.interruptedGroups.extendRange(g.getRange())
+		}
+	}
 	t.completeInterruptedGroupsLocked()
 	t.finishTrackLocked()
 	return true

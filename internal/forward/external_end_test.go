@@ -82,6 +82,32 @@ func TestForeignEndIsAnErrorOnlyIfItCutsABacklog(t *testing.T) {
 	}
 }
 
+func TestGroupThatIsOpenAtAForeignEndPrecedesAGap(t *testing.T) {
+	for _, isOpen := range []bool{false, true} {
+		runInVirtualTime(t, func(t *testing.T) {
+			const lastSequence = 3
+			relay, edge, viewer := newRelay(t), newRelay(t), newNode(t, false)
+			source := routeToScriptedSource(t, relay, externalConfig)
+			buildRoute(relay, edge, viewer)
+			recorder := viewer.startRecorder()
+			source.acceptRequest()
+			if group := source.openGroup(lastSequence); !isOpen {
+				require.NoError(t, group.Close())
+			}
+			advanceTime(4 * time.Second)
+			relay.endForeignPublication()
+			edge.setRoute(Route{})
+			viewer.setRoute(Route{})
+			advanceTime(time.Second)
+			require.Equal(t, []error{ErrBroadcastEnded}, recorder.getResults())
+			for nextSequence, expected := range map[uint64]bool{0: false, lastSequence: false, lastSequence + 1: isOpen, lastSequence + 2: true} {
+				start := Position{publicationID: secondPublication, startGroup: nextSequence + 1}
+				require.Equal(t, expected, recorder.GetPosition().MayPrecedeGap(start), "next group %d, isOpen %t", nextSequence, isOpen)
+			}
+		})
+	}
+}
+
 func TestLastGroupThatAnExternalRelayDiscardsIsReported(t *testing.T) {
 	const groupTooLargeCode = 50
 	for _, code := range []transport.ErrorCode{0, groupTooLargeCode, 54} {

@@ -30,6 +30,8 @@ type lastFrames struct {
 	isUnconfirmed bool   // The publisher has left, and no report has come from the origin.
 	// unacknowledgedCount is the number of subscriptions with a delivery report whose subscriber has not ended them.
 	unacknowledgedCount int
+	// interruptedGroups covers the groups that were open at the end of a foreign publication. After an outage, its publisher may have continued them.
+	interruptedGroups groupRange
 
 	isResumable     bool     // The source is a relay that sends delivery reports, or has yet to answer.
 	acceptedSession *Session // That of the latest accepted upstream.

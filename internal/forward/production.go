@@ -134,8 +134,10 @@ type Position struct {
 	startGroup                  uint64 // The start group option of the first group that the handler has not had entirely.
 	// resumeGroup is startGroup, or the group before it if startGroup has not begun. A relay finds a completed production by it.
 	resumeGroup uint64
-	isUnstated  bool // The relay is another implementation, which states no start group and no departure of a publisher.
-	isResent    bool // See Frame.IsResent.
+	// interruptedGroup is the start group option of the subscription's first group in lastFrames.interruptedGroups, or 0.
+	interruptedGroup uint64
+	isUnstated       bool // The relay is another implementation, which states no start group and no departure of a publisher.
+	isResent         bool // See Frame.IsResent.
 	// wasSilent is set if no data arrived for minOutageDuration before the end, which may then be an outage instead of a departure.
 	wasSilent bool
 	endTime   time.Time
@@ -179,7 +181,8 @@ func (p Position) MayPrecedeGap(start Position) bool {
 
 // MayPrecedeMissedFrames reports whether frames may lie between p and start, given that both are of one publisher.
 func (p Position) MayPrecedeMissedFrames(start Position) bool {
-	return !p.HasPublisherLeft && p.precedesGroup(start.startGroup) && !p.IsContinuedBy(start)
+	skipsInterruptedGroup := 0 < p.interruptedGroup && p.interruptedGroup < start.startGroup
+	return !p.HasPublisherLeft && (p.precedesGroup(start.startGroup) || skipsInterruptedGroup) && !p.IsContinuedBy(start)
 }
 
 func (p Position) precedesGroup(startGroup uint64) bool {
@@ -234,6 +237,9 @@ func (s *Subscription) recordPositionLocked() {
 	s.position = Position{
 		publicationID: t.key.publicationID, productionID: t.production.id, startGroup: resumeGroup, resumeGroup: resumeGroup,
 		isUnstated: t.cache.startGroup == 0, wasSilent: t.endTime.Sub(t.cache.lastWriteTime) >= minOutageDuration, endTime: time.Now(),
+	}
+	if groups := t.lastFrames.interruptedGroups; !groups.isEmpty() && s.start.startGroup <= groups.end {
+		s.position.interruptedGroup = max(groups.first+1, s.start.startGroup)
 	}
 	if g := t.cache.findGroup(resumeGroup - 1); g != nil {
 		s.position.end = productionEnd{productionID: t.production.id, endSequence: resumeGroup, lastGroupBytes: uint64(g.endOffset)}

@@ -102,7 +102,17 @@ func TestMissingTrackOfAPublisherAtAnExternalRelayIsReported(t *testing.T) {
 
 func TestRestOfAGroupThatAForeignPublisherWritesDuringAnOutageIsNotLostSilently(t *testing.T) {
 	t.Parallel()
-	m := startMesh(t, lan, "O-c")
+	require.NoError(t, cutPublisherWithinGroup(t, "O-c"))
+}
+
+func TestRestOfAGroupAfterAnOutageIsNotLostSilentlyBehindASecondExternalRelay(t *testing.T) {
+	t.Parallel()
+	testsupport.ExpectIntermittentFailure(t, cutPublisherWithinGroup(t, "O-a-B-c"))
+}
+
+// cutPublisherWithinGroup returns an error if a viewer at c lacks a frame of the publisher at O, and Subscribe returns nil.
+func cutPublisherWithinGroup(t *testing.T, path string) (violation error) {
+	m := startMesh(t, lan, path)
 	source, uplink := m.dialClientThroughLink("O")
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
@@ -130,9 +140,8 @@ func TestRestOfAGroupThatAForeignPublisherWritesDuringAnOutageIsNotLostSilently(
 		frames <- struct{}{}
 	})
 	require.Contains(t, payloads, "next group")
-	var violation error
 	if err == nil && !slices.Contains(payloads, "during the outage") {
 		violation = fmt.Errorf("the result is nil after the frames %q", payloads)
 	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	return violation
 }

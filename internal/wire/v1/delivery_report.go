@@ -46,6 +46,8 @@ const (
 	// ReportResentProduction replaces ReportProduction if the subscription starts at groups that were
 	// first sent to a relay without delivery reports. FirstGroup is the start group option of those.
 	ReportResentProduction = 0x2410
+	// ReportInterrupted precedes ReportPublisherLeft if a relay, instead of the publisher, has ended groups from FirstGroup to LastGroup.
+	ReportInterrupted = 0x2411
 )
 
 // EncodeMarker returns the maximum latency that carries marker and argument, which is below 2^36.
