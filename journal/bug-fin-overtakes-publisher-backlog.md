@@ -10,6 +10,4 @@
 - **Cost:** If such a publisher's uplink stays saturated for 15 s, a track that it has completed ends with an error even if every group has arrived.
 - **On WebSocket,** which shows no packets, [a pong that has waited behind data](bug-websocket-completion-reported-as-loss.md) stands for a full one. Without that rule, `Subscribe` returned nil with 1 of 5 frames
   in 3 of 5 runs of `TestCompletionWaitsForGroupsBehindSmallFramesOnWebSocket`, and with it in none of 20.
-- **Still open:** moq-lite-04 states no last group, so a publisher that is short of CPU time looks like one with a live track (`TestFINWithoutAReportWaitsForGroupsThatABusyPublisherWithholds`, formerly named after WebSocket).
-  A Chromium page on WebTransport that had just written 60,000 frames or more opened the streams of its last groups too late in 5 of 5 runs, and with 30,000 in none of 2. Its packets were short, and no later stream showed a gap in the stream IDs.
-  A request that the page's script answers could show the delay. That was not tried: a publisher that ignored it would have every completion reported as a loss.
+- **Still open** for some [publishers that are short of CPU time](bug-busy-page-withholds-last-groups.md).

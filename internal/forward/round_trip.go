@@ -81,7 +81,7 @@ func (u *upstream) probePauseLocked() {
 	u.end.isProbing = true
 	go func() {
 		startTime, wasInFrame, previous := time.Now(), u.session.partialFrameCount.Load() > 0, u.measureDelivery()
-		err := u.waitForRoundTrips()
+		err := u.waitForAnswers()
 		current := u.measureDelivery()
 		hasOnlyFullPackets := current.DataPacketCount > previous.DataPacketCount && current.ShortDataPacketCount == previous.ShortDataPacketCount
 		// FIN and the answers pass the groups that wait at a publisher behind those of its other tracks.

@@ -26,6 +26,8 @@ type SessionConfig struct {
 	IsExternal bool
 	// ExternalLink, if set with IsExternal, admits and confirms the subscriptions to the remote side.
 	ExternalLink ExternalLink
+	// IsWebTransportClient makes a FIN without a delivery report wait for the answer to a publisherProbe.
+	IsWebTransportClient bool
 	// MaxSubscriptions limits the subscriptions that the remote side holds. 0 means
 	// DefaultMaxSubscriptions, or MaxLinkSubscriptions for a relay.
 	MaxSubscriptions int
@@ -64,6 +66,7 @@ type Session struct {
 	discardedAcceptTime time.Time
 	// maxEndedPublicationID is the highest publication of which a track from the remote side has ended.
 	maxEndedPublicationID uint64
+	publisherProbe        *publisherProbe // Nil unless one is pending.
 }
 
 // NewSession returns the media state of session.

@@ -65,7 +65,7 @@ func (r *Relay) serveClient(session *clientlisten.Session, grant auth.Grant) {
 			relay:   r,
 			session: session,
 			media: forward.NewSession(session, forward.SessionConfig{
-				Root: grant.Root, MaxSubscriptions: r.limits.MaxSessionSubscriptions,
+				Root: grant.Root, MaxSubscriptions: r.limits.MaxSessionSubscriptions, IsWebTransportClient: session.IsWebTransport,
 				OnSubscriptionEnd: func() { session.Quota.Release(quota.Subscriptions, 1) },
 			}),
 			pendingHeaders: session.PendingHeaders,

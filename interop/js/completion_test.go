@@ -5,6 +5,7 @@ package js
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	goclient "github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -93,4 +95,33 @@ func TestCompletionWaitsForGroupsBehindSmallFramesOnWebSocket(t *testing.T) {
 	startBurst(t, url, kind.getName())
 	publisher.sendCommand("complete")
 	finite.requireCompletion(t)
+}
+
+// startFiniteTrack returns after the first frame of the track "finite".
+func startFiniteTrack(t *testing.T, kind clientKind) (url string, publisher *client, finite *goSubscriber) {
+	m := newMesh(t, false)
+	origin := m.startRelay("origin", "v2")
+	url = m.buildURL(origin, "--put", "", "--get", "")
+	publisher = m.startClient(kind, "publisher", origin, url)
+	return url, publisher, startGoSubscriber(t, url, kind.getName(), "finite")
+}
+
+func TestCompletionWaitsForTheGroupsOfABlockedPage(t *testing.T) {
+	t.Parallel()
+	_, publisher, finite := startFiniteTrack(t, clientKinds[2])
+	publisher.sendCommand("complete-and-block")
+	finite.requireCompletion(t)
+}
+
+// The burst waits for CPU time in the script's own queue, so it delays no pong.
+func TestCompletionWaitsForGroupsBehindSmallFramesOnAFastWebSocket(t *testing.T) {
+	t.Parallel()
+	url, publisher, finite := startFiniteTrack(t, clientKinds[0])
+	startBurst(t, url, publisher.kind.getName())
+	publisher.sendCommand("complete")
+	var violation error
+	if err := <-finite.result; err == nil && finite.frameCount.Load() < finiteFrameCount {
+		violation = fmt.Errorf("the result is nil after %d of %d frames", finite.frameCount.Load(), finiteFrameCount)
+	}
+	testsupport.ExpectIntermittentFailure(t, violation)
 }

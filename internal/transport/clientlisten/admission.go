@@ -20,6 +20,7 @@ const maxPendingHeaders = 64
 // Session is an authenticated session.
 type Session struct {
 	clientquic.Session
+	IsWebTransport bool
 	// Quota is closed when the session ends.
 	Quota *quota.Session
 	// PendingHeaders and PendingGroups are semaphores for the accepted requests and groups whose header has not been handled.

@@ -186,5 +186,5 @@ func (l *Listener) serveWebTransport(writer http.ResponseWriter, request *http.R
 	state.requestTimer.Stop()
 	state.finishHandshake()
 	l.setWithoutSession(state.http3Conn, false)
-	l.deliverSession(&Session{Session: state.http3Conn, Quota: account}, grant)
+	l.deliverSession(&Session{Session: state.http3Conn, Quota: account, IsWebTransport: true}, grant)
 }

@@ -27,8 +27,9 @@ export type EventSink = (event: ClientEvent) => void;
 /**
  * "unpublish" ends the broadcast, "close" the connection, and "block" stalls the event loop.
  * "complete" writes the last groups of the track "finite" and closes it.
+ * "complete-and-block" then stalls the event loop between the FIN and the opening of the groups' streams.
  */
-export type Command = "unpublish" | "close" | "block" | "complete";
+export type Command = "unpublish" | "close" | "block" | "complete" | "complete-and-block";
 
 const TRACK_NAME = "video";
 const GROUP_INTERVAL_MS = 40;
@@ -36,12 +37,24 @@ const BLOCK_DURATION_MS = 6000;
 // The first frame spans several QMux messages, and 50 groups exceed the client's connection window.
 const FRAME_LENGTHS = [20_000, 1000, 0, 1000];
 const LAST_GROUP_COUNT = 4;
+// The client sends FIN within this many microtasks after the close of a track.
+const FIN_MICROTASK_COUNT = 2000;
+const BLOCK_AFTER_FIN_MS = 2000;
 // The track "burst" is written at its request. Its frames are empty, so that a relay is never within one.
 const BURST_GROUP_COUNT = 60;
 const BURST_GROUP_FRAME_COUNT = 1000;
 
 function buildFrame(sequence: number, frameIndex: number): string {
 	return "".padEnd(FRAME_LENGTHS[frameIndex] ?? 0, `${sequence}.${frameIndex} `);
+}
+
+function blockEventLoop(durationMs: number): void {
+	for (const end = performance.now() + durationMs; performance.now() < end; );
+}
+
+async function blockAfterFin(): Promise<void> {
+	for (let index = 0; index < FIN_MICROTASK_COUNT; index++) await Promise.resolve();
+	blockEventLoop(BLOCK_AFTER_FIN_MS);
 }
 
 async function serveFiniteTrack(track: Moq.Track.Producer, completion: Promise<void>): Promise<void> {
@@ -151,8 +164,9 @@ export async function startClient(options: Options, emit: EventSink): Promise<(c
 	}
 	return (command: Command): void => {
 		if (command === "unpublish") for (const ended of [broadcast, idleBroadcast]) ended.close();
-		if (command === "complete") completion.resolve();
+		if (command === "complete" || command === "complete-and-block") completion.resolve();
+		if (command === "complete-and-block") void blockAfterFin();
 		if (command === "close") connection.close();
-		if (command === "block") for (const end = performance.now() + BLOCK_DURATION_MS; performance.now() < end; );
+		if (command === "block") blockEventLoop(BLOCK_DURATION_MS);
 	};
 }
