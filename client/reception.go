@@ -252,6 +252,9 @@ func (r *trackReceiver) finishFirstReception() (isFinal bool, err error) {
 	if hasStarted {
 		r.continuity.recordEnd(first, r.client.hasPublisherLeft(r.name, first.publicationID))
 	}
+	if first.subscription.HasPublisherLeft() {
+		r.filter.recordDeparture()
+	}
 	r.lastChange, r.retryTime, err = first.change, time.Time{}, first.result
 	isAtLimit := hasErrorCode(err, transport.CodeOverloaded) || hasErrorCode(err, transport.CodeLimitExceeded)
 	switch {

@@ -30,6 +30,11 @@ func (f *repeatFilter) recordSubscriptionStart() {
 	f.resumePosition, f.resumeChecksums, f.matchedFrames = f.newestPosition, f.checksums, nil
 }
 
+// recordDeparture makes the next frames count as new. A foreign publisher's next run can have the same ID, group numbers and content.
+func (f *repeatFilter) recordDeparture() {
+	f.newestPosition, f.checksums = framePosition{}, nil
+}
+
 func (f *repeatFilter) passFrame(frame forward.Frame) {
 	if resume := f.resumePosition; frame.PublicationID == resume.publicationID && frame.Group == resume.group {
 		isComparable := frame.Index < min(resume.frameCount, len(f.resumeChecksums))

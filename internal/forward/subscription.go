@@ -98,6 +98,13 @@ func (s *Subscription) IsInterrupted() bool {
 	return s.track.lastFrames.isResumable && !s.track.hasPublisherLeft
 }
 
+// HasPublisherLeft reports whether an announcement or the delivery report has stated the departure of the publisher. It is valid from OnEnd on.
+func (s *Subscription) HasPublisherLeft() bool {
+	s.track.broadcast.mutex.Lock()
+	defer s.track.broadcast.mutex.Unlock()
+	return s.track.hasPublisherLeft
+}
+
 // ReviewTakeover is called repeatedly after another publication has replaced that of s. laterFrame is its first frame, or nil.
 // isNeeded reports that the track of s has ended, or that s has groups of the same production before laterFrame.
 // Otherwise isObsolete reports that s need not wait for its end any longer.
