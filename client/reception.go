@@ -50,6 +50,11 @@ func (r *reception) hasLostPublisher() bool {
 	return r.subscription.MayHaveLostPublisher() && (r.firstFrame.Load() != nil || isChannelClosed(r.change))
 }
 
+// hasDiscardedLastFrames reports whether a reception that is not yet activated was cancelled with frames that no later one can fetch.
+func (r *reception) hasDiscardedLastFrames() bool {
+	return r.ctx.Err() != nil && r.firstFrame.Load() != nil && r.subscription.HasPublisherLeft()
+}
+
 func isChannelClosed(channel <-chan struct{}) bool {
 	select {
 	case <-channel:
@@ -135,7 +140,10 @@ func (r *trackReceiver) needsReception(publicationID uint64, change <-chan struc
 		return false
 	}
 	return !slices.ContainsFunc(r.receptions, func(queued *reception) bool {
-		return queued.publicationID == publicationID || queued.ctx.Err() == nil && queued.subscription.IsComplete()
+		if queued.ctx.Err() != nil { // The first one is about to yield its position. A later one waits for a backlog of any length.
+			return queued.publicationID == publicationID && queued == r.receptions[0]
+		}
+		return queued.publicationID == publicationID || queued.subscription.IsComplete()
 	})
 }
 
@@ -228,7 +236,7 @@ func (r *trackReceiver) removeReception(index int) *reception {
 func (r *trackReceiver) activateFirstReception() {
 	first := r.receptions[0]
 	r.switchPublication(first.publicationID)
-	if !first.subscription.ContinueProduction(r.continuity.position, r.listStandbyPositions()...) {
+	if !first.subscription.ContinueProduction(r.continuity.position, r.listStandbyPositions()...) || first.hasDiscardedLastFrames() {
 		r.recordLoss()
 	}
 	r.filter.recordSubscriptionStart()

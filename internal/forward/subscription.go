@@ -98,7 +98,7 @@ func (s *Subscription) IsInterrupted() bool {
 	return s.track.lastFrames.isResumable && !s.track.hasPublisherLeft
 }
 
-// HasPublisherLeft reports whether an announcement or the delivery report has stated the departure of the publisher. It is valid from OnEnd on.
+// HasPublisherLeft reports whether an announcement or the delivery report has stated the departure of the publisher.
 func (s *Subscription) HasPublisherLeft() bool {
 	s.track.broadcast.mutex.Lock()
 	defer s.track.broadcast.mutex.Unlock()
