@@ -76,7 +76,7 @@ type Forwarder struct {
 	trackCount            atomic.Int64
 	receivedFrameCount    atomic.Uint64
 	// nextSequence numbers the first group of a produced track, so that a track
-	// that is produced a second time does not reuse group numbers.
+	// that is produced a second time does not reuse group numbers. See also newProduction.
 	nextSequence atomic.Uint64
 	// publisherID and productionCount form the ID of a production.
 	publisherID     uint32

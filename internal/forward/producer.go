@@ -42,9 +42,9 @@ type TrackWriter struct {
 
 func (t *track) startProducerLocked(produce Producer) {
 	ctx, cancel := context.WithCancel(context.Background())
-	t.writer = &TrackWriter{track: t, cancel: cancel, progress: make(chan struct{}, 1), nextSequence: t.broadcast.forwarder.nextSequence.Load()}
-	t.production = t.broadcast.forwarder.newProduction(t, t.writer.nextSequence)
-	t.writer.end.productionID = t.production.id
+	t.writer = &TrackWriter{track: t, cancel: cancel, progress: make(chan struct{}, 1)}
+	t.production = t.broadcast.forwarder.newProduction(t)
+	t.writer.nextSequence, t.writer.end.productionID = t.production.firstSequence, t.production.id
 	go func() {
 		err := produce(ctx, t.writer)
 		t.broadcast.mutex.Lock()
@@ -111,6 +111,7 @@ func (w *TrackWriter) finishGroupLocked() {
 // finishProductionLocked follows the last frame.
 func (w *TrackWriter) finishProductionLocked() {
 	if w.finishGroupLocked(); !w.track.isComplete {
+		w.end.nextSequence = w.nextSequence
 		w.track.broadcast.forwarder.productionEnds.addEnd(w.track, w.end)
 	}
 }

@@ -27,12 +27,13 @@ type production struct {
 // productionNumberBits are the low bits of a production's ID. The others identify the publisher.
 const productionNumberBits = 20
 
-func (f *Forwarder) newProduction(t *track, firstSequence uint64) production {
+// newProduction continues the sequences of an interrupted production, because a subscriber that is told no production takes a gap for a loss.
+func (f *Forwarder) newProduction(t *track) production {
 	if end, isFound := f.productionEnds.takeEnd(t); isFound {
-		return production{id: end.deriveNextID(firstSequence), firstSequence: firstSequence}
+		return production{id: end.deriveNextID(end.nextSequence), firstSequence: end.nextSequence}
 	}
 	number := f.productionCount.Add(1) % (1 << productionNumberBits)
-	return production{id: (1+uint64(f.publisherID))<<productionNumberBits | number, firstSequence: firstSequence}
+	return production{id: (1+uint64(f.publisherID))<<productionNumberBits | number, firstSequence: f.nextSequence.Load()}
 }
 
 // isReplayable reports whether the publisher may have the groups from the start group option startGroup that its origin lacks.

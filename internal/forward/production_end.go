@@ -15,6 +15,7 @@ type productionEnd struct {
 	productionID uint64 // 0 if the position is unknown.
 	// endSequence is the last group's sequence plus 1, and lastGroupBytes its length. Both are 0 if there is no group.
 	endSequence, lastGroupBytes uint64
+	nextSequence                uint64 // The track's first unused sequence. Only the publisher sets it.
 }
 
 // deriveNextID returns the ID of the track's next production, which starts at firstSequence. It never equals e.productionID.
