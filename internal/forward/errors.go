@@ -50,6 +50,11 @@ func isUnspecificReset(err error) bool {
 	return ok && reset.Code != transport.CodeTrackFailed && getResetCode(err) == transport.CodeCancelled
 }
 
+// mayPrecedeDepartureLocked reports whether err is the reset with which a publisher of another implementation also refuses a name that it has just ended.
+func (t *track) mayPrecedeDepartureLocked(err error) bool {
+	return t.isAtOrigin() && !t.current.isReported && isUnspecificReset(err)
+}
+
 // mayHaveLostPublisherLocked reports whether u is a client's subscription to another implementation, where err can result from the publisher's session
 // instead of its track. moq-relay resets with code 0 when that session fails, and may continue a group with the next publisher's. u may be nil.
 func (u *upstream) mayHaveLostPublisherLocked(err error) bool {

@@ -195,7 +195,7 @@ func (t *track) finishEndedTrackLocked(u *upstream, hasAllGroups bool) {
 // of its session, or the reset with which another implementation ends its tracks, can precede the end of the broadcast.
 func (t *track) failTrackLocked(err error) {
 	b, u := t.broadcast, t.current
-	if t.isFinished || !u.isAcceptedLocked() || u.isReported && !IsRouteFailure(err) ||
+	if t.isFinished || !u.isAcceptedLocked() && !t.mayPrecedeDepartureLocked(err) || u.isReported && !IsRouteFailure(err) ||
 		!b.forwarder.router.ResolveHiddenRoute(b.name, t.key.publicationID).HasPublisherLeft {
 		t.closeTrackLocked(err)
 		return

@@ -191,7 +191,7 @@ func (t *track) closeTrackLocked(err error) {
 	t.releaseSourceLocked()
 	for _, d := range slices.Backward(t.downstreams) {
 		d.recordFailureLocked(err)
-		d.resetSubscriptionLocked(getResetCode(err))
+		d.resetSubscriptionLocked(d.getFailureCodeLocked(err))
 	}
 	if subscription := t.key.subscription; subscription != nil {
 		subscription.result = err

@@ -256,11 +256,12 @@ func (t *track) handleUpstreamEndLocked(u *upstream, err error) {
 }
 
 // handleSourceEndLocked passes on the result of a Producer or the failure of an upstream:
-// at once if it is a refusal, and otherwise after teardownDelay, during which frames flow.
+// at once if it is a refusal of the track alone, and otherwise after teardownDelay, during which frames flow.
 func (t *track) handleSourceEndLocked(err error) {
 	switch {
 	case t.isEnding:
-	case err != nil && len(t.cache.groups) == 0 && (!t.current.isAcceptedLocked() || !IsRouteFailure(err) && !t.current.mayHaveLostPublisherLocked(err)):
+	case err != nil && len(t.cache.groups) == 0 && !t.mayPrecedeDepartureLocked(err) &&
+		(!t.current.isAcceptedLocked() || !IsRouteFailure(err) && !t.current.mayHaveLostPublisherLocked(err)):
 		t.closeTrackLocked(err)
 	default:
 		t.isComplete = err == nil

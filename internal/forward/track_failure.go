@@ -31,6 +31,16 @@ func (d *downstream) recordFailureLocked(err error) {
 	time.AfterFunc(failureRetention, func() { s.failedTracks.Delete(key) })
 }
 
+// getFailureCodeLocked returns the code that passes err on to d. A Producer's code 0 is
+// replaced for a relay with delivery reports, which would otherwise wait for a departure. See mayPrecedeDepartureLocked.
+func (d *downstream) getFailureCodeLocked(err error) transport.ErrorCode {
+	code := getResetCode(err)
+	if code == transport.CodeCancelled && d.track.writer != nil && d.isRelay && d.delivery.isReported {
+		return transport.CodeTrackFailed
+	}
+	return code
+}
+
 // findFailure returns the code with which s is refused a track.
 func (s *Session) findFailure(broadcastName string, key trackKey) (code transport.ErrorCode, hasFailed bool) {
 	value, _ := s.failedTracks.Load(failedTrackKey{broadcastName, key.name, key.publicationID})
