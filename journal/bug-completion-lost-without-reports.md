@@ -2,6 +2,7 @@
 
 - **Found by** an independent model tester of frame delivery.
 - **How it showed:** 20 tracks completed just before `Shutdown`, with `moq-relay` or `de8415a` on the path. Every frame arrived, and none of the 20 `Subscribe` calls returned.
+  An independent model tester of the clients later published at `moq-relay`: a completion took 6 s, and was lost with an end after 1, 2 or 3 s, but not after 4 s or more.
 - **Cause,** by reading: FIN follows the last write by 0.5 s for a subscriber without delivery reports. The end of the broadcast overtakes it, and such a relay then does not pass the completion on.
   It is the rest of [an earlier bug](bug-completed-track-never-returns.md).
 - **Failed attempts:** Relays told the publisher that a subscription leads to a relay without reports, and it delayed that end by up to 3 s. `Subscribe` then returned behind an earlier release.
