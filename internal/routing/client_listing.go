@@ -26,8 +26,13 @@ type listingState struct {
 	requestedAt timing.Time
 	// firstListedAt is the time of its first message, and listedAt when it last made progress.
 	firstListedAt, listedAt timing.Time
-	// listedNames has the hashes of its active names. It is nil until its first message.
-	listedNames map[uint64]struct{}
+	// listedNames has the hashes of its active names that an unconfirmed publication has needed, and unmatchedNames
+	// those of the others, such as refused names and starts that are still on their way. Both are nil until its first message.
+	listedNames, unmatchedNames map[uint64]struct{}
+	// maxUnmatchedCount bounds unmatchedNames. firstEvictedAt is when it first did so, if hasEvictedName is set.
+	maxUnmatchedCount int
+	firstEvictedAt    timing.Time
+	hasEvictedName    bool
 	// listedCount counts its messages, and announcedCount those of the announce stream since requestedAt.
 	listedCount, announcedCount int
 	hasUnlistedStart            bool
@@ -48,8 +53,47 @@ func (l *listingState) includesName(name string) bool {
 }
 
 func (l *listingState) hasListedName(name []byte) bool {
-	_, isListed := l.listedNames[maphash.Bytes(listingSeed, name)]
-	return isListed
+	hash := maphash.Bytes(listingSeed, name)
+	_, isListed := l.listedNames[hash]
+	_, isUnmatched := l.unmatchedNames[hash]
+	return isListed || isUnmatched
+}
+
+// addUnmatchedName evicts an arbitrary name at the limit, because refused names would otherwise exclude all later ones.
+func (l *listingState) addUnmatchedName(hash uint64, now timing.Time) {
+	if l.unmatchedNames[hash] = struct{}{}; len(l.unmatchedNames) <= l.maxUnmatchedCount {
+		return
+	}
+	if !l.hasEvictedName {
+		l.hasEvictedName, l.firstEvictedAt = true, now
+	}
+	for evictedHash := range l.unmatchedNames {
+		if evictedHash != hash {
+			delete(l.unmatchedNames, evictedHash)
+			return
+		}
+	}
+}
+
+// pinName exempts a listed name from eviction until its publication ends.
+func (l *listingState) pinName(hash uint64) {
+	delete(l.unmatchedNames, hash)
+	l.listedNames[hash] = struct{}{}
+}
+
+// unpinName keeps the name listed, since the listing may have had its next publication.
+func (l *listingState) unpinName(hash uint64, now timing.Time) {
+	if _, isListed := l.listedNames[hash]; isListed {
+		delete(l.listedNames, hash)
+		l.addUnmatchedName(hash, now)
+	}
+}
+
+// isRenewalDue reports whether a start needs another listing, because its name may have been evicted or its client may have
+// missed the change. The protocol does not mark a listing as complete, so the timeout doubles until one has had the time.
+func (c *confirmation) isRenewalDue(heardAt timing.Time, isIdle bool) bool {
+	timeout := backlogTimeout << c.renewalCount
+	return c.hasUnlistedStart && (isIdle && heardAt >= c.listedAt+timeout || c.hasEvictedName && heardAt >= c.firstEvictedAt+timeout)
 }
 
 // GetListingPrefixes returns a prefix for each announce request of the current RequestListing. If there are several, each is a whole name.

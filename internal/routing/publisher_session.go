@@ -30,7 +30,7 @@ const (
 	backlogTimeout = time.Second
 	// maxRetransmissionDelay is the idle timeout of a session.
 	maxRetransmissionDelay = 30 * time.Second
-	// maxUnknownListedNames is the number of names that a listing keeps beyond the session's broadcast count.
+	// maxUnknownListedNames is the number of unmatched names that a listing keeps beyond the session's broadcast count.
 	maxUnknownListedNames = 1024
 )
 
@@ -70,6 +70,7 @@ type confirmation struct {
 
 	endRate
 	servesListings bool // The client has answered a request, and has not closed its stream.
+	renewalCount   int  // The number of listings that isRenewalDue has caused.
 	listingState
 }
 
@@ -108,7 +109,11 @@ func (s *PublisherSession) Publish(name []byte, hopID uint64) error {
 	if err := publisher.Publish(name, hopID); err != nil || c == nil || c.isPartial {
 		return err
 	}
-	c.hasUnlistedStart = c.hasUnlistedStart || !c.hasListedName(name)
+	if c.hasListedName(name) {
+		c.pinName(maphash.Bytes(listingSeed, name))
+	} else {
+		c.hasUnlistedStart = true
+	}
 	publisher.movePublication(publisher.findPublication(name), c.unconfirmed)
 	return nil
 }
@@ -121,6 +126,8 @@ func (s *PublisherSession) Unpublish(name []byte) bool {
 		s.hold.progressAt = now
 	}
 	if c != nil {
+		hash := maphash.Bytes(listingSeed, name)
+		c.unpinName(hash, now)
 		c.countEnd(c.unconfirmed.findPublication(name))
 	}
 	if c == nil || !c.unconfirmed.Unpublish(name) {
@@ -205,7 +212,8 @@ func (s *PublisherSession) reviewConfirmation(heardAt timing.Time) {
 		s.requestListing()
 	case count == 0 && (isIdle || hasAllNames):
 		s.finishConfirmation()
-	case c.hasUnlistedStart && isIdle && heardAt >= c.listedAt+backlogTimeout: // listedNames may have been full, or the client may have missed the change.
+	case c.isRenewalDue(heardAt, isIdle) && count > 0:
+		c.renewalCount++
 		s.requestListing()
 	}
 }
@@ -214,17 +222,22 @@ func (s *PublisherSession) reviewConfirmation(heardAt timing.Time) {
 func (s *PublisherSession) HandleListedName(name []byte, isActive bool) bool {
 	c, hash := s.confirmation, maphash.Bytes(listingSeed, name)
 	if c.listedNames == nil {
-		c.listedNames, c.servesListings, c.firstListedAt, c.listedAt = map[uint64]struct{}{}, true, s.inputAt, s.inputAt
+		c.listedNames, c.unmatchedNames = map[uint64]struct{}{}, map[uint64]struct{}{}
+		c.servesListings, c.firstListedAt, c.listedAt = true, s.inputAt, s.inputAt
 		s.confirmed.HandleHeard(c.requestedAt)
 	}
 	if c.listedCount++; !isActive || c.isStale() {
 		delete(c.listedNames, hash)
+		delete(c.unmatchedNames, hash)
 		return false
 	}
 	_, wasListed := c.listedNames[hash]
 	publication := c.unconfirmed.findPublication(name)
-	if len(c.listedNames) < s.GetBroadcastCount()+maxUnknownListedNames {
-		c.listedNames[hash] = struct{}{}
+	c.maxUnmatchedCount = max(c.maxUnmatchedCount, s.GetBroadcastCount()+maxUnknownListedNames)
+	if publication != nil {
+		c.pinName(hash)
+	} else if !wasListed {
+		c.addUnmatchedName(hash, s.inputAt)
 	}
 	if publication != nil || c.isPartial {
 		c.listedAt = s.inputAt
@@ -298,6 +311,7 @@ func (s *PublisherSession) requestListing() {
 	c, now := s.confirmation, s.confirmed.table.clock.Now
 	c.minUnconfirmedCount, c.progressAt = c.unconfirmed.GetBroadcastCount(), max(c.progressAt, now)
 	c.listingState = listingState{prefixes: s.selectListingPrefixes(), requestedAt: now, firstListedAt: now, listedAt: now}
+	c.maxUnmatchedCount = s.GetBroadcastCount() + maxUnknownListedNames
 	s.setRequest(RequestListing)
 }
 

@@ -25,12 +25,17 @@ type interruptedSession struct {
 	// hasContinuousLoss delays the delivery by liveness.MaxRepairCount round trips.
 	hasContinuousLoss bool
 	roundTrip         time.Duration
+	listingCount      int
 }
 
 func newInterruptedSession(t *testing.T, duration time.Duration) *interruptedSession {
 	s := &interruptedSession{mesh: nodetest.NewPath(t, 2, false)}
 	s.watcher = s.mesh.Relays[1].AddWatcher("")
-	s.PublisherSession = s.mesh.Relays[0].Table.OpenPublisherSession(nil, func(request routing.ClientRequest) { s.request = request })
+	s.PublisherSession = s.mesh.Relays[0].Table.OpenPublisherSession(nil, func(request routing.ClientRequest) {
+		if s.request = request; request == routing.RequestListing {
+			s.listingCount++
+		}
+	})
 	for _, name := range []string{"kept", "ended"} {
 		require.NoError(t, s.Publish([]byte(name), 0))
 	}
