@@ -131,16 +131,39 @@ func (p *Publisher) countNames(prefix string) (nameCount int) {
 	return nameCount
 }
 
+// endSource is a set of streams.
+type endSource uint8
+
+const (
+	announceStream endSource = 1 << iota
+	listingStream
+)
+
 // endRate follows the ends of the publications from before an interruption.
 type endRate struct {
 	endedCount, reviewedCount int
 	burstAt                   timing.Time // The last review that found minBurstEndCount new ends.
+	// endSources has the streams on which each of them has ended since the last review, by the hash of its name.
+	endSources map[uint64]endSource
 }
 
-// countEnd accepts nil for ended.
-func (r *endRate) countEnd(ended *Publication) {
-	if ended != nil && ended.WasAnnounced {
-		r.endedCount++
+// countEnd precedes the removal of the publication. An end that both streams have between two reviews
+// does not count: the client wrote it after it began the listing, so it is no backlog of the interruption.
+func (c *confirmation) countEnd(name []byte, source endSource) {
+	if c.isPartial {
+		return
+	}
+	hash, ended := maphash.Bytes(listingSeed, name), c.unconfirmed.findPublication(name)
+	sources, wasAnnounced := c.endSources[hash], ended != nil && ended.WasAnnounced
+	if !wasAnnounced && (source == announceStream || sources == 0) {
+		return
+	}
+	if source == announceStream {
+		c.endedCount++
+	}
+	if c.endSources[hash] |= source; c.endSources[hash] == announceStream|listingStream {
+		c.endedCount--
+		delete(c.endSources, hash)
 	}
 }
 
@@ -152,6 +175,7 @@ func (s *PublisherSession) reviewEndBacklog(heardAt timing.Time) bool {
 		c.burstAt = s.inputAt
 	}
 	c.reviewedCount = c.endedCount
+	clear(c.endSources)
 	hasBurst := heardAt < c.burstAt+2*timing.Tick
 	if s.inputAt < c.firstListedAt+backlogTimeout {
 		return hasBurst || s.deliveredAt < c.requestedAt

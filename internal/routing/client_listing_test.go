@@ -1,6 +1,7 @@
 package routing_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
@@ -46,4 +48,60 @@ func TestStartsThatAListingHasEvictedAreListedAgainBesideFurtherStarts(t *testin
 		require.Equal(t, routing.RequestNothing, s.request, "batchNameCount %d", batchNameCount)
 		require.Equal(t, s.GetBroadcastCount(), s.mesh.Relays[1].CountAnnounced(), "batchNameCount %d", batchNameCount)
 	}
+}
+
+func (s *interruptedSession) unpublishNames(t *testing.T, names []string) {
+	for _, name := range names {
+		require.True(t, s.Unpublish([]byte(name)))
+	}
+}
+
+func (s *interruptedSession) listEnds(names []string) {
+	for _, name := range names {
+		s.HandleListedName([]byte(name), false)
+	}
+}
+
+func TestBurstsOfEndsDelayAListedNameUnlessTheListingHasTheSameEnds(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		listingOffset               int
+		isListingFirst, isAnnounced bool
+	}{
+		"listing first":         {0, true, true},
+		"announce stream first": {0, false, true},
+		"backlog":               {20, true, false},
+	} {
+		s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 400)
+		s.publishNames(t, names)
+		s.advanceTime(6*time.Second, false)
+		s.listNames(append(names, "kept")...)
+		for index := 0; index < 240; index += 20 {
+			listedEnds := names[index+testCase.listingOffset:][:20]
+			if testCase.isListingFirst {
+				s.listEnds(listedEnds)
+			}
+			if s.unpublishNames(t, names[index:][:20]); !testCase.isListingFirst {
+				s.listEnds(listedEnds)
+			}
+			s.advanceTime(timing.Tick, true)
+		}
+		require.Equal(t, testCase.isAnnounced, slices.Contains(s.events, "+kept"), name)
+	}
+}
+
+func TestListedNameReturnsInTimeIfTheListingRepeatsEndsLate(t *testing.T) {
+	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 240)
+	s.publishNames(t, names)
+	s.advanceTime(6*time.Second, false)
+	s.listNames(append(names, "kept")...)
+	for batch := range slices.Chunk(names, 20) {
+		s.unpublishNames(t, batch)
+		s.advanceTime(timing.Tick, true)
+		s.listEnds(batch)
+	}
+	var violation error
+	if !slices.Contains(s.events, "+kept") {
+		violation = errors.New("the name is absent 3 s after the interruption")
+	}
+	testsupport.ExpectFailure(t, violation)
 }

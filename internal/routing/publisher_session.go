@@ -126,9 +126,8 @@ func (s *PublisherSession) Unpublish(name []byte) bool {
 		s.hold.progressAt = now
 	}
 	if c != nil {
-		hash := maphash.Bytes(listingSeed, name)
-		c.unpinName(hash, now)
-		c.countEnd(c.unconfirmed.findPublication(name))
+		c.unpinName(maphash.Bytes(listingSeed, name), now)
+		c.countEnd(name, announceStream)
 	}
 	if c == nil || !c.unconfirmed.Unpublish(name) {
 		return s.confirmed.Unpublish(name) || s.guarded.Unpublish(name)
@@ -226,6 +225,9 @@ func (s *PublisherSession) HandleListedName(name []byte, isActive bool) bool {
 		c.servesListings, c.firstListedAt, c.listedAt = true, s.inputAt, s.inputAt
 		s.confirmed.HandleHeard(c.requestedAt)
 	}
+	if !isActive {
+		c.countEnd(name, listingStream)
+	}
 	if c.listedCount++; !isActive || c.isStale() {
 		delete(c.listedNames, hash)
 		delete(c.unmatchedNames, hash)
@@ -304,6 +306,7 @@ func (s *PublisherSession) startConfirmation(progressAt timing.Time) {
 	}
 	s.guarded.moveAllPublications(unconfirmed)
 	s.hold, s.confirmation, s.minUnconfirmedGate = nil, &confirmation{unconfirmed: unconfirmed, progressAt: progressAt}, t.clock.Now
+	s.confirmation.endSources = map[uint64]endSource{}
 	s.requestListing()
 }
 
