@@ -182,3 +182,23 @@ func (s *PublisherSession) reviewEndBacklog(heardAt timing.Time) bool {
 	}
 	return hasBurst && c.listedCount < minListingLead*c.endedCount
 }
+
+// backlogState follows the time for which a session has had no backlog of announcements.
+type backlogState struct {
+	unreviewedCount int // The announcements since the last review.
+	isDrained       bool
+	drainedAt       timing.Time // The first of the successive reviews that have set isDrained.
+}
+
+// reviewDelivery reports whether the session has had no backlog for backlogTimeout, so that its ends are current. A backlog can cause
+// a delivery report, so they must continue for all of that time, with less than a packet of announcements per review.
+func (s *PublisherSession) reviewDelivery(heardAt timing.Time) bool {
+	c := s.confirmation
+	if !c.isDrained {
+		c.drainedAt = s.inputAt
+	}
+	canSend := c.progressAt <= s.inputAt
+	c.isDrained = canSend && c.unreviewedCount < minBurstEndCount && heardAt < s.deliveredAt+2*timing.Tick
+	c.unreviewedCount = 0
+	return c.isDrained && s.deliveredAt >= c.drainedAt+backlogTimeout
+}

@@ -105,3 +105,34 @@ func TestListedNameReturnsInTimeIfTheListingRepeatsEndsLate(t *testing.T) {
 	}
 	testsupport.ExpectFailure(t, violation)
 }
+
+// endNamesWithoutListing ends batchNameCount names per tick for 3 s after an interruption, and reports whether "kept" returns.
+// One tick in deliveryTickCount has a delivery report.
+func endNamesWithoutListing(t *testing.T, batchNameCount, deliveryTickCount int) bool {
+	const tickCount = 12
+	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, tickCount*batchNameCount)
+	s.publishNames(t, names)
+	s.advanceTime(6*time.Second, false)
+	for index := range tickCount {
+		s.HandleStreamInput()
+		s.unpublishNames(t, names[index*batchNameCount:][:batchNameCount])
+		s.hasUndeliveredData = index%deliveryTickCount != 0
+		s.advanceTime(timing.Tick, true)
+	}
+	return slices.Contains(s.events, "+kept")
+}
+
+func TestUnlistedNameReturnsBesideEndsOnlyIfTheyAreDeliveredThroughout(t *testing.T) {
+	require.True(t, endNamesWithoutListing(t, 1, 1))
+	require.True(t, endNamesWithoutListing(t, 15, 1))
+	require.False(t, endNamesWithoutListing(t, 1, 4))
+}
+
+// A backlog whose packets are not full has the same input.
+func TestUnlistedNameReturnsInTimeBesideBurstsOfEnds(t *testing.T) {
+	var violation error
+	if !endNamesWithoutListing(t, 20, 1) {
+		violation = errors.New("the name is absent 3 s after the interruption")
+	}
+	testsupport.ExpectFailure(t, violation)
+}

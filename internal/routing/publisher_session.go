@@ -69,6 +69,7 @@ type confirmation struct {
 	progressAt          timing.Time
 
 	endRate
+	backlogState
 	servesListings bool // The client has answered a request, and has not closed its stream.
 	renewalCount   int  // The number of listings that isRenewalDue has caused.
 	listingState
@@ -184,7 +185,7 @@ func (s *PublisherSession) HandlePingAnswer(heardAt timing.Time) (needsPing bool
 }
 
 func (s *PublisherSession) reviewConfirmation(heardAt timing.Time) {
-	c := s.confirmation
+	c, hasNoBacklog := s.confirmation, s.reviewDelivery(heardAt)
 	if c.isStale() {
 		s.requestListing()
 		return
@@ -194,7 +195,7 @@ func (s *PublisherSession) reviewConfirmation(heardAt timing.Time) {
 	}
 	isIdle := heardAt >= c.progressAt+backlogTimeout
 	// A client that serves only one request, or whose listing is still arriving, has the names that it has not ended by now.
-	hasAllNames, gatedCount := isIdle && !c.servesListings && s.deliveredAt >= c.progressAt || c.outpacesAnnouncements(), 0
+	hasAllNames, gatedCount := !c.servesListings && (hasNoBacklog || isIdle && s.deliveredAt >= c.progressAt) || c.outpacesAnnouncements(), 0
 	for _, p := range slices.Backward(c.unconfirmed.publications) {
 		switch {
 		case !hasAllNames && !c.hasListedName([]byte(p.Name)):
