@@ -157,7 +157,7 @@ func (a *Announcer) findCandidates(first, current *routing.Publication) (newest,
 			continue
 		}
 		heardAt, isRouted := p.GetHeardAt(), p.IsRouted()
-		if !isRouted && (!a.isLeased(heardAt) || p.IsSilent()) && a.clock.Now >= a.getRecoveryDeadline(heardAt) {
+		if !isRouted && (!a.isLeased(heardAt) || p.IsSilent() && !p.IsAwaitingListing()) && a.clock.Now >= a.getRecoveryDeadline(heardAt) {
 			p.IsTakingOver = false
 			continue
 		}

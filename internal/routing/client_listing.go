@@ -96,6 +96,13 @@ func (c *confirmation) isRenewalDue(heardAt timing.Time, isIdle bool) bool {
 	return c.hasUnlistedStart && (isIdle && heardAt >= c.listedAt+timeout || c.hasEvictedName && heardAt >= c.firstEvictedAt+timeout)
 }
 
+// IsAwaitingListing reports whether p is an unconfirmed local publication whose session still has input.
+func (p *Publication) IsAwaitingListing() bool {
+	t := p.origin.table
+	publisher := t.owners[p].publisher
+	return publisher != nil && publisher.listingSession != nil && t.clock.Now-publisher.listingSession.inputAt < timing.PublisherTimeout+t.pingDelay
+}
+
 // GetListingPrefixes returns a prefix for each announce request of the current RequestListing. If there are several, each is a whole name.
 func (s *PublisherSession) GetListingPrefixes() []string { return s.confirmation.prefixes }
 

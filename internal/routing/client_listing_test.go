@@ -136,3 +136,51 @@ func TestUnlistedNameReturnsInTimeBesideBurstsOfEnds(t *testing.T) {
 	}
 	testsupport.ExpectFailure(t, violation)
 }
+
+// recordStandbyEvents returns the events at the origin and the edge after the newest of three publishers has left.
+// The session has the second publication, and answers each listing after listingDelay.
+func recordStandbyEvents(t *testing.T, listingDelay time.Duration) (originEvents, edgeEvents []string) {
+	s := newInterruptedSession(t, 0)
+	origin := s.mesh.Relays[0]
+	s.addPrimary("shared")
+	s.publishNames(t, []string{"shared"})
+	origin.Publish("shared")
+	watcher := origin.AddWatcher("")
+	s.advanceTime(2*timing.Lease, true)
+	s.mesh.AdvanceTime(nodetest.Step)
+	watcher.ReadEvents()
+	s.events, s.hasUndeliveredData = nil, true
+	origin.Unpublish("shared")
+	for deadline := s.mesh.Now + 3*timing.Lease; s.mesh.Now < deadline; {
+		if s.advanceTime(timing.Tick, true); s.request == routing.RequestListing {
+			s.advanceTime(listingDelay, true)
+			s.listNames("shared")
+		}
+		originEvents = append(originEvents, watcher.ReadEvents()...)
+	}
+	return originEvents, s.events
+}
+
+func TestOlderStandbyWaitsForTheListingOfANewerOneAtItsOrigin(t *testing.T) {
+	originEvents, _ := recordStandbyEvents(t, 1750*time.Millisecond)
+	require.Equal(t, []string{"-shared", "+shared"}, originEvents)
+}
+
+func expectFailureOfSingleRestart(t *testing.T, events []string) {
+	t.Helper()
+	var violation error
+	if len(events) > 2 {
+		violation = fmt.Errorf("the name restarts more than once: %v", events)
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+func TestOlderStandbyWaitsForTheListingOfANewerOneAtOtherRelays(t *testing.T) {
+	_, edgeEvents := recordStandbyEvents(t, 1750*time.Millisecond)
+	expectFailureOfSingleRestart(t, edgeEvents)
+}
+
+func TestListingsThatOutlastTheStandbyTimeoutCauseOneRestart(t *testing.T) {
+	originEvents, _ := recordStandbyEvents(t, 2500*time.Millisecond)
+	expectFailureOfSingleRestart(t, originEvents)
+}

@@ -64,6 +64,8 @@ type Publisher struct {
 	recentBytes  int // Of the names that it has started, less recentBytesPerTick.
 	state        lease.State
 	isListed     bool // The publisher is in Table.publishers.
+	// listingSession is set if the publisher holds the unconfirmed publications of that session.
+	listingSession *PublisherSession
 }
 
 func (t *Table) createLocalRoute() {

@@ -313,6 +313,7 @@ func (s *PublisherSession) startConfirmation(progressAt timing.Time) {
 
 func (s *PublisherSession) requestListing() {
 	c, now := s.confirmation, s.confirmed.table.clock.Now
+	c.unconfirmed.listingSession = s
 	c.minUnconfirmedCount, c.progressAt = c.unconfirmed.GetBroadcastCount(), max(c.progressAt, now)
 	c.listingState = listingState{prefixes: s.selectListingPrefixes(), requestedAt: now, firstListedAt: now, listedAt: now}
 	c.maxUnmatchedCount = s.GetBroadcastCount() + maxUnknownListedNames
