@@ -1,6 +1,7 @@
 package announce_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/announce"
 	"github.com/relaymesh/relaymesh/internal/node"
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
@@ -147,4 +149,47 @@ func TestClaimInTheRoundOfAnEndIsATakeoverOnlyAtTheSameOrigin(t *testing.T) {
 		second.Publish("live")
 		require.Equal(t, expected, watcher.ReadEvents())
 	}
+}
+
+func TestGateOutlastsManyPublicationsThatAreNeverAnnounced(t *testing.T) {
+	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
+		for watcherIndex := range 2 {
+			m := nodetest.NewPath(t, 2, isV1)
+			origin, watcher := m.Relays[0], m.Relays[watcherIndex].AddWatcher("live")
+			origin.RoundTrip = 600 * time.Millisecond
+			origin.Publish("live/x", "other")
+			require.Equal(t, []string{"+x"}, readEventsFor(m, watcher, 2*time.Second))
+
+			origin.Unpublish("live/x")
+			require.Equal(t, []string{"-x"}, readEventsFor(m, watcher, 50*time.Millisecond))
+			for publicationIndex := range 40 {
+				origin.Publish("live/x")
+				require.Empty(t, watcher.ReadEvents(), "watcherIndex %d, publicationIndex %d", watcherIndex, publicationIndex)
+				origin.Unpublish("live/x")
+			}
+			origin.Publish("live/x")
+			require.Equal(t, []string{"+x"}, readEventsFor(m, watcher, 2*time.Second))
+		}
+	})
+}
+
+func TestGateOutlastsMoreTombstonesThanMaxBroadcasts(t *testing.T) {
+	const maxBroadcasts = 10
+	m := nodetest.NewMesh(t, 0)
+	r := m.AddRelay(node.Config{MaxBroadcasts: maxBroadcasts})
+	r.RoundTrip = 600 * time.Millisecond
+	r.Publish("live", "other")
+	for _, name := range nodetest.GenerateNames(0, maxBroadcasts) {
+		r.Publish(name)
+		r.Unpublish(name)
+	}
+	m.AdvanceTime(timing.Retention - nodetest.Step) // The next sweep follows the end.
+	r.Unpublish("live")
+	m.AdvanceTime(2 * timing.Tick)
+	r.Publish("live")
+	var violation error
+	if r.FindAnnounced("live") != nil {
+		violation = errors.New("the name starts on evidence from before its end")
+	}
+	testsupport.ExpectFailure(t, violation)
 }

@@ -238,18 +238,24 @@ func takeIndex(freeIndexes *[]uint32, next uint32) uint32 {
 }
 
 // pruneSiblings frees the oldest tombstone of a name that has too many, and returns a publication that remains. siblingCount excludes tombstones.
+// It keeps the latest tombstone that was announced, from which a new publication inherits its gate.
 func pruneSiblings(first *Publication) (remaining *Publication, siblingCount int) {
-	var oldest *Publication
+	var oldest, lastAnnounced *Publication
 	endedCount := 0
 	for p := range first.IterateSiblings() {
 		if siblingCount++; p.IsEnded() {
-			if endedCount++; (oldest == nil || p.heardAt < oldest.heardAt) && !p.origin.isExported(p) {
-				oldest = p
+			if endedCount++; p.WasAnnounced && (lastAnnounced == nil || p.heardAt > lastAnnounced.heardAt) {
+				lastAnnounced = p
 			}
 		}
 	}
 	if endedCount < maxEndedSiblings {
 		return first, siblingCount - endedCount
+	}
+	for p := range first.IterateSiblings() {
+		if p.IsEnded() && p != lastAnnounced && (oldest == nil || p.heardAt < oldest.heardAt) && !p.origin.isExported(p) {
+			oldest = p
+		}
 	}
 	first.origin.markEnds(true)
 	if oldest != nil {
