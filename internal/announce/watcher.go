@@ -42,6 +42,7 @@ type Watcher struct {
 	isAwaitingSort        bool
 	nextIndex             uint32
 	nextName              string
+	dequeuedStartCount    int // Since the last continueScan.
 
 	lateEndGate
 }
@@ -49,6 +50,8 @@ type Watcher struct {
 const (
 	// scanQuantum is the number of publications that a scan queues at once.
 	scanQuantum = 256
+	// maxStartsPerQuantum is the number of dequeued starts after which a scan continues although further starts are queued.
+	maxStartsPerQuantum = 2 * scanQuantum
 	// maxSkippedStarts is the number of starts without output after which AppendStarts returns.
 	maxSkippedStarts = 4096
 )
@@ -131,12 +134,15 @@ func (w *Watcher) AppendStarts(output []byte, limit int) []byte {
 		switch {
 		case len(w.restarts) > 0:
 			output, w.restarts = w.appendRestart(output, w.restarts[0]), w.restarts[1:]
+		case w.IsScanning() && w.dequeuedStartCount >= maxStartsPerQuantum:
+			w.continueScan()
 		case len(w.starts) > 0:
 			p, previousLength := w.announcer.table.GetPublication(w.starts[0]), len(output)
 			if w.isAwaitingWrite(p) {
 				return output
 			}
 			w.queued.removeIndex(w.starts[0])
+			w.dequeuedStartCount++
 			if output, w.starts = w.appendStart(output, p, false), w.starts[1:]; len(output) == previousLength {
 				skippedCount++
 			}
@@ -159,13 +165,14 @@ func (w *Watcher) IsScanning() bool { return w.isScanning || w.isScanDue }
 // continueScan queues the next matches of the scan. It reports false if there are none for now.
 func (w *Watcher) continueScan() bool {
 	a, prefix := w.announcer, w.config.Prefix
-	if !w.IsScanning() {
+	if w.dequeuedStartCount = 0; !w.IsScanning() {
 		return false
 	}
 	if !w.isScanning {
 		w.isScanning, w.isScanDue, w.nextIndex, w.nextName = true, false, 0, prefix
+		w.isAwaitingSort = prefix != "" // One sort suffices, because a later start is queued without the scan.
 	}
-	if w.isAwaitingSort = prefix != "" && !a.sortNames(); w.isAwaitingSort {
+	if w.isAwaitingSort = w.isAwaitingSort && !a.sortNames(); w.isAwaitingSort {
 		a.waitingWatchers = append(a.waitingWatchers, w)
 		return false
 	}

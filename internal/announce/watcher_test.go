@@ -1,6 +1,7 @@
 package announce_test
 
 import (
+	"errors"
 	"runtime"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/announce"
 	"github.com/relaymesh/relaymesh/internal/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -284,4 +286,45 @@ func TestOneStartAllocatesLittleForBlockedWatchersOfALargeTable(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	require.Less(t, int(after.TotalAlloc-before.TotalAlloc)/watcherCount, maxBytesPerWatcher)
 	require.Equal(t, "+new", watcher.ReadEvents()[0])
+}
+
+// Between two reads, more names start than one read outputs, and more than are sorted at once.
+func TestScanCompletesWhileNamesStartFasterThanTheWatcherReads(t *testing.T) {
+	const permanentCount, batchSize, batchCount, maxReadBytes = 1500, 400, 100, 12 << 10
+	for _, prefix := range []string{"", "events"} {
+		m := nodetest.NewMesh(t, 1)
+		r, permanentNames := m.Relays[0], nodetest.GenerateNames(0, permanentCount)
+		r.Publish(permanentNames...)
+		watcher := r.AddWatcher(prefix)
+		for batchIndex := range batchCount {
+			batch := nodetest.GenerateNames(permanentCount+batchIndex*batchSize, batchSize)
+			r.Publish(batch...)
+			watcher.AppendOutput(nil, maxReadBytes)
+			m.AdvanceTime(2 * timing.Tick)
+			r.Unpublish(batch...)
+			watcher.AppendEnds(nil, 1<<30)
+		}
+		for _, name := range permanentNames {
+			require.True(t, watcher.HasStarted(r.FindAnnounced(name).Index), "prefix %q, name %q", prefix, name)
+		}
+	}
+}
+
+func TestStartIsOutputWhileTakeoversOutpaceTheWatcher(t *testing.T) {
+	m := nodetest.NewMesh(t, 1)
+	r, names := m.Relays[0], nodetest.GenerateNames(0, 20)
+	r.Publish(names...)
+	watcher := r.AddWatcher("")
+	require.Len(t, watcher.ReadEvents(), len(names))
+	r.Publish("new")
+	for range 20 {
+		r.AddPublisher().Publish(names...)
+		m.AdvanceTime(time.Second)
+		require.NotEmpty(t, watcher.AppendOutput(nil, 500))
+	}
+	var violation error
+	if !watcher.HasStarted(r.FindAnnounced("new").Index) {
+		violation = errors.New("the start is still queued after 20 reads")
+	}
+	testsupport.ExpectFailure(t, violation)
 }

@@ -182,6 +182,7 @@ func (a *Announcer) HasBulkWork() bool { return len(a.waitingWatchers) > 0 }
 func (a *Announcer) RunBulkWork() {
 	if a.HasBulkWork() && a.sortNames() {
 		for _, w := range a.waitingWatchers {
+			w.isAwaitingSort = false
 			w.wakeReader()
 		}
 		a.waitingWatchers = nil
