@@ -1,10 +1,14 @@
 package liveness
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
 func TestInputCountsAfterAGapOfACongestedLink(t *testing.T) {
@@ -15,4 +19,24 @@ func TestInputCountsAfterAGapOfACongestedLink(t *testing.T) {
 		}
 		require.Equal(t, time.Now().Add(-MaxInputDelay), c.pollAfterInput(0))
 	})
+}
+
+// The client receives nothing. From blockedTime on, its end waits for the congestion window, which PTO probes ignore.
+func TestTimeoutProbesOfABlockedClientDoNotDelayItsEnd(t *testing.T) {
+	var violation error
+	runAfterRoundTrip(t, func(_ *testing.T, c *scriptedConnection) {
+		const maxEndDelay, probeTimeout = 5 * time.Second, 70 * time.Millisecond
+		c.TakeFirstAckTime = func() time.Time { return time.Time{} }
+		blockedTime := time.Now()
+		for delay := probeTimeout; delay < maxEndDelay; delay = 2*delay + probeTimeout {
+			c.scheduleInput(delay, 0)
+		}
+		for range maxEndDelay / timing.Tick {
+			time.Sleep(timing.Tick)
+			if leaseDuration := c.PollAliveTime().Sub(blockedTime) + timing.Lease; leaseDuration > maxEndDelay {
+				violation = fmt.Errorf("the lease lasts until %s after the client's end, expected at most %s", leaseDuration, maxEndDelay)
+			}
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
 }
