@@ -183,3 +183,50 @@ func TestNameThatIsPublishedAgainStartsInTimeOnALongPath(t *testing.T) {
 	m.AdvanceUntil(time.Second, "the name starts", func() bool { return edge.FindAnnounced("live") != nil })
 	testsupport.ExpectFailure(t, violation)
 }
+
+// An origin's stamps and proofs wait for each crashed publisher until it counts as slow or silent.
+func TestNameThatIsPublishedAgainStartsInTimeBesideCrashingPublishers(t *testing.T) {
+	const maxStartDelay = 3 * time.Second
+	measureStartDelay := func(hasCrashes bool) time.Duration {
+		m := nodetest.NewPath(t, 5, false)
+		for index, r := range m.Relays[1:] {
+			link := r.GetEndpoint(m.Relays[index])
+			link.Disconnect() // The new session measures the clock offset with the delay.
+			link.SetDelay(175 * time.Millisecond)
+			link.Reconnect()
+		}
+		origin, edge := m.Relays[0], m.Relays[4]
+		origin.RoundTrip = nodetest.Step
+		origin.Publish("live")
+		var others []*nodetest.Publisher
+		for _, name := range nodetest.GenerateNames(0, 40) {
+			other := origin.AddPublisher()
+			other.Publish(name)
+			others = append(others, other)
+		}
+		m.AdvanceTime(timing.Retention)
+		advanceWithCrashes := func(duration time.Duration) {
+			for range duration / nodetest.Step {
+				if m.AdvanceTime(nodetest.Step); m.Now%timing.Tick == 0 {
+					others[0].IsSilent, others = hasCrashes, others[1:]
+				}
+			}
+		}
+		advanceWithCrashes(2 * time.Second)
+		origin.Unpublish("live")
+		advanceWithCrashes(nodetest.Step)
+		origin.Publish("live")
+		publishedAt, endedID := m.Now, edge.FindAnnounced("live").ID
+		for p := edge.FindAnnounced("live"); p == nil || p.ID == endedID; p = edge.FindAnnounced("live") {
+			require.Less(t, m.Now-publishedAt, maxStartDelay+time.Second, "hasCrashes %t", hasCrashes)
+			advanceWithCrashes(nodetest.Step)
+		}
+		return m.Now - publishedAt
+	}
+	require.LessOrEqual(t, measureStartDelay(false), maxStartDelay)
+	var violation error
+	if delay := measureStartDelay(true); delay > maxStartDelay {
+		violation = fmt.Errorf("the name starts %v after its publication, expected at most %v", delay, maxStartDelay)
+	}
+	testsupport.ExpectFailure(t, violation)
+}
