@@ -270,8 +270,9 @@ func (o *origin) hasStampsStopped() bool {
 // reserveMove reports whether working routes may move to a better parent now.
 func (o *origin) reserveMove(current, better path, hasWorsened bool) bool {
 	t := o.table
+	hysteresis := 1 + current.cost%backupCost/32 // Multiples of backupCost are penalties, which have no measurement error.
 	switch {
-	case current.cost-better.cost <= 1+current.cost/32 && current.depth <= better.depth:
+	case current.cost-better.cost <= hysteresis && current.depth <= better.depth:
 		return false
 	case hasWorsened: // The chain is changing anyway.
 		return true

@@ -85,3 +85,9 @@ func TestRoutesRarelyReturnToALinkWithHeavyLoss(t *testing.T) {
 	}
 	require.LessOrEqual(t, returnCount, maxReturnCount)
 }
+
+func TestRouteReturnsToTheFastestPathBehindABackupLink(t *testing.T) {
+	s := newScript("O-G:2 G-A:2 A-V:2 G-B:100 B-V:100", allV2)
+	s.Links[0].IsBackup = true
+	requireFinalNextHop(t, s.publish(2000, "O", "x").stop(6000, "A").start(12_000, "A").build(25_000), "V", "A")
+}
