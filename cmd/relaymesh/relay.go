@@ -25,6 +25,9 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	for cordonSignal := range cordonSignals {
 		signal.Notify(cordons, cordonSignal)
 	}
+	// A file read can block indefinitely, and a relay that has not started has nothing to drain.
+	cancelEarlyExit := context.AfterFunc(ctx, func() { os.Exit(0) })
+	defer cancelEarlyExit()
 	settings, err := c.LoadSettings()
 	if err != nil {
 		return err
@@ -44,6 +47,7 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	cancelEarlyExit()
 	logger.Info("admin server started", "admin_listen", adminListener.Addr().String())
 	adminContext, stopAdmin := context.WithCancel(context.WithoutCancel(ctx)) // It reports the drain.
 	defer stopAdmin()
@@ -61,15 +65,18 @@ func (c *relayCommand) Run(ctx context.Context) error {
 		}
 		drainResult <- errors.Join(adminErr, running.Drain())
 	}()
+	go func() { // A blocked reload must delay neither a cordon nor the exit.
+		for range reloads {
+			if reloaded, err := running.ReloadFrom(c.LoadSettings); err != nil {
+				logger.Error("reload failed; the previous configuration stays in effect", "error", err)
+			} else {
+				logLevel.Set(reloaded.LogLevel)
+			}
+		}
+	}()
 
 	for {
 		select {
-		case <-reloads:
-			if settings, err = running.ReloadFrom(c.LoadSettings); err != nil {
-				logger.Error("reload failed; the previous configuration stays in effect", "error", err)
-			} else {
-				logLevel.Set(settings.LogLevel)
-			}
 		case received := <-cordons:
 			_ = running.SetCordoned(cordonSignals[received]) // It fails only during the drain.
 		case err := <-drainResult:
