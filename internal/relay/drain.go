@@ -61,7 +61,8 @@ func (r *Relay) Drain() error {
 	// Subscribers need no handover, so a large number of them can use the remaining time.
 	moveDuration := min(maxMoveDuration, time.Duration(len(clients))*moveDurationPerClient)
 	maxClientTimeout := time.Duration(math.MaxInt64)
-	if max(clientTimeout, moveDuration) <= config.DefaultDrainTimeout {
+	stopsRenewals := max(clientTimeout, moveDuration) <= config.DefaultDrainTimeout
+	if stopsRenewals {
 		maxClientTimeout = config.DefaultDrainTimeout // The leases that are no longer renewed would expire in a longer drain.
 		defer time.AfterFunc(renewalDuration, r.stopLocalRenewals).Stop()
 	}
@@ -69,7 +70,7 @@ func (r *Relay) Drain() error {
 	sendGoaways(clients, clientTimeout)
 	clientTimeout = r.waitForDrainTimeout(clients, startTime, maxClientTimeout)
 	handoverDeadline := time.Now().Add(max(minHandoverDuration, minDrainDuration-time.Since(startTime)))
-	r.handOverRoutes(time.Until(handoverDeadline), clientTimeout == 0)
+	r.handOverRoutes(time.Until(handoverDeadline), clientTimeout == 0, stopsRenewals)
 	if clientTimeout > 0 {
 		waitForClients(clients, moveDuration-time.Since(startTime), nil)
 	}
@@ -143,7 +144,7 @@ func (c *client) sendGoaway() {
 
 // handOverRoutes forwards frames until the peers have moved their subscriptions. If endsPublications
 // is set, it also closes the publishers' sessions, so that they reconnect while their broadcasts end.
-func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications bool) {
+func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications, stopsRenewals bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	moveContext, cancelMove := context.WithTimeout(ctx, timeout-deliveryReserve)
@@ -166,7 +167,7 @@ func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications bool) {
 	r.unlockAndRun()
 
 	pollUntil(moveContext, r.hasWithdrawn)
-	r.waitForSubscriptionsToMove(moveContext)
+	r.waitForSubscriptionsToMove(moveContext, stopsRenewals)
 	pollUntil(moveContext, r.hasDeliveredLastFrames)
 	pollUntil(moveContext, r.isOutputWritten)
 	// Closing a session discards what is in flight, and what its receiver has not read.
@@ -176,10 +177,18 @@ func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications bool) {
 
 // waitForSubscriptionsToMove returns when peers have no subscription left. If some may
 // have no other route, it also returns when none has left for subscriptionIdleTimeout.
-func (r *Relay) waitForSubscriptionsToMove(ctx context.Context) {
+// stopsRenewals says that the leases of the local publications run from the start of the drain.
+func (r *Relay) waitForSubscriptionsToMove(ctx context.Context, stopsRenewals bool) {
 	r.lockAndAdvance()
-	canAllMove := r.node.Table.HaveAllPeersMoved() && r.node.Table.GetStatistics().LocalCount == 0 && len(r.externalPeers) == 0
+	hasPublications := r.node.Table.GetStatistics().LocalCount > 0
+	canAllMove := r.node.Table.HaveAllPeersMoved() && !hasPublications && len(r.externalPeers) == 0
 	r.mutex.Unlock()
+	if hasPublications && stopsRenewals {
+		// The count also falls when a viewer leaves, which must not use up the leases that have to outlast the restart.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, subscriptionIdleTimeout)
+		defer cancel()
+	}
 	leastCount, progressTime := math.MaxInt, time.Now()
 	pollUntil(ctx, func() bool {
 		if count := r.forwarder.CountPeerSubscriptions(); count < leastCount {

@@ -1,0 +1,54 @@
+//go:build linux
+
+package faults_test
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/lab/netem"
+)
+
+// checkRestartWithoutAGap drains and restarts origin, whose publisher holds the only name of recorder. It returns an error if that name has a gap.
+func checkRestartWithoutAGap(t *testing.T, origin *relayProcess, recorder *eventRecorder) error {
+	t.Helper()
+	const maxGap = 100 * time.Millisecond
+	recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+	origin.stopProcess(t, syscall.SIGTERM)
+	origin.startProcess(t)
+	restartTime := recorder.waitForCounts(t, eventCounts{startCount: 2, endCount: 1}, setupTimeout)
+	if gap := restartTime.Sub(recorder.listEvents()[1].time); gap > maxGap {
+		return fmt.Errorf("the name was absent for %v, expected at most %v", gap, maxGap)
+	}
+	return nil
+}
+
+func TestViewersThatLeaveDuringADrainCauseNoGapForAPublisherThatStays(t *testing.T) {
+	t.Parallel()
+	edge := startRelay(t, "edge")
+	origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, netem.Properties{Delay: 20 * time.Millisecond}).address)
+	origin.waitForLinks(t, 1)
+	publisher, viewer := dialClient(t, origin.clientAddress), dialClient(t, edge.clientAddress)
+	names := generateNames("live", 8)
+	var cancelSubscriptions []context.CancelFunc
+	for _, name := range names {
+		require.NoError(t, publisher.Publish(newPeriodicProducer([]byte("frame")), name))
+		ctx, cancel := context.WithCancel(t.Context())
+		cancelSubscriptions = append(cancelSubscriptions, cancel)
+		var hasFrame atomic.Bool
+		go func() { _ = viewer.Subscribe(ctx, name, "video", func(client.Frame) { hasFrame.Store(true) }) }()
+		require.Eventually(t, hasFrame.Load, setupTimeout, pollInterval)
+	}
+	recorder := recordWatch(t, viewer, names[0])
+	for index, cancel := range cancelSubscriptions {
+		time.AfterFunc(time.Second+time.Duration(index)*500*time.Millisecond, cancel)
+	}
+	require.NoError(t, checkRestartWithoutAGap(t, origin, recorder))
+}
