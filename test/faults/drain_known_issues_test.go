@@ -1,0 +1,97 @@
+//go:build linux
+
+package faults_test
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/lab/netem"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+)
+
+// checkLastEventIsAStart returns an error if the only name of recorder is not announced.
+func checkLastEventIsAStart(recorder *eventRecorder) error {
+	if counts := recorder.getCounts(); counts.startCount == counts.endCount {
+		return fmt.Errorf("the name of a connected publisher is absent after %+v", counts)
+	}
+	return nil
+}
+
+func TestDrainAndRestartBehindALongLinkCauseNoGap(t *testing.T) {
+	t.Parallel()
+	edge := startRelay(t, "edge")
+	origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, netem.Properties{Delay: 250 * time.Millisecond}).address)
+	edge.waitForLinks(t, 1)
+	require.NoError(t, dialClient(t, origin.clientAddress).Publish(newPeriodicProducer([]byte("frame")), "x"))
+	viewer := dialClient(t, edge.clientAddress)
+	go func() { _ = viewer.Subscribe(t.Context(), "x", "video", func(client.Frame) {}) }()
+	testsupport.ExpectIntermittentFailure(t, checkRestartWithoutAGap(t, origin, recordWatch(t, viewer, "")))
+}
+
+func TestStandbyAtADrainingRelayStartsInTime(t *testing.T) {
+	t.Parallel()
+	edge := startRelay(t, "edge")
+	draining := startRelay(t, "draining", "--peer", edge.peerAddress)
+	recorder, primary := recordWatch(t, dialClient(t, edge.clientAddress), ""), dialClient(t, edge.clientAddress)
+	require.NoError(t, dialClient(t, draining.clientAddress).Publish(nil, "x"))
+	recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+	require.NoError(t, primary.Publish(nil, "x"))
+	recorder.waitForCounts(t, eventCounts{startCount: 2, endCount: 1}, setupTimeout)
+
+	require.NoError(t, draining.Signal(syscall.SIGTERM))
+	time.Sleep(400 * time.Millisecond)
+	primary.Close()
+	time.Sleep(maxStartDelay)
+	testsupport.ExpectIntermittentFailure(t, checkLastEventIsAStart(recorder))
+}
+
+func TestDrainDoesNotLeaveAClientAtAnIsolatedRelay(t *testing.T) {
+	t.Parallel()
+	origin := startRelay(t, "origin")
+	path := startPath(t, origin.peerAddress, netem.Properties{})
+	draining, isolated := startRelay(t, "draining", "--peer", origin.peerAddress), startRelay(t, "isolated", "--peer", path.address)
+	origin.waitForLinks(t, 2)
+	path.setProperties(netem.Properties{IsCut: true})
+	require.Eventually(t, func() bool {
+		status, err := isolated.admin.GetStatus(t.Context())
+		return err == nil && status.State == admin.StateIsolated
+	}, setupTimeout, pollInterval)
+	require.NoError(t, dialClient(t, origin.clientAddress).Publish(nil, "x"))
+	recorder := recordWatch(t, dialClient(t, draining.clientAddress, isolated.clientAddress, origin.clientAddress), "")
+	recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+
+	require.NoError(t, draining.Signal(syscall.SIGTERM))
+	time.Sleep(maxEndDelay + time.Second)
+	testsupport.ExpectIntermittentFailure(t, checkLastEventIsAStart(recorder))
+}
+
+func TestDrainingOriginPassesAnEndToTheFirstRelease(t *testing.T) {
+	edge := newRelay("edge")
+	edge.executablePath = testsupport.BuildRelease(t, testsupport.FirstRelease) // Before the parallel tests, whose relays the compiler would starve.
+	t.Parallel()
+	edge.startProcess(t)
+	origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, netem.Properties{Delay: 70 * time.Millisecond}).address)
+	publisher, viewer := dialClient(t, origin.clientAddress), dialClient(t, edge.clientAddress)
+	require.NoError(t, dialClient(t, origin.clientAddress).Publish(newPeriodicProducer([]byte("frame")), "other"))
+	require.NoError(t, publisher.Publish(nil, "x"))
+	go func() { _ = viewer.Subscribe(t.Context(), "other", "video", func(client.Frame) {}) }()
+	recorder := recordWatch(t, viewer, "x")
+	recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+
+	require.NoError(t, origin.Signal(syscall.SIGTERM))
+	time.Sleep(2 * time.Second)
+	publisher.Close()
+	time.Sleep(time.Second)
+	var violation error
+	if counts := recorder.getCounts(); counts.endCount == 0 {
+		violation = fmt.Errorf("the counts are %+v 1 s after the publisher has left, expected an end", counts)
+	}
+	testsupport.ExpectIntermittentFailure(t, violation)
+}

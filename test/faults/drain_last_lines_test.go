@@ -1,0 +1,58 @@
+//go:build linux
+
+package faults_test
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/lab/netem"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+)
+
+// lateInput is an input of `publish` whose last lineCount lines are written endDelay after SIGTERM to its only relay.
+type lateInput struct {
+	peerDelay, endDelay time.Duration
+	lineCount           int
+}
+
+// checkDelivery returns an error if `publish` succeeds although its viewer lacks a line.
+func (input lateInput) checkDelivery(t *testing.T) error {
+	t.Helper()
+	origin := startRelay(t, "origin")
+	edge := startRelay(t, "edge", "--peer", startPath(t, origin.peerAddress, netem.Properties{Delay: input.peerDelay, MbitPerSecond: 1}).address)
+	pipeline := startLinePipeline(t, edge.clientAddress, origin.clientAddress)
+	require.NoError(t, origin.Signal(syscall.SIGTERM))
+	time.Sleep(input.endDelay)
+	pipeline.writeLines(t, input.lineCount)
+	require.NoError(t, pipeline.input.Close())
+	defer time.AfterFunc(maxEndDelay, func() { _ = pipeline.publisher.Kill() }).Stop() // It waits for a relay that has already exited.
+	state, err := pipeline.publisher.Wait()
+	require.NoError(t, err)
+	for deadline := time.Now().Add(maxEndDelay); state.Success(); time.Sleep(pollInterval) {
+		if lineCount := strings.Count(pipeline.output.String(), "\n"); lineCount == pipeline.inputCount {
+			break
+		} else if time.Now().After(deadline) {
+			return fmt.Errorf("publish succeeded, but the viewer has %d of %d lines", lineCount, pipeline.inputCount)
+		}
+	}
+	return nil
+}
+
+// The input ends in the last wait of the drain, which takes two round trips of the peer link.
+func TestDrainDeliversAnInputThatEndsJustBeforeTheExit(t *testing.T) {
+	t.Parallel()
+	input := lateInput{peerDelay: 200 * time.Millisecond, endDelay: 2600 * time.Millisecond, lineCount: 1000}
+	testsupport.ExpectIntermittentFailure(t, input.checkDelivery(t))
+}
+
+func TestDrainDeliversALateInputOverALongPath(t *testing.T) {
+	t.Parallel()
+	input := lateInput{peerDelay: 500 * time.Millisecond, endDelay: 4200 * time.Millisecond, lineCount: 1}
+	testsupport.ExpectIntermittentFailure(t, input.checkDelivery(t))
+}
