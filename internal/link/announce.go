@@ -110,11 +110,6 @@ func (l *Link) HasOutput() bool {
 	return false
 }
 
-// CountOutstandingBytes returns the announce bytes that the peer had produced by its last heartbeat, and that have not been applied.
-func (l *Link) CountOutstandingBytes() uint64 {
-	return l.expectedOffset - min(l.consumedOffset, l.expectedOffset)
-}
-
 // IsPeerBusy reports whether the peer is overloaded, or has sent over half of baseWindowBytes that have not been applied.
 // The last report of a peer that has fallen silent does not count, since it would keep this relay from seeking another route.
 func (l *Link) IsPeerBusy() bool {

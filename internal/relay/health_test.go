@@ -2,7 +2,6 @@ package relay_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/timing"
-	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
 
@@ -185,62 +183,6 @@ func TestRelayIsNotReadyAfterACutBeforeItHasItsTableAgain(t *testing.T) {
 	dialer.setCut(acceptor, false)
 	acceptor.waitForState(admin.StateReady)
 	assert.Equal(t, nameCount, acceptor.getStatus().Counts.AnnouncedBroadcasts)
-}
-
-func TestRelayWaitsForATableThatGrowsForOverTenSecondsButNotForChurn(t *testing.T) {
-	t.Parallel()
-	const transferDuration, namesPerBatch = 11 * time.Second, 10
-	acceptor := startRelay(t, "acceptor")
-	peer := startScriptedPeer(t, acceptor, scriptedPeerOptions{protocol: peerProtocols["v1"]})
-	var names [][]byte
-	endedCount := 0
-	for startTime := time.Now(); acceptor.getStatus().State != admin.StateReady; time.Sleep(timing.Resolution) {
-		require.Less(t, time.Since(startTime), transferDuration+3*timing.Lease, "churn keeps the relay from being ready")
-		peer.runInCore(func() {
-			for range namesPerBatch { // One batch is too large for a quiet tick.
-				if time.Since(startTime) > transferDuration {
-					peer.publisher.Unpublish(names[endedCount])
-					endedCount++
-				}
-				names = append(names, fmt.Appendf(nil, "%01000d", len(names)))
-				require.NoError(t, peer.publisher.Publish(names[len(names)-1], 0))
-			}
-		})
-	}
-	assert.Positive(t, endedCount, "the relay was ready during the transfer, after %d names", len(names))
-}
-
-// delayedStream keeps its output in pending, as the queue of a slow link does.
-type delayedStream struct {
-	transport.SendStream
-	pending []byte
-}
-
-func (s *delayedStream) Write(data []byte) (int, error) {
-	s.pending = append(s.pending, data...)
-	return len(data), nil
-}
-
-func TestRelayIsNotReadyWhileHeartbeatsReportOutstandingAnnouncements(t *testing.T) {
-	t.Parallel()
-	const outstandingBytes = 20_000
-	acceptor := startRelay(t, "acceptor")
-	peer := startScriptedPeer(t, acceptor, scriptedPeerOptions{protocol: peerProtocols["v1"]})
-	stream := &delayedStream{SendStream: peer.announce}
-	peer.runInCore(func() { peer.announce = stream })
-	// Each name ends, so that no live set shows what is missing, as on a link to 0556bc2.
-	for index := 0; readLocked(&peer.mutex, func() int { return len(stream.pending) }) < outstandingBytes; index++ {
-		name := fmt.Sprintf("%01000d", index)
-		peer.publishName(name)
-		peer.runInCore(func() { peer.publisher.Unpublish([]byte(name)) })
-	}
-	time.Sleep(6 * timing.Tick)
-	assert.NotEqual(t, admin.StateReady, acceptor.getStatus().State)
-	peer.runInCore(func() {
-		peer.announce = stream.SendStream
-		peer.SendAnnounce(stream.pending)
-	})
-	acceptor.waitForState(admin.StateReady)
 }
 
 func TestRelayIsNotReadyBeforeItsOnlyPeerHasATable(t *testing.T) {

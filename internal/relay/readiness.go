@@ -12,11 +12,8 @@ import (
 const (
 	// unreachableTimeout is how long after its start a relay waits for the link of a configured peer, or for any peer to dial it.
 	unreachableTimeout = 2 * time.Second
-	// synchronizationTimeout is how long it waits for the tables of linked peers, unless a transfer still enlarges its own.
+	// synchronizationTimeout is how long it waits for the tables of linked peers.
 	synchronizationTimeout = 10 * time.Second
-	// In each timing.Lease, which outlasts a short cut, a transfer adds at least minGrowthCount names and 1/minGrowthDivisor of the table.
-	minGrowthCount   = 32
-	minGrowthDivisor = 128
 
 	// quietTickBytes is above the ordinary churn of one tick, and below a table transfer's.
 	quietTickBytes = 8 << 10
@@ -46,33 +43,16 @@ func (s *synchronization) handleTick(roundTrip time.Duration, isPeerBusy bool) {
 }
 
 func (s *synchronization) isComplete() bool {
-	return s.quietTickCount >= quietTickCount
-}
-
-// tableGrowth distinguishes a slow transfer from churn, reroutes and reconnections, which do not raise the table's peak size.
-type tableGrowth struct {
-	peakNameCount int
-	deadline      time.Duration // The table counts as growing until then.
-}
-
-func (g *tableGrowth) recordNameCount(now time.Duration, nameCount int) {
-	if nameCount-g.peakNameCount >= max(minGrowthCount, g.peakNameCount/minGrowthDivisor) {
-		g.peakNameCount, g.deadline = nameCount, now+timing.Lease
-	}
+	return s.quietTickCount >= quietTickCount || s.duration >= synchronizationTimeout
 }
 
 // updateSynchronizationLocked runs at each tick. A relay that has been isolated needs a table again.
 func (r *Relay) updateSynchronizationLocked(now time.Duration) {
 	if r.hasBecomeIsolatedLocked() {
-		r.isSynchronized, r.isolatedAt, r.tableGrowth = false, now, tableGrowth{}
+		r.isSynchronized, r.isolatedAt = false, now
 		for _, p := range r.peers {
 			p.synchronization = synchronization{}
 		}
-	}
-	// For one lease, the count can include names from before the isolation.
-	if !r.isSynchronized && len(r.peers) > 0 && now-r.isolatedAt > timing.Lease {
-		statistics := r.node.Table.GetStatistics()
-		r.tableGrowth.recordNameCount(now, statistics.AnnouncedCount-statistics.UnroutedCount-statistics.LocalCount)
 	}
 	r.isSynchronized = r.isSynchronized || r.isSynchronizedLocked(now)
 }
@@ -84,17 +64,13 @@ func (r *Relay) isSynchronizedLocked(now time.Duration) bool {
 			return false
 		}
 	}
-	areAllComplete, isTimeoutDue, isAnySending := len(r.peers) > 0, false, false
+	completeCount := 0
 	for _, p := range r.peers {
-		isComplete := p.synchronization.isComplete()
-		areAllComplete = areAllComplete && isComplete
-		isTimeoutDue = isTimeoutDue || isComplete || p.synchronization.duration >= synchronizationTimeout
-		isAnySending = isAnySending || !isComplete && p.getStateLocked() == admin.PeerUp
+		if p.synchronization.isComplete() {
+			completeCount++
+		}
 	}
-	if isTimeoutDue && now-r.isolatedAt >= synchronizationTimeout {
-		return now >= r.tableGrowth.deadline || !isAnySending && !r.node.Table.IsReceivingTable()
-	}
-	return areAllComplete && !r.node.Table.IsReceivingTable()
+	return completeCount > 0 && (completeCount == len(r.peers) && !r.node.Table.IsReceivingTable() || now-r.isolatedAt >= synchronizationTimeout)
 }
 
 // getStateLocked returns the first reason why the relay should get no new clients, or admin.StateReady.

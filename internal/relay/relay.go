@@ -91,7 +91,6 @@ type Relay struct {
 	collectionTarget      collectionTarget
 	hasManyTracks         bool
 	health                health
-	tableGrowth           tableGrowth
 	isSynchronized        bool
 	isolatedAt            time.Duration // The last tick without a working link since the first table, or 0.
 	isDraining            bool
@@ -237,8 +236,7 @@ func (r *Relay) runRound() (next time.Time) {
 func (r *Relay) handleTickLocked() {
 	now := r.node.Table.GetTime()
 	for _, p := range r.peers {
-		isPeerBusy := p.link.IsPeerBusy() || p.link.CountOutstandingBytes() > quietTickBytes // A slow link delivers fewer per tick.
-		if p.synchronization.handleTick(p.peerSession.GetMinRoundTrip(), isPeerBusy); p.link.NeedsRedial() {
+		if p.synchronization.handleTick(p.peerSession.GetMinRoundTrip(), p.link.IsPeerBusy()); p.link.NeedsRedial() {
 			r.wakeDialersLocked(p.id)
 		}
 	}
