@@ -111,8 +111,9 @@ func (w *TrackWriter) finishGroupLocked() {
 // finishProductionLocked follows the last frame.
 func (w *TrackWriter) finishProductionLocked() {
 	if w.finishGroupLocked(); !w.track.isComplete {
-		w.end.nextSequence = w.nextSequence
-		w.track.broadcast.forwarder.productionEnds.addEnd(w.track, w.end)
+		end := w.end
+		end.nextSequence = w.nextSequence
+		w.track.broadcast.forwarder.productionEnds.addEnd(w.track, end)
 	}
 }
 
