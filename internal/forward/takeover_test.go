@@ -345,3 +345,36 @@ func TestPublisherLearnsOfLastFramesThatPassItsOriginJustBeforeATakeover(t *test
 	})
 	testsupport.ExpectFailure(t, violation)
 }
+
+// The origin gets the same FIN as after an ordinary departure, and has no subscriber when it learns of the takeover.
+func TestTakeoverFailsAPublisherWhoseViewerHasAlreadyFollowedIt(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		p, edge := startReplaceablePublisher(t), newRelay(t)
+		buildRoute(p.relay, edge)
+		connectNodes(p.successor, edge)
+		recorder := startViewer(t, edge)
+		p.recorder.Close()
+		advanceTime(time.Second)
+		edge.showSecondPublication(p.successor)
+		recorder.Close()
+		advanceTime(3 * teardownDelay / 2)
+		p.relay.showSecondPublication(p.successor)
+		advanceTime(time.Minute)
+		require.True(t, p.hasError.Load())
+	})
+}
+
+func TestTakeoverAfterTheLastViewerHasLeftIsNoLoss(t *testing.T) {
+	var violation error
+	runInVirtualTime(t, func(t *testing.T) {
+		p := startReplaceablePublisher(t)
+		p.recorder.Close()
+		advanceTime(teardownDelay / 2)
+		p.relay.showSecondPublication(p.successor)
+		advanceTime(time.Minute)
+		if p.hasError.Load() {
+			violation = fmt.Errorf("OnUndelivered was called for a takeover %v after the last viewer's departure", teardownDelay/2)
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
+}
