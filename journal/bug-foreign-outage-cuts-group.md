@@ -10,3 +10,7 @@
 - **Test:** `TestRestOfAGroupThatAForeignPublisherWritesDuringAnOutageIsNotLostSilently` in `interop/moqrelay`, and `TestGroupThatIsOpenAtAForeignEndPrecedesAGap`.
 - **Cost:** One more message type in the report. An outage that loses only the FIN of the group also gives `ErrFramesMissing`.
 - **Still open:** No report crosses a second `moq-relay` (`TestRestOfAGroupAfterAnOutageIsNotLostSilentlyBehindASecondExternalRelay`).
+- **Regression, open:** An independent model tester had `@moq/net` end a name with group 0 open, and another client publish it from group 1. Viewers with every frame got `ErrFramesMissing` for 230 of 240 names in 8 runs,
+  against 0 of 240 before the fix, and 0 of 120 with the group closed (`TestOpenGroupOfADepartedForeignPublisherIsNoLossBeforeItsSuccessor`). A larger distance between the numbers was already an error.
+- **Failed attempt:** Counting the loss only if the publication ID is unchanged. That test then passed, but the outage was silent again in 3 of 3 runs:
+  a publisher that reconnects has a new ID, so it looks like a successor.
