@@ -109,14 +109,16 @@ func (u *upstream) confirmFirstGroup() {
 
 // classifyExternalRefusal returns a route failure instead of err if an external relay has lost the
 // route of a track without groups. Its codes 0 and 1 do not tell that from a refusal by the publisher.
+// Neither does CodeNotFound, which unlike those codes would also end a track with groups.
 func (u *upstream) classifyExternalRefusal(err error) error {
-	if u.session.config.ExternalLink == nil || getResetCode(err) != transport.CodeCancelled || u.ctx.Err() != nil {
+	code := getResetCode(err)
+	if u.session.config.ExternalLink == nil || code != transport.CodeCancelled && code != transport.CodeNotFound || u.ctx.Err() != nil {
 		return err
 	}
 	u.track.broadcast.mutex.Lock()
-	hasGroups := len(u.track.cache.groups) > 0
+	hasGroups, isEnding := len(u.track.cache.groups) > 0, u.track.isEnding
 	u.track.broadcast.mutex.Unlock()
-	if hasGroups {
+	if code == transport.CodeCancelled && hasGroups || code == transport.CodeNotFound && isEnding {
 		return err
 	}
 	return cmp.Or(u.confirmPublication(), err)
