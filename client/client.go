@@ -83,6 +83,8 @@ type Client struct {
 	tombstones    tombstoneSet
 	// retiringSessions holds the sessions that were replaced within sessionOverlap, and whether the relay then had subscriptions on them.
 	retiringSessions map[*moqclient.Session]bool
+	// republishTime is when a reconnection started new publications, or zero if session did not begin so.
+	republishTime time.Time
 }
 
 // Dial connects to the relay at address: HOST:PORT for QUIC, or
@@ -139,11 +141,15 @@ func (c *Client) Context() context.Context { return c.ctx }
 
 func (c *Client) startSession(connection transport.Session) *moqclient.Session {
 	options := moqclient.Options{Publisher: c.publisher, ResumesSubscriptions: true, OnRefusal: c.queueRefusal}
+	hasBroadcasts := c.publisher.CountBroadcasts() > 0
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.republishTime = time.Time{}
 	if c.session != nil && c.session.Context().Err() == nil {
 		options.Previous = c.session
 		c.retireSessionLocked(c.session)
+	} else if c.session != nil && hasBroadcasts {
+		c.republishTime = time.Now()
 	}
 	session := moqclient.NewSession(connection, options)
 	close(c.sessionChange)

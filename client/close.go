@@ -12,8 +12,12 @@ import (
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
-// closePollInterval is how often a closing client counts its remaining subscriptions.
-const closePollInterval = 5 * time.Millisecond
+const (
+	// closePollInterval is how often a closing client counts its remaining subscriptions.
+	closePollInterval = 5 * time.Millisecond
+	// acknowledgementReserve is the time before the deadline of Shutdown that is left for the relay's acknowledgement.
+	acknowledgementReserve = time.Second
+)
 
 // Close ends the client's broadcasts, makes Watch and Subscribe return, and closes the connection. Before that, it waits
 // for the relay to receive the last frames of the subscribed tracks, unless they make no progress for 15 s. Shutdown reports the outcome.
@@ -48,6 +52,7 @@ func (c *Client) Shutdown(ctx context.Context) error {
 func (c *Client) deliverLastFrames(ctx context.Context) error {
 	// Subscribers give up the previous relay's publication before they subscribe to the next one, which must still exist then.
 	waitUntil(ctx, func() bool { return !c.areSubscribersMoving() })
+	waitUntil(ctx, func() bool { return !c.areSubscribersReturning() || isDeadlineNear(ctx) })
 	if slices.ContainsFunc(c.listSessions(), hasSubscriptions) {
 		wait.Sleep(ctx, closePollInterval) // A Producer that has signalled its completion to the caller may be about to return.
 	}
@@ -81,6 +86,20 @@ func (c *Client) areSubscribersMoving() bool {
 		}
 	}
 	return false
+}
+
+// areSubscribersReturning reports whether the publications that a reconnection has started may have yet to reach a subscriber
+// of the previous ones. The relay has one subscription for all, so that shows only the return of the nearest.
+func (c *Client) areSubscribersReturning() bool {
+	hasBroadcasts := c.publisher.CountBroadcasts() > 0
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return hasBroadcasts && time.Since(c.republishTime) < sessionOverlap && hasSubscriptions(c.session) && !isChannelClosed(c.session.GetGoaway())
+}
+
+func isDeadlineNear(ctx context.Context) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return hasDeadline && time.Until(deadline) < acknowledgementReserve
 }
 
 // retireSessionLocked closes a replaced session once the subscriptions and publications have had the time to move.
