@@ -91,7 +91,7 @@ func (b *broadcast) refreshHiddenRouteLocked(publicationID uint64) (hasChanged b
 }
 
 // resolveRequestLocked returns the route of the publication that d names, or else of the shown one.
-// HasPublisherLeft is set only for a subscriber with a delivery report.
+// HasPublisherLeft is set only for a subscriber with a delivery report, and SearchUpstreams only for such a client with a start group.
 func (b *broadcast) resolveRequestLocked(d *downstream) Route {
 	publicationID := d.delivery.publicationID
 	if publicationID == 0 || b.isShownLocked(publicationID) {
@@ -104,7 +104,10 @@ func (b *broadcast) resolveRequestLocked(d *downstream) Route {
 		return route
 	}
 	route := b.forwarder.router.ResolveHiddenRoute(b.name, publicationID)
-	if route.PublicationID = publicationID; route.HasPublisherLeft && d.delivery.isReported {
+	if d.session.config.IsPeer || d.options.StartGroup == 0 {
+		route.SearchUpstreams = nil
+	}
+	if route.PublicationID = publicationID; route.isEndedOrUnknown() && d.delivery.isReported {
 		return route
 	}
 	return Route{}
@@ -137,21 +140,21 @@ func (b *broadcast) admitSubscriptionLocked(d *downstream, request v1.Subscribe)
 		return failure, false
 	}
 	var t *track
-	if route.HasPublisherLeft {
+	if route.isEndedOrUnknown() {
 		t = b.findEndedTrackLocked(key, request.Options.StartGroup)
 	} else {
 		key = b.selectProductionLocked(key, request.Options.StartGroup)
 		t = b.findTrackLocked(key, request.Options.StartGroup)
 	}
 	switch {
-	case route.State == RouteAbsent && (!route.HasPublisherLeft || t == nil && route.ResumeUpstream == nil),
+	case route.State == RouteAbsent && len(route.SearchUpstreams) == 0 && (!route.HasPublisherLeft || t == nil && route.ResumeUpstream == nil),
 		route.passesThrough(d.session), d.delivery.isForReplacedPublication, d.isReplayOfEndedProduction(route, t):
 		return transport.CodeNoRoute, false
 	case !f.hasOverheadCapacity():
 		return f.recordRefusal(refusalMemory, b.name), false
 	case t != nil && !d.isRelay && time.Since(t.shedTime) < refusalDuration:
 		return f.recordRefusal(refusalCPU, b.name), false
-	case t == nil && route.HasPublisherLeft && len(b.retainedTracks[key]) >= MaxDuplicateSubscriptions:
+	case t == nil && route.isEndedOrUnknown() && len(b.retainedTracks[key]) >= MaxDuplicateSubscriptions:
 		return f.recordRefusal(refusalDuplicateLimit, b.name), false
 	case t == nil && route.Upstream != nil && route.Upstream.countUpstreams() >= MaxLinkSubscriptions:
 		return f.recordRefusal(refusalUpstreamLimit, b.name), false
@@ -176,6 +179,8 @@ func (b *broadcast) admitSubscriptionLocked(d *downstream, request v1.Subscribe)
 	if t == nil && route.HasPublisherLeft {
 		d.track.lastFrames.isResumable = true
 		d.track.leaveRouteLocked(true)
+	} else if t == nil && len(route.SearchUpstreams) > 0 {
+		d.track.startSearchLocked(route.SearchUpstreams)
 	}
 	go d.readUpdates(b)
 	return 0, true

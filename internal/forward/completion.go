@@ -118,7 +118,7 @@ func (u *upstream) hasReportedGroupsLocked() bool {
 
 // mayDeliverLastFramesLocked reports whether u, which has sent no FIN, will state where a track without a route ends.
 func (u *upstream) mayDeliverLastFramesLocked() bool {
-	if u == nil || !u.track.hasPublisherLeft && !u.track.isComplete && !u.track.lastFrames.isReplaced {
+	if u == nil || !u.track.hasPublisherLeft && !u.track.isComplete && !u.track.lastFrames.isReplaced && !u.track.lastFrames.isSearched {
 		return false
 	}
 	return u.isReported || !u.isAcceptedLocked() && !u.session.config.IsExternal
@@ -126,6 +126,7 @@ func (u *upstream) mayDeliverLastFramesLocked() bool {
 
 // reviewEndLocked finishes a track whose upstream has sent FIN, or whose route is absent, once no more groups can arrive.
 func (t *track) reviewEndLocked() {
+	t.continueSearchLocked()
 	u := t.current
 	if t.isRouteAbsent && !u.isAcceptedLocked() && t.previous != nil {
 		u = t.previous

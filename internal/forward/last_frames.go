@@ -42,6 +42,9 @@ type lastFrames struct {
 	refusingSession *Session // That of the latest upstream that ended unaccepted.
 	// hasUnansweredRequest is set once an upstream has been replaced without an answer. It may have started the publisher's production.
 	hasUnansweredRequest bool
+
+	isSearched      bool       // See startSearchLocked.
+	untriedSessions []*Session // The rest of Route.SearchUpstreams.
 }
 
 // isLiveLocked reports whether the publisher may add groups to the track.

@@ -32,6 +32,8 @@ type Route struct {
 	ForeignEndTime time.Time
 	// ResumeUpstream, in an absent hidden route, is the relay from which to request the publication's last frames, or nil.
 	ResumeUpstream *Session
+	// SearchUpstreams, in an absent hidden route, are the peers that may know of an end that preceded this relay's links.
+	SearchUpstreams []*Session
 }
 
 // hasSameSource ignores Producer, which changes only with PublicationID.

@@ -1,11 +1,18 @@
 package relay
 
 import (
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/announce"
 	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/timing"
 )
+
+// searchDuration is how long after its start a relay may lack an ended publication that its peers still retain.
+const searchDuration = synchronizationTimeout + timing.Retention
 
 // router gives the forwarder the table's routes. It implements forward.Router.
 type router struct{ *Relay }
@@ -43,8 +50,20 @@ func (r router) ResolveHiddenRoute(name string, publicationID uint64) forward.Ro
 		if parent, hasParent := r.node.Table.FindParentOwner([]byte(name), publicationID).(*endpoint); hasParent {
 			route.ResumeUpstream = parent.media
 		}
+	} else if time.Since(r.startTime) < searchDuration && r.node.Table.FindName([]byte(name)) == nil {
+		route.SearchUpstreams = r.listSynchronizedPeersLocked()
 	}
 	return route
+}
+
+// listSynchronizedPeersLocked returns the media sessions of the working peers whose tables have arrived, by relay ID.
+func (r *Relay) listSynchronizedPeersLocked() (sessions []*forward.Session) {
+	for _, id := range slices.Sorted(maps.Keys(r.peers)) {
+		if p := r.peers[id]; p.synchronization.isComplete() && p.getStateLocked() == admin.PeerUp {
+			sessions = append(sessions, p.media)
+		}
+	}
+	return sessions
 }
 
 func convertRoute(route announce.Route) forward.Route {
