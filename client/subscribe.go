@@ -194,6 +194,8 @@ func (c *Client) resolveRoute(name string) forward.Route {
 		State:         forward.RouteActive,
 		PublicationID: current.publicationID,
 		Upstream:      current.source.session.GetMediaSession(),
+
+		AcceptsPublicationHash: current.source.leases != nil,
 	}
 }
 

@@ -148,7 +148,8 @@ func (b *broadcast) admitSubscriptionLocked(d *downstream, request v1.Subscribe)
 	}
 	switch {
 	case route.State == RouteAbsent && len(route.SearchUpstreams) == 0 && (!route.HasPublisherLeft || t == nil && route.ResumeUpstream == nil),
-		route.passesThrough(d.session), d.delivery.isForReplacedPublication, d.isReplayOfEndedProduction(route, t):
+		route.passesThrough(d.session), d.delivery.isForReplacedPublication, d.isReplayOfEndedProduction(route, t),
+		d.delivery.expectsOtherPublication(route.PublicationID):
 		return transport.CodeNoRoute, false
 	case !f.hasOverheadCapacity():
 		return f.recordRefusal(refusalMemory, b.name), false

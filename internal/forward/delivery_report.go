@@ -24,6 +24,8 @@ type delivery struct {
 	hasEndNotice  bool
 	publicationID uint64 // That which the request names, or 0.
 	activeNumber  uint64 // SessionConfig.GetActiveNumber at the request.
+	// publicationHash is that of the publication which a client without a start group expects, or 0.
+	publicationHash uint64
 	// isForReplacedPublication is set if the relay subscribed before it read the Active of the name's current publication.
 	isForReplacedPublication bool
 	isResent                 bool // See v1.ReportResentProduction.
@@ -53,11 +55,20 @@ func (d *downstream) readReportRequest(name string) {
 		argument, isReported = d.options.DecodeMarker(v1.MarkerReportRequest)
 	}
 	if r.isReported = isReported; config.GetActiveNumber == nil {
-		r.resumeOffset = int(argument)
+		if d.options.StartGroup == 0 && v1.IsPublicationHash(argument) {
+			r.publicationHash = argument
+		} else {
+			r.resumeOffset = int(argument)
+		}
 		return
 	}
 	r.activeNumber = config.GetActiveNumber(name)
 	r.isForReplacedPublication = argument > 0 && r.activeNumber > argument
+}
+
+// expectsOtherPublication reports whether the client would reject publicationID, whose Producer its request must then not start.
+func (r *delivery) expectsOtherPublication(publicationID uint64) bool {
+	return r.publicationHash != 0 && r.publicationHash != v1.HashPublicationID(publicationID)
 }
 
 // getReportConfirmationLocked returns the maximum latency of SUBSCRIBE_OK.

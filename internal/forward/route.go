@@ -26,6 +26,8 @@ type Route struct {
 	Producer Producer
 	// ActiveCount, if not 0, is the number of Active messages that were read from the publisher at Upstream.
 	ActiveCount uint64
+	// AcceptsPublicationHash is set if the relay at Upstream caps the maximum latency, which can then carry v1.HashPublicationID.
+	AcceptsPublicationHash bool
 	// HasPublisherLeft is set in an absent hidden route if the publisher ended the publication. Its last frames are then still delivered.
 	HasPublisherLeft bool
 	// ForeignEndTime, in an absent hidden route, is when an external relay ended the publication of its own publisher, or zero.

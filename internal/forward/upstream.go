@@ -52,6 +52,7 @@ type upstream struct {
 	knownEndSequence uint64 // That of the cache at the request. Lower groups may be duplicates.
 	publisherMarker  uint64 // That of a request to a publisher. See also Session.addUpstream.
 	activeCount      uint64 // That of the route at the request.
+	publicationHash  uint64 // That of a client's request without a start group, or 0.
 	readBytes        int
 	streamCount      uint64 // Of the group streams that have arrived.
 	arrivals         groupArrivals
@@ -80,6 +81,9 @@ func (t *track) startUpstreamLocked(session *Session) *upstream {
 		if g := t.cache.findGroup(u.startGroup - 1); g != nil {
 			u.resumeOffset = g.lastFrameOffset
 		}
+	}
+	if u.startGroup == 0 && t.getRouteLocked().AcceptsPublicationHash {
+		u.publicationHash = v1.HashPublicationID(t.key.publicationID)
 	}
 	if session.config.IsPeer {
 		u.endGroup = v1.EncodePeerResumeOffset(u.startGroup, uint64(u.resumeOffset))
@@ -186,7 +190,7 @@ func (u *upstream) getRequestOptions() v1.Options {
 	case u.isAfterEnd:
 		options.MaxLatencyMilliseconds, options.EndGroup = v1.EncodeMarker(v1.MarkerResumeRequest, uint64(u.resumeOffset)), t.key.publicationID
 	default:
-		options.MaxLatencyMilliseconds = v1.EncodeMarker(v1.MarkerReportRequest, uint64(u.resumeOffset))
+		options.MaxLatencyMilliseconds = v1.EncodeMarker(v1.MarkerReportRequest, cmp.Or(u.publicationHash, uint64(u.resumeOffset)))
 	}
 	return options
 }

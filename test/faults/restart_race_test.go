@@ -4,7 +4,6 @@ package faults_test
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestRestartDuringASubscribeRequestLosesNoFrameSilently(t *testing.T) {
@@ -46,11 +44,6 @@ func TestRestartDuringASubscribeRequestLosesNoFrameSilently(t *testing.T) {
 	defer cancel()
 	receivedCounts := map[string]int{}
 	err := viewer.Subscribe(ctx, "live/a", "data", func(frame client.Frame) { receivedCounts[string(frame.Payload)]++ })
-	var violation error
-	if err != nil {
-		require.ErrorIs(t, err, client.ErrFramesMissing)
-	} else if receivedCounts["second"] < frameCount {
-		violation = fmt.Errorf("Subscribe returned nil after %d of %d frames", receivedCounts["second"], frameCount)
-	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.NoError(t, err)
+	require.Equal(t, frameCount, receivedCounts["second"])
 }

@@ -5,7 +5,8 @@ package v1
 
 // Markers in the low 16 bits of a maximum latency. They differ, because other implementations copy the request's value into SUBSCRIBE_OK.
 const (
-	// MarkerReportRequest is in SUBSCRIBE. Its argument is the byte offset at which to resume the start group.
+	// MarkerReportRequest is in SUBSCRIBE. Its argument is the byte offset at which to resume the start group,
+	// or without one a result of HashPublicationID, or 0.
 	// Towards a publisher it is the number of Actives that the relay has read, or 0.
 	MarkerReportRequest = 15_019
 	// MarkerReportConfirmation is in SUBSCRIBE_OK. A publisher's argument is the number, from 1, of the Active that announced the served publication.
@@ -59,6 +60,19 @@ func (o Options) DecodeMarker(marker uint64) (argument uint64, hasMarker bool) {
 		return 0, false
 	}
 	return o.MaxLatencyMilliseconds >> markerBits, true
+}
+
+// The hashes start above any likely count of Actives, which another implementation may pass on. Their count is prime.
+const minPublicationHash, publicationHashCount = 1 << 26, 1<<20 - 3
+
+// HashPublicationID returns the argument of MarkerReportRequest with which a client requests only that publication.
+func HashPublicationID(publicationID uint64) uint64 {
+	return minPublicationHash + (publicationID&MaxPortableID)%publicationHashCount
+}
+
+// IsPublicationHash reports whether argument can be a result of HashPublicationID.
+func IsPublicationHash(argument uint64) bool {
+	return minPublicationHash <= argument && argument < minPublicationHash+publicationHashCount
 }
 
 // minResumeEndGroup is the lowest end group that holds a peer's resume offset.
