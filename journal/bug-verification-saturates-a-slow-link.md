@@ -12,3 +12,4 @@
 | --- | --- |
 | 100 proof tracks on every link, and a pause between table queries | 3,000 names over 1 Mbit/s still had 5,900 false ends in 40 s. |
 | Also periodic name queries instead of the periodic table query | They had one false end. But the names of an earlier release beyond 100 wait for its refusal of the table track: 400 names of de8415a over two links of 250 ms started after 3.4 s instead of 2.5 to 2.6 s. |
+| Both only on a link on which a SUBSCRIBE_OK or a proof frame has taken 2 s | 3,000 names over 1 Mbit/s had 1 and 2 false ends, and 1,000 over 500 kbit/s 520 and 579. Slower links still failed. But an ordinary pause of 2 s sets that state until the link reconnects, and an unannounced change of a publisher then shows after 4 ms per name instead of 10 s. |
