@@ -90,7 +90,7 @@ BIRD was measured at b8934b0, and `bench sessions` at b8934b0 and 38aa856. The c
 
 ## 2fa781b on 32 cores
 
-One run of each; no other was made on that host.
+One run of each.
 
 | Run | Seeds | Result |
 | --- | --- | --- |
@@ -101,3 +101,4 @@ One run of each; no other was made on that host.
 | `production` on dense | 910906 | 36,503 late starts |
 | `upgrade` on flat | 7104 | 941,392 late starts |
 | `production-1000` on tiered | 446720 | 13,261,170 late starts; the table took 35.6 s |
+| `soak`, on 3 cores | The scenario's | 191 `name_reappearance`; the ten listed are an end and a start in one step. |
