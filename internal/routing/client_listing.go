@@ -138,39 +138,16 @@ func (p *Publisher) countNames(prefix string) (nameCount int) {
 	return nameCount
 }
 
-// endSource is a set of streams.
-type endSource uint8
-
-const (
-	announceStream endSource = 1 << iota
-	listingStream
-)
-
 // endRate follows the ends of the publications from before an interruption.
 type endRate struct {
 	endedCount, reviewedCount int
 	burstAt                   timing.Time // The last review that found minBurstEndCount new ends.
-	// endSources has the streams on which each of them has ended since the last review, by the hash of its name.
-	endSources map[uint64]endSource
 }
 
-// countEnd precedes the removal of the publication. An end that both streams have between two reviews
-// does not count: the client wrote it after it began the listing, so it is no backlog of the interruption.
-func (c *confirmation) countEnd(name []byte, source endSource) {
-	if c.isPartial {
-		return
-	}
-	hash, ended := maphash.Bytes(listingSeed, name), c.unconfirmed.findPublication(name)
-	sources, wasAnnounced := c.endSources[hash], ended != nil && ended.WasAnnounced
-	if !wasAnnounced && (source == announceStream || sources == 0) {
-		return
-	}
-	if source == announceStream {
-		c.endedCount++
-	}
-	if c.endSources[hash] |= source; c.endSources[hash] == announceStream|listingStream {
-		c.endedCount--
-		delete(c.endSources, hash)
+// countEnd accepts nil for ended.
+func (r *endRate) countEnd(ended *Publication) {
+	if ended != nil && ended.WasAnnounced {
+		r.endedCount++
 	}
 }
 
@@ -182,30 +159,9 @@ func (s *PublisherSession) reviewEndBacklog(heardAt timing.Time) bool {
 		c.burstAt = s.inputAt
 	}
 	c.reviewedCount = c.endedCount
-	clear(c.endSources)
 	hasBurst := heardAt < c.burstAt+2*timing.Tick
 	if s.inputAt < c.firstListedAt+backlogTimeout {
 		return hasBurst || s.deliveredAt < c.requestedAt
 	}
 	return hasBurst && c.listedCount < minListingLead*c.endedCount
-}
-
-// backlogState follows the time for which a session has had no backlog of announcements.
-type backlogState struct {
-	unreviewedCount int // The announcements since the last review.
-	isDrained       bool
-	drainedAt       timing.Time // The first of the successive reviews that have set isDrained.
-}
-
-// reviewDelivery reports whether the session has had no backlog for backlogTimeout, so that its ends are current. A backlog can cause
-// a delivery report, so they must continue for all of that time, with less than a packet of announcements per review.
-func (s *PublisherSession) reviewDelivery(heardAt timing.Time) bool {
-	c := s.confirmation
-	if !c.isDrained {
-		c.drainedAt = s.inputAt
-	}
-	canSend := c.progressAt <= s.inputAt
-	c.isDrained = canSend && c.unreviewedCount < minBurstEndCount && heardAt < s.deliveredAt+2*timing.Tick
-	c.unreviewedCount = 0
-	return c.isDrained && s.deliveredAt >= c.drainedAt+backlogTimeout
 }

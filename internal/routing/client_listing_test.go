@@ -62,31 +62,58 @@ func (s *interruptedSession) listEnds(names []string) {
 	}
 }
 
-func TestBurstsOfEndsDelayAListedNameUnlessTheListingHasTheSameEnds(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		listingOffset               int
-		isListingFirst, isAnnounced bool
-	}{
-		"listing first":         {0, true, true},
-		"announce stream first": {0, false, true},
-		"backlog":               {20, true, false},
-	} {
-		s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 400)
-		s.publishNames(t, names)
-		s.advanceTime(6*time.Second, false)
-		s.listNames(append(names, "kept")...)
-		for index := 0; index < 240; index += 20 {
-			listedEnds := names[index+testCase.listingOffset:][:20]
-			if testCase.isListingFirst {
-				s.listEnds(listedEnds)
-			}
-			if s.unpublishNames(t, names[index:][:20]); !testCase.isListingFirst {
-				s.listEnds(listedEnds)
-			}
-			s.advanceTime(timing.Tick, true)
+// endNamesWithListing ends 20 names per tick for 3 s after an interruption, and reports whether "kept" returns.
+// The ends on the listing are listingOffset names ahead of those on the announce stream.
+func endNamesWithListing(t *testing.T, listingOffset int, isListingFirst bool) bool {
+	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 400)
+	s.publishNames(t, names)
+	s.advanceTime(6*time.Second, false)
+	s.listNames(append(names, "kept")...)
+	for index := 0; index < 240; index += 20 {
+		listedEnds := names[index+listingOffset:][:20]
+		if isListingFirst {
+			s.listEnds(listedEnds)
 		}
-		require.Equal(t, testCase.isAnnounced, slices.Contains(s.events, "+kept"), name)
+		if s.unpublishNames(t, names[index:][:20]); !isListingFirst {
+			s.listEnds(listedEnds)
+		}
+		s.advanceTime(timing.Tick, true)
 	}
+	return slices.Contains(s.events, "+kept")
+}
+
+func expectLateReturn(t *testing.T, hasReturned bool) {
+	t.Helper()
+	var violation error
+	if !hasReturned {
+		violation = errors.New("the name is absent 3 s after the interruption")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+func TestBacklogOfEndsDelaysAListedName(t *testing.T) {
+	require.False(t, endNamesWithListing(t, 20, true))
+}
+
+func TestListedNameReturnsInTimeIfTheListingHasTheSameEnds(t *testing.T) {
+	t.Run("listing first", func(t *testing.T) { expectLateReturn(t, endNamesWithListing(t, 0, true)) })
+	t.Run("announce stream first", func(t *testing.T) { expectLateReturn(t, endNamesWithListing(t, 0, false)) })
+}
+
+// The client ended all of names during the interruption, and removes each from its table only when it writes that end.
+func TestListedNamesWhoseEndsAreQueuedInTheClientDoNotReappear(t *testing.T) {
+	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 500)
+	s.publishNames(t, names)
+	s.advanceTime(6*time.Second, false)
+	s.events, s.hasUndeliveredData = nil, false
+	s.listNames(append(names, "kept")...)
+	for batch := range slices.Chunk(names, 60) {
+		s.unpublishNames(t, batch)
+		s.listEnds(batch)
+		s.advanceTime(timing.Tick, true)
+	}
+	s.advanceTime(2*time.Second, true)
+	require.Equal(t, []string{"+kept"}, s.events)
 }
 
 func TestListedNameReturnsInTimeIfTheListingRepeatsEndsLate(t *testing.T) {
@@ -99,11 +126,7 @@ func TestListedNameReturnsInTimeIfTheListingRepeatsEndsLate(t *testing.T) {
 		s.advanceTime(timing.Tick, true)
 		s.listEnds(batch)
 	}
-	var violation error
-	if !slices.Contains(s.events, "+kept") {
-		violation = errors.New("the name is absent 3 s after the interruption")
-	}
-	testsupport.ExpectFailure(t, violation)
+	expectLateReturn(t, slices.Contains(s.events, "+kept"))
 }
 
 // endNamesWithoutListing ends batchNameCount names per tick for 3 s after an interruption, and reports whether "kept" returns.
@@ -122,19 +145,33 @@ func endNamesWithoutListing(t *testing.T, batchNameCount, deliveryTickCount int)
 	return slices.Contains(s.events, "+kept")
 }
 
-func TestUnlistedNameReturnsBesideEndsOnlyIfTheyAreDeliveredThroughout(t *testing.T) {
-	require.True(t, endNamesWithoutListing(t, 1, 1))
-	require.True(t, endNamesWithoutListing(t, 15, 1))
+func TestUndeliveredEndsDelayAnUnlistedName(t *testing.T) {
 	require.False(t, endNamesWithoutListing(t, 1, 4))
+}
+
+func TestUnlistedNameReturnsInTimeBesideDeliveredEnds(t *testing.T) {
+	t.Run("1 per tick", func(t *testing.T) { expectLateReturn(t, endNamesWithoutListing(t, 1, 1)) })
+	t.Run("15 per tick", func(t *testing.T) { expectLateReturn(t, endNamesWithoutListing(t, 15, 1)) })
+}
+
+// The client ended all names but "kept" during the interruption, and writes one end per 25 ms.
+func TestUnlistedNamesWhoseEndsAreQueuedInTheClientDoNotReappear(t *testing.T) {
+	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 180)
+	s.publishNames(t, names)
+	s.advanceTime(6*time.Second, false)
+	s.events, s.hasUndeliveredData = nil, false
+	for batch := range slices.Chunk(append(names, "ended"), 10) {
+		s.HandleStreamInput()
+		s.unpublishNames(t, batch)
+		s.advanceTime(timing.Tick, true)
+	}
+	s.advanceTime(2*time.Second, true)
+	require.Equal(t, []string{"+kept"}, s.events)
 }
 
 // A backlog whose packets are not full has the same input.
 func TestUnlistedNameReturnsInTimeBesideBurstsOfEnds(t *testing.T) {
-	var violation error
-	if !endNamesWithoutListing(t, 20, 1) {
-		violation = errors.New("the name is absent 3 s after the interruption")
-	}
-	testsupport.ExpectFailure(t, violation)
+	expectLateReturn(t, endNamesWithoutListing(t, 20, 1))
 }
 
 // recordStandbyEvents returns the events at the origin and the edge after the newest of three publishers has left.

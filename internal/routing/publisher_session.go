@@ -69,7 +69,6 @@ type confirmation struct {
 	progressAt          timing.Time
 
 	endRate
-	backlogState
 	servesListings bool // The client has answered a request, and has not closed its stream.
 	renewalCount   int  // The number of listings that isRenewalDue has caused.
 	listingState
@@ -127,8 +126,9 @@ func (s *PublisherSession) Unpublish(name []byte) bool {
 		s.hold.progressAt = now
 	}
 	if c != nil {
-		c.unpinName(maphash.Bytes(listingSeed, name), now)
-		c.countEnd(name, announceStream)
+		hash := maphash.Bytes(listingSeed, name)
+		c.unpinName(hash, now)
+		c.countEnd(c.unconfirmed.findPublication(name))
 	}
 	if c == nil || !c.unconfirmed.Unpublish(name) {
 		return s.confirmed.Unpublish(name) || s.guarded.Unpublish(name)
@@ -185,7 +185,7 @@ func (s *PublisherSession) HandlePingAnswer(heardAt timing.Time) (needsPing bool
 }
 
 func (s *PublisherSession) reviewConfirmation(heardAt timing.Time) {
-	c, hasNoBacklog := s.confirmation, s.reviewDelivery(heardAt)
+	c := s.confirmation
 	if c.isStale() {
 		s.requestListing()
 		return
@@ -195,7 +195,7 @@ func (s *PublisherSession) reviewConfirmation(heardAt timing.Time) {
 	}
 	isIdle := heardAt >= c.progressAt+backlogTimeout
 	// A client that serves only one request, or whose listing is still arriving, has the names that it has not ended by now.
-	hasAllNames, gatedCount := !c.servesListings && (hasNoBacklog || isIdle && s.deliveredAt >= c.progressAt) || c.outpacesAnnouncements(), 0
+	hasAllNames, gatedCount := isIdle && !c.servesListings && s.deliveredAt >= c.progressAt || c.outpacesAnnouncements(), 0
 	for _, p := range slices.Backward(c.unconfirmed.publications) {
 		switch {
 		case !hasAllNames && !c.hasListedName([]byte(p.Name)):
@@ -225,9 +225,6 @@ func (s *PublisherSession) HandleListedName(name []byte, isActive bool) bool {
 		c.listedNames, c.unmatchedNames = map[uint64]struct{}{}, map[uint64]struct{}{}
 		c.servesListings, c.firstListedAt, c.listedAt = true, s.inputAt, s.inputAt
 		s.confirmed.HandleHeard(c.requestedAt)
-	}
-	if !isActive {
-		c.countEnd(name, listingStream)
 	}
 	if c.listedCount++; !isActive || c.isStale() {
 		delete(c.listedNames, hash)
@@ -307,7 +304,6 @@ func (s *PublisherSession) startConfirmation(progressAt timing.Time) {
 	}
 	s.guarded.moveAllPublications(unconfirmed)
 	s.hold, s.confirmation, s.minUnconfirmedGate = nil, &confirmation{unconfirmed: unconfirmed, progressAt: progressAt}, t.clock.Now
-	s.confirmation.endSources = map[uint64]endSource{}
 	s.requestListing()
 }
 

@@ -33,7 +33,6 @@ const (
 func (s *PublisherSession) recordAnnouncement() {
 	if s.announcedAt = s.confirmed.table.clock.Now; s.confirmation != nil {
 		s.confirmation.announcedCount++
-		s.confirmation.unreviewedCount++
 	}
 }
 
