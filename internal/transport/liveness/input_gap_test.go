@@ -40,3 +40,23 @@ func TestTimeoutProbesOfABlockedClientDoNotDelayItsEnd(t *testing.T) {
 	})
 	testsupport.ExpectFailure(t, violation)
 }
+
+// The client receives nothing, so no acknowledgement reveals that the packet with its end was lost at endTime.
+func TestInputAfterALostEndDoesNotRenewTheLeaseDuringADownlinkCut(t *testing.T) {
+	var violation error
+	runAfterRoundTrip(t, func(_ *testing.T, c *scriptedConnection) {
+		const maxEndDelay, cutDuration = 5 * time.Second, 18 * time.Second
+		c.TakeFirstAckTime = func() time.Time { return time.Time{} }
+		endTime := time.Now()
+		for index := range cutDuration / timing.Tick {
+			if time.Sleep(timing.Tick); index == 0 {
+				c.measurement.InputLossTime = time.Now()
+			}
+			c.measurement.InputCount++
+			if leaseDuration := c.PollAliveTime().Sub(endTime) + timing.Lease; leaseDuration > maxEndDelay {
+				violation = fmt.Errorf("the lease lasts until %s after the client's end, expected at most %s", leaseDuration, maxEndDelay)
+			}
+		}
+	})
+	testsupport.ExpectFailure(t, violation)
+}
