@@ -10,6 +10,6 @@
 
 - **Cause:** The fixes for late starts [without](bug-ends-delay-a-client-without-listings.md) and [with a listing](bug-current-ends-count-as-a-backlog.md) took ends for current if the transport had no backlog. A queue inside the client gives the relay the same input.
 - **Fix:** Both are undone. Neither case has a reappearance then.
-- **Limit:** The second client's names still reappear if it writes under 16 ends per 250 ms.
+- **Limit:** The second client's names [still reappear](bug-late-ends-follow-a-confirmation.md) if it writes under 16 ends per 250 ms.
 - **Tests:** `TestUnlistedNamesWhoseEndsAreQueuedInTheClientDoNotReappear`, `TestListedNamesWhoseEndsAreQueuedInTheClientDoNotReappear`.
 - **Cost:** Both late starts are open again, and the second affects the unmodified `@moq/net`.

@@ -221,3 +221,59 @@ func TestListingsThatOutlastTheStandbyTimeoutCauseOneRestart(t *testing.T) {
 	originEvents, _ := recordStandbyEvents(t, 2500*time.Millisecond)
 	expectFailureOfSingleRestart(t, originEvents)
 }
+
+// expectReappearance requires that s.events began after the client ended endedNames.
+func (s *interruptedSession) expectReappearance(t *testing.T, endedNames []string) {
+	t.Helper()
+	var violation error
+	if index := slices.IndexFunc(endedNames, func(name string) bool { return slices.Contains(s.events, "+"+name) }); index >= 0 {
+		violation = fmt.Errorf("name %q started after its client had ended it", endedNames[index])
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+// The client ends names just after it has written the listing, and those ends arrive 3 s later.
+func TestNamesThatEndBehindASlowListingDoNotReappear(t *testing.T) {
+	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 300)
+	s.publishNames(t, names)
+	s.advanceTime(6*time.Second, false)
+	s.events = nil
+	for batch := range slices.Chunk(names, 25) {
+		s.listNames(batch...)
+		s.advanceTime(timing.Tick, true)
+	}
+	s.unpublishNames(t, names)
+	s.expectReappearance(t, names)
+}
+
+// The client is that of TestListedNamesWhoseEndsAreQueuedInTheClientDoNotReappear, with one end per 25 ms.
+func TestListedNamesWhoseEndsAreWrittenSlowlyDoNotReappear(t *testing.T) {
+	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 180)
+	s.publishNames(t, names)
+	s.advanceTime(6*time.Second, false)
+	s.events, s.hasUndeliveredData = nil, false
+	s.listNames(names...)
+	for batch := range slices.Chunk(names, 10) {
+		s.unpublishNames(t, batch)
+		s.listEnds(batch)
+		s.advanceTime(timing.Tick, true)
+	}
+	s.expectReappearance(t, names)
+}
+
+// The client ended names during the interruption. While those ends wait for a
+// retransmission, liveness.Pinger reports one round trip without a data packet as a delivery.
+func TestUnlistedNamesDoNotReappearAfterAFalseDeliveryReport(t *testing.T) {
+	s, names := newInterruptedSession(t, 0), nodetest.GenerateNames(0, 120)
+	s.publishNames(t, names)
+	s.advanceTime(6*time.Second, false)
+	s.events = nil
+	s.HandleStreamInput()
+	s.unpublishNames(t, names[:10])
+	for index := range 12 {
+		s.hasUndeliveredData = index != 8
+		s.advanceTime(timing.Tick, true)
+	}
+	s.unpublishNames(t, names[10:])
+	s.expectReappearance(t, names)
+}
