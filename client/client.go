@@ -85,6 +85,8 @@ type Client struct {
 	retiringSessions map[*moqclient.Session]bool
 	// republishTime is when a reconnection started new publications, or zero if session did not begin so.
 	republishTime time.Time
+	// failedNames are the broadcasts with a Producer that failed within sessionOverlap after republishTime.
+	failedNames []string
 }
 
 // Dial connects to the relay at address: HOST:PORT for QUIC, or
@@ -144,7 +146,7 @@ func (c *Client) startSession(connection transport.Session) *moqclient.Session {
 	hasBroadcasts := c.publisher.CountBroadcasts() > 0
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.republishTime = time.Time{}
+	c.republishTime, c.failedNames = time.Time{}, nil
 	if c.session != nil && c.session.Context().Err() == nil {
 		options.Previous = c.session
 		c.retireSessionLocked(c.session)

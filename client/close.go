@@ -52,7 +52,9 @@ func (c *Client) Shutdown(ctx context.Context) error {
 func (c *Client) deliverLastFrames(ctx context.Context) error {
 	// Subscribers give up the previous relay's publication before they subscribe to the next one, which must still exist then.
 	waitUntil(ctx, func() bool { return !c.areSubscribersMoving() })
-	waitUntil(ctx, func() bool { return !c.areSubscribersReturning() || isDeadlineNear(ctx) })
+	for c.areSubscribersReturning() && !isDeadlineNear(ctx) && wait.Sleep(ctx, closePollInterval) {
+		c.unpublishFailedNames()
+	}
 	if slices.ContainsFunc(c.listSessions(), hasSubscriptions) {
 		wait.Sleep(ctx, closePollInterval) // A Producer that has signalled its completion to the caller may be about to return.
 	}
@@ -95,6 +97,16 @@ func (c *Client) areSubscribersReturning() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return hasBroadcasts && time.Since(c.republishTime) < sessionOverlap && hasSubscriptions(c.session) && !isChannelClosed(c.session.GetGoaway())
+}
+
+// unpublishFailedNames ends failedNames. A Producer often fails because its application stops, and
+// its error ends the subscribers' Subscribe calls unless the end of the broadcast follows at once.
+func (c *Client) unpublishFailedNames() {
+	c.mutex.Lock()
+	names := c.failedNames
+	c.failedNames = nil
+	c.mutex.Unlock()
+	c.publisher.Unpublish(names...)
 }
 
 func isDeadlineNear(ctx context.Context) bool {

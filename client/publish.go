@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -76,8 +78,20 @@ func (c *Client) Publish(produce Producer, names ...string) error {
 		return c.publisher.Publish(nil, names...)
 	}
 	return c.publisher.Publish(func(ctx context.Context, track *forward.TrackWriter) error {
-		return produce(ctx, clientTrack{track, c})
+		err := produce(ctx, clientTrack{track, c})
+		if err != nil && ctx.Err() == nil && !errors.Is(err, ErrTrackNotFound) && !errors.Is(err, ErrTrackClosed) {
+			c.recordFailedName(track.GetBroadcastName())
+		}
+		return err
 	}, names...)
+}
+
+func (c *Client) recordFailedName(name string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.republishTime) < sessionOverlap {
+		c.failedNames = append(c.failedNames, name)
+	}
 }
 
 // GetRefusals returns a channel with an error for each published name that the relay

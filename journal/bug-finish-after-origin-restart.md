@@ -7,3 +7,15 @@
 - **Test:** `TestInputThatEndsJustAfterARestartOfTheOriginReachesADistantViewer`, with `TestPublishSucceedsIfItIsInterruptedJustAfterARestartOfTheOrigin` as a control.
 - **Cost:** Such a close takes up to 3 s longer. `Shutdown` fails if its context is cancelled meanwhile.
 - **Still open** if the viewer needs longer, as when the restarted relay's link forms late. The publisher has one subscription for all viewers, and cannot tell who is missing. `TestInputThatEndsBeforeARestartedOriginHasItsLinkReachesADistantViewer` is expected to fail. `Unpublish` does not wait.
+
+## Regressions of the fix
+
+An independent model tester of the fix found three. Each needs a `Close` or `Shutdown` within 3 s after a reconnection.
+
+### `Close` made the viewers' `Subscribe` fail (fixed)
+
+- **How it showed:** A Producer returned the result of its own client's `Subscribe`, and that client had a second subscribed broadcast. After `Close`, the viewer's `Subscribe` returned a stream reset and missed the successor, in 5 of 5 runs. Without the second broadcast, it logged a loss.
+- **Cause:** `Close` cancels the client before the wait, so the Producer failed at once. Its error reaches the viewers unless the broadcast ends within 0.5 s.
+- **Fix:** The wait now ends each broadcast whose Producer has failed since the reconnection, and keeps the others. Cancelling the client later would not cover a Producer that its application stops just before `Close`.
+- **Test:** `TestProducerThatFailsAtACloseAfterAReconnectionDoesNotFailSubscribe`.
+- **Cost:** The other tracks of such a broadcast do not wait for distant viewers, as before the first fix.
