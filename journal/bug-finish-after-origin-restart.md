@@ -19,3 +19,15 @@ An independent model tester of the fix found three. Each needs a `Close` or `Shu
 - **Fix:** The wait now ends each broadcast whose Producer has failed since the reconnection, and keeps the others. Cancelling the client later would not cover a Producer that its application stops just before `Close`.
 - **Test:** `TestProducerThatFailsAtACloseAfterAReconnectionDoesNotFailSubscribe`.
 - **Cost:** The other tracks of such a broadcast do not wait for distant viewers, as before the first fix.
+
+### `Shutdown` fails if a successor starts during the wait (open)
+
+- **How it showed:** A successor started 0.5 s after the call. `Shutdown` returned `ErrFramesMissing` after 1.9 s instead of nil after 0.02 s, in 4 of 4 runs.
+- **Cause,** from reading the code: Producers keep writing during the wait, and the takeover leaves those frames undelivered.
+- **Test:** `TestShutdownAfterAReconnectionSucceedsIfASuccessorFollows` is expected to fail. A fix must stop the Producers but keep their tracks available, which was not attempted.
+
+### A fault during the wait causes a false error and a late end (open)
+
+- **How it showed:** The relay was killed 1 s after the viewer had the last line, or the publisher's link was cut after 2 s. `publish` exited with 1 in 8 of 8 runs. With the cut, the name ended 6.3 to 6.5 s after the last line, which exceeds the 5 s if they count from the call of `Shutdown`.
+- **Cause,** from reading the code: The acknowledgement is requested only after the wait, and the lease is renewed during it.
+- **Tests:** `TestPublishSucceedsIfItsRestartedRelayCrashesAfterTheLastLine` and `TestShutdownAfterAReconnectionEndsItsNameInTimeDespiteACut` are expected to fail. No fix was attempted. The wait stays, because the silent loss was worse.
