@@ -77,3 +77,14 @@ func TestInputThatEndsDuringARestartOfTheOnlyTransitRelayReachesItsViewer(t *tes
 	pipeline.finishInputDuringRestart(t, transit, syscall.SIGKILL)
 	testsupport.ExpectFailure(t, pipeline.checkLinesAfterRetention())
 }
+
+func TestInputThatEndsAtTheSecondReleaseDuringARestartOfTheEdgeReachesItsViewer(t *testing.T) {
+	origin := newRelay("origin")
+	origin.executablePath = testsupport.BuildRelease(t, testsupport.SecondRelease) // Before the parallel tests, whose relays the compiler would starve.
+	t.Parallel()
+	origin.startProcess(t)
+	edge := startRelay(t, "edge", "--peer", startRelay(t, "transit", "--peer", origin.peerAddress).peerAddress)
+	pipeline := startLinePipeline(t, edge.clientAddress, origin.clientAddress)
+	pipeline.finishInputDuringRestart(t, edge, syscall.SIGKILL)
+	testsupport.ExpectFailure(t, pipeline.checkLinesAfterRetention())
+}
