@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // A start group can reach a production that the origin only retains. The relays on the way must
@@ -14,21 +12,6 @@ import (
 // isRetainedProductionLocked reports whether the track admits only subscribers that have asked for its groups.
 func (t *track) isRetainedProductionLocked() bool {
 	return t.production.retainedEndSequence > 0 || t.isAtOrigin() && t.isFinished && t.isComplete
-}
-
-// admitRetainedProductionLocked reports whether the track accepts u's answer from the retained production that statement describes.
-// After its publisher has left, an origin also gives that to a request without a start group. It is another
-// subscriber's production unless u replaces a request that may have started it.
-func (t *track) admitRetainedProductionLocked(u *upstream, statement *v1.SubscribeDrop) bool {
-	switch last := &t.lastFrames; {
-	case u.startGroup != 0 || last.acceptedSession != nil || !u.session.config.IsPeer:
-	case last.hasUnansweredRequest: // The relays downstream still wait for the answer to their first request.
-		*statement = v1.SubscribeDrop{LastGroup: statement.LastGroup, ErrorCode: v1.ReportProduction}
-		return true
-	case !u.isAfterEnd:
-		return false
-	}
-	return !t.separateProductionLocked(u, statement.FirstGroup)
 }
 
 // separateProductionLocked handles u's answer from a retained production that ends before endSequence.

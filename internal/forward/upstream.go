@@ -282,7 +282,7 @@ func (u *upstream) readAcceptance(stream transport.Stream) error {
 	if u.ctx.Err() != nil {
 		return u.ctx.Err()
 	}
-	if production.Drop.ErrorCode == v1.ReportRetainedProduction && !t.admitRetainedProductionLocked(u, &production.Drop) {
+	if production.Drop.ErrorCode == v1.ReportRetainedProduction && t.separateProductionLocked(u, production.Drop.FirstGroup) {
 		return errEarlierProduction
 	}
 	if t.applyProductionLocked(production.Drop); !u.session.config.IsRelay && t.lastFrames.acceptedSession == nil {
