@@ -31,3 +31,4 @@ An independent model tester of the fix found three. Each needs a `Close` or `Shu
 - **How it showed:** The relay was killed 1 s after the viewer had the last line, or the publisher's link was cut after 2 s. `publish` exited with 1 in 8 of 8 runs. With the cut, the name ended 6.3 to 6.5 s after the last line, which exceeds the 5 s if they count from the call of `Shutdown`.
 - **Cause,** from reading the code: The acknowledgement is requested only after the wait, and the lease is renewed during it.
 - **Tests:** `TestPublishSucceedsIfItsRestartedRelayCrashesAfterTheLastLine` and `TestShutdownAfterAReconnectionEndsItsNameInTimeDespiteACut` are expected to fail. No fix was attempted. The wait stays, because the silent loss was worse.
+- **Open, from ending a failed broadcast early:** `Publish` leaves the name in `failedNames`, so a publication that follows within those 3 s does not wait either. An independent model tester of that change showed it in 3 of 3 runs; the viewer logged the loss, and `Shutdown` failed. It has no test.
