@@ -102,3 +102,5 @@ One run of each.
 | `upgrade` on flat | 7104 | 941,392 late starts |
 | `production-1000` on tiered | 446720 | 13,261,170 late starts; the table took 35.6 s |
 | `soak`, on 3 cores | The scenario's | 191 `name_reappearance`; the ten listed are an end and a start in one step. |
+
+At aa2d7e6, on 29 cores beside `soak`, `production` passed on regional with the first release as the v1 half (seed 232639), and alone on tiered, regional and flat (910911 to 910913).
