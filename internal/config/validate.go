@@ -12,8 +12,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/relaymesh/relaymesh/internal/core/routing"
 	"github.com/relaymesh/relaymesh/internal/identity"
-	"github.com/relaymesh/relaymesh/internal/routing"
 )
 
 // keyError reports an invalid or missing setting.

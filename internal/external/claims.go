@@ -3,8 +3,8 @@ package external
 import (
 	"math"
 
-	"github.com/relaymesh/relaymesh/internal/chain"
-	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/routing"
-	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 

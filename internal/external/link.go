@@ -18,10 +18,10 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/relaymesh/relaymesh/internal/announce"
-	"github.com/relaymesh/relaymesh/internal/chain"
-	"github.com/relaymesh/relaymesh/internal/routing"
-	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/core/announce"
+	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )

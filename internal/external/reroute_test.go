@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/relaymesh/relaymesh/internal/node"
+	"github.com/relaymesh/relaymesh/internal/core/node"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/chain"
-	"github.com/relaymesh/relaymesh/internal/routing"
-	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
 	"github.com/relaymesh/relaymesh/internal/wire/control"

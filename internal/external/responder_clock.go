@@ -4,7 +4,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
 // A subscription dates its frames too early by the time that its SUBSCRIBE took. The frames also

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
 

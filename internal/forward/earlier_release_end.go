@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
 // A relay of an earlier release resets a subscription teardownDelay after its publisher has left, whatever it has forwarded, and refuses to resume it.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/core/link"
 	"github.com/relaymesh/relaymesh/internal/identity"
-	"github.com/relaymesh/relaymesh/internal/link"
 	"github.com/relaymesh/relaymesh/internal/transport/peerquic"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/link"
+	"github.com/relaymesh/relaymesh/internal/core/link"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/addressrace"
 	"github.com/relaymesh/relaymesh/internal/transport/peerquic"

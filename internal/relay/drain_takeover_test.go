@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/config"
-	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
 func TestShortDrainWaitsForClientsAndRoutesAtTheSameTime(t *testing.T) {

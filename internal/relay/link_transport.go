@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/link"
+	"github.com/relaymesh/relaymesh/internal/core/link"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 

@@ -10,10 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/core/link"
+	"github.com/relaymesh/relaymesh/internal/core/node"
+	"github.com/relaymesh/relaymesh/internal/core/routing"
 	"github.com/relaymesh/relaymesh/internal/identity"
-	"github.com/relaymesh/relaymesh/internal/link"
-	"github.com/relaymesh/relaymesh/internal/node"
-	"github.com/relaymesh/relaymesh/internal/routing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/peerquic"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"

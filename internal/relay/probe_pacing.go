@@ -4,8 +4,8 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/cpuload"
-	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
 // A probe wakes three goroutines. Hundreds at once fill the run queue of a starved relay for seconds, ahead of its ends and of the

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
-	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
 const (

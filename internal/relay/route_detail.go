@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
-	"github.com/relaymesh/relaymesh/internal/routing"
-	"github.com/relaymesh/relaymesh/internal/timing"
+	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
 // describeRouteLocked translates the table's records of one name for the admin interface.

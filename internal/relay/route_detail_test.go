@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/core/routing"
 )
 
 func TestReasonOfAnAlternativeNamesTheFirstCause(t *testing.T) {

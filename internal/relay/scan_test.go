@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/internal/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 )
 
 func TestListOfRoutesVisitsFewNamesPerHoldOfTheMutex(t *testing.T) {

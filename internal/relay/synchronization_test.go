@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
-	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
 func TestTableThatTakesOverTenSecondsIsNotCompleteEarly(t *testing.T) {

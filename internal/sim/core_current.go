@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/announce"
-	"github.com/relaymesh/relaymesh/internal/link"
-	"github.com/relaymesh/relaymesh/internal/node"
-	"github.com/relaymesh/relaymesh/internal/routing"
+	"github.com/relaymesh/relaymesh/internal/core/announce"
+	"github.com/relaymesh/relaymesh/internal/core/link"
+	"github.com/relaymesh/relaymesh/internal/core/node"
+	"github.com/relaymesh/relaymesh/internal/core/routing"
 )
 
 // currentCore is the core of this tree.

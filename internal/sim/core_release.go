@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	currentlink "github.com/relaymesh/relaymesh/internal/core/link"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
-	currentlink "github.com/relaymesh/relaymesh/internal/link"
 	"github.com/relaymesh/relaymesh/internal/sim/testdata/release/link"
 	"github.com/relaymesh/relaymesh/internal/sim/testdata/release/node"
 	"github.com/relaymesh/relaymesh/internal/sim/testdata/release/routing"

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/lab/history"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
-	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
 // families are the generators that -family selects. Each targeted one makes a

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/lab/check"
-	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
 // The lab's checker sees names only, so a live publisher would excuse a dead one of

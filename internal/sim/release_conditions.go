@@ -5,9 +5,9 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/lab/check"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
-	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
 // The conditions in this file cover the outcomes that the frozen code of the release decides.

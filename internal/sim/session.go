@@ -3,10 +3,10 @@ package sim
 import (
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/link"
+	"github.com/relaymesh/relaymesh/internal/core/link"
 )
 
-// This file opens and replaces sessions by the rules of internal/link/session.go, as the relay does.
+// This file opens and replaces sessions by the rules of internal/core/link/session.go, as the relay does.
 
 // dialBothLabel is the label of a mark which makes both ends of each link dial, from the start.
 const dialBothLabel = "dial-both"

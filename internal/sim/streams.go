@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/link"
+	"github.com/relaymesh/relaymesh/internal/core/link"
 )
 
 // This file is the application's side of a connection: it implements link.Transport.

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
-	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
 // restartOriginOfTwoViewers returns when a viewer at the origin follows the new publication.

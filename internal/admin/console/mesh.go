@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/relaymesh/relaymesh/internal/admin/fleet"
-	"github.com/relaymesh/relaymesh/internal/chain"
+	"github.com/relaymesh/relaymesh/internal/core/chain"
 )
 
 // WriteMesh writes one row per relay, followed by the output of WriteMeshSummary.

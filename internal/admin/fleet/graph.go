@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/relaymesh/relaymesh/internal/chain"
+	"github.com/relaymesh/relaymesh/internal/core/chain"
 )
 
 // noPath is the hop count between relays that no working links connect.

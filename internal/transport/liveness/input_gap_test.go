@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
-	"github.com/relaymesh/relaymesh/internal/timing"
 )
 
 func TestInputCountsAfterAGapOfACongestedLink(t *testing.T) {

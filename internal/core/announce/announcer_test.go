@@ -1,0 +1,132 @@
+package announce_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/core/announce"
+	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
+)
+
+// contender is a publication of the name x whose origin is a peer, with proofs as its only lease.
+type contender struct {
+	*routing.Publication
+	table *routing.Table
+	peer  *routing.Peer
+}
+
+// addContender adds a publication that is newer than those of lower ranks, and has not just started.
+func addContender(m *nodetest.Mesh, rank uint64) contender {
+	c := contender{table: m.Relays[0].Table}
+	c.peer = c.table.AddPeer(routing.PeerConfig{ID: 10 + rank, IsExternal: true}, nil, 0)
+	c.sendProof()
+	c.Publication = c.peer.HandleClaim([]uint64{10 + rank}, 1<<52+rank, []byte("x"))
+	m.RunUntilIdle()
+	return c
+}
+
+func (c contender) sendProof() {
+	c.peer.HandleProof(control.Proof{Key: chain.EmptyKey, ProvenAt: c.table.GetTime(), HeardAt: c.table.GetTime()})
+}
+
+func advanceWithProofs(m *nodetest.Mesh, duration time.Duration, proven ...contender) {
+	for range duration / timing.Tick {
+		m.AdvanceTime(timing.Tick)
+		for _, c := range proven {
+			c.sendProof()
+		}
+		m.RunUntilIdle()
+	}
+}
+
+func TestLeaseExpiresBetweenTicksWithOrWithoutARoute(t *testing.T) {
+	for _, isWithdrawn := range []bool{false, true} {
+		m := nodetest.NewMesh(t, 1)
+		c := addContender(m, 0)
+		if isWithdrawn {
+			c.peer.HandleWithdrawal(c.Publication)
+		}
+		m.AdvanceTime(timing.Lease - nodetest.Step)
+		require.True(t, c.IsAnnounced(), "isWithdrawn %t", isWithdrawn)
+		require.InDelta(t, timing.Lease, m.Relays[0].Run(), float64(time.Millisecond))
+		m.AdvanceTime(2 * nodetest.Step)
+		require.Equal(t, announce.Statistics{StartCount: 1, FaultEndCount: 1}, m.Relays[0].Announcer.GetStatistics())
+		require.Zero(t, m.Relays[0].Announcer.ResolvePublication([]byte("x"), c.ID))
+	}
+}
+
+func TestStandbyStartsOnlyOnEvidenceFromAfterTheEnd(t *testing.T) {
+	m := nodetest.NewMesh(t, 1)
+	newer, standby := addContender(m, 1), addContender(m, 0)
+	advanceWithProofs(m, time.Second, newer, standby)
+	m.AdvanceTime(nodetest.Step)
+	newer.peer.HandleEnd(newer.Publication)
+	m.AdvanceTime(time.Second)
+	require.Nil(t, m.Relays[0].FindAnnounced("x"))
+	advanceWithProofs(m, timing.Tick, standby)
+	require.True(t, standby.IsAnnounced())
+}
+
+func TestPublicationsThatBecomeReachableTogetherCauseOneRestart(t *testing.T) {
+	m := nodetest.NewMesh(t, 1)
+	oldest, second := addContender(m, 0), addContender(m, 1)
+	advanceWithProofs(m, timing.TakeoverDelay-timing.Tick, oldest, second)
+	newest := addContender(m, 2)
+	advanceWithProofs(m, 2*timing.TakeoverDelay, oldest, second, newest)
+	require.True(t, newest.IsAnnounced())
+	require.EqualValues(t, 2, m.Relays[0].Announcer.GetStatistics().StartCount)
+}
+
+func TestLateStandbyIsAnnouncedOnlyIfHeardAfterItsOwnEnd(t *testing.T) {
+	for _, wasHeardAfterEnd := range []bool{false, true} {
+		m := nodetest.NewMesh(t, 1)
+		oldest, second := addContender(m, 0), addContender(m, 1)
+		advanceWithProofs(m, 2*time.Second, oldest, second)
+		require.True(t, second.IsAnnounced())
+		newest := addContender(m, 2)
+		advanceWithProofs(m, timing.TakeoverDelay-timing.Tick, oldest, second, newest)
+		advanceWithProofs(m, timing.Tick, oldest, newest)
+		require.True(t, newest.IsAnnounced())
+		if wasHeardAfterEnd {
+			second.sendProof()
+		}
+
+		m.AdvanceTime(timing.Tick)
+		newest.peer.HandleEnd(newest.Publication)
+		advanceWithProofs(m, timing.StandbyTimeout-timing.Tick, oldest)
+		require.Nil(t, m.Relays[0].FindAnnounced("x"))
+		advanceWithProofs(m, timing.Tick, oldest)
+		require.Equal(t, []bool{wasHeardAfterEnd, !wasHeardAfterEnd}, []bool{second.IsAnnounced(), oldest.IsAnnounced()})
+	}
+}
+
+func TestRouteChangesOfAStandbyAreReportedOnlyWithSubscribers(t *testing.T) {
+	m := nodetest.NewPath(t, 2, false)
+	origin, edge, name := m.Relays[0], m.Relays[1], []byte("x")
+	link := edge.GetEndpoint(origin)
+	origin.Publish("x")
+	standbyID := edge.FindAnnounced("x").ID
+	edge.Publish("x")
+	m.AdvanceTime(time.Second)
+	require.Equal(t, edge.Publisher, edge.Announcer.Resolve(name).Owner)
+	require.Zero(t, edge.RouteChangeCount)
+
+	edge.Announcer.SetSubscribed("x", true)
+	requireReportedRoute := func(change func(), expected announce.Route) {
+		t.Helper()
+		edge.RouteChangeCount = 0
+		change()
+		m.AdvanceTime(time.Second)
+		require.Equal(t, expected, edge.Announcer.ResolvePublication(name, standbyID))
+		require.NotZero(t, edge.RouteChangeCount)
+	}
+	requireReportedRoute(link.Disconnect, announce.Route{})
+	requireReportedRoute(link.Reconnect, announce.Route{PublicationID: standbyID, Owner: link})
+	requireReportedRoute(func() { origin.Unpublish("x") }, announce.Route{})
+}

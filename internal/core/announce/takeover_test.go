@@ -1,0 +1,232 @@
+package announce_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+)
+
+// runLossOfAnnouncedPublication returns the events in the 3 s after loseSecond, at a relay that has a standby.
+func runLossOfAnnouncedPublication(t *testing.T, hasMissedTakeover bool, loseSecond func(second, edge *nodetest.Relay)) []string {
+	m := nodetest.NewPath(t, 3, false)
+	second, edge, newest := m.Relays[0], m.Relays[1], m.Relays[2]
+	edge.GetEndpoint(newest).SetDelay(200 * time.Millisecond)
+	watcher := edge.AddWatcher("")
+	for _, origin := range []*nodetest.Relay{edge, second} {
+		origin.Publish("live")
+		readEventsFor(m, watcher, timing.Lease)
+	}
+	if hasMissedTakeover {
+		newest.Publish("live")
+		m.AdvanceTime(100 * time.Millisecond)
+		newest.Unpublish("live")
+		m.AdvanceTime(200 * time.Millisecond)
+	}
+	loseSecond(second, edge)
+	return readEventsFor(m, watcher, 3*time.Second)
+}
+
+func TestStandbyReplacesASilentPublicationEarlyOnlyAfterAMissedTakeover(t *testing.T) {
+	silencePublisher := func(second, _ *nodetest.Relay) { second.IsSilent = true }
+	require.Empty(t, runLossOfAnnouncedPublication(t, false, silencePublisher))
+	require.Equal(t, []string{"-live", "+live"}, runLossOfAnnouncedPublication(t, true, silencePublisher))
+}
+
+func TestStandbyReplacesAnUnreachablePublicationEarlyAfterAMissedTakeover(t *testing.T) {
+	var violation error
+	if events := runLossOfAnnouncedPublication(t, true, func(second, edge *nodetest.Relay) { second.GetEndpoint(edge).Disconnect() }); len(events) < 2 {
+		violation = errors.New("the standby has not started after 3 s")
+	}
+	testsupport.ExpectFailure(t, violation)
+}
+
+// Until its takeover the edge has the same input, whether or not both publishers have left 100 ms before.
+// It can avoid that start only by a gap in every takeover. The end must follow as soon as the news arrives.
+func TestTakeoverThatBothDeparturesOvertakeEndsAtOnce(t *testing.T) {
+	const delay = 200 * time.Millisecond
+	runTakeover := func(departureAt timing.Time) (eventTimes []timing.Time) {
+		m := nodetest.NewPath(t, 3, false)
+		first, edge, second := m.Relays[0], m.Relays[1], m.Relays[2]
+		edge.GetEndpoint(first).SetDelay(delay)
+		edge.GetEndpoint(second).SetDelay(delay)
+		watcher := edge.AddWatcher("")
+		first.Publish("live")
+		readEventsFor(m, watcher, timing.Lease)
+		second.Publish("live")
+		for range timing.Lease / nodetest.Step {
+			if m.AdvanceTime(nodetest.Step); m.Now == departureAt {
+				first.Unpublish("live")
+				second.Unpublish("live")
+			}
+			for range watcher.ReadEvents() {
+				eventTimes = append(eventTimes, m.Now)
+			}
+		}
+		return eventTimes
+	}
+	restart := runTakeover(timing.Never)
+	require.Equal(t, []timing.Time{restart[0], restart[0]}, restart)
+	eventTimes := runTakeover(restart[0] - delay/2)
+	require.Len(t, eventTimes, 3)
+	require.Equal(t, restart, eventTimes[:2])
+	require.LessOrEqual(t, eventTimes[2], restart[0]+delay/2+nodetest.Step)
+}
+
+// The move precedes the draining relay's first message about its drain, which a long drain-timeout delays.
+func TestMoveOfAPublisherHasNoGapWithAWrongWallClock(t *testing.T) {
+	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
+		var violation error
+		for _, offset := range []time.Duration{0, 2 * time.Second, time.Hour, -6 * time.Second, -time.Hour} {
+			m := nodetest.NewMesh(t, 3)
+			draining, next := m.Relays[0], m.Relays[2]
+			next.RestartWithClockStep(offset)
+			m.AddLink(0, 1, isV1).SetDelay(50 * time.Millisecond)
+			m.AddLink(1, 2, isV1).SetDelay(50 * time.Millisecond)
+			draining.Publish("live")
+			m.AdvanceTime(10 * time.Second)
+			draining.Table.StopLocalRenewals()
+			next.Publish("live")
+			for range timing.Lease / nodetest.Step {
+				m.AdvanceTime(nodetest.Step)
+				for index, r := range m.Relays {
+					if r.FindAnnounced("live") == nil {
+						violation = fmt.Errorf("the name is absent at relay %d at %v, offset %v", index, m.Now, offset)
+						require.NotZero(t, offset, violation)
+					}
+				}
+			}
+			require.Equal(t, next.ID, m.Relays[1].FindAnnounced("live").GetOriginID())
+		}
+		testsupport.ExpectFailure(t, violation)
+	})
+}
+
+// runTakeoverAfterAPartition returns the times of the events at an edge that gains a link to the origin of an old publication.
+func runTakeoverAfterAPartition(t *testing.T, offset time.Duration) (eventTimes []timing.Time) {
+	m := nodetest.NewMesh(t, 3)
+	first, edge, second := m.Relays[0], m.Relays[1], m.Relays[2]
+	second.RestartWithClockStep(offset)
+	m.AddLink(0, 1, false)
+	link := m.AddLink(1, 2, false)
+	link.SetDelay(50 * time.Millisecond)
+	first.Publish("live")
+	m.AdvanceTime(10 * time.Second)
+	link.Disconnect()
+	second.Publish("live")
+	watcher := edge.AddWatcher("")
+	require.Equal(t, []string{"+live"}, readEventsFor(m, watcher, 10*time.Second))
+	link.Reconnect()
+	for range timing.Lease / nodetest.Step {
+		m.AdvanceTime(nodetest.Step)
+		for range watcher.ReadEvents() {
+			eventTimes = append(eventTimes, m.Now)
+		}
+	}
+	return eventTimes
+}
+
+func TestOldPublicationThatBecomesReachablePassesTheGate(t *testing.T) {
+	for _, offset := range []time.Duration{0, time.Hour, -time.Hour} {
+		eventTimes := runTakeoverAfterAPartition(t, offset)
+		require.Len(t, eventTimes, 2, "offset %v", offset)
+		require.Less(t, eventTimes[0], eventTimes[1], "offset %v", offset)
+	}
+}
+
+func TestMoveToARelayThatHasJustStartedHasNoGapWithAWrongWallClock(t *testing.T) {
+	m := nodetest.NewMesh(t, 3)
+	draining, edge, next := m.Relays[0], m.Relays[1], m.Relays[2]
+	m.AddLink(0, 1, false)
+	draining.Publish("live")
+	m.AdvanceTime(10 * time.Second)
+	next.RestartWithClockStep(time.Hour)
+	m.AddLink(1, 2, false).SetDelay(50 * time.Millisecond)
+	next.Publish("live")
+	var violation error
+	for range timing.Lease / nodetest.Step {
+		if m.AdvanceTime(nodetest.Step); edge.FindAnnounced("live") == nil {
+			violation = errors.New("the name is absent during the takeover")
+		}
+	}
+	require.Equal(t, next.ID, edge.FindAnnounced("live").GetOriginID())
+	testsupport.ExpectFailure(t, violation)
+}
+
+// The end takes one path delay, and evidence from after it a round trip.
+func TestNameThatIsPublishedAgainStartsInTimeOnALongPath(t *testing.T) {
+	m := nodetest.NewPath(t, 5, false)
+	for index, r := range m.Relays[1:] {
+		link := r.GetEndpoint(m.Relays[index])
+		link.Disconnect() // The new session measures the clock offset with the delay.
+		link.SetDelay(250 * time.Millisecond)
+		link.Reconnect()
+	}
+	origin, edge := m.Relays[0], m.Relays[4]
+	origin.RoundTrip = 100 * time.Millisecond
+	origin.Publish("live")
+	m.AdvanceTime(timing.Retention)
+	origin.Unpublish("live")
+	m.AdvanceTime(30 * time.Millisecond)
+	origin.Publish("live")
+	m.AdvanceTime(3 * time.Second)
+	var violation error
+	if edge.FindAnnounced("live") == nil {
+		violation = errors.New("the name is absent 3 s after its publication")
+	}
+	m.AdvanceUntil(time.Second, "the name starts", func() bool { return edge.FindAnnounced("live") != nil })
+	testsupport.ExpectFailure(t, violation)
+}
+
+// An origin's stamps and proofs wait for each crashed publisher until it counts as slow or silent.
+func TestNameThatIsPublishedAgainStartsInTimeBesideCrashingPublishers(t *testing.T) {
+	const maxStartDelay = 3 * time.Second
+	measureStartDelay := func(hasCrashes bool) time.Duration {
+		m := nodetest.NewPath(t, 5, false)
+		for index, r := range m.Relays[1:] {
+			link := r.GetEndpoint(m.Relays[index])
+			link.Disconnect() // The new session measures the clock offset with the delay.
+			link.SetDelay(175 * time.Millisecond)
+			link.Reconnect()
+		}
+		origin, edge := m.Relays[0], m.Relays[4]
+		origin.RoundTrip = nodetest.Step
+		origin.Publish("live")
+		var others []*nodetest.Publisher
+		for _, name := range nodetest.GenerateNames(0, 40) {
+			other := origin.AddPublisher()
+			other.Publish(name)
+			others = append(others, other)
+		}
+		m.AdvanceTime(timing.Retention)
+		advanceWithCrashes := func(duration time.Duration) {
+			for range duration / nodetest.Step {
+				if m.AdvanceTime(nodetest.Step); m.Now%timing.Tick == 0 {
+					others[0].IsSilent, others = hasCrashes, others[1:]
+				}
+			}
+		}
+		advanceWithCrashes(2 * time.Second)
+		origin.Unpublish("live")
+		advanceWithCrashes(nodetest.Step)
+		origin.Publish("live")
+		publishedAt, endedID := m.Now, edge.FindAnnounced("live").ID
+		for p := edge.FindAnnounced("live"); p == nil || p.ID == endedID; p = edge.FindAnnounced("live") {
+			require.Less(t, m.Now-publishedAt, maxStartDelay+time.Second, "hasCrashes %t", hasCrashes)
+			advanceWithCrashes(nodetest.Step)
+		}
+		return m.Now - publishedAt
+	}
+	require.LessOrEqual(t, measureStartDelay(false), maxStartDelay)
+	var violation error
+	if delay := measureStartDelay(true); delay > maxStartDelay {
+		violation = fmt.Errorf("the name starts %v after its publication, expected at most %v", delay, maxStartDelay)
+	}
+	testsupport.ExpectFailure(t, violation)
+}

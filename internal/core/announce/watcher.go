@@ -1,0 +1,248 @@
+package announce
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/relaymesh/relaymesh/internal/core/routing"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// WatcherConfig describes a subscriber's ANNOUNCE_REQUEST.
+type WatcherConfig struct {
+	Prefix     string // Normalized.
+	ExcludeHop uint64 // Broadcasts whose hop list has this ID are not started. Zero for none.
+	// RepeatsStarts asks for another Active, without an Ended, when a twin from another origin continues a broadcast.
+	RepeatsStarts bool
+	// Wake asks for AppendOutput to be called. It is not called again before that.
+	Wake func()
+}
+
+// Watcher produces the moq-lite-04 announcements of one prefix. A slow reader gets
+// only the latest state, so its memory is bounded by the table's size.
+type Watcher struct {
+	announcer *Announcer
+	group     *watcherGroup
+	config    WatcherConfig
+	position  int // In its group.
+
+	isAwake bool
+	// Publications are held by their Index, and checked again when they are output.
+	active               indexSet // Those whose Active was output, and whose Ended is not queued.
+	faultEnds, cleanEnds endQueue // They precede all starts.
+	starts               []uint32
+	queued               indexSet // The members of starts and heldStarts.
+	// restarts are takeovers, whose Ended and Active are output together. They follow the ends and precede the starts.
+	restarts   []uint32
+	restarting indexSet // The members of restarts for which the subscriber still has the replaced publication.
+
+	// A scan continues at nextIndex for the empty prefix, and at nextName for any other. With isScanDue another follows it.
+	isScanning, isScanDue bool
+	isAwaitingSort        bool
+	nextIndex             uint32
+	nextName              string
+	dequeuedStartCount    int // Since the last continueScan.
+
+	lateEndGate
+}
+
+const (
+	// scanQuantum is the number of publications that a scan queues at once.
+	scanQuantum = 256
+	// maxStartsPerQuantum is the number of dequeued starts after which a scan continues although further starts are queued.
+	maxStartsPerQuantum = 2 * scanQuantum
+	// maxSkippedStarts is the number of starts without output after which AppendStarts returns.
+	maxSkippedStarts = 4096
+)
+
+// HasStarted reports whether the Active of the publication with this Index was output, and its Ended is not queued.
+func (w *Watcher) HasStarted(index uint32) bool { return w.active.hasIndex(index) }
+
+// IterateStarted yields the members of set for which HasStarted holds. It visits the smaller of the two sets.
+func (w *Watcher) IterateStarted(set *routing.PublicationSet) iter.Seq[*routing.Publication] {
+	return func(yield func(*routing.Publication) bool) {
+		if set.MaxCount <= w.active.memberCount {
+			for p := range set.IteratePublications() {
+				if w.active.hasIndex(p.Index) && !yield(p) {
+					return
+				}
+			}
+			return
+		}
+		for index := range w.active.iterateIndexes() {
+			if p := w.announcer.table.GetPublication(index); set.HasPublication(p) && !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+func (w *Watcher) wakeReader() {
+	if !w.isAwake {
+		w.isAwake = true
+		w.config.Wake()
+	}
+}
+
+func (w *Watcher) queueStart(index uint32) {
+	if w.queued.addIndex(index) {
+		w.starts = append(w.starts, index)
+		w.wakeReader()
+	}
+}
+
+func (w *Watcher) queueRestart(index uint32) {
+	w.restarting.addIndex(index)
+	w.restarts = append(w.restarts, index)
+	w.wakeReader()
+}
+
+func (w *Watcher) requestScan() {
+	w.isScanDue = true
+	w.wakeReader()
+}
+
+func (w *Watcher) queueScanned(index uint32) {
+	if !w.HasStarted(index) {
+		w.queueStart(index)
+	}
+}
+
+func (w *Watcher) addReaders(count int) {
+	if w.announcer.readerCount == 0 {
+		w.announcer.endsQueuedAt, w.announcer.backlogEndCount = w.announcer.clock.Now, 0
+	}
+	w.group.readerCount += count
+	w.announcer.readerCount += count
+}
+
+// AppendOutput appends whole messages until it has appended limit bytes or more. The caller
+// repeats it, once it has sent that output, until it appends nothing and HasQueuedStarts is false.
+func (w *Watcher) AppendOutput(output []byte, limit int) []byte {
+	limit += len(output)
+	output = w.AppendEnds(output, limit-len(output))
+	return w.AppendStarts(output, limit-len(output))
+}
+
+// AppendStarts is the second half of AppendOutput. limit must not be positive unless AppendEnds has taken all ends.
+func (w *Watcher) AppendStarts(output []byte, limit int) []byte {
+	w.isAwake = true // The scan queues starts.
+	defer func() { w.isAwake = false }()
+	skippedCount := 0
+	for limit += len(output); len(output) < limit && skippedCount < maxSkippedStarts; {
+		switch {
+		case len(w.restarts) > 0:
+			output, w.restarts = w.appendRestart(output, w.restarts[0]), w.restarts[1:]
+		case w.IsScanning() && w.dequeuedStartCount >= maxStartsPerQuantum:
+			w.continueScan()
+		case len(w.starts) > 0:
+			p, previousLength := w.announcer.table.GetPublication(w.starts[0]), len(output)
+			if w.isAwaitingWrite(p) {
+				return output
+			}
+			w.queued.removeIndex(w.starts[0])
+			w.dequeuedStartCount++
+			if output, w.starts = w.appendStart(output, p, false), w.starts[1:]; len(output) == previousLength {
+				skippedCount++
+			}
+		case !w.continueScan():
+			w.restarts, w.starts = nil, nil
+			return output
+		}
+	}
+	return output
+}
+
+// HasQueuedStarts reports whether AppendStarts has work left, although it may have appended nothing.
+func (w *Watcher) HasQueuedStarts() bool {
+	return len(w.starts) > 0 || w.IsScanning() && !w.isAwaitingSort
+}
+
+// IsScanning reports whether the watcher has yet to visit the table, or a part of it.
+func (w *Watcher) IsScanning() bool { return w.isScanning || w.isScanDue }
+
+// continueScan queues the next matches of the scan. It reports false if there are none for now.
+func (w *Watcher) continueScan() bool {
+	a, prefix := w.announcer, w.config.Prefix
+	if w.dequeuedStartCount = 0; !w.IsScanning() {
+		return false
+	}
+	if !w.isScanning {
+		w.isScanning, w.isScanDue, w.nextIndex, w.nextName = true, false, 0, prefix
+		w.isAwaitingSort = prefix != "" // One sort suffices, because a later start is queued without the scan.
+	}
+	if w.isAwaitingSort = w.isAwaitingSort && !a.sortNames(); w.isAwaitingSort {
+		a.waitingWatchers = append(a.waitingWatchers, w)
+		return false
+	}
+	remainingCount := scanQuantum
+	if w.isScanning = false; prefix == "" {
+		for index := range a.announced.IterateFrom(w.nextIndex) {
+			if remainingCount--; remainingCount < 0 {
+				w.isScanning, w.nextIndex = true, index
+				break
+			}
+			w.queueScanned(index)
+		}
+		return true
+	}
+	if p := a.FindAnnounced([]byte(prefix)); p != nil && w.nextName == prefix {
+		w.queueScanned(p.Index)
+	}
+	directory := prefix + "/"
+	a.sorted.Ascend(&routing.Publication{Name: max(w.nextName, directory)}, func(p *routing.Publication) bool {
+		if !strings.HasPrefix(p.Name, directory) {
+			return false
+		}
+		if remainingCount--; remainingCount < 0 {
+			w.isScanning, w.nextName = true, strings.Clone(p.Name)
+			return false
+		}
+		w.queueScanned(p.Index)
+		return true
+	})
+	return true
+}
+
+func (w *Watcher) appendRestart(output []byte, index uint32) []byte {
+	if !w.restarting.removeIndex(index) {
+		return output
+	}
+	p := w.announcer.table.GetPublication(index)
+	suffix, _ := v1.CutPrefix(p.Name, w.config.Prefix)
+	return w.appendStart(v1.AppendAnnounce(output, false, []byte(suffix), nil), p, true)
+}
+
+func (w *Watcher) appendStart(output []byte, p *routing.Publication, isRestart bool) []byte {
+	a := w.announcer
+	if p == nil || !p.IsAnnounced() {
+		return output
+	}
+	suffix, isMatch := v1.CutPrefix(p.Name, w.config.Prefix)
+	if !isMatch {
+		return output
+	}
+	chain, relayID, excluded := p.GetChain(), a.table.GetRelayID(), w.config.ExcludeHop
+	switch {
+	case excluded != 0 && (excluded == p.ID || excluded == relayID || excluded == p.GetOriginID() || excluded == p.GetPublisherHop()):
+	case slices.Contains(chain, excluded):
+		w.excludeOrigin(p.GetOriginID())
+	case !isRestart && !w.hasPassedGate(p), a.isAwaitingRenewal(p):
+		w.holdStart(p.Index)
+	case w.active.addIndex(p.Index) || w.config.RepeatsStarts:
+		a.hops = v1.AppendSubscriberHops(a.hops[:0], p.ID, chain, relayID)
+		return v1.AppendAnnounce(output, true, []byte(suffix), a.hops)
+	}
+	return output
+}
+
+// holdStart keeps a start for the next tick.
+func (w *Watcher) holdStart(index uint32) {
+	if w.queued.addIndex(index) {
+		if a := w.announcer; len(w.heldStarts) == 0 {
+			a.holdingWatchers = append(a.holdingWatchers, w)
+		}
+		w.heldStarts = append(w.heldStarts, index)
+	}
+}

@@ -1,0 +1,253 @@
+package announce
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/relaymesh/relaymesh/internal/bitset"
+	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// watchers passes starts and ends to the watchers of matching prefixes.
+type watchers struct {
+	rootGroup       *watcherGroup // Of the empty prefix, which needs no lookup.
+	groups          map[string]*watcherGroup
+	holdingWatchers []*Watcher // Those with heldStarts.
+	readerCount     int        // The sum over groups, which has been positive since endsQueuedAt.
+	endsQueuedAt    timing.Time
+	backlogEndCount int // The names that have ended since endsQueuedAt.
+	excludedOrigins map[*Watcher]map[uint64]struct{}
+	hops            []uint64
+
+	// sorted lets a new watcher visit only its matches. A start enters it when the next such watcher needs it, so storms do not pay for it.
+	sorted          *btree.BTreeG[*routing.Publication]
+	announced       bitset.Set // By Publication.Index.
+	unsorted        bitset.Set // The announced publications that sorted lacks.
+	unsortedCount   int
+	waitingWatchers []*Watcher // For unsorted to be empty.
+}
+
+// minBacklogEndCount ends take a writer more than one wake-up.
+const minBacklogEndCount = 256
+
+// sortQuantum is the number of names that are sorted at once.
+const sortQuantum = 256
+
+func newWatchers() watchers {
+	isLess := func(a, b *routing.Publication) bool { return a.Name < b.Name }
+	return watchers{
+		groups: map[string]*watcherGroup{}, excludedOrigins: map[*Watcher]map[uint64]struct{}{},
+		sorted: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}),
+	}
+}
+
+// watcherGroup is the watchers of one prefix. They share the encoding of each end.
+type watcherGroup struct {
+	watchers []*Watcher
+	// endLog is the latest chunk of encoded ends. Its bytes do not change while readerCount is positive.
+	endLog      []byte
+	readerCount int // Watchers with queued ends.
+}
+
+const (
+	maxEndLogBytes = 32 << 10
+	// endOverheadBytes exceeds the size of an Ended without its suffix.
+	endOverheadBytes = 16
+)
+
+func (g *watcherGroup) encodeEnd(suffix string, hops []uint64) []byte {
+	if g.readerCount == 0 {
+		g.endLog = g.endLog[:0] // Fresh memory would cost a page fault for every 60 ends.
+	}
+	if size := len(suffix) + endOverheadBytes; cap(g.endLog)-len(g.endLog) < size {
+		g.endLog = make([]byte, 0, max(size, min(2*cap(g.endLog), maxEndLogBytes)))
+	}
+	start := len(g.endLog)
+	g.endLog = v1.AppendAnnounce(g.endLog, false, []byte(suffix), hops)
+	return g.endLog[start:]
+}
+
+// iterateGroups yields each group whose prefix matches name, with the rest of name.
+func (s *watchers) iterateGroups(name string) iter.Seq2[*watcherGroup, string] {
+	return func(yield func(*watcherGroup, string) bool) {
+		if s.rootGroup != nil && (!yield(s.rootGroup, name) || len(s.groups) == 1) || len(s.groups) == 0 {
+			return
+		}
+		for end := 1; end <= len(name); end++ {
+			if end < len(name) && name[end] != '/' {
+				continue
+			}
+			if group := s.groups[name[:end]]; group != nil && !yield(group, name[min(end+1, len(name)):]) {
+				return
+			}
+		}
+	}
+}
+
+func (s *watchers) addAnnounced(p *routing.Publication) {
+	s.announced.Add(p.Index)
+	s.unsorted.Add(p.Index)
+	s.unsortedCount++
+}
+
+func (s *watchers) removeAnnounced(p *routing.Publication) {
+	if s.announced.Remove(p.Index); s.unsorted.Remove(p.Index) {
+		s.unsortedCount--
+	} else {
+		s.sorted.Delete(p)
+	}
+}
+
+// replaceInWatchers substitutes twin for p without an end.
+func (s *watchers) replaceInWatchers(p, twin *routing.Publication) {
+	s.removeAnnounced(p)
+	s.addAnnounced(twin)
+	for group := range s.iterateGroups(p.Name) {
+		for _, w := range group.watchers {
+			if w.restarting.removeIndex(p.Index) {
+				w.queueRestart(twin.Index)
+				continue
+			}
+			isStarted := w.active.removeIndex(p.Index)
+			if isStarted {
+				w.active.addIndex(twin.Index)
+			}
+			if !isStarted || w.config.RepeatsStarts {
+				w.queueStart(twin.Index)
+			}
+		}
+	}
+}
+
+func (a *Announcer) queueStart(p *routing.Publication) {
+	a.addAnnounced(p)
+	for group := range a.iterateGroups(p.Name) {
+		for _, w := range group.watchers {
+			w.queueStart(p.Index)
+		}
+	}
+}
+
+// queueRestart ends replaced and starts successor in one step.
+func (a *Announcer) queueRestart(replaced, successor *routing.Publication) {
+	a.removeAnnounced(replaced)
+	a.addAnnounced(successor)
+	for group := range a.iterateGroups(replaced.Name) {
+		for _, w := range group.watchers {
+			if w.active.removeIndex(replaced.Index) || w.restarting.removeIndex(replaced.Index) {
+				w.queueRestart(successor.Index)
+			} else {
+				w.queueStart(successor.Index)
+			}
+		}
+	}
+}
+
+func (a *Announcer) queueEnd(p *routing.Publication) {
+	a.removeAnnounced(p)
+	a.backlogEndCount++
+	if a.hops = a.hops[:0]; p.IsEnded() {
+		a.hops = append(a.hops, p.ID)
+	}
+	for group, suffix := range a.iterateGroups(p.Name) {
+		var encoded []byte
+		for _, w := range group.watchers {
+			if len(w.restarts) > 0 && w.restarting.removeIndex(p.Index) { // The subscriber has the replaced publication.
+				w.queueEnd(group.encodeEnd(suffix, nil), true)
+			}
+			if !w.active.removeIndex(p.Index) {
+				continue
+			}
+			if encoded == nil {
+				encoded = group.encodeEnd(suffix, a.hops)
+			}
+			w.queueEnd(encoded, !p.IsEnded())
+		}
+	}
+}
+
+// HasEndBacklog reports whether watchers have many queued ends, or have had some for longer than a writer needs to wake up.
+func (a *Announcer) HasEndBacklog() bool {
+	return a.readerCount > 0 && (a.backlogEndCount >= minBacklogEndCount || a.clock.Now-a.endsQueuedAt >= timing.UrgentInterval)
+}
+
+// HasBulkWork reports whether RunBulkWork has something to do.
+func (a *Announcer) HasBulkWork() bool { return len(a.waitingWatchers) > 0 }
+
+// RunBulkWork sorts one quantum of names for the watchers that wait for that.
+func (a *Announcer) RunBulkWork() {
+	if a.HasBulkWork() && a.sortNames() {
+		for _, w := range a.waitingWatchers {
+			w.isAwaitingSort = false
+			w.wakeReader()
+		}
+		a.waitingWatchers = nil
+	}
+}
+
+// sortNames reports whether all names are sorted.
+func (a *Announcer) sortNames() bool {
+	remainingCount := min(a.unsortedCount, sortQuantum)
+	a.unsortedCount -= remainingCount
+	if remainingCount > 0 {
+		for index := range a.unsorted.IterateMembers() {
+			a.sorted.Set(a.table.GetPublication(index))
+			a.unsorted.Remove(index)
+			if remainingCount--; remainingCount == 0 {
+				break
+			}
+		}
+	}
+	return a.unsortedCount == 0
+}
+
+// Tick retries the starts that watchers have held back.
+func (a *Announcer) Tick() {
+	for _, w := range a.holdingWatchers {
+		if len(w.heldStarts) > 0 {
+			w.starts, w.heldStarts = append(w.starts, w.heldStarts...), nil
+			w.wakeReader()
+		}
+	}
+	a.holdingWatchers = nil
+	a.rescanAfterReroutes()
+}
+
+// AddWatcher adds a watcher, whose first output is all matching broadcasts that are announced.
+func (a *Announcer) AddWatcher(config WatcherConfig) *Watcher {
+	group := a.groups[config.Prefix]
+	if group == nil {
+		group = &watcherGroup{}
+		a.groups[config.Prefix] = group
+		a.rootGroup = a.groups[""]
+	}
+	// With a dense set queued, one start would grow that of every blocked watcher to the table's size at once.
+	w := &Watcher{announcer: a, group: group, config: config, position: len(group.watchers), queued: newSparseSet(), restarting: newSparseSet()}
+	if config.Prefix != "" {
+		w.active = newSparseSet()
+	}
+	group.watchers = append(group.watchers, w)
+	w.requestScan()
+	return w
+}
+
+// RemoveWatcher removes a watcher.
+func (a *Announcer) RemoveWatcher(w *Watcher) {
+	w.heldStarts, w.isAwake = nil, true
+	delete(a.excludedOrigins, w)
+	group := w.group
+	if w.hasQueuedEnds() {
+		w.faultEnds, w.cleanEnds = nil, nil
+		w.addReaders(-1)
+	}
+	last := len(group.watchers) - 1
+	group.watchers[last].position, group.watchers[w.position] = w.position, group.watchers[last]
+	if group.watchers = slices.Delete(group.watchers, last, last+1); last == 0 {
+		delete(a.groups, w.config.Prefix)
+		a.rootGroup = a.groups[""]
+	}
+}

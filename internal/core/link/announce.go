@@ -1,0 +1,118 @@
+package link
+
+import (
+	"fmt"
+
+	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// quantumBytes is the announce input or output of one task.
+const quantumBytes = 8 << 10
+
+// announceState has offsets into the two announce streams.
+type announceState struct {
+	window
+	producedOffset  uint64
+	barrierOffset   uint64 // After the last message that took a claim back.
+	confirmedOffset uint64 // The peer has applied this much.
+	blockedAt       timing.Time
+	isBlocked       bool // The transport takes no output.
+
+	consumedOffset uint64
+	reportedOffset uint64 // The consumedOffset of the last control frame.
+	expectedOffset uint64 // The peer says that it has produced this much.
+}
+
+func (l *Link) readAnnounce() (int, error) {
+	data := l.config.Transport.PeekAnnounce()
+	byteCount, err := l.translator.HandleMessages(data, quantumBytes)
+	if err != nil {
+		return 0, fmt.Errorf("announce stream: %w", err)
+	}
+	if (byteCount >= quantumBytes || l.table.HasSpentClaimBudget()) && byteCount < len(data) {
+		l.HandleAnnounceReadable()
+	}
+	l.config.Transport.DiscardAnnounce(byteCount)
+	l.consumedOffset += uint64(byteCount)
+	l.releaseProofs()
+	if l.consumedOffset-l.reportedOffset >= uint64(l.getConfirmationBytes()) {
+		l.requestFrame()
+	}
+	if l.translator.HasUpdates(routing.ClassStarts) {
+		l.queueTask(TaskWriteAnnounce + Task(routing.ClassStarts))
+	}
+	return byteCount, nil
+}
+
+// HandleWritable is called when Transport.GetAnnounceCredit may have risen.
+func (l *Link) HandleWritable() {
+	if l.translator == nil {
+		return
+	}
+	for class := range routing.ClassCount {
+		if l.translator.HasUpdates(class) {
+			l.queueTask(TaskWriteAnnounce + Task(class))
+		}
+	}
+}
+
+func (l *Link) writeAnnounce(class routing.Class) int {
+	credit := l.config.Transport.GetAnnounceCredit()
+	if !l.isBlocked {
+		l.blockedAt = l.clock.Now
+	}
+	if l.isBlocked = credit <= 0; l.isBlocked || l.getWindowCredit(class) <= 0 {
+		return 0
+	}
+	if l.isDeferred(class) {
+		credit = min(credit, l.getWindowCredit(class))
+	}
+	output, needsBarrier := l.translator.AppendUpdates(l.buffers.output[:0], class, min(credit, quantumBytes))
+	if l.buffers.output = output; len(output) > 0 {
+		l.config.Transport.SendAnnounce(output)
+	}
+	if l.producedOffset += uint64(len(output)); needsBarrier {
+		l.barrierOffset = l.producedOffset
+		l.peer.SetBarrier(l.barrierOffset)
+	}
+	if l.translator.HasUpdates(class) {
+		l.queueTask(TaskWriteAnnounce + Task(class))
+	}
+	return len(output)
+}
+
+// HasWithheldProofs reports whether proofs wait for announce output.
+func (l *Link) HasWithheldProofs() bool { return l.isUsable() && l.peer.HasWithheldProofs() }
+
+// IsBlockingLeases reports whether leases of the peer wait for announce output.
+func (l *Link) IsBlockingLeases() bool { return l.HasRepairs() || l.HasWithheldProofs() }
+
+// WriteRepairs gives a link with repairs a further turn of routing.ClassStarts, and returns the bytes that it has sent.
+func (l *Link) WriteRepairs() (byteCount int) {
+	if l.HasRepairs() {
+		byteCount = l.writeAnnounce(routing.ClassStarts)
+		l.statistics.SentBytes += uint64(byteCount)
+	}
+	return byteCount
+}
+
+// HasOutput reports whether updates are waiting to be sent to a peer that responds.
+func (l *Link) HasOutput() bool {
+	if l.isClosed || l.isSuspended || l.translator == nil {
+		return false
+	}
+	for class := range routing.ClassCount {
+		if l.translator.HasUpdates(class) {
+			return true
+		}
+	}
+	return false
+}
+
+// IsPeerBusy reports whether the peer is overloaded, or has sent over half of baseWindowBytes that have not been applied.
+// The last report of a peer that has fallen silent does not count, since it would keep this relay from seeking another route.
+func (l *Link) IsPeerBusy() bool {
+	return !l.isSuspended && l.clock.Now-l.heartbeatAt < timing.AcknowledgementTimeout-timing.Tick &&
+		(l.isPeerOverloaded || l.isConfirmationOverdue() || l.expectedOffset > l.consumedOffset+baseWindowBytes/2)
+}

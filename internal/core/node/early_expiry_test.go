@@ -1,0 +1,106 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// runLateTicks runs every relay only once per tick, delay after that is due.
+func runLateTicks(m *nodetest.Mesh, delay, duration time.Duration) {
+	for range duration / timing.Tick {
+		m.Now = m.Now.Truncate(timing.Tick) + timing.Tick + delay
+		for _, r := range m.Relays {
+			r.Advance(m.Now)
+			r.Session.HandleHeard(m.Now)
+		}
+		m.AdvanceTime(nodetest.Step)
+	}
+}
+
+func TestLateRelayEndsASilentPublisherEarly(t *testing.T) {
+	for delay, isEarly := range map[time.Duration]bool{0: false, 50 * time.Millisecond: false, 200 * time.Millisecond: true} {
+		m := nodetest.NewPath(t, 2, false)
+		m.Relays[0].Publish("live")
+		silent := m.Relays[0].Table.OpenPublisher(nil)
+		require.NoError(t, silent.Publish([]byte("silent"), 0))
+		silent.HandleHeard(m.Now)
+		runLateTicks(m, delay, timing.Lease-timing.MaxExpiryLead-timing.Tick)
+		require.NotNil(t, m.Relays[1].FindAnnounced("silent"), "delay %v", delay)
+		runLateTicks(m, delay, 3*timing.Tick)
+		for _, r := range m.Relays {
+			require.Equal(t, isEarly, r.FindAnnounced("silent") == nil, "delay %v", delay)
+			require.NotNil(t, r.FindAnnounced("live"))
+		}
+	}
+}
+
+func TestLateRelayEndsManyNamesEarlyButNotWithinTheOriginTimeout(t *testing.T) {
+	for nameCount, expectedCount := range map[int]int{10: 10, 5000: 0} {
+		m := nodetest.NewPath(t, 2, false)
+		origin, edge := m.Relays[0], m.Relays[1]
+		origin.Publish(nodetest.GenerateNames(0, nameCount)...)
+		m.AdvanceTime(time.Second)
+		origin.GetEndpoint(edge).Disconnect()
+		runLateTicks(m, 30*time.Millisecond, timing.OriginTimeout-timing.Tick)
+		require.Equal(t, nameCount, edge.CountAnnounced())
+		runLateTicks(m, 30*time.Millisecond, 3*timing.Tick)
+		require.Equal(t, expectedCount, edge.CountAnnounced())
+	}
+}
+
+func TestLateRelayKeepsTheWholeLeaseOfAReachableOrigin(t *testing.T) {
+	m := nodetest.NewPath(t, 2, false)
+	m.Relays[0].Publish("live")
+	runLateTicks(m, 200*time.Millisecond, 2*time.Second)
+	publication := m.Relays[1].FindAnnounced("live")
+	require.Equal(t, publication.GetHeardAt()+timing.Lease, publication.GetLeaseExpiry())
+}
+
+func TestOnePauseShortensNoLease(t *testing.T) {
+	m := nodetest.NewPath(t, 2, false)
+	origin, edge := m.Relays[0], m.Relays[1]
+	origin.Publish("live")
+	origin.GetEndpoint(edge).Disconnect()
+	publication := edge.FindAnnounced("live")
+	m.AdvanceTime(2 * time.Second)
+	edge.PauseProcess(time.Second)
+	m.AdvanceTime(timing.Tick)
+	require.Equal(t, publication.GetHeardAt()+timing.Lease, publication.GetLeaseExpiry())
+}
+
+func TestExpiredLeasePassesQueuedCleanEnds(t *testing.T) {
+	m := nodetest.NewPath(t, 2, false)
+	origin, edge, names := m.Relays[0], m.Relays[1], nodetest.GenerateNames(0, 2000)
+	watcher := edge.AddWatcher("")
+	origin.Publish("expiring")
+	edge.Publish(names...)
+	require.Len(t, watcher.ReadEvents(), len(names)+1)
+	edge.Unpublish(names...)
+	origin.GetEndpoint(edge).Disconnect()
+	m.AdvanceTime(timing.Lease)
+	output := watcher.AppendOutput(nil, 1024)
+	require.Equal(t, "expiring", string(nodetest.DecodeAnnouncements(t, output)[0].Suffix))
+	for ; len(output) > 0; output = watcher.AppendOutput(nil, 1024) {
+		require.Less(t, len(output), 6<<10)
+	}
+}
+
+func TestOverdueEndsOfAPausePrecedeExpiredLeases(t *testing.T) {
+	m := nodetest.NewPath(t, 3, false)
+	edge := m.Relays[1]
+	watcher := edge.AddWatcher("")
+	m.Relays[0].Publish("ended")
+	m.Relays[2].Publish("expiring")
+	require.Len(t, watcher.ReadEvents(), 2)
+	m.Relays[2].GetEndpoint(edge).Disconnect()
+	m.Relays[0].Unpublish("ended")
+	edge.PauseProcess(6 * time.Second)
+	messages := nodetest.DecodeAnnouncements(t, watcher.AppendOutput(nil, 1024))
+	require.Len(t, messages, 2)
+	require.Equal(t, "ended", string(messages[0].Suffix))
+}

@@ -1,0 +1,39 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+func TestRoundAppliesFewClaimsOfANameWithManyPublications(t *testing.T) {
+	const claimCount = 1000
+	m := nodetest.NewPath(t, 2, true)
+	origin, edge := m.Relays[0], m.Relays[1]
+	var claims []byte
+	for index := range uint64(claimCount) {
+		claims = v1.AppendAnnounce(claims, true, []byte("x"), []uint64{index + 1, origin.ID})
+	}
+	edge.GetEndpoint(origin).ReceiveAnnounce(claims)
+	edge.Run()
+	require.Less(t, edge.Table.GetStatistics().RecordCount, claimCount/3)
+	m.RunUntilIdle()
+	require.Equal(t, claimCount, edge.Table.GetStatistics().RecordCount)
+}
+
+func TestEvidenceRequestsOfManyPublicationsCheckTheirRouteOnce(t *testing.T) {
+	const requestCount = 1_000_000
+	m, names := nodetest.NewPath(t, 2, false), nodetest.GenerateNames(0, 200_000)
+	m.Relays[0].Publish(names...)
+	m.AdvanceTime(time.Second)
+	publication, startTime := m.Relays[1].FindAnnounced(names[0]), time.Now()
+	for range requestCount {
+		publication.RequestEvidence(timing.Never)
+	}
+	require.Less(t, time.Since(startTime), time.Second, "%d requests", requestCount)
+}

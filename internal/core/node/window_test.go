@@ -1,0 +1,35 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
+)
+
+func TestStartPassesATableThatAnOverloadedPeerReadsSlowly(t *testing.T) {
+	m := nodetest.NewMesh(t, 2)
+	origin, reader := m.Relays[0], m.Relays[1]
+	origin.Publish(nodetest.GenerateNames(0, 20_000)...)
+	m.AdvanceTime(7 * time.Second)
+	output := m.AddLink(0, 1, true)
+	output.SetDelay(100 * time.Millisecond)
+	output.Remote.ReadBytesPerSecond = 100_000
+	output.Remote.EditFrame = func(frame *control.Frame) { frame.IsOverloaded = true }
+	m.AdvanceTime(2 * time.Second)
+
+	origin.Publish("new")
+	m.AdvanceUntil(2*time.Second, "the start has passed the table", func() bool { return reader.FindAnnounced("new") != nil })
+	m.AdvanceUntil(12*time.Second, "the table has arrived at the reader's rate", func() bool { return reader.CountAnnounced() == 20_001 })
+}
+
+func TestIdleRelaySendsATableToTheFirstReleaseWithoutASlowStart(t *testing.T) {
+	m := nodetest.NewMesh(t, 2)
+	m.Relays[0].Publish(nodetest.GenerateNames(0, 40_000)...)
+	m.AdvanceTime(7 * time.Second)
+	m.AddLinkWithoutLeases(0, 1).SetDelay(300 * time.Millisecond)
+	countClaims := func() int { return m.Relays[1].Table.GetStatistics().RecordCount }
+	m.AdvanceUntil(3*time.Second, "the first claim has arrived", func() bool { return countClaims() > 0 })
+	m.AdvanceUntil(700*time.Millisecond, "the table has arrived", func() bool { return countClaims() == 40_000 })
+}

@@ -1,0 +1,142 @@
+package routing
+
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/mutation"
+)
+
+// A draining relay leaves all trees and keeps its claims, so each peer has a route until that of its new parent arrives.
+
+// lastResortCost is added to the reported paths between LeaveTrees and HandOverRoutes. A path over a backup link is cheaper.
+const lastResortCost = 2 * backupCost
+
+type drainState struct {
+	isDraining         bool
+	hasWithdrawn       bool
+	haveAllPeersMoved  bool
+	drainStartedAt     timing.Time
+	handedOverAt       timing.Time // When a peer last gave up a route.
+	hasStoppedRenewals bool
+	drainingCount      int // The origins that are flagged as draining.
+}
+
+// Drain ends the local publications and calls HandOverRoutes.
+func (t *Table) Drain() {
+	t.isDraining = true
+	for _, publisher := range t.publishers {
+		publisher.Close()
+	}
+	t.HandOverRoutes()
+}
+
+// StopLocalRenewals lets the leases of the local publications run from now, as if the relay had failed.
+func (t *Table) StopLocalRenewals() { t.hasStoppedRenewals = true }
+
+// HandOverRoutes asks the peers to move their routes, and then withdraws all claims for good. Routes are kept, so that
+// frames flow until the peers have moved. A local publication stays announced until its lease ends or another takes over.
+func (t *Table) HandOverRoutes() {
+	t.LeaveTrees()
+	t.Leases.Drain()
+	t.isDraining = true
+	t.forEachOrigin(func(o *origin) {
+		if o.requestTreeReview(); o.needsShortest() && o.isUsedByPeer() { // Routes of fewest hops have ignored lastResortCost.
+			t.drainStartedAt, t.handedOverAt = t.clock.Now, t.clock.Now
+		}
+	})
+	if mutation.IsActive(mutation.Handover) {
+		t.withdrawAll()
+	}
+}
+
+// LeaveTrees is the first step of HandOverRoutes: it asks the peers to move their routes. The relay
+// remains a working path for those that have no other, and for its own clients. Later calls do nothing.
+func (t *Table) LeaveTrees() {
+	if t.localRoute.origin.isDraining {
+		return
+	}
+	t.drainStartedAt, t.handedOverAt = t.clock.Now, t.clock.Now
+	t.localRoute.origin.setDraining(true)
+	t.forEachOrigin(func(o *origin) { o.queueDistances(true) })
+}
+
+func (o *origin) getReportedCost() uint16 {
+	if o.depth != 0 && !o.isLocal() && o.table.localRoute.origin.isDraining {
+		return uint16(min(int(o.cost)+lastResortCost, maxCost))
+	}
+	return o.cost
+}
+
+// IsDraining reports whether HandOverRoutes has been called.
+func (t *Table) IsDraining() bool { return t.isDraining }
+
+// HasWithdrawn reports whether a drain has queued the withdrawal of all claims.
+func (t *Table) HasWithdrawn() bool { return t.hasWithdrawn }
+
+// HaveAllPeersMoved reports whether no peer used a transit route any more at that withdrawal.
+func (t *Table) HaveAllPeersMoved() bool { return t.haveAllPeersMoved }
+
+func (t *Table) recordHandover() { t.handedOverAt = t.clock.Now }
+
+// advanceDrain runs at each tick. Peers that have no other path never move, and are not waited for.
+func (t *Table) advanceDrain() {
+	if t.drainingCount > 0 {
+		t.forEachOrigin((*origin).expireDrainFlag)
+	}
+	if !t.isDraining || t.hasWithdrawn {
+		return
+	}
+	t.haveAllPeersMoved = !slices.ContainsFunc(t.originsByIndex, (*origin).isUsedByPeer)
+	if now := t.clock.Now; t.haveAllPeersMoved || now-t.drainStartedAt >= timing.HandoverTimeout || now-t.handedOverAt >= timing.HandoverIdleTimeout {
+		t.withdrawAll()
+	}
+}
+
+// isUsedByPeer accepts nil.
+func (o *origin) isUsedByPeer() bool {
+	return o != nil && !o.isLocal() && slices.ContainsFunc(o.table.peers, func(p *Peer) bool {
+		return p != nil && !p.isSuspended && slices.ContainsFunc(o.neighbors[p.column].exports, func(e *export) bool {
+			return p.leases != nil && o.neighbors[p.column].needsClaims || p.leases == nil && e.isFollowed
+		})
+	})
+}
+
+func (t *Table) withdrawAll() {
+	t.hasWithdrawn = true
+	t.forEachOrigin(func(o *origin) { o.queueExports(ClassBulk) })
+}
+
+// passesDrainingRelay reports whether a transit relay of the chain has stopped renewing leases.
+func (r *Route) passesDrainingRelay() bool {
+	t := r.table
+	return t.drainingCount > 0 && len(r.chain) > 1 && slices.ContainsFunc(r.chain[1:], func(id uint64) bool {
+		transit := t.origins[id]
+		return transit != nil && transit.isDraining
+	})
+}
+
+// expireDrainFlag clears the flag of a relay that has exited. A stale distance of the first release can keep its origin for good.
+func (o *origin) expireDrainFlag() {
+	if o.depth == 0 && o.table.clock.Now-o.changedAt >= timing.Retention {
+		o.setDraining(false)
+	}
+}
+
+// setDraining passes the drain flag down the origin's tree.
+func (o *origin) setDraining(isDraining bool) {
+	t := o.table
+	if o.isDraining == isDraining {
+		return
+	}
+	if o.isDraining = isDraining; isDraining {
+		t.drainingCount++
+	} else if t.drainingCount--; t.drainingCount == 0 {
+		for _, p := range t.peers {
+			if p != nil && p.leases == nil {
+				p.queueRequested()
+			}
+		}
+	}
+	o.queueDistances(true)
+}

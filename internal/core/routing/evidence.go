@@ -1,0 +1,351 @@
+package routing
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/bitset"
+	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/lease"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/mutation"
+)
+
+// Evidence is a time at or after which a publisher was heard. It comes from the stamps of a live
+// set, or from the proofs of a chain, and in either case covers a set of slots.
+
+// listing is the publications of an origin that are in one of its live sets.
+type listing struct {
+	origin     *origin
+	set        *lease.Set
+	live, slow bitset.Set
+}
+
+// setState keeps the evidence that the previous state has given.
+func (l *listing) setState(p *Publication, state lease.State) {
+	switch {
+	case p.IsEnded():
+		return
+	case l.live.Remove(p.slot):
+		p.heardAt = max(p.heardAt, l.set.GetHeardAt(chain.MaxHops))
+	case l.slow.Remove(p.slot):
+		p.heardAt = max(p.heardAt, l.set.GetHeardAt(chain.MaxHops)-timing.SlowPublisherLag)
+	}
+	switch p.flags |= flagUniqueID; state {
+	case lease.Live:
+		l.live.Add(p.slot)
+	case lease.Slow:
+		l.slow.Add(p.slot)
+	}
+}
+
+// leaseListener applies live sets to the table. It implements lease.Listener.
+type leaseListener struct{ *Table }
+
+func (t leaseListener) HandleNewSet(set *lease.Set) {
+	if o := t.getOrigin(set.OriginID); o != nil {
+		l := &listing{origin: o, set: set}
+		set.Owner, o.listings = l, append(o.listings, l)
+		set.IsObserved = o.isAwaitingStamp
+		o.updateSets()
+		for _, p := range t.peers {
+			l.updateChild(p)
+		}
+	}
+}
+
+func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) {
+	if member.State == lease.Left && !mutation.IsActive(mutation.End) {
+		if member.Handle != 0 && set.OriginID != t.config.RelayID {
+			t.departures = append(t.departures, t.getByHandle(member.Handle))
+		}
+		return
+	}
+	l, isKnown := set.Owner.(*listing)
+	if !isKnown {
+		return
+	}
+	o := l.origin
+	if member.Handle == 0 {
+		o.listedAt = t.clock.Now
+		if p := o.byID[member.ID]; p != nil { // The claim has overtaken the live set.
+			if member.Handle = p.getHandle(); !o.isLocal() {
+				o.removeByID(p)
+			}
+		}
+	}
+	switch p := t.getByHandle(member.Handle); {
+	case p == nil && member.State.IsStamped():
+		o.awaitClaims()
+	case p == nil:
+	default:
+		l.setState(p, member.State)
+		o.requestSelection()
+		if o.waiting.Remove(p.slot) {
+			t.reportChange(p)
+		}
+	}
+}
+
+// ApplyLiveSets applies the versions that have arrived, and ends the publications that have left.
+// The first three loops are plain loads, so that the processor overlaps the cache misses of a whole batch.
+func (t *Table) ApplyLiveSets() {
+	t.isBatchingChanges = true
+	t.Leases.ApplyVersions()
+	for batch := range slices.Chunk(t.departures, 64) {
+		for _, p := range batch {
+			t.prefetchSum += p.flags
+		}
+		for _, p := range batch {
+			if name := p.Name; name != "" {
+				t.prefetchSum += name[0] + name[len(name)-1]
+			}
+			t.prefetchSum += uint8(p.origin.index + len(p.origin.ended) + len(p.origin.announced) + int(p.origin.sweepAt))
+		}
+		for _, p := range batch {
+			if p.origin.ended.Contains(p.slot) != p.origin.announced.Contains(p.slot) {
+				t.prefetchSum++
+			}
+		}
+		for _, p := range batch {
+			p.endByLiveSet()
+		}
+	}
+	t.departures = nil
+	t.reportBatchedChanges()
+}
+
+func (t leaseListener) HandleRenewal(set *lease.Set) {
+	o := set.Owner.(*listing).origin
+	o.isTreeDue = o.isTreeDue || o.isAwaitingStamp
+	o.handleNewEvidence()
+}
+
+func (t leaseListener) HandleRemovedSet(set *lease.Set) {
+	if l, isKnown := set.Owner.(*listing); isKnown {
+		l.origin.listings = slices.DeleteFunc(l.origin.listings, func(other *listing) bool { return other == l })
+		l.origin.requestTreeReview()
+		for _, member := range set.ListMembers() {
+			if member.Handle != 0 {
+				l.origin.addByID(t.getByHandle(member.Handle))
+			}
+		}
+	}
+}
+
+func (o *origin) handleNewEvidence() {
+	o.hasNewEvidence = true
+	o.requestReview()
+}
+
+// iterateEvidence yields each evidence that has taken at most maxHops links, with the slots that it covers.
+func (o *origin) iterateEvidence(maxHops int, includesProofs bool) iter.Seq2[timing.Time, bitset.Set] {
+	return func(yield func(timing.Time, bitset.Set) bool) {
+		for _, l := range o.listings {
+			if heardAt := l.set.GetHeardAt(maxHops); !yield(heardAt, l.live) || !yield(heardAt-timing.SlowPublisherLag, l.slow) {
+				return
+			}
+		}
+		for _, r := range o.routes {
+			if includesProofs && len(r.chain) <= maxHops && !yield(r.heardAt, r.members) {
+				return
+			}
+		}
+	}
+}
+
+// removeCovered removes from slots those that were heard at since or later.
+func (o *origin) removeCovered(slots bitset.Set, since timing.Time, maxHops int) {
+	for heardAt, covered := range o.iterateEvidence(maxHops, true) {
+		if heardAt >= since {
+			slots.RemoveAll(covered)
+		}
+	}
+}
+
+// getHeardAt returns the latest time at or after which all of slots were heard: timing.Infinity if there are none.
+func (o *origin) getHeardAt(slots bitset.Set, maxHops int, includesProofs bool) timing.Time {
+	remaining, result := o.table.copySet(slots), timing.Infinity
+	for result > timing.Never && !remaining.IsEmpty() {
+		var best bitset.Set
+		result = timing.Never
+		for heardAt, covered := range o.iterateEvidence(maxHops, includesProofs) {
+			if heardAt > result && covered.Intersects(remaining) {
+				result, best = heardAt, covered
+			}
+		}
+		remaining.RemoveAll(best)
+	}
+	o.table.releaseSet(remaining)
+	return result
+}
+
+// saveEvidence records heardAt in each of slots that has no stamp which is about as recent.
+func (o *origin) saveEvidence(slots bitset.Set, heardAt timing.Time) {
+	unsaved := o.table.copySet(slots)
+	unsaved.RemoveAll(o.ended)
+	for stampedAt, covered := range o.iterateEvidence(chain.MaxHops, false) {
+		if stampedAt >= heardAt {
+			unsaved.RemoveAll(covered)
+		}
+	}
+	for slot := range unsaved.IterateMembers() {
+		o.getSlot(slot).heardAt = max(o.getSlot(slot).heardAt, heardAt)
+	}
+	o.table.releaseSet(unsaved)
+}
+
+// GetHeardAt returns the latest time at or after which the publisher is known to have been alive.
+func (p *Publication) GetHeardAt() timing.Time {
+	if p.IsEnded() {
+		return timing.Never
+	}
+	result := p.heardAt
+	for heardAt, covered := range p.origin.iterateEvidence(chain.MaxHops, true) {
+		if heardAt > result && covered.Contains(p.slot) {
+			result = heardAt
+		}
+	}
+	return result
+}
+
+// IsSilent reports whether the origin's live set has the publication, but says that its publisher does not answer.
+func (p *Publication) IsSilent() bool {
+	return p.HasUniqueID() && !slices.ContainsFunc(p.origin.listings, func(l *listing) bool { return l.live.Contains(p.slot) || l.slow.Contains(p.slot) })
+}
+
+// GetListedAt returns a time by which this relay knew of the publication. A live set may have told of it before any claim.
+func (p *Publication) GetListedAt() timing.Time {
+	if p.HasUniqueID() {
+		return p.origin.listedAt
+	}
+	return p.origin.table.clock.Now
+}
+
+func (t *Table) isFresh(heardAt timing.Time) bool { return t.clock.Now-heardAt < timing.FreshAge }
+
+// SetAnnounced records whether subscribers see the publication. The table then watches its lease.
+func (p *Publication) SetAnnounced(isAnnounced bool) {
+	o := p.origin
+	if p.setFlag(flagAnnounced, isAnnounced); isAnnounced {
+		o.announced.Add(p.slot)
+		o.addToLease(p)
+		o.leaseReviewAt = min(o.leaseReviewAt, o.table.clock.Now+timing.Tick)
+		o.scheduleReview(o.leaseReviewAt)
+	} else {
+		o.announced.Remove(p.slot)
+		if !p.IsEnded() && !p.IsRouted() { // Peers may still hold its claim.
+			o.endsDueAt = o.table.clock.Now
+			o.scheduleReview(o.endsDueAt)
+		}
+	}
+}
+
+// AwaitTick asks for Listener.HandleChange at the next tick, or sooner.
+func (p *Publication) AwaitTick() { p.addWaiting(timing.Never) }
+
+// AwaitTime is AwaitTick, with a further call at a time between two ticks.
+func (p *Publication) AwaitTime(at timing.Time) {
+	p.AwaitTick()
+	p.origin.table.setTimeout(at)
+}
+
+// AwaitEvidence asks for evidence that is fresh and from gate or later, and for Listener.HandleChange once that may have arrived.
+func (p *Publication) AwaitEvidence(gate timing.Time) {
+	p.addWaiting(gate)
+	p.origin.maxGate = max(p.origin.maxGate, gate)
+	p.RequestEvidence(gate)
+}
+
+func (p *Publication) addWaiting(gate timing.Time) {
+	if len(p.origin.waiting) == 0 {
+		p.origin.minGate, p.origin.maxGate = gate, gate
+	}
+	p.origin.minGate = min(p.origin.minGate, gate)
+	p.origin.waiting.Add(p.slot)
+	p.origin.scheduleReview(p.origin.table.clock.Now)
+	for _, l := range p.origin.listings {
+		l.set.IsObserved = true
+	}
+}
+
+// reviewLeases reports the expired leases, and then the publications that wait for evidence.
+func (o *origin) reviewLeases() {
+	t, now := o.table, o.table.clock.Now
+	const horizon = 2 * timing.Tick
+	if expiresAt := o.expireLeases(); expiresAt > now+horizon {
+		o.leaseReviewAt = expiresAt - horizon
+		o.scheduleReview(o.leaseReviewAt)
+	} else {
+		o.leaseReviewAt = expiresAt
+		o.scheduleExactReview(expiresAt)
+	}
+	if o.hasNewEvidence && o.canEndWait() {
+		waiting := t.copySet(o.waiting)
+		o.waiting.Clear()
+		for slot := range waiting.IterateMembers() {
+			t.reportChange(o.getSlot(slot))
+		}
+		t.releaseSet(waiting)
+	}
+	if o.hasNewEvidence = false; o.waiting.IsEmpty() {
+		o.waiting.Clear()
+		return
+	}
+	o.scheduleReview(now)
+	for _, r := range o.routes {
+		if r.selected.Intersects(o.waiting) && o.maxGate != timing.Never {
+			r.requestEvidence(o.maxGate)
+		}
+	}
+}
+
+// getLeaseExpiry returns when a lease from heardAt expires. No evidence reaches a paused relay,
+// so the first long pause after heardAt is followed by the time that the next hop needs to renew it. That wait delays
+// the ends of publishers that have left, so it never exceeds the time for which the ends of the whole table could.
+func (o *origin) getLeaseExpiry(heardAt timing.Time) timing.Time {
+	timeout := timing.RenewalTimeout
+	if len(o.routes) > 0 && o.routes[0].peer != nil {
+		timeout = max(timeout, o.routes[0].peer.roundTrip+timing.Tick)
+	}
+	timeout = min(timeout+o.table.clock.ResumptionDelay, timing.MaxRenewalTimeout)
+	timeout = min(timeout, (timing.Time(o.table.countPublications()) * timing.EndDuration).Truncate(timing.Resolution))
+	return max(o.getLeaseEnd(heardAt), o.table.clock.FindPauseEnd(heardAt)+timeout)
+}
+
+// GetLeaseExpiry returns when an announced publication ends without further evidence.
+func (p *Publication) GetLeaseExpiry() timing.Time { return p.origin.getLeaseExpiry(p.GetHeardAt()) }
+
+// expireLeases returns when the next lease can expire. It visits a publication only once the evidence that it shares with others has expired.
+func (o *origin) expireLeases() (nextExpiry timing.Time) {
+	t, now := o.table, o.table.clock.Now
+	if nextExpiry = o.getLeaseExpiry(o.getHeardAt(o.announced, chain.MaxHops, true)); nextExpiry > now {
+		return nextExpiry
+	}
+	o.leaseReviewAt = timing.Infinity // The listener lowers it if it announces another publication.
+	covered, uncovered := t.copySet(o.announced), t.copySet(o.announced)
+	o.removeCovered(uncovered, now-timing.Lease+t.clock.ExpiryLead+1, chain.MaxHops)
+	covered.RemoveAll(uncovered)
+	nextExpiry = o.getLeaseExpiry(o.getHeardAt(covered, chain.MaxHops, true))
+	for slot := range uncovered.IterateMembers() {
+		if p := o.getSlot(slot); p.GetLeaseExpiry() > now {
+			nextExpiry = min(nextExpiry, p.GetLeaseExpiry())
+		} else if !mutation.IsActive(mutation.Lease) {
+			t.reportChange(p)
+		}
+	}
+	t.releaseSet(covered)
+	t.releaseSet(uncovered)
+	return min(nextExpiry, o.leaseReviewAt)
+}
+
+// canEndWait spares the visit of each waiting publication while evidence is late.
+func (o *origin) canEndWait() bool {
+	for heardAt, covered := range o.iterateEvidence(chain.MaxHops, true) {
+		if heardAt >= o.minGate && o.table.isFresh(heardAt) && covered.Intersects(o.waiting) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(o.routes, (*Route).hasSteadyForeignLease) ||
+		o.minGate == timing.Never && len(o.waiting) > 0 || !o.waiting.IsSubsetOf(o.routed)
+}

@@ -1,0 +1,258 @@
+package routing
+
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/bitset"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// sweepInterval is the least time between two attempts to free a publication.
+const sweepInterval = 4 * timing.Tick
+
+// maxSweepVisits bounds one sweep, whose remainder is bulk work. To free a publication visits each of its siblings.
+const maxSweepVisits = 1 << 17
+
+// origin is everything that this relay knows about the publications of one relay.
+type origin struct {
+	table *Table
+	id    uint64
+	index int // In the schedule.
+
+	slots     []uint32 // Handles.
+	freeSlots []uint32
+	peakCount int // Of the publications, since releaseMemory last had an effect.
+	// byID has the local publications, and those for which no live set has a handle.
+	byID map[uint64]*Publication
+	// sharedIDs is nil unless several publications have one ID.
+	sharedIDs *sharedIDs
+
+	// Sets of slots. An end is only added to ended; applyEnds removes it from the routes.
+	allocated  bitset.Set
+	ended      bitset.Set
+	expired    bitset.Set // Those with flagExpired.
+	routed     bitset.Set // The union of the routes' selections.
+	announced  bitset.Set
+	waiting    bitset.Set // For evidence.
+	subscribed bitset.Set
+
+	// recent has the publications that have just started, and lateStarts those that overload may still be delaying.
+	recent, lateStarts expiringSet
+
+	routes    []*Route
+	listings  []*listing
+	neighbors []neighbor // By the peer's column.
+	lease     *OriginLease
+	// namesAtLimit are the names of which a claim was refused for maxSiblings.
+	namesAtLimit  map[string]struct{}
+	limitReviewAt timing.Time
+	tree
+	offers
+	hints
+
+	lostAt             timing.Time // The last failure of a route.
+	unroutedAt         timing.Time // When a publication last lost its route.
+	selectionHeldUntil timing.Time // See getHeld.
+	// progressAt is when a claim last arrived, or when a live set last had no member without one.
+	progressAt    timing.Time
+	listedAt      timing.Time // When a live set last gained a member.
+	backupAskedAt timing.Time // When a single further peer was last asked.
+	// A waiting publication needs evidence from minGate or later, and some may need it from maxGate.
+	minGate, maxGate timing.Time
+	leaseReviewAt    timing.Time // From then on a lease may be about to expire.
+	endsDueAt        timing.Time // When deferred ends are sent.
+	sweepAt          timing.Time // When a publication may next be freed.
+
+	isReviewDue        bool
+	isReviewQueued     bool
+	isReviewExact      bool // The scheduled review does not wait for a tick.
+	isSelectionDue     bool
+	hasNewEvidence     bool
+	hasUnappliedEnds   bool
+	hasUnqueuedEnds    bool
+	hasUrgentEnds      bool // No live set delivers one of them.
+	hasFollowers       bool // A peer is pushed the proofs of one of the routes.
+	isRequestReviewDue bool
+	hasTwins           bool // A claim has waited for the removal of a twin's, or the reverse.
+	hasDroppedClaims   bool // The table had no room for them.
+	needsBackups       bool // Further peers are asked for their claims.
+	asksAllPeers       bool
+
+	isReplacementOverdue bool // See reviewLostClaims.
+}
+
+// getOrigin creates an origin if necessary. It returns nil if there are too many.
+func (t *Table) getOrigin(id uint64) *origin {
+	if o := t.origins[id]; o != nil || len(t.origins) >= maxOrigins {
+		return o
+	}
+	o := &origin{
+		table: t, id: id, index: slices.Index(t.originsByIndex, nil), neighbors: t.newNeighbors(),
+		tree: newTree(), lostAt: timing.Never, unroutedAt: timing.Never, selectionHeldUntil: timing.Never,
+		progressAt: t.clock.Now, endsDueAt: timing.Infinity, sweepAt: timing.Infinity,
+	}
+	if o.index < 0 {
+		o.index, t.originsByIndex, t.reviewTimes = len(t.originsByIndex), append(t.originsByIndex, nil), append(t.reviewTimes, 0)
+	}
+	t.origins[id], t.originsByIndex[o.index] = o, o
+	o.requestReview()
+	return o
+}
+
+// forEachOrigin visits the origins in a reproducible order.
+func (t *Table) forEachOrigin(visit func(o *origin)) {
+	for _, o := range t.originsByIndex {
+		if o != nil {
+			visit(o)
+		}
+	}
+}
+
+func (o *origin) isLocal() bool { return o.id == o.table.config.RelayID }
+
+func (o *origin) getSlot(slot uint32) *Publication { return o.table.getByHandle(o.slots[slot]) }
+
+func (o *origin) countPublications() int { return len(o.slots) - len(o.freeSlots) }
+
+func (o *origin) requestReview() {
+	if !o.isReviewDue {
+		o.isReviewDue = true
+		o.table.dueOrigins = append(o.table.dueOrigins, o)
+	}
+}
+
+// queueReview leaves the review to Table.ReleaseReviews, unless an event requests it first.
+func (o *origin) queueReview() {
+	if !o.isReviewQueued {
+		o.isReviewQueued, o.table.queuedOrigins = true, append(o.table.queuedOrigins, o)
+	}
+}
+
+func (o *origin) requestSelection() {
+	o.isSelectionDue = true
+	o.requestReview()
+}
+
+// scheduleReview asks for a review at the first tick from at on.
+func (o *origin) scheduleReview(at timing.Time) {
+	o.table.reviewTimes[o.index] = min(o.table.reviewTimes[o.index], at)
+}
+
+// scheduleExactReview does not wait for a tick.
+func (o *origin) scheduleExactReview(at timing.Time) {
+	o.isReviewExact = true
+	o.scheduleReview(at)
+	o.table.setTimeout(at)
+}
+
+// reviewState derives the origin's state from its inputs. Each step schedules the review that it needs next.
+func (o *origin) reviewState() {
+	o.isReviewDue, o.isReviewExact, o.table.reviewTimes[o.index] = false, false, timing.Infinity
+	o.applyEnds()
+	o.reviewTree()
+	o.reviewDeferredImprovement()
+	o.selectRoutes()
+	o.reviewHopLimit()
+	o.reviewLostClaims()
+	o.reviewLeases()
+	o.reviewProofs()
+	o.reviewNamesAtLimit()
+	o.reviewRequests()
+	o.reviewOffers()
+	o.reviewDeferredEnds()
+	o.reviewStartPriorities()
+	o.reviewExpired()
+	o.sweepPublications()
+	o.removeIfUnused()
+}
+
+// endPublication makes p a tombstone. isFlooded is true if a live set delivers the end to the peers.
+func (o *origin) endPublication(p *Publication, isFlooded bool) {
+	if p.IsEnded() {
+		return
+	}
+	t := o.table
+	p.setCountedFlag(flagEnded, true)
+	p.heardAt, o.hasUnappliedEnds = t.clock.Now, true
+	o.ended.Add(p.slot)
+	o.markEnds(!isFlooded)
+	o.scheduleSweep(t.clock.Now + timing.Retention)
+	if t.statistics.TombstoneCount++; t.statistics.TombstoneCount > t.config.MaxBroadcasts {
+		o.scheduleSweep(t.clock.Now)
+	}
+	p.endTwins()
+	t.reportChange(p)
+	if p.IsSubscribed() || t.reportsAllRoutes {
+		t.listener.HandleRouteChange(p)
+	}
+}
+
+func (o *origin) applyEnds() {
+	if !o.hasUnappliedEnds {
+		return
+	}
+	o.hasUnappliedEnds = false
+	o.routed.RemoveAll(o.ended)
+	for _, r := range o.routes {
+		r.members.RemoveAll(o.ended)
+		r.selected.RemoveAll(o.ended)
+		r.lost.RemoveAll(o.ended)
+	}
+	for _, l := range o.listings {
+		l.live.RemoveAll(o.ended)
+		l.slow.RemoveAll(o.ended)
+	}
+}
+
+func (o *origin) scheduleSweep(at timing.Time) {
+	o.sweepAt = min(o.sweepAt, at)
+	o.scheduleReview(at)
+}
+
+// sweepPublications frees the publications to which nothing refers, once their ends and gates have expired.
+func (o *origin) sweepPublications() {
+	t, now := o.table, o.table.clock.Now
+	if now < o.sweepAt || o.isSweepDeferred() {
+		o.scheduleReview(o.sweepAt)
+		return
+	}
+	o.sweepAt = timing.Infinity
+	unused := t.copySet(o.allocated)
+	defer t.releaseSet(unused)
+	for _, r := range o.routes {
+		unused.RemoveAll(r.members)
+	}
+	visitCount := 0
+	for slot := range unused.IterateMembers() {
+		if visitCount >= maxSweepVisits {
+			o.sweepAt = now
+			o.queueReview()
+			return
+		}
+		p := o.getSlot(slot)
+		expiresAt := max(p.heardAt, p.Gate) + timing.Retention
+		if (now >= expiresAt || p.IsEnded() && t.statistics.TombstoneCount > t.config.MaxBroadcasts) &&
+			!p.IsAnnounced() && !o.isExported(p) && (!o.isLocal() || p.IsEnded()) {
+			visitCount += countSiblings(p, 0)
+			o.freePublication(p)
+		} else {
+			o.scheduleSweep(max(expiresAt, now+sweepInterval))
+		}
+	}
+	o.releaseMemory()
+}
+
+func (o *origin) removeIfUnused() {
+	t := o.table
+	o.routes = slices.DeleteFunc(o.routes, (*Route).removeIfUnused)
+	if o.isReviewDue || o.isReviewQueued || o.hasUnqueuedEnds || len(o.routes)+len(o.listings) > 0 || o.countPublications() > 0 || o.depth != 0 {
+		return
+	}
+	if o.needsShortest() || slices.ContainsFunc(o.neighbors, func(n neighbor) bool { return n.isInUse() }) {
+		o.scheduleReview(t.clock.Now + timing.Lease)
+		return
+	}
+	o.setDraining(false)
+	delete(t.origins, o.id)
+	t.originsByIndex[o.index], t.reviewTimes[o.index] = nil, timing.Infinity
+}

@@ -1,0 +1,411 @@
+package routing
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/bitset"
+	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/mutation"
+)
+
+// Route is one chain from an origin, with the publications that its last relay claims on it.
+// A peer has one per origin, except while it moves, or if it selects per name.
+type Route struct {
+	table  *Table
+	origin *origin // Nil until the first claim.
+	peer   *Peer   // Nil for the local route and after the link has closed.
+
+	chain       chain.Chain
+	key         chain.Key // Its name in what this relay sends.
+	upstreamKey chain.Key // Its name in what the peer sends.
+
+	members     bitset.Set
+	selected    bitset.Set  // The members that use this route.
+	lost        bitset.Set  // The publications without a route that used this one last.
+	silent      bitset.Set  // The members that the last selection has left out because their publisher is silent.
+	selectedAt  timing.Time // Or when it was created.
+	reroutedAt  timing.Time // When an announced publication last moved to it.
+	exportCount int
+	wasInUse    bool // As of the last review.
+	// A route isReserved from the end of its use until reservedUntil. See reviewUse.
+	isReserved    bool
+	reservedUntil timing.Time
+	// sharesPeer is set if the origin has had another route through the same peer.
+	sharesPeer bool
+
+	// A route is doubted from a worsening of the path until its evidence passes doubtedAt. Its claims may have been
+	// kept behind a failed link, and would follow a count to infinity if they were sent to further peers.
+	isDoubted bool
+	doubtedAt timing.Time
+	// isCutOff is set during that time if the peer has lost its path, or the evidence has stopped on a path with a penalty.
+	isCutOff bool
+
+	proofState
+}
+
+func (t *Table) addRoute(key chain.Key) *Route {
+	r := &Route{table: t, key: key, selectedAt: t.clock.Now, reroutedAt: timing.Never, proofState: newProofState(timing.Never)}
+	t.routesByKey[key] = r
+	return r
+}
+
+// findRoute returns the route that the peer calls upstreamKey, creating it if necessary, or nil if there are too many.
+func (p *Peer) findRoute(upstreamKey chain.Key) *Route {
+	t := p.table
+	key := upstreamKey.Extend(p.config.ID)
+	r := t.routesByKey[key]
+	if r == nil && len(t.routesByKey) < maxRoutes {
+		r = t.addRoute(key)
+		r.upstreamKey, t.unclaimedRoutes = upstreamKey, append(t.unclaimedRoutes, r)
+	}
+	if r == nil || r.upstreamKey != upstreamKey || r == t.localRoute || r.peer != nil && r.peer != p {
+		return nil // Two chains have one key.
+	}
+	if r.peer == nil {
+		if r.peer, r.isFollowing = p, p.leases == nil; r.origin != nil { // Claims that were kept for it may not return.
+			r.origin.endsDueAt = min(r.origin.endsDueAt, t.clock.Now+timing.EndDeferral)
+			r.origin.scheduleReview(r.origin.endsDueAt)
+		}
+	}
+	return r
+}
+
+// removeIfUnused keeps a route for as long as a proof of it, received or sent, can matter.
+func (r *Route) removeIfUnused() bool {
+	t := r.table
+	if r == t.localRoute || r.exportCount > 0 || !r.members.IsEmpty() || r.origin != nil && r.lost.Intersects(r.origin.announced) {
+		return false
+	}
+	if expiresAt := max(r.heardAt, r.vouchedAt) + timing.Lease; t.clock.Now < expiresAt {
+		if r.origin != nil {
+			r.origin.scheduleReview(expiresAt)
+		}
+		return false
+	}
+	delete(t.routesByKey, r.key)
+	if r.peer != nil && r.peer.lastRoute == r {
+		r.peer.lastRoute = nil
+	}
+	return true
+}
+
+// removeMembers keeps the evidence that the route has given for them.
+func (r *Route) removeMembers(removed bitset.Set) {
+	r.origin.saveEvidence(removed, r.heardAt)
+	r.members.RemoveAll(removed)
+	r.origin.requestSelection()
+	r.origin.scheduleSweep(r.table.clock.Now + sweepInterval)
+}
+
+func (r *Route) removeMember(p *Publication) {
+	if r.members.Remove(p.slot) && !p.IsEnded() {
+		if p.heardAt = max(p.heardAt, r.heardAt); r.peer != nil && r.peer.isUnleased() && !mutation.IsActive(mutation.Offer) {
+			r.origin.offerCandidates.Add(p.slot)
+		}
+		if r.isRedundant() {
+			r.origin.scheduleReview(r.table.clock.Now)
+		} else {
+			r.origin.requestSelection()
+		}
+		r.origin.scheduleSweep(r.table.clock.Now + sweepInterval)
+	}
+}
+
+// isRedundant reports whether the supplier's route works and is selected for all members of this one. The previous release sends such backups
+// unasked, so a gateway can have a hundred for each origin. A review visits all of them, and so must not follow each of their events.
+func (r *Route) isRedundant() bool {
+	o := r.origin
+	first := o.routes[0]
+	return first != r && first.isWorking && first.peer != nil && first.peer == o.supplier && !o.needsShortest() &&
+		r.selected.IsEmpty() && r.members.IsSubsetOf(first.selected) && r.members.IsSubsetOf(first.members) && o.waiting.IsEmpty()
+}
+
+func (r *Route) hasMember(p *Publication) bool {
+	return p.origin == r.origin && !p.IsEnded() && r.members.Contains(p.slot)
+}
+
+func (r *Route) isConnected() bool {
+	return r == r.table.localRoute || r.peer != nil && !r.peer.isSuspended
+}
+
+// isSelectable is false for a backup until evidence shows that it has survived the
+// last loss. Otherwise a dead origin would be sought along every stale path.
+func (r *Route) isSelectable() bool {
+	o := r.origin
+	switch {
+	case !r.isConnected():
+		return false
+	case r.peer == nil || r.peer == o.supplier || !r.selected.IsEmpty():
+		return true
+	case o.neighbors[r.peer.column].isAsked:
+		return !o.needsBackups || r.hasFreshEvidence()
+	}
+	// A peer with leases is about to withdraw the claims that it is not asked for, and a relay of 0556bc2 would lose its route.
+	return (r.peer.leases == nil || !r.table.DependsOnProofs()) && r.hasFreshEvidence()
+}
+
+// reviewUse records whether the peer must still be asked for the route. The claims that have replaced it can be stale, with their
+// withdrawal in flight. Beside 0556bc2 the route therefore stays in reserve, since that release has no hop list without one.
+func (r *Route) reviewUse() {
+	o, t := r.origin, r.table
+	if r.wasInUse == r.selected.IsEmpty() {
+		r.isReserved = r.wasInUse && r.peer != nil && r.peer.leases != nil && t.DependsOnProofs()
+		r.reservedUntil = t.clock.Now + timing.ProbeInterval
+		if r.wasInUse, o.isRequestReviewDue = !r.wasInUse, true; o.hasDetour {
+			o.requestTreeReview()
+		}
+	}
+	switch {
+	case !r.isReserved:
+	case t.clock.Now < r.reservedUntil && t.drainingCount == 0:
+		o.scheduleReview(r.reservedUntil)
+	default:
+		r.isReserved, o.isRequestReviewDue = false, true
+	}
+}
+
+// comparePreference orders two routes that both work, the preferred one first.
+func (o *origin) comparePreference(a, b *Route) int {
+	byLength := cmp.Compare(len(a.chain), len(b.chain))
+	if byLength != 0 && o.needsShortest() {
+		return cmp.Or(compareFlags(b.passesDrainingRelay(), a.passesDrainingRelay()), byLength)
+	}
+	bySupplier, byUse := compareFlags(a.peer == o.supplier, b.peer == o.supplier), compareFlags(!a.selected.IsEmpty(), !b.selected.IsEmpty())
+	if o.prefersRouteInUse() {
+		return cmp.Or(byUse, bySupplier, byLength)
+	}
+	return cmp.Or(bySupplier, byUse, byLength)
+}
+
+// prefersRouteInUse reports whether a working route does not yield to the supplier's. Relays without leases can count to infinity for
+// seconds, with a new parent at each step. A return just after late proofs would replace each claim and delay
+// proofs again, and one just after a failure would follow each proof that crosses a link with heavy loss.
+func (o *origin) prefersRouteInUse() bool {
+	t, now := o.table, o.table.clock.Now
+	return !o.isLeasedPath && (now < o.holdUntil || (t.hadLateProofs() || now-o.lostAt < timing.StableTree) && t.drainingCount == 0)
+}
+
+// compareFlags orders true before false.
+func compareFlags(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
+
+// selectRoutes gives each publication the best route that has it.
+func (o *origin) selectRoutes() {
+	if !o.isSelectionDue {
+		return
+	}
+	o.isSelectionDue = false
+	t := o.table
+	failedAt := timing.Never
+	for _, r := range o.routes {
+		if r.selected.IsEmpty() {
+			continue
+		}
+		if failedAt = max(failedAt, r.getLatestFailureTime()); r.isProbeOverdue() { // It yields only to newer evidence than its own.
+			o.lostAt = max(o.lostAt, min(r.probingSince, r.getLatestFailureTime()), r.provenAt+timing.Tick)
+		} else if r.hasEvidenceStopped() {
+			o.lostAt = max(o.lostAt, max(r.provenAt, r.getHeardAt())+timing.Tick)
+		}
+	}
+	for _, r := range o.routes {
+		r.isWorking = len(o.routes) == 1 && r.isWorking || !r.isRedundant() && r.hasFreshEvidence()
+	}
+	slices.SortStableFunc(o.routes, func(a, b *Route) int {
+		return cmp.Or(compareFlags(a.isWorking, b.isWorking), o.comparePreference(a, b))
+	})
+
+	routed, changed, held := t.copySet(nil), t.copySet(nil), o.getHeld()
+	for _, r := range o.routes {
+		if r.selected.IsEmpty() && r.members.IsSubsetOf(routed) {
+			continue
+		}
+		selected := t.copySet(nil)
+		if r.isSelectable() {
+			selected.Assign(r.members)
+			selected.RemoveAll(routed)
+			r.removeSilentMembers(selected)
+			r.removeUncovered(selected)
+			r.removeHeldElsewhere(selected, held)
+		}
+		routed.AddAll(selected)
+		if r.selected.IsEmpty() {
+			r.selectedAt = t.clock.Now
+		}
+		r.lost.AddAll(r.selected)
+		r.selected, selected = selected, r.selected
+		selected.ToggleAll(r.selected)
+		changed.AddAll(selected)
+		if selected.RetainAll(r.selected); r.peer != o.supplier && selected.Intersects(o.routed) {
+			o.selectionHeldUntil = t.clock.Now + timing.Hold
+		}
+		if selected.Intersects(o.announced) {
+			r.reroutedAt = t.clock.Now
+		}
+		t.releaseSet(selected)
+	}
+	if t.clock.Now < o.selectionHeldUntil {
+		o.isSelectionDue = true
+		o.scheduleExactReview(o.selectionHeldUntil)
+	}
+	if !o.routed.IsSubsetOf(routed) {
+		o.lostAt, o.unroutedAt = max(o.lostAt, failedAt), t.clock.Now
+	}
+	for _, r := range o.routes {
+		r.lost.RemoveAll(routed)
+	}
+	o.routed, routed = routed, o.routed
+	if !changed.IsEmpty() {
+		o.reportChanges(changed, routed)
+	}
+	t.releaseSet(routed)
+	t.releaseSet(changed)
+	t.releaseSet(held)
+}
+
+// getLatestFailureTime returns the time by which a selected route has failed, if it has. Evidence from then on shows that another
+// route has survived. To require it from the detection of a silent failure would cost a further round trip of an old lease.
+func (r *Route) getLatestFailureTime() timing.Time {
+	if heardAt := max(r.provenAt, r.origin.getHeardAt(r.selected, len(r.chain), false)); r.table.clock.Now-heardAt < timing.Lease {
+		return min(r.table.clock.Now, heardAt+timing.BackupStampInterval)
+	}
+	return r.table.clock.Now
+}
+
+// getHeld returns a temporary set of the publications that keep their route because one has just moved to a peer other
+// than the supplier. Two neighbors that each prefer the other's claim would otherwise alternate as fast as their link allows.
+func (o *origin) getHeld() bitset.Set {
+	held := o.table.copySet(nil)
+	for _, r := range o.routes {
+		if o.table.clock.Now < o.selectionHeldUntil && r.isConnected() {
+			kept := o.table.copySet(r.selected)
+			kept.RetainAll(r.members)
+			held.AddAll(kept)
+			o.table.releaseSet(kept)
+		}
+	}
+	return held
+}
+
+func (r *Route) removeHeldElsewhere(candidates, held bitset.Set) {
+	if len(held) > 0 {
+		elsewhere := r.table.copySet(held)
+		elsewhere.RemoveAll(r.selected)
+		candidates.RemoveAll(elsewhere)
+		r.table.releaseSet(elsewhere)
+	}
+}
+
+// removeUncovered removes from candidates each new one for which the proofs that were sent for the chain do not hold.
+func (r *Route) removeUncovered(candidates bitset.Set) {
+	if r.heardAt >= r.vouchedAt || mutation.IsActive(mutation.ProofCoverage) {
+		return
+	}
+	uncovered := r.table.copySet(candidates)
+	uncovered.RemoveAll(r.selected)
+	r.origin.removeCovered(uncovered, r.vouchedAt, len(r.chain))
+	candidates.RemoveAll(uncovered)
+	r.table.releaseSet(uncovered)
+}
+
+// reportChanges tells the peers and the listener about the publications whose route has changed.
+func (o *origin) reportChanges(changed, wasRouted bitset.Set) {
+	t := o.table
+	class := ClassBulk
+	if changed.Intersects(o.recent.slots) || changed.Intersects(o.subscribed) || o.hasFollowers && !changed.IsSubsetOf(o.routed) {
+		class = ClassStarts
+	} else if changed.Intersects(o.lateStarts.slots) {
+		class = ClassLateStarts
+	}
+	o.queueExports(class)
+
+	reported := t.copySet(changed)
+	reported.RetainAll(o.announced)
+	t.statistics.RerouteCount += uint64(reported.CountMembers())
+	if reported.Assign(changed); !t.reportsAllRoutes {
+		reported.RetainAll(o.subscribed)
+	}
+	changed.RemoveAll(wasRouted)
+	o.addOfferCandidates(changed)
+	o.queueHint(changed)
+	changed.RemoveAll(o.announced)
+	for slot := range changed.IterateMembers() {
+		t.reportChange(o.getSlot(slot))
+	}
+	for slot := range reported.IterateMembers() {
+		t.listener.HandleRouteChange(o.getSlot(slot))
+	}
+	t.releaseSet(reported)
+}
+
+// IterateReroutes yields the origin and the chain of each route to which an announced publication has moved at since or later.
+func (t *Table) IterateReroutes(since timing.Time) iter.Seq2[uint64, chain.Chain] {
+	return func(yield func(uint64, chain.Chain) bool) {
+		for _, r := range t.routesByKey {
+			if r.reroutedAt >= since && !yield(r.origin.id, r.chain) {
+				return
+			}
+		}
+	}
+}
+
+// getRoute returns the selected route, or nil.
+func (p *Publication) getRoute() *Route {
+	if !p.IsEnded() {
+		for _, r := range p.origin.routes {
+			if r.selected.Contains(p.slot) {
+				return r
+			}
+		}
+	}
+	return nil
+}
+
+// IsRouted reports whether the publication has a route.
+func (p *Publication) IsRouted() bool { return !p.IsEnded() && p.origin.routed.Contains(p.slot) }
+
+// GetChain returns the chain of the route, without this relay. For an announced publication without a route it is the last one.
+func (p *Publication) GetChain() chain.Chain {
+	for _, r := range p.origin.routes {
+		if r.selected.Contains(p.slot) || r.lost.Contains(p.slot) {
+			return r.chain
+		}
+	}
+	return nil
+}
+
+// GetOwner returns the owner of the next hop or of the local publisher, or nil without a route.
+func (p *Publication) GetOwner() any {
+	switch r, t := p.getRoute(), p.origin.table; {
+	case r == t.localRoute && t.owners[p].publisher != nil:
+		return t.owners[p].publisher.owner
+	case r == nil || r.peer == nil:
+		return nil
+	default:
+		return r.peer.config.Owner
+	}
+}
+
+// SetSubscribed records whether the publication's frames are in use. Its claims then precede others.
+func (p *Publication) SetSubscribed(isSubscribed bool) {
+	if p.setFlag(flagSubscribed, isSubscribed); isSubscribed {
+		p.origin.subscribed.Add(p.slot)
+	} else {
+		p.origin.subscribed.Remove(p.slot)
+	}
+}
+
+// IsSubscribed returns the value of the last SetSubscribed.
+func (p *Publication) IsSubscribed() bool { return p.flags&flagSubscribed != 0 }
+
+// ReportAllRoutes says whether Listener.HandleRouteChange is called for publications without subscribers too.
+func (t *Table) ReportAllRoutes(isEnabled bool) { t.reportsAllRoutes = isEnabled }
