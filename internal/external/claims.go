@@ -5,7 +5,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
-	"github.com/relaymesh/relaymesh/internal/wire/control"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -131,5 +130,4 @@ func (l *Link) applyProofLocked(g *claimGroup) {
 		return
 	}
 	g.applied, g.appliedAt = oldest, l.Table.GetTime()
-	l.peer.HandleProof(control.Proof{Key: g.hops[:len(g.hops)-1].ComputeKey(), ProvenAt: g.applied.provenAt, HeardAt: g.applied.heardAt})
 }

@@ -13,7 +13,7 @@ import (
 const generationStride = v1.GenerationStride
 
 func isGenerationOf(publisherID, publication uint64) bool {
-	return publication <= v1.MaxVarint && (publication == publisherID || routing.IsLaterGeneration(publication, publisherID))
+	return publication <= v1.MaxVarint && (publication == publisherID || isLaterGeneration(publication, publisherID))
 }
 
 // isSamePublisher reports whether two foreign IDs are equal or generations of each other.
@@ -28,7 +28,7 @@ func (l *Link) setHintLocked(b *broadcast, route announcement) {
 		previous = b.endedHint
 	}
 	route.publication = l.resolvePublicationLocked(b, route)
-	if route.firstHop == previous.firstHop && routing.IsLaterGeneration(route.publication, previous.publication) {
+	if route.firstHop == previous.firstHop && isLaterGeneration(route.publication, previous.publication) {
 		b.trackCache.recordRestart(now, now-b.hintedAt)
 		if b.generation != nil {
 			b.endGeneration()
@@ -103,7 +103,7 @@ func (l *Link) GetEndAgeLocked(name string, publication uint64) (age time.Durati
 	if b == nil {
 		return 0, false
 	}
-	hasRestarted := !b.hint.isFromMesh() && routing.IsLaterGeneration(b.hint.publication, publication)
+	hasRestarted := !b.hint.isFromMesh() && isLaterGeneration(b.hint.publication, publication)
 	return l.Table.GetTime() - b.hintedAt, hasRestarted || isGenerationOf(publication, b.endedHint.publication)
 }
 
@@ -119,4 +119,14 @@ func (l *Link) hasEndedGenerationLocked(b *broadcast) bool {
 
 func (l *Link) isLeasedLocked(p *routing.Publication) bool {
 	return l.Table.GetTime()-p.GetHeardAt() < timing.Lease
+}
+
+// Each time that a foreign publisher starts a name again, that generation gets a publication
+// ID that is higher by a multiple of v1.GenerationStride, so subscribers see a restart.
+const maxGeneration = 1 << 20
+
+// isLaterGeneration reports whether id results from earlierID by restarts of a foreign publisher's name.
+func isLaterGeneration(id, earlierID uint64) bool {
+	offset := id - earlierID
+	return id > earlierID && offset%v1.GenerationStride == 0 && offset/v1.GenerationStride <= maxGeneration
 }

@@ -145,6 +145,10 @@ type Statistics struct {
 
 // NewLinkLocked adds a link to the table. The caller must call Run and CloseLocked.
 func NewLinkLocked(config Config) *Link {
+	peerConfig := routing.PeerConfig{
+		ID: config.PeerID, IsExternal: true, Owner: config.Owner, Cost: config.Cost, IsBackup: config.IsBackup,
+		WakeControl: func() {}, WakeAnnounce: func(routing.Class) {},
+	}
 	l := &Link{
 		Config:             config,
 		refreshSignal:      make(chan struct{}, 1),
@@ -152,7 +156,7 @@ func NewLinkLocked(config Config) *Link {
 		overlappingQueries: rate.NewLimiter(maxOverlappingQueryRate, maxOverlappingQueryRate),
 		versionOffset:      1<<60 + rand.Uint64N(1<<60),
 		exportSignal:       make(chan struct{}, 1),
-		peer:               config.Table.AddPeer(routing.PeerConfig{ID: config.PeerID, IsExternal: true, Owner: config.Owner, Cost: config.Cost, IsBackup: config.IsBackup}, nil, 0),
+		peer:               config.Table.AddPeer(peerConfig, config.Table.Leases.AddPeer(func() {}), 0),
 		broadcasts:         map[string]*broadcast{},
 		dirtyNames:         map[string]struct{}{},
 		dueExports:         map[*broadcast]struct{}{},

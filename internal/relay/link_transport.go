@@ -91,8 +91,6 @@ func (t *linkTransport) Close(cause error) {
 	code := getErrorCode(cause)
 	if errors.Is(cause, link.ErrTimedOut) {
 		code = transport.CodeTimeout
-	} else if errors.Is(cause, link.ErrResynchronize) {
-		code = transport.CodeClosed
 	}
 	t.peer.relay.removeLinkLocked(t.peer)
 	go t.peer.session.Close(code, cause.Error())

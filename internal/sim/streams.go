@@ -188,7 +188,7 @@ func (c *connection) Close(err error) {
 		// The next session works until a stall withholds data from it too.
 		peering.paths[0].isWithholding, peering.paths[1].isWithholding = [2]bool{}, [2]bool{}
 		s.recordLinkCondition(peering)
-	case !errors.Is(err, link.ErrResynchronize):
+	default:
 		s.reportViolation(KindProtocol, "%s rejects the input from %s: %v", c.process.name, c.remote.process.name, err)
 	}
 	c.link = nil

@@ -7,39 +7,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/core/announce"
-	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
-	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
 
-// contender is a publication of the name x whose origin is a peer, with proofs as its only lease.
-type contender struct {
-	*routing.Publication
-	table *routing.Table
-	peer  *routing.Peer
+// addContender adds a publication of x that is newer than those of lower ranks, and has not just started.
+func addContender(m *nodetest.Mesh, rank uint64) nodetest.ScriptedOrigin {
+	return m.Relays[0].AddScriptedOrigin(10+rank, 1<<52+rank, "x")
 }
 
-// addContender adds a publication that is newer than those of lower ranks, and has not just started.
-func addContender(m *nodetest.Mesh, rank uint64) contender {
-	c := contender{table: m.Relays[0].Table}
-	c.peer = c.table.AddPeer(routing.PeerConfig{ID: 10 + rank, IsExternal: true}, nil, 0)
-	c.sendProof()
-	c.Publication = c.peer.HandleClaim([]uint64{10 + rank}, 1<<52+rank, []byte("x"))
-	m.RunUntilIdle()
-	return c
-}
-
-func (c contender) sendProof() {
-	c.peer.HandleProof(control.Proof{Key: chain.EmptyKey, ProvenAt: c.table.GetTime(), HeardAt: c.table.GetTime()})
-}
-
-func advanceWithProofs(m *nodetest.Mesh, duration time.Duration, proven ...contender) {
+func advanceWithStamps(m *nodetest.Mesh, duration time.Duration, stamped ...nodetest.ScriptedOrigin) {
 	for range duration / timing.Tick {
 		m.AdvanceTime(timing.Tick)
-		for _, c := range proven {
-			c.sendProof()
+		for _, c := range stamped {
+			c.SendStamp()
 		}
 		m.RunUntilIdle()
 	}
@@ -50,7 +31,7 @@ func TestLeaseExpiresBetweenTicksWithOrWithoutARoute(t *testing.T) {
 		m := nodetest.NewMesh(t, 1)
 		c := addContender(m, 0)
 		if isWithdrawn {
-			c.peer.HandleWithdrawal(c.Publication)
+			c.Peer.HandleWithdrawal(c.Publication)
 		}
 		m.AdvanceTime(timing.Lease - nodetest.Step)
 		require.True(t, c.IsAnnounced(), "isWithdrawn %t", isWithdrawn)
@@ -64,21 +45,21 @@ func TestLeaseExpiresBetweenTicksWithOrWithoutARoute(t *testing.T) {
 func TestStandbyStartsOnlyOnEvidenceFromAfterTheEnd(t *testing.T) {
 	m := nodetest.NewMesh(t, 1)
 	newer, standby := addContender(m, 1), addContender(m, 0)
-	advanceWithProofs(m, time.Second, newer, standby)
+	advanceWithStamps(m, time.Second, newer, standby)
 	m.AdvanceTime(nodetest.Step)
-	newer.peer.HandleEnd(newer.Publication)
+	newer.Peer.HandleEnd(newer.Publication)
 	m.AdvanceTime(time.Second)
 	require.Nil(t, m.Relays[0].FindAnnounced("x"))
-	advanceWithProofs(m, timing.Tick, standby)
+	advanceWithStamps(m, timing.Tick, standby)
 	require.True(t, standby.IsAnnounced())
 }
 
 func TestPublicationsThatBecomeReachableTogetherCauseOneRestart(t *testing.T) {
 	m := nodetest.NewMesh(t, 1)
 	oldest, second := addContender(m, 0), addContender(m, 1)
-	advanceWithProofs(m, timing.TakeoverDelay-timing.Tick, oldest, second)
+	advanceWithStamps(m, timing.TakeoverDelay-timing.Tick, oldest, second)
 	newest := addContender(m, 2)
-	advanceWithProofs(m, 2*timing.TakeoverDelay, oldest, second, newest)
+	advanceWithStamps(m, 2*timing.TakeoverDelay, oldest, second, newest)
 	require.True(t, newest.IsAnnounced())
 	require.EqualValues(t, 2, m.Relays[0].Announcer.GetStatistics().StartCount)
 }
@@ -87,21 +68,21 @@ func TestLateStandbyIsAnnouncedOnlyIfHeardAfterItsOwnEnd(t *testing.T) {
 	for _, wasHeardAfterEnd := range []bool{false, true} {
 		m := nodetest.NewMesh(t, 1)
 		oldest, second := addContender(m, 0), addContender(m, 1)
-		advanceWithProofs(m, 2*time.Second, oldest, second)
+		advanceWithStamps(m, 2*time.Second, oldest, second)
 		require.True(t, second.IsAnnounced())
 		newest := addContender(m, 2)
-		advanceWithProofs(m, timing.TakeoverDelay-timing.Tick, oldest, second, newest)
-		advanceWithProofs(m, timing.Tick, oldest, newest)
+		advanceWithStamps(m, timing.TakeoverDelay-timing.Tick, oldest, second, newest)
+		advanceWithStamps(m, timing.Tick, oldest, newest)
 		require.True(t, newest.IsAnnounced())
 		if wasHeardAfterEnd {
-			second.sendProof()
+			second.SendStamp()
 		}
 
 		m.AdvanceTime(timing.Tick)
-		newest.peer.HandleEnd(newest.Publication)
-		advanceWithProofs(m, timing.StandbyTimeout-timing.Tick, oldest)
+		newest.Peer.HandleEnd(newest.Publication)
+		advanceWithStamps(m, timing.StandbyTimeout-timing.Tick, oldest)
 		require.Nil(t, m.Relays[0].FindAnnounced("x"))
-		advanceWithProofs(m, timing.Tick, oldest)
+		advanceWithStamps(m, timing.Tick, oldest)
 		require.Equal(t, []bool{wasHeardAfterEnd, !wasHeardAfterEnd}, []bool{second.IsAnnounced(), oldest.IsAnnounced()})
 	}
 }

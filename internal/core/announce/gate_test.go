@@ -94,12 +94,12 @@ func TestRepeatedStallsDoNotHideAStandby(t *testing.T) {
 	for _, stall := range []time.Duration{550 * time.Millisecond, 1500 * time.Millisecond} {
 		m := nodetest.NewMesh(t, 1)
 		newer, standby := addContender(m, 1), addContender(m, 0)
-		newer.peer.HandleWithdrawal(newer.Publication)
+		newer.Peer.HandleWithdrawal(newer.Publication)
 		for deadline := m.Now + timing.Lease + 3*time.Second; !standby.IsAnnounced(); {
 			require.Less(t, m.Now, deadline, "stall %v", stall)
 			m.Now += stall
 			m.Relays[0].Advance(m.Now)
-			advanceWithProofs(m, 2*timing.Tick, standby)
+			advanceWithStamps(m, 2*timing.Tick, standby)
 		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/announce"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -251,17 +250,15 @@ func TestSlowWatcherKeepsItsEndsWhileOthersOfItsPrefixRead(t *testing.T) {
 func TestTwinRepeatsTheStartOnlyForAWatcherThatAsks(t *testing.T) {
 	m := nodetest.NewMesh(t, 1)
 	first := addContender(m, 0)
-	twin := contender{table: first.table, peer: first.table.AddPeer(routing.PeerConfig{ID: 11, IsExternal: true}, nil, 0)}
-	twin.sendProof()
-	twin.Publication = twin.peer.HandleClaim([]uint64{11}, first.ID, []byte("x"))
-	advanceWithProofs(m, time.Second, first)
+	twin := m.Relays[0].AddScriptedOrigin(11, first.ID, "x")
+	advanceWithStamps(m, time.Second, first)
 	require.True(t, first.IsAnnounced())
 	plain := m.Relays[0].AddWatcher("")
 	repeating := m.Relays[0].AddCustomWatcher(announce.WatcherConfig{RepeatsStarts: true, Wake: func() {}})
 	require.Len(t, plain.ReadEvents(), 1)
 	require.NotEmpty(t, repeating.AppendOutput(nil, 1024))
 
-	advanceWithProofs(m, 2*timing.Lease, twin)
+	advanceWithStamps(m, 2*timing.Lease, twin)
 	require.True(t, repeating.HasStarted(twin.Index))
 	require.Empty(t, plain.ReadEvents())
 	var message v1.Announce

@@ -14,7 +14,6 @@ const quantumBytes = 8 << 10
 type announceState struct {
 	window
 	producedOffset  uint64
-	barrierOffset   uint64 // After the last message that took a claim back.
 	confirmedOffset uint64 // The peer has applied this much.
 	blockedAt       timing.Time
 	isBlocked       bool // The transport takes no output.
@@ -35,8 +34,7 @@ func (l *Link) readAnnounce() (int, error) {
 	}
 	l.config.Transport.DiscardAnnounce(byteCount)
 	l.consumedOffset += uint64(byteCount)
-	l.releaseProofs()
-	if l.consumedOffset-l.reportedOffset >= uint64(l.getConfirmationBytes()) {
+	if l.consumedOffset-l.reportedOffset >= baseWindowBytes/2 {
 		l.requestFrame()
 	}
 	if l.translator.HasUpdates(routing.ClassStarts) {
@@ -65,36 +63,15 @@ func (l *Link) writeAnnounce(class routing.Class) int {
 	if l.isBlocked = credit <= 0; l.isBlocked || l.getWindowCredit(class) <= 0 {
 		return 0
 	}
-	if l.isDeferred(class) {
-		credit = min(credit, l.getWindowCredit(class))
-	}
-	output, needsBarrier := l.translator.AppendUpdates(l.buffers.output[:0], class, min(credit, quantumBytes))
+	output, _ := l.translator.AppendUpdates(l.buffers.output[:0], class, min(credit, quantumBytes))
 	if l.buffers.output = output; len(output) > 0 {
 		l.config.Transport.SendAnnounce(output)
 	}
-	if l.producedOffset += uint64(len(output)); needsBarrier {
-		l.barrierOffset = l.producedOffset
-		l.peer.SetBarrier(l.barrierOffset)
-	}
+	l.producedOffset += uint64(len(output))
 	if l.translator.HasUpdates(class) {
 		l.queueTask(TaskWriteAnnounce + Task(class))
 	}
 	return len(output)
-}
-
-// HasWithheldProofs reports whether proofs wait for announce output.
-func (l *Link) HasWithheldProofs() bool { return l.isUsable() && l.peer.HasWithheldProofs() }
-
-// IsBlockingLeases reports whether leases of the peer wait for announce output.
-func (l *Link) IsBlockingLeases() bool { return l.HasRepairs() || l.HasWithheldProofs() }
-
-// WriteRepairs gives a link with repairs a further turn of routing.ClassStarts, and returns the bytes that it has sent.
-func (l *Link) WriteRepairs() (byteCount int) {
-	if l.HasRepairs() {
-		byteCount = l.writeAnnounce(routing.ClassStarts)
-		l.statistics.SentBytes += uint64(byteCount)
-	}
-	return byteCount
 }
 
 // HasOutput reports whether updates are waiting to be sent to a peer that responds.
@@ -114,5 +91,5 @@ func (l *Link) HasOutput() bool {
 // The last report of a peer that has fallen silent does not count, since it would keep this relay from seeking another route.
 func (l *Link) IsPeerBusy() bool {
 	return !l.isSuspended && l.clock.Now-l.heartbeatAt < timing.AcknowledgementTimeout-timing.Tick &&
-		(l.isPeerOverloaded || l.isConfirmationOverdue() || l.expectedOffset > l.consumedOffset+baseWindowBytes/2)
+		(l.isPeerOverloaded || l.expectedOffset > l.consumedOffset+baseWindowBytes/2)
 }

@@ -23,9 +23,10 @@ const (
 
 // Reasons for which a link closes itself, beside the peer's errors.
 var (
-	ErrTimedOut      = errors.New("the link has been suspended for too long")
-	ErrStalled       = errors.New("the remote side has stopped reading announcements")
-	ErrResynchronize = errors.New("the table has room again for claims that it refused")
+	ErrTimedOut = errors.New("the link has been suspended for too long")
+	ErrStalled  = errors.New("the remote side has stopped reading announcements")
+	// ErrUnsupportedRelease refuses a peer that has not listed control.CapabilityLeases.
+	ErrUnsupportedRelease = errors.New("the peer runs a release without live sets: upgrade all relays to release 7e914c8 first")
 )
 
 // Transport is a session whose methods neither block nor call back. The Send methods copy their data.
@@ -76,7 +77,6 @@ type Task uint8
 // Values of Task. The announce output has one for each routing.Class.
 const (
 	TaskReadControl Task = iota
-	TaskReadBarrier      // The announce input for which received proofs wait.
 	TaskReadAnnounce
 	TaskWriteAnnounce
 	TaskWriteControl = TaskWriteAnnounce + Task(routing.ClassCount)
@@ -109,7 +109,7 @@ type Link struct {
 	scheduler Scheduler
 	buffers   *Buffers
 
-	// The peer's first control frame says what it supports, and creates these. leases may stay nil.
+	// The peer's first control frame says what it supports, and creates these.
 	peer       *routing.Peer
 	leases     *lease.Peer
 	translator translate.Translator
@@ -134,16 +134,15 @@ func New(config Config, table *routing.Table, clock *timing.Clock, scheduler Sch
 // addPeer completes the negotiation.
 func (l *Link) addPeer(capabilities uint64) {
 	wakeControl := func() { l.queueTask(TaskWriteControl) }
-	if capabilities&control.CapabilityLeases != 0 {
-		l.leases = l.table.Leases.AddPeer(wakeControl)
-		l.leases.RelayID = l.config.PeerID
-		l.leases.QueueAllSets(false)
-	}
+	l.leases = l.table.Leases.AddPeer(wakeControl)
+	l.leases.RelayID = l.config.PeerID
+	l.leases.QueueAllSets(false)
+	l.leases.SupportsExpedite = capabilities&control.CapabilityExpedite != 0
 	l.peer = l.table.AddPeer(routing.PeerConfig{
 		ID: l.config.PeerID, Owner: l.config.Owner, Cost: l.config.Cost, IsBackup: l.config.IsBackup, WakeControl: wakeControl,
 		WakeAnnounce: func(class routing.Class) { l.queueTask(TaskWriteAnnounce + Task(class)) },
 	}, l.leases, l.config.Transport.GetMinRoundTrip())
-	if l.peer.SetSuspended(l.isSuspended); l.leases != nil && capabilities&control.CapabilityAllClaims != 0 {
+	if l.peer.SetSuspended(l.isSuspended); capabilities&control.CapabilityAllClaims != 0 {
 		l.peer.RequestAllClaims()
 	}
 	l.translator, l.negotiatedAt = translate.New(l.table, l.peer, l.config.IsV1), l.clock.Now
@@ -157,8 +156,6 @@ func (l *Link) Close() {
 	}
 	if l.isClosed = true; l.peer != nil {
 		l.peer.Remove()
-	}
-	if l.leases != nil {
 		l.table.Leases.RemovePeer(l.leases)
 	}
 }
@@ -202,13 +199,6 @@ func (l *Link) HandleControlReadable() { l.queueTask(TaskReadControl) }
 // HandleAnnounceReadable is called when announce bytes have arrived.
 func (l *Link) HandleAnnounceReadable() {
 	l.queueTask(TaskReadAnnounce)
-	l.queueBarrierInput()
-}
-
-func (l *Link) queueBarrierInput() {
-	if len(l.heldProofs) > 0 && l.table.DependsOnProofs() {
-		l.queueTask(TaskReadBarrier)
-	}
 }
 
 // RunTask does one quantum of a task, queues it again if more remains, and returns the bytes that it has handled.
@@ -221,7 +211,7 @@ func (l *Link) RunTask(task Task) (byteCount int) {
 	case task == TaskWriteControl:
 		byteCount = l.writeControl()
 	case l.peer == nil:
-	case task == TaskReadBarrier || task == TaskReadAnnounce:
+	case task == TaskReadAnnounce:
 		byteCount, err = l.readAnnounce()
 	default:
 		byteCount = l.writeAnnounce(routing.Class(task - TaskWriteAnnounce))
@@ -244,21 +234,14 @@ func (l *Link) Tick() {
 	}
 	l.updateSuspension()
 	l.requestHeartbeat()
-	l.reviewWindow()
-	age, roundTrip := l.clock.Now-l.negotiatedAt, l.config.Transport.GetMinRoundTrip()
 	switch {
 	case l.isSuspended && l.clock.Now-l.suspendedAt >= timing.CloseTimeout:
 		l.closeWithError(ErrTimedOut)
 	case l.isBlocked && l.HasOutput() && l.clock.Now-l.blockedAt >= cmp.Or(l.config.StallTimeout, timing.CloseTimeout):
 		l.closeWithError(ErrStalled)
 	case l.peer == nil:
-	case l.peer.NeedsResynchronization(age):
-		l.closeWithError(ErrResynchronize)
 	default:
 		l.peer.SetBusy(l.IsPeerBusy())
-		if l.peer.SetRoundTrip(roundTrip); !l.isSettled && age >= roundTrip+timing.Tick {
-			l.isSettled = true
-			l.peer.Settle()
-		}
+		l.peer.SetRoundTrip(l.config.Transport.GetMinRoundTrip())
 	}
 }

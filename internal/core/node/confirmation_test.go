@@ -12,7 +12,7 @@ import (
 
 // The intervals are those of docs/wire-control.md. Time does not advance, so no frame is a periodic heartbeat.
 func TestAnnouncementsAreConfirmedAtTheNegotiatedInterval(t *testing.T) {
-	for capabilities, expectedBytes := range map[uint64]int{0: 16 << 10, control.CapabilityLeases: 64 << 10} {
+	for capabilities, expectedBytes := range map[uint64]int{control.CapabilityLeases: 64 << 10} {
 		m := nodetest.NewMesh(t, 2)
 		receiver := m.AddLink(0, 1, true)
 		receiver.Remote.Link.Close() // The receiver's frames stay in the remote side's input.

@@ -91,7 +91,7 @@ func (n *Node) yieldToEnds() {
 	}
 	switch {
 	case now < n.pacer.pausedUntil:
-	case (isOverdue || hasUrgentEnds && now-e.bulkWorkAt < maxYieldDuration) && !n.Table.DependsOnProofs(): // Without stamps, announce input renews leases.
+	case (isOverdue || hasUrgentEnds && now-e.bulkWorkAt < maxYieldDuration): // Without stamps, announce input renews leases.
 		n.pacer.pausedUntil = now + timing.Resolution
 	default:
 		e.bulkWorkAt = now

@@ -23,13 +23,3 @@ func TestStartPassesATableThatAnOverloadedPeerReadsSlowly(t *testing.T) {
 	m.AdvanceUntil(2*time.Second, "the start has passed the table", func() bool { return reader.FindAnnounced("new") != nil })
 	m.AdvanceUntil(12*time.Second, "the table has arrived at the reader's rate", func() bool { return reader.CountAnnounced() == 20_001 })
 }
-
-func TestIdleRelaySendsATableToTheFirstReleaseWithoutASlowStart(t *testing.T) {
-	m := nodetest.NewMesh(t, 2)
-	m.Relays[0].Publish(nodetest.GenerateNames(0, 40_000)...)
-	m.AdvanceTime(7 * time.Second)
-	m.AddLinkWithoutLeases(0, 1).SetDelay(300 * time.Millisecond)
-	countClaims := func() int { return m.Relays[1].Table.GetStatistics().RecordCount }
-	m.AdvanceUntil(3*time.Second, "the first claim has arrived", func() bool { return countClaims() > 0 })
-	m.AdvanceUntil(700*time.Millisecond, "the table has arrived", func() bool { return countClaims() == 40_000 })
-}

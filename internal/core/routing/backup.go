@@ -1,8 +1,6 @@
 package routing
 
 import (
-	"slices"
-
 	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/mutation"
@@ -11,85 +9,37 @@ import (
 // reviewBackups asks other peers for their claims while the route delivers no claim or no proof that is
 // due. A link with heavy loss can delay both for seconds, and a silent one is noticed too late for a start.
 func (o *origin) reviewBackups() {
-	t, now := o.table, o.table.clock.Now
-	o.reviewFailback()
+	t := o.table
 	isUnclaimed, isFresh := o.findUnclaimedMembers()
 	if isUnclaimed && !o.hasDroppedClaims {
 		o.awaitClaims()
 	}
 	o.isAwaitingClaims = isUnclaimed
-	isHintOverdue := o.isHintOverdue()
-	hasEvidenceStopped := o.needsDetour()
-	isStartOverdue := isHintOverdue || isFresh && !o.hasDroppedClaims && t.clock.GetWaitDuration(o.progressAt) >= timing.ClaimTimeout
-	for _, r := range o.routes {
-		// The first release takes a penalty for a delay, and so would wait for the answer to its probe for longer than a lease.
-		if o.cost >= unstableCost && !r.isCutOff && r.hasEvidenceStopped() {
-			r.markCutOff()
-		}
-		if !r.selected.IsEmpty() && r.isProbePending() {
-			hasEvidenceStopped = hasEvidenceStopped || r.isProbeOverdue()
-			o.scheduleReview(now)
-		}
-	}
-	if !isStartOverdue && !hasEvidenceStopped || t.isDraining || mutation.IsActive(mutation.BackupRequest) {
-		// A request that is cancelled and soon repeated withdraws the first claim that it has brought.
-		isUnrouted := o.hasDetour && o.routed.IsEmpty() && !o.announced.IsEmpty()
-		if o.needsBackups && (!isFresh && o.hintedID == 0 && !isUnrouted || t.isDraining) {
+	isStartOverdue := isFresh && !o.hasDroppedClaims && t.clock.GetWaitDuration(o.progressAt) >= timing.ClaimTimeout
+	if !isStartOverdue || t.isDraining || mutation.IsActive(mutation.BackupRequest) {
+		if o.needsBackups && (!isFresh || t.isDraining) {
 			o.clearBackups()
 		}
 		return
 	}
-	o.requestBackups(hasEvidenceStopped)
-}
-
-// needsDetour reports whether the route has no fresh evidence, or is missing although the tree has a path. That matters only beside
-// a path without leases, whose evidence must be requested. Stamps arrive by every other path without a request.
-func (o *origin) needsDetour() bool {
-	if !o.hasDetour {
-		return false
-	}
-	now := o.table.clock.Now
-	isLate := slices.ContainsFunc(o.routes, func(r *Route) bool { return !r.isWorking && !r.selected.IsEmpty() })
-	// The first proof of a route follows its first claim.
-	isNew := !slices.ContainsFunc(o.routes, func(r *Route) bool { return r.heardAt != timing.Never || now-r.selectedAt >= timing.Hold })
-	isMissing := o.depth != 0 && o.routed.IsEmpty() && now-o.unroutedAt < timing.Retention && !o.allocated.IsSubsetOf(o.ended)
-	if isLate || isMissing {
-		o.scheduleReview(now)
-	}
-	return isLate && !isNew || isMissing && now-o.unroutedAt >= timing.ProbeInterval
-}
-
-// hasEvidenceStopped reports whether the lease of a selected route is old and no longer renewed. To detect
-// a failed link takes over 3 s after a late heartbeat, which would leave a detour too little of the lease.
-func (r *Route) hasEvidenceStopped() bool {
-	const timeout = 4 * timing.Tick
-	if !r.origin.hasDetour || r.selected.IsEmpty() || r.table.isShortOfCPU || r.peer == nil || r.peer.config.IsExternal {
-		return false
-	}
-	renewedAt := max(r.renewedAt, r.selectedAt)
-	for _, l := range r.origin.listings {
-		renewedAt = max(renewedAt, l.set.GetRenewedAt())
-	}
-	refreshAt := r.getHeardAt() + timing.RefreshAge
-	r.origin.scheduleReview(max(refreshAt, renewedAt+timeout))
-	return r.table.clock.Now >= refreshAt && r.table.clock.GetWaitDuration(renewedAt) >= timeout
+	o.requestBackups()
 }
 
 // requestBackups asks all peers if the budget covers their claims. Otherwise it asks one more peer
-// per timing.ProbeInterval in which no claim arrives, which costs no more than a reroute, whatever the origin's size.
+// per timing.RetryInterval in which no claim arrives, which costs no more than a reroute, whatever the origin's size.
 // A relay that is short of CPU time does that only to save a lease.
-func (o *origin) requestBackups(hasEvidenceStopped bool) {
+func (o *origin) requestBackups() {
 	t, now := o.table, o.table.clock.Now
 	if o.asksAllPeers {
 		return
 	}
-	nameCount := max(o.countPublications(), o.countStamped(), o.hintedCount)
+	nameCount := max(o.countPublications(), o.countStamped())
 	if cost := nameCount * len(t.peers); t.mayAskAllPeers && cost <= t.backupBudget {
 		t.backupBudget -= cost
 		o.needsBackups, o.asksAllPeers, o.isRequestReviewDue = true, true, true
 		return
 	}
-	if t.singleBackupBudget <= 0 || t.isShortOfCPU && !hasEvidenceStopped || o.needsBackups && now-max(o.backupAskedAt, o.progressAt) < timing.ProbeInterval {
+	if t.singleBackupBudget <= 0 || t.isShortOfCPU || o.needsBackups && now-max(o.backupAskedAt, o.progressAt) < timing.RetryInterval {
 		return
 	}
 	if p := o.findBackupPeer(); p != nil {
@@ -101,7 +51,7 @@ func (o *origin) requestBackups(hasEvidenceStopped bool) {
 // findBackupPeer returns the peer with the cheapest path among those that are neither asked nor busy, or nil.
 func (o *origin) findBackupPeer() (best *Peer) {
 	for column, p := range o.table.peers {
-		if p == nil || p.isSuspended || p.isBusy || p.config.IsExternal || o.neighbors[column].isAsked {
+		if p == nil || p.isSuspended || p.isBusy || o.neighbors[column].isAsked {
 			continue
 		}
 		if best == nil || o.getPathThrough(p).compareCost(o.getPathThrough(best)) < 0 {

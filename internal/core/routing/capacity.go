@@ -134,7 +134,7 @@ func (o *origin) reviewNamesAtLimit() {
 		return
 	}
 	if now := o.table.clock.Now; now >= o.limitReviewAt {
-		o.limitReviewAt = now + timing.ProbeInterval
+		o.limitReviewAt = now + timing.RetryInterval
 		maps.DeleteFunc(o.namesAtLimit, func(name string, _ struct{}) bool {
 			hasRoom := countSiblings(o.table.FindName([]byte(name)), flagEnded) <= maxSiblings/2
 			o.hasDroppedClaims = o.hasDroppedClaims || hasRoom

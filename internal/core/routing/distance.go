@@ -10,16 +10,12 @@ import (
 // neighbor is the state of one origin on one link.
 type neighbor struct {
 	exports []*export
-	// barrierOffset follows the last message of the announce stream that took a claim back.
-	barrierOffset uint64
-	repairUntil   timing.Time // See requestRepair.
 
 	// As the peer reports them.
 	path
 	shortestDepth uint8
 	isChild       bool
 	needsClaims   bool
-	lacksLeases   bool // A link of its path does.
 	isDraining    bool // The origin is.
 	// hasNames is set from the peer's request until the claims that existed then have been sent.
 	hasNames bool
@@ -54,7 +50,6 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 	if o.isLocal() && distance.IsDraining && !o.isDraining {
 		t.Leases.HandlePredecessorDrain()
 	}
-	o.handleHint(distance)
 	if distance.NeedsShortest {
 		o.applyShortestRequest(t.clock.Now - distance.RequestAge)
 	}
@@ -64,23 +59,17 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 	}
 	n, wasRequested := &o.neighbors[p.column], o.isRequestedBy(p)
 	reported := path{distance.Cost, distance.Depth}
-	hasNewPath, needsRepair := reported != n.path, p.reportsLostRoute(o, distance)
-	if distance.ShortestDepth != n.shortestDepth || distance.IsChild != n.isChild || distance.IsDraining != n.isDraining || distance.LacksLeases != n.lacksLeases {
+	hasNewPath := reported != n.path
+	if distance.ShortestDepth != n.shortestDepth || distance.IsChild != n.isChild || distance.IsDraining != n.isDraining {
 		o.queueTreeReview()
-	}
-	hasShortestPath := distance.ShortestDepth != 0 && distance.ShortestDepth < maxDepth // The fastest one may only exceed maxDepth.
-	if hasNewPath && reported.depth == 0 && !hasShortestPath || p == o.supplier && n.shortestDepth < maxDepth && distance.ShortestDepth == maxDepth {
-		o.markRoutesCutOff(p)
 	}
 	wasFed := n.isChild || n.needsClaims
 	if n.needsClaims && !distance.NeedsClaims && distance.Depth != 0 { // A peer without a path has not moved.
 		t.recordHandover()
 	}
-	if p.leases != nil {
-		p.leases.AddNeighbors(compareFlags(n.isDirect(), reported.isDirect()))
-	}
+	p.leases.AddNeighbors(compareFlags(n.isDirect(), reported.isDirect()))
 	n.path, n.shortestDepth, n.isDraining = reported, distance.ShortestDepth, distance.IsDraining
-	n.isChild, n.needsClaims, n.lacksLeases = distance.IsChild, distance.NeedsClaims, distance.LacksLeases
+	n.isChild, n.needsClaims = distance.IsChild, distance.NeedsClaims
 	if hasNewPath && o.mayChangeParent(p) {
 		o.queueTreeReview()
 	}
@@ -96,12 +85,8 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 	if isRequested := o.isRequestedBy(p); isRequested && !wasRequested {
 		n.hasNames = distance.HasNames
 		p.queueOrigin(o, ClassStarts)
-		p.queueRepair(o)
 	} else if wasRequested && !isRequested {
 		p.queueOrigin(o, ClassBulk)
-	}
-	if needsRepair {
-		p.requestRepair(o)
 	}
 	if wasFed != (n.isChild || n.needsClaims) {
 		for _, l := range o.listings {
@@ -111,7 +96,7 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 }
 
 func (l *listing) updateChild(p *Peer) {
-	if p != nil && p.leases != nil {
+	if p != nil {
 		n := &l.origin.neighbors[p.column]
 		l.set.SetChild(p.leases, n.isChild || n.needsClaims)
 	}
@@ -126,9 +111,6 @@ func (o *origin) queueDistances(isUrgent bool) {
 }
 
 func (p *Peer) queueDistance(o *origin, isUrgent bool) {
-	if p.config.IsExternal {
-		return
-	}
 	if n := &o.neighbors[p.column]; !n.isDistanceDue {
 		n.isDistanceDue, n.isImprovementDeferred, p.dueDistances = true, false, append(p.dueDistances, o)
 	}
@@ -151,14 +133,11 @@ func (p *Peer) TakeDistances(distances []control.Distance) []control.Distance {
 			distance.IsDraining, p.isDrainReportDue = true, false
 		}
 		if o.isExportable() {
-			distance.Cost, distance.Depth = o.getReportedCost(), o.getReportedDepth(p)
+			distance.Cost, distance.Depth = o.getReportedCost(), o.depth
 		}
-		if p.leases != nil {
-			o.addHint(p, &distance)
-			distance.HasNames, distance.LacksLeases, distance.NeedsRepeat = n.isAsked && o.countPublications() > 0, !o.isLeasedPath && o.isExportable(), n.isRepeatDue
-			if distance.ShortestDepth = o.shortestDepth; o.shortestDepth != 0 && (o.supplier == p || !o.isExportable()) {
-				distance.ShortestDepth = maxDepth
-			}
+		distance.HasNames, distance.NeedsRepeat = n.isAsked && o.countPublications() > 0, n.isRepeatDue
+		if distance.ShortestDepth = o.shortestDepth; o.shortestDepth != 0 && (o.supplier == p || !o.isExportable()) {
+			distance.ShortestDepth = maxDepth
 		}
 		if n.isRequestDue && o.needsShortest() {
 			distance.NeedsShortest, distance.RequestAge = true, t.clock.Now-o.shortestRequestedAt
@@ -185,10 +164,10 @@ func (o *origin) reviewRequests() {
 		if p == nil || p.isSuspended {
 			continue
 		}
-		isInUse := func(r *Route) bool { return r.peer == p && (r.wasInUse || r.isReserved) }
+		isInUse := func(r *Route) bool { return r.peer == p && r.wasInUse }
 		n := &o.neighbors[column]
-		isAsked := p == o.supplier || p == o.trialSupplier || o.hasDefaultSupplier(p) || o.asksAllPeers || n.isBackup ||
-			(n.isAsked || p.leases == nil) && slices.ContainsFunc(o.routes, isInUse)
+		isAsked := p == o.supplier || o.hasDefaultSupplier(p) || o.asksAllPeers || n.isBackup ||
+			n.isAsked && slices.ContainsFunc(o.routes, isInUse)
 		if isAsked != n.isAsked {
 			n.isAsked = isAsked
 			p.queueDistance(o, isAsked || p.isDraining)
@@ -202,12 +181,12 @@ func (o *origin) reviewDroppedClaims() {
 	if !o.hasDroppedClaims {
 		return
 	}
-	if o.scheduleReview(t.clock.Now + timing.ProbeInterval); t.IsFull() || t.moveBudget <= 0 {
+	if o.scheduleReview(t.clock.Now + timing.RetryInterval); t.IsFull() || t.moveBudget <= 0 {
 		return
 	}
 	o.hasDroppedClaims, t.moveBudget = false, t.moveBudget-min(o.countPublications(), moveBudgetPerTick/16)
 	for column, p := range t.peers {
-		if n := &o.neighbors[column]; n.isAsked && p.leases != nil {
+		if n := &o.neighbors[column]; n.isAsked {
 			n.isRepeatDue = true
 			p.queueDistance(o, true)
 		}

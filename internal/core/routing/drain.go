@@ -97,7 +97,7 @@ func (t *Table) advanceDrain() {
 func (o *origin) isUsedByPeer() bool {
 	return o != nil && !o.isLocal() && slices.ContainsFunc(o.table.peers, func(p *Peer) bool {
 		return p != nil && !p.isSuspended && slices.ContainsFunc(o.neighbors[p.column].exports, func(e *export) bool {
-			return p.leases != nil && o.neighbors[p.column].needsClaims || p.leases == nil && e.isFollowed
+			return o.neighbors[p.column].needsClaims
 		})
 	})
 }
@@ -131,12 +131,8 @@ func (o *origin) setDraining(isDraining bool) {
 	}
 	if o.isDraining = isDraining; isDraining {
 		t.drainingCount++
-	} else if t.drainingCount--; t.drainingCount == 0 {
-		for _, p := range t.peers {
-			if p != nil && p.leases == nil {
-				p.queueRequested()
-			}
-		}
+	} else {
+		t.drainingCount--
 	}
 	o.queueDistances(true)
 }

@@ -15,7 +15,7 @@ func (t *Table) CountExpiringBy(deadline timing.Time) (publicationCount int) {
 			continue
 		}
 		newestAt := timing.Never
-		for heardAt := range o.iterateEvidence(chain.MaxHops, true) {
+		for heardAt := range o.iterateEvidence(chain.MaxHops) {
 			newestAt = max(newestAt, heardAt)
 		}
 		if newestAt+timing.Lease <= deadline {
@@ -51,9 +51,6 @@ func (o *origin) getLeaseEnd(heardAt timing.Time) timing.Time {
 	}
 	if o.depth != 0 { // The origin is reachable, and may only be as late as this relay.
 		return fullEnd
-	}
-	for _, r := range o.routes {
-		renewedAt = max(renewedAt, r.renewedAt)
 	}
 	return min(fullEnd, max(fullEnd-lead, renewedAt+timing.OriginTimeout))
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // Evidence is a time at or after which a publisher was heard. It comes from the stamps of a live
-// set, or from the proofs of a chain, and in either case covers a set of slots.
+// set, and covers a set of slots.
 
 // listing is the publications of an origin that are in one of its live sets.
 type listing struct {
@@ -68,7 +68,7 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) 
 	o := l.origin
 	if member.Handle == 0 {
 		o.listedAt = t.clock.Now
-		if p := o.byID[member.ID]; p != nil { // The claim has overtaken the live set.
+		if p := o.findID(member.ID); p != nil { // The claim, or another live set, has overtaken this one.
 			if member.Handle = p.getHandle(); !o.isLocal() {
 				o.removeByID(p)
 			}
@@ -139,15 +139,10 @@ func (o *origin) handleNewEvidence() {
 }
 
 // iterateEvidence yields each evidence that has taken at most maxHops links, with the slots that it covers.
-func (o *origin) iterateEvidence(maxHops int, includesProofs bool) iter.Seq2[timing.Time, bitset.Set] {
+func (o *origin) iterateEvidence(maxHops int) iter.Seq2[timing.Time, bitset.Set] {
 	return func(yield func(timing.Time, bitset.Set) bool) {
 		for _, l := range o.listings {
 			if heardAt := l.set.GetHeardAt(maxHops); !yield(heardAt, l.live) || !yield(heardAt-timing.SlowPublisherLag, l.slow) {
-				return
-			}
-		}
-		for _, r := range o.routes {
-			if includesProofs && len(r.chain) <= maxHops && !yield(r.heardAt, r.members) {
 				return
 			}
 		}
@@ -156,7 +151,7 @@ func (o *origin) iterateEvidence(maxHops int, includesProofs bool) iter.Seq2[tim
 
 // removeCovered removes from slots those that were heard at since or later.
 func (o *origin) removeCovered(slots bitset.Set, since timing.Time, maxHops int) {
-	for heardAt, covered := range o.iterateEvidence(maxHops, true) {
+	for heardAt, covered := range o.iterateEvidence(maxHops) {
 		if heardAt >= since {
 			slots.RemoveAll(covered)
 		}
@@ -164,12 +159,12 @@ func (o *origin) removeCovered(slots bitset.Set, since timing.Time, maxHops int)
 }
 
 // getHeardAt returns the latest time at or after which all of slots were heard: timing.Infinity if there are none.
-func (o *origin) getHeardAt(slots bitset.Set, maxHops int, includesProofs bool) timing.Time {
+func (o *origin) getHeardAt(slots bitset.Set, maxHops int) timing.Time {
 	remaining, result := o.table.copySet(slots), timing.Infinity
 	for result > timing.Never && !remaining.IsEmpty() {
 		var best bitset.Set
 		result = timing.Never
-		for heardAt, covered := range o.iterateEvidence(maxHops, includesProofs) {
+		for heardAt, covered := range o.iterateEvidence(maxHops) {
 			if heardAt > result && covered.Intersects(remaining) {
 				result, best = heardAt, covered
 			}
@@ -180,28 +175,13 @@ func (o *origin) getHeardAt(slots bitset.Set, maxHops int, includesProofs bool) 
 	return result
 }
 
-// saveEvidence records heardAt in each of slots that has no stamp which is about as recent.
-func (o *origin) saveEvidence(slots bitset.Set, heardAt timing.Time) {
-	unsaved := o.table.copySet(slots)
-	unsaved.RemoveAll(o.ended)
-	for stampedAt, covered := range o.iterateEvidence(chain.MaxHops, false) {
-		if stampedAt >= heardAt {
-			unsaved.RemoveAll(covered)
-		}
-	}
-	for slot := range unsaved.IterateMembers() {
-		o.getSlot(slot).heardAt = max(o.getSlot(slot).heardAt, heardAt)
-	}
-	o.table.releaseSet(unsaved)
-}
-
 // GetHeardAt returns the latest time at or after which the publisher is known to have been alive.
 func (p *Publication) GetHeardAt() timing.Time {
 	if p.IsEnded() {
 		return timing.Never
 	}
 	result := p.heardAt
-	for heardAt, covered := range p.origin.iterateEvidence(chain.MaxHops, true) {
+	for heardAt, covered := range p.origin.iterateEvidence(chain.MaxHops) {
 		if heardAt > result && covered.Contains(p.slot) {
 			result = heardAt
 		}
@@ -293,11 +273,6 @@ func (o *origin) reviewLeases() {
 		return
 	}
 	o.scheduleReview(now)
-	for _, r := range o.routes {
-		if r.selected.Intersects(o.waiting) && o.maxGate != timing.Never {
-			r.requestEvidence(o.maxGate)
-		}
-	}
 }
 
 // getLeaseExpiry returns when a lease from heardAt expires. No evidence reaches a paused relay,
@@ -319,14 +294,14 @@ func (p *Publication) GetLeaseExpiry() timing.Time { return p.origin.getLeaseExp
 // expireLeases returns when the next lease can expire. It visits a publication only once the evidence that it shares with others has expired.
 func (o *origin) expireLeases() (nextExpiry timing.Time) {
 	t, now := o.table, o.table.clock.Now
-	if nextExpiry = o.getLeaseExpiry(o.getHeardAt(o.announced, chain.MaxHops, true)); nextExpiry > now {
+	if nextExpiry = o.getLeaseExpiry(o.getHeardAt(o.announced, chain.MaxHops)); nextExpiry > now {
 		return nextExpiry
 	}
 	o.leaseReviewAt = timing.Infinity // The listener lowers it if it announces another publication.
 	covered, uncovered := t.copySet(o.announced), t.copySet(o.announced)
 	o.removeCovered(uncovered, now-timing.Lease+t.clock.ExpiryLead+1, chain.MaxHops)
 	covered.RemoveAll(uncovered)
-	nextExpiry = o.getLeaseExpiry(o.getHeardAt(covered, chain.MaxHops, true))
+	nextExpiry = o.getLeaseExpiry(o.getHeardAt(covered, chain.MaxHops))
 	for slot := range uncovered.IterateMembers() {
 		if p := o.getSlot(slot); p.GetLeaseExpiry() > now {
 			nextExpiry = min(nextExpiry, p.GetLeaseExpiry())
@@ -341,11 +316,10 @@ func (o *origin) expireLeases() (nextExpiry timing.Time) {
 
 // canEndWait spares the visit of each waiting publication while evidence is late.
 func (o *origin) canEndWait() bool {
-	for heardAt, covered := range o.iterateEvidence(chain.MaxHops, true) {
+	for heardAt, covered := range o.iterateEvidence(chain.MaxHops) {
 		if heardAt >= o.minGate && o.table.isFresh(heardAt) && covered.Intersects(o.waiting) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(o.routes, (*Route).hasSteadyForeignLease) ||
-		o.minGate == timing.Never && len(o.waiting) > 0 || !o.waiting.IsSubsetOf(o.routed)
+	return o.minGate == timing.Never && len(o.waiting) > 0 || !o.waiting.IsSubsetOf(o.routed)
 }

@@ -54,12 +54,7 @@ type export struct {
 	// repeated is the members that the peer has asked for again.
 	repeated bitset.Set
 	// cursors are the slots at which each Class has filled its last quantum. Reused lower slots wait for the higher ones.
-	cursors [classRepairs + 1]uint32
-
-	sentAt     timing.Time // The proven time of the last proof sent.
-	requiredAt timing.Time // Proofs are sent at once until one reaches this time.
-	isFollowed bool
-	isProofDue bool
+	cursors [ClassCount]uint32
 }
 
 func (p *Peer) findExport(r *Route) *export {
@@ -75,15 +70,10 @@ func (p *Peer) findExport(r *Route) *export {
 func (p *Peer) getExport(r *Route) *export {
 	e := p.findExport(r)
 	if e == nil {
-		e = &export{route: r, sentAt: timing.Never, requiredAt: timing.Never + 1}
+		e = &export{route: r}
 		n := &r.origin.neighbors[p.column]
 		n.exports = append(n.exports, e)
-		if r.exportCount++; p.leases == nil || !r.isStamped() || r.wasProbedRecently() {
-			e.isFollowed, r.origin.hasFollowers = true, true
-			r.origin.scheduleReview(p.table.clock.Now)
-			r.updateVouchable()
-			p.queueProof(e)
-		}
+		r.exportCount++
 	}
 	return e
 }
@@ -123,24 +113,10 @@ func (p *Publication) IsExportable(peerID uint64) bool {
 	return r != nil && p.origin.isExportable() && !r.table.isDraining && r.chain.CanExport(peerID)
 }
 
-// isRequestedBy reports whether the peer is to be sent all of the origin's claims. A peer without
-// leases expects them as a child, without a path of its own, and while routes must have the fewest hops.
-func (o *origin) isRequestedBy(p *Peer) bool {
-	n := &o.neighbors[p.column]
-	if p.leases != nil || p.config.IsExternal {
-		return n.needsClaims
-	}
-	return n.needsClaims || n.isChild || o.needsShortest() || o.getFailbackState(p) == failbackRestored ||
-		n.depth == 0 && p.isSettled && !p.isDraining && o.table.drainingCount == 0
-}
-
 func (p *Peer) queueOrigin(o *origin, class Class) {
 	if n := &o.neighbors[p.column]; n.queuedClasses&(1<<class) == 0 && (len(n.exports) > 0 || !o.routed.IsEmpty()) {
 		n.queuedClasses |= 1 << class
 		if p.queues[class] = append(p.queues[class], o); len(p.queues[class]) == 1 {
-			if class == classRepairs {
-				class = ClassStarts
-			}
 			p.config.WakeAnnounce(class)
 		}
 	}
@@ -150,7 +126,6 @@ func (o *origin) queueExports(class Class) {
 	for column, p := range o.table.peers {
 		if p != nil && (len(o.neighbors[column].exports) > 0 || o.isExportable() && o.isRequestedBy(p)) {
 			p.queueOrigin(o, class)
-			p.queueRepair(o)
 		}
 	}
 }
@@ -164,12 +139,9 @@ func (o *origin) markEnds(isUrgent bool) {
 // queueEnds sends ends at once to the peers that depend on the message. For the others it only releases state.
 func (o *origin) queueEnds() {
 	t := o.table
-	if o.hasUrgentEnds || o.hasFollowers {
+	if o.hasUrgentEnds {
 		for column, p := range t.peers {
-			needsEnds := func(e *export) bool {
-				return e.isFollowed || o.hasUrgentEnds && (!p.isUnleased() || o.isRequestedBy(p) || e.mayBeSelected())
-			}
-			if slices.ContainsFunc(o.neighbors[column].exports, needsEnds) {
+			if len(o.neighbors[column].exports) > 0 {
 				p.queueOrigin(o, ClassEnds)
 			}
 		}
@@ -188,7 +160,7 @@ func (o *origin) reviewDeferredEnds() {
 
 // HasUpdates reports whether EncodeUpdates has work in class.
 func (p *Peer) HasUpdates(class Class) bool {
-	return len(p.queues[class]) > 0 || class == ClassStarts && (len(p.upstreamEnds) > 0 || p.HasRepairs())
+	return len(p.queues[class]) > 0 || class == ClassStarts && len(p.upstreamEnds) > 0
 }
 
 // EncodeUpdates serves the origins of one class in turn, until the encoder is full. It reports
@@ -197,7 +169,6 @@ func (p *Peer) EncodeUpdates(class Class, encoder Encoder) (needsBarrier bool) {
 	if class == ClassStarts {
 		p.encodeUpstreamEnds(encoder)
 	}
-	class = p.selectQueue(class)
 	x := exporter{Peer: p, encoder: encoder, class: class}
 	queue, servedCount := p.queues[class], 0
 	var hasTwins bool
@@ -205,7 +176,7 @@ func (p *Peer) EncodeUpdates(class Class, encoder Encoder) (needsBarrier bool) {
 		x.origin, x.neighbor = queue[servedCount], &queue[servedCount].neighbors[p.column]
 		hasTwins = hasTwins || x.origin.hasTwins
 		if x.encodeOrigin(); x.needsBarrier {
-			needsBarrier, x.needsBarrier, p.barrierOrigins = true, false, append(p.barrierOrigins, x.origin)
+			needsBarrier, x.needsBarrier = true, false
 		}
 		if encoder.IsFull() {
 			queue = append(queue, x.origin)
@@ -243,14 +214,13 @@ func (x *exporter) encodeOrigin() {
 		x.encodeRemovals(o.ended, x.encoder.AppendEnd)
 	}
 	if x.class != ClassEnds {
-		x.encodeBlockingWithdrawals()
 		allowed := x.getAllowed()
 		// surplus is what the peer holds and should not.
 		surplus := t.copySet(o.allocated)
 		surplus.RemoveAll(o.ended)
 		isComplete := true
 		for _, r := range o.routes {
-			if !r.selected.IsEmpty() && r.chain.CanExport(x.config.ID) && (!r.isDoubted || x.keepsDoubted(r)) {
+			if !r.selected.IsEmpty() && r.chain.CanExport(x.config.ID) && (!r.isDoubted || x.findExport(r) != nil) {
 				desired := t.copySet(r.selected)
 				desired.RetainAll(allowed)
 				surplus.RemoveAll(desired)
@@ -271,9 +241,6 @@ func (x *exporter) encodeOrigin() {
 	}
 	n.exports = slices.DeleteFunc(n.exports, func(e *export) bool {
 		if !e.members.IsEmpty() {
-			if e.isProofDue && e.sentAt < e.requiredAt {
-				x.config.WakeControl()
-			}
 			return false
 		}
 		e.route.exportCount--
@@ -282,19 +249,11 @@ func (x *exporter) encodeOrigin() {
 	})
 }
 
-// keepsDoubted reports whether the peer holds a doubted route and may keep it. One without leases
-// moves only after a withdrawal, so it gets one when the path is lost, unless a drain is the cause.
-func (x *exporter) keepsDoubted(r *Route) bool {
-	o := x.origin
-	needsWithdrawal := r.isCutOff && o.lacksLeases(o.parent) || x.leases == nil && o.depth == 0 && o.shortestDepth == 0
-	return x.findExport(r) != nil && (!needsWithdrawal || x.table.drainingCount > 0)
-}
-
 // keepLostClaims removes from surplus the announced publications that a failed link has left without a
 // route. A peer with leases learns of that failure from the distance, and asks another if it can. If none
 // can serve it, the claims stay until their lease expires, so an outage that ends before costs no message.
 func (x *exporter) keepLostClaims(r *Route, surplus bitset.Set) {
-	if x.leases != nil && !r.isConnected() && x.neighbor.needsClaims && !x.table.hasWithdrawn && x.origin.mayKeepLostClaims() {
+	if !r.isConnected() && x.neighbor.needsClaims && !x.table.hasWithdrawn && x.origin.mayKeepLostClaims() {
 		kept := x.table.copySet(r.lost)
 		kept.RetainAll(x.origin.announced)
 		surplus.RemoveAll(kept)
@@ -305,7 +264,7 @@ func (x *exporter) keepLostClaims(r *Route, surplus bitset.Set) {
 // mayKeepLostClaims is false where a kept claim would block its replacement: a twin, the route that
 // a relay without leases has in reserve, or a longer route while the fewest hops win.
 func (o *origin) mayKeepLostClaims() bool {
-	return o.isLeasedPath && !o.hasTwins && !o.isReplacementOverdue
+	return !o.hasTwins && !o.isReplacementOverdue
 }
 
 // reviewLostClaims limits kept claims to timing.ClaimTimeout while routes have the fewest hops and a path exists. Peers then prefer
@@ -321,33 +280,6 @@ func (o *origin) reviewLostClaims() {
 		o.queueExports(ClassBulk)
 	}
 	o.isReplacementOverdue = isOverdue
-}
-
-// getAllowed returns a temporary set of the publications that the peer may hold. A draining relay only maintains what was sent. So does
-// any relay for a peer without leases that no longer asks, which would answer a withdrawal with its own claim. It loses only outdated, unused claims.
-func (x *exporter) getAllowed() bitset.Set {
-	t, o := x.table, x.origin
-	allowed := o.getOffers(x.Peer)
-	switch isRequested := o.isRequestedBy(x.Peer); {
-	case t.hasWithdrawn || !o.isExportable() || o.getFailbackState(x.Peer) == failbackWithdrawn:
-		allowed.Clear()
-	case isRequested && !t.isDraining:
-		allowed.Assign(o.routed)
-	case isRequested || x.leases == nil:
-		mayBeInUse := isRequested || slices.ContainsFunc(x.neighbor.exports, (*export).mayBeSelected)
-		for _, e := range x.neighbor.exports {
-			if mayBeInUse || e.members.Intersects(e.route.selected) {
-				allowed.AddAll(e.members)
-			}
-		}
-	}
-	return allowed
-}
-
-// mayBeSelected reports whether a peer without leases may use the export's claims. It selects a
-// claim on any fresh proof, and subscribes only at its next tick.
-func (e *export) mayBeSelected() bool {
-	return e.isFollowed || e.route.table.clock.Now-e.sentAt < timing.Lease
 }
 
 // encodeClaims sends those of desired that the peer does not hold on r. It modifies
@@ -391,10 +323,6 @@ func (x *exporter) encodeClaims(r *Route, desired bitset.Set) (isComplete bool) 
 		x.encoder.AppendClaim(claimed, r.chain, knowledge)
 		if e == nil {
 			e = x.getExport(r)
-		}
-		if x.isUnleased() && !e.isFollowed && knowledge != HoldsClaim { // The peer expects a proof, and would probe only at its next tick.
-			x.startFollowing(e)
-			e.requiredAt = max(e.requiredAt, x.table.clock.Now-timing.RefreshAge)
 		}
 		e.members.Add(slot)
 		e.repeated.Remove(slot)
@@ -449,4 +377,23 @@ func (x *exporter) encodeRemovals(slots bitset.Set, appendRemoval func(*Publicat
 		}
 		x.table.releaseSet(removed)
 	}
+}
+
+// isRequestedBy reports whether the peer is to be sent all of the origin's claims.
+func (o *origin) isRequestedBy(p *Peer) bool { return o.neighbors[p.column].needsClaims }
+
+// getAllowed returns a temporary set of the publications that the peer may hold. A draining relay only maintains what was sent.
+func (x *exporter) getAllowed() bitset.Set {
+	t, o := x.table, x.origin
+	allowed := t.copySet(nil)
+	switch {
+	case t.hasWithdrawn || !o.isExportable() || !o.isRequestedBy(x.Peer):
+	case !t.isDraining:
+		allowed.Assign(o.routed)
+	default:
+		for _, e := range x.neighbor.exports {
+			allowed.AddAll(e.members)
+		}
+	}
+	return allowed
 }

@@ -14,14 +14,14 @@ const improvementDelay = 8 * timing.Tick
 
 // hasOnlyImproved reports whether the path is cheaper than the previous one, and alike in all that peers must learn at once.
 func (o *origin) hasOnlyImproved(previous *tree) bool {
-	return previous.depth != 0 && o.depth != 0 && o.cost < previous.cost && o.isLeasedPath == previous.isLeasedPath &&
+	return previous.depth != 0 && o.depth != 0 && o.cost < previous.cost &&
 		o.shortestDepth == 0 && previous.shortestDepth == 0
 }
 
 // isAffectedBy reports whether the peer uses this relay's path, or may prefer it to its own.
 func (o *origin) isAffectedBy(p *Peer) bool {
 	n := &o.neighbors[p.column]
-	return p.leases == nil || p == o.parent || n.isChild || n.needsClaims || n.depth == 0 || int(o.cost)+p.cost <= int(n.cost)+hopCost
+	return p == o.parent || n.isChild || n.needsClaims || n.depth == 0 || int(o.cost)+p.cost <= int(n.cost)+hopCost
 }
 
 func (o *origin) queueImprovement(previousParent *Peer, isUrgent bool) {
@@ -49,12 +49,12 @@ func (o *origin) reviewDeferredImprovement() {
 
 // mayChangeParent reports whether the peer's latest path needs a review of the tree.
 func (o *origin) mayChangeParent(p *Peer) bool {
-	return p == o.parent || o.shortestDepth != 0 || p.leases == nil || o.getPathThrough(p).compareCost(o.path) < 0
+	return p == o.parent || o.shortestDepth != 0 || o.getPathThrough(p).compareCost(o.path) < 0
 }
 
 // dependsOn reports whether the suspension or resumption of a link can change anything for the origin.
 func (o *origin) dependsOn(p *Peer) bool {
 	n := &o.neighbors[p.column]
-	return o.mayChangeParent(p) || o.depth == 0 || o.needsBackups || n.isAsked || n.needsClaims || n.lacksLeases || len(n.exports) > 0 ||
+	return o.mayChangeParent(p) || o.depth == 0 || o.needsBackups || n.isAsked || n.needsClaims || len(n.exports) > 0 ||
 		slices.ContainsFunc(o.routes, func(r *Route) bool { return r.peer == p })
 }

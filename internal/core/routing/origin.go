@@ -23,9 +23,8 @@ type origin struct {
 	freeSlots []uint32
 	peakCount int // Of the publications, since releaseMemory last had an effect.
 	// byID has the local publications, and those for which no live set has a handle.
-	byID map[uint64]*Publication
-	// sharedIDs is nil unless several publications have one ID.
-	sharedIDs *sharedIDs
+	byID      map[uint64]*Publication
+	sharedIDs *sharedIDs // Nil unless two publications have the same ID.
 
 	// Sets of slots. An end is only added to ended; applyEnds removes it from the routes.
 	allocated  bitset.Set
@@ -47,8 +46,6 @@ type origin struct {
 	namesAtLimit  map[string]struct{}
 	limitReviewAt timing.Time
 	tree
-	offers
-	hints
 
 	lostAt             timing.Time // The last failure of a route.
 	unroutedAt         timing.Time // When a publication last lost its route.
@@ -71,7 +68,6 @@ type origin struct {
 	hasUnappliedEnds   bool
 	hasUnqueuedEnds    bool
 	hasUrgentEnds      bool // No live set delivers one of them.
-	hasFollowers       bool // A peer is pushed the proofs of one of the routes.
 	isRequestReviewDue bool
 	hasTwins           bool // A claim has waited for the removal of a twin's, or the reverse.
 	hasDroppedClaims   bool // The table had no room for them.
@@ -87,7 +83,7 @@ func (t *Table) getOrigin(id uint64) *origin {
 		return o
 	}
 	o := &origin{
-		table: t, id: id, index: slices.Index(t.originsByIndex, nil), neighbors: t.newNeighbors(),
+		table: t, id: id, index: slices.Index(t.originsByIndex, nil), neighbors: make([]neighbor, len(t.peers)),
 		tree: newTree(), lostAt: timing.Never, unroutedAt: timing.Never, selectionHeldUntil: timing.Never,
 		progressAt: t.clock.Now, endsDueAt: timing.Infinity, sweepAt: timing.Infinity,
 	}
@@ -155,10 +151,9 @@ func (o *origin) reviewState() {
 	o.reviewHopLimit()
 	o.reviewLostClaims()
 	o.reviewLeases()
-	o.reviewProofs()
+	o.reviewRouteEvidence()
 	o.reviewNamesAtLimit()
 	o.reviewRequests()
-	o.reviewOffers()
 	o.reviewDeferredEnds()
 	o.reviewStartPriorities()
 	o.reviewExpired()

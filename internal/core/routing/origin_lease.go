@@ -87,7 +87,7 @@ func (t *Table) GetOriginLease(originID uint64) *OriginLease {
 	}
 	l := o.lease
 	l.HeardAt, l.computedAt = timing.Never, t.clock.Now
-	for heardAt, covered := range o.iterateEvidence(chain.MaxHops, true) {
+	for heardAt, covered := range o.iterateEvidence(chain.MaxHops) {
 		if heardAt > l.HeardAt && covered.Intersects(o.announced) {
 			l.HeardAt = heardAt
 		}

@@ -15,36 +15,29 @@ type budget struct {
 	// peer for claims. Both last for one tick, and admit an origin of any size while they are positive.
 	moveBudget, singleBackupBudget int
 	// backupBudget is for asking all peers for claims, and offerBudget for offers. Both accumulate.
-	backupBudget, offerBudget int
-	mayAskAllPeers            bool
-	isShortOfCPU              bool
+	backupBudget   int
+	mayAskAllPeers bool
+	isShortOfCPU   bool
 }
 
 const (
 	moveBudgetPerTick   = 4096
 	backupBudgetPerTick = 256
 	maxBackupBudget     = 16384
-	// maxOfferBudget is small because a peer that has just restarted lacks everything, and must not get it from all of its neighbors.
-	maxOfferBudget = 1024
-	// shortageOfferBudget is what the previous release sends per tick during a storm.
-	shortageOfferBudget = 32
 )
 
 func (t *Table) refillBudget(isOverloaded bool) {
 	t.Leases.SetOverloaded(t.isShortOfCPU)
 	if t.clock.Now == t.clock.StartedAt {
-		t.backupBudget, t.offerBudget = maxBackupBudget, maxOfferBudget
+		t.backupBudget = maxBackupBudget
 	}
-	t.backupBudget, t.offerBudget = min(t.backupBudget+backupBudgetPerTick, maxBackupBudget), min(t.offerBudget+backupBudgetPerTick, maxOfferBudget)
+	t.backupBudget = min(t.backupBudget+backupBudgetPerTick, maxBackupBudget)
 	t.moveBudget, t.singleBackupBudget, t.mayAskAllPeers = moveBudgetPerTick, moveBudgetPerTick, !isOverloaded
 	if isOverloaded { // The busy peer may be the one that delays a start, so others can still be asked.
-		t.moveBudget, t.singleBackupBudget, t.offerBudget = 0, backupBudgetPerTick, 0
+		t.moveBudget, t.singleBackupBudget = 0, backupBudgetPerTick
 	}
 	if t.isShortOfCPU {
-		t.singleBackupBudget, t.offerBudget = backupBudgetPerTick, min(t.offerBudget, shortageOfferBudget)
-	}
-	if t.isShortOfCPU && t.DependsOnProofs() { // Each replaced claim also delays proofs.
-		t.moveBudget, t.mayAskAllPeers = min(t.moveBudget, backupBudgetPerTick), false
+		t.singleBackupBudget = backupBudgetPerTick
 	}
 }
 
@@ -62,6 +55,6 @@ func (r *Route) isDelayedByOverload() bool {
 		return false
 	}
 	earliest := t.clock.Now - timing.BackupStampInterval - timing.Time(len(r.chain))*timing.Tick
-	return max(r.renewedAt, r.selectedAt) > earliest ||
-		r.isStamped() && slices.ContainsFunc(r.origin.listings, func(l *listing) bool { return l.set.GetRenewedAt() > earliest })
+	return r.selectedAt > earliest ||
+		slices.ContainsFunc(r.origin.listings, func(l *listing) bool { return l.set.GetRenewedAt() > earliest })
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/lease"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/mutation"
-	"github.com/relaymesh/relaymesh/internal/wire/control"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -21,9 +20,9 @@ type PeerConfig struct {
 	// Cost is added to the link's delay. A link that IsBackup is used only where no other path exists.
 	Cost     time.Duration
 	IsBackup bool
-	// IsExternal is set for a link that only supplies claims and proofs.
+	// IsExternal marks a relay without a control stream.
 	IsExternal bool
-	// WakeControl is called when a distance, probe or proof must not wait for the next
+	// WakeControl is called when a distance must not wait for the next
 	// heartbeat, and WakeAnnounce when an origin is queued in a Class.
 	WakeControl  func()
 	WakeAnnounce func(class Class)
@@ -34,8 +33,8 @@ type Peer struct {
 	table     *Table
 	config    PeerConfig
 	column    int
-	leases    *lease.Peer // Nil unless the peer has negotiated them.
-	cost      int         // In milliseconds.
+	leases    *lease.Peer
+	cost      int // In milliseconds.
 	roundTrip time.Duration
 
 	isSuspended bool
@@ -45,27 +44,17 @@ type Peer struct {
 	isDraining  bool
 	// isDrainReportDue is set until a peer that has restarted is told of its predecessor's drain, whose flag its own distance clears.
 	isDrainReportDue bool
-	// isSettled is set once a peer without leases has had the time to report its distances.
-	isSettled bool
 
-	lastRoute    *Route // Of the last claim.
-	lastRefusal  RefusedClaim
-	droppedCount int // Claims that the table had no room for, and that the peer cannot be asked to repeat.
+	lastRoute   *Route // Of the last claim.
+	lastRefusal RefusedClaim
 
-	queues             [classRepairs + 1][]*origin
-	isRepairTurn       bool
+	queues             [ClassCount][]*origin
 	upstreamEnds       []UpstreamEnd
 	hasUrgentDistances bool
-	hasWithheldProofs  bool
-	barrierOrigins     []*origin // They wait for SetBarrier.
-	barrierOffset      uint64
 	dueDistances       []*origin
-	dueProofs          []*export
-	dueProbes          []*Route
-	dueSubscriptions   []control.ProofSubscription
 }
 
-// AddPeer adds a link. leases is nil unless the peer has negotiated them.
+// AddPeer adds a link.
 func (t *Table) AddPeer(config PeerConfig, leases *lease.Peer, roundTrip time.Duration) *Peer {
 	p := &Peer{table: t, config: config, column: slices.Index(t.peers, nil), leases: leases, roundTrip: roundTrip}
 	if p.column < 0 {
@@ -73,9 +62,6 @@ func (t *Table) AddPeer(config PeerConfig, leases *lease.Peer, roundTrip time.Du
 		t.forEachOrigin(func(o *origin) { o.neighbors = append(o.neighbors, neighbor{}) })
 	}
 	t.peers[p.column], p.cost = p, p.computeCost(roundTrip)
-	if p.isUnleased() {
-		t.unleasedPeerCount++
-	}
 	t.forEachOrigin(func(o *origin) {
 		o.neighbors[p.column].isRequestDue = true
 		p.isDrainReportDue = p.isDrainReportDue || o.id == config.ID && o.isDraining
@@ -100,14 +86,12 @@ func (p *Peer) Remove() {
 		for _, r := range o.routes {
 			if r.peer == p {
 				r.removeMembers(r.members)
-				r.disconnectPeer()
+				r.peer = nil
 			}
 		}
 	})
 	t.Review()
-	if t.peers[p.column] = nil; p.isUnleased() {
-		t.unleasedPeerCount--
-	}
+	t.peers[p.column] = nil
 	t.forEachOrigin(func(o *origin) {
 		for _, e := range o.neighbors[p.column].exports {
 			e.route.exportCount--
@@ -115,16 +99,8 @@ func (p *Peer) Remove() {
 		o.neighbors[p.column] = neighbor{}
 		o.scheduleReview(t.clock.Now)
 	})
-	for _, r := range t.unclaimedRoutes {
-		if r.peer == p {
-			r.disconnectPeer()
-		}
-	}
 	t.recordHandover()
 }
-
-// disconnectPeer forgets the proofs, which say nothing about the claims of another session.
-func (r *Route) disconnectPeer() { r.peer, r.proofState = nil, newProofState(r.vouchedAt) }
 
 // SetSuspended makes the peer's claims unusable without forgetting them, or usable again.
 func (p *Peer) SetSuspended(isSuspended bool) {
@@ -133,13 +109,11 @@ func (p *Peer) SetSuspended(isSuspended bool) {
 			p.cost += unstableCost
 		}
 		p.isSuspended, p.isUnstable, p.changedAt = isSuspended, true, p.table.clock.Now
-		if p.leases != nil {
-			p.leases.IsSuspended = isSuspended
-		}
+		p.leases.IsSuspended = isSuspended
 		p.table.forEachOrigin(func(o *origin) {
 			if o.dependsOn(p) {
 				o.isSelectionDue, o.isRequestReviewDue = true, true
-				if isSuspended || !o.isLeasedPath {
+				if isSuspended {
 					o.requestTreeReview()
 				} else { // Like a new distance, a link that resumes renews no lease by its routes.
 					o.queueTreeReview()
@@ -151,25 +125,6 @@ func (p *Peer) SetSuspended(isSuspended bool) {
 
 // RecordLateHeartbeat restarts the timing.StableLink of a link that has been suspended. Heavy loss need not suspend it again in that time.
 func (p *Peer) RecordLateHeartbeat() { p.changedAt = p.table.clock.Now }
-
-// Settle is called once the peer has had the time to report its distances.
-func (p *Peer) Settle() {
-	if p.isSettled = true; p.leases == nil {
-		p.queueRequested()
-		p.table.forEachOrigin(func(o *origin) {
-			o.addOfferCandidates(o.routed)
-			o.scheduleReview(p.table.clock.Now)
-		})
-	}
-}
-
-func (p *Peer) queueRequested() {
-	p.table.forEachOrigin(func(o *origin) {
-		if o.isRequestedBy(p) {
-			p.queueOrigin(o, ClassStarts)
-		}
-	})
-}
 
 func (p *Peer) computeCost(roundTrip time.Duration) int {
 	cost := hopCost + int((roundTrip/2 + p.config.Cost).Milliseconds())
@@ -302,10 +257,8 @@ func (p *Peer) HandleClaim(received chain.Chain, id uint64, name []byte) *Public
 		return nil
 	}
 	if refusal != RefusalNone {
-		if t.statistics.Refusals[refusal]++; refusal == RefusalTableFull && r != nil && p.leases != nil {
+		if t.statistics.Refusals[refusal]++; refusal == RefusalTableFull && r != nil {
 			r.origin.recordDroppedClaim(name)
-		} else if refusal == RefusalTableFull {
-			p.droppedCount++
 		}
 		p.lastRefusal = RefusedClaim{string(name), id, refusal}
 		return nil
@@ -363,9 +316,6 @@ func (p *Peer) HandleMove(from chain.Key, to chain.Chain) {
 func (p *Peer) HandleWithdrawal(withdrawn *Publication) {
 	for _, r := range withdrawn.origin.routes {
 		if r.peer == p {
-			if p.isUnleased() && r.hasMember(withdrawn) {
-				p.requestRepair(withdrawn.origin)
-			}
 			r.removeMember(withdrawn)
 		}
 	}
@@ -383,33 +333,4 @@ func (p *Peer) HandleEnd(ended *Publication) {
 	default:
 		ended.endOutsideLiveSet(p)
 	}
-}
-
-// NeedsResynchronization reports whether the peer has sent claims that were dropped, and for which there is room
-// now. Only a new session repeats them, so little room counts only once the session has reached a greater age.
-func (p *Peer) NeedsResynchronization(age time.Duration) bool {
-	freeCount := p.table.CountFreeCapacity()
-	return p.droppedCount > 0 && freeCount > 0 &&
-		(age >= timing.Retention || age >= timing.StreamTimeout && freeCount >= min(p.droppedCount, p.table.config.MaxBroadcasts/16))
-}
-
-// IsClaimUseful reports whether a proven claim of the peer with hopCount relays would be, or remain, the route.
-func (p *Peer) IsClaimUseful(claimed *Publication, hopCount int) bool {
-	if claimed.IsEnded() || claimed.origin.isLocal() {
-		return false
-	}
-	r, o, cost := claimed.getRoute(), claimed.origin, hopCount*unreportedHopCost+p.cost
-	// The origin has the supplier's cost before its routes have moved there.
-	return r == nil || r.peer == p || !r.isWorking || len(r.chain) > hopCount || cost < int(o.cost) || cost == int(o.cost) && p == o.supplier
-}
-
-// RefreshProof returns the proof that this relay can give for a routed publication's
-// chain, and probes the chain if that is older than maxAge.
-func (p *Publication) RefreshProof(maxAge time.Duration) control.Proof {
-	r := p.getRoute()
-	now := r.table.clock.Now
-	if now-r.provenAt > maxAge {
-		r.refreshProof(now - maxAge/2)
-	}
-	return control.Proof{Key: r.key, ProvenAt: r.provenAt, HeardAt: r.heardAt}
 }

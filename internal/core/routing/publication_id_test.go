@@ -1,7 +1,6 @@
 package routing_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 const year = 365 * 24 * time.Hour
@@ -193,21 +191,4 @@ func TestEqualIDIsReplacedIfTheOtherPublisherLeavesAtOnce(t *testing.T) {
 			require.Equal(t, first.ID, r.FindAnnounced("x").GetOriginID(), "relay %d", index)
 		}
 	})
-}
-
-func TestEqualIDsAcrossALinkWithoutLeasesRestartOnce(t *testing.T) {
-	const relayCount = 6
-	m := nodetest.NewMesh(t, relayCount)
-	for index := range relayCount - 1 {
-		if index == 2 {
-			m.AddLinkWithoutLeases(index, index+1)
-		} else {
-			m.AddLink(index, index+1, true)
-		}
-	}
-	var violation error
-	if restartCount := runIDCollision(t, m, 100*time.Millisecond); restartCount > 1 {
-		violation = fmt.Errorf("restartCount is %d, expected at most 1", restartCount)
-	}
-	testsupport.ExpectFailure(t, violation)
 }

@@ -39,6 +39,7 @@ type localState struct {
 	// nextIncarnationAt is the earliest time for replaceEndedIncarnation.
 	nextIncarnationAt timing.Time
 	idSequence
+	isStampDue bool
 }
 
 // replacement is a publication whose end waits until its successor has arrived everywhere.
@@ -100,8 +101,8 @@ func (p *Publisher) Publish(name []byte, hopID uint64) error {
 	case len(p.publications) > 0: // A start says nothing about the other names, whose ends may follow it in a backlog.
 	case clock.Now-clock.ResumedAt > 2*timing.Tick:
 		// A stall too short to notice may have delayed the announcement.
-		p.HandleHeard(max(clock.PreviousTickAt, t.stampedAt, t.localRoute.heardAt))
-	case p.heardAt < max(t.stampedAt, t.localRoute.heardAt):
+		p.HandleHeard(max(clock.PreviousTickAt, t.stampedAt))
+	case p.heardAt < t.stampedAt:
 		// The announcement may have been buffered during a stall. A ping must confirm it.
 		p.state = lease.Silent
 	}
@@ -280,11 +281,15 @@ func (p *Publisher) HandleHeard(heardAt timing.Time) {
 	p.heardAt = max(p.heardAt, min(heardAt, t.clock.Now))
 	// The stamps and proofs that were sent meanwhile will also cover the publications in their new state.
 	switch {
-	case p.state == lease.Live || p.heardAt < t.localRoute.heardAt:
+	case p.state == lease.Live:
 	case p.heardAt >= t.stampedAt && t.clock.Now-p.heardAt < timing.SlowPublisherAge.Truncate(timing.Tick):
 		p.setState(lease.Live)
 	case p.heardAt >= t.stampedAt-timing.SlowPublisherLag:
 		p.setState(lease.Slow)
+	}
+	if t.Leases.IsLocalSetExpedited() {
+		t.isStampDue = true
+		t.localRoute.origin.requestReview()
 	}
 }
 
@@ -333,31 +338,26 @@ func (t *Table) reviewPublishers(isOverloaded bool) {
 	t.renewLocalLease()
 }
 
-// renewLocalLease makes a stamp and a proof. While a publisher is silent both lag, so that the answer to a ping in flight lets it return.
+// renewLocalLease makes a stamp. It lags while a publisher is silent, so that the answer to a ping in flight lets it return.
 func (t *Table) renewLocalLease() {
 	clock := t.clock
-	heardAt := clock.TickedAt
-	if len(t.owners) == 0 {
-		heardAt = clock.PreviousTickAt // It will also cover the next publication.
+	stampedAt := clock.TickedAt
+	if t.isStampDue = false; len(t.owners) == 0 {
+		stampedAt = clock.PreviousTickAt // It will also cover the next publication.
 	}
-	stampedAt := heardAt
 	for _, p := range t.publishers {
 		switch {
 		case len(p.publications) == 0:
 		case p.state == lease.Live || clock.Now-p.heardAt <= timing.SlowPublisherAge: // The stamps wait for one that has recovered.
-			heardAt, stampedAt = min(heardAt, p.heardAt), min(stampedAt, p.heardAt)
+			stampedAt = min(stampedAt, p.heardAt)
 		case p.state == lease.Slow:
-			heardAt, stampedAt = min(heardAt, p.heardAt), min(stampedAt, p.heardAt+timing.SlowPublisherLag)
+			stampedAt = min(stampedAt, p.heardAt+timing.SlowPublisherLag)
 		case clock.Now-max(p.heardAt, p.inputAt) < timing.PublisherTimeout:
-			heardAt, stampedAt = min(heardAt, p.heardAt), min(stampedAt, max(p.heardAt+timing.SlowPublisherLag, clock.Now-timing.SlowPublisherLag))
-		default:
-			heardAt = min(heardAt, clock.Now-2*timing.Tick)
+			stampedAt = min(stampedAt, max(p.heardAt+timing.SlowPublisherLag, clock.Now-timing.SlowPublisherLag))
 		}
 	}
-	if t.hasStoppedRenewals {
-		heardAt, stampedAt = timing.Never, timing.Never
+	if !t.hasStoppedRenewals {
+		t.stampedAt = max(t.stampedAt, stampedAt)
 	}
-	t.stampedAt = max(t.stampedAt, stampedAt)
 	t.Leases.StampLocalSet(t.stampedAt)
-	t.localRoute.improveProof(clock.Now, max(heardAt, t.localRoute.heardAt))
 }

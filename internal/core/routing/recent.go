@@ -69,10 +69,6 @@ func (x *exporter) getUrgentSlots() bitset.Set {
 		return urgent
 	}
 	urgent := x.table.copySet(o.lateStarts.slots)
-	if x.class == classRepairs {
-		urgent.Assign(o.announced)
-		urgent.RemoveAll(o.recent.slots)
-	}
 	for _, e := range x.neighbor.exports {
 		urgent.RemoveAll(e.members)
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/bitset"
 	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
-	"github.com/relaymesh/relaymesh/internal/mutation"
 )
 
 // Route is one chain from an origin, with the publications that its last relay claims on it.
@@ -25,14 +24,11 @@ type Route struct {
 	members     bitset.Set
 	selected    bitset.Set  // The members that use this route.
 	lost        bitset.Set  // The publications without a route that used this one last.
-	silent      bitset.Set  // The members that the last selection has left out because their publisher is silent.
 	selectedAt  timing.Time // Or when it was created.
 	reroutedAt  timing.Time // When an announced publication last moved to it.
 	exportCount int
+	isWorking   bool
 	wasInUse    bool // As of the last review.
-	// A route isReserved from the end of its use until reservedUntil. See reviewUse.
-	isReserved    bool
-	reservedUntil timing.Time
 	// sharesPeer is set if the origin has had another route through the same peer.
 	sharesPeer bool
 
@@ -40,14 +36,10 @@ type Route struct {
 	// kept behind a failed link, and would follow a count to infinity if they were sent to further peers.
 	isDoubted bool
 	doubtedAt timing.Time
-	// isCutOff is set during that time if the peer has lost its path, or the evidence has stopped on a path with a penalty.
-	isCutOff bool
-
-	proofState
 }
 
 func (t *Table) addRoute(key chain.Key) *Route {
-	r := &Route{table: t, key: key, selectedAt: t.clock.Now, reroutedAt: timing.Never, proofState: newProofState(timing.Never)}
+	r := &Route{table: t, key: key, selectedAt: t.clock.Now, reroutedAt: timing.Never}
 	t.routesByKey[key] = r
 	return r
 }
@@ -59,13 +51,13 @@ func (p *Peer) findRoute(upstreamKey chain.Key) *Route {
 	r := t.routesByKey[key]
 	if r == nil && len(t.routesByKey) < maxRoutes {
 		r = t.addRoute(key)
-		r.upstreamKey, t.unclaimedRoutes = upstreamKey, append(t.unclaimedRoutes, r)
+		r.upstreamKey = upstreamKey
 	}
 	if r == nil || r.upstreamKey != upstreamKey || r == t.localRoute || r.peer != nil && r.peer != p {
 		return nil // Two chains have one key.
 	}
 	if r.peer == nil {
-		if r.peer, r.isFollowing = p, p.leases == nil; r.origin != nil { // Claims that were kept for it may not return.
+		if r.peer = p; r.origin != nil { // Claims that were kept for it may not return.
 			r.origin.endsDueAt = min(r.origin.endsDueAt, t.clock.Now+timing.EndDeferral)
 			r.origin.scheduleReview(r.origin.endsDueAt)
 		}
@@ -79,12 +71,6 @@ func (r *Route) removeIfUnused() bool {
 	if r == t.localRoute || r.exportCount > 0 || !r.members.IsEmpty() || r.origin != nil && r.lost.Intersects(r.origin.announced) {
 		return false
 	}
-	if expiresAt := max(r.heardAt, r.vouchedAt) + timing.Lease; t.clock.Now < expiresAt {
-		if r.origin != nil {
-			r.origin.scheduleReview(expiresAt)
-		}
-		return false
-	}
 	delete(t.routesByKey, r.key)
 	if r.peer != nil && r.peer.lastRoute == r {
 		r.peer.lastRoute = nil
@@ -94,7 +80,6 @@ func (r *Route) removeIfUnused() bool {
 
 // removeMembers keeps the evidence that the route has given for them.
 func (r *Route) removeMembers(removed bitset.Set) {
-	r.origin.saveEvidence(removed, r.heardAt)
 	r.members.RemoveAll(removed)
 	r.origin.requestSelection()
 	r.origin.scheduleSweep(r.table.clock.Now + sweepInterval)
@@ -102,9 +87,6 @@ func (r *Route) removeMembers(removed bitset.Set) {
 
 func (r *Route) removeMember(p *Publication) {
 	if r.members.Remove(p.slot) && !p.IsEnded() {
-		if p.heardAt = max(p.heardAt, r.heardAt); r.peer != nil && r.peer.isUnleased() && !mutation.IsActive(mutation.Offer) {
-			r.origin.offerCandidates.Add(p.slot)
-		}
 		if r.isRedundant() {
 			r.origin.scheduleReview(r.table.clock.Now)
 		} else {
@@ -144,26 +126,15 @@ func (r *Route) isSelectable() bool {
 		return !o.needsBackups || r.hasFreshEvidence()
 	}
 	// A peer with leases is about to withdraw the claims that it is not asked for, and a relay of 0556bc2 would lose its route.
-	return (r.peer.leases == nil || !r.table.DependsOnProofs()) && r.hasFreshEvidence()
+	return r.hasFreshEvidence()
 }
 
 // reviewUse records whether the peer must still be asked for the route. The claims that have replaced it can be stale, with their
 // withdrawal in flight. Beside 0556bc2 the route therefore stays in reserve, since that release has no hop list without one.
 func (r *Route) reviewUse() {
-	o, t := r.origin, r.table
+	o := r.origin
 	if r.wasInUse == r.selected.IsEmpty() {
-		r.isReserved = r.wasInUse && r.peer != nil && r.peer.leases != nil && t.DependsOnProofs()
-		r.reservedUntil = t.clock.Now + timing.ProbeInterval
-		if r.wasInUse, o.isRequestReviewDue = !r.wasInUse, true; o.hasDetour {
-			o.requestTreeReview()
-		}
-	}
-	switch {
-	case !r.isReserved:
-	case t.clock.Now < r.reservedUntil && t.drainingCount == 0:
-		o.scheduleReview(r.reservedUntil)
-	default:
-		r.isReserved, o.isRequestReviewDue = false, true
+		r.wasInUse, o.isRequestReviewDue = !r.wasInUse, true
 	}
 }
 
@@ -174,18 +145,7 @@ func (o *origin) comparePreference(a, b *Route) int {
 		return cmp.Or(compareFlags(b.passesDrainingRelay(), a.passesDrainingRelay()), byLength)
 	}
 	bySupplier, byUse := compareFlags(a.peer == o.supplier, b.peer == o.supplier), compareFlags(!a.selected.IsEmpty(), !b.selected.IsEmpty())
-	if o.prefersRouteInUse() {
-		return cmp.Or(byUse, bySupplier, byLength)
-	}
 	return cmp.Or(bySupplier, byUse, byLength)
-}
-
-// prefersRouteInUse reports whether a working route does not yield to the supplier's. Relays without leases can count to infinity for
-// seconds, with a new parent at each step. A return just after late proofs would replace each claim and delay
-// proofs again, and one just after a failure would follow each proof that crosses a link with heavy loss.
-func (o *origin) prefersRouteInUse() bool {
-	t, now := o.table, o.table.clock.Now
-	return !o.isLeasedPath && (now < o.holdUntil || (t.hadLateProofs() || now-o.lostAt < timing.StableTree) && t.drainingCount == 0)
 }
 
 // compareFlags orders true before false.
@@ -211,11 +171,7 @@ func (o *origin) selectRoutes() {
 		if r.selected.IsEmpty() {
 			continue
 		}
-		if failedAt = max(failedAt, r.getLatestFailureTime()); r.isProbeOverdue() { // It yields only to newer evidence than its own.
-			o.lostAt = max(o.lostAt, min(r.probingSince, r.getLatestFailureTime()), r.provenAt+timing.Tick)
-		} else if r.hasEvidenceStopped() {
-			o.lostAt = max(o.lostAt, max(r.provenAt, r.getHeardAt())+timing.Tick)
-		}
+		failedAt = max(failedAt, r.getLatestFailureTime())
 	}
 	for _, r := range o.routes {
 		r.isWorking = len(o.routes) == 1 && r.isWorking || !r.isRedundant() && r.hasFreshEvidence()
@@ -233,8 +189,6 @@ func (o *origin) selectRoutes() {
 		if r.isSelectable() {
 			selected.Assign(r.members)
 			selected.RemoveAll(routed)
-			r.removeSilentMembers(selected)
-			r.removeUncovered(selected)
 			r.removeHeldElsewhere(selected, held)
 		}
 		routed.AddAll(selected)
@@ -275,7 +229,7 @@ func (o *origin) selectRoutes() {
 // getLatestFailureTime returns the time by which a selected route has failed, if it has. Evidence from then on shows that another
 // route has survived. To require it from the detection of a silent failure would cost a further round trip of an old lease.
 func (r *Route) getLatestFailureTime() timing.Time {
-	if heardAt := max(r.provenAt, r.origin.getHeardAt(r.selected, len(r.chain), false)); r.table.clock.Now-heardAt < timing.Lease {
+	if heardAt := r.origin.getHeardAt(r.selected, len(r.chain)); r.table.clock.Now-heardAt < timing.Lease {
 		return min(r.table.clock.Now, heardAt+timing.BackupStampInterval)
 	}
 	return r.table.clock.Now
@@ -305,23 +259,11 @@ func (r *Route) removeHeldElsewhere(candidates, held bitset.Set) {
 	}
 }
 
-// removeUncovered removes from candidates each new one for which the proofs that were sent for the chain do not hold.
-func (r *Route) removeUncovered(candidates bitset.Set) {
-	if r.heardAt >= r.vouchedAt || mutation.IsActive(mutation.ProofCoverage) {
-		return
-	}
-	uncovered := r.table.copySet(candidates)
-	uncovered.RemoveAll(r.selected)
-	r.origin.removeCovered(uncovered, r.vouchedAt, len(r.chain))
-	candidates.RemoveAll(uncovered)
-	r.table.releaseSet(uncovered)
-}
-
 // reportChanges tells the peers and the listener about the publications whose route has changed.
 func (o *origin) reportChanges(changed, wasRouted bitset.Set) {
 	t := o.table
 	class := ClassBulk
-	if changed.Intersects(o.recent.slots) || changed.Intersects(o.subscribed) || o.hasFollowers && !changed.IsSubsetOf(o.routed) {
+	if changed.Intersects(o.recent.slots) || changed.Intersects(o.subscribed) {
 		class = ClassStarts
 	} else if changed.Intersects(o.lateStarts.slots) {
 		class = ClassLateStarts
@@ -335,8 +277,6 @@ func (o *origin) reportChanges(changed, wasRouted bitset.Set) {
 		reported.RetainAll(o.subscribed)
 	}
 	changed.RemoveAll(wasRouted)
-	o.addOfferCandidates(changed)
-	o.queueHint(changed)
 	changed.RemoveAll(o.announced)
 	for slot := range changed.IterateMembers() {
 		t.reportChange(o.getSlot(slot))

@@ -61,21 +61,16 @@ type Table struct {
 	store
 	origins     map[uint64]*origin
 	routesByKey map[chain.Key]*Route
-	// unclaimedRoutes are those whose proof has arrived before their first claim.
-	unclaimedRoutes   []*Route
-	peers             []*Peer // By column; nil for a free column.
-	unleasedPeerCount int
+	peers       []*Peer // By column; nil for a free column.
 
 	schedule
 	budget
-	proofLateness
 	localState
 	drainState
 	changeBatch
 	defaultSupplier defaultSupplier
 
-	unleasedPathAt    timing.Time // The last review of an origin whose path lacks leases.
-	siblingVisitCount int         // By claims, since the last Review.
+	siblingVisitCount int // By claims, since the last Review.
 	reportsAllRoutes  bool
 	statistics        Statistics
 	departures        []*Publication
@@ -102,7 +97,6 @@ func NewTable(config Config, clock *timing.Clock, listener Listener) *Table {
 	t := &Table{
 		config: config, clock: clock, listener: listener, random: rand.New(rand.NewPCG(config.Seed, config.RelayID)),
 		store: newStore(), origins: map[uint64]*origin{}, routesByKey: map[chain.Key]*Route{}, schedule: schedule{nextTimeout: timing.Infinity},
-		unleasedPathAt: timing.Never, proofLateness: proofLateness{timing.Never, timing.Never},
 	}
 	t.createLocalRoute()
 	t.Leases = lease.NewTable(clock, leaseListener{t}, config.RelayID, t.random.Uint64(), !config.NoTransit)
@@ -122,16 +116,9 @@ func (t *Table) GetNextTimeout() timing.Time { return t.nextTimeout }
 // Tick must be called every timing.Tick, after ApplyLiveSets. While isOverloaded, no optional work begins.
 func (t *Table) Tick(isOverloaded bool) {
 	t.refillBudget(isOverloaded)
-	t.reviewProofLateness()
 	t.reviewPublishers(isOverloaded)
 	t.expireDefaultSupplier()
 	t.Leases.Tick()
-	t.unclaimedRoutes = slices.DeleteFunc(t.unclaimedRoutes, func(r *Route) bool {
-		if r.origin == nil && t.clock.Now-r.selectedAt > timing.ProbeInterval {
-			r.setFollowing(false)
-		}
-		return r.origin != nil || r.removeIfUnused()
-	})
 	t.advanceDrain()
 	t.compactNames(compactionStep * pageSize)
 	t.ApplyTimeouts()
@@ -147,7 +134,7 @@ func (t *Table) ApplyTimeouts() {
 		}
 		o := t.originsByIndex[index]
 		if reviewAt <= now {
-			if now >= o.leaseReviewAt || !o.isLeasedPath {
+			if now >= o.leaseReviewAt {
 				o.handleNewEvidence()
 				continue
 			}
@@ -192,7 +179,9 @@ func (t *Table) Review() {
 	t.siblingVisitCount = 0
 	t.replaceEndedIncarnation()
 	t.ApplyLiveSets()
-	t.Leases.FlushLocalChanges()
+	if t.Leases.FlushLocalChanges(); t.isStampDue {
+		t.renewLocalLease()
+	}
 	for index := 0; index < len(t.dueOrigins); { // A review or a report can request another review.
 		for t.isBatchingChanges = true; index < len(t.dueOrigins); index++ {
 			t.dueOrigins[index].reviewState()

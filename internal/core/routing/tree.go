@@ -18,16 +18,11 @@ import (
 const (
 	// hopCost is added to the delay of each link, in milliseconds, for the time in a relay.
 	hopCost = 5
-	// unleasedPenalty decides between two about equally fast parents. The first release spends more on a child, and has no stamps
-	// for it. The penalty is not reported, and never adds a hop.
-	unleasedPenalty = hopCost - 1
 	// unstableCost is added for timing.StableLink after a suspension. It exceeds the delay of any path.
 	unstableCost = 2_500
 	// backupCost exceeds the cost of any path without a backup link.
 	backupCost = 8 * unstableCost
-	// unreportedHopCost is assumed for each link of a chain whose peer reports no distance.
-	unreportedHopCost = 100
-	maxCost           = 1<<16 - 2
+	maxCost    = 1<<16 - 2
 	// maxDepth ends a count to infinity.
 	maxDepth = chain.MaxHops + 4
 )
@@ -54,14 +49,10 @@ type tree struct {
 	holdUntil timing.Time
 
 	shortestRequestedAt timing.Time
-	shortestTrial
-	failback
-	changedAt        timing.Time // The last change of depth.
-	improvementDueAt timing.Time
+	changedAt           timing.Time // The last change of depth.
+	improvementDueAt    timing.Time
 
 	isDraining       bool // The origin is, as the parent reports.
-	isLeasedPath     bool // Every link has leases, of the path through the supplier and of the routes in use. It outlasts the loss of the path.
-	hasDetour        bool // A peer has a path that stamps do not follow.
 	hasEverWorsened  bool
 	isTreeDue        bool
 	isAwaitingStamp  bool // A better parent waits for one.
@@ -69,7 +60,7 @@ type tree struct {
 }
 
 func newTree() tree {
-	return tree{isLeasedPath: true, holdUntil: timing.Never, shortestRequestedAt: timing.Never, improvementDueAt: timing.Infinity}
+	return tree{holdUntil: timing.Never, shortestRequestedAt: timing.Never, improvementDueAt: timing.Infinity}
 }
 
 func (o *origin) requestTreeReview() {
@@ -99,26 +90,10 @@ func (o *origin) getPathThrough(p *Peer) path {
 		return path{}
 	}
 	reported := n.path
-	if reported.depth == 0 && p.leases == nil && !p.isDraining {
-		if r := o.findShortestRoute(p); r != nil && (o.table.isFresh(r.heardAt) || r.hasSteadyForeignLease()) {
-			if reported = (path{uint16(len(r.chain) * unreportedHopCost), uint8(len(r.chain))}); !p.config.IsExternal {
-				reported.cost += 3 * backupCost // The peer may have lost its path, so any reported one is better.
-			}
-		}
-	}
 	if reported.depth == 0 || reported.depth >= maxDepth {
 		return path{}
 	}
 	return path{uint16(min(int(reported.cost)+p.cost, maxCost)), reported.depth + 1}
-}
-
-func (o *origin) findShortestRoute(p *Peer) (shortest *Route) {
-	for _, r := range o.routes {
-		if r.peer == p && !r.members.IsEmpty() && (shortest == nil || len(r.chain) < len(shortest.chain)) {
-			shortest = r
-		}
-	}
-	return shortest
 }
 
 func (o *origin) reviewTree() {
@@ -129,23 +104,11 @@ func (o *origin) reviewTree() {
 	previous := o.tree
 	o.selectParent()
 	o.selectSupplier()
-	o.updateShortestTrial(&previous)
-	if o.supplier != previous.supplier || o.depth != previous.depth {
-		o.resetFailback()
-	}
 	if o.parent != nil {
 		o.setDraining(o.neighbors[o.parent.column].isDraining)
 	}
-	o.hasDetour = slices.ContainsFunc(o.table.peers, func(p *Peer) bool { return o.lacksLeases(p) && !p.config.IsExternal })
-	usesDetour := slices.ContainsFunc(o.routes, func(r *Route) bool { return r.wasInUse && o.lacksLeases(r.peer) })
-	if o.supplier != nil || usesDetour {
-		o.isLeasedPath = !usesDetour && !o.lacksLeases(o.supplier)
-	}
-	if o.isLeasedPath == previous.isLeasedPath && o.path == previous.path && o.parent == previous.parent && o.supplier == previous.supplier && o.shortestDepth == previous.shortestDepth {
+	if o.path == previous.path && o.parent == previous.parent && o.supplier == previous.supplier && o.shortestDepth == previous.shortestDepth {
 		return
-	}
-	if previous.isLeasedPath && !o.isLeasedPath || o.hasDetour && o.depth == 0 {
-		o.queueExports(ClassBulk)
 	}
 	// Round trips that were first measured under load keep falling for a while.
 	isRefinement := o.parent == previous.parent && o.depth == previous.depth && o.cost < previous.cost && o.shortestDepth == previous.shortestDepth
@@ -158,15 +121,9 @@ func (o *origin) reviewTree() {
 	}
 	o.isSelectionDue, o.isRequestReviewDue = true, true
 	o.updateSets()
-	o.addOfferCandidates(o.routed)
 	if o.depth != previous.depth {
 		o.changedAt = o.table.clock.Now
 	}
-}
-
-// lacksLeases reports whether stamps may not follow the path through a peer. It accepts nil.
-func (o *origin) lacksLeases(p *Peer) bool {
-	return p != nil && (p.leases == nil || o.neighbors[p.column].lacksLeases)
 }
 
 func (o *origin) selectParent() {
@@ -178,7 +135,7 @@ func (o *origin) selectParent() {
 	hasWorsened := current.compareCost(o.path) > 0
 	o.hasEverWorsened = o.hasEverWorsened || hasWorsened
 	for _, r := range o.routes {
-		if hasWorsened && r.peer != nil && (r.peer == o.parent || r.peer == o.supplier) && r.peer.leases != nil && !r.selected.IsEmpty() {
+		if hasWorsened && r.peer != nil && (r.peer == o.parent || r.peer == o.supplier) && !r.selected.IsEmpty() {
 			r.isDoubted, r.doubtedAt = true, r.getHeardAt()
 		}
 	}
@@ -187,18 +144,7 @@ func (o *origin) selectParent() {
 	}
 	o.isAwaitingStamp = false
 	best, bestPath := o.findFastestPeer(func(*Peer, path) bool { return true })
-	rankedCurrent := current
-	if bestPath.depth != 0 && best.isUnleased() {
-		isAboutAsGood := func(p *Peer, through path) bool {
-			return p.leases != nil && through.depth <= bestPath.depth && int(through.cost) < int(bestPath.cost)+unleasedPenalty
-		}
-		if leased, leasedPath := o.findFastestPeer(isAboutAsGood); leasedPath.depth != 0 {
-			if best, bestPath = leased, leasedPath; o.parent != nil && o.parent.isUnleased() {
-				rankedCurrent.cost = uint16(min(int(current.cost)+unleasedPenalty, maxCost))
-			}
-		}
-	}
-	if best != o.parent && current.depth != 0 && !o.routed.IsEmpty() && !o.reserveMove(rankedCurrent, bestPath, hasWorsened) {
+	if best != o.parent && current.depth != 0 && !o.routed.IsEmpty() && !o.reserveMove(current, bestPath, hasWorsened) {
 		best, bestPath = o.parent, current
 	}
 	if bestPath.depth == 0 || t.isDraining {
@@ -210,7 +156,7 @@ func (o *origin) selectParent() {
 		o.scheduleExactReview(o.holdUntil)
 	} else if len(o.routes) > 0 && (best == nil || o.neighbors[best.column].depth == 0) { // The path depends on the routes.
 		o.isTreeDue = true
-		o.scheduleReview(now + timing.ProbeInterval)
+		o.scheduleReview(now + timing.RetryInterval)
 	}
 }
 
@@ -232,32 +178,13 @@ func (o *origin) findFastestPeer(isEligible func(p *Peer, through path) bool) (b
 		}
 		switch through := o.getPathThrough(p); {
 		case through.compareCost(bestPath) >= 0 || !isEligible(p, through):
-		case hasStampsStopped && !o.lacksLeases(p):
+		case hasStampsStopped:
 			o.isAwaitingStamp = true
 		default:
 			best, bestPath = p, through
 		}
 	}
 	return best, bestPath
-}
-
-// markRoutesCutOff is called when p has lost its path, and may keep its claims. A relay without leases on the remaining
-// path can have selected such a claim. It then supplies no other, and moves only after a withdrawal.
-func (o *origin) markRoutesCutOff(p *Peer) {
-	if p.leases == nil || !o.hasDetour {
-		return
-	}
-	for _, r := range o.routes {
-		if r.peer == p && !r.selected.IsEmpty() {
-			r.markCutOff()
-		}
-	}
-}
-
-func (r *Route) markCutOff() {
-	r.isDoubted, r.isCutOff, r.doubtedAt = true, true, r.getHeardAt()
-	r.origin.queueExports(ClassBulk)
-	r.origin.requestReview()
 }
 
 // hasStampsStopped reports whether no path with leases can work, since each would deliver stamps. To try
@@ -298,13 +225,6 @@ func (o *origin) selectSupplier() {
 		}
 		n := &o.neighbors[p.column]
 		depth := cmp.Or(n.shortestDepth, n.depth)
-		if p.leases == nil && !p.isDraining {
-			if r := o.findShortestRoute(p); r != nil && !r.passesDrainingRelay() {
-				depth = uint8(len(r.chain))
-			} else if n.isChild {
-				continue
-			}
-		}
 		isPreferred := p == o.parent || p == previous && o.supplier != o.parent
 		if depth != 0 && depth <= chain.MaxHops && (depth+1 < o.shortestDepth || depth+1 == o.shortestDepth && isPreferred) {
 			o.supplier, o.shortestDepth = p, depth+1

@@ -20,7 +20,7 @@ type UpstreamEnd struct {
 }
 
 func (p *Peer) queueUpstreamEnd(end UpstreamEnd) {
-	if !p.config.IsExternal && len(p.upstreamEnds) < p.table.config.MaxBroadcasts {
+	if len(p.upstreamEnds) < p.table.config.MaxBroadcasts {
 		p.upstreamEnds = append(p.upstreamEnds, end)
 		p.config.WakeAnnounce(ClassStarts)
 	}

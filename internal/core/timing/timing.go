@@ -50,7 +50,7 @@ const (
 	// EndDuration is the time that the end of one publication takes at a relay that is short of CPU time.
 	EndDuration = 100 * time.Microsecond
 	// Retention is how long a publication is remembered after its end, and a live set after its last stamp.
-	Retention = 10 * time.Second
+	Retention = 15 * time.Second
 )
 
 // IsUrgent reports whether a stamp or proof that has taken hopCount links is forwarded without waiting for a heartbeat.
@@ -92,8 +92,8 @@ const (
 	Hold = 150 * time.Millisecond
 	// StableTree is how long a depth must hold to be no step of a count to infinity.
 	StableTree = 2500 * time.Millisecond
-	// ProbeInterval is the retry period of a probe, and the time by which its answer may exceed a round trip.
-	ProbeInterval = 500 * time.Millisecond
+	// RetryInterval is the period of a repeated request.
+	RetryInterval = 500 * time.Millisecond
 	// ClaimTimeout is how long a start may be known from a live set before other peers are asked for its claim.
 	ClaimTimeout = 750 * time.Millisecond
 	// EndDeferral is how long the message for an end waits if a live set has delivered that end.

@@ -13,7 +13,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/routing"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
-	"github.com/relaymesh/relaymesh/internal/wire/control"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 	v2 "github.com/relaymesh/relaymesh/internal/wire/v2"
 )
@@ -246,23 +245,20 @@ func TestPublicationWithTwoOriginsSurvivesTheLossOfEither(t *testing.T) {
 	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
 		for lostIndex := range 2 {
 			m := nodetest.NewPath(t, 2, isV1)
-			table := m.Relays[0].Table
-			var peers []*routing.Peer
+			var peers []nodetest.ScriptedOrigin
 			advanceTime := func() {
 				for range 6 * time.Second / timing.Tick {
 					for _, peer := range peers {
-						peer.HandleProof(control.Proof{Key: chain.EmptyKey, ProvenAt: m.Now, HeardAt: m.Now})
+						peer.SendStamp()
 					}
 					m.AdvanceTime(timing.Tick)
 				}
 			}
 			for _, externalID := range []uint64{10, 11} {
-				peer := table.AddPeer(routing.PeerConfig{ID: externalID, IsExternal: true}, nil, 0)
-				peer.HandleClaim(chain.Chain{externalID}, 5, []byte("x"))
-				peers = append(peers, peer)
+				peers = append(peers, m.Relays[0].AddScriptedOrigin(externalID, 5, "x"))
 				advanceTime()
 			}
-			peers[lostIndex].Remove()
+			peers[lostIndex].Peer.Remove()
 			peers = slices.Delete(peers, lostIndex, lostIndex+1)
 			advanceTime()
 			for index, r := range m.Relays {

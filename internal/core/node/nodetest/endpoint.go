@@ -72,14 +72,6 @@ func (m *Mesh) AddLink(first, second int, isV1 bool) *Endpoint {
 	return e
 }
 
-// AddLinkWithoutLeases adds a v1 link on which each relay takes the other for the first release.
-func (m *Mesh) AddLinkWithoutLeases(first, second int) *Endpoint {
-	e := m.AddLink(first, second, true)
-	e.EditFrame = func(frame *control.Frame) { frame.Capabilities = 0 }
-	e.Remote.EditFrame = e.EditFrame
-	return e
-}
-
 // GetEndpoint returns the relay's side of its latest link to peer.
 func (r *Relay) GetEndpoint(peer *Relay) (latest *Endpoint) {
 	for _, e := range r.endpoints {
@@ -192,13 +184,11 @@ func (e *Endpoint) DiscardAnnounce(byteCount int) {
 	e.announceInput, e.readCreditBytes = e.announceInput[byteCount:], max(0, e.readCreditBytes-byteCount)
 }
 
-// Close implements link.Transport. Like a relay's dialer, it replaces a session that asks for that.
+// Close implements link.Transport.
 func (e *Endpoint) Close(cause error) {
 	switch {
 	case e.OnClose != nil:
 		e.OnClose(cause)
-	case errors.Is(cause, link.ErrResynchronize):
-		e.inFlight = []packet{{receive: func(*Endpoint, []byte) { e.Reconnect() }}}
 	case !errors.Is(cause, link.ErrTimedOut):
 		e.relay.mesh.tb.Errorf("the link of relay %d has closed: %v", e.relay.ID, cause)
 	}

@@ -1,0 +1,33 @@
+package nodetest
+
+import (
+	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/lease"
+	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
+)
+
+// ScriptedOrigin is a direct peer with one publication, whose lease only SendStamp renews.
+type ScriptedOrigin struct {
+	*routing.Publication
+	Peer *routing.Peer
+
+	mesh *Mesh
+	set  *lease.Set
+}
+
+// AddScriptedOrigin adds such a peer with a first stamp, and runs the mesh until it is idle.
+func (r *Relay) AddScriptedOrigin(originID, publicationID uint64, name string) ScriptedOrigin {
+	config := routing.PeerConfig{ID: originID, WakeControl: func() {}, WakeAnnounce: func(routing.Class) {}}
+	o := ScriptedOrigin{Peer: r.Table.AddPeer(config, r.Table.Leases.AddPeer(func() {}), 0), mesh: r.mesh}
+	o.set = r.Table.Leases.OpenProxySet(originID, r.ID)
+	o.set.SetProxyState(publicationID, lease.Live)
+	o.SendStamp()
+	o.Peer.HandleDistance(control.Distance{OriginID: originID, Depth: 1})
+	o.Publication = o.Peer.HandleClaim(chain.Chain{originID}, publicationID, []byte(name))
+	r.mesh.RunUntilIdle()
+	return o
+}
+
+// SendStamp says that the publisher has been heard now.
+func (o ScriptedOrigin) SendStamp() { o.set.StampProxySet(o.mesh.Now, 1) }
