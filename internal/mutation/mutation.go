@@ -22,13 +22,10 @@ const (
 	FinalVersion     Rule = "final-version"     // A restarted origin ends its predecessor's broadcasts.
 	SlowPublisher    Rule = "slow-publisher"    // A slow publisher does not age the leases of others.
 	PublisherTimeout Rule = "publisher-timeout" // A silent publisher leaves its origin's lease.
-	Barrier          Rule = "barrier"           // A proof takes effect after the removals that precede it.
-	ProofCoverage    Rule = "proof-coverage"    // A claim joins a chain only if the proofs sent for it hold.
 	StartupGate      Rule = "startup-gate"      // A start needs evidence from about the relay's own start.
 	RestartGate      Rule = "restart-gate"      // A start after a reported end needs later evidence.
 	TakeoverDelay    Rule = "takeover-delay"    // Standby publications settle before one is announced.
 	BackupRequest    Rule = "backup-request"    // An overdue claim or proof is requested from other peers.
-	Offer            Rule = "offer"             // A peer without leases is sent a start that it lacks.
 	StampTimeout     Rule = "stamp-timeout"     // No new parent is taken once an origin's stamps have stopped.
 	Hold             Rule = "hold"              // A worsened path takes no possible descendant as its parent.
 	Handover         Rule = "handover"          // A draining relay keeps its claims until its peers have moved.
@@ -39,6 +36,6 @@ const (
 // Rules lists every Rule.
 var Rules = []Rule{
 	ChainTranslation, LoopCheck, HopLimit, ShortestRequest, End, Lease, TwoWayLease, Stamps,
-	StampHopLimit, StampVersion, UrgentStamps, FinalVersion, SlowPublisher, PublisherTimeout, Barrier, ProofCoverage,
-	StartupGate, RestartGate, TakeoverDelay, BackupRequest, Offer, StampTimeout, Hold, Handover, LinkTimeout, StreamTimeout,
+	StampHopLimit, StampVersion, UrgentStamps, FinalVersion, SlowPublisher, PublisherTimeout,
+	StartupGate, RestartGate, TakeoverDelay, BackupRequest, StampTimeout, Hold, Handover, LinkTimeout, StreamTimeout,
 }

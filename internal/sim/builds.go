@@ -19,24 +19,19 @@ func drawBuilds(source random, schedule *trace.Trace) {
 	}, func() bool { return source.drawBool(0.4) })
 }
 
-// assignBuilds sets each relay's first build, and changes it at each restart for which isChanged
-// returns true. The release has no transit policy, so a relay that runs it loses its own.
+// assignBuilds sets each relay's first build, and changes it at each restart for which isChanged returns true.
 func assignBuilds(schedule *trace.Trace, getBuild func(relay int) trace.Build, isChanged func() bool) {
 	builds := make([]trace.Build, len(schedule.Relays))
-	setBuild := func(relay int, build trace.Build) trace.Build {
-		if builds[relay] = build; build == trace.OldBuild {
-			schedule.Relays[relay].NoTransit = false
-		}
-		return build
-	}
 	for relay := range schedule.Relays {
-		schedule.Relays[relay].Build = setBuild(relay, getBuild(relay))
+		builds[relay] = getBuild(relay)
+		schedule.Relays[relay].Build = builds[relay]
 	}
 	otherBuilds := map[trace.Build]trace.Build{trace.OldBuild: trace.NewBuild, trace.NewBuild: trace.OldBuild}
 	for index := range schedule.Events {
 		if event := &schedule.Events[index]; event.Type == trace.Start {
 			if event.Build = ""; isChanged() {
-				event.Build = setBuild(event.Relay, otherBuilds[builds[event.Relay]])
+				builds[event.Relay] = otherBuilds[builds[event.Relay]]
+				event.Build = builds[event.Relay]
 			}
 		}
 	}

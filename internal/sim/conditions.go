@@ -16,7 +16,7 @@ import (
 const flapInterval = 5 * time.Second
 
 // condition is a case, stated in docs/guarantees.md, in which the simulation accepts a run that the lab's checker fails.
-// Each follows from what a relay can know, or from the code of the release.
+// Each follows from what a relay can know.
 type condition struct {
 	name  string
 	kinds []check.Kind
@@ -32,9 +32,6 @@ func listConditions() []condition {
 		{name: "flapping", kinds: []check.Kind{check.ExcessRestart}, addEvents: (*simulation).addFlaps},
 		{name: "distant-standby", kinds: []check.Kind{check.ExcessRestart}, isExcused: (*simulation).isTakeoverByDistantStandby},
 		{name: "one-step-takeover", kinds: []check.Kind{check.NameReappearance}, isExcused: (*simulation).isOneStepTakeover},
-		{name: "release-detection", kinds: []check.Kind{check.Missing}, addEvents: (*simulation).addFailureDetections},
-		{name: "release-evidence", kinds: []check.Kind{check.FalseEnd}, isExcused: (*simulation).isEvidenceLostInRelease},
-		{name: "release-alone", kinds: []check.Kind{check.Missing, check.ExcessRestart, check.Reappearance}, isExcused: (*simulation).isReproducedByRelease},
 	}
 }
 
@@ -42,8 +39,7 @@ func listConditions() []condition {
 func (s *simulation) judgeHistory() {
 	var mutex sync.Mutex
 	verdict := judgeTimeline(s.timeline, s.History.Observations, check.Options{
-		IsExcused: s.isReleaseDefect,
-		HandleSamples: func(relay int, samples []check.Sample) {
+		HandleSamples: func(_ int, samples []check.Sample) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, sample := range samples {
@@ -52,8 +48,6 @@ func (s *simulation) judgeHistory() {
 					s.CleanEnds.addLatencies(Latencies{1, sample.Latency})
 				case sample.Kind == check.FaultEndSample:
 					s.FaultEnds.addLatencies(Latencies{1, sample.Latency})
-				case sample.Kind == check.FalseEndSample && s.relays[relay].wasRelease(sample.Time):
-					s.ReleaseFalseEnds++
 				}
 			}
 		},
@@ -81,7 +75,7 @@ func (s *simulation) applyConditions(kind check.Kind, verdict *check.Result) []c
 			excuses = append(excuses, tried)
 		}
 		verdict = judgeTimeline(extended, observations, check.Options{IsExcused: func(violation check.Violation) bool {
-			return violation.Kind != kind || s.isReleaseDefect(violation) ||
+			return violation.Kind != kind ||
 				slices.ContainsFunc(excuses, func(excuse condition) bool { return excuse.isExcused(s, violation) })
 		}})
 		if verdict.ViolationCounts[kind] < previousCount {
@@ -166,10 +160,6 @@ func (*simulation) addFlaps(timeline *trace.Trace) {
 			appendInterruption(timeline, original, at, event.Link)
 		}
 	}
-}
-
-func isSilentFailure(event trace.Event) bool {
-	return event.Type == trace.Kill || event.Type == trace.Pause || event.Type == trace.Cut || isDegradation(event)
 }
 
 func isDegradation(event trace.Event) bool {

@@ -40,7 +40,6 @@ type connection struct {
 	// isOutputAllowed is false until the peer's requests have arrived.
 	isOutputAllowed bool
 	isClosed        bool
-	wasUsable       bool // The link was not suspended after the release's last round.
 
 	streams             [streamCount]sendStream
 	messages            []message
@@ -53,9 +52,8 @@ type connection struct {
 	isProbeTimerSet     bool
 	hasSeenLoss         bool
 
-	defersAcknowledgements bool
-	nextSegmentIndex       int // Of the remote side's segments, if none is lost or reordered.
-	deferred               deferredAcknowledgement
+	nextSegmentIndex int // Of the remote side's segments, if none is lost or reordered.
+	deferred         deferredAcknowledgement
 
 	wireTap
 	outputLog *outputLog // Nil without a log.
@@ -119,7 +117,7 @@ func (c *connection) sendRange(stream, end int) {
 func (c *connection) sendSegment(stream, start, end int) {
 	c.segments = append(c.segments, segment{stream: stream, start: start, end: end, messageIndex: c.sentMessageCount, arrivedAt: never})
 	c.transmitSegment(len(c.segments) - 1)
-	if stream != announceStream && c.hasSeenLoss && !c.process.isRelease && c.GetMinRoundTrip() >= minDuplicationRoundTrip {
+	if stream != announceStream && c.hasSeenLoss && c.GetMinRoundTrip() >= minDuplicationRoundTrip {
 		c.transmitSegment(len(c.segments) - 1)
 	}
 }
@@ -139,7 +137,7 @@ func (c *connection) transmitSegment(index int) {
 
 func (c *connection) getProbeTime() time.Duration {
 	timeout := 2*c.path.Delay + 3*c.path.Jitter + time.Millisecond + maxAcknowledgementDelay
-	if c.remote.defersAcknowledgements && c.streams[announceStream].acknowledgedOffset == c.streams[announceStream].sentOffset && c.probeCount == 0 {
+	if c.streams[announceStream].acknowledgedOffset == c.streams[announceStream].sentOffset && c.probeCount == 0 {
 		timeout += maxDeferredAcknowledgementDelay - maxAcknowledgementDelay
 	}
 	return c.lastSentAt + timeout<<min(c.probeCount, 10)
@@ -181,7 +179,7 @@ func (c *connection) handlePacket(index int, sentAt time.Duration) {
 	if isNew {
 		received.arrivedAt = c.process.simulation.now
 	}
-	if c.defersAcknowledgements && index == c.nextSegmentIndex && received.stream != announceStream {
+	if index == c.nextSegmentIndex && received.stream != announceStream {
 		c.deferAcknowledgement(sentAt)
 	} else {
 		c.sendAcknowledgement(sentAt, c.path.acknowledgementDelay)

@@ -29,11 +29,10 @@ type hopRange struct {
 // checkConvergence runs when no fault has been active for a while. Each relay must show
 // the newest publication within the hop limit, on a route within its hopRange.
 func (s *simulation) checkConvergence() {
-	hasRelease := slices.ContainsFunc(s.relays, func(r *relay) bool { return r.latest.isRelease })
 	rangesByOrigin := make([][]hopRange, len(s.relays))
 	for _, origin := range s.relays {
 		if len(origin.latest.publishers) > 0 {
-			rangesByOrigin[origin.index] = s.computeHopRanges(origin, hasRelease)
+			rangesByOrigin[origin.index] = s.computeHopRanges(origin)
 		}
 	}
 	for _, relay := range s.relays {
@@ -58,7 +57,7 @@ func (s *simulation) checkConvergence() {
 					relay.name, name, announced.id, s.getRelayNames(hops), expectedID, expected.fewest, expected.most)
 			}
 			isShortest := len(hops) == expected.fewest && len(s.relays) > maxHopCount
-			if cost := s.computeRouteCost(hops, relay); float64(cost) > float64(expected.maxCost)*math.Pow(costTolerance, float64(len(hops))) && !isShortest && !hasRelease {
+			if cost := s.computeRouteCost(hops, relay); float64(cost) > float64(expected.maxCost)*math.Pow(costTolerance, float64(len(hops))) && !isShortest {
 				s.reportViolation(KindConvergence, "%s shows %q on the route %v of cost %v, expected at most %v",
 					relay.name, name, s.getRelayNames(hops), cost, expected.maxCost)
 			}
@@ -68,7 +67,7 @@ func (s *simulation) checkConvergence() {
 
 // computeHopRanges returns a range for each relay of the intact topology. A route has no more
 // hops than the fastest path, and has the fewest if some relay is at the hop limit anyway.
-func (s *simulation) computeHopRanges(origin *relay, hasRelease bool) []hopRange {
+func (s *simulation) computeHopRanges(origin *relay) []hopRange {
 	// delays[hopCount][relay] is the least delay of a walk with exactly that many links.
 	delays := make([][]time.Duration, len(s.relays))
 	for hopCount := range delays {
@@ -86,7 +85,6 @@ func (s *simulation) computeHopRanges(origin *relay, hasRelease bool) []hopRange
 			}
 		}
 	}
-	hasCosts := slices.ContainsFunc(s.schedule.Links, func(link trace.Link) bool { return link.Cost > 0 || link.IsBackup })
 	ranges := slices.Repeat([]hopRange{{fewest: maxHopCount + 1}}, len(s.relays))
 	for relay := range ranges {
 		fastest := unreachable
@@ -99,9 +97,6 @@ func (s *simulation) computeHopRanges(origin *relay, hasRelease bool) []hopRange
 			if delays[hopCount][relay] <= fastest+time.Duration(hopCount)*hopDelayError {
 				ranges[relay].most, ranges[relay].maxCost = min(hopCount, maxHopCount), fastest+time.Duration(hopCount)*hopDelayError
 			}
-		}
-		if hasRelease && hasCosts { // The release knows no costs, so the relays do not agree on the fastest path.
-			ranges[relay].most = maxHopCount
 		}
 	}
 	if slices.ContainsFunc(ranges, func(allowed hopRange) bool { return allowed.fewest == maxHopCount }) {

@@ -20,8 +20,8 @@ type core interface {
 	openPublisher(owner *publisher) corePublisher
 	addWatcher(wake func()) coreWatcher
 	removeWatcher(removed coreWatcher)
-	startDrain()
-	hasWithdrawn() bool
+	getDrainer() coreDrainer
+	countLocalPublications() int
 
 	// inspectName returns the publications of name.
 	inspectName(name []byte) []publicationState
@@ -40,6 +40,15 @@ type coreLink interface {
 	NeedsRedial() bool
 	WinsSimultaneousDial(isDialer bool) bool
 	getSentMessageCount() uint64
+}
+
+// coreDrainer has the steps of a drain.
+type coreDrainer interface {
+	Drain()
+	StopLocalRenewals()
+	LeaveTrees()
+	HandOverRoutes()
+	HasWithdrawn() bool
 }
 
 type corePublisher interface {

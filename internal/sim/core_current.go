@@ -46,8 +46,9 @@ func (c currentCore) removeWatcher(removed coreWatcher) {
 }
 
 func (c currentCore) removeLink(removed coreLink) { c.RemoveLink(removed.(currentLink).Link) }
-func (c currentCore) startDrain()                 { c.Table.Drain() }
-func (c currentCore) hasWithdrawn() bool          { return c.Table.HasWithdrawn() }
+func (c currentCore) getDrainer() coreDrainer     { return c.Table }
+
+func (c currentCore) countLocalPublications() int { return c.Table.GetStatistics().LocalCount }
 
 func (c currentCore) inspectName(name []byte) (states []publicationState) {
 	for _, inspected := range c.Table.Inspect(name) {

@@ -47,8 +47,6 @@ func (s *simulation) logOutput(c *connection, stream int, data []byte) {
 		err = decodeFrames(data, l.logControlFrame)
 	case c.isV1:
 		err = l.logV1Announcements(data)
-	case c.process.isRelease:
-		l.logItem("announce", "%d bytes in the release's v2", len(data))
 	default:
 		err = l.logV2Announcements(data)
 	}

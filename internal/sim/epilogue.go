@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/lab/check"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
@@ -15,7 +16,7 @@ const (
 	// withdrawalDuration follows the departure of all publishers.
 	withdrawalDuration = check.StaleLimit + 500*time.Millisecond
 	// expiryDuration follows, after which all state has expired.
-	expiryDuration = 25 * time.Second
+	expiryDuration = 2*timing.Retention + 5*time.Second
 )
 
 // convergedLabel marks the end of recoveryDuration.

@@ -28,7 +28,11 @@ var families = map[string]func(seed uint64) Schedule{
 	"default-drain":   generateDefaultDrain,
 }
 
-const familyBroadcast = "live/a"
+const (
+	familyBroadcast = "live/a"
+	// detectionTime is the longest time in which a relay notices a silent failure of a link.
+	detectionTime = 2750 * time.Millisecond
+)
 
 // generateLossyRoute makes relays wait at their gates while one link of a cycle has heavy loss.
 // The loss begins at least detectionTime earlier, so that no condition on promise 2 applies.

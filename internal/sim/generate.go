@@ -64,6 +64,7 @@ func (g *generator) addEpisodes() {
 // finishSchedule sorts the events and adds the end.
 func (g *generator) finishSchedule(seed uint64) Schedule {
 	g.drawMark(seed, dialBothLabel, 0.3)
+	g.drawMark(seed, defaultDrainLabel, 0.8)
 	events := g.schedule.Events
 	slices.SortStableFunc(events, func(a, b trace.Event) int { return cmp.Compare(a.Time, b.Time) })
 	g.addEvent(trace.Event{Type: trace.End, Time: events[len(events)-1].Time + g.drawDuration(0, 7*time.Second)})

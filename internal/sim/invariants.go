@@ -139,8 +139,6 @@ func (s *simulation) checkOutput(c *connection, stream int, data []byte) {
 		err = c.tap.decodeMessages(data, func(*v1.Announce) {})
 	case stream == controlStream:
 		err = decodeFrames(data, func([]byte) {})
-	case c.remote.process.isRelease:
-		err = errors.New("the release negotiates no messages")
 	default:
 		err = decodeGroup(data, func([]byte) {})
 	}

@@ -116,19 +116,6 @@ func countDistances(delayMilliseconds int, addFault func(script) script) int {
 	return strings.Count(log.String(), " distance: A ")
 }
 
-// rareSchedules need a rule by a coincidence that Generate seldom produces.
-var rareSchedules = map[mutation.Rule]string{mutation.ProofCoverage: "testdata/proof-coverage.jsonl"}
-
-// requireOffer needs the release, without which the rule has no effect.
-func requireOffer(t *testing.T) {
-	t.Helper()
-	if !isReleaseAvailable() {
-		t.Skip("the schedule needs the build tag release")
-	}
-	mutation.Set(mutation.Offer)
-	assert.Equal(t, []string{"release-detection"}, Run(readScheduleFile(t, "testdata/offer.jsonl"), Options{}).Conditions)
-}
-
 // TestEachRuleIsNeeded switches each rule off. A random schedule must then fail, or for an optimization its cost must rise.
 func TestEachRuleIsNeeded(t *testing.T) {
 	for _, rule := range mutation.Rules {
@@ -142,22 +129,13 @@ func TestEachRuleIsNeeded(t *testing.T) {
 				assert.Greater(t, float64(costWithoutRule), measured.minRatio*float64(costWithRule))
 				return
 			}
-			if rule == mutation.Offer {
-				requireOffer(t)
-				return
-			}
-			generate := Generate
-			if path, isRare := rareSchedules[rule]; isRare {
-				schedule := readScheduleFile(t, path)
-				generate = func(uint64) Schedule { return schedule }
-			}
 			mutation.Set(rule)
-			summary := runBatch(generate, maxSearchCount, 1)
+			summary := runBatch(Generate, maxSearchCount, 1)
 			t.Log(summary)
 			require.NotEmpty(t, summary.failingSeeds)
 			mutation.Set("")
 			for _, seeds := range summary.failingSeeds {
-				assert.Empty(t, Run(generate(seeds[0]), Options{}).Violations, "seed %d fails with the rule too", seeds[0])
+				assert.Empty(t, Run(Generate(seeds[0]), Options{}).Violations, "seed %d fails with the rule too", seeds[0])
 			}
 		})
 	}

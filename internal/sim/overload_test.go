@@ -156,14 +156,3 @@ func TestOverloadOfAMixedMeshOnlyDelaysStarts(t *testing.T) {
 func TestRoutesConvergeAfterOverload(t *testing.T) {
 	testsupport.ExpectIntermittentFailure(t, findOverloadFailure("overload", 31, 1))
 }
-
-func TestReleaseFailsUnderOverload(t *testing.T) {
-	if !isReleaseAvailable() {
-		t.Skip("this test needs the build tag release")
-	}
-	const count = 2
-	summary := runBatch(withBuild(generateOverload, trace.OldBuild), count, count)
-	t.Log(summary)
-	assert.Contains(t, summary.failingSeeds, KindPublication)
-	assert.Positive(t, summary.ReleaseFalseEnds)
-}

@@ -24,7 +24,6 @@ type path struct {
 
 	acknowledgementDelay time.Duration
 	splitProbability     [streamCount]float64
-	announceLimit        int // Bytes per call of the release's AppendOutput.
 	windowBytes          int // Of unacknowledged announce bytes.
 }
 
@@ -76,11 +75,10 @@ func (s *simulation) newPeering(definition trace.Link) *peering {
 			random: newRandom(source.Uint64(), "path"), LinkProperties: definition.LinkProperties, peering: p, idleAt: s.now,
 			acknowledgementDelay: drawElement(source, 0, maxAcknowledgementDelay),
 			splitProbability:     [streamCount]float64{drawElement(source, 0, 0.3, 0.6), drawElement(source, 0, 0, 0, 0.1)},
-			announceLimit:        drawElement(source, 1, 64, 16<<10),
 			windowBytes:          drawElement(source, len(s.names)<<11, 1<<20),
 		}
 		if path := &p.paths[side]; s.hasCPULimit { // Each packet has a cost, so they are as large as a relay makes them.
-			path.splitProbability, path.announceLimit = [streamCount]float64{}, 16<<10
+			path.splitProbability = [streamCount]float64{}
 		}
 	}
 	return p

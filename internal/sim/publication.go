@@ -83,21 +83,14 @@ type previousAnnouncement struct {
 
 // recordStart records the takeovers that the condition on distant standbys covers.
 func (o *observer) recordStart(key publicationKey, hops []uint64) {
-	const (
-		releaseStandbyTimeout = 2500 * time.Millisecond
-		// distantRoundTrip leaves too little of either standby timeout for a period of pings and a retransmission.
-		distantRoundTrip = 2 * time.Second
-	)
+	// distantRoundTrip leaves too little of timing.StandbyTimeout for a period of pings and a retransmission.
+	const distantRoundTrip = 2 * time.Second
 	s, previous := o.process.simulation, &o.previous[key.name]
 	if started := s.publications[key]; started != nil && previous.wasLate && key.id > previous.id &&
 		started.publishers[0].roundTrip+2*s.sumLinkDelays(hops) >= distantRoundTrip {
 		s.distantTakeovers = append(s.distantTakeovers, check.Violation{Relay: o.process.name, Name: string(s.names[key.name]), Time: s.now})
 	}
-	standbyTimeout := timing.StandbyTimeout
-	if o.process.isRelease {
-		standbyTimeout = releaseStandbyTimeout
-	}
-	previous.id, previous.wasLate = key.id, previous.id != 0 && s.now-previous.endedAt >= standbyTimeout-2*maxReadDelay
+	previous.id, previous.wasLate = key.id, previous.id != 0 && s.now-previous.endedAt >= timing.StandbyTimeout-2*maxReadDelay
 }
 
 func (s *simulation) sumLinkDelays(hops []uint64) (sum time.Duration) {

@@ -7,7 +7,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
-// withRelease makes the relays r<index> run the first release.
+// withRelease makes the relays r<index> run the previous release.
 func (s script) withRelease(t *testing.T, indexes ...int) script {
 	if !isReleaseAvailable() {
 		t.Skip("this test needs the build tag release")

@@ -39,7 +39,7 @@ func generateSlowTableLoad(seed uint64) Schedule {
 func findIncompleteHopList(t *testing.T, schedule Schedule) (violation error) {
 	var output []byte
 	s := newSimulation(schedule.Seed, schedule.Trace, Options{inspectProcess: func(p *process) {
-		if !p.isRelease || violation != nil {
+		if p.build != trace.OldBuild || violation != nil {
 			return
 		}
 		watcher := p.core.addWatcher(func() {})

@@ -27,7 +27,6 @@ func listNextHops(t *testing.T, schedule Schedule, relay string) (changes []next
 		}
 	}})
 	require.Empty(t, result.Violations, "seed %d", schedule.Seed)
-	require.Zero(t, result.ReleaseFalseEnds, "seed %d", schedule.Seed)
 	return changes
 }
 
@@ -40,7 +39,6 @@ func requireFinalNextHop(t *testing.T, schedule Schedule, relay, expected string
 	}
 }
 
-// While r1 restarts, the release at r2 moves to the claim that has crossed the backup link. It leaves that only for one with fewer hops.
 func TestRouteLeavesABackupLinkBesideTheRelease(t *testing.T) {
 	for links, expected := range map[string]string{
 		"r0-r3:100 r0-r1:5 r1-r2:5 r2-r3:5":                    "r2",

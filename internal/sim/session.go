@@ -74,12 +74,10 @@ func (d *dialer) answerHello(acceptor *process) {
 	}
 	accepted := connection{
 		process: acceptor, side: 1 - d.side, path: &d.paths[1-d.side], dialNumber: d.dialCount,
-		isV1:                   d.process.isV1 || acceptor.isV1 || d.process.isRelease != acceptor.isRelease, // The builds have no v2 in common.
-		defersAcknowledgements: !d.process.isRelease && !acceptor.isRelease,
+		isV1: d.process.isV1 || acceptor.isV1,
 	}
 	dialed := accepted
 	dialed.process, dialed.side, dialed.path, dialed.isDialer = d.process, d.side, &d.paths[d.side], true
-	dialed.isOutputAllowed = !dialed.isV1 && d.process.isRelease // The release's v2 has no requests.
 	dialed.remote, accepted.remote = &accepted, &dialed
 	accepted.sendToRemote(event{kind: eventHelloReply}, maxPacketBytes, 0)
 }

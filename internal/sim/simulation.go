@@ -61,8 +61,6 @@ type Result struct {
 type Measurements struct {
 	// Restarts and UndisturbedRestarts are those of check.Totals.
 	Restarts, UndisturbedRestarts int
-	// ReleaseFalseEnds counts the false ends at relays of the release, which are no violations.
-	ReleaseFalseEnds int
 	// Bytes written to the streams of all links.
 	AnnounceBytes, ControlBytes int
 	CleanEnds, FaultEnds        Latencies
@@ -108,8 +106,6 @@ type simulation struct {
 	hasCostlyNames    bool
 	hasDefaultDrain   bool
 	distantTakeovers  []check.Violation // Their relays, names and times.
-	// releaseLinkChanges has an event for each time at which the release started or stopped using a link that did not work.
-	releaseLinkChanges []trace.Event
 
 	broadcastByName map[string]int32
 	relayByID       map[uint64]*relay

@@ -134,7 +134,7 @@ func (c *connection) writeStream(stream int, data []byte) {
 	} else {
 		written.data = append(written.data, data...)
 	}
-	if c.isOutputAllowed || stream == controlStream && c.isDialer && !c.process.isRelease {
+	if c.isOutputAllowed || stream == controlStream && c.isDialer {
 		c.flushStream(stream)
 	}
 }

@@ -113,20 +113,18 @@ func TestPausedRelayWithALargeTableEndsOnlyWhatIsNotRenewed(t *testing.T) {
 	require.EqualValues(t, 1, paused.Announcer.GetStatistics().FaultEndCount)
 }
 
-func TestLateRelayPausesAnnounceInputUnlessAProofWaitsForIt(t *testing.T) {
+func TestLateRelayPausesAnnounceInput(t *testing.T) {
 	backlog := bytes.Repeat(v1.AppendAnnounce(nil, false, []byte("never/announced"), nil), 20_000)
-	for _, proofs := range [][]control.Proof{nil, {{Key: 1}}} {
-		m := nodetest.NewMesh(t, 2)
-		r, input := m.Relays[0], m.AddLink(0, 1, true)
-		input.Remote.Link.Close()
-		frame := control.Frame{AnnounceOffset: uint64(len(backlog)), BarrierOffset: uint64(len(backlog)), Proofs: proofs}
-		input.ReceiveControl(v1.AppendFrame(nil, control.AppendPayload(nil, &frame)))
-		starveRelay(m, r, 2*timing.Tick)
+	m := nodetest.NewMesh(t, 2)
+	r, input := m.Relays[0], m.AddLink(0, 1, true)
+	input.Remote.Link.Close()
+	frame := control.Frame{AnnounceOffset: uint64(len(backlog)), Capabilities: control.CapabilityLeases}
+	input.ReceiveControl(v1.AppendFrame(nil, control.AppendPayload(nil, &frame)))
+	starveRelay(m, r, 2*timing.Tick)
 
-		input.ReceiveAnnounce(backlog)
-		for range 100 {
-			r.Run()
-		}
-		require.Equal(t, proofs != nil, len(input.PeekAnnounce()) == 0, "proofs=%v", proofs)
+	input.ReceiveAnnounce(backlog)
+	for range 100 {
+		r.Run()
 	}
+	require.NotEmpty(t, input.PeekAnnounce())
 }

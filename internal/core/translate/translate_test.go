@@ -156,11 +156,11 @@ func TestV1SendsASecondPublicationUnderAnAliasUntilItsEnd(t *testing.T) {
 	require.Len(t, listClaims(m.Relays[1], name), 2)
 
 	origin.Unpublish(name)
-	m.AdvanceTime(2 * time.Second)
+	m.AdvanceTime(timing.EndDeferral + timing.Tick)
 	require.Equal(t, encodeEnded(name, firstID), takeOutput())
 	require.Equal(t, map[uint64]chain.Chain{secondID: {origin.ID}}, listClaims(m.Relays[1], name))
 	second.Unpublish(name)
-	m.AdvanceTime(2 * time.Second)
+	m.AdvanceTime(timing.EndDeferral + timing.Tick)
 	require.Equal(t, encodeEnded(formatAlias(name, secondID), secondID), takeOutput())
 }
 
