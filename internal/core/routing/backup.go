@@ -51,10 +51,10 @@ func (o *origin) requestBackups() {
 // findBackupPeer returns the peer with the cheapest path among those that are neither asked nor busy, or nil.
 func (o *origin) findBackupPeer() (best *Peer) {
 	for column, p := range o.table.peers {
-		if p == nil || p.isSuspended || p.isBusy || o.neighbors[column].isAsked {
+		if p == nil || p.link.IsSuspended() || p.isBusy || o.neighbors[column].isAsked {
 			continue
 		}
-		if best == nil || o.getPathThrough(p).compareCost(o.getPathThrough(best)) < 0 {
+		if best == nil || o.tree.IsCheaper(p.link, best.link) {
 			best = p
 		}
 	}
@@ -80,9 +80,9 @@ func (o *origin) awaitClaims() {
 		o.isAwaitingClaims, o.progressAt = true, o.table.clock.Now
 	}
 	if dueAt := o.progressAt + timing.ClaimTimeout; dueAt > o.table.clock.Now {
-		o.scheduleExactReview(dueAt)
+		o.ScheduleExactReview(dueAt)
 	} else {
-		o.scheduleReview(dueAt)
+		o.ScheduleReview(dueAt)
 	}
 }
 

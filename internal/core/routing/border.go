@@ -16,7 +16,7 @@ func (p *Publication) MayCrossExternalRelay() bool {
 // HasLongPath reports whether the path from some origin takes at least timing.LongPathDelay. It visits each origin.
 func (t *Table) HasLongPath() bool {
 	for _, o := range t.origins {
-		if o.parent != nil && o.getDelay() >= timing.LongPathDelay {
+		if o.parent != nil && o.tree.GetDelay() >= timing.LongPathDelay {
 			return true
 		}
 	}

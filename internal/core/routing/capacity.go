@@ -101,7 +101,7 @@ func (o *origin) reviewExpired() {
 		case isExpired:
 			o.expired.Add(slot)
 		case t.IsFull():
-			o.scheduleReview(t.clock.Now + sweepInterval)
+			o.ScheduleReview(t.clock.Now + sweepInterval)
 			continue
 		default:
 			o.expired.Remove(slot)
@@ -125,7 +125,7 @@ func (o *origin) recordDroppedClaim(name []byte) {
 	default:
 		o.namesAtLimit[string(name)] = struct{}{}
 	}
-	o.scheduleReview(o.table.clock.Now)
+	o.ScheduleReview(o.table.clock.Now)
 }
 
 // reviewNamesAtLimit sets hasDroppedClaims once a name that had maxSiblings has lost half of them. Until then it does not need another standby.
@@ -141,7 +141,7 @@ func (o *origin) reviewNamesAtLimit() {
 			return hasRoom
 		})
 	}
-	o.scheduleReview(o.limitReviewAt)
+	o.ScheduleReview(o.limitReviewAt)
 }
 
 // countSiblings returns the number of publications of a name that have none of excludedFlags.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -28,7 +27,7 @@ func (t *Table) offerDefaultSupplier(p *Peer) {
 }
 
 func (t *Table) expireDefaultSupplier() {
-	if current := t.defaultSupplier; current.peer != nil && (current.peer.isSuspended || t.clock.Now-current.since >= defaultSupplierDuration) {
+	if current := t.defaultSupplier; current.peer != nil && (current.peer.link.IsSuspended() || t.clock.Now-current.since >= defaultSupplierDuration) {
 		t.defaultSupplier.peer = nil
 		t.reviewUnreachableOrigins()
 	}
@@ -36,7 +35,7 @@ func (t *Table) expireDefaultSupplier() {
 
 func (t *Table) reviewUnreachableOrigins() {
 	t.forEachOrigin(func(o *origin) {
-		if o.depth == 0 {
+		if !o.tree.IsReachable() {
 			o.isRequestReviewDue = true
 			o.requestReview()
 		}
@@ -44,7 +43,7 @@ func (t *Table) reviewUnreachableOrigins() {
 }
 
 func (o *origin) hasDefaultSupplier(p *Peer) bool {
-	return o.depth == 0 && p == o.table.defaultSupplier.peer && !o.isLocal()
+	return !o.tree.IsReachable() && p == o.table.defaultSupplier.peer && !o.isLocal()
 }
 
 // NeedsAllClaims reports whether a relay that has linkCount links asks a new one for all claims, because it has no names
@@ -58,7 +57,7 @@ func (t *Table) NeedsAllClaims(linkCount int, roundTrip time.Duration) bool {
 // RequestAllClaims acts for a new peer that NeedsAllClaims, and cannot name the origins. Its next distance of each replaces the request.
 func (p *Peer) RequestAllClaims() {
 	p.table.forEachOrigin(func(o *origin) {
-		if n := &o.neighbors[p.column]; o.depth != 0 && o.depth <= chain.MaxHops && o.isExportable() && !o.routed.IsEmpty() {
+		if n := &o.neighbors[p.column]; o.tree.CanExtendPath() && o.isExportable() && !o.routed.IsEmpty() {
 			n.needsClaims = true
 			p.queueOrigin(o, ClassStarts)
 			for _, l := range o.listings {

@@ -9,9 +9,6 @@ import (
 
 // A draining relay leaves all trees and keeps its claims, so each peer has a route until that of its new parent arrives.
 
-// lastResortCost is added to the reported paths between LeaveTrees and HandOverRoutes. A path over a backup link is cheaper.
-const lastResortCost = 2 * backupCost
-
 type drainState struct {
 	isDraining         bool
 	hasWithdrawn       bool
@@ -19,7 +16,6 @@ type drainState struct {
 	drainStartedAt     timing.Time
 	handedOverAt       timing.Time // When a peer last gave up a route.
 	hasStoppedRenewals bool
-	drainingCount      int // The origins that are flagged as draining.
 }
 
 // Drain ends the local publications and calls HandOverRoutes.
@@ -39,9 +35,10 @@ func (t *Table) StopLocalRenewals() { t.hasStoppedRenewals = true }
 func (t *Table) HandOverRoutes() {
 	t.LeaveTrees()
 	t.Leases.Drain()
+	t.trees.Detach()
 	t.isDraining = true
 	t.forEachOrigin(func(o *origin) {
-		if o.requestTreeReview(); o.needsShortest() && o.isUsedByPeer() { // Routes of fewest hops have ignored lastResortCost.
+		if o.requestTreeReview(); o.tree.NeedsShortest() && o.isUsedByPeer() { // Routes of fewest hops have ignored the higher costs.
 			t.drainStartedAt, t.handedOverAt = t.clock.Now, t.clock.Now
 		}
 	})
@@ -53,19 +50,12 @@ func (t *Table) HandOverRoutes() {
 // LeaveTrees is the first step of HandOverRoutes: it asks the peers to move their routes. The relay
 // remains a working path for those that have no other, and for its own clients. Later calls do nothing.
 func (t *Table) LeaveTrees() {
-	if t.localRoute.origin.isDraining {
+	if t.trees.IsDraining(t.config.RelayID) {
 		return
 	}
 	t.drainStartedAt, t.handedOverAt = t.clock.Now, t.clock.Now
-	t.localRoute.origin.setDraining(true)
-	t.forEachOrigin(func(o *origin) { o.queueDistances(true) })
-}
-
-func (o *origin) getReportedCost() uint16 {
-	if o.depth != 0 && !o.isLocal() && o.table.localRoute.origin.isDraining {
-		return uint16(min(int(o.cost)+lastResortCost, maxCost))
-	}
-	return o.cost
+	t.trees.StartDrain()
+	t.forEachOrigin(func(o *origin) { o.tree.QueueDistances(true) })
 }
 
 // IsDraining reports whether HandOverRoutes has been called.
@@ -81,9 +71,6 @@ func (t *Table) recordHandover() { t.handedOverAt = t.clock.Now }
 
 // advanceDrain runs at each tick. Peers that have no other path never move, and are not waited for.
 func (t *Table) advanceDrain() {
-	if t.drainingCount > 0 {
-		t.forEachOrigin((*origin).expireDrainFlag)
-	}
 	if !t.isDraining || t.hasWithdrawn {
 		return
 	}
@@ -96,7 +83,7 @@ func (t *Table) advanceDrain() {
 // isUsedByPeer accepts nil.
 func (o *origin) isUsedByPeer() bool {
 	return o != nil && !o.isLocal() && slices.ContainsFunc(o.table.peers, func(p *Peer) bool {
-		return p != nil && !p.isSuspended && slices.ContainsFunc(o.neighbors[p.column].exports, func(e *export) bool {
+		return p != nil && !p.link.IsSuspended() && slices.ContainsFunc(o.neighbors[p.column].exports, func(e *export) bool {
 			return o.neighbors[p.column].needsClaims
 		})
 	})
@@ -109,30 +96,5 @@ func (t *Table) withdrawAll() {
 
 // passesDrainingRelay reports whether a transit relay of the chain has stopped renewing leases.
 func (r *Route) passesDrainingRelay() bool {
-	t := r.table
-	return t.drainingCount > 0 && len(r.chain) > 1 && slices.ContainsFunc(r.chain[1:], func(id uint64) bool {
-		transit := t.origins[id]
-		return transit != nil && transit.isDraining
-	})
-}
-
-// expireDrainFlag clears the flag of a relay that has exited. A stale distance of the first release can keep its origin for good.
-func (o *origin) expireDrainFlag() {
-	if o.depth == 0 && o.table.clock.Now-o.changedAt >= timing.Retention {
-		o.setDraining(false)
-	}
-}
-
-// setDraining passes the drain flag down the origin's tree.
-func (o *origin) setDraining(isDraining bool) {
-	t := o.table
-	if o.isDraining == isDraining {
-		return
-	}
-	if o.isDraining = isDraining; isDraining {
-		t.drainingCount++
-	} else {
-		t.drainingCount--
-	}
-	o.queueDistances(true)
+	return len(r.chain) > 1 && slices.ContainsFunc(r.chain[1:], r.table.trees.IsDraining)
 }

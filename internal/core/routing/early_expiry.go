@@ -30,7 +30,7 @@ func (t *Table) SetExpiryLead(lead timing.Time) {
 	if increase := lead - t.clock.ExpiryLead; increase > 0 {
 		t.forEachOrigin(func(o *origin) {
 			o.leaseReviewAt -= increase
-			o.scheduleReview(o.leaseReviewAt)
+			o.ScheduleReview(o.leaseReviewAt)
 		})
 	}
 	t.clock.ExpiryLead = lead
@@ -49,7 +49,7 @@ func (o *origin) getLeaseEnd(heardAt timing.Time) timing.Time {
 		}
 		renewedAt = max(renewedAt, l.set.GetRenewedAt())
 	}
-	if o.depth != 0 { // The origin is reachable, and may only be as late as this relay.
+	if o.tree.IsReachable() { // The origin is reachable, and may only be as late as this relay.
 		return fullEnd
 	}
 	return min(fullEnd, max(fullEnd-lead, renewedAt+timing.OriginTimeout))

@@ -46,7 +46,7 @@ func (t leaseListener) HandleNewSet(set *lease.Set) {
 	if o := t.getOrigin(set.OriginID); o != nil {
 		l := &listing{origin: o, set: set}
 		set.Owner, o.listings = l, append(o.listings, l)
-		set.IsObserved = o.isAwaitingStamp
+		set.IsObserved = o.tree.IsAwaitingStamp()
 		o.updateSets()
 		for _, p := range t.peers {
 			l.updateChild(p)
@@ -117,7 +117,9 @@ func (t *Table) ApplyLiveSets() {
 
 func (t leaseListener) HandleRenewal(set *lease.Set) {
 	o := set.Owner.(*listing).origin
-	o.isTreeDue = o.isTreeDue || o.isAwaitingStamp
+	if o.tree.IsAwaitingStamp() {
+		o.tree.RequestReview()
+	}
 	o.handleNewEvidence()
 }
 
@@ -211,12 +213,12 @@ func (p *Publication) SetAnnounced(isAnnounced bool) {
 		o.announced.Add(p.slot)
 		o.addToLease(p)
 		o.leaseReviewAt = min(o.leaseReviewAt, o.table.clock.Now+timing.Tick)
-		o.scheduleReview(o.leaseReviewAt)
+		o.ScheduleReview(o.leaseReviewAt)
 	} else {
 		o.announced.Remove(p.slot)
 		if !p.IsEnded() && !p.IsRouted() { // Peers may still hold its claim.
 			o.endsDueAt = o.table.clock.Now
-			o.scheduleReview(o.endsDueAt)
+			o.ScheduleReview(o.endsDueAt)
 		}
 	}
 }
@@ -243,7 +245,7 @@ func (p *Publication) addWaiting(gate timing.Time) {
 	}
 	p.origin.minGate = min(p.origin.minGate, gate)
 	p.origin.waiting.Add(p.slot)
-	p.origin.scheduleReview(p.origin.table.clock.Now)
+	p.origin.ScheduleReview(p.origin.table.clock.Now)
 	for _, l := range p.origin.listings {
 		l.set.IsObserved = true
 	}
@@ -255,10 +257,10 @@ func (o *origin) reviewLeases() {
 	const horizon = 2 * timing.Tick
 	if expiresAt := o.expireLeases(); expiresAt > now+horizon {
 		o.leaseReviewAt = expiresAt - horizon
-		o.scheduleReview(o.leaseReviewAt)
+		o.ScheduleReview(o.leaseReviewAt)
 	} else {
 		o.leaseReviewAt = expiresAt
-		o.scheduleExactReview(expiresAt)
+		o.ScheduleExactReview(expiresAt)
 	}
 	if o.hasNewEvidence && o.canEndWait() {
 		waiting := t.copySet(o.waiting)
@@ -272,7 +274,7 @@ func (o *origin) reviewLeases() {
 		o.waiting.Clear()
 		return
 	}
-	o.scheduleReview(now)
+	o.ScheduleReview(now)
 }
 
 // getLeaseExpiry returns when a lease from heardAt expires. No evidence reaches a paused relay,
@@ -281,7 +283,7 @@ func (o *origin) reviewLeases() {
 func (o *origin) getLeaseExpiry(heardAt timing.Time) timing.Time {
 	timeout := timing.RenewalTimeout
 	if len(o.routes) > 0 && o.routes[0].peer != nil {
-		timeout = max(timeout, o.routes[0].peer.roundTrip+timing.Tick)
+		timeout = max(timeout, o.routes[0].peer.link.GetRoundTrip()+timing.Tick)
 	}
 	timeout = min(timeout+o.table.clock.ResumptionDelay, timing.MaxRenewalTimeout)
 	timeout = min(timeout, (timing.Time(o.table.countPublications()) * timing.EndDuration).Truncate(timing.Resolution))

@@ -147,7 +147,7 @@ func (o *origin) queueEnds() {
 		}
 	}
 	o.hasUnqueuedEnds, o.hasUrgentEnds, o.endsDueAt = false, false, min(o.endsDueAt, t.clock.Now+timing.EndDeferral)
-	o.scheduleReview(o.endsDueAt)
+	o.ScheduleReview(o.endsDueAt)
 }
 
 func (o *origin) reviewDeferredEnds() {
@@ -155,7 +155,7 @@ func (o *origin) reviewDeferredEnds() {
 		o.endsDueAt = timing.Infinity
 		o.queueExports(ClassBulk)
 	}
-	o.scheduleReview(o.endsDueAt)
+	o.ScheduleReview(o.endsDueAt)
 }
 
 // HasUpdates reports whether EncodeUpdates has work in class.
@@ -244,7 +244,7 @@ func (x *exporter) encodeOrigin() {
 			return false
 		}
 		e.route.exportCount--
-		o.scheduleReview(t.clock.Now)
+		o.ScheduleReview(t.clock.Now)
 		return true
 	})
 }
@@ -271,11 +271,11 @@ func (o *origin) mayKeepLostClaims() bool {
 // a kept claim to a longer one from their supplier, and its chain cannot return to this relay, so no replacement may ever arrive.
 func (o *origin) reviewLostClaims() {
 	isKept := func(r *Route) bool { return !r.isConnected() && r.lost.Intersects(o.announced) }
-	isPending := o.shortestDepth != 0 && o.shortestDepth != maxDepth && slices.ContainsFunc(o.routes, isKept)
+	isPending := o.tree.HasShortestPath() && slices.ContainsFunc(o.routes, isKept)
 	dueAt := o.unroutedAt + timing.ClaimTimeout
 	isOverdue := isPending && o.table.clock.Now >= dueAt
 	if isPending && !isOverdue {
-		o.scheduleExactReview(dueAt)
+		o.ScheduleExactReview(dueAt)
 	} else if isOverdue && !o.isReplacementOverdue {
 		o.queueExports(ClassBulk)
 	}

@@ -39,7 +39,7 @@ func (t *Table) scheduleReplacement(local *Publication, condition replacementCon
 func (t *Table) deferReplacement(local *Publication, twinOrigin *origin) bool {
 	if twinOrigin.id > t.config.RelayID && len(twinOrigin.listings) > 0 {
 		// The claims have crossed, so the replacement follows the twin by the one-way delay.
-		t.scheduleReplacement(local, replacementCondition{twinDeadline: t.clock.Now + twinOrigin.getDelay() + timing.RetryInterval, minHeardAt: timing.Never})
+		t.scheduleReplacement(local, replacementCondition{twinDeadline: t.clock.Now + twinOrigin.tree.GetDelay() + timing.RetryInterval, minHeardAt: timing.Never})
 	}
 	return t.isReplacementDeferred(local)
 }

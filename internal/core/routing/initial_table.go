@@ -24,7 +24,7 @@ func (t *Table) IsReceivingTable() bool {
 // awaitsOnlyStoppedSets reports whether the origin lacks nothing but the claims of processes that
 // have exited or are unreachable. Its review is then queued at every tick until their sets are removed.
 func (o *origin) awaitsOnlyStoppedSets() bool {
-	return o.isAwaitingClaims && !o.isTreeDue && o.waiting.IsEmpty() &&
+	return o.isAwaitingClaims && !o.tree.NeedsReview() && o.waiting.IsEmpty() &&
 		!slices.ContainsFunc(o.listings, func(l *listing) bool { return !l.hasStopped() && l.hasUnclaimedMembers() })
 }
 

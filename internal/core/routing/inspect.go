@@ -106,7 +106,7 @@ func (t *Table) Inspect(name []byte) (states []PublicationState) {
 		o := p.origin
 		state := PublicationState{
 			Publication: p.ID, OriginID: o.id, IsAnnounced: p.IsAnnounced(), IsRouted: p.IsRouted(), IsLocal: t.owners[p].publisher != nil,
-			IsEnded: p.IsEnded(), NeedsShortest: o.needsShortest(), HeardAt: p.GetHeardAt(), EndedAt: timing.Never, LostAt: o.unroutedAt, HiddenAt: timing.Never,
+			IsEnded: p.IsEnded(), NeedsShortest: o.tree.NeedsShortest(), HeardAt: p.GetHeardAt(), EndedAt: timing.Never, LostAt: o.unroutedAt, HiddenAt: timing.Never,
 		}
 		if p.WasAnnounced {
 			state.HiddenAt = p.GetOwnGate()
@@ -117,7 +117,7 @@ func (t *Table) Inspect(name []byte) (states []PublicationState) {
 		for _, r := range o.routes {
 			if r.peer != nil && !p.IsEnded() && r.members.Contains(p.slot) {
 				state.Claims = append(state.Claims, ClaimState{
-					PeerID: r.peer.config.ID, Hops: r.chain, IsSelected: r.selected.Contains(p.slot), IsSuspended: r.peer.isSuspended,
+					PeerID: r.peer.config.ID, Hops: r.chain, IsSelected: r.selected.Contains(p.slot), IsSuspended: r.peer.link.IsSuspended(),
 					IsWorking: r.hasFreshEvidence(), IsPreferred: r.peer == o.supplier, SelectedAt: r.selectedAt,
 				})
 			}

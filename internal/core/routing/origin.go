@@ -5,6 +5,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/bitset"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/core/tree"
 )
 
 // sweepInterval is the least time between two attempts to free a publication.
@@ -45,7 +46,9 @@ type origin struct {
 	// namesAtLimit are the names of which a claim was refused for maxSiblings.
 	namesAtLimit  map[string]struct{}
 	limitReviewAt timing.Time
-	tree
+	tree          *tree.Tree
+	// parent and supplier are those of the tree, as of its last review.
+	parent, supplier *Peer
 
 	lostAt             timing.Time // The last failure of a route.
 	unroutedAt         timing.Time // When a publication last lost its route.
@@ -72,6 +75,7 @@ type origin struct {
 	hasTwins           bool // A claim has waited for the removal of a twin's, or the reverse.
 	hasDroppedClaims   bool // The table had no room for them.
 	needsBackups       bool // Further peers are asked for their claims.
+	isAwaitingClaims   bool // A live set may have members that no peer has claimed.
 	asksAllPeers       bool
 
 	isReplacementOverdue bool // See reviewLostClaims.
@@ -84,9 +88,10 @@ func (t *Table) getOrigin(id uint64) *origin {
 	}
 	o := &origin{
 		table: t, id: id, index: slices.Index(t.originsByIndex, nil), neighbors: make([]neighbor, len(t.peers)),
-		tree: newTree(), lostAt: timing.Never, unroutedAt: timing.Never, selectionHeldUntil: timing.Never,
+		lostAt: timing.Never, unroutedAt: timing.Never, selectionHeldUntil: timing.Never,
 		progressAt: t.clock.Now, endsDueAt: timing.Infinity, sweepAt: timing.Infinity,
 	}
+	o.tree = t.trees.AddTree(id, o)
 	if o.index < 0 {
 		o.index, t.originsByIndex, t.reviewTimes = len(t.originsByIndex), append(t.originsByIndex, nil), append(t.reviewTimes, 0)
 	}
@@ -129,15 +134,15 @@ func (o *origin) requestSelection() {
 	o.requestReview()
 }
 
-// scheduleReview asks for a review at the first tick from at on.
-func (o *origin) scheduleReview(at timing.Time) {
+// ScheduleReview asks for a review at the first tick from at on.
+func (o *origin) ScheduleReview(at timing.Time) {
 	o.table.reviewTimes[o.index] = min(o.table.reviewTimes[o.index], at)
 }
 
-// scheduleExactReview does not wait for a tick.
-func (o *origin) scheduleExactReview(at timing.Time) {
+// ScheduleExactReview does not wait for a tick.
+func (o *origin) ScheduleExactReview(at timing.Time) {
 	o.isReviewExact = true
-	o.scheduleReview(at)
+	o.ScheduleReview(at)
 	o.table.setTimeout(at)
 }
 
@@ -146,7 +151,6 @@ func (o *origin) reviewState() {
 	o.isReviewDue, o.isReviewExact, o.table.reviewTimes[o.index] = false, false, timing.Infinity
 	o.applyEnds()
 	o.reviewTree()
-	o.reviewDeferredImprovement()
 	o.selectRoutes()
 	o.reviewHopLimit()
 	o.reviewLostClaims()
@@ -201,14 +205,14 @@ func (o *origin) applyEnds() {
 
 func (o *origin) scheduleSweep(at timing.Time) {
 	o.sweepAt = min(o.sweepAt, at)
-	o.scheduleReview(at)
+	o.ScheduleReview(at)
 }
 
 // sweepPublications frees the publications to which nothing refers, once their ends and gates have expired.
 func (o *origin) sweepPublications() {
 	t, now := o.table, o.table.clock.Now
 	if now < o.sweepAt || o.isSweepDeferred() {
-		o.scheduleReview(o.sweepAt)
+		o.ScheduleReview(o.sweepAt)
 		return
 	}
 	o.sweepAt = timing.Infinity
@@ -240,14 +244,14 @@ func (o *origin) sweepPublications() {
 func (o *origin) removeIfUnused() {
 	t := o.table
 	o.routes = slices.DeleteFunc(o.routes, (*Route).removeIfUnused)
-	if o.isReviewDue || o.isReviewQueued || o.hasUnqueuedEnds || len(o.routes)+len(o.listings) > 0 || o.countPublications() > 0 || o.depth != 0 {
+	if o.isReviewDue || o.isReviewQueued || o.hasUnqueuedEnds || len(o.routes)+len(o.listings) > 0 || o.countPublications() > 0 || o.tree.IsReachable() {
 		return
 	}
-	if o.needsShortest() || slices.ContainsFunc(o.neighbors, func(n neighbor) bool { return n.isInUse() }) {
-		o.scheduleReview(t.clock.Now + timing.Lease)
+	if o.tree.IsInUse() || slices.ContainsFunc(o.neighbors, func(n neighbor) bool { return n.isInUse() }) {
+		o.ScheduleReview(t.clock.Now + timing.Lease)
 		return
 	}
-	o.setDraining(false)
+	o.tree.Remove()
 	delete(t.origins, o.id)
 	t.originsByIndex[o.index], t.reviewTimes[o.index] = nil, timing.Infinity
 }

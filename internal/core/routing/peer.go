@@ -8,6 +8,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/lease"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/core/tree"
 	"github.com/relaymesh/relaymesh/internal/mutation"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -30,42 +31,33 @@ type PeerConfig struct {
 
 // Peer is the table's side of one link.
 type Peer struct {
-	table     *Table
-	config    PeerConfig
-	column    int
-	leases    *lease.Peer
-	cost      int // In milliseconds.
-	roundTrip time.Duration
+	table  *Table
+	config PeerConfig
+	column int
+	leases *lease.Peer
+	link   *tree.Link
 
-	isSuspended bool
-	isUnstable  bool
-	isBusy      bool
-	changedAt   timing.Time // The last suspension, resumption or late heartbeat.
-	isDraining  bool
-	// isDrainReportDue is set until a peer that has restarted is told of its predecessor's drain, whose flag its own distance clears.
-	isDrainReportDue bool
+	isBusy     bool
+	isDraining bool
 
 	lastRoute   *Route // Of the last claim.
 	lastRefusal RefusedClaim
 
-	queues             [ClassCount][]*origin
-	upstreamEnds       []UpstreamEnd
-	hasUrgentDistances bool
-	dueDistances       []*origin
+	queues       [ClassCount][]*origin
+	upstreamEnds []UpstreamEnd
 }
 
 // AddPeer adds a link.
 func (t *Table) AddPeer(config PeerConfig, leases *lease.Peer, roundTrip time.Duration) *Peer {
-	p := &Peer{table: t, config: config, column: slices.Index(t.peers, nil), leases: leases, roundTrip: roundTrip}
-	if p.column < 0 {
-		p.column, t.peers = len(t.peers), append(t.peers, nil)
+	l := t.trees.AddLink(tree.LinkConfig{PeerID: config.ID, Cost: config.Cost, IsBackup: config.IsBackup, Wake: config.WakeControl}, roundTrip)
+	p := &Peer{table: t, config: config, column: l.GetColumn(), leases: leases, link: l}
+	if p.column == len(t.peers) {
+		t.peers = append(t.peers, nil)
 		t.forEachOrigin(func(o *origin) { o.neighbors = append(o.neighbors, neighbor{}) })
 	}
-	t.peers[p.column], p.cost = p, p.computeCost(roundTrip)
+	t.peers[p.column] = p
 	t.forEachOrigin(func(o *origin) {
-		o.neighbors[p.column].isRequestDue = true
-		p.isDrainReportDue = p.isDrainReportDue || o.id == config.ID && o.isDraining
-		p.queueDistance(o, true)
+		o.tree.QueueDistance(p.link, true)
 		if o.isRequestedBy(p) {
 			p.queueOrigin(o, ClassStarts)
 		}
@@ -92,23 +84,21 @@ func (p *Peer) Remove() {
 	})
 	t.Review()
 	t.peers[p.column] = nil
+	p.link.Remove()
 	t.forEachOrigin(func(o *origin) {
 		for _, e := range o.neighbors[p.column].exports {
 			e.route.exportCount--
 		}
 		o.neighbors[p.column] = neighbor{}
-		o.scheduleReview(t.clock.Now)
+		o.ScheduleReview(t.clock.Now)
 	})
 	t.recordHandover()
 }
 
 // SetSuspended makes the peer's claims unusable without forgetting them, or usable again.
 func (p *Peer) SetSuspended(isSuspended bool) {
-	if p.isSuspended != isSuspended {
-		if !p.isUnstable {
-			p.cost += unstableCost
-		}
-		p.isSuspended, p.isUnstable, p.changedAt = isSuspended, true, p.table.clock.Now
+	if p.link.IsSuspended() != isSuspended {
+		p.link.SetSuspended(isSuspended)
 		p.leases.IsSuspended = isSuspended
 		p.table.forEachOrigin(func(o *origin) {
 			if o.dependsOn(p) {
@@ -124,33 +114,16 @@ func (p *Peer) SetSuspended(isSuspended bool) {
 }
 
 // RecordLateHeartbeat restarts the timing.StableLink of a link that has been suspended. Heavy loss need not suspend it again in that time.
-func (p *Peer) RecordLateHeartbeat() { p.changedAt = p.table.clock.Now }
-
-func (p *Peer) computeCost(roundTrip time.Duration) int {
-	cost := hopCost + int((roundTrip/2 + p.config.Cost).Milliseconds())
-	if p.config.IsBackup {
-		cost += backupCost
-	}
-	if p.isUnstable {
-		cost += unstableCost
-	}
-	return cost
-}
+func (p *Peer) RecordLateHeartbeat() { p.link.RecordLateHeartbeat() }
 
 // SetPolicy replaces PeerConfig.Cost and PeerConfig.IsBackup. It takes effect at the next SetRoundTrip.
-func (p *Peer) SetPolicy(cost time.Duration, isBackup bool) {
-	p.config.Cost, p.config.IsBackup = cost, isBackup
-}
+func (p *Peer) SetPolicy(cost time.Duration, isBackup bool) { p.link.SetPolicy(cost, isBackup) }
 
 // SetRoundTrip sets the link's round-trip time. Small changes are ignored.
 func (p *Peer) SetRoundTrip(roundTrip time.Duration) {
-	p.isUnstable = p.isUnstable && (p.isSuspended || p.table.clock.Now-p.changedAt < timing.StableLink)
-	p.roundTrip = roundTrip
-	cost := p.computeCost(roundTrip)
-	if difference := cost - p.cost; max(difference, -difference) > 1+int(roundTrip.Milliseconds())/64 {
-		p.cost = cost
+	if p.link.SetRoundTrip(roundTrip) {
 		p.table.forEachOrigin(func(o *origin) {
-			if o.mayChangeParent(p) {
+			if o.tree.MayChangeParent(p.link) {
 				o.requestTreeReview()
 			}
 		})
@@ -208,10 +181,10 @@ func (p *Peer) getRoute(received chain.Chain) (*Route, Refusal) {
 			}
 		}
 		r.origin, r.chain, o.routes = o, slices.Clone(received), append(o.routes, r)
-		if o.isTreeDue = true; p == o.supplier || o.supplier == nil || o.shortestDepth != 0 {
+		if p == o.supplier || o.supplier == nil || o.tree.NeedsShortest() {
 			o.requestReview()
 		} else {
-			o.scheduleReview(t.clock.Now)
+			o.ScheduleReview(t.clock.Now)
 		}
 	}
 	p.lastRoute = r

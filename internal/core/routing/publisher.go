@@ -72,7 +72,7 @@ type Publisher struct {
 func (t *Table) createLocalRoute() {
 	o := t.getOrigin(t.config.RelayID)
 	t.localRoute = t.addRoute(chain.EmptyKey)
-	t.localRoute.origin, o.routes, o.depth = o, []*Route{t.localRoute}, 1
+	t.localRoute.origin, o.routes = o, []*Route{t.localRoute}
 	t.owners, t.stampedAt = map[*Publication]ownership{}, timing.Never
 	t.nextIncarnationAt, t.idSequence = timing.Never, newIDSequence(t.config.WallClockAtZero, t.random)
 }

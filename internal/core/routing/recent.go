@@ -57,7 +57,7 @@ func (o *origin) prioritizeStart(p *Publication) {
 
 func (o *origin) reviewStartPriorities() {
 	now := o.table.clock.Now
-	o.scheduleReview(min(o.recent.expireSlots(now, timing.NewPublicationAge), o.lateStarts.expireSlots(now, maxStartDelay)))
+	o.ScheduleReview(min(o.recent.expireSlots(now, timing.NewPublicationAge), o.lateStarts.expireSlots(now, maxStartDelay)))
 }
 
 // getUrgentSlots returns a temporary set of the publications whose claims belong to x.class.

@@ -59,7 +59,7 @@ func (p *Peer) findRoute(upstreamKey chain.Key) *Route {
 	if r.peer == nil {
 		if r.peer = p; r.origin != nil { // Claims that were kept for it may not return.
 			r.origin.endsDueAt = min(r.origin.endsDueAt, t.clock.Now+timing.EndDeferral)
-			r.origin.scheduleReview(r.origin.endsDueAt)
+			r.origin.ScheduleReview(r.origin.endsDueAt)
 		}
 	}
 	return r
@@ -88,7 +88,7 @@ func (r *Route) removeMembers(removed bitset.Set) {
 func (r *Route) removeMember(p *Publication) {
 	if r.members.Remove(p.slot) && !p.IsEnded() {
 		if r.isRedundant() {
-			r.origin.scheduleReview(r.table.clock.Now)
+			r.origin.ScheduleReview(r.table.clock.Now)
 		} else {
 			r.origin.requestSelection()
 		}
@@ -101,7 +101,7 @@ func (r *Route) removeMember(p *Publication) {
 func (r *Route) isRedundant() bool {
 	o := r.origin
 	first := o.routes[0]
-	return first != r && first.isWorking && first.peer != nil && first.peer == o.supplier && !o.needsShortest() &&
+	return first != r && first.isWorking && first.peer != nil && first.peer == o.supplier && !o.tree.NeedsShortest() &&
 		r.selected.IsEmpty() && r.members.IsSubsetOf(first.selected) && r.members.IsSubsetOf(first.members) && o.waiting.IsEmpty()
 }
 
@@ -110,7 +110,7 @@ func (r *Route) hasMember(p *Publication) bool {
 }
 
 func (r *Route) isConnected() bool {
-	return r == r.table.localRoute || r.peer != nil && !r.peer.isSuspended
+	return r == r.table.localRoute || r.peer != nil && !r.peer.link.IsSuspended()
 }
 
 // isSelectable is false for a backup until evidence shows that it has survived the
@@ -141,7 +141,7 @@ func (r *Route) reviewUse() {
 // comparePreference orders two routes that both work, the preferred one first.
 func (o *origin) comparePreference(a, b *Route) int {
 	byLength := cmp.Compare(len(a.chain), len(b.chain))
-	if byLength != 0 && o.needsShortest() {
+	if byLength != 0 && o.tree.NeedsShortest() {
 		return cmp.Or(compareFlags(b.passesDrainingRelay(), a.passesDrainingRelay()), byLength)
 	}
 	bySupplier, byUse := compareFlags(a.peer == o.supplier, b.peer == o.supplier), compareFlags(!a.selected.IsEmpty(), !b.selected.IsEmpty())
@@ -209,7 +209,7 @@ func (o *origin) selectRoutes() {
 	}
 	if t.clock.Now < o.selectionHeldUntil {
 		o.isSelectionDue = true
-		o.scheduleExactReview(o.selectionHeldUntil)
+		o.ScheduleExactReview(o.selectionHeldUntil)
 	}
 	if !o.routed.IsSubsetOf(routed) {
 		o.lostAt, o.unroutedAt = max(o.lostAt, failedAt), t.clock.Now

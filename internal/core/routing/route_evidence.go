@@ -34,17 +34,17 @@ func (o *origin) expediteStamps(gate timing.Time) {
 
 // reviewRouteEvidence repeats the selection while a stamp can change its result.
 func (o *origin) reviewRouteEvidence() {
-	now, isObserved := o.table.clock.Now, !o.waiting.IsEmpty() || o.isAwaitingStamp
+	now, isObserved := o.table.clock.Now, !o.waiting.IsEmpty() || o.tree.IsAwaitingStamp()
 	for _, r := range o.routes {
 		if r.isDoubted && !r.selected.IsEmpty() {
-			if o.scheduleReview(now); r.getHeardAt() > r.doubtedAt {
+			if o.ScheduleReview(now); r.getHeardAt() > r.doubtedAt {
 				r.isDoubted = false
 				o.queueExports(ClassStarts)
 			}
 		}
 		if r.isConnected() && !r.members.IsSubsetOf(r.selected) {
 			o.isSelectionDue, isObserved = true, true
-			o.scheduleReview(now)
+			o.ScheduleReview(now)
 		}
 	}
 	for _, l := range o.listings {

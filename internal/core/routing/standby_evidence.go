@@ -161,8 +161,8 @@ func (s *PublisherSession) reviewPartialConfirmation() {
 // findMaxDelay returns the delay from the most distant origin that has a path.
 func (t *Table) findMaxDelay() (delay time.Duration) {
 	for _, o := range t.origins {
-		if o.depth != 0 {
-			delay = max(delay, o.getDelay())
+		if o.tree.IsReachable() {
+			delay = max(delay, o.tree.GetDelay())
 		}
 	}
 	return delay

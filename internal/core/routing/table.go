@@ -1,5 +1,5 @@
 // Package routing is the path-vector core of a relay. It has no I/O and no goroutines: events go
-// in, and updates, distances and proofs come out. docs/architecture.md explains the rules.
+// in, and updates and distances come out. docs/architecture.md explains the rules.
 //
 // The unit of routing is the origin. Its publications have slots, and everything that concerns
 // several of them is a bit set of slots: what a peer claims on a chain, what is selected, what a
@@ -15,6 +15,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/lease"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/core/tree"
 )
 
 // Listener decides what subscribers see.
@@ -59,6 +60,7 @@ type Table struct {
 	listener Listener
 
 	store
+	trees       *tree.Forest
 	origins     map[uint64]*origin
 	routesByKey map[chain.Key]*Route
 	peers       []*Peer // By column; nil for a free column.
@@ -98,6 +100,7 @@ func NewTable(config Config, clock *timing.Clock, listener Listener) *Table {
 		config: config, clock: clock, listener: listener, random: rand.New(rand.NewPCG(config.Seed, config.RelayID)),
 		store: newStore(), origins: map[uint64]*origin{}, routesByKey: map[chain.Key]*Route{}, schedule: schedule{nextTimeout: timing.Infinity},
 	}
+	t.trees = tree.NewForest(clock, config.RelayID, !config.NoTransit)
 	t.createLocalRoute()
 	t.Leases = lease.NewTable(clock, leaseListener{t}, config.RelayID, t.random.Uint64(), !config.NoTransit)
 	t.Tick(false)

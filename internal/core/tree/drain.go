@@ -1,0 +1,39 @@
+package tree
+
+// lastResortCost is added to the reported paths between StartDrain and Detach. A path over a backup link is cheaper.
+const lastResortCost = 2 * backupCost
+
+// StartDrain flags the relay's own tree, and makes the relay a path only for peers that have no other.
+// The caller then calls QueueDistances for each tree.
+func (f *Forest) StartDrain() {
+	f.isLastResort = true
+	f.trees[f.relayID].setDraining(true)
+}
+
+// Detach makes the relay leave each tree for good, at that tree's next review.
+func (f *Forest) Detach() { f.isDetached = true }
+
+// IsDraining reports whether the tree of a relay has the drain flag.
+func (f *Forest) IsDraining(relayID uint64) bool {
+	return f.drainingCount > 0 && f.trees[relayID] != nil && f.trees[relayID].isDraining
+}
+
+func (t *Tree) getReportedCost() uint16 {
+	if t.depth != 0 && !t.isLocal() && t.forest.isLastResort {
+		return uint16(min(int(t.cost)+lastResortCost, maxCost))
+	}
+	return t.cost
+}
+
+// setDraining passes the drain flag down the tree.
+func (t *Tree) setDraining(isDraining bool) {
+	if t.isDraining == isDraining {
+		return
+	}
+	if t.isDraining = isDraining; isDraining {
+		t.forest.drainingCount++
+	} else {
+		t.forest.drainingCount--
+	}
+	t.QueueDistances(true)
+}
