@@ -44,7 +44,7 @@ func startRehearsal(t *testing.T) *rehearsal {
 	r := &rehearsal{t: t, directory: t.TempDir(), host: fmt.Sprint("127.0.0.", 2+rand.N(250)), runbook: string(runbook)}
 	oldPath := os.Getenv("RELAYMESH_OLD_BINARY")
 	if oldPath == "" {
-		oldPath = testsupport.BuildRelease(t, testsupport.FirstRelease)
+		oldPath = testsupport.BuildRelease(t)
 	}
 	require.NoError(t, os.Symlink(oldPath, filepath.Join(r.directory, "relaymesh-old")))
 	require.NoError(t, os.Symlink(binaryPath, filepath.Join(r.directory, "relaymesh-new")))

@@ -72,9 +72,9 @@ func TestDrainDoesNotLeaveAClientAtAnIsolatedRelay(t *testing.T) {
 	testsupport.ExpectIntermittentFailure(t, checkLastEventIsAStart(recorder))
 }
 
-func TestDrainingOriginPassesAnEndToTheFirstRelease(t *testing.T) {
+func TestDrainingOriginPassesAnEndToThePreviousRelease(t *testing.T) {
 	edge := newRelay("edge")
-	edge.executablePath = testsupport.BuildRelease(t, testsupport.FirstRelease) // Before the parallel tests, whose relays the compiler would starve.
+	edge.executablePath = testsupport.BuildRelease(t) // Before the parallel tests, whose relays the compiler would starve.
 	t.Parallel()
 	edge.startProcess(t)
 	origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, netem.Properties{Delay: 70 * time.Millisecond}).address)
@@ -93,5 +93,5 @@ func TestDrainingOriginPassesAnEndToTheFirstRelease(t *testing.T) {
 	if counts := recorder.getCounts(); counts.endCount == 0 {
 		violation = fmt.Errorf("the counts are %+v 1 s after the publisher has left, expected an end", counts)
 	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.NoError(t, violation)
 }

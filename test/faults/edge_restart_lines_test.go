@@ -78,9 +78,9 @@ func TestInputThatEndsDuringARestartOfTheOnlyTransitRelayReachesItsViewer(t *tes
 	testsupport.ExpectFailure(t, pipeline.checkLinesAfterRetention())
 }
 
-func TestInputThatEndsAtTheSecondReleaseDuringARestartOfTheEdgeReachesItsViewer(t *testing.T) {
+func TestInputThatEndsAtThePreviousReleaseDuringARestartOfTheEdgeReachesItsViewer(t *testing.T) {
 	origin := newRelay("origin")
-	origin.executablePath = testsupport.BuildRelease(t, testsupport.SecondRelease) // Before the parallel tests, whose relays the compiler would starve.
+	origin.executablePath = testsupport.BuildRelease(t) // Before the parallel tests, whose relays the compiler would starve.
 	t.Parallel()
 	origin.startProcess(t)
 	edge := startRelay(t, "edge", "--peer", startRelay(t, "transit", "--peer", origin.peerAddress).peerAddress)

@@ -14,8 +14,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-func TestCompletionJustBeforeShutdownCrossesTheSecondRelease(t *testing.T) {
-	releasePath := testsupport.BuildRelease(t, testsupport.SecondRelease) // Before the parallel tests, whose relays the compiler would starve.
+func TestCompletionJustBeforeShutdownCrossesThePreviousRelease(t *testing.T) {
+	releasePath := testsupport.BuildRelease(t) // Before the parallel tests, whose relays the compiler would starve.
 	t.Parallel()
 	origin := startRelay(t, "origin")
 	transit := newRelay("transit", "--peer", origin.peerAddress)

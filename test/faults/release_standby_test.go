@@ -12,9 +12,9 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-func TestStandbyAtTheSameOriginOfTheFirstReleaseReturns(t *testing.T) {
+func TestStandbyAtTheSameOriginOfThePreviousReleaseReturns(t *testing.T) {
 	origin := newRelay("origin")
-	origin.executablePath = testsupport.BuildRelease(t, testsupport.FirstRelease) // Before the parallel tests, whose relays the compiler would starve.
+	origin.executablePath = testsupport.BuildRelease(t) // Before the parallel tests, whose relays the compiler would starve.
 	t.Parallel()
 	origin.startProcess(t)
 	edge := startRelay(t, "edge", "--peer", origin.peerAddress)
@@ -31,5 +31,5 @@ func TestStandbyAtTheSameOriginOfTheFirstReleaseReturns(t *testing.T) {
 	if counts := recorder.getCounts(); counts.startCount < 3 {
 		violation = fmt.Errorf("the standby is not announced %v after the newest publisher left: %+v", maxStartDelay, counts)
 	}
-	testsupport.ExpectFailure(t, violation)
+	require.NoError(t, violation)
 }

@@ -17,9 +17,9 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-func TestTakeoverBehindTheSecondReleaseLosesNoFrameSilently(t *testing.T) {
+func TestTakeoverBehindThePreviousReleaseLosesNoFrameSilently(t *testing.T) {
 	origin := newRelay("origin")
-	origin.executablePath = testsupport.BuildRelease(t, testsupport.SecondRelease) // Before the parallel tests, whose relays the compiler would starve.
+	origin.executablePath = testsupport.BuildRelease(t) // Before the parallel tests, whose relays the compiler would starve.
 	t.Parallel()
 	origin.startProcess(t)
 	edge := startRelay(t, "edge", "--peer", origin.peerAddress)

@@ -15,41 +15,37 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-func TestBroadcastsStartAndEndOnceAcrossARelayOfEachRelease(t *testing.T) {
-	for _, release := range []string{testsupport.FirstRelease, testsupport.SecondRelease} {
-		transit := newRelay("transit")
-		transit.executablePath = testsupport.BuildRelease(t, release) // Before the parallel tests, whose relays the compiler would starve.
-		t.Run(release, func(t *testing.T) {
-			t.Parallel()
-			transit.startProcess(t)
-			properties := netem.Properties{Delay: 20 * time.Millisecond}
-			origin := startRelay(t, "origin", "--peer", startPath(t, transit.peerAddress, properties).address)
-			edge := startRelay(t, "edge", "--peer", startPath(t, transit.peerAddress, properties).address)
-			transit.waitForLinks(t, 2)
-			recorders := []*eventRecorder{
-				recordWatch(t, dialClient(t, edge.clientAddress), ""),
-				recordAnnouncements(t, dialSession(t, edge.clientAddress, nil)),
-			}
-			publisher, names := dialClient(t, origin.clientAddress), generateNames("live", 10)
-			expectEvents := func(expected eventCounts, maxDelay time.Duration, cause func()) {
-				causeTime := time.Now()
-				cause()
-				for _, recorder := range recorders {
-					assert.Less(t, recorder.waitForCounts(t, expected, setupTimeout).Sub(causeTime), maxDelay)
-				}
-			}
-			expectEvents(eventCounts{10, 0}, maxStartDelay, func() { require.NoError(t, publisher.Publish(nil, names...)) })
-			transit.pauseProcess(t, 500*time.Millisecond)
-			expectEvents(eventCounts{10, 4}, maxEndDelay, func() { publisher.Unpublish(names[:4]...) })
-			expectEvents(eventCounts{10, 10}, maxEndDelay, func() { origin.stopProcess(t, syscall.SIGKILL) })
-		})
+func TestBroadcastsStartAndEndOnceAcrossARelayOfThePreviousRelease(t *testing.T) {
+	transit := newRelay("transit")
+	transit.executablePath = testsupport.BuildRelease(t) // Before the parallel tests, whose relays the compiler would starve.
+	t.Parallel()
+	transit.startProcess(t)
+	properties := netem.Properties{Delay: 20 * time.Millisecond}
+	origin := startRelay(t, "origin", "--peer", startPath(t, transit.peerAddress, properties).address)
+	edge := startRelay(t, "edge", "--peer", startPath(t, transit.peerAddress, properties).address)
+	transit.waitForLinks(t, 2)
+	recorders := []*eventRecorder{
+		recordWatch(t, dialClient(t, edge.clientAddress), ""),
+		recordAnnouncements(t, dialSession(t, edge.clientAddress, nil)),
 	}
+	publisher, names := dialClient(t, origin.clientAddress), generateNames("live", 10)
+	expectEvents := func(expected eventCounts, maxDelay time.Duration, cause func()) {
+		causeTime := time.Now()
+		cause()
+		for _, recorder := range recorders {
+			assert.Less(t, recorder.waitForCounts(t, expected, setupTimeout).Sub(causeTime), maxDelay)
+		}
+	}
+	expectEvents(eventCounts{10, 0}, maxStartDelay, func() { require.NoError(t, publisher.Publish(nil, names...)) })
+	transit.pauseProcess(t, 500*time.Millisecond)
+	expectEvents(eventCounts{10, 4}, maxEndDelay, func() { publisher.Unpublish(names[:4]...) })
+	expectEvents(eventCounts{10, 10}, maxEndDelay, func() { origin.stopProcess(t, syscall.SIGKILL) })
 }
 
 // Both names return with the same evidence. The end of one waits for the publisher's next retransmission.
-func TestNameThatEndsDuringAnOutageDoesNotReturnFromTheFirstRelease(t *testing.T) {
+func TestNameThatEndsDuringAnOutageDoesNotReturnFromThePreviousRelease(t *testing.T) {
 	origin := newRelay("origin")
-	origin.executablePath = testsupport.BuildRelease(t, testsupport.FirstRelease) // Before the parallel tests, whose relays the compiler would starve.
+	origin.executablePath = testsupport.BuildRelease(t) // Before the parallel tests, whose relays the compiler would starve.
 	t.Parallel()
 	origin.startProcess(t)
 	edge := startRelay(t, "edge", "--peer", origin.peerAddress)
@@ -74,5 +70,5 @@ func TestNameThatEndsDuringAnOutageDoesNotReturnFromTheFirstRelease(t *testing.T
 			violation = fmt.Errorf("the ended name started again %v after the outage", event.time.Sub(returnTime))
 		}
 	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.NoError(t, violation)
 }

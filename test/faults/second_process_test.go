@@ -16,9 +16,9 @@ import (
 )
 
 func TestBroadcastsReturnAfterASecondProcessHasEndedThem(t *testing.T) {
-	releasePath := testsupport.BuildRelease(t, testsupport.SecondRelease)
+	releasePath := testsupport.BuildRelease(t)
 	for _, role := range []string{"survivor", "neighbor"} {
-		t.Run("the "+role+" runs "+testsupport.SecondRelease, func(t *testing.T) {
+		t.Run("the "+role+" runs "+testsupport.PreviousRelease, func(t *testing.T) {
 			t.Parallel()
 			startRole := func(name string, arguments ...string) *relayProcess {
 				r := newRelay(name, arguments...)
@@ -60,15 +60,14 @@ func TestDrainingProcessLeavesItsLinksToItsReplacement(t *testing.T) {
 	replacement.waitForLinks(t, 1)
 }
 
-// A process of de8415a ends each live set of its own relay that a neighbor offers it.
-func TestReplacementOfARunningSecondReleaseKeepsItsBroadcasts(t *testing.T) {
+func TestReplacementOfARunningPreviousReleaseKeepsItsBroadcasts(t *testing.T) {
 	t.Parallel()
-	releasePath := testsupport.BuildRelease(t, testsupport.SecondRelease)
-	for _, neighborBuild := range []string{"this build", testsupport.SecondRelease} {
+	releasePath := testsupport.BuildRelease(t)
+	for _, neighborBuild := range []string{"this build", testsupport.PreviousRelease} {
 		t.Run("its neighbor runs "+neighborBuild, func(t *testing.T) {
 			t.Parallel()
 			neighbor := newRelay("neighbor")
-			if neighborBuild == testsupport.SecondRelease {
+			if neighborBuild == testsupport.PreviousRelease {
 				neighbor.executablePath = releasePath
 			}
 			neighbor.startProcess(t)
@@ -92,11 +91,7 @@ func TestReplacementOfARunningSecondReleaseKeepsItsBroadcasts(t *testing.T) {
 			if counts := local.getCounts(); counts != (eventCounts{1, 0}) {
 				violation = fmt.Errorf("the replacement's broadcast has the counts %+v, expected one start", counts)
 			}
-			if neighborBuild == testsupport.SecondRelease {
-				testsupport.ExpectFailure(t, violation)
-			} else {
-				require.NoError(t, violation)
-			}
+			require.NoError(t, violation)
 		})
 	}
 }

@@ -15,7 +15,7 @@ import (
 )
 
 func TestUpgradeFromReleaseAndRollbackDisturbNoSubscriber(t *testing.T) {
-	releasePath := testsupport.BuildRelease(t, testsupport.FirstRelease) // Before the parallel tests, whose relays the compiler would starve.
+	releasePath := testsupport.BuildRelease(t) // Before the parallel tests, whose relays the compiler would starve.
 	startLogPath := filepath.Join(t.TempDir(), "starts")
 	oldWrapper := writeRelayWrapper(t, releasePath, fmt.Sprintf("echo old >>'%s'", startLogPath))
 	newWrapper := writeRelayWrapper(t, binaryPath, fmt.Sprintf("echo new >>'%s'", startLogPath))
