@@ -39,7 +39,7 @@ var metricHelpTexts = map[string]string{
 	"starts_total":                         "Broadcasts that started at this relay.",
 	"ends_total":                           "Broadcasts that ended at this relay. The cause is clean if the publisher left, and otherwise fault.",
 	"reroutes_total":                       "Changes of a selected route.",
-	"probes_total":                         "Requests for a proof that the relay sent.",
+	"probes_total":                         "Requests for expedited stamps that the relay sent.",
 	"suspensions_total":                    "Suspensions of any link.",
 	"refused_claims_total":                 "Refused claims of peers, and refused announcements of clients.",
 	"peers":                                "Peers in each state.",

@@ -25,7 +25,7 @@ const (
 	StartupGate      Rule = "startup-gate"      // A start needs evidence from about the relay's own start.
 	RestartGate      Rule = "restart-gate"      // A start after a reported end needs later evidence.
 	TakeoverDelay    Rule = "takeover-delay"    // Standby publications settle before one is announced.
-	BackupRequest    Rule = "backup-request"    // An overdue claim or proof is requested from other peers.
+	BackupRequest    Rule = "backup-request"    // An overdue claim is requested from other peers.
 	StampTimeout     Rule = "stamp-timeout"     // No new parent is taken once an origin's stamps have stopped.
 	Hold             Rule = "hold"              // A worsened path takes no possible descendant as its parent.
 	Handover         Rule = "handover"          // A draining relay keeps its claims until its peers have moved.

@@ -122,7 +122,7 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 			CleanEnds:            announced.CleanEndCount,
 			FaultEnds:            announced.FaultEndCount,
 			Reroutes:             table.RerouteCount,
-			Probes:               table.ProbeCount,
+			Probes:               table.ExpediteCount,
 			RefusedClaims:        maps.Clone(r.clientRefusals),
 			Suspensions:          r.closedLinkSuspensions,
 			Frames:               r.forwarder.CountReceivedFrames(),

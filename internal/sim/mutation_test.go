@@ -69,16 +69,16 @@ var optimizations = map[mutation.Rule]optimization{
 			return p.simulation.now >= toDuration(2000) && table.GetStatistics().AnnouncedCount > 0
 		})
 	}, 3},
-	mutation.UrgentStamps: {"probes in a line of 17", func() (probeCount int) {
+	mutation.UrgentStamps: {"expedite requests in a line of 17", func() (requestCount int) {
 		schedule := newScript(formatLine(17, 20), alternating).publish(0, "r0", "x").build(20000)
 		for schedule.Seed = range seedsPerScript {
 			processes := map[*process]bool{}
 			Run(schedule, Options{inspectProcess: func(p *process) { processes[p] = true }})
 			for p := range processes {
-				probeCount += int(p.core.(currentCore).Table.GetStatistics().ProbeCount)
+				requestCount += int(p.core.(currentCore).Table.GetStatistics().ExpediteCount)
 			}
 		}
-		return probeCount
+		return requestCount
 	}, 1.2},
 	mutation.SlowPublisher: {"milliseconds with a lease older than 1 s after another publisher of the origin has gone silent", func() int {
 		s := newScript("A-B", allV2).publish(0, "A", "x").publish(0, "A", "y").silence(2000, "A", "y")

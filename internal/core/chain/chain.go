@@ -44,7 +44,7 @@ func (c Chain) CanExport(receiverID uint64) bool {
 	return (len(c) < MaxHops || mutation.IsActive(mutation.HopLimit)) && (!slices.Contains(c, receiverID) || mutation.IsActive(mutation.LoopCheck))
 }
 
-// Key names a chain in proofs and probes. Its computation is part of the wire protocol.
+// Key names a chain in moves, proofs and probes. Its computation is part of the wire protocol.
 type Key uint64
 
 // EmptyKey is the key of the empty chain.

@@ -15,7 +15,7 @@ func TestFinalVersionOfTheNewestSetReachesItsOwner(t *testing.T) {
 	toNeighbor := addLink(p.clock, replacement, p.relays[1])
 	toNeighbor.sendHeartbeat(t)
 
-	// A process of de8415a sends this binding for its own replacement: origin, incarnation, index, version.
+	// An earlier process ends its replacement with this binding: origin, incarnation, index, version.
 	const finalBinding = "\x11\x1a" + "\x00\x00\x00\x00\x00\x00\x00\x01" + "\x00\x00\x00\x00\x00\x00\x00\x08" + "\x05" + "\xff\xff\xff\xff\xff\xff\xff\xff\x7f"
 	require.NoError(t, p.links[0].receiver.HandleItems([]byte(finalBinding)))
 	toNeighbor.reverse().sendHeartbeat(t)

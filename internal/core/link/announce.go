@@ -63,7 +63,7 @@ func (l *Link) writeAnnounce(class routing.Class) int {
 	if l.isBlocked = credit <= 0; l.isBlocked || l.getWindowCredit(class) <= 0 {
 		return 0
 	}
-	output, _ := l.translator.AppendUpdates(l.buffers.output[:0], class, min(credit, quantumBytes))
+	output := l.translator.AppendUpdates(l.buffers.output[:0], class, min(credit, quantumBytes))
 	if l.buffers.output = output; len(output) > 0 {
 		l.config.Transport.SendAnnounce(output)
 	}

@@ -6,8 +6,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/mutation"
 )
 
-// reviewBackups asks other peers for their claims while the route delivers no claim or no proof that is
-// due. A link with heavy loss can delay both for seconds, and a silent one is noticed too late for a start.
+// reviewBackups asks other peers for their claims while the supplier does not deliver one that is due.
+// A link with heavy loss can delay it for seconds, and a silent one is noticed too late for a start.
 func (o *origin) reviewBackups() {
 	t := o.table
 	isUnclaimed, isFresh := o.findUnclaimedMembers()

@@ -108,7 +108,7 @@ func (t *Table) ApplyLiveSets() {
 			}
 		}
 		for _, p := range batch {
-			p.endByLiveSet()
+			p.origin.endPublication(p, true)
 		}
 	}
 	t.departures = nil
@@ -121,6 +121,13 @@ func (t leaseListener) HandleRenewal(set *lease.Set) {
 		o.tree.RequestReview()
 	}
 	o.handleNewEvidence()
+}
+
+// IsSetNeeded keeps the newest set of an origin for as long as its publications. A snapshot
+// after a long partition can end only the members that the relay remembers.
+func (t leaseListener) IsSetNeeded(set *lease.Set) bool {
+	l, isKnown := set.Owner.(*listing)
+	return isKnown && l.origin.countPublications() > 0 && set.GetHeardAt(chain.MaxHops) == l.origin.getStampedAt(chain.MaxHops)
 }
 
 func (t leaseListener) HandleRemovedSet(set *lease.Set) {

@@ -66,7 +66,7 @@ func (p *Peer) findExport(r *Route) *export {
 	return nil
 }
 
-// getExport creates an export if necessary. Unless stamps reach the peer in time, its proofs are pushed until the peer declines them.
+// getExport creates an export if necessary.
 func (p *Peer) getExport(r *Route) *export {
 	e := p.findExport(r)
 	if e == nil {
@@ -163,9 +163,8 @@ func (p *Peer) HasUpdates(class Class) bool {
 	return len(p.queues[class]) > 0 || class == ClassStarts && len(p.upstreamEnds) > 0
 }
 
-// EncodeUpdates serves the origins of one class in turn, until the encoder is full. It reports
-// whether a claim was ended, withdrawn or replaced, which later proofs must not overtake.
-func (p *Peer) EncodeUpdates(class Class, encoder Encoder) (needsBarrier bool) {
+// EncodeUpdates serves the origins of one class in turn, until the encoder is full.
+func (p *Peer) EncodeUpdates(class Class, encoder Encoder) {
 	if class == ClassStarts {
 		p.encodeUpstreamEnds(encoder)
 	}
@@ -175,9 +174,7 @@ func (p *Peer) EncodeUpdates(class Class, encoder Encoder) (needsBarrier bool) {
 	for ; servedCount < len(queue) && !encoder.IsFull(); servedCount++ {
 		x.origin, x.neighbor = queue[servedCount], &queue[servedCount].neighbors[p.column]
 		hasTwins = hasTwins || x.origin.hasTwins
-		if x.encodeOrigin(); x.needsBarrier {
-			needsBarrier, x.needsBarrier = true, false
-		}
+		x.encodeOrigin()
 		if encoder.IsFull() {
 			queue = append(queue, x.origin)
 		} else {
@@ -187,24 +184,23 @@ func (p *Peer) EncodeUpdates(class Class, encoder Encoder) (needsBarrier bool) {
 	if p.queues[class] = queue[servedCount:]; servedCount == len(queue) {
 		p.queues[class] = queue[:0]
 	}
-	if hasTwins && needsBarrier {
+	if hasTwins && x.hasRemovedClaim {
 		p.table.forEachOrigin(func(o *origin) {
 			if o.hasTwins {
 				p.queueOrigin(o, ClassStarts)
 			}
 		})
 	}
-	return needsBarrier
 }
 
 // exporter brings one peer's view of one origin up to date.
 type exporter struct {
 	*Peer
-	encoder      Encoder
-	class        Class
-	origin       *origin
-	neighbor     *neighbor
-	needsBarrier bool
+	encoder         Encoder
+	class           Class
+	origin          *origin
+	neighbor        *neighbor
+	hasRemovedClaim bool
 }
 
 func (x *exporter) encodeOrigin() {
@@ -250,7 +246,7 @@ func (x *exporter) encodeOrigin() {
 }
 
 // keepLostClaims removes from surplus the announced publications that a failed link has left without a
-// route. A peer with leases learns of that failure from the distance, and asks another if it can. If none
+// route. The peer learns of that failure from the distance, and asks another if it can. If none
 // can serve it, the claims stay until their lease expires, so an outage that ends before costs no message.
 func (x *exporter) keepLostClaims(r *Route, surplus bitset.Set) {
 	if !r.isConnected() && x.neighbor.needsClaims && !x.table.hasWithdrawn && x.origin.mayKeepLostClaims() {
@@ -261,8 +257,7 @@ func (x *exporter) keepLostClaims(r *Route, surplus bitset.Set) {
 	}
 }
 
-// mayKeepLostClaims is false where a kept claim would block its replacement: a twin, the route that
-// a relay without leases has in reserve, or a longer route while the fewest hops win.
+// mayKeepLostClaims is false where a kept claim would block its replacement: a twin, or a longer route while the fewest hops win.
 func (o *origin) mayKeepLostClaims() bool {
 	return !o.hasTwins && !o.isReplacementOverdue
 }
@@ -316,7 +311,7 @@ func (x *exporter) encodeClaims(r *Route, desired bitset.Set) (isComplete bool) 
 		}
 		if holder := n.findHolder(slot); holder != nil {
 			holder.members.Remove(slot)
-			knowledge, x.needsBarrier = HoldsClaim, true
+			knowledge, x.hasRemovedClaim = HoldsClaim, true
 		} else if n.hasNames && !o.recent.slots.Contains(slot) {
 			knowledge = KnowsName
 		}
@@ -354,7 +349,7 @@ func (x *exporter) encodeMove(r *Route, desired bitset.Set) {
 			to = r.chain
 		}
 		if e.members.IsSubsetOf(desired) && e.repeated.IsEmpty() && x.encoder.AppendMove(e.route.key, to, r == nil) {
-			if x.needsBarrier = true; r != nil {
+			if x.hasRemovedClaim = true; r != nil {
 				x.getExport(r).members.AddAll(e.members)
 			}
 			e.members.Clear()
@@ -373,7 +368,7 @@ func (x *exporter) encodeRemovals(slots bitset.Set, appendRemoval func(*Publicat
 			}
 			e.members.Remove(slot)
 			appendRemoval(x.origin.getSlot(slot))
-			x.needsBarrier = true
+			x.hasRemovedClaim = true
 		}
 		x.table.releaseSet(removed)
 	}

@@ -21,14 +21,15 @@ type Statistics struct {
 	WaitingCount   int // Publications that wait for evidence.
 	LongestRoute   int // In hops.
 
-	RerouteCount uint64
-	ProbeCount   uint64
-	Refusals     [RefusalCount]uint64
+	RerouteCount  uint64
+	ExpediteCount uint64
+	Refusals      [RefusalCount]uint64
 }
 
 // GetStatistics visits each origin.
 func (t *Table) GetStatistics() Statistics {
 	statistics := t.statistics
+	statistics.ExpediteCount = t.Leases.CountExpediteRequests()
 	statistics.RecordCount, statistics.LocalCount, statistics.ChainCount = t.countPublications(), len(t.owners), len(t.routesByKey)-1
 	t.forEachOrigin(func(o *origin) {
 		o.applyEnds()

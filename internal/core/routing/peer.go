@@ -225,7 +225,6 @@ func (p *Peer) HandleClaim(received chain.Chain, id uint64, name []byte) *Public
 			refusal = RefusalTableFull
 		}
 	case claimed.IsEnded():
-		claimed.reportEndToOrigin(r)
 		t.statistics.Refusals[RefusalEnded]++
 		return nil
 	}

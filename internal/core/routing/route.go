@@ -65,7 +65,6 @@ func (p *Peer) findRoute(upstreamKey chain.Key) *Route {
 	return r
 }
 
-// removeIfUnused keeps a route for as long as a proof of it, received or sent, can matter.
 func (r *Route) removeIfUnused() bool {
 	t := r.table
 	if r == t.localRoute || r.exportCount > 0 || !r.members.IsEmpty() || r.origin != nil && r.lost.Intersects(r.origin.announced) {
@@ -96,8 +95,8 @@ func (r *Route) removeMember(p *Publication) {
 	}
 }
 
-// isRedundant reports whether the supplier's route works and is selected for all members of this one. The previous release sends such backups
-// unasked, so a gateway can have a hundred for each origin. A review visits all of them, and so must not follow each of their events.
+// isRedundant reports whether the supplier's route works and is selected for all members of this one.
+// A gateway that asks all peers can have a hundred such routes. A review visits all of them, and so must not follow each of their events.
 func (r *Route) isRedundant() bool {
 	o := r.origin
 	first := o.routes[0]
@@ -125,12 +124,10 @@ func (r *Route) isSelectable() bool {
 	case o.neighbors[r.peer.column].isAsked:
 		return !o.needsBackups || r.hasFreshEvidence()
 	}
-	// A peer with leases is about to withdraw the claims that it is not asked for, and a relay of 0556bc2 would lose its route.
 	return r.hasFreshEvidence()
 }
 
-// reviewUse records whether the peer must still be asked for the route. The claims that have replaced it can be stale, with their
-// withdrawal in flight. Beside 0556bc2 the route therefore stays in reserve, since that release has no hop list without one.
+// reviewUse records whether the peer must still be asked for the route.
 func (r *Route) reviewUse() {
 	o := r.origin
 	if r.wasInUse == r.selected.IsEmpty() {

@@ -53,34 +53,12 @@ func (p *Publication) endOutsideLiveSet(sender *Peer) {
 	o.endPublication(p, false)
 }
 
-// endByLiveSet ends a remote publication that has left its live set.
-func (p *Publication) endByLiveSet() {
-	if p.origin.hasFinalSet() {
-		if r := p.getRoute(); r != nil {
-			p.reportEndToOrigin(r)
-		}
-	}
-	p.origin.endPublication(p, true)
-}
-
 // endTwins is part of each end, so that no twin starts with the ID that has just ended.
 func (p *Publication) endTwins() {
 	for twin := range p.IterateTwins() {
 		if !twin.IsEnded() && !twin.origin.isLocal() {
 			twin.endOutsideLiveSet(nil)
 		}
-	}
-}
-
-func (o *origin) hasFinalSet() bool {
-	return slices.ContainsFunc(o.listings, func(l *listing) bool { return l.set.IsFinal() })
-}
-
-// reportEndToOrigin tells a neighbor of the end of its own publication, which it claims on r although its live set is final.
-// A relay of de8415a ignores the final version of its own set.
-func (p *Publication) reportEndToOrigin(r *Route) {
-	if len(r.chain) == 1 && r.peer != nil && p.origin.hasFinalSet() {
-		r.peer.queueUpstreamEnd(UpstreamEnd{p.Name, p.origin.id, p.ID})
 	}
 }
 

@@ -30,10 +30,8 @@ const (
 	Resolution = 50 * time.Millisecond
 	// FreshAge is the age up to which a broadcast starts. An older lease could expire before its renewal.
 	FreshAge = 3 * time.Second
-	// RefreshAge is the age from which a lease is renewed by every available means.
+	// RefreshAge is the age from which a relay asks for expedited stamps.
 	RefreshAge = 2250 * time.Millisecond
-	// EarlyRefreshAge replaces it on a long path without leases, whose relays hurry only the answer to a probe.
-	EarlyRefreshAge = 1250 * time.Millisecond
 	// UrgentStampAge is the age from which a stamp that has come a long way does not wait for a heartbeat.
 	UrgentStampAge = 1500 * time.Millisecond
 	// LongPathDelay is the one-way delay from which a lease can reach RefreshAge without a fault or overload.
@@ -53,7 +51,7 @@ const (
 	Retention = 15 * time.Second
 )
 
-// IsUrgent reports whether a stamp or proof that has taken hopCount links is forwarded without waiting for a heartbeat.
+// IsUrgent reports whether a stamp that has taken hopCount links is forwarded without waiting for a heartbeat.
 // The limit falls with the distance, because a path that is long already may continue for many more links.
 func IsUrgent(age time.Duration, hopCount int) bool {
 	const minHopCount = 4

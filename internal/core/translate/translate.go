@@ -13,9 +13,8 @@ type Translator interface {
 	// HandleMessages applies whole messages of data until it has applied limit bytes or more,
 	// or has spent the table's budget for claims. After an error the link must be closed.
 	HandleMessages(data []byte, limit int) (byteCount int, err error)
-	// AppendUpdates appends messages of one class until it has appended limit bytes or more. It
-	// reports whether they take a claim back, which later proofs must not overtake.
-	AppendUpdates(output []byte, class routing.Class, limit int) (extended []byte, needsBarrier bool)
+	// AppendUpdates appends messages of one class until it has appended limit bytes or more.
+	AppendUpdates(output []byte, class routing.Class, limit int) []byte
 	// HasUpdates reports whether AppendUpdates may append something.
 	HasUpdates(class routing.Class) bool
 	CountMessages() (sentCount, receivedCount uint64)

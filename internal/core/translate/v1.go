@@ -104,11 +104,11 @@ func (t *v1Translator) HasUpdates(class routing.Class) bool { return t.peer.HasU
 
 func (t *v1Translator) CountMessages() (uint64, uint64) { return t.sentCount, t.receivedCount }
 
-func (t *v1Translator) AppendUpdates(output []byte, class routing.Class, limit int) ([]byte, bool) {
+func (t *v1Translator) AppendUpdates(output []byte, class routing.Class, limit int) []byte {
 	t.output, t.limit = output, len(output)+limit
-	needsBarrier := t.peer.EncodeUpdates(class, t)
+	t.peer.EncodeUpdates(class, t)
 	output, t.output = t.output, nil
-	return output, needsBarrier
+	return output
 }
 
 func (t *v1Translator) IsFull() bool { return len(t.output) >= t.limit }

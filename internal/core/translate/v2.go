@@ -88,15 +88,15 @@ func (t *v2Translator) CountMessages() (uint64, uint64) {
 	return t.encoder.MessageCount, t.receivedCount
 }
 
-func (t *v2Translator) AppendUpdates(output []byte, class routing.Class, limit int) ([]byte, bool) {
+func (t *v2Translator) AppendUpdates(output []byte, class routing.Class, limit int) []byte {
 	t.encoder.Output, t.limit = output, len(output)+limit
 	if class == routing.ClassStarts {
 		t.appendNameExchange()
 	}
-	needsBarrier := t.peer.EncodeUpdates(class, t)
+	t.peer.EncodeUpdates(class, t)
 	t.encoder.FinishMessage()
 	output, t.encoder.Output = t.encoder.Output, nil
-	return output, needsBarrier
+	return output
 }
 
 func (t *v2Translator) appendNameExchange() {
