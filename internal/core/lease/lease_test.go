@@ -46,6 +46,8 @@ func (r *relay) HandleMemberChange(_ *lease.Set, member *lease.Member) {
 
 func (r *relay) HandleRenewal(*lease.Set) {}
 
+func (r *relay) HandleExpediteRequest(*lease.Set, *lease.Peer) {}
+
 func (r *relay) IsSetNeeded(*lease.Set) bool { return false }
 
 func (r *relay) HandleRemovedSet(*lease.Set) { clear(r.members) }

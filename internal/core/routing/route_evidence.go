@@ -2,6 +2,7 @@ package routing
 
 import (
 	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/lease"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -49,5 +50,18 @@ func (o *origin) reviewRouteEvidence() {
 	}
 	for _, l := range o.listings {
 		l.set.IsObserved = isObserved
+	}
+}
+
+// HandleExpediteRequest sends the peer's deferred ends. It may wait for a claim that arrived after the live set had ended its publication.
+func (t leaseListener) HandleExpediteRequest(set *lease.Set, sender *lease.Peer) {
+	l, isKnown := set.Owner.(*listing)
+	if !isKnown || l.origin.endsDueAt == timing.Infinity {
+		return
+	}
+	for _, p := range t.peers {
+		if p != nil && p.leases == sender {
+			p.queueOrigin(l.origin, ClassEnds)
+		}
 	}
 }
