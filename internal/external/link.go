@@ -1,27 +1,18 @@
-// Package external links the routing table to a moq-lite-04 relay of another
-// implementation, which sends no heartbeats, ends or proofs and whose hop lists can
-// be stale. Its announcements are only hints: a claim enters the table once it has
-// been verified through that relay. docs/external-relays.md states the guarantees.
+// Package external runs a border.Link on a session with a moq-lite-04 relay of another implementation.
 //
-// Methods whose name ends in Locked require Config.Locker. No stream method is
-// called while it is held.
+// Methods whose name ends in Locked require Config.Locker. No stream method is called while it is held.
 package external
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
-	"math/rand/v2"
+	"io"
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/relaymesh/relaymesh/internal/core/announce"
-	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/border"
 	"github.com/relaymesh/relaymesh/internal/core/routing"
-	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -30,151 +21,64 @@ const (
 	// ReservedPrefix begins the broadcast and track names that only relays may use.
 	ReservedPrefix = v1.ReservedPrefix
 
-	// MaxVerifiedBroadcasts limits the broadcasts that a link verifies one by one. Each
-	// takes one of the 10,000 streams that moq-relay grants, and media needs the rest.
-	MaxVerifiedBroadcasts = 8000
-
-	// proofInterval is the period at which improved proofs are passed on.
-	proofInterval = 50 * time.Millisecond
-	// sweepInterval is the period at which all names are refreshed. The table does
-	// not report a changed chain unless the next hop changes too.
-	sweepInterval = time.Second
-
 	maxBatchBytes = 64 << 10
 )
 
 // ErrClosed is the result of Link.Run after Link.CloseLocked.
 var ErrClosed = errors.New("the link was closed")
 
-// Config configures a Link.
+// Config configures a Link, which sets Transport and OnRestart of border.Config.
 type Config struct {
+	border.Config
 	Session transport.PeerSession
-	// PeerID is the external relay's own ID in hop lists.
-	PeerID    uint64
-	Table     *routing.Table
-	Announcer *announce.Announcer
-	// Cost and IsBackup are those of routing.PeerConfig.
-	Cost     time.Duration
-	IsBackup bool
 	// StreamLimit is the number of concurrent bidirectional streams that the external relay grants.
 	StreamLimit int
-	RoundTrip   time.Duration
-	// IdleTimeout is that of the session, or 0 for none. The external relay applies it to its publishers too.
-	IdleTimeout time.Duration
-	// Locker guards Table and the Link. Its Lock method sets the table's time.
+	// Locker guards Table and the Link. Its Lock method sets the table's time, and its Unlock method reviews the table.
 	Locker sync.Locker
-	// Owner is returned by announce.Announcer.Resolve for routes through the link.
-	Owner any
-	// MaxAnnouncements limits the names that the external relay announces at once.
-	MaxAnnouncements int
 	// StallTimeout is how long the external relay may leave a stream unread.
 	StallTimeout time.Duration
-	// OnVerificationLimit is called, without the lock, when broadcasts beyond MaxVerifiedBroadcasts begin to stay unverified.
-	OnVerificationLimit func()
 }
 
 // Link is one session with an external relay.
 type Link struct {
 	Config
+	// PeerID is the external relay's own ID in hop lists.
+	PeerID uint64
+
 	ctx            context.Context
 	cancel         context.CancelCauseFunc
-	refreshSignal  chan struct{}
+	runSignal      chan struct{}
 	exportSignal   chan struct{}
-	proofReceivers proofReceivers
+	groupReceivers sync.Map // A groupReceiver for each subscribe ID that waits for its group.
 	mediaStreams   streamBudget
 	announceInput  *announceInput // Set before the first hint.
-	// These limit the proof subscriptions and the queries that overlap another one of their broadcast.
-	resubscriptions, overlappingQueries *rate.Limiter
-	versionOffset                       uint64 // See frame.version.
 
 	// The fields below are guarded by Locker.
-	peer                *routing.Peer
-	broadcasts          map[string]*broadcast
-	dirtyNames          map[string]struct{}
-	dueExports          map[*broadcast]struct{}
-	responders          map[*responder]struct{}
-	tableResponderCount int
-	// sentProofs has the ProvenAt that the responders last sent, by chain key.
-	sentProofs      map[chain.Key]timing.Time
-	groups          map[string]*claimGroup // By encoded chain.
-	bulk            bulkVerification
-	hintCount       int
-	verifierCount   int
-	followerCount   int // Of the verifiers that follow a proof track.
-	hintQueryCount  int // Of the broadcasts with isQueryPending.
-	responderClocks map[responderClockKey]*responderClock
-	publisherProbes map[string]*publisherProbe // By encoded publisher and chain.
-	hasLongPath     bool                       // The result of routing.Table.HasLongPath at the last sweep.
-	statistics      Statistics
+	border       *border.Link
+	foreignNames map[string]*foreignName
+	received     InputStatistics
 }
 
-// broadcast is the state of one name on the link.
-type broadcast struct {
-	// formerRelays is the route of hint before a query found another, at reroutedAt.
-	formerRelays []uint64
-	reroutedAt   timing.Time
-
-	name []byte
-	// hint is the external relay's announcement. Its publication is 0 if there is none.
-	hint announcement
-	// endedHint is the last hint of foreign origin that has ended, for as long as the table has a generation of its publication.
-	endedHint announcement
-	// announceCount counts the ANNOUNCE messages for the name. The answer to a query is obsolete if it has changed meanwhile.
-	announceCount  uint64
-	hintedAt       timing.Time // When hint was last set, queried or ended.
-	announcedAt    timing.Time // When announceCount last changed.
-	isQueryPending bool
-	// generation is done when the publisher of hint has started the name again with the same ID. It is nil without a call of WatchRestart.
-	generation    context.Context
-	endGeneration context.CancelFunc
-	trackCache    trackCache
-
-	verifier   *verifier
-	exported   uint64 // The publication that is announced to the external relay, or 0.
-	responders map[*responder]struct{}
-}
+// InputStatistics count the ANNOUNCE messages of a stream.
+type InputStatistics struct{ ReceivedMessageCount, ReceivedBytes uint64 }
 
 // Statistics are a link's sizes, and its counters of ANNOUNCE messages.
 type Statistics struct {
-	Claims               routing.ClaimCounts
-	SentMessageCount     uint64
-	ReceivedMessageCount uint64
-	SentBytes            uint64
-	ReceivedBytes        uint64
+	border.Statistics
+	InputStatistics
 }
 
 // NewLinkLocked adds a link to the table. The caller must call Run and CloseLocked.
 func NewLinkLocked(config Config) *Link {
-	peerConfig := routing.PeerConfig{
-		ID: config.PeerID, IsExternal: true, Owner: config.Owner, Cost: config.Cost, IsBackup: config.IsBackup,
-		WakeControl: func() {}, WakeAnnounce: func(routing.Class) {},
-	}
 	l := &Link{
-		Config:             config,
-		refreshSignal:      make(chan struct{}, 1),
-		resubscriptions:    rate.NewLimiter(maxResubscriptionRate, maxResubscriptionRate),
-		overlappingQueries: rate.NewLimiter(maxOverlappingQueryRate, maxOverlappingQueryRate),
-		versionOffset:      1<<60 + rand.Uint64N(1<<60),
-		exportSignal:       make(chan struct{}, 1),
-		peer:               config.Table.AddPeer(peerConfig, config.Table.Leases.AddPeer(func() {}), 0),
-		broadcasts:         map[string]*broadcast{},
-		dirtyNames:         map[string]struct{}{},
-		dueExports:         map[*broadcast]struct{}{},
-		responders:         map[*responder]struct{}{},
-		groups:             map[string]*claimGroup{},
-		publisherProbes:    map[string]*publisherProbe{},
-		hasLongPath:        config.Table.HasLongPath(),
-		bulk:               bulkVerification{verifiers: map[publicationKey]*verifier{}, responders: map[uint64]bulkResponder{}},
-		responderClocks:    map[responderClockKey]*responderClock{},
+		Config: config, PeerID: config.Peer.ID, foreignNames: map[string]*foreignName{},
+		runSignal: make(chan struct{}, 1), exportSignal: make(chan struct{}, 1),
 	}
-	l.mediaStreams.setLimit(l.computeMediaLimitLocked())
 	l.ctx, l.cancel = context.WithCancelCause(config.Session.Context())
-	for index := range config.Table.GetIndexLimit() {
-		if p := config.Table.GetPublication(index); p != nil {
-			l.dirtyNames[p.Name] = struct{}{}
-		}
-	}
-	sendSignal(l.refreshSignal)
+	config.Transport, config.OnRestart = streamOpener{l}, l.handleRestartLocked
+	l.border = border.New(config.Config)
+	l.mediaStreams.setLimit(l.computeMediaLimitLocked())
+	sendSignal(l.runSignal)
 	return l
 }
 
@@ -183,23 +87,15 @@ func NewLinkLocked(config Config) *Link {
 func (l *Link) Run(announceOutput transport.SendStream) error {
 	go func() { l.cancel(fmt.Errorf("reading announcements: %w", l.readAnnouncements())) }()
 	go func() { l.cancel(fmt.Errorf("writing announcements: %w", l.writeExports(announceOutput))) }()
-	proofTicks, sweepTicks := time.Tick(proofInterval), time.Tick(sweepInterval)
-	for isLimited := false; ; {
+	polls, sweeps := time.Tick(border.PollInterval), time.Tick(foreignNameSweepInterval)
+	for {
 		select {
-		case <-l.refreshSignal:
-			l.runUnderLock(l.refreshDirtyNamesLocked)
-		case <-proofTicks:
-			l.runUnderLock(func() {
-				l.applyProofsLocked()
-				l.sendProofsLocked()
-				l.reviewBulkVerifiersLocked()
-				l.mediaStreams.setLimit(l.computeMediaLimitLocked())
-			})
-		case <-sweepTicks:
-			wasLimited := isLimited
-			if l.runUnderLock(func() { isLimited = l.refreshAllLocked() }); isLimited && !wasLimited {
-				l.OnVerificationLimit()
-			}
+		case <-l.runSignal:
+			l.applyInput(func() {})
+		case <-polls:
+			l.applyInput(func() { l.mediaStreams.setLimit(l.computeMediaLimitLocked()) })
+		case <-sweeps:
+			l.runUnderLock(l.sweepForeignNamesLocked)
 		case <-l.ctx.Done():
 			return context.Cause(l.ctx)
 		}
@@ -209,36 +105,30 @@ func (l *Link) Run(announceOutput transport.SendStream) error {
 // CloseLocked removes the link's claims from the table. It does not close the session.
 func (l *Link) CloseLocked() {
 	l.cancel(ErrClosed)
-	l.peer.Remove()
+	l.border.Close()
 }
 
 // HandleRouteChangeLocked must be called when announce.Announcer.Resolve may have a new result for name.
 func (l *Link) HandleRouteChangeLocked(name string) {
-	l.dirtyNames[name] = struct{}{}
-	sendSignal(l.refreshSignal)
+	l.border.HandleRouteChange(name)
+	sendSignal(l.runSignal)
 }
 
 // HandleDrainLocked must be called after routing.Table.HandOverRoutes.
 func (l *Link) HandleDrainLocked() {
-	for name := range l.broadcasts {
-		l.HandleRouteChangeLocked(name)
-	}
+	l.border.HandleDrain()
+	sendSignal(l.runSignal)
 }
 
-// SetPolicyLocked replaces Config.Cost and Config.IsBackup.
-func (l *Link) SetPolicyLocked(cost time.Duration, isBackup bool) {
-	l.peer.SetPolicy(cost, isBackup)
-	l.peer.SetRoundTrip(0)
-}
+// SetPolicyLocked replaces the link's cost and backup flag.
+func (l *Link) SetPolicyLocked(cost time.Duration, isBackup bool) { l.border.SetPolicy(cost, isBackup) }
 
 // GetLastRefusalLocked returns the last claim of the external relay that the table refused.
-func (l *Link) GetLastRefusalLocked() routing.RefusedClaim { return l.peer.GetLastRefusal() }
+func (l *Link) GetLastRefusalLocked() routing.RefusedClaim { return l.border.GetLastRefusal() }
 
 // GetStatisticsLocked visits each origin.
 func (l *Link) GetStatisticsLocked() Statistics {
-	statistics, claims := l.statistics, l.peer.CountClaims()
-	statistics.Claims.Received, statistics.Claims.Selected = claims.Received, claims.Selected
-	return statistics
+	return Statistics{l.border.GetStatistics(), l.received}
 }
 
 // runUnderLock calls action under the lock, unless the link has ended.
@@ -250,6 +140,14 @@ func (l *Link) runUnderLock(action func()) {
 	}
 }
 
+// applyInput is runUnderLock for an action that may give the border work.
+func (l *Link) applyInput(action func()) {
+	l.runUnderLock(func() {
+		action()
+		l.border.Run()
+	})
+}
+
 func sendSignal(signal chan struct{}) {
 	select {
 	case signal <- struct{}{}:
@@ -257,69 +155,74 @@ func sendSignal(signal chan struct{}) {
 	}
 }
 
-func (l *Link) getBroadcastLocked(name string) *broadcast {
-	b := l.broadcasts[name]
-	if b == nil {
-		b = &broadcast{name: []byte(name)}
-		l.broadcasts[name] = b
+// readAnnouncements excludes no hop. moq-relay applies an exclusion once per broadcast,
+// so it would withhold for good a name that it first learned through this relay.
+func (l *Link) readAnnouncements() error {
+	requestTime := time.Now()
+	stream, err := l.openRequest(l.ctx, v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{}))
+	if err != nil {
+		return err
 	}
-	return b
+	go l.elicitReset()
+	l.announceInput = newAnnounceInput(stream, requestTime)
+	return l.readAnnounceStream(l.announceInput, maxBatchBytes, &l.received, l.border.HandleAnnounce)
 }
 
-// iterateRecordsLocked yields the records with one ID. A foreign publication can have one for each of several origins.
-func (l *Link) iterateRecordsLocked(b *broadcast, publication uint64) iter.Seq[*routing.Publication] {
-	return func(yield func(*routing.Publication) bool) {
-		for p := range l.Table.FindName(b.name).IterateSiblings() {
-			if p.ID == publication && !yield(p) {
-				return
-			}
+// readAnnounceStream counts each message in statistics, and calls handleMessage under the lock.
+func (l *Link) readAnnounceStream(stream io.Reader, bufferBytes int, statistics *InputStatistics, handleMessage func(v1.Announce)) (err error) {
+	reader := v1.NewBatchReader(v1.SkipOversizedMessages(stream, bufferBytes), bufferBytes)
+	for consumedBytes := 0; err == nil && l.ctx.Err() == nil; {
+		var data []byte
+		if data, err = reader.ReadBatch(consumedBytes); err == nil {
+			l.applyInput(func() { consumedBytes, err = parseAnnouncements(data, statistics, handleMessage) })
+		}
+	}
+	return errors.Join(err, context.Cause(l.ctx))
+}
+
+func parseAnnouncements(data []byte, statistics *InputStatistics, handleMessage func(v1.Announce)) (consumedBytes int, err error) {
+	var message v1.Announce
+	for {
+		byteCount, err := v1.ParseAnnounce(data[consumedBytes:], &message)
+		switch {
+		case errors.Is(err, v1.ErrIncomplete):
+			return consumedBytes, nil
+		case err == nil:
+			handleMessage(message)
+		case !errors.Is(err, v1.ErrNameLimit):
+			return consumedBytes, err
+		}
+		consumedBytes += byteCount
+		statistics.ReceivedMessageCount++
+		statistics.ReceivedBytes += uint64(byteCount)
+	}
+}
+
+// writeExports returns the error that ends the link.
+func (l *Link) writeExports(stream transport.SendStream) error {
+	stream.SetPriority(transport.PriorityAnnounce)
+	for {
+		select {
+		case <-l.exportSignal:
+		case <-l.ctx.Done():
+			return context.Cause(l.ctx)
+		}
+		var output []byte
+		l.runUnderLock(func() { output = l.border.AppendExports(nil, maxBatchBytes) })
+		if err := l.writeWithTimeout(stream, output); err != nil {
+			return err
 		}
 	}
 }
 
-// findRecordLocked prefers the announced record, and then a routed one. It may return nil.
-func (l *Link) findRecordLocked(b *broadcast, publication uint64) (found *routing.Publication) {
-	for p := range l.iterateRecordsLocked(b, publication) {
-		if found == nil || p.IsAnnounced() || p.IsRouted() && !found.IsAnnounced() {
-			found = p
-		}
-	}
-	return found
-}
-
-func (l *Link) refreshDirtyNamesLocked() {
-	names := l.dirtyNames
-	l.dirtyNames = map[string]struct{}{}
-	for name := range names {
-		l.refreshBroadcastLocked(l.getBroadcastLocked(name))
-	}
-}
-
-// refreshAllLocked reports whether a hint beyond MaxVerifiedBroadcasts stays unverified, as it does if an earlier release is its responder.
-func (l *Link) refreshAllLocked() (isLimited bool) {
-	l.expireResponderClocksLocked()
-	l.hasLongPath = l.Table.HasLongPath()
-	for _, b := range l.broadcasts {
-		l.refreshBroadcastLocked(b)
-		l.queryHintIfDueLocked(b)
-		isLimited = isLimited || l.countSingleVerifiersLocked() >= MaxVerifiedBroadcasts && b.verifier != nil && b.verifier.isBulk && l.Table.GetTime()-b.verifier.bulkEvidenceAt > timing.Lease
-	}
-	return isLimited
-}
-
-// refreshBroadcastLocked brings everything that concerns one name in line with the table.
-func (l *Link) refreshBroadcastLocked(b *broadcast) {
-	l.refreshVerifierLocked(b)
-	for r := range b.responders {
-		l.finishIfUnroutedLocked(r)
-	}
-	announced := l.Announcer.FindAnnounced(b.name)
-	if l.getExportLocked(b, announced) != b.exported {
-		l.dueExports[b] = struct{}{}
-		sendSignal(l.exportSignal)
-	} else if announced == nil && b.exported == 0 && b.hint.publication == 0 && len(b.responders) == 0 && !l.hasEndedGenerationLocked(b) {
-		delete(l.broadcasts, string(b.name))
-		delete(l.dueExports, b)
+// elicitReset resets an empty stream, which the external relay answers with a reset. The transport
+// learns from it how that relay encodes error codes, before this one has to refuse a subscription.
+func (l *Link) elicitReset() {
+	if stream, err := l.Session.OpenStream(l.ctx); err == nil {
+		stream.CancelWrite(transport.CodeCancelled)
+		_ = stream.SetReadDeadline(time.Now().Add(l.StallTimeout)) // It fails only on a stream whose reads fail too.
+		_, _ = stream.Read(make([]byte, 1))
+		stream.CancelRead(transport.CodeCancelled)
 	}
 }
 

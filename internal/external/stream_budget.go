@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"context"
 	"sync"
-	"time"
 )
 
 // streamBudget keeps media subscriptions from taking the streams that verification needs.
@@ -44,9 +43,5 @@ func (b *streamBudget) setLimit(limit int) {
 // computeMediaLimitLocked returns the number of streams that verification leaves. The QUIC stack of moq-relay
 // returns stream credit in steps of 1/8 of its limit, and a further 1/32 is for short-lived requests.
 func (l *Link) computeMediaLimitLocked() int {
-	// A query holds its stream for the answer and for the reset, and a verifier has at most two that do.
-	interval := l.getQueryIntervalLocked()
-	queryDuration := min(2*l.RoundTrip+proofInterval, 2*interval)
-	queryCount := int(time.Duration(l.countSingleVerifiersLocked()-l.followerCount) * queryDuration / interval)
-	return max(0, l.StreamLimit-l.StreamLimit/8-l.StreamLimit/32-l.followerCount-queryCount)
+	return max(0, l.StreamLimit-l.StreamLimit/8-l.StreamLimit/32-l.border.CountStreams())
 }

@@ -65,10 +65,10 @@ func (l *Link) RefreshTrack(ctx context.Context, name, trackName string) (isStal
 	var t *cachedTrack
 	var restartCount uint64
 	l.runUnderLock(func() {
-		b := l.getBroadcastLocked(name)
-		if b.hint.isFromMesh() {
+		if l.border.IsRouteFromMesh(name) {
 			return
 		}
+		b := l.getForeignNameLocked(name)
 		t, restartCount = b.trackCache.addSubscription(l.Table.GetTime(), trackName), b.trackCache.restartCount
 		isStale = t.restartCount < restartCount
 		context.AfterFunc(ctx, func() {

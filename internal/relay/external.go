@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/core/border"
+	"github.com/relaymesh/relaymesh/internal/core/routing"
 	"github.com/relaymesh/relaymesh/internal/external"
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -113,12 +116,12 @@ func (p *externalPeer) installLink(request v1.AnnounceRequest) (*external.Link, 
 	}
 	cost, isBackup := r.policy.GetLinkPolicy(p.peerName)
 	link := external.NewLinkLocked(external.Config{
-		Cost: cost, IsBackup: isBackup, StreamLimit: int(min(statistics.StreamLimit, math.MaxInt32)), RoundTrip: statistics.MinRoundTrip,
-		Session: p.peerSession, PeerID: id, Table: r.node.Table, Announcer: r.node.Announcer, Locker: coreLocker{r}, Owner: &p.endpoint,
-		IdleTimeout: statistics.IdleTimeout, MaxAnnouncements: r.limits.MaxBroadcasts, StallTimeout: r.stallTimeout,
-		OnVerificationLimit: func() {
-			r.logLimited("ignoring broadcasts of an external relay beyond the limit", "peer", p.peerName, "limit", external.MaxVerifiedBroadcasts)
+		Config: border.Config{
+			Peer:  routing.PeerConfig{ID: id, Owner: &p.endpoint, Cost: cost, IsBackup: isBackup},
+			Table: r.node.Table, Announcer: r.node.Announcer, Seed: rand.Uint64(),
+			RoundTrip: statistics.MinRoundTrip, IdleTimeout: statistics.IdleTimeout, MaxAnnouncements: r.limits.MaxBroadcasts,
 		},
+		Session: p.peerSession, StreamLimit: int(min(statistics.StreamLimit, math.MaxInt32)), Locker: coreLocker{r}, StallTimeout: r.stallTimeout,
 	})
 	p.link.Store(link)
 	r.externalPeers = append(r.externalPeers, p)

@@ -34,6 +34,7 @@ func (l *Link) readAnnounce() (int, error) {
 	}
 	l.config.Transport.DiscardAnnounce(byteCount)
 	l.consumedOffset += uint64(byteCount)
+	l.applyProofs()
 	if l.consumedOffset-l.reportedOffset >= baseWindowBytes/2 {
 		l.requestFrame()
 	}

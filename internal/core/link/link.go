@@ -142,6 +142,7 @@ func (l *Link) addPeer(capabilities uint64) {
 	wakeControl := func() { l.queueTask(TaskWriteControl) }
 	l.leases = l.table.Leases.AddPeer(wakeControl)
 	l.leases.RelayID = l.config.PeerID
+	l.leases.SupportsProxySets = capabilities&control.CapabilityProxySets != 0
 	l.leases.QueueAllSets(false)
 	l.leases.SupportsExpedite = capabilities&control.CapabilityExpedite != 0
 	l.peer = l.table.AddPeer(routing.PeerConfig{

@@ -51,7 +51,7 @@ func (o *origin) requestBackups() {
 // findBackupPeer returns the peer with the cheapest path among those that are neither asked nor busy, or nil.
 func (o *origin) findBackupPeer() (best *Peer) {
 	for column, p := range o.table.peers {
-		if p == nil || p.link.IsSuspended() || p.isBusy || o.neighbors[column].isAsked {
+		if p == nil || p.link.IsSuspended() || p.isBusy || p.config.IsExternal || o.neighbors[column].isAsked {
 			continue
 		}
 		if best == nil || o.tree.IsCheaper(p.link, best.link) {
@@ -90,7 +90,7 @@ func (o *origin) awaitClaims() {
 func (o *origin) findUnclaimedMembers() (exists, isFresh bool) {
 	for _, l := range o.listings {
 		if l.hasUnclaimedMembers() {
-			exists, isFresh = true, isFresh || o.table.isFresh(l.set.GetHeardAt(chain.MaxHops))
+			exists, isFresh = true, isFresh || o.isFresh(l.set.GetHeardAt(chain.MaxHops))
 		}
 	}
 	return exists, isFresh
@@ -105,5 +105,6 @@ func (l *listing) hasUnclaimedMembers() bool {
 	hasUnknownName := l.set.CountStamped() > unclaimed.CountMembers()
 	unclaimed.RemoveAll(o.routed)
 	defer o.table.releaseSet(unclaimed)
-	return hasUnknownName || !unclaimed.IsSubsetOf(o.announced) || isAskedBySupplier && !unclaimed.IsEmpty()
+	// Two borders can verify different names of one origin, so the supplier need not have those of a proxy set.
+	return hasUnknownName || !unclaimed.IsSubsetOf(o.announced) || (isAskedBySupplier || l.set.IsProxy) && !unclaimed.IsEmpty()
 }

@@ -20,7 +20,7 @@ type defaultSupplier struct {
 
 // offerDefaultSupplier is called for each new link.
 func (t *Table) offerDefaultSupplier(p *Peer) {
-	if t.defaultSupplier.peer == nil && !t.isDraining {
+	if t.defaultSupplier.peer == nil && !t.isDraining && !p.config.IsExternal {
 		t.defaultSupplier = defaultSupplier{p, t.clock.Now}
 		t.reviewUnreachableOrigins()
 	}

@@ -31,7 +31,10 @@ func (l *listing) setState(p *Publication, state lease.State) {
 	case l.slow.Remove(p.slot):
 		p.heardAt = max(p.heardAt, l.set.GetHeardAt(chain.MaxHops)-timing.SlowPublisherLag)
 	}
-	switch p.flags |= flagUniqueID; state {
+	if !l.set.IsProxy {
+		p.flags |= flagUniqueID
+	}
+	switch state {
 	case lease.Live:
 		l.live.Add(p.slot)
 	case lease.Slow:
@@ -43,11 +46,12 @@ func (l *listing) setState(p *Publication, state lease.State) {
 type leaseListener struct{ *Table }
 
 func (t leaseListener) HandleNewSet(set *lease.Set) {
-	if o := t.getOrigin(set.OriginID); o != nil {
+	if o := t.getOrigin(set.OriginID); o != nil && (!set.IsProxy || !o.isLocal()) {
 		l := &listing{origin: o, set: set}
 		set.Owner, o.listings = l, append(o.listings, l)
 		set.IsObserved = o.tree.IsAwaitingStamp()
 		o.updateSets()
+		o.updateProxyIndex()
 		for _, p := range t.peers {
 			l.updateChild(p)
 		}
@@ -55,6 +59,10 @@ func (t leaseListener) HandleNewSet(set *lease.Set) {
 }
 
 func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) {
+	if set.IsProxy && set.Owner != nil {
+		set.Owner.(*listing).handleProxyMemberChange(member)
+		return
+	}
 	if member.State == lease.Left && !mutation.IsActive(mutation.End) {
 		if member.Handle != 0 && set.OriginID != t.config.RelayID {
 			t.departures = append(t.departures, t.getByHandle(member.Handle))
@@ -134,6 +142,7 @@ func (t leaseListener) HandleRemovedSet(set *lease.Set) {
 	if l, isKnown := set.Owner.(*listing); isKnown {
 		l.origin.listings = slices.DeleteFunc(l.origin.listings, func(other *listing) bool { return other == l })
 		l.origin.requestTreeReview()
+		l.origin.updateProxyIndex()
 		for _, member := range set.ListMembers() {
 			if member.Handle != 0 {
 				l.origin.addByID(t.getByHandle(member.Handle))
@@ -326,7 +335,7 @@ func (o *origin) expireLeases() (nextExpiry timing.Time) {
 // canEndWait spares the visit of each waiting publication while evidence is late.
 func (o *origin) canEndWait() bool {
 	for heardAt, covered := range o.iterateEvidence(chain.MaxHops) {
-		if heardAt >= o.minGate && o.table.isFresh(heardAt) && covered.Intersects(o.waiting) {
+		if heardAt >= o.minGate && o.isFresh(heardAt) && covered.Intersects(o.waiting) {
 			return true
 		}
 	}

@@ -74,6 +74,7 @@ func (p *Peer) getExport(r *Route) *export {
 		n := &r.origin.neighbors[p.column]
 		n.exports = append(n.exports, e)
 		r.exportCount++
+		p.requestFirstProof(r)
 	}
 	return e
 }
@@ -281,6 +282,7 @@ func (o *origin) reviewLostClaims() {
 // desired, and reports false if it has left some to ClassBulk.
 func (x *exporter) encodeClaims(r *Route, desired bitset.Set) (isComplete bool) {
 	o, n := x.origin, x.neighbor
+	x.withholdUnvouchedClaims(r, desired)
 	x.encodeMove(r, desired)
 	e := x.findExport(r)
 	if e != nil {

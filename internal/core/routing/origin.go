@@ -46,7 +46,8 @@ type origin struct {
 	// namesAtLimit are the names of which a claim was refused for maxSiblings.
 	namesAtLimit  map[string]struct{}
 	limitReviewAt timing.Time
-	tree          *tree.Tree
+	proxyState
+	tree *tree.Tree
 	// parent and supplier are those of the tree, as of its last review.
 	parent, supplier *Peer
 
@@ -158,6 +159,8 @@ func (o *origin) reviewState() {
 	o.reviewRouteEvidence()
 	o.reviewNamesAtLimit()
 	o.reviewRequests()
+	o.reviewProxiedPath()
+	o.followProofs()
 	o.reviewDeferredEnds()
 	o.reviewStartPriorities()
 	o.reviewExpired()

@@ -42,6 +42,7 @@ type Peer struct {
 
 	lastRoute   *Route // Of the last claim.
 	lastRefusal RefusedClaim
+	release     releaseState
 
 	queues       [ClassCount][]*origin
 	upstreamEnds []UpstreamEnd

@@ -13,6 +13,7 @@ type neighbor struct {
 	exports []*export
 
 	needsClaims bool // The peer asks for them.
+	isProxied   bool // Its path crosses an external relay.
 	// hasNames is set from the peer's request until the claims that existed then have been sent.
 	hasNames bool
 
@@ -51,7 +52,10 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 	if n.needsClaims && !distance.NeedsClaims && distance.Depth != 0 { // A peer without a path has not moved.
 		t.recordHandover()
 	}
-	n.needsClaims = distance.NeedsClaims
+	if n.needsClaims = distance.NeedsClaims; n.isProxied != distance.LacksLeases {
+		n.isProxied = distance.LacksLeases
+		o.queueTreeReview()
+	}
 	if o.tree.HandleDistance(p.link, distance) {
 		o.queueTreeReview()
 	}
@@ -93,7 +97,7 @@ func (p *Peer) TakeDistances(distances []control.Distance) []control.Distance {
 		o := owner.(*origin)
 		n := &o.neighbors[p.column]
 		distance.NeedsClaims, distance.HasNames = n.isAsked, n.isAsked && o.countPublications() > 0
-		distance.NeedsRepeat, n.isRepeatDue = n.isRepeatDue, false
+		distance.LacksLeases, distance.NeedsRepeat, n.isRepeatDue = o.isProxied && o.isExportable(), n.isRepeatDue, false
 		distances = append(distances, distance)
 	})
 	return distances

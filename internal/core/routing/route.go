@@ -27,6 +27,7 @@ type Route struct {
 	selectedAt  timing.Time // Or when it was created.
 	reroutedAt  timing.Time // When an announced publication last moved to it.
 	exportCount int
+	proven      *provenRoute
 	isWorking   bool
 	wasInUse    bool // As of the last review.
 	// sharesPeer is set if the origin has had another route through the same peer.

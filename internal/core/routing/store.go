@@ -207,7 +207,7 @@ func (o *origin) insertPublication(name []byte, hash uint32, id uint64, first *P
 	o.slots[p.slot], o.peakCount = p.getHandle(), max(o.peakCount, o.countPublications())
 	o.allocated.Add(p.slot)
 	for _, l := range o.listings {
-		if member := l.set.FindMember(id); member != nil && member.Handle == 0 {
+		if member := l.set.FindMember(id); member != nil && member.Handle == 0 && !l.set.IsProxy {
 			member.Handle = p.getHandle()
 			l.setState(p, member.State)
 		}
@@ -216,6 +216,7 @@ func (o *origin) insertPublication(name []byte, hash uint32, id uint64, first *P
 		o.assignOrdinal(p)
 		o.addByID(p)
 	}
+	o.addToProxySets(p)
 	o.prioritizeStart(p)
 	t.listener.HandleNewPublication(p)
 	return p
@@ -294,6 +295,7 @@ func (o *origin) freePublication(p *Publication) {
 			member.Handle = 0
 		}
 	}
+	o.removeFromProxySets(p)
 	o.allocated.Remove(p.slot)
 	o.ended.Remove(p.slot)
 	o.recent.removeSlot(p.slot)

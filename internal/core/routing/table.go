@@ -71,6 +71,7 @@ type Table struct {
 	drainState
 	changeBatch
 	defaultSupplier defaultSupplier
+	vouchedOrigins  []*origin
 
 	siblingVisitCount int // By claims, since the last Review.
 	reportsAllRoutes  bool
@@ -121,6 +122,7 @@ func (t *Table) Tick(isOverloaded bool) {
 	t.refillBudget(isOverloaded)
 	t.reviewPublishers(isOverloaded)
 	t.expireDefaultSupplier()
+	t.expireVouchedOrigins()
 	t.Leases.Tick()
 	t.advanceDrain()
 	t.compactNames(compactionStep * pageSize)

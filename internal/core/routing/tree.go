@@ -63,7 +63,8 @@ func (o *origin) doubtRoutes() {
 
 func (o *origin) haveStampsStopped() bool {
 	isRenewed := func(l *listing) bool { return o.table.clock.Now-l.set.GetRenewedAt() < timing.StampTimeout }
-	return len(o.listings) > 0 && o.countPublications() > 0 && !slices.ContainsFunc(o.listings, isRenewed) && !mutation.IsActive(mutation.StampTimeout)
+	return len(o.listings) > 0 && o.countPublications() > 0 && !slices.ContainsFunc(o.listings, isRenewed) &&
+		!slices.ContainsFunc(o.table.peers, o.isLeasedByProofs) && !mutation.IsActive(mutation.StampTimeout)
 }
 
 // updateSets tells the origin's live sets about its tree.

@@ -102,3 +102,6 @@ func isWorthMoving(current, better path) bool {
 	hysteresis := 1 + current.cost%backupCost/32 // Multiples of backupCost are penalties, which have no measurement error.
 	return current.cost-better.cost > hysteresis || better.depth < current.depth
 }
+
+// WouldBeCheaper reports whether the path through a link would be cheaper than the fastest one, if its peer reported cost.
+func (t *Tree) WouldBeCheaper(l *Link, cost int) bool { return cost+l.cost < int(t.cost) }

@@ -12,16 +12,17 @@ type ScriptedOrigin struct {
 	*routing.Publication
 	Peer *routing.Peer
 
-	mesh *Mesh
-	set  *lease.Set
+	relay  *Relay
+	member *lease.ProxyMember
+	source lease.ProxySource
 }
 
 // AddScriptedOrigin adds such a peer with a first stamp, and runs the mesh until it is idle.
 func (r *Relay) AddScriptedOrigin(originID, publicationID uint64, name string) ScriptedOrigin {
 	config := routing.PeerConfig{ID: originID, WakeControl: func() {}, WakeAnnounce: func(routing.Class) {}}
-	o := ScriptedOrigin{Peer: r.Table.AddPeer(config, r.Table.Leases.AddPeer(func() {}), 0), mesh: r.mesh}
-	o.set = r.Table.Leases.OpenProxySet(originID, r.ID)
-	o.set.SetProxyState(publicationID, lease.Live)
+	o := ScriptedOrigin{Peer: r.Table.AddPeer(config, r.Table.Leases.AddPeer(func() {}), 0), relay: r}
+	o.member = &lease.ProxyMember{ID: lease.GetProxyID(routing.ComputePublicationKey(name, publicationID))}
+	o.source = lease.ProxySource{OriginID: originID, HopCount: 1}
 	o.SendStamp()
 	o.Peer.HandleDistance(control.Distance{OriginID: originID, Depth: 1})
 	o.Publication = o.Peer.HandleClaim(chain.Chain{originID}, publicationID, []byte(name))
@@ -30,4 +31,7 @@ func (r *Relay) AddScriptedOrigin(originID, publicationID uint64, name string) S
 }
 
 // SendStamp says that the publisher has been heard now.
-func (o ScriptedOrigin) SendStamp() { o.set.StampProxySet(o.mesh.Now, 1) }
+func (o ScriptedOrigin) SendStamp() {
+	o.relay.Table.Leases.RenewProxyMember(o.member, o.source, o.relay.mesh.Now)
+	o.relay.Table.Leases.StampProxySets()
+}

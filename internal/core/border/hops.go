@@ -1,11 +1,13 @@
-package external
+package border
 
 import (
 	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/chain"
 )
 
 // meshMarker precedes the sender's ID in the hop list that an external relay gets.
-// A list that contains it can be verified by a proof track. It is below every relay ID.
+// A list that contains it can be verified by a table track. It is below every relay ID.
 const meshMarker = 0x726d7368
 
 // announcement is the interpretation of a hop list from an external relay.
@@ -14,9 +16,11 @@ type announcement struct {
 	// firstHop is the publication ID as announced. That of a foreign hint can be a later generation.
 	firstHop uint64
 	// relays is the chain, origin first, without meshMarker.
-	relays []uint64
+	relays chain.Chain
 	// externalIndex is the index in relays after the last mesh relay, or 0 if there is none.
 	externalIndex int
+	// isAnonymous is set if the list has the hop 0.
+	isAnonymous bool
 }
 
 func (a announcement) isFromMesh() bool { return a.externalIndex > 0 }
@@ -25,12 +29,16 @@ func (a announcement) hasSameHops(other announcement) bool {
 	return a.firstHop == other.firstHop && slices.Equal(a.relays, other.relays)
 }
 
-// getResponderID returns the last mesh relay of a route from the mesh.
-func (a announcement) getResponderID() uint64 { return a.relays[a.externalIndex-1] }
-
-func (a announcement) leadsTo(responderID uint64) bool {
-	return a.isFromMesh() && a.getResponderID() == responderID
+// getResponderID returns the last mesh relay of the route, or 0.
+func (a announcement) getResponderID() uint64 {
+	if !a.isFromMesh() {
+		return 0
+	}
+	return a.relays[a.externalIndex-1]
 }
+
+// getExternalRelays returns the relays of the route that follow the responder, or all if it has none.
+func (a announcement) getExternalRelays() chain.Chain { return a.relays[a.externalIndex:] }
 
 // parseHops interprets a hop list. The first ID, that of a foreign publisher too,
 // is the publication ID, so that external relays recognize the routes that the mesh
@@ -43,20 +51,11 @@ func parseHops(hops []uint64) (parsed announcement, isValid bool) {
 		switch {
 		case hop == meshMarker:
 			parsed.externalIndex = len(parsed.relays) + 1
-		case hop != 0 && (index > 0 || len(hops) == 1):
+		case hop == 0:
+			parsed.isAnonymous = true
+		case index > 0 || len(hops) == 1:
 			parsed.relays = append(parsed.relays, hop)
 		}
 	}
 	return parsed, len(parsed.relays) > parsed.externalIndex
-}
-
-// completeChain returns the whole chain, given the part that ends with the responder.
-// An external relay may serve a subscription from another route than it has announced.
-// The relays between it and the responder are then unknown, and assumed to be none.
-func (a announcement) completeChain(responderChain []uint64) []uint64 {
-	externalRelays := a.relays[a.externalIndex:]
-	if !a.leadsTo(responderChain[len(responderChain)-1]) {
-		externalRelays = externalRelays[len(externalRelays)-1:]
-	}
-	return slices.Concat(responderChain, externalRelays)
 }

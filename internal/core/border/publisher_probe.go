@@ -1,0 +1,160 @@
+package border
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// An external relay offers a vanished publisher until its idle timeout. moq-relay 0.17 takes an announcement for a prefix, so it
+// forwards a subscription to an unpublished name below it. The publisher's library refuses that, which shows that it is alive.
+const (
+	// confirmationAge is how long before a query its publisher counts as heard. A lease from the last query that
+	// maxShortIdleTimeout and one keep-alive interval admit then expires within 5 s of the publisher's last packet.
+	confirmationAge     = 1350 * time.Millisecond
+	maxShortIdleTimeout = 1500 * time.Millisecond
+
+	// A publisher is probed at an interval of probeIntervalPerPublisher for each one on the link, within these bounds. moq-relay logs each probe.
+	minProbeInterval          = 2 * timing.Tick
+	maxProbeInterval          = 4 * timing.Tick
+	probeIntervalPerPublisher = 10 * time.Millisecond
+	// probeTrackCount exceeds the pending probes of a publisher, which moq-relay would merge if their tracks had one name. It never frees a name.
+	probeTrackCount = 16
+)
+
+// Values of lease.ProxySource.Path for foreign routes. Other routes have the ID of their responder.
+const (
+	pathQueried = iota
+	pathProbed
+)
+
+// Probe is a subscription whose end shows that a foreign publisher is alive.
+type Probe struct {
+	Request v1.Subscribe
+
+	request
+	link      *Link
+	publisher *foreignPublisher
+	sentAt    timing.Time
+}
+
+// foreignPublisher is the liveness of one publisher on one route.
+type foreignPublisher struct {
+	key                          publisherKey
+	name                         string // One that the publisher has announced.
+	usedAt, probedAt, answeredAt timing.Time
+	probeCount                   int
+
+	// An external relay that times a publisher out ends a probe like a refusal. An answer
+	// is therefore pending until a later query shows the route, and only then sets heardAt.
+	pending probeAnswer
+	heardAt timing.Time
+}
+
+type publisherKey struct {
+	publisherID uint64 // The same for all generations.
+	chainKey    chain.Key
+}
+
+// probeAnswer is one to a probe that the external relay has forwarded.
+type probeAnswer struct{ sentAt, answeredAt timing.Time }
+
+type probeState struct {
+	publishers      []*foreignPublisher
+	publishersByKey map[publisherKey]*foreignPublisher
+	hasLongPath     bool // The result of routing.Table.HasLongPath at the last sweep.
+}
+
+func newProbeState() probeState {
+	return probeState{publishersByKey: map[publisherKey]*foreignPublisher{}}
+}
+
+func (l *Link) hasShortIdleTimeout() bool {
+	return l.config.IdleTimeout > 0 && l.config.IdleTimeout <= maxShortIdleTimeout
+}
+
+// confirmForeignClaim applies a query from queriedAt that has shown the route of the hint.
+func (l *Link) confirmForeignClaim(b *broadcast, queriedAt timing.Time) {
+	heardAt, path := queriedAt-confirmationAge, uint64(pathQueried)
+	if p := l.probePublisher(b); p != nil {
+		isAdjacent := len(b.hint.relays) == 1
+		// The idle timeout of a further external relay is unknown. Its publishers need not answer, but must not stop doing so.
+		if !l.hasShortIdleTimeout() || !isAdjacent && p.answeredAt != timing.Never {
+			if l.table.GetTime()-p.answeredAt > evidenceTimeout {
+				l.withdrawClaim(b.claim)
+				return
+			}
+			heardAt = min(heardAt, p.answeredAt-l.config.RoundTrip/2)
+		}
+		// A further external relay may be an earlier version, which refuses a probe itself.
+		if isAdjacent && p.pending.answeredAt <= queriedAt {
+			p.heardAt = max(p.heardAt, p.pending.sentAt)
+		}
+		if queriedAt-p.heardAt < timing.Lease {
+			heardAt, path = max(heardAt, min(p.heardAt, queriedAt)), pathProbed
+		}
+	}
+	l.renewClaim(b.claim, b.hint.relays, path, heardAt)
+}
+
+// probePublisher keeps probing the publisher of a foreign hint for a lease. It returns nil if queries suffice:
+// its relay soon notices a vanished publisher, and no lease has to cross a long path with the age that this costs.
+func (l *Link) probePublisher(b *broadcast) *foreignPublisher {
+	if l.hasShortIdleTimeout() && !l.hasLongPath && len(b.hint.relays) == 1 {
+		return nil
+	}
+	key := publisherKey{b.hint.firstHop % v1.GenerationStride, b.hint.relays.ComputeKey()}
+	p := l.publishersByKey[key]
+	if p == nil {
+		p = &foreignPublisher{key: key, name: b.name, answeredAt: timing.Never, heardAt: timing.Never, pending: probeAnswer{timing.Never, timing.Never}}
+		l.publishersByKey[key], l.publishers = p, append(l.publishers, p)
+		l.sendProbe(p)
+	}
+	if p.usedAt = l.table.GetTime(); strings.Count(b.name, "/")+1 < v1.MaxPathSegments { // The external relay refuses a longer path itself.
+		p.name = b.name
+	}
+	return p
+}
+
+func (l *Link) sendProbes() {
+	now := l.table.GetTime()
+	interval := min(max(time.Duration(len(l.publishers))*probeIntervalPerPublisher, minProbeInterval), maxProbeInterval)
+	l.publishers = slices.DeleteFunc(l.publishers, func(p *foreignPublisher) bool {
+		if now-p.usedAt > timing.Lease {
+			delete(l.publishersByKey, p.key)
+			return true
+		}
+		if now-p.probedAt > interval-timing.Tick/2 {
+			l.sendProbe(p)
+		}
+		return false
+	})
+}
+
+func (l *Link) sendProbe(p *foreignPublisher) {
+	p.probedAt = l.table.GetTime()
+	p.probeCount++
+	probe := &Probe{link: l, publisher: p, sentAt: p.probedAt, Request: v1.Subscribe{
+		ID:        l.allocateSubscribeID(),
+		Broadcast: v1.JoinPath(p.name, v1.ReservedPrefix),
+		Track:     fmt.Sprintf("%x/%d", l.table.GetRelayID(), p.probeCount%probeTrackCount),
+	}}
+	l.addRequest(&probe.request, l.config.Transport.OpenProbe(probe), timing.Lease)
+}
+
+// HandleEnd records that the external relay has ended the subscription. wasForwarded is true if SUBSCRIBE_OK came first.
+func (p *Probe) HandleEnd(wasForwarded bool) {
+	if p.isClosed {
+		return
+	}
+	p.closeStream()
+	publisher := p.publisher
+	if publisher.answeredAt = p.link.table.GetTime(); wasForwarded && publisher.pending.sentAt <= publisher.heardAt {
+		publisher.pending = probeAnswer{p.sentAt, publisher.answeredAt}
+	}
+}

@@ -1,0 +1,252 @@
+package routing
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/bitset"
+	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/lease"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
+)
+
+// This file is the table's adapter for relays of 7e914c8. They have no proxy sets, and lease a route through an external relay
+// by proofs. A proof says that the publisher of each claim on a chain, held now or later, was heard at a time or later. It applies
+// once the receiver has read the announce stream up to a barrier. The adapter converts proxy sets to proofs and back, for
+// the origins whose distance says that they are behind an external relay.
+
+// releaseRefreshAge is the age of a proof from which the peer is probed, which makes it forward the next ones at once.
+const releaseRefreshAge = timing.UrgentStampAge
+
+// releaseState is the adapter's state for one peer.
+type releaseState struct {
+	provenRoutes []*provenRoute
+	areProofsDue bool // They do not wait for the heartbeat.
+}
+
+// provenRoute is the proxy members for the claims of one route.
+type provenRoute struct {
+	route             *Route
+	heardAt, probedAt timing.Time
+	slots             bitset.Set
+	members           map[uint32]*provenMember // By slot.
+}
+
+type provenMember struct {
+	lease.ProxyMember
+	name          string
+	publicationID uint64
+}
+
+// vouchedOrigin is an origin whose proofs are sent, or have been within a lease.
+type vouchedOrigin struct {
+	// vouchedAt has the latest heard time that was sent, by the key of the route.
+	vouchedAt map[chain.Key]timing.Time
+	// withheldAt is when a claim last had to wait for evidence.
+	withheldAt timing.Time
+}
+
+func (p *Peer) isRelease() bool { return !p.leases.SupportsProxySets && !p.config.IsExternal }
+
+// isLeasedByProofs reports whether the path through a peer can work although no stamps arrive.
+func (o *origin) isLeasedByProofs(p *Peer) bool { return o.isProxiedThrough(p) && p.isRelease() }
+
+// followProofs asks for the proofs of the routes that depend on them.
+func (o *origin) followProofs() {
+	for _, r := range o.routes {
+		if !r.members.IsEmpty() && o.isLeasedByProofs(r.peer) {
+			r.peer.getProvenRoute(r)
+		}
+	}
+}
+
+func (p *Peer) getProvenRoute(r *Route) *provenRoute {
+	if r.proven == nil {
+		r.proven = &provenRoute{route: r, heardAt: timing.Never, probedAt: timing.Never, members: map[uint32]*provenMember{}}
+		p.release.provenRoutes = append(p.release.provenRoutes, r.proven)
+	}
+	return r.proven
+}
+
+// HandleProof applies a proof whose barrier has been passed. UpdateProvenRoutes must follow.
+func (p *Peer) HandleProof(proof control.Proof) {
+	r := p.table.routesByKey[proof.Key.Extend(p.config.ID)]
+	if r == nil || r.peer != p || r.origin == nil || !r.origin.isLeasedByProofs(p) || p.table.clock.Now-proof.HeardAt >= timing.Lease {
+		return
+	}
+	if proven := p.getProvenRoute(r); proof.HeardAt > proven.heardAt {
+		proven.heardAt = min(proof.HeardAt, p.table.clock.Now)
+		proven.updateMembers(r.members, true)
+	}
+}
+
+// UpdateProvenRoutes must follow each batch of the peer's claims and proofs.
+func (p *Peer) UpdateProvenRoutes() {
+	p.release.provenRoutes = slices.DeleteFunc(p.release.provenRoutes, func(proven *provenRoute) bool {
+		r := proven.route
+		if r.peer != p || r.members.IsEmpty() || !r.origin.isLeasedByProofs(p) {
+			proven.updateMembers(nil, false)
+			r.proven = nil
+		} else if p.table.clock.Now-proven.heardAt < timing.Lease {
+			proven.updateMembers(r.members, false)
+		}
+		return r.proven == nil
+	})
+	p.table.Leases.StampProxySets()
+}
+
+// updateMembers makes claimed the members. It gives the proof to the new ones, or to all if isRenewal.
+func (r *provenRoute) updateMembers(claimed bitset.Set, isRenewal bool) {
+	t, hops := r.route.table, r.route.chain
+	changed := t.copySet(r.slots)
+	if changed.ToggleAll(claimed); isRenewal {
+		changed.AddAll(claimed)
+	}
+	r.slots.Assign(claimed)
+	for slot := range changed.IterateMembers() {
+		var p *Publication
+		if claimed.Contains(slot) {
+			p = r.route.origin.getSlot(slot)
+		}
+		if m := r.members[slot]; m != nil && (p == nil || p.ID != m.publicationID || p.Name != m.name) {
+			m.Remove()
+			delete(r.members, slot)
+		}
+		if p == nil {
+			continue
+		}
+		if r.members[slot] == nil {
+			r.members[slot] = &provenMember{lease.ProxyMember{ID: p.computeProxyID()}, p.Name, p.ID}
+		}
+		source := lease.ProxySource{OriginID: hops[0], PeerID: hops[len(hops)-1], HopCount: len(hops), Path: uint64(r.route.key)}
+		t.Leases.RenewProxyMember(&r.members[slot].ProxyMember, source, r.heardAt)
+	}
+	t.releaseSet(changed)
+}
+
+// AppendProbes appends the probes that are due. A probe also subscribes to the proofs of its chain.
+func (p *Peer) AppendProbes(probes []control.Probe) []control.Probe {
+	now := p.table.clock.Now
+	for _, r := range p.release.provenRoutes {
+		if (now-r.heardAt > releaseRefreshAge || !r.route.origin.waiting.IsEmpty()) && now-r.probedAt >= timing.RetryInterval {
+			r.probedAt, probes = now, append(probes, control.Probe{Key: r.route.upstreamKey, RequiredAt: now})
+		}
+	}
+	return probes
+}
+
+func (o *origin) startVouching() {
+	if o.vouched == nil {
+		o.vouched = &vouchedOrigin{vouchedAt: map[chain.Key]timing.Time{}, withheldAt: timing.Never}
+		o.table.vouchedOrigins = append(o.table.vouchedOrigins, o)
+	}
+}
+
+// expireVouchedOrigins runs at each tick.
+func (t *Table) expireVouchedOrigins() {
+	t.vouchedOrigins = slices.DeleteFunc(t.vouchedOrigins, func(o *origin) bool {
+		maps.DeleteFunc(o.vouched.vouchedAt, func(_ chain.Key, heardAt timing.Time) bool { return t.clock.Now-heardAt > timing.Lease })
+		if t.origins[o.id] != o || !o.isProxied && len(o.vouched.vouchedAt) == 0 && !t.isFresh(o.vouched.withheldAt) {
+			o.vouched = nil
+		}
+		return o.vouched == nil
+	})
+}
+
+// AppendProofs appends a proof for each chain from a proxied origin that the peer holds claims on. It does nothing unless
+// sendsStamps or the peer waits for one. The barrier of the proofs must be the whole announce stream.
+func (p *Peer) AppendProofs(proofs []control.Proof, sendsStamps bool) []control.Proof {
+	t := p.table
+	if !p.isRelease() || !sendsStamps && !p.release.areProofsDue || t.isDraining {
+		return proofs
+	}
+	p.release.areProofsDue = false
+	for _, o := range t.vouchedOrigins {
+		if t.isFresh(o.vouched.withheldAt) {
+			p.queueOrigin(o, ClassStarts)
+		}
+		for _, e := range o.neighbors[p.column].exports {
+			if e.members.Intersects(o.ended) {
+				p.queueOrigin(o, ClassEnds)
+			} else if heardAt := e.getVouchableTime(); o.isProxied && t.clock.Now-heardAt < timing.Lease {
+				o.vouched.recordProof(e.route.key, heardAt)
+				proofs = append(proofs, control.Proof{Key: e.route.key, ProvenAt: t.clock.Now, HeardAt: heardAt})
+			}
+		}
+	}
+	return proofs
+}
+
+func (v *vouchedOrigin) recordProof(key chain.Key, heardAt timing.Time) {
+	if previousAt, exists := v.vouchedAt[key]; !exists || heardAt > previousAt {
+		v.vouchedAt[key] = heardAt
+	}
+}
+
+// getVouchableTime includes the claims that are about to be sent, which would otherwise never catch up with the proofs.
+func (e *export) getVouchableTime() timing.Time {
+	o := e.route.origin
+	t := o.table
+	covered, stale := t.copySet(e.route.selected), t.copySet(e.route.selected)
+	o.removeCovered(stale, t.clock.Now-proxyFreshAge, chain.MaxHops)
+	covered.RemoveAll(stale)
+	covered.AddAll(e.members)
+	heardAt := min(o.getHeardAt(covered, chain.MaxHops-1), t.clock.Now)
+	t.releaseSet(covered)
+	t.releaseSet(stale)
+	return heardAt
+}
+
+// withholdUnvouchedClaims removes from desired the new claims on r for which a proof that has been sent does not hold.
+func (p *Peer) withholdUnvouchedClaims(r *Route, desired bitset.Set) {
+	t, vouched := p.table, r.origin.vouched
+	if vouched == nil || !p.isRelease() {
+		return
+	}
+	added := t.copySet(desired)
+	defer t.releaseSet(added)
+	if e := p.findExport(r); e != nil {
+		added.RemoveAll(e.members)
+	}
+	if vouchedAt, exists := vouched.vouchedAt[r.key]; exists {
+		r.origin.removeCovered(added, vouchedAt, chain.MaxHops)
+		if desired.RemoveAll(added); !added.IsEmpty() {
+			vouched.withheldAt = t.clock.Now
+		}
+	}
+}
+
+// requestFirstProof follows the first claim on a route.
+func (p *Peer) requestFirstProof(r *Route) {
+	if r.origin.isProxied && p.isRelease() {
+		p.release.areProofsDue = true
+		p.config.WakeControl()
+	}
+}
+
+// AnswerProbe returns the heard time for a proof to a relay of 7e914c8, which selects no route whose probe is overdue.
+// That time is never fresh, and precedes the evidence of each exported claim, so it starts no name and prolongs
+// no lease. The barrier of the proof must be the whole announce stream.
+func (p *Peer) AnswerProbe(key chain.Key) (heardAt timing.Time, hasAnswer bool) {
+	t := p.table
+	r := t.routesByKey[key]
+	if r == nil || r.origin == nil || !r.isConnected() || t.isDraining || p.findExport(r) == nil {
+		return timing.Never, false
+	}
+	o := r.origin
+	p.release.areProofsDue = true
+	o.expediteStamps(t.clock.Now - timing.RefreshAge)
+	heardAt = t.clock.Now - timing.FreshAge
+	uncovered := t.copySet(p.findExport(r).members)
+	if uncovered.Intersects(o.ended) {
+		p.queueOrigin(o, ClassEnds)
+	}
+	o.removeCovered(uncovered, heardAt, chain.MaxHops)
+	for slot := range uncovered.IterateMembers() {
+		heardAt = min(heardAt, o.getSlot(slot).GetHeardAt())
+	}
+	t.releaseSet(uncovered)
+	heardAt = min(heardAt, o.getStampedAt(len(r.chain)))
+	return heardAt, t.clock.Now-heardAt < timing.Lease
+}
