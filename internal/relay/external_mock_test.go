@@ -3,7 +3,9 @@ package relay_test
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
+	"encoding/binary"
 	"io"
 	"net"
 	"net/netip"
@@ -169,7 +171,7 @@ func (m *mockExternal) serveSubscription(stream *quic.Stream, request v1.Subscri
 		return mockCodeInternal
 	}
 	if isProofTrack {
-		m.writeProofTrack(ctx, request.ID, route)
+		m.writeTableTrack(ctx, request, route)
 		return mockCodeCancelled
 	}
 	m.applyChange(func() { m.mediaCount++ })
@@ -196,15 +198,15 @@ func (m *mockExternal) copyRoute(route *mockRoute) mockRoute {
 	return readLocked(&m.mutex, func() mockRoute { return *route })
 }
 
-// writeProofTrack answers as the relay after meshMarker, whose proof is always new.
-func (m *mockExternal) writeProofTrack(ctx context.Context, subscribeID uint64, route *mockRoute) {
+// writeTableTrack answers as the relay after meshMarker, whose evidence is always new. It lists all names with the hops of route.
+func (m *mockExternal) writeTableTrack(ctx context.Context, request v1.Subscribe, route *mockRoute) {
 	wait.Sleep(ctx, m.copyRoute(route).subscribeDelay)
 	group, err := m.connection.OpenUniStreamSync(ctx)
 	if err != nil {
 		return
 	}
 	defer group.CancelWrite(mockCodeCancelled)
-	_, _ = group.Write(v1.AppendGroup([]byte{v1.StreamGroup}, v1.Group{SubscribeID: subscribeID}))
+	_, _ = group.Write(v1.AppendGroup([]byte{v1.StreamGroup}, v1.Group{SubscribeID: request.ID}))
 	markerIndex := slices.Index(route.hops, meshMarker)
 	chain := slices.Concat(route.hops[1:markerIndex], route.hops[markerIndex+1:markerIndex+2])
 	for arrivalTime := time.Now(); ctx.Err() == nil; wait.Sleep(ctx, 250*time.Millisecond) {
@@ -215,12 +217,29 @@ func (m *mockExternal) writeProofTrack(ctx context.Context, subscribeID uint64, 
 		} else if state.hasEnded {
 			values = []uint64{2}
 		}
-		var payload []byte
-		for _, value := range values {
-			payload = v1.AppendVarint(payload, value)
-		}
-		_, _ = group.Write(v1.AppendFrame(nil, payload))
+		names := []string{request.Broadcast}
+		m.applyChange(func() {
+			for name, other := range m.routes {
+				if other != nil && slices.Equal(other.hops, route.hops) {
+					names = append(names, name)
+				}
+			}
+		})
+		_, _ = group.Write(appendTableFrame(nil, route.hops[0], names, values))
 	}
+}
+
+// appendTableFrame appends a frame with one report, which consists of values.
+func appendTableFrame(output []byte, publication uint64, names []string, values []uint64) []byte {
+	var keys, report []byte
+	for _, name := range names {
+		sum := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(name), publication))
+		keys = append(keys, sum[:8]...)
+	}
+	for _, value := range values {
+		report = v1.AppendVarint(report, value)
+	}
+	return v1.AppendFrame(output, v1.AppendFrame(v1.AppendFrame(nil, keys), report))
 }
 
 // newMeshRoute returns a route of externalPublication over a chain of mesh relays.

@@ -66,7 +66,7 @@ func (e *scriptedExternal) acceptQuery() (scriptedStream, v1.AnnounceRequest) {
 	}
 }
 
-// announceAndAnswer announces x, and returns a function that adds a frame of varints to the relay's proof track.
+// announceAndAnswer announces x, and returns a function that adds a report about it to the relay's table track.
 func (e *scriptedExternal) announceAndAnswer() (writeFrame func(values ...uint64)) {
 	e.output.writeActive("x", externalPublication, meshMarker, responderID, externalID)
 	subscription, request := acceptSubscription(e.t, e.session)
@@ -75,11 +75,7 @@ func (e *scriptedExternal) announceAndAnswer() (writeFrame func(values ...uint64
 	require.NoError(e.t, err)
 	output := v1.AppendGroup([]byte{v1.StreamGroup}, v1.Group{SubscribeID: request.ID})
 	return func(values ...uint64) {
-		var payload []byte
-		for _, value := range values {
-			payload = v1.AppendVarint(payload, value)
-		}
-		_, err := group.Write(v1.AppendFrame(output, payload))
+		_, err := group.Write(appendTableFrame(output, externalPublication, []string{"x"}, values))
 		require.NoError(e.t, err)
 		output = nil
 	}
