@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sort"
 )
@@ -62,6 +63,17 @@ func (l *memberList) FindMember(id uint64) *Member {
 // ListMembers returns a copy of the members that have not left.
 func (l *memberList) ListMembers() []Member {
 	return slices.DeleteFunc(slices.Clone(l.members), isHole)
+}
+
+// IterateNewestFirst yields the members that have not left, by descending ID.
+func (l *memberList) IterateNewestFirst() iter.Seq[Member] {
+	return func(yield func(Member) bool) {
+		for _, member := range slices.Backward(l.members) {
+			if !isHole(member) && !yield(member) {
+				return
+			}
+		}
+	}
 }
 
 func isHole(m Member) bool { return m.State == Left }

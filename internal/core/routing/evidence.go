@@ -89,7 +89,7 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) 
 	default:
 		l.setState(p, member.State)
 		o.requestSelection()
-		if o.waiting.Remove(p.slot) {
+		if o.cancelWait(p.slot) {
 			t.reportChange(p)
 		}
 	}
@@ -239,37 +239,9 @@ func (p *Publication) SetAnnounced(isAnnounced bool) {
 	}
 }
 
-// AwaitTick asks for Listener.HandleChange at the next tick, or sooner.
-func (p *Publication) AwaitTick() { p.addWaiting(timing.Never) }
-
-// AwaitTime is AwaitTick, with a further call at a time between two ticks.
-func (p *Publication) AwaitTime(at timing.Time) {
-	p.AwaitTick()
-	p.origin.table.setTimeout(at)
-}
-
-// AwaitEvidence asks for evidence that is fresh and from gate or later, and for Listener.HandleChange once that may have arrived.
-func (p *Publication) AwaitEvidence(gate timing.Time) {
-	p.addWaiting(gate)
-	p.origin.maxGate = max(p.origin.maxGate, gate)
-	p.RequestEvidence(gate)
-}
-
-func (p *Publication) addWaiting(gate timing.Time) {
-	if len(p.origin.waiting) == 0 {
-		p.origin.minGate, p.origin.maxGate = gate, gate
-	}
-	p.origin.minGate = min(p.origin.minGate, gate)
-	p.origin.waiting.Add(p.slot)
-	p.origin.ScheduleReview(p.origin.table.clock.Now)
-	for _, l := range p.origin.listings {
-		l.set.IsObserved = true
-	}
-}
-
-// reviewLeases reports the expired leases, and then the publications that wait for evidence.
+// reviewLeases reports the expired leases.
 func (o *origin) reviewLeases() {
-	t, now := o.table, o.table.clock.Now
+	now := o.table.clock.Now
 	const horizon = 2 * timing.Tick
 	if expiresAt := o.expireLeases(); expiresAt > now+horizon {
 		o.leaseReviewAt = expiresAt - horizon
@@ -278,19 +250,6 @@ func (o *origin) reviewLeases() {
 		o.leaseReviewAt = expiresAt
 		o.ScheduleExactReview(expiresAt)
 	}
-	if o.hasNewEvidence && o.canEndWait() {
-		waiting := t.copySet(o.waiting)
-		o.waiting.Clear()
-		for slot := range waiting.IterateMembers() {
-			t.reportChange(o.getSlot(slot))
-		}
-		t.releaseSet(waiting)
-	}
-	if o.hasNewEvidence = false; o.waiting.IsEmpty() {
-		o.waiting.Clear()
-		return
-	}
-	o.ScheduleReview(now)
 }
 
 // getLeaseExpiry returns when a lease from heardAt expires. No evidence reaches a paused relay,
@@ -330,14 +289,4 @@ func (o *origin) expireLeases() (nextExpiry timing.Time) {
 	t.releaseSet(covered)
 	t.releaseSet(uncovered)
 	return min(nextExpiry, o.leaseReviewAt)
-}
-
-// canEndWait spares the visit of each waiting publication while evidence is late.
-func (o *origin) canEndWait() bool {
-	for heardAt, covered := range o.iterateEvidence(chain.MaxHops) {
-		if heardAt >= o.minGate && o.isFresh(heardAt) && covered.Intersects(o.waiting) {
-			return true
-		}
-	}
-	return o.minGate == timing.Never && len(o.waiting) > 0 || !o.waiting.IsSubsetOf(o.routed)
 }

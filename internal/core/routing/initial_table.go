@@ -18,7 +18,7 @@ func (t *Table) IsReceivingTable() bool {
 			return true
 		}
 	}
-	return t.FindMaxArrivingID() != 0
+	return t.findMaxArrivingID() != 0
 }
 
 // awaitsOnlyStoppedSets reports whether the origin lacks nothing but the claims of processes that

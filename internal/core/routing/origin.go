@@ -33,8 +33,8 @@ type origin struct {
 	expired    bitset.Set // Those with flagExpired.
 	routed     bitset.Set // The union of the routes' selections.
 	announced  bitset.Set
-	waiting    bitset.Set // For evidence.
 	subscribed bitset.Set
+	waits
 
 	// recent has the publications that have just started, and lateStarts those that overload may still be delaying.
 	recent, lateStarts expiringSet
@@ -58,11 +58,9 @@ type origin struct {
 	progressAt    timing.Time
 	listedAt      timing.Time // When a live set last gained a member.
 	backupAskedAt timing.Time // When a single further peer was last asked.
-	// A waiting publication needs evidence from minGate or later, and some may need it from maxGate.
-	minGate, maxGate timing.Time
-	leaseReviewAt    timing.Time // From then on a lease may be about to expire.
-	endsDueAt        timing.Time // When deferred ends are sent.
-	sweepAt          timing.Time // When a publication may next be freed.
+	leaseReviewAt timing.Time // From then on a lease may be about to expire.
+	endsDueAt     timing.Time // When deferred ends are sent.
+	sweepAt       timing.Time // When a publication may next be freed.
 
 	isReviewDue        bool
 	isReviewQueued     bool
@@ -156,6 +154,7 @@ func (o *origin) reviewState() {
 	o.reviewHopLimit()
 	o.reviewLostClaims()
 	o.reviewLeases()
+	o.reviewWaits()
 	o.reviewRouteEvidence()
 	o.reviewNamesAtLimit()
 	o.reviewRequests()

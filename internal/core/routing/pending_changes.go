@@ -13,15 +13,18 @@ func (o *origin) isSweepDeferred() bool {
 	return t.clock.Now < min(t.sweepsDeferredUntil, o.sweepAt+timing.Lease) && t.statistics.TombstoneCount <= t.config.MaxBroadcasts
 }
 
-// FindMaxArrivingID returns the highest ID that a live set has and whose claim is due in a table that is still arriving, or 0.
-// It visits each member of such a set. Publications that have just started do not count, because more of them always follow.
-func (t *Table) FindMaxArrivingID() (maxID uint64) {
+// findMaxArrivingID returns the highest ID that a live set has and whose claim is due in a table that is still arriving, or 0.
+// Publications that have just started do not count, because more of them always follow.
+func (t *Table) findMaxArrivingID() (maxID uint64) {
 	for _, o := range t.origins {
 		for _, l := range o.listings {
 			if o.isLocal() || !o.isAwaitingClaims || !t.isFresh(min(o.progressAt, l.set.GetHeardAt(chain.MaxHops))) {
 				continue
 			}
-			for _, member := range l.set.ListMembers() {
+			for member := range l.set.IterateNewestFirst() {
+				if member.ID <= maxID {
+					break
+				}
 				if member.Handle == 0 && member.State.IsStamped() && !t.IsNewID(member.ID) {
 					maxID = max(maxID, member.ID)
 				}

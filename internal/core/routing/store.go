@@ -300,7 +300,7 @@ func (o *origin) freePublication(p *Publication) {
 	o.ended.Remove(p.slot)
 	o.recent.removeSlot(p.slot)
 	o.lateStarts.removeSlot(p.slot)
-	o.waiting.Remove(p.slot)
+	o.cancelWait(p.slot)
 	o.subscribed.Remove(p.slot)
 	o.expired.Remove(p.slot)
 	o.slots[p.slot], o.freeSlots = 0, append(o.freeSlots, p.slot)

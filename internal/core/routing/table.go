@@ -66,6 +66,7 @@ type Table struct {
 	peers       []*Peer // By column; nil for a free column.
 
 	schedule
+	waitSchedule
 	budget
 	localState
 	drainState
@@ -160,7 +161,7 @@ func (t *Table) HasQueuedReviews() bool { return len(t.queuedOrigins) > 0 }
 // ReleaseReviews adds at most limit queued origins to the next Review, and returns their number. They have new distances or
 // timeouts. A failure can change every tree many times, and such changes coalesce while they wait.
 func (t *Table) ReleaseReviews(limit int) (originCount int) {
-	originCount = min(limit, len(t.queuedOrigins))
+	originCount, t.wakeBudget = min(limit, len(t.queuedOrigins)), maxRoundWakeCount
 	for _, o := range t.queuedOrigins[:originCount] {
 		o.isReviewQueued = false
 		o.requestReview()

@@ -36,7 +36,8 @@ type Relay struct {
 	*node.Node
 	*Publisher
 	ID               uint64
-	RouteChangeCount int // The calls of node.Config.OnRouteChange.
+	RouteChangeCount int    // The calls of node.Config.OnRouteChange.
+	OnRound          func() // If not nil, it follows each round that the mesh runs.
 
 	mesh       *Mesh
 	config     node.Config
@@ -152,7 +153,9 @@ func (m *Mesh) RunUntilIdle() {
 			m.tb.Fatalf("the mesh is not idle after %d rounds at %v", roundCount, m.Now)
 		}
 		for _, r := range m.Relays {
-			isBusy = r.Run() <= m.Now || isBusy
+			if isBusy = r.Run() <= m.Now || isBusy; r.OnRound != nil {
+				r.OnRound()
+			}
 		}
 		for _, r := range m.Relays {
 			for _, e := range r.endpoints {
