@@ -43,7 +43,7 @@ func TestStandbysOfAStormStartInSeveralRounds(t *testing.T) {
 	standby.Publish(names...)
 	m.AdvanceTime(time.Second)
 	newer.Publish(names...)
-	m.AdvanceTime(5 * time.Second)
+	m.AdvanceTime(5*time.Second + nodetest.Step)
 	newer.Unpublish(names...)
 	require.Zero(t, edge.CountAnnounced())
 
