@@ -37,7 +37,10 @@ func (c *configCheckCommand) Run() error {
 	}
 	fmt.Printf("The configuration of relay %q is valid.\n", settings.Name)
 	printExpiry("tls-cert", settings.TLSCert, keys.Credentials.Expiry)
-	printExpiry("public-cert", settings.PublicCert, keys.ClientCertificate.Leaf.NotAfter)
+	printExpiry("public-cert", settings.PublicCert, keys.PublicExpiry)
+	for _, reason := range keys.KeySkipReasons {
+		fmt.Printf("token-key skips %v.\n", reason)
+	}
 	for _, key := range keys.Policy.Keys {
 		if key.HasScope() {
 			fmt.Printf("token-key %q has a scope.\n", key.KeyID)

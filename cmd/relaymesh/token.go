@@ -21,7 +21,7 @@ type tokenCommand struct {
 
 type tokenKeyCommand struct {
 	Name      string `arg:"" optional:"" default:"token" help:"Writes NAME.jwk and, except for HS algorithms, NAME.pub.jwk. No file is overwritten."`
-	Algorithm string `default:"ES256" help:"ES256, ES384, EdDSA, or HS, RS or PS with 256, 384 or 512."`
+	Algorithm string `default:"ES256" help:"EdDSA, or ES, HS, RS or PS with 256, 384 or 512."`
 }
 
 func (c *tokenKeyCommand) Run() error {
@@ -57,6 +57,8 @@ type tokenIssueCommand struct {
 	grantFlags
 	Lifetime time.Duration `default:"24h" help:"Time until the token expires, which also closes its sessions."`
 	Subject  string        `placeholder:"NAME" help:"The holder's name, for logs."`
+	Audience string        `placeholder:"TEXT" help:"The aud claim, for relays with --token-audience."`
+	Issuer   string        `placeholder:"TEXT" help:"The iss claim, for relays with --token-issuer."`
 }
 
 func (c *tokenIssueCommand) Run() error {
@@ -66,7 +68,7 @@ func (c *tokenIssueCommand) Run() error {
 	if c.Lifetime < time.Second {
 		return fmt.Errorf("--lifetime is %s, the minimum is 1s", c.Lifetime)
 	}
-	keys, err := auth.LoadKeys([]string{c.Key})
+	keys, _, err := auth.LoadKeys([]string{c.Key}, auth.OperationSign)
 	if err != nil {
 		return err
 	}
@@ -76,7 +78,7 @@ func (c *tokenIssueCommand) Run() error {
 	now := time.Now()
 	grant := auth.NewGrant(c.Root, c.Put, c.Get)
 	grant.Subject, grant.Expiry = c.Subject, now.Add(c.Lifetime)
-	token, err := auth.IssueToken(keys[0], grant, now)
+	token, err := auth.IssueTokenWithParties(keys[0], grant, c.Issuer, c.Audience, now)
 	if err != nil {
 		return err
 	}
@@ -85,14 +87,19 @@ func (c *tokenIssueCommand) Run() error {
 }
 
 type tokenVerifyCommand struct {
-	Key   []string `default:"token.jwk" sep:"none" placeholder:"FILE" help:"JWK or JWK set (repeatable; default token.jwk)."`
-	Token string   `arg:"" help:"The token, or - to read it from standard input."`
+	Key      []string `default:"token.jwk" sep:"none" placeholder:"FILE" help:"JWK or JWK set (repeatable; default token.jwk)."`
+	Audience []string `sep:"none" placeholder:"TEXT" help:"As the relay's --token-audience (repeatable)."`
+	Issuer   []string `sep:"none" placeholder:"TEXT" help:"As the relay's --token-issuer (repeatable)."`
+	Token    string   `arg:"" help:"The token, or - to read it from standard input."`
 }
 
 func (c *tokenVerifyCommand) Run() error {
-	keys, err := auth.LoadKeys(c.Key)
+	keys, skipReasons, err := auth.LoadKeys(c.Key, auth.OperationVerify)
 	if err != nil {
 		return err
+	}
+	for _, reason := range skipReasons {
+		fmt.Fprintln(os.Stderr, "skipped", reason)
 	}
 	if c.Token == "-" {
 		input, err := io.ReadAll(io.LimitReader(os.Stdin, 2*auth.MaxTokenBytes))
@@ -101,7 +108,8 @@ func (c *tokenVerifyCommand) Run() error {
 		}
 		c.Token = string(input)
 	}
-	grant, err := keys.VerifyToken(strings.TrimSpace(strings.TrimPrefix(c.Token, "\ufeff")), time.Now())
+	parties := auth.TokenParties{Audiences: c.Audience, Issuers: c.Issuer}
+	grant, err := keys.VerifyToken(strings.TrimSpace(strings.TrimPrefix(c.Token, "\ufeff")), parties, time.Now())
 	if err != nil {
 		return err
 	}

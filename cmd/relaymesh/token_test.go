@@ -17,9 +17,9 @@ func TestTokenKeyWritesAPrivateAndAPublicFileOnce(t *testing.T) {
 	require.NoError(t, command.Run())
 	require.ErrorIs(t, command.Run(), os.ErrExist)
 
-	privateKeys, err := auth.LoadKeys([]string{"token.jwk"})
+	privateKeys, _, err := auth.LoadKeys([]string{"token.jwk"}, auth.OperationSign)
 	require.NoError(t, err)
-	publicKeys, err := auth.LoadKeys([]string{"token.pub.jwk"})
+	publicKeys, _, err := auth.LoadKeys([]string{"token.pub.jwk"}, auth.OperationVerify)
 	require.NoError(t, err)
 	assert.True(t, publicKeys[0].IsPublic())
 	token, err := auth.IssueToken(privateKeys[0], auth.Grant{Get: []string{""}}, time.Now())

@@ -26,7 +26,8 @@ var (
 // that has no certificate.
 type Policy struct {
 	// Keys verify tokens.
-	Keys KeySet
+	Keys         KeySet
+	TokenParties TokenParties
 	// AnonymousPut and AnonymousGet are the prefixes granted without credentials.
 	AnonymousPut, AnonymousGet []string
 	// DeniedSubjects are the names of client certificates, and the sub claims of tokens, that are refused.
@@ -87,9 +88,8 @@ func (a *Authenticator) CheckGrant(grant Grant) error {
 		return nil
 	}
 	// An unchanged key spares one signature verification per session.
-	if source.key != nil && slices.ContainsFunc(policy.Keys, func(key Key) bool {
-		return key.KeyID == source.key.KeyID && reflect.DeepEqual(&key, source.key)
-	}) {
+	isSigningKey := func(key Key) bool { return key.KeyID == source.key.KeyID && reflect.DeepEqual(&key, source.key) }
+	if source.key != nil && slices.ContainsFunc(policy.Keys, isSigningKey) && reflect.DeepEqual(policy.TokenParties, source.policy.TokenParties) {
 		return policy.checkSubject(grant.Subject)
 	}
 	current, err := a.authenticateSource(*source)
@@ -126,7 +126,7 @@ func (p *Policy) checkSubject(subject string) error {
 }
 
 func (p *Policy) grantToken(root, token string) (Grant, *Key, error) {
-	grant, key, err := p.Keys.verifyToken(token, time.Now())
+	grant, key, err := p.Keys.verifyToken(token, p.TokenParties, time.Now())
 	if err != nil {
 		return Grant{}, nil, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
 	}

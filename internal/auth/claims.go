@@ -39,9 +39,17 @@ type jsonObject map[string]json.RawMessage
 // JavaScript writes for NaN and other languages for an unset value.
 func (o jsonObject) decodeMember(name, expected string, target any) error {
 	if value, isPresent := o[name]; isPresent && (string(value) == "null" || json.Unmarshal(value, target) != nil) {
-		return fmt.Errorf("%s is %#.64q, expected %s", name, string(value), expected)
+		return fmt.Errorf("%s is %s, expected %s", name, o.describeMember(name), expected)
 	}
 	return nil
+}
+
+// describeMember quotes the start of a member's JSON text for an error message.
+func (o jsonObject) describeMember(name string) string {
+	if o[name] == nil {
+		return "absent"
+	}
+	return fmt.Sprintf("%#.64q", string(o[name]))
 }
 
 // checkSpelling refuses a member that differs from one of knownNames only in case, or that
@@ -135,7 +143,7 @@ func (o jsonObject) decodePrefixes(name, newerName string) ([]string, error) {
 }
 
 // parseClaims returns the grant of a token with the given payload, if that is valid at now.
-func parseClaims(payload []byte, now time.Time) (Grant, error) {
+func parseClaims(payload []byte, parties TokenParties, now time.Time) (Grant, error) {
 	var claims jsonObject
 	if err := json.Unmarshal(payload, &claims); err != nil {
 		return Grant{}, fmt.Errorf("invalid token claims, expected a JSON object: %w", err)
@@ -147,7 +155,9 @@ func parseClaims(payload []byte, now time.Time) (Grant, error) {
 	if string(claims["sub"]) != "null" {
 		subjectErr = claims.decodeMember("sub", "a string", &grant.Subject)
 	}
-	switch err := cmp.Or(claims.checkSpelling(tokenMembers...), grantErr, claims.checkSynonyms(grant), expiryErr, notBeforeErr, subjectErr); {
+	err := cmp.Or(parties.checkClaims(claims), claims.checkSpelling(tokenMembers...), grantErr, claims.checkSynonyms(grant),
+		expiryErr, notBeforeErr, subjectErr)
+	switch {
 	case err != nil:
 		return Grant{}, fmt.Errorf("invalid token claims: %w", err)
 	case !expiry.IsZero() && !now.Before(expiry):

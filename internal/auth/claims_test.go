@@ -1,14 +1,11 @@
 package auth
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestClaimThatWouldWidenTheGrantIsRefusedByName(t *testing.T) {
@@ -40,7 +37,7 @@ func TestClaimThatWouldWidenTheGrantIsRefusedByName(t *testing.T) {
 		`"put":["a",null]`:        "put is `",
 		`"publish":["a"]`:         "combined with publish",
 	} {
-		_, err := testKeys.VerifyToken(buildToken(`{"get":"",`+claim+`}`), time.Now())
+		_, err := testKeys.VerifyToken(buildToken(`{"get":"",`+claim+`}`), TokenParties{}, time.Now())
 		assert.ErrorContains(t, err, expected, claim)
 	}
 }
@@ -55,9 +52,9 @@ func TestClaimsOfMoqToolsAndOtherIssuersAreAccepted(t *testing.T) {
 		`{"get":"","root":"","path":"/login"}`:                    {Get: []string{""}},
 		`{"get":"a","root":"r","room":"42"}`:                      {Root: "r", Get: []string{"a"}},
 
-		`{"get":"a","iss":"i","aud":["a"],"iat":1,"azp":"z","scope":"s","role":"r","email":"e","env":1}`: {Get: []string{"a"}},
+		`{"get":"a","iss":"i","iat":1,"azp":"z","scope":"s","role":"r","email":"e","env":1}`: {Get: []string{"a"}},
 	} {
-		actual, err := testKeys.VerifyToken(buildToken(claims), time.Now())
+		actual, err := testKeys.VerifyToken(buildToken(claims), TokenParties{}, time.Now())
 		assert.NoError(t, err, claims)
 		assert.Equal(t, expected, actual, claims)
 	}
@@ -65,25 +62,17 @@ func TestClaimsOfMoqToolsAndOtherIssuersAreAccepted(t *testing.T) {
 
 func TestUnenforceablePublishClaimIsRefused(t *testing.T) {
 	for _, value := range []string{`null`, `true`, `["*"]`, `["a/*/b"]`, `["**/a"]`, `["/**"]`, `["/"]`, `{"path":["a"],"rate":1000}`} {
-		_, err := testKeys.VerifyToken(buildToken(`{"publish":`+value+`}`), time.Now())
+		_, err := testKeys.VerifyToken(buildToken(`{"publish":`+value+`}`), TokenParties{}, time.Now())
 		assert.ErrorContains(t, err, "invalid token claims: publish", value)
 	}
 }
 
-func TestKnownIssueTokenForAnotherAudienceIsAccepted(t *testing.T) {
-	var violation error
-	if _, err := testKeys.VerifyToken(buildToken(`{"get":"","aud":"another-service"}`), time.Now()); err == nil {
-		violation = errors.New("a token for another audience was accepted")
+// The upstream format, rs/moq-auth/src/wire.rs of moq-dev/moq, writes a prefix bare and also reads PREFIX/**.
+func TestBareNameAndSubtreePatternGrantTheSamePrefix(t *testing.T) {
+	for _, pattern := range []string{"a", "a/**"} {
+		grant, err := testKeys.VerifyToken(buildToken(`{"publish":["`+pattern+`"]}`), TokenParties{}, time.Now())
+		require.NoError(t, err)
+		assert.True(t, grant.AllowsPut([]byte("a/b")))
+		assert.False(t, grant.AllowsPut([]byte("ab")))
 	}
-	testsupport.ExpectFailure(t, violation)
-}
-
-func TestKnownIssueExactNameOfMoqAuthGrantsAPrefix(t *testing.T) {
-	grant, err := testKeys.VerifyToken(buildToken(`{"publish":["a"]}`), time.Now())
-	require.NoError(t, err)
-	var violation error
-	if grant.AllowsPut([]byte("a/b")) {
-		violation = errors.New("a token that moq auth 0.14 means for the name a also grants a/b")
-	}
-	testsupport.ExpectFailure(t, violation)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
@@ -21,7 +22,12 @@ const (
 	notBeforeLeeway = time.Minute
 )
 
+// tokenTypes are the accepted typ headers, in lower case and without "application/". at+jwt is an access token of RFC 9068.
+var tokenTypes = []string{"jwt", "at+jwt"}
+
 type issuedClaims struct {
+	Issuer   string           `json:"iss,omitempty"`
+	Audience string           `json:"aud,omitempty"`
 	Subject  string           `json:"sub,omitempty"`
 	Root     string           `json:"root,omitempty"`
 	Put      []string         `json:"put,omitempty"`
@@ -32,6 +38,11 @@ type issuedClaims struct {
 
 // IssueToken returns a JWT that carries grant. key must be a secret or private key with an algorithm.
 func IssueToken(key Key, grant Grant, now time.Time) (string, error) {
+	return IssueTokenWithParties(key, grant, "", "", now)
+}
+
+// IssueTokenWithParties is IssueToken with the claims iss and aud, which it omits if they are empty.
+func IssueTokenWithParties(key Key, grant Grant, issuer, audience string, now time.Time) (string, error) {
 	if key.IsPublic() || key.Algorithm == "" {
 		return "", fmt.Errorf("key %q cannot sign: expected a secret or private key with an alg member", key.KeyID)
 	}
@@ -44,7 +55,7 @@ func IssueToken(key Key, grant Grant, now time.Time) (string, error) {
 		return "", err
 	}
 	return jwt.Signed(signer).Claims(issuedClaims{
-		Subject: grant.Subject, Root: grant.Root, Put: grant.Put, Get: grant.Get,
+		Issuer: issuer, Audience: audience, Subject: grant.Subject, Root: grant.Root, Put: grant.Put, Get: grant.Get,
 		Expiry: jwt.NewNumericDate(grant.Expiry), IssuedAt: jwt.NewNumericDate(now),
 	}).Serialize()
 }
@@ -63,14 +74,14 @@ func ExtractToken(rawQuery string) (string, error) {
 }
 
 // VerifyToken returns the grant that token carries, if one of the keys signed it
-// and it is valid at now. No error contains the token.
-func (keys KeySet) VerifyToken(token string, now time.Time) (Grant, error) {
-	grant, _, err := keys.verifyToken(token, now)
+// for parties and it is valid at now. No error contains the token.
+func (keys KeySet) VerifyToken(token string, parties TokenParties, now time.Time) (Grant, error) {
+	grant, _, err := keys.verifyToken(token, parties, now)
 	return grant, err
 }
 
 // verifyToken also returns the key that has signed token.
-func (keys KeySet) verifyToken(token string, now time.Time) (Grant, *Key, error) {
+func (keys KeySet) verifyToken(token string, parties TokenParties, now time.Time) (Grant, *Key, error) {
 	if len(token) > MaxTokenBytes {
 		return Grant{}, nil, fmt.Errorf("the token has %d bytes, the limit is %d", len(token), MaxTokenBytes)
 	}
@@ -79,24 +90,38 @@ func (keys KeySet) verifyToken(token string, now time.Time) (Grant, *Key, error)
 		return Grant{}, nil, fmt.Errorf("the token is not a JWT signed with one of %v", signatureAlgorithms)
 	}
 	header := signed.Signatures[0].Header
+	if err := checkTokenType(header); err != nil {
+		return Grant{}, nil, err
+	}
 	signatureErr := fmt.Errorf("no token key has the ID %.64q and the algorithm %s", header.KeyID, header.Algorithm)
 	var claimsErr error
 	for index := range keys {
 		key := &keys[index]
-		if key.KeyID != "" && header.KeyID != "" && key.KeyID != header.KeyID || key.Algorithm != "" && key.Algorithm != header.Algorithm {
+		hasOtherID := key.KeyID != "" && header.KeyID != "" && key.KeyID != header.KeyID
+		if hasOtherID || key.Algorithm != "" && key.Algorithm != normalizeAlgorithm(header.Algorithm) {
 			continue
 		}
-		payload, err := signed.Verify(key.getVerificationKey())
+		payload, err := key.verifySignature(signed)
 		if err != nil {
 			signatureErr = errors.New("the token's signature is invalid")
 			continue
 		}
-		grant, err := parseClaims(payload, now)
+		grant, err := parseClaims(payload, parties, now)
 		if claimsErr = cmp.Or(err, key.checkScope(grant)); claimsErr == nil {
 			return grant, key, nil
 		}
 	}
 	return Grant{}, nil, cmp.Or(claimsErr, signatureErr)
+}
+
+// checkTokenType refuses a JWT that was signed for another purpose (RFC 8725, 3.11).
+func checkTokenType(header jose.Header) error {
+	value, isPresent := header.ExtraHeaders[jose.HeaderType]
+	tokenType := fmt.Sprint(value)
+	if isPresent && !slices.Contains(tokenTypes, strings.TrimPrefix(strings.ToLower(tokenType), "application/")) {
+		return fmt.Errorf("the token's typ is %.64q, expected JWT or at+jwt", tokenType)
+	}
+	return nil
 }
 
 // checkPaths returns an error if a prefix of g, joined with Root, is not a valid path.

@@ -16,7 +16,8 @@ import (
 func loadKeyText(t *testing.T, content string) (KeySet, error) {
 	path := filepath.Join(t.TempDir(), "key.jwk")
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-	return LoadKeys([]string{path})
+	keys, _, err := LoadKeys([]string{path}, OperationVerify)
+	return keys, err
 }
 
 func TestEachAlgorithmVerifiesThroughAKeyFileUntilExpiry(t *testing.T) {
@@ -33,10 +34,10 @@ func TestEachAlgorithmVerifiesThroughAKeyFileUntilExpiry(t *testing.T) {
 			token, err := IssueToken(keys[0], expected, now)
 			require.NoError(t, err)
 
-			actual, err := keys.VerifyToken(token, expected.Expiry.Add(-time.Millisecond))
+			actual, err := keys.VerifyToken(token, TokenParties{}, expected.Expiry.Add(-time.Millisecond))
 			require.NoError(t, err)
 			assert.Equal(t, expected, actual)
-			_, err = keys.VerifyToken(token, expected.Expiry)
+			_, err = keys.VerifyToken(token, TokenParties{}, expected.Expiry)
 			assert.ErrorContains(t, err, "expired")
 		})
 	}
@@ -60,7 +61,7 @@ func TestKeyIsSelectedByIDAndAlgorithm(t *testing.T) {
 		signClaims(testSecret, `{"alg":"none"}`, claims):                                        "not a JWT",
 		strings.Repeat("a", MaxTokenBytes+1):                                                    "the limit is 16384",
 	} {
-		if _, err := keys.VerifyToken(token, time.Now()); expectedError == "" {
+		if _, err := keys.VerifyToken(token, TokenParties{}, time.Now()); expectedError == "" {
 			assert.NoError(t, err)
 		} else {
 			assert.ErrorContains(t, err, expectedError)
@@ -99,7 +100,7 @@ func TestAmbiguousTokensAreRefused(t *testing.T) {
 		"exp of null":             signClaims(testSecret, `{"alg":"HS256"}`, `{"get":"","exp":null}`),
 		"data after the claims":   signClaims(testSecret, `{"alg":"HS256"}`, `{"get":""}{}`),
 	} {
-		_, err := testKeys.VerifyToken(token, time.Now())
+		_, err := testKeys.VerifyToken(token, TokenParties{}, time.Now())
 		assert.Error(t, err, name)
 	}
 }

@@ -3,6 +3,7 @@ package config
 import (
 	"crypto/tls"
 	"fmt"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/identity"
@@ -13,7 +14,11 @@ type KeyMaterial struct {
 	Credentials *identity.Credentials
 	// ClientCertificate is the certificate that the relay presents to clients.
 	ClientCertificate *tls.Certificate
-	Policy            auth.Policy
+	// PublicExpiry is when the chain of public-cert expires. It is zero without that setting.
+	PublicExpiry time.Time
+	Policy       auth.Policy
+	// KeySkipReasons has an error for each unusable key in the files of token-key.
+	KeySkipReasons []error
 }
 
 // LoadKeyMaterial parses and verifies the files in settings. With Dev and no
@@ -35,18 +40,22 @@ func LoadKeyMaterial(settings Settings, current *identity.Credentials) (KeyMater
 		return KeyMaterial{}, fmt.Errorf("tls-cert: %s is the certificate of relay %q, but name is %q", settings.TLSCert, credentials.Name, settings.Name)
 	}
 	clientCertificate := credentials.Certificate
+	keys := KeyMaterial{Credentials: credentials.DenyPeers(settings.DeniedPeers), ClientCertificate: &clientCertificate}
 	if settings.PublicCert != "" {
-		if clientCertificate, err = identity.LoadCertificate(settings.PublicCert, settings.PublicKey); err != nil {
+		if clientCertificate, err = identity.LoadCertificate(settings.PublicCert, settings.PublicKey); err == nil {
+			keys.PublicExpiry, err = identity.GetChainExpiry(clientCertificate, nil)
+		}
+		if err != nil {
 			return KeyMaterial{}, fmt.Errorf("public-cert, public-key: %s and %s: %w", settings.PublicCert, settings.PublicKey, err)
 		}
 	}
-	tokenKeys, err := auth.LoadKeys(settings.TokenKeys)
-	if err != nil {
-		return KeyMaterial{}, fmt.Errorf("token-key: %w", err)
-	}
-	policy := auth.Policy{
-		Keys: tokenKeys, AnonymousPut: settings.AnonymousPut, AnonymousGet: settings.AnonymousGet,
+	keys.Policy = auth.Policy{
+		TokenParties: auth.TokenParties{Audiences: settings.TokenAudiences, Issuers: settings.TokenIssuers},
+		AnonymousPut: settings.AnonymousPut, AnonymousGet: settings.AnonymousGet,
 		DeniedSubjects: settings.DeniedClients, IsDev: settings.Dev,
 	}
-	return KeyMaterial{credentials.DenyPeers(settings.DeniedPeers), &clientCertificate, policy}, nil
+	if keys.Policy.Keys, keys.KeySkipReasons, err = auth.LoadKeys(settings.TokenKeys, auth.OperationVerify); err != nil {
+		return KeyMaterial{}, fmt.Errorf("token-key: %w", err)
+	}
+	return keys, nil
 }

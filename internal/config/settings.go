@@ -45,6 +45,9 @@ type Settings struct {
 	PublicKey  string   `toml:"public-key" env:"RELAYMESH_PUBLIC_KEY" placeholder:"FILE" group:"Credentials" help:"Private key of --public-cert (PEM)."`
 	TokenKeys  []string `toml:"token-key" name:"token-key" env:"RELAYMESH_TOKEN_KEY" placeholder:"FILE" group:"Credentials" help:"JWK or JWK set that verifies client tokens (repeatable)."`
 
+	TokenAudiences []string `toml:"token-audience" name:"token-audience" env:"RELAYMESH_TOKEN_AUDIENCE" sep:"none" placeholder:"TEXT" group:"Credentials" help:"Value that the aud claim of a token must have (repeatable; default: only tokens without aud)."`
+	TokenIssuers   []string `toml:"token-issuer" name:"token-issuer" env:"RELAYMESH_TOKEN_ISSUER" sep:"none" placeholder:"TEXT" group:"Credentials" help:"Value that the iss claim of a token must have (repeatable; default: any)."`
+
 	DeniedPeers   []string `toml:"deny-peer" name:"deny-peer" env:"RELAYMESH_DENY_PEER" placeholder:"NAME" group:"Credentials" help:"Relay to refuse although its certificate is valid (repeatable)."`
 	DeniedClients []string `toml:"deny-client" name:"deny-client" env:"RELAYMESH_DENY_CLIENT" sep:"none" placeholder:"NAME" group:"Credentials" help:"Client to refuse, by the name in its certificate or the sub claim of its token (repeatable)."`
 

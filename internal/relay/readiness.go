@@ -111,10 +111,10 @@ func (r *Relay) isIsolatedLocked() bool {
 
 // getCertificateExpiries returns when each certificate in use expires, by the key of its setting.
 func (r *Relay) getCertificateExpiries() map[string]time.Time {
-	own := r.credentials.GetCredentials()
-	expiries := map[string]time.Time{"tls-cert": own.Expiry}
-	if public := r.clientCertificate.Load().Leaf; !public.Equal(own.Certificate.Leaf) {
-		expiries["public-cert"] = public.NotAfter
+	keys := r.keyMaterial.Load()
+	expiries := map[string]time.Time{"tls-cert": keys.Credentials.Expiry}
+	if !keys.PublicExpiry.IsZero() {
+		expiries["public-cert"] = keys.PublicExpiry
 	}
 	return expiries
 }

@@ -22,7 +22,7 @@ func (r *Relay) Reload(settings config.Settings) error {
 	if err := r.credentials.ReplaceCredentials(keys.Credentials); err != nil {
 		return err
 	}
-	r.clientCertificate.Store(keys.ClientCertificate)
+	r.storeKeyMaterial(keys)
 	r.authenticator.ReplacePolicy(keys.Policy)
 	r.closeRevokedClients()
 	r.setPeerAddresses(settings.Peers)
@@ -34,4 +34,11 @@ func (r *Relay) Reload(settings config.Settings) error {
 	}
 	r.logger.Info("configuration reloaded", "peer_count", len(settings.Peers))
 	return nil
+}
+
+func (r *Relay) storeKeyMaterial(keys config.KeyMaterial) {
+	r.keyMaterial.Store(&keys)
+	for _, reason := range keys.KeySkipReasons {
+		r.logger.Warn("skipped an unusable token key", "error", reason)
+	}
 }
