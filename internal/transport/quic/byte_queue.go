@@ -39,8 +39,8 @@ func (q *byteQueue) growTo(length int) {
 	q.data = q.data[:max(length, len(q.data))]
 }
 
-// writeAt overwrites or extends data.
-func (q *byteQueue) writeAt(index int, source []byte) {
+func (q *byteQueue) appendBytes(source []byte) {
+	index := len(q.data)
 	q.growTo(index + len(source))
 	copy(q.data[index:], source)
 }

@@ -81,9 +81,10 @@ func (c *Connection) handleFrame(now time.Duration, frameType int64, fields *dec
 		return c.handleAckFrame(now, incoming.space, fields, frameType == frameAckWithECN)
 	case frameCrypto:
 		offset, data := fields.readVarint(), fields.readBytes(fields.readVarint())
-		if incoming.level != nil { // After the handshake it holds a session ticket, which is not used.
+		if incoming.level != nil {
 			return c.handleCryptoData(now, incoming.level, offset, data)
 		}
+		return c.handleLateTLSData(offset, data)
 	case frameResetStream, frameStopSending, frameMaxStreamData, frameStreamDataBlocked:
 		return c.handleStreamControlFrame(frameType, fields)
 	case frameNewToken:
@@ -102,7 +103,7 @@ func (c *Connection) handleFrame(now time.Duration, frameType int64, fields *dec
 		copy(c.path.response[:], fields.readBytes(challengeBytes))
 		c.path.responseAddress = incoming.source
 	case framePathResponse:
-		c.path.handleResponse(fields.readBytes(challengeBytes))
+		c.handlePathResponse(now, fields.readBytes(challengeBytes))
 	case frameTransportClose, frameApplicationClose:
 		c.handleCloseFrame(now, frameType, fields)
 	case frameHandshakeDone:
@@ -124,8 +125,8 @@ func (c *Connection) handleStreamFrame(frameType int64, fields *decoder) error {
 	if fields.isTruncated {
 		return nil
 	}
-	if isFinal && offset == 0 && c.streams.isNextMessage(id, data) {
-		return c.streams.handleWholeMessage(data)
+	if isFinal && offset == 0 && c.streams.isNewMessage(id, data) {
+		return c.streams.handleWholeMessage(id, data)
 	}
 	stream, err := c.findStream(id, frameStream)
 	if stream == nil {

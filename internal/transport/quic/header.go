@@ -61,7 +61,7 @@ func ParseHeader(datagram []byte) (header Header, isValid bool) {
 		return header, false
 	}
 	if header.version = binary.BigEndian.Uint32(version); header.version != version1 {
-		header.packetType = packetOtherVersion
+		header.packetType, header.numberOffset = packetOtherVersion, len(datagram)-len(fields.data)
 		return header, true
 	}
 	header.packetType, header.numberOffset = packetType(datagram[0]>>4&3), len(datagram)-len(fields.data)

@@ -66,19 +66,19 @@ func (c *Connection) SetMessagePrefix(prefix []byte, handleMessage func(data []b
 	}
 }
 
-// isNextMessage reports whether a complete stream with data is a message that needs no Stream.
-func (t *streamTable) isNextMessage(id int64, data []byte) bool {
+// isNewMessage reports whether a complete stream with data is a message that needs no Stream.
+func (t *streamTable) isNewMessage(id int64, data []byte) bool {
 	counts := &t.counts[Unidirectional]
 	return t.messages.handleMessage != nil && getDirection(id) == Unidirectional && !t.isLocal(id) &&
-		id>>2 == counts.incomingCount && counts.incomingCount < counts.incomingLimit && bytes.HasPrefix(data, t.messages.prefix)
+		counts.isUnusedIndex(id>>2) && bytes.HasPrefix(data, t.messages.prefix)
 }
 
-func (t *streamTable) handleWholeMessage(data []byte) error {
+func (t *streamTable) handleWholeMessage(id int64, data []byte) error {
 	if err := t.flow.receiveBytes(int64(len(data))); err != nil {
 		return err
 	}
 	t.flow.consumeBytes(int64(len(data)))
-	t.counts[Unidirectional].incomingCount++
+	t.counts[Unidirectional].addIncomingIndex(id >> 2)
 	t.counts[Unidirectional].completeIncomingStream()
 	t.messages.handleMessage(data)
 	return nil

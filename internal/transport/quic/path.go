@@ -9,15 +9,17 @@ import (
 
 const challengeBytes = 8
 
-// path follows the peer to a new address, once that address has answered a challenge (RFC 9000, sections 8.2 and 9).
-// Congestion control keeps its state: such a change is nearly always a NAT rebinding.
+// path follows the peer to a new address, once that address has answered two challenges (RFC 9000, sections 8.2 and 9).
+// The first is short, which keeps it within the anti-amplification limit. The second validates the path MTU.
 type path struct {
 	address netip.AddrPort
 
-	candidate          netip.AddrPort
-	challenge          [challengeBytes]byte
-	nextChallengeTime  time.Duration
-	isChallengePending bool
+	candidate            netip.AddrPort
+	hasCandidateAnswered bool
+	challenge            [challengeBytes]byte
+	// challengeTime is when challenge was chosen, and nextChallengeTime when it may be sent again.
+	challengeTime, nextChallengeTime time.Duration
+	isChallengePending               bool
 
 	response        [challengeBytes]byte
 	responseAddress netip.AddrPort // Valid while a response is pending.
@@ -29,19 +31,32 @@ func (p *path) handleOtherAddress(now time.Duration, source netip.AddrPort, inte
 		return
 	}
 	if source != p.candidate {
-		p.candidate = source
-		rand.Read(p.challenge[:])
+		p.candidate, p.hasCandidateAnswered = source, false
+		p.chooseChallenge(now)
 	}
 	p.isChallengePending, p.nextChallengeTime = true, now+interval
 }
 
-func (p *path) handleResponse(data []byte) {
-	if p.candidate.IsValid() && bytes.Equal(data, p.challenge[:]) {
+func (p *path) chooseChallenge(now time.Duration) {
+	rand.Read(p.challenge[:])
+	p.challengeTime, p.isChallengePending = now, true
+}
+
+func (c *Connection) handlePathResponse(now time.Duration, data []byte) {
+	switch p := &c.path; {
+	case !p.candidate.IsValid() || !bytes.Equal(data, p.challenge[:]):
+	case !p.hasCandidateAnswered:
+		p.hasCandidateAnswered = true
+		p.chooseChallenge(now)
+	default:
+		if p.candidate.Addr() != p.address.Addr() { // A new port alone is a NAT rebinding (RFC 9000, section 9.4).
+			c.recovery.controller.HandleNewPath(now, now-p.challengeTime)
+		}
 		p.address, p.candidate, p.isChallengePending = p.candidate, netip.AddrPort{}, false
 	}
 }
 
-// writePathDatagram pads only for a validated address, which keeps it within the anti-amplification limit.
+// writePathDatagram pads only for a validated address.
 func (c *Connection) writePathDatagram(now time.Duration, buffer []byte) (datagram []byte, destination netip.AddrPort) {
 	c.startShortPacket()
 	p, builder := &c.path, &c.builder
@@ -52,7 +67,7 @@ func (c *Connection) writePathDatagram(now time.Duration, buffer []byte) (datagr
 		builder.payload = append(append(builder.payload, framePathChallenge), p.challenge[:]...)
 		destination, p.isChallengePending = p.candidate, false
 	}
-	if destination == p.address {
+	if destination == p.address || destination == p.candidate && p.hasCandidateAnswered {
 		builder.payload = padPayload(builder.payload, builder.maxPayloadBytes)
 	}
 	return c.sealShortPacket(buffer, sentPacket{sentTime: now}), destination

@@ -53,7 +53,7 @@ func (c *Connection) handleEarlyPackets(now time.Duration) {
 // handleFirstPacket returns the rest of datagram.
 func (c *Connection) handleFirstPacket(now time.Duration, datagram []byte, source netip.AddrPort) []byte {
 	header, isValid := ParseHeader(datagram)
-	if !isValid || datagram[0]&fixedBit == 0 {
+	if !isValid || datagram[0]&fixedBit == 0 && !header.isVersionNegotiation() {
 		return nil
 	}
 	packet, h := datagram[:header.packetBytes], c.handshake
@@ -61,6 +61,8 @@ func (c *Connection) handleFirstPacket(now time.Duration, datagram []byte, sourc
 	case header.packetType == packetShort:
 		c.handlePacket(now, &header, packet, &incomingPacket{space: &c.application, source: source})
 	case h == nil:
+	case header.isVersionNegotiation():
+		c.handleVersionNegotiation(&header, packet)
 	case header.packetType == packetRetry:
 		c.handleRetry(&header, packet)
 	case header.packetType == packetInitial && !h.initial.isDiscarded:

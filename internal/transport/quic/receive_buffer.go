@@ -1,38 +1,76 @@
 package quic
 
-// A buffer tracks minGapCount gaps, and one more for each bytesPerGap that flow control has charged for.
-const (
-	minGapCount = 8
-	bytesPerGap = 64
+import (
+	"cmp"
+	"slices"
 )
 
-// receiveBuffer reassembles the incoming bytes of a stream or of a TLS encryption level.
+// A buffer holds minFragmentCount fragments, and one more for each bytesPerFragment that flow control has charged for.
+const (
+	minFragmentCount = 8
+	bytesPerFragment = 64
+)
+
+// receiveBuffer reassembles the incoming bytes of a stream or of a TLS encryption level. A gap takes no memory.
 type receiveBuffer struct {
-	queue            byteQueue // From readOffset on, with arbitrary values in the gaps.
+	queue            byteQueue // From readOffset to contiguousOffset.
 	readOffset       int64
 	contiguousOffset int64
-	received         rangeSet // Beyond contiguousOffset.
+	fragments        []fragment // Beyond contiguousOffset, ascending and without overlap.
 }
 
-// insertData returns errPacketRefused if data would add a gap beyond the limit. The caller bounds offset.
+// fragment is data that has arrived before an earlier byte.
+type fragment struct {
+	offset int64
+	byteQueue
+}
+
+func (f *fragment) getEnd() int64 { return f.offset + int64(len(f.data)) }
+
+// insertData returns errPacketRefused if data would add a fragment beyond the limit. The caller bounds offset.
 func (b *receiveBuffer) insertData(offset int64, data []byte) error {
-	end := offset + int64(len(data))
-	if end <= b.contiguousOffset || len(data) == 0 {
-		return nil
+	if offset > b.contiguousOffset {
+		return b.insertFragment(offset, data)
 	}
-	if offset > b.contiguousOffset && len(b.received) >= minGapCount+len(b.queue.data)/bytesPerGap {
-		return errPacketRefused
+	b.extendQueue(offset, data)
+	for len(b.fragments) > 0 && b.fragments[0].offset <= b.contiguousOffset {
+		b.extendQueue(b.fragments[0].offset, b.fragments[0].data)
+		b.fragments[0].releaseBlock()
+		b.fragments = b.fragments[1:]
 	}
-	start := max(offset, b.contiguousOffset)
-	b.queue.writeAt(int(start-b.readOffset), data[start-offset:])
-	b.contiguousOffset = b.received.extendPrefix(b.contiguousOffset, start, end)
 	return nil
 }
 
-func (b *receiveBuffer) peekData() []byte {
-	length := b.contiguousOffset - b.readOffset
-	return b.queue.data[:length:length]
+// extendQueue requires offset <= contiguousOffset.
+func (b *receiveBuffer) extendQueue(offset int64, data []byte) {
+	if end := offset + int64(len(data)); end > b.contiguousOffset {
+		b.queue.appendBytes(data[b.contiguousOffset-offset:])
+		b.contiguousOffset = end
+	}
 }
+
+func (b *receiveBuffer) insertFragment(offset int64, data []byte) error {
+	if count := int64(len(b.fragments)); count > 0 && count >= minFragmentCount+(b.fragments[count-1].getEnd()-b.readOffset)/bytesPerFragment {
+		return errPacketRefused
+	}
+	index, _ := slices.BinarySearchFunc(b.fragments, offset, func(f fragment, offset int64) int { return cmp.Compare(f.getEnd(), offset) })
+	for position, end := offset, offset+int64(len(data)); position < end; index++ {
+		if index == len(b.fragments) || b.fragments[index].offset > position {
+			b.fragments = slices.Insert(b.fragments, index, fragment{offset: position})
+		}
+		current, gapEnd := &b.fragments[index], end
+		if index+1 < len(b.fragments) {
+			gapEnd = min(end, b.fragments[index+1].offset)
+		}
+		if current.getEnd() < gapEnd {
+			current.appendBytes(data[current.getEnd()-offset : gapEnd-offset])
+		}
+		position = current.getEnd()
+	}
+	return nil
+}
+
+func (b *receiveBuffer) peekData() []byte { return slices.Clip(b.queue.data) }
 
 func (b *receiveBuffer) discardData(byteCount int) {
 	b.queue.discardFront(byteCount)

@@ -11,7 +11,7 @@ type sendBuffer struct {
 
 func (b *sendBuffer) getEndOffset() int64 { return b.acknowledgedOffset + int64(len(b.queue.data)) }
 
-func (b *sendBuffer) appendData(data []byte) { b.queue.writeAt(len(b.queue.data), data) }
+func (b *sendBuffer) appendData(data []byte) { b.queue.appendBytes(data) }
 
 // getNextOffset returns the offset of the next takeData.
 func (b *sendBuffer) getNextOffset() int64 {

@@ -74,7 +74,7 @@ func (s *Stream) CancelRead(code transport.ErrorCode) {
 func (s *Stream) abandonInput(reset *transport.Error) {
 	input := &s.input
 	s.connection.streams.flow.consumeBytes(input.highestOffset - input.readOffset)
-	input.reset, input.queue, input.received = reset, byteQueue{}, nil
+	input.reset, input.queue, input.fragments = reset, byteQueue{}, nil
 	s.notifyReader()
 }
 

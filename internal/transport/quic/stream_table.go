@@ -21,7 +21,9 @@ const (
 // streamCounts describes the streams of one direction (RFC 9000, section 4.6).
 type streamCounts struct {
 	outgoingCount, outgoingLimit int64
+	// The incoming streams that have had a frame are those with an index below incomingCount or in laterIncoming.
 	incomingCount, incomingLimit int64
+	laterIncoming                rangeSet
 	completedCount               int64 // Of incoming streams.
 	isLimitPending               bool
 	unaccepted                   deque[*Stream]
@@ -131,8 +133,8 @@ func (c *Connection) AcceptStream(direction Direction) *Stream {
 	return stream
 }
 
-// findStream returns the stream to which a frame applies, or nil if that is complete. An incoming
-// stream opens all lower ones of its direction (RFC 9000, section 3.2).
+// findStream returns the stream to which a frame applies, or nil if that is complete. An incoming stream opens
+// all lower ones of its direction (RFC 9000, section 3.2), but each is allocated and accepted only at its own first frame.
 func (c *Connection) findStream(id, frameType int64) (*Stream, error) {
 	t, direction, index := &c.streams, getDirection(id), id>>2
 	counts, isForOutput := &t.counts[direction], frameType == frameStopSending || frameType == frameMaxStreamData
@@ -144,9 +146,10 @@ func (c *Connection) findStream(id, frameType int64) (*Stream, error) {
 	case index >= counts.incomingLimit:
 		return nil, newTransportError(codeStreamLimit, "stream %d exceeds the limit of %d streams", id, counts.incomingLimit)
 	}
-	for ; counts.incomingCount <= index; counts.incomingCount++ {
+	if counts.isUnusedIndex(index) {
+		counts.addIncomingIndex(index)
 		stream := &Stream{isUnclassified: direction == Unidirectional && t.messages.handleMessage != nil}
-		if c.addStream(stream, counts.incomingCount<<2|id&3); !stream.isUnclassified {
+		if c.addStream(stream, id); !stream.isUnclassified {
 			counts.unaccepted.pushBack(stream)
 		}
 	}
@@ -159,6 +162,14 @@ func (t *streamTable) handleMaxStreams(direction Direction, limit int64) error {
 	}
 	t.counts[direction].outgoingLimit = max(t.counts[direction].outgoingLimit, limit)
 	return nil
+}
+
+func (c *streamCounts) isUnusedIndex(index int64) bool {
+	return index >= c.incomingCount && index < c.incomingLimit && !c.laterIncoming.containsValue(index)
+}
+
+func (c *streamCounts) addIncomingIndex(index int64) {
+	c.incomingCount = c.laterIncoming.extendPrefix(c.incomingCount, index, index+1)
 }
 
 func (c *streamCounts) completeIncomingStream() {
