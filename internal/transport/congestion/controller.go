@@ -102,8 +102,7 @@ type Controller struct {
 	// remainingOverflowRounds is the count of window-limited rounds for which moderate loss still shrinks the window.
 	remainingOverflowRounds int
 	// hasUnexplainedLoss is set from heavy loss until the rate is known. A slow path delivers too little of one flight to measure it.
-	hasUnexplainedLoss      bool
-	hasPersistentCongestion bool // Until FinishLossDetection.
+	hasUnexplainedLoss bool
 	// baseRoundTrip is the round trip without a queue of this connection's making.
 	baseRoundTrip time.Duration
 	// peakRoundTrip is the longest round trip since the connection was last application-limited.
@@ -240,14 +239,13 @@ func (c *Controller) FinishLossDetection(now time.Duration) {
 	if c.hasUnexplainedLoss && c.bandwidth < optimisticBandwidth {
 		c.confirmBottleneck(now)
 	}
-	if c.hasPersistentCongestion {
-		c.decreaseWindow(0)
-		c.window, c.uncongestedRounds, c.sampler, c.hasPersistentCongestion = 2*packetBytes, slowStartRounds, sampler{}, false
-	}
 }
 
-// HandlePersistentCongestion restarts slow start from two packets (RFC 9002, section 7.6.2). FinishLossDetection must follow.
-func (c *Controller) HandlePersistentCongestion() { c.hasPersistentCongestion = true }
+// HandlePersistentCongestion limits both windows to those of a new connection, since the path may have changed during the
+// outage. The two packets of RFC 9002, section 7.6.2, would make announcements late. See journal/access-and-health.md.
+func (c *Controller) HandlePersistentCongestion() {
+	c.window, c.media.limit = min(c.window, initialWindow), min(c.media.limit, initialMediaWindow)
+}
 
 // HandleNewPath forgets all that was measured on the previous path. roundTrip is the first sample of the new one.
 func (c *Controller) HandleNewPath(now, roundTrip time.Duration) {

@@ -177,13 +177,20 @@ func runLink(t *testing.T, seed int, properties pathProperties, priority transpo
 		link.stream, err = link.sender.OpenSendStream(t.Context())
 		require.NoError(t, err)
 		link.stream.SetPriority(priority)
-		go func() {
-			for _, destination := range []io.Writer{io.Discard, link} {
+		const dataStreamType = 1 // Heartbeats are zeros.
+		_, err = link.stream.Write([]byte{dataStreamType})
+		require.NoError(t, err)
+		for range 2 {
+			go func() {
 				if stream, err := link.receiver.AcceptReceiveStream(t.Context()); err == nil {
-					go func() { _, _ = io.Copy(destination, stream) }()
+					streamType, destination := make([]byte, 1), io.Discard
+					if _, _ = stream.Read(streamType); streamType[0] == dataStreamType {
+						destination = link
+					}
+					_, _ = io.Copy(destination, stream)
 				}
-			}
-		}()
+			}()
+		}
 		test(t, link)
 	})
 }

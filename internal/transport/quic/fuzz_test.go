@@ -123,7 +123,7 @@ func FuzzTransfer(f *testing.F) {
 			return data
 		}
 		var transfers []*transfer
-		unreceivedMessages, acceptedCount := map[string]int{}, 0
+		unreceivedMessages := map[string]int{}
 		p.listener.SetMessagePrefix([]byte("m"), func(data []byte) { unreceivedMessages[string(data)]-- })
 		for step := range 300 {
 			if len(transfers) == 0 || step < 200 && random.IntN(10) == 0 {
@@ -138,9 +138,10 @@ func FuzzTransfer(f *testing.F) {
 			} else {
 				p.advanceTime(200 * time.Millisecond)
 			}
-			for ; p.listener.CanAcceptStream(Bidirectional); acceptedCount++ {
-				transfers[acceptedCount].input = p.listener.AcceptStream(Bidirectional)
-				transfers[acceptedCount].input.Finish()
+			for p.listener.CanAcceptStream(Bidirectional) {
+				input := p.listener.AcceptStream(Bidirectional)
+				transfers[input.id>>2].input = input
+				input.Finish()
 			}
 			for _, transfer := range transfers {
 				if transfer.readAvailable(); step == 200 {
