@@ -59,14 +59,29 @@ func (e *Endpoint) dialAddress(ctx context.Context, address netip.AddrPort) (*se
 	if err != nil {
 		return nil, err
 	}
+	if e.canBindPorts {
+		return e.dialFromAnyPort(ctx, address)
+	}
+	return e.runHandshake(ctx, address, nil)
+}
+
+// runHandshake takes over socket. It uses the endpoint's if that is nil.
+func (e *Endpoint) runHandshake(ctx context.Context, address netip.AddrPort, socket *dialSocket) (_ *session, err error) {
 	connection := quic.Dial(e.readClock(), &e.config, address)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.isClosed {
 		connection.Abort(net.ErrClosed)
-		return nil, net.ErrClosed
+		if socket != nil {
+			err = socket.Close()
+		}
+		return nil, errors.Join(net.ErrClosed, err)
 	}
 	s := e.addSessionLocked(connection, true)
+	if socket != nil {
+		s.socket = socket
+		go socket.serveSession(s)
+	}
 	for !s.isHandshakeOver && err == nil {
 		err = e.waitLocked(ctx, &s.hasNewState)
 	}

@@ -1,5 +1,7 @@
 package udploop
 
+import "cmp"
+
 const (
 	batchBytes    = 128 << 10
 	sendBatchSize = 128
@@ -46,8 +48,13 @@ func (b *Batch) AddDatagram(byteCount int, path Path) {
 
 // SendTo empties the batch.
 func (b *Batch) SendTo(socket Socket) {
-	if len(b.messages) > 0 {
-		socket.Send(b.messages)
-		b.buffer, b.messages = b.buffer[:0], b.messages[:0]
+	for messages := b.messages; len(messages) > 0; {
+		messageCount := 1
+		for messageCount < len(messages) && messages[messageCount].Socket == messages[0].Socket {
+			messageCount++
+		}
+		cmp.Or(messages[0].Socket, socket).Send(messages[:messageCount])
+		messages = messages[messageCount:]
 	}
+	b.buffer, b.messages = b.buffer[:0], b.messages[:0]
 }

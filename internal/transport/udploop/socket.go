@@ -22,6 +22,8 @@ type Path struct {
 	Remote netip.AddrPort
 	// Local is valid only on a socket with a wildcard address. A reply must come from it.
 	Local netip.Addr
+	// Socket, if not nil, sends the datagram instead of the argument of Batch.SendTo.
+	Socket Socket
 }
 
 // Message is one or more datagrams on one path. Each but the last has SegmentBytes.
@@ -53,7 +55,6 @@ func NewSocket(connection net.PacketConn) (Socket, error) {
 	if !isUDP {
 		return newPortableSocket(connection), nil
 	}
-	_, _ = udp.SetReadBuffer(socketBufferBytes), udp.SetWriteBuffer(socketBufferBytes)
 	return newSystemSocket(udp)
 }
 

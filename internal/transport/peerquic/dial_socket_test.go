@@ -1,0 +1,63 @@
+package peerquic
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startBlockingProxy forwards between listener and its last sender, and drops the datagrams of blocked.
+func startBlockingProxy(t *testing.T, listener, blocked net.Addr) (address string) {
+	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	go func() {
+		var dialer net.Addr
+		for buffer := make([]byte, 1500); ; {
+			switch byteCount, sender, err := socket.ReadFrom(buffer); {
+			case err != nil:
+				return
+			case sender.String() == listener.String():
+				_, _ = socket.WriteTo(buffer[:byteCount], dialer)
+			case sender.String() != blocked.String():
+				dialer = sender
+				_, _ = socket.WriteTo(buffer[:byteCount], listener)
+			}
+		}
+	}()
+	return socket.LocalAddr().String()
+}
+
+func TestDialPassesADeadFiveTupleAndReleasesItsPort(t *testing.T) {
+	t.Parallel()
+	authority := createAuthority(t)
+	dialer, listener := startEndpoint(t, createOptions(t, authority, "a")), startEndpoint(t, createOptions(t, authority, "b"))
+	dialed, err := dialer.Dial(t.Context(), startBlockingProxy(t, listener.GetLocalAddress(), dialer.GetLocalAddress()))
+	require.NoError(t, err)
+	accepted, err := listener.Accept(t.Context())
+	require.NoError(t, err)
+
+	const expectedBytes = 4 << 20
+	output, err := dialed.OpenSendStream(t.Context())
+	require.NoError(t, err)
+	_, err = output.Write(make([]byte, expectedBytes))
+	require.NoError(t, err)
+	require.NoError(t, output.Close())
+	input, err := accepted.AcceptReceiveStream(t.Context())
+	require.NoError(t, err)
+	actualBytes, err := io.Copy(io.Discard, input)
+	require.NoError(t, err)
+	require.EqualValues(t, expectedBytes, actualBytes)
+
+	require.NoError(t, dialer.Close())
+	require.ErrorContains(t, waitForCause(t, accepted), shutdownReason)
+	socket := dialed.(*session).socket.(*dialSocket)
+	require.Eventually(t, func() bool {
+		socket.mutex.Lock()
+		defer socket.mutex.Unlock()
+		return socket.isClosed
+	}, 10*time.Second, time.Millisecond)
+}
