@@ -72,7 +72,7 @@ type Ledger struct {
 // NewLedger returns a ledger without sessions.
 func NewLedger(settings config.Limits) *Ledger {
 	l := &Ledger{settings: settings, refusalCounters: map[Reason]*refusalCounter{}, credentials: map[string]*account{}}
-	l.addReasons(ReasonUnauthorized, ReasonInvalid, ReasonHandshakes, ReasonMemory, ReasonCordoned, ReasonTableFull, ReasonTableShare)
+	l.addReasons(ReasonUnauthorized, ReasonProtocol, ReasonInvalid, ReasonHandshakes, ReasonMemory, ReasonCordoned, ReasonTableFull, ReasonTableShare)
 	l.setLimit(scopeRelay, resourceSessions, "max-client-sessions", settings.MaxClientSessions)
 	l.setLimit(scopeSession, resourceBroadcasts, "max-session-broadcasts", settings.MaxSessionBroadcasts)
 	l.setLimit(scopeSession, resourceNameBytes, "max-session-name-mib", settings.MaxSessionNameMiB, 1<<20)

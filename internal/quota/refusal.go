@@ -12,6 +12,7 @@ type Reason string
 // Reasons that are not a limit on a Resource. Such a limit's reason is the name of its setting.
 const (
 	ReasonUnauthorized Reason = "unauthorized"
+	ReasonProtocol     Reason = "unsupported-protocol"
 	ReasonInvalid      Reason = "invalid-announcement"
 	ReasonHandshakes   Reason = "handshake-limit"
 	ReasonMemory       Reason = "max-memory-mib"

@@ -20,6 +20,12 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport/qmux"
 )
 
+// The headers in which clients offer their protocols.
+const (
+	webSocketOfferHeader    = "Sec-WebSocket-Protocol"
+	webTransportOfferHeader = "WT-Available-Protocols"
+)
+
 func (l *Listener) startHTTP(tcpListener net.Listener) {
 	tcpListener = admittingListener{tcpListener, l}
 	if !l.options.IsDev {
@@ -56,8 +62,9 @@ func (l *Listener) serveHTTP(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (l *Listener) serveWebSocket(writer http.ResponseWriter, request *http.Request) {
-	if !offersProtocol(request, "Sec-WebSocket-Protocol", qmux.AcceptedSubprotocols...) {
-		http.Error(writer, "Sec-WebSocket-Protocol must offer one of "+strings.Join(qmux.Subprotocols, ", "), http.StatusBadRequest)
+	if !offersProtocol(request, webSocketOfferHeader, qmux.AcceptedSubprotocols...) {
+		expected := "one of " + strings.Join(qmux.Subprotocols, ", ")
+		l.refuseProtocol(writer, request, describeOffer(webSocketOfferHeader, request.Header.Values(webSocketOfferHeader), expected))
 		return
 	}
 	grant, account := l.admitRequest(writer, request)
@@ -78,6 +85,7 @@ func (l *Listener) serveWebSocket(writer http.ResponseWriter, request *http.Requ
 		},
 	})
 	if err != nil { // Accept has sent the response.
+		l.recordRefusal(request.RemoteAddr, quota.ReasonProtocol, err)
 		account.Close()
 		return
 	}
@@ -93,6 +101,15 @@ func offersProtocol(request *http.Request, header string, supported ...string) b
 		}
 	}
 	return false
+}
+
+func describeOffer(field string, offered []string, expected string) error {
+	return fmt.Errorf("%s must offer %s, and is %.200q", field, expected, strings.Join(offered, ", "))
+}
+
+func (l *Listener) refuseProtocol(writer http.ResponseWriter, request *http.Request, err error) {
+	l.recordRefusal(request.RemoteAddr, quota.ReasonProtocol, err)
+	http.Error(writer, err.Error(), http.StatusBadRequest)
 }
 
 // admitRequest authenticates request and calls reserveSession, or sends the refusal and returns a nil account.

@@ -16,9 +16,14 @@ import (
 	"github.com/quic-go/webtransport-go"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
+	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
+
+// settingMaxSessions is SETTINGS_WT_MAX_SESSIONS. A value above 1 would request flow control
+// per session, for which the relay grants no credit (draft-ietf-webtrans-http3-14, section 5.1).
+const settingMaxSessions = 0x14e9cd29
 
 // connectionState is the value under connectionStateKey in a QUIC connection's context.
 type connectionState struct {
@@ -55,6 +60,7 @@ func (l *Listener) startQUIC(udpConn *net.UDPConn) error {
 	}
 	l.http3Server = &http3.Server{Handler: http.HandlerFunc(l.serveWebTransport), MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: requestTimeout}
 	webtransport.ConfigureHTTP3Server(l.http3Server)
+	l.http3Server.AdditionalSettings[settingMaxSessions] = 1
 	// Only raw QUIC requests a certificate, since a browser would prompt its user
 	// for one. The authenticator verifies it, so that a refusal states its reason.
 	// Resumption is off: its tickets would be useless after a restart.
@@ -66,6 +72,8 @@ func (l *Listener) startQUIC(udpConn *net.UDPConn) error {
 		isOffered := func(protocol string) bool { return slices.Contains(hello.SupportedProtos, protocol) }
 		if protocol := transport.SelectClientProtocol(isOffered); protocol != "" {
 			config.NextProtos, config.ClientAuth = []string{protocol}, tls.RequestClientCert
+		} else if !isOffered(http3.NextProtoH3) {
+			l.recordRefusal(hello.Conn.RemoteAddr().String(), quota.ReasonProtocol, describeOffer("ALPN", hello.SupportedProtos, transport.ProtocolV1))
 		}
 		return config, nil
 	}, SessionTicketsDisabled: true}
@@ -168,7 +176,7 @@ func (l *Listener) serveHTTP3(conn *quic.Conn) {
 // selectWebTransportProtocol returns "" if request offers no supported protocol.
 func selectWebTransportProtocol(request *http.Request) string {
 	return transport.SelectClientProtocol(func(protocol string) bool {
-		return offersProtocol(request, "WT-Available-Protocols", `"`+protocol+`"`)
+		return offersProtocol(request, webTransportOfferHeader, `"`+protocol+`"`)
 	})
 }
 
@@ -179,7 +187,7 @@ func (l *Listener) serveWebTransport(writer http.ResponseWriter, request *http.R
 	}
 	protocol := selectWebTransportProtocol(request)
 	if protocol == "" {
-		http.Error(writer, "WT-Available-Protocols must offer "+transport.ProtocolV1, http.StatusBadRequest)
+		l.refuseProtocol(writer, request, describeOffer(webTransportOfferHeader, request.Header.Values(webTransportOfferHeader), transport.ProtocolV1))
 		return
 	}
 	grant, account := l.admitRequest(writer, request)
@@ -189,7 +197,7 @@ func (l *Listener) serveWebTransport(writer http.ResponseWriter, request *http.R
 	state := getConnectionState(request.Context())
 	if err := state.http3Conn.Upgrade(writer, request, protocol); err != nil {
 		account.Close()
-		http.Error(writer, err.Error(), http.StatusBadRequest)
+		l.refuseProtocol(writer, request, err)
 		return
 	}
 	state.requestTimer.Stop()
