@@ -91,12 +91,16 @@ type routesCommand struct {
 	Name   string          `arg:"" optional:"" help:"Broadcast name to explain. Without it, routes are listed."`
 	Relay  relayQueryFlags `embed:""`
 	Prefix string          `help:"List only the names with this prefix."`
-	Limit  int             `default:"100" help:"Maximum number of routes to list."`
+	Limit  int             `default:"100" help:"Maximum number of routes to list. Each 10,000 add 1s to --timeout."`
 	Fleet  string          `env:"RELAYMESH_FLEET" placeholder:"FILE" help:"File of admin addresses, one per line, to query for the names of the relays in a chain."`
 	Names  string          `env:"RELAYMESH_NAMES" placeholder:"FILE" help:"File of relay names, one per line. Takes precedence over --fleet, and queries no other relay."`
 }
 
+// timeoutPerRoute allows for a relay that lists its routes only in the time that its announcements leave.
+const timeoutPerRoute = 100 * time.Microsecond
+
 func (c *routesCommand) Run(ctx context.Context) error {
+	c.Relay.Query.Timeout += time.Duration(min(max(c.Limit, 0), admin.MaxListLimit)) * timeoutPerRoute
 	names, policy, err := c.loadFleet(ctx)
 	if err != nil {
 		return err

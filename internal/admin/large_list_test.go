@@ -2,15 +2,15 @@ package admin_test
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/admin/admintest"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // slowListSource takes 15 s per list, as a relay that lists 200,000 routes in 3 s would for a million.
@@ -22,11 +22,7 @@ func (slowListSource) ListRoutes(ctx context.Context, _ string, _ int) (admin.Ro
 }
 
 func TestRouteListOfTheMaximumLimitDoesNotTimeOut(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(*testing.T) {
-		if code := requestPath(slowListSource{admintest.NewExampleSource()}, "/api/routes?limit=1000000").Code; code != http.StatusOK {
-			violation = fmt.Errorf("the status code is %d, expected 200", code)
-		}
+	synctest.Test(t, func(t *testing.T) {
+		require.Equal(t, http.StatusOK, requestPath(slowListSource{admintest.NewExampleSource()}, "/api/routes?limit=1000000").Code)
 	})
-	testsupport.ExpectFailure(t, violation)
 }

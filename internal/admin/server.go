@@ -24,8 +24,9 @@ const (
 	// MaxListLimit is the maximum of the limit parameter of /api/routes and /api/sessions.
 	MaxListLimit = 1_000_000
 
-	// sourceTimeout bounds the calls to the Source for one request.
+	// sourceTimeout bounds the calls to the Source for one request. Only its client bounds a list of routes, which can be long.
 	sourceTimeout = 5 * time.Second
+	writeTimeout  = time.Minute
 )
 
 // Serve serves the admin interface on listener until ctx ends, and then returns
@@ -34,7 +35,7 @@ func Serve(ctx context.Context, listener net.Listener, source Source, controller
 	server := &http.Server{
 		Handler:        NewHandler(source, controller),
 		ReadTimeout:    10 * time.Second,
-		WriteTimeout:   time.Minute,
+		WriteTimeout:   writeTimeout,
 		IdleTimeout:    2 * time.Minute,
 		MaxHeaderBytes: 64 << 10,
 	}
@@ -54,7 +55,7 @@ func NewHandler(source Source, controller Controller) http.Handler {
 	mux.Handle("GET /metrics", endpoint(endpoints.serveMetrics))
 	mux.Handle("GET /api/status", endpoint(endpoints.serveStatus))
 	mux.Handle("GET /api/peers", endpoint(endpoints.servePeers))
-	mux.Handle("GET /api/routes", endpoint(endpoints.serveRoutes))
+	mux.Handle("GET /api/routes", unboundedEndpoint(endpoints.serveRoutes))
 	mux.Handle("GET /api/sessions", endpoint(endpoints.serveSessions))
 	// A browser sends these methods to another origin only after a preflight request, which the server refuses.
 	mux.Handle("PUT /api/cordon", endpoint(endpoints.serveCordon))
@@ -95,7 +96,14 @@ type endpoint func(http.ResponseWriter, *http.Request) error
 func (e endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithTimeout(request.Context(), sourceTimeout)
 	defer cancel()
-	if err := e(writer, request.WithContext(ctx)); err != nil {
+	unboundedEndpoint(e).ServeHTTP(writer, request.WithContext(ctx))
+}
+
+// unboundedEndpoint is an endpoint without sourceTimeout.
+type unboundedEndpoint endpoint
+
+func (e unboundedEndpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if err := e(writer, request); err != nil {
 		http.Error(writer, "query relay: "+err.Error(), http.StatusServiceUnavailable)
 	}
 }
@@ -205,6 +213,7 @@ func writeJSON(writer http.ResponseWriter, value any, sourceError error) error {
 		return err
 	}
 	writer.Header().Set("Content-Type", "application/json")
-	_, _ = writer.Write(append(encoded, '\n')) // Fails only if the client has disconnected.
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout)) // The query may have used the first one up.
+	_, _ = writer.Write(append(encoded, '\n'))                                            // Fails only if the client has disconnected.
 	return nil
 }
