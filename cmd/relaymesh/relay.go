@@ -14,6 +14,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/logging"
 	"github.com/relaymesh/relaymesh/internal/relay"
+	"github.com/relaymesh/relaymesh/internal/transport/udploop"
 )
 
 type relayCommand struct{ config.Flags }
@@ -49,6 +50,11 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	}
 	cancelEarlyExit()
 	logger.Info("admin server started", "admin_listen", adminListener.Addr().String())
+	if err := udploop.CheckBufferLimits(); err != nil && !settings.Dev {
+		logger.Warn("the kernel grants small socket buffers, so a busy relay will drop packets", "error", err)
+	}
+	manager := serviceManager{logger}
+	go manager.reportStates(ctx, running.GetState)
 	adminContext, stopAdmin := context.WithCancel(context.WithoutCancel(ctx)) // It reports the drain.
 	defer stopAdmin()
 	adminResult, drainResult := make(chan error, 1), make(chan error, 1)
@@ -67,11 +73,13 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	}()
 	go func() { // A blocked reload must delay neither a cordon nor the exit.
 		for range reloads {
-			if reloaded, err := running.ReloadFrom(c.LoadSettings); err != nil {
-				logger.Error("reload failed; the previous configuration stays in effect", "error", err)
-			} else {
-				logLevel.Set(reloaded.LogLevel)
-			}
+			manager.reportReload(func() {
+				if reloaded, err := running.ReloadFrom(c.LoadSettings); err != nil {
+					logger.Error("reload failed; the previous configuration stays in effect", "error", err)
+				} else {
+					logLevel.Set(reloaded.LogLevel)
+				}
+			})
 		}
 	}()
 

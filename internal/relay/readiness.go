@@ -73,6 +73,13 @@ func (r *Relay) isSynchronizedLocked(now time.Duration) bool {
 	return completeCount > 0 && (completeCount == len(r.peers) && !r.node.Table.IsReceivingTable() || now-r.isolatedAt >= synchronizationTimeout)
 }
 
+// GetState returns the state that /readyz reports.
+func (r *Relay) GetState() admin.State {
+	r.lockAndAdvance()
+	defer r.mutex.Unlock()
+	return r.getStateLocked()
+}
+
 // getStateLocked returns the first reason why the relay should get no new clients, or admin.StateReady.
 func (r *Relay) getStateLocked() admin.State {
 	isExpired := func(expiry time.Time) bool { return time.Now().After(expiry) }
