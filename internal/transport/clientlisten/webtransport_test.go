@@ -1,6 +1,8 @@
 package clientlisten
 
 import (
+	"context"
+	"io"
 	"math"
 	"net/http"
 	"net/url"
@@ -18,7 +20,7 @@ import (
 )
 
 // dialConnectStream opens a WebTransport session without the library, which always closes with a capsule.
-func (f *fixture) dialConnectStream() (*quic.Conn, *http3.RequestStream) {
+func (f *fixture) dialConnectStream(origins ...string) (*quic.Conn, *http3.RequestStream) {
 	const settingWebTransportEnabled = 0x2c7cf000
 	tlsConfig := f.clientTLS.Clone()
 	tlsConfig.NextProtos = []string{http3.NextProtoH3}
@@ -30,7 +32,7 @@ func (f *fixture) dialConnectStream() (*quic.Conn, *http3.RequestStream) {
 	require.NoError(f.t, err)
 	require.NoError(f.t, stream.SendRequestHeader(&http.Request{
 		Method: http.MethodConnect, Proto: "webtransport-h3", Host: f.address, URL: &url.URL{Scheme: "https", Host: f.address, Path: "/"},
-		Header: http.Header{"Wt-Available-Protocols": {`"` + transport.ProtocolV1 + `"`}},
+		Header: http.Header{"Wt-Available-Protocols": {`"` + transport.ProtocolV1 + `"`}, "Origin": origins},
 	}))
 	response, err := stream.ReadResponse() //nolint:bodyclose // The body is the session's stream.
 	require.NoError(f.t, err)
@@ -96,4 +98,16 @@ func TestIdleTimeoutIsReportedAsSuchByEveryCall(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBrowserSessionEndsWithoutACapsule(t *testing.T) {
+	f := newFixture(t, nil)
+	conn, connectStream := f.dialConnectStream("https://localhost")
+	server, _, err := f.listener.Accept(f.ctx)
+	require.NoError(t, err)
+	closeForShutdown(server)
+	capsules, _ := io.ReadAll(connectStream)
+	assert.Empty(t, capsules)
+	<-conn.Context().Done()
+	assert.ErrorContains(t, context.Cause(conn.Context()), reasonShutdown)
 }

@@ -33,6 +33,7 @@ type HTTP3Connection struct {
 	sessionReceiveStreams dispatcher[*quic.ReceiveStream]
 	openStreams           streamSet
 	isUpgraded            atomic.Bool
+	isBrowser             bool // Only a browser must send an Origin header.
 	connectStream         atomic.Pointer[http3.Stream]
 }
 

@@ -47,7 +47,7 @@ func (c *HTTP3Connection) Upgrade(writer http.ResponseWriter, request *http.Requ
 	if c.isUpgraded.Swap(true) {
 		return errors.New("the limit is one WebTransport session per connection")
 	}
-	c.protocol = protocol
+	c.protocol, c.isBrowser = protocol, request.Header.Get("Origin") != ""
 	writer.Header().Set("WT-Protocol", `"`+protocol+`"`)
 	writer.WriteHeader(http.StatusOK)
 	_ = http.NewResponseController(writer).Flush() // After a failure, readCapsules ends the session.
@@ -104,7 +104,11 @@ func (c *HTTP3Connection) Close(code transport.ErrorCode, reason string) {
 	if c.cancel(cause); context.Cause(c.ctx) != error(cause) { //nolint:errorlint // Only the first call proceeds.
 		return
 	}
-	c.openStreams.resetAll() // The page of Chromium can crash if the capsule finds a stream open.
+	if c.isBrowser { // The capsule can crash a busy page of Chromium. See journal/access-and-health.md.
+		_ = c.conn.CloseWithError(quic.ApplicationErrorCode(http3.ErrCodeNoError), cause.Reason) // Always returns nil.
+		return
+	}
+	c.openStreams.resetAll()
 	capsule := quicvarint.Append(quicvarint.Append(nil, closeCapsuleType), uint64(closeCodeBytes+len(cause.Reason)))
 	stream := c.connectStream.Load()
 	if stream.TryWriteAll(append(binary.BigEndian.AppendUint32(capsule, uint32(code)), cause.Reason...)) != nil || stream.Close() != nil {
