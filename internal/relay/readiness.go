@@ -73,6 +73,13 @@ func (r *Relay) isSynchronizedLocked(now time.Duration) bool {
 	return completeCount > 0 && (completeCount == len(r.peers) && !r.node.Table.IsReceivingTable() || now-r.isolatedAt >= synchronizationTimeout)
 }
 
+// GetState returns the state that /readyz reports.
+func (r *Relay) GetState() admin.State {
+	r.lockAndAdvance()
+	defer r.mutex.Unlock()
+	return r.getStateLocked()
+}
+
 // getStateLocked returns the first reason why the relay should get no new clients, or admin.StateReady.
 func (r *Relay) getStateLocked() admin.State {
 	isExpired := func(expiry time.Time) bool { return time.Now().After(expiry) }
@@ -111,10 +118,10 @@ func (r *Relay) isIsolatedLocked() bool {
 
 // getCertificateExpiries returns when each certificate in use expires, by the key of its setting.
 func (r *Relay) getCertificateExpiries() map[string]time.Time {
-	own := r.credentials.GetCredentials()
-	expiries := map[string]time.Time{"tls-cert": own.Expiry}
-	if public := r.clientCertificate.Load().Leaf; !public.Equal(own.Certificate.Leaf) {
-		expiries["public-cert"] = public.NotAfter
+	keys := r.keyMaterial.Load()
+	expiries := map[string]time.Time{"tls-cert": keys.Credentials.Expiry}
+	if !keys.PublicExpiry.IsZero() {
+		expiries["public-cert"] = keys.PublicExpiry
 	}
 	return expiries
 }

@@ -16,9 +16,14 @@ import (
 	"github.com/quic-go/webtransport-go"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
+	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
+
+// settingMaxSessions is SETTINGS_WT_MAX_SESSIONS. A value above 1 would request flow control
+// per session, for which the relay grants no credit (draft-ietf-webtrans-http3-14, section 5.1).
+const settingMaxSessions = 0x14e9cd29
 
 // connectionState is the value under connectionStateKey in a QUIC connection's context.
 type connectionState struct {
@@ -55,6 +60,7 @@ func (l *Listener) startQUIC(udpConn *net.UDPConn) error {
 	}
 	l.http3Server = &http3.Server{Handler: http.HandlerFunc(l.serveWebTransport), MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: requestTimeout}
 	webtransport.ConfigureHTTP3Server(l.http3Server)
+	l.http3Server.AdditionalSettings[settingMaxSessions] = 1
 	// Only raw QUIC requests a certificate, since a browser would prompt its user
 	// for one. The authenticator verifies it, so that a refusal states its reason.
 	// Resumption is off: its tickets would be useless after a restart.
@@ -63,8 +69,11 @@ func (l *Listener) startQUIC(udpConn *net.UDPConn) error {
 			GetCertificate: l.getCertificate, NextProtos: []string{http3.NextProtoH3}, SessionTicketsDisabled: true,
 			KeyLogWriter: getConnectionState(hello.Context()).secretWriter,
 		}
-		if slices.Contains(hello.SupportedProtos, transport.ProtocolV1) {
-			config.NextProtos, config.ClientAuth = []string{transport.ProtocolV1}, tls.RequestClientCert
+		isOffered := func(protocol string) bool { return slices.Contains(hello.SupportedProtos, protocol) }
+		if protocol := transport.SelectClientProtocol(isOffered); protocol != "" {
+			config.NextProtos, config.ClientAuth = []string{protocol}, tls.RequestClientCert
+		} else if !isOffered(http3.NextProtoH3) {
+			l.recordRefusal(hello.Conn.RemoteAddr().String(), quota.ReasonProtocol, describeOffer("ALPN", hello.SupportedProtos, transport.ProtocolV1))
 		}
 		return config, nil
 	}, SessionTicketsDisabled: true}
@@ -129,7 +138,7 @@ func (l *Listener) acceptConnections(quicListener *quic.Listener) {
 			}
 			return
 		}
-		if conn.ConnectionState().TLS.NegotiatedProtocol == transport.ProtocolV1 {
+		if conn.ConnectionState().TLS.NegotiatedProtocol != http3.NextProtoH3 {
 			go l.serveRawQUIC(conn)
 		} else {
 			go l.serveHTTP3(conn)
@@ -164,13 +173,21 @@ func (l *Listener) serveHTTP3(conn *quic.Conn) {
 	}
 }
 
+// selectWebTransportProtocol returns "" if request offers no supported protocol.
+func selectWebTransportProtocol(request *http.Request) string {
+	return transport.SelectClientProtocol(func(protocol string) bool {
+		return offersProtocol(request, webTransportOfferHeader, `"`+protocol+`"`)
+	})
+}
+
 func (l *Listener) serveWebTransport(writer http.ResponseWriter, request *http.Request) {
 	if request.Method != http.MethodConnect {
 		http.Error(writer, "this is a Media over QUIC relay: expected a WebTransport request", http.StatusNotFound)
 		return
 	}
-	if !offersProtocol(request, "WT-Available-Protocols", `"`+transport.ProtocolV1+`"`) {
-		http.Error(writer, "WT-Available-Protocols must offer "+transport.ProtocolV1, http.StatusBadRequest)
+	protocol := selectWebTransportProtocol(request)
+	if protocol == "" {
+		l.refuseProtocol(writer, request, describeOffer(webTransportOfferHeader, request.Header.Values(webTransportOfferHeader), transport.ProtocolV1))
 		return
 	}
 	grant, account := l.admitRequest(writer, request)
@@ -178,9 +195,9 @@ func (l *Listener) serveWebTransport(writer http.ResponseWriter, request *http.R
 		return
 	}
 	state := getConnectionState(request.Context())
-	if err := state.http3Conn.Upgrade(writer, request); err != nil {
+	if err := state.http3Conn.Upgrade(writer, request, protocol); err != nil {
 		account.Close()
-		http.Error(writer, err.Error(), http.StatusBadRequest)
+		l.refuseProtocol(writer, request, err)
 		return
 	}
 	state.requestTimer.Stop()

@@ -241,5 +241,20 @@ func (c *Controller) FinishLossDetection(now time.Duration) {
 	}
 }
 
+// HandlePersistentCongestion limits both windows to those of a new connection, since the path may have changed during the
+// outage. The two packets of RFC 9002, section 7.6.2, would make announcements late. See journal/access-and-health.md.
+func (c *Controller) HandlePersistentCongestion() {
+	c.window, c.media.limit = min(c.window, initialWindow), min(c.media.limit, initialMediaWindow)
+}
+
+// HandleNewPath forgets all that was measured on the previous path. roundTrip is the first sample of the new one.
+func (c *Controller) HandleNewPath(now, roundTrip time.Duration) {
+	*c.roundTrips = NewRoundTrips()
+	c.roundTrips.AddSample(roundTrip, 0)
+	next := NewController(now, c.roundTrips)
+	next.media.bytesInFlight, next.largestSent, next.recoveryPacket = c.media.bytesInFlight, c.largestSent, c.largestSent
+	*c = *next
+}
+
 // isInSlowStart reports whether a full window doubles per round trip.
 func (c *Controller) isInSlowStart() bool { return c.uncongestedRounds == slowStartRounds }
