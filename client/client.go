@@ -112,7 +112,7 @@ func Dial(ctx context.Context, address string, options Options) (*Client, error)
 }
 
 func newDialOptions(tlsConfig *tls.Config) clientquic.DialOptions {
-	return clientquic.DialOptions{TLS: tlsConfig, KeepAlivePeriod: keepAlivePeriod, IdleTimeout: idleTimeout}
+	return clientquic.DialOptions{TLS: tlsConfig, KeepAlivePeriod: keepAlivePeriod, IdleTimeout: idleTimeout, OffersExtensions: true}
 }
 
 func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*Client, error) {

@@ -12,8 +12,9 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/link"
 	"github.com/relaymesh/relaymesh/internal/core/node"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/identity"
+	"github.com/relaymesh/relaymesh/internal/relay"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/peerquic"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -55,7 +56,7 @@ type scriptedPeer struct {
 	startTime         time.Time
 	node              *node.Node
 	link              *link.Link
-	publisher         *routing.Publisher
+	publisher         *publisher.Session
 	control, announce transport.SendStream
 	controlInput      []byte
 	receivedAnnounce  []byte
@@ -70,7 +71,7 @@ func startScriptedPeer(t *testing.T, target *testRelay, options scriptedPeerOpti
 	}
 	p.node = node.New(node.Config{RelayID: p.id, Seed: rand.Uint64(), WallClockAtZero: options.wallClock, OnRouteChange: func(string) {}}, 0)
 	p.session.SetMessagePrefix(link.MessagePrefix, func([]byte) {}) // The peer uses none of the relay's stamps.
-	p.publisher = p.node.Table.OpenPublisher(nil)
+	p.publisher = p.node.Table.Publishers.OpenSession(relay.NewEchoSessionConfig())
 	controlInput, announceInput := p.openStreams()
 	p.link = p.node.AddLink(link.Config{
 		PeerID: identity.DeriveRelayID(target.settings.Name), IsV1: options.protocol == transport.ProtocolV1, Transport: p,
@@ -84,7 +85,10 @@ func startScriptedPeer(t *testing.T, target *testRelay, options scriptedPeerOpti
 	}
 	go func() {
 		for ticks := time.Tick(10 * time.Millisecond); p.session.Context().Err() == nil; <-ticks {
-			p.runInCore(func() { p.publisher.HandleHeard(time.Since(p.startTime)) })
+			p.runInCore(func() {
+				p.publisher.HandlePingAnswer(time.Since(p.startTime))
+				p.publisher.HandleEcho()
+			})
 		}
 	}()
 	return p

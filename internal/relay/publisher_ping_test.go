@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"io"
 	"math"
 	"testing"
 	"testing/synctest"
@@ -12,7 +13,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/bootclock"
 	"github.com/relaymesh/relaymesh/internal/core/node"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/liveness"
@@ -31,6 +32,11 @@ type pingFixture struct {
 
 func (f *pingFixture) GetPinger() *liveness.Pinger { return &f.pinger }
 
+// NewEchoSessionConfig returns the configuration of a session whose requests are discarded.
+func NewEchoSessionConfig() publisher.SessionConfig {
+	return publisher.SessionConfig{Client: &requestSender{echoStream: io.Discard}, HasEcho: true}
+}
+
 func newPingFixture(t *testing.T) *pingFixture {
 	f := &pingFixture{mesh: nodetest.NewMesh(t, 1), isAnswering: true}
 	f.pinger.GetMeasurement = func() liveness.Measurement { return f.measurement }
@@ -41,7 +47,7 @@ func newPingFixture(t *testing.T) *pingFixture {
 		}
 	}
 	r := &Relay{node: f.mesh.Relays[0].Node, clock: bootclock.New(time.Now())}
-	f.client = &client{endpoint: endpoint{relay: r}, clientSession: f, publisher: r.node.Table.OpenPublisherSession(nil, func(routing.ClientRequest) {})}
+	f.client = &client{endpoint: endpoint{relay: r}, clientSession: f, publisher: r.node.Table.Publishers.OpenSession(NewEchoSessionConfig())}
 	r.publishingClients = map[*client]struct{}{f.client: {}}
 	require.NoError(t, f.client.publisher.Publish([]byte("live"), 0))
 	f.runTicks(4)

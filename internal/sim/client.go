@@ -35,11 +35,17 @@ type publisher struct {
 	leftAt                 time.Duration // Or never.
 	knownAt                time.Duration // When the origin knows of the departure at the latest.
 	publicationID          uint64
+	connectedAt            time.Duration
+	endedAt                time.Duration // When the client ended its name, which may precede leftAt. Or never.
+	uplink                 uplink
+	lostPingDelay          time.Duration // Of the latest pings that were lost in succession.
+	answers                []func()      // By the value of an eventRequestAnswer.
 }
 
 // recordDeparture stops the publisher's packets.
 func (p *publisher) recordDeparture(isSilent bool) {
 	now := p.process.simulation.now
+	p.endedAt = min(p.endedAt, now)
 	if p.isSilent, p.leftAt, p.knownAt = true, now, now; isSilent || p.process.isPaused {
 		p.knownAt += silenceDetectionTime
 	}
@@ -51,6 +57,8 @@ func (p *process) addPublisher(name string) {
 	if p.simulation.hasSlowPublishers && p.drawBool(0.5) {
 		added.roundTrip = p.drawDuration(maxPublisherRoundTrip, maxSlowRoundTrip)
 	}
+	s := p.simulation
+	added.connectedAt, added.endedAt, added.uplink = s.now, never, newUplink(s.uplinkRandom, s.hasLossyPublishers)
 	if added.replaced != nil {
 		added.replaced.recordDeparture(false)
 	}
@@ -80,12 +88,13 @@ func (p *process) pingPublishers() {
 	p.sessions = slices.DeleteFunc(p.sessions, func(session *publisher) bool {
 		if session.handle != nil && s.now-session.heardAt >= clientIdleTimeout {
 			session.closeSession()
+			session.connectedAt = s.now
 			p.scheduleEvent(p.drawDuration(0, maxReconnectDelay), eventPublish, session)
 		}
 		return session.handle == nil
 	})
 	for _, session := range p.sessions {
-		if !session.isSilent {
+		if !session.isSilent && !session.drawPingLoss() {
 			arrival := s.now + session.roundTrip
 			s.queue.pushEvent(arrival, event{kind: eventPingAnswer, target: session, process: p, value: int(arrival), sentAt: p.getLocalTime()})
 		}
@@ -100,6 +109,8 @@ func (p *publisher) handleEvent(event event) {
 		p.closeSession()
 	case event.kind == eventPublish:
 		p.openSession()
+	case event.kind == eventRequestAnswer:
+		p.answers[event.value]()
 	case p.handle != nil && time.Duration(event.value) <= p.leftAt:
 		p.heardAt = p.process.simulation.now
 		p.handle.handlePingAnswer(event.sentAt, p.process.convertToLocalTime(time.Duration(event.value)))

@@ -2,20 +2,16 @@ package sim
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/announce"
 	"github.com/relaymesh/relaymesh/internal/core/link"
 	"github.com/relaymesh/relaymesh/internal/core/node"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
 )
 
 // currentCore is the core of this tree.
 type currentCore struct{ *node.Node }
 
 type currentLink struct{ *link.Link }
-
-type currentPublisher struct{ *routing.Publisher }
 
 func newCurrentCore(config coreConfig) core {
 	p := config.process
@@ -31,10 +27,6 @@ func (c currentCore) addLink(transport *connection) coreLink {
 		PeerID: transport.remote.process.id, IsV1: transport.isV1, Owner: transport,
 		Cost: definition.Cost, IsBackup: definition.IsBackup, Transport: transport,
 	})}
-}
-
-func (c currentCore) openPublisher(owner *publisher) corePublisher {
-	return currentPublisher{c.Table.OpenPublisher(owner)}
 }
 
 func (c currentCore) addWatcher(wake func()) coreWatcher {
@@ -82,10 +74,3 @@ func (c currentCore) findResidue() error {
 }
 
 func (l currentLink) getSentMessageCount() uint64 { return l.GetStatistics().SentMessageCount }
-
-func (p currentPublisher) Publish(name []byte) error { return p.Publisher.Publish(name, 0) }
-
-func (p currentPublisher) handlePingAnswer(sentAt, arrivedAt time.Duration) {
-	p.HandleInput(arrivedAt)
-	p.HandleHeard(sentAt)
-}

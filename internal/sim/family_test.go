@@ -19,6 +19,7 @@ var families = map[string]func(seed uint64) Schedule{
 	"second-cut":      generateSecondCut,
 	"detour":          generateDetour,
 	"late-end":        generateLateEnd,
+	"lost-end":        generateLostEnd,
 	"bulk-reroute":    generateBulkReroute,
 	"slow-standby":    generateSlowStandby,
 	"standby-drain":   generateStandbyDrain,

@@ -32,6 +32,7 @@ func Generate(seed uint64) Schedule {
 		g.addStorm(g.drawStartTime())
 	}
 	g.drawMark(seed, slowPublishersLabel, 0.1)
+	g.drawMark(seed, lossyPublishersLabel, 0.3)
 	return g.finishSchedule(seed)
 }
 

@@ -72,13 +72,35 @@ func (o *observer) checkStart(key publicationKey) {
 		s.reportViolation(KindPublication, "%s starts %q again, although its publisher left at %v and it ended at %v",
 			o.process.name, s.names[key.name], leftAt, end.at)
 	}
+	if len(started.publishers) == 1 {
+		o.checkConfirmation(key.name, started.publishers[0])
+	}
+}
+
+// checkConfirmation judges by the time at which a client has ended its name, however late that end arrives.
+// If the name has meanwhile become absent both here and at the origin, the publication must not start.
+func (o *observer) checkConfirmation(name int, client *publisher) {
+	s, origin := o.process.simulation, &client.process.observer
+	if client.endedAt == client.leftAt || !origin.isConnected || o.previous[name].id == 0 || origin.previous[name].id == 0 {
+		return
+	}
+	gate, originGate := o.previous[name].endedAt, origin.previous[name].absentAt
+	if origin.announced[name] == nil || origin == o {
+		originGate = origin.previous[name].endedAt
+	}
+	wasEndInTransit := client.endedAt+maxReadDelay < min(gate, originGate) && originGate < client.leftAt
+	if wasEndInTransit && s.now-gate > 2*maxReadDelay {
+		s.reportViolation(KindPublication, "%s starts %q, although its client ended it at %v and it was absent here at %v and at %s at %v",
+			o.process.name, s.names[name], client.endedAt, gate, client.process.name, originGate)
+	}
 }
 
 // previousAnnouncement is what an observer last saw of a name.
 type previousAnnouncement struct {
-	id      uint64
-	endedAt time.Duration
-	wasLate bool // The name had been absent for as long as a relay waits for a newer standby.
+	id       uint64
+	endedAt  time.Duration
+	absentAt time.Duration // The last end before the latest start that was no takeover in one step.
+	wasLate  bool          // The name had been absent for as long as a relay waits for a newer standby.
 }
 
 // recordStart records the takeovers that the condition on distant standbys covers.
@@ -89,6 +111,9 @@ func (o *observer) recordStart(key publicationKey, hops []uint64) {
 	if started := s.publications[key]; started != nil && previous.wasLate && key.id > previous.id &&
 		started.publishers[0].roundTrip+2*s.sumLinkDelays(hops) >= distantRoundTrip {
 		s.distantTakeovers = append(s.distantTakeovers, check.Violation{Relay: o.process.name, Name: string(s.names[key.name]), Time: s.now})
+	}
+	if s.now-previous.endedAt > 2*maxReadDelay {
+		previous.absentAt = previous.endedAt
 	}
 	previous.id, previous.wasLate = key.id, previous.id != 0 && s.now-previous.endedAt >= timing.StandbyTimeout-2*maxReadDelay
 }

@@ -28,6 +28,7 @@ const (
 	eventObserverConnect
 	eventObserverRead
 	eventPingAnswer
+	eventRequestAnswer
 	eventPublish
 	eventUnpublish
 	eventTimeout

@@ -91,21 +91,24 @@ type Options struct {
 
 type simulation struct {
 	Result
-	options           Options
-	seed              uint64
-	now               time.Duration
-	queue             eventQueue
-	schedule          *trace.Trace
-	timeline          *trace.Trace
-	relays            []*relay
-	peerings          []*peering
-	cpu               cpu
-	hasCPULimit       bool
-	dialsBothWays     bool
-	hasSlowPublishers bool
-	hasCostlyNames    bool
-	hasDefaultDrain   bool
-	distantTakeovers  []check.Violation // Their relays, names and times.
+	options            Options
+	seed               uint64
+	now                time.Duration
+	queue              eventQueue
+	schedule           *trace.Trace
+	timeline           *trace.Trace
+	relays             []*relay
+	peerings           []*peering
+	cpu                cpu
+	hasCPULimit        bool
+	dialsBothWays      bool
+	hasSlowPublishers  bool
+	hasLossyPublishers bool
+	epilogueAt         time.Duration
+	uplinkRandom       random
+	hasCostlyNames     bool
+	hasDefaultDrain    bool
+	distantTakeovers   []check.Violation // Their relays, names and times.
 
 	broadcastByName map[string]int32
 	relayByID       map[uint64]*relay
@@ -121,6 +124,7 @@ func Run(schedule Schedule, options Options) (result Result) {
 		panic("the schedule has a relay of the old build: run scripts/extract-release-core, and build with the tag release")
 	}
 	s := newSimulation(schedule.Seed, appendEpilogue(schedule.Trace), options)
+	s.epilogueAt = schedule.Trace.GetDuration()
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.reportViolation(KindPanic, "%v\n%s", cause, debug.Stack())
@@ -151,8 +155,9 @@ func newSimulation(seed uint64, schedule *trace.Trace, options Options) *simulat
 	s.History = &history.History{Observations: make([][]history.Observation, len(schedule.Relays))}
 	s.timeline = &trace.Trace{Relays: schedule.Relays, Links: schedule.Links, Expectations: schedule.Expectations}
 	s.hasCPULimit, s.dialsBothWays, s.logLabels = hasMark(schedule, coresLabel), hasMark(schedule, dialBothLabel), newLogLabels()
-	s.hasSlowPublishers = hasMark(schedule, slowPublishersLabel)
+	s.hasSlowPublishers, s.hasLossyPublishers = hasMark(schedule, slowPublishersLabel), hasMark(schedule, lossyPublishersLabel)
 	s.hasCostlyNames, s.hasDefaultDrain = hasMark(schedule, costlyNamesLabel), hasMark(schedule, defaultDrainLabel)
+	s.uplinkRandom = newRandom(seed, "uplinks")
 	s.invariants = newInvariants(schedule.Names, s.hasCPULimit)
 	for index, name := range schedule.Names {
 		s.broadcastByName[name] = int32(index)
@@ -204,6 +209,7 @@ func (s *simulation) applyEvent(event *trace.Event) {
 		s.logEvent(event)
 	}
 	switch {
+	case event.Type == trace.Unpublish && s.relays[event.Relay].latest.queueEnd(*event):
 	case event.Type.HasRelay():
 		if event.Type == trace.Stop && s.relays[event.Relay].latest.isPaused { // It runs for an instant before it handles the signal.
 			s.recordEvent(trace.Event{Type: trace.Resume, Time: event.Time, Relay: event.Relay})

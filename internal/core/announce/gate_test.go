@@ -11,7 +11,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/node"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestNewPublicationOfAnAbsentNameNeedsEvidenceFromAfterTheEnd(t *testing.T) {
@@ -191,5 +190,5 @@ func TestGateOutlastsMoreTombstonesThanMaxBroadcasts(t *testing.T) {
 	if r.FindAnnounced("live") != nil {
 		violation = errors.New("the name starts on evidence from before its end")
 	}
-	testsupport.ExpectFailure(t, violation)
+	require.NoError(t, violation)
 }

@@ -98,13 +98,12 @@ func TestMoveOfAPublisherHasNoGapWithAWrongWallClock(t *testing.T) {
 				for index, r := range m.Relays {
 					if r.FindAnnounced("live") == nil {
 						violation = fmt.Errorf("the name is absent at relay %d at %v, offset %v", index, m.Now, offset)
-						require.NotZero(t, offset, violation)
 					}
 				}
 			}
 			require.Equal(t, next.ID, m.Relays[1].FindAnnounced("live").GetOriginID())
 		}
-		testsupport.ExpectFailure(t, violation)
+		require.NoError(t, violation)
 	})
 }
 
@@ -132,11 +131,11 @@ func runTakeoverAfterAPartition(t *testing.T, offset time.Duration) (eventTimes 
 	return eventTimes
 }
 
-func TestOldPublicationThatBecomesReachablePassesTheGate(t *testing.T) {
+func TestOldPublicationThatBecomesReachableTakesOverInOneStep(t *testing.T) {
 	for _, offset := range []time.Duration{0, time.Hour, -time.Hour} {
 		eventTimes := runTakeoverAfterAPartition(t, offset)
 		require.Len(t, eventTimes, 2, "offset %v", offset)
-		require.Less(t, eventTimes[0], eventTimes[1], "offset %v", offset)
+		require.Equal(t, eventTimes[0], eventTimes[1], "offset %v", offset)
 	}
 }
 
@@ -156,7 +155,7 @@ func TestMoveToARelayThatHasJustStartedHasNoGapWithAWrongWallClock(t *testing.T)
 		}
 	}
 	require.Equal(t, next.ID, edge.FindAnnounced("live").GetOriginID())
-	testsupport.ExpectFailure(t, violation)
+	require.NoError(t, violation)
 }
 
 // The end takes one path delay, and evidence from after it a round trip.
@@ -228,5 +227,23 @@ func TestNameThatIsPublishedAgainStartsInTimeBesideCrashingPublishers(t *testing
 	if delay := measureStartDelay(true); delay > maxStartDelay {
 		violation = fmt.Errorf("the name starts %v after its publication, expected at most %v", delay, maxStartDelay)
 	}
-	testsupport.ExpectFailure(t, violation)
+	require.NoError(t, violation)
+}
+
+func TestStandbyStartsAfterASuccessorThatHasLeftAtOnce(t *testing.T) {
+	m := nodetest.NewPath(t, 2, false)
+	origin, standby, successor := m.Relays[0], m.Relays[1], m.Relays[0].AddPublisher()
+	for _, r := range []*nodetest.Relay{standby, origin} {
+		r.Publish("x")
+		m.AdvanceTime(time.Second)
+	}
+	origin.GetEndpoint(standby).SetDelay(50 * time.Millisecond)
+	successor.Publish("x")
+	origin.Unpublish("x")
+	successor.Unpublish("x")
+	for _, duration := range []time.Duration{time.Second, 20 * time.Second} {
+		m.AdvanceTime(duration)
+		require.NotNil(t, standby.FindAnnounced("x"), "%+v", standby.Table.Inspect([]byte("x")))
+		require.Equal(t, standby.ID, standby.FindAnnounced("x").GetOriginID())
+	}
 }

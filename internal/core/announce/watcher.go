@@ -33,9 +33,10 @@ type Watcher struct {
 	faultEnds, cleanEnds endQueue // They precede all starts.
 	starts               []uint32
 	queued               indexSet // The members of starts and heldStarts.
-	// restarts are takeovers, whose Ended and Active are output together. They follow the ends and precede the starts.
-	restarts   []uint32
-	restarting indexSet // The members of restarts for which the subscriber still has the replaced publication.
+	// restarts are takeovers, whose Ended and Active are output together. They follow the ends, and take turns with the starts.
+	restarts      []uint32
+	restarting    indexSet // The members of restarts for which the subscriber still has the replaced publication.
+	isRestartTurn bool
 
 	// A scan continues at nextIndex for the empty prefix, and at nextName for any other. With isScanDue another follows it.
 	isScanning, isScanDue bool
@@ -131,8 +132,9 @@ func (w *Watcher) AppendStarts(output []byte, limit int) []byte {
 	defer func() { w.isAwake = false }()
 	skippedCount := 0
 	for limit += len(output); len(output) < limit && skippedCount < maxSkippedStarts; {
+		w.isRestartTurn = !w.isRestartTurn
 		switch {
-		case len(w.restarts) > 0:
+		case len(w.restarts) > 0 && (w.isRestartTurn || !w.HasQueuedStarts()):
 			output, w.restarts = w.appendRestart(output, w.restarts[0]), w.restarts[1:]
 		case w.IsScanning() && w.dequeuedStartCount >= maxStartsPerQuantum:
 			w.continueScan()
@@ -146,7 +148,7 @@ func (w *Watcher) AppendStarts(output []byte, limit int) []byte {
 			if output, w.starts = w.appendStart(output, p, false), w.starts[1:]; len(output) == previousLength {
 				skippedCount++
 			}
-		case !w.continueScan():
+		case !w.continueScan() && len(w.restarts) == 0:
 			w.restarts, w.starts = nil, nil
 			return output
 		}

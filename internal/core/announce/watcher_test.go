@@ -11,7 +11,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/announce"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -223,7 +222,7 @@ func TestSlowWatcherGetsAStartOnEvidenceOfAStandby(t *testing.T) {
 	origin.GetEndpoint(edge).IsCut = true
 	m.AdvanceTime(nodetest.Step)
 	require.Equal(t, []string{"-live"}, watcher.ReadEvents())
-	m.AdvanceTime(2 * timing.Tick)
+	m.AdvanceTime(timing.SlowPublisherLag + 2*timing.Tick)
 	require.Equal(t, []string{"+live"}, watcher.ReadEvents())
 	require.Equal(t, origin.ID, watcher.Hops["live"][1])
 }
@@ -323,5 +322,5 @@ func TestStartIsOutputWhileTakeoversOutpaceTheWatcher(t *testing.T) {
 	if !watcher.HasStarted(r.FindAnnounced("new").Index) {
 		violation = errors.New("the start is still queued after 20 reads")
 	}
-	testsupport.ExpectFailure(t, violation)
+	require.NoError(t, violation)
 }

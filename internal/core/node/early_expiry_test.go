@@ -16,7 +16,7 @@ func runLateTicks(m *nodetest.Mesh, delay, duration time.Duration) {
 		m.Now = m.Now.Truncate(timing.Tick) + timing.Tick + delay
 		for _, r := range m.Relays {
 			r.Advance(m.Now)
-			r.Session.HandleHeard(m.Now)
+			r.Session.HandlePingAnswer(m.Now)
 		}
 		m.AdvanceTime(nodetest.Step)
 	}
@@ -26,9 +26,10 @@ func TestLateRelayEndsASilentPublisherEarly(t *testing.T) {
 	for delay, isEarly := range map[time.Duration]bool{0: false, 50 * time.Millisecond: false, 200 * time.Millisecond: true} {
 		m := nodetest.NewPath(t, 2, false)
 		m.Relays[0].Publish("live")
-		silent := m.Relays[0].Table.OpenPublisher(nil)
-		require.NoError(t, silent.Publish([]byte("silent"), 0))
-		silent.HandleHeard(m.Now)
+		silent := m.Relays[0].AddPublisher()
+		silent.IsSilent = true
+		require.NoError(t, silent.Session.Publish([]byte("silent"), 0))
+		silent.Session.HandlePingAnswer(m.Now)
 		runLateTicks(m, delay, timing.Lease-timing.MaxExpiryLead-timing.Tick)
 		require.NotNil(t, m.Relays[1].FindAnnounced("silent"), "delay %v", delay)
 		runLateTicks(m, delay, 3*timing.Tick)

@@ -66,7 +66,7 @@ func TestLateRelayKeepsPublishersWhoseAnswersAreAllLate(t *testing.T) {
 		m.AdvanceTime(time.Second)
 		for endTime := m.Now + timing.SilentPublisherAge + 2*timing.Tick; m.Now < endTime; {
 			if starveRelay(m, r, timing.Tick); isOtherHeard {
-				other.Session.HandleHeard(m.Now)
+				other.Session.HandlePingAnswer(m.Now)
 			}
 		}
 		require.True(t, r.IsOverloaded())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/node"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/routing"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
@@ -78,9 +79,9 @@ func TestReviewReportsANameOnceForAllOfItsPublications(t *testing.T) {
 	counter, names := &changeCounter{}, nodetest.GenerateNames(0, 10)
 	table := routing.NewTable(routing.Config{RelayID: 1}, timing.NewClock(0), counter)
 	for range 100 {
-		publisher := table.OpenPublisher(nil)
+		session := table.Publishers.OpenSession(publisher.SessionConfig{})
 		for _, name := range names {
-			require.NoError(t, publisher.Publish([]byte(name), 0))
+			require.NoError(t, session.Publish([]byte(name), 0))
 		}
 	}
 	table.Review()

@@ -21,9 +21,7 @@ type drainState struct {
 // Drain ends the local publications and calls HandOverRoutes.
 func (t *Table) Drain() {
 	t.isDraining = true
-	for _, publisher := range t.publishers {
-		publisher.Close()
-	}
+	t.Publishers.CloseSessions()
 	t.HandOverRoutes()
 }
 

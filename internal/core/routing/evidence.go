@@ -2,6 +2,7 @@ package routing
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/bitset"
@@ -60,6 +61,7 @@ func (t leaseListener) HandleNewSet(set *lease.Set) {
 
 func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) {
 	if set.IsProxy && set.Owner != nil {
+		set.Owner.(*listing).origin.recordMemberAge(set, math.MaxUint64) // The IDs of a proxy set have no order.
 		set.Owner.(*listing).handleProxyMemberChange(member)
 		return
 	}
@@ -76,6 +78,7 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) 
 	o := l.origin
 	if member.Handle == 0 {
 		o.listedAt = t.clock.Now
+		o.recordMemberAge(set, member.ID)
 		if p := o.findID(member.ID); p != nil { // The claim, or another live set, has overtaken this one.
 			if member.Handle = p.getHandle(); !o.isLocal() {
 				o.removeByID(p)

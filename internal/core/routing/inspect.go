@@ -31,7 +31,7 @@ type Statistics struct {
 func (t *Table) GetStatistics() Statistics {
 	statistics := t.statistics
 	statistics.ExpediteCount = t.Leases.CountExpediteRequests()
-	statistics.RecordCount, statistics.LocalCount, statistics.ChainCount = t.countPublications(), len(t.owners), len(t.routesByKey)-1
+	statistics.RecordCount, statistics.LocalCount, statistics.ChainCount = t.countPublications(), t.Publishers.CountPublications(), len(t.routesByKey)-1
 	t.forEachOrigin(func(o *origin) {
 		o.applyEnds()
 		unrouted := t.copySet(o.announced)
@@ -107,7 +107,7 @@ func (t *Table) Inspect(name []byte) (states []PublicationState) {
 	for p := range t.FindName(name).IterateSiblings() {
 		o := p.origin
 		state := PublicationState{
-			Publication: p.ID, OriginID: o.id, IsAnnounced: p.IsAnnounced(), IsRouted: p.IsRouted(), IsLocal: t.owners[p].publisher != nil,
+			Publication: p.ID, OriginID: o.id, IsAnnounced: p.IsAnnounced(), IsRouted: p.IsRouted(), IsLocal: p.findPublisher() != nil,
 			IsEnded: p.IsEnded(), NeedsShortest: o.tree.NeedsShortest(), HeardAt: p.GetHeardAt(), EndedAt: timing.Never, LostAt: o.unroutedAt, HiddenAt: timing.Never,
 		}
 		if p.WasAnnounced {

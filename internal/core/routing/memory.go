@@ -61,7 +61,5 @@ func (o *origin) releaseMemory() {
 		t.indexLimit = trimIndexes(&t.freeIndexes, t.indexLimit)
 	}
 	o.slots = slices.Concat(o.slots[:trimIndexes(&o.freeSlots, uint32(len(o.slots)))])
-	if o.peakCount, o.byID = o.countPublications(), maps.Collect(maps.All(o.byID)); o.isLocal() {
-		t.owners = maps.Collect(maps.All(t.owners))
-	}
+	o.peakCount, o.byID = o.countPublications(), maps.Collect(maps.All(o.byID))
 }

@@ -39,10 +39,11 @@ type origin struct {
 	// recent has the publications that have just started, and lateStarts those that overload may still be delaying.
 	recent, lateStarts expiringSet
 
-	routes    []*Route
-	listings  []*listing
-	neighbors []neighbor // By the peer's column.
-	lease     *OriginLease
+	routes     []*Route
+	listings   []*listing
+	neighbors  []neighbor // By the peer's column.
+	lease      *OriginLease
+	oldMembers oldMembers
 	// namesAtLimit are the names of which a claim was refused for maxSiblings.
 	namesAtLimit  map[string]struct{}
 	limitReviewAt timing.Time

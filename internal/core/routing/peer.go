@@ -208,8 +208,7 @@ func (p *Peer) HandleClaim(received chain.Chain, id uint64, name []byte) *Public
 		default: // Two origins have minted the same ID.
 			p.HandleWithdrawal(sibling)
 			hasEndedTwin = hasEndedTwin || sibling.IsEnded()
-			if r != nil && t.owners[sibling].publisher != nil && !t.deferReplacement(sibling, r.origin) {
-				t.replaceIfLocal(sibling, timing.Never)
+			if r != nil && sibling.findPublisher() != nil && t.resolveCollision(sibling, r.origin) {
 				return p.HandleClaim(received, id, name)
 			}
 		}
@@ -302,7 +301,7 @@ func (p *Peer) HandleEnd(ended *Publication) {
 	case ended.origin.isLocal() && p.table.Leases.IsLocalSetEnded():
 		p.table.replaceEndedIncarnation()
 	case ended.origin.isLocal():
-		p.table.scheduleReplacement(ended, replacementCondition{twinDeadline: timing.Never, minHeardAt: p.table.clock.Now})
+		p.table.scheduleReplacement(ended, timing.Never)
 	default:
 		ended.endOutsideLiveSet(p)
 	}

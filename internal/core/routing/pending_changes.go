@@ -25,7 +25,7 @@ func (t *Table) findMaxArrivingID() (maxID uint64) {
 				if member.ID <= maxID {
 					break
 				}
-				if member.Handle == 0 && member.State.IsStamped() && !t.IsNewID(member.ID) {
+				if member.Handle == 0 && member.State.IsStamped() && member.ID <= o.oldMembers.maxID {
 					maxID = max(maxID, member.ID)
 				}
 			}

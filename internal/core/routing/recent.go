@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/bitset"
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -47,10 +48,10 @@ func (s *expiringSet) expireSlots(now timing.Time, period time.Duration) timing.
 // prioritizeStart is called for each new publication.
 func (o *origin) prioritizeStart(p *Publication) {
 	t, now := o.table, o.table.clock.Now
-	if p.ID&bulkIDBit != 0 && (p.HasUniqueID() || o.isLocal()) || p.ID < t.getClockID(now-maxStartDelay) {
+	if publisher.IsBulkID(p.ID) && (p.HasUniqueID() || o.isLocal()) || p.ID < t.Publishers.GetClockID(now-maxStartDelay) {
 		return
 	}
-	if o.lateStarts.addSlot(p.slot, now, maxStartDelay); t.IsNewID(p.ID) {
+	if o.lateStarts.addSlot(p.slot, now, maxStartDelay); p.ID >= t.Publishers.GetClockID(now-timing.NewPublicationAge) {
 		o.recent.addSlot(p.slot, now, timing.NewPublicationAge)
 	}
 }

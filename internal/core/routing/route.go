@@ -324,8 +324,8 @@ func (p *Publication) GetChain() chain.Chain {
 // GetOwner returns the owner of the next hop or of the local publisher, or nil without a route.
 func (p *Publication) GetOwner() any {
 	switch r, t := p.getRoute(), p.origin.table; {
-	case r == t.localRoute && t.owners[p].publisher != nil:
-		return t.owners[p].publisher.owner
+	case r == t.localRoute && p.findPublisher() != nil:
+		return p.GetPublisherOwner()
 	case r == nil || r.peer == nil:
 		return nil
 	default:

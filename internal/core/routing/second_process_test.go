@@ -149,7 +149,7 @@ func TestUpstreamEndDoesNotRestartTheNameOfAnUnheardPublisher(t *testing.T) {
 	for _, name := range []string{"heard", "unheard"} {
 		origin.GetEndpoint(m.Relays[1]).Link.GetPeer().HandleEnd(origin.FindAnnounced(name))
 	}
-	require.Equal(t, []string{"-heard", "+heard", "-unheard"}, collectEvents(m, watcher, 2*time.Second))
+	require.Equal(t, []string{"-heard", "-unheard", "+heard"}, collectEvents(m, watcher, 2*time.Second))
 	unheard.IsSilent = false
 	require.Equal(t, []string{"+unheard"}, collectEvents(m, watcher, time.Second))
 }

@@ -68,11 +68,20 @@ func (p *Publication) getHandle() uint32 { return p.Index + 1 }
 // IsEnded reports whether the publisher has left.
 func (p *Publication) IsEnded() bool { return p.flags&flagEnded != 0 }
 
+// GetEndedAt returns when this relay learned of the end of a publication that has ended.
+func (p *Publication) GetEndedAt() timing.Time { return p.heardAt }
+
 // IsAnnounced returns the value of the last SetAnnounced.
 func (p *Publication) IsAnnounced() bool { return p.flags&flagAnnounced != 0 }
 
 // HasUniqueID reports whether the publication has been in a live set.
 func (p *Publication) HasUniqueID() bool { return p.flags&flagUniqueID != 0 }
+
+// IsIdentifiedByID reports whether a peer can find the publication by its origin and ID, without its name. The IDs of
+// one live set are distinct, but a process whose wall clock was set back can repeat those of its predecessor.
+func (p *Publication) IsIdentifiedByID() bool {
+	return p.HasUniqueID() && len(p.origin.listings) == 1 && (p.flags&flagInByID == 0 || p.origin.isLocal())
+}
 
 // GetOriginID returns the ID of the relay at which the publisher is connected.
 func (p *Publication) GetOriginID() uint64 { return p.origin.id }
@@ -113,8 +122,8 @@ const (
 
 // store holds the publications in pages, so that they are adjacent and growth copies nothing.
 type store struct {
-	// freedGates has the latest gate of the freed publications, by the hash of their names.
-	freedGates [freedGateCount]timing.Time
+	// freedGate is the latest gate of the freed publications. It is recent only while there are too many tombstones.
+	freedGate timing.Time
 
 	pages         [][]Publication // A pointer to an array would cost a load of its first byte at each use.
 	pageUseCounts []uint16
@@ -125,7 +134,7 @@ type store struct {
 }
 
 func newStore() store {
-	return store{nameIndex: nameIndex{seed: maphash.MakeSeed(), entries: make([]nameEntry, 8)}}
+	return store{freedGate: timing.Never, nameIndex: nameIndex{seed: maphash.MakeSeed(), entries: make([]nameEntry, 8)}}
 }
 
 // GetPublication returns the publication with an Index below GetIndexLimit, or nil.
@@ -217,6 +226,9 @@ func (o *origin) insertPublication(name []byte, hash uint32, id uint64, first *P
 		o.addByID(p)
 	}
 	o.addToProxySets(p)
+	if t.clock.Now-t.freedGate < timing.Lease { // Older evidence starts nothing.
+		p.RaiseGate(t.freedGate)
+	}
 	o.prioritizeStart(p)
 	t.listener.HandleNewPublication(p)
 	return p
@@ -270,7 +282,13 @@ func pruneSiblings(first *Publication) (remaining *Publication, siblingCount int
 // freePublication requires that no route, export or subscriber refers to p.
 func (o *origin) freePublication(p *Publication) {
 	t := o.table
-	t.recordFreedGate(p)
+	if o.isLocal() {
+		t.Publishers.HandleFreedID(p.ID)
+	}
+	if p.WasAnnounced {
+		t.freedGate = max(t.freedGate, p.Gate)
+		t.Publishers.HandleForgottenGate(p.Name, p.Gate)
+	}
 	var previous *Publication
 	for sibling := range p.IterateSiblings() {
 		if sibling != p {

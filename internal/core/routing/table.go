@@ -121,7 +121,8 @@ func (t *Table) GetNextTimeout() timing.Time { return t.nextTimeout }
 // Tick must be called every timing.Tick, after ApplyLiveSets. While isOverloaded, no optional work begins.
 func (t *Table) Tick(isOverloaded bool) {
 	t.refillBudget(isOverloaded)
-	t.reviewPublishers(isOverloaded)
+	t.replaceDueIDs()
+	t.Publishers.Tick(isOverloaded)
 	t.expireDefaultSupplier()
 	t.expireVouchedOrigins()
 	t.Leases.Tick()
@@ -175,7 +176,9 @@ func (t *Table) setTimeout(at timing.Time) {
 }
 
 // NeedsReview reports whether Review has work.
-func (t *Table) NeedsReview() bool { return t.CountReviewItems()+len(t.endedOrigins) > 0 }
+func (t *Table) NeedsReview() bool {
+	return t.CountReviewItems()+len(t.endedOrigins) > 0 || t.Publishers.NeedsReview()
+}
 
 // CountReviewItems estimates the work of the next Review, in changes of live sets and in origins.
 func (t *Table) CountReviewItems() int { return t.Leases.CountQueuedChanges() + len(t.dueOrigins) }
@@ -185,9 +188,8 @@ func (t *Table) Review() {
 	t.siblingVisitCount = 0
 	t.replaceEndedIncarnation()
 	t.ApplyLiveSets()
-	if t.Leases.FlushLocalChanges(); t.isStampDue {
-		t.renewLocalLease()
-	}
+	t.Publishers.Review()
+	t.Leases.FlushLocalChanges()
 	for index := 0; index < len(t.dueOrigins); { // A review or a report can request another review.
 		for t.isBatchingChanges = true; index < len(t.dueOrigins); index++ {
 			t.dueOrigins[index].reviewState()

@@ -2,9 +2,6 @@ package routing
 
 import (
 	"slices"
-
-	"github.com/relaymesh/relaymesh/internal/core/lease"
-	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
 // An end is final for a name and an ID, at relays and at clients. It can reach a publication whose publisher has not left:
@@ -58,30 +55,6 @@ func (p *Publication) endTwins() {
 	for twin := range p.IterateTwins() {
 		if !twin.IsEnded() && !twin.origin.isLocal() {
 			twin.endOutsideLiveSet(nil)
-		}
-	}
-}
-
-// isAwaitingEvidence reports whether a new ID of p would start on evidence from before endedAt. One of a silent publisher does not start. It accepts nil.
-func (p *Publisher) isAwaitingEvidence(endedAt timing.Time) bool {
-	return p != nil && p.state != lease.Silent && p.heardAt < endedAt
-}
-
-// replaceEndedIncarnation precedes any output. If another process of this relay has ended its live set, all local publications move to a new one.
-func (t *Table) replaceEndedIncarnation() {
-	if !t.Leases.IsLocalSetEnded() || t.isDraining || t.hasStoppedRenewals || t.clock.Now < t.nextIncarnationAt || !t.Leases.ReplaceLocalSet(t.random.Uint64()) {
-		return
-	}
-	t.nextIncarnationAt = t.clock.Now + timing.IncarnationInterval
-	for _, publisher := range t.publishers {
-		// A relay that gets the final version from this one gets the new IDs with it, and applies no gate. A publisher that
-		// has lost this relay's address to the other process has been without input for that process's timing.RestartGrace.
-		if t.clock.Now-max(publisher.heardAt, publisher.inputAt) >= timing.RestartGrace+t.pingDelay {
-			publisher.state = lease.Silent
-		}
-		for _, publication := range slices.Clone(publisher.publications) {
-			// The new ID cannot wait for the publisher's next answer: a relay that has forgotten the old one would start that meanwhile.
-			t.replaceIfLocal(publication, t.clock.Now)
 		}
 	}
 }

@@ -55,15 +55,13 @@ func (l *PacketLog) RecordPacket(packet ReceivedPacket) (needsAcknowledgement bo
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.packetCount > 0 && packet.Number > l.nextNumber {
-		l.delivery.InputLossTime, needsAcknowledgement = time.Now(), !packet.IsAckEliciting
+		needsAcknowledgement = !packet.IsAckEliciting
 		if needsAcknowledgement || packet.HasStreamData {
 			l.ackRetryCount = maxAckRetryCount
 		}
 	}
-	if l.ackEnd > 0 && packet.AckStart > l.ackEnd {
-		if l.delivery.OutputLossTime = time.Now(); !needsAcknowledgement && l.ackRetryCount > 0 {
-			l.ackRetryCount, needsAcknowledgement = l.ackRetryCount-1, true
-		}
+	if hasLostOutput := l.ackEnd > 0 && packet.AckStart > l.ackEnd; hasLostOutput && !needsAcknowledgement && l.ackRetryCount > 0 {
+		l.ackRetryCount, needsAcknowledgement = l.ackRetryCount-1, true
 	}
 	l.packetCount, l.nextNumber, l.ackEnd = l.packetCount+1, max(l.nextNumber, packet.Number+1), max(l.ackEnd, packet.AckEnd)
 	if packet.AckEnd > 0 && l.firstAckTime.IsZero() {
@@ -71,7 +69,7 @@ func (l *PacketLog) RecordPacket(packet ReceivedPacket) (needsAcknowledgement bo
 	}
 	if packet.HasStreamData {
 		l.delivery.DataPacketCount++
-		if l.delivery.IsLastDataPacketFull = packet.ByteCount >= minFullPacketBytes; !l.delivery.IsLastDataPacketFull {
+		if packet.ByteCount < minFullPacketBytes {
 			l.delivery.ShortDataPacketCount++
 		}
 	}

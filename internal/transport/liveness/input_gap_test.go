@@ -48,10 +48,8 @@ func TestInputAfterALostEndDoesNotRenewTheLeaseDuringADownlinkCut(t *testing.T) 
 		const maxEndDelay, cutDuration = 5 * time.Second, 18 * time.Second
 		c.TakeFirstAckTime = func() time.Time { return time.Time{} }
 		endTime := time.Now()
-		for index := range cutDuration / timing.Tick {
-			if time.Sleep(timing.Tick); index == 0 {
-				c.measurement.InputLossTime = time.Now()
-			}
+		for range cutDuration / timing.Tick {
+			time.Sleep(timing.Tick)
 			c.measurement.InputCount++
 			if leaseDuration := c.PollAliveTime().Sub(endTime) + timing.Lease; leaseDuration > maxEndDelay {
 				violation = fmt.Errorf("the lease lasts until %s after the client's end, expected at most %s", leaseDuration, maxEndDelay)

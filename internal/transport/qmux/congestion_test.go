@@ -111,33 +111,6 @@ func TestQueuedFramesOfAClientThatHasLeftRenewNoLease(t *testing.T) {
 	testsupport.ExpectFailure(t, violation)
 }
 
-func TestPongThatWaitedBehindFramesShowsNoDelivery(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var pongDelay atomic.Int64
-		session, client := acceptScriptedClient(t, unlimitedParameters, func(context.Context, []byte) bool {
-			time.Sleep(time.Duration(pongDelay.Load()))
-			return true
-		})
-		go client.handleFrames(func(frame) {})
-		isDelivered := func(delay time.Duration, byteCount int) bool {
-			writeTime := time.Now()
-			time.Sleep(timing.Tick)
-			session.GetPinger().PollAliveTime()
-			pongDelay.Store(int64(delay))
-			session.sendProbe()
-			client.sendFrames(buildStreamFrame(2, byteCount))
-			for range 10 {
-				time.Sleep(timing.Resolution)
-				session.GetPinger().PollAliveTime()
-			}
-			return session.GetPinger().GetDeliveredTime().After(writeTime)
-		}
-		require.True(t, isDelivered(20*time.Millisecond, 5000))
-		require.True(t, isDelivered(400*time.Millisecond, 100))
-		require.False(t, isDelivered(400*time.Millisecond, 5000))
-	})
-}
-
 func TestOnlyAPromptPongCountsAsAShortPacket(t *testing.T) {
 	for pongDelay, expectedShortCount := range map[time.Duration]uint64{time.Millisecond: 1, 400 * time.Millisecond: 0, 2 * time.Second: 0} {
 		synctest.Test(t, func(t *testing.T) {

@@ -75,8 +75,7 @@ func (s *Session) handlePong(sendTime time.Time, receivedBytes uint64) {
 	// A browser's pong passes the messages that wait for room in the send buffer.
 	s.minRoundTrip = min(s.minRoundTrip, roundTrip)
 	s.measurement.DataPacketCount++
-	s.measurement.IsLastDataPacketFull = s.receivedBytes-receivedBytes >= minQueueBytes && roundTrip-s.minRoundTrip >= minQueueDelay
-	if !s.measurement.IsLastDataPacketFull {
+	if s.receivedBytes-receivedBytes < minQueueBytes || roundTrip-s.minRoundTrip < minQueueDelay {
 		s.measurement.ShortDataPacketCount++
 	}
 	s.scriptProbe.handlePong(sendTime)

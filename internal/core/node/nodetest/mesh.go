@@ -45,15 +45,6 @@ type Relay struct {
 	endpoints  []*Endpoint
 }
 
-// Publisher is a client session that answers the ping of each tick after RoundTrip, unless it IsSilent.
-type Publisher struct {
-	Session   *routing.Publisher
-	RoundTrip time.Duration
-	IsSilent  bool
-
-	mesh *Mesh
-}
-
 // NewMesh returns relayCount relays without links.
 func NewMesh(tb testing.TB, relayCount int) *Mesh {
 	m := &Mesh{tb: tb}
@@ -122,30 +113,6 @@ func (r *Relay) AddSecondProcess() *Relay {
 	return second
 }
 
-// AddPublisher opens another session.
-func (r *Relay) AddPublisher() *Publisher {
-	p := &Publisher{mesh: r.mesh}
-	p.Session, r.publishers = r.Table.OpenPublisher(p), append(r.publishers, p)
-	return p
-}
-
-// Publish starts names, and runs the mesh until it is idle.
-func (p *Publisher) Publish(names ...string) {
-	for _, name := range names {
-		require.NoError(p.mesh.tb, p.Session.Publish([]byte(name), 0))
-	}
-	p.Session.HandleInput(p.mesh.Now)
-	p.mesh.RunUntilIdle()
-}
-
-// Unpublish ends names, and runs the mesh until it is idle.
-func (p *Publisher) Unpublish(names ...string) {
-	for _, name := range names {
-		require.True(p.mesh.tb, p.Session.Unpublish([]byte(name)))
-	}
-	p.mesh.RunUntilIdle()
-}
-
 // RunUntilIdle delivers all data that is due, without advancing the time.
 func (m *Mesh) RunUntilIdle() {
 	for roundCount, isBusy := 0, true; isBusy; roundCount++ {
@@ -178,10 +145,7 @@ func (m *Mesh) advanceStep() {
 	for _, r := range m.Relays {
 		r.Advance(m.Now)
 		for _, p := range r.publishers {
-			if pingedAt := m.Now - p.RoundTrip; !p.IsSilent && pingedAt%timing.Tick == 0 {
-				p.Session.HandleInput(m.Now)
-				p.Session.HandleHeard(pingedAt)
-			}
+			p.deliverAnswers()
 		}
 		for _, e := range r.endpoints {
 			e.refillCredit()

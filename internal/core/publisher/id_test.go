@@ -1,4 +1,4 @@
-package routing_test
+package publisher_test
 
 import (
 	"testing"

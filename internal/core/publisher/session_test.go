@@ -1,4 +1,4 @@
-package routing_test
+package publisher_test
 
 import (
 	"testing"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/node"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/routing"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
@@ -15,7 +16,7 @@ import (
 func TestPublishNamesTheReasonOfARefusal(t *testing.T) {
 	r := nodetest.NewMesh(t, 0).AddRelay(node.Config{MaxBroadcasts: 2})
 	r.Publish("x", "y")
-	require.ErrorIs(t, r.Session.Publish([]byte("x"), 0), routing.ErrDuplicate)
+	require.ErrorIs(t, r.Session.Publish([]byte("x"), 0), publisher.ErrDuplicate)
 	require.ErrorIs(t, r.Session.Publish([]byte("z"), 0), routing.ErrTableFull)
 	require.False(t, r.AddPublisher().Session.Unpublish([]byte("x")), "a session ends only its own broadcasts")
 	r.Unpublish("x")
@@ -33,8 +34,7 @@ func TestPublisherTimeoutRunsFromTheLastInput(t *testing.T) {
 	for range 10 {
 		m.AdvanceTime(timing.PublisherTimeout - timing.Tick)
 		require.True(t, r.FindAnnounced("x").IsRouted())
-		r.Session.HandleInput(m.Now)
-		r.Session.HandleHeard(m.Now - 750*time.Millisecond)
+		r.Session.HandlePingAnswer(m.Now - 750*time.Millisecond)
 	}
 	m.AdvanceTime(timing.PublisherTimeout)
 	require.False(t, r.FindAnnounced("x").IsRouted())

@@ -1,0 +1,36 @@
+package announce
+
+import (
+	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// reportToPublishers tells the sessions at this relay what subscribers now see of the name of first.
+func (a *Announcer) reportToPublishers(first *routing.Publication, wasAnnounced bool) {
+	publishers, current := a.table.Publishers, findAnnounced(first)
+	for p := range first.IterateSiblings() {
+		switch {
+		case !p.IsLocal() || p.IsEnded():
+		case current != nil:
+			publishers.HandleRole(p.ID, p.ID < current.ID)
+		case wasAnnounced && a.getGate(p) != timing.Never:
+			publishers.HandleAbsence(p.ID)
+		}
+	}
+	if current != nil && current.IsLocal() && a.mayBeAbsentElsewhere(current) {
+		publishers.HandleRemoteAbsence(current.ID)
+	}
+}
+
+// mayBeAbsentElsewhere reports whether a publication has just ended that other relays can have announced in place of current:
+// a newer one that has not taken over here, or an older one from which current has only just done so.
+func (a *Announcer) mayBeAbsentElsewhere(current *routing.Publication) bool {
+	now := a.clock.Now
+	isTakeoverComplete := current.Gate != timing.Never && now-current.Gate >= timing.FreshAge
+	for p := range current.IterateSiblings() {
+		if p.IsEnded() && p.GetEndedAt() == now && (p.ID > current.ID || !isTakeoverComplete) {
+			return true
+		}
+	}
+	return false
+}

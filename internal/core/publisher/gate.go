@@ -1,0 +1,185 @@
+package publisher
+
+import (
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/mutation"
+)
+
+// The answer to a ping can overtake an end that waits in the client or for a retransmission. A ping therefore renews a lease
+// and passes no gate: after a gate, a publication needs the answer to a request that was sent later. This file has the gates.
+
+// status says what pings do for a publication.
+type status uint8
+
+const (
+	statusConfirmed status = iota // They are its evidence.
+	statusWithheld                // They do nothing, and it is lease.Silent.
+	statusHeld                    // They do nothing yet. It keeps its state, so a timely answer changes no live set.
+	statusRenewed                 // They renew its lease, which would have expired in statusHeld.
+)
+
+const (
+	// minOutage is the time without input in which two pings have gone unanswered.
+	minOutage = 3*timing.Tick - timing.Resolution
+	// maxRelistedCount bounds the listing that follows a short outage, of which a lossy link has one every few seconds.
+	maxRelistedCount = 256
+)
+
+// outages is what a session keeps of the gaps in its input.
+type outages struct {
+	// resumedAt is the end of the last gap of timing.FreshAge, and gatedAt that of the last one in which the session had names.
+	resumedAt, gatedAt timing.Time
+	minPingedAt        timing.Time // Earlier pings do not count.
+}
+
+// HandleAbsence records that subscribers here have lost the name of a publication.
+func (r *Registry) HandleAbsence(id uint64) {
+	if p := r.publications[id]; p != nil {
+		p.isStandby = false
+		p.applyGate(statusWithheld)
+	}
+}
+
+// HandleRemoteAbsence records that subscribers of another relay may have lost the name of a publication that is announced here.
+func (r *Registry) HandleRemoteAbsence(id uint64) {
+	if p := r.publications[id]; p != nil {
+		p.applyRemoteGate()
+	}
+}
+
+func (p *Publication) applyRemoteGate() {
+	if p.status == statusConfirmed {
+		p.applyGate(p.getHoldStatus())
+	} else {
+		p.applyGate(p.status)
+	}
+}
+
+// HandleRole records whether subscribers here see a newer publication of the name.
+func (r *Registry) HandleRole(id uint64, isStandby bool) {
+	if p := r.publications[id]; p != nil && p.isStandby != isStandby {
+		p.isStandby = isStandby
+		p.queueChange()
+	}
+}
+
+// HandleInput records that the client has sent something. That postpones its timeout and is no evidence.
+func (s *Session) HandleInput() {
+	r := s.registry
+	now, previousAt := r.clock.Now, s.inputAt
+	s.inputAt = now
+	switch {
+	case now-previousAt >= timing.FreshAge: // Leases can have expired at other relays.
+		s.resumedAt, s.progressAt = now, now
+		for _, p := range s.publications {
+			s.gatedAt = now
+			p.applyGate(statusWithheld)
+		}
+	case now-max(previousAt, r.clock.ResumedAt) >= minOutage+r.pingDelay && !r.isOverloaded:
+		s.handleShortOutage()
+	}
+}
+
+// handleShortOutage lets the ends from during the outage arrive before pings count again. If a second outage
+// prevented that, a ping between the two would renew an ended name for a whole lease.
+func (s *Session) handleShortOutage() {
+	if distantAge := s.inputAt - s.pinged.heardAt + 2*s.registry.table.FindMaxDelay(); distantAge >= timing.Lease-2*timing.Tick {
+		for _, p := range s.publications { // The renewal may come too late for the most distant relay.
+			p.applyRemoteGate()
+		}
+		return
+	}
+	if !s.config.HasEcho && len(s.publications) > maxRelistedCount { // A lost end is repeated within a round trip.
+		s.minPingedAt = min(s.inputAt+1, s.pinged.heardAt+timing.FreshAge)
+		return
+	}
+	for _, p := range s.publications {
+		if p.status == statusConfirmed {
+			p.awaitAnswer(p.getHoldStatus())
+		}
+	}
+}
+
+func (p *Publication) getHoldStatus() status {
+	if p.isStandby { // It would lose its lag in statusHeld.
+		return statusWithheld
+	}
+	return statusHeld
+}
+
+// findStartGate returns the latest gate before which the client may have written a start of name, followed by its end.
+func (s *Session) findStartGate(name []byte, records []Record) timing.Time {
+	r, now := s.registry, s.registry.clock.Now
+	sessionGate, nameGate := timing.Never, r.oldGates.findGate(name)
+	if now-s.resumedAt < timing.Retention {
+		sessionGate = s.gatedAt
+	} else if now-nameGate >= timing.Retention { // A client whose input arrives is assumed to queue no start for that long.
+		nameGate = timing.Never
+	}
+	for _, record := range records {
+		if record.IsAnnounced || record.Gate == now { // The name restarts in one step, and is never absent.
+			return sessionGate
+		}
+		nameGate = max(nameGate, record.Gate)
+	}
+	return max(sessionGate, nameGate)
+}
+
+func (p *Publication) applyGate(newStatus status) {
+	if mutation.IsActive(mutation.Confirmation) {
+		p.queueChange()
+		return
+	}
+	if s := p.session; !p.isGated {
+		if s.gatedCount == 0 {
+			s.progressAt = s.registry.clock.Now
+		}
+		p.isGated = true
+		s.gatedCount++
+	}
+	p.awaitAnswer(newStatus)
+}
+
+// clearGate follows a confirmation or an end.
+func (p *Publication) clearGate() {
+	if p.isGated {
+		p.isGated = false
+		p.session.gatedCount--
+	}
+	if p.status != statusConfirmed {
+		p.leaveRequest()
+		p.setStatus(statusConfirmed)
+	}
+}
+
+func (p *Publication) setStatus(newStatus status) {
+	s := p.session
+	if newStatus == statusHeld {
+		if s.heldCount == 0 {
+			s.held = s.pinged
+		}
+		s.heldCount++
+	}
+	if p.status == statusHeld {
+		s.heldCount--
+	}
+	p.status = newStatus
+	p.queueChange()
+}
+
+// renewHeldLeases lets pings count again while a renewal can still reach the most distant relay, where evidence is a round trip older.
+func (s *Session) renewHeldLeases() {
+	r := s.registry
+	age := r.clock.Now - s.held.heardAt
+	if s.heldCount == 0 || age < timing.PublisherTimeout {
+		return
+	}
+	if !r.isOverloaded && age+r.pingDelay+2*r.table.FindMaxDelay() < timing.FreshAge+timing.Tick {
+		return
+	}
+	for _, p := range s.publications {
+		if p.status == statusHeld {
+			p.setStatus(statusRenewed)
+		}
+	}
+}

@@ -1,0 +1,237 @@
+package publisher_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+func TestOutageOfLessThanALeaseEndsNoName(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		for duration := timing.Tick; duration <= 3500*time.Millisecond; duration += timing.Tick {
+			c.runOutage(duration)
+			c.advanceTime(2 * timing.Lease)
+			require.Empty(t, c.events, "duration %v", duration)
+			require.Empty(t, c.requests, "duration %v", duration)
+		}
+	})
+}
+
+func TestShortOutageEndsNoNameOfAClientThatCannotAnswer(t *testing.T) {
+	for duration := 2 * timing.Tick; duration <= 2500*time.Millisecond; duration += 2 * timing.Tick {
+		runClients(t, func(t *testing.T, c *scriptedClient) {
+			c.requestDelay = time.Hour
+			c.runOutage(duration)
+			c.advanceTime(2 * publisher.AnswerTimeout)
+			require.Empty(t, c.events, "duration %v", duration)
+			require.NoError(t, c.closeCause)
+		})
+	}
+}
+
+func TestShortOutageCausesNoListingOfALargeTable(t *testing.T) {
+	c := newClient(t, false)
+	c.establishNames(nodetest.GenerateNames(0, 300)...)
+	c.runOutage(2500 * time.Millisecond)
+	c.advanceTime(timing.Lease)
+	require.Empty(t, c.events)
+	require.Empty(t, c.prefixes)
+}
+
+func TestAnswersBetweenTwoShortOutagesRenewTheLease(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		c.runOutage(2 * time.Second)
+		c.advanceTime(2 * timing.Tick)
+		c.runOutage(2 * time.Second)
+		c.advanceTime(timing.Lease)
+		require.Empty(t, c.events)
+	})
+}
+
+// Between the outages the client answers pings, but does not repeat the end.
+func TestNameThatEndsInTheFirstOfTwoShortOutagesEndsInTime(t *testing.T) {
+	for duration := 2 * timing.Tick; duration <= 2*time.Second; duration += timing.Tick {
+		runClients(t, func(t *testing.T, c *scriptedClient) {
+			c.endNames("ended")
+			c.runOutage(duration)
+			c.blockAnnouncements(time.Second)
+			c.runOutage(maxEndDelay - time.Second - duration)
+			require.Contains(t, c.events, "-ended", "duration %v", duration)
+		})
+	}
+}
+
+func TestOneAnswerBetweenTwoShortOutagesRenewsNoName(t *testing.T) {
+	for duration := 2 * timing.Tick; duration <= 2500*time.Millisecond; duration += timing.Tick {
+		for _, nameCount := range []int{0, 300} {
+			runClients(t, func(t *testing.T, c *scriptedClient) {
+				c.establishNames(nodetest.GenerateNames(0, nameCount)...)
+				c.endNames("ended")
+				c.runOutage(duration)
+				c.blockAnnouncements(timing.Tick)
+				c.runOutage(maxEndDelay - timing.Tick - duration)
+				require.Contains(t, c.events, "-ended", "duration %v, nameCount %d", duration, nameCount)
+			})
+		}
+	}
+}
+
+func TestOnlyConfirmedNamesReturnAfterALongOutage(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		c.startNames("new", "transient")
+		c.endNames("ended", "transient")
+		c.runOutage(6 * time.Second)
+		c.blockAnnouncements(time.Second)
+		c.announceRate = 1
+		c.advanceTime(timing.Lease)
+		require.ElementsMatch(t, []string{"-kept", "-ended", "+kept", "+new"}, c.events)
+		require.Empty(t, c.requests)
+	})
+}
+
+// The client's retransmission timeout has grown since the first outage, and it sends nothing but acknowledgements.
+func TestNameThatEndsInTheFirstOfTwoOutagesDoesNotReturn(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		c.endNames("ended")
+		c.announceRate, c.listingRate = 0, 0
+		c.runOutage(8 * time.Second)
+		c.advanceTime(2 * timing.Tick)
+		c.runOutage(1500 * time.Millisecond)
+		c.advanceTime(9 * time.Second)
+		require.Equal(t, []string{"-kept", "-ended"}, c.events)
+	})
+}
+
+// The lease expires at edge, where evidence is older, but not at origin.
+func TestNameThatHasExpiredOnlyAtADistantRelayDoesNotReturn(t *testing.T) {
+	for duration := 2 * time.Second; duration <= 4*time.Second; duration += timing.Tick {
+		runClients(t, func(t *testing.T, c *scriptedClient) {
+			c.setPathDelay(950 * time.Millisecond)
+			c.endNames("ended")
+			c.runOutage(duration)
+			c.blockAnnouncements(2 * timing.Lease)
+			c.advanceTime(timing.Lease)
+			require.NotContains(t, c.events, "+ended", "duration %v", duration)
+			require.NotNil(t, c.edge.FindAnnounced("kept"), "duration %v", duration)
+		})
+	}
+}
+
+// The listing has the new publications, and arrives twice as fast as their ends and starts.
+func TestPublicationThatIsReplacedDuringALongOutageDoesNotReturn(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		names := nodetest.GenerateNames(0, 320)
+		c.establishNames(names...)
+		c.hopID++
+		for _, name := range names {
+			c.endNames(name)
+			c.startNames(name)
+		}
+		c.runOutage(6 * time.Second)
+		c.announceRate, c.listingRate = 40, 40
+		c.advanceTime(7 * time.Second)
+		require.ElementsMatch(t, append(names, "kept", "ended"), c.listStarts())
+	})
+}
+
+func TestNamesThatEndDuringAnOutageDoNotReturnWhileTheirEndsArriveSlowly(t *testing.T) {
+	for _, endsPerTick := range []int{10, 60} {
+		runClients(t, func(t *testing.T, c *scriptedClient) {
+			names := nodetest.GenerateNames(0, 500)
+			c.establishNames(names...)
+			c.endNames(append(names, "ended")...)
+			c.runOutage(6 * time.Second)
+			c.announceRate = endsPerTick
+			c.advanceTime(timing.Retention)
+			require.Equal(t, []string{"kept"}, c.listStarts())
+			require.NoError(t, c.closeCause)
+		})
+	}
+}
+
+func TestNameReturnsInTimeWhileItsSessionKeepsChangingOthers(t *testing.T) {
+	for _, endsPerTick := range []int{1, 15, 20, 100} {
+		runClients(t, func(t *testing.T, c *scriptedClient) {
+			names := nodetest.GenerateNames(0, 4*endsPerTick)
+			c.establishNames(names...)
+			c.runOutage(6 * time.Second)
+			for batch := range slices.Chunk(names, endsPerTick) {
+				c.endNames(batch...)
+				c.startNames(batch[0])
+				c.advanceTime(timing.Tick)
+			}
+			require.Contains(t, c.events, "+kept")
+		})
+	}
+}
+
+func TestLargeTableReturnsAsItsSlowListingArrives(t *testing.T) {
+	c, names := newClient(t, false), nodetest.GenerateNames(0, 3000)
+	c.establishNames(names[:1000]...)
+	c.startNames(names[1000:]...)
+	c.runOutage(6 * time.Second)
+	c.listingRate = 25
+	c.advanceTime(time.Second)
+	require.NotEmpty(t, c.listStarts())
+	c.advanceTime(2 * publisher.AnswerTimeout)
+	require.Equal(t, len(names)+2, c.edge.CountAnnounced())
+	require.Len(t, c.prefixes, 2, "the queued starts follow the first request")
+	require.NoError(t, c.closeCause)
+}
+
+func TestNameThatIsListedAfterManyRefusedOnesReturns(t *testing.T) {
+	c := newClient(t, false)
+	for _, name := range nodetest.GenerateNames(0, 20_000) {
+		c.hopIDs[name] = 0
+	}
+	c.runOutage(6 * time.Second)
+	c.advanceTime(maxStartDelay)
+	require.ElementsMatch(t, []string{"kept", "ended"}, c.listStarts())
+}
+
+// Until the end arrives, the relay has the same input as if the client had kept the name, which must then start.
+func TestNameThatEndsAfterItsConfirmationEndsWhenThatEndArrives(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		c.runOutage(6 * time.Second)
+		c.advanceTime(2 * timing.Tick)
+		c.endNames("ended")
+		c.blockAnnouncements(maxStartDelay)
+		require.NotNil(t, c.edge.FindAnnounced("ended"))
+		c.advanceTime(timing.Tick)
+		require.Nil(t, c.edge.FindAnnounced("ended"))
+	})
+}
+
+func TestClientThatIgnoresAListingIsClosedAlthoughItKeepsEndingNames(t *testing.T) {
+	c, names := newClient(t, false), nodetest.GenerateNames(0, int(publisher.AnswerTimeout/time.Second))
+	c.establishNames(names...)
+	c.requestDelay = time.Hour
+	c.runOutage(6 * time.Second)
+	for _, name := range names {
+		c.endNames(name)
+		c.advanceTime(time.Second)
+	}
+	require.NoError(t, c.closeCause)
+	c.advanceTime(timing.Tick)
+	require.ErrorIs(t, c.closeCause, publisher.ErrRequestTimeout)
+	require.Empty(t, c.listStarts())
+}
+
+func TestClientThatRefusesAListingIsClosedOnceANameIsMissing(t *testing.T) {
+	c := newClient(t, false)
+	c.requestDelay = time.Hour
+	c.runOutage(time.Second)
+	c.advanceTime(timing.Tick)
+	c.session.HandleRefusal(c.requests[0].Request)
+	c.advanceTime(timing.Lease)
+	require.NoError(t, c.closeCause)
+	c.runOutage(6 * time.Second)
+	c.advanceTime(timing.Tick)
+	require.ErrorIs(t, c.closeCause, publisher.ErrRequestRefused)
+}

@@ -1,0 +1,202 @@
+package publisher_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+func TestStandbyWhoseEndIsDelayedDoesNotStart(t *testing.T) {
+	for outageDuration := time.Duration(0); outageDuration <= timing.FreshAge; outageDuration += timing.Tick {
+		runClients(t, func(t *testing.T, c *scriptedClient) {
+			c.addPrimary("kept", "ended")
+			c.endNames("ended")
+			c.edge.Unpublish("kept", "ended")
+			c.runOutage(outageDuration)
+			c.blockAnnouncements(6 * time.Second)
+			c.advanceTime(time.Second)
+			require.Equal(t, []string{"-kept", "-ended", "+kept"}, c.events, "outageDuration %v", outageDuration)
+			require.Empty(t, c.requests)
+		})
+	}
+}
+
+// The primary's end takes longer to reach the origin than the link's round trip suggests, as after a loss.
+func TestStandbyPassesNoGateThatPrecedesThatOfItsOrigin(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		c.addPrimary("kept", "ended")
+		c.edge.GetEndpoint(c.origin).Delay = 900 * time.Millisecond
+		c.endNames("ended")
+		c.edge.Unpublish("kept", "ended")
+		c.blockAnnouncements(3 * timing.Tick)
+		require.Empty(t, c.prefixes, "the origin has no gate yet")
+		c.blockAnnouncements(time.Second)
+		c.advanceTime(time.Second)
+		require.Equal(t, []string{"-kept", "-ended", "+kept"}, c.events)
+	})
+}
+
+func TestStandbyKeepsItsRouteAndNeedsNoRequestWithoutAGate(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		c.addPrimary("taken")
+		c.startNames("taken")
+		c.edge.Publish("kept")
+		for range 2 * timing.Lease / timing.Tick {
+			c.advanceTime(timing.Tick)
+			for p := range c.edge.Table.FindName([]byte("kept")).IterateSiblings() {
+				require.True(t, p.IsRouted())
+			}
+		}
+		require.ElementsMatch(t, []string{"-kept", "+kept", "-taken", "+taken"}, c.events)
+		require.Empty(t, c.prefixes)
+	})
+}
+
+func TestStandbyStartsWhileItsSessionKeepsChangingOtherNames(t *testing.T) {
+	for _, outageDuration := range []time.Duration{0, 2 * timing.Tick, timing.FreshAge} {
+		runClients(t, func(t *testing.T, c *scriptedClient) {
+			names := nodetest.GenerateNames(0, 20)
+			c.establishNames(names...)
+			c.addPrimary(append(names, "kept")...)
+			c.runOutage(outageDuration)
+			c.edge.Session.Close()
+			for index, name := range names[:4] {
+				c.endNames(name)
+				c.startNames(nodetest.GenerateNames(100*(index+1), 100)...)
+				c.advanceTime(timing.Tick)
+			}
+			require.Contains(t, c.events, "+kept")
+		})
+	}
+}
+
+func TestStandbyStartsAsSoonAsALateAnswerArrives(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		c.addPrimary("kept")
+		c.requestDelay = 6 * time.Second
+		c.edge.Unpublish("kept")
+		c.advanceTime(c.requestDelay - timing.Tick)
+		require.Equal(t, []string{"-kept"}, c.events)
+		c.advanceTime(3 * timing.Tick)
+		require.Equal(t, []string{"-kept", "+kept"}, c.events)
+	})
+}
+
+func TestListingsOmitTheOtherNamesOfALargeTable(t *testing.T) {
+	var names []string
+	for index := range publisher.MaxOpenRequests + 1 {
+		names = append(names, fmt.Sprint("a/b/c", index))
+	}
+	for gatedCount, expected := range map[int][]string{10: names[:10], len(names): {"a/b"}} {
+		c := newClient(t, false)
+		c.establishNames(names...)
+		c.addPrimary(names[:gatedCount]...)
+		c.edge.Session.Close()
+		c.advanceTime(time.Second)
+		require.ElementsMatch(t, expected, c.prefixes)
+		require.Len(t, c.listStarts(), gatedCount)
+	}
+}
+
+func TestGatesInQuickSuccessionShareRequests(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		names := nodetest.GenerateNames(0, 200)
+		c.establishNames(names...)
+		c.addPrimary(names...)
+		for _, name := range names {
+			c.edge.Unpublish(name)
+		}
+		c.advanceTime(time.Second)
+		require.ElementsMatch(t, names, c.listStarts())
+		require.Len(t, c.prefixes, publisher.MaxOpenRequests+1)
+	})
+}
+
+func TestAnswerFromBeforeAGateDoesNotPassIt(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		c.addPrimary("kept", "ended")
+		c.runOutage(6 * time.Second)
+		c.listingRate = 0
+		c.blockAnnouncements(2 * timing.Tick) // The client writes its answer.
+		c.startNames(nodetest.GenerateNames(0, 10)...)
+		c.endNames("ended")
+		c.edge.Unpublish("kept", "ended")
+		c.announceRate, c.listingRate = 1, 1
+		c.advanceTime(2 * timing.Lease)
+		require.Contains(t, c.events, "+kept")
+		require.NotContains(t, c.events, "+ended")
+	})
+}
+
+func TestOlderStandbyWaitsForTheConfirmationOfANewerOneAtEachRelay(t *testing.T) {
+	for requestDelay, expectedCount := range map[time.Duration]int{1750 * time.Millisecond: 1, 2500 * time.Millisecond: 1, 4 * time.Second: 2} {
+		runClients(t, func(t *testing.T, c *scriptedClient) {
+			c.addPrimary("shared")
+			c.establishNames("shared")
+			c.origin.Publish("shared")
+			c.advanceTime(5*time.Second - c.mesh.Now%timing.Tick)
+			startCount := c.origin.Announcer.GetStatistics().StartCount
+			c.events, c.requestDelay = nil, requestDelay
+			c.origin.Unpublish("shared")
+			c.advanceTime(3 * timing.Lease)
+			require.Len(t, c.listStarts(), expectedCount, "requestDelay %v", requestDelay)
+			require.EqualValues(t, expectedCount, c.origin.Announcer.GetStatistics().StartCount-startCount)
+			require.Equal(t, c.origin.ID, c.edge.FindAnnounced("shared").GetOriginID())
+		})
+	}
+}
+
+// runPartialTakeover lets the primary of "moved" leave once the client has taken over at origin, but not yet at edge.
+// The client can then answer nothing but pings.
+func (c *scriptedClient) runPartialTakeover() {
+	c.setPathDelay(400 * time.Millisecond)
+	c.addPrimary("moved")
+	c.startNames("moved")
+	for deadline := c.mesh.Now + timing.Lease; !c.origin.FindAnnounced("moved").IsLocal(); c.advanceTime(nodetest.Step) {
+		require.Less(c.t, c.mesh.Now, deadline)
+	}
+	require.True(c.t, c.edge.FindAnnounced("moved").IsLocal())
+	c.announceRate, c.listingRate = 0, 0
+	c.edge.Unpublish("moved")
+}
+
+func TestPartialTakeoverKeepsItsLeaseAndPassesNoGateUntilItIsConfirmed(t *testing.T) {
+	for isEnded, expected := range map[bool][]string{false: {"-moved", "+moved"}, true: {"-moved"}} {
+		runClients(t, func(t *testing.T, c *scriptedClient) {
+			if c.runPartialTakeover(); isEnded {
+				c.endNames("moved")
+			}
+			for range 2 * timing.Lease / timing.Tick {
+				c.advanceTime(timing.Tick)
+				require.NotNil(t, c.origin.FindAnnounced("moved"))
+			}
+			require.Equal(t, []string{"-moved"}, c.events)
+			c.announceRate, c.listingRate = unlimitedRate, unlimitedRate
+			c.advanceTime(time.Second)
+			require.Equal(t, expected, c.events)
+		})
+	}
+}
+
+func TestUnconfirmedTakeoverKeepsItsLeaseAtADistantRelay(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		c.origin.Publish("other")
+		c.setPathDelay(900 * time.Millisecond)
+		c.roundTrip, c.requestDelay = 700*time.Millisecond, time.Hour
+		c.startNames("other")
+		c.advanceTime(3*time.Second + 3*timing.Tick - nodetest.Step - c.mesh.Now%timing.Tick) // The evidence is oldest just before an answer.
+		c.origin.Unpublish("other")
+		c.advanceTime(2 * time.Second)
+		require.NotEmpty(t, c.requests)
+		require.NotNil(t, c.edge.FindAnnounced("other"))
+		c.events = nil
+		c.advanceTime(10 * time.Second)
+		require.Empty(t, c.events)
+	})
+}

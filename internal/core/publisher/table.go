@@ -1,0 +1,39 @@
+package publisher
+
+import (
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/core/lease"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// Table is what a Registry needs of the routing table. An ID is that of one of this relay's publications.
+type Table interface {
+	// AppendRecords appends the publications of name at all origins, and those that have ended within timing.Retention.
+	AppendRecords(records []Record, name []byte) []Record
+	// HasID includes the publications that have ended within timing.Retention.
+	HasID(id uint64) bool
+	// GetName returns a string that is valid until the next tick.
+	GetName(id uint64) string
+	// StartPublication is followed by SetState, unless it returns an error.
+	StartPublication(name []byte, id uint64) error
+	// SetState says which stamps apply to a publication, and whether peers get its claim.
+	SetState(id uint64, state lease.State, isClaimed bool)
+	// SetUnconfirmed says whether stamps only renew the publication's lease, and pass no gate at any relay.
+	SetUnconfirmed(id uint64, isUnconfirmed bool)
+	EndPublication(id uint64)
+	// SendStamp declares that each publication's client was heard at heardAt or later, less the lag of its state.
+	SendStamp(heardAt timing.Time)
+	// IsStampAwaited reports whether a relay has asked for stamps between the ticks.
+	IsStampAwaited() bool
+	// FindMaxDelay returns the one-way delay from the most distant relay.
+	FindMaxDelay() time.Duration
+}
+
+// Record is what the table knows of one publication of a name.
+type Record struct {
+	ID uint64
+	// Gate is when subscribers here last lost the name, or timing.Never if they have not seen this publication.
+	Gate                          timing.Time
+	IsLocal, IsAnnounced, IsEnded bool
+}

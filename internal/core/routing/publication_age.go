@@ -1,0 +1,36 @@
+package routing
+
+import (
+	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/lease"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// A stamp applies only after the changes that precede it. A member that joins a live set with a fresh stamp has therefore
+// just started, whatever the wall clocks say. Any other may be old, and has only become reachable.
+
+// oldMembers describes the members of an origin that have last become reachable.
+type oldMembers struct {
+	maxID     uint64
+	learnedAt timing.Time
+}
+
+func (o *origin) recordMemberAge(set *lease.Set, id uint64) {
+	if o.isLocal() || o.table.isFresh(set.GetHeardAt(chain.MaxHops)) {
+		return
+	}
+	if !o.isReceivingOldMembers() {
+		o.oldMembers.maxID = 0
+	}
+	o.oldMembers = oldMembers{max(o.oldMembers.maxID, id), o.table.clock.Now}
+}
+
+// isReceivingOldMembers bounds the use of oldMembers.maxID, which exceeds later IDs if it was minted above a sibling's.
+func (o *origin) isReceivingOldMembers() bool {
+	return o.isAwaitingClaims || o.table.isFresh(o.oldMembers.learnedAt)
+}
+
+// HasBecomeReachable reports whether the publication may be much older than this relay's knowledge of it.
+func (p *Publication) HasBecomeReachable() bool {
+	return p.ID <= p.origin.oldMembers.maxID && p.origin.isReceivingOldMembers()
+}

@@ -1,0 +1,72 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
+	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// requestSender implements publisher.Client. Its methods are called with Relay.mutex held.
+type requestSender struct {
+	client     *client
+	echoStream io.Writer // The first announce stream, or nil if the client has not negotiated echoes.
+	isClosing  bool
+}
+
+func (s *requestSender) SendRequest(request *publisher.Request) {
+	if s.echoStream != nil {
+		go func() { _, _ = s.echoStream.Write([]byte{v1.EchoRequest}) }() // It fails only once the client has ended the stream.
+		return
+	}
+	ctx, cancel := context.WithCancel(s.client.session.Context())
+	request.Owner = cancel
+	go s.client.readListing(ctx, request)
+}
+
+func (*requestSender) CancelRequest(request *publisher.Request) { request.Owner.(context.CancelFunc)() }
+
+func (s *requestSender) CloseSession(cause error) {
+	if s.isClosing {
+		return
+	}
+	s.isClosing = true
+	go func() {
+		s.client.logRefusal("closing a client session", "error", cause)
+		s.client.session.Close(transport.CodeTimeout, cause.Error())
+	}()
+}
+
+// readListing requests the client's names under request.Prefix on a further stream, and reads them until ctx is cancelled.
+func (c *client) readListing(ctx context.Context, request *publisher.Request) {
+	prefix, _ := v1.CutPrefix(request.Prefix, c.grant.Root)
+	stream, err := c.requestAnnouncements(ctx, prefix)
+	if stream == nil {
+		return
+	}
+	context.AfterFunc(ctx, func() {
+		_ = stream.Close() // A reset could discard the stream's type. It fails only if the client has cancelled the stream.
+		stream.CancelRead(transport.CodeCancelled)
+	})
+	if err == nil {
+		reader := announceReader{client: c, root: request.Prefix, listing: request}
+		err = readMessages(stream, reader.handleBytes)
+	}
+	// A listing that ends with FIN may only lack a name whose end is in transit.
+	if ctx.Err() != nil || errors.Is(err, io.EOF) || isSessionEnd(err) {
+		return
+	}
+	c.relay.lockAndAdvance()
+	defer c.relay.unlockAndRun()
+	if c.publisher != nil {
+		c.publisher.HandleRefusal(request)
+	}
+}
+
+func isSessionEnd(err error) bool {
+	transportErr, hasCode := errors.AsType[*transport.Error](err)
+	return hasCode && transportErr.IsSession || isTimeout(err)
+}

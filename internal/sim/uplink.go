@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"time"
+
+	corepublisher "github.com/relaymesh/relaymesh/internal/core/publisher"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/lab/trace"
+)
+
+// lossyPublishersLabel is the label of a mark with which publishers have send queues and lose packets. An unpublish
+// event is then the end at the client. The checker gets its arrival at the origin, from which promise 1 counts.
+const lossyPublishersLabel = "lossy-publishers"
+
+const (
+	// maxEndDelay is the longest time for which an end waits in its client while pings are answered.
+	maxEndDelay = 2500 * time.Millisecond
+	// retransmissionMargin is what the detection of a loss adds to the round trip.
+	retransmissionMargin = 35 * time.Millisecond
+)
+
+// uplink is the direction from a publisher to its relay. The answers to pings pass its stream data.
+type uplink struct {
+	random
+	hasEcho    bool
+	loss       float64
+	queueDelay time.Duration
+	// streamIdleAt is when all that the client has written on its announce stream has arrived.
+	streamIdleAt time.Duration
+}
+
+func newUplink(source random, isLossy bool) uplink {
+	u := uplink{random: source, hasEcho: source.drawBool(0.5), streamIdleAt: -setupDuration}
+	if isLossy {
+		u.loss, u.queueDelay = drawElement(source, 0, 0.02, 0.1), drawElement(source, 0, source.drawDuration(0, maxPublisherRoundTrip))
+	}
+	return u
+}
+
+// drawAnswerDelay returns the time from a request until its answer arrives. The promises assume at most maxSlowRoundTrip.
+func (p *publisher) drawAnswerDelay() time.Duration {
+	delay := p.roundTrip + p.uplink.queueDelay
+	for range 2 {
+		for timeout := p.roundTrip + retransmissionMargin; p.uplink.drawBool(p.uplink.loss); timeout *= 2 {
+			delay += timeout
+		}
+	}
+	return min(delay, maxSlowRoundTrip)
+}
+
+// drawPingLoss drops no ping that would leave the publisher slower than the promises assume.
+func (p *publisher) drawPingLoss() bool {
+	p.lostPingDelay += timing.Tick
+	isLost := p.uplink.loss > 0 && p.roundTrip+p.lostPingDelay <= maxSlowRoundTrip && p.uplink.drawBool(2*p.uplink.loss)
+	if !isLost {
+		p.lostPingDelay = 0
+	}
+	return isLost
+}
+
+// callback is a handler for one event.
+type callback struct{ call func() }
+
+func (c *callback) handleEvent(event) { c.call() }
+
+// queueEnd reports whether the end of a name waits in its client. It then applies the event again at its arrival.
+// The core of the release confirms names by the packets of a real transport, so its clients have no queue.
+func (p *process) queueEnd(unpublish trace.Event) bool {
+	s, client := p.simulation, p.publishers[unpublish.Name]
+	if !s.hasLossyPublishers || p.build != trace.NewBuild || client == nil || unpublish.Silent || s.now >= s.epilogueAt {
+		return false
+	}
+	if client.endedAt != never {
+		return s.now < client.uplink.streamIdleAt
+	}
+	u := &client.uplink
+	unpublish.Time = min(max(u.streamIdleAt, s.now+u.drawDuration(0, maxEndDelay)), s.epilogueAt)
+	client.endedAt, u.streamIdleAt = s.now, unpublish.Time
+	s.queue.pushEvent(unpublish.Time, event{kind: eventUnpublish, target: &callback{func() {
+		if p.publishers[unpublish.Name] == client {
+			s.applyEvent(&unpublish)
+		}
+	}}})
+	return true
+}
+
+// sessionClient is a publisher as the current core sees one of its sessions. It implements corePublisher and corepublisher.Client.
+type sessionClient struct {
+	*publisher
+	session *corepublisher.Session
+}
+
+// SendRequest schedules the answer of a client that still has its name when the request arrives.
+func (c *sessionClient) SendRequest(request *corepublisher.Request) {
+	s, u := c.process.simulation, &c.uplink
+	if c.endedAt != never {
+		return
+	}
+	receivedAt, answeredAt := s.now+c.roundTrip/2, s.now+c.drawAnswerDelay()
+	if u.hasEcho {
+		answeredAt = max(answeredAt, u.streamIdleAt)
+		u.streamIdleAt = answeredAt
+	}
+	c.answers = append(c.answers, func() {
+		switch {
+		case c.endedAt < receivedAt || c.leftAt < answeredAt:
+		case u.hasEcho:
+			c.session.HandleEcho()
+		default:
+			c.session.HandleListedName(request, []byte(c.name), 0)
+		}
+	})
+	s.queue.pushEvent(answeredAt, event{kind: eventRequestAnswer, target: c.publisher, process: c.process, value: len(c.answers) - 1})
+}
+
+func (*sessionClient) CancelRequest(*corepublisher.Request) {}
+
+func (c *sessionClient) CloseSession(cause error) {
+	c.process.simulation.reportViolation(KindProtocol, "%s closes the session of %q: %v", c.process.name, c.name, cause)
+}
+
+func (c *sessionClient) Publish(name []byte) error                { return c.session.Publish(name, 0) }
+func (c *sessionClient) Close()                                   { c.session.Close() }
+func (c *sessionClient) handlePingAnswer(sentAt, _ time.Duration) { c.session.HandlePingAnswer(sentAt) }
+
+func (c currentCore) openPublisher(owner *publisher) corePublisher {
+	client := &sessionClient{publisher: owner}
+	client.session = c.Table.Publishers.OpenSession(corepublisher.SessionConfig{
+		Client: client, Owner: owner, HasEcho: owner.uplink.hasEcho, RequestedAt: owner.process.convertToLocalTime(owner.connectedAt - owner.roundTrip),
+	})
+	return client
+}
