@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -78,5 +77,5 @@ func TestReleaseKeepsItsRoutesWhileATableLoads(t *testing.T) {
 // r1 suspends the link by itself, and nothing that r0 sends can reach it.
 func TestReleaseAnnouncesTheWholeHopListDuringAShortCut(t *testing.T) {
 	s := newScript("r0-r1", allV2).withRelease(t, 1).publish(0, "r0", "x").cut(2000, "r0", "r1").heal(4000, "r0", "r1")
-	testsupport.ExpectFailure(t, findIncompleteHopList(t, s.build(6000)))
+	require.NoError(t, findIncompleteHopList(t, s.build(6000)))
 }

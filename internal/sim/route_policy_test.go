@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -88,4 +89,29 @@ func TestRouteReturnsToTheFastestPathBehindABackupLink(t *testing.T) {
 	s := newScript("O-G:2 G-A:2 A-V:2 G-B:100 B-V:100", allV2)
 	s.Links[0].IsBackup = true
 	requireFinalNextHop(t, s.publish(2000, "O", "x").stop(6000, "A").start(12_000, "A").build(25_000), "V", "A")
+}
+
+func TestRouteAvoidsABackupLinkBehindFourOthers(t *testing.T) {
+	s := newScript(formatLine(6, 2)+"r4-A:2 A-r5:2", allV2)
+	for index := range 5 {
+		s.Links[index].IsBackup = true
+	}
+	var violation error
+	if violations := Run(s.publish(2000, "r0", "x").build(12_000), Options{}).Violations; len(violations) > 0 {
+		violation = fmt.Errorf("the schedule has the violations %v", violations)
+	}
+	require.NoError(t, violation)
+}
+
+func TestRouteStaysOnABackupLinkWhileThePreferredLinkFlaps(t *testing.T) {
+	s := newScript("O-V:40 O-A:40 A-V:40", allV2).publish(2000, "O", "x")
+	s.Links[2].IsBackup = true
+	for index := range 7 {
+		s.cut(6000+index*3400, "O", "V").heal(7900+index*3400, "O", "V")
+	}
+	var violation error
+	if changes := listNextHops(t, s.build(29_500), "V"); len(changes) > 2 {
+		violation = fmt.Errorf("the next hops are %v, expected O and then A", changes)
+	}
+	require.NoError(t, violation)
 }

@@ -147,7 +147,8 @@ func (l *Link) addPeer(capabilities uint64) {
 	l.leases.SupportsExpedite = capabilities&control.CapabilityExpedite != 0
 	l.peer = l.table.AddPeer(routing.PeerConfig{
 		ID: l.config.PeerID, Owner: l.config.Owner, Cost: l.config.Cost, IsBackup: l.config.IsBackup, WakeControl: wakeControl,
-		WakeAnnounce: func(class routing.Class) { l.queueTask(TaskWriteAnnounce + Task(class)) },
+		HasNarrowCosts: capabilities&control.CapabilityWideCosts == 0,
+		WakeAnnounce:   func(class routing.Class) { l.queueTask(TaskWriteAnnounce + Task(class)) },
 	}, l.leases, l.config.Transport.GetMinRoundTrip())
 	if l.peer.SetSuspended(l.isSuspended); capabilities&control.CapabilityAllClaims != 0 {
 		l.peer.RequestAllClaims()

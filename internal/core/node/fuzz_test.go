@@ -187,7 +187,7 @@ func (r *fuzzRun) runOperation() {
 		})
 	case 10, 11, 12, 13:
 		r.sendFrame(p, control.Frame{Distances: []control.Distance{{
-			OriginID: r.takeRelayID(), Cost: uint16(r.takeNumber(256) * 257), Depth: takeChoice[uint8](r, 0, 1, 2, 19, 255), IsChild: r.takeFlag(),
+			OriginID: r.takeRelayID(), Cost: uint32(r.takeNumber(256) * 257), Depth: takeChoice[uint8](r, 0, 1, 2, 19, 255), IsChild: r.takeFlag(),
 			NeedsShortest: r.takeNumber(8) == 1, NeedsClaims: r.takeFlag(), IsDraining: r.takeNumber(8) == 1, HasNames: r.takeFlag(),
 			ShortestDepth: takeChoice[uint8](r, 0, 0, 1, 16, 255),
 		}}})

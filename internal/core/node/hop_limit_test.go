@@ -22,7 +22,7 @@ func TestDeepPathOfAnOriginWithoutNamesCausesNoEarlyRequestForFewestHops(t *test
 	}
 	for _, depth := range []uint8{chain.MaxHops + 1, 5} {
 		for index := range uint64(chain.MaxHops + 1) {
-			endpoint.Link.GetPeer().HandleDistance(control.Distance{OriginID: 1<<41 + index, Cost: 30 * uint16(depth), Depth: depth})
+			endpoint.Link.GetPeer().HandleDistance(control.Distance{OriginID: 1<<41 + index, Cost: 30 * uint32(depth), Depth: depth})
 		}
 		m.AdvanceTime(2 * time.Second)
 	}

@@ -23,6 +23,8 @@ type PeerConfig struct {
 	IsBackup bool
 	// IsExternal marks a relay without a control stream.
 	IsExternal bool
+	// HasNarrowCosts is set for a peer without control.CapabilityWideCosts.
+	HasNarrowCosts bool
 	// WakeControl is called when a distance must not wait for the next
 	// heartbeat, and WakeAnnounce when an origin is queued in a Class.
 	WakeControl  func()
@@ -50,7 +52,9 @@ type Peer struct {
 
 // AddPeer adds a link.
 func (t *Table) AddPeer(config PeerConfig, leases *lease.Peer, roundTrip time.Duration) *Peer {
-	l := t.trees.AddLink(tree.LinkConfig{PeerID: config.ID, Cost: config.Cost, IsBackup: config.IsBackup, Wake: config.WakeControl}, roundTrip)
+	l := t.trees.AddLink(tree.LinkConfig{
+		PeerID: config.ID, Cost: config.Cost, IsBackup: config.IsBackup, HasNarrowCosts: config.HasNarrowCosts, Wake: config.WakeControl,
+	}, roundTrip)
 	p := &Peer{table: t, config: config, column: l.GetColumn(), leases: leases, link: l}
 	if p.column == len(t.peers) {
 		t.peers = append(t.peers, nil)

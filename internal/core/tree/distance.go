@@ -22,6 +22,9 @@ type neighbor struct {
 func (t *Tree) HandleDistance(l *Link, distance control.Distance) (needsReview bool) {
 	n := &t.neighbors[l.column]
 	reported := path{distance.Cost, distance.Depth}
+	if l.config.HasNarrowCosts && reported.cost >= control.MaxNarrowCost { // The path may run through this relay, at any cost.
+		reported.cost = control.MaxCost
+	}
 	hasNewPath := reported != n.path
 	needsReview = distance.ShortestDepth != n.shortestDepth || distance.IsChild != n.isChild || distance.IsDraining != n.isDraining
 	n.path, n.shortestDepth, n.isDraining = reported, distance.ShortestDepth, distance.IsDraining
@@ -77,6 +80,9 @@ func (t *Tree) takeDistance(l *Link) control.Distance {
 	}
 	if isPath {
 		distance.Cost, distance.Depth = t.getReportedCost(), t.depth
+	}
+	if l.config.HasNarrowCosts {
+		distance.Cost = min(distance.Cost, control.MaxNarrowCost)
 	}
 	if t.shortestDepth != 0 && (t.supplier == l || !isPath) {
 		distance.ShortestDepth = maxDepth

@@ -1,5 +1,7 @@
 package tree
 
+import "github.com/relaymesh/relaymesh/internal/wire/control"
+
 // lastResortCost is added to the reported paths between StartDrain and Detach. A path over a backup link is cheaper.
 const lastResortCost = 2 * backupCost
 
@@ -18,9 +20,9 @@ func (f *Forest) IsDraining(relayID uint64) bool {
 	return f.drainingCount > 0 && f.trees[relayID] != nil && f.trees[relayID].isDraining
 }
 
-func (t *Tree) getReportedCost() uint16 {
+func (t *Tree) getReportedCost() uint32 {
 	if t.depth != 0 && !t.isLocal() && t.forest.isLastResort {
-		return uint16(min(int(t.cost)+lastResortCost, maxCost))
+		return uint32(min(int(t.cost)+lastResortCost, control.MaxCost))
 	}
 	return t.cost
 }

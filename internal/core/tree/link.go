@@ -11,11 +11,12 @@ import (
 const (
 	// hopCost is added to the delay of each link, for the time in a relay.
 	hopCost = 5
-	// unstableCost is added for timing.StableLink after a suspension. It exceeds the delay of any path.
-	unstableCost = 2_500
-	// backupCost exceeds the cost of any path without a backup link.
-	backupCost = 8 * unstableCost
-	maxCost    = 1<<16 - 2
+	// penaltyUnit exceeds the delay of any path, and divides each penalty.
+	penaltyUnit = 2_500
+	// backupCost exceeds the cost of any path without a penalty.
+	backupCost = 8 * penaltyUnit
+	// unstableCost is added for timing.StableLink after a suspension. A stable backup link is cheaper.
+	unstableCost = backupCost + penaltyUnit
 )
 
 // LinkConfig describes a link to the forest.
@@ -24,6 +25,8 @@ type LinkConfig struct {
 	// Cost is added to the link's delay. A link that IsBackup is used only where no other stable path exists.
 	Cost     time.Duration
 	IsBackup bool
+	// HasNarrowCosts is set for a peer without control.CapabilityWideCosts.
+	HasNarrowCosts bool
 	// Wake is called when a distance must not wait for the next heartbeat.
 	Wake func()
 }

@@ -3,6 +3,8 @@ package tree
 import (
 	"cmp"
 
+	"github.com/relaymesh/relaymesh/internal/wire/control"
+
 	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/mutation"
@@ -13,7 +15,7 @@ const maxDepth = chain.MaxHops + 4
 
 // path is a way from the origin to a relay. A depth of 0 means that there is none.
 type path struct {
-	cost  uint16
+	cost  uint32
 	depth uint8 // The number of relays, both ends included.
 }
 
@@ -29,7 +31,7 @@ func (t *Tree) getPathThrough(l *Link) path {
 	if l.isSuspended || n.isChild || n.depth == 0 || n.depth >= maxDepth {
 		return path{}
 	}
-	return path{uint16(min(int(n.cost)+l.cost, maxCost)), n.depth + 1}
+	return path{uint32(min(int(n.cost)+l.cost, control.MaxCost)), n.depth + 1}
 }
 
 // IsCheaper reports whether the path through a is better than that through b.

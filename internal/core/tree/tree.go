@@ -132,7 +132,7 @@ func (t *Tree) CanExtendPath() bool { return t.depth != 0 && t.depth <= chain.Ma
 
 // GetDelay estimates the one-way delay from the origin. That of a path of fewest hops is unknown.
 func (t *Tree) GetDelay() time.Duration {
-	delay := min(time.Duration(t.cost%unstableCost)*time.Millisecond, time.Second)
+	delay := min(time.Duration(t.cost%penaltyUnit)*time.Millisecond, time.Second)
 	if t.shortestDepth != 0 {
 		return max(delay, timing.LongPathDelay)
 	}
