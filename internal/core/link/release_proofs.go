@@ -16,6 +16,8 @@ type releaseState struct {
 	dueProofs  []control.Proof // On the peer's clock.
 	dueProbes  []control.Probe
 	heldProofs []heldProof
+	// dueUnsubscriptions stop the proofs that a probe or the peer itself has started, and that no lease needs.
+	dueUnsubscriptions []control.ProofSubscription
 }
 
 type heldProof struct {
@@ -40,8 +42,8 @@ func (l *Link) handleProofsAndProbes(frame *control.Frame) {
 // applyProofs must follow each batch of announce input.
 func (l *Link) applyProofs() {
 	l.heldProofs = slices.DeleteFunc(l.heldProofs, func(held heldProof) bool {
-		if held.barrierOffset <= l.consumedOffset {
-			l.peer.HandleProof(held.Proof)
+		if held.barrierOffset <= l.consumedOffset && !l.peer.HandleProof(held.Proof) && len(l.dueUnsubscriptions) < control.MaxEntries {
+			l.dueUnsubscriptions = append(l.dueUnsubscriptions, control.ProofSubscription{Key: held.Key})
 		}
 		return held.barrierOffset <= l.consumedOffset
 	})

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -28,7 +29,7 @@ func TestSnapshotAfterALongCutEndsTheMembersThatHaveLeft(t *testing.T) {
 	})
 }
 
-func TestExpediteRequestsAreSentOnlyToAPeerThatListsTheCapability(t *testing.T) {
+func TestPeerWithoutTheExpediteCapabilityGetsProbes(t *testing.T) {
 	for _, isListed := range []bool{true, false} {
 		m := nodetest.NewMesh(t, 2)
 		standby, edge, output := m.Relays[0], m.Relays[1], m.AddLink(0, 1, true)
@@ -39,11 +40,15 @@ func TestExpediteRequestsAreSentOnlyToAPeerThatListsTheCapability(t *testing.T) 
 			r.Publish("x")
 			m.AdvanceTime(5 * time.Second)
 		}
-		requestCount := edge.Table.GetStatistics().ExpediteCount
+		var hasProbe, hasRequest bool
+		output.Remote.EditFrame = func(frame *control.Frame) {
+			const requestHeader = "\x16\x10" // The type and the length.
+			hasProbe, hasRequest = hasProbe || len(frame.Probes) > 0, hasRequest || bytes.HasPrefix(frame.LeaseItems, []byte(requestHeader))
+		}
 		edge.Unpublish("x")
 		m.AdvanceTime(time.Second)
 		require.Equal(t, standby.ID, edge.FindAnnounced("x").GetOriginID())
-		require.Equal(t, isListed, edge.Table.GetStatistics().ExpediteCount > requestCount)
+		require.Equal(t, []bool{isListed, !isListed}, []bool{hasRequest, hasProbe})
 	}
 }
 

@@ -30,7 +30,7 @@ func (p *Peer) RemoveExternal() {
 
 // SetExternalDistance reports the length of an external relay's shortest chain from an origin, or 0 if it has none.
 func (p *Peer) SetExternalDistance(originID uint64, hopCount int) {
-	p.HandleDistance(control.Distance{OriginID: originID, Cost: uint16(hopCount * externalHopCost), Depth: uint8(hopCount), LacksLeases: true})
+	p.HandleDistance(control.Distance{OriginID: originID, Cost: uint32(hopCount * externalHopCost), Depth: uint8(hopCount), LacksLeases: true})
 }
 
 // IsClaimUseful reports whether a verified claim of an external relay with hopCount relays would be, or remain, the route.

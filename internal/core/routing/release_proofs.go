@@ -69,16 +69,17 @@ func (p *Peer) getProvenRoute(r *Route) *provenRoute {
 	return r.proven
 }
 
-// HandleProof applies a proof whose barrier has been passed. UpdateProvenRoutes must follow.
-func (p *Peer) HandleProof(proof control.Proof) {
-	r := p.table.routesByKey[proof.Key.Extend(p.config.ID)]
-	if r == nil || r.peer != p || r.origin == nil || !r.origin.isLeasedByProofs(p) || p.table.clock.Now-proof.HeardAt >= timing.Lease {
-		return
+// HandleProof applies a proof whose barrier has been passed, and reports whether its chain needs proofs. UpdateProvenRoutes must follow.
+func (p *Peer) HandleProof(proof control.Proof) (isNeeded bool) {
+	r, now := p.table.routesByKey[proof.Key.Extend(p.config.ID)], p.table.clock.Now
+	if r == nil || r.peer != p || r.origin == nil || !r.origin.isLeasedByProofs(p) {
+		return false
 	}
-	if proven := p.getProvenRoute(r); proof.HeardAt > proven.heardAt {
-		proven.heardAt = min(proof.HeardAt, p.table.clock.Now)
+	if proven := p.getProvenRoute(r); proof.HeardAt > max(proven.heardAt, now-timing.Lease) {
+		proven.heardAt = min(proof.HeardAt, now)
 		proven.updateMembers(r.members, true)
 	}
+	return true
 }
 
 // UpdateProvenRoutes must follow each batch of the peer's claims and proofs.
@@ -131,6 +132,21 @@ func (p *Peer) AppendProbes(probes []control.Probe) []control.Probe {
 	for _, r := range p.release.provenRoutes {
 		if (now-r.heardAt > releaseRefreshAge || !r.route.origin.waiting.IsEmpty()) && now-r.probedAt >= timing.RetryInterval {
 			r.probedAt, probes = now, append(probes, control.Probe{Key: r.route.upstreamKey, RequiredAt: now})
+		}
+	}
+	if !p.leases.SupportsExpedite {
+		for _, set := range p.leases.TakeExpeditedSets() {
+			probes = p.appendExpediteProbes(probes, set.Owner.(*listing).origin)
+		}
+	}
+	return probes
+}
+
+// appendExpediteProbes expresses an expedite request. The peer forwards the probes to a relay that expedites its stamps.
+func (p *Peer) appendExpediteProbes(probes []control.Probe, o *origin) []control.Probe {
+	for _, r := range o.routes {
+		if r.peer == p && !r.selected.IsEmpty() {
+			probes = append(probes, control.Probe{Key: r.upstreamKey, RequiredAt: p.table.clock.Now})
 		}
 	}
 	return probes
