@@ -82,6 +82,7 @@ func (s metricSet) addStatus(status Status) {
 	s.setCounter("suspensions_total", counters.Suspensions)
 	s.setCounter("frames_total", counters.Frames)
 	s.setCounter("client_egress_bytes_total", counters.ClientEgressBytes)
+	s.setCounter("unsupported_peer_sessions_total", counters.UnsupportedPeerSessions)
 	s.setCounter("failed_reloads_total", counters.FailedReloads)
 	s.setCounter("dropped_log_records_total", counters.DroppedLogRecords)
 	for name, counts := range map[string]map[string]uint64{

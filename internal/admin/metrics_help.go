@@ -15,6 +15,7 @@ var metricHelpTexts = map[string]string{
 	"no_transit":                           "1 if the relay exports only its own publications.",
 	"certificate_expiry_timestamp_seconds": "Unix time at which the certificate of the setting expires.",
 	"last_reload_failed":                   "1 if the latest reload failed, so that the previous configuration is in effect.",
+	"unsupported_peer_sessions_total":      "Peer sessions that were closed because the peer's release has no live sets.",
 	"failed_reloads_total":                 "Reloads that failed.",
 	"dropped_log_records_total":            "Log records that were dropped because the log's reader was too slow.",
 	"announced_broadcasts":                 "Names that subscribers see as live.",

@@ -133,6 +133,8 @@ type Counters struct {
 	ClientEgressBytes uint64 `json:"client_egress_bytes"`
 	DroppedLogRecords uint64 `json:"dropped_log_records"`
 	FailedReloads     uint64 `json:"failed_reloads"`
+	// UnsupportedPeerSessions were closed because the peer's release has no live sets.
+	UnsupportedPeerSessions uint64 `json:"unsupported_peer_sessions"`
 }
 
 // PeerState is the state of a peer link.

@@ -22,7 +22,9 @@ type health struct {
 	// lostPeers holds, by name, the peers that had dialed this relay and whose session has ended since the last reload.
 	lostPeers         map[string]lostPeer
 	failedReloadCount uint64
-	hasReloadFailed   bool
+	// unsupportedSessionCount counts the peer sessions that ended with link.ErrUnsupportedRelease.
+	unsupportedSessionCount uint64
+	hasReloadFailed         bool
 }
 
 // lostPeer is a peer without a session. Unless it has closed that itself it may still run, so an isolated relay keeps it at a reload.

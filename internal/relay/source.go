@@ -131,6 +131,8 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 			ClientEgressBytes:    media.ClientBytes,
 			DroppedLogRecords:    logging.CountDroppedRecords(),
 			FailedReloads:        r.health.failedReloadCount,
+
+			UnsupportedPeerSessions: r.health.unsupportedSessionCount,
 		},
 	}
 	for refusal := routing.RefusalNone + 1; refusal < routing.RefusalCount; refusal++ {

@@ -21,6 +21,7 @@ const (
 	snapshotPartItem
 	snapshotItem
 	forgetItem
+	expediteItem
 )
 
 const (
@@ -204,6 +205,8 @@ func (l *outputLog) logLeaseItems(items []byte) {
 			l.logChanges("changes", r)
 		case snapshotPartItem, snapshotItem:
 			l.logChanges("snapshot", r)
+		case expediteItem:
+			l.logItem("expedite", "%s", s.getRelayName(r.ReadWord("origin ID")))
 		case forgetItem:
 			l.logItem("forget", "%s", s.getRelayName(r.ReadWord("origin ID")))
 		default:
