@@ -31,6 +31,10 @@ var ErrClosed = errors.New("the link was closed")
 type Config struct {
 	border.Config
 	Session transport.PeerSession
+	// Clock is that of the table.
+	Clock interface {
+		ConvertToElapsed(at time.Time) time.Duration
+	}
 	// StreamLimit is the number of concurrent bidirectional streams that the external relay grants.
 	StreamLimit int
 	// Locker guards Table and the Link. Its Lock method sets the table's time, and its Unlock method reviews the table.

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/relaymesh/relaymesh/internal/core/border"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -17,12 +18,16 @@ type streamOpener struct{ *Link }
 
 func (o streamOpener) WakeExports() { sendSignal(o.exportSignal) }
 
+func (o streamOpener) GetLastAcknowledgement() timing.Time {
+	return o.Clock.ConvertToElapsed(o.Session.GetLastAcknowledgement())
+}
+
 // startRequest calls readAnswer unless the request fails. The border's own timeouts cover that case.
-func (l *Link) startRequest(request []byte, readAnswer func(context.Context, transport.Stream)) (cancel func()) {
+func (l *Link) startRequest(request []byte, readAnswer func(transport.Stream)) (cancel func()) {
 	ctx, cancel := context.WithCancel(l.ctx)
 	go func() {
 		if stream, err := l.openRequest(ctx, request); err == nil {
-			readAnswer(ctx, stream)
+			readAnswer(stream)
 		}
 	}()
 	return cancel
@@ -33,13 +38,13 @@ func (o streamOpener) OpenQuery(query *border.Query) func() {
 	if query.Request.Prefix == "" {
 		bufferBytes = maxBatchBytes
 	}
-	return o.startRequest(v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, query.Request), func(_ context.Context, stream transport.Stream) {
+	return o.startRequest(v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, query.Request), func(stream transport.Stream) {
 		_ = o.readAnnounceStream(stream, bufferBytes, &InputStatistics{}, query.HandleAnnounce) // An answer has no end but its reset.
 	})
 }
 
 func (o streamOpener) OpenProbe(probe *border.Probe) func() {
-	return o.startRequest(v1.AppendSubscribe([]byte{v1.StreamSubscribe}, probe.Request), func(_ context.Context, stream transport.Stream) {
+	return o.startRequest(v1.AppendSubscribe([]byte{v1.StreamSubscribe}, probe.Request), func(stream transport.Stream) {
 		_, _ = io.Copy(io.Discard, stream)
 		wasForwarded := o.Session.GetHighestOffset(stream) > 0 // The reset may discard SUBSCRIBE_OK, but has its size.
 		o.runUnderLock(func() { probe.HandleEnd(wasForwarded) })

@@ -121,7 +121,8 @@ func (p *externalPeer) installLink(request v1.AnnounceRequest) (*external.Link, 
 			Table: r.node.Table, Announcer: r.node.Announcer, Seed: rand.Uint64(),
 			RoundTrip: statistics.MinRoundTrip, IdleTimeout: statistics.IdleTimeout, MaxAnnouncements: r.limits.MaxBroadcasts,
 		},
-		Session: p.peerSession, StreamLimit: int(min(statistics.StreamLimit, math.MaxInt32)), Locker: coreLocker{r}, StallTimeout: r.stallTimeout,
+		Session: p.peerSession, StreamLimit: int(min(statistics.StreamLimit, math.MaxInt32)),
+		Clock: r.clock, Locker: coreLocker{r}, StallTimeout: r.stallTimeout,
 	})
 	p.link.Store(link)
 	r.externalPeers = append(r.externalPeers, p)

@@ -86,6 +86,7 @@ func (s *simulation) applyConditions(kind check.Kind, verdict *check.Result) []c
 }
 
 func judgeTimeline(timeline *trace.Trace, observations [][]history.Observation, options check.Options) *check.Result {
+	options.IsExcused = limitToExternalPromises(timeline, options.IsExcused)
 	endTime := timeline.Events[slices.IndexFunc(timeline.Events, func(event trace.Event) bool { return event.Type == trace.End })].Time
 	timeline.Events = slices.DeleteFunc(timeline.Events, func(event trace.Event) bool { return event.Time >= endTime })
 	slices.SortStableFunc(timeline.Events, func(a, b trace.Event) int { return cmp.Compare(a.Time, b.Time) })

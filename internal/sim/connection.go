@@ -55,6 +55,8 @@ type connection struct {
 	nextSegmentIndex int // Of the remote side's segments, if none is lost or reordered.
 	deferred         deferredAcknowledgement
 
+	calls [messageStream][]sessionCall // The undelivered ones of an externalSession, by stream.
+
 	wireTap
 	outputLog *outputLog // Nil without a log.
 }

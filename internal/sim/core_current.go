@@ -17,7 +17,7 @@ func newCurrentCore(config coreConfig) core {
 	p := config.process
 	return currentCore{node.New(node.Config{
 		RelayID: p.id, Seed: config.seed, WallClockAtZero: config.wallClockAtZero, MaxBroadcasts: maxBroadcasts,
-		NoTransit: p.noTransit, Wake: p.requestRun, OnTick: p.requestTick,
+		NoTransit: p.noTransit, Wake: p.requestRun, OnTick: p.requestTick, OnRouteChange: p.handleRouteChange,
 	}, 0)}
 }
 

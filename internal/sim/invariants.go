@@ -67,7 +67,10 @@ func (s *simulation) checkChainsOfName(p *process, nameIndex int) {
 	name := s.names[nameIndex]
 	for _, state := range p.core.inspectName(name) {
 		for _, claim := range state.claims {
-			taken := traversal{publicationKey{nameIndex, state.id}, hashPath(0, claim.hops...)}
+			taken := traversal{s.findFirstGeneration(publicationKey{nameIndex, state.id}), hashPath(0, claim.hops...)}
+			if s.relayByID[claim.peerID].isExternal() {
+				s.traverseExternalRelays(taken.publicationKey, claim.hops)
+			}
 			switch hopCount := len(claim.hops); {
 			case hopCount > maxHopCount:
 				s.reportViolation(KindChain, "%s accepted a chain of %d hops for %q", p.name, hopCount, name)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ type publicationKey struct {
 type publication struct {
 	publishers []*publisher // Several only if two origins have minted the same ID.
 	lastEnds   map[*relay]observedEnd
+	// The later generations of a foreign publication are by ID. Each has the publishers of first.
+	generations map[uint64]*publication
+	first       *publication
 }
 
 type observedEnd struct {
@@ -32,7 +36,7 @@ type observedEnd struct {
 
 // getDeparture returns when the last publisher left and by when its origin knew, or never.
 func (p *publication) getDeparture() (leftAt, knownAt time.Duration) {
-	for _, member := range p.publishers {
+	for _, member := range cmp.Or(p.first, p).publishers {
 		leftAt, knownAt = max(leftAt, member.leftAt), max(knownAt, member.knownAt)
 	}
 	return leftAt, knownAt
@@ -60,7 +64,7 @@ func (s *simulation) registerPublication(session *publisher) {
 
 func (o *observer) checkStart(key publicationKey) {
 	s := o.process.simulation
-	started := s.publications[key]
+	started := s.findPublication(key)
 	if started == nil {
 		s.reportViolation(KindPublication, "%s starts %q with the ID %d, which no origin minted", o.process.name, s.names[key.name], key.id)
 		return

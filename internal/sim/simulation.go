@@ -219,8 +219,10 @@ func (s *simulation) applyEvent(event *trace.Event) {
 	case event.Type.HasLink():
 		s.applyLinkEvent(event)
 		s.recordEvent(*event)
-	case event.Type == trace.End:
+	case event.Type == trace.End, event.Label == externalSessionFaultsLabel:
 		s.recordEvent(*event)
+	case event.Label == convergedLabel && s.hasExternalRelay():
+		s.checkExternalConvergence()
 	case event.Label == convergedLabel:
 		s.checkConvergence()
 	case event.Type == trace.Mark:

@@ -71,6 +71,7 @@ type mesh struct {
 
 type relay struct {
 	name                       string
+	binaryPath                 string // Of the next start of a relaymesh relay.
 	neighbors                  []string
 	dialedLinks                []*link
 	process                    *os.Process
@@ -109,7 +110,7 @@ func newMesh(t *testing.T, options meshOptions, paths ...string) *mesh {
 
 func (m *mesh) addRelay(name string) *relay {
 	if m.relays[name] == nil {
-		m.relays[name] = &relay{name: name}
+		m.relays[name] = &relay{name: name, binaryPath: binaryPath}
 		m.runCommand("cert", "relay", name, "--host", "127.0.0.1")
 	}
 	return m.relays[name]
@@ -152,7 +153,7 @@ func (m *mesh) startMeshRelay(r *relay) {
 	for _, l := range r.dialedLinks {
 		arguments = append(arguments, "--peer", l.getAddress())
 	}
-	r.clientAddress, r.peerAddress, r.admin.Address = m.startProcess(r, exec.Command(binaryPath, arguments...)).WaitForRelayAddresses(m.t)
+	r.clientAddress, r.peerAddress, r.admin.Address = m.startProcess(r, exec.Command(r.binaryPath, arguments...)).WaitForRelayAddresses(m.t)
 	m.redirectLinks(r)
 }
 

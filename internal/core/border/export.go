@@ -28,12 +28,17 @@ func (l *Link) getExport(b *broadcast, announced *routing.Publication) uint64 {
 	return 0
 }
 
-// wouldHideBetterRoute reports whether moq-relay would prefer this relay's route to a shorter one that it has from another external relay.
-// It takes any route of moq-lite-04 for one link. The hop 0 of buildHops prevents that, unless its own route has one too.
+// wouldHideBetterRoute reports whether moq-relay could prefer this relay's route to a better one from another external relay.
+// It takes any route of moq-lite-04 for one link. The hop 0 of buildHops prevents that, unless the other route has one too.
 func (l *Link) wouldHideBetterRoute(b *broadcast, p *routing.Publication) bool {
-	own := b.hint
-	return own.isAnonymous && own.publication == p.ID && len(own.getExternalRelays()) > 1 &&
-		len(own.relays) <= len(p.GetChain())+1 && !slices.Contains(own.relays, l.table.GetRelayID()) && p.MayCrossExternalRelay()
+	other := b.hint
+	switch {
+	case !other.isAnonymous || other.publication != p.ID || slices.Contains(other.relays, l.table.GetRelayID()):
+		return false
+	case !p.IsRouted(): // The hint may be another border's lost route. Only the withdrawal of both reveals a working one.
+		return b.wasImported
+	}
+	return p.MayCrossExternalRelay() && len(other.getExternalRelays()) > 1 && len(other.relays) <= len(p.GetChain())+1
 }
 
 // IsExportSuperseded reports whether the external relay has yet to be told that name shows

@@ -30,6 +30,8 @@ type Transport interface {
 	OpenProbe(probe *Probe) (cancel func())
 	// WakeExports asks for a call of Link.AppendExports.
 	WakeExports()
+	// GetLastAcknowledgement returns when the external relay last acknowledged a packet.
+	GetLastAcknowledgement() timing.Time
 }
 
 // Config configures a Link.
@@ -90,7 +92,9 @@ type broadcast struct {
 	claim *claim
 	// exported is the publication that is announced to the external relay, or 0.
 	exported uint64
-	listing  listing
+	// wasImported is set if the last route of the announced publication came directly from an external relay.
+	wasImported bool
+	listing     listing
 }
 
 // request is a stream that the link has opened.
@@ -171,6 +175,7 @@ func (l *Link) Run() {
 		l.expireClaims()
 		l.expireRequests()
 		l.sendProbes()
+		l.elicitAcknowledgement()
 		l.peer.DiscardOutput()
 	}
 	l.sendQueries()
@@ -182,6 +187,21 @@ func (l *Link) Run() {
 // getNextPoll returns the time from which work is due that has a period of interval. It allows a poll to be early.
 func getNextPoll(now timing.Time, interval time.Duration) timing.Time {
 	return now + interval - PollInterval/2
+}
+
+// getMaxHeardAt limits the evidence on table tracks to when both directions of the link last worked. A route over half a link serves no subscription.
+func (l *Link) getMaxHeardAt() timing.Time {
+	return l.config.Transport.GetLastAcknowledgement() + timing.Tick
+}
+
+// elicitAcknowledgement keeps getMaxHeardAt current on a link that only reads table tracks.
+func (l *Link) elicitAcknowledgement() {
+	for _, r := range l.responders {
+		if r.track != nil && l.table.GetTime()-l.config.Transport.GetLastAcknowledgement() > PollInterval {
+			l.sendQuery(r.track.carrier.broadcast.name, r.track.carrier.broadcast)
+			return
+		}
+	}
 }
 
 func (l *Link) expireRequests() {
@@ -221,7 +241,9 @@ func (l *Link) getBroadcast(name string) *broadcast {
 func (l *Link) refreshBroadcast(b *broadcast) {
 	l.refreshClaim(b)
 	announced := l.config.Announcer.FindAnnounced([]byte(b.name))
-	l.refreshListing(b, announced)
+	if l.refreshListing(b, announced); announced != nil && announced.IsRouted() {
+		b.wasImported = announced.HasExternalNextHop()
+	}
 	switch {
 	case l.getExport(b, announced) != b.exported:
 		l.dueExports.addMember(b)

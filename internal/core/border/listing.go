@@ -78,7 +78,7 @@ func (l *Link) refreshListing(b *broadcast, announced *routing.Publication) {
 		l.setListedChain(b, nil)
 		return
 	}
-	c.heardAt, c.scannedAt = min(c.heardAt, heardAt), min(c.scannedAt, heardAt)
+	c.heardAt, c.scannedAt = min(c.heardAt, heardAt, l.getMaxHeardAt()), min(c.scannedAt, heardAt)
 	l.setListedChain(b, c)
 }
 
@@ -127,7 +127,8 @@ func (l *Link) reviewListings() {
 		l.scanListing(b)
 	}
 	for _, c := range l.chains.members {
-		if c.heardAt = c.scannedAt; c.heardAt-c.reportedHeardAt < minReportStep && now < getNextPoll(c.reportedAt, maxReportInterval) {
+		c.heardAt = min(c.scannedAt, l.getMaxHeardAt())
+		if c.heardAt-c.reportedHeardAt < minReportStep && now < getNextPoll(c.reportedAt, maxReportInterval) {
 			continue
 		}
 		c.reportedAt, c.reportedHeardAt = now, c.heardAt

@@ -38,31 +38,29 @@ type Probe struct {
 	Request v1.Subscribe
 
 	request
-	link      *Link
-	publisher *foreignPublisher
-	sentAt    timing.Time
+	link               *Link
+	publisher          *foreignPublisher
+	sentAt, answeredAt timing.Time
+	wasForwarded       bool
 }
 
 // foreignPublisher is the liveness of one publisher on one route.
 type foreignPublisher struct {
-	key                          publisherKey
-	name                         string // One that the publisher has announced.
-	usedAt, probedAt, answeredAt timing.Time
-	probeCount                   int
+	key              publisherKey
+	name             string // One that the publisher has announced.
+	usedAt, probedAt timing.Time
+	probeCount       int
 
-	// An external relay that times a publisher out ends a probe like a refusal. An answer
-	// is therefore pending until a later query shows the route, and only then sets heardAt.
-	pending probeAnswer
-	heardAt timing.Time
+	// An external relay that times a publisher out ends a probe like a refusal. An answer is therefore pending until a later
+	// query shows the route. It then sets answeredAt, and heardAt too if the probe is known to have reached the publisher.
+	pending             *Probe
+	answeredAt, heardAt timing.Time
 }
 
 type publisherKey struct {
 	publisherID uint64 // The same for all generations.
 	chainKey    chain.Key
 }
-
-// probeAnswer is one to a probe that the external relay has forwarded.
-type probeAnswer struct{ sentAt, answeredAt timing.Time }
 
 type probeState struct {
 	publishers      []*foreignPublisher
@@ -74,26 +72,22 @@ func newProbeState() probeState {
 	return probeState{publishersByKey: map[publisherKey]*foreignPublisher{}}
 }
 
-func (l *Link) hasShortIdleTimeout() bool {
-	return l.config.IdleTimeout > 0 && l.config.IdleTimeout <= maxShortIdleTimeout
+// hasTimelyEnds reports whether the relay of a foreign hint's publisher soon notices that it has vanished.
+// The idle timeout of a further external relay is unknown, and adds to that of the neighbor.
+func (l *Link) hasTimelyEnds(hint announcement) bool {
+	return l.config.IdleTimeout > 0 && l.config.IdleTimeout <= maxShortIdleTimeout && len(hint.relays) == 1
 }
 
 // confirmForeignClaim applies a query from queriedAt that has shown the route of the hint.
 func (l *Link) confirmForeignClaim(b *broadcast, queriedAt timing.Time) {
 	heardAt, path := queriedAt-confirmationAge, uint64(pathQueried)
 	if p := l.probePublisher(b); p != nil {
-		isAdjacent := len(b.hint.relays) == 1
-		// The idle timeout of a further external relay is unknown. Its publishers need not answer, but must not stop doing so.
-		if !l.hasShortIdleTimeout() || !isAdjacent && p.answeredAt != timing.Never {
-			if l.table.GetTime()-p.answeredAt > evidenceTimeout {
+		if p.confirmAnswer(b.hint, queriedAt); !l.hasTimelyEnds(b.hint) {
+			if queriedAt-p.answeredAt > evidenceTimeout {
 				l.withdrawClaim(b.claim)
 				return
 			}
 			heardAt = min(heardAt, p.answeredAt-l.config.RoundTrip/2)
-		}
-		// A further external relay may be an earlier version, which refuses a probe itself.
-		if isAdjacent && p.pending.answeredAt <= queriedAt {
-			p.heardAt = max(p.heardAt, p.pending.sentAt)
 		}
 		if queriedAt-p.heardAt < timing.Lease {
 			heardAt, path = max(heardAt, min(p.heardAt, queriedAt)), pathProbed
@@ -102,16 +96,26 @@ func (l *Link) confirmForeignClaim(b *broadcast, queriedAt timing.Time) {
 	l.renewClaim(b.claim, b.hint.relays, path, heardAt)
 }
 
+func (p *foreignPublisher) confirmAnswer(route announcement, queriedAt timing.Time) {
+	if p.pending == nil || p.pending.answeredAt > queriedAt {
+		return
+	}
+	if p.pending.wasForwarded && len(route.relays) == 1 { // A further external relay may be an earlier version, which refuses a probe itself.
+		p.heardAt = max(p.heardAt, p.pending.sentAt)
+	}
+	p.answeredAt, p.pending = p.pending.answeredAt, nil
+}
+
 // probePublisher keeps probing the publisher of a foreign hint for a lease. It returns nil if queries suffice:
 // its relay soon notices a vanished publisher, and no lease has to cross a long path with the age that this costs.
 func (l *Link) probePublisher(b *broadcast) *foreignPublisher {
-	if l.hasShortIdleTimeout() && !l.hasLongPath && len(b.hint.relays) == 1 {
+	if l.hasTimelyEnds(b.hint) && !l.hasLongPath {
 		return nil
 	}
 	key := publisherKey{b.hint.firstHop % v1.GenerationStride, b.hint.relays.ComputeKey()}
 	p := l.publishersByKey[key]
 	if p == nil {
-		p = &foreignPublisher{key: key, name: b.name, answeredAt: timing.Never, heardAt: timing.Never, pending: probeAnswer{timing.Never, timing.Never}}
+		p = &foreignPublisher{key: key, name: b.name, answeredAt: timing.Never, heardAt: timing.Never}
 		l.publishersByKey[key], l.publishers = p, append(l.publishers, p)
 		l.sendProbe(p)
 	}
@@ -153,8 +157,11 @@ func (p *Probe) HandleEnd(wasForwarded bool) {
 		return
 	}
 	p.closeStream()
-	publisher := p.publisher
-	if publisher.answeredAt = p.link.table.GetTime(); wasForwarded && publisher.pending.sentAt <= publisher.heardAt {
-		publisher.pending = probeAnswer{p.sentAt, publisher.answeredAt}
+	l, publisher := p.link, p.publisher
+	if p.answeredAt, p.wasForwarded = l.table.GetTime(), wasForwarded; publisher.pending == nil {
+		publisher.pending = p
+	}
+	if b := l.broadcastsByName[publisher.name]; b != nil && publisher.answeredAt == timing.Never {
+		l.sendUrgentQuery(b)
 	}
 }

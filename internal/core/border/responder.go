@@ -72,6 +72,9 @@ func (l *Link) setResponder(c *claim, id uint64) {
 	if c.responder == nil && id != 0 {
 		c.responder = l.getResponder(id)
 		c.responder.claims.addMember(c)
+		if t := c.responder.track; t != nil {
+			t.renewEntry(t.entries[c.key])
+		}
 	}
 }
 

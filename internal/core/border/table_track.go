@@ -23,6 +23,8 @@ type TableTrack struct {
 	arrivalMicroseconds uint64
 	reportedAt          timing.Time
 	hasCarrierEnded     bool
+	// externalRelays lead from the responder to this relay, by the last hint that the track has confirmed.
+	externalRelays chain.Chain
 
 	entries map[uint64]*trackEntry // By publication key.
 	chains  map[chain.Key]*trackChain
@@ -39,8 +41,10 @@ type trackEntry struct {
 // trackChain is the publications that the responder has on one chain.
 type trackChain struct {
 	entries orderedSet[*trackEntry]
-	version uint64
-	heardAt timing.Time
+	// responderHops ends with the responder, and hops continues it as the last claim did.
+	responderHops, hops chain.Chain
+	version             uint64
+	heardAt, reportedAt timing.Time
 }
 
 func newTableTrack(l *Link, carrier *claim) *TableTrack {
@@ -92,7 +96,7 @@ func (t *TableTrack) moveKeys(r keyedReport) {
 	var target *trackChain
 	if chainKey := r.chain.ComputeKey(); r.kind == reportLive {
 		if t.chains[chainKey] == nil {
-			t.chains[chainKey] = &trackChain{heardAt: timing.Never}
+			t.chains[chainKey] = &trackChain{responderHops: r.chain, hops: r.chain, heardAt: timing.Never, reportedAt: timing.Never}
 		}
 		target = t.chains[chainKey]
 	}
@@ -139,10 +143,8 @@ func (t *TableTrack) handleRemoval(c *claim, kind reportKind) {
 	}
 }
 
-// applyEvidence renews the claims that lead to the responder. It also renews those that their own responder does not confirm,
-// since the external relay may have changed their route. The relays between it and the responder are then assumed to be none.
 func (t *TableTrack) applyEvidence(live report) {
-	l, now, reported := t.link, t.link.table.GetTime(), t.chains[live.chain.ComputeKey()]
+	now, reported := t.link.table.GetTime(), t.chains[live.chain.ComputeKey()]
 	sentAt := t.responder.dateReport(live, t.subscribedAt, now)
 	if now-sentAt >= evidenceTimeout {
 		return
@@ -151,26 +153,30 @@ func (t *TableTrack) applyEvidence(live report) {
 		reported.heardAt = timing.Never
 	}
 	// The same evidence keeps its date. An earlier one would keep a new member out of the proxy set until the next evidence.
-	reported.version, reported.heardAt = live.version, max(reported.heardAt, sentAt-live.heardAge)
-	t.reportedAt, t.deadline = now, now+timing.Lease
-	var hops chain.Chain
+	reported.version, reported.heardAt = live.version, max(reported.heardAt, min(sentAt-live.heardAge, t.link.getMaxHeardAt()))
+	reported.reportedAt, t.reportedAt, t.deadline = now, now, now+timing.Lease
 	for _, e := range reported.entries.members {
-		c := t.findClaim(e)
-		if c == nil || c.isRemoved() || !c.broadcast.hint.isFromMesh() {
-			continue
-		}
-		externalRelays := c.broadcast.hint.getExternalRelays()
-		switch {
-		case c.responder == t.responder:
-			c.confirmedAt = now
-		case c.responder != nil && l.isOverdue(c.confirmedAt):
-			externalRelays = externalRelays[len(externalRelays)-1:]
-		default:
-			continue
-		}
-		if hops == nil || !slices.Equal(hops[len(live.chain):], externalRelays) {
-			hops = slices.Concat(live.chain, externalRelays)
-		}
-		l.renewClaim(c, hops, t.responder.id, reported.heardAt)
+		t.renewEntry(e)
 	}
+}
+
+// renewEntry renews a claim that leads to the responder. It also renews one that its own responder does not confirm,
+// since the external relay has probably changed its route. It accepts nil.
+func (t *TableTrack) renewEntry(e *trackEntry) {
+	if e == nil || e.chain == nil || t.link.isOverdue(e.chain.reportedAt) {
+		return
+	}
+	c, reported := t.findClaim(e), e.chain
+	switch {
+	case c == nil || c.responder == nil:
+		return
+	case c.responder == t.responder:
+		c.confirmedAt, t.externalRelays = reported.reportedAt, c.broadcast.hint.getExternalRelays()
+	case t.externalRelays == nil || !t.link.isOverdue(c.confirmedAt):
+		return
+	}
+	if !slices.Equal(reported.hops[len(reported.responderHops):], t.externalRelays) {
+		reported.hops = slices.Concat(reported.responderHops, t.externalRelays)
+	}
+	t.link.renewClaim(c, reported.hops, t.responder.id, reported.heardAt)
 }

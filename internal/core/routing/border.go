@@ -51,6 +51,12 @@ func (p *Publication) MayCrossExternalRelay() bool {
 	return r != nil && p.origin.isProxiedThrough(r.peer)
 }
 
+// HasExternalNextHop reports whether the publication's route comes directly from an external relay.
+func (p *Publication) HasExternalNextHop() bool {
+	r := p.getRoute()
+	return r != nil && r.peer != nil && r.peer.config.IsExternal
+}
+
 // isProxiedThrough reports whether no live set follows the path through a peer. It accepts nil.
 func (o *origin) isProxiedThrough(p *Peer) bool { return p != nil && o.neighbors[p.column].isProxied }
 

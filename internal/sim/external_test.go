@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/lab/trace"
+)
+
+// addNamedPaths adds the relays and links of paths such as "a-B-c". An upper-case name is an external relay.
+func (g *generator) addNamedPaths(paths string) {
+	for _, path := range strings.Fields(paths) {
+		names := strings.Split(path, "-")
+		for index, name := range names[1:] {
+			g.addLink(g.getNamedRelay(names[index]), g.getNamedRelay(name))
+		}
+	}
+}
+
+func (g *generator) getNamedRelay(name string) int {
+	if name == strings.ToUpper(name) {
+		name = externalPrefix + name
+	}
+	index := slices.IndexFunc(g.schedule.Relays, func(r trace.Relay) bool { return r.Name == name })
+	if index < 0 {
+		index = len(g.schedule.Relays)
+		g.schedule.Relays = append(g.schedule.Relays, trace.Relay{Name: name, Version: 1 + g.IntN(2)})
+	}
+	return index
+}
+
+// finishExternalSchedule is finishSchedule, with the current build at all borders.
+func (g *generator) finishExternalSchedule(seed uint64) Schedule {
+	schedule := g.finishSchedule(seed)
+	relays, isBorder := schedule.Trace.Relays, map[int]bool{}
+	for _, link := range schedule.Trace.Links {
+		if strings.HasPrefix(relays[link.A].Name, externalPrefix) || strings.HasPrefix(relays[link.B].Name, externalPrefix) {
+			isBorder[link.A], isBorder[link.B], relays[link.A].Build, relays[link.B].Build = true, true, "", ""
+		}
+	}
+	for index := range schedule.Trace.Events {
+		if event := &schedule.Trace.Events[index]; isBorder[event.Relay] {
+			event.Build = ""
+		}
+	}
+	return schedule
+}
+
+// generateExternal returns a schedule with any faults, in which routes cross external relays and can loop through them.
+func generateExternal(seed uint64) Schedule {
+	g := &generator{random: newRandom(seed, "external"), schedule: &trace.Trace{}}
+	g.addNamedPaths(drawElement(g.random,
+		"O-a-b", "a-B-c-d", "a-O-c-b-a", "a-B-c-D-a", "a-b-M-c M-d-e-a c-f", "O-B-a-D-c-B O-D", "a-H-b H-c b-c-d-b H-d",
+		"O-a-b-c-d-e-O", "O-b-d-z-v-c-O a-M-b M-c", "O-a-b-M-c-y-z a-d-v-M", "O-c-A-M-e-N-A M-f-N", "a-B-c-D-e-F-c B-e"))
+	g.drawLinkProperties()
+	g.horizon = drawElement[time.Duration](g.random, 2, 6, 12, 25) * time.Second
+	for index := range drawElement(g.random, 1, 2, 3, 6) {
+		g.names = append(g.names, fmt.Sprintf("live/%c", 'a'+index))
+		g.addPublisher(g.drawDuration(0, time.Second), drawElement(g.random, 0, g.drawRelay()), g.names[index])
+	}
+	g.addEpisodes()
+	g.addEvent(trace.Event{Type: trace.Mark, Label: externalSessionFaultsLabel})
+	return g.finishExternalSchedule(seed)
+}
+
+// generateExternalFailover returns a schedule in which one relay after another fails, while a second path works and names start and end.
+func generateExternalFailover(seed uint64) Schedule {
+	const faultInterval = 16 * time.Second
+	g := &generator{random: newRandom(seed, "external-failover"), schedule: &trace.Trace{}}
+	// The second string of each topology has the relays that may fail.
+	topology := drawElement(g.random, [][2]string{
+		{"O-a-b-c-d-O", "abcd"}, {"a-B-c-D-e-a", "BDe"}, {"a-b-M-c-f M-d-e-a", "bde"}, {"O-b-d-z-v-c-O a-M-b M-c", "bcdv"},
+		{"a-M-b-d-e-c-M", "bcd"}, {"O-c-A-M-e-N-A M-f-N", "MN"}, {"O-a-b-M-c-z a-d-v-M", "bdv"},
+	}...)
+	g.addNamedPaths(topology[0])
+	for index := range g.schedule.Links {
+		g.schedule.Links[index].Delay = g.drawDuration(time.Millisecond, 40*time.Millisecond)
+	}
+	for index := range drawElement(g.random, 1, 3, 20) {
+		g.addEvent(trace.Event{Type: trace.Publish, Name: fmt.Sprint("stable/", index)})
+	}
+	for index := range 2 {
+		at, relay := 4*time.Second+time.Duration(index)*faultInterval, g.getNamedRelay(drawElement(g.random, strings.Split(topology[1], "")...))
+		types := drawElement(g.random, [][2]trace.EventType{{trace.Kill, trace.Start}, {trace.Stop, trace.Start}, {trace.Pause, trace.Resume}}...)
+		g.addEvent(trace.Event{Type: types[0], Time: at + g.drawDuration(0, time.Second), Relay: relay})
+		g.addEvent(trace.Event{Type: types[1], Time: at + g.drawDuration(7*time.Second, 9*time.Second), Relay: relay, Version: 2})
+		name := fmt.Sprint("live/", index)
+		g.addEvent(trace.Event{Type: trace.Publish, Time: at + g.drawDuration(-time.Second, 2*time.Second), Name: name})
+		g.addEvent(trace.Event{Type: trace.Unpublish, Time: at + g.drawDuration(2*time.Second, faultInterval), Name: name, Silent: g.drawBool(0.3)})
+	}
+	return g.finishExternalSchedule(seed)
+}
+
+func init() {
+	families["external"], families["external-failover"] = generateExternal, generateExternalFailover
+}
