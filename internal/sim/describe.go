@@ -165,7 +165,7 @@ func (l *outputLog) logControlFrame(payload []byte) {
 		l.logItem("distance", "%s %s%s%s%s%s%s%s%s", s.getRelayName(d.OriginID), path, formatFlag(d.IsChild, ", child"),
 			formatFlag(d.NeedsClaims, ", needs claims"), formatFlag(d.HasNames, ", has names"), formatFlag(d.IsDraining, ", draining"),
 			formatFlag(d.NeedsShortest, ", needs shortest"), formatFlag(d.ShortestDepth > 0, fmt.Sprint(", shortest depth ", d.ShortestDepth)),
-			formatFlag(d.HintedID != 0, ", hint"))
+			formatFlag(d.LacksLeases, ", external"))
 	}
 	for _, proof := range frame.Proofs {
 		l.logItem("proof", "%s proven %s, heard %s", s.getChainLabel(proof.Key, c.process), formatAge(peerTime-proof.ProvenAt), formatAge(peerTime-proof.HeardAt))

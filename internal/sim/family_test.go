@@ -174,7 +174,7 @@ func generateLateEnd(seed uint64) Schedule {
 	var pauses []trace.Event
 	for relay, observations := range Run(unpaused, Options{}).History.Observations {
 		for _, observation := range observations {
-			if observation.Type == history.Ended && observation.Time < unpaused.Trace.GetDuration() {
+			if observation.Type == history.Ended && observation.Time >= maxReadDelay && observation.Time < unpaused.Trace.GetDuration() {
 				pauses = append(pauses, trace.Event{Type: trace.Pause, Time: (observation.Time - maxReadDelay/2).Truncate(time.Microsecond), Relay: relay})
 			}
 		}

@@ -15,7 +15,11 @@ func (o *origin) reviewBackups() {
 		o.awaitClaims()
 	}
 	o.isAwaitingClaims = isUnclaimed
-	isStartOverdue := isFresh && !o.hasDroppedClaims && t.clock.GetWaitDuration(o.progressAt) >= timing.ClaimTimeout
+	waitStart := o.progressAt
+	if o.isAskedBySupplier() && o.routed.IsEmpty() && !o.announced.IsEmpty() {
+		waitStart = o.unroutedAt // Otherwise the timeouts of successive relays would add up.
+	}
+	isStartOverdue := isFresh && !o.hasDroppedClaims && t.clock.GetWaitDuration(waitStart) >= timing.ClaimTimeout
 	if !isStartOverdue || t.isDraining || mutation.IsActive(mutation.BackupRequest) {
 		if o.needsBackups && (!isFresh || t.isDraining) {
 			o.clearBackups()
@@ -96,15 +100,16 @@ func (o *origin) findUnclaimedMembers() (exists, isFresh bool) {
 	return exists, isFresh
 }
 
+// isAskedBySupplier reports whether the supplier has an overdue start, which may be one that is announced here without a route.
+func (o *origin) isAskedBySupplier() bool { return o.supplier != nil && o.isRequestedBy(o.supplier) }
+
 func (l *listing) hasUnclaimedMembers() bool {
 	o := l.origin
-	// A supplier that asks this relay has an overdue start, which may be one that is announced here without a route.
-	isAskedBySupplier := o.supplier != nil && o.neighbors[o.supplier.column].needsClaims
 	unclaimed := o.table.copySet(l.live)
 	unclaimed.AddAll(l.slow)
 	hasUnknownName := l.set.CountStamped() > unclaimed.CountMembers()
 	unclaimed.RemoveAll(o.routed)
 	defer o.table.releaseSet(unclaimed)
 	// Two borders can verify different names of one origin, so the supplier need not have those of a proxy set.
-	return hasUnknownName || !unclaimed.IsSubsetOf(o.announced) || (isAskedBySupplier || l.set.IsProxy) && !unclaimed.IsEmpty()
+	return hasUnknownName || !unclaimed.IsSubsetOf(o.announced) || (o.isAskedBySupplier() || l.set.IsProxy) && !unclaimed.IsEmpty()
 }

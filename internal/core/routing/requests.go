@@ -68,6 +68,9 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 	}
 	if isRequested := o.isRequestedBy(p); isRequested && !wasRequested {
 		n.hasNames = distance.HasNames
+		if p == o.supplier {
+			o.queueReview()
+		}
 		p.queueOrigin(o, ClassStarts)
 	} else if wasRequested && !isRequested {
 		p.queueOrigin(o, ClassBulk)

@@ -60,11 +60,11 @@ func TestExampleHasExpectedBytes(t *testing.T) {
 func TestNegotiatedItemsHaveExpectedBytes(t *testing.T) {
 	const leaseItems = "\x10\x01\xff" + "\x01\x00"
 	frame := control.Frame{
-		Distances:    []control.Distance{{OriginID: key}, {OriginID: key, ShortestDepth: 4, HasNames: true, NeedsRepeat: true, HintedID: 7, HintedCount: 3}},
+		Distances:    []control.Distance{{OriginID: key}, {OriginID: key, ShortestDepth: 4, HasNames: true, NeedsRepeat: true}},
 		Capabilities: control.CapabilityLeases, IsOverloaded: true, LeaseItems: []byte(leaseItems),
 	}
 	const distance = encodedKey + "\x00\x00\x00\x00"
-	payload := []byte("\x00\x00\x00\x00\x00" + "\x04\x18" + distance + distance + "\x05\x00" + "\x09\x03\x01\x07\x03" +
+	payload := []byte("\x00\x00\x00\x00\x00" + "\x04\x18" + distance + distance + "\x05\x00" +
 		"\x08\x05\x01\x04\x01\x00\x01" + "\x06\x01\x01" + "\x07\x00" + leaseItems)
 	require.Equal(t, payload, control.AppendPayload(nil, &frame))
 	require.Equal(t, frame, parsePayload(t, payload))
@@ -81,7 +81,7 @@ func TestPayloadMayEndOnlyBetweenItems(t *testing.T) {
 }
 
 func TestUnknownItemsAreSkipped(t *testing.T) {
-	require.Equal(t, exampleFrame, parsePayload(t, []byte(header+"\x0e\x01\xff"+"\x0f\x00"+examplePayload[len(header):])))
+	require.Equal(t, exampleFrame, parsePayload(t, []byte(header+"\x09\x03\x01\x07\x03"+"\x0e\x01\xff"+"\x0f\x00"+examplePayload[len(header):])))
 }
 
 func TestMalformedPayloadsAreRefused(t *testing.T) {
@@ -95,7 +95,7 @@ func TestMalformedPayloadsAreRefused(t *testing.T) {
 		"chain key is truncated":     header + "\x01\x01\x00",
 		"proof time is 3":            header + "\x01\x12" + encodedKey + twoToThe56 + "\x00",
 		"subscription state is 2":    header + "\x03\x09" + encodedKey + "\x02",
-		"cost is 65536":              header + "\x04\x0b" + encodedKey + "\x80\x80\x04",
+		"cost is 536870912":              header + "\x04\x0d" + encodedKey + "\x80\x80\x80\x80\x02",
 		"does not precede it":        header + "\x05\x04\x00\x01\x00\x00",
 		"depth is 256":               header + "\x04\x0b" + encodedKey + "\x00\x80\x02",
 	} {
@@ -111,7 +111,7 @@ func TestMaxEntriesFitIntoOneFrame(t *testing.T) {
 		Probes:        slices.Repeat([]control.Probe{{RequiredAt: -maxTime}}, control.MaxEntries),
 		Subscriptions: make([]control.ProofSubscription, control.MaxEntries),
 		Distances: slices.Repeat([]control.Distance{{
-			Cost: math.MaxUint16, Depth: math.MaxUint8, IsDraining: true, RequestAge: maxTime, ShortestDepth: math.MaxUint8, HintedID: 1 << 53, HintedCount: 1 << 30,
+			Cost: control.MaxCost, Depth: math.MaxUint8, IsDraining: true, RequestAge: maxTime, ShortestDepth: math.MaxUint8,
 		}}, control.MaxEntries),
 		Capabilities: math.MaxUint64, IsOverloaded: true,
 	}
