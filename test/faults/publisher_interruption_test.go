@@ -12,9 +12,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	corepublisher "github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
+	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -22,9 +24,20 @@ import (
 // announceFunc starts or ends names in one write.
 type announceFunc func(isActive bool, names []string)
 
+// dialConformingPublisher connects a plain moq-lite-04 client, which confirms its names by listings.
 func dialConformingPublisher(t *testing.T, address string) announceFunc {
-	publisher := moqclient.NewPublisher()
-	dialSession(t, address, publisher)
+	return dialPublisher(t, address, moqclient.NewPublisher(), false)
+}
+
+func dialEchoingPublisher(t *testing.T, address string) announceFunc {
+	return dialPublisher(t, address, moqclient.NewPublisher(), true)
+}
+
+func dialPublisher(t *testing.T, address string, publisher *moqclient.Publisher, offersExtensions bool) announceFunc {
+	options := clientquic.DialOptions{TLS: unverifiedTLS, IdleTimeout: 30 * time.Second, OffersExtensions: offersExtensions}
+	connection, err := clientquic.Dial(t.Context(), address, options)
+	require.NoError(t, err)
+	t.Cleanup(moqclient.NewSession(connection, moqclient.Options{Publisher: publisher}).Close)
 	return func(isActive bool, names []string) {
 		if isActive {
 			require.NoError(t, publisher.Publish(nil, names...))
@@ -34,19 +47,41 @@ func dialConformingPublisher(t *testing.T, address string) announceFunc {
 	}
 }
 
-// dialSingleRequestPublisher connects a client that accepts no stream after the relay's first.
-func dialSingleRequestPublisher(t *testing.T, address string) announceFunc {
-	session, err := clientquic.Dial(t.Context(), address, clientquic.DialOptions{TLS: unverifiedTLS, IdleTimeout: 30 * time.Second})
-	require.NoError(t, err)
-	t.Cleanup(func() { session.Close(0, "") })
-	stream, err := session.AcceptStream(t.Context())
-	require.NoError(t, err)
-	return func(isActive bool, names []string) {
-		var batch []byte
-		for _, name := range names {
-			batch = v1.AppendAnnounce(batch, isActive, []byte(name), nil)
-		}
-		go func() { _, _ = stream.Write(batch) }() // It blocks during an interruption. A failure shows as missing events.
+func TestPublisherThatServesOnlyOneRequestIsClosedAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		resetsRequests bool
+		expectedCause  error
+		timeout        time.Duration
+	}{
+		"refusal":   {true, corepublisher.ErrRequestRefused, maxStartDelay},
+		"no answer": {false, corepublisher.ErrRequestTimeout, corepublisher.AnswerTimeout + maxStartDelay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			origin := startRelay(t, "origin")
+			recorder, path := recordAnnouncements(t, dialSession(t, origin.clientAddress, nil)), startPath(t, origin.clientAddress, netem.Properties{})
+			session, err := clientquic.Dial(t.Context(), path.address, clientquic.DialOptions{TLS: unverifiedTLS, IdleTimeout: 30 * time.Second})
+			require.NoError(t, err)
+			defer session.Close(0, "")
+			stream, err := session.AcceptStream(t.Context())
+			require.NoError(t, err)
+			_, err = stream.Write(v1.AppendAnnounce(nil, true, []byte("live"), nil))
+			require.NoError(t, err)
+			recorder.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
+
+			path.setProperties(netem.Properties{Loss: 1})
+			recorder.waitForCounts(t, eventCounts{1, 1}, setupTimeout)
+			path.setProperties(netem.Properties{})
+			if testCase.resetsRequests {
+				request, err := session.AcceptStream(t.Context())
+				require.NoError(t, err)
+				transport.ResetStream(request, transport.CodeCancelled)
+			}
+			require.Eventually(t, func() bool { return session.Context().Err() != nil }, testCase.timeout, pollInterval)
+			assert.ErrorContains(t, context.Cause(session.Context()), testCase.expectedCause.Error())
+			assert.Equal(t, eventCounts{1, 1}, recorder.getCounts())
+		})
 	}
 }
 
@@ -58,11 +93,12 @@ func TestNamesThatEndDuringAnInterruptionDoNotReturnWithTheOthers(t *testing.T) 
 		isOriginPaused bool
 		endedCount     int
 	}{
-		"outage":                    {dialConformingPublisher, "", false, 1},
-		"outage on WebTransport":    {dialConformingPublisher, "https://", false, 1},
-		"outage with one request":   {dialSingleRequestPublisher, "", false, 1},
-		"paused origin":             {dialConformingPublisher, "", true, 5000},
-		"pause with single request": {dialSingleRequestPublisher, "", true, 5000},
+		"outage":                             {dialConformingPublisher, "", false, 1},
+		"outage on WebTransport":             {dialConformingPublisher, "https://", false, 1},
+		"outage with echoes":                 {dialEchoingPublisher, "", false, 1},
+		"outage with echoes on WebTransport": {dialEchoingPublisher, "https://", false, 1},
+		"paused origin":                      {dialConformingPublisher, "", true, 5000},
+		"paused origin with echoes":          {dialEchoingPublisher, "", true, 5000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
