@@ -73,11 +73,15 @@ func TestPublisherThatServesOnlyOneRequestIsClosedAfterAnOutage(t *testing.T) {
 			path.setProperties(netem.Properties{Loss: 1})
 			recorder.waitForCounts(t, eventCounts{1, 1}, setupTimeout)
 			path.setProperties(netem.Properties{})
-			if testCase.resetsRequests {
-				request, err := session.AcceptStream(t.Context())
-				require.NoError(t, err)
-				transport.ResetStream(request, transport.CodeCancelled)
-			}
+			go func() {
+				for testCase.resetsRequests {
+					request, err := session.AcceptStream(t.Context())
+					if err != nil {
+						return
+					}
+					transport.ResetStream(request, transport.CodeCancelled)
+				}
+			}()
 			require.Eventually(t, func() bool { return session.Context().Err() != nil }, testCase.timeout, pollInterval)
 			assert.ErrorContains(t, context.Cause(session.Context()), testCase.expectedCause.Error())
 			assert.Equal(t, eventCounts{1, 1}, recorder.getCounts())

@@ -9,7 +9,7 @@ import (
 //
 // A newer publication that came and left without a takeover here has ended current at other relays. They, and a subscriber
 // that moves here from one of them, start it again only on later evidence. If that does not come, they need the standby.
-// Only the origin can tell that: late evidence alone also fits a distant publisher.
+// Only the loss of its route tells that: late evidence alone also fits a distant publisher.
 func isDisplacedElsewhere(current *routing.Publication) bool {
 	endedAt := timing.Never
 	for p := range current.IterateSiblings() {
@@ -24,7 +24,7 @@ func isDisplacedElsewhere(current *routing.Publication) bool {
 		if standby.IsEnded() || standby.ID >= current.ID || !standby.IsRouted() {
 			continue
 		}
-		if current.IsSilent() && standby.GetHeardAt() >= endedAt {
+		if !current.IsReachable() && standby.GetHeardAt() >= endedAt {
 			return true
 		}
 		standby.AwaitTick()

@@ -40,11 +40,9 @@ func TestStandbyReplacesASilentPublicationEarlyOnlyAfterAMissedTakeover(t *testi
 }
 
 func TestStandbyReplacesAnUnreachablePublicationEarlyAfterAMissedTakeover(t *testing.T) {
-	var violation error
-	if events := runLossOfAnnouncedPublication(t, true, func(second, edge *nodetest.Relay) { second.GetEndpoint(edge).Disconnect() }); len(events) < 2 {
-		violation = errors.New("the standby has not started after 3 s")
-	}
-	testsupport.ExpectFailure(t, violation)
+	disconnectOrigin := func(second, edge *nodetest.Relay) { second.GetEndpoint(edge).Disconnect() }
+	require.Empty(t, runLossOfAnnouncedPublication(t, false, disconnectOrigin))
+	require.Equal(t, []string{"-live", "+live"}, runLossOfAnnouncedPublication(t, true, disconnectOrigin))
 }
 
 // Until its takeover the edge has the same input, whether or not both publishers have left 100 ms before.

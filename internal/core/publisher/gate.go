@@ -174,9 +174,14 @@ func (s *Session) renewHeldLeases() {
 	if s.heldCount == 0 || age < timing.PublisherTimeout {
 		return
 	}
-	if !r.isOverloaded && age+r.pingDelay+2*r.table.FindMaxDelay() < timing.FreshAge+timing.Tick {
+	maxAge := timing.Lease - timing.PublisherTimeout // The input of a congested client has gaps of that length.
+	if s.config.HasEcho {                            // An echo passes the client's frames, so congestion does not explain its absence.
+		maxAge = timing.Lease - minOutage
+	}
+	if !r.isOverloaded && age+r.pingDelay+2*r.table.FindMaxDelay() < maxAge {
 		return
 	}
+	r.isStampDue = true
 	for _, p := range s.publications {
 		if p.status == statusHeld {
 			p.setStatus(statusRenewed)

@@ -34,3 +34,6 @@ func (o *origin) isReceivingOldMembers() bool {
 func (p *Publication) HasBecomeReachable() bool {
 	return p.ID <= p.origin.oldMembers.maxID && p.origin.isReceivingOldMembers()
 }
+
+// IsReachable reports whether the publication has a route, and its origin a path. A route outlasts a short loss of that path.
+func (p *Publication) IsReachable() bool { return p.IsRouted() && p.origin.tree.IsReachable() }
