@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"github.com/relaymesh/relaymesh/internal/core/lease"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/mutation"
 )
@@ -13,7 +14,7 @@ type status uint8
 
 const (
 	statusConfirmed status = iota // They are its evidence.
-	statusWithheld                // They do nothing, and it is lease.Silent.
+	statusWithheld                // They do nothing, and it becomes lease.Silent.
 	statusHeld                    // They do nothing yet. It keeps its state, so a timely answer changes no live set.
 	statusRenewed                 // They renew its lease, which would have expired in statusHeld.
 )
@@ -154,6 +155,11 @@ func (p *Publication) clearGate() {
 
 func (p *Publication) setStatus(newStatus status) {
 	s := p.session
+	if p.status == statusConfirmed && p.applied.state == lease.Slow {
+		// A relay of 7e914c8 withdraws the claim of a silent standby at once. Half of the lag is spent on avoiding that.
+		p.slowUntil = s.registry.clock.Now + timing.SlowPublisherLag/2
+		s.slowUntil = p.slowUntil
+	}
 	if newStatus == statusHeld {
 		if s.heldCount == 0 {
 			s.held = s.pinged

@@ -37,6 +37,7 @@ type Session struct {
 	// pinged is the evidence from pings. held is a copy from when the first of heldCount publications got statusHeld.
 	pinged, held evidence
 	heldCount    int
+	slowUntil    timing.Time // The latest of its publications.
 	outages
 	requests
 }
@@ -49,6 +50,8 @@ type Publication struct {
 	hopID    uint64
 	position int // In session.publications.
 	status   status
+	// slowUntil is the evidence from which a publication in statusWithheld is no longer lease.Slow.
+	slowUntil timing.Time
 	// isGated is set while a relay may be waiting to start the publication, and its client has not confirmed it.
 	isGated bool
 	// isStandby is set while a newer publication of the name is announced here.

@@ -31,12 +31,12 @@ func TestStandbyWhoseEndIsDelayedDoesNotStart(t *testing.T) {
 func TestStandbyPassesNoGateThatPrecedesThatOfItsOrigin(t *testing.T) {
 	runClients(t, func(t *testing.T, c *scriptedClient) {
 		c.addPrimary("kept", "ended")
-		c.edge.GetEndpoint(c.origin).Delay = 900 * time.Millisecond
+		c.edge.GetEndpoint(c.origin).Delay = 500 * time.Millisecond
 		c.endNames("ended")
 		c.edge.Unpublish("kept", "ended")
-		c.blockAnnouncements(3 * timing.Tick)
+		c.blockAnnouncements(timing.Tick)
 		require.Empty(t, c.prefixes, "the origin has no gate yet")
-		c.blockAnnouncements(time.Second)
+		c.blockAnnouncements(maxStartDelay)
 		c.advanceTime(time.Second)
 		require.Equal(t, []string{"-kept", "-ended", "+kept"}, c.events)
 	})
