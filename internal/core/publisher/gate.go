@@ -22,6 +22,8 @@ const (
 const (
 	// minOutage is the time without input in which two pings have gone unanswered.
 	minOutage = 3*timing.Tick - timing.Resolution
+	// maxHeldAge leaves the time for three pings before a lease expires.
+	maxHeldAge = timing.Lease - minOutage
 	// maxRelistedCount bounds the listing that follows a short outage, of which a lossy link has one every few seconds.
 	maxRelistedCount = 256
 )
@@ -77,17 +79,20 @@ func (s *Session) HandleInput() {
 			p.applyGate(statusWithheld)
 		}
 	case now-max(previousAt, r.clock.ResumedAt) >= minOutage+r.pingDelay && !r.isOverloaded:
-		s.handleShortOutage()
+		s.handleShortOutage(previousAt)
 	}
 }
 
 // handleShortOutage lets the ends from during the outage arrive before pings count again. If a second outage
 // prevented that, a ping between the two would renew an ended name for a whole lease.
-func (s *Session) handleShortOutage() {
+func (s *Session) handleShortOutage(beganAt timing.Time) {
 	if distantAge := s.inputAt - s.pinged.heardAt + 2*s.registry.table.FindMaxDelay(); distantAge >= timing.Lease-2*timing.Tick {
 		for _, p := range s.publications { // The renewal may come too late for the most distant relay.
 			p.applyRemoteGate()
 		}
+		return
+	}
+	if beganAt-s.pinged.heardAt > minOutage { // The link was congested before, which explains the gap and would delay the answer.
 		return
 	}
 	if !s.config.HasEcho && len(s.publications) > maxRelistedCount { // A lost end is repeated within a round trip.
@@ -180,11 +185,7 @@ func (s *Session) renewHeldLeases() {
 	if s.heldCount == 0 || age < timing.PublisherTimeout {
 		return
 	}
-	maxAge := timing.Lease - timing.PublisherTimeout // The input of a congested client has gaps of that length.
-	if s.config.HasEcho {                            // An echo passes the client's frames, so congestion does not explain its absence.
-		maxAge = timing.Lease - minOutage
-	}
-	if !r.isOverloaded && age+r.pingDelay+2*r.table.FindMaxDelay() < maxAge {
+	if !r.isOverloaded && age+r.pingDelay+2*r.table.FindMaxDelay() < maxHeldAge {
 		return
 	}
 	r.isStampDue = true

@@ -235,3 +235,17 @@ func TestClientThatRefusesAListingIsClosedOnceANameIsMissing(t *testing.T) {
 	c.advanceTime(timing.Tick)
 	require.ErrorIs(t, c.closeCause, publisher.ErrRequestRefused)
 }
+
+// Each packet takes 1 s on the client's uplink.
+func TestGapsOfACongestedLinkNeedNoRequest(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		c.roundTrip = 750 * time.Millisecond
+		c.advanceTime(time.Second)
+		for range 20 {
+			c.runOutage(3 * timing.Tick)
+			c.advanceTime(timing.Tick)
+		}
+		require.Empty(t, c.events)
+		require.Empty(t, c.prefixes)
+	})
+}
