@@ -22,8 +22,6 @@ const (
 const (
 	// minOutage is the time without input in which two pings have gone unanswered.
 	minOutage = 3*timing.Tick - timing.Resolution
-	// maxHeldAge leaves the time for three pings before a lease expires.
-	maxHeldAge = timing.Lease - minOutage
 	// maxRelistedCount bounds the listing that follows a short outage, of which a lossy link has one every few seconds.
 	maxRelistedCount = 256
 )
@@ -92,7 +90,7 @@ func (s *Session) handleShortOutage(beganAt timing.Time) {
 		}
 		return
 	}
-	if beganAt-s.pinged.heardAt > minOutage { // The link was congested before, which explains the gap and would delay the answer.
+	if s.isCongested(beganAt) { // That explains the gap, and would delay the answer.
 		return
 	}
 	if !s.config.HasEcho && len(s.publications) > maxRelistedCount { // A lost end is repeated within a round trip.
@@ -104,6 +102,11 @@ func (s *Session) handleShortOutage(beganAt timing.Time) {
 			p.awaitAnswer(p.getHoldStatus())
 		}
 	}
+}
+
+// isCongested reports whether the session's evidence was older at an input than the round trip of any publisher.
+func (s *Session) isCongested(inputAt timing.Time) bool {
+	return inputAt-s.pinged.heardAt >= 3*timing.Tick
 }
 
 func (p *Publication) getHoldStatus() status {
@@ -185,7 +188,11 @@ func (s *Session) renewHeldLeases() {
 	if s.heldCount == 0 || age < timing.PublisherTimeout {
 		return
 	}
-	if !r.isOverloaded && age+r.pingDelay+2*r.table.FindMaxDelay() < maxHeldAge {
+	maxAge := timing.Lease - minOutage // This leaves the time for three pings.
+	if s.isCongested(s.inputAt) {
+		maxAge = timing.FreshAge
+	}
+	if !r.isOverloaded && age+r.pingDelay+2*r.table.FindMaxDelay() < maxAge {
 		return
 	}
 	r.isStampDue = true
