@@ -73,3 +73,30 @@ A session with an `Origin` header now ends without a capsule, whatever the cause
 
 `Type=notify-reload` needs systemd 253, and Debian 12 has 252, so the unit names both types. An isolated relay reports its start as complete:
 otherwise `systemctl start` would not return while its peers are down.
+
+## Readiness
+
+7e914c8 took two quiet ticks of a peer's announce stream for the end of its table, and gave up after 10 s. With 10,000 names at 250 kbit/s
+it was ready with 43 to 69% of them. An earlier attempt waited while the table grew, and kept a complete relay out of service for 552 s under churn.
+
+| Option | Result |
+| --- | --- |
+| A marker in the announce stream | Rejected by reasoning: a relay asks each parent for some origins only, at any time, so that stream has no end. |
+| A report after the bindings of the live sets | Chosen. The sets list every name's ID, so the receiver counts what it lacks. Fixing that list at the report keeps churn from prolonging the wait. |
+| A flag "I have the table" in that report | Not enough: relays that start together would wait for each other. |
+| The distance to the nearest relay that awaits a table | Chosen. Without such a relay the distances count up to the hop limit in eight round trips. |
+
+For the first relay of a fleet, a timeout or the first entry of the list would also make a relay ready that has restarted behind a partition.
+It is ready alone only on facts: it is in its own list, and DNS or ICMP says that each other entry does not exist.
+
+## One credential at many relays
+
+The old rule allowed a credential as many names at a relay as the table had free, and claimed to leave 1/(N+1) of it. That holds only if the
+relays fill in turns. One after the other, each halves the free room.
+
+| Option | Result |
+| --- | --- |
+| A fixed share per relay | Rejected by reasoning: under 3,400 names per credential and relay at 600 relays, in an empty table. |
+| That share per round trip of the mesh | Rejected by reasoning: a larger burst of starts would be late. |
+| Counts per credential on the wire | Rejected by reasoning: they arrive no earlier than the names, so a simultaneous burst still passes. |
+| A reserve for small shares, and recent large starts are refused afterwards if the table overflows | Chosen. The table can still be full for the time in which those ends spread. |

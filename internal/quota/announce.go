@@ -9,11 +9,6 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// minTableShare is the number of broadcasts that a credential may have while the table has any room.
-const minTableShare = 1000
-
-var refusalTableShare = &Refusal{ReasonTableShare, "the credential uses more of the routing table than is still free (max-broadcasts)", new(resourceBroadcasts)}
-
 // announceBudget is the rate limit of one account.
 type announceBudget struct {
 	messages, bytes *rate.Limiter
@@ -43,12 +38,13 @@ type Batch struct {
 	// MessageCount is the number of messages to pay for.
 	MessageCount int
 	nameBytes    int
-	// freeRecordCount is the room in the routing table, less the starts of the batch.
-	freeRecordCount int64
+	// table has the starts of the batch subtracted.
+	table                  TableUsage
+	isLastStartProvisional bool
 }
 
-// StartBatch returns an empty batch. freeRecordCount is the room in the routing table.
-func (s *Session) StartBatch(freeRecordCount int) Batch {
+// StartBatch returns an empty batch.
+func (s *Session) StartBatch(table TableUsage) Batch {
 	l := s.ledger
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -57,7 +53,7 @@ func (s *Session) StartBatch(freeRecordCount int) Batch {
 			account.announcements = newAnnounceBudget(l.settings, factor)
 		}
 	}
-	return Batch{session: s, freeRecordCount: int64(freeRecordCount)}
+	return Batch{session: s, table: table}
 }
 
 // IsFull reports whether the batch has one second's worth of messages or bytes.
@@ -67,20 +63,22 @@ func (b *Batch) IsFull() bool {
 }
 
 // AcquireBroadcast counts a start of a name of nameBytes, at most v1.MaxNameBytes, or returns the limit that it would exceed.
-//
-// No relay knows what a credential publishes at the others. Each allows it only as many
-// records as the table has free, so that at N relays it leaves 1/(N+1) of the table.
 func (b *Batch) AcquireBroadcast(nameBytes int) *Refusal { return b.acquireBroadcast(nameBytes, 1) }
 
 // AcquireTakeover is AcquireBroadcast for a start that needs no room in the routing table.
 func (b *Batch) AcquireTakeover(nameBytes int) *Refusal { return b.acquireBroadcast(nameBytes, 0) }
 
-func (b *Batch) acquireBroadcast(nameBytes int, recordCount int64) *Refusal {
+// IsLastStartProvisional reports whether that start exceeds the credential's guaranteed share of the table.
+func (b *Batch) IsLastStartProvisional() bool { return b.isLastStartProvisional }
+
+func (b *Batch) acquireBroadcast(nameBytes int, recordCount int) *Refusal {
 	s := b.session
 	s.ledger.mutex.Lock()
 	defer s.ledger.mutex.Unlock()
-	if recordCount > 0 && s.accounts[scopeCredential].amounts[resourceBroadcasts] >= max(minTableShare, b.freeRecordCount) {
-		return refusalTableShare
+	broadcastCount := int(s.accounts[scopeCredential].amounts[resourceBroadcasts])
+	b.isLastStartProvisional = recordCount > 0 && broadcastCount >= b.table.getGuaranteedCount()
+	if b.isLastStartProvisional && !b.table.hasSpareRoom(broadcastCount) {
+		return RefusalTableShare
 	}
 	if refusal := s.acquireLocked(resourceBroadcasts, 1); refusal != nil {
 		return refusal
@@ -89,7 +87,7 @@ func (b *Batch) acquireBroadcast(nameBytes int, recordCount int64) *Refusal {
 		s.addLocked(resourceBroadcasts, -1)
 		return refusal
 	}
-	b.freeRecordCount -= recordCount
+	b.table.FreeCount -= recordCount
 	b.nameBytes += nameBytes
 	return nil
 }

@@ -22,15 +22,21 @@ func openSession(t *testing.T, ledger *Ledger, credential string) *Session {
 
 // publishNames starts up to nameCount names at the allowed rate, and takes their records from freeRecordCount.
 func publishNames(session *Session, nameCount, nameBytes int, freeRecordCount *int) (startCount int, reason Reason) {
+	table := TableUsage{Capacity: defaults.MaxBroadcasts, FreeCount: *freeRecordCount, RelayCount: 1}
+	defer func() { *freeRecordCount = table.FreeCount }()
+	return publishToTable(session, nameCount, nameBytes, &table)
+}
+
+func publishToTable(session *Session, nameCount, nameBytes int, table *TableUsage) (startCount int, reason Reason) {
 	for startCount < nameCount && reason == "" {
-		batch := session.StartBatch(*freeRecordCount)
+		batch := session.StartBatch(*table)
 		for ; startCount < nameCount && !batch.IsFull(); startCount++ {
 			batch.MessageCount++
 			if refusal := batch.AcquireBroadcast(nameBytes); refusal != nil {
 				reason = refusal.Reason
 				break
 			}
-			*freeRecordCount--
+			table.FreeCount--
 		}
 		time.Sleep(batch.ReserveRate())
 	}
@@ -57,23 +63,6 @@ func TestDefaultsBoundNamesAndTheirBytesPerSessionAndCredential(t *testing.T) {
 			assert.Empty(t, reason)
 		})
 	}
-}
-
-func TestOneCredentialAtEveryRelayLeavesRoomInTheTable(t *testing.T) {
-	const relayCount, tableSize, stepSize = 19, 100_000, 10
-	freeRecordCount := tableSize
-	var sessions []*Session
-	for range relayCount {
-		sessions = append(sessions, openSession(t, NewLedger(defaults), "a"))
-	}
-	for range tableSize / stepSize / relayCount {
-		for _, session := range sessions {
-			publishNames(session, stepSize, 10, &freeRecordCount)
-		}
-	}
-	assert.InDelta(t, tableSize/(relayCount+1), freeRecordCount, stepSize)
-	startCount, _ := publishNames(openSession(t, sessions[0].ledger, "b"), minTableShare, 10, &freeRecordCount)
-	assert.Equal(t, minTableShare, startCount)
 }
 
 func TestReconnectionGainsNoNewBurst(t *testing.T) {

@@ -1,23 +1,30 @@
 package quota
 
 import (
-	"fmt"
 	"testing"
+	"testing/synctest"
 
-	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/stretchr/testify/assert"
 )
 
-func TestOneCredentialAtSeveralRelaysAtOnceLeavesRoomInTheTable(t *testing.T) {
-	const relayCount, tableSize = 3, 10_000
-	totalCount := 0
-	for range relayCount {
-		freeRecordCount := tableSize // The starts at the other relays have not arrived.
-		startCount, _ := publishNames(openSession(t, NewLedger(defaults), "a"), tableSize, 10, &freeRecordCount)
-		totalCount += startCount
+func TestOneCredentialAtEveryRelayLeavesRoomInTheTable(t *testing.T) {
+	const relayCount, capacity = 19, 100_000
+	for _, stepSize := range []int{10, capacity} { // In turns, and one relay after the other.
+		synctest.Test(t, func(t *testing.T) {
+			table := TableUsage{Capacity: capacity, FreeCount: capacity, RelayCount: relayCount}
+			var sessions []*Session
+			for range relayCount {
+				sessions = append(sessions, openSession(t, NewLedger(defaults), "a"))
+			}
+			for range capacity/stepSize/relayCount + 1 {
+				for _, session := range sessions {
+					publishToTable(session, stepSize, 10, &table)
+				}
+			}
+			assert.GreaterOrEqual(t, table.FreeCount, capacity/20)
+			assert.False(t, table.IsOvercommitted())
+			startCount, _ := publishToTable(openSession(t, sessions[0].ledger, "b"), 1000, 10, &table)
+			assert.Equal(t, 1000, startCount)
+		})
 	}
-	var violation error
-	if totalCount >= tableSize {
-		violation = fmt.Errorf("one credential has started %d broadcasts, and max-broadcasts is %d", totalCount, tableSize)
-	}
-	testsupport.ExpectFailure(t, violation)
 }

@@ -39,6 +39,8 @@ type dialer struct {
 	lastError string
 	// isOwnAddress marks this relay's entry in a list that all relays share.
 	isOwnAddress bool
+	// isAbsent is set if the last dial was told that the host name or the port does not exist.
+	isAbsent bool
 	// remoteAddress is where the last dial found that peer. It is invalid once address no longer resolves to it.
 	remoteAddress netip.AddrPort
 	// confirmedLink is the peer's link if that is known to lead to the relay at address. A link
@@ -223,6 +225,8 @@ func (d *dialer) recordError(err error) (isNew bool) {
 	defer d.relay.mutex.Unlock()
 	isNew, d.lastError = d.lastError != err.Error(), err.Error()
 	d.isOwnAddress = peerquic.IsOwnAddress(err)
+	lookup, isLookupError := errors.AsType[*net.DNSError](err)
+	d.isAbsent = isLookupError && lookup.IsNotFound || peerquic.IsPortClosed(err)
 	return isNew && !d.isOwnAddress
 }
 

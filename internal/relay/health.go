@@ -13,7 +13,8 @@ import (
 
 // health is what the relay knows about its own state for the operator. Relay.mutex guards it.
 type health struct {
-	isCordoned bool
+	isCordoned  bool
+	hasHadTable bool
 	// isStopping is set for the whole drain, and Relay.isDraining only once the clients have had their time.
 	isStopping   bool
 	drainTimeout time.Duration

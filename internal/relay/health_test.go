@@ -11,7 +11,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
 
@@ -189,15 +188,10 @@ func TestRelayIsNotReadyBeforeItsOnlyPeerHasATable(t *testing.T) {
 	t.Parallel()
 	gateway, edge := startRelay(t, "gateway"), startRelay(t, "edge")
 	origin := startScriptedPeer(t, gateway, scriptedPeerOptions{protocol: peerProtocols["v2"]})
-	var violation error
 	origin.runInCore(func() {
 		require.NoError(t, origin.publisher.Publish([]byte("live"), 0))
 		edge.dialPeers(gateway)
-		for startTime := time.Now(); violation == nil && time.Since(startTime) < 8*time.Second; time.Sleep(timing.Resolution) {
-			if edge.getStatus().Ready {
-				violation = errors.New("edge is ready before gateway has a table")
-			}
-		}
+		assert.Never(t, func() bool { return edge.getStatus().Ready }, 8*time.Second, timing.Resolution)
 	})
-	testsupport.ExpectFailure(t, violation)
+	edge.waitForState(admin.StateReady)
 }

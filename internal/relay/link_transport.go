@@ -39,7 +39,6 @@ func (t *linkTransport) PeekAnnounce() []byte { return t.peekStream("announce", 
 func (t *linkTransport) DiscardControl(byteCount int) {
 	if byteCount > 0 {
 		t.controlInput.Discard(byteCount)
-		t.peer.synchronization.hasTickHeartbeat = true
 	}
 }
 
@@ -47,7 +46,6 @@ func (t *linkTransport) DiscardAnnounce(byteCount int) {
 	if byteCount > 0 {
 		t.announceInput.Discard(byteCount)
 		t.peer.relay.tickBytes += byteCount
-		t.peer.synchronization.tickBytes += byteCount
 	}
 }
 

@@ -5,6 +5,7 @@ package operator_test
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/identity"
 )
 
@@ -101,5 +103,23 @@ func TestDrainTimeoutNeedsAUnit(t *testing.T) {
 	assert.Contains(t, runCommand(t, 0, checkArguments...), "drain-timeout = '0s'")
 	for _, value := range []string{"5", "-1s"} {
 		assert.Contains(t, runCommand(t, 80, append(checkArguments, "--drain-timeout="+value)...), "expected a duration with a unit")
+	}
+}
+
+func TestOnlyARelayInItsOwnListOfAbsentPeersIsReadyAlone(t *testing.T) {
+	t.Chdir(t.TempDir())
+	silent, err := net.ListenPacket("udp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	closedAddress := strings.Replace(silent.LocalAddr().String(), "127.0.0.1", "127.0.0.2", 1)
+	first, edge, partitioned := startRelay(t, "first", "dev = true"), startRelay(t, "edge", "dev = true"), startRelay(t, "partitioned", "dev = true")
+	edge.reloadConfiguration(t, fmt.Sprintf("dev = true\npeer = [%q]", closedAddress))
+	partitioned.reloadConfiguration(t, fmt.Sprintf("dev = true\npeer = [%q, %q, %q]", partitioned.peerAddress, closedAddress, silent.LocalAddr()))
+	first.reloadConfiguration(t, fmt.Sprintf("dev = true\npeer = [%q, %q]", first.peerAddress, closedAddress))
+	for relay, expected := range map[relayProcess]admin.State{first: admin.StateReady, edge: admin.StateIsolated, partitioned: admin.StateIsolated} {
+		relay.WaitForLog(t, "nothing listens on the port")
+		status, err := admin.Client{Address: relay.adminAddress}.GetStatus(t.Context())
+		require.NoError(t, err)
+		assert.Equal(t, expected, status.State, relay.name)
 	}
 }

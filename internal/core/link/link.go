@@ -124,6 +124,7 @@ type Link struct {
 	liveness
 	controlState
 	announceState
+	tableReports
 }
 
 // New returns a link that will send its first heartbeat. All links of a relay share buffers.
@@ -145,6 +146,8 @@ func (l *Link) addPeer(capabilities uint64) {
 	l.leases.SupportsProxySets = capabilities&control.CapabilityProxySets != 0
 	l.leases.QueueAllSets(false)
 	l.leases.SupportsExpedite = capabilities&control.CapabilityExpedite != 0
+	l.supportsReports = capabilities&control.CapabilityTableReports != 0
+	l.queueTableReport()
 	l.peer = l.table.AddPeer(routing.PeerConfig{
 		ID: l.config.PeerID, Owner: l.config.Owner, Cost: l.config.Cost, IsBackup: l.config.IsBackup, WakeControl: wakeControl,
 		HasNarrowCosts: capabilities&control.CapabilityWideCosts == 0,

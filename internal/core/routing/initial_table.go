@@ -1,36 +1,92 @@
 package routing
 
 import (
-	"slices"
+	"math"
 
 	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/lease"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
-// IsReceivingTable reports whether publications from before this relay's links still wait for their claims or their first evidence.
-// Single starts do not count, and neither do the publications of this relay's earlier processes, whose claims it would refuse.
-func (t *Table) IsReceivingTable() bool {
-	for _, o := range t.origins {
-		if o.isLocal() || o.awaitsOnlyStoppedSets() {
-			continue
+// TableTransfer follows the arrival of the publications that the peers' live sets had when it began. Later starts do not prolong it.
+type TableTransfer struct {
+	table                 *Table
+	targets               map[*lease.Set]*transferTarget
+	startedAt, progressAt timing.Time
+	missingCount          int
+}
+
+type transferTarget struct {
+	version uint64
+	maxID   uint64 // No member above it is awaited.
+}
+
+// BeginTransfer must follow the peers' reports that they have bound all their live sets.
+func (t *Table) BeginTransfer() *TableTransfer {
+	transfer := &TableTransfer{table: t, targets: map[*lease.Set]*transferTarget{}, startedAt: t.clock.Now}
+	for set, version := range t.Leases.ListLatestVersions() {
+		transfer.targets[set] = &transferTarget{version, math.MaxUint64}
+	}
+	return transfer
+}
+
+// CheckCompletion reports whether all those names are announced. It also gives up on names that never
+// arrive, because one of them would otherwise keep each relay that starts out of service.
+func (r *TableTransfer) CheckCompletion() bool {
+	t, missingCount := r.table, 0
+	for set, target := range r.targets {
+		count := r.countMissingNames(set, target)
+		if missingCount += count; count == 0 {
+			delete(r.targets, set)
 		}
-		if o.isReviewQueued || o.announced.IsEmpty() && (o.isAwaitingClaims || !o.waiting.IsEmpty()) && t.isFresh(o.progressAt) {
+	}
+	if missingCount != r.missingCount {
+		r.missingCount, r.progressAt = missingCount, t.clock.Now
+	}
+	return missingCount == 0 || t.IsFull() || t.clock.GetWaitDuration(r.progressAt) >= timing.CloseTimeout
+}
+
+// countMissingNames counts a missing version as one name.
+func (r *TableTransfer) countMissingNames(set *lease.Set, target *transferTarget) (count int) {
+	switch {
+	case set.IsRemoved():
+		return 0
+	case set.GetVersion() < target.version:
+		return 1
+	case r.hasStopped(set):
+		return 0
+	}
+	for member := range set.IterateNewestFirst() {
+		if member.ID <= target.maxID && member.State.IsStamped() && !r.table.isNameAnnounced(member.Handle) {
+			if count++; count == 1 {
+				target.maxID = member.ID
+			}
+		}
+	}
+	return count
+}
+
+// hasStopped reports whether the stamp of set is too old for a start, and no later one arrives.
+func (r *TableTransfer) hasStopped(set *lease.Set) bool {
+	return !r.table.isFresh(set.GetHeardAt(chain.MaxHops)) &&
+		r.table.clock.GetWaitDuration(max(set.GetRenewedAt(), r.startedAt)) >= timing.ClaimTimeout
+}
+
+func (t *Table) isNameAnnounced(handle uint32) bool {
+	if handle == 0 {
+		return false
+	}
+	p := t.getByHandle(handle)
+	if !p.HasSiblings() {
+		return p.IsAnnounced()
+	}
+	for sibling := range t.FindName([]byte(p.Name)).IterateSiblings() {
+		if sibling.IsAnnounced() {
 			return true
 		}
 	}
-	return t.findMaxArrivingID() != 0
+	return false
 }
 
-// awaitsOnlyStoppedSets reports whether the origin lacks nothing but the claims of processes that
-// have exited or are unreachable. Its review is then queued at every tick until their sets are removed.
-func (o *origin) awaitsOnlyStoppedSets() bool {
-	return o.isAwaitingClaims && !o.tree.NeedsReview() && o.waiting.IsEmpty() &&
-		!slices.ContainsFunc(o.listings, func(l *listing) bool { return !l.hasStopped() && l.hasUnclaimedMembers() })
-}
-
-// hasStopped reports whether the set's stamp is too old for a start, and neither stamps nor claims arrive. A slow link only delays them.
-func (l *listing) hasStopped() bool {
-	t, heardAt := l.origin.table, l.set.GetHeardAt(chain.MaxHops)
-	return heardAt != timing.Never && !t.isFresh(heardAt) &&
-		t.clock.GetWaitDuration(max(l.set.GetRenewedAt(), l.origin.progressAt)) >= timing.ClaimTimeout
-}
+// CountOrigins returns the number of relays and foreign origins that the table knows, this relay included.
+func (t *Table) CountOrigins() int { return len(t.origins) }

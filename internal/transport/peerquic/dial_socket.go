@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport/quic"
@@ -16,25 +17,34 @@ import (
 // probeDuration is the last part of a handshake's timeout, and the longest round trip that a mesh supports.
 const probeDuration = 2 * time.Second
 
+var errPortClosed = errors.New("the handshake timed out, and the host reports that nothing listens on the port")
+
+// IsPortClosed reports whether a dial failed with err because no address has a listener, and none is silent.
+func IsPortClosed(err error) bool {
+	return errors.Is(err, errPortClosed) && !errors.Is(err, quic.ErrHandshakeTimeout)
+}
+
 // dialFromAnyPort dials from the listening port, by which the peer recognizes this relay. A stale NAT entry or one broken
 // member of a link aggregate drops only that 5-tuple, so after a timeout it dials from a new port, if a probe has shown that to work.
 func (e *Endpoint) dialFromAnyPort(ctx context.Context, address netip.AddrPort) (*session, error) {
-	probed := make(chan *net.UDPConn, 1)
-	probeTimer := time.AfterFunc(quic.HandshakeTimeout-probeDuration, func() { probed <- e.probeFromNewPort(address) })
+	var probedAddress *net.UDPAddr
+	probeResult := make(chan error, 1)
+	defer time.AfterFunc(quic.HandshakeTimeout-probeDuration, func() {
+		var err error
+		probedAddress, err = e.probeFromNewPort(address)
+		probeResult <- err
+	}).Stop()
 	s, err := e.runHandshake(ctx, address, nil)
-	if probeTimer.Stop() {
+	if !errors.Is(err, quic.ErrHandshakeTimeout) || len(probeResult) == 0 {
 		return s, err
 	}
-	if !errors.Is(err, quic.ErrHandshakeTimeout) {
-		go func() {
-			if connection := <-probed; connection != nil {
-				_ = connection.Close()
-			}
-		}()
-		return s, err
+	if probeErr := <-probeResult; errors.Is(probeErr, syscall.ECONNREFUSED) {
+		return nil, errPortClosed
+	} else if probeErr != nil {
+		return nil, err
 	}
-	connection := <-probed
-	if connection == nil {
+	connection, err := net.ListenUDP("udp", probedAddress)
+	if err != nil {
 		return nil, err
 	}
 	socket, err := udploop.NewSocket(connection)
@@ -44,23 +54,21 @@ func (e *Endpoint) dialFromAnyPort(ctx context.Context, address netip.AddrPort) 
 	return e.runHandshake(ctx, address, &dialSocket{Socket: socket})
 }
 
-// probeFromNewPort returns a new socket that has had an answer from address, or nil.
-func (e *Endpoint) probeFromNewPort(address netip.AddrPort) *net.UDPConn {
+// probeFromNewPort returns a local address that has had an answer from address.
+func (e *Endpoint) probeFromNewPort(address netip.AddrPort) (*net.UDPAddr, error) {
 	localAddress := *e.localAddress.(*net.UDPAddr)
 	localAddress.Port = 0
-	connection, err := net.ListenUDP("udp", &localAddress)
+	connection, err := net.DialUDP("udp", &localAddress, net.UDPAddrFromAddrPort(address))
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	_, writeErr := connection.WriteToUDPAddrPort(quic.BuildVersionProbe(), address)
-	if errors.Join(writeErr, connection.SetReadDeadline(time.Now().Add(probeDuration))) == nil {
-		if _, source, err := connection.ReadFromUDPAddrPort(make([]byte, quic.MaxDatagramBytes)); err == nil && source.Port() == address.Port() {
-			_ = connection.SetReadDeadline(time.Time{}) // It has just succeeded.
-			return connection
-		}
+	defer connection.Close()
+	_, writeErr := connection.Write(quic.BuildVersionProbe())
+	if err := errors.Join(writeErr, connection.SetReadDeadline(time.Now().Add(probeDuration))); err != nil {
+		return nil, err
 	}
-	_ = connection.Close()
-	return nil
+	_, err = connection.Read(make([]byte, quic.MaxDatagramBytes))
+	return connection.LocalAddr().(*net.UDPAddr), err
 }
 
 // dialSocket carries one session. The endpoint's loop sends on it, and a goroutine of its own receives.

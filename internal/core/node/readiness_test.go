@@ -1,0 +1,95 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+func waitForAllTables(m *nodetest.Mesh, timeout time.Duration, relays ...*nodetest.Relay) {
+	m.AdvanceUntil(timeout, "each relay has the table", func() bool {
+		return !slices.ContainsFunc(relays, func(r *nodetest.Relay) bool { return !r.HasTable() })
+	})
+}
+
+func TestTableThatTakesOverTenSecondsIsNotCompleteEarly(t *testing.T) {
+	const nameCount = 20_000
+	for _, isV1 := range []bool{false, true} {
+		m := nodetest.NewMesh(t, 5)
+		origin, gateway, edge := m.Relays[0], m.Relays[2], m.Relays[4]
+		m.AddLink(0, 1, isV1)
+		origin.Publish(nodetest.GenerateNames(0, nameCount)...)
+		m.AdvanceTime(10 * time.Second)
+		m.AddLink(0, 2, isV1).BytesPerSecond = 5000
+		origin.GetEndpoint(gateway).SetDelay(400 * time.Millisecond)
+		m.AddLink(2, 3, isV1)
+		m.AddLink(3, 4, isV1)
+		m.AddLink(4, 2, isV1)
+		m.AdvanceTime(11 * time.Second)
+		require.Less(t, gateway.CountAnnounced(), nameCount)
+		m.AdvanceUntil(10*time.Minute, "a relay has the table", func() bool { return gateway.HasTable() || edge.HasTable() })
+		require.Equal(t, nameCount, gateway.CountAnnounced(), "isV1 is %v", isV1)
+		waitForAllTables(m, time.Second, edge)
+		require.Equal(t, nameCount, edge.CountAnnounced(), "isV1 is %v", isV1)
+	}
+}
+
+func TestRelaysThatStartTogetherDoNotWaitForEachOther(t *testing.T) {
+	m := nodetest.NewMesh(t, 8)
+	for index, relay := range m.Relays {
+		relay.Publish(fmt.Sprint("name", index))
+		m.AddLink(index, (index+1)%len(m.Relays), index%2 == 0)
+	}
+	waitForAllTables(m, time.Second, m.Relays[0])
+	require.Equal(t, len(m.Relays), m.Relays[0].CountAnnounced())
+	waitForAllTables(m, time.Second, m.Relays...)
+}
+
+func TestContinuousStartsDoNotProlongATableTransfer(t *testing.T) {
+	m := nodetest.NewMesh(t, 3)
+	origin, edge := m.Relays[0], m.Relays[2]
+	m.AddLink(0, 1, true)
+	m.AdvanceTime(time.Second)
+	m.AddLink(0, 2, true).BytesPerSecond = 10_000 // Less than the starts need, so their backlog grows.
+	for step := 0; !edge.HasTable(); step++ {
+		require.Less(t, time.Duration(step)*nodetest.Step, 5*time.Second)
+		origin.Publish(nodetest.GenerateNames(50*step, 50)...)
+		m.AdvanceTime(nodetest.Step)
+	}
+	require.Less(t, edge.CountAnnounced(), origin.CountAnnounced())
+}
+
+// The peer still offers the live set of an origin that has exited, but no claim of its members.
+func TestTableIsCompleteWithoutTheClaimsOfAProcessThatHasExited(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		restartedIndex int
+		timeout        time.Duration
+	}{"own predecessor": {0, 2 * timing.Tick}, "other relay": {2, 2 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			m := nodetest.NewPath(t, 3, false)
+			origin, hub, restarted := m.Relays[0], m.Relays[1], m.Relays[testCase.restartedIndex]
+			origin.Publish("exited")
+			hub.Publish("live")
+			m.AdvanceTime(2 * timing.NewPublicationAge)
+			origin.Table.StopLocalRenewals()
+			origin.Table.HandOverRoutes()
+			m.AdvanceTime(timing.FreshAge - timing.Tick)
+			origin.GetEndpoint(hub).Disconnect()
+			if restarted != origin {
+				restarted.GetEndpoint(hub).Disconnect()
+			}
+			restarted.Restart()
+			restarted.Table.Leases.HandlePredecessorDrain()
+			m.AddLink(testCase.restartedIndex, 1, false)
+			m.AdvanceTime(testCase.timeout)
+			require.NotNil(t, restarted.FindAnnounced("live"))
+			require.True(t, restarted.HasTable())
+		})
+	}
+}

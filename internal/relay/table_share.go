@@ -1,0 +1,49 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/quota"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// provisionalStart is a start beyond its credential's guaranteed share of the table. Other relays may
+// have given away the same room, which this one learns within a lease.
+type provisionalStart struct {
+	reader    *announceReader
+	suffix    string
+	startedAt time.Duration
+}
+
+func (r *Relay) getTableUsageLocked() quota.TableUsage {
+	table := r.node.Table
+	return quota.TableUsage{Capacity: r.limits.MaxBroadcasts, FreeCount: table.CountFreeCapacity(), RelayCount: table.CountOrigins()}
+}
+
+// recordStartLocked follows the publication of the current message.
+func (a *announceReader) recordStartLocked() {
+	if r := a.client.relay; a.batch.IsLastStartProvisional() {
+		r.provisionalStarts = append(r.provisionalStarts, provisionalStart{a, string(a.message.Suffix), r.node.Table.GetTime()})
+	}
+}
+
+// reviewProvisionalStartsLocked refuses them after all if the table has turned out to lack the room.
+func (r *Relay) reviewProvisionalStartsLocked(now time.Duration) {
+	if r.getTableUsageLocked().IsOvercommitted() {
+		for _, start := range r.provisionalStarts {
+			a := start.reader
+			a.message.Suffix = []byte(start.suffix)
+			if a.name = v1.AppendJoinedPath(a.name[:0], a.root, a.message.Suffix); a.client.unpublishNameLocked(a.name) {
+				a.refuseAnnouncementLocked(newLimitRefusal(*quota.RefusalTableShare))
+			}
+		}
+		r.provisionalStarts = nil
+	}
+	if index := slices.IndexFunc(r.provisionalStarts, func(start provisionalStart) bool { return now-start.startedAt < timing.Lease }); index >= 0 {
+		r.provisionalStarts = r.provisionalStarts[index:]
+	} else {
+		r.provisionalStarts = nil
+	}
+}
