@@ -54,14 +54,18 @@ func TestRelaysThatStartTogetherDoNotWaitForEachOther(t *testing.T) {
 func TestContinuousStartsDoNotProlongATableTransfer(t *testing.T) {
 	m := nodetest.NewMesh(t, 3)
 	origin, edge := m.Relays[0], m.Relays[2]
+	const tableSize = 3000
+	origin.Publish(nodetest.GenerateNames(0, tableSize)...)
 	m.AddLink(0, 1, true)
 	m.AdvanceTime(time.Second)
-	m.AddLink(0, 2, true).BytesPerSecond = 10_000 // Less than the starts need, so their backlog grows.
+	m.AddLink(0, 2, true).BytesPerSecond = 40_000
+	origin.GetEndpoint(edge).SetDelay(200 * time.Millisecond) // Some starts are always in transit.
 	for step := 0; !edge.HasTable(); step++ {
-		require.Less(t, time.Duration(step)*nodetest.Step, 5*time.Second)
-		origin.Publish(nodetest.GenerateNames(50*step, 50)...)
+		require.Less(t, time.Duration(step)*nodetest.Step, 25*time.Second)
+		origin.Publish(nodetest.GenerateNames(tableSize+10*step, 10)...)
 		m.AdvanceTime(nodetest.Step)
 	}
+	require.GreaterOrEqual(t, edge.CountAnnounced(), tableSize)
 	require.Less(t, edge.CountAnnounced(), origin.CountAnnounced())
 }
 
