@@ -4,27 +4,39 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // requestSender implements publisher.Client. Its methods are called with Relay.mutex held.
 type requestSender struct {
-	client     *client
-	echoStream io.Writer // The first announce stream, or nil if the client has not negotiated echoes.
-	isClosing  bool
+	client          *client
+	echoStream      io.Writer // The first announce stream, or nil if the client has not negotiated echoes.
+	unsentEchoCount atomic.Int64
+	isClosing       bool
 }
 
 func (s *requestSender) SendRequest(request *publisher.Request) {
 	if s.echoStream != nil {
-		go func() { _, _ = s.echoStream.Write([]byte{v1.EchoRequest}) }() // It fails only once the client has ended the stream.
+		if s.unsentEchoCount.Add(1) == 1 {
+			go s.writeEchoRequests()
+		}
 		return
 	}
 	ctx, cancel := context.WithCancel(s.client.session.Context())
 	request.Owner = cancel
 	go s.client.readListing(ctx, request)
+}
+
+func (s *requestSender) writeEchoRequests() {
+	for isDue := true; isDue; isDue = s.unsentEchoCount.Add(-1) > 0 {
+		_, _ = s.echoStream.Write([]byte{v1.EchoRequest}) // It fails only once the client has ended the stream.
+	}
 }
 
 func (*requestSender) CancelRequest(request *publisher.Request) { request.Owner.(context.CancelFunc)() }
@@ -43,15 +55,19 @@ func (s *requestSender) CloseSession(cause error) {
 // readListing requests the client's names under request.Prefix on a further stream, and reads them until ctx is cancelled.
 func (c *client) readListing(ctx context.Context, request *publisher.Request) {
 	prefix, _ := v1.CutPrefix(request.Prefix, c.grant.Root)
-	stream, err := c.requestAnnouncements(ctx, prefix)
-	if stream == nil {
+	stream, err := c.session.OpenStream(ctx)
+	if err != nil {
 		return
 	}
-	context.AfterFunc(ctx, func() {
-		_ = stream.Close() // A reset could discard the stream's type. It fails only if the client has cancelled the stream.
-		stream.CancelRead(transport.CodeCancelled)
-	})
-	if err == nil {
+	// The client may withhold the credit for the request.
+	context.AfterFunc(ctx, func() { _ = stream.SetWriteDeadline(time.Now().Add(timing.Tick)) })
+	if err = c.writeAnnounceRequest(stream, prefix); err != nil {
+		transport.ResetStream(stream, transport.CodeCancelled)
+	} else {
+		context.AfterFunc(ctx, func() {
+			_ = stream.Close() // A reset could discard the stream's type. It fails only if the client has cancelled the stream.
+			stream.CancelRead(transport.CodeCancelled)
+		})
 		reader := announceReader{client: c, root: request.Prefix, listing: request}
 		err = readMessages(stream, reader.handleBytes)
 	}

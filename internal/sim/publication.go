@@ -15,6 +15,9 @@ import (
 // silenceDetectionTime is the time in which an origin learns that a publisher has gone silent.
 const silenceDetectionTime = 1500 * time.Millisecond
 
+// maxGateLead is by how much a gate may precede that of the origin, for the promise on an end that is still in its client.
+const maxGateLead = timing.SlowPublisherLag / 2
+
 type publicationKey struct {
 	name int
 	id   uint64
@@ -93,7 +96,7 @@ func (o *observer) checkConfirmation(name int, client *publisher) {
 		originGate = origin.previous[name].endedAt
 	}
 	wasEndInTransit := client.endedAt+maxReadDelay < min(gate, originGate) && originGate < client.leftAt
-	if wasEndInTransit && s.now-gate > 2*maxReadDelay {
+	if wasEndInTransit && originGate-gate <= maxGateLead && s.now-gate > 2*maxReadDelay {
 		s.reportViolation(KindPublication, "%s starts %q, although its client ended it at %v and it was absent here at %v and at %s at %v",
 			o.process.name, s.names[name], client.endedAt, gate, client.process.name, originGate)
 	}

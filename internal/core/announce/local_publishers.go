@@ -13,7 +13,10 @@ func (a *Announcer) reportToPublishers(first *routing.Publication, wasAnnounced 
 		case !p.IsLocal() || p.IsEnded():
 		case current != nil:
 			publishers.HandleRole(p.ID, p.ID < current.ID)
-		case wasAnnounced && a.getGate(p) != timing.Never:
+		case !wasAnnounced:
+		case a.getGate(p) == timing.Never: // It may start in the same step, on the evidence that it has.
+			publishers.HandleRemoteAbsence(p.ID)
+		default:
 			publishers.HandleAbsence(p.ID)
 		}
 	}

@@ -26,12 +26,14 @@ type Registry struct {
 	peakCount    int            // Of publications, since the map was allocated.
 	formerOwners map[uint64]any // Of the publications that have ended and are still in the table.
 	oldGates     gateArchive
+	deferredEnds
 
 	stampedAt    timing.Time // The heardAt of the last stamp.
 	isStampDue   bool
 	pingDelay    time.Duration
 	isOverloaded bool
-	records      []Record // Scratch space.
+	records      []Record // Scratch space, like name.
+	name         []byte
 }
 
 // NewRegistry returns a registry without sessions. wallClockAtZero is the wall clock at Time 0.
@@ -40,6 +42,7 @@ func NewRegistry(table Table, clock *timing.Clock, wallClockAtZero time.Time, ra
 		table: table, clock: clock, ids: newIDSequence(table, clock, wallClockAtZero, random),
 		publications: map[uint64]*Publication{}, formerOwners: map[uint64]any{},
 		oldGates: gateArchive{seed: maphash.MakeSeed()}, stampedAt: timing.Never,
+		deferredEnds: deferredEnds{deferredIDs: map[uint64]struct{}{}},
 	}
 }
 
@@ -96,6 +99,7 @@ func (r *Registry) Tick(isOverloaded bool) {
 		return !s.isListed
 	})
 	r.applyTimeouts()
+	r.applyDeferredEnds()
 	r.Review()
 	r.oldGates.expireGates(r.clock.Now)
 	if len(r.publications) < r.peakCount/4 { // A map never shrinks.
@@ -107,4 +111,10 @@ func (r *Registry) Tick(isOverloaded bool) {
 func (r *Registry) listRecords(name []byte) []Record {
 	r.records = r.table.AppendRecords(r.records[:0], name)
 	return r.records
+}
+
+// listSiblings is listRecords for the name of a publication.
+func (r *Registry) listSiblings(id uint64) []Record {
+	r.name = append(r.name[:0], r.table.GetName(id)...)
+	return r.listRecords(r.name)
 }

@@ -44,12 +44,13 @@ type Session struct {
 
 // Publication is one stay of a session under one name.
 type Publication struct {
-	session  *Session
-	request  *Request // The one whose answer confirms it, or nil.
-	id       uint64   // 0 once it has ended.
-	hopID    uint64
-	position int // In session.publications.
-	status   status
+	session   *Session
+	request   *Request // The one whose answer confirms it, or nil.
+	id        uint64   // 0 once it has ended.
+	hopID     uint64
+	startedAt timing.Time
+	position  int // In session.publications.
+	status    status
 	// slowUntil is the evidence from which a publication in statusWithheld is no longer lease.Slow.
 	slowUntil timing.Time
 	// isGated is set while a relay may be waiting to start the publication, and its client has not confirmed it.
@@ -100,7 +101,7 @@ func (s *Session) Publish(name []byte, hopID uint64) error {
 	if len(s.publications) == 0 {
 		s.dateFirstStart()
 	}
-	p := &Publication{session: s, id: id, hopID: hopID, position: len(s.publications)}
+	p := &Publication{session: s, id: id, hopID: hopID, startedAt: r.clock.Now, position: len(s.publications)}
 	s.publications, r.publications[id] = append(s.publications, p), p
 	r.peakCount = max(r.peakCount, len(r.publications))
 	if !s.isListed {
@@ -153,15 +154,6 @@ func (s *Session) endPublication(p *Publication) {
 	id := p.id
 	p.id = 0
 	s.endID(id, p.applied)
-}
-
-func (s *Session) endID(id uint64, applied tableState) {
-	r := s.registry
-	r.formerOwners[id] = s.config.Owner
-	delete(r.publications, id)
-	if r.table.EndPublication(id); applied.isUnconfirmed {
-		r.table.SetUnconfirmed(id, false)
-	}
 }
 
 // applyState tells the table of any change in the publication's state.

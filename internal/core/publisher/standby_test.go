@@ -200,3 +200,22 @@ func TestUnconfirmedTakeoverKeepsItsLeaseAtADistantRelay(t *testing.T) {
 		require.Empty(t, c.events)
 	})
 }
+
+// The edge reads the successor's claim 1 s after the end, which arrives in the live set.
+func TestStandbyDoesNotStartBetweenAnEndAndTheClaimOfItsSuccessor(t *testing.T) {
+	m := nodetest.NewPath(t, 2, false)
+	origin, edge := m.Relays[0], m.Relays[1]
+	for _, r := range []*nodetest.Relay{edge, origin} {
+		r.Publish("x")
+		m.AdvanceTime(timing.Lease)
+	}
+	startCount := edge.Announcer.GetStatistics().StartCount
+	edge.GetEndpoint(origin).ReadBytesPerSecond = 1
+	origin.AddPublisher().Publish("x")
+	origin.Unpublish("x")
+	m.AdvanceTime(time.Second)
+	edge.GetEndpoint(origin).ReadBytesPerSecond = 1 << 20
+	m.AdvanceTime(time.Second)
+	require.Equal(t, origin.FindAnnounced("x").ID, edge.FindAnnounced("x").ID)
+	require.Equal(t, startCount+1, edge.Announcer.GetStatistics().StartCount)
+}

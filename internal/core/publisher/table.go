@@ -34,6 +34,6 @@ type Table interface {
 type Record struct {
 	ID uint64
 	// Gate is when subscribers here last lost the name, or timing.Never if they have not seen this publication.
-	Gate                          timing.Time
-	IsLocal, IsAnnounced, IsEnded bool
+	Gate                                    timing.Time
+	IsLocal, IsAnnounced, IsEnded, HasRoute bool
 }

@@ -52,7 +52,7 @@ func (t *Table) replaceDueIDs() {
 	t.replacementDeadlines = nil
 	for _, id := range slices.Sorted(maps.Keys(deadlines)) {
 		switch local, deadline := t.localRoute.origin.byID[id], deadlines[id]; {
-		case local == nil || local.IsEnded():
+		case local == nil || local.findPublisher() == nil:
 		case deadline == timing.Never:
 			t.Publishers.ReplaceEndedID(id)
 		case t.clock.Now < deadline && local.isAwaitingOtherOrigin():

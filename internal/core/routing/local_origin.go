@@ -75,6 +75,7 @@ func (o localTable) AppendRecords(records []publisher.Record, name []byte) []pub
 	o.table.ApplyLiveSets() // An insertion can free a tombstone that a queued departure refers to.
 	for p := range o.table.FindName(name).IterateSiblings() {
 		record := publisher.Record{ID: p.ID, Gate: timing.Never, IsLocal: p.IsLocal(), IsAnnounced: p.IsAnnounced(), IsEnded: p.IsEnded()}
+		record.HasRoute = p.IsRouted() || o.table.localRoute.hasMember(p)
 		if p.WasAnnounced {
 			record.Gate = p.Gate
 		}
