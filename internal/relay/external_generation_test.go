@@ -1,11 +1,10 @@
 package relay_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/stretchr/testify/assert"
 )
 
 func TestForeignRestartAfterAReturnWithoutALeaseGetsAnUnusedID(t *testing.T) {
@@ -22,9 +21,6 @@ func TestForeignRestartAfterAReturnWithoutALeaseGetsAnUnusedID(t *testing.T) {
 	f.external.restartName(route)
 	startTime := time.Now()
 	f.observer.waitForEvents("x", active, ended, active, ended, active, ended, active)
-	var violation error
-	if f.getRoute("x").Selected.PublicationID == usedID {
-		violation = fmt.Errorf("the restart has reused the publication ID %d, and took %s", usedID, time.Since(startTime))
-	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	assert.NotEqual(t, usedID, f.getRoute("x").Selected.PublicationID)
+	assert.Less(t, time.Since(startTime), 3*time.Second)
 }

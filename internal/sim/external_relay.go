@@ -253,11 +253,13 @@ func (c *externalCore) openPublisher(owner *publisher) corePublisher {
 	return p
 }
 
-// Publish sometimes repeats the name's last hop ID, as a publisher does that starts a name again.
+// repeatedHopIDsLabel is the label of a mark with which half of all foreign publishers keep the name's last hop ID, as those of @moq/net do.
+const repeatedHopIDsLabel = "repeated-hop-ids"
+
 func (p *foreignPublisher) Publish(name []byte) error {
 	c := p.core
 	hopID := 1 + c.process.Uint64N(v1.MaxPortableID/2)
-	if c.process.drawBool(0.5) {
+	if c.process.drawBool(0.5) && hasMark(c.process.simulation.schedule, repeatedHopIDsLabel) {
 		hopID = cmp.Or(c.hopIDs[string(name)], hopID)
 		c.removeRoutes(func(r *externalRoute) bool { return r.hops[0] == hopID && r.link == nil })
 	}

@@ -1,12 +1,17 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // addNamedPaths adds the relays and links of paths such as "a-B-c". An upper-case name is an external relay.
@@ -48,8 +53,8 @@ func (g *generator) finishExternalSchedule(seed uint64) Schedule {
 	return schedule
 }
 
-// generateExternal returns a schedule with any faults, in which routes cross external relays and can loop through them.
-func generateExternal(seed uint64) Schedule {
+// newExternalGenerator draws publishers, and a topology in which routes cross external relays and can loop through them.
+func newExternalGenerator(seed uint64) *generator {
 	g := &generator{random: newRandom(seed, "external"), schedule: &trace.Trace{}}
 	g.addNamedPaths(drawElement(g.random,
 		"O-a-b", "a-B-c-d", "a-O-c-b-a", "a-B-c-D-a", "a-b-M-c M-d-e-a c-f", "O-B-a-D-c-B O-D", "a-H-b H-c b-c-d-b H-d",
@@ -60,8 +65,35 @@ func generateExternal(seed uint64) Schedule {
 		g.names = append(g.names, fmt.Sprintf("live/%c", 'a'+index))
 		g.addPublisher(g.drawDuration(0, time.Second), drawElement(g.random, 0, g.drawRelay()), g.names[index])
 	}
+	return g
+}
+
+// generateExternalPublishers returns a schedule without faults, in which publishers succeed each other.
+func generateExternalPublishers(seed uint64) Schedule {
+	g := newExternalGenerator(seed)
+	for range 1 + g.IntN(4) {
+		g.addRepublication(g.drawStartTime())
+	}
+	return g.finishExternalSchedule(seed)
+}
+
+// generateExternalRestarts is generateExternalPublishers with publishers that keep their hop ID.
+func generateExternalRestarts(seed uint64) Schedule {
+	schedule := generateExternalPublishers(seed)
+	schedule.Trace.Events = slices.Insert(schedule.Trace.Events, 0, trace.Event{Type: trace.Mark, Label: repeatedHopIDsLabel})
+	return schedule
+}
+
+// generateExternal returns a schedule with any faults.
+func generateExternal(seed uint64) Schedule {
+	g := newExternalGenerator(seed)
 	g.addEpisodes()
+	// A route whose end does not pass from one external relay to the next looks live to the mesh.
+	g.schedule.Events = slices.DeleteFunc(g.schedule.Events, func(event trace.Event) bool {
+		return strings.Contains(event.Label, "announce") && strings.Count(event.Label, externalPrefix) == 2
+	})
 	g.addEvent(trace.Event{Type: trace.Mark, Label: externalSessionFaultsLabel})
+	g.drawMark(seed, repeatedHopIDsLabel, 0.5)
 	return g.finishExternalSchedule(seed)
 }
 
@@ -95,4 +127,22 @@ func generateExternalFailover(seed uint64) Schedule {
 
 func init() {
 	families["external"], families["external-failover"] = generateExternal, generateExternalFailover
+	families["external-publishers"], families["external-restarts"] = generateExternalPublishers, generateExternalRestarts
+}
+
+func TestSchedulesWithExternalRelays(t *testing.T) {
+	for family, count := range map[string]int{"external": 600, "external-failover": 100, "external-publishers": 300} {
+		assert.Empty(t, runBatch(families[family], count, count).failingSeeds, family)
+	}
+}
+
+// Each border counts the restarts that it sees, and an external relay with two routes hides some.
+func TestKnownIssueBordersCountTheRestartsOfAForeignNameDifferently(t *testing.T) {
+	var violations []error
+	for _, seed := range []uint64{233, 2004, 3139, 6481, 6547, 7618} {
+		for _, violation := range Run(generateExternalRestarts(seed), Options{}).Violations {
+			violations = append(violations, fmt.Errorf("seed %d: %v", seed, violation))
+		}
+	}
+	testsupport.ExpectFailure(t, errors.Join(violations...))
 }

@@ -297,7 +297,6 @@ func TestForeignGhostBetweenTwoExternalRelaysEnds(t *testing.T) {
 	m.requireEmptyTables("x", "a", "c")
 }
 
-// Foreign publication IDs have no order, so a successor may have to wait for the end of the previous lease.
 func TestForeignPublisherIsSucceededByAnother(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, lan, "O-a-B-c")
@@ -363,10 +362,7 @@ func TestStorm(t *testing.T) {
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			m := startMesh(t, meshOptions{oneWayDelay: 10 * time.Millisecond}, testCase.path)
-			names := make([]string, testCase.broadcastCount)
-			for index := range names {
-				names[index] = fmt.Sprintf("live/%06d", index)
-			}
+			names := generateNames(testCase.broadcastCount)
 			observers, p := m.startObservers(testCase.observed), m.openPublisher(testCase.origin)
 			observers.requireEvent(1, p.publishNames(names...), startLimit, names...)
 			time.Sleep(startLimit)

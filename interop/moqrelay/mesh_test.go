@@ -57,6 +57,8 @@ type meshOptions struct {
 	// oneWayDelay and lossRate apply to every link.
 	oneWayDelay time.Duration
 	lossRate    float64
+	// bitsPerSecond, unless 0, limits each direction of every link.
+	bitsPerSecond int
 }
 
 // mesh is a set of processes with mutual TLS. An upper-case name is a moq-relay,
@@ -111,6 +113,9 @@ func newMesh(t *testing.T, options meshOptions, paths ...string) *mesh {
 func (m *mesh) addRelay(name string) *relay {
 	if m.relays[name] == nil {
 		m.relays[name] = &relay{name: name, binaryPath: binaryPath}
+		if *measuresRelease {
+			m.relays[name].binaryPath = testsupport.BuildRelease(m.t)
+		}
 		m.runCommand("cert", "relay", name, "--host", "127.0.0.1")
 	}
 	return m.relays[name]

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // killSharedTransitRelay returns an error if a name from sourcePath, which ends with A, ends at that failure.
@@ -42,5 +40,5 @@ func TestRoutesThatReturnFromTheMeshHideNoRouteOfAnExternalRelay(t *testing.T) {
 
 func TestRoutesThatReturnFromTheMeshHideNoAnonymousRoute(t *testing.T) {
 	t.Parallel()
-	testsupport.ExpectIntermittentFailure(t, killSharedTransitRelay(t, "O-c-A"))
+	require.NoError(t, killSharedTransitRelay(t, "O-c-A"))
 }

@@ -8,11 +8,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-// Only a successor whose random hop ID is lower than its predecessor's is late, so the test has several.
+// A successor's random hop ID can be lower or higher than its predecessor's, so the test has several.
 func TestForeignSuccessorStartsInTimeOnALongPath(t *testing.T) {
 	t.Parallel()
 	const nameCount = 16
@@ -40,9 +38,6 @@ func TestForeignSuccessorStartsInTimeOnALongPath(t *testing.T) {
 		waitUntil(t, func(c *assert.CollectT) { assert.Len(c, edge.getEventTimes(name), 3) })
 		maxDelay = max(maxDelay, edge.getEventTimes(name)[2].Sub(publishTime))
 	}
-	var violation error
-	if maxDelay > endLimit {
-		violation = fmt.Errorf("a successor started after %v, the limit is %v", maxDelay, endLimit)
-	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	t.Logf("the last successor started after %s", maxDelay)
+	assert.LessOrEqual(t, maxDelay, startLimit)
 }

@@ -81,7 +81,7 @@ func (l *Link) findNextGeneration(b *broadcast) uint64 {
 // One after the leases of all generations does not count, because subscribers have seen the end. The
 // generation that has ended may have none, because it was too short to be verified.
 func (l *Link) isRestart(b *broadcast, route announcement) (isRestart bool) {
-	if !slices.Equal(route.relays, b.endedHint.relays) {
+	if !slices.Equal(route.relays, b.endedHint.relays) || l.table.GetTime()-b.endedAt >= timing.Lease {
 		return false
 	}
 	for p := range l.iteratePublications(b.name) {
@@ -89,7 +89,8 @@ func (l *Link) isRestart(b *broadcast, route announcement) (isRestart bool) {
 		if p.ID == b.endedHint.publication && isRoutedElsewhere {
 			return false
 		}
-		isRestart = isRestart || isSamePublisher(p.ID, b.endedHint.publication) && l.isLeased(p)
+		hasLapsed := !l.isLeased(p) || p.GetOwnGate() >= b.endedAt // Another border may have leased it again.
+		isRestart = isRestart || isSamePublisher(p.ID, b.endedHint.publication) && !hasLapsed
 	}
 	return isRestart
 }

@@ -12,6 +12,9 @@ type hintState struct {
 	hint announcement
 	// endedHint is the last hint of foreign origin that has ended, for as long as the table has a generation of its publication.
 	endedHint announcement
+	endedAt   timing.Time
+	// displacedHint is the foreign route that a route from the mesh has replaced, or nil. After an end, those are the last to go.
+	displacedHint *announcement
 	// announceCount is Link.announceCount after the name's last message. The answer to an earlier query can be obsolete.
 	announceCount uint64
 	hintedAt      timing.Time // When hint was last set or ended.
@@ -22,7 +25,7 @@ type hintState struct {
 	reroute          *reroute
 }
 
-// reroute is a change of a foreign route that a query has shown.
+// reroute is a change of a foreign route or publisher that a query has shown.
 //
 // That answer can have overtaken the Ended and Active with which the external relay announces the route. The same two messages
 // follow if the change was unannounced and the publisher then restarts, but only then does the query's own stream get an Ended.
@@ -55,8 +58,12 @@ func (l *Link) HandleAnnounce(message v1.Announce) {
 
 func (l *Link) removeHint(b *broadcast, hasEnded bool) {
 	now := l.table.GetTime()
-	if hasEnded && !b.hint.isFromMesh() {
-		if b.endedHint = b.hint; b.reroute != nil && b.reroute.formerRelays != nil && now-b.reroute.at < QueryTimeout {
+	if b.hint.isFromMesh() && b.displacedHint != nil && b.displacedHint.publication == b.hint.publication {
+		b.hint = *b.displacedHint
+	}
+	if b.displacedHint = nil; hasEnded && !b.hint.isFromMesh() {
+		b.endedHint, b.endedAt = b.hint, now
+		if b.reroute != nil && b.reroute.formerRelays != nil && now-b.reroute.at < QueryTimeout {
 			b.endedHint.relays = b.reroute.formerRelays
 		}
 	}
@@ -71,12 +78,16 @@ func (l *Link) removeHint(b *broadcast, hasEnded bool) {
 func (l *Link) replaceHint(b *broadcast, route announcement, q *Query) {
 	former, now := b.hint, l.table.GetTime()
 	switch l.setHint(b, route); {
-	case !isSamePublisher(route.firstHop, former.firstHop):
-	case route.firstHop != former.firstHop: // The hint has the new generation already, so no route is a restart.
-		b.reroute = &reroute{at: now, formerRelays: chain.Chain{}}
-	case !route.isFromMesh():
+	case route.isFromMesh() && !former.isFromMesh():
+		b.displacedHint = &former
+	case route.isFromMesh():
+	case route.firstHop != former.firstHop && isSamePublisher(route.firstHop, former.firstHop):
+		b.reroute = &reroute{at: now, formerRelays: chain.Chain{}} // The publisher counts its generations, so no route is a restart.
+	default:
 		b.reroute = &reroute{at: now, formerRelays: former.relays, query: q, route: b.hint, announceCount: b.announceCount}
-		q.watchForEnds()
+		if q.watchForEnds(); b.hint.publication != former.publication {
+			b.reroute.formerRelays = chain.Chain{}
+		}
 	}
 	l.refreshBroadcast(b)
 }

@@ -53,7 +53,7 @@ type foreignPublisher struct {
 
 	// An external relay that times a publisher out ends a probe like a refusal. An answer is therefore pending until a later
 	// query shows the route. It then sets answeredAt, and heardAt too if the probe is known to have reached the publisher.
-	pending             *Probe
+	pending             []*Probe // Oldest first.
 	answeredAt, heardAt timing.Time
 }
 
@@ -97,13 +97,12 @@ func (l *Link) confirmForeignClaim(b *broadcast, queriedAt timing.Time) {
 }
 
 func (p *foreignPublisher) confirmAnswer(route announcement, queriedAt timing.Time) {
-	if p.pending == nil || p.pending.answeredAt > queriedAt {
-		return
+	for ; len(p.pending) > 0 && p.pending[0].answeredAt <= queriedAt; p.pending = p.pending[1:] {
+		// A further external relay may be an earlier version, which refuses a probe itself.
+		if p.answeredAt = p.pending[0].answeredAt; p.pending[0].wasForwarded && len(route.relays) == 1 {
+			p.heardAt = max(p.heardAt, p.pending[0].sentAt)
+		}
 	}
-	if p.pending.wasForwarded && len(route.relays) == 1 { // A further external relay may be an earlier version, which refuses a probe itself.
-		p.heardAt = max(p.heardAt, p.pending.sentAt)
-	}
-	p.answeredAt, p.pending = p.pending.answeredAt, nil
 }
 
 // probePublisher keeps probing the publisher of a foreign hint for a lease. It returns nil if queries suffice:
@@ -158,9 +157,7 @@ func (p *Probe) HandleEnd(wasForwarded bool) {
 	}
 	p.closeStream()
 	l, publisher := p.link, p.publisher
-	if p.answeredAt, p.wasForwarded = l.table.GetTime(), wasForwarded; publisher.pending == nil {
-		publisher.pending = p
-	}
+	p.answeredAt, p.wasForwarded, publisher.pending = l.table.GetTime(), wasForwarded, append(publisher.pending, p)
 	if b := l.broadcastsByName[publisher.name]; b != nil && publisher.answeredAt == timing.Never {
 		l.sendUrgentQuery(b)
 	}

@@ -163,6 +163,8 @@ func (q *Query) handleRoute(b *broadcast, route announcement) {
 		}
 		l.isTableQueryDue = l.isTableQueryDue || l.isSampled
 		l.replaceHint(b, route, q)
+	} else if precedesQuery && l.resolveGeneration(b, route) != b.hint.publication { // Another link has seen a restart.
+		l.replaceHint(b, route, q)
 	}
 	if b.answeredQueryAt = max(b.answeredQueryAt, q.sentAt); b.claim != nil && !b.hint.isFromMesh() {
 		l.confirmForeignClaim(b, q.sentAt)

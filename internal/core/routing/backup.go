@@ -110,6 +110,6 @@ func (l *listing) hasUnclaimedMembers() bool {
 	hasUnknownName := l.set.CountStamped() > unclaimed.CountMembers()
 	unclaimed.RemoveAll(o.routed)
 	defer o.table.releaseSet(unclaimed)
-	// Two borders can verify different names of one origin, so the supplier need not have those of a proxy set.
-	return hasUnknownName || !unclaimed.IsSubsetOf(o.announced) || (o.isAskedBySupplier() || l.set.IsProxy) && !unclaimed.IsEmpty()
+	// An external relay offers names one by one, so a path through it need not have all of the origin's.
+	return hasUnknownName || !unclaimed.IsSubsetOf(o.announced) || (o.isAskedBySupplier() || o.isProxied) && !unclaimed.IsEmpty()
 }

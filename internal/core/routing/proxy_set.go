@@ -70,7 +70,7 @@ func (l *listing) handleProxyMemberChange(member *lease.Member) {
 	switch p := o.byProxyID[member.ID]; {
 	case p != nil:
 		l.setState(p, member.State)
-		if o.requestSelection(); o.cancelWait(p.slot) || p.IsAnnounced() && p.HasSiblings() {
+		if o.requestSelection(); o.cancelWait(p.slot) || p.HasSiblings() { // See IsReplacedAtBorders.
 			o.table.reportChange(p)
 		}
 	case member.State.IsStamped():
