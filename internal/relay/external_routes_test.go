@@ -250,7 +250,7 @@ func TestForeignNameOutlastsAShortCutOfALongPath(t *testing.T) {
 
 func TestUnprobedForeignNameOutlastsAShortCutOfALongPath(t *testing.T) {
 	t.Parallel()
-	testsupport.ExpectIntermittentFailure(t, cutLongPath(t, &mockRoute{hops: []uint64{9, externalID}, refusesProbes: true}))
+	assert.NoError(t, cutLongPath(t, &mockRoute{hops: []uint64{9, externalID}, refusesProbes: true}))
 }
 
 func TestVanishedPublisherEndsAtAnExternalRelayThatRefusesProbes(t *testing.T) {

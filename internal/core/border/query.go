@@ -48,7 +48,8 @@ type Query struct {
 type queryState struct {
 	nextRoundAt      timing.Time
 	tableAnsweredAt  timing.Time // When the answer to a table query last made progress.
-	urgentQueryCount int         // Since the last round.
+	urgentQueryCount int         // Of the calls of sendUrgentQuery since the last round.
+	urgentQueryAt    timing.Time // The last of them.
 	surveyPosition   int         // In Link.broadcasts.
 	// isSampled is set if the last round had too many doubtful hints to query each.
 	// If one of the sample has changed, so may the others, and isTableQueryDue is set.
@@ -68,7 +69,7 @@ func (l *Link) CountStreams() int { return 2*len(l.responders) + l.queryStreamCo
 
 func (l *Link) sendQueries() {
 	now := l.table.GetTime()
-	if now < l.nextRoundAt || now-l.tableAnsweredAt < tableAnswerPause {
+	if now < l.nextRoundAt || now-l.tableAnsweredAt < tableAnswerPause || l.isReceivingTable() {
 		return
 	}
 	foreign, doubtful := l.classifyHints()
@@ -90,6 +91,12 @@ func (l *Link) sendQueries() {
 		}
 	}
 	l.surveyHints()
+}
+
+// isReceivingTable reports whether a round had better wait for the rest of a table. Its answer would repeat the part that has arrived, and delay the rest.
+func (l *Link) isReceivingTable() bool {
+	now := l.table.GetTime()
+	return l.urgentQueryCount > max(sampleSize, l.hintCount/2) && now-l.urgentQueryAt < tableAnswerPause && now < l.nextRoundAt+QueryTimeout
 }
 
 // classifyHints returns the names with a foreign claim, and those whose hint is probably out of date.
@@ -117,6 +124,7 @@ func (l *Link) surveyHints() {
 
 // sendUrgentQuery leaves b to the next round if many names need a query at once.
 func (l *Link) sendUrgentQuery(b *broadcast) {
+	l.urgentQueryAt = l.table.GetTime()
 	if l.urgentQueryCount++; l.urgentQueryCount <= sampleSize {
 		l.sendQuery(b.name, b)
 	}
