@@ -80,5 +80,5 @@ func TestShortCutBehindTheReleaseCausesNoFalseEnd(t *testing.T) {
 }
 
 func TestStartAfterACutOfALongPathWithASlowPublisherIsTimely(t *testing.T) {
-	testsupport.ExpectFailure(t, findFailingSeed(t, "late-starts/slow-publisher", 500))
+	require.NoError(t, findFailingSeed(t, "late-starts/slow-publisher", 500))
 }

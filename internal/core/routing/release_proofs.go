@@ -72,14 +72,33 @@ func (p *Peer) getProvenRoute(r *Route) *provenRoute {
 // HandleProof applies a proof whose barrier has been passed, and reports whether its chain needs proofs. UpdateProvenRoutes must follow.
 func (p *Peer) HandleProof(proof control.Proof) (isNeeded bool) {
 	r, now := p.table.routesByKey[proof.Key.Extend(p.config.ID)], p.table.clock.Now
-	if r == nil || r.peer != p || r.origin == nil || !r.origin.isLeasedByProofs(p) {
+	if r == nil || r.peer != p || r.origin == nil {
 		return false
+	}
+	if !r.origin.isLeasedByProofs(p) {
+		return r.stampByProof(min(proof.HeardAt, now))
 	}
 	if proven := p.getProvenRoute(r); proof.HeardAt > max(proven.heardAt, now-timing.Lease) {
 		proven.heardAt = min(proof.HeardAt, now)
 		proven.updateMembers(r.members, true)
 	}
 	return true
+}
+
+// stampByProof reports whether a set of the origin is expedited. The peer hurries only its proofs. Each repeats the time
+// of a stamp and follows that stamp's version on the control stream, so it stands for the stamp if it covers all members.
+func (r *Route) stampByProof(heardAt timing.Time) (isExpedited bool) {
+	for _, l := range r.origin.listings {
+		if l.set.IsProxy || !l.set.IsExpedited() {
+			continue
+		}
+		isExpedited = true
+		knownCount := l.live.CountMembers() + l.slow.CountMembers()
+		if knownCount > 0 && knownCount == l.set.CountStamped() && l.live.IsSubsetOf(r.members) && l.slow.IsSubsetOf(r.members) {
+			l.set.AddStamp(heardAt, len(r.chain))
+		}
+	}
+	return isExpedited
 }
 
 // UpdateProvenRoutes must follow each batch of the peer's claims and proofs.
