@@ -33,7 +33,7 @@ func (l *Link) SetTableReport(report control.TableReport) {
 }
 
 func (l *Link) queueTableReport() {
-	if l.isReportDue = true; l.supportsReports {
+	if l.isReportDue = true; l.supportsReports && !l.isClosed {
 		l.leases.QueueAllSets(false)
 		l.queueTask(TaskWriteControl)
 	}
