@@ -56,7 +56,7 @@ func (l *Listener) serveHTTP(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (l *Listener) serveWebSocket(writer http.ResponseWriter, request *http.Request) {
-	if !offersProtocol(request, "Sec-WebSocket-Protocol", qmux.Subprotocols...) {
+	if !offersProtocol(request, "Sec-WebSocket-Protocol", qmux.AcceptedSubprotocols...) {
 		http.Error(writer, "Sec-WebSocket-Protocol must offer one of "+strings.Join(qmux.Subprotocols, ", "), http.StatusBadRequest)
 		return
 	}

@@ -63,8 +63,9 @@ func (l *Listener) startQUIC(udpConn *net.UDPConn) error {
 			GetCertificate: l.getCertificate, NextProtos: []string{http3.NextProtoH3}, SessionTicketsDisabled: true,
 			KeyLogWriter: getConnectionState(hello.Context()).secretWriter,
 		}
-		if slices.Contains(hello.SupportedProtos, transport.ProtocolV1) {
-			config.NextProtos, config.ClientAuth = []string{transport.ProtocolV1}, tls.RequestClientCert
+		isOffered := func(protocol string) bool { return slices.Contains(hello.SupportedProtos, protocol) }
+		if protocol := transport.SelectClientProtocol(isOffered); protocol != "" {
+			config.NextProtos, config.ClientAuth = []string{protocol}, tls.RequestClientCert
 		}
 		return config, nil
 	}, SessionTicketsDisabled: true}
@@ -129,7 +130,7 @@ func (l *Listener) acceptConnections(quicListener *quic.Listener) {
 			}
 			return
 		}
-		if conn.ConnectionState().TLS.NegotiatedProtocol == transport.ProtocolV1 {
+		if conn.ConnectionState().TLS.NegotiatedProtocol != http3.NextProtoH3 {
 			go l.serveRawQUIC(conn)
 		} else {
 			go l.serveHTTP3(conn)
@@ -164,12 +165,20 @@ func (l *Listener) serveHTTP3(conn *quic.Conn) {
 	}
 }
 
+// selectWebTransportProtocol returns "" if request offers no supported protocol.
+func selectWebTransportProtocol(request *http.Request) string {
+	return transport.SelectClientProtocol(func(protocol string) bool {
+		return offersProtocol(request, "WT-Available-Protocols", `"`+protocol+`"`)
+	})
+}
+
 func (l *Listener) serveWebTransport(writer http.ResponseWriter, request *http.Request) {
 	if request.Method != http.MethodConnect {
 		http.Error(writer, "this is a Media over QUIC relay: expected a WebTransport request", http.StatusNotFound)
 		return
 	}
-	if !offersProtocol(request, "WT-Available-Protocols", `"`+transport.ProtocolV1+`"`) {
+	protocol := selectWebTransportProtocol(request)
+	if protocol == "" {
 		http.Error(writer, "WT-Available-Protocols must offer "+transport.ProtocolV1, http.StatusBadRequest)
 		return
 	}
@@ -178,7 +187,7 @@ func (l *Listener) serveWebTransport(writer http.ResponseWriter, request *http.R
 		return
 	}
 	state := getConnectionState(request.Context())
-	if err := state.http3Conn.Upgrade(writer, request); err != nil {
+	if err := state.http3Conn.Upgrade(writer, request, protocol); err != nil {
 		account.Close()
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -68,6 +69,15 @@ type DialOptions struct {
 	IdleTimeout time.Duration
 	// WaitForAcceptance, if set, returns the relay's refusal of a session. The other addresses of the host name are dialed meanwhile.
 	WaitForAcceptance func(ctx context.Context, session transport.Session) error
+	// OffersExtensions offers transport.ProtocolClient before transport.ProtocolV1.
+	OffersExtensions bool
+}
+
+func (o DialOptions) listProtocols() []string {
+	if o.OffersExtensions {
+		return []string{transport.ProtocolClient, transport.ProtocolV1}
+	}
+	return []string{transport.ProtocolV1}
 }
 
 // ParseAddress validates a relay address: HOST:PORT or moql://HOST:PORT for raw
@@ -126,21 +136,17 @@ func Dial(ctx context.Context, address string, options DialOptions) (transport.S
 }
 
 func dialSession(ctx context.Context, target *url.URL, address netip.AddrPort, options DialOptions) (transport.Session, error) {
-	protocol := transport.ProtocolV1
-	if target.Scheme == "https" {
-		protocol = http3.NextProtoH3
-	}
-	conn, err := dialConnection(ctx, target, address, protocol, options)
+	conn, err := dialConnection(ctx, target, address, options)
 	if err != nil {
 		return nil, translateError(err)
 	}
 	keepAlivePeriod := cmp.Or(options.KeepAlivePeriod, defaultKeepAlivePeriod)
-	if protocol == transport.ProtocolV1 {
+	if target.Scheme != "https" {
 		session := newRawSession(conn)
 		session.startKeepAlive(keepAlivePeriod)
 		return session, nil
 	}
-	session, err := dialWebTransport(ctx, conn, target)
+	session, err := dialWebTransport(ctx, conn, target, options.listProtocols())
 	if err != nil {
 		CloseHTTP3Connection(conn)
 		return nil, err
@@ -149,9 +155,12 @@ func dialSession(ctx context.Context, target *url.URL, address netip.AddrPort, o
 	return session, nil
 }
 
-func dialConnection(ctx context.Context, target *url.URL, address netip.AddrPort, protocol string, options DialOptions) (*quic.Conn, error) {
+func dialConnection(ctx context.Context, target *url.URL, address netip.AddrPort, options DialOptions) (*quic.Conn, error) {
 	tlsConfig := cmp.Or(options.TLS, &tls.Config{}).Clone()
-	tlsConfig.NextProtos = []string{protocol}
+	tlsConfig.NextProtos = options.listProtocols()
+	if target.Scheme == "https" {
+		tlsConfig.NextProtos = []string{http3.NextProtoH3}
+	}
 	tlsConfig.ServerName = cmp.Or(tlsConfig.ServerName, target.Hostname())
 	config := &quic.Config{
 		MaxIdleTimeout:                   cmp.Or(options.IdleTimeout, defaultIdleTimeout),
@@ -190,10 +199,10 @@ func dialFromNewSocket(ctx context.Context, address *net.UDPAddr, tlsConfig *tls
 	return conn, nil
 }
 
-func dialWebTransport(ctx context.Context, conn *quic.Conn, target *url.URL) (*webTransportSession, error) {
+func dialWebTransport(ctx context.Context, conn *quic.Conn, target *url.URL, protocols []string) (*webTransportSession, error) {
 	// The library does not observe ctx while it waits for the response.
 	defer context.AfterFunc(ctx, func() { CloseHTTP3Connection(conn) })()
-	client, err := (&webtransport.Transport{ApplicationProtocols: []string{transport.ProtocolV1}}).NewClientConn(conn)
+	client, err := (&webtransport.Transport{ApplicationProtocols: protocols}).NewClientConn(conn)
 	if err != nil {
 		return nil, err
 	}
@@ -204,8 +213,8 @@ func dialWebTransport(ctx context.Context, conn *quic.Conn, target *url.URL) (*w
 	if err != nil {
 		return nil, cmp.Or(ctx.Err(), err)
 	}
-	if protocol := session.SessionState().ApplicationProtocol; protocol != transport.ProtocolV1 {
-		return nil, fmt.Errorf("the relay selected protocol %q, expected %q", protocol, transport.ProtocolV1)
+	if protocol := session.SessionState().ApplicationProtocol; !slices.Contains(protocols, protocol) {
+		return nil, fmt.Errorf("the relay selected protocol %q, expected one of %q", protocol, protocols)
 	}
 	return newWebTransportSession(conn, session), nil
 }

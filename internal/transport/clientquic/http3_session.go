@@ -30,8 +30,8 @@ const (
 // errClosedWithoutCapsule is the cause of a session that the client has ended with FIN or H3_NO_ERROR.
 var errClosedWithoutCapsule = &transport.Error{Code: transport.CodeCancelled, IsSession: true, IsRemote: true}
 
-// Upgrade answers request, a CONNECT request of this connection, and starts the session. After an error it has sent nothing.
-func (c *HTTP3Connection) Upgrade(writer http.ResponseWriter, request *http.Request) error {
+// Upgrade answers request, a CONNECT request of this connection, and starts a session of protocol. After an error it has sent nothing.
+func (c *HTTP3Connection) Upgrade(writer http.ResponseWriter, request *http.Request, protocol string) error {
 	if request.Proto != "webtransport" && request.Proto != "webtransport-h3" {
 		return errors.New("the :protocol of the request must be webtransport or webtransport-h3")
 	}
@@ -47,7 +47,8 @@ func (c *HTTP3Connection) Upgrade(writer http.ResponseWriter, request *http.Requ
 	if c.isUpgraded.Swap(true) {
 		return errors.New("the limit is one WebTransport session per connection")
 	}
-	writer.Header().Set("WT-Protocol", `"`+transport.ProtocolV1+`"`)
+	c.protocol = protocol
+	writer.Header().Set("WT-Protocol", `"`+protocol+`"`)
 	writer.WriteHeader(http.StatusOK)
 	_ = http.NewResponseController(writer).Flush() // After a failure, readCapsules ends the session.
 	c.connectStream.Store(writer.(http3.HTTPStreamer).HTTPStream())

@@ -30,6 +30,7 @@ type connection struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	liveness.Pinger
+	protocol string // Constant once the session has started.
 
 	consumedBytes atomic.Int64 // Read from streams.
 	sendAccount   sendAccount
@@ -60,7 +61,7 @@ func (*connection) encodeStreamCode(code transport.ErrorCode) uint64 {
 	return uint64(code)
 }
 
-func (c *connection) GetProtocol() string        { return transport.ProtocolV1 }
+func (c *connection) GetProtocol() string        { return c.protocol }
 func (c *connection) GetRemoteAddress() net.Addr { return c.conn.RemoteAddr() }
 func (c *connection) Context() context.Context   { return c.ctx }
 func (c *connection) Done() <-chan struct{}      { return c.conn.Context().Done() }
@@ -78,11 +79,12 @@ type rawSession struct {
 	uncreditedStreams []*quic.ReceiveStream // Guarded by creditMutex.
 }
 
-// NewSession returns the session of conn, which has negotiated the ALPN transport.ProtocolV1.
+// NewSession returns the session of conn, which has negotiated the ALPN transport.ProtocolV1 or transport.ProtocolClient.
 func NewSession(conn *quic.Conn) Session { return newRawSession(conn) }
 
 func newRawSession(conn *quic.Conn) *rawSession {
 	session := &rawSession{}
+	session.protocol = conn.ConnectionState().TLS.NegotiatedProtocol
 	session.initializeSession(conn, conn.SendDatagram, translateError)
 	return session
 }

@@ -27,6 +27,7 @@ type webTransportSession struct {
 
 func newWebTransportSession(conn *quic.Conn, session *webtransport.Session) *webTransportSession {
 	adapter := &webTransportSession{session: session}
+	adapter.protocol = session.SessionState().ApplicationProtocol
 	adapter.initializeConnection(conn, session.SendDatagram)
 	context.AfterFunc(session.Context(), func() {
 		adapter.cancelWithCloseError()

@@ -21,7 +21,7 @@ const (
 func Accept(writer http.ResponseWriter, request *http.Request, config Config) (*Session, error) {
 	output := &bufferedConn{}
 	output.condition.L = &output.mutex
-	conn, err := websocket.Accept(bufferingHijacker{writer, output}, request, &websocket.AcceptOptions{Subprotocols: Subprotocols, InsecureSkipVerify: true})
+	conn, err := websocket.Accept(bufferingHijacker{writer, output}, request, &websocket.AcceptOptions{Subprotocols: AcceptedSubprotocols, InsecureSkipVerify: true})
 	if err != nil {
 		return nil, err
 	}

@@ -21,8 +21,14 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport/liveness"
 )
 
-// Subprotocols are the supported WebSocket subprotocols, the preferred one first.
+// Subprotocols are the WebSocket subprotocols of transport.ProtocolV1, the preferred one first.
 var Subprotocols = []string{"qmux-02." + transport.ProtocolV1, "qmux-01." + transport.ProtocolV1, singleFrameSubprotocol}
+
+// ExtendedSubprotocol is the WebSocket subprotocol of transport.ProtocolClient.
+const ExtendedSubprotocol = "qmux-02." + transport.ProtocolClient
+
+// AcceptedSubprotocols are all subprotocols that Accept selects, the preferred one first.
+var AcceptedSubprotocols = append([]string{ExtendedSubprotocol}, Subprotocols...)
 
 // singleFrameSubprotocol allows only one frame per message.
 const singleFrameSubprotocol = "qmux-00." + transport.ProtocolV1
@@ -138,7 +144,12 @@ func NewSession(conn *websocket.Conn, config Config) *Session {
 }
 
 // GetProtocol implements transport.Session.
-func (s *Session) GetProtocol() string { return transport.ProtocolV1 }
+func (s *Session) GetProtocol() string {
+	if s.conn.Subprotocol() == ExtendedSubprotocol {
+		return transport.ProtocolClient
+	}
+	return transport.ProtocolV1
+}
 
 // GetRemoteAddress implements transport.Session.
 func (s *Session) GetRemoteAddress() net.Addr { return s.config.RemoteAddress }
