@@ -1,0 +1,130 @@
+package media
+
+import "time"
+
+// MaxObjectBytes is the limit of an object's payload.
+const MaxObjectBytes = 16 << 20
+
+// Track identifies a track of a broadcast, in any publication.
+type Track struct {
+	Broadcast, Name string
+}
+
+// LogID identifies one log of a Track. Its writer chooses it at random, from 1 to MaxNumber. 0 means none.
+type LogID uint64
+
+// Publication is one start of a name. The zero value means none.
+type Publication struct {
+	ID uint64
+	// Origin is the ID of the relay at which it entered the mesh, as in its chain. It is 0 if the chain does not state that.
+	Origin uint64
+}
+
+// Object is a frame with the metadata of any protocol version. It is immutable, and all its readers share it.
+type Object struct {
+	Payload      []byte
+	Extensions   []byte // Opaque to relays.
+	Subgroup     uint64
+	Timestamp    int64 // In units of TrackProperties.Timescale. It is valid if HasTimestamp is set.
+	HasTimestamp bool
+	Priority     uint8 // The publisher's. Higher is more urgent.
+}
+
+// RecordKind says what a Record states about its range.
+type RecordKind uint8
+
+// The kinds of records.
+const (
+	RecordObject RecordKind = iota + 1 // The range is one position, which has an object.
+	RecordEmpty                        // The range has no object: it is the rest of a group, or unused numbers.
+	RecordEnd                          // The range extends to Infinity and has no object.
+)
+
+// EndReason says why a log has ended. 0 means that it has not.
+type EndReason uint8
+
+// The reasons for an end.
+const (
+	EndCompleted EndReason = iota + 1 // The publisher completed the track.
+	EndLeft                           // The publisher ended the broadcast without completing the track.
+	EndFailed                         // The publisher failed the track with an error code.
+	EndStopped                        // The writer had no demand, or lost continuity. Another log of the publication can follow.
+)
+
+// Record is an immutable statement of a log's writer about a range of positions.
+type Record struct {
+	Range  Range
+	Object *Object // For RecordObject.
+	Code   uint64  // For EndFailed: the application's error code.
+	Kind   RecordKind
+	Reason EndReason // For RecordEnd.
+	// IsAssumed marks a RecordEmpty or RecordEnd that an adapter has inferred. It makes a result ResultUnverified.
+	// An object overrides an assumed RecordEmpty, and reopens that record's part of its group. Nothing overrides a RecordEnd.
+	IsAssumed bool
+}
+
+// MakeObjectRecord returns the record of object at position.
+func MakeObjectRecord(position Position, object *Object) Record {
+	return Record{Kind: RecordObject, Range: Range{position, position.GetNextIndex()}, Object: object}
+}
+
+// MakeEmptyRecord returns the record that no object exists from start up to end.
+func MakeEmptyRecord(start, end Position) Record {
+	return Record{Kind: RecordEmpty, Range: Range{start, end}}
+}
+
+// MakeEndRecord returns the record that no object exists from start on.
+func MakeEndRecord(start Position, reason EndReason, code uint64) Record {
+	return Record{Kind: RecordEnd, Range: Range{start, Infinity}, Reason: reason, Code: code}
+}
+
+// TrackProperties are the publisher's statements about a whole log. Relays pass them on unchanged.
+type TrackProperties struct {
+	Timescale   uint64        // Timestamp units per second, or 0 without timestamps.
+	MaxAge      time.Duration // The publisher's maximum latency or cache duration, or 0.
+	Compression uint64        // The payloads' compression algorithm, or 0.
+	Extensions  []byte        // Opaque to relays.
+	Priority    uint8         // Higher is more urgent.
+	IsOrdered   bool          // The publisher prefers the oldest group first.
+}
+
+// LogHeader is the part of a log's description that never changes.
+type LogHeader struct {
+	ID         LogID
+	FirstGroup uint64 // The log says nothing about earlier groups.
+	Properties TrackProperties
+	// HasConsecutiveGroups means that each group from FirstGroup to the newest has an object at index 0.
+	HasConsecutiveGroups bool
+	// IsUnverified means that an adapter copies the log from a source without identity. Its best result
+	// is ResultUnverified, and another such log can have the same objects at the same positions.
+	IsUnverified bool
+}
+
+// LogInfo describes a log at the time at which it is sent.
+type LogInfo struct {
+	LogHeader
+	// Publications are those under which the writer has served the log, oldest first. There are 1 to MaxPublications.
+	// Requests are routed to the last.
+	Publications []Publication
+	// Head is the position after the newest object, in the same group. It is the zero value if there is no object.
+	Head     Position
+	Age      time.Duration // Since the log began.
+	EndAge   time.Duration // Since it ended, if HasEnded is set.
+	HasEnded bool
+}
+
+// Result is what a viewer or a writer knows about the delivery of a log. Higher values are worse.
+type Result uint8
+
+// The results.
+const (
+	ResultPending    Result = iota // There is no result yet.
+	ResultComplete                 // Records cover every position, apart from groups that were skipped for latency.
+	ResultUnverified               // Likewise, but an adapter has assumed some of them.
+	ResultUnknown                  // Some positions are not covered. They may have had objects.
+	ResultMissing                  // An object is known to exist and was not delivered.
+)
+
+func (r Result) String() string {
+	return [...]string{"pending", "complete", "unverified", "unknown", "missing"}[r]
+}
