@@ -1,5 +1,7 @@
 package transport
 
+import "errors"
+
 // MaxMessageBytes is the size limit of a message, including its prefix.
 const MaxMessageBytes = 64 << 10
 
@@ -41,4 +43,39 @@ type QueuedStream interface {
 	Queue(data []byte) error
 	// GetUnsentBytes returns the queued bytes that wait for the congestion window or for flow control credit.
 	GetUnsentBytes() int
+}
+
+// ErrNoStreamCredit means that the remote side allows no further stream now.
+var ErrNoStreamCredit = errors.New("the remote side's stream limit is reached")
+
+// EventSession is the non-blocking interface of a session for an event loop other than that of its endpoint.
+// All methods are safe for concurrent use.
+type EventSession interface {
+	// OpenEventStream fails with ErrNoStreamCredit where Session.OpenStream would block.
+	OpenEventStream(isBidirectional bool, priority Priority, observer StreamObserver) (EventStream, error)
+	// ObserveStream takes over stream, a Stream, SendStream or ReceiveStream of this session.
+	// It does not report the input that has arrived already.
+	ObserveStream(stream any, observer StreamObserver) EventStream
+	// TakeReceiveStreams fills streams with incoming unidirectional streams, and returns their number.
+	// If that is below len(streams), it calls onIncoming once, as it would a StreamObserver, when another has arrived.
+	TakeReceiveStreams(streams []ReceiveStream, onIncoming func()) int
+}
+
+// StreamObserver is called under a transport lock, so it must neither block nor call the transport.
+type StreamObserver interface {
+	// NotifyReadable follows new bytes or a read error.
+	NotifyReadable()
+	// NotifyWritable follows a write error, and the transmission that EventStream.Send has promised to report.
+	NotifyWritable()
+}
+
+// EventStream is a stream of an EventSession.
+type EventStream interface {
+	// Receive consumes at most maxBytes and appends them to buffer. err is not nil once no more bytes follow.
+	Receive(buffer []byte, maxBytes int) (extended []byte, err error)
+	// Send copies data, and sends FIN after it if isLast. If isPending, NotifyWritable follows once at most about one
+	// packet of the stream is unsent. That is so if needsNotification is set or the session has a backlog of streams.
+	Send(data []byte, isLast, needsNotification bool) (isPending bool, err error)
+	CancelRead(code ErrorCode)
+	CancelWrite(code ErrorCode)
 }

@@ -1,0 +1,28 @@
+package driver
+
+import (
+	"math/bits"
+	"sync"
+)
+
+const minBufferBytes = 64
+
+// bufferPools[n] holds *[]byte of capacity 1<<n.
+var bufferPools [bits.UintSize]sync.Pool
+
+// takeBuffer returns an empty buffer whose capacity is at least byteCount, and less than twice that.
+func takeBuffer(byteCount int) *[]byte {
+	sizeClass := bits.Len(uint(max(byteCount, minBufferBytes) - 1))
+	if buffer, isPooled := bufferPools[sizeClass].Get().(*[]byte); isPooled {
+		return buffer
+	}
+	return new(make([]byte, 0, 1<<sizeClass))
+}
+
+// releaseBuffer accepts nil.
+func releaseBuffer(buffer *[]byte) {
+	if buffer != nil {
+		*buffer = (*buffer)[:0]
+		bufferPools[bits.Len(uint(cap(*buffer)-1))].Put(buffer)
+	}
+}

@@ -1,0 +1,182 @@
+package driver
+
+import (
+	"context"
+	"errors"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// Protocol is what a session speaks: the record encoding or an adapter. Its methods run on the loop.
+type Protocol interface {
+	// HandleSubscribe takes over a subscribe stream after its SUBSCRIBE. It sets the stream's handler or resets it.
+	HandleSubscribe(stream *Stream, request v1.Subscribe)
+	// HandleGroup does the same for a group stream after its GROUP message.
+	HandleGroup(stream *Stream, header v1.Group)
+	// HandleClose follows the end of the session. No handler of its streams or flows is called afterwards.
+	HandleClose(cause error)
+}
+
+// SessionConfig describes the remote side of a Session.
+type SessionConfig struct {
+	// IsClient is set at a relay for the session of a client. When CPU time is short, the
+	// flows of clients are served from the oldest to the newest, and only they are shed.
+	IsClient bool
+}
+
+// Session gives a loop the media streams of one transport session. It needs no closing.
+type Session struct {
+	loop      *Loop
+	config    SessionConfig
+	transport transport.Session
+	events    transport.EventSession // Nil if the transport only has blocking calls.
+
+	protocol   Protocol
+	priorities PriorityScope
+	isClosed   bool
+}
+
+// Attach returns the loop's side of session. newProtocol runs on the loop, before any
+// stream of the session is handled. Attach is safe for concurrent use, and does not wait.
+func (l *Loop) Attach(session transport.Session, config SessionConfig, newProtocol func(*Session) Protocol) *Session {
+	s := &Session{loop: l, config: config, transport: session}
+	s.events, _ = session.(transport.EventSession)
+	l.Post(func() { s.protocol = newProtocol(s) })
+	context.AfterFunc(session.Context(), func() { l.Post(s.handleClose) })
+	return s
+}
+
+// GetLoop is safe for concurrent use.
+func (s *Session) GetLoop() *Loop { return s.loop }
+
+// GetTransport is safe for concurrent use. The loop must not make calls that block on the result.
+func (s *Session) GetTransport() transport.Session { return s.transport }
+
+// Close closes the transport session. It is safe for concurrent use.
+func (s *Session) Close(code transport.ErrorCode, reason string) { go s.transport.Close(code, reason) }
+
+func (s *Session) handleClose() {
+	s.isClosed = true
+	s.protocol.HandleClose(context.Cause(s.transport.Context()))
+}
+
+// AddSubscribe passes a subscribe stream to the Protocol, unless the session has ended. The caller
+// has read its type and request, and nothing more. It is safe for concurrent use, and does not wait.
+func (s *Session) AddSubscribe(incoming transport.Stream, request v1.Subscribe) {
+	stream := s.adoptStream(incoming, incoming, func(stream *Stream) { s.protocol.HandleSubscribe(stream, request) })
+	if s.events == nil {
+		go stream.blocking.readInput(incoming, minControlReadBytes)
+	}
+}
+
+// ServeGroup is AddSubscribe for a group stream. On a blocking transport it reads the stream to its end.
+func (s *Session) ServeGroup(incoming transport.ReceiveStream, header v1.Group) {
+	stream := s.adoptStream(incoming, nil, func(stream *Stream) { s.protocol.HandleGroup(stream, header) })
+	if s.events == nil {
+		stream.blocking.readInput(incoming, minGroupReadBytes)
+	}
+}
+
+// adoptStream calls handle on the loop, before any signal of the stream. output is nil for a unidirectional stream.
+func (s *Session) adoptStream(input transport.ReceiveStream, output transport.SendStream, handle func(*Stream)) *Stream {
+	stream := &Stream{session: s, isOpened: true, signals: signalReadable}
+	stream.output.isClosed = output == nil
+	if s.events != nil {
+		stream.events = s.events.ObserveStream(input, (*streamObserver)(stream))
+	} else {
+		stream.blocking = &blockingStream{stream: stream, receiver: input, sender: output}
+	}
+	s.loop.Post(func() {
+		if !s.isClosed {
+			handle(stream)
+		}
+		stream.handleSignals()
+	})
+	return stream
+}
+
+// AcceptGroups passes all further unidirectional streams to the Protocol. A caller that has streams of
+// its own accepts them itself and calls ServeGroup. It is safe for concurrent use, and does not wait.
+func (s *Session) AcceptGroups() {
+	if s.events != nil {
+		a := &groupAcceptor{session: s}
+		acceptGroups := a.acceptGroups
+		a.requestCall = func() { s.loop.Post(acceptGroups) }
+		a.requestCall()
+		return
+	}
+	go func() {
+		for yielder := (Yielder{}); ; yielder.CountStream() {
+			incoming, err := s.transport.AcceptReceiveStream(context.Background())
+			if err != nil {
+				return
+			}
+			stream := s.adoptStream(incoming, nil, func(stream *Stream) { stream.reader = groupHeaderReader{} })
+			go stream.blocking.readInput(incoming, minGroupReadBytes)
+		}
+	}()
+}
+
+// groupAcceptor accepts the unidirectional streams of a transport.EventSession.
+type groupAcceptor struct {
+	session     *Session
+	requestCall func()
+	batch       [256]transport.ReceiveStream
+}
+
+func (a *groupAcceptor) acceptGroups() {
+	s := a.session
+	count := s.events.TakeReceiveStreams(a.batch[:], a.requestCall)
+	for _, incoming := range a.batch[:count] {
+		stream := &Stream{session: s, isOpened: true, signals: signalReadable, reader: groupHeaderReader{}}
+		stream.output.isClosed = true
+		stream.events = s.events.ObserveStream(incoming, (*streamObserver)(stream))
+		s.loop.events.pushItems(event{stream: stream})
+	}
+	if clear(a.batch[:count]); count == len(a.batch) {
+		a.requestCall()
+	}
+}
+
+// groupHeaderReader reads a unidirectional stream up to the end of its GROUP message.
+type groupHeaderReader struct{}
+
+func (groupHeaderReader) HandleReadable(stream *Stream) {
+	data, readErr := stream.Peek()
+	var header v1.Group
+	var headerBytes int
+	streamType, typeBytes, err := v1.ParseVarint(data)
+	if err == nil {
+		headerBytes, err = v1.ParseGroup(data[typeBytes:], &header)
+	}
+	switch {
+	case streamType != v1.StreamGroup:
+		stream.Reset(transport.CodeCancelled)
+	case err == nil:
+		stream.Discard(typeBytes + headerBytes)
+		stream.reader = nil
+		stream.session.protocol.HandleGroup(stream, header)
+	case readErr != nil || !errors.Is(err, v1.ErrIncomplete):
+		stream.Reset(transport.CodeDecodingFailed)
+	}
+}
+
+// OpenStream returns a bidirectional stream, which is opened at its first write and once the remote side has granted it.
+// Its output precedes that of all flows.
+func (s *Session) OpenStream(priority transport.Priority, reader Reader) *Stream {
+	stream := s.newOutgoingStream(priority)
+	stream.reader, stream.input.isClosed = reader, false
+	return stream
+}
+
+// OpenSendStream is OpenStream for a unidirectional stream.
+func (s *Session) OpenSendStream(priority transport.Priority) *Stream {
+	return s.newOutgoingStream(priority)
+}
+
+func (s *Session) newOutgoingStream(priority transport.Priority) *Stream {
+	stream := &Stream{session: s}
+	stream.output.priority, stream.input.isClosed = priority, true
+	return stream
+}

@@ -1,0 +1,71 @@
+package driver
+
+import "github.com/relaymesh/relaymesh/internal/transport"
+
+// Stream is a non-blocking stream of either direction. It is released once each of its halves has ended: the
+// input with an error from Peek, the output with Finish or a failure, or both with Reset.
+type Stream struct {
+	session  *Session
+	events   transport.EventStream // Nil until the stream is opened, and on a blocking transport.
+	blocking *blockingStream       // Nil unless a blocking call has been necessary.
+	signals  uint8                 // Guarded by Loop.mutex. While it is not 0, the loop has an event for the stream.
+	isOpened bool                  // Its opening has begun.
+
+	reader Reader
+	input  streamInput
+	output streamOutput
+}
+
+const (
+	signalReadable = 1 << iota
+	signalWritable
+	signalTaskDone
+)
+
+// streamObserver implements transport.StreamObserver.
+type streamObserver Stream
+
+func (o *streamObserver) NotifyReadable() { (*Stream)(o).raiseSignal(signalReadable) }
+func (o *streamObserver) NotifyWritable() { (*Stream)(o).raiseSignal(signalWritable) }
+
+// raiseSignal is safe for concurrent use.
+func (s *Stream) raiseSignal(signal uint8) {
+	l := s.session.loop
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if s.signals == 0 {
+		l.addEventLocked(event{stream: s})
+	}
+	s.signals |= signal
+}
+
+func (s *Stream) handleSignals() (inputBytes int) {
+	l := s.session.loop
+	l.mutex.Lock()
+	signals := s.signals
+	s.signals = 0
+	l.mutex.Unlock()
+	if s.session.isClosed {
+		s.Reset(transport.CodeCancelled)
+		return 0
+	}
+	if signals&signalTaskDone != 0 {
+		s.handleTaskEnd()
+	}
+	if signals&signalWritable != 0 {
+		s.handleWritable()
+	}
+	if signals&signalReadable != 0 {
+		return s.receiveInput()
+	}
+	return 0
+}
+
+// IsOpened reports whether the remote side may have learned of the stream.
+func (s *Stream) IsOpened() bool { return s.isOpened }
+
+// Reset cancels the halves of the stream that have not ended, and discards their data. No handler is called afterwards.
+func (s *Stream) Reset(code transport.ErrorCode) {
+	s.CancelWrite(code)
+	s.CancelRead(code)
+}
