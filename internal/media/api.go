@@ -48,6 +48,8 @@ type Config struct {
 	// OnBroadcastUse, if not nil, is called when the node gets its first state for a name's tracks, and when it drops the last.
 	// HandleRouteChange is only needed between the two.
 	OnBroadcastUse func(broadcast string, isUsed bool)
+	// GetTenant, if not nil, returns the owner of a name. MaxBytes evicts from the tenant that has the most bytes.
+	GetTenant func(broadcast string) string
 	// OnLoss, if not nil, is called when this node is the first to find that requested ranges cannot be delivered.
 	OnLoss func(track Track, log LogID, ranges RangeSet)
 }
@@ -117,6 +119,10 @@ func (s *Session) HandleMessage(message Message) error { panic("not implemented"
 
 // HandleRecord applies a record of one of this side's subscriptions. It ignores one that has ended. An error is a protocol violation.
 func (s *Session) HandleRecord(id SubscriptionID, record Record) error { panic("not implemented") }
+
+// PushRecord stores a record of a log that an Answer has described, without a subscription. It is for
+// an adapter whose source sends from the Query on. It ignores a log that the node does not have.
+func (s *Session) PushRecord(track Track, log LogID, record Record) error { panic("not implemented") }
 
 // RejectMessage replaces HandleMessage for a message that is not admitted. It replies to a Query or a Request with code.
 func (s *Session) RejectMessage(message Message, code uint64) { panic("not implemented") }
@@ -254,9 +260,7 @@ func (s *Source) Close() { panic("not implemented") }
 // WriterConfig configures a Writer.
 type WriterConfig struct {
 	Header LogHeader
-	// CanRefetch means that the caller can write evicted records again: see TakeRefetch.
-	CanRefetch bool
-	// OnChange is called when HasDemand, GetPreferences, GetResult or TakeRefetch may have a new result.
+	// OnChange is called when HasDemand, GetPreferences or GetResult has a new result, or GetUnsentBytes a lower one.
 	OnChange func()
 }
 
@@ -272,10 +276,7 @@ func (w *Writer) FinishGroup() { panic("not implemented") }
 // WriteRecord adds a RecordObject or a RecordEmpty at any position. It ignores positions that are stored.
 func (w *Writer) WriteRecord(record Record) error { panic("not implemented") }
 
-// MarkLost states that the positions of lost that are not stored will not be written. Viewers that lack them get an error.
-func (w *Writer) MarkLost(lost Range) { panic("not implemented") }
-
-// End ends the log after its last written or lost position. Earlier positions without a record are lost.
+// End ends the log after its last written position. Earlier positions without a record are lost.
 // EndCompleted first completes the group of AppendObject. Further calls have no effect.
 func (w *Writer) End(reason EndReason, code uint64) { panic("not implemented") }
 
@@ -285,8 +286,8 @@ func (w *Writer) HasDemand() bool { panic("not implemented") }
 // GetPreferences returns the combined preferences of all viewers, with the highest priority.
 func (w *Writer) GetPreferences() Preferences { panic("not implemented") }
 
-// TakeRefetch returns evicted ranges that a subscriber needs. The caller answers with WriteRecord or MarkLost.
-func (w *Writer) TakeRefetch() RangeSet { panic("not implemented") }
+// GetUnsentBytes returns the payload bytes of the cached objects that no subscriber has taken yet.
+func (w *Writer) GetUnsentBytes() int { panic("not implemented") }
 
 // GetResult returns ResultPending until the log has ended and its origins have acknowledged it, or SettleTimeout has passed without
 // progress, which gives ResultUnknown. ResultMissing means that a limit dropped an object, or that it followed a takeover.

@@ -95,6 +95,7 @@ type Unavailable struct {
 	Subscription SubscriptionID
 	Ranges       RangeSet // Unbounded if the log itself is gone.
 	IsSkipped    bool     // The cause is Preferences.MaxLatency. Otherwise no copy is left.
+	HasObject    bool     // The first position of Ranges is known to have an object.
 }
 
 // Reset ends a subscription from the sender's side with an error, such as overload. It reaches the viewers as EventRefusal.

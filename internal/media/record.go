@@ -20,6 +20,10 @@ type Publication struct {
 	Origin uint64
 }
 
+// AnyPublication lets a viewer without announcements follow what its relay announces. The relay's driver replaces it in a Query.
+// Such a viewer learns of an end only from the log.
+var AnyPublication = Publication{ID: MaxNumber}
+
 // Object is a frame with the metadata of any protocol version. It is immutable, and all its readers share it.
 type Object struct {
 	Payload      []byte
@@ -57,9 +61,10 @@ type Record struct {
 	Object *Object // For RecordObject.
 	Code   uint64  // For EndFailed: the application's error code.
 	Kind   RecordKind
-	Reason EndReason // For RecordEnd.
+	Reason EndReason // For RecordEnd. A RecordEmpty has EndFailed if its source has abandoned the group.
 	// IsAssumed marks a RecordEmpty or RecordEnd that an adapter has inferred. It makes a result ResultUnverified.
-	// An object overrides an assumed RecordEmpty, and reopens that record's part of its group. Nothing overrides a RecordEnd.
+	// An object overrides an assumed RecordEmpty, and reopens that record's part of its group.
+	// An assumed RecordEnd is forgotten when the log gets a newer publication.
 	IsAssumed bool
 }
 
@@ -91,7 +96,7 @@ type TrackProperties struct {
 // LogHeader is the part of a log's description that never changes.
 type LogHeader struct {
 	ID         LogID
-	FirstGroup uint64 // The log says nothing about earlier groups.
+	FirstGroup uint64 // No viewer starts before it. If adapters disagree, a node keeps the lowest.
 	Properties TrackProperties
 	// HasConsecutiveGroups means that each group from FirstGroup to the newest has an object at index 0.
 	HasConsecutiveGroups bool
@@ -111,6 +116,8 @@ type LogInfo struct {
 	Age      time.Duration // Since the log began.
 	EndAge   time.Duration // Since it ended, if HasEnded is set.
 	HasEnded bool
+	// IsHeadAssumed means that an adapter could not ask the writer for Head. A result up to it is ResultUnverified at best.
+	IsHeadAssumed bool
 }
 
 // Result is what a viewer or a writer knows about the delivery of a log. Higher values are worse.
