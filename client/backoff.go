@@ -18,6 +18,9 @@ const (
 	maxRefusalDelay      = 8 * time.Second
 	// maxExitDelay is how long a draining relay may run after it has closed a publisher's session.
 	maxExitDelay = 3500 * time.Millisecond
+	// quickRetryCount attempts follow at once when the only address is out of service.
+	// Behind a load balancer, each has a new source port and so may reach another relay.
+	quickRetryCount = 8
 	// minBusyDelay applies when a busy relay names a shorter one.
 	minBusyDelay = 250 * time.Millisecond
 	// maxBusyDialTime is how long Dial repeats a handshake that a relay refuses because it is busy.
@@ -28,6 +31,8 @@ const (
 type backoff struct {
 	nextDelay        time.Duration
 	firstRefusalTime time.Time
+	refusalCount     int
+	hasQuickRetries  bool
 	// drainEndTime is until when a refusal means that the relay is about to restart, not that it is busy.
 	drainEndTime time.Time
 }
@@ -44,6 +49,9 @@ func (b *backoff) getDelay(err error) time.Duration {
 	}
 	if busy, isBusy := errors.AsType[*clientquic.BusyError](err); isBusy {
 		return max(minBusyDelay+rand.N(minBusyDelay), busy.RetryDelay)
+	}
+	if b.refusalCount++; b.hasQuickRetries && b.refusalCount <= quickRetryCount && errors.Is(err, clientquic.ErrHandshakeRefused) {
+		return firstRetryDelay + rand.N(firstRetryDelay)
 	}
 	delay := min(max(maxRetryDelay, time.Since(b.firstRefusalTime)/refusalGrowthDivisor), maxRefusalDelay)
 	return delay - rand.N(delay/2)

@@ -34,6 +34,10 @@ const (
 	silenceDetectionTime = 2*keepAlivePeriod + idleTimeout
 
 	dialTimeout = 3 * time.Second
+	// maxRoundTrip is assumed for an address that has never answered.
+	maxRoundTrip = 750 * time.Millisecond
+	// resolutionTimeout lets a resolver with default settings reach its third DNS server.
+	resolutionTimeout = 15 * time.Second
 	// maxRestartTime is how long a client waits for the relay that has accepted its credentials, if another refuses them.
 	maxRestartTime = time.Minute
 	// sessionOverlap is how long a session outlives its replacement: the time in which a
@@ -55,6 +59,9 @@ var (
 type Options struct {
 	// TLS verifies the relay, and may hold a client certificate.
 	TLS *tls.Config
+	// GetTLS, if set, replaces TLS. It is called before each connection attempt, concurrently,
+	// so that a reconnection uses renewed certificates and certificate authorities.
+	GetTLS func() *tls.Config
 	// Token is a JWT. It requires https:// addresses.
 	Token string
 	// FallbackAddresses are other relays of the same mesh. They are tried in turn, all within 750 ms, after a
@@ -91,7 +98,7 @@ type Client struct {
 
 // Dial connects to the relay at address: HOST:PORT for QUIC, or
 // https://HOST:PORT/PATH for WebTransport, where names are relative to PATH. It
-// fails if no address answers within 3 s, or if busy relays refuse it for a minute.
+// fails if no address answers within 3 s of its resolution, or if busy relays refuse it for a minute.
 // ctx applies to this first connection only.
 func Dial(ctx context.Context, address string, options Options) (*Client, error) {
 	var dialers []dialer
@@ -106,9 +113,16 @@ func Dial(ctx context.Context, address string, options Options) (*Client, error)
 			}
 			target.RawQuery = url.Values{"jwt": {options.Token}}.Encode()
 		}
-		dialers = append(dialers, newDialer(target.String(), newDialOptions(options.TLS)))
+		dialers = append(dialers, newDialer(target.String(), options.getDialOptions))
 	}
 	return startClient(ctx, dialers, options.Logger)
+}
+
+func (o Options) getDialOptions() clientquic.DialOptions {
+	if o.GetTLS != nil {
+		return newDialOptions(o.GetTLS())
+	}
+	return newDialOptions(o.TLS)
 }
 
 func newDialOptions(tlsConfig *tls.Config) clientquic.DialOptions {

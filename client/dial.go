@@ -16,17 +16,29 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// dialer opens a session to one relay. If needsAcceptance is set, it returns the error of waitForAcceptance.
-type dialer func(ctx context.Context, needsAcceptance bool) (transport.Session, error)
+// dialer opens a session to one relay. timeout runs from the resolution of its host name.
+// If needsAcceptance is set, it returns the error of waitForAcceptance.
+type dialer func(ctx context.Context, timeout time.Duration, needsAcceptance bool) (transport.Session, error)
 
 // newDialer returns a dialer that tries the other relays of the host name while it waits for an acceptance.
-func newDialer(address string, options clientquic.DialOptions) dialer {
-	return func(ctx context.Context, needsAcceptance bool) (transport.Session, error) {
-		options := options
+func newDialer(address string, getOptions func() clientquic.DialOptions) dialer {
+	var minDuration atomic.Int64 // Of a successful dial. An attempt can outlive its race.
+	minDuration.Store(int64(maxRoundTrip))
+	return func(ctx context.Context, timeout time.Duration, needsAcceptance bool) (transport.Session, error) {
+		ctx, cancel := context.WithTimeout(ctx, resolutionTimeout+timeout)
+		defer cancel()
+		options := getOptions()
+		options.HandshakeTimeout = timeout
+		options.PortProbeDelay = time.Duration(minDuration.Load())*3/2 + clientquic.PortProbeInterval
 		if needsAcceptance {
 			options.WaitForAcceptance = waitForAcceptance
 		}
-		return clientquic.Dial(ctx, address, options)
+		startTime := time.Now()
+		session, err := clientquic.Dial(ctx, address, options)
+		if err == nil {
+			minDuration.Store(min(minDuration.Load(), int64(time.Since(startTime))))
+		}
+		return session, err
 	}
 }
 
@@ -41,8 +53,9 @@ type addressList struct {
 }
 
 type relayAddress struct {
-	index int
-	dial  dialer
+	index  int
+	dial   dialer
+	isOnly bool // The client has no other address.
 
 	mutex     sync.Mutex // Guards the fields below. An attempt can outlive its race.
 	delays    backoff
@@ -52,13 +65,14 @@ type relayAddress struct {
 func (a *relayAddress) String() string { return fmt.Sprint("address ", a.index+1) }
 
 func (a *relayAddress) recordFailureLocked(err error) {
+	a.delays.hasQuickRetries = a.isOnly
 	a.retryTime = time.Now().Add(a.delays.getDelay(err))
 }
 
 func newAddressList(dialers []dialer) *addressList {
 	list := &addressList{}
 	for index, dial := range dialers {
-		list.current = &relayAddress{index: index, dial: dial}
+		list.current = &relayAddress{index: index, dial: dial, isOnly: len(dialers) == 1}
 		list.addresses = append(list.addresses, list.current)
 	}
 	return list
@@ -145,9 +159,7 @@ func (a *relayAddress) repeatAttempts(ctx context.Context, policy dialPolicy, st
 }
 
 func (a *relayAddress) attemptSession(ctx context.Context, timeout time.Duration, needsAcceptance bool) (transport.Session, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	session, err := a.dial(ctx, needsAcceptance)
+	session, err := a.dial(ctx, timeout, needsAcceptance)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return nil, fmt.Errorf("no relay answered: %w", err)
 	}

@@ -95,7 +95,7 @@ func startMoveToNearerRelay(t *testing.T, publicationAge, cutDuration time.Durat
 	near := transporttest.NewLink(t, transporttest.Options{Delay: time.Millisecond})
 	dialed := make(chan transport.Session, 1)
 	dialed <- distant.Dialer
-	client, err := startClient(t.Context(), []dialer{func(context.Context, bool) (transport.Session, error) { return <-dialed, nil }}, nil)
+	client, err := startClient(t.Context(), []dialer{func(context.Context, time.Duration, bool) (transport.Session, error) { return <-dialed, nil }}, nil)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	requestAnnouncements := func(link *transporttest.Link) transport.Stream {

@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/config"
@@ -30,15 +32,16 @@ type ConnectionFlags struct {
 
 // RunClient connects, calls run and closes the connection. The cancellation of ctx is not an error.
 func (f ConnectionFlags) RunClient(ctx context.Context, run func(mesh *client.Client) error) error {
-	tlsConfig, err := f.loadTLSConfig()
+	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	getTLS, err := f.newTLSLoader(logger)
 	if err != nil {
 		return err
 	}
 	mesh, err := client.Dial(ctx, f.Relay[0], client.Options{
-		TLS:               tlsConfig,
+		GetTLS:            getTLS,
 		Token:             strings.TrimSpace(f.Token),
 		FallbackAddresses: f.Relay[1:],
-		Logger:            slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		Logger:            logger,
 	})
 	if err == nil {
 		defer mesh.Close()
@@ -64,18 +67,54 @@ func (f ConnectionFlags) addRemedy(err error) error {
 	return err
 }
 
-func (f ConnectionFlags) loadTLSConfig() (*tls.Config, error) {
+func (f ConnectionFlags) validateAddresses() error {
 	if len(f.Relay) == 0 {
-		return nil, errors.New("--relay is empty")
+		return errors.New("--relay is empty")
 	}
 	for _, address := range f.Relay {
 		target, err := clientquic.ParseAddress(address)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if f.Dev && !config.IsLoopbackHost(target.Hostname()) {
-			return nil, fmt.Errorf("--dev accepts only loopback addresses, not %q: verify the relay with --ca", target.Host)
+		if f.Dev && !config.IsLoopbackHost(strings.TrimSuffix(target.Hostname(), ".")) {
+			return fmt.Errorf("--dev accepts only loopback addresses, not %q: verify the relay with --ca", target.Host)
 		}
+	}
+	return nil
+}
+
+// newTLSLoader returns a function that reads the credential files again. While they are
+// invalid, as between the renewals of a certificate and its key, it returns the last valid ones.
+func (f ConnectionFlags) newTLSLoader(logger *slog.Logger) (func() *tls.Config, error) {
+	current, err := f.loadTLSConfig()
+	var mutex sync.Mutex
+	var hasFailed bool
+	return func() *tls.Config {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if slices.ContainsFunc([]string{f.CA, f.Cert, f.Key}, isSpecialFile) {
+			return current
+		}
+		renewed, err := f.loadTLSConfig()
+		if err == nil {
+			current = renewed
+		} else if !hasFailed {
+			logger.Warn("reloading the credentials failed, so the previous ones stay in use", "error", err)
+		}
+		hasFailed = err != nil
+		return current
+	}, err
+}
+
+// isSpecialFile reports whether path is a pipe or a device, which can be read only once.
+func isSpecialFile(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && !info.Mode().IsRegular()
+}
+
+func (f ConnectionFlags) loadTLSConfig() (*tls.Config, error) {
+	if err := f.validateAddresses(); err != nil {
+		return nil, err
 	}
 	tlsConfig := &tls.Config{InsecureSkipVerify: f.Dev}
 	if f.CA != "" {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/dns/dnsmessage"
@@ -30,4 +31,15 @@ func TestClientPassesTheFullRelayOfAHostName(t *testing.T) {
 			recordWatch(t, watcher, "").waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
 		})
 	}
+}
+
+func TestDialOutlastsAResolutionThatTakesLongerThanAHandshakeMay(t *testing.T) {
+	address := netip.MustParseAddrPort(startRelay(t, "a").clientAddress)
+	answerTime := time.Now().Add(3200 * time.Millisecond)
+	defer func(resolver *net.Resolver) { net.DefaultResolver = resolver }(net.DefaultResolver)
+	testsupport.StartDNSServer(t, func(dnsmessage.Type) (dnsmessage.RCode, bool) {
+		time.Sleep(time.Until(answerTime))
+		return dnsmessage.RCodeSuccess, true
+	}, address.Addr())
+	dialClient(t, fmt.Sprintf("slow.test.:%d", address.Port()))
 }

@@ -13,6 +13,11 @@ var knownAddresses sync.Map
 
 // ResolveAddresses returns the current addresses of hostPort.
 func ResolveAddresses(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
+	return resolveFamily(ctx, "ip", hostPort)
+}
+
+// resolveFamily returns the addresses of hostPort in network: "ip", "ip4" or "ip6".
+func resolveFamily(ctx context.Context, network, hostPort string) ([]netip.AddrPort, error) {
 	host, service, err := net.SplitHostPort(hostPort)
 	if err != nil {
 		return nil, err
@@ -23,7 +28,7 @@ func ResolveAddresses(ctx context.Context, hostPort string) ([]netip.AddrPort, e
 	if err != nil {
 		return nil, err
 	}
-	hosts, err := resolver.LookupNetIP(ctx, "ip", host)
+	hosts, err := resolver.LookupNetIP(ctx, network, host)
 	if err != nil {
 		return nil, err
 	}
@@ -35,11 +40,28 @@ func ResolveAddresses(ctx context.Context, hostPort string) ([]netip.AddrPort, e
 	return addresses, nil
 }
 
+// resolveFirstAddresses is ResolveAddresses, but after maxAttemptDelay it also accepts the addresses
+// of one family. A lookup of both waits for its timeouts if the DNS server drops the queries of the other.
+func resolveFirstAddresses(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan resolution[netip.AddrPort], 3)
+	for network, delay := range map[string]time.Duration{"ip": 0, "ip4": maxAttemptDelay, "ip6": maxAttemptDelay} {
+		defer time.AfterFunc(delay, func() {
+			if addresses, err := resolveFamily(ctx, network, hostPort); err == nil || network == "ip" {
+				results <- resolution[netip.AddrPort]{addresses, err}
+			}
+		}).Stop()
+	}
+	first := <-results
+	return first.addresses, first.err
+}
+
 // resolveForDial is ResolveAddresses, but returns the known addresses if the lookup fails or takes more than maxAttemptDelay.
 func resolveForDial(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
 	known, isKnown := knownAddresses.Load(hostPort)
 	if !isKnown {
-		return ResolveAddresses(ctx, hostPort)
+		return resolveFirstAddresses(ctx, hostPort)
 	}
 	result := make(chan resolution[netip.AddrPort], 1)
 	go func() {

@@ -38,3 +38,14 @@ func TestDialOutlastsALostQueryAndAFailedDNSServer(t *testing.T) {
 	answersIPv6.Store(true)
 	assert.NoError(t, dialHost(), "with a server that fails for one family")
 }
+
+func TestDialDoesNotWaitForAFamilyWhoseQueriesAreDropped(t *testing.T) {
+	knownAddresses.Clear()
+	testsupport.StartDNSServer(t, func(queryType dnsmessage.Type) (dnsmessage.RCode, bool) {
+		return dnsmessage.RCodeSuccess, queryType == dnsmessage.TypeA
+	}, netip.MustParseAddr("127.0.0.1"))
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := Dial(ctx, "relay.test.:1", func(ctx context.Context, _ netip.AddrPort) (bool, error) { return true, ctx.Err() }, func(bool) {})
+	assert.NoError(t, err)
+}

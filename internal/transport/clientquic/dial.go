@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -21,7 +22,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/addressrace"
-	"github.com/relaymesh/relaymesh/internal/transport/udpsocket"
 )
 
 // Defaults of DialOptions.
@@ -69,6 +69,10 @@ type DialOptions struct {
 	IdleTimeout time.Duration
 	// WaitForAcceptance, if set, returns the relay's refusal of a session. The other addresses of the host name are dialed meanwhile.
 	WaitForAcceptance func(ctx context.Context, session transport.Session) error
+	// HandshakeTimeout, if set, runs from the resolution of the host name. Dial then fails with context.DeadlineExceeded.
+	HandshakeTimeout time.Duration
+	// PortProbeDelay, if set, is the time without an answer after which other source ports are tried. It does not apply to Socket.
+	PortProbeDelay time.Duration
 	// OffersExtensions offers transport.ProtocolClient before transport.ProtocolV1.
 	OffersExtensions bool
 }
@@ -78,26 +82,6 @@ func (o DialOptions) listProtocols() []string {
 		return []string{transport.ProtocolClient, transport.ProtocolV1}
 	}
 	return []string{transport.ProtocolV1}
-}
-
-// ParseAddress validates a relay address: HOST:PORT or moql://HOST:PORT for raw
-// QUIC, or https://HOST[:PORT]/PATH?jwt=TOKEN for WebTransport. The result has a
-// port. No error contains the token.
-func ParseAddress(address string) (*url.URL, error) {
-	const expectedForms = "expected HOST:PORT, moql://HOST:PORT or https://HOST:PORT/PATH?jwt=TOKEN"
-	if !strings.Contains(address, "://") {
-		address = "moql://" + address
-	}
-	withoutQuery, _, _ := strings.Cut(address, "?")
-	target, err := url.Parse(address)
-	if err != nil || target.Hostname() == "" || target.Scheme != "moql" && target.Scheme != "https" {
-		return nil, fmt.Errorf("invalid relay address %q: %s", withoutQuery, expectedForms)
-	}
-	if target.Scheme == "moql" && (strings.Trim(target.Path, "/") != "" || target.RawQuery != "") {
-		return nil, fmt.Errorf("invalid relay address %q: raw QUIC carries no path or token, use https://", withoutQuery)
-	}
-	target.Host = net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), "443"))
-	return target, nil
 }
 
 // Dial opens a session to the relay at address, which ParseAddress must accept.
@@ -115,7 +99,16 @@ func Dial(ctx context.Context, address string, options DialOptions) (transport.S
 		session transport.Session
 		refusal error
 	}
-	first, err := addressrace.Dial(ctx, target.Host, func(ctx context.Context, address netip.AddrPort) (answer, error) {
+	getDeadline := sync.OnceValue(func() time.Time { return time.Now().Add(options.HandshakeTimeout) })
+	hostPort := target.Host
+	host, _, _ := strings.Cut(target.Hostname(), "%") // A zone has no meaning at the relay.
+	target.Host = net.JoinHostPort(host, target.Port())
+	first, err := addressrace.Dial(ctx, hostPort, func(ctx context.Context, address netip.AddrPort) (answer, error) {
+		if options.HandshakeTimeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithDeadline(ctx, getDeadline())
+			defer cancel()
+		}
 		session, err := dialSession(ctx, target, address, options)
 		if err == nil && options.WaitForAcceptance != nil {
 			err = options.WaitForAcceptance(ctx, session)
@@ -130,7 +123,7 @@ func Dial(ctx context.Context, address string, options DialOptions) (transport.S
 		}
 	})
 	if err = cmp.Or(err, first.refusal); err != nil {
-		return nil, fmt.Errorf("dial relay %s: %w", target.Host, err)
+		return nil, fmt.Errorf("dial relay %s: %w", hostPort, err)
 	}
 	return first.session, nil
 }
@@ -181,22 +174,9 @@ func dialConnection(ctx context.Context, target *url.URL, address netip.AddrPort
 	if options.Socket != nil {
 		return options.Socket.transport.Dial(ctx, remoteAddress, tlsConfig, config)
 	}
-	return dialFromNewSocket(ctx, remoteAddress, tlsConfig, config)
-}
-
-// dialFromNewSocket returns a connection whose socket closes with it.
-func dialFromNewSocket(ctx context.Context, address *net.UDPAddr, tlsConfig *tls.Config, config *quic.Config) (*quic.Conn, error) {
-	udpConn, err := net.ListenUDP("udp", nil)
-	if err != nil {
-		return nil, err
-	}
-	conn, err := quic.Dial(ctx, udpsocket.Wrap(udpConn), address, tlsConfig, config)
-	if err != nil {
-		udpConn.Close()
-		return nil, err
-	}
-	context.AfterFunc(conn.Context(), func() { udpConn.Close() })
-	return conn, nil
+	return dialFromNewSocket(ctx, remoteAddress, options.PortProbeDelay, func(ctx context.Context, socket net.PacketConn) (*quic.Conn, error) {
+		return quic.Dial(ctx, socket, remoteAddress, tlsConfig, config)
+	})
 }
 
 func dialWebTransport(ctx context.Context, conn *quic.Conn, target *url.URL, protocols []string) (*webTransportSession, error) {

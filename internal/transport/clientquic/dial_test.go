@@ -13,6 +13,13 @@ func TestParseAddressAddsSchemeAndPort(t *testing.T) {
 	for address, expected := range map[string]string{
 		"relay.example:4443":                "moql://relay.example:4443",
 		"[::1]:4443":                        "moql://[::1]:4443",
+		"[fe80::1%eth0]:4443":               "moql://[fe80::1%25eth0]:4443",
+		"https://[fe80::1%25eth0]/a":        "https://[fe80::1%25eth0]:443/a",
+		"[fe80::1%25]":                      "moql://[fe80::1%2525]:443",
+		"[::ffff:192.0.2.1]:4443":           "moql://[::ffff:192.0.2.1]:4443",
+		" HTTPS://Relay.Example.:04443/\n":  "https://relay.example.:4443/",
+		"mesh_relay_1:4443":                 "moql://mesh_relay_1:4443",
+		"münchen.example":                   "moql://xn--mnchen-3ya.example:443",
 		"moql://relay.example":              "moql://relay.example:443",
 		"https://relay.example/room?jwt=ab": "https://relay.example:443/room?jwt=ab",
 	} {
@@ -24,7 +31,7 @@ func TestParseAddressAddsSchemeAndPort(t *testing.T) {
 
 func TestParseAddressRefusesWithoutRevealingTheToken(t *testing.T) {
 	for _, address := range []string{
-		"", ":4443", "relay.example:4443/room", "relay.example:4443?jwt=secret",
+		"", ":4443", "::1", "2001:db8::1:4443", "relay.example:0", "relay.example:65536", "relay.example:4443/room", "relay.example:4443?jwt=secret",
 		"http://relay.example/?jwt=secret", "https://relay.example:port/?jwt=secret",
 	} {
 		_, err := ParseAddress(address)
