@@ -17,7 +17,7 @@ const (
 // blockingStream makes the calls of one stream that can block, in goroutines. On a transport.EventSession it only waits for stream credit.
 type blockingStream struct {
 	stream *Stream
-	write  blockingWrite // It belongs to the executor from prepareTask until signalTaskDone.
+	write  blockingWrite // It belongs to the executor from prepareBlockingWrite until signalWriteDone.
 
 	mutex      sync.Mutex // Guards the fields below.
 	sender     transport.SendStream
@@ -31,7 +31,7 @@ type blockingStream struct {
 }
 
 type blockingWrite struct {
-	data                       *[]byte // Pooled, or nil if the task only opens the stream.
+	data                       *[]byte // Pooled, or nil if the call only opens the stream.
 	isLast                     bool
 	needsOpen, isBidirectional bool
 	priority                   transport.Priority
@@ -39,7 +39,7 @@ type blockingWrite struct {
 	err                        error
 }
 
-func (s *Stream) prepareTask(maxBytes int) *blockingStream {
+func (s *Stream) prepareBlockingWrite(maxBytes int) *blockingStream {
 	needsOpen := s.blocking == nil
 	if needsOpen {
 		s.blocking = &blockingStream{stream: s}
@@ -54,7 +54,7 @@ func (s *Stream) prepareTask(maxBytes int) *blockingStream {
 	return s.blocking
 }
 
-func (s *Stream) handleTaskEnd() {
+func (s *Stream) handleBlockingWriteEnd() {
 	b := s.blocking
 	if s.session.events != nil && b.write.err == nil {
 		s.events = s.session.events.ObserveStream(b.sender, (*streamObserver)(s))
@@ -63,7 +63,7 @@ func (s *Stream) handleTaskEnd() {
 	s.finishWrite(b.write.err)
 }
 
-func (b *blockingStream) runTask() {
+func (b *blockingStream) makeCall() {
 	for b != nil {
 		write, next := &b.write, b.write.next
 		if write.needsOpen {
@@ -74,7 +74,7 @@ func (b *blockingStream) runTask() {
 		}
 		releaseBuffer(write.data)
 		write.data, write.next = nil, nil
-		b.stream.raiseSignal(signalTaskDone)
+		b.stream.raiseSignal(signalWriteDone)
 		b = next
 	}
 }
@@ -128,7 +128,7 @@ func (b *blockingStream) cancelWrite(code transport.ErrorCode) {
 	if b.writeCode = &code; b.cancelOpen != nil {
 		b.cancelOpen()
 	}
-	b.stream.session.loop.executor.addTask(taskFunc(b.applyCancellations))
+	b.stream.session.loop.executor.addCall(callFunc(b.applyCancellations))
 }
 
 func (b *blockingStream) cancelRead(code transport.ErrorCode) {
@@ -136,7 +136,7 @@ func (b *blockingStream) cancelRead(code transport.ErrorCode) {
 	defer b.mutex.Unlock()
 	b.readCode = &code
 	b.inputTaken.Signal()
-	b.stream.session.loop.executor.addTask(taskFunc(b.applyCancellations))
+	b.stream.session.loop.executor.addCall(callFunc(b.applyCancellations))
 }
 
 // applyCancellations may be repeated, since a transport ignores the second cancellation of a half.

@@ -2,46 +2,46 @@ package driver
 
 import "sync"
 
-type task interface{ runTask() }
+type call interface{ makeCall() }
 
-type taskFunc func()
+type callFunc func()
 
-func (run taskFunc) runTask() { run() }
+func (run callFunc) makeCall() { run() }
 
-// executor makes the calls of a blocking transport, which usually return at once. While tasks are queued, one more worker
-// is always about to start, so a task that blocks delays no other. Tasks that do not block share a worker, so a frame
+// executor makes the calls of a blocking transport, which usually return at once. While calls are queued, one more worker
+// is always about to start, so a call that blocks delays no other. Calls that do not block share a worker, so a frame
 // for 20,000 subscribers needs a few goroutine stacks, and the frames for one session share packets.
 type executor struct {
-	added []task // Those of the current round. It belongs to the loop.
+	added []call // Those of the current round. It belongs to the loop.
 
 	mutex            sync.Mutex // Guards the fields below.
-	tasks            queue[task]
+	calls            queue[call]
 	isWorkerStarting bool
 }
 
-func (e *executor) addTask(added task) { e.added = append(e.added, added) }
+func (e *executor) addCall(added call) { e.added = append(e.added, added) }
 
-// startTasks ends a round.
-func (e *executor) startTasks() {
+// startCalls ends a round.
+func (e *executor) startCalls() {
 	if len(e.added) == 0 {
 		return
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.tasks.pushItems(e.added...)
+	e.calls.pushItems(e.added...)
 	clear(e.added)
 	e.added = e.added[:0]
 	e.startWorkerLocked()
 }
 
-func (e *executor) countQueuedTasks() int {
+func (e *executor) countQueuedCalls() int {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.tasks.getLength()
+	return e.calls.getLength()
 }
 
 func (e *executor) startWorkerLocked() {
-	if !e.isWorkerStarting && e.tasks.getLength() > 0 {
+	if !e.isWorkerStarting && e.calls.getLength() > 0 {
 		e.isWorkerStarting = true
 		go e.runWorker()
 	}
@@ -50,11 +50,11 @@ func (e *executor) startWorkerLocked() {
 func (e *executor) runWorker() {
 	e.mutex.Lock()
 	e.isWorkerStarting = false
-	for e.tasks.getLength() > 0 {
-		next := e.tasks.popItem()
+	for e.calls.getLength() > 0 {
+		next := e.calls.popItem()
 		e.startWorkerLocked()
 		e.mutex.Unlock()
-		next.runTask()
+		next.makeCall()
 		e.mutex.Lock()
 	}
 	e.mutex.Unlock()

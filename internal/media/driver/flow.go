@@ -212,7 +212,7 @@ func (f *Flow) runTurn() (cost int) {
 		f.config.OnTurn(turnBytes)
 	}
 	f.turnNumber, f.busyCount, f.turnTime = f.turnNumber+1, 0, l.now
-	var lastTask *blockingStream
+	var lastCall *blockingStream
 	var openingStream *Stream
 	remainingBytes := turnBytes
 	for remainingBytes > 0 {
@@ -222,22 +222,22 @@ func (f *Flow) runTurn() (cost int) {
 		}
 		wasOpened, byteCount := stream.isOpened, min(stream.output.unsentBytes, remainingBytes)
 		remainingBytes, cost = remainingBytes-byteCount-writeOverheadBytes, cost+1+byteCount/bytesPerCost
-		task := stream.sendData(byteCount, f.addUnconfirmedBytes(byteCount+writeOverheadBytes))
+		call := stream.sendData(byteCount, f.addUnconfirmedBytes(byteCount+writeOverheadBytes))
 		if stream.output.isInFirstFrame() {
 			f.begunStream = stream
 		}
-		if task == nil {
+		if call == nil {
 			continue
 		}
 		if !wasOpened {
 			openingStream = stream
 		}
-		if lastTask == nil {
-			l.executor.addTask(task)
+		if lastCall == nil {
+			l.executor.addCall(call)
 		} else {
-			lastTask.write.next = task // One worker opens the streams in order.
+			lastCall.write.next = call // One worker opens the streams in order.
 		}
-		lastTask = task
+		lastCall = call
 	}
 	if openingStream != nil && openingStream.output.isBusy {
 		f.openingStream = openingStream

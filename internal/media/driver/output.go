@@ -168,7 +168,7 @@ func (s *Stream) takeData(buffer []byte, maxBytes int) (data []byte, isLast bool
 	return buffer, out.isFinSent
 }
 
-// sendData passes at most maxBytes to the transport. If that needs a blocking call, it returns the task for the caller to start.
+// sendData passes at most maxBytes to the transport. If that needs a blocking call, it returns the call for the caller to start.
 func (s *Stream) sendData(maxBytes int, needsNotification bool) *blockingStream {
 	out, l := &s.output, s.session.loop
 	if !s.isOpened && s.session.events != nil {
@@ -180,7 +180,7 @@ func (s *Stream) sendData(maxBytes int, needsNotification bool) *blockingStream 
 		}
 	}
 	if s.isOpened = true; s.events == nil {
-		return s.prepareTask(maxBytes)
+		return s.prepareBlockingWrite(maxBytes)
 	}
 	var isLast bool
 	l.outputBuffer, isLast = s.takeData(l.outputBuffer[:0], maxBytes)

@@ -12,8 +12,8 @@ const (
 	reviewInterval = 100 * time.Millisecond
 	// sessionCost is added to a turn that wakes the goroutines of another client's connection.
 	sessionCost = 3
-	// maxQueuedTasks stops the turns of clients while the executor's workers get no CPU time.
-	maxQueuedTasks = 4 * roundCost
+	// maxQueuedCalls stops the turns of clients while the executor's workers get no CPU time.
+	maxQueuedCalls = 4 * roundCost
 
 	// A client's flow is shed once it has waited maxQueueDuration for its turns, if those of other clients had minCompetingCost
 	// meanwhile. A pause, or a shortage of CPU time that handshakes or announcements cause, therefore sheds none.
@@ -85,7 +85,7 @@ func (s *scheduler) queueFlow(f *Flow) {
 
 // sendOutput serves three queues in turn, so that none waits for the backlog of another.
 func (s *scheduler) sendOutput() {
-	if s.loop.executor.countQueuedTasks() > maxQueuedTasks {
+	if s.loop.executor.countQueuedCalls() > maxQueuedCalls {
 		return
 	}
 	for cost := 0; cost < roundCost && s.hasOutput(); {
@@ -112,8 +112,8 @@ func (s *scheduler) sendControlStream(stream *Stream) (cost int) {
 	byteCount := min(out.unsentBytes, maxWriteBytes)
 	if out.isQueued = false; out.canSend() && !stream.session.isClosed {
 		needsNotification := (out.sentBytes+int64(byteCount))/maxWriteBytes > out.sentBytes/maxWriteBytes
-		if task := stream.sendData(byteCount, needsNotification); task != nil {
-			s.loop.executor.addTask(task)
+		if call := stream.sendData(byteCount, needsNotification); call != nil {
+			s.loop.executor.addCall(call)
 		}
 	}
 	return 1 + byteCount/bytesPerCost

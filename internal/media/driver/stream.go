@@ -19,7 +19,7 @@ type Stream struct {
 const (
 	signalReadable = 1 << iota
 	signalWritable
-	signalTaskDone
+	signalWriteDone
 )
 
 // streamObserver implements transport.StreamObserver.
@@ -49,8 +49,8 @@ func (s *Stream) handleSignals() (inputBytes int) {
 		s.Reset(transport.CodeCancelled)
 		return 0
 	}
-	if signals&signalTaskDone != 0 {
-		s.handleTaskEnd()
+	if signals&signalWriteDone != 0 {
+		s.handleBlockingWriteEnd()
 	}
 	if signals&signalWritable != 0 {
 		s.handleWritable()
