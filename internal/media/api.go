@@ -85,6 +85,12 @@ func (n *Node) HandleRouteChange(broadcast string) { panic("not implemented") }
 // HandleAllRoutesChange says that the Router may have new results for any name.
 func (n *Node) HandleAllRoutesChange() { panic("not implemented") }
 
+// HasTrack reports whether the node has any state for track.
+func (n *Node) HasTrack(track Track) bool { panic("not implemented") }
+
+// HasOnlyCopy reports whether the node is the origin of a log that ended within Retention, or that is still being read.
+func (n *Node) HasOnlyCopy() bool { panic("not implemented") }
+
 // SetMaxBytes replaces Config.MaxBytes.
 func (n *Node) SetMaxBytes(maxBytes int) { panic("not implemented") }
 
@@ -93,8 +99,10 @@ func (n *Node) GetStatistics() Statistics { panic("not implemented") }
 
 // SessionConfig configures a Session.
 type SessionConfig struct {
-	// OnReady is called when TakeMessage or TakeDelivery may have a result after it had none.
+	// OnReady is called when TakeMessage has a result after it had none.
 	OnReady func()
+	// OnDeliveryReady is called when TakeDelivery may have a result for id after it had none.
+	OnDeliveryReady func(id SubscriptionID)
 	// IsSearchable lets the node ask this neighbor for publications that its own Router lacks. A relay sets it for its peers.
 	IsSearchable bool
 }
@@ -133,9 +141,9 @@ func (s *Session) ResetSubscription(id SubscriptionID, code uint64) { panic("not
 // TakeMessage returns the next control message to send, or nil.
 func (s *Session) TakeMessage() Message { panic("not implemented") }
 
-// TakeDelivery returns the most urgent record. Call it only when the transport can send. It does not allocate.
+// TakeDelivery returns a subscription's next record. Call it only when the transport can send. It does not allocate.
 // The records of a group follow each other without a gap, unless the neighbor has requested it in parts.
-func (s *Session) TakeDelivery() (delivery Delivery, isFound bool) { panic("not implemented") }
+func (s *Session) TakeDelivery(id SubscriptionID) (delivery Delivery, isFound bool) { panic("not implemented") }
 
 // IsGroupPending reports whether a subscription of the neighbor awaits any position of group. That can become false without
 // Delivery.IsLastOfGroup when this side sends a RecordEnd, an Unavailable or a Reset, or receives a Cancel.
