@@ -27,7 +27,8 @@ type blockingStream struct {
 	writeCode, readCode *transport.ErrorCode
 	input               []byte // The result of the last read, until the loop has taken it.
 	inputErr            error
-	inputTaken          sync.Cond
+	// inputTaken is signalled when input becomes empty or the read is cancelled. It is nil until the first input.
+	inputTaken chan struct{}
 }
 
 type blockingWrite struct {
@@ -135,7 +136,7 @@ func (b *blockingStream) cancelRead(code transport.ErrorCode) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.readCode = &code
-	b.inputTaken.Signal()
+	b.releaseInputLocked()
 	b.stream.session.loop.executor.addCall(callFunc(b.applyCancellations))
 }
 
@@ -172,19 +173,39 @@ func (b *blockingStream) readInput(receiver transport.ReceiveStream, minBytes in
 func (b *blockingStream) offerInput(data []byte, err error) (isTaken bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.input, b.inputErr, b.inputTaken.L = data, err, &b.mutex
-	b.stream.raiseSignal(signalReadable)
-	for len(b.input) > 0 && b.readCode == nil {
-		b.inputTaken.Wait()
+	if b.readCode != nil {
+		return false
 	}
-	b.input = nil
-	return b.readCode == nil
+	b.input, b.inputErr = data, err
+	if b.stream.raiseSignal(signalReadable); len(data) == 0 {
+		return true
+	}
+	if b.inputTaken == nil {
+		b.inputTaken = make(chan struct{}, 1)
+	}
+	b.mutex.Unlock()
+	select {
+	case <-b.inputTaken:
+		isTaken = true
+	case <-b.stream.session.transport.Context().Done():
+	}
+	if b.mutex.Lock(); len(b.input) > 0 { // FIN must not follow discarded bytes.
+		b.input, b.inputErr = nil, context.Cause(b.stream.session.transport.Context())
+	}
+	return isTaken
 }
 
 func (b *blockingStream) takeInput(buffer []byte) ([]byte, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	buffer, b.input = append(buffer, b.input...), nil
-	b.inputTaken.Signal()
+	buffer = append(buffer, b.input...)
+	b.releaseInputLocked()
 	return buffer, b.inputErr
+}
+
+func (b *blockingStream) releaseInputLocked() {
+	if len(b.input) > 0 {
+		b.input = nil
+		b.inputTaken <- struct{}{}
+	}
 }

@@ -222,6 +222,9 @@ func (f *Flow) runTurn() (cost int) {
 		}
 		wasOpened, byteCount := stream.isOpened, min(stream.output.unsentBytes, remainingBytes)
 		remainingBytes, cost = remainingBytes-byteCount-writeOverheadBytes, cost+1+byteCount/bytesPerCost
+		if f.session.config.IsClient {
+			l.scheduler.clientBytes += uint64(byteCount)
+		}
 		call := stream.sendData(byteCount, f.addUnconfirmedBytes(byteCount+writeOverheadBytes))
 		if stream.output.isInFirstFrame() {
 			f.begunStream = stream

@@ -121,6 +121,7 @@ func (s *Stream) retainInput() {
 	case in.buffer == nil:
 		s.reserveInput(len(in.data))
 	}
+	s.updateHeldBytes()
 }
 
 func (s *Stream) reserveInput(capacity int) {

@@ -75,6 +75,7 @@ func (s *Stream) WriteFrame(prefix, payload []byte) {
 	if out.unsentBytes += len(prefix) + len(payload); out.firstFrameEnd == 0 && len(payload) > 0 {
 		out.firstFrameEnd = out.sentBytes + int64(out.unsentBytes)
 	}
+	s.updateHeldBytes()
 	s.scheduleOutput()
 }
 
@@ -107,7 +108,7 @@ func (s *Stream) closeOutput() {
 	s.setBusy(false)
 	out := &s.output
 	out.isClosed, out.unsentBytes, out.copied, out.chunks = true, 0, queue[byte]{}, queue[chunk]{}
-	if out.flow != nil {
+	if s.updateHeldBytes(); out.flow != nil {
 		out.flow.removeStream(s)
 	}
 }
@@ -165,6 +166,10 @@ func (s *Stream) takeData(buffer []byte, maxBytes int) (data []byte, isLast bool
 	out.unsentBytes -= len(buffer)
 	out.sentBytes += int64(len(buffer))
 	out.isFinSent = out.isFinished && out.unsentBytes == 0
+	if out.unsentBytes == 0 && cap(out.copied.items)+cap(out.chunks.items)*chunkBytes > turnBytes {
+		out.copied, out.chunks = queue[byte]{}, queue[chunk]{}
+	}
+	s.updateHeldBytes()
 	return buffer, out.isFinSent
 }
 

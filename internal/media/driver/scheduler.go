@@ -29,6 +29,7 @@ type scheduler struct {
 	clientFlows    clientQueue
 	flowCount      uint64
 	clientCost     int64 // Of all turns of clients so far.
+	clientBytes    uint64
 	lastSession    *Session
 
 	reviewedFlows []*Flow // Those that have had unsent data since the last review.

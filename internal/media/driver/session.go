@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -14,6 +15,8 @@ type Protocol interface {
 	HandleSubscribe(stream *Stream, request v1.Subscribe)
 	// HandleGroup does the same for a group stream after its GROUP message.
 	HandleGroup(stream *Stream, header v1.Group)
+	// HandleHeaderFailure is called instead if a unidirectional stream has failed before the end of its GROUP message.
+	HandleHeaderFailure(err error)
 	// HandleClose follows the end of the session. No handler of its streams or flows is called afterwards.
 	HandleClose(cause error)
 }
@@ -23,6 +26,8 @@ type SessionConfig struct {
 	// IsClient is set at a relay for the session of a client. When CPU time is short, the
 	// flows of clients are served from the oldest to the newest, and only they are shed.
 	IsClient bool
+	// Tenant groups the sessions of clients for Loop.LimitHeldBytes.
+	Tenant string
 }
 
 // Session gives a loop the media streams of one transport session. It needs no closing.
@@ -34,6 +39,7 @@ type Session struct {
 
 	protocol   Protocol
 	priorities PriorityScope
+	heldBytes  int
 	isClosed   bool
 }
 
@@ -56,8 +62,21 @@ func (s *Session) GetTransport() transport.Session { return s.transport }
 // Close closes the transport session. It is safe for concurrent use.
 func (s *Session) Close(code transport.ErrorCode, reason string) { go s.transport.Close(code, reason) }
 
-func (s *Session) handleClose() {
+// Abort is Close, and discards the session's further input and output at once.
+func (s *Session) Abort(code transport.ErrorCode, reason string) {
+	if !s.isClosed {
+		s.Close(code, reason)
+		s.markClosed()
+	}
+}
+
+func (s *Session) markClosed() {
+	s.addHeldBytes(-s.heldBytes)
 	s.isClosed = true
+}
+
+func (s *Session) handleClose() {
+	s.markClosed()
 	s.protocol.HandleClose(context.Cause(s.transport.Context()))
 }
 
@@ -78,9 +97,18 @@ func (s *Session) ServeGroup(incoming transport.ReceiveStream, header v1.Group) 
 	}
 }
 
+// ReportHeaderFailure replaces ServeGroup for a stream whose header could not be read. It is safe for concurrent use.
+func (s *Session) ReportHeaderFailure(err error) {
+	s.loop.Post(func() {
+		if !s.isClosed {
+			s.protocol.HandleHeaderFailure(err)
+		}
+	})
+}
+
 // adoptStream calls handle on the loop, before any signal of the stream. output is nil for a unidirectional stream.
 func (s *Session) adoptStream(input transport.ReceiveStream, output transport.SendStream, handle func(*Stream)) *Stream {
-	stream := &Stream{session: s, isOpened: true, signals: signalReadable}
+	stream := &Stream{session: s, isOpened: true, isIncomingGroup: output == nil, signals: signalReadable}
 	stream.output.isClosed = output == nil
 	if s.events != nil {
 		stream.events = s.events.ObserveStream(input, (*streamObserver)(stream))
@@ -159,6 +187,7 @@ func (groupHeaderReader) HandleReadable(stream *Stream) {
 		stream.session.protocol.HandleGroup(stream, header)
 	case readErr != nil || !errors.Is(err, v1.ErrIncomplete):
 		stream.Reset(transport.CodeDecodingFailed)
+		stream.session.protocol.HandleHeaderFailure(cmp.Or(readErr, err))
 	}
 }
 

@@ -11,6 +11,9 @@ type Stream struct {
 	signals  uint8                 // Guarded by Loop.mutex. While it is not 0, the loop has an event for the stream.
 	isOpened bool                  // Its opening has begun.
 
+	isIncomingGroup bool
+	heldBytes       int // Its part of Session.heldBytes.
+
 	reader Reader
 	input  streamInput
 	output streamOutput
@@ -63,6 +66,16 @@ func (s *Stream) handleSignals() (inputBytes int) {
 
 // IsOpened reports whether the remote side may have learned of the stream.
 func (s *Stream) IsOpened() bool { return s.isOpened }
+
+// IsWaitingForCredit reports whether the stream's opening has begun, and the remote side has not granted it yet.
+func (s *Stream) IsWaitingForCredit() bool {
+	if s.blocking == nil {
+		return false
+	}
+	s.blocking.mutex.Lock()
+	defer s.blocking.mutex.Unlock()
+	return s.blocking.cancelOpen != nil
+}
 
 // Reset cancels the halves of the stream that have not ended, and discards their data. No handler is called afterwards.
 func (s *Stream) Reset(code transport.ErrorCode) {

@@ -17,6 +17,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+	"github.com/relaymesh/relaymesh/internal/transport/peerquic"
 )
 
 // Options describe a link.
@@ -52,19 +53,49 @@ func (r *lossyRouter) SendPacket(packet simnet.Packet) error {
 	return r.PerfectRouter.SendPacket(packet)
 }
 
-// NewLink returns a link whose handshake is complete.
-func NewLink(t testing.TB, options Options) *Link {
-	link := &Link{router: lossyRouter{dropEveryPacket: options.DropEveryPacket}}
+// newSockets returns the dialer's and the listener's socket of a link without sessions.
+func newSockets(t testing.TB, options Options) (link *Link, sockets [2]net.PacketConn) {
+	link = &Link{router: lossyRouter{dropEveryPacket: options.DropEveryPacket}}
 	network := &simnet.Simnet{Router: &link.router}
 	t.Cleanup(func() { _ = network.Close() })
 	getDelay := func(simnet.Packet) time.Duration {
 		return options.Delay + options.DelayStep*time.Duration(link.router.packetCount.Load())
 	}
+	for index := range sockets {
+		address := &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 4001 + index}
+		settings := simnet.NodeBiDiLinkSettings{LatencyFunc: getDelay, Uplink: simnet.LinkSettings{Bandwidth: options.BitsPerSecond}}
+		sockets[index] = network.NewEndpoint(address, settings)
+	}
+	return link, sockets
+}
+
+// NewPeerLink is NewLink with the QUIC implementation of relays. It ignores Options.MaxGroupStreams.
+func NewPeerLink(t testing.TB, options Options) *Link {
+	link, sockets := newSockets(t, options)
+	var endpoints [2]*peerquic.Endpoint
+	for index, name := range []string{"dialer", "listener"} {
+		credentials, err := identity.GenerateDevCredentials(name)
+		require.NoError(t, err)
+		endpoints[index], err = peerquic.Listen(peerquic.Options{
+			Socket: sockets[index], Credentials: identity.NewStore(credentials), Protocol: transport.ProtocolV1,
+		})
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = endpoints[index].Close() })
+	}
+	var err error
+	link.Dialer, err = endpoints[0].Dial(t.Context(), sockets[1].LocalAddr().String())
+	require.NoError(t, err)
+	link.Listener, err = endpoints[1].Accept(t.Context())
+	require.NoError(t, err)
+	return link
+}
+
+// NewLink returns a link whose handshake is complete.
+func NewLink(t testing.TB, options Options) *Link {
+	link, sockets := newSockets(t, options)
 	var endpoints [2]*quic.Transport
 	for index := range endpoints {
-		address := &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1 + index}
-		settings := simnet.NodeBiDiLinkSettings{LatencyFunc: getDelay, Uplink: simnet.LinkSettings{Bandwidth: options.BitsPerSecond}}
-		endpoints[index] = &quic.Transport{Conn: network.NewEndpoint(address, settings)}
+		endpoints[index] = &quic.Transport{Conn: sockets[index]}
 		t.Cleanup(func() {
 			_ = endpoints[index].Close()
 			_ = endpoints[index].Conn.Close()

@@ -1,0 +1,91 @@
+package driver
+
+import (
+	"fmt"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+const (
+	// readerBytes is the resident memory of an incoming group stream of a blocking transport, with its goroutine.
+	readerBytes = 12 << 10
+	// queuedStreamBytes is that of an outgoing group stream, and chunkBytes that of a queued write without its payload.
+	queuedStreamBytes = 1 << 10
+	chunkBytes        = 64
+	// minHeavyBytes is the memory from which a session can be closed for it.
+	minHeavyBytes = 64 << 10
+)
+
+// memoryState counts the memory that the remote sides of a loop's sessions make it hold: incomplete input and unsent output.
+type memoryState struct {
+	heldBytes, maxHeldBytes int
+	onExcess                func(session *Session)
+	heavySessions           map[*Session]struct{} // The open sessions of clients with at least minHeavyBytes.
+}
+
+// LimitHeldBytes makes the loop close sessions of clients while GetHeldBytes exceeds maxBytes: the largest one of the
+// tenant that holds the most. It then calls onExcess. It must precede the first Post.
+func (l *Loop) LimitHeldBytes(maxBytes int, onExcess func(session *Session)) {
+	l.memory = memoryState{maxHeldBytes: maxBytes, onExcess: onExcess, heavySessions: map[*Session]struct{}{}}
+}
+
+// GetHeldBytes returns the memory of the incomplete input and the unsent output of all sessions, without shared payloads.
+func (l *Loop) GetHeldBytes() int { return l.memory.heldBytes }
+
+// CountClientBytes returns how many bytes of group streams have been sent to clients.
+func (l *Loop) CountClientBytes() uint64 { return l.scheduler.clientBytes }
+
+func (s *Session) addHeldBytes(byteCount int) {
+	if s.isClosed {
+		return
+	}
+	m, wasHeavy := &s.loop.memory, s.heldBytes >= minHeavyBytes
+	s.heldBytes, m.heldBytes = s.heldBytes+byteCount, m.heldBytes+byteCount
+	switch isHeavy := s.heldBytes >= minHeavyBytes; {
+	case isHeavy == wasHeavy || !s.config.IsClient || m.heavySessions == nil:
+	case isHeavy:
+		m.heavySessions[s] = struct{}{}
+	default:
+		delete(m.heavySessions, s)
+	}
+}
+
+func (m *memoryState) enforceLimit() {
+	for m.heldBytes > m.maxHeldBytes && len(m.heavySessions) > 0 {
+		tenantBytes, totalBytes := map[string]int{}, 0
+		for s := range m.heavySessions {
+			tenantBytes[s.config.Tenant] += s.heldBytes
+			totalBytes += s.heldBytes
+		}
+		if totalBytes < m.maxHeldBytes/2 { // Admitted subscriptions or peers hold the rest.
+			return
+		}
+		var largest *Session
+		for s := range m.heavySessions {
+			if largest == nil || tenantBytes[s.config.Tenant]+s.heldBytes > tenantBytes[largest.config.Tenant]+largest.heldBytes {
+				largest = s
+			}
+		}
+		reason := fmt.Sprintf("incomplete frames and unread output of the session hold %d KiB, and the relay's share for them is used up (max-cache-mib)",
+			largest.heldBytes>>10)
+		largest.Abort(transport.CodeLimitExceeded, reason)
+		m.onExcess(largest)
+	}
+}
+
+// updateHeldBytes follows each change of the stream's buffers or halves.
+func (s *Stream) updateHeldBytes() {
+	in, out := &s.input, &s.output
+	heldBytes := out.copied.getLength() + out.chunks.getLength()*chunkBytes
+	if in.buffer != nil {
+		heldBytes += cap(*in.buffer)
+	}
+	if s.isIncomingGroup && s.blocking != nil && !in.isClosed && in.err == nil {
+		heldBytes += readerBytes
+	}
+	if out.flow != nil && !out.isClosed {
+		heldBytes += queuedStreamBytes
+	}
+	s.session.addHeldBytes(heldBytes - s.heldBytes)
+	s.heldBytes = heldBytes
+}
