@@ -143,7 +143,9 @@ func (s *Session) TakeMessage() Message { panic("not implemented") }
 
 // TakeDelivery returns a subscription's next record. Call it only when the transport can send. It does not allocate.
 // The records of a group follow each other without a gap, unless the neighbor has requested it in parts.
-func (s *Session) TakeDelivery(id SubscriptionID) (delivery Delivery, isFound bool) { panic("not implemented") }
+func (s *Session) TakeDelivery(id SubscriptionID) (delivery Delivery, isFound bool) {
+	panic("not implemented")
+}
 
 // IsGroupPending reports whether a subscription of the neighbor awaits any position of group. That can become false without
 // Delivery.IsLastOfGroup when this side sends a RecordEnd, an Unavailable or a Reset, or receives a Cancel.

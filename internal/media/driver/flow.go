@@ -23,6 +23,9 @@ const (
 	congestionDelay = 50 * time.Millisecond
 )
 
+// StallTimeout bounds the time for which a subscriber that reads nothing can keep a frame in memory.
+const StallTimeout = 30 * time.Second
+
 // ErrExpired means that a group stream was reset because of FlowOptions.MaxLatency.
 var ErrExpired = errors.New("the group exceeded the subscription's maximum latency")
 
@@ -54,6 +57,8 @@ type FlowConfig struct {
 	OnTurn func(maxBytes int)
 	// OnShed, if set, is called after the flow of a client was closed for lack of CPU time.
 	OnShed func()
+	// OnStall, if set, is called when a write has been blocked for StallTimeout. It must close the flow or the session.
+	OnStall func()
 }
 
 // Flow schedules the outgoing group streams of one subscription.
@@ -262,6 +267,10 @@ func (f *Flow) addUnconfirmedBytes(byteCount int) (needsNotification bool) {
 // hasWork reports whether a turn would have an effect.
 func (f *Flow) hasWork() bool {
 	return slices.ContainsFunc(f.streams, f.canSend) || f.isTurnRequested && !slices.ContainsFunc(f.streams, hasWaitingData)
+}
+
+func (f *Flow) isStalled(stream *Stream) bool {
+	return stream.output.isBusy && f.session.loop.now-stream.output.writeTime >= StallTimeout
 }
 
 // expireGroups applies MaxLatency. The time counts from when the data was there to be sent, so the groups that a reroute has delayed still arrive.

@@ -104,7 +104,9 @@ func (s *Stream) receiveInput() (byteCount int) {
 		in.isNew = false
 		s.reader.HandleReadable(s)
 	}
-	in.isInHandler = false
+	if in.isInHandler = false; in.err != nil && !in.isNew && !in.isPaused && s.reader != nil {
+		in.data = nil // The reader has seen the end.
+	}
 	s.retainInput()
 	if byteCount == maxReadBytes && in.err == nil {
 		s.raiseSignal(signalReadable)

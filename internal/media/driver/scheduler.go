@@ -169,6 +169,8 @@ func (s *scheduler) reviewFlows() {
 		} else if f.session.config.IsClient && f.config.OnShed != nil && !f.isClosed && f.isStarved() {
 			f.Close(transport.CodeOverloaded)
 			f.config.OnShed()
+		} else if f.config.OnStall != nil && slices.ContainsFunc(f.streams, f.isStalled) {
+			f.config.OnStall()
 		}
 		f.expireGroups()
 		f.isReviewed = false

@@ -62,6 +62,9 @@ func (s *Session) GetTransport() transport.Session { return s.transport }
 // Close closes the transport session. It is safe for concurrent use.
 func (s *Session) Close(code transport.ErrorCode, reason string) { go s.transport.Close(code, reason) }
 
+// IsClosed reports whether the session has ended or is aborted.
+func (s *Session) IsClosed() bool { return s.isClosed }
+
 // Abort is Close, and discards the session's further input and output at once.
 func (s *Session) Abort(code transport.ErrorCode, reason string) {
 	if !s.isClosed {

@@ -1,0 +1,54 @@
+package records
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/media/driver"
+	"github.com/relaymesh/relaymesh/internal/wire/field"
+	"github.com/relaymesh/relaymesh/internal/wire/mediawire"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// receiver reads one record stream. It implements driver.Reader.
+type receiver struct {
+	protocol     *Protocol
+	subscription media.SubscriptionID
+	hasHeader    bool
+}
+
+func (r *receiver) HandleReadable(stream *driver.Stream) {
+	for {
+		data, readErr := stream.Peek()
+		byteCount, err := r.readFrame(data)
+		if errors.Is(err, v1.ErrIncomplete) {
+			if len(data) == 0 || !errors.Is(readErr, io.EOF) {
+				break
+			}
+			err = fmt.Errorf("%w: FIN follows %d bytes of an incomplete frame", field.ErrMalformed, len(data))
+		}
+		if err != nil {
+			r.protocol.failSession(fmt.Errorf("record stream: %w", err))
+			return
+		}
+		stream.Discard(byteCount)
+	}
+}
+
+func (r *receiver) readFrame(data []byte) (byteCount int, err error) {
+	if !r.hasHeader {
+		r.subscription, byteCount, err = mediawire.ParseStreamHeader(data)
+		r.hasHeader = err == nil
+		return byteCount, err
+	}
+	record, byteCount, err := mediawire.ParseRecord(data)
+	if err != nil {
+		return 0, err
+	}
+	if gate := r.protocol.config.Gate; gate != nil && record.Kind == media.RecordObject {
+		gate.HandleObject()
+	}
+	return byteCount, r.protocol.neighbor.HandleRecord(r.subscription, record)
+}
