@@ -68,6 +68,9 @@ type Config struct {
 	StallTimeout time.Duration
 	// OnSuspension, if not nil, is called when the link is suspended or resumes.
 	OnSuspension func(isSuspended bool)
+	// ExtraCapabilities are offered beside the link's own. OnNegotiation, if not nil, is called with those of the peer.
+	ExtraCapabilities uint64
+	OnNegotiation     func(capabilities uint64)
 }
 
 // Task is a kind of work that a link asks for. Lower ones run first.
@@ -133,6 +136,9 @@ func New(config Config, table *routing.Table, clock *timing.Clock, scheduler Sch
 
 // addPeer completes the negotiation.
 func (l *Link) addPeer(capabilities uint64) {
+	if l.config.OnNegotiation != nil {
+		l.config.OnNegotiation(capabilities)
+	}
 	wakeControl := func() { l.queueTask(TaskWriteControl) }
 	if capabilities&control.CapabilityLeases != 0 {
 		l.leases = l.table.Leases.AddPeer(wakeControl)

@@ -93,7 +93,7 @@ func (l *testLink) newFlow(options FlowOptions) (flow *Flow) {
 	return flow
 }
 
-// sendGroup queues a complete group.
+// sendGroup queues a group, which is complete unless it has hoardedID.
 func sendGroup(flow *Flow, header v1.Group, observer WriteObserver, payloads ...[]byte) {
 	flow.session.loop.Post(func() {
 		stream := flow.OpenGroup(header.Sequence, observer)
@@ -101,7 +101,9 @@ func sendGroup(flow *Flow, header v1.Group, observer WriteObserver, payloads ...
 		for _, payload := range payloads {
 			stream.WriteFrame(nil, payload)
 		}
-		stream.Finish()
+		if header.SubscribeID != hoardedID {
+			stream.Finish()
+		}
 	})
 }
 

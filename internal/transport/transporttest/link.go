@@ -62,7 +62,7 @@ func newSockets(t testing.TB, options Options) (link *Link, sockets [2]net.Packe
 		return options.Delay + options.DelayStep*time.Duration(link.router.packetCount.Load())
 	}
 	for index := range sockets {
-		address := &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 4001 + index}
+		address := &net.UDPAddr{IP: net.IP{127, 0, 0, 1}, Port: 1 + index}
 		settings := simnet.NodeBiDiLinkSettings{LatencyFunc: getDelay, Uplink: simnet.LinkSettings{Bandwidth: options.BitsPerSecond}}
 		sockets[index] = network.NewEndpoint(address, settings)
 	}
