@@ -41,8 +41,9 @@ type Query struct {
 	Publication Publication
 	Log         LogID
 	Via         Publication // For QueryLocate.
-	// ResumeGroup is for QueryCurrent: 1 plus the first group that a viewer lacks of an unverified log of Publication, or 0.
+	// ResumeGroup is for QueryCurrent: 1 plus the first group that a viewer asks for or lacks of an earlier log, or 0.
 	ResumeGroup uint64
+	Priority    uint8 // For QueryCurrent: that of the first viewer.
 }
 
 // Answer is the positive reply to a Query.

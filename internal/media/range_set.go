@@ -116,3 +116,10 @@ func (s RangeSet) Intersect(other RangeSet) (intersection RangeSet) {
 	}
 	return intersection
 }
+
+// limitByMerging keeps a set that grows with a log within MaxRanges, by adding the gaps between its first ranges.
+func (s *RangeSet) limitByMerging() {
+	if excess := len(*s) - MaxRanges; excess > 0 {
+		s.Add(Range{(*s)[0].Start, (*s)[excess].End})
+	}
+}

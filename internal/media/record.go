@@ -96,13 +96,15 @@ type TrackProperties struct {
 // LogHeader is the part of a log's description that never changes.
 type LogHeader struct {
 	ID         LogID
-	FirstGroup uint64 // No viewer starts before it. If adapters disagree, a node keeps the lowest.
+	FirstGroup uint64 // Where the log begins. If adapters disagree, a node keeps the lowest.
 	Properties TrackProperties
 	// HasConsecutiveGroups means that each group from FirstGroup to the newest has an object at index 0.
 	HasConsecutiveGroups bool
 	// IsUnverified means that an adapter copies the log from a source without identity. Its best result
 	// is ResultUnverified, and another such log can have the same objects at the same positions.
 	IsUnverified bool
+	// IsPartial means that FirstGroup is where an adapter has joined the log, so a viewer may ask for earlier groups.
+	IsPartial bool
 }
 
 // LogInfo describes a log at the time at which it is sent.

@@ -49,7 +49,7 @@ var (
 	}
 
 	messageVectors = map[string]Message{
-		"01 02 03" + trackVector + "0906 0a00 ac02 08": media.Query{
+		"01 02 03" + trackVector + "0906 0a00 ac02 08 00": media.Query{
 			ID: 2, Kind: media.QueryLocate, Track: track, Publication: publication, Via: media.Publication{ID: 10}, Log: 300, ResumeGroup: 8,
 		},
 		"04 01 ac02" + trackVector + "0906" + rangesVector + "e807 ff01 01": media.Request{

@@ -47,7 +47,7 @@ func appendFields(buffer []byte, message Message) []byte {
 	case media.Query:
 		buffer = appendTrack(appendNumbers(buffer, typeQuery, uint64(m.ID), uint64(m.Kind)), m.Track)
 		buffer = appendPublication(appendPublication(buffer, m.Publication), m.Via)
-		return appendNumbers(buffer, uint64(m.Log), m.ResumeGroup)
+		return appendNumbers(buffer, uint64(m.Log), m.ResumeGroup, uint64(m.Priority))
 	case media.Answer:
 		return appendLogInfo(appendNumbers(buffer, typeAnswer, uint64(m.Query)), m.Log)
 	case media.Refusal:
@@ -91,7 +91,7 @@ func (r *reader) readMessage() Message {
 		return media.Query{
 			ID: r.readQueryID(), Kind: media.QueryKind(r.readEnumeration("query kind", uint8(media.QueryLocate))), Track: r.readTrack(),
 			Publication: r.readPublication(), Via: r.readPublication(), Log: r.readLogID(),
-			ResumeGroup: r.ReadUnsigned("resume group", media.MaxNumber+2),
+			ResumeGroup: r.ReadUnsigned("resume group", media.MaxNumber+2), Priority: uint8(r.ReadUnsigned("priority", 255)),
 		}
 	case typeAnswer:
 		return media.Answer{Query: r.readQueryID(), Log: r.readLogInfo()}

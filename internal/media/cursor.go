@@ -1,0 +1,312 @@
+package media
+
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+type cursorState uint8
+
+const (
+	cursorResolving cursorState = iota // It asks for the log of its publication.
+	cursorReading                      // It is attached to a replica.
+	cursorSettled                      // Only its events and its outcome are left to take.
+)
+
+// cursor is a viewer's state for one log during one announcement.
+type cursor struct {
+	reader
+	*progress // Nil while it resolves.
+	viewer    *Viewer
+	state     cursorState
+	question  Query // The QueryCurrent.
+	waiter    waiter
+	events    []Event // They precede the next record.
+	outcome   Event   // The last event, or the zero value.
+
+	isFollowed bool // Its log is the announced one.
+	hasHead    bool // It is not followed, and progress.limit is the writer's head from after that.
+	isMuted    bool // A later log is being passed, so it only determines its result.
+
+	startTime   timing.Time
+	retryTime   timing.Time // It sends no QueryCurrent before this.
+	leaveTime   timing.Time // When it ceased to be followed.
+	blockedTime timing.Time // Since when it has had a record while it was not the first cursor.
+}
+
+// progress is what a viewer has had of one log. It passes to the next cursor if the log is announced again.
+type progress struct {
+	header       LogHeader
+	start, limit Position // Of the positions that are due.
+	passed       RangeSet // Positions whose records were taken.
+	lost         RangeSet
+	remainder    RangeSet // What was pending when the last cursor settled.
+	end          Record   // The RecordEnd, once it is taken.
+	// lastPublication is that of the last cursor.
+	lastPublication Publication
+	retryCount      int // How often the log has been gone since the last record.
+	hasLostObject   bool
+	hasAssumption   bool
+}
+
+func (p *progress) hasFinalEnd() bool { return p.end.Kind == RecordEnd && !p.end.IsAssumed }
+
+// getResumeGroup returns Query.ResumeGroup for a log that replaces this one.
+func (c *cursor) getResumeGroup() uint64 {
+	resume := c.start
+	if len(c.passed) > 0 {
+		resume = c.passed[len(c.passed)-1].End
+	}
+	if len(c.pending) > 0 {
+		resume = getEarlier(resume, c.pending[0].Start)
+	}
+	return resume.Group + 1
+}
+
+func (c *cursor) isBlocking() bool { return c.state != cursorSettled && !c.isMuted }
+
+func (c *cursor) stopFollowing() {
+	if c.isFollowed {
+		c.isFollowed, c.leaveTime = false, c.viewer.track.node.now
+	}
+}
+
+func (c *cursor) reviewResolution() {
+	t := c.viewer.track
+	if !c.isFollowed && t.isDue(c.leaveTime+SettleTimeout) {
+		c.settleUnresolved()
+	} else if t.isDue(c.retryTime) {
+		t.awaitReply(&c.waiter, c.question)
+	}
+}
+
+// settleUnresolved ends a cursor whose publication may have had a log.
+func (c *cursor) settleUnresolved() { c.settleWith(Event{Kind: EventResult, Result: ResultUnknown}) }
+
+func (c *cursor) handleReply(outcome reply) {
+	switch {
+	case c.state == cursorReading:
+		c.handleHead(outcome)
+	case c.state == cursorSettled:
+	case outcome.replica != nil:
+		c.handleLog(outcome.replica)
+	case !outcome.refusal.IsAbsent:
+		c.handleReset(outcome.refusal.Code)
+	case c.isFollowed:
+		c.startTime = c.viewer.track.node.now
+		c.retryTime = c.startTime + RetryInterval
+	case c.viewer.track.node.now-c.startTime >= Retention:
+		c.settleUnresolved() // A log could have expired meanwhile.
+	default:
+		c.settleWith(Event{})
+	}
+}
+
+// handleLog starts to read r, unless the viewer is done with it or is not due any of it.
+func (c *cursor) handleLog(r *replica) {
+	v := c.viewer
+	p := v.findProgress(r.header.ID)
+	if p != nil && p.end.Kind == RecordEnd && (!p.end.IsAssumed || r.hasEnded()) || p == nil && r.endTime < v.startTime && !v.hasExplicitStart() {
+		c.skipLog(r, p)
+		return
+	}
+	if p == nil {
+		p = v.addProgress(r, c.question.ResumeGroup)
+	}
+	if c.publication == AnyPublication {
+		c.publication = r.getLocation()
+	}
+	for _, other := range v.cursors {
+		switch {
+		case other == c || other.state == cursorSettled:
+		case other.progress == p && c.precedes(other):
+			c.settleWith(Event{})
+			return
+		case other.progress == p:
+			other.settleWith(Event{})
+		case other.state == cursorResolving && other.precedes(c) && hasPublication(r.publications, other.publication):
+			other.settleWith(Event{})
+		case other.isReplacedBy(c, p):
+			other.lost.Remove(Range{p.start, Infinity})
+			other.setLimit(p.start)
+			other.hasHead, other.hasAssumption = true, true
+		}
+	}
+	c.startReading(r, p)
+}
+
+func (c *cursor) precedes(other *cursor) bool {
+	return slices.Index(c.viewer.cursors, c) < slices.Index(c.viewer.cursors, other)
+}
+
+// isReplacedBy reports whether successor continues the same source from p.start on, after this cursor's adapter was lost.
+func (c *cursor) isReplacedBy(successor *cursor, p *progress) bool {
+	return c.isGone() && c.publication == successor.publication && (c.header.IsUnverified || p.header.IsUnverified)
+}
+
+// isGone reports whether the route no longer leads to the log.
+func (c *cursor) isGone() bool { return c.state == cursorReading && c.lost.IsUnbounded() }
+
+// skipLog asks for the log after r. p is the viewer's progress in r, or nil. No log follows a completion or a failure that it has had.
+func (c *cursor) skipLog(r *replica, p *progress) {
+	if p != nil && (p.end.Reason == EndCompleted || p.end.Reason == EndFailed) {
+		c.settleWith(Event{})
+		return
+	}
+	if c.question.Log == r.header.ID {
+		c.retryTime = r.node.now + RetryInterval
+	}
+	c.question.Log = r.header.ID
+}
+
+func (c *cursor) startReading(r *replica, p *progress) {
+	c.state, c.progress, c.isSequential = cursorReading, p, r.header.Properties.IsOrdered
+	c.attachTo(r)
+	c.pending, p.remainder = p.remainder, nil
+	if p.lost.IsUnbounded() {
+		c.pending.Add(p.lost[len(p.lost)-1])
+		p.lost = p.lost[:len(p.lost)-1]
+	}
+	c.pending.Add(p.end.Range.Intersect(Range{p.start, p.limit})) // It was assumed.
+	p.end = Record{}
+	c.setLimit(c.viewer.end)
+	if c.viewer.config.ReplaysOpenGroups && p.lastPublication.ID != c.publication.ID {
+		for _, pending := range slices.Clone(c.pending) {
+			if replayed := (Range{pending.Start.GetGroupStart(), pending.Start}); r.stored.Covers(replayed) && p.passed.Covers(replayed) {
+				c.pending.Add(replayed)
+			}
+		}
+	}
+	p.lastPublication = c.publication
+	info, due := r.describeLog(), Range{p.start, p.limit}
+	if len(c.pending) > 0 {
+		due.Start = c.pending[0].Start
+	}
+	if !c.isMuted {
+		c.queueEvent(Event{Kind: EventStart, Range: due, Info: &info})
+	}
+}
+
+// setLimit moves the end of the positions that are due.
+func (c *cursor) setLimit(limit Position) {
+	limit = getLater(limit, c.start)
+	c.addRanges(RangeSet{{c.limit, limit}}.Subtract(c.passed)...)
+	c.pending.Remove(Range{limit, Infinity})
+	c.limit = limit
+}
+
+// handleHead limits a cursor that is no longer followed. If the log has ended, it reads up to the end instead.
+func (c *cursor) handleHead(outcome reply) {
+	r := c.replica
+	c.hasHead, c.progressTime = true, r.node.now
+	if outcome.replica != r {
+		c.abandonUnknownRanges()
+	} else if !r.hasEnded() {
+		c.hasAssumption = c.hasAssumption || outcome.isHeadAssumed
+		c.setLimit(getEarlier(c.limit, r.head))
+	}
+}
+
+func (c *cursor) reviewReading() {
+	t, r := c.viewer.track, c.replica
+	if c.end.IsAssumed && !r.hasEndRecord() {
+		c.end = Record{}
+	}
+	if c.isFollowed && (c.isGone() || c.end.Reason == EndStopped || c.end.Reason == EndLeft && c.end.IsAssumed) {
+		c.followNextLog()
+	}
+	isBounded := c.hasHead || r.hasEnded() || c.isGone()
+	if !c.isFollowed && !isBounded {
+		t.awaitReply(&c.waiter, Query{Kind: QueryHead, Publication: r.getLocation(), Log: r.header.ID})
+	}
+	switch {
+	case len(c.pending) == 0:
+		if !c.awaitsSuccessor() {
+			c.settleWithResult()
+		}
+	case c.isFollowed && !isBounded || c.canTakeRecord():
+	case t.isDue(max(c.progressTime, c.leaveTime, r.arrivalTime) + SettleTimeout):
+		c.abandonUnknownRanges()
+	}
+}
+
+func (c *cursor) abandonUnknownRanges() {
+	c.dropRanges(Unavailable{Ranges: c.replica.subtractKnown(c.pending)})
+}
+
+// followNextLog looks for another log of the same publication.
+func (c *cursor) followNextLog() {
+	c.stopFollowing()
+	next := c.viewer.addCursor(Query{ResumeGroup: c.getResumeGroup()})
+	if c.isGone() {
+		c.retryCount++
+		next.retryTime = c.startTime + RetryInterval // The answer can be the same log.
+	} else {
+		next.question.Log = c.header.ID
+	}
+}
+
+// awaitsSuccessor reports whether the result should wait, because the next announcement may continue the log.
+func (c *cursor) awaitsSuccessor() bool {
+	last := c.viewer.cursors[len(c.viewer.cursors)-1]
+	if c.end.Kind == RecordEnd || last.state != cursorResolving || c.retryCount > 1 {
+		return false
+	}
+	return !c.viewer.track.isDue(c.leaveTime + MaxSuccessorDelay)
+}
+
+func (c *cursor) settleWithResult() {
+	uncovered := c.pending.Subtract(c.passed)
+	result := ResultComplete
+	switch {
+	case c.hasLostObject || c.hasKnownObject(uncovered) || c.hasKnownObject(c.lost):
+		result = ResultMissing
+	case len(uncovered)+len(c.lost) > 0:
+		result = ResultUnknown
+	case c.hasAssumption || c.header.IsUnverified || len(c.assumed) > 0:
+		result = ResultUnverified
+	}
+	c.settleWith(Event{Kind: EventResult, Result: result, Reason: c.end.Reason, Code: c.end.Code})
+}
+
+// hasKnownObject reports whether ranges certainly include an object.
+func (c *cursor) hasKnownObject(ranges RangeSet) bool {
+	head := c.replica.head
+	return slices.ContainsFunc(ranges, func(r Range) bool {
+		groupStart := r.Start
+		if groupStart.Index > 0 {
+			groupStart = groupStart.GetNextGroup()
+		}
+		hasNewest := head.Index > 0 && r.Contains(Position{head.Group, head.Index - 1})
+		return hasNewest || c.header.HasConsecutiveGroups && groupStart.IsBefore(getEarlier(r.End, head))
+	})
+}
+
+// settleWith detaches the cursor. outcome is its last event, or the zero value.
+func (c *cursor) settleWith(outcome Event) {
+	c.waiter.stopWaiting()
+	if c.state == cursorReading {
+		cause := departure{lingerEnd: c.replica.node.now}
+		if c.hasHead && c.end.Kind != RecordEnd {
+			cause = departure{cause.lingerEnd + announcementLinger, true, c.limit}
+		}
+		c.remainder, c.pending = c.pending, nil
+		c.hasAssumption = c.hasAssumption || len(c.assumed.Subtract(RangeSet{c.end.Range})) > 0
+		c.detachFromReplica(cause)
+	}
+	c.state, c.outcome = cursorSettled, c.labelEvent(outcome)
+	c.viewer.notifyReady()
+}
+
+// handleReset reports a refusal. That of a publication which is no longer announced says nothing about the present one.
+func (c *cursor) handleReset(code uint64) {
+	switch {
+	case c.isFollowed:
+		c.settleWith(Event{Kind: EventRefusal, Code: code})
+	case c.state == cursorReading:
+		c.settleWithResult()
+	default:
+		c.settleWith(Event{})
+	}
+}

@@ -1,0 +1,103 @@
+package media
+
+import "github.com/relaymesh/relaymesh/internal/core/timing"
+
+func (c *cursor) labelEvent(event Event) Event {
+	if event.Publication = c.publication; c.progress != nil {
+		event.Log = c.header.ID
+	}
+	return event
+}
+
+// queueEvent adds an event. Adjacent skips or losses are merged, so that they do not pile up for a consumer that is stalled.
+func (c *cursor) queueEvent(event Event) {
+	if count := len(c.events); count > 0 && c.events[count-1].Kind == event.Kind && c.events[count-1].Range.End == event.Range.Start {
+		c.events[count-1].Range.End = event.Range.End
+	} else {
+		c.events = append(c.events, c.labelEvent(event))
+	}
+	c.viewer.notifyReady()
+}
+
+func (c *cursor) handleReady() {
+	if c.blockedTime == timing.Infinity && c != c.viewer.cursors[0] {
+		c.viewer.track.requestReview()
+	}
+	c.viewer.notifyReady()
+}
+
+// handleUnavailable gives up the rest of each group too, because objects are passed without a gap.
+func (c *cursor) handleUnavailable(unavailable Unavailable) {
+	var dropped RangeSet
+	for _, r := range unavailable.Ranges.Subtract(c.passed) { // A replay is not due.
+		if dropped.Add(r); r.End.Index > 0 {
+			dropped.Add(c.pending.Intersect(RangeSet{{r.End, r.End.GetNextGroup()}})...)
+		}
+	}
+	c.pending.Remove(dropped...)
+	kind := EventSkip
+	if !unavailable.IsSkipped {
+		kind = EventLoss
+		c.hasLostObject = c.hasLostObject || unavailable.HasObject && dropped.Contains(unavailable.Ranges[0].Start)
+		c.lost.Add(dropped...)
+		c.lost = c.lost[max(len(c.lost)-MaxRanges, 0):]
+	}
+	for _, r := range dropped {
+		if r.End != Infinity { // Another route or log may still supply the rest.
+			c.queueEvent(Event{Kind: kind, Range: r})
+		}
+	}
+	c.viewer.track.requestReview()
+}
+
+// muteObjects lets the next log begin. What a slow consumer has not taken yet counts as skipped, if it allows skips.
+func (c *cursor) muteObjects() {
+	if c.state == cursorReading && c.preferences.MaxLatency > 0 && len(c.replica.subtractKnown(c.pending)) == 0 {
+		c.dropRanges(Unavailable{Ranges: c.pending.Intersect(c.replica.stored), IsSkipped: true})
+	}
+	c.isMuted = true
+	c.viewer.notifyReady()
+}
+
+func (c *cursor) takeEvent() (event Event, isFound bool) {
+	for len(c.events) == 0 && c.state == cursorReading {
+		record, hasRecord := c.takeRecord()
+		if !hasRecord {
+			break
+		}
+		if len(c.pending) == 0 || record.Kind == RecordEnd {
+			c.viewer.track.requestReview()
+		}
+		if event, isFound = c.convertRecord(record); isFound && len(c.events) == 0 {
+			return event, true
+		} else if isFound {
+			c.events = append(c.events, event) // It follows a skip.
+		}
+	}
+	if len(c.events) == 0 {
+		return Event{}, false
+	}
+	event = c.events[0]
+	c.events = removeAt(c.events, 0)
+	return event, true
+}
+
+func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
+	if record.Kind == RecordEnd {
+		c.end = record
+		return Event{}, false
+	}
+	event = Event{Kind: EventEmpty, Range: record.Range, Reason: record.Reason, Code: record.Code}
+	if record.Kind == RecordObject {
+		if c.isMuted {
+			c.handleUnavailable(Unavailable{Ranges: RangeSet{record.Range}, HasObject: true})
+			return Event{}, false
+		}
+		event.Kind, event.Object, event.IsRepeated = EventObject, record.Object, c.passed.Contains(record.Range.Start)
+		event.MayBeRepeated = c.viewer.hasPassedElsewhere(c.progress, record.Range.Start)
+	}
+	c.retryCount = 0
+	c.passed.Add(record.Range)
+	c.passed = c.passed[max(len(c.passed)-MaxRanges, 0):]
+	return c.labelEvent(event), !c.isMuted
+}

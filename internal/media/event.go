@@ -1,0 +1,38 @@
+package media
+
+// EventKind says what an Event reports.
+type EventKind uint8
+
+// The kinds of events.
+const (
+	// EventStart precedes the other events of a log, and recurs if it is announced again. Range.Start is the first position to come.
+	EventStart EventKind = iota + 1
+	// EventObject is the Object at Range.Start. A group's objects are in order and without a gap. Groups can interleave.
+	EventObject
+	// EventEmpty says that Range has no objects. If it begins within a group and reaches its end, that group is complete.
+	EventEmpty
+	// EventSkip says that Range is skipped for latency, which is no error. It extends to the end of a group.
+	EventSkip
+	// EventLoss says that Range cannot be delivered. It extends to the end of a group, and the result will be an error.
+	EventLoss
+	// EventResult is the last event of a log, unless that is announced again. Log is 0 if a publication never answered.
+	EventResult
+	// EventRefusal says that the publisher or a relay has refused the track with Code. The viewer then waits for another publication.
+	EventRefusal
+)
+
+// Event is one output of a Viewer. The objects of two logs never interleave: a successor waits for a bounded time.
+type Event struct {
+	Kind        EventKind
+	Publication Publication
+	Log         LogID
+	Range       Range
+	Object      *Object  // For EventObject.
+	Info        *LogInfo // For EventStart.
+	Code        uint64   // For EventRefusal and EndFailed.
+	Result      Result   // For EventResult.
+	// Reason is for EventResult. It is 0 if the log's end is not known: it is no longer announced, or the viewer has reached SetEnd.
+	Reason        EndReason
+	IsRepeated    bool // The viewer has passed this object under an earlier publication ID.
+	MayBeRepeated bool // The viewer has passed this position in another log, and one of the two is unverified.
+}

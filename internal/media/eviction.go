@@ -1,0 +1,92 @@
+package media
+
+import "slices"
+
+// evictEntry removes the record at position. A reader that still needs it fetches it again.
+func (r *replica) evictEntry(position Position) {
+	record := r.removeRecord(position)
+	r.evicted.Add(record.Range)
+	r.evicted.limitByMerging()
+	if r.writer != nil {
+		r.writer.handleEviction(record)
+	}
+}
+
+// evictExpiredGroups removes the groups whose retention has passed. The newest group stays, and so does a writer's ended log.
+func (r *replica) evictExpiredGroups() {
+	if r.writer != nil && r.hasEndRecord() {
+		return
+	}
+	now := r.node.now
+	for len(r.groups) > 0 && r.groups[0].number < r.head.Group {
+		group := r.groups[0]
+		age := now - group.lastTime
+		if len(r.groups) > 1 {
+			age = min(age, now-r.groups[1].firstTime)
+		}
+		expired := Range{group.entries[0].Range.Start, group.entries[len(group.entries)-1].Range.End}
+		isApproached := func(d *reader) bool { return d.pending.Overlaps(expired) && now-d.progressTime < SettleTimeout }
+		if age < Retention || (age < maxBacklogAge || r.hasEndRecord()) && slices.ContainsFunc(r.readers, isApproached) {
+			return
+		}
+		for len(group.entries) > 0 {
+			r.evictEntry(group.entries[0].Range.Start)
+		}
+		r.reportLoss(RangeSet{expired}.Intersect(r.evicted))
+	}
+}
+
+// trimCache evicts the oldest arrivals until maxBytes are left. It spares a record that a reader has had no time to take.
+func (r *replica) trimCache(maxBytes int) {
+	for r.byteCount > maxBytes {
+		oldest := r.findOldestEntry()
+		isAwaited := func(d *reader) bool { return d.pending.Overlaps(oldest.Range) }
+		isFresh := r.node.now-oldest.arrivalTime < congestionDelay && (r.byteCount <= r.node.config.MaxLogBytes || r.entryCount == 1)
+		if isFresh && slices.ContainsFunc(r.readers, isAwaited) {
+			break
+		}
+		r.node.statistics.EvictedBytes += uint64(oldest.getByteCount())
+		r.evictEntry(oldest.Range.Start)
+	}
+}
+
+// enforceMemoryLimit trims the largest logs of the largest tenant. It frees a sixteenth more than necessary, because it visits every log.
+func (n *Node) enforceMemoryLimit() {
+	if n.config.MaxBytes == 0 || n.statistics.CachedBytes <= n.config.MaxBytes {
+		return
+	}
+	type tenant struct {
+		replicas            []*replica
+		byteCount, logLimit int
+	}
+	var tenants []*tenant
+	tenantsByName := map[string]*tenant{}
+	for _, t := range n.schedule {
+		for _, r := range t.replicas {
+			owner := tenantsByName[r.tenant]
+			if owner == nil {
+				owner = &tenant{}
+				tenants, tenantsByName[r.tenant] = append(tenants, owner), owner
+			}
+			owner.replicas = append(owner.replicas, r)
+			owner.byteCount, owner.logLimit = owner.byteCount+r.byteCount, max(owner.logLimit, r.byteCount)
+		}
+	}
+	targetBytes := n.config.MaxBytes - n.config.MaxBytes/16
+	for len(tenants) > 0 && n.statistics.CachedBytes > targetBytes {
+		largest := slices.MaxFunc(tenants, func(a, b *tenant) int { return a.byteCount - b.byteCount })
+		largest.byteCount, largest.logLimit = 0, largest.logLimit*3/4
+		for _, r := range largest.replicas {
+			r.trimCache(max(largest.logLimit, r.byteCount-(n.statistics.CachedBytes-targetBytes)))
+			largest.byteCount += r.byteCount
+		}
+		if largest.logLimit < recordOverheadBytes {
+			tenants = removeElement(tenants, largest)
+		}
+	}
+}
+
+// getRefetchWindow returns the evicted positions from start on to request at once. They fit the cache, so a refetch makes progress.
+func (r *replica) getRefetchWindow(start Position) Range {
+	return r.estimateRange(start, max(r.byteCount/2, 1))
+}

@@ -1,0 +1,190 @@
+package media
+
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// readerOwner is a neighbor's subscription or a viewer's cursor.
+type readerOwner interface {
+	// handleReady is called when takeRecord may have a result after it had none.
+	handleReady()
+	// handleUnavailable is called with ranges that are no longer pending. It must not detach the reader.
+	handleUnavailable(unavailable Unavailable)
+	// handleReset is called when the upstream has reset its subscription. It must detach the reader.
+	handleReset(code uint64)
+}
+
+// reader takes the records of a replica. It holds positions only, so a slow reader pins no memory.
+type reader struct {
+	owner        readerOwner
+	replica      *replica // Nil while it is detached.
+	pending      RangeSet
+	assumed      RangeSet    // Positions of the assumed records that it has taken.
+	publication  Publication // Under which its owner expects the log.
+	preferences  Preferences
+	isSequential bool // It takes no group before the earlier ones.
+
+	requestTime  timing.Time // When the first pending position was requested.
+	progressTime timing.Time // When it last requested or took a record.
+	isReady      bool        // The owner has been woken, and takeRecord has not failed since.
+}
+
+func (d *reader) attachTo(r *replica) {
+	d.replica, d.requestTime, d.progressTime, d.isReady = r, r.node.now, r.node.now, false
+	r.readers = append(r.readers, d)
+	r.departure.isDisplaced = false
+	r.node.statistics.SubscriptionCount++
+	r.track.requestReview()
+}
+
+func (d *reader) detachFromReplica(cause departure) {
+	r := d.replica
+	if r == nil {
+		return
+	}
+	cause.lingerEnd = max(cause.lingerEnd, r.departure.lingerEnd)
+	r.readers, r.departure, r.useTime = removeElement(r.readers, d), cause, r.node.now
+	r.node.statistics.SubscriptionCount--
+	r.track.requestReview()
+	d.replica = nil
+}
+
+func (d *reader) addRanges(ranges ...Range) {
+	if len(ranges) == 0 {
+		return
+	}
+	if len(d.pending) == 0 || ranges[0].Start.IsBefore(d.pending[0].Start) {
+		d.requestTime, d.progressTime = d.replica.node.now, d.replica.node.now
+	}
+	d.pending.Add(ranges...)
+	d.replica.track.requestReview()
+	d.wakeOwner()
+}
+
+func (d *reader) wakeOwner() {
+	if !d.isReady {
+		d.isReady = true
+		d.owner.handleReady()
+	}
+}
+
+func (d *reader) dropRanges(unavailable Unavailable) {
+	d.pending.Remove(unavailable.Ranges...)
+	d.owner.handleUnavailable(unavailable)
+	d.wakeOwner()
+}
+
+// limitPendingRanges gives up the oldest ranges of a reader that has more than MaxRanges.
+func (d *reader) limitPendingRanges() {
+	if excess := len(d.pending) - MaxRanges; excess > 0 {
+		d.dropRanges(Unavailable{Ranges: slices.Clone(d.pending[:excess])})
+	}
+}
+
+// findReadable returns the first stored and pending range from start on that does not wait for an earlier position of its group.
+func (d *reader) findReadable(start Position) (readable Range, isFound bool) {
+	if d.isSequential && len(d.pending) > 0 && !d.replica.stored.Contains(d.pending[0].Start) {
+		return Range{}, false
+	}
+	for _, pending := range d.pending[d.pending.findIndex(start):] {
+		for rest := (Range{getLater(pending.Start, start), pending.End}); !rest.IsEmpty(); rest.Start = readable.Start.GetNextGroup() {
+			if readable, isFound = d.replica.stored.FindOverlap(rest); !isFound {
+				break
+			}
+			if readable.Start == pending.Start || readable.Start.Index == 0 {
+				return readable, true
+			}
+		}
+	}
+	return Range{}, false
+}
+
+func (d *reader) canTakeRecord() bool {
+	_, isFound := d.findReadable(Position{})
+	return isFound || d.pending.Overlaps(d.replica.end.Range)
+}
+
+// getWaitStart returns since when the reader could have taken e.
+func (d *reader) getWaitStart(e *entry) timing.Time { return max(e.arrivalTime, d.requestTime) }
+
+// skipLateGroups applies Preferences.MaxLatency. It returns the first readable range that is left, with its entry, or nil.
+func (d *reader) skipLateGroups() (readable Range, first *entry) {
+	r := d.replica
+	var skipped RangeSet
+	for {
+		var isFound bool
+		if readable, isFound = d.findReadable(Position{}); !isFound {
+			first = nil
+			break
+		}
+		first = r.findEntry(readable.Start)
+		latency := min(r.node.now, r.endTime) - d.getWaitStart(first)
+		if d.preferences.MaxLatency == 0 || latency <= d.preferences.MaxLatency || readable.Start.Group >= r.head.Group {
+			break
+		}
+		late := d.pending.Intersect(RangeSet{{End: getLater(readable.Start.GetNextGroup(), first.Range.End.GetGroupStart())}})
+		d.pending.Remove(late...)
+		skipped.Add(late...)
+		r.node.statistics.SkippedGroupCount++
+	}
+	if skipped != nil {
+		d.dropRanges(Unavailable{Ranges: skipped, IsSkipped: true})
+	}
+	return readable, first
+}
+
+// takeRecord returns the next record, limited to the pending positions. The end goes first, because it is small and bounds the rest.
+func (d *reader) takeRecord() (record Record, isFound bool) {
+	r := d.replica
+	if r.hasEndRecord() && d.pending.Overlaps(r.end.Range) {
+		d.recordProgress(r.end)
+		return r.end, true
+	}
+	readable, next := d.skipLateGroups()
+	if next == nil {
+		d.isReady = false
+		if d.needsRefetch() {
+			r.track.requestReview()
+		}
+		return Record{}, false
+	}
+	isOrdered := d.preferences.IsOrdered || r.header.Properties.IsOrdered || r.hasEnded()
+	if !isOrdered && next.Kind == RecordObject && r.node.now-d.getWaitStart(next) > congestionDelay {
+		if newest, hasNewest := d.findReadable(r.head.GetGroupStart()); hasNewest {
+			readable, next = newest, r.findEntry(newest.Start)
+		}
+	}
+	record = next.Record
+	record.Range = record.Range.Intersect(readable)
+	d.recordProgress(record)
+	return record, true
+}
+
+func (d *reader) recordProgress(taken Record) {
+	if taken.IsAssumed {
+		d.assumed.Add(d.pending.Intersect(RangeSet{taken.Range})...)
+		d.assumed = d.assumed[max(len(d.assumed)-MaxRanges, 0):]
+	}
+	d.pending.Remove(taken.Range)
+	d.progressTime = d.replica.node.now
+	if d.replica.writer != nil {
+		d.replica.writer.handleTakenRecord(taken)
+	}
+}
+
+// findFirstEvicted returns the first pending position that the replica has evicted.
+func (d *reader) findFirstEvicted() (position Position, isFound bool) {
+	for _, pending := range d.pending {
+		if overlap, hasOverlap := d.replica.evicted.FindOverlap(pending); hasOverlap {
+			return overlap.Start, true
+		}
+	}
+	return Position{}, false
+}
+
+func (d *reader) needsRefetch() bool {
+	position, isFound := d.findFirstEvicted()
+	return isFound && (d.replica.upstream == nil || !d.replica.upstream.requested.Contains(position))
+}

@@ -1,0 +1,255 @@
+package media
+
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// allPositions is the range of a whole log.
+var allPositions = Range{End: Infinity}
+
+// replica is a node's part of one log.
+type replica struct {
+	cache
+	supply
+	node   *Node
+	track  *track
+	tenant string
+
+	header       LogHeader
+	publications []Publication // As the writer has stated them. Nil until a LogInfo has arrived. The elements never change.
+	head         Position
+	end          Record      // The RecordEnd, or the zero value.
+	startTime    timing.Time // No earlier than the true time, like endTime.
+	endTime      timing.Time // Infinity until the log is known to have ended.
+	answerTime   timing.Time // When the upstream last stated the head.
+	useTime      timing.Time
+	evicted      RangeSet // Positions that were stored here. It may include others.
+
+	readers   []*reader
+	departure departure
+	writer    *Writer // Nil unless the log is written here.
+	offer     *offer  // Nil unless this is the origin of an ended log.
+}
+
+// departure is what the readers that have left mean for the writer. See Cancel.
+type departure struct {
+	lingerEnd   timing.Time
+	isDisplaced bool
+	head        Position
+}
+
+func newReplica(t *track, log LogID) *replica {
+	r := &replica{node: t.node, track: t, header: LogHeader{ID: log}}
+	r.startTime, r.endTime, r.answerTime, r.departure.lingerEnd = timing.Infinity, timing.Infinity, timing.Never, timing.Never
+	r.arrivalTime = t.node.now
+	if t.node.config.GetTenant != nil {
+		r.tenant = t.node.config.GetTenant(t.key.Broadcast)
+	}
+	t.node.statistics.LogCount++
+	return r
+}
+
+func (r *replica) hasEnded() bool     { return r.endTime != timing.Infinity }
+func (r *replica) hasEndRecord() bool { return r.end.Kind == RecordEnd }
+
+func (r *replica) describeLog() LogInfo {
+	info := LogInfo{LogHeader: r.header, Publications: r.publications, Head: r.head, Age: r.node.now - r.startTime}
+	if r.hasEnded() {
+		info.HasEnded, info.EndAge = true, r.node.now-r.endTime
+	}
+	return info
+}
+
+// mergeInfo adds what info says. Descriptions can arrive in any order, and each has aged in transit.
+func (r *replica) mergeInfo(info LogInfo) {
+	if r.publications == nil {
+		r.header = info.LogHeader
+	}
+	r.header.FirstGroup = min(r.header.FirstGroup, info.FirstGroup)
+	r.startTime = min(r.startTime, r.node.now-info.Age)
+	r.head = getLater(r.head, info.Head)
+	if newest := info.Publications[len(info.Publications)-1]; !hasPublication(r.publications, newest) {
+		r.publications = appendPublications(r.publications, info.Publications...)
+		if r.end.IsAssumed {
+			r.revokeAssumption(r.end.Range)
+			r.end, r.endTime = Record{}, timing.Infinity
+		}
+	}
+	if info.HasEnded {
+		r.endTime = min(r.endTime, r.node.now-info.EndAge)
+	}
+}
+
+// hasPublication compares IDs only, because a client may not know the origin.
+func hasPublication(publications []Publication, publication Publication) bool {
+	return slices.ContainsFunc(publications, func(p Publication) bool { return p.ID == publication.ID })
+}
+
+// appendPublications returns a new list that ends with added, has no publication twice, and has at most MaxPublications.
+func appendPublications(earlier []Publication, added ...Publication) []Publication {
+	merged := slices.DeleteFunc(slices.Clone(earlier), func(p Publication) bool { return hasPublication(added, p) })
+	merged = append(merged, added...)
+	return merged[max(len(merged)-MaxPublications, 0):]
+}
+
+// storeRecord merges a valid record into the cache, and reports whether any of it was new.
+func (r *replica) storeRecord(record Record) (isNew bool) {
+	switch {
+	case record.Kind == RecordEnd:
+		isNew = r.storeEnd(record)
+	case record.Kind == RecordEmpty:
+		for _, record.Range = range r.subtractKnown(RangeSet{record.Range}) {
+			r.addRecord(record)
+			isNew = true
+		}
+	case !r.end.Range.Contains(record.Range.Start):
+		isNew = r.storeObject(record)
+	}
+	if isNew {
+		r.arrivalTime = r.node.now
+		r.trimCache(r.node.config.MaxLogBytes)
+		for _, d := range r.readers {
+			d.wakeOwner()
+		}
+	}
+	return isNew
+}
+
+func (r *replica) storeEnd(record Record) (isNew bool) {
+	if r.hasEndRecord() {
+		return false
+	}
+	if len(r.stored) > 0 {
+		record.Range.Start = getLater(record.Range.Start, r.stored[len(r.stored)-1].End)
+	}
+	r.end, r.endTime = record, min(r.endTime, r.node.now)
+	r.track.requestReview()
+	return true
+}
+
+func (r *replica) storeObject(record Record) (isNew bool) {
+	position := record.Range.Start
+	group := Range{position.GetGroupStart(), position.GetNextGroup()}
+	if existing := r.findEntry(position); existing != nil {
+		if !existing.IsAssumed {
+			return false
+		}
+		assumed := r.removeRecord(position)
+		r.revokeAssumption(assumed.Range.Intersect(group))
+		for _, assumed.Range = range (RangeSet{assumed.Range}).Subtract(RangeSet{group}) {
+			r.addRecord(assumed)
+		}
+	}
+	r.head = getLater(r.head, record.Range.End)
+	r.addRecord(record)
+	return true
+}
+
+// revokeAssumption makes the readers that took an assumed record for revoked wait for those positions again.
+func (r *replica) revokeAssumption(revoked Range) {
+	for _, d := range r.readers {
+		d.pending.Add(d.assumed.Intersect(RangeSet{revoked})...)
+		d.assumed.Remove(revoked)
+	}
+	r.track.requestReview()
+}
+
+func (r *replica) addRecord(record Record) {
+	previousBytes := r.byteCount
+	r.insertRecord(record, r.node.now)
+	r.node.statistics.CachedBytes += r.byteCount - previousBytes
+	r.evicted.Remove(record.Range)
+	if r.offer != nil {
+		r.handleOfferedRecord(record)
+	}
+}
+
+func (r *replica) removeRecord(position Position) Record {
+	previousBytes := r.byteCount
+	record := r.removeEntry(position)
+	r.node.statistics.CachedBytes += r.byteCount - previousBytes
+	return record
+}
+
+// subtractKnown returns the positions of ranges for which the replica has no record.
+func (r *replica) subtractKnown(ranges RangeSet) RangeSet {
+	unknown := ranges.Subtract(r.stored)
+	unknown.Remove(r.end.Range)
+	return unknown
+}
+
+// dropRanges tells the readers that those of cause.Ranges that are not stored will not come. It returns what any of them lacked.
+func (r *replica) dropRanges(cause Unavailable) (dropped RangeSet) {
+	ranges := r.subtractKnown(cause.Ranges)
+	for _, d := range r.readers {
+		lacked := d.pending.Intersect(ranges)
+		if len(lacked) > 0 && (!cause.IsSkipped || d.preferences.MaxLatency > 0) {
+			dropped.Add(lacked...)
+			hasObject := cause.HasObject && lacked[0].Start == cause.Ranges[0].Start
+			d.dropRanges(Unavailable{Ranges: lacked, IsSkipped: cause.IsSkipped, HasObject: hasObject})
+		}
+	}
+	return dropped
+}
+
+// reportLoss is dropRanges for a loss that this node has found.
+func (r *replica) reportLoss(ranges RangeSet) {
+	dropped := r.dropRanges(Unavailable{Ranges: ranges})
+	if len(dropped) == 0 {
+		return
+	}
+	if r.writer != nil {
+		r.writer.handleLoss(dropped)
+	}
+	if r.node.config.OnLoss != nil {
+		r.node.config.OnLoss(r.track.key, r.header.ID, dropped)
+	}
+}
+
+func (r *replica) reviewState() {
+	for _, d := range r.readers {
+		d.skipLateGroups()
+		d.limitPendingRanges()
+		r.useTime = r.node.now
+	}
+	r.evictExpiredGroups()
+	if r.writer != nil {
+		r.writer.reviewState()
+		return
+	}
+	if r.offer != nil {
+		r.reviewOffer()
+	}
+	r.reviewSupply()
+}
+
+// releaseIfExpired reports whether the replica has been unused for Retention, and then subtracts it from the statistics.
+func (r *replica) releaseIfExpired() bool {
+	if r.upstream != nil || r.node.now-r.useTime < Retention {
+		return false
+	}
+	r.node.statistics.CachedBytes -= r.byteCount
+	r.node.statistics.LogCount--
+	r.cache = cache{}
+	if r.writer != nil {
+		r.writer.source.writers = removeElement(r.writer.source.writers, r.writer)
+	}
+	return true
+}
+
+// combinePreferences returns preferences that satisfy all readers.
+func (r *replica) combinePreferences() Preferences {
+	combined, canSkip := Preferences{IsOrdered: true}, r.node.config.ForwardsMaxLatency
+	for _, d := range r.readers {
+		combined.Priority = max(combined.Priority, d.preferences.Priority)
+		combined.MaxLatency = max(combined.MaxLatency, d.preferences.MaxLatency)
+		combined.IsOrdered = combined.IsOrdered && d.preferences.IsOrdered
+		canSkip = canSkip && d.preferences.MaxLatency > 0
+	}
+	if !canSkip {
+		combined.MaxLatency = 0
+	}
+	return combined
+}

@@ -1,0 +1,205 @@
+package media
+
+import (
+	"maps"
+	"slices"
+)
+
+// SessionConfig configures a Session.
+type SessionConfig struct {
+	// OnReady is called when TakeMessage has a result after it had none.
+	OnReady func()
+	// OnDeliveryReady is called when TakeDelivery may have a result for id after it had none.
+	OnDeliveryReady func(id SubscriptionID)
+	// IsSearchable lets the node ask this neighbor for publications that its own Router lacks. A relay sets it for its peers.
+	IsSearchable bool
+}
+
+// Session is a Node's side of a connection to a neighbor. Both sides can subscribe.
+type Session struct {
+	node   *Node
+	config SessionConfig
+	outbox []Message
+
+	subscriptions      map[SubscriptionID]*subscription // The neighbor's.
+	lastSubscriptionID SubscriptionID
+	waiters            map[QueryID]*waiter // The neighbor's queries.
+	upstreams          map[SubscriptionID]*upstream
+	lastUpstreamID     SubscriptionID
+
+	isClosed, isInterrupted bool
+}
+
+// AddSession adds a neighbor.
+func (n *Node) AddSession(config SessionConfig) *Session {
+	s := &Session{
+		node:          n,
+		config:        config,
+		subscriptions: map[SubscriptionID]*subscription{},
+		waiters:       map[QueryID]*waiter{},
+		upstreams:     map[SubscriptionID]*upstream{},
+	}
+	if config.IsSearchable {
+		n.searchableSessions = append(n.searchableSessions, s)
+	}
+	return s
+}
+
+// HandleMessage applies a message. The caller has authorized its Track. An error is a protocol violation, and changes nothing.
+func (s *Session) HandleMessage(message Message) error {
+	if err := validateMessage(message); err != nil || s.isClosed {
+		return err
+	}
+	switch message := message.(type) {
+	case Query:
+		s.handleQuery(message)
+	case Answer:
+		if q := s.takeQuery(message.Query); q != nil {
+			q.handleAnswer(message.Log)
+		}
+	case Refusal:
+		if q := s.takeQuery(message.Query); q != nil {
+			q.deliverReply(reply{refusal: message})
+		}
+	case Request:
+		return s.handleRequest(message)
+	case Cancel:
+		if b := s.subscriptions[message.Subscription]; b != nil {
+			b.removeSubscription(departure{s.node.now + min(message.Linger, Retention), message.IsDisplaced, message.Head})
+		}
+	case Unavailable:
+		if u := s.upstreams[message.Subscription]; u != nil {
+			u.handleUnavailable(message)
+		}
+	case Reset:
+		if u := s.upstreams[message.Subscription]; u != nil {
+			u.handleReset(message.Code)
+		}
+	case Offer:
+		s.handleOffer(message)
+	case Acknowledgement:
+		if r := s.node.findReplica(message.Track, message.Log); r != nil && r.writer != nil {
+			r.writer.handleAcknowledgement(s, message)
+		}
+	}
+	return nil
+}
+
+func (n *Node) findReplica(key Track, log LogID) *replica {
+	if t := n.tracks[key]; t != nil {
+		return t.findReplica(log)
+	}
+	return nil
+}
+
+func (s *Session) handleQuery(message Query) {
+	if s.waiters[message.ID] == nil {
+		s.waiters[message.ID] = &waiter{session: s, id: message.ID}
+	}
+	s.node.openTrack(message.Track).awaitReply(s.waiters[message.ID], message)
+}
+
+// takeQuery returns the query that a reply of this session refers to, or nil if the session was not asked.
+func (s *Session) takeQuery(id QueryID) *query {
+	q := s.node.queries[id]
+	if q == nil || !slices.Contains(q.sessions, s) {
+		return nil
+	}
+	if q.Kind == QueryCurrent {
+		q.track.forgetSentQuery(q.Publication, s)
+	}
+	return q
+}
+
+func (s *Session) sendReply(id QueryID, outcome reply) {
+	if outcome.replica == nil {
+		outcome.refusal.Query = id
+		s.sendMessage(outcome.refusal)
+		return
+	}
+	answer := Answer{Query: id, Log: outcome.replica.describeLog()}
+	answer.Log.IsHeadAssumed = outcome.isHeadAssumed
+	s.sendMessage(answer)
+}
+
+// HandleRecord applies a record of one of this side's subscriptions. It ignores one that has ended. An error is a protocol violation.
+func (s *Session) HandleRecord(id SubscriptionID, record Record) error {
+	err := validateRecord(record)
+	if u := s.upstreams[id]; err == nil && u != nil {
+		u.handleRecord(record)
+	}
+	return err
+}
+
+// PushRecord stores a record of a log that an Answer has described, without a subscription. It is for
+// an adapter whose source sends from the Query on. It ignores a log that the node does not have.
+func (s *Session) PushRecord(track Track, log LogID, record Record) error {
+	err := validateRecord(record)
+	if r := s.node.findReplica(track, log); err == nil && r != nil && r.writer == nil {
+		r.storeRecord(record)
+	}
+	return err
+}
+
+// RejectMessage replaces HandleMessage for a message that is not admitted. It replies to a Query or a Request with code.
+func (s *Session) RejectMessage(message Message, code uint64) {
+	switch message := message.(type) {
+	case Query:
+		s.sendMessage(Refusal{Query: message.ID, Code: code})
+	case Request:
+		if message.Subscription > s.lastSubscriptionID {
+			s.lastSubscriptionID = message.Subscription
+			s.sendMessage(Reset{Subscription: message.Subscription, Code: code})
+		}
+		s.ResetSubscription(message.Subscription, code)
+	}
+}
+
+func (s *Session) sendMessage(message Message) {
+	if s.isClosed {
+		return
+	}
+	if s.outbox = append(s.outbox, message); len(s.outbox) == 1 {
+		callIfSet(s.config.OnReady)
+	}
+}
+
+// TakeMessage returns the next control message to send, or nil.
+func (s *Session) TakeMessage() Message {
+	if len(s.outbox) == 0 {
+		return nil
+	}
+	message := s.outbox[0]
+	s.outbox = removeAt(s.outbox, 0)
+	return message
+}
+
+// CountRequests returns the number of the neighbor's open subscriptions and unanswered queries.
+func (s *Session) CountRequests() int { return len(s.subscriptions) + len(s.waiters) }
+
+// Close removes the session. If isInterrupted is set, the neighbor may resume elsewhere, so writers continue for Retention.
+func (s *Session) Close(isInterrupted bool) {
+	if s.isClosed {
+		return
+	}
+	s.isClosed, s.isInterrupted, s.outbox = true, isInterrupted, nil
+	s.node.searchableSessions = removeElement(s.node.searchableSessions, s)
+	cause := departure{lingerEnd: s.node.now}
+	if isInterrupted {
+		cause.lingerEnd += Retention
+	}
+	// The order of the keys keeps a simulation deterministic.
+	for _, id := range slices.Sorted(maps.Keys(s.subscriptions)) {
+		if w := s.subscriptions[id].replica.writer; w != nil {
+			w.isInterrupted = isInterrupted
+		}
+		s.subscriptions[id].removeSubscription(cause)
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.upstreams)) {
+		s.upstreams[id].replica.track.requestReview()
+		s.upstreams[id].removeSubscription()
+	}
+	for _, w := range s.waiters {
+		w.stopWaiting()
+	}
+}

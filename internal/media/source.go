@@ -1,0 +1,158 @@
+package media
+
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// SourceConfig configures a Source.
+type SourceConfig struct {
+	Broadcast string
+	// OnReady is called when TakeDemand may have a result after it had none.
+	OnReady func()
+}
+
+// Demand asks a Source for a new log. It is answered with StartLog or RefuseTrack, at any later time.
+type Demand struct {
+	TrackName   string
+	ResumeGroup uint64 // See Query.
+}
+
+// Source is one local publisher of a name: one call of Publish, or an adapter's view of a foreign publication. It outlives sessions.
+type Source struct {
+	node         *Node
+	config       SourceConfig
+	publications []Publication // Oldest first. The elements never change.
+	origins      []*Session    // Those of the publications, the newest last.
+	writers      []*Writer     // Of the retained logs, oldest first.
+	demands      []Demand      // Not yet taken.
+	// demandedTracks have a Demand without an answer.
+	demandedTracks map[string]bool
+	isClosed       bool
+	expiryTime     timing.Time
+}
+
+// AddSource adds a source without publications.
+func (n *Node) AddSource(config SourceConfig) *Source {
+	s := &Source{node: n, config: config}
+	n.sources[config.Broadcast] = append(n.sources[config.Broadcast], s)
+	return s
+}
+
+// AddPublication states that publication is this source's newest. origin is the session to its origin, which is offered each log.
+// It is nil within a relay. Repeating a publication replaces its session, as after a reconnection when the name has already ended.
+func (s *Source) AddPublication(publication Publication, origin *Session) {
+	publications := appendPublications(s.publications, publication)
+	if slices.Equal(publications, s.publications) && (origin == nil || slices.Contains(s.origins, origin)) {
+		return
+	}
+	s.publications = publications
+	if origin != nil {
+		s.origins = append(slices.DeleteFunc(s.origins, func(other *Session) bool { return other == origin || other.isClosed }), origin)
+	}
+	for _, w := range s.writers {
+		w.handleNewPublication()
+	}
+	s.node.HandleRouteChange(s.config.Broadcast)
+}
+
+// serveQuery answers a query that the node's replicas do not, or asks for a new log.
+func (s *Source) serveQuery(q *query) {
+	w := s.findNewestWriter(q.Track.Name)
+	switch {
+	case q.Kind == QueryCurrent && w != nil && (w.replica.header.ID != q.Log || !w.replica.hasEnded()):
+		w.expectSubscriber()
+		q.deliverReply(reply{replica: w.replica})
+	case q.Kind != QueryCurrent || s.isClosed:
+		q.deliverReply(reply{refusal: Refusal{IsAbsent: true}})
+	case !s.demandedTracks[q.Track.Name]:
+		if s.demandedTracks == nil {
+			s.demandedTracks = map[string]bool{}
+		}
+		s.demandedTracks[q.Track.Name] = true
+		s.demands = append(s.demands, Demand{q.Track.Name, q.ResumeGroup})
+		callIfSet(s.config.OnReady)
+	}
+}
+
+func (s *Source) findNewestWriter(trackName string) *Writer {
+	for _, w := range slices.Backward(s.writers) {
+		if w.replica.track.key.Name == trackName {
+			return w
+		}
+	}
+	return nil
+}
+
+// TakeDemand returns the next track that a viewer waits for.
+func (s *Source) TakeDemand() (demand Demand, isFound bool) {
+	if len(s.demands) == 0 {
+		return Demand{}, false
+	}
+	demand = s.demands[0]
+	s.demands = removeAt(s.demands, 0)
+	return demand, true
+}
+
+// RefuseTrack answers a Demand with an error code.
+func (s *Source) RefuseTrack(trackName string, code uint64) {
+	s.answerDemand(trackName, reply{refusal: Refusal{Code: code}})
+}
+
+func (s *Source) answerDemand(trackName string, outcome reply) {
+	delete(s.demandedTracks, trackName)
+	t := s.node.openTrack(Track{s.config.Broadcast, trackName})
+	for _, q := range t.queries {
+		if q.Kind == QueryCurrent && t.findRoute(q.Publication).Source == s {
+			q.deliverReply(outcome)
+		}
+	}
+}
+
+// StartLog begins the next log of a track. It ends an open one with EndStopped. The source must have a publication.
+func (s *Source) StartLog(trackName string, config WriterConfig) *Writer {
+	if previous := s.findNewestWriter(trackName); previous != nil {
+		previous.End(EndStopped, 0)
+	}
+	r := s.node.openTrack(Track{s.config.Broadcast, trackName}).openReplica(config.Header.ID)
+	w := &Writer{source: s, replica: r, onChange: config.OnChange, next: Position{Group: config.Header.FirstGroup}, hasDemand: true}
+	r.header, r.publications, r.startTime, r.writer = config.Header, s.publications, s.node.now, w
+	r.evicted.Add(Range{End: w.next})
+	s.writers = append(s.writers, w)
+	w.expectSubscriber()
+	if s.isClosed {
+		w.End(EndLeft, 0)
+	}
+	s.answerDemand(trackName, reply{replica: r})
+	return w
+}
+
+// Close ends the open logs with EndLeft, and starts no more. The node serves the ended logs until their retention has passed.
+func (s *Source) Close() {
+	if s.isClosed {
+		return
+	}
+	s.isClosed, s.demands = true, nil
+	for _, w := range s.writers {
+		w.End(EndLeft, 0)
+	}
+	s.scheduleExpiry()
+	s.node.HandleRouteChange(s.config.Broadcast)
+}
+
+func (s *Source) scheduleExpiry() {
+	s.expiryTime = s.node.now + Retention
+	s.node.closedSources = append(s.node.closedSources, s)
+}
+
+func (n *Node) removeExpiredSources() {
+	for len(n.closedSources) > 0 && n.closedSources[0].expiryTime <= n.now {
+		s := n.closedSources[0]
+		if n.closedSources = removeAt(n.closedSources, 0); len(s.writers) > 0 {
+			s.scheduleExpiry()
+		} else {
+			removeFromIndex(n.sources, s.config.Broadcast, s)
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package media
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Delivery is a record to send.
+type Delivery struct {
+	Subscription SubscriptionID
+	Record       Record
+	Priority     uint8 // The subscription's.
+	// IsLastOfGroup means that nothing else of the group of Record.Range.Start is requested now, so its stream can be finished.
+	IsLastOfGroup bool
+}
+
+// subscription is a neighbor's reader.
+type subscription struct {
+	reader
+	session *Session
+	id      SubscriptionID
+}
+
+func (s *Session) handleRequest(message Request) error {
+	b := s.subscriptions[message.Subscription]
+	switch {
+	case b == nil && message.Subscription <= s.lastSubscriptionID:
+		return nil // The request has crossed a Reset.
+	case b == nil:
+		b = &subscription{session: s, id: message.Subscription}
+		b.owner, s.subscriptions[b.id], s.lastSubscriptionID = b, b, b.id
+		b.attachTo(s.node.openTrack(message.Track).openReplica(message.Log))
+	case b.replica.header.ID != message.Log || b.replica.track.key != message.Track:
+		return fmt.Errorf("request changes the track or the log of subscription %d", b.id)
+	}
+	b.publication, b.preferences = message.Publication, message.Preferences
+	b.replica.track.requestReview()
+	if !s.node.isRelay() && b.replica.writer == nil {
+		b.handleUnavailable(Unavailable{Ranges: message.Ranges})
+		return nil
+	}
+	b.addRanges(message.Ranges...)
+	b.limitPendingRanges()
+	return nil
+}
+
+// TakeDelivery returns a subscription's next record. Call it only when the transport can send. It does not allocate.
+// The records of a group follow each other without a gap, unless the neighbor has requested it in parts.
+func (s *Session) TakeDelivery(id SubscriptionID) (delivery Delivery, isFound bool) {
+	b := s.subscriptions[id]
+	if b == nil {
+		return Delivery{}, false
+	}
+	record, isFound := b.takeRecord()
+	if !isFound {
+		return Delivery{}, false
+	}
+	return Delivery{id, record, b.preferences.Priority, !b.isGroupPending(record.Range.Start.Group)}, true
+}
+
+// IsGroupPending reports whether a subscription of the neighbor awaits any position of group. That can become false without
+// Delivery.IsLastOfGroup when this side sends a RecordEnd, an Unavailable or a Reset, or receives a Cancel.
+func (s *Session) IsGroupPending(id SubscriptionID, group uint64) bool {
+	return s.HasSubscription(id) && s.subscriptions[id].isGroupPending(group)
+}
+
+// HasSubscription reports whether id is an open subscription of the neighbor.
+func (s *Session) HasSubscription(id SubscriptionID) bool { return s.subscriptions[id] != nil }
+
+// ResetSubscription ends one of the neighbor's subscriptions with code.
+func (s *Session) ResetSubscription(id SubscriptionID, code uint64) {
+	if b := s.subscriptions[id]; b != nil {
+		b.handleReset(code)
+	}
+}
+
+func (b *subscription) isGroupPending(group uint64) bool {
+	return b.pending.Overlaps(Range{Position{Group: group}, Position{Group: group + 1}})
+}
+
+func (b *subscription) removeSubscription(cause departure) {
+	b.detachFromReplica(cause)
+	delete(b.session.subscriptions, b.id)
+}
+
+func (b *subscription) handleReady() {
+	if b.session.config.OnDeliveryReady != nil {
+		b.session.config.OnDeliveryReady(b.id)
+	}
+}
+
+func (b *subscription) handleUnavailable(message Unavailable) {
+	message.Subscription = b.id
+	for message.Ranges = range slices.Chunk(message.Ranges, MaxRanges) {
+		b.session.sendMessage(message)
+		message.HasObject = false
+	}
+}
+
+func (b *subscription) handleReset(code uint64) {
+	b.session.sendMessage(Reset{Subscription: b.id, Code: code})
+	b.removeSubscription(departure{lingerEnd: b.session.node.now})
+}

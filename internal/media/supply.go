@@ -1,0 +1,187 @@
+package media
+
+import (
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// supply is how a replica gets the records that its readers lack.
+type supply struct {
+	upstream *upstream
+	// previous is the upstream from before a change of route. It delivers until the new one has caught up.
+	previous    *upstream
+	routeTime   timing.Time // When upstream last was the route.
+	arrivalTime timing.Time // Of the last new record.
+	search      search
+}
+
+// upstream is one of the node's own subscriptions.
+type upstream struct {
+	replica     *replica
+	session     *Session
+	id          SubscriptionID
+	requested   RangeSet // Neither received nor unavailable yet.
+	publication Publication
+	preferences Preferences
+	openTime    timing.Time
+}
+
+// getLocation returns the publication towards which requests go. Only a LogInfo can replace one that the writer has stated.
+func (r *replica) getLocation() (location Publication) {
+	if r.publications != nil {
+		return r.publications[len(r.publications)-1]
+	}
+	for _, d := range r.readers {
+		if d.publication.ID >= location.ID {
+			location = d.publication
+		}
+	}
+	return location
+}
+
+// isCurrent reports whether the head is as new as the delay of the route allows.
+func (r *replica) isCurrent() bool {
+	return r.upstream != nil && r.upstream.requested.IsUnbounded() && r.answerTime >= r.upstream.openTime-RetryInterval
+}
+
+// listNeededRanges returns what to request. A reader gets evicted records a window at a time, and only when it has nothing else to take.
+func (r *replica) listNeededRanges() RangeSet {
+	var needed, refetched RangeSet
+	for _, d := range r.readers {
+		needed.Add(d.pending...)
+		if start, isFound := d.findFirstEvicted(); isFound && !d.canTakeRecord() {
+			refetched.Add(d.pending.Intersect(RangeSet{r.getRefetchWindow(start)})...)
+		}
+	}
+	if r.offer != nil {
+		needed.Add(r.offer.lacked...)
+	}
+	needed.Remove(r.evicted...)
+	needed.Add(refetched...)
+	return r.subtractKnown(needed)
+}
+
+func (r *replica) reviewSupply() {
+	needed := r.listNeededRanges()
+	if len(needed) == 0 && (len(r.readers) == 0 || r.upstream == nil) {
+		r.previous.cancelSubscription(r.departure)
+		r.upstream.cancelSubscription(r.departure)
+		return
+	}
+	now, route := r.node.now, r.findSupplyRoute()
+	interruption := departure{lingerEnd: now + Retention}
+	switch {
+	case route.Session != nil:
+		r.routeTime = now
+		if len(needed) > 0 {
+			r.switchUpstream(route.Session, interruption)
+		}
+	case route.Source != nil || r.isFinalCopy():
+		r.reportLoss(needed)
+		needed = nil
+	case now-r.routeTime >= routeTimeout:
+		r.upstream.cancelSubscription(interruption)
+	}
+	if r.upstream != nil && r.upstream.session != route.Session && len(needed) == 0 {
+		r.upstream.cancelSubscription(r.departure) // Otherwise two relays could keep each other subscribed.
+	}
+	if r.upstream != nil {
+		r.upstream.requestRanges(needed)
+	}
+	if r.upstream == nil || now-r.upstream.openTime >= routeTimeout {
+		r.previous.cancelSubscription(interruption)
+	}
+	if len(needed) > 0 {
+		r.searchLocation(needed, route.Session != nil)
+	}
+}
+
+func (r *replica) findSupplyRoute() Route {
+	if r.offer != nil && !r.offer.session.isClosed {
+		return Route{Session: r.offer.session}
+	}
+	return r.track.findRoute(r.getLocation())
+}
+
+// switchUpstream makes session the upstream. A new one has nothing requested, which is all that resumption and failover take.
+func (r *replica) switchUpstream(session *Session, interruption departure) {
+	switch {
+	case r.upstream != nil && r.upstream.session == session:
+	case r.previous != nil && r.previous.session == session:
+		r.upstream, r.previous = r.previous, r.upstream
+	default:
+		if r.upstream != nil {
+			r.previous.cancelSubscription(interruption)
+			r.previous = r.upstream
+		}
+		session.lastUpstreamID++
+		r.upstream = &upstream{replica: r, session: session, id: session.lastUpstreamID, openTime: r.node.now}
+		session.upstreams[r.upstream.id] = r.upstream
+		r.node.statistics.UpstreamCount++
+	}
+}
+
+func (u *upstream) requestRanges(needed RangeSet) {
+	r := u.replica
+	added, publication, preferences := needed.Subtract(u.requested), r.getLocation(), r.combinePreferences()
+	if len(added) == 0 && publication == u.publication && preferences == u.preferences {
+		return
+	}
+	added = added[:min(len(added), MaxRanges)]
+	u.requested.Add(added...)
+	u.publication, u.preferences = publication, preferences
+	u.session.sendMessage(Request{
+		Subscription: u.id, Track: r.track.key, Log: r.header.ID, Publication: publication, Ranges: added, Preferences: preferences,
+	})
+}
+
+// cancelSubscription ends the subscription. u may be nil.
+func (u *upstream) cancelSubscription(cause departure) {
+	if u != nil {
+		linger := max(cause.lingerEnd-u.replica.node.now, 0)
+		u.session.sendMessage(Cancel{Subscription: u.id, Linger: linger, IsDisplaced: cause.isDisplaced, Head: cause.head})
+		u.removeSubscription()
+	}
+}
+
+func (u *upstream) removeSubscription() {
+	r := u.replica
+	if r.upstream == u {
+		r.upstream, r.answerTime = nil, timing.Never
+	} else {
+		r.previous = nil
+	}
+	delete(u.session.upstreams, u.id)
+	r.node.statistics.UpstreamCount--
+}
+
+func (u *upstream) handleRecord(record Record) {
+	r := u.replica
+	u.requested.Remove(record.Range)
+	hasCaughtUp := r.storeRecord(record) && record.Kind == RecordObject || record.Range.End == r.head
+	if u == r.upstream && hasCaughtUp {
+		r.previous.cancelSubscription(departure{lingerEnd: r.node.now})
+	}
+}
+
+func (u *upstream) handleUnavailable(message Unavailable) {
+	r := u.replica
+	u.requested.Remove(message.Ranges...)
+	if u == r.upstream {
+		r.dropRanges(message)
+		r.track.requestReview()
+		if r.offer != nil {
+			r.offer.lacked.Remove(message.Ranges...)
+		}
+	}
+}
+
+func (u *upstream) handleReset(code uint64) {
+	r := u.replica
+	if u == r.upstream {
+		r.offer = nil
+		for len(r.readers) > 0 {
+			r.readers[len(r.readers)-1].owner.handleReset(code)
+		}
+	}
+	u.removeSubscription()
+}

@@ -1,0 +1,124 @@
+package media
+
+import (
+	"container/heap"
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// track is a node's state for one Track. Records take a direct path through it. Every other input only changes
+// the state and requests a review, which derives all queries, requests and results from that state.
+type track struct {
+	node      *Node
+	key       Track
+	deadline  timing.Time // Of the next review.
+	heapIndex int         // In Node.schedule, or -1 after the removal.
+
+	viewers  []*Viewer
+	replicas []*replica
+	queries  []*query
+	// unanswered are the QueryCurrent messages that may have started a log of which this node knows nothing.
+	unanswered []sentQuery
+}
+
+func (t *track) reviewState() {
+	t.deadline = t.node.now + RetryInterval
+	heap.Fix(&t.node.schedule, t.heapIndex)
+	for _, v := range t.viewers {
+		v.reviewCursors()
+	}
+	for _, r := range t.replicas {
+		r.reviewState()
+	}
+	t.replicas = slices.DeleteFunc(t.replicas, (*replica).releaseIfExpired)
+	t.reviewQueries()
+	if len(t.viewers)+len(t.replicas)+len(t.queries)+len(t.unanswered) == 0 {
+		t.node.removeTrack(t)
+	}
+}
+
+func (t *track) requestReview() { t.scheduleReview(t.node.now) }
+
+func (t *track) scheduleReview(deadline timing.Time) {
+	if deadline < t.deadline && t.heapIndex >= 0 {
+		t.deadline = deadline
+		heap.Fix(&t.node.schedule, t.heapIndex)
+	}
+}
+
+// isDue reports whether deadline has been reached. If not, it schedules a review for then.
+func (t *track) isDue(deadline timing.Time) bool {
+	if deadline > t.node.now {
+		t.scheduleReview(deadline)
+	}
+	return deadline <= t.node.now
+}
+
+func (t *track) findRoute(publication Publication) Route {
+	for _, source := range slices.Backward(t.node.sources[t.key.Broadcast]) {
+		if hasPublication(source.publications, publication) {
+			return Route{Source: source}
+		}
+	}
+	route := t.node.config.Router.FindNextHop(t.key.Broadcast, publication)
+	if route.Session != nil && route.Session.isClosed {
+		return Route{}
+	}
+	return route
+}
+
+func (t *track) findReplica(log LogID) *replica {
+	for _, r := range t.replicas {
+		if r.header.ID == log {
+			return r
+		}
+	}
+	return nil
+}
+
+// findNewestReplica returns the youngest log of publication, or nil.
+func (t *track) findNewestReplica(publication Publication) (newest *replica) {
+	for _, r := range t.replicas {
+		if hasPublication(r.publications, publication) && (newest == nil || r.startTime >= newest.startTime) {
+			newest = r
+		}
+	}
+	return newest
+}
+
+// openReplica returns the replica of log, which it creates if necessary, and restarts its retention.
+func (t *track) openReplica(log LogID) *replica {
+	r := t.findReplica(log)
+	if r == nil {
+		r = newReplica(t, log)
+		t.replicas = append(t.replicas, r)
+	}
+	r.useTime = t.node.now
+	t.requestReview()
+	return r
+}
+
+// trackHeap orders tracks by deadline. It implements heap.Interface.
+type trackHeap []*track
+
+func (h trackHeap) Len() int           { return len(h) }
+func (h trackHeap) Less(a, b int) bool { return h[a].deadline < h[b].deadline }
+
+func (h trackHeap) Swap(a, b int) {
+	h[a], h[b] = h[b], h[a]
+	h[a].heapIndex, h[b].heapIndex = a, b
+}
+
+func (h *trackHeap) Push(element any) {
+	t := element.(*track)
+	t.heapIndex = len(*h)
+	*h = append(*h, t)
+}
+
+func (h *trackHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = removeAt(*h, last.heapIndex)
+	last.heapIndex = -1
+	return last
+}

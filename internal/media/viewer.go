@@ -1,0 +1,212 @@
+package media
+
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// maxHistoryCount is the number of logs whose progress a viewer remembers.
+const maxHistoryCount = 64
+
+// ViewerConfig configures a Viewer.
+type ViewerConfig struct {
+	Track       Track
+	Preferences Preferences
+	// Start, if HasStart is set, is the first position in the first log. Otherwise, and in later logs, the viewer starts
+	// at the first group of a log that is younger than itself, and at the newest group of an older one.
+	Start    Position
+	HasStart bool
+	// ReplaysOpenGroups passes each open group again from its start, with IsRepeated, when a log continues under a new publication ID.
+	ReplaysOpenGroups bool
+	// OnReady is called when TakeEvent may have a result after it had none.
+	OnReady func()
+}
+
+// Viewer follows one track. It has a cursor for each log that an announcement has selected.
+type Viewer struct {
+	track     *track
+	config    ViewerConfig
+	startTime timing.Time
+	end       Position
+	announced Publication
+	cursors   []*cursor   // In the order of their announcements, until their last event is taken.
+	history   []*progress // The latest last.
+	isReady   bool        // OnReady has been called, and TakeEvent has not failed since.
+	isClosed  bool
+}
+
+// AddViewer adds a viewer, which waits for SetAnnounced. It ignores logs that have ended before this call, unless config.HasStart is set.
+func (n *Node) AddViewer(config ViewerConfig) *Viewer {
+	v := &Viewer{track: n.openTrack(config.Track), config: config, startTime: n.now, end: Infinity}
+	v.track.viewers = append(v.track.viewers, v)
+	return v
+}
+
+// SetAnnounced sets the publication to follow, or none. The log of the previous one is finished up to its end or its present head.
+func (v *Viewer) SetAnnounced(publication Publication) {
+	if publication == v.announced || v.isClosed {
+		return
+	}
+	for _, c := range v.cursors {
+		c.stopFollowing()
+	}
+	if v.announced = publication; publication != (Publication{}) {
+		v.addCursor(Query{})
+	}
+	v.track.requestReview()
+}
+
+// addCursor starts to look for a log of the announced publication. question has the other fields of the QueryCurrent.
+func (v *Viewer) addCursor(question Query) *cursor {
+	question.Kind, question.Publication, question.Priority = QueryCurrent, v.announced, v.config.Preferences.Priority
+	if v.hasExplicitStart() {
+		question.ResumeGroup = v.config.Start.Group + 1
+	}
+	now := v.track.node.now
+	c := &cursor{viewer: v, question: question, isFollowed: true, startTime: now, retryTime: now, blockedTime: timing.Infinity}
+	c.owner, c.publication, c.preferences, c.waiter.onReply = c, v.announced, v.config.Preferences, c.handleReply
+	v.cursors = append(v.cursors, c)
+	v.track.requestReview()
+	return c
+}
+
+// SetPreferences replaces ViewerConfig.Preferences.
+func (v *Viewer) SetPreferences(preferences Preferences) {
+	v.config.Preferences = preferences
+	for _, c := range v.cursors {
+		c.preferences = preferences
+	}
+	v.track.requestReview()
+}
+
+// SetEnd limits the viewer to the positions before end. The default is Infinity. It can be moved until the result.
+func (v *Viewer) SetEnd(end Position) {
+	v.end = end
+	for _, c := range v.cursors {
+		if c.state == cursorReading && (!c.hasHead || end.IsBefore(c.limit)) {
+			c.setLimit(end)
+		}
+	}
+	v.track.requestReview()
+}
+
+// TakeEvent returns the next event. Call it only when the consumer can accept an object. It does not allocate for an object.
+func (v *Viewer) TakeEvent() (event Event, isFound bool) {
+	for index := 0; index < len(v.cursors); index++ {
+		c := v.cursors[index]
+		if event, isFound = c.takeEvent(); isFound {
+			return event, true
+		}
+		if c.state == cursorSettled && index == 0 { // Results keep the order of the logs.
+			v.cursors, index = removeAt(v.cursors, 0), -1
+			if c.outcome.Kind != 0 {
+				return c.outcome, true
+			}
+		} else if c.isBlocking() {
+			break
+		}
+	}
+	v.isReady = false
+	return Event{}, false
+}
+
+// Close removes the viewer.
+func (v *Viewer) Close() { v.removeViewer(departure{lingerEnd: v.track.node.now}) }
+
+// CloseInterrupted is Close for a consumer that may resume elsewhere, so the writer continues for Retention.
+func (v *Viewer) CloseInterrupted() {
+	v.removeViewer(departure{lingerEnd: v.track.node.now + Retention})
+}
+
+func (v *Viewer) removeViewer(cause departure) {
+	for _, c := range v.cursors {
+		c.waiter.stopWaiting()
+		c.detachFromReplica(cause)
+	}
+	v.cursors, v.isClosed = nil, true
+	v.track.viewers = removeElement(v.track.viewers, v)
+	v.track.requestReview()
+}
+
+func (v *Viewer) notifyReady() {
+	if !v.isReady {
+		v.isReady = true
+		callIfSet(v.config.OnReady)
+	}
+}
+
+func (v *Viewer) reviewCursors() {
+	for index := 0; index < len(v.cursors); index++ { // A review can append a cursor.
+		switch c := v.cursors[index]; c.state {
+		case cursorResolving:
+			c.reviewResolution()
+		case cursorReading:
+			c.reviewReading()
+		}
+	}
+	for index, c := range v.cursors {
+		if index > 0 && c.state == cursorReading {
+			v.limitDelay(c, v.cursors[:index])
+		}
+	}
+}
+
+// limitDelay mutes the cursors that have kept a live successor waiting for too long.
+func (v *Viewer) limitDelay(successor *cursor, predecessors []*cursor) {
+	if successor.replica.hasEnded() || !successor.canTakeRecord() {
+		successor.isReady = false // The next record requests a review.
+		return
+	}
+	successor.blockedTime = min(successor.blockedTime, v.track.node.now)
+	for _, c := range predecessors {
+		delay := UnansweredSuccessorDelay
+		if c.state == cursorReading && (c.hasHead || c.replica.hasEnded()) {
+			delay = MaxSuccessorDelay
+		}
+		isCompleted := c.state == cursorReading && c.replica.end.Reason == EndCompleted
+		if c.isBlocking() && !isCompleted && v.track.isDue(successor.blockedTime+delay) {
+			c.muteObjects()
+		}
+	}
+}
+
+func (v *Viewer) findProgress(log LogID) *progress {
+	for _, p := range v.history {
+		if p.header.ID == log {
+			return p
+		}
+	}
+	return nil
+}
+
+// addProgress chooses where the viewer starts in a log that is new to it.
+func (v *Viewer) addProgress(r *replica, resumeGroup uint64) *progress {
+	start, first := r.head.GetGroupStart(), Position{Group: r.header.FirstGroup}
+	switch {
+	case v.hasExplicitStart():
+		if start = v.config.Start; r.header.IsPartial {
+			first = start
+		}
+	case resumeGroup > 0 && (r.header.IsUnverified || v.history[len(v.history)-1].header.IsUnverified):
+		start = getEarlier(start, Position{Group: resumeGroup - 1})
+	case r.startTime >= v.startTime:
+		start = Position{}
+	}
+	p := &progress{header: r.header, limit: getLater(start, first)}
+	p.start = p.limit
+	if len(v.history) == maxHistoryCount {
+		v.history = removeAt(v.history, max(slices.IndexFunc(v.history, (*progress).hasFinalEnd), 0))
+	}
+	v.history = append(v.history, p)
+	return p
+}
+
+func (v *Viewer) hasExplicitStart() bool { return v.config.HasStart && len(v.history) == 0 }
+
+// hasPassedElsewhere reports whether another log has had position, while it or current is unverified.
+func (v *Viewer) hasPassedElsewhere(current *progress, position Position) bool {
+	return slices.ContainsFunc(v.history, func(p *progress) bool {
+		return p != current && (p.header.IsUnverified || current.header.IsUnverified) && p.passed.Contains(position)
+	})
+}

@@ -1,0 +1,240 @@
+package media
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// ErrLogEnded is the error for a write after Writer.End.
+var ErrLogEnded = errors.New("the log has ended")
+
+// WriterConfig configures a Writer.
+type WriterConfig struct {
+	Header LogHeader
+	// OnChange is called when HasDemand, GetPreferences or GetResult has a new result, or GetUnsentBytes a lower one.
+	OnChange func()
+}
+
+// Writer creates the records of one log. It never waits: the node's limits evict the oldest records.
+type Writer struct {
+	source   *Source
+	replica  *replica
+	onChange func()
+	next     Position // Follows all written positions.
+
+	hasDemand     bool
+	hadReaders    bool        // At the last review.
+	demandEnd     timing.Time // Until when it has demand without readers.
+	isInterrupted bool        // It has lost its subscriber together with the session.
+	preferences   Preferences
+
+	unsent      RangeSet // Stored positions that no reader has taken, and that one may still take.
+	unsentBytes int
+	discarded   RangeSet // Objects that were evicted before any reader took them.
+
+	offeredTo, acknowledgedBy []*Session
+	progressTime              timing.Time
+	hasLostObject             bool
+	result                    Result
+}
+
+// AppendObject adds object to the open group, or starts the next group with it. It fails after End, and above MaxObjectBytes.
+func (w *Writer) AppendObject(object *Object) error {
+	return w.WriteRecord(MakeObjectRecord(w.next, object))
+}
+
+// FinishGroup completes the group of AppendObject, if one is open.
+func (w *Writer) FinishGroup() {
+	if w.next.Index > 0 && !w.replica.hasEnded() {
+		w.storeRecord(MakeEmptyRecord(w.next, w.next.GetNextGroup()))
+	}
+}
+
+// WriteRecord adds a RecordObject or a RecordEmpty at any position. It ignores positions that are stored.
+func (w *Writer) WriteRecord(record Record) error {
+	if w.replica.hasEnded() {
+		return ErrLogEnded
+	}
+	if record.Kind == RecordEnd {
+		return errors.New("record is a RecordEnd, which only End writes")
+	}
+	if err := validateRecord(record); err != nil {
+		return err
+	}
+	w.storeRecord(record)
+	return nil
+}
+
+func (w *Writer) storeRecord(record Record) {
+	w.next = getLater(w.next, record.Range.End)
+	if existing := w.replica.findEntry(record.Range.Start); existing == nil || existing.IsAssumed {
+		w.unsent.Add(record.Range)
+		w.unsentBytes += getPayloadBytes(record)
+	}
+	w.replica.storeRecord(record)
+}
+
+func getPayloadBytes(record Record) int {
+	if record.Object == nil {
+		return 0
+	}
+	return len(record.Object.Payload)
+}
+
+// End ends the log after its last written position. Earlier positions without a record are lost.
+// EndCompleted first completes the group of AppendObject. Further calls have no effect.
+func (w *Writer) End(reason EndReason, code uint64) {
+	r := w.replica
+	if r.hasEnded() {
+		return
+	}
+	if reason == EndCompleted {
+		w.FinishGroup()
+	}
+	r.storeRecord(MakeEndRecord(w.next, reason, code))
+	r.evicted = r.subtractKnown(RangeSet{allPositions})
+	w.offeredTo, w.progressTime = nil, r.node.now
+}
+
+// HasDemand reports whether the log has a subscriber, or may soon have one again. Otherwise the caller ends it with EndStopped.
+func (w *Writer) HasDemand() bool { return w.hasDemand }
+
+// GetPreferences returns the combined preferences of all viewers, with the highest priority.
+func (w *Writer) GetPreferences() Preferences { return w.preferences }
+
+// GetUnsentBytes returns the payload bytes of the cached objects that no subscriber has taken yet.
+func (w *Writer) GetUnsentBytes() int { return w.unsentBytes }
+
+// GetResult returns ResultPending until the log has ended and its origins have acknowledged it, or SettleTimeout has passed without
+// progress, which gives ResultUnknown. ResultMissing means that a limit dropped an object, or that it followed a takeover.
+func (w *Writer) GetResult() Result { return w.result }
+
+func (w *Writer) expectSubscriber() {
+	w.demandEnd = w.replica.node.now + announcementLinger
+	w.replica.track.requestReview()
+}
+
+func (w *Writer) handleNewPublication() {
+	w.replica.publications, w.offeredTo, w.progressTime = w.source.publications, nil, w.replica.node.now
+	w.replica.track.requestReview()
+	if w.hasDemand {
+		w.expectSubscriber()
+	}
+}
+
+// removeUnsent reports whether record was an unsent object. It is no longer unsent afterwards.
+func (w *Writer) removeUnsent(record Record) bool {
+	wasUnsent := record.Kind == RecordObject && w.unsent.Overlaps(record.Range)
+	if w.unsent.Remove(record.Range); wasUnsent {
+		w.unsentBytes -= getPayloadBytes(record)
+		callIfSet(w.onChange)
+	}
+	return wasUnsent
+}
+
+func (w *Writer) handleTakenRecord(record Record) {
+	w.removeUnsent(record)
+	w.progressTime = w.replica.node.now
+}
+
+func (w *Writer) handleEviction(record Record) {
+	if w.removeUnsent(record) {
+		w.discarded.Add(record.Range)
+		w.discarded.limitByMerging()
+		w.hasLostObject = w.hasLostObject || w.isInterrupted
+	}
+}
+
+// handleLoss is called with ranges that a subscriber has requested in vain.
+func (w *Writer) handleLoss(lost RangeSet) {
+	w.hasLostObject = w.hasLostObject || len(lost.Intersect(w.discarded)) > 0
+}
+
+func (w *Writer) handleAcknowledgement(origin *Session, message Acknowledgement) {
+	if w.replica.hasEnded() && w.result == ResultPending && !slices.Contains(w.acknowledgedBy, origin) {
+		w.acknowledgedBy = append(w.acknowledgedBy, origin)
+		w.hasLostObject = w.hasLostObject || message.HasEvicted
+		w.replica.track.requestReview()
+	}
+}
+
+func (w *Writer) reviewState() {
+	r := w.replica
+	r.reportLoss(r.evicted)
+	hadDemand, preferences, result := w.hasDemand, w.preferences, w.result
+	if len(r.readers) > 0 {
+		w.preferences, w.isInterrupted = r.combinePreferences(), false
+		w.forgetUnrequested()
+	}
+	if !r.hasEnded() {
+		w.reviewDemand()
+	}
+	w.offerLog()
+	if w.result == ResultPending {
+		r.useTime, w.result = r.node.now, w.computeResult()
+	}
+	if hadDemand != w.hasDemand || preferences != w.preferences || result != w.result {
+		callIfSet(w.onChange)
+	}
+}
+
+func (w *Writer) reviewDemand() {
+	r := w.replica
+	hasReaders := len(r.readers) > 0
+	if w.hadReaders && !hasReaders {
+		w.demandEnd = r.node.now + idleLinger
+	}
+	w.hadReaders = hasReaders
+	w.hasDemand = hasReaders || !r.track.isDue(max(w.demandEnd, r.departure.lingerEnd))
+}
+
+// forgetUnrequested removes from unsent what the readers have skipped or started after.
+func (w *Writer) forgetUnrequested() {
+	unrequested := slices.Clone(w.unsent)
+	for _, d := range w.replica.readers {
+		unrequested.Remove(d.pending...)
+	}
+	for _, rest := range unrequested.Intersect(w.replica.stored) {
+		for !rest.IsEmpty() {
+			record := w.replica.findEntry(rest.Start).Record
+			w.removeUnsent(record)
+			rest.Start = record.Range.End
+		}
+	}
+}
+
+// offerLog describes the log to each origin: when it starts, gets a publication and ends. Without demand, only the end is handed over.
+func (w *Writer) offerLog() {
+	r := w.replica
+	for _, origin := range w.source.origins {
+		if slices.Contains(w.offeredTo, origin) {
+			continue
+		}
+		message := Offer{Track: r.track.key, Log: r.describeLog()}
+		if message.Ranges.Add(r.end.Range); r.hasEnded() && (w.hasDemand || w.isInterrupted) {
+			message.Ranges.Add(r.stored[max(len(r.stored)-MaxRanges+1, 0):]...)
+		}
+		w.offeredTo = append(w.offeredTo, origin)
+		origin.sendMessage(message)
+	}
+}
+
+func (w *Writer) computeResult() Result {
+	r, origins := w.replica, w.source.origins
+	if !r.hasEnded() {
+		return ResultPending
+	}
+	isHandedOver := len(origins) == 0 || slices.Contains(w.acknowledgedBy, origins[len(origins)-1])
+	awaitsOrigin := slices.ContainsFunc(origins, func(s *Session) bool { return !s.isClosed && !slices.Contains(w.acknowledgedBy, s) })
+	switch {
+	case (!isHandedOver || awaitsOrigin) && !r.track.isDue(w.progressTime+SettleTimeout):
+		return ResultPending
+	case w.hasLostObject || r.departure.isDisplaced && r.departure.head.IsBefore(r.head):
+		return ResultMissing
+	case !isHandedOver:
+		return ResultUnknown
+	}
+	return ResultComplete
+}
