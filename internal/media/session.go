@@ -177,6 +177,17 @@ func (s *Session) TakeMessage() Message {
 // CountRequests returns the number of the neighbor's open subscriptions and unanswered queries.
 func (s *Session) CountRequests() int { return len(s.subscriptions) + len(s.waiters) }
 
+// CountUpstreams returns the number of this side's open subscriptions and unanswered queries. It visits all queries of the node.
+func (s *Session) CountUpstreams() int {
+	count := len(s.upstreams)
+	for _, q := range s.node.queries {
+		if slices.Contains(q.sessions, s) {
+			count++
+		}
+	}
+	return count
+}
+
 // Close removes the session. If isInterrupted is set, the neighbor may resume elsewhere, so writers continue for Retention.
 func (s *Session) Close(isInterrupted bool) {
 	if s.isClosed {
