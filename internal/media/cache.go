@@ -44,7 +44,8 @@ type cache struct {
 	arrivals []arrival // Oldest first.
 
 	byteCount, entryCount        int
-	maxGroupBytes, maxEntryBytes int // Of all that have been stored.
+	maxGroupBytes, maxEntryBytes int    // Of all that have been stored.
+	maxIndex                     uint64 // Likewise.
 }
 
 // locateEntry returns the indices of the last entry that starts at or before position. groupIndex is -1 if there is none.
@@ -90,6 +91,7 @@ func (c *cache) insertRecord(record Record, now timing.Time) {
 	c.stored.Add(record.Range)
 	c.byteCount += added.getByteCount()
 	c.entryCount++
+	c.maxIndex = max(c.maxIndex, start.Index)
 	c.maxGroupBytes, c.maxEntryBytes = max(c.maxGroupBytes, group.receivedBytes), max(c.maxEntryBytes, added.getByteCount())
 	if len(c.arrivals) > 2*c.entryCount {
 		c.arrivals = slices.DeleteFunc(c.arrivals, func(a arrival) bool { return c.resolveArrival(a) == nil })
@@ -133,5 +135,8 @@ func (c *cache) estimateRange(start Position, byteCount int) Range {
 	if groupCount := byteCount / max(c.maxGroupBytes, 1); groupCount > 0 {
 		return Range{start, Position{Group: start.Group + uint64(groupCount)}}
 	}
-	return Range{start, Position{start.Group, start.Index + uint64(max(byteCount/c.maxEntryBytes, 1))}}
+	if endIndex := start.Index + uint64(max(byteCount/c.maxEntryBytes, 1)); endIndex <= c.maxIndex {
+		return Range{start, Position{start.Group, endIndex}}
+	}
+	return Range{start, start.GetNextGroup()}
 }

@@ -193,6 +193,12 @@ func (c *cursor) setLimit(limit Position) {
 	limit = getLater(limit, c.start)
 	c.addRanges(RangeSet{{c.limit, limit}}.Subtract(c.passed)...)
 	c.pending.Remove(Range{limit, Infinity})
+	if c.limit.Index > 0 && c.limit != c.start {
+		// A group that was given up before the old limit cannot be continued.
+		if last := (Position{c.limit.Group, c.limit.Index - 1}); !c.passed.Contains(last) && !c.pending.Contains(last) {
+			c.dropRanges(Unavailable{Ranges: c.pending.Intersect(RangeSet{{last, last.GetNextGroup()}}), IsSkipped: !c.lost.Contains(last)})
+		}
+	}
 	c.limit = limit
 }
 

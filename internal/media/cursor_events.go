@@ -39,8 +39,7 @@ func (c *cursor) handleUnavailable(unavailable Unavailable) {
 	if !unavailable.IsSkipped {
 		kind = EventLoss
 		c.hasLostObject = c.hasLostObject || unavailable.HasObject && dropped.Contains(unavailable.Ranges[0].Start)
-		c.lost.Add(dropped...)
-		c.lost = c.lost[max(len(c.lost)-MaxRanges, 0):]
+		c.lost.addRecent(dropped...)
 	}
 	for _, r := range dropped {
 		if r.End != Infinity { // Another route or log may still supply the rest.
@@ -96,8 +95,8 @@ func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
 		event.Kind, event.Object, event.IsRepeated = EventObject, record.Object, c.passed.Contains(record.Range.Start)
 		event.MayBeRepeated = c.viewer.hasPassedElsewhere(c.progress, record.Range.Start)
 	}
-	c.retryCount = 0
-	c.passed.Add(record.Range)
-	c.passed = c.passed[max(len(c.passed)-MaxRanges, 0):]
+	if c.retryCount = 0; !record.IsAssumed {
+		c.passed.addRecent(record.Range)
+	}
 	return c.labelEvent(event), !c.isMuted
 }

@@ -11,6 +11,9 @@ import (
 // DefaultMaxLogBytes is the default of Config.MaxLogBytes.
 const DefaultMaxLogBytes = 32 << 20
 
+// maxReviewCount limits the tracks that one call of Run reviews.
+const maxReviewCount = 256
+
 // Route is the next hop towards a publication. At most one field is set. The zero value means that there is none now.
 type Route struct {
 	Session *Session
@@ -91,10 +94,10 @@ func NewNode(config Config, now timing.Time) *Node {
 // Advance sets the time of the following calls.
 func (n *Node) Advance(now timing.Time) { n.now = max(n.now, now) }
 
-// Run does the work that input and timers have made due.
+// Run does the work that input and timers have made due, or a part of it if there is much. The rest stays due.
 func (n *Node) Run() {
 	n.enforceMemoryLimit()
-	for len(n.schedule) > 0 && n.schedule[0].deadline <= n.now {
+	for count := 0; count < maxReviewCount && len(n.schedule) > 0 && n.schedule[0].deadline <= n.now; count++ {
 		n.schedule[0].reviewState()
 	}
 	n.removeExpiredSources()

@@ -24,7 +24,7 @@ func (s *Session) handleOffer(message Offer) {
 		return
 	}
 	r.mergeInfo(message.Log)
-	if message.Log.HasEnded {
+	if isRepeated := r.offer != nil && r.offer.session == s; message.Log.HasEnded && !isRepeated {
 		lacked := r.subtractKnown(message.Ranges).Subtract(r.evicted)
 		r.offer = &offer{session: s, ranges: message.Ranges, lacked: lacked, time: s.node.now}
 	}

@@ -117,6 +117,12 @@ func (s RangeSet) Intersect(other RangeSet) (intersection RangeSet) {
 	return intersection
 }
 
+// addRecent is Add for a set that grows with a log. It keeps the last MaxRanges ranges.
+func (s *RangeSet) addRecent(added ...Range) {
+	s.Add(added...)
+	*s = (*s)[max(len(*s)-MaxRanges, 0):]
+}
+
 // limitByMerging keeps a set that grows with a log within MaxRanges, by adding the gaps between its first ranges.
 func (s *RangeSet) limitByMerging() {
 	if excess := len(*s) - MaxRanges; excess > 0 {

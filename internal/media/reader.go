@@ -135,7 +135,7 @@ func (d *reader) skipLateGroups() (readable Range, first *entry) {
 	return readable, first
 }
 
-// takeRecord returns the next record, limited to the pending positions. The end goes first, because it is small and bounds the rest.
+// takeRecord returns the next record, which starts at a pending position. The end goes first, because it is small and bounds the rest.
 func (d *reader) takeRecord() (record Record, isFound bool) {
 	r := d.replica
 	if r.hasEndRecord() && d.pending.Overlaps(r.end.Range) {
@@ -157,15 +157,14 @@ func (d *reader) takeRecord() (record Record, isFound bool) {
 		}
 	}
 	record = next.Record
-	record.Range = record.Range.Intersect(readable)
+	record.Range.Start = readable.Start
 	d.recordProgress(record)
 	return record, true
 }
 
 func (d *reader) recordProgress(taken Record) {
 	if taken.IsAssumed {
-		d.assumed.Add(d.pending.Intersect(RangeSet{taken.Range})...)
-		d.assumed = d.assumed[max(len(d.assumed)-MaxRanges, 0):]
+		d.assumed.addRecent(d.pending.Intersect(RangeSet{taken.Range})...)
 	}
 	d.pending.Remove(taken.Range)
 	d.progressTime = d.replica.node.now

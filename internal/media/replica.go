@@ -225,9 +225,10 @@ func (r *replica) reviewState() {
 	r.reviewSupply()
 }
 
-// releaseIfExpired reports whether the replica has been unused for Retention, and then subtracts it from the statistics.
+// releaseIfExpired reports whether the replica is unused, and empty or past its retention. It then subtracts it from the statistics.
 func (r *replica) releaseIfExpired() bool {
-	if r.upstream != nil || r.node.now-r.useTime < Retention {
+	hasContent := r.publications != nil || r.entryCount > 0
+	if r.upstream != nil || len(r.readers) > 0 || hasContent && r.node.now-r.useTime < Retention {
 		return false
 	}
 	r.node.statistics.CachedBytes -= r.byteCount

@@ -12,6 +12,8 @@ type supply struct {
 	routeTime   timing.Time // When upstream last was the route.
 	arrivalTime timing.Time // Of the last new record.
 	search      search
+	resetCount  int         // Of the upstreams since one last delivered.
+	retryTime   timing.Time // Follows the last reset.
 }
 
 // upstream is one of the node's own subscriptions.
@@ -72,11 +74,11 @@ func (r *replica) reviewSupply() {
 	switch {
 	case route.Session != nil:
 		r.routeTime = now
-		if len(needed) > 0 {
+		if len(needed) > 0 && (r.resetCount == 0 || r.track.isDue(r.retryTime)) {
 			r.switchUpstream(route.Session, interruption)
 		}
 	case route.Source != nil || r.isFinalCopy():
-		r.reportLoss(needed)
+		r.reportLoss(RangeSet{allPositions})
 		needed = nil
 	case now-r.routeTime >= routeTimeout:
 		r.upstream.cancelSubscription(interruption)
@@ -159,6 +161,7 @@ func (u *upstream) handleRecord(record Record) {
 	u.requested.Remove(record.Range)
 	hasCaughtUp := r.storeRecord(record) && record.Kind == RecordObject || record.Range.End == r.head
 	if u == r.upstream && hasCaughtUp {
+		r.resetCount = 0
 		r.previous.cancelSubscription(departure{lingerEnd: r.node.now})
 	}
 }
@@ -175,13 +178,17 @@ func (u *upstream) handleUnavailable(message Unavailable) {
 	}
 }
 
+// handleReset passes the error to the readers. A relay first retries an established log, because the cause may be one full relay.
 func (u *upstream) handleReset(code uint64) {
-	r := u.replica
-	if u == r.upstream {
-		r.offer = nil
-		for len(r.readers) > 0 {
-			r.readers[len(r.readers)-1].owner.handleReset(code)
-		}
+	r, isCurrent := u.replica, u == u.replica.upstream
+	if u.removeSubscription(); !isCurrent {
+		return
 	}
-	u.removeSubscription()
+	if r.resetCount++; r.node.isRelay() && r.entryCount > 0 && r.resetCount <= int(SettleTimeout/RetryInterval) {
+		r.upstream, r.previous, r.retryTime = r.previous, nil, r.node.now+RetryInterval
+		return
+	}
+	for r.offer = nil; len(r.readers) > 0; {
+		r.readers[len(r.readers)-1].owner.handleReset(code)
+	}
 }

@@ -147,6 +147,7 @@ func (v *Viewer) reviewCursors() {
 	}
 	for index, c := range v.cursors {
 		if index > 0 && c.state == cursorReading {
+			c.progressTime = max(c.progressTime, v.cursors[0].progressTime) // It must not expire while it waits for its turn.
 			v.limitDelay(c, v.cursors[:index])
 		}
 	}
@@ -161,7 +162,7 @@ func (v *Viewer) limitDelay(successor *cursor, predecessors []*cursor) {
 	successor.blockedTime = min(successor.blockedTime, v.track.node.now)
 	for _, c := range predecessors {
 		delay := UnansweredSuccessorDelay
-		if c.state == cursorReading && (c.hasHead || c.replica.hasEnded()) {
+		if c.state == cursorReading && (c.hasHead || c.replica.hasEnded() || c.replica.arrivalTime > c.leaveTime) {
 			delay = MaxSuccessorDelay
 		}
 		isCompleted := c.state == cursorReading && c.replica.end.Reason == EndCompleted

@@ -35,7 +35,7 @@ type Writer struct {
 	discarded   RangeSet // Objects that were evicted before any reader took them.
 
 	offeredTo, acknowledgedBy []*Session
-	progressTime              timing.Time
+	offerTime, progressTime   timing.Time
 	hasLostObject             bool
 	result                    Result
 }
@@ -208,6 +208,9 @@ func (w *Writer) forgetUnrequested() {
 // offerLog describes the log to each origin: when it starts, gets a publication and ends. Without demand, only the end is handed over.
 func (w *Writer) offerLog() {
 	r := w.replica
+	if r.hasEnded() && w.result == ResultPending && r.node.now-w.offerTime >= RetryInterval {
+		w.offeredTo = slices.Clone(w.acknowledgedBy) // An origin keeps one offer, which another session may have replaced.
+	}
 	for _, origin := range w.source.origins {
 		if slices.Contains(w.offeredTo, origin) {
 			continue
@@ -216,7 +219,7 @@ func (w *Writer) offerLog() {
 		if message.Ranges.Add(r.end.Range); r.hasEnded() && (w.hasDemand || w.isInterrupted) {
 			message.Ranges.Add(r.stored[max(len(r.stored)-MaxRanges+1, 0):]...)
 		}
-		w.offeredTo = append(w.offeredTo, origin)
+		w.offeredTo, w.offerTime = append(w.offeredTo, origin), r.node.now
 		origin.sendMessage(message)
 	}
 }
