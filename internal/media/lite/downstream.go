@@ -1,0 +1,197 @@
+package lite
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// maxResponseBytes is the backlog at which a subscriber is taken not to read its responses.
+const maxResponseBytes = 64 << 10
+
+// downstream is one subscription of the remote side, other than a tunnel.
+type downstream struct {
+	session     *Session
+	number      uint64
+	stream      Stream
+	id          uint64
+	options     v1.Options
+	track       media.Track
+	publication media.Publication
+	viewer      *media.Viewer
+	flow        Flow
+	timer       Timer       // Nil until it is needed.
+	report      *sentReport // Nil unless the subscriber has requested one.
+
+	hasOK    bool
+	hasStart bool // A SUBSCRIBE_OK has stated the start group.
+	isClosed bool
+	// okDeadline is when SUBSCRIBE_OK no longer waits for the first group, or timing.Infinity.
+	okDeadline timing.Time
+
+	output groupOutput
+	end    downstreamEnd
+}
+
+func (s *Session) serveSubscription(stream Stream, request v1.Subscribe) {
+	d := &downstream{
+		session: s, stream: stream, id: request.ID, options: request.Options, okDeadline: timing.Infinity,
+		track: media.Track{Broadcast: request.Broadcast, Name: request.Track}, end: downstreamEnd{resetDeadline: timing.Infinity},
+	}
+	if !s.admitSubscription(stream, d.track) {
+		return
+	}
+	d.publication = d.readReportRequest()
+	if code, hasFailed := s.failedTracks[feedKey{d.track, d.publication.ID}]; hasFailed {
+		s.refuseSubscription(stream, d.track, code)
+		return
+	}
+	if d.publication.ID == 0 || s.routesThroughRemote(d.track.Broadcast, d.publication) {
+		s.refuseSubscription(stream, d.track, s.encodeCode(transport.CodeNoRoute))
+		return
+	}
+	d.number, d.flow = s.addTransfer(d.track.Broadcast, d), s.host.NewFlow(d)
+	d.openViewer(d.options.StartGroup)
+	s.host.SetReader(stream, d.readUpdates)
+}
+
+// openViewer starts at the start group option startGroup.
+func (d *downstream) openViewer(startGroup uint64) {
+	d.viewer = d.session.adapter.node.AddViewer(media.ViewerConfig{
+		Track: d.track, Preferences: d.getPreferences(), OnReady: d.flow.RequestTurn,
+		Start: media.Position{Group: max(startGroup, 1) - 1}, HasStart: startGroup > 0,
+	})
+	d.applyOptions()
+	d.viewer.SetAnnounced(d.publication)
+	d.handleRouteChange()
+}
+
+func (d *downstream) getTime() timing.Time { return d.session.host.GetTime() }
+
+// isForRelay reports whether the subscriber shares the subscription among its own.
+func (d *downstream) isForRelay() bool { return d.session.config.Remote != RemoteClient }
+
+// isBounded reports whether the subscription ends after its end group. A relay's does not: it takes FIN for the end of the track.
+func (d *downstream) isBounded() bool { return d.options.EndGroup > 0 && !d.isForRelay() }
+
+func (d *downstream) getPreferences() media.Preferences {
+	preferences := media.Preferences{Priority: d.options.Priority, IsOrdered: d.options.Ordered || d.isBounded()}
+	if !d.isForRelay() { // A maximum latency of 0 is the default of most clients, which expect every frame.
+		const limit = uint64(maxLatency / time.Millisecond)
+		preferences.MaxLatency = time.Duration(min(cmp.Or(d.options.MaxLatencyMilliseconds, limit), limit)) * time.Millisecond
+	}
+	return preferences
+}
+
+func (d *downstream) applyOptions() {
+	end := media.Infinity
+	if d.isBounded() {
+		end = media.Position{Group: d.options.EndGroup}
+	}
+	d.viewer.SetEnd(end)
+	d.viewer.SetPreferences(d.getPreferences())
+	d.flow.SetPreferences(d.getPreferences())
+}
+
+func (d *downstream) readUpdates() {
+	data, readErr := d.stream.Peek()
+	for !d.isClosed {
+		var options v1.Options
+		byteCount, err := v1.ParseSubscribeUpdate(data, &options)
+		switch {
+		case err == nil:
+			data = data[byteCount:]
+			d.stream.Discard(byteCount)
+			d.applyUpdate(options)
+		case !errors.Is(err, v1.ErrIncomplete) || len(data) > 0 && errors.Is(readErr, io.EOF):
+			d.resetSubscription(transport.CodeDecodingFailed)
+		case readErr != nil:
+			d.handleUnsubscribe(errors.Is(readErr, io.EOF))
+		default:
+			return
+		}
+	}
+}
+
+func (d *downstream) applyUpdate(options v1.Options) {
+	if d.applyTakeoverNotice(options) || d.end.hasFIN {
+		return
+	}
+	hasReachedEnd, previousEnd := d.isBounded() && d.end.hasResult && d.end.reason == 0, d.options.EndGroup
+	if d.options = options; hasReachedEnd && (options.EndGroup == 0 || options.EndGroup > previousEnd) {
+		previous := d.viewer
+		d.end.hasResult, d.end.confirmation = false, confirmationNone
+		d.openViewer(previousEnd + 1)
+		previous.Close()
+	} else {
+		d.applyOptions()
+	}
+}
+
+// handleStart answers the request. A relay is told the newest group, where it starts its new subscribers. A client is told its first group.
+func (d *downstream) handleStart(event *media.Event) {
+	info, startGroup := event.Info, event.Range.Start.Group
+	newestGroup := max(info.Head.Group, info.FirstGroup)
+	isFirstLog := d.output.log == 0
+	if isFirstLog && d.isForRelay() && startGroup > newestGroup && !info.HasEnded {
+		previous := d.viewer
+		d.openViewer(newestGroup + 1) // One subscriber of that relay must not impose a later start on the others.
+		previous.Close()
+		return
+	}
+	d.switchLog(event)
+	switch {
+	case !isFirstLog:
+	case d.isForRelay():
+		d.sendOK(newestGroup+1, info)
+	case d.options.StartGroup > 0 || info.Head.Index > 0 || info.HasConsecutiveGroups || d.report != nil:
+		d.sendOK(startGroup+1, info)
+	default:
+		d.okDeadline = d.getTime() + pauseDuration
+		d.reviewEnd()
+	}
+	if requested := d.options.StartGroup; isFirstLog && requested > 0 && requested <= startGroup {
+		d.reportAbsentStart(makeGroupRange(requested-1, startGroup-1))
+	}
+}
+
+// sendOK states the start group option startGroup, which is 0 if it is unknown. info may be nil without a report.
+func (d *downstream) sendOK(startGroup uint64, info *media.LogInfo) {
+	options := v1.Options{Priority: d.options.Priority, StartGroup: min(startGroup, v1.MaxPortableID), EndGroup: d.publication.ID & v1.MaxPortableID}
+	if d.isBounded() {
+		options.EndGroup = d.options.EndGroup
+	}
+	if d.hasOK, d.hasStart, d.okDeadline = true, startGroup > 0, timing.Infinity; d.report != nil {
+		d.sendReportedOK(options, info)
+	} else {
+		d.stream.Write(v1.AppendSubscribeOK(d.session.adapter.scratch[:0], options))
+	}
+}
+
+// reportAbsentGroups reports the whole groups of absent to a subscriber that has asked for them by number.
+// The JavaScript clients read only the first response, and notice no FIN that follows another.
+func (d *downstream) reportAbsentGroups(absent media.Range) {
+	first, end := absent.Start.Group+min(absent.Start.Index, 1), absent.End.Group
+	if d.isBounded() {
+		end = min(end, d.options.EndGroup)
+	}
+	isLeading := d.options.StartGroup > 0 && (d.output.endSequence == 0 || end <= d.output.firstSequence)
+	if first < end && d.hasStart && !d.isForRelay() && d.report == nil && (d.isBounded() || isLeading) {
+		d.sendDrop(v1.SubscribeDrop{FirstGroup: first, LastGroup: end - 1})
+	}
+}
+
+func (d *downstream) sendDrop(message v1.SubscribeDrop) {
+	if d.stream.GetUnsentBytes() > maxResponseBytes {
+		d.resetSubscription(transport.CodeReaderTooSlow)
+		return
+	}
+	message.FirstGroup, message.LastGroup = min(message.FirstGroup, v1.MaxVarint), min(message.LastGroup, v1.MaxVarint)
+	d.stream.Write(v1.AppendSubscribeDrop(d.session.adapter.scratch[:0], message))
+}

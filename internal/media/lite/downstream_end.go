@@ -1,0 +1,255 @@
+package lite
+
+import (
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+const (
+	// externalLinger is how long moq-relay has to forward the last frames. It discards them when its subscription is reset.
+	externalLinger = 10 * time.Second
+	// failureRetention is how long moq-relay is refused a track that has failed. It answers the reset of a track that
+	// has delivered groups with a new subscription, which would produce the track again, and passes on only a refusal.
+	failureRetention = 2500 * time.Millisecond
+)
+
+type confirmationState uint8
+
+const (
+	confirmationNone confirmationState = iota
+	confirmationPending
+	confirmationDone
+)
+
+// downstreamEnd describes how a downstream ends.
+type downstreamEnd struct {
+	// resetDeadline is when the subscription is reset because its publication is no longer announced, or timing.Infinity.
+	resetDeadline timing.Time
+	// reason and code are those of the viewer's result, if hasResult is set.
+	reason            media.EndReason
+	code              transport.ErrorCode
+	hasResult, hasFIN bool
+	confirmation      confirmationState
+}
+
+func (d *downstream) findState() State {
+	directory := d.session.config.Directory
+	if d.session.config.Remote != RemoteRelay {
+		_, state := directory.FindPublication(d.track.Broadcast, d.publication.ID)
+		return state
+	}
+	if directory.FindServed(d.track.Broadcast).Publication == d.publication {
+		return StateAnnounced
+	}
+	return StateLeft
+}
+
+// handleRouteChange keeps the frames of two publications apart. A subscriber with a report orders them itself, and a peer names the one it needs.
+func (d *downstream) handleRouteChange() {
+	s, e, state := d.session, &d.end, d.findState()
+	isPeer := s.config.Remote == RemotePeer
+	if state == StateAnnounced || state == StateWithdrawn || state == StateHidden && isPeer {
+		// When a link reverses its direction, a peer needs its subscription until its own new route is accepted.
+		if (!isPeer || !d.hasOK) && s.routesThroughRemote(d.track.Broadcast, d.publication) || e.resetDeadline != timing.Infinity {
+			d.resetSubscription(transport.CodeNoRoute)
+		}
+		return
+	}
+	d.viewer.SetAnnounced(media.Publication{})
+	hasSuccessor := s.config.Directory.FindServed(d.track.Broadcast).Publication.ID != 0
+	switch {
+	case e.reason == media.EndCompleted, d.report != nil && state != StateAbsent, state == StateLeft && !hasSuccessor:
+	case state == StateHidden && hasSuccessor:
+		d.resetSubscription(transport.CodeNoRoute)
+	default:
+		e.resetDeadline = min(e.resetDeadline, d.getTime()+pauseDuration)
+		d.reviewEnd()
+	}
+}
+
+func (d *downstream) handleResult(result *media.Event) {
+	e, out := &d.end, &d.output
+	isExact := result.Result <= media.ResultUnverified
+	if result.Reason == media.EndStopped || result.Reason == 0 && !d.isBounded() {
+		if state := d.findState(); state == StateLeft {
+			result.Reason = media.EndLeft
+		} else if state == StateAnnounced && d.report == nil && result.Log != 0 {
+			out.hasLoss = out.hasLoss || !isExact
+			return // The viewer continues with the publication's next log.
+		}
+	}
+	e.hasResult, e.reason, e.code = true, result.Reason, transport.ConvertErrorCode(result.Code)
+	if d.report != nil {
+		d.report.isUnconfirmed = !isExact && (!out.hasLoss || result.Result == media.ResultUnknown)
+	}
+	if out.hasLoss = out.hasLoss || !isExact; result.Log == 0 {
+		d.resetSubscription(transport.CodeNoRoute)
+		return
+	}
+	if e.reason == media.EndCompleted {
+		e.resetDeadline = timing.Infinity
+	}
+	preferences := d.getPreferences()
+	preferences.MaxLatency = 0 // There are no newer frames to reach.
+	d.flow.SetPreferences(preferences)
+	// A reset would discard the whole frames of an open group that are still unsent. But a relay resumes a log that has not ended.
+	d.finishGroups(media.Range{End: media.Infinity}, d.isForRelay() && (e.reason == 0 || e.reason == media.EndStopped))
+	d.reviewEnd()
+}
+
+// reviewEnd does what is due, and sets the timer for the rest.
+func (d *downstream) reviewEnd() {
+	e, now := &d.end, d.getTime()
+	if now >= d.okDeadline && !d.isClosed {
+		d.sendOK(0, nil)
+	}
+	endTime := timing.Infinity
+	if e.hasResult && len(d.output.groups) == 0 && !e.hasFIN && e.confirmation != confirmationPending {
+		endTime = d.getEndTime()
+	}
+	switch {
+	case d.isClosed:
+	case now >= e.resetDeadline:
+		d.resetSubscription(transport.CodeNoRoute)
+	case now < endTime:
+		if d.timer == nil {
+			d.timer = d.session.host.NewTimer(d.reviewEnd)
+		}
+		d.timer.SetDeadline(min(endTime, e.resetDeadline, d.okDeadline))
+	case d.report != nil && (e.reason == media.EndCompleted || e.reason == media.EndLeft):
+		d.sendReport()
+		d.sendFIN()
+	case e.confirmation == confirmationNone && d.output.endSequence > 0:
+		d.confirmWrites()
+	default:
+		d.sendPlainEnd()
+	}
+}
+
+// getEndTime returns when the end follows the last write. Without a report, a subscriber discards the groups that arrive after the end.
+func (d *downstream) getEndTime() timing.Time {
+	switch reason, writeTime := d.end.reason, d.output.writeTime; {
+	case d.output.endSequence == 0, d.report != nil && reason != media.EndFailed:
+		return 0
+	case reason == media.EndLeft && d.session.config.Remote == RemoteExternal:
+		return writeTime + externalLinger
+	case reason == media.EndLeft && d.session.config.Remote == RemoteRelay:
+		return writeTime + maxLatency
+	default:
+		return writeTime + pauseDuration
+	}
+}
+
+func (d *downstream) confirmWrites() {
+	viewer := d.viewer
+	d.end.confirmation = confirmationPending
+	d.session.host.ConfirmWrites(func(isConfirmed bool) {
+		switch {
+		case d.viewer != viewer: // SUBSCRIBE_UPDATE has moved the end.
+		case isConfirmed:
+			d.end.confirmation = confirmationDone
+			d.reviewEnd()
+		default:
+			d.resetSubscription(transport.CodeReaderTooSlow)
+		}
+	})
+	d.reviewEnd()
+}
+
+// sendPlainEnd sends FIN, which claims a whole track, or else a reset.
+func (d *downstream) sendPlainEnd() {
+	switch e := &d.end; {
+	case e.reason == media.EndFailed:
+		d.failTrack(e.code)
+	case d.isBounded() && e.reason == 0, e.reason == media.EndCompleted && (!d.output.hasLoss || d.isBounded()):
+		if !d.hasOK {
+			d.sendOK(0, nil)
+		}
+		if e.reason == media.EndCompleted && d.isBounded() {
+			d.reportAbsentGroups(makeOpenRange(max(d.output.endSequence, max(d.options.StartGroup, 1)-1))[0])
+		}
+		d.sendFIN()
+	case d.output.hasLoss && e.reason != 0:
+		d.resetSubscription(transport.CodeReaderTooSlow)
+	default:
+		d.resetSubscription(transport.CodeNoRoute)
+	}
+}
+
+// sendFIN keeps the subscription for a subscriber that answers. moq-relay discards its unsent frames when a publisher closes the session.
+func (d *downstream) sendFIN() {
+	d.stream.Finish()
+	switch d.end.hasFIN = true; {
+	case d.report != nil:
+		d.end.resetDeadline = d.getTime() + media.SettleTimeout
+	case d.session.config.Remote == RemoteRelay:
+		d.end.resetDeadline = d.getTime() + maxLatency
+	default:
+		d.stream.CancelRead(transport.CodeCancelled)
+		d.closeDownstream(transport.CodeCancelled, false)
+	}
+	d.reviewEnd()
+}
+
+func (d *downstream) mayBeForForeignRelay() bool {
+	return d.session.mayBeForeignRelay() && d.report == nil
+}
+
+// failTrack replaces the code 0 for a relay that would take it for the end of the broadcast or a lost route.
+func (d *downstream) failTrack(code transport.ErrorCode) {
+	s, key := d.session, feedKey{d.track, d.publication.ID}
+	if code == transport.CodeCancelled && s.mayBeForeignRelay() {
+		code = transport.CodeTrackFailed
+	}
+	if d.mayBeForForeignRelay() && d.output.endSequence > 0 {
+		s.failedTracks[key] = s.encodeCode(code)
+		s.host.NewTimer(func() { delete(s.failedTracks, key) }).SetDeadline(d.getTime() + failureRetention)
+	}
+	d.resetSubscription(code)
+}
+
+// handleUnsubscribe follows the subscriber's FIN or reset. A relay sends a reset if it may resume the track on another route.
+func (d *downstream) handleUnsubscribe(hasFIN bool) {
+	if hasFIN || d.report == nil && len(d.output.groups) == 0 || !d.end.hasResult {
+		d.end.confirmation = confirmationDone
+	}
+	d.stream.Reset(transport.CodeCancelled)
+	d.closeDownstream(transport.CodeCancelled, d.isForRelay() && !hasFIN)
+}
+
+func (d *downstream) handleSessionEnd(isOrderly bool) {
+	d.closeDownstream(transport.CodeCancelled, !isOrderly)
+}
+
+func (d *downstream) resetSubscription(code transport.ErrorCode) {
+	if code == transport.CodeNotFound && d.mayBeForForeignRelay() {
+		code = transport.CodeExternalNotFound
+	}
+	if !d.isClosed {
+		d.stream.Reset(d.session.encodeCode(code))
+		d.closeDownstream(code, isRouteFailure(code))
+	}
+}
+
+// closeDownstream keeps the writer running if isInterrupted is set, because the subscriber may resume.
+func (d *downstream) closeDownstream(code transport.ErrorCode, isInterrupted bool) {
+	if d.isClosed {
+		return
+	}
+	s := d.session
+	if d.isClosed = true; d.timer != nil {
+		d.timer.SetDeadline(timing.Infinity)
+	}
+	d.flow.Close(s.encodeCode(code))
+	if isInterrupted {
+		d.viewer.CloseInterrupted()
+	} else {
+		d.viewer.Close()
+	}
+	s.endDelivery(d.output.log, d.end.confirmation == confirmationDone || d.output.endSequence == 0 && d.end.hasResult)
+	s.removeTransfer(d.track.Broadcast, d.number)
+	s.releaseSubscription(d.track)
+}

@@ -1,0 +1,174 @@
+package lite
+
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// eventOverheadBytes is charged for each event of a turn, so that empty frames cannot make it endless.
+const eventOverheadBytes = 8
+
+// groupOutput is the state of a downstream's group streams.
+type groupOutput struct {
+	log    media.LogID
+	groups []outgoingGroup // Those that the transport has not taken entirely.
+	// firstSequence is the lowest sequence that was sent, and endSequence the highest plus 1.
+	firstSequence, endSequence uint64
+	// sequenceOffset is added to the log's group numbers. A subscriber discards a group whose number it has had.
+	sequenceOffset uint64
+	// mayBeRenumbered is set from the start of a further log until its first object.
+	mayBeRenumbered bool
+	hasLoss         bool
+	writeTime       timing.Time
+}
+
+type outgoingGroup struct {
+	stream     Stream
+	sequence   uint64
+	nextIndex  uint64
+	isFinished bool
+}
+
+// HandleTurn implements FlowHandler.
+func (d *downstream) HandleTurn(maxBytes int) {
+	for maxBytes > 0 {
+		if d.isClosed || d.end.hasResult {
+			return
+		}
+		event, isFound := d.viewer.TakeEvent()
+		if !isFound {
+			return
+		}
+		switch maxBytes -= eventOverheadBytes; event.Kind {
+		case media.EventObject:
+			maxBytes -= len(event.Object.Payload)
+			d.writeObject(&event)
+		case media.EventEmpty:
+			d.finishGroups(event.Range, event.Reason == media.EndFailed)
+			d.reportAbsentGroups(event.Range)
+		case media.EventSkip:
+			d.cancelGroups(event.Range, transport.CodeGroupTooOld)
+			d.reportAbsentGroups(event.Range)
+		case media.EventLoss:
+			d.cancelGroups(event.Range, transport.CodeReaderTooSlow)
+			d.reportLoss(event.Range)
+		case media.EventStart:
+			d.handleStart(&event)
+		case media.EventResult:
+			d.handleResult(&event)
+		case media.EventRefusal:
+			d.resetSubscription(transport.ConvertErrorCode(event.Code))
+		}
+	}
+	d.flow.RequestTurn()
+}
+
+// switchLog continues the subscription with another log of its publication.
+func (d *downstream) switchLog(start *media.Event) {
+	out := &d.output
+	if out.log != start.Log {
+		d.session.endDelivery(out.log, true)
+		d.session.beginDelivery(d.track, start.Log)
+		out.log, out.mayBeRenumbered = start.Log, out.log != 0 && start.Range.Start.Group == 0
+	}
+}
+
+func (d *downstream) writeObject(event *media.Event) {
+	out, position, payload := &d.output, event.Range.Start, event.Object.Payload
+	if out.mayBeRenumbered && position.Group+out.sequenceOffset+1 < out.endSequence {
+		d.cancelGroups(media.Range{End: media.Infinity}, transport.CodeCancelled)
+		out.sequenceOffset = out.endSequence - position.Group
+	}
+	out.mayBeRenumbered = false
+	sequence := position.Group + out.sequenceOffset
+	index := len(out.groups) - 1
+	for index >= 0 && out.groups[index].sequence != sequence {
+		index--
+	}
+	if index < 0 {
+		if position.Index > 0 || event.MayBeRepeated && sequence < out.endSequence || sequence > v1.MaxVarint {
+			return
+		}
+		index = d.openGroup(sequence)
+	}
+	g := &out.groups[index]
+	if position.Index != g.nextIndex {
+		return
+	}
+	g.nextIndex, out.writeTime = g.nextIndex+1, d.getTime()
+	prefix := v1.AppendVarint(d.session.adapter.scratch[:0], uint64(len(payload)))
+	if d.report == nil || !d.report.recordFrame(position, len(prefix)+len(payload)) {
+		g.stream.WriteFrame(prefix, payload)
+	}
+}
+
+func (d *downstream) openGroup(sequence uint64) (index int) {
+	out := &d.output
+	if !d.hasOK || !d.hasStart && d.isBounded() {
+		d.sendOK(sequence+1, nil)
+	}
+	if out.endSequence == 0 || sequence < out.firstSequence {
+		out.firstSequence = sequence
+	}
+	out.endSequence = max(out.endSequence, sequence+1)
+	out.groups = append(out.groups, outgoingGroup{stream: d.session.openGroup(d.flow, d.id, sequence), sequence: sequence})
+	return len(out.groups) - 1
+}
+
+func (s *Session) openGroup(flow Flow, subscribeID, sequence uint64) Stream {
+	stream := flow.OpenGroup(sequence)
+	stream.Write(v1.AppendGroup(append(s.adapter.scratch[:0], v1.StreamGroup), v1.Group{SubscribeID: subscribeID, Sequence: sequence}))
+	return stream
+}
+
+// isOpenIn reports whether the next frame of g would be in r, which is a range of the log.
+func (out *groupOutput) isOpenIn(g outgoingGroup, r media.Range) bool {
+	return !g.isFinished && r.Contains(media.Position{Group: g.sequence - out.sequenceOffset, Index: g.nextIndex})
+}
+
+func (d *downstream) finishGroups(empty media.Range, isAbandoned bool) {
+	if isAbandoned {
+		d.cancelGroups(empty, transport.CodeCancelled)
+		return
+	}
+	for index, g := range d.output.groups {
+		if d.output.isOpenIn(g, empty) {
+			d.output.groups[index].isFinished = true
+			g.stream.Finish()
+		}
+	}
+}
+
+func (d *downstream) cancelGroups(cancelled media.Range, code transport.ErrorCode) {
+	d.output.groups = slices.DeleteFunc(d.output.groups, func(g outgoingGroup) bool {
+		isCancelled := d.output.isOpenIn(g, cancelled)
+		if isCancelled {
+			g.stream.Reset(d.session.encodeCode(code))
+		}
+		return isCancelled
+	})
+}
+
+// HandleWriteEnd implements FlowHandler.
+func (d *downstream) HandleWriteEnd(stream Stream, err error) {
+	out := &d.output
+	index := slices.IndexFunc(out.groups, func(g outgoingGroup) bool { return g.stream == stream })
+	if d.report != nil && err == nil {
+		d.report.recordSentGroup(out.groups[index].sequence)
+	}
+	if out.groups, out.writeTime = slices.Delete(out.groups, index, index+1), d.getTime(); d.end.hasResult {
+		d.reviewEnd()
+	}
+}
+
+// HandleFlowFailure implements FlowHandler.
+func (d *downstream) HandleFlowFailure(code transport.ErrorCode) {
+	if code == transport.CodeOverloaded {
+		notifyTrack(d.session.config.OnShed, d.track)
+	}
+	d.resetSubscription(code)
+}

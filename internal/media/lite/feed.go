@@ -1,0 +1,228 @@
+package lite
+
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/media"
+)
+
+const (
+	// reviewInterval is the resolution of a feed's timeouts. A feed that only receives consecutive groups has no timer.
+	reviewInterval = pauseDuration / 2
+	// queryTimeout is the time after which a Query that is not repeated, or an Answer without a Request, has no viewer.
+	queryTimeout = 3 * media.RetryInterval
+)
+
+type feedKey struct {
+	track         media.Track
+	publicationID uint64
+}
+
+// feed copies one log of one publication from the remote side to the node.
+type feed struct {
+	session     *Session
+	number      uint64
+	track       media.Track
+	publication media.Publication
+	state       State
+	timer       Timer
+	startTime   timing.Time
+	isClosed    bool
+
+	log     copiedLog
+	request feedRequest
+	queries []pendingQuery
+	// idleDeadline is the earliest time at which a feed without a request or a query is closed.
+	idleDeadline timing.Time
+
+	// active delivers the log, or is a refused subscription whose error is being classified. It may be nil.
+	active *upstream
+	// attempt and tunnelAttempt replace active once they are accepted. Each may be nil.
+	attempt, tunnelAttempt *upstream
+	retry                  retryState
+	ending                 endingState
+}
+
+// feedRequest is the node's subscription.
+type feedRequest struct {
+	id       media.SubscriptionID // 0 while there is none.
+	pending  media.RangeSet
+	priority uint8
+	// lastCancel is nil unless the latest subscription was cancelled.
+	lastCancel *media.Cancel
+}
+
+// getFeed returns the feed of log, or of the publication's open log if that is 0. It adds the feed if necessary.
+func (s *Session) getFeed(track media.Track, publication media.Publication, log media.LogID) *feed {
+	key := feedKey{track, publication.ID}
+	for _, f := range slices.Backward(s.feeds[key]) {
+		if log == 0 && !f.log.info.HasEnded || log == f.log.info.ID {
+			return f
+		}
+	}
+	f := &feed{session: s, track: track, publication: publication, startTime: s.host.GetTime()}
+	f.log.info.ID, f.timer, f.number = log, s.host.NewTimer(f.handleTimer), s.addTransfer(track.Broadcast, f)
+	f.readState()
+	s.feeds[key] = append(s.feeds[key], f)
+	return f
+}
+
+func (f *feed) getTime() timing.Time { return f.session.host.GetTime() }
+
+// isFromPublisher reports whether the remote side is the publisher itself.
+func (f *feed) isFromPublisher() bool { return f.session.config.Remote == RemoteClient }
+
+// isLive reports whether the publisher is known to be reachable.
+func (f *feed) isLive() bool { return f.state == StateAnnounced || f.state == StateHidden }
+
+func (f *feed) readState() {
+	if f.state = StateAnnounced; f.publication != media.AnyPublication {
+		_, f.state = f.session.config.Directory.FindPublication(f.track.Broadcast, f.publication.ID)
+	}
+}
+
+func (f *feed) handleRouteChange() {
+	f.readState()
+	f.reviewFeed()
+}
+
+func (f *feed) handleTimer() {
+	if f.session.takeMessages(); f.session.config.Remote == RemoteExternal {
+		f.readState() // An external relay's Ended changes no route.
+	}
+	f.reviewFeed()
+}
+
+func (f *feed) handleSessionEnd(isOrderly bool) {
+	if u := f.active; isOrderly && u != nil && u.isPlain() {
+		f.finishPlainLog(false)
+	}
+	f.closeFeed()
+}
+
+func (f *feed) applyRequest(request media.Request) {
+	r := &f.request
+	delete(f.session.requestedFeeds, r.id)
+	f.session.requestedFeeds[request.Subscription], r.id, r.lastCancel = f, request.Subscription, nil
+	r.pending.Add(request.Ranges...)
+	r.priority = request.Preferences.Priority
+	if evicted := r.pending.Intersect(f.log.covered); len(evicted) > 0 {
+		f.handleEvictedRanges(evicted)
+	}
+	f.reviewFeed()
+}
+
+// handleEvictedRanges handles a request for ranges that the node has had. A subscription only repeats
+// a range together with all later ones, so that is done only for the newest group of an idle track, such as a catalog.
+func (f *feed) handleEvictedRanges(evicted media.RangeSet) {
+	head := f.log.info.Head
+	newestGroup := media.Range{Start: head.GetGroupStart(), End: head.GetNextGroup()}
+	if u := f.active; u != nil && evicted.Overlaps(newestGroup) && f.getTime()-f.log.dataTime >= pauseDuration {
+		if u.isPlain() {
+			f.abandonLog()
+			return
+		}
+		evicted.Remove(newestGroup)
+		f.log.covered.Remove(newestGroup)
+		u.served.Remove(newestGroup)
+	}
+	for _, lost := range evicted {
+		f.reportUnavailable(lost, media.Unavailable{})
+	}
+}
+
+// cancelRequest keeps the subscription for a viewer that follows. An interruption travels on as a reset, and only the origin waits.
+func (f *feed) cancelRequest(cancel media.Cancel) {
+	delete(f.session.requestedFeeds, f.request.id)
+	f.request = feedRequest{priority: f.request.priority, lastCancel: &cancel}
+	if f.idleDeadline = f.getTime() + pauseDuration; f.isFromPublisher() {
+		f.idleDeadline = f.getTime() + max(pauseDuration, cancel.Linger)
+	}
+	f.reviewFeed()
+}
+
+// reviewFeed follows each event other than the arrival of a frame. It does whatever the state and the time require.
+func (f *feed) reviewFeed() {
+	for _, review := range [...]func(*feed){
+		(*feed).reviewDemand, (*feed).reviewAttempts, (*feed).reviewActive, (*feed).reviewQueries, (*feed).reviewRetry, (*feed).scheduleReview,
+	} {
+		if !f.isClosed {
+			review(f)
+		}
+	}
+}
+
+func (f *feed) reviewDemand() {
+	f.expireQueries()
+	// A publisher waits for the acknowledgement of its report, and the origin's copy must be whole by then.
+	awaitsReport := f.isFromPublisher() && f.log.info.HasEnded && f.active != nil
+	if f.request.id == 0 && len(f.queries) == 0 && f.getTime() >= f.idleDeadline && !awaitsReport {
+		f.closeFeed()
+	}
+}
+
+func (f *feed) reviewActive() {
+	switch u := f.active; {
+	case u == nil:
+	case u.tunnel != nil:
+		f.reviewTunnel()
+	default:
+		u.updatePriority(f.request.priority)
+		if f.reviewGaps(); u.report != nil {
+			f.reviewReportedEnd()
+		} else {
+			f.reviewPlainEnd()
+		}
+	}
+}
+
+func (f *feed) scheduleReview() {
+	now, u := f.getTime(), f.active
+	isReceiving := u != nil && u.err == nil && u.gapMark.time == 0 && f.isLive()
+	switch {
+	case f.retry.dueTime > now:
+		f.timer.SetDeadline(min(f.retry.dueTime, now+reviewInterval))
+	case isReceiving && f.request.id != 0 && len(f.queries) == 0 && !f.hasAttempt():
+		f.timer.SetDeadline(timing.Infinity)
+	default:
+		f.timer.SetDeadline(now + reviewInterval)
+	}
+}
+
+// abandonLog tells the node that the remote side cannot continue the log. Its viewers then ask for the next one.
+func (f *feed) abandonLog() {
+	if r := &f.request; r.id != 0 && len(r.pending) > 0 {
+		f.session.sendToNode(media.Unavailable{Subscription: r.id, Ranges: limitRanges(r.pending, media.MaxRanges)})
+	}
+	f.closeFeed()
+}
+
+// limitRanges returns a superset of ranges that has at most maxCount of them.
+func limitRanges(ranges media.RangeSet, maxCount int) media.RangeSet {
+	limited := slices.Clone(ranges[:min(len(ranges), maxCount)])
+	limited[len(limited)-1].End = ranges[len(ranges)-1].End
+	return limited
+}
+
+// closeFeed ends the subscriptions. The node repeats the queries that are still unanswered.
+func (f *feed) closeFeed() {
+	if f.isClosed {
+		return
+	}
+	f.isClosed = true
+	s, key := f.session, feedKey{f.track, f.publication.ID}
+	f.timer.SetDeadline(timing.Infinity)
+	if cancel := f.request.lastCancel; f.active != nil && f.active.tunnel != nil && cancel != nil && f.isLive() {
+		f.active.cancelTunnel(*cancel)
+	} else {
+		f.active.closeUpstream(f.log.info.HasEnded || cancel != nil && cancel.Linger == 0)
+	}
+	f.closeAttempts()
+	f.removeQueries(func(*pendingQuery) bool { return true })
+	delete(s.requestedFeeds, f.request.id)
+	if s.feeds[key] = slices.DeleteFunc(s.feeds[key], func(other *feed) bool { return other == f }); len(s.feeds[key]) == 0 {
+		delete(s.feeds, key)
+	}
+	s.removeTransfer(f.track.Broadcast, f.number)
+}

@@ -1,0 +1,123 @@
+package lite
+
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/media"
+)
+
+type pendingQuery struct {
+	media.Query
+	startTime, repeatTime timing.Time
+	// tunnel carries this query alone. It may be nil.
+	tunnel *upstream
+}
+
+func (f *feed) addQuery(query media.Query) {
+	now := f.getTime()
+	if index := slices.IndexFunc(f.queries, func(q pendingQuery) bool { return q.ID == query.ID }); index >= 0 {
+		f.queries[index].repeatTime = now
+		return
+	}
+	f.queries = append(f.queries, pendingQuery{Query: query, startTime: now, repeatTime: now})
+	if query.Kind == media.QueryCurrent && f.log.info.ID == 0 && f.retry.attemptCount == 0 {
+		f.request.priority = query.Priority
+		if !f.isFromPublisher() { // A publisher might wait for a group that it has not reached.
+			f.retry.startGroup = query.ResumeGroup
+		}
+	}
+	f.reviewFeed()
+}
+
+func (f *feed) removeQueries(isRemoved func(*pendingQuery) bool) {
+	kept := f.queries[:0]
+	for index := range f.queries {
+		if q := &f.queries[index]; isRemoved(q) {
+			q.tunnel.closeUpstream(false)
+		} else {
+			kept = append(kept, *q)
+		}
+	}
+	if f.queries = kept; len(kept) == 0 {
+		f.queries = nil
+	}
+}
+
+func (f *feed) expireQueries() {
+	f.removeQueries(func(q *pendingQuery) bool { return f.getTime()-q.repeatTime >= queryTimeout })
+}
+
+// findOpeningQuery returns a query for which the feed must subscribe, or nil. A subscription to a live publication starts a log.
+func (f *feed) findOpeningQuery() *pendingQuery {
+	for index, q := range f.queries {
+		if q.Kind == media.QueryCurrent || q.Kind == media.QueryLocate && f.hasPublisherLeft() {
+			return &f.queries[index]
+		}
+	}
+	return nil
+}
+
+func (f *feed) reviewQueries() {
+	f.removeQueries(func(q *pendingQuery) (isAnswered bool) {
+		switch {
+		case f.active != nil && f.active.tunnel != nil:
+			return f.reviewTunnelQuery(q)
+		case !f.log.isDescribed || q.Kind == media.QueryHead && !f.isHeadKnownSince(q.startTime):
+			return false
+		}
+		f.answerQuery(q.Query)
+		return true
+	})
+}
+
+// isHeadKnownSince reports whether the log's head can stand for one that its writer has had since queryTime.
+// After the end of the publication it cannot, because the last frames may be in flight.
+func (f *feed) isHeadKnownSince(queryTime timing.Time) bool {
+	switch u := f.active; {
+	case f.log.info.HasEnded:
+		return true
+	case u == nil || u.err != nil || u.report != nil && u.report.hasNotice:
+		return false
+	case f.isFromPublisher():
+		return f.isLive()
+	case f.getTime()-queryTime < pauseDuration:
+		return false
+	case u.report != nil:
+		return f.isReportedHeadKnownSince(queryTime)
+	}
+	return f.isLive()
+}
+
+func (f *feed) answerQuery(query media.Query) {
+	info := f.log.info
+	info.Age += f.getTime() - f.startTime
+	info.IsHeadAssumed = true
+	isLocated := query.Log == info.ID || query.Log == 0 && query.Publication.ID == f.publication.ID
+	if query.Kind == media.QueryLocate && !isLocated {
+		f.session.sendToNode(media.Refusal{Query: query.ID, IsAbsent: true})
+	} else {
+		f.sendAnswer(query, info)
+	}
+}
+
+// sendAnswer keeps the feed until the viewer's Request can have arrived. At the origin that includes an outage of its route.
+func (f *feed) sendAnswer(query media.Query, info media.LogInfo) {
+	f.session.sendToNode(media.Answer{Query: query.ID, Log: info})
+	if query.Kind != media.QueryCurrent {
+		return
+	}
+	if f.idleDeadline = f.getTime() + queryTimeout; f.isFromPublisher() {
+		f.idleDeadline = f.getTime() + media.Retention
+	}
+}
+
+// refuseQueries answers each query with a copy of refusal.
+func (f *feed) refuseQueries(refusal media.Refusal) {
+	f.removeQueries(func(q *pendingQuery) bool {
+		if refusal.Query = q.ID; q.Kind != media.QueryHead {
+			f.session.sendToNode(refusal)
+		}
+		return true
+	})
+}

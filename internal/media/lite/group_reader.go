@@ -1,0 +1,156 @@
+package lite
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// groupReader is an incoming group stream.
+type groupReader struct {
+	upstream *upstream
+	stream   Stream
+	next     media.Position // That of its next frame.
+	// content is the first frame of a tunnel's group, or 0.
+	content                   byte
+	hasPartialFrame, isClosed bool
+}
+
+// confirmGroup lets the stream be read once it is known to belong to the publication.
+func (r *groupReader) confirmGroup() {
+	if r.upstream.tunnel != nil {
+		r.stream.SetPaused(false)
+	} else {
+		r.upstream.guard.ConfirmGroup(func() { r.stream.SetPaused(false) })
+	}
+}
+
+func (r *groupReader) readGroup() {
+	u, f := r.upstream, r.upstream.feed
+	if f.session.takeMessages(); r.isClosed {
+		return
+	}
+	data, readErr := r.stream.Peek()
+	f.log.dataTime = f.getTime()
+	parseFrame, remainingBytes := r.parseFrame, len(data)
+	if u.tunnel != nil {
+		parseFrame = r.parseTunnelFrame
+	}
+	for remainingBytes > 0 && !r.isClosed {
+		byteCount := parseFrame(data[len(data)-remainingBytes:])
+		if remainingBytes -= byteCount; byteCount == 0 {
+			break
+		}
+	}
+	r.stream.Discard(len(data) - remainingBytes)
+	r.setPartialFrame(remainingBytes > 0 && !r.isClosed)
+	switch {
+	case r.isClosed:
+	case r.content == contentRecords && !u.isActive: // It has overtaken the tunnel's answer.
+		r.stream.SetPaused(true)
+		return
+	case readErr == nil && r.content != contentMessages:
+		return
+	case readErr == nil:
+	case errors.Is(readErr, io.EOF) && remainingBytes == 0:
+		r.finishGroup()
+	case errors.Is(readErr, io.EOF):
+		r.failGroup(transport.CodeDecodingFailed)
+	default:
+		r.failGroup(getResetCode(readErr))
+	}
+	f.reviewFeed()
+}
+
+// parseFrame passes on the FRAME at the start of data, and returns its size, or 0 if it is incomplete.
+func (r *groupReader) parseFrame(data []byte) (byteCount int) {
+	f := r.upstream.feed
+	if payloadBytes, _, _ := v1.ParseVarint(data); payloadBytes > media.MaxObjectBytes {
+		if notify := f.session.config.OnOversizedFrame; notify != nil {
+			notify(f.track, payloadBytes)
+		}
+		r.setPartialFrame(true)
+		r.failGroup(transport.CodeFrameTooLarge)
+		return 0
+	}
+	var payload []byte
+	byteCount, err := v1.ParseFrame(data, &payload)
+	if err != nil {
+		return 0
+	}
+	if !f.log.covered.Contains(r.next) || f.log.info.IsUnverified && !f.log.info.HasEnded { // An object overrides an assumed gap.
+		_ = f.emitRecord(media.MakeObjectRecord(r.next, &media.Object{Payload: bytes.Clone(payload)})) // It is valid.
+	}
+	if report := r.upstream.report; report != nil {
+		report.recordFrame(f, r.next, byteCount)
+	}
+	r.next.Index++
+	return byteCount
+}
+
+func (r *groupReader) setPartialFrame(hasPartialFrame bool) {
+	switch s := r.upstream.feed.session; {
+	case hasPartialFrame == r.hasPartialFrame:
+	case hasPartialFrame:
+		s.partialFrameCount++
+	default:
+		s.partialFrameCount--
+	}
+	r.hasPartialFrame = hasPartialFrame
+}
+
+func (r *groupReader) getRest() media.Range {
+	return media.Range{Start: r.next, End: r.next.GetNextGroup()}
+}
+
+func (r *groupReader) finishGroup() {
+	r.closeReader(transport.CodeCancelled)
+	switch u := r.upstream; {
+	case u.tunnel != nil:
+	case u.report != nil:
+		u.finishReportedGroup(r.getRest())
+	default:
+		u.feed.emitEmpty(r.getRest(), 0, false)
+	}
+}
+
+// failGroup ends a group that was reset with code, or that this side refuses with it. Unless
+// code shows the cause, the rest is a gap: if the route has failed, the subscription ends too.
+func (r *groupReader) failGroup(code transport.ErrorCode) {
+	u, f, message := r.upstream, r.upstream.feed, media.Unavailable{HasObject: r.hasPartialFrame}
+	r.closeReader(code)
+	isLoss := code == transport.CodeReaderTooSlow || code == transport.CodeFrameTooLarge || code == transport.CodeDecodingFailed
+	switch {
+	case u.tunnel != nil:
+		u.handleTunnelLoss()
+	case !u.isActive:
+	case f.isFromPublisher() && u.isPlain() && !isLoss:
+		f.emitEmpty(r.getRest(), media.EndFailed, true)
+	case isLoss || code == transport.CodeGroupTooOld:
+		message.IsSkipped = !isLoss && f.session.config.Remote == RemoteRelay
+		f.reportUnavailable(r.getRest(), message)
+	}
+}
+
+// cutGroup ends a group that is open at the end of its log.
+func (r *groupReader) cutGroup() {
+	if f := r.upstream.feed; r.hasPartialFrame {
+		f.reportUnavailable(r.getRest(), media.Unavailable{HasObject: true})
+	} else if f.log.info.IsUnverified && r.next.Group+1 < r.upstream.endSequence && r.next.Index > 0 {
+		f.emitEmpty(r.getRest(), 0, true)
+	}
+	r.closeReader(transport.CodeCancelled)
+}
+
+func (r *groupReader) closeReader(code transport.ErrorCode) {
+	u := r.upstream
+	r.setPartialFrame(false)
+	r.isClosed = true
+	r.stream.CancelRead(u.feed.session.encodeCode(code))
+	u.readers = slices.DeleteFunc(u.readers, func(other *groupReader) bool { return other == r })
+}

@@ -1,0 +1,238 @@
+package lite
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// transfer is a feed, a downstream or a tunnelResponder.
+type transfer interface {
+	handleRouteChange()
+	handleSessionEnd(isOrderly bool)
+}
+
+// transferSet holds transfers by their number of creation.
+type transferSet map[uint64]transfer
+
+// visitTransfers has a deterministic order. visit may add and remove transfers.
+func (set transferSet) visitTransfers(visit func(transfer)) {
+	for _, number := range slices.Sorted(maps.Keys(set)) {
+		if t := set[number]; t != nil {
+			visit(t)
+		}
+	}
+}
+
+// Adapter is what the Sessions of one node share.
+type Adapter struct {
+	node          *media.Node
+	broadcasts    map[string]transferSet
+	transferCount uint64
+	scratch       [64]byte // For a message that a Stream copies.
+}
+
+// NewAdapter returns an adapter without sessions.
+func NewAdapter(node *media.Node) *Adapter {
+	return &Adapter{node: node, broadcasts: map[string]transferSet{}}
+}
+
+// HandleRouteChange says that a Directory may have new results for a name.
+func (a *Adapter) HandleRouteChange(broadcast string) {
+	a.broadcasts[broadcast].visitTransfers(transfer.handleRouteChange)
+}
+
+// Session is the media state of one moq-lite-04 session.
+type Session struct {
+	adapter   *Adapter
+	host      Host
+	config    Config
+	neighbor  *media.Session
+	transfers transferSet
+
+	feeds           map[feedKey][]*feed
+	requestedFeeds  map[media.SubscriptionID]*feed
+	upstreams       map[uint64]*upstream // By subscribe ID.
+	nextSubscribeID uint64
+	// partialFrameCount is the number of incoming group streams that are within a frame.
+	partialFrameCount int
+	// headerFailureTime is when a group was last discarded before its header had arrived, or 0.
+	headerFailureTime timing.Time
+	// hasReported is set once the remote side has confirmed a delivery report.
+	hasReported bool
+
+	subscriptionCount int
+	responders        map[uint64]*tunnelResponder // By nonce.
+	failedTracks      map[feedKey]transport.ErrorCode
+	deliveries        map[media.LogID]delivery
+}
+
+// AddSession adds a neighbor to the node.
+func (a *Adapter) AddSession(host Host, config Config) *Session {
+	s := &Session{
+		adapter: a, host: host, config: config, nextSubscribeID: config.FirstSubscribeID, transfers: transferSet{},
+		feeds: map[feedKey][]*feed{}, requestedFeeds: map[media.SubscriptionID]*feed{}, upstreams: map[uint64]*upstream{},
+		responders: map[uint64]*tunnelResponder{}, failedTracks: map[feedKey]transport.ErrorCode{}, deliveries: map[media.LogID]delivery{},
+	}
+	s.neighbor = a.node.AddSession(media.SessionConfig{OnReady: host.NewTask(s.takeMessages)})
+	return s
+}
+
+// GetNeighbor returns the session as the node knows it, for routes and sources.
+func (s *Session) GetNeighbor() *media.Session { return s.neighbor }
+
+// CountSubscriptions returns how many subscriptions the remote side holds.
+func (s *Session) CountSubscriptions() int { return s.subscriptionCount }
+
+// HasUpstreams reports whether this side holds subscriptions.
+func (s *Session) HasUpstreams() bool { return len(s.upstreams) > 0 }
+
+// HandleSubscribe takes over a subscribe stream. request.Broadcast is absolute, and the caller has authorized it.
+func (s *Session) HandleSubscribe(stream Stream, request v1.Subscribe) {
+	if tunnel, isTunnel := parseTunnelRequest(request); isTunnel && s.mayBeForeignRelay() {
+		s.serveTunnel(stream, request, tunnel)
+		return
+	}
+	if s.config.Remote == RemoteExternal {
+		request.Track = resolveBackfillTrack(request.Track)
+	}
+	s.serveSubscription(stream, request)
+}
+
+// HandleGroup takes over a group stream after its header.
+func (s *Session) HandleGroup(stream Stream, header v1.Group) {
+	if u := s.upstreams[header.SubscribeID]; u != nil {
+		u.addGroup(stream, header.Sequence)
+	} else {
+		stream.Reset(transport.CodeCancelled)
+	}
+}
+
+// HandleHeaderFailure takes the error that has ended a group stream before its header. On a congested link, moq-relay can open
+// a stream and never send its header. Once either side has discarded that, it ends the subscription as after a whole track.
+func (s *Session) HandleHeaderFailure(err error) {
+	// Other codes follow the end of a subscription or of its route.
+	code := getResetCode(err)
+	if errors.Is(err, os.ErrDeadlineExceeded) || code == transport.CodeGroupTooOld || code == transport.CodeReaderTooSlow {
+		s.headerFailureTime = s.host.GetTime()
+	}
+}
+
+// HandleClose follows the end of the transport session.
+func (s *Session) HandleClose(cause error) {
+	closure, isClosed := errors.AsType[*transport.Error](cause)
+	isOrderly := isClosed && closure.Code == transport.CodeCancelled && s.config.Remote == RemoteClient
+	s.takeMessages()
+	s.transfers.visitTransfers(func(t transfer) { t.handleSessionEnd(isOrderly) })
+	s.neighbor.Close(!isOrderly)
+}
+
+func (s *Session) mayBeForeignRelay() bool {
+	return s.config.Remote == RemoteExternal || s.config.Remote == RemoteRelay
+}
+
+// addTransfer returns the argument for removeTransfer.
+func (s *Session) addTransfer(broadcast string, added transfer) (number uint64) {
+	a := s.adapter
+	if a.broadcasts[broadcast] == nil {
+		a.broadcasts[broadcast] = transferSet{}
+	}
+	a.transferCount++
+	a.broadcasts[broadcast][a.transferCount], s.transfers[a.transferCount] = added, added
+	return a.transferCount
+}
+
+func (s *Session) removeTransfer(broadcast string, number uint64) {
+	a := s.adapter
+	delete(s.transfers, number)
+	if delete(a.broadcasts[broadcast], number); len(a.broadcasts[broadcast]) == 0 {
+		delete(a.broadcasts, broadcast)
+	}
+}
+
+// admitSubscription resets stream and reports false if a limit forbids the subscription.
+func (s *Session) admitSubscription(stream Stream, track media.Track) bool {
+	if s.config.Admit != nil {
+		if code, isAdmitted := s.config.Admit(track); !isAdmitted {
+			stream.Reset(s.encodeCode(code))
+			return false
+		}
+	}
+	s.subscriptionCount++
+	return true
+}
+
+// refuseSubscription ends a subscription that was admitted.
+func (s *Session) refuseSubscription(stream Stream, track media.Track, code transport.ErrorCode) {
+	stream.Reset(code)
+	s.releaseSubscription(track)
+}
+
+func (s *Session) releaseSubscription(track media.Track) {
+	s.subscriptionCount--
+	notifyTrack(s.config.Release, track)
+}
+
+func notifyTrack(notify func(media.Track), track media.Track) {
+	if notify != nil {
+		notify(track)
+	}
+}
+
+// routesThroughRemote reports whether serving the remote side would return a relay's own frames to it.
+func (s *Session) routesThroughRemote(broadcast string, publication media.Publication) bool {
+	isLink := s.config.Remote == RemotePeer || s.config.Remote == RemoteExternal
+	return isLink && s.config.Directory.FindNextHop(broadcast, publication).Session == s.neighbor
+}
+
+// sendToNode passes on a message that the adapter has built, and which is therefore valid.
+func (s *Session) sendToNode(message media.Message) { _ = s.neighbor.HandleMessage(message) }
+
+// takeMessages also precedes the input of records, so that no Request is older than a record that its feed has passed on.
+func (s *Session) takeMessages() {
+	for {
+		switch message := s.neighbor.TakeMessage().(type) {
+		case nil:
+			return
+		case media.Query:
+			s.handleQuery(message)
+		case media.Request:
+			s.handleRequest(message)
+		case media.Cancel:
+			if f := s.requestedFeeds[message.Subscription]; f != nil {
+				f.cancelRequest(message)
+			}
+		case media.Offer:
+			s.handleOffer(message)
+		}
+	}
+}
+
+func (s *Session) handleQuery(query media.Query) {
+	var f *feed
+	switch query.Kind {
+	case media.QueryCurrent:
+		f = s.getFeed(query.Track, query.Publication, 0)
+	case media.QueryHead:
+		f = s.getFeed(query.Track, query.Publication, query.Log)
+	case media.QueryLocate:
+		f = s.getFeed(query.Track, cmp.Or(query.Via, query.Publication), 0)
+	}
+	f.addQuery(query)
+}
+
+func (s *Session) handleRequest(request media.Request) {
+	f := s.getFeed(request.Track, request.Publication, request.Log)
+	if previous := s.requestedFeeds[request.Subscription]; previous != nil && previous != f {
+		f.request.pending.Add(previous.request.pending...)
+		previous.cancelRequest(media.Cancel{})
+	}
+	f.applyRequest(request)
+}

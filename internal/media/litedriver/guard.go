@@ -1,0 +1,96 @@
+package litedriver
+
+import (
+	"context"
+	"sync"
+
+	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/media/lite"
+)
+
+// ExternalLink supplies what the responses of an external relay lack. *external.Link implements it.
+type ExternalLink interface {
+	// ReserveStream reports whether a subscription may hold a stream until ctx is done. onRevoked asks it to end earlier.
+	ReserveStream(ctx context.Context, onRevoked func()) bool
+	// QueryPublication asks the external relay for the publication of its current route of name.
+	QueryPublication(ctx context.Context, name string) (publicationID uint64, err error)
+	// WatchRestart returns a context that is done once the external relay serves the open subscriptions to name from
+	// its next publication. It returns nil if that cannot happen.
+	WatchRestart(name string) context.Context
+	// WaitForAnnouncements returns true once WatchRestart reflects the announcements that were sent before the groups that have arrived.
+	WaitForAnnouncements(ctx context.Context) bool
+	// RefreshTrack reports whether a subscription, which has just been sent and lasts until ctx is
+	// done, may begin with a group of an earlier publication. If so, it first waits for later groups.
+	RefreshTrack(ctx context.Context, name, trackName string) (isStale bool)
+}
+
+func (h *host) NewGuard(track media.Track, publicationID uint64, onVerdict func(lite.Verdict)) (lite.Guard, bool) {
+	if h.link == nil {
+		return lite.TrustingGuard(onVerdict), true
+	}
+	g := &guard{host: h, track: track, publicationID: publicationID, onVerdict: onVerdict}
+	g.ctx, g.cancel = context.WithCancel(context.Background())
+	if !h.link.ReserveStream(g.ctx, func() { g.postVerdict(lite.VerdictRevoked) }) {
+		g.cancel()
+		return nil, false
+	}
+	return g, true
+}
+
+// guard implements lite.Guard. An external relay serves a subscription from whichever publisher it prefers at that time.
+type guard struct {
+	host          *host
+	track         media.Track
+	publicationID uint64
+	onVerdict     func(lite.Verdict)
+	ctx           context.Context
+	cancel        context.CancelFunc
+	// generation is the result of WatchRestart. It is set before VerdictConfirmed.
+	generation             context.Context
+	firstGroupConfirmation sync.Once
+	isRejected             bool // It is written within firstGroupConfirmation.
+}
+
+func (g *guard) Close() { g.cancel() }
+
+func (g *guard) postCall(run func()) {
+	g.host.session.GetLoop().Post(func() {
+		if g.ctx.Err() == nil {
+			run()
+		}
+	})
+}
+
+func (g *guard) postVerdict(verdict lite.Verdict) { g.postCall(func() { g.onVerdict(verdict) }) }
+
+func (g *guard) ConfirmSubscription() {
+	go func() {
+		link := g.host.link
+		if g.generation = link.WatchRestart(g.track.Broadcast); g.generation != nil {
+			stop := context.AfterFunc(g.generation, func() { g.postVerdict(lite.VerdictOtherPublication) })
+			context.AfterFunc(g.ctx, func() { stop() })
+		}
+		if link.RefreshTrack(g.ctx, g.track.Broadcast, g.track.Name) {
+			g.postVerdict(lite.VerdictStaleGroup)
+		} else if id, err := link.QueryPublication(g.ctx, g.track.Broadcast); err != nil || id != g.publicationID {
+			g.postVerdict(lite.VerdictOtherPublication)
+		} else {
+			g.postVerdict(lite.VerdictConfirmed)
+		}
+	}()
+}
+
+func (g *guard) ConfirmGroup(onConfirmed func()) {
+	go func() {
+		// The publisher can change while SUBSCRIBE travels to it. A missing route does not count: last groups can follow the end.
+		g.firstGroupConfirmation.Do(func() {
+			id, err := g.host.link.QueryPublication(g.ctx, g.track.Broadcast)
+			g.isRejected = err == nil && id != g.publicationID
+		})
+		if g.isRejected || g.generation != nil && (!g.host.link.WaitForAnnouncements(g.ctx) || g.generation.Err() != nil) {
+			g.postVerdict(lite.VerdictOtherPublication)
+		} else {
+			g.postCall(onConfirmed)
+		}
+	}()
+}
