@@ -25,9 +25,10 @@ type cursor struct {
 	events    []Event // They precede the next record.
 	outcome   Event   // The last event, or the zero value.
 
-	isFollowed bool // Its log is the announced one.
-	hasHead    bool // It is not followed, and progress.limit is the writer's head from after that.
-	isMuted    bool // A later log is being passed, so it only determines its result.
+	isFollowed   bool // Its log is the announced one.
+	hasHead      bool // It is not followed, and progress.limit is the writer's head from after that.
+	hasSuccessor bool // Another cursor looks for the next log of its publication.
+	isMuted      bool // A later log is being passed, so it only determines its result.
 
 	startTime   timing.Time
 	retryTime   timing.Time // It sends no QueryCurrent before this.
@@ -216,10 +217,12 @@ func (c *cursor) handleHead(outcome reply) {
 
 func (c *cursor) reviewReading() {
 	t, r := c.viewer.track, c.replica
-	if c.end.IsAssumed && !r.hasEndRecord() {
+	if c.pending.Overlaps(r.end.Range) {
+		c.end, _ = c.takeRecord() // A slow consumer must not delay the query for the next log.
+	} else if c.end.IsAssumed && !r.hasEndRecord() {
 		c.end = Record{}
 	}
-	if c.isFollowed && (c.isGone() || c.end.Reason == EndStopped || c.end.Reason == EndLeft && c.end.IsAssumed) {
+	if !c.hasSuccessor && c.mayHaveSuccessor() {
 		c.followNextLog()
 	}
 	isBounded := c.hasHead || r.hasEnded() || c.isGone()
@@ -241,10 +244,16 @@ func (c *cursor) abandonUnknownRanges() {
 	c.dropRanges(Unavailable{Ranges: c.replica.subtractKnown(c.pending)})
 }
 
-// followNextLog looks for another log of the same publication.
+// mayHaveSuccessor reports whether another log of the same publication may be due.
+func (c *cursor) mayHaveSuccessor() bool {
+	return c.end.Reason == EndStopped || c.isFollowed && (c.isGone() || c.end.Reason == EndLeft && c.end.IsAssumed)
+}
+
 func (c *cursor) followNextLog() {
+	question := Query{Publication: c.question.Publication, ResumeGroup: c.getResumeGroup()}
+	next := c.viewer.insertCursor(slices.Index(c.viewer.cursors, c)+1, question)
+	next.isFollowed, next.isMuted, next.leaveTime, c.hasSuccessor = c.isFollowed, c.isMuted, next.startTime, true
 	c.stopFollowing()
-	next := c.viewer.addCursor(Query{ResumeGroup: c.getResumeGroup()})
 	if c.isGone() {
 		c.retryCount++
 		next.retryTime = c.startTime + RetryInterval // The answer can be the same log.

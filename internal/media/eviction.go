@@ -45,6 +45,7 @@ func (r *replica) trimCache(maxBytes int) {
 		if isFresh && slices.ContainsFunc(r.readers, isAwaited) {
 			break
 		}
+		r.capacityBytes = maxBytes
 		r.node.statistics.EvictedBytes += uint64(oldest.getByteCount())
 		r.evictEntry(oldest.Range.Start)
 	}
@@ -88,5 +89,5 @@ func (n *Node) enforceMemoryLimit() {
 
 // getRefetchWindow returns the evicted positions from start on to request at once. They fit the cache, so a refetch makes progress.
 func (r *replica) getRefetchWindow(start Position) Range {
-	return r.estimateRange(start, max(r.byteCount/2, 1))
+	return r.estimateRange(start, max(r.byteCount, r.capacityBytes)/2)
 }

@@ -18,7 +18,8 @@ const maxReviewCount = 256
 type Route struct {
 	Session *Session
 	Source  *Source
-	// HasEnded means that the publication entered the mesh at this process, and that its publisher is gone.
+	// HasEnded means that the publication entered the mesh at this process, and that its publisher has closed the
+	// session deliberately. It then has no log that this node has not heard of.
 	HasEnded bool
 }
 

@@ -17,15 +17,16 @@ type replica struct {
 	track  *track
 	tenant string
 
-	header       LogHeader
-	publications []Publication // As the writer has stated them. Nil until a LogInfo has arrived. The elements never change.
-	head         Position
-	end          Record      // The RecordEnd, or the zero value.
-	startTime    timing.Time // No earlier than the true time, like endTime.
-	endTime      timing.Time // Infinity until the log is known to have ended.
-	answerTime   timing.Time // When the upstream last stated the head.
-	useTime      timing.Time
-	evicted      RangeSet // Positions that were stored here. It may include others.
+	header        LogHeader
+	publications  []Publication // As the writer has stated them. Nil until a LogInfo has arrived. The elements never change.
+	head          Position
+	end           Record      // The RecordEnd, or the zero value.
+	startTime     timing.Time // No earlier than the true time, like endTime.
+	endTime       timing.Time // Infinity until the log is known to have ended.
+	answerTime    timing.Time // When the upstream last stated the head.
+	useTime       timing.Time
+	evicted       RangeSet // Positions that were stored here. It may include others.
+	capacityBytes int      // The limit that last caused an eviction.
 
 	readers   []*reader
 	departure departure
@@ -43,7 +44,7 @@ type departure struct {
 func newReplica(t *track, log LogID) *replica {
 	r := &replica{node: t.node, track: t, header: LogHeader{ID: log}}
 	r.startTime, r.endTime, r.answerTime, r.departure.lingerEnd = timing.Infinity, timing.Infinity, timing.Never, timing.Never
-	r.arrivalTime = t.node.now
+	r.arrivalTime, r.capacityBytes = t.node.now, t.node.config.MaxLogBytes
 	if t.node.config.GetTenant != nil {
 		r.tenant = t.node.config.GetTenant(t.key.Broadcast)
 	}
@@ -100,10 +101,7 @@ func (r *replica) storeRecord(record Record) (isNew bool) {
 	case record.Kind == RecordEnd:
 		isNew = r.storeEnd(record)
 	case record.Kind == RecordEmpty:
-		for _, record.Range = range r.subtractKnown(RangeSet{record.Range}) {
-			r.addRecord(record)
-			isNew = true
-		}
+		isNew = r.storeEmpty(record)
 	case !r.end.Range.Contains(record.Range.Start):
 		isNew = r.storeObject(record)
 	}
@@ -127,6 +125,21 @@ func (r *replica) storeEnd(record Record) (isNew bool) {
 	r.end, r.endTime = record, min(r.endTime, r.node.now)
 	r.track.requestReview()
 	return true
+}
+
+func (r *replica) storeEmpty(record Record) (isNew bool) {
+	end := record.Range.End
+	for _, record.Range = range r.subtractKnown(RangeSet{record.Range}) {
+		if record.IsAssumed && record.Range.End != end { // The object that revokes it has overtaken it.
+			record.Range.End = record.Range.End.GetGroupStart()
+			r.track.requestReview()
+		}
+		if !record.Range.IsEmpty() {
+			r.addRecord(record)
+			isNew = true
+		}
+	}
+	return isNew
 }
 
 func (r *replica) storeObject(record Record) (isNew bool) {
@@ -185,7 +198,8 @@ func (r *replica) dropRanges(cause Unavailable) (dropped RangeSet) {
 	ranges := r.subtractKnown(cause.Ranges)
 	for _, d := range r.readers {
 		lacked := d.pending.Intersect(ranges)
-		if len(lacked) > 0 && (!cause.IsSkipped || d.preferences.MaxLatency > 0) {
+		canSkip := d.preferences.MaxLatency > 0 && r.node.now-d.requestTime >= d.preferences.MaxLatency
+		if len(lacked) > 0 && (!cause.IsSkipped || canSkip) {
 			dropped.Add(lacked...)
 			hasObject := cause.HasObject && lacked[0].Start == cause.Ranges[0].Start
 			d.dropRanges(Unavailable{Ranges: lacked, IsSkipped: cause.IsSkipped, HasObject: hasObject})

@@ -27,7 +27,7 @@ type Session struct {
 	upstreams          map[SubscriptionID]*upstream
 	lastUpstreamID     SubscriptionID
 
-	isClosed, isInterrupted bool
+	isClosed bool
 }
 
 // AddSession adds a neighbor.
@@ -54,11 +54,11 @@ func (s *Session) HandleMessage(message Message) error {
 	case Query:
 		s.handleQuery(message)
 	case Answer:
-		if q := s.takeQuery(message.Query); q != nil {
+		if q := s.findQuery(message.Query); q != nil {
 			q.handleAnswer(message.Log)
 		}
 	case Refusal:
-		if q := s.takeQuery(message.Query); q != nil {
+		if q := s.findQuery(message.Query); q != nil {
 			q.deliverReply(reply{refusal: message})
 		}
 	case Request:
@@ -99,14 +99,11 @@ func (s *Session) handleQuery(message Query) {
 	s.node.openTrack(message.Track).awaitReply(s.waiters[message.ID], message)
 }
 
-// takeQuery returns the query that a reply of this session refers to, or nil if the session was not asked.
-func (s *Session) takeQuery(id QueryID) *query {
+// findQuery returns the query that a reply of this session refers to, or nil if the session was not asked.
+func (s *Session) findQuery(id QueryID) *query {
 	q := s.node.queries[id]
 	if q == nil || !slices.Contains(q.sessions, s) {
 		return nil
-	}
-	if q.Kind == QueryCurrent {
-		q.track.forgetSentQuery(q.Publication, s)
 	}
 	return q
 }
@@ -193,7 +190,7 @@ func (s *Session) Close(isInterrupted bool) {
 	if s.isClosed {
 		return
 	}
-	s.isClosed, s.isInterrupted, s.outbox = true, isInterrupted, nil
+	s.isClosed, s.outbox = true, nil
 	s.node.searchableSessions = removeElement(s.node.searchableSessions, s)
 	cause := departure{lingerEnd: s.node.now}
 	if isInterrupted {

@@ -18,8 +18,6 @@ type track struct {
 	viewers  []*Viewer
 	replicas []*replica
 	queries  []*query
-	// unanswered are the QueryCurrent messages that may have started a log of which this node knows nothing.
-	unanswered []sentQuery
 }
 
 func (t *track) reviewState() {
@@ -33,7 +31,7 @@ func (t *track) reviewState() {
 	}
 	t.replicas = slices.DeleteFunc(t.replicas, (*replica).releaseIfExpired)
 	t.reviewQueries()
-	if len(t.viewers)+len(t.replicas)+len(t.queries)+len(t.unanswered) == 0 {
+	if len(t.viewers)+len(t.replicas)+len(t.queries) == 0 {
 		t.node.removeTrack(t)
 	}
 }

@@ -52,21 +52,21 @@ func (v *Viewer) SetAnnounced(publication Publication) {
 		c.stopFollowing()
 	}
 	if v.announced = publication; publication != (Publication{}) {
-		v.addCursor(Query{})
+		v.insertCursor(len(v.cursors), Query{Publication: publication})
 	}
 	v.track.requestReview()
 }
 
-// addCursor starts to look for a log of the announced publication. question has the other fields of the QueryCurrent.
-func (v *Viewer) addCursor(question Query) *cursor {
-	question.Kind, question.Publication, question.Priority = QueryCurrent, v.announced, v.config.Preferences.Priority
+// insertCursor starts to look for a log of question.Publication.
+func (v *Viewer) insertCursor(index int, question Query) *cursor {
+	question.Kind, question.Priority = QueryCurrent, v.config.Preferences.Priority
 	if v.hasExplicitStart() {
 		question.ResumeGroup = v.config.Start.Group + 1
 	}
 	now := v.track.node.now
 	c := &cursor{viewer: v, question: question, isFollowed: true, startTime: now, retryTime: now, blockedTime: timing.Infinity}
-	c.owner, c.publication, c.preferences, c.waiter.onReply = c, v.announced, v.config.Preferences, c.handleReply
-	v.cursors = append(v.cursors, c)
+	c.owner, c.publication, c.preferences, c.waiter.onReply = c, question.Publication, v.config.Preferences, c.handleReply
+	v.cursors = slices.Insert(v.cursors, index, c)
 	v.track.requestReview()
 	return c
 }
@@ -137,7 +137,7 @@ func (v *Viewer) notifyReady() {
 }
 
 func (v *Viewer) reviewCursors() {
-	for index := 0; index < len(v.cursors); index++ { // A review can append a cursor.
+	for index := 0; index < len(v.cursors); index++ { // A review can insert a cursor.
 		switch c := v.cursors[index]; c.state {
 		case cursorResolving:
 			c.reviewResolution()

@@ -1,0 +1,212 @@
+package mediasim
+
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/media"
+)
+
+type violationKind string
+
+const (
+	violationSilentLoss       violationKind = "silent loss"
+	violationUnmarkedRepeat   violationKind = "unmarked repeat"
+	violationWrongPublication violationKind = "wrong publication"
+	violationWrongOrder       violationKind = "wrong order"
+	violationFalseError       violationKind = "false error"     // A result or a mark states something untrue.
+	violationAvoidableError   violationKind = "avoidable error" // An error is true, but the schedule's faults do not justify it.
+	violationEarlySkip        violationKind = "early skip"
+	violationHang             violationKind = "hang"
+	violationLeak             violationKind = "leak"
+	violationPanic            violationKind = "panic"
+)
+
+type violation struct {
+	kind   violationKind
+	detail string
+}
+
+func (w *world) checkProperty(holds bool, kind violationKind, detail string) {
+	if found := (violation{kind, detail}); !holds && !slices.Contains(w.report.violations, found) {
+		w.traceEvent("VIOLATION %s: %s", kind, detail)
+		w.report.violations = append(w.report.violations, found)
+	}
+}
+
+// observation is what one viewer has reported of one log.
+type observation struct {
+	start                    media.Position // Infinity if no position is due.
+	delivered, skipped, lost media.RangeSet
+	outcome                  media.Event // The last EventResult since the last EventStart.
+	wasOvertaken             bool        // Another log has started before its result.
+}
+
+func (v *viewer) getObservation(l *writtenLog) *observation {
+	o := v.observations[l.ID]
+	if o == nil {
+		if o = (&observation{start: media.Infinity}); l.startTime >= v.startTime {
+			o.start = media.Position{}
+		}
+		v.observations[l.ID] = o
+	}
+	return o
+}
+
+// listLacked returns the due objects that were written up to dueTime, and were neither delivered nor skipped.
+func (o *observation) listLacked(l *writtenLog, dueTime timing.Time) (lacked []writtenObject) {
+	for _, written := range l.objects {
+		isDue := written.time <= dueTime && !written.position.IsBefore(o.start)
+		if isDue && !o.delivered.Contains(written.position) && !o.skipped.Contains(written.position) {
+			lacked = append(lacked, written)
+		}
+	}
+	return lacked
+}
+
+func (v *viewer) checkEvent(event media.Event) {
+	w := v.world
+	if w.trace != nil {
+		w.traceEvent("%s event %d: publication %d log %d %v %v reason %d", v.name, event.Kind, event.Publication.ID, event.Log, event.Range,
+			event.Result, event.Reason)
+	}
+	wasAnnounced := slices.ContainsFunc(v.announcements, func(a announcement) bool { return a.Publication == event.Publication })
+	w.checkProperty(wasAnnounced, violationWrongPublication, "an event has a publication that was not announced")
+	w.checkProperty(event.Kind != media.EventRefusal, violationFalseError, "nobody has refused the track")
+	if event.Log == 0 {
+		v.unresolved = append(v.unresolved, w.findPublication(event.Publication).publisher)
+		w.report.counts["viewer unknown"]++
+		w.checkProperty(w.class.losesCopies, violationAvoidableError, "a publication has not answered")
+		return
+	}
+	l := w.logs[event.Log-1]
+	o := v.getObservation(l)
+	w.checkProperty(w.findPublication(event.Publication).publisher == l.publisher, violationWrongPublication, "a log is another publisher's")
+	switch event.Kind {
+	case media.EventStart:
+		for _, other := range w.logs {
+			if earlier := v.getObservation(other); other != l && earlier.outcome.Reason == 0 {
+				earlier.wasOvertaken = true
+			}
+		}
+		if v.currentLog, o.outcome = l.ID, (media.Event{}); o.start == media.Infinity {
+			o.start = event.Range.Start
+		}
+	case media.EventObject:
+		v.checkObject(l, o, event)
+	case media.EventSkip:
+		v.checkSkip(l, o, event.Range)
+	case media.EventLoss:
+		o.lost.Add(event.Range)
+	case media.EventResult:
+		if o.outcome = event; v.currentLog == l.ID {
+			v.currentLog = 0
+		}
+		v.checkResult(l, o)
+	}
+}
+
+func (v *viewer) checkObject(l *writtenLog, o *observation, event media.Event) {
+	w, position := v.world, event.Range.Start
+	w.report.counts["objects"]++
+	index, isFound := l.findObject(position)
+	w.checkProperty(isFound && l.objects[index].object == event.Object, violationWrongPublication, "an object is not the one at its position")
+	w.checkProperty(v.currentLog == l.ID, violationWrongOrder, "the objects of two logs interleave")
+	followsPrevious := position.Index == 0 || o.delivered.Contains(media.Position{Group: position.Group, Index: position.Index - 1})
+	w.checkProperty(followsPrevious, violationWrongOrder, "a group has a gap")
+	isRepeated := o.delivered.Contains(position)
+	w.checkProperty(event.IsRepeated || !isRepeated, violationUnmarkedRepeat, "an object of one log is repeated")
+	w.checkProperty(!event.IsRepeated || isRepeated && v.config.ReplaysOpenGroups, violationFalseError, "a new object is marked as repeated")
+	for id, other := range v.observations {
+		isCopy := id != l.ID && w.logs[id-1].publisher == l.publisher && other.delivered.Contains(position)
+		w.checkProperty(event.MayBeRepeated || !isCopy, violationUnmarkedRepeat, "an object of another log is repeated")
+	}
+	o.delivered.Add(event.Range)
+}
+
+func (v *viewer) checkSkip(l *writtenLog, o *observation, skipped media.Range) {
+	w, maxLatency := v.world, v.config.Preferences.MaxLatency
+	o.skipped.Add(skipped)
+	for index, _ := l.findObject(skipped.Start); index < len(l.objects) && skipped.Contains(l.objects[index].position); index++ {
+		w.report.counts["skipped objects"]++
+		groupStart, _ := l.findObject(l.objects[index].position.GetGroupStart())
+		isLate := maxLatency > 0 && w.now-l.objects[groupStart].time >= maxLatency
+		w.checkProperty(isLate, violationEarlySkip, "a group is skipped within the maximum latency")
+	}
+}
+
+func (v *viewer) checkResult(l *writtenLog, o *observation) {
+	w, result := v.world, o.outcome.Result
+	w.report.counts["viewer "+result.String()]++
+	lacked := o.listLacked(l, timing.Infinity)
+	w.checkProperty(o.outcome.Reason == 0 || o.outcome.Reason == l.reason, violationFalseError, "a result has the wrong reason")
+	switch result {
+	case media.ResultComplete:
+		w.checkProperty(len(o.lost) == 0 && (o.outcome.Reason == 0 || lacked == nil), violationSilentLoss, "a complete log lacks an object")
+	case media.ResultUnverified:
+		w.checkProperty(l.IsUnverified, violationFalseError, "a verified log is unverified")
+	default:
+		isTrue := result == media.ResultUnknown || lacked != nil || o.start == media.Infinity
+		w.checkProperty(isTrue, violationFalseError, "nothing is missing")
+		v.classifyError(l, o, lacked)
+	}
+}
+
+// classifyError counts an error by its cause. If the schedule has lost no copy, only the documented limits excuse it.
+func (v *viewer) classifyError(l *writtenLog, o *observation, lacked []writtenObject) {
+	w := v.world
+	var absence timing.Time // The longest time without an announcement of the log.
+	previousEnd := max(l.startTime, v.startTime)
+	for _, a := range v.announcements {
+		if a.publisher == l.publisher {
+			absence, previousEnd = max(absence, a.startTime-previousEnd), a.endTime
+		}
+	}
+	isSlow := v.path.bytesPerSecond > 0 || v.handlerDelay > 0
+	isExpired := lacked == nil || w.now-lacked[0].time >= media.Retention
+	switch {
+	case w.class.losesCopies:
+	case isExpired && (absence >= media.Retention-2*faultWindow || isSlow):
+		w.report.counts["errors past retention"]++
+	case o.wasOvertaken:
+		w.report.counts["errors behind a successor"]++
+	default:
+		w.checkProperty(false, violationAvoidableError, "a viewer has an error, although a copy exists")
+	}
+}
+
+// checkFinalResults requires each object that was written while its log was announced, or an error.
+// Of the logs that a viewer never started, that applies to a publisher's last: the others were produced for other viewers.
+func (v *viewer) checkFinalResults() {
+	w := v.world
+	var finished []*publisher // The viewer has had the end of their track, or knows that it is unverified.
+	for _, l := range w.logs {
+		o := v.getObservation(l)
+		if o.outcome.Reason == media.EndCompleted || o.outcome.Reason == media.EndFailed || l.IsUnverified && o.outcome.Kind != 0 {
+			finished = append(finished, l.publisher)
+		}
+		dueTime := timing.Never
+		for _, a := range v.announcements {
+			if a.publisher == l.publisher && a.startTime <= l.endTime && a.endTime >= l.startTime {
+				dueTime = a.endTime
+			}
+		}
+		if dueTime == timing.Never || slices.Contains(v.unresolved, l.publisher) {
+			continue
+		}
+		isWhole := o.listLacked(l, dueTime) == nil
+		if o.outcome.Result == media.ResultComplete {
+			w.checkProperty(isWhole, violationSilentLoss, "an object from before the end of the announcement is lacking")
+			isEndDue := l.endTime <= dueTime && l.reason != media.EndStopped
+			w.checkProperty(o.outcome.Reason != 0 || !isEndDue, violationSilentLoss, "the end of the log is lacking")
+		} else if o.outcome.Result == media.ResultPending && l == l.publisher.log && !slices.Contains(finished, l.publisher) {
+			w.checkProperty(isWhole, violationSilentLoss, "an announced log has no result")
+		}
+	}
+}
+
+func (w *world) checkWriterResult(l *writtenLog) {
+	w.traceEvent("%s has result %v for log %d", l.publisher.name, l.result, l.ID)
+	w.report.counts["writer "+l.result.String()]++
+	w.checkProperty(l.result != media.ResultUnknown || w.class.losesCopies, violationAvoidableError, "no origin has acknowledged a log")
+}

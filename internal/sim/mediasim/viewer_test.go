@@ -1,0 +1,101 @@
+package mediasim
+
+import (
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/media"
+)
+
+// viewer is one subscription of a client, with what the checker has seen of it.
+type viewer struct {
+	*client
+	viewer       *media.Viewer // Nil before startTime and after the close.
+	config       media.ViewerConfig
+	startTime    timing.Time
+	handlerDelay time.Duration // Per object.
+	busyEnd      timing.Time
+	isReady      bool // It takes events only after OnReady, so that a missing call is a hang.
+
+	announced     media.Publication
+	announcements []announcement
+	observations  map[media.LogID]*observation
+	currentLog    media.LogID // That of the last EventStart, until its result.
+	// unresolved are the publishers of which it has reported that it knows no log.
+	unresolved []*publisher
+}
+
+// announcement is a period in which a viewer was told of a publication.
+type announcement struct {
+	*publication
+	startTime, endTime timing.Time
+}
+
+func (v *viewer) startViewer() {
+	v.world.traceEvent("%s subscribes with %+v", v.name, v.config.Preferences)
+	v.wakeProcess()
+	v.config.Track, v.config.OnReady = track, func() {
+		v.isReady = true
+		v.wakeProcess()
+	}
+	v.viewer, v.observations = v.node.AddViewer(v.config), map[media.LogID]*observation{}
+	v.consumers = append(v.consumers, v.takeEvents)
+}
+
+func (v *viewer) closeViewer() {
+	if v.viewer != nil {
+		v.wakeProcess()
+		v.viewer.Close()
+		v.viewer = nil
+	}
+}
+
+// updateAnnouncement follows the relay. Without a session, a client keeps its announcement for 2 s.
+func (v *viewer) updateAnnouncement() {
+	w, announced := v.world, v.announced
+	if v.isConnected() {
+		announced = w.routing.findAnnounced(v.relay)
+	} else if v.connection != nil && w.now > v.connection.quietTime+2*time.Second {
+		announced = media.Publication{}
+	}
+	if v.viewer == nil || announced == v.announced {
+		return
+	}
+	w.traceEvent("%s is announced %v", v.name, announced)
+	if v.announced != (media.Publication{}) {
+		v.announcements[len(v.announcements)-1].endTime = w.now
+	}
+	if v.announced = announced; announced != (media.Publication{}) {
+		v.announcements = append(v.announcements, announcement{w.findPublication(announced), w.now, timing.Infinity})
+	}
+	v.wakeProcess()
+	v.viewer.SetAnnounced(announced)
+}
+
+func (v *viewer) takeEvents() {
+	w := v.world
+	for v.viewer != nil && v.isReady && v.busyEnd <= w.now {
+		event, isFound := v.viewer.TakeEvent()
+		if v.isReady = isFound; !isFound {
+			return
+		}
+		if w.defect.editEvent == nil || w.defect.editEvent(&event) {
+			v.checkEvent(event)
+		}
+		if event.Kind == media.EventObject && v.handlerDelay > 0 {
+			v.busyEnd = w.now + v.handlerDelay
+			w.runAt(v.busyEnd, v.wakeProcess)
+		}
+	}
+}
+
+// isBusy reports whether the viewer has yet to start, is announced a publication, or awaits a result.
+func (v *viewer) isBusy() bool {
+	if v.viewer == nil {
+		return v.world.now <= v.startTime
+	}
+	statistics := v.node.GetStatistics()
+	isWaiting := statistics.QueryCount+statistics.SubscriptionCount > 0 || v.currentLog != 0
+	hasJustEnded := len(v.announcements) > 0 && v.world.now <= v.announcements[len(v.announcements)-1].endTime+media.RetryInterval
+	return isWaiting || hasJustEnded
+}
