@@ -78,7 +78,7 @@ type Flow struct {
 	// unconfirmedBytes were passed to a transport.EventSession since it last had to report their transmission.
 	unconfirmedBytes int
 
-	isTurnRequested, wasTurnFull, isClosed bool
+	isTurnRequested, wasTurnFull, hasEnded, isClosed bool
 	flowSchedule
 }
 
@@ -212,9 +212,9 @@ func (f *Flow) selectStream() *Stream {
 func (f *Flow) runTurn() (cost int) {
 	l := f.session.loop
 	f.expireGroups()
-	if f.isTurnRequested && !slices.ContainsFunc(f.streams, hasWaitingData) {
+	if freeBytes := f.getFreeBytes(); f.isTurnRequested && freeBytes > 0 {
 		f.isTurnRequested = false
-		f.config.OnTurn(turnBytes)
+		f.config.OnTurn(freeBytes)
 	}
 	f.turnNumber, f.busyCount, f.turnTime = f.turnNumber+1, 0, l.now
 	var lastCall *blockingStream
@@ -254,7 +254,16 @@ func (f *Flow) runTurn() (cost int) {
 	return cost
 }
 
-func hasWaitingData(stream *Stream) bool { return stream.output.canSend() }
+// getFreeBytes returns the part of a turn that the queued data leaves, or at most 0.
+func (f *Flow) getFreeBytes() int {
+	freeBytes := turnBytes
+	for index := 0; index < len(f.streams) && freeBytes > 0; index++ {
+		if out := &f.streams[index].output; out.canSend() {
+			freeBytes -= out.unsentBytes + writeOverheadBytes
+		}
+	}
+	return freeBytes
+}
 
 func (f *Flow) addUnconfirmedBytes(byteCount int) (needsNotification bool) {
 	if f.unconfirmedBytes += byteCount; f.unconfirmedBytes < turnBytes {
@@ -266,7 +275,7 @@ func (f *Flow) addUnconfirmedBytes(byteCount int) (needsNotification bool) {
 
 // hasWork reports whether a turn would have an effect.
 func (f *Flow) hasWork() bool {
-	return slices.ContainsFunc(f.streams, f.canSend) || f.isTurnRequested && !slices.ContainsFunc(f.streams, hasWaitingData)
+	return slices.ContainsFunc(f.streams, f.canSend) || f.isTurnRequested && f.getFreeBytes() > 0
 }
 
 func (f *Flow) isStalled(stream *Stream) bool {

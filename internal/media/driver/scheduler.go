@@ -38,7 +38,7 @@ type scheduler struct {
 
 // flowSchedule is the scheduler's state of a flow.
 type flowSchedule struct {
-	isActive, isHeldBack, isQueued, isReviewed bool
+	isActive, isHeldBack, awaitsSlot, isQueued, isReviewed bool
 	// queueStart is the time and the scheduler's clientCost at which the flow was last queued.
 	queueStart queueWait
 	// earlierWait is the sum of the waits for turns since the flow last had no unsent data.
@@ -70,7 +70,10 @@ func (f *Flow) updateSchedule() {
 	} else if !f.isReviewed {
 		s.addReviewedFlow(f)
 	}
-	if hasWork && !f.isHeldBack {
+	if !isWriting {
+		f.releaseBacklogSlot()
+	}
+	if hasWork && !f.isHeldBack && !f.awaitsSlot {
 		s.queueFlow(f)
 	}
 }
@@ -125,7 +128,7 @@ func (s *scheduler) serveFlow(f *Flow) (cost int) {
 		f.Close(transport.CodeCancelled)
 	}
 	f.earlierWait = f.getQueueWait()
-	if f.setActive(true); !f.isClosed && !f.holdBackIfOutranked() {
+	if f.setActive(true); !f.isClosed && !f.holdBackIfOutranked() && !f.waitForBacklogSlot() {
 		cost = f.runTurn()
 	}
 	f.isQueued = false

@@ -39,6 +39,7 @@ type Session struct {
 
 	protocol   Protocol
 	priorities PriorityScope
+	backlog    backlogSlot
 	heldBytes  int
 	isClosed   bool
 }

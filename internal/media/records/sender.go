@@ -94,6 +94,9 @@ func (s *sender) sendRecords(maxBytes int) {
 			p.buffer = v1.AppendGroup(append(p.buffer, v1.StreamGroup), v1.Group{SubscribeID: SubscribeID, Sequence: p.lastSequence})
 			p.buffer = mediawire.AppendStreamHeader(p.buffer, s.id)
 		}
+		if delivery.Record.Kind == media.RecordEnd {
+			s.flow.MarkEnded()
+		}
 		var payload []byte
 		p.buffer, payload = mediawire.AppendRecordPrefix(p.buffer, delivery.Record)
 		s.stream.WriteFrame(p.buffer, payload)

@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/quota"
@@ -64,6 +65,7 @@ func (l *Listener) serveWebSocket(writer http.ResponseWriter, request *http.Requ
 	if account == nil {
 		return
 	}
+	var accepted atomic.Pointer[Session]
 	session, err := qmux.Accept(writer, request, qmux.Config{
 		IsServer:              true,
 		RemoteAddress:         net.TCPAddrFromAddrPort(netip.MustParseAddrPort(request.RemoteAddr)),
@@ -71,18 +73,15 @@ func (l *Listener) serveWebSocket(writer http.ResponseWriter, request *http.Requ
 		ConnectionWindowBytes: maxStreamWindowBytes,
 		MaxIncomingStreams:    uint64(l.options.getStreamLimit()),
 		IdleTimeout:           idleTimeout,
-		BeforeMessage: func(ctx context.Context, byteCount int) {
-			if byteCount > maxEmergencyInputBytes {
-				l.memoryGuard.WaitForMemory(ctx)
-			}
-		},
+		BeforeMessage:         func(ctx context.Context, byteCount int) { l.waitForMemory(ctx, accepted.Load(), byteCount) },
 	})
 	if err != nil { // Accept has sent the response.
 		account.Close()
 		return
 	}
 	request.Context().Value(pendingConnKey{}).(pendingConn).finish()
-	l.deliverSession(&Session{Quota: account, Session: session}, grant)
+	accepted.Store(&Session{Quota: account, Session: session})
+	l.deliverSession(accepted.Load(), grant)
 }
 
 // offersProtocol reports whether the list in the named header has one of the supported items.

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -107,7 +108,7 @@ func (l *Listener) admitConnection(ctx context.Context, address *net.UDPAddr, fi
 	}
 	context.AfterFunc(ctx, finish)
 	ctx = clientquic.WithPacketLog(ctx)
-	return context.WithValue(ctx, connectionStateKey{}, &connectionState{finishHandshake: finish, secretWriter: secretWriter{filter.gate, ctx, address.AddrPort()}}), nil
+	return context.WithValue(ctx, connectionStateKey{}, &connectionState{finishHandshake: finish, secretWriter: secretWriter{filter.gate, ctx, address.AddrPort(), new(atomic.Pointer[Session])}}), nil
 }
 
 // closeQUIC closes all transports before any socket, since closing a socket renumbers the shards.
@@ -149,7 +150,7 @@ func (l *Listener) serveRawQUIC(conn *quic.Conn) {
 	case err != nil:
 		session.Close(transport.CodeUnauthorized, err.Error())
 	default:
-		l.deliverSession(&Session{Session: session, Quota: account}, grant)
+		l.deliverQUICSession(conn.Context(), &Session{Session: session, Quota: account}, grant)
 	}
 }
 
@@ -195,5 +196,5 @@ func (l *Listener) serveWebTransport(writer http.ResponseWriter, request *http.R
 	state.requestTimer.Stop()
 	state.finishHandshake()
 	l.setWithoutSession(state.http3Conn, false)
-	l.deliverSession(&Session{Session: state.http3Conn, Quota: account, IsWebTransport: true}, grant)
+	l.deliverQUICSession(request.Context(), &Session{Session: state.http3Conn, Quota: account, IsWebTransport: true}, grant)
 }

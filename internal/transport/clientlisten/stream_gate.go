@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -70,6 +71,7 @@ type gatedConnection struct {
 	streamCounts quicpacket.StreamCounts // Of the packets that have passed.
 	freeRequests *rate.Limiter
 	packetLog    *clientquic.PacketLog // Of those that have passed.
+	session      *atomic.Pointer[Session]
 	// ids are the latest connection IDs that the client has used, the newest last.
 	ids     [4]connectionID
 	address netip.AddrPort
@@ -88,6 +90,7 @@ type secretWriter struct {
 	gate    *streamGate
 	ctx     context.Context // That of the connection.
 	address netip.AddrPort
+	session *atomic.Pointer[Session] // Set once the connection has one.
 }
 
 func (w secretWriter) Write(line []byte) (int, error) {
@@ -99,7 +102,7 @@ func (w secretWriter) Write(line []byte) (int, error) {
 		return 0, err
 	}
 	g, conn := w.gate, &gatedConnection{inspector: quicpacket.NewInspector(secret), freeRequests: rate.NewLimiter(freeRequestRate, freeRequestBurst)}
-	conn.packetLog = clientquic.GetPacketLog(w.ctx)
+	conn.packetLog, conn.session = clientquic.GetPacketLog(w.ctx), w.session
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.setAddressLocked(conn, w.address)
@@ -134,16 +137,15 @@ func (g *streamGate) admitPacket(packet []byte, address netip.AddrPort) (packetB
 	if len(packet) <= numberOffset {
 		return 0
 	}
-	// The guard is asked last: it reads the runtime's metrics, which an acknowledgement must not pay for.
-	if len(packet) > maxEmergencyInputBytes && g.owner.memoryGuard.IsInEmergency() {
-		return 0
-	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	conn, summary := g.inspectPacketLocked(packet, address)
 	if conn == nil {
 		packet[numberOffset] ^= 1
 		return len(packet)
+	}
+	if g.owner.mustWaitForMemory(conn.session.Load(), len(packet)) {
+		return 0
 	}
 	counts := summary.StreamCounts
 	var newCounts [len(counts)]int
