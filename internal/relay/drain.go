@@ -172,7 +172,7 @@ func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications, stopsRen
 	pollUntil(moveContext, r.isOutputWritten)
 	// Closing a session discards what is in flight, and what its receiver has not read.
 	wait.Sleep(ctx, r.getDeliveryDelay())
-	r.logger.Info("drained", "peer_subscriptions", r.forwarder.CountPeerSubscriptions())
+	r.logger.Info("drained", "peer_subscriptions", r.media.getStatistics().peerSubscriptionCount)
 }
 
 // waitForSubscriptionsToMove returns when peers have no subscription left. If some may
@@ -191,7 +191,7 @@ func (r *Relay) waitForSubscriptionsToMove(ctx context.Context, stopsRenewals bo
 	}
 	leastCount, progressTime := math.MaxInt, time.Now()
 	pollUntil(ctx, func() bool {
-		if count := r.forwarder.CountPeerSubscriptions(); count < leastCount {
+		if count := r.media.getStatistics().peerSubscriptionCount; count < leastCount {
 			leastCount, progressTime = count, time.Now()
 		}
 		return leastCount == 0 || !canAllMove && time.Since(progressTime) >= subscriptionIdleTimeout
@@ -204,7 +204,9 @@ func (r *Relay) hasDeliveredLastFrames() bool {
 	r.lockAndAdvance()
 	localCount := r.node.Table.GetStatistics().LocalCount
 	r.mutex.Unlock()
-	return localCount > 0 || !r.forwarder.HasUndeliveredLastFrames()
+	var hasOnlyCopy bool
+	r.media.loop.Call(func() { hasOnlyCopy = r.media.node.HasOnlyCopy() })
+	return localCount > 0 || !hasOnlyCopy
 }
 
 func pollUntil(ctx context.Context, isDone func() bool) {

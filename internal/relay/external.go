@@ -13,7 +13,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/external"
-	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/media/lite"
+	"github.com/relaymesh/relaymesh/internal/media/litedriver"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -62,7 +63,7 @@ func (r *Relay) serveExternalPeer(session transport.PeerSession) {
 		peerName:       session.GetPeerName(),
 		pendingHeaders: make(chan struct{}, maxPeerPendingHeaders),
 	}}
-	p.media = forward.NewSession(session, forward.SessionConfig{IsRelay: true, IsExternal: true, ExternalLink: p})
+	p.media = r.media.attachLiteSession(session, nil, litedriver.Config{Config: lite.Config{Remote: lite.RemoteExternal}, ExternalLink: p})
 	defer time.AfterFunc(commitTimeout, func() {
 		if p.link.Load() == nil {
 			session.Close(transport.CodeTimeout, "the dialer requested no announcements")
@@ -143,46 +144,41 @@ func (r *Relay) findExternalPeerLocked(id uint64) *externalPeer {
 	return nil
 }
 
-// ReserveStream implements forward.ExternalLink. A route through p implies that its link is set.
+// ReserveStream implements litedriver.ExternalLink. A route through p implies that its link is set.
 func (p *externalPeer) ReserveStream(ctx context.Context, onRevoked func()) bool {
 	return p.link.Load().ReserveStream(ctx, onRevoked)
 }
 
-// WatchRestart implements forward.ExternalLink.
+// WatchRestart implements litedriver.ExternalLink.
 func (p *externalPeer) WatchRestart(name string) context.Context {
 	return p.link.Load().WatchRestart(name)
 }
 
-// WaitForAnnouncements implements forward.ExternalLink.
+// WaitForAnnouncements implements litedriver.ExternalLink.
 func (p *externalPeer) WaitForAnnouncements(ctx context.Context) bool {
 	return p.link.Load().WaitForAnnouncements(ctx)
 }
 
-// RefreshTrack implements forward.ExternalLink.
+// RefreshTrack implements litedriver.ExternalLink.
 func (p *externalPeer) RefreshTrack(ctx context.Context, name, trackName string) bool {
 	return p.link.Load().RefreshTrack(ctx, name, trackName)
 }
 
-// ConfirmPublication implements forward.ExternalLink.
-func (p *externalPeer) ConfirmPublication(ctx context.Context, name string, publicationID uint64) error {
-	currentID, err := p.link.Load().QueryPublication(ctx, name)
-	if err == nil && currentID != publicationID {
-		return fmt.Errorf("%w: ID %d, expected %d", forward.ErrOtherPublication, currentID, publicationID)
-	}
-	return err
+// QueryPublication implements litedriver.ExternalLink.
+func (p *externalPeer) QueryPublication(ctx context.Context, name string) (publicationID uint64, err error) {
+	return p.link.Load().QueryPublication(ctx, name)
 }
 
 func (p *externalPeer) handleSubscribe(stream transport.Stream, request v1.Subscribe) {
-	request.Track = forward.ResolveBackfillTrack(request.Track)
 	switch link := p.link.Load(); {
 	case link == nil:
 		transport.ResetStream(stream, transport.CodeNotFound)
-	case strings.HasPrefix(request.Track, external.ReservedPrefix):
+	case strings.HasPrefix(request.Track, external.ReservedPrefix) && !lite.IsMediaTrack(request.Track):
 		link.HandleSubscribe(stream, request)
 	case link.IsExportSuperseded(request.Broadcast):
 		transport.ResetStream(stream, transport.EncodeStreamCode(transport.CodeNoRoute))
 	default:
-		p.relay.forwarder.HandleSubscribe(p.media, stream, request, request.Broadcast)
+		p.media.AddSubscribe(stream, request)
 	}
 }
 

@@ -50,6 +50,11 @@ func (r *Relay) GetRefusalCounts() map[string]uint64 { return r.ledger.GetRefusa
 
 // refuseRequest resets the stream of a subscription or a watch, and counts and logs that.
 func (c *client) refuseRequest(stream transport.Stream, refusal quota.Refusal) {
+	transport.ResetStream(stream, c.recordRequestRefusal(refusal))
+}
+
+// recordRequestRefusal counts and logs refusal, and returns its code.
+func (c *client) recordRequestRefusal(refusal quota.Refusal) transport.ErrorCode {
 	code := transport.CodeLimitExceeded
 	if refusal.Reason == quota.ReasonUnauthorized {
 		code = transport.CodeUnauthorized
@@ -57,7 +62,7 @@ func (c *client) refuseRequest(stream transport.Stream, refusal quota.Refusal) {
 	if c.relay.ledger.CountRefusal(refusal.Reason) {
 		c.relay.logger.Warn("refused a request", c.appendIdentity("reason", refusal.Reason, "error", refusal.Description)...)
 	}
-	transport.ResetStream(stream, code)
+	return code
 }
 
 // refuseAnnouncementLocked counts and logs the refusal of the current message, and queues it for the client.

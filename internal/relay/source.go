@@ -76,7 +76,7 @@ func queryCore[Result any](ctx context.Context, r *Relay, queryLocked func(now t
 func (r *Relay) GetStatus(ctx context.Context) (admin.Status, error) {
 	status, err := queryCore(ctx, r, r.getStatusLocked)
 	if err == nil {
-		err = r.visitClients(ctx, func(c *client) { status.Counts.Subscriptions += c.media.CountSubscriptions() })
+		err = r.visitClients(ctx, func(c *client) { status.Counts.Subscriptions += c.media.countSubscriptions() })
 	}
 	if err != nil {
 		return admin.Status{}, err
@@ -86,7 +86,7 @@ func (r *Relay) GetStatus(ctx context.Context) (admin.Status, error) {
 
 func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 	table, announced := r.node.Table.GetStatistics(), r.node.Announcer.GetStatistics()
-	state, media := r.getStateLocked(), r.forwarder.GetStatistics()
+	state, media := r.getStateLocked(), r.media.getStatistics()
 	status := admin.Status{
 		Name:                r.initialSettings.Name,
 		ID:                  r.id,
@@ -111,10 +111,10 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 			Tombstones:          table.TombstoneCount,
 			Chains:              table.ChainCount,
 			ClientSessions:      len(r.clients),
-			Subscriptions:       r.forwarder.CountPeerSubscriptions(),
-			Tracks:              r.forwarder.CountTracks(),
-			MediaMemoryBytes:    media.MemoryBytes,
-			MaxMediaMemoryBytes: media.MaxMemoryBytes,
+			Subscriptions:       media.peerSubscriptionCount,
+			Tracks:              media.trackCount,
+			MediaMemoryBytes:    int64(media.memoryBytes),
+			MaxMediaMemoryBytes: int64(r.media.memory.maxBytes),
 			Goroutines:          runtime.NumGoroutine(),
 		},
 		Counters: admin.Counters{
@@ -125,10 +125,10 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 			Probes:               table.ProbeCount,
 			RefusedClaims:        maps.Clone(r.clientRefusals),
 			Suspensions:          r.closedLinkSuspensions,
-			Frames:               r.forwarder.CountReceivedFrames(),
+			Frames:               media.receivedFrameCount,
 			ClientRefusals:       r.GetRefusalCounts(),
-			RefusedSubscriptions: media.Refusals,
-			ClientEgressBytes:    media.ClientBytes,
+			RefusedSubscriptions: media.getRefusalsByLabel(),
+			ClientEgressBytes:    media.clientBytes,
 			DroppedLogRecords:    logging.CountDroppedRecords(),
 			FailedReloads:        r.health.failedReloadCount,
 		},
@@ -238,7 +238,7 @@ func (r *Relay) ListSessions(ctx context.Context, limit int) (admin.SessionList,
 	err := r.visitClients(ctx, func(c *client) {
 		sessions = append(sessions, admin.Session{
 			Address: c.session.GetRemoteAddress().String(), Subject: c.grant.Subject, Root: c.grant.Root, Expiry: c.grant.GetCurrentExpiry().UTC(),
-			Broadcasts: c.countBroadcastsLocked(), Subscriptions: c.media.CountSubscriptions(),
+			Broadcasts: c.countBroadcastsLocked(), Subscriptions: c.media.countSubscriptions(),
 		})
 	})
 	if err != nil {

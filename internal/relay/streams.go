@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/link"
-	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/media/driver"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wire/field"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -31,7 +31,8 @@ type streamHandler interface {
 type endpoint struct {
 	relay   *Relay
 	session transport.Session
-	media   *forward.Session
+	// media is nil for a peer until its capabilities have arrived.
+	media *mediaSession
 	// peerName is empty for a client.
 	peerName string
 	// pendingHeaders is a semaphore for the streams whose header has not arrived.
@@ -57,7 +58,17 @@ func (e *endpoint) acceptStreams(handler streamHandler, first transport.Stream) 
 
 // acceptReceiveStreams serves unidirectional streams until the session ends.
 func (e *endpoint) acceptReceiveStreams(handler streamHandler) {
-	acceptEach(e, e.session.AcceptReceiveStream, cmp.Or(e.pendingGroups, e.pendingHeaders), nil, nil, e.media.RecordHeaderFailure, func(stream transport.ReceiveStream, streamType uint64) func() {
+	e.acceptReceiveStreamsUntil(e.session.Context(), handler)
+}
+
+func (e *endpoint) acceptReceiveStreamsUntil(ctx context.Context, handler streamHandler) {
+	accept := func(context.Context) (transport.ReceiveStream, error) {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		return e.session.AcceptReceiveStream(ctx)
+	}
+	acceptEach(e, accept, cmp.Or(e.pendingGroups, e.pendingHeaders), nil, nil, e.reportHeaderFailure, func(stream transport.ReceiveStream, streamType uint64) func() {
 		readBody := handler.readReceiveStream(stream, streamType)
 		if readBody == nil {
 			stream.CancelRead(transport.CodeCancelled)
@@ -71,18 +82,17 @@ func (e *endpoint) acceptReceiveStreams(handler streamHandler) {
 // recordFailure, unless it is nil, is called instead if the stream type cannot be read.
 func acceptEach[Stream transport.ReceiveStream](
 	e *endpoint, accept func(context.Context) (Stream, error), pendingHeaders, turns chan struct{}, first Stream,
-	recordFailure func(acceptTime time.Time, err error), readHeader func(Stream, uint64) func(),
+	recordFailure func(err error), readHeader func(Stream, uint64) func(),
 ) {
 	ctx := e.session.Context()
 	serveStream := func(stream Stream) {
 		var readBody func()
-		acceptTime := time.Now()
-		_ = stream.SetReadDeadline(acceptTime.Add(e.relay.stallTimeout))
+		_ = stream.SetReadDeadline(time.Now().Add(e.relay.stallTimeout))
 		if streamType, err := v1.ReadVarint(stream); err == nil {
 			readBody = readHeader(stream, streamType)
 		} else {
 			if recordFailure != nil {
-				recordFailure(acceptTime, err)
+				recordFailure(err)
 			}
 			transport.ResetStream(stream, transport.CodeCancelled)
 		}
@@ -97,7 +107,7 @@ func acceptEach[Stream transport.ReceiveStream](
 	if any(stream) == nil {
 		stream, err = accept(ctx)
 	}
-	for yielder := (forward.Yielder{Turns: turns}); err == nil; stream, err = accept(ctx) {
+	for yielder := (driver.Yielder{Turns: turns}); err == nil; stream, err = accept(ctx) {
 		select {
 		case pendingHeaders <- struct{}{}:
 			go serveStream(stream)
@@ -143,10 +153,18 @@ func readRequest(handler streamHandler, stream transport.Stream, streamType uint
 func (e *endpoint) readGroupHeader(stream transport.ReceiveStream) (header v1.Group, readBody func()) {
 	header, err := v1.ReadMessage(stream, v1.ParseGroup)
 	if err != nil {
-		e.media.RecordHeaderFailure(time.Now(), err)
+		e.reportHeaderFailure(err)
 		return header, nil
 	}
-	return header, func() { e.media.HandleGroup(stream, header) }
+	return header, func() { e.media.ServeGroup(stream, header) }
+}
+
+func (e *endpoint) reportHeaderFailure(err error) {
+	e.relay.mutex.Lock()
+	defer e.relay.mutex.Unlock()
+	if e.media != nil {
+		e.media.ReportHeaderFailure(err)
+	}
 }
 
 func (e *endpoint) closeWithError(err error) {

@@ -1,6 +1,10 @@
 package announce
 
-import "github.com/relaymesh/relaymesh/internal/core/routing"
+import (
+	"iter"
+
+	"github.com/relaymesh/relaymesh/internal/core/routing"
+)
 
 // Route says where the frames of a name come from. The zero value means that there are none.
 type Route struct {
@@ -65,12 +69,38 @@ func (a *Announcer) IsSubscribed(name string) bool {
 	return isSubscribed
 }
 
-// HasPublisherLeft reports whether a publication is known to have been ended by its publisher.
-func (a *Announcer) HasPublisherLeft(name []byte, id uint64) bool {
+// RecentPublication is a publication that is live, or has ended within timing.Retention. The zero value means an unknown one.
+type RecentPublication struct {
+	ID, OriginID uint64
+	// Owner is that of the next hop or of the local publisher. It is nil without a route.
+	Owner                any
+	IsAnnounced, IsEnded bool
+}
+
+// FindPublication describes a publication. Of several with one ID it prefers one with a route.
+func (a *Announcer) FindPublication(name []byte, id uint64) (found RecentPublication) {
 	for p := range a.table.FindName(name).IterateSiblings() {
-		if p.ID == id && p.IsEnded() {
-			return true
+		if p.ID != id {
+			continue
+		}
+		isAnnounced := found.IsAnnounced || p.IsAnnounced()
+		if p.IsRouted() && (p.IsAnnounced() || found.Owner == nil && a.isLeased(p.GetHeardAt())) {
+			found = RecentPublication{ID: id, OriginID: p.GetOriginID(), Owner: p.GetOwner()}
+		} else if found.Owner == nil && !found.IsAnnounced && (p.IsAnnounced() || !found.IsEnded) {
+			found = RecentPublication{ID: id, OriginID: p.GetOriginID(), IsEnded: p.IsEnded()}
+		}
+		found.IsAnnounced = isAnnounced
+	}
+	return found
+}
+
+// IteratePublications yields the ID and the origin of each RecentPublication of name.
+func (a *Announcer) IteratePublications(name []byte) iter.Seq2[uint64, uint64] {
+	return func(yield func(id, originID uint64) bool) {
+		for p := range a.table.FindName(name).IterateSiblings() {
+			if !yield(p.ID, p.GetOriginID()) {
+				return
+			}
 		}
 	}
-	return false
 }

@@ -1,12 +1,10 @@
 package routing
 
-// FindParentOwner returns the owner of the next hop towards the origin of a publication, which may have
-// ended. It returns nil if the publication is unknown or local, or if its origin is unreachable.
-func (t *Table) FindParentOwner(name []byte, id uint64) any {
-	for p := range t.FindName(name).IterateSiblings() {
-		if p.ID == id && p.origin.parent != nil {
-			return p.origin.parent.config.Owner
-		}
+// FindParentOwner returns the owner of the next hop towards an origin, which need not have
+// a publication. It returns nil if the origin is this relay, unknown or unreachable.
+func (t *Table) FindParentOwner(originID uint64) any {
+	if o := t.origins[originID]; o != nil && o.parent != nil {
+		return o.parent.config.Owner
 	}
 	return nil
 }

@@ -1,0 +1,110 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/wire/mediawire"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+const (
+	// maxBindingRequests may wait for their announcements. The session's further media messages wait behind them.
+	maxBindingRequests  = 256
+	bindingPollInterval = 20 * time.Millisecond
+)
+
+func (c *client) mayPublish(name string) bool {
+	relativeName, _ := v1.CutPrefix(name, c.grant.Root)
+	return c.grant.AllowsPut([]byte(relativeName))
+}
+
+// handleOffer ignores an offer unless the client may publish the name, and the log has a publication that began at this relay.
+func (g *clientGate) handleOffer(offer media.Offer) bool {
+	h := g.hub
+	if !g.takeToken() {
+		return false
+	}
+	if !g.client.mayPublish(offer.Track.Broadcast) {
+		g.client.recordRequestRefusal(refusalOutsideGrant.Refusal)
+		return true
+	}
+	isLocal := false
+	for index, stated := range offer.Log.Publications {
+		if known, _ := h.router.FindPublication(offer.Track.Broadcast, stated.ID); known.Origin != 0 {
+			offer.Log.Publications[index], isLocal = known, isLocal || known.Origin == h.relay.id
+		}
+	}
+	switch {
+	case !isLocal:
+	case !h.node.HasTrack(offer.Track) && !h.hasMemory():
+		h.recordRefusal(refusalMemory, offer.Track)
+	default:
+		g.protocol.ApplyMessage(offer)
+	}
+	return true
+}
+
+// sendBindings tells the publisher the publications of name that the router has found at its session.
+func (g *clientGate) sendBindings(name string) {
+	locals := g.hub.router.usedNames[name]
+	for index := range slices.Backward(locals) {
+		if local := &locals[index]; local.publisher == g.mediaSession && !local.isBound {
+			local.isBound = true
+			g.protocol.SendMessage(mediawire.Binding{
+				BindingRequest: mediawire.BindingRequest{Broadcast: name, ActiveNumber: local.activeCount},
+				Publication:    media.Publication{ID: local.id, Origin: g.hub.relay.id},
+			})
+		}
+	}
+}
+
+func (g *clientGate) handleBindingRequest(request mediawire.BindingRequest) bool {
+	if len(g.bindingRequests) == maxBindingRequests || !g.takeToken() {
+		return false
+	}
+	if !g.answerBindingRequest(request) {
+		if g.bindingRequests = append(g.bindingRequests, request); !g.bindingTimer.IsRunning() {
+			g.bindingTimer.SetDeadline(g.hub.loop.GetTime() + bindingPollInterval)
+		}
+	}
+	return true
+}
+
+func (g *clientGate) answerBindingRequests() {
+	if g.bindingRequests = slices.DeleteFunc(g.bindingRequests, g.answerBindingRequest); len(g.bindingRequests) > 0 {
+		g.bindingTimer.SetDeadline(g.hub.loop.GetTime() + bindingPollInterval)
+	}
+	g.protocol.ResumeInput()
+}
+
+// answerBindingRequest reports false if the request has overtaken its announcement.
+func (g *clientGate) answerBindingRequest(request mediawire.BindingRequest) bool {
+	c, binding := g.client, mediawire.Binding{BindingRequest: request}
+	c.relay.lockAndAdvance()
+	defer c.relay.mutex.Unlock()
+	if c.activeCount < request.ActiveNumber {
+		return false
+	}
+	if id, isLive := c.findOwnPublicationLocked([]byte(request.Broadcast)); id != 0 && c.mayPublish(request.Broadcast) {
+		if binding.Publication = (media.Publication{ID: id, Origin: c.relay.id}); isLive {
+			binding.ActiveNumber = c.activeCount // The name may have been announced again.
+		}
+	}
+	g.protocol.SendMessage(binding)
+	return true
+}
+
+// findOwnPublicationLocked returns the client's live publication of name, or else the latest that has ended at this relay.
+func (c *client) findOwnPublicationLocked(name []byte) (id uint64, isLive bool) {
+	c.relay.node.Table.Review()
+	for p := range c.relay.node.Table.FindName(name).IterateSiblings() {
+		if p.GetOwner() == any(&c.endpoint) {
+			return p.ID, true
+		} else if p.GetOriginID() == c.relay.id && p.GetOwner() == nil {
+			id = max(id, p.ID)
+		}
+	}
+	return id, false
+}
