@@ -30,21 +30,17 @@ func (s *Session) endDelivery(log media.LogID, isReleased bool) {
 }
 
 func (s *Session) handleOffer(offer media.Offer) {
-	if offer.Log.HasEnded {
-		d := s.deliveries[offer.Log.ID]
-		d.track, d.isOffered = offer.Track, true
+	if d, isFound := s.deliveries[offer.Log.ID]; isFound && offer.Log.HasEnded {
+		d.isOffered = true
 		s.updateDelivery(offer.Log.ID, d)
 	}
 }
 
 func (s *Session) updateDelivery(log media.LogID, d delivery) {
-	if s.deliveries[log] = d; d.subscriptionCount > 0 {
+	if s.deliveries[log] = d; d.subscriptionCount > 0 || !d.isOffered {
 		return
 	}
-	if d.isOffered && d.isReleased {
+	if delete(s.deliveries, log); d.isReleased {
 		s.sendToNode(media.Acknowledgement{Track: d.track, Log: log})
-	}
-	if d.isOffered {
-		s.host.NewTimer(func() { delete(s.deliveries, log) }).SetDeadline(s.host.GetTime() + media.Retention + media.SettleTimeout)
 	}
 }

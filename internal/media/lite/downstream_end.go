@@ -1,6 +1,7 @@
 package lite
 
 import (
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
@@ -213,7 +214,8 @@ func (d *downstream) failTrack(code transport.ErrorCode) {
 
 // handleUnsubscribe follows the subscriber's FIN or reset. A relay sends a reset if it may resume the track on another route.
 func (d *downstream) handleUnsubscribe(hasFIN bool) {
-	if hasFIN || d.report == nil && len(d.output.groups) == 0 || !d.end.hasResult {
+	hasUnsentData := slices.ContainsFunc(d.output.groups, func(g outgoingGroup) bool { return g.stream.GetUnsentBytes() > 0 })
+	if hasFIN || !hasUnsentData && (d.report == nil || !d.end.hasResult) {
 		d.end.confirmation = confirmationDone
 	}
 	d.stream.Reset(transport.CodeCancelled)

@@ -113,21 +113,26 @@ func (f *feed) applyRequest(request media.Request) {
 	f.reviewFeed()
 }
 
-// handleEvictedRanges handles a request for ranges that the node has had. A subscription only repeats
-// a range together with all later ones, so that is done only for the newest group of an idle track, such as a catalog.
+// handleEvictedRanges handles a request for ranges that the node has had. Other than a tunnel, a subscription only
+// repeats a range together with all later ones, so that is done only for the newest group of an idle track, such as a catalog.
 func (f *feed) handleEvictedRanges(evicted media.RangeSet) {
 	head := f.log.info.Head
 	newestGroup := media.Range{Start: head.GetGroupStart(), End: head.GetNextGroup()}
-	if u := f.active; u != nil && evicted.Overlaps(newestGroup) && f.getTime()-f.log.dataTime >= pauseDuration {
-		if u.isPlain() {
-			f.abandonLog()
-			return
-		}
-		evicted.Remove(newestGroup)
-		f.log.covered.Remove(newestGroup)
-		u.served.Remove(newestGroup)
+	var refetched media.RangeSet
+	switch u := f.active; {
+	case u == nil || u.tunnel != nil:
+		refetched = evicted
+	case !evicted.Overlaps(newestGroup) || f.getTime()-f.log.dataTime < pauseDuration:
+	case u.isPlain():
+		f.abandonLog()
+		return
+	default:
+		refetched.Add(newestGroup)
 	}
-	for _, lost := range evicted {
+	if f.log.covered.Remove(refetched...); f.active != nil {
+		f.active.served.Remove(refetched...)
+	}
+	for _, lost := range evicted.Subtract(refetched) {
 		f.reportUnavailable(lost, media.Unavailable{})
 	}
 }

@@ -13,7 +13,8 @@ type copiedLog struct {
 	isDescribed bool
 	// covered holds the positions that have had a record or were reported as unavailable.
 	covered  media.RangeSet
-	dataTime timing.Time // When bytes of a group last arrived.
+	assumed  media.RangeSet // The latest gaps that were taken for unused numbers. A late group overrides them.
+	dataTime timing.Time    // When bytes of a group last arrived.
 	// hasUnusedNumbers is set once a gap between groups has been taken for numbers that the publisher did not use.
 	hasUnusedNumbers bool
 }
@@ -138,6 +139,8 @@ func (f *feed) settleGaps(end media.Position) {
 		default:
 			l.hasUnusedNumbers = l.hasUnusedNumbers || !isLeading
 			f.emitEmpty(gap, 0, true)
+			l.assumed.Add(gap)
+			l.assumed = l.assumed[max(len(l.assumed)-media.MaxRanges, 0):]
 		}
 	}
 }

@@ -83,7 +83,7 @@ func (r *groupReader) parseFrame(data []byte) (byteCount int) {
 	if err != nil {
 		return 0
 	}
-	if !f.log.covered.Contains(r.next) || f.log.info.IsUnverified && !f.log.info.HasEnded { // An object overrides an assumed gap.
+	if !f.log.covered.Contains(r.next) {
 		_ = f.emitRecord(media.MakeObjectRecord(r.next, &media.Object{Payload: bytes.Clone(payload)})) // It is valid.
 	}
 	if report := r.upstream.report; report != nil {

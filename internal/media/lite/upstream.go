@@ -197,6 +197,10 @@ func (u *upstream) addGroup(stream Stream, sequence uint64) {
 		u.endSequence, u.newestGroupTime = sequence+1, f.getTime()
 	}
 	reader := &groupReader{upstream: u, stream: stream, next: media.Position{Group: sequence}}
+	if f.log.assumed.Contains(reader.next) && u.tunnel == nil {
+		f.log.assumed.Remove(reader.getRest())
+		f.log.covered.Remove(reader.getRest())
+	}
 	if u.readers = append(u.readers, reader); len(u.readers) > maxOpenGroupCount {
 		reader.failGroup(transport.CodeReaderTooSlow)
 		return
