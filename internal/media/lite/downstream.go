@@ -181,6 +181,9 @@ func (d *downstream) reportAbsentGroups(absent media.Range) {
 	if d.isBounded() {
 		end = min(end, d.options.EndGroup)
 	}
+	if d.options.StartGroup == 0 {
+		first = max(first, d.output.firstSequence)
+	}
 	isLeading := d.options.StartGroup > 0 && (d.output.endSequence == 0 || end <= d.output.firstSequence)
 	if first < end && d.hasStart && !d.isForRelay() && d.report == nil && (d.isBounded() || isLeading) {
 		d.sendDrop(v1.SubscribeDrop{FirstGroup: first, LastGroup: end - 1})

@@ -151,9 +151,10 @@ func (f *feed) endLog(reason media.EndReason, code transport.ErrorCode, isTailUn
 		u.readers[0].cutGroup()
 	}
 	end := f.getEndPosition()
-	if f.settleGaps(end); isTailUnknown && end.Group < media.MaxNumber {
+	hasCutFrame := f.active.cutFrameEnd == end.GetNextIndex()
+	if f.settleGaps(end); (isTailUnknown || hasCutFrame) && end.Group < media.MaxNumber {
 		tail := media.Range{Start: end, End: end.GetNextGroup()}
-		f.reportUnavailable(tail, media.Unavailable{})
+		f.reportUnavailable(tail, media.Unavailable{HasObject: hasCutFrame})
 		end = tail.End
 	}
 	f.emitEnd(end, reason, code, true)

@@ -134,6 +134,8 @@ func (r *groupReader) failGroup(code transport.ErrorCode) {
 	case isLoss || code == transport.CodeGroupTooOld:
 		message.IsSkipped = !isLoss && f.session.config.Remote == RemoteRelay
 		f.reportUnavailable(r.getRest(), message)
+	case message.HasObject:
+		u.cutFrameEnd = r.next.GetNextIndex()
 	}
 }
 

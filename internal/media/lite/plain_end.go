@@ -9,6 +9,9 @@ import (
 // FIN, a reset and the end of a broadcast can each overtake groups, and each other. Plain moq-lite-04 does not
 // say which groups exist, so only a pause, during which the remote side has answered, shows that none is in flight.
 
+// maxEndDuration limits that wait. Viewers give up a second later.
+const maxEndDuration = media.SettleTimeout - media.RetryInterval
+
 // endingState describes the wait for that pause.
 type endingState struct {
 	startTime timing.Time // 0 before the first sign of an end.
@@ -45,7 +48,7 @@ func (f *feed) reviewPlainEnd() {
 		f.handlePlainReset()
 	case !f.awaitPause():
 	case hasLeft || u.hasFIN():
-		f.finishPlainLog(e.idleTime < f.getTime()-media.SettleTimeout/2 && f.getTime()-e.startTime >= media.SettleTimeout)
+		f.finishPlainLog(e.idleTime < max(f.log.dataTime, e.startTime) && f.getTime()-e.startTime >= maxEndDuration)
 	case f.isLive():
 		f.handlePlainReset()
 	}
@@ -68,11 +71,11 @@ func (f *feed) awaitPause() bool {
 	case hasGap && u.gapMark.time != 0:
 		duration = gapTimeout
 	}
-	if now-lastTime >= duration && e.idleTime >= lastTime || now-lastTime >= media.SettleTimeout {
+	if now-lastTime >= duration && e.idleTime >= lastTime || now-lastTime >= maxEndDuration {
 		return true
 	}
 	// What a publisher writes after the end of its broadcast is not part of that.
-	if u.err == nil && (e.idleTime >= e.startTime+gapTimeout && !hasGap || now-e.startTime >= media.SettleTimeout) {
+	if u.err == nil && (e.idleTime >= e.startTime+gapTimeout && !hasGap || now-e.startTime >= maxEndDuration) {
 		return true
 	}
 	if !e.isProbing && e.idleTime < lastTime && (e.probeTime == 0 || now-e.probeTime >= reviewInterval) {

@@ -47,6 +47,7 @@ type upstream struct {
 	firstSequence, endSequence uint64
 	newestGroupTime            timing.Time
 	gapMark                    gapMark
+	cutFrameEnd                media.Position // Follows the latest frame that a reset has cut, or is the zero value.
 }
 
 // openUpstream subscribes to the track itself. The response shows whether the dialect is plain or has a report.
@@ -195,6 +196,8 @@ func (u *upstream) addGroup(stream Stream, sequence uint64) {
 	}
 	if sequence >= u.endSequence {
 		u.endSequence, u.newestGroupTime = sequence+1, f.getTime()
+	} else if sequence < u.gapMark.endSequence {
+		u.gapMark.time = f.getTime() // A backlog is arriving.
 	}
 	reader := &groupReader{upstream: u, stream: stream, next: media.Position{Group: sequence}}
 	if f.log.assumed.Contains(reader.next) && u.tunnel == nil {

@@ -1,0 +1,221 @@
+package litedriver
+
+import (
+	"context"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/media/lite"
+	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+var externalConfig = configureRemote(lite.RemoteExternal)
+
+func TestLastFramesOfAForeignPublisherOutlastItsLease(t *testing.T) {
+	runCases(t, map[string]bool{"after Ended": true, "before Ended": false}, func(t *testing.T, hasEnded bool) {
+		viewer, subscription := startScriptedTrack(t, externalConfig)
+		subscription.sendGroups(0)
+		if viewer.setState(lite.StateAbsent, media.Publication{}); hasEnded {
+			viewer.endPublication()
+		}
+		subscription.sendGroups(4)
+		for sequence := range uint64(3) {
+			advanceTime(1500 * time.Millisecond)
+			subscription.sendGroups(3 - sequence)
+		}
+		viewer.endPublication()
+		advanceTime(time.Second)
+		viewer.requireHistory("0.0 1.0 2.0 3.0 4.0", unverifiedDeparture)
+	})
+}
+
+func TestForeignEndIsAnErrorOnlyIfItCutsABacklog(t *testing.T) {
+	type testCase struct {
+		sendRest func(scriptedSubscription)
+		expected media.Result
+	}
+	runCases(t, map[string]testCase{
+		"whole groups":  {func(scriptedSubscription) {}, media.ResultUnverified},
+		"open group":    {func(s scriptedSubscription) { s.openGroup(3, wholeFrame).CancelWrite(0) }, media.ResultUnverified},
+		"partial frame": {func(s scriptedSubscription) { s.openGroup(3, partialFrame).CancelWrite(0) }, media.ResultMissing},
+		"gap":           {func(s scriptedSubscription) { s.sendGroups(5) }, media.ResultUnknown},
+		"overtaken group": {func(s scriptedSubscription) {
+			defer s.openGroup(3, wholeFrame).CancelWrite(0)
+			s.sendGroups(4)
+		}, media.ResultUnknown},
+	}, func(t *testing.T, c testCase) {
+		viewer, subscription := startScriptedTrack(t, externalConfig)
+		advanceTime(time.Second)
+		subscription.sendGroups(1, 2)
+		c.sendRest(subscription)
+		subscription.CancelWrite(0)
+		viewer.setState(lite.StateWithdrawn, testPublication)
+		advanceTime(3 * time.Second)
+		viewer.endPublication()
+		advanceTime(time.Second)
+		_, outcomes := viewer.getHistory()
+		require.Equal(t, []outcome{{result: c.expected, reason: media.EndLeft}}, outcomes)
+	})
+}
+
+func TestRouteFailureBehindAnExternalRelayStartsAnotherLog(t *testing.T) {
+	runCases(t, map[string]bool{"continuous": true, "with a gap": false}, func(t *testing.T, isContinuous bool) {
+		viewer, failed := startScriptedTrack(t, externalConfig)
+		player := viewer.subscribeAs(lite.RemoteClient, v1.Options{})
+		failed.sendGroups(0)
+		failed.openGroup(1, wholeFrame)
+		failed.CancelWrite(0)
+		resumed := failed.source.acceptRequest()
+		if require.EqualValues(t, 1+1, resumed.Options.StartGroup); isContinuous {
+			require.NoError(t, resumed.openGroup(1, wholeFrame+wholeFrame).Close())
+		}
+		resumed.sendGroups(2)
+		resumed.sendFIN()
+		replaced := outcome{result: media.ResultUnverified}
+		if isContinuous {
+			player.requireResponsesAndFIN(newOK(0+1, testPublication.ID))
+			player.requireGroups(map[uint64]string{0: wholeFrame, 1: wholeFrame + wholeFrame, 2: wholeFrame})
+			viewer.requireHistory("0.0 1.0 1.0? 1.1 2.0", replaced, unverifiedCompletion)
+		} else {
+			player.requireReset(transport.CodeReaderTooSlow)
+			viewer.requireHistory("0.0 1.0 2.0", replaced, outcome{result: media.ResultUnknown, reason: media.EndCompleted})
+		}
+	})
+}
+
+func TestRenumberedTrackContinuesForAForeignViewer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newTestNode(t)
+		source, player := n.routeToScriptedSource(externalConfig), n.subscribeAs(lite.RemoteClient, v1.Options{})
+		failed := source.acceptRequest()
+		failed.sendGroups(0, 1)
+		failed.CancelWrite(0)
+		require.EqualValues(t, 2+1, source.acceptRequest().Options.StartGroup)
+		restarted := source.acceptRequest()
+		require.Zero(t, restarted.Options.StartGroup)
+		restarted.sendGroups(0)
+		advanceTime(time.Second)
+		player.requireGroups(map[uint64]string{0: wholeFrame, 1: wholeFrame, 2: wholeFrame})
+	})
+}
+
+func TestExternalNotFoundFailsATrackOnlyIfItsPublisherRemains(t *testing.T) {
+	runCases(t, map[string]bool{"remains": true, "leaves": false}, func(t *testing.T, remains bool) {
+		viewer, subscription := startScriptedTrack(t, externalConfig)
+		advanceTime(100 * time.Millisecond)
+		subscription.CancelWrite(transport.CodeExternalNotFound)
+		expected := outcome{media.ResultUnverified, media.EndFailed, transport.CodeNotFound}
+		if !remains {
+			expected = unverifiedDeparture
+			viewer.setState(lite.StateWithdrawn, testPublication)
+			time.AfterFunc(3*time.Second, viewer.endPublication)
+		}
+		advanceTime(4 * time.Second)
+		viewer.requireHistory("", expected)
+	})
+}
+
+func TestGroupThatIsDiscardedBeforeItsHeaderMakesOnlyAnIdleTrackUnknown(t *testing.T) {
+	runCases(t, map[string]media.Result{"idle": media.ResultUnknown, "continuous": media.ResultUnverified}, func(t *testing.T, expected media.Result) {
+		viewer, subscription := startScriptedTrack(t, externalConfig)
+		subscription.sendGroups(0)
+		discarded, err := subscription.source.Dialer.OpenSendStream(t.Context())
+		require.NoError(t, err)
+		discarded.CancelWrite(transport.CodeGroupTooOld)
+		if advanceTime(3 * time.Second); expected == media.ResultUnverified {
+			subscription.sendGroups(1)
+		}
+		subscription.sendFIN()
+		advanceTime(time.Second)
+		_, outcomes := viewer.getHistory()
+		require.Equal(t, []outcome{{result: expected, reason: media.EndCompleted}}, outcomes)
+	})
+}
+
+func TestGroupsOfAnotherPublicationAreNotPassedOn(t *testing.T) {
+	runCases(t, map[string]string{"before the first group": "", "after a restart": "0.0"}, func(t *testing.T, expectedFrames string) {
+		generation, restart := context.WithCancel(t.Context())
+		defer restart()
+		link := &scriptedLink{generation: generation}
+		viewer, subscription := startScriptedTrack(t, link.getConfig())
+		if advanceTime(time.Second); expectedFrames == "" {
+			link.otherPublicationID.Store(testPublication.ID + 1)
+		} else {
+			subscription.sendGroups(0)
+			restart()
+		}
+		subscription.sendGroups(1)
+		viewer.requireHistory(expectedFrames, unverifiedDeparture)
+	})
+}
+
+func TestSkippedFirstGroupAfterAForeignRestartIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := &scriptedLink{}
+		link.isStale.Store(true)
+		viewer, stale := startScriptedTrack(t, link.getConfig())
+		stale.sendGroups(4, 5)
+		subscription := stale.source.acceptRequest()
+		require.EqualValues(t, 5+1, subscription.Options.StartGroup)
+		subscription.sendGroups(5)
+		subscription.sendFIN()
+		advanceTime(time.Second)
+		viewer.requireHistory("5.0", outcome{result: media.ResultUnknown, reason: media.EndCompleted})
+	})
+}
+
+func TestStartGroupForWhichAnExternalRelayWaitsStopsNoOtherSubscriber(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newTestNode(t)
+		source := n.routeToScriptedSource(externalConfig)
+		n.subscribeAs(lite.RemoteClient, v1.Options{StartGroup: 1000 + 1})
+		source.acceptRequest()
+		viewer := n.startViewer()
+		source.acceptRequest().sendGroups(7)
+		viewer.requireHistory("7.0")
+	})
+}
+
+func TestSubscriptionBeyondTheStreamsOfAnExternalLinkIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, link := newTestNode(t), &scriptedLink{}
+		link.isFull.Store(true)
+		n.routeToScriptedSource(link.getConfig())
+		n.subscribeAs(lite.RemoteClient, v1.Options{}).requireReset(transport.CodeLimitExceeded)
+	})
+}
+
+func TestSubscriptionOfAnExternalRelayOutlastsThePublisher(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		writer := newTestNode(t).startLog(nil)
+		relay := writer.subscribeAs(lite.RemoteExternal, v1.Options{})
+		relay.requireResponses(newOK(0+1, testPublication.ID))
+		writer.writeGroups(1, 1)
+		writer.endLog(media.EndLeft)
+		writer.endPublication()
+		require.NoError(t, relay.SetReadDeadline(time.Now().Add(9*time.Second)))
+		_, err := v1.ReadSubscribeResponse(relay)
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.NoError(t, relay.SetReadDeadline(time.Now().Add(2*time.Second)))
+		relay.requireReset(transport.EncodeStreamCode(transport.CodeNoRoute))
+	})
+}
+
+func TestResubscriptionOfAnExternalRelayDoesNotRestartAFailedTrack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		writer := newTestNode(t).startLog(nil)
+		relay := writer.subscribeAs(lite.RemoteExternal, v1.Options{})
+		relay.requireResponses(newOK(0+1, testPublication.ID))
+		writer.writeGroups(1, 1)
+		writer.endLog(media.EndFailed)
+		relay.requireReset(transport.CodeTrackFailed)
+		relay.sendSubscribe(v1.Options{})
+		relay.requireReset(transport.CodeTrackFailed)
+	})
+}
