@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"sync/atomic"
 
 	"github.com/relaymesh/relaymesh/internal/media"
@@ -85,6 +86,12 @@ func (h *mediaHub) attachLiteSession(session transport.Session, c *client, confi
 		config.Directory, config.OnOversizedFrame = h.router, h.logOversizedFrame
 		return litedriver.New(h.adapter, attached, config)
 	})
+}
+
+// hasLeft reports whether the session has ended, and its logs cannot continue on another one.
+func (s *mediaSession) hasLeft() bool {
+	session := s.GetTransport()
+	return s.IsClosed() && (session.GetProtocol() != transport.ProtocolClient || records.IsDeliberateClose(context.Cause(session.Context())))
 }
 
 // getRoute returns no route once the session has ended.

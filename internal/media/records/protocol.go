@@ -119,14 +119,18 @@ func (p *Protocol) HandleGroup(stream *driver.Stream, header v1.Group) {
 // HandleHeaderFailure does nothing: a sender resets a record stream only after its subscription has ended.
 func (*Protocol) HandleHeaderFailure(error) {}
 
-// HandleClose implements driver.Protocol. Only a client that closes its session with code 0 is known not to resume elsewhere.
-func (p *Protocol) HandleClose(cause error) {
+// IsDeliberateClose reports whether the remote side has closed a session with code 0. Only such a client is known not to resume elsewhere.
+func IsDeliberateClose(cause error) bool {
 	closure, isClosure := errors.AsType[*transport.Error](cause)
-	hasLeft := isClosure && closure.IsRemote && closure.Code == transport.CodeCancelled
+	return isClosure && closure.IsRemote && closure.Code == transport.CodeCancelled
+}
+
+// HandleClose implements driver.Protocol.
+func (p *Protocol) HandleClose(cause error) {
 	for id := range p.senders {
 		p.removeSender(id)
 	}
-	if p.neighbor.Close(p.config.IsPeer || !hasLeft); p.config.Gate != nil {
+	if p.neighbor.Close(p.config.IsPeer || !IsDeliberateClose(cause)); p.config.Gate != nil {
 		p.config.Gate.HandleClose()
 	}
 }
