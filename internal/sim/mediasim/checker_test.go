@@ -74,9 +74,7 @@ func (v *viewer) checkEvent(event media.Event) {
 	w.checkProperty(wasAnnounced, violationWrongPublication, "an event has a publication that was not announced")
 	w.checkProperty(event.Kind != media.EventRefusal, violationFalseError, "nobody has refused the track")
 	if event.Log == 0 {
-		v.unresolved = append(v.unresolved, w.findPublication(event.Publication).publisher)
-		w.report.counts["viewer unknown"]++
-		w.checkProperty(w.class.losesCopies, violationAvoidableError, "a publication has not answered")
+		v.checkUnresolved(w.findPublication(event.Publication))
 		return
 	}
 	l := w.logs[event.Log-1]
@@ -103,6 +101,16 @@ func (v *viewer) checkEvent(event media.Event) {
 			v.currentLog = 0
 		}
 		v.checkResult(l, o)
+	}
+}
+
+// checkUnresolved checks the result that a publication has not answered. Only its origin's process knows that it had no log.
+func (v *viewer) checkUnresolved(p *publication) {
+	w := v.world
+	v.unresolved = append(v.unresolved, p.publisher)
+	if w.report.counts["viewer unknown"]++; !w.class.losesCopies {
+		w.report.counts["errors after an origin's exit"]++
+		w.checkProperty(p.endpoint.process.hasExited, violationAvoidableError, "a publication has not answered")
 	}
 }
 

@@ -70,19 +70,28 @@ func (p *publisher) announceName(c *connection) {
 	}
 	added := &publication{publisher: p, origin: p.relay, endpoint: c.ends[1], endTime: timing.Infinity}
 	added.Publication = media.Publication{ID: w.routing.startPublication(added), Origin: firstRelayID + uint64(p.relay.index)}
-	w.publications, p.relay.wasOrigin = append(w.publications, added), true
-	w.traceEvent("%s has publication %v", p.name, added.Publication)
-	c.onClose = func() { w.runAt(c.quietTime, func() { w.endPublication(added) }) }
-	p.source.AddPublication(added.Publication, c.ends[0].session)
+	w.addPublication(added)
+	c.onClose = func() { w.runAt(c.quietTime, func() { w.endPublications(c) }) }
 	if p.isForeign && p.isWriting() {
 		p.startLog()
 	}
 }
 
-func (w *world) endPublication(p *publication) {
-	if p.endTime == timing.Infinity {
-		p.endTime = w.now
-		w.routing.endPublication(p)
+func (w *world) addPublication(added *publication) {
+	w.traceEvent("%s has publication %v", added.publisher.name, added.Publication)
+	w.publications, added.origin.wasOrigin = append(w.publications, added), true
+	if added.endpoint.connection == added.publisher.connection {
+		added.publisher.wakeProcess()
+		added.publisher.source.AddPublication(added.Publication, added.endpoint.remote.session)
+	}
+}
+
+func (w *world) endPublications(c *connection) {
+	for _, p := range w.publications {
+		if p.endpoint.connection == c && p.endTime == timing.Infinity {
+			p.endTime = w.now
+			w.routing.endPublication(p)
+		}
 	}
 }
 
@@ -214,7 +223,7 @@ func (p *publisher) finishTrack(leaveDelay time.Duration) {
 		p.source.Close()
 		for _, ended := range w.publications {
 			if ended.publisher == p && !ended.endpoint.connection.isClosed {
-				w.runAfter(p.path.delay, func() { w.endPublication(ended) })
+				w.runAfter(p.path.delay, func() { w.endPublications(ended.endpoint.connection) })
 			}
 		}
 	}
