@@ -26,6 +26,8 @@ func (c *cursor) handleReady() {
 	c.viewer.notifyReady()
 }
 
+func (*cursor) handleProgress() {}
+
 // handleUnavailable gives up the rest of each group too, because objects are passed without a gap.
 func (c *cursor) handleUnavailable(unavailable Unavailable) {
 	var dropped RangeSet

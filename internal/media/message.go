@@ -8,7 +8,7 @@ const (
 	MaxPublications = 16   // Of a LogInfo.
 )
 
-// Message is a control message: Query, Answer, Refusal, Request, Cancel, Unavailable, Reset, Offer or Acknowledgement, by value.
+// Message is a control message: Query, Answer, Refusal, Request, Cancel, Unavailable, Progress, Reset, Offer or Acknowledgement, by value.
 // The messages of one direction of a session must arrive reliably and in order. Records must arrive reliably, in any order.
 type Message interface{ isMessage() }
 
@@ -77,7 +77,7 @@ type Request struct {
 	Track        Track
 	Log          LogID
 	Publication  Publication // The last of the log's publications that the sender knows of.
-	Ranges       RangeSet    // May be empty.
+	Ranges       RangeSet    // Without any, the request also states that the subscriber is making progress.
 	Preferences  Preferences
 }
 
@@ -97,6 +97,11 @@ type Unavailable struct {
 	Ranges       RangeSet // Unbounded if the log itself is gone.
 	IsSkipped    bool     // The cause is Preferences.MaxLatency. Otherwise no copy is left.
 	HasObject    bool     // The first position of Ranges is known to have an object.
+}
+
+// Progress says that a large object is arriving somewhere upstream, so the subscriber should not give up.
+type Progress struct {
+	Subscription SubscriptionID
 }
 
 // Reset ends a subscription from the sender's side with an error, such as overload. It reaches the viewers as EventRefusal.
@@ -126,6 +131,7 @@ func (Refusal) isMessage()         {}
 func (Request) isMessage()         {}
 func (Cancel) isMessage()          {}
 func (Unavailable) isMessage()     {}
+func (Progress) isMessage()        {}
 func (Reset) isMessage()           {}
 func (Offer) isMessage()           {}
 func (Acknowledgement) isMessage() {}

@@ -12,6 +12,8 @@ type readerOwner interface {
 	handleReady()
 	// handleUnavailable is called with ranges that are no longer pending. It must not detach the reader.
 	handleUnavailable(unavailable Unavailable)
+	// handleProgress is called while a large object is arriving.
+	handleProgress()
 	// handleReset is called when the upstream has reset its subscription. It must detach the reader.
 	handleReset(code uint64)
 }
@@ -169,7 +171,7 @@ func (d *reader) recordProgress(taken Record) {
 	d.pending.Remove(taken.Range)
 	d.progressTime = d.replica.node.now
 	if d.replica.writer != nil {
-		d.replica.writer.handleTakenRecord(taken)
+		d.replica.writer.removeUnsent(taken)
 	}
 }
 

@@ -71,6 +71,8 @@ func (s *Session) HandleMessage(message Message) error {
 		if u := s.upstreams[message.Subscription]; u != nil {
 			u.handleUnavailable(message)
 		}
+	case Progress:
+		s.HandleProgress(message.Subscription)
 	case Reset:
 		if u := s.upstreams[message.Subscription]; u != nil {
 			u.handleReset(message.Code)
@@ -126,6 +128,13 @@ func (s *Session) HandleRecord(id SubscriptionID, record Record) error {
 		u.handleRecord(record)
 	}
 	return err
+}
+
+// HandleProgress says that a part of a record of one of this side's subscriptions has arrived.
+func (s *Session) HandleProgress(id SubscriptionID) {
+	if u := s.upstreams[id]; u != nil {
+		u.handleProgress()
+	}
 }
 
 // PushRecord stores a record of a log that an Answer has described, without a subscription. It is for

@@ -39,6 +39,9 @@ func (s *Session) handleRequest(message Request) error {
 		b.handleUnavailable(Unavailable{Ranges: message.Ranges})
 		return nil
 	}
+	if len(message.Ranges) == 0 {
+		b.progressTime = s.node.now
+	}
 	b.addRanges(message.Ranges...)
 	b.limitPendingRanges()
 	return nil
@@ -96,6 +99,8 @@ func (b *subscription) handleUnavailable(message Unavailable) {
 		message.HasObject = false
 	}
 }
+
+func (b *subscription) handleProgress() { b.session.sendMessage(Progress{b.id}) }
 
 func (b *subscription) handleReset(code uint64) {
 	b.session.sendMessage(Reset{Subscription: b.id, Code: code})

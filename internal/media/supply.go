@@ -10,7 +10,7 @@ type supply struct {
 	// previous is the upstream from before a change of route. It delivers until the new one has caught up.
 	previous    *upstream
 	routeTime   timing.Time // When upstream last was the route.
-	arrivalTime timing.Time // Of the last new record.
+	arrivalTime timing.Time // Of the last new record, or part of one.
 	search      search
 	resetCount  int         // Of the upstreams since one last delivered.
 	retryTime   timing.Time // Follows the last reset.
@@ -128,11 +128,15 @@ func (u *upstream) requestRanges(needed RangeSet) {
 	if len(added) == 0 && publication == u.publication && preferences == u.preferences {
 		return
 	}
-	added = added[:min(len(added), MaxRanges)]
-	u.requested.Add(added...)
 	u.publication, u.preferences = publication, preferences
+	u.sendRequest(added[:min(len(added), MaxRanges)])
+}
+
+func (u *upstream) sendRequest(added RangeSet) {
+	r := u.replica
+	u.requested.Add(added...)
 	u.session.sendMessage(Request{
-		Subscription: u.id, Track: r.track.key, Log: r.header.ID, Publication: publication, Ranges: added, Preferences: preferences,
+		Subscription: u.id, Track: r.track.key, Log: r.header.ID, Publication: u.publication, Ranges: added, Preferences: u.preferences,
 	})
 }
 
@@ -163,6 +167,20 @@ func (u *upstream) handleRecord(record Record) {
 	if u == r.upstream && hasCaughtUp {
 		r.resetCount = 0
 		r.previous.cancelSubscription(departure{lingerEnd: r.node.now})
+	}
+}
+
+// handleProgress restarts the timeouts of this node, and once per RetryInterval those of its neighbors.
+func (u *upstream) handleProgress() {
+	r := u.replica
+	if r.node.now-r.arrivalTime < RetryInterval {
+		return
+	}
+	r.arrivalTime = r.node.now
+	u.sendRequest(nil)
+	for _, d := range r.readers {
+		d.progressTime = r.node.now
+		d.owner.handleProgress()
 	}
 }
 

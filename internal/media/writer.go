@@ -134,11 +134,6 @@ func (w *Writer) removeUnsent(record Record) bool {
 	return wasUnsent
 }
 
-func (w *Writer) handleTakenRecord(record Record) {
-	w.removeUnsent(record)
-	w.progressTime = w.replica.node.now
-}
-
 func (w *Writer) handleEviction(record Record) {
 	if w.removeUnsent(record) {
 		w.discarded.Add(record.Range)
@@ -164,6 +159,9 @@ func (w *Writer) reviewState() {
 	r := w.replica
 	r.reportLoss(r.evicted)
 	hadDemand, preferences, result := w.hasDemand, w.preferences, w.result
+	for _, d := range r.readers {
+		w.progressTime = max(w.progressTime, d.progressTime)
+	}
 	if len(r.readers) > 0 {
 		w.preferences, w.isInterrupted = r.combinePreferences(), false
 		w.forgetUnrequested()

@@ -24,6 +24,9 @@ func (r *receiver) HandleReadable(stream *driver.Stream) {
 		data, readErr := stream.Peek()
 		byteCount, err := r.readFrame(data)
 		if errors.Is(err, v1.ErrIncomplete) {
+			if len(data) > 0 {
+				r.protocol.neighbor.HandleProgress(r.subscription)
+			}
 			if len(data) == 0 || !errors.Is(readErr, io.EOF) {
 				break
 			}

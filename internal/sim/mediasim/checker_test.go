@@ -39,6 +39,7 @@ type observation struct {
 	start                    media.Position // Infinity if no position is due.
 	delivered, skipped, lost media.RangeSet
 	outcome                  media.Event // The last EventResult since the last EventStart.
+	startTime                timing.Time // Of the last EventStart.
 	wasOvertaken             bool        // Another log has started before its result.
 }
 
@@ -87,7 +88,7 @@ func (v *viewer) checkEvent(event media.Event) {
 				earlier.wasOvertaken = true
 			}
 		}
-		if v.currentLog, o.outcome = l.ID, (media.Event{}); o.start == media.Infinity {
+		if v.currentLog, o.outcome, o.startTime = l.ID, (media.Event{}), w.now; o.start == media.Infinity {
 			o.start = event.Range.Start
 		}
 	case media.EventObject:
@@ -193,9 +194,12 @@ func (v *viewer) checkFinalResults() {
 		if o.outcome.Reason == media.EndCompleted || o.outcome.Reason == media.EndFailed || l.IsUnverified && o.outcome.Kind != 0 {
 			finished = append(finished, l.publisher)
 		}
-		dueTime := timing.Never
+		dueTime, lastSelectionTime := timing.Never, l.endTime
+		if l.reason == media.EndStopped && l != l.publisher.log { // It can have lost its last subscriber before a query arrived.
+			lastSelectionTime = min(l.endTime, o.startTime)
+		}
 		for _, a := range v.announcements {
-			if a.publisher == l.publisher && a.startTime <= l.endTime && a.endTime >= l.startTime {
+			if a.publisher == l.publisher && a.startTime <= lastSelectionTime && a.endTime >= l.startTime {
 				dueTime = a.endTime
 			}
 		}

@@ -35,6 +35,7 @@ const (
 	typeAcknowledgement
 	typeBindingRequest
 	typeBinding
+	typeProgress
 )
 
 // AppendMessage appends a control message.
@@ -61,6 +62,8 @@ func appendFields(buffer []byte, message Message) []byte {
 	case media.Unavailable:
 		buffer = appendRanges(appendNumbers(buffer, typeUnavailable, uint64(m.Subscription)), m.Ranges)
 		return appendNumbers(buffer, encodeFlags(m.IsSkipped, m.HasObject))
+	case media.Progress:
+		return appendNumbers(buffer, typeProgress, uint64(m.Subscription))
 	case media.Reset:
 		return appendNumbers(buffer, typeReset, uint64(m.Subscription), m.Code)
 	case media.Offer:
@@ -112,6 +115,8 @@ func (r *reader) readMessage() Message {
 		m := media.Unavailable{Subscription: r.readSubscriptionID(), Ranges: r.readRanges()}
 		r.readFlags(&m.IsSkipped, &m.HasObject)
 		return m
+	case typeProgress:
+		return media.Progress{Subscription: r.readSubscriptionID()}
 	case typeReset:
 		return media.Reset{Subscription: r.readSubscriptionID(), Code: r.readNumber("code")}
 	case typeOffer:
