@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -26,9 +25,9 @@ func getTime() time.Duration { return time.Since(clockOrigin) }
 
 // newFrameProducer returns a producer of frameRate frames a second, in groups of one second.
 // It sends offset after each multiple of its interval.
-func newFrameProducer(frameRate, frameBytes int, offset float64) forward.Producer {
+func newFrameProducer(frameRate, frameBytes int, offset float64) moqclient.Producer {
 	interval := time.Second / time.Duration(frameRate)
-	return func(ctx context.Context, track *forward.TrackWriter) error {
+	return func(ctx context.Context, track *moqclient.TrackWriter) error {
 		frame := make([]byte, frameBytes)
 		for sequence := 1; ; sequence++ {
 			if err := sleepUnlessCancelled(ctx, interval-(getTime()+time.Duration((1-offset)*float64(interval)))%interval); err != nil {
@@ -88,7 +87,7 @@ func (recorder *sessionRecorder) recordAnnouncements(ctx context.Context, sessio
 	})
 }
 
-func (recorder *sessionRecorder) recordFrame(frame forward.Frame) {
+func (recorder *sessionRecorder) recordFrame(frame moqclient.Frame) {
 	sendTime := time.Duration(binary.BigEndian.Uint64(frame.Payload))
 	arrival := frameArrival{sendTime, getTime() - sendTime, binary.BigEndian.Uint64(frame.Payload[8:])}
 	recorder.mutex.Lock()

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
+	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
 
@@ -43,7 +43,7 @@ func (r *sessionsRun) dialSessions(count, sessionsPerSocket int, publisher *moqc
 			}
 		}
 		// The certificate of --dev is self-signed, and the address is that of this run's own process.
-		options := clientquic.DialOptions{TLS: &tls.Config{InsecureSkipVerify: true}, Socket: socket}
+		options := clientquic.DialOptions{TLS: &tls.Config{InsecureSkipVerify: true}, Socket: socket, OffersExtensions: publisher != nil}
 		dials.Go(func() error {
 			connection, err := clientquic.Dial(ctx, address, options)
 			for errors.Is(err, clientquic.ErrHandshakeRefused) && sleepUnlessCancelled(ctx, redialDelay) == nil {
@@ -112,8 +112,8 @@ func (r *sessionsRun) connectViewers() error {
 			viewer := &sessionRecorder{prefix: r.names[index%r.Popular], endTimes: make([]time.Duration, 1)}
 			r.viewers[index] = viewer
 			go func() { r.cancel(viewer.recordAnnouncements(r.ctx, session, endIndexBySuffix)) }()
-			_, err := session.Subscribe(viewer.prefix, trackName, forward.Handler{OnFrame: viewer.recordFrame, OnEnd: func(err error) {
-				if !forward.IsRouteFailure(err) { // The end of the broadcast is one.
+			_, err := session.Subscribe(viewer.prefix, trackName, moqclient.Handler{OnFrame: viewer.recordFrame, OnEnd: func(err error) {
+				if reset, isReset := errors.AsType[*transport.Error](err); !isReset || reset.Code != transport.CodeNoRoute { // That is the end of the broadcast.
 					r.cancel(fmt.Errorf("a subscription ended: %w", err))
 				}
 			}})

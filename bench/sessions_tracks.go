@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/lab/runner"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -70,7 +69,7 @@ func (c *tracksCommand) Run(ctx context.Context, settings *environment) error {
 }
 
 func dialDevRelay(ctx context.Context, relay standaloneRelay, publisher *moqclient.Publisher) (*moqclient.Session, error) {
-	connection, err := clientquic.Dial(ctx, relay.clientAddress, clientquic.DialOptions{TLS: devTLS})
+	connection, err := clientquic.Dial(ctx, relay.clientAddress, clientquic.DialOptions{TLS: devTLS, OffersExtensions: publisher != nil})
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +80,7 @@ func getBroadcastName(trackIndex int) string {
 	return fmt.Sprint("tracks/", trackIndex/tracksPerBroadcast)
 }
 
-func (r *tracksRun) produceFrames(ctx context.Context, track *forward.TrackWriter) error {
+func (r *tracksRun) produceFrames(ctx context.Context, track *moqclient.TrackWriter) error {
 	for index := 1; ; index++ {
 		if err := track.WriteFrame(make([]byte, r.FrameBytes)); err != nil {
 			return err
@@ -114,14 +113,14 @@ func (r *tracksRun) publishTracks(ctx context.Context, origin standaloneRelay) e
 }
 
 // newHandler returns a handler that records a subscription's first frame and its end.
-func (r *tracksRun) newHandler() forward.Handler {
+func (r *tracksRun) newHandler() moqclient.Handler {
 	requestTime, hasFrame := time.Now(), false
 	recordOutcome := func(outcome string) {
 		r.outcomes[outcome]++
 		r.maxDelays[outcome] = max(r.maxDelays[outcome], time.Since(requestTime))
 	}
-	return forward.Handler{
-		OnFrame: func(forward.Frame) {
+	return moqclient.Handler{
+		OnFrame: func(moqclient.Frame) {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			if r.frameCount++; !hasFrame {

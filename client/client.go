@@ -19,7 +19,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
@@ -78,8 +77,15 @@ type Client struct {
 	logger    *slog.Logger
 	addresses *addressList
 	publisher *moqclient.Publisher
-	receiver  *forward.Forwarder
 	refusals  chan error
+
+	// deliveryContext outlives ctx while a closing client delivers its last frames.
+	deliveryContext    context.Context
+	stopDelivery       context.CancelFunc
+	returnToOriginOnce sync.Once
+	// sessionStartMutex orders the start of a session and Close. It is taken before mutex.
+	sessionStartMutex sync.Mutex
+	maintenanceEnd    chan struct{} // Closed when maintainSession has returned.
 
 	// mutex also guards the entries and reference counts of the views.
 	mutex         sync.Mutex
@@ -88,12 +94,10 @@ type Client struct {
 	views         map[*view]struct{}
 	followedNames map[string]*followedName
 	tombstones    tombstoneSet
-	// retiringSessions holds the sessions that were replaced within sessionOverlap, and whether the relay then had subscriptions on them.
-	retiringSessions map[*moqclient.Session]bool
-	// republishTime is when a reconnection started new publications, or zero if session did not begin so.
-	republishTime time.Time
-	// failedNames are the broadcasts with a Producer that failed within sessionOverlap after republishTime.
-	failedNames []string
+	// replacementTime is when session replaced another, or zero.
+	replacementTime time.Time
+	// retiringSessions holds the sessions that were replaced and are still open.
+	retiringSessions map[*moqclient.Session]struct{}
 }
 
 // Dial connects to the relay at address: HOST:PORT for QUIC, or
@@ -126,7 +130,7 @@ func (o Options) getDialOptions() clientquic.DialOptions {
 }
 
 func newDialOptions(tlsConfig *tls.Config) clientquic.DialOptions {
-	return clientquic.DialOptions{TLS: tlsConfig, KeepAlivePeriod: keepAlivePeriod, IdleTimeout: idleTimeout}
+	return clientquic.DialOptions{TLS: tlsConfig, KeepAlivePeriod: keepAlivePeriod, IdleTimeout: idleTimeout, OffersExtensions: true}
 }
 
 func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*Client, error) {
@@ -139,14 +143,15 @@ func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*C
 		views:         map[*view]struct{}{},
 		followedNames: map[string]*followedName{},
 
-		retiringSessions: map[*moqclient.Session]bool{},
+		retiringSessions: map[*moqclient.Session]struct{}{},
+		maintenanceEnd:   make(chan struct{}),
 	}
-	c.receiver = forward.New(forward.DepartureRouter{RouterFunc: c.resolveRoute, HasPublisherLeft: c.hasPublisherLeft, GetResumeUpstream: c.getMediaSession})
 	connection, err := c.addresses.dialFirstSession(ctx)
 	if err != nil {
 		return nil, err
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.deliveryContext, c.stopDelivery = context.WithCancel(context.Background())
 	go c.maintainSession(c.startSession(connection))
 	return c, nil
 }
@@ -156,16 +161,15 @@ func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*C
 func (c *Client) Context() context.Context { return c.ctx }
 
 func (c *Client) startSession(connection transport.Session) *moqclient.Session {
-	options := moqclient.Options{Publisher: c.publisher, ResumesSubscriptions: true, OnRefusal: c.queueRefusal}
-	hasBroadcasts := c.publisher.CountBroadcasts() > 0
+	options := moqclient.Options{Publisher: c.publisher, OnRefusal: c.queueRefusal, HasPublisherLeft: c.hasPublisherLeft}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.republishTime, c.failedNames = time.Time{}, nil
 	if c.session != nil && c.session.Context().Err() == nil {
 		options.Previous = c.session
 		c.retireSessionLocked(c.session)
-	} else if c.session != nil && hasBroadcasts {
-		c.republishTime = time.Now()
+	}
+	if c.session != nil {
+		c.replacementTime = time.Now()
 	}
 	session := moqclient.NewSession(connection, options)
 	close(c.sessionChange)
@@ -179,15 +183,16 @@ func (c *Client) getSession() (session *moqclient.Session, change <-chan struct{
 	return c.session, c.sessionChange
 }
 
-func (c *Client) getMediaSession() *forward.Session {
-	session, _ := c.getSession()
-	return session.GetMediaSession()
-}
-
 // maintainSession replaces each session that ends or gets GOAWAY, until the client stops.
 func (c *Client) maintainSession(session *moqclient.Session) {
-	for {
+	defer close(c.maintenanceEnd)
+	for session != nil {
 		connectTime := time.Now()
+		if next := c.addresses.findConnectedRelay(c.ctx, session.GetTransport()); next != nil {
+			c.logger.Info("moved to another relay, because the previous one is cut off from its mesh")
+			session = c.startSessionUnlessStopped(next)
+			continue
+		}
 		select {
 		case <-session.Context().Done():
 		case <-session.GetGoaway():
@@ -204,11 +209,18 @@ func (c *Client) maintainSession(session *moqclient.Session) {
 			c.cancel(err)
 			return
 		}
-		if session = c.startSession(next); c.ctx.Err() != nil { // Close may have missed it.
-			session.Close()
-			return
-		}
+		session = c.startSessionUnlessStopped(next)
 	}
+}
+
+func (c *Client) startSessionUnlessStopped(connection transport.Session) *moqclient.Session {
+	c.sessionStartMutex.Lock()
+	defer c.sessionStartMutex.Unlock()
+	if c.ctx.Err() != nil {
+		go connection.Close(transport.CodeCancelled, "")
+		return nil
+	}
+	return c.startSession(connection)
 }
 
 // moveSession opens the next session while current still works. It fails if current ends first, or the client stops.
@@ -268,6 +280,8 @@ func translateError(err error) error {
 		return fmt.Errorf("%w: %w", ErrOverloaded, err)
 	case hasErrorCode(err, transport.CodeReaderTooSlow):
 		return fmt.Errorf("%w of the track: %w", ErrFramesMissing, err)
+	case hasErrorCode(err, transport.CodeFrameTooLarge):
+		return fmt.Errorf("%w of the track: a frame exceeds the limit of %d bytes: %w", ErrFramesMissing, MaxFrameBytes, err)
 	case hasErrorCode(err, transport.CodeNotFound):
 		return ErrTrackNotFound
 	case hasErrorCode(err, transport.CodeLimitExceeded):

@@ -112,26 +112,26 @@ func TestSubscribeFollowsReconnectionsAndRestarts(t *testing.T) {
 		frames := relay.startSubscribe("live/a")
 		relay.send(relay.acceptAnnounceStream("live/a"), encodeActive("child", secondID), encodeActive("", firstID))
 		relay.serveGroup(7, "0")
-		assert.Equal(t, []Frame{{firstID, 7, 0, []byte("0"), false}}, frames.takeItems())
+		assert.Equal(t, []Frame{{firstID, 7, 0, []byte("0"), false, false}}, frames.takeItems())
 
 		relay.restartAfter(500 * time.Millisecond)
 		announcements := relay.acceptAnnounceStream("live/a")
 		relay.send(announcements, encodeActive("", firstID))
 		_, request := relay.serveGroup(7, "0", "1")
 		assert.EqualValues(t, 7+1, request.Options.StartGroup)
-		assert.Equal(t, []Frame{{firstID, 7, 1, []byte("1"), false}}, frames.takeItems())
+		assert.Equal(t, []Frame{{firstID, 7, 1, []byte("1"), false, false}}, frames.takeItems())
 
 		relay.send(announcements, encodeEnded(""))
 		advanceTime(time.Minute)
 		relay.send(announcements, encodeActive("", firstID))
 		relay.serveGroup(7, "0", "1", "2")
-		assert.Equal(t, []Frame{{firstID, 7, 2, []byte("2"), false}}, frames.takeItems())
+		assert.Equal(t, []Frame{{firstID, 7, 2, []byte("2"), false, false}}, frames.takeItems())
 
 		relay.send(announcements, encodeEnded("", firstID), encodeActive("", secondID))
 		stream, request := relay.serveGroup(0, "new")
 		assert.Zero(t, request.Options.StartGroup)
 		advanceTime(lastFramesDelay)
-		assert.Equal(t, []Frame{{secondID, 0, 0, []byte("new"), false}}, frames.takeItems())
+		assert.Equal(t, []Frame{{secondID, 0, 0, []byte("new"), false, false}}, frames.takeItems())
 
 		require.NoError(t, stream.Close())
 		assert.NoError(t, <-frames.result)
@@ -148,7 +148,7 @@ func TestFramesOfAnEndedSubscriptionFollowAStartOnlyIfTheirPublisherLeft(t *test
 	}{
 		"route returns":  {nextID: firstID},
 		"takeover":       {nextID: secondID},
-		"publisher left": {endHops: []uint64{firstID}, nextID: secondID, expected: []Frame{{firstID, 9, 0, []byte("after the start"), false}}},
+		"publisher left": {endHops: []uint64{firstID}, nextID: secondID, expected: []Frame{{firstID, 9, 0, []byte("after the start"), false, false}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
@@ -168,7 +168,7 @@ func TestFramesOfAnEndedSubscriptionFollowAStartOnlyIfTheirPublisherLeft(t *test
 				if testCase.endHops != nil {
 					advanceTime(lastFramesDelay)
 				}
-				assert.Equal(t, []Frame{{testCase.nextID, 12, 0, []byte("newest"), false}}, frames.takeItems())
+				assert.Equal(t, []Frame{{testCase.nextID, 12, 0, []byte("newest"), false, false}}, frames.takeItems())
 			})
 		})
 	}

@@ -12,17 +12,13 @@ import (
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
-const (
-	// closePollInterval is how often a closing client counts its remaining subscriptions.
-	closePollInterval = 5 * time.Millisecond
-	// acknowledgementReserve is the time before the deadline of Shutdown that is left for the relay's acknowledgement.
-	acknowledgementReserve = time.Second
-)
+// closePollInterval is how often a closing client checks for the acknowledgement of its last frames.
+const closePollInterval = 5 * time.Millisecond
 
 // Close ends the client's broadcasts, makes Watch and Subscribe return, and closes the connection. Before that, it waits
 // for the relay to receive the last frames of the subscribed tracks, unless they make no progress for 15 s. Shutdown reports the outcome.
 func (c *Client) Close() {
-	c.cancel(ErrClosed)
+	c.stopClient()
 	defer c.closeSessions()
 	_ = c.deliverLastFrames(context.Background())
 }
@@ -30,12 +26,12 @@ func (c *Client) Close() {
 // Shutdown is Close with a result, and stops waiting when ctx is done. It fails if the relay has refused a name in the
 // current session, and with ErrFramesMissing if any frame of a subscribed track may not have reached a relay.
 func (c *Client) Shutdown(ctx context.Context) error {
-	c.cancel(ErrClosed)
+	c.stopClient()
 	defer c.closeSessions()
 	session, _ := c.getSession()
 	hasBroadcasts := c.publisher.CountBroadcasts() > 0
 	var announceErr error
-	if hasBroadcasts {
+	if hasBroadcasts && !c.publisher.HasPendingLogs() {
 		announceErr = session.WaitUntilAnnounced(ctx)
 	}
 	deliveryErr := c.deliverLastFrames(ctx)
@@ -45,24 +41,77 @@ func (c *Client) Shutdown(ctx context.Context) error {
 	if refusal, isRefused := session.GetFirstRefusal(); isRefused {
 		return convertRefusal(refusal)
 	}
+	if c.publisher.HasHadSubscriber() { // A relay has accepted the publisher, and the end of a session ends its names too.
+		return deliveryErr
+	}
 	return cmp.Or(deliveryErr, announceErr)
 }
 
-// deliverLastFrames ends the broadcasts, and waits until their subscriptions have ended.
+// stopClient returns once no reconnection can start a session.
+func (c *Client) stopClient() {
+	c.sessionStartMutex.Lock()
+	defer c.sessionStartMutex.Unlock()
+	c.cancel(ErrClosed)
+}
+
+// deliverLastFrames ends the broadcasts, and waits for the results of their logs.
 func (c *Client) deliverLastFrames(ctx context.Context) error {
-	// Subscribers give up the previous relay's publication before they subscribe to the next one, which must still exist then.
-	waitUntil(ctx, func() bool { return !c.areSubscribersMoving() })
-	for c.areSubscribersReturning() && !isDeadlineNear(ctx) && wait.Sleep(ctx, closePollInterval) {
-		c.unpublishFailedNames()
-	}
-	if slices.ContainsFunc(c.listSessions(), hasSubscriptions) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(c.deliveryContext, func() { cancel(ErrClosed) })()
+	if session, _ := c.getSession(); c.publisher.HasPendingLogs() {
+		// A session that has just begun takes the last frames only of a name that it has announced.
+		announceContext, cancelAnnounce := context.WithTimeout(ctx, 2*maxRoundTrip)
+		_ = session.WaitUntilAnnounced(announceContext) // The results of the logs show a failure.
+		cancelAnnounce()
+		if !session.HasRecords() {
+			c.waitForSubscribersToFollow(ctx, session)
+		}
 		wait.Sleep(ctx, closePollInterval) // A Producer that has signalled its completion to the caller may be about to return.
 	}
 	c.publisher.UnpublishAll()
-	if !waitUntil(ctx, func() bool { return !slices.ContainsFunc(c.listSessions(), hasSubscriptions) }) {
-		return fmt.Errorf("%w: stopped waiting for the relay to acknowledge them: %w", ErrFramesMissing, context.Cause(ctx))
+	go c.returnToOriginOnce.Do(c.returnToOrigin)
+	if !waitUntil(ctx, func() bool { return !c.publisher.HasPendingLogs() }) {
+		return fmt.Errorf("%w: stopped waiting for the relay to acknowledge the last frames: %w", ErrDeliveryUnknown, context.Cause(ctx))
 	}
 	return c.publisher.GetDeliveryError()
+}
+
+// waitForSubscribersToFollow returns sessionOverlap after session has replaced another, or acknowledgementReserve before the
+// deadline of ctx. Subscribers can fetch a track from a relay without records only if they have asked for it before its name ends.
+func (c *Client) waitForSubscribersToFollow(ctx context.Context, session *moqclient.Session) {
+	const acknowledgementReserve = time.Second
+	c.mutex.Lock()
+	delay := time.Until(c.replacementTime.Add(sessionOverlap))
+	c.mutex.Unlock()
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		delay = min(delay, time.Until(deadline)-acknowledgementReserve)
+	}
+	select {
+	case <-time.After(delay):
+	case <-session.GetGoaway():
+	case <-session.Context().Done():
+	case <-ctx.Done():
+	}
+}
+
+// returnToOrigin replaces the sessions that fail while the client closes. It dials only the address of
+// the last one: the names have ended, so viewers would look for their last frames at no other relay.
+func (c *Client) returnToOrigin() {
+	for ctx := c.deliveryContext; ; {
+		session, _ := c.getSession()
+		<-session.Context().Done()
+		if <-c.maintenanceEnd; ctx.Err() != nil || !c.publisher.HasPendingLogs() {
+			return
+		}
+		connection, err := c.addresses.redialCurrent(ctx, context.Cause(session.Context()))
+		if err != nil {
+			return
+		}
+		session = c.startSession(connection)
+		session.OfferEndedLogs()
+		context.AfterFunc(ctx, session.Close)
+	}
 }
 
 func waitUntil(ctx context.Context, isDone func() bool) bool {
@@ -74,53 +123,13 @@ func waitUntil(ctx context.Context, isDone func() bool) bool {
 	return true
 }
 
-func hasSubscriptions(session *moqclient.Session) bool {
-	return session.GetMediaSession().CountSubscriptions() > 0
-}
-
-// areSubscribersMoving reports whether the subscriptions of a retiring session have yet to move to the current one.
-func (c *Client) areSubscribersMoving() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for retiring, hadSubscriptions := range c.retiringSessions {
-		if hadSubscriptions && c.session.Context().Err() == nil && (hasSubscriptions(retiring) || !hasSubscriptions(c.session)) {
-			return true
-		}
-	}
-	return false
-}
-
-// areSubscribersReturning reports whether the publications that a reconnection has started may have yet to reach a subscriber
-// of the previous ones. The relay has one subscription for all, so that shows only the return of the nearest.
-func (c *Client) areSubscribersReturning() bool {
-	hasBroadcasts := c.publisher.CountBroadcasts() > 0
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return hasBroadcasts && time.Since(c.republishTime) < sessionOverlap && hasSubscriptions(c.session) && !isChannelClosed(c.session.GetGoaway())
-}
-
-// unpublishFailedNames ends failedNames. A Producer often fails because its application stops, and
-// its error ends the subscribers' Subscribe calls unless the end of the broadcast follows at once.
-func (c *Client) unpublishFailedNames() {
-	c.mutex.Lock()
-	names := c.failedNames
-	c.failedNames = nil
-	c.mutex.Unlock()
-	c.publisher.Unpublish(names...)
-}
-
-func isDeadlineNear(ctx context.Context) bool {
-	deadline, hasDeadline := ctx.Deadline()
-	return hasDeadline && time.Until(deadline) < acknowledgementReserve
-}
-
 // retireSessionLocked closes a replaced session once the subscriptions and publications have had the time to move.
 func (c *Client) retireSessionLocked(session *moqclient.Session) {
-	c.retiringSessions[session] = hasSubscriptions(session)
+	c.retiringSessions[session] = struct{}{}
 	go func() {
 		c.waitForHandover()
 		// The relay may be the only one that has the last frames of a track.
-		waitUntil(session.Context(), func() bool { return !session.GetMediaSession().HasUpstreams() })
+		waitUntil(session.Context(), func() bool { return !session.HasTransfers() })
 		session.Close()
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -128,14 +137,13 @@ func (c *Client) retireSessionLocked(session *moqclient.Session) {
 	}()
 }
 
-func (c *Client) listSessions() []*moqclient.Session {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return append(slices.Collect(maps.Keys(c.retiringSessions)), c.session)
-}
-
 func (c *Client) closeSessions() {
-	for _, session := range c.listSessions() {
+	c.stopDelivery()
+	c.mutex.Lock()
+	sessions := append(slices.Collect(maps.Keys(c.retiringSessions)), c.session)
+	c.mutex.Unlock()
+	for _, session := range sessions {
 		session.Close()
 	}
+	c.publisher.StopTimers()
 }

@@ -99,6 +99,25 @@ func (l *addressList) dialFirstSession(ctx context.Context) (transport.Session, 
 	}})
 }
 
+// findConnectedRelay returns a session with a relay that is not isolated if that of current is, and otherwise nil.
+func (l *addressList) findConnectedRelay(ctx context.Context, current transport.Session) transport.Session {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	defer context.AfterFunc(current.Context(), cancel)()
+	if len(l.addresses) == 1 || current.GetProtocol() != transport.ProtocolClient || !errors.Is(probeRelay(ctx, current), errIsolated) {
+		return nil
+	}
+	next, _ := l.raceAddresses(ctx, dialPolicy{needsAcceptance: true, isRetryable: func(*relayAddress, error) bool { return false }})
+	return next
+}
+
+// redialCurrent dials the address of the latest session, which has ended with cause, until it accepts or refuses the credentials.
+func (l *addressList) redialCurrent(ctx context.Context, cause error) (transport.Session, error) {
+	l.recordSessionEnd(cause)
+	isRetryable := func(_ *relayAddress, err error) bool { return !errors.Is(err, ErrUnauthorized) }
+	return l.current.repeatAttempts(ctx, dialPolicy{isRetryable: isRetryable}, time.Now())
+}
+
 func (l *addressList) resetDelays() {
 	for _, a := range l.addresses {
 		a.mutex.Lock()
@@ -169,6 +188,17 @@ func (a *relayAddress) attemptSession(ctx context.Context, timeout time.Duration
 // waitForAcceptance returns the relay's refusal, which over raw QUIC follows the handshake. A relay answers
 // or resets a request only on a session that it has accepted. One that is still open when ctx ends counts as accepted.
 func waitForAcceptance(ctx context.Context, session transport.Session) error {
+	err := probeRelay(ctx, session)
+	if errors.Is(err, errIsolated) {
+		session.Close(transport.CodeCancelled, "")
+	}
+	return err
+}
+
+var errIsolated = errors.New("the relay is cut off from its mesh")
+
+// probeRelay returns the relay's refusal of session, or errIsolated.
+func probeRelay(ctx context.Context, session transport.Session) error {
 	stream, err := session.OpenStream(ctx)
 	if err == nil {
 		cancelStream := func() { transport.ResetStream(stream, transport.CodeCancelled) }
@@ -179,6 +209,9 @@ func waitForAcceptance(ctx context.Context, session transport.Session) error {
 	}
 	if closure, hasCode := errors.AsType[*transport.Error](err); hasCode && closure.IsSession {
 		return err
+	}
+	if hasErrorCode(err, transport.CodeNoRoute) && session.GetProtocol() == transport.ProtocolClient {
+		return errIsolated
 	}
 	return context.Cause(session.Context())
 }

@@ -40,7 +40,7 @@ func TestGoawayKeepsTheSessionUntilTheNextHasTakenOver(t *testing.T) {
 		require.NoError(t, context.Cause(previous.Context()))
 		advanceTime(sessionOverlap)
 		require.Error(t, previous.Context().Err())
-		assert.Equal(t, []Frame{{firstID, 7, 0, []byte("first"), false}, {firstID, 7, 1, []byte("second"), false}}, frames.takeItems())
+		assert.Equal(t, []Frame{{firstID, 7, 0, []byte("first"), false, false}, {firstID, 7, 1, []byte("second"), false, false}}, frames.takeItems())
 		assert.Equal(t, []Event{{"a", true, firstID}}, events.takeItems())
 	})
 }

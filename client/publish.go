@@ -2,27 +2,24 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"time"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // MaxFrameBytes is the largest frame payload.
-const MaxFrameBytes = forward.MaxFrameBytes
+const MaxFrameBytes = moqclient.MaxFrameBytes
 
 const maxUnreadRefusals = 64
 
 var (
 	// ErrTrackNotFound is what a Producer returns for a track that it does not have, and Subscribe then returns.
-	ErrTrackNotFound = forward.ErrTrackNotFound
+	ErrTrackNotFound = moqclient.ErrTrackNotFound
 	// ErrTrackClosed means that a frame was written after the track had ended or lost its subscribers.
-	ErrTrackClosed = forward.ErrTrackClosed
-	// ErrFramesMissing is wrapped by the result of Subscribe or Shutdown if frames were lost, apart from the old groups that a slow subscriber skips.
-	ErrFramesMissing = forward.ErrFramesMissing
+	ErrTrackClosed = moqclient.ErrTrackClosed
 )
 
 // Producer generates one track. It is called on a new goroutine when the track
@@ -43,25 +40,11 @@ type TrackWriter interface {
 	FinishGroup()
 }
 
-// clientTrack is the TrackWriter of a Producer. The publish command uses its further methods.
-type clientTrack struct {
-	*forward.TrackWriter
-	client *Client
-}
-
-// IsMoving reports whether the relay has asked the client to leave, or subscribers may still be following it to the next one.
-func (t clientTrack) IsMoving() bool {
-	if t.HasResentWithin(sessionOverlap) {
-		return true
-	}
-	t.client.mutex.Lock()
-	defer t.client.mutex.Unlock()
-	select {
-	case <-t.client.session.GetGoaway():
-		return true
-	default:
-		return len(t.client.retiringSessions) > 0
-	}
+// PublishOptions describe the tracks of a broadcast.
+type PublishOptions struct {
+	// IsOrdered makes subscribers get the groups in order, also during congestion. It suits
+	// data such as the lines of a log. Otherwise the newest group goes first, which suits live media.
+	IsOrdered bool
 }
 
 // Publish announces broadcasts, in one batch, until Unpublish or Close. produce
@@ -71,27 +54,19 @@ func (t clientTrack) IsMoving() bool {
 // A name has up to 1,024 bytes of UTF-8 and 32 segments. Publish does not wait
 // for the relay: see GetRefusals.
 func (c *Client) Publish(produce Producer, names ...string) error {
+	return c.PublishWithOptions(produce, PublishOptions{}, names...)
+}
+
+// PublishWithOptions is Publish with options.
+func (c *Client) PublishWithOptions(produce Producer, options PublishOptions, names ...string) error {
 	if c.ctx.Err() != nil {
 		return context.Cause(c.ctx)
 	}
 	if produce == nil {
 		return c.publisher.Publish(nil, names...)
 	}
-	return c.publisher.Publish(func(ctx context.Context, track *forward.TrackWriter) error {
-		err := produce(ctx, clientTrack{track, c})
-		if err != nil && ctx.Err() == nil && !errors.Is(err, ErrTrackNotFound) && !errors.Is(err, ErrTrackClosed) {
-			c.recordFailedName(track.GetBroadcastName())
-		}
-		return err
-	}, names...)
-}
-
-func (c *Client) recordFailedName(name string) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if time.Since(c.republishTime) < sessionOverlap {
-		c.failedNames = append(c.failedNames, name)
-	}
+	produceTrack := func(ctx context.Context, track *moqclient.TrackWriter) error { return produce(ctx, track) }
+	return c.publisher.PublishWithProperties(produceTrack, media.TrackProperties{IsOrdered: options.IsOrdered}, names...)
 }
 
 // GetRefusals returns a channel with an error for each published name that the relay

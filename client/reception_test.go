@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -57,7 +58,7 @@ func runWithReportedSubscription(t *testing.T, test func(t *testing.T, relay *sc
 func TestSubscribeFailsIfNoPublicationFollowsAnUnconfirmedEnd(t *testing.T) {
 	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, subscription transport.Stream) {
 		relay.endWithoutReport(announcements, subscription)
-		advanceTime(restartTimeout)
+		advanceTime(media.SettleTimeout)
 		require.Len(t, frames.result, 1)
 		require.ErrorIs(t, <-frames.result, ErrFramesMissing)
 	})
@@ -66,7 +67,7 @@ func TestSubscribeFailsIfNoPublicationFollowsAnUnconfirmedEnd(t *testing.T) {
 func TestSubscribeFollowsARestartAfterAnUnconfirmedEndButReportsNoSuccess(t *testing.T) {
 	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, subscription transport.Stream) {
 		relay.endWithoutReport(announcements, subscription)
-		advanceTime(restartTimeout / 2)
+		advanceTime(media.SettleTimeout / 2)
 		relay.send(announcements, encodeActive("", secondID))
 		stream, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
 		relay.send(stream, v1.AppendSubscribeOK(nil, v1.Options{StartGroup: 1, EndGroup: secondID}))
@@ -82,7 +83,7 @@ func TestSubscribeFollowsARestartAfterAnUnconfirmedEndButReportsNoSuccess(t *tes
 func TestSubscribeFailsIfThePublicationThatTookOverEndsBeforeItsAcceptance(t *testing.T) {
 	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
 		relay.send(announcements, encodeEnded(""), encodeActive("", secondID), encodeEnded("", secondID))
-		advanceTime(restartTimeout)
+		advanceTime(media.SettleTimeout)
 		require.Len(t, frames.result, 1)
 		require.ErrorIs(t, <-frames.result, ErrFramesMissing)
 	})
@@ -93,7 +94,7 @@ func TestSubscribeFailsIfAMovingPublisherLeavesAfterTheEndOfTheInterruptedProduc
 	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
 		relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
 		relay.reportDeparture(announcements, relay.serveReportedGroup(secondID, 2), secondID)
-		advanceTime(restartTimeout)
+		advanceTime(media.SettleTimeout)
 		require.Len(t, frames.result, 1)
 		require.ErrorIs(t, <-frames.result, ErrFramesMissing)
 	})
@@ -123,7 +124,7 @@ func TestFrameIsRepeatedOnlyWithinOneProduction(t *testing.T) {
 		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
 			relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
 			relay.serveReportedGroup(secondID, productionID, "first", "second")
-			require.Equal(t, []Frame{{secondID, 0, 0, []byte("first"), isRepeated}, {secondID, 0, 1, []byte("second"), false}}, frames.takeItems())
+			require.Equal(t, []Frame{{secondID, 0, 0, []byte("first"), isRepeated, false}, {secondID, 0, 1, []byte("second"), false, false}}, frames.takeItems())
 		})
 	}
 }
@@ -157,7 +158,7 @@ func TestFramesAfterATakeoverArePassedOnlyIfTheReplacedTrackHasEnded(t *testing.
 			expected := Frame{PublicationID: firstID, Group: 1, Payload: []byte("last")}
 			if hasEnded {
 				relay.send(subscription, v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{LastGroup: 2, ErrorCode: v1.ReportLeaving}))
-				advanceTime(backlogReviewInterval)
+				advanceTime(100 * time.Millisecond)
 			} else {
 				const otherPublishersProduction = 1 << 20
 				relay.serveReportedGroup(secondID, otherPublishersProduction, "next")
@@ -209,7 +210,7 @@ func TestFramesAfterATakeoverFillTheGapBeforeTheNextSubscriptionToTheirProductio
 		relay.sendGroup(v1.Subscribe{}, 1, "held")
 		relay.serveReportedGroup(secondID, 1)
 		relay.sendGroup(v1.Subscribe{ID: 1}, 2, "next")
-		require.Equal(t, []Frame{{firstID, 1, 0, []byte("held"), false}, {secondID, 2, 0, []byte("next"), false}}, frames.takeItems())
+		require.Equal(t, []Frame{{firstID, 1, 0, []byte("held"), false, false}, {secondID, 2, 0, []byte("next"), false, false}}, frames.takeItems())
 	})
 }
 
@@ -218,7 +219,7 @@ func TestLaterProductionOfTheSamePublisherShowsThatTheReplacedTrackHasEnded(t *t
 		relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
 		relay.serveReportedGroup(secondID, 2, "next")
 		relay.sendGroup(v1.Subscribe{}, 1, "last")
-		require.Equal(t, []Frame{{firstID, 1, 0, []byte("last"), false}}, frames.takeItems())
+		require.Equal(t, []Frame{{firstID, 1, 0, []byte("last"), false, false}}, frames.takeItems())
 	})
 }
 
@@ -254,7 +255,7 @@ func TestReturningPublicationIsResumedAtItsFirstIncompleteGroup(t *testing.T) {
 			relay.confirmReport(stream, firstID, 1)
 			relay.sendGroup(request, 0, "first", "missed")
 			relay.sendGroup(request, 1, "overtaking")
-			require.Equal(t, []Frame{{firstID, 0, 1, []byte("missed"), false}}, frames.takeItems())
+			require.Equal(t, []Frame{{firstID, 0, 1, []byte("missed"), false, false}}, frames.takeItems())
 		})
 	}
 }
@@ -272,7 +273,7 @@ func TestResentFrameIsRepeatedOnlyIfItsGroupHadTheSameContent(t *testing.T) {
 			options := v1.Options{Ordered: true, MaxLatencyMilliseconds: v1.MarkerReportConfirmation, StartGroup: 1, EndGroup: secondID}
 			relay.send(stream, v1.AppendSubscribeOK(nil, options), v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{FirstGroup: 1, LastGroup: 1, ErrorCode: v1.ReportResentProduction}))
 			relay.sendGroup(request, 0, "first", "second")
-			require.Equal(t, []Frame{{secondID, 0, 0, []byte("first"), isRepeated}, {secondID, 0, 1, []byte("second"), false}}, frames.takeItems())
+			require.Equal(t, []Frame{{secondID, 0, 0, []byte("first"), isRepeated, false}, {secondID, 0, 1, []byte("second"), false, false}}, frames.takeItems())
 		})
 	}
 }
@@ -335,7 +336,7 @@ func TestGroupsThatAMoveWithoutProductionsSkipsAreRequested(t *testing.T) {
 			_, request := relay.acceptUnreportedSubscription(secondID, 8)
 			require.EqualValues(t, 8, request.Options.StartGroup)
 			relay.sendGroup(request, 8, "skipped")
-			require.Equal(t, []Frame{{secondID, 9, 0, []byte("newest"), false}, {secondID, 8, 0, []byte("skipped"), false}}, frames.takeItems())
+			require.Equal(t, []Frame{{secondID, 9, 0, []byte("newest"), false, false}, {secondID, 8, 0, []byte("skipped"), false, false}}, frames.takeItems())
 		})
 	}
 }

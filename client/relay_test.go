@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -100,6 +101,10 @@ func acceptRequest[Message any](
 	require.Equal(r.t, expectedType, streamType)
 	request, err := v1.ReadMessage(stream, parse)
 	require.NoError(r.t, err)
+	if subscribe, isSubscribe := any(request).(v1.Subscribe); isSubscribe && strings.HasSuffix(subscribe.Broadcast, v1.ReservedPrefix) {
+		transport.ResetStream(stream, transport.CodeExternalNotFound) // The publisher serves no records.
+		return acceptRequest(r, expectedType, parse)
+	}
 	return stream, request
 }
 

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
+
+// maxLatency is how far a subscriber may be behind before it skips old groups.
+const maxLatency = 5 * time.Second
 
 // Frame is a received frame.
 type Frame struct {
@@ -18,17 +21,29 @@ type Frame struct {
 	Payload       []byte // Read-only. It stays valid after the handler returns.
 	// IsRepeated is set if the handler has had this frame under an earlier PublicationID. That happens
 	// when a publisher changes relays, because each group of a publication is passed from its first frame.
-	// It stays unset if a relay of an earlier release or another implementation forwards the new publication.
 	IsRepeated bool
+	// MayBeRepeated is set if the handler has had a frame with this Group and Index before the track was
+	// interrupted, and a plain moq-lite-04 session on the route hides whether that was the same frame.
+	MayBeRepeated bool
 }
 
-// Subscribe calls handleFrame with the frames of a track, from the start of its
-// newest group. It waits for the broadcast, follows it when it restarts, and after
-// a reconnection within 2 s continues with no lost or repeated frame. It returns
-// nil once handleFrame has had the last frames of a track that the publisher completed, and
-// ErrFramesMissing instead if any were lost. It also returns that if a publisher has left, its
-// last frames cannot be fetched, and no publication follows within 15 s. It returns another error when the track is
-// refused, the credentials do not grant name, ctx is done or the client stops.
+// SubscribeOptions configure SubscribeWithOptions.
+type SubscribeOptions struct {
+	// Priority orders the tracks of a congested link, up to the publisher's. Higher values go first.
+	Priority uint8
+	// RequiresVerification makes ResultUnverified fail with ErrUnverified.
+	RequiresVerification bool
+	// OnReport, if set, is called after the last frame of each publisher, in sequence with the calls of the handler.
+	OnReport func(report Report)
+}
+
+// Subscribe calls handleFrame with the frames of a track, from the start of its newest group. It waits
+// for the broadcast, follows it when it restarts, and fetches the frames that it misses in an outage.
+//
+// It returns nil once handleFrame has had the last frames of a track that the publisher completed, and
+// ErrFramesMissing instead if any may be lost. It also returns that if a publication ends with such a loss, or
+// is unreachable for 15 s, and no other has started. It returns another error when the track is refused or
+// fails, the credentials do not grant name, ctx is done or the client stops.
 //
 // The calls are sequential. The frames of a group are in order, but a group can
 // overtake an earlier one after packet loss or a reroute. A subscriber that is 5 s behind, because of
@@ -37,21 +52,34 @@ type Frame struct {
 // Subscribe follows name with an announce stream of its own unless a running Watch
 // covers it. Watch a common prefix before subscribing to many broadcasts.
 func (c *Client) Subscribe(ctx context.Context, name, trackName string, handleFrame func(frame Frame)) error {
+	_, err := c.SubscribeWithOptions(ctx, name, trackName, SubscribeOptions{}, handleFrame)
+	return err
+}
+
+// SubscribeWithOptions is Subscribe with options. It also returns the worst result of the publishers that have ended.
+func (c *Client) SubscribeWithOptions(
+	ctx context.Context, name, trackName string, options SubscribeOptions, handleFrame func(frame Frame),
+) (Result, error) {
 	name = v1.NormalizePath(name)
 	if err := errors.Join(v1.CheckPath(name), v1.CheckTrackName(trackName)); err != nil {
-		return err
+		return ResultPending, err
 	}
-	followed := c.followName(name)
-	defer c.unfollowName(name)
+	track := media.Track{Broadcast: name, Name: trackName}
+	viewer := c.publisher.NewViewer(media.ViewerConfig{
+		Track: track, Preferences: media.Preferences{MaxLatency: maxLatency, Priority: options.Priority}, ReplaysOpenGroups: true,
+	})
+	defer viewer.Close()
+	followed := c.followName(name, viewer)
+	defer c.unfollowName(name, viewer)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(followed.ctx, func() { cancel(context.Cause(followed.ctx)) })()
-	waiter := &broadcastWaiter{client: c, name: name, followed: followed, handleRefusal: cancel}
+	go func() { cancel(c.checkGrants(ctx, name, followed)) }()
 	receiver := &trackReceiver{
-		client: c, followed: followed, name: name, trackName: trackName,
-		filter: repeatFilter{handleFrame: handleFrame}, wake: make(chan time.Time, 1),
+		client: c, followed: followed, track: track, options: options, viewer: viewer, handleFrame: handleFrame, startTime: time.Now(),
 	}
-	return explainRefusal(name, receiver.receiveTrack(ctx, waiter))
+	err := receiver.receiveTrack(ctx)
+	return receiver.results.getWorst(), explainRefusal(name, err)
 }
 
 // followedName is a name that has running Subscribe calls.
@@ -61,12 +89,9 @@ type followedName struct {
 	cancel           context.CancelCauseFunc
 	stopCancellation func() bool
 
-	referenceCount int
-	change         chan struct{} // Closed and replaced when the view's entry for the name changes.
-	// hasPublisherLeft describes the latest end. The last frames of such a publication may follow the next start.
-	hasPublisherLeft bool
-	endTime          time.Time
-	receptions       []*reception
+	viewers  map[*moqclient.Viewer]struct{}
+	latestID uint64    // Of the publication that was shown last.
+	endTime  time.Time // Of the latest end.
 	// announcingSession is the latest session that has announced the name, and so grants it.
 	announcingSession *moqclient.Session
 }
@@ -76,24 +101,33 @@ func (f *followedName) setViewLocked(v *view) {
 	f.view, f.stopCancellation = v, context.AfterFunc(v.ctx, func() { f.cancel(context.Cause(v.ctx)) })
 }
 
-func (f *followedName) recordAnnouncingSessionLocked(name string) {
-	if current, isShown := f.view.entries[name]; isShown {
-		f.announcingSession = current.source.session
+// updateViewerLocked tells viewer which publication the view shows for name.
+func (f *followedName) updateViewerLocked(name string, viewer *moqclient.Viewer) {
+	current, isShown := f.view.entries[name]
+	if !isShown {
+		viewer.SetAnnounced(media.Publication{}, nil)
+		return
 	}
+	f.latestID, f.announcingSession = current.publicationID, current.source.session
+	publication := media.Publication{ID: current.publicationID, Origin: current.originID}
+	if publication.ID == 0 { // Another implementation has announced it without hops.
+		publication = media.AnyPublication
+	}
+	viewer.SetAnnounced(publication, current.source.session)
 }
 
-func (c *Client) followName(name string) *followedName {
+func (c *Client) followName(name string, viewer *moqclient.Viewer) *followedName {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	followed := c.followedNames[name]
 	if followed == nil {
-		followed = &followedName{change: make(chan struct{})}
+		followed = &followedName{viewers: map[*moqclient.Viewer]struct{}{}}
 		followed.ctx, followed.cancel = context.WithCancelCause(context.Background())
 		followed.setViewLocked(c.acquireViewLocked(name))
-		followed.recordAnnouncingSessionLocked(name)
 		c.followedNames[name] = followed
 	}
-	followed.referenceCount++
+	followed.viewers[viewer] = struct{}{}
+	followed.updateViewerLocked(name, viewer)
 	return followed
 }
 
@@ -138,11 +172,11 @@ func (v *view) moveFollowers() {
 	}
 }
 
-func (c *Client) unfollowName(name string) {
+func (c *Client) unfollowName(name string, viewer *moqclient.Viewer) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	followed := c.followedNames[name]
-	if followed.referenceCount--; followed.referenceCount == 0 {
+	if delete(followed.viewers, viewer); len(followed.viewers) == 0 {
 		delete(c.followedNames, name)
 		followed.stopCancellation()
 		followed.view.releaseReferenceLocked()
@@ -155,52 +189,10 @@ func (c *Client) notifyFollowersLocked(v *view, name string, event *Event) {
 	if followed == nil || followed.view != v {
 		return
 	}
-	followed.recordAnnouncingSessionLocked(name)
-	switch {
-	case event == nil:
-	case !event.IsActive:
-		followed.hasPublisherLeft = c.tombstones.hasKey(publicationKey{name: name, id: event.PublicationID})
+	if event != nil && !event.IsActive {
 		followed.endTime = time.Now()
-	default: // A start ends the teardown of earlier subscriptions, unless they await last frames.
-		for _, earlier := range followed.receptions {
-			switch {
-			case earlier.subscription != nil && earlier.subscription.IsComplete():
-			case c.tombstones.hasKey(publicationKey{name: name, id: earlier.publicationID}):
-			case earlier.publicationID == event.PublicationID:
-				earlier.cancel()
-			default:
-				earlier.holdFrames()
-			}
-		}
 	}
-	close(followed.change)
-	followed.change = make(chan struct{})
-	c.receiver.HandleRouteChange(name)
-}
-
-// resolveRoute routes a followed name through the session that last announced it.
-func (c *Client) resolveRoute(name string) forward.Route {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	followed := c.followedNames[name]
-	if followed == nil {
-		return forward.Route{}
+	for viewer := range followed.viewers {
+		followed.updateViewerLocked(name, viewer)
 	}
-	current, isShown := followed.view.entries[name]
-	if !isShown {
-		return forward.Route{}
-	}
-	return forward.Route{
-		State:         forward.RouteActive,
-		PublicationID: current.publicationID,
-		Upstream:      current.source.session.GetMediaSession(),
-
-		AcceptsPublicationHash: current.source.leases != nil,
-	}
-}
-
-func (c *Client) hasPublisherLeft(name string, publicationID uint64) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.tombstones.hasKey(publicationKey{name: name, id: publicationID})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -43,7 +44,7 @@ func TestPublicationIsResumedAfterAShortTakeover(t *testing.T) {
 		require.EqualValues(t, 1, request.Options.StartGroup)
 		relay.confirmReport(stream, firstID, 1)
 		relay.sendGroup(request, 0, "first", "missed")
-		require.Equal(t, []Frame{{firstID, 0, 0, []byte("first"), true}, {firstID, 0, 1, []byte("missed"), false}}, frames.takeItems())
+		require.Equal(t, []Frame{{firstID, 0, 0, []byte("first"), true, false}, {firstID, 0, 1, []byte("missed"), false, false}}, frames.takeItems())
 	})
 }
 
@@ -52,7 +53,7 @@ func TestProductionIsResumedInANewPublicationAfterATakeover(t *testing.T) {
 		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, subscription transport.Stream) {
 			if isDepartureAnnounced { // As after a restart of the origin.
 				relay.endWithoutReport(announcements, subscription)
-				advanceTime(restartTimeout / 2)
+				advanceTime(media.SettleTimeout / 2)
 			} else {
 				relay.send(announcements, encodeEnded(""))
 			}
@@ -61,7 +62,7 @@ func TestProductionIsResumedInANewPublicationAfterATakeover(t *testing.T) {
 			require.EqualValues(t, 1, request.Options.StartGroup)
 			relay.confirmReport(stream, thirdID, 1)
 			relay.sendGroup(request, 0, "first", "missed")
-			require.Equal(t, []Frame{{thirdID, 0, 0, []byte("first"), true}, {thirdID, 0, 1, []byte("missed"), false}}, frames.takeItems())
+			require.Equal(t, []Frame{{thirdID, 0, 0, []byte("first"), true, false}, {thirdID, 0, 1, []byte("missed"), false, false}}, frames.takeItems())
 		})
 	}
 }

@@ -55,3 +55,9 @@ func (s *tombstoneSet) hasKey(key publicationKey) bool {
 	_, isPresent := s.getValue(key)
 	return isPresent
 }
+
+func (c *Client) hasPublisherLeft(name string, publicationID uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.tombstones.hasKey(publicationKey{name: name, id: publicationID})
+}

@@ -147,8 +147,12 @@ func (v *view) followAnnouncements() {
 func (v *view) readStream(source *announceStream) error {
 	applyInput := func(change func()) { v.applyInput(source, change) }
 	applyBatchLocked := func(batch []v1.Announce) { v.applyBatchLocked(source, batch) }
-	if v.isWatched {
-		err := source.session.WatchLeases(v.ctx, v.prefix, applyInput, applyBatchLocked, func(leases []moqclient.Lease) { v.applyLeasesLocked(source, leases) })
+	if v.isWatched || !source.session.HasRecords() { // The answer also tells the previous release from another implementation.
+		err := source.session.WatchLeases(v.ctx, v.prefix, applyInput, applyBatchLocked, func(leases []moqclient.Lease) {
+			if v.isWatched {
+				v.applyLeasesLocked(source, leases)
+			}
+		})
 		if !errors.Is(err, moqclient.ErrNoLeases) {
 			return err
 		}

@@ -30,10 +30,10 @@ func (c *watchCommand) Run(ctx context.Context) error {
 type subscribeCommand struct {
 	Name  string `arg:"" help:"Broadcast name. The command waits for it and follows it when it restarts."`
 	Track string `default:"data" help:"Track name."`
-	clientcli.OutputFlags
+	clientcli.SubscribeFlags
 	clientcli.ConnectionFlags
 }
 
 func (c *subscribeCommand) Run(ctx context.Context) error {
-	return c.RunClient(ctx, func(mesh *client.Client) error { return c.Subscribe(ctx, mesh, c.Name, c.Track, os.Stdout) })
+	return c.RunClient(ctx, func(mesh *client.Client) error { return c.Subscribe(ctx, mesh, c.Name, c.Track, os.Stdout, os.Stderr) })
 }

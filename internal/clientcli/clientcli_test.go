@@ -22,10 +22,7 @@ type recordingTrack struct {
 	frameLimit int
 	frames     []string
 	groupStart []int
-	isExternal bool
 }
-
-func (r *recordingTrack) MayReachExternalRelay() bool { return r.isExternal }
 
 func (r *recordingTrack) FinishGroup() { r.groupStart = append(r.groupStart, len(r.frames)) }
 
@@ -116,16 +113,15 @@ func TestSignalEndsACommandWhoseOutputIsBlocked(t *testing.T) {
 	})
 }
 
-func TestLineGroupsFitAnExternalRelayAndKeepTheirInterval(t *testing.T) {
-	for isExternal, expectedStarts := range map[bool][]int{true: {8192, 16384}, false: nil} {
+func TestLineGroupsFitAnExternalRelayAndACache(t *testing.T) {
+	for lineBytes, expectedStarts := range map[int][]int{4: {8192, 16384}, 1024: {4096, 8192, 12288, 16384}} {
 		synctest.Test(t, func(t *testing.T) {
 			const lineCount = 20_000
-			result, track, startTime := make(chan error, 1), &recordingTrack{frameLimit: lineCount, isExternal: isExternal}, time.Now()
-			produce := startLineProducer(strings.NewReader(strings.Repeat("line\n", lineCount)), result)
+			result, track := make(chan error, 1), &recordingTrack{frameLimit: lineCount}
+			produce := startLineProducer(strings.NewReader(strings.Repeat(strings.Repeat("x", lineBytes)+"\n", lineCount)), result)
 			go func() { _ = produce(t.Context(), track) }()
 			require.NoError(t, <-result)
 			assert.Equal(t, expectedStarts, track.groupStart)
-			assert.Equal(t, time.Duration(len(expectedStarts))*lineGroupDuration, time.Since(startTime))
 		})
 	}
 }

@@ -12,19 +12,17 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/client"
-	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 const (
 	byteOrderMark = "\ufeff"
-	// lineGroupDuration keeps a burst of lines in one group, and so in order.
+	// lineGroupDuration is the age of the oldest line that a new subscriber gets.
 	lineGroupDuration = time.Second
 	// maxGroupLineCount is the frame count above which moq-relay discards a group.
 	maxGroupLineCount = 8192
-	// A group that a move prolongs is sent again to the next relay, so it must stay short, and well within the cache of a track.
-	maxProlongedGroupDuration = 10 * time.Second
-	maxProlongedGroupBytes    = 8 << 20
+	// maxGroupBytes keeps a group well within the cache of a track, so that it can be fetched again after an outage.
+	maxGroupBytes = 4 << 20
 	// maxUnsentLineBytes is the backlog at which the input is no longer read.
 	maxUnsentLineBytes = 256 << 10
 	// interruptionTimeout is the time that the last frames get after a signal.
@@ -67,11 +65,6 @@ func (f PublishFlags) Publish(ctx context.Context, mesh *client.Client, input io
 	err := f.produceBroadcasts(ctx, mesh, input)
 	shutdownContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	if ctx.Err() != nil { // Shutdown shortens its wait for subscribers only for a deadline.
-		var cancelTimeout context.CancelFunc
-		shutdownContext, cancelTimeout = context.WithTimeout(shutdownContext, interruptionTimeout)
-		defer cancelTimeout()
-	}
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(interruptionTimeout, cancel) })()
 	return cmp.Or(err, mesh.Shutdown(shutdownContext))
 }
@@ -81,12 +74,12 @@ func (f PublishFlags) produceBroadcasts(ctx context.Context, mesh *client.Client
 	if !f.Synthetic {
 		produce = startLineProducer(input, inputResult)
 	}
-	err := mesh.Publish(func(ctx context.Context, track client.TrackWriter) error {
+	err := mesh.PublishWithOptions(func(ctx context.Context, track client.TrackWriter) error {
 		if track.GetTrackName() != f.Track {
 			return client.ErrTrackNotFound
 		}
 		return produce(ctx, track)
-	}, f.Names...)
+	}, client.PublishOptions{IsOrdered: !f.Synthetic}, f.Names...)
 	if err != nil {
 		return err
 	}
@@ -147,14 +140,7 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 		for group := newLineGroup(); ; {
 			select {
 			case line := <-lines:
-				isGroupFull := group.lineCount >= maxGroupLineCount && mayReachExternalRelay(track)
-				if isGroupFull { // Relays send the newest group first, so one that followed at once would overtake this one.
-					wait.Sleep(ctx, time.Until(group.endTime))
-				}
-				if group.mayBeProlonged() && isMoving(track) {
-					group.endTime = time.Now().Add(lineGroupDuration)
-				}
-				startsGroup := isGroupFull || time.Until(group.endTime) <= 0
+				startsGroup := group.lineCount >= maxGroupLineCount || group.byteCount >= maxGroupBytes || time.Until(group.endTime) <= 0
 				err := writeLine(ctx, track, line, startsGroup)
 				if startsGroup {
 					group = newLineGroup()
@@ -174,33 +160,17 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 
 // lineGroup is the current group of a line producer.
 type lineGroup struct {
-	startTime, endTime   time.Time
+	endTime              time.Time
 	lineCount, byteCount int
 }
 
 func newLineGroup() lineGroup {
-	return lineGroup{startTime: time.Now(), endTime: time.Now().Add(lineGroupDuration)}
-}
-
-func (g lineGroup) mayBeProlonged() bool {
-	return g.byteCount < maxProlongedGroupBytes && time.Since(g.startTime) < maxProlongedGroupDuration
+	return lineGroup{endTime: time.Now().Add(lineGroupDuration)}
 }
 
 // pacedTrack is the part of the client's TrackWriter with which a producer can wait for the network.
 type pacedTrack interface {
 	WaitForSubscribers(ctx context.Context, maxUnsentBytes int) error
-	IsMoving() bool
-}
-
-func mayReachExternalRelay(track client.TrackWriter) bool {
-	routed, isRouted := track.(interface{ MayReachExternalRelay() bool })
-	return isRouted && routed.MayReachExternalRelay()
-}
-
-// isMoving reports whether the current group must stay the newest, because subscribers will restart at that one.
-func isMoving(track client.TrackWriter) bool {
-	paced, isPaced := track.(pacedTrack)
-	return isPaced && paced.IsMoving()
 }
 
 func waitForSubscribers(ctx context.Context, track client.TrackWriter, maxUnsentBytes int) error {

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -35,6 +37,7 @@ type frameRecord struct {
 	Index         int       `json:"index"`
 	Text          *string   `json:"text,omitempty"`   // If the payload is UTF-8.
 	Base64        []byte    `json:"base64,omitempty"` // Otherwise.
+	MayBeRepeated bool      `json:"may_be_repeated,omitempty"`
 }
 
 // Watch prints a line for each start and end of a broadcast under prefix.
@@ -52,14 +55,36 @@ func (f OutputFlags) Watch(ctx context.Context, mesh *client.Client, prefix stri
 	})
 }
 
-// Subscribe prints a line for each frame of a track.
-func (f OutputFlags) Subscribe(ctx context.Context, mesh *client.Client, name, trackName string, output io.Writer) error {
+// SubscribeFlags configure the subscribe command.
+type SubscribeFlags struct {
+	OutputFlags
+	RequireVerified bool `help:"Fail if a plain moq-lite-04 session on the route could have hidden a loss."`
+}
+
+// Subscribe prints a line for each frame of a track to output, and logs the result of each publisher to diagnostics.
+func (f SubscribeFlags) Subscribe(ctx context.Context, mesh *client.Client, name, trackName string, output, diagnostics io.Writer) error {
+	logger := slog.New(slog.NewTextHandler(diagnostics, nil))
+	if f.JSON {
+		logger = slog.New(slog.NewJSONHandler(diagnostics, nil))
+	}
 	err := f.printLines(ctx, output, func(ctx context.Context, printLine linePrinter) error {
-		return mesh.Subscribe(ctx, name, trackName, func(frame client.Frame) {
+		options := client.SubscribeOptions{
+			RequiresVerification: f.RequireVerified,
+			OnReport: func(report client.Report) {
+				logger.Info("the track of a publisher has ended", "result", report.Result.String(), "publication_id", report.PublicationID)
+			},
+		}
+		warnOfRepeats := sync.OnceFunc(func() { logger.Warn("frames may be repeated after an interruption at a plain moq-lite-04 session") })
+		_, err := mesh.SubscribeWithOptions(ctx, name, trackName, options, func(frame client.Frame) {
 			if frame.IsRepeated {
 				return
 			}
-			record := frameRecord{Time: time.Now(), PublicationID: frame.PublicationID, Group: frame.Group, Index: frame.Index}
+			if frame.MayBeRepeated {
+				warnOfRepeats()
+			}
+			record := frameRecord{
+				Time: time.Now(), PublicationID: frame.PublicationID, Group: frame.Group, Index: frame.Index, MayBeRepeated: frame.MayBeRepeated,
+			}
 			text := string(frame.Payload)
 			if utf8.ValidString(text) {
 				record.Text = &text
@@ -68,6 +93,7 @@ func (f OutputFlags) Subscribe(ctx context.Context, mesh *client.Client, name, t
 			}
 			printLine(record, quoteUnprintable(text))
 		})
+		return err
 	})
 	if errors.Is(err, client.ErrTrackNotFound) {
 		return fmt.Errorf("broadcast %q has no track %q", name, trackName)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -24,7 +23,7 @@ const (
 // transport.CodeUnauthorized if the credentials do not grant name, whether or not it is announced.
 func (s *Session) CheckSubscribeGrant(ctx context.Context, name string) error {
 	result := make(chan error, 1)
-	subscription, err := s.Subscribe(name, probeTrack, forward.Handler{OnFrame: func(forward.Frame) {}, OnEnd: func(err error) { result <- err }})
+	subscription, err := s.Subscribe(name, probeTrack, Handler{OnFrame: func(Frame) {}, OnEnd: func(err error) { result <- err }})
 	if err != nil {
 		return err
 	}
@@ -79,10 +78,8 @@ func (s *Session) waitForAnnouncer(ctx context.Context, isDoneLocked func(*annou
 	}
 }
 
-// getActiveNumber implements forward.SessionConfig.GetActiveNumber.
-func (s *Session) getActiveNumber(name string) uint64 {
-	s.publisher.mutex.Lock()
-	defer s.publisher.mutex.Unlock()
+// getActiveNumberLocked returns the number of the latest Active of name on the first announce stream, or 0. It may be unsent.
+func (s *Session) getActiveNumberLocked(name string) uint64 {
 	a := s.announcer
 	if a == nil {
 		return 0

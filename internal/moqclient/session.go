@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/media/driver"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -20,11 +20,10 @@ const startDeliveryTimeout = time.Second
 type Options struct {
 	// Publisher holds the broadcasts to announce. It is nil for none.
 	Publisher *Publisher
-	// ResumesSubscriptions sets forward.SessionConfig.IsRelay, for a caller that
-	// routes its own forward.Forwarder through GetMediaSession.
-	ResumesSubscriptions bool
 	// OnRefusal, if set, is called for each announcement that the relay reports as refused.
 	OnRefusal func(refusal v1.Refusal)
+	// HasPublisherLeft, if set, reports whether a relay has announced the departure of a publication that a Viewer follows.
+	HasPublisherLeft func(name string, publicationID uint64) bool
 	// Previous, if set, is an open session of the same Publisher that this one replaces. It gets no further publications, and
 	// this session announces after it. Otherwise its relay could assign the higher publication ID, which would end with it.
 	Previous *Session
@@ -34,10 +33,12 @@ type Options struct {
 // ends with its transport session.
 type Session struct {
 	transport transport.Session
-	media     *forward.Session
+	streams   *driver.Session
+	link      *mediaLink
 	publisher *Publisher
-	receiver  *forward.Forwarder
 	onRefusal func(v1.Refusal)
+
+	hasPublisherLeft func(name string, publicationID uint64) bool
 
 	announcer    *announcer // That of the relay's first request. It is guarded by the Publisher's mutex.
 	firstRefusal atomic.Pointer[v1.Refusal]
@@ -58,25 +59,25 @@ func NewSession(session transport.Session, options Options) *Session {
 		publisher: options.Publisher,
 		onRefusal: options.OnRefusal,
 		goaway:    make(chan struct{}),
+
+		hasPublisherLeft: options.HasPublisherLeft,
 	}
 	if s.publisher == nil {
 		s.publisher = NewPublisher()
 	}
 	if options.Previous != nil {
-		options.Previous.media.MarkReplaced()
 		s.previousDelivery = options.Previous.stopNewPublications()
 	}
-	s.media = forward.NewSession(session, forward.SessionConfig{IsRelay: options.ResumesSubscriptions, GetActiveNumber: s.getActiveNumber})
-	s.receiver = forward.New(forward.RouterFunc(func(string) forward.Route {
-		return forward.Route{State: forward.RouteActive, Upstream: s.media}
-	}))
+	s.attachLink()
 	go s.acceptStreams()
-	go s.media.AcceptGroups()
 	return s
 }
 
 // Context is the context of the transport session.
 func (s *Session) Context() context.Context { return s.transport.Context() }
+
+// GetTransport returns the transport session.
+func (s *Session) GetTransport() transport.Session { return s.transport }
 
 // Close closes the session, which ends its broadcasts at the relay.
 func (s *Session) Close() { s.transport.Close(transport.CodeCancelled, "") }
@@ -113,18 +114,8 @@ func (s *Session) announcesLocked(publicationNumber uint64) bool {
 	return publicationNumber != 0 && (s.firstWithheldNumber == 0 || publicationNumber < s.firstWithheldNumber)
 }
 
-// GetMediaSession returns the session as an upstream for a forward.Route.
-func (s *Session) GetMediaSession() *forward.Session { return s.media }
-
-// Subscribe sends one SUBSCRIBE without waiting for the network. Every call is a
-// separate subscription on the wire. It is not retried: handler.OnEnd gets the
-// relay's refusal or reset as a *transport.Error. Frame.PublicationID is 0.
-func (s *Session) Subscribe(name, trackName string, handler forward.Handler) (*forward.Subscription, error) {
-	return s.receiver.Subscribe(v1.NormalizePath(name), trackName, handler)
-}
-
 func (s *Session) acceptStreams() {
-	for yielder := (forward.Yielder{}); ; yielder.CountStream() {
+	for yielder := (driver.Yielder{}); ; yielder.CountStream() {
 		stream, err := s.transport.AcceptStream(context.Background())
 		if err != nil {
 			return
@@ -143,12 +134,12 @@ func (s *Session) serveStream(stream transport.Stream) {
 		}
 	case streamType == v1.StreamSubscribe:
 		if request, err := v1.ReadMessage(stream, v1.ParseSubscribe); err == nil {
-			s.publisher.forwarder.HandleSubscribe(s.media, stream, request, request.Broadcast)
+			s.streams.AddSubscribe(stream, request)
 			return
 		}
 	case streamType == v1.StreamGoaway:
 		if _, err := v1.ReadMessage(stream, v1.ParseGoaway); err == nil {
-			s.goawayOnce.Do(s.handleGoaway)
+			s.goawayOnce.Do(func() { close(s.goaway) })
 		}
 	case streamType == v1.StreamRefusal && s.onRefusal != nil:
 		for {
@@ -161,11 +152,4 @@ func (s *Session) serveStream(stream transport.Stream) {
 		}
 	}
 	transport.ResetStream(stream, transport.CodeCancelled)
-}
-
-func (s *Session) handleGoaway() {
-	close(s.goaway)
-	if s.media.CountSubscriptions() > 0 {
-		go s.publisher.forwarder.ConfirmWrites(s.media) // The relay will close the session without an acknowledgement.
-	}
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
@@ -54,8 +53,8 @@ func (r *testRelay) publishNames(label string, names ...string) *testClient {
 	return client
 }
 
-func newProducer(label string) forward.Producer {
-	return func(ctx context.Context, track *forward.TrackWriter) error {
+func newProducer(label string) moqclient.Producer {
+	return func(ctx context.Context, track *moqclient.TrackWriter) error {
 		for ticks := time.Tick(20 * time.Millisecond); ; {
 			if err := track.WriteFrame([]byte(label)); err != nil {
 				return err
@@ -152,15 +151,15 @@ func (o *observer) waitForActiveCount(expected int) {
 type receiver struct {
 	t      *testing.T
 	mutex  sync.Mutex
-	frames []forward.Frame
+	frames []moqclient.Frame
 	ended  chan error
 }
 
 func (c *testClient) subscribeTrack(name, trackName string) *receiver {
 	c.t.Helper()
 	r := &receiver{t: c.t, ended: make(chan error, 1)}
-	_, err := c.Subscribe(name, trackName, forward.Handler{
-		OnFrame: func(frame forward.Frame) {
+	_, err := c.Subscribe(name, trackName, moqclient.Handler{
+		OnFrame: func(frame moqclient.Frame) {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			r.frames = append(r.frames, frame)
@@ -175,8 +174,8 @@ func (r *testRelay) subscribeVideo(name string) *receiver {
 	return connectClient(r.t, r.GetClientAddress()).subscribeTrack(name, "video")
 }
 
-func (r *receiver) getFrames() []forward.Frame {
-	return readLocked(&r.mutex, func() []forward.Frame { return slices.Clone(r.frames) })
+func (r *receiver) getFrames() []moqclient.Frame {
+	return readLocked(&r.mutex, func() []moqclient.Frame { return slices.Clone(r.frames) })
 }
 
 // waitForFrames waits for three more frames, the last of which carries label.

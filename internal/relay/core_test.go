@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/relay"
 )
 
@@ -74,7 +74,7 @@ func TestCrashedOriginThatRestartsEndsItsBroadcasts(t *testing.T) {
 }
 
 // produceVideo writes 1.6 Mbit/s in groups of a second.
-func produceVideo(ctx context.Context, track *forward.TrackWriter) error {
+func produceVideo(ctx context.Context, track *moqclient.TrackWriter) error {
 	for frameCount, ticks := 1, time.Tick(20*time.Millisecond); ctx.Err() == nil; frameCount++ {
 		if err := track.WriteFrame(make([]byte, 4000)); err != nil {
 			return err

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
-	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/relay"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -95,5 +95,5 @@ func TestHeaderTimeoutOfAnExternalRelaysGroupIsALoss(t *testing.T) {
 	linkMockExternal(t, r, 0).setRoute("x", newMeshRoute(responderID))
 	observer.waitForEvents("x", active)
 	r.subscribeVideo("x").waitForFrames("mesh") // Its later streams make the relay accept the starved one.
-	require.ErrorIs(t, connectClient(t, r.GetClientAddress()).subscribeTrack("x", "starved").waitForEnd(), forward.ErrFramesMissing)
+	require.ErrorIs(t, connectClient(t, r.GetClientAddress()).subscribeTrack("x", "starved").waitForEnd(), moqclient.ErrFramesMissing)
 }

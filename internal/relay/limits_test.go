@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/relay"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -171,7 +171,7 @@ func TestSubscriberThatNeverReadsFramesAffectsNoOther(t *testing.T) {
 	r := startRelay(t, "a")
 	observer := r.observeAll()
 	delivered := make(chan struct{})
-	require.NoError(t, connectClient(t, r.GetClientAddress()).Publish(func(ctx context.Context, track *forward.TrackWriter) error {
+	require.NoError(t, connectClient(t, r.GetClientAddress()).Publish(func(ctx context.Context, track *moqclient.TrackWriter) error {
 		for ctx.Err() == nil && track.WriteFrame(make([]byte, frameBytes)) == nil {
 			track.FinishGroup()
 			select {
@@ -206,7 +206,7 @@ func TestMalformedGroupsEndOnlyTheirOwnStreams(t *testing.T) {
 	subscription.writeBytes(v1.AppendSubscribeOK(nil, v1.Options{}))
 
 	for sequence, frames := range [][]byte{
-		v1.AppendVarint(nil, forward.MaxFrameBytes+1),
+		v1.AppendVarint(nil, moqclient.MaxFrameBytes+1),
 		v1.AppendFrame(nil, []byte("truncated"))[:5],
 		v1.AppendFrame(nil, []byte("valid")),
 	} {
@@ -216,7 +216,7 @@ func TestMalformedGroupsEndOnlyTheirOwnStreams(t *testing.T) {
 		require.NoError(t, err)
 		_ = group.Close() // The relay may have cancelled it already.
 	}
-	waitUntilEqual(t, []forward.Frame{{Group: 2, Payload: []byte("valid")}}, receiver.getFrames)
+	waitUntilEqual(t, []moqclient.Frame{{Group: 2, Payload: []byte("valid")}}, receiver.getFrames)
 	assert.Equal(t, []string{active}, observer.getEvents("x"))
 }
 

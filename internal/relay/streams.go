@@ -143,7 +143,9 @@ func readRequest(handler streamHandler, stream transport.Stream, streamType uint
 	case v1.StreamGoaway: // The relay follows no redirection.
 		stream.CancelRead(transport.CodeCancelled)
 		return stream.Close()
-	default: // Includes fetch, which no implementation serves, and probe: the relay has no bitrate estimate.
+	case v1.StreamProbe: // The relay has no bitrate estimate.
+		transport.ResetStream(stream, getProbeCode(handler))
+	default: // Includes fetch, which no implementation serves.
 		transport.ResetStream(stream, transport.CodeCancelled)
 	}
 	return nil

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
@@ -57,9 +56,9 @@ func (m *mesh) openPublisher(relayName string) publisher {
 // publishNames and unpublishNames return the time just before the change.
 func (p publisher) publishNames(names ...string) time.Time {
 	now := time.Now()
-	require.NoError(p.t, p.Publish(func(ctx context.Context, track *forward.TrackWriter) error {
+	require.NoError(p.t, p.Publish(func(ctx context.Context, track *moqclient.TrackWriter) error {
 		if track.GetTrackName() != "video" {
-			return forward.ErrTrackNotFound
+			return moqclient.ErrTrackNotFound
 		}
 		for ticks := time.Tick(50 * time.Millisecond); ctx.Err() == nil; <-ticks {
 			if err := track.WriteFrame([]byte(track.GetBroadcastName())); err != nil {
@@ -161,7 +160,7 @@ func (all observers) requireNoFurtherEvent(eventCount int, duration time.Duratio
 func (all observers) subscribeTrack(name string) (requireFrames func()) {
 	frameCounts := make([]atomic.Int64, len(all.list))
 	for index, o := range all.list {
-		_, err := o.session.Subscribe(name, "video", forward.Handler{OnFrame: func(frame forward.Frame) {
+		_, err := o.session.Subscribe(name, "video", moqclient.Handler{OnFrame: func(frame moqclient.Frame) {
 			assert.Equal(all.t, name, string(frame.Payload))
 			frameCounts[index].Add(1)
 		}})

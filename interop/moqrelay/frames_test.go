@@ -20,7 +20,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/clientcli"
-	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
@@ -48,7 +47,7 @@ func (m *mesh) countGroupsLostAtCutWithHandler(p publisher, linkName string, onL
 	observers.requireEvent(1, p.publishNames("x"), startLimit, "x")
 	var mutex sync.Mutex
 	var groups []uint64
-	_, err := observers.list[0].session.Subscribe("x", "video", forward.Handler{OnLoss: onLoss, OnFrame: func(frame forward.Frame) {
+	_, err := observers.list[0].session.Subscribe("x", "video", moqclient.Handler{OnLoss: onLoss, OnFrame: func(frame moqclient.Frame) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		groups = append(groups, frame.Group)
@@ -69,7 +68,7 @@ func TestFailoverBesideAnExternalRelayLosesNoGroupOfTheGoPackage(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, meshOptions{oneWayDelay: 75 * time.Millisecond}, "O-P-b-c", "O-Q-v-w-c")
 	p := publisher{moqclient.NewPublisher(), t}
-	m.openSessionWithOptions("O", moqclient.Options{Publisher: p.Publisher, ResumesSubscriptions: true})
+	m.openSessionWithOptions("O", moqclient.Options{Publisher: p.Publisher})
 	require.Zero(t, m.countGroupsLostAtCut(p, "P-O"))
 }
 
@@ -153,13 +152,13 @@ func TestProducerStopsAfterItsLastViewerBehindAnExternalRelay(t *testing.T) {
 	m := startMesh(t, lan, "a-B-c")
 	observers, productions := m.startObservers("c"), make(chan context.Context, 1)
 	startTime := time.Now()
-	require.NoError(t, m.openPublisher("a").Publish(func(ctx context.Context, _ *forward.TrackWriter) error {
+	require.NoError(t, m.openPublisher("a").Publish(func(ctx context.Context, _ *moqclient.TrackWriter) error {
 		productions <- ctx
 		<-ctx.Done()
 		return nil
 	}, "x"))
 	observers.requireEvent(1, startTime, startLimit, "x")
-	subscription, err := observers.list[0].session.Subscribe("x", "video", forward.Handler{})
+	subscription, err := observers.list[0].session.Subscribe("x", "video", moqclient.Handler{})
 	require.NoError(t, err)
 	time.Sleep(startLimit)
 	require.Len(t, productions, 1)
@@ -177,7 +176,7 @@ func TestProducerStopsAfterItsLastViewerBehindAnExternalRelay(t *testing.T) {
 func followPreviousViewer(t *testing.T, pause time.Duration) error {
 	m := startMesh(t, lan, "a-B-c")
 	observers, startTime := m.startObservers("c"), time.Now()
-	require.NoError(t, m.openPublisher("a").Publish(func(ctx context.Context, track *forward.TrackWriter) error {
+	require.NoError(t, m.openPublisher("a").Publish(func(ctx context.Context, track *moqclient.TrackWriter) error {
 		for number := uint64(0); ctx.Err() == nil; number++ {
 			if number%5 == 0 {
 				track.FinishGroup()
@@ -190,8 +189,8 @@ func followPreviousViewer(t *testing.T, pause time.Duration) error {
 	observers.requireEvent(1, startTime, startLimit, "x")
 	receiveNumbers := func() (numbers []uint64) {
 		ended := make(chan struct{})
-		subscription, err := observers.list[0].session.Subscribe("x", "video", forward.Handler{
-			OnFrame: func(frame forward.Frame) { numbers = append(numbers, binary.BigEndian.Uint64(frame.Payload)) },
+		subscription, err := observers.list[0].session.Subscribe("x", "video", moqclient.Handler{
+			OnFrame: func(frame moqclient.Frame) { numbers = append(numbers, binary.BigEndian.Uint64(frame.Payload)) },
 			OnEnd:   func(error) { close(ended) },
 		})
 		require.NoError(t, err)

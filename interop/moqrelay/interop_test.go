@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
-	"github.com/relaymesh/relaymesh/internal/forward"
+	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -386,8 +386,8 @@ func TestClientCannotSubscribeToProofTrack(t *testing.T) {
 	observers.requireEvent(1, m.openPublisher("a").publishNames("x"), startLimit, "x")
 	result := make(chan error, 1)
 	track := fmt.Sprintf(".relaymesh/proof/%x/1/1", m.getSelectedClaim("c", "x").PublicationID)
-	_, err := observers.list[0].session.Subscribe("x", track, forward.Handler{
-		OnFrame: func(forward.Frame) { result <- nil }, OnEnd: func(err error) { result <- err },
+	_, err := observers.list[0].session.Subscribe("x", track, moqclient.Handler{
+		OnFrame: func(moqclient.Frame) { result <- nil }, OnEnd: func(err error) { result <- err },
 	})
 	require.NoError(t, err)
 	var reset *transport.Error

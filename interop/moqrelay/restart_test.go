@@ -68,7 +68,7 @@ func TestCutBetweenExternalRelaysRepeatsNoFrame(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, lan, "O-P-c")
 	p := publisher{moqclient.NewPublisher(), t}
-	m.openSessionWithOptions("O", moqclient.Options{Publisher: p.Publisher, ResumesSubscriptions: true})
+	m.openSessionWithOptions("O", moqclient.Options{Publisher: p.Publisher})
 	m.startObservers("c").requireEvent(1, p.publishNames("x"), startLimit, "x")
 	time.AfterFunc(startLimit, func() { m.links["P-O"].isCut.Store(true) })
 	time.AfterFunc(startLimit+3*time.Second, func() { m.links["P-O"].isCut.Store(false) })

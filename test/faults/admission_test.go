@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/client"
-	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
@@ -60,7 +59,7 @@ func TestWaitingRequestsOfAPublisherDoNotStallItsFrames(t *testing.T) {
 		require.NoError(t, err)
 	}
 	publisher := moqclient.NewPublisher()
-	require.NoError(t, publisher.Publish(func(_ context.Context, track *forward.TrackWriter) error { return track.WriteFrame([]byte("frame")) }, "live/a"))
+	require.NoError(t, publisher.Publish(func(_ context.Context, track *moqclient.TrackWriter) error { return track.WriteFrame([]byte("frame")) }, "live/a"))
 	defer moqclient.NewSession(connection, moqclient.Options{Publisher: publisher}).Close()
 
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
@@ -167,14 +166,14 @@ func TestPublisherThatCannotSendAfterALongOutageReturnsInTime(t *testing.T) {
 		paths = append(paths, startPath(t, origin.clientAddress, properties))
 		publisher := moqclient.NewPublisher()
 		dialSession(t, paths[index].address, publisher)
-		require.NoError(t, publisher.Publish(func(ctx context.Context, writer *forward.TrackWriter) (err error) {
+		require.NoError(t, publisher.Publish(func(ctx context.Context, writer *moqclient.TrackWriter) (err error) {
 			for ; ctx.Err() == nil && err == nil; time.Sleep(40 * time.Millisecond) {
 				err = writer.WriteFrame(make([]byte, 4000))
 			}
 			return err
 		}, name))
 		recorder.waitForCounts(t, eventCounts{index + 1, 0}, setupTimeout)
-		_, err := viewer.Subscribe(name, "data", forward.Handler{OnFrame: func(forward.Frame) {}})
+		_, err := viewer.Subscribe(name, "data", moqclient.Handler{OnFrame: func(moqclient.Frame) {}})
 		require.NoError(t, err)
 	}
 	time.Sleep(time.Second)

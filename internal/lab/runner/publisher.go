@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/wait"
@@ -137,13 +136,13 @@ func (s *publisherSet) replacePublisher(path string, next *publisher) *publisher
 	return previous
 }
 
-// produceFrames is the forward.Producer of every broadcast.
-func (s *publisherSet) produceFrames(ctx context.Context, track *forward.TrackWriter) error {
+// produceFrames is the moqclient.Producer of every broadcast.
+func (s *publisherSet) produceFrames(ctx context.Context, track *moqclient.TrackWriter) error {
 	s.mutex.Lock()
 	source := s.byPath[track.GetBroadcastName()]
 	s.mutex.Unlock()
 	if source == nil || track.GetTrackName() != trackName {
-		return forward.ErrTrackNotFound
+		return moqclient.ErrTrackNotFound
 	}
 	frames := s.relay.run.options.Frames
 	for frameCount := 1; ; frameCount++ {

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/lab/history"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
@@ -201,8 +200,8 @@ func (s *subscriberSession) openSubscription(session *moqclient.Session, member 
 	member.mutex.Lock()
 	checker.beginSubscription()
 	member.mutex.Unlock()
-	_, err := session.Subscribe(s.relay.run.plan.paths[member.event.Broadcast], trackName, forward.Handler{
-		OnFrame: func(frame forward.Frame) {
+	_, err := session.Subscribe(s.relay.run.plan.paths[member.event.Broadcast], trackName, moqclient.Handler{
+		OnFrame: func(frame moqclient.Frame) {
 			member.mutex.Lock()
 			defer member.mutex.Unlock()
 			checker.checkPayload(frame.Payload, s.relay.run.options.Frames.Bytes)

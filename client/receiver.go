@@ -1,0 +1,152 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/moqclient"
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+const (
+	// overlapTimeout is how long a refusal at a limit is retried after a restart, while the ended subscriptions may still count towards it.
+	overlapTimeout    = 5 * time.Second
+	overlapRetryDelay = 250 * time.Millisecond
+)
+
+// trackReceiver turns the events of a viewer into the calls and the result of one Subscribe.
+type trackReceiver struct {
+	client      *Client
+	followed    *followedName
+	track       media.Track
+	options     SubscribeOptions
+	viewer      *moqclient.Viewer
+	handleFrame func(Frame)
+
+	startTime time.Time
+	results   resultSet
+	hasWarned bool // Of a loss in the current log.
+	retry     <-chan time.Time
+}
+
+// receiveTrack returns the error of Subscribe.
+func (r *trackReceiver) receiveTrack(ctx context.Context) error {
+	for ctx.Err() == nil {
+		select {
+		case events := <-r.viewer.GetBatches():
+			for index := 0; index < len(events) && ctx.Err() == nil; index++ {
+				if isFinal, err := r.handleEvent(&events[index]); isFinal {
+					return err
+				}
+			}
+			r.viewer.RequestBatch()
+		case <-r.retry:
+			r.client.mutex.Lock()
+			r.viewer.SetAnnounced(media.Publication{}, nil)
+			r.followed.updateViewerLocked(r.track.Broadcast, r.viewer)
+			r.client.mutex.Unlock()
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (r *trackReceiver) handleEvent(event *media.Event) (isFinal bool, err error) {
+	switch event.Kind {
+	case media.EventObject:
+		r.handleFrame(Frame{
+			PublicationID: getPublicationID(event), Group: event.Range.Start.Group, Index: int(event.Range.Start.Index),
+			Payload: event.Object.Payload, IsRepeated: event.IsRepeated, MayBeRepeated: event.MayBeRepeated,
+		})
+	case media.EventStart:
+		r.hasWarned = false
+	case media.EventLoss:
+		r.warnOnce("frames were lost")
+	case media.EventResult:
+		return r.handleResult(event)
+	case media.EventRefusal:
+		return r.handleRefusal(event)
+	case media.EventEmpty, media.EventSkip:
+	}
+	return false, nil
+}
+
+func getPublicationID(event *media.Event) uint64 {
+	if event.Publication == media.AnyPublication {
+		return 0
+	}
+	return event.Publication.ID
+}
+
+func (r *trackReceiver) warnOnce(message string) {
+	if !r.hasWarned {
+		r.hasWarned = true
+		r.client.logger.Warn(message, "name", r.track.Broadcast, "track", r.track.Name)
+	}
+}
+
+func (r *trackReceiver) handleResult(event *media.Event) (isFinal bool, err error) {
+	r.results.addResult(*event)
+	if r.options.OnReport != nil {
+		r.options.OnReport(Report{PublicationID: getPublicationID(event), Result: event.Result})
+	}
+	hasLoss := event.Result >= ResultUnknown
+	if event.Result == ResultMissing {
+		r.warnOnce("frames were lost")
+	} else if hasLoss {
+		r.warnOnce("the last frames of an ended publication may be lost")
+	}
+	switch {
+	case event.Reason == media.EndFailed:
+		return true, convertCode("the publisher has failed the track", event.Code)
+	case event.Reason == media.EndCompleted, hasLoss && !r.hasSuccessor(event):
+		return true, r.getDeliveryError(event.Result)
+	}
+	return false, nil
+}
+
+// hasSuccessor reports whether an announced publication can continue the track after the log of event.
+func (r *trackReceiver) hasSuccessor(event *media.Event) bool {
+	r.client.mutex.Lock()
+	defer r.client.mutex.Unlock()
+	if r.followed.latestID != getPublicationID(event) {
+		return true
+	}
+	_, isShown := r.followed.view.entries[r.track.Broadcast]
+	return isShown && event.Reason != media.EndLeft
+}
+
+func (r *trackReceiver) getDeliveryError(lastResult Result) error {
+	worst := r.results.getWorst()
+	switch err := moqclient.ConvertResult(worst); {
+	case worst == ResultUnverified && r.options.RequiresVerification:
+		return ErrUnverified
+	case err == nil:
+		return nil
+	case worst != lastResult:
+		return fmt.Errorf("%w of the track: frames were lost before a restart of the broadcast", err)
+	case worst == ResultUnknown:
+		return fmt.Errorf("%w of the track: the publisher or its relay is unreachable, and may have had further frames", err)
+	default:
+		return fmt.Errorf("%w of the track: frames left every cache before they were delivered, or their route failed", err)
+	}
+}
+
+func (r *trackReceiver) handleRefusal(event *media.Event) (isFinal bool, err error) {
+	err = convertCode("the subscription was refused", event.Code)
+	r.client.mutex.Lock()
+	endTime := r.followed.endTime
+	r.client.mutex.Unlock()
+	isAtLimit := hasErrorCode(err, transport.CodeOverloaded) || hasErrorCode(err, transport.CodeLimitExceeded)
+	if isAtLimit && endTime.After(r.startTime) && time.Since(endTime) < overlapTimeout {
+		r.retry = time.After(overlapRetryDelay)
+		return false, nil
+	}
+	return true, err
+}
+
+func convertCode(description string, code uint64) error {
+	return translateError(fmt.Errorf("%s: %w", description, &transport.Error{Code: transport.ConvertErrorCode(code), IsRemote: true}))
+}

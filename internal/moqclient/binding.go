@@ -1,0 +1,81 @@
+package moqclient
+
+import (
+	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/wire/mediawire"
+)
+
+// A relay assigns a publication to each Active. It states that in a Binding before its first request for
+// the name, so names without viewers cost nothing. A source that moves to another session asks for it.
+
+func (l *mediaLink) handleBinding(binding mediawire.Binding) {
+	p := l.session.publisher
+	s := l.requestedBindings[binding.ActiveNumber]
+	if s != nil && s.name == binding.Broadcast {
+		delete(l.requestedBindings, binding.ActiveNumber)
+	} else {
+		s = p.findSource(l.session, binding.Broadcast, binding.ActiveNumber)
+	}
+	switch {
+	case binding.Publication == media.Publication{}:
+	case s != nil:
+		s.bindPublication(l, binding.Publication)
+	default: // The publication has ended without a log, which its viewers must be told.
+		s = p.newSource(binding.Broadcast, &tracks{})
+		s.bindPublication(l, binding.Publication)
+		s.endPublication()
+	}
+}
+
+// findSource returns the source of the current publication of name, if that is among
+// the first activeCount that session has announced. Otherwise it returns nil. It runs on the loop.
+func (p *Publisher) findSource(session *Session, name string, activeCount uint64) *source {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if number := session.getActiveNumberLocked(name); number == 0 || number > activeCount {
+		return nil
+	}
+	return p.getSourceLocked(name)
+}
+
+// getSourceLocked returns nil if name is not published. It runs on the loop.
+func (p *Publisher) getSourceLocked(name string) *source {
+	if current, isPublished := p.publications[name]; isPublished && p.sources[name] == nil {
+		p.sources[name] = p.newSource(name, current.tracks)
+	}
+	return p.sources[name]
+}
+
+// requestBindingLocked follows the Active of name with activeNumber.
+func (s *Session) requestBindingLocked(name string, activeNumber uint64) {
+	moved, l := s.publisher.sources[name], s.link
+	if moved == nil || !s.HasRecords() {
+		return
+	}
+	l.endpoint.loop.Post(func() {
+		if l.isOpen() {
+			l.requestedBindings[activeNumber] = moved
+			l.records.SendMessage(mediawire.BindingRequest{Broadcast: name, ActiveNumber: activeNumber})
+		}
+	})
+}
+
+// endSourceLocked follows the end of the publication of name.
+func (p *Publisher) endSourceLocked(name string) {
+	if ended := p.sources[name]; ended != nil {
+		delete(p.sources, name)
+		p.endpoint.loop.Post(ended.endPublication)
+	}
+}
+
+// OfferEndedLogs offers the logs without a result to this session's relay, which was their origin before a reconnection.
+func (s *Session) OfferEndedLogs() {
+	l := s.link
+	l.endpoint.loop.Post(func() {
+		for w := range l.endpoint.writers {
+			if l.isOpen() && l.records != nil {
+				w.source.bindPublication(l, w.source.newest)
+			}
+		}
+	})
+}

@@ -1,0 +1,61 @@
+package moqclient
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/relaymesh/relaymesh/internal/media"
+)
+
+var (
+	// ErrFramesMissing means that a track has ended without frames that the maximum latency does not account for.
+	ErrFramesMissing = errors.New("incomplete delivery")
+	// ErrDeliveryUnknown means that frames may be missing. It wraps ErrFramesMissing.
+	ErrDeliveryUnknown = fmt.Errorf("possibly %w", ErrFramesMissing)
+)
+
+// ConvertResult returns the error that result stands for, or nil.
+func ConvertResult(result media.Result) error {
+	switch result {
+	case media.ResultUnknown:
+		return ErrDeliveryUnknown
+	case media.ResultMissing:
+		return ErrFramesMissing
+	default:
+		return nil
+	}
+}
+
+// deliveryState sums up the results of a Publisher's logs.
+type deliveryState struct {
+	pendingCount atomic.Int64
+	firstError   atomic.Pointer[error]
+	hasLogs      atomic.Bool
+}
+
+func (d *deliveryState) addLog() {
+	d.pendingCount.Add(1)
+	d.hasLogs.Store(true)
+}
+
+func (d *deliveryState) settleLog(err error) {
+	if err != nil {
+		d.firstError.CompareAndSwap(nil, &err)
+	}
+	d.pendingCount.Add(-1)
+}
+
+// HasPendingLogs reports whether a Producer is running, or its frames await their acknowledgement.
+func (p *Publisher) HasPendingLogs() bool { return p.delivery.pendingCount.Load() > 0 }
+
+// HasHadSubscriber reports whether a Producer has ever been called.
+func (p *Publisher) HasHadSubscriber() bool { return p.delivery.hasLogs.Load() }
+
+// GetDeliveryError returns the first cause for which frames of a subscribed track may not have reached a relay, or nil.
+func (p *Publisher) GetDeliveryError() error {
+	if err := p.delivery.firstError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}

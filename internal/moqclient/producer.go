@@ -1,0 +1,199 @@
+package moqclient
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+const (
+	// MaxFrameBytes is the largest frame payload.
+	MaxFrameBytes = media.MaxObjectBytes
+	// maxLogID leaves the higher IDs to the logs that an adapter writes.
+	maxLogID = 1<<52 - 1
+	// A Producer waits for the loop once it is this far ahead of it.
+	maxQueuedFrames = 4096
+	maxQueuedBytes  = 1 << 20
+)
+
+var (
+	// ErrTrackNotFound is what a Producer returns for a track that it does not have.
+	ErrTrackNotFound = fmt.Errorf("track not found: %w", &transport.Error{Code: transport.CodeNotFound})
+	// ErrTrackClosed means that a frame was written after the track had ended or lost its subscribers.
+	ErrTrackClosed = errors.New("track is closed")
+)
+
+// Producer generates one track. It is called on a new goroutine when the track
+// gets its first subscriber, and ctx is cancelled soon after the last one leaves
+// or the broadcast ends. Returning nil completes the track. An error fails it:
+// with its code if it is a *transport.Error, else with CodeCancelled.
+type Producer func(ctx context.Context, track *TrackWriter) error
+
+// TrackWriter writes the log of one call of a Producer. Its methods are safe for
+// concurrent use, and only WaitForSubscribers waits for a subscriber.
+type TrackWriter struct {
+	source    *source
+	trackName string
+	cancel    context.CancelFunc
+	progress  chan struct{} // Wakes WaitForSubscribers.
+
+	mutex sync.Mutex // Guards the fields of this paragraph.
+	// queue holds the frames that the loop has not taken. Nil is the end of a group.
+	queue                    []*media.Object
+	queuedBytes, unsentBytes int
+	isClosed                 bool
+
+	// The fields below belong to the loop.
+	writer                 *media.Writer
+	nextGroup              uint64
+	isGroupOpen, hasFrames bool
+}
+
+// startProducer answers a demand for trackName.
+func (s *source) startProducer(trackName string) {
+	e := s.publisher.endpoint
+	ctx, cancel := context.WithCancel(context.Background())
+	w := &TrackWriter{source: s, trackName: trackName, cancel: cancel, progress: make(chan struct{}, 1), nextGroup: e.nextGroup}
+	w.writer = s.inner.StartLog(trackName, media.WriterConfig{
+		Header: media.LogHeader{
+			ID: media.LogID(1 + rand.Uint64N(maxLogID)), FirstGroup: e.nextGroup, HasConsecutiveGroups: true, Properties: s.properties,
+		},
+		OnChange: e.loop.NewTask(w.reviewWriter).Schedule,
+	})
+	s.writers[w], e.writers[w] = struct{}{}, struct{}{}
+	s.publisher.delivery.addLog()
+	go func() {
+		reason, code := media.EndCompleted, transport.CodeCancelled
+		if err := s.produce(ctx, w); err != nil {
+			reason = media.EndFailed
+			if failure, hasCode := errors.AsType[*transport.Error](err); hasCode {
+				code = failure.Code
+			}
+		}
+		e.loop.Post(func() { w.endLog(reason, code) })
+	}()
+}
+
+// GetBroadcastName returns the name of the track's broadcast.
+func (w *TrackWriter) GetBroadcastName() string { return w.source.name }
+
+// GetTrackName returns the name that the subscriber asked for.
+func (w *TrackWriter) GetTrackName() string { return w.trackName }
+
+// WriteFrame appends a copy of payload to the current group, or starts a group with it.
+func (w *TrackWriter) WriteFrame(payload []byte) error {
+	if len(payload) > MaxFrameBytes {
+		return fmt.Errorf("frame has %d bytes, the limit is %d: %w", len(payload), MaxFrameBytes, &transport.Error{Code: transport.CodeFrameTooLarge})
+	}
+	return w.queueObject(&media.Object{Payload: bytes.Clone(payload)}, len(payload))
+}
+
+// FinishGroup completes the current group, if there is one. A new subscriber
+// starts at the first frame of the newest group.
+func (w *TrackWriter) FinishGroup() {
+	_ = w.queueObject(nil, 0) // A closed track has no current group.
+}
+
+func (w *TrackWriter) queueObject(object *media.Object, byteCount int) error {
+	w.mutex.Lock()
+	if w.isClosed {
+		w.mutex.Unlock()
+		return ErrTrackClosed
+	}
+	w.queue, w.queuedBytes = append(w.queue, object), w.queuedBytes+byteCount
+	isFirst, isFull := len(w.queue) == 1, len(w.queue) >= maxQueuedFrames || w.queuedBytes >= maxQueuedBytes
+	w.mutex.Unlock()
+	if loop := w.source.publisher.endpoint.loop; isFull {
+		loop.Call(w.flushQueue)
+	} else if isFirst {
+		loop.Post(w.flushQueue)
+	}
+	return nil
+}
+
+func (w *TrackWriter) flushQueue() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, object := range w.queue {
+		if object == nil {
+			w.writer.FinishGroup()
+			w.isGroupOpen = false
+			continue
+		}
+		if !w.isGroupOpen {
+			w.nextGroup++
+			w.isGroupOpen, w.hasFrames = true, true
+		}
+		_ = w.writer.AppendObject(object) // WriteFrame has checked the size, and endLog empties the queue first.
+	}
+	clear(w.queue)
+	w.queue, w.queuedBytes, w.unsentBytes = w.queue[:0], 0, w.writer.GetUnsentBytes()
+	e := w.source.publisher.endpoint
+	e.nextGroup = max(e.nextGroup, w.nextGroup)
+	select {
+	case w.progress <- struct{}{}:
+	default:
+	}
+}
+
+// endLog has no effect on a log that has ended.
+func (w *TrackWriter) endLog(reason media.EndReason, code transport.ErrorCode) {
+	w.mutex.Lock()
+	wasClosed := w.isClosed
+	w.isClosed = true
+	w.mutex.Unlock()
+	if !wasClosed {
+		w.flushQueue()
+		w.writer.End(reason, uint64(code))
+		w.cancel()
+		delete(w.source.writers, w)
+		w.reviewWriter()
+	}
+}
+
+func (w *TrackWriter) reviewWriter() {
+	w.flushQueue()
+	if !w.writer.HasDemand() {
+		w.endLog(media.EndStopped, 0)
+	}
+	p := w.source.publisher
+	if _, isPending := p.endpoint.writers[w]; isPending && w.writer.GetResult() != media.ResultPending {
+		delete(p.endpoint.writers, w)
+		p.delivery.settleLog(w.getDeliveryError())
+	}
+}
+
+func (w *TrackWriter) getDeliveryError() error {
+	err := ConvertResult(w.writer.GetResult())
+	switch {
+	case err == nil || !w.hasFrames:
+		return nil
+	case errors.Is(err, ErrDeliveryUnknown):
+		return fmt.Errorf("%w: no relay has acknowledged the last frames of track %q of %q", err, w.trackName, w.source.name)
+	}
+	return fmt.Errorf("%w: frames of track %q of %q exceeded the limits of a cache, or followed a takeover of the name", err, w.trackName, w.source.name)
+}
+
+// WaitForSubscribers blocks until at most maxUnsentBytes wait for a subscriber. It returns
+// ErrTrackClosed if ctx, which is the Producer's, is done first. One call may run at a time.
+func (w *TrackWriter) WaitForSubscribers(ctx context.Context, maxUnsentBytes int) error {
+	for {
+		w.mutex.Lock()
+		isReady := w.queuedBytes+w.unsentBytes <= maxUnsentBytes
+		w.mutex.Unlock()
+		if isReady {
+			return nil
+		}
+		select {
+		case <-w.progress:
+		case <-ctx.Done():
+			return ErrTrackClosed
+		}
+	}
+}
