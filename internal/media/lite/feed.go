@@ -96,6 +96,9 @@ func (f *feed) handleTimer() {
 
 func (f *feed) handleSessionEnd(isOrderly bool) {
 	if u := f.active; isOrderly && u != nil && u.isPlain() {
+		for _, reader := range u.readers {
+			reader.setPartialFrame(false) // The publisher has abandoned it.
+		}
 		f.finishPlainLog(false)
 	}
 	f.closeFeed()

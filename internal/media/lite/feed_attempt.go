@@ -20,6 +20,8 @@ const (
 type retryState struct {
 	attemptCount int
 	dueTime      timing.Time
+	// hasForeignRefusal is set if the last tunnel was refused as a foreign publisher does, and not for lack of a route.
+	hasForeignRefusal bool
 	// refusalTime is when an attempt was last refused although the active subscription worked.
 	refusalTime timing.Time
 	// startGroup is the start group option for a log that is not known yet.
@@ -49,7 +51,7 @@ func (f *feed) needsAttempt() bool {
 }
 
 // reviewRetry subscribes if necessary. Behind an external relay, the first attempt is only a tunnel, so that
-// a plain subscription starts nothing at one of our own endpoints. Later ones are both, which then find the same route.
+// a plain subscription starts nothing at one of our own endpoints. After a route failure it sends both, which then find the same route.
 func (f *feed) reviewRetry() {
 	r, now := &f.retry, f.getTime()
 	if tunnel := f.tunnelAttempt; tunnel != nil && f.attempt == nil && f.active == nil && now-tunnel.requestTime >= gapTimeout {
@@ -62,7 +64,10 @@ func (f *feed) reviewRetry() {
 		f.abandonLog()
 		return
 	}
-	if f.tunnelAttempt = f.openTunnel(); f.tunnelAttempt == nil || r.attemptCount > 0 && f.active == nil {
+	if !r.hasForeignRefusal || r.attemptCount > 1 || f.log.info.ID != 0 {
+		f.tunnelAttempt = f.openTunnel()
+	}
+	if f.tunnelAttempt == nil || r.attemptCount > 0 && f.active == nil {
 		f.attempt = f.openUpstream()
 	}
 	if r.attemptCount > 0 {
@@ -94,7 +99,7 @@ func (f *feed) reviewAttempts() {
 		return
 	default:
 		tunnel.closeUpstream(false)
-		f.tunnelAttempt = nil
+		f.tunnelAttempt, f.retry.hasForeignRefusal = nil, !isRouteFailure(getResetCode(tunnel.err))
 	}
 	switch {
 	case u == nil:

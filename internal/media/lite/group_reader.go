@@ -48,7 +48,9 @@ func (r *groupReader) readGroup() {
 		}
 	}
 	r.stream.Discard(len(data) - remainingBytes)
-	r.setPartialFrame(remainingBytes > 0 && !r.isClosed)
+	if r.setPartialFrame(remainingBytes > 0 && !r.isClosed); r.hasPartialFrame {
+		f.session.neighbor.HandleProgress(f.request.id)
+	}
 	switch {
 	case r.isClosed:
 	case r.content == contentRecords && !u.isActive: // It has overtaken the tunnel's answer.

@@ -83,6 +83,8 @@ type Guard interface {
 	ConfirmSubscription()
 	// ConfirmGroup calls onConfirmed if the group that has just arrived belongs to the publication. Otherwise it leads to a Verdict.
 	ConfirmGroup(onConfirmed func())
+	// CheckRoute calls onLost if the external relay no longer has a route to the publication.
+	CheckRoute(onLost func())
 	// Close follows the end of the subscription. No callback is called afterwards.
 	Close()
 }
@@ -95,6 +97,9 @@ func (onVerdict TrustingGuard) ConfirmSubscription() { onVerdict(VerdictConfirme
 
 // ConfirmGroup implements Guard.
 func (TrustingGuard) ConfirmGroup(onConfirmed func()) { onConfirmed() }
+
+// CheckRoute implements Guard.
+func (TrustingGuard) CheckRoute(func()) {}
 
 // Close implements Guard.
 func (TrustingGuard) Close() {}

@@ -1,6 +1,8 @@
 package lite
 
 import (
+	"slices"
+
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -75,7 +77,8 @@ func (f *feed) awaitPause() bool {
 		return true
 	}
 	// What a publisher writes after the end of its broadcast is not part of that.
-	if u.err == nil && (e.idleTime >= e.startTime+gapTimeout && !hasGap || now-e.startTime >= maxEndDuration) {
+	hasBacklog := hasGap || slices.ContainsFunc(u.readers, func(r *groupReader) bool { return r.next.Group+1 < u.endSequence })
+	if u.err == nil && (e.idleTime >= e.startTime+gapTimeout && !hasBacklog || now-e.startTime >= maxEndDuration) {
 		return true
 	}
 	if !e.isProbing && e.idleTime < lastTime && (e.probeTime == 0 || now-e.probeTime >= reviewInterval) {

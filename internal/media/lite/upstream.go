@@ -161,6 +161,9 @@ func (u *upstream) readResponses() {
 	if u.err = cmp.Or(u.err, readErr); u.err != nil {
 		u.stream.CancelRead(transport.CodeCancelled)
 	}
+	if u.isPlain() && u.feed.mayPrecedeDeparture(u.err) {
+		u.guard.CheckRoute(func() { u.err = errNoRoute }) // It takes less time than the pause that precedes any use of the code.
+	}
 	u.feed.reviewFeed()
 }
 

@@ -72,10 +72,23 @@ func (g *guard) ConfirmSubscription() {
 		}
 		if link.RefreshTrack(g.ctx, g.track.Broadcast, g.track.Name) {
 			g.postVerdict(lite.VerdictStaleGroup)
-		} else if id, err := link.QueryPublication(g.ctx, g.track.Broadcast); err != nil || id != g.publicationID {
+		} else if !g.hasRoute() {
 			g.postVerdict(lite.VerdictOtherPublication)
 		} else {
 			g.postVerdict(lite.VerdictConfirmed)
+		}
+	}()
+}
+
+func (g *guard) hasRoute() bool {
+	id, err := g.host.link.QueryPublication(g.ctx, g.track.Broadcast)
+	return err == nil && id == g.publicationID
+}
+
+func (g *guard) CheckRoute(onLost func()) {
+	go func() {
+		if !g.hasRoute() {
+			g.postCall(onLost)
 		}
 	}()
 }
