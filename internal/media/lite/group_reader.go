@@ -25,9 +25,14 @@ type groupReader struct {
 func (r *groupReader) confirmGroup() {
 	if r.upstream.tunnel != nil {
 		r.stream.SetPaused(false)
-	} else {
-		r.upstream.guard.ConfirmGroup(func() { r.stream.SetPaused(false) })
+		return
 	}
+	r.setPartialFrame(true) // The end of the track waits for its unread bytes.
+	r.upstream.guard.ConfirmGroup(func() {
+		r.setPartialFrame(false)
+		r.upstream.feed.log.dataTime = r.upstream.feed.getTime()
+		r.stream.SetPaused(false)
+	})
 }
 
 func (r *groupReader) readGroup() {

@@ -194,6 +194,7 @@ func (u *upstream) updatePriority(priority uint8) {
 
 func (u *upstream) addGroup(stream Stream, sequence uint64) {
 	f := u.feed
+	f.log.dataTime = f.getTime()
 	if u.groupCount++; u.groupCount == 1 || sequence < u.firstSequence {
 		u.firstSequence = sequence
 	}
