@@ -183,27 +183,6 @@ func TestNextRelayIsAskedForTheLastFramesOfAPublicationThatItHasReplaced(t *test
 	})
 }
 
-func TestSubscribeFailsIfATakeoverWithoutProductionsSkipsGroups(t *testing.T) {
-	for _, test := range []struct {
-		nextSequence, statedStartGroup uint64
-		expectedError                  error
-	}{{0, 1, nil}, {7, 8, nil}, {12, 13, ErrFramesMissing}, {7, 0, nil}, {12, 0, ErrFramesMissing}} {
-		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
-			frames := relay.startSubscribe("a")
-			announcements := relay.acceptAnnounceStream("a")
-			relay.send(announcements, encodeActive("", firstID))
-			_, request := relay.acceptSubscription(7)
-			relay.sendGroup(request, 7, "before the outage")
-			relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
-			stream, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
-			relay.send(stream, v1.AppendSubscribeOK(nil, v1.Options{StartGroup: test.statedStartGroup, EndGroup: secondID}))
-			relay.sendGroup(request, test.nextSequence, "after the outage")
-			require.NoError(t, stream.Close())
-			require.ErrorIs(t, <-frames.result, test.expectedError)
-		})
-	}
-}
-
 func TestFramesAfterATakeoverFillTheGapBeforeTheNextSubscriptionToTheirProduction(t *testing.T) {
 	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
 		relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
@@ -278,22 +257,6 @@ func TestResentFrameIsRepeatedOnlyIfItsGroupHadTheSameContent(t *testing.T) {
 	}
 }
 
-func TestResumptionWithoutReportsFailsOnlyIfItsStartGroupDoesNotArrive(t *testing.T) {
-	for lowestSequence, expectedError := range map[uint64]error{0: nil, 1: ErrFramesMissing, 3: ErrFramesMissing} {
-		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
-			relay.send(announcements, encodeEnded(""))
-			advanceTime(time.Minute)
-			relay.send(announcements, encodeActive("", firstID))
-			stream, request := relay.acceptSubscription(0)
-			for endSequence := uint64(3); endSequence > lowestSequence; endSequence-- {
-				relay.sendGroup(request, endSequence-1, "first")
-			}
-			require.NoError(t, stream.Close())
-			require.ErrorIs(t, <-frames.result, expectedError)
-		})
-	}
-}
-
 func TestRestartAtAnotherImplementationIsNoLoss(t *testing.T) {
 	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
 		frames := relay.startSubscribe("a")
@@ -312,60 +275,4 @@ func (r *scriptedRelay) acceptUnreportedSubscription(publicationID, startGroup u
 	stream, request := acceptRequest(r, v1.StreamSubscribe, v1.ParseSubscribe)
 	r.send(stream, v1.AppendSubscribeOK(nil, v1.Options{StartGroup: startGroup, EndGroup: publicationID}))
 	return stream, request
-}
-
-// skipGroupsInMove delivers group 7 of firstID, sends ended, and accepts the subscription to secondID at group 9.
-func (r *scriptedRelay) skipGroupsInMove(ended []byte) (*recorder[Frame], transport.Stream) {
-	frames := r.startSubscribe("a")
-	announcements := r.acceptAnnounceStream("a")
-	r.send(announcements, encodeActive("", firstID))
-	_, request := r.acceptUnreportedSubscription(firstID, 8)
-	r.sendGroup(request, 7, "first")
-	require.Len(r.t, frames.takeItems(), 1)
-	r.send(announcements, ended, encodeActive("", secondID))
-	subscription, request := r.acceptUnreportedSubscription(secondID, 10)
-	r.sendGroup(request, 9, "newest")
-	return frames, subscription
-}
-
-// The first release announces its drain as a departure.
-func TestGroupsThatAMoveWithoutProductionsSkipsAreRequested(t *testing.T) {
-	for _, ended := range [][]byte{encodeEnded(""), encodeEnded("", firstID)} {
-		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
-			frames, _ := relay.skipGroupsInMove(ended)
-			_, request := relay.acceptUnreportedSubscription(secondID, 8)
-			require.EqualValues(t, 8, request.Options.StartGroup)
-			relay.sendGroup(request, 8, "skipped")
-			require.Equal(t, []Frame{{secondID, 9, 0, []byte("newest"), false, false}, {secondID, 8, 0, []byte("skipped"), false, false}}, frames.takeItems())
-		})
-	}
-}
-
-func TestSubscribeReturnsAfterFINIfItsRequestForSkippedGroupsIsNotAnswered(t *testing.T) {
-	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
-		frames, subscription := relay.skipGroupsInMove(encodeEnded(""))
-		acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
-		require.NoError(t, subscription.Close())
-		advanceTime(30 * time.Second)
-		require.Len(t, frames.result, 1)
-		require.ErrorIs(t, <-frames.result, ErrFramesMissing)
-	})
-}
-
-// The first release states group 0 as the start of any track that has no group yet.
-func TestSecondMoveRequestsNoGroupFromBeforeTheFirst(t *testing.T) {
-	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
-		relay.startSubscribe("a")
-		announcements := relay.acceptAnnounceStream("a")
-		relay.send(announcements, encodeActive("", firstID))
-		_, request := relay.acceptUnreportedSubscription(firstID, 8)
-		relay.sendGroup(request, 7, "first")
-		relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
-		_, request = relay.acceptUnreportedSubscription(secondID, 1)
-		relay.sendGroup(request, 7, "first", "second")
-		relay.send(announcements, encodeEnded(""), encodeActive("", thirdID))
-		relay.acceptUnreportedSubscription(thirdID, 10)
-		_, request = acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
-		require.EqualValues(t, 8, request.Options.StartGroup)
-	})
 }

@@ -25,10 +25,11 @@ const (
 
 // scriptedRelay is the far end of a Client. The test writes its messages.
 type scriptedRelay struct {
-	t       *testing.T
-	client  *Client
-	session transport.Session
-	dialed  chan transport.Session // The session for the next dial, which fails if there is none.
+	t        *testing.T
+	client   *Client
+	protocol string
+	session  transport.Session
+	dialed   chan transport.Session // The session for the next dial, which fails if there is none.
 }
 
 // startScriptedClient starts a client with one address for each function of openers.
@@ -49,9 +50,13 @@ func startScriptedClient(t *testing.T, openers ...func(context.Context) (transpo
 }
 
 func runWithRelay(t *testing.T, test func(t *testing.T, relay *scriptedRelay)) {
+	runWithProtocol(t, transport.ProtocolV1, test)
+}
+
+func runWithProtocol(t *testing.T, protocol string, test func(t *testing.T, relay *scriptedRelay)) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { advanceTime(time.Minute) })
-		relay := &scriptedRelay{t: t, dialed: make(chan transport.Session, 1)}
+		relay := &scriptedRelay{t: t, protocol: protocol, dialed: make(chan transport.Session, 1)}
 		relay.start()
 		var err error
 		relay.client, err = startScriptedClient(t, func(context.Context) (transport.Session, error) {
@@ -76,7 +81,11 @@ func advanceTime(duration time.Duration) {
 func (r *scriptedRelay) start() {
 	link := transporttest.NewLink(r.t, transporttest.Options{Delay: 5 * time.Millisecond})
 	r.session = link.Listener
-	r.dialed <- link.Dialer
+	if r.protocol == transport.ProtocolClient {
+		r.dialed <- extendedSession{link.Dialer}
+	} else {
+		r.dialed <- link.Dialer
+	}
 }
 
 func (r *scriptedRelay) restartAfter(downtime time.Duration) {

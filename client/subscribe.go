@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/media"
@@ -31,6 +33,9 @@ type Frame struct {
 type SubscribeOptions struct {
 	// Priority orders the tracks of a congested link, up to the publisher's. Higher values go first.
 	Priority uint8
+	// MaxLatency is how far the handler may be behind before it skips old groups, or the rest of a
+	// publication that has a successor. 0 means 5 s, which is also the limit.
+	MaxLatency time.Duration
 	// RequiresVerification makes ResultUnverified fail with ErrUnverified.
 	RequiresVerification bool
 	// OnReport, if set, is called after the last frame of each publisher, in sequence with the calls of the handler.
@@ -64,10 +69,12 @@ func (c *Client) SubscribeWithOptions(
 	if err := errors.Join(v1.CheckPath(name), v1.CheckTrackName(trackName)); err != nil {
 		return ResultPending, err
 	}
+	if options.MaxLatency < 0 || options.MaxLatency > maxLatency {
+		return ResultPending, fmt.Errorf("MaxLatency is %v, expected 0 to %v", options.MaxLatency, maxLatency)
+	}
 	track := media.Track{Broadcast: name, Name: trackName}
-	viewer := c.publisher.NewViewer(media.ViewerConfig{
-		Track: track, Preferences: media.Preferences{MaxLatency: maxLatency, Priority: options.Priority}, ReplaysOpenGroups: true,
-	})
+	preferences := media.Preferences{MaxLatency: cmp.Or(options.MaxLatency, maxLatency), Priority: options.Priority}
+	viewer := c.publisher.NewViewer(media.ViewerConfig{Track: track, Preferences: preferences, ReplaysOpenGroups: true})
 	defer viewer.Close()
 	followed := c.followName(name, viewer)
 	defer c.unfollowName(name, viewer)

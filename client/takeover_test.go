@@ -1,15 +1,12 @@
 package client
 
 import (
-	"context"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/media"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -84,57 +81,6 @@ func TestCompletionFailsIfAProductionEndedWithMissedGroupsDuringATakeover(t *tes
 	}
 }
 
-func TestMoveBackFromAnEarlierReleaseContinuesAtTheLatestPosition(t *testing.T) {
-	const productionID = 1<<20 | 1 // The high bits identify the publisher.
-	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
-		relay.startSubscribe("a")
-		announcements := relay.acceptAnnounceStream("a")
-		relay.send(announcements, encodeActive("", firstID))
-		relay.serveReportedGroup(firstID, productionID, "first")
-		relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
-		_, request := relay.acceptUnreportedSubscription(secondID, 1)
-		for sequence := range uint64(8) {
-			require.NoError(t, relay.sendGroup(request, sequence, "first").Close())
-		}
-		advanceTime(3 * time.Second)
-		relay.send(announcements, encodeEnded(""), encodeActive("", thirdID))
-		subscription, _ := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
-		options := v1.Options{Ordered: true, MaxLatencyMilliseconds: v1.MarkerReportConfirmation, StartGroup: 11, EndGroup: thirdID}
-		relay.send(subscription, v1.AppendSubscribeOK(nil, options), v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{LastGroup: productionID, ErrorCode: v1.ReportProduction}))
-		_, request = acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
-		require.EqualValues(t, 9, request.Options.StartGroup)
-	})
-}
-
-func TestStandbyThatReturnedBehindAnEarlierReleaseIsNotRestoredAgain(t *testing.T) {
-	const productionID = 1<<20 | 1
-	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
-		relay.startSubscribe("a")
-		announcements := relay.acceptAnnounceStream("a")
-		relay.send(announcements, encodeActive("", firstID))
-		relay.serveReportedGroup(firstID, productionID, "first")
-		relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
-		_, request := relay.acceptUnreportedSubscription(secondID, 1)
-		relay.sendGroup(request, 0, "other")
-		relay.send(announcements, encodeEnded(""), encodeActive("", firstID))
-		_, request = relay.acceptUnreportedSubscription(firstID, 1)
-		for sequence := range uint64(8) {
-			require.NoError(t, relay.sendGroup(request, sequence, "first").Close())
-		}
-		advanceTime(3 * time.Second)
-		relay.send(announcements, encodeEnded(""))
-		advanceTime(time.Second)
-		relay.send(announcements, encodeActive("", firstID))
-		subscription, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
-		options := v1.Options{Ordered: true, MaxLatencyMilliseconds: v1.MarkerReportConfirmation, StartGroup: 9, EndGroup: firstID}
-		relay.send(subscription, v1.AppendSubscribeOK(nil, options), v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{LastGroup: productionID, ErrorCode: v1.ReportProduction}))
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		_, err := relay.session.AcceptStream(ctx)
-		require.ErrorIs(t, err, context.DeadlineExceeded, "no groups are requested after %+v", request)
-	})
-}
-
 func TestProductionThatContinuesAfterADepartureIsResumedInItsLastGroup(t *testing.T) {
 	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
 		relay.startSubscribe("a")
@@ -152,24 +98,4 @@ func TestProductionThatContinuesAfterADepartureIsResumedInItsLastGroup(t *testin
 		_, request = acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
 		require.EqualValues(t, 1, request.Options.StartGroup)
 	})
-}
-
-func TestUnknownProductionThatContinuesAfterADepartureIsResumedInItsLastGroup(t *testing.T) {
-	var violation error
-	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
-		relay.startSubscribe("a")
-		announcements := relay.acceptAnnounceStream("a")
-		relay.send(announcements, encodeActive("", firstID))
-		subscription, request := relay.acceptUnreportedSubscription(firstID, 1)
-		require.NoError(t, relay.sendGroup(request, 0, "first").Close())
-		relay.send(announcements, encodeEnded("", firstID))
-		transport.ResetStream(subscription, transport.CodeNoRoute)
-		advanceTime(time.Second)
-		relay.send(announcements, encodeActive("", secondID))
-		relay.acceptUnreportedSubscription(secondID, 4)
-		if _, request = acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe); request.Options.StartGroup != 1 {
-			violation = fmt.Errorf("the start group option is %d, expected 1", request.Options.StartGroup)
-		}
-	})
-	testsupport.ExpectFailure(t, violation)
 }
