@@ -79,12 +79,22 @@ func (h *mediaHub) finishRound() {
 	if cacheLimit, hasChanged := h.memory.updateUsage(current, h.loop.GetHeldBytes()); hasChanged {
 		h.node.SetMaxBytes(cacheLimit)
 	}
+	h.loop.SetBatchInterval(getBatchInterval(current.TrackCount))
 	h.statisticsMutex.Lock()
 	defer h.statisticsMutex.Unlock()
 	h.statistics = mediaStatistics{
 		mediaCounts: h.counts, trackCount: current.TrackCount, clientBytes: h.loop.CountClientBytes(),
 		memoryBytes: h.memory.getUsedBytes(), hasMemory: h.memory.hasCapacity(), isMemoryScarce: h.memory.isScarce(),
 	}
+}
+
+// getBatchInterval trades latency for CPU time at a relay with many tracks. See journal/subscriptions.md.
+func getBatchInterval(trackCount int) time.Duration {
+	const minTrackCount, intervalPerTrack, maxInterval = 256, 8 * time.Microsecond, 10 * time.Millisecond
+	if trackCount < minTrackCount {
+		return 0
+	}
+	return min(time.Duration(trackCount)*intervalPerTrack, maxInterval)
 }
 
 // getStatistics is safe for concurrent use, under any lock.

@@ -37,6 +37,7 @@ type blockingWrite struct {
 	needsOpen, isBidirectional bool
 	priority                   transport.Priority
 	next                       *blockingStream // Its write follows this one.
+	signals                    uint8           // Raised after it.
 	err                        error
 }
 
@@ -46,7 +47,7 @@ func (s *Stream) prepareBlockingWrite(maxBytes int) *blockingStream {
 		s.blocking = &blockingStream{stream: s}
 	}
 	write := &s.blocking.write
-	*write = blockingWrite{needsOpen: needsOpen, isBidirectional: !s.input.isClosed, priority: s.output.priority}
+	*write = blockingWrite{needsOpen: needsOpen, isBidirectional: !s.input.isClosed, priority: s.output.priority, signals: signalWriteDone}
 	if s.session.events == nil {
 		write.data = takeBuffer(min(maxBytes, s.output.unsentBytes))
 		*write.data, write.isLast = s.takeData(*write.data, maxBytes)
@@ -75,7 +76,7 @@ func (b *blockingStream) makeCall() {
 		}
 		releaseBuffer(write.data)
 		write.data, write.next = nil, nil
-		b.stream.raiseSignal(signalWriteDone)
+		b.stream.raiseSignal(write.signals)
 		b = next
 	}
 }
@@ -177,7 +178,11 @@ func (b *blockingStream) offerInput(data []byte, err error) (isTaken bool) {
 		return false
 	}
 	b.input, b.inputErr = data, err
-	if b.stream.raiseSignal(signalReadable); len(data) == 0 {
+	signals := uint8(signalReadable)
+	if len(data) == cap(data) {
+		signals |= signalUrgent
+	}
+	if b.stream.raiseSignal(signals); len(data) == 0 {
 		return true
 	}
 	if b.inputTaken == nil {

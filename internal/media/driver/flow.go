@@ -250,7 +250,9 @@ func (f *Flow) runTurn() (cost int) {
 	if openingStream != nil && openingStream.output.isBusy {
 		f.openingStream = openingStream
 	}
-	f.wasTurnFull = remainingBytes <= 0
+	if f.wasTurnFull = remainingBytes <= 0; f.wasTurnFull && lastCall != nil {
+		lastCall.write.signals |= signalUrgent
+	}
 	return cost
 }
 

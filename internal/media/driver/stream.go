@@ -23,13 +23,15 @@ const (
 	signalReadable = 1 << iota
 	signalWritable
 	signalWriteDone
+	// signalUrgent accompanies a signal after which more data waits, so that a batch interval limits no stream's rate.
+	signalUrgent
 )
 
 // streamObserver implements transport.StreamObserver.
 type streamObserver Stream
 
 func (o *streamObserver) NotifyReadable() { (*Stream)(o).raiseSignal(signalReadable) }
-func (o *streamObserver) NotifyWritable() { (*Stream)(o).raiseSignal(signalWritable) }
+func (o *streamObserver) NotifyWritable() { (*Stream)(o).raiseSignal(signalWritable | signalUrgent) }
 
 // raiseSignal is safe for concurrent use.
 func (s *Stream) raiseSignal(signal uint8) {
@@ -39,7 +41,9 @@ func (s *Stream) raiseSignal(signal uint8) {
 	if s.signals == 0 {
 		l.addEventLocked(event{stream: s})
 	}
-	s.signals |= signal
+	if s.signals |= signal; signal&signalUrgent != 0 || !l.isBatching {
+		l.interruptWaitLocked()
+	}
 }
 
 func (s *Stream) handleSignals() (inputBytes int) {
