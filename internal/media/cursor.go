@@ -108,7 +108,7 @@ func (c *cursor) handleReply(outcome reply) {
 func (c *cursor) handleLog(r *replica) {
 	v := c.viewer
 	p := v.findProgress(r.header.ID)
-	if p != nil && p.end.Kind == RecordEnd && (!p.end.IsAssumed || r.hasEnded()) || p == nil && r.endTime < v.startTime && !v.hasExplicitStart() {
+	if !c.isDue(r, p) {
 		c.skipLog(r, p)
 		return
 	}
@@ -120,7 +120,11 @@ func (c *cursor) handleLog(r *replica) {
 	}
 	for _, other := range v.cursors {
 		switch {
-		case other == c || other.state == cursorSettled:
+		case other == c:
+		case other.state == cursorSettled:
+			if other.progress == p {
+				other.outcome = Event{}
+			}
 		case other.progress == p && c.precedes(other):
 			c.settleWith(Event{})
 			return
@@ -135,6 +139,19 @@ func (c *cursor) handleLog(r *replica) {
 		}
 	}
 	c.startReading(r, p)
+}
+
+// isDue reports whether the viewer should read r. p is its progress in r, or nil.
+func (c *cursor) isDue(r *replica, p *progress) bool {
+	switch {
+	case p != nil && p.end.Kind == RecordEnd:
+		return p.end.IsAssumed && !r.hasEnded()
+	case p != nil:
+		return r.header.ID != c.question.Log
+	case r.isStopped && c.question.ResumeGroup == 0: // It may have been produced for others, before this announcement.
+		return r.endTime >= c.startTime
+	}
+	return r.endTime >= c.viewer.startTime || c.viewer.hasExplicitStart()
 }
 
 func (c *cursor) precedes(other *cursor) bool {
@@ -254,11 +271,11 @@ func (c *cursor) followNextLog() {
 	next := c.viewer.insertCursor(slices.Index(c.viewer.cursors, c)+1, question)
 	next.isFollowed, next.isMuted, next.leaveTime, c.hasSuccessor = c.isFollowed, c.isMuted, next.startTime, true
 	c.stopFollowing()
-	if c.isGone() {
+	if !c.replica.hasEnded() {
 		c.retryCount++
 		next.retryTime = c.startTime + RetryInterval // The answer can be the same log.
 	} else {
-		next.question.Log = c.header.ID
+		next.question.Log, next.question.Publication = c.header.ID, c.replica.getLocation()
 	}
 }
 

@@ -65,6 +65,7 @@ type Node struct {
 	config     Config
 	now        timing.Time
 	statistics Statistics
+	isDraining bool
 
 	tracks          map[Track]*track
 	broadcastTracks map[string][]*track
@@ -137,6 +138,9 @@ func (n *Node) HasTrack(track Track) bool { return n.tracks[track] != nil }
 func (n *Node) HasOnlyCopy() bool {
 	return slices.ContainsFunc(n.schedule, func(t *track) bool { return slices.ContainsFunc(t.replicas, (*replica).isOnlyCopy) })
 }
+
+// SetDraining says that the process exits soon. As an origin, it then acknowledges a log only after its subscribers have had it.
+func (n *Node) SetDraining() { n.isDraining = true }
 
 // SetMaxBytes replaces Config.MaxBytes.
 func (n *Node) SetMaxBytes(maxBytes int) {

@@ -41,7 +41,7 @@ func (r *replica) handleOfferedRecord(record Record) {
 }
 
 // reviewOffer acknowledges the log once all of it has arrived. The publisher may then exit, so
-// that waits for the readers that need evicted records, for as long as those are being fetched again.
+// that waits for the readers that need evicted records, and during a drain for all readers.
 func (r *replica) reviewOffer() {
 	o := r.offer
 	if o.isAcknowledged {
@@ -55,7 +55,9 @@ func (r *replica) reviewOffer() {
 	o.lacked.Remove(r.end.Range)
 	evicted := r.subtractKnown(o.ranges)
 	hasEvicted := slices.ContainsFunc(r.readers, func(d *reader) bool { return len(d.pending.Intersect(evicted)) > 0 })
-	if len(o.lacked) == 0 && (!hasEvicted || r.track.isDue(max(o.time, r.arrivalTime)+refetchTimeout)) {
+	isBeingRead := len(r.readers) > 0 || r.node.now < r.departure.lingerEnd
+	needsPublisher := hasEvicted || r.node.isDraining && isBeingRead && r.node.isOriginOf(r.getLocation())
+	if len(o.lacked) == 0 && (!needsPublisher || r.track.isDue(max(o.time, r.arrivalTime)+maxAcknowledgementDelay)) {
 		o.isAcknowledged = true
 		o.session.sendMessage(Acknowledgement{Track: r.track.key, Log: r.header.ID, HasEvicted: hasEvicted})
 	}

@@ -85,14 +85,14 @@ func (d *reader) limitPendingRanges() {
 	}
 }
 
-// findReadable returns the first stored and pending range from start on that does not wait for an earlier position of its group.
-func (d *reader) findReadable(start Position) (readable Range, isFound bool) {
-	if d.isSequential && len(d.pending) > 0 && !d.replica.stored.Contains(d.pending[0].Start) {
+// findReadable returns the first range of available from start on that is pending, and waits for no earlier position.
+func (d *reader) findReadable(available RangeSet, start Position) (readable Range, isFound bool) {
+	if d.isSequential && len(d.pending) > 0 && !available.Contains(d.pending[0].Start) {
 		return Range{}, false
 	}
 	for _, pending := range d.pending[d.pending.findIndex(start):] {
 		for rest := (Range{getLater(pending.Start, start), pending.End}); !rest.IsEmpty(); rest.Start = readable.Start.GetNextGroup() {
-			if readable, isFound = d.replica.stored.FindOverlap(rest); !isFound {
+			if readable, isFound = available.FindOverlap(rest); !isFound {
 				break
 			}
 			if readable.Start == pending.Start || readable.Start.Index == 0 {
@@ -104,7 +104,7 @@ func (d *reader) findReadable(start Position) (readable Range, isFound bool) {
 }
 
 func (d *reader) canTakeRecord() bool {
-	_, isFound := d.findReadable(Position{})
+	_, isFound := d.findReadable(d.replica.stored, Position{})
 	return isFound || d.pending.Overlaps(d.replica.end.Range)
 }
 
@@ -117,7 +117,7 @@ func (d *reader) skipLateGroups() (readable Range, first *entry) {
 	var skipped RangeSet
 	for {
 		var isFound bool
-		if readable, isFound = d.findReadable(Position{}); !isFound {
+		if readable, isFound = d.findReadable(r.stored, Position{}); !isFound {
 			first = nil
 			break
 		}
@@ -154,7 +154,7 @@ func (d *reader) takeRecord() (record Record, isFound bool) {
 	}
 	isOrdered := d.preferences.IsOrdered || r.header.Properties.IsOrdered || r.hasEnded()
 	if !isOrdered && next.Kind == RecordObject && r.node.now-d.getWaitStart(next) > congestionDelay {
-		if newest, hasNewest := d.findReadable(r.head.GetGroupStart()); hasNewest {
+		if newest, hasNewest := d.findReadable(r.stored, r.head.GetGroupStart()); hasNewest {
 			readable, next = newest, r.findEntry(newest.Start)
 		}
 	}
@@ -175,14 +175,10 @@ func (d *reader) recordProgress(taken Record) {
 	}
 }
 
-// findFirstEvicted returns the first pending position that the replica has evicted.
+// findFirstEvicted returns the first position that the reader could take if the replica had not evicted it.
 func (d *reader) findFirstEvicted() (position Position, isFound bool) {
-	for _, pending := range d.pending {
-		if overlap, hasOverlap := d.replica.evicted.FindOverlap(pending); hasOverlap {
-			return overlap.Start, true
-		}
-	}
-	return Position{}, false
+	evicted, isFound := d.findReadable(d.replica.evicted, Position{})
+	return evicted.Start, isFound
 }
 
 func (d *reader) needsRefetch() bool {

@@ -114,10 +114,11 @@ type LogInfo struct {
 	// Requests are routed to the last.
 	Publications []Publication
 	// Head is the position after the newest object, in the same group. It is the zero value if there is no object.
-	Head     Position
-	Age      time.Duration // Since the log began.
-	EndAge   time.Duration // Since it ended, if HasEnded is set.
-	HasEnded bool
+	Head      Position
+	Age       time.Duration // Since the log began.
+	EndAge    time.Duration // Since it ended, if HasEnded is set.
+	HasEnded  bool
+	IsStopped bool // It has ended with EndStopped.
 	// IsHeadAssumed means that an adapter could not ask the writer for Head. A result up to it is ResultUnverified at best.
 	IsHeadAssumed bool
 }

@@ -23,6 +23,7 @@ type replica struct {
 	end           Record      // The RecordEnd, or the zero value.
 	startTime     timing.Time // No earlier than the true time, like endTime.
 	endTime       timing.Time // Infinity until the log is known to have ended.
+	isStopped     bool        // It is known to have ended with EndStopped.
 	answerTime    timing.Time // When the upstream last stated the head.
 	useTime       timing.Time
 	evicted       RangeSet // Positions that were stored here. It may include others.
@@ -58,7 +59,7 @@ func (r *replica) hasEndRecord() bool { return r.end.Kind == RecordEnd }
 func (r *replica) describeLog() LogInfo {
 	info := LogInfo{LogHeader: r.header, Publications: r.publications, Head: r.head, Age: r.node.now - r.startTime}
 	if r.hasEnded() {
-		info.HasEnded, info.EndAge = true, r.node.now-r.endTime
+		info.HasEnded, info.IsStopped, info.EndAge = true, r.isStopped, r.node.now-r.endTime
 	}
 	return info
 }
@@ -75,11 +76,11 @@ func (r *replica) mergeInfo(info LogInfo) {
 		r.publications = appendPublications(r.publications, info.Publications...)
 		if r.end.IsAssumed {
 			r.revokeAssumption(r.end.Range)
-			r.end, r.endTime = Record{}, timing.Infinity
+			r.end, r.endTime, r.isStopped = Record{}, timing.Infinity, false
 		}
 	}
 	if info.HasEnded {
-		r.endTime = min(r.endTime, r.node.now-info.EndAge)
+		r.endTime, r.isStopped = min(r.endTime, r.node.now-info.EndAge), r.isStopped || info.IsStopped
 	}
 }
 
@@ -122,7 +123,7 @@ func (r *replica) storeEnd(record Record) (isNew bool) {
 	if len(r.stored) > 0 {
 		record.Range.Start = getLater(record.Range.Start, r.stored[len(r.stored)-1].End)
 	}
-	r.end, r.endTime = record, min(r.endTime, r.node.now)
+	r.end, r.endTime, r.isStopped = record, min(r.endTime, r.node.now), record.Reason == EndStopped
 	r.track.requestReview()
 	return true
 }

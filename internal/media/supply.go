@@ -42,7 +42,8 @@ func (r *replica) getLocation() (location Publication) {
 
 // isCurrent reports whether the head is as new as the delay of the route allows.
 func (r *replica) isCurrent() bool {
-	return r.upstream != nil && r.upstream.requested.IsUnbounded() && r.answerTime >= r.upstream.openTime-RetryInterval
+	isSubscribed := r.upstream != nil && r.upstream.requested.IsUnbounded() && r.answerTime >= r.upstream.openTime-RetryInterval
+	return isSubscribed && r.node.now-max(r.answerTime, r.arrivalTime) < RetryInterval // Silence can be an outage further upstream.
 }
 
 // listNeededRanges returns what to request. A reader gets evicted records a window at a time, and only when it has nothing else to take.

@@ -203,7 +203,7 @@ func (w *Writer) forgetUnrequested() {
 	}
 }
 
-// offerLog describes the log to each origin: when it starts, gets a publication and ends. Without demand, only the end is handed over.
+// offerLog describes the log to each origin: when it starts, gets a publication and ends.
 func (w *Writer) offerLog() {
 	r := w.replica
 	if r.hasEnded() && w.result == ResultPending && r.node.now-w.offerTime >= RetryInterval {
@@ -214,10 +214,10 @@ func (w *Writer) offerLog() {
 			continue
 		}
 		message := Offer{Track: r.track.key, Log: r.describeLog()}
-		if message.Ranges.Add(r.end.Range); r.hasEnded() && (w.hasDemand || w.isInterrupted) {
+		if message.Ranges.Add(r.end.Range); r.hasEnded() {
 			message.Ranges.Add(r.stored[max(len(r.stored)-MaxRanges+1, 0):]...)
 		}
-		w.offeredTo, w.offerTime = append(w.offeredTo, origin), r.node.now
+		w.offeredTo, w.offerTime, r.useTime = append(w.offeredTo, origin), r.node.now, r.node.now
 		origin.sendMessage(message)
 	}
 }

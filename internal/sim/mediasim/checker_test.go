@@ -94,7 +94,7 @@ func (v *viewer) checkEvent(event media.Event) {
 	case media.EventObject:
 		v.checkObject(l, o, event)
 	case media.EventSkip:
-		v.checkSkip(l, o, event.Range)
+		v.checkSkip(l, o, event)
 	case media.EventLoss:
 		o.lost.Add(event.Range)
 	case media.EventResult:
@@ -133,13 +133,16 @@ func (v *viewer) checkObject(l *writtenLog, o *observation, event media.Event) {
 	o.delivered.Add(event.Range)
 }
 
-func (v *viewer) checkSkip(l *writtenLog, o *observation, skipped media.Range) {
-	w, maxLatency := v.world, v.config.Preferences.MaxLatency
+func (v *viewer) checkSkip(l *writtenLog, o *observation, event media.Event) {
+	w, skipped, maxLatency := v.world, event.Range, v.config.Preferences.MaxLatency
 	o.skipped.Add(skipped)
+	hasDelayedSuccessor := slices.ContainsFunc(v.announcements, func(a announcement) bool {
+		return a.Publication == event.Publication && w.now-a.endTime >= media.MaxSuccessorDelay
+	})
 	for index, _ := l.findObject(skipped.Start); index < len(l.objects) && skipped.Contains(l.objects[index].position); index++ {
 		w.report.counts["skipped objects"]++
 		groupStart, _ := l.findObject(l.objects[index].position.GetGroupStart())
-		isLate := maxLatency > 0 && w.now-l.objects[groupStart].time >= maxLatency
+		isLate := maxLatency > 0 && (hasDelayedSuccessor || w.now-l.objects[groupStart].time >= maxLatency)
 		w.checkProperty(isLate, violationEarlySkip, "a group is skipped within the maximum latency")
 	}
 }

@@ -116,6 +116,7 @@ func (r *relay) drainRelay() {
 	}
 	w.traceEvent("%s drains", r.name)
 	r.isDraining = true
+	r.node.SetDraining()
 	w.routing.handleRelayChange(r)
 	var finishDrain func()
 	finishDrain = func() {
