@@ -148,7 +148,7 @@ func (r *groupReader) failGroup(code transport.ErrorCode) {
 
 // cutGroup ends a group that is open at the end of its log.
 func (r *groupReader) cutGroup() {
-	if f := r.upstream.feed; r.hasPartialFrame {
+	if f := r.upstream.feed; r.hasPartialFrame && !r.upstream.isSuperseded {
 		f.reportUnavailable(r.getRest(), media.Unavailable{HasObject: true})
 	} else if f.log.info.IsUnverified && r.next.Group+1 < r.upstream.endSequence && r.next.Index > 0 {
 		f.emitEmpty(r.getRest(), 0, true)

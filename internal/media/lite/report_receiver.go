@@ -32,7 +32,7 @@ type receivedReport struct {
 // requestReport adds the request for a report to the options of a SUBSCRIBE. Other implementations ignore it.
 func (f *feed) requestReport(options *v1.Options) {
 	switch config := &f.session.config; {
-	case config.Remote == RemoteExternal:
+	case f.session.isForeignRelay():
 	case config.Remote == RemotePeer:
 		if options.Ordered = true; f.publication.ID >= minNamedPublicationID {
 			options.MaxLatencyMilliseconds = f.publication.ID
