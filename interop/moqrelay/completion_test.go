@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/client"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestCompletionJustBeforeShutdownCrossesAnExternalRelay(t *testing.T) {
@@ -31,5 +30,5 @@ func TestCompletionJustBeforeShutdownCrossesAnExternalRelay(t *testing.T) {
 	require.ErrorIs(t, firstFrameContext.Err(), context.Canceled)
 	require.NoError(t, source.Shutdown(t.Context()))
 	time.AfterFunc(5*time.Second, cancel)
-	testsupport.ExpectIntermittentFailure(t, <-result)
+	require.NoError(t, <-result)
 }

@@ -21,7 +21,6 @@ import (
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/clientcli"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func (m *mesh) dialClient(relayName string) *client.Client {
@@ -67,15 +66,19 @@ func (m *mesh) countGroupsLostAtCutWithHandler(p publisher, linkName string, onL
 func TestFailoverBesideAnExternalRelayLosesNoGroupOfTheGoPackage(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, meshOptions{oneWayDelay: 75 * time.Millisecond}, "O-P-b-c", "O-Q-v-w-c")
-	p := publisher{moqclient.NewPublisher(), t}
-	m.openSessionWithOptions("O", moqclient.Options{Publisher: p.Publisher})
-	require.Zero(t, m.countGroupsLostAtCut(p, "P-O"))
+	require.Zero(t, m.countGroupsLostAtCut(m.openPublisher("O"), "P-O"))
 }
 
 func TestFailoverBehindAnExternalRelayLosesNoGroup(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, meshOptions{oneWayDelay: 75 * time.Millisecond}, "a-B-c", "a-D-v-w-c")
 	require.Zero(t, m.countGroupsLostAtCut(m.openPublisher("a"), "B-c"))
+}
+
+func TestChangeOfRouteWithinAnExternalRelayLosesNoGroup(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, lan, "a-B-c", "a-v-w-B")
+	require.Zero(t, m.countGroupsLostAtCut(m.openPublisher("a"), "B-a"))
 }
 
 func TestFailoverToAnExternalRelayWithAnotherViewerLosesNoGroup(t *testing.T) {
@@ -85,19 +88,6 @@ func TestFailoverToAnExternalRelayWithAnotherViewerLosesNoGroup(t *testing.T) {
 		time.Sleep(700 * time.Millisecond)
 		m.startObservers("B").subscribeTrack("x")()
 	}))
-}
-
-// Its publisher, unlike the Go package, keeps no frames after its relay has unsubscribed.
-func TestFailoverBesideAForeignOriginLosesNoGroup(t *testing.T) {
-	t.Parallel()
-	m := startMesh(t, meshOptions{oneWayDelay: 75 * time.Millisecond}, "O-P-b-c", "O-Q-v-w-c")
-	var isReported atomic.Bool
-	var violation error
-	if missingCount := m.countGroupsLostAtCutWithHandler(m.openPublisher("O"), "P-O", func() { isReported.Store(true) }, func() {}); missingCount > 0 {
-		require.Eventually(t, isReported.Load, waitTimeout, 20*time.Millisecond, "the loss of %d groups is not reported", missingCount)
-		violation = fmt.Errorf("%d groups are missing", missingCount)
-	}
-	testsupport.ExpectIntermittentFailure(t, violation)
 }
 
 var publisherPaths = map[string][]string{"transit": {"a-B-c"}, "foreign origin": {"B-c"}, "two external relays": {"a-B-D-c"}}
@@ -165,11 +155,7 @@ func TestProducerStopsAfterItsLastViewerBehindAnExternalRelay(t *testing.T) {
 
 	subscription.Close()
 	time.Sleep(endLimit)
-	var violation error
-	if (<-productions).Err() == nil {
-		violation = errors.New("the producer runs 5 s after its last viewer has left")
-	}
-	testsupport.ExpectFailure(t, violation)
+	require.Error(t, (<-productions).Err(), "the producer runs 5 s after its last viewer has left")
 }
 
 // followPreviousViewer subscribes pause after the only other viewer has left, and returns an error unless the frames are consecutive.
@@ -223,7 +209,7 @@ func TestViewerThatFollowsAnotherBehindAnExternalRelayGetsConsecutiveFrames(t *t
 
 func TestViewerAfterAStoppedProducerGetsNoCachedGroupOfAnExternalRelay(t *testing.T) {
 	t.Parallel()
-	testsupport.ExpectIntermittentFailure(t, followPreviousViewer(t, 18*time.Second))
+	require.NoError(t, followPreviousViewer(t, 18*time.Second))
 }
 
 func TestBurstOfLinesCrossesADistantExternalRelay(t *testing.T) {

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/client"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestMoveOfAPublisherMarksRepeatedFramesBehindAnExternalRelay(t *testing.T) {
@@ -48,5 +47,5 @@ func TestMoveOfAPublisherMarksRepeatedFramesBehindAnExternalRelay(t *testing.T) 
 	if moved.Group == first.Group && moved.Index == 0 && !moved.IsRepeated {
 		violation = fmt.Errorf("frame %q has arrived twice without IsRepeated", moved.Payload)
 	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.NoError(t, violation)
 }

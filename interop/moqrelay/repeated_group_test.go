@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/client"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestGroupThatOutlastsAnOutageOfAForeignPublisherIsNotRepeated(t *testing.T) {
@@ -42,5 +41,5 @@ func TestGroupThatOutlastsAnOutageOfAForeignPublisherIsNotRepeated(t *testing.T)
 		seenPayloads[string(frame.Payload)] = true
 	})
 	require.NotEmpty(t, seenPayloads)
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.NoError(t, violation)
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // The pauses end before, about at and after the expiry of the lease, and about when the table forgets the name.
@@ -83,5 +82,5 @@ func TestCutBetweenExternalRelaysRepeatsNoFrame(t *testing.T) {
 		seenGroups[frame.Group] = true
 	})
 	require.NotEmpty(t, seenGroups)
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.NoError(t, violation)
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/client"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // dialClientThroughLink returns a client whose own link can be cut.
@@ -107,7 +106,7 @@ func TestRestOfAGroupThatAForeignPublisherWritesDuringAnOutageIsNotLostSilently(
 
 func TestRestOfAGroupAfterAnOutageIsNotLostSilentlyBehindASecondExternalRelay(t *testing.T) {
 	t.Parallel()
-	testsupport.ExpectIntermittentFailure(t, cutPublisherWithinGroup(t, "O-a-B-c"))
+	require.NoError(t, cutPublisherWithinGroup(t, "O-a-B-c"))
 }
 
 // cutPublisherWithinGroup returns an error if a viewer at c lacks a frame of the publisher at O, and Subscribe returns nil.

@@ -37,12 +37,17 @@ type downstreamEnd struct {
 }
 
 func (d *downstream) findState() State {
-	directory := d.session.config.Directory
-	if d.session.config.Remote != RemoteRelay {
-		_, state := directory.FindPublication(d.track.Broadcast, d.publication.ID)
+	return d.session.findServedState(d.track.Broadcast, d.publication)
+}
+
+// findServedState returns the state of a publication that this side serves.
+func (s *Session) findServedState(broadcast string, publication media.Publication) State {
+	directory := s.config.Directory
+	if s.config.Remote != RemoteRelay {
+		_, state := directory.FindPublication(broadcast, publication.ID)
 		return state
 	}
-	if directory.FindServed(d.track.Broadcast).Publication == d.publication {
+	if directory.FindServed(broadcast).Publication == publication {
 		return StateAnnounced
 	}
 	return StateLeft
@@ -135,13 +140,19 @@ func (d *downstream) getEndTime() timing.Time {
 	switch reason, writeTime := d.end.reason, d.output.writeTime; {
 	case d.output.endSequence == 0, d.report != nil && reason != media.EndFailed:
 		return 0
-	case reason == media.EndLeft && d.session.config.Remote == RemoteExternal:
-		return writeTime + externalLinger
-	case reason == media.EndLeft && d.session.config.Remote == RemoteRelay:
-		return writeTime + maxLatency
+	case reason == media.EndLeft && d.session.mayBeForeignRelay():
+		return writeTime + d.session.getExternalLinger()
 	default:
 		return writeTime + pauseDuration
 	}
+}
+
+// getExternalLinger is shorter at a publisher, whose application waits for it.
+func (s *Session) getExternalLinger() time.Duration {
+	if s.config.Remote == RemoteRelay {
+		return maxLatency
+	}
+	return externalLinger
 }
 
 func (d *downstream) confirmWrites() {

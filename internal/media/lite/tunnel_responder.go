@@ -18,24 +18,25 @@ const (
 
 // tunnelResponder serves one tunnel. To the node it is a neighbor of its own.
 type tunnelResponder struct {
-	session   *Session
-	number    uint64
-	stream    Stream
-	id        uint64
-	request   tunnelRequest
-	track     media.Track
-	neighbor  *media.Session
-	flow      Flow
-	timer     Timer // Repeats query.
-	startTime timing.Time
+	session              *Session
+	number               uint64
+	stream               Stream
+	id                   uint64
+	request              tunnelRequest
+	track                media.Track
+	neighbor             *media.Session
+	flow                 Flow
+	timer                Timer
+	startTime, writeTime timing.Time
 	// named is the publication in the request, and publication the node's name for it. They differ at a publisher.
-	named, publication media.Publication
-	query              media.Query
-	preferences        media.Preferences
-	log                media.LogID
-	nextSequence       uint64
-	streams            []tunnelStream
-	isClosed           bool
+	named, publication   media.Publication
+	query                media.Query
+	preferences          media.Preferences
+	log                  media.LogID
+	nextSequence         uint64
+	streams              []tunnelStream
+	streamCount          int // Of all streams that the transport has not taken entirely.
+	isAnswered, isClosed bool
 }
 
 // tunnelStream is an open stream with records of one group of the log.
@@ -87,7 +88,7 @@ func (r *tunnelResponder) resolvePublication() bool {
 
 func (r *tunnelResponder) startResponder(startGroup uint64) {
 	s := r.session
-	r.number, r.flow, r.timer = s.addTransfer(r.track.Broadcast, r), s.host.NewFlow(r), s.host.NewTimer(r.sendQuery)
+	r.number, r.flow, r.timer = s.addTransfer(r.track.Broadcast, r), s.host.NewFlow(r), s.host.NewTimer(r.handleRouteChange)
 	r.neighbor = s.adapter.node.AddSession(media.SessionConfig{
 		OnReady: r.flow.RequestTurn, OnDeliveryReady: func(media.SubscriptionID) { r.flow.RequestTurn() },
 	})
@@ -105,15 +106,8 @@ func (r *tunnelResponder) startResponder(startGroup uint64) {
 		if s.config.Remote == RemoteRelay && r.query.Via.ID != 0 {
 			r.query.Via = r.publication
 		}
-		r.sendQuery()
 	}
-}
-
-func (r *tunnelResponder) sendQuery() {
-	r.timer.SetDeadline(r.session.host.GetTime() + media.RetryInterval)
-	if r.neighbor.HandleMessage(r.query) != nil {
-		r.closeResponder(transport.CodeProtocolViolation)
-	}
+	r.handleRouteChange()
 }
 
 // requestRanges subscribes at the node, and returns the message that tells the receiver so.
@@ -136,12 +130,13 @@ func (r *tunnelResponder) readUpdates() {
 func (r *tunnelResponder) openStream(content byte) Stream {
 	stream := r.session.openGroup(r.flow, r.id, r.nextSequence)
 	stream.Write([]byte{1, content})
-	r.nextSequence++
+	r.nextSequence, r.streamCount = r.nextSequence+1, r.streamCount+1
 	return stream
 }
 
 func (r *tunnelResponder) sendMessages(messages ...media.Message) {
 	stream := r.openStream(contentMessages)
+	r.isAnswered = true
 	for _, message := range messages {
 		stream.Write(mediawire.AppendMessage(nil, message))
 	}
@@ -150,8 +145,8 @@ func (r *tunnelResponder) sendMessages(messages ...media.Message) {
 
 // HandleTurn implements FlowHandler.
 func (r *tunnelResponder) HandleTurn(maxBytes int) {
+	r.writeTime = r.session.host.GetTime()
 	for message := r.neighbor.TakeMessage(); message != nil; message = r.neighbor.TakeMessage() {
-		r.timer.SetDeadline(timing.Infinity)
 		if answer, isAnswer := message.(media.Answer); isAnswer {
 			r.sendAnswer(answer)
 		} else {
@@ -209,14 +204,31 @@ func (r *tunnelResponder) sendRecord(delivery media.Delivery) (byteCount int) {
 }
 
 // HandleWriteEnd implements FlowHandler. The receiver notices a stream that the external relay has stopped.
-func (*tunnelResponder) HandleWriteEnd(Stream, error) {}
+func (r *tunnelResponder) HandleWriteEnd(Stream, error) {
+	r.streamCount, r.writeTime = r.streamCount-1, r.session.host.GetTime()
+}
 
 // HandleFlowFailure implements FlowHandler.
 func (r *tunnelResponder) HandleFlowFailure(code transport.ErrorCode) { r.closeResponder(code) }
 
+// handleRouteChange is also called every RetryInterval, until the query is answered and after the
+// end of the publication. moq-relay does not end a subscription to a name that is no longer announced.
 func (r *tunnelResponder) handleRouteChange() {
-	if r.session.routesThroughRemote(r.track.Broadcast, r.publication) {
+	s, now := r.session, r.session.host.GetTime()
+	hasEnded := s.findServedState(r.track.Broadcast, r.publication) != StateAnnounced
+	switch {
+	case r.isClosed:
+	case s.routesThroughRemote(r.track.Broadcast, r.publication), !r.isAnswered && r.neighbor.HandleMessage(r.query) != nil:
 		r.closeResponder(transport.CodeNoRoute)
+	case hasEnded && r.streamCount == len(r.streams) && now-max(r.startTime, r.writeTime) >= s.getExternalLinger():
+		s.host.ConfirmWrites(func(isConfirmed bool) {
+			if isConfirmed {
+				r.closeResponder(transport.CodeCancelled)
+			}
+			r.closeResponder(transport.CodeNoRoute)
+		})
+	case hasEnded || !r.isAnswered:
+		r.timer.SetDeadline(now + media.RetryInterval)
 	}
 }
 
