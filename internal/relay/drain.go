@@ -58,6 +58,7 @@ func (r *Relay) Drain() error {
 	r.clientListener.SetCordoned(true)
 	clientTimeout, clients := r.health.drainTimeout, slices.Collect(maps.Keys(r.clients))
 	r.mutex.Unlock()
+	r.media.loop.Post(r.media.node.SetDraining)
 	// Subscribers need no handover, so a large number of them can use the remaining time.
 	moveDuration := min(maxMoveDuration, time.Duration(len(clients))*moveDurationPerClient)
 	maxClientTimeout := time.Duration(math.MaxInt64)
@@ -168,10 +169,10 @@ func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications, stopsRen
 
 	pollUntil(moveContext, r.hasWithdrawn)
 	r.waitForSubscriptionsToMove(moveContext, stopsRenewals)
-	pollUntil(moveContext, r.hasDeliveredLastFrames)
 	pollUntil(moveContext, r.isOutputWritten)
 	// Closing a session discards what is in flight, and what its receiver has not read.
 	wait.Sleep(ctx, r.getDeliveryDelay())
+	pollUntil(ctx, r.hasDeliveredLastFrames)
 	r.logger.Info("drained", "peer_subscriptions", r.media.getStatistics().peerSubscriptionCount)
 }
 

@@ -15,8 +15,9 @@ const (
 
 // Resident memory, with QUIC streams, goroutine stacks and a share of garbage. journal/media-loop.md has the measurements.
 const (
-	// trackBytes includes the upstream subscription.
-	trackBytes = 10 << 10
+	// trackBytes includes the upstream subscription, and trackHeldBytes of the loop's buffers for one incoming group stream.
+	trackBytes     = 22 << 10
+	trackHeldBytes = 12 << 10
 	// recordSubscriptionBytes and liteSubscriptionBytes include one outgoing group stream.
 	recordSubscriptionBytes = 4 << 10
 	liteSubscriptionBytes   = 12 << 10
@@ -68,8 +69,9 @@ func (m *mediaMemory) isScarce() bool {
 
 // updateUsage returns the bytes that the cache may have. The overhead never takes the last eighth.
 func (m *mediaMemory) updateUsage(node media.Statistics, heldBytes int) (cacheLimit int, hasChanged bool) {
-	m.trackCount, m.cachedBytes, m.heldBytes = max(node.TrackCount, node.LogCount), node.CachedBytes, heldBytes
+	m.trackCount, m.cachedBytes = max(node.TrackCount, node.LogCount), node.CachedBytes
+	m.heldBytes = max(heldBytes-m.trackCount*trackHeldBytes, 0)
 	previousLimit := m.cacheLimit
-	m.cacheLimit = min(m.maxCacheBytes, max(m.maxBytes-m.getAdmittedBytes()-heldBytes, m.maxBytes/8)) / residentFactor
+	m.cacheLimit = min(m.maxCacheBytes, max(m.maxBytes-m.getAdmittedBytes()-m.heldBytes, m.maxBytes/8)) / residentFactor
 	return m.cacheLimit, m.cacheLimit != previousLimit
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // lateInput is an input of `publish` whose last lineCount lines are written endDelay after SIGTERM to its only relay.
@@ -48,11 +47,11 @@ func (input lateInput) checkDelivery(t *testing.T) error {
 func TestDrainDeliversAnInputThatEndsJustBeforeTheExit(t *testing.T) {
 	t.Parallel()
 	input := lateInput{peerDelay: 200 * time.Millisecond, endDelay: 2600 * time.Millisecond, lineCount: 1000}
-	testsupport.ExpectIntermittentFailure(t, input.checkDelivery(t))
+	require.NoError(t, input.checkDelivery(t))
 }
 
 func TestDrainDeliversALateInputOverALongPath(t *testing.T) {
 	t.Parallel()
 	input := lateInput{peerDelay: 500 * time.Millisecond, endDelay: 4200 * time.Millisecond, lineCount: 1}
-	testsupport.ExpectIntermittentFailure(t, input.checkDelivery(t))
+	require.NoError(t, input.checkDelivery(t))
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // finishInputDuringRestart writes the last lines, and lets publish exit, while relay is down.
@@ -75,16 +74,5 @@ func TestInputThatEndsDuringARestartOfTheOnlyTransitRelayReachesItsViewer(t *tes
 	transit := startRelay(t, "transit", "--peer", origin.peerAddress, "--peer", edge.peerAddress)
 	pipeline := startLinePipeline(t, edge.clientAddress, origin.clientAddress)
 	pipeline.finishInputDuringRestart(t, transit, syscall.SIGKILL)
-	testsupport.ExpectFailure(t, pipeline.checkLinesAfterRetention())
-}
-
-func TestInputThatEndsAtTheSecondReleaseDuringARestartOfTheEdgeReachesItsViewer(t *testing.T) {
-	origin := newRelay("origin")
-	origin.executablePath = testsupport.BuildRelease(t, testsupport.SecondRelease) // Before the parallel tests, whose relays the compiler would starve.
-	t.Parallel()
-	origin.startProcess(t)
-	edge := startRelay(t, "edge", "--peer", startRelay(t, "transit", "--peer", origin.peerAddress).peerAddress)
-	pipeline := startLinePipeline(t, edge.clientAddress, origin.clientAddress)
-	pipeline.finishInputDuringRestart(t, edge, syscall.SIGKILL)
-	testsupport.ExpectFailure(t, pipeline.checkLinesAfterRetention())
+	require.NoError(t, pipeline.checkLinesAfterRetention())
 }

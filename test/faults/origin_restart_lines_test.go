@@ -15,7 +15,6 @@ import (
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // restartOriginOfTwoViewers returns when a viewer at the origin follows the new publication.
@@ -75,5 +74,5 @@ func TestInputThatEndsBeforeARestartedOriginHasItsLinkReachesADistantViewer(t *t
 	t.Parallel()
 	pipeline := restartOriginOfTwoViewers(t, 6*time.Second)
 	pipeline.closeInput(t, 0)
-	testsupport.ExpectFailure(t, pipeline.checkLinesAfterRetention())
+	require.NoError(t, pipeline.checkLinesAfterRetention())
 }
