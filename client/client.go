@@ -39,6 +39,8 @@ const (
 	resolutionTimeout = 15 * time.Second
 	// maxRestartTime is how long a client waits for the relay that has accepted its credentials, if another refuses them.
 	maxRestartTime = time.Minute
+	// maxBoundNames keeps a publisher of a large table from sending two further messages per start.
+	maxBoundNames = 1024
 	// sessionOverlap is how long a session outlives its replacement: the time in which a
 	// new publication reaches every relay, so that it takes over before the old one ends.
 	sessionOverlap = 3 * time.Second
@@ -161,7 +163,7 @@ func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*C
 func (c *Client) Context() context.Context { return c.ctx }
 
 func (c *Client) startSession(connection transport.Session) *moqclient.Session {
-	options := moqclient.Options{Publisher: c.publisher, OnRefusal: c.queueRefusal, HasPublisherLeft: c.hasPublisherLeft}
+	options := moqclient.Options{Publisher: c.publisher, OnRefusal: c.queueRefusal, HasPublisherLeft: c.hasPublisherLeft, MaxBoundNames: maxBoundNames}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.session != nil && c.session.Context().Err() == nil {

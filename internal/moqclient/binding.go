@@ -28,7 +28,7 @@ func (l *mediaLink) handleBinding(binding mediawire.Binding) {
 }
 
 // findSource returns the source of the current publication of name, if that is among
-// the first activeCount that session has announced. Otherwise it returns nil. It runs on the loop.
+// the first activeCount that session has announced. Otherwise it returns nil.
 func (p *Publisher) findSource(session *Session, name string, activeCount uint64) *source {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -38,7 +38,7 @@ func (p *Publisher) findSource(session *Session, name string, activeCount uint64
 	return p.getSourceLocked(name)
 }
 
-// getSourceLocked returns nil if name is not published. It runs on the loop.
+// getSourceLocked returns nil if name is not published.
 func (p *Publisher) getSourceLocked(name string) *source {
 	if current, isPublished := p.publications[name]; isPublished && p.sources[name] == nil {
 		p.sources[name] = p.newSource(name, current.tracks)
@@ -48,16 +48,22 @@ func (p *Publisher) getSourceLocked(name string) *source {
 
 // requestBindingLocked follows the Active of name with activeNumber.
 func (s *Session) requestBindingLocked(name string, activeNumber uint64) {
-	moved, l := s.publisher.sources[name], s.link
-	if moved == nil || !s.HasRecords() {
+	p, l := s.publisher, s.link
+	if p.sources[name] == nil && !s.bindsAtStartLocked(name) || !s.HasRecords() {
 		return
 	}
+	requesting := p.getSourceLocked(name)
 	l.endpoint.loop.Post(func() {
 		if l.isOpen() {
-			l.requestedBindings[activeNumber] = moved
+			l.requestedBindings[activeNumber] = requesting
 			l.records.SendMessage(mediawire.BindingRequest{Broadcast: name, ActiveNumber: activeNumber})
 		}
 	})
+}
+
+func (s *Session) bindsAtStartLocked(name string) bool {
+	publications := s.publisher.publications
+	return len(publications) <= s.maxBoundNames && publications[name].tracks.produce != nil
 }
 
 // endSourceLocked follows the end of the publication of name.

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 const (
@@ -17,6 +19,9 @@ const (
 	MaxFrameBytes = media.MaxObjectBytes
 	// maxLogID leaves the higher IDs to the logs that an adapter writes.
 	maxLogID = 1<<52 - 1
+	// failureDelay is how long the end of a broadcast supersedes the error of a Producer. That
+	// often fails because its application stops, and the subscribers should then await a restart.
+	failureDelay = 500 * time.Millisecond
 	// A Producer waits for the loop once it is this far ahead of it.
 	maxQueuedFrames = 4096
 	maxQueuedBytes  = 1 << 20
@@ -69,12 +74,13 @@ func (s *source) startProducer(trackName string) {
 	s.writers[w], e.writers[w] = struct{}{}, struct{}{}
 	s.publisher.delivery.addLog()
 	go func() {
+		err := s.produce(ctx, w)
 		reason, code := media.EndCompleted, transport.CodeCancelled
-		if err := s.produce(ctx, w); err != nil {
+		if failure, hasCode := errors.AsType[*transport.Error](err); hasCode {
+			reason, code = media.EndFailed, failure.Code
+		} else if err != nil {
 			reason = media.EndFailed
-			if failure, hasCode := errors.AsType[*transport.Error](err); hasCode {
-				code = failure.Code
-			}
+			wait.Sleep(ctx, failureDelay)
 		}
 		e.loop.Post(func() { w.endLog(reason, code) })
 	}()

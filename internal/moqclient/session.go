@@ -24,6 +24,9 @@ type Options struct {
 	OnRefusal func(refusal v1.Refusal)
 	// HasPublisherLeft, if set, reports whether a relay has announced the departure of a publication that a Viewer follows.
 	HasPublisherLeft func(name string, publicationID uint64) bool
+	// MaxBoundNames is the number of names up to which the session asks for the publication of each at its start. If the relay
+	// then fails before the first request arrives, the publisher can tell that viewer at its next relay that it has missed nothing.
+	MaxBoundNames int
 	// Previous, if set, is an open session of the same Publisher that this one replaces. It gets no further publications, and
 	// this session announces after it. Otherwise its relay could assign the higher publication ID, which would end with it.
 	Previous *Session
@@ -38,6 +41,7 @@ type Session struct {
 	publisher *Publisher
 	onRefusal func(v1.Refusal)
 
+	maxBoundNames    int
 	hasPublisherLeft func(name string, publicationID uint64) bool
 
 	announcer    *announcer // That of the relay's first request. It is guarded by the Publisher's mutex.
@@ -60,6 +64,7 @@ func NewSession(session transport.Session, options Options) *Session {
 		onRefusal: options.OnRefusal,
 		goaway:    make(chan struct{}),
 
+		maxBoundNames:    options.MaxBoundNames,
 		hasPublisherLeft: options.HasPublisherLeft,
 	}
 	if s.publisher == nil {

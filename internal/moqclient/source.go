@@ -13,7 +13,7 @@ type tracks struct {
 	properties media.TrackProperties
 }
 
-// source serves the tracks of one publication, in all sessions. It exists from the first request of a relay on.
+// source serves the tracks of one publication, in all sessions. It exists once a binding is needed.
 type source struct {
 	*tracks
 	publisher *Publisher
@@ -28,11 +28,14 @@ type source struct {
 	newest     media.Publication
 }
 
-// newSource runs on the loop.
 func (p *Publisher) newSource(name string, served *tracks) *source {
-	s := &source{tracks: served, publisher: p, name: name, writers: map[*TrackWriter]struct{}{}}
-	s.inner = p.endpoint.node.AddSource(media.SourceConfig{Broadcast: name, OnReady: p.endpoint.loop.NewTask(s.serveDemands).Schedule})
-	return s
+	return &source{tracks: served, publisher: p, name: name, writers: map[*TrackWriter]struct{}{}}
+}
+
+func (s *source) addToNodeOnce() {
+	if e := s.publisher.endpoint; s.inner == nil {
+		s.inner = e.node.AddSource(media.SourceConfig{Broadcast: s.name, OnReady: e.loop.NewTask(s.serveDemands).Schedule})
+	}
 }
 
 // bindPublication states the publication that the relay of link has assigned. Those of two sessions can arrive in any order.
@@ -40,6 +43,7 @@ func (s *source) bindPublication(link *mediaLink, assigned media.Publication) {
 	if slices.Contains(s.boundLinks, link) {
 		return
 	}
+	s.addToNodeOnce()
 	s.boundLinks = append(slices.DeleteFunc(s.boundLinks, func(other *mediaLink) bool { return other.isClosed }), link)
 	s.inner.AddPublication(assigned, link.neighbor)
 	if s.newestLink != nil && s.newestLink.number > link.number {
@@ -60,6 +64,7 @@ func (s *source) serveDemands() {
 }
 
 func (s *source) endPublication() {
+	s.addToNodeOnce() // Its binding may yet arrive.
 	for w := range s.writers {
 		w.endLog(media.EndLeft, 0)
 	}
