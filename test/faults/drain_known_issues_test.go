@@ -69,7 +69,8 @@ func TestDrainDoesNotLeaveAClientAtAnIsolatedRelay(t *testing.T) {
 
 	require.NoError(t, draining.Signal(syscall.SIGTERM))
 	time.Sleep(maxEndDelay + time.Second)
-	testsupport.ExpectIntermittentFailure(t, checkLastEventIsAStart(recorder))
+	require.NoError(t, checkLastEventIsAStart(recorder))
+	recordWatch(t, dialClient(t, isolated.clientAddress, origin.clientAddress), "").waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
 }
 
 func TestDrainingOriginPassesAnEndToTheFirstRelease(t *testing.T) {

@@ -216,7 +216,7 @@ func TestPublishSucceedsAcrossADrainWithATimeoutOfZero(t *testing.T) {
 	if !state.Success() {
 		violation = fmt.Errorf("publish exited with %d although every line has arrived", state.ExitCode())
 	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.NoError(t, violation)
 }
 
 func TestCommandsFailForANameOutsideTheGrant(t *testing.T) {

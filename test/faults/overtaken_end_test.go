@@ -15,7 +15,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // A takeover waits for the relay's next tick, so the names end at different phases of it.
@@ -54,5 +53,5 @@ func TestLastFramesSurviveANearerSuccessor(t *testing.T) {
 	if count := lossCount.Load(); count > 0 {
 		violation = fmt.Errorf("%d Subscribe calls returned nil without the frame that preceded Unpublish", count)
 	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.NoError(t, violation)
 }

@@ -12,10 +12,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
-
-// These failures need an event within 3 s after the reconnection, which a slow host can miss.
 
 func TestShutdownAfterAReconnectionSucceedsIfASuccessorFollows(t *testing.T) {
 	t.Parallel()
@@ -33,7 +30,7 @@ func TestShutdownAfterAReconnectionSucceedsIfASuccessorFollows(t *testing.T) {
 	if violation != nil {
 		require.ErrorIs(t, violation, client.ErrFramesMissing)
 	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.NoError(t, violation)
 }
 
 // finishInputAfterRestart returns when the viewer has every line, and the input of publish is closed.
@@ -59,7 +56,7 @@ func TestPublishSucceedsIfItsRestartedRelayCrashesAfterTheLastLine(t *testing.T)
 	if !state.Success() {
 		violation = fmt.Errorf("publish exited with %d although every line has arrived", state.ExitCode())
 	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.NoError(t, violation)
 }
 
 func TestShutdownAfterAReconnectionEndsItsNameInTimeDespiteACut(t *testing.T) {
@@ -79,5 +76,5 @@ func TestShutdownAfterAReconnectionEndsItsNameInTimeDespiteACut(t *testing.T) {
 	if endDelay := time.Since(shutdownTime); endDelay > maxEndDelay {
 		violation = fmt.Errorf("live/log ended %v after the last line, expected at most %v", endDelay, maxEndDelay)
 	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.NoError(t, violation)
 }

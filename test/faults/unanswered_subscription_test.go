@@ -13,7 +13,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestCutBeforeSubscribeOKLosesNoFrameSilently(t *testing.T) {
@@ -52,5 +51,5 @@ func TestCutBeforeSubscribeOKLosesNoFrameSilently(t *testing.T) {
 	} else if receivedCount < frameCount {
 		violation = fmt.Errorf("Subscribe returned nil after %d of %d frames", receivedCount, frameCount)
 	}
-	testsupport.ExpectFailure(t, violation)
+	require.NoError(t, violation)
 }
