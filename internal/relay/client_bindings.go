@@ -21,6 +21,7 @@ func (c *client) mayPublish(name string) bool {
 }
 
 // handleOffer ignores an offer unless the client may publish the name, and the log has a publication that began at this relay.
+// The table need not know that one, since the relay may have restarted.
 func (g *clientGate) handleOffer(offer media.Offer) bool {
 	h := g.hub
 	if !g.takeToken() {
@@ -32,9 +33,8 @@ func (g *clientGate) handleOffer(offer media.Offer) bool {
 	}
 	isLocal := false
 	for index, stated := range offer.Log.Publications {
-		if known, _ := h.router.FindPublication(offer.Track.Broadcast, stated.ID); known.Origin != 0 {
-			offer.Log.Publications[index], isLocal = known, isLocal || known.Origin == h.relay.id
-		}
+		offer.Log.Publications[index] = h.router.resolvePublication(offer.Track.Broadcast, stated)
+		isLocal = isLocal || offer.Log.Publications[index].Origin == h.relay.id
 	}
 	switch {
 	case !isLocal:

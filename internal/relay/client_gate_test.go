@@ -49,7 +49,7 @@ func TestRecordClientIsConfinedToItsGrant(t *testing.T) {
 	r.waitForRefusals("unauthorized", 5)
 }
 
-func TestRecordClientCannotRedirectOrWriteTheLogOfAnother(t *testing.T) {
+func TestRecordViewerCannotRedirectOrWriteALog(t *testing.T) {
 	t.Parallel()
 	origin, edge := startRelay(t, "origin"), startRelay(t, "edge")
 	linkPath(t, origin, edge)
@@ -63,7 +63,6 @@ func TestRecordClientCannotRedirectOrWriteTheLogOfAnother(t *testing.T) {
 		log := c.exchangeMessage(query).(media.Answer).Log
 		forged := log
 		forged.Publications, forged.HasEnded = []media.Publication{{ID: media.MaxNumber - 1, Origin: r.getStatus().ID}}, true
-		c.sendMessage(media.Offer{Track: query.Track, Log: forged, Ranges: media.RangeSet{{End: media.Infinity}}})
 		c.sendMessage(media.Request{Subscription: 1, Track: query.Track, Log: log.ID, Publication: forged.Publications[0]})
 		for id := range 4 {
 			c.sendMessage(media.Answer{Query: media.QueryID(id + 1), Log: forged})

@@ -59,8 +59,7 @@ func (h *mediaHub) hasJustShed(track media.Track) bool {
 }
 
 func (h *mediaHub) hasMemory() bool {
-	current := h.node.GetStatistics()
-	h.memory.trackCount = max(current.TrackCount, current.LogCount)
+	h.memory.countTracks(h.node.GetStatistics())
 	return h.memory.hasCapacity()
 }
 

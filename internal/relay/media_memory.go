@@ -18,6 +18,8 @@ const (
 	// trackBytes includes the upstream subscription, and trackHeldBytes of the loop's buffers for one incoming group stream.
 	trackBytes     = 22 << 10
 	trackHeldBytes = 12 << 10
+	// retainedTrackBytes is that of a track without an upstream.
+	retainedTrackBytes = 3 << 10
 	// recordSubscriptionBytes and liteSubscriptionBytes include one outgoing group stream.
 	recordSubscriptionBytes = 4 << 10
 	liteSubscriptionBytes   = 12 << 10
@@ -29,10 +31,10 @@ const (
 type mediaMemory struct {
 	maxBytes, maxCacheBytes int // Constant.
 
-	subscriptionBytes      int
-	trackCount             int
-	heldBytes, cachedBytes int
-	cacheLimit             int
+	subscriptionBytes              int
+	trackCount, retainedTrackCount int
+	heldBytes, cachedBytes         int
+	cacheLimit                     int
 }
 
 // getMemoryLimit returns the bytes that the process may use.
@@ -53,7 +55,15 @@ func (r *Relay) newMediaMemory() mediaMemory {
 // getHeldLimit has room for the buffer of one frame of any valid size.
 func (m *mediaMemory) getHeldLimit() int { return max(m.maxBytes/4, 3*media.MaxObjectBytes) }
 
-func (m *mediaMemory) getAdmittedBytes() int { return m.trackCount*trackBytes + m.subscriptionBytes }
+func (m *mediaMemory) getAdmittedBytes() int {
+	return m.trackCount*trackBytes + m.retainedTrackCount*retainedTrackBytes + m.subscriptionBytes
+}
+
+func (m *mediaMemory) countTracks(node media.Statistics) {
+	totalCount := max(node.TrackCount, node.LogCount)
+	m.trackCount = min(node.UpstreamCount+node.QueryCount, totalCount)
+	m.retainedTrackCount = totalCount - m.trackCount
+}
 
 // hasCapacity reports whether another track or subscription may be added. It leaves a quarter of the memory to frames.
 func (m *mediaMemory) hasCapacity() bool { return m.getAdmittedBytes() < m.maxBytes/4*3 }
@@ -69,7 +79,8 @@ func (m *mediaMemory) isScarce() bool {
 
 // updateUsage returns the bytes that the cache may have. The overhead never takes the last eighth.
 func (m *mediaMemory) updateUsage(node media.Statistics, heldBytes int) (cacheLimit int, hasChanged bool) {
-	m.trackCount, m.cachedBytes = max(node.TrackCount, node.LogCount), node.CachedBytes
+	m.countTracks(node)
+	m.cachedBytes = node.CachedBytes
 	m.heldBytes = max(heldBytes-m.trackCount*trackHeldBytes, 0)
 	previousLimit := m.cacheLimit
 	m.cacheLimit = min(m.maxCacheBytes, max(m.maxBytes-m.getAdmittedBytes()-m.heldBytes, m.maxBytes/8)) / residentFactor
