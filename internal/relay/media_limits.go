@@ -100,5 +100,10 @@ func (s *mediaSession) addSubscriptions(track media.Track, count int) {
 	}
 }
 
-// countSubscriptions returns how many the remote side holds. It is safe for concurrent use.
-func (s *mediaSession) countSubscriptions() int { return int(s.subscriptionCount.Load()) }
+// countSubscriptions returns how many the remote side holds. It is safe for concurrent use, and accepts nil.
+func (s *mediaSession) countSubscriptions() int {
+	if s == nil {
+		return 0
+	}
+	return int(s.subscriptionCount.Load())
+}

@@ -31,7 +31,7 @@ type streamHandler interface {
 type endpoint struct {
 	relay   *Relay
 	session transport.Session
-	// media is nil for a peer until its capabilities have arrived.
+	// media is nil for a peer until its capabilities have arrived, and for a client until it needs one.
 	media *mediaSession
 	// peerName is empty for a client.
 	peerName string

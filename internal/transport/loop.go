@@ -79,3 +79,12 @@ type EventStream interface {
 	CancelRead(code ErrorCode)
 	CancelWrite(code ErrorCode)
 }
+
+// MaxTryWriteBytes is the most that a TryWriter takes at once.
+const MaxTryWriteBytes = 1400
+
+// TryWriter is implemented by a SendStream whose Close never blocks, and which can often take a small write without blocking.
+type TryWriter interface {
+	// TryWrite copies all of data, or reports false and does nothing.
+	TryWrite(data []byte) bool
+}

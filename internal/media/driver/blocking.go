@@ -41,6 +41,7 @@ type blockingWrite struct {
 	err                        error
 }
 
+// prepareBlockingWrite returns nil if the transport has taken the data at once.
 func (s *Stream) prepareBlockingWrite(maxBytes int) *blockingStream {
 	needsOpen := s.blocking == nil
 	if needsOpen {
@@ -52,8 +53,22 @@ func (s *Stream) prepareBlockingWrite(maxBytes int) *blockingStream {
 		write.data = takeBuffer(min(maxBytes, s.output.unsentBytes))
 		*write.data, write.isLast = s.takeData(*write.data, maxBytes)
 	}
+	if !needsOpen && s.blocking.tryWrite() {
+		s.finishWrite(write.err)
+		return nil
+	}
 	s.setBusy(true)
 	return s.blocking
+}
+
+func (b *blockingStream) tryWrite() bool {
+	write := &b.write
+	if writer, canTry := b.sender.(transport.TryWriter); !canTry || !writer.TryWrite(*write.data) {
+		return false
+	}
+	releaseBuffer(write.data)
+	write.data, write.err = nil, b.writeData(nil, write.isLast)
+	return true
 }
 
 func (s *Stream) handleBlockingWriteEnd() {
