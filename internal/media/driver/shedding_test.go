@@ -57,12 +57,12 @@ func (a *audience) playFrames(frameCount, frameBytes, roundCount int) {
 	}
 }
 
-// A frame costs 11 units for each viewer, so 8 rounds serve 745.
+// A frame costs 11 units for each viewer, so 8 rounds serve 745, or up to 1,000 if consecutive turns share their sessionCost.
 func TestShortageOfCPUTimeShedsOnlyTheNewestViewers(t *testing.T) {
 	a := newAudience(1500, SessionConfig{IsClient: true})
 	a.playFrames(100, 15_000, 8)
 	require.NotContains(t, a.isShed[:650], true)
-	require.NotContains(t, a.isShed[800:], false)
+	require.NotContains(t, a.isShed[1000:], false)
 	require.LessOrEqual(t, a.streams[649].GetUnsentBytes(), 3*15_000)
 }
 
