@@ -133,7 +133,7 @@ func (c *cache) findOldestEntry() *entry {
 // estimateRange returns a range from start on whose records take about byteCount bytes at most. It is not empty.
 func (c *cache) estimateRange(start Position, byteCount int) Range {
 	if groupCount := byteCount / max(c.maxGroupBytes, 1); groupCount > 0 {
-		return Range{start, Position{Group: start.Group + uint64(groupCount)}}
+		return Range{start, Position{Group: min(start.Group+uint64(groupCount), MaxNumber+1)}}
 	}
 	if endIndex := start.Index + uint64(max(byteCount/c.maxEntryBytes, 1)); endIndex <= c.maxIndex {
 		return Range{start, Position{start.Group, endIndex}}

@@ -53,23 +53,10 @@ type progress struct {
 
 func (p *progress) hasFinalEnd() bool { return p.end.Kind == RecordEnd && !p.end.IsAssumed }
 
-// getResumeGroup returns Query.ResumeGroup for a log that replaces this one.
-func (c *cursor) getResumeGroup() uint64 {
-	resume := c.start
-	if len(c.passed) > 0 {
-		resume = c.passed[len(c.passed)-1].End
-	}
-	if len(c.pending) > 0 {
-		resume = getEarlier(resume, c.pending[0].Start)
-	}
-	return resume.Group + 1
-}
-
-func (c *cursor) isBlocking() bool { return c.state != cursorSettled && !c.isMuted }
-
 func (c *cursor) stopFollowing() {
 	if c.isFollowed {
-		c.isFollowed, c.leaveTime = false, c.viewer.track.node.now
+		now := c.viewer.track.node.now
+		c.isFollowed, c.leaveTime, c.retryTime = false, now, now
 	}
 }
 
@@ -154,18 +141,6 @@ func (c *cursor) isDue(r *replica, p *progress) bool {
 	return r.endTime >= c.viewer.startTime || c.viewer.hasExplicitStart()
 }
 
-func (c *cursor) precedes(other *cursor) bool {
-	return slices.Index(c.viewer.cursors, c) < slices.Index(c.viewer.cursors, other)
-}
-
-// isReplacedBy reports whether successor continues the same source from p.start on, after this cursor's adapter was lost.
-func (c *cursor) isReplacedBy(successor *cursor, p *progress) bool {
-	return c.isGone() && c.publication == successor.publication && (c.header.IsUnverified || p.header.IsUnverified)
-}
-
-// isGone reports whether the route no longer leads to the log.
-func (c *cursor) isGone() bool { return c.state == cursorReading && c.lost.IsUnbounded() }
-
 // skipLog asks for the log after r. p is the viewer's progress in r, or nil. No log follows a completion or a failure that it has had.
 func (c *cursor) skipLog(r *replica, p *progress) {
 	if p != nil && (p.end.Reason == EndCompleted || p.end.Reason == EndFailed) {
@@ -197,13 +172,7 @@ func (c *cursor) startReading(r *replica, p *progress) {
 		}
 	}
 	p.lastPublication = c.publication
-	info, due := r.describeLog(), Range{p.start, p.limit}
-	if len(c.pending) > 0 {
-		due.Start = c.pending[0].Start
-	}
-	if !c.isMuted {
-		c.queueEvent(Event{Kind: EventStart, Range: due, Info: &info})
-	}
+	c.queueStart()
 }
 
 // setLimit moves the end of the positions that are due.
@@ -213,7 +182,7 @@ func (c *cursor) setLimit(limit Position) {
 	c.pending.Remove(Range{limit, Infinity})
 	if c.limit.Index > 0 && c.limit != c.start {
 		// A group that was given up before the old limit cannot be continued.
-		if last := (Position{c.limit.Group, c.limit.Index - 1}); !c.passed.Contains(last) && !c.pending.Contains(last) {
+		if last := c.limit.getPreviousIndex(); !c.passed.Contains(last) && !c.pending.Contains(last) {
 			c.dropRanges(Unavailable{Ranges: c.pending.Intersect(RangeSet{{last, last.GetNextGroup()}}), IsSkipped: !c.lost.Contains(last)})
 		}
 	}
@@ -236,6 +205,7 @@ func (c *cursor) reviewReading() {
 	t, r := c.viewer.track, c.replica
 	if c.pending.Overlaps(r.end.Range) {
 		c.end, _ = c.takeRecord() // A slow consumer must not delay the query for the next log.
+		c.unmuteIfCompleted()
 	} else if c.end.IsAssumed && !r.hasEndRecord() {
 		c.end = Record{}
 	}
@@ -251,7 +221,9 @@ func (c *cursor) reviewReading() {
 		if !c.awaitsSuccessor() {
 			c.settleWithResult()
 		}
-	case c.isFollowed && !isBounded || c.canTakeRecord():
+	case c.isFollowed && !isBounded:
+	case c.canTakeRecord() && !c.isUndecided():
+		c.wakeOwner() // It may have been undecided until now.
 	case t.isDue(max(c.progressTime, c.leaveTime, r.arrivalTime) + SettleTimeout):
 		c.abandonUnknownRanges()
 	}
@@ -259,33 +231,6 @@ func (c *cursor) reviewReading() {
 
 func (c *cursor) abandonUnknownRanges() {
 	c.dropRanges(Unavailable{Ranges: c.replica.subtractKnown(c.pending)})
-}
-
-// mayHaveSuccessor reports whether another log of the same publication may be due.
-func (c *cursor) mayHaveSuccessor() bool {
-	return c.end.Reason == EndStopped || c.isFollowed && (c.isGone() || c.end.Reason == EndLeft && c.end.IsAssumed)
-}
-
-func (c *cursor) followNextLog() {
-	question := Query{Publication: c.question.Publication, ResumeGroup: c.getResumeGroup()}
-	next := c.viewer.insertCursor(slices.Index(c.viewer.cursors, c)+1, question)
-	next.isFollowed, next.isMuted, next.leaveTime, c.hasSuccessor = c.isFollowed, c.isMuted, next.startTime, true
-	c.stopFollowing()
-	if !c.replica.hasEnded() {
-		c.retryCount++
-		next.retryTime = c.startTime + RetryInterval // The answer can be the same log.
-	} else {
-		next.question.Log, next.question.Publication = c.header.ID, c.replica.getLocation()
-	}
-}
-
-// awaitsSuccessor reports whether the result should wait, because the next announcement may continue the log.
-func (c *cursor) awaitsSuccessor() bool {
-	last := c.viewer.cursors[len(c.viewer.cursors)-1]
-	if c.end.Kind == RecordEnd || last.state != cursorResolving || c.retryCount > 1 {
-		return false
-	}
-	return !c.viewer.track.isDue(c.leaveTime + MaxSuccessorDelay)
 }
 
 func (c *cursor) settleWithResult() {
@@ -310,7 +255,7 @@ func (c *cursor) hasKnownObject(ranges RangeSet) bool {
 		if groupStart.Index > 0 {
 			groupStart = groupStart.GetNextGroup()
 		}
-		hasNewest := head.Index > 0 && r.Contains(Position{head.Group, head.Index - 1})
+		hasNewest := head.Index > 0 && r.Contains(head.getPreviousIndex())
 		return hasNewest || c.header.HasConsecutiveGroups && groupStart.IsBefore(getEarlier(r.End, head))
 	})
 }

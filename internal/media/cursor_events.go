@@ -19,6 +19,17 @@ func (c *cursor) queueEvent(event Event) {
 	c.viewer.notifyReady()
 }
 
+func (c *cursor) queueStart() {
+	if c.state != cursorReading || c.isMuted {
+		return
+	}
+	due := Range{c.start, c.limit}
+	if len(c.pending) > 0 {
+		due.Start = c.pending[0].Start
+	}
+	c.queueEvent(Event{Kind: EventStart, Range: due, Info: new(c.replica.describeLog())})
+}
+
 func (c *cursor) handleReady() {
 	if c.blockedTime == timing.Infinity && c != c.viewer.cursors[0] {
 		c.viewer.track.requestReview()
@@ -51,17 +62,9 @@ func (c *cursor) handleUnavailable(unavailable Unavailable) {
 	c.viewer.track.requestReview()
 }
 
-// muteObjects lets the next log begin. What a slow consumer has not taken yet counts as skipped, if it allows skips.
-func (c *cursor) muteObjects() {
-	if c.state == cursorReading && c.preferences.MaxLatency > 0 && len(c.replica.subtractKnown(c.pending)) == 0 {
-		c.dropRanges(Unavailable{Ranges: c.pending.Intersect(c.replica.stored), IsSkipped: true})
-	}
-	c.isMuted = true
-	c.viewer.notifyReady()
-}
-
 func (c *cursor) takeEvent() (event Event, isFound bool) {
-	for len(c.events) == 0 && c.state == cursorReading {
+	c.isReady = c.isReady && !c.isUndecided()
+	for len(c.events) == 0 && c.state == cursorReading && !c.isUndecided() {
 		record, hasRecord := c.takeRecord()
 		if !hasRecord {
 			break
@@ -90,7 +93,7 @@ func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
 	}
 	event = Event{Kind: EventEmpty, Range: record.Range, Reason: record.Reason, Code: record.Code}
 	if record.Kind == RecordObject {
-		if c.isMuted {
+		if start := record.Range.Start; c.isMuted || start.Index > 0 && c.assumed.Contains(start.getPreviousIndex()) {
 			c.handleUnavailable(Unavailable{Ranges: RangeSet{record.Range}, HasObject: true})
 			return Event{}, false
 		}
@@ -99,6 +102,8 @@ func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
 	}
 	if c.retryCount = 0; !record.IsAssumed {
 		c.passed.addRecent(record.Range)
+	} else if record.Range.Start == c.start {
+		c.recordLeadingGap(record.Range)
 	}
 	return c.labelEvent(event), !c.isMuted
 }

@@ -5,7 +5,7 @@ type EventKind uint8
 
 // The kinds of events.
 const (
-	// EventStart precedes the other events of a log, and recurs if it is announced again. Range.Start is the first position to come.
+	// EventStart precedes the other events of a log, and recurs if the viewer returns to it. Range.Start is the first position to come.
 	EventStart EventKind = iota + 1
 	// EventObject is the Object at Range.Start. A group's objects are in order and without a gap. Groups can interleave.
 	EventObject
@@ -21,7 +21,7 @@ const (
 	EventRefusal
 )
 
-// Event is one output of a Viewer. The objects of two logs never interleave: a successor waits for a bounded time.
+// Event is one output of a Viewer. Objects belong to the log of the last EventStart.
 type Event struct {
 	Kind        EventKind
 	Publication Publication

@@ -30,6 +30,8 @@ func (p Position) IsBefore(other Position) bool {
 // GetNextIndex returns the position after p in its group.
 func (p Position) GetNextIndex() Position { return Position{p.Group, p.Index + 1} }
 
+func (p Position) getPreviousIndex() Position { return Position{p.Group, p.Index - 1} }
+
 // GetGroupStart returns the first position of p's group.
 func (p Position) GetGroupStart() Position { return Position{Group: p.Group} }
 

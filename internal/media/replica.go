@@ -131,9 +131,8 @@ func (r *replica) storeEnd(record Record) (isNew bool) {
 func (r *replica) storeEmpty(record Record) (isNew bool) {
 	end := record.Range.End
 	for _, record.Range = range r.subtractKnown(RangeSet{record.Range}) {
-		if record.IsAssumed && record.Range.End != end { // The object that revokes it has overtaken it.
-			record.Range.End = record.Range.End.GetGroupStart()
-			r.track.requestReview()
+		if next := r.findEntry(record.Range.End); record.IsAssumed && record.Range.End != end && next != nil && next.Kind == RecordObject {
+			record.Range.End = record.Range.End.GetGroupStart() // The object that revokes it has overtaken it.
 		}
 		if !record.Range.IsEmpty() {
 			r.addRecord(record)
@@ -151,7 +150,7 @@ func (r *replica) storeObject(record Record) (isNew bool) {
 			return false
 		}
 		assumed := r.removeRecord(position)
-		r.revokeAssumption(assumed.Range.Intersect(group))
+		r.revokeAssumption(group)
 		for _, assumed.Range = range (RangeSet{assumed.Range}).Subtract(RangeSet{group}) {
 			r.addRecord(assumed)
 		}

@@ -3,9 +3,14 @@ package media
 import (
 	"container/heap"
 	"slices"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
+
+// readersPerPause is the number of readers for which reviews are 1 ms apart. A review visits
+// all of them, so this bounds the share of CPU time that viewers take by joining and leaving.
+const readersPerPause = 256
 
 // track is a node's state for one Track. Records take a direct path through it. Every other input only changes
 // the state and requests a review, which derives all queries, requests and results from that state.
@@ -13,6 +18,7 @@ type track struct {
 	node      *Node
 	key       Track
 	deadline  timing.Time // Of the next review.
+	pauseEnd  timing.Time // Input causes no review before this.
 	heapIndex int         // In Node.schedule, or -1 after the removal.
 
 	viewers  []*Viewer
@@ -21,7 +27,10 @@ type track struct {
 }
 
 func (t *track) reviewState() {
-	t.deadline = t.node.now + RetryInterval
+	t.deadline, t.pauseEnd = t.node.now+RetryInterval, t.node.now
+	for _, r := range t.replicas {
+		t.pauseEnd += time.Duration(len(r.readers)/readersPerPause) * time.Millisecond
+	}
 	heap.Fix(&t.node.schedule, t.heapIndex)
 	for _, v := range t.viewers {
 		v.reviewCursors()
@@ -36,7 +45,7 @@ func (t *track) reviewState() {
 	}
 }
 
-func (t *track) requestReview() { t.scheduleReview(t.node.now) }
+func (t *track) requestReview() { t.scheduleReview(max(t.node.now, t.pauseEnd)) }
 
 func (t *track) scheduleReview(deadline timing.Time) {
 	if deadline < t.deadline && t.heapIndex >= 0 {

@@ -13,8 +13,13 @@ const maxAge = 50 * 365 * 24 * time.Hour
 // ErrObjectTooLarge is wrapped by the error for a payload above MaxObjectBytes.
 var ErrObjectTooLarge = errors.New("frame is too large")
 
+// isValidBound reports whether position is that of an object, or directly follows an object or a group.
+func isValidBound(position Position) bool {
+	return position.Group <= MaxNumber && position.Index <= MaxNumber+1 || position == Position{Group: MaxNumber + 1}
+}
+
 func isValidRange(r Range) bool {
-	return !r.IsEmpty() && max(r.Start.Group, r.Start.Index) <= MaxNumber+1 && (r.End == Infinity || max(r.End.Group, r.End.Index) <= 2*MaxNumber)
+	return !r.IsEmpty() && isValidBound(r.Start) && (r.End == Infinity || isValidBound(r.End))
 }
 
 func validateRanges(ranges RangeSet) error {
@@ -33,7 +38,7 @@ func validateRecord(record Record) error {
 	case RecordObject:
 		isValid = isValid && record.Range.End == start.GetNextIndex() && max(start.Group, start.Index) <= MaxNumber && !record.IsAssumed
 	case RecordEmpty:
-		isValid = isValid && max(record.Range.End.Group, record.Range.End.Index) <= MaxNumber+1
+		isValid = isValid && record.Range.End != Infinity
 	case RecordEnd:
 		isValid = isValid && record.Range.End == Infinity && record.Reason != 0
 	default:

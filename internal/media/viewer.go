@@ -137,7 +137,7 @@ func (v *Viewer) notifyReady() {
 }
 
 func (v *Viewer) reviewCursors() {
-	for index := 0; index < len(v.cursors); index++ { // A review can insert a cursor.
+	for index := 0; index < len(v.cursors); index++ { //nolint:intrange // A review can insert a cursor.
 		switch c := v.cursors[index]; c.state {
 		case cursorResolving:
 			c.reviewResolution()
@@ -149,25 +149,6 @@ func (v *Viewer) reviewCursors() {
 		if index > 0 && c.state == cursorReading {
 			c.progressTime = max(c.progressTime, v.cursors[0].progressTime) // It must not expire while it waits for its turn.
 			v.limitDelay(c, v.cursors[:index])
-		}
-	}
-}
-
-// limitDelay mutes the cursors that have kept a live successor waiting for too long.
-func (v *Viewer) limitDelay(successor *cursor, predecessors []*cursor) {
-	if successor.replica.hasEnded() || !successor.canTakeRecord() {
-		successor.isReady = false // The next record requests a review.
-		return
-	}
-	successor.blockedTime = min(successor.blockedTime, v.track.node.now)
-	for _, c := range predecessors {
-		delay := UnansweredSuccessorDelay
-		if c.state == cursorReading && (c.hasHead || c.replica.hasEnded() || c.replica.arrivalTime > c.leaveTime) {
-			delay = MaxSuccessorDelay
-		}
-		isCompleted := c.state == cursorReading && c.replica.end.Reason == EndCompleted
-		if c.isBlocking() && !isCompleted && v.track.isDue(successor.blockedTime+delay) {
-			c.muteObjects()
 		}
 	}
 }

@@ -40,6 +40,7 @@ type observation struct {
 	delivered, skipped, lost media.RangeSet
 	outcome                  media.Event // The last EventResult since the last EventStart.
 	startTime                timing.Time // Of the last EventStart.
+	lateSkipTime             timing.Time // When it last skipped a group after the maximum latency.
 	wasOvertaken             bool        // Another log has started before its result.
 }
 
@@ -83,6 +84,7 @@ func (v *viewer) checkEvent(event media.Event) {
 	w.checkProperty(w.findPublication(event.Publication).publisher == l.publisher, violationWrongPublication, "a log is another publisher's")
 	switch event.Kind {
 	case media.EventStart:
+		v.lastStartedLog = l.ID
 		for _, other := range w.logs {
 			if earlier := v.getObservation(other); other != l && earlier.outcome.Reason == 0 {
 				earlier.wasOvertaken = true
@@ -96,7 +98,9 @@ func (v *viewer) checkEvent(event media.Event) {
 	case media.EventSkip:
 		v.checkSkip(l, o, event)
 	case media.EventLoss:
-		o.lost.Add(event.Range)
+		if o.lost.Add(event.Range); o.startTime == 0 && event.Range.Start.IsBefore(o.start) { // A muted cursor has no EventStart.
+			o.start = event.Range.Start
+		}
 	case media.EventResult:
 		if o.outcome = event; v.currentLog == l.ID {
 			v.currentLog = 0
@@ -136,9 +140,16 @@ func (v *viewer) checkObject(l *writtenLog, o *observation, event media.Event) {
 func (v *viewer) checkSkip(l *writtenLog, o *observation, event media.Event) {
 	w, skipped, maxLatency := v.world, event.Range, v.config.Preferences.MaxLatency
 	o.skipped.Add(skipped)
-	hasDelayedSuccessor := slices.ContainsFunc(v.announcements, func(a announcement) bool {
-		return a.Publication == event.Publication && w.now-a.endTime >= media.MaxSuccessorDelay
-	})
+	if first, isFound := l.findObject(skipped.Start.GetGroupStart()); !isFound || w.now-l.objects[first].time >= maxLatency {
+		o.lateSkipTime = w.now
+	}
+	leaveTime := l.endTime // From then on the log can have a successor.
+	for _, a := range v.announcements {
+		if a.Publication == event.Publication {
+			leaveTime = min(leaveTime, a.endTime)
+		}
+	}
+	hasDelayedSuccessor := leaveTime <= w.now && (o.lateSkipTime == w.now || w.now-leaveTime >= media.MaxSuccessorDelay)
 	for index, _ := l.findObject(skipped.Start); index < len(l.objects) && skipped.Contains(l.objects[index].position); index++ {
 		w.report.counts["skipped objects"]++
 		groupStart, _ := l.findObject(l.objects[index].position.GetGroupStart())
@@ -180,7 +191,7 @@ func (v *viewer) classifyError(l *writtenLog, o *observation, lacked []writtenOb
 	case w.class.losesCopies:
 	case isExpired && (absence >= media.Retention-2*faultWindow || isSlow):
 		w.report.counts["errors past retention"]++
-	case o.wasOvertaken:
+	case o.wasOvertaken || v.lastStartedLog != l.ID:
 		w.report.counts["errors behind a successor"]++
 	default:
 		w.checkProperty(false, violationAvoidableError, "a viewer has an error, although a copy exists")
@@ -191,10 +202,10 @@ func (v *viewer) classifyError(l *writtenLog, o *observation, lacked []writtenOb
 // Of the logs that a viewer never started, that applies to a publisher's last: the others were produced for other viewers.
 func (v *viewer) checkFinalResults() {
 	w := v.world
-	var finished []*publisher // The viewer has had the end of their track, or knows that it is unverified.
+	var finished []*publisher // The viewer has had the end of their track, or a result other than complete.
 	for _, l := range w.logs {
 		o := v.getObservation(l)
-		if o.outcome.Reason == media.EndCompleted || o.outcome.Reason == media.EndFailed || l.IsUnverified && o.outcome.Kind != 0 {
+		if o.outcome.Reason == media.EndCompleted || o.outcome.Reason == media.EndFailed || o.outcome.Result > media.ResultComplete {
 			finished = append(finished, l.publisher)
 		}
 		dueTime, lastSelectionTime := timing.Never, l.endTime

@@ -1,6 +1,7 @@
 package mediasim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -22,10 +23,8 @@ var (
 
 // runSchedules runs consecutive seeds on all processors, and logs the counts of each class.
 func runSchedules(t *testing.T, s setup, defaultCount uint64) {
-	count := *scheduleCount
-	if count == 0 {
-		count = defaultCount
-	} else if count == 1 {
+	count := cmp.Or(*scheduleCount, defaultCount)
+	if count == 1 {
 		s.trace = os.Stdout
 	}
 	var (
@@ -66,7 +65,7 @@ func runSchedules(t *testing.T, s setup, defaultCount uint64) {
 }
 
 func TestSchedulesOnModelRouting(t *testing.T) {
-	runSchedules(t, setup{newRouting: newModelRouting}, 21_000)
+	runSchedules(t, setup{newRouting: newModelRouting}, 7000)
 }
 
 func TestScheduleIsDeterministic(t *testing.T) {

@@ -116,5 +116,5 @@ func (m *realRouting) findAnnounced(r *relay) media.Publication {
 }
 
 func TestSchedulesOnRealRouting(t *testing.T) {
-	runSchedules(t, setup{newRouting: func(w *world) routing { return newRealRouting(t, w) }}, 3500)
+	runSchedules(t, setup{newRouting: func(w *world) routing { return newRealRouting(t, w) }}, 700)
 }

@@ -17,10 +17,11 @@ type viewer struct {
 	busyEnd      timing.Time
 	isReady      bool // It takes events only after OnReady, so that a missing call is a hang.
 
-	announced     media.Publication
-	announcements []announcement
-	observations  map[media.LogID]*observation
-	currentLog    media.LogID // That of the last EventStart, until its result.
+	announced      media.Publication
+	announcements  []announcement
+	observations   map[media.LogID]*observation
+	currentLog     media.LogID // That of the last EventStart, until its result.
+	lastStartedLog media.LogID
 	// unresolved are the publishers of which it has reported that it knows no log.
 	unresolved []*publisher
 }

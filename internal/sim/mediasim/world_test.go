@@ -169,7 +169,7 @@ func (w *world) runUntil(deadline timing.Time, isDone func() bool) bool {
 }
 
 func (w *world) runRounds() {
-	for index := 0; index < len(w.dirty); index++ {
+	for index := 0; index < len(w.dirty); index++ { //nolint:intrange // A round appends processes.
 		if index == maxRoundCount {
 			panic(fmt.Sprintf("%s is not idle after %d rounds", w.dirty[index].name, index))
 		}
@@ -213,6 +213,6 @@ func (w *world) runSchedule() {
 		}
 		v.closeViewer()
 	}
-	isClean := w.runUntil(w.now+6*media.Retention, func() bool { return !slices.ContainsFunc(w.processes, (*process).hasState) })
+	isClean := w.runUntil(w.now+horizon, func() bool { return !slices.ContainsFunc(w.processes, (*process).hasState) })
 	w.checkProperty(isClean, violationLeak, "a node keeps state without viewers and publishers")
 }

@@ -1,0 +1,81 @@
+package media
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEvictedCatalogIsFetchedAgain(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	p.publisher.writeGroups(1, 1000)
+	p.advanceTime(2 * Retention)
+	for _, relay := range []*testNode{p.origin, p.edge} {
+		relay.SetMaxBytes(1)
+		require.Zero(t, relay.GetStatistics().CachedBytes)
+	}
+	require.Equal(t, makeReception(2), p.addEdgeViewer(ViewerConfig{}).getReception())
+}
+
+func TestBacklogBeyondARelaysCacheIsFetchedAgain(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	p.edge.config.MaxLogBytes = 10_000
+	p.viewer.link.remote.holdsRecords = true
+	p.publisher.writeObjects(100, 1000)
+	require.LessOrEqual(t, p.edge.GetStatistics().CachedBytes, 10_000)
+	p.viewer.link.remote.holdsRecords = false
+	p.publisher.completeAndExit(p.origin)
+	require.Equal(t, makeReception(100, ResultComplete), p.viewer.getReception())
+}
+
+func TestWritersLimitTellsBothEndsAndTheLog(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	var logged RangeSet
+	p.publisher.node.config.MaxLogBytes = 10_000
+	p.publisher.node.config.OnLoss = func(_ Track, _ LogID, ranges RangeSet) { logged.Add(ranges...) }
+	p.publisher.link.holdsRecords = true
+	p.publisher.writeGroups(10, 1000)
+	require.Equal(t, 7000, p.publisher.GetUnsentBytes())
+	p.publisher.link.holdsRecords = false
+	p.publisher.End(EndCompleted, 0)
+	p.runUntilIdle()
+	require.Equal(t, makeReception(6, ResultMissing), p.viewer.getReception())
+	require.Equal(t, ResultMissing, p.publisher.GetResult())
+	require.Equal(t, RangeSet{{End: Position{6, 1}}}, logged)
+	require.Zero(t, p.publisher.GetUnsentBytes())
+}
+
+func TestViewerThatJoinsATrimmedGroupIsToldOfTheLoss(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	for _, n := range p.nodes {
+		n.config.MaxLogBytes = 10_000
+	}
+	p.advanceTime(testStep)
+	p.publisher.writeObjects(20, 1000)
+	later := p.addEdgeViewer(ViewerConfig{})
+	p.publisher.writeGroups(2, 10)
+	p.publisher.completeAndExit(p.origin)
+	require.Equal(t, makeReception(24, ResultComplete), p.viewer.getReception())
+	require.Equal(t, makeReception(2, ResultMissing), later.getReception())
+}
+
+func TestMemoryLimitEvictsFromTheLargestTenant(t *testing.T) {
+	m := &testMesh{TB: t}
+	n := m.addNode(Config{RelayID: 1, GetTenant: func(broadcast string) string { return broadcast[:1] }})
+	writeLog := func(broadcast string, objectCount int) *Writer {
+		source := n.AddSource(SourceConfig{Broadcast: broadcast})
+		source.AddPublication(Publication{ID: 1}, nil)
+		w := source.StartLog("video", WriterConfig{Header: LogHeader{ID: 1}})
+		for range objectCount {
+			require.NoError(t, w.AppendObject(&Object{Payload: make([]byte, 1000-recordOverheadBytes)}))
+		}
+		return w
+	}
+	established := writeLog("a/only", 30)
+	for _, broadcast := range []string{"b/1", "b/2", "b/3", "b/4", "b/5"} {
+		writeLog(broadcast, 20)
+	}
+	n.SetMaxBytes(80_000)
+	require.Equal(t, 75_000, n.GetStatistics().CachedBytes)
+	require.Equal(t, 30_000, established.replica.byteCount)
+}

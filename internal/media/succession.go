@@ -1,0 +1,132 @@
+package media
+
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// A viewer passes one log at a time. A log that delays a live successor for too long is muted: it then only determines its result.
+
+// isBlocking reports whether later cursors wait for this one.
+func (c *cursor) isBlocking() bool { return c.state != cursorSettled && !c.isMuted }
+
+// limitDelay mutes the cursors that have kept a live successor waiting for too long.
+func (v *Viewer) limitDelay(successor *cursor, predecessors []*cursor) {
+	if successor.replica.hasEnded() {
+		return
+	}
+	if !successor.canTakeRecord() {
+		successor.isReady = false // The next record requests a review.
+		return
+	}
+	successor.blockedTime = min(successor.blockedTime, v.track.node.now)
+	for _, c := range predecessors {
+		if c.isBlocking() && v.track.isDue(c.getMuteTime(successor.blockedTime)) {
+			c.muteObjects()
+		}
+	}
+}
+
+func (c *cursor) getMuteTime(blockedTime timing.Time) timing.Time {
+	switch r := c.replica; {
+	case c.state == cursorResolving || !c.hasHead && !r.hasEnded() && r.arrivalTime <= c.leaveTime:
+		return blockedTime + UnansweredSuccessorDelay
+	case r.end.Reason == EndCompleted:
+		return timing.Infinity
+	case c.canSkipRest():
+		if _, first := c.skipLateGroups(); first != nil {
+			return min(blockedTime+MaxSuccessorDelay, c.getWaitStart(first)+c.preferences.MaxLatency)
+		}
+	}
+	return blockedTime + MaxSuccessorDelay
+}
+
+// canSkipRest reports whether only the consumer delays the cursor, and allows skips.
+func (c *cursor) canSkipRest() bool {
+	return c.state == cursorReading && c.preferences.MaxLatency > 0 && len(c.replica.subtractKnown(c.pending)) == 0
+}
+
+func (c *cursor) muteObjects() {
+	if c.canSkipRest() {
+		c.dropRanges(Unavailable{Ranges: c.pending.Intersect(c.replica.stored), IsSkipped: true})
+	}
+	c.isMuted = true
+	c.viewer.notifyReady()
+}
+
+// isUndecided reports whether a muted cursor leaves its objects in the cache, because its log may yet turn out to be completed.
+func (c *cursor) isUndecided() bool { return c.isMuted && c.pending.IsUnbounded() }
+
+// unmuteIfCompleted lets a completed log interrupt its successors, since a subscription ends with it.
+func (c *cursor) unmuteIfCompleted() {
+	if c.isMuted && c.end.Reason == EndCompleted {
+		c.isMuted = false
+		for _, resumed := range c.viewer.cursors[slices.Index(c.viewer.cursors, c):] {
+			resumed.queueStart()
+		}
+	}
+}
+
+// mayHaveSuccessor reports whether another log of the same publication may be due.
+func (c *cursor) mayHaveSuccessor() bool {
+	return c.end.Reason == EndStopped || c.isFollowed && (c.isGone() || c.end.Reason == EndLeft && c.end.IsAssumed)
+}
+
+func (c *cursor) followNextLog() {
+	question := Query{Publication: c.publication, ResumeGroup: c.getResumeGroup()}
+	next := c.viewer.insertCursor(slices.Index(c.viewer.cursors, c)+1, question)
+	next.isFollowed, next.isMuted, next.leaveTime, c.hasSuccessor = c.isFollowed, c.isMuted, next.startTime, true
+	c.stopFollowing()
+	if !c.replica.hasEnded() {
+		c.retryCount++
+		next.retryTime = c.startTime + RetryInterval // The answer can be the same log.
+	} else {
+		next.question.Log, next.question.Publication = c.header.ID, c.replica.getLocation()
+	}
+}
+
+// awaitsSuccessor reports whether the result should wait, because the next announcement may continue the log.
+func (c *cursor) awaitsSuccessor() bool {
+	last := c.viewer.cursors[len(c.viewer.cursors)-1]
+	if c.end.Kind == RecordEnd || last.state != cursorResolving || c.retryCount > 1 {
+		return false
+	}
+	return !c.viewer.track.isDue(c.leaveTime + MaxSuccessorDelay)
+}
+
+// getResumeGroup returns Query.ResumeGroup for a log that replaces this one.
+func (c *cursor) getResumeGroup() uint64 {
+	if c.end.Reason == EndLeft {
+		return 0 // A publisher that returns may number its groups anew.
+	}
+	resume := c.start
+	if len(c.passed) > 0 {
+		resume = c.passed[len(c.passed)-1].End
+	}
+	if len(c.pending) > 0 {
+		resume = getEarlier(resume, c.pending[0].Start)
+	}
+	return resume.Group + 1
+}
+
+func (c *cursor) precedes(other *cursor) bool {
+	return slices.Index(c.viewer.cursors, c) < slices.Index(c.viewer.cursors, other)
+}
+
+// isReplacedBy reports whether successor continues the same source from p.start on, after this cursor's adapter was lost.
+func (c *cursor) isReplacedBy(successor *cursor, p *progress) bool {
+	return c.isGone() && c.publication == successor.publication && (c.header.IsUnverified || p.header.IsUnverified)
+}
+
+// isGone reports whether the route no longer leads to the log.
+func (c *cursor) isGone() bool { return c.state == cursorReading && c.lost.IsUnbounded() }
+
+// recordLeadingGap is called for an assumed gap at the start of the log. What lies beyond the publication's previous log may be an outage.
+func (c *cursor) recordLeadingGap(gap Range) {
+	if index := slices.Index(c.viewer.history, c.progress); index > 0 {
+		if previous := c.viewer.history[index-1]; previous.lastPublication.ID == c.publication.ID && len(previous.passed) > 0 {
+			c.lost.Add(Range{previous.passed[len(previous.passed)-1].End, gap.End})
+		}
+	}
+}
