@@ -19,7 +19,7 @@ func TestRunAfterAReportedDepartureIsPassedDespiteEqualIDAndContent(t *testing.T
 			subscription, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
 			relay.confirmReport(subscription, firstID, 0)
 			require.NoError(t, relay.sendGroup(request, 0, "catalog").Close())
-			require.Equal(t, []Frame{{PublicationID: firstID, Payload: []byte("catalog")}}, frames.takeItems(), "run %d", run)
+			require.Equal(t, []Frame{{PublicationID: firstID, Payload: []byte("catalog"), MayBeRepeated: run > 0}}, frames.takeItems(), "run %d", run)
 			relay.send(subscription, v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{FirstGroup: 1, LastGroup: 1, ErrorCode: v1.ReportPublisherLeft}))
 			require.NoError(t, subscription.Close())
 			relay.send(announcements, encodeEnded(""))

@@ -1,13 +1,11 @@
 package client
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -46,7 +44,7 @@ func TestResetBeforeTheEndAtAnotherImplementationIsARestart(t *testing.T) {
 }
 
 func TestUnannouncedChangeOfPublisherAtAnotherImplementationIsFollowed(t *testing.T) {
-	for continuesGroup, expectedError := range map[bool]error{false: nil, true: ErrFramesMissing} {
+	for _, continuesGroup := range []bool{false, true} {
 		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
 			frames := relay.startSubscribe("a")
 			relay.send(relay.acceptAnnounceStream("a"), encodeActive("", firstID))
@@ -57,7 +55,7 @@ func TestUnannouncedChangeOfPublisherAtAnotherImplementationIsFollowed(t *testin
 			}
 			stream, _ := relay.serveGroup(3, "other publisher")
 			require.NoError(t, stream.Close())
-			require.ErrorIs(t, <-frames.result, expectedError)
+			require.NoError(t, <-frames.result)
 			require.Len(t, frames.takeItems(), 2)
 		})
 	}
@@ -69,10 +67,11 @@ func TestFailedTrackAtAnotherImplementationFailsSubscribe(t *testing.T) {
 			frames := relay.startSubscribe("a")
 			relay.send(relay.acceptAnnounceStream("a"), encodeActive("", firstID))
 			stream, _ := relay.serveGroup(0, "frame")
-			if transport.ResetStream(stream, code); code == transport.CodeCancelled {
+			transport.ResetStream(stream, code)
+			for advanceTime(time.Second); len(frames.result) == 0; advanceTime(time.Second) {
+				require.Equal(t, transport.CodeCancelled, code)
 				transport.ResetStream(relay.acceptUntaggedSubscription(), code)
 			}
-			advanceTime(time.Second)
 			require.Len(t, frames.result, 1)
 			require.True(t, hasErrorCode(<-frames.result, code))
 		})
@@ -84,9 +83,7 @@ func TestFailedTrackFailsSubscribeAlthoughItsBroadcastEnds(t *testing.T) {
 		frames := relay.startSubscribe("a")
 		announcements := relay.acceptAnnounceStream("a")
 		relay.send(announcements, encodeActive("", firstID))
-		stream, request := relay.acceptSubscription(0)
-		relay.sendGroup(request, 0, "frame")
-		transport.ResetStream(stream, transport.CodeCancelled)
+		transport.ResetStream(relay.serveReportedGroup(firstID, 1, "frame"), transport.CodeCancelled)
 		advanceTime(50 * time.Millisecond)
 		relay.send(announcements, encodeEnded(""))
 		advanceTime(time.Second)
@@ -107,22 +104,22 @@ func TestCurrentStreamCodesOfAnotherImplementationAreTranslated(t *testing.T) {
 }
 
 // completeAfterRestart returns the result of Subscribe at another implementation, where a publication
-// ends silence after the start of group 3, and the next one completes its track with the group nextSequence.
-func completeAfterRestart(t *testing.T, silence time.Duration, nextSequence uint64) (repeatedCount int, result error) {
+// ends in group 3, and nextID completes its track with the group nextSequence.
+func completeAfterRestart(t *testing.T, nextID, nextSequence uint64) (repeatedCount int, result error) {
 	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
 		frames := relay.startSubscribe("a")
 		announcements := relay.acceptAnnounceStream("a")
 		relay.send(announcements, encodeActive("", firstID))
 		relay.serveGroup(3, "frame")
-		advanceTime(silence)
+		advanceTime(time.Second)
 		relay.send(announcements, encodeEnded(""))
 		advanceTime(time.Second)
-		relay.send(announcements, encodeActive("", secondID))
+		relay.send(announcements, encodeActive("", nextID))
 		stream, _ := relay.serveGroup(nextSequence, "frame")
 		require.NoError(t, stream.Close())
 		result = <-frames.result
 		for _, frame := range frames.takeItems() {
-			if frame.IsRepeated {
+			if frame.MayBeRepeated {
 				repeatedCount++
 			}
 		}
@@ -132,15 +129,12 @@ func completeAfterRestart(t *testing.T, silence time.Duration, nextSequence uint
 
 func TestGapAfterAnOutageAtAnotherImplementationIsALoss(t *testing.T) {
 	for nextSequence, expectedError := range map[uint64]error{0: nil, 3: nil, 4: ErrFramesMissing, 9: ErrFramesMissing} {
-		_, err := completeAfterRestart(t, 1500*time.Millisecond, nextSequence)
+		_, err := completeAfterRestart(t, firstID, nextSequence)
 		require.ErrorIs(t, err, expectedError, "group %d", nextSequence)
 	}
 }
 
 func TestReconnectionBehindAnotherImplementationMarksRepeatedFrames(t *testing.T) {
-	var violation error
-	if repeatedCount, _ := completeAfterRestart(t, 1500*time.Millisecond, 3); repeatedCount == 0 {
-		violation = errors.New("the frame of group 3 has arrived twice without IsRepeated")
-	}
-	testsupport.ExpectFailure(t, violation)
+	repeatedCount, _ := completeAfterRestart(t, secondID, 3)
+	require.Equal(t, 1, repeatedCount)
 }

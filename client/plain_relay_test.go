@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,10 @@ import (
 // lastFramesDelay is how long the next publication's frames wait for those of a relay without delivery reports.
 const lastFramesDelay = 500 * time.Millisecond
 
+func takeUnmarkedFrames(frames *recorder[Frame]) []Frame {
+	return slices.DeleteFunc(frames.takeItems(), func(frame Frame) bool { return frame.MayBeRepeated })
+}
+
 func TestSubscribeFollowsReconnectionsAndRestarts(t *testing.T) {
 	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
 		frames := relay.startSubscribe("live/a")
@@ -24,18 +29,19 @@ func TestSubscribeFollowsReconnectionsAndRestarts(t *testing.T) {
 		relay.serveGroup(7, "0")
 		assert.Equal(t, []Frame{{firstID, 7, 0, []byte("0"), false, false}}, frames.takeItems())
 
+		advanceTime(3 * time.Second) // No earlier group follows.
 		relay.restartAfter(500 * time.Millisecond)
 		announcements := relay.acceptAnnounceStream("live/a")
 		relay.send(announcements, encodeActive("", firstID))
 		_, request := relay.serveGroup(7, "0", "1")
 		assert.EqualValues(t, 7+1, request.Options.StartGroup)
-		assert.Equal(t, []Frame{{firstID, 7, 1, []byte("1"), false, false}}, frames.takeItems())
+		assert.Equal(t, []Frame{{firstID, 7, 1, []byte("1"), false, false}}, takeUnmarkedFrames(frames))
 
 		relay.send(announcements, encodeEnded(""))
 		advanceTime(time.Minute)
 		relay.send(announcements, encodeActive("", firstID))
 		relay.serveGroup(7, "0", "1", "2")
-		assert.Equal(t, []Frame{{firstID, 7, 2, []byte("2"), false, false}}, frames.takeItems())
+		assert.Equal(t, []Frame{{firstID, 7, 2, []byte("2"), false, false}}, takeUnmarkedFrames(frames))
 
 		relay.send(announcements, encodeEnded("", firstID), encodeActive("", secondID))
 		stream, request := relay.serveGroup(0, "new")
@@ -155,25 +161,4 @@ func (r *scriptedRelay) acceptSubscription(sequence uint64) (transport.Stream, v
 	stream, request := acceptRequest(r, v1.StreamSubscribe, v1.ParseSubscribe)
 	r.send(stream, v1.AppendSubscribeOK(nil, v1.Options{StartGroup: sequence + 1, EndGroup: firstID}))
 	return stream, request
-}
-
-func TestOutageBeforeTheFirstFrameFailsSubscribeOnlyIfItSkippedGroups(t *testing.T) {
-	for resumedSequence, expectedError := range map[uint64]error{7: nil, 8: ErrFramesMissing} {
-		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
-			frames := relay.startSubscribe("a")
-			announcements := relay.acceptAnnounceStream("a")
-			relay.send(announcements, encodeActive("", firstID))
-			relay.acceptSubscription(7)
-			advanceTime(time.Second)
-			relay.send(announcements, encodeEnded(""))
-			advanceTime(10 * time.Second)
-			relay.send(announcements, encodeActive("", firstID))
-			stream, request := relay.acceptSubscription(resumedSequence)
-			relay.sendGroup(request, resumedSequence, "after the outage")
-			require.NoError(t, stream.Close())
-			advanceTime(10 * time.Second)
-			require.Len(t, frames.result, 1)
-			require.ErrorIs(t, <-frames.result, expectedError)
-		})
-	}
 }

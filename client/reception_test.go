@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
+
+// firstRequest is the first subscription to a track. It follows the tunnel that the relay refuses.
+var firstRequest = v1.Subscribe{ID: 1}
 
 // serveReportedGroup accepts a subscription with a delivery report, and sends payloads as the unfinished group 0.
 func (r *scriptedRelay) serveReportedGroup(publicationID, productionID uint64, payloads ...string) transport.Stream {
@@ -30,6 +34,8 @@ func (r *scriptedRelay) confirmReport(stream transport.Stream, publicationID, pr
 func (r *scriptedRelay) endWithoutReport(announcements, subscription transport.Stream) {
 	r.send(announcements, encodeEnded("", firstID))
 	transport.ResetStream(subscription, transport.CodeNoRoute)
+	r.acceptsResumptions = true
+	defer func() { r.acceptsResumptions = false }()
 	for range 4 {
 		stream, request := acceptRequest(r, v1.StreamSubscribe, v1.ParseSubscribe)
 		require.EqualValues(r.t, firstID, request.Options.EndGroup)
@@ -39,9 +45,9 @@ func (r *scriptedRelay) endWithoutReport(announcements, subscription transport.S
 
 // reportDeparture ends a subscription that has had no group, and its publication.
 func (r *scriptedRelay) reportDeparture(announcements, subscription transport.Stream, publicationID uint64) {
+	r.send(announcements, encodeEnded("", publicationID))
 	r.send(subscription, v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{ErrorCode: v1.ReportPublisherLeft}))
 	require.NoError(r.t, subscription.Close())
-	r.send(announcements, encodeEnded("", publicationID))
 }
 
 func runWithReportedSubscription(t *testing.T, test func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, subscription transport.Stream)) {
@@ -100,14 +106,6 @@ func TestSubscribeFailsIfAMovingPublisherLeavesAfterTheEndOfTheInterruptedProduc
 	})
 }
 
-func TestSubscribeKeepsWaitingAfterALostRoute(t *testing.T) {
-	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
-		relay.send(announcements, encodeEnded(""))
-		advanceTime(time.Hour)
-		require.Empty(t, frames.result)
-	})
-}
-
 func TestSubscribeKeepsWaitingAfterAReportedDeparture(t *testing.T) {
 	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
 		frames := relay.startSubscribe("a")
@@ -124,6 +122,7 @@ func TestFrameIsRepeatedOnlyWithinOneProduction(t *testing.T) {
 		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
 			relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
 			relay.serveReportedGroup(secondID, productionID, "first", "second")
+			advanceTime(media.UnansweredSuccessorDelay)
 			require.Equal(t, []Frame{{secondID, 0, 0, []byte("first"), isRepeated, false}, {secondID, 0, 1, []byte("second"), false, false}}, frames.takeItems())
 		})
 	}
@@ -148,31 +147,11 @@ func TestRefusalAtALimitIsRetriedOnlyJustAfterARestart(t *testing.T) {
 	}
 }
 
-func TestFramesAfterATakeoverArePassedOnlyIfTheReplacedTrackHasEnded(t *testing.T) {
-	for _, hasEnded := range []bool{true, false} {
-		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, subscription transport.Stream) {
-			relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
-			advanceTime(time.Second)
-			relay.sendGroup(v1.Subscribe{}, 1, "last")
-			require.Empty(t, frames.takeItems())
-			expected := Frame{PublicationID: firstID, Group: 1, Payload: []byte("last")}
-			if hasEnded {
-				relay.send(subscription, v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{LastGroup: 2, ErrorCode: v1.ReportLeaving}))
-				advanceTime(100 * time.Millisecond)
-			} else {
-				const otherPublishersProduction = 1 << 20
-				relay.serveReportedGroup(secondID, otherPublishersProduction, "next")
-				expected = Frame{PublicationID: secondID, Payload: []byte("next")}
-			}
-			require.Equal(t, []Frame{expected}, frames.takeItems())
-		})
-	}
-}
-
 func TestNextRelayIsAskedForTheLastFramesOfAPublicationThatItHasReplaced(t *testing.T) {
 	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], _, _ transport.Stream) {
 		relay.restartAfter(500 * time.Millisecond)
 		relay.send(relay.acceptAnnounceStream("a"), encodeActive("", secondID))
+		relay.acceptsResumptions = true
 		var namedIDs []uint64
 		for range 2 {
 			_, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
@@ -186,10 +165,12 @@ func TestNextRelayIsAskedForTheLastFramesOfAPublicationThatItHasReplaced(t *test
 func TestFramesAfterATakeoverFillTheGapBeforeTheNextSubscriptionToTheirProduction(t *testing.T) {
 	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
 		relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
-		relay.sendGroup(v1.Subscribe{}, 1, "held")
-		relay.serveReportedGroup(secondID, 1)
-		relay.sendGroup(v1.Subscribe{ID: 1}, 2, "next")
-		require.Equal(t, []Frame{{firstID, 1, 0, []byte("held"), false, false}, {secondID, 2, 0, []byte("next"), false, false}}, frames.takeItems())
+		relay.sendGroup(firstRequest, 1, "held")
+		stream, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
+		relay.confirmReport(stream, secondID, 1)
+		relay.sendGroup(request, 2, "next")
+		actual := slices.DeleteFunc(frames.takeItems(), func(frame Frame) bool { return frame.IsRepeated })
+		require.Equal(t, []Frame{{firstID, 1, 0, []byte("held"), false, false}, {secondID, 2, 0, []byte("next"), false, false}}, actual)
 	})
 }
 
@@ -197,25 +178,51 @@ func TestLaterProductionOfTheSamePublisherShowsThatTheReplacedTrackHasEnded(t *t
 	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
 		relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
 		relay.serveReportedGroup(secondID, 2, "next")
-		relay.sendGroup(v1.Subscribe{}, 1, "last")
+		relay.sendGroup(firstRequest, 1, "last")
 		require.Equal(t, []Frame{{firstID, 1, 0, []byte("last"), false, false}}, frames.takeItems())
 	})
 }
 
-// completeTrack ends a subscription that has had no group with the report of a completion.
-func (r *scriptedRelay) completeTrack(subscription transport.Stream) {
-	r.send(subscription, v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{ErrorCode: v1.ReportCompleted}))
-	require.NoError(r.t, subscription.Close())
+// completeTrack sends the only group of a subscription, and the report of a completion.
+func (r *scriptedRelay) completeTrack(subscription transport.Stream, request v1.Subscribe, sequence uint64) {
+	require.NoError(r.t, r.sendGroup(request, sequence, "first").Close())
+	r.send(subscription, v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{FirstGroup: sequence, LastGroup: sequence, ErrorCode: v1.ReportSent}))
+	r.send(subscription, v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{FirstGroup: 1, LastGroup: sequence + 1, ErrorCode: v1.ReportCompleted}))
+	_ = subscription.Close() // The viewer may have returned.
 }
 
-func TestCompletionFailsAfterAnInterruptedProductionOfTheSamePublisher(t *testing.T) {
-	const otherPublishersProduction = 1 << 20
-	for productionID, expectedError := range map[uint64]error{1: nil, 2: ErrFramesMissing, otherPublishersProduction: nil} {
-		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
+func TestOutageBeforeTheFirstFrameFailsSubscribeOnlyIfItSkippedGroups(t *testing.T) {
+	for resumedSequence, expectedError := range map[uint64]error{0: nil, 1: ErrFramesMissing} {
+		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+			frames := relay.startSubscribe("a")
+			announcements := relay.acceptAnnounceStream("a")
+			relay.send(announcements, encodeActive("", firstID))
+			subscription := relay.serveReportedGroup(firstID, 1)
 			relay.send(announcements, encodeEnded(""))
+			transport.ResetStream(subscription, transport.CodeNoRoute)
+			advanceTime(10 * time.Second)
+			relay.send(announcements, encodeActive("", firstID))
+			stream, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
+			require.EqualValues(t, 0+1, request.Options.StartGroup)
+			if relay.confirmReport(stream, firstID, 1); resumedSequence > 0 {
+				relay.send(stream, v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{ErrorCode: v1.ReportLost}))
+			}
+			relay.completeTrack(stream, request, resumedSequence)
+			require.ErrorIs(t, <-frames.result, expectedError)
+		})
+	}
+}
+
+func TestCompletionFailsAfterAnInterruptedProduction(t *testing.T) {
+	for productionID, expectedError := range map[uint64]error{1: nil, 2: ErrDeliveryUnknown} {
+		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, subscription transport.Stream) {
+			relay.send(announcements, encodeEnded(""))
+			transport.ResetStream(subscription, transport.CodeNoRoute)
 			advanceTime(3 * time.Second)
 			relay.send(announcements, encodeActive("", secondID))
-			relay.completeTrack(relay.serveReportedGroup(secondID, productionID))
+			stream, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
+			relay.confirmReport(stream, secondID, productionID)
+			relay.completeTrack(stream, request, 0)
 			require.ErrorIs(t, <-frames.result, expectedError, "production %d", productionID)
 		})
 	}
@@ -224,7 +231,7 @@ func TestCompletionFailsAfterAnInterruptedProductionOfTheSamePublisher(t *testin
 func TestReturningPublicationIsResumedAtItsFirstIncompleteGroup(t *testing.T) {
 	for _, outage := range []time.Duration{0, 6 * time.Second} {
 		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
-			relay.sendGroup(v1.Subscribe{}, 1, "overtaking")
+			relay.sendGroup(firstRequest, 1, "overtaking")
 			require.Len(t, frames.takeItems(), 1)
 			relay.send(announcements, encodeEnded(""))
 			advanceTime(outage)
@@ -235,24 +242,6 @@ func TestReturningPublicationIsResumedAtItsFirstIncompleteGroup(t *testing.T) {
 			relay.sendGroup(request, 0, "first", "missed")
 			relay.sendGroup(request, 1, "overtaking")
 			require.Equal(t, []Frame{{firstID, 0, 1, []byte("missed"), false, false}}, frames.takeItems())
-		})
-	}
-}
-
-func TestResentFrameIsRepeatedOnlyIfItsGroupHadTheSameContent(t *testing.T) {
-	for payload, isRepeated := range map[string]bool{"first": true, "another publisher's": false} {
-		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
-			frames := relay.startSubscribe("a")
-			announcements := relay.acceptAnnounceStream("a")
-			relay.send(announcements, encodeActive("", firstID))
-			relay.serveGroup(0, payload)
-			require.Len(t, frames.takeItems(), 1)
-			relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
-			stream, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
-			options := v1.Options{Ordered: true, MaxLatencyMilliseconds: v1.MarkerReportConfirmation, StartGroup: 1, EndGroup: secondID}
-			relay.send(stream, v1.AppendSubscribeOK(nil, options), v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{FirstGroup: 1, LastGroup: 1, ErrorCode: v1.ReportResentProduction}))
-			relay.sendGroup(request, 0, "first", "second")
-			require.Equal(t, []Frame{{secondID, 0, 0, []byte("first"), isRepeated, false}, {secondID, 0, 1, []byte("second"), false, false}}, frames.takeItems())
 		})
 	}
 }

@@ -30,6 +30,9 @@ type scriptedRelay struct {
 	protocol string
 	session  transport.Session
 	dialed   chan transport.Session // The session for the next dial, which fails if there is none.
+	// acceptsResumptions lets acceptRequest return a request for a publication that is not announced, instead of refusing it.
+	acceptsResumptions bool
+	postponed          []transport.Stream
 }
 
 // startScriptedClient starts a client with one address for each function of openers.
@@ -94,15 +97,29 @@ func (r *scriptedRelay) restartAfter(downtime time.Duration) {
 	r.start()
 }
 
-func acceptRequest[Message any](
-	r *scriptedRelay, expectedType uint64, parse func([]byte, *Message) (int, error),
-) (transport.Stream, Message) {
+// acceptStream postpones subscribe streams unless isSubscribeExpected is set. A viewer resumes before it asks for announcements.
+func (r *scriptedRelay) acceptStream(isSubscribeExpected bool) (stream transport.Stream, streamType uint64) {
+	if isSubscribeExpected && len(r.postponed) > 0 {
+		stream, r.postponed = r.postponed[0], r.postponed[1:]
+		return stream, v1.StreamSubscribe
+	}
 	ctx, cancel := context.WithTimeout(r.t.Context(), 5*time.Second)
 	defer cancel()
 	stream, err := r.session.AcceptStream(ctx)
 	require.NoError(r.t, err)
-	streamType, err := v1.ReadVarint(stream)
+	streamType, err = v1.ReadVarint(stream)
 	require.NoError(r.t, err)
+	if streamType == v1.StreamSubscribe && !isSubscribeExpected {
+		r.postponed = append(r.postponed, stream)
+		return r.acceptStream(false)
+	}
+	return stream, streamType
+}
+
+func acceptRequest[Message any](
+	r *scriptedRelay, expectedType uint64, parse func([]byte, *Message) (int, error),
+) (transport.Stream, Message) {
+	stream, streamType := r.acceptStream(expectedType == v1.StreamSubscribe)
 	if streamType == v1.StreamProbe || streamType == v1.StreamLeasedAnnounce && expectedType == v1.StreamAnnounce { // As a relay without leases does.
 		transport.ResetStream(stream, transport.CodeCancelled)
 		return acceptRequest(r, expectedType, parse)
@@ -112,6 +129,9 @@ func acceptRequest[Message any](
 	require.NoError(r.t, err)
 	if subscribe, isSubscribe := any(request).(v1.Subscribe); isSubscribe && strings.HasSuffix(subscribe.Broadcast, v1.ReservedPrefix) {
 		transport.ResetStream(stream, transport.CodeExternalNotFound) // The publisher serves no records.
+		return acceptRequest(r, expectedType, parse)
+	} else if _, isResumption := subscribe.Options.DecodeMarker(v1.MarkerResumeRequest); isResumption && !r.acceptsResumptions {
+		transport.ResetStream(stream, transport.CodeNoRoute)
 		return acceptRequest(r, expectedType, parse)
 	}
 	return stream, request

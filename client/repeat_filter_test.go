@@ -9,8 +9,8 @@ import (
 )
 
 // A publisher at an external relay keeps its ID for a new broadcast of a name, and numbers its groups from 0 again.
-func TestReturningPublicationSkipsOnlyFramesWithTheSameContent(t *testing.T) {
-	for returned, expected := range map[string]string{"a b c d": "d", "x y": "x y", "a b x y": "a b x y"} {
+func TestReturningPublicationMarksThePositionsThatTheHandlerHasHad(t *testing.T) {
+	for returned, expected := range map[string]string{"a b c d": "a? b? c? d", "x y": "x? y?"} {
 		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
 			frames := relay.startSubscribe("a")
 			announcements := relay.acceptAnnounceStream("a")
@@ -23,7 +23,9 @@ func TestReturningPublicationSkipsOnlyFramesWithTheSameContent(t *testing.T) {
 			relay.serveGroup(0, strings.Fields(returned)...)
 			var payloads []string
 			for _, frame := range frames.takeItems() {
-				payloads = append(payloads, string(frame.Payload))
+				if payloads = append(payloads, string(frame.Payload)); frame.MayBeRepeated {
+					payloads[len(payloads)-1] += "?"
+				}
 			}
 			require.Equal(t, strings.Fields(expected), payloads)
 		})

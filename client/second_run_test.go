@@ -8,7 +8,7 @@ import (
 )
 
 // A second run of a program sends the same groups as the first, and its viewer joins after group 0.
-func TestSecondRunWithoutAProductionHasNoRepeatedFrame(t *testing.T) {
+func TestSecondRunWithoutAProductionIsPassedWhole(t *testing.T) {
 	const joinSequence, groupCount = 2, 10
 	for name, test := range map[string]struct {
 		ended                         []byte
@@ -28,7 +28,7 @@ func TestSecondRunWithoutAProductionHasNoRepeatedFrame(t *testing.T) {
 					for sequence := startSequence; sequence < groupCount; sequence++ {
 						advanceTime(interval)
 						relay.sendGroup(request, sequence, "frame")
-						sent = append(sent, Frame{PublicationID: publicationID, Group: sequence, Payload: []byte("frame")})
+						sent = append(sent, Frame{PublicationID: publicationID, Group: sequence, Payload: []byte("frame"), MayBeRepeated: publicationID == secondID})
 					}
 					return sent
 				}

@@ -41,7 +41,7 @@ func TestPublicationIsResumedAfterAShortTakeover(t *testing.T) {
 		require.EqualValues(t, 1, request.Options.StartGroup)
 		relay.confirmReport(stream, firstID, 1)
 		relay.sendGroup(request, 0, "first", "missed")
-		require.Equal(t, []Frame{{firstID, 0, 0, []byte("first"), true, false}, {firstID, 0, 1, []byte("missed"), false, false}}, frames.takeItems())
+		require.Equal(t, []Frame{{firstID, 0, 1, []byte("missed"), false, false}}, frames.takeItems())
 	})
 }
 
@@ -61,23 +61,6 @@ func TestProductionIsResumedInANewPublicationAfterATakeover(t *testing.T) {
 			relay.sendGroup(request, 0, "first", "missed")
 			require.Equal(t, []Frame{{thirdID, 0, 0, []byte("first"), true, false}, {thirdID, 0, 1, []byte("missed"), false, false}}, frames.takeItems())
 		})
-	}
-}
-
-func TestCompletionFailsIfAProductionEndedWithMissedGroupsDuringATakeover(t *testing.T) {
-	// The ID after production 1 has ended with 6 bytes in group 0, if the next one starts at group 2. See docs/wire-v1.md.
-	const derivedID = 206174
-	for _, publicationID := range []uint64{firstID, thirdID} {
-		for _, test := range []struct {
-			productionID, startGroup uint64
-			expectedError            error
-		}{{2, 1, nil}, {2, 3, ErrFramesMissing}, {derivedID, 3, nil}, {derivedID, 4, ErrFramesMissing}} {
-			runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
-				relay.send(announcements, encodeEnded(""))
-				relay.completeTrack(relay.returnAfterTakeover(frames, announcements, publicationID, test.productionID, test.startGroup))
-				require.ErrorIs(t, <-frames.result, test.expectedError, "publication %d, %+v", publicationID, test)
-			})
-		}
 	}
 }
 

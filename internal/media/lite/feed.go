@@ -206,13 +206,6 @@ func (f *feed) abandonLog() {
 	f.closeFeed()
 }
 
-// limitRanges returns a superset of ranges that has at most maxCount of them.
-func limitRanges(ranges media.RangeSet, maxCount int) media.RangeSet {
-	limited := slices.Clone(ranges[:min(len(ranges), maxCount)])
-	limited[len(limited)-1].End = ranges[len(ranges)-1].End
-	return limited
-}
-
 // closeFeed ends the subscriptions. The node repeats the queries that are still unanswered.
 func (f *feed) closeFeed() {
 	if f.isClosed {

@@ -186,12 +186,3 @@ func (f *feed) retrySubscription() {
 	u.closeUpstream(false)
 	f.active = nil
 }
-
-func makeOpenRange(firstGroup uint64) media.RangeSet {
-	return media.RangeSet{{Start: media.Position{Group: firstGroup}, End: media.Infinity}}
-}
-
-// makeGroupRange returns the positions of the groups from first to last, inclusive.
-func makeGroupRange(first, last uint64) media.Range {
-	return media.Range{Start: media.Position{Group: first}, End: media.Position{Group: last + 1}}
-}

@@ -140,7 +140,7 @@ func (f *feed) settleGaps(end media.Position) {
 			l.hasUnusedNumbers = l.hasUnusedNumbers || !isLeading
 			f.emitEmpty(gap, 0, true)
 			l.assumed.Add(gap)
-			l.assumed = l.assumed[max(len(l.assumed)-media.MaxRanges, 0):]
+			l.assumed = keepNewestRanges(l.assumed)
 		}
 	}
 }

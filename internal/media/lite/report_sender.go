@@ -110,7 +110,7 @@ func (r *sentReport) recordFrame(position media.Position, byteCount int) (isResu
 func (r *sentReport) recordSentGroup(sequence uint64) {
 	r.sentCount++
 	r.sent.Add(makeGroupRange(sequence, sequence))
-	r.sent = r.sent[max(len(r.sent)-media.MaxRanges, 0):]
+	r.sent = keepNewestRanges(r.sent)
 }
 
 // reportLoss tells the subscriber at once, because it may complete the track on another route.

@@ -27,8 +27,6 @@ type tunnelState struct {
 	isStreaming bool
 	// replies are the other messages that the feed has not applied yet.
 	replies []media.Message
-	// sequences holds the groups that have begun, as whole groups of a RangeSet. The other side numbers them consecutively.
-	sequences media.RangeSet
 }
 
 func (t *tunnelState) isAnswered() bool {
@@ -99,7 +97,6 @@ func (r *groupReader) parseTunnelFrame(data []byte) (byteCount int) {
 	case r.content == contentRecords || len(data) < 2:
 	case data[0] == 1 && (data[1] == contentMessages || data[1] == contentRecords):
 		r.content, byteCount = data[1], 2
-		u.tunnel.sequences.Add(makeGroupRange(r.next.Group, r.next.Group))
 	default:
 		err = errMalformed
 	}
@@ -204,15 +201,15 @@ func (f *feed) reviewTunnel() {
 		}
 	}
 	t.replies = nil
-	switch mark := u.gapMark; {
-	case mark.time != 0 && t.sequences.Covers(media.Range{End: media.Position{Group: mark.endSequence}}):
+	switch mark := u.gapMark; { // The other side numbers its streams consecutively.
+	case mark.time != 0 && u.sequences.Covers(media.Range{End: media.Position{Group: mark.endSequence}}):
 		u.gapMark = gapMark{}
 	case mark.time != 0 && now-mark.time >= gapTimeout:
-		t.sequences.Add(media.Range{End: media.Position{Group: mark.endSequence}})
+		u.sequences.Add(media.Range{End: media.Position{Group: mark.endSequence}})
 		u.handleTunnelLoss()
 	}
-	if u.gapMark.time == 0 && len(t.sequences) > 1 {
-		u.gapMark = gapMark{now, t.sequences[len(t.sequences)-1].Start.Group}
+	if u.gapMark.time == 0 && len(u.sequences) > 1 {
+		u.gapMark = gapMark{now, u.sequences[len(u.sequences)-1].Start.Group}
 	}
 	if u.err != nil && !f.isClosed {
 		f.retrySubscription()

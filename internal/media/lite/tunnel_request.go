@@ -68,5 +68,5 @@ func parseTunnelRequest(request v1.Subscribe) (t tunnelRequest, isTunnel bool) {
 
 // isForeignRelay reports whether the remote side is known to be a relay of another implementation.
 func (s *Session) isForeignRelay() bool {
-	return s.config.Remote == RemoteExternal || s.config.IsForeignRelay != nil && s.config.IsForeignRelay()
+	return s.config.Remote == RemoteExternal || !s.hasReported && s.config.IsForeignRelay != nil && s.config.IsForeignRelay()
 }

@@ -43,6 +43,7 @@ type upstream struct {
 	served     media.RangeSet // The positions that it delivers.
 	readers    []*groupReader
 	groupCount uint64
+	sequences  media.RangeSet // The latest groups that have begun.
 	// firstSequence is the lowest sequence of its groups, and endSequence the highest plus 1.
 	firstSequence, endSequence uint64
 	newestGroupTime            timing.Time
@@ -194,7 +195,13 @@ func (u *upstream) updatePriority(priority uint8) {
 
 func (u *upstream) addGroup(stream Stream, sequence uint64) {
 	f := u.feed
-	f.log.dataTime = f.getTime()
+	if u.isActive && u.isPlain() && u.sequences.Contains(media.Position{Group: sequence}) {
+		stream.Reset(transport.CodeDuplicate)
+		f.abandonLog() // The source has reused a number, so it has begun another log.
+		return
+	}
+	u.sequences.Add(makeGroupRange(sequence, sequence))
+	u.sequences, f.log.dataTime = keepNewestRanges(u.sequences), f.getTime()
 	if u.groupCount++; u.groupCount == 1 || sequence < u.firstSequence {
 		u.firstSequence = sequence
 	}

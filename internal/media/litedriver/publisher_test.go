@@ -91,6 +91,15 @@ func TestUnusedNumbersAndAbandonedGroupsOfAPublisherAreNoLoss(t *testing.T) {
 	})
 }
 
+func TestReusedGroupNumberStartsAnotherLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		viewer, subscription := startScriptedTrack(t, publisherConfig)
+		subscription.sendGroups(0, 1, 0)
+		subscription.source.acceptRequest().sendGroups(0)
+		viewer.requireHistory("0.0 0.0? 1.0", outcome{result: media.ResultUnverified})
+	})
+}
+
 func TestOversizedFrameIsReportedToBothEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sizes := make(chan uint64, 1)
