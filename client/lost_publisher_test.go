@@ -73,7 +73,7 @@ func TestFailedTrackAtAnotherImplementationFailsSubscribe(t *testing.T) {
 				transport.ResetStream(relay.acceptUntaggedSubscription(), code)
 			}
 			require.Len(t, frames.result, 1)
-			require.True(t, hasErrorCode(<-frames.result, code))
+			require.True(t, hasErrorCode(<-frames.result, transport.CodeCancelled))
 		})
 	}
 }
@@ -84,9 +84,7 @@ func TestFailedTrackFailsSubscribeAlthoughItsBroadcastEnds(t *testing.T) {
 		announcements := relay.acceptAnnounceStream("a")
 		relay.send(announcements, encodeActive("", firstID))
 		transport.ResetStream(relay.serveReportedGroup(firstID, 1, "frame"), transport.CodeCancelled)
-		advanceTime(50 * time.Millisecond)
 		relay.send(announcements, encodeEnded(""))
-		advanceTime(time.Second)
 		require.Len(t, frames.result, 1)
 		require.True(t, hasErrorCode(<-frames.result, transport.CodeCancelled))
 	})

@@ -72,6 +72,7 @@ func TestFramesOfAnEndedSubscriptionFollowAStartOnlyIfTheirPublisherLeft(t *test
 				announcements := relay.acceptAnnounceStream("a")
 				relay.send(announcements, encodeActive("", firstID))
 				_, request := relay.serveGroup(7, "before the end")
+				advanceTime(3 * time.Second) // No earlier group follows.
 				relay.send(announcements, encodeEnded("", testCase.endHops...))
 				relay.sendGroup(request, 8, "after the end")
 				require.Len(t, frames.takeItems(), 2)

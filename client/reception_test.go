@@ -97,8 +97,9 @@ func TestSubscribeFailsIfThePublicationThatTookOverEndsBeforeItsAcceptance(t *te
 
 // The first production has ended between the two subscriptions, so the second subscription has called the Producer again.
 func TestSubscribeFailsIfAMovingPublisherLeavesAfterTheEndOfTheInterruptedProduction(t *testing.T) {
-	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
+	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, subscription transport.Stream) {
 		relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
+		transport.ResetStream(subscription, transport.CodeNoRoute)
 		relay.reportDeparture(announcements, relay.serveReportedGroup(secondID, 2), secondID)
 		advanceTime(media.SettleTimeout)
 		require.Len(t, frames.result, 1)
@@ -153,11 +154,12 @@ func TestNextRelayIsAskedForTheLastFramesOfAPublicationThatItHasReplaced(t *test
 		relay.send(relay.acceptAnnounceStream("a"), encodeActive("", secondID))
 		relay.acceptsResumptions = true
 		var namedIDs []uint64
-		for range 2 {
-			_, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
+		for range 3 {
+			stream, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
+			relay.confirmReport(stream, secondID, 2)
 			namedIDs = append(namedIDs, request.Options.EndGroup)
 		}
-		require.ElementsMatch(t, []uint64{firstID, 0}, namedIDs)
+		require.ElementsMatch(t, []uint64{0, 0, firstID}, namedIDs)
 		require.Empty(t, frames.result)
 	})
 }
@@ -230,10 +232,11 @@ func TestCompletionFailsAfterAnInterruptedProduction(t *testing.T) {
 
 func TestReturningPublicationIsResumedAtItsFirstIncompleteGroup(t *testing.T) {
 	for _, outage := range []time.Duration{0, 6 * time.Second} {
-		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
+		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, subscription transport.Stream) {
 			relay.sendGroup(firstRequest, 1, "overtaking")
 			require.Len(t, frames.takeItems(), 1)
 			relay.send(announcements, encodeEnded(""))
+			transport.ResetStream(subscription, transport.CodeNoRoute)
 			advanceTime(outage)
 			relay.send(announcements, encodeActive("", firstID))
 			stream, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)

@@ -200,6 +200,9 @@ func (f *feed) scheduleReview() {
 
 // abandonLog tells the node that the remote side cannot continue the log. Its viewers then ask for the next one.
 func (f *feed) abandonLog() {
+	if u := f.active; u != nil && u.isPlain() && u.groupCount > 0 {
+		f.settleGaps(media.Position{Group: u.endSequence - 1})
+	}
 	if r := &f.request; r.id != 0 && len(r.pending) > 0 {
 		f.session.sendToNode(media.Unavailable{Subscription: r.id, Ranges: limitRanges(r.pending, media.MaxRanges)})
 	}

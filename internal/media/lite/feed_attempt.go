@@ -60,8 +60,8 @@ func (f *feed) reviewRetry() {
 	if f.hasAttempt() || now < r.dueTime || !f.needsAttempt() {
 		return
 	}
-	if f.isFromPublisher() && f.log.info.ID >= minUnverifiedLogID && !f.log.isEmpty() {
-		f.abandonLog()
+	if (f.isFromPublisher() || r.hasForeignRefusal) && f.log.info.ID >= minUnverifiedLogID && !f.log.isEmpty() && f.active == nil {
+		f.abandonLog() // No plain subscription continues a log.
 		return
 	}
 	if !r.hasForeignRefusal || r.attemptCount > 1 || f.log.info.ID != 0 {
