@@ -16,7 +16,7 @@ import (
 )
 
 // lastFramesDelay is how long the next publication's frames wait for those of a relay without delivery reports.
-const lastFramesDelay = 500 * time.Millisecond
+const lastFramesDelay = 750 * time.Millisecond
 
 func takeUnmarkedFrames(frames *recorder[Frame]) []Frame {
 	return slices.DeleteFunc(frames.takeItems(), func(frame Frame) bool { return frame.MayBeRepeated })
@@ -33,6 +33,7 @@ func TestSubscribeFollowsReconnectionsAndRestarts(t *testing.T) {
 		relay.restartAfter(500 * time.Millisecond)
 		announcements := relay.acceptAnnounceStream("live/a")
 		relay.send(announcements, encodeActive("", firstID))
+		relay.serveGroup(7, "0", "1") // Its response shows that this relay cannot continue the log.
 		_, request := relay.serveGroup(7, "0", "1")
 		assert.EqualValues(t, 7+1, request.Options.StartGroup)
 		assert.Equal(t, []Frame{{firstID, 7, 1, []byte("1"), false, false}}, takeUnmarkedFrames(frames))

@@ -26,7 +26,7 @@ func TestPublicationThatReturnsBehindAnUnfinishedBacklogIsReceived(t *testing.T)
 		relay.confirmReport(live, secondID, 0)
 		require.NoError(t, relay.sendGroup(request, 0, "live").Close())
 		advanceTime(6 * time.Second)
-		require.Equal(t, []Frame{{secondID, 0, 0, []byte("short run"), false, false}, {secondID, 0, 0, []byte("live"), false, true}}, frames.takeItems())
+		require.Equal(t, []Frame{{secondID, 0, 0, []byte("short run"), false, true}, {secondID, 0, 0, []byte("live"), false, true}}, frames.takeItems())
 
 		relay.completeTrack(live, request, 1)
 		require.ErrorIs(t, <-frames.result, ErrFramesMissing, "the backlog of the first run has never arrived")

@@ -49,6 +49,7 @@ type feedRequest struct {
 	id       media.SubscriptionID // 0 while there is none.
 	pending  media.RangeSet
 	priority uint8
+	time     timing.Time // Of the latest Request.
 	// lastCancel is nil unless the latest subscription was cancelled.
 	lastCancel *media.Cancel
 }
@@ -109,23 +110,22 @@ func (f *feed) applyRequest(request media.Request) {
 	delete(f.session.requestedFeeds, r.id)
 	f.session.requestedFeeds[request.Subscription], r.id, r.lastCancel = f, request.Subscription, nil
 	r.pending.Add(request.Ranges...)
-	r.priority = request.Preferences.Priority
-	if evicted := r.pending.Intersect(f.log.covered); len(evicted) > 0 {
-		f.handleEvictedRanges(evicted)
-	}
+	r.priority, r.time = request.Preferences.Priority, f.getTime()
 	f.reviewFeed()
 }
 
-// handleEvictedRanges handles a request for ranges that the node has had. Other than a tunnel, a subscription only
+// reviewEvictedRanges handles a request for ranges that the node has had. Other than a tunnel, a subscription only
 // repeats a range together with all later ones, so that is done only for the newest group of an idle track, such as a catalog.
-func (f *feed) handleEvictedRanges(evicted media.RangeSet) {
-	head := f.log.info.Head
+func (f *feed) reviewEvictedRanges() {
+	evicted, head := f.findEvictedRanges(), f.log.info.Head
 	newestGroup := media.Range{Start: head.GetGroupStart(), End: head.GetNextGroup()}
 	var refetched media.RangeSet
 	switch u := f.active; {
 	case u == nil || u.tunnel != nil:
 		refetched = evicted
-	case !evicted.Overlaps(newestGroup) || f.getTime()-f.log.dataTime < pauseDuration:
+	case !evicted.Overlaps(newestGroup) || f.log.dataTime > f.request.time:
+	case f.getTime()-f.log.dataTime < pauseDuration:
+		evicted.Remove(newestGroup)
 	case u.isPlain():
 		f.abandonLog()
 		return
@@ -140,6 +140,8 @@ func (f *feed) handleEvictedRanges(evicted media.RangeSet) {
 	}
 }
 
+func (f *feed) findEvictedRanges() media.RangeSet { return f.request.pending.Intersect(f.log.covered) }
+
 // cancelRequest keeps the subscription for a viewer that follows. An interruption travels on as a reset, and only the origin waits.
 func (f *feed) cancelRequest(cancel media.Cancel) {
 	delete(f.session.requestedFeeds, f.request.id)
@@ -153,7 +155,8 @@ func (f *feed) cancelRequest(cancel media.Cancel) {
 // reviewFeed follows each event other than the arrival of a frame. It does whatever the state and the time require.
 func (f *feed) reviewFeed() {
 	for _, review := range [...]func(*feed){
-		(*feed).reviewDemand, (*feed).reviewAttempts, (*feed).reviewActive, (*feed).reviewQueries, (*feed).reviewRetry, (*feed).scheduleReview,
+		(*feed).reviewDemand, (*feed).reviewEvictedRanges, (*feed).reviewAttempts, (*feed).reviewActive,
+		(*feed).reviewQueries, (*feed).reviewRetry, (*feed).scheduleReview,
 	} {
 		if !f.isClosed {
 			review(f)
@@ -191,7 +194,7 @@ func (f *feed) scheduleReview() {
 	switch {
 	case f.retry.dueTime > now:
 		f.timer.SetDeadline(min(f.retry.dueTime, now+reviewInterval))
-	case isReceiving && f.request.id != 0 && len(f.queries) == 0 && !f.hasAttempt():
+	case isReceiving && f.request.id != 0 && len(f.queries) == 0 && !f.hasAttempt() && len(f.findEvictedRanges()) == 0:
 		f.timer.SetDeadline(timing.Infinity)
 	default:
 		f.timer.SetDeadline(now + reviewInterval)

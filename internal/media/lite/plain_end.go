@@ -1,6 +1,7 @@
 package lite
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
@@ -73,6 +74,9 @@ func (f *feed) awaitPause() bool {
 	case hasGap && u.gapMark.time != 0:
 		duration = gapTimeout
 	}
+	if u.hasFailed() && !f.isFromPublisher() { // A relay has discarded what it had not sent.
+		e.idleTime = now
+	}
 	if now-lastTime >= duration && e.idleTime >= lastTime || now-lastTime >= maxEndDuration {
 		return true
 	}
@@ -133,6 +137,11 @@ func (f *feed) handlePlainReset() {
 	isResuming := u.options.StartGroup > 0 && f.getTime()-max(f.startTime, f.log.dataTime) < timing.Lease
 	mayBeTransient := isUnspecificReset(u.err) && f.session.mayBeForeignRelay() || isLimit(code) && f.session.config.Remote == RemotePeer
 	switch {
+	case errors.Is(u.err, errStreamLimit) && f.getTime()-f.startTime < streamCreditTimeout:
+		f.retrySubscription()
+	case errors.Is(u.err, errStreamLimit):
+		notifyTrack(f.session.config.OnStreamLimit, f.track)
+		f.failLog(code)
 	case f.publication == media.AnyPublication, !isRouteFailure(code) && (!mayBeTransient || !hasDelivered && !isResuming):
 		f.failLog(code)
 	case hasDelivered || f.isFromPublisher() && u.options.StartGroup > 0:

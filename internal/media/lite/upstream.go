@@ -70,7 +70,7 @@ func (f *feed) sendSubscribe(request v1.Subscribe) *upstream {
 	u := &upstream{feed: f, options: request.Options, requestTime: f.getTime(), isAfterEnd: !f.isLive()}
 	guard, isAdmitted := s.host.NewGuard(f.track, f.publication.ID, u.handleVerdict)
 	if !isAdmitted {
-		u.failAtStreamLimit()
+		u.err = errStreamLimit
 		return u
 	}
 	u.id, u.guard, u.stream = s.takeSubscribeID(), guard, s.host.OpenStream()
@@ -109,13 +109,8 @@ func (u *upstream) continuesLog() bool {
 // checkStreamCredit fails a subscription that has waited for a stream for too long. u may be nil.
 func (u *upstream) checkStreamCredit() {
 	if u != nil && u.err == nil && u.feed.getTime()-u.requestTime >= streamCreditTimeout && u.stream.IsWaitingForCredit() {
-		u.failAtStreamLimit()
+		u.err = errStreamLimit
 	}
-}
-
-func (u *upstream) failAtStreamLimit() {
-	u.err = errStreamLimit
-	notifyTrack(u.feed.session.config.OnStreamLimit, u.feed.track)
 }
 
 func (u *upstream) handleVerdict(verdict Verdict) {
@@ -127,7 +122,8 @@ func (u *upstream) handleVerdict(verdict Verdict) {
 		}
 	case VerdictRevoked:
 		u.closeUpstream(false)
-		if u.failAtStreamLimit(); u == f.active && f.request.id != 0 {
+		if u.err = errStreamLimit; u == f.active && f.request.id != 0 {
+			notifyTrack(f.session.config.OnStreamLimit, f.track)
 			f.session.sendToNode(media.Reset{Subscription: f.request.id, Code: uint64(transport.CodeLimitExceeded)})
 			f.closeFeed()
 		}
