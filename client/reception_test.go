@@ -142,7 +142,7 @@ func TestNextRelayIsAskedForTheLastFramesOfAPublicationThatItHasReplaced(t *test
 		relay.send(relay.acceptAnnounceStream("a"), encodeActive("", secondID))
 		relay.acceptsResumptions = true
 		var namedIDs []uint64
-		for range 4 {
+		for len(namedIDs) < 8 && !slices.Contains(namedIDs, firstID) {
 			stream, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
 			relay.confirmReport(stream, secondID, 2)
 			namedIDs = append(namedIDs, request.Options.EndGroup)

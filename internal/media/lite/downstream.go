@@ -81,7 +81,7 @@ func (d *downstream) isForRelay() bool { return d.session.config.Remote != Remot
 func (d *downstream) isBounded() bool { return d.options.EndGroup > 0 && !d.isForRelay() }
 
 func (d *downstream) getPreferences() media.Preferences {
-	preferences := media.Preferences{Priority: d.options.Priority, IsOrdered: d.options.Ordered || d.isBounded()}
+	preferences := media.Preferences{Priority: d.options.Priority, IsOrdered: d.options.Ordered || d.output.isOrdered || d.isBounded()}
 	if !d.isForRelay() { // A maximum latency of 0 is the default of most clients, which expect every frame.
 		const limit = uint64(maxLatency / time.Millisecond)
 		preferences.MaxLatency = time.Duration(min(cmp.Or(d.options.MaxLatencyMilliseconds, limit), limit)) * time.Millisecond

@@ -22,6 +22,7 @@ type groupOutput struct {
 	sequenceOffset uint64
 	// mayBeRenumbered is set from the start of a further log until its first object.
 	mayBeRenumbered bool
+	isOrdered       bool // The publisher prefers the oldest group first.
 	hasLoss         bool
 	writeTime       timing.Time
 }
@@ -74,6 +75,9 @@ func (d *downstream) switchLog(start *media.Event) {
 		d.session.endDelivery(out.log, true)
 		d.session.beginDelivery(d.track, start.Log)
 		out.log, out.mayBeRenumbered = start.Log, out.log != 0 && start.Range.Start.Group == 0
+	}
+	if out.isOrdered = start.Info.Properties.IsOrdered; out.isOrdered {
+		d.flow.SetPreferences(d.getPreferences())
 	}
 }
 
