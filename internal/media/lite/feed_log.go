@@ -134,7 +134,7 @@ func (f *feed) settleGaps(end media.Position) {
 		case !l.info.IsUnverified:
 			// A relay reports what it has lost, but not the groups that it has skipped for a client.
 			f.reportUnavailable(gap, media.Unavailable{IsSkipped: f.session.config.Remote == RemoteRelay && (u.err == nil || u.hasFIN())})
-		case isBehindPlainRelay && (interruptsSeries || isLeading && u.options.StartGroup > 1):
+		case isBehindPlainRelay && (interruptsSeries || isLeading && u.options.StartGroup > 0):
 			f.reportUnavailable(gap, media.Unavailable{})
 		default:
 			l.hasUnusedNumbers = l.hasUnusedNumbers || !isLeading

@@ -83,8 +83,8 @@ type Guard interface {
 	ConfirmSubscription()
 	// ConfirmGroup calls onConfirmed if the group that has just arrived belongs to the publication. Otherwise it leads to a Verdict.
 	ConfirmGroup(onConfirmed func())
-	// CheckRoute calls onLost if the external relay no longer has a route to the publication.
-	CheckRoute(onLost func())
+	// CheckRoute finds out whether the external relay still has a route to the publication.
+	CheckRoute(onDone func(hasRoute bool))
 	// Close follows the end of the subscription. No callback is called afterwards.
 	Close()
 }
@@ -99,7 +99,7 @@ func (onVerdict TrustingGuard) ConfirmSubscription() { onVerdict(VerdictConfirme
 func (TrustingGuard) ConfirmGroup(onConfirmed func()) { onConfirmed() }
 
 // CheckRoute implements Guard.
-func (TrustingGuard) CheckRoute(func()) {}
+func (TrustingGuard) CheckRoute(onDone func(hasRoute bool)) { onDone(true) }
 
 // Close implements Guard.
 func (TrustingGuard) Close() {}

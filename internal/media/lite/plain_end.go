@@ -52,7 +52,7 @@ func (f *feed) reviewPlainEnd() {
 	case !f.awaitPause():
 	case hasLeft || u.hasFIN():
 		f.finishPlainLog(e.idleTime < max(f.log.dataTime, e.startTime) && f.getTime()-e.startTime >= maxEndDuration)
-	case f.isLive():
+	case f.isLive() && (!u.isCheckingRoute || u.groupCount > 0 && isUnspecificReset(u.err)):
 		f.handlePlainReset()
 	}
 }
@@ -75,7 +75,7 @@ func (f *feed) awaitPause() bool {
 		duration = gapTimeout
 	}
 	if u.hasFailed() && !f.isFromPublisher() { // A relay has discarded what it had not sent.
-		e.idleTime = now
+		e.idleTime, duration = now, pauseDuration
 	}
 	if now-lastTime >= duration && e.idleTime >= lastTime || now-lastTime >= maxEndDuration {
 		return true

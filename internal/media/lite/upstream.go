@@ -36,6 +36,7 @@ type upstream struct {
 	tunnel *tunnelState
 
 	hasOK, isConfirmed bool
+	isCheckingRoute    bool // err may yet turn out to be a failure of the route.
 	isAfterEnd         bool // The publication had ended at the request.
 	isActive           bool // Its groups are passed on.
 	isSuperseded       bool // Its further groups would be those of another publication.
@@ -159,7 +160,12 @@ func (u *upstream) readResponses() {
 		u.stream.CancelRead(transport.CodeCancelled)
 	}
 	if u.isPlain() && u.feed.mayPrecedeDeparture(u.err) {
-		u.guard.CheckRoute(func() { u.err = errNoRoute }) // It takes less time than the pause that precedes any use of the code.
+		u.isCheckingRoute = true
+		u.guard.CheckRoute(func(hasRoute bool) {
+			if u.isCheckingRoute = false; !hasRoute {
+				u.err = errNoRoute
+			}
+		})
 	}
 	u.feed.reviewFeed()
 }

@@ -85,11 +85,10 @@ func (g *guard) hasRoute() bool {
 	return err == nil && id == g.publicationID
 }
 
-func (g *guard) CheckRoute(onLost func()) {
+func (g *guard) CheckRoute(onDone func(hasRoute bool)) {
 	go func() {
-		if !g.hasRoute() {
-			g.postCall(onLost)
-		}
+		hasRoute := g.hasRoute()
+		g.postCall(func() { onDone(hasRoute) })
 	}()
 }
 
