@@ -94,6 +94,5 @@ func TestHeaderTimeoutOfAnExternalRelaysGroupIsALoss(t *testing.T) {
 	observer := r.observeAll()
 	linkMockExternal(t, r, 0).setRoute("x", newMeshRoute(responderID))
 	observer.waitForEvents("x", active)
-	r.subscribeVideo("x").waitForFrames("mesh") // Its later streams make the relay accept the starved one.
 	require.ErrorIs(t, connectClient(t, r.GetClientAddress()).subscribeTrack("x", "starved").waitForEnd(), moqclient.ErrFramesMissing)
 }

@@ -173,8 +173,9 @@ func (m *mockExternal) serveSubscription(stream *quic.Stream, request v1.Subscri
 		return mockCodeCancelled
 	}
 	m.applyChange(func() { m.mediaCount++ })
-	if request.Track == "starved" { // It is complete, and FIN waits for a group of which no byte is sent.
+	if request.Track == "starved" { // It is complete, and FIN waits for a group of which only the stream type is sent.
 		if group, err := m.connection.OpenUniStreamSync(ctx); err == nil {
+			_, _ = group.Write([]byte{v1.StreamGroup})
 			<-group.Context().Done()
 			_ = stream.Close()
 		}

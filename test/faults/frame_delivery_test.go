@@ -371,38 +371,3 @@ func TestSlowLinkTowardsARelayDeliversWholeFrames(t *testing.T) {
 		})
 	}
 }
-
-func TestGroupIsResumedAndTrackCompletedThroughARelayOfEachRelease(t *testing.T) {
-	for _, release := range []string{testsupport.FirstRelease, testsupport.SecondRelease} {
-		executablePath := testsupport.BuildRelease(t, release)
-		t.Run(release, func(t *testing.T) {
-			t.Parallel()
-			const expectedFrameCount = 100
-			origin := newRelay("origin")
-			origin.executablePath = executablePath
-			origin.startProcess(t)
-			transit := startRelay(t, "transit", "--peer", origin.peerAddress)
-			detour := startPath(t, origin.peerAddress, netem.Properties{Delay: 100 * time.Millisecond})
-			edge := startRelay(t, "edge", "--peer", transit.peerAddress, "--peer", detour.address)
-			transit.waitForLinks(t, 2)
-			edge.waitForLinks(t, 2)
-			require.NoError(t, dialClient(t, origin.clientAddress).Publish(func(_ context.Context, track client.TrackWriter) (err error) {
-				for number := 0; number < expectedFrameCount && err == nil; number++ {
-					time.Sleep(50 * time.Millisecond)
-					err = track.WriteFrame([]byte(strconv.Itoa(number)))
-				}
-				return err
-			}, "live/a"))
-			ctx, cancel := context.WithTimeout(t.Context(), setupTimeout)
-			defer cancel()
-			frameCount := 0
-			require.NoError(t, dialClient(t, edge.clientAddress).Subscribe(ctx, "live/a", "data", func(frame client.Frame) {
-				assert.Equal(t, strconv.Itoa(frameCount), string(frame.Payload))
-				if frameCount++; frameCount == 30 {
-					assert.NoError(t, transit.Signal(syscall.SIGKILL))
-				}
-			}))
-			require.Equal(t, expectedFrameCount, frameCount)
-		})
-	}
-}

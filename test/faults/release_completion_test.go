@@ -5,17 +5,20 @@ package faults_test
 import (
 	"context"
 	"errors"
+	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/client"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/lab/netem"
 )
 
-func TestCompletionJustBeforeShutdownCrossesTheSecondRelease(t *testing.T) {
-	releasePath := testsupport.BuildRelease(t, testsupport.SecondRelease) // Before the parallel tests, whose relays the compiler would starve.
+func TestCompletionJustBeforeShutdownCrossesThePreviousRelease(t *testing.T) {
+	releasePath := buildPreviousRelease(t) // Before the parallel tests, whose relays the compiler would starve.
 	t.Parallel()
 	origin := startRelay(t, "origin")
 	transit := newRelay("transit", "--peer", origin.peerAddress)
@@ -45,5 +48,47 @@ func TestCompletionJustBeforeShutdownCrossesTheSecondRelease(t *testing.T) {
 	case <-time.After(5 * time.Second):
 		violation = errors.New("the subscription to a completed track is open 5 s after Shutdown")
 	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.NoError(t, violation)
+}
+
+func TestGroupIsResumedAndTrackCompletedThroughThePreviousRelease(t *testing.T) {
+	executablePath := buildPreviousRelease(t)
+	t.Parallel()
+	const expectedFrameCount = 100
+	origin := newRelay("origin")
+	origin.executablePath = executablePath
+	origin.startProcess(t)
+	transit := startRelay(t, "transit", "--peer", origin.peerAddress)
+	detour := startPath(t, origin.peerAddress, netem.Properties{Delay: 100 * time.Millisecond})
+	edge := startRelay(t, "edge", "--peer", transit.peerAddress, "--peer", detour.address)
+	transit.waitForLinks(t, 2)
+	edge.waitForLinks(t, 2)
+	require.NoError(t, dialClient(t, origin.clientAddress).Publish(func(_ context.Context, track client.TrackWriter) (err error) {
+		for number := 0; number < expectedFrameCount && err == nil; number++ {
+			time.Sleep(50 * time.Millisecond)
+			err = track.WriteFrame([]byte(strconv.Itoa(number)))
+		}
+		return err
+	}, "live/a"))
+	ctx, cancel := context.WithTimeout(t.Context(), setupTimeout)
+	defer cancel()
+	frameCount := 0
+	require.NoError(t, dialClient(t, edge.clientAddress).Subscribe(ctx, "live/a", "data", func(frame client.Frame) {
+		assert.Equal(t, strconv.Itoa(frameCount), string(frame.Payload))
+		if frameCount++; frameCount == 30 {
+			assert.NoError(t, transit.Signal(syscall.SIGKILL))
+		}
+	}))
+	require.Equal(t, expectedFrameCount, frameCount)
+}
+
+func TestInputThatEndsAtThePreviousReleaseDuringARestartOfTheEdgeReachesItsViewer(t *testing.T) {
+	origin := newRelay("origin")
+	origin.executablePath = buildPreviousRelease(t)
+	t.Parallel()
+	origin.startProcess(t)
+	edge := startRelay(t, "edge", "--peer", startRelay(t, "transit", "--peer", origin.peerAddress).peerAddress)
+	pipeline := startLinePipeline(t, edge.clientAddress, origin.clientAddress)
+	pipeline.finishInputDuringRestart(t, edge, syscall.SIGKILL)
+	require.NoError(t, pipeline.checkLinesAfterRetention())
 }

@@ -21,6 +21,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
+func buildPreviousRelease(t *testing.T) string { return testsupport.BuildRelease(t, "7e914c8") }
+
 // frameBuild holds the executables of one version. The client is testdata/frameclient.
 type frameBuild struct{ name, relayPath, clientPath string }
 
@@ -35,7 +37,7 @@ func buildBothVersions(t *testing.T) (previous, current frameBuild) {
 		testsupport.RunCommand(t, command, 0)
 		return clientPath
 	}
-	releasePath := testsupport.BuildRelease(t, "7e914c8")
+	releasePath := buildPreviousRelease(t)
 	return frameBuild{"old", releasePath, buildClient(filepath.Dir(releasePath))}, frameBuild{"new", binaryPath, buildClient(".")}
 }
 
@@ -52,10 +54,10 @@ func (b frameBuild) startRelay(t *testing.T, name string, peerAddresses ...strin
 
 // frameTransfer is a publisher and a viewer of numbered frames, 50 a second.
 type frameTransfer struct {
-	publisher, viewer             testsupport.Process
-	publisherInput                io.Closer
-	publisherOutput, viewerOutput testsupport.OutputBuffer
-	completesTrack                bool
+	publisher, viewer                testsupport.Process
+	publisherInput                   io.Closer
+	publisherOutput, viewerOutput    testsupport.OutputBuffer
+	completesTrack, mayPublisherFail bool
 }
 
 func (f *frameTransfer) startPublisher(t *testing.T, build frameBuild, addresses ...string) {
@@ -91,11 +93,13 @@ func (f *frameTransfer) waitForFurtherFrames(t *testing.T, frameCount int) {
 func (f *frameTransfer) requireExactDelivery(t *testing.T) {
 	t.Helper()
 	require.NoError(t, f.publisherInput.Close())
-	requireSuccessfulExit(t, f.publisher.Process, "publisher")
+	if exitCode := waitForExitCode(t, f.publisher.Process); !f.mayPublisherFail {
+		require.Zero(t, exitCode, "exit code of the publisher")
+	}
 	frameCount, err := strconv.Atoi(strings.TrimSpace(f.publisherOutput.String()))
 	require.NoError(t, err)
 	if f.completesTrack {
-		requireSuccessfulExit(t, f.viewer.Process, "viewer")
+		require.Zero(t, waitForExitCode(t, f.viewer.Process), "exit code of the viewer")
 	}
 	expected := make([]string, frameCount)
 	for index := range expected {
@@ -106,12 +110,13 @@ func (f *frameTransfer) requireExactDelivery(t *testing.T) {
 	}, setupTimeout, 10*pollInterval)
 }
 
-func requireSuccessfulExit(t *testing.T, process *os.Process, role string) {
+// waitForExitCode returns -1 after setupTimeout.
+func waitForExitCode(t *testing.T, process *os.Process) int {
 	t.Helper()
 	defer time.AfterFunc(setupTimeout, func() { _ = process.Kill() }).Stop()
 	state, err := process.Wait()
 	require.NoError(t, err)
-	require.Zero(t, state.ExitCode(), "exit code of the %s, which is -1 after a timeout of %s", role, setupTimeout)
+	return state.ExitCode()
 }
 
 // buildMix is the version of each process on a path.
@@ -120,11 +125,12 @@ type buildMix struct{ publisher, origin, transit, edge, viewer frameBuild }
 // mixedMesh has two origins and two transit relays. The second of each is a fallback, 50 ms further from the edge.
 type mixedMesh struct {
 	frameTransfer
+	mix                   buildMix
 	origin, transit, edge *relayProcess
 }
 
 func startMixedMesh(t *testing.T, mix buildMix, completesTrack bool) *mixedMesh {
-	m := &mixedMesh{frameTransfer: frameTransfer{completesTrack: completesTrack}}
+	m := &mixedMesh{mix: mix, frameTransfer: frameTransfer{completesTrack: completesTrack}}
 	m.transit = mix.transit.startRelay(t, "transit")
 	detour := mix.origin.startRelay(t, "detour")
 	startEdge := func(name string) *relayProcess {
@@ -146,13 +152,31 @@ func startMixedMesh(t *testing.T, mix buildMix, completesTrack bool) *mixedMesh 
 func TestFramesArriveExactlyInEachMixWithThePreviousRelease(t *testing.T) {
 	previous, current := buildBothVersions(t)
 	t.Parallel()
-	events := map[string]func(m *mixedMesh) error{
-		"completion":     nil,
-		"departure":      nil,
-		"publisher move": func(m *mixedMesh) error { return m.origin.Signal(syscall.SIGTERM) },
-		"viewer move":    func(m *mixedMesh) error { return m.edge.Signal(syscall.SIGTERM) },
-		"failover":       func(m *mixedMesh) error { return m.transit.Signal(syscall.SIGKILL) },
-	}
+	runInEachMix(t, previous, current, map[string]func(*testing.T, *mixedMesh){
+		"completion":     func(*testing.T, *mixedMesh) {},
+		"departure":      func(*testing.T, *mixedMesh) {},
+		"publisher move": func(t *testing.T, m *mixedMesh) { m.stopRelayAndContinue(t, m.origin, syscall.SIGTERM) },
+		"viewer move":    func(t *testing.T, m *mixedMesh) { m.stopRelayAndContinue(t, m.edge, syscall.SIGTERM) },
+		"failover":       func(t *testing.T, m *mixedMesh) { m.stopRelayAndContinue(t, m.transit, syscall.SIGKILL) },
+		"edge crash":     func(t *testing.T, m *mixedMesh) { m.stopRelayAndContinue(t, m.edge, syscall.SIGKILL) },
+		"origin crash": func(t *testing.T, m *mixedMesh) {
+			m.stopRelayAndContinue(t, m.origin, syscall.SIGKILL)
+			m.mayPublisherFail = m.mix.publisher == previous // Its Shutdown fails after any lost session.
+		},
+		"departure during a failover": func(t *testing.T, m *mixedMesh) {
+			m.transit.stopProcess(t, syscall.SIGKILL)
+			time.Sleep(500 * time.Millisecond)
+		},
+	})
+}
+
+func (m *mixedMesh) stopRelayAndContinue(t *testing.T, relay *relayProcess, signal syscall.Signal) {
+	require.NoError(t, relay.Signal(signal))
+	m.waitForFurtherFrames(t, 200) // They outlast a drain.
+}
+
+// runInEachMix ends the track after each event: with the departure of the publisher if the event's name says so.
+func runInEachMix(t *testing.T, previous, current frameBuild, events map[string]func(*testing.T, *mixedMesh)) {
 	for mask := range 1 << 5 {
 		selectBuild := func(bit int) frameBuild { return []frameBuild{previous, current}[mask>>bit&1] }
 		mix := buildMix{selectBuild(4), selectBuild(3), selectBuild(2), selectBuild(1), selectBuild(0)}
@@ -160,11 +184,8 @@ func TestFramesArriveExactlyInEachMixWithThePreviousRelease(t *testing.T) {
 		for eventName, causeEvent := range events {
 			t.Run(eventName+"/"+mixName, func(t *testing.T) {
 				t.Parallel()
-				m := startMixedMesh(t, mix, eventName != "departure")
-				if causeEvent != nil {
-					require.NoError(t, causeEvent(m))
-					m.waitForFurtherFrames(t, 200) // They outlast a drain.
-				}
+				m := startMixedMesh(t, mix, !strings.HasPrefix(eventName, "departure"))
+				causeEvent(t, m)
 				m.requireExactDelivery(t)
 			})
 		}

@@ -14,12 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/client"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-func TestTakeoverBehindTheSecondReleaseLosesNoFrameSilently(t *testing.T) {
+func TestTakeoverBehindThePreviousReleaseLosesNoFrameSilently(t *testing.T) {
 	origin := newRelay("origin")
-	origin.executablePath = testsupport.BuildRelease(t, testsupport.SecondRelease) // Before the parallel tests, whose relays the compiler would starve.
+	origin.executablePath = buildPreviousRelease(t) // Before the parallel tests, whose relays the compiler would starve.
 	t.Parallel()
 	origin.startProcess(t)
 	edge := startRelay(t, "edge", "--peer", origin.peerAddress)
@@ -54,5 +53,5 @@ func TestTakeoverBehindTheSecondReleaseLosesNoFrameSilently(t *testing.T) {
 	} else if int64(len(isReceived)) < writtenCount.Load() {
 		violation = fmt.Errorf("Subscribe returned nil after %d of %d frames", len(isReceived), writtenCount.Load())
 	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.NoError(t, violation)
 }

@@ -11,15 +11,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-// movePublishBehindTheSecondRelease drains the relay of publish during the group after firstGroupCount others.
+// movePublishBehindThePreviousRelease drains the relay of publish during the group after firstGroupCount others.
 // It returns an error if subscribe repeats a line.
-func movePublishBehindTheSecondRelease(t *testing.T, firstGroupCount int) error {
+func movePublishBehindThePreviousRelease(t *testing.T, firstGroupCount int) error {
 	edge := newRelay("edge")
-	edge.executablePath = testsupport.BuildRelease(t, testsupport.SecondRelease)
+	edge.executablePath = buildPreviousRelease(t)
 	t.Parallel()
 	edge.startProcess(t)
 	first, fallback := startRelay(t, "first", "--peer", edge.peerAddress), startRelay(t, "fallback", "--peer", edge.peerAddress)
@@ -45,10 +43,10 @@ func movePublishBehindTheSecondRelease(t *testing.T, firstGroupCount int) error 
 	return nil
 }
 
-func TestMoveOfPublishRepeatsNoLineBehindTheSecondRelease(t *testing.T) {
-	testsupport.ExpectIntermittentFailure(t, movePublishBehindTheSecondRelease(t, 1))
+func TestMoveOfPublishRepeatsNoLineBehindThePreviousRelease(t *testing.T) {
+	require.NoError(t, movePublishBehindThePreviousRelease(t, 1))
 }
 
-func TestMoveOfPublishInItsFirstGroupRepeatsNoLineBehindTheSecondRelease(t *testing.T) {
-	testsupport.ExpectIntermittentFailure(t, movePublishBehindTheSecondRelease(t, 0))
+func TestMoveOfPublishInItsFirstGroupRepeatsNoLineBehindThePreviousRelease(t *testing.T) {
+	require.NoError(t, movePublishBehindThePreviousRelease(t, 0))
 }
