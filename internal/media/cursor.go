@@ -25,6 +25,8 @@ type cursor struct {
 	events    []Event // They precede the next record.
 	outcome   Event   // The last event, or the zero value.
 
+	announcementNumber int // Among those of the viewer, from 1.
+
 	isFollowed   bool // Its log is the announced one.
 	hasHead      bool // It is not followed, and progress.limit is the writer's head from after that.
 	hasSuccessor bool // Another cursor looks for the next log of its publication.
@@ -44,11 +46,12 @@ type progress struct {
 	lost         RangeSet
 	remainder    RangeSet // What was pending when the last cursor settled.
 	end          Record   // The RecordEnd, once it is taken.
-	// lastPublication is that of the last cursor.
-	lastPublication Publication
-	retryCount      int // How often the log has been gone since the last record.
-	hasLostObject   bool
-	hasAssumption   bool
+	// lastPublication and lastAnnouncementNumber are those of the last cursor.
+	lastAnnouncementNumber int
+	lastPublication        Publication
+	retryCount             int // How often the log has been gone since the last record.
+	hasLostObject          bool
+	hasAssumption          bool
 }
 
 func (p *progress) hasFinalEnd() bool { return p.end.Kind == RecordEnd && !p.end.IsAssumed }
@@ -64,7 +67,7 @@ func (c *cursor) reviewResolution() {
 	t := c.viewer.track
 	if !c.isFollowed && t.isDue(c.leaveTime+SettleTimeout) {
 		c.settleUnresolved()
-	} else if t.isDue(c.retryTime) {
+	} else if t.isDue(c.retryTime) && !c.awaitsPredecessor() {
 		t.awaitReply(&c.waiter, c.question)
 	}
 }
@@ -164,14 +167,10 @@ func (c *cursor) startReading(r *replica, p *progress) {
 	c.pending.Add(p.end.Range.Intersect(Range{p.start, p.limit})) // It was assumed.
 	p.end = Record{}
 	c.setLimit(c.viewer.end)
-	if c.viewer.config.ReplaysOpenGroups && p.lastPublication.ID != c.publication.ID {
-		for _, pending := range slices.Clone(c.pending) {
-			if replayed := (Range{pending.Start.GetGroupStart(), pending.Start}); r.stored.Covers(replayed) && p.passed.Covers(replayed) {
-				c.pending.Add(replayed)
-			}
-		}
+	if c.viewer.config.ReplaysOpenGroups {
+		c.replayOpenGroups()
 	}
-	p.lastPublication = c.publication
+	p.lastPublication, p.lastAnnouncementNumber = c.publication, c.announcementNumber
 	c.queueStart()
 }
 
@@ -204,8 +203,8 @@ func (c *cursor) handleHead(outcome reply) {
 func (c *cursor) reviewReading() {
 	t, r := c.viewer.track, c.replica
 	if c.pending.Overlaps(r.end.Range) {
-		c.end, _ = c.takeRecord() // A slow consumer must not delay the query for the next log.
-		c.unmuteIfCompleted()
+		end, _ := c.takeRecord() // A slow consumer must not delay the query for the next log.
+		c.handleEnd(end)
 	} else if c.end.IsAssumed && !r.hasEndRecord() {
 		c.end = Record{}
 	}

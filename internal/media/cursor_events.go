@@ -86,9 +86,15 @@ func (c *cursor) takeEvent() (event Event, isFound bool) {
 	return event, true
 }
 
+func (c *cursor) handleEnd(end Record) {
+	if c.end = end; end.Reason == EndCompleted {
+		c.discardSuccessors()
+	}
+}
+
 func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
 	if record.Kind == RecordEnd {
-		c.end = record
+		c.handleEnd(record)
 		return Event{}, false
 	}
 	event = Event{Kind: EventEmpty, Range: record.Range, Reason: record.Reason, Code: record.Code}

@@ -189,3 +189,49 @@ func TestDrainingOriginAcknowledgesAfterItsSubscribersHaveTheLog(t *testing.T) {
 	p.runUntilIdle()
 	require.Equal(t, ResultComplete, p.publisher.GetResult())
 }
+
+func TestCompletionDuringAnOutageStartsNoSuccessor(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	p.peerLink.closeLink(true)
+	p.publisher.writeGroups(2, 10)
+	p.publisher.completeAndExit(p.origin)
+	p.viewer.SetAnnounced(Publication{})
+	successor := p.addPublisher(p.origin, 2)
+	p.advanceTime(1300 * time.Millisecond)
+	p.edge.routeThrough(p.origin)
+	p.viewer.SetAnnounced(successor.publication)
+	p.advanceTime(SettleTimeout)
+	require.Equal(t, makeReception(4, ResultComplete), p.viewer.getReception())
+	require.Zero(t, successor.logCount)
+}
+
+func TestCompletedLogIsDeliveredAfterASuccessorHasOvertakenIt(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	p.peerLink.closeLink(true)
+	p.publisher.writeGroups(2, 10)
+	p.publisher.completeAndExit(p.origin)
+	successor := p.addPublisher(p.edge, 2)
+	p.viewer.SetAnnounced(successor.publication)
+	p.runUntilIdle()
+	successor.writeGroups(20, 10)
+	p.edge.routeThrough(p.origin)
+	p.runUntilIdle()
+	successor.writeGroups(1, 10)
+	require.Equal(t, makeReception(44, ResultComplete), p.viewer.getReception())
+}
+
+func TestReturningPublicationRepeatsItsCatalog(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{ReplaysOpenGroups: true})
+	p.publisher.writeGroups(1, 10)
+	interim := p.addPublisher(p.edge, 2)
+	p.viewer.SetAnnounced(interim.publication)
+	p.runUntilIdle()
+	interim.writeGroups(1, 10)
+	interim.source.Close()
+	p.viewer.SetAnnounced(p.publisher.publication)
+	p.runUntilIdle()
+	objects := p.viewer.listEvents(EventObject)
+	require.Len(t, objects, 6)
+	require.Equal(t, p.publisher.publication, objects[5].Publication)
+	require.True(t, objects[5].IsRepeated)
+}

@@ -58,13 +58,47 @@ func (c *cursor) muteObjects() {
 // isUndecided reports whether a muted cursor leaves its objects in the cache, because its log may yet turn out to be completed.
 func (c *cursor) isUndecided() bool { return c.isMuted && c.pending.IsUnbounded() }
 
-// unmuteIfCompleted lets a completed log interrupt its successors, since a subscription ends with it.
-func (c *cursor) unmuteIfCompleted() {
-	if c.isMuted && c.end.Reason == EndCompleted {
+// discardSuccessors makes a completed log the viewer's last, even if a successor has overtaken it.
+func (c *cursor) discardSuccessors() {
+	v := c.viewer
+	v.isFinished = true
+	for _, successor := range v.cursors[slices.Index(v.cursors, c)+1:] {
+		successor.settleWith(Event{})
+		successor.events = nil
+	}
+	if c.isMuted {
 		c.isMuted = false
-		for _, resumed := range c.viewer.cursors[slices.Index(c.viewer.cursors, c):] {
-			resumed.queueStart()
+		c.queueStart()
+	}
+}
+
+// awaitsPredecessor reports whether the query should wait, because the track may have been completed during an outage.
+// The query would then start a producer in vain.
+func (c *cursor) awaitsPredecessor() bool {
+	isUncertain := slices.ContainsFunc(c.viewer.cursors, func(other *cursor) bool {
+		return other.state == cursorReading && !other.isMuted && other.pending.IsUnbounded() && other.leaveTime < c.startTime
+	})
+	if !isUncertain || !c.isFollowed {
+		return false
+	}
+	c.blockedTime = c.startTime
+	return !c.viewer.track.isDue(c.startTime + UnansweredSuccessorDelay)
+}
+
+// replayOpenGroups lets the consumer start anew after a change of the publication ID, or after the objects of another log.
+// In the second case it also needs the newest group if that is complete, such as a catalog.
+func (c *cursor) replayOpenGroups() {
+	r, wasInterrupted := c.replica, c.announcementNumber > c.lastAnnouncementNumber+1
+	if !wasInterrupted && c.lastPublication.ID == c.publication.ID {
+		return
+	}
+	for _, pending := range slices.Clone(c.pending) {
+		if replayed := (Range{pending.Start.GetGroupStart(), pending.Start}); r.stored.Covers(replayed) && c.passed.Covers(replayed) {
+			c.pending.Add(replayed)
 		}
+	}
+	if newest := (Range{r.head.GetGroupStart(), r.head.GetNextGroup()}); wasInterrupted && c.passed.Contains(newest.Start) {
+		c.pending.Add(c.passed.Intersect(RangeSet{newest})...)
 	}
 }
 
@@ -76,7 +110,8 @@ func (c *cursor) mayHaveSuccessor() bool {
 func (c *cursor) followNextLog() {
 	question := Query{Publication: c.publication, ResumeGroup: c.getResumeGroup()}
 	next := c.viewer.insertCursor(slices.Index(c.viewer.cursors, c)+1, question)
-	next.isFollowed, next.isMuted, next.leaveTime, c.hasSuccessor = c.isFollowed, c.isMuted, next.startTime, true
+	next.isFollowed, next.isMuted, next.announcementNumber = c.isFollowed, c.isMuted, c.announcementNumber
+	next.leaveTime, c.hasSuccessor = next.startTime, true
 	c.stopFollowing()
 	if !c.replica.hasEnded() {
 		c.retryCount++
@@ -105,7 +140,10 @@ func (c *cursor) getResumeGroup() uint64 {
 		resume = c.passed[len(c.passed)-1].End
 	}
 	if len(c.pending) > 0 {
-		resume = getEarlier(resume, c.pending[0].Start)
+		resume = getLater(resume, getEarlier(c.pending[len(c.pending)-1].End, c.replica.head))
+	}
+	if unknown := c.replica.subtractKnown(c.pending); len(unknown) > 0 {
+		resume = getEarlier(resume, unknown[0].Start)
 	}
 	return resume.Group + 1
 }

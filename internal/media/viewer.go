@@ -17,23 +17,25 @@ type ViewerConfig struct {
 	// at the first group of a log that is younger than itself, and at the newest group of an older one.
 	Start    Position
 	HasStart bool
-	// ReplaysOpenGroups passes each open group again from its start, with IsRepeated, when a log continues under a new publication ID.
+	// ReplaysOpenGroups passes each open group again from its start, with IsRepeated, when a log continues
+	// under a new publication ID. If another log came between, that includes the newest group even if it is complete.
 	ReplaysOpenGroups bool
 	// OnReady is called when TakeEvent may have a result after it had none.
 	OnReady func()
 }
 
-// Viewer follows one track. It has a cursor for each log that an announcement has selected.
+// Viewer follows one track. It has a cursor for each log that an announcement has selected, up to the first that is completed.
 type Viewer struct {
-	track     *track
-	config    ViewerConfig
-	startTime timing.Time
-	end       Position
-	announced Publication
-	cursors   []*cursor   // In the order of their announcements, until their last event is taken.
-	history   []*progress // The latest last.
-	isReady   bool        // OnReady has been called, and TakeEvent has not failed since.
-	isClosed  bool
+	track             *track
+	config            ViewerConfig
+	startTime         timing.Time
+	end               Position
+	announced         Publication
+	cursors           []*cursor   // In the order of their announcements, until their last event is taken.
+	history           []*progress // The latest last.
+	announcementCount int
+	isReady           bool // OnReady has been called, and TakeEvent has not failed since.
+	isFinished        bool // It is closed, or has had a completed log.
 }
 
 // AddViewer adds a viewer, which waits for SetAnnounced. It ignores logs that have ended before this call, unless config.HasStart is set.
@@ -45,14 +47,15 @@ func (n *Node) AddViewer(config ViewerConfig) *Viewer {
 
 // SetAnnounced sets the publication to follow, or none. The log of the previous one is finished up to its end or its present head.
 func (v *Viewer) SetAnnounced(publication Publication) {
-	if publication == v.announced || v.isClosed {
+	if publication == v.announced || v.isFinished {
 		return
 	}
 	for _, c := range v.cursors {
 		c.stopFollowing()
 	}
 	if v.announced = publication; publication != (Publication{}) {
-		v.insertCursor(len(v.cursors), Query{Publication: publication})
+		v.announcementCount++
+		v.insertCursor(len(v.cursors), Query{Publication: publication}).announcementNumber = v.announcementCount
 	}
 	v.track.requestReview()
 }
@@ -124,7 +127,7 @@ func (v *Viewer) removeViewer(cause departure) {
 		c.waiter.stopWaiting()
 		c.detachFromReplica(cause)
 	}
-	v.cursors, v.isClosed = nil, true
+	v.cursors, v.isFinished = nil, true
 	v.track.viewers = removeElement(v.track.viewers, v)
 	v.track.requestReview()
 }

@@ -1,11 +1,14 @@
 package mediasim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/media"
 )
+
+const maxViewerCount = 5
 
 // viewer is one subscription of a client, with what the checker has seen of it.
 type viewer struct {
@@ -51,6 +54,19 @@ func (v *viewer) closeViewer() {
 	}
 }
 
+// handleCompletion ends the subscription, which owes nothing of later publishers. Another can follow.
+func (v *viewer) handleCompletion(completed *publisher) {
+	w := v.world
+	first := v.announcements[slices.IndexFunc(v.announcements, func(a announcement) bool { return a.publisher == completed })]
+	v.announcements = slices.DeleteFunc(v.announcements, func(a announcement) bool { return a.publisher != completed && a.startTime > first.startTime })
+	v.checkFinalResults()
+	if v.closeViewer(); len(w.viewers) < maxViewerCount {
+		next := &viewer{client: v.client, config: v.config, handlerDelay: v.handlerDelay, startTime: w.now + w.drawDuration(time.Second)}
+		w.viewers = append(w.viewers, next)
+		w.runAt(next.startTime, next.startViewer)
+	}
+}
+
 // updateAnnouncement follows the relay. Without a session, a client keeps its announcement for 2 s.
 func (v *viewer) updateAnnouncement() {
 	w, announced := v.world, v.announced
@@ -82,6 +98,9 @@ func (v *viewer) takeEvents() {
 		}
 		if w.defect.editEvent == nil || w.defect.editEvent(&event) {
 			v.checkEvent(event)
+		}
+		if event.Kind == media.EventResult && event.Reason == media.EndCompleted {
+			v.handleCompletion(w.logs[event.Log-1].publisher)
 		}
 		if event.Kind == media.EventObject && v.handlerDelay > 0 {
 			v.busyEnd = w.now + v.handlerDelay
