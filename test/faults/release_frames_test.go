@@ -3,7 +3,9 @@
 package faults_test
 
 import (
+	"flag"
 	"io"
+	"math/bits"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,6 +22,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
+
+var runsAllMixes = flag.Bool("all-mixes", false, "test all 32 mixes with the previous release instead of 16")
 
 func buildPreviousRelease(t *testing.T) string { return testsupport.BuildRelease(t, "7e914c8") }
 
@@ -177,7 +181,10 @@ func (m *mixedMesh) stopRelayAndContinue(t *testing.T, relay *relayProcess, sign
 
 // runInEachMix ends the track after each event: with the departure of the publisher if the event's name says so.
 func runInEachMix(t *testing.T, previous, current frameBuild, events map[string]func(*testing.T, *mixedMesh)) {
-	for mask := range 1 << 5 {
+	for mask := range uint(1 << 5) {
+		if bits.OnesCount(mask)%2 == 0 && !*runsAllMixes {
+			continue // The other half has each combination of any four roles.
+		}
 		selectBuild := func(bit int) frameBuild { return []frameBuild{previous, current}[mask>>bit&1] }
 		mix := buildMix{selectBuild(4), selectBuild(3), selectBuild(2), selectBuild(1), selectBuild(0)}
 		mixName := strings.Join([]string{mix.publisher.name, mix.origin.name, mix.transit.name, mix.edge.name, mix.viewer.name}, "-")

@@ -243,7 +243,7 @@ func (d *downstream) resetSubscription(code transport.ErrorCode) {
 	}
 	if !d.isClosed {
 		d.stream.Reset(d.session.encodeCode(code))
-		d.closeDownstream(code, isRouteFailure(code))
+		d.closeDownstream(code, d.isForRelay() && isRouteFailure(code))
 	}
 }
 

@@ -223,7 +223,7 @@ func (f *feed) closeFeed() {
 	if cancel := f.request.lastCancel; f.active != nil && f.active.tunnel != nil && cancel != nil && f.isLive() {
 		f.active.cancelTunnel(*cancel)
 	} else {
-		f.active.closeUpstream(f.log.info.HasEnded || cancel != nil && cancel.Linger == 0)
+		f.active.closeUpstream(f.log.info.HasEnded || cancel != nil && (cancel.Linger == 0 || cancel.IsDisplaced))
 	}
 	f.closeAttempts()
 	f.removeQueries(func(*pendingQuery) bool { return true })
