@@ -82,9 +82,9 @@ type Client struct {
 	refusals  chan error
 
 	// deliveryContext outlives ctx while a closing client delivers its last frames.
-	deliveryContext    context.Context
-	stopDelivery       context.CancelFunc
-	returnToOriginOnce sync.Once
+	deliveryContext     context.Context
+	stopDelivery        context.CancelFunc
+	isReturningToOrigin atomic.Bool
 	// sessionStartMutex orders the start of a session and Close. It is taken before mutex.
 	sessionStartMutex sync.Mutex
 	maintenanceEnd    chan struct{} // Closed when maintainSession has returned.

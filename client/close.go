@@ -70,7 +70,9 @@ func (c *Client) deliverLastFrames(ctx context.Context) error {
 		wait.Sleep(ctx, closePollInterval) // A Producer that has signalled its completion to the caller may be about to return.
 	}
 	c.publisher.UnpublishAll()
-	go c.returnToOriginOnce.Do(c.returnToOrigin)
+	if !c.isReturningToOrigin.Swap(true) {
+		go c.returnToOrigin()
+	}
 	if !waitUntil(ctx, func() bool { return !c.publisher.HasPendingLogs() }) {
 		return fmt.Errorf("%w: stopped waiting for the relay to acknowledge the last frames: %w", ErrDeliveryUnknown, context.Cause(ctx))
 	}

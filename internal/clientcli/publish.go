@@ -118,7 +118,6 @@ func (f PublishFlags) produceSyntheticFrames(ctx context.Context, track client.T
 // endings. It sends to result after the last line was written, or after a read error.
 func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 	lines, isWritten := make(chan []byte), make(chan bool)
-	flushTrack := func() {} // That of the last written line. isWritten orders its accesses.
 	go func() {
 		scanner := bufio.NewScanner(input)
 		scanner.Buffer(nil, client.MaxFrameBytes+len("\n"))
@@ -128,7 +127,6 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 				lines <- line
 			}
 		}
-		flushTrack() // A relay of an earlier release discards what follows the end of the broadcast by 0.5 s.
 		err := scanner.Err()
 		if errors.Is(err, bufio.ErrTooLong) {
 			err = fmt.Errorf("a line of the input exceeds the frame limit of %d bytes", client.MaxFrameBytes)
@@ -136,7 +134,6 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 		result <- err
 	}()
 	return func(ctx context.Context, track client.TrackWriter) error {
-		flushOwnTrack := func() { _ = waitForSubscribers(ctx, track, 0) } // Shutdown reports a loss.
 		for group := newLineGroup(); ; {
 			select {
 			case line := <-lines:
@@ -147,7 +144,6 @@ func startLineProducer(input io.Reader, result chan<- error) client.Producer {
 				}
 				group.lineCount++
 				group.byteCount += len(line)
-				flushTrack = flushOwnTrack
 				if isWritten <- err == nil; err != nil {
 					return err
 				}
@@ -173,22 +169,15 @@ type pacedTrack interface {
 	WaitForSubscribers(ctx context.Context, maxUnsentBytes int) error
 }
 
-func waitForSubscribers(ctx context.Context, track client.TrackWriter, maxUnsentBytes int) error {
-	if paced, isPaced := track.(pacedTrack); isPaced {
-		return paced.WaitForSubscribers(ctx, maxUnsentBytes)
-	}
-	return nil
-}
-
-// writeLine waits until the backlog of track is small, or empty if a new group could overtake it.
+// writeLine first waits until the backlog of track is small.
 func writeLine(ctx context.Context, track client.TrackWriter, line []byte, startsGroup bool) error {
-	maxUnsentBytes := maxUnsentLineBytes
 	if startsGroup {
 		track.FinishGroup()
-		maxUnsentBytes = 0
 	}
-	if err := waitForSubscribers(ctx, track, maxUnsentBytes); err != nil {
-		return err
+	if paced, isPaced := track.(pacedTrack); isPaced {
+		if err := paced.WaitForSubscribers(ctx, maxUnsentLineBytes); err != nil {
+			return err
+		}
 	}
 	return track.WriteFrame(line)
 }

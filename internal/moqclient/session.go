@@ -105,6 +105,7 @@ func (s *Session) stopNewPublications() <-chan struct{} {
 		}
 	}
 	s.firstWithheldNumber = s.publisher.lastPublication + 1
+	s.bindRecentStartsLocked()
 	ctx, cancel := context.WithDeadline(s.Context(), s.publisher.lastStartTime.Add(startDeliveryTimeout))
 	go func() {
 		defer cancel()

@@ -2,6 +2,7 @@ package moqclient
 
 import (
 	"slices"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -11,6 +12,7 @@ import (
 type tracks struct {
 	produce    Producer // Nil if they have none.
 	properties media.TrackProperties
+	startTime  time.Time
 }
 
 // source serves the tracks of one publication, in all sessions. It exists once a binding is needed.
@@ -20,12 +22,16 @@ type source struct {
 	name      string
 
 	// The fields below belong to the loop.
-	inner      *media.Source
-	writers    map[*TrackWriter]struct{} // Those that have not ended.
-	boundLinks []*mediaLink
-	// newestLink is the latest session that has a binding, and newest is its publication.
-	newestLink *mediaLink
-	newest     media.Publication
+	inner   *media.Source
+	writers map[*TrackWriter]struct{} // Those that have not ended.
+	// bindings has the latest of each open session, and of the newest one, in the order of the sessions.
+	bindings []binding
+}
+
+// binding is the publication that the relay of link has assigned to a source.
+type binding struct {
+	link        *mediaLink
+	publication media.Publication
 }
 
 func (p *Publisher) newSource(name string, served *tracks) *source {
@@ -40,18 +46,22 @@ func (s *source) addToNodeOnce() {
 
 // bindPublication states the publication that the relay of link has assigned. Those of two sessions can arrive in any order.
 func (s *source) bindPublication(link *mediaLink, assigned media.Publication) {
-	if slices.Contains(s.boundLinks, link) {
+	added := binding{link, assigned}
+	if slices.Contains(s.bindings, added) {
 		return
 	}
+	s.bindings = append(slices.DeleteFunc(s.bindings, func(other binding) bool {
+		return other.link == link || other.link.isClosed && other.link.number < link.number
+	}), added)
+	slices.SortFunc(s.bindings, func(a, b binding) int { return a.link.number - b.link.number })
 	s.addToNodeOnce()
-	s.boundLinks = append(slices.DeleteFunc(s.boundLinks, func(other *mediaLink) bool { return other.isClosed }), link)
 	s.inner.AddPublication(assigned, link.neighbor)
-	if s.newestLink != nil && s.newestLink.number > link.number {
-		s.inner.AddPublication(s.newest, s.newestLink.neighbor)
-	} else {
-		s.newestLink, s.newest = link, assigned
+	if newest := s.getNewestBinding(); newest != added {
+		s.inner.AddPublication(newest.publication, newest.link.neighbor)
 	}
 }
+
+func (s *source) getNewestBinding() binding { return s.bindings[len(s.bindings)-1] }
 
 func (s *source) serveDemands() {
 	for demand, isFound := s.inner.TakeDemand(); isFound; demand, isFound = s.inner.TakeDemand() {

@@ -64,13 +64,13 @@ func TestDrainDoesNotLeaveAClientAtAnIsolatedRelay(t *testing.T) {
 		return err == nil && status.State == admin.StateIsolated
 	}, setupTimeout, pollInterval)
 	require.NoError(t, dialClient(t, origin.clientAddress).Publish(nil, "x"))
+	recordWatch(t, dialClient(t, isolated.clientAddress, origin.clientAddress), "").waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
 	recorder := recordWatch(t, dialClient(t, draining.clientAddress, isolated.clientAddress, origin.clientAddress), "")
 	recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
 
 	require.NoError(t, draining.Signal(syscall.SIGTERM))
 	time.Sleep(maxEndDelay + time.Second)
 	require.NoError(t, checkLastEventIsAStart(recorder))
-	recordWatch(t, dialClient(t, isolated.clientAddress, origin.clientAddress), "").waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
 }
 
 func TestDrainingOriginPassesAnEndToTheFirstRelease(t *testing.T) {

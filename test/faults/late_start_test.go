@@ -1,0 +1,41 @@
+//go:build linux
+
+package faults_test
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/lab/netem"
+)
+
+// The start reaches the draining relay last, so that assigns the highest publication ID.
+func TestStartThatReachesTheDrainingRelayLateCausesNoGap(t *testing.T) {
+	t.Parallel()
+	next := startRelay(t, "next")
+	draining := startRelay(t, "draining", "--peer", next.peerAddress, "--drain-timeout", "20s")
+	next.waitForLinks(t, 1)
+	recorder := recordWatch(t, dialClient(t, next.clientAddress), "")
+	path := startPath(t, draining.clientAddress, netem.Properties{})
+	publisher := dialClient(t, path.address, next.clientAddress)
+	require.NoError(t, publisher.Publish(nil, "earlier"))
+	recordWatch(t, publisher, "").waitForCounts(t, eventCounts{startCount: 1}, setupTimeout) // Its leases prevent an idle timeout.
+
+	path.setDirection(towardsRelay, netem.Properties{Delay: 1500 * time.Millisecond})
+	require.NoError(t, publisher.Publish(nil, "x"))
+	time.Sleep(100 * time.Millisecond)
+	path.setProperties(netem.Properties{}) // Later packets wait behind the delayed ones.
+	require.NoError(t, draining.Signal(syscall.SIGTERM))
+	_, err := draining.Wait()
+	require.NoError(t, err)
+	events := slices.DeleteFunc(recorder.listEvents(), func(event recordedEvent) bool { return event.Name != "x" })
+	require.Equal(t, 1, len(events)%2, "the name is announced: %v", events)
+	for index := 1; index < len(events); index += 2 {
+		assert.Less(t, events[index+1].time.Sub(events[index].time), 100*time.Millisecond, "%v", events)
+	}
+}
