@@ -28,7 +28,10 @@ type trackReceiver struct {
 	startTime time.Time
 	results   resultSet
 	hasWarned bool // Of a loss in the current log.
-	retry     <-chan time.Time
+	// newestGroup is the highest that the handler has had of the current log, and lossEnd follows its last lost position.
+	newestGroup uint64
+	lossEnd     media.Position
+	retry       <-chan time.Time
 }
 
 // receiveTrack returns the error of Subscribe.
@@ -56,13 +59,17 @@ func (r *trackReceiver) receiveTrack(ctx context.Context) error {
 func (r *trackReceiver) handleEvent(event *media.Event) (isFinal bool, err error) {
 	switch event.Kind {
 	case media.EventObject:
+		r.newestGroup = max(r.newestGroup, event.Range.Start.Group)
 		r.handleFrame(Frame{
 			PublicationID: getPublicationID(event), Group: event.Range.Start.Group, Index: int(event.Range.Start.Index),
 			Payload: event.Object.Payload, IsRepeated: event.IsRepeated, MayBeRepeated: event.MayBeRepeated,
 		})
 	case media.EventStart:
-		r.hasWarned = false
+		r.hasWarned, r.newestGroup, r.lossEnd = false, 0, media.Position{}
 	case media.EventLoss:
+		if r.lossEnd.IsBefore(event.Range.End) {
+			r.lossEnd = event.Range.End
+		}
 		r.warnOnce("frames were lost")
 	case media.EventResult:
 		return r.handleResult(event)
@@ -101,6 +108,7 @@ func (r *trackReceiver) handleResult(event *media.Event) (isFinal bool, err erro
 	switch {
 	case event.Reason == media.EndFailed:
 		return true, convertCode("the publisher has failed the track", event.Code)
+	case event.Reason == media.EndLeft && r.lossEnd.Group <= r.newestGroup: // A live viewer awaits a restart, whatever it has missed earlier.
 	case event.Reason == media.EndCompleted, hasLoss && !r.hasSuccessor(event):
 		return true, r.getDeliveryError(event.Result)
 	}
@@ -148,5 +156,5 @@ func (r *trackReceiver) handleRefusal(event *media.Event) (isFinal bool, err err
 }
 
 func convertCode(description string, code uint64) error {
-	return translateError(fmt.Errorf("%s: %w", description, &transport.Error{Code: transport.ConvertErrorCode(code), IsRemote: true}))
+	return translateError(&moqclient.CodedError{Code: transport.ConvertErrorCode(code), Description: fmt.Sprintf("%s with code %d", description, code)})
 }

@@ -182,3 +182,20 @@ func TestResultOfALogIsRevisedWhenItsPublisherReturns(t *testing.T) {
 	}
 	assert.Equal(t, ResultUnknown, results.getWorst())
 }
+
+func TestDepartureEndsSubscribeOnlyIfTheLastGroupIsLost(t *testing.T) {
+	for lastPosition, expectedCount := range map[media.Position]int{{Group: 2}: 0, {Group: 2, Index: 1}: 1} {
+		runWithRecordRelay(t, func(t *testing.T, relay *recordRelay) {
+			viewer := relay.startViewer(SubscribeOptions{}, 0)
+			log := relay.startLog(media.LogHeader{ID: firstID, HasConsecutiveGroups: true})
+			log.writeGroup("first")
+			relay.loop.Call(func() {
+				assert.NoError(t, log.writer.WriteRecord(media.MakeObjectRecord(lastPosition, &media.Object{})))
+			})
+			log.endLog(media.EndLeft, 0)
+			relay.send(relay.announcements, encodeEnded("", firstID))
+			advanceTime(time.Minute)
+			assert.Len(t, viewer.result, expectedCount, "last position %v", lastPosition)
+		})
+	}
+}

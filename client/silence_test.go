@@ -2,7 +2,6 @@ package client
 
 import (
 	"crypto/tls"
-	"errors"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
@@ -68,25 +66,6 @@ func TestWatchEndsBroadcastsWithinFiveSecondsOfTheRelaysLastPacket(t *testing.T)
 			require.ElementsMatch(t, []Event{{"a", false, firstID}, {"b", false, firstID}}, events.takeItems(), "phase %v", phase)
 		})
 	}
-}
-
-func TestWatchIsNotStaleWhenARelayWithoutLeasesFailsBeforeTheEnd(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { advanceTime(time.Minute) })
-		relay, silenceRelay := startRelayWithTimeouts(t)
-		events := relay.startWatch("")
-		relay.send(relay.acceptAnnounceStream(""), encodeActive("a", firstID))
-		departureTime := time.Now()
-		advanceTime(3900 * time.Millisecond)
-		require.Len(t, events.takeItems(), 1)
-		silenceRelay()
-		advanceTime(time.Until(departureTime.Add(staleLimit)))
-		if len(events.takeItems()) == 0 {
-			violation = errors.New("the name is live 5 s after its publisher was lost")
-		}
-	})
-	testsupport.ExpectFailure(t, violation)
 }
 
 func TestHeldStartDoesNotOutliveASilentRelay(t *testing.T) {

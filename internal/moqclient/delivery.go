@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
 var (
@@ -14,6 +15,16 @@ var (
 	// ErrDeliveryUnknown means that frames may be missing. It wraps ErrFramesMissing.
 	ErrDeliveryUnknown = fmt.Errorf("possibly %w", ErrFramesMissing)
 )
+
+// CodedError is the failure of a track. It wraps a *transport.Error with Code.
+type CodedError struct {
+	Code        transport.ErrorCode
+	Description string
+}
+
+func (e *CodedError) Error() string { return e.Description }
+
+func (e *CodedError) Unwrap() error { return &transport.Error{Code: e.Code} }
 
 // ConvertResult returns the error that result stands for, or nil.
 func ConvertResult(result media.Result) error {

@@ -29,7 +29,7 @@ const (
 
 var (
 	// ErrTrackNotFound is what a Producer returns for a track that it does not have.
-	ErrTrackNotFound = fmt.Errorf("track not found: %w", &transport.Error{Code: transport.CodeNotFound})
+	ErrTrackNotFound error = &CodedError{transport.CodeNotFound, "track not found"}
 	// ErrTrackClosed means that a frame was written after the track had ended or lost its subscribers.
 	ErrTrackClosed = errors.New("track is closed")
 )
@@ -95,7 +95,7 @@ func (w *TrackWriter) GetTrackName() string { return w.trackName }
 // WriteFrame appends a copy of payload to the current group, or starts a group with it.
 func (w *TrackWriter) WriteFrame(payload []byte) error {
 	if len(payload) > MaxFrameBytes {
-		return fmt.Errorf("frame has %d bytes, the limit is %d: %w", len(payload), MaxFrameBytes, &transport.Error{Code: transport.CodeFrameTooLarge})
+		return &CodedError{transport.CodeFrameTooLarge, fmt.Sprintf("frame has %d bytes, the limit is %d", len(payload), MaxFrameBytes)}
 	}
 	return w.queueObject(&media.Object{Payload: bytes.Clone(payload)}, len(payload))
 }

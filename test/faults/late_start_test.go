@@ -17,10 +17,9 @@ import (
 // The start reaches the draining relay last, so that assigns the highest publication ID.
 func TestStartThatReachesTheDrainingRelayLateCausesNoGap(t *testing.T) {
 	t.Parallel()
-	next := startRelay(t, "next")
-	draining := startRelay(t, "draining", "--peer", next.peerAddress, "--drain-timeout", "20s")
-	next.waitForLinks(t, 1)
-	recorder := recordWatch(t, dialClient(t, next.clientAddress), "")
+	next, edge, _ := startLinkedRelays(t, netem.Properties{Delay: 150 * time.Millisecond})
+	draining := startRelay(t, "draining", "--peer", edge.peerAddress, "--drain-timeout", "20s")
+	recorder := recordWatch(t, dialClient(t, edge.clientAddress), "")
 	path := startPath(t, draining.clientAddress, netem.Properties{})
 	publisher := dialClient(t, path.address, next.clientAddress)
 	require.NoError(t, publisher.Publish(nil, "earlier"))
@@ -33,6 +32,7 @@ func TestStartThatReachesTheDrainingRelayLateCausesNoGap(t *testing.T) {
 	require.NoError(t, draining.Signal(syscall.SIGTERM))
 	_, err := draining.Wait()
 	require.NoError(t, err)
+	time.Sleep(time.Second)
 	events := slices.DeleteFunc(recorder.listEvents(), func(event recordedEvent) bool { return event.Name != "x" })
 	require.Equal(t, 1, len(events)%2, "the name is announced: %v", events)
 	for index := 1; index < len(events); index += 2 {
