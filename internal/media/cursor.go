@@ -25,7 +25,8 @@ type cursor struct {
 	events    []Event // They precede the next record.
 	outcome   Event   // The last event, or the zero value.
 
-	announcementNumber int // Among those of the viewer, from 1.
+	announcementNumber      int // Among those of the viewer, from 1.
+	firstAnnouncementNumber int // The lowest of the cursors that it has replaced.
 
 	isFollowed   bool // Its log is the announced one.
 	hasHead      bool // It is not followed, and progress.limit is the writer's head from after that.
@@ -61,99 +62,6 @@ func (c *cursor) stopFollowing() {
 		now := c.viewer.track.node.now
 		c.isFollowed, c.leaveTime, c.retryTime = false, now, now
 	}
-}
-
-func (c *cursor) reviewResolution() {
-	t := c.viewer.track
-	if !c.isFollowed && t.isDue(c.leaveTime+SettleTimeout) {
-		c.settleUnresolved()
-	} else if t.isDue(c.retryTime) && !c.awaitsPredecessor() {
-		t.awaitReply(&c.waiter, c.question)
-	}
-}
-
-// settleUnresolved ends a cursor whose publication may have had a log.
-func (c *cursor) settleUnresolved() { c.settleWith(Event{Kind: EventResult, Result: ResultUnknown}) }
-
-func (c *cursor) handleReply(outcome reply) {
-	switch {
-	case c.state == cursorReading:
-		c.handleHead(outcome)
-	case c.state == cursorSettled:
-	case outcome.replica != nil:
-		c.handleLog(outcome.replica)
-	case !outcome.refusal.IsAbsent:
-		c.handleReset(outcome.refusal.Code)
-	case c.isFollowed:
-		c.startTime = c.viewer.track.node.now
-		c.retryTime = c.startTime + RetryInterval
-	case c.viewer.track.node.now-c.startTime >= Retention:
-		c.settleUnresolved() // A log could have expired meanwhile.
-	default:
-		c.settleWith(Event{})
-	}
-}
-
-// handleLog starts to read r, unless the viewer is done with it or is not due any of it.
-func (c *cursor) handleLog(r *replica) {
-	v := c.viewer
-	p := v.findProgress(r.header.ID)
-	if !c.isDue(r, p) {
-		c.skipLog(r, p)
-		return
-	}
-	if p == nil {
-		p = v.addProgress(r, c.question.ResumeGroup)
-	}
-	if c.publication == AnyPublication {
-		c.publication = r.getLocation()
-	}
-	for _, other := range v.cursors {
-		switch {
-		case other == c:
-		case other.state == cursorSettled:
-			if other.progress == p {
-				other.outcome = Event{}
-			}
-		case other.progress == p && c.precedes(other):
-			c.settleWith(Event{})
-			return
-		case other.progress == p:
-			other.settleWith(Event{})
-		case other.state == cursorResolving && other.precedes(c) && hasPublication(r.publications, other.publication):
-			other.settleWith(Event{})
-		case other.isReplacedBy(c, p):
-			other.lost.Remove(Range{p.start, Infinity})
-			other.setLimit(p.start)
-			other.hasHead, other.hasAssumption = true, true
-		}
-	}
-	c.startReading(r, p)
-}
-
-// isDue reports whether the viewer should read r. p is its progress in r, or nil.
-func (c *cursor) isDue(r *replica, p *progress) bool {
-	switch {
-	case p != nil && p.end.Kind == RecordEnd:
-		return p.end.IsAssumed && !r.hasEnded()
-	case p != nil:
-		return r.header.ID != c.question.Log
-	case r.isStopped && c.question.ResumeGroup == 0: // It may have been produced for others, before this announcement.
-		return r.endTime >= c.startTime
-	}
-	return r.endTime >= c.viewer.startTime || c.viewer.hasExplicitStart()
-}
-
-// skipLog asks for the log after r. p is the viewer's progress in r, or nil. No log follows a completion or a failure that it has had.
-func (c *cursor) skipLog(r *replica, p *progress) {
-	if p != nil && (p.end.Reason == EndCompleted || p.end.Reason == EndFailed) {
-		c.settleWith(Event{})
-		return
-	}
-	if c.question.Log == r.header.ID {
-		c.retryTime = r.node.now + RetryInterval
-	}
-	c.question.Log = r.header.ID
 }
 
 func (c *cursor) startReading(r *replica, p *progress) {

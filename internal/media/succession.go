@@ -62,9 +62,15 @@ func (c *cursor) isUndecided() bool { return c.isMuted && c.pending.IsUnbounded(
 func (c *cursor) discardSuccessors() {
 	v := c.viewer
 	v.isFinished = true
-	for _, successor := range v.cursors[slices.Index(v.cursors, c)+1:] {
-		successor.settleWith(Event{})
-		successor.events = nil
+	for _, successor := range slices.Clone(v.cursors[slices.Index(v.cursors, c)+1:]) {
+		if successor.events = nil; successor.firstAnnouncementNumber >= c.announcementNumber {
+			successor.settleWith(Event{})
+			continue
+		}
+		// It owes the result of an announcement from before the completed log.
+		successor.stopFollowing()
+		successor.isMuted = true
+		v.cursors = slices.Insert(removeElement(v.cursors, successor), slices.Index(v.cursors, c), successor)
 	}
 	if c.isMuted {
 		c.isMuted = false
@@ -109,8 +115,8 @@ func (c *cursor) mayHaveSuccessor() bool {
 
 func (c *cursor) followNextLog() {
 	question := Query{Publication: c.publication, ResumeGroup: c.getResumeGroup()}
-	next := c.viewer.insertCursor(slices.Index(c.viewer.cursors, c)+1, question)
-	next.isFollowed, next.isMuted, next.announcementNumber = c.isFollowed, c.isMuted, c.announcementNumber
+	next := c.viewer.insertCursor(slices.Index(c.viewer.cursors, c)+1, c.announcementNumber, question)
+	next.isFollowed, next.isMuted = c.isFollowed, c.isMuted
 	next.leaveTime, c.hasSuccessor = next.startTime, true
 	c.stopFollowing()
 	if !c.replica.hasEnded() {

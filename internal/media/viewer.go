@@ -55,13 +55,13 @@ func (v *Viewer) SetAnnounced(publication Publication) {
 	}
 	if v.announced = publication; publication != (Publication{}) {
 		v.announcementCount++
-		v.insertCursor(len(v.cursors), Query{Publication: publication}).announcementNumber = v.announcementCount
+		v.insertCursor(len(v.cursors), v.announcementCount, Query{Publication: publication})
 	}
 	v.track.requestReview()
 }
 
 // insertCursor starts to look for a log of question.Publication.
-func (v *Viewer) insertCursor(index int, question Query) *cursor {
+func (v *Viewer) insertCursor(index, announcementNumber int, question Query) *cursor {
 	question.Kind, question.Priority = QueryCurrent, v.config.Preferences.Priority
 	if v.hasExplicitStart() {
 		question.ResumeGroup = v.config.Start.Group + 1
@@ -69,6 +69,7 @@ func (v *Viewer) insertCursor(index int, question Query) *cursor {
 	now := v.track.node.now
 	c := &cursor{viewer: v, question: question, isFollowed: true, startTime: now, retryTime: now, blockedTime: timing.Infinity}
 	c.owner, c.publication, c.preferences, c.waiter.onReply = c, question.Publication, v.config.Preferences, c.handleReply
+	c.firstAnnouncementNumber, c.announcementNumber = announcementNumber, announcementNumber
 	v.cursors = slices.Insert(v.cursors, index, c)
 	v.track.requestReview()
 	return c
