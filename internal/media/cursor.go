@@ -65,6 +65,11 @@ func (c *cursor) stopFollowing() {
 }
 
 func (c *cursor) startReading(r *replica, p *progress) {
+	for _, earlier := range c.viewer.cursors {
+		if earlier.progress == p {
+			earlier.outcome = Event{} // This cursor's result includes it.
+		}
+	}
 	c.state, c.progress, c.isSequential = cursorReading, p, r.header.Properties.IsOrdered
 	c.attachTo(r)
 	c.pending, p.remainder = p.remainder, nil

@@ -235,3 +235,29 @@ func TestReturningPublicationRepeatsItsCatalog(t *testing.T) {
 	require.Equal(t, p.publisher.publication, objects[5].Publication)
 	require.True(t, objects[5].IsRepeated)
 }
+
+func TestPublisherThatReturnsWithAnotherLogOwesTheRestOfTheFirst(t *testing.T) {
+	for name, test := range map[string]struct {
+		laterGroupCount int
+		absence         time.Duration
+		expected        reception
+	}{
+		"retained": {1, time.Second, makeReception(4, ResultComplete, ResultComplete, ResultComplete)},
+		"expired":  {1, time.Minute, makeReception(2, ResultComplete, ResultComplete, ResultUnknown)},
+		"idle":     {0, time.Minute, makeReception(2, ResultComplete, ResultComplete)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newTestPath(t, ViewerConfig{})
+			p.publisher.writeGroups(1, 10)
+			p.viewer.SetAnnounced(p.addPublisher(p.edge, 2).publication)
+			p.runUntilIdle()
+			p.publisher.writeGroups(test.laterGroupCount, 10)
+			p.publisher.End(EndStopped, 0)
+			p.advanceTime(test.absence)
+			p.viewer.SetAnnounced(p.publisher.publication)
+			p.runUntilIdle()
+			require.Equal(t, test.expected, p.viewer.getReception())
+			require.Equal(t, 2, p.publisher.logCount)
+		})
+	}
+}

@@ -1,5 +1,7 @@
 package media
 
+import "slices"
+
 // A cursor begins by resolving its publication to a log.
 
 func (c *cursor) reviewResolution() {
@@ -42,6 +44,7 @@ func (c *cursor) handleLog(r *replica) {
 		return
 	}
 	if p == nil {
+		c.finishEarlierLogs(r)
 		p = v.addProgress(r, c.question.ResumeGroup)
 	}
 	if c.publication == AnyPublication {
@@ -49,11 +52,7 @@ func (c *cursor) handleLog(r *replica) {
 	}
 	for _, other := range v.cursors {
 		switch {
-		case other == c:
-		case other.state == cursorSettled:
-			if other.progress == p {
-				other.outcome = Event{}
-			}
+		case other == c || other.state == cursorSettled:
 		case other.progress == p && c.precedes(other):
 			other.replaceCursor(c)
 			return
@@ -79,6 +78,35 @@ func (c *cursor) isDue(r *replica, p *progress) bool {
 		return r.endTime >= c.startTime
 	}
 	return r.endTime >= c.viewer.startTime || c.viewer.hasExplicitStart()
+}
+
+// finishEarlierLogs reads the rest of the logs that the viewer left at a takeover, if their publisher has now returned with next.
+func (c *cursor) finishEarlierLogs(next *replica) {
+	v := c.viewer
+	for _, p := range v.history {
+		isUnfinished := p.end.Kind != RecordEnd && !p.header.IsUnverified && !next.header.IsUnverified
+		if !isUnfinished || !hasPublication(next.publications, p.lastPublication) {
+			continue
+		}
+		limit := v.end
+		if p.header.ID == next.header.Previous {
+			limit = getEarlier(limit, next.header.PreviousHead)
+		}
+		if !p.limit.IsBefore(limit) {
+			continue
+		}
+		index := slices.IndexFunc(v.cursors, func(other *cursor) bool { return other.progress == p && other.state == cursorReading })
+		if index < 0 {
+			index = slices.Index(v.cursors, c)
+			earlier := v.insertCursor(index, p.lastAnnouncementNumber, Query{Publication: p.lastPublication})
+			earlier.stopFollowing()
+			earlier.isMuted = c.isMuted
+			earlier.startReading(v.track.openReplica(p.header.ID), p)
+		}
+		earlier := v.cursors[index]
+		earlier.hasSuccessor, earlier.hasHead = true, true
+		earlier.setLimit(limit)
+	}
 }
 
 // replaceCursor takes over from an earlier cursor of the same log.

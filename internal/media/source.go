@@ -29,8 +29,17 @@ type Source struct {
 	demands      []Demand      // Not yet taken.
 	// demandedTracks have a Demand without an answer.
 	demandedTracks map[string]bool
+	stoppedLogs    map[string]stoppedLog // By track name. They outlast their retention.
 	isClosed       bool
 	expiryTime     timing.Time
+}
+
+// maxStoppedLogCount limits Source.stoppedLogs, because viewers choose the track names.
+const maxStoppedLogCount = 1024
+
+type stoppedLog struct {
+	id   LogID
+	head Position
 }
 
 // AddSource adds a source without publications.
@@ -115,6 +124,8 @@ func (s *Source) StartLog(trackName string, config WriterConfig) *Writer {
 	if previous := s.findNewestWriter(trackName); previous != nil {
 		previous.End(EndStopped, 0)
 	}
+	config.Header.Previous, config.Header.PreviousHead = s.stoppedLogs[trackName].id, s.stoppedLogs[trackName].head
+	delete(s.stoppedLogs, trackName)
 	r := s.node.openTrack(Track{s.config.Broadcast, trackName}).openReplica(config.Header.ID)
 	w := &Writer{source: s, replica: r, onChange: config.OnChange, next: Position{Group: config.Header.FirstGroup}, hasDemand: true}
 	r.header, r.publications, r.startTime, r.writer = config.Header, s.publications, s.node.now, w
@@ -126,6 +137,15 @@ func (s *Source) StartLog(trackName string, config WriterConfig) *Writer {
 	}
 	s.answerDemand(trackName, reply{replica: r})
 	return w
+}
+
+func (s *Source) recordStoppedLog(r *replica) {
+	if s.stoppedLogs == nil {
+		s.stoppedLogs = map[string]stoppedLog{}
+	}
+	if len(s.stoppedLogs) < maxStoppedLogCount {
+		s.stoppedLogs[r.track.key.Name] = stoppedLog{r.header.ID, r.head}
+	}
 }
 
 // Close ends the open logs with EndLeft, and starts no more. The node serves the ended logs until their retention has passed.

@@ -63,13 +63,14 @@ func (c *cursor) discardSuccessors() {
 	v := c.viewer
 	v.isFinished = true
 	for _, successor := range slices.Clone(v.cursors[slices.Index(v.cursors, c)+1:]) {
-		if successor.events = nil; successor.firstAnnouncementNumber >= c.announcementNumber {
+		if successor.events = nil; successor.firstAnnouncementNumber >= c.firstAnnouncementNumber {
 			successor.settleWith(Event{})
 			continue
 		}
 		// It owes the result of an announcement from before the completed log.
 		successor.stopFollowing()
-		successor.isMuted = true
+		successor.isMuted = successor.progress == nil || successor.end.Reason != EndCompleted
+		successor.queueStart()
 		v.cursors = slices.Insert(removeElement(v.cursors, successor), slices.Index(v.cursors, c), successor)
 	}
 	if c.isMuted {

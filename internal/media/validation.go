@@ -61,6 +61,8 @@ func validateLogInfo(info LogInfo) error {
 		return fmt.Errorf("log %d has %d publications, but needs 1 to %d", info.ID, len(info.Publications), MaxPublications)
 	case max(info.FirstGroup, info.Head.Group) > MaxNumber || info.Head.Index > MaxNumber+1:
 		return fmt.Errorf("first group %d or head %v of log %d exceeds the limit of positions", info.FirstGroup, info.Head, info.ID)
+	case !isValidBound(info.PreviousHead):
+		return fmt.Errorf("previous head %v of log %d exceeds the limit of positions", info.PreviousHead, info.ID)
 	case min(info.Age, info.EndAge) < 0 || max(info.Age, info.EndAge) > maxAge:
 		return fmt.Errorf("age %v or end age %v of log %d is out of range", info.Age, info.EndAge, info.ID)
 	}

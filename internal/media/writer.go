@@ -90,8 +90,11 @@ func (w *Writer) End(reason EndReason, code uint64) {
 	if r.hasEnded() {
 		return
 	}
-	if reason == EndCompleted {
+	switch reason {
+	case EndCompleted:
 		w.FinishGroup()
+	case EndStopped:
+		w.source.recordStoppedLog(r)
 	}
 	r.storeRecord(MakeEndRecord(w.next, reason, code))
 	r.evicted = r.subtractKnown(RangeSet{allPositions})

@@ -210,7 +210,7 @@ func (v *viewer) checkFinalResults() {
 		}
 		dueTime, lastSelectionTime := timing.Never, l.endTime
 		if l.reason == media.EndStopped && l != l.publisher.log { // It can have lost its last subscriber before a query arrived.
-			lastSelectionTime = min(l.endTime, o.startTime)
+			lastSelectionTime = max(min(l.endTime, o.startTime), v.getObservation(l.publisher.log).startTime)
 		}
 		for _, a := range v.announcements {
 			if a.publisher == l.publisher && a.startTime <= lastSelectionTime && a.endTime >= l.startTime {

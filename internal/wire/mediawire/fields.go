@@ -97,7 +97,7 @@ func appendLogInfo(buffer []byte, info media.LogInfo) []byte {
 	for _, publication := range info.Publications {
 		buffer = appendPublication(buffer, publication)
 	}
-	return buffer
+	return appendPosition(appendNumbers(buffer, uint64(info.Previous)), info.PreviousHead)
 }
 
 func (r *reader) readLogInfo() media.LogInfo {
@@ -109,5 +109,6 @@ func (r *reader) readLogInfo() media.LogInfo {
 	for range r.readEnumeration("publication count", media.MaxPublications) {
 		info.Publications = append(info.Publications, r.readPublication())
 	}
+	info.Previous, info.PreviousHead = r.readLogID(), r.readPosition()
 	return info
 }

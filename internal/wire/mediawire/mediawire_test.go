@@ -32,7 +32,7 @@ func appendRecord(buffer []byte, record media.Record) []byte {
 const (
 	trackVector   = " 03612f62 0176 "
 	rangesVector  = " 02 0803 0900 0b00 00 "
-	logInfoVector = " ac02 05 e807 00 00 04 01ee 01 0803 e807 00 05 01 0906 "
+	logInfoVector = " ac02 05 e807 00 00 04 01ee 01 0803 e807 00 05 01 0906 07 0803 "
 )
 
 var (
@@ -42,7 +42,7 @@ var (
 	ranges      = media.RangeSet{{Start: position, End: media.Position{Group: 8}}, {Start: media.Position{Group: 10}, End: media.Infinity}}
 	logInfo     = media.LogInfo{
 		LogHeader: media.LogHeader{
-			ID: 300, FirstGroup: 5, HasConsecutiveGroups: true,
+			ID: 300, FirstGroup: 5, HasConsecutiveGroups: true, Previous: 7, PreviousHead: position,
 			Properties: media.TrackProperties{Timescale: 1000, Priority: 4, Extensions: []byte{0xee}, IsOrdered: true},
 		},
 		Publications: []media.Publication{publication}, Head: position, Age: time.Millisecond, HasEnded: true,
