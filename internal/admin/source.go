@@ -127,7 +127,7 @@ type Counters struct {
 	Frames        uint64            `json:"frames"`
 	// ClientRefusals counts refused handshakes, sessions, announcements, subscriptions and watches. It is keyed as RefusedClaims is.
 	ClientRefusals map[string]uint64 `json:"client_refusals"`
-	// RefusedSubscriptions counts the subscriptions of clients and peers that the forwarder refused or shed, keyed likewise.
+	// RefusedSubscriptions counts the subscriptions of clients and peers that the relay refused or shed, keyed likewise.
 	RefusedSubscriptions map[string]uint64 `json:"refused_subscriptions"`
 	// ClientEgressBytes counts the bytes of frames that were sent to clients.
 	ClientEgressBytes uint64 `json:"client_egress_bytes"`

@@ -50,6 +50,7 @@ func (r *Relay) newMediaHub() *mediaHub {
 	}, 0)
 	h.adapter = lite.NewAdapter(h.node)
 	h.loop.SetMachine(h.node)
+	h.loop.SetCPUMonitor(r.admission.monitor.IsShortOfCPU)
 	h.loop.SetRoundEnd(h.finishRound)
 	h.loop.LimitHeldBytes(h.memory.getHeldLimit(), func(session *driver.Session) {
 		r.logLimited("closed a session whose incomplete frames or unread output exhaust max-cache-mib",

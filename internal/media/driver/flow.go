@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	// turnBytes is the data that a flow has in the transport at a time.
+	// turnBytes is the most data that a flow has in the transport at a time.
 	turnBytes = 16 << 10
+	// On a slow link, a turn shrinks to what that carries in turnDuration, so that the choice of the next group is recent.
+	turnDuration = 100 * time.Millisecond
+	minTurnBytes = 1 << 10
 	// writeOverheadBytes is charged for each write, so that the number of small groups in the transport is bounded too.
 	writeOverheadBytes = 128
 	// holdTimeout is how long one blocked write holds back others. A stream that its subscriber does not read stops no other.
@@ -70,6 +73,7 @@ type Flow struct {
 	newestSequence uint64    // Of all streams so far.
 
 	turnNumber    uint64
+	turnBytes     int
 	turnTime      time.Duration
 	begunStream   *Stream       // The last one that was left within its first frame, or nil.
 	busyCount     int           // The busy streams of the last turn.
@@ -88,7 +92,7 @@ func (s *Session) NewFlow(config FlowConfig) *Flow {
 		config.Scope = &s.priorities
 	}
 	s.loop.scheduler.flowCount++
-	return &Flow{session: s, config: config, number: s.loop.scheduler.flowCount}
+	return &Flow{session: s, config: config, turnBytes: turnBytes, number: s.loop.scheduler.flowCount}
 }
 
 // SetOptions applies to the queued data too.
@@ -164,6 +168,7 @@ func (f *Flow) countBusyStream(stream *Stream, isBusy bool) {
 		if stream.output.turnNumber == f.turnNumber {
 			if f.busyCount--; f.busyCount == 0 {
 				f.creditQueueWait(now - f.turnTime)
+				f.resizeTurn(now - f.turnTime)
 			}
 		}
 		return
@@ -171,6 +176,16 @@ func (f *Flow) countBusyStream(stream *Stream, isBusy bool) {
 	f.busyCount, stream.output.turnNumber = f.busyCount+1, f.turnNumber
 	if f.holdDeadline = now + holdTimeout; stream.output.isInFirstFrame() {
 		f.holdDeadline = now + firstFrameTimeout
+	}
+}
+
+// resizeTurn follows a turn that took duration. Smaller turns would make a shortage of CPU time worse.
+func (f *Flow) resizeTurn(duration time.Duration) {
+	switch {
+	case duration <= turnDuration/2:
+		f.turnBytes = min(f.turnBytes+minTurnBytes/4, turnBytes)
+	case duration > turnDuration && !f.session.loop.isShortOfCPU():
+		f.turnBytes = max(int(time.Duration(f.turnBytes)*turnDuration/duration), minTurnBytes)
 	}
 }
 
@@ -219,7 +234,7 @@ func (f *Flow) runTurn() (cost int) {
 	f.turnNumber, f.busyCount, f.turnTime = f.turnNumber+1, 0, l.now
 	var lastCall *blockingStream
 	var openingStream *Stream
-	remainingBytes := turnBytes
+	remainingBytes := f.turnBytes
 	for remainingBytes > 0 {
 		stream := f.selectStream()
 		if stream == nil {
@@ -258,7 +273,7 @@ func (f *Flow) runTurn() (cost int) {
 
 // getFreeBytes returns the part of a turn that the queued data leaves, or at most 0.
 func (f *Flow) getFreeBytes() int {
-	freeBytes := turnBytes
+	freeBytes := f.turnBytes
 	for index := 0; index < len(f.streams) && freeBytes > 0; index++ {
 		if out := &f.streams[index].output; out.canSend() {
 			freeBytes -= out.unsentBytes + writeOverheadBytes
@@ -268,7 +283,7 @@ func (f *Flow) getFreeBytes() int {
 }
 
 func (f *Flow) addUnconfirmedBytes(byteCount int) (needsNotification bool) {
-	if f.unconfirmedBytes += byteCount; f.unconfirmedBytes < turnBytes {
+	if f.unconfirmedBytes += byteCount; f.unconfirmedBytes < f.turnBytes {
 		return false
 	}
 	f.unconfirmedBytes = 0
