@@ -154,7 +154,7 @@ func (d *reader) takeRecord() (record Record, isFound bool) {
 	}
 	isOrdered := d.preferences.IsOrdered || r.header.Properties.IsOrdered || r.hasEnded()
 	if !isOrdered && next.Kind == RecordObject && r.node.now-d.getWaitStart(next) > congestionDelay {
-		if newest, hasNewest := d.findReadable(r.stored, r.head.GetGroupStart()); hasNewest {
+		if newest, hasNewest := d.findNewestReadable(); hasNewest {
 			readable, next = newest, r.findEntry(newest.Start)
 		}
 	}
@@ -162,6 +162,19 @@ func (d *reader) takeRecord() (record Record, isFound bool) {
 	record.Range.Start = readable.Start
 	d.recordProgress(record)
 	return record, true
+}
+
+// findNewestReadable returns the next range of the newest group. For a reader
+// that skips late groups, it otherwise returns that of the latest group that it can read.
+func (d *reader) findNewestReadable() (readable Range, isFound bool) {
+	r := d.replica
+	readable, isFound = d.findReadable(r.stored, r.head.GetGroupStart())
+	for index := len(d.pending) - 1; index >= 0 && !isFound && d.preferences.MaxLatency > 0; index-- {
+		if end := d.pending[index].End; end.Group <= r.head.Group && end.Index == 0 {
+			readable, isFound = d.findReadable(r.stored, Position{Group: end.Group - 1})
+		}
+	}
+	return readable, isFound
 }
 
 func (d *reader) recordProgress(taken Record) {

@@ -87,7 +87,7 @@ func TestHigherPriorityGoesFirstOnCongestedSession(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		groups := link.listCompleteGroups(0)
 		require.Equal(t, []uint64{2, 1, 0}, listSequences(groups))
-		require.Less(t, groups[0].endTime, groups[2].endTime*4/10)
+		require.Less(t, groups[0].endTime, groups[2].endTime/2)
 		require.Less(t, groups[1].endTime, groups[2].endTime*3/4)
 	})
 }

@@ -63,17 +63,26 @@ type trackShape struct {
 }
 
 // runForEachLink runs test on routes whose first, second or third link carries bytesPerSecond.
-func runForEachLink(t *testing.T, bytesPerSecond int, test func(t *testing.T, r *route, linkIndex int)) {
+func runForEachLink(t *testing.T, bytesPerSecond int, test routeTest) {
+	runWithPeerLink(t, transporttest.NewPeerLink, bytesPerSecond, test)
+}
+
+type (
+	routeTest   func(t *testing.T, r *route, linkIndex int)
+	linkFactory func(testing.TB, transporttest.Options) *transporttest.Link
+)
+
+func runWithPeerLink(t *testing.T, newPeerLink linkFactory, bytesPerSecond int, test routeTest) {
 	t.Parallel()
 	for linkIndex, name := range []string{"publisher", "peer", "viewer"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { test(t, buildRoute(t, linkIndex, bytesPerSecond), linkIndex) })
+			synctest.Test(t, func(t *testing.T) { test(t, buildRoute(t, newPeerLink, linkIndex, bytesPerSecond), linkIndex) })
 		})
 	}
 }
 
-func buildRoute(t *testing.T, slowIndex, bytesPerSecond int) *route {
+func buildRoute(t *testing.T, newPeerLink linkFactory, slowIndex, bytesPerSecond int) *route {
 	r := &route{t: t, tracks: map[string]trackShape{}}
 	for index := range r.nodes {
 		r.nodes[index] = newTestNode(t, uint64(index%3))
@@ -86,7 +95,7 @@ func buildRoute(t *testing.T, slowIndex, bytesPerSecond int) *route {
 			options.BitsPerSecond = 8 * bytesPerSecond
 		}
 		if config.IsPeer {
-			newLink = transporttest.NewPeerLink
+			newLink = newPeerLink
 		}
 		r.links[index] = newLink(t, options)
 		if downstream := r.nodes[index].attachSession(r.links[index].Listener, config); index == 0 {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 )
 
 var livePreferences = media.Preferences{MaxLatency: 5 * time.Second}
@@ -49,8 +50,9 @@ func TestGroupOfACompletedTrackOutlastsTheRetentionBehindTheNewestOne(t *testing
 	})
 }
 
+// The peer QUIC loses half of its packets in this link's short queue, and its retransmissions are outside the driver's order.
 func TestBacklogOfCompletedTracksDoesNotStarveALiveTrack(t *testing.T) {
-	runForEachLink(t, 100_000, func(t *testing.T, r *route, _ int) {
+	runWithPeerLink(t, transporttest.NewLink, 100_000, func(t *testing.T, r *route, _ int) {
 		shape := trackShape{frameCount: 1000, groupFrameCount: 10, frameBytes: 5000, interval: 100 * time.Millisecond}
 		getLiveReception := r.subscribeTrack("live", shape, livePreferences)
 		var getters []func() reception
