@@ -59,7 +59,7 @@ func (h *mediaHub) hasJustShed(track media.Track) bool {
 }
 
 func (h *mediaHub) hasMemory() bool {
-	h.memory.countTracks(h.node.GetStatistics())
+	h.memory.countNewTracks(h.node.GetStatistics())
 	return h.memory.hasCapacity()
 }
 

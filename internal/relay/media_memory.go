@@ -59,10 +59,9 @@ func (m *mediaMemory) getAdmittedBytes() int {
 	return m.trackCount*trackBytes + m.retainedTrackCount*retainedTrackBytes + m.subscriptionBytes
 }
 
-func (m *mediaMemory) countTracks(node media.Statistics) {
-	totalCount := max(node.TrackCount, node.LogCount)
-	m.trackCount = min(node.UpstreamCount+node.QueryCount, totalCount)
-	m.retainedTrackCount = totalCount - m.trackCount
+// countNewTracks counts the tracks that the current round has added, which have no upstream yet.
+func (m *mediaMemory) countNewTracks(node media.Statistics) {
+	m.trackCount = max(node.TrackCount, node.LogCount) - m.retainedTrackCount
 }
 
 // hasCapacity reports whether another track or subscription may be added. It leaves a quarter of the memory to frames.
@@ -79,7 +78,8 @@ func (m *mediaMemory) isScarce() bool {
 
 // updateUsage returns the bytes that the cache may have. The overhead never takes the last eighth.
 func (m *mediaMemory) updateUsage(node media.Statistics, heldBytes int) (cacheLimit int, hasChanged bool) {
-	m.countTracks(node)
+	m.retainedTrackCount = max(max(node.TrackCount, node.LogCount)-node.UpstreamCount-node.QueryCount, 0)
+	m.countNewTracks(node)
 	m.cachedBytes = node.CachedBytes
 	m.heldBytes = max(heldBytes-m.trackCount*trackHeldBytes, 0)
 	previousLimit := m.cacheLimit
