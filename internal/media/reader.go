@@ -172,6 +172,7 @@ func (d *reader) findNewestReadable() (readable Range, isFound bool) {
 	for index := len(d.pending) - 1; index >= 0 && !isFound && d.preferences.MaxLatency > 0; index-- {
 		if end := d.pending[index].End; end.Group <= r.head.Group && end.Index == 0 {
 			readable, isFound = d.findReadable(r.stored, Position{Group: end.Group - 1})
+			isFound = isFound && r.findEntry(readable.Start).Range.Start == readable.Start // A gap is not taken group by group.
 		}
 	}
 	return readable, isFound
