@@ -5,7 +5,6 @@ package js
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	goclient "github.com/relaymesh/relaymesh/client"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -119,9 +117,5 @@ func TestCompletionWaitsForGroupsBehindSmallFramesOnAFastWebSocket(t *testing.T)
 	url, publisher, finite := startFiniteTrack(t, clientKinds[0])
 	startBurst(t, url, publisher.kind.getName())
 	publisher.sendCommand("complete")
-	var violation error
-	if err := <-finite.result; err == nil && finite.frameCount.Load() < finiteFrameCount {
-		violation = fmt.Errorf("the result is nil after %d of %d frames", finite.frameCount.Load(), finiteFrameCount)
-	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	finite.requireCompletion(t)
 }

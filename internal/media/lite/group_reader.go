@@ -41,7 +41,9 @@ func (r *groupReader) readGroup() {
 		return
 	}
 	data, readErr := r.stream.Peek()
-	f.log.dataTime = f.getTime()
+	if f.log.dataTime = f.getTime(); len(data) > 0 && r.next.Group+2 < u.endSequence {
+		f.session.backlogTime = f.log.dataTime
+	}
 	parseFrame, remainingBytes := r.parseFrame, len(data)
 	if u.tunnel != nil {
 		parseFrame = r.parseTunnelFrame

@@ -74,8 +74,11 @@ func (f *feed) awaitPause() bool {
 	case hasGap && u.gapMark.time != 0:
 		duration = gapTimeout
 	}
-	if u.hasFailed() && !f.isFromPublisher() { // A relay has discarded what it had not sent.
+	switch {
+	case u.hasFailed() && !f.isFromPublisher(): // A relay has discarded what it had not sent.
 		e.idleTime, duration = now, pauseDuration
+	case f.isFromPublisher() && f.session.backlogTime+pauseDuration > now: // The last groups can wait behind those of any track.
+		e.idleTime = 0
 	}
 	if now-lastTime >= duration && e.idleTime >= lastTime || now-lastTime >= maxEndDuration {
 		return true

@@ -63,6 +63,8 @@ type Session struct {
 	nextSubscribeID uint64
 	// partialFrameCount is the number of incoming group streams that are within a frame.
 	partialFrameCount int
+	// backlogTime is when bytes last arrived of a group that two others had overtaken.
+	backlogTime timing.Time
 	// headerFailureTime is when a group was last discarded before its header had arrived, or 0.
 	headerFailureTime timing.Time
 	// hasReported is set once the remote side has confirmed a delivery report.
@@ -77,7 +79,7 @@ type Session struct {
 // AddSession adds a neighbor to the node.
 func (a *Adapter) AddSession(host Host, config Config) *Session {
 	s := &Session{
-		adapter: a, host: host, config: config, nextSubscribeID: config.FirstSubscribeID, transfers: transferSet{},
+		adapter: a, host: host, config: config, nextSubscribeID: config.FirstSubscribeID, transfers: transferSet{}, backlogTime: timing.Never,
 		feeds: map[feedKey][]*feed{}, requestedFeeds: map[media.SubscriptionID]*feed{}, upstreams: map[uint64]*upstream{},
 		responders: map[uint64]*tunnelResponder{}, failedTracks: map[feedKey]transport.ErrorCode{}, deliveries: map[media.LogID]delivery{},
 	}

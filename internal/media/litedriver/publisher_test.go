@@ -42,6 +42,27 @@ func TestFINWaitsForTheGroupsThatItHasOvertaken(t *testing.T) {
 	})
 }
 
+func (n *testNode) startOtherTrack(source *scriptedSource) scriptedSubscription {
+	n.loop.Call(func() {
+		n.node.AddViewer(media.ViewerConfig{Track: media.Track{Broadcast: testTrack.Broadcast, Name: "other"}}).SetAnnounced(testPublication)
+	})
+	return source.acceptRequest()
+}
+
+func TestFINWaitsForTheBacklogOfAnotherTrack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		viewer, subscription := startScriptedTrack(t, publisherConfig)
+		other := viewer.startOtherTrack(subscription.source)
+		subscription.sendFIN()
+		for index := range uint64(30) {
+			other.sendGroups(30 - index)
+		}
+		subscription.sendGroups(0)
+		advanceTime(time.Second)
+		viewer.requireHistory("0.0", unverifiedCompletion)
+	})
+}
+
 func TestCompletionTakesOnePause(t *testing.T) {
 	runCases(t, map[string]uint64{"from group 0": 0, "from a later group": 7}, func(t *testing.T, sequence uint64) {
 		viewer, subscription := startScriptedTrack(t, browserConfig)
@@ -58,10 +79,7 @@ func TestEndIsUnknownWhileThePublisherStaysBusy(t *testing.T) {
 	runCases(t, map[string]func(*testNode, *scriptedSource){
 		"blocked script": func(_ *testNode, source *scriptedSource) { source.blockScript(time.Minute) },
 		"within a frame of another track": func(n *testNode, source *scriptedSource) {
-			n.loop.Call(func() {
-				n.node.AddViewer(media.ViewerConfig{Track: media.Track{Broadcast: testTrack.Broadcast, Name: "other"}}).SetAnnounced(testPublication)
-			})
-			source.acceptRequest().openGroup(0, partialFrame)
+			n.startOtherTrack(source).openGroup(0, partialFrame)
 		},
 	}, func(t *testing.T, makeBusy func(*testNode, *scriptedSource)) {
 		viewer, subscription := startScriptedTrack(t, browserConfig)
