@@ -43,12 +43,18 @@ func dialAsExternal(t *testing.T, target *testRelay, hopID uint64) *scriptedExte
 
 func linkExternal(t *testing.T, target *testRelay) *scriptedExternal {
 	e := dialAsExternal(t, target, externalID)
-	var request v1.AnnounceRequest
-	e.output, request = acceptAnnounceRequest(t, e.session)
-	require.Zero(t, request)
-	emptyStream, err := e.session.AcceptStream(t.Context())
+	for range 2 { // The request and an empty stream, in the order of their first frames.
+		stream, err := e.session.AcceptStream(t.Context())
+		require.NoError(t, err)
+		if streamType, _ := v1.ReadVarint(stream); streamType == v1.StreamAnnounce {
+			e.output = scriptedStream{stream, t}
+		} else {
+			transport.ResetStream(stream, transport.CodeCancelled)
+		}
+	}
+	request, err := v1.ReadMessage(e.output, v1.ParseAnnounceRequest)
 	require.NoError(t, err)
-	transport.ResetStream(emptyStream, transport.CodeCancelled)
+	require.Zero(t, request)
 	return e
 }
 
