@@ -38,10 +38,11 @@ func (w *world) checkProperty(holds bool, kind violationKind, detail string) {
 type observation struct {
 	start                    media.Position // Infinity if no position is due.
 	delivered, skipped, lost media.RangeSet
-	outcome                  media.Event // The last EventResult since the last EventStart.
-	startTime                timing.Time // Of the last EventStart.
-	lateSkipTime             timing.Time // When it last skipped a group after the maximum latency.
-	wasOvertaken             bool        // Another log has started before its result.
+	copied                   media.RangeSet // Delivered in logs that an adapter has written.
+	outcome                  media.Event    // The last EventResult since the last EventStart.
+	startTime                timing.Time    // Of the last EventStart.
+	lateSkipTime             timing.Time    // When it last skipped a group after the maximum latency.
+	wasOvertaken             bool           // Another log has started before its result.
 }
 
 func (v *viewer) getObservation(l *writtenLog) *observation {
@@ -74,9 +75,16 @@ func (v *viewer) checkEvent(event media.Event) {
 	}
 	wasAnnounced := slices.ContainsFunc(v.announcements, func(a announcement) bool { return a.Publication == event.Publication })
 	w.checkProperty(wasAnnounced, violationWrongPublication, "an event has a publication that was not announced")
-	w.checkProperty(event.Kind != media.EventRefusal, violationFalseError, "nobody has refused the track")
+	if event.Kind == media.EventRefusal { // An adapter reports a failed track thus.
+		w.checkProperty(event.Code == failureCode, violationFalseError, "nobody has refused the track")
+		event.Log, v.currentLog = 0, 0
+	}
 	if event.Log == 0 {
 		v.checkUnresolved(w.findPublication(event.Publication))
+		return
+	}
+	if int(event.Log) > len(w.logs) {
+		v.checkCopyEvent(event)
 		return
 	}
 	l := w.logs[event.Log-1]
@@ -84,13 +92,14 @@ func (v *viewer) checkEvent(event media.Event) {
 	w.checkProperty(w.findPublication(event.Publication).publisher == l.publisher, violationWrongPublication, "a log is another publisher's")
 	switch event.Kind {
 	case media.EventStart:
+		continuesCopy := o.startTime == 0 && v.hasReadCopy
 		v.lastStartedLog = l.ID
 		for _, other := range w.logs {
 			if earlier := v.getObservation(other); other != l && earlier.outcome.Reason == 0 {
 				earlier.wasOvertaken = true
 			}
 		}
-		if v.currentLog, o.outcome, o.startTime = l.ID, (media.Event{}), w.now; o.start == media.Infinity {
+		if v.currentLog, o.outcome, o.startTime = l.ID, (media.Event{}), w.now; o.start == media.Infinity || continuesCopy {
 			o.start = event.Range.Start
 		}
 	case media.EventObject:
@@ -122,6 +131,11 @@ func (v *viewer) checkUnresolved(p *publication) {
 func (v *viewer) checkObject(l *writtenLog, o *observation, event media.Event) {
 	w, position := v.world, event.Range.Start
 	w.report.counts["objects"]++
+	if w.class.dialect != dialectRecords {
+		_, original := w.findOriginal(event.Object)
+		event.Object = original.object
+		w.checkProperty(event.MayBeRepeated || !o.copied.Contains(position), violationUnmarkedRepeat, "an object of a copy is repeated")
+	}
 	index, isFound := l.findObject(position)
 	w.checkProperty(isFound && l.objects[index].object == event.Object, violationWrongPublication, "an object is not the one at its position")
 	w.checkProperty(v.currentLog == l.ID, violationWrongOrder, "the objects of two logs interleave")
@@ -162,12 +176,13 @@ func (v *viewer) checkResult(l *writtenLog, o *observation) {
 	w, result := v.world, o.outcome.Result
 	w.report.counts["viewer "+result.String()]++
 	lacked := o.listLacked(l, timing.Infinity)
-	w.checkProperty(o.outcome.Reason == 0 || o.outcome.Reason == l.reason, violationFalseError, "a result has the wrong reason")
+	isEndStated := o.outcome.Reason != 0 && w.class.dialect != dialectReport // The previous release takes a move for a departure.
+	w.checkProperty(!isEndStated || o.outcome.Reason == l.reason, violationFalseError, "a result has the wrong reason")
 	switch result {
 	case media.ResultComplete:
 		w.checkProperty(len(o.lost) == 0 && (o.outcome.Reason == 0 || lacked == nil), violationSilentLoss, "a complete log lacks an object")
 	case media.ResultUnverified:
-		w.checkProperty(l.IsUnverified, violationFalseError, "a verified log is unverified")
+		w.checkProperty(l.IsUnverified || w.class.dialect != dialectRecords, violationFalseError, "a verified log is unverified")
 	default:
 		isTrue := result == media.ResultUnknown || lacked != nil || o.start == media.Infinity
 		w.checkProperty(isTrue, violationFalseError, "nothing is missing")
@@ -221,7 +236,9 @@ func (v *viewer) checkFinalResults() {
 			continue
 		}
 		isWhole := o.listLacked(l, dueTime) == nil
-		if o.outcome.Result == media.ResultComplete {
+		if o.outcome.Result == media.ResultUnverified && !l.IsUnverified {
+			w.checkProperty(isWhole, violationSilentLoss, "an unverified result hides a loss between endpoints that state the facts")
+		} else if o.outcome.Result == media.ResultComplete {
 			w.checkProperty(isWhole, violationSilentLoss, "an object from before the end of the announcement is lacking")
 			isEndDue := l.endTime <= dueTime && l.reason != media.EndStopped
 			w.checkProperty(o.outcome.Reason != 0 || !isEndDue, violationSilentLoss, "the end of the log is lacking")

@@ -69,7 +69,7 @@ func TestCheckerDetectsEachKindOfViolation(t *testing.T) {
 			t.Parallel()
 			const scheduleCount = 2000
 			for seed := range uint64(scheduleCount) {
-				violations := setup{newRouting: newModelRouting, defect: test.defect}.runSeed(seed).violations
+				violations := setup{classes: classes, newRouting: newModelRouting, defect: test.defect}.runSeed(seed).violations
 				if slices.ContainsFunc(violations, func(v violation) bool { return v.kind == test.expected }) {
 					return
 				}

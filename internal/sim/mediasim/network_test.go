@@ -1,6 +1,7 @@
 package mediasim
 
 import (
+	"net"
 	"slices"
 	"time"
 
@@ -31,6 +32,7 @@ type endpoint struct {
 	process     *process
 	remote      *endpoint
 	session     *media.Session
+	adapter     *adapterHost           // Nil if the connection carries records.
 	ready       []media.SubscriptionID // They take turns.
 	busyEnd     timing.Time            // Until when the last record occupies the path.
 	messageTime timing.Time            // The arrival of the last message.
@@ -63,7 +65,9 @@ func (c *connection) closeConnection(detectionDelay time.Duration, isInterrupted
 	for _, e := range c.ends {
 		c.world.runAfter(c.world.drawDuration(detectionDelay), func() {
 			e.process.wakeProcess()
-			e.isClosed = true
+			if e.isClosed = true; e.adapter != nil {
+				e.adapter.session.HandleClose(net.ErrClosed)
+			}
 			e.session.Close(isInterrupted)
 			e.process.endpoints = slices.DeleteFunc(e.process.endpoints, func(other *endpoint) bool { return other == e })
 		})
@@ -74,6 +78,9 @@ func (c *connection) closeConnection(detectionDelay time.Duration, isInterrupted
 }
 
 func (e *endpoint) sendOutput() {
+	if e.adapter != nil {
+		return
+	}
 	for message := e.session.TakeMessage(); message != nil; message = e.session.TakeMessage() {
 		e.sendMessage(message)
 	}
@@ -112,16 +119,21 @@ func (e *endpoint) sendRecord(id media.SubscriptionID, record media.Record) {
 		e.busyEnd = w.now + time.Duration(len(record.Object.Payload))*time.Second/time.Duration(c.bytesPerSecond)
 		w.runAt(e.busyEnd, e.process.wakeProcess)
 	}
-	arrivalTime := max(w.now, e.busyEnd, c.stallEnd) + c.delay + w.drawDuration(c.delay)
-	if w.drawChance(50) { // Repeated packet loss.
-		arrivalTime += w.drawDuration(1500 * time.Millisecond)
-	}
-	e.deliverAt(arrivalTime, func() error {
+	e.deliverAt(e.drawArrivalTime(), func() error {
 		if w.trace != nil {
 			w.traceEvent("    %s > %s subscription %d kind %d %v", e.process.name, e.remote.process.name, id, record.Kind, record.Range)
 		}
 		return e.remote.session.HandleRecord(id, record)
 	})
+}
+
+func (e *endpoint) drawArrivalTime() timing.Time {
+	c, w := e.connection, e.connection.world
+	arrivalTime := max(w.now, e.busyEnd, c.stallEnd) + c.delay + w.drawDuration(c.delay)
+	if w.drawChance(50) { // Repeated packet loss.
+		arrivalTime += w.drawDuration(1500 * time.Millisecond)
+	}
+	return arrivalTime
 }
 
 func (e *endpoint) deliverAt(arrivalTime timing.Time, deliver func() error) {
@@ -140,6 +152,7 @@ func (e *endpoint) deliverAt(arrivalTime timing.Time, deliver func() error) {
 type peerLink struct {
 	path
 	relays        [2]*relay
+	hasAdapters   bool
 	cost          int
 	connection    *connection // The latest, or nil.
 	reconnectTime timing.Time
@@ -154,6 +167,11 @@ func (l *peerLink) reconnectIfDue() {
 	}
 	if l.connection == nil || w.now > l.connection.quietTime {
 		l.connection = w.connectProcesses(l.relays[0].process, l.relays[1].process, l.path, true)
+		for side, r := range l.relays {
+			if l.hasAdapters {
+				r.attachAdapter(l.connection.ends[side])
+			}
+		}
 		l.connection.onClose = func() { w.routing.handleLinkChange(l) }
 		w.routing.handleLinkChange(l)
 	}

@@ -1,6 +1,7 @@
 package mediasim
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -183,8 +184,17 @@ func (p *publisher) assumeUnusedGroup() {
 
 func (p *publisher) writeObject(delay time.Duration) {
 	object := &media.Object{Payload: payloadBytes[:1+p.world.IntN(maxPayloadBytes)]}
+	if p.world.class.dialect != dialectRecords {
+		object.Payload = binary.BigEndian.AppendUint16([]byte{byte(p.log.ID)}, uint16(len(p.log.objects)))
+	}
 	p.log.objects = append(p.log.objects, writtenObject{p.next, object, p.world.now})
 	p.writeRecord(media.MakeObjectRecord(p.next, object), delay)
+}
+
+// findOriginal identifies an object by its payload, because an adapter makes a copy.
+func (w *world) findOriginal(object *media.Object) (*writtenLog, writtenObject) {
+	l := w.logs[object.Payload[0]-1]
+	return l, l.objects[binary.BigEndian.Uint16(object.Payload[1:])]
 }
 
 func (p *publisher) writeRecord(record media.Record, delay time.Duration) {

@@ -34,14 +34,14 @@ func runSchedules(t *testing.T, s setup, defaultCount uint64) {
 		counts      = map[string]map[string]int{}
 		failedSeeds = map[string][]uint64{}
 	)
-	for _, c := range classes {
+	for _, c := range s.classes {
 		counts[c.name] = map[string]int{}
 	}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for index := nextIndex.Add(1); index <= count; index = nextIndex.Add(1) {
 				seed := *firstSeed + index - 1
-				outcome, className := s.runSeed(seed), getClass(seed).name
+				outcome, className := s.runSeed(seed), s.getClass(seed).name
 				mutex.Lock()
 				for name, value := range outcome.counts {
 					counts[className][name] += value
@@ -55,7 +55,7 @@ func runSchedules(t *testing.T, s setup, defaultCount uint64) {
 		})
 	}
 	workers.Wait()
-	for _, c := range classes {
+	for _, c := range s.classes {
 		t.Log(c.name, counts[c.name])
 	}
 	for _, key := range slices.Sorted(maps.Keys(failedSeeds)) {
@@ -65,14 +65,14 @@ func runSchedules(t *testing.T, s setup, defaultCount uint64) {
 }
 
 func TestSchedulesOnModelRouting(t *testing.T) {
-	runSchedules(t, setup{newRouting: newModelRouting}, 7000)
+	runSchedules(t, setup{classes: classes, newRouting: newModelRouting}, 7000)
 }
 
 func TestScheduleIsDeterministic(t *testing.T) {
 	for seed := range uint64(10 * len(classes)) {
 		var first, second strings.Builder
-		setup{newRouting: newModelRouting, trace: &first}.runSeed(seed)
-		setup{newRouting: newModelRouting, trace: &second}.runSeed(seed)
+		setup{classes: classes, newRouting: newModelRouting, trace: &first}.runSeed(seed)
+		setup{classes: classes, newRouting: newModelRouting, trace: &second}.runSeed(seed)
 		require.Equal(t, first.String(), second.String(), "seed %d", seed)
 	}
 }

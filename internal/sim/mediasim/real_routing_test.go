@@ -6,6 +6,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/node"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/media/lite"
 )
 
 // realRouting runs the announcement core beside the frames, over links with the same delays and faults.
@@ -115,6 +116,19 @@ func (m *realRouting) findAnnounced(r *relay) media.Publication {
 	return media.Publication{}
 }
 
+// getState requires real routing.
+func (r *relay) getState(p *publication) lite.State {
+	switch known := r.world.routing.(*realRouting).getNode(r).Announcer.FindPublication([]byte(track.Broadcast), p.ID); {
+	case known.IsEnded:
+		return lite.StateLeft
+	case known.IsAnnounced:
+		return lite.StateAnnounced
+	case known.Owner != nil:
+		return lite.StateHidden
+	}
+	return lite.StateAbsent
+}
+
 func TestSchedulesOnRealRouting(t *testing.T) {
-	runSchedules(t, setup{newRouting: func(w *world) routing { return newRealRouting(t, w) }}, 700)
+	runSchedules(t, setup{classes: classes, newRouting: func(w *world) routing { return newRealRouting(t, w) }}, 700)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/media/lite"
 )
 
 // firstRelayID matches the IDs of nodetest.
@@ -41,7 +42,13 @@ type relay struct {
 	maxBytes   int
 	isDraining bool
 	wasOrigin  bool
-	routes     []media.Route // Of world.publications, as last reported.
+	adapter    *lite.Adapter
+	routes     []reportedRoute // Of world.publications.
+}
+
+type reportedRoute struct {
+	media.Route
+	state lite.State
 }
 
 func (r *relay) startRelay(w *world) {
@@ -50,6 +57,7 @@ func (r *relay) startRelay(w *world) {
 		config.MaxBytes, config.MaxLogBytes = 0, r.maxBytes
 	}
 	r.process, r.isDraining = w.startProcess(fmt.Sprint("relay", r.index), config), false
+	r.adapter = lite.NewAdapter(r.node)
 }
 
 func (r *relay) FindNextHop(_ string, target media.Publication) media.Route {
@@ -84,16 +92,20 @@ func (w *world) findPublication(target media.Publication) *publication {
 func (r *relay) reportRouteChanges() {
 	for index, p := range r.world.publications {
 		if index == len(r.routes) {
-			r.routes = append(r.routes, media.Route{})
+			r.routes = append(r.routes, reportedRoute{})
 		}
-		var route media.Route
+		var route reportedRoute
+		if r.world.class.dialect != dialectRecords {
+			route.state = r.getState(p)
+		}
 		if p.endTime == timing.Infinity {
-			route = r.FindNextHop("", p.Publication)
+			route.Route = r.FindNextHop("", p.Publication)
 		}
 		if route != r.routes[index] {
 			r.routes[index] = route
 			r.wakeProcess()
 			r.node.HandleRouteChange(track.Broadcast)
+			r.adapter.HandleRouteChange(track.Broadcast)
 		}
 	}
 }

@@ -23,7 +23,8 @@ type class struct {
 	hasSlowViewers   bool // Viewers' links and handlers are too slow.
 	hasSlowLinks     bool // So are the other links.
 	hasMemoryLimits  bool
-	losesCopies      bool // The last copy of an object can be lost, so a true error is no violation.
+	dialect          dialect // Of some peer links.
+	losesCopies      bool    // The last copy of an object can be lost, so a true error is no violation.
 }
 
 var classes = []class{
@@ -39,17 +40,18 @@ var classes = []class{
 	},
 }
 
-func getClass(seed uint64) class { return classes[seed%uint64(len(classes))] }
-
 // setup is what a schedule has apart from its seed.
 type setup struct {
+	classes    []class
 	newRouting func(*world) routing
 	defect     defect
 	trace      io.Writer
 }
 
+func (s setup) getClass(seed uint64) class { return s.classes[seed%uint64(len(s.classes))] }
+
 func (s setup) runSeed(seed uint64) (outcome report) {
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), class: getClass(seed), defect: s.defect, trace: s.trace}
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), class: s.getClass(seed), defect: s.defect, trace: s.trace}
 	w.report.counts = map[string]int{"schedules": 1}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -90,7 +92,9 @@ func (w *world) addRelays() {
 		added.startRelay(w)
 		for _, other := range w.relays {
 			if distance := index - other.index; distance == 1 || distance == relayCount-1 && !w.class.isArbitrary || w.drawChance(3) {
-				w.peerLinks = append(w.peerLinks, &peerLink{path: w.drawPath(w.class.hasSlowLinks), relays: [2]*relay{other, added}, cost: 1 + w.IntN(9)})
+				l := &peerLink{path: w.drawPath(w.class.hasSlowLinks), relays: [2]*relay{other, added}, cost: 1 + w.IntN(9)}
+				l.hasAdapters = w.class.dialect != dialectRecords && w.drawChance(2)
+				w.peerLinks = append(w.peerLinks, l)
 			}
 		}
 		w.relays = append(w.relays, added)

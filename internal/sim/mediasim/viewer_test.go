@@ -25,6 +25,7 @@ type viewer struct {
 	observations   map[media.LogID]*observation
 	currentLog     media.LogID // That of the last EventStart, until its result.
 	lastStartedLog media.LogID
+	hasReadCopy    bool // It has started a log that an adapter has written.
 	// unresolved are the publishers of which it has reported that it knows no log.
 	unresolved []*publisher
 }
@@ -100,7 +101,7 @@ func (v *viewer) takeEvents() {
 			v.checkEvent(event)
 		}
 		if event.Kind == media.EventResult && event.Reason == media.EndCompleted {
-			v.handleCompletion(w.logs[event.Log-1].publisher)
+			v.handleCompletion(w.findPublication(event.Publication).publisher)
 		}
 		if event.Kind == media.EventObject && v.handlerDelay > 0 {
 			v.busyEnd = w.now + v.handlerDelay

@@ -16,7 +16,8 @@ const (
 	tickInterval = 100 * time.Millisecond
 	horizon      = 400 * time.Second
 	// maxRoundCount bounds the rounds of one process at one point in time.
-	maxRoundCount = 10_000
+	maxRoundCount  = 10_000
+	maxActionCount = 1_000_000
 )
 
 var track = media.Track{Broadcast: "live/a", Name: "video"}
@@ -155,7 +156,9 @@ func (w *world) runUntil(deadline timing.Time, isDone func() bool) bool {
 	for tickTime := w.now + tickInterval; tickTime < deadline; tickTime += tickInterval {
 		for len(w.actions) > 0 && w.actions[0].time <= tickTime {
 			next := heap.Pop(&w.actions).(*action)
-			w.now = next.time
+			if w.now = next.time; w.sequence > maxActionCount {
+				panic("the schedule exceeds maxActionCount")
+			}
 			next.run()
 			w.runRounds()
 		}
