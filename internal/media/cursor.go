@@ -67,7 +67,7 @@ func (c *cursor) stopFollowing() {
 func (c *cursor) startReading(r *replica, p *progress) {
 	for _, earlier := range c.viewer.cursors {
 		if earlier.progress == p {
-			earlier.outcome = Event{} // This cursor's result includes it.
+			c.replaceCursor(earlier) // Its result has not been taken yet.
 		}
 	}
 	c.state, c.progress, c.isSequential = cursorReading, p, r.header.Properties.IsOrdered
@@ -101,13 +101,21 @@ func (c *cursor) setLimit(limit Position) {
 	c.limit = limit
 }
 
+func (c *cursor) outlastsAnnouncement() bool {
+	return c.viewer.config.OutlastsAnnouncement && c.announcementNumber == c.viewer.announcementCount && !c.isMuted
+}
+
 // handleHead limits a cursor that is no longer followed. If the log has ended, it reads up to the end instead.
 func (c *cursor) handleHead(outcome reply) {
 	r := c.replica
 	c.hasHead, c.progressTime = true, r.node.now
-	if outcome.replica != r {
+	switch {
+	case outcome.replica != r:
 		c.abandonUnknownRanges()
-	} else if !r.hasEnded() {
+	case r.hasEnded():
+	case c.outlastsAnnouncement() && !outcome.isHeadAssumed:
+		c.hasHead, c.retryTime = false, r.node.now+RetryInterval
+	default:
 		c.hasAssumption = c.hasAssumption || outcome.isHeadAssumed
 		c.setLimit(getEarlier(c.limit, r.head))
 	}
@@ -125,7 +133,7 @@ func (c *cursor) reviewReading() {
 		c.followNextLog()
 	}
 	isBounded := c.hasHead || r.hasEnded() || c.isGone()
-	if !c.isFollowed && !isBounded {
+	if !c.isFollowed && !isBounded && (!c.outlastsAnnouncement() || t.isDue(c.retryTime)) {
 		t.awaitReply(&c.waiter, Query{Kind: QueryHead, Publication: r.getLocation(), Log: r.header.ID})
 	}
 	switch {

@@ -261,3 +261,14 @@ func TestPublisherThatReturnsWithAnotherLogOwesTheRestOfTheFirst(t *testing.T) {
 		})
 	}
 }
+
+func TestViewerFollowsAMoveThatIsNeverAnnounced(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{OutlastsAnnouncement: true})
+	p.publisher.link.closeLink(true)
+	p.publisher.moveTo(p.edge, 2)
+	p.viewer.SetAnnounced(Publication{})
+	p.advanceTime(2 * SettleTimeout)
+	p.publisher.writeGroups(1, 10)
+	p.publisher.completeAndExit(p.edge)
+	require.Equal(t, makeReception(2, ResultComplete), p.viewer.getReception())
+}

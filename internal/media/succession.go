@@ -83,7 +83,8 @@ func (c *cursor) discardSuccessors() {
 // The query would then start a producer in vain.
 func (c *cursor) awaitsPredecessor() bool {
 	isUncertain := slices.ContainsFunc(c.viewer.cursors, func(other *cursor) bool {
-		return other.state == cursorReading && !other.isMuted && other.pending.IsUnbounded() && other.leaveTime < c.startTime
+		hasLeftEarlier := other.publication != c.publication && other.leaveTime < c.startTime
+		return hasLeftEarlier && !other.isMuted && other.pending.IsUnbounded()
 	})
 	if !isUncertain || !c.isFollowed {
 		return false

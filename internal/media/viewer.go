@@ -20,6 +20,9 @@ type ViewerConfig struct {
 	// ReplaysOpenGroups passes each open group again from its start, with IsRepeated, when a log continues
 	// under a new publication ID. If another log came between, that includes the newest group even if it is complete.
 	ReplaysOpenGroups bool
+	// OutlastsAnnouncement keeps reading a log while nothing is announced, for as long as its writer answers.
+	// The publisher may have moved to a publication that ends before it is announced.
+	OutlastsAnnouncement bool
 	// OnReady is called when TakeEvent may have a result after it had none.
 	OnReady func()
 }

@@ -216,5 +216,8 @@ func (v *viewer) checkCopyEvent(event media.Event) {
 }
 
 func TestSchedulesOnAdapters(t *testing.T) {
+	if *scheduleCount == 0 {
+		t.Skip("requires -schedules")
+	}
 	runSchedules(t, setup{classes: adapterClasses, newRouting: func(w *world) routing { return newRealRouting(t, w) }}, 600)
 }

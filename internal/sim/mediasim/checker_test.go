@@ -154,7 +154,11 @@ func (v *viewer) checkObject(l *writtenLog, o *observation, event media.Event) {
 func (v *viewer) checkSkip(l *writtenLog, o *observation, event media.Event) {
 	w, skipped, maxLatency := v.world, event.Range, v.config.Preferences.MaxLatency
 	o.skipped.Add(skipped)
-	if first, isFound := l.findObject(skipped.Start.GetGroupStart()); !isFound || w.now-l.objects[first].time >= maxLatency {
+	first, isFound := l.findObject(skipped.Start.GetGroupStart())
+	if v.config.ReplaysOpenGroups && first > 0 { // The late group can be a replay, which is skipped without an event.
+		first, _ = l.findObject(l.objects[first-1].position.GetGroupStart())
+	}
+	if !isFound || w.now-l.objects[first].time >= maxLatency {
 		o.lateSkipTime = w.now
 	}
 	leaveTime := l.endTime // From then on the log can have a successor.
@@ -227,9 +231,12 @@ func (v *viewer) checkFinalResults() {
 		if l.reason == media.EndStopped && l != l.publisher.log { // It can have lost its last subscriber before a query arrived.
 			lastSelectionTime = max(min(l.endTime, o.startTime), v.getObservation(l.publisher.log).startTime)
 		}
-		for _, a := range v.announcements {
+		for index, a := range v.announcements {
 			if a.publisher == l.publisher && a.startTime <= lastSelectionTime && a.endTime >= l.startTime {
-				dueTime = a.endTime
+				isLast := index+1 == v.announcementCount
+				if dueTime = a.endTime; isLast && v.config.OutlastsAnnouncement && o.startTime > 0 {
+					dueTime = w.now
+				}
 			}
 		}
 		if dueTime == timing.Never || slices.Contains(v.unresolved, l.publisher) {

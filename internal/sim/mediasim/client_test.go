@@ -58,7 +58,7 @@ func (c *client) moveToRandomRelay() {
 		return
 	}
 	if previous := c.connection; previous != nil {
-		w.runAfter(sessionOverlap, func() { previous.closeConnection(0, false) })
+		w.runAfter(sessionOverlap, previous.closeDeliberately)
 	}
 	c.relay, c.connection = next, w.connectProcesses(c.process, next.process, c.path, false)
 	c.node.HandleAllRoutesChange()

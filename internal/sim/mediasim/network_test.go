@@ -77,6 +77,15 @@ func (c *connection) closeConnection(detectionDelay time.Duration, isInterrupted
 	}
 }
 
+// closeDeliberately closes the first side after the messages that it has sent.
+func (c *connection) closeDeliberately() {
+	if arrivalTime := c.ends[0].messageTime; arrivalTime >= c.world.now && !c.isClosed {
+		c.world.runAt(arrivalTime+time.Millisecond, c.closeDeliberately)
+	} else {
+		c.closeConnection(0, false)
+	}
+}
+
 func (e *endpoint) sendOutput() {
 	if e.adapter != nil {
 		return

@@ -137,7 +137,7 @@ func (w *world) addViewers() {
 		} else {
 			v.client = w.addClient(fmt.Sprint("viewer", index), 0, w.drawPath(w.class.hasSlowViewers), w.drawMemoryLimit(4))
 		}
-		v.config.ReplaysOpenGroups = w.drawChance(2)
+		v.config.ReplaysOpenGroups, v.config.OutlastsAnnouncement = w.drawChance(2), w.drawChance(2)
 		v.config.Preferences = media.Preferences{
 			MaxLatency: drawElement(w, []time.Duration{0, time.Second, 5 * time.Second}), Priority: uint8(w.IntN(4)), IsOrdered: w.drawChance(2),
 		}

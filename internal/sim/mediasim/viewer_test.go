@@ -20,12 +20,13 @@ type viewer struct {
 	busyEnd      timing.Time
 	isReady      bool // It takes events only after OnReady, so that a missing call is a hang.
 
-	announced      media.Publication
-	announcements  []announcement
-	observations   map[media.LogID]*observation
-	currentLog     media.LogID // That of the last EventStart, until its result.
-	lastStartedLog media.LogID
-	hasReadCopy    bool // It has started a log that an adapter has written.
+	announced         media.Publication
+	announcements     []announcement
+	announcementCount int // Including those that handleCompletion removes.
+	observations      map[media.LogID]*observation
+	currentLog        media.LogID // That of the last EventStart, until its result.
+	lastStartedLog    media.LogID
+	hasReadCopy       bool // It has started a log that an adapter has written.
 	// unresolved are the publishers of which it has reported that it knows no log.
 	unresolved []*publisher
 }
@@ -84,6 +85,7 @@ func (v *viewer) updateAnnouncement() {
 		v.announcements[len(v.announcements)-1].endTime = w.now
 	}
 	if v.announced = announced; announced != (media.Publication{}) {
+		v.announcementCount++
 		v.announcements = append(v.announcements, announcement{w.findPublication(announced), w.now, timing.Infinity})
 	}
 	v.wakeProcess()
