@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
@@ -23,11 +24,13 @@ func (r *scriptedRelay) sendGoaway() {
 }
 
 func TestGoawayKeepsTheSessionUntilTheNextHasTakenOver(t *testing.T) {
-	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+	runWithRecordRelay(t, func(t *testing.T, relay *recordRelay) {
+		log := relay.addLog(media.LogHeader{ID: firstID, FirstGroup: 7})
+		relay.serveRecords()
 		events := relay.startWatch("")
 		relay.send(relay.acceptLeasedStream(time.Time{}), encodeActive("a", firstID))
 		frames := relay.startSubscribe("a")
-		relay.serveGroup(7, "first")
+		log.writeGroup("first")
 		previous := relay.session
 
 		relay.sendGoaway()
@@ -36,7 +39,8 @@ func TestGoawayKeepsTheSessionUntilTheNextHasTakenOver(t *testing.T) {
 
 		relay.start()
 		relay.send(relay.acceptLeasedStream(time.Time{}), encodeActive("a", firstID))
-		relay.serveGroup(7, "first", "second")
+		relay.serveRecords()
+		relay.loop.Call(func() { assert.NoError(t, log.writer.AppendObject(&media.Object{Payload: []byte("second")})) })
 		require.NoError(t, context.Cause(previous.Context()))
 		advanceTime(sessionOverlap)
 		require.Error(t, previous.Context().Err())

@@ -108,7 +108,8 @@ func (r *trackReceiver) handleResult(event *media.Event) (isFinal bool, err erro
 	switch {
 	case event.Reason == media.EndFailed:
 		return true, convertCode("the publisher has failed the track", event.Code)
-	case event.Reason == media.EndLeft && r.lossEnd.Group <= r.newestGroup: // A live viewer awaits a restart, whatever it has missed earlier.
+	case event.Reason == media.EndLeft && r.lossEnd.Compare(media.Position{Group: r.newestGroup}) <= 0:
+		// A live viewer awaits a restart, whatever it has missed earlier.
 	case event.Reason == media.EndCompleted, hasLoss && !r.hasSuccessor(event):
 		return true, r.getDeliveryError(event.Result)
 	}

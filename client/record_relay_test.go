@@ -40,10 +40,14 @@ func runWithRecordRelay(t *testing.T, test func(t *testing.T, relay *recordRelay
 
 // acceptViewer serves the current session, in which the client subscribes.
 func (r *recordRelay) acceptViewer() {
+	r.serveRecords()
+	r.announcements = r.acceptAnnounceStream("a")
+}
+
+func (r *recordRelay) serveRecords() {
 	r.loop.Attach(r.session, driver.SessionConfig{}, func(session *driver.Session) driver.Protocol {
 		return records.New(session, r.node, records.Config{})
 	}).AcceptGroups()
-	r.announcements = r.acceptAnnounceStream("a")
 }
 
 // scriptedLog is the log of one publication.
@@ -54,13 +58,18 @@ type scriptedLog struct {
 
 // startLog announces a publication whose log has the same ID.
 func (r *recordRelay) startLog(header media.LogHeader) scriptedLog {
+	log := r.addLog(header)
+	r.send(r.announcements, encodeActive("", uint64(header.ID)))
+	return log
+}
+
+func (r *recordRelay) addLog(header media.LogHeader) scriptedLog {
 	log := scriptedLog{relay: r}
 	r.loop.Call(func() {
 		source := r.node.AddSource(media.SourceConfig{Broadcast: "a"})
 		source.AddPublication(media.Publication{ID: uint64(header.ID), Origin: relayID}, nil)
 		log.writer = source.StartLog("data", media.WriterConfig{Header: header})
 	})
-	r.send(r.announcements, encodeActive("", uint64(header.ID)))
 	return log
 }
 

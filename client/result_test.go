@@ -193,7 +193,6 @@ func TestDepartureEndsSubscribeOnlyIfTheLastGroupIsLost(t *testing.T) {
 				assert.NoError(t, log.writer.WriteRecord(media.MakeObjectRecord(lastPosition, &media.Object{})))
 			})
 			log.endLog(media.EndLeft, 0)
-			relay.send(relay.announcements, encodeEnded("", firstID))
 			advanceTime(time.Minute)
 			assert.Len(t, viewer.result, expectedCount, "last position %v", lastPosition)
 		})

@@ -17,13 +17,13 @@ func TestParseAddressAddsSchemeAndPort(t *testing.T) {
 		"https://[fe80::1%25eth0]/a":        "https://[fe80::1%25eth0]:443/a",
 		"[fe80::1%25]":                      "moql://[fe80::1%2525]:443",
 		"[::ffff:192.0.2.1]:4443":           "moql://[::ffff:192.0.2.1]:4443",
-		" HTTPS://Relay.Example.:04443/\n":  "https://relay.example.:4443/",
+		"HTTPS://Relay.Example.:04443/":     "https://relay.example.:4443/",
 		"mesh_relay_1:4443":                 "moql://mesh_relay_1:4443",
 		"münchen.example":                   "moql://xn--mnchen-3ya.example:443",
 		"moql://relay.example":              "moql://relay.example:443",
 		"https://relay.example/room?jwt=ab": "https://relay.example:443/room?jwt=ab",
 	} {
-		actual, err := ParseAddress(address)
+		actual, err := ParseAddress(" " + address + "\n")
 		require.NoError(t, err)
 		assert.Equal(t, expected, actual.String())
 	}
