@@ -74,7 +74,7 @@ func (c *Client) SubscribeWithOptions(
 	}
 	track := media.Track{Broadcast: name, Name: trackName}
 	preferences := media.Preferences{MaxLatency: cmp.Or(options.MaxLatency, maxLatency), Priority: options.Priority}
-	viewer := c.publisher.NewViewer(media.ViewerConfig{Track: track, Preferences: preferences, ReplaysOpenGroups: true})
+	viewer := c.publisher.NewViewer(media.ViewerConfig{Track: track, Preferences: preferences, ReplaysOpenGroups: true, OutlastsAnnouncement: true})
 	defer viewer.Close()
 	followed := c.followName(name, viewer)
 	defer c.unfollowName(name, viewer)

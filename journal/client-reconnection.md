@@ -22,5 +22,5 @@ A client with a single address also repeats the first 8 refusals of a cordoned r
 
 ## Result
 
-With 40 publishers and 40 viewers, the longest pause was 0.19, 0.23 and D3C s in three runs. In that case the quick retries move
+With 40 publishers and 40 viewers, the longest pause was 0.19, 0.23 and 0.24 s in three runs. In that case the quick retries move
 the clients before the relay exits. The probes decide after a kill, which `TestClientPassesAStoppedBackendOfItsOnlyAddress` covers.

@@ -31,7 +31,7 @@ type viewerRoute struct {
 
 func newEndpoint() *endpoint {
 	e := &endpoint{loop: driver.NewLoop(), routes: map[string]*viewerRoute{}, writers: map[*TrackWriter]struct{}{}}
-	e.node = media.NewNode(media.Config{Router: e, MaxBytes: maxCacheBytes, ForwardsMaxLatency: true}, 0)
+	e.node = media.NewNode(media.Config{Router: e, MaxBytes: maxCacheBytes, MaxLogBytes: maxCacheBytes, ForwardsMaxLatency: true}, 0)
 	e.adapter = lite.NewAdapter(e.node)
 	e.loop.SetMachine(e.node)
 	return e
