@@ -105,6 +105,19 @@ func TestRecordClientHasALimitedNumberOfRequestsPerTrack(t *testing.T) {
 	require.Equal(t, media.Reset{Subscription: 65, Code: uint64(transport.CodeLimitExceeded)}, c.exchangeMessage(makeRequest(65, "x", "video")))
 }
 
+func TestBindingRequestMayOvertakeItsAnnouncement(t *testing.T) {
+	t.Parallel()
+	r := startRelay(t, "a")
+	c := connectRecordClient(t, r.GetClientAddress())
+	announcements, announceRequest := acceptAnnounceRequest(t, c)
+	request := mediawire.BindingRequest{Broadcast: "x", ActiveNumber: 1}
+	defer time.AfterFunc(100*time.Millisecond, func() { announcements.writeActive("x") }).Stop()
+	binding := c.exchangeMessage(request).(mediawire.Binding)
+	require.Equal(t, request, binding.BindingRequest)
+	require.NotZero(t, binding.Publication.ID)
+	require.Equal(t, announceRequest.ExcludeHop, binding.Publication.Origin)
+}
+
 func TestInvalidMediaMessageClosesItsSession(t *testing.T) {
 	changedRequest := mediawire.AppendMessage(mediawire.AppendMessage(nil, makeRequest(1, "x", "video")), makeRequest(1, "y", "video"))
 	runCases(t, map[string]struct {

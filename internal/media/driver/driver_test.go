@@ -43,7 +43,7 @@ func TestGroupsOfAnySizeArriveWholeDespitePacketLoss(t *testing.T) {
 			sendGroup(flow, v1.Group{Sequence: uint64(sequence)}, nil, data[:byteCount/3], data[byteCount/3:])
 		}
 		time.Sleep(20 * time.Second)
-		groups := link.listCompleteGroups(0)
+		groups := link.listCompleteGroups()
 		require.Len(t, groups, len(sizes))
 		for _, group := range groups {
 			require.True(t, bytes.Equal(expected[group.Sequence], group.data), "group %d differs", group.Sequence)
@@ -85,7 +85,7 @@ func TestHigherPriorityGoesFirstOnCongestedSession(t *testing.T) {
 			sendGroup(link.newFlow(FlowOptions{Priority: priority}), v1.Group{Sequence: uint64(priority)}, nil, makeFrames(300)...)
 		}
 		time.Sleep(20 * time.Second)
-		groups := link.listCompleteGroups(0)
+		groups := link.listCompleteGroups()
 		require.Equal(t, []uint64{2, 1, 0}, listSequences(groups))
 		require.Less(t, groups[0].endTime, groups[2].endTime/2)
 		require.Less(t, groups[1].endTime, groups[2].endTime*3/4)
@@ -108,7 +108,7 @@ func TestGroupOrderAppliesOnCongestedSession(t *testing.T) {
 					sendGroup(flow, v1.Group{Sequence: sequence}, nil, makeFrames(300)...)
 				}
 				time.Sleep(20 * time.Second)
-				require.Equal(t, test.expected, listSequences(link.listCompleteGroups(0)))
+				require.Equal(t, test.expected, listSequences(link.listCompleteGroups()))
 			})
 		})
 	}
@@ -125,7 +125,7 @@ func TestSupersededGroupExpiresAndNewestDoesNot(t *testing.T) {
 		require.InDelta(t, time.Second+reviewInterval/2, time.Since(startTime), float64(reviewInterval/2))
 		require.NoError(t, <-results)
 		time.Sleep(5 * time.Second)
-		require.Equal(t, []uint64{1}, listSequences(link.listCompleteGroups(0)))
+		require.Equal(t, []uint64{1}, listSequences(link.listCompleteGroups()))
 	})
 }
 
@@ -136,7 +136,7 @@ func TestUnreadStreamHoldsBackNoOther(t *testing.T) {
 		sendGroup(urgent, v1.Group{Sequence: 1}, nil, makeFrames(2)...)
 		sendGroup(link.newFlow(FlowOptions{}), v1.Group{Sequence: 2}, nil, makeFrames(2)...)
 		time.Sleep(2 * time.Second)
-		require.ElementsMatch(t, []uint64{1, 2}, listSequences(link.listCompleteGroups(0)))
+		require.ElementsMatch(t, []uint64{1, 2}, listSequences(link.listCompleteGroups()))
 	})
 }
 

@@ -108,10 +108,10 @@ func sendGroup(flow *Flow, header v1.Group, observer WriteObserver, payloads ...
 }
 
 // listCompleteGroups returns them in the order of their ends.
-func (l *testLink) listCompleteGroups(subscribeID uint64) (groups []receivedGroup) {
+func (l *testLink) listCompleteGroups() (groups []receivedGroup) {
 	l.receiver.loop.Call(func() {
 		for _, group := range l.recorder.groups {
-			if group.SubscribeID == subscribeID && group.isComplete() {
+			if group.isComplete() {
 				groups = append(groups, *group)
 			}
 		}

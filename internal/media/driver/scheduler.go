@@ -153,7 +153,7 @@ func (f *Flow) creditQueueWait(writeDuration time.Duration) {
 
 func (f *Flow) isStarved() bool {
 	wait := f.getQueueWait()
-	return f.isQueued && wait.duration >= maxQueueDuration && wait.cost >= minCompetingCost
+	return f.isQueued && !f.isClosed && wait.duration >= maxQueueDuration && wait.cost >= minCompetingCost
 }
 
 func (s *scheduler) addReviewedFlow(f *Flow) {
@@ -167,12 +167,13 @@ func (s *scheduler) reviewFlows() {
 	flows := s.reviewedFlows
 	s.reviewedFlows = make([]*Flow, 0, len(flows))
 	for _, f := range flows {
-		if f.session.isClosed {
+		switch {
+		case f.session.isClosed:
 			f.Close(transport.CodeCancelled)
-		} else if f.session.config.IsClient && f.config.OnShed != nil && !f.isClosed && f.isStarved() {
+		case f.session.config.IsClient && f.config.OnShed != nil && f.isStarved():
 			f.Close(transport.CodeOverloaded)
 			f.config.OnShed()
-		} else if f.config.OnStall != nil && slices.ContainsFunc(f.streams, f.isStalled) {
+		case f.config.OnStall != nil && slices.ContainsFunc(f.streams, f.isStalled):
 			f.config.OnStall()
 		}
 		f.expireGroups()

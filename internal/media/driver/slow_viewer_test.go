@@ -139,10 +139,6 @@ func readGroups(session transport.Session, readGroup func(header v1.Group, strea
 	}
 }
 
-func discardGroups(session transport.Session) {
-	readGroups(session, func(_ v1.Group, stream io.Reader) { _, _ = io.Copy(io.Discard, stream) })
-}
-
 // measureLatencies subscribes to video once per option set, for 20 s, and returns each subscription's frame latencies.
 func measureLatencies(t *testing.T, bitsPerSecond int, optionSets ...v1.Options) (latencies [][]time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
