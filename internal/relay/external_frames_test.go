@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
-	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/relay"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -94,5 +93,6 @@ func TestHeaderTimeoutOfAnExternalRelaysGroupIsALoss(t *testing.T) {
 	observer := r.observeAll()
 	linkMockExternal(t, r, 0).setRoute("x", newMeshRoute(responderID))
 	observer.waitForEvents("x", active)
-	require.ErrorIs(t, connectClient(t, r.GetClientAddress()).subscribeTrack("x", "starved").waitForEnd(), moqclient.ErrFramesMissing)
+	err := connectClient(t, r.GetClientAddress()).subscribeTrack("x", "starved").waitForEnd()
+	assert.Equal(t, describeReset(transport.CodeReaderTooSlow), describeError(err))
 }

@@ -57,7 +57,7 @@ func (s *Session) findServedState(broadcast string, publication media.Publicatio
 func (d *downstream) handleRouteChange() {
 	s, e, state := d.session, &d.end, d.findState()
 	isPeer := s.config.Remote == RemotePeer
-	if state == StateAnnounced || state == StateWithdrawn || state == StateHidden && isPeer {
+	if state == StateAnnounced || state == StateHidden && isPeer {
 		// When a link reverses its direction, a peer needs its subscription until its own new route is accepted.
 		if (!isPeer || !d.hasOK) && s.routesThroughRemote(d.track.Broadcast, d.publication) || e.resetDeadline != timing.Infinity {
 			d.resetSubscription(transport.CodeNoRoute)

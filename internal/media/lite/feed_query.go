@@ -86,7 +86,8 @@ func (f *feed) isHeadKnownSince(queryTime timing.Time) bool {
 	case u.report != nil:
 		return f.isReportedHeadKnownSince(queryTime)
 	}
-	return f.isLive()
+	// The lease of a publisher that has left can expire at the viewer's relay first.
+	return f.state == StateHidden || f.state == StateAnnounced && f.getTime()-queryTime >= gapTimeout
 }
 
 func (f *feed) answerQuery(query media.Query) {

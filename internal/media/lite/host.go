@@ -135,7 +135,6 @@ const (
 	StateAnnounced              // This relay announces it, or the client's relay does.
 	StateHidden                 // This relay has a route, but announces another publication.
 	StateReplaced               // The client's relay announces another publication.
-	StateWithdrawn              // An external relay has ended its announcement, but its lease has not expired.
 	StateLeft                   // Its publisher has ended it.
 )
 

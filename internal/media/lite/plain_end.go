@@ -19,9 +19,10 @@ const maxEndDuration = media.SettleTimeout - media.RetryInterval
 type endingState struct {
 	startTime timing.Time // 0 before the first sign of an end.
 	// idleTime is the start of the latest probe that found the remote side idle.
-	idleTime, probeTime timing.Time
-	isProbing           bool
-	wasUnannounced      bool
+	idleTime, probeTime       timing.Time
+	isProbing                 bool
+	isCheckingRoute, hasRoute bool
+	wasUnannounced            bool
 }
 
 // hasPublisherLeft takes any end of a broadcast at a client's foreign relay for a departure, since that relay states none.
@@ -52,9 +53,22 @@ func (f *feed) reviewPlainEnd() {
 	case !f.awaitPause():
 	case hasLeft || u.hasFIN():
 		f.finishPlainLog(e.idleTime < max(f.log.dataTime, e.startTime) && f.getTime()-e.startTime >= maxEndDuration)
-	case f.isLive() && (!u.isCheckingRoute || u.groupCount > 0 && isUnspecificReset(u.err)):
+	case f.isLive() && f.awaitRoute():
 		f.handlePlainReset()
 	}
+}
+
+// awaitRoute reports whether an external relay has a route. Without one, its publisher may have left, which shows only when the lease expires.
+func (f *feed) awaitRoute() bool {
+	if u, e := f.active, &f.ending; !e.isCheckingRoute && !e.hasRoute {
+		e.isCheckingRoute = true
+		u.guard.CheckRoute(func(hasRoute bool) {
+			if e.isCheckingRoute, e.hasRoute = false, hasRoute; !hasRoute {
+				u.err = errNoRoute
+			}
+		})
+	}
+	return f.ending.hasRoute
 }
 
 // mayPrecedeDeparture reports whether the remote side also refuses a broadcast with err that it has just ended.

@@ -36,7 +36,6 @@ type upstream struct {
 	tunnel *tunnelState
 
 	hasOK, isConfirmed bool
-	isCheckingRoute    bool // err may yet turn out to be a failure of the route.
 	isAfterEnd         bool // The publication had ended at the request.
 	isActive           bool // Its groups are passed on.
 	isSuperseded       bool // Its further groups would be those of another publication.
@@ -158,14 +157,6 @@ func (u *upstream) readResponses() {
 	}
 	if u.err = cmp.Or(u.err, readErr); u.err != nil {
 		u.stream.CancelRead(transport.CodeCancelled)
-	}
-	if u.isPlain() && u.feed.mayPrecedeDeparture(u.err) {
-		u.isCheckingRoute = true
-		u.guard.CheckRoute(func(hasRoute bool) {
-			if u.isCheckingRoute = false; !hasRoute {
-				u.err = errNoRoute
-			}
-		})
 	}
 	u.feed.reviewFeed()
 }

@@ -21,6 +21,8 @@ func TestLastFramesOfAForeignPublisherOutlastItsLease(t *testing.T) {
 	runCases(t, map[string]bool{"after Ended": true, "before Ended": false}, func(t *testing.T, hasEnded bool) {
 		viewer, subscription := startScriptedTrack(t, externalConfig)
 		subscription.sendGroups(0)
+		viewer.setState(lite.StateAnnounced, testPublication) // The viewer's lease expires first.
+		advanceTime(700 * time.Millisecond)
 		if viewer.setState(lite.StateAbsent, media.Publication{}); hasEnded {
 			viewer.endPublication()
 		}
@@ -50,12 +52,13 @@ func TestForeignEndIsAnErrorOnlyIfItCutsABacklog(t *testing.T) {
 			s.sendGroups(4)
 		}, media.ResultUnknown},
 	}, func(t *testing.T, c testCase) {
-		viewer, subscription := startScriptedTrack(t, externalConfig)
+		link := &scriptedLink{}
+		viewer, subscription := startScriptedTrack(t, link.getConfig())
 		advanceTime(time.Second)
 		subscription.sendGroups(1, 2)
 		c.sendRest(subscription)
 		subscription.CancelWrite(0)
-		viewer.setState(lite.StateWithdrawn, testPublication)
+		link.loseRoute()
 		advanceTime(3 * time.Second)
 		viewer.endPublication()
 		advanceTime(time.Second)
@@ -107,13 +110,14 @@ func TestRenumberedTrackContinuesForAForeignViewer(t *testing.T) {
 
 func TestExternalNotFoundFailsATrackOnlyIfItsPublisherRemains(t *testing.T) {
 	runCases(t, map[string]bool{"remains": true, "leaves": false}, func(t *testing.T, remains bool) {
-		viewer, subscription := startScriptedTrack(t, externalConfig)
+		link := &scriptedLink{}
+		viewer, subscription := startScriptedTrack(t, link.getConfig())
 		advanceTime(100 * time.Millisecond)
 		subscription.CancelWrite(transport.CodeExternalNotFound)
 		expected := outcome{media.ResultUnverified, media.EndFailed, transport.CodeNotFound}
 		if !remains {
 			expected = unverifiedDeparture
-			viewer.setState(lite.StateWithdrawn, testPublication)
+			link.loseRoute()
 			time.AfterFunc(3*time.Second, viewer.endPublication)
 		}
 		advanceTime(4 * time.Second)
@@ -145,7 +149,7 @@ func TestGroupsOfAnotherPublicationAreNotPassedOn(t *testing.T) {
 		link := &scriptedLink{generation: generation}
 		viewer, subscription := startScriptedTrack(t, link.getConfig())
 		if advanceTime(time.Second); expectedFrames == "" {
-			link.otherPublicationID.Store(testPublication.ID + 1)
+			link.loseRoute()
 		} else {
 			subscription.sendGroups(0)
 			restart()

@@ -79,14 +79,12 @@ func (n *testNode) FindPublication(string, uint64) (media.Publication, lite.Stat
 	return testPublication, n.state
 }
 
-// setState also tells the viewers that the publication is no longer announced, unless the state is StateWithdrawn.
+// setState also tells the viewers that the publication is no longer announced.
 func (n *testNode) setState(state lite.State, served media.Publication) {
 	n.loop.Call(func() {
 		n.state, n.served = state, served
 		for _, viewer := range n.viewers {
-			if state != lite.StateWithdrawn {
-				viewer.SetAnnounced(media.Publication{})
-			}
+			viewer.SetAnnounced(media.Publication{})
 		}
 		n.node.HandleRouteChange(testTrack.Broadcast)
 		n.adapter.HandleRouteChange(testTrack.Broadcast)
@@ -412,6 +410,8 @@ type scriptedLink struct {
 func (l *scriptedLink) getConfig() Config {
 	return Config{Config: lite.Config{Remote: lite.RemoteExternal}, ExternalLink: l}
 }
+
+func (l *scriptedLink) loseRoute() { l.otherPublicationID.Store(testPublication.ID + 1) }
 
 func (l *scriptedLink) ReserveStream(context.Context, func()) bool { return !l.isFull.Load() }
 func (l *scriptedLink) WatchRestart(string) context.Context        { return l.generation }
