@@ -118,7 +118,7 @@ func (f *feed) reviewAttempts() {
 }
 
 func (f *feed) handleRefusal(u *upstream) {
-	if f.active == nil {
+	if f.active == nil && (!u.isSuperseded || !f.isLive()) {
 		u.report, f.active, f.ending = nil, u, endingState{}
 		return
 	}

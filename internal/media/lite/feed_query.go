@@ -51,7 +51,7 @@ func (f *feed) expireQueries() {
 // findOpeningQuery returns a query for which the feed must subscribe, or nil. A subscription to a live publication starts a log.
 func (f *feed) findOpeningQuery() *pendingQuery {
 	for index, q := range f.queries {
-		if q.Kind == media.QueryCurrent || q.Kind == media.QueryLocate && f.hasPublisherLeft() {
+		if q.Kind == media.QueryCurrent || q.Kind == media.QueryLocate && f.state == StateLeft && f.session.config.Remote == RemotePeer {
 			return &f.queries[index]
 		}
 	}

@@ -44,7 +44,7 @@ func (f *feed) reviewPlainEnd() {
 	if e.startTime == 0 {
 		e.startTime = f.getTime()
 	}
-	isRefused := u.groupCount == 0 && u.hasFailed()
+	isRefused := !u.isActive || u.groupCount == 0 && u.hasFailed()
 	switch {
 	case u.isSuperseded && u.isActive, isRefused && hasLeft:
 		f.finishPlainLog(false)
