@@ -94,7 +94,7 @@ func TestFailedTrackNamesItsCause(t *testing.T) {
 	for code, expected := range map[transport.ErrorCode]string{
 		transport.CodeCancelled:     "the publisher has failed the track",
 		transport.CodeNotFound:      "track not found",
-		transport.CodeFrameTooLarge: "a frame exceeds the limit of 16777216 bytes",
+		transport.CodeFrameTooLarge: "a frame exceeds the limit of 33554432 bytes",
 	} {
 		runWithRecordRelay(t, func(t *testing.T, relay *recordRelay) {
 			viewer := relay.startViewer(SubscribeOptions{}, 0)

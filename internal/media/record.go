@@ -2,8 +2,8 @@ package media
 
 import "time"
 
-// MaxObjectBytes is the limit of an object's payload.
-const MaxObjectBytes = 16 << 20
+// MaxObjectBytes is the limit of an object's payload. It is that of moq-relay.
+const MaxObjectBytes = 32 << 20
 
 // Track identifies a track of a broadcast, in any publication.
 type Track struct {

@@ -63,7 +63,7 @@ func TestOversizedFrameIsReportedToItsWriterAndItsViewer(t *testing.T) {
 		defer publisher.StopTimers()
 		require.NoError(t, publisher.Publish(func(_ context.Context, track *TrackWriter) error {
 			err := track.WriteFrame(make([]byte, MaxFrameBytes+1))
-			assert.ErrorContains(t, err, "frame has 16777217 bytes, the limit is 16777216")
+			assert.ErrorContains(t, err, "frame has 33554433 bytes, the limit is 33554432")
 			return err
 		}, "a"))
 		events := readLog(publisher)

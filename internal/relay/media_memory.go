@@ -53,7 +53,7 @@ func (r *Relay) newMediaMemory() mediaMemory {
 }
 
 // getHeldLimit has room for the buffer of one frame of any valid size.
-func (m *mediaMemory) getHeldLimit() int { return max(m.maxBytes/4, 3*media.MaxObjectBytes) }
+func (m *mediaMemory) getHeldLimit() int { return max(m.maxBytes/4, media.MaxObjectBytes*3/2) }
 
 func (m *mediaMemory) getAdmittedBytes() int {
 	return m.trackCount*trackBytes + m.retainedTrackCount*retainedTrackBytes + m.subscriptionBytes

@@ -5,13 +5,20 @@ import (
 	"sync"
 )
 
-const minBufferBytes = 64
+const (
+	minBufferBytes = 64
+	// Above maxPooledBytes a buffer has a quarter to spare, so that the largest frame does not need twice its size.
+	maxPooledBytes = 8 << 20
+)
 
 // bufferPools[n] holds *[]byte of capacity 1<<n.
 var bufferPools [bits.UintSize]sync.Pool
 
 // takeBuffer returns an empty buffer whose capacity is at least byteCount, and less than twice that.
 func takeBuffer(byteCount int) *[]byte {
+	if byteCount > maxPooledBytes {
+		return new(make([]byte, 0, byteCount+byteCount/4))
+	}
 	sizeClass := bits.Len(uint(max(byteCount, minBufferBytes) - 1))
 	if buffer, isPooled := bufferPools[sizeClass].Get().(*[]byte); isPooled {
 		return buffer
@@ -21,7 +28,7 @@ func takeBuffer(byteCount int) *[]byte {
 
 // releaseBuffer accepts nil.
 func releaseBuffer(buffer *[]byte) {
-	if buffer != nil {
+	if buffer != nil && cap(*buffer) <= maxPooledBytes {
 		*buffer = (*buffer)[:0]
 		bufferPools[bits.Len(uint(cap(*buffer)-1))].Put(buffer)
 	}

@@ -93,7 +93,7 @@ func TestViewersPriorityAppliesOnEveryLink(t *testing.T) {
 
 func TestLargeFrameDelaysNoOtherTrack(t *testing.T) {
 	runForEachLink(t, 500_000, func(t *testing.T, r *route, _ int) {
-		getLargeReception := r.subscribeTrack("large", trackShape{frameCount: 1, groupFrameCount: 1, frameBytes: media.MaxObjectBytes}, livePreferences)
+		getLargeReception := r.subscribeTrack("large", trackShape{frameCount: 1, groupFrameCount: 1, frameBytes: 16 << 20}, livePreferences)
 		shape := trackShape{frameCount: 500, groupFrameCount: 1, frameBytes: 200, interval: 20 * time.Millisecond}
 		getReception := r.subscribeTrack("audio", shape, livePreferences)
 		time.Sleep(11 * time.Second)

@@ -148,7 +148,7 @@ func TestLargestOfferAndObjectFitTheirLimits(t *testing.T) {
 	require.NoError(t, err)
 	object.Payload = append(object.Payload, 0)
 	_, _, err = ParseRecord(appendRecord(nil, record))
-	assert.ErrorContains(t, err, "payload has 16777217 bytes")
+	assert.ErrorContains(t, err, "payload has 33554433 bytes")
 }
 
 func TestMalformedInputNamesItsCause(t *testing.T) {
