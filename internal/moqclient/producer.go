@@ -56,6 +56,7 @@ type TrackWriter struct {
 
 	// The fields below belong to the loop.
 	writer                 *media.Writer
+	spareQueue             []*media.Object
 	nextGroup              uint64
 	isGroupOpen, hasFrames bool
 }
@@ -125,8 +126,10 @@ func (w *TrackWriter) queueObject(object *media.Object, byteCount int) error {
 
 func (w *TrackWriter) flushQueue() {
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for _, object := range w.queue {
+	objects := w.queue
+	w.queue, w.queuedBytes, w.unsentBytes = w.spareQueue, 0, w.unsentBytes+w.queuedBytes
+	w.mutex.Unlock()
+	for _, object := range objects {
 		if object == nil {
 			w.writer.FinishGroup()
 			w.isGroupOpen = false
@@ -138,8 +141,10 @@ func (w *TrackWriter) flushQueue() {
 		}
 		_ = w.writer.AppendObject(object) // WriteFrame has checked the size, and endLog empties the queue first.
 	}
-	clear(w.queue)
-	w.queue, w.queuedBytes, w.unsentBytes = w.queue[:0], 0, w.writer.GetUnsentBytes()
+	clear(objects)
+	w.mutex.Lock()
+	w.spareQueue, w.unsentBytes = objects[:0], w.writer.GetUnsentBytes()
+	w.mutex.Unlock()
 	e := w.source.publisher.endpoint
 	e.nextGroup = max(e.nextGroup, w.nextGroup)
 	select {
