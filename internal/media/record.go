@@ -64,7 +64,7 @@ type Record struct {
 	Reason EndReason // For RecordEnd. A RecordEmpty has EndFailed if its source has abandoned the group.
 	// IsAssumed marks a RecordEmpty or RecordEnd that an adapter has inferred. It makes a result ResultUnverified.
 	// An object overrides an assumed RecordEmpty, and reopens that record's part of its group.
-	// An assumed RecordEnd is forgotten when the log gets a newer publication.
+	// An assumed RecordEnd is forgotten when the log gets a newer publication, or is verified and described as open.
 	IsAssumed bool
 }
 

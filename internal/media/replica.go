@@ -72,12 +72,13 @@ func (r *replica) mergeInfo(info LogInfo) {
 	r.header.FirstGroup = min(r.header.FirstGroup, info.FirstGroup)
 	r.startTime = min(r.startTime, r.node.now-info.Age)
 	r.head = getLater(r.head, info.Head)
-	if newest := info.Publications[len(info.Publications)-1]; !hasPublication(r.publications, newest) {
+	hasMoved := !hasPublication(r.publications, info.Publications[len(info.Publications)-1])
+	if hasMoved {
 		r.publications = appendPublications(r.publications, info.Publications...)
-		if r.end.IsAssumed {
-			r.revokeAssumption(r.end.Range)
-			r.end, r.endTime, r.isStopped = Record{}, timing.Infinity, false
-		}
+	}
+	if r.end.IsAssumed && (hasMoved || !info.HasEnded && !info.IsUnverified) {
+		r.revokeAssumption(r.end.Range)
+		r.end, r.endTime, r.isStopped = Record{}, timing.Infinity, false
 	}
 	if info.HasEnded {
 		r.endTime, r.isStopped = min(r.endTime, r.node.now-info.EndAge), r.isStopped || info.IsStopped

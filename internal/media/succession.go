@@ -63,14 +63,17 @@ func (c *cursor) discardSuccessors() {
 	v := c.viewer
 	v.isFinished = true
 	for _, successor := range slices.Clone(v.cursors[slices.Index(v.cursors, c)+1:]) {
-		if successor.events = nil; successor.firstAnnouncementNumber >= c.firstAnnouncementNumber {
+		if successor.firstAnnouncementNumber >= c.firstAnnouncementNumber {
+			successor.events = nil
 			successor.settleWith(Event{})
 			continue
 		}
 		// It owes the result of an announcement from before the completed log.
 		successor.stopFollowing()
-		successor.isMuted = successor.progress == nil || successor.end.Reason != EndCompleted
-		successor.queueStart()
+		if successor.progress == nil || successor.end.Reason != EndCompleted {
+			successor.isMuted = true
+			successor.events = slices.DeleteFunc(successor.events, func(event Event) bool { return event.Kind == EventStart })
+		}
 		v.cursors = slices.Insert(removeElement(v.cursors, successor), slices.Index(v.cursors, c), successor)
 	}
 	if c.isMuted {

@@ -107,6 +107,7 @@ func (v *viewer) checkEvent(event media.Event) {
 	case media.EventSkip:
 		v.checkSkip(l, o, event)
 	case media.EventLoss:
+		o.wasOvertaken = o.wasOvertaken || v.lastStartedLog != l.ID
 		if o.lost.Add(event.Range); o.startTime == 0 && event.Range.Start.IsBefore(o.start) { // A muted cursor has no EventStart.
 			o.start = event.Range.Start
 		}
