@@ -86,3 +86,25 @@ func BenchmarkJoinAndLeave(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkReviewOfFragmentedRequests has as many ranges as one client's limits allow for a log.
+func BenchmarkReviewOfFragmentedRequests(b *testing.B) {
+	const subscriptionCount = 64
+	m := &testMesh{TB: b}
+	relay := m.addNode(Config{RelayID: 1})
+	relay.defaultRoute = Route{Session: relay.AddSession(SessionConfig{})}
+	session, track := relay.AddSession(SessionConfig{}), Track{"x", "video"}
+	for id := range uint64(subscriptionCount) {
+		request := Request{Subscription: SubscriptionID(id + 1), Track: track, Log: 1, Publication: Publication{1, 2}}
+		for group := range uint64(MaxRanges) {
+			request.Ranges = append(request.Ranges, Range{Position{group, 2 * id}, Position{group, 2*id + 1}})
+		}
+		if err := session.HandleMessage(request); err != nil {
+			b.Fatal(err)
+		}
+	}
+	for b.Loop() {
+		relay.HandleRouteChange(track.Broadcast)
+		relay.Run()
+	}
+}

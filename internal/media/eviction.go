@@ -6,7 +6,7 @@ import "slices"
 func (r *replica) evictEntry(position Position) {
 	record := r.removeRecord(position)
 	r.evicted.Add(record.Range)
-	r.evicted.limitByMerging()
+	r.evicted.limitByMerging(MaxRanges)
 	if r.writer != nil {
 		r.writer.handleEviction(record)
 	}
@@ -48,6 +48,13 @@ func (r *replica) trimCache(maxBytes int) {
 		r.capacityBytes = maxBytes
 		r.node.statistics.EvictedBytes += uint64(oldest.getByteCount())
 		r.evictEntry(oldest.Range.Start)
+	}
+}
+
+// limitFragments evicts the oldest arrivals of a log with very many gaps, because each gap costs time.
+func (r *replica) limitFragments() {
+	for len(r.stored) > 4*MaxRanges {
+		r.evictEntry(r.findOldestEntry().Range.Start)
 	}
 }
 

@@ -71,6 +71,7 @@ type Preferences struct {
 
 // Request opens a subscription, or adds ranges to it and replaces its Publication and Preferences.
 // The receiver sends each position once per request for it, as a record or in an Unavailable.
+// It may add the positions between many ranges.
 // SUBSCRIBE is an unbounded range, and FETCH a bounded one. A subscription lasts until Cancel or Reset.
 type Request struct {
 	Subscription SubscriptionID

@@ -101,10 +101,22 @@ func (s *RangeSet) Remove(removed ...Range) {
 }
 
 // Subtract returns the positions of s that are not in other.
-func (s RangeSet) Subtract(other RangeSet) RangeSet {
-	difference := slices.Clone(s)
-	difference.Remove(other...)
+func (s RangeSet) Subtract(other RangeSet) (difference RangeSet) {
+	for _, rest := range s {
+		for index := other.findIndex(rest.Start); index < len(other) && other[index].Start.IsBefore(rest.End); index++ {
+			difference.Add(Range{rest.Start, other[index].Start})
+			rest.Start = other[index].End
+		}
+		difference.Add(rest)
+	}
 	return difference
+}
+
+// uniteRanges returns the positions of ranges, which it sorts.
+func uniteRanges(ranges []Range) (union RangeSet) {
+	slices.SortFunc(ranges, func(a, b Range) int { return a.Start.Compare(b.Start) })
+	union.Add(ranges...)
+	return union
 }
 
 // Intersect returns the positions that are in both sets.
@@ -123,9 +135,9 @@ func (s *RangeSet) addRecent(added ...Range) {
 	*s = (*s)[max(len(*s)-MaxRanges, 0):]
 }
 
-// limitByMerging keeps a set that grows with a log within MaxRanges, by adding the gaps between its first ranges.
-func (s *RangeSet) limitByMerging() {
-	if excess := len(*s) - MaxRanges; excess > 0 {
+// limitByMerging leaves at most maxCount ranges, by adding the gaps between the first ones.
+func (s *RangeSet) limitByMerging(maxCount int) {
+	if excess := len(*s) - maxCount; excess > 0 {
 		s.Add(Range{(*s)[0].Start, (*s)[excess].End})
 	}
 }

@@ -272,3 +272,18 @@ func TestViewerFollowsAMoveThatIsNeverAnnounced(t *testing.T) {
 	p.publisher.completeAndExit(p.edge)
 	require.Equal(t, makeReception(2, ResultComplete), p.viewer.getReception())
 }
+
+func TestRelaysThatDisagreeOnALocationDoNotKeepEachOtherSubscribed(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	p.publisher.writeGroups(1, 10)
+	p.publisher.link.closeLink(true)
+	unconfirmable := Publication{ID: 2, Origin: 99}
+	replica := p.origin.findReplica(testTrack, p.lastLogID)
+	replica.publications = appendPublications(replica.publications, unconfirmable)
+	p.origin.routes[2], p.edge.routes[2] = Route{Session: p.peerLink.remote.Session}, Route{}
+	p.advanceTime(RetryInterval)
+	p.viewer.Close()
+	p.advanceTime(3 * Retention)
+	require.Zero(t, p.origin.GetStatistics())
+	require.Zero(t, p.edge.GetStatistics())
+}

@@ -110,6 +110,7 @@ func (r *replica) storeRecord(record Record) (isNew bool) {
 	if isNew {
 		r.arrivalTime = r.node.now
 		r.trimCache(r.node.config.MaxLogBytes)
+		r.limitFragments()
 		for _, d := range r.readers {
 			d.wakeOwner()
 		}

@@ -14,6 +14,9 @@ type Delivery struct {
 	IsLastOfGroup bool
 }
 
+// maxRequestedRanges limits the time and memory that requests can cost. Beyond it, a subscriber also gets the records between its ranges.
+const maxRequestedRanges = 32
+
 // subscription is a neighbor's reader.
 type subscription struct {
 	reader
@@ -42,8 +45,11 @@ func (s *Session) handleRequest(message Request) error {
 	if len(message.Ranges) == 0 {
 		b.progressTime = s.node.now
 	}
-	b.addRanges(message.Ranges...)
-	b.limitPendingRanges()
+	maxCount := max(len(b.pending), maxRequestedRanges)
+	if b.addRanges(message.Ranges...); len(b.pending) > maxCount {
+		b.pending.limitByMerging(maxCount)
+		b.pending = slices.Clone(b.pending)
+	}
 	return nil
 }
 

@@ -1,6 +1,8 @@
 package media
 
 import (
+	"slices"
+
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -48,24 +50,41 @@ func (r *replica) isCurrent() bool {
 
 // listNeededRanges returns what to request. A reader gets evicted records a window at a time, and only when it has nothing else to take.
 func (r *replica) listNeededRanges() RangeSet {
-	var needed, refetched RangeSet
+	var pending, refetched []Range
 	for _, d := range r.readers {
-		needed.Add(d.pending...)
+		pending = append(pending, d.pending...)
 		if start, isFound := d.findFirstEvicted(); isFound && !d.canTakeRecord() {
-			refetched.Add(d.pending.Intersect(RangeSet{r.getRefetchWindow(start)})...)
+			refetched = append(refetched, RangeSet{r.getRefetchWindow(start)}.Intersect(d.pending)...)
 		}
 	}
 	if r.offer != nil {
-		needed.Add(r.offer.lacked...)
+		pending = append(pending, r.offer.lacked...)
 	}
-	needed.Remove(r.evicted...)
-	needed.Add(refetched...)
-	return r.subtractKnown(needed)
+	return r.subtractKnown(uniteRanges(append(uniteRanges(pending).Subtract(r.evicted), refetched...)))
+}
+
+// breakCycle ends the requests that a relay holds in vain under an unconfirmed publication. Relays
+// that disagree on the location of a log can request it from each other, which would never end.
+// It reports whether no reader lacks anything.
+func (r *replica) breakCycle() (isIdle bool) {
+	if !r.node.isRelay() || r.node.now-r.arrivalTime < SettleTimeout {
+		return len(r.readers) == 0
+	}
+	isIdle = true
+	for _, d := range r.readers {
+		isUnconfirmed := r.publications != nil && !hasPublication(r.publications, d.publication)
+		if isUnconfirmed && len(d.pending) > 0 && r.node.now-d.progressTime >= SettleTimeout {
+			d.dropRanges(Unavailable{Ranges: slices.Clone(d.pending)})
+		}
+		isIdle = isIdle && len(d.pending) == 0
+	}
+	return isIdle
 }
 
 func (r *replica) reviewSupply() {
+	isIdle := r.breakCycle()
 	needed := r.listNeededRanges()
-	if len(needed) == 0 && (len(r.readers) == 0 || r.upstream == nil) {
+	if len(needed) == 0 && (isIdle || r.upstream == nil) {
 		r.previous.cancelSubscription(r.departure)
 		r.upstream.cancelSubscription(r.departure)
 		return
@@ -88,7 +107,7 @@ func (r *replica) reviewSupply() {
 		r.upstream.cancelSubscription(r.departure) // Otherwise two relays could keep each other subscribed.
 	}
 	if r.upstream != nil {
-		r.upstream.requestRanges(needed)
+		r.upstream.requestRanges(slices.Clone(needed))
 	}
 	if r.upstream == nil || now-r.upstream.openTime >= routeTimeout {
 		r.previous.cancelSubscription(interruption)
@@ -125,6 +144,7 @@ func (r *replica) switchUpstream(session *Session, interruption departure) {
 
 func (u *upstream) requestRanges(needed RangeSet) {
 	r := u.replica
+	needed.limitByMerging(MaxRanges)
 	added, publication, preferences := needed.Subtract(u.requested), r.getLocation(), r.combinePreferences()
 	if len(added) == 0 && publication == u.publication && preferences == u.preferences {
 		return
@@ -135,7 +155,7 @@ func (u *upstream) requestRanges(needed RangeSet) {
 
 func (u *upstream) sendRequest(added RangeSet) {
 	r := u.replica
-	u.requested.Add(added...)
+	u.requested.addRecent(added...)
 	u.session.sendMessage(Request{
 		Subscription: u.id, Track: r.track.key, Log: r.header.ID, Publication: u.publication, Ranges: added, Preferences: u.preferences,
 	})

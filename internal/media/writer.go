@@ -140,7 +140,7 @@ func (w *Writer) removeUnsent(record Record) bool {
 func (w *Writer) handleEviction(record Record) {
 	if w.removeUnsent(record) {
 		w.discarded.Add(record.Range)
-		w.discarded.limitByMerging()
+		w.discarded.limitByMerging(MaxRanges)
 		w.hasLostObject = w.hasLostObject || w.isInterrupted
 	}
 }
