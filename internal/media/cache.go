@@ -23,11 +23,14 @@ func (e *entry) getByteCount() int {
 	return recordOverheadBytes + len(e.Object.Payload) + len(e.Object.Extensions)
 }
 
-// cachedGroup has the records that start in one group, in order. There is at least one.
-type cachedGroup struct {
-	number              uint64
+// blockLength bounds the entries that an insertion or a removal moves.
+const blockLength = 128
+
+// block has the records that start within blockLength indices of one group, in order. There is at least one.
+type block struct {
+	start               Position
 	entries             []entry
-	receivedBytes       int
+	groupBytes          int         // Of the group's records up to this block, including evicted ones.
 	firstTime, lastTime timing.Time // Of the arrivals.
 }
 
@@ -39,7 +42,7 @@ type arrival struct {
 
 // cache stores the disjoint objects and empty ranges of one log.
 type cache struct {
-	groups   []*cachedGroup // In order.
+	blocks   []*block // In order.
 	stored   RangeSet
 	arrivals []arrival // Oldest first.
 
@@ -48,26 +51,26 @@ type cache struct {
 	maxIndex                     uint64 // Likewise.
 }
 
-// locateEntry returns the indices of the last entry that starts at or before position. groupIndex is -1 if there is none.
-func (c *cache) locateEntry(position Position) (groupIndex, entryIndex int) {
-	groupIndex = len(c.groups) - 1
-	if groupIndex >= 0 && position.IsBefore(c.groups[groupIndex].entries[0].Range.Start) {
-		groupIndex = sort.Search(groupIndex, func(index int) bool { return position.IsBefore(c.groups[index].entries[0].Range.Start) }) - 1
+// locateEntry returns the indices of the last entry that starts at or before position. blockIndex is -1 if there is none.
+func (c *cache) locateEntry(position Position) (blockIndex, entryIndex int) {
+	blockIndex = len(c.blocks) - 1
+	if blockIndex >= 0 && position.IsBefore(c.blocks[blockIndex].entries[0].Range.Start) {
+		blockIndex = sort.Search(blockIndex, func(index int) bool { return position.IsBefore(c.blocks[index].entries[0].Range.Start) }) - 1
 	}
-	if groupIndex < 0 {
+	if blockIndex < 0 {
 		return -1, -1
 	}
-	entries := c.groups[groupIndex].entries
+	entries := c.blocks[blockIndex].entries
 	if entryIndex = len(entries) - 1; position.IsBefore(entries[entryIndex].Range.Start) {
 		entryIndex = sort.Search(entryIndex, func(index int) bool { return position.IsBefore(entries[index].Range.Start) }) - 1
 	}
-	return groupIndex, entryIndex
+	return blockIndex, entryIndex
 }
 
 // findEntry returns the entry that covers position, or nil. It is valid until the cache changes.
 func (c *cache) findEntry(position Position) *entry {
-	if groupIndex, entryIndex := c.locateEntry(position); groupIndex >= 0 {
-		if e := &c.groups[groupIndex].entries[entryIndex]; e.Range.Contains(position) {
+	if blockIndex, entryIndex := c.locateEntry(position); blockIndex >= 0 {
+		if e := &c.blocks[blockIndex].entries[entryIndex]; e.Range.Contains(position) {
 			return e
 		}
 	}
@@ -77,22 +80,27 @@ func (c *cache) findEntry(position Position) *entry {
 // insertRecord adds a record that overlaps no stored one.
 func (c *cache) insertRecord(record Record, now timing.Time) {
 	start := record.Range.Start
-	groupIndex, entryIndex := c.locateEntry(start)
-	if groupIndex < 0 || c.groups[groupIndex].number != start.Group {
-		groupIndex, entryIndex = groupIndex+1, -1
-		if groupIndex == len(c.groups) || c.groups[groupIndex].number != start.Group {
-			c.groups = slices.Insert(c.groups, groupIndex, &cachedGroup{number: start.Group, firstTime: now})
+	blockIndex, entryIndex := c.locateEntry(start)
+	blockStart := Position{start.Group, start.Index - start.Index%blockLength}
+	if blockIndex < 0 || c.blocks[blockIndex].start != blockStart {
+		added := &block{start: blockStart, firstTime: now}
+		if blockIndex >= 0 && c.blocks[blockIndex].start.Group == start.Group {
+			added.groupBytes = c.blocks[blockIndex].groupBytes
+		}
+		blockIndex, entryIndex = blockIndex+1, -1
+		if blockIndex == len(c.blocks) || c.blocks[blockIndex].start != blockStart {
+			c.blocks = slices.Insert(c.blocks, blockIndex, added)
 		}
 	}
-	group, added := c.groups[groupIndex], entry{record, now}
-	group.entries = slices.Insert(group.entries, entryIndex+1, added)
-	group.lastTime = now
-	group.receivedBytes += added.getByteCount()
+	b, added := c.blocks[blockIndex], entry{record, now}
+	b.entries = slices.Insert(b.entries, entryIndex+1, added)
+	b.lastTime = now
+	b.groupBytes += added.getByteCount()
 	c.stored.Add(record.Range)
 	c.byteCount += added.getByteCount()
 	c.entryCount++
 	c.maxIndex = max(c.maxIndex, start.Index)
-	c.maxGroupBytes, c.maxEntryBytes = max(c.maxGroupBytes, group.receivedBytes), max(c.maxEntryBytes, added.getByteCount())
+	c.maxGroupBytes, c.maxEntryBytes = max(c.maxGroupBytes, b.groupBytes), max(c.maxEntryBytes, added.getByteCount())
 	if len(c.arrivals) > 2*c.entryCount {
 		c.arrivals = slices.DeleteFunc(c.arrivals, func(a arrival) bool { return c.resolveArrival(a) == nil })
 	}
@@ -101,11 +109,11 @@ func (c *cache) insertRecord(record Record, now timing.Time) {
 
 // removeEntry removes the entry that covers position, which must be stored, and returns its record.
 func (c *cache) removeEntry(position Position) Record {
-	groupIndex, entryIndex := c.locateEntry(position)
-	group := c.groups[groupIndex]
-	removed := group.entries[entryIndex]
-	if group.entries = removeAt(group.entries, entryIndex); len(group.entries) == 0 {
-		c.groups = removeAt(c.groups, groupIndex)
+	blockIndex, entryIndex := c.locateEntry(position)
+	b := c.blocks[blockIndex]
+	removed := b.entries[entryIndex]
+	if b.entries = removeAt(b.entries, entryIndex); len(b.entries) == 0 {
+		c.blocks = removeAt(c.blocks, blockIndex)
 	}
 	c.stored.Remove(removed.Range)
 	c.byteCount -= removed.getByteCount()
@@ -116,6 +124,14 @@ func (c *cache) removeEntry(position Position) Record {
 func (c *cache) resolveArrival(a arrival) *entry {
 	if e := c.findEntry(a.position); e != nil && e.arrivalTime == a.time {
 		return e
+	}
+	return nil
+}
+
+// findNextGroup returns the first block of a later group than number, or nil.
+func (c *cache) findNextGroup(number uint64) *block {
+	if index := sort.Search(len(c.blocks), func(index int) bool { return c.blocks[index].start.Group > number }); index < len(c.blocks) {
+		return c.blocks[index]
 	}
 	return nil
 }

@@ -18,19 +18,19 @@ func (r *replica) evictExpiredGroups() {
 		return
 	}
 	now := r.node.now
-	for len(r.groups) > 0 && r.groups[0].number < r.head.Group {
-		group := r.groups[0]
-		age := now - group.lastTime
-		if len(r.groups) > 1 {
-			age = min(age, now-r.groups[1].firstTime)
+	for len(r.blocks) > 0 && r.blocks[0].start.Group < r.head.Group {
+		oldest := r.blocks[0]
+		age := now - oldest.lastTime
+		if next := r.findNextGroup(oldest.start.Group); next != nil {
+			age = min(age, now-next.firstTime)
 		}
-		expired := Range{group.entries[0].Range.Start, group.entries[len(group.entries)-1].Range.End}
+		expired := Range{oldest.entries[0].Range.Start, oldest.entries[len(oldest.entries)-1].Range.End}
 		isApproached := func(d *reader) bool { return d.pending.Overlaps(expired) && now-d.progressTime < SettleTimeout }
 		if age < Retention || (age < maxBacklogAge || r.hasEndRecord()) && slices.ContainsFunc(r.readers, isApproached) {
 			return
 		}
-		for len(group.entries) > 0 {
-			r.evictEntry(group.entries[0].Range.Start)
+		for len(oldest.entries) > 0 {
+			r.evictEntry(oldest.entries[0].Range.Start)
 		}
 		r.reportLoss(RangeSet{expired}.Intersect(r.evicted))
 	}
