@@ -36,12 +36,15 @@ func (r *replica) evictExpiredGroups() {
 	}
 }
 
+// getMaxBytes returns the limit of the log. The records after a very large object must not evict it at once.
+func (r *replica) getMaxBytes() int { return max(r.node.config.MaxLogBytes, 2*r.maxEntryBytes) }
+
 // trimCache evicts the oldest arrivals until maxBytes are left. It spares a record that a reader has had no time to take.
 func (r *replica) trimCache(maxBytes int) {
 	for r.byteCount > maxBytes {
 		oldest := r.findOldestEntry()
 		isAwaited := func(d *reader) bool { return d.pending.Overlaps(oldest.Range) }
-		isFresh := r.node.now-oldest.arrivalTime < congestionDelay && (r.byteCount <= r.node.config.MaxLogBytes || r.entryCount == 1)
+		isFresh := r.node.now-oldest.arrivalTime < congestionDelay && r.byteCount <= r.getMaxBytes()
 		if isFresh && slices.ContainsFunc(r.readers, isAwaited) {
 			break
 		}

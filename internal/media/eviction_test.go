@@ -79,3 +79,13 @@ func TestMemoryLimitEvictsFromTheLargestTenant(t *testing.T) {
 	require.Equal(t, 75_000, n.GetStatistics().CachedBytes)
 	require.Equal(t, 30_000, established.replica.byteCount)
 }
+
+func TestLargestObjectSurvivesTheRecordsAfterIt(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	p.publisher.link.holdsRecords = true
+	p.publisher.writeObjects(1, MaxObjectBytes)
+	p.publisher.writeGroups(10, 1000)
+	p.publisher.link.holdsRecords = false
+	p.publisher.completeAndExit(p.origin)
+	require.Equal(t, makeReception(21, ResultComplete), p.viewer.getReception())
+}

@@ -38,7 +38,7 @@ type Config struct {
 	Router      Router
 	RelayID     uint64 // 0 for a client.
 	MaxBytes    int    // The limit of all cached records, or 0 for none.
-	MaxLogBytes int    // The limit of one log's cached records, or 0 for DefaultMaxLogBytes.
+	MaxLogBytes int    // The limit of one log's cached records, or 0 for DefaultMaxLogBytes. It is at least twice its largest.
 	// ForwardsMaxLatency lets upstream nodes skip groups for this node's viewers. A client sets it. A relay fills its cache instead.
 	ForwardsMaxLatency bool
 	// OnBroadcastUse, if not nil, is called when the node gets its first state for a name's tracks, and when it drops the last.

@@ -109,7 +109,7 @@ func (r *replica) storeRecord(record Record) (isNew bool) {
 	}
 	if isNew {
 		r.arrivalTime = r.node.now
-		r.trimCache(r.node.config.MaxLogBytes)
+		r.trimCache(r.getMaxBytes())
 		r.limitFragments()
 		for _, d := range r.readers {
 			d.wakeOwner()
