@@ -70,7 +70,8 @@ type Flow struct {
 	config         FlowConfig
 	number         uint64    // In the order of creation.
 	streams        []*Stream // Those whose output has not ended, by sequence.
-	newestSequence uint64    // Of all streams so far.
+	initialStreams [2]*Stream
+	newestSequence uint64 // Of all streams so far.
 
 	turnNumber    uint64
 	turnBytes     int
@@ -92,7 +93,9 @@ func (s *Session) NewFlow(config FlowConfig) *Flow {
 		config.Scope = &s.priorities
 	}
 	s.loop.scheduler.flowCount++
-	return &Flow{session: s, config: config, turnBytes: turnBytes, number: s.loop.scheduler.flowCount}
+	f := &Flow{session: s, config: config, turnBytes: turnBytes, number: s.loop.scheduler.flowCount}
+	f.streams = f.initialStreams[:0]
+	return f
 }
 
 // SetOptions applies to the queued data too.
@@ -112,6 +115,7 @@ func (f *Flow) OpenGroup(sequence uint64, observer WriteObserver) *Stream {
 		return stream
 	}
 	out.flow, out.sequence, out.observer, out.successorTime = f, sequence, observer, now
+	out.copied.items, out.chunks.items = out.initialCopied[:0], out.initialChunks[:0]
 	index := f.findStreamsAfter(sequence)
 	if sequence >= f.newestSequence {
 		for _, previous := range slices.Backward(f.streams) {

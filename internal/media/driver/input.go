@@ -42,7 +42,7 @@ func (s *Stream) SetPaused(isPaused bool) {
 
 func (s *Stream) repeatInput() {
 	if s.input.isNew = len(s.input.data) > 0 || s.input.err != nil; !s.input.isInHandler {
-		s.raiseSignal(signalReadable | signalUrgent)
+		s.queueRead()
 	}
 }
 
@@ -109,7 +109,7 @@ func (s *Stream) receiveInput() (byteCount int) {
 	}
 	s.retainInput()
 	if byteCount == maxReadBytes && in.err == nil {
-		s.raiseSignal(signalReadable | signalUrgent)
+		s.queueRead()
 	}
 	return byteCount
 }

@@ -27,11 +27,14 @@ type chunk struct {
 }
 
 type streamOutput struct {
-	observer    WriteObserver
-	copied      queue[byte]
-	chunks      queue[chunk]
-	unsentBytes int
-	priority    transport.Priority
+	observer WriteObserver
+	copied   queue[byte]
+	chunks   queue[chunk]
+	// The queues of a group stream start in these arrays, so a frame costs no further cache miss.
+	initialCopied [24]byte
+	initialChunks [1]chunk
+	unsentBytes   int
+	priority      transport.Priority
 	// isBusy is set from a write until the transport has sent most of it.
 	isBusy, isFinished, isFinSent, isClosed bool
 	isQueued                                bool // In scheduler.controlStreams.

@@ -8,7 +8,8 @@ import (
 // PriorityScope holds back its flows while one of a higher priority has unsent data. It orders the streams of one session
 // on any transport: WebTransport has no priorities, and QUIC has only eight. The zero value is ready to use.
 type PriorityScope struct {
-	levels []priorityLevel // Those with active flows, from the highest priority.
+	levels        []priorityLevel // Those with active flows, from the highest priority.
+	initialLevels [1]priorityLevel
 }
 
 type priorityLevel struct {
@@ -29,6 +30,9 @@ func (f *Flow) setActive(isActive bool) {
 		return
 	}
 	p := f.config.Scope
+	if p.levels == nil {
+		p.levels = p.initialLevels[:0]
+	}
 	index, isFound := p.findLevel(f.config.Priority)
 	if !isFound {
 		p.levels = slices.Insert(p.levels, index, priorityLevel{priority: f.config.Priority})

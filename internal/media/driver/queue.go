@@ -14,7 +14,10 @@ func (q *queue[Item]) pushItems(items ...Item) {
 		clear(q.items[q.firstIndex:])
 		q.items, q.firstIndex = q.items[:length], 0
 	}
-	q.items = append(q.items, items...)
+	previous := q.items
+	if q.items = append(q.items, items...); cap(q.items) != cap(previous) {
+		clear(previous) // It can be an array of the queue's owner.
+	}
 }
 
 // popItem requires that the queue is not empty.

@@ -88,7 +88,7 @@ func (s *Session) handleClose() {
 // has read its type and request, and nothing more. It is safe for concurrent use, and does not wait.
 func (s *Session) AddSubscribe(incoming transport.Stream, request v1.Subscribe) {
 	stream := s.adoptStream(incoming, incoming, func(stream *Stream) { s.protocol.HandleSubscribe(stream, request) })
-	if s.events == nil {
+	if s.loop.interruptWait(); s.events == nil {
 		go stream.blocking.readInput(incoming, minControlReadBytes)
 	}
 }
@@ -119,7 +119,7 @@ func (s *Session) adoptStream(input transport.ReceiveStream, output transport.Se
 	} else {
 		stream.blocking = &blockingStream{stream: stream, receiver: input, sender: output}
 	}
-	s.loop.Post(func() {
+	s.loop.postInput(func() {
 		if !s.isClosed {
 			handle(stream)
 		}
@@ -134,7 +134,7 @@ func (s *Session) AcceptGroups() {
 	if s.events != nil {
 		a := &groupAcceptor{session: s}
 		acceptGroups := a.acceptGroups
-		a.requestCall = func() { s.loop.Post(acceptGroups) }
+		a.requestCall = func() { s.loop.postInput(acceptGroups) }
 		a.requestCall()
 		return
 	}
@@ -167,7 +167,7 @@ func (a *groupAcceptor) acceptGroups() {
 		s.loop.events.pushItems(event{stream: stream})
 	}
 	if clear(a.batch[:count]); count == len(a.batch) {
-		a.requestCall()
+		s.loop.Post(a.acceptGroups)
 	}
 }
 

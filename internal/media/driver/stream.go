@@ -46,6 +46,17 @@ func (s *Stream) raiseSignal(signal uint8) {
 	}
 }
 
+// queueRead is raiseSignal(signalReadable) on the loop, which can handle it in the current round.
+func (s *Stream) queueRead() {
+	l := s.session.loop
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if s.signals == 0 {
+		l.events.pushItems(event{stream: s})
+	}
+	s.signals |= signalReadable
+}
+
 func (s *Stream) handleSignals() (inputBytes int) {
 	l := s.session.loop
 	l.mutex.Lock()
