@@ -146,6 +146,9 @@ func (c *client) sendGoaway() {
 // handOverRoutes forwards frames until the peers have moved their subscriptions. If endsPublications
 // is set, it also closes the publishers' sessions, so that they reconnect while their broadcasts end.
 func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications, stopsRenewals bool) {
+	if stopsRenewals && !endsPublications {
+		timeout = min(timeout, r.getTimeBeforeRestart())
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	moveContext, cancelMove := context.WithTimeout(ctx, timeout-deliveryReserve)
@@ -174,6 +177,19 @@ func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications, stopsRen
 	wait.Sleep(ctx, r.getDeliveryDelay())
 	pollUntil(ctx, r.hasDeliveredLastFrames)
 	r.logger.Info("drained", "peer_subscriptions", r.media.getStatistics().peerSubscriptionCount)
+}
+
+// getTimeBeforeRestart returns how long the handover may take if the leases of the local publications must also last
+// for a restart. A new link needs restartRoundTripCount round trips until it has carried their takeover.
+func (r *Relay) getTimeBeforeRestart() time.Duration {
+	const restartRoundTripCount = 4
+	r.lockAndAdvance()
+	defer r.mutex.Unlock()
+	if r.node.Table.GetStatistics().LocalCount == 0 {
+		return math.MaxInt64
+	}
+	remainingLease := timing.Lease - r.health.drainTimeout
+	return max(timing.Tick+deliveryReserve, remainingLease-restartRoundTripCount*r.getMaxPeerRoundTripLocked())
 }
 
 // waitForSubscriptionsToMove returns when peers have no subscription left. If some may
@@ -237,9 +253,12 @@ func (r *Relay) isOutputWritten() bool {
 func (r *Relay) getDeliveryDelay() time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	delay := minDeliveryDelay
+	return max(minDeliveryDelay, 2*r.getMaxPeerRoundTripLocked()+retransmissionDelay)
+}
+
+func (r *Relay) getMaxPeerRoundTripLocked() (roundTrip time.Duration) {
 	for _, p := range r.peers {
-		delay = max(delay, 2*p.peerSession.GetStatistics().SmoothedRoundTrip+retransmissionDelay)
+		roundTrip = max(roundTrip, p.peerSession.GetStatistics().SmoothedRoundTrip)
 	}
-	return delay
+	return roundTrip
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/client"
-	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
@@ -22,17 +21,6 @@ func checkLastEventIsAStart(recorder *eventRecorder) error {
 		return fmt.Errorf("the name of a connected publisher is absent after %+v", counts)
 	}
 	return nil
-}
-
-func TestDrainAndRestartBehindALongLinkCauseNoGap(t *testing.T) {
-	t.Parallel()
-	edge := startRelay(t, "edge")
-	origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, netem.Properties{Delay: 250 * time.Millisecond}).address)
-	edge.waitForLinks(t, 1)
-	require.NoError(t, dialClient(t, origin.clientAddress).Publish(newPeriodicProducer([]byte("frame")), "x"))
-	viewer := dialClient(t, edge.clientAddress)
-	go func() { _ = viewer.Subscribe(t.Context(), "x", "video", func(client.Frame) {}) }()
-	testsupport.ExpectIntermittentFailure(t, checkRestartWithoutAGap(t, origin, recordWatch(t, viewer, "")))
 }
 
 func TestStandbyAtADrainingRelayStartsInTime(t *testing.T) {
@@ -50,27 +38,6 @@ func TestStandbyAtADrainingRelayStartsInTime(t *testing.T) {
 	primary.Close()
 	time.Sleep(maxStartDelay)
 	testsupport.ExpectIntermittentFailure(t, checkLastEventIsAStart(recorder))
-}
-
-func TestDrainDoesNotLeaveAClientAtAnIsolatedRelay(t *testing.T) {
-	t.Parallel()
-	origin := startRelay(t, "origin")
-	path := startPath(t, origin.peerAddress, netem.Properties{})
-	draining, isolated := startRelay(t, "draining", "--peer", origin.peerAddress), startRelay(t, "isolated", "--peer", path.address)
-	origin.waitForLinks(t, 2)
-	path.setProperties(netem.Properties{IsCut: true})
-	require.Eventually(t, func() bool {
-		status, err := isolated.admin.GetStatus(t.Context())
-		return err == nil && status.State == admin.StateIsolated
-	}, setupTimeout, pollInterval)
-	require.NoError(t, dialClient(t, origin.clientAddress).Publish(nil, "x"))
-	recordWatch(t, dialClient(t, isolated.clientAddress, origin.clientAddress), "").waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
-	recorder := recordWatch(t, dialClient(t, draining.clientAddress, isolated.clientAddress, origin.clientAddress), "")
-	recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
-
-	require.NoError(t, draining.Signal(syscall.SIGTERM))
-	time.Sleep(maxEndDelay + time.Second)
-	require.NoError(t, checkLastEventIsAStart(recorder))
 }
 
 func TestDrainingOriginPassesAnEndToTheFirstRelease(t *testing.T) {

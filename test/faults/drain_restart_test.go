@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
 )
 
@@ -51,4 +52,49 @@ func TestViewersThatLeaveDuringADrainCauseNoGapForAPublisherThatStays(t *testing
 		time.AfterFunc(time.Second+time.Duration(index)*500*time.Millisecond, cancel)
 	}
 	require.NoError(t, checkRestartWithoutAGap(t, origin, recorder))
+}
+
+func TestDrainAndRestartBehindALongLinkCauseNoGap(t *testing.T) {
+	t.Parallel()
+	edge := startRelay(t, "edge")
+	origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, netem.Properties{Delay: 250 * time.Millisecond}).address)
+	edge.waitForLinks(t, 1)
+	require.NoError(t, dialClient(t, origin.clientAddress).Publish(newPeriodicProducer([]byte("frame")), "x"))
+	viewer := dialClient(t, edge.clientAddress)
+	go func() { _ = viewer.Subscribe(t.Context(), "x", "video", func(client.Frame) {}) }()
+	require.NoError(t, checkRestartWithoutAGap(t, origin, recordWatch(t, viewer, "")))
+}
+
+func TestDrainDoesNotLeaveAClientAtAnIsolatedRelay(t *testing.T) {
+	t.Parallel()
+	origin := startRelay(t, "origin")
+	path := startPath(t, origin.peerAddress, netem.Properties{})
+	draining, isolated := startRelay(t, "draining", "--peer", origin.peerAddress), startRelay(t, "isolated", "--peer", path.address)
+	origin.waitForLinks(t, 2)
+	path.setProperties(netem.Properties{IsCut: true})
+	require.Eventually(t, func() bool {
+		status, err := isolated.admin.GetStatus(t.Context())
+		return err == nil && status.State == admin.StateIsolated
+	}, setupTimeout, pollInterval)
+	require.NoError(t, dialClient(t, origin.clientAddress).Publish(nil, "x"))
+	recordWatch(t, dialClient(t, isolated.clientAddress, origin.clientAddress), "").waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+	recorder := recordWatch(t, dialClient(t, draining.clientAddress, isolated.clientAddress, origin.clientAddress), "")
+	recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+
+	require.NoError(t, draining.Signal(syscall.SIGTERM))
+	time.Sleep(maxEndDelay + time.Second)
+	require.NoError(t, checkLastEventIsAStart(recorder))
+}
+
+func TestDrainAndRestartCauseNoGapForADistantPublisher(t *testing.T) {
+	t.Parallel()
+	properties := netem.Properties{Delay: 150 * time.Millisecond}
+	edge := startRelay(t, "edge")
+	origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, properties).address)
+	publisher := dialClient(t, startPath(t, origin.clientAddress, properties).address)
+	require.NoError(t, publisher.Publish(newPeriodicProducer([]byte("frame")), "x"))
+	defer publisher.Close()
+	viewer := dialClient(t, edge.clientAddress)
+	startSubscriptionWithFrame(t, viewer, "x")
+	require.NoError(t, checkRestartWithoutAGap(t, origin, recordWatch(t, viewer, "")))
 }
