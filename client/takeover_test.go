@@ -41,7 +41,7 @@ func TestPublicationIsResumedAfterAShortTakeover(t *testing.T) {
 		require.EqualValues(t, 1, request.Options.StartGroup)
 		relay.confirmReport(stream, firstID, 1)
 		relay.sendGroup(request, 0, "first", "missed")
-		require.Equal(t, []Frame{{firstID, 0, 1, []byte("missed"), false, false}}, frames.takeItems())
+		require.Equal(t, []Frame{{firstID, 0, 0, []byte("first"), true, false}, {firstID, 0, 1, []byte("missed"), false, false}}, frames.takeItems())
 	})
 }
 

@@ -91,6 +91,7 @@ func (p *foreignPublisher) serveSubscription(stream transport.Stream) {
 type groupViewer struct {
 	t       *testing.T
 	result  chan error
+	cancel  context.CancelFunc
 	mutex   sync.Mutex
 	groups  map[uint64]bool
 	reports []client.Result
@@ -103,9 +104,9 @@ func (m *mesh) startGroupViewer(relayName string) *groupViewer {
 		defer v.mutex.Unlock()
 		v.reports = append(v.reports, report.Result)
 	}}
+	ctx, cancel := context.WithTimeout(m.t.Context(), 2*waitTimeout)
+	v.cancel = cancel
 	go func() {
-		ctx, cancel := context.WithTimeout(m.t.Context(), 2*waitTimeout)
-		defer cancel()
 		_, err := connection.SubscribeWithOptions(ctx, "x", "video", options, func(frame client.Frame) {
 			v.mutex.Lock()
 			defer v.mutex.Unlock()

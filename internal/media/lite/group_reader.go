@@ -63,7 +63,7 @@ func (r *groupReader) readGroup() {
 	case r.content == contentRecords && !u.isActive: // It has overtaken the tunnel's answer.
 		r.stream.SetPaused(true)
 		return
-	case readErr == nil && r.content != contentMessages:
+	case readErr == nil && r.content != contentMessages && r.content != contentReferral:
 		return
 	case readErr == nil:
 	case errors.Is(readErr, io.EOF) && remainingBytes == 0:

@@ -33,10 +33,10 @@ func (set transferSet) visitTransfers(visit func(transfer)) {
 
 // Adapter is what the Sessions of one node share.
 type Adapter struct {
-	node          *media.Node
-	broadcasts    map[string]transferSet
-	transferCount uint64
-	scratch       [64]byte // For a message that a Stream copies.
+	node                  *media.Node
+	broadcasts            map[string]transferSet
+	transferCount         uint64
+	scratch, recordPrefix [64]byte // For bytes that a Stream copies.
 }
 
 // NewAdapter returns an adapter without sessions.
@@ -72,6 +72,7 @@ type Session struct {
 
 	subscriptionCount int
 	responders        map[uint64]*tunnelResponder // By nonce.
+	sharedResponders  map[sharedKey]*tunnelResponder
 	failedTracks      map[feedKey]transport.ErrorCode
 	deliveries        map[media.LogID]delivery
 }
@@ -81,7 +82,8 @@ func (a *Adapter) AddSession(host Host, config Config) *Session {
 	s := &Session{
 		adapter: a, host: host, config: config, nextSubscribeID: config.FirstSubscribeID, transfers: transferSet{}, backlogTime: timing.Never,
 		feeds: map[feedKey][]*feed{}, requestedFeeds: map[media.SubscriptionID]*feed{}, upstreams: map[uint64]*upstream{},
-		responders: map[uint64]*tunnelResponder{}, failedTracks: map[feedKey]transport.ErrorCode{}, deliveries: map[media.LogID]delivery{},
+		responders: map[uint64]*tunnelResponder{}, sharedResponders: map[sharedKey]*tunnelResponder{},
+		failedTracks: map[feedKey]transport.ErrorCode{}, deliveries: map[media.LogID]delivery{},
 	}
 	s.neighbor = a.node.AddSession(media.SessionConfig{OnReady: host.NewTask(s.takeMessages)})
 	return s

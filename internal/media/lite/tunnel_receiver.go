@@ -27,6 +27,11 @@ type tunnelState struct {
 	isStreaming bool
 	// replies are the other messages that the feed has not applied yet.
 	replies []media.Message
+	// referral names a tunnel that has the ranges referredRanges, and joined is the subscription to that. isJoined is set in its state.
+	referral       v1.Subscribe
+	referredRanges media.RangeSet
+	joined         *upstream
+	isJoined       bool
 }
 
 func (t *tunnelState) isAnswered() bool {
@@ -89,13 +94,15 @@ func (r *groupReader) parseTunnelFrame(data []byte) (byteCount int) {
 		if message, byteCount, err = mediawire.ParseMessage(data); err == nil {
 			err = u.receiveTunnelMessage(message)
 		}
+	case r.content == contentReferral:
+		byteCount, err = u.parseReferral(data)
 	case r.content == contentRecords && u.isActive:
 		var record media.Record
 		if record, byteCount, err = mediawire.ParseRecord(data); err == nil {
 			err = u.feed.emitRecord(record)
 		}
 	case r.content == contentRecords || len(data) < 2:
-	case data[0] == 1 && (data[1] == contentMessages || data[1] == contentRecords):
+	case data[0] == 1 && data[1] >= contentMessages && data[1] <= contentReferral:
 		r.content, byteCount = data[1], 2
 	default:
 		err = errMalformed
@@ -118,6 +125,9 @@ func (u *upstream) receiveTunnelMessage(message mediawire.Message) error {
 	case media.Refusal:
 		t.answer = message
 	case media.Request:
+		if t.isJoined {
+			break
+		}
 		if _, hasAnswer := t.answer.(media.Answer); t.isStreaming || t.query.Kind != 0 && !hasAnswer {
 			return errMalformed
 		}
@@ -165,6 +175,7 @@ func (f *feed) acceptTunnel(u *upstream) {
 	if hasAnswer {
 		f.log.info.ID, f.log.info.HasEnded = answer.Log.ID, answer.Log.HasEnded
 	}
+	u.followReferral() // Before the previous tunnel ends, which may be the same one.
 	f.setActive(u)
 }
 
@@ -208,11 +219,15 @@ func (f *feed) reviewTunnel() {
 		u.sequences.Add(media.Range{End: media.Position{Group: mark.endSequence}})
 		u.handleTunnelLoss()
 	}
-	if u.gapMark.time == 0 && len(u.sequences) > 1 {
+	if u.gapMark.time == 0 && !u.sequences.Covers(media.Range{End: media.Position{Group: u.endSequence}}) {
 		u.gapMark = gapMark{now, u.sequences[len(u.sequences)-1].Start.Group}
 	}
-	if u.err != nil && !f.isClosed {
+	switch {
+	case f.isClosed:
+	case u.err != nil:
 		f.retrySubscription()
+	default:
+		f.reviewReferral()
 	}
 }
 

@@ -26,6 +26,7 @@ const (
 const (
 	contentMessages = 1
 	contentRecords  = 2
+	contentReferral = 3 // See tunnel_sharing.go.
 )
 
 type tunnelRequest struct {

@@ -29,13 +29,17 @@ type tunnelResponder struct {
 	timer                Timer
 	startTime, writeTime timing.Time
 	// named is the publication in the request, and publication the node's name for it. They differ at a publisher.
-	named, publication   media.Publication
-	query                media.Query
-	preferences          media.Preferences
-	log                  media.LogID
-	nextSequence         uint64
-	streams              []tunnelStream
-	streamCount          int // Of all streams that the transport has not taken entirely.
+	named, publication media.Publication
+	query              media.Query
+	preferences        media.Preferences
+	log                media.LogID
+	nextSequence       uint64
+	streams            []tunnelStream
+	streamCount        int // Of all streams that the transport has not taken entirely.
+	sharing            tunnelSharing
+	// cancel is the latest Cancel of a receiver, from cancelTime. It applies if the external relay then unsubscribes.
+	cancel               *media.Cancel
+	cancelTime           timing.Time
 	isAnswered, isClosed bool
 }
 
@@ -55,7 +59,7 @@ func (s *Session) serveTunnel(stream Stream, subscribe v1.Subscribe, request tun
 		r.track, r.named = message.Track, message.Publication
 	case media.Cancel:
 		if cancelled := s.responders[request.nonce]; cancelled != nil && cancelled.track.Broadcast == request.broadcast {
-			_ = cancelled.neighbor.HandleMessage(message) // An invalid one changes nothing.
+			cancelled.cancel, cancelled.cancelTime = &message, r.startTime
 		}
 	}
 	r.track.Broadcast, r.preferences.Priority = request.broadcast, subscribe.Options.Priority
@@ -113,8 +117,10 @@ func (r *tunnelResponder) startResponder(startGroup uint64) {
 // requestRanges subscribes at the node, and returns the message that tells the receiver so.
 func (r *tunnelResponder) requestRanges(log media.LogID, ranges media.RangeSet) media.Request {
 	request := media.Request{Subscription: tunnelID, Track: r.track, Log: log, Publication: r.publication, Ranges: ranges, Preferences: r.preferences}
-	r.log = log
-	if r.session.beginDelivery(r.track, log); r.neighbor.HandleMessage(request) != nil {
+	r.log, r.sharing.deferred = log, request
+	r.session.beginDelivery(r.track, log)
+	immediate := request
+	if immediate.Ranges = r.shareRanges(ranges); r.neighbor.HandleMessage(immediate) != nil {
 		r.closeResponder(transport.CodeProtocolViolation)
 	}
 	return request
@@ -163,8 +169,7 @@ func (r *tunnelResponder) HandleTurn(maxBytes int) {
 		}
 	}
 	r.streams = slices.DeleteFunc(r.streams, func(open tunnelStream) bool {
-		isFull := open.recordCount >= maxTunnelStreamRecords || open.byteCount >= maxTunnelStreamBytes
-		if !isFull && r.neighbor.IsGroupPending(tunnelID, open.group) {
+		if r.neighbor.IsGroupPending(tunnelID, open.group) {
 			return false
 		}
 		open.stream.Finish()
@@ -191,20 +196,27 @@ func (r *tunnelResponder) sendAnswer(answer media.Answer) {
 
 func (r *tunnelResponder) sendRecord(delivery media.Delivery) (byteCount int) {
 	group := delivery.Record.Range.Start.Group
+	prefix, payload := mediawire.AppendRecordPrefix(r.session.adapter.recordPrefix[:0], delivery.Record)
+	byteCount = len(prefix) + len(payload) + eventOverheadBytes
 	index := slices.IndexFunc(r.streams, func(open tunnelStream) bool { return open.group == group })
-	if index < 0 {
+	if index >= 0 && (r.streams[index].recordCount == maxTunnelStreamRecords || r.streams[index].byteCount+byteCount > maxTunnelStreamBytes) {
+		r.streams[index].stream.Finish()
+		r.streams, index = slices.Delete(r.streams, index, index+1), -1
+	}
+	if r.recordFrontier(delivery.Record.Range, index < 0); index < 0 {
 		index, r.streams = len(r.streams), append(r.streams, tunnelStream{stream: r.openStream(contentRecords), group: group})
 	}
 	open := &r.streams[index]
-	prefix, payload := mediawire.AppendRecordPrefix(r.session.adapter.scratch[:0], delivery.Record)
 	open.stream.WriteFrame(prefix, payload)
-	byteCount = len(prefix) + len(payload) + eventOverheadBytes
 	open.recordCount, open.byteCount = open.recordCount+1, open.byteCount+byteCount
 	return byteCount
 }
 
 // HandleWriteEnd implements FlowHandler. The receiver notices a stream that the external relay has stopped.
-func (r *tunnelResponder) HandleWriteEnd(Stream, error) {
+func (r *tunnelResponder) HandleWriteEnd(_ Stream, err error) {
+	if err != nil {
+		r.stopSharing()
+	}
 	r.streamCount, r.writeTime = r.streamCount-1, r.session.host.GetTime()
 }
 
@@ -216,6 +228,9 @@ func (r *tunnelResponder) HandleFlowFailure(code transport.ErrorCode) { r.closeR
 func (r *tunnelResponder) handleRouteChange() {
 	s, now := r.session, r.session.host.GetTime()
 	hasEnded := s.findServedState(r.track.Broadcast, r.publication) != StateAnnounced
+	if hasEnded || now-r.startTime >= referralTimeout {
+		r.requestDeferredRanges()
+	}
 	switch {
 	case r.isClosed:
 	case s.routesThroughRemote(r.track.Broadcast, r.publication), !r.isAnswered && r.neighbor.HandleMessage(r.query) != nil:
@@ -227,7 +242,7 @@ func (r *tunnelResponder) handleRouteChange() {
 			}
 			r.closeResponder(transport.CodeNoRoute)
 		})
-	case hasEnded || !r.isAnswered:
+	case hasEnded || !r.isAnswered || r.sharing.isDeferring:
 		r.timer.SetDeadline(now + media.RetryInterval)
 	}
 }
@@ -244,7 +259,10 @@ func (r *tunnelResponder) closeResponder(code transport.ErrorCode) {
 	r.timer.SetDeadline(timing.Infinity)
 	r.stream.Reset(transport.EncodeStreamCode(code))
 	r.flow.Close(transport.EncodeStreamCode(code))
-	r.neighbor.Close(true)
+	if r.stopSharing(); r.cancel != nil && s.host.GetTime()-r.cancelTime < queryTimeout {
+		_ = r.neighbor.HandleMessage(*r.cancel) // An invalid one changes nothing.
+	}
+	r.neighbor.Close(!r.sharing.isDeferring)
 	if s.responders[r.request.nonce] == r {
 		delete(s.responders, r.request.nonce)
 	}

@@ -227,7 +227,9 @@ func (u *upstream) closeUpstream(isDeparture bool) {
 		return
 	}
 	delete(u.feed.session.upstreams, u.id)
-	u.guard.Close()
+	if u.guard.Close(); u.tunnel != nil {
+		u.tunnel.joined.closeUpstream(false)
+	}
 	for len(u.readers) > 0 {
 		u.readers[len(u.readers)-1].closeReader(transport.CodeCancelled)
 	}
