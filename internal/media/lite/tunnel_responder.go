@@ -99,6 +99,7 @@ func (r *tunnelResponder) startResponder(startGroup uint64) {
 	s.responders[r.request.nonce] = r
 	r.flow.SetPreferences(media.Preferences{Priority: r.preferences.Priority, IsOrdered: true})
 	s.host.SetReader(r.stream, r.readUpdates)
+	r.stream.Write(v1.AppendSubscribeOK(nil, v1.Options{}))
 	switch request, isRequest := r.request.message.(media.Request); {
 	case startGroup > 1: // The external relay has moved the tunnel here, but only its receiver knows what it lacks.
 		r.nextSequence = min(startGroup, v1.MaxVarint)
@@ -224,7 +225,7 @@ func (r *tunnelResponder) HandleWriteEnd(_ Stream, err error) {
 func (r *tunnelResponder) HandleFlowFailure(code transport.ErrorCode) { r.closeResponder(code) }
 
 // handleRouteChange is also called every RetryInterval, until the query is answered and after the
-// end of the publication. moq-relay does not end a subscription to a name that is no longer announced.
+// end of the publication. A publisher must not wait for a receiver that has failed.
 func (r *tunnelResponder) handleRouteChange() {
 	s, now := r.session, r.session.host.GetTime()
 	hasEnded := s.findServedState(r.track.Broadcast, r.publication) != StateAnnounced
