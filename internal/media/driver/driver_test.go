@@ -160,6 +160,22 @@ func TestExcessOfIncompleteInputClosesTheLargestTenantOnly(t *testing.T) {
 	})
 }
 
+func TestBacklogOfAnUnreadStreamCountsAsHeldMemory(t *testing.T) {
+	runOnBothTransports(t, fastLink, func(t *testing.T, link *testLink) {
+		flow, loop := link.newFlow(FlowOptions{}), link.sender.loop
+		sendGroup(flow, v1.Group{SubscribeID: ignoredID}, nil, makeFrames(2000)...)
+		time.Sleep(5 * time.Second)
+		var blockedBytes, closedBytes int
+		loop.Call(func() {
+			blockedBytes = loop.GetHeldBytes()
+			flow.Close(transport.CodeCancelled)
+			closedBytes = loop.GetHeldBytes()
+		})
+		require.Greater(t, blockedBytes, 10_000_000)
+		require.Zero(t, closedBytes)
+	})
+}
+
 func TestTimersRunInOrderAndCanBeMovedOrStopped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop := NewLoop()

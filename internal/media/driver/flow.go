@@ -58,6 +58,8 @@ type FlowConfig struct {
 	Scope *PriorityScope
 	// OnTurn, if set, is called after RequestTurn once the transport can take about turnBytes of the flow.
 	OnTurn func(maxBytes int)
+	// WaitsForBlockedStreams postpones OnTurn while any stream is blocked. It suits a subscriber that reads all streams alike.
+	WaitsForBlockedStreams bool
 	// OnShed, if set, is called after the flow of a client was closed for lack of CPU time.
 	OnShed func()
 	// OnStall, if set, is called when a write has been blocked for StallTimeout. It must close the flow or the session.
@@ -141,9 +143,6 @@ func (f *Flow) RequestTurn() {
 		f.updateSchedule()
 	}
 }
-
-// CountStreams returns the number of group streams whose output has not ended.
-func (f *Flow) CountStreams() int { return len(f.streams) }
 
 // Close resets all streams of the flow. No handler is called afterwards.
 func (f *Flow) Close(code transport.ErrorCode) {
@@ -281,6 +280,8 @@ func (f *Flow) getFreeBytes() int {
 	for index := 0; index < len(f.streams) && freeBytes > 0; index++ {
 		if out := &f.streams[index].output; out.canSend() {
 			freeBytes -= out.unsentBytes + writeOverheadBytes
+		} else if out.isBusy && f.config.WaitsForBlockedStreams {
+			return 0
 		}
 	}
 	return freeBytes

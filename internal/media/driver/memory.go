@@ -12,6 +12,8 @@ const (
 	// queuedStreamBytes is that of an outgoing group stream, and chunkBytes that of a queued write without its payload.
 	queuedStreamBytes = 1 << 10
 	chunkBytes        = 64
+	// maxSharedBacklogBytes is the backlog of a stream behind which payloads count, since the cache may evict them first.
+	maxSharedBacklogBytes = 256 << 10
 	// minHeavyBytes is the memory from which a session can be closed for it.
 	minHeavyBytes = 64 << 10
 )
@@ -29,7 +31,7 @@ func (l *Loop) LimitHeldBytes(maxBytes int, onExcess func(session *Session)) {
 	l.memory = memoryState{maxHeldBytes: maxBytes, onExcess: onExcess, heavySessions: map[*Session]struct{}{}}
 }
 
-// GetHeldBytes returns the memory of the incomplete input and the unsent output of all sessions, without shared payloads.
+// GetHeldBytes returns the memory of the incomplete input and the unsent output of all sessions.
 func (l *Loop) GetHeldBytes() int { return l.memory.heldBytes }
 
 // CountClientBytes returns how many bytes of group streams have been sent to clients.
@@ -76,7 +78,8 @@ func (m *memoryState) enforceLimit() {
 // updateHeldBytes follows each change of the stream's buffers or halves.
 func (s *Stream) updateHeldBytes() {
 	in, out := &s.input, &s.output
-	heldBytes := out.copied.getLength() + out.chunks.getLength()*chunkBytes
+	out.pinnedBytes = min(out.pinnedBytes, out.unsentBytes)
+	heldBytes := out.pinnedBytes + out.copied.getLength() + out.chunks.getLength()*chunkBytes
 	if in.buffer != nil {
 		heldBytes += cap(*in.buffer)
 	}

@@ -34,7 +34,9 @@ type streamOutput struct {
 	initialCopied [24]byte
 	initialChunks [1]chunk
 	unsentBytes   int
-	priority      transport.Priority
+	// pinnedBytes is the part of unsentBytes that was queued behind maxSharedBacklogBytes.
+	pinnedBytes int
+	priority    transport.Priority
 	// isBusy is set from a write until the transport has sent most of it.
 	isBusy, isFinished, isFinSent, isClosed bool
 	isQueued                                bool // In scheduler.controlStreams.
@@ -67,7 +69,9 @@ func (s *Stream) WriteFrame(prefix, payload []byte) {
 	if out.isClosed || out.isFinished {
 		return
 	}
-	s.markPending()
+	if s.markPending(); out.unsentBytes > maxSharedBacklogBytes {
+		out.pinnedBytes += len(payload)
+	}
 	out.copied.pushItems(prefix...)
 	if chunks := out.chunks.getItems(); len(chunks) > 0 && len(chunks[len(chunks)-1].shared) == 0 {
 		last := &chunks[len(chunks)-1]

@@ -79,9 +79,6 @@ func (s *Stream) handleSignals() (inputBytes int) {
 	return 0
 }
 
-// IsOpened reports whether the remote side may have learned of the stream.
-func (s *Stream) IsOpened() bool { return s.isOpened }
-
 // IsWaitingForCredit reports whether the stream's opening has begun, and the remote side has not granted it yet.
 func (s *Stream) IsWaitingForCredit() bool {
 	if s.blocking == nil {

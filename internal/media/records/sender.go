@@ -33,7 +33,7 @@ func (p *Protocol) updateSender(request media.Request) {
 		return
 	}
 	s, track := &sender{protocol: p, id: request.Subscription}, request.Track
-	config := driver.FlowConfig{FlowOptions: options, OnTurn: s.sendRecords}
+	config := driver.FlowConfig{FlowOptions: options, OnTurn: s.sendRecords, WaitsForBlockedStreams: true}
 	if p.config.IsPeer {
 		if s.scope = p.scopes[track.Broadcast]; s.scope == nil {
 			s.scope = &sharedScope{broadcast: track.Broadcast}

@@ -41,6 +41,22 @@ func TestCompletionWaitsForTheGroupsThatACutHasDelayed(t *testing.T) {
 	})
 }
 
+func TestBlockedLinkLeavesItsBacklogInTheCache(t *testing.T) {
+	runForEachLink(t, 0, func(t *testing.T, r *route, linkIndex int) {
+		shape := trackShape{frameCount: 500, groupFrameCount: 500, frameBytes: 20_000, interval: 20 * time.Millisecond}
+		getReception, loop := r.subscribeTrack("video", shape, media.Preferences{}), r.nodes[linkIndex].loop
+		time.Sleep(time.Second)
+		r.links[linkIndex].Cut()
+		time.Sleep(6 * time.Second)
+		var heldBytes int
+		loop.Call(func() { heldBytes = loop.GetHeldBytes() })
+		require.Less(t, heldBytes, 16<<10)
+		r.links[linkIndex].Heal()
+		time.Sleep(20 * time.Second)
+		require.Equal(t, reception{500, media.ResultComplete}, getReception())
+	})
+}
+
 func TestGroupOfACompletedTrackOutlastsTheRetentionBehindTheNewestOne(t *testing.T) {
 	runForEachLink(t, 50_000, func(t *testing.T, r *route, _ int) {
 		shape := trackShape{frameCount: 200, groupFrameCount: 100, frameBytes: 10_000, interval: 10 * time.Millisecond}
