@@ -50,7 +50,7 @@ func TestBlockedLinkLeavesItsBacklogInTheCache(t *testing.T) {
 		time.Sleep(6 * time.Second)
 		var heldBytes int
 		loop.Call(func() { heldBytes = loop.GetHeldBytes() })
-		require.Less(t, heldBytes, 16<<10)
+		require.Less(t, heldBytes, 32<<10, "two incoming streams and one outgoing")
 		r.links[linkIndex].Heal()
 		time.Sleep(20 * time.Second)
 		require.Equal(t, reception{500, media.ResultComplete}, getReception())
