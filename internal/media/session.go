@@ -21,7 +21,7 @@ type Session struct {
 	config SessionConfig
 	outbox []Message
 
-	subscriptions      map[SubscriptionID]*subscription // The neighbor's.
+	subscriptions      map[SubscriptionID]*Subscription // The neighbor's.
 	lastSubscriptionID SubscriptionID
 	waiters            map[QueryID]*waiter // The neighbor's queries.
 	upstreams          map[SubscriptionID]*upstream
@@ -35,7 +35,7 @@ func (n *Node) AddSession(config SessionConfig) *Session {
 	s := &Session{
 		node:          n,
 		config:        config,
-		subscriptions: map[SubscriptionID]*subscription{},
+		subscriptions: map[SubscriptionID]*Subscription{},
 		waiters:       map[QueryID]*waiter{},
 		upstreams:     map[SubscriptionID]*upstream{},
 	}

@@ -17,11 +17,12 @@ type Delivery struct {
 // maxRequestedRanges limits the time and memory that requests can cost. Beyond it, a subscriber also gets the records between its ranges.
 const maxRequestedRanges = 32
 
-// subscription is a neighbor's reader.
-type subscription struct {
+// Subscription is a neighbor's reader.
+type Subscription struct {
 	reader
 	session *Session
 	id      SubscriptionID
+	onReady func()
 }
 
 func (s *Session) handleRequest(message Request) error {
@@ -30,7 +31,7 @@ func (s *Session) handleRequest(message Request) error {
 	case b == nil && message.Subscription <= s.lastSubscriptionID:
 		return nil // The request has crossed a Reset.
 	case b == nil:
-		b = &subscription{session: s, id: message.Subscription}
+		b = &Subscription{session: s, id: message.Subscription}
 		b.owner, s.subscriptions[b.id], s.lastSubscriptionID = b, b, b.id
 		b.attachTo(s.node.openTrack(message.Track).openReplica(message.Log))
 	case b.replica.header.ID != message.Log || b.replica.track.key != message.Track:
@@ -56,15 +57,31 @@ func (s *Session) handleRequest(message Request) error {
 // TakeDelivery returns a subscription's next record. Call it only when the transport can send. It does not allocate.
 // The records of a group follow each other without a gap, unless the neighbor has requested it in parts.
 func (s *Session) TakeDelivery(id SubscriptionID) (delivery Delivery, isFound bool) {
+	return s.subscriptions[id].TakeDelivery()
+}
+
+// AttachSubscription returns an open subscription of the neighbor, or nil. It spares a lookup per record:
+// onReady replaces SessionConfig.OnDeliveryReady for it, and is called at once if records may be waiting.
+func (s *Session) AttachSubscription(id SubscriptionID, onReady func()) *Subscription {
 	b := s.subscriptions[id]
-	if b == nil {
+	if b != nil {
+		if b.onReady = onReady; b.isReady {
+			onReady()
+		}
+	}
+	return b
+}
+
+// TakeDelivery is Session.TakeDelivery. b may be nil or have ended.
+func (b *Subscription) TakeDelivery() (delivery Delivery, isFound bool) {
+	if b == nil || b.replica == nil {
 		return Delivery{}, false
 	}
 	record, isFound := b.takeRecord()
 	if !isFound {
 		return Delivery{}, false
 	}
-	return Delivery{id, record, b.preferences.Priority, !b.isGroupPending(record.Range.Start.Group)}, true
+	return Delivery{b.id, record, b.preferences.Priority, !b.isGroupPending(record.Range.Start.Group)}, true
 }
 
 // IsGroupPending reports whether a subscription of the neighbor awaits any position of group. That can become false without
@@ -83,22 +100,24 @@ func (s *Session) ResetSubscription(id SubscriptionID, code uint64) {
 	}
 }
 
-func (b *subscription) isGroupPending(group uint64) bool {
+func (b *Subscription) isGroupPending(group uint64) bool {
 	return b.pending.Overlaps(Range{Position{Group: group}, Position{Group: group + 1}})
 }
 
-func (b *subscription) removeSubscription(cause departure) {
+func (b *Subscription) removeSubscription(cause departure) {
 	b.detachFromReplica(cause)
 	delete(b.session.subscriptions, b.id)
 }
 
-func (b *subscription) handleReady() {
-	if b.session.config.OnDeliveryReady != nil {
+func (b *Subscription) handleReady() {
+	if b.onReady != nil {
+		b.onReady()
+	} else if b.session.config.OnDeliveryReady != nil {
 		b.session.config.OnDeliveryReady(b.id)
 	}
 }
 
-func (b *subscription) handleUnavailable(message Unavailable) {
+func (b *Subscription) handleUnavailable(message Unavailable) {
 	message.Subscription = b.id
 	for message.Ranges = range slices.Chunk(message.Ranges, MaxRanges) {
 		b.session.sendMessage(message)
@@ -106,9 +125,9 @@ func (b *subscription) handleUnavailable(message Unavailable) {
 	}
 }
 
-func (b *subscription) handleProgress() { b.session.sendMessage(Progress{b.id}) }
+func (b *Subscription) handleProgress() { b.session.sendMessage(Progress{b.id}) }
 
-func (b *subscription) handleReset(code uint64) {
+func (b *Subscription) handleReset(code uint64) {
 	b.session.sendMessage(Reset{Subscription: b.id, Code: code})
 	b.removeSubscription(departure{lingerEnd: b.session.node.now})
 }

@@ -19,6 +19,7 @@ type track struct {
 	key       Track
 	deadline  timing.Time // Of the next review.
 	pauseEnd  timing.Time // Input causes no review before this.
+	hasInput  bool        // Since the last review.
 	heapIndex int         // In Node.schedule, or -1 after the removal.
 
 	viewers  []*Viewer
@@ -27,6 +28,8 @@ type track struct {
 }
 
 func (t *track) reviewState() {
+	hadInput := t.hasInput
+	t.hasInput = false
 	t.deadline, t.pauseEnd = t.node.now+RetryInterval, t.node.now
 	for _, r := range t.replicas {
 		t.pauseEnd += time.Duration(len(r.readers)/readersPerPause) * time.Millisecond
@@ -42,10 +45,26 @@ func (t *track) reviewState() {
 	t.reviewQueries()
 	if len(t.viewers)+len(t.replicas)+len(t.queries) == 0 {
 		t.node.removeTrack(t)
+	} else if !hadInput && !t.hasInput && t.isSteady() {
+		t.deadline = t.node.now + steadyReviewInterval
+		heap.Fix(&t.node.schedule, t.heapIndex)
 	}
 }
 
-func (t *track) requestReview() { t.scheduleReview(max(t.node.now, t.pauseEnd)) }
+// isSteady reports whether the track only forwards one live log without a backlog, so that a review has nothing to do but evict.
+func (t *track) isSteady() bool {
+	if len(t.viewers)+len(t.queries) > 0 || len(t.replicas) != 1 {
+		return false
+	}
+	r := t.replicas[0]
+	isFlowing := r.routeTime == t.node.now && t.node.now-r.arrivalTime < 2*RetryInterval
+	return isFlowing && r.previous == nil && r.upstream != nil && len(r.upstream.requested) == 1 && !r.hasEnded()
+}
+
+func (t *track) requestReview() {
+	t.hasInput = true
+	t.scheduleReview(max(t.node.now, t.pauseEnd))
+}
 
 func (t *track) scheduleReview(deadline timing.Time) {
 	if deadline < t.deadline && t.heapIndex >= 0 {

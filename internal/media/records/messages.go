@@ -51,15 +51,16 @@ func (p *Protocol) ApplyMessage(message mediawire.Message) {
 		p.failSession(fmt.Errorf("unexpected message of type %T", message))
 		return
 	}
+	if err := p.neighbor.HandleMessage(input); err != nil {
+		p.failSession(err)
+		return
+	}
 	switch m := input.(type) {
 	case media.Request:
 		p.updateSender(m)
-		defer p.removeSenderIfEnded(m.Subscription)
+		p.removeSenderIfEnded(m.Subscription)
 	case media.Cancel:
 		p.removeSender(m.Subscription)
-	}
-	if err := p.neighbor.HandleMessage(input); err != nil {
-		p.failSession(err)
 	}
 }
 

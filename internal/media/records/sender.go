@@ -13,11 +13,12 @@ import (
 // sender takes the records of one of the remote side's subscriptions as the transport can send them.
 // The backlog of a slow subscriber therefore stays in the node, as ranges.
 type sender struct {
-	protocol *Protocol
-	id       media.SubscriptionID
-	scope    *sharedScope // Nil unless the remote side is a peer.
-	flow     *driver.Flow
-	stream   *driver.Stream // Nil between groups.
+	protocol     *Protocol
+	id           media.SubscriptionID
+	subscription *media.Subscription
+	scope        *sharedScope // Nil unless the remote side is a peer.
+	flow         *driver.Flow
+	stream       *driver.Stream // Nil between groups.
 }
 
 type sharedScope struct {
@@ -48,6 +49,7 @@ func (p *Protocol) updateSender(request media.Request) {
 		}
 	}
 	s.flow, p.senders[s.id] = p.session.NewFlow(config), s
+	s.subscription = p.neighbor.AttachSubscription(s.id, s.flow.RequestTurn)
 }
 
 func (p *Protocol) closeStalledSession() {
@@ -73,18 +75,12 @@ func (p *Protocol) removeSender(id media.SubscriptionID) {
 	}
 }
 
-func (p *Protocol) requestTurn(id media.SubscriptionID) {
-	if s := p.senders[id]; s != nil {
-		s.flow.RequestTurn()
-	}
-}
-
 // sendRecords finishes its stream if a group has ended, so that a lost packet of it delays no later group.
 // The groups of one turn share their packets anyway, and so they share the stream.
 func (s *sender) sendRecords(maxBytes int) {
 	p, hasGroupEnded := s.protocol, false
 	for maxBytes > 0 {
-		delivery, isFound := p.neighbor.TakeDelivery(s.id)
+		delivery, isFound := s.subscription.TakeDelivery()
 		if !isFound {
 			break
 		}
