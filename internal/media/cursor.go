@@ -92,12 +92,6 @@ func (c *cursor) setLimit(limit Position) {
 	limit = getLater(limit, c.start)
 	c.addRanges(RangeSet{{c.limit, limit}}.Subtract(c.passed)...)
 	c.pending.Remove(Range{limit, Infinity})
-	if c.limit.Index > 0 && c.limit != c.start {
-		// A group that was given up before the old limit cannot be continued.
-		if last := c.limit.getPreviousIndex(); !c.passed.Contains(last) && !c.pending.Contains(last) {
-			c.dropRanges(Unavailable{Ranges: c.pending.Intersect(RangeSet{{last, last.GetNextGroup()}}), IsSkipped: !c.lost.Contains(last)})
-		}
-	}
 	c.limit = limit
 }
 

@@ -99,8 +99,7 @@ func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
 	}
 	event = Event{Kind: EventEmpty, Range: record.Range, Reason: record.Reason, Code: record.Code}
 	if record.Kind == RecordObject {
-		if start := record.Range.Start; c.isMuted || start.Index > 0 && c.assumed.Contains(start.getPreviousIndex()) {
-			c.handleUnavailable(Unavailable{Ranges: RangeSet{record.Range}, HasObject: true})
+		if c.dropObject(record.Range) {
 			return Event{}, false
 		}
 		event.Kind, event.Object, event.IsRepeated = EventObject, record.Object, c.passed.Contains(record.Range.Start)
@@ -112,4 +111,17 @@ func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
 		c.recordLeadingGap(record.Range)
 	}
 	return c.labelEvent(event), !c.isMuted
+}
+
+// dropObject reports whether an object is given up, because the cursor is muted or has not passed its predecessor.
+func (c *cursor) dropObject(object Range) bool {
+	previous := object.Start.getPreviousIndex()
+	isForgotten := len(c.passed) == MaxRanges && previous.IsBefore(c.passed[0].Start)
+	followsGap := object.Start.Index > 0 && object.Start != c.start && !c.passed.Contains(previous) && !isForgotten
+	if !c.isMuted && !followsGap {
+		return false
+	}
+	isSkipped := followsGap && !c.lost.Contains(previous) && !c.assumed.Contains(previous)
+	c.handleUnavailable(Unavailable{Ranges: RangeSet{object}, IsSkipped: isSkipped, HasObject: true})
+	return true
 }

@@ -56,8 +56,9 @@ type Answer struct {
 type Refusal struct {
 	Query QueryID
 	// IsAbsent means that the publication has no such log and starts none, which is no error. Otherwise Code is the error.
-	IsAbsent bool
-	Code     uint64
+	IsAbsent  bool
+	IsAssumed bool // An adapter has inferred IsAbsent, so the result is ResultUnverified.
+	Code      uint64
 }
 
 // Preferences say how a subscriber's records are scheduled when it cannot take them all at once.

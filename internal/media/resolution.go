@@ -30,6 +30,8 @@ func (c *cursor) handleReply(outcome reply) {
 		c.retryTime = c.startTime + RetryInterval
 	case c.viewer.track.node.now-c.startTime >= Retention:
 		c.settleUnresolved() // A log could have expired meanwhile.
+	case outcome.refusal.IsAssumed:
+		c.settleWith(Event{Kind: EventResult, Result: ResultUnverified})
 	default:
 		c.settleWith(Event{})
 	}

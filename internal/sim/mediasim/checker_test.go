@@ -80,7 +80,7 @@ func (v *viewer) checkEvent(event media.Event) {
 		event.Log, v.currentLog = 0, 0
 	}
 	if event.Log == 0 {
-		v.checkUnresolved(w.findPublication(event.Publication))
+		v.checkUnresolved(w.findPublication(event.Publication), event.Result)
 		return
 	}
 	if int(event.Log) > len(w.logs) {
@@ -120,10 +120,10 @@ func (v *viewer) checkEvent(event media.Event) {
 }
 
 // checkUnresolved checks the result that a publication has not answered. Only its origin's process knows that it had no log.
-func (v *viewer) checkUnresolved(p *publication) {
+func (v *viewer) checkUnresolved(p *publication, result media.Result) {
 	w := v.world
 	v.unresolved = append(v.unresolved, p.publisher)
-	if w.report.counts["viewer unknown"]++; !w.class.losesCopies {
+	if w.report.counts["viewer "+result.String()]++; !w.class.losesCopies {
 		w.report.counts["errors after an origin's exit"]++
 		w.checkProperty(p.endpoint.process.hasExited, violationAvoidableError, "a publication has not answered")
 	}

@@ -52,7 +52,7 @@ func appendFields(buffer []byte, message Message) []byte {
 	case media.Answer:
 		return appendLogInfo(appendNumbers(buffer, typeAnswer, uint64(m.Query)), m.Log)
 	case media.Refusal:
-		return appendNumbers(buffer, typeRefusal, uint64(m.Query), m.Code, encodeFlags(m.IsAbsent))
+		return appendNumbers(buffer, typeRefusal, uint64(m.Query), m.Code, encodeFlags(m.IsAbsent, m.IsAssumed))
 	case media.Request:
 		buffer = appendTrack(appendNumbers(buffer, typeRequest, uint64(m.Subscription), uint64(m.Log)), m.Track)
 		return appendPreferences(appendRanges(appendPublication(buffer, m.Publication), m.Ranges), m.Preferences)
@@ -100,7 +100,7 @@ func (r *reader) readMessage() Message {
 		return media.Answer{Query: r.readQueryID(), Log: r.readLogInfo()}
 	case typeRefusal:
 		m := media.Refusal{Query: r.readQueryID(), Code: r.readNumber("code")}
-		r.readFlags(&m.IsAbsent)
+		r.readFlags(&m.IsAbsent, &m.IsAssumed)
 		return m
 	case typeRequest:
 		return media.Request{
