@@ -29,7 +29,9 @@ func TestViewersAtAnExternalRelayShareOneCopyFromTheOrigin(t *testing.T) {
 		}
 		return err
 	}, "x"))
-	first, viewers := m.startGroupViewer("O"), []*groupViewer{m.startGroupViewer("c")}
+	first := m.startGroupViewer("O")
+	first.waitForFurtherGroups(100) // A log younger than 2 s is sent from its start to each new receiver.
+	viewers := []*groupViewer{m.startGroupViewer("c")}
 	for range viewerCount {
 		viewers = append(viewers, m.startGroupViewer("O"))
 	}

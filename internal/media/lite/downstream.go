@@ -134,7 +134,7 @@ func (d *downstream) applyUpdate(options v1.Options) {
 	}
 }
 
-// handleStart answers the request. A relay is told the newest group, where it starts its new subscribers. A client is told its first group.
+// handleStart answers the request. It states the first group, or to a relay that resumes the newest, where that starts its new subscribers.
 func (d *downstream) handleStart(event *media.Event) {
 	info, startGroup := event.Info, event.Range.Start.Group
 	newestGroup := max(info.Head.Group, info.FirstGroup)
@@ -148,9 +148,9 @@ func (d *downstream) handleStart(event *media.Event) {
 	d.switchLog(event)
 	switch {
 	case !isFirstLog:
-	case d.isForRelay():
+	case d.isForRelay() && d.options.StartGroup > 0:
 		d.sendOK(newestGroup+1, info)
-	case d.options.StartGroup > 0 || info.Head.Index > 0 || info.HasConsecutiveGroups || d.report != nil:
+	case d.isForRelay() || d.options.StartGroup > 0 || info.Head.Index > 0 || info.HasConsecutiveGroups || d.report != nil:
 		d.sendOK(startGroup+1, info)
 	default:
 		d.okDeadline = d.getTime() + pauseDuration

@@ -22,6 +22,7 @@ type retryState struct {
 	dueTime      timing.Time
 	// hasForeignRefusal is set if the last tunnel was refused as a foreign publisher does, and not for lack of a route.
 	hasForeignRefusal bool
+	hasReferralFailed bool
 	// refusalTime is when an attempt was last refused although the active subscription worked.
 	refusalTime timing.Time
 	// startGroup is the start group option for a log that is not known yet.

@@ -137,7 +137,7 @@ func (f *feed) finishPlainLog(isTailUnknown bool) {
 	switch {
 	case u.isActive || f.log.isEmpty() && f.log.info.IsUnverified:
 		f.endLog(reason, 0, isTailUnknown || mayLackLastGroup)
-	case f.log.info.ID == 0:
+	case f.log.info.ID == 0 && (f.session.config.Remote != RemotePeer || f.getTime()-f.startTime >= timing.Retention):
 		f.refuseQueries(media.Refusal{IsAbsent: true})
 		f.closeFeed()
 	case f.session.config.Remote == RemotePeer || f.session.config.Remote == RemoteRelay:

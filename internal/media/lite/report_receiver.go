@@ -136,6 +136,9 @@ func (u *upstream) describeReportedLog(info *media.LogInfo) {
 	if u.feed.isFromPublisher() && r.production.ErrorCode == v1.ReportProduction && r.production.FirstGroup == info.FirstGroup {
 		info.IsPartial = false
 	}
+	if info.HasConsecutiveGroups && u.feed.log.info.ID == 0 {
+		info.FirstGroup = statedGroup // The requested start may be a group of an earlier log.
+	}
 	if statedGroup > info.FirstGroup {
 		info.Head = media.Position{Group: statedGroup, Index: 1}
 	}

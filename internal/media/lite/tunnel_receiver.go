@@ -71,7 +71,7 @@ func (f *feed) sendTunnelQuery(query media.Query, isFollowing bool) *upstream {
 
 // sendTunnelRequest returns nil if the names leave no room for a tunnel.
 func (f *feed) sendTunnelRequest(t tunnelRequest) *upstream {
-	if t.broadcast = f.track.Broadcast; t.nonce == 0 {
+	if t.broadcast, t.isPrivate = f.track.Broadcast, f.retry.hasReferralFailed; t.nonce == 0 {
 		t.nonce = f.session.host.GetRandomNumber() | 1
 	}
 	request, isValid := t.encodeSubscribe()

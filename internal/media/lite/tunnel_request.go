@@ -18,6 +18,8 @@ const (
 	tunnelBroadcastSuffix = "/" + v1.ReservedPrefix
 	tunnelTrackPrefix     = "records/"
 	nonceBytes            = 8
+	flagFollowing         = 1
+	flagPrivate           = 2
 	// tunnelID is the query ID and the subscription ID within a tunnel.
 	tunnelID = 1
 )
@@ -35,6 +37,7 @@ type tunnelRequest struct {
 	nonce uint64
 	// isFollowing asks for the records of the log that answers a Query. The name may have ended before a Request could follow.
 	isFollowing bool
+	isPrivate   bool // It asks for no referral.
 	// message is a Query, a Request or a Cancel. The broadcast of its track is omitted.
 	message media.Message
 }
@@ -43,7 +46,10 @@ type tunnelRequest struct {
 func (t tunnelRequest) encodeSubscribe() (request v1.Subscribe, isValid bool) {
 	encoded := append(binary.BigEndian.AppendUint64(nil, t.nonce), 0)
 	if t.isFollowing {
-		encoded[nonceBytes] = 1
+		encoded[nonceBytes] |= flagFollowing
+	}
+	if t.isPrivate {
+		encoded[nonceBytes] |= flagPrivate
 	}
 	request.Broadcast = t.broadcast + tunnelBroadcastSuffix
 	request.Track = tunnelTrackPrefix + base64.RawURLEncoding.EncodeToString(mediawire.AppendMessage(encoded, t.message))
@@ -61,7 +67,8 @@ func parseTunnelRequest(request v1.Subscribe) (t tunnelRequest, isTunnel bool) {
 	if err != nil || len(encoded) <= nonceBytes {
 		return t, false
 	}
-	t = tunnelRequest{broadcast: broadcast, nonce: binary.BigEndian.Uint64(encoded), isFollowing: encoded[nonceBytes] == 1}
+	t = tunnelRequest{broadcast: broadcast, nonce: binary.BigEndian.Uint64(encoded)}
+	t.isFollowing, t.isPrivate = encoded[nonceBytes]&flagFollowing != 0, encoded[nonceBytes]&flagPrivate != 0
 	message, _, err := mediawire.ParseMessage(encoded[nonceBytes+1:])
 	t.message, isTunnel = message.(media.Message)
 	return t, isTunnel && err == nil

@@ -34,7 +34,7 @@ type tunnelSharing struct {
 
 // shareRanges returns the ranges that this tunnel must send at once. It refers the receiver to another tunnel, or offers this one.
 func (r *tunnelResponder) shareRanges(ranges media.RangeSet) media.RangeSet {
-	if !ranges.IsUnbounded() {
+	if !ranges.IsUnbounded() || r.request.isPrivate {
 		return ranges
 	}
 	s, key, now := r.session, sharedKey{r.track, r.log}, r.session.host.GetTime()
@@ -117,7 +117,7 @@ func (f *feed) reviewReferral() {
 	case joined == nil:
 	case joined.err != nil || joined.served == nil:
 		joined.closeUpstream(false)
-		if f.getTime()-u.requestTime < referralTimeout {
+		if f.retry.hasReferralFailed = true; f.getTime()-u.requestTime < referralTimeout {
 			u.handleTunnelLoss()
 		}
 	case joined.groupCount > 0 && f.request.id != 0 && joined.servesRanges(f.request.pending):
