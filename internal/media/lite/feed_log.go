@@ -1,6 +1,8 @@
 package lite
 
 import (
+	"time"
+
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -12,9 +14,13 @@ type copiedLog struct {
 	info        media.LogInfo
 	isDescribed bool
 	// covered holds the positions that have had a record or were reported as unavailable.
-	covered  media.RangeSet
-	assumed  media.RangeSet // The latest gaps that were taken for unused numbers. A late group overrides them.
-	dataTime timing.Time    // When bytes of a group last arrived.
+	covered         media.RangeSet
+	assumed         media.RangeSet // The latest gaps that were taken for unused numbers. A late group overrides them.
+	dataTime        timing.Time    // When bytes of a group last arrived.
+	headTime        timing.Time    // When the head last advanced.
+	maxHeadInterval time.Duration
+	// lostObjectEnd follows the latest object that is known to be lost. The node may request it later.
+	lostObjectEnd media.Position
 	// hasUnusedNumbers is set once a gap between groups has been taken for numbers that the publisher did not use.
 	hasUnusedNumbers bool
 }
@@ -33,7 +39,10 @@ func (f *feed) emitRecord(record media.Record) error {
 	l.covered.Add(record.Range)
 	if record.Kind == media.RecordObject {
 		if l.info.Head.IsBefore(record.Range.End) {
-			l.info.Head = record.Range.End
+			if l.headTime != 0 {
+				l.maxHeadInterval = max(l.maxHeadInterval, l.dataTime-l.headTime)
+			}
+			l.info.Head, l.headTime = record.Range.End, l.dataTime
 		}
 		if s.config.OnObject != nil {
 			s.config.OnObject()
@@ -63,9 +72,12 @@ func (f *feed) emitEnd(start media.Position, reason media.EndReason, code transp
 
 // reportUnavailable gives up the positions of lost, with the flags of message.
 func (f *feed) reportUnavailable(lost media.Range, message media.Unavailable) {
-	f.log.covered.Add(lost)
+	if f.log.covered.Add(lost); message.HasObject {
+		f.log.lostObjectEnd = lost.Start.GetNextIndex()
+	}
 	message.Subscription, message.Ranges = f.request.id, f.request.pending.Intersect(media.RangeSet{lost})
 	if f.request.pending.Remove(lost); len(message.Ranges) > 0 {
+		message.HasObject = message.Ranges[0].Start.GetNextIndex() == f.log.lostObjectEnd
 		f.session.sendToNode(message)
 	}
 }

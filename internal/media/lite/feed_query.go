@@ -2,6 +2,7 @@ package lite
 
 import (
 	"slices"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/media"
@@ -81,13 +82,20 @@ func (f *feed) isHeadKnownSince(queryTime timing.Time) bool {
 		return false
 	case f.isFromPublisher():
 		return f.isLive()
-	case f.getTime()-queryTime < pauseDuration:
-		return false
-	case u.report != nil:
-		return f.isReportedHeadKnownSince(queryTime)
+	case f.state == StateReplaced: // A relay refuses a client a replaced publication unless its publisher has left.
+		return u.report != nil && f.retry.refusalTime >= queryTime && f.getTime()-queryTime >= pauseDuration
 	}
-	// The lease of a publisher that has left can expire at the viewer's relay first.
-	return f.state == StateHidden || f.state == StateAnnounced && f.getTime()-queryTime >= gapTimeout
+	return f.isLive() && f.getTime()-queryTime >= f.getHeadDelay()
+}
+
+func (f *feed) getHeadDelay() time.Duration {
+	switch {
+	case f.getTime()-f.log.headTime > 2*f.log.maxHeadInterval+pauseDuration:
+		return timing.Lease // A frame is overdue, and a relay keeps a subscription whose route has failed for this long.
+	case f.state == StateAnnounced:
+		return gapTimeout // The lease of a publisher that has left can expire at the viewer's relay first.
+	}
+	return pauseDuration
 }
 
 func (f *feed) answerQuery(query media.Query) {

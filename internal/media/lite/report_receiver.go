@@ -3,7 +3,6 @@ package lite
 import (
 	"slices"
 
-	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -171,16 +170,11 @@ func (u *upstream) finishReportedGroup(rest media.Range) {
 	u.report.withheld = rest
 }
 
-// needsReportedHead reports whether a query for the head needs a new subscription. Its acceptance shows that the route works.
+// needsReportedHead reports whether a query for the head needs a new subscription, which shows whether a replaced publisher has left.
 func (f *feed) needsReportedHead() bool {
-	return !f.isFromPublisher() && f.state != StateLeft && !f.active.report.hasNotice && slices.ContainsFunc(f.queries, func(q pendingQuery) bool {
+	return f.state == StateReplaced && !f.active.report.hasNotice && slices.ContainsFunc(f.queries, func(q pendingQuery) bool {
 		return q.Kind == media.QueryHead && q.startTime > max(f.active.requestTime, f.retry.refusalTime)
 	})
-}
-
-// isReportedHeadKnownSince also accepts a refusal, which a client gets for a replaced publication whose publisher has not left.
-func (f *feed) isReportedHeadKnownSince(queryTime timing.Time) bool {
-	return f.isLive() && f.active.requestTime >= queryTime || f.state == StateReplaced && f.retry.refusalTime >= queryTime
 }
 
 func (f *feed) reviewReportedEnd() {

@@ -98,10 +98,11 @@ func TestAnotherProductionDoesNotContinueALog(t *testing.T) {
 func TestHeadOfAReplacedPublicationNeedsAWorkingRoute(t *testing.T) {
 	runCases(t, map[string]media.Result{"working": media.ResultUnverified, "cut": media.ResultUnknown}, func(t *testing.T, expected media.Result) {
 		viewer, subscription := startReportedTrack(t, testLogID)
-		if viewer.setState(lite.StateHidden, media.Publication{ID: testPublication.ID + 1}); expected == media.ResultUnverified {
-			subscription.source.acceptWithReport(0, testLogID).sendGroups(0)
+		if viewer.setState(lite.StateHidden, media.Publication{ID: testPublication.ID + 1}); expected == media.ResultUnknown {
+			advanceTime(4 * time.Second)
+			subscription.CancelWrite(transport.CodeNoRoute)
 		}
-		advanceTime(media.SettleTimeout + time.Second)
+		advanceTime(media.SettleTimeout)
 		viewer.requireHistory("0.0", outcome{result: expected})
 	})
 }
