@@ -24,3 +24,15 @@ A client with a single address also repeats the first 8 refusals of a cordoned r
 
 With 40 publishers and 40 viewers, the longest pause was 0.19, 0.23 and 0.24 s in three runs. In that case the quick retries move
 the clients before the relay exits. The probes decide after a kill, which `TestClientPassesAStoppedBackendOfItsOnlyAddress` covers.
+
+## A publisher whose only relay drains and restarts
+
+Its leases run from the start of a default drain, so that its names end within 5 s if the relay stays away. The drain, the restart
+and the takeover must fit into them.
+
+| Attempt | Result |
+| --- | --- |
+| Overlap the wait for subscriptions with the delay for the last output | With a link of 250 ms one way, the gap stayed at 0.82 s. |
+| End the handover four round trips of the longest link before the lease | No gap in 5 of 5 runs. Kept. Behind links above about 150 ms, transit subscriptions have less time to move, and resume after the exit instead. |
+| Also subtract four round trips of the publisher | With 150 ms on both paths the drain took 2.1 s, but the gap was 0.89 s, against 0.63 s. Not kept. A guess: that publisher's last evidence is already a second old when the renewals stop. |
+| Renew until the handover, so that a standby there can start | It started in time, but the names of a relay that stayed away ended after 5.6 s. Not kept. |
