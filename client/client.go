@@ -19,7 +19,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
@@ -34,8 +33,14 @@ const (
 	silenceDetectionTime = 2*keepAlivePeriod + idleTimeout
 
 	dialTimeout = 3 * time.Second
+	// maxRoundTrip is assumed for an address that has never answered.
+	maxRoundTrip = 750 * time.Millisecond
+	// resolutionTimeout lets a resolver with default settings reach its third DNS server.
+	resolutionTimeout = 15 * time.Second
 	// maxRestartTime is how long a client waits for the relay that has accepted its credentials, if another refuses them.
 	maxRestartTime = time.Minute
+	// maxBoundNames keeps a publisher of a large table from sending two further messages per start.
+	maxBoundNames = 1024
 	// sessionOverlap is how long a session outlives its replacement: the time in which a
 	// new publication reaches every relay, so that it takes over before the old one ends.
 	sessionOverlap = 3 * time.Second
@@ -55,6 +60,9 @@ var (
 type Options struct {
 	// TLS verifies the relay, and may hold a client certificate.
 	TLS *tls.Config
+	// GetTLS, if set, replaces TLS. It is called before each connection attempt, concurrently,
+	// so that a reconnection uses renewed certificates and certificate authorities.
+	GetTLS func() *tls.Config
 	// Token is a JWT. It requires https:// addresses.
 	Token string
 	// FallbackAddresses are other relays of the same mesh. They are tried in turn, all within 750 ms, after a
@@ -71,8 +79,15 @@ type Client struct {
 	logger    *slog.Logger
 	addresses *addressList
 	publisher *moqclient.Publisher
-	receiver  *forward.Forwarder
 	refusals  chan error
+
+	// deliveryContext outlives ctx while a closing client delivers its last frames.
+	deliveryContext     context.Context
+	stopDelivery        context.CancelFunc
+	isReturningToOrigin atomic.Bool
+	// sessionStartMutex orders the start of a session and Close. It is taken before mutex.
+	sessionStartMutex sync.Mutex
+	maintenanceEnd    chan struct{} // Closed when maintainSession has returned.
 
 	// mutex also guards the entries and reference counts of the views.
 	mutex         sync.Mutex
@@ -81,17 +96,15 @@ type Client struct {
 	views         map[*view]struct{}
 	followedNames map[string]*followedName
 	tombstones    tombstoneSet
-	// retiringSessions holds the sessions that were replaced within sessionOverlap, and whether the relay then had subscriptions on them.
-	retiringSessions map[*moqclient.Session]bool
-	// republishTime is when a reconnection started new publications, or zero if session did not begin so.
-	republishTime time.Time
-	// failedNames are the broadcasts with a Producer that failed within sessionOverlap after republishTime.
-	failedNames []string
+	// replacementTime is when session replaced another, or zero.
+	replacementTime time.Time
+	// retiringSessions holds the sessions that were replaced and are still open.
+	retiringSessions map[*moqclient.Session]struct{}
 }
 
 // Dial connects to the relay at address: HOST:PORT for QUIC, or
 // https://HOST:PORT/PATH for WebTransport, where names are relative to PATH. It
-// fails if no address answers within 3 s, or if busy relays refuse it for a minute.
+// fails if no address answers within 3 s of its resolution, or if busy relays refuse it for a minute.
 // ctx applies to this first connection only.
 func Dial(ctx context.Context, address string, options Options) (*Client, error) {
 	var dialers []dialer
@@ -106,9 +119,16 @@ func Dial(ctx context.Context, address string, options Options) (*Client, error)
 			}
 			target.RawQuery = url.Values{"jwt": {options.Token}}.Encode()
 		}
-		dialers = append(dialers, newDialer(target.String(), newDialOptions(options.TLS)))
+		dialers = append(dialers, newDialer(target.String(), options.getDialOptions))
 	}
 	return startClient(ctx, dialers, options.Logger)
+}
+
+func (o Options) getDialOptions() clientquic.DialOptions {
+	if o.GetTLS != nil {
+		return newDialOptions(o.GetTLS())
+	}
+	return newDialOptions(o.TLS)
 }
 
 func newDialOptions(tlsConfig *tls.Config) clientquic.DialOptions {
@@ -125,14 +145,15 @@ func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*C
 		views:         map[*view]struct{}{},
 		followedNames: map[string]*followedName{},
 
-		retiringSessions: map[*moqclient.Session]bool{},
+		retiringSessions: map[*moqclient.Session]struct{}{},
+		maintenanceEnd:   make(chan struct{}),
 	}
-	c.receiver = forward.New(forward.DepartureRouter{RouterFunc: c.resolveRoute, HasPublisherLeft: c.hasPublisherLeft, GetResumeUpstream: c.getMediaSession})
 	connection, err := c.addresses.dialFirstSession(ctx)
 	if err != nil {
 		return nil, err
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.deliveryContext, c.stopDelivery = context.WithCancel(context.Background())
 	go c.maintainSession(c.startSession(connection))
 	return c, nil
 }
@@ -142,16 +163,15 @@ func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*C
 func (c *Client) Context() context.Context { return c.ctx }
 
 func (c *Client) startSession(connection transport.Session) *moqclient.Session {
-	options := moqclient.Options{Publisher: c.publisher, ResumesSubscriptions: true, OnRefusal: c.queueRefusal}
-	hasBroadcasts := c.publisher.CountBroadcasts() > 0
+	options := moqclient.Options{Publisher: c.publisher, OnRefusal: c.queueRefusal, HasPublisherLeft: c.hasPublisherLeft, MaxBoundNames: maxBoundNames}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.republishTime, c.failedNames = time.Time{}, nil
 	if c.session != nil && c.session.Context().Err() == nil {
 		options.Previous = c.session
 		c.retireSessionLocked(c.session)
-	} else if c.session != nil && hasBroadcasts {
-		c.republishTime = time.Now()
+	}
+	if c.session != nil {
+		c.replacementTime = time.Now()
 	}
 	session := moqclient.NewSession(connection, options)
 	close(c.sessionChange)
@@ -165,15 +185,16 @@ func (c *Client) getSession() (session *moqclient.Session, change <-chan struct{
 	return c.session, c.sessionChange
 }
 
-func (c *Client) getMediaSession() *forward.Session {
-	session, _ := c.getSession()
-	return session.GetMediaSession()
-}
-
 // maintainSession replaces each session that ends or gets GOAWAY, until the client stops.
 func (c *Client) maintainSession(session *moqclient.Session) {
-	for {
+	defer close(c.maintenanceEnd)
+	for session != nil {
 		connectTime := time.Now()
+		if next := c.addresses.findConnectedRelay(c.ctx, session.GetTransport()); next != nil {
+			c.logger.Info("moved to another relay, because the previous one is cut off from its mesh")
+			session = c.startSessionUnlessStopped(next)
+			continue
+		}
 		select {
 		case <-session.Context().Done():
 		case <-session.GetGoaway():
@@ -190,11 +211,18 @@ func (c *Client) maintainSession(session *moqclient.Session) {
 			c.cancel(err)
 			return
 		}
-		if session = c.startSession(next); c.ctx.Err() != nil { // Close may have missed it.
-			session.Close()
-			return
-		}
+		session = c.startSessionUnlessStopped(next)
 	}
+}
+
+func (c *Client) startSessionUnlessStopped(connection transport.Session) *moqclient.Session {
+	c.sessionStartMutex.Lock()
+	defer c.sessionStartMutex.Unlock()
+	if c.ctx.Err() != nil {
+		go connection.Close(transport.CodeCancelled, "")
+		return nil
+	}
+	return c.startSession(connection)
 }
 
 // moveSession opens the next session while current still works. It fails if current ends first, or the client stops.
@@ -254,6 +282,8 @@ func translateError(err error) error {
 		return fmt.Errorf("%w: %w", ErrOverloaded, err)
 	case hasErrorCode(err, transport.CodeReaderTooSlow):
 		return fmt.Errorf("%w of the track: %w", ErrFramesMissing, err)
+	case hasErrorCode(err, transport.CodeFrameTooLarge):
+		return fmt.Errorf("%w of the track: a frame exceeds the limit of %d bytes: %w", ErrFramesMissing, MaxFrameBytes, err)
 	case hasErrorCode(err, transport.CodeNotFound):
 		return ErrTrackNotFound
 	case hasErrorCode(err, transport.CodeLimitExceeded):

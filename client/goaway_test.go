@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
@@ -23,11 +24,13 @@ func (r *scriptedRelay) sendGoaway() {
 }
 
 func TestGoawayKeepsTheSessionUntilTheNextHasTakenOver(t *testing.T) {
-	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+	runWithRecordRelay(t, func(t *testing.T, relay *recordRelay) {
+		log := relay.addLog(media.LogHeader{ID: firstID, FirstGroup: 7})
+		relay.serveRecords()
 		events := relay.startWatch("")
 		relay.send(relay.acceptLeasedStream(time.Time{}), encodeActive("a", firstID))
 		frames := relay.startSubscribe("a")
-		relay.serveGroup(7, "first")
+		log.writeGroup("first")
 		previous := relay.session
 
 		relay.sendGoaway()
@@ -36,11 +39,12 @@ func TestGoawayKeepsTheSessionUntilTheNextHasTakenOver(t *testing.T) {
 
 		relay.start()
 		relay.send(relay.acceptLeasedStream(time.Time{}), encodeActive("a", firstID))
-		relay.serveGroup(7, "first", "second")
+		relay.serveRecords()
+		relay.loop.Call(func() { assert.NoError(t, log.writer.AppendObject(&media.Object{Payload: []byte("second")})) })
 		require.NoError(t, context.Cause(previous.Context()))
 		advanceTime(sessionOverlap)
 		require.Error(t, previous.Context().Err())
-		assert.Equal(t, []Frame{{firstID, 7, 0, []byte("first"), false}, {firstID, 7, 1, []byte("second"), false}}, frames.takeItems())
+		assert.Equal(t, []Frame{{firstID, 7, 0, []byte("first"), false, false}, {firstID, 7, 1, []byte("second"), false, false}}, frames.takeItems())
 		assert.Equal(t, []Event{{"a", true, firstID}}, events.takeItems())
 	})
 }
@@ -95,7 +99,7 @@ func startMoveToNearerRelay(t *testing.T, publicationAge, cutDuration time.Durat
 	near := transporttest.NewLink(t, transporttest.Options{Delay: time.Millisecond})
 	dialed := make(chan transport.Session, 1)
 	dialed <- distant.Dialer
-	client, err := startClient(t.Context(), []dialer{func(context.Context, bool) (transport.Session, error) { return <-dialed, nil }}, nil)
+	client, err := startClient(t.Context(), []dialer{func(context.Context, time.Duration, bool) (transport.Session, error) { return <-dialed, nil }}, nil)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	requestAnnouncements := func(link *transporttest.Link) transport.Stream {

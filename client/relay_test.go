@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -24,17 +25,23 @@ const (
 
 // scriptedRelay is the far end of a Client. The test writes its messages.
 type scriptedRelay struct {
-	t       *testing.T
-	client  *Client
-	session transport.Session
-	dialed  chan transport.Session // The session for the next dial, which fails if there is none.
+	t        *testing.T
+	client   *Client
+	protocol string
+	session  transport.Session
+	dialed   chan transport.Session // The session for the next dial, which fails if there is none.
+	// acceptsResumptions lets acceptRequest return a request for a publication that is not announced, instead of refusing it.
+	acceptsResumptions bool
+	postponed          []transport.Stream
 }
 
 // startScriptedClient starts a client with one address for each function of openers.
 func startScriptedClient(t *testing.T, openers ...func(context.Context) (transport.Session, error)) (*Client, error) {
 	var dialers []dialer
 	for _, openSession := range openers {
-		dialers = append(dialers, func(ctx context.Context, needsAcceptance bool) (transport.Session, error) {
+		dialers = append(dialers, func(ctx context.Context, timeout time.Duration, needsAcceptance bool) (transport.Session, error) {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
 			session, err := openSession(ctx)
 			if err == nil && needsAcceptance {
 				err = waitForAcceptance(ctx, session)
@@ -46,9 +53,13 @@ func startScriptedClient(t *testing.T, openers ...func(context.Context) (transpo
 }
 
 func runWithRelay(t *testing.T, test func(t *testing.T, relay *scriptedRelay)) {
+	runWithProtocol(t, transport.ProtocolV1, test)
+}
+
+func runWithProtocol(t *testing.T, protocol string, test func(t *testing.T, relay *scriptedRelay)) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { advanceTime(time.Minute) })
-		relay := &scriptedRelay{t: t, dialed: make(chan transport.Session, 1)}
+		relay := &scriptedRelay{t: t, protocol: protocol, dialed: make(chan transport.Session, 1)}
 		relay.start()
 		var err error
 		relay.client, err = startScriptedClient(t, func(context.Context) (transport.Session, error) {
@@ -73,7 +84,11 @@ func advanceTime(duration time.Duration) {
 func (r *scriptedRelay) start() {
 	link := transporttest.NewLink(r.t, transporttest.Options{Delay: 5 * time.Millisecond})
 	r.session = link.Listener
-	r.dialed <- link.Dialer
+	if r.protocol == transport.ProtocolClient {
+		r.dialed <- extendedSession{link.Dialer}
+	} else {
+		r.dialed <- link.Dialer
+	}
 }
 
 func (r *scriptedRelay) restartAfter(downtime time.Duration) {
@@ -82,15 +97,29 @@ func (r *scriptedRelay) restartAfter(downtime time.Duration) {
 	r.start()
 }
 
-func acceptRequest[Message any](
-	r *scriptedRelay, expectedType uint64, parse func([]byte, *Message) (int, error),
-) (transport.Stream, Message) {
+// acceptStream postpones subscribe streams unless isSubscribeExpected is set. A viewer resumes before it asks for announcements.
+func (r *scriptedRelay) acceptStream(isSubscribeExpected bool) (stream transport.Stream, streamType uint64) {
+	if isSubscribeExpected && len(r.postponed) > 0 {
+		stream, r.postponed = r.postponed[0], r.postponed[1:]
+		return stream, v1.StreamSubscribe
+	}
 	ctx, cancel := context.WithTimeout(r.t.Context(), 5*time.Second)
 	defer cancel()
 	stream, err := r.session.AcceptStream(ctx)
 	require.NoError(r.t, err)
-	streamType, err := v1.ReadVarint(stream)
+	streamType, err = v1.ReadVarint(stream)
 	require.NoError(r.t, err)
+	if streamType == v1.StreamSubscribe && !isSubscribeExpected {
+		r.postponed = append(r.postponed, stream)
+		return r.acceptStream(false)
+	}
+	return stream, streamType
+}
+
+func acceptRequest[Message any](
+	r *scriptedRelay, expectedType uint64, parse func([]byte, *Message) (int, error),
+) (transport.Stream, Message) {
+	stream, streamType := r.acceptStream(expectedType == v1.StreamSubscribe)
 	if streamType == v1.StreamProbe || streamType == v1.StreamLeasedAnnounce && expectedType == v1.StreamAnnounce { // As a relay without leases does.
 		transport.ResetStream(stream, transport.CodeCancelled)
 		return acceptRequest(r, expectedType, parse)
@@ -98,6 +127,13 @@ func acceptRequest[Message any](
 	require.Equal(r.t, expectedType, streamType)
 	request, err := v1.ReadMessage(stream, parse)
 	require.NoError(r.t, err)
+	if subscribe, isSubscribe := any(request).(v1.Subscribe); isSubscribe && strings.HasSuffix(subscribe.Broadcast, v1.ReservedPrefix) {
+		transport.ResetStream(stream, transport.CodeExternalNotFound) // The publisher serves no records.
+		return acceptRequest(r, expectedType, parse)
+	} else if _, isResumption := subscribe.Options.DecodeMarker(v1.MarkerResumeRequest); isResumption && !r.acceptsResumptions {
+		transport.ResetStream(stream, transport.CodeNoRoute)
+		return acceptRequest(r, expectedType, parse)
+	}
 	return stream, request
 }
 

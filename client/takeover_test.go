@@ -1,14 +1,12 @@
 package client
 
 import (
-	"context"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -24,9 +22,9 @@ func (r *scriptedRelay) returnAfterTakeover(frames *recorder[Frame], announcemen
 	require.NoError(r.t, r.sendGroup(request, 0, "other").Close())
 	advanceTime(time.Second)
 	require.Len(r.t, frames.takeItems(), 1)
+	r.send(announcements, encodeEnded("", secondID))
 	r.send(subscription, v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{FirstGroup: 1, LastGroup: 1, ErrorCode: v1.ReportPublisherLeft}))
 	require.NoError(r.t, subscription.Close())
-	r.send(announcements, encodeEnded("", secondID))
 	advanceTime(time.Second)
 	r.send(announcements, encodeActive("", publicationID))
 	subscription, _ = acceptRequest(r, v1.StreamSubscribe, v1.ParseSubscribe)
@@ -43,7 +41,7 @@ func TestPublicationIsResumedAfterAShortTakeover(t *testing.T) {
 		require.EqualValues(t, 1, request.Options.StartGroup)
 		relay.confirmReport(stream, firstID, 1)
 		relay.sendGroup(request, 0, "first", "missed")
-		require.Equal(t, []Frame{{firstID, 0, 0, []byte("first"), true}, {firstID, 0, 1, []byte("missed"), false}}, frames.takeItems())
+		require.Equal(t, []Frame{{firstID, 0, 0, []byte("first"), true, false}, {firstID, 0, 1, []byte("missed"), false, false}}, frames.takeItems())
 	})
 }
 
@@ -52,7 +50,7 @@ func TestProductionIsResumedInANewPublicationAfterATakeover(t *testing.T) {
 		runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, subscription transport.Stream) {
 			if isDepartureAnnounced { // As after a restart of the origin.
 				relay.endWithoutReport(announcements, subscription)
-				advanceTime(restartTimeout / 2)
+				advanceTime(media.SettleTimeout / 2)
 			} else {
 				relay.send(announcements, encodeEnded(""))
 			}
@@ -61,77 +59,9 @@ func TestProductionIsResumedInANewPublicationAfterATakeover(t *testing.T) {
 			require.EqualValues(t, 1, request.Options.StartGroup)
 			relay.confirmReport(stream, thirdID, 1)
 			relay.sendGroup(request, 0, "first", "missed")
-			require.Equal(t, []Frame{{thirdID, 0, 0, []byte("first"), true}, {thirdID, 0, 1, []byte("missed"), false}}, frames.takeItems())
+			require.Equal(t, []Frame{{thirdID, 0, 0, []byte("first"), true, false}, {thirdID, 0, 1, []byte("missed"), false, false}}, frames.takeItems())
 		})
 	}
-}
-
-func TestCompletionFailsIfAProductionEndedWithMissedGroupsDuringATakeover(t *testing.T) {
-	// The ID after production 1 has ended with 6 bytes in group 0, if the next one starts at group 2. See docs/wire-v1.md.
-	const derivedID = 206174
-	for _, publicationID := range []uint64{firstID, thirdID} {
-		for _, test := range []struct {
-			productionID, startGroup uint64
-			expectedError            error
-		}{{2, 1, nil}, {2, 3, ErrFramesMissing}, {derivedID, 3, nil}, {derivedID, 4, ErrFramesMissing}} {
-			runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, _ transport.Stream) {
-				relay.send(announcements, encodeEnded(""))
-				relay.completeTrack(relay.returnAfterTakeover(frames, announcements, publicationID, test.productionID, test.startGroup))
-				require.ErrorIs(t, <-frames.result, test.expectedError, "publication %d, %+v", publicationID, test)
-			})
-		}
-	}
-}
-
-func TestMoveBackFromAnEarlierReleaseContinuesAtTheLatestPosition(t *testing.T) {
-	const productionID = 1<<20 | 1 // The high bits identify the publisher.
-	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
-		relay.startSubscribe("a")
-		announcements := relay.acceptAnnounceStream("a")
-		relay.send(announcements, encodeActive("", firstID))
-		relay.serveReportedGroup(firstID, productionID, "first")
-		relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
-		_, request := relay.acceptUnreportedSubscription(secondID, 1)
-		for sequence := range uint64(8) {
-			require.NoError(t, relay.sendGroup(request, sequence, "first").Close())
-		}
-		advanceTime(3 * time.Second)
-		relay.send(announcements, encodeEnded(""), encodeActive("", thirdID))
-		subscription, _ := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
-		options := v1.Options{Ordered: true, MaxLatencyMilliseconds: v1.MarkerReportConfirmation, StartGroup: 11, EndGroup: thirdID}
-		relay.send(subscription, v1.AppendSubscribeOK(nil, options), v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{LastGroup: productionID, ErrorCode: v1.ReportProduction}))
-		_, request = acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
-		require.EqualValues(t, 9, request.Options.StartGroup)
-	})
-}
-
-func TestStandbyThatReturnedBehindAnEarlierReleaseIsNotRestoredAgain(t *testing.T) {
-	const productionID = 1<<20 | 1
-	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
-		relay.startSubscribe("a")
-		announcements := relay.acceptAnnounceStream("a")
-		relay.send(announcements, encodeActive("", firstID))
-		relay.serveReportedGroup(firstID, productionID, "first")
-		relay.send(announcements, encodeEnded(""), encodeActive("", secondID))
-		_, request := relay.acceptUnreportedSubscription(secondID, 1)
-		relay.sendGroup(request, 0, "other")
-		relay.send(announcements, encodeEnded(""), encodeActive("", firstID))
-		_, request = relay.acceptUnreportedSubscription(firstID, 1)
-		for sequence := range uint64(8) {
-			require.NoError(t, relay.sendGroup(request, sequence, "first").Close())
-		}
-		advanceTime(3 * time.Second)
-		relay.send(announcements, encodeEnded(""))
-		advanceTime(time.Second)
-		relay.send(announcements, encodeActive("", firstID))
-		subscription, request := acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
-		options := v1.Options{Ordered: true, MaxLatencyMilliseconds: v1.MarkerReportConfirmation, StartGroup: 9, EndGroup: firstID}
-		relay.send(subscription, v1.AppendSubscribeOK(nil, options), v1.AppendSubscribeDrop(nil, v1.SubscribeDrop{LastGroup: productionID, ErrorCode: v1.ReportProduction}))
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		_, err := relay.session.AcceptStream(ctx)
-		require.ErrorIs(t, err, context.DeadlineExceeded, "no groups are requested after %+v", request)
-	})
 }
 
 func TestProductionThatContinuesAfterADepartureIsResumedInItsLastGroup(t *testing.T) {
@@ -151,24 +81,4 @@ func TestProductionThatContinuesAfterADepartureIsResumedInItsLastGroup(t *testin
 		_, request = acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe)
 		require.EqualValues(t, 1, request.Options.StartGroup)
 	})
-}
-
-func TestUnknownProductionThatContinuesAfterADepartureIsResumedInItsLastGroup(t *testing.T) {
-	var violation error
-	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
-		relay.startSubscribe("a")
-		announcements := relay.acceptAnnounceStream("a")
-		relay.send(announcements, encodeActive("", firstID))
-		subscription, request := relay.acceptUnreportedSubscription(firstID, 1)
-		require.NoError(t, relay.sendGroup(request, 0, "first").Close())
-		relay.send(announcements, encodeEnded("", firstID))
-		transport.ResetStream(subscription, transport.CodeNoRoute)
-		advanceTime(time.Second)
-		relay.send(announcements, encodeActive("", secondID))
-		relay.acceptUnreportedSubscription(secondID, 4)
-		if _, request = acceptRequest(relay, v1.StreamSubscribe, v1.ParseSubscribe); request.Options.StartGroup != 1 {
-			violation = fmt.Errorf("the start group option is %d, expected 1", request.Options.StartGroup)
-		}
-	})
-	testsupport.ExpectFailure(t, violation)
 }

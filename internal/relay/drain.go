@@ -58,6 +58,7 @@ func (r *Relay) Drain() error {
 	r.clientListener.SetCordoned(true)
 	clientTimeout, clients := r.health.drainTimeout, slices.Collect(maps.Keys(r.clients))
 	r.mutex.Unlock()
+	r.media.loop.Post(r.media.node.SetDraining)
 	// Subscribers need no handover, so a large number of them can use the remaining time.
 	moveDuration := min(maxMoveDuration, time.Duration(len(clients))*moveDurationPerClient)
 	maxClientTimeout := time.Duration(math.MaxInt64)
@@ -145,6 +146,9 @@ func (c *client) sendGoaway() {
 // handOverRoutes forwards frames until the peers have moved their subscriptions. If endsPublications
 // is set, it also closes the publishers' sessions, so that they reconnect while their broadcasts end.
 func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications, stopsRenewals bool) {
+	if stopsRenewals && !endsPublications {
+		timeout = min(timeout, r.getTimeBeforeRestart())
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	moveContext, cancelMove := context.WithTimeout(ctx, timeout-deliveryReserve)
@@ -168,11 +172,24 @@ func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications, stopsRen
 
 	pollUntil(moveContext, r.hasWithdrawn)
 	r.waitForSubscriptionsToMove(moveContext, stopsRenewals)
-	pollUntil(moveContext, r.hasDeliveredLastFrames)
 	pollUntil(moveContext, r.isOutputWritten)
 	// Closing a session discards what is in flight, and what its receiver has not read.
 	wait.Sleep(ctx, r.getDeliveryDelay())
-	r.logger.Info("drained", "peer_subscriptions", r.forwarder.CountPeerSubscriptions())
+	pollUntil(ctx, r.hasDeliveredLastFrames)
+	r.logger.Info("drained", "peer_subscriptions", r.media.getStatistics().peerSubscriptionCount)
+}
+
+// getTimeBeforeRestart returns how long the handover may take if the leases of the local publications must also last
+// for a restart. A new link needs restartRoundTripCount round trips until it has carried their takeover.
+func (r *Relay) getTimeBeforeRestart() time.Duration {
+	const restartRoundTripCount = 4
+	r.lockAndAdvance()
+	defer r.mutex.Unlock()
+	if r.node.Table.GetStatistics().LocalCount == 0 {
+		return math.MaxInt64
+	}
+	remainingLease := timing.Lease - r.health.drainTimeout
+	return max(timing.Tick+deliveryReserve, remainingLease-restartRoundTripCount*r.getMaxPeerRoundTripLocked())
 }
 
 // waitForSubscriptionsToMove returns when peers have no subscription left. If some may
@@ -191,7 +208,7 @@ func (r *Relay) waitForSubscriptionsToMove(ctx context.Context, stopsRenewals bo
 	}
 	leastCount, progressTime := math.MaxInt, time.Now()
 	pollUntil(ctx, func() bool {
-		if count := r.forwarder.CountPeerSubscriptions(); count < leastCount {
+		if count := r.media.getStatistics().peerSubscriptionCount; count < leastCount {
 			leastCount, progressTime = count, time.Now()
 		}
 		return leastCount == 0 || !canAllMove && time.Since(progressTime) >= subscriptionIdleTimeout
@@ -204,7 +221,9 @@ func (r *Relay) hasDeliveredLastFrames() bool {
 	r.lockAndAdvance()
 	localCount := r.node.Table.GetStatistics().LocalCount
 	r.mutex.Unlock()
-	return localCount > 0 || !r.forwarder.HasUndeliveredLastFrames()
+	var hasOnlyCopy bool
+	r.media.loop.Call(func() { hasOnlyCopy = r.media.node.HasOnlyCopy() })
+	return localCount > 0 || !hasOnlyCopy
 }
 
 func pollUntil(ctx context.Context, isDone func() bool) {
@@ -234,9 +253,12 @@ func (r *Relay) isOutputWritten() bool {
 func (r *Relay) getDeliveryDelay() time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	delay := minDeliveryDelay
+	return max(minDeliveryDelay, 2*r.getMaxPeerRoundTripLocked()+retransmissionDelay)
+}
+
+func (r *Relay) getMaxPeerRoundTripLocked() (roundTrip time.Duration) {
 	for _, p := range r.peers {
-		delay = max(delay, 2*p.peerSession.GetStatistics().SmoothedRoundTrip+retransmissionDelay)
+		roundTrip = max(roundTrip, p.peerSession.GetStatistics().SmoothedRoundTrip)
 	}
-	return delay
+	return roundTrip
 }

@@ -20,9 +20,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/clientcli"
-	"github.com/relaymesh/relaymesh/internal/forward"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func (m *mesh) dialClient(relayName string) *client.Client {
@@ -48,7 +46,7 @@ func (m *mesh) countGroupsLostAtCutWithHandler(p publisher, linkName string, onL
 	observers.requireEvent(1, p.publishNames("x"), startLimit, "x")
 	var mutex sync.Mutex
 	var groups []uint64
-	_, err := observers.list[0].session.Subscribe("x", "video", forward.Handler{OnLoss: onLoss, OnFrame: func(frame forward.Frame) {
+	_, err := observers.list[0].session.Subscribe("x", "video", moqclient.Handler{OnLoss: onLoss, OnFrame: func(frame moqclient.Frame) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		groups = append(groups, frame.Group)
@@ -68,15 +66,19 @@ func (m *mesh) countGroupsLostAtCutWithHandler(p publisher, linkName string, onL
 func TestFailoverBesideAnExternalRelayLosesNoGroupOfTheGoPackage(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, meshOptions{oneWayDelay: 75 * time.Millisecond}, "O-P-b-c", "O-Q-v-w-c")
-	p := publisher{moqclient.NewPublisher(), t}
-	m.openSessionWithOptions("O", moqclient.Options{Publisher: p.Publisher, ResumesSubscriptions: true})
-	require.Zero(t, m.countGroupsLostAtCut(p, "P-O"))
+	require.Zero(t, m.countGroupsLostAtCut(m.openPublisher("O"), "P-O"))
 }
 
 func TestFailoverBehindAnExternalRelayLosesNoGroup(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, meshOptions{oneWayDelay: 75 * time.Millisecond}, "a-B-c", "a-D-v-w-c")
 	require.Zero(t, m.countGroupsLostAtCut(m.openPublisher("a"), "B-c"))
+}
+
+func TestChangeOfRouteWithinAnExternalRelayLosesNoGroup(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, lan, "a-B-c", "a-v-w-B")
+	require.Zero(t, m.countGroupsLostAtCut(m.openPublisher("a"), "B-a"))
 }
 
 func TestFailoverToAnExternalRelayWithAnotherViewerLosesNoGroup(t *testing.T) {
@@ -86,19 +88,6 @@ func TestFailoverToAnExternalRelayWithAnotherViewerLosesNoGroup(t *testing.T) {
 		time.Sleep(700 * time.Millisecond)
 		m.startObservers("B").subscribeTrack("x")()
 	}))
-}
-
-// Its publisher, unlike the Go package, keeps no frames after its relay has unsubscribed.
-func TestFailoverBesideAForeignOriginLosesNoGroup(t *testing.T) {
-	t.Parallel()
-	m := startMesh(t, meshOptions{oneWayDelay: 75 * time.Millisecond}, "O-P-b-c", "O-Q-v-w-c")
-	var isReported atomic.Bool
-	var violation error
-	if missingCount := m.countGroupsLostAtCutWithHandler(m.openPublisher("O"), "P-O", func() { isReported.Store(true) }, func() {}); missingCount > 0 {
-		require.Eventually(t, isReported.Load, waitTimeout, 20*time.Millisecond, "the loss of %d groups is not reported", missingCount)
-		violation = fmt.Errorf("%d groups are missing", missingCount)
-	}
-	testsupport.ExpectIntermittentFailure(t, violation)
 }
 
 var publisherPaths = map[string][]string{"transit": {"a-B-c"}, "foreign origin": {"B-c"}, "two external relays": {"a-B-D-c"}}
@@ -153,31 +142,27 @@ func TestProducerStopsAfterItsLastViewerBehindAnExternalRelay(t *testing.T) {
 	m := startMesh(t, lan, "a-B-c")
 	observers, productions := m.startObservers("c"), make(chan context.Context, 1)
 	startTime := time.Now()
-	require.NoError(t, m.openPublisher("a").Publish(func(ctx context.Context, _ *forward.TrackWriter) error {
+	require.NoError(t, m.openPublisher("a").Publish(func(ctx context.Context, _ *moqclient.TrackWriter) error {
 		productions <- ctx
 		<-ctx.Done()
 		return nil
 	}, "x"))
 	observers.requireEvent(1, startTime, startLimit, "x")
-	subscription, err := observers.list[0].session.Subscribe("x", "video", forward.Handler{})
+	subscription, err := observers.list[0].session.Subscribe("x", "video", moqclient.Handler{})
 	require.NoError(t, err)
 	time.Sleep(startLimit)
 	require.Len(t, productions, 1)
 
 	subscription.Close()
 	time.Sleep(endLimit)
-	var violation error
-	if (<-productions).Err() == nil {
-		violation = errors.New("the producer runs 5 s after its last viewer has left")
-	}
-	testsupport.ExpectFailure(t, violation)
+	require.Error(t, (<-productions).Err(), "the producer runs 5 s after its last viewer has left")
 }
 
 // followPreviousViewer subscribes pause after the only other viewer has left, and returns an error unless the frames are consecutive.
 func followPreviousViewer(t *testing.T, pause time.Duration) error {
 	m := startMesh(t, lan, "a-B-c")
 	observers, startTime := m.startObservers("c"), time.Now()
-	require.NoError(t, m.openPublisher("a").Publish(func(ctx context.Context, track *forward.TrackWriter) error {
+	require.NoError(t, m.openPublisher("a").Publish(func(ctx context.Context, track *moqclient.TrackWriter) error {
 		for number := uint64(0); ctx.Err() == nil; number++ {
 			if number%5 == 0 {
 				track.FinishGroup()
@@ -190,8 +175,8 @@ func followPreviousViewer(t *testing.T, pause time.Duration) error {
 	observers.requireEvent(1, startTime, startLimit, "x")
 	receiveNumbers := func() (numbers []uint64) {
 		ended := make(chan struct{})
-		subscription, err := observers.list[0].session.Subscribe("x", "video", forward.Handler{
-			OnFrame: func(frame forward.Frame) { numbers = append(numbers, binary.BigEndian.Uint64(frame.Payload)) },
+		subscription, err := observers.list[0].session.Subscribe("x", "video", moqclient.Handler{
+			OnFrame: func(frame moqclient.Frame) { numbers = append(numbers, binary.BigEndian.Uint64(frame.Payload)) },
 			OnEnd:   func(error) { close(ended) },
 		})
 		require.NoError(t, err)
@@ -224,7 +209,7 @@ func TestViewerThatFollowsAnotherBehindAnExternalRelayGetsConsecutiveFrames(t *t
 
 func TestViewerAfterAStoppedProducerGetsNoCachedGroupOfAnExternalRelay(t *testing.T) {
 	t.Parallel()
-	testsupport.ExpectIntermittentFailure(t, followPreviousViewer(t, 18*time.Second))
+	require.NoError(t, followPreviousViewer(t, 18*time.Second))
 }
 
 func TestBurstOfLinesCrossesADistantExternalRelay(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // The pauses end before, about at and after the expiry of the lease, and about when the table forgets the name.
@@ -68,7 +67,7 @@ func TestCutBetweenExternalRelaysRepeatsNoFrame(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, lan, "O-P-c")
 	p := publisher{moqclient.NewPublisher(), t}
-	m.openSessionWithOptions("O", moqclient.Options{Publisher: p.Publisher, ResumesSubscriptions: true})
+	m.openSessionWithOptions("O", moqclient.Options{Publisher: p.Publisher})
 	m.startObservers("c").requireEvent(1, p.publishNames("x"), startLimit, "x")
 	time.AfterFunc(startLimit, func() { m.links["P-O"].isCut.Store(true) })
 	time.AfterFunc(startLimit+3*time.Second, func() { m.links["P-O"].isCut.Store(false) })
@@ -83,5 +82,5 @@ func TestCutBetweenExternalRelaysRepeatsNoFrame(t *testing.T) {
 		seenGroups[frame.Group] = true
 	})
 	require.NotEmpty(t, seenGroups)
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.NoError(t, violation)
 }

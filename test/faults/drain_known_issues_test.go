@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/client"
-	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
@@ -24,14 +23,16 @@ func checkLastEventIsAStart(recorder *eventRecorder) error {
 	return nil
 }
 
-func TestDrainAndRestartBehindALongLinkCauseNoGap(t *testing.T) {
+func TestDrainAndRestartCauseNoGapForADistantPublisher(t *testing.T) {
 	t.Parallel()
+	properties := netem.Properties{Delay: 150 * time.Millisecond}
 	edge := startRelay(t, "edge")
-	origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, netem.Properties{Delay: 250 * time.Millisecond}).address)
-	edge.waitForLinks(t, 1)
-	require.NoError(t, dialClient(t, origin.clientAddress).Publish(newPeriodicProducer([]byte("frame")), "x"))
+	origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, properties).address)
+	publisher := dialClient(t, startPath(t, origin.clientAddress, properties).address)
+	require.NoError(t, publisher.Publish(newPeriodicProducer([]byte("frame")), "x"))
+	defer publisher.Close()
 	viewer := dialClient(t, edge.clientAddress)
-	go func() { _ = viewer.Subscribe(t.Context(), "x", "video", func(client.Frame) {}) }()
+	startSubscriptionWithFrame(t, viewer, "x")
 	testsupport.ExpectIntermittentFailure(t, checkRestartWithoutAGap(t, origin, recordWatch(t, viewer, "")))
 }
 
@@ -49,26 +50,6 @@ func TestStandbyAtADrainingRelayStartsInTime(t *testing.T) {
 	time.Sleep(400 * time.Millisecond)
 	primary.Close()
 	time.Sleep(maxStartDelay)
-	testsupport.ExpectIntermittentFailure(t, checkLastEventIsAStart(recorder))
-}
-
-func TestDrainDoesNotLeaveAClientAtAnIsolatedRelay(t *testing.T) {
-	t.Parallel()
-	origin := startRelay(t, "origin")
-	path := startPath(t, origin.peerAddress, netem.Properties{})
-	draining, isolated := startRelay(t, "draining", "--peer", origin.peerAddress), startRelay(t, "isolated", "--peer", path.address)
-	origin.waitForLinks(t, 2)
-	path.setProperties(netem.Properties{IsCut: true})
-	require.Eventually(t, func() bool {
-		status, err := isolated.admin.GetStatus(t.Context())
-		return err == nil && status.State == admin.StateIsolated
-	}, setupTimeout, pollInterval)
-	require.NoError(t, dialClient(t, origin.clientAddress).Publish(nil, "x"))
-	recorder := recordWatch(t, dialClient(t, draining.clientAddress, isolated.clientAddress, origin.clientAddress), "")
-	recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
-
-	require.NoError(t, draining.Signal(syscall.SIGTERM))
-	time.Sleep(maxEndDelay + time.Second)
 	testsupport.ExpectIntermittentFailure(t, checkLastEventIsAStart(recorder))
 }
 

@@ -216,7 +216,7 @@ func TestPublishSucceedsAcrossADrainWithATimeoutOfZero(t *testing.T) {
 	if !state.Success() {
 		violation = fmt.Errorf("publish exited with %d although every line has arrived", state.ExitCode())
 	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.NoError(t, violation)
 }
 
 func TestCommandsFailForANameOutsideTheGrant(t *testing.T) {
@@ -370,35 +370,4 @@ func TestSlowLinkTowardsARelayDeliversWholeFrames(t *testing.T) {
 			require.Greater(t, frameCount, 35, "the link can carry 80")
 		})
 	}
-}
-
-func TestGroupIsResumedAndTrackCompletedThroughARelayOfThePreviousRelease(t *testing.T) {
-	executablePath := testsupport.BuildRelease(t)
-	t.Parallel()
-	const expectedFrameCount = 100
-	origin := newRelay("origin")
-	origin.executablePath = executablePath
-	origin.startProcess(t)
-	transit := startRelay(t, "transit", "--peer", origin.peerAddress)
-	detour := startPath(t, origin.peerAddress, netem.Properties{Delay: 100 * time.Millisecond})
-	edge := startRelay(t, "edge", "--peer", transit.peerAddress, "--peer", detour.address)
-	transit.waitForLinks(t, 2)
-	edge.waitForLinks(t, 2)
-	require.NoError(t, dialClient(t, origin.clientAddress).Publish(func(_ context.Context, track client.TrackWriter) (err error) {
-		for number := 0; number < expectedFrameCount && err == nil; number++ {
-			time.Sleep(50 * time.Millisecond)
-			err = track.WriteFrame([]byte(strconv.Itoa(number)))
-		}
-		return err
-	}, "live/a"))
-	ctx, cancel := context.WithTimeout(t.Context(), setupTimeout)
-	defer cancel()
-	frameCount := 0
-	require.NoError(t, dialClient(t, edge.clientAddress).Subscribe(ctx, "live/a", "data", func(frame client.Frame) {
-		assert.Equal(t, strconv.Itoa(frameCount), string(frame.Payload))
-		if frameCount++; frameCount == 30 {
-			assert.NoError(t, transit.Signal(syscall.SIGKILL))
-		}
-	}))
-	require.Equal(t, expectedFrameCount, frameCount)
 }

@@ -54,5 +54,5 @@ func TestTakeoverBehindThePreviousReleaseLosesNoFrameSilently(t *testing.T) {
 	} else if int64(len(isReceived)) < writtenCount.Load() {
 		violation = fmt.Errorf("Subscribe returned nil after %d of %d frames", len(isReceived), writtenCount.Load())
 	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.NoError(t, violation)
 }

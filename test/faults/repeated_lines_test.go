@@ -46,9 +46,9 @@ func movePublishBehindThePreviousRelease(t *testing.T, firstGroupCount int) erro
 }
 
 func TestMoveOfPublishRepeatsNoLineBehindThePreviousRelease(t *testing.T) {
-	testsupport.ExpectIntermittentFailure(t, movePublishBehindThePreviousRelease(t, 1))
+	require.NoError(t, movePublishBehindThePreviousRelease(t, 1))
 }
 
 func TestMoveOfPublishInItsFirstGroupRepeatsNoLineBehindThePreviousRelease(t *testing.T) {
-	testsupport.ExpectIntermittentFailure(t, movePublishBehindThePreviousRelease(t, 0))
+	require.NoError(t, movePublishBehindThePreviousRelease(t, 0))
 }

@@ -1,0 +1,158 @@
+package media
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// recordOverheadBytes is the memory of a cached record apart from its payload and extensions.
+const recordOverheadBytes = 192
+
+// entry is a cached record.
+type entry struct {
+	Record
+	arrivalTime timing.Time
+}
+
+func (e *entry) getByteCount() int {
+	if e.Object == nil {
+		return recordOverheadBytes
+	}
+	return recordOverheadBytes + len(e.Object.Payload) + len(e.Object.Extensions)
+}
+
+// blockLength bounds the entries that an insertion or a removal moves.
+const blockLength = 128
+
+// block has the records that start within blockLength indices of one group, in order. There is at least one.
+type block struct {
+	start               Position
+	entries             []entry
+	groupBytes          int         // Of the group's records up to this block, including evicted ones.
+	firstTime, lastTime timing.Time // Of the arrivals.
+}
+
+// arrival refers to an entry, which may have been removed since.
+type arrival struct {
+	position Position
+	time     timing.Time
+}
+
+// cache stores the disjoint objects and empty ranges of one log.
+type cache struct {
+	blocks   []*block // In order.
+	stored   RangeSet
+	arrivals []arrival // Oldest first.
+
+	byteCount, entryCount        int
+	maxGroupBytes, maxEntryBytes int    // Of all that have been stored.
+	maxIndex                     uint64 // Likewise.
+}
+
+// locateEntry returns the indices of the last entry that starts at or before position. blockIndex is -1 if there is none.
+func (c *cache) locateEntry(position Position) (blockIndex, entryIndex int) {
+	blockIndex = len(c.blocks) - 1
+	if blockIndex >= 0 && position.IsBefore(c.blocks[blockIndex].entries[0].Range.Start) {
+		blockIndex = sort.Search(blockIndex, func(index int) bool { return position.IsBefore(c.blocks[index].entries[0].Range.Start) }) - 1
+	}
+	if blockIndex < 0 {
+		return -1, -1
+	}
+	entries := c.blocks[blockIndex].entries
+	if entryIndex = len(entries) - 1; position.IsBefore(entries[entryIndex].Range.Start) {
+		entryIndex = sort.Search(entryIndex, func(index int) bool { return position.IsBefore(entries[index].Range.Start) }) - 1
+	}
+	return blockIndex, entryIndex
+}
+
+// findEntry returns the entry that covers position, or nil. It is valid until the cache changes.
+func (c *cache) findEntry(position Position) *entry {
+	if blockIndex, entryIndex := c.locateEntry(position); blockIndex >= 0 {
+		if e := &c.blocks[blockIndex].entries[entryIndex]; e.Range.Contains(position) {
+			return e
+		}
+	}
+	return nil
+}
+
+// insertRecord adds a record that overlaps no stored one.
+func (c *cache) insertRecord(record Record, now timing.Time) {
+	start := record.Range.Start
+	blockIndex, entryIndex := c.locateEntry(start)
+	blockStart := Position{start.Group, start.Index - start.Index%blockLength}
+	if blockIndex < 0 || c.blocks[blockIndex].start != blockStart {
+		added := &block{start: blockStart, firstTime: now}
+		if blockIndex >= 0 && c.blocks[blockIndex].start.Group == start.Group {
+			added.groupBytes = c.blocks[blockIndex].groupBytes
+		}
+		blockIndex, entryIndex = blockIndex+1, -1
+		if blockIndex == len(c.blocks) || c.blocks[blockIndex].start != blockStart {
+			c.blocks = slices.Insert(c.blocks, blockIndex, added)
+		}
+	}
+	b, added := c.blocks[blockIndex], entry{record, now}
+	b.entries = slices.Insert(b.entries, entryIndex+1, added)
+	b.lastTime = now
+	b.groupBytes += added.getByteCount()
+	c.stored.Add(record.Range)
+	c.byteCount += added.getByteCount()
+	c.entryCount++
+	c.maxIndex = max(c.maxIndex, start.Index)
+	c.maxGroupBytes, c.maxEntryBytes = max(c.maxGroupBytes, b.groupBytes), max(c.maxEntryBytes, added.getByteCount())
+	if len(c.arrivals) > 2*c.entryCount {
+		c.arrivals = slices.DeleteFunc(c.arrivals, func(a arrival) bool { return c.resolveArrival(a) == nil })
+	}
+	c.arrivals = append(c.arrivals, arrival{start, now})
+}
+
+// removeEntry removes the entry that covers position, which must be stored, and returns its record.
+func (c *cache) removeEntry(position Position) Record {
+	blockIndex, entryIndex := c.locateEntry(position)
+	b := c.blocks[blockIndex]
+	removed := b.entries[entryIndex]
+	if b.entries = removeAt(b.entries, entryIndex); len(b.entries) == 0 {
+		c.blocks = removeAt(c.blocks, blockIndex)
+	}
+	c.stored.Remove(removed.Range)
+	c.byteCount -= removed.getByteCount()
+	c.entryCount--
+	return removed.Record
+}
+
+func (c *cache) resolveArrival(a arrival) *entry {
+	if e := c.findEntry(a.position); e != nil && e.arrivalTime == a.time {
+		return e
+	}
+	return nil
+}
+
+// findNextGroup returns the first block of a later group than number, or nil.
+func (c *cache) findNextGroup(number uint64) *block {
+	if index := sort.Search(len(c.blocks), func(index int) bool { return c.blocks[index].start.Group > number }); index < len(c.blocks) {
+		return c.blocks[index]
+	}
+	return nil
+}
+
+// findOldestEntry returns the entry that arrived first, or nil.
+func (c *cache) findOldestEntry() *entry {
+	for ; len(c.arrivals) > 0; c.arrivals = c.arrivals[1:] {
+		if e := c.resolveArrival(c.arrivals[0]); e != nil {
+			return e
+		}
+	}
+	return nil
+}
+
+// estimateRange returns a range from start on whose records take about byteCount bytes at most. It is not empty.
+func (c *cache) estimateRange(start Position, byteCount int) Range {
+	if groupCount := byteCount / max(c.maxGroupBytes, 1); groupCount > 0 {
+		return Range{start, Position{Group: min(start.Group+uint64(groupCount), MaxNumber+1)}}
+	}
+	if endIndex := start.Index + uint64(max(byteCount/c.maxEntryBytes, 1)); endIndex <= c.maxIndex {
+		return Range{start, Position{start.Group, endIndex}}
+	}
+	return Range{start, start.GetNextGroup()}
+}

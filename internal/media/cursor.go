@@ -1,0 +1,203 @@
+package media
+
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+type cursorState uint8
+
+const (
+	cursorResolving cursorState = iota // It asks for the log of its publication.
+	cursorReading                      // It is attached to a replica.
+	cursorSettled                      // Only its events and its outcome are left to take.
+)
+
+// cursor is a viewer's state for one log during one announcement.
+type cursor struct {
+	reader
+	*progress // Nil while it resolves.
+	viewer    *Viewer
+	state     cursorState
+	question  Query // The QueryCurrent.
+	waiter    waiter
+	events    []Event // They precede the next record.
+	outcome   Event   // The last event, or the zero value.
+
+	announcementNumber      int // Among those of the viewer, from 1.
+	firstAnnouncementNumber int // The lowest of the cursors that it has replaced.
+
+	isFollowed   bool // Its log is the announced one.
+	hasHead      bool // It is not followed, and progress.limit is the writer's head from after that.
+	hasSuccessor bool // Another cursor looks for the next log of its publication.
+	isMuted      bool // A later log is being passed, so it only determines its result.
+
+	startTime   timing.Time
+	retryTime   timing.Time // It sends no QueryCurrent before this.
+	leaveTime   timing.Time // When it ceased to be followed.
+	blockedTime timing.Time // Since when it has had a record while it was not the first cursor.
+}
+
+// progress is what a viewer has had of one log. It passes to the next cursor if the log is announced again.
+type progress struct {
+	header       LogHeader
+	start, limit Position // Of the positions that are due.
+	passed       RangeSet // Positions whose records were taken.
+	lost         RangeSet
+	remainder    RangeSet // What was pending when the last cursor settled.
+	end          Record   // The RecordEnd, once it is taken.
+	// lastPublication and lastAnnouncementNumber are those of the last cursor.
+	lastAnnouncementNumber int
+	lastPublication        Publication
+	retryCount             int // How often the log has been gone since the last record.
+	hasLostObject          bool
+	hasAssumption          bool
+}
+
+func (p *progress) hasFinalEnd() bool { return p.end.Kind == RecordEnd && !p.end.IsAssumed }
+
+func (c *cursor) stopFollowing() {
+	if c.isFollowed {
+		now := c.viewer.track.node.now
+		c.isFollowed, c.leaveTime, c.retryTime = false, now, now
+	}
+}
+
+func (c *cursor) startReading(r *replica, p *progress) {
+	for _, earlier := range c.viewer.cursors {
+		if earlier.progress == p {
+			c.replaceCursor(earlier) // Its result has not been taken yet.
+		}
+	}
+	c.state, c.progress, c.isSequential = cursorReading, p, r.header.Properties.IsOrdered
+	c.attachTo(r)
+	c.pending, p.remainder = p.remainder, nil
+	if p.lost.IsUnbounded() {
+		c.pending.Add(p.lost[len(p.lost)-1])
+		p.lost = p.lost[:len(p.lost)-1]
+	}
+	c.pending.Add(p.end.Range.Intersect(Range{p.start, p.limit})) // It was assumed.
+	p.end = Record{}
+	c.setLimit(c.viewer.end)
+	if c.viewer.config.ReplaysOpenGroups {
+		c.replayOpenGroups()
+	}
+	p.lastPublication, p.lastAnnouncementNumber = c.publication, c.announcementNumber
+	c.queueStart()
+}
+
+// setLimit moves the end of the positions that are due.
+func (c *cursor) setLimit(limit Position) {
+	limit = getLater(limit, c.start)
+	c.addRanges(RangeSet{{c.limit, limit}}.Subtract(c.passed)...)
+	c.pending.Remove(Range{limit, Infinity})
+	c.limit = limit
+}
+
+func (c *cursor) outlastsAnnouncement() bool {
+	return c.viewer.config.OutlastsAnnouncement && c.announcementNumber == c.viewer.announcementCount && !c.isMuted
+}
+
+// handleHead limits a cursor that is no longer followed. If the log has ended, it reads up to the end instead.
+func (c *cursor) handleHead(outcome reply) {
+	r := c.replica
+	c.hasHead, c.progressTime = true, r.node.now
+	switch {
+	case outcome.replica != r:
+		c.abandonUnknownRanges()
+	case r.hasEnded():
+	case c.outlastsAnnouncement() && !outcome.isHeadAssumed:
+		c.hasHead, c.retryTime = false, r.node.now+RetryInterval
+	default:
+		c.hasAssumption = c.hasAssumption || outcome.isHeadAssumed
+		c.setLimit(getEarlier(c.limit, r.head))
+	}
+}
+
+func (c *cursor) reviewReading() {
+	t, r := c.viewer.track, c.replica
+	if c.pending.Overlaps(r.end.Range) {
+		end, _ := c.takeRecord() // A slow consumer must not delay the query for the next log.
+		c.handleEnd(end)
+	} else if c.end.IsAssumed && !r.hasEndRecord() {
+		c.end = Record{}
+	}
+	if !c.hasSuccessor && c.mayHaveSuccessor() {
+		c.followNextLog()
+	}
+	isBounded := c.hasHead || r.hasEnded() || c.isGone()
+	if !c.isFollowed && !isBounded && (!c.outlastsAnnouncement() || t.isDue(c.retryTime)) {
+		t.awaitReply(&c.waiter, Query{Kind: QueryHead, Publication: r.getLocation(), Log: r.header.ID})
+	}
+	switch {
+	case len(c.pending) == 0:
+		if !c.awaitsSuccessor() {
+			c.settleWithResult()
+		}
+	case c.isFollowed && !isBounded:
+	case c.canTakeRecord() && !c.isUndecided():
+		c.wakeOwner() // It may have been undecided until now.
+	case t.isDue(max(c.progressTime, c.leaveTime, r.arrivalTime) + SettleTimeout):
+		c.abandonUnknownRanges()
+	}
+}
+
+func (c *cursor) abandonUnknownRanges() {
+	c.dropRanges(Unavailable{Ranges: c.replica.subtractKnown(c.pending)})
+}
+
+func (c *cursor) settleWithResult() {
+	uncovered := c.pending.Subtract(c.passed)
+	result := ResultComplete
+	switch {
+	case c.hasLostObject || c.hasKnownObject(uncovered) || c.hasKnownObject(c.lost):
+		result = ResultMissing
+	case len(uncovered)+len(c.lost) > 0:
+		result = ResultUnknown
+	case c.hasAssumption || c.header.IsUnverified || len(c.assumed) > 0:
+		result = ResultUnverified
+	}
+	c.settleWith(Event{Kind: EventResult, Result: result, Reason: c.end.Reason, Code: c.end.Code})
+}
+
+// hasKnownObject reports whether ranges certainly include an object.
+func (c *cursor) hasKnownObject(ranges RangeSet) bool {
+	head := c.replica.head
+	return slices.ContainsFunc(ranges, func(r Range) bool {
+		groupStart := r.Start
+		if groupStart.Index > 0 {
+			groupStart = groupStart.GetNextGroup()
+		}
+		hasNewest := head.Index > 0 && r.Contains(head.getPreviousIndex())
+		return hasNewest || c.header.HasConsecutiveGroups && groupStart.IsBefore(getEarlier(r.End, head))
+	})
+}
+
+// settleWith detaches the cursor. outcome is its last event, or the zero value.
+func (c *cursor) settleWith(outcome Event) {
+	c.waiter.stopWaiting()
+	if c.state == cursorReading {
+		cause := departure{lingerEnd: c.replica.node.now}
+		if c.hasHead && c.end.Kind != RecordEnd {
+			cause = departure{cause.lingerEnd + announcementLinger, true, c.limit}
+		}
+		c.remainder, c.pending = c.pending, nil
+		c.hasAssumption = c.hasAssumption || len(c.assumed.Subtract(RangeSet{c.end.Range})) > 0
+		c.detachFromReplica(cause)
+	}
+	c.state, c.outcome = cursorSettled, c.labelEvent(outcome)
+	c.viewer.notifyReady()
+}
+
+// handleReset reports a refusal. That of a publication which is no longer announced says nothing about the present one.
+func (c *cursor) handleReset(code uint64) {
+	switch {
+	case c.isFollowed:
+		c.settleWith(Event{Kind: EventRefusal, Code: code})
+	case c.state == cursorReading:
+		c.settleWithResult()
+	default:
+		c.settleWith(Event{})
+	}
+}

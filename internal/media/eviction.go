@@ -1,0 +1,103 @@
+package media
+
+import "slices"
+
+// evictEntry removes the record at position. A reader that still needs it fetches it again.
+func (r *replica) evictEntry(position Position) {
+	record := r.removeRecord(position)
+	r.evicted.Add(record.Range)
+	r.evicted.limitByMerging(MaxRanges)
+	if r.writer != nil {
+		r.writer.handleEviction(record)
+	}
+}
+
+// evictExpiredGroups removes the groups whose retention has passed. The newest group stays, and so does a writer's ended log.
+func (r *replica) evictExpiredGroups() {
+	if r.writer != nil && r.hasEndRecord() {
+		return
+	}
+	now := r.node.now
+	for len(r.blocks) > 0 && r.blocks[0].start.Group < r.head.Group {
+		oldest := r.blocks[0]
+		age := now - oldest.lastTime
+		if next := r.findNextGroup(oldest.start.Group); next != nil {
+			age = min(age, now-next.firstTime)
+		}
+		expired := Range{oldest.entries[0].Range.Start, oldest.entries[len(oldest.entries)-1].Range.End}
+		isApproached := func(d *reader) bool { return d.pending.Overlaps(expired) && now-d.progressTime < SettleTimeout }
+		if age < Retention || (age < maxBacklogAge || r.hasEndRecord()) && slices.ContainsFunc(r.readers, isApproached) {
+			return
+		}
+		for len(oldest.entries) > 0 {
+			r.evictEntry(oldest.entries[0].Range.Start)
+		}
+		r.reportLoss(RangeSet{expired}.Intersect(r.evicted))
+	}
+}
+
+// getMaxBytes returns the limit of the log. The records after a very large object must not evict it at once.
+func (r *replica) getMaxBytes() int { return max(r.node.config.MaxLogBytes, 2*r.maxEntryBytes) }
+
+// trimCache evicts the oldest arrivals until maxBytes are left. It spares a record that a reader has had no time to take.
+func (r *replica) trimCache(maxBytes int) {
+	for r.byteCount > maxBytes {
+		oldest := r.findOldestEntry()
+		isAwaited := func(d *reader) bool { return d.pending.Overlaps(oldest.Range) }
+		isFresh := r.node.now-oldest.arrivalTime < congestionDelay && r.byteCount <= r.getMaxBytes()
+		if isFresh && slices.ContainsFunc(r.readers, isAwaited) {
+			break
+		}
+		r.capacityBytes = maxBytes
+		r.node.statistics.EvictedBytes += uint64(oldest.getByteCount())
+		r.evictEntry(oldest.Range.Start)
+	}
+}
+
+// limitFragments evicts the oldest arrivals of a log with very many gaps, because each gap costs time.
+func (r *replica) limitFragments() {
+	for len(r.stored) > 4*MaxRanges {
+		r.evictEntry(r.findOldestEntry().Range.Start)
+	}
+}
+
+// enforceMemoryLimit trims the largest logs of the largest tenant. It frees a sixteenth more than necessary, because it visits every log.
+func (n *Node) enforceMemoryLimit() {
+	if n.config.MaxBytes == 0 || n.statistics.CachedBytes <= n.config.MaxBytes {
+		return
+	}
+	type tenant struct {
+		replicas            []*replica
+		byteCount, logLimit int
+	}
+	var tenants []*tenant
+	tenantsByName := map[string]*tenant{}
+	for _, t := range n.schedule {
+		for _, r := range t.replicas {
+			owner := tenantsByName[r.tenant]
+			if owner == nil {
+				owner = &tenant{}
+				tenants, tenantsByName[r.tenant] = append(tenants, owner), owner
+			}
+			owner.replicas = append(owner.replicas, r)
+			owner.byteCount, owner.logLimit = owner.byteCount+r.byteCount, max(owner.logLimit, r.byteCount)
+		}
+	}
+	targetBytes := n.config.MaxBytes - n.config.MaxBytes/16
+	for len(tenants) > 0 && n.statistics.CachedBytes > targetBytes {
+		largest := slices.MaxFunc(tenants, func(a, b *tenant) int { return a.byteCount - b.byteCount })
+		largest.byteCount, largest.logLimit = 0, largest.logLimit*3/4
+		for _, r := range largest.replicas {
+			r.trimCache(max(largest.logLimit, r.byteCount-(n.statistics.CachedBytes-targetBytes)))
+			largest.byteCount += r.byteCount
+		}
+		if largest.logLimit < recordOverheadBytes {
+			tenants = removeElement(tenants, largest)
+		}
+	}
+}
+
+// getRefetchWindow returns the evicted positions from start on to request at once. They fit the cache, so a refetch makes progress.
+func (r *replica) getRefetchWindow(start Position) Range {
+	return r.estimateRange(start, max(r.byteCount, r.capacityBytes)/2)
+}

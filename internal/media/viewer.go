@@ -1,0 +1,201 @@
+package media
+
+import (
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// maxHistoryCount is the number of logs whose progress a viewer remembers.
+const maxHistoryCount = 64
+
+// ViewerConfig configures a Viewer.
+type ViewerConfig struct {
+	Track       Track
+	Preferences Preferences
+	// Start, if HasStart is set, is the first position in the first log. Otherwise, and in later logs, the viewer starts
+	// at the first group of a log that is younger than itself, and at the newest group of an older one.
+	Start    Position
+	HasStart bool
+	// ReplaysOpenGroups passes each open group again from its start, with IsRepeated, when a log continues
+	// under a new publication ID. If another log came between, that includes the newest group even if it is complete.
+	ReplaysOpenGroups bool
+	// OutlastsAnnouncement keeps reading a log while nothing is announced, for as long as its writer answers.
+	// The publisher may have moved to a publication that ends before it is announced.
+	OutlastsAnnouncement bool
+	// OnReady is called when TakeEvent may have a result after it had none.
+	OnReady func()
+}
+
+// Viewer follows one track. It has a cursor for each log that an announcement has selected, up to the first that is completed.
+type Viewer struct {
+	track             *track
+	config            ViewerConfig
+	startTime         timing.Time
+	end               Position
+	announced         Publication
+	cursors           []*cursor   // In the order of their announcements, until their last event is taken.
+	history           []*progress // The latest last.
+	announcementCount int
+	isReady           bool // OnReady has been called, and TakeEvent has not failed since.
+	isFinished        bool // It is closed, or has had a completed log.
+}
+
+// AddViewer adds a viewer, which waits for SetAnnounced. It ignores logs that have ended before this call, unless config.HasStart is set.
+func (n *Node) AddViewer(config ViewerConfig) *Viewer {
+	v := &Viewer{track: n.openTrack(config.Track), config: config, startTime: n.now, end: Infinity}
+	v.track.viewers = append(v.track.viewers, v)
+	return v
+}
+
+// SetAnnounced sets the publication to follow, or none. The log of the previous one is finished up to its end or its present head.
+func (v *Viewer) SetAnnounced(publication Publication) {
+	if publication == v.announced || v.isFinished {
+		return
+	}
+	for _, c := range v.cursors {
+		c.stopFollowing()
+	}
+	if v.announced = publication; publication != (Publication{}) {
+		v.announcementCount++
+		v.insertCursor(len(v.cursors), v.announcementCount, Query{Publication: publication})
+	}
+	v.track.requestReview()
+}
+
+// insertCursor starts to look for a log of question.Publication.
+func (v *Viewer) insertCursor(index, announcementNumber int, question Query) *cursor {
+	question.Kind, question.Priority = QueryCurrent, v.config.Preferences.Priority
+	if v.hasExplicitStart() {
+		question.ResumeGroup = v.config.Start.Group + 1
+	}
+	now := v.track.node.now
+	c := &cursor{viewer: v, question: question, isFollowed: true, startTime: now, retryTime: now, blockedTime: timing.Infinity}
+	c.owner, c.publication, c.preferences, c.waiter.onReply = c, question.Publication, v.config.Preferences, c.handleReply
+	c.firstAnnouncementNumber, c.announcementNumber = announcementNumber, announcementNumber
+	v.cursors = slices.Insert(v.cursors, index, c)
+	v.track.requestReview()
+	return c
+}
+
+// SetPreferences replaces ViewerConfig.Preferences.
+func (v *Viewer) SetPreferences(preferences Preferences) {
+	v.config.Preferences = preferences
+	for _, c := range v.cursors {
+		c.preferences = preferences
+	}
+	v.track.requestReview()
+}
+
+// SetEnd limits the viewer to the positions before end. The default is Infinity. It can be moved until the result.
+func (v *Viewer) SetEnd(end Position) {
+	v.end = end
+	for _, c := range v.cursors {
+		if c.state == cursorReading && (!c.hasHead || end.IsBefore(c.limit)) {
+			c.setLimit(end)
+		}
+	}
+	v.track.requestReview()
+}
+
+// TakeEvent returns the next event. Call it only when the consumer can accept an object. It does not allocate for an object.
+func (v *Viewer) TakeEvent() (event Event, isFound bool) {
+	for index := 0; index < len(v.cursors); index++ {
+		c := v.cursors[index]
+		if event, isFound = c.takeEvent(); isFound {
+			return event, true
+		}
+		if c.state == cursorSettled && index == 0 { // Results keep the order of the logs.
+			v.cursors, index = removeAt(v.cursors, 0), -1
+			if c.outcome.Kind != 0 {
+				return c.outcome, true
+			}
+		} else if c.isBlocking() {
+			break
+		}
+	}
+	v.isReady = false
+	return Event{}, false
+}
+
+// Close removes the viewer.
+func (v *Viewer) Close() { v.removeViewer(departure{lingerEnd: v.track.node.now}) }
+
+// CloseInterrupted is Close for a consumer that may resume elsewhere, so the writer continues for Retention.
+func (v *Viewer) CloseInterrupted() {
+	v.removeViewer(departure{lingerEnd: v.track.node.now + Retention})
+}
+
+func (v *Viewer) removeViewer(cause departure) {
+	for _, c := range v.cursors {
+		c.waiter.stopWaiting()
+		c.detachFromReplica(cause)
+	}
+	v.cursors, v.isFinished = nil, true
+	v.track.viewers = removeElement(v.track.viewers, v)
+	v.track.requestReview()
+}
+
+func (v *Viewer) notifyReady() {
+	if !v.isReady {
+		v.isReady = true
+		callIfSet(v.config.OnReady)
+	}
+}
+
+func (v *Viewer) reviewCursors() {
+	for index := 0; index < len(v.cursors); index++ { //nolint:intrange // A review can insert a cursor.
+		switch c := v.cursors[index]; c.state {
+		case cursorResolving:
+			c.reviewResolution()
+		case cursorReading:
+			c.reviewReading()
+		}
+	}
+	for index, c := range v.cursors {
+		if index > 0 && c.state == cursorReading {
+			c.progressTime = max(c.progressTime, v.cursors[0].progressTime) // It must not expire while it waits for its turn.
+			v.limitDelay(c, v.cursors[:index])
+		}
+	}
+}
+
+func (v *Viewer) findProgress(log LogID) *progress {
+	for _, p := range v.history {
+		if p.header.ID == log {
+			return p
+		}
+	}
+	return nil
+}
+
+// addProgress chooses where the viewer starts in a log that is new to it.
+func (v *Viewer) addProgress(r *replica, resumeGroup uint64) *progress {
+	start, first := r.head.GetGroupStart(), Position{Group: r.header.FirstGroup}
+	switch {
+	case v.hasExplicitStart():
+		if start = v.config.Start; r.header.IsPartial {
+			first = start
+		}
+	case resumeGroup > 0 && (r.header.IsUnverified || v.history[len(v.history)-1].header.IsUnverified):
+		start = getEarlier(start, Position{Group: resumeGroup - 1})
+	case r.startTime >= v.startTime:
+		start = Position{}
+	}
+	p := &progress{header: r.header, limit: getLater(start, first)}
+	p.start = p.limit
+	if len(v.history) == maxHistoryCount {
+		v.history = removeAt(v.history, max(slices.IndexFunc(v.history, (*progress).hasFinalEnd), 0))
+	}
+	v.history = append(v.history, p)
+	return p
+}
+
+func (v *Viewer) hasExplicitStart() bool { return v.config.HasStart && len(v.history) == 0 }
+
+// hasPassedElsewhere reports whether another log has had position, while it or current is unverified.
+func (v *Viewer) hasPassedElsewhere(current *progress, position Position) bool {
+	return slices.ContainsFunc(v.history, func(p *progress) bool {
+		return p != current && (p.header.IsUnverified || current.header.IsUnverified) && p.passed.Contains(position)
+	})
+}
