@@ -25,7 +25,6 @@ const (
 	StartupGate      Rule = "startup-gate"      // A start needs evidence from about the relay's own start.
 	RestartGate      Rule = "restart-gate"      // A start after a reported end needs later evidence.
 	Confirmation     Rule = "confirmation"      // After a gate, a publication needs the answer to a later request.
-	StandbyLag       Rule = "standby-lag"       // The evidence of a standby lags behind the stamps.
 	TakeoverDelay    Rule = "takeover-delay"    // Standby publications settle before one is announced.
 	BackupRequest    Rule = "backup-request"    // An overdue claim is requested from other peers.
 	StampTimeout     Rule = "stamp-timeout"     // No new parent is taken once an origin's stamps have stopped.
@@ -39,6 +38,6 @@ const (
 var Rules = []Rule{
 	ChainTranslation, LoopCheck, HopLimit, ShortestRequest, End, Lease, TwoWayLease, Stamps,
 	StampHopLimit, StampVersion, UrgentStamps, FinalVersion, SlowPublisher, PublisherTimeout,
-	StartupGate, RestartGate, Confirmation, StandbyLag, TakeoverDelay,
+	StartupGate, RestartGate, Confirmation, TakeoverDelay,
 	BackupRequest, StampTimeout, Hold, Handover, LinkTimeout, StreamTimeout,
 }

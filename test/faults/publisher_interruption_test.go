@@ -227,3 +227,27 @@ func TestPublisherThatCannotSendAfterALongOutageReturnsInTime(t *testing.T) {
 		time.Sleep(700 * time.Millisecond)
 	}
 }
+
+// The ends and starts exceed one write of the client, and need 1 s on its uplink.
+func TestPublicationsThatAreReplacedDuringAnOutageDoNotReturn(t *testing.T) {
+	t.Parallel()
+	for name, dial := range map[string]func(*testing.T, string) announceFunc{"listing": dialConformingPublisher, "echo": dialEchoingPublisher} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			origin, names := startRelay(t, "origin"), generateNames("live/a-name-of-typical-length", 1500)
+			recorder, path := recordAnnouncements(t, dialSession(t, origin.clientAddress, nil)), startPath(t, origin.clientAddress, netem.Properties{})
+			announce := dial(t, path.address)
+			announce(true, names)
+			recorder.waitForCounts(t, eventCounts{len(names), 0}, setupTimeout)
+			path.setProperties(netem.Properties{Loss: 1})
+			announce(true, names)
+			recorder.waitForCounts(t, eventCounts{len(names), len(names)}, setupTimeout)
+			path.setProperties(netem.Properties{MbitPerSecond: 1})
+			announce(true, []string{"live/last"})
+			require.Eventually(t, func() bool {
+				return slices.ContainsFunc(recorder.listEvents(), func(event recordedEvent) bool { return event.Name == "live/last" })
+			}, setupTimeout, pollInterval)
+			recorder.waitForCounts(t, eventCounts{2*len(names) + 1, len(names)}, setupTimeout)
+		})
+	}
+}

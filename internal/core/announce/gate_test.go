@@ -192,3 +192,33 @@ func TestGateOutlastsMoreTombstonesThanMaxBroadcasts(t *testing.T) {
 	}
 	require.NoError(t, violation)
 }
+
+func TestTakeoverWaitsForATableOnASlowerLink(t *testing.T) {
+	m := nodetest.NewMesh(t, 3)
+	edge, newest := m.Relays[0], m.Relays[2]
+	watcher := edge.AddWatcher("live")
+	newest.Publish(nodetest.GenerateNames(0, 10_000)...)
+	for _, origin := range m.Relays {
+		origin.Publish("live/x")
+		m.AdvanceTime(time.Second)
+	}
+	require.Equal(t, []string{"+x"}, readEventsFor(m, watcher, time.Minute))
+
+	m.AddLink(1, 0, false)
+	m.AddLink(2, 0, false).Remote.ReadBytesPerSecond = 100_000
+	require.Equal(t, []string{"-x", "+x"}, readEventsFor(m, watcher, 10*time.Second))
+	require.Equal(t, newest.ID, watcher.Hops["x"][1])
+}
+
+func TestPublisherThatHasLeftBeforeItsClaimArrivesDoesNotTakeOver(t *testing.T) {
+	m := nodetest.NewPath(t, 2, false)
+	edge, distant := m.Relays[0], m.Relays[1]
+	edge.GetEndpoint(distant).SetDelay(200 * time.Millisecond)
+	watcher := edge.AddWatcher("")
+	edge.Publish("live")
+	require.Equal(t, []string{"+live"}, readEventsFor(m, watcher, timing.Lease))
+	distant.Publish("live")
+	m.AdvanceTime(100 * time.Millisecond)
+	distant.Unpublish("live")
+	require.Empty(t, readEventsFor(m, watcher, timing.Lease))
+}

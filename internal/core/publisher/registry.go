@@ -82,10 +82,13 @@ func (r *Registry) NeedsReview() bool { return len(r.dueSessions) > 0 || r.isSta
 
 // Review applies the changes of state to the table, and sends the requests and the stamp that are due. It must precede any output to a peer.
 func (r *Registry) Review() {
-	for index := 0; index < len(r.dueSessions); index++ { // A change of the table can make another session due.
-		r.dueSessions[index].reviewChanges()
+	for len(r.dueSessions) > 0 { // A change of the table can make another session due.
+		due := r.dueSessions
+		r.dueSessions = nil
+		for _, s := range due {
+			s.reviewChanges()
+		}
 	}
-	r.dueSessions = slices.Delete(r.dueSessions, 0, len(r.dueSessions))
 	if r.isStampDue {
 		r.sendStamp()
 	}

@@ -32,7 +32,8 @@ func (o *origin) isReceivingOldMembers() bool {
 
 // HasBecomeReachable reports whether the publication may be much older than this relay's knowledge of it.
 func (p *Publication) HasBecomeReachable() bool {
-	return p.ID <= p.origin.oldMembers.maxID && p.origin.isReceivingOldMembers()
+	o := p.origin
+	return p.ID <= o.oldMembers.maxID && (o.isReceivingOldMembers() || p.LacksNewerClaims())
 }
 
 // IsReachable reports whether the publication has a route, and its origin a path. A route outlasts a short loss of that path.
