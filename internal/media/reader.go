@@ -28,6 +28,7 @@ type reader struct {
 	preferences  Preferences
 	isSequential bool // It takes no group before the earlier ones.
 
+	takenEnd     Position    // That of the last record.
 	requestTime  timing.Time // When the first pending position was requested.
 	progressTime timing.Time // When it last requested or took a record.
 	isReady      bool        // The owner has been woken, and takeRecord has not failed since.
@@ -168,6 +169,9 @@ func (d *reader) takeRecord() (record Record, isFound bool) {
 // that skips late groups, it otherwise returns that of the latest group that it can read.
 func (d *reader) findNewestReadable() (readable Range, isFound bool) {
 	r := d.replica
+	if rest := r.findEntry(d.takenEnd); rest != nil && rest.Kind == RecordEmpty && d.takenEnd.Index > 0 && d.pending.Contains(d.takenEnd) {
+		return d.findReadable(r.stored, d.takenEnd) // The end of a group follows its last object at once.
+	}
 	readable, isFound = d.findReadable(r.stored, r.head.GetGroupStart())
 	for index := len(d.pending) - 1; index >= 0 && !isFound && d.preferences.MaxLatency > 0; index-- {
 		if end := d.pending[index].End; end.Group <= r.head.Group && end.Index == 0 {
@@ -183,6 +187,7 @@ func (d *reader) recordProgress(taken Record) {
 		d.assumed.addRecent(d.pending.Intersect(RangeSet{taken.Range})...)
 	}
 	d.pending.Remove(taken.Range)
+	d.takenEnd = taken.Range.End
 	d.progressTime = d.replica.node.now
 	if d.replica.writer != nil {
 		d.replica.writer.removeUnsent(taken)
