@@ -17,7 +17,7 @@ func (o *origin) reviewBackups() {
 	o.isAwaitingClaims = isUnclaimed
 	waitStart := o.progressAt
 	if o.isAskedBySupplier() && o.routed.IsEmpty() && !o.announced.IsEmpty() {
-		waitStart = o.unroutedAt // Otherwise the timeouts of successive relays would add up.
+		waitStart = o.lostAt // Otherwise the timeouts of successive relays would add up.
 	}
 	isStartOverdue := isFresh && !o.hasDroppedClaims && t.clock.GetWaitDuration(waitStart) >= timing.ClaimTimeout
 	if !isStartOverdue || t.isDraining || mutation.IsActive(mutation.BackupRequest) {

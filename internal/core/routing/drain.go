@@ -91,8 +91,3 @@ func (t *Table) withdrawAll() {
 	t.hasWithdrawn = true
 	t.forEachOrigin(func(o *origin) { o.queueExports(ClassBulk) })
 }
-
-// passesDrainingRelay reports whether a transit relay of the chain has stopped renewing leases.
-func (r *Route) passesDrainingRelay() bool {
-	return len(r.chain) > 1 && slices.ContainsFunc(r.chain[1:], r.table.trees.IsDraining)
-}

@@ -263,13 +263,13 @@ func (o *origin) mayKeepLostClaims() bool {
 	return !o.hasTwins && !o.isReplacementOverdue
 }
 
-// reviewLostClaims limits kept claims to timing.ClaimTimeout while routes have the fewest hops and a path exists. Peers then prefer
+// reviewLostClaims limits kept claims to timing.ClaimTimeout while routes have the fewest hops and a path exists. Peers of 7e914c8 then prefer
 // a kept claim to a longer one from their supplier, and its chain cannot return to this relay, so no replacement may ever arrive.
 // The limit also applies while the supplier asks for claims, since a kept one keeps the peers from seeking a route.
 func (o *origin) reviewLostClaims() {
 	isKept := func(r *Route) bool { return !r.isConnected() && r.lost.Intersects(o.announced) }
 	isPending := (o.tree.HasShortestPath() || o.isAskedBySupplier()) && slices.ContainsFunc(o.routes, isKept)
-	dueAt := o.unroutedAt + timing.ClaimTimeout
+	dueAt := o.lostAt + timing.ClaimTimeout
 	isOverdue := isPending && o.table.clock.Now >= dueAt
 	if isPending && !isOverdue {
 		o.ScheduleExactReview(dueAt)

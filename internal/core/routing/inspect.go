@@ -108,7 +108,7 @@ func (t *Table) Inspect(name []byte) (states []PublicationState) {
 		o := p.origin
 		state := PublicationState{
 			Publication: p.ID, OriginID: o.id, IsAnnounced: p.IsAnnounced(), IsRouted: p.IsRouted(), IsLocal: p.findPublisher() != nil,
-			IsEnded: p.IsEnded(), NeedsShortest: o.tree.NeedsShortest(), HeardAt: p.GetHeardAt(), EndedAt: timing.Never, LostAt: o.unroutedAt, HiddenAt: timing.Never,
+			IsEnded: p.IsEnded(), NeedsShortest: o.tree.NeedsShortest(), HeardAt: p.GetHeardAt(), EndedAt: timing.Never, LostAt: o.lostAt, HiddenAt: timing.Never,
 		}
 		if p.WasAnnounced {
 			state.HiddenAt = p.GetOwnGate()

@@ -52,9 +52,7 @@ type origin struct {
 	// parent and supplier are those of the tree, as of its last review.
 	parent, supplier *Peer
 
-	lostAt             timing.Time // The last failure of a route.
-	unroutedAt         timing.Time // When a publication last lost its route.
-	selectionHeldUntil timing.Time // See getHeld.
+	lostAt timing.Time // When a publication last lost its route.
 	// progressAt is when a claim last arrived, or when a live set last had no member without one.
 	progressAt    timing.Time
 	listedAt      timing.Time // When a live set last gained a member.
@@ -88,7 +86,7 @@ func (t *Table) getOrigin(id uint64) *origin {
 	}
 	o := &origin{
 		table: t, id: id, index: slices.Index(t.originsByIndex, nil), neighbors: make([]neighbor, len(t.peers)),
-		lostAt: timing.Never, unroutedAt: timing.Never, selectionHeldUntil: timing.Never,
+		lostAt:     timing.Never,
 		progressAt: t.clock.Now, endsDueAt: timing.Infinity, sweepAt: timing.Infinity,
 	}
 	o.tree = t.trees.AddTree(id, o)

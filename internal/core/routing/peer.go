@@ -263,9 +263,8 @@ func (r *Route) addMember(claimed *Publication) {
 		}
 	}
 	r.members.Add(claimed.slot)
-	if o.progressAt = r.table.clock.Now; !r.isRedundant() {
-		o.requestSelection()
-	}
+	o.progressAt = r.table.clock.Now
+	o.requestSelection()
 }
 
 // HandleMove replaces the chain of all claims on the chain that the peer calls from. An empty chain withdraws them.

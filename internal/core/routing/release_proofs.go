@@ -93,6 +93,9 @@ func (r *Route) stampByProof(heardAt timing.Time) (isExpedited bool) {
 			continue
 		}
 		isExpedited = true
+		if heardAt-l.set.GetHeardAt(len(r.chain)) < timing.Resolution {
+			continue // A copy of the last stamp would delay the next one by timing.UrgentInterval at each hop.
+		}
 		knownCount := l.live.CountMembers() + l.slow.CountMembers()
 		if knownCount > 0 && knownCount == l.set.CountStamped() && l.live.IsSubsetOf(r.members) && l.slow.IsSubsetOf(r.members) {
 			l.set.AddStamp(heardAt, len(r.chain))

@@ -43,9 +43,8 @@ func (p *Peer) HandleDistance(distance control.Distance) {
 	if distance.NeedsShortest {
 		o.applyShortestRequest(t.clock.Now - distance.RequestAge)
 	}
-	if distance.OriginID == p.config.ID && p.isDraining != distance.IsDraining {
+	if distance.OriginID == p.config.ID {
 		p.isDraining = distance.IsDraining
-		t.forEachOrigin((*origin).requestTreeReview)
 	}
 	n, wasRequested := &o.neighbors[p.column], o.isRequestedBy(p)
 	wasFed, wasAdjacent := o.isFeeding(p), o.tree.IsAdjacentToOrigin(p.link)
@@ -124,7 +123,7 @@ func (o *origin) reviewRequests() {
 		isInUse := func(r *Route) bool { return r.peer == p && r.wasInUse }
 		n := &o.neighbors[column]
 		isAsked := p == o.supplier || o.hasDefaultSupplier(p) || o.asksAllPeers || n.isBackup ||
-			n.isAsked && slices.ContainsFunc(o.routes, isInUse)
+			slices.ContainsFunc(o.routes, isInUse)
 		if isAsked != n.isAsked {
 			n.isAsked = isAsked
 			o.tree.QueueDistance(p.link, isAsked || p.isDraining)

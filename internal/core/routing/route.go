@@ -28,7 +28,6 @@ type Route struct {
 	reroutedAt  timing.Time // When an announced publication last moved to it.
 	exportCount int
 	proven      *provenRoute
-	isWorking   bool
 	wasInUse    bool // As of the last review.
 	// sharesPeer is set if the origin has had another route through the same peer.
 	sharesPeer bool
@@ -87,22 +86,9 @@ func (r *Route) removeMembers(removed bitset.Set) {
 
 func (r *Route) removeMember(p *Publication) {
 	if r.members.Remove(p.slot) && !p.IsEnded() {
-		if r.isRedundant() {
-			r.origin.ScheduleReview(r.table.clock.Now)
-		} else {
-			r.origin.requestSelection()
-		}
+		r.origin.requestSelection()
 		r.origin.scheduleSweep(r.table.clock.Now + sweepInterval)
 	}
-}
-
-// isRedundant reports whether the supplier's route works and is selected for all members of this one.
-// A gateway that asks all peers can have a hundred such routes. A review visits all of them, and so must not follow each of their events.
-func (r *Route) isRedundant() bool {
-	o := r.origin
-	first := o.routes[0]
-	return first != r && first.isWorking && first.peer != nil && first.peer == o.supplier && !o.tree.NeedsShortest() &&
-		r.selected.IsEmpty() && r.members.IsSubsetOf(first.selected) && r.members.IsSubsetOf(first.members) && o.waiting.IsEmpty()
 }
 
 func (r *Route) hasMember(p *Publication) bool {
@@ -136,14 +122,10 @@ func (r *Route) reviewUse() {
 	}
 }
 
-// comparePreference orders two routes that both work, the preferred one first.
+// comparePreference orders two routes, the preferred one first.
 func (o *origin) comparePreference(a, b *Route) int {
-	byLength := cmp.Compare(len(a.chain), len(b.chain))
-	if byLength != 0 && o.tree.NeedsShortest() {
-		return cmp.Or(compareFlags(b.passesDrainingRelay(), a.passesDrainingRelay()), byLength)
-	}
 	bySupplier, byUse := compareFlags(a.peer == o.supplier, b.peer == o.supplier), compareFlags(!a.selected.IsEmpty(), !b.selected.IsEmpty())
-	return cmp.Or(bySupplier, byUse, byLength)
+	return cmp.Or(bySupplier, byUse, cmp.Compare(len(a.chain), len(b.chain)))
 }
 
 // compareFlags orders true before false.
@@ -164,21 +146,9 @@ func (o *origin) selectRoutes() {
 	}
 	o.isSelectionDue = false
 	t := o.table
-	failedAt := timing.Never
-	for _, r := range o.routes {
-		if r.selected.IsEmpty() {
-			continue
-		}
-		failedAt = max(failedAt, r.getLatestFailureTime())
-	}
-	for _, r := range o.routes {
-		r.isWorking = len(o.routes) == 1 && r.isWorking || !r.isRedundant() && r.hasFreshEvidence()
-	}
-	slices.SortStableFunc(o.routes, func(a, b *Route) int {
-		return cmp.Or(compareFlags(a.isWorking, b.isWorking), o.comparePreference(a, b))
-	})
+	slices.SortStableFunc(o.routes, o.comparePreference)
 
-	routed, changed, held := t.copySet(nil), t.copySet(nil), o.getHeld()
+	routed, changed := t.copySet(nil), t.copySet(nil)
 	for _, r := range o.routes {
 		if r.selected.IsEmpty() && r.members.IsSubsetOf(routed) {
 			continue
@@ -187,7 +157,6 @@ func (o *origin) selectRoutes() {
 		if r.isSelectable() {
 			selected.Assign(r.members)
 			selected.RemoveAll(routed)
-			r.removeHeldElsewhere(selected, held)
 		}
 		routed.AddAll(selected)
 		if r.selected.IsEmpty() {
@@ -197,20 +166,13 @@ func (o *origin) selectRoutes() {
 		r.selected, selected = selected, r.selected
 		selected.ToggleAll(r.selected)
 		changed.AddAll(selected)
-		if selected.RetainAll(r.selected); r.peer != o.supplier && selected.Intersects(o.routed) {
-			o.selectionHeldUntil = t.clock.Now + timing.Hold
-		}
-		if selected.Intersects(o.announced) {
+		if selected.RetainAll(r.selected); selected.Intersects(o.announced) {
 			r.reroutedAt = t.clock.Now
 		}
 		t.releaseSet(selected)
 	}
-	if t.clock.Now < o.selectionHeldUntil {
-		o.isSelectionDue = true
-		o.ScheduleExactReview(o.selectionHeldUntil)
-	}
 	if !o.routed.IsSubsetOf(routed) {
-		o.lostAt, o.unroutedAt = max(o.lostAt, failedAt), t.clock.Now
+		o.lostAt = t.clock.Now
 	}
 	for _, r := range o.routes {
 		r.lost.RemoveAll(routed)
@@ -221,40 +183,6 @@ func (o *origin) selectRoutes() {
 	}
 	t.releaseSet(routed)
 	t.releaseSet(changed)
-	t.releaseSet(held)
-}
-
-// getLatestFailureTime returns the time by which a selected route has failed, if it has. Evidence from then on shows that another
-// route has survived. To require it from the detection of a silent failure would cost a further round trip of an old lease.
-func (r *Route) getLatestFailureTime() timing.Time {
-	if heardAt := r.origin.getHeardAt(r.selected, len(r.chain)); r.table.clock.Now-heardAt < timing.Lease {
-		return min(r.table.clock.Now, heardAt+timing.BackupStampInterval)
-	}
-	return r.table.clock.Now
-}
-
-// getHeld returns a temporary set of the publications that keep their route because one has just moved to a peer other
-// than the supplier. Two neighbors that each prefer the other's claim would otherwise alternate as fast as their link allows.
-func (o *origin) getHeld() bitset.Set {
-	held := o.table.copySet(nil)
-	for _, r := range o.routes {
-		if o.table.clock.Now < o.selectionHeldUntil && r.isConnected() {
-			kept := o.table.copySet(r.selected)
-			kept.RetainAll(r.members)
-			held.AddAll(kept)
-			o.table.releaseSet(kept)
-		}
-	}
-	return held
-}
-
-func (r *Route) removeHeldElsewhere(candidates, held bitset.Set) {
-	if len(held) > 0 {
-		elsewhere := r.table.copySet(held)
-		elsewhere.RemoveAll(r.selected)
-		candidates.RemoveAll(elsewhere)
-		r.table.releaseSet(elsewhere)
-	}
 }
 
 // reportChanges tells the peers and the listener about the publications whose route has changed.

@@ -82,7 +82,6 @@ func (o *origin) reviewHopLimit() {
 	facts := tree.HopLimitFacts{
 		AreStampsAtLimit: slices.ContainsFunc(o.listings, (*listing).isAtHopLimit),
 		IsRouteAtLimit:   slices.ContainsFunc(o.routes, func(r *Route) bool { return len(r.chain) == chain.MaxHops && !r.selected.IsEmpty() }),
-		IsUrgent:         !o.table.isShortOfCPU && o.countPublications()+o.countStamped() > 0,
 	}
 	if o.tree.ReviewHopLimit(facts) {
 		o.applyShortestRequest(o.table.clock.Now)

@@ -17,7 +17,7 @@ func (f *Forest) Detach() { f.isDetached = true }
 
 // IsDraining reports whether the tree of a relay has the drain flag.
 func (f *Forest) IsDraining(relayID uint64) bool {
-	return f.drainingCount > 0 && f.trees[relayID] != nil && f.trees[relayID].isDraining
+	return f.trees[relayID] != nil && f.trees[relayID].isDraining
 }
 
 func (t *Tree) getReportedCost() uint32 {
@@ -29,13 +29,8 @@ func (t *Tree) getReportedCost() uint32 {
 
 // setDraining passes the drain flag down the tree.
 func (t *Tree) setDraining(isDraining bool) {
-	if t.isDraining == isDraining {
-		return
+	if t.isDraining != isDraining {
+		t.isDraining = isDraining
+		t.QueueDistances(true)
 	}
-	if t.isDraining = isDraining; isDraining {
-		t.forest.drainingCount++
-	} else {
-		t.forest.drainingCount--
-	}
-	t.QueueDistances(true)
 }

@@ -19,8 +19,6 @@ const minShortestRequestGap = 3 * time.Second
 type HopLimitFacts struct {
 	AreStampsAtLimit bool // Only paths of chain.MaxHops links deliver stamps. That shows before a failed link is detected.
 	IsRouteAtLimit   bool // A selected chain has chain.MaxHops relays.
-	// IsUrgent is false for an origin without names, which can wait: while the links of a mesh come up, many paths are too deep for a moment.
-	IsUrgent bool
 }
 
 // NeedsShortest reports whether the origin's routes must have the fewest hops.
@@ -42,10 +40,6 @@ func (t *Tree) ReviewHopLimit(facts HopLimitFacts) (isRequestDue bool) {
 		requestAt = t.changedAt + timing.Hold
 	case t.depth <= chain.MaxHops || len(t.forest.trees) <= chain.MaxHops: // Each relay of a real path is an origin.
 		return false
-	case facts.IsUrgent && t.GetDelay() >= timing.LongPathDelay && !t.hasEverWorsened:
-		// The path is too slow for a start to cross it three times, as a claim, a request and
-		// another claim. A path that has never worsened is no step of a count to infinity.
-		requestAt = now
 	}
 	requestAt = max(requestAt, t.shortestRequestedAt+timing.ShortestRequestInterval)
 	if isRequestDue = now >= requestAt; isRequestDue {

@@ -51,7 +51,6 @@ func (t *Tree) selectParent(facts Facts) (outcome Outcome) {
 		current = t.getPathThrough(t.parent)
 	}
 	outcome.HasWorsened = current.compareCost(t.path) > 0
-	t.hasEverWorsened = t.hasEverWorsened || outcome.HasWorsened
 	if outcome.HasWorsened && now >= t.holdUntil && !mutation.IsActive(mutation.Hold) {
 		t.heldPath, t.holdUntil = t.path, now+timing.Hold
 	}

@@ -21,9 +21,8 @@ type Forest struct {
 	trees     map[uint64]*Tree // By origin ID.
 	links     []*Link          // By column; nil for a free column.
 
-	isLastResort  bool // See StartDrain.
-	isDetached    bool // See Detach.
-	drainingCount int  // The trees whose origins are flagged as draining.
+	isLastResort bool // See StartDrain.
+	isDetached   bool // See Detach.
 }
 
 // NewForest returns a forest without trees. Without isTransit the relay reports a path only from itself.
@@ -74,7 +73,6 @@ type Tree struct {
 	improvementDueAt    timing.Time
 
 	isDraining      bool // The origin is, as the parent reports.
-	hasEverWorsened bool
 	isReviewDue     bool
 	isAwaitingStamp bool
 }
