@@ -2,6 +2,9 @@ package link
 
 import (
 	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 
 	"github.com/relaymesh/relaymesh/internal/core/lease"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
@@ -12,7 +15,22 @@ import (
 // maxHeldProofs bounds the proofs that wait for their barrier.
 const maxHeldProofs = 1 << 16
 
+// The peer forwards a proof at once only while the time that its own peers require has not been reached. An answer therefore
+// falls short of that time, within the peer's tolerance of 20 ms, and rises with each of the next stamps, which then pass without delay.
+const (
+	maxOpenProbes    = 64
+	probeRepeatCount = 2
+	probeRepeatStep  = 4 * time.Millisecond
+)
+
+type openProbe struct {
+	control.Probe
+	repeatCount          int
+	stampedAt, expiresAt timing.Time
+}
+
 type releaseState struct {
+	openProbes []openProbe
 	dueProofs  []control.Proof // On the peer's clock.
 	dueProbes  []control.Probe
 	heldProofs []heldProof
@@ -32,9 +50,35 @@ func (l *Link) handleProofsAndProbes(frame *control.Frame) {
 	}
 	l.applyProofs()
 	for _, probe := range frame.Probes {
-		if heardAt, hasAnswer := l.peer.AnswerProbe(probe.Key); hasAnswer {
-			l.dueProofs = append(l.dueProofs, control.Proof{Key: probe.Key, ProvenAt: probe.RequiredAt, HeardAt: l.getDating().ConvertTime(heardAt)})
+		l.openProbes = slices.DeleteFunc(l.openProbes, func(open openProbe) bool { return open.Key == probe.Key })
+		l.answerProbe(openProbe{Probe: probe, repeatCount: probeRepeatCount, expiresAt: l.clock.Now + timing.StampTimeout})
+		l.requestFrame()
+	}
+}
+
+func (l *Link) answerProbe(probe openProbe) {
+	heardAt, hasAnswer := l.peer.AnswerProbe(probe.Key)
+	if !hasAnswer {
+		return
+	}
+	provenAt := probe.RequiredAt - time.Duration(probe.repeatCount)*probeRepeatStep
+	l.dueProofs = append(l.dueProofs, control.Proof{Key: probe.Key, ProvenAt: provenAt, HeardAt: l.getDating().ConvertTime(heardAt)})
+	if probe.repeatCount > 0 && len(l.openProbes) < maxOpenProbes {
+		probe.repeatCount, probe.stampedAt = probe.repeatCount-1, l.table.GetRouteStamp(probe.Key)
+		l.openProbes = append(l.openProbes, probe)
+	}
+}
+
+// repeatAnswers must follow the transmission of stamps.
+func (l *Link) repeatAnswers() {
+	probes := l.openProbes
+	l.openProbes = nil
+	for _, probe := range probes {
+		if l.table.GetRouteStamp(probe.Key) > probe.stampedAt {
+			l.answerProbe(probe)
 			l.requestFrame()
+		} else if l.clock.Now < probe.expiresAt {
+			l.openProbes = append(l.openProbes, probe)
 		}
 	}
 }

@@ -288,3 +288,11 @@ func (p *Peer) AnswerProbe(key chain.Key) (heardAt timing.Time, hasAnswer bool) 
 	heardAt = min(heardAt, o.getStampedAt(len(r.chain)))
 	return heardAt, t.clock.Now-heardAt < timing.Lease
 }
+
+// GetRouteStamp returns the latest stamp of the origin of a chain, or timing.Never.
+func (t *Table) GetRouteStamp(key chain.Key) timing.Time {
+	if r := t.routesByKey[key]; r != nil && r.origin != nil {
+		return r.origin.getStampedAt(len(r.chain))
+	}
+	return timing.Never
+}
