@@ -96,13 +96,13 @@ func (g *clientGate) answerBindingRequest(request mediawire.BindingRequest) bool
 	return true
 }
 
-// findOwnPublicationLocked returns the client's live publication of name, or else the latest that has ended at this relay.
+// findOwnPublicationLocked returns the client's live publication of name, or else its latest one.
 func (c *client) findOwnPublicationLocked(name []byte) (id uint64, isLive bool) {
 	c.relay.node.Table.Review()
 	for p := range c.relay.node.Table.FindName(name).IterateSiblings() {
 		if p.GetOwner() == any(&c.endpoint) {
 			return p.ID, true
-		} else if p.GetOriginID() == c.relay.id && p.GetOwner() == nil {
+		} else if p.GetPublisherOwner() == any(&c.endpoint) {
 			id = max(id, p.ID)
 		}
 	}

@@ -38,7 +38,7 @@ func TestLeaseExpiresBetweenTicksWithOrWithoutARoute(t *testing.T) {
 		require.InDelta(t, timing.Lease, m.Relays[0].Run(), float64(time.Millisecond))
 		m.AdvanceTime(2 * nodetest.Step)
 		require.Equal(t, announce.Statistics{StartCount: 1, FaultEndCount: 1}, m.Relays[0].Announcer.GetStatistics())
-		require.Zero(t, m.Relays[0].Announcer.ResolvePublication([]byte("x"), c.ID))
+		require.Zero(t, m.Relays[0].Announcer.FindPublication([]byte("x"), c.ID).Owner)
 	}
 }
 
@@ -95,19 +95,19 @@ func TestRouteChangesOfAStandbyAreReportedOnlyWithSubscribers(t *testing.T) {
 	standbyID := edge.FindAnnounced("x").ID
 	edge.Publish("x")
 	m.AdvanceTime(time.Second)
-	require.Equal(t, edge.Publisher, edge.Announcer.Resolve(name).Owner)
+	require.Equal(t, edge.Publisher, edge.Announcer.FindPublication(name, edge.FindAnnounced("x").ID).Owner)
 	require.Zero(t, edge.RouteChangeCount)
 
 	edge.Announcer.SetSubscribed("x", true)
-	requireReportedRoute := func(change func(), expected announce.Route) {
+	requireReportedRoute := func(change func(), expected any) {
 		t.Helper()
 		edge.RouteChangeCount = 0
 		change()
 		m.AdvanceTime(time.Second)
-		require.Equal(t, expected, edge.Announcer.ResolvePublication(name, standbyID))
+		require.Equal(t, expected, edge.Announcer.FindPublication(name, standbyID).Owner)
 		require.NotZero(t, edge.RouteChangeCount)
 	}
-	requireReportedRoute(link.Disconnect, announce.Route{})
-	requireReportedRoute(link.Reconnect, announce.Route{PublicationID: standbyID, Owner: link})
-	requireReportedRoute(func() { origin.Unpublish("x") }, announce.Route{})
+	requireReportedRoute(link.Disconnect, nil)
+	requireReportedRoute(link.Reconnect, link)
+	requireReportedRoute(func() { origin.Unpublish("x") }, nil)
 }

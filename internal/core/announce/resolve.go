@@ -6,38 +6,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/routing"
 )
 
-// Route says where the frames of a name come from. The zero value means that there are none.
-type Route struct {
-	PublicationID uint64
-	// Owner is that of the next hop or of the local publisher. It is nil while an announced publication has no route.
-	Owner any
-}
-
-// Resolve returns the route of the publication that is announced for name.
-func (a *Announcer) Resolve(name []byte) Route {
-	p := a.FindAnnounced(name)
-	if p == nil {
-		return Route{}
-	}
-	for twin := range p.IterateTwins() {
-		if !p.IsRouted() && twin.IsRouted() {
-			return Route{p.ID, twin.GetOwner()}
-		}
-	}
-	return Route{p.ID, p.GetOwner()}
-}
-
-// ResolvePublication returns the route of a publication that has one and is within its lease.
-// Peers may announce such a publication even if this relay does not.
-func (a *Announcer) ResolvePublication(name []byte, id uint64) Route {
-	for p := range a.table.FindName(name).IterateSiblings() {
-		if p.ID == id && p.IsRouted() && a.isLeased(p.GetHeardAt()) {
-			return Route{p.ID, p.GetOwner()}
-		}
-	}
-	return Route{}
-}
-
 // SetSubscribed starts or stops the reports of name's route changes.
 func (a *Announcer) SetSubscribed(name string, isSubscribed bool) {
 	if isSubscribed {

@@ -136,7 +136,7 @@ func (l *Link) Close() {
 	l.peer.RemoveExternal()
 }
 
-// HandleRouteChange must be called when announce.Announcer.Resolve may have a new result for name. Run must follow.
+// HandleRouteChange must be called when announce.Announcer.FindPublication may have a new result for name. Run must follow.
 func (l *Link) HandleRouteChange(name string) { l.dueBroadcasts.addMember(l.getBroadcast(name)) }
 
 // HandleDrain must be called after routing.Table.HandOverRoutes. Run must follow.

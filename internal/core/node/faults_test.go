@@ -111,7 +111,7 @@ func TestPublisherAtTheSameRelayRemainsWhenTheNewerOneLeaves(t *testing.T) {
 				leave(newer)
 				m.AdvanceTime(endLimit + time.Second)
 				for _, r := range m.Relays {
-					require.Equal(t, remainingID, r.Announcer.Resolve([]byte("x")).PublicationID)
+					require.Equal(t, remainingID, r.Announcer.FindAnnounced([]byte("x")).ID)
 					require.EqualValues(t, 3, r.Announcer.GetStatistics().StartCount)
 				}
 			})
