@@ -122,6 +122,10 @@ func (f *feed) reviewGaps() {
 		u.gapMark = gapMark{}
 	}
 	newestGroup := media.Position{Group: max(u.endSequence, 1) - 1}
+	if len(f.log.covered) > media.MaxRanges {
+		f.settleGaps(newestGroup)
+		f.log.covered = keepNewestRanges(f.log.covered)
+	}
 	if len(f.findGaps(newestGroup)) == 0 {
 		u.gapMark = gapMark{}
 	} else if u.gapMark.time == 0 {

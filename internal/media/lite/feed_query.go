@@ -6,6 +6,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/media"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 type pendingQuery struct {
@@ -25,7 +26,7 @@ func (f *feed) addQuery(query media.Query) {
 	if query.Kind == media.QueryCurrent && f.log.info.ID == 0 && f.retry.attemptCount == 0 {
 		f.request.priority = query.Priority
 		if !f.isFromPublisher() { // A publisher might wait for a group that it has not reached.
-			f.retry.startGroup = query.ResumeGroup
+			f.retry.startGroup = min(query.ResumeGroup, v1.MaxVarint)
 		}
 	}
 	f.reviewFeed()

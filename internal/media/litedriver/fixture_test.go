@@ -234,12 +234,13 @@ type scriptedSource struct {
 	*transporttest.Link
 	t           *testing.T
 	requests    chan scriptedSubscription
+	protocol    Protocol
 	scriptMutex chan struct{} // While it is full, no probe is answered.
 }
 
 func (n *testNode) routeToScriptedSource(config Config) *scriptedSource {
 	s := &scriptedSource{Link: newLink(n.t), t: n.t, requests: make(chan scriptedSubscription, 1000), scriptMutex: make(chan struct{}, 1)}
-	n.attachSession(s.Listener, config, true)
+	s.protocol = n.attachSession(s.Listener, config, true)
 	awaitScript := func() {
 		select {
 		case s.scriptMutex <- struct{}{}:
