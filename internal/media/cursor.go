@@ -50,8 +50,8 @@ type progress struct {
 	// lastPublication and lastAnnouncementNumber are those of the last cursor.
 	lastAnnouncementNumber int
 	lastPublication        Publication
-	retryCount             int // How often the log has been gone since the last record.
-	hasLostObject          bool
+	retryCount             int   // How often the log has been gone since the last record.
+	lostObject             Range // The first that is known to exist. It has been recovered if lost no longer has it.
 	hasAssumption          bool
 }
 
@@ -151,7 +151,7 @@ func (c *cursor) settleWithResult() {
 	uncovered := c.pending.Subtract(c.passed)
 	result := ResultComplete
 	switch {
-	case c.hasLostObject || c.hasKnownObject(uncovered) || c.hasKnownObject(c.lost):
+	case c.lost.Overlaps(c.lostObject) || c.hasKnownObject(uncovered) || c.hasKnownObject(c.lost):
 		result = ResultMissing
 	case len(uncovered)+len(c.lost) > 0:
 		result = ResultUnknown

@@ -51,7 +51,9 @@ func (c *cursor) handleUnavailable(unavailable Unavailable) {
 	kind := EventSkip
 	if !unavailable.IsSkipped {
 		kind = EventLoss
-		c.hasLostObject = c.hasLostObject || unavailable.HasObject && dropped.Contains(unavailable.Ranges[0].Start)
+		if unavailable.HasObject && dropped.Contains(unavailable.Ranges[0].Start) && !c.lost.Overlaps(c.lostObject) {
+			c.lostObject = MakeObjectRecord(unavailable.Ranges[0].Start, nil).Range
+		}
 		c.lost.addRecent(dropped...)
 	}
 	for _, r := range dropped {

@@ -13,7 +13,7 @@ const (
 	EventEmpty
 	// EventSkip says that Range is skipped for latency, which is no error. It extends to the end of a group.
 	EventSkip
-	// EventLoss says that Range cannot be delivered. It extends to the end of a group, and the result will be an error.
+	// EventLoss says that Range cannot be delivered. It extends to the end of a group, and the next result will be an error.
 	EventLoss
 	// EventResult is the last event of a log, unless that is announced again. Log is 0 if a publication never answered.
 	EventResult

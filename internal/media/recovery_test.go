@@ -287,3 +287,14 @@ func TestRelaysThatDisagreeOnALocationDoNotKeepEachOtherSubscribed(t *testing.T)
 	require.Zero(t, p.origin.GetStatistics())
 	require.Zero(t, p.edge.GetStatistics())
 }
+
+func TestAdaptersOlderPublicationDoesNotMoveTheLocationBack(t *testing.T) {
+	r := (&testMesh{TB: t}).addRelay().openTrack(testTrack).openReplica(1)
+	for _, step := range []struct {
+		listed     []Publication
+		expectedID uint64
+	}{{[]Publication{{ID: 5}}, 5}, {[]Publication{{ID: 3}}, 5}, {[]Publication{{ID: 7}}, 7}, {[]Publication{{ID: 7}, {ID: 3}}, 3}} {
+		r.mergePublications(step.listed)
+		require.Equal(t, step.expectedID, r.getLocation().ID)
+	}
+}

@@ -1,8 +1,6 @@
 package media
 
 import (
-	"slices"
-
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -19,6 +17,7 @@ type replica struct {
 
 	header        LogHeader
 	publications  []Publication // As the writer has stated them. Nil until a LogInfo has arrived. The elements never change.
+	alternative   Publication   // One of them that may be newer than the last, or the zero value.
 	head          Position
 	end           Record      // The RecordEnd, or the zero value.
 	startTime     timing.Time // No earlier than the true time, like endTime.
@@ -72,10 +71,7 @@ func (r *replica) mergeInfo(info LogInfo) {
 	r.header.FirstGroup = min(r.header.FirstGroup, info.FirstGroup)
 	r.startTime = min(r.startTime, r.node.now-info.Age)
 	r.head = getLater(r.head, info.Head)
-	hasMoved := !hasPublication(r.publications, info.Publications[len(info.Publications)-1])
-	if hasMoved {
-		r.publications = appendPublications(r.publications, info.Publications...)
-	}
+	hasMoved := r.mergePublications(info.Publications)
 	if r.end.IsAssumed && (hasMoved || !info.HasEnded && !info.IsUnverified) {
 		r.revokeAssumption(r.end.Range)
 		r.end, r.endTime, r.isStopped = Record{}, timing.Infinity, false
@@ -83,18 +79,6 @@ func (r *replica) mergeInfo(info LogInfo) {
 	if info.HasEnded {
 		r.endTime, r.isStopped = min(r.endTime, r.node.now-info.EndAge), r.isStopped || info.IsStopped
 	}
-}
-
-// hasPublication compares IDs only, because a client may not know the origin.
-func hasPublication(publications []Publication, publication Publication) bool {
-	return slices.ContainsFunc(publications, func(p Publication) bool { return p.ID == publication.ID })
-}
-
-// appendPublications returns a new list that ends with added, has no publication twice, and has at most MaxPublications.
-func appendPublications(earlier []Publication, added ...Publication) []Publication {
-	merged := slices.DeleteFunc(slices.Clone(earlier), func(p Publication) bool { return hasPublication(added, p) })
-	merged = append(merged, added...)
-	return merged[max(len(merged)-MaxPublications, 0):]
 }
 
 // storeRecord merges a valid record into the cache, and reports whether any of it was new.

@@ -29,19 +29,6 @@ type upstream struct {
 	openTime    timing.Time
 }
 
-// getLocation returns the publication towards which requests go. Only a LogInfo can replace one that the writer has stated.
-func (r *replica) getLocation() (location Publication) {
-	if r.publications != nil {
-		return r.publications[len(r.publications)-1]
-	}
-	for _, d := range r.readers {
-		if d.publication.ID >= location.ID {
-			location = d.publication
-		}
-	}
-	return location
-}
-
 // isCurrent reports whether the head is as new as the delay of the route allows.
 func (r *replica) isCurrent() bool {
 	isSubscribed := r.upstream != nil && r.upstream.requested.IsUnbounded() && r.answerTime >= r.upstream.openTime-RetryInterval
@@ -63,25 +50,8 @@ func (r *replica) listNeededRanges() RangeSet {
 	return r.subtractKnown(uniteRanges(append(uniteRanges(pending).Subtract(r.evicted), refetched...)))
 }
 
-// breakCycle ends the requests that a relay holds in vain under an unconfirmed publication. Relays
-// that disagree on the location of a log can request it from each other, which would never end.
-// It reports whether no reader lacks anything.
-func (r *replica) breakCycle() (isIdle bool) {
-	if !r.node.isRelay() || r.node.now-r.arrivalTime < SettleTimeout {
-		return len(r.readers) == 0
-	}
-	isIdle = true
-	for _, d := range r.readers {
-		isUnconfirmed := r.publications != nil && !hasPublication(r.publications, d.publication)
-		if isUnconfirmed && len(d.pending) > 0 && r.node.now-d.progressTime >= SettleTimeout {
-			d.dropRanges(Unavailable{Ranges: slices.Clone(d.pending)})
-		}
-		isIdle = isIdle && len(d.pending) == 0
-	}
-	return isIdle
-}
-
 func (r *replica) reviewSupply() {
+	r.tryAlternative()
 	isIdle := r.breakCycle()
 	needed := r.listNeededRanges()
 	if len(needed) == 0 && (isIdle || r.upstream == nil) {

@@ -183,7 +183,7 @@ func (v *Viewer) addProgress(r *replica, resumeGroup uint64) *progress {
 		start = Position{}
 	}
 	p := &progress{header: r.header, limit: getLater(start, first)}
-	p.start = p.limit
+	p.start, p.hasAssumption = p.limit, r.header.IsPartial && start.IsBefore(first)
 	if len(v.history) == maxHistoryCount {
 		v.history = removeAt(v.history, max(slices.IndexFunc(v.history, (*progress).hasFinalEnd), 0))
 	}

@@ -102,7 +102,10 @@ func (v *viewer) checkEvent(event media.Event) {
 		if v.currentLog, o.outcome, o.startTime = l.ID, (media.Event{}), w.now; o.start == media.Infinity || continuesCopy {
 			o.start = event.Range.Start
 		}
+	case media.EventEmpty:
+		o.lost.Remove(event.Range)
 	case media.EventObject:
+		o.lost.Remove(event.Range) // A log that is announced again can recover its last range.
 		v.checkObject(l, o, event)
 	case media.EventSkip:
 		v.checkSkip(l, o, event)
@@ -154,11 +157,12 @@ func (v *viewer) checkObject(l *writtenLog, o *observation, event media.Event) {
 
 func (v *viewer) checkSkip(l *writtenLog, o *observation, event media.Event) {
 	w, skipped, maxLatency := v.world, event.Range, v.config.Preferences.MaxLatency
+	isContinued := o.skipped.Overlaps(media.Range{Start: skipped.Start.GetGroupStart(), End: skipped.Start})
 	o.skipped.Add(skipped)
-	first, isFound := l.findObject(skipped.Start.GetGroupStart())
-	if v.config.ReplaysOpenGroups && first > 0 { // The late group can be a replay, which is skipped without an event.
-		first, _ = l.findObject(l.objects[first-1].position.GetGroupStart())
+	if isContinued { // The group was given up earlier.
+		skipped.Start = skipped.Start.GetNextGroup()
 	}
+	first, isFound := l.findObject(skipped.Start.GetGroupStart())
 	if !isFound || w.now-l.objects[first].time >= maxLatency {
 		o.lateSkipTime = w.now
 	}
@@ -213,9 +217,17 @@ func (v *viewer) classifyError(l *writtenLog, o *observation, lacked []writtenOb
 		w.report.counts["errors past retention"]++
 	case o.wasOvertaken || v.lastStartedLog != l.ID:
 		w.report.counts["errors behind a successor"]++
+	case w.hasUnpropagatedMove(l.publisher):
+		w.report.counts["errors after an unpropagated move"]++
 	default:
 		w.checkProperty(false, violationAvoidableError, "a viewer has an error, although a copy exists")
 	}
+}
+
+// hasUnpropagatedMove reports whether a publisher has moved to a publication of which no other running relay has heard.
+func (w *world) hasUnpropagatedMove(mover *publisher) bool {
+	own := slices.DeleteFunc(slices.Clone(w.publications), func(p *publication) bool { return p.publisher != mover })
+	return len(own) > 1 && !slices.ContainsFunc(own[len(own)-1].listedAt, func(p *process) bool { return !p.hasExited })
 }
 
 // checkFinalResults requires each object that was written while its log was announced, or an error.

@@ -32,6 +32,7 @@ type publication struct {
 	publisher *publisher
 	origin    *relay
 	endpoint  *endpoint   // The origin's.
+	listedAt  []*process  // The other relays that have learned of it.
 	endTime   timing.Time // When the origin learned of the end, or Infinity.
 }
 
@@ -93,6 +94,10 @@ func (r *relay) reportRouteChanges() {
 	for index, p := range r.world.publications {
 		if index == len(r.routes) {
 			r.routes = append(r.routes, reportedRoute{})
+		}
+		mayLearn := r != p.origin && r.world.now-p.endTime < timing.Lease && !slices.Contains(p.listedAt, r.process)
+		if mayLearn && slices.Contains(r.ListPublications(""), p.Publication) {
+			p.listedAt = append(p.listedAt, r.process)
 		}
 		var route reportedRoute
 		if r.world.class.dialect != dialectRecords {
