@@ -19,8 +19,8 @@ type receivedReport struct {
 	production v1.SubscribeDrop // The zero value if the publisher states none.
 	sent, lost media.RangeSet
 	// end is the latest message that has stated where the track ends. hasNotice is set from the first one on.
-	end                      v1.SubscribeDrop
-	hasNotice, isUnconfirmed bool
+	end                                     v1.SubscribeDrop
+	hasNotice, isUnconfirmed, isInterrupted bool
 	// withheld is the rest of the newest group after its FIN. A relay also sends FIN on a group that its publisher has
 	// left open, and may continue elsewhere. Only a later group or the completion of the track shows the difference.
 	withheld media.Range
@@ -99,6 +99,8 @@ func (u *upstream) applyReport(message v1.SubscribeDrop) error {
 		r.sent.Add(groups)
 	case v1.ReportLost:
 		r.lost.Add(groups)
+	case v1.ReportInterrupted:
+		r.isInterrupted = true
 	case v1.ReportUnconfirmed:
 		r.isUnconfirmed = true
 	case v1.ReportCompleting, v1.ReportLeaving, v1.ReportCompleted, v1.ReportPublisherLeft:
@@ -162,7 +164,7 @@ func (r *receivedReport) releaseWithheld(f *feed) {
 
 func (u *upstream) finishReportedGroup(rest media.Range) {
 	f := u.feed
-	if f.isFromPublisher() || f.log.info.IsUnverified || f.log.info.HasEnded || rest.Start.Group+1 < u.endSequence {
+	if f.isFromPublisher() || f.log.info.HasEnded || rest.Start.Group+1 < u.endSequence {
 		f.emitEmpty(rest, 0, false)
 		return
 	}
@@ -234,7 +236,11 @@ func (f *feed) finishDeparture(end media.Position) {
 		f.closeFeed()
 		return
 	}
-	f.endLog(media.EndLeft, 0, f.active.report.withheld.End != end && f.getEndPosition().IsBefore(end))
+	r := f.active.report
+	if f.log.info.IsUnverified && !r.isInterrupted {
+		r.releaseWithheld(f)
+	}
+	f.endLog(media.EndLeft, 0, r.withheld.End != end && f.getEndPosition().IsBefore(end))
 }
 
 // sendTakeoverNotice tells a replaced publisher how much of its track the viewers have had.

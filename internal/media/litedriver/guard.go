@@ -70,11 +70,12 @@ func (g *guard) ConfirmSubscription() {
 			stop := context.AfterFunc(g.generation, func() { g.postVerdict(lite.VerdictOtherPublication) })
 			context.AfterFunc(g.ctx, func() { stop() })
 		}
-		if link.RefreshTrack(g.ctx, g.track.Broadcast, g.track.Name) {
+		switch {
+		case link.RefreshTrack(g.ctx, g.track.Broadcast, g.track.Name):
 			g.postVerdict(lite.VerdictStaleGroup)
-		} else if !g.hasRoute() {
+		case !g.hasRoute():
 			g.postVerdict(lite.VerdictOtherPublication)
-		} else {
+		default:
 			g.postVerdict(lite.VerdictConfirmed)
 		}
 	}()

@@ -44,9 +44,6 @@ const (
 	ReportProduction = 0x2407
 	// ReportRetainedProduction replaces ReportProduction if the origin had finished the track before the request. FirstGroup is its last sequence number plus 1.
 	ReportRetainedProduction = 0x2408
-	// ReportResentProduction replaces ReportProduction if the subscription starts at groups that were
-	// first sent to a relay without delivery reports. FirstGroup is the start group option of those.
-	ReportResentProduction = 0x2410
 	// ReportInterrupted precedes ReportPublisherLeft if a relay, instead of the publisher, has ended groups from FirstGroup to LastGroup.
 	ReportInterrupted = 0x2411
 )
