@@ -10,17 +10,17 @@ import (
 func TestStarvedRelayPostponesGarbageCollectionUnlessMemoryIsScarce(t *testing.T) {
 	var target collectionTarget
 	for index, step := range []struct {
-		now, schedulingDelay       time.Duration
+		peakLateness               time.Duration
 		isMemoryScarce, hasChanged bool
 		expectedPercent            int
 	}{
-		{0, 10 * time.Millisecond, false, false, garbageCollectionPercent},
-		{time.Second, 100 * time.Millisecond, false, true, starvedCollectionPercent},
-		{2 * time.Second, 0, false, false, starvedCollectionPercent},
-		{3 * time.Second, 0, true, true, garbageCollectionPercent},
-		{6 * time.Second, 0, false, false, garbageCollectionPercent},
+		{10 * time.Millisecond, false, false, garbageCollectionPercent},
+		{100 * time.Millisecond, false, true, starvedCollectionPercent},
+		{50 * time.Millisecond, false, false, starvedCollectionPercent},
+		{50 * time.Millisecond, true, true, garbageCollectionPercent},
+		{0, false, false, garbageCollectionPercent},
 	} {
-		percent, hasChanged := target.updatePercent(step.now, step.schedulingDelay, false, func() bool { return step.isMemoryScarce })
+		percent, hasChanged := target.updatePercent(step.peakLateness, false, step.isMemoryScarce)
 		require.Equal(t, step.expectedPercent, percent, "step %d", index)
 		require.Equal(t, step.hasChanged, hasChanged, "step %d", index)
 	}

@@ -193,7 +193,7 @@ func (w *announceWriter) takeOutputLocked() (output []byte, pooled *largeBuffer)
 	r := w.client.relay
 	pooled = largeBuffers.Get().(*largeBuffer)
 	endLimit, limit := maxChunkBytes, maxChunkBytes/2
-	if r.node.IsScheduledLate() && r.node.Announcer.PrefersFaultEnds() {
+	if r.node.IsDeadlineNear() && r.node.Announcer.PrefersFaultEnds() {
 		// A table keeps its size, because tablePacer counts outputs: smaller ones would let far more watchers begin at once.
 		if endLimit = lateOutputBytes; !slices.ContainsFunc(w.sources, func(s announceSource) bool { return s.watcher.IsScanning() }) {
 			limit = lateOutputBytes

@@ -44,6 +44,7 @@ func (w *Watcher) queueEnd(encoded []byte, isFault bool) {
 	}
 	if isFault && w.announcer.PrefersFaultEnds() {
 		w.faultEnds.addEnd(encoded)
+		w.announcer.endsDueAt = w.announcer.clock.Now
 	} else {
 		w.cleanEnds.addEnd(encoded)
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -112,7 +113,7 @@ func (w *Watcher) queueScanned(index uint32) {
 
 func (w *Watcher) addReaders(count int) {
 	if w.announcer.readerCount == 0 {
-		w.announcer.endsQueuedAt, w.announcer.backlogEndCount = w.announcer.clock.Now, 0
+		w.announcer.endsDueAt = w.announcer.clock.Now + timing.FreshAge // An end can have taken the rest of its time to arrive.
 	}
 	w.group.readerCount += count
 	w.announcer.readerCount += count

@@ -16,10 +16,9 @@ import (
 type watchers struct {
 	rootGroup       *watcherGroup // Of the empty prefix, which needs no lookup.
 	groups          map[string]*watcherGroup
-	holdingWatchers []*Watcher // Those with heldStarts.
-	readerCount     int        // The sum over groups, which has been positive since endsQueuedAt.
-	endsQueuedAt    timing.Time
-	backlogEndCount int // The names that have ended since endsQueuedAt.
+	holdingWatchers []*Watcher  // Those with heldStarts.
+	readerCount     int         // The sum over groups.
+	endsDueAt       timing.Time // The earliest deadline of an end since readerCount was last 0.
 	excludedOrigins map[*Watcher]map[uint64]struct{}
 	hops            []uint64
 
@@ -30,9 +29,6 @@ type watchers struct {
 	unsortedCount   int
 	waitingWatchers []*Watcher // For unsorted to be empty.
 }
-
-// minBacklogEndCount ends take a writer more than one wake-up.
-const minBacklogEndCount = 256
 
 // sortQuantum is the number of names that are sorted at once.
 const sortQuantum = 256
@@ -149,7 +145,6 @@ func (a *Announcer) queueRestart(replaced, successor *routing.Publication) {
 
 func (a *Announcer) queueEnd(p *routing.Publication) {
 	a.removeAnnounced(p)
-	a.backlogEndCount++
 	if a.hops = a.hops[:0]; p.IsEnded() {
 		a.hops = append(a.hops, p.ID)
 	}
@@ -170,9 +165,9 @@ func (a *Announcer) queueEnd(p *routing.Publication) {
 	}
 }
 
-// HasEndBacklog reports whether watchers have many queued ends, or have had some for longer than a writer needs to wake up.
-func (a *Announcer) HasEndBacklog() bool {
-	return a.readerCount > 0 && (a.backlogEndCount >= minBacklogEndCount || a.clock.Now-a.endsQueuedAt >= timing.UrgentInterval)
+// HasEndsDueBy reports whether a watcher has a queued end that its subscriber must have by deadline.
+func (a *Announcer) HasEndsDueBy(deadline timing.Time) bool {
+	return a.readerCount > 0 && a.endsDueAt <= deadline
 }
 
 // HasBulkWork reports whether RunBulkWork has something to do.

@@ -24,7 +24,7 @@ func TestOverdueEndsOfAPausePrecedeBulkWorkForAtMostASecond(t *testing.T) {
 		require.Nil(t, edge.FindAnnounced("started"))
 		timeout := 3 * timing.Tick
 		if readsEnds {
-			require.Len(t, watcher.ReadEvents(), 1000)
+			require.NotContains(t, watcher.ReadEvents()[:1000], "+started")
 			timeout = 2 * timing.Resolution
 		}
 		m.AdvanceUntil(timeout, "the start", func() bool { return edge.FindAnnounced("started") != nil })

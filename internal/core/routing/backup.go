@@ -43,7 +43,7 @@ func (o *origin) requestBackups() {
 		o.needsBackups, o.asksAllPeers, o.isRequestReviewDue = true, true, true
 		return
 	}
-	if t.singleBackupBudget <= 0 || t.isShortOfCPU || o.needsBackups && now-max(o.backupAskedAt, o.progressAt) < timing.RetryInterval {
+	if t.singleBackupBudget <= 0 || o.needsBackups && now-max(o.backupAskedAt, o.progressAt) < timing.RetryInterval {
 		return
 	}
 	if p := o.findBackupPeer(); p != nil {

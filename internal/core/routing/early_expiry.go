@@ -8,21 +8,22 @@ import (
 // A lease leaves 450 ms to deliver its ends. A relay that lacks the CPU time for that must choose between
 // a stale name and a shorter lease. It shortens only the leases of silent publishers and of unreachable origins.
 
-// CountExpiringBy returns the number of announced publications whose origins lose all leases by deadline without further evidence.
-func (t *Table) CountExpiringBy(deadline timing.Time) (publicationCount int) {
-	for _, o := range t.origins {
-		if o.leaseReviewAt > deadline || o.announced.IsEmpty() {
+// FindExpiries reports whether an announced publication expires by deadline without further evidence,
+// and counts those of unreachable origins. It visits only the origins whose last known expiry is that near.
+func (t *Table) FindExpiries(deadline timing.Time) (hasExpiry bool, unreachableCount int) {
+	for index, expiresAt := range t.minExpiries {
+		o := t.originsByIndex[index]
+		if expiresAt > deadline || o == nil {
 			continue
 		}
-		newestAt := timing.Never
-		for heardAt := range o.iterateEvidence(chain.MaxHops) {
-			newestAt = max(newestAt, heardAt)
+		if t.minExpiries[index] = max(expiresAt, o.getHeardAt(o.announced, chain.MaxHops)+timing.Lease); t.minExpiries[index] > deadline {
+			continue
 		}
-		if newestAt+timing.Lease <= deadline {
-			publicationCount += o.announced.CountMembers()
+		if hasExpiry = true; !o.tree.IsReachable() {
+			unreachableCount += o.announced.CountMembers()
 		}
 	}
-	return publicationCount
+	return hasExpiry, unreachableCount
 }
 
 // SetExpiryLead sets by how much those leases are shorter, at most timing.MaxExpiryLead. It precedes Tick.

@@ -231,6 +231,7 @@ func (p *Publication) SetAnnounced(isAnnounced bool) {
 	if p.setFlag(flagAnnounced, isAnnounced); isAnnounced {
 		o.announced.Add(p.slot)
 		o.addToLease(p)
+		o.table.minExpiries[o.index] = timing.Never
 		o.leaseReviewAt = min(o.leaseReviewAt, o.table.clock.Now+timing.Tick)
 		o.ScheduleReview(o.leaseReviewAt)
 	} else {
@@ -246,7 +247,8 @@ func (p *Publication) SetAnnounced(isAnnounced bool) {
 func (o *origin) reviewLeases() {
 	now := o.table.clock.Now
 	const horizon = 2 * timing.Tick
-	if expiresAt := o.expireLeases(); expiresAt > now+horizon {
+	expiresAt := o.expireLeases()
+	if o.table.minExpiries[o.index] = expiresAt; expiresAt > now+horizon {
 		o.leaseReviewAt = expiresAt - horizon
 		o.ScheduleReview(o.leaseReviewAt)
 	} else {

@@ -92,6 +92,7 @@ func (t *Table) getOrigin(id uint64) *origin {
 	o.tree = t.trees.AddTree(id, o)
 	if o.index < 0 {
 		o.index, t.originsByIndex, t.reviewTimes = len(t.originsByIndex), append(t.originsByIndex, nil), append(t.reviewTimes, 0)
+		t.minExpiries = append(t.minExpiries, timing.Infinity)
 	}
 	t.origins[id], t.originsByIndex[o.index] = o, o
 	o.requestReview()
@@ -212,8 +213,12 @@ func (o *origin) scheduleSweep(at timing.Time) {
 // sweepPublications frees the publications to which nothing refers, once their ends and gates have expired.
 func (o *origin) sweepPublications() {
 	t, now := o.table, o.table.clock.Now
-	if now < o.sweepAt || o.isSweepDeferred() {
+	if now < o.sweepAt {
 		o.ScheduleReview(o.sweepAt)
+		return
+	}
+	if t.visitBudget <= 0 && t.statistics.TombstoneCount <= t.config.MaxBroadcasts {
+		o.queueReview()
 		return
 	}
 	o.sweepAt = timing.Infinity
@@ -223,6 +228,7 @@ func (o *origin) sweepPublications() {
 		unused.RemoveAll(r.members)
 	}
 	visitCount := 0
+	defer func() { t.recordVisits(visitCount) }()
 	for slot := range unused.IterateMembers() {
 		if visitCount >= maxSweepVisits {
 			o.sweepAt = now

@@ -2,16 +2,7 @@ package routing
 
 import (
 	"github.com/relaymesh/relaymesh/internal/core/chain"
-	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
-
-// DeferSweeps keeps unused publications until a time, but for at most one more lease.
-func (t *Table) DeferSweeps(until timing.Time) { t.sweepsDeferredUntil = until }
-
-func (o *origin) isSweepDeferred() bool {
-	t := o.table
-	return t.clock.Now < min(t.sweepsDeferredUntil, o.sweepAt+timing.Lease) && t.statistics.TombstoneCount <= t.config.MaxBroadcasts
-}
 
 // findMaxArrivingID returns the highest ID that a live set has and whose claim is due in a table that is still arriving, or 0.
 // Publications that have just started do not count, because more of them always follow.

@@ -20,7 +20,7 @@ func (o *origin) getStampedAt(maxHops int) timing.Time {
 // hasFreshEvidence also requires evidence from after the last loss, unless the route is in use.
 func (r *Route) hasFreshEvidence() bool {
 	stampedAt := r.origin.getStampedAt(len(r.chain))
-	return r == r.table.localRoute || r.isConnected() && (r.origin.isFresh(stampedAt) || r.isDelayedByOverload()) &&
+	return r == r.table.localRoute || r.isConnected() && r.origin.isFresh(stampedAt) &&
 		(!r.selected.IsEmpty() || stampedAt >= r.origin.lostAt)
 }
 

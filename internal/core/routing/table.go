@@ -84,13 +84,13 @@ type Table struct {
 
 // schedule says when each origin is reviewed.
 type schedule struct {
-	originsByIndex      []*origin     // Nil for a free index.
-	reviewTimes         []timing.Time // By the same index. They are checked at each tick.
-	dueOrigins          []*origin
-	sweepsDeferredUntil timing.Time // See DeferSweeps.
-	queuedOrigins       []*origin   // Their reviews are bulk work.
-	endedOrigins        []*origin   // Those with ends that no peer has been queued for.
-	nextTimeout         timing.Time
+	originsByIndex []*origin     // Nil for a free index.
+	reviewTimes    []timing.Time // By the same index. They are checked at each tick.
+	minExpiries    []timing.Time // By the same index. No lease of the origin expires sooner.
+	dueOrigins     []*origin
+	queuedOrigins  []*origin // Their reviews are bulk work.
+	endedOrigins   []*origin // Those with ends that no peer has been queued for.
+	nextTimeout    timing.Time
 }
 
 // NewTable returns an empty table.
@@ -162,7 +162,7 @@ func (t *Table) HasQueuedReviews() bool { return len(t.queuedOrigins) > 0 }
 // ReleaseReviews adds at most limit queued origins to the next Review, and returns their number. They have new distances or
 // timeouts. A failure can change every tree many times, and such changes coalesce while they wait.
 func (t *Table) ReleaseReviews(limit int) (originCount int) {
-	originCount, t.wakeBudget = min(limit, len(t.queuedOrigins)), maxRoundWakeCount
+	originCount = min(limit, len(t.queuedOrigins))
 	for _, o := range t.queuedOrigins[:originCount] {
 		o.isReviewQueued = false
 		o.requestReview()

@@ -11,12 +11,8 @@ import (
 // A publication that cannot start yet says what it waits for, and gets Listener.HandleChange only once that has happened.
 // That call is bulk work, since it can only lead to a start. journal/overload.md has the measurements.
 
-const (
-	// maxRoundWakeCount calls take about as long as the announce input of a round.
-	maxRoundWakeCount = 512
-	// pollSpacing is the time per poll of all publications together, so that the cost of polls does not grow with their number.
-	pollSpacing = time.Millisecond
-)
+// pollSpacing is the time per poll of all publications together, so that the cost of polls does not grow with their number.
+const pollSpacing = time.Millisecond
 
 // waitCondition holds as soon as one of its parts does.
 type waitCondition struct {
@@ -37,7 +33,6 @@ type waits struct {
 
 // waitSchedule is what the waits of all origins share.
 type waitSchedule struct {
-	wakeBudget int // Of the current round.
 	nextPollAt timing.Time
 	// maxArrivingID is the result of findMaxArrivingID until arrivalsExpireAt.
 	maxArrivingID    uint64
@@ -122,11 +117,11 @@ func (o *origin) reviewWaits() {
 		}
 	}
 	for slot := range o.woken.IterateMembers() {
-		if t.wakeBudget == 0 {
+		if t.visitBudget <= 0 {
 			o.queueReview()
 			break
 		}
-		t.wakeBudget--
+		t.recordVisits(1)
 		t.statistics.WakeCount++
 		o.cancelWait(slot)
 		t.reportChange(o.getSlot(slot))

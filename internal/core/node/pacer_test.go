@@ -1,0 +1,91 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// measureLateTransfer returns how many names of a large table the last relay applies in 2 s, if each of its ticks is 40 ms late.
+func measureLateTransfer(m *nodetest.Mesh) (nameCount int) {
+	edge := m.Relays[len(m.Relays)-1]
+	recordCount := edge.Table.GetStatistics().RecordCount
+	m.Relays[0].Publish(nodetest.GenerateNames(100_000, 50_000)...)
+	runLateTicks(m, 40*time.Millisecond, 2*time.Second)
+	return edge.Table.GetStatistics().RecordCount - recordCount
+}
+
+func TestLateRelaySlowsBulkWorkOnlyNearADeadline(t *testing.T) {
+	const maxSlowedNameCount = 3000
+	for name, test := range map[string]struct {
+		prepareMesh func(origin, other, edge *nodetest.Relay)
+		isSlowed    bool
+	}{
+		"no deadline": {func(_, other, _ *nodetest.Relay) { other.Publish("live") }, false},
+		"old stamp": {func(_, other, edge *nodetest.Relay) {
+			other.Publish("live")
+			other.GetEndpoint(edge).IsCut = true
+		}, true},
+		"silent publisher": {func(_, other, _ *nodetest.Relay) {
+			silent := other.AddPublisher()
+			silent.Publish("silent")
+			silent.IsSilent = true
+		}, true},
+		"queued end": {func(origin, _, edge *nodetest.Relay) {
+			watcher := edge.AddWatcher("ended")
+			origin.Publish("ended")
+			watcher.ReadEvents()
+			origin.Unpublish("ended")
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := nodetest.NewMesh(t, 3)
+			m.AddLink(0, 2, true)
+			m.AddLink(1, 2, true)
+			m.AdvanceTime(2 * time.Second)
+			test.prepareMesh(m.Relays[0], m.Relays[1], m.Relays[2])
+			runLateTicks(m, 40*time.Millisecond, 2500*time.Millisecond)
+			nameCount := measureLateTransfer(m)
+			require.Positive(t, nameCount)
+			require.Equal(t, test.isSlowed, nameCount < maxSlowedNameCount, "%d names", nameCount)
+		})
+	}
+}
+
+func TestRelayThatHasBeenLateSlowsBulkWorkBeforeAPartitionExpires(t *testing.T) {
+	for lateness, isSlowed := range map[time.Duration]bool{0: false, 50 * time.Millisecond: true} {
+		m := nodetest.NewPath(t, 3, true)
+		origin, edge, lost := m.Relays[0], m.Relays[1], m.Relays[2]
+		lost.Publish(nodetest.GenerateNames(0, 5000)...)
+		runLateTicks(m, lateness, time.Second)
+		lost.GetEndpoint(edge).Disconnect()
+		m.AdvanceTime(timing.FreshAge)
+		origin.Publish(nodetest.GenerateNames(5000, 5000)...)
+		require.Equal(t, isSlowed, edge.CountAnnounced() < 10_000, "lateness %v", lateness)
+		m.AdvanceTime(4 * time.Second)
+		require.EqualValues(t, 10_000, edge.Announcer.GetStatistics().StartCount)
+	}
+}
+
+func TestRepeatedStallsAloneDeferNoStart(t *testing.T) {
+	m := nodetest.NewPath(t, 2, false)
+	runLateTicks(m, 210*time.Millisecond, 2*timing.Tick)
+	m.Relays[0].Publish("started")
+	require.NotNil(t, m.Relays[1].FindAnnounced("started"))
+}
+
+func TestSlowWatcherDefersNoSingleStart(t *testing.T) {
+	m := nodetest.NewPath(t, 2, false)
+	origin, edge := m.Relays[0], m.Relays[1]
+	watcher := edge.AddWatcher("")
+	origin.Publish("ended")
+	require.Len(t, watcher.ReadEvents(), 1)
+	origin.Unpublish("ended")
+	runLateTicks(m, 100*time.Millisecond, 2*time.Second)
+	origin.Publish("started")
+	require.NotNil(t, edge.FindAnnounced("started"))
+}
