@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,12 +41,10 @@ type scriptedPeerOptions struct {
 	wallClock time.Time
 	// neverReads leaves the relay's announce stream unread.
 	neverReads bool
-	// dropsStamps leaves proofs as the only lease of the peer's claims.
-	dropsStamps bool
 }
 
 // scriptedPeer is a peer named "p". A core of its own supplies its heartbeats
-// and proofs, and the test adds raw bytes to its announce stream.
+// and stamps, and the test adds raw bytes to its announce stream.
 type scriptedPeer struct {
 	t       *testing.T
 	id      uint64
@@ -61,6 +60,8 @@ type scriptedPeer struct {
 	controlInput      []byte
 	receivedAnnounce  []byte
 	announceOffset    int
+
+	dropsStamps atomic.Bool
 }
 
 func startScriptedPeer(t *testing.T, target *testRelay, options scriptedPeerOptions) *scriptedPeer {
@@ -177,7 +178,7 @@ func (p *scriptedPeer) Close(cause error) {
 }
 
 func (p *scriptedPeer) SendMessage(data []byte) {
-	if !p.options.dropsStamps {
+	if !p.dropsStamps.Load() {
 		_ = p.session.SendMessage(data)
 	}
 }

@@ -108,14 +108,19 @@ func TestRefusedReplacementWithdrawsPreviousClaim(t *testing.T) {
 				observer.waitForEvents("x", expected...)
 			}
 		}
-		p := startScriptedPeer(t, relays[0], scriptedPeerOptions{protocol: transport.ProtocolV1, dropsStamps: true})
+		p := startScriptedPeer(t, relays[0], scriptedPeerOptions{protocol: transport.ProtocolV1})
 		p.publishName("x")
 		waitForEvents(active)
 		publicationID := relays[0].getRoute("x").Selected.PublicationID
 
 		p.writeV1Announce(false, "x", 0)
 		p.writeV1Announce(true, "x", buildReplacement(publicationID, p.id)...)
+		for _, r := range relays {
+			waitUntil(t, "the route is withdrawn", func() bool { return r.getStatus().Counts.NamesInGrace == 1 })
+		}
+		p.dropsStamps.Store(true)
 		waitForEvents(active, ended)
+		p.dropsStamps.Store(false)
 		assert.Len(t, relays[0].getRoute("x").Refused, 1)
 		p.writeV1Announce(false, "x", 0)
 		p.writeV1Announce(true, "x", publicationID, p.id)
