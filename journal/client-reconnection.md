@@ -34,5 +34,7 @@ and the takeover must fit into them.
 | --- | --- |
 | Overlap the wait for subscriptions with the delay for the last output | With a link of 250 ms one way, the gap stayed at 0.82 s. |
 | End the handover four round trips of the longest link before the lease | No gap in 5 of 5 runs. Kept. Behind links above about 150 ms, transit subscriptions have less time to move, and resume after the exit instead. |
-| Also subtract four round trips of the publisher | With 150 ms on both paths the drain took 2.1 s, but the gap was 0.89 s, against 0.63 s. Not kept. A guess: that publisher's last evidence is already a second old when the renewals stop. |
+| Also subtract four round trips of the publisher | With 150 ms on both paths the drain took 2.1 s instead of 3.2, but the gap was 0.89 s. |
+| Go on stamping up to the time at which the renewals stopped | A wrong guess that this publisher's evidence was old: 0.82 s. Not kept. |
+| Apply a peer's report of the drain before the lease items of its frame | The name had always ended 0.78 s after the exit, because the new process ended its predecessor's set just before it read that report. Alone it left 0.75 s; with the publisher's round trips there is no gap. Both are kept. |
 | Renew until the handover, so that a standby there can start | It started in time, but the names of a relay that stayed away ended after 5.6 s. Not kept. |

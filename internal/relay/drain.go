@@ -180,7 +180,7 @@ func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications, stopsRen
 }
 
 // getTimeBeforeRestart returns how long the handover may take if the leases of the local publications must also last
-// for a restart. A new link needs restartRoundTripCount round trips until it has carried their takeover.
+// for a restart. A new session and a new link each need restartRoundTripCount round trips to carry their takeover.
 func (r *Relay) getTimeBeforeRestart() time.Duration {
 	const restartRoundTripCount = 4
 	r.lockAndAdvance()
@@ -188,8 +188,12 @@ func (r *Relay) getTimeBeforeRestart() time.Duration {
 	if r.node.Table.GetStatistics().LocalCount == 0 {
 		return math.MaxInt64
 	}
+	var publisherRoundTrip time.Duration
+	for c := range r.publishingClients {
+		publisherRoundTrip = max(publisherRoundTrip, c.clientSession.GetPinger().GetMeasurement().LatestRoundTrip)
+	}
 	remainingLease := timing.Lease - r.health.drainTimeout
-	return max(timing.Tick+deliveryReserve, remainingLease-restartRoundTripCount*r.getMaxPeerRoundTripLocked())
+	return max(timing.Tick+deliveryReserve, remainingLease-restartRoundTripCount*(r.getMaxPeerRoundTripLocked()+publisherRoundTrip))
 }
 
 // waitForSubscriptionsToMove returns when peers have no subscription left. If some may

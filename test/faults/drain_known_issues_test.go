@@ -23,19 +23,6 @@ func checkLastEventIsAStart(recorder *eventRecorder) error {
 	return nil
 }
 
-func TestDrainAndRestartCauseNoGapForADistantPublisher(t *testing.T) {
-	t.Parallel()
-	properties := netem.Properties{Delay: 150 * time.Millisecond}
-	edge := startRelay(t, "edge")
-	origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, properties).address)
-	publisher := dialClient(t, startPath(t, origin.clientAddress, properties).address)
-	require.NoError(t, publisher.Publish(newPeriodicProducer([]byte("frame")), "x"))
-	defer publisher.Close()
-	viewer := dialClient(t, edge.clientAddress)
-	startSubscriptionWithFrame(t, viewer, "x")
-	testsupport.ExpectIntermittentFailure(t, checkRestartWithoutAGap(t, origin, recordWatch(t, viewer, "")))
-}
-
 func TestStandbyAtADrainingRelayStartsInTime(t *testing.T) {
 	t.Parallel()
 	edge := startRelay(t, "edge")

@@ -85,3 +85,16 @@ func TestDrainDoesNotLeaveAClientAtAnIsolatedRelay(t *testing.T) {
 	time.Sleep(maxEndDelay + time.Second)
 	require.NoError(t, checkLastEventIsAStart(recorder))
 }
+
+func TestDrainAndRestartCauseNoGapForADistantPublisher(t *testing.T) {
+	t.Parallel()
+	properties := netem.Properties{Delay: 150 * time.Millisecond}
+	edge := startRelay(t, "edge")
+	origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, properties).address)
+	publisher := dialClient(t, startPath(t, origin.clientAddress, properties).address)
+	require.NoError(t, publisher.Publish(newPeriodicProducer([]byte("frame")), "x"))
+	defer publisher.Close()
+	viewer := dialClient(t, edge.clientAddress)
+	startSubscriptionWithFrame(t, viewer, "x")
+	require.NoError(t, checkRestartWithoutAGap(t, origin, recordWatch(t, viewer, "")))
+}
