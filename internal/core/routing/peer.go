@@ -87,6 +87,7 @@ func (p *Peer) Remove() {
 			}
 		}
 	})
+	p.UpdateProvenRoutes()
 	t.Review()
 	t.peers[p.column] = nil
 	p.link.Remove()

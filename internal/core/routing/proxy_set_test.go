@@ -12,6 +12,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/routing"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
 
 const foreignOriginID, foreignPublicationID = 77, 9
@@ -89,4 +90,37 @@ func TestProxySetGivesNoMemberLaterEvidenceThanItsOwn(t *testing.T) {
 	assert.Equal(t, 9*time.Second, b.getHeardAt("x"), "beside a member that lags far behind")
 	assert.Equal(t, 7100*time.Millisecond, b.getHeardAt("y"))
 	assert.False(t, b.Table.FindName([]byte("y")).IsEnded())
+}
+
+// Each end of the first link takes the other for a relay of 7e914c8.
+func TestProofsCarryAProxySetAcrossALinkWithoutThem(t *testing.T) {
+	m := nodetest.NewMesh(t, 3)
+	first, probeCount := m.AddLink(0, 1, false), 0
+	first.EditFrame = func(frame *control.Frame) {
+		frame.Capabilities &^= control.CapabilityProxySets
+		probeCount += len(frame.Probes)
+	}
+	first.Remote.EditFrame = first.EditFrame
+	m.AddLink(1, 2, false)
+	m.AdvanceTime(2 * time.Second)
+	border, watcher := addScriptedBorder(m.Relays[0]), m.Relays[2].AddWatcher("")
+	collectEvents := func(names ...string) (events []string) {
+		for range 14 {
+			for _, name := range names {
+				border.renewName(name, m.Now-1600*time.Millisecond)
+			}
+			m.AdvanceTime(timing.Tick)
+			events = append(events, watcher.ReadEvents()...)
+		}
+		return events
+	}
+	require.ElementsMatch(t, []string{"+x", "+y"}, collectEvents("x", "y"))
+
+	first.Reconnect()
+	probeCount = 0
+	require.Empty(t, collectEvents("x", "y"))
+	require.Positive(t, probeCount, "the new session must subscribe to the proofs")
+	border.peer.HandleWithdrawal(border.FindAnnounced("x"))
+	border.members["x"].Remove()
+	require.Equal(t, []string{"-x"}, collectEvents("y"))
 }
