@@ -23,6 +23,8 @@ type claim struct {
 	member      lease.ProxyMember
 	// renewedAt is when evidence last arrived, and confirmedAt when it last did on the route of the hint.
 	renewedAt, confirmedAt timing.Time
+	// minHeardAt is the time from which evidence counts.
+	minHeardAt timing.Time
 	// responder is that of the hint. It is nil for a foreign route, and for one that passes through this relay.
 	responder *responder
 }
@@ -71,12 +73,18 @@ func (l *Link) refreshClaim(b *broadcast) {
 
 func (l *Link) addClaim(b *broadcast) {
 	key := routing.ComputePublicationKey(b.name, b.hint.publication)
-	b.claim = &claim{broadcast: b, publication: b.hint.publication, key: key, confirmedAt: l.table.GetTime()}
+	b.claim = &claim{broadcast: b, publication: b.hint.publication, key: key, confirmedAt: l.table.GetTime(), minHeardAt: timing.Never}
+	if b.isReflectedGeneration() {
+		b.claim.minHeardAt = l.table.GetTime()
+	}
 	b.claim.member.ID, l.claimsByKey[key] = lease.GetProxyID(key), b.claim
 }
 
 // renewClaim applies evidence that the publisher was heard at heardAt or later, and that hops leads to it. path is that of lease.ProxySource.
 func (l *Link) renewClaim(c *claim, hops chain.Chain, path uint64, heardAt timing.Time) {
+	if heardAt < c.minHeardAt {
+		return
+	}
 	if !slices.Equal(hops, c.hops) {
 		if l.peer.HandleClaim(hops, c.publication, []byte(c.broadcast.name)) == nil {
 			l.withdrawClaim(c)

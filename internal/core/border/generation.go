@@ -1,6 +1,7 @@
 package border
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -93,6 +94,13 @@ func (l *Link) isRestart(b *broadcast, route announcement) (isRestart bool) {
 		isRestart = isRestart || isSamePublisher(p.ID, b.endedHint.publication) && !hasLapsed
 	}
 	return isRestart
+}
+
+// isReflectedGeneration reports whether the hint has changed from a foreign route to one from a border that has counted other restarts.
+// The external relay falls back to such a route when the publisher leaves, which must cause no restart.
+func (b *broadcast) isReflectedGeneration() bool {
+	former := cmp.Or(b.displacedHint, &b.endedHint).publication
+	return b.hint.isFromMesh() && former != b.hint.publication && isSamePublisher(former, b.hint.publication)
 }
 
 // GetEndAge reports whether the external relay has ended a foreign publication, and a lower bound of the time since then.

@@ -191,7 +191,8 @@ func getNextPoll(now timing.Time, interval time.Duration) timing.Time {
 
 // getMaxHeardAt limits the evidence on table tracks to when both directions of the link last worked. A route over half a link serves no subscription.
 func (l *Link) getMaxHeardAt() timing.Time {
-	return l.config.Transport.GetLastAcknowledgement() + timing.Tick
+	const maxCutAge = 350 * time.Millisecond // A lease and a delayed acknowledgement leave that much of the promised 5 s.
+	return l.config.Transport.GetLastAcknowledgement() + min(timing.Tick, maxCutAge-l.config.RoundTrip)
 }
 
 // elicitAcknowledgement keeps getMaxHeardAt current on a link that only reads table tracks.

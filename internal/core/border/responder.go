@@ -92,7 +92,7 @@ func (l *Link) reviewResponders() {
 			return true
 		}
 		// The report of an end can follow the Ended. Once it has arrived, the responder waits for the track to close.
-		if r.track.hasCarrierEnded || l.isOverdue(r.usedAt) {
+		if r.track.hasCarrierEnded && !r.track.awaitsEnds(nil) || l.isOverdue(r.usedAt) {
 			r.track.closeStream()
 		}
 		return r.track.isClosed
@@ -131,10 +131,7 @@ func (l *Link) selectCarrier(r *responder) *claim {
 // adoptTrack makes t the track of the relay that has answered it, which need not be the one that the carrier's hint names.
 func (l *Link) adoptTrack(t *TableTrack, responderID uint64) {
 	r := l.getResponder(responderID)
-	if r.track != nil {
-		r.track.closeStream()
-	}
-	t.responder, r.track = r, t
+	t.responder, t.predecessor, r.track = r, r.track, t
 	for _, other := range l.pendingTracks {
 		if other.responder == nil && other.carrier.responder == r {
 			other.closeStream()

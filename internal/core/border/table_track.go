@@ -23,6 +23,7 @@ type TableTrack struct {
 	arrivalMicroseconds uint64
 	reportedAt          timing.Time
 	hasCarrierEnded     bool
+	predecessor         *TableTrack // The track that it replaces, until its first frame has been applied.
 	// externalRelays lead from the responder to this relay, by the last hint that the track has confirmed.
 	externalRelays chain.Chain
 
@@ -67,10 +68,25 @@ func (t *TableTrack) HandleFrame(payload []byte) {
 		t.moveKeys(r)
 	}
 	for _, r := range reports {
-		if r.kind == reportLive {
+		if r.kind == reportLive && t.responder.track == t {
 			t.applyEvidence(r.report)
 		}
 	}
+	if replaced := t.predecessor; replaced != nil {
+		if t.predecessor, replaced.deadline = nil, t.link.table.GetTime()+overdueDuration; !replaced.awaitsEnds(t.entries) {
+			replaced.closeStream()
+		}
+	}
+}
+
+// awaitsEnds reports whether the track has a live claim that successorEntries lack. The report of its end may be in flight.
+func (t *TableTrack) awaitsEnds(successorEntries map[uint64]*trackEntry) bool {
+	for key, e := range t.entries {
+		if successor := successorEntries[key]; e.claim != nil && e.chain != nil && (successor == nil || successor.claim == nil) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkResponder reports false if the external relay has continued the group with the answer to another subscription, whose earlier frames are missing.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/lease"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
@@ -12,6 +13,9 @@ import (
 // proxyFreshAge replaces timing.FreshAge for an origin with a proxy set. The evidence for a foreign publisher is
 // over a second old at the border, so it would never be fresh at the end of a long path.
 const proxyFreshAge = timing.Lease - 3*timing.Tick
+
+// foreignGateMargin is how much later than its last packet a foreign publisher can count as heard. Its relay offers it until an idle timeout.
+const foreignGateMargin = 400 * time.Millisecond
 
 // proxyState is the part of an origin that concerns routes through external relays.
 type proxyState struct {
@@ -85,6 +89,14 @@ func (o *origin) isFresh(heardAt timing.Time) bool {
 
 // IsFresh reports whether the publication may start on evidence from heardAt.
 func (p *Publication) IsFresh(heardAt timing.Time) bool { return p.origin.isFresh(heardAt) }
+
+// GetEvidenceGate returns the time from which evidence shows that the publisher was alive at Gate.
+func (p *Publication) GetEvidenceGate() timing.Time {
+	if p.Gate != timing.Never && p.origin.hasProxySet() && !p.HasUniqueID() {
+		return p.Gate + foreignGateMargin
+	}
+	return p.Gate
+}
 
 // IsReplacedAtBorders reports whether no border verifies the publication any more, but one verifies another publisher of its name
 // at the same origin. An external relay states no departure, and offers one publisher at a time, so that is its successor.
