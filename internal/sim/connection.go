@@ -181,7 +181,7 @@ func (c *connection) handlePacket(index int, sentAt time.Duration) {
 	if isNew {
 		received.arrivedAt = c.process.simulation.now
 	}
-	if index == c.nextSegmentIndex && received.stream != announceStream {
+	if index == c.nextSegmentIndex && received.stream != announceStream && !c.process.isExternal() && !c.remote.process.isExternal() {
 		c.deferAcknowledgement(sentAt)
 	} else {
 		c.sendAcknowledgement(sentAt, c.path.acknowledgementDelay)

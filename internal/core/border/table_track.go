@@ -79,10 +79,10 @@ func (t *TableTrack) HandleFrame(payload []byte) {
 	}
 }
 
-// awaitsEnds reports whether the track has a live claim that successorEntries lack. The report of its end may be in flight.
+// awaitsEnds reports whether the track has a claim that successorEntries lack. The report of its end may be in flight, also after that of its loss.
 func (t *TableTrack) awaitsEnds(successorEntries map[uint64]*trackEntry) bool {
 	for key, e := range t.entries {
-		if successor := successorEntries[key]; e.claim != nil && e.chain != nil && (successor == nil || successor.claim == nil) {
+		if successor := successorEntries[key]; e.claim != nil && (successor == nil || successor.claim == nil) {
 			return true
 		}
 	}

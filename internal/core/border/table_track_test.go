@@ -1,7 +1,9 @@
 package border
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -108,5 +110,18 @@ func TestTableTrackThatContinuesWithAnotherAnswerIsClosed(t *testing.T) {
 	x := newTransit(t)
 	track := x.requester.responders[0].track
 	track.HandleFrame(takeFrame(x.origin.HandleSubscribe(track.Request, func() {})))
+	assert.True(t, track.isClosed)
+}
+
+func TestTableTrackAwaitsTheEndsThatFollowLossesAndTheEndOfItsCarrier(t *testing.T) {
+	x := newTransit(t)
+	track := x.requester.responders[0].track
+	keys := slices.Collect(maps.Keys(track.entries))
+	track.HandleFrame(appendKeyedReport(nil, keyedReport{keys, report{kind: reportLost}}))
+	track.HandleFrame(appendKeyedReport(nil, keyedReport{[]uint64{track.carrier.key}, report{kind: reportEnded}}))
+	x.requester.announceNames(nil, tableNames...)
+	track.HandleFrame(appendKeyedReport(nil, keyedReport{keys, report{kind: reportEnded}}))
+	x.requester.runUntilIdle()
+	assert.Zero(t, x.requester.relay.CountAnnounced())
 	assert.True(t, track.isClosed)
 }
