@@ -1,0 +1,43 @@
+# Frames of neighbors that carry no records
+
+Browsers, `moq-relay` and the release 7e914c8 speak moq-lite-04, which states neither a track's identity nor its gaps nor its last group.
+The former forwarder had their special cases in every step, and over 20 known bugs came from those. The track log has none of them: `internal/media/lite` appears to it as
+an ordinary neighbor, and runs an ordinary viewer for each incoming SUBSCRIBE. It has no I/O, so the media simulation runs it too.
+
+## What is one log?
+
+| Option | Result |
+| --- | --- |
+| Derive the log's ID from the publication and the track, so that all relays agree on it | Rejected. `@moq/net` can number the groups of each subscription from 0, so two objects would have one position, and a cache would drop the second silently. |
+| Compare the content of repeated frames, as the Go package did | Removed. It dropped new frames that equaled old ones. |
+| Each plain subscription is a new log | Chosen. Nothing is merged without proof. The price is `MayBeRepeated` after a reroute, and no resumption. |
+
+A delivery report of 7e914c8 names the production, so its log continues across subscriptions. That release passes on nothing of a log but its ID,
+so IDs from 2^52 mark the logs that an adapter has written.
+
+## Crossing `moq-relay` exactly
+
+| Option | Result |
+| --- | --- |
+| A side track with the delivery report | Rejected. The frames would still come from the cache of `moq-relay`, which joins two productions. |
+| A name that each relay announces for itself | Rejected. Foreign subscribers would see it, and it would bypass the access rules of `moq-relay`. |
+| A mark in the hop ID of a Go publisher | Rejected. `moq-relay` may omit that ID. |
+| A subscription to `NAME/.relaymesh`, with the request in the track name | Chosen. It is routed and authorized like `NAME`, and a foreign library refuses it without asking its application. That refusal costs a round trip. |
+
+Each tunnel has a nonce, which also defeats the fan-out of `moq-relay`: ten Go viewers cost their publisher 8.83 copies. With referrals to a shared tunnel they cost 1.05.
+A log under 2 s old is still sent to each of them from its start.
+
+`moq-relay` refuses a name that has ended, so a tunnel cannot fetch last frames after an outage. Another live name could carry the request, but that would bypass its access rules.
+
+## What failed
+
+- **Learning a plain source's head from a second subscription.** A relay answers from its cache while its own route is down, so that proved nothing. The head is now assumed after a delay, which is a whole lease if a frame is overdue.
+- **Trusting FIN on a group from 7e914c8.** It also sends that for a group that a moving publisher continues elsewhere. The FIN of the newest group is withheld until a later group or the completion.
+- **Deciding on a reset by the age of the last foreign Ended.** Viewers of a restarted name hung. A query for the route decides now.
+- **Omitting SUBSCRIBE_OK in a tunnel.** `moq-relay` then never unsubscribed, and `Shutdown` took 16 s instead of 2.5 s. The first guess, that the Ended caused it, was wrong.
+
+## Evidence and cost
+
+`test/faults` runs the real 7e914c8 as publisher, origin, transit, edge or viewer: 32 mixes, each with 8 events (`-all-mixes`), and a rolling upgrade with its rollback.
+
+The estimate was 1,700 lines. The adapters have about 4,000, of which tunnels, which the estimate did not include, take 740, and the delivery report 430.
