@@ -63,14 +63,15 @@ func (c *cursor) discardSuccessors() {
 	v := c.viewer
 	v.isFinished = true
 	for _, successor := range slices.Clone(v.cursors[slices.Index(v.cursors, c)+1:]) {
-		if successor.firstAnnouncementNumber >= c.firstAnnouncementNumber {
+		isCompleted := successor.progress != nil && successor.end.Reason == EndCompleted
+		if first := successor.firstAnnouncementNumber; first >= c.announcementNumber || isCompleted && first >= c.firstAnnouncementNumber {
 			successor.events = nil
 			successor.settleWith(Event{})
 			continue
 		}
 		// It owes the result of an announcement from before the completed log.
 		successor.stopFollowing()
-		if successor.progress == nil || successor.end.Reason != EndCompleted {
+		if !isCompleted {
 			successor.isMuted = true
 			successor.events = slices.DeleteFunc(successor.events, func(event Event) bool { return event.Kind == EventStart })
 		}

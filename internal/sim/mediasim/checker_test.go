@@ -42,6 +42,7 @@ type observation struct {
 	outcome                  media.Event    // The last EventResult since the last EventStart.
 	startTime                timing.Time    // Of the last EventStart.
 	lateSkipTime             timing.Time    // When it last skipped a group after the maximum latency.
+	lastOutcome              media.Event    // The last EventResult.
 	wasOvertaken             bool           // Another log has started before its result.
 }
 
@@ -115,7 +116,7 @@ func (v *viewer) checkEvent(event media.Event) {
 			o.start = event.Range.Start
 		}
 	case media.EventResult:
-		if o.outcome = event; v.currentLog == l.ID {
+		if o.outcome, o.lastOutcome = event, event; v.currentLog == l.ID {
 			v.currentLog = 0
 		}
 		v.checkResult(l, o)
@@ -159,12 +160,12 @@ func (v *viewer) checkSkip(l *writtenLog, o *observation, event media.Event) {
 	w, skipped, maxLatency := v.world, event.Range, v.config.Preferences.MaxLatency
 	isContinued := o.skipped.Overlaps(media.Range{Start: skipped.Start.GetGroupStart(), End: skipped.Start})
 	o.skipped.Add(skipped)
-	if isContinued { // The group was given up earlier.
-		skipped.Start = skipped.Start.GetNextGroup()
-	}
 	first, isFound := l.findObject(skipped.Start.GetGroupStart())
 	if !isFound || w.now-l.objects[first].time >= maxLatency {
 		o.lateSkipTime = w.now
+	}
+	if isContinued { // The group was given up earlier.
+		skipped.Start = skipped.Start.GetNextGroup()
 	}
 	leaveTime := l.endTime // From then on the log can have a successor.
 	for _, a := range v.announcements {
@@ -217,6 +218,8 @@ func (v *viewer) classifyError(l *writtenLog, o *observation, lacked []writtenOb
 		w.report.counts["errors past retention"]++
 	case o.wasOvertaken || v.lastStartedLog != l.ID:
 		w.report.counts["errors behind a successor"]++
+	case w.findPublication(o.outcome.Publication).isCutOff:
+		w.report.counts["errors after a cut during a drain"]++
 	case w.hasUnpropagatedMove(l.publisher):
 		w.report.counts["errors after an unpropagated move"]++
 	default:
@@ -256,13 +259,14 @@ func (v *viewer) checkFinalResults() {
 			continue
 		}
 		isWhole := o.listLacked(l, dueTime) == nil
-		if o.outcome.Result == media.ResultUnverified && !l.IsUnverified {
+		switch {
+		case o.outcome.Result == media.ResultUnverified && !l.IsUnverified:
 			w.checkProperty(isWhole, violationSilentLoss, "an unverified result hides a loss between endpoints that state the facts")
-		} else if o.outcome.Result == media.ResultComplete {
+		case o.outcome.Result == media.ResultComplete:
 			w.checkProperty(isWhole, violationSilentLoss, "an object from before the end of the announcement is lacking")
 			isEndDue := l.endTime <= dueTime && l.reason != media.EndStopped
 			w.checkProperty(o.outcome.Reason != 0 || !isEndDue, violationSilentLoss, "the end of the log is lacking")
-		} else if o.outcome.Result == media.ResultPending && l == l.publisher.log && !slices.Contains(finished, l.publisher) {
+		case o.outcome.Result == media.ResultPending && l == l.publisher.log && !slices.Contains(finished, l.publisher):
 			w.checkProperty(isWhole, violationSilentLoss, "an announced log has no result")
 		}
 	}

@@ -45,10 +45,11 @@ func (w *world) connectProcesses(first, second *process, route path, isPeerLink 
 	for index, p := range []*process{first, second} {
 		e := &endpoint{connection: c, process: p}
 		p.wakeProcess()
-		e.session = p.node.AddSession(media.SessionConfig{OnReady: p.wakeProcess, IsSearchable: isPeerLink, OnDeliveryReady: func(id media.SubscriptionID) {
+		markReady := func(id media.SubscriptionID) {
 			e.ready = append(e.ready, id)
 			p.wakeProcess()
-		}})
+		}
+		e.session = p.node.AddSession(media.SessionConfig{OnReady: p.wakeProcess, IsSearchable: isPeerLink, OnDeliveryReady: markReady})
 		c.ends[index], p.endpoints = e, append(p.endpoints, e)
 	}
 	c.ends[0].remote, c.ends[1].remote = c.ends[1], c.ends[0]

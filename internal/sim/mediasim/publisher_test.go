@@ -133,7 +133,8 @@ func (p *publisher) startLog() {
 	} else {
 		p.next = p.next.GetNextGroup()
 	}
-	header := media.LogHeader{ID: media.LogID(len(w.logs) + 1), FirstGroup: p.next.Group, HasConsecutiveGroups: !p.isForeign, IsUnverified: p.isForeign}
+	header := media.LogHeader{ID: media.LogID(len(w.logs) + 1), FirstGroup: p.next.Group}
+	header.HasConsecutiveGroups, header.IsUnverified = !p.isForeign, p.isForeign
 	header.Properties.IsOrdered = !p.isForeign && w.drawChance(4)
 	l := &writtenLog{LogHeader: header, publisher: p, startTime: w.now, endTime: timing.Infinity}
 	p.log, w.logs = l, append(w.logs, l)

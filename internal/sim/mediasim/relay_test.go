@@ -31,9 +31,11 @@ type publication struct {
 	media.Publication
 	publisher *publisher
 	origin    *relay
-	endpoint  *endpoint   // The origin's.
-	listedAt  []*process  // The other relays that have learned of it.
-	endTime   timing.Time // When the origin learned of the end, or Infinity.
+	endpoint  *endpoint  // The origin's.
+	listedAt  []*process // The other relays that have learned of it.
+	// isCutOff means that a link was down while its origin drained. A draining relay offers no new route to itself.
+	isCutOff bool
+	endTime  timing.Time // When the origin learned of the end, or Infinity.
 }
 
 // relay is a host whose process can restart. It implements media.Router.
@@ -98,6 +100,9 @@ func (r *relay) reportRouteChanges() {
 		mayLearn := r != p.origin && r.world.now-p.endTime < timing.Lease && !slices.Contains(p.listedAt, r.process)
 		if mayLearn && slices.Contains(r.ListPublications(""), p.Publication) {
 			p.listedAt = append(p.listedAt, r.process)
+		}
+		if r.isDraining && !r.hasExited && p.endpoint.process == r.process {
+			p.isCutOff = p.isCutOff || slices.ContainsFunc(r.world.peerLinks, func(l *peerLink) bool { return !l.isUp() })
 		}
 		var route reportedRoute
 		if r.world.class.dialect != dialectRecords {

@@ -60,7 +60,12 @@ func (v *viewer) closeViewer() {
 func (v *viewer) handleCompletion(completed *publisher) {
 	w := v.world
 	first := v.announcements[slices.IndexFunc(v.announcements, func(a announcement) bool { return a.publisher == completed })]
-	v.announcements = slices.DeleteFunc(v.announcements, func(a announcement) bool { return a.publisher != completed && a.startTime > first.startTime })
+	v.announcements = slices.DeleteFunc(v.announcements, func(a announcement) bool {
+		return a.publisher != completed && a.startTime > first.startTime
+	})
+	for _, o := range v.observations {
+		o.outcome = o.lastOutcome // A later announcement may have started the log again.
+	}
 	v.checkFinalResults()
 	if v.closeViewer(); len(w.viewers) < maxViewerCount {
 		next := &viewer{client: v.client, config: v.config, handlerDelay: v.handlerDelay, startTime: w.now + w.drawDuration(time.Second)}
