@@ -32,13 +32,14 @@ type scheduler struct {
 	clientBytes    uint64
 	lastSession    *Session
 
-	reviewedFlows []*Flow // Those that have had unsent data since the last review.
+	reviewedFlows []*Flow // Those that have unsent data.
 	reviewTimer   *Timer
 }
 
 // flowSchedule is the scheduler's state of a flow.
 type flowSchedule struct {
 	isActive, isHeldBack, awaitsSlot, isQueued, isReviewed bool
+	reviewIndex                                            int // In scheduler.reviewedFlows.
 	// queueStart is the time and the scheduler's clientCost at which the flow was last queued.
 	queueStart queueWait
 	// earlierWait is the sum of the waits for turns since the flow last had no unsent data.
@@ -66,7 +67,9 @@ func (f *Flow) updateSchedule() {
 	s, isWriting := &f.session.loop.scheduler, f.isWriting()
 	hasWork := !isWriting && f.hasWork()
 	if f.setActive(isWriting || hasWork); !f.isActive {
-		f.earlierWait = queueWait{}
+		if f.earlierWait = (queueWait{}); f.isReviewed && !f.hasPendingStream() {
+			s.removeReviewedFlow(f)
+		}
 	} else if !f.isReviewed {
 		s.addReviewedFlow(f)
 	}
@@ -157,16 +160,25 @@ func (f *Flow) isStarved() bool {
 }
 
 func (s *scheduler) addReviewedFlow(f *Flow) {
-	f.isReviewed, s.reviewedFlows = true, append(s.reviewedFlows, f)
+	f.isReviewed, f.reviewIndex, s.reviewedFlows = true, len(s.reviewedFlows), append(s.reviewedFlows, f)
 	if !s.reviewTimer.IsRunning() {
 		s.reviewTimer.SetDeadline(s.loop.now + reviewInterval)
 	}
 }
 
+func (s *scheduler) removeReviewedFlow(f *Flow) {
+	lastIndex := len(s.reviewedFlows) - 1
+	moved := s.reviewedFlows[lastIndex]
+	s.reviewedFlows[f.reviewIndex], moved.reviewIndex, f.isReviewed = moved, f.reviewIndex, false
+	s.reviewedFlows = slices.Delete(s.reviewedFlows, lastIndex, lastIndex+1)
+}
+
+func (f *Flow) hasPendingStream() bool {
+	return slices.ContainsFunc(f.streams, func(stream *Stream) bool { return stream.output.isPending() })
+}
+
 func (s *scheduler) reviewFlows() {
-	flows := s.reviewedFlows
-	s.reviewedFlows = make([]*Flow, 0, len(flows))
-	for _, f := range flows {
+	for _, f := range slices.Clone(s.reviewedFlows) {
 		switch {
 		case f.session.isClosed:
 			f.Close(transport.CodeCancelled)
@@ -177,10 +189,9 @@ func (s *scheduler) reviewFlows() {
 			f.config.OnStall()
 		}
 		f.expireGroups()
-		f.isReviewed = false
 		f.updateSchedule()
-		if !f.isReviewed && slices.ContainsFunc(f.streams, func(stream *Stream) bool { return stream.output.isPending() }) {
-			s.addReviewedFlow(f)
-		}
+	}
+	if len(s.reviewedFlows) > 0 {
+		s.reviewTimer.SetDeadline(s.loop.now + reviewInterval)
 	}
 }
