@@ -190,9 +190,10 @@ func (c *Client) maintainSession(session *moqclient.Session) {
 	defer close(c.maintenanceEnd)
 	for session != nil {
 		connectTime := time.Now()
+		address := c.addresses.current
 		if next := c.addresses.findConnectedRelay(c.ctx, session.GetTransport()); next != nil {
 			c.logger.Info("moved to another relay, because the previous one is cut off from its mesh")
-			session = c.startSessionUnlessStopped(next)
+			session = c.startSessionUnlessStopped(next, address)
 			continue
 		}
 		select {
@@ -211,14 +212,16 @@ func (c *Client) maintainSession(session *moqclient.Session) {
 			c.cancel(err)
 			return
 		}
-		session = c.startSessionUnlessStopped(next)
+		session = c.startSessionUnlessStopped(next, address)
 	}
 }
 
-func (c *Client) startSessionUnlessStopped(connection transport.Session) *moqclient.Session {
+// startSessionUnlessStopped returns nil after Close. The client's names then remain those of the relay at previous.
+func (c *Client) startSessionUnlessStopped(connection transport.Session, previous *relayAddress) *moqclient.Session {
 	c.sessionStartMutex.Lock()
 	defer c.sessionStartMutex.Unlock()
 	if c.ctx.Err() != nil {
+		c.addresses.current = previous
 		go connection.Close(transport.CodeCancelled, "")
 		return nil
 	}

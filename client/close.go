@@ -41,7 +41,7 @@ func (c *Client) Shutdown(ctx context.Context) error {
 	if refusal, isRefused := session.GetFirstRefusal(); isRefused {
 		return convertRefusal(refusal)
 	}
-	if c.publisher.HasHadSubscriber() { // A relay has accepted the publisher, and the end of a session ends its names too.
+	if c.publisher.WasAccepted() { // The end of a session ends its names too.
 		return deliveryErr
 	}
 	return cmp.Or(deliveryErr, announceErr)

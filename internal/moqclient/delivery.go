@@ -42,12 +42,7 @@ func ConvertResult(result media.Result) error {
 type deliveryState struct {
 	pendingCount atomic.Int64
 	firstError   atomic.Pointer[error]
-	hasLogs      atomic.Bool
-}
-
-func (d *deliveryState) addLog() {
-	d.pendingCount.Add(1)
-	d.hasLogs.Store(true)
+	wasAccepted  atomic.Bool
 }
 
 func (d *deliveryState) settleLog(err error) {
@@ -60,8 +55,8 @@ func (d *deliveryState) settleLog(err error) {
 // HasPendingLogs reports whether a Producer is running, or its frames await their acknowledgement.
 func (p *Publisher) HasPendingLogs() bool { return p.delivery.pendingCount.Load() > 0 }
 
-// HasHadSubscriber reports whether a Producer has ever been called.
-func (p *Publisher) HasHadSubscriber() bool { return p.delivery.hasLogs.Load() }
+// WasAccepted reports whether a relay has ever bound one of the names, or subscribed to one.
+func (p *Publisher) WasAccepted() bool { return p.delivery.wasAccepted.Load() }
 
 // GetDeliveryError returns the first cause for which frames of a subscribed track may not have reached a relay, or nil.
 func (p *Publisher) GetDeliveryError() error {

@@ -54,6 +54,7 @@ func (s *source) bindPublication(link *mediaLink, assigned media.Publication) {
 		return other.link == link || other.link.isClosed && other.link.number < link.number
 	}), added)
 	slices.SortFunc(s.bindings, func(a, b binding) int { return a.link.number - b.link.number })
+	s.publisher.delivery.wasAccepted.Store(true)
 	s.addToNodeOnce()
 	s.inner.AddPublication(assigned, link.neighbor)
 	if newest := s.getNewestBinding(); newest != added {

@@ -200,7 +200,7 @@ func TestShutdownDuringAnOutageOfTheOriginDeliversTheLastFrames(t *testing.T) {
 
 func TestSubscriptionThatFirstMeetsAFailedOriginReportsNoLoss(t *testing.T) {
 	t.Parallel()
-	origin, fallback, _ := startLinkedRelays(t, netem.Properties{Delay: 50 * time.Millisecond})
+	origin, fallback, _ := startLinkedRelays(t, netem.Properties{Delay: 200 * time.Millisecond})
 	track := publishManualTrack(t, origin.clientAddress, fallback.clientAddress)
 	recordWatch(t, dialClient(t, fallback.clientAddress), "").waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
 	origin.stopProcess(t, syscall.SIGKILL)
@@ -274,4 +274,13 @@ func TestLinesOfManyGroupsArriveInOrderDespitePacketLoss(t *testing.T) {
 	pipeline.closeInput(t, 0)
 	pipeline.waitForEveryLine(t)
 	require.True(t, slices.IsSorted(slices.Collect(strings.Lines(pipeline.output.String()))))
+}
+
+func TestShutdownDuringAnOutageSucceedsIfTheNameHadNoSubscriber(t *testing.T) {
+	t.Parallel()
+	origin, edge, _ := startLinkedRelays(t, netem.Properties{Delay: 200 * time.Millisecond})
+	track := publishManualTrack(t, origin.clientAddress)
+	recordWatch(t, dialClient(t, edge.clientAddress), "").waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+	origin.stopProcess(t, syscall.SIGKILL)
+	require.NoError(t, track.publisher.Shutdown(t.Context()))
 }
