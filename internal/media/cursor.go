@@ -80,9 +80,7 @@ func (c *cursor) startReading(r *replica, p *progress) {
 	c.pending.Add(p.end.Range.Intersect(Range{p.start, p.limit})) // It was assumed.
 	p.end = Record{}
 	c.setLimit(c.viewer.end)
-	if c.viewer.config.ReplaysOpenGroups {
-		c.replayOpenGroups()
-	}
+	c.replayOpenGroups(c.announcementNumber > p.lastAnnouncementNumber+1)
 	p.lastPublication, p.lastAnnouncementNumber = c.publication, c.announcementNumber
 	c.queueStart()
 }

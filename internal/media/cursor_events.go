@@ -91,6 +91,8 @@ func (c *cursor) takeEvent() (event Event, isFound bool) {
 func (c *cursor) handleEnd(end Record) {
 	if c.end = end; end.Reason == EndCompleted {
 		c.discardSuccessors()
+	} else if c.isMuted && end.Reason != EndStopped && c.viewer.config.OutlastsAnnouncement {
+		c.interruptSuccessors()
 	}
 }
 

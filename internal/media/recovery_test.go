@@ -298,3 +298,24 @@ func TestAdaptersOlderPublicationDoesNotMoveTheLocationBack(t *testing.T) {
 		require.Equal(t, step.expectedID, r.getLocation().ID)
 	}
 }
+
+func TestLateRestOfAPublisherThatHasLeftInterruptsItsSuccessor(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{OutlastsAnnouncement: true, ReplaysOpenGroups: true})
+	p.peerLink.closeLink(true)
+	p.publisher.writeObjects(1, 10)
+	p.publisher.source.Close()
+	successor := p.addPublisher(p.edge, 2)
+	p.viewer.SetAnnounced(successor.publication)
+	p.runUntilIdle()
+	successor.writeObjects(1, 10)
+	p.advanceTime(2 * MaxSuccessorDelay)
+	p.edge.routeThrough(p.origin)
+	p.runUntilIdle()
+	successor.writeObjects(1, 10)
+	var publicationIDs []uint64
+	for _, event := range p.viewer.listEvents(EventObject) {
+		publicationIDs = append(publicationIDs, event.Publication.ID)
+	}
+	require.Equal(t, []uint64{2, 1, 2, 2}, publicationIDs)
+	require.Equal(t, []Result{ResultComplete}, p.viewer.getReception().results)
+}

@@ -30,7 +30,7 @@ func (c *cursor) handleReply(outcome reply) {
 		c.retryTime = c.startTime + RetryInterval
 	case c.viewer.track.node.now-c.startTime >= Retention:
 		c.settleUnresolved() // A log could have expired meanwhile.
-	case outcome.refusal.IsAssumed:
+	case outcome.refusal.IsAssumed && c.viewer.findProgress(c.question.Log) == nil:
 		c.settleWith(Event{Kind: EventResult, Result: ResultUnverified})
 	default:
 		c.settleWith(Event{})

@@ -83,6 +83,21 @@ func (c *cursor) discardSuccessors() {
 	}
 }
 
+// interruptSuccessors passes the rest of a log that has ended after all. The successors then resume.
+func (c *cursor) interruptSuccessors() {
+	if len(c.pending) == 0 {
+		return
+	}
+	c.isMuted = false
+	for _, resumed := range c.viewer.cursors[slices.Index(c.viewer.cursors, c):] {
+		if resumed.blockedTime = timing.Infinity; resumed.state == cursorReading && !resumed.isMuted {
+			resumed.replayOpenGroups(true)
+			resumed.requestTime = c.replica.node.now
+			resumed.queueStart()
+		}
+	}
+}
+
 // awaitsPredecessor reports whether the query should wait, because the track may have been completed during an outage.
 // The query would then start a producer in vain.
 func (c *cursor) awaitsPredecessor() bool {
@@ -99,9 +114,9 @@ func (c *cursor) awaitsPredecessor() bool {
 
 // replayOpenGroups lets the consumer start anew after a change of the publication ID, or after the objects of another log.
 // In the second case it also needs the newest group if that is complete, such as a catalog.
-func (c *cursor) replayOpenGroups() {
-	r, wasInterrupted := c.replica, c.announcementNumber > c.lastAnnouncementNumber+1
-	if !wasInterrupted && c.lastPublication.ID == c.publication.ID {
+func (c *cursor) replayOpenGroups(wasInterrupted bool) {
+	r := c.replica
+	if !c.viewer.config.ReplaysOpenGroups || !wasInterrupted && c.lastPublication.ID == c.publication.ID {
 		return
 	}
 	for _, pending := range slices.Clone(c.pending) {

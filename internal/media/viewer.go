@@ -21,7 +21,8 @@ type ViewerConfig struct {
 	// under a new publication ID. If another log came between, that includes the newest group even if it is complete.
 	ReplaysOpenGroups bool
 	// OutlastsAnnouncement keeps reading a log while nothing is announced, for as long as its writer answers.
-	// The publisher may have moved to a publication that ends before it is announced.
+	// The publisher may have moved to a publication that ends before it is announced. It also passes
+	// the last objects of a publisher that has left if they arrive after a successor has begun.
 	OutlastsAnnouncement bool
 	// OnReady is called when TakeEvent may have a result after it had none.
 	OnReady func()
