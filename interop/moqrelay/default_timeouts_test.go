@@ -36,3 +36,18 @@ func TestVanishedForeignPublisherEndsWithDefaultTimeouts(t *testing.T) {
 		observers.requireNoFurtherEvent(1, 0, "live")
 	})
 }
+
+func TestVanishedForeignPublisherEndsBehindAnExternalRelayWithShortTimeouts(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, meshOptions{usesDefaultTimeouts: true}, "O-B-a")
+	m.startRelays("O")
+	m.options.usesDefaultTimeouts = false
+	m.startRelays("a", "B")
+	m.waitForLinks()
+	observers, publisherLink := m.startObservers("a"), m.insertClientLink("O")
+	observers.requireEvent(1, m.openPublisher("O").publishNames("x"), startLimit, "x")
+	observers.requireNoFurtherEvent(1, quietDuration, "x")
+
+	publisherLink.isCut.Store(true)
+	observers.requireEvent(2, time.Now(), endLimit, "x")
+}
