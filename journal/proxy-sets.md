@@ -55,6 +55,7 @@ The interop suite passed on the first version. A model of `moq-relay` then found
 | 1 of 2,000 | A name stayed without a route after its external relay had chosen another publisher. | On a proxied path, an announced name without a route asks other peers. |
 | 6 of 2,000 | A restart was counted twice, or by only one link. | A pause of a lease is no restart, and each answer adopts the table's generation. |
 | 2 of 30,000 | A name reappeared on a confirmation from the last 0.15 s of an idle timeout. | Its gate is 0.4 s later. To age all evidence by that much would take it from each failover. |
+| 12 of 46,000 | A vanished publisher behind two external relays still stayed for up to 5.4 s, because its timeout ended the pending probes like refusals. | Probes that end together do not count. That leaves 4, of up to 5.3 s. They appear to be refusals by an external relay whose neighbor still offers the route. |
 | 2 of 30,000, mixed | A new session with 7e914c8 never subscribed to proofs. | The adapter's state ends with the link. |
 
 Two mistakes were the new design's own. Closing a table track as soon as its carrier had ended lost the ends in flight, so a storm's last end on a line of 16 hops took 3.8 s.

@@ -46,10 +46,10 @@ type Probe struct {
 
 // foreignPublisher is the liveness of one publisher on one route.
 type foreignPublisher struct {
-	key              publisherKey
-	name             string // One that the publisher has announced.
-	usedAt, probedAt timing.Time
-	probeCount       int
+	key                            publisherKey
+	name                           string // One that the publisher has announced.
+	usedAt, probedAt, probeEndedAt timing.Time
+	probeCount                     int
 
 	// An external relay that times a publisher out ends a probe like a refusal. An answer is therefore pending until a later
 	// query shows the route. It then sets answeredAt, and heardAt too if the probe is known to have reached the publisher.
@@ -114,7 +114,7 @@ func (l *Link) probePublisher(b *broadcast) *foreignPublisher {
 	key := publisherKey{b.hint.firstHop % v1.GenerationStride, b.hint.relays.ComputeKey()}
 	p := l.publishersByKey[key]
 	if p == nil {
-		p = &foreignPublisher{key: key, name: b.name, answeredAt: timing.Never, heardAt: timing.Never}
+		p = &foreignPublisher{key: key, name: b.name, probeEndedAt: timing.Never, answeredAt: timing.Never, heardAt: timing.Never}
 		l.publishersByKey[key], l.publishers = p, append(l.publishers, p)
 		l.sendProbe(p)
 	}
@@ -157,7 +157,13 @@ func (p *Probe) HandleEnd(wasForwarded bool) {
 	}
 	p.closeStream()
 	l, publisher := p.link, p.publisher
-	p.answeredAt, p.wasForwarded, publisher.pending = l.table.GetTime(), wasForwarded, append(publisher.pending, p)
+	p.answeredAt, p.wasForwarded = l.table.GetTime(), wasForwarded
+	// A timeout ends all probes together, and a further external relay can show the route for longer.
+	if p.answeredAt-publisher.probeEndedAt < PollInterval {
+		publisher.pending = nil
+		return
+	}
+	publisher.pending, publisher.probeEndedAt = append(publisher.pending, p), p.answeredAt
 	if b := l.broadcastsByName[publisher.name]; b != nil && publisher.answeredAt == timing.Never {
 		l.sendUrgentQuery(b)
 	}
