@@ -41,7 +41,7 @@ The one late end followed two outages, and was not traced. The prototype's gate 
 | --- | --- |
 | A takeover ended because its client could not answer within a lease. | Pings renew a held publication shortly before it expires. 7e914c8 did that too, and the renewal then passed other relays' gates. The live set now marks the publication. The two bits of a state are all used, and a new item would not cross 7e914c8, so the mark is a further silent member. |
 | A start was delayed for longer than the table remembers a gate. | An archive of gates. Confirming every start of an idle session would cost each a round trip. The 4,096 slots of 7e914c8 were full after any storm. A map failed the test that a table returns its memory (16.7 MB against a limit of 8.3), so it is a Bloom filter. |
-| Another relay's gate preceded the origin's. | Standbys are in the state Slow. That covers a lead of 0.5 s. It does not cover a takeover in progress, for which 7e914c8 had the same lag while it inferred undelivered data: without inference, the lag would delay every takeover. |
+| Another relay's gate preceded the origin's. | Standbys are in the state Slow. That covers a lead of 0.5 s: 12 of 30,000 `lost-end` schedules fail without it, and none with it. It does not cover a takeover in progress, for which 7e914c8 had the same lag while it inferred undelivered data: without inference, the lag would delay every takeover. |
 | The old ID of a name that was replaced in an outage returned. | An echo follows those ends too, and a listed name must have the publication's hop ID. `@moq/net` keeps one hop ID, so its listing equals that of a name that was not replaced. |
 | A client lists a name that it has ended. | Not fixable. A client that ends its names one by one after a true listing sends the same bytes, and those names must start in 3 s. 7e914c8 guessed from the rate of ends, which caused 127 of its 140 late starts. |
 
