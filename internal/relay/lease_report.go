@@ -18,9 +18,6 @@ const (
 	maxClockReadingRate  = 10
 	maxClockReadingBurst = 64
 
-	reportInterval = 500 * time.Millisecond
-	// reportAlignment lets the reports of many streams share one wake-up of the scheduler.
-	reportAlignment = 50 * time.Millisecond
 	// maxExactLeaseCount is the most publications of one origin and stream that get leases of their own for a short lag.
 	maxExactLeaseCount = 256
 )
@@ -37,7 +34,11 @@ type leaseReporter struct {
 	// clockOffset is at most the client's time minus the relay's.
 	clockOffset time.Duration
 	isReportDue bool
-	timer       *time.Timer
+	// earlyTimer sends a report between two of the session's reportSchedule. It is nil until one is needed.
+	earlyTimer *time.Timer
+	sendReport func()
+	// queuedBytes of reports may still wait in the transport.
+	queuedBytes int
 }
 
 // serveLeasedAnnouncements takes over a v1.StreamLeasedAnnounce after its type.
@@ -47,10 +48,11 @@ func (c *client) serveLeasedAnnouncements(stream transport.Stream) error {
 		return err
 	}
 	clearReadDeadline(stream)
-	c.serveAnnouncements(stream, request, &leaseReporter{
+	reporter := &leaseReporter{
 		relay: c.relay, prefix: v1.JoinPath(c.grant.Root, request.Prefix),
 		heardAt: map[uint64]timing.Time{}, clockOffset: -c.relay.clock.ReadElapsed(),
-	})
+	}
+	c.serveAnnouncements(stream, request, reporter)
 	return nil
 }
 
@@ -61,7 +63,8 @@ func (w *announceWriter) readUntilCancelled() {
 		return
 	}
 	r, l := w.client.relay, w.leases
-	r.runWatcherTask(laneLive, func() { l.timer = time.AfterFunc(reportInterval, w.requestReport) })
+	r.runWatcherTask(laneLive, func() { w.client.addLeasedStreamLocked(w) })
+	defer r.runWatcherTask(laneLive, func() { w.client.removeLeasedStreamLocked(w) })
 	for limiter := rate.NewLimiter(maxClockReadingRate, maxClockReadingBurst); wait.Sleep(w.client.session.Context(), limiter.Reserve().Delay()); {
 		clientMilliseconds, err := v1.ReadVarint(w.stream)
 		if err != nil {
@@ -72,21 +75,11 @@ func (w *announceWriter) readUntilCancelled() {
 	}
 }
 
-// requestReport repeats itself while the stream has watchers. It writes on the timer's goroutine.
-func (w *announceWriter) requestReport() {
-	r, isWriter := w.client.relay, false
-	r.runWatcherTask(laneLive, func() {
-		if w.sources == nil {
-			return
-		}
-		w.leases.timer.Reset(reportInterval - r.clock.ReadElapsed()%reportAlignment)
-		if w.leases.isReportDue = len(w.leases.heardAt) > 0; w.leases.isReportDue && !w.isWriting {
-			w.isWriting, isWriter = true, true
-			r.busyWatcherCount++
-		}
-	})
-	if isWriter {
-		w.writeOutput(laneLive)
+func (l *leaseReporter) scheduleEarlyReport(delay time.Duration) {
+	if l.earlyTimer == nil {
+		l.earlyTimer = time.AfterFunc(delay, l.sendReport)
+	} else {
+		l.earlyTimer.Reset(delay)
 	}
 }
 
@@ -130,7 +123,7 @@ func (l *leaseReporter) convertOutputLocked(output []byte, sources []announceSou
 		}
 		output = v1.AppendLeaseReport(output, report)
 		if delay := getDelayToLeaseEnd(report.Leases); delay < reportInterval {
-			l.timer.Reset(delay)
+			l.scheduleEarlyReport(delay)
 		}
 	}
 	return output

@@ -33,15 +33,25 @@ func readProcessLoad() processLoad {
 
 // probePacer is guarded by Relay.mutex.
 type probePacer struct {
-	probeBudget int // The number of pingRound.dueClients that are left for this tick.
-	nextBatchAt timing.Time
+	// probeBudget of the tickProbeCount probes of this tick are left.
+	tickProbeCount, probeBudget int
+	tickedAt, nextBatchAt       timing.Time
 	// batchCPUTime is processLoad.cpuTime at the last batch of this tick, or 0.
 	batchCPUTime time.Duration
 }
 
+// measureTick returns how many probes the tick that ends now has sent, and how long that took.
+func (p *probePacer) measureTick(now timing.Time) (probeCount int, duration time.Duration) {
+	if p.probeBudget > 0 {
+		return p.tickProbeCount - p.probeBudget, now - p.tickedAt
+	}
+	return p.tickProbeCount, p.nextBatchAt - p.tickedAt
+}
+
 // startProbeBatches sends the first batch of a tick. A relay with few publishers needs no other, and no sample of its load.
 func (p *pingRound) startProbeBatches(now timing.Time, probeCount int) {
-	p.probePacer, p.unansweredClients = probePacer{probeBudget: probeCount, nextBatchAt: now + batchInterval}, nil
+	p.unansweredClients = nil
+	p.probePacer = probePacer{tickProbeCount: probeCount, probeBudget: probeCount, tickedAt: now, nextBatchAt: now + batchInterval}
 	p.sendProbes(now, min(probeCount, maxRunnablePerCore))
 }
 

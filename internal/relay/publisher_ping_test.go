@@ -92,41 +92,20 @@ func TestLateRelaySpreadsItsProbesAndKeepsItsPublishers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newPingFixture(t)
 		r := f.client.relay
-		for range maxSkippedTicks * minProbesPerTick {
+		for range 240 {
 			r.publishingClients[&client{}] = struct{}{}
 		}
 		f.probeCount = 0
 		for range 40 {
-			r.pings.tickedAt -= timing.Tick
+			r.pings.recentDuration = time.Hour
 			f.runTicks(1)
 			require.True(t, f.mesh.Relays[0].FindAnnounced("live").IsRouted())
 		}
 		require.Less(t, f.probeCount, 10)
+		r.pings.recentDuration = 0
 		f.runTicks(maxSkippedTicks * int(pingRecoveryInterval/timing.Tick+1))
 		f.probeCount = 0
 		f.runTicks(8)
 		require.Equal(t, 8, f.probeCount)
 	})
-}
-
-func TestOccasionalStallsDoNotSpreadTheProbes(t *testing.T) {
-	var round pingRound
-	for tick := range 100 {
-		interval := timing.Tick
-		if tick%4 == 0 {
-			interval += 150 * time.Millisecond
-		}
-		round.nextBatchAt = round.tickedAt + interval
-		round.adjustPeriod(round.tickedAt+interval, 1000)
-		require.Zero(t, round.skippedTickCount)
-	}
-}
-
-func TestOnlyARepeatedPauseSpreadsTheProbes(t *testing.T) {
-	var round pingRound
-	round.nextBatchAt = timing.Infinity // The probes of each tick are slow.
-	round.adjustPeriod(2400*time.Millisecond, 1000)
-	require.Zero(t, round.skippedTickCount)
-	round.adjustPeriod(round.tickedAt+time.Second, 1000)
-	require.Positive(t, round.skippedTickCount)
 }

@@ -37,6 +37,7 @@ type announceWriter struct {
 	sources         []announceSource
 	nextSourceIndex int // Of the source whose starts come first in the next output.
 	isWriting       bool
+	unsentOutput    []byte      // It precedes all other output.
 	lane            watcherLane // laneTable from the beginning of a scan until the output is complete.
 }
 
@@ -70,6 +71,10 @@ func (c *client) serveAnnouncements(stream transport.Stream, request v1.Announce
 	wait.Sleep(c.session.Context(), c.watchLimiter.ReserveN(time.Now(), prefixCount).Delay())
 	stream.SetPriority(transport.PriorityAnnounce)
 	w := &announceWriter{client: c, stream: stream, leases: leases, lane: laneTable}
+	if leases != nil {
+		c.waitForReportCapacity()
+		leases.sendReport = func() { c.relay.runWatcherTask(laneLive, w.sendReportLocked) }
+	}
 	c.relay.runWatcherTask(laneTable, func() { w.addWatchersLocked(request, prefixes) })
 	go func() {
 		w.readUntilCancelled()
@@ -190,6 +195,9 @@ func (s unbufferedStream) Write(data []byte) (int, error) {
 
 // takeOutputLocked clears isWriting if there is no output. A long output is in pooled, which the caller releases.
 func (w *announceWriter) takeOutputLocked() (output []byte, pooled *largeBuffer) {
+	if output, w.unsentOutput = w.unsentOutput, nil; output != nil {
+		return output, nil
+	}
 	r := w.client.relay
 	pooled = largeBuffers.Get().(*largeBuffer)
 	endLimit, limit := maxChunkBytes, maxChunkBytes/2

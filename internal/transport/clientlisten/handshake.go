@@ -102,10 +102,16 @@ func (s *retrySchedule) reserveDelay(now time.Time) time.Duration {
 	return delay
 }
 
+// SetFull records whether the leases of established sessions need all the CPU time that they may take. Handshakes are refused meanwhile.
+func (l *Listener) SetFull(isFull bool) { l.isFull.Store(isFull) }
+
 // checkCapacity returns nil if the relay can afford one more handshake.
 func (l *Listener) checkCapacity() *quota.Refusal {
 	if l.memoryGuard.IsShortOfMemory() {
 		return errShortOfMemory
+	}
+	if l.isFull.Load() {
+		return errShortOfCPU
 	}
 	sessionCount := l.countSessions()
 	if l.cpuBudget.hasSpareCPU(sessionCount) || sessionCount < minSessionsPerCore*runtime.GOMAXPROCS(0) && l.guaranteedHandshakes.Allow() {

@@ -156,3 +156,15 @@ func TestRefusedClientsGetSuccessiveTimesToReturn(t *testing.T) {
 	assert.InDelta(t, 7.5, schedule.reserveDelay(now).Seconds(), 2.5)
 	assert.Equal(t, interval, schedule.reserveDelay(now.Add(clientquic.MaxRetryDelay)))
 }
+
+func TestFullRelayRefusesHandshakesUntilItHasRoom(t *testing.T) {
+	runOnEachTransport(t, func(t *testing.T, kind string) {
+		f := newFixture(t, func(*Options, *auth.Policy) {})
+		f.listener.SetFull(true)
+		_, err := f.dialSession(kind, "/")
+		require.Error(t, err)
+		assert.Positive(t, f.countRefusals(quota.ReasonHandshakes))
+		f.listener.SetFull(false)
+		f.connectPair(kind, "/")
+	})
+}
