@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/bootclock"
+	"github.com/relaymesh/relaymesh/internal/core/node"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
@@ -108,4 +109,25 @@ func TestLateRelaySpreadsItsProbesAndKeepsItsPublishers(t *testing.T) {
 		f.runTicks(8)
 		require.Equal(t, 8, f.probeCount)
 	})
+}
+
+func TestLateRelayReadsAPublishersBacklogBeforeBulkWork(t *testing.T) {
+	for backlogBytes, isDeferred := range map[int]bool{idleClientBytes: false, minLongBacklogBytes: true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newPingFixture(t)
+			peer := f.mesh.AddRelay(node.Config{})
+			f.mesh.AddLink(0, 1, false)
+			f.runTicks(4)
+			f.mesh.Now += timing.Tick + 200*time.Millisecond
+			f.mesh.Relays[0].Advance(f.mesh.Now)
+			peer.Advance(f.mesh.Now)
+			f.mesh.RunUntilIdle()
+			reader := &backlogReader{stream: bytes.NewReader(make([]byte, backlogBytes)), evidence: &f.client.evidence}
+			_, err := reader.Read(make([]byte, backlogBytes))
+			require.NoError(t, err)
+			f.client.pollPingLocked()
+			peer.Publish("remote")
+			require.Equal(t, isDeferred, f.mesh.Relays[0].FindAnnounced("remote") == nil)
+		})
+	}
 }
