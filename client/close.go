@@ -108,6 +108,7 @@ func (c *Client) returnToOrigin() {
 		}
 		connection, err := c.addresses.redialCurrent(ctx, context.Cause(session.Context()))
 		if err != nil {
+			c.stopDelivery()
 			return
 		}
 		session = c.startSession(connection)

@@ -65,6 +65,11 @@ func (f PublishFlags) Publish(ctx context.Context, mesh *client.Client, input io
 	err := f.produceBroadcasts(ctx, mesh, input)
 	shutdownContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
+	if ctx.Err() != nil { // At a relay without records, Shutdown shortens its wait for subscribers only for a deadline.
+		var cancelTimeout context.CancelFunc
+		shutdownContext, cancelTimeout = context.WithTimeout(shutdownContext, interruptionTimeout)
+		defer cancelTimeout()
+	}
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(interruptionTimeout, cancel) })()
 	return cmp.Or(err, mesh.Shutdown(shutdownContext))
 }

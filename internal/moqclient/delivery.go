@@ -40,20 +40,21 @@ func ConvertResult(result media.Result) error {
 
 // deliveryState sums up the results of a Publisher's logs.
 type deliveryState struct {
-	pendingCount atomic.Int64
-	firstError   atomic.Pointer[error]
-	wasAccepted  atomic.Bool
+	firstError  atomic.Pointer[error]
+	wasAccepted atomic.Bool
 }
 
 func (d *deliveryState) settleLog(err error) {
 	if err != nil {
 		d.firstError.CompareAndSwap(nil, &err)
 	}
-	d.pendingCount.Add(-1)
 }
 
 // HasPendingLogs reports whether a Producer is running, or its frames await their acknowledgement.
-func (p *Publisher) HasPendingLogs() bool { return p.delivery.pendingCount.Load() > 0 }
+func (p *Publisher) HasPendingLogs() (hasLogs bool) {
+	p.endpoint.loop.Call(func() { hasLogs = len(p.endpoint.writers) > 0 })
+	return hasLogs
+}
 
 // WasAccepted reports whether a relay has ever bound one of the names, or subscribed to one.
 func (p *Publisher) WasAccepted() bool { return p.delivery.wasAccepted.Load() }

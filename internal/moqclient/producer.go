@@ -73,7 +73,6 @@ func (s *source) startProducer(trackName string) {
 		OnChange: e.loop.NewTask(w.reviewWriter).Schedule,
 	})
 	s.writers[w], e.writers[w] = struct{}{}, struct{}{}
-	s.publisher.delivery.pendingCount.Add(1)
 	go func() {
 		err := s.produce(ctx, w)
 		reason, code := media.EndCompleted, transport.CodeCancelled

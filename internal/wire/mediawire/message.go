@@ -94,7 +94,7 @@ func (r *reader) readMessage() Message {
 		return media.Query{
 			ID: r.readQueryID(), Kind: media.QueryKind(r.readEnumeration("query kind", uint8(media.QueryLocate))), Track: r.readTrack(),
 			Publication: r.readPublication(), Via: r.readPublication(), Log: r.readLogID(),
-			ResumeGroup: r.ReadUnsigned("resume group", media.MaxNumber+2), Priority: uint8(r.ReadUnsigned("priority", 255)),
+			ResumeGroup: r.ReadUnsigned("resume group", media.MaxNumber+2), Priority: r.readPriority(),
 		}
 	case typeAnswer:
 		return media.Answer{Query: r.readQueryID(), Log: r.readLogInfo()}
