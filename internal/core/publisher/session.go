@@ -94,6 +94,7 @@ func (s *Session) Publish(name []byte, hopID uint64) error {
 		return ErrDuplicate
 	}
 	isGated := s.findStartGate(name, records) > s.echoedAt
+	hasJustEnded := slices.ContainsFunc(records, func(record Record) bool { return record.Gate == r.clock.Now })
 	id := r.ids.mintID(records, s.countStart(name))
 	if err := r.table.StartPublication(name, id); err != nil {
 		return err
@@ -107,7 +108,7 @@ func (s *Session) Publish(name []byte, hopID uint64) error {
 	if !s.isListed {
 		s.isListed, r.sessions = true, append(r.sessions, s)
 	}
-	if isGated {
+	if isGated || hasJustEnded && s.pinged.state == lease.Silent { // Without evidence, the name cannot restart in one step.
 		p.applyGate(statusWithheld)
 	}
 	p.applyState()
