@@ -36,7 +36,7 @@ func (r *Relay) GetState() admin.State {
 // getStateLocked returns the first reason why the relay should get no new clients, or admin.StateReady.
 func (r *Relay) getStateLocked() admin.State {
 	isExpired := func(expiry time.Time) bool { return time.Now().After(expiry) }
-	isSynchronizing := !r.node.HasTable() && (len(r.peers) > 0 || time.Since(r.startTime) < unreachableTimeout)
+	hasJustStarted := time.Since(r.startTime) < unreachableTimeout
 	switch {
 	case r.health.isStopping || r.isDraining:
 		return admin.StateDraining
@@ -44,9 +44,9 @@ func (r *Relay) getStateLocked() admin.State {
 		return admin.StateCordoned
 	case slices.ContainsFunc(slices.Collect(maps.Values(r.getCertificateExpiries())), isExpired):
 		return admin.StateCertificateExpired
-	case r.hasBecomeIsolatedLocked(), r.isIsolatedLocked() && !isSynchronizing && !r.isFirstOfFleetLocked():
+	case r.hasBecomeIsolatedLocked(), r.isIsolatedLocked() && !hasJustStarted && !r.isFirstOfFleetLocked():
 		return admin.StateIsolated
-	case isSynchronizing:
+	case !r.node.HasTable() && (len(r.peers) > 0 || hasJustStarted):
 		return admin.StateSynchronizing
 	case r.clientListener.IsShortOfMemory():
 		return admin.StateShortOfMemory
