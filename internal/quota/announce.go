@@ -76,7 +76,7 @@ func (b *Batch) acquireBroadcast(nameBytes int, recordCount int) *Refusal {
 	s.ledger.mutex.Lock()
 	defer s.ledger.mutex.Unlock()
 	broadcastCount := int(s.accounts[scopeCredential].amounts[resourceBroadcasts])
-	b.isLastStartProvisional = recordCount > 0 && broadcastCount >= b.table.getGuaranteedCount()
+	b.isLastStartProvisional = recordCount > 0 && broadcastCount >= guaranteedCount
 	if b.isLastStartProvisional && !b.table.hasSpareRoom(broadcastCount) {
 		return RefusalTableShare
 	}

@@ -10,7 +10,7 @@ import (
 
 func TestOneCredentialAtSeveralRelaysAtOnceLeavesRoomInTheTable(t *testing.T) {
 	t.Parallel()
-	const capacity, relayCount = 10_000, 3
+	const capacity, relayCount, nameCount = 10_000, 3, 5000
 	var relays []*testRelay
 	for index := range relayCount {
 		relays = append(relays, startRelay(t, fmt.Sprint("relay", index), func(options *relay.Options) { options.Settings.MaxBroadcasts = capacity }))
@@ -27,17 +27,25 @@ func TestOneCredentialAtSeveralRelaysAtOnceLeavesRoomInTheTable(t *testing.T) {
 	}
 	setAllCuts(true) // No relay learns of the others' starts before it has admitted its own.
 	for index, r := range relays {
-		r.publishNames("", generateNames(fmt.Sprint("large", index, "/"), capacity/2)...)
+		r.publishNames("", generateNames(fmt.Sprint("large", index, "/"), nameCount)...)
 	}
 	for _, r := range relays {
-		waitUntilEqual(t, capacity/2, func() int { return r.getStatus().Counts.LocalPublications })
+		waitUntilEqual(t, nameCount, func() int { return r.getStatus().Counts.LocalPublications })
 	}
 	setAllCuts(false)
-	for _, r := range relays {
-		r.waitForLog("its share of the routing table")
-	}
+	// A relay keeps its names if the others' ends have made room before its next tick.
+	waitUntilEqual(t, true, func() bool {
+		localCount, announcedCount := 0, 0
+		for _, r := range relays {
+			counts := r.getStatus().Counts
+			localCount, announcedCount = localCount+counts.LocalPublications, announcedCount+counts.AnnouncedBroadcasts
+		}
+		return localCount <= capacity*19/20 && announcedCount == relayCount*localCount
+	})
 	relays[0].publishNames("label", "other")
-	const guaranteedCount = capacity / 5 / relayCount
-	relays[2].observeAll().waitForActiveCount(relayCount*guaranteedCount + 1)
+	waitUntilEqual(t, true, func() bool {
+		detail, err := relays[2].GetRoute(t.Context(), "other")
+		return err == nil && detail.State == admin.RouteLive
+	})
 	relays[2].subscribeVideo("other").waitForFrames("label")
 }
