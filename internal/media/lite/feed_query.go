@@ -124,9 +124,8 @@ func (f *feed) sendAnswer(query media.Query, info media.LogInfo) {
 
 // refuseQueries answers each query with a copy of refusal.
 func (f *feed) refuseQueries(refusal media.Refusal) {
+	refusal.IsAssumed = refusal.IsAbsent && !f.isFromPublisher() // A relay refuses an ended name whether or not it had a log.
 	f.removeQueries(func(q *pendingQuery) bool {
-		// A relay refuses an ended name whether or not it had a log. After the log that the viewer has read, none is expected.
-		refusal.IsAssumed = refusal.IsAbsent && !f.isFromPublisher() && (q.Log == 0 || q.Kind != media.QueryCurrent)
 		if refusal.Query = q.ID; q.Kind != media.QueryHead {
 			f.session.sendToNode(refusal)
 		}

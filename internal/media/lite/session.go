@@ -224,6 +224,10 @@ func (s *Session) handleQuery(query media.Query) {
 	switch query.Kind {
 	case media.QueryCurrent:
 		f = s.getFeed(query.Track, query.Publication, 0)
+		if query.Log != 0 && f.log.info.ID == query.Log && f.active == nil && f.request.id == 0 {
+			f.closeFeed() // Another route has delivered the end of its log.
+			f = s.getFeed(query.Track, query.Publication, 0)
+		}
 	case media.QueryHead:
 		f = s.getFeed(query.Track, query.Publication, query.Log)
 	case media.QueryLocate:

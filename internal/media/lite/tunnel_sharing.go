@@ -81,6 +81,10 @@ func (r *tunnelResponder) stopSharing() {
 // parseReferral reads one of the two frames of a referral: a SUBSCRIBE, and a Request.
 func (u *upstream) parseReferral(data []byte) (byteCount int, err error) {
 	t := u.tunnel
+	if t.isJoined { // The external relay has not shared the track, so a further referral could lead to the same one.
+		u.feed.retry.hasReferralFailed = true
+		return 0, errMalformed
+	}
 	if t.referral.Track == "" {
 		var referral v1.Subscribe
 		if byteCount, err = v1.ParseSubscribe(data, &referral); err == nil {

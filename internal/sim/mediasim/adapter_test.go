@@ -22,10 +22,8 @@ const (
 	dialectTunnel          // Records in reserved tracks.
 )
 
-var adapterClasses = []class{
-	{name: "report", dialect: dialectReport, hasTransitFaults: true, hasOriginFaults: true, losesCopies: true},
-	{name: "plain", dialect: dialectPlain, hasTransitFaults: true, hasOriginFaults: true, losesCopies: true},
-	{name: "tunnel", dialect: dialectTunnel, hasTransitFaults: true, hasOriginFaults: true, losesCopies: true},
+func makeAdapterClass(name string, linkDialect dialect) class {
+	return class{name: name, dialect: linkDialect, hasTransitFaults: true, hasOriginFaults: true, losesCopies: true}
 }
 
 // adapterHost implements lite.Host and lite.Directory.
@@ -153,11 +151,12 @@ type guard struct {
 	publicationID         uint64
 	onVerdict             func(lite.Verdict)
 	waitingGroups         []func()
+	isRequested           bool // A tunnel requests no verdict.
 	isConfirmed, isClosed bool
 }
 
-func (*guard) ConfirmSubscription() {}
-func (g *guard) Close()             { g.isClosed = true }
+func (g *guard) ConfirmSubscription() { g.isRequested = true }
+func (g *guard) Close()               { g.isClosed = true }
 
 func (g *guard) CheckRoute(onDone func(hasRoute bool)) {
 	g.host.runAfter(2*g.host.connection.delay, func() {
@@ -176,7 +175,7 @@ func (g *guard) ConfirmGroup(onConfirmed func()) {
 }
 
 func (g *guard) deliverVerdict(isServed bool) {
-	if g.isClosed {
+	if g.isClosed || !g.isRequested {
 		return
 	}
 	if !isServed {
@@ -216,8 +215,16 @@ func (v *viewer) checkCopyEvent(event media.Event) {
 }
 
 func TestSchedulesOnAdapters(t *testing.T) {
+	adapterClasses := []class{makeAdapterClass("plain", dialectPlain), makeAdapterClass("tunnel", dialectTunnel)}
+	runSchedules(t, setup{classes: adapterClasses, newRouting: func(w *world) routing { return newRealRouting(t, w) }}, 600)
+}
+
+// About 1.5% of these schedules fail with a silent loss. A relay's delivery report
+// states neither the start of a log, nor its head at a takeover, nor the log before it.
+func TestSchedulesOnDeliveryReports(t *testing.T) {
 	if *scheduleCount == 0 {
 		t.Skip("requires -schedules")
 	}
-	runSchedules(t, setup{classes: adapterClasses, newRouting: func(w *world) routing { return newRealRouting(t, w) }}, 600)
+	reportClasses := []class{makeAdapterClass("report", dialectReport)}
+	runSchedules(t, setup{classes: reportClasses, newRouting: func(w *world) routing { return newRealRouting(t, w) }}, 0)
 }
