@@ -52,6 +52,7 @@ func (c *cursor) handleLog(r *replica) {
 	if c.publication == AnyPublication {
 		c.publication = r.getLocation()
 	}
+	copied := v.findCopiedGroups(r).Subtract(p.passed)
 	for _, other := range v.cursors {
 		switch {
 		case other == c || other.state == cursorSettled:
@@ -66,7 +67,37 @@ func (c *cursor) handleLog(r *replica) {
 			other.hasHead, other.hasAssumption = true, true
 		}
 	}
+	p.addCopiedGroups(copied)
 	c.startReading(r, p)
+}
+
+// findCopiedGroups returns the whole groups of original that the viewer has had in adapters' copies, while its route had a hop of plain moq-lite-04.
+func (v *Viewer) findCopiedGroups(original *replica) (copied RangeSet) {
+	if !original.header.HasConsecutiveGroups { // Other writers may number the groups of each subscription anew.
+		return nil
+	}
+	for _, p := range v.history {
+		if !p.header.IsUnverified || !hasPublication(original.publications, p.lastPublication) {
+			continue
+		}
+		for _, passed := range p.passed.Subtract(p.lost) {
+			if passed.Start.Index > 0 {
+				passed.Start = passed.Start.GetNextGroup()
+			}
+			if passed.End.Index == 0 { // A relay also finishes a group that is open when its subscription ends.
+				passed.End.Group--
+			}
+			copied.Add(Range{passed.Start, passed.End.GetGroupStart()})
+		}
+	}
+	return copied
+}
+
+func (p *progress) addCopiedGroups(copied RangeSet) {
+	p.passed.addRecent(copied...)
+	p.lost.Remove(copied...)
+	p.remainder.Remove(copied...)
+	p.hasAssumption = p.hasAssumption || len(copied) > 0
 }
 
 // isDue reports whether the viewer should read r. p is its progress in r, or nil.
