@@ -32,6 +32,7 @@ type cursor struct {
 	hasHead      bool // It is not followed, and progress.limit is the writer's head from after that.
 	hasSuccessor bool // Another cursor looks for the next log of its publication.
 	isMuted      bool // A later log is being passed, so it only determines its result.
+	mayInterrupt bool // Its log has ended while it was muted, so a new object unmutes it.
 
 	startTime   timing.Time
 	retryTime   timing.Time // It sends no QueryCurrent before this.

@@ -91,9 +91,8 @@ func (c *cursor) takeEvent() (event Event, isFound bool) {
 func (c *cursor) handleEnd(end Record) {
 	if c.end = end; end.Reason == EndCompleted {
 		c.discardSuccessors()
-	} else if c.isMuted && end.Reason != EndStopped && c.viewer.config.OutlastsAnnouncement {
-		c.interruptSuccessors()
 	}
+	c.mayInterrupt = c.isMuted && end.Reason != EndStopped && c.viewer.config.OutlastsAnnouncement
 }
 
 func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
@@ -117,13 +116,18 @@ func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
 	return c.labelEvent(event), !c.isMuted
 }
 
-// dropObject reports whether an object is given up, because the cursor is muted or has not passed its predecessor.
+// dropObject reports whether an object is not passed now, because the cursor is muted or has not passed its predecessor.
 func (c *cursor) dropObject(object Range) bool {
 	previous := object.Start.getPreviousIndex()
 	isForgotten := len(c.passed) == MaxRanges && previous.IsBefore(c.passed[0].Start)
 	followsGap := object.Start.Index > 0 && object.Start != c.start && !c.passed.Contains(previous) && !isForgotten
 	if !c.isMuted && !followsGap {
 		return false
+	}
+	if c.mayInterrupt && !followsGap && !c.passed.Contains(object.Start) {
+		c.pending.Add(object) // It follows an EventStart.
+		c.interruptSuccessors()
+		return true
 	}
 	isSkipped := followsGap && !c.lost.Contains(previous) && !c.assumed.Contains(previous)
 	c.handleUnavailable(Unavailable{Ranges: RangeSet{object}, IsSkipped: isSkipped, HasObject: true})

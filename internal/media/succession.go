@@ -85,10 +85,7 @@ func (c *cursor) discardSuccessors() {
 
 // interruptSuccessors passes the rest of a log that has ended after all. The successors then resume.
 func (c *cursor) interruptSuccessors() {
-	if len(c.pending) == 0 {
-		return
-	}
-	c.isMuted = false
+	c.isMuted, c.mayInterrupt = false, false
 	for _, resumed := range c.viewer.cursors[slices.Index(c.viewer.cursors, c):] {
 		if resumed.blockedTime = timing.Infinity; resumed.state == cursorReading && !resumed.isMuted {
 			resumed.replayOpenGroups(true)
