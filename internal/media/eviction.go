@@ -25,8 +25,10 @@ func (r *replica) evictExpiredGroups() {
 			age = min(age, now-next.firstTime)
 		}
 		expired := Range{oldest.entries[0].Range.Start, oldest.entries[len(oldest.entries)-1].Range.End}
-		isApproached := func(d *reader) bool { return d.pending.Overlaps(expired) && now-d.progressTime < SettleTimeout }
-		if age < Retention || (age < maxBacklogAge || r.hasEndRecord()) && slices.ContainsFunc(r.readers, isApproached) {
+		isApproached := func(d *reader) bool {
+			return d.pending.Overlaps(expired) && (r.hasEnded() || age < maxBacklogAge && now-d.progressTime < SettleTimeout)
+		}
+		if age < Retention || slices.ContainsFunc(r.readers, isApproached) {
 			return
 		}
 		for len(oldest.entries) > 0 {

@@ -89,3 +89,14 @@ func TestLargestObjectSurvivesTheRecordsAfterIt(t *testing.T) {
 	p.publisher.completeAndExit(p.origin)
 	require.Equal(t, makeReception(21, ResultComplete), p.viewer.getReception())
 }
+
+func TestEndedLogWaitsForAStalledConsumer(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{Preferences: Preferences{MaxLatency: MaxSuccessorDelay}})
+	p.viewer.isStalled = true
+	p.publisher.writeGroups(10, 10)
+	p.publisher.completeAndExit(p.origin)
+	p.advanceTime(2 * maxBacklogAge)
+	p.viewer.isStalled = false
+	p.runUntilIdle()
+	require.Equal(t, makeReception(20, ResultComplete), p.viewer.getReception())
+}
