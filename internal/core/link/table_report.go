@@ -10,6 +10,7 @@ type tableReports struct {
 	ownReport, peerReport control.TableReport
 	supportsReports       bool
 	isReportDue           bool
+	hasEverReported       bool
 	// firstFrameSentAt is the peer's time of its first frame without a report, or 0.
 	firstFrameSentAt timing.Time
 }
@@ -17,8 +18,8 @@ type tableReports struct {
 // GetTableReport returns the peer's latest report.
 func (l *Link) GetTableReport() control.TableReport { return l.peerReport }
 
-// HasReportedTable reports whether the peer has the table.
-func (l *Link) HasReportedTable() bool { return l.peerReport == control.TableComplete }
+// HasEverReported is false until the peer's first report.
+func (l *Link) HasEverReported() bool { return l.hasEverReported }
 
 // SetTableReport sends report, unless it is unchanged. A relay that has lost the table also needs a new report of the peer.
 func (l *Link) SetTableReport(report control.TableReport) {
@@ -63,5 +64,5 @@ func (l *Link) handleTableReport(frame *control.Frame) {
 	if l.peerReport == control.TableComplete || l.peerReport == control.TableUnreported { // The peer may have discarded this relay's report.
 		l.queueTableReport()
 	}
-	l.peerReport = report
+	l.peerReport, l.hasEverReported = report, true
 }

@@ -49,7 +49,7 @@ func (n *Node) combineTableReports() (report control.TableReport, hasAllSets boo
 		switch {
 		case l.IsClosed():
 		case l.IsSuspended():
-			hasSilentPeer = true
+			hasSilentPeer = hasSilentPeer || !l.HasEverReported() // Otherwise a crash would keep its neighbors out of service.
 		default:
 			nearest, hasWorkingLink = min(nearest, l.GetTableReport()), true
 		}

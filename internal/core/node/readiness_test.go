@@ -97,3 +97,16 @@ func TestTableIsCompleteWithoutTheClaimsOfAProcessThatHasExited(t *testing.T) {
 		})
 	}
 }
+
+func TestSurvivorsDoNotWaitForTheTableOfACrashedPeer(t *testing.T) {
+	m := nodetest.NewMesh(t, 3)
+	crashed, survivor, restarted := m.Relays[0], m.Relays[1], m.Relays[2]
+	m.AddLink(0, 1, false)
+	waitForAllTables(m, time.Second, survivor)
+	crashed.GetEndpoint(survivor).IsCut = true
+	m.AdvanceTime(timing.Lease)
+	survivor.HandleIsolation()
+	survivor.SetExpectingLinks(false)
+	m.AddLink(1, 2, false)
+	waitForAllTables(m, 2*time.Second, survivor, restarted)
+}
