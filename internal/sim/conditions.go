@@ -43,10 +43,10 @@ func (s *simulation) judgeHistory() {
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, sample := range samples {
-				switch {
-				case sample.Kind == check.CleanEndSample:
+				switch sample.Kind {
+				case check.CleanEndSample:
 					s.CleanEnds.addLatencies(Latencies{1, sample.Latency})
-				case sample.Kind == check.FaultEndSample:
+				case check.FaultEndSample:
 					s.FaultEnds.addLatencies(Latencies{1, sample.Latency})
 				}
 			}

@@ -28,9 +28,9 @@ func TestChangesOfADenseMeshCrossOnlySomeLinks(t *testing.T) {
 			s.addEvent(2000, trace.Event{Type: trace.Publish, Relay: index % 4, Name: fmt.Sprint(bulkPrefix, index)})
 		}
 		run := newSimulation(0, s.addEvent(0, newCoresEvent(0, 0)).build(5000).Trace, Options{})
-		run.runSchedule(never)
+		run.runSchedule()
 		idle := newSimulation(0, newScript(formatFullMesh("r", relayCount), allV2).build(5000).Trace, Options{})
-		idle.runSchedule(never)
+		idle.runSchedule()
 		require.Empty(t, run.Violations)
 		return (run.ControlBytes - idle.ControlBytes) / relayCount
 	}

@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/lab/check"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
@@ -90,19 +89,6 @@ func (p *peering) getSide(relayIndex int) int {
 		return 0
 	}
 	return 1
-}
-
-// isDegraded reports whether the link has heavy loss or withholds data.
-func (p *peering) isDegraded() bool { return p.getEffectiveLoss() > check.MaxWorkingLoss }
-
-// isWorking applies the checker's definition to the present state.
-func (p *peering) isWorking() bool {
-	for side, relay := range p.relays {
-		if process := relay.latest; p.paths[side].isCut || process.hasExited || process.isPaused || process.isDraining {
-			return false
-		}
-	}
-	return !p.isDegraded()
 }
 
 func (p *peering) applyFault(applied fault) {

@@ -50,7 +50,7 @@ func findIncompleteHopList(t *testing.T, schedule Schedule) (violation error) {
 			}
 		}))
 	}})
-	s.runSchedule(never)
+	s.runSchedule()
 	require.Empty(t, s.Violations)
 	return violation
 }

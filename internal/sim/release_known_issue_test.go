@@ -15,7 +15,7 @@ func TestOverloadDuringAnUpgradeOnlyDelaysStarts(t *testing.T) {
 		script{schedule.Trace}.withRelease(t, index)
 	}
 	s := newSimulation(schedule.Seed, appendEpilogue(schedule.Trace), Options{})
-	s.runSchedule(never) // Run would repeat the schedule for each false end, to test the allowances.
+	s.runSchedule()
 	var violation error
 	if counts := judgeTimeline(s.timeline, s.History.Observations, check.Options{}).ViolationCounts; counts[check.FalseEnd] > 0 {
 		violation = fmt.Errorf("violations: %v", counts)

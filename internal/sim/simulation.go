@@ -131,18 +131,18 @@ func Run(schedule Schedule, options Options) (result Result) {
 			result = s.Result
 		}
 	}()
-	if s.runSchedule(never); !s.isAborted() {
+	if s.runSchedule(); !s.isAborted() {
 		s.checkQuiescence()
 		s.judgeHistory()
 	}
 	return s.Result
 }
 
-// runSchedule runs a new simulation until limit, the last event or the first violation.
-func (s *simulation) runSchedule(limit time.Duration) {
+// runSchedule runs a new simulation until the last event or the first violation.
+func (s *simulation) runSchedule() {
 	for index := range s.schedule.Events {
 		event := &s.schedule.Events[index]
-		if s.runUntil(min(event.Time, limit)); s.isAborted() || event.Time > limit {
+		if s.runUntil(event.Time); s.isAborted() {
 			return
 		}
 		s.applyEvent(event)

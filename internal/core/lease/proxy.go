@@ -152,7 +152,7 @@ func (w *proxyWriter) stampSet() {
 			s.setState(change.ID, change.State)
 		}
 		s.removeHoles()
-		s.recordVersion(appendChanges(nil, changes), nil)
+		s.recordVersion(encodeChanges(changes), nil)
 	}
 	w.changes = nil
 	s.applyStamp(stamp{heardAt: w.stampedAt, version: s.version, hops: w.source.HopCount})

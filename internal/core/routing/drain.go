@@ -81,9 +81,7 @@ func (t *Table) advanceDrain() {
 // isUsedByPeer accepts nil.
 func (o *origin) isUsedByPeer() bool {
 	return o != nil && !o.isLocal() && slices.ContainsFunc(o.table.peers, func(p *Peer) bool {
-		return p != nil && !p.link.IsSuspended() && slices.ContainsFunc(o.neighbors[p.column].exports, func(e *export) bool {
-			return o.neighbors[p.column].needsClaims
-		})
+		return p != nil && !p.link.IsSuspended() && o.isRequestedBy(p) && len(o.neighbors[p.column].exports) > 0
 	})
 }
 

@@ -171,8 +171,8 @@ func (o *origin) iterateEvidence(maxHops int) iter.Seq2[timing.Time, bitset.Set]
 }
 
 // removeCovered removes from slots those that were heard at since or later.
-func (o *origin) removeCovered(slots bitset.Set, since timing.Time, maxHops int) {
-	for heardAt, covered := range o.iterateEvidence(maxHops) {
+func (o *origin) removeCovered(slots bitset.Set, since timing.Time) {
+	for heardAt, covered := range o.iterateEvidence(chain.MaxHops) {
 		if heardAt >= since {
 			slots.RemoveAll(covered)
 		}
@@ -281,7 +281,7 @@ func (o *origin) expireLeases() (nextExpiry timing.Time) {
 	}
 	o.leaseReviewAt = timing.Infinity // The listener lowers it if it announces another publication.
 	covered, uncovered := t.copySet(o.announced), t.copySet(o.announced)
-	o.removeCovered(uncovered, now-timing.Lease+t.clock.ExpiryLead+1, chain.MaxHops)
+	o.removeCovered(uncovered, now-timing.Lease+t.clock.ExpiryLead+1)
 	covered.RemoveAll(uncovered)
 	nextExpiry = o.getLeaseExpiry(o.getHeardAt(covered, chain.MaxHops))
 	for slot := range uncovered.IterateMembers() {

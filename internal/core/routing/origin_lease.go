@@ -45,7 +45,7 @@ func (s *PublicationSet) IteratePublications() iter.Seq[*Publication] {
 // assignUncovered makes the set the announced publications of o without shared evidence from since or later.
 func (s *PublicationSet) assignUncovered(o *origin, since timing.Time) {
 	s.slots.Assign(o.announced)
-	o.removeCovered(s.slots, since, chain.MaxHops)
+	o.removeCovered(s.slots, since)
 	if s.origin, s.MaxCount = o, s.slots.CountMembers(); s.MaxCount == 0 {
 		s.slots.Clear()
 	}

@@ -227,7 +227,7 @@ func (e *export) getVouchableTime() timing.Time {
 	o := e.route.origin
 	t := o.table
 	covered, stale := t.copySet(e.route.selected), t.copySet(e.route.selected)
-	o.removeCovered(stale, t.clock.Now-proxyFreshAge, chain.MaxHops)
+	o.removeCovered(stale, t.clock.Now-proxyFreshAge)
 	covered.RemoveAll(stale)
 	covered.AddAll(e.members)
 	heardAt := min(o.getHeardAt(covered, chain.MaxHops-1), t.clock.Now)
@@ -248,7 +248,7 @@ func (p *Peer) withholdUnvouchedClaims(r *Route, desired bitset.Set) {
 		added.RemoveAll(e.members)
 	}
 	if vouchedAt, exists := vouched.vouchedAt[r.key]; exists {
-		r.origin.removeCovered(added, vouchedAt, chain.MaxHops)
+		r.origin.removeCovered(added, vouchedAt)
 		if desired.RemoveAll(added); !added.IsEmpty() {
 			vouched.withheldAt = t.clock.Now
 		}
@@ -280,7 +280,7 @@ func (p *Peer) AnswerProbe(key chain.Key) (heardAt timing.Time, hasAnswer bool) 
 	if uncovered.Intersects(o.ended) {
 		p.queueOrigin(o, ClassEnds)
 	}
-	o.removeCovered(uncovered, heardAt, chain.MaxHops)
+	o.removeCovered(uncovered, heardAt)
 	for slot := range uncovered.IterateMembers() {
 		heardAt = min(heardAt, o.getSlot(slot).GetHeardAt())
 	}

@@ -67,8 +67,9 @@ func (m *mesh) addLink(a, b, delayMilliseconds int) {
 	m.addCustomLink(a, b, delayMilliseconds, tree.LinkConfig{})
 }
 
-func (m *mesh) setSuspended(a, b int, isSuspended bool) {
-	for _, ends := range [][2]int{{a, b}, {b, a}} {
+// setSuspended applies to the link between the origin and another relay.
+func (m *mesh) setSuspended(index int, isSuspended bool) {
+	for _, ends := range [][2]int{{0, index}, {index, 0}} {
 		m.relays[ends[0]].links[ends[1]].SetSuspended(isSuspended)
 		m.relays[ends[0]].RequestReview()
 	}
@@ -176,7 +177,7 @@ func TestCycleBehindAPartitionLosesItsPaths(t *testing.T) {
 		m.addLink(ends[0], ends[1], 10)
 	}
 	m.advanceTime(time.Second)
-	m.setSuspended(0, 1, true)
+	m.setSuspended(1, true)
 	m.advanceTime(2 * timing.Hold)
 	require.Equal(t, slices.Repeat([]int{noRelay}, 5), m.listParents())
 }
@@ -184,7 +185,7 @@ func TestCycleBehindAPartitionLosesItsPaths(t *testing.T) {
 func TestNewParentWaitsForAStamp(t *testing.T) {
 	m := newTriangle(tree.LinkConfig{})
 	m.facts.HaveStampsStopped = true
-	m.setSuspended(0, 2, true)
+	m.setSuspended(2, true)
 	m.advanceTime(time.Second)
 	require.False(t, m.relays[2].IsReachable())
 	require.True(t, m.relays[2].IsAwaitingStamp())
@@ -198,9 +199,9 @@ func TestNewParentWaitsForAStamp(t *testing.T) {
 func TestLinkThatHasResumedIsAvoidedUntilItIsStable(t *testing.T) {
 	for _, isBackup := range []bool{false, true} {
 		m := newTriangle(tree.LinkConfig{IsBackup: isBackup})
-		m.setSuspended(0, 2, true)
+		m.setSuspended(2, true)
 		m.advanceTime(time.Second)
-		m.setSuspended(0, 2, false)
+		m.setSuspended(2, false)
 		m.advanceTime(timing.StableLink - step)
 		require.Equal(t, []int{noRelay, 0, 1}, m.listParents(), "isBackup=%t", isBackup)
 		m.advanceTime(timing.Tick)

@@ -95,7 +95,7 @@ func TestMalformedPayloadsAreRefused(t *testing.T) {
 		"chain key is truncated":     header + "\x01\x01\x00",
 		"proof time is 3":            header + "\x01\x12" + encodedKey + twoToThe56 + "\x00",
 		"subscription state is 2":    header + "\x03\x09" + encodedKey + "\x02",
-		"cost is 536870912":              header + "\x04\x0d" + encodedKey + "\x80\x80\x80\x80\x02",
+		"cost is 536870912":          header + "\x04\x0d" + encodedKey + "\x80\x80\x80\x80\x02",
 		"does not precede it":        header + "\x05\x04\x00\x01\x00\x00",
 		"depth is 256":               header + "\x04\x0b" + encodedKey + "\x00\x80\x02",
 	} {
