@@ -185,6 +185,16 @@ func (c *Client) getSession() (session *moqclient.Session, change <-chan struct{
 	return c.session, c.sessionChange
 }
 
+// getConnectedDuration returns the time since the session replaced another, or 0 while none works.
+func (c *Client) getConnectedDuration() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.session.Context().Err() != nil {
+		return 0
+	}
+	return time.Since(c.replacementTime)
+}
+
 // maintainSession replaces each session that ends or gets GOAWAY, until the client stops.
 func (c *Client) maintainSession(session *moqclient.Session) {
 	defer close(c.maintenanceEnd)

@@ -29,9 +29,10 @@ type trackReceiver struct {
 	results   resultSet
 	hasWarned bool // Of a loss in the current log.
 	// newestGroup is the highest that the handler has had of the current log, and lossEnd follows its last lost position.
-	newestGroup uint64
-	lossEnd     media.Position
-	retry       <-chan time.Time
+	newestGroup       uint64
+	lossEnd           media.Position
+	lastLoss          media.Event // The latest result with a loss, which lossReview reviews again.
+	retry, lossReview <-chan time.Time
 }
 
 // receiveTrack returns the error of Subscribe.
@@ -45,6 +46,10 @@ func (r *trackReceiver) receiveTrack(ctx context.Context) error {
 				}
 			}
 			r.viewer.RequestBatch()
+		case <-r.lossReview:
+			if isFinal, err := r.reviewLastLoss(); isFinal {
+				return err
+			}
 		case <-r.retry:
 			r.client.mutex.Lock()
 			r.viewer.SetAnnounced(media.Publication{}, nil)
@@ -65,7 +70,7 @@ func (r *trackReceiver) handleEvent(event *media.Event) (isFinal bool, err error
 			Payload: event.Object.Payload, IsRepeated: event.IsRepeated, MayBeRepeated: event.MayBeRepeated,
 		})
 	case media.EventStart:
-		r.hasWarned, r.newestGroup, r.lossEnd = false, 0, media.Position{}
+		r.hasWarned, r.newestGroup, r.lossEnd, r.lossReview = false, 0, media.Position{}, nil
 	case media.EventLoss:
 		if r.lossEnd.IsBefore(event.Range.End) {
 			r.lossEnd = event.Range.End
@@ -110,10 +115,26 @@ func (r *trackReceiver) handleResult(event *media.Event) (isFinal bool, err erro
 		return true, convertCode("the publisher has failed the track", event.Code)
 	case event.Reason == media.EndLeft && r.lossEnd.Compare(media.Position{Group: r.newestGroup}) <= 0:
 		// A live viewer awaits a restart, whatever it has missed earlier.
-	case event.Reason == media.EndCompleted, hasLoss && !r.hasSuccessor(event):
+	case event.Reason == media.EndCompleted:
 		return true, r.getDeliveryError(event.Result)
+	case hasLoss:
+		r.lastLoss = *event
+		return r.reviewLastLoss()
 	}
 	return false, nil
+}
+
+// reviewLastLoss ends the call unless the track can continue. A log without an end may be
+// unreachable only because of the client's own outage, so a session must first have worked for media.SettleTimeout.
+func (r *trackReceiver) reviewLastLoss() (isFinal bool, err error) {
+	if r.hasSuccessor(&r.lastLoss) {
+		return false, nil
+	}
+	if delay := media.SettleTimeout - r.client.getConnectedDuration(); r.lastLoss.Reason == 0 && delay > 0 {
+		r.lossReview = time.After(delay)
+		return false, nil
+	}
+	return true, r.getDeliveryError(r.lastLoss.Result)
 }
 
 // hasSuccessor reports whether an announced publication can continue the track after the log of event.

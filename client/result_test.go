@@ -77,16 +77,34 @@ func TestSubscribeFetchesTheFramesOfAnOutageOnce(t *testing.T) {
 	}
 }
 
-func TestSubscribeReportsAnUnknownResultIfItsRelayStaysAway(t *testing.T) {
+func TestSubscribeReportsAnUnknownResultIfItsNameIsGoneAfterAnOutage(t *testing.T) {
 	runWithRecordRelay(t, func(t *testing.T, relay *recordRelay) {
 		viewer := relay.startViewer(SubscribeOptions{}, 0)
 		relay.startLog(media.LogHeader{ID: firstID}).writeGroup("first")
-		relay.session.Close(transport.CodeClosed, "")
-		advanceTime(staleLimit + media.SettleTimeout)
+		relay.restartAfter(time.Minute)
+		require.Empty(t, viewer.result)
+		relay.acceptViewer()
+		advanceTime(media.SettleTimeout)
 		require.Len(t, viewer.result, 1)
 		err := <-viewer.result
 		assert.True(t, errors.Is(err, ErrDeliveryUnknown) && errors.Is(err, ErrFramesMissing), err)
 		assert.Equal(t, ResultUnknown, viewer.finalResult)
+	})
+}
+
+func TestSubscribeOutlastsALongOutageOfItsOwnLink(t *testing.T) {
+	runWithRecordRelay(t, func(t *testing.T, relay *recordRelay) {
+		viewer := relay.startViewer(SubscribeOptions{}, 0)
+		log := relay.startLog(media.LogHeader{ID: firstID})
+		log.writeGroup("before")
+		relay.restartAfter(time.Minute)
+		relay.acceptViewer()
+		relay.send(relay.announcements, encodeActive("", firstID))
+		advanceTime(time.Minute)
+		log.writeGroup("after")
+		log.endLog(media.EndCompleted, 0)
+		require.NoError(t, <-viewer.result)
+		assert.Equal(t, []string{"before", "after"}, viewer.takeItems())
 	})
 }
 

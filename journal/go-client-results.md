@@ -13,7 +13,7 @@ The client runs the same `media.Node` as a relay. `Subscribe` maps a viewer's ev
 
 | Question | Options | Choice and reason |
 | --- | --- | --- |
-| A publisher stays unreachable | Wait for good, as before; return `unknown` after 15 s | Return. A crash and a completion during a long cut give the viewer the same input, and waiting is a hang in the second. The cost: a program that outwaited crashes must call again. |
+| A publisher stays unreachable | Wait for good, as before; return `unknown` after 15 s | Return. A crash and a completion during a long cut give the viewer the same input, and waiting is a hang in the second. The cost: a program that outwaited crashes must call again. The first version also counted the viewer's own outages, which ended `Subscribe` after 20 s without Wi-Fi. |
 | A loss in the middle, then a departure | Return the error; await the next publication | The first version returned. A live viewer would then stop at a restart because of a gap an hour before, so only a lost last group ends the call. The result still has the loss. |
 | Negotiation | One token per extension; one for all | One, `relaymesh-client-1`. Records and the echo ship together, and each token would double the list. |
 | A record's position | Implied by its stream; in each record | In each. It costs 4 bytes for small numbers, and lets a stream carry any ranges. |
