@@ -118,10 +118,12 @@ func TestLateRelayReadsAPublishersBacklogBeforeBulkWork(t *testing.T) {
 			peer := f.mesh.AddRelay(node.Config{})
 			f.mesh.AddLink(0, 1, false)
 			f.runTicks(4)
-			f.mesh.Now += timing.Tick + 200*time.Millisecond
-			f.mesh.Relays[0].Advance(f.mesh.Now)
-			peer.Advance(f.mesh.Now)
-			f.mesh.RunUntilIdle()
+			for range 2 {
+				f.mesh.Now += timing.Tick + 100*time.Millisecond
+				f.mesh.Relays[0].Advance(f.mesh.Now)
+				peer.Advance(f.mesh.Now)
+				f.mesh.RunUntilIdle()
+			}
 			reader := &backlogReader{stream: bytes.NewReader(make([]byte, backlogBytes)), evidence: &f.client.evidence}
 			_, err := reader.Read(make([]byte, backlogBytes))
 			require.NoError(t, err)

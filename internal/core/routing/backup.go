@@ -6,6 +6,9 @@ import (
 	"github.com/relaymesh/relaymesh/internal/mutation"
 )
 
+// lateClaimReviewInterval is how often a relay that is scheduled late reviews an origin whose claims are missing.
+const lateClaimReviewInterval = 8 * timing.Tick
+
 // reviewBackups asks other peers for their claims while the supplier does not deliver one that is due.
 // A link with heavy loss can delay it for seconds, and a silent one is noticed too late for a start.
 func (o *origin) reviewBackups() {
@@ -31,7 +34,6 @@ func (o *origin) reviewBackups() {
 
 // requestBackups asks all peers if the budget covers their claims. Otherwise it asks one more peer
 // per timing.RetryInterval in which no claim arrives, which costs no more than a reroute, whatever the origin's size.
-// A relay that is short of CPU time does that only to save a lease.
 func (o *origin) requestBackups() {
 	t, now := o.table, o.table.clock.Now
 	if o.asksAllPeers {
@@ -83,9 +85,12 @@ func (o *origin) awaitClaims() {
 	if !o.isAwaitingClaims {
 		o.isAwaitingClaims, o.progressAt = true, o.table.clock.Now
 	}
-	if dueAt := o.progressAt + timing.ClaimTimeout; dueAt > o.table.clock.Now {
+	switch now, dueAt := o.table.clock.Now, o.progressAt+timing.ClaimTimeout; {
+	case o.table.isLate: // It asks no further peer, and most origins of a table can be waiting.
+		o.ScheduleReview(now + lateClaimReviewInterval)
+	case dueAt > now:
 		o.ScheduleExactReview(dueAt)
-	} else {
+	default:
 		o.ScheduleReview(dueAt)
 	}
 }

@@ -1,33 +1,39 @@
 package routing
 
+import "github.com/relaymesh/relaymesh/internal/bitset"
+
 // changeBatch collects the changed names that have several publications. The Listener
 // visits all of a name's publications at each call, so a call for each would take quadratic time.
 type changeBatch struct {
 	isBatchingChanges bool
-	changedNames      []string
-	changedNameSet    map[string]struct{}
+	// changed has the Index of each publication of those names, in order. isChanged omits the reported and the freed ones.
+	changed   []uint32
+	isChanged bitset.Set
 }
 
 // reportChange calls Listener.HandleChange, at once or at the end of the batch.
 func (t *Table) reportChange(p *Publication) {
-	if !t.isBatchingChanges || !p.HasSiblings() {
+	switch {
+	case !t.isBatchingChanges || !p.HasSiblings():
 		updateExemption(p)
 		t.listener.HandleChange(p)
-		return
-	}
-	if t.changedNameSet == nil {
-		t.changedNameSet = map[string]struct{}{}
-	}
-	if _, isQueued := t.changedNameSet[p.Name]; !isQueued {
-		t.changedNameSet[p.Name], t.changedNames = struct{}{}, append(t.changedNames, p.Name)
+	case !t.isChanged.Contains(p.Index):
+		for sibling := range p.IterateSiblings() {
+			t.isChanged.Add(sibling.Index)
+			t.changed = append(t.changed, sibling.Index)
+		}
 	}
 }
 
 func (t *Table) reportBatchedChanges() {
-	names := t.changedNames
-	t.changeBatch = changeBatch{}
-	for _, name := range names {
-		if p := t.FindName([]byte(name)); p != nil {
+	changed := t.changed
+	t.isBatchingChanges, t.changed = false, nil
+	for _, index := range changed {
+		if t.isChanged.Contains(index) {
+			p := t.GetPublication(index)
+			for sibling := range p.IterateSiblings() {
+				t.isChanged.Remove(sibling.Index)
+			}
 			t.reportChange(p)
 		}
 	}

@@ -35,7 +35,7 @@ func (o *origin) expediteStamps(gate timing.Time) {
 
 // reviewRouteEvidence repeats the selection while a stamp can change its result.
 func (o *origin) reviewRouteEvidence() {
-	now, isObserved := o.table.clock.Now, !o.waiting.IsEmpty() || o.tree.IsAwaitingStamp()
+	now, isObserved := o.table.clock.Now, o.isAwaitingEvidence() || o.tree.IsAwaitingStamp()
 	for _, r := range o.routes {
 		if r.isDoubted && !r.selected.IsEmpty() {
 			if o.ScheduleReview(now); r.getHeardAt() > r.doubtedAt {

@@ -319,6 +319,7 @@ func (o *origin) freePublication(p *Publication) {
 	o.recent.removeSlot(p.slot)
 	o.lateStarts.removeSlot(p.slot)
 	o.cancelWait(p.slot)
+	t.isChanged.Remove(p.Index)
 	o.subscribed.Remove(p.slot)
 	o.expired.Remove(p.slot)
 	o.slots[p.slot], o.freeSlots = 0, append(o.freeSlots, p.slot)

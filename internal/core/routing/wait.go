@@ -24,11 +24,20 @@ type waitCondition struct {
 	claimedID uint64
 }
 
+// neverMet has no part.
+var neverMet = waitCondition{gate: timing.Infinity, pollAt: timing.Infinity, deadline: timing.Infinity}
+
+// addAlternative returns a condition that holds if c or other does.
+func (c waitCondition) addAlternative(other waitCondition) waitCondition {
+	return waitCondition{min(c.gate, other.gate), min(c.pollAt, other.pollAt), min(c.deadline, other.deadline), max(c.claimedID, other.claimedID)}
+}
+
 // waits are the waiting publications of one origin.
 type waits struct {
-	waiting    bitset.Set
-	conditions map[uint32]waitCondition // By slot, for the members of waiting whose condition has not held yet.
-	woken      bitset.Set               // The other members.
+	waiting      bitset.Set
+	conditions   map[uint32]waitCondition // By slot, for the members of waiting whose condition has not held yet.
+	woken        bitset.Set               // The other members.
+	anyCondition waitCondition            // It holds if one of conditions does.
 }
 
 // waitSchedule is what the waits of all origins share.
@@ -77,15 +86,15 @@ func (p *Publication) getWaitCondition() waitCondition {
 	if condition, exists := p.origin.conditions[p.slot]; exists {
 		return condition
 	}
-	return waitCondition{gate: timing.Infinity, pollAt: timing.Infinity, deadline: timing.Infinity}
+	return neverMet
 }
 
 func (p *Publication) setWaitCondition(condition waitCondition) {
 	o := p.origin
 	if o.conditions == nil {
-		o.conditions = map[uint32]waitCondition{}
+		o.conditions, o.anyCondition = map[uint32]waitCondition{}, neverMet
 	}
-	o.conditions[p.slot] = condition
+	o.conditions[p.slot], o.anyCondition = condition, o.anyCondition.addAlternative(condition)
 	o.waiting.Add(p.slot)
 	o.woken.Remove(p.slot)
 	o.ScheduleReview(o.table.clock.Now)
@@ -107,15 +116,18 @@ func (w *waits) cancelWait(slot uint32) bool {
 // reviewWaits reports the publications whose conditions have held, as far as the budget of the round allows.
 func (o *origin) reviewWaits() {
 	t := o.table
-	if o.hasNewEvidence {
-		o.hasNewEvidence = false
+	if o.hasNewEvidence && len(o.conditions) > 0 && o.mayEndWait() {
+		o.anyCondition = neverMet
 		for slot, condition := range o.conditions {
 			if o.isConditionMet(slot, condition) {
 				o.woken.Add(slot)
 				delete(o.conditions, slot)
+			} else {
+				o.anyCondition = o.anyCondition.addAlternative(condition)
 			}
 		}
 	}
+	o.hasNewEvidence = false
 	for slot := range o.woken.IterateMembers() {
 		if t.visitBudget <= 0 {
 			o.queueReview()
@@ -129,18 +141,39 @@ func (o *origin) reviewWaits() {
 	if o.waiting.IsEmpty() {
 		o.waits = waits{}
 	} else {
-		o.ScheduleReview(t.clock.Now)
+		o.scheduleWaitReview()
 	}
 }
 
-// isConditionMet also sets the timeout for a deadline that precedes the next tick.
-func (o *origin) isConditionMet(slot uint32, condition waitCondition) bool {
-	t, now := o.table, o.table.clock.Now
-	if now >= min(condition.pollAt, condition.deadline) || condition.claimedID != 0 && condition.claimedID >= t.getMaxArrivingID() {
-		return true
+func (o *origin) scheduleWaitReview() {
+	now, condition := o.table.clock.Now, o.anyCondition
+	if o.ScheduleReview(condition.pollAt); o.isAwaitingEvidence() || condition.claimedID != 0 {
+		o.ScheduleReview(now)
 	}
-	if condition.deadline < now+timing.Tick {
-		t.setTimeout(condition.deadline)
+	if condition.deadline != timing.Infinity {
+		o.ScheduleExactReview(condition.deadline)
+	}
+}
+
+// isAwaitingEvidence reports whether the next stamp can end a wait.
+func (o *origin) isAwaitingEvidence() bool {
+	return len(o.conditions) > 0 && (o.anyCondition.gate != timing.Infinity || o.anyCondition.pollAt <= o.table.clock.Now)
+}
+
+// mayEndWait spares the visit of each condition.
+func (o *origin) mayEndWait() bool {
+	stampedAt := o.getStampedAt(chain.MaxHops)
+	return o.table.isDue(o.anyCondition) || stampedAt >= o.anyCondition.gate && o.isFresh(stampedAt) || !o.waiting.IsSubsetOf(o.routed)
+}
+
+// isDue judges the parts of condition that do not concern evidence.
+func (t *Table) isDue(condition waitCondition) bool {
+	return t.clock.Now >= min(condition.pollAt, condition.deadline) || condition.claimedID != 0 && condition.claimedID >= t.getMaxArrivingID()
+}
+
+func (o *origin) isConditionMet(slot uint32, condition waitCondition) bool {
+	if o.table.isDue(condition) {
+		return true
 	}
 	if condition.gate == timing.Infinity {
 		return false

@@ -70,7 +70,11 @@ func (t *v1Translator) handleMessage(data []byte) (int, error) {
 		}
 	}
 	ended := make([]*routing.Publication, 0, 2) // An end can change the siblings.
-	for sibling := range t.table.FindName(name).IterateSiblings() {
+	first := claimed
+	if first == nil {
+		first = t.table.FindName(name)
+	}
+	for sibling := range first.IterateSiblings() {
 		switch {
 		case sibling == claimed || sibling.IsEnded():
 		case isEnd && sibling.ID == id:
