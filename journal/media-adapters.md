@@ -35,6 +35,8 @@ A log under 2 s old is still sent to each of them from its start.
 - **Trusting FIN on a group from 7e914c8.** It also sends that for a group that a moving publisher continues elsewhere. The FIN of the newest group is withheld until a later group or the completion.
 - **Deciding on a reset by the age of the last foreign Ended.** Viewers of a restarted name hung. A query for the route decides now.
 - **Omitting SUBSCRIBE_OK in a tunnel.** `moq-relay` then never unsubscribed, and `Shutdown` took 16 s instead of 2.5 s. The first guess, that the Ended caused it, was wrong.
+- **Following every referral.** In the simulation, where no relay shares a track, a joined tunnel was referred to itself once per round trip.
+- **Resuming a log where the viewer had left it.** After two detours over a plain hop, that repeated 354 frames. Groups from a copy of a Go publisher's log now count as delivered, which leaves 19: the open group at each change.
 
 ## Evidence and cost
 
