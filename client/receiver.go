@@ -25,9 +25,10 @@ type trackReceiver struct {
 	viewer      *moqclient.Viewer
 	handleFrame func(Frame)
 
-	startTime time.Time
-	results   resultSet
-	hasWarned bool // Of a loss in the current log.
+	startTime  time.Time
+	results    resultSet
+	hasWarned  bool // Of a loss in the current log.
+	hasSkipped bool // Since the last Report.
 	// newestGroup is the highest that the handler has had of the current log, and lossEnd follows its last lost position.
 	newestGroup       uint64
 	lossEnd           media.Position
@@ -70,6 +71,7 @@ func (r *trackReceiver) handleEvent(event *media.Event) (isFinal bool, err error
 			Payload: event.Object.Payload, IsRepeated: event.IsRepeated, MayBeRepeated: event.MayBeRepeated,
 		})
 	case media.EventStart:
+		r.viewer.SetPreferences(r.options.getPreferences(event.Info.Properties))
 		r.hasWarned, r.newestGroup, r.lossEnd, r.lossReview = false, 0, media.Position{}, nil
 	case media.EventLoss:
 		if r.lossEnd.IsBefore(event.Range.End) {
@@ -80,7 +82,12 @@ func (r *trackReceiver) handleEvent(event *media.Event) (isFinal bool, err error
 		return r.handleResult(event)
 	case media.EventRefusal:
 		return r.handleRefusal(event)
-	case media.EventEmpty, media.EventSkip:
+	case media.EventSkip:
+		if !r.hasSkipped {
+			r.client.logger.Warn("skipping frames that exceed the maximum latency", "name", r.track.Broadcast, "track", r.track.Name)
+		}
+		r.hasSkipped = true
+	case media.EventEmpty:
 	}
 	return false, nil
 }
@@ -102,8 +109,9 @@ func (r *trackReceiver) warnOnce(message string) {
 func (r *trackReceiver) handleResult(event *media.Event) (isFinal bool, err error) {
 	r.results.addResult(*event)
 	if r.options.OnReport != nil {
-		r.options.OnReport(Report{PublicationID: getPublicationID(event), Result: event.Result})
+		r.options.OnReport(Report{PublicationID: getPublicationID(event), Result: event.Result, HasSkipped: r.hasSkipped})
 	}
+	r.hasSkipped = false
 	hasLoss := event.Result >= ResultUnknown
 	if event.Result == ResultMissing {
 		r.warnOnce("frames were lost")

@@ -38,6 +38,8 @@ var (
 type Report struct {
 	PublicationID uint64
 	Result        Result
+	// HasSkipped is set if frames have been skipped for SubscribeOptions.MaxLatency since the previous report. Result ignores those.
+	HasSkipped bool
 }
 
 // maxRevisableResults bounds the memory of a Subscribe call.

@@ -37,7 +37,7 @@ func TestCompletedTrackHasAnAccurateResult(t *testing.T) {
 			assert.ErrorIs(t, err, test.expectedErr, name)
 			assert.NotErrorIs(t, err, ErrDeliveryUnknown, name)
 			assert.Equal(t, test.expectedResult, viewer.finalResult, name)
-			assert.Equal(t, []Report{{firstID, test.expectedResult}}, viewer.reports, name)
+			assert.Equal(t, []Report{{firstID, test.expectedResult, false}}, viewer.reports, name)
 		})
 	}
 }
@@ -54,7 +54,7 @@ func TestSubscribeWaitsAfterADepartureAndReportsEachPublisher(t *testing.T) {
 		second.writeGroup("second")
 		second.endLog(media.EndCompleted, 0)
 		require.NoError(t, <-viewer.result)
-		assert.Equal(t, []Report{{firstID, ResultComplete}, {secondID, ResultComplete}}, viewer.reports)
+		assert.Equal(t, []Report{{firstID, ResultComplete, false}, {secondID, ResultComplete, false}}, viewer.reports)
 	})
 }
 
@@ -134,6 +134,20 @@ func TestSlowHandlerStaysWithinTheMaximumLatency(t *testing.T) {
 		assert.Less(t, time.Since(writeTime), maxLatency+time.Second)
 		log.endLog(media.EndCompleted, 0)
 		assert.NoError(t, <-viewer.result)
+		assert.Equal(t, []Report{{firstID, ResultComplete, true}}, viewer.reports)
+	})
+}
+
+func TestSlowHandlerSkipsNothingOfAnOrderedTrack(t *testing.T) {
+	runWithRecordRelay(t, func(t *testing.T, relay *recordRelay) {
+		viewer := relay.startViewer(SubscribeOptions{}, 100*time.Millisecond)
+		log := relay.startLog(media.LogHeader{ID: firstID, Properties: media.TrackProperties{IsOrdered: true}})
+		for range 600 {
+			log.writeGroup("line")
+		}
+		log.endLog(media.EndCompleted, 0)
+		require.NoError(t, <-viewer.result)
+		assert.Len(t, viewer.takeItems(), 600)
 	})
 }
 

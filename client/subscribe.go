@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,12 +33,19 @@ type SubscribeOptions struct {
 	// Priority orders the tracks of a congested link, up to the publisher's. Higher values go first.
 	Priority uint8
 	// MaxLatency is how far the handler may be behind before it skips old groups, or the rest of a
-	// publication that has a successor. 0 means 5 s, which is also the limit.
+	// publication that has a successor. It is at most 5 s. 0 means 5 s, or no skips if the track has PublishOptions.IsOrdered.
 	MaxLatency time.Duration
 	// RequiresVerification makes ResultUnverified fail with ErrUnverified.
 	RequiresVerification bool
 	// OnReport, if set, is called after the last frame of each publisher, in sequence with the calls of the handler.
 	OnReport func(report Report)
+}
+
+func (o SubscribeOptions) getPreferences(properties media.TrackProperties) media.Preferences {
+	if o.MaxLatency == 0 && !properties.IsOrdered {
+		o.MaxLatency = maxLatency
+	}
+	return media.Preferences{MaxLatency: o.MaxLatency, Priority: o.Priority}
 }
 
 // Subscribe calls handleFrame with the frames of a track, from the start of its newest group. It waits
@@ -73,7 +79,7 @@ func (c *Client) SubscribeWithOptions(
 		return ResultPending, fmt.Errorf("MaxLatency is %v, expected 0 to %v", options.MaxLatency, maxLatency)
 	}
 	track := media.Track{Broadcast: name, Name: trackName}
-	preferences := media.Preferences{MaxLatency: cmp.Or(options.MaxLatency, maxLatency), Priority: options.Priority}
+	preferences := options.getPreferences(media.TrackProperties{})
 	viewer := c.publisher.NewViewer(media.ViewerConfig{Track: track, Preferences: preferences, ReplaysOpenGroups: true, OutlastsAnnouncement: true})
 	defer viewer.Close()
 	followed := c.followName(name, viewer)

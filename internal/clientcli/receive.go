@@ -71,7 +71,8 @@ func (f SubscribeFlags) Subscribe(ctx context.Context, mesh *client.Client, name
 		options := client.SubscribeOptions{
 			RequiresVerification: f.RequireVerified,
 			OnReport: func(report client.Report) {
-				logger.Info("the track of a publisher has ended", "result", report.Result.String(), "publication_id", report.PublicationID)
+				logger.Info("the track of a publisher has ended",
+					"result", report.Result.String(), "skipped_frames", report.HasSkipped, "publication_id", report.PublicationID)
 			},
 		}
 		warnOfRepeats := sync.OnceFunc(func() { logger.Warn("frames may be repeated after an interruption at a plain moq-lite-04 session") })
