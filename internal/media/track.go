@@ -51,14 +51,22 @@ func (t *track) reviewState() {
 	}
 }
 
-// isSteady reports whether the track only forwards one live log without a backlog, so that a review has nothing to do but evict.
+// isSteady reports whether the track only retains one log, or forwards a live one
+// without a backlog, so that a review has nothing to do but evict.
 func (t *track) isSteady() bool {
-	if len(t.viewers)+len(t.queries) > 0 || len(t.replicas) != 1 {
+	if len(t.queries) > 0 || len(t.replicas) != 1 || !t.node.isRelay() || slices.ContainsFunc(t.viewers, (*Viewer).isChangingLogs) {
 		return false
 	}
 	r := t.replicas[0]
+	if len(r.readers) == 0 && r.upstream == nil {
+		return (r.offer == nil || r.offer.isAcknowledged) && t.node.now+steadyReviewInterval <= r.useTime+Retention
+	}
 	isFlowing := r.routeTime == t.node.now && t.node.now-r.arrivalTime < 2*RetryInterval
 	return isFlowing && r.previous == nil && r.upstream != nil && len(r.upstream.requested) == 1 && !r.hasEnded()
+}
+
+func (v *Viewer) isChangingLogs() bool {
+	return len(v.cursors) != 1 || v.cursors[0].state != cursorReading || !v.cursors[0].isFollowed
 }
 
 func (t *track) requestReview() {
