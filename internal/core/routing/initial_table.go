@@ -1,7 +1,7 @@
 package routing
 
 import (
-	"math"
+	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/lease"
@@ -18,14 +18,15 @@ type TableTransfer struct {
 
 type transferTarget struct {
 	version uint64
-	maxID   uint64 // No member above it is awaited.
+	// missingIDs are the members that were missing when the version had arrived, sorted. It is nil until then.
+	missingIDs []uint64
 }
 
 // BeginTransfer must follow the peers' reports that they have bound all their live sets.
 func (t *Table) BeginTransfer() *TableTransfer {
 	transfer := &TableTransfer{table: t, targets: map[*lease.Set]*transferTarget{}, startedAt: t.clock.Now}
 	for set, version := range t.Leases.ListLatestVersions() {
-		transfer.targets[set] = &transferTarget{version, math.MaxUint64}
+		transfer.targets[set] = &transferTarget{version: version}
 	}
 	return transfer
 }
@@ -47,7 +48,7 @@ func (r *TableTransfer) CheckCompletion() bool {
 }
 
 // countMissingNames counts a missing version as one name.
-func (r *TableTransfer) countMissingNames(set *lease.Set, target *transferTarget) (count int) {
+func (r *TableTransfer) countMissingNames(set *lease.Set, target *transferTarget) int {
 	switch {
 	case set.IsRemoved():
 		return 0
@@ -56,12 +57,20 @@ func (r *TableTransfer) countMissingNames(set *lease.Set, target *transferTarget
 	case r.hasStopped(set):
 		return 0
 	}
+	isFirstCount, count := target.missingIDs == nil, 0
 	for member := range set.IterateNewestFirst() {
-		if member.ID <= target.maxID && member.State.IsStamped() && !r.table.isNameAnnounced(member.Handle) {
-			if count++; count == 1 {
-				target.maxID = member.ID
-			}
+		if !member.State.IsStamped() || r.table.isNameAnnounced(set, member) {
+			continue
 		}
+		if isFirstCount {
+			target.missingIDs = append(target.missingIDs, member.ID)
+		} else if _, isAwaited := slices.BinarySearch(target.missingIDs, member.ID); !isAwaited {
+			continue
+		}
+		count++
+	}
+	if isFirstCount {
+		slices.Sort(target.missingIDs)
 	}
 	return count
 }
@@ -72,11 +81,16 @@ func (r *TableTransfer) hasStopped(set *lease.Set) bool {
 		r.table.clock.GetWaitDuration(max(set.GetRenewedAt(), r.startedAt)) >= timing.ClaimTimeout
 }
 
-func (t *Table) isNameAnnounced(handle uint32) bool {
-	if handle == 0 {
+func (t *Table) isNameAnnounced(set *lease.Set, member lease.Member) bool {
+	var p *Publication
+	if set.IsProxy {
+		p = set.Owner.(*listing).origin.byProxyID[member.ID]
+	} else if member.Handle != 0 {
+		p = t.getByHandle(member.Handle)
+	}
+	if p == nil {
 		return false
 	}
-	p := t.getByHandle(handle)
 	if !p.HasSiblings() {
 		return p.IsAnnounced()
 	}

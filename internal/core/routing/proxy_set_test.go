@@ -124,3 +124,16 @@ func TestProofsCarryAProxySetAcrossALinkWithoutThem(t *testing.T) {
 	border.members["x"].Remove()
 	require.Equal(t, []string{"-x"}, collectEvents("y"))
 }
+
+func TestRelayHasTheTableOnceItAnnouncesTheForeignNames(t *testing.T) {
+	m := nodetest.NewMesh(t, 2)
+	b, edge := addScriptedBorder(m.Relays[0]), m.Relays[1]
+	m.AdvanceTime(10 * time.Second)
+	m.AddLink(0, 1, false)
+	for tickCount := 0; !edge.HasTable(); tickCount++ {
+		require.Less(t, tickCount, 8)
+		b.renewName("x", m.Now)
+		m.AdvanceTime(timing.Tick)
+	}
+	require.NotNil(t, edge.FindAnnounced("x"))
+}
