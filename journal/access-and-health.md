@@ -100,3 +100,15 @@ relays fill in turns. One after the other, each halves the free room.
 | That share per round trip of the mesh | Rejected by reasoning: a larger burst of starts would be late. |
 | Counts per credential on the wire | Rejected by reasoning: they arrive no earlier than the names, so a simultaneous burst still passes. |
 | A reserve for small shares, and recent large starts are refused afterwards if the table overflows | Chosen. The table can still be full for the time in which those ends spread. |
+
+## The media window: three further attempts
+
+Virtual time, five seeds, each change by itself. None was kept.
+
+| Change | Lag on a new link of 1 s; limit 2 s | Announcement after a fall to 0.2 Mbit/s; limit 3 s | Media with 300 ms of jitter; limit 90% |
+| --- | --- | --- | --- |
+| A drain also needs a high smoothed round trip | 4.0 s | 4.3 s | 87% |
+| An unused window covers one round trip instead of 0.5 s | 10.4 s | 3.6 s | 86% |
+| Slow start quadruples the window | 2.3 s, but announcements wait 1.9 s behind media on a slow link | 4.3 s | 87% |
+
+The lag on a new link now also follows persistent congestion, which restores the initial media window.

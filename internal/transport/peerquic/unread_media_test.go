@@ -35,14 +35,18 @@ func sendHeartbeatsBesideUnreadMedia(t *testing.T, heartbeatCount int, checkResu
 		heartbeats, err := library.OpenSendStream(t.Context())
 		require.NoError(t, err)
 		heartbeats.SetPriority(transport.PriorityControl)
+		_, err = heartbeats.Write([]byte{0})
+		require.NoError(t, err)
+		received, err := own.AcceptReceiveStream(t.Context())
+		require.NoError(t, err)
+		_, err = received.Read(make([]byte, 1))
+		require.NoError(t, err)
 		for range mediaStreamCount {
 			media, err := library.OpenSendStream(t.Context())
 			require.NoError(t, err)
 			media.SetPriority(transport.PriorityMedia)
 			go writeUntilError(media)
 		}
-		received, err := own.AcceptReceiveStream(t.Context())
-		require.NoError(t, err)
 		for index := range heartbeatCount {
 			time.Sleep(250 * millisecond)
 			if _, err = heartbeats.Write(make([]byte, 100)); err == nil { // Without credit it can block until the idle timeout.
