@@ -17,8 +17,15 @@ type TokenParties struct {
 }
 
 func (p TokenParties) checkClaims(claims jsonObject) error {
-	audiences, issuer := jwt.Audience{""}, ""
-	err := claims.decodeMember("aud", "a string or a list of strings", &audiences)
+	var audiences jwt.Audience
+	var issuer string
+	var err error
+	if string(claims["aud"]) != "null" {
+		err = claims.decodeMember("aud", "a string or a list of strings", &audiences)
+	}
+	if len(audiences) == 0 { // Some libraries write null or [] for an unset claim.
+		audiences = jwt.Audience{""}
+	}
 	if len(p.Issuers) > 0 {
 		err = cmp.Or(err, claims.decodeMember("iss", "a string", &issuer))
 	}
