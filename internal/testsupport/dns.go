@@ -4,11 +4,22 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/dns/dnsmessage"
 )
+
+var dnsServerAddress atomic.Pointer[net.UDPAddr]
+
+// replaceDefaultResolver runs once, because the lookups of one test can outlive it.
+var replaceDefaultResolver = sync.OnceFunc(func() {
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		return net.DialUDP("udp", nil, dnsServerAddress.Load())
+	}}
+})
 
 // StartDNSServer makes the default resolver give the IPv4 addresses hosts for every name, so t must not be parallel.
 // getCode selects each answer's code, or drops the query.
@@ -16,9 +27,8 @@ func StartDNSServer(t *testing.T, getCode func(dnsmessage.Type) (code dnsmessage
 	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
-	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
-		return net.Dial("udp", socket.LocalAddr().String())
-	}}
+	dnsServerAddress.Store(socket.LocalAddr().(*net.UDPAddr))
+	replaceDefaultResolver()
 	go func() {
 		for buffer := make([]byte, 1500); ; {
 			byteCount, sender, err := socket.ReadFrom(buffer)
