@@ -21,6 +21,26 @@ func TestInputCountsAfterAGapOfACongestedLink(t *testing.T) {
 	})
 }
 
+func TestInputStopsRenewingTheLeaseWithoutNewAcknowledgements(t *testing.T) {
+	runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
+		receiveInput := func(duration time.Duration) (aliveTime time.Time) {
+			for range duration / timing.Tick {
+				time.Sleep(timing.Tick)
+				c.measurement.InputCount++
+				aliveTime = c.PollAliveTime()
+			}
+			return aliveTime
+		}
+		for range 5 { // A congested uplink delivers few acknowledgements, and each is late.
+			require.WithinDuration(t, receiveInput(4*time.Second), time.Now(), MaxInputDelay+timing.Tick)
+			c.pollAfterInput(10 * time.Second)
+		}
+		cutTime := time.Now()
+		require.Less(t, receiveInput(time.Minute).Sub(cutTime)+timing.Lease, 8500*time.Millisecond)
+		require.WithinDuration(t, c.pollAfterInput(time.Millisecond), time.Now(), timing.Tick)
+	})
+}
+
 // The client receives nothing. From blockedTime on, its end waits for the congestion window, which PTO probes ignore.
 func TestTimeoutProbesOfABlockedClientDoNotDelayItsEnd(t *testing.T) {
 	var violation error

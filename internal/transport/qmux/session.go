@@ -123,7 +123,7 @@ func NewSession(conn *websocket.Conn, config Config) *Session {
 		receiveCredit: newReceiveCredit(config.ConnectionWindowBytes), lastReceiveTime: time.Now(), minRoundTrip: liveness.MaxInputDelay,
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	s.pinger = liveness.Pinger{SessionContext: s.ctx, SendProbe: s.sendProbe, GetMeasurement: s.getMeasurement}
+	s.pinger = liveness.Pinger{SessionContext: s.ctx, SendProbe: s.sendProbe, GetMeasurement: s.getMeasurement, IsOrdered: true}
 	for _, space := range []*streamSpace{&s.bidi, &s.uni} {
 		space.openCondition.L, space.acceptCondition.L = &s.mutex, &s.mutex
 		space.incomingCredit = newReceiveCredit(config.MaxIncomingStreams)
