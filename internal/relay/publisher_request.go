@@ -29,7 +29,7 @@ func (s *requestSender) SendRequest(request *publisher.Request) {
 		return
 	}
 	ctx, cancel := context.WithCancel(s.client.session.Context())
-	request.Owner = cancel
+	request.Owner, request.IsUnsent = cancel, true
 	go s.client.readListing(ctx, request)
 }
 
@@ -55,10 +55,14 @@ func (s *requestSender) CloseSession(cause error) {
 // readListing requests the client's names under request.Prefix on a further stream, and reads them until ctx is cancelled.
 func (c *client) readListing(ctx context.Context, request *publisher.Request) {
 	prefix, _ := v1.CutPrefix(request.Prefix, c.grant.Root)
-	stream, err := c.session.OpenStream(ctx)
-	if err != nil {
+	logTimer := time.AfterFunc(publisher.AnswerTimeout, func() {
+		c.logRefusal("cannot confirm a client's broadcasts, because it grants no stream", "prefix", prefix)
+	})
+	stream, err := c.reservingSession.openListingStream(ctx)
+	if logTimer.Stop(); err != nil {
 		return
 	}
+	c.reportRequest((*publisher.Session).HandleRequestSent, request)
 	// The client may withhold the credit for the request.
 	context.AfterFunc(ctx, func() { _ = stream.SetWriteDeadline(time.Now().Add(timing.Tick)) })
 	if err = c.writeAnnounceRequest(stream, prefix); err != nil {
@@ -75,10 +79,14 @@ func (c *client) readListing(ctx context.Context, request *publisher.Request) {
 	if ctx.Err() != nil || errors.Is(err, io.EOF) || isSessionEnd(err) {
 		return
 	}
+	c.reportRequest((*publisher.Session).HandleRefusal, request)
+}
+
+func (c *client) reportRequest(handleRequest func(*publisher.Session, *publisher.Request), request *publisher.Request) {
 	c.relay.lockAndAdvance()
 	defer c.relay.unlockAndRun()
 	if c.publisher != nil {
-		c.publisher.HandleRefusal(request)
+		handleRequest(c.publisher, request)
 	}
 }
 

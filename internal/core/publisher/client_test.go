@@ -30,8 +30,9 @@ type scriptedClient struct {
 	watcher      *nodetest.Watcher
 	events       []string // At edge.
 
-	hasEcho bool
-	isCut   bool
+	hasEcho           bool
+	isCut             bool
+	lacksStreamCredit bool
 	// announceRate and listingRate are the messages that arrive per tick. The answers to pings pass them.
 	announceRate, listingRate int
 	// requestDelay precedes the answer to a request, and roundTrip that to a ping.
@@ -71,6 +72,7 @@ func newClient(t *testing.T, hasEcho bool) *scriptedClient {
 }
 
 func (c *scriptedClient) SendRequest(request *publisher.Request) {
+	request.IsUnsent = c.lacksStreamCredit
 	c.requests, c.prefixes = append(c.requests, &receivedRequest{Request: request, sentAt: c.mesh.Now}), append(c.prefixes, request.Prefix)
 	require.LessOrEqual(c.t, len(c.requests), publisher.MaxOpenRequests)
 }
@@ -148,7 +150,7 @@ func (c *scriptedClient) deliverOutput() {
 		c.session.HandlePingAnswer(c.mesh.Now - c.roundTrip)
 	}
 	for _, request := range c.requests {
-		if !request.isAnswered && c.mesh.Now-request.sentAt >= c.requestDelay {
+		if !request.isAnswered && !request.IsUnsent && c.mesh.Now-request.sentAt >= c.requestDelay {
 			c.answerRequest(request)
 		}
 		deliverMessages(&request.queue, c.listingRate)

@@ -72,20 +72,38 @@ func (s *Session) HandleInput() {
 	switch {
 	case now-previousAt >= timing.FreshAge: // Leases can have expired at other relays.
 		s.resumedAt, s.progressAt = now, now
-		for _, p := range s.publications {
-			s.gatedAt = now
-			p.applyGate(statusWithheld)
-		}
+		s.handleLongOutage()
 	case now-max(previousAt, r.clock.ResumedAt) >= minOutage+r.pingDelay && !r.isOverloaded:
 		s.handleShortOutage(previousAt)
 	}
 }
 
+// handleLongOutage is a gate for all names. It keeps their leases if they still can be renewed, since a long listing outlasts them.
+func (s *Session) handleLongOutage() {
+	if len(s.publications) == 0 {
+		return
+	}
+	s.gatedAt = s.inputAt
+	isRenewalLate := s.isRenewalLate()
+	for _, p := range s.publications {
+		if isRenewalLate { // A relay of 7e914c8 ignores the mark of an unconfirmed publication.
+			p.applyGate(statusWithheld)
+		} else {
+			p.applyRemoteGate()
+		}
+	}
+}
+
+// isRenewalLate reports whether the session's leases may expire at the most distant relay before new evidence arrives.
+func (s *Session) isRenewalLate() bool {
+	return s.inputAt-s.pinged.heardAt+2*s.registry.table.FindMaxDelay() >= timing.Lease-2*timing.Tick
+}
+
 // handleShortOutage lets the ends from during the outage arrive before pings count again. If a second outage
 // prevented that, a ping between the two would renew an ended name for a whole lease.
 func (s *Session) handleShortOutage(beganAt timing.Time) {
-	if distantAge := s.inputAt - s.pinged.heardAt + 2*s.registry.table.FindMaxDelay(); distantAge >= timing.Lease-2*timing.Tick {
-		for _, p := range s.publications { // The renewal may come too late for the most distant relay.
+	if s.isRenewalLate() {
+		for _, p := range s.publications {
 			p.applyRemoteGate()
 		}
 		return

@@ -23,6 +23,18 @@ func TestOutageOfLessThanALeaseEndsNoName(t *testing.T) {
 	})
 }
 
+func TestOutageOfLessThanALeaseEndsNoNameOfALargeTable(t *testing.T) {
+	for duration := 2750 * time.Millisecond; duration <= 3500*time.Millisecond; duration += timing.Tick {
+		c := newClient(t, false)
+		c.establishNames(nodetest.GenerateNames(0, 1000)...)
+		c.listingRate = 25
+		c.runOutage(duration)
+		c.advanceTime(timing.Retention)
+		require.Empty(t, c.events, "duration %v", duration)
+		require.Empty(t, c.requests, "duration %v", duration)
+	}
+}
+
 func TestShortOutageEndsNoNameOfAClientThatCannotAnswer(t *testing.T) {
 	for duration := 2 * timing.Tick; duration <= 2500*time.Millisecond; duration += 2 * timing.Tick {
 		runClients(t, func(t *testing.T, c *scriptedClient) {

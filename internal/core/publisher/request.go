@@ -13,6 +13,10 @@ import (
 const (
 	// MaxOpenRequests bounds a session's requests, since each listing takes one of the client's streams.
 	MaxOpenRequests = 16
+	// maxSingleCount names take eight round trips if each has its own listing.
+	maxSingleCount = 8 * MaxOpenRequests
+	// namesPerRequest is the number of listed names that cost about as much time as a further request.
+	namesPerRequest = 16
 	// AnswerTimeout is how long gated publications wait for any part of an answer.
 	AnswerTimeout = timing.Retention
 )
@@ -38,6 +42,8 @@ type Client interface {
 type Request struct {
 	Prefix string // Absolute, and empty for an echo.
 	Owner  any    // It belongs to the Client.
+	// IsUnsent is set by a Client.SendRequest that must wait for a stream, until Session.HandleRequestSent.
+	IsUnsent bool
 
 	sentAt timing.Time
 	// publications were unconfirmed at sentAt, and awaitedCount of them still have this request.
@@ -73,28 +79,34 @@ func (p *Publication) leaveRequest() {
 	}
 }
 
-// reviewRequests asks for few names one by one, because a listing of their common prefix may have a whole table.
+// reviewRequests asks for a small part of the names one by one, because a listing of their common prefix may have the whole table.
 func (s *Session) reviewRequests() {
 	s.open = slices.DeleteFunc(s.open, s.cancelIfUnused)
 	freeCount := MaxOpenRequests - len(s.open)
+	if slices.ContainsFunc(s.open, isUnsent) { // The names that wait meanwhile can share the next stream.
+		freeCount = 0
+	}
 	canShareRequest := freeCount > 0 && (s.config.HasEcho || !slices.ContainsFunc(s.open, isShared))
-	if count := len(s.unrequested); canShareRequest || count <= freeCount || count > 2*len(s.publications) {
+	if canShareRequest || len(s.unrequested) <= maxSingleCount || len(s.unrequested) > 2*len(s.publications) {
 		s.unrequested = slices.DeleteFunc(s.unrequested, func(p *Publication) bool { return p.id == 0 })
 	}
-	switch {
-	case !s.config.HasEcho && len(s.unrequested) <= freeCount:
-		for single := range slices.Chunk(s.unrequested, 1) {
-			s.sendRequest(single)
-		}
-	case canShareRequest && len(s.unrequested) > 0:
+	switch count := len(s.unrequested); {
+	case count == 0:
+		s.unrequested = nil
+	case canShareRequest && (s.config.HasEcho || count > min(maxSingleCount, len(s.publications)/namesPerRequest)):
 		s.sendRequest(s.unrequested)
-	default:
-		return
+		s.unrequested = nil
+	case count <= maxSingleCount:
+		for range min(count, freeCount) {
+			s.sendRequest(s.unrequested[:1])
+			s.unrequested = s.unrequested[1:]
+		}
 	}
-	s.unrequested = nil
 }
 
 func isShared(request *Request) bool { return len(request.publications) > 1 }
+func isSent(request *Request) bool   { return !request.IsUnsent }
+func isUnsent(request *Request) bool { return request.IsUnsent }
 
 func (s *Session) cancelIfUnused(request *Request) bool {
 	isUnused := request.awaitedCount == 0 && !s.config.HasEcho
@@ -125,6 +137,12 @@ func (s *Session) findCommonPrefix(publications []*Publication) string {
 		}
 	}
 	return strings.Clone(prefix)
+}
+
+// HandleRequestSent records that a request with IsUnsent has got its stream.
+func (s *Session) HandleRequestSent(request *Request) {
+	request.IsUnsent = false
+	s.queueReview()
 }
 
 // HandleListedName applies one Active of a listing, and reports whether it has confirmed a publication.
@@ -171,6 +189,8 @@ func (s *Session) applyAnswerTimeout() {
 	case s.gatedCount == 0 || s.config.HasEcho:
 	case s.hasRefused:
 		s.config.Client.CloseSession(ErrRequestRefused)
+	case !slices.ContainsFunc(s.open, isSent):
+		s.progressAt = s.inputAt
 	case s.inputAt-s.progressAt >= AnswerTimeout:
 		s.config.Client.CloseSession(ErrRequestTimeout)
 	}

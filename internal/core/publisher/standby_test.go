@@ -90,10 +90,10 @@ func TestStandbyStartsAsSoonAsALateAnswerArrives(t *testing.T) {
 
 func TestListingsOmitTheOtherNamesOfALargeTable(t *testing.T) {
 	var names []string
-	for index := range publisher.MaxOpenRequests + 1 {
+	for index := range 200 {
 		names = append(names, fmt.Sprint("a/b/c", index))
 	}
-	for gatedCount, expected := range map[int][]string{10: names[:10], len(names): {"a/b"}} {
+	for gatedCount, expected := range map[int][]string{10: names[:10], publisher.MaxOpenRequests + 1: {"a/b"}} {
 		c := newClient(t, false)
 		c.establishNames(names...)
 		c.addPrimary(names[:gatedCount]...)
@@ -102,6 +102,35 @@ func TestListingsOmitTheOtherNamesOfALargeTable(t *testing.T) {
 		require.ElementsMatch(t, expected, c.prefixes)
 		require.Len(t, c.listStarts(), gatedCount)
 	}
+}
+
+func TestStandbysOfALargeTableDoNotWaitForItsListing(t *testing.T) {
+	for _, gatedCount := range []int{17, 20, 128} {
+		c, names := newClient(t, false), nodetest.GenerateNames(0, 3000)
+		c.establishNames(names...)
+		c.addPrimary(names[len(names)-gatedCount:]...)
+		c.listingRate = 25
+		c.edge.Session.Close()
+		c.advanceTime(maxStartDelay)
+		require.Len(t, c.listStarts(), gatedCount)
+	}
+}
+
+func TestRequestWithoutAStreamHasNoTimeoutAndLaterGatesShareTheNext(t *testing.T) {
+	c, names := newClient(t, false), nodetest.GenerateNames(0, 10)
+	c.establishNames(names...)
+	c.addPrimary(names...)
+	c.lacksStreamCredit = true
+	for _, name := range names {
+		c.edge.Unpublish(name)
+	}
+	c.advanceTime(2 * publisher.AnswerTimeout)
+	c.lacksStreamCredit = false
+	c.session.HandleRequestSent(c.requests[0].Request)
+	c.advanceTime(time.Second)
+	require.NoError(t, c.closeCause)
+	require.ElementsMatch(t, names, c.listStarts())
+	require.Len(t, c.prefixes, 2)
 }
 
 func TestGatesInQuickSuccessionShareRequests(t *testing.T) {
