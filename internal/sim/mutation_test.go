@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 	"github.com/relaymesh/relaymesh/internal/mutation"
 )
@@ -69,16 +70,12 @@ var optimizations = map[mutation.Rule]optimization{
 			return p.simulation.now >= toDuration(2000) && table.GetStatistics().AnnouncedCount > 0
 		})
 	}, 3},
-	mutation.UrgentStamps: {"expedite requests in a line of 17", func() (requestCount int) {
+	mutation.UrgentStamps: {"milliseconds with a lease older than timing.RefreshAge in a line of 17", func() int {
 		schedule := newScript(formatLine(17, 20), alternating).publish(0, "r0", "x").build(20000)
-		for schedule.Seed = range seedsPerScript {
-			processes := map[*process]bool{}
-			Run(schedule, Options{inspectProcess: func(p *process) { processes[p] = true }})
-			for p := range processes {
-				requestCount += int(p.core.(currentCore).Table.GetStatistics().ExpediteCount)
-			}
-		}
-		return requestCount
+		return measureTime(schedule, func(_ *process, table *routing.Table) bool {
+			states := table.Inspect([]byte("x"))
+			return len(states) > 0 && table.GetTime()-states[0].HeardAt > timing.RefreshAge
+		})
 	}, 1.2},
 	mutation.SlowPublisher: {"milliseconds with a lease older than 1 s after another publisher of the origin has gone silent", func() int {
 		s := newScript("A-B", allV2).publish(0, "A", "x").publish(0, "A", "y").silence(2000, "A", "y")

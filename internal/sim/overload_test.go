@@ -149,7 +149,7 @@ func TestOverloadOfAMixedMeshOnlyDelaysStarts(t *testing.T) {
 	if !isReleaseAvailable() {
 		t.Skip("this test needs the build tag release")
 	}
-	testsupport.ExpectFailure(t, findOverloadFailure("mixed-overload", 0, 4))
+	assert.NoError(t, findOverloadFailure("mixed-overload", 0, 4))
 }
 
 // Any change of the core can select other seeds.

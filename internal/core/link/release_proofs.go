@@ -30,10 +30,11 @@ type openProbe struct {
 }
 
 type releaseState struct {
-	openProbes []openProbe
-	dueProofs  []control.Proof // On the peer's clock.
-	dueProbes  []control.Probe
-	heldProofs []heldProof
+	receivedProbes []control.Probe // They are answered after the announce output of the round.
+	openProbes     []openProbe
+	dueProofs      []control.Proof // On the peer's clock.
+	dueProbes      []control.Probe
+	heldProofs     []heldProof
 	// dueUnsubscriptions stop the proofs that a probe or the peer itself has started, and that no lease needs.
 	dueUnsubscriptions []control.ProofSubscription
 }
@@ -50,9 +51,10 @@ func (l *Link) handleProofsAndProbes(frame *control.Frame) {
 	}
 	l.applyProofs()
 	for _, probe := range frame.Probes {
-		l.openProbes = slices.DeleteFunc(l.openProbes, func(open openProbe) bool { return open.Key == probe.Key })
-		l.answerProbe(openProbe{Probe: probe, repeatCount: probeRepeatCount, expiresAt: l.clock.Now + timing.StampTimeout})
-		l.requestFrame()
+		if l.peer.HandleProbe(probe.Key) {
+			l.receivedProbes = append(l.receivedProbes, probe)
+			l.requestFrame()
+		}
 	}
 }
 
@@ -61,8 +63,9 @@ func (l *Link) answerProbe(probe openProbe) {
 	if !hasAnswer {
 		return
 	}
-	provenAt := probe.RequiredAt - time.Duration(probe.repeatCount)*probeRepeatStep
-	l.dueProofs = append(l.dueProofs, control.Proof{Key: probe.Key, ProvenAt: provenAt, HeardAt: l.getDating().ConvertTime(heardAt)})
+	heardAt = l.getDating().ConvertTime(heardAt)
+	provenAt := max(heardAt, probe.RequiredAt-time.Duration(probe.repeatCount)*probeRepeatStep)
+	l.dueProofs = append(l.dueProofs, control.Proof{Key: probe.Key, ProvenAt: provenAt, HeardAt: heardAt})
 	if probe.repeatCount > 0 && len(l.openProbes) < maxOpenProbes {
 		probe.repeatCount, probe.stampedAt = probe.repeatCount-1, l.table.GetRouteStamp(probe.Key)
 		l.openProbes = append(l.openProbes, probe)
@@ -99,5 +102,10 @@ func (l *Link) queueProofsAndProbes(dating lease.Dating, sendsStamps bool) {
 		proof.ProvenAt, proof.HeardAt = dating.ConvertTime(proof.ProvenAt), dating.ConvertTime(proof.HeardAt)
 		l.dueProofs = append(l.dueProofs, proof)
 	}
+	for _, probe := range l.receivedProbes {
+		l.openProbes = slices.DeleteFunc(l.openProbes, func(open openProbe) bool { return open.Key == probe.Key })
+		l.answerProbe(openProbe{Probe: probe, repeatCount: probeRepeatCount, expiresAt: l.clock.Now + timing.StampTimeout})
+	}
+	l.receivedProbes = nil
 	l.dueProbes = l.peer.AppendProbes(l.dueProbes)
 }

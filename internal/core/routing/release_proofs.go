@@ -263,30 +263,43 @@ func (p *Peer) requestFirstProof(r *Route) {
 	}
 }
 
-// AnswerProbe returns the heard time for a proof to a relay of 7e914c8, which selects no route whose probe is overdue.
-// That time is never fresh, and precedes the evidence of each exported claim, so it starts no name and prolongs
-// no lease. The barrier of the proof must be the whole announce stream.
-func (p *Peer) AnswerProbe(key chain.Key) (heardAt timing.Time, hasAnswer bool) {
-	t := p.table
-	r := t.routesByKey[key]
-	if r == nil || r.origin == nil || !r.isConnected() || t.isDraining || p.findExport(r) == nil {
-		return timing.Never, false
+func (p *Peer) findProbedExport(key chain.Key) *export {
+	if r := p.table.routesByKey[key]; r != nil && r.origin != nil && r.isConnected() && !p.table.isDraining {
+		return p.findExport(r)
 	}
-	o := r.origin
+	return nil
+}
+
+// HandleProbe reports whether the peer holds claims on the chain. It then expedites their stamps, and queues the ends that must precede a proof.
+func (p *Peer) HandleProbe(key chain.Key) bool {
+	e := p.findProbedExport(key)
+	if e == nil {
+		return false
+	}
+	o := e.route.origin
 	p.release.areProofsDue = true
-	o.expediteStamps(t.clock.Now - timing.RefreshAge)
-	heardAt = t.clock.Now - timing.FreshAge
-	uncovered := t.copySet(p.findExport(r).members)
-	if uncovered.Intersects(o.ended) {
+	o.expediteStamps(p.table.clock.Now - timing.RefreshAge)
+	if e.members.Intersects(o.ended) {
 		p.queueOrigin(o, ClassEnds)
 	}
-	o.removeCovered(uncovered, heardAt)
-	for slot := range uncovered.IterateMembers() {
-		heardAt = min(heardAt, o.getSlot(slot).GetHeardAt())
+	return true
+}
+
+// AnswerProbe returns the heard time for a proof, whose barrier must be the whole announce stream. A relay of 7e914c8
+// selects no route whose probe is overdue, and passes only the evidence of proofs through an external relay.
+func (p *Peer) AnswerProbe(key chain.Key) (heardAt timing.Time, hasAnswer bool) {
+	e := p.findProbedExport(key)
+	if e == nil || e.members.Intersects(e.route.origin.ended) {
+		return timing.Never, false
 	}
-	t.releaseSet(uncovered)
-	heardAt = min(heardAt, o.getStampedAt(len(r.chain)))
-	return heardAt, t.clock.Now-heardAt < timing.Lease
+	o := e.route.origin
+	heardAt = min(e.getVouchableTime(), o.getStampedAt(len(e.route.chain)))
+	if p.table.clock.Now-heardAt >= timing.Lease {
+		return timing.Never, false
+	}
+	o.startVouching()
+	o.vouched.recordProof(key, heardAt)
+	return heardAt, true
 }
 
 // GetRouteStamp returns the latest stamp of the origin of a chain, or timing.Never.

@@ -88,9 +88,14 @@ func (o *origin) reviewHopLimit() {
 	}
 }
 
+// isAtHopLimit needs a lead of over a tick, which waits for heartbeats cannot explain, unless the tree is that deep too.
 func (l *listing) isAtHopLimit() bool {
-	heardAt := l.set.GetHeardAt(chain.MaxHops)
-	return l.set.CountStamped() > 0 && l.origin.table.isFresh(heardAt) && heardAt-l.set.GetHeardAt(chain.MaxHops-1) > timing.Tick+timing.Resolution
+	o, heardAt := l.origin, l.set.GetHeardAt(chain.MaxHops)
+	minLead := timing.Tick + timing.Resolution
+	if o.tree.IsReachable() && !o.tree.CanExtendPath() {
+		minLead = 0
+	}
+	return l.set.CountStamped() > 0 && o.table.isFresh(heardAt) && heardAt-l.set.GetHeardAt(chain.MaxHops-1) > minLead
 }
 
 func (o *origin) applyShortestRequest(requestedAt timing.Time) {
