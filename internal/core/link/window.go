@@ -6,7 +6,7 @@ import (
 )
 
 // The window limits the announce bytes that the peer has not applied. Whatever queues at a busy peer delays the
-// starts, ends and proofs behind it. At the sender the same backlog is only state, which later changes overwrite.
+// starts and ends behind it. At the sender the same backlog is only state, which later changes overwrite.
 
 const (
 	// The window of bulk work is at most baseWindowBytes plus a round trip at maxWindowBytesPerSecond.
@@ -46,7 +46,7 @@ func (l *Link) handleConfirmation(consumedOffset uint64, isPeerOverloaded bool) 
 }
 
 // getWindowCredit gives each more urgent class a larger window, so that it passes a backlog. Claims follow the peer's
-// rate if it is overloaded. Where leases depend on proofs they always do, since one burst can outlast a lease.
+// rate if it is overloaded.
 func (l *Link) getWindowCredit(class routing.Class) int {
 	roundTripSeconds := l.config.Transport.GetMinRoundTrip().Seconds()
 	pathBytes := int(maxWindowBytesPerSecond * roundTripSeconds)

@@ -8,10 +8,9 @@ import (
 // A lease leaves 450 ms to deliver its ends. A relay that lacks the CPU time for that must choose between
 // a stale name and a shorter lease. It shortens only the leases of silent publishers and of unreachable origins.
 
-// FindExpiries returns the first expiry by deadline without further evidence, or timing.Infinity, and counts the publications
-// of the unreachable origins that have such an expiry. It visits only the origins whose last known expiry is that near.
-func (t *Table) FindExpiries(deadline timing.Time) (firstExpiry timing.Time, unreachableCount int) {
-	firstExpiry = timing.Infinity
+// FindExpiries reports whether an announced publication expires by deadline without further evidence,
+// and counts those of unreachable origins. It visits only the origins whose last known expiry is that near.
+func (t *Table) FindExpiries(deadline timing.Time) (hasExpiry bool, unreachableCount int) {
 	for index, expiresAt := range t.minExpiries {
 		o := t.originsByIndex[index]
 		if expiresAt > deadline || o == nil {
@@ -20,11 +19,11 @@ func (t *Table) FindExpiries(deadline timing.Time) (firstExpiry timing.Time, unr
 		if t.minExpiries[index] = max(expiresAt, o.getHeardAt(o.announced, chain.MaxHops)+timing.Lease); t.minExpiries[index] > deadline {
 			continue
 		}
-		if firstExpiry = min(firstExpiry, t.minExpiries[index]); !o.tree.IsReachable() {
+		if hasExpiry = true; !o.tree.IsReachable() {
 			unreachableCount += o.announced.CountMembers()
 		}
 	}
-	return firstExpiry, unreachableCount
+	return hasExpiry, unreachableCount
 }
 
 // SetExpiryLead sets by how much those leases are shorter, at most timing.MaxExpiryLead. It precedes Tick.
