@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/core/node"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
@@ -109,4 +110,16 @@ func TestSurvivorsDoNotWaitForTheTableOfACrashedPeer(t *testing.T) {
 	survivor.SetExpectingLinks(false)
 	m.AddLink(1, 2, false)
 	waitForAllTables(m, 2*time.Second, survivor, restarted)
+}
+
+func TestSetsThatAPeerWithoutTransitWithholdsAreNotAwaited(t *testing.T) {
+	m := nodetest.NewMesh(t, 1)
+	origin, edge, gateway := m.Relays[0], m.AddRelay(node.Config{NoTransit: true}), m.AddRelay(node.Config{})
+	m.AddLink(0, 1, false)
+	origin.Publish("withheld")
+	edge.Publish("own")
+	m.AdvanceTime(5 * time.Second)
+	m.AddLink(1, 2, false)
+	waitForAllTables(m, 2*time.Second, gateway)
+	require.Equal(t, 1, gateway.CountAnnounced())
 }

@@ -50,7 +50,7 @@ func (r *TableTransfer) CheckCompletion() bool {
 // countMissingNames counts a missing version as one name.
 func (r *TableTransfer) countMissingNames(set *lease.Set, target *transferTarget) int {
 	switch {
-	case set.IsRemoved():
+	case set.IsRemoved() || r.isUnreachable(set):
 		return 0
 	case set.GetVersion() < target.version:
 		return 1
@@ -73,6 +73,11 @@ func (r *TableTransfer) countMissingNames(set *lease.Set, target *transferTarget
 		slices.Sort(target.missingIDs)
 	}
 	return count
+}
+
+// isUnreachable reports whether no peer offers a path from the origin of set. One without transit binds it all the same.
+func (r *TableTransfer) isUnreachable(set *lease.Set) bool {
+	return !set.Owner.(*listing).origin.tree.IsReachable() && r.table.clock.GetWaitDuration(r.startedAt) >= timing.ClaimTimeout
 }
 
 // hasStopped reports whether the stamp of set is too old for a start, and no later one arrives.
