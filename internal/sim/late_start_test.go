@@ -10,14 +10,13 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-// findFailingSeed returns the first violation in seedCount runs of a schedule in testdata, or nil.
+// findFailingSeed returns a violation in seedCount runs of a schedule in testdata, or nil.
 func findFailingSeed(t *testing.T, name string, seedCount int) error {
 	schedule := readRunnableSchedule(t, filepath.Join("testdata", name+".jsonl"))
-	for range seedCount {
-		if result := Run(schedule, Options{}); len(result.Violations) > 0 {
-			return fmt.Errorf("seed %d has the violations %v, and needs the allowances %v", schedule.Seed, result.Violations, result.Conditions)
-		}
-		schedule.Seed++
+	generate := func(offset uint64) Schedule { return Schedule{Seed: schedule.Seed + offset, Trace: schedule.Trace} }
+	for _, offsets := range runBatch(generate, seedCount, 1).failingSeeds {
+		result := Run(generate(offsets[0]), Options{})
+		return fmt.Errorf("seed %d has the violations %v, and needs the allowances %v", schedule.Seed+offsets[0], result.Violations, result.Conditions)
 	}
 	return nil
 }
