@@ -82,7 +82,8 @@ func (l *Link) hasTimelyEnds(hint announcement) bool {
 func (l *Link) confirmForeignClaim(b *broadcast, queriedAt timing.Time) {
 	heardAt, path := queriedAt-confirmationAge, uint64(pathQueried)
 	if p := l.probePublisher(b); p != nil {
-		if p.confirmAnswer(b.hint, queriedAt); !l.hasTimelyEnds(b.hint) {
+		// The external relay sent each answer that arrives within a round trip of the query before it received that query.
+		if p.confirmAnswer(b.hint, queriedAt+l.config.RoundTrip); !l.hasTimelyEnds(b.hint) {
 			if queriedAt-p.answeredAt > evidenceTimeout {
 				l.withdrawClaim(b.claim)
 				return
@@ -96,8 +97,8 @@ func (l *Link) confirmForeignClaim(b *broadcast, queriedAt timing.Time) {
 	l.renewClaim(b.claim, b.hint.relays, path, heardAt)
 }
 
-func (p *foreignPublisher) confirmAnswer(route announcement, queriedAt timing.Time) {
-	for ; len(p.pending) > 0 && p.pending[0].answeredAt <= queriedAt; p.pending = p.pending[1:] {
+func (p *foreignPublisher) confirmAnswer(route announcement, maxAnsweredAt timing.Time) {
+	for ; len(p.pending) > 0 && p.pending[0].answeredAt <= maxAnsweredAt; p.pending = p.pending[1:] {
 		// A further external relay may be an earlier version, which refuses a probe itself.
 		if p.answeredAt = p.pending[0].answeredAt; p.pending[0].wasForwarded && len(route.relays) == 1 {
 			p.heardAt = max(p.heardAt, p.pending[0].sentAt)
