@@ -26,7 +26,9 @@ type transferTarget struct {
 func (t *Table) BeginTransfer() *TableTransfer {
 	transfer := &TableTransfer{table: t, targets: map[*lease.Set]*transferTarget{}, startedAt: t.clock.Now}
 	for set, version := range t.Leases.ListLatestVersions() {
-		transfer.targets[set] = &transferTarget{version: version}
+		if set.Owner != nil { // The table has had room for its origin.
+			transfer.targets[set] = &transferTarget{version: version}
+		}
 	}
 	return transfer
 }
