@@ -1,0 +1,84 @@
+# An event loop for media
+
+## Problem
+
+The forwarder of `7e914c8` had two goroutines per track and one per subscription and incoming group. In a model of a gateway, group readers and
+writers took 54% of the CPU time and routing 3%, with 92,000 goroutines. Heartbeats waited behind them, leases expired, and the subscriptions were repeated.
+The track log that replaces it has no locks, so something must also own it.
+
+## Options
+
+| Option | Evidence | Result |
+| --- | --- | --- |
+| Keep goroutines, and tune around quic-go | µs per viewer and 1 kB frame: 68; 65 with `sendmmsg`, 66 without the stream gate, 69 with `TryWriteAll`, 65 with `GOGC=off` | Too little |
+| One goroutine on the peer QUIC, without leases, limits or cache | 16,469 subscriptions per core-second against 2,388; 3.9 KiB per track against 22 | A lower bound |
+| Clients on the peer QUIC, one loop per core | 28 to 31 µs against 68 | Not done here: that stack is not yet safe for untrusted clients, and has no WebTransport |
+| Media inside the peers' loop | Not built. Every write to a client would take a quic-go mutex on the goroutine that renews leases. | Rejected |
+| **A loop of its own, with rounds of limited cost** | Below | Chosen |
+
+The loop uses a peer session through non-blocking calls, with no goroutine per stream. On quic-go and WebSocket, an incoming stream keeps a
+reader goroutine, and writes that can block share workers. A loop shares only the routing table, so a relay can later have several.
+
+A subscription pulls records when the transport can take them, in turns of at most 16 KiB. The log's first interface had one pull per session. With it, one large frame
+would have blocked every other track of a link. On a peer link, priorities apply only within a broadcast, since any tenant can ask for the highest.
+
+## Results
+
+One core of a shared Xeon VM whose load average was 130 to 240. Clients speak plain moq-lite-04. Median (range) of three alternating runs, four for `small` capacity.
+
+| Case | `7e914c8` | Loop |
+| --- | --- | --- |
+| 10,000 tracks through three relays: subscriptions per core-second | 3,723 (2,928-4,181) | 4,813 (4,778-5,391) |
+| Transit KiB per track | 22.1 (21.5-22.1) | 8.1 (7.8-8.7) |
+| Transit µs per frame | 14.1 (12.6-21.6) | 12.9 (12.8-13.5) |
+| Video through a transit relay: Gbit per core-second | 0.85 (0.82-0.86) | 0.99 (0.94-1.02) |
+| The same to 20 children | 2.00 (1.90-2.02) | 2.35 (2.17-2.42) |
+| Video: µs per viewer and frame | 113 (109-117) | 103 (101-105) |
+| Viewers at a p99 below 100 ms | 345 (288-345) | 345 (345-345) |
+| `small`, frames of 1 kB: µs per viewer and frame | 50.5 (50.0-50.5) | **52.8** (50.1-53.4) |
+| KiB per viewer | 107 (106-107) | **115** (114-116) |
+| Viewers at a p99 below 100 ms | 1,440 (1,440-1,728) | 1,728 (1,440-1,728) |
+
+`small` was 4 to 8% slower in all three series, and 12% at its capacity. A frame passes more structures per viewer, each a cache miss: 12% of the profile against 8%. quic-go has most of the rest.
+
+`lab run production --family tiered --subscribe-sample 1`, with 19 relays in one region, `viewer_zipf=0.5`, and four cores for everything:
+
+| Subscribers | `7e914c8` | Loop |
+| --- | --- | --- |
+| 45,000: CPU seconds in 7 s, gateways; edges | 3.9; 8.0 | 3.1; **8.7** |
+| 55,000, two runs: relay cores; late starts; stalled subscribe events | 1.96, 1.98; 0, 208; 1,128, 1,608 | **2.22, 2.25; 56, 1,028; 12,723, 4,571** |
+| Most goroutines of a relay | 68,973 | 8,271 |
+| 80,000, which neither passes: false ends | 345,091 and 18,954 | 0 (one run) |
+| Time until all are subscribed | 44 and 47 s | **97 s**, and twice over 45 s |
+
+So overload no longer ends names, but a mesh of many slow tracks with plain clients needs more CPU time at its edges. The runs with 80,000 preceded the last change below.
+
+## Each change by itself
+
+| Change | Before | After |
+| --- | --- | --- |
+| Rounds in batches of up to 10 ms from 256 tracks | 34.7 µs per forwarded frame | 21.9 |
+| A new group waits for the batch too. Each had woken the loop, 1,000 times a second. | 21.9 | 17.2 (one run) |
+| Steady tracks are reviewed every 4 s, and a subscription is a pointer instead of an ID (together) | 1.2 times the release | 0.9 to 1.05 |
+| Small writes with `TryWriteAll` on the loop; a stream's queues inside it | `small` 3 to 7% slower than the release | 7 to 8% slower: no measurable gain |
+| Only flows with unsent data are reviewed | 8% slower | 4%, which is within the noise |
+| Ended tracks take turns, and pause while a live one is behind | 45 of 100 live frames beside five backlogs | 99 |
+| Turns shrink to 100 ms of the link, and a congested viewer gets its groups from the newest backwards | 150 of 700 small groups within 1.5 s, with the first only | 605 |
+| A group's end follows its last frame before a newer group | 605 | 692 |
+| Edges also review steady and retained tracks every 4 s | 31% of an overloaded edge's profile | 8% of a busy one's |
+
+## Mistakes
+
+- A blocked subscription pulled again after 0.5 s, so that an unread group would not stop later ones. It thereby moved its whole backlog out of the cache's limits.
+  Record subscriptions now wait, and the backlog of any other stream counts as its session's memory.
+- Counting tracks without an upstream at 3 KiB admitted a burst of new ones at that price, which exceeded the limit.
+- One viewer's 64 requests of 1,024 ranges each made every review take 3.6 s. The log now merges them: 1.5 ms.
+- The log forwards whole frames, whereas the release forwarded bytes. A frame that took over 15 s on a link counted as a stall until partial frames were reported as progress.
+  Each hop still adds a frame's transmission time.
+- On a simulated link of 800 kbit/s with a short queue, the peer QUIC lost half of its packets. Its retransmissions are outside the loop's order, so the live track there got 66 to 78 of 100 frames.
+
+## Memory emergencies
+
+Above 76% of `max-memory-mib`, the listener dropped every packet of over 256 bytes, so one tenant's sessions could stop all frames. Input that the relay reads stays within the cache's limit, and only unread input
+can claim more. Each credential's publishers may now have 1 MiB unread. With 1,300 viewers of another tenant at 256 MiB, the longest gap was 1.2 s, against 1.3 s for the release (one run each); the release's gap of 11.7 s did not recur.
+Both builds use their whole core at that limit.
