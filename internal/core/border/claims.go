@@ -85,6 +85,9 @@ func (l *Link) renewClaim(c *claim, hops chain.Chain, path uint64, heardAt timin
 	if heardAt < c.minHeardAt {
 		return
 	}
+	if heardAt > c.broadcast.displacedAt { // The publisher has outlived the change of route.
+		c.broadcast.displacedHint = nil
+	}
 	if !slices.Equal(hops, c.hops) {
 		if l.peer.HandleClaim(hops, c.publication, []byte(c.broadcast.name)) == nil {
 			l.withdrawClaim(c)

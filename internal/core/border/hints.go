@@ -15,6 +15,7 @@ type hintState struct {
 	endedAt   timing.Time
 	// displacedHint is the foreign route that a route from the mesh has replaced, or nil. After an end, those are the last to go.
 	displacedHint *announcement
+	displacedAt   timing.Time
 	// announceCount is Link.announceCount after the name's last message. The answer to an earlier query can be obsolete.
 	announceCount uint64
 	hintedAt      timing.Time // When hint was last set or ended.
@@ -79,7 +80,7 @@ func (l *Link) replaceHint(b *broadcast, route announcement, q *Query) {
 	former, now := b.hint, l.table.GetTime()
 	switch l.setHint(b, route); {
 	case route.isFromMesh() && !former.isFromMesh():
-		b.displacedHint = &former
+		b.displacedHint, b.displacedAt = &former, now
 	case route.isFromMesh():
 	case route.firstHop != former.firstHop && isSamePublisher(route.firstHop, former.firstHop):
 		b.reroute = &reroute{at: now, formerRelays: chain.Chain{}} // The publisher counts its generations, so no route is a restart.

@@ -125,3 +125,22 @@ func TestTableTrackAwaitsTheEndsThatFollowLossesAndTheEndOfItsCarrier(t *testing
 	assert.Zero(t, x.requester.relay.CountAnnounced())
 	assert.True(t, track.isClosed)
 }
+
+func TestRestartIsTimelyAfterAForeignRouteHasMovedIntoTheMesh(t *testing.T) {
+	const distantExternalID, responderID = 55, 1 << 41
+	f := newFixture(t)
+	f.startNames(foreignHops, "x")
+	hops := []uint64{publisherID, distantExternalID, meshMarker, responderID, externalID}
+	answerRequests := func() {
+		f.offerNames(hops, "x")()
+		b := f.broadcastsByName["x"]
+		f.renewClaim(b.claim, b.hint.relays, responderID, f.mesh.Now-confirmationAge)
+	}
+	f.advanceTime(2*timing.Lease, answerRequests)
+
+	hops[0] += v1.GenerationStride
+	f.announceNames(nil, "x")
+	f.announceNames(hops, "x")
+	f.advanceTime(2*timing.Tick, answerRequests)
+	require.Equal(t, hops[0], f.relay.FindAnnounced("x").ID)
+}
