@@ -117,11 +117,12 @@ func serveTrack(t *testing.T, shape trackShape, session transport.Session) {
 	}()
 }
 
-func sendSubscribe(t *testing.T, session transport.Session, id uint64, options v1.Options) {
+func sendSubscribe(t *testing.T, session transport.Session, id uint64, options v1.Options) transport.Stream {
 	stream, err := session.OpenStream(t.Context())
 	require.NoError(t, err)
 	_, err = stream.Write(v1.AppendSubscribe([]byte{v1.StreamSubscribe}, v1.Subscribe{ID: id, Broadcast: "x", Track: "video", Options: options}))
 	require.NoError(t, err)
+	return stream
 }
 
 func readGroups(session transport.Session, readGroup func(header v1.Group, stream io.Reader)) {
@@ -218,4 +219,18 @@ func TestSmallGroupsExpireAtTheMaximumLatency(t *testing.T) {
 
 func TestNewestSmallGroupGoesFirst(t *testing.T) {
 	require.Greater(t, countAtMost(measureSmallGroupLatencies(t, v1.Options{}), 1500*time.Millisecond), 600)
+}
+
+func TestSubscriptionWhoseGroupIsNeverReadIsResetAfterTheStallTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, endlessGroup := transporttest.NewLink(t, transporttest.Options{Delay: linkDelay}), video
+		endlessGroup.groupFrameCount = 1 << 30
+		serveTrack(t, endlessGroup, link.Listener)
+		startTime := time.Now()
+		stream := sendSubscribe(t, link.Dialer, 0, v1.Options{})
+		require.NoError(t, stream.SetReadDeadline(startTime.Add(driver.StallTimeout+5*time.Second)))
+		_, err := io.ReadAll(stream)
+		require.Equal(t, &transport.Error{Code: transport.CodeReaderTooSlow, IsRemote: true}, err)
+		require.Greater(t, time.Since(startTime), driver.StallTimeout)
+	})
 }
