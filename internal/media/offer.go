@@ -54,13 +54,20 @@ func (r *replica) reviewOffer() {
 	r.useTime = r.node.now
 	o.lacked.Remove(r.end.Range)
 	evicted := r.subtractKnown(o.ranges)
-	hasEvicted := slices.ContainsFunc(r.readers, func(d *reader) bool { return len(d.pending.Intersect(evicted)) > 0 })
+	needsEvicted := func(d *reader) bool { return len(d.pending.Intersect(evicted)) > 0 }
 	isBeingRead := len(r.readers) > 0 || r.node.now < r.departure.lingerEnd
-	needsPublisher := hasEvicted || r.node.isDraining && isBeingRead && r.node.isOriginOf(r.getLocation())
+	needsPublisher := slices.ContainsFunc(r.readers, needsEvicted) || r.node.isDraining && isBeingRead && r.node.isOriginOf(r.getLocation())
 	if len(o.lacked) == 0 && (!needsPublisher || r.track.isDue(max(o.time, r.arrivalTime)+maxAcknowledgementDelay)) {
 		o.isAcknowledged = true
+		// One slow viewer must not fail the publisher.
+		hasEvicted := slices.ContainsFunc(r.readers, func(d *reader) bool { return d.isPeer() && needsEvicted(d) })
 		o.session.sendMessage(Acknowledgement{Track: r.track.key, Log: r.header.ID, HasEvicted: hasEvicted})
 	}
+}
+
+func (d *reader) isPeer() bool {
+	remote, isRemote := d.owner.(*Subscription)
+	return isRemote && remote.session.config.IsSearchable
 }
 
 // isFinalCopy reports whether requests for the log end here, because its publisher has handed it over.

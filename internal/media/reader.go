@@ -88,7 +88,7 @@ func (d *reader) limitPendingRanges() {
 
 // findReadable returns the first range of available from start on that is pending, and waits for no earlier position.
 func (d *reader) findReadable(available RangeSet, start Position) (readable Range, isFound bool) {
-	if d.isSequential && len(d.pending) > 0 && !available.Contains(d.pending[0].Start) {
+	if len(d.pending) > 0 && d.awaitsFirstPosition() && !available.Contains(d.pending[0].Start) {
 		return Range{}, false
 	}
 	for _, pending := range d.pending[d.pending.findIndex(start):] {
@@ -102,6 +102,12 @@ func (d *reader) findReadable(available RangeSet, start Position) (readable Rang
 		}
 	}
 	return Range{}, false
+}
+
+// awaitsFirstPosition reports whether later records must wait for the first pending one. The viewers of an
+// ordered log could not use them, and an evicted record is only fetched again once there is nothing else to take.
+func (d *reader) awaitsFirstPosition() bool {
+	return d.isSequential || d.replica.header.Properties.IsOrdered && d.replica.evicted.Contains(d.pending[0].Start)
 }
 
 func (d *reader) canTakeRecord() bool {
