@@ -43,3 +43,17 @@ The simulation had passed 84,000 schedules before any of these showed.
 | A silent loss of 2 frames, and a false `Shutdown` error, in 2,028 broadcasts | A viewer stopped at the writer's head when the name ended, although no other log had replaced it. |
 | `publish` took 15 s to exit, and its lines expired | It waited for an interrupted subscriber before it ended the track. |
 | `Subscribe` failed when an application stopped | The `Producer` returned its context's error just before `Close`. The end of the broadcast supersedes an error for 0.5 s again. |
+| A million short lines lost 55%, and then took 11.7 s | A client kept 32 MiB of one log, and eviction within a group was quadratic. They now take 3.3 to 4.0 s, against 2.4 to 2.9 s at 7e914c8. |
+| Lines were skipped with `result=complete` | The limit of 5 s applied to ordered tracks too, and no skip was reported. |
+
+## Soaks
+
+Each ran on 18 relays, with about 400 faults and 9,700 broadcasts in 21 minutes.
+
+| Runs | Result |
+| --- | --- |
+| Three seeds, 29,383 broadcasts | No silent loss, unmarked repeat or hang. Two `Shutdown` calls failed with nothing lost. For 6 names, last frames that arrived after a successor's first were discarded and reported. All were fixed. |
+| The same seeds after that, 28,651 broadcasts | Another workload starved the host for 90 s, with timer delays of 5 s. Outside the 3 minutes from its start: no silent loss, repeat, hang or `Shutdown` error; two losses whose origin had exited; and one `unknown` for a viewer that had every frame, after two failovers of its publisher. Within them: no silent loss or repeat, but hundreds of reported losses and `Shutdown` calls of up to 55 s. |
+
+The checker flags two more kinds, each about twice per run. A viewer that saw a publication only just before its publisher crashed
+reports `unknown`, which is all that it can know. And a viewer that learns late of a completion returns nil while a successor is still writing.

@@ -60,6 +60,7 @@ type route struct {
 type trackShape struct {
 	frameCount, groupFrameCount, frameBytes int
 	interval                                time.Duration
+	isOrdered                               bool
 }
 
 // runForEachLink runs test on routes whose first, second or third link carries bytesPerSecond.
@@ -113,7 +114,9 @@ func buildRoute(t *testing.T, newPeerLink linkFactory, slowIndex, bytesPerSecond
 
 func (r *route) startLogs() {
 	for demand, isFound := r.source.TakeDemand(); isFound; demand, isFound = r.source.TakeDemand() {
-		writer := r.source.StartLog(demand.TrackName, media.WriterConfig{Header: media.LogHeader{ID: 1, HasConsecutiveGroups: true}})
+		header := media.LogHeader{ID: 1, HasConsecutiveGroups: true}
+		header.Properties.IsOrdered = r.tracks[demand.TrackName].isOrdered
+		writer := r.source.StartLog(demand.TrackName, media.WriterConfig{Header: header})
 		shape, loop, frameCount := r.tracks[demand.TrackName], r.nodes[0].loop, 0
 		var timer *driver.Timer
 		timer = loop.NewTimer(func() {
