@@ -258,9 +258,10 @@ func (x *exporter) keepLostClaims(r *Route, surplus bitset.Set) {
 	}
 }
 
-// mayKeepLostClaims is false where a kept claim would block its replacement: a twin, or a longer route while the fewest hops win.
+// mayKeepLostClaims is false where a kept claim would block its replacement: a twin, a longer route while the
+// fewest hops win, or a route through an external relay, which a border verifies only once it has no other.
 func (o *origin) mayKeepLostClaims() bool {
-	return !o.hasTwins && !o.isReplacementOverdue
+	return !o.hasTwins && !o.isReplacementOverdue && !o.isProxied
 }
 
 // reviewLostClaims limits kept claims to timing.ClaimTimeout while routes have the fewest hops and a path exists. Peers of 7e914c8 then prefer
