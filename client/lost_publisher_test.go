@@ -136,3 +136,17 @@ func TestReconnectionBehindAnotherImplementationMarksRepeatedFrames(t *testing.T
 	repeatedCount, _ := completeAfterRestart(t, secondID, 3)
 	require.Equal(t, 1, repeatedCount)
 }
+
+func TestSubscribeAwaitsTheReturnOfANameWhoseLogIsGone(t *testing.T) {
+	runWithReportedSubscription(t, func(t *testing.T, relay *scriptedRelay, frames *recorder[Frame], announcements, subscription transport.Stream) {
+		relay.acceptsResumptions = true
+		relay.send(announcements, encodeEnded(""))
+		transport.ResetStream(subscription, transport.CodeNoRoute)
+		relay.serveReportedGroup(firstID, 2)
+		advanceTime(10 * time.Second)
+		require.Empty(t, frames.result)
+		advanceTime(10 * time.Second)
+		require.Len(t, frames.result, 1)
+		require.ErrorIs(t, <-frames.result, ErrDeliveryUnknown)
+	})
+}

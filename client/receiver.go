@@ -27,6 +27,7 @@ type trackReceiver struct {
 
 	startTime  time.Time
 	results    resultSet
+	repeats    repeatFilter
 	hasWarned  bool // Of a loss in the current log.
 	hasSkipped bool // Since the last Report.
 	// newestGroup is the highest that the handler has had of the current log, and lossEnd follows its last lost position.
@@ -66,10 +67,10 @@ func (r *trackReceiver) handleEvent(event *media.Event) (isFinal bool, err error
 	switch event.Kind {
 	case media.EventObject:
 		r.newestGroup = max(r.newestGroup, event.Range.Start.Group)
-		r.handleFrame(Frame{
+		r.repeats.passFrame(Frame{
 			PublicationID: getPublicationID(event), Group: event.Range.Start.Group, Index: int(event.Range.Start.Index),
 			Payload: event.Object.Payload, IsRepeated: event.IsRepeated, MayBeRepeated: event.MayBeRepeated,
-		})
+		}, r.handleFrame)
 	case media.EventStart:
 		r.viewer.SetPreferences(r.options.getPreferences(event.Info.Properties))
 		r.hasWarned, r.newestGroup, r.lossEnd, r.lossReview = false, 0, media.Position{}, nil
@@ -111,7 +112,9 @@ func (r *trackReceiver) handleResult(event *media.Event) (isFinal bool, err erro
 	if r.options.OnReport != nil {
 		r.options.OnReport(Report{PublicationID: getPublicationID(event), Result: event.Result, HasSkipped: r.hasSkipped})
 	}
-	r.hasSkipped = false
+	if r.hasSkipped = false; event.Reason == media.EndLeft && event.Code == 0 {
+		r.repeats = repeatFilter{} // A foreign publisher's next run can have the same ID, group numbers and payloads.
+	}
 	hasLoss := event.Result >= ResultUnknown
 	if event.Result == ResultMissing {
 		r.warnOnce("frames were lost")
@@ -133,12 +136,12 @@ func (r *trackReceiver) handleResult(event *media.Event) (isFinal bool, err erro
 }
 
 // reviewLastLoss ends the call unless the track can continue. A log without an end may be
-// unreachable only because of the client's own outage, so a session must first have worked for media.SettleTimeout.
+// unreachable only because of an outage, so its name must first have been absent, and a session have worked, for media.SettleTimeout.
 func (r *trackReceiver) reviewLastLoss() (isFinal bool, err error) {
 	if r.hasSuccessor(&r.lastLoss) {
 		return false, nil
 	}
-	if delay := media.SettleTimeout - r.client.getConnectedDuration(); r.lastLoss.Reason == 0 && delay > 0 {
+	if delay := media.SettleTimeout - min(r.client.getConnectedDuration(), time.Since(r.getEndTime())); r.lastLoss.Reason == 0 && delay > 0 {
 		r.lossReview = time.After(delay)
 		return false, nil
 	}
@@ -172,11 +175,15 @@ func (r *trackReceiver) getDeliveryError(lastResult Result) error {
 	}
 }
 
+func (r *trackReceiver) getEndTime() time.Time {
+	r.client.mutex.Lock()
+	defer r.client.mutex.Unlock()
+	return r.followed.endTime
+}
+
 func (r *trackReceiver) handleRefusal(event *media.Event) (isFinal bool, err error) {
 	err = convertCode("the subscription was refused", event.Code)
-	r.client.mutex.Lock()
-	endTime := r.followed.endTime
-	r.client.mutex.Unlock()
+	endTime := r.getEndTime()
 	isAtLimit := hasErrorCode(err, transport.CodeOverloaded) || hasErrorCode(err, transport.CodeLimitExceeded)
 	if isAtLimit && endTime.After(r.startTime) && time.Since(endTime) < overlapTimeout {
 		r.retry = time.After(overlapRetryDelay)

@@ -9,8 +9,8 @@ import (
 )
 
 // A publisher at an external relay keeps its ID for a new broadcast of a name, and numbers its groups from 0 again.
-func TestReturningPublicationMarksThePositionsThatTheHandlerHasHad(t *testing.T) {
-	for returned, expected := range map[string]string{"a b c d": "a? b? c? d", "x y": "x? y?"} {
+func TestReturningPublicationRepeatsOnlyAGroupWhosePayloadsDiffer(t *testing.T) {
+	for returned, expected := range map[string]string{"a b c d": "d", "a b x": "a? b? x?", "x y": "x? y?"} {
 		runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
 			frames := relay.startSubscribe("a")
 			announcements := relay.acceptAnnounceStream("a")

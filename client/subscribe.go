@@ -25,6 +25,7 @@ type Frame struct {
 	IsRepeated bool
 	// MayBeRepeated is set if the handler has had a frame with this Group and Index before the track was
 	// interrupted, and a plain moq-lite-04 session on the route hides whether that was the same frame.
+	// A group that recurs with the same payloads and PublicationID is not passed again.
 	MayBeRepeated bool
 }
 
