@@ -9,8 +9,8 @@ an ordinary neighbor, and runs an ordinary viewer for each incoming SUBSCRIBE. I
 | Option | Result |
 | --- | --- |
 | Derive the log's ID from the publication and the track, so that all relays agree on it | Rejected. `@moq/net` can number the groups of each subscription from 0, so two objects would have one position, and a cache would drop the second silently. |
-| Compare the content of repeated frames, as the Go package did | Removed. It dropped new frames that equaled old ones. |
-| Each plain subscription is a new log | Chosen. Nothing is merged without proof. The price is `MayBeRepeated` after a reroute, and no resumption. |
+| Compare the content of repeated frames, as the Go package did | Removed at first, because it drops a new group that equals an old one. Restored in the Go package only: programs written for 7e914c8 do not test `MayBeRepeated`, and got 19 frames twice in a run with random faults. A stated departure clears it. |
+| Each plain subscription is a new log | Chosen. Nothing is merged without proof. The price is that a reroute resumes nothing. |
 
 A delivery report of 7e914c8 names the production, so its log continues across subscriptions. That release passes on nothing of a log but its ID,
 so IDs from 2^52 mark the logs that an adapter has written.
@@ -37,6 +37,23 @@ A log under 2 s old is still sent to each of them from its start.
 - **Omitting SUBSCRIBE_OK in a tunnel.** `moq-relay` then never unsubscribed, and `Shutdown` took 16 s instead of 2.5 s. The first guess, that the Ended caused it, was wrong.
 - **Following every referral.** In the simulation, where no relay shares a track, a joined tunnel was referred to itself once per round trip.
 - **Resuming a log where the viewer had left it.** After two detours over a plain hop, that repeated 354 frames. Groups from a copy of a Go publisher's log now count as delivered, which leaves 19: the open group at each change.
+
+## Silent losses behind 7e914c8
+
+With delivery reports on half of the links, 54 of 3,000 schedules had a silent loss. The steps were measured in this order. Each changes the later random draws, so the counts are approximate.
+
+| Step | Schedules with a silent loss |
+| --- | --- |
+| A viewer that has waited requests the groups before an adapter's start | 26 of 3,000 |
+| Log IDs are derived as in 7e914c8; an assumed head is asked for twice; a failure waits 0.5 s; a known head overrides an assumed end | 13 of 6,000 |
+| Those waits become 1.5 s and 1 s | 11 of 10,000, with 10 new false errors and a hang |
+| Skips count in the requested groups; an assumed head ends no report; the assumed end of an earlier publication is ignored | 3 of 10,000, and 1 false error |
+
+Not built: stating a log's age or first group in the report. Both ends in the simulation are this adapter, so it would pass there, but an origin of 7e914c8 states neither.
+Tunnels cannot cross that release either: it routes only exact names, and its publishers would call their `Producer` for the reserved track.
+
+The false errors came from serving an ended publication from group 0, which stated a first group that the log never had.
+A track that lost its last frame after 15 s of idleness looked like a report that overtook its group. The cause was in the viewer: the offer of an ended log started a timeout that had already passed.
 
 ## Evidence and cost
 

@@ -33,6 +33,8 @@ type cursor struct {
 	hasSuccessor bool // Another cursor looks for the next log of its publication.
 	isMuted      bool // A later log is being passed, so it only determines its result.
 	mayInterrupt bool // Its log has ended while it was muted, so a new object unmutes it.
+	// isRepeatingQuery is set once it has ignored an assumed head.
+	isRepeatingQuery bool
 
 	startTime   timing.Time
 	retryTime   timing.Time // It sends no QueryCurrent before this.
@@ -44,7 +46,9 @@ type cursor struct {
 type progress struct {
 	header       LogHeader
 	start, limit Position // Of the positions that are due.
+	optionalEnd  Position // Where an adapter has joined the log, if start precedes that.
 	passed       RangeSet // Positions whose records were taken.
+	tail         logTail
 	lost         RangeSet
 	remainder    RangeSet // What was pending when the last cursor settled.
 	end          Record   // The RecordEnd, once it is taken.
@@ -108,10 +112,19 @@ func (c *cursor) handleHead(outcome reply) {
 	case r.hasEnded():
 	case c.outlastsAnnouncement() && !outcome.isHeadAssumed:
 		c.hasHead, c.retryTime = false, r.node.now+RetryInterval
+	case outcome.isHeadAssumed && c.mayHaveObjectsInFlight():
+		c.hasHead, c.isRepeatingQuery = false, true
 	default:
 		c.hasAssumption = c.hasAssumption || outcome.isHeadAssumed
 		c.setLimit(getEarlier(c.limit, r.head))
 	}
+}
+
+// mayHaveObjectsInFlight reports whether an assumed head is too early, because a distant link may have stalled.
+// An adapter of this node has had a reply on its link meanwhile.
+func (c *cursor) mayHaveObjectsInFlight() bool {
+	isDistant := c.replica.upstream != nil && !c.replica.upstream.session.config.IsAdapter
+	return isDistant && c.replica.node.now < c.leaveTime+assumedHeadDelay && !c.isMuted && !c.header.IsUnverified
 }
 
 func (c *cursor) reviewReading() {
@@ -129,7 +142,7 @@ func (c *cursor) reviewReading() {
 	if !c.isFollowed && !isBounded && (!c.outlastsAnnouncement() || t.isDue(c.retryTime)) {
 		t.awaitReply(&c.waiter, Query{Kind: QueryHead, Publication: r.getLocation(), Log: r.header.ID})
 	}
-	switch {
+	switch c.reviewOptionalRange(); {
 	case len(c.pending) == 0:
 		if !c.awaitsSuccessor() {
 			c.settleWithResult()
@@ -137,9 +150,18 @@ func (c *cursor) reviewReading() {
 	case c.isFollowed && !isBounded:
 	case c.canTakeRecord() && !c.isUndecided():
 		c.wakeOwner() // It may have been undecided until now.
-	case t.isDue(max(c.progressTime, c.leaveTime, r.arrivalTime) + SettleTimeout):
+	case t.isDue(c.getActivityTime() + SettleTimeout):
 		c.abandonUnknownRanges()
 	}
+}
+
+// getActivityTime includes the end of the log, because the news of that can precede the last records of an idle track.
+func (c *cursor) getActivityTime() timing.Time {
+	activityTime := max(c.progressTime, c.leaveTime, c.replica.arrivalTime)
+	if c.replica.hasEnded() {
+		return max(activityTime, c.replica.endTime)
+	}
+	return activityTime
 }
 
 func (c *cursor) abandonUnknownRanges() {
@@ -148,6 +170,7 @@ func (c *cursor) abandonUnknownRanges() {
 
 func (c *cursor) settleWithResult() {
 	uncovered := c.pending.Subtract(c.passed)
+	uncovered.Remove(c.getOptionalRange())
 	result := ResultComplete
 	switch {
 	case c.lost.Overlaps(c.lostObject) || c.hasKnownObject(uncovered) || c.hasKnownObject(c.lost):

@@ -24,8 +24,8 @@ func (c *cursor) queueStart() {
 		return
 	}
 	due := Range{c.start, c.limit}
-	if len(c.pending) > 0 {
-		due.Start = c.pending[0].Start
+	if required, isFound := c.pending.FindOverlap(Range{c.getOptionalRange().End, Infinity}); isFound {
+		due.Start = required.Start
 	}
 	c.queueEvent(Event{Kind: EventStart, Range: due, Info: new(c.replica.describeLog())})
 }
@@ -48,6 +48,9 @@ func (c *cursor) handleUnavailable(unavailable Unavailable) {
 		}
 	}
 	c.pending.Remove(dropped...)
+	if !unavailable.HasObject && !unavailable.IsSkipped {
+		dropped.Remove(c.getOptionalRange())
+	}
 	kind := EventSkip
 	if !unavailable.IsSkipped {
 		kind = EventLoss
@@ -107,6 +110,9 @@ func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
 		}
 		event.Kind, event.Object, event.IsRepeated = EventObject, record.Object, c.passed.Contains(record.Range.Start)
 		event.MayBeRepeated = c.viewer.hasPassedElsewhere(c.progress, record.Range.Start)
+		if !event.IsRepeated {
+			c.tail.addRecord(record)
+		}
 	}
 	if c.retryCount = 0; !record.IsAssumed {
 		c.passed.addRecent(record.Range)

@@ -5,7 +5,7 @@ type EventKind uint8
 
 // The kinds of events.
 const (
-	// EventStart precedes the other events of a log, and recurs if the viewer returns to it. Range.Start is the first position to come.
+	// EventStart precedes the other events of a log, and recurs if the viewer returns to it. Range.Start is the first position that is due.
 	EventStart EventKind = iota + 1
 	// EventObject is the Object at Range.Start. A group's objects are in order and without a gap. Groups can interleave.
 	EventObject

@@ -57,8 +57,8 @@ type Refusal struct {
 	Query QueryID
 	// IsAbsent means that the publication has no such log and starts none, which is no error. Otherwise Code is the error.
 	IsAbsent  bool
-	IsAssumed bool // An adapter has inferred IsAbsent, so the result is ResultUnverified.
-	Code      uint64
+	IsAssumed bool   // An adapter has inferred IsAbsent, so the result is ResultUnverified.
+	Code      uint64 // With IsAssumed, it is not 0 if the lack of a route gives the same refusal.
 }
 
 // Preferences say how a subscriber's records are scheduled when it cannot take them all at once.

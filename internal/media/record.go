@@ -59,7 +59,7 @@ const (
 type Record struct {
 	Range  Range
 	Object *Object // For RecordObject.
-	Code   uint64  // For EndFailed: the application's error code.
+	Code   uint64  // For EndFailed: the application's error code. An assumed EndLeft has one if it can be an outage.
 	Kind   RecordKind
 	Reason EndReason // For RecordEnd. A RecordEmpty has EndFailed if its source has abandoned the group.
 	// IsAssumed marks a RecordEmpty or RecordEnd that an adapter has inferred. It makes a result ResultUnverified.

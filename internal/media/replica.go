@@ -65,14 +65,14 @@ func (r *replica) describeLog() LogInfo {
 
 // mergeInfo adds what info says. Descriptions can arrive in any order, and each has aged in transit.
 func (r *replica) mergeInfo(info LogInfo) {
-	if r.publications == nil {
+	if r.publications == nil || r.header.IsPartial && !info.IsPartial {
 		r.header = info.LogHeader
 	}
 	r.header.FirstGroup = min(r.header.FirstGroup, info.FirstGroup)
 	r.startTime = min(r.startTime, r.node.now-info.Age)
 	r.head = getLater(r.head, info.Head)
 	hasMoved := r.mergePublications(info.Publications)
-	if r.end.IsAssumed && (hasMoved || !info.HasEnded && !info.IsUnverified) {
+	if r.end.IsAssumed && (hasMoved || r.end.Range.Start.IsBefore(r.head) || !info.HasEnded && !info.IsUnverified) {
 		r.revokeAssumption(r.end.Range)
 		r.end, r.endTime, r.isStopped = Record{}, timing.Infinity, false
 	}
@@ -105,6 +105,9 @@ func (r *replica) storeRecord(record Record) (isNew bool) {
 func (r *replica) storeEnd(record Record) (isNew bool) {
 	if r.hasEndRecord() {
 		return false
+	}
+	if record.IsAssumed && record.Range.Start.IsBefore(r.head) { // Its adapter has not had the newest group, which can be longer.
+		record.Range.Start = r.head.GetNextGroup()
 	}
 	if len(r.stored) > 0 {
 		record.Range.Start = getLater(record.Range.Start, r.stored[len(r.stored)-1].End)

@@ -30,6 +30,7 @@ func (c *cursor) handleReply(outcome reply) {
 		c.retryTime = c.startTime + RetryInterval
 	case c.viewer.track.node.now-c.startTime >= Retention:
 		c.settleUnresolved() // A log could have expired meanwhile.
+	case outcome.refusal.Code != 0 && c.leaveTime-c.startTime >= RetryInterval: // A working route would have answered before the end.
 	case outcome.refusal.IsAssumed && c.viewer.findProgress(c.question.Log) == nil:
 		c.settleWith(Event{Kind: EventResult, Result: ResultUnverified})
 	default:
@@ -117,15 +118,14 @@ func (c *cursor) isDue(r *replica, p *progress) bool {
 func (c *cursor) finishEarlierLogs(next *replica) {
 	v := c.viewer
 	for _, p := range v.history {
-		isUnfinished := p.end.Kind != RecordEnd && !p.header.IsUnverified && !next.header.IsUnverified
-		if !isUnfinished || !hasPublication(next.publications, p.lastPublication) {
+		if !p.mayLackObjectsBefore(next) {
 			continue
 		}
 		limit := v.end
 		if p.header.ID == next.header.Previous {
 			limit = getEarlier(limit, next.header.PreviousHead)
 		}
-		if !p.limit.IsBefore(limit) {
+		if !p.limit.IsBefore(limit) && !p.end.IsAssumed {
 			continue
 		}
 		index := slices.IndexFunc(v.cursors, func(other *cursor) bool { return other.progress == p && other.state == cursorReading })

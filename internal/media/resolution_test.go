@@ -29,3 +29,18 @@ func TestReturnFromACopyToTheOriginalLogRepeatsOnlyTheLastGroup(t *testing.T) {
 	results := p.viewer.getReception().results
 	require.Equal(t, ResultUnverified, results[len(results)-1])
 }
+
+func TestEndOfAnIdleTrackMayPrecedeItsLastObjects(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{})
+	local := &testViewer{Viewer: p.origin.AddViewer(ViewerConfig{Track: testTrack})}
+	local.SetAnnounced(p.publisher.publication)
+	p.viewers = append(p.viewers, local)
+	p.advanceTime(2 * SettleTimeout)
+	p.publisher.link.holdsRecords = true
+	p.publisher.writeGroups(1, 1)
+	p.publisher.End(EndCompleted, 0)
+	p.advanceTime(RetryInterval)
+	p.publisher.link.holdsRecords = false
+	p.advanceTime(RetryInterval)
+	require.Equal(t, makeReception(2, ResultComplete), local.getReception())
+}

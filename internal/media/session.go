@@ -13,6 +13,7 @@ type SessionConfig struct {
 	OnDeliveryReady func(id SubscriptionID)
 	// IsSearchable lets the node ask this neighbor for publications that its own Router lacks. A relay sets it for its peers.
 	IsSearchable bool
+	IsAdapter    bool // The neighbor is an adapter in this process.
 }
 
 // Session is a Node's side of a connection to a neighbor. Both sides can subscribe.
@@ -138,11 +139,14 @@ func (s *Session) HandleProgress(id SubscriptionID) {
 }
 
 // PushRecord stores a record of a log that an Answer has described, without a subscription. It is for
-// an adapter whose source sends from the Query on. It ignores a log that the node does not have.
+// an adapter whose source sends from the Query on. It ignores a log that the node does not have,
+// and an assumption about one that another session supplies.
 func (s *Session) PushRecord(track Track, log LogID, record Record) error {
 	err := validateRecord(record)
 	if r := s.node.findReplica(track, log); err == nil && r != nil && r.writer == nil {
-		r.storeRecord(record)
+		if hasOtherRoute := r.upstream != nil && r.upstream.session != s; !hasOtherRoute || !record.IsAssumed {
+			r.storeRecord(record)
+		}
 	}
 	return err
 }

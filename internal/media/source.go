@@ -40,6 +40,7 @@ const maxStoppedLogCount = 1024
 type stoppedLog struct {
 	id   LogID
 	head Position
+	tail logTail
 }
 
 // AddSource adds a source without publications.
@@ -144,7 +145,7 @@ func (s *Source) recordStoppedLog(r *replica) {
 		s.stoppedLogs = map[string]stoppedLog{}
 	}
 	if len(s.stoppedLogs) < maxStoppedLogCount {
-		s.stoppedLogs[r.track.key.Name] = stoppedLog{r.header.ID, r.head}
+		s.stoppedLogs[r.track.key.Name] = stoppedLog{r.header.ID, r.head, r.writer.tail}
 	}
 }
 

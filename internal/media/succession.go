@@ -30,7 +30,9 @@ func (v *Viewer) limitDelay(successor *cursor, predecessors []*cursor) {
 
 func (c *cursor) getMuteTime(blockedTime timing.Time) timing.Time {
 	switch r := c.replica; {
-	case c.state == cursorResolving || !c.hasHead && !r.hasEnded() && r.arrivalTime <= c.leaveTime:
+	case c.isRepeatingQuery && c.isSilent():
+		return c.leaveTime + assumedHeadDelay + RetryInterval
+	case c.state == cursorResolving || c.isSilent():
 		return blockedTime + UnansweredSuccessorDelay
 	case r.end.Reason == EndCompleted:
 		return timing.Infinity
@@ -40,6 +42,11 @@ func (c *cursor) getMuteTime(blockedTime timing.Time) timing.Time {
 		}
 	}
 	return blockedTime + MaxSuccessorDelay
+}
+
+// isSilent reports whether no record, head or end of the log has arrived since the cursor ceased to be followed.
+func (c *cursor) isSilent() bool {
+	return (!c.hasHead || c.limit == Infinity) && !c.replica.hasEnded() && c.replica.arrivalTime <= c.leaveTime
 }
 
 // canSkipRest reports whether only the consumer delays the cursor, and allows skips.
@@ -159,14 +166,14 @@ func (c *cursor) getResumeGroup() uint64 {
 	if c.end.Reason == EndLeft {
 		return 0 // A publisher that returns may number its groups anew.
 	}
-	resume := c.start
+	resume := getLater(c.start, c.optionalEnd)
 	if len(c.passed) > 0 {
 		resume = c.passed[len(c.passed)-1].End
 	}
 	if len(c.pending) > 0 {
 		resume = getLater(resume, getEarlier(c.pending[len(c.pending)-1].End, c.replica.head))
 	}
-	if unknown := c.replica.subtractKnown(c.pending); len(unknown) > 0 {
+	if unknown := c.replica.subtractKnown(c.pending).Subtract(RangeSet{c.getOptionalRange()}); len(unknown) > 0 {
 		resume = getEarlier(resume, unknown[0].Start)
 	}
 	return resume.Group + 1

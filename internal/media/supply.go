@@ -153,11 +153,19 @@ func (u *upstream) removeSubscription() {
 
 func (u *upstream) handleRecord(record Record) {
 	r := u.replica
+	if record.Kind == RecordEnd && record.IsAssumed && u.publication.ID != r.getLocation().ID {
+		u.cancelSubscription(departure{lingerEnd: r.node.now + Retention}) // Its adapter has taken a move for a departure.
+		r.track.requestReview()
+		return
+	}
 	u.requested.Remove(record.Range)
 	hasCaughtUp := r.storeRecord(record) && record.Kind == RecordObject || record.Range.End == r.head
 	if u == r.upstream && hasCaughtUp {
 		r.resetCount = 0
 		r.previous.cancelSubscription(departure{lingerEnd: r.node.now})
+	}
+	if disputed := (Range{record.Range.Start, r.end.Range.Start}); record.Kind == RecordEnd && !disputed.IsEmpty() {
+		u.handleUnavailable(Unavailable{Ranges: RangeSet{disputed}})
 	}
 }
 

@@ -17,6 +17,8 @@ type ViewerConfig struct {
 	// at the first group of a log that is younger than itself, and at the newest group of an older one.
 	Start    Position
 	HasStart bool
+	// AcceptsPartialStart starts no earlier than where an adapter has joined a log.
+	AcceptsPartialStart bool
 	// ReplaysOpenGroups passes each open group again from its start, with IsRepeated, when a log continues
 	// under a new publication ID. If another log came between, that includes the newest group even if it is complete.
 	ReplaysOpenGroups bool
@@ -119,6 +121,9 @@ func (v *Viewer) TakeEvent() (event Event, isFound bool) {
 	return Event{}, false
 }
 
+// IsIdle reports whether no event can follow before the next SetAnnounced.
+func (v *Viewer) IsIdle() bool { return len(v.cursors) == 0 }
+
 // Close removes the viewer.
 func (v *Viewer) Close() { v.removeViewer(departure{lingerEnd: v.track.node.now}) }
 
@@ -175,7 +180,7 @@ func (v *Viewer) addProgress(r *replica, resumeGroup uint64) *progress {
 	start, first := r.head.GetGroupStart(), Position{Group: r.header.FirstGroup}
 	switch {
 	case v.hasExplicitStart():
-		if start = v.config.Start; r.header.IsPartial {
+		if start = v.config.Start; r.header.IsPartial && !v.config.AcceptsPartialStart {
 			first = start
 		}
 	case resumeGroup > 0 && (r.header.IsUnverified || v.history[len(v.history)-1].header.IsUnverified):
@@ -185,6 +190,9 @@ func (v *Viewer) addProgress(r *replica, resumeGroup uint64) *progress {
 	}
 	p := &progress{header: r.header, limit: getLater(start, first)}
 	p.start, p.hasAssumption = p.limit, r.header.IsPartial && start.IsBefore(first)
+	if p.hasAssumption && v.needsEarlierGroups(r) {
+		p.start, p.limit, p.optionalEnd = start, start, first
+	}
 	if len(v.history) == maxHistoryCount {
 		v.history = removeAt(v.history, max(slices.IndexFunc(v.history, (*progress).hasFinalEnd), 0))
 	}

@@ -23,6 +23,7 @@ type Writer struct {
 	replica  *replica
 	onChange func()
 	next     Position // Follows all written positions.
+	tail     logTail
 
 	hasDemand     bool
 	hadReaders    bool        // At the last review.
@@ -70,6 +71,7 @@ func (w *Writer) WriteRecord(record Record) error {
 func (w *Writer) storeRecord(record Record) {
 	w.next = getLater(w.next, record.Range.End)
 	if existing := w.replica.findEntry(record.Range.Start); existing == nil || existing.IsAssumed {
+		w.tail.addRecord(record)
 		w.unsent.Add(record.Range)
 		w.unsentBytes += getPayloadBytes(record)
 	}

@@ -2,6 +2,7 @@ package moqclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,10 +67,9 @@ func (s *source) startProducer(trackName string) {
 	e := s.publisher.endpoint
 	ctx, cancel := context.WithCancel(context.Background())
 	w := &TrackWriter{source: s, trackName: trackName, cancel: cancel, progress: make(chan struct{}, 1), nextGroup: e.nextGroup}
+	id := cmp.Or(s.inner.DeriveLogID(trackName, e.nextGroup), media.LogID(1+rand.Uint64N(maxLogID)))
 	w.writer = s.inner.StartLog(trackName, media.WriterConfig{
-		Header: media.LogHeader{
-			ID: media.LogID(1 + rand.Uint64N(maxLogID)), FirstGroup: e.nextGroup, HasConsecutiveGroups: true, Properties: s.properties,
-		},
+		Header:   media.LogHeader{ID: id, FirstGroup: e.nextGroup, HasConsecutiveGroups: true, Properties: s.properties},
 		OnChange: e.loop.NewTask(w.reviewWriter).Schedule,
 	})
 	s.writers[w], e.writers[w] = struct{}{}, struct{}{}

@@ -70,9 +70,9 @@ func (h *mediaHub) logLoss(track media.Track, _ media.LogID, ranges media.RangeS
 	h.relay.logLimited("requested frames have no copy left", "name", track.Broadcast, "track", track.Name, "first_range", ranges[0].String())
 }
 
-func (h *mediaHub) logOversizedFrame(track media.Track, payloadBytes uint64) {
+func (h *mediaHub) logOversizedFrame(track media.Track, payloadBytes, maxBytes uint64) {
 	h.relay.logLimited("refused a frame above the size limit", "name", track.Broadcast, "track", track.Name,
-		"bytes", payloadBytes, "limit", media.MaxObjectBytes)
+		"bytes", payloadBytes, "limit", maxBytes)
 }
 
 func (h *mediaHub) finishRound() {

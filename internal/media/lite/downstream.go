@@ -57,7 +57,11 @@ func (s *Session) serveSubscription(stream Stream, request v1.Subscribe) {
 		return
 	}
 	d.number, d.flow = s.addTransfer(d.track.Broadcast, d), s.host.NewFlow(d)
-	d.openViewer(d.options.StartGroup)
+	if d.report != nil && d.findState() == StateLeft {
+		d.openViewer(max(d.options.StartGroup, 1)) // A viewer without a start would ignore a log that has ended.
+	} else {
+		d.openViewer(d.options.StartGroup)
+	}
 	s.host.SetReader(stream, d.readUpdates)
 }
 
@@ -65,7 +69,7 @@ func (s *Session) serveSubscription(stream Stream, request v1.Subscribe) {
 func (d *downstream) openViewer(startGroup uint64) {
 	d.viewer = d.session.adapter.node.AddViewer(media.ViewerConfig{
 		Track: d.track, Preferences: d.getPreferences(), OnReady: d.flow.RequestTurn,
-		Start: media.Position{Group: max(startGroup, 1) - 1}, HasStart: startGroup > 0,
+		Start: media.Position{Group: max(startGroup, 1) - 1}, HasStart: startGroup > 0, AcceptsPartialStart: d.options.StartGroup == 0,
 	})
 	d.applyOptions()
 	d.viewer.SetAnnounced(d.publication)

@@ -81,7 +81,7 @@ func (d *downstream) handleResult(result *media.Event) {
 	isExact := result.Result <= media.ResultUnverified
 	if result.Reason == media.EndStopped || result.Reason == 0 && !d.isBounded() {
 		if state := d.findState(); state == StateLeft {
-			result.Reason = media.EndLeft
+			result.Reason, isExact = media.EndLeft, result.Result == media.ResultComplete // An assumed head proves no end.
 		} else if state == StateAnnounced && d.report == nil && result.Log != 0 {
 			out.hasLoss = out.hasLoss || !isExact
 			return // The viewer continues with the publication's next log.

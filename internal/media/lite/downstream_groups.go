@@ -42,6 +42,9 @@ func (d *downstream) HandleTurn(maxBytes int) {
 		}
 		event, isFound := d.viewer.TakeEvent()
 		if !isFound {
+			if d.viewer.IsIdle() && !d.hasOK { // The publication has ended without a log.
+				d.resetSubscription(transport.CodeNoRoute)
+			}
 			return
 		}
 		switch maxBytes -= eventOverheadBytes; event.Kind {
@@ -101,6 +104,10 @@ func (d *downstream) writeObject(event *media.Event) {
 	}
 	g := &out.groups[index]
 	if position.Index != g.nextIndex {
+		return
+	}
+	if d.report != nil && len(payload) > maxReportedFrameBytes {
+		d.reportOversizedFrame(position, len(payload))
 		return
 	}
 	g.nextIndex, out.writeTime = g.nextIndex+1, d.getTime()

@@ -209,7 +209,13 @@ func (f *feed) abandonLog() {
 	if r := &f.request; r.id != 0 && len(r.pending) > 0 {
 		f.session.sendToNode(media.Unavailable{Subscription: r.id, Ranges: limitRanges(r.pending, media.MaxRanges)})
 	}
+	queries := slices.Clone(f.queries)
 	f.closeFeed()
+	for _, q := range queries {
+		if q.Kind == media.QueryCurrent && f.log.info.ID != 0 { // Its repetition could again join a feed of this log.
+			f.session.handleQuery(q.Query)
+		}
+	}
 }
 
 // closeFeed ends the subscriptions. The node repeats the queries that are still unanswered.

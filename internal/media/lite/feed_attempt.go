@@ -23,7 +23,7 @@ type retryState struct {
 	// hasForeignRefusal is set if the last tunnel was refused as a foreign publisher does, and not for lack of a route.
 	hasForeignRefusal bool
 	hasReferralFailed bool
-	// refusalTime is when an attempt was last refused although the active subscription worked.
+	// refusalTime is when an attempt was last refused.
 	refusalTime timing.Time
 	// startGroup is the start group option for a log that is not known yet.
 	startGroup uint64
@@ -119,12 +119,12 @@ func (f *feed) reviewAttempts() {
 }
 
 func (f *feed) handleRefusal(u *upstream) {
-	if f.active == nil && (!u.isSuperseded || !f.isLive()) {
+	if f.retry.refusalTime = f.getTime(); f.active == nil && (!u.isSuperseded || !f.isLive()) {
 		u.report, f.active, f.ending = nil, u, endingState{}
 		return
 	}
 	u.closeUpstream(false)
-	if f.retry.refusalTime = f.getTime(); f.isFromPublisher() {
+	if f.isFromPublisher() || f.active != nil && f.active.hasFIN() && f.getTime()-f.ending.startTime >= gapTimeout {
 		f.reportUnserved()
 	}
 }
@@ -168,7 +168,7 @@ func (f *feed) acceptUpstream(u *upstream) {
 func (f *feed) setActive(u *upstream) {
 	f.closeAttempts()
 	f.active.closeUpstream(false)
-	f.active, f.ending, u.isActive = u, endingState{}, true
+	f.active, f.ending, u.isActive, u.activationTime = u, endingState{}, true, f.getTime()
 	for _, reader := range u.readers {
 		reader.confirmGroup()
 	}

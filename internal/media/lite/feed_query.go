@@ -6,6 +6,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -65,12 +66,21 @@ func (f *feed) reviewQueries() {
 		switch {
 		case f.active != nil && f.active.tunnel != nil:
 			return f.reviewTunnelQuery(q)
+		case q.Kind == media.QueryCurrent && f.isRefusedSince(q.startTime):
+			f.session.sendToNode(media.Refusal{Query: q.ID, IsAbsent: true, IsAssumed: true, Code: uint64(transport.CodeNoRoute)})
+			return true
 		case !f.log.isDescribed || q.Kind == media.QueryHead && !f.isHeadKnownSince(q.startTime):
 			return false
 		}
 		f.answerQuery(q.Query)
 		return true
 	})
+}
+
+// isRefusedSince reports whether the remote side keeps refusing an ended publication, as it does if that has had no log.
+func (f *feed) isRefusedSince(queryTime timing.Time) bool {
+	hasEnded := f.state == StateLeft || f.state == StateReplaced
+	return hasEnded && f.log.info.ID == 0 && f.retry.refusalTime-queryTime >= media.RetryInterval
 }
 
 // isHeadKnownSince reports whether the log's head can stand for one that its writer has had since queryTime.
@@ -86,7 +96,7 @@ func (f *feed) isHeadKnownSince(queryTime timing.Time) bool {
 	case f.state == StateReplaced: // A relay refuses a client a replaced publication unless its publisher has left.
 		return u.report != nil && f.retry.refusalTime >= queryTime && f.getTime()-queryTime >= pauseDuration
 	}
-	return f.isLive() && f.getTime()-queryTime >= f.getHeadDelay()
+	return f.isLive() && f.getTime()-max(queryTime, f.active.activationTime) >= f.getHeadDelay()
 }
 
 func (f *feed) getHeadDelay() time.Duration {

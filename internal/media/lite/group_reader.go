@@ -81,7 +81,7 @@ func (r *groupReader) parseFrame(data []byte) (byteCount int) {
 	f := r.upstream.feed
 	if payloadBytes, _, _ := v1.ParseVarint(data); payloadBytes > media.MaxObjectBytes {
 		if notify := f.session.config.OnOversizedFrame; notify != nil {
-			notify(f.track, payloadBytes)
+			notify(f.track, payloadBytes, media.MaxObjectBytes)
 		}
 		r.setPartialFrame(true)
 		r.failGroup(transport.CodeFrameTooLarge)

@@ -168,8 +168,8 @@ type Config struct {
 	Release func(track media.Track)
 	// OnShed is called when a subscription is reset for lack of CPU time, and OnStreamLimit when one cannot be sent for lack of streams.
 	OnShed, OnStreamLimit func(track media.Track)
-	// OnOversizedFrame is called when the remote side sends a frame above media.MaxObjectBytes.
-	OnOversizedFrame func(track media.Track, payloadBytes uint64)
+	// OnOversizedFrame is called when a frame is dropped because it exceeds the limit of its receiver.
+	OnOversizedFrame func(track media.Track, payloadBytes, maxBytes uint64)
 	// OnObject is called for each received frame.
 	OnObject func()
 	// CountActives returns the number of Actives that a relay has read from its client.

@@ -127,16 +127,18 @@ func (f *feed) probeSource() {
 
 // finishPlainLog follows FIN or the departure of the publisher.
 func (f *feed) finishPlainLog(isTailUnknown bool) {
-	u, reason := f.active, media.EndLeft
+	u, reason, code := f.active, media.EndLeft, transport.CodeCancelled
 	if u.hasFIN() {
 		reason = media.EndCompleted
+	} else if f.session.config.Remote == RemoteRelay && f.state != StateLeft {
+		code = transport.CodeNoRoute
 	}
 	// A group that was discarded without its header can have been a later one of this track.
 	discardTime := f.session.headerFailureTime
 	mayLackLastGroup := !f.isFromPublisher() && discardTime > u.requestTime && u.newestGroupTime < discardTime+gapTimeout
 	switch {
 	case u.isActive || f.log.isEmpty() && f.log.info.IsUnverified:
-		f.endLog(reason, 0, isTailUnknown || mayLackLastGroup)
+		f.endLog(reason, code, isTailUnknown || mayLackLastGroup)
 	case f.log.info.ID == 0 && (f.session.config.Remote != RemotePeer || f.getTime()-f.startTime >= timing.Retention):
 		f.refuseQueries(media.Refusal{IsAbsent: true})
 		f.closeFeed()

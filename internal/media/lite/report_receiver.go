@@ -137,8 +137,8 @@ func (u *upstream) describeReportedLog(info *media.LogInfo) {
 	if u.feed.isFromPublisher() && r.production.ErrorCode == v1.ReportProduction && r.production.FirstGroup == info.FirstGroup {
 		info.IsPartial = false
 	}
-	if info.HasConsecutiveGroups && u.feed.log.info.ID == 0 {
-		info.FirstGroup = statedGroup // The requested start may be a group of an earlier log.
+	if info.HasConsecutiveGroups && (u.feed.log.info.ID == 0 || info.FirstGroup == 0) {
+		info.FirstGroup = statedGroup // The requested start may precede the log.
 	}
 	if statedGroup > info.FirstGroup {
 		info.Head = media.Position{Group: statedGroup, Index: 1}
@@ -200,7 +200,10 @@ func (f *feed) reviewReportedEnd() {
 		f.abandonLog()
 	case u.err == nil:
 	case !u.hasFIN() && !isRouteFailure(code) && (!isLimit(code) || f.session.config.Remote != RemotePeer):
-		f.failLog(code)
+		mayOvertakeGroups := f.session.config.Remote == RemotePeer && code != transport.CodeNotFound
+		if !mayOvertakeGroups || f.getTime()-max(f.ending.startTime, f.log.dataTime) >= 2*pauseDuration {
+			f.failLog(code)
+		}
 	case !u.hasFIN() || !r.hasNotice:
 		f.retrySubscription()
 	case u.groupCount < r.end.FirstGroup || !f.hasReportedGroups() || !u.servesRanges(f.request.pending):

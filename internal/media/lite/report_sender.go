@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -12,6 +13,9 @@ import (
 // backfillPrefix begins the track names under which that release requests earlier groups through an
 // external relay. The start group, a slash and the name of the track follow.
 const backfillPrefix = v1.ReservedPrefix + "/backfill/"
+
+// maxReportedFrameBytes is the largest payload that the release accepts. It discards a larger one without an error.
+const maxReportedFrameBytes = 16 << 20
 
 // IsMediaTrack reports whether trackName, which has the reserved prefix, is for HandleSubscribe.
 func IsMediaTrack(trackName string) bool { return strings.HasPrefix(trackName, backfillPrefix) }
@@ -124,6 +128,16 @@ func (d *downstream) reportLoss(lost media.Range) {
 		lastGroup = max(lost.Start.Group, v1.MaxPortableID)
 	}
 	d.sendDrop(v1.SubscribeDrop{FirstGroup: lost.Start.Group, LastGroup: lastGroup, ErrorCode: v1.ReportLost})
+}
+
+// reportOversizedFrame gives up the group from position on.
+func (d *downstream) reportOversizedFrame(position media.Position, payloadBytes int) {
+	if notify := d.session.config.OnOversizedFrame; notify != nil {
+		notify(d.track, uint64(payloadBytes), maxReportedFrameBytes)
+	}
+	lost := media.Range{Start: position, End: position.GetNextGroup()}
+	d.cancelGroups(lost, transport.CodeFrameTooLarge)
+	d.reportLoss(lost)
 }
 
 // reportAbsentStart reports the requested groups that precede the log. A subscriber with a report was resuming an earlier one.

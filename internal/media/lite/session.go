@@ -85,7 +85,7 @@ func (a *Adapter) AddSession(host Host, config Config) *Session {
 		responders: map[uint64]*tunnelResponder{}, sharedResponders: map[sharedKey]*tunnelResponder{},
 		failedTracks: map[feedKey]transport.ErrorCode{}, deliveries: map[media.LogID]delivery{},
 	}
-	s.neighbor = a.node.AddSession(media.SessionConfig{OnReady: host.NewTask(s.takeMessages)})
+	s.neighbor = a.node.AddSession(media.SessionConfig{OnReady: host.NewTask(s.takeMessages), IsAdapter: true})
 	return s
 }
 

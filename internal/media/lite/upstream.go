@@ -22,12 +22,12 @@ const (
 
 // upstream is one subscription that this side holds.
 type upstream struct {
-	feed        *feed
-	id          uint64
-	stream      Stream // Nil if the session had none for it.
-	guard       Guard
-	options     v1.Options
-	requestTime timing.Time
+	feed                        *feed
+	id                          uint64
+	stream                      Stream // Nil if the session had none for it.
+	guard                       Guard
+	options                     v1.Options
+	requestTime, activationTime timing.Time
 	// err is how the subscribe stream has ended: io.EOF after FIN. It is nil until then.
 	err error
 

@@ -121,7 +121,7 @@ func TestReusedGroupNumberStartsAnotherLog(t *testing.T) {
 func TestOversizedFrameIsReportedToBothEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sizes := make(chan uint64, 1)
-		viewer, subscription := startScriptedTrack(t, Config{Config: lite.Config{OnOversizedFrame: func(_ media.Track, size uint64) { sizes <- size }}})
+		viewer, subscription := startScriptedTrack(t, Config{Config: lite.Config{OnOversizedFrame: func(_ media.Track, size, _ uint64) { sizes <- size }}})
 		group := subscription.openGroup(0, wholeFrame+string(v1.AppendVarint(nil, media.MaxObjectBytes+1)))
 		_, err := group.Write([]byte("payload"))
 		require.Equal(t, &transport.Error{Code: transport.CodeFrameTooLarge, IsRemote: true}, err)

@@ -122,3 +122,29 @@ func TestPeerOfThePreviousReleaseResumesWithinAGroupAndGetsAReport(t *testing.T)
 		peer.requireGroups(map[uint64]string{1: wholeFrame, 2: wholeFrame + wholeFrame})
 	})
 }
+
+func TestFrameAboveTheLimitOfThePreviousReleaseIsReportedAsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newTestNode(t)
+		w := n.startLog(nil)
+		viewer := n.subscribeAs(lite.RemotePeer, v1.Options{Ordered: true})
+		advanceTime(time.Second)
+		var err error
+		w.loop.Call(func() { err = w.writer.AppendObject(&media.Object{Payload: make([]byte, 16<<20+1)}) })
+		require.NoError(t, err)
+		viewer.requireResponses(newReportedOK(0), newDrop(0, testLogID, v1.ReportProduction), newDrop(0, 0, v1.ReportLost))
+	})
+}
+
+func TestPublicationThatEndsBeforeItsFirstRequestIsNoLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newTestNode(t)
+		source, viewer := n.routeToScriptedSource(configureRemote(lite.RemotePeer)), n.startViewer()
+		request := source.takeRequest()
+		n.endPublication()
+		advanceTime(media.RetryInterval)
+		transport.ResetStream(request, transport.CodeNoRoute)
+		advanceTime(media.RetryInterval)
+		viewer.requireHistory("", outcome{result: media.ResultUnverified})
+	})
+}

@@ -219,12 +219,7 @@ func TestSchedulesOnAdapters(t *testing.T) {
 	runSchedules(t, setup{classes: adapterClasses, newRouting: func(w *world) routing { return newRealRouting(t, w) }}, 600)
 }
 
-// About 1.5% of these schedules fail with a silent loss. A relay's delivery report
-// states neither the start of a log, nor its head at a takeover, nor the log before it.
 func TestSchedulesOnDeliveryReports(t *testing.T) {
-	if *scheduleCount == 0 {
-		t.Skip("requires -schedules")
-	}
 	reportClasses := []class{makeAdapterClass("report", dialectReport)}
-	runSchedules(t, setup{classes: reportClasses, newRouting: func(w *world) routing { return newRealRouting(t, w) }}, 0)
+	runSchedules(t, setup{classes: reportClasses, newRouting: func(w *world) routing { return newRealRouting(t, w) }}, 1000)
 }

@@ -84,11 +84,11 @@ func (v *viewer) checkEvent(event media.Event) {
 		v.checkUnresolved(w.findPublication(event.Publication), event.Result)
 		return
 	}
-	if int(event.Log) > len(w.logs) {
+	l := w.findLog(event.Log)
+	if l == nil {
 		v.checkCopyEvent(event)
 		return
 	}
-	l := w.logs[event.Log-1]
 	o := v.getObservation(l)
 	w.checkProperty(w.findPublication(event.Publication).publisher == l.publisher, violationWrongPublication, "a log is another publisher's")
 	switch event.Kind {
@@ -150,7 +150,7 @@ func (v *viewer) checkObject(l *writtenLog, o *observation, event media.Event) {
 	w.checkProperty(event.IsRepeated || !isRepeated, violationUnmarkedRepeat, "an object of one log is repeated")
 	w.checkProperty(!event.IsRepeated || isRepeated && v.config.ReplaysOpenGroups, violationFalseError, "a new object is marked as repeated")
 	for id, other := range v.observations {
-		isCopy := id != l.ID && w.logs[id-1].publisher == l.publisher && other.delivered.Contains(position)
+		isCopy := id != l.ID && w.findLog(id).publisher == l.publisher && other.delivered.Contains(position)
 		w.checkProperty(event.MayBeRepeated || !isCopy, violationUnmarkedRepeat, "an object of another log is repeated")
 	}
 	o.delivered.Add(event.Range)
@@ -258,7 +258,12 @@ func (v *viewer) checkFinalResults() {
 		if dueTime == timing.Never || slices.Contains(v.unresolved, l.publisher) {
 			continue
 		}
-		isWhole := o.listLacked(l, dueTime) == nil
+		lacked := o.listLacked(l, dueTime)
+		isWhole := lacked == nil
+		if !isWhole {
+			w.traceEvent("%s lacks %d objects of log %d, from %v to %v, with the result %v; it has had %v",
+				v.name, len(lacked), l.ID, lacked[0].position, lacked[len(lacked)-1].position, o.outcome.Result, o.delivered)
+		}
 		switch {
 		case o.outcome.Result == media.ResultUnverified && !l.IsUnverified:
 			w.checkProperty(isWhole, violationSilentLoss, "an unverified result hides a loss between endpoints that state the facts")

@@ -1,6 +1,7 @@
 package mediasim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 const (
 	maxPayloadBytes = 2000
 	failureCode     = 42
+	logIDStride     = 10_000_000 // Closer IDs are those of one publisher.
 )
 
 var payloadBytes [maxPayloadBytes]byte
@@ -133,7 +135,10 @@ func (p *publisher) startLog() {
 	} else {
 		p.next = p.next.GetNextGroup()
 	}
-	header := media.LogHeader{ID: media.LogID(len(w.logs) + 1), FirstGroup: p.next.Group}
+	header := media.LogHeader{ID: media.LogID(len(w.logs)+1) * logIDStride, FirstGroup: p.next.Group}
+	if !p.isForeign {
+		header.ID = cmp.Or(p.source.DeriveLogID(track.Name, p.next.Group), header.ID)
+	}
 	header.HasConsecutiveGroups, header.IsUnverified = !p.isForeign, p.isForeign
 	header.Properties.IsOrdered = !p.isForeign && w.drawChance(4)
 	l := &writtenLog{LogHeader: header, publisher: p, startTime: w.now, endTime: timing.Infinity}
@@ -186,15 +191,23 @@ func (p *publisher) assumeUnusedGroup() {
 func (p *publisher) writeObject(delay time.Duration) {
 	object := &media.Object{Payload: payloadBytes[:1+p.world.IntN(maxPayloadBytes)]}
 	if p.world.class.dialect != dialectRecords {
-		object.Payload = binary.BigEndian.AppendUint16([]byte{byte(p.log.ID)}, uint16(len(p.log.objects)))
+		object.Payload = binary.BigEndian.AppendUint16([]byte{byte(slices.Index(p.world.logs, p.log))}, uint16(len(p.log.objects)))
 	}
 	p.log.objects = append(p.log.objects, writtenObject{p.next, object, p.world.now})
 	p.writeRecord(media.MakeObjectRecord(p.next, object), delay)
 }
 
+// findLog returns nil for a log that an adapter has written.
+func (w *world) findLog(id media.LogID) *writtenLog {
+	if index := slices.IndexFunc(w.logs, func(l *writtenLog) bool { return l.ID == id }); index >= 0 {
+		return w.logs[index]
+	}
+	return nil
+}
+
 // findOriginal identifies an object by its payload, because an adapter makes a copy.
 func (w *world) findOriginal(object *media.Object) (*writtenLog, writtenObject) {
-	l := w.logs[object.Payload[0]-1]
+	l := w.logs[object.Payload[0]]
 	return l, l.objects[binary.BigEndian.Uint16(object.Payload[1:])]
 }
 

@@ -125,5 +125,5 @@ func (v *viewer) isBusy() bool {
 	statistics := v.node.GetStatistics()
 	isWaiting := statistics.QueryCount+statistics.SubscriptionCount > 0 || v.currentLog != 0
 	hasJustEnded := len(v.announcements) > 0 && v.world.now <= v.announcements[len(v.announcements)-1].endTime+media.RetryInterval
-	return isWaiting || hasJustEnded
+	return isWaiting || hasJustEnded || v.announced == (media.Publication{}) && !v.viewer.IsIdle()
 }

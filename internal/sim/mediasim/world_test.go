@@ -42,7 +42,7 @@ type world struct {
 	viewers    []*viewer
 
 	publications []*publication
-	logs         []*writtenLog // A log's ID is its index plus 1.
+	logs         []*writtenLog
 	report       report
 }
 

@@ -1,0 +1,71 @@
+package media
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/quic-go/quic-go/quicvarint"
+)
+
+// The release 7e914c8 passes on a log's ID, but not LogHeader.Previous. The ID of a publisher's
+// next log therefore encodes where the previous one has ended. docs/wire-v1.md has the formula.
+
+const (
+	// logNumberBits are the low bits of an ID. The others identify the publisher.
+	logNumberBits = 20
+	// maxJoinOffset is how many groups before that of an adapter's start are tried as the first group of a log.
+	maxJoinOffset = 64
+)
+
+// logTail describes the newest group that a writer has written, or that a viewer has passed.
+type logTail struct {
+	endGroup   uint64 // Its number plus 1, or 0 if there is none.
+	groupBytes uint64 // The size of its payloads and their length prefixes.
+}
+
+// addRecord must be called at most once for each object.
+func (t *logTail) addRecord(record Record) {
+	endGroup := record.Range.Start.Group + 1
+	if record.Kind != RecordObject || endGroup < t.endGroup {
+		return
+	}
+	if endGroup > t.endGroup {
+		*t = logTail{endGroup: endGroup}
+	}
+	payloadBytes := uint64(len(record.Object.Payload))
+	t.groupBytes += payloadBytes + uint64(quicvarint.Len(payloadBytes))
+}
+
+func (t *logTail) deriveNextID(id LogID, nextFirstGroup uint64) LogID {
+	const numberMask = 1<<logNumberBits - 1
+	var data []byte
+	for _, value := range [...]uint64{t.endGroup, t.groupBytes, nextFirstGroup} {
+		data = binary.BigEndian.AppendUint64(data, value)
+	}
+	return id&^numberMask | (id+1+LogID(crc32.ChecksumIEEE(data))%numberMask)&numberMask
+}
+
+// DeriveLogID returns the ID for the next log of a track, which begins at firstGroup. It is 0 unless the last one ended with EndStopped.
+func (s *Source) DeriveLogID(trackName string, firstGroup uint64) LogID {
+	stopped, isFound := s.stoppedLogs[trackName]
+	if !isFound {
+		return 0
+	}
+	return stopped.tail.deriveNextID(stopped.id, firstGroup)
+}
+
+// mayLackObjectsBefore reports whether the publisher of next may have written objects in the log of p that the viewer has not had.
+func (p *progress) mayLackObjectsBefore(next *replica) bool {
+	if p.hasFinalEnd() || p.header.IsUnverified || next.header.IsUnverified {
+		return false
+	}
+	if publisher := p.header.ID >> logNumberBits; publisher == 0 || publisher != next.header.ID>>logNumberBits {
+		return p.end.Kind != RecordEnd && hasPublication(next.publications, p.lastPublication)
+	}
+	for offset := range min(next.header.FirstGroup, maxJoinOffset) + 1 {
+		if p.tail.deriveNextID(p.header.ID, next.header.FirstGroup-offset) == next.header.ID {
+			return false
+		}
+	}
+	return true
+}
