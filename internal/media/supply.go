@@ -203,6 +203,7 @@ func (u *upstream) handleReset(code uint64) {
 	}
 	if r.resetCount++; r.node.isRelay() && r.entryCount > 0 && r.resetCount <= int(SettleTimeout/RetryInterval) {
 		r.upstream, r.previous, r.retryTime = r.previous, nil, r.node.now+RetryInterval
+		r.track.requestReview()
 		return
 	}
 	for r.offer = nil; len(r.readers) > 0; {
