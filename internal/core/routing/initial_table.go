@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/core/chain"
@@ -11,70 +12,67 @@ import (
 // TableTransfer follows the arrival of the publications that the peers' live sets had when it began. Later starts do not prolong it.
 type TableTransfer struct {
 	table                 *Table
-	targets               map[*lease.Set]*transferTarget
+	targets               []transferTarget // The incomplete ones, in the order of their next check.
 	startedAt, progressAt timing.Time
-	missingCount          int
 }
 
 type transferTarget struct {
+	set     *lease.Set
 	version uint64
-	// missingIDs are the members that were missing when the version had arrived, sorted. It is nil until then.
-	missingIDs []uint64
+	// awaitedIDs are the members of the first check that had the version, newest first, until they are announced. It is nil before.
+	awaitedIDs []uint64
 }
+
+// maxIncompleteChecks per call keep its cost independent of the size of the table.
+const maxIncompleteChecks = 16
 
 // BeginTransfer must follow the peers' reports that they have bound all their live sets.
 func (t *Table) BeginTransfer() *TableTransfer {
-	transfer := &TableTransfer{table: t, targets: map[*lease.Set]*transferTarget{}, startedAt: t.clock.Now}
+	transfer := &TableTransfer{table: t, startedAt: t.clock.Now, progressAt: t.clock.Now}
 	for set, version := range t.Leases.ListLatestVersions() {
 		if set.Owner != nil { // The table has had room for its origin.
-			transfer.targets[set] = &transferTarget{version: version}
+			transfer.targets = append(transfer.targets, transferTarget{set: set, version: version})
 		}
 	}
+	slices.SortFunc(transfer.targets, func(a, b transferTarget) int { return cmp.Compare(a.set.OriginID, b.set.OriginID) })
 	return transfer
 }
 
 // CheckCompletion reports whether all those names are announced. It also gives up on names that never
 // arrive, because one of them would otherwise keep each relay that starts out of service.
 func (r *TableTransfer) CheckCompletion() bool {
-	t, missingCount := r.table, 0
-	for set, target := range r.targets {
-		count := r.countMissingNames(set, target)
-		if missingCount += count; count == 0 {
-			delete(r.targets, set)
+	var incomplete []transferTarget
+	for ; len(r.targets) > 0 && len(incomplete) < maxIncompleteChecks; r.targets = r.targets[1:] {
+		if !r.checkTarget(&r.targets[0]) {
+			incomplete = append(incomplete, r.targets[0])
 		}
 	}
-	if missingCount != r.missingCount {
-		r.missingCount, r.progressAt = missingCount, t.clock.Now
-	}
-	return missingCount == 0 || t.IsFull() || t.clock.GetWaitDuration(r.progressAt) >= timing.CloseTimeout
+	r.targets = append(r.targets, incomplete...)
+	return len(r.targets) == 0 || r.table.IsFull() || r.table.clock.GetWaitDuration(r.progressAt) >= timing.CloseTimeout
 }
 
-// countMissingNames counts a missing version as one name.
-func (r *TableTransfer) countMissingNames(set *lease.Set, target *transferTarget) int {
+// checkTarget stops at the oldest missing name, so all checks together visit each member once.
+func (r *TableTransfer) checkTarget(target *transferTarget) (isComplete bool) {
+	set := target.set
 	switch {
 	case set.IsRemoved() || r.isUnreachable(set):
-		return 0
+		return true
 	case set.GetVersion() < target.version:
-		return 1
+		return false
 	case r.hasStopped(set):
-		return 0
-	}
-	isFirstCount, count := target.missingIDs == nil, 0
-	for member := range set.IterateNewestFirst() {
-		if !member.State.IsStamped() || r.table.isNameAnnounced(set, member) {
-			continue
+		return true
+	case target.awaitedIDs == nil:
+		for member := range set.IterateNewestFirst() {
+			target.awaitedIDs = append(target.awaitedIDs, member.ID)
 		}
-		if isFirstCount {
-			target.missingIDs = append(target.missingIDs, member.ID)
-		} else if _, isAwaited := slices.BinarySearch(target.missingIDs, member.ID); !isAwaited {
-			continue
+	}
+	for index, id := range slices.Backward(target.awaitedIDs) {
+		if member := set.FindMember(id); member != nil && member.State.IsStamped() && !r.table.isNameAnnounced(set, *member) {
+			return false
 		}
-		count++
+		target.awaitedIDs, r.progressAt = target.awaitedIDs[:index], r.table.clock.Now
 	}
-	if isFirstCount {
-		slices.Sort(target.missingIDs)
-	}
-	return count
+	return true
 }
 
 // isUnreachable reports whether no peer offers a path from the origin of set. One without transit binds it all the same.
@@ -95,13 +93,7 @@ func (t *Table) isNameAnnounced(set *lease.Set, member lease.Member) bool {
 	} else if member.Handle != 0 {
 		p = t.getByHandle(member.Handle)
 	}
-	if p == nil {
-		return false
-	}
-	if !p.HasSiblings() {
-		return p.IsAnnounced()
-	}
-	for sibling := range t.FindName([]byte(p.Name)).IterateSiblings() {
+	for sibling := range p.IterateSiblings() {
 		if sibling.IsAnnounced() {
 			return true
 		}
