@@ -4,7 +4,6 @@ package faults_test
 
 import (
 	"fmt"
-	"net"
 	"net/netip"
 	"testing"
 	"time"
@@ -23,7 +22,6 @@ func TestClientPassesTheFullRelayOfAHostName(t *testing.T) {
 		recordWatch(t, publisher, "").waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
 	}
 	first, second := netip.MustParseAddrPort(full.clientAddress), netip.MustParseAddrPort(free.clientAddress)
-	defer func(resolver *net.Resolver) { net.DefaultResolver = resolver }(net.DefaultResolver)
 	testsupport.StartDNSServer(t, func(dnsmessage.Type) (dnsmessage.RCode, bool) { return dnsmessage.RCodeSuccess, true }, first.Addr(), second.Addr())
 	for _, scheme := range []string{"moql", "https"} {
 		t.Run(scheme, func(t *testing.T) {
@@ -36,7 +34,6 @@ func TestClientPassesTheFullRelayOfAHostName(t *testing.T) {
 func TestDialOutlastsAResolutionThatTakesLongerThanAHandshakeMay(t *testing.T) {
 	address := netip.MustParseAddrPort(startRelay(t, "a").clientAddress)
 	answerTime := time.Now().Add(3200 * time.Millisecond)
-	defer func(resolver *net.Resolver) { net.DefaultResolver = resolver }(net.DefaultResolver)
 	testsupport.StartDNSServer(t, func(dnsmessage.Type) (dnsmessage.RCode, bool) {
 		time.Sleep(time.Until(answerTime))
 		return dnsmessage.RCodeSuccess, true
