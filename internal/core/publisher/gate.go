@@ -84,9 +84,9 @@ func (s *Session) handleLongOutage() {
 		return
 	}
 	s.gatedAt = s.inputAt
-	isRenewalLate := s.isRenewalLate()
+	hasExpired := s.computeDistantAge() >= timing.Lease
 	for _, p := range s.publications {
-		if isRenewalLate { // A relay of 7e914c8 ignores the mark of an unconfirmed publication.
+		if hasExpired { // A relay of 7e914c8 ignores the mark of an unconfirmed publication.
 			p.applyGate(statusWithheld)
 		} else {
 			p.applyRemoteGate()
@@ -94,21 +94,24 @@ func (s *Session) handleLongOutage() {
 	}
 }
 
-// isRenewalLate reports whether the session's leases may expire at the most distant relay before new evidence arrives.
-func (s *Session) isRenewalLate() bool {
-	return s.inputAt-s.pinged.heardAt+2*s.registry.table.FindMaxDelay() >= timing.Lease-2*timing.Tick
+// computeDistantAge returns the age of the session's leases at the most distant relay.
+func (s *Session) computeDistantAge() timing.Time {
+	return s.inputAt - s.pinged.heardAt + 2*s.registry.table.FindMaxDelay()
 }
 
 // handleShortOutage lets the ends from during the outage arrive before pings count again. If a second outage
 // prevented that, a ping between the two would renew an ended name for a whole lease.
 func (s *Session) handleShortOutage(beganAt timing.Time) {
-	if s.isRenewalLate() {
+	if s.computeDistantAge() >= timing.Lease-2*timing.Tick { // The renewal may come too late.
 		for _, p := range s.publications {
 			p.applyRemoteGate()
 		}
 		return
 	}
 	if s.isCongested(beganAt) { // That explains the gap, and would delay the answer.
+		if s.gatedCount == 0 { // It also explains the gap that began a hold, and the next one may outlast the lease.
+			s.renewHeldLeases()
+		}
 		return
 	}
 	if !s.config.HasEcho && len(s.publications) > maxRelistedCount { // A lost end is repeated within a round trip.
@@ -188,7 +191,7 @@ func (p *Publication) setStatus(newStatus status) {
 	}
 	if newStatus == statusHeld {
 		if s.heldCount == 0 {
-			s.held = s.pinged
+			s.held, s.heldAt = s.pinged, s.registry.clock.Now
 		}
 		s.heldCount++
 	}
@@ -199,8 +202,8 @@ func (p *Publication) setStatus(newStatus status) {
 	p.queueChange()
 }
 
-// renewHeldLeases lets pings count again while a renewal can still reach the most distant relay, where evidence is a round trip older.
-func (s *Session) renewHeldLeases() {
+// applyHoldTimeout lets pings count again while a renewal can still reach the most distant relay, where evidence is a round trip older.
+func (s *Session) applyHoldTimeout() {
 	r := s.registry
 	age := r.clock.Now - s.held.heardAt
 	if s.heldCount == 0 || age < timing.PublisherTimeout {
@@ -210,10 +213,16 @@ func (s *Session) renewHeldLeases() {
 	if s.isCongested(s.inputAt) {
 		maxAge = timing.FreshAge
 	}
-	if !r.isOverloaded && age+r.pingDelay+2*r.table.FindMaxDelay() < maxAge {
+	if r.isOverloaded || age+r.pingDelay+2*r.table.FindMaxDelay() >= maxAge {
+		s.renewHeldLeases()
+	}
+}
+
+func (s *Session) renewHeldLeases() {
+	if s.heldCount == 0 {
 		return
 	}
-	r.isStampDue = true
+	s.registry.isStampDue = true
 	for _, p := range s.publications {
 		if p.status == statusHeld {
 			p.setStatus(statusRenewed)

@@ -1,6 +1,7 @@
 package publisher_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestOutageOfLessThanALeaseEndsNoName(t *testing.T) {
@@ -24,7 +26,7 @@ func TestOutageOfLessThanALeaseEndsNoName(t *testing.T) {
 }
 
 func TestOutageOfLessThanALeaseEndsNoNameOfALargeTable(t *testing.T) {
-	for duration := 2750 * time.Millisecond; duration <= 3500*time.Millisecond; duration += timing.Tick {
+	for duration := 2750 * time.Millisecond; duration <= 4*time.Second; duration += timing.Tick {
 		c := newClient(t, false)
 		c.establishNames(nodetest.GenerateNames(0, 1000)...)
 		c.listingRate = 25
@@ -33,6 +35,18 @@ func TestOutageOfLessThanALeaseEndsNoNameOfALargeTable(t *testing.T) {
 		require.Empty(t, c.events, "duration %v", duration)
 		require.Empty(t, c.requests, "duration %v", duration)
 	}
+}
+
+// The listing overflows the uplink's queue, so its rest and the answers to pings wait for retransmissions.
+func TestListingThatStallsAfterAnOutageEndsNoName(t *testing.T) {
+	c := newClient(t, false)
+	c.establishNames(nodetest.GenerateNames(0, 1000)...)
+	c.listingRate = 100
+	c.runOutage(timing.FreshAge)
+	c.advanceTime(2 * timing.Tick)
+	c.runOutage(1500 * time.Millisecond)
+	c.advanceTime(timing.Lease)
+	require.Empty(t, c.events)
 }
 
 func TestShortOutageEndsNoNameOfAClientThatCannotAnswer(t *testing.T) {
@@ -135,21 +149,37 @@ func TestNameThatHasExpiredOnlyAtADistantRelayDoesNotReturn(t *testing.T) {
 	}
 }
 
-// The listing has the new publications, and arrives twice as fast as their ends and starts.
+// replaceNamesDuringOutage returns all names. The listing has the new publications, and arrives twice as fast as their ends and starts.
+func (c *scriptedClient) replaceNamesDuringOutage(newHopID uint64) []string {
+	names := nodetest.GenerateNames(0, 320)
+	c.establishNames(names...)
+	c.hopID = newHopID
+	for _, name := range names {
+		c.endNames(name)
+		c.startNames(name)
+	}
+	c.runOutage(6 * time.Second)
+	c.announceRate, c.listingRate = 40, 40
+	c.advanceTime(7 * time.Second)
+	return append(names, "kept", "ended")
+}
+
 func TestPublicationThatIsReplacedDuringALongOutageDoesNotReturn(t *testing.T) {
 	runClients(t, func(t *testing.T, c *scriptedClient) {
-		names := nodetest.GenerateNames(0, 320)
-		c.establishNames(names...)
-		c.hopID++
-		for _, name := range names {
-			c.endNames(name)
-			c.startNames(name)
-		}
-		c.runOutage(6 * time.Second)
-		c.announceRate, c.listingRate = 40, 40
-		c.advanceTime(7 * time.Second)
-		require.ElementsMatch(t, append(names, "kept", "ended"), c.listStarts())
+		names := c.replaceNamesDuringOutage(c.hopID + 1)
+		require.ElementsMatch(t, names, c.listStarts())
 	})
+}
+
+func TestPublicationThatIsReplacedUnderTheSameHopIDDoesNotReturn(t *testing.T) {
+	c := newClient(t, false)
+	names := c.replaceNamesDuringOutage(c.hopID)
+	require.Equal(t, len(names), c.edge.CountAnnounced())
+	var violation error
+	if startCount := len(c.listStarts()); startCount > len(names) {
+		violation = fmt.Errorf("%d names have %d starts", len(names), startCount)
+	}
+	testsupport.ExpectFailure(t, violation)
 }
 
 func TestNamesThatEndDuringAnOutageDoNotReturnWhileTheirEndsArriveSlowly(t *testing.T) {
@@ -259,5 +289,18 @@ func TestGapsOfACongestedLinkNeedNoRequest(t *testing.T) {
 		}
 		require.Empty(t, c.events)
 		require.Empty(t, c.prefixes)
+	})
+}
+
+// The first gap looks like an outage and begins a hold. A loss then causes a gap that spans the timeout of that hold.
+func TestOnsetOfCongestionEndsNoName(t *testing.T) {
+	runClients(t, func(t *testing.T, c *scriptedClient) {
+		c.roundTrip, c.requestDelay = 750*time.Millisecond, time.Hour
+		for _, gap := range []time.Duration{time.Second, time.Second, 2750 * time.Millisecond} {
+			c.runOutage(gap - timing.Tick)
+			c.advanceTime(timing.Tick)
+		}
+		c.advanceTime(timing.Lease)
+		require.Empty(t, c.events)
 	})
 }

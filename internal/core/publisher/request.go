@@ -57,6 +57,7 @@ type requests struct {
 	unrequested []*Publication // They need a new request, unless they have ended.
 	// echoedAt precedes the writing of all further announcements.
 	echoedAt timing.Time
+	listedAt timing.Time // The arrival of the last name of any listing.
 	// gatedCount publications have isGated. They have waited for a part of an answer since progressAt.
 	gatedCount int
 	progressAt timing.Time
@@ -149,7 +150,7 @@ func (s *Session) HandleRequestSent(request *Request) {
 // One with another hopID belongs to the name's next publication, whose start follows the end of the present one.
 func (s *Session) HandleListedName(request *Request, name []byte, hopID uint64) bool {
 	s.HandleInput()
-	s.progressAt = s.inputAt
+	s.progressAt, s.listedAt = s.inputAt, s.inputAt
 	p := s.selectPublication(s.registry.listRecords(name))
 	if p == nil || p.request != request || p.hopID != hopID {
 		return false

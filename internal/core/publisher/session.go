@@ -34,8 +34,9 @@ type Session struct {
 	isListed, isDue bool
 
 	inputAt timing.Time
-	// pinged is the evidence from pings. held is a copy from when the first of heldCount publications got statusHeld.
+	// pinged is the evidence from pings. held is a copy from heldAt, when the first of heldCount publications got statusHeld.
 	pinged, held evidence
+	heldAt       timing.Time
 	heldCount    int
 	slowUntil    timing.Time // The latest of its publications.
 	outages
@@ -72,7 +73,7 @@ func (r *Registry) OpenSession(config SessionConfig) *Session {
 	return &Session{
 		registry: r, config: config, inputAt: config.RequestedAt, pinged: evidence{heardAt: timing.Never, state: lease.Live},
 		outages:  outages{resumedAt: timing.Never, gatedAt: timing.Never, minPingedAt: timing.Never},
-		requests: requests{echoedAt: config.RequestedAt},
+		requests: requests{echoedAt: config.RequestedAt, listedAt: timing.Never},
 	}
 }
 
