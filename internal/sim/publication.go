@@ -95,6 +95,9 @@ func (o *observer) checkConfirmation(name int, client *publisher) {
 	if origin.announced[name] == nil || origin == o {
 		originGate = origin.previous[name].endedAt
 	}
+	if s.options.judgesAllDelayedEnds {
+		originGate = gate
+	}
 	wasEndInTransit := client.endedAt+maxReadDelay < min(gate, originGate) && originGate < client.leftAt
 	if wasEndInTransit && originGate-gate <= maxGateLead && s.now-gate > 2*maxReadDelay {
 		s.reportViolation(KindPublication, "%s starts %q, although its client ended it at %v and it was absent here at %v and at %s at %v",

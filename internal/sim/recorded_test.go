@@ -36,12 +36,18 @@ func TestRecordedSchedulesOfKnownIssues(t *testing.T) {
 	runRecordedSchedules(t, "open", func(t *testing.T, violation error) { testsupport.ExpectIntermittentFailure(t, violation) })
 }
 
-func TestTakeoverAfterBothDeparturesIsNoReappearance(t *testing.T) {
+// The name is never absent before such a start, and ends in time after it.
+func TestTakeoverAfterBothDeparturesIsOneStep(t *testing.T) {
+	require.NoError(t, findFailingSeed(t, "conditions/one-step-takeover", 500))
+}
+
+// A client ends its name before a relay's gate, and that end is delayed. The origin's gate is earlier, much later, or absent.
+func TestDelayedEndPassesNoGateOfAnyRelay(t *testing.T) {
+	t.Parallel()
 	var violation error
-	schedule := readScheduleFile(t, "testdata/conditions/one-step-takeover.jsonl")
-	for lastSeed := schedule.Seed + 2000; violation == nil && schedule.Seed < lastSeed; schedule.Seed++ {
-		if conditions := Run(schedule, Options{}).Conditions; len(conditions) > 0 {
-			violation = fmt.Errorf("seed %d needs the allowances %v", schedule.Seed, conditions)
+	for seed := uint64(0); violation == nil && seed < 3000; seed++ {
+		if result := Run(families["lost-end"](seed), Options{judgesAllDelayedEnds: true}); len(result.Violations) > 0 {
+			violation = fmt.Errorf("seed %d has the violations %v", seed, result.Violations)
 		}
 	}
 	testsupport.ExpectFailure(t, violation)

@@ -106,7 +106,7 @@ func TestMoveOfAPublisherHasNoGapWithAWrongWallClock(t *testing.T) {
 }
 
 // runTakeoverAfterAPartition returns the times of the events at an edge that gains a link to the origin of an old publication.
-func runTakeoverAfterAPartition(t *testing.T, offset time.Duration) (eventTimes []timing.Time) {
+func runTakeoverAfterAPartition(t *testing.T, offset, duration time.Duration) (eventTimes []timing.Time) {
 	m := nodetest.NewMesh(t, 3)
 	first, edge, second := m.Relays[0], m.Relays[1], m.Relays[2]
 	second.RestartWithClockStep(offset)
@@ -118,7 +118,7 @@ func runTakeoverAfterAPartition(t *testing.T, offset time.Duration) (eventTimes 
 	link.Disconnect()
 	second.Publish("live")
 	watcher := edge.AddWatcher("")
-	require.Equal(t, []string{"+live"}, readEventsFor(m, watcher, 10*time.Second))
+	require.Equal(t, []string{"+live"}, readEventsFor(m, watcher, duration))
 	link.Reconnect()
 	for range timing.Lease / nodetest.Step {
 		m.AdvanceTime(nodetest.Step)
@@ -129,12 +129,23 @@ func runTakeoverAfterAPartition(t *testing.T, offset time.Duration) (eventTimes 
 	return eventTimes
 }
 
-func TestOldPublicationThatBecomesReachableTakesOverInOneStep(t *testing.T) {
+func TestOldPublicationThatBecomesReachablePassesTheGate(t *testing.T) {
 	for _, offset := range []time.Duration{0, time.Hour, -time.Hour} {
-		eventTimes := runTakeoverAfterAPartition(t, offset)
+		eventTimes := runTakeoverAfterAPartition(t, offset, 10*time.Second)
 		require.Len(t, eventTimes, 2, "offset %v", offset)
-		require.Equal(t, eventTimes[0], eventTimes[1], "offset %v", offset)
+		require.Less(t, eventTimes[0], eventTimes[1], "offset %v", offset)
 	}
+}
+
+// The edge has forgotten the live set, and takes its origin for a relay that has just started.
+func TestTakeoverAfterALongPartitionPassesTheGate(t *testing.T) {
+	eventTimes := runTakeoverAfterAPartition(t, 0, 2*timing.Retention)
+	require.Len(t, eventTimes, 2)
+	var violation error
+	if eventTimes[0] == eventTimes[1] {
+		violation = errors.New("the name ends and starts in one step")
+	}
+	testsupport.ExpectFailure(t, violation)
 }
 
 func TestMoveToARelayThatHasJustStartedHasNoGapWithAWrongWallClock(t *testing.T) {
@@ -157,7 +168,7 @@ func TestMoveToARelayThatHasJustStartedHasNoGapWithAWrongWallClock(t *testing.T)
 }
 
 // The end takes one path delay, and evidence from after it a round trip.
-func TestNameThatIsPublishedAgainStartsInTimeOnALongPath(t *testing.T) {
+func TestNameThatIsPublishedAgainStartsAfterThreePathDelaysAndAPing(t *testing.T) {
 	m := nodetest.NewPath(t, 5, false)
 	for index, r := range m.Relays[1:] {
 		link := r.GetEndpoint(m.Relays[index])
@@ -172,13 +183,8 @@ func TestNameThatIsPublishedAgainStartsInTimeOnALongPath(t *testing.T) {
 	origin.Unpublish("live")
 	m.AdvanceTime(30 * time.Millisecond)
 	origin.Publish("live")
-	m.AdvanceTime(3 * time.Second)
-	var violation error
-	if edge.FindAnnounced("live") == nil {
-		violation = errors.New("the name is absent 3 s after its publication")
-	}
-	m.AdvanceUntil(time.Second, "the name starts", func() bool { return edge.FindAnnounced("live") != nil })
-	testsupport.ExpectFailure(t, violation)
+	m.AdvanceTime(3*time.Second + origin.RoundTrip + 2*timing.Tick) // The ping and its stamp each wait for a tick.
+	require.NotNil(t, edge.FindAnnounced("live"))
 }
 
 // An origin's stamps and proofs wait for each crashed publisher until it counts as slow or silent.

@@ -183,9 +183,14 @@ func TestOlderStandbyWaitsForTheConfirmationOfANewerOneAtEachRelay(t *testing.T)
 
 // runPartialTakeover lets the primary of "moved" leave once the client has taken over at origin, but not yet at edge.
 // The client can then answer nothing but pings.
-func (c *scriptedClient) runPartialTakeover() {
-	c.setPathDelay(400 * time.Millisecond)
+func (c *scriptedClient) runPartialTakeover(isDelayMeasured bool) {
+	const delay = 400 * time.Millisecond
+	if isDelayMeasured {
+		c.setPathDelay(delay)
+	}
 	c.addPrimary("moved")
+	c.origin.GetEndpoint(c.edge).SetDelay(delay)
+	c.advanceTime(time.Second)
 	c.startNames("moved")
 	for deadline := c.mesh.Now + timing.Lease; !c.origin.FindAnnounced("moved").IsLocal(); c.advanceTime(nodetest.Step) {
 		require.Less(c.t, c.mesh.Now, deadline)
@@ -196,9 +201,14 @@ func (c *scriptedClient) runPartialTakeover() {
 }
 
 func TestPartialTakeoverKeepsItsLeaseAndPassesNoGateUntilItIsConfirmed(t *testing.T) {
+	t.Run("measured delay", func(t *testing.T) { checkPartialTakeover(t, true) })
+	t.Run("sudden delay", func(t *testing.T) { checkPartialTakeover(t, false) })
+}
+
+func checkPartialTakeover(t *testing.T, isDelayMeasured bool) {
 	for isEnded, expected := range map[bool][]string{false: {"-moved", "+moved"}, true: {"-moved"}} {
 		runClients(t, func(t *testing.T, c *scriptedClient) {
-			if c.runPartialTakeover(); isEnded {
+			if c.runPartialTakeover(isDelayMeasured); isEnded {
 				c.endNames("moved")
 			}
 			for range 2 * timing.Lease / timing.Tick {

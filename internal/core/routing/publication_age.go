@@ -13,6 +13,8 @@ import (
 type oldMembers struct {
 	maxID     uint64
 	learnedAt timing.Time
+	// hasReturned is set if their live set had a stamp before. Otherwise its process may have just started.
+	hasReturned bool
 }
 
 func (o *origin) recordMemberAge(set *lease.Set, id uint64) {
@@ -22,7 +24,7 @@ func (o *origin) recordMemberAge(set *lease.Set, id uint64) {
 	if !o.isReceivingOldMembers() {
 		o.oldMembers.maxID = 0
 	}
-	o.oldMembers = oldMembers{max(o.oldMembers.maxID, id), o.table.clock.Now}
+	o.oldMembers = oldMembers{max(o.oldMembers.maxID, id), o.table.clock.Now, set.GetHeardAt(chain.MaxHops) > timing.Never}
 }
 
 // isReceivingOldMembers bounds the use of oldMembers.maxID, which exceeds later IDs if it was minted above a sibling's.
@@ -36,5 +38,11 @@ func (p *Publication) HasBecomeReachable() bool {
 	return p.ID <= o.oldMembers.maxID && (o.isReceivingOldMembers() || p.LacksNewerClaims())
 }
 
+// HasOriginReturned reports whether the cause of HasBecomeReachable is known to be a partition.
+func (p *Publication) HasOriginReturned() bool { return p.origin.oldMembers.hasReturned }
+
 // IsReachable reports whether the publication has a route, and its origin a path. A route outlasts a short loss of that path.
 func (p *Publication) IsReachable() bool { return p.IsRouted() && p.origin.tree.IsReachable() }
+
+// GetOriginDelay returns the measured one-way delay from the origin, by which evidence is dated early.
+func (p *Publication) GetOriginDelay() timing.Time { return p.origin.tree.GetDelay() }
