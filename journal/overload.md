@@ -71,10 +71,79 @@ mutation test of `hold` therefore now measures a drain.
   It did not bring the last ends of a resumed relay within the checker's 1 s: they took 1.05 to 1.45 s. The first round after the pause costs 50 ms of CPU time, which is a second at that relay's share.
 - **Pausing bulk work for 650 ms after such a pause:** 2,287, 17 and 21,342 stale names, against 26,190, 20,582 and 5,091. Not kept.
 
-## What remains
+## What remained with proofs
 
 Fair scheduling gives a relay that needs several times the average no way to get it while the machine is saturated. Each remaining failure under overload is of that kind: a resumed relay,
 a gateway among 1,000 relays, and the dense family. The last needs links that idle more cheaply, since 19,800 links take about 26 of the 32 cores for heartbeats and stamps alone (scaled from 60 relays).
 
 With the release as half of 600 relays on `regional`, the storm of starts still causes 6 to 9 million false ends, where the release alone had 1,962. In one profile of that phase the current relays used as much CPU time as the
 release's, and 36% of it went to reviews: 25% from timeouts, which are urgent for every origin whose path lacks leases. That is the first thing to cut. It is not traced further.
+
+## Overload with live sets alone
+
+`7e914c8` had false ends and stale names without any older relay. A line per tick and relay recorded the CPU time, the wait in the kernel's run queue, the longest write
+to a subscriber, and the ages of the stamps. Profiles covered the periods that those lines singled out. The 32-core machine had other work throughout, so only large differences count.
+
+### A table with standbys never loaded
+
+In `production --family deep` with a standby for a quarter of the names, starts fell from 2.6 to 0.2 million a second within 25 s, while the relays' CPU time rose.
+A takeover waits for the rest of the table, and each stamp and tick visited every waiting publication as urgent work: 57% of all CPU time at 150 relays.
+
+| Change, at 150 relays on 8 cores | Preload |
+| --- | --- |
+| None | About 19 s |
+| A wait states its condition, and its visit is bulk work | 10.3 s |
+| With the later changes below, and no review of an origin that only waits | 9.2 s, with the trace lines. These were not measured alone. |
+| No pauses below a lateness of 100 ms | 10.0 s against 9.7, and the ends of a storm took twice as long. Not kept. |
+| A late relay ignores its socket for 30 ms between rounds; for 60 ms, without pauses | 10.9 s; 11.6 s. Not kept: the run queue already batches. |
+
+The check of readiness had the same fault, and took 23% of the relays' CPU time at 600 relays, whose preload then took 31 s. It now stops at a set's first missing name.
+The rest of the profile is flat. The checker calls a takeover false if it comes over 8 s after both starts, so that count remains until a name costs less.
+Holding first starts until the table is complete was rejected by reasoning: each origin announces its own publication before it can know of the other.
+
+### Ends waited for the run queue
+
+These runs have 120 relays on 2 cores, of which the steady load takes 55 to 90%. About 100 threads were runnable while only a quarter of the relays paused.
+Each figure is the stale names of one run. The first six rows had more disturbance from other work than the last.
+
+| Build | Long names and a partition | Silent departures in a storm | An upgrade |
+| --- | --- | --- | --- |
+| The earlier rules | 38,697 | 0 | 3,607 |
+| Without the shortage flag | 97,240 | 0 | 9,233, and 471,368 false ends |
+| Without early expiry; without the yield to ends | 90,042; 86,631 | 4; 1,202 | 0; 838 |
+| Always the strict pause (5 ms, factor 32, 1 s) | 2 | 0 | 0 |
+| That without the flag and the yield | 1 | 0 | 0 |
+| That without early expiry too | 1,886 | | |
+| The strict pause only near a deadline | 16,919 | 0 | 0 |
+| That, held for 1.5 s together with the lead | 4, 4 | | |
+| That, with the longest pause before a partition expires (kept) | 0, 0, 2 | 0, 0, 0 | 0, 0, 0 |
+
+- The strict pause alone delivered a third fewer starts in the storm with silent departures, and its preloads took a quarter longer. Hence the two rules.
+- The yield to ends, the deferral of sweeps and the exemption of late routes are deleted. Early expiry stays: 400,000 ends need about a core-second, and a lease leaves 450 ms.
+- The shortage flag stays as the state *late*, from the same measurement. Without it relays asked further peers, and a preload had 15,213 messages per link instead of 10,310.
+- A wrong guess: the deadline rule does not replace the deferral for a publisher's backlog. An origin with 1.5% of a core needed 3.5 s for 5,000 starts, during which their leases had no
+  evidence. Three of four preloads then had false ends, so the deferral is back. A scan of that backlog for ends would remove the dependence, and was not built.
+
+### Admitted publishers ended
+
+One core admitted 4,443 publishers, whose pings took 85% of it. A garbage collection of about 0.5 s delayed the answers, both sides retransmitted, and the core stayed full for 6 s.
+
+| Admission, with 5,000 dials | Ends of live names on one core | On half a core |
+| --- | --- | --- |
+| By CPU use alone | 1,236 | |
+| 3,800 per core, pinged every second tick | 741; 1,566 | |
+| That, and no ping while the socket has a backlog | 1,052; 0 | |
+| 2,048 per core | 0 | 347; 534 |
+| By the time that the pings take (kept, then lowered from 40% to a third of a tick) | 0; 0 | 0; 0 |
+
+The same measurement replaced the history of late ticks that had set the period of pings.
+
+### Lease reports
+
+20,000 `Watch` calls in 2,000 sessions took 2.17 cores when idle, since each report had its own goroutine and packet. Reporting per session takes 0.62, and the slowest start
+under churn fell from 7.5 s to 29 ms. With the load generator on cores of its own, a drain of 2,000 watchers restarted no name, one of 20,000 restarted 782, and a million ends took 2.1 s.
+
+### Reroutes that sustained the overload
+
+In `severe-overload`, a gateway's ticks were about a second apart, and its routes still moved a minute after the last fault. Rounds of a quarter of the size let 48 of 48 schedules recover without a wrong answer.
+A slow start of the budget for moves left two failures and broke `overload` 3. Skipping bulk work just before an expiry cured one stale name, and became unnecessary with the shorter rounds.
