@@ -106,8 +106,8 @@ func (t *Tree) Remove() {
 
 func (t *Tree) isLocal() bool { return t.originID == t.forest.relayID }
 
-// IsReachable reports whether the relay has a path from the origin.
-func (t *Tree) IsReachable() bool { return t.depth != 0 }
+// IsReachable reports whether the relay has a path from the origin. Beyond maxDepth, that is only the one of fewest hops.
+func (t *Tree) IsReachable() bool { return t.depth != 0 || t.HasShortestPath() }
 
 // IsInUse reports whether a peer has reported, or has yet to be told, something of the origin.
 func (t *Tree) IsInUse() bool {
