@@ -74,3 +74,23 @@ urgent distances in a slow count to infinity, the longer handover under fewest h
 - **A silent link gets no stamps of an origin that returned during the silence.** `general-70628494` fell from 200 to 1 stale name in 200 seeds. Counting a gap of 500 ms as a return
   raised the restarts of 20,000 `short-cut` schedules from 367 to 447, so the gap is 1.25 s. With that, the repetition of capped stamps and the next change, they are 306.
 - **Polls of a silent link repeat the children's stamps,** for 0.3 to 0.7% more control bytes in the families with cuts. By itself it lowered the restarts of 15,000 mixed `short-cut` schedules from 584 to 556.
+
+## Later corrections
+
+- **The answer that is too old to be evidence was wrong.** A border of 7e914c8 passes only proofs through an external relay, so names behind it started after 3 to 4.3 s and ended at a failover.
+  The simulation has no such border, and only real processes showed it. Answers now carry real evidence, and a later claim waits until it has as much.
+- **Claims from behind an external relay are not kept after their route is lost.** Deleting that exception ended live names in 11 of 30 failovers beside 7e914c8. With it, none of 12 did.
+- **Stamps confirm a tree at the hop limit.** That lowered the false ends of `detour-220500784` from 8 to 1.5 of 100 seeds; 7e914c8 has none in 100. Resending the stamp of fewest hops gave 1 to 1.3, and was dropped.
+
+## Random schedules
+
+| Family and seed | Builds | Violation | State |
+| --- | --- | --- | --- |
+| `general` 120003902 | Current | A name starts that its client has ended. | Fixed |
+| `general` 240402119 | Current | A false end beyond the deepest tree | Fixed |
+| `detour` 220500784 | Current | A false end at the hop limit | Rarer |
+| `general` 220302415 | Current | A start after 3.16 s, during a lossy reconnection | Open |
+| `second-cut` 240600138 | Current | A false end | Not traced |
+| `second-cut` 220250145 | Mixed | A false end between two relays of 7e914c8 | Open |
+| `detour` 240150473 | Mixed; it minimizes to current relays | A start after 3.06 s beside a stalled stream | Not traced |
+| `lost-end` 240250167, 300250521 | Mixed | A start after 3.02 s; a name starts that its client has ended. | Not traced |
