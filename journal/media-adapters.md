@@ -49,6 +49,9 @@ With delivery reports on half of the links, 54 of 3,000 schedules had a silent l
 | Those waits become 1.5 s and 1 s | 11 of 10,000, with 10 new false errors and a hang |
 | Skips count in the requested groups; an assumed head ends no report; the assumed end of an earlier publication is ignored | 3 of 10,000, and 1 false error |
 
+On 20,000 fresh seeds, about 318 schedules failed before and 8 after. Four of those end as unverified, and four as complete. Two of the latter have a known cause:
+an adapter counts a log's age from its own request, so a viewer that started between that and the log's true start takes the log for an older one.
+
 Not built: stating a log's age or first group in the report. Both ends in the simulation are this adapter, so it would pass there, but an origin of 7e914c8 states neither.
 Tunnels cannot cross that release either: it routes only exact names, and its publishers would call their `Producer` for the reserved track.
 
