@@ -1,0 +1,152 @@
+# Outcomes of the bugs of 7e914c8
+
+`#n` is the known issue on line n of `git show 7e914c8:README.md`. N and D are those that reviews of that release found: lost data and wrong answers, and deployment.
+A condition is one of docs/guarantees.md. Two model reviewers that wrote none of the code checked the outcomes "impossible" and "unsupported release", and the rows follow their verdicts.
+
+| Bug | Outcome | Test, two histories, or attempt |
+| --- | --- | --- |
+| #58 | Unsupported release | `TestOverloadOfAMixedMeshOnlyDelaysStarts` |
+| #59 | Open | The simulation passes with 7e914c8, but a real upgrade of 600 relays from it has not passed yet. |
+| #60 | Open | `TestStarvedRelayEndsManyNamesInTime`. The ends need 13 to 20 ms of CPU time and 200 wake-ups of quic-go, and the relay has 18 ms. The check rejected that as a physical bound. |
+| #61 | Open | `TestStarvedRelayKeepsTheNamesOfManyPublishers`. Tried: a ping period from the measured cost. 250 pings take 12 of the relay's 15 ms a second. |
+| #62 | Not attempted | No run had 1,000 relays. |
+| #63 | Unsupported release | `TestReleaseAnnouncesTheWholeHopListDuringAShortCut` |
+| #64 | Open | `TestLateStartsPassTheReroutesOfARollingRestart`: 21.6 s with the new pacer. A reroute still sends each name. |
+| #68 | Unsupported release | `TestNameThatEndsDuringAnOutageDoesNotReturnFromThePreviousRelease` |
+| #69 | Impossible | Both publishers stay, and a takeover may have no gap; or both leave just before it. Condition 3. After a partition of over 15 s it is open, and new. |
+| #70 | Fixed | `TestPartialTakeoverKeepsItsLeaseAndPassesNoGateUntilItIsConfirmed` |
+| #71 | Fixed; rest impossible | `TestNamesThatEndDuringAnOutageDoNotReturnWhileTheirEndsArriveSlowly`. A name that ends after its confirmation looks like one that stays. Condition 8. |
+| #72 | Impossible | A client lists names and then ends them; or it lists names that it has ended. Condition 9. |
+| #73 | Fixed | `TestGateOutlastsMoreTombstonesThanMaxBroadcasts` |
+| #74 | Fixed | `TestShutdownAfterAReconnectionEndsItsNameInTimeDespiteACut` |
+| #75 | Impossible | A live publisher has 5 s queued; or its end follows that queue. Condition 8. |
+| #76 | Open | Bounded at 8.5 s by counting input only for a lease after the last acknowledgement. Shorter bounds ended live publishers. |
+| #77 | Unsupported release | 7e914c8 reports leases. |
+| #78 | Unsupported release | `TestDrainingOriginPassesAnEndToThePreviousRelease` |
+| #79 | Fixed in part; foreign defect; open | Fixed behind a `moq-relay` with short timeouts. Version 0.14 refuses probes. For names of 32 segments, a probe of the real name was not tried. |
+| #80 | Open | Its schedule fails with 1 of 200 seeds instead of all, since polls of a silent link repeat stamps. |
+| #84 | Fixed | `TestTokenForAnotherAudienceOrIssuerIsRefused` |
+| #85 | Impossible | `moq auth` 0.14 and the current upstream format write the same bytes for one name and for a prefix. The relay follows the current one. |
+| #86 | Open | The table no longer stays full (`TestOneCredentialAtSeveralRelaysAtOnceLeavesRoomInTheTable`), but can be full briefly. |
+| #90 | Fixed in part; rest impossible | `TestCompletionWaitsForGroupsBehindSmallFramesOnAFastWebSocket`. Plain 04 states no last group: an idle publisher has sent all, or withholds some. |
+| #91 | Fixed | `TestLastFramesThatPassTheOriginJustBeforeATakeoverReachTheViewer`, `TestPublishFailsOnlyIfLinesFollowATakeover` |
+| #92 | Impossible | A handler that is 30 frames of 100 ms behind cannot have every frame and the restart within 1 s. |
+| #93 | Fixed for Go publishers; rest impossible | `TestCutBetweenExternalRelaysRepeatsNoFrame`. A foreign "group 7" is the same one or another. |
+| #94 | Fixed for Go publishers; foreign defect | A foreign publisher keeps no frames. `TestGroupsThatAFailoverBesideAForeignOriginLosesAreReported` |
+| #95 | Silent loss fixed; open | `TestLastFramesOfAForeignPublisherOutlastItsLease`. The reported loss was not attempted. |
+| #96 | Fixed | `TestDrainDeliversALateInputOverALongPath`. It also accepts a reported loss. |
+| #97 | Fixed | `TestDrainDeliversAnInputThatEndsJustBeforeTheExit`. It also accepts a reported loss, and does not check the exit status of `subscribe`. |
+| #98 | Fixed through 7e914c8; open | `TestLastFramesAreResumedThroughAnExternalRelay`: `moq-relay` refuses a tunnel for an ended name. The loss is reported. |
+| #99 | Fixed | `TestCompletionAndDepartureDuringALongCutEndSubscribe`, `TestShutdownDuringAnOutageOfTheOriginDeliversTheLastFrames` |
+| #100 | Fixed | `TestCompletionJustBeforeShutdownCrossesAnExternalRelay` |
+| #101 | Fixed | `TestInputThatEndsBeforeARestartedOriginHasItsLinkReachesADistantViewer` |
+| #102 | Fixed | `TestInputThatEndsDuringARestartOfTheOnlyTransitRelayReachesItsViewer` |
+| #103 | Fixed at 7e914c8; open | `TestLastFramesOfAPublisherAtAnExternalRelayOutlastAnOutageOfTheViewersRelay`. The loss is reported. |
+| #104 | Fixed | `TestNewSubscriptionThatCrossesTheEndGetsNoEarlierCompletion` |
+| #105 | Fixed | `TestCutBeforeSubscribeOKLosesNoFrameSilently` |
+| #106 | Fixed | `TestLineGroupsFitAnExternalRelayAndACache`, `TestLinesOfManyGroupsArriveInOrderDespitePacketLoss` |
+| #107 | Fixed | `TestMoveOfAPublisherMarksRepeatedFramesBehindAnExternalRelay` |
+| #108 | Fixed | `TestRefusalThatOvertakesTheEndByASecondIsNoFailureOfTheTrack` |
+| #109 | Fixed | `TestTrackThatAForeignPublisherContinuesAfterItsEndStops` |
+| #110 | Foreign defect | It shows at `moq-relay` too, and no relay receives those names. Not run again. |
+| #111 | Fixed for Go publishers | `TestGroupThatOutlastsAnOutageOfAForeignPublisherIsNotRepeated`. Foreign repeats are still recognized by their payload. |
+| #112 | Impossible | A frame of plain 04 belongs to the old publication or to the new one, with the same bytes. |
+| #113 | Fixed for Go publishers; rest as #94 | `TestProductionThatContinuesAfterADepartureIsResumedInItsLastGroup` |
+| #114 | Unsupported release | `TestMoveOfPublishRepeatsNoLineBehindThePreviousRelease` |
+| #115 | Unsupported release | `TestFramesArriveExactlyDuringARollingUpgradeAndRollback` |
+| #116 | Fixed through `moq-relay`; open | 7e914c8 states no age of a log. Fetching the first groups helps a viewer that has waited for 1 s. |
+| #117 | Open | `TestMediaIsTimelyOnANewLongLink`. A faster slow start delayed announcements by 1.9 s on a slow link. |
+| #118 | Impossible | A foreign backlog holds a group of this track, or none. The result is "unknown". The clause on higher group numbers was not checked with 7e914c8. |
+| #119 | Fixed | `TestForeignEndIsAnErrorOnlyIfItCutsABacklog`, `TestRestartAtAnotherImplementationIsNoLoss` |
+| #120 | Fixed | `TestLastFramesSurviveANearerSuccessor` |
+| #121 | Impossible | A stream that is reset before its header held a group of this track, or of another. |
+| #122 | Fixed | `TestShutdownAfterAReconnectionSucceedsIfASuccessorFollows`, `TestPublishSucceedsIfItsRestartedRelayCrashesAfterTheLastLine` |
+| #123 | Fixed | `TestTakeoverAfterTheLastViewerHasLeftIsNoLoss` |
+| #124 | Fixed for Go publishers; rest as #94 | `TestReconnectionOfAPublisherAtAnExternalRelayIsExact` |
+| #125 | Fixed for Go viewers | `TestViewerAfterAStoppedProducerGetsNoCachedGroupOfAnExternalRelay`. A foreign viewer at `moq-relay` gets that relay's cache. |
+| #126 | Fixed for Go publishers | `TestRestOfAGroupAfterAnOutageIsNotLostSilentlyBehindASecondExternalRelay`. A foreign publisher was not tested. |
+| #127 | Not reproduced | Its code is deleted, and no schedule of it exists. |
+| #128 | Fixed; rare rest open | `TestTakeoverBehindThePreviousReleaseLosesNoFrameSilently`. Silent losses behind 7e914c8 fell from 54 of 3,000 schedules to 8 of 20,000. |
+| #129 | Open | `TestMediaKeepsItsRateWithExtremeJitter`. A drain on the smoothed round trip gave 87%. |
+| #133 | Fixed | `TestMoveOfAPublisherHasNoGapWithAWrongWallClock` |
+| #134 | Fixed; open beside 7e914c8 | `TestStartThatReachesTheDrainingRelayLateCausesNoGap` |
+| #135 | Impossible | Only frames arrive for a lease: the client is live, or has closed after the burst. Condition 10. |
+| #136 | Impossible | A partition's 400,000 ends need about a core-second, and a lease leaves 0.45 s. Without early expiry one run had 1,886 stale names instead of 1. |
+| #137 | Unsupported release | `TestSimultaneousPublishersWithEqualIDsRestartOnce` |
+| #138 | Open | As N10 |
+| #139 | Not reproduced | No extra restart in 35,500 schedules. Its second process is condition 11. |
+| #140 | Fixed | `TestOlderStandbyWaitsForTheConfirmationOfANewerOneAtEachRelay` |
+| #141 | Impossible | TCP delivers nothing for 4.8 s: the client is live, or has crashed. Condition 10. |
+| #142 | Fixed | `TestDrainDoesNotLeaveAClientAtAnIsolatedRelay` |
+| #143 | Fixed for long paths; open | `TestDrainAndRestartWithManyClientsCauseNoGap` still had a gap in two of three runs. |
+| #144 | Not attempted | A relay would have to vouch for names that it has not sent yet. |
+| #145 | Fixed | `TestTableStartsInTimeAndStaysAnnounced` |
+| #146 | Fixed | `TestRoutesThatReturnFromTheMeshHideNoAnonymousRoute` |
+| #147 | Fixed in part; impossible; open | `TestUnprobedForeignNameOutlastsAShortCutOfALongPath`. The lease leaves about 1 s for a cut. Loss, and over 1,000 names, were not measured. |
+| #148 | Unsupported release | The schedules that also fail with 7e914c8 count under #151 and #173. |
+| #149 | Impossible | A process has crashed, so the standby must start; or it returns. Condition 11. |
+| #150 | Unsupported release | `TestReplacementOfARunningPreviousReleaseKeepsItsBroadcasts` |
+| #151 | Open | Two schedules pass since polls repeat stamps. `second-cut-70015252` fails with 1 of 200 seeds. |
+| #155 | Unsupported release | `TestStandbyAtTheSameOriginOfThePreviousReleaseReturns` |
+| #156 | Open | `TestForeignTableThatFillsASlowLinkStartsInTime`: 2.1 or 3.1 s instead of 3.9 s. Tried: only table queries, and a deferred query. |
+| #157 | Unsupported release | `TestTableStartsInTimeAndStaysAnnounced` |
+| #158 | Unsupported release | `TestTableStartsInTimeAndStaysAnnounced` |
+| #159 | Impossible | Without leases, a stale relay and a live publisher give the same Active. |
+| #160 | Fixed | `TestForeignRestartAfterAReturnWithoutALeaseGetsAnUnusedID` |
+| #161 | Fixed | `TestForeignSuccessorStartsInTimeOnALongPath` |
+| #162 | Fixed | `TestStandbyReplacesAnUnreachablePublicationEarlyAfterAMissedTakeover` |
+| #163 | Fixed in part; rest impossible | `TestStandbyStartsAsSoonAsALateAnswerArrives`. A queue holds the answer, or the end. Condition 9. |
+| #164 | Fixed | `TestPublisherThatServesOnlyOneRequestIsClosedAfterAnOutage` |
+| #165 | Fixed | `TestPublisherThatServesOnlyOneRequestIsClosedAfterAnOutage` |
+| #166 | Fixed up to 128 names; open | `TestStandbysOfALargeTableDoNotWaitForItsListing` |
+| #167 | Fixed | `TestNameReturnsInTimeWhileItsSessionKeepsChangingOthers` |
+| #168 | Fixed for the Go package; rest impossible | A start was written before the end, or after it. A plain client must send each name again. Condition 9. |
+| #169 | Unsupported release | `TestRecordedSchedulesPass` |
+| #170 | Fixed | `TestUnusedNameOfAnIdleSessionNeedsNoRequestAfterManyEnds` |
+| #171 | Impossible | Evidence from after an end needs three times the path's delay. Condition 12. |
+| #172 | Fixed | `TestNameThatIsPublishedAgainStartsInTimeBesideCrashingPublishers` |
+| #173 | Open | `TestStartAtTheHopLimitIsTimely`. Tried: an earlier selection and an earlier request. |
+| #174 | Open | `TestStandbyAtADrainingRelayStartsInTime`. Renewing until the handover made an end 0.6 s late. |
+| #175 | Open | `TestAnnouncementIsTimelyAfterExtremeRateDecrease`. A smaller media window gave 3.6 s, and 10.4 s of lag for #117. |
+| #176 | Fixed | `TestStartIsOutputWhileTakeoversOutpaceTheWatcher` |
+| #177 | Open | 7e914c8 shows it too: 5 of 300 seeds alone, 23 mixed, and none with current relays. |
+| #178 | Impossible | Each loss adds 0.3 to 0.7 s to five round trips. Condition 13. |
+| #179 | Fixed | `TestStartAfterACutOfALongPathWithASlowPublisherIsTimely` |
+| #180 | Fixed | `TestRecordedSchedulesPass` |
+| #184 | Open | The reroute loop is fixed, but convergence can take a minute. A slow start of the move budget was worse. |
+| #185 | Fixed | `TestRouteAvoidsABackupLinkBehindFourOthers` |
+| #186 | Fixed | `TestRouteStaysOnABackupLinkWhileThePreferredLinkFlaps` |
+| #187 | Unsupported release | Only 0556bc2 used quic-go for peers; 7e914c8 reserves credit for heartbeats. Not checked independently. |
+| #188 | Not attempted | An earlier attempt is in bug-websocket-credit-lost.md. |
+| #189 | Not attempted | An earlier attempt is in bug-no-stateless-reset-after-renewal.md. |
+| #190 | Fixed for Go viewers | `TestProducerStopsAfterItsLastViewerBehindAnExternalRelay`. After a foreign viewer, `moq-relay` keeps its subscription. |
+| #191 | Unsupported release | `TestRecordedSchedulesPass` |
+| #195 | Fixed | `TestRouteListOfTheMaximumLimitDoesNotTimeOut` |
+| #196 | Fixed | `TestPublishSucceedsAcrossADrainWithATimeoutOfZero` |
+| #197 | Fixed | `TestRelayIsNotReadyBeforeItsOnlyPeerHasATable` |
+| #198 | Fixed; rest impossible | `TestTableThatTakesOverTenSecondsIsNotCompleteEarly`. Plain 04 marks no end of a table. |
+| N1 | Fixed | `test/faults/track_result_test.go`, and the soak runs in go-client-results.md |
+| N2 | Fixed | `TestTransitRelayThatHasJustStartedPassesLastFrames` |
+| N3 | Fixed | `TestCompletionDuringACutReachesItsViewerDespiteASuccessor` |
+| N4 | Fixed | `TestPublisherThatFailsOverDeliversTheFramesOfTheOutage` |
+| N5 | Fixed | `TestPublisherThatFailsOverDeliversTheFramesOfTheOutage` |
+| N6 | Fixed | `TestViewerFollowsANameThatIsPublishedElsewhereAfterItsOriginHasStopped` |
+| N7 | Fixed | `TestEvictedCatalogIsFetchedAgain` |
+| N8 | Fixed | `TestOversizedFrameIsReportedToBothEnds`, `TestOversizedFrameIsReportedToItsWriterAndItsViewer` |
+| N9 | Fixed | `TestRelayAdmitsOnlyThePublishersThatItCanProbeAtEachTick`, `TestPublishersThatNoLongerAnswerDoNotKeepTheRelayFull` |
+| N10 | Open | Leases no longer expire. A takeover still comes over 8 s late if the table does. Tried: event-driven waits, batches, no pauses, fewer wake-ups. |
+| N11 | Fixed | `TestBrowserSessionEndsWithoutACapsule` |
+| N12 | Fixed | `TestChainExpiryIsThatOfTheBestPath` |
+| N13 | Fixed | `TestTokenForAnotherPurposeIsRefused`, `TestUnusableKeyIsSkippedInASetAndRefusedAlone` |
+| N14 | Fixed | `TestMemoryIsBoundedByTheDataThatHasArrived`. Three deliberate deviations are in docs/transport.md. |
+| N15 | Loading fixed; rest as N10 | `TestTakeoversThatWaitForATableAreNotVisitedAtEachTick` |
+| N16 | Open | Stale names fell from tens of thousands to at most 2, which were 80 ms late. |
+| N17 | Fixed | `TestMemoryEmergencyStopsOnlyInputThatIsNotRead`, `TestOneTenantsTracksStayWithinTheMemoryLimitAndSpareAnothers` |
+| D1 | Fixed | `TestDialPassesADeadFiveTupleAndReleasesItsPort` |
+| D2 | Not attempted | It needs the discovery of peers. |
+| D3 | Fixed | `TestClientPassesAStoppedBackendOfItsOnlyAddress` |
+| D4 | Fixed | `TestUnusableKeyIsSkippedInASetAndRefusedAlone` |
+| D5 | Not attempted | It needs the discovery of peers. |
+| D6 | Fixed | `TestOnlyARelayInItsOwnListOfAbsentPeersIsReadyAlone` |
+| D7 | Fixed | `TestDialOutlastsAResolutionThatTakesLongerThanAHandshakeMay`, `TestDialDoesNotWaitForAFamilyWhoseQueriesAreDropped` |
+| D8 | Fixed | `TestClientWithoutACommonVersionIsCountedOnEachTransport`, `TestWebTransportSettingsRequestNoSessionFlowControl` |
