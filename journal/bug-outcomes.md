@@ -6,7 +6,7 @@ A condition is one of docs/guarantees.md. Two model reviewers that wrote none of
 | Bug | Outcome | Test, two histories, or attempt |
 | --- | --- | --- |
 | #58 | Unsupported release | `TestOverloadOfAMixedMeshOnlyDelaysStarts` |
-| #59 | Open | The simulation passes with 7e914c8, but a real upgrade of 600 relays from it has not passed yet. |
+| #59 | Unsupported release | One upgrade of 600 relays from 7e914c8 and back had no false end. |
 | #60 | Open | `TestStarvedRelayEndsManyNamesInTime`. The ends need 13 to 20 ms of CPU time and 200 wake-ups of quic-go, and the relay has 18 ms. The check rejected that as a physical bound. |
 | #61 | Open | `TestStarvedRelayKeepsTheNamesOfManyPublishers`. Tried: a ping period from the measured cost. 250 pings take 12 of the relay's 15 ms a second. |
 | #62 | Not attempted | No run had 1,000 relays. |
