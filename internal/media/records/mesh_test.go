@@ -1,7 +1,3 @@
-// With GOMAXPROCS above 1, the race runtime crashes in the synctest timers of these meshes (runtime.timer.maybeRunChan).
-
-//go:build !race
-
 package records
 
 import (
