@@ -98,6 +98,8 @@ func (f *frameTransfer) requireExactDelivery(t *testing.T) {
 	if exitCode := waitForExitCode(t, f.publisher.Process); !f.mayPublisherFail {
 		require.Zero(t, exitCode, "exit code of the publisher")
 	}
+	// A goroutine copies the output, and can do so after the exit.
+	require.Eventually(t, func() bool { return f.publisherOutput.String() != "" }, setupTimeout, pollInterval)
 	frameCount, err := strconv.Atoi(strings.TrimSpace(f.publisherOutput.String()))
 	require.NoError(t, err)
 	if f.completesTrack {
