@@ -125,7 +125,7 @@ A condition is one of docs/guarantees.md. Two model reviewers that wrote none of
 | #196 | Fixed | `TestPublishSucceedsAcrossADrainWithATimeoutOfZero` |
 | #197 | Fixed | `TestRelayIsNotReadyBeforeItsOnlyPeerHasATable` |
 | #198 | Fixed; rest impossible | `TestTableThatTakesOverTenSecondsIsNotCompleteEarly`. Plain 04 marks no end of a table. |
-| N1 | Fixed | `test/faults/track_result_test.go`, and the soak runs in go-client-results.md |
+| N1 | Fixed; rare rest open | `test/faults/track_result_test.go`. The soaks in go-client-results.md still flag the frames of 11 of 29,286 broadcasts. |
 | N2 | Fixed | `TestTransitRelayThatHasJustStartedPassesLastFrames` |
 | N3 | Fixed | `TestCompletionDuringACutReachesItsViewerDespiteASuccessor` |
 | N4 | Fixed | `TestPublisherThatFailsOverDeliversTheFramesOfTheOutage` |

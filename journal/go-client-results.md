@@ -57,3 +57,15 @@ Each ran on 18 relays, with about 400 faults and 9,700 broadcasts in 21 minutes.
 
 The checker flags two more kinds, each about twice per run. A viewer that saw a publication only just before its publisher crashed
 reports `unknown`, which is all that it can know. And a viewer that learns late of a completion returns nil while a successor is still writing.
+
+The final code then ran seeds 11 to 13, with 29,286 broadcasts. The checker flagged no hang, no repeat and no silent loss within a track's last run, but it exits with 1.
+The histories of its rows have not been read:
+
+| Row | Names, by seed |
+| --- | --- |
+| `ErrFramesMissing` without a missing frame | 3, 3, 1 |
+| Nil with missing frames of an earlier Producer call | 3, 1, 0 |
+| Gap in a move, at a relay | 3, 1, 1 |
+| Extra restart | 4, 0, 0 |
+| False end, at a relay | 0, 0, 2 |
+| Stale unreachable publication | 0, 0, 8 |
