@@ -2,3 +2,9 @@ package quic
 
 // IsBacklogged reports whether many streams have been waiting to be sent for longer than a burst takes.
 func (c *Connection) IsBacklogged() bool { return c.streams.scheduler.isBacklogged }
+
+// GetBacklog returns the incoming streams that have not been accepted, and the bytes that have arrived in them
+// and in all others and have not been read. Those include the gaps before data that arrived out of order.
+func (c *Connection) GetBacklog() (streamCount int, unreadBytes int64) {
+	return c.streams.unacceptedCount, c.streams.flow.receivedBytes - c.streams.flow.consumedBytes
+}

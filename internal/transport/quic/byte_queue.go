@@ -9,6 +9,8 @@ const (
 	minBlockBytes = 64
 	// maxIdleBlockBytes is the largest block that an empty queue keeps.
 	maxIdleBlockBytes = 256
+	// maxBlockFactor bounds the ratio of any larger block to its data, so that a few bytes cannot keep a large block.
+	maxBlockFactor = 8
 )
 
 // blockPools[n] holds *[]byte of length 1<<n.
@@ -27,16 +29,20 @@ func (q *byteQueue) growTo(length int) {
 	case q.block != nil && length <= len(*q.block) && 2*len(q.data) <= len(*q.block):
 		q.data = append((*q.block)[:0], q.data...)
 	default:
-		sizeClass := bits.Len(uint(max(length, 2*len(q.data), minBlockBytes) - 1))
-		block, isPooled := blockPools[sizeClass].Get().(*[]byte)
-		if !isPooled {
-			block = new(make([]byte, 1<<sizeClass))
-		}
-		data := (*block)[:copy(*block, q.data)]
-		q.releaseBlock()
-		q.block, q.data = block, data
+		q.replaceBlock(max(length, 2*len(q.data)))
 	}
 	q.data = q.data[:max(length, len(q.data))]
+}
+
+func (q *byteQueue) replaceBlock(minBytes int) {
+	sizeClass := bits.Len(uint(max(minBytes, minBlockBytes) - 1))
+	block, isPooled := blockPools[sizeClass].Get().(*[]byte)
+	if !isPooled {
+		block = new(make([]byte, 1<<sizeClass))
+	}
+	data := (*block)[:copy(*block, q.data)]
+	q.releaseBlock()
+	q.block, q.data = block, data
 }
 
 func (q *byteQueue) appendBytes(source []byte) {
@@ -48,7 +54,9 @@ func (q *byteQueue) appendBytes(source []byte) {
 func (q *byteQueue) discardFront(byteCount int) {
 	switch {
 	case byteCount < len(q.data):
-		q.data = q.data[byteCount:]
+		if q.data = q.data[byteCount:]; len(*q.block) > max(maxBlockFactor*len(q.data), maxIdleBlockBytes) {
+			q.replaceBlock(len(q.data))
+		}
 	case q.block != nil && len(*q.block) <= maxIdleBlockBytes:
 		q.data = (*q.block)[:0]
 	default:

@@ -10,14 +10,17 @@ import (
 )
 
 const (
-	maxReasonBytes = 512
+	maxReasonBytes = 1024
 	// closeCopyCount copies of the first CONNECTION_CLOSE make it unlikely that the peer has to ask again.
 	closeCopyCount = 2
+	// maxClosingPeriod keeps a peer that has inflated its round trip from holding the state for minutes.
+	maxClosingPeriod = 10 * time.Second
 )
 
 // closure is the state of a connection that has ended (RFC 9000, section 10.2).
 type closure struct {
-	err error
+	// err is the cause that the application sees, and sentError what the peer is told.
+	err, sentError error
 	// endTime is when the connection can be forgotten. It is Never until the first CONNECTION_CLOSE is written.
 	endTime       time.Duration
 	isSilent      bool
@@ -34,8 +37,11 @@ func (c *Connection) IsFinished(now time.Duration) bool {
 }
 
 // Close ends the connection, and tells the peer the code and reason of err, a *transport.Error or a *TransportError.
-func (c *Connection) Close(err error) {
-	c.endConnection(closure{err: err, endTime: Never, pendingCount: closeCopyCount})
+func (c *Connection) Close(err error) { c.CloseWithCause(err, err) }
+
+// CloseWithCause is Close(sentError), except that GetError and the streams return cause.
+func (c *Connection) CloseWithCause(sentError, cause error) {
+	c.endConnection(closure{err: cause, sentError: sentError, endTime: Never, pendingCount: closeCopyCount})
 }
 
 // Abort ends the connection without telling the peer.
@@ -50,7 +56,7 @@ func (c *Connection) endConnection(state closure) {
 	}
 	c.closure = state
 	if c.handshake != nil {
-		_ = c.handshake.tls.Close() // This ends its goroutine, and returns the handshake's error.
+		c.handshake.stopTLS()
 	}
 	c.streams.closeTable()
 }
@@ -70,19 +76,19 @@ func (c *Connection) handleCloseFrame(now time.Duration, frameType int64, fields
 	reason := string(fields.readBytes(fields.readVarint()))
 	var err error = &TransportError{Code: code, Reason: reason, IsRemote: true}
 	if frameType == frameApplicationClose {
-		err = &transport.Error{Code: transport.ConvertErrorCode(uint64(code)), Reason: reason, IsSession: true, IsRemote: true}
+		err = c.codec.DecodeClose(code, reason)
 	}
 	if !fields.isTruncated {
-		c.endConnection(closure{err: err, isSilent: true, endTime: now + 3*c.recovery.getProbeDelay()})
+		c.endConnection(closure{err: err, isSilent: true, endTime: now + min(3*c.recovery.getProbeDelay(), maxClosingPeriod)})
 	}
 }
 
 // appendCloseFrame hides an application's code and reason below the application level (RFC 9000, section 10.2.3).
 func (c *closure) appendCloseFrame(payload []byte, isApplicationLevel bool) []byte {
 	var reason string
-	if closeError, isApplication := errors.AsType[*transport.Error](c.err); isApplication && isApplicationLevel {
+	if closeError, isApplication := errors.AsType[*transport.Error](c.sentError); isApplication && isApplicationLevel {
 		payload, reason = appendVarints(payload, frameApplicationClose, int64(closeError.Code)), closeError.Reason
-	} else if transportError, isTransport := errors.AsType[*TransportError](c.err); isTransport {
+	} else if transportError, isTransport := errors.AsType[*TransportError](c.sentError); isTransport {
 		payload = appendVarints(payload, frameTransportClose, transportError.Code, 0)
 		if isApplicationLevel {
 			reason = transportError.Reason
@@ -104,7 +110,7 @@ func (c *Connection) writeCloseDatagram(now time.Duration, buffer []byte) []byte
 		}
 	}
 	c.closure.pendingCount--
-	c.closure.endTime = min(c.closure.endTime, now+3*(c.recovery.getProbeDelay()+deferredAckDelay))
+	c.closure.endTime = min(c.closure.endTime, now+min(3*(c.recovery.getProbeDelay()+deferredAckDelay), maxClosingPeriod))
 	if !c.isEstablished {
 		return c.writeHandshakeDatagram(now, buffer)
 	}

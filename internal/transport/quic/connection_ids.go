@@ -2,6 +2,7 @@ package quic
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
@@ -18,7 +19,8 @@ const (
 	maxRetirementCount = 64
 )
 
-// RoutingKey is the random start of all local IDs of one connection. Their sequence number follows it.
+// RoutingKey identifies a connection at its endpoint. Between relays it is the random start of all
+// local IDs, and their sequence number follows it. A ClientProfile encrypts both.
 type RoutingKey [connectionIDBytes - 4]byte
 
 // ParseRoutingKey returns the key of the connection that may have issued id, or the zero key.
@@ -27,6 +29,14 @@ func ParseRoutingKey(id []byte) (key RoutingKey) {
 		key = RoutingKey(id)
 	}
 	return key
+}
+
+// GetRoutingKey returns the key of the connection that may have issued the destination ID of header, or the zero key.
+func (c *Config) GetRoutingKey(header *Header) RoutingKey {
+	if c.Clients != nil {
+		return c.Clients.decryptKey(header)
+	}
+	return ParseRoutingKey(header.DestinationID)
 }
 
 // GetRoutingKey returns the key that the peer's packets have in their destination ID.
@@ -40,20 +50,25 @@ type peerID struct {
 // connectionIDs are the IDs of both sides (RFC 9000, section 5.1).
 type connectionIDs struct {
 	key            RoutingKey
+	profile        *ClientProfile
 	localSequences [localIDCount]int64
 	isLocalPending [localIDCount]bool
 	// The peer is asked to retire the local IDs below obsoleteBelow.
 	obsoleteBelow int64
 
-	peerIDs []peerID // The first is in use.
+	peerIDs []peerID // The first is in use, and the others ascend.
 	// Peer IDs below retiredBelow have been retired, or will be on arrival.
 	retiredBelow       int64
 	pendingRetirements []int64
 }
 
-func newConnectionIDs() connectionIDs {
+func newConnectionIDs(profile *ClientProfile) connectionIDs {
 	ids := connectionIDs{localSequences: [...]int64{0, 1}, isLocalPending: [...]bool{false, true}, peerIDs: make([]peerID, 1)}
-	rand.Read(ids.key[:])
+	if ids.profile = profile; profile != nil {
+		ids.key = profile.allocateKey()
+	} else {
+		rand.Read(ids.key[:])
+	}
 	return ids
 }
 
@@ -67,6 +82,9 @@ func (c *Connection) ReplaceLocalIDs() {
 }
 
 func (c *connectionIDs) getLocalID(sequence int64) []byte {
+	if c.profile != nil {
+		return c.profile.encryptID(c.key, sequence)
+	}
 	return binary.BigEndian.AppendUint32(bytes.Clone(c.key[:]), uint32(sequence))
 }
 
@@ -119,19 +137,30 @@ func (c *connectionIDs) handleNewID(fields *decoder) error {
 	}
 	if !slices.ContainsFunc(c.peerIDs, func(known peerID) bool { return known.sequence == sequence }) {
 		c.peerIDs = append(c.peerIDs, added)
+		slices.SortFunc(c.peerIDs[1:], func(a, b peerID) int { return cmp.Compare(a.sequence, b.sequence) })
 	}
 	if c.peerIDs[0].resetToken == nil && sequence > 0 { // Only an ID with a token reveals the peer's restart.
 		retirePriorTo = max(retirePriorTo, 1)
 	}
-	c.retiredBelow = max(c.retiredBelow, retirePriorTo)
+	c.retirePeerIDs(retirePriorTo)
+	if len(c.peerIDs) > maxPeerIDCount {
+		return newTransportError(codeConnectionIDLimit, "%d active connection IDs, expected at most %d", len(c.peerIDs), maxPeerIDCount)
+	}
+	return nil
+}
+
+// retirePeerIDs retires those below sequence. At least one other must exist.
+func (c *connectionIDs) retirePeerIDs(sequence int64) {
+	c.retiredBelow = max(c.retiredBelow, sequence)
 	c.peerIDs = slices.DeleteFunc(c.peerIDs, func(known peerID) bool {
 		if known.sequence < c.retiredBelow {
 			c.pendingRetirements = append(c.pendingRetirements, known.sequence)
 		}
 		return known.sequence < c.retiredBelow
 	})
-	if len(c.peerIDs) > maxPeerIDCount {
-		return newTransportError(codeConnectionIDLimit, "%d active connection IDs, expected at most %d", len(c.peerIDs), maxPeerIDCount)
-	}
-	return nil
+}
+
+// getNextPeerID returns the ID for a new path (RFC 9000, section 9.5), or the current one if the peer has issued no other.
+func (c *connectionIDs) getNextPeerID() *peerID {
+	return &c.peerIDs[max(slices.IndexFunc(c.peerIDs, func(known peerID) bool { return known.sequence > c.peerIDs[0].sequence }), 0)]
 }

@@ -9,6 +9,7 @@ import (
 // Transport error codes (RFC 9000, section 20.1).
 const (
 	codeInternal           = 0x01
+	codeConnectionRefused  = 0x02
 	codeFlowControl        = 0x03
 	codeStreamLimit        = 0x04
 	codeStreamState        = 0x05

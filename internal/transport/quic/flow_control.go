@@ -11,7 +11,7 @@ const (
 	// A window costs memory only while received data is unread.
 	streamWindow     = 8 << 20
 	connectionWindow = 32 << 20
-	// creditStepBytes is the consumed data per MAX_DATA or MAX_STREAM_DATA frame. It is less than any reserve below.
+	// creditStepBytes bounds the consumed data per MAX_DATA or MAX_STREAM_DATA frame. It is less than any reserve below.
 	creditStepBytes = 1 << 20
 
 	// Media leaves 1/4 of the peer's connection window unused, and announcements 1/16. Data
@@ -30,6 +30,7 @@ const (
 type flowControl struct {
 	sentBytes, sendLimit, peerWindow           int64
 	receivedBytes, consumedBytes, receiveLimit int64
+	window                                     int64
 	isLimitPending                             bool
 	nextExtraCreditTime                        time.Duration
 }
@@ -53,9 +54,13 @@ func (f *flowControl) receiveBytes(byteCount int64) error {
 }
 
 func (f *flowControl) consumeBytes(byteCount int64) {
-	if f.consumedBytes += byteCount; f.consumedBytes+connectionWindow-f.receiveLimit >= creditStepBytes {
-		f.receiveLimit, f.isLimitPending = f.consumedBytes+connectionWindow, true
+	if f.consumedBytes += byteCount; f.consumedBytes+f.window-f.receiveLimit >= getCreditStep(f.window) {
+		f.renewCredit()
 	}
+}
+
+func (f *flowControl) renewCredit() {
+	f.receiveLimit, f.isLimitPending = max(f.receiveLimit, f.consumedBytes+f.window), true
 }
 
 // getExtraCreditTime returns when grantExtraCredit is due, or Never.

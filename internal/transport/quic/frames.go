@@ -28,6 +28,10 @@ const (
 	frameTransportClose     = 0x1c
 	frameApplicationClose   = 0x1d
 	frameHandshakeDone      = 0x1e
+	// Only a ClientProfile has these, of draft-ietf-quic-reliable-stream-reset and RFC 9221.
+	frameResetStreamAt      = 0x24
+	frameDatagram           = 0x30
+	frameDatagramWithLength = 0x31
 
 	// The flags in the type of a STREAM frame.
 	streamFinBit    = 0x01
@@ -39,6 +43,7 @@ const (
 	handshakeFrames    = 1<<framePadding | 1<<framePing | 1<<frameAck | 1<<frameAckWithECN | 1<<frameCrypto | 1<<frameTransportClose
 	nonElicitingFrames = 1<<framePadding | 1<<frameAck | 1<<frameAckWithECN | 1<<frameTransportClose | 1<<frameApplicationClose
 	probingFrames      = 1<<framePadding | 1<<frameNewConnectionID | 1<<framePathChallenge | 1<<framePathResponse
+	extensionFrames    = 1<<frameResetStreamAt | 1<<frameDatagram | 1<<frameDatagramWithLength
 	listenerFrames     = 1<<frameNewToken | 1<<frameHandshakeDone
 )
 
@@ -49,10 +54,10 @@ func (c *Connection) handleFrames(now time.Duration, payload []byte, incoming *i
 			continue
 		}
 		frameType := fields.readVarint()
-		if frameType > frameHandshakeDone {
+		typeBit := uint64(1) << frameType
+		if frameType > frameHandshakeDone && (typeBit&extensionFrames == 0 || c.config.Clients == nil) {
 			return newTransportError(codeFrameEncoding, "unknown frame type %#x", frameType)
 		}
-		typeBit := uint32(1) << frameType
 		if incoming.level != nil && typeBit&handshakeFrames == 0 || !c.isDialer && typeBit&listenerFrames != 0 {
 			return newTransportError(codeProtocolViolation, "frame type %#x is not allowed in this packet", frameType)
 		}
@@ -72,23 +77,26 @@ func (c *Connection) handleFrames(now time.Duration, payload []byte, incoming *i
 // handleFrame may act on the zero values of a truncated frame, which then closes the connection.
 func (c *Connection) handleFrame(now time.Duration, frameType int64, fields *decoder, incoming *incomingPacket) error {
 	if frameType&^streamFlagBits == frameStream {
+		incoming.hasStreamData = true
 		return c.handleStreamFrame(frameType, fields)
 	}
 	switch frameType {
 	case framePing:
 		incoming.hasPing = true
 	case frameAck, frameAckWithECN:
-		return c.handleAckFrame(now, incoming.space, fields, frameType == frameAckWithECN)
+		return c.handleAckFrame(now, incoming, fields, frameType == frameAckWithECN)
 	case frameCrypto:
 		offset, data := fields.readVarint(), fields.readBytes(fields.readVarint())
 		if incoming.level != nil {
 			return c.handleCryptoData(now, incoming.level, offset, data)
 		}
 		return c.handleLateTLSData(offset, data)
-	case frameResetStream, frameStopSending, frameMaxStreamData, frameStreamDataBlocked:
+	case frameResetStream, frameResetStreamAt, frameStopSending, frameMaxStreamData, frameStreamDataBlocked:
 		return c.handleStreamControlFrame(frameType, fields)
-	case frameNewToken:
+	case frameNewToken, frameDatagramWithLength: // Clients send datagrams only to get an acknowledgement.
 		fields.readBytes(fields.readVarint())
+	case frameDatagram:
+		fields.data = nil
 	case frameMaxData:
 		c.streams.handleMaxData(fields.readVarint())
 	case frameMaxBidiStreams, frameMaxUniStreams:
@@ -137,8 +145,13 @@ func (c *Connection) handleStreamFrame(frameType int64, fields *decoder) error {
 
 func (c *Connection) handleStreamControlFrame(frameType int64, fields *decoder) error {
 	id, value, finalSize := fields.readVarint(), fields.readVarint(), int64(0)
-	if frameType == frameResetStream {
+	isReset := frameType == frameResetStream || frameType == frameResetStreamAt
+	if isReset {
 		finalSize = fields.readVarint()
+	}
+	// No reader has a use for the start of a stream that was reset, so the reliable part is discarded like the rest.
+	if frameType == frameResetStreamAt && fields.readVarint() > finalSize {
+		return newTransportError(codeFrameEncoding, "the reliable size of stream %d exceeds its final size %d", id, finalSize)
 	}
 	if fields.isTruncated {
 		return nil
@@ -146,10 +159,14 @@ func (c *Connection) handleStreamControlFrame(frameType int64, fields *decoder) 
 	stream, err := c.findStream(id, frameType)
 	switch {
 	case stream == nil:
-	case frameType == frameResetStream:
-		err = stream.handleReset(c.streams.decodeReset(value), finalSize)
+	case isReset:
+		if reset := c.codec.DecodeReset(value); reset != nil {
+			err = stream.handleReset(reset, finalSize)
+		}
 	case frameType == frameStopSending:
-		stream.resetOutput(c.streams.decodeReset(value))
+		if reset := c.codec.DecodeReset(value); reset != nil {
+			stream.resetOutput(reset)
+		}
 	case frameType == frameMaxStreamData:
 		stream.output.limit = max(stream.output.limit, value)
 		stream.scheduleOutput()

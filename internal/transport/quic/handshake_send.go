@@ -80,14 +80,18 @@ func (c *Connection) buildHandshakePayload(now time.Duration, level *handshakeLe
 	return payload, packet
 }
 
-// appendLongHeader uses a packet number of four bytes, so that any payload leaves a full sample for header protection.
 func (c *Connection) appendLongHeader(output []byte, level *handshakeLevel, payloadBytes int) []byte {
-	output = binary.BigEndian.AppendUint32(append(output, longHeaderBit|fixedBit|byte(level.packetType)<<4|(maxNumberBytes-1)), version1)
-	output = appendShortBytes(appendShortBytes(output, c.ids.peerIDs[0].id), c.ids.getLocalID(0))
-	if level.packetType == packetInitial {
-		output = append(appendVarints(output, int64(len(c.handshake.token))), c.handshake.token...)
+	return level.appendHeader(output, &Header{DestinationID: c.ids.peerIDs[0].id, SourceID: c.ids.getLocalID(0), token: c.handshake.token}, payloadBytes)
+}
+
+// appendHeader uses a packet number of four bytes, so that any payload leaves a full sample for header protection.
+func (l *handshakeLevel) appendHeader(output []byte, header *Header, payloadBytes int) []byte {
+	output = binary.BigEndian.AppendUint32(append(output, longHeaderBit|fixedBit|byte(l.packetType)<<4|(maxNumberBytes-1)), version1)
+	output = appendShortBytes(appendShortBytes(output, header.DestinationID), header.SourceID)
+	if l.packetType == packetInitial {
+		output = append(appendVarints(output, int64(len(header.token))), header.token...)
 	}
 	const twoByteVarint = 0x4000
 	output = binary.BigEndian.AppendUint16(output, twoByteVarint|uint16(maxNumberBytes+payloadBytes+tagBytes))
-	return appendNumber(output, level.sent.packets.end, maxNumberBytes)
+	return appendNumber(output, l.sent.packets.end, maxNumberBytes)
 }

@@ -43,16 +43,25 @@ type Header struct {
 	packetBytes  int
 }
 
-// ParseHeader parses the first packet of datagram.
+// ParseHeader parses the first packet of a datagram for an endpoint without a ClientProfile.
 func ParseHeader(datagram []byte) (header Header, isValid bool) {
+	return (&Config{}).ParseHeader(datagram)
+}
+
+// ParseHeader parses the first packet of datagram.
+func (c *Config) ParseHeader(datagram []byte) (header Header, isValid bool) {
 	if len(datagram) == 0 {
 		return header, false
 	}
 	fields := decoder{data: datagram[1:]}
 	header.packetBytes = len(datagram)
 	if datagram[0]&longHeaderBit == 0 {
-		header.packetType, header.numberOffset = packetShort, 1+connectionIDBytes
-		header.DestinationID = fields.readBytes(connectionIDBytes)
+		idBytes := connectionIDBytes
+		if c.Clients != nil {
+			idBytes = clientIDBytes
+		}
+		header.packetType, header.numberOffset = packetShort, 1+idBytes
+		header.DestinationID = fields.readBytes(int64(idBytes))
 		return header, !fields.isTruncated
 	}
 	version := fields.readBytes(4)

@@ -5,12 +5,6 @@ import (
 	"crypto/tls"
 )
 
-// Frame types of RFC 9221 and draft-ietf-quic-reliable-stream-reset, which only an Inspector knows.
-const (
-	frameResetStreamAt      = 0x24
-	frameDatagramWithLength = 0x31
-)
-
 // Inspector reads a client's short packets before the QUIC stack that serves the connection does, to find
 // the streams that they open and the packets that were lost. It is not safe for concurrent use.
 type Inspector struct {

@@ -24,11 +24,21 @@ func (c *Connection) handleLateTLSData(offset int64, data []byte) error {
 		if !c.isDialer || unread[0] != tlsNewSessionTicket {
 			return newTransportError(codeFirstAlert+tlsAlertUnexpectedMessage, "TLS message type %d is not allowed after the handshake", unread[0])
 		}
-		messageBytes := tlsHeaderBytes + int(binary.BigEndian.Uint32(unread)&tlsLengthMask)
-		if len(unread) < messageBytes {
+		messageBytes := getTLSMessageBytes(unread)
+		if messageBytes == 0 {
 			break
 		}
 		input.discardData(messageBytes)
 	}
 	return nil
+}
+
+// getTLSMessageBytes returns the size of the message at the start of data, or 0 if that is incomplete.
+func getTLSMessageBytes(data []byte) int {
+	if len(data) >= tlsHeaderBytes {
+		if messageBytes := tlsHeaderBytes + int(binary.BigEndian.Uint32(data)&tlsLengthMask); messageBytes <= len(data) {
+			return messageBytes
+		}
+	}
+	return 0
 }

@@ -48,7 +48,7 @@ func (c *Connection) SendMessage(data []byte) error {
 }
 
 func (m *messageState) recycleStream(stream *Stream) {
-	if m.openCount--; len(m.spareStreams) < maxSpareStreamCount && stream.pendingFrames == 0 {
+	if m.openCount--; len(m.spareStreams) < maxSpareStreamCount {
 		m.spareStreams = append(m.spareStreams, stream)
 	}
 }
@@ -79,7 +79,7 @@ func (t *streamTable) handleWholeMessage(id int64, data []byte) error {
 	}
 	t.flow.consumeBytes(int64(len(data)))
 	t.counts[Unidirectional].addIncomingIndex(id >> 2)
-	t.counts[Unidirectional].completeIncomingStream()
+	t.completeIncomingStream(Unidirectional)
 	t.messages.handleMessage(data)
 	return nil
 }
@@ -91,15 +91,15 @@ func (s *Stream) classifyInput() {
 	isMessage := bytes.HasPrefix(data, t.messages.prefix)
 	switch {
 	case s.input.reset != nil: // Nothing is left that a reader could use.
-		s.isUnclassified, s.isAccepted = false, true
+		s.markAccepted()
 	case !isMessage && (err != nil || !bytes.HasPrefix(t.messages.prefix, data)):
 		s.isUnclassified = false
 		t.counts[Unidirectional].unaccepted.pushBack(s)
 	case isMessage && s.input.highestOffset > transport.MaxMessageBytes:
-		s.isUnclassified, s.isAccepted = false, true
+		s.markAccepted()
 		s.CancelRead(transport.CodeLimitExceeded)
 	case err != nil:
-		s.isUnclassified, s.isAccepted = false, true
+		s.markAccepted()
 		t.messages.handleMessage(data)
 		s.Discard(len(data))
 	}

@@ -2,18 +2,18 @@ package quic
 
 const (
 	// maxControlFrameBytes is the size of the largest control frame: NEW_CONNECTION_ID.
-	maxControlFrameBytes = 1 + 8 + 1 + 1 + connectionIDBytes + resetTokenBytes
+	maxControlFrameBytes = 1 + 8 + 8 + 1 + connectionIDBytes + resetTokenBytes
 	// minPayloadBytes makes every packet to a relay long enough for a stateless reset, and for header protection.
 	minPayloadBytes = 4
 )
 
 // packetBuilder collects the frames of one short packet.
 type packetBuilder struct {
-	payload         []byte
-	maxPayloadBytes int
-	frames          *deque[sentFrame]
-	firstFrame      int64
-	numberBytes     int
+	destinationID, payload []byte
+	maxPayloadBytes        int
+	frames                 *deque[sentFrame]
+	firstFrame             int64
+	numberBytes            int
 
 	class trafficClass
 	// backlogBytes is the data of ordered urgent streams that is in the packet or waits behind it.
@@ -45,11 +45,15 @@ func padPayload(payload []byte, minBytes int) []byte {
 	return append(payload, make([]byte, max(minBytes-len(payload), 0))...)
 }
 
-func (c *Connection) startShortPacket() {
+func (c *Connection) startShortPacket() { c.startShortPacketTo(c.ids.peerIDs[0].id) }
+
+func (c *Connection) startShortPacketTo(destinationID []byte) {
 	b, sent := &c.builder, &c.application.sent
+	c.skips.skipNumberIfDue(sent)
+	b.destinationID = destinationID
 	b.payload, b.frames, b.firstFrame = b.storage[:0], &sent.frames, sent.frames.end
 	b.numberBytes = getNumberBytes(sent.packets.end, sent.largestAcknowledged)
-	b.maxPayloadBytes = MaxDatagramBytes - 1 - len(c.ids.peerIDs[0].id) - b.numberBytes - tagBytes
+	b.maxPayloadBytes = MaxDatagramBytes - 1 - len(destinationID) - b.numberBytes - tagBytes
 	b.class, b.backlogBytes, b.hasMessage, b.needsRepair, b.hasCopy = classMedia, 0, false, false, false
 }
 
@@ -62,7 +66,7 @@ func (b *packetBuilder) getShortPacketBytes() int {
 func (c *Connection) sealShortPacket(buffer []byte, packet sentPacket) []byte {
 	c.updateKeysIfDue()
 	b, space := &c.builder, &c.application
-	header := append(append(buffer, fixedBit|c.keyPhase.bit|byte(b.numberBytes-1)), c.ids.peerIDs[0].id...)
+	header := append(append(buffer, fixedBit|c.keyPhase.bit|byte(b.numberBytes-1)), b.destinationID...)
 	header = appendNumber(header, space.sent.packets.end, b.numberBytes)
 	datagram := space.writeKeys.sealPacket(header, padPayload(b.payload, minPayloadBytes), space.sent.packets.end)
 	packet.firstFrame = b.firstFrame

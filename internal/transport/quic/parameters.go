@@ -23,6 +23,10 @@ const (
 	parameterConnectionIDLimit     = 0x0e
 	parameterInitialSourceID       = 0x0f
 	parameterRetrySourceID         = 0x10
+	parameterMaxDatagramFrameBytes = 0x20 // RFC 9221.
+	// draft-ietf-quic-reliable-stream-reset has had two identifiers.
+	parameterResetStreamAt        = 0x1d
+	parameterEarlierResetStreamAt = 0x17f7586d2cb571
 	// parameterDeferredAckDelay is private, and in milliseconds. If both sides send it, max_ack_delay applies
 	// only to packets with a PING frame, and this delay to all others. docs/transport.md explains why.
 	parameterDeferredAckDelay = 0x726d6164
@@ -32,6 +36,8 @@ const (
 	// advertisedDatagramBytes keeps the peer's packets within the least IPv6 MTU, so that its
 	// path MTU discovery cannot settle on a size that the path later stops carrying.
 	advertisedDatagramBytes = 1232
+	// maxDatagramFrameBytes allows any DATAGRAM frame that fits a packet (RFC 9221, section 3).
+	maxDatagramFrameBytes = 65535
 )
 
 // peerParameters are the transport parameters that the peer sent.
@@ -40,6 +46,7 @@ type peerParameters struct {
 	deferredAckDelay         time.Duration // 0 if the peer does not defer acknowledgements.
 	ackDelayExponent         int64
 	maxData                  int64
+	hasResetStreamAt         bool
 	// The initial windows of streams: bidirectional ones that the peer opens, those that this side opens, and unidirectional ones.
 	peerStreamData, ownStreamData, uniStreamData int64
 	maxStreams                                   [directionCount]int64
@@ -51,19 +58,26 @@ var defaultParameters = peerParameters{maxAckDelay: 25 * time.Millisecond, ackDe
 
 func (c *Connection) encodeParameters() (output []byte) {
 	appendParameter := func(id int64, value []byte) { output = append(appendVarints(output, id, int64(len(value))), value...) }
+	limits := c.config.getInitialLimits()
 	for _, parameter := range [][2]int64{
 		{parameterIdleTimeout, IdleTimeout.Milliseconds()},
 		{parameterMaxDatagramBytes, advertisedDatagramBytes},
-		{parameterMaxData, connectionWindow},
-		{parameterLocalStreamData, streamWindow},
-		{parameterRemoteStreamData, streamWindow},
-		{parameterUniStreamData, streamWindow},
-		{parameterMaxBidiStreams, MaxStreamCount},
-		{parameterMaxUniStreams, MaxStreamCount},
+		{parameterMaxData, limits.ConnectionWindowBytes},
+		{parameterLocalStreamData, limits.StreamWindowBytes},
+		{parameterRemoteStreamData, limits.StreamWindowBytes},
+		{parameterUniStreamData, limits.StreamWindowBytes},
+		{parameterMaxBidiStreams, limits.StreamCount},
+		{parameterMaxUniStreams, limits.StreamCount},
 		{parameterConnectionIDLimit, maxPeerIDCount},
-		{parameterDeferredAckDelay, deferredAckDelay.Milliseconds()},
 	} {
 		appendParameter(parameter[0], appendVarints(nil, parameter[1]))
+	}
+	if c.config.Clients != nil {
+		appendParameter(parameterMaxDatagramFrameBytes, appendVarints(nil, maxDatagramFrameBytes))
+		appendParameter(parameterResetStreamAt, nil)
+		appendParameter(parameterEarlierResetStreamAt, nil)
+	} else {
+		appendParameter(parameterDeferredAckDelay, appendVarints(nil, deferredAckDelay.Milliseconds()))
 	}
 	firstID := c.ids.getLocalID(0)
 	appendParameter(parameterInitialSourceID, firstID)
@@ -132,6 +146,8 @@ func (p *peerParameters) setParameter(id int64, value []byte) (isValid bool) {
 		p.ackDelayExponent = parseInteger(0, 20)
 	case parameterMaxAckDelay:
 		p.maxAckDelay = time.Duration(parseInteger(0, maxDelayMilliseconds)) * time.Millisecond
+	case parameterResetStreamAt, parameterEarlierResetStreamAt:
+		p.hasResetStreamAt, isValid = true, len(value) == 0
 	case parameterDeferredAckDelay:
 		p.deferredAckDelay = time.Duration(parseInteger(1, maxDelayMilliseconds)) * time.Millisecond
 	}

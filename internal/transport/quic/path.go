@@ -7,68 +7,122 @@ import (
 	"time"
 )
 
-const challengeBytes = 8
+const (
+	challengeBytes = 8
+	// maxChallengeCount transmissions without an answer end a validation. The next packet from that address starts another.
+	maxChallengeCount = 5
+)
 
-// path follows the peer to a new address, once that address has answered two challenges (RFC 9000, sections 8.2 and 9).
-// The first is short, which keeps it within the anti-amplification limit. The second validates the path MTU.
+// path follows the peer to a new address once that has answered a challenge of full size (RFC 9000, sections 8.2 and 9).
+// Where the anti-amplification limit does not allow that size, a short challenge goes first. Until then, data goes to the old address.
 type path struct {
-	address netip.AddrPort
+	address   netip.AddrPort
+	candidate candidatePath
 
-	candidate            netip.AddrPort
-	hasCandidateAnswered bool
-	challenge            [challengeBytes]byte
-	// challengeTime is when challenge was chosen, and nextChallengeTime when it may be sent again.
-	challengeTime, nextChallengeTime time.Duration
-	isChallengePending               bool
-
+	// Only the latest challenge of the peer is answered.
 	response        [challengeBytes]byte
 	responseAddress netip.AddrPort // Valid while a response is pending.
+	canPadResponse  bool
 }
 
-// handleOtherAddress is called for the newest packet if it is from source, and that is not the peer's address.
-func (p *path) handleOtherAddress(now time.Duration, source netip.AddrPort, interval time.Duration) {
-	if now < p.nextChallengeTime {
-		return
-	}
-	if source != p.candidate {
-		p.candidate, p.hasCandidateAnswered = source, false
-		p.chooseChallenge(now)
-	}
-	p.isChallengePending, p.nextChallengeTime = true, now+interval
+// candidatePath is the validation of an address. It is zero if none is in progress.
+type candidatePath struct {
+	address   netip.AddrPort
+	challenge [challengeBytes]byte
+	// challengeTime is when challenge was first sent, and retryTime when it is sent again.
+	challengeTime, retryTime time.Duration
+	// creditBytes is what may be sent to address until it has answered.
+	creditBytes, sentCount           int
+	isPending, isPadded, hasAnswered bool
 }
 
-func (p *path) chooseChallenge(now time.Duration) {
+// handleSource follows each short packet. Only the newest packet moves the connection, and not if it merely probes.
+func (p *path) handleSource(incoming *incomingPacket, packetBytes int, isNewest bool) {
+	if isNewest && incoming.isNonProbing && incoming.source != p.candidate.address {
+		if p.candidate = (candidatePath{}); incoming.source != p.address {
+			p.candidate.address = incoming.source
+			p.candidate.chooseChallenge()
+		}
+	}
+	creditBytes := amplificationFactor * packetBytes
+	if incoming.hasChallenge { // The response gets half, which exceeds its size without padding.
+		creditBytes /= 2
+		p.canPadResponse = creditBytes >= MaxDatagramBytes
+	}
+	if incoming.source == p.candidate.address {
+		p.candidate.creditBytes += creditBytes
+	}
+}
+
+func (p *candidatePath) chooseChallenge() {
 	rand.Read(p.challenge[:])
-	p.challengeTime, p.isChallengePending = now, true
+	p.isPending, p.sentCount = true, 0
+}
+
+func (p *path) getRetryTime() time.Duration {
+	if p.candidate.sentCount == 0 || p.candidate.isPending {
+		return Never
+	}
+	return p.candidate.retryTime
+}
+
+func (p *path) repeatChallenge() {
+	if p.candidate.isPending = true; p.candidate.sentCount == maxChallengeCount {
+		p.candidate = candidatePath{}
+	}
 }
 
 func (c *Connection) handlePathResponse(now time.Duration, data []byte) {
-	switch p := &c.path; {
-	case !p.candidate.IsValid() || !bytes.Equal(data, p.challenge[:]):
-	case !p.hasCandidateAnswered:
-		p.hasCandidateAnswered = true
-		p.chooseChallenge(now)
+	switch candidate := &c.path.candidate; {
+	case candidate.sentCount == 0 || !bytes.Equal(data, candidate.challenge[:]):
+	case !candidate.isPadded:
+		candidate.hasAnswered = true
+		candidate.chooseChallenge()
 	default:
-		if p.candidate.Addr() != p.address.Addr() { // A new port alone is a NAT rebinding (RFC 9000, section 9.4).
-			c.recovery.controller.HandleNewPath(now, now-p.challengeTime)
+		r := &c.recovery
+		if candidate.address.Addr() != c.path.address.Addr() { // A new port alone is a NAT rebinding (RFC 9000, section 9.4).
+			r.controller.HandleNewPath(now, now-candidate.challengeTime)
 		}
-		p.address, p.candidate, p.isChallengePending = p.candidate, netip.AddrPort{}, false
+		if r.probeExponent = 0; r.bytesInFlight > 0 { // The probe's acknowledgement reveals what the old path has lost.
+			r.pendingProbes = 1
+		}
+		c.ids.retirePeerIDs(c.ids.getNextPeerID().sequence)
+		c.path.address, *candidate = candidate.address, candidatePath{}
 	}
 }
 
-// writePathDatagram pads only for a validated address.
+// writePathDatagram returns no datagram if no response or challenge is due, or if the latter lacks credit.
 func (c *Connection) writePathDatagram(now time.Duration, buffer []byte) (datagram []byte, destination netip.AddrPort) {
-	c.startShortPacket()
-	p, builder := &c.path, &c.builder
-	if p.responseAddress.IsValid() {
-		builder.payload = append(append(builder.payload, framePathResponse), p.response[:]...)
+	switch p, candidate := &c.path, &c.path.candidate; {
+	case p.responseAddress.IsValid():
 		destination, p.responseAddress = p.responseAddress, netip.AddrPort{}
-	} else {
-		builder.payload = append(append(builder.payload, framePathChallenge), p.challenge[:]...)
-		destination, p.isChallengePending = p.candidate, false
-	}
-	if destination == p.address || destination == p.candidate && p.hasCandidateAnswered {
-		builder.payload = padPayload(builder.payload, builder.maxPayloadBytes)
+		c.buildPathPacket(destination, framePathResponse, p.response, p.canPadResponse)
+	case candidate.isPending:
+		if candidate.sentCount == 0 {
+			candidate.challengeTime, candidate.isPadded = now, candidate.hasAnswered || candidate.creditBytes >= MaxDatagramBytes
+		}
+		destination, candidate.isPending = candidate.address, false
+		candidate.retryTime = now + max(c.recovery.getProbeDelay(), minRepeatedProbeDelay)<<candidate.sentCount
+		candidate.sentCount++
+		c.buildPathPacket(destination, framePathChallenge, candidate.challenge, candidate.isPadded)
+		if !candidate.hasAnswered && candidate.creditBytes < c.builder.getShortPacketBytes() {
+			return nil, destination
+		}
+		candidate.creditBytes -= c.builder.getShortPacketBytes()
+	default:
+		return nil, destination
 	}
 	return c.sealShortPacket(buffer, sentPacket{sentTime: now}), destination
+}
+
+func (c *Connection) buildPathPacket(destination netip.AddrPort, frameType byte, data [challengeBytes]byte, isPadded bool) {
+	if destination == c.path.address {
+		c.startShortPacket()
+	} else {
+		c.startShortPacketTo(c.ids.getNextPeerID().id)
+	}
+	b := &c.builder
+	if b.payload = append(append(b.payload, frameType), data[:]...); isPadded {
+		b.payload = padPayload(b.payload, b.maxPayloadBytes)
+	}
 }

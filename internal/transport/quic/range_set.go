@@ -48,6 +48,13 @@ func (s *rangeSet) removeBelow(value int64) {
 	}
 }
 
+func (s *rangeSet) removeFrom(value int64) {
+	if *s = slices.DeleteFunc(*s, func(i interval) bool { return i.start >= value }); len(*s) > 0 {
+		last := &(*s)[len(*s)-1]
+		last.end = min(last.end, value)
+	}
+}
+
 // extendPrefix adds [start, end) to the union of [0, prefixEnd) and the set. It returns
 // the new end of that prefix, and leaves in the set only what is beyond it.
 func (s *rangeSet) extendPrefix(prefixEnd, start, end int64) int64 {

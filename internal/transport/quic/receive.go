@@ -13,6 +13,7 @@ type incomingPacket struct {
 	source netip.AddrPort
 	// What its frames were. A packet that only probes a path does not move the connection to it.
 	isAckEliciting, hasPing, isNonProbing bool
+	hasAck, hasChallenge, hasStreamData   bool
 }
 
 // HandleDatagram decrypts datagram in place, and does not retain it.
@@ -23,6 +24,11 @@ func (c *Connection) HandleDatagram(now time.Duration, datagram []byte, source n
 	}
 	if !c.isEstablished && !c.isDialer && source != c.path.address {
 		return // It must not raise the anti-amplification limit of another address.
+	}
+	if !c.isDialer && len(datagram) < MaxDatagramBytes && len(datagram) > 0 && datagram[0]&longHeaderBit != 0 {
+		if header, _ := c.config.ParseHeader(datagram); header.packetType == packetInitial { // RFC 9000, section 14.1.
+			datagram = datagram[header.packetBytes:]
+		}
 	}
 	c.statistics.BytesReceived += uint64(len(datagram))
 	for len(datagram) > 0 && c.closure.err == nil {
@@ -45,14 +51,14 @@ func (c *Connection) handleEarlyPackets(now time.Duration) {
 		}
 	}
 	if c.isConfirmed {
-		_ = c.handshake.tls.Close() // The handshake has succeeded.
+		c.handshake.stopTLS()
 		c.handshake = nil
 	}
 }
 
 // handleFirstPacket returns the rest of datagram.
 func (c *Connection) handleFirstPacket(now time.Duration, datagram []byte, source netip.AddrPort) []byte {
-	header, isValid := ParseHeader(datagram)
+	header, isValid := c.config.ParseHeader(datagram)
 	if !isValid || datagram[0]&fixedBit == 0 && !header.isVersionNegotiation() {
 		return nil
 	}
@@ -75,7 +81,7 @@ func (c *Connection) handleFirstPacket(now time.Duration, datagram []byte, sourc
 
 func (c *Connection) handlePacket(now time.Duration, header *Header, packet []byte, incoming *incomingPacket) {
 	space := incoming.space
-	if space.readKeys.aead == nil {
+	if space.readKeys.aead == nil || incoming.level == nil && !c.isEstablished {
 		if h := c.handshake; len(h.earlyPackets) < maxEarlyPacketCount && len(packet) <= 2*MaxDatagramBytes {
 			h.earlyPackets = append(h.earlyPackets, bytes.Clone(packet))
 		}
@@ -109,9 +115,13 @@ func (c *Connection) handlePacket(now time.Duration, header *Header, packet []by
 		c.handleError(err)
 		return
 	}
-	if incoming.level == nil && incoming.source != c.path.address && incoming.isNonProbing && number > space.received.largest {
-		c.path.handleOtherAddress(now, incoming.source, c.recovery.roundTrips.Smoothed)
+	if incoming.level == nil && (incoming.source != c.path.address || incoming.hasChallenge || c.path.candidate.address.IsValid()) {
+		c.path.handleSource(incoming, len(packet), number > space.received.largest)
 	}
+	if incoming.hasStreamData {
+		c.countDataPacket(len(packet))
+	}
+	c.needsPing = c.needsPing || c.isPinged && number > space.received.largest+1
 	space.received.recordPacket(now, number, c.getAckUrgency(incoming))
 	c.hasSentSinceReceiving = false
 	c.restartIdleTimer(now)
@@ -122,7 +132,9 @@ func (c *Connection) handleAuthenticLongHeader(now time.Duration, header *Header
 	if h.peerSourceID == nil {
 		h.peerSourceID = bytes.Clone(header.SourceID)
 		c.ids.peerIDs[0].id = h.peerSourceID
-		c.idleDeadline, c.firstPacketTime = now+IdleTimeout, now
+		if c.idleDeadline, c.firstPacketTime = now+IdleTimeout, now; c.config.Clients != nil {
+			c.idleDeadline = now + clientHandshakeTimeout
+		}
 	}
 	if header.packetType == packetHandshake && !c.isDialer && !h.initial.isDiscarded {
 		h.isAddressValidated = true

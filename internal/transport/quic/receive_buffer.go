@@ -7,8 +7,11 @@ import (
 
 // A buffer holds minFragmentCount fragments, and one more for each bytesPerFragment that flow control has charged for.
 const (
-	minFragmentCount = 8
+	// minFragmentCount holds a ClientHello that a browser has split and shuffled.
+	minFragmentCount = 64
 	bytesPerFragment = 64
+	// maxFragmentCount bounds the time of an insertion.
+	maxFragmentCount = 2048
 )
 
 // receiveBuffer reassembles the incoming bytes of a stream or of a TLS encryption level. A gap takes no memory.
@@ -33,10 +36,15 @@ func (b *receiveBuffer) insertData(offset int64, data []byte) error {
 		return b.insertFragment(offset, data)
 	}
 	b.extendQueue(offset, data)
-	for len(b.fragments) > 0 && b.fragments[0].offset <= b.contiguousOffset {
-		b.extendQueue(b.fragments[0].offset, b.fragments[0].data)
-		b.fragments[0].releaseBlock()
-		b.fragments = b.fragments[1:]
+	remaining := b.fragments
+	for ; len(remaining) > 0 && remaining[0].offset <= b.contiguousOffset; remaining = remaining[1:] {
+		b.extendQueue(remaining[0].offset, remaining[0].data)
+		remaining[0].releaseBlock()
+	}
+	if 4*len(remaining) < cap(b.fragments) { // A few fragments must not keep a large array.
+		b.fragments = append([]fragment(nil), remaining...)
+	} else {
+		b.fragments = slices.Delete(b.fragments, 0, len(b.fragments)-len(remaining))
 	}
 	return nil
 }
@@ -50,7 +58,7 @@ func (b *receiveBuffer) extendQueue(offset int64, data []byte) {
 }
 
 func (b *receiveBuffer) insertFragment(offset int64, data []byte) error {
-	if count := int64(len(b.fragments)); count > 0 && count >= minFragmentCount+(b.fragments[count-1].getEnd()-b.readOffset)/bytesPerFragment {
+	if count := int64(len(b.fragments)); count > 0 && count >= min(minFragmentCount+(b.fragments[count-1].getEnd()-b.readOffset)/bytesPerFragment, maxFragmentCount) {
 		return errPacketRefused
 	}
 	index, _ := slices.BinarySearchFunc(b.fragments, offset, func(f fragment, offset int64) int { return cmp.Compare(f.getEnd(), offset) })

@@ -49,3 +49,15 @@ func (b *sendBuffer) resolveFrame(frame sentFrame, isLost bool) {
 		b.acknowledgedOffset = offset
 	}
 }
+
+// truncateData drops the bytes from offset on. Frames that are resolved later must be cut there too.
+func (b *sendBuffer) truncateData(offset int64) {
+	kept := b.queue.data[:max(offset-b.acknowledgedOffset, 0)]
+	if b.queue.data = kept; len(kept) == 0 {
+		b.queue.releaseBlock()
+	} else {
+		b.queue.replaceBlock(len(kept))
+	}
+	b.acknowledged.removeFrom(offset)
+	b.lost.removeFrom(offset)
+}

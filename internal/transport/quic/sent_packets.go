@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// maxTrackedPacketCount stops data that would exceed it. Acknowledgements may add as many again.
+	// maxTrackedPacketCount is Connection.maxPacketCount between relays.
 	maxTrackedPacketCount = 1 << 15
 	// maxIdleRecordCount bounds the records of packets that the peer need not acknowledge.
-	maxIdleRecordCount = 128
+	maxIdleRecordCount = 64
 )
 
 // sentFrame is a frame that must be repeated if it is lost.
@@ -46,6 +46,7 @@ type sentPacket struct {
 	// isDeferred allows the peer to delay the acknowledgement until its next packet.
 	isDeferred bool
 	isResolved bool
+	isSkipped  bool
 }
 
 func (p *sentPacket) describeFlight(number int64) congestion.SentPacket {
@@ -84,7 +85,7 @@ func (c *Connection) recordPacket(space *packetSpace, packet sentPacket, packetB
 	if !packet.isAckEliciting {
 		space.sent.trimRecords()
 	}
-	if count := space.sent.packets.getLength(); count > 2*maxTrackedPacketCount {
+	if count := space.sent.packets.getLength(); count > 2*c.maxPacketCount {
 		c.Close(newTransportError(codeProtocolViolation, "the last %d packets were not acknowledged", count))
 	}
 }

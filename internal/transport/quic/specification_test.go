@@ -28,12 +28,12 @@ func TestNewPathIsValidatedAtFullSizeAndOnlyANewHostResetsItsEstimates(t *testin
 			for _, datagram := range takeDatagrams(p.dialer, p.now) {
 				p.listener.HandleDatagram(p.now, datagram, netip.MustParseAddrPort(address))
 			}
-			isChallenge := p.listener.path.isChallengePending
+			isChallenge := p.listener.path.candidate.isPending
 			for index, datagram := range takeDatagrams(p.listener, p.now) {
 				if isChallenge && index == 0 {
 					challengeSizes = append(challengeSizes, len(datagram))
 				}
-				p.dialer.HandleDatagram(p.now, datagram, listenerAddress)
+				p.dialer.HandleDatagram(p.now+newRoundTrip, datagram, listenerAddress)
 			}
 		}
 		require.Equal(t, address, p.listener.GetRemoteAddress().String())

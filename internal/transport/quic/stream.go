@@ -1,7 +1,5 @@
 package quic
 
-import "github.com/relaymesh/relaymesh/internal/transport"
-
 // StreamObserver is told when a stream may have progressed. It must not call the connection.
 type StreamObserver interface {
 	// HandleReadable follows new bytes or an error.
@@ -28,10 +26,8 @@ type Stream struct {
 	isUnclassified bool
 	isMessage      bool // Of an outgoing stream.
 	isRemoved      bool
-}
-
-func newRemoteReset(code int64) *transport.Error {
-	return &transport.Error{Code: transport.ConvertErrorCode(uint64(code)), IsRemote: true}
+	// hasWireCodes exempts the stream's resets from the ErrorCodec.
+	hasWireCodes bool
 }
 
 func (s *Stream) notifyReader() {
@@ -53,8 +49,9 @@ func (s *Stream) queueControlFrame(frameType byte) {
 	s.pendingFrames |= 1 << frameType
 }
 
+// removeIfComplete keeps a stream that is in the control queue, so that the stream limit bounds that queue.
 func (s *Stream) removeIfComplete() {
-	if s.isRemoved || !s.isAccepted || !s.input.isComplete || !s.output.isComplete {
+	if s.isRemoved || !s.isAccepted || !s.input.isComplete || !s.output.isComplete || s.pendingFrames != 0 {
 		return
 	}
 	s.isRemoved = true
@@ -64,6 +61,6 @@ func (s *Stream) removeIfComplete() {
 	case s.isMessage:
 		t.messages.recycleStream(s)
 	case !t.isLocal(s.id):
-		t.counts[getDirection(s.id)].completeIncomingStream()
+		t.completeIncomingStream(getDirection(s.id))
 	}
 }

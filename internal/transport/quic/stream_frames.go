@@ -18,26 +18,35 @@ func (t *streamTable) hasControlFrames() bool {
 }
 
 func (t *streamTable) appendControlFrames(b *packetBuilder) {
-	t.flow.isLimitPending = t.flow.isLimitPending && !b.addControlFrame(sentFrame{frameType: frameMaxData}, t.flow.receiveLimit)
-	for direction := range t.counts {
-		counts := &t.counts[direction]
-		counts.isLimitPending = counts.isLimitPending && !b.addControlFrame(sentFrame{frameType: byte(frameMaxBidiStreams + direction)}, counts.incomingLimit)
-	}
-	minFreeBytes := 2 * maxControlFrameBytes // All frames of one stream fit.
+	minFreeBytes := 3 * maxControlFrameBytes // All frames of one stream fit, and then the credit of the connection.
 	if t.scheduler.getNextStream(transport.PriorityAnnounce) != nil {
 		minFreeBytes = max(minFreeBytes, b.getFreeBytes()-sharedControlBytes)
 	}
 	for t.controlQueue.getLength() > 0 && b.getFreeBytes() >= minFreeBytes {
 		s := t.controlQueue.popFront()
 		if s.pendingFrames&(1<<frameResetStream) != 0 {
-			b.addControlFrame(sentFrame{frameType: frameResetStream, streamID: s.id}, s.id, s.connection.streams.encodeReset(s.output.reset), s.output.sentOffset)
+			s.appendResetFrame(b)
 		}
 		if s.pendingFrames&(1<<frameStopSending) != 0 && !s.input.isComplete {
-			b.addControlFrame(sentFrame{frameType: frameStopSending, streamID: s.id}, s.id, s.connection.streams.encodeReset(s.input.reset))
+			b.addControlFrame(sentFrame{frameType: frameStopSending, streamID: s.id}, s.id, s.encodeReset(s.input.reset))
 		} else if s.pendingFrames&(1<<frameMaxStreamData) != 0 && s.input.finalSize == unknownSize {
 			b.addControlFrame(sentFrame{frameType: frameMaxStreamData, streamID: s.id}, s.id, s.input.limit)
 		}
 		s.pendingFrames = 0
+		s.removeIfComplete()
+	}
+	t.flow.isLimitPending = t.flow.isLimitPending && !b.addControlFrame(sentFrame{frameType: frameMaxData}, t.flow.receiveLimit)
+	for direction := range t.counts {
+		counts := &t.counts[direction]
+		counts.isLimitPending = counts.isLimitPending && !b.addControlFrame(sentFrame{frameType: byte(frameMaxBidiStreams + direction)}, counts.incomingLimit)
+	}
+}
+
+func (s *Stream) appendResetFrame(b *packetBuilder) {
+	if output := &s.output; output.reliableBytes > 0 {
+		b.addControlFrame(sentFrame{frameType: frameResetStreamAt, streamID: s.id}, s.id, s.encodeReset(output.reset), output.sentOffset, int64(output.reliableBytes))
+	} else {
+		b.addControlFrame(sentFrame{frameType: frameResetStream, streamID: s.id}, s.id, s.encodeReset(output.reset), output.sentOffset)
 	}
 }
 
@@ -84,6 +93,9 @@ func (s *Stream) appendStreamFrame(b *packetBuilder) bool {
 	}
 	b.payload = append(b.payload, data...)
 	b.frames.pushBack(frame)
+	if previousUnsentBytes > 0 {
+		s.queueResetIfDue()
+	}
 
 	b.hasMessage, b.needsRepair = b.hasMessage || s.isMessage, b.needsRepair || !s.isMessage
 	if output.priority <= transport.PriorityAnnounce {
@@ -112,10 +124,14 @@ func (t *streamTable) resolveFrame(frame sentFrame, isLost bool) {
 	case s == nil:
 	case frame.frameType == frameStream:
 		s.resolveStreamFrame(frame, isLost)
+	case frame.frameType != frameResetStream && frame.frameType != frameResetStreamAt:
+		if isLost {
+			s.queueControlFrame(frame.frameType)
+		}
 	case isLost:
-		s.queueControlFrame(frame.frameType)
-	case frame.frameType == frameResetStream:
-		s.output.isComplete = true
-		s.removeIfComplete()
+		s.queueControlFrame(frameResetStream)
+	default:
+		s.output.isEndAcknowledged = true
+		s.completeOutputIfAcknowledged()
 	}
 }

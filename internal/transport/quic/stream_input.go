@@ -42,8 +42,10 @@ func (s *Stream) Discard(byteCount int) {
 		return
 	}
 	s.connection.streams.flow.consumeBytes(int64(byteCount))
-	if input.finalSize == unknownSize && input.readOffset+streamWindow-input.limit >= creditStepBytes {
-		input.limit = input.readOffset + streamWindow
+	// A short stream needs no MAX_STREAM_DATA frame, even if the window has been raised since the handshake.
+	window, step := s.connection.streams.streamWindow, getCreditStep(s.connection.config.getInitialLimits().StreamWindowBytes)
+	if input.finalSize == unknownSize && min(input.readOffset, input.readOffset+window-input.limit) >= step {
+		input.limit = input.readOffset + window
 		s.queueControlFrame(frameMaxStreamData)
 	}
 	s.updateInputState()
@@ -60,13 +62,19 @@ func (s *Stream) GetHighestOffset() int64 { return s.input.highestOffset }
 
 // CancelRead discards the stream's input, and asks the peer to stop sending.
 func (s *Stream) CancelRead(code transport.ErrorCode) {
+	if !s.input.isComplete {
+		s.cancelInput(&transport.Error{Code: code})
+	}
+}
+
+func (s *Stream) cancelInput(reset *transport.Error) {
 	if s.input.reset != nil || s.input.isComplete || s.connection.closure.err != nil {
 		return
 	}
 	if s.input.finalSize == unknownSize {
 		s.queueControlFrame(frameStopSending)
 	}
-	s.abandonInput(&transport.Error{Code: code})
+	s.abandonInput(reset)
 	s.updateInputState()
 }
 
@@ -74,6 +82,7 @@ func (s *Stream) CancelRead(code transport.ErrorCode) {
 func (s *Stream) abandonInput(reset *transport.Error) {
 	input := &s.input
 	s.connection.streams.flow.consumeBytes(input.highestOffset - input.readOffset)
+	s.connection.streams.fragmentCount -= len(input.fragments)
 	input.reset, input.queue, input.fragments = reset, byteQueue{}, nil
 	s.notifyReader()
 }
@@ -104,7 +113,7 @@ func (s *Stream) handleData(offset int64, data []byte, isFinal bool) error {
 		return err
 	}
 	if previousOffset := input.contiguousOffset; input.reset == nil {
-		if err := input.insertData(offset, data); err != nil {
+		if err := s.storeData(offset, data); err != nil {
 			return err
 		}
 		if input.contiguousOffset > previousOffset || isFinal {
@@ -113,6 +122,18 @@ func (s *Stream) handleData(offset int64, data []byte, isFinal bool) error {
 	}
 	s.updateInputState()
 	return nil
+}
+
+// storeData applies the connection's limit of fragments.
+func (s *Stream) storeData(offset int64, data []byte) error {
+	t, input := &s.connection.streams, &s.input
+	if offset > input.contiguousOffset && int64(t.fragmentCount) >= t.flow.window/windowBytesPerFragment {
+		return errPacketRefused
+	}
+	previousCount := len(input.fragments)
+	err := input.insertData(offset, data)
+	t.fragmentCount += len(input.fragments) - previousCount
+	return err
 }
 
 func (s *Stream) handleReset(reset *transport.Error, finalSize int64) error {

@@ -17,9 +17,12 @@ type streamOutput struct {
 	lowWatermarkBytes int
 	reset             *transport.Error // From either side.
 	priority          transport.Priority
+	// reliableBytes is the start of the stream that is delivered in spite of a reset.
+	reliableBytes uint8
 
-	isFinished, isFinPending, isFinAcknowledged bool
-	isComplete                                  bool
+	isFinished, isFinPending bool
+	// isEndAcknowledged refers to the reset if there is one, and otherwise to FIN.
+	isEndAcknowledged, isComplete bool
 }
 
 // GetWriteError returns why the stream takes no more data, or nil.
@@ -71,7 +74,7 @@ func (s *Stream) Reclaim() {
 func (s *Stream) copyBorrowedData(nextFrameBytes int) {
 	output := &s.output
 	switch {
-	case len(output.borrowed) == 0:
+	case len(output.borrowed) == 0 || output.reset != nil:
 	case s.GetUnsentBytes()-nextFrameBytes <= maxCopiedBytes:
 		output.appendData(output.borrowed)
 		if output.borrowed = nil; nextFrameBytes > 0 {
@@ -87,7 +90,7 @@ func (s *Stream) copyBorrowedData(nextFrameBytes int) {
 // GetUnsentBytes returns the queued or lent bytes that were never sent.
 func (s *Stream) GetUnsentBytes() int {
 	if s.output.reset != nil {
-		return 0
+		return int(max(int64(s.output.reliableBytes)-s.output.sentOffset, 0))
 	}
 	return int(s.output.getEndOffset()-s.output.sentOffset) + len(s.output.borrowed)
 }
@@ -117,11 +120,18 @@ func (s *Stream) resetOutput(reset *transport.Error) {
 	if output.reset != nil || output.isComplete || s.connection.closure.err != nil {
 		return
 	}
-	output.queue.releaseBlock()
-	output.reset, output.acknowledged, output.lost = reset, nil, nil
+	output.truncateData(int64(output.reliableBytes))
+	output.reset, output.isFinPending, output.isEndAcknowledged = reset, false, false
 	s.scheduleOutput()
-	s.queueControlFrame(frameResetStream)
+	s.queueResetIfDue()
 	s.notifyWriter()
+}
+
+// queueResetIfDue waits until the reliable bytes have had their flow control credit, since the final size includes them.
+func (s *Stream) queueResetIfDue() {
+	if s.output.reset != nil && s.output.sentOffset >= int64(s.output.reliableBytes) {
+		s.queueControlFrame(frameResetStream)
+	}
 }
 
 // scheduleOutput keeps the stream in the list of its priority while it has something to send.
@@ -131,7 +141,7 @@ func (s *Stream) scheduleOutput() {
 	hasFrame := len(output.lost) > 0 || unsentBytes > 0 && output.sentOffset < output.limit || unsentBytes == 0 && output.isFinPending
 	switch {
 	case s.connection.closure.err != nil:
-	case !hasFrame || output.reset != nil:
+	case !hasFrame:
 		scheduler.removeStream(s)
 	case output.priority >= transport.PriorityMedia && output.isFinished && output.sentOffset > 0 && unsentBytes <= maxCopiedBytes:
 		// The short rest of a started stream goes first, since both sides hold the stream until it arrives.
@@ -144,15 +154,21 @@ func (s *Stream) scheduleOutput() {
 func (s *Stream) resolveStreamFrame(frame sentFrame, isLost bool) {
 	output := &s.output
 	if output.reset != nil {
-		return
+		frame.length, frame.isFinal = uint16(min(max(int64(output.reliableBytes)-frame.value, 0), int64(frame.length))), false
 	}
 	output.resolveFrame(frame, isLost)
 	if frame.isFinal {
-		output.isFinPending, output.isFinAcknowledged = isLost, !isLost
+		output.isFinPending, output.isEndAcknowledged = isLost, !isLost
 	}
 	if isLost {
 		s.scheduleOutput()
-	} else if output.isFinAcknowledged && len(output.queue.data) == 0 {
+	} else {
+		s.completeOutputIfAcknowledged()
+	}
+}
+
+func (s *Stream) completeOutputIfAcknowledged() {
+	if output := &s.output; output.isEndAcknowledged && len(output.queue.data) == 0 {
 		output.isComplete = true
 		output.queue.releaseBlock()
 		s.removeIfComplete()

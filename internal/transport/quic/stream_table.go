@@ -4,7 +4,7 @@ const (
 	// MaxStreamCount limits the open incoming streams of each direction. It holds
 	// 40,000 broadcasts of 4 tracks, with three open groups in each.
 	MaxStreamCount = 1 << 19
-	// StreamCreditStep is the number of completed incoming streams per MAX_STREAMS frame.
+	// StreamCreditStep bounds the number of completed incoming streams per MAX_STREAMS frame.
 	StreamCreditStep = 256
 )
 
@@ -40,17 +40,20 @@ type streamTable struct {
 	controlQueue deque[*Stream]
 	flow         flowControl
 	messages     messageState
-	// usesWebTransportCodes is set once the peer has reset or stopped a stream with a code in that range.
-	usesWebTransportCodes bool
+	// These are the current Limits.
+	maxStreamCount, streamWindow int64
+	// unacceptedCount is the incoming streams without isAccepted, and fragmentCount the fragments of all streams.
+	unacceptedCount, fragmentCount int
 }
 
-func (t *streamTable) initializeTable(isDialer bool) {
-	t.streams, t.flow.receiveLimit = map[int64]*Stream{}, connectionWindow
+func (t *streamTable) initializeTable(isDialer bool, limits *Limits) {
+	t.streams, t.maxStreamCount, t.streamWindow = map[int64]*Stream{}, limits.StreamCount, limits.StreamWindowBytes
+	t.flow.window, t.flow.receiveLimit = limits.ConnectionWindowBytes, limits.ConnectionWindowBytes
 	if !isDialer {
 		t.localBit = 1
 	}
 	for direction := range t.counts {
-		t.counts[direction].incomingLimit = MaxStreamCount
+		t.counts[direction].incomingLimit = limits.StreamCount
 	}
 }
 
@@ -76,7 +79,7 @@ func getDirection(id int64) Direction { return Direction(id >> 1 & 1) }
 func (c *Connection) addStream(stream *Stream, id int64) {
 	isLocal, isUnidirectional := c.streams.isLocal(id), getDirection(id) == Unidirectional
 	stream.connection, stream.id, stream.isAccepted = c, id, isLocal
-	stream.input.limit, stream.input.finalSize = streamWindow, unknownSize
+	stream.input.limit, stream.input.finalSize = c.config.getInitialLimits().StreamWindowBytes, unknownSize
 	stream.input.isComplete, stream.output.isComplete = isUnidirectional && isLocal, isUnidirectional && !isLocal
 	stream.output.priority = defaultPriority
 	switch {
@@ -124,13 +127,18 @@ func (c *Connection) CanAcceptStream(direction Direction) bool {
 
 // AcceptStream returns the next incoming stream, or nil.
 func (c *Connection) AcceptStream(direction Direction) *Stream {
-	if !c.CanAcceptStream(direction) {
-		return nil
+	stream := c.InspectStream(direction)
+	if stream != nil {
+		stream.Accept()
 	}
-	stream := c.streams.counts[direction].unaccepted.popFront()
-	stream.isAccepted = true
-	stream.removeIfComplete()
 	return stream
+}
+
+func (s *Stream) markAccepted() {
+	if !s.isAccepted && s.connection.closure.err == nil {
+		s.isUnclassified, s.isAccepted = false, true
+		s.connection.streams.unacceptedCount--
+	}
 }
 
 // findStream returns the stream to which a frame applies, or nil if that is complete. An incoming stream opens
@@ -148,6 +156,8 @@ func (c *Connection) findStream(id, frameType int64) (*Stream, error) {
 	}
 	if counts.isUnusedIndex(index) {
 		counts.addIncomingIndex(index)
+		counts.renewCreditIfDue(t.maxStreamCount)
+		t.unacceptedCount++
 		stream := &Stream{isUnclassified: direction == Unidirectional && t.messages.handleMessage != nil}
 		if c.addStream(stream, id); !stream.isUnclassified {
 			counts.unaccepted.pushBack(stream)
@@ -172,8 +182,18 @@ func (c *streamCounts) addIncomingIndex(index int64) {
 	c.incomingCount = c.laterIncoming.extendPrefix(c.incomingCount, index, index+1)
 }
 
-func (c *streamCounts) completeIncomingStream() {
-	if c.completedCount++; c.completedCount%StreamCreditStep == 0 {
-		c.incomingLimit, c.isLimitPending = c.completedCount+MaxStreamCount, true
+func (t *streamTable) completeIncomingStream(direction Direction) {
+	t.counts[direction].completedCount++
+	t.counts[direction].renewCreditIfDue(t.maxStreamCount)
+}
+
+// renewCreditIfDue returns credit in steps, which shrink as the peer's remaining credit does.
+func (c *streamCounts) renewCreditIfDue(maxStreamCount int64) {
+	if c.completedCount+maxStreamCount-c.incomingLimit >= min(StreamCreditStep, max(c.incomingLimit-c.incomingCount, 1)) {
+		c.renewCredit(maxStreamCount)
 	}
+}
+
+func (c *streamCounts) renewCredit(maxStreamCount int64) {
+	c.incomingLimit, c.isLimitPending = c.completedCount+maxStreamCount, true
 }
