@@ -12,7 +12,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/identity"
 )
 
@@ -71,7 +71,7 @@ func (s *Settings) findKeyErrors() []keyError {
 			recordError(field.Tag.Get("toml"), fmt.Errorf("expected a positive integer, got %d", value.Int()))
 		}
 	}
-	recordError("max-broadcasts", validateMaximum(s.MaxBroadcasts, routing.MaxPublications))
+	recordError("max-broadcasts", validateMaximum(s.MaxBroadcasts, claims.MaxPublications))
 	recordError("max-memory-mib", validateMaximum(s.MaxMemoryMiB, math.MaxInt64>>20))
 	recordError("max-cache-mib", validateMaximum(s.MaxCacheMiB, math.MaxInt64>>20))
 	return errs

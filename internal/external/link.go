@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/border"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -118,7 +118,7 @@ func (l *Link) HandleRouteChangeLocked(name string) {
 	sendSignal(l.runSignal)
 }
 
-// HandleDrainLocked must be called after routing.Table.HandOverRoutes.
+// HandleDrainLocked must be called after claims.Table.HandOverRoutes.
 func (l *Link) HandleDrainLocked() {
 	l.border.HandleDrain()
 	sendSignal(l.runSignal)
@@ -128,7 +128,7 @@ func (l *Link) HandleDrainLocked() {
 func (l *Link) SetPolicyLocked(cost time.Duration, isBackup bool) { l.border.SetPolicy(cost, isBackup) }
 
 // GetLastRefusalLocked returns the last claim of the external relay that the table refused.
-func (l *Link) GetLastRefusalLocked() routing.RefusedClaim { return l.border.GetLastRefusal() }
+func (l *Link) GetLastRefusalLocked() claims.RefusedClaim { return l.border.GetLastRefusal() }
 
 // GetStatisticsLocked visits each origin.
 func (l *Link) GetStatisticsLocked() Statistics {

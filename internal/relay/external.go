@@ -14,7 +14,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/core/border"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/external"
 	"github.com/relaymesh/relaymesh/internal/media/lite"
 	"github.com/relaymesh/relaymesh/internal/media/litedriver"
@@ -118,7 +118,7 @@ func (p *externalPeer) installLink(request v1.AnnounceRequest) (*external.Link, 
 	cost, isBackup := r.policy.GetLinkPolicy(p.peerName)
 	link := external.NewLinkLocked(external.Config{
 		Config: border.Config{
-			Peer:  routing.PeerConfig{ID: id, Owner: &p.endpoint, Cost: cost, IsBackup: isBackup},
+			Peer:  claims.PeerConfig{ID: id, Owner: &p.endpoint, Cost: cost, IsBackup: isBackup},
 			Table: r.node.Table, Announcer: r.node.Announcer, Seed: rand.Uint64(),
 			RoundTrip: statistics.MinRoundTrip, IdleTimeout: statistics.IdleTimeout, MaxAnnouncements: r.limits.MaxBroadcasts,
 		},

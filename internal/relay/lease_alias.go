@@ -1,7 +1,7 @@
 package relay
 
 import (
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -13,7 +13,7 @@ import (
 const maxOriginAliasCount = 1024
 
 // getOriginAlias returns the ID that stands for the origin of p in leases. For the first name with an ID, that is the origin's own.
-func getOriginAlias(p *routing.Publication) uint64 {
+func getOriginAlias(p *claims.Publication) uint64 {
 	const fibonacciMultiplier, relayIDBits = 0x9e3779b97f4a7c15, 52
 	return p.GetOriginID() ^ uint64(p.GetOrdinal()%maxOriginAliasCount)*fibonacciMultiplier>>(64-relayIDBits)
 }

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
@@ -161,7 +161,7 @@ func (l *leaseReporter) appendOriginLeasesLocked(leases []v1.Lease, originID uin
 }
 
 // listStartedLeases returns the leases of at most maxCount members of set that sources have started.
-func listStartedLeases(sources []announceSource, set *routing.PublicationSet, maxCount int, now timing.Time) (leases []v1.Lease) {
+func listStartedLeases(sources []announceSource, set *claims.PublicationSet, maxCount int, now timing.Time) (leases []v1.Lease) {
 	for _, source := range sources {
 		for p := range source.watcher.IterateStarted(set) {
 			if leases = append(leases, newLease(getOriginAlias(p), p.ID, now-p.GetHeardAt())); len(leases) == maxCount {

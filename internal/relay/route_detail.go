@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -50,8 +50,8 @@ func (r *Relay) describeRouteLocked(name string, now time.Duration) admin.RouteD
 			}
 		}
 	}
-	addRefusal := func(peerName string, refused routing.RefusedClaim) {
-		if refused.Name == name && refused.Refusal != routing.RefusalNone {
+	addRefusal := func(peerName string, refused claims.RefusedClaim) {
+		if refused.Name == name && refused.Refusal != claims.RefusalNone {
 			detail.Refused = append(detail.Refused, admin.UnselectedClaim{Claim: admin.Claim{PublicationID: refused.ID, Peer: peerName}, Reason: refused.Refusal.String()})
 		}
 	}
@@ -70,7 +70,7 @@ func (r *Relay) describeRouteLocked(name string, now time.Duration) admin.RouteD
 	return detail
 }
 
-func (r *Relay) addClaimLocked(detail *admin.RouteDetail, publication routing.PublicationState, state routing.ClaimState, now time.Duration) {
+func (r *Relay) addClaimLocked(detail *admin.RouteDetail, publication claims.PublicationState, state claims.ClaimState, now time.Duration) {
 	claim := admin.Claim{PublicationID: publication.Publication, Chain: state.Hops, Peer: r.getPeerNameLocked(state.PeerID)}
 	if publication.HeardAt > timing.Never {
 		claim.ProofAge = new(now - publication.HeardAt)
@@ -84,7 +84,7 @@ func (r *Relay) addClaimLocked(detail *admin.RouteDetail, publication routing.Pu
 }
 
 // explainAlternative returns why an accepted claim is not the announced route.
-func explainAlternative(publication routing.PublicationState, claim routing.ClaimState) string {
+func explainAlternative(publication claims.PublicationState, claim claims.ClaimState) string {
 	switch {
 	case claim.IsSuspended:
 		return "the link is suspended"

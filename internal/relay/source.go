@@ -11,7 +11,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/config"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/logging"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
@@ -135,7 +135,7 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 			UnsupportedPeerSessions: r.health.unsupportedSessionCount,
 		},
 	}
-	for refusal := routing.RefusalNone + 1; refusal < routing.RefusalCount; refusal++ {
+	for refusal := claims.RefusalNone + 1; refusal < claims.RefusalCount; refusal++ {
 		status.Counters.RefusedClaims[refusal.String()] = table.Refusals[refusal]
 	}
 	for _, p := range r.peers {
@@ -188,7 +188,7 @@ func (r *Relay) appendUnlinkedPeersLocked(linkedPeers []admin.Peer) []admin.Peer
 
 func (p *peer) describePeerLocked() admin.Peer {
 	session, link := p.peerSession.GetStatistics(), p.link.GetStatistics()
-	var claims routing.ClaimCounts
+	var claims claims.ClaimCounts
 	if p.link.GetPeer() != nil {
 		claims = p.link.GetPeer().CountClaims()
 	}
@@ -274,8 +274,8 @@ func (r *Relay) scanNamesLocked(cursor int, visit func(name string)) (nextCursor
 		if index >= table.GetIndexLimit() {
 			return 0
 		}
-		if p := table.GetPublication(index); p != nil && (!p.HasSiblings() || table.FindName([]byte(p.Name)) == p) {
-			visit(p.Name)
+		if p := table.GetPublication(index); p != nil && (!p.HasSiblings() || table.FindName([]byte(p.GetName())) == p) {
+			visit(p.GetName())
 		}
 	}
 	return cursor + recordsPerQuery

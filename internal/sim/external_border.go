@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/border"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -70,7 +70,7 @@ func (c *borderCore) addLink(transport *connection) coreLink {
 	l := &borderLink{}
 	l.externalSession, transport.isV1 = newExternalSession(transport, l), false
 	l.link = border.New(border.Config{
-		Peer:  routing.PeerConfig{ID: transport.remote.process.id, Owner: transport},
+		Peer:  claims.PeerConfig{ID: transport.remote.process.id, Owner: transport},
 		Table: c.Table, Announcer: c.Announcer, Transport: l, Seed: transport.process.Uint64(),
 		RoundTrip: transport.GetMinRoundTrip(), IdleTimeout: externalIdleTimeout, MaxAnnouncements: maxBroadcasts,
 	})

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 	"github.com/relaymesh/relaymesh/internal/mutation"
@@ -32,7 +32,7 @@ type optimization struct {
 }
 
 // measureTime returns the milliseconds before the epilogue for which processes were in a state, summed over processes and seeds.
-func measureTime(schedule Schedule, isInState func(p *process, table *routing.Table) bool) int {
+func measureTime(schedule Schedule, isInState func(p *process, table *claims.Table) bool) int {
 	var total time.Duration
 	for schedule.Seed = range seedsPerScript {
 		enteredAt := map[*process]time.Duration{}
@@ -54,7 +54,7 @@ func measureTime(schedule Schedule, isInState func(p *process, table *routing.Ta
 func measureTimeOnFailedLink(addFault func(s script, faultTime int) script) int {
 	const faultTime = 3000
 	s := addFault(newScript("A-B B-C C-A", allV2).publish(0, "A", "x"), faultTime)
-	return measureTime(s.build(20000), func(p *process, _ *routing.Table) bool {
+	return measureTime(s.build(20000), func(p *process, _ *claims.Table) bool {
 		hops, _ := findAnnounced(p.core.inspectName([]byte("x"))).getRoute()
 		return p.name == "B" && len(hops) == 1 && p.simulation.now >= toDuration(faultTime)
 	})
@@ -66,20 +66,20 @@ var optimizations = map[mutation.Rule]optimization{
 	}, 10},
 	mutation.FinalVersion: {"milliseconds for which the broadcast of a restarted origin stays announced", func() int {
 		s := newScript("A-B B-C", alternating).publish(0, "A", "x").kill(2000, "A").start(2200, "A")
-		return measureTime(s.build(9000), func(p *process, table *routing.Table) bool {
+		return measureTime(s.build(9000), func(p *process, table *claims.Table) bool {
 			return p.simulation.now >= toDuration(2000) && table.GetStatistics().AnnouncedCount > 0
 		})
 	}, 3},
 	mutation.UrgentStamps: {"milliseconds with a lease older than timing.RefreshAge in a line of 17", func() int {
 		schedule := newScript(formatLine(17, 20), alternating).publish(0, "r0", "x").build(20000)
-		return measureTime(schedule, func(_ *process, table *routing.Table) bool {
+		return measureTime(schedule, func(_ *process, table *claims.Table) bool {
 			states := table.Inspect([]byte("x"))
 			return len(states) > 0 && table.GetTime()-states[0].HeardAt > timing.RefreshAge
 		})
 	}, 1.2},
 	mutation.SlowPublisher: {"milliseconds with a lease older than 1 s after another publisher of the origin has gone silent", func() int {
 		s := newScript("A-B", allV2).publish(0, "A", "x").publish(0, "A", "y").silence(2000, "A", "y")
-		return measureTime(s.build(5000), func(_ *process, table *routing.Table) bool {
+		return measureTime(s.build(5000), func(_ *process, table *claims.Table) bool {
 			states := table.Inspect([]byte("x"))
 			return len(states) > 0 && states[0].IsAnnounced && table.GetTime()-states[0].HeardAt > time.Second
 		})
@@ -92,7 +92,7 @@ var optimizations = map[mutation.Rule]optimization{
 	}, 1.5},
 	mutation.Handover: {"milliseconds without a route after a drain", func() int {
 		s := newScript(formatLine(8, 40)+"r7-r0:40", alternating).publish(0, "r0", "x").stop(12000, "r1")
-		return measureTime(s.build(18000), func(_ *process, table *routing.Table) bool { return table.GetStatistics().UnroutedCount > 0 })
+		return measureTime(s.build(18000), func(_ *process, table *claims.Table) bool { return table.GetStatistics().UnroutedCount > 0 })
 	}, 2},
 	mutation.LinkTimeout: {"milliseconds on a route over a cut link", func() int {
 		return measureTimeOnFailedLink(func(s script, faultTime int) script { return s.cut(faultTime, "A", "B") })

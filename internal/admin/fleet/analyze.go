@@ -10,7 +10,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/admin"
 )
 
-// Verdict says whether every running relay can reach every other within routing.MaxHops.
+// Verdict says whether every running relay can reach every other within claims.MaxHops.
 type Verdict string
 
 // Verdicts.

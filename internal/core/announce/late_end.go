@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -72,19 +72,19 @@ func (w *Watcher) recordDelivery() {
 }
 
 // mayHaveEnded reports whether the name of p can have ended between two times. The table forgets an end after timing.Retention.
-func mayHaveEnded(p *routing.Publication, from, until timing.Time) bool {
-	return p.Gate >= from || until-from >= timing.Retention-timing.FreshAge
+func mayHaveEnded(p *claims.Publication, from, until timing.Time) bool {
+	return p.GetGate() >= from || until-from >= timing.Retention-timing.FreshAge
 }
 
 // isAwaitingWrite reports whether the start of p must not join the current output, which can take any time to send.
-func (w *Watcher) isAwaitingWrite(p *routing.Publication) bool {
+func (w *Watcher) isAwaitingWrite(p *claims.Publication) bool {
 	return p != nil && w.writtenEnds.byteCount > 0 && w.promptUntil == timing.Never && mayHaveEnded(p, w.writtenEnds.queuedAt, w.announcer.clock.Now)
 }
 
 // hasPassedGate reports whether a start is no reappearance, either of the name or of the
 // publication. For the name any publisher suffices: a silent one may stay announced for its
 // whole lease, and a live standby must not be missing for that long.
-func (w *Watcher) hasPassedGate(p *routing.Publication) bool {
+func (w *Watcher) hasPassedGate(p *claims.Publication) bool {
 	for _, delivery := range slices.Backward(w.lateDeliveries) {
 		if !mayHaveEnded(p, delivery.queuedAt, delivery.deliveredAt) {
 			continue
@@ -101,7 +101,7 @@ func (w *Watcher) hasPassedGate(p *routing.Publication) bool {
 }
 
 // confirmPublisher reports whether the publisher was heard at gate or later, and asks for evidence if not.
-func (w *Watcher) confirmPublisher(p *routing.Publication, gate timing.Time) bool {
+func (w *Watcher) confirmPublisher(p *claims.Publication, gate timing.Time) bool {
 	isConfirmed := p.GetHeardAt() >= gate
 	if !isConfirmed && gate <= w.announcer.clock.Now {
 		p.RequestEvidence(gate)

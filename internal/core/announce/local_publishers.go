@@ -1,12 +1,12 @@
 package announce
 
 import (
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
 // reportToPublishers tells the sessions at this relay what subscribers now see of the name of first.
-func (a *Announcer) reportToPublishers(first *routing.Publication, wasAnnounced bool) {
+func (a *Announcer) reportToPublishers(first *claims.Publication, wasAnnounced bool) {
 	publishers, current := a.table.Publishers, findAnnounced(first)
 	for p := range first.IterateSiblings() {
 		switch {
@@ -27,9 +27,9 @@ func (a *Announcer) reportToPublishers(first *routing.Publication, wasAnnounced 
 
 // mayBeAbsentElsewhere reports whether a publication has just ended that other relays can have announced in place of current:
 // a newer one that has not taken over here, or an older one from which current has only just done so.
-func (a *Announcer) mayBeAbsentElsewhere(current *routing.Publication) bool {
+func (a *Announcer) mayBeAbsentElsewhere(current *claims.Publication) bool {
 	now := a.clock.Now
-	isTakeoverComplete := current.Gate != timing.Never && now-current.Gate >= timing.FreshAge
+	isTakeoverComplete := current.GetGate() != timing.Never && now-current.GetGate() >= timing.FreshAge
 	for p := range current.IterateSiblings() {
 		if p.IsEnded() && p.GetEndedAt() == now && (p.ID > current.ID || !isTakeoverComplete) {
 			return true

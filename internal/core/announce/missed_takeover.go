@@ -1,7 +1,7 @@
 package announce
 
 import (
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -10,10 +10,10 @@ import (
 // A newer publication that came and left without a takeover here has ended current at other relays. They, and a subscriber
 // that moves here from one of them, start it again only on later evidence. If that does not come, they need the standby.
 // Only the loss of its route tells that: late evidence alone also fits a distant publisher.
-func isDisplacedElsewhere(current *routing.Publication) bool {
+func isDisplacedElsewhere(current *claims.Publication) bool {
 	endedAt := timing.Never
 	for p := range current.IterateSiblings() {
-		if p.IsEnded() && p.ID > current.ID && !p.WasAnnounced {
+		if p.IsEnded() && p.ID > current.ID && !p.WasAnnounced() {
 			endedAt = max(endedAt, p.GetEndedAt())
 		}
 	}

@@ -3,7 +3,7 @@ package announce
 import (
 	"iter"
 
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 )
 
 // SetSubscribed starts or stops the reports of name's route changes.
@@ -24,10 +24,10 @@ func (a *Announcer) ReportAllRoutes(isEnabled bool) {
 	a.table.ReportAllRoutes(isEnabled)
 }
 
-// HandleRouteChange implements routing.Listener.
-func (a *Announcer) HandleRouteChange(p *routing.Publication) {
+// HandleRouteChange implements claims.Listener.
+func (a *Announcer) HandleRouteChange(p *claims.Publication) {
 	if p.IsSubscribed() || a.reportsAllRoutes {
-		a.onRouteChange(p.Name)
+		a.onRouteChange(p.GetName())
 	}
 }
 

@@ -1,21 +1,21 @@
 package announce
 
 import (
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
 // A standby that could start first waits for a newer one, whose later takeover would cost a second restart.
 
 // isExpectedToStart reports whether older publications wait for p. A route that has outlasted its path does not count once p has ended here.
-func (a *Announcer) isExpectedToStart(p *routing.Publication, heardAt timing.Time) bool {
-	isLost := p.WasAnnounced && heardAt < p.GetOwnGate() && !p.IsReachable()
+func (a *Announcer) isExpectedToStart(p *claims.Publication, heardAt timing.Time) bool {
+	isLost := p.WasAnnounced() && heardAt < p.GetOwnGate() && !p.IsReachable()
 	return p.IsRouted() && !isLost || a.clock.Now < a.getRecoveryDeadline(heardAt)
 }
 
 // getStandbyDeadline returns the time until which an older publication waits for newest.
-func (a *Announcer) getStandbyDeadline(newest *routing.Publication) timing.Time {
-	return max(newest.Gate+timing.StandbyTimeout, a.getRecoveryDeadline(newest.GetHeardAt()))
+func (a *Announcer) getStandbyDeadline(newest *claims.Publication) timing.Time {
+	return max(newest.GetGate()+timing.StandbyTimeout, a.getRecoveryDeadline(newest.GetHeardAt()))
 }
 
 // getRecoveryDeadline returns the time until which the last stall of this relay explains why a publication that was heard at heardAt
@@ -31,7 +31,7 @@ func (a *Announcer) getRecoveryDeadline(heardAt timing.Time) timing.Time {
 }
 
 // isOnlyLate reports whether p would still be announced had it never been hidden, and cannot be a reappearance of itself.
-func (a *Announcer) isOnlyLate(p *routing.Publication) bool {
+func (a *Announcer) isOnlyLate(p *claims.Publication) bool {
 	heardAt := p.GetHeardAt()
 	isConfirmed := !p.IsSilent() && !p.IsUnconfirmed()
 	return p.IsRouted() && isConfirmed && a.isLeased(heardAt) && heardAt >= a.adjustGate(p.GetOwnGate())

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -62,8 +62,8 @@ const (
 func (w *Watcher) HasStarted(index uint32) bool { return w.active.hasIndex(index) }
 
 // IterateStarted yields the members of set for which HasStarted holds. It visits the smaller of the two sets.
-func (w *Watcher) IterateStarted(set *routing.PublicationSet) iter.Seq[*routing.Publication] {
-	return func(yield func(*routing.Publication) bool) {
+func (w *Watcher) IterateStarted(set *claims.PublicationSet) iter.Seq[*claims.Publication] {
+	return func(yield func(*claims.Publication) bool) {
 		if set.MaxCount <= w.active.memberCount {
 			for p := range set.IteratePublications() {
 				if w.active.hasIndex(p.Index) && !yield(p) {
@@ -194,12 +194,13 @@ func (w *Watcher) continueScan() bool {
 		w.queueScanned(p.Index)
 	}
 	directory := prefix + "/"
-	a.sorted.Ascend(&routing.Publication{Name: max(w.nextName, directory)}, func(p *routing.Publication) bool {
-		if !strings.HasPrefix(p.Name, directory) {
+	*a.pivotName = max(w.nextName, directory)
+	a.sorted.Ascend(nil, func(p *claims.Publication) bool {
+		if !strings.HasPrefix(p.GetName(), directory) {
 			return false
 		}
 		if remainingCount--; remainingCount < 0 {
-			w.isScanning, w.nextName = true, strings.Clone(p.Name)
+			w.isScanning, w.nextName = true, strings.Clone(p.GetName())
 			return false
 		}
 		w.queueScanned(p.Index)
@@ -213,16 +214,16 @@ func (w *Watcher) appendRestart(output []byte, index uint32) []byte {
 		return output
 	}
 	p := w.announcer.table.GetPublication(index)
-	suffix, _ := v1.CutPrefix(p.Name, w.config.Prefix)
+	suffix, _ := v1.CutPrefix(p.GetName(), w.config.Prefix)
 	return w.appendStart(v1.AppendAnnounce(output, false, []byte(suffix), nil), p, true)
 }
 
-func (w *Watcher) appendStart(output []byte, p *routing.Publication, isRestart bool) []byte {
+func (w *Watcher) appendStart(output []byte, p *claims.Publication, isRestart bool) []byte {
 	a := w.announcer
 	if p == nil || !p.IsAnnounced() {
 		return output
 	}
-	suffix, isMatch := v1.CutPrefix(p.Name, w.config.Prefix)
+	suffix, isMatch := v1.CutPrefix(p.GetName(), w.config.Prefix)
 	if !isMatch {
 		return output
 	}

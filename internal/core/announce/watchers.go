@@ -7,7 +7,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/relaymesh/relaymesh/internal/bitset"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -23,7 +23,8 @@ type watchers struct {
 	hops            []uint64
 
 	// sorted lets a new watcher visit only its matches. A start enters it when the next such watcher needs it, so storms do not pay for it.
-	sorted          *btree.BTreeG[*routing.Publication]
+	sorted          *btree.BTreeG[*claims.Publication]
+	pivotName       *string    // The key of nil in a search of sorted.
 	announced       bitset.Set // By Publication.Index.
 	unsorted        bitset.Set // The announced publications that sorted lacks.
 	unsortedCount   int
@@ -34,10 +35,17 @@ type watchers struct {
 const sortQuantum = 256
 
 func newWatchers() watchers {
-	isLess := func(a, b *routing.Publication) bool { return a.Name < b.Name }
+	pivotName := new(string)
+	getKey := func(p *claims.Publication) string {
+		if p == nil {
+			return *pivotName
+		}
+		return p.GetName()
+	}
+	isLess := func(a, b *claims.Publication) bool { return getKey(a) < getKey(b) }
 	return watchers{
 		groups: map[string]*watcherGroup{}, excludedOrigins: map[*Watcher]map[uint64]struct{}{},
-		sorted: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}),
+		sorted: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}), pivotName: pivotName,
 	}
 }
 
@@ -84,13 +92,13 @@ func (s *watchers) iterateGroups(name string) iter.Seq2[*watcherGroup, string] {
 	}
 }
 
-func (s *watchers) addAnnounced(p *routing.Publication) {
+func (s *watchers) addAnnounced(p *claims.Publication) {
 	s.announced.Add(p.Index)
 	s.unsorted.Add(p.Index)
 	s.unsortedCount++
 }
 
-func (s *watchers) removeAnnounced(p *routing.Publication) {
+func (s *watchers) removeAnnounced(p *claims.Publication) {
 	if s.announced.Remove(p.Index); s.unsorted.Remove(p.Index) {
 		s.unsortedCount--
 	} else {
@@ -99,10 +107,10 @@ func (s *watchers) removeAnnounced(p *routing.Publication) {
 }
 
 // replaceInWatchers substitutes twin for p without an end.
-func (s *watchers) replaceInWatchers(p, twin *routing.Publication) {
+func (s *watchers) replaceInWatchers(p, twin *claims.Publication) {
 	s.removeAnnounced(p)
 	s.addAnnounced(twin)
-	for group := range s.iterateGroups(p.Name) {
+	for group := range s.iterateGroups(p.GetName()) {
 		for _, w := range group.watchers {
 			if w.restarting.removeIndex(p.Index) {
 				w.queueRestart(twin.Index)
@@ -119,9 +127,9 @@ func (s *watchers) replaceInWatchers(p, twin *routing.Publication) {
 	}
 }
 
-func (a *Announcer) queueStart(p *routing.Publication) {
+func (a *Announcer) queueStart(p *claims.Publication) {
 	a.addAnnounced(p)
-	for group := range a.iterateGroups(p.Name) {
+	for group := range a.iterateGroups(p.GetName()) {
 		for _, w := range group.watchers {
 			w.queueStart(p.Index)
 		}
@@ -129,10 +137,10 @@ func (a *Announcer) queueStart(p *routing.Publication) {
 }
 
 // queueRestart ends replaced and starts successor in one step.
-func (a *Announcer) queueRestart(replaced, successor *routing.Publication) {
+func (a *Announcer) queueRestart(replaced, successor *claims.Publication) {
 	a.removeAnnounced(replaced)
 	a.addAnnounced(successor)
-	for group := range a.iterateGroups(replaced.Name) {
+	for group := range a.iterateGroups(replaced.GetName()) {
 		for _, w := range group.watchers {
 			if w.active.removeIndex(replaced.Index) || w.restarting.removeIndex(replaced.Index) {
 				w.queueRestart(successor.Index)
@@ -143,12 +151,12 @@ func (a *Announcer) queueRestart(replaced, successor *routing.Publication) {
 	}
 }
 
-func (a *Announcer) queueEnd(p *routing.Publication) {
+func (a *Announcer) queueEnd(p *claims.Publication) {
 	a.removeAnnounced(p)
 	if a.hops = a.hops[:0]; p.IsEnded() {
 		a.hops = append(a.hops, p.ID)
 	}
-	for group, suffix := range a.iterateGroups(p.Name) {
+	for group, suffix := range a.iterateGroups(p.GetName()) {
 		var encoded []byte
 		for _, w := range group.watchers {
 			if len(w.restarts) > 0 && w.restarting.removeIndex(p.Index) { // The subscriber has the replaced publication.

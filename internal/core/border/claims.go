@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/lease"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -18,7 +18,7 @@ const evidenceTimeout = 2 * time.Second
 type claim struct {
 	broadcast   *broadcast
 	publication uint64
-	key         uint64      // The result of routing.ComputePublicationKey.
+	key         uint64      // The result of claims.ComputePublicationKey.
 	hops        chain.Chain // Nil while the claim is not in the table.
 	member      lease.ProxyMember
 	// renewedAt is when evidence last arrived, and confirmedAt when it last did on the route of the hint.
@@ -72,7 +72,7 @@ func (l *Link) refreshClaim(b *broadcast) {
 }
 
 func (l *Link) addClaim(b *broadcast) {
-	key := routing.ComputePublicationKey(b.name, b.hint.publication)
+	key := claims.ComputePublicationKey(b.name, b.hint.publication)
 	b.claim = &claim{broadcast: b, publication: b.hint.publication, key: key, confirmedAt: l.table.GetTime(), minHeardAt: timing.Never}
 	if b.isReflectedGeneration() {
 		b.claim.minHeardAt = l.table.GetTime()

@@ -3,12 +3,12 @@ package border
 import (
 	"slices"
 
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // isExportable reports whether the external relay may use the publication's route.
-func (l *Link) isExportable(p *routing.Publication) bool {
+func (l *Link) isExportable(p *claims.Publication) bool {
 	return p.IsExportable(l.config.Peer.ID) && p.ID != l.config.Peer.ID
 }
 
@@ -16,7 +16,7 @@ func (l *Link) isExportable(p *routing.Publication) bool {
 //
 // An external relay passes each Ended on to its subscribers at once. So the
 // announcement outlasts the loss of the route and a change of the chain.
-func (l *Link) getExport(b *broadcast, announced *routing.Publication) uint64 {
+func (l *Link) getExport(b *broadcast, announced *claims.Publication) uint64 {
 	switch {
 	case l.isDeliveringEnd(b):
 		return b.exported // The Ended would abort the tracks that the name carries, before they report its end.
@@ -30,7 +30,7 @@ func (l *Link) getExport(b *broadcast, announced *routing.Publication) uint64 {
 
 // wouldHideBetterRoute reports whether moq-relay could prefer this relay's route to a better one from another external relay.
 // It takes any route of moq-lite-04 for one link. The hop 0 of buildHops prevents that, unless the other route has one too.
-func (l *Link) wouldHideBetterRoute(b *broadcast, p *routing.Publication) bool {
+func (l *Link) wouldHideBetterRoute(b *broadcast, p *claims.Publication) bool {
 	other := b.hint
 	switch {
 	case !other.isAnonymous || other.publication != p.ID || slices.Contains(other.relays, l.table.GetRelayID()):
@@ -50,7 +50,7 @@ func (l *Link) IsExportSuperseded(name string) bool {
 
 // buildHops adds the anonymous hop 0 to a route that may have come through an external relay. moq-relay
 // ranks such a route last. It would otherwise prefer it to the route from which it derives.
-func (l *Link) buildHops(p *routing.Publication) []uint64 {
+func (l *Link) buildHops(p *claims.Publication) []uint64 {
 	hops := v1.AppendHops(nil, p.ID, p.GetChain(), meshMarker, l.table.GetRelayID())
 	if p.MayCrossExternalRelay() {
 		hops = slices.Insert(hops, len(hops)-2, 0)

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -37,7 +37,7 @@ func newFixture(t *testing.T) *fixture {
 func addFixture(m *nodetest.Mesh, relayIndex int) *fixture {
 	f := &fixture{mesh: m, relay: m.Relays[relayIndex], cutAt: timing.Infinity}
 	f.Link = New(Config{
-		Peer: routing.PeerConfig{ID: externalID, Owner: f}, Table: f.relay.Table, Announcer: f.relay.Announcer,
+		Peer: claims.PeerConfig{ID: externalID, Owner: f}, Table: f.relay.Table, Announcer: f.relay.Announcer,
 		Transport: f, IdleTimeout: maxShortIdleTimeout, MaxAnnouncements: math.MaxInt32,
 	})
 	return f

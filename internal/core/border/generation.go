@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -71,7 +71,7 @@ func (l *Link) resolveGeneration(b *broadcast, route announcement) uint64 {
 // findNextGeneration skips the IDs whose end subscribers have seen. A name that returns after its lease begins with the first generation again.
 func (l *Link) findNextGeneration(b *broadcast) uint64 {
 	for id := b.endedHint.publication + v1.GenerationStride; ; id += v1.GenerationStride {
-		if p := l.findRecord(b.name, id); p == nil || !p.WasAnnounced || l.isLeased(p) {
+		if p := l.findRecord(b.name, id); p == nil || !p.WasAnnounced() || l.isLeased(p) {
 			return id
 		}
 	}
@@ -123,6 +123,6 @@ func (l *Link) hasEndedGeneration(b *broadcast) bool {
 	return false
 }
 
-func (l *Link) isLeased(p *routing.Publication) bool {
+func (l *Link) isLeased(p *claims.Publication) bool {
 	return l.table.GetTime()-p.GetHeardAt() < timing.Lease
 }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/announce"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -37,8 +37,8 @@ type Transport interface {
 // Config configures a Link.
 type Config struct {
 	// Peer has the external relay's own ID in hop lists, the link's policy and its owner.
-	Peer      routing.PeerConfig
-	Table     *routing.Table
+	Peer      claims.PeerConfig
+	Table     *claims.Table
 	Announcer *announce.Announcer
 	Transport Transport
 	// Seed makes the names and clocks of the link's tracks differ from those of all other links.
@@ -54,7 +54,7 @@ type Config struct {
 
 // Statistics are a link's sizes, and the ANNOUNCE messages that it has sent.
 type Statistics struct {
-	Claims           routing.ClaimCounts
+	Claims           claims.ClaimCounts
 	SentMessageCount uint64
 	SentBytes        uint64
 }
@@ -62,8 +62,8 @@ type Statistics struct {
 // Link is one session with an external relay.
 type Link struct {
 	config Config
-	table  *routing.Table
-	peer   *routing.Peer
+	table  *claims.Table
+	peer   *claims.Peer
 
 	broadcastsByName map[string]*broadcast
 	broadcasts       orderedSet[*broadcast]
@@ -119,7 +119,7 @@ func New(config Config) *Link {
 	}
 	for index := range l.table.GetIndexLimit() {
 		if p := l.table.GetPublication(index); p != nil {
-			l.HandleRouteChange(p.Name)
+			l.HandleRouteChange(p.GetName())
 		}
 	}
 	return l
@@ -139,7 +139,7 @@ func (l *Link) Close() {
 // HandleRouteChange must be called when announce.Announcer.FindPublication may have a new result for name. Run must follow.
 func (l *Link) HandleRouteChange(name string) { l.dueBroadcasts.addMember(l.getBroadcast(name)) }
 
-// HandleDrain must be called after routing.Table.HandOverRoutes. Run must follow.
+// HandleDrain must be called after claims.Table.HandOverRoutes. Run must follow.
 func (l *Link) HandleDrain() { l.nextSweepAt = timing.Never }
 
 // SetPolicy replaces the cost and the backup flag of Config.Peer.
@@ -149,7 +149,7 @@ func (l *Link) SetPolicy(cost time.Duration, isBackup bool) {
 }
 
 // GetLastRefusal returns the last claim of the external relay that the table refused.
-func (l *Link) GetLastRefusal() routing.RefusedClaim { return l.peer.GetLastRefusal() }
+func (l *Link) GetLastRefusal() claims.RefusedClaim { return l.peer.GetLastRefusal() }
 
 // GetStatistics visits each origin.
 func (l *Link) GetStatistics() Statistics {
@@ -158,7 +158,7 @@ func (l *Link) GetStatistics() Statistics {
 	return statistics
 }
 
-// Run must follow each batch of input, and be called every PollInterval. routing.Table.Review must follow it.
+// Run must follow each batch of input, and be called every PollInterval. claims.Table.Review must follow it.
 func (l *Link) Run() {
 	now := l.table.GetTime()
 	for _, b := range l.dueBroadcasts.takeMembers() {
@@ -257,12 +257,12 @@ func (l *Link) refreshBroadcast(b *broadcast) {
 	}
 }
 
-func (l *Link) iteratePublications(name string) iter.Seq[*routing.Publication] {
+func (l *Link) iteratePublications(name string) iter.Seq[*claims.Publication] {
 	return l.table.FindName([]byte(name)).IterateSiblings()
 }
 
 // findRecord prefers the announced record, and then a routed one. A foreign publication can have one for each of several origins.
-func (l *Link) findRecord(name string, publication uint64) (found *routing.Publication) {
+func (l *Link) findRecord(name string, publication uint64) (found *claims.Publication) {
 	for p := range l.iteratePublications(name) {
 		if p.ID == publication && (found == nil || p.IsAnnounced() || p.IsRouted() && !found.IsAnnounced()) {
 			found = p

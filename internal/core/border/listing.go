@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/chain"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -25,7 +25,7 @@ type listing struct {
 	key         uint64
 	// chain is nil while the publication has no route to offer. Otherwise record is its record, as of the last refreshListing.
 	chain  *listedChain
-	record *routing.Publication
+	record *claims.Publication
 	// tracks are the answers to subscriptions to this name.
 	tracks []*Answer
 }
@@ -53,7 +53,7 @@ type exportState struct {
 func newExportState() exportState { return exportState{chainsByKey: map[chain.Key]*listedChain{}} }
 
 // refreshListing takes the announced record of b, or nil.
-func (l *Link) refreshListing(b *broadcast, announced *routing.Publication) {
+func (l *Link) refreshListing(b *broadcast, announced *claims.Publication) {
 	listed := &b.listing
 	if listed.publication != 0 && (announced == nil || announced.ID != listed.publication) {
 		l.setListedChain(b, nil)
@@ -66,7 +66,7 @@ func (l *Link) refreshListing(b *broadcast, announced *routing.Publication) {
 		return
 	}
 	if listed.publication == 0 {
-		listed.publication, listed.key = announced.ID, routing.ComputePublicationKey(b.name, announced.ID)
+		listed.publication, listed.key = announced.ID, claims.ComputePublicationKey(b.name, announced.ID)
 	}
 	if !l.isExportable(announced) {
 		l.setListedChain(b, nil)
@@ -144,7 +144,7 @@ func (l *Link) reviewListings() {
 // scanListing is refreshListing for a name whose route has not changed. It spares most names the lookup in the table.
 func (l *Link) scanListing(b *broadcast) {
 	listed := &b.listing
-	if c := listed.chain; c != nil && listed.record.ID == listed.publication && listed.record.Name == b.name {
+	if c := listed.chain; c != nil && listed.record.ID == listed.publication && listed.record.GetName() == b.name {
 		if heardAt := listed.record.GetHeardAt(); c.newestAt-heardAt <= evidenceTimeout {
 			if c.scannedAt == timing.Infinity && l.table.GetTime()-heardAt > timing.UrgentStampAge {
 				listed.record.RequestEvidence(l.table.GetTime()) // The requests of the relays behind the external relay do not arrive.

@@ -65,7 +65,7 @@ type publisherKey struct {
 type probeState struct {
 	publishers      []*foreignPublisher
 	publishersByKey map[publisherKey]*foreignPublisher
-	hasLongPath     bool // The result of routing.Table.HasLongPath at the last sweep.
+	hasLongPath     bool // The result of claims.Table.HasLongPath at the last sweep.
 }
 
 func newProbeState() probeState {

@@ -3,7 +3,7 @@ package link
 import (
 	"fmt"
 
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -38,8 +38,8 @@ func (l *Link) readAnnounce() (int, error) {
 	if l.consumedOffset-l.reportedOffset >= baseWindowBytes/2 {
 		l.requestFrame()
 	}
-	if l.translator.HasUpdates(routing.ClassStarts) {
-		l.queueTask(TaskWriteAnnounce + Task(routing.ClassStarts))
+	if l.translator.HasUpdates(claims.ClassStarts) {
+		l.queueTask(TaskWriteAnnounce + Task(claims.ClassStarts))
 	}
 	return byteCount, nil
 }
@@ -49,14 +49,14 @@ func (l *Link) HandleWritable() {
 	if l.translator == nil {
 		return
 	}
-	for class := range routing.ClassCount {
+	for class := range claims.ClassCount {
 		if l.translator.HasUpdates(class) {
 			l.queueTask(TaskWriteAnnounce + Task(class))
 		}
 	}
 }
 
-func (l *Link) writeAnnounce(class routing.Class) int {
+func (l *Link) writeAnnounce(class claims.Class) int {
 	credit := l.config.Transport.GetAnnounceCredit()
 	if !l.isBlocked {
 		l.blockedAt = l.clock.Now
@@ -80,7 +80,7 @@ func (l *Link) HasOutput() bool {
 	if l.isClosed || l.isSuspended || l.translator == nil {
 		return false
 	}
-	for class := range routing.ClassCount {
+	for class := range claims.ClassCount {
 		if l.translator.HasUpdates(class) {
 			return true
 		}

@@ -7,8 +7,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/lease"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/core/translate"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
@@ -59,7 +59,7 @@ type Config struct {
 	IsV1   bool
 	// NeedsAllClaims is set by the node.
 	NeedsAllClaims bool
-	// Owner is returned by routing.Publication.GetOwner.
+	// Owner is returned by claims.Publication.GetOwner.
 	Owner any
 	// Cost is added to the link's delay. A link that IsBackup is used only where no other path exists.
 	Cost      time.Duration
@@ -77,12 +77,12 @@ type Config struct {
 // Task is a kind of work that a link asks for. Lower ones run first.
 type Task uint8
 
-// Values of Task. The announce output has one for each routing.Class.
+// Values of Task. The announce output has one for each claims.Class.
 const (
 	TaskReadControl Task = iota
 	TaskReadAnnounce
 	TaskWriteAnnounce
-	TaskWriteControl = TaskWriteAnnounce + Task(routing.ClassCount)
+	TaskWriteControl = TaskWriteAnnounce + Task(claims.ClassCount)
 	TaskCount        = TaskWriteControl + 1
 )
 
@@ -107,13 +107,13 @@ type Statistics struct {
 // Link is one session with a peer.
 type Link struct {
 	config    Config
-	table     *routing.Table
+	table     *claims.Table
 	clock     *timing.Clock
 	scheduler Scheduler
 	buffers   *Buffers
 
 	// The peer's first control frame says what it supports, and creates these.
-	peer       *routing.Peer
+	peer       *claims.Peer
 	leases     *lease.Peer
 	translator translate.Translator
 
@@ -128,7 +128,7 @@ type Link struct {
 }
 
 // New returns a link that will send its first heartbeat. All links of a relay share buffers.
-func New(config Config, table *routing.Table, clock *timing.Clock, scheduler Scheduler, buffers *Buffers) *Link {
+func New(config Config, table *claims.Table, clock *timing.Clock, scheduler Scheduler, buffers *Buffers) *Link {
 	l := &Link{config: config, table: table, clock: clock, scheduler: scheduler, buffers: buffers, liveness: newLiveness(clock.Now)}
 	l.requestHeartbeat()
 	l.HandleControlReadable()
@@ -148,10 +148,10 @@ func (l *Link) addPeer(capabilities uint64) {
 	l.leases.SupportsExpedite = capabilities&control.CapabilityExpedite != 0
 	l.supportsReports = capabilities&control.CapabilityTableReports != 0
 	l.queueTableReport()
-	l.peer = l.table.AddPeer(routing.PeerConfig{
+	l.peer = l.table.AddPeer(claims.PeerConfig{
 		ID: l.config.PeerID, Owner: l.config.Owner, Cost: l.config.Cost, IsBackup: l.config.IsBackup, WakeControl: wakeControl,
 		HasNarrowCosts: capabilities&control.CapabilityWideCosts == 0,
-		WakeAnnounce:   func(class routing.Class) { l.queueTask(TaskWriteAnnounce + Task(class)) },
+		WakeAnnounce:   func(class claims.Class) { l.queueTask(TaskWriteAnnounce + Task(class)) },
 	}, l.leases, l.config.Transport.GetMinRoundTrip())
 	if l.peer.SetSuspended(l.isSuspended); capabilities&control.CapabilityAllClaims != 0 {
 		l.peer.RequestAllClaims()
@@ -180,7 +180,7 @@ func (l *Link) closeWithError(cause error) {
 }
 
 // GetPeer returns nil until the peer's first control frame has arrived.
-func (l *Link) GetPeer() *routing.Peer { return l.peer }
+func (l *Link) GetPeer() *claims.Peer { return l.peer }
 
 // SetPolicy replaces Config.Cost and Config.IsBackup.
 func (l *Link) SetPolicy(cost time.Duration, isBackup bool) {
@@ -225,7 +225,7 @@ func (l *Link) RunTask(task Task) (byteCount int) {
 	case task == TaskReadAnnounce:
 		byteCount, err = l.readAnnounce()
 	default:
-		byteCount = l.writeAnnounce(routing.Class(task - TaskWriteAnnounce))
+		byteCount = l.writeAnnounce(claims.Class(task - TaskWriteAnnounce))
 	}
 	if task <= TaskReadAnnounce {
 		l.statistics.ReceivedBytes += uint64(byteCount)

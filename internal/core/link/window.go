@@ -1,7 +1,7 @@
 package link
 
 import (
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -18,7 +18,7 @@ const (
 )
 
 // windowQuarters is the largest window of each class, in quarters of that of bulk work.
-var windowQuarters = [routing.ClassCount]int{routing.ClassEnds: 16, routing.ClassStarts: 8, routing.ClassLateStarts: 5, routing.ClassBulk: 4}
+var windowQuarters = [claims.ClassCount]int{claims.ClassEnds: 16, claims.ClassStarts: 8, claims.ClassLateStarts: 5, claims.ClassBulk: 4}
 
 // window measures the rate at which the peer applies announcements.
 type window struct {
@@ -47,16 +47,16 @@ func (l *Link) handleConfirmation(consumedOffset uint64, isPeerOverloaded bool) 
 
 // getWindowCredit gives each more urgent class a larger window, so that it passes a backlog. Claims follow the peer's
 // rate if it is overloaded.
-func (l *Link) getWindowCredit(class routing.Class) int {
+func (l *Link) getWindowCredit(class claims.Class) int {
 	roundTripSeconds := l.config.Transport.GetMinRoundTrip().Seconds()
 	pathBytes := int(maxWindowBytesPerSecond * roundTripSeconds)
 	windowBytes, isLimited := (baseWindowBytes+pathBytes)*windowQuarters[class]/4, l.clock.Now < l.limitedUntil
 	switch {
-	case class == routing.ClassEnds:
+	case class == claims.ClassEnds:
 	case isLimited:
 		pathBytes = int(minWindowBytesPerSecond * roundTripSeconds)
 		minBytes := baseWindowBytes/2 + pathBytes
-		reservedBytes := quantumBytes * int(routing.ClassBulk-class)
+		reservedBytes := quantumBytes * int(claims.ClassBulk-class)
 		windowBytes = min(windowBytes, max(minBytes, int(windowGain*l.getRecentBytes()))+reservedBytes)
 	}
 	return windowBytes - int(l.producedOffset-l.confirmedOffset)

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/node"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -80,7 +80,7 @@ func TestRefusedClaimsAreAdoptedOnceThereIsRoom(t *testing.T) {
 			second.Publish(nodetest.GenerateNames(capacity, capacity/2)...)
 			m.AdvanceTime(5 * time.Second)
 			require.True(t, full.Table.IsFull())
-			require.NotZero(t, full.Table.GetStatistics().Refusals[routing.RefusalTableFull])
+			require.NotZero(t, full.Table.GetStatistics().Refusals[claims.RefusalTableFull])
 
 			first.Unpublish(nodetest.GenerateNames(0, freedCount)...)
 			m.AdvanceTime(startLimit)
@@ -233,7 +233,7 @@ func TestStatisticsReadNoPublication(t *testing.T) {
 	m.Relays[0].Publish(names...)
 	edge := m.Relays[1]
 	for _, name := range names {
-		*edge.FindAnnounced(name) = routing.Publication{Name: name}
+		*edge.FindAnnounced(name) = claims.Publication{}
 	}
 	statistics, claims := edge.Table.GetStatistics(), edge.GetEndpoint(m.Relays[0]).Link.GetPeer().CountClaims()
 	require.Equal(t, []int{1000, 1000, 1000, 1000}, []int{statistics.AnnouncedCount, statistics.RoutedCount, claims.Received, claims.Selected})

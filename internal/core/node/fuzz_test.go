@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/link"
 	"github.com/relaymesh/relaymesh/internal/core/node"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
 	"github.com/relaymesh/relaymesh/internal/wire/field"
@@ -297,7 +297,7 @@ func FuzzNode(f *testing.F) {
 		}
 		for _, decoder := range r.mesh.Relays[:fuzzPeerCount] {
 			refusals := decoder.Table.GetStatistics().Refusals
-			refusals[routing.RefusalEnded] = 0
+			refusals[claims.RefusalEnded] = 0
 			require.Zero(t, refusals)
 			decoder.GetEndpoint(r.Relay).Disconnect()
 		}

@@ -1,7 +1,7 @@
 package node
 
 import (
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
 
@@ -9,7 +9,7 @@ import (
 type readiness struct {
 	hasTable         bool
 	isExpectingLinks bool
-	transfer         *routing.TableTransfer // Nil until the peers have reported.
+	transfer         *claims.TableTransfer // Nil until the peers have reported.
 }
 
 // HasTable reports whether the relay announces every name that its peers had when they reported their tables.

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/node"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
@@ -17,13 +17,13 @@ func TestPublishNamesTheReasonOfARefusal(t *testing.T) {
 	r := nodetest.NewMesh(t, 0).AddRelay(node.Config{MaxBroadcasts: 2})
 	r.Publish("x", "y")
 	require.ErrorIs(t, r.Session.Publish([]byte("x"), 0), publisher.ErrDuplicate)
-	require.ErrorIs(t, r.Session.Publish([]byte("z"), 0), routing.ErrTableFull)
+	require.ErrorIs(t, r.Session.Publish([]byte("z"), 0), claims.ErrTableFull)
 	require.False(t, r.AddPublisher().Session.Unpublish([]byte("x")), "a session ends only its own broadcasts")
 	r.Unpublish("x")
 	require.Error(t, r.Session.Publish([]byte("a/.."), 0))
 	r.Publish("z")
 	r.Table.Drain()
-	require.ErrorIs(t, r.Session.Publish([]byte("x"), 0), routing.ErrDraining)
+	require.ErrorIs(t, r.Session.Publish([]byte("x"), 0), claims.ErrDraining)
 }
 
 func TestPublisherTimeoutRunsFromTheLastInput(t *testing.T) {

@@ -6,7 +6,7 @@
 // of package chain see the same path whatever versions a claim has crossed.
 package translate
 
-import "github.com/relaymesh/relaymesh/internal/core/routing"
+import "github.com/relaymesh/relaymesh/internal/core/claims"
 
 // Translator is one link's announce stream, in both directions.
 type Translator interface {
@@ -14,14 +14,14 @@ type Translator interface {
 	// or has spent the table's budget for claims. After an error the link must be closed.
 	HandleMessages(data []byte, limit int) (byteCount int, err error)
 	// AppendUpdates appends messages of one class until it has appended limit bytes or more.
-	AppendUpdates(output []byte, class routing.Class, limit int) []byte
+	AppendUpdates(output []byte, class claims.Class, limit int) []byte
 	// HasUpdates reports whether AppendUpdates may append something.
-	HasUpdates(class routing.Class) bool
+	HasUpdates(class claims.Class) bool
 	CountMessages() (sentCount, receivedCount uint64)
 }
 
 // New returns the translator of a peer.
-func New(table *routing.Table, peer *routing.Peer, isV1 bool) Translator {
+func New(table *claims.Table, peer *claims.Peer, isV1 bool) Translator {
 	if isV1 {
 		return &v1Translator{base: base{table: table, peer: peer}}
 	}
@@ -30,8 +30,8 @@ func New(table *routing.Table, peer *routing.Peer, isV1 bool) Translator {
 
 // base is what both versions share.
 type base struct {
-	table         *routing.Table
-	peer          *routing.Peer
+	table         *claims.Table
+	peer          *claims.Peer
 	limit         int      // The length of the output at which it is full.
 	hops          []uint64 // Scratch space.
 	receivedCount uint64

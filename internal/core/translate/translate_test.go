@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 	v2 "github.com/relaymesh/relaymesh/internal/wire/v2"
@@ -222,12 +222,12 @@ func TestInvalidReplacementIsRefusedAndWithdrawsTheClaim(t *testing.T) {
 		}
 		for _, test := range []struct {
 			hops     []uint64
-			expected routing.Refusal
+			expected claims.Refusal
 		}{
-			{[]uint64{9, r.ID, peerID}, routing.RefusalLoop},
-			{[]uint64{9, 0, peerID}, routing.RefusalLoop},
-			{[]uint64{9, 8}, routing.RefusalSender},
-			{[]uint64{9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, peerID}, routing.RefusalTooLong},
+			{[]uint64{9, r.ID, peerID}, claims.RefusalLoop},
+			{[]uint64{9, 0, peerID}, claims.RefusalLoop},
+			{[]uint64{9, 8}, claims.RefusalSender},
+			{[]uint64{9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, peerID}, claims.RefusalTooLong},
 		} {
 			receiveClaim(9, peerID)
 			require.Len(t, listClaims(r, "x"), 1)

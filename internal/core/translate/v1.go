@@ -7,7 +7,7 @@ import (
 	"strconv"
 
 	"github.com/relaymesh/relaymesh/internal/core/chain"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/mutation"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -25,7 +25,7 @@ type v1Translator struct {
 	output    []byte
 	sentCount uint64
 
-	sentAliases     map[*routing.Publication]struct{}
+	sentAliases     map[*claims.Publication]struct{}
 	receivedAliases map[aliasKey]struct{}
 }
 
@@ -63,13 +63,13 @@ func (t *v1Translator) handleMessage(data []byte) (int, error) {
 		}
 		delete(t.receivedAliases, aliasKey{string(name), aliasID})
 	}
-	var claimed *routing.Publication
+	var claimed *claims.Publication
 	if isClaim {
 		if claimed = t.peer.HandleClaim(message.Hops[1:], id, name); claimed != nil && !isAlias && !claimed.HasSiblings() {
 			return byteCount, nil
 		}
 	}
-	ended := make([]*routing.Publication, 0, 2) // An end can change the siblings.
+	ended := make([]*claims.Publication, 0, 2) // An end can change the siblings.
 	first := claimed
 	if first == nil {
 		first = t.table.FindName(name)
@@ -92,8 +92,8 @@ func (t *v1Translator) handleMessage(data []byte) (int, error) {
 	return byteCount, nil
 }
 
-func (t *v1Translator) isReceivedAlias(p *routing.Publication) bool {
-	_, isAlias := t.receivedAliases[aliasKey{p.Name, p.ID}]
+func (t *v1Translator) isReceivedAlias(p *claims.Publication) bool {
+	_, isAlias := t.receivedAliases[aliasKey{p.GetName(), p.ID}]
 	return isAlias
 }
 
@@ -104,11 +104,11 @@ func addKey[Key comparable](keys *map[Key]struct{}, key Key) {
 	(*keys)[key] = struct{}{}
 }
 
-func (t *v1Translator) HasUpdates(class routing.Class) bool { return t.peer.HasUpdates(class) }
+func (t *v1Translator) HasUpdates(class claims.Class) bool { return t.peer.HasUpdates(class) }
 
 func (t *v1Translator) CountMessages() (uint64, uint64) { return t.sentCount, t.receivedCount }
 
-func (t *v1Translator) AppendUpdates(output []byte, class routing.Class, limit int) []byte {
+func (t *v1Translator) AppendUpdates(output []byte, class claims.Class, limit int) []byte {
 	t.output, t.limit = output, len(output)+limit
 	t.peer.EncodeUpdates(class, t)
 	output, t.output = t.output, nil
@@ -120,8 +120,8 @@ func (t *v1Translator) IsFull() bool { return len(t.output) >= t.limit }
 // AppendMove fails, because version 1 repeats the chain for each name.
 func (t *v1Translator) AppendMove(chain.Key, chain.Chain, bool) bool { return false }
 
-func (t *v1Translator) AppendClaim(p *routing.Publication, claimed chain.Chain, knowledge routing.Knowledge) {
-	if knowledge == routing.HoldsClaim { // Active and Ended alternate strictly for each path.
+func (t *v1Translator) AppendClaim(p *claims.Publication, claimed chain.Chain, knowledge claims.Knowledge) {
+	if knowledge == claims.HoldsClaim { // Active and Ended alternate strictly for each path.
 		t.appendMessage(p, false, append(t.hops[:0], replacementMarker))
 	} else if p.HasSiblings() && t.isPlainPathOccupied(p) {
 		addKey(&t.sentAliases, p)
@@ -133,18 +133,18 @@ func (t *v1Translator) AppendClaim(p *routing.Publication, claimed chain.Chain, 
 	t.appendMessage(p, true, t.hops)
 }
 
-func (t *v1Translator) AppendWithdrawal(p *routing.Publication) {
+func (t *v1Translator) AppendWithdrawal(p *claims.Publication) {
 	t.appendMessage(p, false, nil)
 	delete(t.sentAliases, p)
 }
 
-func (t *v1Translator) AppendEnd(p *routing.Publication) {
+func (t *v1Translator) AppendEnd(p *claims.Publication) {
 	t.appendMessage(p, false, append(t.hops[:0], p.ID))
 	delete(t.sentAliases, p)
 }
 
 // AppendUpstreamEnd uses an alias, because the plain path may be occupied. An Active without a relay claims nothing.
-func (t *v1Translator) AppendUpstreamEnd(end routing.UpstreamEnd) {
+func (t *v1Translator) AppendUpstreamEnd(end claims.UpstreamEnd) {
 	path, hops := []byte(formatAlias(end.Name, end.ID)), []uint64{end.ID}
 	t.output = v1.AppendAnnounce(v1.AppendAnnounce(t.output, true, path, hops), false, path, hops)
 	t.sentCount += 2
@@ -154,7 +154,7 @@ func formatAlias(name string, id uint64) string {
 	return name + v1.AliasSeparator + strconv.FormatUint(id, 10)
 }
 
-func (t *v1Translator) isPlainPathOccupied(p *routing.Publication) bool {
+func (t *v1Translator) isPlainPathOccupied(p *claims.Publication) bool {
 	for sibling := range p.IterateSiblings() {
 		_, isExported := t.peer.FindExportedChain(sibling)
 		if _, isAlias := t.sentAliases[sibling]; isExported && !isAlias {
@@ -164,10 +164,10 @@ func (t *v1Translator) isPlainPathOccupied(p *routing.Publication) bool {
 	return false
 }
 
-func (t *v1Translator) appendMessage(p *routing.Publication, isActive bool, hops []uint64) {
-	path := p.Name
+func (t *v1Translator) appendMessage(p *claims.Publication, isActive bool, hops []uint64) {
+	path := p.GetName()
 	if _, isAlias := t.sentAliases[p]; isAlias {
-		path = formatAlias(p.Name, p.ID)
+		path = formatAlias(p.GetName(), p.ID)
 	}
 	t.output = v1.AppendAnnounce(t.output, isActive, []byte(path), hops)
 	t.sentCount++

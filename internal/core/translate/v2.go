@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"github.com/relaymesh/relaymesh/internal/core/chain"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/wire/field"
 	v2 "github.com/relaymesh/relaymesh/internal/wire/v2"
 )
@@ -22,7 +22,7 @@ type v2Translator struct {
 type reference struct{ originID, id uint64 }
 
 // maxReferences bounds both queues of a peer that does not read.
-const maxReferences = routing.MaxPublications
+const maxReferences = claims.MaxPublications
 
 func (t *v2Translator) HandleMessages(data []byte, limit int) (int, error) {
 	return t.handleEach(data, limit, t.handleMessage)
@@ -68,7 +68,7 @@ func (t *v2Translator) handleEntry(message *v2.Message, entry *v2.Entry) {
 	}
 }
 
-func (t *v2Translator) findPublication(named reference, name []byte) *routing.Publication {
+func (t *v2Translator) findPublication(named reference, name []byte) *claims.Publication {
 	if name == nil {
 		return t.table.FindID(named.originID, named.id)
 	}
@@ -80,17 +80,17 @@ func (t *v2Translator) findPublication(named reference, name []byte) *routing.Pu
 	return nil
 }
 
-func (t *v2Translator) HasUpdates(class routing.Class) bool {
-	return t.peer.HasUpdates(class) || class == routing.ClassStarts && len(t.missingNames)+len(t.requestedNames) > 0
+func (t *v2Translator) HasUpdates(class claims.Class) bool {
+	return t.peer.HasUpdates(class) || class == claims.ClassStarts && len(t.missingNames)+len(t.requestedNames) > 0
 }
 
 func (t *v2Translator) CountMessages() (uint64, uint64) {
 	return t.encoder.MessageCount, t.receivedCount
 }
 
-func (t *v2Translator) AppendUpdates(output []byte, class routing.Class, limit int) []byte {
+func (t *v2Translator) AppendUpdates(output []byte, class claims.Class, limit int) []byte {
 	t.encoder.Output, t.limit = output, len(output)+limit
-	if class == routing.ClassStarts {
+	if class == claims.ClassStarts {
 		t.appendNameExchange()
 	}
 	t.peer.EncodeUpdates(class, t)
@@ -106,7 +106,7 @@ func (t *v2Translator) appendNameExchange() {
 	for ; len(t.requestedNames) > 0 && !t.IsFull(); t.requestedNames = t.requestedNames[1:] {
 		if p := t.findPublication(t.requestedNames[0], nil); p != nil {
 			if exported, isExported := t.peer.FindExportedChain(p); isExported {
-				t.AppendClaim(p, exported, routing.KnowsNothing)
+				t.AppendClaim(p, exported, claims.KnowsNothing)
 			}
 		}
 	}
@@ -119,8 +119,8 @@ func (t *v2Translator) extendChain(exported chain.Chain) []uint64 {
 	return t.hops
 }
 
-func (t *v2Translator) AppendClaim(p *routing.Publication, claimed chain.Chain, knowledge routing.Knowledge) {
-	t.encoder.AppendEntry(v2.TypeClaim, t.extendChain(claimed), p.ID, p.Name, knowledge == routing.KnowsNothing || !p.IsIdentifiedByID())
+func (t *v2Translator) AppendClaim(p *claims.Publication, claimed chain.Chain, knowledge claims.Knowledge) {
+	t.encoder.AppendEntry(v2.TypeClaim, t.extendChain(claimed), p.ID, p.GetName(), knowledge == claims.KnowsNothing || !p.IsIdentifiedByID())
 }
 
 func (t *v2Translator) AppendMove(from chain.Key, to chain.Chain, isWithdrawal bool) bool {
@@ -132,16 +132,16 @@ func (t *v2Translator) AppendMove(from chain.Key, to chain.Chain, isWithdrawal b
 	return true
 }
 
-func (t *v2Translator) AppendWithdrawal(p *routing.Publication) { t.appendRemoval(v2.TypeWithdraw, p) }
+func (t *v2Translator) AppendWithdrawal(p *claims.Publication) { t.appendRemoval(v2.TypeWithdraw, p) }
 
-func (t *v2Translator) AppendEnd(p *routing.Publication) { t.appendRemoval(v2.TypeEnd, p) }
+func (t *v2Translator) AppendEnd(p *claims.Publication) { t.appendRemoval(v2.TypeEnd, p) }
 
-func (t *v2Translator) AppendUpstreamEnd(end routing.UpstreamEnd) {
+func (t *v2Translator) AppendUpstreamEnd(end claims.UpstreamEnd) {
 	t.hops = append(t.hops[:0], end.OriginID)
 	t.encoder.AppendEntry(v2.TypeEnd, t.hops, end.ID, end.Name, true)
 }
 
-func (t *v2Translator) appendRemoval(messageType v2.Type, p *routing.Publication) {
+func (t *v2Translator) appendRemoval(messageType v2.Type, p *claims.Publication) {
 	t.hops = append(t.hops[:0], p.GetOriginID())
-	t.encoder.AppendEntry(messageType, t.hops, p.ID, p.Name, !p.IsIdentifiedByID())
+	t.encoder.AppendEntry(messageType, t.hops, p.ID, p.GetName(), !p.IsIdentifiedByID())
 }

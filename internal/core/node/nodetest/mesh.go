@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/core/announce"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/node"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -163,7 +163,7 @@ func (m *Mesh) AdvanceUntil(timeout time.Duration, description string, condition
 }
 
 // FindAnnounced returns the publication of name that subscribers see, or nil.
-func (r *Relay) FindAnnounced(name string) *routing.Publication {
+func (r *Relay) FindAnnounced(name string) *claims.Publication {
 	return r.Announcer.FindAnnounced([]byte(name))
 }
 

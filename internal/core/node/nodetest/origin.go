@@ -2,15 +2,15 @@ package nodetest
 
 import (
 	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/lease"
-	"github.com/relaymesh/relaymesh/internal/core/routing"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
 
 // ScriptedOrigin is a direct peer with one publication, whose lease only SendStamp renews.
 type ScriptedOrigin struct {
-	*routing.Publication
-	Peer *routing.Peer
+	*claims.Publication
+	Peer *claims.Peer
 
 	relay  *Relay
 	member *lease.ProxyMember
@@ -19,9 +19,9 @@ type ScriptedOrigin struct {
 
 // AddScriptedOrigin adds such a peer with a first stamp, and runs the mesh until it is idle.
 func (r *Relay) AddScriptedOrigin(originID, publicationID uint64, name string) ScriptedOrigin {
-	config := routing.PeerConfig{ID: originID, WakeControl: func() {}, WakeAnnounce: func(routing.Class) {}}
+	config := claims.PeerConfig{ID: originID, WakeControl: func() {}, WakeAnnounce: func(claims.Class) {}}
 	o := ScriptedOrigin{Peer: r.Table.AddPeer(config, r.Table.Leases.AddPeer(func() {}), 0), relay: r}
-	o.member = &lease.ProxyMember{ID: lease.GetProxyID(routing.ComputePublicationKey(name, publicationID))}
+	o.member = &lease.ProxyMember{ID: lease.GetProxyID(claims.ComputePublicationKey(name, publicationID))}
 	o.source = lease.ProxySource{OriginID: originID, HopCount: 1}
 	o.SendStamp()
 	o.Peer.HandleDistance(control.Distance{OriginID: originID, Depth: 1})

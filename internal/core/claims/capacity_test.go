@@ -1,0 +1,89 @@
+package claims_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/core/claims"
+	"github.com/relaymesh/relaymesh/internal/core/node"
+	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// startLimitedPair returns two relays with a limit of 1,000 broadcasts, of which the first publishes 900 names.
+func startLimitedPair(t *testing.T) (m *nodetest.Mesh, first, second *nodetest.Relay, names []string) {
+	m, names = nodetest.NewMesh(t, 0), nodetest.GenerateNames(0, 900)
+	first, second = m.AddRelay(node.Config{MaxBroadcasts: 1000}), m.AddRelay(node.Config{MaxBroadcasts: 1000})
+	m.AddLink(0, 1, false)
+	first.Publish(names...)
+	m.AdvanceTime(2 * time.Second)
+	return m, first, second, names
+}
+
+func TestTakeoverNeedsNoCapacity(t *testing.T) {
+	m, first, second, names := startLimitedPair(t)
+	for _, change := range []func(...string){second.Publish, second.Unpublish, second.Publish, first.Unpublish} {
+		change(names...)
+		m.AdvanceTime(time.Second)
+		for _, r := range m.Relays {
+			require.Equal(t, []int{900, 100}, []int{r.CountAnnounced(), r.Table.CountFreeCapacity()})
+		}
+	}
+	first.Publish(nodetest.GenerateNames(900, 100)...)
+	require.ErrorIs(t, second.Session.Publish([]byte("x"), 0), claims.ErrTableFull)
+}
+
+func TestExpiredPublicationsCountOnlyOnceTheyReturn(t *testing.T) {
+	m, first, second, _ := startLimitedPair(t)
+	endpoint := first.GetEndpoint(second)
+	endpoint.IsCut = true
+	m.AdvanceTime(5 * time.Second)
+	require.Equal(t, 1000, second.Table.CountFreeCapacity())
+	endpoint.IsCut = false
+	m.AdvanceTime(2 * time.Second)
+	require.Equal(t, []int{900, 100}, []int{second.CountAnnounced(), second.Table.CountFreeCapacity()})
+}
+
+func TestClaimBeyondTheLimitOfOneNameIsRequestedOnlyOnceThereIsRoom(t *testing.T) {
+	m := nodetest.NewMesh(t, 2)
+	crowded, standby, edge := m.Relays[0], m.Relays[1], m.AddRelay(node.Config{NoTransit: true})
+	publishers := make([]*nodetest.Publisher, 1024)
+	for index := range publishers {
+		publishers[index] = crowded.AddPublisher()
+		publishers[index].Publish("x")
+	}
+	m.AddLink(0, 2, false)
+	m.AddLink(1, 2, false)
+	m.AdvanceTime(time.Second)
+	standby.Publish("x")
+	m.AdvanceTime(5 * time.Second)
+	require.EqualValues(t, 1, edge.Table.GetStatistics().Refusals[claims.RefusalTableFull])
+	for _, publisher := range publishers {
+		publisher.Session.Close()
+	}
+	m.AdvanceTime(2 * time.Second)
+	require.Equal(t, standby.ID, edge.FindAnnounced("x").GetOriginID())
+}
+
+// changeCounter is a claims.Listener that counts the calls of HandleChange.
+type changeCounter struct{ callCount int }
+
+func (c *changeCounter) HandleChange(*claims.Publication)         { c.callCount++ }
+func (c *changeCounter) HandleNewPublication(*claims.Publication) {}
+func (c *changeCounter) HandleRouteChange(*claims.Publication)    {}
+
+func TestReviewReportsANameOnceForAllOfItsPublications(t *testing.T) {
+	counter, names := &changeCounter{}, nodetest.GenerateNames(0, 10)
+	table := claims.NewTable(claims.Config{RelayID: 1}, timing.NewClock(0), counter)
+	for range 100 {
+		session := table.Publishers.OpenSession(publisher.SessionConfig{})
+		for _, name := range names {
+			require.NoError(t, session.Publish([]byte(name), 0))
+		}
+	}
+	table.Review()
+	require.Equal(t, len(names), counter.callCount)
+}

@@ -1,0 +1,84 @@
+package claims
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// A local publication needs a new ID if other relays have ended it, or another origin has minted the same one for its name.
+// If two such origins replaced it at once, relays would announce the nearer replacement and then the newer one. The
+// origin with the lower relay ID therefore waits for the other's, and becomes its standby.
+
+// maxClaimLag is how long the claim of a replacement may follow the end of its predecessor, which a live set delivers first.
+const maxClaimLag = 2 * timing.Resolution
+
+type idReplacements struct {
+	// replacementDeadlines has the time until which an ID waits for the other origin, or timing.Never if a peer has ended it.
+	replacementDeadlines map[uint64]timing.Time
+	nextIncarnationAt    timing.Time
+}
+
+// scheduleReplacement keeps the deadline of a publication that already waits.
+func (t *Table) scheduleReplacement(local *Publication, deadline timing.Time) {
+	if t.replacementDeadlines == nil {
+		t.replacementDeadlines = map[uint64]timing.Time{}
+	}
+	if _, isScheduled := t.replacementDeadlines[local.ID]; !isScheduled {
+		t.replacementDeadlines[local.ID] = deadline
+	}
+}
+
+// resolveCollision reports whether it has replaced the ID of local, which twinOrigin claims too.
+func (t *Table) resolveCollision(local *Publication, twinOrigin *origin) bool {
+	if twinOrigin.id > t.config.RelayID && len(twinOrigin.listings) > 0 {
+		// The claims have crossed, so the replacement follows the twin by the one-way delay.
+		t.scheduleReplacement(local, t.clock.Now+twinOrigin.tree.GetDelay()+timing.RetryInterval)
+	}
+	_, isScheduled := t.replacementDeadlines[local.ID]
+	if !isScheduled {
+		t.Publishers.ReplaceID(local.ID)
+	}
+	return !isScheduled
+}
+
+// replaceDueIDs runs at each tick. The deadline covers an origin that has failed.
+func (t *Table) replaceDueIDs() {
+	if t.Leases.IsLocalSetEnded() { // replaceEndedIncarnation would replace the new IDs again.
+		return
+	}
+	deadlines := t.replacementDeadlines
+	t.replacementDeadlines = nil
+	for _, id := range slices.Sorted(maps.Keys(deadlines)) {
+		switch local, deadline := t.localRoute.origin.byID[id], deadlines[id]; {
+		case local == nil || local.findPublisher() == nil:
+		case deadline == timing.Never:
+			t.Publishers.ReplaceEndedID(id)
+		case t.clock.Now < deadline && local.isAwaitingOtherOrigin():
+			t.scheduleReplacement(local, deadline)
+		default:
+			t.Publishers.ReplaceID(id)
+		}
+	}
+}
+
+// isAwaitingOtherOrigin is false once the replacement has arrived, or the twin has ended without one because its publisher has left.
+func (p *Publication) isAwaitingOtherOrigin() bool {
+	for sibling := range p.IterateSiblings() {
+		isReplacement := sibling.ID > p.ID && !sibling.IsEnded()
+		if isReplacement || sibling.ID == p.ID && sibling.IsEnded() && p.origin.table.clock.Now-sibling.GetEndedAt() >= maxClaimLag {
+			return false
+		}
+	}
+	return true
+}
+
+// replaceEndedIncarnation precedes any output. If another process of this relay has ended its live set, all local publications move to a new one.
+func (t *Table) replaceEndedIncarnation() {
+	isDue := t.Leases.IsLocalSetEnded() && t.clock.Now >= t.nextIncarnationAt
+	if isDue && !t.isDraining && !t.hasStoppedRenewals && t.Leases.ReplaceLocalSet(t.random.Uint64()) {
+		t.nextIncarnationAt = t.clock.Now + timing.IncarnationInterval
+		t.Publishers.ReplaceAllIDs()
+	}
+}

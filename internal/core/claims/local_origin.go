@@ -1,0 +1,138 @@
+package claims
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/lease"
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// The table's errors of publisher.Session.Publish.
+var (
+	ErrDraining  = errors.New("the relay is draining")
+	ErrTableFull = errors.New("the relay's limit on broadcasts is reached")
+)
+
+// localState is this relay as an origin.
+type localState struct {
+	Publishers *publisher.Registry
+	localRoute *Route
+	idReplacements
+}
+
+func (t *Table) createLocalRoute() {
+	o := t.getOrigin(t.config.RelayID)
+	t.localRoute = t.addRoute(chain.EmptyKey)
+	t.localRoute.origin, o.routes = o, []*Route{t.localRoute}
+	t.Publishers = publisher.NewRegistry(localTable{o}, t.clock, t.config.WallClockAtZero, t.random)
+	t.idReplacements = idReplacements{nextIncarnationAt: timing.Never}
+}
+
+// IsLocal reports whether this relay is the publication's origin.
+func (p *Publication) IsLocal() bool { return p.origin.isLocal() }
+
+// findPublisher returns nil unless p is local and has not ended.
+func (p *Publication) findPublisher() *publisher.Publication {
+	if !p.IsLocal() {
+		return nil
+	}
+	return p.origin.table.Publishers.FindPublication(p.ID)
+}
+
+// GetPublisherOwner returns the owner of the session that has or had a local publication, or nil for any other.
+func (p *Publication) GetPublisherOwner() any {
+	if !p.IsLocal() {
+		return nil
+	}
+	return p.origin.table.Publishers.FindOwner(p.ID)
+}
+
+// GetPublisherHop returns the hopID with which a local publication was published, or 0.
+func (p *Publication) GetPublisherHop() uint64 {
+	if local := p.findPublisher(); local != nil {
+		return local.GetHopID()
+	}
+	return 0
+}
+
+// getMarkID returns the ID of the silent member by which a live set says that a publication is unconfirmed. It is below all minted IDs.
+func getMarkID(id uint64) uint64 { return id &^ (1 << 52) }
+
+// IsUnconfirmed reports whether the publication's evidence only renews its lease, and passes no gate.
+func (p *Publication) IsUnconfirmed() bool {
+	markID := getMarkID(p.ID)
+	return markID != p.ID && slices.ContainsFunc(p.origin.listings, func(l *listing) bool { return l.set.FindMember(markID) != nil })
+}
+
+// localTable implements publisher.Table.
+type localTable struct{ *origin }
+
+func (o localTable) AppendRecords(records []publisher.Record, name []byte) []publisher.Record {
+	o.table.ApplyLiveSets() // An insertion can free a tombstone that a queued departure refers to.
+	for p := range o.table.FindName(name).IterateSiblings() {
+		record := publisher.Record{ID: p.ID, Gate: timing.Never, IsLocal: p.IsLocal(), IsAnnounced: p.IsAnnounced(), IsEnded: p.IsEnded()}
+		record.HasRoute = p.IsRouted() || o.table.localRoute.hasMember(p)
+		if p.wasAnnounced {
+			record.Gate = p.gate
+		}
+		records = append(records, record)
+	}
+	return records
+}
+
+func (o localTable) HasID(id uint64) bool     { return o.byID[id] != nil }
+func (o localTable) GetName(id uint64) string { return o.byID[id].name }
+
+func (o localTable) StartPublication(name []byte, id uint64) error {
+	t := o.table
+	if t.isDraining {
+		return ErrDraining
+	}
+	if hash := t.hashName(name); o.insertPublication(name, hash, id, t.findHashedName(name, hash)) == nil {
+		t.statistics.Refusals[RefusalTableFull]++
+		return ErrTableFull
+	}
+	return nil
+}
+
+func (o localTable) SetState(id uint64, state lease.State, isClaimed bool) {
+	if o.table.Leases.SetLocalState(id, state); isClaimed {
+		o.table.localRoute.addMember(o.byID[id])
+	} else {
+		o.table.localRoute.removeMember(o.byID[id])
+	}
+}
+
+func (o localTable) SetUnconfirmed(id uint64, isUnconfirmed bool) {
+	if isUnconfirmed {
+		o.table.Leases.SetLocalState(getMarkID(id), lease.Silent)
+	} else {
+		o.table.Leases.SetLocalState(getMarkID(id), lease.Left)
+	}
+}
+
+func (o localTable) EndPublication(id uint64) {
+	o.endPublication(o.byID[id], true)
+	o.table.Leases.SetLocalState(id, lease.Left)
+}
+
+func (o localTable) SendStamp(heardAt timing.Time) {
+	if !o.table.hasStoppedRenewals {
+		o.table.Leases.StampLocalSet(heardAt)
+	}
+}
+
+func (o localTable) IsStampAwaited() bool { return o.table.Leases.IsLocalSetExpedited() }
+
+func (o localTable) FindMaxDelay() (delay time.Duration) {
+	for _, other := range o.table.origins {
+		if other.tree.IsReachable() {
+			delay = max(delay, other.tree.GetDelay())
+		}
+	}
+	return delay
+}

@@ -1,0 +1,48 @@
+package claims
+
+import (
+	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/lease"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// A stamp applies only after the changes that precede it. A member that joins a live set with a fresh stamp has therefore
+// just started, whatever the wall clocks say. Any other may be old, and has only become reachable.
+
+// oldMembers describes the members of an origin that have last become reachable.
+type oldMembers struct {
+	maxID     uint64
+	learnedAt timing.Time
+	// hasReturned is set if their live set had a stamp before. Otherwise its process may have just started.
+	hasReturned bool
+}
+
+func (o *origin) recordMemberAge(set *lease.Set, id uint64) {
+	if o.isLocal() || o.table.isFresh(set.GetHeardAt(chain.MaxHops)) {
+		return
+	}
+	if !o.isReceivingOldMembers() {
+		o.oldMembers.maxID = 0
+	}
+	o.oldMembers = oldMembers{max(o.oldMembers.maxID, id), o.table.clock.Now, set.GetHeardAt(chain.MaxHops) > timing.Never}
+}
+
+// isReceivingOldMembers bounds the use of oldMembers.maxID, which exceeds later IDs if it was minted above a sibling's.
+func (o *origin) isReceivingOldMembers() bool {
+	return o.isAwaitingClaims || o.table.isFresh(o.oldMembers.learnedAt)
+}
+
+// HasBecomeReachable reports whether the publication may be much older than this relay's knowledge of it.
+func (p *Publication) HasBecomeReachable() bool {
+	o := p.origin
+	return p.ID <= o.oldMembers.maxID && (o.isReceivingOldMembers() || p.LacksNewerClaims())
+}
+
+// HasOriginReturned reports whether the cause of HasBecomeReachable is known to be a partition.
+func (p *Publication) HasOriginReturned() bool { return p.origin.oldMembers.hasReturned }
+
+// IsReachable reports whether the publication has a route, and its origin a path. A route outlasts a short loss of that path.
+func (p *Publication) IsReachable() bool { return p.IsRouted() && p.origin.tree.IsReachable() }
+
+// GetOriginDelay returns the measured one-way delay from the origin, by which evidence is dated early.
+func (p *Publication) GetOriginDelay() timing.Time { return p.origin.tree.GetDelay() }

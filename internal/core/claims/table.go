@@ -1,0 +1,215 @@
+// Package claims is the path-vector core of a relay. It has no I/O and no goroutines: events go
+// in, and updates and distances come out. docs/architecture.md explains the rules.
+//
+// The unit of routing is the origin. Its publications have slots, and everything that concerns
+// several of them is a bit set of slots: what a peer claims on a chain, what is selected, what a
+// peer has been told. An event marks its origin, and Review derives all consequences.
+package claims
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/bitset"
+	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/lease"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/core/tree"
+)
+
+// Listener decides what subscribers see.
+type Listener interface {
+	// HandleChange is called when a publication ends; when it gains a route, unless it is
+	// announced; when its lease expires while it is announced; and after AwaitEvidence.
+	// One call can stand for the changes of several publications of a name.
+	HandleChange(publication *Publication)
+	// HandleNewPublication is called before any other method for a publication.
+	HandleNewPublication(publication *Publication)
+	// HandleRouteChange is called when the next hop of a publication changes or ends, after SetSubscribed or ReportAllRoutes.
+	HandleRouteChange(publication *Publication)
+}
+
+// Config configures a Table.
+type Config struct {
+	RelayID uint64
+	// Seed determines the incarnation and the random bits of publication IDs.
+	Seed uint64
+	// WallClockAtZero is the wall clock at Time 0. It orders concurrent publishers and has no influence on any promise.
+	WallClockAtZero time.Time
+	// MaxBroadcasts limits the live publications, as capacity.go counts them. Zero means MaxPublications.
+	MaxBroadcasts int
+	// NoTransit restricts exports to this relay's own publications.
+	NoTransit bool
+}
+
+const (
+	// MaxPublications bounds Config.MaxBroadcasts.
+	MaxPublications = 1 << 22
+	maxOrigins      = 1 << 15
+	maxRoutes       = 1 << 20
+)
+
+// Table is the routing state of one relay. The caller serializes all calls.
+type Table struct {
+	Leases *lease.Table
+
+	config   Config
+	clock    *timing.Clock
+	random   *rand.Rand
+	listener Listener
+
+	store
+	trees       *tree.Forest
+	origins     map[uint64]*origin
+	routesByKey map[chain.Key]*Route
+	peers       []*Peer // By column; nil for a free column.
+
+	schedule
+	waitSchedule
+	budget
+	localState
+	drainState
+	changeBatch
+	defaultSupplier defaultSupplier
+	vouchedOrigins  []*origin
+
+	siblingVisitCount int // By claims, since the last Review.
+	reportsAllRoutes  bool
+	statistics        Statistics
+	departures        []*Publication
+	prefetchSum       uint8 // Never read; see ApplyLiveSets.
+	scratchSets       []bitset.Set
+}
+
+// schedule says when each origin is reviewed.
+type schedule struct {
+	originsByIndex []*origin     // Nil for a free index.
+	reviewTimes    []timing.Time // By the same index. They are checked at each tick.
+	minExpiries    []timing.Time // By the same index. No lease of the origin expires sooner.
+	dueOrigins     []*origin
+	queuedOrigins  []*origin // Their reviews are bulk work.
+	endedOrigins   []*origin // Those with ends that no peer has been queued for.
+	nextTimeout    timing.Time
+}
+
+// NewTable returns an empty table.
+func NewTable(config Config, clock *timing.Clock, listener Listener) *Table {
+	if config.MaxBroadcasts <= 0 || config.MaxBroadcasts > MaxPublications {
+		config.MaxBroadcasts = MaxPublications
+	}
+	t := &Table{
+		config: config, clock: clock, listener: listener, random: rand.New(rand.NewPCG(config.Seed, config.RelayID)),
+		store: newStore(), origins: map[uint64]*origin{}, routesByKey: map[chain.Key]*Route{}, schedule: schedule{nextTimeout: timing.Infinity},
+	}
+	t.trees = tree.NewForest(clock, config.RelayID, !config.NoTransit)
+	t.createLocalRoute()
+	t.Leases = lease.NewTable(clock, leaseListener{t}, config.RelayID, t.random.Uint64(), !config.NoTransit)
+	t.Tick(false)
+	return t
+}
+
+// GetRelayID returns the ID of this relay.
+func (t *Table) GetRelayID() uint64 { return t.config.RelayID }
+
+// GetTime returns the time of the current event.
+func (t *Table) GetTime() timing.Time { return t.clock.Now }
+
+// GetNextTimeout returns when ApplyTimeouts has work between two ticks.
+func (t *Table) GetNextTimeout() timing.Time { return t.nextTimeout }
+
+// Tick must be called every timing.Tick, after ApplyLiveSets. While isOverloaded, no optional work begins.
+func (t *Table) Tick(isOverloaded bool) {
+	t.refillBudget(isOverloaded)
+	t.replaceDueIDs()
+	t.Publishers.Tick(isOverloaded)
+	t.expireDefaultSupplier()
+	t.expireVouchedOrigins()
+	t.Leases.Tick()
+	t.advanceDrain()
+	t.compactNames(compactionStep * pageSize)
+	t.ApplyTimeouts()
+}
+
+// ApplyTimeouts reviews the origins whose time has come, if a lease may depend on that. It queues the others.
+func (t *Table) ApplyTimeouts() {
+	now := t.clock.Now
+	t.nextTimeout = timing.Infinity
+	for index, reviewAt := range t.reviewTimes {
+		if reviewAt >= now+timing.Tick {
+			continue
+		}
+		o := t.originsByIndex[index]
+		if reviewAt <= now {
+			if now >= o.leaseReviewAt {
+				o.handleNewEvidence()
+				continue
+			}
+			reviewAt = o.leaseReviewAt
+			o.hasNewEvidence, t.reviewTimes[index] = true, reviewAt
+			o.queueReview()
+		}
+		if o.isReviewExact && reviewAt < now+timing.Tick {
+			t.setTimeout(reviewAt)
+		}
+	}
+	t.Review()
+}
+
+// HasQueuedReviews reports whether ReleaseReviews has work.
+func (t *Table) HasQueuedReviews() bool { return len(t.queuedOrigins) > 0 }
+
+// ReleaseReviews adds at most limit queued origins to the next Review, and returns their number. They have new distances or
+// timeouts. A failure can change every tree many times, and such changes coalesce while they wait.
+func (t *Table) ReleaseReviews(limit int) (originCount int) {
+	originCount = min(limit, len(t.queuedOrigins))
+	for _, o := range t.queuedOrigins[:originCount] {
+		o.isReviewQueued = false
+		o.requestReview()
+	}
+	t.queuedOrigins = slices.Delete(t.queuedOrigins, 0, originCount)
+	return originCount
+}
+
+func (t *Table) setTimeout(at timing.Time) {
+	t.nextTimeout = min(t.nextTimeout, max(at, t.clock.Now+timing.Resolution).Truncate(time.Millisecond)+time.Millisecond)
+}
+
+// NeedsReview reports whether Review has work.
+func (t *Table) NeedsReview() bool {
+	return t.CountReviewItems()+len(t.endedOrigins) > 0 || t.Publishers.NeedsReview()
+}
+
+// CountReviewItems estimates the work of the next Review, in changes of live sets and in origins.
+func (t *Table) CountReviewItems() int { return t.Leases.CountQueuedChanges() + len(t.dueOrigins) }
+
+// Review derives the consequences of all events so far. It must precede any output to a peer.
+func (t *Table) Review() {
+	t.siblingVisitCount = 0
+	t.replaceEndedIncarnation()
+	t.ApplyLiveSets()
+	t.Publishers.Review()
+	t.Leases.FlushLocalChanges()
+	for index := 0; index < len(t.dueOrigins); { // A review or a report can request another review.
+		for t.isBatchingChanges = true; index < len(t.dueOrigins); index++ {
+			t.dueOrigins[index].reviewState()
+		}
+		t.reportBatchedChanges()
+	}
+	for _, o := range t.endedOrigins {
+		o.queueEnds()
+	}
+	clear(t.dueOrigins)
+	t.dueOrigins, t.endedOrigins = t.dueOrigins[:0], t.endedOrigins[:0]
+}
+
+// copySet returns a temporary copy of source, which the caller passes to releaseSet.
+func (t *Table) copySet(source bitset.Set) (copied bitset.Set) {
+	if last := len(t.scratchSets) - 1; last >= 0 {
+		copied, t.scratchSets = t.scratchSets[last], t.scratchSets[:last]
+	}
+	copied.Assign(source)
+	return copied
+}
+
+func (t *Table) releaseSet(released bitset.Set) { t.scratchSets = append(t.scratchSets, released) }
