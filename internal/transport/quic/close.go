@@ -114,7 +114,7 @@ func (c *Connection) writeCloseDatagram(now time.Duration, buffer []byte) []byte
 	if !c.isEstablished {
 		return c.writeHandshakeDatagram(now, buffer)
 	}
-	c.startShortPacket()
+	c.startShortPacket(buffer)
 	c.builder.payload = c.closure.appendCloseFrame(c.builder.payload, true)
 	return c.sealShortPacket(buffer, sentPacket{sentTime: now})
 }

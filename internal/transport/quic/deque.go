@@ -43,3 +43,14 @@ func (d *deque[Element]) resizeRing(capacity int) {
 		*d.getElement(index) = *previous.getElement(index)
 	}
 }
+
+// DropFront removes the first count elements of a FIFO queue. Once that is empty, a short array is kept and a long one freed.
+func DropFront[Element any](queue []Element, count int) []Element {
+	switch clear(queue[:count]); {
+	case count < len(queue):
+		return queue[count:]
+	case cap(queue) <= minDequeCapacity:
+		return queue[:0]
+	}
+	return nil
+}

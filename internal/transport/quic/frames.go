@@ -55,7 +55,7 @@ func (c *Connection) handleFrames(now time.Duration, payload []byte, incoming *i
 		}
 		frameType := fields.readVarint()
 		typeBit := uint64(1) << frameType
-		if frameType > frameHandshakeDone && (typeBit&extensionFrames == 0 || c.config.Clients == nil) {
+		if frameType > frameHandshakeDone && (typeBit&extensionFrames == 0 || !c.hasExtensions) {
 			return newTransportError(codeFrameEncoding, "unknown frame type %#x", frameType)
 		}
 		if incoming.level != nil && typeBit&handshakeFrames == 0 || !c.isDialer && typeBit&listenerFrames != 0 {

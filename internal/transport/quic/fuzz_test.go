@@ -18,19 +18,25 @@ func FuzzDatagram(f *testing.F) {
 	f.Add(takeDatagrams(newConnectionPair(f, 0).dialer, 0)[0])
 	f.Add(bytes.Repeat([]byte{fixedBit}, 60))
 	f.Add(bytes.Repeat([]byte{0xff}, MaxDatagramBytes))
-	p := connectPair(f, time.Millisecond)
+	pairs := []*connectionPair{connectPair(f, time.Millisecond), connectClient(f, time.Millisecond)}
 	f.Fuzz(func(t *testing.T, datagram []byte) {
-		if header, isValid := ParseHeader(datagram); isValid {
-			require.Less(t, len(getTestConfig().AppendStatelessResponse(nil, &header, len(datagram))), len(datagram))
-			if header.CanStartConnection(len(datagram)) {
-				if connection := Accept(0, getTestConfig(), bytes.Clone(datagram), dialerAddress); connection != nil {
-					connection.Abort(net.ErrClosed)
+		for _, p := range pairs {
+			if header, isValid := p.listenerConfig.ParseHeader(datagram); isValid {
+				require.False(t, p.listenerConfig.GetRoutingKey(&header) == p.listener.GetRoutingKey() && header.packetType == packetInitial)
+				require.Less(t, len(p.listenerConfig.AppendStatelessResponse(nil, &header, len(datagram))), len(datagram))
+				if header.CanStartConnection(len(datagram)) {
+					require.Nil(t, header.VerifyRetryToken(0, dialerAddress))
+					require.Less(t, len(AppendRetry(nil, 0, &header, dialerAddress)), len(datagram))
+					require.Less(t, len(AppendRefusal(nil, &header, string(datagram))), len(datagram))
+					if connection := Accept(0, p.listenerConfig, bytes.Clone(datagram), dialerAddress); connection != nil {
+						connection.Abort(net.ErrClosed)
+					}
 				}
 			}
+			require.False(t, p.listener.HandleStatelessReset(datagram))
+			p.listener.HandleDatagram(p.now, bytes.Clone(datagram), dialerAddress)
+			require.NoError(t, p.listener.GetError())
 		}
-		require.False(t, p.listener.HandleStatelessReset(datagram))
-		p.listener.HandleDatagram(p.now, datagram, dialerAddress)
-		require.NoError(t, p.listener.GetError())
 	})
 }
 
@@ -103,12 +109,21 @@ type transfer struct {
 // FuzzTransfer uses streams and messages at random, over a path that loses, repeats and
 // reorders datagrams, with frequent key updates. All data must arrive, and no state may remain.
 func FuzzTransfer(f *testing.F) {
-	for seed := range uint64(30) {
+	for seed := range uint64(50) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		p := connectPair(t, time.Duration(1+random.IntN(30))*time.Millisecond)
+		connect, isClient := connectPair, seed >= 30 && seed%4 != 0
+		if isClient {
+			connect = connectClient
+		}
+		p := connect(t, time.Duration(1+random.IntN(30))*time.Millisecond)
+		sender, receiver := p.dialer, p.listener
+		if isClient && seed%4 != 1 {
+			sender, receiver = receiver, sender
+			sender.peer.hasResetStreamAt, receiver.hasExtensions = true, true
+		}
 		p.dialer.keyPhase.updateInterval, p.listener.keyPhase.updateInterval = 50, 70
 		lossFraction, maxJitter := 0.3*random.Float64(), time.Duration(1+random.IntN(20_000))*time.Microsecond
 		p.listDelays = func(bool) (delays []time.Duration) {
@@ -124,22 +139,31 @@ func FuzzTransfer(f *testing.F) {
 		}
 		var transfers []*transfer
 		unreceivedMessages := map[string]int{}
-		p.listener.SetMessagePrefix([]byte("m"), func(data []byte) { unreceivedMessages[string(data)]-- })
+		receiver.SetMessagePrefix([]byte("m"), func(data []byte) { unreceivedMessages[string(data)]-- })
 		for step := range 300 {
 			if len(transfers) == 0 || step < 200 && random.IntN(10) == 0 {
-				transfers = append(transfers, &transfer{output: requireValue(p.dialer.OpenStream(Bidirectional))})
+				transfers = append(transfers, &transfer{output: requireValue(sender.OpenStream(Bidirectional)), expected: []byte("header")})
+				require.NoError(t, transfers[len(transfers)-1].output.QueueHeader([]byte("header")))
+			}
+			if isClient && step < 200 && random.IntN(50) == 0 {
+				p.dialerAddress = clientAddresses[random.IntN(len(clientAddresses))]
+			}
+			if isClient && p.listener.GetRemoteAddress() != p.dialerAddress {
+				p.dialer.SendPing()
 			}
 			if step < 200 {
 				message := append([]byte("m"), createData()...)
-				require.NoError(t, p.dialer.SendMessage(message))
+				require.NoError(t, sender.SendMessage(message))
 				unreceivedMessages[string(message)]++
 				transfers[random.IntN(len(transfers))].applyRandomAction(random, createData())
 				p.advanceTime(time.Duration(random.IntN(20)) * time.Millisecond)
 			} else {
 				p.advanceTime(200 * time.Millisecond)
 			}
-			for p.listener.CanAcceptStream(Bidirectional) {
-				input := p.listener.AcceptStream(Bidirectional)
+			checkInvariants(t, sender)
+			checkInvariants(t, receiver)
+			for receiver.CanAcceptStream(Bidirectional) {
+				input := receiver.AcceptStream(Bidirectional)
 				transfers[input.id>>2].input = input
 				input.Finish()
 			}
@@ -165,7 +189,7 @@ func FuzzTransfer(f *testing.F) {
 			require.Zero(t, connection.recovery.bytesInFlight)
 			require.Positive(t, connection.keyPhase.firstSent)
 		}
-		require.Equal(t, p.dialer.streams.flow.sentBytes, p.listener.streams.flow.consumedBytes)
+		require.Equal(t, sender.streams.flow.sentBytes, receiver.streams.flow.consumedBytes)
 	})
 }
 
@@ -184,7 +208,7 @@ func (t *transfer) applyRandomAction(random *rand.Rand, data []byte) {
 	case t.output.GetBorrowedBytes() > 0 && t.output.GetWriteError() == nil:
 		t.expected = t.expected[:len(t.expected)-t.output.GetBorrowedBytes()]
 		t.output.Reclaim()
-	case action < 25 && t.output.Lend(data) == nil, action >= 25 && t.output.Queue(data) == nil:
+	case []func([]byte) error{t.output.Lend, t.output.Queue, t.output.QueueShared}[action/10-1](data) == nil:
 		t.expected = append(t.expected, data...)
 	}
 }

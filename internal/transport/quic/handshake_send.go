@@ -64,10 +64,9 @@ func (c *Connection) buildHandshakePayload(now time.Duration, level *handshakeLe
 	}
 	const maxFrameHeaderBytes = 1 + 4 + 2
 	for level.output.hasData() && len(payload)+maxFrameHeaderBytes < maxBytes {
-		offset := level.output.getNextOffset()
-		data := level.output.takeData(maxBytes - len(payload) - maxFrameHeaderBytes)
-		payload = append(appendVarints(payload, frameCrypto, offset, int64(len(data))), data...)
-		level.sent.frames.pushBack(sentFrame{frameType: frameCrypto, value: offset, length: uint16(len(data))})
+		offsets := level.output.takeInterval(maxBytes - len(payload) - maxFrameHeaderBytes)
+		payload = level.output.appendInterval(appendVarints(payload, frameCrypto, offsets.start, offsets.getLength()), offsets)
+		level.sent.frames.pushBack(sentFrame{frameType: frameCrypto, value: offsets.start, length: uint16(offsets.getLength())})
 		packet.isAckEliciting = true
 		packet.frameCount++
 	}

@@ -21,10 +21,10 @@ type packetBuilder struct {
 	// hasMessage is set by a message, and needsRepair by any other frame that is repeated if lost.
 	hasMessage, needsRepair bool
 
-	// If hasCopy is set, payload is sent once more, with the record in copied.
-	hasCopy bool
-	copied  sentPacket
-	storage [MaxDatagramBytes]byte
+	// If hasCopy is set, copiedPayload is sent once more, with the record in copied.
+	hasCopy       bool
+	copied        sentPacket
+	copiedPayload []byte
 }
 
 // getFreeBytes reserves one byte for a PING frame.
@@ -45,15 +45,19 @@ func padPayload(payload []byte, minBytes int) []byte {
 	return append(payload, make([]byte, max(minBytes-len(payload), 0))...)
 }
 
-func (c *Connection) startShortPacket() { c.startShortPacketTo(c.ids.peerIDs[0].id) }
+// startShortPacket puts the payload at its final position in buffer.
+func (c *Connection) startShortPacket(buffer []byte) {
+	c.startShortPacketTo(buffer, c.ids.peerIDs[0].id)
+}
 
-func (c *Connection) startShortPacketTo(destinationID []byte) {
+func (c *Connection) startShortPacketTo(buffer, destinationID []byte) {
 	b, sent := &c.builder, &c.application.sent
 	c.skips.skipNumberIfDue(sent)
 	b.destinationID = destinationID
-	b.payload, b.frames, b.firstFrame = b.storage[:0], &sent.frames, sent.frames.end
+	b.frames, b.firstFrame = &sent.frames, sent.frames.end
 	b.numberBytes = getNumberBytes(sent.packets.end, sent.largestAcknowledged)
-	b.maxPayloadBytes = MaxDatagramBytes - 1 - len(destinationID) - b.numberBytes - tagBytes
+	headerBytes := 1 + len(destinationID) + b.numberBytes
+	b.payload, b.maxPayloadBytes = buffer[headerBytes:headerBytes], MaxDatagramBytes-headerBytes-tagBytes
 	b.class, b.backlogBytes, b.hasMessage, b.needsRepair, b.hasCopy = classMedia, 0, false, false, false
 }
 

@@ -96,7 +96,7 @@ func (c *Connection) writePathDatagram(now time.Duration, buffer []byte) (datagr
 	switch p, candidate := &c.path, &c.path.candidate; {
 	case p.responseAddress.IsValid():
 		destination, p.responseAddress = p.responseAddress, netip.AddrPort{}
-		c.buildPathPacket(destination, framePathResponse, p.response, p.canPadResponse)
+		c.buildPathPacket(buffer, destination, framePathResponse, p.response, p.canPadResponse)
 	case candidate.isPending:
 		if candidate.sentCount == 0 {
 			candidate.challengeTime, candidate.isPadded = now, candidate.hasAnswered || candidate.creditBytes >= MaxDatagramBytes
@@ -104,7 +104,7 @@ func (c *Connection) writePathDatagram(now time.Duration, buffer []byte) (datagr
 		destination, candidate.isPending = candidate.address, false
 		candidate.retryTime = now + max(c.recovery.getProbeDelay(), minRepeatedProbeDelay)<<candidate.sentCount
 		candidate.sentCount++
-		c.buildPathPacket(destination, framePathChallenge, candidate.challenge, candidate.isPadded)
+		c.buildPathPacket(buffer, destination, framePathChallenge, candidate.challenge, candidate.isPadded)
 		if !candidate.hasAnswered && candidate.creditBytes < c.builder.getShortPacketBytes() {
 			return nil, destination
 		}
@@ -115,11 +115,11 @@ func (c *Connection) writePathDatagram(now time.Duration, buffer []byte) (datagr
 	return c.sealShortPacket(buffer, sentPacket{sentTime: now}), destination
 }
 
-func (c *Connection) buildPathPacket(destination netip.AddrPort, frameType byte, data [challengeBytes]byte, isPadded bool) {
+func (c *Connection) buildPathPacket(buffer []byte, destination netip.AddrPort, frameType byte, data [challengeBytes]byte, isPadded bool) {
 	if destination == c.path.address {
-		c.startShortPacket()
+		c.startShortPacket(buffer)
 	} else {
-		c.startShortPacketTo(c.ids.getNextPeerID().id)
+		c.startShortPacketTo(buffer, c.ids.getNextPeerID().id)
 	}
 	b := &c.builder
 	if b.payload = append(append(b.payload, frameType), data[:]...); isPadded {

@@ -5,6 +5,8 @@ import "slices"
 // interval is the half-open range [start, end).
 type interval struct{ start, end int64 }
 
+func (i interval) getLength() int64 { return i.end - i.start }
+
 // rangeSet is a set of integers, as ascending intervals that neither overlap nor touch.
 type rangeSet []interval
 

@@ -64,6 +64,7 @@ func (t *streamTable) appendStreamFrames(b *packetBuilder, lowest transport.Prio
 		t.scheduler.removeStream(s)
 		s.scheduleOutput()
 	}
+	b.payload = padPayload(b.payload, len(b.payload)+b.getFreeBytes()) // Only datagrams of one size can share a segmented message.
 }
 
 // appendStreamFrame reports false if the stream needs flow control credit of the connection.
@@ -77,21 +78,22 @@ func (s *Stream) appendStreamFrame(b *packetBuilder) bool {
 		}
 		s.copyBorrowedData(maxBytes)
 	}
-	data := output.takeData(maxBytes)
+	offsets := output.takeInterval(maxBytes)
+	byteCount := offsets.getLength()
 	unsentBytes := s.GetUnsentBytes()
 	flow.sentBytes += int64(previousUnsentBytes - unsentBytes)
 
-	frame := sentFrame{frameType: frameStream, streamID: s.id, value: offset, length: uint16(len(data))}
+	frame := sentFrame{frameType: frameStream, streamID: s.id, value: offset, length: uint16(byteCount)}
 	frameType := int64(frameStream | streamLengthBit)
-	if output.isFinPending && unsentBytes == 0 && offset+int64(len(data)) == output.sentOffset {
+	if output.isFinPending && unsentBytes == 0 && offsets.end == output.sentOffset {
 		frame.isFinal, output.isFinPending, frameType = true, false, frameType|streamFinBit
 	}
 	if offset > 0 {
-		b.payload = appendVarints(b.payload, frameType|streamOffsetBit, s.id, offset, int64(len(data)))
+		b.payload = appendVarints(b.payload, frameType|streamOffsetBit, s.id, offset, byteCount)
 	} else {
-		b.payload = appendVarints(b.payload, frameType, s.id, int64(len(data)))
+		b.payload = appendVarints(b.payload, frameType, s.id, byteCount)
 	}
-	b.payload = append(b.payload, data...)
+	b.payload = output.appendInterval(b.payload, offsets)
 	b.frames.pushBack(frame)
 	if previousUnsentBytes > 0 {
 		s.queueResetIfDue()
@@ -100,7 +102,7 @@ func (s *Stream) appendStreamFrame(b *packetBuilder) bool {
 	b.hasMessage, b.needsRepair = b.hasMessage || s.isMessage, b.needsRepair || !s.isMessage
 	if output.priority <= transport.PriorityAnnounce {
 		if b.class = min(b.class, trafficClass(output.priority)); !s.isMessage {
-			b.backlogBytes = max(b.backlogBytes, len(data)+unsentBytes, 1)
+			b.backlogBytes = max(b.backlogBytes, int(byteCount)+unsentBytes, 1)
 		}
 	}
 	if previousUnsentBytes >= output.lowWatermarkBytes && unsentBytes < output.lowWatermarkBytes {

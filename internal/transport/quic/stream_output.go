@@ -6,6 +6,8 @@ const (
 	defaultPriority = transport.PriorityDefault
 	// maxCopiedBytes is the unsent data up to which borrowed data is copied, so that its owner need not wait.
 	maxCopiedBytes = 1500
+	// minSharedBytes keeps a reference smaller than the data to which it refers.
+	minSharedBytes = 64
 )
 
 // streamOutput is the sending half of a stream.
@@ -46,6 +48,16 @@ func (s *Stream) Queue(data []byte) error {
 	return nil
 }
 
+// QueueShared is Queue for data that nobody changes any more. It keeps a reference until the peer has acknowledged data.
+func (s *Stream) QueueShared(data []byte) error {
+	if len(data) < minSharedBytes || s.GetWriteError() != nil {
+		return s.Queue(data)
+	}
+	s.output.appendSharedData(data)
+	s.scheduleOutput()
+	return nil
+}
+
 // Lend queues data, but copies it only as it is sent. The caller must leave it unchanged,
 // and queue nothing else, until GetBorrowedBytes is 0 or it has called Reclaim.
 func (s *Stream) Lend(data []byte) error {
@@ -81,7 +93,7 @@ func (s *Stream) copyBorrowedData(nextFrameBytes int) {
 			s.notifyWriter()
 		}
 	default:
-		byteCount := max(nextFrameBytes-int(output.getEndOffset()-output.sentOffset), 0)
+		byteCount := max(nextFrameBytes-int(output.endOffset-output.sentOffset), 0)
 		output.appendData(output.borrowed[:byteCount])
 		output.borrowed = output.borrowed[byteCount:]
 	}
@@ -92,7 +104,7 @@ func (s *Stream) GetUnsentBytes() int {
 	if s.output.reset != nil {
 		return int(max(int64(s.output.reliableBytes)-s.output.sentOffset, 0))
 	}
-	return int(s.output.getEndOffset()-s.output.sentOffset) + len(s.output.borrowed)
+	return int(s.output.endOffset-s.output.sentOffset) + len(s.output.borrowed)
 }
 
 // SetLowWatermark notifies the observer whenever GetUnsentBytes falls below byteCount.
@@ -153,11 +165,8 @@ func (s *Stream) scheduleOutput() {
 
 func (s *Stream) resolveStreamFrame(frame sentFrame, isLost bool) {
 	output := &s.output
-	if output.reset != nil {
-		frame.length, frame.isFinal = uint16(min(max(int64(output.reliableBytes)-frame.value, 0), int64(frame.length))), false
-	}
 	output.resolveFrame(frame, isLost)
-	if frame.isFinal {
+	if frame.isFinal && output.reset == nil {
 		output.isFinPending, output.isEndAcknowledged = isLost, !isLost
 	}
 	if isLost {
@@ -168,7 +177,7 @@ func (s *Stream) resolveStreamFrame(frame sentFrame, isLost bool) {
 }
 
 func (s *Stream) completeOutputIfAcknowledged() {
-	if output := &s.output; output.isEndAcknowledged && len(output.queue.data) == 0 {
+	if output := &s.output; output.isEndAcknowledged && output.isAcknowledged() {
 		output.isComplete = true
 		output.queue.releaseBlock()
 		s.removeIfComplete()

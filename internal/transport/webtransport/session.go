@@ -70,7 +70,7 @@ func (s *Session) Advance(now time.Duration) {
 			reader.readInput()
 		}
 	}
-	s.readable = dropReaders(s.readable, len(s.readable))
+	s.readable = quic.DropFront(s.readable, len(s.readable))
 	switch {
 	case s.connection.GetError() != nil:
 		s.requests, s.incoming = nil, [2][]*streamReader{}

@@ -56,18 +56,6 @@ func (r *streamReader) HandleReadable() {
 // HandleWritable implements quic.StreamObserver.
 func (*streamReader) HandleWritable() {}
 
-// dropReaders removes the first count readers. A short list keeps its array, and a long one frees it once it is empty.
-func dropReaders(readers []*streamReader, count int) []*streamReader {
-	const maxKeptCapacity = 4
-	switch clear(readers[:count]); {
-	case count < len(readers):
-		return readers[count:]
-	case cap(readers) <= maxKeptCapacity:
-		return readers[:0]
-	}
-	return nil
-}
-
 func (r *streamReader) readInput() {
 	if r.role == roleUnknown {
 		r.classifyStream()

@@ -34,7 +34,7 @@ func (s *Session) AcceptStream(direction quic.Direction) *quic.Stream {
 		return nil
 	}
 	reader := s.incoming[direction][0]
-	s.incoming[direction] = dropReaders(s.incoming[direction], 1)
+	s.incoming[direction] = quic.DropFront(s.incoming[direction], 1)
 	reader.stream.Accept()
 	reader.stream.Discard(int(reader.headerBytes))
 	return reader.stream
