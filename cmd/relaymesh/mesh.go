@@ -22,13 +22,9 @@ func (*meshCommand) Help() string {
 }
 
 func (c *meshCommand) Run(ctx context.Context) error {
-	addresses := c.Addresses
-	if c.Fleet != "" {
-		listed, err := fleet.ReadList(c.Fleet)
-		if err != nil {
-			return err
-		}
-		addresses = append(addresses, listed...)
+	addresses, err := appendFleetFile(c.Addresses, c.Fleet)
+	if err != nil {
+		return err
 	}
 	if len(addresses) == 0 {
 		return errors.New("no admin addresses: give them as arguments or in the --fleet file")
@@ -52,6 +48,15 @@ func (c *meshCommand) Run(ctx context.Context) error {
 	default:
 		return verdictError{"unknown: some relays are unreachable, unlisted or not ready", 3}
 	}
+}
+
+// appendFleetFile appends the admin addresses in the file at path, which may be empty for none.
+func appendFleetFile(addresses []string, path string) ([]string, error) {
+	if path == "" {
+		return addresses, nil
+	}
+	listed, err := fleet.ReadList(path)
+	return append(addresses, listed...), err
 }
 
 // verdictError is a kong.ExitCoder.

@@ -42,8 +42,8 @@ func EscapeJSON(encoded []byte) string {
 	return escaped.String()
 }
 
-// escapeText returns text as a quoted Go string if it has a character that is not graphic.
-func escapeText(text string) string {
+// EscapeText returns text as a quoted Go string if it has a character that is not graphic.
+func EscapeText(text string) string {
 	if strings.ContainsFunc(text, func(character rune) bool {
 		return !unicode.IsGraphic(character) || character == unicode.ReplacementChar
 	}) {
@@ -64,7 +64,7 @@ func newTable(output io.Writer) table {
 func (t table) addRow(cells ...any) {
 	texts := make([]string, len(cells))
 	for index, cell := range cells {
-		if texts[index] = escapeText(fmt.Sprint(cell)); texts[index] == "" {
+		if texts[index] = EscapeText(fmt.Sprint(cell)); texts[index] == "" {
 			texts[index] = absentValue
 		}
 	}
@@ -75,7 +75,7 @@ func (t table) addRow(cells ...any) {
 func (t table) addLine(format string, arguments ...any) {
 	for index, argument := range arguments {
 		if text, isString := argument.(string); isString {
-			arguments[index] = escapeText(text)
+			arguments[index] = EscapeText(text)
 		}
 	}
 	t.addRow(fmt.Sprintf(format, arguments...))

@@ -84,7 +84,7 @@ func AnalyzeMesh(relays []Relay, stoppedNames []string) (Report, error) {
 		for _, name := range stoppedNames {
 			index, found := slices.BinarySearch(mesh.names, name)
 			if !found {
-				return Report{}, fmt.Errorf("no running relay is named %q (%d of %d admin addresses answered)", name, len(indexByName(relays)), len(relays))
+				return Report{}, fmt.Errorf("no running relay is named %q (%d of %d admin addresses answered)", name, len(IndexByName(relays)), len(relays))
 			}
 			isStopped[index] = true
 		}
@@ -102,8 +102,8 @@ func AnalyzeMesh(relays []Relay, stoppedNames []string) (Report, error) {
 	return report, nil
 }
 
-// indexByName returns the relays that answered.
-func indexByName(relays []Relay) map[string]Relay {
+// IndexByName returns the relays that answered.
+func IndexByName(relays []Relay) map[string]Relay {
 	relaysByName := map[string]Relay{}
 	for _, relay := range relays {
 		if relay.Status != nil {
@@ -114,7 +114,7 @@ func indexByName(relays []Relay) map[string]Relay {
 }
 
 func collectLinks(relays []Relay) []Link {
-	relaysByName := indexByName(relays)
+	relaysByName := IndexByName(relays)
 	// isUpAt is true if the relay reports an up link to peerName, or did not answer.
 	isUpAt := func(relayName, peerName string) bool {
 		relay, answered := relaysByName[relayName]
@@ -145,7 +145,7 @@ func collectLinks(relays []Relay) []Link {
 }
 
 func collectWarnings(relays []Relay, stoppedNames []string) []string {
-	relaysByName := indexByName(relays)
+	relaysByName := IndexByName(relays)
 	var warnings []string
 	for _, relay := range relays {
 		if relay.Status == nil {

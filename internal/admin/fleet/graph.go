@@ -45,7 +45,7 @@ func buildGraph(relays []Relay, links []Link) graph {
 		neighbors[second] = append(neighbors[second], neighbor{first, link.Policies[0].Backup})
 	}
 	hasNoTransit := make([]bool, len(names))
-	for name, relay := range indexByName(relays) {
+	for name, relay := range IndexByName(relays) {
 		index, _ := slices.BinarySearch(names, name)
 		hasNoTransit[index] = relay.Status.NoTransit
 	}

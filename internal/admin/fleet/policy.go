@@ -17,7 +17,7 @@ func CollectPolicy(center Relay, relays []Relay) Policy {
 		return Policy{}
 	}
 	policy := Policy{NoTransit: center.Status.NoTransit, Links: map[string]LinkPolicy{}}
-	relaysByName := indexByName(relays)
+	relaysByName := IndexByName(relays)
 	for _, link := range collectLinks(relays) {
 		if index := slices.Index(link.Ends[:], center.Status.Name); index >= 0 {
 			peerName := link.Ends[1-index]

@@ -1,0 +1,110 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/identity"
+)
+
+// Placeholders of an address template.
+const (
+	hostPlaceholder = "{host}"
+	namePlaceholder = "{name}"
+)
+
+// Crawler finds the relays of a mesh by following their peer links. A relay reports the name and the peer
+// address of each peer, but not its admin address, so a template derives that. It is not safe for concurrent use.
+type Crawler struct {
+	template string
+	timeout  time.Duration
+	// addresses holds the seeds and each address that has ever answered, so that a partition hides no relay.
+	addresses []string
+}
+
+// NewCrawler returns a Crawler that starts at the admin addresses seeds. In template, {host} stands for the host of
+// a peer's link and {name} for its name. An empty template is {host} with the port of the first seed.
+// The timeout applies to each relay separately.
+func NewCrawler(seeds []string, template string, timeout time.Duration) (*Crawler, error) {
+	if template != "" && !strings.Contains(template, hostPlaceholder) && !strings.Contains(template, namePlaceholder) {
+		return nil, fmt.Errorf("address template %q: expected %s or %s in it", template, hostPlaceholder, namePlaceholder)
+	}
+	if template == "" && len(seeds) > 0 && !strings.Contains(seeds[0], "://") { // The port of a reverse proxy says nothing about the relays.
+		if _, port, err := net.SplitHostPort(seeds[0]); err == nil {
+			template = hostPlaceholder + ":" + port
+		}
+	}
+	return &Crawler{template, timeout, slices.Clone(seeds)}, nil
+}
+
+// QueryRelays queries only the given addresses.
+func (c *Crawler) QueryRelays(ctx context.Context, addresses []string) []Relay {
+	return QueryRelays(ctx, addresses, c.timeout)
+}
+
+// CrawlRelays returns the answer of each known address, and of the derived address of each peer for which none of them answers.
+func (c *Crawler) CrawlRelays(ctx context.Context) []Relay {
+	relays := c.QueryRelays(ctx, c.addresses)
+	hasAnswered, isQueried := map[string]bool{}, map[string]bool{}
+	for _, relay := range relays {
+		if isQueried[relay.Address] = true; relay.Status != nil {
+			hasAnswered[relay.Status.Name] = true
+		}
+	}
+	for expandedCount := 0; expandedCount < len(relays); {
+		var addresses []string
+		for _, relay := range relays[expandedCount:] {
+			for _, peer := range relay.Peers {
+				if hasAnswered[peer.Name] {
+					continue
+				}
+				if address := c.deriveAddress(peer); address != "" && !isQueried[address] {
+					isQueried[address], addresses = true, append(addresses, address)
+				}
+			}
+		}
+		expandedCount = len(relays)
+		for _, relay := range c.QueryRelays(ctx, addresses) {
+			if relay.Status == nil {
+				relays = append(relays, relay)
+			} else if !hasAnswered[relay.Status.Name] { // Two peers may know one relay by different addresses.
+				hasAnswered[relay.Status.Name] = true
+				relays, c.addresses = append(relays, relay), append(c.addresses, relay.Address)
+			}
+		}
+	}
+	return relays
+}
+
+// deriveAddress returns the admin address of peer, or "" if it has none or the template needs a value that it lacks.
+func (c *Crawler) deriveAddress(peer admin.Peer) string {
+	host, _, _ := net.SplitHostPort(peer.Address)
+	lacksName := strings.Contains(c.template, namePlaceholder) && identity.ValidateName(peer.Name) != nil
+	if peer.External || lacksName || host == "" && strings.Contains(c.template, hostPlaceholder) {
+		return ""
+	}
+	bracketedHost := strings.TrimSuffix(net.JoinHostPort(host, ""), ":")
+	return strings.NewReplacer(hostPlaceholder, bracketedHost, namePlaceholder, peer.Name).Replace(c.template)
+}
+
+// ListSilentPeers returns the sorted names of the peers for which no admin address answered, without
+// the external ones. A peer that has never connected is listed by its peer address.
+func ListSilentPeers(relays []Relay) []string {
+	relaysByName := IndexByName(relays)
+	var names []string
+	for _, relay := range relays {
+		for _, peer := range relay.Peers {
+			if _, hasAnswered := relaysByName[peer.Name]; !hasAnswered && !peer.External {
+				names = append(names, cmp.Or(peer.Name, peer.Address))
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}

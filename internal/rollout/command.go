@@ -1,0 +1,96 @@
+package rollout
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/identity"
+)
+
+const (
+	// protocolVariable tells the deploy command which peer protocol the relay is to run.
+	protocolVariable = "RELAYMESH_ROLLOUT_PROTOCOL"
+	// healthLogName cannot be that of a relay, whose name begins with a letter or digit.
+	healthLogName   = "_health"
+	outputTailBytes = 300
+)
+
+// Commands runs the operator's programs, without a shell. Their output goes to
+// files in Directory and not to pipes, so they complete even if the rollout is killed.
+type Commands struct {
+	Directory Directory
+	// DeployCommand gets the name of one relay as a further argument.
+	DeployCommand []string
+	// HealthProgram gets the names of a batch as arguments. It may be empty.
+	HealthProgram string
+	Timeout       time.Duration
+}
+
+// StartDeployment implements Operator.
+func (c Commands) StartDeployment(name, protocol string) (processID int, waitForExit func() error, err error) {
+	if err := identity.ValidateName(name); err != nil { // It is from an unauthenticated admin server.
+		return 0, nil, err
+	}
+	return c.startProgram(name, slices.Concat(c.DeployCommand, []string{name}), protocolVariable+"="+protocol)
+}
+
+// IsProcessRunning implements Operator.
+func (Commands) IsProcessRunning(processID int) bool {
+	process, err := os.FindProcess(processID)
+	return err == nil && process.Signal(syscall.Signal(0)) == nil
+}
+
+// CheckHealth implements Operator.
+func (c Commands) CheckHealth(names []string) error {
+	if c.HealthProgram == "" {
+		return nil
+	}
+	_, waitForExit, err := c.startProgram(healthLogName, slices.Concat([]string{c.HealthProgram}, names))
+	if err != nil {
+		return err
+	}
+	return waitForExit()
+}
+
+func (c Commands) startProgram(logName string, arguments []string, variables ...string) (processID int, waitForExit func() error, err error) {
+	log, err := os.Create(filepath.Join(string(c.Directory), logName+".log"))
+	if err != nil {
+		return 0, nil, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), c.Timeout)
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+	command.Stdout, command.Stderr, command.Env = log, log, append(os.Environ(), variables...)
+	isolateProcessGroup(command)
+	if err := command.Start(); err != nil {
+		cancel()
+		_ = log.Close()
+		return 0, nil, err
+	}
+	return command.Process.Pid, func() error {
+		defer cancel()
+		defer log.Close()
+		err := command.Wait()
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() != nil {
+			err = fmt.Errorf("timeout after %v", c.Timeout)
+		}
+		return fmt.Errorf("%s: %w; %s ends with %q", arguments[0], err, log.Name(), readLastLine(log))
+	}, nil
+}
+
+func readLastLine(log *os.File) string {
+	size, _ := log.Seek(0, io.SeekEnd)
+	tail, _ := io.ReadAll(io.NewSectionReader(log, max(0, size-outputTailBytes), outputTailBytes))
+	text := strings.TrimSpace(string(tail))
+	return text[strings.LastIndexByte(text, '\n')+1:]
+}

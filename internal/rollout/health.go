@@ -1,0 +1,129 @@
+package rollout
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/admin/fleet"
+)
+
+// minTablePercent allows for the starts and ends between the queries of two relays.
+const minTablePercent = 95
+
+// Build is what a relay runs. As an expectation, an empty field matches any value.
+type Build struct {
+	Version  string `json:"version,omitempty"`
+	Protocol string `json:"protocol,omitempty"`
+}
+
+func getBuild(status *admin.Status) Build { return Build{status.Version, status.Protocol} }
+
+// findMismatch returns how actual differs from the expectation b, or "".
+func (b Build) findMismatch(actual Build) string {
+	switch {
+	case b.Version != "" && b.Version != actual.Version:
+		return fmt.Sprintf("runs version %q, expected %q", actual.Version, b.Version)
+	case b.Protocol != "" && b.Protocol != actual.Protocol:
+		return fmt.Sprintf("runs protocol %q, expected %q", actual.Protocol, b.Protocol)
+	}
+	return ""
+}
+
+// observation is what is known of one process of a relay.
+type observation struct {
+	Build
+	Address string `json:"address"`
+	// Time is when the answer that had Uptime had arrived, at the latest.
+	Time           time.Time     `json:"time"`
+	Uptime         time.Duration `json:"uptime_ns"`
+	NeighborNames  []string      `json:"neighbors"`
+	BroadcastCount int           `json:"broadcasts"`
+}
+
+// snapshot is the mesh as the queries between startTime and endTime showed it.
+type snapshot struct {
+	*planner
+	startTime, endTime time.Time
+	silentNames        []string
+}
+
+func newSnapshot(relays []fleet.Relay, startTime, endTime time.Time) snapshot {
+	return snapshot{newPlanner(relays), startTime, endTime, fleet.ListSilentPeers(relays)}
+}
+
+// observeRelay requires that the relay has answered.
+func (s snapshot) observeRelay(name string) *observation {
+	relay := s.relays[name]
+	return &observation{
+		Build: getBuild(relay.Status), Address: relay.Address, Time: s.endTime, Uptime: relay.Status.Uptime,
+		NeighborNames: s.connectivity.ListNeighbors(name), BroadcastCount: relay.Status.Counts.AnnouncedBroadcasts,
+	}
+}
+
+// isSameProcess reports whether status, which was requested at queryTime or later, is of the observed process.
+// Two builds may report one version, so only the uptime shows a restart. The margin covers the drift of the two clocks.
+func (o *observation) isSameProcess(status *admin.Status, queryTime time.Time) bool {
+	expectedUptime := o.Uptime + queryTime.Sub(o.Time)
+	return status.Uptime >= expectedUptime-expectedUptime/1000
+}
+
+// describeState returns why relay is not ready, or "".
+func describeState(relay fleet.Relay) string {
+	switch {
+	case relay.Status == nil:
+		return "does not answer"
+	case !isReady(relay):
+		return fmt.Sprintf("has the state %q", relay.Status.GetState())
+	}
+	return ""
+}
+
+// findProcessProblem returns why relay is not a ready successor of previous with the expected build, or "".
+func findProcessProblem(relay fleet.Relay, queryTime time.Time, previous *observation, expected Build) string {
+	if relay.Status != nil && previous.isSameProcess(relay.Status, queryTime) {
+		return "has not restarted"
+	}
+	if problem := describeState(relay); problem != "" {
+		return problem
+	}
+	return expected.findMismatch(getBuild(relay.Status))
+}
+
+// findReplacementProblem also requires the links that previous had to relays that still run, and their table.
+// A relay of 7e914c8 reports that it is ready before it has that.
+func (s snapshot) findReplacementProblem(name string, previous *observation, expected Build) string {
+	relay := s.relays[name]
+	if problem := findProcessProblem(relay, s.startTime, previous, expected); problem != "" {
+		return problem
+	}
+	neighborNames, expectedCount := s.connectivity.ListNeighbors(name), previous.BroadcastCount
+	for _, neighborName := range previous.NeighborNames {
+		neighbor := s.relays[neighborName]
+		isExpected := neighbor.Status != nil && neighbor.Status.GetState() != admin.StateDraining || slices.Contains(listExternalPeers(relay), neighborName)
+		if isExpected && !slices.Contains(neighborNames, neighborName) {
+			return fmt.Sprintf("has no working link to %q", neighborName)
+		}
+		if isReady(neighbor) {
+			expectedCount = min(expectedCount, neighbor.Status.Counts.AnnouncedBroadcasts)
+		}
+	}
+	hasReadyNeighbor := slices.ContainsFunc(neighborNames, func(name string) bool { return isReady(s.relays[name]) })
+	if count := relay.Status.Counts.AnnouncedBroadcasts; hasReadyNeighbor && 100*count < minTablePercent*expectedCount {
+		return fmt.Sprintf("announces %d broadcasts, expected %d", count, expectedCount)
+	}
+	return ""
+}
+
+// findRegression returns what has gone wrong with the replaced relay since verified, or "".
+func (s snapshot) findRegression(name string, verified *observation) string {
+	relay := s.relays[name]
+	switch {
+	case relay.Status != nil && !verified.isSameProcess(relay.Status, s.startTime):
+		return "has restarted again"
+	case relay.Status != nil && relay.Status.GetState() == admin.StateCordoned:
+		return ""
+	}
+	return describeState(relay)
+}

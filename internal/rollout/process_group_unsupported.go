@@ -1,0 +1,7 @@
+//go:build !unix
+
+package rollout
+
+import "os/exec"
+
+func isolateProcessGroup(*exec.Cmd) {}

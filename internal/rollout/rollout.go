@@ -1,0 +1,253 @@
+package rollout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/admin/fleet"
+	"github.com/relaymesh/relaymesh/internal/wait"
+)
+
+const pollInterval = 250 * time.Millisecond
+
+// ErrIncomplete is the result of a rollout that has replaced every relay that it could, but not all.
+var ErrIncomplete = errors.New("some relays were not replaced: repair them and run the same command again, or exclude them with --skip")
+
+// Fleet queries admin servers, as *fleet.Crawler does.
+type Fleet interface {
+	CrawlRelays(ctx context.Context) []fleet.Relay
+	QueryRelays(ctx context.Context, addresses []string) []fleet.Relay
+}
+
+// Operator runs the operator's programs, as Commands does.
+type Operator interface {
+	// StartDeployment begins to replace the relay name with a process that offers protocol.
+	StartDeployment(name, protocol string) (processID int, waitForExit func() error, err error)
+	IsProcessRunning(processID int) bool
+	// CheckHealth judges the fleet after the replacement of names.
+	CheckHealth(names []string) error
+}
+
+// Options are the settings of one run. Only Goal must be equal in a run that resumes it.
+type Options struct {
+	Goal
+	Limits
+	// CanaryCount relays are replaced first, and watched for CanaryDuration. A rollback has no canary.
+	CanaryCount    int
+	CanaryDuration time.Duration
+	// MaxFailureCount is the number of relays whose replacement may fail.
+	MaxFailureCount int
+	// MaxUnhealthyPercent is the share of the fleet that may cease to be ready before its turn. One relay always may.
+	MaxUnhealthyPercent int
+	// DeployTimeout bounds a deploy command, and ReadyTimeout each wait for the mesh.
+	DeployTimeout, ReadyTimeout time.Duration
+	// OnlyPatterns and SkipPatterns select relays by name, with the syntax of path.Match.
+	OnlyPatterns, SkipPatterns []string
+	// AllowsDisruption replaces the relays that have an obstacle too, last and one at a time.
+	AllowsDisruption bool
+}
+
+// Rollout is one run. The caller sets its exported fields, and calls either PrintPlan or ReplaceRelays once.
+type Rollout struct {
+	Options   Options
+	Fleet     Fleet
+	Operator  Operator
+	State     *State
+	SaveState func(*State) error
+	Output    io.Writer
+
+	display display
+	mesh    snapshot
+	// hasAnswered and wasReady hold the relays that did so in any snapshot. wasReady loses a relay at its deployment.
+	hasAnswered, wasReady map[string]bool
+	// hasFailed holds the failures of this run. A later run tries those relays again.
+	hasFailed map[string]bool
+}
+
+// discoverFleet takes the first snapshot.
+func (r *Rollout) discoverFleet(ctx context.Context) error {
+	r.display = newDisplay(r.Output)
+	r.hasAnswered, r.wasReady, r.hasFailed = map[string]bool{}, map[string]bool{}, map[string]bool{}
+	if relays := r.refreshSnapshot(ctx); len(r.mesh.relays) == 0 {
+		return fmt.Errorf("no relay answers at the seed %s: %s", relays[0].Address, relays[0].Error)
+	}
+	r.display.printLine("found %s", r.mesh.describeFleet())
+	return r.checkPatterns()
+}
+
+func (r *Rollout) refreshSnapshot(ctx context.Context) []fleet.Relay {
+	startTime := time.Now()
+	relays := r.Fleet.CrawlRelays(ctx)
+	r.mesh = newSnapshot(relays, startTime, time.Now())
+	for name, relay := range r.mesh.relays {
+		if r.hasAnswered[name] = true; isReady(relay) && r.State.Records[name] == nil {
+			r.wasReady[name] = true
+		}
+	}
+	return relays
+}
+
+// waitForMesh takes snapshots until findProblem returns "", or until deadline. It begins with the current snapshot.
+func (r *Rollout) waitForMesh(ctx context.Context, deadline time.Time, findProblem func() string) (problem string, err error) {
+	for problem = findProblem(); problem != "" && time.Now().Before(deadline) && ctx.Err() == nil; problem = findProblem() {
+		r.display.showActivity("waiting: " + problem)
+		wait.Sleep(ctx, max(pollInterval, min(time.Second, 2*r.mesh.endTime.Sub(r.mesh.startTime))))
+		r.refreshSnapshot(ctx)
+	}
+	return problem, ctx.Err()
+}
+
+// ReplaceRelays runs the rollout. When ctx ends it starts nothing more, and running deploy commands continue.
+func (r *Rollout) ReplaceRelays(ctx context.Context) error {
+	if err := r.discoverFleet(ctx); err != nil {
+		return err
+	}
+	defer r.display.clearActivity()
+	err := r.replaceBatches(ctx)
+	if ctx.Err() != nil {
+		return errors.New("interrupted: running deploy commands continue, and the same command resumes the rollout")
+	}
+	if err != nil {
+		err = fmt.Errorf("stopped: %w. The same command resumes the rollout, and --rollback reverts it", err)
+	}
+	remaining := r.classifyRemaining()
+	r.printSummary(remaining)
+	if r.State.IsFinished = err == nil && len(r.Options.OnlyPatterns) == 0; err == nil && len(remaining.obstacles) > 0 {
+		err = ErrIncomplete
+	}
+	return errors.Join(err, r.SaveState(r.State))
+}
+
+func (r *Rollout) replaceBatches(ctx context.Context) error {
+	if err := r.resumeState(ctx); err != nil {
+		return err
+	}
+	batch := r.State.listNames(phaseReplaced)
+	for batchNumber := 1; ; batchNumber++ {
+		err := r.checkFleet(ctx, batch)
+		if err == nil && r.isInCanary() && len(r.State.listNames(phaseReplaced)) >= r.Options.CanaryCount {
+			err = r.watchCanary(ctx)
+		}
+		if err == nil {
+			batch, err = r.waitForBatch(ctx)
+		}
+		if err != nil || len(batch) == 0 {
+			return err
+		}
+		r.display.printLine("batch %d: %s: %s", batchNumber, r.describeBatch(batch), abbreviateList(batch))
+		if err := r.replaceBatch(ctx, batch); err != nil {
+			return err
+		}
+	}
+}
+
+// resumeState completes the batch of an interrupted run. A relay that it has not restarted is deployed again.
+func (r *Rollout) resumeState(ctx context.Context) error {
+	interrupted := r.State.listNames(phaseDeploying)
+	for _, name := range interrupted {
+		relay := r.State.Records[name]
+		for relay.DeployProcessID != 0 && time.Since(relay.DeployTime) < r.Options.DeployTimeout && r.Operator.IsProcessRunning(relay.DeployProcessID) {
+			r.display.showActivity(fmt.Sprintf("waiting: the earlier deploy command of %s, process %d", name, relay.DeployProcessID))
+			if !wait.Sleep(ctx, pollInterval) {
+				return ctx.Err()
+			}
+		}
+	}
+	isResumed := r.State.adoptGoal(r.Options.Goal)
+	if r.refreshSnapshot(ctx); !isResumed || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	r.display.printLine("resuming: %d replaced, %d interrupted", len(r.State.listNames(phaseReplaced)), len(interrupted))
+	for name, relay := range r.State.Records {
+		current := r.mesh.relays[name]
+		if relay.Phase == phaseDeploying && isReady(current) && relay.Process.isSameProcess(current.Status, r.mesh.startTime) {
+			relay.Phase = phasePending
+		} else if relay.Phase == phaseReplaced && current.Status != nil {
+			// The operator may have restarted it between the runs.
+			if relay.Process = r.mesh.observeRelay(name); r.getExpectedBuild(relay).findMismatch(relay.Process.Build) != "" {
+				relay.Phase = phasePending
+			}
+		}
+	}
+	return r.verifyBatch(ctx)
+}
+
+func (r *Rollout) isInCanary() bool {
+	return !r.State.HasPassedCanary && !r.Options.IsRollback && r.Options.CanaryCount > 0
+}
+
+func (r *Rollout) watchCanary(ctx context.Context) error {
+	names := r.State.listNames(phaseReplaced)
+	r.display.printLine("watching the canary for %v", r.Options.CanaryDuration)
+	_, err := r.waitForMesh(ctx, time.Now().Add(r.Options.CanaryDuration), func() string {
+		if len(r.findRegressions()) > 0 {
+			return ""
+		}
+		return "the canary is being watched"
+	})
+	if err != nil {
+		return err
+	}
+	r.recordFailures(r.findRegressions())
+	if err := r.checkFleet(ctx, names); err != nil {
+		return err
+	}
+	r.printClientRefusals(names)
+	r.State.HasPassedCanary = true
+	return nil
+}
+
+// findRegressions returns, by name, what has gone wrong with relays that were replaced.
+func (r *Rollout) findRegressions() map[string]string {
+	names := slices.DeleteFunc(r.State.listNames(phaseReplaced), func(name string) bool { return matchesAny(r.Options.SkipPatterns, name) })
+	return collectProblems(names, func(name string) string { return r.mesh.findRegression(name, r.State.Records[name].Process) })
+}
+
+// checkFleet returns an error if the rollout must stop after batch.
+func (r *Rollout) checkFleet(ctx context.Context, batch []string) error {
+	switch failureCount := len(r.hasFailed); {
+	case failureCount > 0 && r.isInCanary():
+		return errors.New("the canary has failed")
+	case failureCount > r.Options.MaxFailureCount:
+		return fmt.Errorf("%s failed, and --max-failures is %d", formatCount(failureCount, "relay"), r.Options.MaxFailureCount)
+	}
+	// A host can die after its relay's replacement as well as before, so both count against one limit.
+	// The replaced relays of earlier runs count too, since the build may have failed in between.
+	limit := max(1, len(r.hasAnswered)*r.Options.MaxUnhealthyPercent/100)
+	problem, err := r.waitForMesh(ctx, time.Now().Add(r.Options.ReadyTimeout), func() string {
+		problems := r.findRegressions()
+		for _, name := range r.mesh.listUnhealthy(r.wasReady) {
+			problems[name] = describeState(r.mesh.relays[name])
+		}
+		if len(problems) <= limit {
+			return ""
+		}
+		return fmt.Sprintf("%d relays have become unhealthy, and --max-unhealthy allows %d: %s", len(problems), limit, describeProblems(problems))
+	})
+	if err == nil && problem != "" {
+		r.recordFailures(r.findRegressions())
+		err = errors.New(problem)
+	}
+	if err == nil && len(batch) > 0 {
+		err = r.Operator.CheckHealth(batch)
+	}
+	return err
+}
+
+// waitForBatch returns the next batch, or none if no remaining relay can be replaced within ReadyTimeout.
+func (r *Rollout) waitForBatch(ctx context.Context) (batch []string, err error) {
+	if time.Since(r.mesh.endTime) > time.Second { // The health command has taken that long.
+		r.refreshSnapshot(ctx)
+	}
+	_, err = r.waitForMesh(ctx, time.Now().Add(r.Options.ReadyTimeout), func() string {
+		if batch = r.selectNextBatch(); len(batch) > 0 {
+			return ""
+		}
+		return describeProblems(r.classifyRemaining().transientObstacles)
+	})
+	return batch, err
+}

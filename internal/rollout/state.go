@@ -1,0 +1,147 @@
+package rollout
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/gofrs/flock"
+)
+
+const (
+	stateFileName      = "state.json"
+	lockFileName       = "lock"
+	stateFormatVersion = 1
+)
+
+// Goal identifies a rollout. Running an equal one again resumes it.
+type Goal struct {
+	Command    []string `json:"command"`
+	Expected   Build    `json:"expected"`
+	IsRollback bool     `json:"rollback"`
+}
+
+func (g Goal) isEqual(other Goal) bool {
+	return slices.Equal(g.Command, other.Command) && g.Expected == other.Expected && g.IsRollback == other.IsRollback
+}
+
+// phase is how far the replacement of one relay has come.
+type phase string
+
+const (
+	// phasePending is a relay that a rollback has yet to replace. An upgrade has no record of a pending relay.
+	phasePending   phase = "pending"
+	phaseDeploying phase = "deploying"
+	phaseReplaced  phase = "replaced"
+	phaseFailed    phase = "failed"
+)
+
+// record is the progress of one relay.
+type record struct {
+	Phase phase `json:"phase"`
+	// Original is what the relay ran before the upgrade, and so what a rollback expects.
+	Original Build `json:"original"`
+	// Process is the verified successor in phaseReplaced, and otherwise the process to replace.
+	Process *observation `json:"process"`
+	// DeployTime and DeployProcessID are set while the deploy command may be running.
+	DeployTime      time.Time `json:"deploy_time,omitzero"`
+	DeployProcessID int       `json:"deploy_process_id,omitempty"`
+	// Failure is set if the latest deployment may have left the relay down. Any other relay that is down is not deployed.
+	Failure string `json:"failure,omitempty"`
+}
+
+// State is the progress of a rollout.
+type State struct {
+	FormatVersion   int                `json:"format_version"`
+	Goal            Goal               `json:"goal"`
+	HasPassedCanary bool               `json:"canary_passed"`
+	IsFinished      bool               `json:"finished"`
+	Records         map[string]*record `json:"relays"`
+	// IsLimitedToRecords is set in the rollback of a recorded upgrade.
+	IsLimitedToRecords bool `json:"limited_to_relays"`
+}
+
+// adoptGoal resumes the recorded rollout if it has goal, and otherwise begins one. Relays that an unfinished
+// upgrade has touched keep their records, so that a rollback covers them whatever was tried in between.
+func (s *State) adoptGoal(goal Goal) (isResumed bool) {
+	if s.Goal.isEqual(goal) {
+		return true
+	}
+	records := map[string]*record{}
+	for name, relay := range s.Records {
+		if isRolledBack := s.Goal.IsRollback && relay.Phase == phaseReplaced; !isRolledBack && (goal.IsRollback || !s.IsFinished) {
+			if relay.Phase == phaseDeploying {
+				relay.Failure = "was interrupted"
+			}
+			records[name] = &record{Phase: phasePending, Original: relay.Original, Process: relay.Process, Failure: relay.Failure}
+		}
+	}
+	isLimited := goal.IsRollback && (s.IsLimitedToRecords || !s.Goal.IsRollback && len(s.Goal.Command) > 0)
+	*s = State{FormatVersion: stateFormatVersion, Goal: goal, Records: records, IsLimitedToRecords: isLimited}
+	return false
+}
+
+// listNames returns the sorted names of the relays in expectedPhase.
+func (s *State) listNames(expectedPhase phase) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Records)), func(name string) bool { return s.Records[name].Phase != expectedPhase })
+}
+
+// Directory is the path of the directory that holds the State and the output of the deploy commands.
+type Directory string
+
+// AcquireLock creates the directory, and excludes other rollouts from it until release is called or the process ends.
+func (d Directory) AcquireLock() (release func() error, err error) {
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(string(d), lockFileName))
+	isLocked, err := lock.TryLock()
+	if err == nil && !isLocked {
+		err = fmt.Errorf("another rollout is running with the state directory %s", d)
+	}
+	return lock.Unlock, err
+}
+
+// LoadState returns the zero State if none has been saved.
+func (d Directory) LoadState() (*State, error) {
+	path, state := filepath.Join(string(d), stateFileName), &State{}
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return state, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(content, state); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if state.FormatVersion != stateFormatVersion || state.Records == nil {
+		return nil, fmt.Errorf("%s: expected the state of a rollout with format_version %d, got %d", path, stateFormatVersion, state.FormatVersion)
+	}
+	for name, relay := range state.Records {
+		if relay == nil || relay.Process == nil {
+			return nil, fmt.Errorf("%s: relay %q has no member \"process\"", path, name)
+		}
+	}
+	return state, nil
+}
+
+// SaveState replaces the saved State atomically.
+func (d Directory) SaveState(state *State) error {
+	path := filepath.Join(string(d), stateFileName)
+	file, err := os.OpenFile(path+".next", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	encoder := json.NewEncoder(file)
+	encoder.SetIndent("", " ")
+	if err := errors.Join(encoder.Encode(state), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}
