@@ -12,15 +12,14 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/addressrace"
 	"github.com/relaymesh/relaymesh/internal/transport/quic"
+	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 	"github.com/relaymesh/relaymesh/internal/transport/udploop"
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
-var errOwnAddress = errors.New("the address is this relay's own")
-
 // IsOwnAddress reports whether a dial failed with err because it led to this endpoint itself, and to no address that is silent.
 func IsOwnAddress(err error) bool {
-	return errors.Is(err, errOwnAddress) && !errors.Is(err, quic.ErrHandshakeTimeout)
+	return errors.Is(err, quicloop.ErrOwnAddress) && !errors.Is(err, quic.ErrHandshakeTimeout)
 }
 
 // Dial connects to the relay at address, a HOST:PORT, in one round trip. It resolves the host at each call, tries
@@ -66,61 +65,35 @@ func (e *Endpoint) dialAddress(ctx context.Context, address netip.AddrPort) (*se
 }
 
 // runHandshake takes over socket. It uses the endpoint's if that is nil.
-func (e *Endpoint) runHandshake(ctx context.Context, address netip.AddrPort, socket *dialSocket) (_ *session, err error) {
-	connection := quic.Dial(e.readClock(), &e.config, address)
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.isClosed {
-		connection.Abort(net.ErrClosed)
-		if socket != nil {
-			err = socket.Close()
-		}
-		return nil, errors.Join(net.ErrClosed, err)
-	}
-	s := e.addSessionLocked(connection, true)
-	if socket != nil {
-		s.socket = socket
-		go socket.serveSession(s)
-	}
-	for !s.isHandshakeOver && err == nil {
-		err = e.waitLocked(ctx, &s.hasNewState)
-	}
-	if err == nil && connection.IsEstablished() {
-		err = e.awaitEarlierDialLocked(ctx, s)
-	}
-	switch {
-	case err != nil:
-		s.closeLocked(transport.CodeCancelled, "the dial was cancelled")
+func (e *Endpoint) runHandshake(ctx context.Context, address netip.AddrPort, socket udploop.Socket) (*session, error) {
+	conn, err := e.DialFrom(ctx, address, socket)
+	if err != nil {
 		return nil, err
-	case s.identityError != nil:
-		// The listener closes first, so that it too completes the handshake and reports the cause.
-		ctx, cancel := context.WithTimeout(ctx, quic.HandshakeTimeout)
-		defer cancel()
-		_ = e.waitLocked(ctx, &s.hasNewState)
-		s.closeLocked(transport.CodeDuplicate, s.identityError.Error())
-		return nil, s.identityError
-	case !connection.IsEstablished():
-		return nil, connection.GetError()
 	}
-	return s, nil
+	if delay := e.getEarlierDialDelay(address, conn.GetMinRoundTrip()); delay > 0 && !wait.Sleep(ctx, delay) {
+		conn.Close(transport.CodeCancelled, "the dial was cancelled")
+		return nil, ctx.Err()
+	}
+	s, err := e.identifyPeer(conn)
+	if err != nil {
+		select { // The listener closes first, so that it too completes the handshake and reports the cause.
+		case <-conn.Context().Done():
+		case <-ctx.Done():
+		case <-time.After(quic.HandshakeTimeout):
+		}
+		conn.Close(transport.CodeDuplicate, err.Error())
+	}
+	return s, err
 }
 
-// awaitEarlierDialLocked delays a dial until the session is due that the peer began to dial at least a quarter of a round trip
+// getEarlierDialDelay returns when the session is due that the peer at address began to dial at least a quarter of a round trip
 // earlier. The peer uses that one already, and would lose a round trip if the caller replaced it.
-func (e *Endpoint) awaitEarlierDialLocked(ctx context.Context, dialed *session) error {
+func (e *Endpoint) getEarlierDialDelay(address netip.AddrPort, roundTrip time.Duration) (delay time.Duration) {
 	const schedulingDelay = 10 * time.Millisecond
-	var delay time.Duration
-	now, roundTrip := e.readClock(), dialed.connection.GetMinRoundTrip()
-	for _, s := range e.sessions.list {
-		if age := now - s.acceptTime; !s.isDialer && age > roundTrip*3/4 && s.connection.GetRemoteAddress() == dialed.connection.GetRemoteAddress() {
+	for _, acceptTime := range e.ListAcceptTimes(address) {
+		if age := time.Since(acceptTime); age > roundTrip*3/4 {
 			delay = max(delay, roundTrip*5/4+schedulingDelay-age)
 		}
 	}
-	if delay > 0 {
-		e.mutex.Unlock()
-		defer e.mutex.Lock()
-		wait.Sleep(ctx, delay)
-		return ctx.Err()
-	}
-	return nil
+	return delay
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"slices"
-	"sync"
 	"syscall"
 	"time"
 
@@ -51,7 +49,7 @@ func (e *Endpoint) dialFromAnyPort(ctx context.Context, address netip.AddrPort) 
 	if err != nil {
 		return nil, err
 	}
-	return e.runHandshake(ctx, address, &dialSocket{Socket: socket})
+	return e.runHandshake(ctx, address, socket)
 }
 
 // probeFromNewPort returns a local address that has had an answer from address.
@@ -69,42 +67,4 @@ func (e *Endpoint) probeFromNewPort(address netip.AddrPort) (*net.UDPAddr, error
 	}
 	_, err = connection.Read(make([]byte, quic.MaxDatagramBytes))
 	return connection.LocalAddr().(*net.UDPAddr), err
-}
-
-// dialSocket carries one session. The endpoint's loop sends on it, and a goroutine of its own receives.
-type dialSocket struct {
-	udploop.Socket
-	mutex    sync.Mutex // Guards isClosed, and is held during Send.
-	isClosed bool
-}
-
-func (d *dialSocket) Send(messages []udploop.Message) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if !d.isClosed {
-		d.Socket.Send(messages)
-	}
-}
-
-// serveSession passes datagrams to s. It closes the socket once s is removed or the endpoint's loop has ended.
-func (d *dialSocket) serveSession(s *session) {
-	d.Run(func() (deadline time.Time, isDone bool) {
-		messages, hasMore := d.Receive()
-		s.endpoint.mutex.Lock()
-		defer s.endpoint.mutex.Unlock()
-		now := s.endpoint.readClock()
-		for _, message := range messages {
-			for datagram := range slices.Chunk(message.Data, message.SegmentBytes) {
-				s.handleDatagramLocked(now, datagram, message.Path)
-			}
-		}
-		if !hasMore {
-			deadline = time.Now().Add(maxWaitDuration)
-		}
-		return deadline, s.isRemoved
-	})
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.isClosed = true
-	_ = d.Close() // Its session has ended, so nobody could act on an error.
 }

@@ -3,6 +3,7 @@ package peerquic
 import (
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,15 +16,14 @@ func startBlockingProxy(t *testing.T, listener, blocked net.Addr) (address strin
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	go func() {
-		var dialer net.Addr
 		for buffer := make([]byte, 1500); ; {
 			switch byteCount, sender, err := socket.ReadFrom(buffer); {
 			case err != nil:
 				return
 			case sender.String() == listener.String():
-				_, _ = socket.WriteTo(buffer[:byteCount], dialer)
+				_, _ = socket.WriteTo(buffer[:byteCount], lastDialer.Load())
 			case sender.String() != blocked.String():
-				dialer = sender
+				lastDialer.Store(sender.(*net.UDPAddr))
 				_, _ = socket.WriteTo(buffer[:byteCount], listener)
 			}
 		}
@@ -35,7 +35,8 @@ func TestDialPassesADeadFiveTupleAndReleasesItsPort(t *testing.T) {
 	t.Parallel()
 	authority := createAuthority(t)
 	dialer, listener := startEndpoint(t, createOptions(t, authority, "a")), startEndpoint(t, createOptions(t, authority, "b"))
-	dialed, err := dialer.Dial(t.Context(), startBlockingProxy(t, listener.GetLocalAddress(), dialer.GetLocalAddress()))
+	var dialAddress atomic.Pointer[net.UDPAddr]
+	dialed, err := dialer.Dial(t.Context(), startBlockingProxy(t, listener.GetLocalAddress(), dialer.GetLocalAddress(), &dialAddress))
 	require.NoError(t, err)
 	accepted, err := listener.Accept(t.Context())
 	require.NoError(t, err)
@@ -54,10 +55,8 @@ func TestDialPassesADeadFiveTupleAndReleasesItsPort(t *testing.T) {
 
 	require.NoError(t, dialer.Close())
 	require.ErrorContains(t, waitForCause(t, accepted), shutdownReason)
-	socket := dialed.(*session).socket.(*dialSocket)
-	require.Eventually(t, func() bool {
-		socket.mutex.Lock()
-		defer socket.mutex.Unlock()
-		return socket.isClosed
+	require.Eventually(t, func() bool { // The dialer has released the port.
+		socket, err := net.ListenUDP("udp", dialAddress.Load())
+		return err == nil && socket.Close() == nil
 	}, 10*time.Second, time.Millisecond)
 }

@@ -84,9 +84,7 @@ func TestFailedHandshakesAreBounded(t *testing.T) {
 		path := startPath(t, 0, pathProperties{roundTrip: floodRoundTrip})
 		listener := path.startEndpoint(t, "198.51.100.1")
 		path.startHandshakeFlood(t, listener, "unknown protocol", true)
-		listener.mutex.Lock()
-		defer listener.mutex.Unlock()
-		require.Less(t, len(listener.sessions.list), 100)
+		require.Less(t, listener.CountConnections(), 100)
 	})
 }
 

@@ -8,27 +8,14 @@ func (e *Endpoint) followResetKey() {
 	for {
 		credentials, replaced := e.credentials.WatchCredentials()
 		if key, err := credentials.DeriveSecret(resetKeyPurpose); err == nil {
-			e.setResetKey(key)
+			e.SetResetKey(key)
 		} else {
 			e.logger.Warn("cannot derive the stateless reset key from the new private key", "error", err)
 		}
 		select {
 		case <-replaced:
-		case <-e.loopDone:
+		case <-e.openContext.Done():
 			return
 		}
-	}
-}
-
-func (e *Endpoint) setResetKey(key [32]byte) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if key == e.config.ResetKey {
-		return
-	}
-	e.config.ResetKey = key
-	for _, s := range e.sessions.list {
-		s.connection.ReplaceLocalIDs()
-		s.activateLocked()
 	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/quic"
+	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 )
 
 func TestOneByteWriteDetectsRestartedPeer(t *testing.T) {
@@ -203,8 +204,10 @@ func TestAbandonedHandshakesAreBoundedAndDoNotBlockAPeer(t *testing.T) {
 			}
 		}()
 		defer socket.Close()
-		for range maxPendingCount + 50 {
-			abandoned := quic.Dial(0, &dialer.config, netip.AddrPort{})
+		tlsConfig, err := buildTLSConfig(dialer.credentials, transport.ProtocolV2)
+		require.NoError(t, err)
+		for range quicloop.MaxPendingCount + 50 {
+			abandoned := quic.Dial(0, &quic.Config{TLS: tlsConfig}, netip.AddrPort{})
 			datagram, _ := abandoned.WriteDatagram(0, make([]byte, 0, quic.MaxDatagramBytes))
 			abandoned.Abort(net.ErrClosed)
 			_, err := socket.WriteTo(datagram, listener.GetLocalAddress())
@@ -213,11 +216,9 @@ func TestAbandonedHandshakesAreBoundedAndDoNotBlockAPeer(t *testing.T) {
 		connectEndpoints(t, dialer, listener)
 		countSessions := func() int {
 			synctest.Wait()
-			listener.mutex.Lock()
-			defer listener.mutex.Unlock()
-			return len(listener.sessions.list)
+			return listener.CountConnections()
 		}
-		require.Equal(t, maxPendingCount, countSessions())
+		require.Equal(t, quicloop.MaxPendingCount, countSessions())
 		time.Sleep(quic.IdleTimeout - time.Second)
 		connectEndpoints(t, dialer, listener)
 		time.Sleep(2 * time.Second)

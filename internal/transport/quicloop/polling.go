@@ -1,4 +1,4 @@
-package peerquic
+package quicloop
 
 import "github.com/relaymesh/relaymesh/internal/transport"
 
@@ -17,9 +17,10 @@ func (s *stream) getPollingLocked() *polling {
 	return s.polling
 }
 
-func (*session) PollStream(receiveStream transport.ReceiveStream, onReadable func()) transport.PolledStream {
+// PollStream implements transport.LoopSession.
+func (*Conn) PollStream(receiveStream transport.ReceiveStream, onReadable func()) transport.PolledStream {
 	s := receiveStream.(*stream)
-	defer s.lockEndpoint().Unlock()
+	defer s.lockLoop().Unlock()
 	p := s.getPollingLocked()
 	p.onReadable, p.startOffset = onReadable, s.state.GetReadOffset()
 	if data, err := s.state.Peek(); len(data) > 0 || err != nil {
@@ -28,9 +29,10 @@ func (*session) PollStream(receiveStream transport.ReceiveStream, onReadable fun
 	return s
 }
 
-func (*session) QueueStream(sendStream transport.SendStream, lowWatermarkBytes int, onWritable func()) transport.QueuedStream {
+// QueueStream implements transport.LoopSession.
+func (*Conn) QueueStream(sendStream transport.SendStream, lowWatermarkBytes int, onWritable func()) transport.QueuedStream {
 	s := sendStream.(*stream)
-	defer s.lockEndpoint().Unlock()
+	defer s.lockLoop().Unlock()
 	s.getPollingLocked().onWritable = onWritable
 	s.state.SetLowWatermark(lowWatermarkBytes)
 	return s
@@ -39,46 +41,46 @@ func (*session) QueueStream(sendStream transport.SendStream, lowWatermarkBytes i
 // HandleReadable implements quic.StreamObserver.
 func (s *stream) HandleReadable() {
 	s.reader.notifyWaiter()
-	if p, e := s.polling, s.session.endpoint; p != nil && p.onReadable != nil && !p.isReaderQueued {
-		p.isReaderQueued, e.events.readers = true, append(e.events.readers, s)
-		e.interruptLoop()
+	if p, l := s.polling, s.conn.loop; p != nil && p.onReadable != nil && !p.isReaderQueued {
+		p.isReaderQueued, l.events.readers = true, append(l.events.readers, s)
+		l.interruptLoop()
 	}
 }
 
 // HandleWritable implements quic.StreamObserver.
 func (s *stream) HandleWritable() {
 	s.writer.notifyWaiter()
-	if p, e := s.polling, s.session.endpoint; p != nil && p.onWritable != nil {
-		e.events.callbacks = append(e.events.callbacks, p.onWritable)
-		e.interruptLoop()
+	if p, l := s.polling, s.conn.loop; p != nil && p.onWritable != nil {
+		l.events.callbacks = append(l.events.callbacks, p.onWritable)
+		l.interruptLoop()
 	}
 }
 
 func (s *stream) Peek() ([]byte, error) {
-	defer s.lockEndpoint().Unlock()
+	defer s.lockLoop().Unlock()
 	return s.state.Peek()
 }
 
 func (s *stream) Discard(byteCount int) {
-	defer s.lockEndpoint().Unlock()
+	defer s.lockLoop().Unlock()
 	s.state.Discard(byteCount)
-	s.session.sendControlFramesLocked()
+	s.conn.sendControlFramesLocked()
 }
 
 func (s *stream) GetReceivedBytes() uint64 {
-	defer s.lockEndpoint().Unlock()
+	defer s.lockLoop().Unlock()
 	return uint64(s.state.GetReceivedOffset() - s.polling.startOffset)
 }
 
 func (s *stream) Queue(data []byte) error {
-	defer s.lockEndpoint().Unlock()
+	defer s.lockLoop().Unlock()
 	if len(data) > 0 {
-		s.session.activateLocked()
+		s.conn.activateLocked()
 	}
 	return s.state.Queue(data)
 }
 
 func (s *stream) GetUnsentBytes() int {
-	defer s.lockEndpoint().Unlock()
+	defer s.lockLoop().Unlock()
 	return s.state.GetUnsentBytes()
 }

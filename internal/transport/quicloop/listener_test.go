@@ -1,10 +1,8 @@
-package peerquic
+package quicloop
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -17,12 +15,9 @@ import (
 type backlog struct{ *Endpoint }
 
 func newBacklog(t *testing.T) backlog {
-	options := createOptions(t, createAuthority(t), "a")
-	tlsConfig, err := buildTLSConfig(options.Credentials, options.Protocol)
-	require.NoError(t, err)
-	e := &Endpoint{config: quic.Config{TLS: tlsConfig}, sessions: sessionTable{byKey: map[quic.RoutingKey]*session{}}}
+	e := newEndpoint(NewLoop(), createOptions(t, func(*Conn) {}))
 	t.Cleanup(func() {
-		for _, s := range e.sessions.list {
+		for _, s := range e.conns {
 			s.connection.Abort(errHandshakeEvicted)
 		}
 	})
@@ -34,7 +29,8 @@ func getTestAddress(port uint16) netip.AddrPort {
 }
 
 func (b backlog) startDial(port uint16) (firstDatagram []byte) {
-	s := b.addSessionLocked(quic.Dial(0, &b.config, getTestAddress(port)), true)
+	s := b.addConnLocked(quic.Dial(0, &b.options.Config, getTestAddress(port)))
+	s.isDialer = true
 	firstDatagram, _ = s.connection.WriteDatagram(0, make([]byte, 0, quic.MaxDatagramBytes))
 	return firstDatagram
 }
@@ -44,8 +40,8 @@ func (b backlog) receiveDatagram(port uint16, datagram []byte) {
 }
 
 func (b backlog) startHandshakes() (ports []uint16) {
-	for len(b.listener.firstDatagrams) > 0 {
-		b.startNextHandshakeLocked(0)
+	for len(b.listener.waiting) > 0 {
+		b.startHandshakesLocked(0)
 	}
 	for _, s := range b.listener.handshakes {
 		ports = append(ports, s.connection.GetRemoteAddress().Port())
@@ -70,27 +66,6 @@ func TestBusyEndpointsAnswerOneOfTwoCrossingDials(t *testing.T) {
 	b.receiveDatagram(1, a.startDial(2))
 	a.receiveDatagram(2, b.startDial(1))
 	require.Contains(t, [][]uint16{{2, 3, 3}, {3, 1, 3}}, append(a.startHandshakes(), b.startHandshakes()...))
-}
-
-func TestDialReturnsAfterTheSessionThatThePeerDialedEarlier(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const roundTrip = 400 * time.Millisecond
-		path := startPath(t, 0, pathProperties{roundTrip: roundTrip})
-		earlier, later := path.startEndpoint(t, "192.0.2.1"), path.startEndpoint(t, "198.51.100.1")
-		events := make(chan string, 3)
-		go func() {
-			_, err := earlier.Dial(t.Context(), later.GetLocalAddress().String())
-			events <- fmt.Sprint("earlier dial ", err)
-		}()
-		go func() {
-			_, err := later.Accept(t.Context())
-			events <- fmt.Sprint("accept ", err)
-		}()
-		time.Sleep(roundTrip * 2 / 5)
-		_, err := later.Dial(t.Context(), earlier.GetLocalAddress().String())
-		events <- fmt.Sprint("later dial ", err)
-		require.Equal(t, []string{"earlier dial <nil>", "accept <nil>", "later dial <nil>"}, []string{<-events, <-events, <-events})
-	})
 }
 
 func TestRareIterationsStartSeveralHandshakes(t *testing.T) {

@@ -1,11 +1,11 @@
-package peerquic
+package quicloop
 
 type messageEvent struct {
 	onMessage func(data []byte)
 	byteCount int
 }
 
-// eventQueue holds the callbacks that arise under Endpoint.mutex, until the loop runs them without it.
+// eventQueue holds the callbacks that arise under Loop.mutex, until the loop runs them without it.
 type eventQueue struct {
 	readers     []*stream
 	callbacks   []func()
@@ -19,7 +19,7 @@ func (q *eventQueue) addMessage(onMessage func(data []byte), data []byte) {
 	q.messages, q.messageData = append(q.messages, messageEvent{onMessage, len(data)}), append(q.messageData, data...)
 }
 
-// rearmReaders lets later input queue the readers again. It needs Endpoint.mutex.
+// rearmReaders lets later input queue the readers again. It needs Loop.mutex.
 func (q *eventQueue) rearmReaders() {
 	for _, reader := range q.readers {
 		reader.polling.isReaderQueued = false

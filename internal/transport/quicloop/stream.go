@@ -1,4 +1,4 @@
-package peerquic
+package quicloop
 
 import (
 	"os"
@@ -10,9 +10,9 @@ import (
 )
 
 // stream implements the blocking stream interfaces. Each half takes one caller of Read or Write at a time.
-// Its fields are guarded by Endpoint.mutex.
+// Its fields are guarded by Loop.mutex.
 type stream struct {
-	session        *session
+	conn           *Conn
 	state          *quic.Stream
 	reader, writer waiter
 	polling        *polling // Nil until either half is handed to the loop.
@@ -46,26 +46,26 @@ func (w *waiter) waitLocked(mutex *sync.Mutex) {
 	mutex.Lock()
 }
 
-func (s *session) wrapStreamLocked(state *quic.Stream) *stream {
-	wrapped := &stream{session: s, state: state}
+func (c *Conn) wrapStreamLocked(state *quic.Stream) *stream {
+	wrapped := &stream{conn: c, state: state}
 	state.Observer = wrapped
 	return wrapped
 }
 
-func (s *stream) lockEndpoint() *sync.Mutex {
-	s.session.endpoint.mutex.Lock()
-	return &s.session.endpoint.mutex
+func (s *stream) lockLoop() *sync.Mutex {
+	s.conn.loop.mutex.Lock()
+	return &s.conn.loop.mutex
 }
 
 func (s *stream) Read(buffer []byte) (int, error) {
-	mutex := s.lockEndpoint()
+	mutex := s.lockLoop()
 	defer mutex.Unlock()
 	for !s.reader.isExpired() {
 		data, err := s.state.Peek()
 		if len(data) > 0 || len(buffer) == 0 {
 			byteCount := copy(buffer, data)
 			s.state.Discard(byteCount)
-			s.session.sendControlFramesLocked()
+			s.conn.sendControlFramesLocked()
 			return byteCount, nil
 		}
 		if err != nil {
@@ -78,13 +78,13 @@ func (s *stream) Read(buffer []byte) (int, error) {
 
 // Write returns once all but about one packet of data has been sent.
 func (s *stream) Write(data []byte) (int, error) {
-	mutex := s.lockEndpoint()
+	mutex := s.lockLoop()
 	defer mutex.Unlock()
 	if s.writer.isExpired() {
 		return 0, os.ErrDeadlineExceeded
 	}
 	err := s.state.Lend(data)
-	s.session.activateLocked()
+	s.conn.activateLocked()
 	if err != nil {
 		return 0, err
 	}
@@ -95,7 +95,7 @@ func (s *stream) Write(data []byte) (int, error) {
 		if err != nil {
 			byteCount := len(data) - s.state.GetBorrowedBytes()
 			s.state.Reclaim()
-			s.session.activateLocked()
+			s.conn.activateLocked()
 			return byteCount, err
 		}
 		s.writer.waitLocked(mutex)
@@ -104,28 +104,28 @@ func (s *stream) Write(data []byte) (int, error) {
 }
 
 func (s *stream) Close() error {
-	defer s.lockEndpoint().Unlock()
+	defer s.lockLoop().Unlock()
 	s.state.Finish()
-	s.session.activateLocked()
+	s.conn.activateLocked()
 	return nil
 }
 
 func (s *stream) CancelWrite(code transport.ErrorCode) {
-	defer s.lockEndpoint().Unlock()
+	defer s.lockLoop().Unlock()
 	s.state.CancelWrite(code)
-	s.session.sendControlFramesLocked()
+	s.conn.sendControlFramesLocked()
 }
 
 func (s *stream) CancelRead(code transport.ErrorCode) {
-	defer s.lockEndpoint().Unlock()
+	defer s.lockLoop().Unlock()
 	s.state.CancelRead(code)
-	s.session.sendControlFramesLocked()
+	s.conn.sendControlFramesLocked()
 }
 
 func (s *stream) SetPriority(priority transport.Priority) {
-	defer s.lockEndpoint().Unlock()
+	defer s.lockLoop().Unlock()
 	if s.state.SetPriority(priority); s.state.GetUnsentBytes() > 0 {
-		s.session.activateLocked()
+		s.conn.activateLocked()
 	}
 }
 
@@ -135,7 +135,7 @@ func (s *stream) SetWriteDeadline(deadline time.Time) error {
 }
 
 func (s *stream) setDeadline(half *waiter, deadline time.Time) error {
-	defer s.lockEndpoint().Unlock()
+	defer s.lockLoop().Unlock()
 	half.deadline = deadline
 	half.notifyWaiter()
 	return nil
