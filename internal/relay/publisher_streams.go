@@ -2,8 +2,10 @@ package relay
 
 import (
 	"context"
+	"errors"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 )
 
 // reservingSession keeps one stream of a client's credit for listings, because viewers can fill all others with subscriptions.
@@ -22,10 +24,14 @@ func newReservingSession(session transport.ClientSession) *reservingSession {
 func (s *reservingSession) OpenStream(ctx context.Context) (transport.Stream, error) {
 	select {
 	case s.openLock <- struct{}{}:
-		defer func() { <-s.openLock }()
+		return s.openStreamAndUnlock(ctx)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+func (s *reservingSession) openStreamAndUnlock(ctx context.Context) (transport.Stream, error) {
+	defer func() { <-s.openLock }()
 	for {
 		newest, err := s.ClientSession.OpenStream(ctx)
 		if err != nil {
@@ -62,4 +68,43 @@ func (s *reservingSession) takeSpareStream() transport.Stream {
 	default:
 		return nil
 	}
+}
+
+// reservingEventSession is a reservingSession on an event loop.
+type reservingEventSession struct {
+	*quicloop.ClientConn
+	reserve *reservingSession
+}
+
+// addEventMethods returns s with the further methods of conn, which is its session or nil.
+func (s *reservingSession) addEventMethods(conn *quicloop.ClientConn) transport.Session {
+	if conn == nil {
+		return s
+	}
+	return &reservingEventSession{conn, s}
+}
+
+func (s *reservingEventSession) OpenStream(ctx context.Context) (transport.Stream, error) {
+	return s.reserve.OpenStream(ctx)
+}
+
+func (s *reservingEventSession) OpenEventStream(isBidirectional bool, priority transport.Priority, observer transport.StreamObserver) (transport.EventStream, error) {
+	if !isBidirectional {
+		return s.ClientConn.OpenEventStream(false, priority, observer)
+	}
+	select {
+	case s.reserve.openLock <- struct{}{}:
+	default:
+		return nil, transport.ErrNoStreamCredit
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel() // The connection looks at ctx only if it lacks credit.
+	stream, err := s.reserve.openStreamAndUnlock(ctx)
+	if errors.Is(err, context.Canceled) {
+		return nil, transport.ErrNoStreamCredit
+	} else if err != nil {
+		return nil, err
+	}
+	stream.SetPriority(priority)
+	return s.ObserveStream(stream, observer), nil
 }

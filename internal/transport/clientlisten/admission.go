@@ -13,13 +13,24 @@ import (
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+	"github.com/relaymesh/relaymesh/internal/transport/quic"
+	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
+	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
-const maxPendingHeaders = 64
+const (
+	maxPendingHeaders = 64
+	// maxLoopRequestRate, per second and loop, applies to the requests beyond each session's freeRequestLimit.
+	maxLoopRequestRate = 20_000
+)
+
+var freeRequestLimit = quicloop.RateLimit{Interval: time.Second / freeRequestRate, BurstCount: freeRequestBurst}
 
 // Session is an authenticated session.
 type Session struct {
 	clientquic.Session
+	// Conn is the same session if an event loop serves it, and otherwise nil.
+	Conn           *quicloop.ClientConn
 	IsWebTransport bool
 	// Quota is closed when the session ends.
 	Quota *quota.Session
@@ -28,9 +39,10 @@ type Session struct {
 	// LargeWriteCount is the number of large outputs of announcements that are being written.
 	LargeWriteCount atomic.Int32
 
-	startTime   time.Time
-	host        string // See identifyHost.
-	memoryGuard *memoryguard.Guard
+	freeRequests quicloop.TokenBucket
+	startTime    time.Time
+	host         string // See identifyHost.
+	memoryGuard  *memoryguard.Guard
 	// predecessorChecks has a *sync.Once for each quota.Resource.
 	predecessorChecks sync.Map
 	listener          *Listener
@@ -43,6 +55,19 @@ func (s *Session) AcceptStream(ctx context.Context) (transport.Stream, error) {
 		s.memoryGuard.WaitForMemory(s.Context())
 	}
 	return stream, err
+}
+
+// PollRequest is AcceptStream for a session with a Conn, and takes one caller at a time. It blocks only
+// while a limit delays a request. Without one it returns nil, and calls onIncoming as quicloop.Conn.PollIncomingStream does.
+func (s *Session) PollRequest(onIncoming func()) transport.Stream {
+	stream := s.Conn.PollIncomingStream(quic.Bidirectional, onIncoming)
+	if stream != nil {
+		if !s.freeRequests.TakeToken(time.Since(s.startTime), freeRequestLimit) {
+			wait.Sleep(s.Context(), s.listener.requestRate.Reserve().Delay())
+		}
+		s.memoryGuard.WaitForMemory(s.Context())
+	}
+	return stream
 }
 
 // identifyHost returns the IPv4 address or the IPv6 prefix of remoteAddress, which has the form IP:PORT.

@@ -16,9 +16,11 @@ import (
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/quota"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	"github.com/relaymesh/relaymesh/internal/transport/qmux"
+	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 )
 
 const testTimeout = 30 * time.Second
@@ -90,6 +92,12 @@ func (f *fixture) waitForNoSessions() {
 }
 
 func (f *fixture) startListener() {
+	if testsupport.UsesBuiltinClientStack() {
+		f.options.Loops = nil
+		for range GetLoopCount() {
+			f.options.Loops = append(f.options.Loops, quicloop.NewLoop())
+		}
+	}
 	listener, err := Listen(f.options)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { listener.Close() })

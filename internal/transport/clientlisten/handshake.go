@@ -77,8 +77,7 @@ func (p *pendingSet) addConnection(host string) (remove func(), refusal *quota.R
 
 // needsAddressValidation makes QUIC clients prove their address once a quarter of the set is
 // used, so that packets with forged addresses cannot occupy the rest.
-func (p *pendingSet) needsAddressValidation(net.Addr) bool {
-	runtime.Gosched() // For the sender of quic-go's Retry packets, which drops what exceeds a short queue.
+func (p *pendingSet) needsAddressValidation() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.count >= getPendingLimit()/4
@@ -100,6 +99,13 @@ func (s *retrySchedule) reserveDelay(now time.Time) time.Duration {
 	}
 	s.lastTime = now.Add(delay)
 	return delay
+}
+
+// refuseHandshake records refusal, and returns the reason for the client.
+func (l *Listener) refuseHandshake(remoteAddress string, refusal *quota.Refusal, now time.Time) string {
+	l.recordRefusal(remoteAddress, refusal.Reason, refusal)
+	busy := clientquic.BusyError{Cause: refusal.Description, RetryDelay: l.retrySchedule.reserveDelay(now)}
+	return busy.FormatReason()
 }
 
 // SetFull records whether the leases of established sessions need all the CPU time that they may take. Handshakes are refused meanwhile.

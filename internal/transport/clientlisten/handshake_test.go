@@ -79,7 +79,7 @@ func TestRefusalComesFromTheDialedAddress(t *testing.T) {
 	conn, err := net.DialUDP("udp", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 2), Port: f.listener.GetAddress().(*net.UDPAddr).Port})
 	require.NoError(t, err)
 	defer conn.Close()
-	packet := make([]byte, minInitialDatagramBytes)
+	packet := make([]byte, 1200)
 	copy(packet, "\xc0\x00\x00\x00\x01\x08")
 	_, err = conn.Write(packet)
 	require.NoError(t, err)
@@ -122,7 +122,7 @@ func TestConnectionsWithoutASessionAreBoundedPerHostAndInAll(t *testing.T) {
 		}
 		assert.Equal(t, expectedCount, actualCount)
 	}
-	assert.True(t, pending.needsAddressValidation(nil))
+	assert.True(t, pending.needsAddressValidation())
 	remove()
 	remove()
 	assert.Equal(t, getPendingLimit()-1, pending.count)

@@ -1,7 +1,6 @@
 package clientlisten
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
@@ -65,10 +64,10 @@ func (l *Listener) serveHTTP(writer http.ResponseWriter, request *http.Request) 
 func (l *Listener) serveWebSocket(writer http.ResponseWriter, request *http.Request) {
 	if !offersProtocol(request, webSocketOfferHeader, qmux.AcceptedSubprotocols...) {
 		expected := "one of " + strings.Join(qmux.Subprotocols, ", ")
-		l.refuseProtocol(writer, request, describeOffer(webSocketOfferHeader, request.Header.Values(webSocketOfferHeader), expected))
+		l.refuseProtocol(newRefusalSender(writer), request, describeOffer(webSocketOfferHeader, request.Header.Values(webSocketOfferHeader), expected))
 		return
 	}
-	grant, account := l.admitRequest(writer, request)
+	grant, account := l.admitRequest(newRefusalSender(writer), request)
 	if account == nil {
 		return
 	}
@@ -104,28 +103,6 @@ func offersProtocol(request *http.Request, header string, supported ...string) b
 
 func describeOffer(field string, offered []string, expected string) error {
 	return fmt.Errorf("%s must offer %s, and is %.200q", field, expected, strings.Join(offered, ", "))
-}
-
-func (l *Listener) refuseProtocol(writer http.ResponseWriter, request *http.Request, err error) {
-	l.recordRefusal(request.RemoteAddr, quota.ReasonProtocol, err)
-	http.Error(writer, err.Error(), http.StatusBadRequest)
-}
-
-// admitRequest authenticates request and calls reserveSession, or sends the refusal and returns a nil account.
-func (l *Listener) admitRequest(writer http.ResponseWriter, request *http.Request) (grant auth.Grant, account *quota.Session) {
-	token, err := auth.ExtractToken(request.URL.RawQuery)
-	if err = cmp.Or(l.checkOrigin(request.Header.Get("Origin")), err); err == nil {
-		grant, err = l.options.Authenticator.AuthenticateURL(request.URL.Path, token)
-	}
-	switch account, err = l.reserveSession(request.RemoteAddr, auth.IdentifyToken(token), err); {
-	case isLimitError(err):
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-	case errors.Is(err, auth.ErrForbidden):
-		http.Error(writer, err.Error(), http.StatusForbidden)
-	case err != nil:
-		http.Error(writer, err.Error(), http.StatusUnauthorized)
-	}
-	return grant, account
 }
 
 // checkOrigin protects a development relay, which grants everything, from the

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,10 +15,9 @@ import (
 	"github.com/quic-go/quic-go/http3"
 	"github.com/quic-go/webtransport-go"
 
-	"github.com/relaymesh/relaymesh/internal/auth"
-	"github.com/relaymesh/relaymesh/internal/quota"
-	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
+	"github.com/relaymesh/relaymesh/internal/transport/udpsocket"
 )
 
 // settingMaxSessions is SETTINGS_WT_MAX_SESSIONS. A value above 1 would request flow control
@@ -43,39 +41,34 @@ func getConnectionState(ctx context.Context) *connectionState {
 }
 
 func (l *Listener) startQUIC(udpConn *net.UDPConn) error {
-	sockets, err := bindShards(udpConn, min(runtime.GOMAXPROCS(0), maxShardCount))
+	sockets, err := bindShards(udpConn, GetLoopCount())
 	if err != nil {
 		return err
 	}
 	for index, socket := range sockets {
-		filter := newInitialFilter(socket, l)
+		filter := newInitialFilter(udpsocket.Wrap(socket), l)
 		l.quicTransports = append(l.quicTransports, &quic.Transport{
 			Conn:                  filter,
 			ConnectionIDGenerator: shard{index, len(sockets)},
 			StatelessResetKey:     (*quic.StatelessResetKey)(&l.options.StatelessResetKey),
-			VerifySourceAddress:   l.pendingQUIC.needsAddressValidation,
+			VerifySourceAddress: func(net.Addr) bool {
+				runtime.Gosched() // For the sender of quic-go's Retry packets, which drops what exceeds a short queue.
+				return l.pendingQUIC.needsAddressValidation()
+			},
 			ConnContext: func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
 				return l.admitConnection(ctx, client.RemoteAddr.(*net.UDPAddr), filter)
 			},
 		})
 	}
+	if err := separateShards(sockets); err != nil {
+		return errors.Join(err, l.closeQUIC())
+	}
 	l.http3Server = &http3.Server{Handler: http.HandlerFunc(l.serveWebTransport), MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: requestTimeout}
 	webtransport.ConfigureHTTP3Server(l.http3Server)
 	l.http3Server.AdditionalSettings[settingMaxSessions] = 1
-	// Only raw QUIC requests a certificate, since a browser would prompt its user
-	// for one. The authenticator verifies it, so that a refusal states its reason.
-	// Resumption is off: its tickets would be useless after a restart.
 	tlsConfig := &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		config := &tls.Config{
-			GetCertificate: l.getCertificate, NextProtos: []string{http3.NextProtoH3}, SessionTicketsDisabled: true,
-			KeyLogWriter: getConnectionState(hello.Context()).secretWriter,
-		}
-		isOffered := func(protocol string) bool { return slices.Contains(hello.SupportedProtos, protocol) }
-		if protocol := transport.SelectClientProtocol(isOffered); protocol != "" {
-			config.NextProtos, config.ClientAuth = []string{protocol}, tls.RequestClientCert
-		} else if !isOffered(http3.NextProtoH3) {
-			l.recordRefusal(hello.Conn.RemoteAddr().String(), quota.ReasonProtocol, describeOffer("ALPN", hello.SupportedProtos, transport.ProtocolV1))
-		}
+		config := l.selectTLSConfig(hello, hello.Conn.RemoteAddr())
+		config.KeyLogWriter = getConnectionState(hello.Context()).secretWriter
 		return config, nil
 	}, SessionTicketsDisabled: true}
 	quicConfig := &quic.Config{
@@ -121,6 +114,7 @@ func (l *Listener) admitConnection(ctx context.Context, address *net.UDPAddr, fi
 
 // closeQUIC closes all transports before any socket, since closing a socket renumbers the shards.
 func (l *Listener) closeQUIC() (err error) {
+	err = quicloop.CloseEndpoints(reasonShutdown, l.endpoints...)
 	for _, quicTransport := range l.quicTransports {
 		err = errors.Join(err, quicTransport.Close())
 	}
@@ -150,14 +144,7 @@ func (l *Listener) acceptConnections(quicListener *quic.Listener) {
 func (l *Listener) serveRawQUIC(conn *quic.Conn) {
 	getConnectionState(conn.Context()).finishHandshake()
 	session := clientquic.NewSession(conn)
-	chain := conn.ConnectionState().TLS.PeerCertificates
-	grant, err := l.options.Authenticator.AuthenticateCertificate(chain)
-	switch account, err := l.reserveSession(conn.RemoteAddr().String(), auth.IdentifyCertificate(chain), err); {
-	case isLimitError(err):
-		session.Close(transport.CodeLimitExceeded, err.Error())
-	case err != nil:
-		session.Close(transport.CodeUnauthorized, err.Error())
-	default:
+	if grant, account := l.admitCertificate(session, conn.ConnectionState().TLS.PeerCertificates); account != nil {
 		l.deliverQUICSession(conn.Context(), &Session{Session: session, Quota: account}, grant)
 	}
 }
@@ -174,31 +161,11 @@ func (l *Listener) serveHTTP3(conn *quic.Conn) {
 	}
 }
 
-// selectWebTransportProtocol returns "" if request offers no supported protocol.
-func selectWebTransportProtocol(request *http.Request) string {
-	return transport.SelectClientProtocol(func(protocol string) bool {
-		return offersProtocol(request, webTransportOfferHeader, `"`+protocol+`"`)
-	})
-}
-
 func (l *Listener) serveWebTransport(writer http.ResponseWriter, request *http.Request) {
-	if request.Method != http.MethodConnect {
-		http.Error(writer, "this is a Media over QUIC relay: expected a WebTransport request", http.StatusNotFound)
-		return
-	}
-	protocol := selectWebTransportProtocol(request)
-	if protocol == "" {
-		l.refuseProtocol(writer, request, describeOffer(webTransportOfferHeader, request.Header.Values(webTransportOfferHeader), transport.ProtocolV1))
-		return
-	}
-	grant, account := l.admitRequest(writer, request)
-	if account == nil {
-		return
-	}
 	state := getConnectionState(request.Context())
-	if err := state.http3Conn.Upgrade(writer, request, protocol); err != nil {
-		account.Close()
-		l.refuseProtocol(writer, request, err)
+	upgrade := func(protocol string) error { return state.http3Conn.Upgrade(writer, request, protocol) }
+	grant, account := l.admitWebTransport(request, upgrade, newRefusalSender(writer))
+	if account == nil {
 		return
 	}
 	state.requestTimer.Stop()

@@ -10,8 +10,6 @@ import (
 const (
 	// connectionIDBytes exceeds quic-go's default of 4, which risks a collision among tens of thousands of IDs.
 	connectionIDBytes = 8
-	// maxShardCount bounds the shards, of which there is one per core.
-	maxShardCount = 32
 )
 
 // shard is one of the UDP sockets that share the client port. quic-go reads a socket on one

@@ -7,14 +7,15 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/relaymesh/relaymesh/internal/transport/udpsocket"
 )
+
+// maxShardCount bounds the shards, of which there is one per core.
+const maxShardCount = 32
 
 // bindShards returns count sockets on the address of first, in order of shard index. first
 // was bound without SO_REUSEPORT, so that a port in use is an error. A failure closes all sockets.
-func bindShards(first *net.UDPConn, count int) (sockets []*udpsocket.Socket, err error) {
-	sockets = []*udpsocket.Socket{udpsocket.Wrap(first)}
+func bindShards(first *net.UDPConn, count int) (sockets []*net.UDPConn, err error) {
+	sockets = []*net.UDPConn{first}
 	if count == 1 {
 		return sockets, nil
 	}
@@ -25,20 +26,27 @@ func bindShards(first *net.UDPConn, count int) (sockets []*udpsocket.Socket, err
 	for err = configureSocket(first, sharePort); err == nil && len(sockets) < count; {
 		var next net.PacketConn
 		if next, err = config.ListenPacket(context.Background(), "udp", first.LocalAddr().String()); err == nil {
-			sockets = append(sockets, udpsocket.Wrap(next.(*net.UDPConn)))
+			sockets = append(sockets, next.(*net.UDPConn))
 		}
 	}
 	err = errors.Join(err, configureSocket(first, func(descriptor int) error { return attachShardSelector(descriptor, count) }))
-	for _, socket := range sockets {
-		// Receive offload would give one shard the packets of several sessions that share a client's socket.
-		err = errors.Join(err, configureSocket(socket.UDPConn, func(descriptor int) error { return unix.SetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_GRO, 0) }))
-	}
 	if err != nil {
 		for _, socket := range sockets {
 			socket.Close()
 		}
 	}
 	return sockets, err
+}
+
+// separateShards turns off receive offload, which would give one shard the packets of several sessions that share a client's socket.
+func separateShards(sockets []*net.UDPConn) (err error) {
+	if len(sockets) == 1 {
+		return nil
+	}
+	for _, socket := range sockets {
+		err = errors.Join(err, configureSocket(socket, func(descriptor int) error { return unix.SetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_GRO, 0) }))
+	}
+	return err
 }
 
 // attachShardSelector makes the kernel select the socket by the first byte of a packet's destination connection ID.

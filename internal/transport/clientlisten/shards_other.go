@@ -2,13 +2,11 @@
 
 package clientlisten
 
-import (
-	"net"
+import "net"
 
-	"github.com/relaymesh/relaymesh/internal/transport/udpsocket"
-)
+// maxShardCount is 1 because only Linux can select a socket by connection ID.
+const maxShardCount = 1
 
-// bindShards returns one socket: only Linux can select a socket by connection ID.
-func bindShards(first *net.UDPConn, _ int) ([]*udpsocket.Socket, error) {
-	return []*udpsocket.Socket{udpsocket.Wrap(first)}, nil
-}
+func bindShards(first *net.UDPConn, _ int) ([]*net.UDPConn, error) { return []*net.UDPConn{first}, nil }
+
+func separateShards([]*net.UDPConn) error { return nil }

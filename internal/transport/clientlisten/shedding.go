@@ -30,6 +30,12 @@ const (
 
 var errShortOfMemory = &quota.Refusal{Reason: quota.ReasonMemory, Description: "the relay is short of memory (max-memory-mib)"}
 
+// abortableSession can close its connection at once. With HTTP/3, Close leaves that open for a second.
+type abortableSession interface {
+	clientquic.Session
+	Abort(reason string)
+}
+
 // candidate is a session, or an HTTP/3 connection without one.
 type candidate struct {
 	clientquic.Session
@@ -96,7 +102,7 @@ func (l *Listener) shedCandidates(candidates []candidate) {
 	for _, c := range candidates {
 		l.recordRefusal(c.GetRemoteAddress().String(), errShortOfMemory.Reason, errShortOfMemory)
 		group.Go(func() {
-			if conn, isHTTP3 := c.Session.(*clientquic.HTTP3Connection); isHTTP3 { // Close would leave the connection open for a second.
+			if conn, canAbort := c.Session.(abortableSession); canAbort {
 				conn.Abort(errShortOfMemory.Description)
 			} else {
 				c.Close(transport.CodeLimitExceeded, errShortOfMemory.Description)
@@ -105,7 +111,7 @@ func (l *Listener) shedCandidates(candidates []candidate) {
 	}
 }
 
-func (l *Listener) setWithoutSession(conn *clientquic.HTTP3Connection, isWithoutSession bool) {
+func (l *Listener) setWithoutSession(conn abortableSession, isWithoutSession bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if isWithoutSession {

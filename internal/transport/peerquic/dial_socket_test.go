@@ -11,7 +11,7 @@ import (
 )
 
 // startBlockingProxy forwards between listener and its last sender, and drops the datagrams of blocked.
-func startBlockingProxy(t *testing.T, listener, blocked net.Addr) (address string) {
+func startBlockingProxy(t *testing.T, listener, blocked net.Addr, lastDialer *atomic.Pointer[net.UDPAddr]) (address string) {
 	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })

@@ -10,6 +10,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/quic"
+	"github.com/relaymesh/relaymesh/internal/transport/webtransport"
 )
 
 // streamLayer is a *quic.Connection, or a protocol that carries one session's streams on it.
@@ -38,9 +39,11 @@ type Conn struct {
 	certificates            []*x509.Certificate
 
 	// The fields below are guarded by Loop.mutex.
-	connection *quic.Connection
-	streams    streamLayer
-	socket     *socket
+	connection  *quic.Connection
+	streams     streamLayer
+	http3       *webtransport.Session // Nil for raw QUIC.
+	inputFilter InputFilter           // May be nil.
+	socket      *socket
 	// localHost and acceptTime are set for an incoming connection only, and dial during its handshake.
 	localHost                              netip.Addr
 	acceptTime                             time.Duration
@@ -48,7 +51,7 @@ type Conn struct {
 	tableIndex                             int
 	isActive, hasChanged, isRemoved        bool
 	isHandshakeOver, hasEnded, hasPanicked bool
-	hasNewState                            condition
+	hasConnectionEnded, hasNewState        condition
 	// These are indexed by quic.Direction.
 	hasStreamCredit, hasIncomingStream [2]condition
 	onIncomingStream                   [2]func() // See PollIncomingStream.

@@ -46,6 +46,8 @@ type Admission struct {
 	HandleResult func(*Conn)
 	// NeedsRetry asks the sender to prove its address, and keeps no state.
 	NeedsRetry bool
+	// Refusal is the reason of a CONNECTION_REFUSED.
+	Refusal string
 }
 
 // listener is the state of incoming connections until their handshake is over.
@@ -54,6 +56,7 @@ type listener struct {
 	waiting           []*admittedDial          // In the order of their latest datagrams.
 	handshakes        []*Conn                  // Oldest first.
 	failed            []*Conn                  // Oldest first.
+	tlsJobCount       int
 	lastIterationTime time.Duration
 	isDeferred        bool // It belongs to the loop goroutine.
 }
@@ -113,6 +116,8 @@ func (e *Endpoint) admitDialLocked(now time.Duration, header *quic.Header, path 
 	switch {
 	case admission.NeedsRetry:
 		e.loop.batch.AddDatagram(len(quic.AppendRetry(e.loop.getBufferLocked(), now, header, path.Remote)), path)
+	case admission.Refusal != "":
+		e.loop.batch.AddDatagram(len(quic.AppendRefusal(e.loop.getBufferLocked(), header, admission.Refusal)), path)
 	case admission.HandleResult != nil:
 		dial := &admittedDial{Path: path, destinationID: destinationID, originalID: []byte(destinationID), handleResult: admission.HandleResult}
 		if e.listener.dials[destinationID] = dial; originalID != nil {
@@ -129,10 +134,17 @@ func (e *Endpoint) finishDialLocked(dial *admittedDial) {
 	e.loop.interruptLoop()
 }
 
-// startHandshakesLocked serves the dialer that was heard last first, which is still waiting however long the backlog is.
+// startHandshakesLocked begins with the peer that was heard last, which is still waiting however long
+// the backlog is. Clients are served in order, since those beyond a short backlog are refused.
 func (e *Endpoint) startHandshakesLocked(now time.Duration) (hasMore bool) {
 	l := &e.listener
 	if l.isDeferred {
+		return false
+	}
+	if e.servesClients() {
+		for len(l.waiting) > 0 && l.tlsJobCount < maxTLSJobs {
+			e.startHandshakeLocked(now, 0)
+		}
 		return false
 	}
 	for count := min(1+(now-l.lastIterationTime)/handshakeInterval, maxHandshakeBatch); count > 0 && len(l.waiting) > 0; count-- {
@@ -147,7 +159,7 @@ func (e *Endpoint) startHandshakeLocked(now time.Duration, index int) {
 	l := &e.listener
 	dial := l.waiting[index]
 	l.waiting = slices.Delete(l.waiting, index, index+1)
-	isRedundant := len(l.waiting) > 0 && e.hasPrecedingDialLocked(dial)
+	isRedundant := len(l.waiting) > 0 && !e.servesClients() && e.hasPrecedingDialLocked(dial)
 	if !e.isClosed && now-dial.arrivalTime <= quic.HandshakeTimeout && !isRedundant {
 		for _, datagram := range slices.Backward(dial.datagrams) { // The close of a cancelled dial then spares the key exchange.
 			if dial.conn == nil {
@@ -159,6 +171,8 @@ func (e *Endpoint) startHandshakeLocked(now time.Duration, index int) {
 	}
 	if dial.datagrams = nil; dial.conn == nil {
 		e.finishDialLocked(dial)
+	} else {
+		dial.conn.advanceLocked(now)
 	}
 }
 
@@ -185,7 +199,7 @@ func (e *Endpoint) acceptConnectionLocked(now time.Duration, dial *admittedDial,
 	if connection == nil {
 		return
 	}
-	if len(l.handshakes) == MaxPendingCount {
+	if len(l.handshakes) == MaxPendingCount && !e.servesClients() {
 		oldest := l.selectEvictedHandshake()
 		oldest.connection.Abort(errHandshakeEvicted)
 		oldest.activateLocked()

@@ -1,0 +1,124 @@
+package clientlisten
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"hash/maphash"
+	"net"
+	"runtime"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/auth"
+	"github.com/relaymesh/relaymesh/internal/quota"
+	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/quic"
+	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
+	"github.com/relaymesh/relaymesh/internal/transport/webtransport"
+)
+
+// GetLoopCount returns the length that Options.Loops should have: one per core, where the system can share a port.
+func GetLoopCount() int { return min(runtime.GOMAXPROCS(0), maxShardCount) }
+
+// startEndpoints serves one shard of the UDP port on each of Options.Loops.
+func (l *Listener) startEndpoints(udpConn *net.UDPConn) error {
+	sockets, err := bindShards(udpConn, len(l.options.Loops))
+	if err != nil {
+		return err
+	}
+	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return l.selectTLSConfig(hello, quicloop.GetDialerAddress(hello.Context())), nil
+	}}
+	for index, socket := range sockets {
+		admitter := &dialAdmitter{Listener: l, seed: maphash.MakeSeed(), refused: recentSet{lifetime: flightDuration}}
+		endpoint, addErr := l.options.Loops[index].AddEndpoint(socket, quicloop.Options{
+			Config:    quic.Config{TLS: tlsConfig, ResetKey: l.options.StatelessResetKey, Clients: quic.NewClientProfile(index, len(sockets))},
+			AdmitDial: admitter.admitDial, LoopIndex: index,
+		})
+		if err = errors.Join(err, addErr); addErr == nil {
+			l.endpoints = append(l.endpoints, endpoint)
+		}
+	}
+	if err = errors.Join(err, separateShards(sockets)); err != nil {
+		return errors.Join(err, l.closeQUIC())
+	}
+	return nil
+}
+
+// dialAdmitter decides on the dials of one shard. It belongs to that shard's loop.
+type dialAdmitter struct {
+	*Listener
+	seed    maphash.Seed
+	refused recentSet // Of hashed destination IDs.
+}
+
+func (a *dialAdmitter) admitDial(dial quicloop.IncomingDial) quicloop.Admission {
+	now, key, address := time.Now(), maphash.String(a.seed, dial.DestinationID), dial.Source.String()
+	if a.refused.hasKey(key, now) {
+		return quicloop.Admission{}
+	}
+	if err := cmp.Or(a.checkShutdown(), a.checkCordon(address)); err != nil {
+		a.refused.addKey(key, now)
+		return quicloop.Admission{Refusal: err.Error()}
+	}
+	host, refusal := identifyHost(address), errShortOfCPU
+	if dial.WaitingCount < maxQueuedHandshakes {
+		refusal = cmp.Or(a.pendingQUIC.checkRoom(host), a.checkCapacity())
+	}
+	if refusal == nil && !dial.IsValidated && a.pendingQUIC.needsAddressValidation() {
+		return quicloop.Admission{NeedsRetry: true}
+	}
+	var finishHandshake func()
+	if refusal == nil {
+		finishHandshake, refusal = a.pendingQUIC.addConnection(host)
+	}
+	if refusal != nil {
+		a.refused.addKey(key, now)
+		return quicloop.Admission{Refusal: a.refuseHandshake(address, refusal, now)}
+	}
+	return quicloop.Admission{HandleResult: func(conn *quicloop.Conn) {
+		if conn == nil || !conn.IsEstablished() {
+			finishHandshake()
+		} else {
+			go a.authenticateConnection(quicloop.NewClientConn(conn), finishHandshake)
+		}
+	}}
+}
+
+// authenticateConnection returns when conn has a session or is closed.
+func (l *Listener) authenticateConnection(conn *quicloop.ClientConn, finishHandshake func()) {
+	session := &Session{Session: conn, Conn: conn, IsWebTransport: conn.GetProtocol() == webtransport.ALPN}
+	var grant auth.Grant
+	if session.IsWebTransport {
+		grant, session.Quota = l.waitForWebTransport(conn)
+	} else {
+		grant, session.Quota = l.admitCertificate(conn, conn.GetPeerCertificates())
+	}
+	if finishHandshake(); session.Quota == nil {
+		return
+	}
+	limits := quic.Limits{StreamCount: l.options.getStreamLimit(), StreamWindowBytes: maxStreamWindowBytes, ConnectionWindowBytes: maxConnectionWindowBytes}
+	conn.AdmitClient(limits, func(byteCount int, backlog quicloop.Backlog) bool {
+		return l.exceedsMemory(session.Quota, backlog, byteCount)
+	})
+	l.deliverSession(session, grant)
+}
+
+// waitForWebTransport answers the requests of conn until it admits one. Otherwise it closes conn, and returns a nil account.
+func (l *Listener) waitForWebTransport(conn *quicloop.ClientConn) (grant auth.Grant, account *quota.Session) {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	conn.StartHTTP3(maxHeaderBytes)
+	l.setWithoutSession(conn, true)
+	defer l.setWithoutSession(conn, false)
+	for account == nil {
+		request := conn.WaitForRequest(ctx)
+		if request == nil {
+			conn.Close(transport.CodeTimeout, "")
+			break
+		}
+		grant, account = l.admitWebTransport(request, conn.AcceptRequest, conn.RefuseRequest)
+	}
+	return grant, account
+}
