@@ -3,19 +3,15 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/csv"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/relaymesh/relaymesh/internal/lab/report"
 	"github.com/relaymesh/relaymesh/internal/lab/scenario"
@@ -108,25 +104,10 @@ func writeRow(output io.Writer, row []string) error {
 	return csv.NewWriter(output).WriteAll([][]string{row})
 }
 
-// runSize runs the lab of the measured build. A failed check returns both a report and an error.
 func (c *growthCommand) runSize(ctx context.Context, settings *environment, size string, v1Share float64) (*report.Report, error) {
 	source, overrides := resolveSize(size)
-	directory := filepath.Join(settings.Out, fmt.Sprintf("%s-v1-share-%g", filepath.Base(size), v1Share))
-	lab := exec.CommandContext(ctx, settings.Relaymesh, "lab", "run", source, "--out", directory)
-	for _, override := range slices.Concat(overrides, []string{fmt.Sprint("topology.v1_share=", v1Share)}, c.Overrides) {
-		lab.Args = append(lab.Args, "--set", override)
-	}
-	lab.Stderr, lab.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	runErr := lab.Run()
-	content, err := os.ReadFile(filepath.Join(directory, report.JSONFileName))
-	if err != nil {
-		return nil, cmp.Or(runErr, err)
-	}
-	var result report.Report
-	if err := json.Unmarshal(content, &result); err != nil {
-		return nil, err
-	}
-	return &result, runErr
+	return runLabCommand(ctx, settings, fmt.Sprintf("%s-v1-share-%g", filepath.Base(size), v1Share),
+		slices.Concat(overrides, []string{fmt.Sprint("topology.v1_share=", v1Share)}, c.Overrides), source)
 }
 
 // formatGrowthRow returns the cells under growthHeader. result is nil for a run that did not finish.
@@ -134,12 +115,9 @@ func (c *growthCommand) runSize(ctx context.Context, settings *environment, size
 func formatGrowthRow(size string, v1Share float64, result *report.Report) []string {
 	row := []string{size, fmt.Sprint(v1Share)}
 	if result == nil {
-		return slices.Concat(row, make([]string, len(growthHeader)-len(row)-1), []string{"did not finish"})
+		return slices.Concat(row, make([]string, len(growthHeader)-len(row)-1), []string{formatVerdict(nil)})
 	}
-	phases := map[string]report.Phase{}
-	for _, listed := range result.Phases {
-		phases[listed.Label] = *listed
-	}
+	phases := indexPhases(result)
 	getP99 := func(latency *report.Latency) float64 { return latency.P99 }
 	steady, storm, turnover := phases["steady"], phases["storm"], phases["turnover"]
 	getCPUSeconds := func(usage *report.ResourceUsage) float64 { return usage.RelayCPUSeconds.Total }
@@ -167,6 +145,9 @@ func formatCell[T any](source *T, getValue func(*T) float64) string {
 }
 
 func formatVerdict(result *report.Report) string {
+	if result == nil {
+		return "did not finish"
+	}
 	if result.HasPassed {
 		return passedVerdict
 	}

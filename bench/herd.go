@@ -22,7 +22,11 @@ import (
 	"github.com/relaymesh/relaymesh/internal/lab/runner"
 )
 
-const minHerdCoreCount = 3
+const (
+	minHerdCoreCount = 3
+	steadyDuration   = 5 * time.Second
+	trackName        = "video"
+)
 
 // devTLS accepts the self-signed certificate of this run's own --dev relays.
 var devTLS = &tls.Config{InsecureSkipVerify: true}

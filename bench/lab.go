@@ -3,12 +3,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"net/netip"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"syscall"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/lab/report"
 	"github.com/relaymesh/relaymesh/internal/lab/runner"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
@@ -70,4 +75,32 @@ func (l *directLauncher) BuildCommand(spec runner.RelaySpec) (*exec.Cmd, error) 
 		spec.Peers = append(spec.Peers, l.addressByName[neighbor])
 	}
 	return l.Launcher.BuildCommand(spec)
+}
+
+// runLabCommand runs `lab run` of the measured build. A failed check returns both a report and an error.
+func runLabCommand(ctx context.Context, settings *environment, runName string, overrides []string, arguments ...string) (*report.Report, error) {
+	directory := filepath.Join(settings.Out, runName)
+	lab := exec.CommandContext(ctx, settings.Relaymesh, append([]string{"lab", "run", "--out", directory}, arguments...)...)
+	for _, override := range overrides {
+		lab.Args = append(lab.Args, "--set", override)
+	}
+	lab.Stderr, lab.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	runErr := lab.Run()
+	content, err := os.ReadFile(filepath.Join(directory, report.JSONFileName))
+	if err != nil {
+		return nil, cmp.Or(runErr, err)
+	}
+	var result report.Report
+	if err := json.Unmarshal(content, &result); err != nil {
+		return nil, err
+	}
+	return &result, runErr
+}
+
+func indexPhases(result *report.Report) map[string]report.Phase {
+	phases := map[string]report.Phase{}
+	for _, listed := range result.Phases {
+		phases[listed.Label] = *listed
+	}
+	return phases
 }

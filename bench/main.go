@@ -30,16 +30,18 @@ const (
 
 type commandLine struct {
 	environment
-	Bird     birdCommand     `cmd:"" help:"Compare with BIRD 2 on the same graph and workload."`
-	Moq      moqCommand      `cmd:"" help:"Compare with moq-relay on the same graph, workload and clients."`
-	Restart  restartCommand  `cmd:"" help:"Measure the time in which a restarted relay shows all names."`
-	Growth   growthCommand   `cmd:"" help:"Run the production scenario at several sizes, and print CSV."`
-	Chart    chartCommand    `cmd:"" help:"Print the SVG chart of a growth table."`
-	Sessions sessionsCommand `cmd:"" help:"Measure one relay with many separate client sessions."`
-	Herd     herdCommand     `cmd:"" help:"Measure a relay on one core, and its established tenant, while many clients dial at once."`
-	HerdRole herdRoleCommand `cmd:"" hidden:""`
-	Tracks   tracksCommand   `cmd:"" help:"Measure two linked relays with many tracks, at and beyond their limits."`
-	Worker   workerCommand   `cmd:"" hidden:""`
+	Bird          birdCommand          `cmd:"" help:"Compare with BIRD 2 on the same graph and workload."`
+	Moq           moqCommand           `cmd:"" help:"Compare with moq-relay on the same graph, workload and clients."`
+	Restart       restartCommand       `cmd:"" help:"Measure the time in which a restarted relay shows all names."`
+	Growth        growthCommand        `cmd:"" help:"Run the production scenario at several sizes, and print CSV."`
+	Announcements announcementsCommand `cmd:"" help:"Measure the storms, cold table, CPU time and memory of 600 relays, beside another build."`
+	Chart         chartCommand         `cmd:"" help:"Print the SVG chart of a growth table."`
+	Edge          edgeCommand          `cmd:"" help:"Measure one relay under clients with a connection each, beside another build and moq-relay."`
+	EdgeTrial     edgeTrialCommand     `cmd:"" hidden:""`
+	Herd          herdCommand          `cmd:"" help:"Measure a relay on one core, and its established tenant, while many clients dial at once."`
+	HerdRole      herdRoleCommand      `cmd:"" hidden:""`
+	Tracks        tracksCommand        `cmd:"" help:"Measure two linked relays with many tracks, at and beyond their limits."`
+	Worker        workerCommand        `cmd:"" hidden:""`
 }
 
 // environment holds the flags of all benchmarks.

@@ -93,9 +93,3 @@ func TestTableShowsMedianRangeAndRatio(t *testing.T) {
 | count   | 8               | 2        |
 `, output.String())
 }
-
-func TestFrameLatenciesIncludeMissingFrames(t *testing.T) {
-	viewer := sessionRecorder{frames: []frameArrival{{1, 10, 1}, {2, 20, 2}, {5, 50, 5}, {3, 30, 3}, {6, 60, 6}}}
-	require.Equal(t, []time.Duration{20, 50, 30, notConverged}, viewer.listFrameLatencies(2, 6))
-	require.Equal(t, []time.Duration{notConverged}, viewer.listFrameLatencies(7, 9))
-}

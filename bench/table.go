@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"text/tabwriter"
 	"time"
 )
@@ -70,6 +71,17 @@ func (c column) sortValues(row int) []float64 {
 	return values
 }
 
+func (c column) getMedian(row int) float64 { return getQuantile(c.sortValues(row), 0.5) }
+
+// formatCell returns the median (minimum-maximum) of a row.
+func (c column) formatCell(row int) string {
+	cell := formatNumber(c.getMedian(row))
+	if values := c.sortValues(row); values[0] != values[len(values)-1] {
+		cell += fmt.Sprintf(" (%s-%s)", formatNumber(values[0]), formatNumber(values[len(values)-1]))
+	}
+	return cell
+}
+
 func formatV1Share(v1Share float64) string { return fmt.Sprintf("%g%% v1", 100*v1Share) }
 
 func formatNumber(value float64) string {
@@ -90,27 +102,29 @@ func writeTable(output io.Writer, columns []column, hasBaseline bool) error {
 	if len(columns) == 0 {
 		return nil
 	}
-	table := tabwriter.NewWriter(output, 0, 0, 1, ' ', 0)
-	header, separator := "| measure", "| ---"
+	cells := [][]string{{"measure"}}
 	for _, listed := range columns {
-		header, separator = header+"\t| "+listed.name, separator+"\t| ---"
+		cells[0] = append(cells[0], listed.name)
 	}
-	fmt.Fprintf(table, "%s\t|\n%s\t|\n", header, separator)
 	for row, first := range columns[0].runs[0] {
-		fmt.Fprint(table, "| ", first.label)
-		baseline := getQuantile(columns[0].sortValues(row), 0.5)
+		line := []string{first.label}
 		for index, listed := range columns {
-			values := listed.sortValues(row)
-			median := getQuantile(values, 0.5)
-			fmt.Fprint(table, "\t| ", formatNumber(median))
-			if values[0] != values[len(values)-1] {
-				fmt.Fprintf(table, " (%s-%s)", formatNumber(values[0]), formatNumber(values[len(values)-1]))
+			cell := listed.formatCell(row)
+			if ratio := columns[0].getMedian(row) / listed.getMedian(row); hasBaseline && index > 0 && !first.isCount && ratio > 0 && !math.IsInf(ratio, 1) {
+				cell += fmt.Sprintf(", %sx", formatNumber(ratio))
 			}
-			if ratio := baseline / median; hasBaseline && index > 0 && !first.isCount && ratio > 0 && !math.IsInf(ratio, 1) {
-				fmt.Fprintf(table, ", %sx", formatNumber(ratio))
-			}
+			line = append(line, cell)
 		}
-		fmt.Fprintln(table, "\t|")
+		cells = append(cells, line)
+	}
+	return writeCells(output, cells)
+}
+
+// writeCells writes a Markdown table whose header is the first row of cells.
+func writeCells(output io.Writer, cells [][]string) error {
+	table := tabwriter.NewWriter(output, 0, 0, 1, ' ', 0)
+	for _, line := range slices.Insert(cells, 1, slices.Repeat([]string{"---"}, len(cells[0]))) {
+		fmt.Fprintf(table, "| %s\t|\n", strings.Join(line, "\t| "))
 	}
 	return table.Flush()
 }

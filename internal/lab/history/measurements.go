@@ -75,10 +75,12 @@ type ResourceSample struct {
 	// Relay is the relay's name, or empty for the runner itself (clients and link emulation).
 	Relay string `json:"relay"`
 	// CPUSeconds is cumulative from the launch of the run, over all processes that the relay has had.
-	CPUSeconds     float64 `json:"cpu_s"`
-	RSSBytes       int64   `json:"rss_bytes"`
-	GoroutineCount int     `json:"goroutine_count,omitempty"`
-	TableSize      int     `json:"table_size,omitempty"`
+	CPUSeconds float64 `json:"cpu_s"`
+	// EmulatorCPUSeconds is the link emulator's part of the runner's CPUSeconds.
+	EmulatorCPUSeconds float64 `json:"emulator_cpu_s,omitempty"`
+	RSSBytes           int64   `json:"rss_bytes"`
+	GoroutineCount     int     `json:"goroutine_count,omitempty"`
+	TableSize          int     `json:"table_size,omitempty"`
 }
 
 // LinkSample holds the counters of the direction From -> To of a link at time 0, a mark or the end.

@@ -50,12 +50,13 @@ type LinkUsage struct {
 
 // ResourceUsage describes a phase's CPU time, and the sizes at its end. "Lab" is the clients and the link emulator.
 type ResourceUsage struct {
-	RelayCPUSeconds Distribution `json:"relay_cpu_s"`
-	RelayRSSMiB     Distribution `json:"relay_rss_mib"` // Of the running relays.
-	Goroutines      Distribution `json:"goroutines"`    // Of the relays that answered, like TableRecords.
-	TableRecords    Distribution `json:"table_records"`
-	LabCPUSeconds   float64      `json:"lab_cpu_s"`
-	LabRSSMiB       float64      `json:"lab_rss_mib"`
+	RelayCPUSeconds    Distribution `json:"relay_cpu_s"`
+	RelayRSSMiB        Distribution `json:"relay_rss_mib"` // Of the running relays.
+	Goroutines         Distribution `json:"goroutines"`    // Of the relays that answered, like TableRecords.
+	TableRecords       Distribution `json:"table_records"`
+	LabCPUSeconds      float64      `json:"lab_cpu_s"`
+	EmulatorCPUSeconds float64      `json:"emulator_cpu_s"` // Part of LabCPUSeconds.
+	LabRSSMiB          float64      `json:"lab_rss_mib"`
 	// RelayCores and LabCores are CPU time over elapsed time. The preload has neither.
 	RelayCores float64 `json:"relay_cores,omitempty"`
 	LabCores   float64 `json:"lab_cores,omitempty"`
@@ -140,6 +141,7 @@ func (r *Report) summarizeResources(samples []history.ResourceSample) {
 		}
 		sum := samplesByLine[sample.Line][sample.Relay]
 		sample.CPUSeconds, sample.RSSBytes = sum.CPUSeconds+sample.CPUSeconds, sum.RSSBytes+sample.RSSBytes
+		sample.EmulatorCPUSeconds += sum.EmulatorCPUSeconds
 		samplesByLine[sample.Line][sample.Relay] = sample
 	}
 	for _, phase := range r.Phases {
@@ -149,6 +151,7 @@ func (r *Report) summarizeResources(samples []history.ResourceSample) {
 			increase, residentMiB := last.CPUSeconds-samplesByLine[phase.firstLine][relay].CPUSeconds, float64(last.RSSBytes)/bytesPerMiB
 			if relay == "" {
 				usage.LabCPUSeconds, usage.LabRSSMiB = increase, residentMiB
+				usage.EmulatorCPUSeconds = last.EmulatorCPUSeconds - samplesByLine[phase.firstLine][relay].EmulatorCPUSeconds
 				continue
 			}
 			if cpuSeconds = append(cpuSeconds, increase); residentMiB > 0 {

@@ -36,6 +36,7 @@ func (r *run) convertSamples() (lines []history.Measurement) {
 			}})
 		}
 		appendUsage("", resourceUsage{taken.lab.cpuTime + taken.emulator.cpuTime, taken.lab.rssBytes + taken.emulator.rssBytes}, admin.Counts{})
+		lines[len(lines)-1].Resources.EmulatorCPUSeconds = taken.emulator.cpuTime.Seconds()
 		for position, index := range r.plan.localRelays {
 			appendUsage(r.plan.Relays[index].Name, taken.relays[position], taken.counts[index])
 		}
