@@ -16,11 +16,12 @@ type entry struct {
 	arrivalTime timing.Time
 }
 
-func (e *entry) getByteCount() int {
-	if e.Object == nil {
+// GetCachedBytes returns the memory that r takes in a cache.
+func (r *Record) GetCachedBytes() int {
+	if r.Object == nil {
 		return recordOverheadBytes
 	}
-	return recordOverheadBytes + len(e.Object.Payload) + len(e.Object.Extensions)
+	return recordOverheadBytes + len(r.Object.Payload) + len(r.Object.Extensions)
 }
 
 // blockLength bounds the entries that an insertion or a removal moves.
@@ -95,12 +96,12 @@ func (c *cache) insertRecord(record Record, now timing.Time) {
 	b, added := c.blocks[blockIndex], entry{record, now}
 	b.entries = slices.Insert(b.entries, entryIndex+1, added)
 	b.lastTime = now
-	b.groupBytes += added.getByteCount()
+	b.groupBytes += added.GetCachedBytes()
 	c.stored.Add(record.Range)
-	c.byteCount += added.getByteCount()
+	c.byteCount += added.GetCachedBytes()
 	c.entryCount++
 	c.maxIndex = max(c.maxIndex, start.Index)
-	c.maxGroupBytes, c.maxEntryBytes = max(c.maxGroupBytes, b.groupBytes), max(c.maxEntryBytes, added.getByteCount())
+	c.maxGroupBytes, c.maxEntryBytes = max(c.maxGroupBytes, b.groupBytes), max(c.maxEntryBytes, added.GetCachedBytes())
 	if len(c.arrivals) > 2*c.entryCount {
 		c.arrivals = slices.DeleteFunc(c.arrivals, func(a arrival) bool { return c.resolveArrival(a) == nil })
 	}
@@ -116,7 +117,7 @@ func (c *cache) removeEntry(position Position) Record {
 		c.blocks = removeAt(c.blocks, blockIndex)
 	}
 	c.stored.Remove(removed.Range)
-	c.byteCount -= removed.getByteCount()
+	c.byteCount -= removed.GetCachedBytes()
 	c.entryCount--
 	return removed.Record
 }

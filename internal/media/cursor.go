@@ -58,6 +58,7 @@ type progress struct {
 	retryCount             int   // How often the log has been gone since the last record.
 	lostObject             Range // The first that is known to exist. It has been recovered if lost no longer has it.
 	hasAssumption          bool
+	nextLog                *LogHeader // A later log of the same publisher, or nil.
 }
 
 func (p *progress) hasFinalEnd() bool { return p.end.Kind == RecordEnd && !p.end.IsAssumed }
@@ -175,7 +176,7 @@ func (c *cursor) settleWithResult() {
 	switch {
 	case c.lost.Overlaps(c.lostObject) || c.hasKnownObject(uncovered) || c.hasKnownObject(c.lost):
 		result = ResultMissing
-	case len(uncovered)+len(c.lost) > 0:
+	case len(uncovered)+len(c.lost) > 0, c.end.IsAssumed && c.nextLog != nil && !c.hasTailBefore(c.nextLog):
 		result = ResultUnknown
 	case c.hasAssumption || c.header.IsUnverified || len(c.assumed) > 0:
 		result = ResultUnverified

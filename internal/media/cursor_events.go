@@ -116,6 +116,7 @@ func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
 	}
 	if c.retryCount = 0; !record.IsAssumed {
 		c.passed.addRecent(record.Range)
+		c.lost.Remove(record.Range)
 	} else if record.Range.Start == c.start {
 		c.recordLeadingGap(record.Range)
 	}

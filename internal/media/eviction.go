@@ -51,7 +51,7 @@ func (r *replica) trimCache(maxBytes int) {
 			break
 		}
 		r.capacityBytes = maxBytes
-		r.node.statistics.EvictedBytes += uint64(oldest.getByteCount())
+		r.node.statistics.EvictedBytes += uint64(oldest.GetCachedBytes())
 		r.evictEntry(oldest.Range.Start)
 	}
 }

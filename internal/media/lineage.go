@@ -45,13 +45,13 @@ func (t *logTail) deriveNextID(id LogID, nextFirstGroup uint64) LogID {
 	return id&^numberMask | (id+1+LogID(crc32.ChecksumIEEE(data))%numberMask)&numberMask
 }
 
-// DeriveLogID returns the ID for the next log of a track, which begins at firstGroup. It is 0 unless the last one ended with EndStopped.
+// DeriveLogID returns the ID for the next log of a track, which begins at firstGroup. It is 0 for the first log.
 func (s *Source) DeriveLogID(trackName string, firstGroup uint64) LogID {
-	stopped, isFound := s.stoppedLogs[trackName]
+	ended, isFound := s.endedLogs[trackName]
 	if !isFound {
 		return 0
 	}
-	return stopped.tail.deriveNextID(stopped.id, firstGroup)
+	return ended.tail.deriveNextID(ended.id, firstGroup)
 }
 
 // mayLackObjectsBefore reports whether the publisher of next may have written objects in the log of p that the viewer has not had.
@@ -62,10 +62,15 @@ func (p *progress) mayLackObjectsBefore(next *replica) bool {
 	if publisher := p.header.ID >> logNumberBits; publisher == 0 || publisher != next.header.ID>>logNumberBits {
 		return p.end.Kind != RecordEnd && hasPublication(next.publications, p.lastPublication)
 	}
-	for offset := range min(next.header.FirstGroup, maxJoinOffset) + 1 {
-		if p.tail.deriveNextID(p.header.ID, next.header.FirstGroup-offset) == next.header.ID {
-			return false
+	return !p.hasTailBefore(&next.header)
+}
+
+// hasTailBefore reports whether the ID of next shows that the log of p was stopped after the last object that the viewer has had.
+func (p *progress) hasTailBefore(next *LogHeader) bool {
+	for offset := range min(next.FirstGroup, maxJoinOffset) + 1 {
+		if p.tail.deriveNextID(p.header.ID, next.FirstGroup-offset) == next.ID {
+			return true
 		}
 	}
-	return true
+	return false
 }

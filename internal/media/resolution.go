@@ -122,6 +122,7 @@ func (c *cursor) finishEarlierLogs(next *replica) {
 			continue
 		}
 		limit := v.end
+		p.nextLog = new(next.header)
 		if p.header.ID == next.header.Previous {
 			limit = getEarlier(limit, next.header.PreviousHead)
 		}

@@ -29,18 +29,19 @@ type Source struct {
 	demands      []Demand      // Not yet taken.
 	// demandedTracks have a Demand without an answer.
 	demandedTracks map[string]bool
-	stoppedLogs    map[string]stoppedLog // By track name. They outlast their retention.
+	endedLogs      map[string]endedLog // By track name. They outlast their retention.
 	isClosed       bool
 	expiryTime     timing.Time
 }
 
-// maxStoppedLogCount limits Source.stoppedLogs, because viewers choose the track names.
-const maxStoppedLogCount = 1024
+// maxEndedLogCount limits Source.endedLogs, because viewers choose the track names.
+const maxEndedLogCount = 1024
 
-type stoppedLog struct {
-	id   LogID
-	head Position
-	tail logTail
+type endedLog struct {
+	id        LogID
+	head      Position
+	tail      logTail
+	isStopped bool
 }
 
 // AddSource adds a source without publications.
@@ -125,8 +126,10 @@ func (s *Source) StartLog(trackName string, config WriterConfig) *Writer {
 	if previous := s.findNewestWriter(trackName); previous != nil {
 		previous.End(EndStopped, 0)
 	}
-	config.Header.Previous, config.Header.PreviousHead = s.stoppedLogs[trackName].id, s.stoppedLogs[trackName].head
-	delete(s.stoppedLogs, trackName)
+	if previous := s.endedLogs[trackName]; previous.isStopped {
+		config.Header.Previous, config.Header.PreviousHead = previous.id, previous.head
+	}
+	delete(s.endedLogs, trackName)
 	r := s.node.openTrack(Track{s.config.Broadcast, trackName}).openReplica(config.Header.ID)
 	w := &Writer{source: s, replica: r, onChange: config.OnChange, next: Position{Group: config.Header.FirstGroup}, hasDemand: true}
 	r.header, r.publications, r.startTime, r.writer = config.Header, s.publications, s.node.now, w
@@ -140,12 +143,16 @@ func (s *Source) StartLog(trackName string, config WriterConfig) *Writer {
 	return w
 }
 
-func (s *Source) recordStoppedLog(r *replica) {
-	if s.stoppedLogs == nil {
-		s.stoppedLogs = map[string]stoppedLog{}
+func (s *Source) recordEndedLog(r *replica, reason EndReason) {
+	ended := endedLog{r.header.ID, r.head, r.writer.tail, reason == EndStopped}
+	if !ended.isStopped {
+		ended.tail.groupBytes = MaxNumber // No viewer has that tail, so each needs the end.
 	}
-	if len(s.stoppedLogs) < maxStoppedLogCount {
-		s.stoppedLogs[r.track.key.Name] = stoppedLog{r.header.ID, r.head, r.writer.tail}
+	if s.endedLogs == nil {
+		s.endedLogs = map[string]endedLog{}
+	}
+	if len(s.endedLogs) < maxEndedLogCount {
+		s.endedLogs[r.track.key.Name] = ended
 	}
 }
 

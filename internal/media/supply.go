@@ -162,7 +162,7 @@ func (u *upstream) handleRecord(record Record) {
 	hasCaughtUp := r.storeRecord(record) && record.Kind == RecordObject || record.Range.End == r.head
 	if u == r.upstream && hasCaughtUp {
 		r.resetCount = 0
-		r.previous.cancelSubscription(departure{lingerEnd: r.node.now})
+		r.previous.cancelSubscription(departure{lingerEnd: r.node.now + Retention}) // The record can come from a cache without a route.
 	}
 	if disputed := (Range{record.Range.Start, r.end.Range.Start}); record.Kind == RecordEnd && !disputed.IsEmpty() {
 		u.handleUnavailable(Unavailable{Ranges: RangeSet{disputed}})

@@ -92,12 +92,10 @@ func (w *Writer) End(reason EndReason, code uint64) {
 	if r.hasEnded() {
 		return
 	}
-	switch reason {
-	case EndCompleted:
+	if reason == EndCompleted {
 		w.FinishGroup()
-	case EndStopped:
-		w.source.recordStoppedLog(r)
 	}
+	w.source.recordEndedLog(r, reason)
 	r.storeRecord(MakeEndRecord(w.next, reason, code))
 	r.evicted = r.subtractKnown(RangeSet{allPositions})
 	w.offeredTo, w.progressTime = nil, r.node.now

@@ -78,7 +78,7 @@ func (d *downstream) handleRouteChange() {
 
 func (d *downstream) handleResult(result *media.Event) {
 	e, out := &d.end, &d.output
-	isExact := result.Result <= media.ResultUnverified
+	isExact, hasEnd := result.Result <= media.ResultUnverified, result.Reason != 0
 	if result.Reason == media.EndStopped || result.Reason == 0 && !d.isBounded() {
 		if state := d.findState(); state == StateLeft {
 			result.Reason, isExact = media.EndLeft, result.Result == media.ResultComplete // An assumed head proves no end.
@@ -89,7 +89,7 @@ func (d *downstream) handleResult(result *media.Event) {
 	}
 	e.hasResult, e.reason, e.code = true, result.Reason, transport.ConvertErrorCode(result.Code)
 	if d.report != nil {
-		d.report.isUnconfirmed = !isExact && (!out.hasLoss || result.Result == media.ResultUnknown)
+		d.report.isUnconfirmed = !isExact && (!out.hasLoss || !hasEnd || result.Result == media.ResultUnknown)
 	}
 	if out.hasLoss = out.hasLoss || !isExact; result.Log == 0 {
 		d.resetSubscription(transport.CodeNoRoute)

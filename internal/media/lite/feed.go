@@ -115,7 +115,8 @@ func (f *feed) applyRequest(request media.Request) {
 }
 
 // reviewEvictedRanges handles a request for ranges that the node has had. Other than a tunnel, a subscription only
-// repeats a range together with all later ones, so that is done only for the newest group of an idle track, such as a catalog.
+// repeats a range together with all later ones, so that is done only for the newest group of an idle track, such as a catalog,
+// and only if that fits the cache.
 func (f *feed) reviewEvictedRanges() {
 	evicted, head := f.findEvictedRanges(), f.log.info.Head
 	newestGroup := media.Range{Start: head.GetGroupStart(), End: head.GetNextGroup()}
@@ -123,7 +124,7 @@ func (f *feed) reviewEvictedRanges() {
 	switch u := f.active; {
 	case u == nil || u.tunnel != nil:
 		refetched = evicted
-	case !evicted.Overlaps(newestGroup) || f.log.dataTime > f.request.time:
+	case !evicted.Overlaps(newestGroup) || f.log.dataTime > f.request.time || f.log.newestGroupBytes > media.DefaultMaxLogBytes && head.Index > 1:
 	case f.getTime()-f.log.dataTime < pauseDuration:
 		evicted.Remove(newestGroup)
 	case u.isPlain():

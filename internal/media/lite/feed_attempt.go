@@ -159,7 +159,7 @@ func (f *feed) acceptUpstream(u *upstream) {
 		info.FirstGroup = f.retry.staleGroup - 1 // It may have been this publication's, so its viewers are told of a loss.
 	}
 	if info.IsUnverified = info.ID >= minUnverifiedLogID; !f.log.isDescribed {
-		f.log.info, f.log.isDescribed = info, true
+		f.log.info, f.log.isDescribed, f.log.describeTime = info, true, f.getTime()
 	}
 	f.setActive(u)
 	f.reviewQueries() // The node ignores the records of a log that it has not been told of.

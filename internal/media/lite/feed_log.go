@@ -11,14 +11,16 @@ import (
 // copiedLog is what a feed has told the node.
 type copiedLog struct {
 	// info has only the ID that the node expects, or nothing, until isDescribed is set.
-	info        media.LogInfo
-	isDescribed bool
+	info         media.LogInfo
+	isDescribed  bool
+	describeTime timing.Time // The log has begun by then.
 	// covered holds the positions that have had a record or were reported as unavailable.
-	covered         media.RangeSet
-	assumed         media.RangeSet // The latest gaps that were taken for unused numbers. A late group overrides them.
-	dataTime        timing.Time    // When bytes of a group last arrived.
-	headTime        timing.Time    // When the head last advanced.
-	maxHeadInterval time.Duration
+	covered          media.RangeSet
+	assumed          media.RangeSet // The latest gaps that were taken for unused numbers. A late group overrides them.
+	dataTime         timing.Time    // When bytes of a group last arrived.
+	headTime         timing.Time    // When the head last advanced.
+	maxHeadInterval  time.Duration
+	newestGroupBytes int // In the cache of the node.
 	// lostObjectEnd follows the latest object that is known to be lost. The node may request it later.
 	lostObjectEnd media.Position
 	// hasUnusedNumbers is set once a gap between groups has been taken for numbers that the publisher did not use.
@@ -42,7 +44,10 @@ func (f *feed) emitRecord(record media.Record) error {
 			if l.headTime != 0 {
 				l.maxHeadInterval = max(l.maxHeadInterval, l.dataTime-l.headTime)
 			}
-			l.info.Head, l.headTime = record.Range.End, l.dataTime
+			if record.Range.Start.Group != l.info.Head.Group {
+				l.newestGroupBytes = 0
+			}
+			l.info.Head, l.headTime, l.newestGroupBytes = record.Range.End, l.dataTime, l.newestGroupBytes+record.GetCachedBytes()
 		}
 		if s.config.OnObject != nil {
 			s.config.OnObject()

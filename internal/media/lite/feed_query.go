@@ -96,22 +96,24 @@ func (f *feed) isHeadKnownSince(queryTime timing.Time) bool {
 	case f.state == StateReplaced: // A relay refuses a client a replaced publication unless its publisher has left.
 		return u.report != nil && f.retry.refusalTime >= queryTime && f.getTime()-queryTime >= pauseDuration
 	}
-	return f.isLive() && f.getTime()-max(queryTime, f.active.activationTime) >= f.getHeadDelay()
+	return f.isLive() && f.getTime()-max(queryTime, f.active.activationTime) >= f.getHeadDelay(queryTime)
 }
 
-func (f *feed) getHeadDelay() time.Duration {
+func (f *feed) getHeadDelay(queryTime timing.Time) time.Duration {
 	switch {
 	case f.getTime()-f.log.headTime > 2*f.log.maxHeadInterval+pauseDuration:
 		return timing.Lease // A frame is overdue, and a relay keeps a subscription whose route has failed for this long.
 	case f.state == StateAnnounced:
 		return gapTimeout // The lease of a publisher that has left can expire at the viewer's relay first.
+	case f.active.activationTime > queryTime:
+		return gapTimeout // The relays upstream are resuming the log too.
 	}
 	return pauseDuration
 }
 
 func (f *feed) answerQuery(query media.Query) {
 	info := f.log.info
-	info.Age += f.getTime() - f.startTime
+	info.Age = f.getTime() - f.log.describeTime
 	info.IsHeadAssumed = true
 	isLocated := query.Log == info.ID || query.Log == 0 && query.Publication.ID == f.publication.ID
 	if query.Kind == media.QueryLocate && !isLocated {

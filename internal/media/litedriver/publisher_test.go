@@ -2,6 +2,7 @@ package litedriver
 
 import (
 	"io"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -226,5 +227,24 @@ func TestEvictedCatalogIsFetchedAgainWithoutDisturbingAViewer(t *testing.T) {
 		player.requireResponsesAndFIN(newOK(0+1, testPublication.ID))
 		player.requireGroups(map[uint64]string{0: wholeFrame, 1: wholeFrame})
 		viewer.requireHistory("0.0 1.0", outcome{result: media.ResultUnverified}, unverifiedCompletion)
+	})
+}
+
+func TestLateViewerOfAGroupThatExceedsTheCacheRestartsNoTrack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frameCount = 200_000
+		first, subscription := startScriptedTrack(t, publisherConfig)
+		subscription.openGroup(0, strings.Repeat("\x01f", frameCount))
+		advanceTime(5 * time.Second)
+		late := first.startViewer()
+		advanceTime(5 * time.Second)
+		require.Empty(t, subscription.source.requests)
+		subscription.sendGroups(1)
+		subscription.sendFIN()
+		advanceTime(10 * time.Second)
+		frames, outcomes := first.getHistory()
+		require.Len(t, frames, frameCount+1)
+		require.Equal(t, []outcome{unverifiedCompletion}, outcomes)
+		late.requireHistory("1.0", outcome{result: media.ResultUnknown, reason: media.EndCompleted})
 	})
 }

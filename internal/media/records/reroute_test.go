@@ -1,7 +1,6 @@
 package records
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/media/driver"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 	"github.com/relaymesh/relaymesh/internal/wire/mediawire"
@@ -205,15 +203,7 @@ func runRandomCompletion(m *mesh, random *rand.Rand) {
 		}
 	}
 	f.convergeRoutes()
-	results := r.listEvents(media.EventResult, media.EventRefusal)
-	if len(results) < 2 || results[0].Reason != media.EndStopped {
-		r.requireCompletion(shape.frameCount)
-		return
-	}
-	// The publisher of the mesh continues its numbers in the next log.
-	require.Equal(m.t, listNumbers(0, shape.frameCount), r.listSortedNumbers())
-	require.Equal(m.t, media.EndCompleted, results[len(results)-1].Reason)
-	testsupport.ExpectIntermittentFailure(m.t, errors.New("the log was stopped for lack of demand while it had a viewer"))
+	r.requireCompletion(shape.frameCount)
 }
 
 type faultInjector struct {

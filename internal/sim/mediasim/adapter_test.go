@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/media/lite"
@@ -222,4 +224,12 @@ func TestSchedulesOnAdapters(t *testing.T) {
 func TestSchedulesOnDeliveryReports(t *testing.T) {
 	reportClasses := []class{makeAdapterClass("report", dialectReport)}
 	runSchedules(t, setup{classes: reportClasses, newRouting: func(w *world) routing { return newRealRouting(t, w) }}, 1000)
+}
+
+// Each seed had a silent loss or a false error at a start, a move or a takeover.
+func TestRecordedSchedulesOnDeliveryReports(t *testing.T) {
+	s := setup{classes: []class{makeAdapterClass("report", dialectReport)}, newRouting: func(w *world) routing { return newRealRouting(t, w) }}
+	for _, seed := range []uint64{3691, 101450, 102767, 103021, 105131, 105884, 109915, 111041, 111369} {
+		assert.Empty(t, s.runSeed(seed).violations, "seed %d", seed)
+	}
 }
