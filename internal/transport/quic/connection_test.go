@@ -134,7 +134,6 @@ func TestOversizedMessageIsDiscarded(t *testing.T) {
 }
 
 func TestInvalidFramesCloseTheConnectionWithTheirCode(t *testing.T) {
-	const offsetFrame = frameStream | streamOffsetBit | streamLengthBit
 	var beyondConnectionWindow []int64
 	for index := range int64(connectionWindow/streamWindow + 1) {
 		beyondConnectionWindow = append(beyondConnectionWindow, offsetFrame, 4*index, streamWindow, 0)

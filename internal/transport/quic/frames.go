@@ -109,7 +109,7 @@ func (c *Connection) handleFrame(now time.Duration, frameType int64, fields *dec
 		return c.ids.handleRetirement(fields.readVarint())
 	case framePathChallenge:
 		copy(c.path.response[:], fields.readBytes(challengeBytes))
-		c.path.responseAddress = incoming.source
+		c.path.responseAddress, c.path.canPadResponse, incoming.hasChallenge = incoming.source, false, true
 	case framePathResponse:
 		c.handlePathResponse(now, fields.readBytes(challengeBytes))
 	case frameTransportClose, frameApplicationClose:

@@ -176,6 +176,10 @@ func FuzzTransfer(f *testing.F) {
 				p.listDelays = nil
 			}
 		}
+		if isClient { // No keep-alive is in flight after this.
+			p.dialer.SendPing()
+			p.advanceTime(time.Second)
+		}
 		for _, transfer := range transfers {
 			require.True(t, bytes.HasPrefix(transfer.expected, transfer.actual))
 			require.True(t, transfer.isCancelled || transfer.readError == io.EOF && len(transfer.actual) == len(transfer.expected)) //nolint:errorlint // Peek returns it unwrapped.

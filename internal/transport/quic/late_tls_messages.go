@@ -14,6 +14,9 @@ const (
 // TLS message then, such as KeyUpdate (RFC 9001, sections 4.4 and 6).
 func (c *Connection) handleLateTLSData(offset int64, data []byte) error {
 	input := &c.lateTLSInput
+	if !c.isDialer && offset > 0 {
+		return newTransportError(codeFirstAlert+tlsAlertUnexpectedMessage, "a dialer may send no TLS message after the handshake")
+	}
 	if end := offset + int64(len(data)); end > input.readOffset+maxCryptoBytes {
 		return newTransportError(codeCryptoBuffer, "CRYPTO data ends at offset %d, expected at most %d", end, input.readOffset+maxCryptoBytes)
 	}

@@ -96,7 +96,7 @@ func (c *Connection) writePathDatagram(now time.Duration, buffer []byte) (datagr
 	switch p, candidate := &c.path, &c.path.candidate; {
 	case p.responseAddress.IsValid():
 		destination, p.responseAddress = p.responseAddress, netip.AddrPort{}
-		c.buildPathPacket(buffer, destination, framePathResponse, p.response, p.canPadResponse)
+		c.buildPathPacket(buffer, destination, framePathResponse, p.response, p.canPadResponse || destination == p.address)
 	case candidate.isPending:
 		if candidate.sentCount == 0 {
 			candidate.challengeTime, candidate.isPadded = now, candidate.hasAnswered || candidate.creditBytes >= MaxDatagramBytes
