@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -18,7 +19,7 @@ const slowHandlerDuration = staleLimit
 type Event struct {
 	Name          string // The whole name, with the prefix.
 	IsActive      bool   // False for an end.
-	PublicationID uint64
+	PublicationID uint64 // The same in a start and its end, even if the publisher has moved in between.
 }
 
 // Watch calls handleEvents with the broadcasts under prefix and then with each
@@ -29,7 +30,7 @@ type Event struct {
 // A publication ends within 5 s after its publisher has left, even if the relay fails
 // meanwhile, and then never starts again. A name that has ended starts again only once
 // a publisher has been heard since. A move to another relay, or a reconnection within
-// 2 s, causes no event for a publication that is still there.
+// 2 s, causes no event for a broadcast that is still there. Neither does a move of its publisher.
 func (c *Client) Watch(ctx context.Context, prefix string, handleEvents func(events []Event)) error {
 	prefix = v1.NormalizePath(prefix)
 	if err := v1.CheckPath(prefix); err != nil {
@@ -75,6 +76,7 @@ type view struct {
 type announceStream struct {
 	session       *moqclient.Session
 	sessionChange <-chan struct{}
+	statesRuns    bool // The hop list of an Active is the publication ID, the origin and the run.
 
 	// The fields below are guarded by the view's deliveryMutex.
 	heldStarts map[string]*heldStart   // By name.
@@ -85,9 +87,27 @@ type announceStream struct {
 
 // entry is a live broadcast.
 type entry struct {
+	shownID       uint64 // The publicationID of its start event.
 	publicationID uint64
+	run           publisher.Run
 	originID      uint64          // Valid if source has leases.
 	source        *announceStream // The latest stream that announced it.
+}
+
+func (s *announceStream) parseEntry(hops []uint64) entry {
+	var fields [3]uint64
+	if copy(fields[:], hops); !s.statesRuns {
+		fields[2] = 0
+	}
+	return entry{publicationID: fields[0], originID: fields[1], run: publisher.Run(fields[2]), source: s}
+}
+
+// isSameBroadcast reports whether two entries of a name are one publication, or two of a publisher that has moved.
+func (e entry) isSameBroadcast(other entry) bool {
+	if e.publicationID < other.publicationID {
+		e, other = other, e
+	}
+	return e.publicationID == other.publicationID || e.run.Continues(other.run)
 }
 
 func (c *Client) startViewLocked(prefix string, handleEvents func([]Event)) *view {
@@ -147,16 +167,15 @@ func (v *view) followAnnouncements() {
 func (v *view) readStream(source *announceStream) error {
 	applyInput := func(change func()) { v.applyInput(source, change) }
 	applyBatchLocked := func(batch []v1.Announce) { v.applyBatchLocked(source, batch) }
-	if v.isWatched || !source.session.HasRecords() { // The answer also tells the previous release from another implementation.
-		err := source.session.WatchLeases(v.ctx, v.prefix, applyInput, applyBatchLocked, func(leases []moqclient.Lease) {
-			if v.isWatched {
-				v.applyLeasesLocked(source, leases)
-			}
-		})
-		if !errors.Is(err, moqclient.ErrNoLeases) {
-			return err
-		}
+	var applyLeasesLocked func([]moqclient.Lease)
+	if v.isWatched {
+		applyLeasesLocked = func(leases []moqclient.Lease) { v.applyLeasesLocked(source, leases) }
 	}
+	source.statesRuns = source.session.GetTransport().GetProtocol() == transport.ProtocolClient
+	if err := source.session.WatchLeases(v.ctx, v.prefix, applyInput, applyBatchLocked, applyLeasesLocked); !errors.Is(err, moqclient.ErrNoLeases) {
+		return err
+	}
+	source.statesRuns = false
 	return source.session.Watch(v.ctx, v.prefix, func(batch []v1.Announce) { applyInput(func() { applyBatchLocked(batch) }) })
 }
 
@@ -186,24 +205,20 @@ func (v *view) changeAndDeliver(change func()) {
 func (v *view) applyBatchLocked(source *announceStream, batch []v1.Announce) {
 	for index := range batch {
 		message := &batch[index]
-		name, next := v1.JoinPath(v.prefix, string(message.Suffix)), entry{source: source}
-		if len(message.Hops) > 0 {
-			next.publicationID = message.Hops[0]
-		}
-		if len(message.Hops) > 1 {
-			next.originID = message.Hops[1]
-		}
+		name, next := v1.JoinPath(v.prefix, string(message.Suffix)), source.parseEntry(message.Hops)
 		key := publicationKey{name, next.publicationID}
 		delete(source.heldStarts, name)
 		if !message.Active && key.id != 0 { // An end without an ID is a lost route or a takeover, not a departure.
 			v.client.tombstones.addKey(key, time.Now())
 		}
 		current, isShown := v.entries[name]
-		isSame := isShown && current.publicationID == key.id
+		isSame := isShown && current.isSameBroadcast(next)
 		switch {
 		case source.isReplaced():
 			if !message.Active {
 				v.applyReplacedEndLocked(source, name)
+			} else if isSame && current.source == source && current.publicationID != key.id {
+				v.showEntryLocked(name, next)
 			}
 		case !message.Active || v.client.tombstones.hasKey(key):
 			if isSame || current.source == source { // The previous stream may have announced another publication.
@@ -221,8 +236,9 @@ func (v *view) showEntryLocked(name string, next entry) {
 	if isShown && current.source != next.source {
 		v.progressTime = time.Now()
 	}
-	if !isShown || current.publicationID != next.publicationID {
+	if next.shownID = current.shownID; !isShown || !current.isSameBroadcast(next) {
 		v.removeEntryLocked(name, nil)
+		next.shownID = next.publicationID
 		start = &Event{Name: name, IsActive: true, PublicationID: next.publicationID}
 		v.events = append(v.events, *start)
 	}
@@ -241,7 +257,7 @@ func (v *view) removeEntryLocked(name string, reporter *moqclient.Session) {
 			delete(lease.exceptions, current.publicationID) // It does not apply to a later start.
 		}
 		delete(v.entries, name)
-		end := Event{Name: name, PublicationID: current.publicationID}
+		end := Event{Name: name, PublicationID: current.shownID}
 		v.events = append(v.events, end)
 		v.client.notifyFollowersLocked(v, name, &end)
 	}

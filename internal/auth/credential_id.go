@@ -29,3 +29,15 @@ func IdentifyCertificate(chain []*x509.Certificate) string {
 	digest := sha256.Sum256(chain[0].RawTBSCertificate)
 	return "certificate " + string(digest[:])
 }
+
+// IdentifyHolder returns a key that all relays compute for the credential of g, or "" for an anonymous client.
+// It outlasts the renewal of a certificate, whose subject the CA assigns.
+func (g Grant) IdentifyHolder() string {
+	switch {
+	case g.source == nil:
+		return ""
+	case len(g.source.chain) > 0 && g.Subject != "":
+		return "subject " + g.Subject
+	}
+	return IdentifyToken(g.source.token)
+}

@@ -44,7 +44,7 @@ func (s *Session) Watch(ctx context.Context, prefix string, handleBatch func(bat
 }
 
 // WatchLeases is Watch on a v1.StreamLeasedAnnounce. It calls handleLeases in stream order: before
-// the first start of an origin, and twice a second for all origins. The result may be ErrNoLeases.
+// the first start of an origin, and twice a second for all origins. If that is nil, it asks for no periodic reports. The result may be ErrNoLeases.
 // Unless applyInput is nil, the calls for all input that has waited together are made by one handleInput, which applyInput must call.
 func (s *Session) WatchLeases(
 	ctx context.Context, prefix string, applyInput func(handleInput func()), handleBatch func(batch []v1.Announce), handleLeases func(leases []Lease),
@@ -57,7 +57,11 @@ func (s *Session) WatchLeases(
 		clockContext, stopClock := context.WithCancel(ctx)
 		defer stopClock()
 		clockRequests := make(chan struct{}, 1)
-		go sendClockReadings(clockContext, stream, requestTime, clockRequests)
+		if handleLeases == nil {
+			handleLeases = func([]Lease) {}
+		} else {
+			go sendClockReadings(clockContext, stream, requestTime, clockRequests)
+		}
 		var leases []Lease
 		err := readAnnouncements(stream, applyInput, handleBatch, func(report v1.LeaseReport) {
 			reportTime := requestTime.Add(time.Duration(report.ClientMilliseconds) * time.Millisecond)

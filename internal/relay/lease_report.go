@@ -25,8 +25,9 @@ const (
 // leaseReporter turns the output of an announceWriter into that of a v1.StreamLeasedAnnounce.
 // Relay.mutex guards it.
 type leaseReporter struct {
-	relay  *Relay
-	prefix string // Absolute.
+	relay      *Relay
+	prefix     string // Absolute.
+	statesRuns bool
 	// heardAt has the reported lease of the origin of each broadcast that the stream has started and not ended.
 	heardAt map[uint64]timing.Time
 	// aliases has the same for the aliases of each such origin that the stream has used. It is usually nil.
@@ -49,7 +50,7 @@ func (c *client) serveLeasedAnnouncements(stream transport.Stream) error {
 	}
 	clearReadDeadline(stream)
 	reporter := &leaseReporter{
-		relay: c.relay, prefix: v1.JoinPath(c.grant.Root, request.Prefix),
+		relay: c.relay, prefix: v1.JoinPath(c.grant.Root, request.Prefix), statesRuns: c.session.GetProtocol() == transport.ProtocolClient,
 		heardAt: map[uint64]timing.Time{}, clockOffset: -c.relay.clock.ReadElapsed(),
 	}
 	c.serveAnnouncements(stream, request, reporter)
@@ -63,7 +64,6 @@ func (w *announceWriter) readUntilCancelled() {
 		return
 	}
 	r, l := w.client.relay, w.leases
-	r.runWatcherTask(laneLive, func() { w.client.addLeasedStreamLocked(w) })
 	defer r.runWatcherTask(laneLive, func() { w.client.removeLeasedStreamLocked(w) })
 	for limiter := rate.NewLimiter(maxClockReadingRate, maxClockReadingBurst); wait.Sleep(w.client.session.Context(), limiter.Reserve().Delay()); {
 		clientMilliseconds, err := v1.ReadVarint(w.stream)
@@ -71,7 +71,10 @@ func (w *announceWriter) readUntilCancelled() {
 			return
 		}
 		clockOffset := time.Duration(clientMilliseconds)*time.Millisecond - r.clock.ReadElapsed()
-		r.runWatcherTask(laneLive, func() { l.clockOffset = clockOffset })
+		r.runWatcherTask(laneLive, func() {
+			l.clockOffset = clockOffset
+			w.client.addLeasedStreamLocked(w) // A client that sends no reading needs only the runs.
+		})
 	}
 }
 
@@ -108,7 +111,9 @@ func (l *leaseReporter) convertOutputLocked(output []byte, sources []announceSou
 			if heardAt := p.GetHeardAt(); isKnown && (heardAt < reportedAt || now-reportedAt >= timing.FreshAge) {
 				leases = append(leases, newLease(aliasID, p.ID, now-heardAt))
 			}
-			message.Hops = append(message.Hops[:1], aliasID)
+			if message.Hops = append(message.Hops[:1], aliasID); l.statesRuns && p.GetRun() != 0 {
+				message.Hops = append(message.Hops, uint64(p.GetRun()))
+			}
 		}
 		converted = v1.AppendAnnounce(converted, message.Active, message.Suffix, message.Hops)
 	}

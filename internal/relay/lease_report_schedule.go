@@ -29,6 +29,9 @@ type reportSchedule struct {
 }
 
 func (c *client) addLeasedStreamLocked(w *announceWriter) {
+	if slices.Contains(c.reports.writers, w) {
+		return
+	}
 	c.relay.reports.streamCount++
 	if c.reports.writers = append(c.reports.writers, w); !c.reports.isRunning {
 		c.scheduleReportsLocked()
@@ -36,8 +39,10 @@ func (c *client) addLeasedStreamLocked(w *announceWriter) {
 }
 
 func (c *client) removeLeasedStreamLocked(removed *announceWriter) {
-	c.relay.reports.streamCount--
-	c.reports.writers = slices.DeleteFunc(c.reports.writers, func(w *announceWriter) bool { return w == removed })
+	if index := slices.Index(c.reports.writers, removed); index >= 0 {
+		c.relay.reports.streamCount--
+		c.reports.writers = slices.Delete(c.reports.writers, index, index+1)
+	}
 }
 
 // scheduleReportsLocked repeats itself while the session has leased streams.

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -74,6 +75,9 @@ func (l *outputLog) logV1Announcements(data []byte) error {
 		if err != nil {
 			return err
 		}
+		if len(message.Hops) > 3 && message.Hops[1] == 0 {
+			message.Hops = slices.Delete(message.Hops, 1, 3) // The run.
+		}
 		l.logItem("announce", "%s", l.getSimulation().formatAnnouncement(&message))
 		data = data[byteCount:]
 	}
@@ -82,7 +86,7 @@ func (l *outputLog) logV1Announcements(data []byte) error {
 
 func (l *outputLog) logV2Announcements(data []byte) error {
 	s := l.getSimulation()
-	typeNames := map[v2.Type]string{v2.TypeClaim: "Claim", v2.TypeWithdraw: "Withdraw", v2.TypeEnd: "End", v2.TypeMove: "Move", v2.TypeNeed: "Need"}
+	typeNames := map[v2.Type]string{v2.TypeClaim: "Claim", v2.TypeWithdraw: "Withdraw", v2.TypeEnd: "End", v2.TypeMove: "Move", v2.TypeNeed: "Need", v2.TypeRun: "Run"}
 	for message := new(v2.Message); len(data) > 0; {
 		byteCount, err := v2.ParseMessage(data, message)
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/relaymesh/relaymesh/internal/core/claims"
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
 )
 
 // SetSubscribed starts or stops the reports of name's route changes.
@@ -40,6 +41,7 @@ func (a *Announcer) IsSubscribed(name string) bool {
 // RecentPublication is a publication that is live, or has ended within timing.Retention. The zero value means an unknown one.
 type RecentPublication struct {
 	ID, OriginID uint64
+	Run          publisher.Run
 	// Owner is that of the next hop or of the local publisher. It is nil without a route.
 	Owner                any
 	IsAnnounced, IsEnded bool
@@ -53,9 +55,9 @@ func (a *Announcer) FindPublication(name []byte, id uint64) (found RecentPublica
 		}
 		isAnnounced := found.IsAnnounced || p.IsAnnounced()
 		if p.IsRouted() && (p.IsAnnounced() || found.Owner == nil && a.isLeased(p.GetHeardAt())) {
-			found = RecentPublication{ID: id, OriginID: p.GetOriginID(), Owner: p.GetOwner()}
+			found = RecentPublication{ID: id, OriginID: p.GetOriginID(), Run: p.GetRun(), Owner: p.GetOwner()}
 		} else if found.Owner == nil && !found.IsAnnounced && (p.IsAnnounced() || !found.IsEnded) {
-			found = RecentPublication{ID: id, OriginID: p.GetOriginID(), IsEnded: p.IsEnded()}
+			found = RecentPublication{ID: id, OriginID: p.GetOriginID(), Run: p.GetRun(), IsEnded: p.IsEnded()}
 		}
 		found.IsAnnounced = isAnnounced
 	}

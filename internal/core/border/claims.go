@@ -89,7 +89,7 @@ func (l *Link) renewClaim(c *claim, hops chain.Chain, path uint64, heardAt timin
 		c.broadcast.displacedHint = nil
 	}
 	if !slices.Equal(hops, c.hops) {
-		if l.peer.HandleClaim(hops, c.publication, []byte(c.broadcast.name)) == nil {
+		if l.peer.HandleClaim(hops, c.publication, 0, []byte(c.broadcast.name)) == nil {
 			l.withdrawClaim(c)
 			return
 		}

@@ -74,7 +74,7 @@ type localTable struct{ *origin }
 func (o localTable) AppendRecords(records []publisher.Record, name []byte) []publisher.Record {
 	o.table.ApplyLiveSets() // An insertion can free a tombstone that a queued departure refers to.
 	for p := range o.table.FindName(name).IterateSiblings() {
-		record := publisher.Record{ID: p.ID, Gate: timing.Never, IsLocal: p.IsLocal(), IsAnnounced: p.IsAnnounced(), IsEnded: p.IsEnded()}
+		record := publisher.Record{ID: p.ID, Run: p.run, Gate: timing.Never, IsLocal: p.IsLocal(), IsAnnounced: p.IsAnnounced(), IsEnded: p.IsEnded()}
 		record.HasRoute = p.IsRouted() || o.table.localRoute.hasMember(p)
 		if p.wasAnnounced {
 			record.Gate = p.gate
@@ -87,12 +87,12 @@ func (o localTable) AppendRecords(records []publisher.Record, name []byte) []pub
 func (o localTable) HasID(id uint64) bool     { return o.byID[id] != nil }
 func (o localTable) GetName(id uint64) string { return o.byID[id].name }
 
-func (o localTable) StartPublication(name []byte, id uint64) error {
+func (o localTable) StartPublication(name []byte, id uint64, run publisher.Run) error {
 	t := o.table
 	if t.isDraining {
 		return ErrDraining
 	}
-	if hash := t.hashName(name); o.insertPublication(name, hash, id, t.findHashedName(name, hash)) == nil {
+	if hash := t.hashName(name); o.insertPublication(name, hash, id, run, t.findHashedName(name, hash)) == nil {
 		t.statistics.Refusals[RefusalTableFull]++
 		return ErrTableFull
 	}

@@ -33,7 +33,7 @@ func addScriptedBorder(r *nodetest.Relay) scriptedBorder {
 func (b scriptedBorder) renewName(name string, heardAt timing.Time) {
 	if b.members[name] == nil {
 		b.members[name] = &lease.ProxyMember{ID: lease.GetProxyID(claims.ComputePublicationKey(name, foreignPublicationID))}
-		b.peer.HandleClaim(chain.Chain{foreignOriginID}, foreignPublicationID, []byte(name))
+		b.peer.HandleClaim(chain.Chain{foreignOriginID}, foreignPublicationID, 0, []byte(name))
 	}
 	b.Table.Leases.RenewProxyMember(b.members[name], lease.ProxySource{OriginID: foreignOriginID, HopCount: 1}, heardAt)
 	b.Table.Leases.StampProxySets()

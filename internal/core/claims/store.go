@@ -5,14 +5,16 @@ import (
 	"iter"
 	"math"
 
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
-// Publication is one publisher's stay at one origin, in one cache line. Its memory is reused once
+// Publication is one publisher's stay at one origin. Its memory is reused once
 // it has been freed, so a pointer that is kept across events may come to mean another publication.
 type Publication struct {
 	ID   uint64
 	name string
+	run  publisher.Run
 	// Gate belongs to the Listener. The publication is remembered for timing.Retention after it.
 	gate timing.Time
 
@@ -191,7 +193,7 @@ func (o *origin) removeByID(p *Publication) {
 }
 
 // insertPublication returns a new publication, or nil if a limit is reached. first is any one of the same name, or nil.
-func (o *origin) insertPublication(name []byte, hash uint32, id uint64, first *Publication) *Publication {
+func (o *origin) insertPublication(name []byte, hash uint32, id uint64, run publisher.Run, first *Publication) *Publication {
 	t := o.table
 	first, siblingCount := pruneSiblings(first)
 	if !t.hasCapacity(first) || siblingCount >= maxSiblings {
@@ -200,7 +202,7 @@ func (o *origin) insertPublication(name []byte, hash uint32, id uint64, first *P
 	p := t.allocatePublication()
 	index := p.Index
 	*p = Publication{
-		ID: id, name: t.copyName(name), gate: timing.Never, origin: o, heardAt: timing.Never,
+		ID: id, name: t.copyName(name), run: run, gate: timing.Never, origin: o, heardAt: timing.Never,
 		Index: index, slot: takeIndex(&o.freeSlots, uint32(len(o.slots))), sibling: index,
 	}
 	if t.usedBytes += len(name); first == nil {
@@ -330,6 +332,9 @@ func (o *origin) freePublication(p *Publication) {
 
 // GetName returns the name, whose bytes never change.
 func (p *Publication) GetName() string { return p.name }
+
+// GetRun returns 0 if no claim has stated the run.
+func (p *Publication) GetRun() publisher.Run { return p.run }
 
 // GetGate returns the time from which the publication needs evidence in order to start.
 func (p *Publication) GetGate() timing.Time { return p.gate }

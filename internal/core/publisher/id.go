@@ -102,6 +102,16 @@ func (s *idSequence) mintID(siblings []Record, isBulk bool) uint64 {
 	}
 }
 
+// mintRankedID returns an ID that has the rank of replacedID among siblings, or the highest rank if that is 0.
+func (s *idSequence) mintRankedID(replacedID uint64, siblings []Record, isBulk bool) uint64 {
+	if replacedID != 0 {
+		if id := s.mintStandbyID(replacedID, siblings, isBulk); id != 0 {
+			return id
+		}
+	}
+	return s.mintID(siblings, isBulk)
+}
+
 // mintStandbyID returns a random ID between replacedID and that of its next newer live sibling, so that a standby stays one.
 // It returns 0 if replacedID is the newest, or if it finds no ID that is absent from the table.
 func (s *idSequence) mintStandbyID(replacedID uint64, siblings []Record, isBulk bool) uint64 {
@@ -114,11 +124,12 @@ func (s *idSequence) mintStandbyID(replacedID uint64, siblings []Record, isBulk 
 		}
 	}
 	for attempt := 0; attempt < maxAttemptCount && limit < maxSiblingID; attempt++ {
-		id := (replacedID + s.random.Uint64N(limit-replacedID)) &^ bulkIDBit
+		// The first attempts take a small part of the range, which leaves room for the standby's later moves.
+		id := getNextID(replacedID + s.random.Uint64N((limit-replacedID)>>(maxAttemptCount-1-attempt)+1))
 		if isBulk {
 			id |= bulkIDBit
 		}
-		if id > replacedID && !s.table.HasID(id) && !slices.Contains(siblingIDs, id) {
+		if id < limit && !s.table.HasID(id) && !slices.Contains(siblingIDs, id) {
 			return id
 		}
 	}

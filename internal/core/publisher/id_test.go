@@ -100,7 +100,7 @@ func TestEndOfAnEqualIDGivesTheLivePublicationANewOne(t *testing.T) {
 		m.AdvanceTime(time.Second)
 		sharedID, endpoint := edge.FindAnnounced("x").ID, edge.GetEndpoint(otherOrigin)
 		peer := endpoint.Link.GetPeer()
-		peer.HandleEnd(peer.HandleClaim(chain.Chain{otherOrigin.ID}, sharedID, []byte("x")))
+		peer.HandleEnd(peer.HandleClaim(chain.Chain{otherOrigin.ID}, sharedID, 0, []byte("x")))
 		m.AdvanceTime(time.Second)
 		for index, r := range m.Relays {
 			require.NotNil(t, r.FindAnnounced("x"), "relay %d", index)

@@ -4,12 +4,8 @@ package publisher
 func (r *Registry) ReplaceID(id uint64) {
 	p := r.publications[id]
 	name := []byte(r.table.GetName(id))
-	records, isBulk := r.listRecords(name), p.session.countStart(name)
-	newID := r.ids.mintStandbyID(id, records, isBulk)
-	if newID == 0 {
-		newID = r.ids.mintID(records, isBulk)
-	}
-	if r.table.StartPublication(name, newID) != nil {
+	newID := r.ids.mintRankedID(id, r.listRecords(name), p.session.countStart(name))
+	if p.run = p.run.replaceKind(runRestarted); r.table.StartPublication(name, newID, p.run) != nil {
 		p.session.endPublication(p)
 		return
 	}

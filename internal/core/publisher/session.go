@@ -17,6 +17,8 @@ type SessionConfig struct {
 	Client Client
 	// Owner is returned by Registry.FindOwner.
 	Owner any
+	// Credential identifies the holder of the client's credential at every relay. It is empty for an anonymous client.
+	Credential string
 	// RequestedAt is the time of the relay's first announce request. The client has written nothing before it.
 	RequestedAt timing.Time
 	// HasEcho is set if the client has negotiated echoes. Otherwise it is asked for listings.
@@ -30,6 +32,8 @@ type Session struct {
 	publications []*Publication
 	changed      []*Publication // Those whose state the table may lack.
 	recentBytes  int            // Of the names that it has started, less recentBytesPerTick.
+	lastHopID    uint64
+	lastRun      Run // Of lastHopID.
 	// isListed and isDue say whether the session is in Registry.sessions and in Registry.dueSessions.
 	isListed, isDue bool
 
@@ -49,6 +53,7 @@ type Publication struct {
 	request   *Request // The one whose answer confirms it, or nil.
 	id        uint64   // 0 once it has ended.
 	hopID     uint64
+	run       Run
 	startedAt timing.Time
 	position  int // In session.publications.
 	status    status
@@ -96,14 +101,15 @@ func (s *Session) Publish(name []byte, hopID uint64) error {
 	}
 	isGated := s.findStartGate(name, records) > s.echoedAt
 	hasJustEnded := slices.ContainsFunc(records, func(record Record) bool { return record.Gate == r.clock.Now })
-	id := r.ids.mintID(records, s.countStart(name))
-	if err := r.table.StartPublication(name, id); err != nil {
+	run, continuedID := s.findRun(records, hopID)
+	id := r.ids.mintRankedID(continuedID, records, s.countStart(name))
+	if err := r.table.StartPublication(name, id, run); err != nil {
 		return err
 	}
 	if len(s.publications) == 0 {
 		s.dateFirstStart()
 	}
-	p := &Publication{session: s, id: id, hopID: hopID, startedAt: r.clock.Now, position: len(s.publications)}
+	p := &Publication{session: s, id: id, hopID: hopID, run: run, startedAt: r.clock.Now, position: len(s.publications)}
 	s.publications, r.publications[id] = append(s.publications, p), p
 	r.peakCount = max(r.peakCount, len(r.publications))
 	if !s.isListed {

@@ -16,7 +16,7 @@ type Table interface {
 	// GetName returns a string that is valid until the next tick.
 	GetName(id uint64) string
 	// StartPublication is followed by SetState, unless it returns an error.
-	StartPublication(name []byte, id uint64) error
+	StartPublication(name []byte, id uint64, run Run) error
 	// SetState says which stamps apply to a publication, and whether peers get its claim.
 	SetState(id uint64, state lease.State, isClaimed bool)
 	// SetUnconfirmed says whether stamps only renew the publication's lease, and pass no gate at any relay.
@@ -32,7 +32,8 @@ type Table interface {
 
 // Record is what the table knows of one publication of a name.
 type Record struct {
-	ID uint64
+	ID  uint64
+	Run Run
 	// Gate is when subscribers here last lost the name, or timing.Never if they have not seen this publication.
 	Gate                                    timing.Time
 	IsLocal, IsAnnounced, IsEnded, HasRoute bool

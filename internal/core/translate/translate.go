@@ -21,11 +21,11 @@ type Translator interface {
 }
 
 // New returns the translator of a peer.
-func New(table *claims.Table, peer *claims.Peer, isV1 bool) Translator {
+func New(table *claims.Table, peer *claims.Peer, isV1, hasRuns bool) Translator {
 	if isV1 {
-		return &v1Translator{base: base{table: table, peer: peer}}
+		return &v1Translator{base: base{table: table, peer: peer, hasRuns: hasRuns}}
 	}
-	return &v2Translator{base: base{table: table, peer: peer}}
+	return &v2Translator{base: base{table: table, peer: peer, hasRuns: hasRuns}}
 }
 
 // base is what both versions share.
@@ -35,6 +35,7 @@ type base struct {
 	limit         int      // The length of the output at which it is full.
 	hops          []uint64 // Scratch space.
 	receivedCount uint64
+	hasRuns       bool // Both sides have listed control.CapabilityRuns.
 }
 
 // handleEach calls handleMessage, which returns 0 for an incomplete message, up to limit.

@@ -8,12 +8,16 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/claims"
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/mutation"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // replacementMarker is the hop list of an Ended whose Active follows.
 const replacementMarker = 0
+
+// runMarker follows the publication ID in a claim that states its run. No chain has that ID.
+const runMarker = 0
 
 // v1Translator expresses claims in moq-lite-04. docs/wire-v1.md has the mapping.
 //
@@ -65,7 +69,11 @@ func (t *v1Translator) handleMessage(data []byte) (int, error) {
 	}
 	var claimed *claims.Publication
 	if isClaim {
-		if claimed = t.peer.HandleClaim(message.Hops[1:], id, name); claimed != nil && !isAlias && !claimed.HasSiblings() {
+		received, run := message.Hops[1:], publisher.Run(0)
+		if t.hasRuns && received[0] == runMarker && len(received) > 2 {
+			received, run = received[2:], publisher.Run(received[1])&publisher.MaxRun
+		}
+		if claimed = t.peer.HandleClaim(received, id, run, name); claimed != nil && !isAlias && !claimed.HasSiblings() {
 			return byteCount, nil
 		}
 	}
@@ -129,7 +137,10 @@ func (t *v1Translator) AppendClaim(p *claims.Publication, claimed chain.Chain, k
 	if mutation.IsActive(mutation.ChainTranslation) {
 		claimed = claimed[:min(len(claimed), 1)]
 	}
-	t.hops = append(append(append(t.hops[:0], p.ID), claimed...), t.table.GetRelayID())
+	if t.hops = append(t.hops[:0], p.ID); t.hasRuns && p.GetRun() != 0 {
+		t.hops = append(t.hops, runMarker, uint64(p.GetRun()))
+	}
+	t.hops = append(append(t.hops, claimed...), t.table.GetRelayID())
 	t.appendMessage(p, true, t.hops)
 }
 

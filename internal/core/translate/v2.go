@@ -5,6 +5,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/claims"
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/wire/field"
 	v2 "github.com/relaymesh/relaymesh/internal/wire/v2"
 )
@@ -14,6 +15,8 @@ type v2Translator struct {
 	base
 	message v2.Message
 	encoder v2.Encoder
+
+	sentRun, receivedRun publisher.Run
 
 	missingNames   []reference // This relay will ask for them.
 	requestedNames []reference // The peer has.
@@ -37,6 +40,9 @@ func (t *v2Translator) handleMessage(data []byte) (int, error) {
 	if err == nil && message.Type == v2.TypeMove {
 		t.peer.HandleMove(chain.Key(message.Key), message.Hops)
 	}
+	if err == nil && message.Type == v2.TypeRun {
+		t.receivedRun = publisher.Run(message.Key) & publisher.MaxRun
+	}
 	for err == nil {
 		var entry *v2.Entry
 		if entry, err = message.ReadEntry(); entry == nil {
@@ -49,7 +55,7 @@ func (t *v2Translator) handleMessage(data []byte) (int, error) {
 
 func (t *v2Translator) handleEntry(message *v2.Message, entry *v2.Entry) {
 	if message.Type == v2.TypeClaim && (entry.Name != nil || len(message.Hops) == 0) {
-		t.peer.HandleClaim(message.Hops, entry.ID, entry.Name)
+		t.peer.HandleClaim(message.Hops, entry.ID, t.receivedRun, entry.Name)
 		return
 	}
 	named := reference{message.Hops[0], entry.ID}
@@ -120,7 +126,12 @@ func (t *v2Translator) extendChain(exported chain.Chain) []uint64 {
 }
 
 func (t *v2Translator) AppendClaim(p *claims.Publication, claimed chain.Chain, knowledge claims.Knowledge) {
-	t.encoder.AppendEntry(v2.TypeClaim, t.extendChain(claimed), p.ID, p.GetName(), knowledge == claims.KnowsNothing || !p.IsIdentifiedByID())
+	hasName := knowledge == claims.KnowsNothing || !p.IsIdentifiedByID()
+	if hasName && t.hasRuns && p.GetRun() != t.sentRun {
+		t.sentRun = p.GetRun()
+		t.encoder.AppendRun(uint64(t.sentRun))
+	}
+	t.encoder.AppendEntry(v2.TypeClaim, t.extendChain(claimed), p.ID, p.GetName(), hasName)
 }
 
 func (t *v2Translator) AppendMove(from chain.Key, to chain.Chain, isWithdrawal bool) bool {

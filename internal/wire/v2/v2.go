@@ -19,6 +19,7 @@ const (
 	TypeEnd      Type = 6  // The same.
 	TypeMove     Type = 8  // Hops replaces the chain of Key, or withdraws its claims if it is empty.
 	TypeNeed     Type = 10 // Hops is the origin of the entries, whose names the sender lacks.
+	TypeRun      Type = 14 // Key is the run of the following claims with names. It needs control.CapabilityRuns.
 )
 
 const (
@@ -83,8 +84,13 @@ func (e *Encoder) AppendEntry(messageType Type, hops []uint64, id uint64, name s
 }
 
 // AppendMove appends a message of TypeMove.
-func (e *Encoder) AppendMove(key uint64, hops []uint64) {
-	e.beginMessage(TypeMove, hops)
+func (e *Encoder) AppendMove(key uint64, hops []uint64) { e.appendKeyMessage(TypeMove, key, hops) }
+
+// AppendRun appends a message of TypeRun.
+func (e *Encoder) AppendRun(run uint64) { e.appendKeyMessage(TypeRun, run, nil) }
+
+func (e *Encoder) appendKeyMessage(messageType Type, key uint64, hops []uint64) {
+	e.beginMessage(messageType, hops)
 	e.Output = binary.BigEndian.AppendUint64(e.Output, key)
 	e.FinishMessage()
 }
@@ -111,7 +117,7 @@ func ParseMessage(buffer []byte, message *Message) (byteCount int, err error) {
 	switch {
 	case itemType%2 == 1:
 		return byteCount, nil
-	case message.Type < TypeClaim || message.Type > TypeNeed:
+	case message.Type < TypeClaim || message.Type > TypeNeed && message.Type != TypeRun:
 		r.Fail("message type %d is unknown", itemType)
 	}
 	for range r.ReadUnsigned("hop count", v1.MaxHopCount-1) {
@@ -120,7 +126,7 @@ func ParseMessage(buffer []byte, message *Message) (byteCount int, err error) {
 			r.Fail("relay ID %d exceeds 62 bits", hop)
 		}
 	}
-	if message.Type == TypeMove {
+	if message.Type == TypeMove || message.Type == TypeRun {
 		message.Key, r.Rest = r.ReadWord("chain key"), nil
 	} else if message.Type != TypeClaim && len(message.Hops) != 1 {
 		r.Fail("message type %d has %d relay IDs, expected the origin alone", itemType, len(message.Hops))

@@ -25,7 +25,7 @@ func (r *Relay) AddScriptedOrigin(originID, publicationID uint64, name string) S
 	o.source = lease.ProxySource{OriginID: originID, HopCount: 1}
 	o.SendStamp()
 	o.Peer.HandleDistance(control.Distance{OriginID: originID, Depth: 1})
-	o.Publication = o.Peer.HandleClaim(chain.Chain{originID}, publicationID, []byte(name))
+	o.Publication = o.Peer.HandleClaim(chain.Chain{originID}, publicationID, 0, []byte(name))
 	r.mesh.RunUntilIdle()
 	return o
 }

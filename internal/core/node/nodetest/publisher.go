@@ -16,6 +16,7 @@ type Publisher struct {
 	IsSilent  bool
 
 	mesh   *Mesh
+	hopID  uint64
 	echoes echoQueue
 }
 
@@ -32,9 +33,12 @@ func (q *echoQueue) CloseSession(cause error) {
 }
 
 // AddPublisher opens another session.
-func (r *Relay) AddPublisher() *Publisher {
-	p := &Publisher{mesh: r.mesh, echoes: echoQueue{mesh: r.mesh}}
-	p.Session = r.Table.Publishers.OpenSession(publisher.SessionConfig{Client: &p.echoes, Owner: p, RequestedAt: r.mesh.Now, HasEcho: true})
+func (r *Relay) AddPublisher() *Publisher { return r.AddAuthenticatedPublisher("", 0) }
+
+// AddAuthenticatedPublisher opens a session whose publications belong to a run.
+func (r *Relay) AddAuthenticatedPublisher(credential string, hopID uint64) *Publisher {
+	p := &Publisher{mesh: r.mesh, hopID: hopID, echoes: echoQueue{mesh: r.mesh}}
+	p.Session = r.Table.Publishers.OpenSession(publisher.SessionConfig{Client: &p.echoes, Owner: p, Credential: credential, RequestedAt: r.mesh.Now, HasEcho: true})
 	r.publishers = append(r.publishers, p)
 	return p
 }
@@ -42,7 +46,7 @@ func (r *Relay) AddPublisher() *Publisher {
 // Publish starts names, and runs the mesh until it is idle.
 func (p *Publisher) Publish(names ...string) {
 	for _, name := range names {
-		require.NoError(p.mesh.tb, p.Session.Publish([]byte(name), 0))
+		require.NoError(p.mesh.tb, p.Session.Publish([]byte(name), p.hopID))
 	}
 	p.mesh.RunUntilIdle()
 }

@@ -1,0 +1,51 @@
+package announce
+
+import "github.com/relaymesh/relaymesh/internal/core/claims"
+
+// The publications of one run are one broadcast: its publisher has moved to another session, relay or process. So are twins.
+// One of them replaces another without an end and without a gate, because the name is never absent.
+
+func isSameRun(a, b *claims.Publication) bool {
+	if a.ID < b.ID {
+		a, b = b, a
+	}
+	return a.ID != b.ID && a.GetRun().Continues(b.GetRun())
+}
+
+// continueOrHide returns the publication that subscribers see in place of current without an event, or nil if the broadcast has ended.
+func (a *Announcer) continueOrHide(current *claims.Publication) *claims.Publication {
+	isLost := current.IsEnded() || a.hasLeaseExpired(current) || current.IsReplacedAtBorders()
+	var next *claims.Publication
+	for p := range current.IterateSiblings() {
+		if p != current && isNewer(p, next) && a.canContinue(p, current, isLost) {
+			next = p
+		}
+	}
+	switch {
+	case next != nil:
+		current.SetAnnounced(false)
+		next.SetAnnounced(true)
+		next.SetTakingOver(false)
+		next.RaiseGate(current.GetGate())
+		a.replaceInWatchers(current, next)
+		a.HandleRouteChange(next)
+	case isLost:
+		a.hidePublication(current)
+		a.queueEnd(current)
+	default:
+		return current
+	}
+	return next
+}
+
+func (a *Announcer) canContinue(p, current *claims.Publication, isLost bool) bool {
+	switch {
+	case !isSameRun(p, current) && (p.ID != current.ID || !isLost || current.IsEnded()):
+		return false
+	case !isLost:
+		return p.ID > current.ID && p.IsRouted() && p.IsFresh(p.GetHeardAt())
+	case p.ID < current.ID && current.IsEnded(): // A session that the publisher has lost must not prolong a broadcast that it has ended.
+		return p.IsReachable() && !p.IsSilent() && p.IsFresh(p.GetHeardAt())
+	}
+	return a.isLeased(p.GetHeardAt()) && !a.hasLeaseExpired(p)
+}

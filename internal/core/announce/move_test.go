@@ -1,0 +1,191 @@
+package announce_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+const (
+	movingHopID   = 77
+	moveLinkDelay = 50 * time.Millisecond
+)
+
+// moveFixture is a ring of four relays with a watcher each. The publisher first has started "live" at relay 0.
+type moveFixture struct {
+	*nodetest.Mesh
+	t        *testing.T
+	isV1     bool
+	first    *nodetest.Publisher
+	watchers []*nodetest.Watcher
+	events   [][]string
+}
+
+func runMove(t *testing.T, test func(f *moveFixture)) {
+	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
+		f := &moveFixture{Mesh: nodetest.NewMesh(t, 4), t: t, isV1: isV1, events: make([][]string, 4)}
+		for index, r := range f.Relays {
+			f.AddLink(index, (index+1)%4, isV1).SetDelay(moveLinkDelay)
+			f.watchers = append(f.watchers, r.AddWatcher(""))
+		}
+		f.AdvanceTime(timing.Lease)
+		f.first = f.publishAt(0, "alice", movingHopID)
+		f.requireEvents(timing.Lease, "+live")
+		test(f)
+	})
+}
+
+func (f *moveFixture) publishAt(relayIndex int, credential string, hopID uint64) *nodetest.Publisher {
+	p := f.Relays[relayIndex].AddAuthenticatedPublisher(credential, hopID)
+	p.Publish("live")
+	return p
+}
+
+// restartOrigin crashes relay 0, whose watcher is not replaced.
+func (f *moveFixture) restartOrigin(downtime time.Duration) {
+	origin := f.Relays[0]
+	origin.GetEndpoint(f.Relays[1]).Disconnect()
+	origin.GetEndpoint(f.Relays[3]).Disconnect()
+	f.watchers[0] = nil
+	f.requireEvents(downtime)
+	origin.Restart()
+	f.AddLink(0, 1, f.isV1).SetDelay(moveLinkDelay)
+	f.AddLink(0, 3, f.isV1).SetDelay(moveLinkDelay)
+}
+
+// requireEvents runs for duration, in which each watcher must get exactly expected.
+func (f *moveFixture) requireEvents(duration time.Duration, expected ...string) {
+	f.t.Helper()
+	clear(f.events)
+	for range duration / nodetest.Step {
+		f.AdvanceTime(nodetest.Step)
+		for index, w := range f.watchers {
+			if w != nil {
+				f.events[index] = append(f.events[index], w.ReadEvents()...)
+			}
+		}
+	}
+	for index, w := range f.watchers {
+		if w != nil {
+			require.Equal(f.t, expected, f.events[index], "relay %d", index)
+		}
+	}
+}
+
+func (f *moveFixture) requireOrigin(relayIndex int) {
+	f.t.Helper()
+	for index, r := range f.Relays {
+		require.Equal(f.t, f.Relays[relayIndex].ID, r.FindAnnounced("live").GetOriginID(), "relay %d", index)
+	}
+}
+
+func TestMoveInGoodOrderIsNoRestart(t *testing.T) {
+	for _, next := range []int{0, 2} {
+		runMove(t, func(f *moveFixture) {
+			moved := f.publishAt(next, "alice", movingHopID)
+			f.requireEvents(time.Second)
+			f.requireOrigin(next)
+			f.first.Session.Close()
+			f.requireEvents(2 * timing.Retention)
+			moved.Unpublish("live")
+			f.requireEvents(timing.Tick, "-live")
+		})
+	}
+}
+
+func TestReturnWithinTheLeaseAfterACrashIsNoRestart(t *testing.T) {
+	for _, next := range []int{0, 2} {
+		runMove(t, func(f *moveFixture) {
+			f.restartOrigin(timing.Tick)
+			f.requireEvents(3 * time.Second)
+			f.publishAt(next, "alice", movingHopID)
+			f.requireEvents(2 * timing.Retention)
+			f.requireOrigin(next)
+		})
+	}
+}
+
+func TestOtherPublisherCannotContinueABroadcast(t *testing.T) {
+	for credential, hopID := range map[string]uint64{"bob": movingHopID, "": movingHopID, "alice": movingHopID + 1} {
+		runMove(t, func(f *moveFixture) {
+			f.publishAt(2, credential, hopID)
+			f.requireEvents(timing.Lease, "-live", "+live")
+		})
+	}
+}
+
+func TestEndedNameDoesNotContinueUnderTheSameHopID(t *testing.T) {
+	runMove(t, func(f *moveFixture) {
+		f.first.Session.Unpublish([]byte("live"))
+		f.first.Publish("live")
+		f.requireEvents(timing.Lease, "-live", "+live")
+		f.publishAt(2, "alice", movingHopID)
+		f.requireEvents(timing.Lease)
+	})
+}
+
+func TestRunWhoseGroupsStartAgainIsOneRestart(t *testing.T) {
+	runMove(t, func(f *moveFixture) {
+		f.first.IsSilent = true
+		f.publishAt(2, "alice", movingHopID)
+		f.requireEvents(timing.Tick)
+		f.Relays[2].Table.Publishers.RestartRun(f.Relays[2].FindAnnounced("live").ID)
+		f.requireEvents(2*timing.Lease, "-live", "+live")
+	})
+}
+
+func TestDepartureJustAfterAMoveEndsTheBroadcastOnce(t *testing.T) {
+	for _, delay := range []time.Duration{0, moveLinkDelay, time.Second} {
+		runMove(t, func(f *moveFixture) {
+			moved := f.publishAt(2, "alice", movingHopID)
+			f.requireEvents(delay)
+			moved.Unpublish("live")
+			f.first.Unpublish("live")
+			f.requireEvents(timing.Tick, "-live")
+			f.requireEvents(timing.Retention)
+		})
+	}
+}
+
+func TestCrashedOriginDoesNotDelayTheEndOfAMovedBroadcast(t *testing.T) {
+	runMove(t, func(f *moveFixture) {
+		f.restartOrigin(0)
+		moved := f.publishAt(2, "alice", movingHopID)
+		f.requireEvents(time.Second)
+		moved.Unpublish("live")
+		f.requireEvents(timing.Tick, "-live")
+	})
+}
+
+// A start that was in transit to the previous relay arrives after its repetition at the next one.
+func TestStartThatReachesThePreviousRelayLastIsNoRestart(t *testing.T) {
+	runMove(t, func(f *moveFixture) {
+		previous := f.publishAt(2, "alice", movingHopID)
+		f.requireEvents(3 * time.Second)
+		previous.Session.Close()
+		f.requireEvents(timing.Retention)
+		f.requireOrigin(0)
+	})
+}
+
+func TestMovesKeepTheRanksOfWinnerAndStandby(t *testing.T) {
+	runMove(t, func(f *moveFixture) {
+		standby, winner := f.first, f.publishAt(1, "bob", 1)
+		f.requireEvents(timing.Lease, "-live", "+live")
+		for moveCount := range 40 {
+			previous := standby
+			if moveCount%20 == 19 {
+				previous, winner = winner, f.publishAt(1, "bob", 1)
+			} else {
+				standby = f.publishAt(2+moveCount%2, "alice", movingHopID)
+			}
+			f.requireEvents(time.Second)
+			previous.Session.Close()
+		}
+		f.requireOrigin(1)
+	})
+}

@@ -1,0 +1,71 @@
+package publisher
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// Run identifies the publisher of a publication across sessions, relays and their processes. The publications
+// of a name that belong to one run are one broadcast for subscribers. The zero value belongs to no run.
+type Run uint64
+
+// MaxRun is the largest value that an origin computes.
+const MaxRun = 1<<53 - 1
+
+// The lowest bits of a Run say what its origin knew of the publisher's earlier publications of the name. The others are a hash.
+const (
+	runUnknown   Run = iota // It knew none, as a process that has just started does not.
+	runContinued            // One had not ended, and the ID has its rank among the other publishers.
+	runRestarted            // They have ended, or their groups have started again.
+	runKindMask  Run = 3
+)
+
+// computeRun returns 0 for a client without a hop ID. Only the holder of credential can cause the result.
+func computeRun(credential string, hopID uint64) Run {
+	if hopID == 0 {
+		return 0
+	}
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(credential), hopID))
+	return Run(binary.BigEndian.Uint64(digest[:])) & MaxRun &^ runKindMask
+}
+
+// Continues reports whether a publication with r is the same broadcast as one of the same name with a lower ID and older.
+func (r Run) Continues(older Run) bool {
+	return r.hasSamePublisher(older) && r&runKindMask != runRestarted
+}
+
+func (r Run) hasSamePublisher(other Run) bool {
+	return r > runKindMask && r|runKindMask == other|runKindMask
+}
+
+func (r Run) replaceKind(kind Run) Run {
+	if r == 0 {
+		return 0
+	}
+	return r&^runKindMask | kind
+}
+
+// findRun returns the Run of a start among the records of its name, and the ID of the publication that it continues, or 0.
+func (s *Session) findRun(records []Record, hopID uint64) (run Run, continuedID uint64) {
+	if hopID != s.lastHopID {
+		s.lastHopID, s.lastRun = hopID, computeRun(s.config.Credential, hopID)
+	}
+	kind := runUnknown
+	for _, record := range records {
+		switch {
+		case !record.Run.hasSamePublisher(s.lastRun):
+		case !record.IsEnded && (!record.IsLocal || s.registry.publications[record.ID] != nil):
+			kind, continuedID = runContinued, max(continuedID, record.ID)
+		case kind == runUnknown:
+			kind = runRestarted
+		}
+	}
+	return s.lastRun.replaceKind(kind), continuedID
+}
+
+// RestartRun shows subscribers a restart of a publication whose groups have started again. It ignores one that has ended.
+func (r *Registry) RestartRun(id uint64) {
+	if r.publications[id] != nil {
+		r.ReplaceID(id)
+	}
+}
