@@ -19,7 +19,6 @@ const (
 	StampHopLimit    Rule = "stamp-hop-limit"   // A stamp travels no further than a route.
 	StampVersion     Rule = "stamp-version"     // A stamp applies after the changes that precede it.
 	UrgentStamps     Rule = "urgent-stamps"     // An old stamp does not wait for the heartbeat.
-	FinalVersion     Rule = "final-version"     // A restarted origin ends its predecessor's broadcasts.
 	SlowPublisher    Rule = "slow-publisher"    // A slow publisher does not age the leases of others.
 	PublisherTimeout Rule = "publisher-timeout" // A silent publisher leaves its origin's lease.
 	StartupGate      Rule = "startup-gate"      // A start needs evidence from about the relay's own start.
@@ -37,7 +36,7 @@ const (
 // Rules lists every Rule.
 var Rules = []Rule{
 	ChainTranslation, LoopCheck, HopLimit, ShortestRequest, End, Lease, TwoWayLease, Stamps,
-	StampHopLimit, StampVersion, UrgentStamps, FinalVersion, SlowPublisher, PublisherTimeout,
+	StampHopLimit, StampVersion, UrgentStamps, SlowPublisher, PublisherTimeout,
 	StartupGate, RestartGate, Confirmation, TakeoverDelay,
 	BackupRequest, StampTimeout, Hold, Handover, LinkTimeout, StreamTimeout,
 }

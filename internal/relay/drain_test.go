@@ -118,7 +118,7 @@ func TestDrainMovesAViewerWithoutARestartOrALostFrame(t *testing.T) {
 	})
 }
 
-func TestDrainMovesAPublisherWithOneRestartAndNoGap(t *testing.T) {
+func TestDrainMovesAPublisherWithoutARestart(t *testing.T) {
 	t.Parallel()
 	draining, fallback, remote := startTriangle(t)
 	require.NoError(t, dialMesh(t, draining, fallback).Publish(produceNumbers, "x"))
@@ -132,8 +132,7 @@ func TestDrainMovesAPublisherWithOneRestartAndNoGap(t *testing.T) {
 	}
 	require.NoError(t, <-drainResult)
 	v.waitForMoreFrames(t)
-	assert.Equal(t, []bool{true, false, true}, v.getEvents())
-	assert.Len(t, readLocked(&v.mutex, func() []uint64 { return v.publicationIDs }), 2)
+	assert.Equal(t, []bool{true}, v.getEvents())
 	assert.Equal(t, "fallback", remote.getRoute("x").Selected.Peer)
 }
 

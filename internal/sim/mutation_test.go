@@ -64,12 +64,6 @@ var optimizations = map[mutation.Rule]optimization{
 	mutation.End: {"mean microseconds to a clean end", func() int {
 		return int(runBatch(withBuild(Generate, trace.NewBuild), measuredCount, measuredCount).CleanEnds.GetMean().Microseconds())
 	}, 10},
-	mutation.FinalVersion: {"milliseconds for which the broadcast of a restarted origin stays announced", func() int {
-		s := newScript("A-B B-C", alternating).publish(0, "A", "x").kill(2000, "A").start(2200, "A")
-		return measureTime(s.build(9000), func(p *process, table *claims.Table) bool {
-			return p.simulation.now >= toDuration(2000) && table.GetStatistics().AnnouncedCount > 0
-		})
-	}, 3},
 	mutation.UrgentStamps: {"milliseconds with a lease older than timing.RefreshAge in a line of 17", func() int {
 		schedule := newScript(formatLine(17, 20), alternating).publish(0, "r0", "x").build(20000)
 		return measureTime(schedule, func(_ *process, table *claims.Table) bool {

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func TestDrainAndRestartWithManyClientsCauseNoGap(t *testing.T) {
@@ -19,5 +18,5 @@ func TestDrainAndRestartWithManyClientsCauseNoGap(t *testing.T) {
 		dialClient(t, origin.clientAddress)
 	}
 	require.NoError(t, dialClient(t, origin.clientAddress).Publish(nil, "x"))
-	testsupport.ExpectIntermittentFailure(t, checkRestartWithoutAGap(t, origin, recordWatch(t, dialClient(t, edge.clientAddress), "")))
+	requireContinuation(t, origin, recordWatch(t, dialClient(t, edge.clientAddress), ""))
 }

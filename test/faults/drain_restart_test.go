@@ -4,7 +4,6 @@ package faults_test
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -17,18 +16,14 @@ import (
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
 )
 
-// checkRestartWithoutAGap drains and restarts origin, whose publisher holds the only name of recorder. It returns an error if that name has a gap.
-func checkRestartWithoutAGap(t *testing.T, origin *relayProcess, recorder *eventRecorder) error {
+// requireContinuation drains and restarts origin, whose publisher holds the only name of recorder. That name must not end.
+func requireContinuation(t *testing.T, origin *relayProcess, recorder *eventRecorder) {
 	t.Helper()
-	const maxGap = 100 * time.Millisecond
 	recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
 	origin.stopProcess(t, syscall.SIGTERM)
 	origin.startProcess(t)
-	restartTime := recorder.waitForCounts(t, eventCounts{startCount: 2, endCount: 1}, setupTimeout)
-	if gap := restartTime.Sub(recorder.listEvents()[1].time); gap > maxGap {
-		return fmt.Errorf("the name was absent for %v, expected at most %v", gap, maxGap)
-	}
-	return nil
+	time.Sleep(maxEndDelay) // The lease of the previous process has then expired.
+	require.Equal(t, eventCounts{startCount: 1}, recorder.getCounts())
 }
 
 func TestViewersThatLeaveDuringADrainCauseNoGapForAPublisherThatStays(t *testing.T) {
@@ -51,7 +46,7 @@ func TestViewersThatLeaveDuringADrainCauseNoGapForAPublisherThatStays(t *testing
 	for index, cancel := range cancelSubscriptions {
 		time.AfterFunc(time.Second+time.Duration(index)*500*time.Millisecond, cancel)
 	}
-	require.NoError(t, checkRestartWithoutAGap(t, origin, recorder))
+	requireContinuation(t, origin, recorder)
 }
 
 func TestDrainAndRestartBehindALongLinkCauseNoGap(t *testing.T) {
@@ -62,7 +57,7 @@ func TestDrainAndRestartBehindALongLinkCauseNoGap(t *testing.T) {
 	require.NoError(t, dialClient(t, origin.clientAddress).Publish(newPeriodicProducer([]byte("frame")), "x"))
 	viewer := dialClient(t, edge.clientAddress)
 	go func() { _ = viewer.Subscribe(t.Context(), "x", "video", func(client.Frame) {}) }()
-	require.NoError(t, checkRestartWithoutAGap(t, origin, recordWatch(t, viewer, "")))
+	requireContinuation(t, origin, recordWatch(t, viewer, ""))
 }
 
 func TestDrainDoesNotLeaveAClientAtAnIsolatedRelay(t *testing.T) {
@@ -96,5 +91,5 @@ func TestDrainAndRestartCauseNoGapForADistantPublisher(t *testing.T) {
 	defer publisher.Close()
 	viewer := dialClient(t, edge.clientAddress)
 	startSubscriptionWithFrame(t, viewer, "x")
-	require.NoError(t, checkRestartWithoutAGap(t, origin, recordWatch(t, viewer, "")))
+	requireContinuation(t, origin, recordWatch(t, viewer, ""))
 }

@@ -79,7 +79,7 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) 
 	if member.Handle == 0 {
 		o.listedAt = t.clock.Now
 		o.recordMemberAge(set, member.ID)
-		if p := o.findID(member.ID); p != nil { // The claim, or another live set, has overtaken this one.
+		if p := o.byID[member.ID]; p != nil { // The claim has overtaken the set. A member of another process's set is another publication.
 			if member.Handle = p.getHandle(); !o.isLocal() {
 				o.removeByID(p)
 			}

@@ -11,6 +11,17 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
+// endPredecessorSet runs for 1 s, in which hub gets the final version that the last relay would send as a process of 7e914c8.
+func endPredecessorSet(m *nodetest.Mesh, hub *nodetest.Relay) {
+	m.AdvanceTime(2 * timing.Tick)
+	for set := range hub.Table.Leases.ListLatestVersions() {
+		if set.OriginID == m.Relays[len(m.Relays)-1].ID && len(set.ListMembers()) > 0 {
+			set.ApplyFinalVersion()
+		}
+	}
+	m.AdvanceTime(2 * timing.Tick)
+}
+
 func TestProcessWhoseLiveSetWasEndedContinuesWithANewOne(t *testing.T) {
 	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
 		m, names := nodetest.NewPath(t, 3, isV1), nodetest.GenerateNames(0, 20)
@@ -22,7 +33,7 @@ func TestProcessWhoseLiveSetWasEndedContinuesWithANewOne(t *testing.T) {
 		displaced.Disconnect()
 		survivor.AddSecondProcess()
 		displacing := m.AddLink(3, 1, isV1)
-		m.AdvanceTime(time.Second)
+		endPredecessorSet(m, m.Relays[1])
 		require.Zero(t, edge.CountAnnounced(), "the second process takes the first for its predecessor")
 
 		displacing.Disconnect()
@@ -47,7 +58,7 @@ func TestNamesReturnAfterAnyOutageOfAProcessWhoseLiveSetWasEnded(t *testing.T) {
 		m.AdvanceTime(time.Second)
 		survivor.AddSecondProcess()
 		displacing := m.AddLink(4, 1, false)
-		m.AdvanceTime(time.Second)
+		endPredecessorSet(m, m.Relays[1])
 		require.Equal(t, 1, edge.Table.GetStatistics().TombstoneCount)
 		displacing.Disconnect()
 		m.AdvanceTime(outage)
@@ -87,7 +98,7 @@ func TestStandbyStaysOneAfterASecondProcess(t *testing.T) {
 	displaced.Disconnect()
 	survivor.AddSecondProcess()
 	displacing := m.AddLink(2, 1, false)
-	m.AdvanceTime(time.Second)
+	endPredecessorSet(m, m.Relays[1])
 	displacing.Disconnect()
 	displaced.Reconnect()
 	m.AdvanceTime(timing.Lease)
@@ -113,7 +124,7 @@ func TestReplacedProcessDoesNotRestartTheNameOfAnUnheardPublisher(t *testing.T) 
 		displaced.Disconnect()
 		replaced.AddSecondProcess()
 		displacing := m.AddLink(3, 2, false)
-		m.AdvanceTime(time.Second)
+		endPredecessorSet(m, m.Relays[2])
 		require.Zero(t, hub.CountAnnounced())
 		displacing.Disconnect()
 		unheard.IsSilent = true
@@ -121,7 +132,7 @@ func TestReplacedProcessDoesNotRestartTheNameOfAnUnheardPublisher(t *testing.T) 
 		displaced.Reconnect()
 
 		require.ElementsMatch(t, []string{"-heard", "+heard", "-unheard"}, collectEvents(m, watcher, 2*time.Second), "silence %v", silence)
-		if silence >= timing.RestartGrace { // After a shorter one, hub has evidence from after its end, and leaf sees a takeover.
+		if silence >= 2*timing.Tick { // After a shorter one, hub has evidence from after its end, and leaf sees a takeover.
 			require.Nil(t, hub.FindAnnounced("unheard"), "silence %v", silence)
 			require.EqualValues(t, 3, leaf.Announcer.GetStatistics().StartCount, "silence %v", silence)
 		}
@@ -174,7 +185,7 @@ func TestNamesOfAPublisherWithAnyRoundTripReturnAfterASecondProcess(t *testing.T
 		displaced.Disconnect()
 		survivor.AddSecondProcess()
 		displacing := m.AddLink(2, 1, false)
-		m.AdvanceTime(time.Second)
+		endPredecessorSet(m, m.Relays[1])
 		displacing.Disconnect()
 		displaced.Reconnect()
 		m.AdvanceTime(roundTrip + 3*timing.Tick)
@@ -200,7 +211,7 @@ func TestSecondProcessCausesAtMostTheRestartsOfACrashAndAReturn(t *testing.T) {
 	displaced.Disconnect()
 	survivor.AddSecondProcess()
 	displacing := m.AddLink(2, 1, false)
-	m.AdvanceTime(time.Second)
+	endPredecessorSet(m, m.Relays[1])
 	displacing.Disconnect()
 	displaced.Reconnect()
 	m.AdvanceTime(timing.Lease)

@@ -223,7 +223,7 @@ func (o *origin) insertPublication(name []byte, hash uint32, id uint64, run publ
 			l.setState(p, member.State)
 		}
 	}
-	if !p.HasUniqueID() {
+	if !p.HasUniqueID() || o.isLocal() { // The live set of a previous process can have a local ID.
 		o.assignOrdinal(p)
 		o.addByID(p)
 	}

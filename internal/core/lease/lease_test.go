@@ -229,7 +229,7 @@ func TestDrainingRelayForwardsEndsAndNoStamp(t *testing.T) {
 	require.Equal(t, timing.Tick, p.relays[2].getHeardAt())
 }
 
-func TestRestartedOriginEmptiesThePreviousSet(t *testing.T) {
+func TestRestartedOriginLeavesThePreviousSetItsLease(t *testing.T) {
 	p := newPath(t, 2)
 	p.origin.SetLocalState(5, lease.Live)
 	p.advanceTick()
@@ -238,29 +238,10 @@ func TestRestartedOriginEmptiesThePreviousSet(t *testing.T) {
 	restarted := newRelay(p.clock, originID, 8, true)
 	p.clock.StartedAt, p.links[0] = p.clock.Now, addLink(p.clock, restarted, p.relays[1])
 	p.links[0].reverse().sendHeartbeat(t)
-	for range timing.RestartGrace / timing.Tick {
-		restarted.Tick()
-		p.advanceTick()
-		require.Len(t, p.relays[2].members, 1, "its publisher may return")
-	}
-	restarted.Tick()
-	p.advanceTick()
-	require.Empty(t, p.relays[2].members)
-}
-
-func TestDrainedPredecessorKeepsItsSetEvenIfNoStampOfItArrives(t *testing.T) {
-	p := newPath(t, 1)
-	p.origin.SetLocalState(5, lease.Live)
-	p.advanceTick()
-	restarted := newRelay(p.clock, originID, 8, true)
-	p.clock.StartedAt, p.links[0] = p.clock.Now, addLink(p.clock, restarted, p.relays[1])
-	p.links[0].receiver.QueueAllSets(true)
-	require.NoError(t, p.links[0].sender.HandleItems(p.links[0].receiver.AppendChanges(nil, lease.Dating{MaxTime: -time.Minute})))
-	restarted.HandlePredecessorDrain()
 	for range timing.Lease / timing.Tick {
 		restarted.Tick()
 		p.advanceTick()
-		require.Len(t, p.relays[1].members, 1)
+		require.Len(t, p.relays[2].members, 1, "its publisher may return")
 	}
 }
 

@@ -207,7 +207,7 @@ func TestBulkPublisherDoesNotDelayTheOthersOfItsOrigin(t *testing.T) {
 	})
 }
 
-func TestRestartedOriginEndsItsPreviousBroadcastsWithinASecond(t *testing.T) {
+func TestRestartedOriginEndsItsPreviousBroadcastsWithinALease(t *testing.T) {
 	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
 		m := nodetest.NewPath(t, 4, isV1)
 		origin := m.Relays[0]
@@ -219,10 +219,10 @@ func TestRestartedOriginEndsItsPreviousBroadcastsWithinASecond(t *testing.T) {
 		origin.Restart()
 		m.Relays[1].RemoveLink(previous.Link)
 		m.AddLink(0, 1, isV1).SetDelay(50 * time.Millisecond)
-		m.AdvanceTime(time.Second)
+		m.AdvanceTime(timing.Lease)
 		for _, r := range m.Relays[1:] {
 			require.Zero(t, r.CountAnnounced())
-			require.EqualValues(t, 2, r.Announcer.GetStatistics().CleanEndCount)
+			require.EqualValues(t, 2, r.Announcer.GetStatistics().FaultEndCount)
 		}
 	})
 }

@@ -90,7 +90,6 @@ func TestTableIsCompleteWithoutTheClaimsOfAProcessThatHasExited(t *testing.T) {
 				restarted.GetEndpoint(hub).Disconnect()
 			}
 			restarted.Restart()
-			restarted.Table.Leases.HandlePredecessorDrain()
 			m.AddLink(testCase.restartedIndex, 1, false)
 			m.AdvanceTime(testCase.timeout)
 			require.NotNil(t, restarted.FindAnnounced("live"))

@@ -57,7 +57,7 @@ func TestRelayThatHasLeftTheTreesRenewsTransitLeasesUntilItsHandover(t *testing.
 	require.Less(t, m.Now-m.Relays[2].FindAnnounced("x").GetHeardAt(), time.Second)
 }
 
-func TestRestartLongAfterACrashEndsThePreviousBroadcastsBeforeTheirLease(t *testing.T) {
+func TestRestartLongAfterACrashEndsThePreviousBroadcastsWithTheirLease(t *testing.T) {
 	m := nodetest.NewPath(t, 2, false)
 	origin, edge := m.Relays[0], m.Relays[1]
 	origin.Publish("x")
@@ -66,7 +66,9 @@ func TestRestartLongAfterACrashEndsThePreviousBroadcastsBeforeTheirLease(t *test
 	m.AdvanceTime(2500 * time.Millisecond)
 	origin.Restart()
 	m.AddLink(0, 1, false)
-	m.AdvanceTime(timing.RestartGrace + 2*timing.Tick)
+	m.AdvanceTime(1500 * time.Millisecond)
+	require.NotNil(t, edge.FindAnnounced("x"))
+	m.AdvanceTime(timing.Lease - 4*time.Second)
 	require.Nil(t, edge.FindAnnounced("x"))
 }
 

@@ -68,8 +68,6 @@ const (
 	PublisherTimeout = 1250 * time.Millisecond
 	// SilentPublisherAge is the age at which a publisher is silent although its input arrives.
 	SilentPublisherAge = 2 * time.Second
-	// RestartGrace is the time after a relay's start in which its publishers can return without a gap in their broadcasts.
-	RestartGrace = 2 * Tick
 	// IncarnationInterval is the least time between two replacements of a live set that another process of the relay has ended.
 	IncarnationInterval = time.Second
 )
