@@ -1,7 +1,6 @@
 package announce_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // runLossOfAnnouncedPublication returns the events in the 3 s after loseSecond, at a relay that has a standby.
@@ -137,34 +135,25 @@ func TestOldPublicationThatBecomesReachablePassesTheGate(t *testing.T) {
 	}
 }
 
-// The edge has forgotten the live set, and takes its origin for a relay that has just started.
+// The edge has forgotten the live set.
 func TestTakeoverAfterALongPartitionPassesTheGate(t *testing.T) {
 	eventTimes := runTakeoverAfterAPartition(t, 0, 2*timing.Retention)
 	require.Len(t, eventTimes, 2)
-	var violation error
-	if eventTimes[0] == eventTimes[1] {
-		violation = errors.New("the name ends and starts in one step")
-	}
-	testsupport.ExpectFailure(t, violation)
+	require.Less(t, eventTimes[0], eventTimes[1])
 }
 
-func TestMoveToARelayThatHasJustStartedHasNoGapWithAWrongWallClock(t *testing.T) {
+func TestMoveToARelayThatHasJustStartedIsNoRestartWithAWrongWallClock(t *testing.T) {
 	m := nodetest.NewMesh(t, 3)
 	draining, edge, next := m.Relays[0], m.Relays[1], m.Relays[2]
 	m.AddLink(0, 1, false)
-	draining.Publish("live")
-	m.AdvanceTime(10 * time.Second)
+	draining.AddAuthenticatedPublisher("alice", movingHopID).Publish("live")
+	watcher := edge.AddWatcher("")
+	require.Equal(t, []string{"+live"}, readEventsFor(m, watcher, 10*time.Second))
 	next.RestartWithClockStep(time.Hour)
 	m.AddLink(1, 2, false).SetDelay(50 * time.Millisecond)
-	next.Publish("live")
-	var violation error
-	for range timing.Lease / nodetest.Step {
-		if m.AdvanceTime(nodetest.Step); edge.FindAnnounced("live") == nil {
-			violation = errors.New("the name is absent during the takeover")
-		}
-	}
+	next.AddAuthenticatedPublisher("alice", movingHopID).Publish("live")
+	require.Empty(t, readEventsFor(m, watcher, timing.Lease))
 	require.Equal(t, next.ID, edge.FindAnnounced("live").GetOriginID())
-	require.NoError(t, violation)
 }
 
 // The end takes one path delay, and evidence from after it a round trip.
