@@ -66,7 +66,7 @@ type Options struct {
 	// Token is a JWT. It requires https:// addresses.
 	Token string
 	// FallbackAddresses are other relays of the same mesh. They are tried in turn, all within 750 ms, after a
-	// failure, and when a relay drains: the client then connects before it leaves that relay.
+	// failure, and when a relay drains: the client then connects before it leaves that relay, and first tries the one that it names.
 	FallbackAddresses []string
 	// Logger records lost and restored connections. Nil discards the records.
 	Logger *slog.Logger
@@ -108,6 +108,7 @@ type Client struct {
 // ctx applies to this first connection only.
 func Dial(ctx context.Context, address string, options Options) (*Client, error) {
 	var dialers []dialer
+	var targets []url.URL
 	for _, address := range append([]string{address}, options.FallbackAddresses...) {
 		target, err := clientquic.ParseAddress(address)
 		if err != nil {
@@ -119,9 +120,14 @@ func Dial(ctx context.Context, address string, options Options) (*Client, error)
 			}
 			target.RawQuery = url.Values{"jwt": {options.Token}}.Encode()
 		}
-		dialers = append(dialers, newDialer(target.String(), options.getDialOptions))
+		dialers, targets = append(dialers, newDialer(target.String(), options.getDialOptions)), append(targets, *target)
 	}
-	return startClient(ctx, dialers, options.Logger)
+	redirect := func(index int, authority string) dialer {
+		target := targets[index]
+		target.Host = authority
+		return newDialer(target.String(), options.getDialOptions)
+	}
+	return startClient(ctx, dialers, redirect, options.Logger)
 }
 
 func (o Options) getDialOptions() clientquic.DialOptions {
@@ -135,10 +141,10 @@ func newDialOptions(tlsConfig *tls.Config) clientquic.DialOptions {
 	return clientquic.DialOptions{TLS: tlsConfig, KeepAlivePeriod: keepAlivePeriod, IdleTimeout: idleTimeout, OffersExtensions: true}
 }
 
-func startClient(ctx context.Context, dialers []dialer, logger *slog.Logger) (*Client, error) {
+func startClient(ctx context.Context, dialers []dialer, redirect redirector, logger *slog.Logger) (*Client, error) {
 	c := &Client{
 		logger:        cmp.Or(logger, slog.New(slog.DiscardHandler)),
-		addresses:     newAddressList(dialers),
+		addresses:     newAddressList(dialers, redirect),
 		publisher:     moqclient.NewPublisher(),
 		refusals:      make(chan error, maxUnreadRefusals),
 		sessionChange: make(chan struct{}),
@@ -214,6 +220,7 @@ func (c *Client) maintainSession(session *moqclient.Session) {
 		if time.Since(connectTime) > maxRetryDelay {
 			c.addresses.resetDelays()
 		}
+		c.addresses.setDestination(session.GetGoawayURL())
 		next, err := c.moveSession(session)
 		if err != nil && c.ctx.Err() == nil {
 			next, err = c.reconnectSession(session)

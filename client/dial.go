@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,11 +43,17 @@ func newDialer(address string, getOptions func() clientquic.DialOptions) dialer 
 	}
 }
 
+// redirector returns the dialer of the address with index, with its host and port replaced by authority.
+type redirector func(index int, authority string) dialer
+
 // addressList dials a client's addresses with staggered starts. Each address
 // repeats its own attempts, so one that does not answer delays no other.
 type addressList struct {
 	addresses []*relayAddress
 	current   *relayAddress // Of the latest session.
+	// destination is the relay that the latest GOAWAY has named, until the next session begins. It may be nil.
+	destination *relayAddress
+	redirect    redirector // Nil if the client follows no GOAWAY.
 	// accepting is that of the last session that ended without a refusal of the credentials, at acceptedUntil.
 	accepting     *relayAddress
 	acceptedUntil time.Time
@@ -69,13 +76,34 @@ func (a *relayAddress) recordFailureLocked(err error) {
 	a.retryTime = time.Now().Add(a.delays.getDelay(err))
 }
 
-func newAddressList(dialers []dialer) *addressList {
-	list := &addressList{}
+func newAddressList(dialers []dialer, redirect redirector) *addressList {
+	list := &addressList{redirect: redirect}
 	for index, dial := range dialers {
 		list.current = &relayAddress{index: index, dial: dial, isOnly: len(dialers) == 1}
 		list.addresses = append(list.addresses, list.current)
 	}
 	return list
+}
+
+// setDestination takes only the host and the port of a GOAWAY's uri. The scheme, the path, the credentials
+// and the verification of the relay's certificate remain those of the current address.
+func (l *addressList) setDestination(uri string) {
+	if target, err := url.Parse(uri); err == nil && target.Host != "" && l.redirect != nil {
+		l.destination = &relayAddress{index: l.current.index, dial: l.redirect(l.current.index, target.Host)}
+	}
+}
+
+// listCandidates returns the destination, and then the addresses from the one after the current one.
+func (l *addressList) listCandidates() []*relayAddress {
+	nextIndex := l.current.index + 1
+	candidates := slices.Concat(l.addresses[nextIndex:], l.addresses[:nextIndex])
+	if l.destination != nil {
+		candidates = slices.Insert(candidates, 0, l.destination)
+	}
+	if !slices.Contains(candidates, l.current) { // An earlier destination.
+		candidates = append(candidates, l.current)
+	}
+	return candidates
 }
 
 // dialPolicy says how raceAddresses treats an attempt.
@@ -140,20 +168,20 @@ func (l *addressList) recordSessionEnd(cause error) {
 	a.recordFailureLocked(cause)
 }
 
-// raceAddresses begins with the address after the current one. It fails once each has had an error that is not retryable.
+// raceAddresses fails once each candidate has had an error that is not retryable.
 func (l *addressList) raceAddresses(ctx context.Context, policy dialPolicy) (transport.Session, error) {
 	type connection struct {
 		session transport.Session
 		address *relayAddress
 	}
-	nextIndex, startTime := l.current.index+1, time.Now()
-	winner, err := addressrace.DialTargets(ctx, slices.Concat(l.addresses[nextIndex:], l.addresses[:nextIndex]),
+	startTime := time.Now()
+	winner, err := addressrace.DialTargets(ctx, l.listCandidates(),
 		func(ctx context.Context, a *relayAddress) (connection, error) {
 			session, err := a.repeatAttempts(ctx, policy, startTime)
 			return connection{session, a}, err
 		}, func(loser connection) { loser.session.Close(transport.CodeCancelled, "") })
 	if err == nil {
-		l.current = winner.address
+		l.current, l.destination = winner.address, nil
 	}
 	return winner.session, err
 }

@@ -23,6 +23,45 @@ func (r *scriptedRelay) sendGoaway() {
 	r.send(stream, v1.AppendGoaway([]byte{v1.StreamGoaway}, v1.Goaway{}))
 }
 
+func TestClientTriesTheDestinationOfAGoawayBeforeItsOwnAddresses(t *testing.T) {
+	for _, testCase := range []struct {
+		url, downAddress string
+		expected         []string
+	}{
+		{"//named:1", "", []string{"first", "named:1"}},
+		{"http://user@named:1/other?jwt=x", "", []string{"first", "named:1"}},
+		{"//named:1", "named:1", []string{"first", "fallback"}},
+		{"::", "", []string{"first", "fallback"}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { advanceTime(time.Minute) })
+			var connected recorder[string]
+			var sessions recorder[transport.Session]
+			newScriptedDialer := func(_ int, address string) dialer {
+				return func(context.Context, time.Duration, bool) (transport.Session, error) {
+					if address == testCase.downAddress {
+						return nil, errors.New("relay is down")
+					}
+					link := transporttest.NewLink(t, transporttest.Options{})
+					connected.addItems(address)
+					sessions.addItems(link.Listener)
+					return link.Dialer, nil
+				}
+			}
+			dialers := []dialer{newScriptedDialer(0, "first"), newScriptedDialer(1, "fallback")}
+			c, err := startClient(t.Context(), dialers, newScriptedDialer, nil)
+			require.NoError(t, err)
+			defer c.Close()
+			stream, err := sessions.takeItems()[0].OpenStream(t.Context())
+			require.NoError(t, err)
+			_, err = stream.Write(v1.AppendGoaway([]byte{v1.StreamGoaway}, v1.Goaway{URL: testCase.url}))
+			require.NoError(t, err)
+			advanceTime(time.Second)
+			assert.Equal(t, testCase.expected, connected.takeItems(), "URL %q", testCase.url)
+		})
+	}
+}
+
 func TestGoawayKeepsTheSessionUntilTheNextHasTakenOver(t *testing.T) {
 	runWithRecordRelay(t, func(t *testing.T, relay *recordRelay) {
 		log := relay.addLog(media.LogHeader{ID: firstID, FirstGroup: 7})
@@ -99,7 +138,7 @@ func startMoveToNearerRelay(t *testing.T, publicationAge, cutDuration time.Durat
 	near := transporttest.NewLink(t, transporttest.Options{Delay: time.Millisecond})
 	dialed := make(chan transport.Session, 1)
 	dialed <- distant.Dialer
-	client, err := startClient(t.Context(), []dialer{func(context.Context, time.Duration, bool) (transport.Session, error) { return <-dialed, nil }}, nil)
+	client, err := startClient(t.Context(), []dialer{func(context.Context, time.Duration, bool) (transport.Session, error) { return <-dialed, nil }}, nil, nil)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	requestAnnouncements := func(link *transporttest.Link) transport.Stream {

@@ -49,7 +49,7 @@ func startScriptedClient(t *testing.T, openers ...func(context.Context) (transpo
 			return session, err
 		})
 	}
-	return startClient(t.Context(), dialers, nil)
+	return startClient(t.Context(), dialers, nil, nil)
 }
 
 func runWithRelay(t *testing.T, test func(t *testing.T, relay *scriptedRelay)) {

@@ -38,7 +38,7 @@ func startRelayWithTimeouts(t *testing.T) (relay *scriptedRelay, silenceRelay fu
 	require.NoError(t, err)
 	options := newDialOptions(tlsConfig)
 	options.Socket = socket
-	client, err := startClient(t.Context(), []dialer{newDialer(listener.Addr().String(), func() clientquic.DialOptions { return options })}, nil)
+	client, err := startClient(t.Context(), []dialer{newDialer(listener.Addr().String(), func() clientquic.DialOptions { return options })}, nil, nil)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	connection, err := listener.Accept(t.Context())

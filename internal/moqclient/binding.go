@@ -1,18 +1,12 @@
 package moqclient
 
 import (
-	"slices"
-	"time"
-
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/wire/mediawire"
 )
 
 // A relay assigns a publication to each Active. It states that in a Binding before its first request for
 // the name, so names without viewers cost nothing. A source that moves to another session asks for it.
-
-// maxStartTransitTime is the longest that a start is expected to take in a working session.
-const maxStartTransitTime = 3 * time.Second
 
 func (l *mediaLink) handleBinding(message mediawire.Binding) {
 	p := l.session.publisher
@@ -25,47 +19,11 @@ func (l *mediaLink) handleBinding(message mediawire.Binding) {
 	switch {
 	case message.Publication == media.Publication{}:
 	case s != nil:
-		isFirstOfLink := !slices.ContainsFunc(s.bindings, func(other binding) bool { return other.link == l })
-		if s.bindPublication(l, message.Publication); isFirstOfLink {
-			s.restoreOrder()
-		}
+		s.bindPublication(l, message.Publication)
 	default: // The publication has ended without a log, which its viewers must be told.
 		s = p.newSource(message.Broadcast, &tracks{})
 		s.bindPublication(l, message.Publication)
 		s.endPublication()
-	}
-}
-
-// restoreOrder announces the name again in the newest session if a replaced one has a higher publication
-// ID, because its start arrived late. Subscribers would follow that publication, and see a gap at its end.
-func (s *source) restoreOrder() {
-	p, newest := s.publisher, s.getNewestBinding()
-	isAhead := func(other binding) bool {
-		return other.link.records != nil && other.publication.ID > newest.publication.ID
-	}
-	if newest.link.records == nil || !slices.ContainsFunc(s.bindings, isAhead) {
-		return
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if a := newest.link.session.announcer; p.sources[s.name] == s && a.result == nil {
-		a.markChangedLocked(s.name, p.publications[s.name].number, false)
-	}
-}
-
-// bindRecentStartsLocked asks a session that is being replaced for the publications of the starts that may be in transit.
-func (s *Session) bindRecentStartsLocked() {
-	p := s.publisher
-	if s.announcer == nil || time.Since(p.lastStartTime) > maxStartTransitTime {
-		return
-	}
-	for name, current := range p.publications {
-		if p.sources[name] == nil && time.Since(current.tracks.startTime) <= maxStartTransitTime {
-			p.getSourceLocked(name) // A start that is still unsent then makes its own request.
-			if _, isUnsent := s.announcer.announcedNumbers[name]; !isUnsent {
-				s.requestBindingLocked(name, s.getActiveNumberLocked(name))
-			}
-		}
 	}
 }
 

@@ -52,6 +52,7 @@ type Session struct {
 	previousDelivery <-chan struct{}
 
 	goaway      chan struct{}
+	goawayURL   string
 	goawayOnce  sync.Once
 	hasNoLeases atomic.Bool // The relay has refused a leased announce stream.
 }
@@ -88,8 +89,17 @@ func (s *Session) GetTransport() transport.Session { return s.transport }
 func (s *Session) Close() { s.transport.Close(transport.CodeCancelled, "") }
 
 // GetGoaway returns a channel that is closed when the relay asks the client to move to another.
-// The URL in the request is ignored, so that credentials go only to addresses that the caller chose.
 func (s *Session) GetGoaway() <-chan struct{} { return s.goaway }
+
+// GetGoawayURL returns the destination in that request, or "".
+func (s *Session) GetGoawayURL() string {
+	select {
+	case <-s.goaway:
+		return s.goawayURL
+	default:
+		return ""
+	}
+}
 
 // stopNewPublications keeps the publications that start from now on out of this session. The returned channel
 // is closed after a round trip, at the end of the session, or startDeliveryTimeout after the latest start.
@@ -105,7 +115,6 @@ func (s *Session) stopNewPublications() <-chan struct{} {
 		}
 	}
 	s.firstWithheldNumber = s.publisher.lastPublication + 1
-	s.bindRecentStartsLocked()
 	ctx, cancel := context.WithDeadline(s.Context(), s.publisher.lastStartTime.Add(startDeliveryTimeout))
 	go func() {
 		defer cancel()
@@ -144,8 +153,11 @@ func (s *Session) serveStream(stream transport.Stream) {
 			return
 		}
 	case streamType == v1.StreamGoaway:
-		if _, err := v1.ReadMessage(stream, v1.ParseGoaway); err == nil {
-			s.goawayOnce.Do(func() { close(s.goaway) })
+		if request, err := v1.ReadMessage(stream, v1.ParseGoaway); err == nil {
+			s.goawayOnce.Do(func() {
+				s.goawayURL = request.URL
+				close(s.goaway)
+			})
 		}
 	case streamType == v1.StreamRefusal && s.onRefusal != nil:
 		for {

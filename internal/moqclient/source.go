@@ -2,7 +2,6 @@ package moqclient
 
 import (
 	"slices"
-	"time"
 
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -12,7 +11,6 @@ import (
 type tracks struct {
 	produce    Producer // Nil if they have none.
 	properties media.TrackProperties
-	startTime  time.Time
 }
 
 // source serves the tracks of one publication, in all sessions. It exists once a binding is needed.
