@@ -169,6 +169,7 @@ func startClient(ctx context.Context, dialers []dialer, redirect redirector, log
 func (c *Client) Context() context.Context { return c.ctx }
 
 func (c *Client) startSession(connection transport.Session) *moqclient.Session {
+	c.logger.Debug("session started", "relay", connection.GetRemoteAddress()) // The lab follows a client's moves by this record.
 	options := moqclient.Options{Publisher: c.publisher, OnRefusal: c.queueRefusal, HasPublisherLeft: c.hasPublisherLeft, MaxBoundNames: maxBoundNames}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,53 +27,55 @@ func newBroadcast(name string, isLive bool) *broadcast {
 	return b
 }
 
-// publisher announces its live broadcasts on the newest announce stream of its sessions.
+// publisher announces its live broadcasts on all announce streams of its sessions.
 type publisher struct {
 	broadcasts []*broadcast
 	hops       []uint64
 	source     *mediaSource // Nil without tracks.
 
-	mutex        sync.Mutex // Guards stream and prefix.
-	stream       io.Writer
-	prefix       string
+	mutex        sync.Mutex // Guards streams.
+	streams      []announceStream
 	requestCount atomic.Int64
+}
+
+type announceStream struct {
+	io.Writer
+	prefix string
 }
 
 func (p *publisher) serveAnnouncements(stream io.Writer, prefix string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.stream, p.prefix = stream, prefix
-	var output []byte
-	for _, b := range p.broadcasts {
-		if b.isLive.Load() {
-			output = p.appendStateLocked(output, b)
-		}
+	live := slices.DeleteFunc(slices.Clone(p.broadcasts), func(b *broadcast) bool { return !b.isLive.Load() })
+	if added := (announceStream{stream, prefix}); p.writeStates(added, live) == nil {
+		p.streams = append(p.streams, added)
 	}
-	_, _ = stream.Write(output) // A failure appears as missing announcements.
 	p.requestCount.Add(1)
 }
 
-func (p *publisher) appendStateLocked(output []byte, b *broadcast) []byte {
-	if suffix, isMatch := v1.CutPrefix(b.name, p.prefix); isMatch {
-		return v1.AppendAnnounce(output, b.isLive.Load(), []byte(suffix), p.hops)
+func (p *publisher) writeStates(stream announceStream, broadcasts []*broadcast) error {
+	var output []byte
+	for _, b := range broadcasts {
+		if suffix, isMatch := v1.CutPrefix(b.name, stream.prefix); isMatch {
+			output = v1.AppendAnnounce(output, b.isLive.Load(), []byte(suffix), p.hops)
+		}
 	}
-	return output
+	_, err := stream.Write(output)
+	return err
 }
 
-// toggleBroadcasts ends the live ones of broadcasts and starts the others, in one write.
+// toggleBroadcasts ends the live ones of broadcasts and starts the others, in one write per stream.
 func (p *publisher) toggleBroadcasts(broadcasts []*broadcast) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.stream == nil {
-		return errors.New("the relay has not requested a publisher's announcements")
-	}
-	var output []byte
 	for _, b := range broadcasts {
 		b.isLive.Store(!b.isLive.Load())
-		output = p.appendStateLocked(output, b)
 	}
-	_, err := p.stream.Write(output)
-	return err
+	p.streams = slices.DeleteFunc(p.streams, func(stream announceStream) bool { return p.writeStates(stream, broadcasts) != nil })
+	if len(p.streams) == 0 {
+		return errors.New("the relay has no announce stream to a publisher")
+	}
+	return nil
 }
 
 // scope lists all broadcasts, live or not, under a prefix.

@@ -15,6 +15,8 @@ import (
 const (
 	connectionsPerPublisher = 10
 	connectionsPerFollower  = 1000
+	// overlapDuration is how long a client keeps its first session beside its second, as the Go package does.
+	overlapDuration = 3 * time.Second
 	// maxEndDelay is the promised time from a publisher's departure to the end of its names.
 	maxEndDelay = 5 * time.Second
 )
@@ -26,7 +28,6 @@ type migration struct {
 }
 
 // connectClient calls dial for the source now, and for the destination at GOAWAY or the end of the first session.
-// The first session is closed after that.
 func (m *migration) connectClient(dial func(r *relay, options sessionOptions) error) error {
 	t := m.source.trial
 	return dial(m.source, sessionOptions{onDeparture: func(first *session) {
@@ -34,7 +35,7 @@ func (m *migration) connectClient(dial func(r *relay, options sessionOptions) er
 			t.cancel(fmt.Errorf("a session ended before the drain: %w", context.Cause(first.Context())))
 		}
 		t.checkError(dial(m.destination, sessionOptions{}))
-		first.Close(transport.CodeCancelled, "")
+		time.AfterFunc(overlapDuration, func() { first.Close(transport.CodeCancelled, "") })
 		m.movedCount.Add(1)
 	}})
 }

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -20,7 +21,7 @@ import (
 )
 
 // firstPort is below the ephemeral ports and above those of the lab.
-const firstPort = 17000
+const firstPort, portsPerTrial = 17000, 100
 
 // relay is one process of the system under test.
 type relay struct {
@@ -32,7 +33,10 @@ type relay struct {
 }
 
 // formatAddress derives the loopback address from the process ID, so that trials can run side by side.
-func formatAddress(portOffset int) string {
+// It derives the port from the first core, because moq-relay refuses a port that another uses on any address.
+func (t *trial) formatAddress(portOffset int) string {
+	core, _ := strconv.Atoi(t.RelayCores[0]) // taskset rejects any other text.
+	portOffset += core % 150 * portsPerTrial
 	processID := os.Getpid()
 	address := netip.AddrFrom4([4]byte{127, byte(128 + processID>>16), byte(processID >> 8), byte(processID)})
 	return netip.AddrPortFrom(address, uint16(firstPort+portOffset)).String()
@@ -52,7 +56,7 @@ func (t *trial) startAuxiliaryRelay(parent *relay, coreCount int) *relay {
 
 func (t *trial) startRelay(parent *relay, cores []string) *relay {
 	index := len(t.relays)
-	r := &relay{trial: t, index: index, clientAddress: formatAddress(3 * index), peerAddress: formatAddress(3*index + 1), adminAddress: formatAddress(3*index + 2)}
+	r := &relay{trial: t, index: index, clientAddress: t.formatAddress(3 * index), peerAddress: t.formatAddress(3*index + 1), adminAddress: t.formatAddress(3*index + 2)}
 	arguments := r.listRelaymeshArguments(parent)
 	if t.IsMoqRelay {
 		arguments = r.listMoqRelayArguments(parent, len(cores))

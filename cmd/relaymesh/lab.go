@@ -13,6 +13,8 @@ type labCommand struct {
 	Generate  labGenerateCommand  `cmd:"" help:"Write the trace of a scenario."`
 	Run       labRunCommand       `cmd:"" help:"Run a scenario or a trace on real relay processes, and check it."`
 	Check     labCheckCommand     `cmd:"" help:"Check the histories of a run against the promises, and summarize them."`
+	Deploy    labDeployCommand    `cmd:"" help:"Drain and restart one relay of a running lab, as the deploy command of 'relaymesh rollout'."`
+	Finish    labFinishCommand    `cmd:"" help:"End a running lab early. It then checks the run as usual."`
 	Scenarios labScenariosCommand `cmd:"" help:"List the built-in scenarios."`
 	Worker    labWorkerCommand    `cmd:"" hidden:""`
 }

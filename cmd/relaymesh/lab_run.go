@@ -24,17 +24,21 @@ type labRunCommand struct {
 	Source string `arg:"" name:"file" help:"A trace, a TOML scenario, or the name of a built-in scenario."`
 	Out    string `placeholder:"DIRECTORY" help:"Directory for the history, the report and the logs (default: a new temporary directory)."`
 	scenarioFlags
-	ReadyTimeout time.Duration `default:"90s" help:"Longest wait for the links, and for the preload."`
+	ReadyTimeout        time.Duration `default:"90s" help:"Longest wait for the links, and for the preload."`
+	Control             string        `placeholder:"PATH" help:"Create a Unix socket at time 0, for 'lab deploy' and 'lab finish'."`
+	DedicatedPublishers bool          `help:"Give each publisher its own connection."`
 
-	SubscribeSample *float64      `group:"Subscribers" placeholder:"FRACTION" help:"Fraction of the subscribe events to apply (default: all, or about 250 events and 2,500 subscriptions per host if there are more)."`
-	FrameBytes      int           `group:"Subscribers" default:"64" help:"Size of a frame."`
-	FrameInterval   time.Duration `group:"Subscribers" default:"1s" help:"Time between the frames of a broadcast."`
-	GroupSize       int           `group:"Subscribers" default:"10" help:"Frames per group."`
+	SubscribeSample      *float64      `group:"Subscribers" placeholder:"FRACTION" help:"Fraction of the subscribe events to apply (default: all, or about 250 events and 2,500 subscriptions per host if there are more)."`
+	DedicatedSubscribers float64       `group:"Subscribers" placeholder:"FRACTION" help:"Fraction of the subscribers that have their own connection (default: 0)."`
+	FrameBytes           int           `group:"Subscribers" default:"64" help:"Size of a frame."`
+	FrameInterval        time.Duration `group:"Subscribers" default:"1s" help:"Time between the frames of a broadcast."`
+	GroupSize            int           `group:"Subscribers" default:"10" help:"Frames per group."`
 
 	Binary        string   `group:"Relays" type:"existingfile" placeholder:"FILE" help:"Build of relaymesh that runs the relays (default: this one)."`
 	V1Binary      string   `group:"Relays" name:"v1-binary" type:"existingfile" placeholder:"FILE" help:"Build that runs the v1 relays (default: that of --binary)."`
 	OldBinary     string   `group:"Relays" type:"existingfile" placeholder:"FILE" help:"Build that runs the relays whose build is 'old', as in the scenario upgrade-release."`
 	RelayLogLevel string   `group:"Relays" default:"info" enum:"debug,info,warn,error" help:"Level of the relays' logs."`
+	RelayEnv      []string `group:"Relays" sep:"none" placeholder:"NAME=VALUE" help:"Environment variable of the relays, such as a RELAYMESH_ setting (repeatable)."`
 	Profile       []string `group:"Relays" sep:"none" placeholder:"RELAY" help:"Save this relay's CPU, heap and goroutine profiles (repeatable)."`
 	CPULoad       int      `group:"Relays" name:"cpu-load" placeholder:"COUNT" help:"Busy processes that compete with the relays from time 0."`
 	RelayNice     int      `group:"Relays" default:"10" help:"Nice value of the relays, relative to the link emulator and the clients."`
@@ -118,18 +122,22 @@ func (c *labRunCommand) buildOptions() (runner.Options, error) {
 			1: runner.NativeLauncher{Binary: cmp.Or(c.V1Binary, c.Binary, executable), LogLevel: c.RelayLogLevel},
 			2: runner.NativeLauncher{Binary: cmp.Or(c.Binary, executable), LogLevel: c.RelayLogLevel},
 		},
-		BuildWorkerCommand: func(kind string) *exec.Cmd { return exec.Command(executable, "lab", "worker", kind) },
-		Progress:           os.Stderr,
-		SubscribeSample:    c.SubscribeSample,
-		Frames:             runner.FrameOptions{Bytes: c.FrameBytes, Interval: c.FrameInterval, GroupSize: c.GroupSize},
-		Seed:               *cmp.Or(c.Seed, new(uint64(1))),
-		ReadyTimeout:       c.ReadyTimeout,
-		CPULoad:            c.CPULoad,
-		ProfiledRelays:     c.Profile,
-		RelayNice:          c.RelayNice,
-		PinRelays:          c.PinRelays,
-		HostIndex:          c.HostIndex,
-		AuthorityDirectory: c.CADirectory,
+		BuildWorkerCommand:       func(kind string) *exec.Cmd { return exec.Command(executable, "lab", "worker", kind) },
+		Progress:                 os.Stderr,
+		SubscribeSample:          c.SubscribeSample,
+		Frames:                   runner.FrameOptions{Bytes: c.FrameBytes, Interval: c.FrameInterval, GroupSize: c.GroupSize},
+		Seed:                     *cmp.Or(c.Seed, new(uint64(1))),
+		ReadyTimeout:             c.ReadyTimeout,
+		CPULoad:                  c.CPULoad,
+		ProfiledRelays:           c.Profile,
+		RelayNice:                c.RelayNice,
+		PinRelays:                c.PinRelays,
+		ControlPath:              c.Control,
+		HasDedicatedPublishers:   c.DedicatedPublishers,
+		DedicatedSubscriberShare: c.DedicatedSubscribers,
+		RelayEnvironment:         c.RelayEnv,
+		HostIndex:                c.HostIndex,
+		AuthorityDirectory:       c.CADirectory,
 	}
 	if c.OldBinary != "" {
 		options.OldLauncher = runner.NativeLauncher{Binary: c.OldBinary, LogLevel: c.RelayLogLevel}

@@ -72,7 +72,11 @@ func (c *relayChecker) checkStalls(checked subscription, limit time.Duration) {
 		silences = append([]history.FrameGap{{StartMicroseconds: lastFrameTime.Microseconds(), EndMicroseconds: *first}}, checked.Gaps...)
 		lastFrameTime = time.Duration(*last) * time.Microsecond
 	}
-	stallEnd := c.findStallEnd(lastFrameTime, c.horizon, limit)
+	endTime := c.horizon
+	if leaveTime, isLeaving := checked.event.GetLeaveTime(); isLeaving {
+		endTime = min(endTime, leaveTime)
+	}
+	stallEnd := c.findStallEnd(lastFrameTime, endTime, limit)
 	if stallEnd != -infinity && !c.isWithinRecovery(stallEnd) {
 		c.recordViolation(StoppedFrames, lastFrameTime, "a subscriber of trace line %d received no further frame, with a live and reachable publisher at %v", checked.Line, stallEnd)
 	}
@@ -105,7 +109,10 @@ func (c *relayChecker) findStallEnd(from, to, limit time.Duration) time.Duration
 func (c *relayChecker) countFrameGap(gap history.FrameGap) {
 	// Frames in flight at a fault arrive after it, so the gap that it causes may start later.
 	from := time.Duration(gap.StartMicroseconds)*time.Microsecond - StartLimit
-	if c.isUndisturbed(from, time.Duration(gap.EndMicroseconds)*time.Microsecond) {
+	to := time.Duration(gap.EndMicroseconds) * time.Microsecond
+	// A Go viewer moves, so the state of its first relay explains nothing.
+	if c.isUndisturbed(from, to) || c.workload.Clients == trace.GoClients && c.listSolePublisherStays(from, to) != nil {
+		c.result.UndisturbedRestarts += int(gap.Restarts)
 		c.result.UndisturbedLostFrames += int(max(gap.Lost, 0))
 		c.result.UndisturbedDuplicatedFrames += int(max(gap.Duplicated, 0))
 	}

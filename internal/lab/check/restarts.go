@@ -162,16 +162,3 @@ func (c *relayChecker) canAffectRoute(event *trace.Event, from, to time.Duration
 	}
 	return false
 }
-
-// isUndisturbed reports whether the broadcast had exactly one publisher within
-// [from, to], which stayed until to and was reachable for all of that time.
-func (c *relayChecker) isUndisturbed(from, to time.Duration) bool {
-	var sole *publication
-	for _, candidate := range c.broadcast.iteratePublications(from, to) {
-		if sole != nil {
-			return false
-		}
-		sole = candidate
-	}
-	return sole != nil && sole.end >= to && c.isObservedThroughout(sole.origin, max(from, sole.start), to)
-}

@@ -29,7 +29,7 @@ func (c *relayChecker) checkRoutes() {
 		if source := c.findLatestPublication(origin, firstStart); source == nil {
 			c.recordViolation(WrongChain, shown.start, "the chain %v begins at %q, where no publisher had started the name", shown.route.Chain, c.workload.Relays[origin].Name)
 		} else if len(c.broadcast.publications) > 1 { // The checks by name cover a sole publication.
-			c.checkPublication(shown, source, lastEnd)
+			c.checkPublication(shown, c.broadcast.findLastSuccessor(source), lastEnd)
 		}
 	}
 }

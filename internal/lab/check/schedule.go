@@ -24,9 +24,14 @@ type issuedEvent struct {
 // were issued, and the time at which the run ended. It records an invalid run in result.
 func orderEvents(workload *trace.Trace, recorded *history.History, clockError time.Duration, result *Result) ([]issuedEvent, time.Duration) {
 	appliedTimes := slices.Repeat([]time.Duration{infinity}, len(workload.Events))
+	relocatedEvents := map[int]*trace.Event{}
 	for _, applied := range recorded.Applied {
 		if index, exists := workload.FindEvent(applied.Line); exists {
 			appliedTimes[index] = min(appliedTimes[index], applied.Time)
+			if applied.Relay != nil {
+				relocatedEvents[index] = new(workload.Events[index])
+				relocatedEvents[index].Relay = *applied.Relay
+			}
 		} else {
 			result.recordViolation(Violation{Kind: InvalidRun, Time: applied.Time}, "trace line %d was applied, but holds no event", applied.Line)
 		}
@@ -43,9 +48,16 @@ func orderEvents(workload *trace.Trace, recorded *history.History, clockError ti
 		}
 	}
 
+	for index := range recorded.Events {
+		if event := &recorded.Events[index]; event.Type != trace.End {
+			issued = append(issued, issuedEvent{event, event.Time, event.Time - clockError})
+		}
+	}
+	endTime := recorded.GetEndTime(workload)
+	isFinishedEarly := endTime < workload.GetDuration()
 	exitDeadlines := make([]time.Duration, len(workload.Relays))
 	for index := range workload.Events {
-		event, appliedTime := &workload.Events[index], appliedTimes[index]
+		event, appliedTime := cmp.Or(relocatedEvents[index], &workload.Events[index]), appliedTimes[index]
 		lossTime := infinity
 		if event.Type.HasRelay() {
 			lossTime = lossTimes[event.Relay]
@@ -57,6 +69,8 @@ func orderEvents(workload *trace.Trace, recorded *history.History, clockError ti
 			dueTime = max(dueTime, exitDeadlines[event.Relay])
 		}
 		switch {
+		case isFinishedEarly && (event.Type == trace.End || appliedTime == infinity && event.Time+LatenessLimit >= endTime):
+			continue
 		case appliedTime != infinity:
 			checkLateness(event, appliedTime, dueTime, result)
 		case event.Type == trace.Publish && (event.Time-lossTime).Abs() <= lostHostUncertainty:

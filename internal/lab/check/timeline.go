@@ -78,6 +78,8 @@ type publication struct {
 	knownEnd time.Duration
 	// maxEnd is the greatest end among this and the earlier publications of the name.
 	maxEnd time.Duration
+	// successor is the index of the publisher's next publication after a move, or 0.
+	successor int
 }
 
 // iteratePublications yields, with its index, each publication that may be live within [from, to].
@@ -132,10 +134,12 @@ func buildTimeline(workload *trace.Trace, recorded *history.History, clockError 
 	builder.events, builder.horizon = orderEvents(workload, recorded, clockError, result)
 	builder.appendEpoch(-infinity, -1)
 	for index, event := range builder.events {
-		if event.Storm || !event.Type.HasName() {
+		if event.Storm || !event.Type.HasName() && event.Type != trace.Move {
 			builder.lastFaultTime = max(event.time, 0)
 		}
 		switch {
+		case event.Type == trace.Move:
+			builder.applyMove(index, result)
 		case event.Type.HasName():
 			builder.applyPublisherEvent(index)
 		case event.Type.HasLink() && builder.applyLinkEvent(event), !event.Type.HasLink() && builder.applyRelayEvent(index):
@@ -156,7 +160,7 @@ func buildTimeline(workload *trace.Trace, recorded *history.History, clockError 
 
 func (b *timelineBuilder) applyPublisherEvent(eventIndex int) {
 	event := b.events[eventIndex]
-	if event.Broadcast < 0 || b.relays[event.Relay] == down || b.relays[event.Relay] == draining {
+	if event.Broadcast < 0 || !b.acceptsPublishers(event.Relay) && b.workload.Clients != trace.GoClients {
 		return
 	}
 	broadcast := &b.broadcasts[event.Broadcast]
@@ -168,16 +172,31 @@ func (b *timelineBuilder) applyPublisherEvent(eventIndex int) {
 		b.endPublication(event.Broadcast, eventIndex)
 	}
 	if event.Type == trace.Publish {
-		if b.livePublications[event.Relay] == nil {
-			b.livePublications[event.Relay] = map[int]int{}
-		}
-		b.livePublications[event.Relay][event.Broadcast] = len(broadcast.publications)
-		b.liveCounts[event.Broadcast]++
-		broadcast.publications = append(broadcast.publications, publication{
-			origin: event.Relay, startEvent: eventIndex, endEvent: -1,
-			earliest: event.earliest, start: event.time, end: infinity, knownEnd: infinity,
-		})
+		b.startPublication(event.Relay, eventIndex)
 	}
+}
+
+func (b *timelineBuilder) acceptsPublishers(relay int) bool {
+	return b.relays[relay] != down && b.relays[relay] != draining
+}
+
+// startPublication adds a publication at origin. If origin accepts no publishers, it ends at once, and a move may continue it.
+func (b *timelineBuilder) startPublication(origin, eventIndex int) {
+	event := b.events[eventIndex]
+	publications := &b.broadcasts[event.Broadcast].publications
+	started := publication{
+		origin: origin, startEvent: eventIndex, endEvent: eventIndex,
+		earliest: event.earliest, start: event.time, end: event.time, knownEnd: event.time,
+	}
+	if b.acceptsPublishers(origin) {
+		if b.livePublications[origin] == nil {
+			b.livePublications[origin] = map[int]int{}
+		}
+		b.livePublications[origin][event.Broadcast] = len(*publications)
+		b.liveCounts[event.Broadcast]++
+		started.endEvent, started.end, started.knownEnd = -1, infinity, infinity
+	}
+	*publications = append(*publications, started)
 }
 
 func (b *timelineBuilder) endPublication(broadcast, eventIndex int) {

@@ -4,6 +4,7 @@
 package history
 
 import (
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
@@ -54,16 +55,28 @@ const UnknownRelay = -1
 type Applied struct {
 	Time time.Duration
 	Line int
+	// Relay, if set, replaces the event's relay: a Go publisher was there at Time.
+	Relay *int
 }
 
 // History is a whole run in memory.
 type History struct {
 	// Applied is in any order. Several hosts may have applied the same line.
 	Applied []Applied
+	// Events holds the stop, start, move and end events that the trace did not schedule, in any order. Their Line is 0.
+	Events []trace.Event
 	// Observations is indexed like the trace's Relays; each relay's are in order.
 	Observations [][]Observation
 	// LostHosts lists the merged histories that stop before the trace's end event.
 	LostHosts []LostHost
+}
+
+// GetEndTime returns the time of an unscheduled end event, or else that of the end event of workload.
+func (h *History) GetEndTime(workload *trace.Trace) time.Duration {
+	if index := slices.IndexFunc(h.Events, func(event trace.Event) bool { return event.Type == trace.End }); index >= 0 {
+		return h.Events[index].Time
+	}
+	return workload.GetDuration()
 }
 
 // LostHost describes a truncated history.

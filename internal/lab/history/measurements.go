@@ -29,6 +29,9 @@ type RunMetadata struct {
 	SubscriptionCount      int     `json:"subscription_count"`
 	SubscriberSessionCount int     `json:"subscriber_session_count"`
 	SubscribeSample        float64 `json:"subscribe_sample"`
+	// DedicatedSubscriberCount counts the subscribers that had a connection each, and DedicatedPublisherCount the most such publishers at one time.
+	DedicatedSubscriberCount int `json:"dedicated_subscriber_count,omitempty"`
+	DedicatedPublisherCount  int `json:"dedicated_publisher_count,omitempty"`
 	// ClockErrorMicroseconds bounds the offset between this host's time 0 and the other hosts'.
 	ClockErrorMicroseconds int64 `json:"clock_error_us"`
 	// DelayGridMicroseconds is the granularity at which emulated links release packets.
@@ -65,6 +68,8 @@ type FrameGap struct {
 	EndMicroseconds   int64 `json:"end_us"`
 	Lost              int64 `json:"lost,omitempty"`
 	Duplicated        int64 `json:"duplicated,omitempty"`
+	// Restarts counts the Go viewers that were told of an end, an error or a new publication between two frames of one publisher.
+	Restarts int64 `json:"restarts,omitempty"`
 }
 
 // ResourceSample describes one process at time 0, a mark or the end. Zero gauges were not sampled.

@@ -47,7 +47,7 @@ func (h *History) mergeHost(workload *trace.Trace, path string, blocks []*block)
 			isComplete = isComplete || applied.Line == workload.Events[len(workload.Events)-1].Line
 			host.LastTime = max(host.LastTime, applied.Time)
 		}
-		h.Applied = append(h.Applied, block.applied...)
+		h.Applied, h.Events = append(h.Applied, block.applied...), append(h.Events, block.events...)
 		for index, relay := range block.relays {
 			if !isOnHost[relay] {
 				if len(h.Observations[relay]) > 0 {
@@ -72,6 +72,7 @@ func (h *History) mergeHost(workload *trace.Trace, path string, blocks []*block)
 // block holds consecutive lines of a file. relays and observations are parallel.
 type block struct {
 	applied      []Applied
+	events       []trace.Event
 	relays       []int
 	observations []Observation
 	err          error
@@ -147,6 +148,7 @@ func (p lineParser) parseLine(parsed *block, line []byte) error {
 		Time       *float64  `json:"time_us"`
 		Line       int       `json:"line"`
 		Relay      string    `json:"relay"`
+		To         string    `json:"to"`
 		Broadcasts indexList `json:"broadcasts"`
 		Routes     []Route   `json:"routes"`
 	}
@@ -154,14 +156,20 @@ func (p lineParser) parseLine(parsed *block, line []byte) error {
 		return fmt.Errorf("invalid JSON: %w", err)
 	}
 	observationType := slices.Index(observationTypeNames[:], fields.Type)
-	if observationType < 0 && fields.Type != "applied" {
+	eventType := trace.EventType(fields.Type)
+	isEvent := slices.Contains([]trace.EventType{trace.Stop, trace.Start, trace.Move, trace.End}, eventType)
+	if observationType < 0 && !isEvent && fields.Type != "applied" {
 		return fmt.Errorf("unknown type %q", fields.Type)
 	}
 	if fields.Time == nil || math.Abs(*fields.Time) > 2000*trace.MaxMilliseconds {
 		return errors.New(`field "time_us" is missing or out of range`)
 	}
 	lineTime := time.Duration(*fields.Time) * time.Microsecond
-	if observationType < 0 {
+	switch {
+	case eventType == trace.End:
+		parsed.events = append(parsed.events, trace.Event{Type: eventType, Time: lineTime})
+		return nil
+	case fields.Type == "applied" && fields.Relay == "":
 		parsed.applied = append(parsed.applied, Applied{Time: lineTime, Line: fields.Line})
 		return nil
 	}
@@ -172,9 +180,24 @@ func (p lineParser) parseLine(parsed *block, line []byte) error {
 	if len(fields.Broadcasts) > 0 && int(slices.Max(fields.Broadcasts)) >= p.nameCount {
 		return fmt.Errorf("broadcast index %d is outside the trace's %d published names", slices.Max(fields.Broadcasts), p.nameCount)
 	}
-	parsed.relays = append(parsed.relays, relay)
-	parsed.observations = append(parsed.observations,
-		Observation{Time: lineTime, Type: ObservationType(observationType), Broadcasts: fields.Broadcasts, Routes: fields.Routes})
+	switch {
+	case observationType >= 0:
+		parsed.relays = append(parsed.relays, relay)
+		parsed.observations = append(parsed.observations,
+			Observation{Time: lineTime, Type: ObservationType(observationType), Broadcasts: fields.Broadcasts, Routes: fields.Routes})
+	case eventType == trace.Move:
+		destination, exists := p.relayByName[fields.To]
+		if !exists {
+			return fmt.Errorf("relay %q is not in the trace", fields.To)
+		}
+		for _, broadcast := range fields.Broadcasts {
+			parsed.events = append(parsed.events, trace.Event{Type: eventType, Time: lineTime, Relay: relay, To: destination, Broadcast: int(broadcast)})
+		}
+	case isEvent:
+		parsed.events = append(parsed.events, trace.Event{Type: eventType, Time: lineTime, Relay: relay})
+	default:
+		parsed.applied = append(parsed.applied, Applied{Time: lineTime, Line: fields.Line, Relay: new(relay)})
+	}
 	return nil
 }
 

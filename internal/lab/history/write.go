@@ -3,6 +3,7 @@ package history
 import (
 	"bufio"
 	"encoding/json"
+	"fmt"
 	"io"
 	"strconv"
 	"time"
@@ -29,7 +30,23 @@ func NewWriter(output io.Writer, relays []trace.Relay) *Writer {
 // WriteApplied writes one "applied" line.
 func (w *Writer) WriteApplied(applied Applied) {
 	w.writeLine("applied", applied.Time, func(line []byte) []byte {
+		if applied.Relay != nil {
+			line = append(append(line, `,"relay":`...), w.encodedRelayNames[*applied.Relay]...)
+		}
 		return strconv.AppendInt(append(line, `,"line":`...), int64(applied.Line), 10)
+	})
+}
+
+// WriteEvent writes one element of History.Events.
+func (w *Writer) WriteEvent(event trace.Event) {
+	w.writeLine(string(event.Type), event.Time, func(line []byte) []byte {
+		if event.Type != trace.End {
+			line = fmt.Appendf(line, `,"relay":%s`, w.encodedRelayNames[event.Relay])
+		}
+		if event.Type == trace.Move {
+			line = fmt.Appendf(line, `,"to":%s,"broadcasts":[%d]`, w.encodedRelayNames[event.To], event.Broadcast)
+		}
+		return line
 	})
 }
 

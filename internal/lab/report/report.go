@@ -58,7 +58,7 @@ const launchLine = -1
 func BuildReport(workload *trace.Trace, recorded *history.History, measurements *history.Measurements) *Report {
 	r := &Report{
 		RelayCount: len(workload.Relays), LinkCount: len(workload.Links), NameCount: len(workload.Names),
-		DurationSeconds: workload.GetDuration().Seconds(), Hosts: measurements.Runs, Phases: listPhases(workload, recorded),
+		DurationSeconds: recorded.GetEndTime(workload).Seconds(), Hosts: measurements.Runs, Phases: listPhases(workload, recorded),
 		workload: workload, restartTimes: histogram{}, reappearanceTimes: histogram{},
 	}
 	for _, relay := range workload.Relays {
@@ -102,11 +102,12 @@ func listPhases(workload *trace.Trace, recorded *history.History) []*Phase {
 		}
 		phases = append(phases, preload)
 	}
-	current := &Phase{Label: "run"}
+	current, endTime := &Phase{Label: "run"}, recorded.GetEndTime(workload)
 	for _, event := range workload.Events {
-		if event.Time < 0 || event.Type != trace.Mark && event.Type != trace.End {
+		if event.Type != trace.End && (event.Type != trace.Mark || event.Time < 0 || event.Time > endTime) {
 			continue
 		}
+		event.Time = min(event.Time, endTime)
 		if current.firstLine != 0 || event.Time > 0 || event.Type == trace.End {
 			current.EndSeconds, current.lastLine = event.Time.Seconds(), event.Line
 			phases = append(phases, current)

@@ -28,6 +28,7 @@ const (
 	relayBytes           = 16 << 20              // An idle relay and its clients.
 	bytesPerRelayAndName = 400 + logBytesPerName // A table entry, and the packets and history that carry it.
 	subscriptionBytes    = 64 << 10              // At the relay and in the lab.
+	connectionBytes      = 256 << 10             // At the relay and in the lab.
 	relaysPerCore        = 100                   // Heartbeats alone would saturate a core with many more.
 	threadsPerRelay      = 8                     // Including the one that waits for it.
 	descriptorsPerRelay  = 6
@@ -36,12 +37,13 @@ const (
 
 func estimateDemand(hostPlan *plan) capacity {
 	relayCount := int64(len(hostPlan.localRelays))
+	connectionCount := int64(hostPlan.peakDedicatedCount + hostPlan.dedicatedSubscriberCount)
 	return capacity{
 		memoryBytes: labBytes + relayCount*(relayBytes+int64(hostPlan.peakNameCount)*bytesPerRelayAndName) +
-			int64(hostPlan.subscriptionCount)*subscriptionBytes,
+			int64(hostPlan.subscriptionCount)*subscriptionBytes + connectionCount*connectionBytes,
 		coreCount:       (relayCount + relaysPerCore - 1) / relaysPerCore,
 		threadCount:     100 + relayCount*threadsPerRelay,
-		descriptorCount: 100 + max(int64(hostPlan.linkEndCount)/linkEndsPerSocket, relayCount*descriptorsPerRelay+int64(hostPlan.peakDedicatedCount)),
+		descriptorCount: 100 + max(int64(hostPlan.linkEndCount)/linkEndsPerSocket, relayCount*descriptorsPerRelay+connectionCount),
 	}
 }
 

@@ -40,8 +40,8 @@ func encodeFrame(byteCount, publisherLine int, sequence uint64) []byte {
 
 // frameGap is an interval in which a subscriber lost frames, received some twice, or waited long.
 type frameGap struct {
-	start, end       time.Duration
-	lost, duplicated int64
+	start, end                 time.Duration
+	lost, duplicated, restarts int64
 	// The lost frames are among those of publisher below nextSequence.
 	publisher, nextSequence uint64
 }
@@ -49,10 +49,10 @@ type frameGap struct {
 // sequenceChecker checks the frames of one subscriber, over all its subscriptions.
 // Groups travel on separate streams, so frames may arrive out of order.
 type sequenceChecker struct {
-	hasSubscribed bool
-	receivedCount int64
-	longestGap    time.Duration
-	gaps          []frameGap
+	hasSubscribed, isInterrupted bool
+	receivedCount                int64
+	longestGap                   time.Duration
+	gaps                         []frameGap
 
 	corruptedCount int64
 	publisherLines []int // One entry per change of publisher.
@@ -65,6 +65,9 @@ type sequenceChecker struct {
 }
 
 func (c *sequenceChecker) beginSubscription() { c.hasSubscribed, c.subscriptionWindow = true, 0 }
+
+// recordInterruption makes the next frame count as a restart, if it has the same publisher as the last.
+func (c *sequenceChecker) recordInterruption() { c.isInterrupted = true }
 
 // checkPayload counts a frame that encodeFrame cannot have returned for byteCount.
 func (c *sequenceChecker) checkPayload(frame []byte, byteCount int) {
@@ -83,6 +86,10 @@ func (c *sequenceChecker) checkFrame(frame []byte, now, longSilence time.Duratio
 		c.firstTime, c.lastTime = now, now
 	}
 	gap := frameGap{start: c.lastTime, end: now, publisher: publisher, nextSequence: sequence}
+	if c.isInterrupted && publisher == c.publisher {
+		gap.restarts = 1
+	}
+	c.isInterrupted = false
 	switch bit := uint64(1) << (c.highest - sequence); {
 	case publisher != c.publisher || c.receivedCount == 1:
 		c.publisherLines = append(c.publisherLines, int(publisher))
@@ -107,7 +114,7 @@ func (c *sequenceChecker) checkFrame(frame []byte, now, longSilence time.Duratio
 }
 
 func (g frameGap) isReportable(longSilence time.Duration) bool {
-	return g.lost > 0 || g.duplicated > 0 || g.end-g.start > longSilence
+	return g.lost > 0 || g.duplicated > 0 || g.restarts > 0 || g.end-g.start > longSilence
 }
 
 // retractLoss handles an overtaken frame, which the oldest gap that passed its sequence number counted as lost.
@@ -158,6 +165,7 @@ func summarizeFrames(line int, checkers []sequenceChecker, timeZero, duration, l
 		}
 		last := &summary.Gaps[len(summary.Gaps)-1]
 		last.EndMicroseconds, last.Lost, last.Duplicated = max(last.EndMicroseconds, end), last.Lost+gap.lost, last.Duplicated+gap.duplicated
+		last.Restarts += gap.restarts
 	}
 	return summary
 }

@@ -14,7 +14,9 @@ const (
 	largeHeapCollectionPercent = 400
 )
 
-func (p *plan) hasLargeHeap() bool { return p.subscriptionCount > maxCollectedSubscriptions }
+func (p *plan) hasLargeHeap() bool {
+	return p.subscriptionCount+p.peakDedicatedCount > maxCollectedSubscriptions
+}
 
 // configureCollector sets the lab's collection target, and returns the function that restores it.
 func (p *plan) configureCollector() (restore func()) {

@@ -16,7 +16,7 @@ func (r *run) writeMeasurements() error {
 	hostname, _ := os.Hostname() // Informational.
 	metadata := &history.RunMetadata{
 		Host: hostname, HostIndex: r.options.HostIndex, HostCount: r.options.getHostCount(), CoreCount: runtime.NumCPU(),
-		SubscribeSample: r.plan.subscribeSample, ClockErrorMicroseconds: r.clockError.Microseconds(),
+		DedicatedPublisherCount: r.plan.peakDedicatedCount, SubscribeSample: r.plan.subscribeSample, ClockErrorMicroseconds: r.clockError.Microseconds(),
 		DelayGridMicroseconds: netem.TimerGrid.Microseconds(), FrameIntervalMicroseconds: r.options.Frames.Interval.Microseconds(),
 	}
 	for _, index := range r.plan.localRelays {

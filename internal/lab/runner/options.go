@@ -42,6 +42,14 @@ type Options struct {
 	// ProfiledRelays names the relays whose pprof profiles are saved.
 	ProfiledRelays []string
 
+	// HasDedicatedPublishers gives each publisher its own connection, and DedicatedSubscriberShare that fraction of the subscribers.
+	HasDedicatedPublishers   bool
+	DedicatedSubscriberShare float64
+	// ControlPath, if set, is a Unix socket that accepts a ControlRequest from time 0.
+	ControlPath string
+	// RelayEnvironment holds further variables of the relays, as NAME=VALUE.
+	RelayEnvironment []string
+
 	// RelayNice is added to the nice value of relays, so that they delay neither
 	// the emulated network nor the clients that measure them.
 	RelayNice int
@@ -76,6 +84,12 @@ func (o *Options) validateOptions(workload *trace.Trace) error {
 		return fmt.Errorf("the trace has relays with build %q; pass --old-binary", trace.OldBuild)
 	case o.SubscribeSample != nil && !(*o.SubscribeSample >= 0 && *o.SubscribeSample <= 1):
 		return fmt.Errorf("--subscribe-sample is %v, expected 0 to 1", *o.SubscribeSample)
+	case !(o.DedicatedSubscriberShare >= 0 && o.DedicatedSubscriberShare <= 1):
+		return fmt.Errorf("--dedicated-subscribers is %v, expected 0 to 1", o.DedicatedSubscriberShare)
+	case o.HasDedicatedPublishers && workload.Clients == trace.GoClients:
+		return fmt.Errorf("--dedicated-publishers does not apply to clients %q", workload.Clients)
+	case o.ControlPath != "" && len(o.Hosts) > 1:
+		return errors.New("--control needs a run on one host")
 	case o.Frames.Bytes < MinFrameBytes || o.Frames.Bytes > maxFrameBytes:
 		return fmt.Errorf("--frame-bytes is %d, expected %d to %d", o.Frames.Bytes, MinFrameBytes, maxFrameBytes)
 	case o.Frames.Interval < time.Millisecond:
@@ -90,6 +104,8 @@ func (o *Options) validateOptions(workload *trace.Trace) error {
 		return fmt.Errorf("--hosts lists %d hosts for %d relays", len(o.Hosts), len(workload.Relays))
 	case len(o.Hosts) > 1 && o.AuthorityDirectory == "":
 		return errors.New("--hosts needs --ca-directory with the same CA on every host; create it with `relaymesh cert ca`")
+	case workload.Clients == trace.GoClients:
+		return validateGoPublishers(workload)
 	}
 	return nil
 }

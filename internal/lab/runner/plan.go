@@ -40,7 +40,7 @@ type plan struct {
 	subscribeSample float64
 	burstTimes      []time.Duration
 
-	subscriptionCount, linkEndCount, peakNameCount, peakDedicatedCount int
+	subscriptionCount, linkEndCount, peakNameCount, peakDedicatedCount, dedicatedSubscriberCount int
 }
 
 // newPlan returns the share of host hostIndex. A nil subscribeSample selects the fraction automatically.
@@ -65,8 +65,16 @@ func newPlan(workload *trace.Trace, hostIndex, hostCount int, subscribeSample *f
 	}
 	p.subscribeSample = *cmp.Or(subscribeSample, new(chooseSubscribeSample(workload, hostCount)))
 	p.selectEvents(seed)
-	p.findDedicatedPublishers()
+	p.findDedicatedPublishers(false)
 	return p
+}
+
+// addDedicatedClients applies the options that give clients a connection each.
+func (p *plan) addDedicatedClients(options Options) {
+	p.dedicatedSubscriberCount = int(options.DedicatedSubscriberShare * float64(p.subscriptionCount))
+	if options.HasDedicatedPublishers {
+		p.findDedicatedPublishers(true)
+	}
 }
 
 func (p *plan) isLocal(relay int) bool { return p.hostByRelay[relay] == p.hostIndex }
@@ -132,15 +140,15 @@ func (p *plan) selectEvents(seed uint64) {
 	}
 }
 
-// findDedicatedPublishers finds the publishers that will leave silently or be replaced.
-func (p *plan) findDedicatedPublishers() {
+// findDedicatedPublishers finds the publishers that will leave silently or be replaced, or with includesAll every local one.
+func (p *plan) findDedicatedPublishers(includesAll bool) {
 	p.isDedicated = map[*trace.Event]bool{}
 	publishers := make([]map[int]*trace.Event, len(p.Relays))
 	for relay := range publishers {
 		publishers[relay] = map[int]*trace.Event{}
 	}
 	isPaused := make([]bool, len(p.Relays))
-	sessionDeltas := map[int]int{} // The change in the count of local dedicated sessions, by line.
+	sessionDeltas := map[int]int{} // -1 for each line that closes a local dedicated session.
 	liveCount := 0
 	for index := range p.Events {
 		event := &p.Events[index]
@@ -148,9 +156,8 @@ func (p *plan) findDedicatedPublishers() {
 		switch event.Type {
 		case trace.Publish, trace.Unpublish:
 			if previous := live[event.Broadcast]; previous != nil {
-				if (event.Type == trace.Publish || event.Silent || isPaused[event.Relay]) && p.isLocal(event.Relay) {
+				if (includesAll || event.Type == trace.Publish || event.Silent || isPaused[event.Relay]) && p.isLocal(event.Relay) {
 					p.isDedicated[previous] = true
-					sessionDeltas[previous.Line]++
 					sessionDeltas[event.Line]--
 				}
 				delete(live, event.Broadcast)
@@ -159,6 +166,9 @@ func (p *plan) findDedicatedPublishers() {
 			if event.Type == trace.Publish {
 				live[event.Broadcast] = event
 				liveCount++
+				if includesAll && p.isLocal(event.Relay) {
+					p.isDedicated[event] = true
+				}
 			}
 			p.peakNameCount = max(p.peakNameCount, liveCount)
 		case trace.Kill, trace.Stop:
@@ -171,7 +181,9 @@ func (p *plan) findDedicatedPublishers() {
 	}
 	sessionCount := 0
 	for _, event := range p.localEvents {
-		sessionCount += sessionDeltas[event.Line]
+		if sessionCount += sessionDeltas[event.Line]; p.isDedicated[event] {
+			sessionCount++
+		}
 		p.peakDedicatedCount = max(p.peakDedicatedCount, sessionCount)
 	}
 }

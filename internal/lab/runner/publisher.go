@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	goclient "github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/wait"
@@ -30,12 +31,18 @@ type publisherSession struct {
 // publisherSet holds the publishers at one process of a relay. They share one
 // session, except those that will leave silently or be replaced.
 type publisherSet struct {
+	frameSource
 	relay    *relay
 	target   *instance
 	shared   *publisherSession
 	sessions sync.WaitGroup
 	ctx      context.Context
 	cancel   context.CancelFunc
+}
+
+// frameSource produces the frames of one origin's publishers.
+type frameSource struct {
+	frames FrameOptions
 	// framePhase offsets this origin's frames, so that the origins do not all send at once.
 	framePhase time.Duration
 
@@ -43,9 +50,13 @@ type publisherSet struct {
 	byPath map[string]*publisher
 }
 
+func newFrameSource(frames FrameOptions) frameSource {
+	return frameSource{frames: frames, framePhase: rand.N(frames.Interval), byPath: map[string]*publisher{}}
+}
+
 // newPublisherSet opens the shared session if hasPublishers, so that no later start waits for a handshake.
 func newPublisherSet(origin *relay, target *instance, hasPublishers bool) *publisherSet {
-	s := &publisherSet{relay: origin, target: target, byPath: map[string]*publisher{}, framePhase: rand.N(origin.run.options.Frames.Interval)}
+	s := &publisherSet{frameSource: newFrameSource(origin.run.options.Frames), relay: origin, target: target}
 	s.ctx, s.cancel = context.WithCancel(target.ctx)
 	if hasPublishers {
 		s.shared = s.openSession()
@@ -56,10 +67,12 @@ func newPublisherSet(origin *relay, target *instance, hasPublishers bool) *publi
 func (s *publisherSet) openSession() *publisherSession {
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	opened := &publisherSession{moqclient.NewPublisher(), cancel}
+	// A later start must not wait, because its latency counts from its event.
+	isPaced := s.relay.run.isInPreload()
 	s.sessions.Add(1)
 	s.relay.run.clients.Go(func() {
 		defer s.sessions.Done()
-		s.relay.run.runClient(ctx, s.target, client{publisher: opened.Publisher, serveSession: waitForSessionEnd})
+		s.relay.run.runClient(ctx, s.target, client{publisher: opened.Publisher, serveSession: waitForSessionEnd, isPaced: isPaced})
 	})
 	return opened
 }
@@ -126,7 +139,7 @@ func (s *publisherSet) applyEvents(events []*trace.Event) {
 }
 
 // replacePublisher makes next, which may be nil, the publisher of path, and returns the previous one.
-func (s *publisherSet) replacePublisher(path string, next *publisher) *publisher {
+func (s *frameSource) replacePublisher(path string, next *publisher) *publisher {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous := s.byPath[path]
@@ -137,14 +150,19 @@ func (s *publisherSet) replacePublisher(path string, next *publisher) *publisher
 }
 
 // produceFrames is the moqclient.Producer of every broadcast.
-func (s *publisherSet) produceFrames(ctx context.Context, track *moqclient.TrackWriter) error {
+func (s *frameSource) produceFrames(ctx context.Context, track *moqclient.TrackWriter) error {
+	return s.writeFrames(ctx, track)
+}
+
+// writeFrames is produceFrames for the Go package.
+func (s *frameSource) writeFrames(ctx context.Context, track goclient.TrackWriter) error {
 	s.mutex.Lock()
 	source := s.byPath[track.GetBroadcastName()]
 	s.mutex.Unlock()
 	if source == nil || track.GetTrackName() != trackName {
 		return moqclient.ErrTrackNotFound
 	}
-	frames := s.relay.run.options.Frames
+	frames := s.frames
 	for frameCount := 1; ; frameCount++ {
 		if err := track.WriteFrame(encodeFrame(frames.Bytes, source.line, source.nextSequence.Add(1)-1)); err != nil {
 			return err

@@ -22,6 +22,7 @@ type recordList struct {
 	mutex        sync.Mutex // Guards the fields below.
 	observations []history.Observation
 	applied      []history.Applied
+	events       []trace.Event
 }
 
 func (l *recordList) addObservation(observation history.Observation) {
@@ -30,13 +31,21 @@ func (l *recordList) addObservation(observation history.Observation) {
 	l.observations = append(l.observations, observation)
 }
 
-// addApplied records that events are being issued now.
-func (l *recordList) addApplied(events ...*trace.Event) {
+// addApplied records that events are being issued now. Those without a line are not in the trace.
+func (l *recordList) addApplied(events ...*trace.Event) { l.addAppliedAt(nil, events...) }
+
+// addAppliedAt is addApplied with the value of history.Applied.Relay.
+func (l *recordList) addAppliedAt(relay *int, events ...*trace.Event) {
 	now := getTime()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, event := range events {
-		l.applied = append(l.applied, history.Applied{Time: now, Line: event.Line})
+		if event.Line > 0 {
+			l.applied = append(l.applied, history.Applied{Time: now, Line: event.Line, Relay: relay})
+		} else {
+			l.events = append(l.events, *event)
+			l.events[len(l.events)-1].Time = now
+		}
 	}
 }
 
@@ -65,12 +74,17 @@ func (r *recorder) flushRecords(timeZero time.Duration) error {
 		}
 		list.mutex.Lock()
 		taken[index].observations, taken[index].applied, list.observations, list.applied = list.observations, list.applied, nil, nil
+		taken[index].events, list.events = list.events, nil
 		list.mutex.Unlock()
 	}
 	for index := range taken {
 		for _, applied := range taken[index].applied {
 			applied.Time -= timeZero
 			r.writer.WriteApplied(applied)
+		}
+		for _, event := range taken[index].events {
+			event.Time -= timeZero
+			r.writer.WriteEvent(event)
 		}
 		for _, observation := range taken[index].observations {
 			observation.Time -= timeZero

@@ -48,15 +48,20 @@ type relay struct {
 	records *recordList
 	current atomic.Pointer[instance]
 	// batches has room for all of the relay's events, so that the schedule never blocks.
-	batches chan []*trace.Event
+	batches     chan []*trace.Event
+	deployments chan deployment
 
 	observer    *observer
 	subscribers *subscriberSet
 	publishers  *publisherSet // Of the current instance.
+	// goPublisher replaces publishers with trace.GoClients.
+	goPublisher *goPublisher
 	// lastPublishLine is the line of the relay's last publish event, or 0.
 	lastPublishLine int
 	// pendingStart waits for the end of a drain. Meanwhile the relay is down.
 	pendingStart *trace.Event
+	// pendingResult is that of the deployment that pendingStart belongs to, or nil.
+	pendingResult chan<- error
 }
 
 func (r *relay) getLogPath() string {
@@ -86,7 +91,7 @@ func (r *relay) startInstance(start *trace.Event) error {
 	var cancel context.CancelFunc
 	started.ctx, cancel = context.WithCancel(r.run.ctx)
 	r.current.Store(started)
-	r.publishers = newPublisherSet(r, started, r.lastPublishLine > start.Line)
+	r.publishers = newPublisherSet(r, started, r.lastPublishLine > start.Line && r.run.plan.Clients != trace.GoClients && !r.run.options.HasDedicatedPublishers)
 	r.subscribers.connectSessions(started)
 	r.run.clients.Go(func() {
 		defer cancel()
@@ -134,10 +139,16 @@ func readLogTail(path string) string {
 
 // applyBatches returns once batches is closed and every event has been applied.
 func (r *relay) applyBatches() error {
+	if r.run.plan.Clients == trace.GoClients && r.lastPublishLine > 0 {
+		if r.goPublisher = newGoPublisher(r); r.goPublisher == nil {
+			return nil
+		}
+	}
 	for batches := r.batches; batches != nil || r.pendingStart != nil; {
 		var drained <-chan struct{}
+		deployments := r.deployments
 		if r.pendingStart != nil {
-			drained = r.current.Load().exited
+			drained, deployments = r.current.Load().exited, nil
 		}
 		var err error
 		select {
@@ -145,6 +156,8 @@ func (r *relay) applyBatches() error {
 			return nil
 		case <-drained:
 			err = r.completeStart()
+		case requested := <-deployments:
+			r.beginDeployment(requested)
 		case batch, isOpen := <-batches:
 			if !isOpen {
 				batches = nil
@@ -171,14 +184,22 @@ func (r *relay) applyBatch(batch []*trace.Event) error {
 		case -1:
 			count = len(batch)
 		}
-		r.records.addApplied(batch[:count]...)
-		if !r.current.Load().isDown.Load() {
-			r.publishers.applyEvents(batch[:count])
-		}
-		r.subscribers.applyEvents(batch[:count])
+		r.applyClientEvents(batch[:count])
 		batch = batch[count:]
 	}
 	return nil
+}
+
+func (r *relay) applyClientEvents(events []*trace.Event) {
+	if r.goPublisher != nil {
+		r.goPublisher.applyEvents(slices.DeleteFunc(slices.Clone(events), func(event *trace.Event) bool { return event.Type == trace.Subscribe }))
+		events = slices.DeleteFunc(events, func(event *trace.Event) bool { return event.Type != trace.Subscribe })
+	}
+	r.records.addApplied(events...)
+	if !r.current.Load().isDown.Load() {
+		r.publishers.applyEvents(events)
+	}
+	r.subscribers.applyEvents(events)
 }
 
 func (r *relay) applyProcessEvent(event *trace.Event) error {
@@ -236,5 +257,9 @@ func (r *relay) completeStart() error {
 	r.pendingStart = nil
 	err := r.startInstance(event)
 	r.records.addApplied(event)
+	if r.pendingResult != nil {
+		r.pendingResult <- err
+		r.pendingResult = nil
+	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,26 +35,29 @@ const (
 // shutdownDelay is how long the mesh keeps running after the end event.
 const shutdownDelay = 2 * time.Second
 
+// errFinished is the cause with which a ControlRequest cancels the remaining events.
+var errFinished = errors.New("the run was finished early")
+
 // run is one host's share of a run.
 type run struct {
 	// ctx ends with the run. Its cause is the first failure.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	options          Options
-	plan             *plan
-	progress         *progress
-	recorder         *recorder
-	subnet           *subnet
-	issuer           *issuer
-	cluster          *cluster // Nil on one machine.
-	network          *network
-	relaySpawner     *spawner
-	routeSampler     routeSampler
-	relayEnvironment []string
-	subscribeLimiter *rate.Limiter
-	relays           []*relay // Indexed like the trace's; nil for those of other hosts.
-	cpuLoad          []*process
+	options                       Options
+	plan                          *plan
+	progress                      *progress
+	recorder                      *recorder
+	subnet                        *subnet
+	issuer                        *issuer
+	cluster                       *cluster // Nil on one machine.
+	network                       *network
+	relaySpawner                  *spawner
+	routeSampler                  routeSampler
+	relayEnvironment              []string
+	subscribeLimiter, dialLimiter *rate.Limiter
+	relays                        []*relay // Indexed like the trace's; nil for those of other hosts.
+	cpuLoad                       []*process
 	// appliers holds the relays' event loops, and clients all their other goroutines.
 	appliers, clients sync.WaitGroup
 	// announcedBytes counts what the observers received since adjustParallelism last read it.
@@ -61,8 +65,11 @@ type run struct {
 	// isInBurst is set while the clients use all processors.
 	isInBurst atomic.Bool
 
-	timeZero, clockError time.Duration
-	samples              []*sample
+	// timeZeroKnown is closed at the end of the preload.
+	timeZeroKnown chan struct{}
+	// duration is the time of the end event, which a ControlRequest can advance.
+	timeZero, duration, clockError time.Duration
+	samples                        []*sample
 }
 
 // RunTrace runs workload and writes history.jsonl, measurements.jsonl,
@@ -74,6 +81,9 @@ func RunTrace(ctx context.Context, workload *trace.Trace, options Options) error
 	}
 	r := &run{options: options, progress: &progress{output: options.Progress, startTime: getTime()}, subscribeLimiter: newSubscribeLimiter()}
 	r.plan = newPlan(workload, options.HostIndex, options.getHostCount(), options.SubscribeSample, options.Seed)
+	r.plan.addDedicatedClients(options)
+	r.timeZeroKnown, r.duration = make(chan struct{}), workload.GetDuration()
+	r.dialLimiter = rate.NewLimiter(rate.Limit(dialRatePerCore*runtime.NumCPU()), 2*len(r.plan.localRelays)+dialRatePerCore)
 	available, err := readAvailableCapacity()
 	if err != nil {
 		return err
@@ -151,7 +161,7 @@ func (r *run) runMesh() (err error) {
 
 // executeTrace runs from time 0 to the end event, and completes the history.
 func (r *run) executeTrace() error {
-	duration := r.plan.GetDuration()
+	duration := r.duration
 	r.progress.beginStage(fmt.Sprintf("time 0; running for %v with %d subscriptions (subscribe sample %.3g)", duration, r.plan.subscriptionCount, r.plan.subscribeSample), int(duration.Seconds()))
 	for index := range r.options.CPULoad {
 		load, err := r.relaySpawner.startProcess(r.options.BuildWorkerCommand(WorkerCPULoad), index)
@@ -171,7 +181,17 @@ func (r *run) executeTrace() error {
 	scheduleContext, cancelSchedule := context.WithCancel(ctx)
 	tasks.Go(func() error { return r.flushPeriodically(scheduleContext) })
 	tasks.Go(func() error { return r.adjustParallelism(scheduleContext) })
-	tasks.Go(func() error { return r.sampleMarks(ctx, events) })
+	eventContext, cancelEvents := context.WithCancelCause(ctx)
+	defer cancelEvents(nil)
+	if r.options.ControlPath != "" {
+		tasks.Go(func() error { return r.serveControlRequests(scheduleContext, func() { cancelEvents(errFinished) }) })
+	}
+	tasks.Go(func() error {
+		if err := r.sampleMarks(eventContext, events); !errors.Is(err, errFinished) {
+			return err
+		}
+		return nil
+	})
 	tasks.Go(func() error {
 		for wait.Sleep(scheduleContext, time.Second) {
 			r.progress.advanceStage()
@@ -180,7 +200,12 @@ func (r *run) executeTrace() error {
 	})
 	tasks.Go(func() error {
 		defer cancelSchedule()
-		return r.issueOnSchedule(ctx, events)
+		if err := r.issueOnSchedule(eventContext, events); !errors.Is(err, errFinished) {
+			return err
+		}
+		r.duration = getTime() - r.timeZero
+		r.recorder.global.addApplied(&trace.Event{Type: trace.End}, events[len(events)-1])
+		return nil
 	})
 	if err := tasks.Wait(); err != nil {
 		return err
@@ -203,7 +228,7 @@ func (r *run) executeTrace() error {
 	profiles.Wait()
 	// Frames that were overtaken before the end may still arrive, and the other hosts must not see this one's shutdown.
 	if r.plan.subscriptionCount > 0 || r.cluster != nil {
-		sleepUntil(r.ctx, r.timeZero+duration+shutdownDelay)
+		sleepUntil(r.ctx, r.timeZero+r.duration+shutdownDelay)
 	}
 	return context.Cause(r.ctx)
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	goclient "github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/lab/history"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
@@ -32,7 +33,9 @@ func newSubscribeLimiter() *rate.Limiter {
 
 // subscriberGroup is the subscribers of one subscribe event.
 type subscriberGroup struct {
-	event    *trace.Event
+	event *trace.Event
+	// ctx ends when the subscribers leave.
+	ctx      context.Context
 	mutex    sync.Mutex // Guards checkers.
 	checkers []sequenceChecker
 }
@@ -43,9 +46,24 @@ type subscriber struct {
 	index int // In checkers.
 }
 
+func (s subscriber) updateChecker(update func(*sequenceChecker)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update(&s.checkers[s.index])
+}
+
+func (s subscriber) recordFrame(payload []byte, frames FrameOptions) {
+	s.updateChecker(func(checker *sequenceChecker) {
+		checker.checkPayload(payload, frames.Bytes)
+		checker.checkFrame(payload, getTime(), frames.getLongSilence())
+	})
+}
+
 // subscriberSession is a client that carries up to subscribersPerSession subscribers.
 type subscriberSession struct {
-	relay            *relay
+	relay *relay
+	// ctx ends with the run, or when the subscriber of a dedicated session leaves.
+	ctx              context.Context
 	subscriberCount  int
 	countByBroadcast map[int]int
 	wake             chan struct{}
@@ -59,6 +77,11 @@ type subscriberSession struct {
 // subscriberSet holds the subscribers at one relay, across its restarts.
 type subscriberSet struct {
 	relay *relay
+	// getGoViewer returns the Go client that the subscribers without their own connection share.
+	getGoViewer func() *goclient.Client
+	// sharedSessions is the part of sessions that takes further subscribers.
+	sharedSessions                  []*subscriberSession
+	subscriberCount, dedicatedCount int
 
 	mutex    sync.Mutex // Guards changes of the fields below against wakeSessions and getSubscriberGroup.
 	groups   []*subscriberGroup
@@ -74,18 +97,61 @@ func (s *subscriberSet) applyEvents(events []*trace.Event) {
 		if event.Type != trace.Subscribe {
 			continue
 		}
-		added := &subscriberGroup{event: event, checkers: make([]sequenceChecker, event.Count)}
+		added := &subscriberGroup{event: event, ctx: s.relay.run.newViewerContext(event), checkers: make([]sequenceChecker, event.Count)}
 		s.mutex.Lock()
 		s.groups = append(s.groups, added)
 		s.mutex.Unlock()
 		for index := 0; index < event.Count && event.Broadcast >= 0; index++ {
-			session := s.selectSession(event.Broadcast)
-			session.countByBroadcast[event.Broadcast]++
-			session.subscriberCount++
-			session.addIdle(subscriber{added, index})
-			session.wakeSession()
+			s.addSubscriber(subscriber{added, index})
 		}
 	}
+}
+
+// newViewerContext returns a context that ends when the subscribers of event leave.
+func (r *run) newViewerContext(event *trace.Event) context.Context {
+	leaveTime, isLeaving := event.GetLeaveTime()
+	if !isLeaving {
+		return r.ctx
+	}
+	ctx, cancel := context.WithCancel(r.ctx)
+	r.clients.Go(func() {
+		defer cancel()
+		select {
+		case <-r.timeZeroKnown:
+			sleepUntil(ctx, r.timeZero+leaveTime)
+		case <-ctx.Done():
+		}
+	})
+	return ctx
+}
+
+func (s *subscriberSet) addSubscriber(member subscriber) {
+	r := s.relay.run
+	s.subscriberCount++
+	isDedicated := float64(s.dedicatedCount+1) <= r.options.DedicatedSubscriberShare*float64(s.subscriberCount)
+	if isDedicated {
+		s.dedicatedCount++
+	}
+	var session *subscriberSession
+	switch {
+	case r.plan.Clients == trace.GoClients && isDedicated:
+		r.clients.Go(func() { r.runGoViewer(member.ctx, r.dialGoClient(member.ctx, s.relay, nil), member) })
+		return
+	case r.plan.Clients == trace.GoClients:
+		if s.getGoViewer == nil {
+			s.getGoViewer = sync.OnceValue(func() *goclient.Client { return r.dialGoClient(r.ctx, s.relay, nil) })
+		}
+		r.clients.Go(func() { r.runGoViewer(member.ctx, s.getGoViewer(), member) })
+		return
+	case isDedicated:
+		session = s.addSession(member.ctx)
+	default:
+		session = s.selectSession(member.event.Broadcast)
+		session.countByBroadcast[member.event.Broadcast]++
+		session.subscriberCount++
+	}
+	session.addIdle(member)
+	session.wakeSession()
 }
 
 // getSubscriberGroup returns the group of the relay's subscribe event with index, or nil if that has not been applied.
@@ -111,12 +177,17 @@ func (a *subscriberGroup) isReceiving() bool {
 }
 
 func (s *subscriberSet) selectSession(broadcast int) *subscriberSession {
-	for _, session := range s.sessions {
+	for _, session := range s.sharedSessions {
 		if session.subscriberCount < subscribersPerSession && session.countByBroadcast[broadcast] < subscribersPerTrack {
 			return session
 		}
 	}
-	added := &subscriberSession{relay: s.relay, countByBroadcast: map[int]int{}, wake: make(chan struct{}, 1)}
+	s.sharedSessions = append(s.sharedSessions, s.addSession(s.relay.run.ctx))
+	return s.sharedSessions[len(s.sharedSessions)-1]
+}
+
+func (s *subscriberSet) addSession(ctx context.Context) *subscriberSession {
+	added := &subscriberSession{relay: s.relay, ctx: ctx, countByBroadcast: map[int]int{}, wake: make(chan struct{}, 1)}
 	added.retryTimer = time.AfterFunc(redialDelay, added.wakeSession)
 	s.mutex.Lock()
 	s.sessions = append(s.sessions, added)
@@ -142,10 +213,17 @@ func (s *subscriberSet) wakeSessions() {
 
 // appendSummaries appends one line per subscribe event, and adds to the counts in metadata.
 func (s *subscriberSet) appendSummaries(lines []history.Measurement, metadata *history.RunMetadata) []history.Measurement {
-	metadata.SubscriberSessionCount += len(s.sessions)
+	metadata.SubscriberSessionCount += len(s.sharedSessions) + s.dedicatedCount
+	if metadata.DedicatedSubscriberCount += s.dedicatedCount; s.getGoViewer != nil {
+		metadata.SubscriberSessionCount++
+	}
 	for _, summarized := range s.groups {
 		summarized.mutex.Lock()
-		summary := summarizeFrames(summarized.event.Line, summarized.checkers, s.relay.run.timeZero, s.relay.run.plan.GetDuration(), s.relay.run.options.Frames.getLongSilence())
+		duration := s.relay.run.duration
+		if leaveTime, isLeaving := summarized.event.GetLeaveTime(); isLeaving {
+			duration = min(duration, leaveTime-shutdownDelay) // A frame that was overtaken later may have been in flight.
+		}
+		summary := summarizeFrames(summarized.event.Line, summarized.checkers, s.relay.run.timeZero, duration, s.relay.run.options.Frames.getLongSilence())
 		for _, checker := range summarized.checkers {
 			if checker.hasSubscribed {
 				metadata.SubscriptionCount++
@@ -158,7 +236,15 @@ func (s *subscriberSet) appendSummaries(lines []history.Measurement, metadata *h
 }
 
 func (s *subscriberSession) connectSession(target *instance) {
-	s.relay.run.clients.Go(func() { s.relay.run.runClient(target.ctx, target, client{serveSession: s.serveSession}) })
+	if s.ctx.Err() != nil {
+		return
+	}
+	s.relay.run.clients.Go(func() {
+		ctx, cancel := context.WithCancel(target.ctx)
+		defer cancel()
+		defer context.AfterFunc(s.ctx, cancel)()
+		s.relay.run.runClient(ctx, target, client{serveSession: s.serveSession, isPaced: true})
+	})
 }
 
 func (s *subscriberSession) wakeSession() {
@@ -181,7 +267,7 @@ func (s *subscriberSession) serveSession(ctx context.Context, session *moqclient
 		s.idle = nil
 		s.mutex.Unlock()
 		s.addIdle(slices.DeleteFunc(idle, func(candidate subscriber) bool {
-			return s.relay.observer.followBroadcast(candidate.event.Broadcast, false) &&
+			return candidate.ctx.Err() != nil || s.relay.observer.followBroadcast(candidate.event.Broadcast, false) &&
 				s.relay.run.subscribeLimiter.Wait(ctx) == nil && s.openSubscription(session, candidate)
 		})...)
 		select {
@@ -196,22 +282,17 @@ func (s *subscriberSession) serveSession(ctx context.Context, session *moqclient
 
 // openSubscription reports whether it sent the request. If so, the subscriber becomes idle again at its end.
 func (s *subscriberSession) openSubscription(session *moqclient.Session, member subscriber) bool {
-	checker, longSilence := &member.checkers[member.index], s.relay.run.options.Frames.getLongSilence()
-	member.mutex.Lock()
-	checker.beginSubscription()
-	member.mutex.Unlock()
-	_, err := session.Subscribe(s.relay.run.plan.paths[member.event.Broadcast], trackName, moqclient.Handler{
-		OnFrame: func(frame moqclient.Frame) {
-			member.mutex.Lock()
-			defer member.mutex.Unlock()
-			checker.checkPayload(frame.Payload, s.relay.run.options.Frames.Bytes)
-			checker.checkFrame(frame.Payload, getTime(), longSilence)
-		},
+	member.updateChecker((*sequenceChecker).beginSubscription)
+	subscription, err := session.Subscribe(s.relay.run.plan.paths[member.event.Broadcast], trackName, moqclient.Handler{
+		OnFrame: func(frame moqclient.Frame) { member.recordFrame(frame.Payload, s.relay.run.options.Frames) },
 		OnEnd: func(error) {
 			s.addIdle(member)
 			s.relay.observer.followBroadcast(member.event.Broadcast, true)
 			s.retryTimer.Reset(redialDelay)
 		},
 	})
+	if _, isLeaving := member.event.GetLeaveTime(); isLeaving && err == nil {
+		context.AfterFunc(member.ctx, subscription.Close)
+	}
 	return err == nil
 }

@@ -79,7 +79,7 @@ func (s *Scenario) Generate() (*trace.Trace, error) {
 	g.now = trace.FromMilliseconds(s.DurationMS)
 	g.emitEvent(trace.Event{Type: trace.End})
 
-	generated := &trace.Trace{Relays: graph.relays, Links: graph.links, Events: g.events, Expectations: s.Expectations}
+	generated := &trace.Trace{Relays: graph.relays, Links: graph.links, Events: g.events, Expectations: s.Expectations, Clients: s.Clients}
 	if invalid, isInvalid := errors.AsType[*trace.LineError](generated.Resolve()); isInvalid {
 		key := "topology"
 		if index := invalid.Line - 1 - len(graph.relays) - len(graph.links); index >= 0 {

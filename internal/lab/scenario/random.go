@@ -20,6 +20,7 @@ const (
 	variationStream
 	silenceStream
 	standbyStream
+	viewerStream
 )
 
 func (s *Scenario) newRandom(stream uint64) *rand.Rand {

@@ -16,6 +16,7 @@ type Scenario struct {
 	Extends      string             `toml:"extends"`
 	Seed         int64              `toml:"seed"`
 	DurationMS   float64            `toml:"duration_ms" range:"1 1e9"`
+	Clients      trace.ClientKind   `toml:"clients"`
 	Topology     Topology           `toml:"topology"`
 	Workload     Workload           `toml:"workload"`
 	Events       map[string]Event   `toml:"events"`
@@ -65,17 +66,19 @@ type Link struct {
 
 // Workload describes the preloaded broadcasts, their subscribers and the background churn.
 type Workload struct {
-	Broadcasts      int      `toml:"broadcasts" range:"0 1e7"`
-	Subscribers     int      `toml:"subscribers" range:"0 1e8"`
-	Origins         []string `toml:"origins"`
-	OriginZipf      float64  `toml:"origin_zipf" range:"0 10"`
-	ViewerZipf      float64  `toml:"viewer_zipf" range:"0 10"`
-	StartsPerSecond float64  `toml:"starts_per_second" range:"0 1e5"`
-	EndsPerSecond   float64  `toml:"ends_per_second" range:"0 1e5"`
-	ChurnEndMS      float64  `toml:"churn_end_ms" range:"0 1e9"`
-	SilentShare     float64  `toml:"silent_share" range:"0 1"`
-	StandbyShare    float64  `toml:"standby_share" range:"0 1"`
-	Republish       bool     `toml:"republish"`
+	Broadcasts       int      `toml:"broadcasts" range:"0 1e7"`
+	Subscribers      int      `toml:"subscribers" range:"0 1e8"`
+	Origins          []string `toml:"origins"`
+	OriginZipf       float64  `toml:"origin_zipf" range:"0 10"`
+	ViewerZipf       float64  `toml:"viewer_zipf" range:"0 10"`
+	StartsPerSecond  float64  `toml:"starts_per_second" range:"0 1e5"`
+	EndsPerSecond    float64  `toml:"ends_per_second" range:"0 1e5"`
+	ViewersPerSecond float64  `toml:"viewers_per_second" range:"0 1e5"`
+	ViewerDurationMS float64  `toml:"viewer_duration_ms" range:"0 1e9"`
+	ChurnEndMS       float64  `toml:"churn_end_ms" range:"0 1e9"`
+	SilentShare      float64  `toml:"silent_share" range:"0 1"`
+	StandbyShare     float64  `toml:"standby_share" range:"0 1"`
+	Republish        bool     `toml:"republish"`
 }
 
 // Event is a trace event applied to a selection of relays or links, or a compound event.

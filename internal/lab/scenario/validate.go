@@ -49,6 +49,9 @@ func (s *Scenario) validateKeys() error {
 	if err := s.validateRanges("", reflect.ValueOf(*s)); err != nil {
 		return err
 	}
+	if err := s.Clients.Validate(); err != nil {
+		return s.newKeyError("clients", "%v", err)
+	}
 	if slices.ContainsFunc(s.Topology.Versions, func(version int) bool { return version != 1 && version != 2 }) {
 		return s.newKeyError("topology.versions", "is %v, expected elements 1 or 2", s.Topology.Versions)
 	}

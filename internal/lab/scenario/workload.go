@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -63,7 +64,23 @@ func (g *generator) scheduleWorkload() error {
 	if workload.EndsPerSecond > 0 {
 		g.scheduleArrivals(random, 0, churnEnd, 1000/workload.EndsPerSecond, func() { g.endBroadcast(trace.Event{}) })
 	}
+	if workload.ViewersPerSecond > 0 {
+		g.scheduleViewers(churnEnd)
+	}
 	return nil
+}
+
+// scheduleViewers adds single subscribers until churnEnd. Each stays for an exponentially distributed time.
+func (g *generator) scheduleViewers(churnEnd time.Duration) {
+	random, distribution := g.newRandom(viewerStream), newZipfDistribution(max(g.Workload.Broadcasts, 1), g.Workload.ViewerZipf)
+	g.scheduleArrivals(random, 0, churnEnd, 1000/g.Workload.ViewersPerSecond, func() {
+		if len(g.livePublishers) > 0 {
+			g.emitEvent(trace.Event{
+				Type: trace.Subscribe, Relay: random.IntN(len(g.relays)), Name: g.livePublishers[distribution.drawRank(random)%len(g.livePublishers)].name,
+				Duration: trace.FromMilliseconds(math.Ceil(min(random.ExpFloat64()*g.Workload.ViewerDurationMS, g.DurationMS))),
+			})
+		}
+	})
 }
 
 // emitSubscriptions gives each preloaded broadcast a Zipf share of the
@@ -171,8 +188,11 @@ func (g *generator) emitStormPart(endCount, startCount int, isSilent bool) {
 }
 
 // removePublishers forgets the publishers of a relay that went down and, with
-// workload.republish, schedules their names at other relays.
+// workload.republish, schedules their names at other relays. Go clients move by themselves instead.
 func (g *generator) removePublishers(relay int) {
+	if g.Clients == trace.GoClients {
+		return
+	}
 	g.livePublishers = slices.DeleteFunc(g.livePublishers, func(live publisher) bool {
 		if live.relay == relay && g.Workload.Republish {
 			g.scheduleAction(g.now+republishDelay, func() error {

@@ -147,6 +147,7 @@ func (p *parser) parseEvent(eventType EventType, lineNumber int) {
 	case Unpublish:
 		event.Storm, event.Silent = string(p.fields["storm"]) == "true", parseOrZero[bool](p, "silent")
 	case Subscribe:
+		replaceIfSet(&event.Duration, p.parseDuration("duration_ms"))
 		if count := parseOptional[integer](p, "count"); count != nil {
 			if event.Count = int(*count); event.Count == 0 {
 				p.recordError("count is 0, expected at least 1")
@@ -161,7 +162,10 @@ func (p *parser) parseEvent(eventType EventType, lineNumber int) {
 	case Mark:
 		event.Label = parseRequired[string](p, "label")
 	case End:
-		p.trace.Expectations = parseOrZero[Expectations](p, "expectations")
+		p.trace.Expectations, p.trace.Clients = parseOrZero[Expectations](p, "expectations"), parseOrZero[ClientKind](p, "clients")
+		if err := p.trace.Clients.Validate(); err != nil {
+			p.recordError("clients %v", err)
+		}
 	}
 	p.trace.Events = append(p.trace.Events, event)
 }

@@ -89,7 +89,7 @@ func (r *resolver) resolveRelay(index int) error {
 	if err := validateName(relay.Name); err != nil {
 		return err
 	}
-	return validateVersion(relay.Version, relay.Build)
+	return ValidateVersion(relay.Version, relay.Build)
 }
 
 func (r *resolver) resolveLink(index int) error {
@@ -156,6 +156,9 @@ func (r *resolver) resolveRelayEvent(event *Event) error {
 		if event.Count < 0 {
 			return fmt.Errorf("count is %d, expected at least 1", event.Count)
 		}
+		if event.Duration < 0 {
+			return fmt.Errorf("duration_ms is %v, expected at least 0", ToMilliseconds(event.Duration))
+		}
 		event.Count = max(event.Count, 1)
 	case Kill, Stop:
 		r.isDown[event.Relay] = true
@@ -167,7 +170,7 @@ func (r *resolver) resolveRelayEvent(event *Event) error {
 			event.Version = r.versions[event.Relay]
 		}
 		r.isDown[event.Relay], r.versions[event.Relay] = false, event.Version
-		return validateVersion(event.Version, event.Build)
+		return ValidateVersion(event.Version, event.Build)
 	}
 	if event.Type.HasName() {
 		return validateName(event.Name)
@@ -226,7 +229,8 @@ func validateName(name string) error {
 	return nil
 }
 
-func validateVersion(version int, build Build) error {
+// ValidateVersion returns an error unless a relay can start with version and build.
+func ValidateVersion(version int, build Build) error {
 	if build != "" && build != NewBuild && build != OldBuild {
 		return fmt.Errorf("build is %q, expected %q or %q", build, NewBuild, OldBuild)
 	}

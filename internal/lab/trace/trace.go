@@ -3,6 +3,7 @@
 package trace
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 	"time"
@@ -25,10 +26,25 @@ type Trace struct {
 	Links  []Link
 	// Events are in order of Time, and the last one is the only End.
 	Events []Event
-	// Expectations are stored on the end line.
+	// Expectations and Clients are stored on the end line.
 	Expectations Expectations
+	Clients      ClientKind
 	// Names lists the distinct names in order of first Publish. Set by Resolve.
 	Names []string
+}
+
+// ClientKind selects the publishers and subscribers. With the zero value, they are plain sessions that stay at their relay.
+type ClientKind string
+
+// GoClients use the Go package, and move to another relay when theirs drains or fails.
+const GoClients ClientKind = "go"
+
+// Validate returns an error for an unknown kind.
+func (k ClientKind) Validate() error {
+	if k != "" && k != GoClients {
+		return fmt.Errorf("is %q, expected %q or no value", k, GoClients)
+	}
+	return nil
 }
 
 // Relay is one relay process.
@@ -108,6 +124,8 @@ const (
 	Impair    EventType = "impair"
 	Mark      EventType = "mark"
 	End       EventType = "end"
+	// Move occurs only in a history: the publisher of Broadcast that is or last was at Relay continues at To.
+	Move EventType = "move"
 )
 
 // HasName reports whether events of this type have Name and Broadcast.
@@ -128,12 +146,14 @@ type Event struct {
 	Type EventType
 	Time time.Duration // negative in the preload
 
-	Relay     int    // index into Trace.Relays
-	Name      string // broadcast name
-	Broadcast int    // index into Trace.Names, or -1 if Name is never published; set by Resolve
-	Count     int    // Subscribe: number of subscribers; Resolve replaces 0 with 1
-	Version   int    // Start: 1 or 2; Resolve replaces 0 with the relay's previous version
-	Build     Build  // Start
+	Relay     int           // index into Trace.Relays
+	Name      string        // broadcast name
+	Broadcast int           // index into Trace.Names, or -1 if Name is never published; set by Resolve
+	Count     int           // Subscribe: number of subscribers; Resolve replaces 0 with 1
+	Version   int           // Start: 1 or 2; Resolve replaces 0 with the relay's previous version
+	Build     Build         // Start
+	To        int           // Move: index into Trace.Relays
+	Duration  time.Duration // Subscribe: the time until the subscribers leave, from time 0 in the preload, or 0 if they stay
 
 	A, B       int         // relay indexes in the order of the line, which OneWay refers to
 	Link       int         // index into Trace.Links; set by Resolve
@@ -144,6 +164,11 @@ type Event struct {
 	Silent bool // Unpublish
 	OneWay bool // Cut, Heal
 	Storm  bool // Publish, Unpublish: reported apart from background churn
+}
+
+// GetLeaveTime returns when the subscribers of a Subscribe event leave, if they do.
+func (e *Event) GetLeaveTime() (leaveTime time.Duration, isLeaving bool) {
+	return max(e.Time, 0) + e.Duration, e.Duration > 0
 }
 
 // Expectations are limits that a scenario sets beyond the promises. A nil field sets no limit.

@@ -33,6 +33,8 @@ type encodedLine struct {
 	OneWay        bool         `json:"one_way,omitempty"`
 	Storm         bool         `json:"storm,omitempty"`
 	Expectations  Expectations `json:"expectations,omitzero"`
+	Clients       ClientKind   `json:"clients,omitempty"`
+	Duration      float64      `json:"duration_ms,omitempty"`
 }
 
 // WriteFile writes a resolved trace to path.
@@ -86,7 +88,7 @@ func Write(writer io.Writer, trace *Trace) error {
 func encodeEvent(trace *Trace, event *Event) encodedLine {
 	line := encodedLine{
 		Type: string(event.Type), Time: encodeDuration(&event.Time), Name: event.Name, Version: event.Version, Build: event.Build,
-		Count: event.Count, Silent: event.Silent, OneWay: event.OneWay, Storm: event.Storm,
+		Count: event.Count, Silent: event.Silent, OneWay: event.OneWay, Storm: event.Storm, Duration: ToMilliseconds(event.Duration),
 	}
 	if event.Type.HasRelay() {
 		line.Relay = trace.Relays[event.Relay].Name
@@ -101,7 +103,7 @@ func encodeEvent(trace *Trace, event *Event) encodedLine {
 	case Mark:
 		line.Label = &event.Label
 	case End:
-		line.Expectations = trace.Expectations
+		line.Expectations, line.Clients = trace.Expectations, trace.Clients
 	}
 	return line
 }
