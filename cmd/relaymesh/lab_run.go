@@ -75,13 +75,16 @@ func (c *labRunCommand) Run(ctx context.Context) error {
 	if err := runner.RunTrace(ctx, workload, options); err != nil {
 		return err
 	}
-	if len(c.Hosts) > 1 {
-		fmt.Printf("This host's share is in %s. Copy all hosts' directories to one machine and run:\n  relaymesh lab check %s DIRECTORY/%s...\n",
-			c.Out, tracePath, history.FileName)
+	if c.HostIndex > 0 {
+		fmt.Printf("This host's share is in %s. The first host checks the run.\n", c.Out)
 		return nil
 	}
 	fmt.Fprintf(os.Stderr, "Checking the history. The results are in %s.\n\n", c.Out)
-	return (&labCheckCommand{Histories: []string{filepath.Join(c.Out, history.FileName)}, Out: c.Out}).checkHistories(workload)
+	checker := &labCheckCommand{Out: c.Out}
+	for hostIndex := range max(len(c.Hosts), 1) {
+		checker.Histories = append(checker.Histories, filepath.Join(runner.GetHostDirectory(c.Out, hostIndex), history.FileName))
+	}
+	return checker.checkHistories(workload)
 }
 
 // loadWorkload returns the trace, and a file content whose line numbers are the trace's.

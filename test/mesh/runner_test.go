@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/lab/history"
+	"github.com/relaymesh/relaymesh/internal/lab/report"
 )
 
 // writePairTrace returns a trace of two relays, whose events start on line 4.
@@ -198,6 +199,9 @@ func TestHistoriesOfThreeHostsPassTogether(t *testing.T) {
 	}
 	output, err := exec.Command(binaryPath, arguments...).CombinedOutput()
 	require.NoError(t, err, string(output))
+	summary, err := os.ReadFile(labs[0].getPath(report.SummaryFileName))
+	require.NoError(t, err)
+	require.Equal(t, string(output), string(summary), "the first host must check the histories of all")
 }
 
 func TestHostsWithDifferentTracesRefuseToStart(t *testing.T) {

@@ -1,10 +1,7 @@
 package report
 
 import (
-	"math"
-	"slices"
 	"sync"
-	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/check"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
@@ -66,41 +63,20 @@ func (t seriesTable) getSeries(phase, series int) *Latency {
 // latencyCollector sorts the checker's samples into phases and series.
 type latencyCollector struct {
 	report       *Report
-	linksByRelay [][]*trace.Link
+	linksByRelay [][]trace.Link
 
 	mutex sync.Mutex // Guards table and the report's histograms and counts.
 	table seriesTable
 }
 
 func newLatencyCollector(r *Report) *latencyCollector {
-	c := &latencyCollector{report: r, linksByRelay: make([][]*trace.Link, r.RelayCount), table: make(seriesTable, len(r.Phases))}
-	for index := range r.workload.Links {
-		link := &r.workload.Links[index]
-		c.linksByRelay[link.A], c.linksByRelay[link.B] = append(c.linksByRelay[link.A], link), append(c.linksByRelay[link.B], link)
-	}
-	return c
-}
-
-// computeFloors returns the smallest sum of link delays from each origin to relay, through relays with transit.
-func (c *latencyCollector) computeFloors(relay int) []time.Duration {
-	floors := slices.Repeat([]time.Duration{math.MaxInt64}, len(c.linksByRelay))
-	floors[relay] = 0
-	for queue := []int{relay}; len(queue) > 0; queue = queue[1:] {
-		if queue[0] != relay && c.report.workload.Relays[queue[0]].NoTransit {
-			continue
-		}
-		for _, link := range c.linksByRelay[queue[0]] {
-			if neighbor, floor := link.A+link.B-queue[0], floors[queue[0]]+link.Delay; floor < floors[neighbor] {
-				floors[neighbor], queue = floor, append(queue, neighbor)
-			}
-		}
-	}
-	return floors
+	return &latencyCollector{report: r, linksByRelay: r.workload.GroupLinksByRelay(), table: make(seriesTable, len(r.Phases))}
 }
 
 // addSamples may be called concurrently. A start or an end belongs to the phase of its cause.
 func (c *latencyCollector) addSamples(relay int, samples []check.Sample) {
-	floors, table := c.computeFloors(relay), make(seriesTable, len(c.table))
+	floors, _ := c.report.workload.ComputeShortestPaths(c.linksByRelay, relay)
+	table := make(seriesTable, len(c.table))
 	restartTimes, reappearanceTimes, falseEndCounts := histogram{}, histogram{}, make([]int64, len(c.table))
 	for _, sample := range samples {
 		switch sample.Kind {

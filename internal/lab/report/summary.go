@@ -67,6 +67,9 @@ func (r *Report) describeRun() []string {
 	if subscribers.Sample < 1 {
 		sampling = fmt.Sprintf("Subscribers are sampled (%.3g%% of the subscribe events)", 100*subscribers.Sample)
 	}
+	if subscribers.DedicatedSubscribers+subscribers.DedicatedPublishers > 0 {
+		lines = append(lines, fmt.Sprintf("%d subscribers and up to %d publishers at once had their own connection.", subscribers.DedicatedSubscribers, subscribers.DedicatedPublishers))
+	}
 	return append(lines,
 		fmt.Sprintf("%s: %d of the trace's %d subscriptions existed, on %d sessions.", sampling, subscribers.Subscriptions, subscribers.InTrace, subscribers.Sessions),
 		fmt.Sprintf("Frames: %d received, %d lost, %d duplicated; %d subscribe events stalled.",

@@ -16,11 +16,14 @@ type Subscribers struct {
 	InTrace int64   `json:"in_trace"`
 	Sample  float64 `json:"sample"`
 	// Subscriptions counts those that really existed, and Sessions the sessions that carried them.
-	Subscriptions    int   `json:"subscriptions"`
-	Sessions         int   `json:"sessions"`
-	ReceivedFrames   int64 `json:"received_frames"`
-	LostFrames       int64 `json:"lost_frames"`
-	DuplicatedFrames int64 `json:"duplicated_frames"`
+	Subscriptions int `json:"subscriptions"`
+	Sessions      int `json:"sessions"`
+	// DedicatedSubscribers and DedicatedPublishers had a connection each. See history.RunMetadata.
+	DedicatedSubscribers int   `json:"dedicated_subscribers"`
+	DedicatedPublishers  int   `json:"dedicated_publishers"`
+	ReceivedFrames       int64 `json:"received_frames"`
+	LostFrames           int64 `json:"lost_frames"`
+	DuplicatedFrames     int64 `json:"duplicated_frames"`
 }
 
 // FrameGaps totals the gaps that ended in a phase. The subscribers of one event share a gap.
@@ -84,6 +87,8 @@ func (r *Report) summarizeFrames(measurements *history.Measurements) {
 	for _, host := range r.Hosts {
 		r.Subscribers.Subscriptions += host.SubscriptionCount
 		r.Subscribers.Sessions += host.SubscriberSessionCount
+		r.Subscribers.DedicatedSubscribers += host.DedicatedSubscriberCount
+		r.Subscribers.DedicatedPublishers += host.DedicatedPublisherCount
 	}
 	for _, phase := range r.Phases {
 		phase.FrameGaps = &FrameGaps{}

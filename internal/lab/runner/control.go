@@ -58,12 +58,8 @@ func (r *run) writeFleetFile() error {
 	return os.WriteFile(filepath.Join(r.options.OutputDirectory, fleetFileName), content, 0o644)
 }
 
-// serveControlRequests answers the requests at Options.ControlPath until ctx ends.
-func (r *run) serveControlRequests(ctx context.Context, finishRun func()) error {
-	listener, err := net.Listen("unix", r.options.ControlPath)
-	if err != nil {
-		return fmt.Errorf("--control: %w", err)
-	}
+// serveControlRequests answers requests until ctx ends, and then closes listener.
+func (r *run) serveControlRequests(ctx context.Context, listener net.Listener, finishRun func()) error {
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	for {
 		connection, err := listener.Accept()
@@ -78,7 +74,7 @@ func (r *run) serveControlRequests(ctx context.Context, finishRun func()) error 
 			var response controlResponse
 			err := json.NewDecoder(connection).Decode(&request)
 			if err == nil && request.IsFinish {
-				finishRun()
+				defer finishRun() // After the response, which the exit of the lab could otherwise overtake.
 			} else if err == nil {
 				err = r.deployRelay(ctx, request)
 			}

@@ -44,7 +44,7 @@ func ResolveHost(host string) (netip.AddrPort, error) {
 	return address, nil
 }
 
-// hostStatus is all that hosts exchange. Times are on the sender's monotonic clock.
+// hostStatus is all that hosts exchange during a run. Times are on the sender's monotonic clock.
 type hostStatus struct {
 	// Fingerprint covers everything on which the hosts must agree.
 	Fingerprint string        `json:"fingerprint"`
@@ -53,12 +53,15 @@ type hostStatus struct {
 	BarrierTimes []time.Duration `json:"barrier_times_ns"`
 }
 
-// cluster synchronizes the hosts of one run. Each host only reads the others' status.
+// cluster synchronizes the hosts of one run. Each host only reads the others' status and results.
 type cluster struct {
 	others   []netip.AddrPort
 	server   *http.Server
 	client   *http.Client
 	readings []clockReading // Of the other hosts, at the last barrier.
+	// resultsWritten is closed once resultDirectory is set, and holds the run's files.
+	resultsWritten  chan struct{}
+	resultDirectory string
 
 	mutex  sync.Mutex // Guards status.
 	status hostStatus
@@ -67,7 +70,7 @@ type cluster struct {
 func computeFingerprint(hostPlan *plan, options Options, authorityPEM []byte) string {
 	digest := sha256.New()
 	_ = trace.Write(digest, hostPlan.Trace) // A hash accepts every write.
-	fmt.Fprintln(digest, hostPlan.Events[len(hostPlan.Events)-1].Line, hostPlan.subscribeSample, options.Seed, options.Hosts, options.Frames, string(authorityPEM))
+	fmt.Fprintln(digest, hostPlan.Events[len(hostPlan.Events)-1].Line, hostPlan.subscribeSample, hostPlan.hostByRelay, options.Seed, options.Hosts, options.Frames, string(authorityPEM))
 	return fmt.Sprintf("%x", digest.Sum(nil))
 }
 
@@ -78,7 +81,11 @@ func startCluster(hosts []netip.AddrPort, hostIndex int, fingerprint string) (*c
 	if err != nil {
 		return nil, fmt.Errorf("listen as host %d: %w", hostIndex, err)
 	}
-	c.server = &http.Server{Handler: http.HandlerFunc(c.serveStatus), ReadHeaderTimeout: 10 * time.Second}
+	handlers := http.NewServeMux()
+	handlers.HandleFunc("GET /{$}", c.serveStatus)
+	handlers.HandleFunc("GET /{name}", c.serveResult)
+	c.resultsWritten = make(chan struct{})
+	c.server = &http.Server{Handler: handlers, ReadHeaderTimeout: 10 * time.Second}
 	go func() { _ = c.server.Serve(listener) }()
 	return c, nil
 }

@@ -6,9 +6,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/identity"
@@ -29,6 +27,9 @@ type plan struct {
 	hostIndex   int
 	hostByRelay []int
 	localRelays []int
+	// loads is the result of estimateLoads, or nil with one host. localLoad is its sum over localRelays.
+	loads     []int64
+	localLoad int64
 	// relayNames and paths are the trace's relay and broadcast names as the relays see them.
 	relayNames []string
 	paths      []string
@@ -45,7 +46,17 @@ type plan struct {
 
 // newPlan returns the share of host hostIndex. A nil subscribeSample selects the fraction automatically.
 func newPlan(workload *trace.Trace, hostIndex, hostCount int, subscribeSample *float64, seed uint64) *plan {
-	p := &plan{Trace: workload, hostIndex: hostIndex, hostByRelay: assignHosts(workload.Relays, hostCount), burstTimes: listBurstTimes(workload.Events)}
+	p := &plan{Trace: workload, hostIndex: hostIndex, hostByRelay: make([]int, len(workload.Relays)), burstTimes: listBurstTimes(workload.Events)}
+	p.subscribeSample = *cmp.Or(subscribeSample, new(chooseSubscribeSample(workload, hostCount)))
+	if hostCount > 1 {
+		p.loads = estimateLoads(workload, p.subscribeSample)
+		p.hostByRelay = assignHosts(workload.Relays, p.loads, hostCount)
+	}
+	for relay, load := range p.loads {
+		if p.isLocal(relay) {
+			p.localLoad += load
+		}
+	}
 	for index, relay := range workload.Relays {
 		p.relayNames = append(p.relayNames, hashInvalidName(identity.ValidateName(relay.Name) == nil, relay.Name))
 		if p.isLocal(index) {
@@ -63,7 +74,6 @@ func newPlan(workload *trace.Trace, hostIndex, hostCount int, subscribeSample *f
 			}
 		}
 	}
-	p.subscribeSample = *cmp.Or(subscribeSample, new(chooseSubscribeSample(workload, hostCount)))
 	p.selectEvents(seed)
 	p.findDedicatedPublishers(false)
 	return p
@@ -86,31 +96,6 @@ func hashInvalidName(isValid bool, name string) string {
 	}
 	digest := sha256.Sum256([]byte(name))
 	return fmt.Sprintf("sha256-%x", digest[:16])
-}
-
-// assignHosts gives each region, largest first, to the host with the fewest
-// relays. With fewer regions than hosts, it cuts the list of regions into equal parts.
-func assignHosts(relays []trace.Relay, hostCount int) []int {
-	relaysByRegion := map[string][]int{}
-	for index, relay := range relays {
-		relaysByRegion[relay.Region] = append(relaysByRegion[relay.Region], index)
-	}
-	groups := slices.SortedFunc(maps.Values(relaysByRegion), func(a, b []int) int { return cmp.Or(len(b)-len(a), a[0]-b[0]) })
-	hostByRelay, relayCounts := make([]int, len(relays)), make([]int, hostCount)
-	if len(groups) < hostCount {
-		for position, relay := range slices.Concat(groups...) {
-			hostByRelay[relay] = position * hostCount / len(relays)
-		}
-		return hostByRelay
-	}
-	for _, group := range groups {
-		host := slices.Index(relayCounts, slices.Min(relayCounts))
-		relayCounts[host] += len(group)
-		for _, relay := range group {
-			hostByRelay[relay] = host
-		}
-	}
-	return hostByRelay
 }
 
 func chooseSubscribeSample(workload *trace.Trace, hostCount int) float64 {

@@ -42,10 +42,25 @@ func TestOnlySilentAndReplacedPublishersGetDedicatedSessions(t *testing.T) {
 	require.Equal(t, 4, hostPlan.peakNameCount)
 }
 
-func TestHostsGetWholeRegionsUnlessThereAreTooFew(t *testing.T) {
+func TestHostsGetEqualLoadsInOrderOfRegion(t *testing.T) {
 	relays := buildTrace(t, []string{"eu", "us", "us", "asia", "us", "eu"}).Relays
-	require.Equal(t, []int{1, 0, 0, 1, 0, 1}, assignHosts(relays, 2))
-	require.Equal(t, []int{2, 0, 0, 3, 1, 2}, assignHosts(relays, 4))
+	require.Equal(t, []int{1, 0, 0, 1, 0, 1}, assignHosts(relays, []int64{10, 10, 10, 10, 10, 10}, 2))
+	require.Equal(t, []int{1, 0, 1, 1, 1, 1}, assignHosts(relays, []int64{10, 50, 10, 10, 10, 10}, 2))
+	require.Equal(t, []int{1, 0, 0, 3, 0, 2}, assignHosts(relays, []int64{10, 10, 10, 900, 10, 10}, 4), "every host needs a relay")
+}
+
+func TestLoadCountsATrackOncePerLink(t *testing.T) {
+	workload := buildTrace(t, []string{"eu", "eu", "eu"},
+		trace.Event{Type: trace.Publish, Name: "live/a"},
+		trace.Event{Type: trace.Subscribe, Name: "live/a", Relay: 1, Count: 2},
+		trace.Event{Type: trace.Subscribe, Name: "live/a", Relay: 2, Count: 5},
+	)
+	workload.Links = []trace.Link{{A: 0, B: 1}, {A: 1, B: 2}}
+	require.Equal(t, []int64{
+		relayLoad + linkEndLoad + forwardedTrackLoad,
+		relayLoad + 2*linkEndLoad + 2*forwardedTrackLoad + 2*subscriptionLoad,
+		relayLoad + linkEndLoad + forwardedTrackLoad + 5*subscriptionLoad,
+	}, estimateLoads(workload, 1))
 }
 
 func TestHostsSplitOneSubscribeSample(t *testing.T) {

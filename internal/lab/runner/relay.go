@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -84,7 +85,9 @@ func (r *relay) startInstance(start *trace.Event) error {
 		return err
 	}
 	defer logFile.Close()
-	command.Stdout, command.Stderr, command.Env = logFile, logFile, r.run.relayEnvironment
+	command.Stdout, command.Stderr = logFile, logFile
+	// A GOMAXPROCS in relayEnvironment takes precedence.
+	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", r.run.plan.getProcessorCount(r.index, runtime.NumCPU()))}, r.run.relayEnvironment...)
 	if started.process, err = r.run.relaySpawner.startProcess(command, slices.Index(r.run.plan.localRelays, r.index)); err != nil {
 		return err
 	}

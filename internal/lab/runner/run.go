@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -100,11 +101,11 @@ func RunTrace(ctx context.Context, workload *trace.Trace, options Options) error
 		return err
 	}
 	r.recorder = &recorder{writer: history.NewWriter(historyFile, workload.Relays), byRelay: make([]recordList, len(workload.Relays))}
-	return errors.Join(r.runMesh(), historyFile.Close())
+	return errors.Join(r.runMesh(ctx), historyFile.Close())
 }
 
 // runMesh acquires the run's resources, and releases them after the last event.
-func (r *run) runMesh() (err error) {
+func (r *run) runMesh(ctx context.Context) (err error) {
 	if r.subnet, err = reserveSubnet(); err != nil {
 		return err
 	}
@@ -156,7 +157,10 @@ func (r *run) runMesh() (err error) {
 	if err != nil {
 		return err
 	}
-	return errors.Join(r.writeMeasurements(), r.writeOverhead())
+	if err = errors.Join(r.writeMeasurements(), r.writeOverhead()); err != nil || r.cluster == nil {
+		return err
+	}
+	return r.exchangeResults(ctx)
 }
 
 // executeTrace runs from time 0 to the end event, and completes the history.
@@ -169,6 +173,13 @@ func (r *run) executeTrace() error {
 			return err
 		}
 		r.cpuLoad = append(r.cpuLoad, load)
+	}
+	var control net.Listener
+	if r.options.ControlPath != "" {
+		var err error
+		if control, err = net.Listen("unix", r.options.ControlPath); err != nil {
+			return fmt.Errorf("--control: %w", err)
+		}
 	}
 	var profiles sync.WaitGroup
 	for _, name := range r.options.ProfiledRelays {
@@ -183,8 +194,10 @@ func (r *run) executeTrace() error {
 	tasks.Go(func() error { return r.adjustParallelism(scheduleContext) })
 	eventContext, cancelEvents := context.WithCancelCause(ctx)
 	defer cancelEvents(nil)
-	if r.options.ControlPath != "" {
-		tasks.Go(func() error { return r.serveControlRequests(scheduleContext, func() { cancelEvents(errFinished) }) })
+	if control != nil {
+		tasks.Go(func() error {
+			return r.serveControlRequests(scheduleContext, control, func() { cancelEvents(errFinished) })
+		})
 	}
 	tasks.Go(func() error {
 		if err := r.sampleMarks(eventContext, events); !errors.Is(err, errFinished) {
