@@ -4,23 +4,21 @@ import (
 	"math"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 	"github.com/relaymesh/relaymesh/internal/wait"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 const (
-	// The limit on the clock readings of one stream. The Go client sends at most two a second.
-	maxClockReadingRate  = 10
-	maxClockReadingBurst = 64
-
 	// maxExactLeaseCount is the most publications of one origin and stream that get leases of their own for a short lag.
 	maxExactLeaseCount = 256
 )
+
+// clockReadingLimit applies to each stream. The Go client sends at most two readings a second.
+var clockReadingLimit = quicloop.RateLimit{Interval: time.Second / 10, BurstCount: 64}
 
 // leaseReporter turns the output of an announceWriter into that of a v1.StreamLeasedAnnounce.
 // Relay.mutex guards it.
@@ -33,8 +31,9 @@ type leaseReporter struct {
 	// aliases has the same for the aliases of each such origin that the stream has used. It is usually nil.
 	aliases map[uint64]map[uint64]timing.Time
 	// clockOffset is at most the client's time minus the relay's.
-	clockOffset time.Duration
-	isReportDue bool
+	clockOffset   time.Duration
+	clockReadings quicloop.TokenBucket
+	isReportDue   bool
 	// earlyTimer sends a report between two of the session's reportSchedule. It is nil until one is needed.
 	earlyTimer *time.Timer
 	sendReport func()
@@ -57,24 +56,24 @@ func (c *client) serveLeasedAnnouncements(stream transport.Stream) error {
 	return nil
 }
 
-// readUntilCancelled returns after the opener's FIN or reset. Only a leased stream has input before that.
-func (w *announceWriter) readUntilCancelled() {
-	if w.leases == nil {
-		_, _ = w.stream.Read(make([]byte, 1))
-		return
-	}
-	r, l := w.client.relay, w.leases
-	defer r.runWatcherTask(laneLive, func() { w.client.removeLeasedStreamLocked(w) })
-	for limiter := rate.NewLimiter(maxClockReadingRate, maxClockReadingBurst); wait.Sleep(w.client.session.Context(), limiter.Reserve().Delay()); {
-		clientMilliseconds, err := v1.ReadVarint(w.stream)
+// handleClockReadingsLocked consumes the input of a leased stream.
+func (w *announceWriter) handleClockReadingsLocked(data []byte) (consumedBytes int) {
+	for {
+		clientMilliseconds, byteCount, err := v1.ParseVarint(data[consumedBytes:])
 		if err != nil {
-			return
+			return consumedBytes
 		}
-		clockOffset := time.Duration(clientMilliseconds)*time.Millisecond - r.clock.ReadElapsed()
-		r.runWatcherTask(laneLive, func() {
-			l.clockOffset = clockOffset
-			w.client.addLeasedStreamLocked(w) // A client that sends no reading needs only the runs.
-		})
+		now := w.client.relay.clock.ReadElapsed()
+		if !w.leases.clockReadings.TakeToken(now, clockReadingLimit) {
+			w.pauseInputLocked(func() error {
+				wait.Sleep(w.client.session.Context(), clockReadingLimit.Interval)
+				return w.client.session.Context().Err()
+			})
+			return consumedBytes
+		}
+		w.leases.clockOffset = time.Duration(clientMilliseconds)*time.Millisecond - now
+		w.client.addLeasedStreamLocked(w) // A client that sends no reading needs only the runs.
+		consumedBytes += byteCount
 	}
 }
 

@@ -29,53 +29,67 @@ type reportSchedule struct {
 }
 
 func (c *client) addLeasedStreamLocked(w *announceWriter) {
-	if slices.Contains(c.reports.writers, w) {
+	if w.leases.sendReport != nil {
 		return
 	}
 	c.relay.reports.streamCount++
+	w.leases.sendReport = (&loopEvent{loop: c.loop, runLocked: w.sendReportLocked}).raiseEvent
 	if c.reports.writers = append(c.reports.writers, w); !c.reports.isRunning {
 		c.scheduleReportsLocked()
 	}
 }
 
+// removeLeasedStreamLocked may be called while the writers are being visited.
 func (c *client) removeLeasedStreamLocked(removed *announceWriter) {
 	if index := slices.Index(c.reports.writers, removed); index >= 0 {
 		c.relay.reports.streamCount--
-		c.reports.writers = slices.Delete(c.reports.writers, index, index+1)
+		c.reports.writers = slices.Delete(slices.Clone(c.reports.writers), index, index+1)
 	}
 }
 
-// scheduleReportsLocked repeats itself while the session has leased streams.
+// dueReport is the next report of a session. A loop has them in order of their times.
+type dueReport struct {
+	client *client
+	dueAt  timing.Time
+}
+
+// scheduleReportsLocked is repeated while the session has leased streams. It runs on the client's loop.
 func (c *client) scheduleReportsLocked() {
-	if c.reports.isRunning = len(c.reports.writers) > 0; !c.reports.isRunning {
-		return
+	if c.reports.isRunning = len(c.reports.writers) > 0; c.reports.isRunning {
+		c.loop.reports.pushItems(dueReport{c, (c.relay.node.Table.GetTime() + reportInterval).Truncate(reportAlignment)})
 	}
-	r, now := c.relay, c.relay.clock.ReadElapsed()
-	dueAt := (now + reportInterval).Truncate(reportAlignment)
-	time.AfterFunc(dueAt-now, func() {
-		r.runWatcherTask(laneLive, func() {
-			if now := r.node.Table.GetTime(); now-dueAt > timing.Tick {
-				r.reports.lateUntil = now + 2*reportInterval
-			}
-			for _, w := range c.reports.writers {
-				w.sendReportLocked()
-			}
-			c.scheduleReportsLocked()
-		})
-	})
 }
 
-// sendReportLocked needs no goroutine if the stream is idle and takes the report at once.
+func (l *clientLoop) sendDueReportsLocked(now timing.Time) (dueAt timing.Time) {
+	runPhase(now, func() bool { return l.reports.hasItems() && now >= l.reports.peekItem().dueAt }, func() {
+		due := l.reports.popItem()
+		if now-due.dueAt > timing.Tick {
+			l.relay.reports.lateUntil = now + 2*reportInterval
+		}
+		for _, w := range due.client.reports.writers {
+			w.sendReportLocked()
+		}
+		due.client.scheduleReportsLocked()
+	})
+	if !l.reports.hasItems() {
+		return timing.Infinity
+	}
+	return l.reports.peekItem().dueAt
+}
+
+// sendReportLocked leaves the report of a busy stream to its next output.
 func (w *announceWriter) sendReportLocked() {
 	l := w.leases
 	if l.isReportDue = len(l.heardAt) > 0 && w.sources != nil; !l.isReportDue || w.isWriting {
 		return
 	}
 	report := l.convertOutputLocked(nil, w.sources, true)
-	stream, canQueue := w.stream.(interface{ QueueWrite(data []byte) bool })
-	if l.queuedBytes += len(report); !canQueue || l.queuedBytes > maxQueuedReportBytes || !stream.QueueWrite(report) {
-		l.queuedBytes, w.unsentOutput = 0, report
-		w.startWritingLocked()
+	if l.queuedBytes += len(report); l.queuedBytes <= maxQueuedReportBytes {
+		_ = w.stream.QueueOutput(report, false) // The next tracked output finds the same error.
+	} else {
+		l.queuedBytes, w.isWriting = 0, true
+		l.relay.busyWatcherCount++
+		w.sendOutputLocked(report)
 	}
 }
 
@@ -116,6 +130,7 @@ func (l *reportLoad) requestAdmission(sessionContext context.Context) <-chan str
 
 func (c *client) waitForReportCapacity() {
 	var admission <-chan struct{}
-	c.relay.runWatcherTask(laneTable, func() { admission = c.relay.reports.requestAdmission(c.session.Context()) })
-	<-admission
+	if c.loop.callOnLoop(func() { admission = c.relay.reports.requestAdmission(c.session.Context()) }) {
+		<-admission
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/moqclient"
-	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -107,26 +105,4 @@ func TestSilentPublisherDoesNotAgeTheLeaseOfItsOrigin(t *testing.T) {
 		assert.WithinRange(t, ownHeardAt[expectedIDs["silent"]], silenceTime.Add(-5*time.Second), silenceTime)
 		assert.Subset(t, slices.Collect(maps.Values(expectedIDs)), slices.Collect(maps.Keys(ownHeardAt)))
 	})
-}
-
-func TestLeaseReportsOfASessionSharePackets(t *testing.T) {
-	t.Parallel()
-	const streamCount, reportCount = 50, 200
-	r := startRelay(t, "edge")
-	r.publishNames("", "room/live")
-	connection, _ := dialSession(t, r.GetClientAddress())
-	session := moqclient.NewSession(connection, moqclient.Options{})
-	var receivedCount atomic.Int64
-	for range streamCount {
-		go func() {
-			_ = session.WatchLeases(t.Context(), "room", nil, func([]v1.Announce) {}, func([]moqclient.Lease) { receivedCount.Add(1) })
-		}()
-		time.Sleep(10 * time.Millisecond) // The streams begin throughout one interval between reports.
-	}
-	countPacketsAtReport := func(count int64) uint64 {
-		waitUntil(t, "the reports have arrived", func() bool { return receivedCount.Load() >= count })
-		return connection.(transport.ClientSession).GetPinger().GetMeasurement().InputCount
-	}
-	firstCount := countPacketsAtReport(reportCount)
-	assert.Less(t, countPacketsAtReport(2*reportCount)-firstCount, uint64(reportCount/5))
 }

@@ -1,14 +1,16 @@
 package relay
 
 import (
+	"cmp"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/cpuload"
 )
 
-// A probe wakes three goroutines. Hundreds at once fill the run queue of a starved relay for seconds, ahead of its ends and of the
+// A probe of a blocking transport wakes three goroutines. Hundreds at once fill the run queue of a starved relay for seconds, ahead of its ends and of the
 // socket's reader. Both sides of each session then retransmit, which sustains the backlog. Probes therefore wait here, and not in that queue.
 
 const (
@@ -50,26 +52,32 @@ func (p *probePacer) measureTick(now timing.Time) (probeCount int, duration time
 
 // startProbeBatches sends the first batch of a tick. A relay with few publishers needs no other, and no sample of its load.
 func (p *pingRound) startProbeBatches(now timing.Time, probeCount int) {
-	p.unansweredClients = nil
+	p.unansweredClients = slices.Delete(p.unansweredClients, 0, len(p.unansweredClients))
 	p.probePacer = probePacer{tickProbeCount: probeCount, probeBudget: probeCount, tickedAt: now, nextBatchAt: now + batchInterval}
-	p.sendProbes(now, min(probeCount, maxRunnablePerCore))
+	p.sendProbes(now, maxRunnablePerCore)
 }
 
 // sendProbeBatch follows a round of the event loop, and returns when the next batch is due.
 func (p *pingRound) sendProbeBatch(now timing.Time, readLoad func() processLoad) (next timing.Time) {
 	if p.probeBudget > 0 && now >= p.nextBatchAt {
-		load := readLoad()
-		if p.batchCPUTime == 0 {
-			p.batchCPUTime = load.cpuTime
+		blockingCount := 0
+		if p.dueClients.peekItem().conn == nil {
+			blockingCount = p.countAffordableProbes(readLoad())
 		}
-		if probeCount := max(load.freeSlotCount, int((load.cpuTime-p.batchCPUTime)/cpuTimePerProbe)); probeCount > 0 {
-			p.batchCPUTime = load.cpuTime
-			p.sendProbes(now, min(p.probeBudget, probeCount))
-		}
+		p.sendProbes(now, blockingCount)
 		p.nextBatchAt = now + batchInterval
 	}
 	if p.probeBudget == 0 {
 		return timing.Infinity
 	}
 	return p.nextBatchAt
+}
+
+func (p *probePacer) countAffordableProbes(load processLoad) int {
+	p.batchCPUTime = cmp.Or(p.batchCPUTime, load.cpuTime)
+	probeCount := max(load.freeSlotCount, int((load.cpuTime-p.batchCPUTime)/cpuTimePerProbe))
+	if probeCount > 0 {
+		p.batchCPUTime = load.cpuTime
+	}
+	return probeCount
 }

@@ -11,8 +11,8 @@ import (
 )
 
 func (f *pingFixture) setClientCount(clientCount int) {
-	for r := f.client.relay; len(r.publishingClients) < clientCount; {
-		r.publishingClients[&client{endpoint: endpoint{relay: r}, clientSession: f, publisher: f.client.publisher}] = struct{}{}
+	for c := f.client; len(f.pings.clients) < clientCount; {
+		f.pings.clients = append(f.pings.clients, &client{endpoint: c.endpoint, clientSession: f, publisher: c.publisher, evidence: clientEvidence{input: c.evidence.input}})
 	}
 }
 
@@ -24,7 +24,7 @@ func TestProbesWaitForRoomInTheRunQueue(t *testing.T) {
 		f.setClientCount(clientCount)
 		countBatchProbes := func(load processLoad) int {
 			now, f.probeCount = now+batchInterval, 0
-			r.pings.sendProbeBatch(now, func() processLoad { return load })
+			f.pings.sendProbeBatch(now, func() processLoad { return load })
 			return f.probeCount
 		}
 		f.probeCount = 0
@@ -34,7 +34,7 @@ func TestProbesWaitForRoomInTheRunQueue(t *testing.T) {
 		require.Equal(t, 5, countBatchProbes(processLoad{time.Second, 5}))
 		require.Equal(t, 20, countBatchProbes(processLoad{time.Second + 20*cpuTimePerProbe, -100}), "other work does not displace the probes")
 		require.Equal(t, clientCount-maxRunnablePerCore-25, countBatchProbes(processLoad{2 * time.Second, clientCount}))
-		require.Equal(t, timing.Infinity, r.pings.sendProbeBatch(now, nil))
+		require.Equal(t, timing.Infinity, f.pings.sendProbeBatch(now, nil))
 	})
 }
 

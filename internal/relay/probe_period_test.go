@@ -59,10 +59,10 @@ func TestPublishersThatNoLongerAnswerDoNotKeepTheRelayFull(t *testing.T) {
 		f.setClientCount(2 * minAdmittedPublishers)
 		for _, f.isAnswering = range []bool{true, false} {
 			for range timing.Lease/timing.Tick + 2 {
-				f.client.relay.pings.recentDuration = time.Second
+				f.pings.recentDuration = time.Second
 				f.runTicks(1)
 			}
-			require.Equal(t, f.isAnswering, f.client.relay.pings.isFull)
+			require.Equal(t, f.isAnswering, f.pings.isFull)
 		}
 	})
 }

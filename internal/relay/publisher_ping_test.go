@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"bytes"
-	"io"
 	"math"
 	"testing"
 	"testing/synctest"
@@ -24,6 +22,7 @@ type pingFixture struct {
 	transport.ClientSession
 	mesh        *nodetest.Mesh
 	client      *client
+	pings       *pingRound
 	pinger      liveness.Pinger
 	measurement liveness.Measurement
 	isAnswering bool
@@ -34,7 +33,7 @@ func (f *pingFixture) GetPinger() *liveness.Pinger { return &f.pinger }
 
 // NewEchoSessionConfig returns the configuration of a session whose requests are discarded.
 func NewEchoSessionConfig() publisher.SessionConfig {
-	return publisher.SessionConfig{Client: &requestSender{echoStream: io.Discard}, HasEcho: true}
+	return publisher.SessionConfig{Client: &requestSender{echoStream: &memoryStream{}}, HasEcho: true}
 }
 
 func newPingFixture(t *testing.T) *pingFixture {
@@ -48,7 +47,8 @@ func newPingFixture(t *testing.T) *pingFixture {
 	}
 	r := &Relay{node: f.mesh.Relays[0].Node, clock: bootclock.New(time.Now())}
 	f.client = &client{endpoint: endpoint{relay: r}, clientSession: f, publisher: r.node.Table.Publishers.OpenSession(NewEchoSessionConfig())}
-	r.publishingClients = map[*client]struct{}{f.client: {}}
+	r.clientLoops = []*clientLoop{{relay: r, wake: func() {}, pings: pingRound{clients: []*client{f.client}, isPolledByCore: true}}}
+	f.pings, f.client.evidence.input = &r.clientLoops[0].pings, &messageReader{}
 	require.NoError(t, f.client.publisher.Publish([]byte("live"), 0))
 	f.runTicks(4)
 	return f
@@ -57,7 +57,7 @@ func newPingFixture(t *testing.T) *pingFixture {
 func (f *pingFixture) runTicks(tickCount int) {
 	for range tickCount {
 		f.client.relay.pingPublishersLocked()
-		f.client.relay.pings.sendProbeBatch(f.mesh.Now+batchInterval, func() processLoad { return processLoad{freeSlotCount: math.MaxInt} })
+		f.pings.sendProbeBatch(f.mesh.Now+batchInterval, func() processLoad { return processLoad{freeSlotCount: math.MaxInt} })
 		time.Sleep(timing.Tick)
 		f.mesh.AdvanceTime(timing.Tick - nodetest.Step)
 		f.client.relay.pollPingsLocked(f.mesh.Now)
@@ -79,31 +79,31 @@ func TestEvidenceDoesNotOvertakeABacklogOfAnnouncements(t *testing.T) {
 		f := newPingFixture(t)
 		publication, backlogAt := f.mesh.Relays[0].FindAnnounced("live"), f.mesh.Now
 		require.Equal(t, backlogAt-timing.Tick, publication.GetHeardAt())
-		reader := &backlogReader{stream: bytes.NewReader(make([]byte, 2*idleClientBytes)), evidence: &f.client.evidence}
-		_, err := reader.Read(make([]byte, idleClientBytes))
-		require.NoError(t, err)
+		f.client.evidence.input.readable.isRaised.Store(true)
 		f.runTicks(2)
 		require.NoError(t, f.client.publisher.Publish([]byte("other"), 0))
 		f.runTicks(1)
 		require.Less(t, publication.GetHeardAt(), backlogAt)
+		f.client.recordInputLocked(0, true)
+		require.Greater(t, f.client.evidence.drainedAt, backlogAt)
 	})
 }
 
 func TestLateRelaySpreadsItsProbesAndKeepsItsPublishers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newPingFixture(t)
-		r := f.client.relay
-		for range 240 {
-			r.publishingClients[&client{}] = struct{}{}
-		}
+		others := newPingFixture(t)
+		others.client.relay = f.client.relay
+		others.setClientCount(240)
+		f.pings.clients = append(f.pings.clients, others.pings.clients...)
 		f.probeCount = 0
 		for range 40 {
-			r.pings.recentDuration = time.Hour
+			f.pings.recentDuration = time.Hour
 			f.runTicks(1)
 			require.True(t, f.mesh.Relays[0].FindAnnounced("live").IsRouted())
 		}
 		require.Less(t, f.probeCount, 10)
-		r.pings.recentDuration = 0
+		f.pings.recentDuration = 0
 		f.runTicks(maxSkippedTicks * int(pingRecoveryInterval/timing.Tick+1))
 		f.probeCount = 0
 		f.runTicks(8)
@@ -112,7 +112,7 @@ func TestLateRelaySpreadsItsProbesAndKeepsItsPublishers(t *testing.T) {
 }
 
 func TestLateRelayReadsAPublishersBacklogBeforeBulkWork(t *testing.T) {
-	for backlogBytes, isDeferred := range map[int]bool{idleClientBytes: false, minLongBacklogBytes: true} {
+	for backlogBytes, isDeferred := range map[int]bool{idleReadBytes: false, minLongBacklogBytes: true} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newPingFixture(t)
 			peer := f.mesh.AddRelay(node.Config{})
@@ -124,9 +124,8 @@ func TestLateRelayReadsAPublishersBacklogBeforeBulkWork(t *testing.T) {
 				peer.Advance(f.mesh.Now)
 				f.mesh.RunUntilIdle()
 			}
-			reader := &backlogReader{stream: bytes.NewReader(make([]byte, backlogBytes)), evidence: &f.client.evidence}
-			_, err := reader.Read(make([]byte, backlogBytes))
-			require.NoError(t, err)
+			f.client.recordInputLocked(backlogBytes, false)
+			f.client.evidence.input.readable.isRaised.Store(true)
 			f.client.pollPingLocked()
 			peer.Publish("remote")
 			require.Equal(t, isDeferred, f.mesh.Relays[0].FindAnnounced("remote") == nil)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
@@ -15,31 +14,30 @@ import (
 
 // requestSender implements publisher.Client. Its methods are called with Relay.mutex held.
 type requestSender struct {
-	client          *client
-	echoStream      io.Writer // The first announce stream, or nil if the client has not negotiated echoes.
-	unsentEchoCount atomic.Int64
-	isClosing       bool
+	client     *client
+	echoStream clientStream // The first announce stream, or nil if the client has not negotiated echoes.
+	isClosing  bool
+}
+
+// listingScope is the Owner of a publisher.Request that is sent as a listing.
+type listingScope struct {
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
 func (s *requestSender) SendRequest(request *publisher.Request) {
 	if s.echoStream != nil {
-		if s.unsentEchoCount.Add(1) == 1 {
-			go s.writeEchoRequests()
-		}
+		_ = s.echoStream.QueueOutput([]byte{v1.EchoRequest}, false) // It fails only once the client has ended the stream.
 		return
 	}
 	ctx, cancel := context.WithCancel(s.client.session.Context())
-	request.Owner, request.IsUnsent = cancel, true
+	request.Owner, request.IsUnsent = listingScope{ctx, cancel}, true
 	go s.client.readListing(ctx, request)
 }
 
-func (s *requestSender) writeEchoRequests() {
-	for isDue := true; isDue; isDue = s.unsentEchoCount.Add(-1) > 0 {
-		_, _ = s.echoStream.Write([]byte{v1.EchoRequest}) // It fails only once the client has ended the stream.
-	}
+func (*requestSender) CancelRequest(request *publisher.Request) {
+	request.Owner.(listingScope).cancel()
 }
-
-func (*requestSender) CancelRequest(request *publisher.Request) { request.Owner.(context.CancelFunc)() }
 
 func (s *requestSender) CloseSession(cause error) {
 	if s.isClosing {
@@ -62,7 +60,11 @@ func (c *client) readListing(ctx context.Context, request *publisher.Request) {
 	if logTimer.Stop(); err != nil {
 		return
 	}
-	c.reportRequest((*publisher.Session).HandleRequestSent, request)
+	c.loop.callOnLoop(func() {
+		if c.publisher != nil {
+			c.publisher.HandleRequestSent(request)
+		}
+	})
 	// The client may withhold the credit for the request.
 	context.AfterFunc(ctx, func() { _ = stream.SetWriteDeadline(time.Now().Add(timing.Tick)) })
 	if err = c.writeAnnounceRequest(stream, prefix); err != nil {
@@ -72,21 +74,20 @@ func (c *client) readListing(ctx context.Context, request *publisher.Request) {
 			_ = stream.Close() // A reset could discard the stream's type. It fails only if the client has cancelled the stream.
 			stream.CancelRead(transport.CodeCancelled)
 		})
-		reader := announceReader{client: c, root: request.Prefix, listing: request}
-		err = readMessages(stream, reader.handleBytes)
 	}
-	// A listing that ends with FIN may only lack a name whose end is in transit.
-	if ctx.Err() != nil || errors.Is(err, io.EOF) || isSessionEnd(err) {
-		return
-	}
-	c.reportRequest((*publisher.Session).HandleRefusal, request)
+	c.loop.callOnLoop(func() {
+		if reader := (&announceReader{client: c, root: request.Prefix, listing: request}); err == nil {
+			reader.startInputLocked(c, stream, reader)
+		} else {
+			c.handleListingEndLocked(request, err)
+		}
+	})
 }
 
-func (c *client) reportRequest(handleRequest func(*publisher.Session, *publisher.Request), request *publisher.Request) {
-	c.relay.lockAndAdvance()
-	defer c.relay.unlockAndRun()
-	if c.publisher != nil {
-		handleRequest(c.publisher, request)
+func (c *client) handleListingEndLocked(request *publisher.Request, err error) {
+	// A listing that ends with FIN may only lack a name whose end is in transit.
+	if c.publisher != nil && request.Owner.(listingScope).ctx.Err() == nil && !errors.Is(err, io.EOF) && !isSessionEnd(err) {
+		c.publisher.HandleRefusal(request)
 	}
 }
 

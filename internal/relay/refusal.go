@@ -102,6 +102,16 @@ func (c *client) sendRefusals(refusals <-chan v1.Refusal) {
 	}
 }
 
+// closeSession logs err and closes the session with it. It does not wait.
+func (c *client) closeSession(err error) {
+	go func() {
+		if c.session.Context().Err() == nil {
+			c.logRefusal("closing a client session", "error", err)
+			c.closeWithError(err)
+		}
+	}()
+}
+
 // logRefusal tells the operator why the relay closes a session.
 func (c *client) logRefusal(message string, arguments ...any) {
 	c.relay.logLimited(message, c.appendIdentity(arguments...)...)

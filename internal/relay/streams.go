@@ -48,7 +48,11 @@ type endpoint struct {
 
 // acceptStreams serves bidirectional streams until the session ends.
 func (e *endpoint) acceptStreams(handler streamHandler, first transport.Stream) {
-	acceptEach(e, e.session.AcceptStream, e.pendingHeaders, e.requestTurns, first, nil, func(stream transport.Stream, streamType uint64) func() {
+	e.acceptStreamsFrom(e.session.AcceptStream, handler, first)
+}
+
+func (e *endpoint) acceptStreamsFrom(accept func(context.Context) (transport.Stream, error), handler streamHandler, first transport.Stream) {
+	acceptEach(e, accept, e.pendingHeaders, e.requestTurns, first, nil, func(stream transport.Stream, streamType uint64) func() {
 		if err := readRequest(handler, stream, streamType); err != nil {
 			transport.ResetStream(stream, getErrorCode(err))
 		}

@@ -1,11 +1,7 @@
 package relay
 
 import (
-	"bytes"
-	"errors"
-	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/announce"
@@ -19,26 +15,30 @@ import (
 // burst of quota.MaxWatchedPrefixes.
 const watchRate = 200
 
-// maxCopiedOutputBytes keeps one end for thousands of watchers from occupying a large buffer for each.
-const maxCopiedOutputBytes = 1024
+// minLargeOutputBytes is the size from which an output counts for the memory of its session.
+const minLargeOutputBytes = 1024
 
 // lateOutputBytes is the size of an output at a relay that is scheduled late. quic-go's pacer sends ten
 // packets per wake-up, and an end cannot pass the output that is being written.
 const lateOutputBytes = 8 << 10
 
-// announceWriter answers one ANNOUNCE_REQUEST of a client. It has a writing
-// goroutine only while there is output.
+// announceWriter answers one ANNOUNCE_REQUEST of a client. It takes more output from the core only once the
+// previous one has left the relay, so a slow subscriber gets only the latest state. Relay.mutex guards it.
 type announceWriter struct {
-	client *client
-	stream transport.Stream
-	leases *leaseReporter // Nil for an ordinary announce stream.
+	messageReader
+	writable    loopEvent
+	client      *client
+	leases      *leaseReporter // Nil for an ordinary announce stream.
+	prefixCount int            // Its part of quota.WatchedPrefixes.
 
-	// The fields below are guarded by Relay.mutex.
 	sources         []announceSource
 	nextSourceIndex int // Of the source whose starts come first in the next output.
-	isWriting       bool
-	unsentOutput    []byte      // It precedes all other output.
-	lane            watcherLane // laneTable from the beginning of a scan until the output is complete.
+	// isWriting is set while the writer is in its loop's outputSchedule, or has pendingBytes.
+	isWriting bool
+	// pendingBytes is the size of the last output until that has left the relay.
+	pendingBytes int
+	// isScanning is set from the beginning of a scan until the output is complete.
+	isScanning bool
 }
 
 // announceSource is a granted part of the requested prefix.
@@ -70,19 +70,37 @@ func (c *client) serveAnnouncements(stream transport.Stream, request v1.Announce
 	}
 	wait.Sleep(c.session.Context(), c.watchLimiter.ReserveN(time.Now(), prefixCount).Delay())
 	stream.SetPriority(transport.PriorityAnnounce)
-	w := &announceWriter{client: c, stream: stream, leases: leases, lane: laneTable}
 	if leases != nil {
 		c.waitForReportCapacity()
-		leases.sendReport = func() { c.relay.runWatcherTask(laneLive, w.sendReportLocked) }
 	}
-	c.relay.runWatcherTask(laneTable, func() { w.addWatchersLocked(request, prefixes) })
-	go func() {
-		w.readUntilCancelled()
-		c.relay.runWatcherTask(laneTable, w.removeWatchersLocked)
-		c.quota.Release(quota.WatchedPrefixes, prefixCount)
-		stream.CancelRead(transport.CodeCancelled)
-		stream.CancelWrite(transport.CodeCancelled)
-	}()
+	c.loop.callOnLoop(func() {
+		w := &announceWriter{client: c, leases: leases, prefixCount: prefixCount}
+		w.startWriterLocked(stream, request, prefixes)
+	})
+}
+
+func (w *announceWriter) startWriterLocked(stream transport.Stream, request v1.AnnounceRequest, prefixes []string) {
+	w.writable.loop, w.writable.runLocked, w.isScanning = w.client.loop, w.handleWritableLocked, true
+	w.startInputLocked(w.client, stream, w)
+	w.addWatchersLocked(request, prefixes)
+}
+
+// handleBytesLocked implements inputHandler. Only a leased stream has input before the opener's FIN or reset.
+func (w *announceWriter) handleBytesLocked(data []byte, _ bool) (consumedBytes int, err error) {
+	if w.leases == nil && len(data) > 0 {
+		return 0, v1.ErrMalformed
+	}
+	return w.handleClockReadingsLocked(data), nil
+}
+
+func (w *announceWriter) handleEndLocked(error) {
+	if w.removeWatchersLocked(); w.leases != nil {
+		w.client.removeLeasedStreamLocked(w)
+	}
+	w.client.quota.Release(quota.WatchedPrefixes, w.prefixCount)
+	w.stream.CancelRead(transport.CodeCancelled)
+	w.stream.CancelWrite(transport.CodeCancelled)
+	w.handleWritableLocked()
 }
 
 func (w *announceWriter) addWatchersLocked(request v1.AnnounceRequest, prefixes []string) {
@@ -104,128 +122,71 @@ func (w *announceWriter) removeWatchersLocked() {
 }
 
 func (w *announceWriter) startWritingLocked() {
-	if !w.isWriting {
+	if l := w.client.loop; !w.isWriting {
 		w.isWriting = true
-		r := w.client.relay
-		r.busyWatcherCount++
-		select {
-		case r.idleAnnounceWorker.jobs <- announceJob{w, w.lane}:
-		default:
-			go r.runAnnounceWorker(announceJob{w, w.lane})
-		}
+		l.relay.busyWatcherCount++
+		l.addWriter(w)
+		l.wake()
 	}
 }
 
-type announceJob struct {
-	writer *announceWriter
-	lane   watcherLane
+// NotifyWritable implements transport.StreamObserver.
+func (w *announceWriter) NotifyWritable() { w.writable.raiseEvent() }
+
+func (w *announceWriter) handleWritableLocked() {
+	if w.pendingBytes == 0 {
+		return
+	}
+	if w.pendingBytes >= minLargeOutputBytes {
+		w.client.listenerSession.LargeWriteCount.Add(-1)
+	}
+	w.pendingBytes = 0
+	delete(w.client.relay.pendingOutputs, w)
+	w.client.loop.addWriter(w)
 }
 
-// idleAnnounceWorker keeps one writing goroutine between outputs, since a new one has to grow its stack.
-type idleAnnounceWorker struct {
-	exists atomic.Bool
-	jobs   chan announceJob // Unbuffered.
+// writeOutputLocked is one turn in the outputSchedule.
+func (w *announceWriter) writeOutputLocked() (byteCount int) {
+	l := w.client.loop
+	switch l.buffer = w.takeOutputLocked(l.buffer[:0]); {
+	case len(l.buffer) > 0:
+		w.sendOutputLocked(l.buffer)
+	case slices.ContainsFunc(w.sources, func(s announceSource) bool { return s.watcher.HasQueuedStarts() }):
+		l.addWriter(w)
+	default:
+		w.isWriting, w.isScanning = false, false
+		l.relay.busyWatcherCount--
+	}
+	return len(l.buffer)
 }
 
-func (r *Relay) runAnnounceWorker(job announceJob) {
-	for idle := &r.idleAnnounceWorker; ; idle.exists.Store(false) {
-		if job.writer.writeOutput(job.lane); idle.exists.Swap(true) {
-			return
-		}
-		select {
-		case job = <-idle.jobs:
-		case <-r.dialContext.Done():
-			return
-		}
+// sendOutputLocked is followed by handleWritableLocked.
+func (w *announceWriter) sendOutputLocked(output []byte) {
+	c := w.client
+	if w.pendingBytes = len(output); len(output) >= minLargeOutputBytes {
+		c.listenerSession.LargeWriteCount.Add(1)
+		c.loop.hasLargeBlockingWrite = c.loop.hasLargeBlockingWrite || c.conn == nil && w.isScanning
+	}
+	c.relay.pendingOutputs[w] = c.relay.node.Table.GetTime()
+	if err := w.stream.QueueOutput(output, true); err != nil {
+		w.endInputLocked(err)
 	}
 }
 
-func (w *announceWriter) writeOutput(lane watcherLane) {
-	// Input that is already readable is handled first, so that one packet carries its results.
-	runtime.Gosched()
-	r, pacer := w.client.relay, &w.client.tablePacer
-	var output []byte
-	var pooled *largeBuffer
-	var isWriting, wasLarge bool
-	takeOutputLocked := func() {
-		output, pooled = w.takeOutputLocked()
-		isWriting, lane = w.isWriting, w.lane
-	}
-	for {
-		if lane == laneTable && (wasLarge || pacer.largeWriteCount.Load() > 0) {
-			pacer.waitForTurn(r.admission.tableTurns)
-		}
-		r.runWatcherTask(lane, takeOutputLocked)
-		if !isWriting {
-			return
-		}
-		if len(output) == 0 {
-			runtime.Gosched() // No write lets others take the mutex.
-			continue
-		}
-		if pooled != nil {
-			pacer.largeWriteCount.Add(1)
-		}
-		err := writeWithTimeout(unbufferedStream{w.stream}, output, r.stallTimeout)
-		if wasLarge = pooled != nil; wasLarge {
-			pacer.largeWriteCount.Add(-1)
-			largeBuffers.Put(pooled)
-			output, pooled = nil, nil // The next task can wait for long, and no estimate counts the buffer meanwhile.
-		}
-		if errors.Is(err, errStalled) && w.client.session.Context().Err() == nil {
-			w.client.logRefusal("closing a client session", "error", err)
-			w.client.closeWithError(err)
-		}
-		if err != nil {
-			r.runWatcherTask(lane, w.removeWatchersLocked)
-			w.stream.CancelRead(transport.CodeCancelled)
-		}
-	}
-}
-
-// unbufferedStream lets a watcher know when its ends have left the relay.
-type unbufferedStream struct{ transport.SendStream }
-
-func (s unbufferedStream) Write(data []byte) (int, error) {
-	if stream, isQUIC := s.SendStream.(interface{ WriteUnbuffered([]byte) (int, error) }); isQUIC {
-		return stream.WriteUnbuffered(data)
-	}
-	return s.SendStream.Write(data)
-}
-
-// takeOutputLocked clears isWriting if there is no output. A long output is in pooled, which the caller releases.
-func (w *announceWriter) takeOutputLocked() (output []byte, pooled *largeBuffer) {
-	if output, w.unsentOutput = w.unsentOutput, nil; output != nil {
-		return output, nil
-	}
-	r := w.client.relay
-	pooled = largeBuffers.Get().(*largeBuffer)
+// takeOutputLocked may use the capacity of buffer, which is empty.
+func (w *announceWriter) takeOutputLocked(buffer []byte) []byte {
+	r, isScanning := w.client.relay, slices.ContainsFunc(w.sources, func(s announceSource) bool { return s.watcher.IsScanning() })
 	endLimit, limit := maxChunkBytes, maxChunkBytes/2
-	if r.node.IsDeadlineNear() && r.node.Announcer.PrefersFaultEnds() {
-		// A table keeps its size, because tablePacer counts outputs: smaller ones would let far more watchers begin at once.
-		if endLimit = lateOutputBytes; !slices.ContainsFunc(w.sources, func(s announceSource) bool { return s.watcher.IsScanning() }) {
+	if w.client.conn == nil && r.node.IsDeadlineNear() && r.node.Announcer.PrefersFaultEnds() {
+		if endLimit = lateOutputBytes; !isScanning { // Smaller parts of a table would let far more watchers begin at once.
 			limit = lateOutputBytes
 		}
 	}
-	output = w.appendMessagesLocked(pooled[:0], endLimit, limit)
-	hasQueuedStarts := false
-	for _, source := range w.sources {
-		if hasQueuedStarts = hasQueuedStarts || source.watcher.HasQueuedStarts(); source.watcher.IsScanning() {
-			w.lane = laneTable
-		}
-	}
-	if w.leases != nil && w.sources != nil {
+	output := w.appendMessagesLocked(buffer, endLimit, limit)
+	if w.isScanning = w.isScanning || isScanning; w.leases != nil && w.sources != nil {
 		output = w.leases.convertOutputLocked(output, w.sources, len(output) < limit)
 	}
-	if len(output) == 0 && !hasQueuedStarts {
-		w.isWriting, w.lane = false, laneLive
-		r.busyWatcherCount--
-	}
-	if len(output) > maxCopiedOutputBytes {
-		return output, pooled
-	}
-	defer largeBuffers.Put(pooled)
-	return bytes.Clone(output), nil
+	return output
 }
 
 // appendMessagesLocked appends the ends of all sources before any start. The sources take turns with their starts.
@@ -248,8 +209,8 @@ func (s announceSource) appendOutput(output []byte, limit int, appendMessages me
 	if s.suffixPrefix == "" {
 		return appendMessages(s.watcher, output, limit)
 	}
-	buffer := largeBuffers.Get().(*largeBuffer)
-	defer largeBuffers.Put(buffer)
+	buffer := readBuffers.Get().(*[maxChunkBytes]byte)
+	defer readBuffers.Put(buffer)
 	var message v1.Announce
 	var suffix []byte
 	for encoded := appendMessages(s.watcher, buffer[:0], limit); len(encoded) > 0; {

@@ -18,7 +18,7 @@ func TestStartsOfOneGrantedPrefixDelayNeitherEndsNorStartsOfAnother(t *testing.T
 		w.sources = append(w.sources, announceSource{watcher: r.AddWatcher(prefix).Watcher, suffixPrefix: prefix})
 	}
 	takeEvents := func() (events []string) {
-		output, _ := w.takeOutputLocked()
+		output := w.takeOutputLocked(nil)
 		for _, message := range nodetest.DecodeAnnouncements(t, output) {
 			events = append(events, fmt.Sprintf("%s %t", message.Suffix, message.Active))
 		}

@@ -3,6 +3,7 @@ package clientlisten
 import (
 	"context"
 	"errors"
+	"io"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	"github.com/relaymesh/relaymesh/internal/transport/quic"
 	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
-	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
 const (
@@ -39,6 +39,7 @@ type Session struct {
 	// LargeWriteCount is the number of large outputs of announcements that are being written.
 	LargeWriteCount atomic.Int32
 
+	isOverRate   bool
 	freeRequests quicloop.TokenBucket
 	startTime    time.Time
 	host         string // See identifyHost.
@@ -48,26 +49,35 @@ type Session struct {
 	listener          *Listener
 }
 
-// AcceptStream returns no request while memory is exhausted, since a backlog of them could claim the rest.
+// AcceptStream takes one caller at a time. It applies the limits of admitRequest.
 func (s *Session) AcceptStream(ctx context.Context) (transport.Stream, error) {
-	stream, err := s.Session.AcceptStream(ctx)
-	if err == nil {
+	return s.admitRequest(ctx, s.Session.AcceptStream)
+}
+
+// PollRequest is AcceptStream for a session with a Conn, but blocks only while a limit applies. Without a
+// request it returns io.EOF, and calls onIncoming as quicloop.Conn.PollIncomingStream does.
+func (s *Session) PollRequest(ctx context.Context, onIncoming func()) (transport.Stream, error) {
+	return s.admitRequest(ctx, func(context.Context) (transport.Stream, error) {
+		if stream := s.Conn.PollIncomingStream(quic.Bidirectional, onIncoming); stream != nil {
+			return stream, nil
+		}
+		return nil, io.EOF
+	})
+}
+
+// admitRequest returns no request while memory is exhausted, since a backlog of them could claim the rest.
+// On an event loop, a request beyond freeRequestLimit makes the next one wait for the relay's rate.
+func (s *Session) admitRequest(ctx context.Context, accept func(context.Context) (transport.Stream, error)) (transport.Stream, error) {
+	if s.isOverRate {
+		if err := s.listener.requestRate.Wait(ctx); err != nil {
+			return nil, err
+		}
+	}
+	stream, err := accept(ctx)
+	if s.isOverRate = err == nil && s.Conn != nil && !s.freeRequests.TakeToken(time.Since(s.startTime), freeRequestLimit); err == nil {
 		s.memoryGuard.WaitForMemory(s.Context())
 	}
 	return stream, err
-}
-
-// PollRequest is AcceptStream for a session with a Conn, and takes one caller at a time. It blocks only
-// while a limit delays a request. Without one it returns nil, and calls onIncoming as quicloop.Conn.PollIncomingStream does.
-func (s *Session) PollRequest(onIncoming func()) transport.Stream {
-	stream := s.Conn.PollIncomingStream(quic.Bidirectional, onIncoming)
-	if stream != nil {
-		if !s.freeRequests.TakeToken(time.Since(s.startTime), freeRequestLimit) {
-			wait.Sleep(s.Context(), s.listener.requestRate.Reserve().Delay())
-		}
-		s.memoryGuard.WaitForMemory(s.Context())
-	}
-	return stream
 }
 
 // identifyHost returns the IPv4 address or the IPv6 prefix of remoteAddress, which has the form IP:PORT.

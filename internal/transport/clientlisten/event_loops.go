@@ -81,7 +81,7 @@ func (a *dialAdmitter) admitDial(dial quicloop.IncomingDial) quicloop.Admission 
 		if conn == nil || !conn.IsEstablished() {
 			finishHandshake()
 		} else {
-			go a.authenticateConnection(quicloop.NewClientConn(conn), finishHandshake)
+			go a.authenticateConnection(conn.WrapAsClient(), finishHandshake)
 		}
 	}}
 }

@@ -114,7 +114,7 @@ func (l *Listener) admitConnection(ctx context.Context, address *net.UDPAddr, fi
 
 // closeQUIC closes all transports before any socket, since closing a socket renumbers the shards.
 func (l *Listener) closeQUIC() (err error) {
-	err = quicloop.CloseEndpoints(reasonShutdown, l.endpoints...)
+	err = quicloop.AbortEndpoints(l.endpoints)
 	for _, quicTransport := range l.quicTransports {
 		err = errors.Join(err, quicTransport.Close())
 	}

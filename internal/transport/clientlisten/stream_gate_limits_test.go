@@ -13,6 +13,9 @@ import (
 )
 
 func (f *fixture) connectLibraryClient() (*quic.Conn, transport.Session) {
+	if len(f.options.Loops) > 0 {
+		f.t.Skip("only quic-go needs the stream gate")
+	}
 	tlsConfig := f.clientTLS.Clone()
 	tlsConfig.NextProtos = []string{transport.ProtocolV1}
 	conn, err := (&quic.Transport{Conn: listenUDP(f.t)}).Dial(f.ctx, f.listener.GetAddress(), tlsConfig, nil)

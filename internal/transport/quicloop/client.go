@@ -56,8 +56,8 @@ func (c *Conn) startTLSJobLocked() {
 	}()
 }
 
-// NewClientConn takes an established connection of an endpoint that has a quic.ClientProfile.
-func NewClientConn(c *Conn) *ClientConn {
+// WrapAsClient is for an established connection of an endpoint that has a quic.ClientProfile.
+func (c *Conn) WrapAsClient() *ClientConn {
 	return &ClientConn{Conn: c, Pinger: liveness.Pinger{SessionContext: c.ctx, SendProbe: c.sendPing, GetMeasurement: c.getMeasurement}}
 }
 
@@ -156,4 +156,15 @@ func (c *ClientConn) Abort(reason string) {
 			c.closeLocked(transport.CodeLimitExceeded, reason)
 		}
 	})
+}
+
+// QueueOutput copies data. If isTracked, NotifyWritable follows once all of the stream has been sent, or has failed.
+func (s *eventStream) QueueOutput(data []byte, isTracked bool) error {
+	s.conn.loop.mutex.Lock()
+	defer s.conn.loop.mutex.Unlock()
+	if s.state.SetLowWatermark(0); isTracked {
+		s.state.SetLowWatermark(1)
+	}
+	s.conn.activateLocked()
+	return s.state.Queue(data)
 }
