@@ -59,6 +59,8 @@ func TestLeaseReportsOfASessionSharePackets(t *testing.T) {
 			c.loop.callOnLoop(func() { w.startWriterLocked(stream, v1.AnnounceRequest{}, []string{""}) })
 			input, err := link.Dialer.AcceptStream(t.Context())
 			require.NoError(t, err)
+			_, err = input.Write(v1.AppendVarint(nil, 0)) // A clock reading.
+			require.NoError(t, err)
 			go func() { _, _ = io.Copy(&reports, input) }()
 			time.Sleep(reportInterval / streamCount) // The streams begin throughout one interval between reports.
 		}
