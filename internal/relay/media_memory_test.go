@@ -86,7 +86,18 @@ func TestOneTenantsTracksStayWithinTheMemoryLimitAndSpareAnothers(t *testing.T) 
 	waitUntil(t, "the memory is within its limit", func() bool { return r.getStatus().Counts.MediaMemoryBytes <= smallCacheMiB<<20 })
 	established.waitForFrames("live")
 	frames := established.getFrames()
-	require.InDelta(t, len(frames), frames[len(frames)-1].Group-frames[0].Group, 2, "groups are missing")
+	waitUntil(t, "every group between the first and that frame has arrived", func() bool { // Groups can overtake each other.
+		hasArrived := map[uint64]bool{}
+		for _, frame := range established.getFrames() {
+			hasArrived[frame.Group] = true
+		}
+		for group := frames[0].Group; group < frames[len(frames)-1].Group; group++ {
+			if !hasArrived[group] {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 func TestIncompleteFramesBeyondTheirShareCloseTheirSession(t *testing.T) {
