@@ -100,12 +100,12 @@ type routesCommand struct {
 const timeoutPerRoute = 100 * time.Microsecond
 
 func (c *routesCommand) Run(ctx context.Context) error {
-	c.Relay.Query.Timeout += time.Duration(min(max(c.Limit, 0), admin.MaxListLimit)) * timeoutPerRoute
 	names, policy, err := c.loadFleet(ctx)
 	if err != nil {
 		return err
 	}
 	if c.Name == "" {
+		c.Relay.Query.Timeout += time.Duration(min(max(c.Limit, 0), admin.MaxListLimit)) * timeoutPerRoute
 		return printRelayQuery(ctx, c.Relay, func(client admin.Client, ctx context.Context) (console.NamedRouteList, error) {
 			list, err := client.ListRoutes(ctx, c.Prefix, c.Limit)
 			return names.ResolveList(list).ExplainPolicy(policy), err

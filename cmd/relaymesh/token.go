@@ -78,7 +78,7 @@ func (c *tokenIssueCommand) Run() error {
 	now := time.Now()
 	grant := auth.NewGrant(c.Root, c.Put, c.Get)
 	grant.Subject, grant.Expiry = c.Subject, now.Add(c.Lifetime)
-	token, err := auth.IssueTokenWithParties(keys[0], grant, c.Issuer, c.Audience, now)
+	token, err := auth.IssueToken(keys[0], grant, c.Issuer, c.Audience, now)
 	if err != nil {
 		return err
 	}

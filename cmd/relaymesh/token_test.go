@@ -22,7 +22,7 @@ func TestTokenKeyWritesAPrivateAndAPublicFileOnce(t *testing.T) {
 	publicKeys, _, err := auth.LoadKeys([]string{"token.pub.jwk"}, auth.OperationVerify)
 	require.NoError(t, err)
 	assert.True(t, publicKeys[0].IsPublic())
-	token, err := auth.IssueToken(privateKeys[0], auth.Grant{Get: []string{""}}, time.Now())
+	token, err := auth.IssueToken(privateKeys[0], auth.Grant{Get: []string{""}}, "", "", time.Now())
 	require.NoError(t, err)
 	require.NoError(t, (&tokenVerifyCommand{Key: []string{"token.pub.jwk"}, Token: token + "\r\n"}).Run())
 }

@@ -55,7 +55,13 @@ func NewHandler(source Source, controller Controller) http.Handler {
 	mux.Handle("GET /metrics", endpoint(endpoints.serveMetrics))
 	mux.Handle("GET /api/status", endpoint(endpoints.serveStatus))
 	mux.Handle("GET /api/peers", endpoint(endpoints.servePeers))
-	mux.Handle("GET /api/routes", unboundedEndpoint(endpoints.serveRoutes))
+	mux.HandleFunc("GET /api/routes", func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has("name") {
+			endpoint(endpoints.serveRouteDetail).ServeHTTP(writer, request)
+		} else {
+			unboundedEndpoint(endpoints.serveRouteList).ServeHTTP(writer, request)
+		}
+	})
 	mux.Handle("GET /api/sessions", endpoint(endpoints.serveSessions))
 	// A browser sends these methods to another origin only after a preflight request, which the server refuses.
 	mux.Handle("PUT /api/cordon", endpoint(endpoints.serveCordon))
@@ -184,14 +190,14 @@ func (e sourceEndpoints) listSortedPeers(ctx context.Context) ([]Peer, error) {
 	return peers, err
 }
 
-// serveRoutes returns a RouteDetail for the name parameter, and otherwise a
-// RouteList for the prefix and limit parameters. Clients may write a name with extra slashes, which the table does not hold.
-func (e sourceEndpoints) serveRoutes(writer http.ResponseWriter, request *http.Request) error {
+// serveRouteDetail normalizes the name. Clients may write one with extra slashes, which the table does not hold.
+func (e sourceEndpoints) serveRouteDetail(writer http.ResponseWriter, request *http.Request) error {
+	detail, err := e.source.GetRoute(request.Context(), v1.NormalizePath(request.URL.Query().Get("name")))
+	return writeJSON(writer, detail, err)
+}
+
+func (e sourceEndpoints) serveRouteList(writer http.ResponseWriter, request *http.Request) error {
 	query := request.URL.Query()
-	if query.Has("name") {
-		detail, err := e.source.GetRoute(request.Context(), v1.NormalizePath(query.Get("name")))
-		return writeJSON(writer, detail, err)
-	}
 	limit, isValid := parseLimit(writer, request)
 	if !isValid {
 		return nil

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -184,4 +185,21 @@ func TestClientRefusesAddressWithoutPort(t *testing.T) {
 	cancel() // No connection is opened, whatever the result.
 	_, err := admin.Client{Address: "localhost"}.GetStatus(ctx)
 	assert.EqualError(t, err, `admin address "localhost": expected HOST:PORT or a URL`)
+}
+
+// blockedSource answers no query for one route.
+type blockedSource struct{ admin.Source }
+
+func (blockedSource) GetRoute(ctx context.Context, _ string) (admin.RouteDetail, error) {
+	<-ctx.Done()
+	return admin.RouteDetail{}, ctx.Err()
+}
+
+func TestQueryForOneRouteTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder, startTime := httptest.NewRecorder(), time.Now()
+		admin.NewHandler(blockedSource{}, nil).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "http://localhost/api/routes?name=a", nil))
+		require.Equal(t, http.StatusServiceUnavailable, recorder.Code)
+		require.Equal(t, 5*time.Second, time.Since(startTime))
+	})
 }

@@ -55,7 +55,7 @@ func TestScopeLimitsWhatAKeyVerifiesAndSigns(t *testing.T) {
 				assert.ErrorContains(t, err, "more than the scope", claims)
 			}
 		}
-		_, err = IssueToken(keys[0], NewGrant("b", nil, []string{""}), time.Now())
+		_, err = IssueToken(keys[0], NewGrant("b", nil, []string{""}), "", "", time.Now())
 		assert.ErrorContains(t, err, "more than the scope")
 	}
 }

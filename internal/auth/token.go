@@ -37,12 +37,8 @@ type issuedClaims struct {
 }
 
 // IssueToken returns a JWT that carries grant. key must be a secret or private key with an algorithm.
-func IssueToken(key Key, grant Grant, now time.Time) (string, error) {
-	return IssueTokenWithParties(key, grant, "", "", now)
-}
-
-// IssueTokenWithParties is IssueToken with the claims iss and aud, which it omits if they are empty.
-func IssueTokenWithParties(key Key, grant Grant, issuer, audience string, now time.Time) (string, error) {
+// It omits the claims iss and aud if issuer and audience are empty.
+func IssueToken(key Key, grant Grant, issuer, audience string, now time.Time) (string, error) {
 	if key.IsPublic() || key.Algorithm == "" {
 		return "", fmt.Errorf("key %q cannot sign: expected a secret or private key with an alg member", key.KeyID)
 	}

@@ -31,7 +31,7 @@ func TestEachAlgorithmVerifiesThroughAKeyFileUntilExpiry(t *testing.T) {
 			require.NoError(t, err)
 			keys, err := loadKeyText(t, "\ufeff\r\n"+string(encoded)+"\r\n\r\n")
 			require.NoError(t, err)
-			token, err := IssueToken(keys[0], expected, now)
+			token, err := IssueToken(keys[0], expected, "", "", now)
 			require.NoError(t, err)
 
 			actual, err := keys.VerifyToken(token, TokenParties{}, expected.Expiry.Add(-time.Millisecond))
@@ -67,7 +67,7 @@ func TestKeyIsSelectedByIDAndAlgorithm(t *testing.T) {
 			assert.ErrorContains(t, err, expectedError)
 		}
 	}
-	_, err = IssueToken(edwardsKey.Public(), Grant{}, time.Now())
+	_, err = IssueToken(edwardsKey.Public(), Grant{}, "", "", time.Now())
 	assert.ErrorContains(t, err, "cannot sign")
 }
 

@@ -30,7 +30,7 @@ func createTokenKey(t *testing.T) (path string, getURL func(r *testRelay, grant 
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	return path, func(r *testRelay, grant auth.Grant) string {
 		grant.Expiry = time.Now().Add(time.Hour)
-		token, err := auth.IssueToken(key, grant, time.Now())
+		token, err := auth.IssueToken(key, grant, "", "", time.Now())
 		require.NoError(t, err)
 		return "https://" + r.GetClientAddress() + "/" + grant.Root + "?jwt=" + token
 	}

@@ -124,7 +124,7 @@ func TestSessionListHasATokenThatExpiresAtTheEndOfTheYear9999(t *testing.T) {
 	key, err := auth.GenerateKey("HS256")
 	require.NoError(t, err)
 	expiry := time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
-	token, err := auth.IssueToken(key, auth.Grant{Get: []string{""}, Expiry: expiry}, time.Now())
+	token, err := auth.IssueToken(key, auth.Grant{Get: []string{""}, Expiry: expiry}, "", "", time.Now())
 	require.NoError(t, err)
 	encodedKey, err := key.MarshalJSON()
 	require.NoError(t, err)

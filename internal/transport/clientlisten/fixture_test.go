@@ -114,7 +114,7 @@ func runOnEachTransport(t *testing.T, test func(t *testing.T, kind string)) {
 }
 
 func (f *fixture) issueToken(grant auth.Grant) string {
-	token, err := auth.IssueToken(f.tokenKey, grant, time.Now())
+	token, err := auth.IssueToken(f.tokenKey, grant, "", "", time.Now())
 	require.NoError(f.t, err)
 	return token
 }
