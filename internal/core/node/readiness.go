@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/relaymesh/relaymesh/internal/core/claims"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
 
@@ -20,6 +21,13 @@ func (n *Node) SetExpectingLinks(isExpecting bool) { n.readiness.isExpectingLink
 
 // HandleIsolation makes a relay that has lost all its links wait for the table again.
 func (n *Node) HandleIsolation() { n.readiness = readiness{isExpectingLinks: true} }
+
+// resetReadinessAfterPause makes a relay that has resumed since previousTime wait for the table again. Its links look as they did before the pause.
+func (n *Node) resetReadinessAfterPause(previousTime timing.Time) {
+	if n.clock.ResumedAt > previousTime && n.clock.ResumedAt-n.clock.StalledAt >= timing.LongPause {
+		n.readiness.hasTable, n.readiness.transfer = false, nil
+	}
+}
 
 // updateReadiness runs in each round. It scans the missing names only at a tick.
 func (n *Node) updateReadiness(isTick bool) {

@@ -122,3 +122,25 @@ func TestSetsThatAPeerWithoutTransitWithholdsAreNotAwaited(t *testing.T) {
 	waitForAllTables(m, 2*time.Second, gateway)
 	require.Equal(t, 1, gateway.CountAnnounced())
 }
+
+func TestRelayThatResumesHasNoTableUntilItHasCaughtUp(t *testing.T) {
+	const nameCount = 500
+	for _, pause := range []time.Duration{timing.LongPause + timing.Tick, 2 * timing.Lease} {
+		for _, isV1 := range []bool{false, true} {
+			m := nodetest.NewPath(t, 3, isV1)
+			origin, paused := m.Relays[0], m.Relays[2]
+			m.Relays[1].GetEndpoint(paused).SetDelay(50 * time.Millisecond)
+			origin.Publish(nodetest.GenerateNames(0, nameCount)...)
+			m.AdvanceTime(3 * time.Second)
+			require.True(t, paused.HasTable())
+			m.Relays = m.Relays[:2]
+			origin.Publish(nodetest.GenerateNames(nameCount, nameCount)...)
+			m.AdvanceTime(pause)
+			m.Relays = append(m.Relays, paused)
+			m.AdvanceTime(nodetest.Step)
+			require.False(t, paused.HasTable(), "pause=%v, isV1=%v", pause, isV1)
+			waitForAllTables(m, 3*time.Second, paused)
+			require.Equal(t, 2*nameCount, paused.CountAnnounced(), "pause=%v, isV1=%v", pause, isV1)
+		}
+	}
+}
