@@ -170,15 +170,14 @@ func TestViewersStayOnAirThroughTheRunbook(t *testing.T) {
 	}
 
 	for _, phase := range []struct {
-		name, binary string
-		headings     []string
-	}{{"upgrade", "relaymesh-new", []string{"2.", "3.", "4."}}, {"rollback", "relaymesh-old", []string{"5."}}} {
+		name, protocols string
+		headings        []string
+	}{{"upgrade", `4 with \S+ v2`, []string{"2.", "3."}}, {"rollback", `2 with \S+ v1, 2 with \S+ v2`, []string{"4."}}} {
 		startTime, output := time.Now(), ""
 		for _, heading := range phase.headings {
 			output += r.runSection(heading)
 		}
-		assert.Equal(t, rehearsalRelayCount, strings.Count(output, "runs ./"+phase.binary), output)
-		assert.Regexp(t, `links +4 v2\n.*\nverdict +safe\nfinished \S+\n$`, output)
+		assert.Regexp(t, "4 relays replaced, 0 remaining; the fleet has 4 relays: "+phase.protocols+"\n", output)
 		for _, p := range playbacks {
 			freeze := p.measureFreeze(t, startTime)
 			t.Logf("%s: longest freeze %4d ms: %s", phase.name, freeze.Milliseconds(), p.description)
