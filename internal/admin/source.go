@@ -72,6 +72,8 @@ type Status struct {
 	ReloadFailed bool `json:"reload_failed"`
 	// CertificateExpiries is keyed by setting, such as "tls-cert".
 	CertificateExpiries map[string]time.Time `json:"certificate_expiries,omitempty"`
+	// DrainDestinations holds the addresses to which a drain would now send clients.
+	DrainDestinations []string `json:"drain_destinations,omitempty"`
 	// LongestRouteHops is the largest hop count of a selected route.
 	LongestRouteHops int      `json:"longest_route_hops"`
 	Counts           Counts   `json:"counts"`

@@ -44,7 +44,8 @@ type Settings struct {
 	// checks against untrusted clients, and suits trusted ones until then. See journal/client-event-loops.md.
 	ClientStack string `toml:"client-stack" env:"RELAYMESH_CLIENT_STACK" placeholder:"quic-go|builtin" help:"QUIC implementation that serves clients (default quic-go)."`
 
-	DrainTimeout Duration `toml:"drain-timeout" env:"RELAYMESH_DRAIN_TIMEOUT" placeholder:"DURATION" help:"How long a drain waits for clients to move to other relays (default 1500ms)."`
+	PublicAddress string   `toml:"public-address" env:"RELAYMESH_PUBLIC_ADDRESS" placeholder:"ADDRESS" help:"Address at which clients reach this very relay. Draining relays nearby send clients there (default: none are sent here)."`
+	DrainTimeout  Duration `toml:"drain-timeout" env:"RELAYMESH_DRAIN_TIMEOUT" placeholder:"DURATION" help:"How long a drain waits for clients to move to other relays (default 1500ms)."`
 
 	ExternalPeers []string `toml:"external-peer" name:"external-peer" env:"RELAYMESH_EXTERNAL_PEER" placeholder:"NAME" help:"Certificate name of a relay of another implementation, such as moq-relay, that dials this one (repeatable)."`
 

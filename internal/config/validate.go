@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"net/url"
 	"os"
 	"reflect"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/identity"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
 
 // keyError reports an invalid or missing setting.
@@ -50,6 +52,7 @@ func (s *Settings) findKeyErrors() []keyError {
 	recordError("admin-listen", s.validateAddress(s.AdminListen))
 	recordError("peer-listen", s.validateSeparatePort(s.PeerListen))
 	recordError("admin-listen", s.validateSeparatePort(s.AdminListen))
+	recordError("public-address", validatePublicAddress(s.PublicAddress))
 	for index, address := range s.Peers {
 		recordError("peer", s.validatePeerAddress(address, s.Peers[:index]))
 	}
@@ -152,4 +155,18 @@ func (s *Settings) validatePeerAddress(address string, precedingPeers []string) 
 func IsLoopbackHost(host string) bool {
 	address, err := netip.ParseAddr(host)
 	return strings.EqualFold(host, "localhost") || err == nil && address.IsLoopback()
+}
+
+// validatePublicAddress accepts "", and the authority of a URL with a specific host and port.
+func validatePublicAddress(address string) error {
+	if address == "" {
+		return nil
+	}
+	if parsed, err := url.Parse("//" + address); err == nil && parsed.Host == address && len(address) <= control.MaxAddressBytes {
+		host, portText, _ := net.SplitHostPort(address)
+		if port, err := strconv.ParseUint(portText, 10, 16); err == nil && port != 0 && host != "" && !net.ParseIP(host).IsUnspecified() {
+			return nil
+		}
+	}
+	return fmt.Errorf("expected the HOST:PORT that clients dial, such as fra-1.example.net:4443, got %q", address)
 }

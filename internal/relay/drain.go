@@ -4,15 +4,14 @@ import (
 	"context"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/steering"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
-	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 const (
@@ -37,10 +36,6 @@ const (
 	drainPollInterval = 10 * time.Millisecond
 	// minDeliveryDelay covers the clients, whose round trips are not known.
 	minDeliveryDelay = 250 * time.Millisecond
-	// goawaySpacing spreads the clients' handshakes at their next relays, within half of the drain timeout.
-	goawaySpacing = time.Millisecond
-	// moveDurationPerClient is what a busy relay of one core needs to accept a client.
-	moveDurationPerClient = 5 * time.Millisecond
 
 	reasonDraining = "relay is draining"
 )
@@ -60,7 +55,7 @@ func (r *Relay) Drain() error {
 	r.mutex.Unlock()
 	r.media.loop.Post(r.media.node.SetDraining)
 	// Subscribers need no handover, so a large number of them can use the remaining time.
-	moveDuration := min(maxMoveDuration, time.Duration(len(clients))*moveDurationPerClient)
+	moveDuration := min(maxMoveDuration, time.Duration(len(clients))*steering.AcceptDuration)
 	maxClientTimeout := time.Duration(math.MaxInt64)
 	stopsRenewals := max(clientTimeout, moveDuration) <= config.DefaultDrainTimeout
 	if stopsRenewals {
@@ -68,7 +63,7 @@ func (r *Relay) Drain() error {
 		defer time.AfterFunc(renewalDuration, r.stopLocalRenewals).Stop()
 	}
 	r.logger.Info("draining", "client_sessions", len(clients), "drain_timeout", clientTimeout)
-	sendGoaways(clients, clientTimeout)
+	r.sendGoaways(clients, clientTimeout, moveDuration)
 	clientTimeout = r.waitForDrainTimeout(clients, startTime, maxClientTimeout)
 	handoverDeadline := time.Now().Add(max(minHandoverDuration, minDrainDuration-time.Since(startTime)))
 	r.handOverRoutes(time.Until(handoverDeadline), clientTimeout == 0, stopsRenewals)
@@ -94,14 +89,6 @@ func (r *Relay) stopLocalRenewals() {
 	if r.node.Table.StopLocalRenewals(); r.node.Table.GetStatistics().LocalCount > 0 {
 		r.isDraining = true
 		r.node.Table.LeaveTrees()
-	}
-}
-
-// sendGoaways spreads GOAWAY to clients over at most half of timeout.
-func sendGoaways(clients []*client, timeout time.Duration) {
-	spread := min(timeout/2, time.Duration(len(clients))*goawaySpacing)
-	for _, c := range clients {
-		time.AfterFunc(rand.N(spread+1), c.sendGoaway)
 	}
 }
 
@@ -135,12 +122,6 @@ func waitForClients(clients []*client, timeout time.Duration, interruption <-cha
 		}
 	}
 	return false
-}
-
-func (c *client) sendGoaway() {
-	if stream, err := c.openStream(v1.AppendGoaway([]byte{v1.StreamGoaway}, v1.Goaway{}), transport.PriorityControl); err == nil {
-		_ = stream.Close() // It fails only if the client has reset the stream.
-	}
 }
 
 // handOverRoutes forwards frames until the peers have moved their subscriptions. If endsPublications

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
 
 // health is what the relay knows about its own state for the operator. Relay.mutex guards it.
@@ -20,6 +22,9 @@ type health struct {
 	drainTimeout time.Duration
 	// drainTimeoutChange wakes a drain after a reload. The field never changes, so it needs no mutex.
 	drainTimeoutChange chan struct{}
+	publicAddress      string
+	// destinations is where the drain sends clients. It is nil before that, and needs no mutex.
+	destinations atomic.Pointer[[]control.Destination]
 	// lostPeers holds, by name, the peers that had dialed this relay and whose session has ended since the last reload.
 	lostPeers         map[string]lostPeer
 	failedReloadCount uint64
@@ -35,7 +40,10 @@ type lostPeer struct {
 }
 
 func newHealth(settings config.Settings) health {
-	return health{drainTimeout: time.Duration(settings.DrainTimeout), drainTimeoutChange: make(chan struct{}, 1), lostPeers: map[string]lostPeer{}}
+	return health{
+		drainTimeout: time.Duration(settings.DrainTimeout), drainTimeoutChange: make(chan struct{}, 1),
+		publicAddress: settings.PublicAddress, lostPeers: map[string]lostPeer{},
+	}
 }
 
 // SetCordoned implements admin.Controller.
@@ -65,7 +73,7 @@ func (r *Relay) ReloadFrom(loadSettings func() (config.Settings, error)) (config
 	if r.health.hasReloadFailed = err != nil; err != nil {
 		r.health.failedReloadCount++
 	} else {
-		r.health.drainTimeout = time.Duration(settings.DrainTimeout)
+		r.health.drainTimeout, r.health.publicAddress = time.Duration(settings.DrainTimeout), settings.PublicAddress
 		if r.health.isStopping && len(r.health.drainTimeoutChange) == 0 {
 			r.health.drainTimeoutChange <- struct{}{}
 		}

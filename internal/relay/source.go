@@ -141,6 +141,9 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 	for _, p := range r.peers {
 		status.Counters.Suspensions += p.link.GetStatistics().SuspensionCount
 	}
+	for _, destination := range r.selectDestinationsLocked() {
+		status.DrainDestinations = append(status.DrainDestinations, destination.Address)
+	}
 	return status
 }
 

@@ -21,6 +21,9 @@ func WriteStatus(output io.Writer, status admin.Status) error {
 	rows.addRow("version", status.Version)
 	rows.addRow("uptime", formatDuration(status.Uptime))
 	rows.addRow("transit", describeTransit(status))
+	if len(status.DrainDestinations) > 0 {
+		rows.addRow("drains to", strings.Join(status.DrainDestinations, " "))
+	}
 	for _, setting := range slices.Sorted(maps.Keys(status.CertificateExpiries)) {
 		rows.addRow(setting+" expires", formatTime(status.CertificateExpiries[setting]))
 	}

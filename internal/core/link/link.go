@@ -125,6 +125,7 @@ type Link struct {
 	controlState
 	announceState
 	tableReports
+	destinationLists
 }
 
 // New returns a link that will send its first heartbeat. All links of a relay share buffers.
