@@ -133,11 +133,8 @@ func TestRelayThatResumesHasNoTableUntilItHasCaughtUp(t *testing.T) {
 			origin.Publish(nodetest.GenerateNames(0, nameCount)...)
 			m.AdvanceTime(3 * time.Second)
 			require.True(t, paused.HasTable())
-			m.Relays = m.Relays[:2]
 			origin.Publish(nodetest.GenerateNames(nameCount, nameCount)...)
-			m.AdvanceTime(pause)
-			m.Relays = append(m.Relays, paused)
-			m.AdvanceTime(nodetest.Step)
+			paused.PauseProcess(pause)
 			require.False(t, paused.HasTable(), "pause=%v, isV1=%v", pause, isV1)
 			waitForAllTables(m, 3*time.Second, paused)
 			require.Equal(t, 2*nameCount, paused.CountAnnounced(), "pause=%v, isV1=%v", pause, isV1)
