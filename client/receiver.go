@@ -54,7 +54,7 @@ func (r *trackReceiver) receiveTrack(ctx context.Context) error {
 			}
 		case <-r.retry:
 			r.client.mutex.Lock()
-			r.viewer.SetAnnounced(media.Publication{}, nil)
+			r.viewer.SetAnnounced(media.Publication{}, 0, nil)
 			r.followed.updateViewerLocked(r.track.Broadcast, r.viewer)
 			r.client.mutex.Unlock()
 		case <-ctx.Done():
@@ -97,7 +97,7 @@ func getPublicationID(event *media.Event) uint64 {
 	if event.Publication == media.AnyPublication {
 		return 0
 	}
-	return event.Publication.ID
+	return event.ShownID
 }
 
 func (r *trackReceiver) warnOnce(message string) {

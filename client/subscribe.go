@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ type Frame struct {
 	Index         int    // Its index in the group, from 0.
 	Payload       []byte // Read-only. It stays valid after the handler returns.
 	// IsRepeated is set if the handler has had this frame under an earlier PublicationID. That happens
-	// when a publisher changes relays, because each group of a publication is passed from its first frame.
+	// when a broadcast restarts although its Producer continues, because each group of a publication is passed from its first frame.
 	IsRepeated bool
 	// MayBeRepeated is set if the handler has had a frame with this Group and Index before the track was
 	// interrupted, and a plain moq-lite-04 session on the route hides whether that was the same frame.
@@ -119,15 +120,15 @@ func (f *followedName) setViewLocked(v *view) {
 func (f *followedName) updateViewerLocked(name string, viewer *moqclient.Viewer) {
 	current, isShown := f.view.entries[name]
 	if !isShown {
-		viewer.SetAnnounced(media.Publication{}, nil)
+		viewer.SetAnnounced(media.Publication{}, 0, nil)
 		return
 	}
-	f.latestID, f.announcingSession = current.publicationID, current.source.session
+	f.latestID, f.announcingSession = current.shownID, current.source.session
 	publication := media.Publication{ID: current.publicationID, Origin: current.originID}
 	if publication.ID == 0 { // Another implementation has announced it without hops.
 		publication = media.AnyPublication
 	}
-	viewer.SetAnnounced(publication, current.source.session)
+	viewer.SetAnnounced(publication, cmp.Or(current.shownID, publication.ID), current.source.session)
 }
 
 func (c *Client) followName(name string, viewer *moqclient.Viewer) *followedName {

@@ -25,14 +25,18 @@ type cursor struct {
 	events    []Event // They precede the next record.
 	outcome   Event   // The last event, or the zero value.
 
-	announcementNumber      int // Among those of the viewer, from 1.
-	firstAnnouncementNumber int // The lowest of the cursors that it has replaced.
+	shownID                 uint64 // See Viewer.SetAnnouncedAs.
+	announcementNumber      int    // Among those of the viewer, from 1.
+	firstAnnouncementNumber int    // The lowest of the cursors that it has replaced.
 
-	isFollowed   bool // Its log is the announced one.
-	hasHead      bool // It is not followed, and progress.limit is the writer's head from after that.
-	hasSuccessor bool // Another cursor looks for the next log of its publication.
-	isMuted      bool // A later log is being passed, so it only determines its result.
-	mayInterrupt bool // Its log has ended while it was muted, so a new object unmutes it.
+	isFollowed      bool // Its log is the announced one.
+	hasHead         bool // It is not followed, and progress.limit is the writer's head from after that.
+	hasSuccessor    bool // Another cursor looks for the next log of its publication.
+	isMuted         bool // A later log is being passed, so it only determines its result.
+	mayInterrupt    bool // Its log has ended while it was muted, so a new object unmutes it.
+	hasPassedObject bool
+	// precedesCompletion is set if it has overtaken a completed log. It is finished first, but its end is not that of the track.
+	precedesCompletion bool
 	// isRepeatingQuery is set once it has ignored an assumed head.
 	isRepeatingQuery bool
 
@@ -52,12 +56,14 @@ type progress struct {
 	lost         RangeSet
 	remainder    RangeSet // What was pending when the last cursor settled.
 	end          Record   // The RecordEnd, once it is taken.
-	// lastPublication and lastAnnouncementNumber are those of the last cursor.
+	// The next three fields are those of the last cursor.
 	lastAnnouncementNumber int
+	lastShownID            uint64
 	lastPublication        Publication
 	retryCount             int   // How often the log has been gone since the last record.
 	lostObject             Range // The first that is known to exist. It has been recovered if lost no longer has it.
 	hasAssumption          bool
+	splicedLog             LogID      // The unverified log that this one continues after a move, or 0.
 	nextLog                *LogHeader // A later log of the same publisher, or nil.
 }
 
@@ -87,7 +93,7 @@ func (c *cursor) startReading(r *replica, p *progress) {
 	p.end = Record{}
 	c.setLimit(c.viewer.end)
 	c.replayOpenGroups(c.announcementNumber > p.lastAnnouncementNumber+1)
-	p.lastPublication, p.lastAnnouncementNumber = c.publication, c.announcementNumber
+	p.lastPublication, p.lastShownID, p.lastAnnouncementNumber = c.publication, c.shownID, c.announcementNumber
 	c.queueStart()
 }
 
@@ -100,7 +106,7 @@ func (c *cursor) setLimit(limit Position) {
 }
 
 func (c *cursor) outlastsAnnouncement() bool {
-	return c.viewer.config.OutlastsAnnouncement && c.announcementNumber == c.viewer.announcementCount && !c.isMuted
+	return c.viewer.config.OutlastsAnnouncement && c.announcementNumber == c.viewer.announcementCount && !c.isMuted && !c.viewer.isFinished
 }
 
 // handleHead limits a cursor that is no longer followed. If the log has ended, it reads up to the end instead.
@@ -140,7 +146,7 @@ func (c *cursor) reviewReading() {
 		c.followNextLog()
 	}
 	isBounded := c.hasHead || r.hasEnded() || c.isGone()
-	if !c.isFollowed && !isBounded && (!c.outlastsAnnouncement() || t.isDue(c.retryTime)) {
+	if !c.isFollowed && !isBounded && !c.isContinued() && (!c.outlastsAnnouncement() || t.isDue(c.retryTime)) {
 		t.awaitReply(&c.waiter, Query{Kind: QueryHead, Publication: r.getLocation(), Log: r.header.ID})
 	}
 	switch c.reviewOptionalRange(); {
@@ -176,7 +182,7 @@ func (c *cursor) settleWithResult() {
 	switch {
 	case c.lost.Overlaps(c.lostObject) || c.hasKnownObject(uncovered) || c.hasKnownObject(c.lost):
 		result = ResultMissing
-	case len(uncovered)+len(c.lost) > 0, c.end.IsAssumed && c.nextLog != nil && !c.hasTailBefore(c.nextLog):
+	case len(uncovered)+len(c.lost) > 0, c.hasGapAtSplice(), c.end.IsAssumed && c.nextLog != nil && !c.hasTailBefore(c.nextLog):
 		result = ResultUnknown
 	case c.hasAssumption || c.header.IsUnverified || len(c.assumed) > 0:
 		result = ResultUnverified

@@ -3,7 +3,7 @@ package media
 import "github.com/relaymesh/relaymesh/internal/core/timing"
 
 func (c *cursor) labelEvent(event Event) Event {
-	if event.Publication = c.publication; c.progress != nil {
+	if event.Publication, event.ShownID = c.publication, c.shownID; c.progress != nil {
 		event.Log = c.header.ID
 	}
 	return event
@@ -92,7 +92,7 @@ func (c *cursor) takeEvent() (event Event, isFound bool) {
 }
 
 func (c *cursor) handleEnd(end Record) {
-	if c.end = end; end.Reason == EndCompleted {
+	if c.end = end; end.Reason == EndCompleted && !c.precedesCompletion {
 		c.discardSuccessors()
 	}
 	c.mayInterrupt = c.isMuted && end.Reason != EndStopped && c.viewer.config.OutlastsAnnouncement
@@ -110,7 +110,7 @@ func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
 		}
 		event.Kind, event.Object, event.IsRepeated = EventObject, record.Object, c.passed.Contains(record.Range.Start)
 		event.MayBeRepeated = c.viewer.hasPassedElsewhere(c.progress, record.Range.Start)
-		if !event.IsRepeated {
+		if c.hasPassedObject = true; !event.IsRepeated {
 			c.tail.addRecord(record)
 		}
 	}
@@ -120,7 +120,7 @@ func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
 	} else if record.Range.Start == c.start {
 		c.recordLeadingGap(record.Range)
 	}
-	return c.labelEvent(event), !c.isMuted
+	return c.labelEvent(event), !c.isMuted && (!event.MayBeRepeated || !c.hasPassedBeforeSplice(record.Range.Start))
 }
 
 // dropObject reports whether an object is not passed now, because the cursor is muted or has not passed its predecessor.

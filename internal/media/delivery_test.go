@@ -90,7 +90,7 @@ func TestRefusalReachesTheViewer(t *testing.T) {
 	viewer := p.addEdgeViewer(ViewerConfig{})
 	p.publisher.source.RefuseTrack(testTrack.Name, 13)
 	p.runUntilIdle()
-	require.Equal(t, []Event{{Kind: EventRefusal, Publication: p.publisher.publication, Code: 13}}, viewer.events)
+	require.Equal(t, []Event{{Kind: EventRefusal, ShownID: 1, Publication: p.publisher.publication, Code: 13}}, viewer.events)
 }
 
 func TestSlowViewerSkipsGroupsWithoutAnError(t *testing.T) {

@@ -25,6 +25,7 @@ const (
 type Event struct {
 	Kind        EventKind
 	Publication Publication
+	ShownID     uint64 // See Viewer.SetAnnouncedAs.
 	Log         LogID
 	Range       Range
 	Object      *Object  // For EventObject.
@@ -33,6 +34,6 @@ type Event struct {
 	Result      Result   // For EventResult.
 	// Reason is for EventResult. It is 0 if the log's end is not known: it is no longer announced, or the viewer has reached SetEnd.
 	Reason        EndReason
-	IsRepeated    bool // The viewer has passed this object under an earlier publication ID.
+	IsRepeated    bool // The viewer has passed this object under an earlier ShownID.
 	MayBeRepeated bool // The viewer has passed this position in another log, and one of the two is unverified.
 }

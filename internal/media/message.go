@@ -42,6 +42,7 @@ type Query struct {
 	Log         LogID
 	Via         Publication // For QueryLocate.
 	// ResumeGroup is for QueryCurrent: 1 plus the first group that a viewer asks for or lacks of an earlier log, or 0.
+	// If Log is unverified, it also states that the same publisher has sent that group before it moved.
 	ResumeGroup uint64
 	Priority    uint8 // For QueryCurrent: that of the first viewer.
 }

@@ -77,8 +77,11 @@ func (r *replica) isFinalCopy() bool {
 
 // isOnlyCopy is Node.HasOnlyCopy for one log. Nobody needs a log that has ended for lack of demand.
 func (r *replica) isOnlyCopy() bool {
-	if !r.hasEnded() || !r.node.isOriginOf(r.getLocation()) {
+	switch {
+	case !r.node.isOriginOf(r.getLocation()):
 		return false
+	case !r.hasEnded(): // The next origin of a plain publisher may start at a later group.
+		return r.header.IsUnverified && len(r.readers) > 0
 	}
 	return len(r.readers) > 0 || r.end.Reason != EndStopped && r.node.now-r.endTime < Retention
 }

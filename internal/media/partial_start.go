@@ -3,8 +3,8 @@ package media
 // An adapter that has joined a log knows neither its age nor its first group. A viewer that has been
 // waiting therefore requests all earlier groups. Those before the first one that arrives may never have existed.
 
-// partialStartTimeout is how long those groups delay a result.
-const partialStartTimeout = 2 * RetryInterval
+// partialStartTimeout is how long those groups delay a result. Their request can meet a change of route.
+const partialStartTimeout = routeTimeout
 
 // needsEarlierGroups reports whether r may have begun after the viewer, and before an adapter joined it.
 func (v *Viewer) needsEarlierGroups(r *replica) bool {

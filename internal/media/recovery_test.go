@@ -217,7 +217,7 @@ func TestCompletedLogIsDeliveredAfterASuccessorHasOvertakenIt(t *testing.T) {
 	p.edge.routeThrough(p.origin)
 	p.runUntilIdle()
 	successor.writeGroups(1, 10)
-	require.Equal(t, makeReception(44, ResultComplete), p.viewer.getReception())
+	require.Equal(t, makeReception(44, ResultComplete, ResultComplete), p.viewer.getReception())
 }
 
 func TestReturningPublicationRepeatsItsCatalog(t *testing.T) {

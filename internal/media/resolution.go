@@ -49,9 +49,10 @@ func (c *cursor) handleLog(r *replica) {
 	if p == nil {
 		c.finishEarlierLogs(r)
 		p = v.addProgress(r, c.question.ResumeGroup)
+		c.spliceLog(r, p)
 	}
 	if c.publication == AnyPublication {
-		c.publication = r.getLocation()
+		c.publication, c.shownID = r.getLocation(), r.getLocation().ID
 	}
 	copied := v.findCopiedGroups(r).Subtract(p.passed)
 	for _, other := range v.cursors {
@@ -60,7 +61,7 @@ func (c *cursor) handleLog(r *replica) {
 		case other.progress == p && c.precedes(other):
 			other.replaceCursor(c)
 			return
-		case other.progress == p, other.state == cursorResolving && other.precedes(c) && hasPublication(r.publications, other.publication):
+		case other.progress == p, other.state == cursorResolving && other.precedes(c) && c.answersFor(other, r):
 			c.replaceCursor(other)
 		case other.isReplacedBy(c, p):
 			other.lost.Remove(Range{p.start, Infinity})
@@ -70,6 +71,11 @@ func (c *cursor) handleLog(r *replica) {
 	}
 	p.addCopiedGroups(copied)
 	c.startReading(r, p)
+}
+
+// answersFor reports whether r, which the cursor has found, is also the log that earlier is looking for, or continues that.
+func (c *cursor) answersFor(earlier *cursor, r *replica) bool {
+	return hasPublication(r.publications, earlier.publication) || r.header.IsUnverified && earlier.announcementNumber == c.announcementNumber
 }
 
 // findCopiedGroups returns the whole groups of original that the viewer has had in adapters' copies, while its route had a hop of plain moq-lite-04.
@@ -132,7 +138,7 @@ func (c *cursor) finishEarlierLogs(next *replica) {
 		index := slices.IndexFunc(v.cursors, func(other *cursor) bool { return other.progress == p && other.state == cursorReading })
 		if index < 0 {
 			index = slices.Index(v.cursors, c)
-			earlier := v.insertCursor(index, p.lastAnnouncementNumber, Query{Publication: p.lastPublication})
+			earlier := v.insertCursor(index, p.lastAnnouncementNumber, p.lastShownID, Query{Publication: p.lastPublication})
 			earlier.stopFollowing()
 			earlier.isMuted = c.isMuted
 			earlier.startReading(v.track.openReplica(p.header.ID), p)

@@ -71,14 +71,15 @@ func (c *cursor) discardSuccessors() {
 	v.isFinished = true
 	for _, successor := range slices.Clone(v.cursors[slices.Index(v.cursors, c)+1:]) {
 		isCompleted := successor.progress != nil && successor.end.Reason == EndCompleted
-		if first := successor.firstAnnouncementNumber; first >= c.announcementNumber || isCompleted && first >= c.firstAnnouncementNumber {
+		first, hasOvertaken := successor.firstAnnouncementNumber, successor.hasPassedObject && !successor.isMuted
+		if !hasOvertaken && (first >= c.announcementNumber || isCompleted && first >= c.firstAnnouncementNumber) {
 			successor.events = nil
 			successor.settleWith(Event{})
 			continue
 		}
-		// It owes the result of an announcement from before the completed log.
+		// It owes the result of an announcement from before the completed log, or the rest of a log that the consumer has begun.
 		successor.stopFollowing()
-		if !isCompleted {
+		if successor.precedesCompletion = hasOvertaken; !isCompleted && !hasOvertaken {
 			successor.isMuted = true
 			successor.events = slices.DeleteFunc(successor.events, func(event Event) bool { return event.Kind == EventStart })
 		}
@@ -120,7 +121,7 @@ func (c *cursor) awaitsPredecessor() bool {
 // In the second case it also needs the newest group if that is complete, such as a catalog.
 func (c *cursor) replayOpenGroups(wasInterrupted bool) {
 	r := c.replica
-	if !c.viewer.config.ReplaysOpenGroups || !wasInterrupted && c.lastPublication.ID == c.publication.ID {
+	if !c.viewer.config.ReplaysOpenGroups || !wasInterrupted && c.lastShownID == c.shownID {
 		return
 	}
 	for _, pending := range slices.Clone(c.pending) {
@@ -135,12 +136,15 @@ func (c *cursor) replayOpenGroups(wasInterrupted bool) {
 
 // mayHaveSuccessor reports whether another log of the same publication may be due.
 func (c *cursor) mayHaveSuccessor() bool {
+	if c.precedesCompletion {
+		return false
+	}
 	return c.end.Reason == EndStopped || c.isFollowed && (c.isGone() || c.end.Reason == EndLeft && c.end.IsAssumed)
 }
 
 func (c *cursor) followNextLog() {
 	question := Query{Publication: c.publication, ResumeGroup: c.getResumeGroup()}
-	next := c.viewer.insertCursor(slices.Index(c.viewer.cursors, c)+1, c.announcementNumber, question)
+	next := c.viewer.insertCursor(slices.Index(c.viewer.cursors, c)+1, c.announcementNumber, c.shownID, question)
 	next.isFollowed, next.isMuted = c.isFollowed, c.isMuted
 	next.leaveTime, c.hasSuccessor = next.startTime, true
 	c.stopFollowing()
@@ -194,7 +198,7 @@ func (c *cursor) isGone() bool { return c.state == cursorReading && c.lost.IsUnb
 // recordLeadingGap is called for an assumed gap at the start of the log. What lies beyond the publication's previous log may be an outage.
 func (c *cursor) recordLeadingGap(gap Range) {
 	if index := slices.Index(c.viewer.history, c.progress); index > 0 {
-		if previous := c.viewer.history[index-1]; previous.lastPublication.ID == c.publication.ID && len(previous.passed) > 0 {
+		if previous := c.viewer.history[index-1]; previous.lastShownID == c.shownID && len(previous.passed) > 0 {
 			c.lost.Add(Range{previous.passed[len(previous.passed)-1].End, gap.End})
 		}
 	}

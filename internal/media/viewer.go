@@ -20,7 +20,7 @@ type ViewerConfig struct {
 	// AcceptsPartialStart starts no earlier than where an adapter has joined a log.
 	AcceptsPartialStart bool
 	// ReplaysOpenGroups passes each open group again from its start, with IsRepeated, when a log continues
-	// under a new publication ID. If another log came between, that includes the newest group even if it is complete.
+	// under a new Event.ShownID. If another log came between, that includes the newest group even if it is complete.
 	ReplaysOpenGroups bool
 	// OutlastsAnnouncement keeps reading a log while nothing is announced, for as long as its writer answers.
 	// The publisher may have moved to a publication that ends before it is announced. It also passes
@@ -37,6 +37,7 @@ type Viewer struct {
 	startTime         timing.Time
 	end               Position
 	announced         Publication
+	shownID           uint64
 	cursors           []*cursor   // In the order of their announcements, until their last event is taken.
 	history           []*progress // The latest last.
 	announcementCount int
@@ -52,28 +53,39 @@ func (n *Node) AddViewer(config ViewerConfig) *Viewer {
 }
 
 // SetAnnounced sets the publication to follow, or none. The log of the previous one is finished up to its end or its present head.
-func (v *Viewer) SetAnnounced(publication Publication) {
+func (v *Viewer) SetAnnounced(publication Publication) { v.SetAnnouncedAs(publication, publication.ID) }
+
+// SetAnnouncedAs is SetAnnounced for a publication that subscribers know as shownID. If the previous
+// one had the same shownID, its publisher has moved, and no object is passed again.
+func (v *Viewer) SetAnnouncedAs(publication Publication, shownID uint64) {
 	if publication == v.announced || v.isFinished {
 		return
 	}
 	for _, c := range v.cursors {
 		c.stopFollowing()
 	}
-	if v.announced = publication; publication != (Publication{}) {
-		v.announcementCount++
-		v.insertCursor(len(v.cursors), v.announcementCount, Query{Publication: publication})
-	}
 	v.track.requestReview()
+	isContinuation := shownID == v.shownID
+	if v.announced, v.shownID = publication, shownID; publication == (Publication{}) {
+		return
+	}
+	if !isContinuation {
+		v.announcementCount++
+	}
+	c := v.insertCursor(len(v.cursors), v.announcementCount, shownID, Query{Publication: publication})
+	if previous := c.findContinuedProgress(); previous != nil {
+		c.question.Log, c.question.ResumeGroup = previous.header.ID, previous.tail.endGroup
+	}
 }
 
 // insertCursor starts to look for a log of question.Publication.
-func (v *Viewer) insertCursor(index, announcementNumber int, question Query) *cursor {
+func (v *Viewer) insertCursor(index, announcementNumber int, shownID uint64, question Query) *cursor {
 	question.Kind, question.Priority = QueryCurrent, v.config.Preferences.Priority
 	if v.hasExplicitStart() {
 		question.ResumeGroup = v.config.Start.Group + 1
 	}
 	now := v.track.node.now
-	c := &cursor{viewer: v, question: question, isFollowed: true, startTime: now, retryTime: now, blockedTime: timing.Infinity}
+	c := &cursor{viewer: v, question: question, shownID: shownID, isFollowed: true, startTime: now, retryTime: now, blockedTime: timing.Infinity}
 	c.owner, c.publication, c.preferences, c.waiter.onReply = c, question.Publication, v.config.Preferences, c.handleReply
 	c.firstAnnouncementNumber, c.announcementNumber = announcementNumber, announcementNumber
 	v.cursors = slices.Insert(v.cursors, index, c)
@@ -110,6 +122,9 @@ func (v *Viewer) TakeEvent() (event Event, isFound bool) {
 		}
 		if c.state == cursorSettled && index == 0 { // Results keep the order of the logs.
 			v.cursors, index = removeAt(v.cursors, 0), -1
+			if c.precedesCompletion {
+				c.outcome.Reason = 0
+			}
 			if c.outcome.Kind != 0 {
 				return c.outcome, true
 			}
@@ -161,6 +176,9 @@ func (v *Viewer) reviewCursors() {
 	for index, c := range v.cursors {
 		if index > 0 && c.state == cursorReading {
 			c.progressTime = max(c.progressTime, v.cursors[0].progressTime) // It must not expire while it waits for its turn.
+			if c.splicedLog != 0 {
+				c.limitSplicedLogs(v.cursors[:index])
+			}
 			v.limitDelay(c, v.cursors[:index])
 		}
 	}

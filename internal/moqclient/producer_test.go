@@ -24,7 +24,7 @@ func readLog(publisher *Publisher) (events []media.Event) {
 	})
 	viewer := publisher.NewViewer(media.ViewerConfig{Track: media.Track{Broadcast: "a", Name: "data"}})
 	defer viewer.Close()
-	viewer.SetAnnounced(publication, nil)
+	viewer.SetAnnounced(publication, publication.ID, nil)
 	for len(events) == 0 || events[len(events)-1].Kind != media.EventResult {
 		events = append(events, <-viewer.GetBatches()...)
 		viewer.RequestBatch()

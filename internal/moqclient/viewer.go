@@ -50,13 +50,13 @@ func (p *Publisher) NewViewer(config media.ViewerConfig) *Viewer {
 	return v
 }
 
-// SetAnnounced sets the publication to follow, which session announces. Both are zero for none. It does not wait.
-func (v *Viewer) SetAnnounced(publication media.Publication, session *Session) {
+// SetAnnounced sets the publication to follow, which session announces, and which is shown as shownID. All are zero for none. It does not wait.
+func (v *Viewer) SetAnnounced(publication media.Publication, shownID uint64, session *Session) {
 	v.endpoint.loop.Post(func() {
 		if v.route.announced = publication; session != nil {
 			v.route.link = session.link
 		}
-		v.inner.SetAnnounced(publication)
+		v.inner.SetAnnouncedAs(publication, shownID)
 		v.endpoint.node.HandleRouteChange(v.broadcast)
 		v.endpoint.adapter.HandleRouteChange(v.broadcast)
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/media/driver"
+	"github.com/relaymesh/relaymesh/internal/media/lite"
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wire/mediawire"
@@ -146,6 +147,9 @@ func (g *clientGate) handleQuery(query media.Query) bool {
 func (g *clientGate) applyQuery(query media.Query) {
 	name, isAny := query.Track.Broadcast, query.Publication.ID == media.AnyPublication.ID
 	query.Publication, query.Via = g.hub.router.resolvePublication(name, query.Publication), g.hub.router.resolvePublication(name, query.Via)
+	if query.Kind == media.QueryCurrent && lite.FollowsMove(query) && !g.hub.node.HasReachedGroup(query.Track, query.Log, query.ResumeGroup) {
+		query.Log = 0 // A client's statement alone must not restart a broadcast.
+	}
 	if isAny && query.Publication.ID == 0 {
 		g.neighbor.RejectMessage(query, uint64(transport.CodeNoRoute))
 	} else {

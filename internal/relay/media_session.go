@@ -83,7 +83,7 @@ func (h *mediaHub) attachLiteSession(session transport.Session, c *client, confi
 		config.OnShed = func(track media.Track) { h.recordRefusal(refusalShed, track) }
 		config.OnStreamLimit = func(track media.Track) { h.recordRefusal(refusalUpstreamLimit, track) }
 		config.OnObject = func() { h.counts.receivedFrameCount++ }
-		config.Directory, config.OnOversizedFrame = h.router, h.logOversizedFrame
+		config.Directory, config.RestartRun, config.OnOversizedFrame = h.router, h.router.restartRun, h.logOversizedFrame
 		return litedriver.New(h.adapter, attached, config)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -24,6 +25,8 @@ type downstream struct {
 	options     v1.Options
 	track       media.Track
 	publication media.Publication
+	run         publisher.Run
+	shownID     uint64 // The first publication's. A client is told of no later one of the run.
 	viewer      *media.Viewer
 	flow        Flow
 	timer       Timer       // Nil until it is needed.
@@ -48,6 +51,7 @@ func (s *Session) serveSubscription(stream Stream, request v1.Subscribe) {
 		return
 	}
 	d.publication = d.readReportRequest()
+	d.shownID = d.publication.ID
 	if code, hasFailed := s.failedTracks[feedKey{d.track, d.publication.ID}]; hasFailed {
 		s.refuseSubscription(stream, d.track, code)
 		return
@@ -72,7 +76,7 @@ func (d *downstream) openViewer(startGroup uint64) {
 		Start: media.Position{Group: max(startGroup, 1) - 1}, HasStart: startGroup > 0, AcceptsPartialStart: d.options.StartGroup == 0,
 	})
 	d.applyOptions()
-	d.viewer.SetAnnounced(d.publication)
+	d.viewer.SetAnnouncedAs(d.publication, d.shownID)
 	d.handleRouteChange()
 }
 
@@ -167,7 +171,7 @@ func (d *downstream) handleStart(event *media.Event) {
 
 // sendOK states the start group option startGroup, which is 0 if it is unknown. info may be nil without a report.
 func (d *downstream) sendOK(startGroup uint64, info *media.LogInfo) {
-	options := v1.Options{Priority: d.options.Priority, StartGroup: min(startGroup, v1.MaxPortableID), EndGroup: d.publication.ID & v1.MaxPortableID}
+	options := v1.Options{Priority: d.options.Priority, StartGroup: min(startGroup, v1.MaxPortableID), EndGroup: d.shownID & v1.MaxPortableID}
 	if d.isBounded() {
 		options.EndGroup = d.options.EndGroup
 	}

@@ -29,6 +29,9 @@ const (
 type downstreamEnd struct {
 	// resetDeadline is when the subscription is reset because its publication is no longer announced, or timing.Infinity.
 	resetDeadline timing.Time
+	isUnannounced bool
+	// departure is the result of a log that has ended with its session, while the publisher may have moved. It is nil otherwise.
+	departure *media.Event
 	// reason and code are those of the viewer's result, if hasResult is set.
 	reason            media.EndReason
 	code              transport.ErrorCode
@@ -55,6 +58,7 @@ func (s *Session) findServedState(broadcast string, publication media.Publicatio
 
 // handleRouteChange keeps the frames of two publications apart. A subscriber with a report orders them itself, and a peer names the one it needs.
 func (d *downstream) handleRouteChange() {
+	d.followMove()
 	s, e, state := d.session, &d.end, d.findState()
 	isPeer := s.config.Remote == RemotePeer
 	if state == StateAnnounced || state == StateHidden && isPeer {
@@ -64,7 +68,12 @@ func (d *downstream) handleRouteChange() {
 		}
 		return
 	}
+	e.isUnannounced = true
 	d.viewer.SetAnnounced(media.Publication{})
+	if departure := e.departure; departure != nil {
+		e.departure = nil
+		d.handleResult(departure)
+	}
 	hasSuccessor := s.config.Directory.FindServed(d.track.Broadcast).Publication.ID != 0
 	switch {
 	case e.reason == media.EndCompleted, d.report != nil && state != StateAbsent, state == StateLeft && !hasSuccessor:
@@ -76,9 +85,34 @@ func (d *downstream) handleRouteChange() {
 	}
 }
 
+func (d *downstream) canFollowMove() bool {
+	return !d.isForRelay() && d.run != 0 && !d.end.hasResult && !d.end.isUnannounced
+}
+
+// followMove continues a client's subscription with the announced publication, if that belongs to the same run.
+func (d *downstream) followMove() {
+	if !d.canFollowMove() {
+		return
+	}
+	served := d.session.config.Directory.FindServed(d.track.Broadcast)
+	if id := served.Publication.ID; id > d.publication.ID && served.Run.Continues(d.run) || id < d.publication.ID && d.run.Continues(served.Run) {
+		d.publication, d.run = served.Publication, served.Run
+		d.viewer.SetAnnouncedAs(d.publication, d.shownID)
+	}
+}
+
 func (d *downstream) handleResult(result *media.Event) {
+	d.followMove()
 	e, out := &d.end, &d.output
 	isExact, hasEnd := result.Result <= media.ResultUnverified, result.Reason != 0
+	if result.Publication != d.publication && result.Reason != media.EndCompleted && result.Reason != media.EndFailed {
+		out.hasLoss = out.hasLoss || !isExact
+		return // The publisher has moved.
+	}
+	if d.canFollowMove() && result.Reason == media.EndLeft && result.Result != media.ResultComplete && d.findState() == StateAnnounced {
+		e.departure, out.hasLoss = new(*result), out.hasLoss || !isExact
+		return
+	}
 	if result.Reason == media.EndStopped || result.Reason == 0 && !d.isBounded() {
 		if state := d.findState(); state == StateLeft {
 			result.Reason, isExact = media.EndLeft, result.Result == media.ResultComplete // An assumed head proves no end.

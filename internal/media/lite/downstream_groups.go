@@ -74,7 +74,7 @@ func (d *downstream) HandleTurn(maxBytes int) {
 // switchLog continues the subscription with another log of its publication.
 func (d *downstream) switchLog(start *media.Event) {
 	out := &d.output
-	if out.log != start.Log {
+	if d.end.departure = nil; out.log != start.Log {
 		d.session.endDelivery(out.log, true)
 		d.session.beginDelivery(d.track, start.Log)
 		out.log, out.mayBeRenumbered = start.Log, out.log != 0 && start.Range.Start.Group == 0

@@ -110,6 +110,9 @@ func (f *feed) applyRequest(request media.Request) {
 	delete(f.session.requestedFeeds, r.id)
 	f.session.requestedFeeds[request.Subscription], r.id, r.lastCancel = f, request.Subscription, nil
 	r.pending.Add(request.Ranges...)
+	if f.active != nil && f.active.err == nil { // The delay was that of attempts which have since succeeded.
+		f.retry.dueTime = 0
+	}
 	r.priority, r.time = request.Preferences.Priority, f.getTime()
 	f.reviewFeed()
 }

@@ -26,7 +26,7 @@ func (f *feed) addQuery(query media.Query) {
 	f.queries = append(f.queries, pendingQuery{Query: query, startTime: now, repeatTime: now})
 	if query.Kind == media.QueryCurrent && f.log.info.ID == 0 && f.retry.attemptCount == 0 {
 		f.request.priority = query.Priority
-		if !f.isFromPublisher() { // A publisher might wait for a group that it has not reached.
+		if !f.isFromPublisher() || FollowsMove(query) { // A publisher might wait for a group that it has not reached.
 			f.retry.startGroup = min(query.ResumeGroup, v1.MaxVarint)
 		}
 	}
@@ -71,10 +71,30 @@ func (f *feed) reviewQueries() {
 			return true
 		case !f.log.isDescribed || q.Kind == media.QueryHead && !f.isHeadKnownSince(q.startTime):
 			return false
+		case f.isFromPublisher() && FollowsMove(q.Query) && f.active != nil && f.active.endSequence < q.ResumeGroup:
+			return f.reviewRestart(q)
 		}
 		f.answerQuery(q.Query)
 		return true
 	})
+}
+
+// FollowsMove reports whether query states a group that a plain publisher has sent to its previous origin.
+func FollowsMove(query media.Query) bool {
+	return query.Log >= minUnverifiedLogID && query.ResumeGroup > 0
+}
+
+// reviewRestart takes a publisher whose groups stay below those before its move for a new run. Otherwise its previous path was only faster.
+func (f *feed) reviewRestart(q *pendingQuery) (isAnswered bool) {
+	if f.log.info.Head.Index == 0 || f.getTime()-q.startTime < gapTimeout && !f.log.info.HasEnded {
+		return false
+	}
+	if restart := f.session.config.RestartRun; restart != nil && restart(f.track.Broadcast, f.publication.ID) {
+		f.session.sendToNode(media.Refusal{Query: q.ID, IsAbsent: true})
+	} else {
+		f.answerQuery(q.Query)
+	}
+	return true
 }
 
 // isRefusedSince reports whether the remote side keeps refusing an ended publication, as it does if that has had no log.
@@ -115,6 +135,9 @@ func (f *feed) answerQuery(query media.Query) {
 	info := f.log.info
 	info.Age = f.getTime() - f.log.describeTime
 	info.IsHeadAssumed = true
+	if u := f.active; FollowsMove(query) && u != nil && !info.Head.HasReachedGroup(u.endSequence) {
+		info.Head = media.Position{Group: u.endSequence - 1, Index: 1} // The answer precedes the frames of that group.
+	}
 	isLocated := query.Log == info.ID || query.Log == 0 && query.Publication.ID == f.publication.ID
 	if query.Kind == media.QueryLocate && !isLocated {
 		f.session.sendToNode(media.Refusal{Query: query.ID, IsAbsent: true})

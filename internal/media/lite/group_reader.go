@@ -137,7 +137,7 @@ func (r *groupReader) failGroup(code transport.ErrorCode) {
 	switch {
 	case u.tunnel != nil:
 		u.handleTunnelLoss()
-	case !u.isActive:
+	case !u.isActive, f.isFromPublisher() && code == transport.CodeNoRoute: // After its session, a publisher can continue the group elsewhere.
 	case f.isFromPublisher() && u.isPlain() && !isLoss:
 		f.emitEmpty(r.getRest(), media.EndFailed, true)
 	case isLoss || code == transport.CodeGroupTooOld:

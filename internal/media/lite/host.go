@@ -14,6 +14,7 @@ package lite
 import (
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -141,6 +142,7 @@ const (
 // Served is the publication that a SUBSCRIBE gets unless it names one.
 type Served struct {
 	Publication media.Publication // The zero value if there is none.
+	Run         publisher.Run     // At a relay.
 	// At a publisher, ActiveNumber is the number of the publication's Active in the session, and HopID the hop ID of that Active.
 	ActiveNumber, HopID uint64
 }
@@ -172,6 +174,8 @@ type Config struct {
 	OnOversizedFrame func(track media.Track, payloadBytes, maxBytes uint64)
 	// OnObject is called for each received frame.
 	OnObject func()
+	// RestartRun makes subscribers see a restart of a local publication. It reports false if they have already seen one at its start.
+	RestartRun func(broadcast string, publicationID uint64) bool
 	// CountActives returns the number of Actives that a relay has read from its client.
 	CountActives func() uint64
 	// IsForeignRelay reports whether a client knows that its relay is another implementation.

@@ -74,6 +74,7 @@ func (d *downstream) readReportRequest() media.Publication {
 		d.report = new(report)
 	}
 	if namedID == 0 || namedID == served.Publication.ID {
+		d.run = served.Run
 		return served.Publication
 	}
 	named, state := config.Directory.FindPublication(d.track.Broadcast, namedID)

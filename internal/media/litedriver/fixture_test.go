@@ -25,6 +25,7 @@ import (
 
 const (
 	linkDelay = 10 * time.Millisecond
+	testRun   = 4
 	testLogID = 77 << 20
 )
 
@@ -46,14 +47,15 @@ func runCases[Case any](t *testing.T, cases map[string]Case, run func(*testing.T
 
 // testNode is a relay or a client that knows one publication. Its fields belong to its loop.
 type testNode struct {
-	t       *testing.T
-	loop    *driver.Loop
-	node    *media.Node
-	adapter *lite.Adapter
-	viewers []*media.Viewer
-	state   lite.State
-	served  media.Publication
-	nextHop *media.Session
+	t        *testing.T
+	loop     *driver.Loop
+	node     *media.Node
+	adapter  *lite.Adapter
+	viewers  []*media.Viewer
+	state    lite.State
+	served   media.Publication
+	nextHop  *media.Session
+	firstHop *media.Session // That of testPublication after a move.
 }
 
 func newTestNode(t *testing.T) *testNode {
@@ -67,12 +69,15 @@ func newTestNode(t *testing.T) *testNode {
 
 func (*testNode) ListPublications(string) []media.Publication { return nil }
 
-func (n *testNode) FindNextHop(string, media.Publication) media.Route {
+func (n *testNode) FindNextHop(_ string, publication media.Publication) media.Route {
+	if n.firstHop != nil && publication == testPublication {
+		return media.Route{Session: n.firstHop}
+	}
 	return media.Route{Session: n.nextHop}
 }
 
 func (n *testNode) FindServed(string) lite.Served {
-	return lite.Served{Publication: n.served, HopID: n.served.ID}
+	return lite.Served{Publication: n.served, HopID: n.served.ID, Run: testRun}
 }
 
 func (n *testNode) FindPublication(string, uint64) (media.Publication, lite.State) {

@@ -149,6 +149,7 @@ func (v *viewer) checkObject(l *writtenLog, o *observation, event media.Event) {
 	isRepeated := o.delivered.Contains(position)
 	w.checkProperty(event.IsRepeated || !isRepeated, violationUnmarkedRepeat, "an object of one log is repeated")
 	w.checkProperty(!event.IsRepeated || isRepeated && v.config.ReplaysOpenGroups, violationFalseError, "a new object is marked as repeated")
+	w.checkProperty(!isRepeated || v.startCount > 1, violationUnmarkedRepeat, "an object is repeated without a restart")
 	for id, other := range v.observations {
 		isCopy := id != l.ID && w.findLog(id).publisher == l.publisher && other.delivered.Contains(position)
 		w.checkProperty(event.MayBeRepeated || !isCopy, violationUnmarkedRepeat, "an object of another log is repeated")

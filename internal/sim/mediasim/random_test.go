@@ -68,6 +68,14 @@ func TestSchedulesOnModelRouting(t *testing.T) {
 	runSchedules(t, setup{classes: classes, newRouting: newModelRouting}, 7000)
 }
 
+func TestSchedulesWithContinuedMoves(t *testing.T) {
+	continued := slices.Clone(classes)
+	for index := range continued {
+		continued[index].continuesMoves = true
+	}
+	runSchedules(t, setup{classes: continued, newRouting: newModelRouting}, 3500)
+}
+
 func TestScheduleIsDeterministic(t *testing.T) {
 	for seed := range uint64(10 * len(classes)) {
 		var first, second strings.Builder

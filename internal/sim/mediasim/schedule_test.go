@@ -23,6 +23,7 @@ type class struct {
 	hasSlowViewers   bool // Viewers' links and handlers are too slow.
 	hasSlowLinks     bool // So are the other links.
 	hasMemoryLimits  bool
+	continuesMoves   bool    // A viewer is shown the publications of one Go publisher as one, unless the name ends between them.
 	dialect          dialect // Of some peer links.
 	losesCopies      bool    // The last copy of an object can be lost, so a true error is no violation.
 }

@@ -21,6 +21,8 @@ type viewer struct {
 	isReady      bool // It takes events only after OnReady, so that a missing call is a hang.
 
 	announced         media.Publication
+	shownID           uint64
+	startCount        int // Of the announcements that were no continuation.
 	announcements     []announcement
 	announcementCount int // Including those that handleCompletion removes.
 	observations      map[media.LogID]*observation
@@ -89,12 +91,23 @@ func (v *viewer) updateAnnouncement() {
 	if v.announced != (media.Publication{}) {
 		v.announcements[len(v.announcements)-1].endTime = w.now
 	}
+	if !w.continuesPublication(announced, v.announced) {
+		v.shownID, v.startCount = announced.ID, v.startCount+int(min(announced.ID, 1))
+	}
 	if v.announced = announced; announced != (media.Publication{}) {
 		v.announcementCount++
 		v.announcements = append(v.announcements, announcement{w.findPublication(announced), w.now, timing.Infinity})
 	}
 	v.wakeProcess()
-	v.viewer.SetAnnounced(announced)
+	v.viewer.SetAnnouncedAs(announced, v.shownID)
+}
+
+func (w *world) continuesPublication(next, previous media.Publication) bool {
+	if !w.class.continuesMoves || next.ID == 0 || previous.ID == 0 {
+		return false
+	}
+	mover := w.findPublication(next).publisher
+	return mover == w.findPublication(previous).publisher && !mover.isForeign
 }
 
 func (v *viewer) takeEvents() {
