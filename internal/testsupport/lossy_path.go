@@ -18,7 +18,7 @@ const (
 	reorderingPercent  = 1
 	pathDelay          = 2 * time.Millisecond
 	// rebindingPacketCount is the number of the client's packets per source port.
-	rebindingPacketCount = 200
+	rebindingPacketCount = 100
 )
 
 // LossyPath forwards one client's UDP packets on loopback. It loses, duplicates and reorders

@@ -15,7 +15,7 @@ const (
 	// localIDCount includes a second ID because a dialer cannot give its first one a stateless reset token.
 	localIDCount   = 2
 	maxPeerIDCount = 4
-	// maxRetirementCount bounds the RETIRE_CONNECTION_ID frames that wait to be sent.
+	// maxRetirementCount bounds the RETIRE_CONNECTION_ID frames that the peer has not acknowledged.
 	maxRetirementCount = 64
 )
 
@@ -60,6 +60,7 @@ type connectionIDs struct {
 	// Peer IDs below retiredBelow have been retired, or will be on arrival.
 	retiredBelow       int64
 	pendingRetirements []int64
+	retirementCount    int // Of those and the ones in flight.
 }
 
 func newConnectionIDs(profile *ClientProfile) connectionIDs {
@@ -105,10 +106,13 @@ func (c *connectionIDs) appendFrames(builder *packetBuilder, resetKey *ResetKey)
 	})
 }
 
-func (c *connectionIDs) handleLostFrame(frame sentFrame) {
-	if frame.frameType == frameRetireConnectionID {
+func (c *connectionIDs) resolveFrame(frame sentFrame, isLost bool) {
+	switch index := slices.Index(c.localSequences[:], frame.value); {
+	case frame.frameType == frameRetireConnectionID && isLost:
 		c.pendingRetirements = append(c.pendingRetirements, frame.value)
-	} else if index := slices.Index(c.localSequences[:], frame.value); index >= 0 {
+	case frame.frameType == frameRetireConnectionID:
+		c.retirementCount--
+	case isLost && index >= 0:
 		c.isLocalPending[index] = true
 	}
 }
@@ -132,7 +136,7 @@ func (c *connectionIDs) handleNewID(fields *decoder) error {
 		return newTransportError(codeFrameEncoding, "NEW_CONNECTION_ID has an ID of %d bytes, sequence %d and retire_prior_to %d", len(added.id), sequence, retirePriorTo)
 	case len(c.peerIDs[0].id) == 0:
 		return newTransportError(codeProtocolViolation, "NEW_CONNECTION_ID follows an empty connection ID")
-	case len(c.pendingRetirements) >= maxRetirementCount:
+	case c.retirementCount >= maxRetirementCount:
 		return errPacketRefused
 	}
 	if !slices.ContainsFunc(c.peerIDs, func(known peerID) bool { return known.sequence == sequence }) {
@@ -155,6 +159,7 @@ func (c *connectionIDs) retirePeerIDs(sequence int64) {
 	c.peerIDs = slices.DeleteFunc(c.peerIDs, func(known peerID) bool {
 		if known.sequence < c.retiredBelow {
 			c.pendingRetirements = append(c.pendingRetirements, known.sequence)
+			c.retirementCount++
 		}
 		return known.sequence < c.retiredBelow
 	})

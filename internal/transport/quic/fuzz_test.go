@@ -2,6 +2,7 @@ package quic
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -160,6 +161,7 @@ func FuzzTransfer(f *testing.F) {
 			} else {
 				p.advanceTime(200 * time.Millisecond)
 			}
+			require.NoError(t, errors.Join(sender.GetError(), receiver.GetError()), "step %d", step)
 			checkInvariants(t, sender)
 			checkInvariants(t, receiver)
 			for receiver.CanAcceptStream(Bidirectional) {

@@ -108,9 +108,7 @@ func (c *Connection) resolveFrames(space *packetSpace, packet *sentPacket, isLos
 		case frameHandshakeDone:
 			c.needsHandshakeDone = isLost
 		case frameNewConnectionID, frameRetireConnectionID:
-			if isLost {
-				c.ids.handleLostFrame(frame)
-			}
+			c.ids.resolveFrame(frame, isLost)
 		default:
 			c.streams.resolveFrame(frame, isLost)
 		}
