@@ -9,8 +9,11 @@ import (
 
 const (
 	challengeBytes = 8
-	// maxChallengeCount transmissions without an answer end a validation. The next packet from that address starts another.
-	maxChallengeCount = 5
+	// A challenge is repeated with a backoff within these bounds. They are short because the old address may be dead.
+	minChallengeInterval = 25 * time.Millisecond
+	maxChallengeInterval = 250 * time.Millisecond
+	// validationTimeout without an answer ends a validation. The next packet from that address starts another.
+	validationTimeout = 3 * time.Second
 )
 
 // path follows the peer to a new address once that has answered a challenge of full size (RFC 9000, sections 8.2 and 9).
@@ -66,8 +69,8 @@ func (p *path) getRetryTime() time.Duration {
 	return p.candidate.retryTime
 }
 
-func (p *path) repeatChallenge() {
-	if p.candidate.isPending = true; p.candidate.sentCount == maxChallengeCount {
+func (p *path) repeatChallenge(now time.Duration) {
+	if p.candidate.isPending = true; now-p.candidate.challengeTime >= validationTimeout {
 		p.candidate = candidatePath{}
 	}
 }
@@ -102,7 +105,7 @@ func (c *Connection) writePathDatagram(now time.Duration, buffer []byte) (datagr
 			candidate.challengeTime, candidate.isPadded = now, candidate.hasAnswered || candidate.creditBytes >= MaxDatagramBytes
 		}
 		destination, candidate.isPending = candidate.address, false
-		candidate.retryTime = now + max(c.recovery.getProbeDelay(), minRepeatedProbeDelay)<<candidate.sentCount
+		candidate.retryTime = now + min(max(2*c.recovery.roundTrips.Min, now-candidate.challengeTime, minChallengeInterval), maxChallengeInterval)
 		candidate.sentCount++
 		c.buildPathPacket(buffer, destination, framePathChallenge, candidate.challenge, candidate.isPadded)
 		if !candidate.hasAnswered && candidate.creditBytes < c.builder.getShortPacketBytes() {
