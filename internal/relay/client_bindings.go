@@ -108,3 +108,16 @@ func (c *client) findOwnPublicationLocked(name []byte) (id uint64, isLive bool) 
 	}
 	return id, false
 }
+
+// findShownID is lite.Config.FindShownID.
+func (c *client) findShownID(name string) uint64 {
+	c.relay.lockAndAdvance()
+	defer c.relay.mutex.Unlock()
+	p := c.relay.node.Announcer.FindAnnounced([]byte(name))
+	for _, w := range slices.Backward(c.watchers) {
+		if p != nil && w.GetPrefix() == name && w.HasStarted(p.Index) {
+			return w.ShownID
+		}
+	}
+	return 0
+}

@@ -110,6 +110,7 @@ func (w *announceWriter) addWatchersLocked(request v1.AnnounceRequest, prefixes 
 		w.sources = append(w.sources, announceSource{suffixPrefix: suffixPrefix, watcher: r.node.Announcer.AddWatcher(announce.WatcherConfig{
 			Prefix: v1.JoinPath(w.client.grant.Root, prefix), ExcludeHop: request.ExcludeHop, RepeatsStarts: w.leases != nil, Wake: w.startWritingLocked,
 		})})
+		w.client.watchers = append(w.client.watchers, w.sources[len(w.sources)-1].watcher)
 	}
 	w.startWritingLocked()
 }
@@ -117,6 +118,7 @@ func (w *announceWriter) addWatchersLocked(request v1.AnnounceRequest, prefixes 
 func (w *announceWriter) removeWatchersLocked() {
 	for _, source := range w.sources {
 		w.client.relay.node.Announcer.RemoveWatcher(source.watcher)
+		w.client.watchers = slices.DeleteFunc(w.client.watchers, func(other *announce.Watcher) bool { return other == source.watcher })
 	}
 	w.sources = nil
 }

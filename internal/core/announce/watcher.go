@@ -29,6 +29,8 @@ type Watcher struct {
 	position  int // In its group.
 
 	isAwake bool
+	// ShownID is the ID in the last Active of the name that equals the prefix, or 0.
+	ShownID uint64
 	// Publications are held by their Index, and checked again when they are output.
 	active               indexSet // Those whose Active was output, and whose Ended is not queued.
 	faultEnds, cleanEnds endQueue // They precede all starts.
@@ -57,6 +59,9 @@ const (
 	// maxSkippedStarts is the number of starts without output after which AppendStarts returns.
 	maxSkippedStarts = 4096
 )
+
+// GetPrefix returns WatcherConfig.Prefix.
+func (w *Watcher) GetPrefix() string { return w.config.Prefix }
 
 // HasStarted reports whether the Active of the publication with this Index was output, and its Ended is not queued.
 func (w *Watcher) HasStarted(index uint32) bool { return w.active.hasIndex(index) }
@@ -235,6 +240,9 @@ func (w *Watcher) appendStart(output []byte, p *claims.Publication, isRestart bo
 	case !isRestart && !w.hasPassedGate(p), a.isAwaitingRenewal(p):
 		w.holdStart(p.Index)
 	case w.active.addIndex(p.Index) || w.config.RepeatsStarts:
+		if suffix == "" {
+			w.ShownID = p.ID
+		}
 		a.hops = v1.AppendSubscriberHops(a.hops[:0], p.ID, chain, relayID)
 		return v1.AppendAnnounce(output, true, []byte(suffix), a.hops)
 	}

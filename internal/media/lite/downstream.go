@@ -51,7 +51,7 @@ func (s *Session) serveSubscription(stream Stream, request v1.Subscribe) {
 		return
 	}
 	d.publication = d.readReportRequest()
-	d.shownID = d.publication.ID
+	d.shownID = cmp.Or(d.shownID, d.publication.ID)
 	if code, hasFailed := s.failedTracks[feedKey{d.track, d.publication.ID}]; hasFailed {
 		s.refuseSubscription(stream, d.track, code)
 		return

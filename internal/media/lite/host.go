@@ -176,6 +176,8 @@ type Config struct {
 	OnObject func()
 	// RestartRun makes subscribers see a restart of a local publication. It reports false if they have already seen one at its start.
 	RestartRun func(broadcast string, publicationID uint64) bool
+	// FindShownID returns the ID under which the client knows the announced publication, which differs after a move. 0 is unknown.
+	FindShownID func(broadcast string) uint64
 	// CountActives returns the number of Actives that a relay has read from its client.
 	CountActives func() uint64
 	// IsForeignRelay reports whether a client knows that its relay is another implementation.

@@ -1,6 +1,7 @@
 package lite
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/relaymesh/relaymesh/internal/media"
@@ -54,12 +55,13 @@ func (d *downstream) readReportRequest() media.Publication {
 			namedID = options.MaxLatencyMilliseconds
 		}
 	case RemoteClient:
+		d.readShownID()
 		if report.resumeBytes, isRequested = options.DecodeMarker(v1.MarkerResumeRequest); isRequested {
 			namedID, options.EndGroup = options.EndGroup, 0
 			break
 		}
 		report.resumeBytes, isRequested = options.DecodeMarker(v1.MarkerReportRequest)
-		if hash := report.resumeBytes; options.StartGroup == 0 && v1.IsPublicationHash(hash) && hash != v1.HashPublicationID(served.Publication.ID) {
+		if hash := report.resumeBytes; options.StartGroup == 0 && v1.IsPublicationHash(hash) && hash != v1.HashPublicationID(cmp.Or(d.shownID, served.Publication.ID)) {
 			return media.Publication{}
 		}
 	case RemoteRelay:
@@ -73,7 +75,10 @@ func (d *downstream) readReportRequest() media.Publication {
 	if isRequested {
 		d.report = new(report)
 	}
-	if namedID == 0 || namedID == served.Publication.ID {
+	if namedID != 0 && namedID != d.shownID {
+		d.shownID = 0
+	}
+	if namedID == 0 || namedID == d.shownID || namedID == served.Publication.ID {
 		d.run = served.Run
 		return served.Publication
 	}
@@ -82,6 +87,15 @@ func (d *downstream) readReportRequest() media.Publication {
 		return named
 	}
 	return media.Publication{}
+}
+
+// readShownID applies to a client that asks for a report, because that compares the ID with its announcement.
+func (d *downstream) readShownID() {
+	_, isResuming := d.options.DecodeMarker(v1.MarkerResumeRequest)
+	_, isRequesting := d.options.DecodeMarker(v1.MarkerReportRequest)
+	if find := d.session.config.FindShownID; find != nil && (isResuming || isRequesting) {
+		d.shownID = find(d.track.Broadcast)
+	}
 }
 
 func (d *downstream) sendReportedOK(options v1.Options, info *media.LogInfo) {
