@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
 const (
@@ -16,16 +18,16 @@ const (
 	// A capacity search ends at maxCapacityFactor times its first size.
 	maxCapacityFactor = 50
 	// Each step of a capacity search aims at targetUtilization of the relay's cores, within these factors.
-	minStepFactor, maxStepFactor = 1.1, 1.8
+	minStepFactor, maxStepFactor = 1.1, 1.5
 	targetUtilization            = 0.95
 )
 
-// load is a set of subscriptions through a relay that can grow.
+// load is a set of subscriptions through a relay.
 type load struct {
 	relay  *relay
 	source *mediaSource
-	// growTo adds subscriptions, and returns their total number.
-	growTo func(oldSize, size int) (subscriptionCount int)
+	// resizeLoad adds or removes subscriptions, and returns their total number. It cannot add any after it has removed some.
+	resizeLoad func(oldSize, size int) (subscriptionCount int)
 	// describeCapacity and listCosts return the main metrics of a capacity search and of a fixed size.
 	describeCapacity func(size int, result deliveryResult) Metric
 	listCosts        func(size int, result deliveryResult) []Metric
@@ -37,18 +39,23 @@ func newViewerLoad(t *trial, format mediaFormat) load {
 	source := publishTracks(r, format, viewedTrackCount, viewedTrackCount, r)
 	initialKiB := r.readResidentKiB()
 	var watchers watcherSet
+	viewers := make([]*viewer, maxCapacityFactor*t.Size)
 	return load{
 		relay: r, source: source,
-		growTo: func(oldSize, size int) int {
+		resizeLoad: func(oldSize, size int) int {
 			t.addClients(oldSize, size, func(index int) error {
 				// An overloaded relay may close a session, which appears as missing frames.
 				v, err := source.dialViewer(r, sessionOptions{onDeparture: func(*session) {}})
 				if err != nil {
 					return err
 				}
+				viewers[index] = v
 				viewed := source.broadcasts[index%viewedTrackCount]
 				return errors.Join(watchers.addWatcher(v.session, newScope(viewed.name, viewed)), v.subscribeToTrack(index%viewedTrackCount))
 			})
+			for index := size; index < oldSize; index++ {
+				viewers[index].Close(transport.CodeCancelled, "")
+			}
 			watchers.waitForConvergence(t)
 			return size
 		},
@@ -80,9 +87,12 @@ func newTransitLoad(t *trial, childCount, maxTrackCount int) load {
 	}
 	return load{
 		relay: transit, source: source,
-		growTo: func(oldSize, size int) int {
+		resizeLoad: func(oldSize, size int) int {
 			for index := oldSize * childCount; index < size*childCount && t.ctx.Err() == nil; index++ {
 				t.checkError(viewers[index%len(viewers)].subscribeToTrack(index / childCount))
+			}
+			for index := size * childCount; index < oldSize*childCount; index++ {
+				transport.ResetStream(viewers[index%len(viewers)].streamByTrack[index/childCount], transport.CodeCancelled)
 			}
 			return size * childCount
 		},
@@ -94,35 +104,42 @@ func newTransitLoad(t *trial, childCount, maxTrackCount int) load {
 }
 
 func (l load) measureSize(oldSize, size int) deliveryResult {
-	subscriptionCount := l.growTo(oldSize, size)
+	subscriptionCount := l.resizeLoad(oldSize, size)
 	l.relay.trial.waitForCount("subscriptions with a frame", l.source.servedCount.Load, subscriptionCount)
 	return l.source.measureDelivery(l.relay, subscriptionCount)
 }
 
 func measureLoad(t *trial, measured load) []Metric {
-	measured.growTo(0, t.Size)
+	measured.resizeLoad(0, t.Size)
 	t.sleepFor(settlingDuration - time.Second)
 	return measured.listCosts(t.Size, measured.measureSize(t.Size, t.Size))
 }
 
-// measureCapacity grows the load until a size fails twice, and reports the size before that.
+// measureCapacity grows the load until a size fails twice, and then reduces it by minStepFactor until a size passes.
 func measureCapacity(t *trial, measured load) []Metric {
 	var passed deliveryResult
-	passedSize := 0
-	for size := t.Size; size <= maxCapacityFactor*t.Size && t.ctx.Err() == nil; {
-		result := measured.measureSize(passedSize, size)
-		if result.p99Milliseconds >= maxP99Milliseconds {
-			result = measured.measureSize(size, size)
+	currentSize, passedSize := 0, 0
+	checkSize := func(size int) bool {
+		for range 2 {
+			result := measured.measureSize(currentSize, size)
+			if currentSize = size; result.p99Milliseconds < maxP99Milliseconds {
+				passed, passedSize = result, size
+				return true
+			}
 		}
-		if result.p99Milliseconds >= maxP99Milliseconds {
-			break
-		}
-		passed, passedSize = result, size
-		utilization := result.relay / result.elapsed / float64(len(t.RelayCores))
+		return false
+	}
+	for size := t.Size; size <= maxCapacityFactor*t.Size && t.ctx.Err() == nil && checkSize(size); {
+		utilization := passed.relay / passed.elapsed / float64(len(t.RelayCores))
 		size = 1 + int(float64(size)*min(max(targetUtilization/utilization, minStepFactor), maxStepFactor))
 	}
+	for t.ctx.Err() == nil {
+		if size := int(float64(currentSize) / minStepFactor); size <= max(passedSize, t.Size/2) || checkSize(size) {
+			break
+		}
+	}
 	if passedSize == 0 {
-		t.cancel(fmt.Errorf("the p99 exceeds %d ms at the first size, %d; pass a smaller --size", maxP99Milliseconds, t.Size))
+		t.cancel(fmt.Errorf("the p99 exceeds %d ms at a size of %d; pass a smaller --size", maxP99Milliseconds, currentSize))
 	}
 	return append([]Metric{measured.describeCapacity(passedSize, passed)}, passed.listMetrics(t)...)
 }

@@ -116,7 +116,8 @@ func (m *mediaSource) serveSubscription(s *session, control transport.Stream, re
 // viewer checks the frames of one session. The ID of a subscription is the index of its track.
 type viewer struct {
 	*session
-	source *mediaSource
+	source        *mediaSource
+	streamByTrack map[int]transport.Stream
 
 	mutex           sync.Mutex          // Guards receivedByTrack.
 	receivedByTrack map[uint64]*big.Int // The set of the received sequence numbers.
@@ -127,7 +128,7 @@ func (m *mediaSource) dialViewer(r *relay, options sessionOptions) (*viewer, err
 	if err != nil {
 		return nil, err
 	}
-	v := &viewer{session: s, source: m, receivedByTrack: map[uint64]*big.Int{}}
+	v := &viewer{session: s, source: m, streamByTrack: map[int]transport.Stream{}, receivedByTrack: map[uint64]*big.Int{}}
 	go func() {
 		for {
 			stream, err := s.AcceptReceiveStream(context.Background())
@@ -145,9 +146,10 @@ func (v *viewer) subscribeToTrack(trackIndex int) error {
 	v.mutex.Lock()
 	v.receivedByTrack[uint64(trackIndex)] = new(big.Int)
 	v.mutex.Unlock()
-	_, err := v.sendRequest(v1.StreamSubscribe, v1.AppendSubscribe(nil, v1.Subscribe{
+	stream, err := v.sendRequest(v1.StreamSubscribe, v1.AppendSubscribe(nil, v1.Subscribe{
 		ID: uint64(trackIndex), Broadcast: v.source.broadcasts[trackIndex].name, Track: "data", Options: v1.Options{MaxLatencyMilliseconds: 5000},
 	}))
+	v.streamByTrack[trackIndex] = stream
 	return err
 }
 

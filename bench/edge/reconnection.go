@@ -82,12 +82,13 @@ func measureReconnection(t *trial) []Metric {
 	// A publisher whose first session ends before it has a second one has left, so the end of its names is correct.
 	before.allowsRestarts.Store(true)
 	after.allowsRestarts.Store(true)
-	firstP99, drainTime := before.getStormP99Milliseconds(), readClock()
+	firstP99 := before.getStormP99Milliseconds()
 	t.sockets.failedDialCount.Store(0)
-	first.startDrain()
-	t.waitForCount("reconnected clients", clients.movedCount.Load, t.Size)
-	after.waitForConvergence(t)
-	reconnectionDuration := readClock() - drainTime
+	reconnection := second.measurePhase("reconnection", func() {
+		first.startDrain()
+		t.waitForCount("reconnected clients", clients.movedCount.Load, t.Size)
+		after.waitForConvergence(t)
+	})
 	t.waitUntil(func() error {
 		if !first.hasExited.Load() {
 			return errors.New("the drained relay has not exited")
@@ -99,7 +100,9 @@ func measureReconnection(t *trial) []Metric {
 	after.waitForConvergence(t)
 	second.measureStorm(publishers, func(index int) []*broadcast { return publishers[index].broadcasts[2:4] }, after)
 	return []Metric{
-		{"time until all have reconnected, s", reconnectionDuration.Seconds()},
+		{"time until all have reconnected, s", reconnection.elapsed},
+		{"CPU of the destination meanwhile, s", reconnection.relay},
+		{"CPU of the generator meanwhile, s", reconnection.generator},
 		{"connections", float64(t.Size)},
 		{"failed dials", float64(t.sockets.failedDialCount.Load())},
 		{"restarts at watchers", float64(before.restartCount.Load() + after.restartCount.Load())},

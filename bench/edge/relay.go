@@ -178,6 +178,9 @@ func (r *relay) measurePhase(name string, runPhase func()) phaseUsage {
 		t.sleepFor(300 * time.Millisecond)
 	}
 	start := r.readTotalUsage()
+	if r.trial.ctx.Err() == nil {
+		r.trial.phase = fmt.Sprintf("%s, which began at %.1f s", name, start.elapsed)
+	}
 	runPhase()
 	end := r.readTotalUsage()
 	return phaseUsage{end.elapsed - start.elapsed, end.relay - start.relay, end.otherRelays - start.otherRelays, end.generator - start.generator}

@@ -53,6 +53,8 @@ type trial struct {
 	processes *runner.ProcessGroup
 	relays    []*relay
 	sockets   socketPool
+	// phase describes the last phase that began before the first error.
+	phase string
 }
 
 // RunTrial returns the case's metrics, the main one first. A wrong answer is an error.
@@ -65,12 +67,15 @@ func RunTrial(ctx context.Context, settings Settings) ([]Metric, error) {
 	if settings.Size == 0 {
 		settings.Size = selected.SizePerCore * len(settings.RelayCores)
 	}
-	t := &trial{Settings: settings, processes: runner.NewProcessGroup(0)}
+	t := &trial{Settings: settings, processes: runner.NewProcessGroup(0), phase: "setup"}
 	defer t.processes.KillProcesses()
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
 	defer t.cancel(nil)
 	metrics := selected.measure(t)
-	return metrics, context.Cause(t.ctx)
+	if t.ctx.Err() != nil {
+		return nil, fmt.Errorf("in or after phase %s: %w", t.phase, context.Cause(t.ctx))
+	}
+	return metrics, nil
 }
 
 // checkError fails the trial unless err is nil, and reports whether it is nil.
