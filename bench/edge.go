@@ -8,8 +8,10 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -19,7 +21,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/lab/runner"
 )
 
-// generatorHeapBytesPerCore is the heap at which a trial collects garbage, which would add to the measured latencies.
+// generatorHeapBytesPerCore is the heap at which a trial first collects garbage, which would add to the measured latencies.
 const generatorHeapBytesPerCore = 1 << 30
 
 type edgeCommand struct {
@@ -227,6 +229,11 @@ func (edgeTrialCommand) Run(ctx context.Context) error {
 	}
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(int64(max(len(settings.GeneratorCores), 4)) * generatorHeapBytesPerCore)
+	// The first collection restores the defaults, since a live heap near the limit would be collected continuously.
+	runtime.AddCleanup(new(*int), func(percent int) {
+		debug.SetGCPercent(percent)
+		debug.SetMemoryLimit(math.MaxInt64)
+	}, 100)
 	metrics, err := edge.RunTrial(ctx, settings)
 	if err != nil {
 		return err

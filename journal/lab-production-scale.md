@@ -1,0 +1,35 @@
+# Lab clients that move, and 2 million subscriptions
+
+## Moves
+
+In `upgrade`, publishers close at a stop and start elsewhere a second later, so it cannot show that a move is no restart.
+
+| Option | Outcome |
+| --- | --- |
+| Schedule each move in the trace | Rejected: a real client chooses the time and the relay, and `relaymesh rollout` chooses the stops. |
+| Rewrite the trace after the run | Rejected: histories, measurements and frames refer to its line numbers. |
+| **Record unscheduled stops, starts and moves in the history** | Chosen. Old traces and histories keep their meaning. |
+
+The lab learns a publisher's relay from the client's debug record `session started`, which needs no public API.
+A plain observer gets no message at a move, so observers alone prove too little: in the first rollout of 12 relays they saw no restart,
+while Go viewers had 123 restarts and 606 repeated frames. That build did not yet continue subscriptions. `max_restarts` therefore counts both.
+
+Not covered: one client holds all names of an origin; a Go watcher's ends are not checked for lateness; clients move only among the relays of their host;
+and without `max_restarts` a move excuses one restart, as relays of 7e914c8 need.
+
+## Hosts
+
+Hosts were balanced by relay count, so a region's gateways shared one, and each ran with `GOMAXPROCS=1`. All 2 million subscriptions did not load on 24 hosts.
+The load estimate now counts, per second, 10 ms per relay, 2 ms per link end, 15 µs per end of a forwarded track and 30 µs per subscription.
+These are round guesses from 7e914c8's 20 ms per relay and second and 24 µs per forwarded frame, not a fit.
+
+| `production`, every subscription, 16 hosts | Estimated cores at a frame per second | Per host | Busiest relay | Relays per host |
+| --- | --- | --- | --- | --- |
+| `regional` | 125 | 7.6 to 8.0 | 0.9 | 34 to 39 |
+| `tiered` | 102 | 6.1 to 6.5 | 1.7 | 11 to 48 |
+
+One run of a model at about a 44th of that size passed: 15 relays of `tiered` as three hosts on 3 cores, 45,000 subscriptions, 1,000 publisher connections,
+893 subscriber connections and a frame per 5 s. Its relays took 0.54 steady cores and its lab 0.56. That scales to about 50 cores, before the longer paths of 600 relays.
+The full size has not been run.
+
+The first host fetches the others' results over the port on which it reads their clocks. Pushing them was rejected, because then a host would accept writes.
