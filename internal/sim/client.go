@@ -25,6 +25,7 @@ const slowPublishersLabel = "slow-publishers"
 type publisher struct {
 	process                *process
 	name                   string
+	client                 *movingClient // Nil unless it moves.
 	handle                 corePublisher // Nil while it has no session.
 	replaced               *publisher    // Closed once this one has published.
 	isSilent               bool
@@ -76,6 +77,7 @@ func (p *process) removePublisher(name string, isSilent bool) {
 }
 
 func (p *process) removeAllPublishers() {
+	p.notifyMovingClients()
 	for _, removed := range p.publishers {
 		removed.recordDeparture(false)
 	}
@@ -214,6 +216,7 @@ func (o *observer) readAnnouncements() {
 				o.recordStart(publicationKey{int(broadcast), message.Hops[0]}, message.Hops[1:])
 			default:
 				o.checkEnd(int(broadcast))
+				o.checkMove(string(message.Suffix))
 				o.recordObservation(history.Ended, broadcast)
 			}
 		})

@@ -26,6 +26,8 @@ var families = map[string]func(seed uint64) Schedule{
 	"overload":        withBuild(generateOverload, trace.NewBuild),
 	"severe-overload": withBuild(generateSevereOverload, trace.NewBuild),
 	"mixed-overload":  generateOverload,
+	"moves":           generateMoves,
+	"faulty-moves":    generateFaultyMoves,
 	"default-drain":   generateDefaultDrain,
 }
 

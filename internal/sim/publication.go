@@ -47,18 +47,26 @@ func (p *publication) getDeparture() (leftAt, knownAt time.Duration) {
 
 // registerPublication finds the ID that the origin has minted for a session that has just published.
 func (s *simulation) registerPublication(session *publisher) {
-	nameIndex, origin := int(s.broadcastByName[session.name]), session.process
-	session.publicationID = 0
-	for _, state := range origin.core.inspectName(s.names[nameIndex]) {
-		if state.isLocal && !state.isEnded {
-			session.publicationID = max(session.publicationID, state.id)
+	var id uint64
+	current, isCurrent := session.process.core.(currentCore)
+	for _, state := range session.process.core.inspectName([]byte(session.name)) {
+		if state.isLocal && !state.isEnded && (!isCurrent || current.Table.Publishers.FindOwner(state.id) == session) {
+			id = max(id, state.id)
 		}
 	}
+	s.registerID(session, id)
+}
+
+func (s *simulation) registerID(session *publisher, id uint64) {
+	nameIndex, origin := int(s.broadcastByName[session.name]), session.process
+	session.publicationID = id
 	if s.options.Log != nil {
 		s.namesByPublication[[2]uint64{origin.id, session.publicationID}] = session.name
 	}
 	key := publicationKey{nameIndex, session.publicationID}
-	if s.publications[key] == nil {
+	if s.publications[key] == nil && session.client != nil {
+		s.publications[key] = session.client.truth
+	} else if s.publications[key] == nil {
 		s.publications[key] = &publication{lastEnds: map[*relay]observedEnd{}}
 	}
 	s.publications[key].publishers = append(s.publications[key].publishers, session)

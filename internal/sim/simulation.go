@@ -114,6 +114,7 @@ type simulation struct {
 
 	broadcastByName map[string]int32
 	relayByID       map[uint64]*relay
+	moves
 	invariants
 	logLabels
 	readBuffer []byte // Scratch space.
@@ -159,7 +160,7 @@ func newSimulation(seed uint64, schedule *trace.Trace, options Options) *simulat
 	s.hasCPULimit, s.dialsBothWays, s.logLabels = hasMark(schedule, coresLabel), hasMark(schedule, dialBothLabel), newLogLabels()
 	s.hasSlowPublishers, s.hasLossyPublishers = hasMark(schedule, slowPublishersLabel), hasMark(schedule, lossyPublishersLabel)
 	s.hasCostlyNames, s.hasDefaultDrain = hasMark(schedule, costlyNamesLabel), hasMark(schedule, defaultDrainLabel)
-	s.uplinkRandom = newRandom(seed, "uplinks")
+	s.uplinkRandom, s.moves = newRandom(seed, "uplinks"), newMoves(seed, schedule)
 	s.invariants = newInvariants(schedule.Names, s.hasCPULimit)
 	for index, name := range schedule.Names {
 		s.broadcastByName[name] = int32(index)
@@ -211,6 +212,8 @@ func (s *simulation) applyEvent(event *trace.Event) {
 		s.logEvent(event)
 	}
 	switch {
+	case event.Type.HasName() && s.movingClients != nil:
+		s.applyClientEvent(event)
 	case event.Type == trace.Unpublish && s.relays[event.Relay].latest.queueEnd(*event):
 	case event.Type.HasRelay():
 		if event.Type == trace.Stop && s.relays[event.Relay].latest.isPaused { // It runs for an instant before it handles the signal.

@@ -107,7 +107,7 @@ func (c *sessionClient) SendRequest(request *corepublisher.Request) {
 		case u.hasEcho:
 			c.session.HandleEcho()
 		default:
-			c.session.HandleListedName(request, []byte(c.name), 0)
+			c.session.HandleListedName(request, []byte(c.name), c.getHopID())
 		}
 	})
 	s.queue.pushEvent(answeredAt, event{kind: eventRequestAnswer, target: c.publisher, process: c.process, value: len(c.answers) - 1})
@@ -119,7 +119,7 @@ func (c *sessionClient) CloseSession(cause error) {
 	c.process.simulation.reportViolation(KindProtocol, "%s closes the session of %q: %v", c.process.name, c.name, cause)
 }
 
-func (c *sessionClient) Publish(name []byte) error                { return c.session.Publish(name, 0) }
+func (c *sessionClient) Publish(name []byte) error                { return c.session.Publish(name, c.getHopID()) }
 func (c *sessionClient) Close()                                   { c.session.Close() }
 func (c *sessionClient) handlePingAnswer(sentAt, _ time.Duration) { c.session.HandlePingAnswer(sentAt) }
 

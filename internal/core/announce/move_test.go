@@ -172,6 +172,17 @@ func TestStartThatReachesThePreviousRelayLastIsNoRestart(t *testing.T) {
 	})
 }
 
+func TestStandbyThatReturnsToARestartedRelayStaysAStandby(t *testing.T) {
+	runMove(t, func(f *moveFixture) {
+		f.publishAt(2, "bob", 1)
+		f.requireEvents(timing.Lease, "-live", "+live")
+		f.restartOrigin(time.Second)
+		f.publishAt(0, "alice", movingHopID)
+		f.requireEvents(2 * timing.Retention)
+		f.requireOrigin(2)
+	})
+}
+
 func TestMovesKeepTheRanksOfWinnerAndStandby(t *testing.T) {
 	runMove(t, func(f *moveFixture) {
 		standby, winner := f.first, f.publishAt(1, "bob", 1)

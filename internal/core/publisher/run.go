@@ -3,6 +3,8 @@ package publisher
 import (
 	"crypto/sha256"
 	"encoding/binary"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
 // Run identifies the publisher of a publication across sessions, relays and their processes. The publications
@@ -14,7 +16,7 @@ const MaxRun = 1<<53 - 1
 
 // The lowest bits of a Run say what its origin knew of the publisher's earlier publications of the name. The others are a hash.
 const (
-	runUnknown   Run = iota // It knew none, as a process that has just started does not.
+	runUnknown   Run = iota // It knew none, or had just started.
 	runContinued            // One had not ended, and the ID has its rank among the other publishers.
 	runRestarted            // They have ended, or their groups have started again.
 	runKindMask  Run = 3
@@ -34,6 +36,9 @@ func (r Run) Continues(older Run) bool {
 	return r.hasSamePublisher(older) && r&runKindMask != runRestarted
 }
 
+// IsUnranked reports whether the origin may have lacked other publications of the name, and so have minted the highest ID even for a standby.
+func (r Run) IsUnranked() bool { return r&runKindMask == runUnknown }
+
 func (r Run) hasSamePublisher(other Run) bool {
 	return r > runKindMask && r|runKindMask == other|runKindMask
 }
@@ -50,17 +55,24 @@ func (s *Session) findRun(records []Record, hopID uint64) (run Run, continuedID 
 	if hopID != s.lastHopID {
 		s.lastHopID, s.lastRun = hopID, computeRun(s.config.Credential, hopID)
 	}
-	kind := runUnknown
+	// A process that has just started lacks the publications of its predecessor, whose claims do not return to it.
+	isTableComplete, hasEnded := s.registry.clock.Now-s.registry.clock.StartedAt >= timing.Lease, false
 	for _, record := range records {
 		switch {
 		case !record.Run.hasSamePublisher(s.lastRun):
 		case !record.IsEnded && (!record.IsLocal || s.registry.publications[record.ID] != nil):
-			kind, continuedID = runContinued, max(continuedID, record.ID)
-		case kind == runUnknown:
-			kind = runRestarted
+			continuedID = max(continuedID, record.ID)
+		default:
+			hasEnded = hasEnded || record.IsLocal || isTableComplete
 		}
 	}
-	return s.lastRun.replaceKind(kind), continuedID
+	switch {
+	case continuedID == 0 && hasEnded:
+		return s.lastRun.replaceKind(runRestarted), 0
+	case continuedID != 0 && isTableComplete:
+		return s.lastRun.replaceKind(runContinued), continuedID
+	}
+	return s.lastRun, continuedID
 }
 
 // RestartRun shows subscribers a restart of a publication whose groups have started again. It ignores one that has ended.

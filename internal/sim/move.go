@@ -1,0 +1,223 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/lab/check"
+	"github.com/relaymesh/relaymesh/internal/lab/trace"
+)
+
+const (
+	// movingPublishersLabel is the label of a mark with which publishers have hop IDs, and move when they lose
+	// their relay and at random. An unpublish event then refers to the client that was started at its relay.
+	movingPublishersLabel = "moving-publishers"
+	// timelyMovesLabel is the label of a mark which says that each move can reach all relays within the lease.
+	timelyMovesLabel = "timely-moves"
+)
+
+const (
+	// sessionOverlap is how long the Go package keeps a working session after its move.
+	sessionOverlap = 3 * time.Second
+	// maxMoveDelay bounds the time in which a client notices the loss of its relay and connects again.
+	maxMoveDelay    = 2 * time.Second
+	maxMoveInterval = 20 * time.Second
+)
+
+// KindMove is a restart that only the move of a publisher explains.
+const KindMove check.Kind = "move"
+
+type clientKey struct {
+	relay int
+	name  string
+}
+
+// moves is the state of a simulation with movingPublishersLabel.
+type moves struct {
+	movingClients  map[clientKey]*movingClient // Nil without that label.
+	moveRandom     random
+	hasTimelyMoves bool
+	lastChanges    map[string]time.Duration // When a client last started or ended each name.
+}
+
+// movingClient is one run of a publisher. Each of its sessions is a publisher.
+type movingClient struct {
+	simulation    *simulation
+	name          string
+	hopID         uint64
+	hasOneAddress bool
+	hasLeft       bool
+	sessions      []*publisher // Oldest first.
+	truth         *publication // Of all of its IDs.
+}
+
+func newMoves(seed uint64, schedule *trace.Trace) (m moves) {
+	if hasMark(schedule, movingPublishersLabel) {
+		m = moves{map[clientKey]*movingClient{}, newRandom(seed, "moves"), hasMark(schedule, timelyMovesLabel) && !schedule.HasOldBuild(), map[string]time.Duration{}}
+	}
+	return m
+}
+
+// applyClientEvent is applyEvent for the publish and unpublish events of moving clients.
+func (s *simulation) applyClientEvent(event *trace.Event) {
+	key, p := clientKey{event.Relay, event.Name}, s.relays[event.Relay].latest
+	if previous := s.movingClients[key]; previous != nil {
+		previous.endRun(event.Silent)
+	}
+	if event.Type != trace.Publish {
+		return
+	}
+	if replaced := p.publishers[event.Name]; replaced != nil {
+		replaced.client.endRun(false)
+	}
+	s.recordEvent(*event)
+	if p.hasExited || p.isDraining { // The order of the publish events defines the indexes of names.
+		s.recordEvent(trace.Event{Type: trace.Unpublish, Time: s.now, Relay: event.Relay, Name: event.Name})
+		return
+	}
+	c := &movingClient{
+		simulation: s, name: event.Name, hopID: 1 + s.moveRandom.Uint64N(1<<52), hasOneAddress: s.moveRandom.drawBool(0.3),
+		truth: &publication{lastEnds: map[*relay]observedEnd{}},
+	}
+	s.movingClients[key], s.lastChanges[event.Name] = c, s.now
+	c.addSession(p)
+	c.scheduleStep(s.moveRandom.drawDuration(0, maxMoveInterval), c.moveInGoodOrder)
+}
+
+func (c *movingClient) scheduleStep(delay time.Duration, runStep func()) {
+	c.simulation.queue.pushEvent(c.simulation.now+delay, event{kind: eventPublish, target: &callback{func() {
+		if !c.hasLeft {
+			runStep()
+		}
+	}}})
+}
+
+func (c *movingClient) addSession(p *process) {
+	p.addPublisher(c.name)
+	p.publishers[c.name].client, c.sessions = c, append(c.sessions, p.publishers[c.name])
+}
+
+func (c *movingClient) getLatestSession() *publisher { return c.sessions[len(c.sessions)-1] }
+
+func (p *publisher) isConnected() bool { return p.process.publishers[p.name] == p }
+
+// connectToNextRelay reports whether a relay has accepted the client. The checker allows a relay one publisher of a name.
+func (c *movingClient) connectToNextRelay() bool {
+	s := c.simulation
+	candidates := slices.DeleteFunc(slices.Clone(s.relays), func(r *relay) bool {
+		p, first := r.latest, s.movingClients[clientKey{r.index, c.name}]
+		isExcluded := first != c && (c.hasOneAddress || first != nil && first.hasOneAddress)
+		return p.hasExited || p.isDraining || p.isPaused || p.publishers[c.name] != nil || isExcluded
+	})
+	if len(candidates) == 0 {
+		return false
+	}
+	next := drawElement(s.moveRandom, candidates...)
+	arrival := trace.Event{Type: trace.Publish, Time: s.now, Relay: next.index, Name: c.name}
+	if s.recordEvent(arrival); s.options.Log != nil {
+		s.logEvent(&arrival)
+	}
+	c.addSession(next.latest)
+	return true
+}
+
+// moveInGoodOrder stands for the GOAWAY of a long drain.
+func (c *movingClient) moveInGoodOrder() {
+	s, previous := c.simulation, c.getLatestSession()
+	if s.now >= s.epilogueAt {
+		return
+	}
+	if previous.isConnected() && c.connectToNextRelay() {
+		c.scheduleStep(sessionOverlap, func() { c.closeSession(previous, false) })
+	}
+	c.scheduleStep(s.moveRandom.drawDuration(0, drawElement(s.moveRandom, time.Second, maxMoveInterval)), c.moveInGoodOrder)
+}
+
+// notifyMovingClients precedes the drain or the exit of p.
+func (p *process) notifyMovingClients() {
+	if p.simulation.movingClients != nil {
+		for _, name := range slices.Sorted(maps.Keys(p.publishers)) {
+			p.publishers[name].client.handleLostSession(p.publishers[name])
+		}
+	}
+}
+
+// registerReplacedIDs follows each round, in which an origin can give a publication a new ID to keep its rank.
+func (p *process) registerReplacedIDs() {
+	current, isCurrent := p.core.(currentCore)
+	if !isCurrent || p.simulation.movingClients == nil {
+		return
+	}
+	for _, session := range p.sessions {
+		if session.handle == nil || current.Table.Publishers.FindPublication(session.publicationID) != nil {
+			continue
+		}
+		for _, state := range p.core.inspectName([]byte(session.name)) {
+			if state.id > session.publicationID && current.Table.Publishers.FindOwner(state.id) == session {
+				p.simulation.registerID(session, state.id)
+			}
+		}
+	}
+}
+
+func (p *publisher) getHopID() uint64 {
+	if p.client == nil {
+		return 0
+	}
+	return p.client.hopID
+}
+
+func (c *movingClient) handleLostSession(lost *publisher) {
+	var reconnect func()
+	reconnect = func() {
+		if c.getLatestSession() == lost && !c.connectToNextRelay() {
+			c.scheduleStep(maxReconnectDelay, reconnect)
+		}
+	}
+	source := c.simulation.moveRandom
+	c.scheduleStep(source.drawDuration(0, drawElement(source, maxReconnectDelay, maxMoveDelay)), reconnect)
+}
+
+func (c *movingClient) closeSession(session *publisher, isSilent bool) {
+	if s, p := c.simulation, session.process; session.isConnected() {
+		s.recordEvent(trace.Event{Type: trace.Unpublish, Time: s.now, Relay: p.index, Name: c.name, Silent: isSilent})
+		p.removePublisher(c.name, isSilent)
+	}
+}
+
+func (c *movingClient) endRun(isSilent bool) {
+	if !c.hasLeft {
+		c.hasLeft, c.simulation.lastChanges[c.name] = true, c.simulation.now
+	}
+	for _, session := range c.sessions {
+		c.closeSession(session, isSilent)
+	}
+}
+
+// checkMove judges an end of name. A relay that drains gets no new claims. One that has just started
+// lacks the publications of its previous process, so it may first show a standby, or a session that is about to close.
+func (o *observer) checkMove(name string) {
+	p, s := o.process, o.process.simulation
+	if !s.hasTimelyMoves || p.isDraining || s.now-s.lastChanges[name] <= recoveryDuration {
+		return
+	}
+	if s.now-p.startedAt > check.StaleLimit || s.countSessionsSince(name, p.startedAt) == 1 && s.hasConnectedSession(name) {
+		s.reportViolation(KindMove, "%s ends %q, whose publishers have only moved since %v", p.name, name, s.lastChanges[name])
+	}
+}
+
+func (s *simulation) countSessionsSince(name string, since time.Duration) (count int) {
+	for _, c := range s.movingClients {
+		for _, session := range c.sessions {
+			if c.name == name && session.leftAt > since {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func (s *simulation) hasConnectedSession(name string) bool {
+	return slices.ContainsFunc(s.relays, func(r *relay) bool { return r.latest.publishers[name] != nil })
+}
