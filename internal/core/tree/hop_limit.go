@@ -18,6 +18,7 @@ const minShortestRequestGap = 3 * time.Second
 // HopLimitFacts are the inputs of ReviewHopLimit that concern the origin's names.
 type HopLimitFacts struct {
 	AreStampsAtLimit bool // Only paths of chain.MaxHops links deliver stamps. That shows before a failed link is detected.
+	HasNames         bool
 	IsRouteAtLimit   bool // A selected chain has chain.MaxHops relays.
 }
 
@@ -34,7 +35,7 @@ func (t *Tree) HasShortestPath() bool { return t.shortestDepth != 0 && t.shortes
 func (t *Tree) ReviewHopLimit(facts HopLimitFacts) (isRequestDue bool) {
 	now, requestAt := t.forest.clock.Now, t.forest.clock.GetWaitStart(t.changedAt)+timing.StableTree
 	switch {
-	case facts.AreStampsAtLimit:
+	case facts.AreStampsAtLimit, t.takeDistantOrigin() && facts.HasNames:
 		requestAt = now
 	case facts.IsRouteAtLimit:
 		requestAt = t.changedAt + timing.Hold
@@ -47,6 +48,22 @@ func (t *Tree) ReviewHopLimit(facts HopLimitFacts) (isRequestDue bool) {
 	}
 	t.owner.ScheduleExactReview(requestAt)
 	return isRequestDue
+}
+
+// reportFirstPath follows the first path from an origin, which is no step of a count to infinity. Links cost about the same
+// in both directions, so that origin is as deep in this relay's tree. Its own request would take one more crossing of the path.
+func (t *Tree) reportFirstPath() {
+	if f := t.forest; t.depth > chain.MaxHops && t.GetDelay() >= timing.LongPathDelay {
+		f.hasDistantOrigin = true
+		f.trees[f.relayID].owner.ScheduleExactReview(f.clock.Now)
+	}
+}
+
+func (t *Tree) takeDistantOrigin() (hasDistantOrigin bool) {
+	if t.isLocal() {
+		hasDistantOrigin, t.forest.hasDistantOrigin = t.forest.hasDistantOrigin, false
+	}
+	return hasDistantOrigin
 }
 
 // HandleShortestRequest reports whether a request is new, and then passes it on. A new one needs a

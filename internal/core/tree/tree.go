@@ -21,8 +21,9 @@ type Forest struct {
 	trees     map[uint64]*Tree // By origin ID.
 	links     []*Link          // By column; nil for a free column.
 
-	isLastResort bool // See StartDrain.
-	isDetached   bool // See Detach.
+	hasDistantOrigin bool // See reportFirstPath.
+	isLastResort     bool // See StartDrain.
+	isDetached       bool // See Detach.
 }
 
 // NewForest returns a forest without trees. Without isTransit the relay reports a path only from itself.
@@ -174,6 +175,9 @@ func (t *Tree) reportPosition(previous position, facts Facts) {
 		t.queueImprovement(previous.parent, isUrgent)
 	} else {
 		t.QueueDistances(isUrgent)
+	}
+	if t.changedAt == 0 {
+		t.reportFirstPath()
 	}
 	if t.depth != previous.depth {
 		t.changedAt = t.forest.clock.Now
