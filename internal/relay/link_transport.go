@@ -72,6 +72,8 @@ func (t *linkTransport) SendAnnounce(data []byte) {
 // SendMessage drops data if the peer grants no stream. The next stamps replace it.
 func (t *linkTransport) SendMessage(data []byte) { _ = t.peer.peerSession.SendMessage(data) }
 
+func (t *linkTransport) CancelMessages() { t.peer.peerSession.CancelMessages() }
+
 func (t *linkTransport) GetAnnounceCredit() int {
 	if t.announceOutput == nil {
 		return 0

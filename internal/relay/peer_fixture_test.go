@@ -177,6 +177,8 @@ func (p *scriptedPeer) Close(cause error) {
 	p.session.Close(transport.CodeDecodingFailed, cause.Error())
 }
 
+func (p *scriptedPeer) CancelMessages() { p.session.CancelMessages() }
+
 func (p *scriptedPeer) SendMessage(data []byte) {
 	if !p.dropsStamps.Load() {
 		_ = p.session.SendMessage(data)

@@ -41,16 +41,17 @@ type connection struct {
 	isOutputAllowed bool
 	isClosed        bool
 
-	streams             [streamCount]sendStream
-	messages            []message
-	sentMessageCount    int
-	segments            []segment
-	firstUnacknowledged int // Index into segments.
-	lastAcknowledgement time.Duration
-	lastSentAt          time.Duration
-	probeCount          int
-	isProbeTimerSet     bool
-	hasSeenLoss         bool
+	streams               [streamCount]sendStream
+	messages              []message
+	cancelledMessageCount int
+	sentMessageCount      int
+	segments              []segment
+	firstUnacknowledged   int // Index into segments.
+	lastAcknowledgement   time.Duration
+	lastSentAt            time.Duration
+	probeCount            int
+	isProbeTimerSet       bool
+	hasSeenLoss           bool
 
 	nextSegmentIndex int // Of the remote side's segments, if none is lost or reordered.
 	deferred         deferredAcknowledgement
@@ -130,6 +131,9 @@ func (c *connection) transmitSegment(index int) {
 	}
 	now, sent := c.process.simulation.now, &c.segments[index]
 	sent.sentAt, c.lastSentAt = now, now
+	if sent.stream == messageStream && sent.messageIndex < c.cancelledMessageCount { // The packet has a reset instead of the data.
+		c.messages[sent.messageIndex].missingBytes = -1
+	}
 	c.process.chargePacket()
 	// The timer runs only when it can matter, which saves most events.
 	if !c.sendToRemote(event{kind: eventPacket, value: index, sentAt: now}, sent.end-sent.start, 0) || c.remote.process.hasExited {

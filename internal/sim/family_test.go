@@ -18,6 +18,7 @@ var families = map[string]func(seed uint64) Schedule{
 	"short-cut":       generateShortCut,
 	"second-cut":      generateSecondCut,
 	"detour":          generateDetour,
+	"origin-restart":  generateOriginRestart,
 	"late-end":        generateLateEnd,
 	"lost-end":        generateLostEnd,
 	"bulk-reroute":    generateBulkReroute,

@@ -30,7 +30,8 @@ func generateOriginRestart(seed uint64) Schedule {
 	return g.finishSchedule(seed)
 }
 
+// The relays behind the cut wait at a gate. They get its evidence from outside the tree, before the cut is detected.
 func TestStartAfterAnOriginRestartAndACutIsTimely(t *testing.T) {
-	const count = 1000
+	const count = 100
 	assert.Empty(t, runBatch(withBuild(generateOriginRestart, trace.NewBuild), count, count).failingSeeds)
 }

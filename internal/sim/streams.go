@@ -157,6 +157,8 @@ func (c *connection) SendControl(data []byte)      { c.writeStream(controlStream
 func (c *connection) SendAnnounce(data []byte)     { c.writeStream(announceStream, data) }
 func (c *connection) SendMessage(data []byte)      { c.writeStream(messageStream, data) }
 
+func (c *connection) CancelMessages() { c.cancelledMessageCount = len(c.messages) }
+
 func (c *connection) DiscardAnnounce(byteCount int) {
 	c.discardStream(announceStream, byteCount)
 	c.process.hasNewClaims = c.process.hasNewClaims || byteCount > 0

@@ -20,6 +20,8 @@ type LoopSession interface {
 	// SendMessage copies data, and sends it as a unidirectional stream of its own with PriorityControl.
 	// Messages are reliable but unordered. It fails if the peer grants no stream.
 	SendMessage(data []byte) error
+	// CancelMessages resets the messages that the peer has not acknowledged.
+	CancelMessages()
 	// SetMessagePrefix passes each incoming unidirectional stream that starts with prefix to onMessage,
 	// whole and with the prefix. data is valid during that call. Streams that are reset or exceed
 	// MaxMessageBytes are discarded. It is called at most once, before AcceptReceiveStream.

@@ -43,6 +43,8 @@ type Transport interface {
 	SendAnnounce(data []byte)
 	// SendMessage sends data as a unidirectional stream of its own.
 	SendMessage(data []byte)
+	// CancelMessages stops the transmission and retransmission of all messages so far.
+	CancelMessages()
 	// GetAnnounceCredit returns how many bytes SendAnnounce should take now. After 0, Link.HandleWritable must follow.
 	GetAnnounceCredit() int
 
@@ -143,7 +145,7 @@ func (l *Link) addPeer(capabilities uint64) {
 	}
 	wakeControl := func() { l.queueTask(TaskWriteControl) }
 	l.leases = l.table.Leases.AddPeer(wakeControl)
-	l.leases.RelayID = l.config.PeerID
+	l.leases.RelayID, l.leases.CancelStamps = l.config.PeerID, l.config.Transport.CancelMessages
 	l.leases.SupportsProxySets = capabilities&control.CapabilityProxySets != 0
 	l.leases.QueueAllSets(false)
 	l.leases.SupportsExpedite = capabilities&control.CapabilityExpedite != 0

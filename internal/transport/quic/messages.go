@@ -47,6 +47,15 @@ func (c *Connection) SendMessage(data []byte) error {
 	return nil
 }
 
+// CancelMessages resets the messages that the peer has not acknowledged.
+func (c *Connection) CancelMessages() {
+	for _, stream := range c.streams.streams {
+		if stream.isMessage {
+			stream.CancelWrite(transport.CodeCancelled)
+		}
+	}
+}
+
 func (m *messageState) recycleStream(stream *Stream) {
 	if m.openCount--; len(m.spareStreams) < maxSpareStreamCount {
 		m.spareStreams = append(m.spareStreams, stream)

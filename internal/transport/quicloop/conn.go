@@ -145,6 +145,14 @@ func (c *Conn) SendMessage(data []byte) error {
 	return c.connection.SendMessage(data)
 }
 
+// CancelMessages implements transport.LoopSession.
+func (c *Conn) CancelMessages() {
+	c.loop.mutex.Lock()
+	defer c.loop.mutex.Unlock()
+	c.connection.CancelMessages()
+	c.sendControlFramesLocked()
+}
+
 // SetMessagePrefix implements transport.LoopSession.
 func (c *Conn) SetMessagePrefix(prefix []byte, onMessage func(data []byte)) {
 	c.loop.mutex.Lock()

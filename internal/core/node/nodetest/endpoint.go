@@ -196,6 +196,7 @@ func (e *Endpoint) Close(cause error) {
 
 //revive:disable:exported The remaining methods implement link.Transport.
 
+func (*Endpoint) CancelMessages()                       {}
 func (e *Endpoint) SendMessage(data []byte)             { e.sendPacket((*Endpoint).ReceiveMessage, data) }
 func (e *Endpoint) PeekControl() []byte                 { return e.controlInput }
 func (e *Endpoint) DiscardControl(byteCount int)        { e.controlInput = e.controlInput[byteCount:] }
