@@ -35,7 +35,7 @@ func (t *Tree) HasShortestPath() bool { return t.shortestDepth != 0 && t.shortes
 func (t *Tree) ReviewHopLimit(facts HopLimitFacts) (isRequestDue bool) {
 	now, requestAt := t.forest.clock.Now, t.forest.clock.GetWaitStart(t.changedAt)+timing.StableTree
 	switch {
-	case facts.AreStampsAtLimit, t.takeDistantOrigin() && facts.HasNames:
+	case facts.AreStampsAtLimit, t.isLocal() && t.forest.distantTree != nil && facts.HasNames:
 		requestAt = now
 	case facts.IsRouteAtLimit:
 		requestAt = t.changedAt + timing.Hold
@@ -50,20 +50,15 @@ func (t *Tree) ReviewHopLimit(facts HopLimitFacts) (isRequestDue bool) {
 	return isRequestDue
 }
 
-// reportFirstPath follows the first path from an origin, which is no step of a count to infinity. Links cost about the same
-// in both directions, so that origin is as deep in this relay's tree. Its own request would take one more crossing of the path.
-func (t *Tree) reportFirstPath() {
-	if f := t.forest; t.depth > chain.MaxHops && t.GetDelay() >= timing.LongPathDelay {
-		f.hasDistantOrigin = true
+// updateDistantTree follows each change of depth. The first path from an origin is no step of a count to infinity. Links cost about
+// the same in both directions, so that origin is as deep in the local tree. Its own request would take one more crossing of the path.
+func (t *Tree) updateDistantTree() {
+	if f := t.forest; t.changedAt == 0 && t.depth > chain.MaxHops && t.GetDelay() >= timing.LongPathDelay {
+		f.distantTree = t
 		f.trees[f.relayID].owner.ScheduleExactReview(f.clock.Now)
+	} else if f.distantTree == t {
+		f.distantTree = nil
 	}
-}
-
-func (t *Tree) takeDistantOrigin() (hasDistantOrigin bool) {
-	if t.isLocal() {
-		hasDistantOrigin, t.forest.hasDistantOrigin = t.forest.hasDistantOrigin, false
-	}
-	return hasDistantOrigin
 }
 
 // HandleShortestRequest reports whether a request is new, and then passes it on. A new one needs a

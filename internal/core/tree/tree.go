@@ -21,9 +21,9 @@ type Forest struct {
 	trees     map[uint64]*Tree // By origin ID.
 	links     []*Link          // By column; nil for a free column.
 
-	hasDistantOrigin bool // See reportFirstPath.
-	isLastResort     bool // See StartDrain.
-	isDetached       bool // See Detach.
+	distantTree  *Tree // See updateDistantTree.
+	isLastResort bool  // See StartDrain.
+	isDetached   bool  // See Detach.
 }
 
 // NewForest returns a forest without trees. Without isTransit the relay reports a path only from itself.
@@ -176,10 +176,8 @@ func (t *Tree) reportPosition(previous position, facts Facts) {
 	} else {
 		t.QueueDistances(isUrgent)
 	}
-	if t.changedAt == 0 {
-		t.reportFirstPath()
-	}
 	if t.depth != previous.depth {
+		t.updateDistantTree()
 		t.changedAt = t.forest.clock.Now
 	}
 }
