@@ -2,6 +2,7 @@ package testsupport
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
@@ -25,8 +26,8 @@ const (
 // some, and keeps changing the client's source port, as a NAT does that has lost its mapping.
 type LossyPath struct {
 	Address string
-	// PortCount is the number of source ports that the relay has seen.
-	PortCount atomic.Int64
+	// RebindingCount is the number of changes of the source port.
+	RebindingCount atomic.Int64
 }
 
 // StartLossyPath returns a path to relayAddress that ends with the test.
@@ -36,23 +37,27 @@ func StartLossyPath(t *testing.T, relayAddress string) *LossyPath {
 	t.Cleanup(func() { socket.Close() })
 	path, uplink, downlink := &LossyPath{Address: socket.LocalAddr().String()}, startLossyLink(t), startLossyLink(t)
 	go func() {
-		var mapping net.Conn
-		for packetCount, buffer := 0, make([]byte, 1<<16); ; packetCount++ {
+		mappings, packetCounts := map[string]net.Conn{}, map[string]int{} // A browser can dial from several sockets at once.
+		for buffer := make([]byte, 1<<16); ; {
 			byteCount, client, err := socket.ReadFrom(buffer)
-			if err != nil || packetCount%rebindingPacketCount == 0 {
-				if mapping != nil {
-					mapping.Close()
+			if err != nil {
+				return
+			}
+			key := client.String()
+			if packetCounts[key]++; packetCounts[key]%rebindingPacketCount == 1 {
+				if previous := mappings[key]; previous != nil {
+					previous.Close()
+					path.RebindingCount.Add(1)
 				}
+				mapping, err := net.Dial("udp", relayAddress)
 				if err != nil {
 					return
 				}
-				if mapping, err = net.Dial("udp", relayAddress); err != nil {
-					return
-				}
-				path.PortCount.Add(1)
+				context.AfterFunc(t.Context(), func() { mapping.Close() })
+				mappings[key] = mapping
 				go downlink.forwardPackets(mapping, func(packet []byte) (int, error) { return socket.WriteTo(packet, client) })
 			}
-			uplink.sendPacket(buffer[:byteCount], mapping.Write)
+			uplink.sendPacket(buffer[:byteCount], mappings[key].Write)
 		}
 	}()
 	return path
