@@ -6,6 +6,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/config"
 )
 
+const clientResetPurpose = "client stateless reset"
+
 // Reload applies the peers, certificates, token keys and anonymous prefixes of
 // settings, which must be valid. It closes the sessions that were dialed for a removed
 // peer, and those whose credentials it revokes. After an error nothing has changed.
@@ -19,9 +21,14 @@ func (r *Relay) Reload(settings config.Settings) error {
 	if err != nil {
 		return err
 	}
+	resetKey, err := keys.Credentials.DeriveStableSecret(clientResetPurpose)
+	if err != nil {
+		return err
+	}
 	if err := r.credentials.ReplaceCredentials(keys.Credentials); err != nil {
 		return err
 	}
+	r.clientListener.SetResetKey(resetKey)
 	r.storeKeyMaterial(keys)
 	r.authenticator.ReplacePolicy(keys.Policy)
 	r.closeRevokedClients()

@@ -17,11 +17,12 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
 
 // checkClientResetAfterRenewal restarts a crashed relay with a new key, and returns an error unless its client gets a stateless reset.
-func checkClientResetAfterRenewal(t *testing.T, replacesAuthority bool) error {
+func checkClientResetAfterRenewal(t *testing.T, replacesAuthority, isReloaded bool) error {
 	directory := t.TempDir()
 	getPath := func(name string) string { return filepath.Join(directory, name) }
 	var authority *identity.Authority
@@ -38,12 +39,22 @@ func checkClientResetAfterRenewal(t *testing.T, replacesAuthority bool) error {
 		}
 	}
 	issueCertificate()
-	relay := startRelay(t, "a", "--tls-ca", getPath("ca.crt"), "--tls-cert", getPath("a.crt"), "--tls-key", getPath("a.key"), "--anonymous-get", "live")
+	flags := []string{"--tls-ca", getPath("ca.crt"), "--tls-cert", getPath("a.crt"), "--tls-key", getPath("a.key"), "--anonymous-get", "live"}
+	if isReloaded { // quic-go cannot change its reset key.
+		flags = append(flags, "--client-stack", "builtin")
+	}
+	relay := startRelay(t, "a", flags...)
 	options := clientquic.DialOptions{TLS: unverifiedTLS, KeepAlivePeriod: 100 * time.Millisecond, IdleTimeout: 5 * time.Second}
 	session, err := clientquic.Dial(t.Context(), "https://"+relay.clientAddress, options)
 	require.NoError(t, err)
 
 	issueCertificate()
+	if isReloaded {
+		require.NoError(t, relay.Signal(syscall.SIGHUP))
+		relay.WaitForLog(t, "configuration reloaded")
+		_, err = session.(transport.ClientSession).Ping(t.Context()) // The new connection IDs precede its answer.
+		require.NoError(t, err)
+	}
 	relay.stopProcess(t, syscall.SIGKILL)
 	relay.startProcess(t)
 	<-session.Context().Done()
@@ -55,10 +66,15 @@ func checkClientResetAfterRenewal(t *testing.T, replacesAuthority bool) error {
 
 func TestCrashAfterARenewalResetsClients(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkClientResetAfterRenewal(t, false))
+	require.NoError(t, checkClientResetAfterRenewal(t, false, false))
+}
+
+func TestCrashAfterAReloadWithAnotherAuthorityResetsClients(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkClientResetAfterRenewal(t, true, true))
 }
 
 func TestCrashAfterARenewalByAnotherAuthorityResetsClients(t *testing.T) {
 	t.Parallel()
-	testsupport.ExpectFailure(t, checkClientResetAfterRenewal(t, true))
+	testsupport.ExpectFailure(t, checkClientResetAfterRenewal(t, true, false))
 }

@@ -46,6 +46,13 @@ func (l *Listener) startEndpoints(udpConn *net.UDPConn) error {
 	return nil
 }
 
+// SetResetKey replaces Options.StatelessResetKey, for established sessions too. It has no effect on quic-go.
+func (l *Listener) SetResetKey(key [32]byte) {
+	for _, endpoint := range l.endpoints {
+		endpoint.SetResetKey(key)
+	}
+}
+
 // dialAdmitter decides on the dials of one shard. It belongs to that shard's loop.
 type dialAdmitter struct {
 	*Listener
