@@ -13,6 +13,7 @@ In `upgrade`, publishers close at a stop and start elsewhere a second later, so 
 The lab learns a publisher's relay from the client's debug record `session started`, which needs no public API.
 A plain observer gets no message at a move, so observers alone prove too little: in the first rollout of 12 relays they saw no restart,
 while Go viewers had 123 restarts and 606 repeated frames. That build did not yet continue subscriptions. `max_restarts` therefore counts both.
+A later build passed the same run, in which 9 relays were replaced, with no restart and no lost or repeated frame among 10,939.
 
 Not covered: one client holds all names of an origin; a Go watcher's ends are not checked for lateness; clients move only among the relays of their host;
 and without `max_restarts` a move excuses one restart, as relays of 7e914c8 need.

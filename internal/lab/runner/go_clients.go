@@ -35,6 +35,14 @@ func validateGoPublishers(workload *trace.Trace) error {
 	return nil
 }
 
+// isSteeringDestination reports whether a draining peer may send its Go clients to relay, which then has no link to another region.
+// With several hosts none may, because a relay's client address is valid only on its own host.
+func (r *run) isSteeringDestination(relay int) bool {
+	return r.plan.Clients == trace.GoClients && r.cluster == nil && !slices.ContainsFunc(r.plan.Links, func(link trace.Link) bool {
+		return (link.A == relay || link.B == relay) && r.plan.Relays[link.A].Region != r.plan.Relays[link.B].Region
+	})
+}
+
 // dialGoClient returns a client that starts at home and falls back to the next relays of this host, or nil if ctx ends first.
 // The client stops with ctx.
 func (r *run) dialGoClient(ctx context.Context, home *relay, logger *slog.Logger) *goclient.Client {

@@ -88,6 +88,9 @@ func (r *relay) startInstance(start *trace.Event) error {
 	command.Stdout, command.Stderr = logFile, logFile
 	// A GOMAXPROCS in relayEnvironment takes precedence.
 	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", r.run.plan.getProcessorCount(r.index, runtime.NumCPU()))}, r.run.relayEnvironment...)
+	if r.run.isSteeringDestination(r.index) {
+		command.Env = append(command.Env, fmt.Sprint("RELAYMESH_PUBLIC_ADDRESS=", r.spec.ClientAddress))
+	}
 	if started.process, err = r.run.relaySpawner.startProcess(command, slices.Index(r.run.plan.localRelays, r.index)); err != nil {
 		return err
 	}
