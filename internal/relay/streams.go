@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/link"
@@ -206,14 +205,4 @@ func getErrorCode(err error) transport.ErrorCode {
 func isTimeout(err error) bool {
 	var timeout interface{ Timeout() bool }
 	return errors.As(err, &timeout) && timeout.Timeout()
-}
-
-// writeWithTimeout returns errStalled if stream does not take all of data within timeout.
-func writeWithTimeout(stream transport.SendStream, data []byte, timeout time.Duration) error {
-	_ = stream.SetWriteDeadline(time.Now().Add(timeout)) // It fails only on a stream whose writes fail too.
-	_, err := stream.Write(data)
-	if errors.Is(err, os.ErrDeadlineExceeded) { // An idle timeout of the session is no stall.
-		return errStalled
-	}
-	return err
 }

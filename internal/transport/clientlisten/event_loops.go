@@ -105,8 +105,7 @@ func (l *Listener) authenticateConnection(conn *quicloop.ClientConn, finishHands
 	if finishHandshake(); session.Quota == nil {
 		return
 	}
-	limits := quic.Limits{StreamCount: l.options.getStreamLimit(), StreamWindowBytes: maxStreamWindowBytes, ConnectionWindowBytes: maxConnectionWindowBytes}
-	conn.AdmitClient(limits, func(byteCount int, backlog quicloop.Backlog) bool {
+	conn.AdmitClient(l.getSessionLimits(), func(byteCount int, backlog quicloop.Backlog) bool {
 		return l.exceedsMemory(session.Quota, backlog, byteCount)
 	})
 	l.deliverSession(session, grant)
@@ -125,7 +124,12 @@ func (l *Listener) waitForWebTransport(conn *quicloop.ClientConn) (grant auth.Gr
 			conn.Close(transport.CodeTimeout, "")
 			break
 		}
-		grant, account = l.admitWebTransport(request, conn.AcceptRequest, conn.RefuseRequest)
+		accept := func(protocol string) error { return conn.AcceptRequest(protocol, l.getSessionLimits()) }
+		grant, account = l.admitWebTransport(request, accept, conn.RefuseRequest)
 	}
 	return grant, account
+}
+
+func (l *Listener) getSessionLimits() quic.Limits {
+	return quic.Limits{StreamCount: l.options.getStreamLimit(), StreamWindowBytes: maxStreamWindowBytes, ConnectionWindowBytes: maxConnectionWindowBytes}
 }

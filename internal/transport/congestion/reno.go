@@ -69,7 +69,17 @@ func (r *Reno) HandlePacketSent(now time.Duration, packet SentPacket, bytesInFli
 	if r.largestSent = packet.Number; gain*float64(bytesInFlight) >= r.window {
 		r.lastLimited = packet.Number
 	}
-	r.pacer.consumeTokens(now, float64(packet.Size)/renoBurstFactor, gain*r.window/r.roundTrips.Smoothed.Seconds()/renoBurstFactor)
+	r.pacer.consumeTokens(now, float64(packet.Size)/renoBurstFactor, gain*r.window/r.getPacingRoundTrip().Seconds()/renoBurstFactor)
+}
+
+// getPacingRoundTrip bounds the smoothed round trip, which includes the time for which acknowledgements have waited for
+// this process. A relay that is scheduled late would otherwise spend its short turns waiting for the pacer.
+func (r *Reno) getPacingRoundTrip() time.Duration {
+	const maxInflation = 4
+	if r.roundTrips.Min == 0 {
+		return r.roundTrips.Smoothed
+	}
+	return min(r.roundTrips.Smoothed, maxInflation*r.roundTrips.Min)
 }
 
 // HandlePacketAcknowledged enlarges the window.

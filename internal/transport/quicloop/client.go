@@ -136,9 +136,14 @@ func (c *ClientConn) WaitForRequest(ctx context.Context) *http.Request {
 	}
 }
 
-// AcceptRequest starts a WebTransport session. It must precede any concurrent call of GetProtocol. After an error the request has no answer yet.
-func (c *ClientConn) AcceptRequest(protocol string) (err error) {
-	c.updateConnection(func() { c.protocol, err = protocol, c.http3.Accept(protocol) })
+// AcceptRequest starts a WebTransport session. Its limits accompany the response, since a browser fails to open a stream
+// without credit. It must precede any concurrent call of GetProtocol. After an error the request has no answer yet.
+func (c *ClientConn) AcceptRequest(protocol string, limits quic.Limits) (err error) {
+	c.updateConnection(func() {
+		if c.protocol, err = protocol, c.http3.Accept(protocol); err == nil {
+			c.connection.RaiseLimits(limits)
+		}
+	})
 	return err
 }
 
