@@ -40,6 +40,9 @@ func (r *Rollout) PrintPlan(ctx context.Context) error {
 
 func (r *Rollout) printSummary(remaining remainingRelays) {
 	r.printObstacles(remaining.obstacles)
+	if regressions := r.findRegressions(); len(regressions) > 0 {
+		r.display.printLine("warning: unhealthy since their replacement: %s", describeProblems(regressions))
+	}
 	r.display.printLine("%s replaced, %d remaining; the fleet has %s",
 		formatCount(len(r.State.listNames(phaseReplaced)), "relay"), remaining.pendingCount+len(remaining.obstacles), r.mesh.describeFleet())
 }

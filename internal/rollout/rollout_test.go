@@ -167,7 +167,7 @@ func TestRolloutThatIsKilledAtAnyTimeResumesWithoutASecondRestart(t *testing.T) 
 			saveState := killed.SaveState
 			killed.Options.CanaryDuration, killed.SaveState = 5*time.Second, func(state *State) error {
 				if ctx.Err() != nil {
-					return nil
+					return ctx.Err()
 				}
 				return saveState(state)
 			}
@@ -214,4 +214,15 @@ func TestPatternThatMatchesNoRelayIsRefused(t *testing.T) {
 		require.ErrorContains(t, upgrade.ReplaceRelays(t.Context()), expectedError)
 		require.Empty(t, m.batches)
 	}
+}
+
+func TestOneRelayThatDiesAfterItsReplacementIsReported(t *testing.T) {
+	runOnTwoRegions(t, func(t *testing.T, m *modelFleet) {
+		m.handleBatch = func([]string) error {
+			m.relays["e00.01"].isDead = len(m.batches) > 2
+			return nil
+		}
+		require.NoError(t, m.newRollout("new").ReplaceRelays(t.Context()))
+		require.Contains(t, m.output.String(), "warning: unhealthy since their replacement: e00.01: does not answer")
+	})
 }

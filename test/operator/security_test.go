@@ -86,7 +86,6 @@ func TestErrorsNameTheCorrection(t *testing.T) {
 		"--cert", "mesh/camera.crt", "--key", "mesh/camera.key"), "--cert applies only to raw QUIC")
 }
 
-// The rollback in docs/upgrade.md depends on this line.
 func TestConfigCheckNamesEachKeyWithAScope(t *testing.T) {
 	t.Chdir(t.TempDir())
 	key := `{"kid":"acme","k":"` + strings.Repeat("A", 43) + `","scope":{"root":"acme","put":[""]}}`
