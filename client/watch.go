@@ -142,6 +142,7 @@ func (v *view) followAnnouncements() {
 		session, sessionChange := v.client.getSession()
 		source := &announceStream{session: session, sessionChange: sessionChange, heldStarts: map[string]*heldStart{}}
 		retry := make(chan struct{})
+		go v.readIDStream(source)
 		go func() {
 			err := v.readStream(source)
 			reset, hasCode := errors.AsType[*transport.Error](err)
@@ -172,7 +173,7 @@ func (v *view) readStream(source *announceStream) error {
 		applyLeasesLocked = func(leases []moqclient.Lease) { v.applyLeasesLocked(source, leases) }
 	}
 	source.statesRuns = source.session.GetTransport().GetProtocol() == transport.ProtocolClient
-	if err := source.session.WatchLeases(v.ctx, v.prefix, applyInput, applyBatchLocked, applyLeasesLocked); !errors.Is(err, moqclient.ErrNoLeases) {
+	if err := source.session.WatchLeases(v.ctx, v1.StreamLeasedAnnounce, v.prefix, applyInput, applyBatchLocked, applyLeasesLocked); !errors.Is(err, moqclient.ErrNoLeases) {
 		return err
 	}
 	source.statesRuns = false

@@ -43,17 +43,18 @@ func (s *Session) Watch(ctx context.Context, prefix string, handleBatch func(bat
 	})
 }
 
-// WatchLeases is Watch on a v1.StreamLeasedAnnounce. It calls handleLeases in stream order: before
+// WatchLeases is Watch on a v1.StreamLeasedAnnounce or v1.StreamLeasedIDs. It calls handleLeases in stream order: before
 // the first start of an origin, and twice a second for all origins. If that is nil, it asks for no periodic reports. The result may be ErrNoLeases.
 // Unless applyInput is nil, the calls for all input that has waited together are made by one handleInput, which applyInput must call.
 func (s *Session) WatchLeases(
-	ctx context.Context, prefix string, applyInput func(handleInput func()), handleBatch func(batch []v1.Announce), handleLeases func(leases []Lease),
+	ctx context.Context, streamType byte, prefix string,
+	applyInput func(handleInput func()), handleBatch func(batch []v1.Announce), handleLeases func(leases []Lease),
 ) error {
 	if s.hasNoLeases.Load() {
 		return ErrNoLeases
 	}
 	requestTime := time.Now()
-	return s.requestAnnouncements(ctx, v1.StreamLeasedAnnounce, prefix, func(stream transport.Stream) error {
+	return s.requestAnnouncements(ctx, streamType, prefix, func(stream transport.Stream) error {
 		clockContext, stopClock := context.WithCancel(ctx)
 		defer stopClock()
 		clockRequests := make(chan struct{}, 1)
@@ -81,7 +82,7 @@ func (s *Session) WatchLeases(
 		})
 		if reset, isReset := errors.AsType[*transport.Error](err); isReset && leases == nil && reset.IsRemote && !reset.IsSession &&
 			reset.Code != transport.CodeUnauthorized && reset.Code != transport.CodeLimitExceeded {
-			s.hasNoLeases.Store(true)
+			s.hasNoLeases.Store(streamType == v1.StreamLeasedAnnounce)
 			return ErrNoLeases
 		}
 		return err

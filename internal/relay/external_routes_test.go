@@ -91,7 +91,7 @@ func TestNamesOfOneForeignPublisherHaveSeparateClientLeases(t *testing.T) {
 	renewalCounts := map[uint64]int{}
 	session := connectClient(t, f.GetClientAddress())
 	go func() {
-		_ = session.WatchLeases(t.Context(), "", nil, func(batch []v1.Announce) {
+		_ = session.WatchLeases(t.Context(), v1.StreamLeasedAnnounce, "", nil, func(batch []v1.Announce) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, message := range batch {

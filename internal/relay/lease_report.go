@@ -26,6 +26,7 @@ type leaseReporter struct {
 	relay      *Relay
 	prefix     string // Absolute.
 	statesRuns bool
+	omitsNames bool // It is a v1.StreamLeasedIDs.
 	// heardAt has the reported lease of the origin of each broadcast that the stream has started and not ended.
 	heardAt map[uint64]timing.Time
 	// aliases has the same for the aliases of each such origin that the stream has used. It is usually nil.
@@ -41,8 +42,8 @@ type leaseReporter struct {
 	queuedBytes int
 }
 
-// serveLeasedAnnouncements takes over a v1.StreamLeasedAnnounce after its type.
-func (c *client) serveLeasedAnnouncements(stream transport.Stream) error {
+// serveLeasedAnnouncements takes over a v1.StreamLeasedAnnounce or v1.StreamLeasedIDs after its type.
+func (c *client) serveLeasedAnnouncements(stream transport.Stream, omitsNames bool) error {
 	request, err := v1.ReadMessage(stream, v1.ParseAnnounceRequest)
 	if err != nil {
 		return err
@@ -50,7 +51,7 @@ func (c *client) serveLeasedAnnouncements(stream transport.Stream) error {
 	clearReadDeadline(stream)
 	reporter := &leaseReporter{
 		relay: c.relay, prefix: v1.JoinPath(c.grant.Root, request.Prefix), statesRuns: c.session.GetProtocol() == transport.ProtocolClient,
-		heardAt: map[uint64]timing.Time{}, clockOffset: -c.relay.clock.ReadElapsed(),
+		heardAt: map[uint64]timing.Time{}, clockOffset: -c.relay.clock.ReadElapsed(), omitsNames: omitsNames,
 	}
 	c.serveAnnouncements(stream, request, reporter)
 	return nil
@@ -91,6 +92,7 @@ func (l *leaseReporter) convertOutputLocked(output []byte, sources []announceSou
 	var message v1.Announce
 	var converted, name []byte
 	var leases []v1.Lease
+	var started []v1.OriginAndID
 	now := l.relay.clock.ReadElapsed()
 	for len(output) > 0 {
 		output = output[parseWatcherOutput(output, &message):]
@@ -110,6 +112,12 @@ func (l *leaseReporter) convertOutputLocked(output []byte, sources []announceSou
 			if heardAt := p.GetHeardAt(); isKnown && (heardAt < reportedAt || now-reportedAt >= timing.FreshAge) {
 				leases = append(leases, newLease(aliasID, p.ID, now-heardAt))
 			}
+			if l.omitsNames {
+				if p.HasUniqueID() {
+					started = append(started, v1.OriginAndID{OriginID: originID, ID: p.ID})
+				}
+				continue
+			}
 			if message.Hops = append(message.Hops[:1], aliasID); l.statesRuns && p.GetRun() != 0 {
 				message.Hops = append(message.Hops, uint64(p.GetRun()))
 			}
@@ -118,7 +126,7 @@ func (l *leaseReporter) convertOutputLocked(output []byte, sources []announceSou
 	}
 	// A start follows its first lease.
 	report := v1.LeaseReport{ClientMilliseconds: uint64(max(0, (now + l.clockOffset).Milliseconds())), Leases: leases}
-	output = append(v1.AppendLeaseReport(nil, report), converted...)
+	output = v1.AppendIDLists(append(v1.AppendLeaseReport(nil, report), converted...), started)
 	// A lease must not overtake an end that it no longer covers. The ends of all sources precede any start.
 	if l.isReportDue && (isComplete || message.Active) {
 		report.Leases, l.isReportDue = leases[:0], false

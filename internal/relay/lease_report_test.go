@@ -27,7 +27,7 @@ func TestLeaseReportsFollowEachOriginsPublishers(t *testing.T) {
 		originIDs, heardAt := map[string]uint64{}, map[uint64]time.Time{}
 		session := connectClient(t, edge.GetClientAddress())
 		go func() {
-			_ = session.WatchLeases(t.Context(), "room", nil, func(batch []v1.Announce) {
+			_ = session.WatchLeases(t.Context(), v1.StreamLeasedAnnounce, "room", nil, func(batch []v1.Announce) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				for _, message := range batch {
@@ -72,7 +72,7 @@ func TestSilentPublisherDoesNotAgeTheLeaseOfItsOrigin(t *testing.T) {
 		publicationIDs, ownHeardAt := map[string]uint64{}, map[uint64]time.Time{}
 		session := connectClient(t, relays[1].GetClientAddress())
 		go func() {
-			_ = session.WatchLeases(t.Context(), "room", nil, func(batch []v1.Announce) {
+			_ = session.WatchLeases(t.Context(), v1.StreamLeasedAnnounce, "room", nil, func(batch []v1.Announce) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				for _, message := range batch {

@@ -131,9 +131,9 @@ func readRequest(handler streamHandler, stream transport.Stream, streamType uint
 		}
 		clearReadDeadline(stream)
 		handler.handleAnnounceRequest(stream, request)
-	case v1.StreamLeasedAnnounce:
+	case v1.StreamLeasedAnnounce, v1.StreamLeasedIDs:
 		if c, isClient := handler.(*client); isClient {
-			return c.serveLeasedAnnouncements(stream)
+			return c.serveLeasedAnnouncements(stream, streamType == v1.StreamLeasedIDs)
 		}
 		transport.ResetStream(stream, transport.CodeCancelled)
 	case v1.StreamSubscribe:
