@@ -130,3 +130,5 @@ func (c currentCore) openPublisher(owner *publisher) corePublisher {
 	})
 	return client
 }
+
+func (*sessionClient) RestartAnnouncements() {}

@@ -71,3 +71,5 @@ func (p *Publisher) deliverAnswers() {
 		require.True(p.mesh.tb, p.Session.HandleEcho())
 	}
 }
+
+func (q *echoQueue) RestartAnnouncements() {}
