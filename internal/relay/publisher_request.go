@@ -95,12 +95,3 @@ func isSessionEnd(err error) bool {
 	transportErr, hasCode := errors.AsType[*transport.Error](err)
 	return hasCode && transportErr.IsSession || isTimeout(err)
 }
-
-func (s *requestSender) RestartAnnouncements() {
-	go func() {
-		s.client.loop.callOnLoop(func() {
-			s.client.evidence.input.endInputLocked(io.EOF)
-			go s.client.requestAnnouncements()
-		})
-	}()
-}

@@ -130,5 +130,3 @@ func (c currentCore) openPublisher(owner *publisher) corePublisher {
 	})
 	return client
 }
-
-func (*sessionClient) RestartAnnouncements() {}

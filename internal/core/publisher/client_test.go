@@ -30,9 +30,9 @@ type scriptedClient struct {
 	watcher      *nodetest.Watcher
 	events       []string // At edge.
 
-	hasEcho, isRestartDue bool
-	isCut                 bool
-	lacksStreamCredit     bool
+	hasEcho           bool
+	isCut             bool
+	lacksStreamCredit bool
 	// announceRate and listingRate are the messages that arrive per tick. The answers to pings pass them.
 	announceRate, listingRate int
 	// requestDelay precedes the answer to a request, and roundTrip that to a ping.
@@ -149,15 +149,6 @@ func (c *scriptedClient) deliverOutput() {
 	if c.session.GetBroadcastCount() > 0 {
 		c.session.HandlePingAnswer(c.mesh.Now - c.roundTrip)
 	}
-	if c.isRestartDue {
-		c.session.Close()
-		c.isRestartDue, c.announceQueue, c.requests = false, nil, nil
-		c.session = c.origin.Table.Publishers.OpenSession(publisher.SessionConfig{Client: c, RequestedAt: c.mesh.Now})
-		for _, name := range slices.Sorted(maps.Keys(c.hopIDs)) {
-			c.startNames(name)
-		}
-		return
-	}
 	for _, request := range c.requests {
 		if !request.isAnswered && !request.IsUnsent && c.mesh.Now-request.sentAt >= c.requestDelay {
 			c.answerRequest(request)
@@ -199,5 +190,3 @@ func (c *scriptedClient) listStarts() (names []string) {
 	}
 	return names
 }
-
-func (c *scriptedClient) RestartAnnouncements() { c.isRestartDue = true }

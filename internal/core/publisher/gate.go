@@ -84,10 +84,6 @@ func (s *Session) handleLongOutage() {
 		return
 	}
 	s.gatedAt = s.inputAt
-	if !s.config.HasEcho && s.inputAt-s.pinged.heardAt >= timing.Lease {
-		s.isRestarting = true
-		s.config.Client.RestartAnnouncements()
-	}
 	hasExpired := s.computeDistantAge() >= timing.Lease
 	for _, p := range s.publications {
 		if hasExpired { // A relay of 7e914c8 ignores the mark of an unconfirmed publication.

@@ -35,8 +35,6 @@ type Client interface {
 	CancelRequest(request *Request)
 	// CloseSession tells a client that cannot confirm its broadcasts to publish them again. It may be repeated until Session.Close.
 	CloseSession(cause error)
-	// RestartAnnouncements discards the unread announcements, closes the Session and requests all names again.
-	RestartAnnouncements()
 }
 
 // Request is an echo, whose answer follows all earlier ends on the announce stream,
@@ -61,10 +59,9 @@ type requests struct {
 	echoedAt timing.Time
 	listedAt timing.Time // The arrival of the last name of any listing.
 	// gatedCount publications have isGated. They have waited for a part of an answer since progressAt.
-	gatedCount   int
-	progressAt   timing.Time
-	hasRefused   bool
-	isRestarting bool
+	gatedCount int
+	progressAt timing.Time
+	hasRefused bool
 }
 
 // awaitAnswer leaves p in newStatus until the answer to a request that has yet to be sent.
@@ -85,9 +82,6 @@ func (p *Publication) leaveRequest() {
 
 // reviewRequests asks for a small part of the names one by one, because a listing of their common prefix may have the whole table.
 func (s *Session) reviewRequests() {
-	if s.isRestarting {
-		return
-	}
 	s.open = slices.DeleteFunc(s.open, s.cancelIfUnused)
 	freeCount := MaxOpenRequests - len(s.open)
 	if slices.ContainsFunc(s.open, isUnsent) { // The names that wait meanwhile can share the next stream.

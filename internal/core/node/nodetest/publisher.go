@@ -71,5 +71,3 @@ func (p *Publisher) deliverAnswers() {
 		require.True(p.mesh.tb, p.Session.HandleEcho())
 	}
 }
-
-func (q *echoQueue) RestartAnnouncements() {}
