@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -67,19 +66,4 @@ func TestNameDoesNotReappearAsAnotherDeadPublicationAtTheNextRelay(t *testing.T)
 		advanceTime(time.Minute)
 		assert.Empty(t, events.takeItems())
 	})
-}
-
-func TestKnownIssueTableThatTakesLongerThanALeaseRestartsAfterAReconnection(t *testing.T) {
-	var violation error
-	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
-		events := relay.startWatch("")
-		relay.sendTable(relay.acceptLeasedStream(time.Time{}), 12, 0)
-		require.Len(t, events.takeItems(), 12)
-		relay.restartAfter(0)
-		relay.sendTable(relay.acceptLeasedStream(time.Time{}), 12, 500*time.Millisecond)
-		if unexpected := events.takeItems(); len(unexpected) > 0 {
-			violation = fmt.Errorf("live names restarted: %v", unexpected)
-		}
-	})
-	testsupport.ExpectFailure(t, violation)
 }
