@@ -39,6 +39,15 @@ func (r Run) Continues(older Run) bool {
 // IsUnranked reports whether the origin may have lacked other publications of the name, and so have minted the highest ID even for a standby.
 func (r Run) IsUnranked() bool { return r&runKindMask == runUnknown }
 
+// GetFirstHop returns what stands for the publication with id in a hop list for a client of another implementation.
+// Such a client continues a subscription at its next relay only if the first hop is the same, so that must outlast a move.
+func (r Run) GetFirstHop(id uint64) uint64 {
+	if !r.Continues(r) {
+		return id
+	}
+	return minPublicationID | uint64(r.replaceKind(runUnknown))
+}
+
 func (r Run) hasSamePublisher(other Run) bool {
 	return r > runKindMask && r|runKindMask == other|runKindMask
 }
