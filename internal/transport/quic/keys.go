@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 
+	"github.com/relaymesh/relaymesh/internal/prefetch"
 	"golang.org/x/crypto/chacha20"
 	"golang.org/x/crypto/chacha20poly1305"
 )
@@ -61,6 +62,7 @@ type payloadKey struct {
 	aead      cipher.AEAD // Nil if there is no key.
 	iv, nonce [nonceBytes]byte
 	secret    trafficSecret
+	region    prefetch.Region // Of aead.
 }
 
 func newPayloadKey(secret trafficSecret) payloadKey {
@@ -70,6 +72,7 @@ func newPayloadKey(secret trafficSecret) payloadKey {
 	} else {
 		key.aead = newGCM(secret.deriveKey("quic key"))
 	}
+	key.region = prefetch.FindRegion(key.aead)
 	return key
 }
 
@@ -96,6 +99,7 @@ type packetKeys struct {
 	// The header key (RFC 9001, section 5.4) is one of these two.
 	headerBlock     cipher.Block
 	headerChaChaKey []byte
+	headerRegion    prefetch.Region
 	mask            [sampleBytes]byte
 }
 
@@ -106,6 +110,7 @@ func newPacketKeys(secret trafficSecret) packetKeys {
 	} else {
 		keys.headerBlock = requireValue(aes.NewCipher(headerKey))
 	}
+	keys.headerRegion = prefetch.FindRegion(keys.headerBlock)
 	return keys
 }
 
