@@ -9,7 +9,6 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 
-	"github.com/relaymesh/relaymesh/internal/prefetch"
 	"golang.org/x/crypto/chacha20"
 	"golang.org/x/crypto/chacha20poly1305"
 )
@@ -62,7 +61,6 @@ type payloadKey struct {
 	aead      cipher.AEAD // Nil if there is no key.
 	iv, nonce [nonceBytes]byte
 	secret    trafficSecret
-	region    prefetch.Region // Of aead.
 }
 
 func newPayloadKey(secret trafficSecret) payloadKey {
@@ -72,7 +70,6 @@ func newPayloadKey(secret trafficSecret) payloadKey {
 	} else {
 		key.aead = newGCM(secret.deriveKey("quic key"))
 	}
-	key.region = prefetch.FindRegion(key.aead)
 	return key
 }
 
@@ -99,7 +96,6 @@ type packetKeys struct {
 	// The header key (RFC 9001, section 5.4) is one of these two.
 	headerBlock     cipher.Block
 	headerChaChaKey []byte
-	headerRegion    prefetch.Region
 	mask            [sampleBytes]byte
 }
 
@@ -110,7 +106,6 @@ func newPacketKeys(secret trafficSecret) packetKeys {
 	} else {
 		keys.headerBlock = requireValue(aes.NewCipher(headerKey))
 	}
-	keys.headerRegion = prefetch.FindRegion(keys.headerBlock)
 	return keys
 }
 

@@ -18,7 +18,7 @@ type incomingPacket struct {
 
 // HandleDatagram decrypts datagram in place, and does not retain it.
 func (c *Connection) HandleDatagram(now time.Duration, datagram []byte, source netip.AddrPort) {
-	if c.prefetchState(now, &c.application.readKeys); c.closure.err != nil {
+	if c.closure.err != nil {
 		c.closure.handleDatagramAfterClose()
 		return
 	}

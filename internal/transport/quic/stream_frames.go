@@ -1,9 +1,6 @@
 package quic
 
-import (
-	"github.com/relaymesh/relaymesh/internal/prefetch"
-	"github.com/relaymesh/relaymesh/internal/transport"
-)
+import "github.com/relaymesh/relaymesh/internal/transport"
 
 const (
 	// maxStreamHeaderBytes is a STREAM frame's type, ID, offset and length.
@@ -64,7 +61,6 @@ func (t *streamTable) appendStreamFrames(b *packetBuilder, lowest transport.Prio
 			t.scheduler.appendStream(s, blockedList)
 			continue
 		}
-		t.lastSentRegion = prefetch.GetRegion(s)
 		t.scheduler.removeStream(s)
 		s.scheduleOutput()
 	}

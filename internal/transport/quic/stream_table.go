@@ -1,7 +1,5 @@
 package quic
 
-import "github.com/relaymesh/relaymesh/internal/prefetch"
-
 const (
 	// MaxStreamCount limits the open incoming streams of each direction. It holds
 	// 40,000 broadcasts of 4 tracks, with three open groups in each.
@@ -42,8 +40,6 @@ type streamTable struct {
 	controlQueue deque[*Stream]
 	flow         flowControl
 	messages     messageState
-	// lastSentRegion is the stream to which the next acknowledgement probably refers.
-	lastSentRegion prefetch.Region
 	// These are the current Limits.
 	maxStreamCount, streamWindow int64
 	// unacceptedCount is the incoming streams without isAccepted, and fragmentCount the fragments of all streams.

@@ -1,3 +1,0 @@
-package prefetch
-
-func prefetchLines(start, end uintptr)
