@@ -64,7 +64,7 @@ func (s *Session) Advance(now time.Duration) {
 			reader.HandleReadable()
 		}
 	}
-	for index := 0; index < len(s.readable); index++ { // Reading can append to it.
+	for index := 0; index < len(s.readable); index++ { //nolint:intrange // Reading can append to it.
 		reader := s.readable[index]
 		if reader.isReadable = false; s.connection.GetError() == nil {
 			reader.readInput()
