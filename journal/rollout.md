@@ -27,7 +27,7 @@ One each, with `scripts/lab-rollout`, on two tiers, from 7e914c8 to 7b3ce789 or 
 | --- | --- | --- |
 | 30; 1,500; Go package; 2 cores | Up in 44 s, with a kill, both storms and a dead edge. Back in 78 s. | No false end and no lost frame. 8,144 duplicated frames and 42 `name_reappearance`. |
 | 600; 40,000; the lab's own | Aborted: the script resumed before the killed process had released its lock. | 7e914c8 alone had 305,120 false ends in its preload of 31 s. |
-| 600; 10,000 with storms of 1,250; the lab's own; `--max-batch 100` | 573 edges in 77 s, with a kill, both storms and a dead edge, and 17 gateways in 67 s more. The next two did not become ready, and it stopped. The rollback had not completed a batch when the run was ended. | 8 link suspensions until that batch. Then 170 a second for the remaining 145 s, at a load average of 860. |
+| 600; 10,000 with storms of 1,250; the lab's own; `--max-batch 100` | 573 edges in 77 s, with a kill, both storms and a dead edge, and 17 gateways in 67 s more. The next two did not become ready, and it stopped. The rollback had not completed a batch when the run was ended. | No violation until 113 s, when a gateway lacked a name for 4.2 s. From the last batch on, 170 link suspensions a second for 145 s, at a load average of 860: 6.9 million false ends and 4,526 stale names in all. |
 
 - The third run is a lighter workload than `rollout-release`, which keeps the full one. Its collapse is untraced. The batch that began it had only two gateways.
 - One `name_reappearance` was traced. The restart of a move from 7e914c8 reached the observer 22 ms after the publisher had ended the name, and the real end 57 ms later. The checker excuses 10 ms.
