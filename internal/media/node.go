@@ -56,8 +56,10 @@ type Statistics struct {
 	SubscriptionCount                int // Of sessions and viewers.
 	UpstreamCount                    int // The node's own subscriptions.
 	CachedBytes                      int
-	EvictedBytes                     uint64 // Because of a memory limit.
-	SkippedGroupCount                uint64
+	// SharedLogCount and SharedBytes are the parts of LogCount and CachedBytes from sessions with SessionConfig.SharesPayloads.
+	SharedLogCount, SharedBytes int
+	EvictedBytes                uint64 // Because of a memory limit.
+	SkippedGroupCount           uint64
 }
 
 // Node is the cache and the forwarding state of one relay or client.

@@ -28,6 +28,8 @@ type replica struct {
 	evicted       RangeSet // Positions that were stored here. It may include others.
 	capacityBytes int      // The limit that last caused an eviction.
 
+	isShared bool // Its latest upstream has SessionConfig.SharesPayloads.
+
 	readers   []*reader
 	departure departure
 	writer    *Writer // Nil unless the log is written here.
@@ -161,7 +163,7 @@ func (r *replica) revokeAssumption(revoked Range) {
 func (r *replica) addRecord(record Record) {
 	previousBytes := r.byteCount
 	r.insertRecord(record, r.node.now)
-	r.node.statistics.CachedBytes += r.byteCount - previousBytes
+	r.addCachedBytes(r.byteCount - previousBytes)
 	r.evicted.Remove(record.Range)
 	if r.offer != nil {
 		r.handleOfferedRecord(record)
@@ -171,8 +173,23 @@ func (r *replica) addRecord(record Record) {
 func (r *replica) removeRecord(position Position) Record {
 	previousBytes := r.byteCount
 	record := r.removeEntry(position)
-	r.node.statistics.CachedBytes += r.byteCount - previousBytes
+	r.addCachedBytes(r.byteCount - previousBytes)
 	return record
+}
+
+func (r *replica) addCachedBytes(byteCount int) {
+	if r.node.statistics.CachedBytes += byteCount; r.isShared {
+		r.node.statistics.SharedBytes += byteCount
+	}
+}
+
+func (r *replica) setShared(isShared bool) {
+	if s := &r.node.statistics; isShared && !r.isShared {
+		s.SharedLogCount, s.SharedBytes = s.SharedLogCount+1, s.SharedBytes+r.byteCount
+	} else if !isShared && r.isShared {
+		s.SharedLogCount, s.SharedBytes = s.SharedLogCount-1, s.SharedBytes-r.byteCount
+	}
+	r.isShared = isShared
 }
 
 // subtractKnown returns the positions of ranges for which the replica has no record.
@@ -234,7 +251,8 @@ func (r *replica) releaseIfExpired() bool {
 	if r.upstream != nil || len(r.readers) > 0 || hasContent && r.node.now-r.useTime < Retention {
 		return false
 	}
-	r.node.statistics.CachedBytes -= r.byteCount
+	r.setShared(false)
+	r.addCachedBytes(-r.byteCount)
 	r.node.statistics.LogCount--
 	r.cache = cache{}
 	if r.writer != nil {

@@ -14,6 +14,8 @@ type SessionConfig struct {
 	// IsSearchable lets the node ask this neighbor for publications that its own Router lacks. A relay sets it for its peers.
 	IsSearchable bool
 	IsAdapter    bool // The neighbor is an adapter in this process.
+	// SharesPayloads is set for another node of this process, whose cache has the same objects.
+	SharesPayloads bool
 }
 
 // Session is a Node's side of a connection to a neighbor. Both sides can subscribe.

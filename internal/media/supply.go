@@ -109,6 +109,7 @@ func (r *replica) switchUpstream(session *Session, interruption departure) {
 		r.upstream = &upstream{replica: r, session: session, id: session.lastUpstreamID, openTime: r.node.now}
 		session.upstreams[r.upstream.id] = r.upstream
 		r.node.statistics.UpstreamCount++
+		r.setShared(session.config.SharesPayloads)
 	}
 }
 

@@ -41,14 +41,22 @@ func (g *clientGate) handleOffer(offer media.Offer) bool {
 	case !h.node.HasTrack(offer.Track) && !h.hasMemory():
 		h.recordRefusal(refusalMemory, offer.Track)
 	default:
-		g.protocol.ApplyMessage(offer)
+		if g.protocol.ApplyMessage(offer); offer.Log.HasEnded {
+			h.router.recordOffer(offer)
+		}
 	}
 	return true
 }
 
 // sendBindings tells the publisher the publications of name that the router has found at its session.
 func (g *clientGate) sendBindings(name string) {
-	locals := g.hub.router.usedNames[name]
+	r := g.hub.relay
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.usedNames[name] == nil {
+		return
+	}
+	locals := r.usedNames[name].locals
 	for index := range slices.Backward(locals) {
 		if local := &locals[index]; local.publisher == g.mediaSession && !local.isBound {
 			local.isBound = true

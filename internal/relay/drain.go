@@ -53,7 +53,7 @@ func (r *Relay) Drain() error {
 	r.clientListener.SetCordoned(true)
 	clientTimeout, clients := r.health.drainTimeout, slices.Collect(maps.Keys(r.clients))
 	r.mutex.Unlock()
-	r.media.loop.Post(r.media.node.SetDraining)
+	r.media.setDraining()
 	// Subscribers need no handover, so a large number of them can use the remaining time.
 	moveDuration := min(maxMoveDuration, time.Duration(len(clients))*steering.AcceptDuration)
 	maxClientTimeout := time.Duration(math.MaxInt64)
@@ -206,9 +206,7 @@ func (r *Relay) hasDeliveredLastFrames() bool {
 	r.lockAndAdvance()
 	localCount := r.node.Table.GetStatistics().LocalCount
 	r.mutex.Unlock()
-	var hasOnlyCopy bool
-	r.media.loop.Call(func() { hasOnlyCopy = r.media.node.HasOnlyCopy() })
-	return localCount > 0 || !hasOnlyCopy
+	return localCount > 0 || !r.media.hasOnlyCopy()
 }
 
 func pollUntil(ctx context.Context, isDone func() bool) {

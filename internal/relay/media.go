@@ -8,18 +8,23 @@ import (
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/media/driver"
 	"github.com/relaymesh/relaymesh/internal/media/lite"
+	"github.com/relaymesh/relaymesh/internal/media/pipe"
+	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 )
 
-// mediaHub forwards frames: a media.Node, the loop that drives it, and its share of the relay's limits. Hubs would share only
-// the routing table. Its fields and methods belong to the loop, unless a comment says otherwise. The loop takes
-// Relay.mutex, so the holder of that must not wait for the loop.
+// usageInterval is how often a busy hub reads the memory that the others use.
+const usageInterval = 10 * time.Millisecond
+
+// mediaHub forwards frames: a media.Node, the loop that drives it, and its part of the relay's limits. Its fields and methods
+// belong to the loop, unless a comment says otherwise. The loop takes Relay.mutex, so the holder of that must not wait for the loop.
 type mediaHub struct {
 	relay   *Relay
 	loop    *driver.Loop
 	node    *media.Node
 	adapter *lite.Adapter
 	router  *router
-	memory  mediaMemory
+	pipes   *pipe.Node
+	memory  hubMemory
 	counts  mediaCounts
 	// shedTimes has the tracks that have shed a subscriber within refusalDuration, and maybe earlier.
 	shedTimes map[media.Track]time.Duration
@@ -36,19 +41,19 @@ type mediaCounts struct {
 
 type mediaStatistics struct {
 	mediaCounts
-	trackCount                int
-	clientBytes               uint64
-	memoryBytes               int
-	hasMemory, isMemoryScarce bool
+	trackCount  int
+	clientBytes uint64
+	memory      mediaMemory
 }
 
-func (r *Relay) newMediaHub() *mediaHub {
-	h := &mediaHub{relay: r, loop: driver.NewLoop(), memory: r.newMediaMemory(), shedTimes: map[media.Track]time.Duration{}}
-	h.router = &router{Relay: r, usedNames: map[string][]localPublication{}}
+// newMediaHub returns one of hubCount hubs. It has a goroutine of its own if host is nil.
+func (r *Relay) newMediaHub(host *quicloop.Loop, hubCount int) *mediaHub {
+	h := &mediaHub{relay: r, loop: driver.NewLoop(), shedTimes: map[media.Track]time.Duration{}}
+	h.router, h.memory = &router{Relay: r, hub: h}, hubMemory{mediaLimits: r.getMediaLimits(), hubCount: hubCount}
 	h.node = media.NewNode(media.Config{
 		Router: h.router, RelayID: r.id, GetTenant: getTenant, OnBroadcastUse: h.router.setNameUsed, OnLoss: h.logLoss,
 	}, 0)
-	h.adapter = lite.NewAdapter(h.node)
+	h.adapter, h.pipes = lite.NewAdapter(h.node), pipe.NewNode(h.node, h.loop)
 	h.loop.SetMachine(h.node)
 	h.loop.SetCPUMonitor(r.admission.monitor.IsShortOfCPU)
 	h.loop.SetRoundEnd(h.finishRound)
@@ -56,7 +61,10 @@ func (r *Relay) newMediaHub() *mediaHub {
 		r.logLimited("closed a session whose incomplete frames or unread output exhaust max-cache-mib",
 			"address", session.GetTransport().GetRemoteAddress().String())
 	})
-	h.finishRound()
+	h.node.SetMaxBytes(h.memory.getCacheLimit())
+	if host != nil {
+		h.loop.SetHost(host.AddHandler)
+	}
 	return h
 }
 
@@ -77,15 +85,18 @@ func (h *mediaHub) logOversizedFrame(track media.Track, payloadBytes, maxBytes u
 
 func (h *mediaHub) finishRound() {
 	current := h.node.GetStatistics()
-	if cacheLimit, hasChanged := h.memory.updateUsage(current, h.loop.GetHeldBytes()); hasChanged {
-		h.node.SetMaxBytes(cacheLimit)
+	if now, m := h.loop.GetTime(), &h.memory; m.hubCount > 1 && now >= m.othersExpiry {
+		m.others, m.othersExpiry = h.relay.media.sumStatistics(h).memory.mediaUsage, now+usageInterval
 	}
+	h.memory.updateUsage(current, h.loop.GetHeldBytes())
+	h.node.SetMaxBytes(h.memory.getCacheLimit())
+	h.loop.SetMaxHeldBytes(h.memory.getHeldLimit())
 	h.loop.SetBatchInterval(getBatchInterval(current.TrackCount))
 	h.statisticsMutex.Lock()
 	defer h.statisticsMutex.Unlock()
 	h.statistics = mediaStatistics{
-		mediaCounts: h.counts, trackCount: current.TrackCount, clientBytes: h.loop.CountClientBytes(),
-		memoryBytes: h.memory.getUsedBytes(), hasMemory: h.memory.hasCapacity(), isMemoryScarce: h.memory.isScarce(),
+		mediaCounts: h.counts, trackCount: max(current.TrackCount-current.SharedLogCount, 0), clientBytes: h.loop.CountClientBytes(),
+		memory: mediaMemory{mediaUsage: h.memory.getOwnUsage()},
 	}
 }
 
@@ -96,13 +107,6 @@ func getBatchInterval(trackCount int) time.Duration {
 		return 0
 	}
 	return min(time.Duration(trackCount)*intervalPerTrack, maxInterval)
-}
-
-// getStatistics is safe for concurrent use, under any lock.
-func (h *mediaHub) getStatistics() mediaStatistics {
-	h.statisticsMutex.Lock()
-	defer h.statisticsMutex.Unlock()
-	return h.statistics
 }
 
 // reportRouteChange is safe for concurrent use, under any lock.

@@ -60,7 +60,7 @@ func (h *mediaHub) hasJustShed(track media.Track) bool {
 
 func (h *mediaHub) hasMemory() bool {
 	h.memory.countNewTracks(h.node.GetStatistics())
-	return h.memory.hasCapacity()
+	return h.memory.getTotal().hasCapacity()
 }
 
 func (c mediaCounts) getRefusalsByLabel() map[string]uint64 {

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"math"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/memoryguard"
@@ -27,14 +28,43 @@ const (
 	residentFactor = 2
 )
 
+// mediaLimits are constant.
+type mediaLimits struct {
+	maxBytes, maxCacheBytes int
+}
+
+// mediaUsage is the memory of some hubs.
+type mediaUsage struct {
+	admittedBytes int // Of tracks and subscriptions.
+	heldBytes     int // Of the buffers of streams, beyond admittedBytes.
+	cachedBytes   int // A frame counts at the hub that has received it.
+	// bufferBytes is all that the buffers of streams hold, and maxBufferBytes the largest part that one hub has.
+	bufferBytes, maxBufferBytes int
+}
+
+func (u *mediaUsage) addUsage(added mediaUsage) {
+	*u = mediaUsage{
+		u.admittedBytes + added.admittedBytes, u.heldBytes + added.heldBytes, u.cachedBytes + added.cachedBytes,
+		u.bufferBytes + added.bufferBytes, max(u.maxBufferBytes, added.maxBufferBytes),
+	}
+}
+
 // mediaMemory divides max-cache-mib between the cache and the overhead: tracks, subscriptions and the buffers of streams.
 type mediaMemory struct {
-	maxBytes, maxCacheBytes int // Constant.
+	mediaLimits
+	mediaUsage
+}
+
+// hubMemory is one hub's view of that.
+type hubMemory struct {
+	mediaLimits
+	hubCount     int
+	others       mediaUsage
+	othersExpiry time.Duration
 
 	subscriptionBytes              int
 	trackCount, retainedTrackCount int
-	heldBytes, cachedBytes         int
-	cacheLimit                     int
+	bufferBytes, cachedBytes       int
 }
 
 // getMemoryLimit returns the bytes that the process may use.
@@ -45,44 +75,67 @@ func (r *Relay) getMemoryLimit() int64 {
 	return memoryguard.ReadLimit()
 }
 
-func (r *Relay) newMediaMemory() mediaMemory {
+func (r *Relay) getMediaLimits() mediaLimits {
 	if r.limits.MaxCacheMiB == 0 {
-		return mediaMemory{maxBytes: int(min(maxDefaultMediaBytes, r.getMemoryLimit()/2)), maxCacheBytes: maxDefaultCacheBytes}
+		return mediaLimits{maxBytes: int(min(maxDefaultMediaBytes, r.getMemoryLimit()/2)), maxCacheBytes: maxDefaultCacheBytes}
 	}
-	return mediaMemory{maxBytes: r.limits.MaxCacheMiB << 20, maxCacheBytes: math.MaxInt}
-}
-
-// getHeldLimit has room for the buffer of one frame of any valid size.
-func (m *mediaMemory) getHeldLimit() int { return max(m.maxBytes/4, media.MaxObjectBytes*3/2) }
-
-func (m *mediaMemory) getAdmittedBytes() int {
-	return m.trackCount*trackBytes + m.retainedTrackCount*retainedTrackBytes + m.subscriptionBytes
-}
-
-// countNewTracks counts the tracks that the current round has added, which have no upstream yet.
-func (m *mediaMemory) countNewTracks(node media.Statistics) {
-	m.trackCount = max(node.TrackCount, node.LogCount) - m.retainedTrackCount
+	return mediaLimits{maxBytes: r.limits.MaxCacheMiB << 20, maxCacheBytes: math.MaxInt}
 }
 
 // hasCapacity reports whether another track or subscription may be added. It leaves a quarter of the memory to frames.
-func (m *mediaMemory) hasCapacity() bool { return m.getAdmittedBytes() < m.maxBytes/4*3 }
+func (m mediaMemory) hasCapacity() bool { return m.admittedBytes < m.maxBytes/4*3 }
 
-func (m *mediaMemory) getUsedBytes() int {
-	return m.getAdmittedBytes() + m.heldBytes + m.cachedBytes*residentFactor
+func (m mediaMemory) getUsedBytes() int {
+	return m.admittedBytes + m.heldBytes + m.cachedBytes*residentFactor
+}
+
+// getCacheLimit returns the bytes that all caches may have. The overhead never takes the last eighth.
+func (m mediaMemory) getCacheLimit() int {
+	return min(m.maxCacheBytes, max(m.maxBytes-m.admittedBytes-m.heldBytes, m.maxBytes/8)) / residentFactor
 }
 
 // isScarce reports whether the limits hold only if the heap grows by at most half between collections.
-func (m *mediaMemory) isScarce() bool {
-	return m.cachedBytes > m.cacheLimit/4 || m.getAdmittedBytes()+m.heldBytes > m.maxBytes/4
+func (m mediaMemory) isScarce() bool {
+	return m.cachedBytes > m.getCacheLimit()/4 || m.admittedBytes+m.heldBytes > m.maxBytes/4
 }
 
-// updateUsage returns the bytes that the cache may have. The overhead never takes the last eighth.
-func (m *mediaMemory) updateUsage(node media.Statistics, heldBytes int) (cacheLimit int, hasChanged bool) {
-	m.retainedTrackCount = max(max(node.TrackCount, node.LogCount)-node.UpstreamCount-node.QueryCount, 0)
+func (m *hubMemory) getOwnUsage() mediaUsage {
+	return mediaUsage{
+		admittedBytes: m.trackCount*trackBytes + m.retainedTrackCount*retainedTrackBytes + m.subscriptionBytes,
+		heldBytes:     max(m.bufferBytes-m.trackCount*trackHeldBytes, 0),
+		cachedBytes:   m.cachedBytes, bufferBytes: m.bufferBytes, maxBufferBytes: m.bufferBytes,
+	}
+}
+
+func (m *hubMemory) getTotal() mediaMemory {
+	total := mediaMemory{m.mediaLimits, m.others}
+	total.addUsage(m.getOwnUsage())
+	return total
+}
+
+// getCacheLimit returns what the other hubs leave. A small part is always left, which those then have to evict.
+func (m *hubMemory) getCacheLimit() int {
+	limit := m.getTotal().getCacheLimit()
+	return max(limit-m.others.cachedBytes, limit/m.hubCount)
+}
+
+// getHeldLimit has room for the buffer of one frame of any valid size. Only the hub that holds the most closes sessions for the sum.
+func (m *hubMemory) getHeldLimit() int {
+	limit := max(m.maxBytes/4, media.MaxObjectBytes*3/2)
+	if m.bufferBytes >= m.others.maxBufferBytes {
+		return max(limit-m.others.bufferBytes, m.others.maxBufferBytes-1)
+	}
+	return limit
+}
+
+// countNewTracks counts the tracks that the current round has added, which have no upstream yet.
+func (m *hubMemory) countNewTracks(node media.Statistics) {
+	m.trackCount = max(node.TrackCount, node.LogCount) - m.retainedTrackCount
+}
+
+// updateUsage counts a track from another hub like a retained one, since it has no stream.
+func (m *hubMemory) updateUsage(node media.Statistics, bufferBytes int) {
+	m.retainedTrackCount = max(max(node.TrackCount, node.LogCount)-node.UpstreamCount-node.QueryCount, node.SharedLogCount)
 	m.countNewTracks(node)
-	m.cachedBytes = node.CachedBytes
-	m.heldBytes = max(heldBytes-m.trackCount*trackHeldBytes, 0)
-	previousLimit := m.cacheLimit
-	m.cacheLimit = min(m.maxCacheBytes, max(m.maxBytes-m.getAdmittedBytes()-m.heldBytes, m.maxBytes/8)) / residentFactor
-	return m.cacheLimit, m.cacheLimit != previousLimit
+	m.cachedBytes, m.bufferBytes = node.CachedBytes-node.SharedBytes, bufferBytes
 }

@@ -48,7 +48,8 @@ func (h *mediaHub) attachSession(session transport.Session, c *client, newProtoc
 }
 
 // attachRecordSession is attachSession for a session that has negotiated records.
-func (h *mediaHub) attachRecordSession(session transport.Session, c *client) *mediaSession {
+func (hubs mediaHubs) attachRecordSession(session transport.Session, c *client) *mediaSession {
+	h := hubs.findHub(c)
 	return h.attachSession(session, c, func(s *mediaSession, attached *driver.Session) neighborProtocol {
 		s.subscriptionBytes = recordSubscriptionBytes
 		base := newRecordGate(s)
@@ -62,7 +63,8 @@ func (h *mediaHub) attachRecordSession(session transport.Session, c *client) *me
 }
 
 // attachLiteSession is attachSession for plain moq-lite-04 and the previous release. The caller has acquired a client's quota for each SUBSCRIBE.
-func (h *mediaHub) attachLiteSession(session transport.Session, c *client, config litedriver.Config) *mediaSession {
+func (hubs mediaHubs) attachLiteSession(session transport.Session, c *client, config litedriver.Config) *mediaSession {
+	h := hubs.findHub(c)
 	releaseQuota := func() {
 		if c != nil {
 			c.quota.Release(quota.Subscriptions, 1)

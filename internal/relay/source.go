@@ -113,8 +113,8 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 			ClientSessions:      len(r.clients),
 			Subscriptions:       media.peerSubscriptionCount,
 			Tracks:              media.trackCount,
-			MediaMemoryBytes:    int64(media.memoryBytes),
-			MaxMediaMemoryBytes: int64(r.media.memory.maxBytes),
+			MediaMemoryBytes:    int64(media.memory.getUsedBytes()),
+			MaxMediaMemoryBytes: int64(media.memory.maxBytes),
 			Goroutines:          runtime.NumGoroutine(),
 		},
 		Counters: admin.Counters{

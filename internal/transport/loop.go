@@ -75,6 +75,8 @@ type StreamObserver interface {
 type EventStream interface {
 	// Receive consumes at most maxBytes and appends them to buffer. err is not nil once no more bytes follow.
 	Receive(buffer []byte, maxBytes int) (extended []byte, err error)
+	// QueueFrame copies prefix, and keeps payload, which must never change, by reference. Send follows it, and reports any error.
+	QueueFrame(prefix, payload []byte)
 	// Send copies data, and sends FIN after it if isLast. If isPending, NotifyWritable follows once at most about one
 	// packet of the stream is unsent. That is so if needsNotification is set or the session has a backlog of streams.
 	Send(data []byte, isLast, needsNotification bool) (isPending bool, err error)

@@ -31,6 +31,9 @@ func (l *Loop) LimitHeldBytes(maxBytes int, onExcess func(session *Session)) {
 	l.memory = memoryState{maxHeldBytes: maxBytes, onExcess: onExcess, heavySessions: map[*Session]struct{}{}}
 }
 
+// SetMaxHeldBytes replaces the maxBytes of LimitHeldBytes.
+func (l *Loop) SetMaxHeldBytes(maxBytes int) { l.memory.maxHeldBytes = maxBytes }
+
 // GetHeldBytes returns the memory of the incomplete input and the unsent output of all sessions.
 func (l *Loop) GetHeldBytes() int { return l.memory.heldBytes }
 

@@ -155,23 +155,33 @@ func (s *Stream) scheduleOutput() {
 	}
 }
 
-// takeData moves at most maxBytes to buffer, which is empty. isLast says that FIN follows them.
+// minSharedBytes is the payload from which a reference costs less than two copies.
+const minSharedBytes = 256
+
+// takeData moves at most maxBytes to buffer, which is empty. isLast says that FIN follows them. A
+// transport.EventStream gets large payloads by reference at once, so data is only what follows the last of those.
 func (s *Stream) takeData(buffer []byte, maxBytes int) (data []byte, isLast bool) {
 	out := &s.output
 	out.writeOffset, out.writeTime = out.sentBytes, s.session.loop.now
-	for out.chunks.getLength() > 0 && len(buffer) < maxBytes {
+	byteCount := min(maxBytes, out.unsentBytes)
+	for out.chunks.getLength() > 0 && maxBytes > 0 {
 		first := &out.chunks.getItems()[0]
-		copiedBytes := min(first.copiedBytes, maxBytes-len(buffer))
+		copiedBytes := min(first.copiedBytes, maxBytes)
 		buffer = append(buffer, out.copied.getItems()[:copiedBytes]...)
 		out.copied.firstIndex += copiedBytes
-		sharedBytes := min(len(first.shared), maxBytes-len(buffer))
-		buffer = append(buffer, first.shared[:sharedBytes]...)
+		sharedBytes := min(len(first.shared), maxBytes-copiedBytes)
+		if maxBytes -= copiedBytes + sharedBytes; s.events != nil && sharedBytes >= minSharedBytes {
+			s.events.QueueFrame(buffer, first.shared[:sharedBytes])
+			buffer = buffer[:0]
+		} else {
+			buffer = append(buffer, first.shared[:sharedBytes]...)
+		}
 		if *first = (chunk{first.copiedBytes - copiedBytes, first.shared[sharedBytes:]}); first.copiedBytes+len(first.shared) == 0 {
 			out.chunks.popItem()
 		}
 	}
-	out.unsentBytes -= len(buffer)
-	out.sentBytes += int64(len(buffer))
+	out.unsentBytes -= byteCount
+	out.sentBytes += int64(byteCount)
 	out.isFinSent = out.isFinished && out.unsentBytes == 0
 	if out.unsentBytes == 0 && cap(out.copied.items)+cap(out.chunks.items)*chunkBytes > turnBytes {
 		out.copied, out.chunks = queue[byte]{}, queue[chunk]{}

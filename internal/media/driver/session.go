@@ -154,19 +154,18 @@ func (s *Session) AcceptGroups() {
 type groupAcceptor struct {
 	session     *Session
 	requestCall func()
-	batch       [256]transport.ReceiveStream
 }
 
 func (a *groupAcceptor) acceptGroups() {
-	s := a.session
-	count := s.events.TakeReceiveStreams(a.batch[:], a.requestCall)
-	for _, incoming := range a.batch[:count] {
+	s, batch := a.session, a.session.loop.acceptedStreams[:]
+	count := s.events.TakeReceiveStreams(batch, a.requestCall)
+	for _, incoming := range batch[:count] {
 		stream := &Stream{session: s, isOpened: true, signals: signalReadable, reader: groupHeaderReader{}}
 		stream.output.isClosed = true
 		stream.events = s.events.ObserveStream(incoming, (*streamObserver)(stream))
 		s.loop.events.pushItems(event{stream: stream})
 	}
-	if clear(a.batch[:count]); count == len(a.batch) {
+	if clear(batch[:count]); count == len(batch) {
 		s.loop.Post(a.acceptGroups)
 	}
 }

@@ -73,6 +73,14 @@ func (s *eventStream) Receive(buffer []byte, maxBytes int) ([]byte, error) {
 	return buffer, err
 }
 
+func (s *eventStream) QueueFrame(prefix, payload []byte) {
+	s.conn.loop.mutex.Lock()
+	defer s.conn.loop.mutex.Unlock()
+	if s.state.Queue(prefix) == nil {
+		_ = s.state.QueueShared(payload) // It fails only if Queue does.
+	}
+}
+
 func (s *eventStream) Send(data []byte, isLast, needsNotification bool) (isPending bool, err error) {
 	s.conn.loop.mutex.Lock()
 	defer s.conn.loop.mutex.Unlock()
