@@ -45,12 +45,17 @@ type Query struct {
 	// If Log is unverified, it also states that the same publisher has sent that group before it moved.
 	ResumeGroup uint64
 	Priority    uint8 // For QueryCurrent: that of the first viewer.
+	// Subscription is for QueryCurrent: an unused ID that the Answer may open, or 0.
+	Subscription SubscriptionID
 }
 
 // Answer is the positive reply to a Query.
 type Answer struct {
 	Query QueryID
 	Log   LogInfo
+	// Subscription, if not 0, is that of the Query. It is now open, as after a Request for all groups from StartGroup on.
+	Subscription SubscriptionID
+	StartGroup   uint64
 }
 
 // Refusal is the negative reply to a Query.

@@ -29,6 +29,8 @@ type Session struct {
 	waiters            map[QueryID]*waiter // The neighbor's queries.
 	upstreams          map[SubscriptionID]*upstream
 	lastUpstreamID     SubscriptionID
+	reservations       map[SubscriptionID]*reservation
+	earlyBytes         int // Of reservations.
 
 	isClosed bool
 }
@@ -40,6 +42,7 @@ func (n *Node) AddSession(config SessionConfig) *Session {
 		config:        config,
 		subscriptions: map[SubscriptionID]*Subscription{},
 		waiters:       map[QueryID]*waiter{},
+		reservations:  map[SubscriptionID]*reservation{},
 		upstreams:     map[SubscriptionID]*upstream{},
 	}
 	if config.IsSearchable {
@@ -57,9 +60,7 @@ func (s *Session) HandleMessage(message Message) error {
 	case Query:
 		s.handleQuery(message)
 	case Answer:
-		if q := s.findQuery(message.Query); q != nil {
-			q.handleAnswer(message.Log)
-		}
+		s.handleAnswer(message)
 	case Refusal:
 		if q := s.findQuery(message.Query); q != nil {
 			q.deliverReply(reply{refusal: message})
@@ -99,8 +100,9 @@ func (n *Node) findReplica(key Track, log LogID) *replica {
 
 func (s *Session) handleQuery(message Query) {
 	if s.waiters[message.ID] == nil {
-		s.waiters[message.ID] = &waiter{session: s, id: message.ID}
+		s.waiters[message.ID] = &waiter{session: s, id: message.ID, subscription: message.Subscription}
 	}
+	message.Subscription = 0
 	s.node.openTrack(message.Track).awaitReply(s.waiters[message.ID], message)
 }
 
@@ -113,14 +115,15 @@ func (s *Session) findQuery(id QueryID) *query {
 	return q
 }
 
-func (s *Session) sendReply(id QueryID, outcome reply) {
+func (s *Session) sendReply(w *waiter, q *query, outcome reply) {
 	if outcome.replica == nil {
-		outcome.refusal.Query = id
+		outcome.refusal.Query = w.id
 		s.sendMessage(outcome.refusal)
 		return
 	}
-	answer := Answer{Query: id, Log: outcome.replica.describeLog()}
+	answer := Answer{Query: w.id, Log: outcome.replica.describeLog()}
 	answer.Log.IsHeadAssumed = outcome.isHeadAssumed
+	s.openReservedSubscription(w, q, outcome.replica, &answer)
 	s.sendMessage(answer)
 }
 
@@ -129,6 +132,8 @@ func (s *Session) HandleRecord(id SubscriptionID, record Record) error {
 	err := validateRecord(record)
 	if u := s.upstreams[id]; err == nil && u != nil {
 		u.handleRecord(record)
+	} else if reserved := s.reservations[id]; err == nil && reserved != nil {
+		reserved.addEarlyRecord(record)
 	}
 	return err
 }

@@ -25,15 +25,20 @@ type Subscription struct {
 	onReady func()
 }
 
+func (s *Session) addSubscription(id SubscriptionID, r *replica) *Subscription {
+	b := &Subscription{session: s, id: id}
+	b.owner, s.subscriptions[id], s.lastSubscriptionID = b, b, max(s.lastSubscriptionID, id)
+	b.attachTo(r)
+	return b
+}
+
 func (s *Session) handleRequest(message Request) error {
 	b := s.subscriptions[message.Subscription]
 	switch {
 	case b == nil && message.Subscription <= s.lastSubscriptionID:
 		return nil // The request has crossed a Reset.
 	case b == nil:
-		b = &Subscription{session: s, id: message.Subscription}
-		b.owner, s.subscriptions[b.id], s.lastSubscriptionID = b, b, b.id
-		b.attachTo(s.node.openTrack(message.Track).openReplica(message.Log))
+		b = s.addSubscription(message.Subscription, s.node.openTrack(message.Track).openReplica(message.Log))
 	case b.replica.header.ID != message.Log || b.replica.track.key != message.Track:
 		return fmt.Errorf("request changes the track or the log of subscription %d", b.id)
 	}

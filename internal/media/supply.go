@@ -106,11 +106,15 @@ func (r *replica) switchUpstream(session *Session, interruption departure) {
 			r.previous = r.upstream
 		}
 		session.lastUpstreamID++
-		r.upstream = &upstream{replica: r, session: session, id: session.lastUpstreamID, openTime: r.node.now}
-		session.upstreams[r.upstream.id] = r.upstream
-		r.node.statistics.UpstreamCount++
-		r.setShared(session.config.SharesPayloads)
+		r.addUpstream(session, session.lastUpstreamID)
 	}
+}
+
+func (r *replica) addUpstream(session *Session, id SubscriptionID) {
+	r.upstream = &upstream{replica: r, session: session, id: id, openTime: r.node.now}
+	session.upstreams[id] = r.upstream
+	r.node.statistics.UpstreamCount++
+	r.setShared(session.config.SharesPayloads)
 }
 
 func (u *upstream) requestRanges(needed RangeSet) {

@@ -79,6 +79,9 @@ func validateMessage(message Message) error {
 			return fmt.Errorf("query %d asks for the head of log 0", message.ID)
 		}
 	case Answer:
+		if message.StartGroup > MaxNumber {
+			return fmt.Errorf("start group %d of answer %d exceeds the limit of positions", message.StartGroup, message.Query)
+		}
 		return validateLogInfo(message.Log)
 	case Request:
 		if message.Log == 0 || message.Preferences.MaxLatency < 0 {

@@ -57,7 +57,7 @@ func sendRandomInput(random *rand.Rand, session *Session, mayPublish bool) {
 	messages := []Message{
 		Query{ID: QueryID(drawID()), Kind: QueryKind(drawID()), Track: testTrack, Publication: publication, Log: LogID(drawID() - 1)},
 		Request{Subscription: id, Track: testTrack, Log: info.ID, Publication: publication, Ranges: ranges},
-		Answer{QueryID(drawID() * drawID()), info}, Refusal{Query: QueryID(drawID()), IsAbsent: true},
+		Answer{Query: QueryID(drawID() * drawID()), Log: info}, Refusal{Query: QueryID(drawID()), IsAbsent: true},
 		Cancel{Subscription: id}, Progress{id}, Unavailable{Subscription: id, Ranges: ranges, IsSkipped: drawFlag(), HasObject: drawFlag()},
 		Unavailable{Subscription: id, HasObject: true}, Acknowledgement{Track: testTrack, Log: info.ID},
 	}

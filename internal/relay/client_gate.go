@@ -203,7 +203,8 @@ func (g *clientGate) removeExpiredQueries() {
 func (g *clientGate) HandleOutput(message media.Message) {
 	switch m := message.(type) {
 	case media.Answer:
-		g.removeQuery(m.Query)
+		g.handleAnswer(m)
+		return
 	case media.Refusal:
 		g.removeQuery(m.Query)
 	case media.Query:
@@ -212,6 +213,21 @@ func (g *clientGate) HandleOutput(message media.Message) {
 		g.sendBindings(m.Track.Broadcast)
 	}
 	g.recordGate.HandleOutput(message)
+}
+
+// handleAnswer lets the subscription that answer has opened count in place of its query.
+func (g *clientGate) handleAnswer(answer media.Answer) {
+	request, isOpen := g.neighbor.DescribeSubscription(answer.Subscription)
+	_, isCounted := g.subscribedTracks[answer.Subscription]
+	switch pending := g.queries[answer.Query]; {
+	case !isOpen || isCounted:
+	case pending == nil || pending.Track != request.Track:
+		g.neighbor.ResetSubscription(answer.Subscription, uint64(transport.CodeOverloaded))
+	default:
+		g.subscribedTracks[answer.Subscription] = request.Track
+		delete(g.queries, answer.Query)
+	}
+	g.removeQuery(answer.Query)
 }
 
 func (g *clientGate) HandleClose() {

@@ -85,9 +85,7 @@ func (h *mediaHub) logOversizedFrame(track media.Track, payloadBytes, maxBytes u
 
 func (h *mediaHub) finishRound() {
 	current := h.node.GetStatistics()
-	if now, m := h.loop.GetTime(), &h.memory; m.hubCount > 1 && now >= m.othersExpiry {
-		m.others, m.othersExpiry = h.relay.media.sumStatistics(h).memory.mediaUsage, now+usageInterval
-	}
+	h.readOtherUsage(usageInterval)
 	h.memory.updateUsage(current, h.loop.GetHeldBytes())
 	h.node.SetMaxBytes(h.memory.getCacheLimit())
 	h.loop.SetMaxHeldBytes(h.memory.getHeldLimit())
@@ -97,6 +95,12 @@ func (h *mediaHub) finishRound() {
 	h.statistics = mediaStatistics{
 		mediaCounts: h.counts, trackCount: max(current.TrackCount-current.SharedLogCount, 0), clientBytes: h.loop.CountClientBytes(),
 		memory: mediaMemory{mediaUsage: h.memory.getOwnUsage()},
+	}
+}
+
+func (h *mediaHub) readOtherUsage(maxAge time.Duration) {
+	if now, m := h.loop.GetTime(), &h.memory; m.hubCount > 1 && now-m.othersTime > maxAge {
+		m.others, m.othersTime = h.relay.media.sumStatistics(h).memory.mediaUsage, now
 	}
 }
 

@@ -59,6 +59,7 @@ func (h *mediaHub) hasJustShed(track media.Track) bool {
 }
 
 func (h *mediaHub) hasMemory() bool {
+	h.readOtherUsage(0)
 	h.memory.countNewTracks(h.node.GetStatistics())
 	return h.memory.getTotal().hasCapacity()
 }

@@ -58,9 +58,9 @@ type mediaMemory struct {
 // hubMemory is one hub's view of that.
 type hubMemory struct {
 	mediaLimits
-	hubCount     int
-	others       mediaUsage
-	othersExpiry time.Duration
+	hubCount   int
+	others     mediaUsage
+	othersTime time.Duration
 
 	subscriptionBytes              int
 	trackCount, retainedTrackCount int

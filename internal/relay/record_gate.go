@@ -96,8 +96,14 @@ func (g *recordGate) removeIfEnded(id media.SubscriptionID) {
 }
 
 func (g *recordGate) HandleOutput(message media.Message) {
-	if reset, isReset := message.(media.Reset); isReset {
-		g.removeIfEnded(reset.Subscription)
+	switch m := message.(type) {
+	case media.Reset:
+		g.removeIfEnded(m.Subscription)
+	case media.Answer:
+		_, isCounted := g.subscribedTracks[m.Subscription]
+		if request, isOpen := g.neighbor.DescribeSubscription(m.Subscription); isOpen && !isCounted && g.addRequest(request, request.Track) {
+			g.subscribedTracks[m.Subscription] = request.Track
+		}
 	}
 }
 

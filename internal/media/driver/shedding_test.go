@@ -19,6 +19,7 @@ func (s instantSession) OpenEventStream(bool, transport.Priority, transport.Stre
 	return s, nil
 }
 
+func (instantSession) QueueFrame(_, _ []byte)                {}
 func (instantSession) Send([]byte, bool, bool) (bool, error) { return false, nil }
 func (instantSession) CancelWrite(transport.ErrorCode)       {}
 

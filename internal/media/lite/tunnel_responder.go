@@ -107,7 +107,7 @@ func (r *tunnelResponder) startResponder(startGroup uint64) {
 	case isRequest:
 		r.sendMessages(r.requestRanges(request.Log, request.Ranges))
 	default:
-		r.query.ID, r.query.Track, r.query.Publication = tunnelID, r.track, r.publication
+		r.query.ID, r.query.Track, r.query.Publication, r.query.Subscription = tunnelID, r.track, r.publication, 0
 		if s.config.Remote == RemoteRelay && r.query.Via.ID != 0 {
 			r.query.Via = r.publication
 		}

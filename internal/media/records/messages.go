@@ -77,6 +77,11 @@ func (p *Protocol) sendMessages() {
 			p.config.Gate.HandleOutput(message)
 		}
 		p.SendMessage(message)
+		if answer, isAnswer := message.(media.Answer); isAnswer {
+			if request, isOpen := p.neighbor.DescribeSubscription(answer.Subscription); isOpen {
+				p.updateSender(request)
+			}
+		}
 	}
 }
 

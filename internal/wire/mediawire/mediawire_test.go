@@ -49,14 +49,14 @@ var (
 	}
 
 	messageVectors = map[string]Message{
-		"01 02 03" + trackVector + "0906 0a00 ac02 08 00": media.Query{
-			ID: 2, Kind: media.QueryLocate, Track: track, Publication: publication, Via: media.Publication{ID: 10}, Log: 300, ResumeGroup: 8,
+		"01 02 03" + trackVector + "0906 0a00 ac02 08 00 05": media.Query{
+			ID: 2, Kind: media.QueryLocate, Track: track, Publication: publication, Via: media.Publication{ID: 10}, Log: 300, ResumeGroup: 8, Subscription: 5,
 		},
 		"04 01 ac02" + trackVector + "0906" + rangesVector + "e807 ff01 01": media.Request{
 			Subscription: 1, Log: 300, Track: track, Publication: publication, Ranges: ranges,
 			Preferences: media.Preferences{MaxLatency: time.Millisecond, Priority: 255, IsOrdered: true},
 		},
-		"02 02" + logInfoVector:       media.Answer{Query: 2, Log: logInfo},
+		"02 02 05 07" + logInfoVector: media.Answer{Query: 2, Subscription: 5, StartGroup: 7, Log: logInfo},
 		"03 02 0d 00":                 media.Refusal{Query: 2, Code: 13},
 		"05 01 e807 0803 01":          media.Cancel{Subscription: 1, Linger: time.Millisecond, Head: position, IsDisplaced: true},
 		"06 01" + rangesVector + "02": media.Unavailable{Subscription: 1, Ranges: ranges, HasObject: true},

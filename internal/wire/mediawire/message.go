@@ -48,9 +48,9 @@ func appendFields(buffer []byte, message Message) []byte {
 	case media.Query:
 		buffer = appendTrack(appendNumbers(buffer, typeQuery, uint64(m.ID), uint64(m.Kind)), m.Track)
 		buffer = appendPublication(appendPublication(buffer, m.Publication), m.Via)
-		return appendNumbers(buffer, uint64(m.Log), m.ResumeGroup, uint64(m.Priority))
+		return appendNumbers(buffer, uint64(m.Log), m.ResumeGroup, uint64(m.Priority), uint64(m.Subscription))
 	case media.Answer:
-		return appendLogInfo(appendNumbers(buffer, typeAnswer, uint64(m.Query)), m.Log)
+		return appendLogInfo(appendNumbers(buffer, typeAnswer, uint64(m.Query), uint64(m.Subscription), m.StartGroup), m.Log)
 	case media.Refusal:
 		return appendNumbers(buffer, typeRefusal, uint64(m.Query), m.Code, encodeFlags(m.IsAbsent, m.IsAssumed))
 	case media.Request:
@@ -94,10 +94,10 @@ func (r *reader) readMessage() Message {
 		return media.Query{
 			ID: r.readQueryID(), Kind: media.QueryKind(r.readEnumeration("query kind", uint8(media.QueryLocate))), Track: r.readTrack(),
 			Publication: r.readPublication(), Via: r.readPublication(), Log: r.readLogID(),
-			ResumeGroup: r.ReadUnsigned("resume group", media.MaxNumber+2), Priority: r.readPriority(),
+			ResumeGroup: r.ReadUnsigned("resume group", media.MaxNumber+2), Priority: r.readPriority(), Subscription: r.readSubscriptionID(),
 		}
 	case typeAnswer:
-		return media.Answer{Query: r.readQueryID(), Log: r.readLogInfo()}
+		return media.Answer{Query: r.readQueryID(), Subscription: r.readSubscriptionID(), StartGroup: r.readNumber("start group"), Log: r.readLogInfo()}
 	case typeRefusal:
 		m := media.Refusal{Query: r.readQueryID(), Code: r.readNumber("code")}
 		r.readFlags(&m.IsAbsent, &m.IsAssumed)
