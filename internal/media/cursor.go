@@ -52,6 +52,7 @@ type progress struct {
 	start, limit Position // Of the positions that are due.
 	optionalEnd  Position // Where an adapter has joined the log, if start precedes that.
 	passed       RangeSet // Positions whose records were taken.
+	copied       RangeSet // The part of passed that only an unverified copy has supplied.
 	tail         logTail
 	lost         RangeSet
 	remainder    RangeSet // What was pending when the last cursor settled.

@@ -109,6 +109,10 @@ func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
 			return Event{}, false
 		}
 		event.Kind, event.Object, event.IsRepeated = EventObject, record.Object, c.passed.Contains(record.Range.Start)
+		if c.copied.Contains(record.Range.Start) {
+			event.IsRepeated = false
+			c.copied.Remove(record.Range)
+		}
 		event.MayBeRepeated = c.viewer.hasPassedElsewhere(c.progress, record.Range.Start)
 		if c.hasPassedObject = true; !event.IsRepeated {
 			c.tail.addRecord(record)

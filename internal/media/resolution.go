@@ -102,6 +102,7 @@ func (v *Viewer) findCopiedGroups(original *replica) (copied RangeSet) {
 
 func (p *progress) addCopiedGroups(copied RangeSet) {
 	p.passed.addRecent(copied...)
+	p.copied.addRecent(copied...)
 	p.lost.Remove(copied...)
 	p.remainder.Remove(copied...)
 	p.hasAssumption = p.hasAssumption || len(copied) > 0
