@@ -8,3 +8,9 @@ func (c *Connection) IsBacklogged() bool { return c.streams.scheduler.isBacklogg
 func (c *Connection) GetBacklog() (streamCount int, unreadBytes int64) {
 	return c.streams.unacceptedCount, c.streams.flow.receivedBytes - c.streams.flow.consumedBytes
 }
+
+// GetHeldOutput returns what the application has done with, and the peer has not
+// acknowledged: the streams that were finished or reset, and the sent bytes that are still buffered.
+func (c *Connection) GetHeldOutput() (streamCount int, byteCount int64) {
+	return int(c.streams.endedCount), c.streams.flow.heldBytes
+}

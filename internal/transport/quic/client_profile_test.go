@@ -250,3 +250,30 @@ func TestDatagramsOfABurstHaveOneSize(t *testing.T) {
 		assert.Len(t, datagram, len(datagrams[0]))
 	}
 }
+
+func TestOnlyExpensivePacketsAreDroppedBeforeDecryption(t *testing.T) {
+	const packetCount, framesPerPacket = 300, 50
+	for name, test := range map[string]struct {
+		buildFrame  func(index int64) []int64
+		isExpensive bool
+	}{
+		"streams in order":     {func(index int64) []int64 { return []int64{offsetFrame, 4 * index, 0, 0} }, false},
+		"gaps between streams": {func(index int64) []int64 { return []int64{offsetFrame, 4 * (32767 - 2*index), 0, 0} }, true},
+		"gaps in a stream": {func(index int64) []int64 {
+			return []int64{offsetFrame, 0, 1 << 19, 1, 0, offsetFrame, 0, 2*index + 3999, 1, 0, offsetFrame, 0, 2 * index, 2, 0, 0}
+		}, true},
+	} {
+		p := connectClient(t, time.Millisecond)
+		previousCount := p.listener.GetStatistics().PacketsReceived
+		for packetIndex := range int64(packetCount) {
+			var payload []byte
+			for index := range int64(framesPerPacket) {
+				payload = appendVarints(payload, test.buildFrame(packetIndex*framesPerPacket+index)...)
+			}
+			p.injectFrames(payload)
+		}
+		assert.Equal(t, test.isExpensive, p.listener.GetStatistics().PacketsReceived-previousCount < packetCount, name)
+		assert.NoError(t, p.listener.GetError(), name)
+		assert.False(t, p.listener.budget.isExhausted(p.now+time.Second), name)
+	}
+}

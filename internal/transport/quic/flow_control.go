@@ -30,9 +30,11 @@ const (
 type flowControl struct {
 	sentBytes, sendLimit, peerWindow           int64
 	receivedBytes, consumedBytes, receiveLimit int64
-	window                                     int64
-	isLimitPending                             bool
-	nextExtraCreditTime                        time.Duration
+	// heldBytes is the sent data that send buffers hold: all from each stream's first unacknowledged byte on.
+	heldBytes, maxHeldBytes int64
+	window                  int64
+	isLimitPending          bool
+	nextExtraCreditTime     time.Duration
 }
 
 func (f *flowControl) getSendCredit(priority transport.Priority) int64 {
@@ -43,7 +45,10 @@ func (f *flowControl) getSendCredit(priority transport.Priority) int64 {
 	case priority == transport.PriorityAnnounce:
 		credit -= f.peerWindow / announceReserveDivisor
 	}
-	return max(credit, 0)
+	if priority > transport.PriorityAnnounce {
+		credit = min(credit, f.maxHeldBytes-f.maxHeldBytes/announceReserveDivisor-f.heldBytes)
+	}
+	return max(min(credit, f.maxHeldBytes-f.heldBytes), 0)
 }
 
 func (f *flowControl) receiveBytes(byteCount int64) error {
@@ -75,15 +80,5 @@ func (f *flowControl) grantExtraCredit(now time.Duration) {
 	if now >= f.getExtraCreditTime() {
 		f.receiveLimit += extraCreditBytes
 		f.isLimitPending, f.nextExtraCreditTime = true, now+extraCreditInterval
-	}
-}
-
-func (t *streamTable) handleMaxData(limit int64) {
-	if limit <= t.flow.sendLimit {
-		return
-	}
-	t.flow.sendLimit = limit
-	for stream := t.scheduler.heads[blockedList]; stream != nil; stream = t.scheduler.heads[blockedList] {
-		t.scheduler.appendStream(stream, stream.output.priority)
 	}
 }

@@ -53,6 +53,7 @@ func (c *Connection) handleFrames(now time.Duration, payload []byte, incoming *i
 			fields.data = fields.data[1:]
 			continue
 		}
+		c.inputCost += frameCost
 		frameType := fields.readVarint()
 		typeBit := uint64(1) << frameType
 		if frameType > frameHandshakeDone && (typeBit&extensionFrames == 0 || !c.hasExtensions) {
@@ -98,7 +99,7 @@ func (c *Connection) handleFrame(now time.Duration, frameType int64, fields *dec
 	case frameDatagram:
 		fields.data = nil
 	case frameMaxData:
-		c.streams.handleMaxData(fields.readVarint())
+		c.streams.flow.sendLimit = max(c.streams.flow.sendLimit, fields.readVarint())
 	case frameMaxBidiStreams, frameMaxUniStreams:
 		return c.streams.handleMaxStreams(Direction(frameType-frameMaxBidiStreams), fields.readVarint())
 	case frameDataBlocked, frameBidiStreamsBlocked, frameUniStreamsBlocked:

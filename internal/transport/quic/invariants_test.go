@@ -65,7 +65,7 @@ func checkInvariants(t testing.TB, c *Connection) {
 
 func checkStreams(t testing.TB, table *streamTable) {
 	var unacceptedCount, fragmentCount, scheduledCount, queuedCount int
-	var unreadBytes, incomingCount int64
+	var unreadBytes, incomingCount, heldBytes, endedCount int64
 	for _, s := range table.streams {
 		if input := &s.input; input.reset == nil {
 			requireAtMost(t, "a stream's stored input", checkReceiveBuffer(t, &input.receiveBuffer), input.highestOffset-input.readOffset)
@@ -73,6 +73,8 @@ func checkStreams(t testing.TB, table *streamTable) {
 		}
 		checkQueue(t, &s.output.queue)
 		requireAtMost(t, "a stream's sent offset", s.output.sentOffset, s.output.limit)
+		heldBytes += s.output.getHeldBytes()
+		endedCount += int64(convertBool((s.output.isFinished || s.output.reset != nil) && !s.output.isComplete))
 		fragmentCount += len(s.input.fragments)
 		unacceptedCount += convertBool(!s.isAccepted)
 		scheduledCount += convertBool(s.link.next != nil)
@@ -82,6 +84,9 @@ func checkStreams(t testing.TB, table *streamTable) {
 	flow := &table.flow
 	requireAtMost(t, "the incoming stream count", incomingCount, 2*table.maxStreamCount)
 	requireAtMost(t, "unread data", unreadBytes, flow.window)
+	requireAtMost(t, "held data", heldBytes, flow.maxHeldBytes)
+	requireAtMost(t, "the error of heldBytes", flow.heldBytes-heldBytes, 0)
+	requireAtMost(t, "the error of endedCount", table.endedCount-endedCount, 0)
 	requireAtMost(t, "sent data", flow.sentBytes, flow.sendLimit)
 	requireAtMost(t, "the error of the unread bytes", flow.receivedBytes-flow.consumedBytes-unreadBytes, 0)
 	requireAtMost(t, "the error of unacceptedCount", table.unacceptedCount-unacceptedCount, 0)

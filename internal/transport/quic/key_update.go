@@ -11,13 +11,14 @@ type keyPhase struct {
 	bit                          byte // 0 or keyPhaseBit.
 	previousReadKey, nextReadKey payloadKey
 	// The lowest packet numbers of this phase. Until the peer uses the phase, firstReceived is maxVarint.
-	firstSent, firstReceived int64
-	updateInterval           int64 // In sent packets.
-	forgedPacketCount        int64
+	firstSent, firstReceived   int64
+	updateInterval, usageLimit int64 // In sent packets.
+	forgedPacketCount          int64
 }
 
 func (c *Connection) advanceKeyPhase(firstReceived int64) {
 	space, phase := &c.application, &c.keyPhase
+	c.inputCost += keyUpdateCost
 	phase.bit ^= keyPhaseBit
 	phase.firstSent, phase.firstReceived = space.sent.packets.end, firstReceived
 	phase.previousReadKey, space.readKeys.payloadKey = space.readKeys.payloadKey, phase.nextReadKey
@@ -30,6 +31,10 @@ func (c *Connection) updateKeysIfDue() {
 	sent, phase := &c.application.sent, &c.keyPhase
 	if sent.packets.end-phase.firstSent >= phase.updateInterval && sent.largestAcknowledged >= phase.firstSent && c.isConfirmed {
 		c.advanceKeyPhase(maxVarint)
+	}
+	const closingPacketCount = 128 // It exceeds the repetitions of CONNECTION_CLOSE.
+	if count := sent.packets.end - phase.firstSent; count >= phase.usageLimit-closingPacketCount {
+		c.Close(newTransportError(codeAEADLimit, "none of %d packets with the current key was acknowledged", count))
 	}
 }
 

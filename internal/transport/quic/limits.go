@@ -19,6 +19,9 @@ const (
 	clientPacketCount          = 1 << 13
 )
 
+// maxClientHeldBytes is flowControl.maxHeldBytes for a client, which can leave one frame unacknowledged and grant any credit.
+const maxClientHeldBytes = 8 << 20
+
 // windowBytesPerFragment is less than a full packet, so only a sender of tiny frames meets the connection's limit of fragments.
 const windowBytesPerFragment = 1024
 

@@ -15,7 +15,7 @@ const (
 // packets before their arrival in order to enlarge the congestion window (RFC 9000, section 21.4).
 type packetSkips struct {
 	next   int64    // 0 if no number is skipped.
-	recent [4]int64 // The newest first, or 0.
+	recent [4]int64 // The newest first, or 0. They outlast their records.
 }
 
 func (s *packetSkips) scheduleSkip(number int64) {
@@ -35,4 +35,8 @@ func (s *packetSkips) skipNumberIfDue(sent *sentPackets) {
 func (s *packetSkips) hasNumberIn(numbers interval) bool {
 	return numbers.start <= s.recent[0] &&
 		slices.ContainsFunc(s.recent[:], func(number int64) bool { return number > 0 && numbers.start <= number && number < numbers.end })
+}
+
+func newSkipError(numbers interval) error {
+	return newTransportError(codeProtocolViolation, "acknowledged packets %d to %d, of which one was never sent", numbers.start, numbers.end-1)
 }

@@ -30,10 +30,15 @@ func (c *Connection) HandleDatagram(now time.Duration, datagram []byte, source n
 			datagram = datagram[header.packetBytes:]
 		}
 	}
-	c.statistics.BytesReceived += uint64(len(datagram))
-	for len(datagram) > 0 && c.closure.err == nil {
-		datagram = c.handleFirstPacket(now, datagram, source)
+	if c.config.Clients != nil && c.budget.isExhausted(now) {
+		return
 	}
+	c.statistics.BytesReceived += uint64(len(datagram))
+	c.inputCost = 0
+	for rest := datagram; len(rest) > 0 && c.closure.err == nil; {
+		rest = c.handleFirstPacket(now, rest, source)
+	}
+	c.budget.chargeDatagram(now, c.inputCost, len(datagram))
 	if c.handshake != nil {
 		c.handleEarlyPackets(now)
 	}

@@ -9,23 +9,29 @@ import (
 
 const (
 	lowestPriority = transport.Priority(7)
-	// blockedList holds the streams that wait for the connection's flow control credit.
-	blockedList = lowestPriority + 1
+	// streamCreditList holds the streams that wait for their own flow control credit. They only count toward a backlog.
+	streamCreditList = 2 * listIndex(lowestPriority+1)
 	// A connection is backlogged once it has had more than maxShortQueueLength streams to send for maxBurstDuration.
 	maxShortQueueLength = 64
 	maxBurstDuration    = 100 * time.Millisecond
 )
 
+// listIndex selects a list. Each priority has two: first the streams that have found the connection without credit, and then the others.
+type listIndex uint8
+
+func getBlockedList(priority transport.Priority) listIndex { return 2 * listIndex(priority) }
+func getReadyList(priority transport.Priority) listIndex   { return 2*listIndex(priority) + 1 }
+
 // schedulerLink places a stream in one circular list. next is nil if it is in none.
 type schedulerLink struct {
 	previous, next *Stream
-	list           transport.Priority
+	list           listIndex
 }
 
-// scheduler holds the streams that have something to send, in one round-robin list for each priority.
+// scheduler holds the streams that have something to send, in round-robin lists.
 type scheduler struct {
-	heads        [blockedList + 1]*Stream
-	nonEmptyBits uint16
+	heads        [streamCreditList + 1]*Stream
+	nonEmptyBits uint32
 	streamCount  int
 	// backlogTime is when the current burst becomes a backlog, or 0 without a burst.
 	backlogTime  time.Duration
@@ -41,16 +47,19 @@ func (s *scheduler) updateBacklog(now time.Duration) {
 	s.isBacklogged = s.backlogTime != 0 && now >= s.backlogTime
 }
 
-// getNextStream returns the first stream of the highest priority, or nil if that is below lowest.
-func (s *scheduler) getNextStream(lowest transport.Priority) *Stream {
-	if list := transport.Priority(bits.TrailingZeros16(s.nonEmptyBits)); list <= lowest {
-		return s.heads[list]
+// getNextStream returns the first stream of the highest priority that is not known to lack credit, or nil if that is below lowest.
+func (t *streamTable) getNextStream(lowest transport.Priority) *Stream {
+	for lists := t.scheduler.nonEmptyBits & (1<<(2*(lowest+1)) - 1); lists != 0; lists &= lists - 1 {
+		list := listIndex(bits.TrailingZeros32(lists))
+		if priority := transport.Priority(list / 2); list == getReadyList(priority) || t.flow.getSendCredit(priority) > 0 {
+			return t.scheduler.heads[list]
+		}
 	}
 	return nil
 }
 
 // appendStream moves stream to the end of list.
-func (s *scheduler) appendStream(stream *Stream, list transport.Priority) {
+func (s *scheduler) appendStream(stream *Stream, list listIndex) {
 	s.removeStream(stream)
 	s.streamCount++
 	if head := s.heads[list]; head != nil {
@@ -63,7 +72,7 @@ func (s *scheduler) appendStream(stream *Stream, list transport.Priority) {
 }
 
 // prependStream moves stream to the start of list.
-func (s *scheduler) prependStream(stream *Stream, list transport.Priority) {
+func (s *scheduler) prependStream(stream *Stream, list listIndex) {
 	s.appendStream(stream, list)
 	s.heads[list] = stream
 }

@@ -108,3 +108,7 @@ func (b *sendBuffer) truncateData(offset int64) {
 	b.acknowledged.removeFrom(offset)
 	b.lost.removeFrom(offset)
 }
+
+func (b *sendBuffer) getHeldBytes() int64 {
+	return min(b.sentOffset, b.endOffset) - b.acknowledgedOffset
+}

@@ -19,7 +19,7 @@ func (t *streamTable) hasControlFrames() bool {
 
 func (t *streamTable) appendControlFrames(b *packetBuilder) {
 	minFreeBytes := 3 * maxControlFrameBytes // All frames of one stream fit, and then the credit of the connection.
-	if t.scheduler.getNextStream(transport.PriorityAnnounce) != nil {
+	if t.getNextStream(transport.PriorityAnnounce) != nil {
 		minFreeBytes = max(minFreeBytes, b.getFreeBytes()-sharedControlBytes)
 	}
 	for t.controlQueue.getLength() > 0 && b.getFreeBytes() >= minFreeBytes {
@@ -53,12 +53,12 @@ func (s *Stream) appendResetFrame(b *packetBuilder) {
 // appendStreamFrames fills the packet from the streams of at least the priority lowest.
 func (t *streamTable) appendStreamFrames(b *packetBuilder, lowest transport.Priority) {
 	for b.getFreeBytes() > maxStreamHeaderBytes {
-		s := t.scheduler.getNextStream(lowest)
+		s := t.getNextStream(lowest)
 		if s == nil {
 			return
 		}
 		if !s.appendStreamFrame(b) {
-			t.scheduler.appendStream(s, blockedList)
+			t.scheduler.appendStream(s, getBlockedList(s.output.priority))
 			continue
 		}
 		t.scheduler.removeStream(s)
@@ -82,6 +82,7 @@ func (s *Stream) appendStreamFrame(b *packetBuilder) bool {
 	byteCount := offsets.getLength()
 	unsentBytes := s.GetUnsentBytes()
 	flow.sentBytes += int64(previousUnsentBytes - unsentBytes)
+	flow.heldBytes += int64(previousUnsentBytes - unsentBytes)
 
 	frame := sentFrame{frameType: frameStream, streamID: s.id, value: offset, length: uint16(byteCount)}
 	frameType := int64(frameStream | streamLengthBit)

@@ -2,6 +2,7 @@ package quic
 
 import (
 	"io"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
@@ -132,6 +133,9 @@ func (s *Stream) storeData(offset int64, data []byte) error {
 	}
 	previousCount := len(input.fragments)
 	err := input.insertData(offset, data)
+	if len(input.fragments) != previousCount {
+		s.connection.inputCost += frameCost + time.Duration(previousCount*max(len(input.fragments)-previousCount, 1))*elementCost
+	}
 	t.fragmentCount += len(input.fragments) - previousCount
 	return err
 }

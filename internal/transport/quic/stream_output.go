@@ -120,6 +120,7 @@ func (s *Stream) SetPriority(priority transport.Priority) {
 func (s *Stream) Finish() {
 	if s.GetWriteError() == nil {
 		s.output.isFinished, s.output.isFinPending = true, true
+		s.connection.streams.endedCount++
 		s.scheduleOutput()
 	}
 }
@@ -132,7 +133,11 @@ func (s *Stream) resetOutput(reset *transport.Error) {
 	if output.reset != nil || output.isComplete || s.connection.closure.err != nil {
 		return
 	}
+	t, previousHeldBytes := &s.connection.streams, output.getHeldBytes()
 	output.truncateData(int64(output.reliableBytes))
+	if t.flow.heldBytes += output.getHeldBytes() - previousHeldBytes; !output.isFinished {
+		t.endedCount++
+	}
 	output.reset, output.isFinPending, output.isEndAcknowledged = reset, false, false
 	s.scheduleOutput()
 	s.queueResetIfDue()
@@ -153,19 +158,23 @@ func (s *Stream) scheduleOutput() {
 	hasFrame := len(output.lost) > 0 || unsentBytes > 0 && output.sentOffset < output.limit || unsentBytes == 0 && output.isFinPending
 	switch {
 	case s.connection.closure.err != nil:
+	case !hasFrame && unsentBytes > 0:
+		scheduler.appendStream(s, streamCreditList)
 	case !hasFrame:
 		scheduler.removeStream(s)
 	case output.priority >= transport.PriorityMedia && output.isFinished && output.sentOffset > 0 && unsentBytes <= maxCopiedBytes:
 		// The short rest of a started stream goes first, since both sides hold the stream until it arrives.
-		scheduler.prependStream(s, transport.PriorityMedia)
-	case s.link.next == nil || s.link.list != output.priority:
-		scheduler.appendStream(s, output.priority)
+		scheduler.prependStream(s, getReadyList(transport.PriorityMedia))
+	case s.link.next == nil || s.link.list != getReadyList(output.priority):
+		scheduler.appendStream(s, getReadyList(output.priority))
 	}
 }
 
 func (s *Stream) resolveStreamFrame(frame sentFrame, isLost bool) {
 	output := &s.output
+	previousHeldBytes := output.getHeldBytes()
 	output.resolveFrame(frame, isLost)
+	s.connection.streams.flow.heldBytes += output.getHeldBytes() - previousHeldBytes
 	if frame.isFinal && output.reset == nil {
 		output.isFinPending, output.isEndAcknowledged = isLost, !isLost
 	}
@@ -177,7 +186,8 @@ func (s *Stream) resolveStreamFrame(frame sentFrame, isLost bool) {
 }
 
 func (s *Stream) completeOutputIfAcknowledged() {
-	if output := &s.output; output.isEndAcknowledged && output.isAcknowledged() {
+	if output := &s.output; output.isEndAcknowledged && output.isAcknowledged() && !output.isComplete {
+		s.connection.streams.endedCount--
 		output.isComplete = true
 		output.queue.releaseBlock()
 		s.removeIfComplete()

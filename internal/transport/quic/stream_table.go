@@ -1,5 +1,7 @@
 package quic
 
+import "time"
+
 const (
 	// MaxStreamCount limits the open incoming streams of each direction. It holds
 	// 40,000 broadcasts of 4 tracks, with three open groups in each.
@@ -42,6 +44,8 @@ type streamTable struct {
 	messages     messageState
 	// These are the current Limits.
 	maxStreamCount, streamWindow int64
+	// endedCount is the outputs that were finished or reset and are not complete. maxStreamCount of them block further streams.
+	endedCount int64
 	// unacceptedCount is the incoming streams without isAccepted, and fragmentCount the fragments of all streams.
 	unacceptedCount, fragmentCount int
 }
@@ -49,6 +53,7 @@ type streamTable struct {
 func (t *streamTable) initializeTable(isDialer bool, limits *Limits) {
 	t.streams, t.maxStreamCount, t.streamWindow = map[int64]*Stream{}, limits.StreamCount, limits.StreamWindowBytes
 	t.flow.window, t.flow.receiveLimit = limits.ConnectionWindowBytes, limits.ConnectionWindowBytes
+	t.flow.maxHeldBytes = maxVarint
 	if !isDialer {
 		t.localBit = 1
 	}
@@ -93,9 +98,9 @@ func (c *Connection) addStream(stream *Stream, id int64) {
 	c.streams.streams[id] = stream
 }
 
-// CanOpenStream reports whether the peer's stream limit has room.
+// CanOpenStream reports whether the peer's stream limit has room, and the peer has acknowledged enough of the earlier streams.
 func (c *Connection) CanOpenStream(direction Direction) bool {
-	return c.streams.counts[direction].outgoingCount < c.streams.counts[direction].outgoingLimit
+	return c.streams.counts[direction].outgoingCount < c.streams.counts[direction].outgoingLimit && c.streams.endedCount < c.streams.maxStreamCount
 }
 
 // OpenStream returns ErrStreamLimit or the connection's error if it fails.
@@ -155,6 +160,7 @@ func (c *Connection) findStream(id, frameType int64) (*Stream, error) {
 		return nil, newTransportError(codeStreamLimit, "stream %d exceeds the limit of %d streams", id, counts.incomingLimit)
 	}
 	if counts.isUnusedIndex(index) {
+		c.inputCost += newStreamCost + time.Duration(len(counts.laterIncoming)-counts.laterIncoming.findInterval(index))*elementCost
 		counts.addIncomingIndex(index)
 		counts.renewCreditIfDue(t.maxStreamCount)
 		t.unacceptedCount++

@@ -1,0 +1,30 @@
+package quic
+
+import "time"
+
+// Estimated CPU times of the steps that a client can multiply. Measured time would charge a preemption to an innocent client.
+const (
+	frameCost         = 100 * time.Nanosecond
+	newStreamCost     = 500 * time.Nanosecond
+	keyUpdateCost     = 10 * time.Microsecond
+	elementCost       = 2 * time.Nanosecond // To move or visit one element of a list.
+	freeCostPerByte   = 16 * time.Nanosecond
+	maxWorkBurst      = 50 * time.Millisecond
+	workBudgetDivisor = 50 // A client gets 1/50 of a core beyond freeCostPerByte.
+)
+
+// workBudget keeps a client whose packets are valid but expensive from delaying the
+// other connections of its loop. Ordinary packets cost less than their bytes allow, at any rate.
+type workBudget struct {
+	// repaidTime is when the excess work so far is paid for.
+	repaidTime time.Duration
+}
+
+// isExhausted makes the connection drop its input before decryption. The client repeats it, as after any loss.
+func (b *workBudget) isExhausted(now time.Duration) bool {
+	return b.repaidTime-now > workBudgetDivisor*maxWorkBurst
+}
+
+func (b *workBudget) chargeDatagram(now, cost time.Duration, datagramBytes int) {
+	b.repaidTime = max(b.repaidTime, now) + workBudgetDivisor*max(cost-time.Duration(datagramBytes)*freeCostPerByte, 0)
+}
