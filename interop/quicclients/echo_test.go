@@ -56,9 +56,10 @@ func startEchoServer(t *testing.T) (path *testsupport.LossyPath, certificateHash
 
 func serveEcho(ctx context.Context, conn *quicloop.ClientConn) {
 	// The clients exceed these limits, so they depend on further credit.
-	conn.AdmitClient(quic.Limits{StreamCount: 64, ConnectionWindowBytes: 256 << 10}, nil)
+	limits := quic.Limits{StreamCount: 64, ConnectionWindowBytes: 256 << 10}
+	conn.AdmitClient(limits, nil)
 	if conn.GetProtocol() == webtransport.ALPN {
-		if conn.StartHTTP3(4096); conn.WaitForRequest(ctx) == nil || conn.AcceptRequest("echo") != nil {
+		if conn.StartHTTP3(4096); conn.WaitForRequest(ctx) == nil || conn.AcceptRequest("echo", limits) != nil {
 			return
 		}
 	}
