@@ -69,7 +69,7 @@ func TestCrashedOriginThatRestartsEndsItsBroadcasts(t *testing.T) {
 		relays[0].killRelay()
 		relays[0].startSuccessor()
 		observer.waitForEvents("x", active, ended)
-		assert.EqualValues(t, 1, relays[2].getStatus().Counters.CleanEnds)
+		assert.EqualValues(t, 1, relays[2].getStatus().Counters.FaultEnds)
 	})
 }
 

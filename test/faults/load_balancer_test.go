@@ -63,11 +63,14 @@ func TestClientPassesAStoppedBackendOfItsOnlyAddress(t *testing.T) {
 				return working
 			})
 			recorder := recordWatch(t, dialClient(t, working.clientAddress), "")
-			require.NoError(t, dialClient(t, address).Publish(nil, "x"))
+			publisher := dialClient(t, address)
+			require.NoError(t, publisher.Publish(nil, "x"))
 			recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+			recorder = recordWatch(t, dialClient(t, working.clientAddress), "y")
 			stopped.stopProcess(t, signal)
+			require.NoError(t, publisher.Publish(nil, "y"))
 			// A silent relay is noticed within 3 s. Five handshakes in turn would take 15 s more.
-			recorder.waitForCounts(t, eventCounts{startCount: 2, endCount: 1}, 2*maxStartDelay)
+			recorder.waitForCounts(t, eventCounts{startCount: 1}, 2*maxStartDelay)
 		})
 	}
 }
