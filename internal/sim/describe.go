@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -75,18 +76,31 @@ func (l *outputLog) logV1Announcements(data []byte) error {
 		if err != nil {
 			return err
 		}
+		if data = data[byteCount:]; v2.IsWrapped(&message) {
+			if err = l.logWrapped(&message); err != nil {
+				return err
+			}
+			continue
+		}
 		if len(message.Hops) > 3 && message.Hops[1] == 0 {
 			message.Hops = slices.Delete(message.Hops, 1, 3) // The run.
 		}
 		l.logItem("announce", "%s", l.getSimulation().formatAnnouncement(&message))
-		data = data[byteCount:]
 	}
 	return nil
 }
 
+func (l *outputLog) logWrapped(message *v1.Announce) error {
+	if !message.Active {
+		return nil
+	}
+	unwrapped, err := v2.AppendUnwrapped(nil, message)
+	return errors.Join(err, l.logV2Announcements(unwrapped))
+}
+
 func (l *outputLog) logV2Announcements(data []byte) error {
 	s := l.getSimulation()
-	typeNames := map[v2.Type]string{v2.TypeClaim: "Claim", v2.TypeWithdraw: "Withdraw", v2.TypeEnd: "End", v2.TypeMove: "Move", v2.TypeNeed: "Need", v2.TypeRun: "Run"}
+	typeNames := map[v2.Type]string{v2.TypeClaim: "Claim", v2.TypeWithdraw: "Withdraw", v2.TypeEnd: "End", v2.TypeMove: "Move", v2.TypeNeed: "Need", v2.TypeRunClaim: "Claim"}
 	for message := new(v2.Message); len(data) > 0; {
 		byteCount, err := v2.ParseMessage(data, message)
 		if err != nil {

@@ -101,6 +101,15 @@ func (l *Link) renewClaim(c *claim, hops chain.Chain, path uint64, heardAt timin
 	l.table.Leases.RenewProxyMember(&c.member, source, heardAt)
 }
 
+// repeatClaims offers the table the claims of some origins again. It keeps only the best claim of each publication.
+func (l *Link) repeatClaims(originIDs []uint64) {
+	for index := 0; index < len(l.broadcasts.members) && len(originIDs) > 0; index++ {
+		if b := l.broadcasts.members[index]; b.claim != nil && b.claim.hops != nil && slices.Contains(originIDs, b.claim.hops[0]) {
+			l.peer.HandleClaim(b.claim.hops, b.claim.publication, 0, []byte(b.name))
+		}
+	}
+}
+
 // withdrawClaim takes c out of the table until its next evidence.
 func (l *Link) withdrawClaim(c *claim) {
 	if c.hops == nil {
@@ -122,6 +131,7 @@ func (l *Link) countClaim(hops chain.Chain, change int) {
 		return
 	}
 	originID := hops[0]
+	l.statistics.Claims.Received += change
 	if l.claimCounts[originID] == nil {
 		l.claimCounts[originID] = map[int]int{}
 	}

@@ -153,8 +153,8 @@ func (l *Link) GetLastRefusal() claims.RefusedClaim { return l.peer.GetLastRefus
 
 // GetStatistics visits each origin.
 func (l *Link) GetStatistics() Statistics {
-	statistics, claims := l.statistics, l.peer.CountClaims()
-	statistics.Claims.Received, statistics.Claims.Selected = claims.Received, claims.Selected
+	statistics := l.statistics
+	statistics.Claims.Selected = l.peer.CountClaims().Selected
 	return statistics
 }
 
@@ -176,7 +176,7 @@ func (l *Link) Run() {
 		l.expireRequests()
 		l.sendProbes()
 		l.elicitAcknowledgement()
-		l.peer.DiscardOutput()
+		l.repeatClaims(l.peer.DiscardOutput())
 	}
 	l.sendQueries()
 	l.reviewResponders()

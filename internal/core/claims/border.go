@@ -16,10 +16,15 @@ func (t *Table) AddExternalPeer(config PeerConfig) *Peer {
 	return t.AddPeer(config, t.Leases.AddPeer(func() {}), 0)
 }
 
-// DiscardOutput drops what the table has queued for an external relay.
-func (p *Peer) DiscardOutput() {
-	p.TakeDistances(nil)
+// DiscardOutput drops what the table has queued for an external relay. It returns the origins whose claims the caller must repeat.
+func (p *Peer) DiscardOutput() (repeatedOriginIDs []uint64) {
+	for _, distance := range p.TakeDistances(nil) {
+		if distance.NeedsRepeat {
+			repeatedOriginIDs = append(repeatedOriginIDs, distance.OriginID)
+		}
+	}
 	p.leases.DiscardOutput()
+	return repeatedOriginIDs
 }
 
 // RemoveExternal reverses Table.AddExternalPeer.
@@ -39,7 +44,7 @@ func (p *Peer) IsClaimUseful(claimed *Publication, hopCount int) bool {
 		return false
 	}
 	r, o := claimed.getRoute(), claimed.origin
-	if r == nil || !o.tree.IsReachable() || !claimed.IsFresh(claimed.GetHeardAt()) {
+	if !r.isUsable || !o.tree.IsReachable() || !claimed.IsFresh(claimed.GetHeardAt()) {
 		return true
 	}
 	return r.peer == p || o.supplier == p || len(r.chain) > hopCount || o.tree.WouldBeCheaper(p.link, hopCount*externalHopCost)
@@ -48,13 +53,13 @@ func (p *Peer) IsClaimUseful(claimed *Publication, hopCount int) bool {
 // MayCrossExternalRelay reports whether the publication's next hop is an external relay, or uses a route through one.
 func (p *Publication) MayCrossExternalRelay() bool {
 	r := p.getRoute()
-	return r != nil && p.origin.isProxiedThrough(r.peer)
+	return r.isUsable && p.origin.isProxiedThrough(r.peer)
 }
 
 // HasExternalNextHop reports whether the publication's route comes directly from an external relay.
 func (p *Publication) HasExternalNextHop() bool {
 	r := p.getRoute()
-	return r != nil && r.peer != nil && r.peer.config.IsExternal
+	return r.isUsable && r.peer != nil && r.peer.config.IsExternal
 }
 
 // isProxiedThrough reports whether no live set follows the path through a peer. It accepts nil.
@@ -63,7 +68,7 @@ func (o *origin) isProxiedThrough(p *Peer) bool { return p != nil && o.neighbors
 // reviewProxiedPath tells the peers whether a path in use crosses an external relay. An origin without a path keeps its last answer.
 func (o *origin) reviewProxiedPath() {
 	isProxied := o.isProxiedThrough(o.supplier) ||
-		slices.ContainsFunc(o.routes, func(r *Route) bool { return r.wasInUse && o.isProxiedThrough(r.peer) })
+		slices.ContainsFunc(o.routes, func(r *route) bool { return r.wasInUse && o.isProxiedThrough(r.peer) })
 	if isProxied == o.isProxied || !isProxied && o.supplier == nil {
 		return
 	}

@@ -2,6 +2,7 @@ package claims
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
@@ -20,11 +21,11 @@ func (t *Table) IsFull() bool { return t.CountFreeCapacity() <= 0 }
 
 // CountFreeCapacity returns how many more names the table takes.
 func (t *Table) CountFreeCapacity() int {
-	return min(t.config.MaxBroadcasts-t.countPublications()+t.statistics.TombstoneCount+t.statistics.UncountedCount, t.countFreeRecords())
+	return min(t.config.MaxBroadcasts-t.records.CountValues()+t.statistics.TombstoneCount+t.statistics.UncountedCount, t.countFreeRecords())
 }
 
 func (t *Table) countFreeRecords() int {
-	return min(maxRecordFactor*t.config.MaxBroadcasts, MaxPublications) - t.countPublications() + t.statistics.TombstoneCount
+	return min(maxRecordFactor*t.config.MaxBroadcasts, MaxPublications) - t.records.CountValues() + t.statistics.TombstoneCount
 }
 
 // NeedsCapacity reports whether a new publication of name would reduce CountFreeCapacity.
@@ -35,11 +36,7 @@ func (t *Table) hasCapacity(first *Publication) bool {
 	return !t.IsFull() || hasOneLivePublication(first) && t.countFreeRecords() > 0
 }
 
-func (p *Publication) isLive() bool { return p.flags&(flagEnded|flagExpired) == 0 }
-
-func (p *Publication) isUncounted() bool {
-	return !p.IsEnded() && p.flags&(flagExpired|flagExempt) != 0
-}
+func (p *Publication) isLive() bool { return !p.hasFlag(flagEnded | flagExpired) }
 
 func hasOneLivePublication(first *Publication) (isFound bool) {
 	for p := range first.IterateSiblings() {
@@ -51,27 +48,25 @@ func hasOneLivePublication(first *Publication) (isFound bool) {
 	return isFound
 }
 
-// setCountedFlag is setFlag for the flags on which Statistics.UncountedCount depends.
-func (p *Publication) setCountedFlag(flag uint8, isSet bool) {
-	statistics := &p.origin.table.statistics
-	if p.isUncounted() {
-		statistics.UncountedCount--
-	}
-	if p.setFlag(flag, isSet); p.isUncounted() {
-		statistics.UncountedCount++
+// addToUncounted adds count to Statistics.UncountedCount if that includes p.
+func (p *Publication) addToUncounted(count int) {
+	if !p.IsEnded() && (p.hasFlag(flagExpired) || p.getDetail().isExempt) {
+		p.origin.table.statistics.UncountedCount += count
 	}
 }
 
-// updateExemption gives flagExempt to the second live publication of a name, and to no other.
+// updateExemption sets detail.isExempt for the second live publication of a name, and for no other.
 func updateExemption(first *Publication) {
 	liveCount, hasPassedExempt := 0, false
 	for p := range first.IterateSiblings() {
 		if p.isLive() {
 			liveCount++
 		}
-		wasExempt, isExempt := p.flags&flagExempt != 0, p.isLive() && liveCount == 2
+		wasExempt, isExempt := p.getDetail().isExempt, p.isLive() && liveCount == 2
 		if isExempt != wasExempt {
-			p.setCountedFlag(flagExempt, isExempt)
+			p.addToUncounted(-1)
+			p.editDetail().isExempt = isExempt
+			p.addToUncounted(1)
 		}
 		if hasPassedExempt = hasPassedExempt || wasExempt; hasPassedExempt && liveCount >= 2 {
 			return
@@ -82,48 +77,37 @@ func updateExemption(first *Publication) {
 // reviewExpired maintains flagExpired. A publication that returns to a full table keeps it until there is room.
 func (o *origin) reviewExpired() {
 	t := o.table
-	if o.isLocal() || len(o.expired) == 0 && t.clock.Now-o.lostAt > timing.CloseTimeout {
+	isDisconnected := func(r *route) bool { return r.entryCount > 0 && !r.isConnected() }
+	if o.isLocal() || !o.hasExpiredEntries && !slices.ContainsFunc(o.routes, isDisconnected) {
 		return
 	}
-	changed := t.copySet(o.allocated)
-	defer t.releaseSet(changed)
-	changed.RemoveAll(o.announced)
+	o.hasExpiredEntries = false
 	for _, r := range o.routes {
-		if r.isConnected() {
-			changed.RemoveAll(r.members)
+		isConnected := r.isConnected()
+		for _, e := range r.iterateEntries() {
+			switch isExpired := !isConnected && e.Flags&flagAnnounced == 0; {
+			case isExpired == (e.Flags&flagExpired != 0):
+			case !isExpired && t.IsFull():
+				o.ScheduleReview(t.clock.Now + sweepInterval)
+			default:
+				p := t.getByHandle(e.Handle)
+				p.addToUncounted(-1)
+				e.Flags ^= flagExpired
+				if p.addToUncounted(1); p.HasSiblings() {
+					t.reportChange(p)
+				}
+			}
+			o.hasExpiredEntries = o.hasExpiredEntries || e.Flags&flagExpired != 0
 		}
-	}
-	changed.ToggleAll(o.expired)
-	changed.RemoveAll(o.ended)
-	for slot := range changed.IterateMembers() {
-		p, isExpired := o.getSlot(slot), !o.expired.Contains(slot)
-		switch {
-		case isExpired:
-			o.expired.Add(slot)
-		case t.IsFull():
-			o.ScheduleReview(t.clock.Now + sweepInterval)
-			continue
-		default:
-			o.expired.Remove(slot)
-		}
-		if p.setCountedFlag(flagExpired, isExpired); p.HasSiblings() {
-			t.reportChange(p)
-		}
-	}
-	if o.expired.IsEmpty() {
-		o.expired = nil
 	}
 }
 
 // recordDroppedClaim makes reviewDroppedClaims ask for a claim of name again.
 func (o *origin) recordDroppedClaim(name []byte) {
-	switch {
-	case o.table.IsFull():
+	if o.table.IsFull() {
 		o.hasDroppedClaims = true
-	case o.namesAtLimit == nil:
-		o.namesAtLimit = map[string]struct{}{string(name): {}}
-	default:
-		o.namesAtLimit[string(name)] = struct{}{}
+	} else {
+		addKey(&o.namesAtLimit, string(name))
 	}
 	o.ScheduleReview(o.table.clock.Now)
 }
@@ -147,7 +131,7 @@ func (o *origin) reviewNamesAtLimit() {
 // countSiblings returns the number of publications of a name that have none of excludedFlags.
 func countSiblings(first *Publication, excludedFlags uint8) (count int) {
 	for p := range first.IterateSiblings() {
-		if p.flags&excludedFlags == 0 {
+		if !p.hasFlag(excludedFlags) {
 			count++
 		}
 	}

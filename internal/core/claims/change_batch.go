@@ -1,14 +1,13 @@
 package claims
 
-import "github.com/relaymesh/relaymesh/internal/bitset"
-
 // changeBatch collects the changed names that have several publications. The Listener
 // visits all of a name's publications at each call, so a call for each would take quadratic time.
 type changeBatch struct {
 	isBatchingChanges bool
-	// changed has the Index of each publication of those names, in order. isChanged omits the reported and the freed ones.
-	changed   []uint32
-	isChanged bitset.Set
+	// changed has the Index of each publication of those names, in order. Those that are yet to be reported have flagChanged.
+	changed []uint32
+	// routedIndexes have gained a route while they were not announced, and reroutedIndexes need Listener.HandleRouteChange.
+	routedIndexes, reroutedIndexes []uint32
 }
 
 // reportChange calls Listener.HandleChange, at once or at the end of the batch.
@@ -17,9 +16,9 @@ func (t *Table) reportChange(p *Publication) {
 	case !t.isBatchingChanges || !p.HasSiblings():
 		updateExemption(p)
 		t.listener.HandleChange(p)
-	case !t.isChanged.Contains(p.Index):
+	case !p.hasFlag(flagChanged):
 		for sibling := range p.IterateSiblings() {
-			t.isChanged.Add(sibling.Index)
+			sibling.setFlag(flagChanged, true)
 			t.changed = append(t.changed, sibling.Index)
 		}
 	}
@@ -29,13 +28,32 @@ func (t *Table) reportBatchedChanges() {
 	changed := t.changed
 	t.isBatchingChanges, t.changed = false, nil
 	for _, index := range changed {
-		if t.isChanged.Contains(index) {
-			p := t.GetPublication(index)
+		if p := t.GetPublication(index); p != nil && p.hasFlag(flagChanged) {
 			for sibling := range p.IterateSiblings() {
-				t.isChanged.Remove(sibling.Index)
+				sibling.setFlag(flagChanged, false)
 			}
 			t.reportChange(p)
 		}
+	}
+}
+
+// reportRouteChanges also ends the batch. The Listener can change further routes.
+func (t *Table) reportRouteChanges() {
+	for isDue := true; isDue; isDue = len(t.routedIndexes) > 0 {
+		t.isBatchingChanges = true
+		for index := 0; index < len(t.routedIndexes); index++ {
+			if p := t.GetPublication(t.routedIndexes[index]); p != nil && !p.hasFlag(flagAnnounced|flagEnded) {
+				t.reportChange(p)
+			}
+		}
+		t.routedIndexes = truncateQueue(t.routedIndexes)
+		for index := 0; index < len(t.reroutedIndexes); index++ {
+			if p := t.GetPublication(t.reroutedIndexes[index]); p != nil {
+				t.listener.HandleRouteChange(p)
+			}
+		}
+		t.reroutedIndexes = truncateQueue(t.reroutedIndexes)
+		t.reportBatchedChanges()
 	}
 }
 

@@ -51,18 +51,15 @@ func (o *origin) hasDefaultSupplier(p *Peer) bool {
 func (t *Table) NeedsAllClaims(linkCount int, roundTrip time.Duration) bool {
 	const roundTripPerLink = 250 * time.Millisecond
 	return linkCount <= int(roundTrip/roundTripPerLink) &&
-		!slices.ContainsFunc(t.originsByIndex, func(o *origin) bool { return o != nil && !o.isLocal() && o.countPublications() > 0 })
+		!slices.ContainsFunc(t.originsByIndex, func(o *origin) bool { return o != nil && !o.isLocal() && o.log.CountEntries() > 0 })
 }
 
 // RequestAllClaims acts for a new peer that NeedsAllClaims, and cannot name the origins. Its next distance of each replaces the request.
 func (p *Peer) RequestAllClaims() {
 	p.table.forEachOrigin(func(o *origin) {
-		if n := &o.neighbors[p.column]; o.tree.CanExtendPath() && o.isExportable() && !o.routed.IsEmpty() {
-			n.needsClaims = true
-			p.queueOrigin(o, ClassStarts)
-			for _, l := range o.listings {
-				l.updateChild(p)
-			}
+		if o.tree.CanExtendPath() && o.isExportable() && o.countRouted() > 0 {
+			o.setRequested(p, true)
+			o.updateChild(p)
 		}
 	})
 }

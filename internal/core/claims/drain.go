@@ -80,12 +80,16 @@ func (t *Table) advanceDrain() {
 
 // isUsedByPeer accepts nil.
 func (o *origin) isUsedByPeer() bool {
-	return o != nil && !o.isLocal() && slices.ContainsFunc(o.table.peers, func(p *Peer) bool {
-		return p != nil && !p.link.IsSuspended() && o.isRequestedBy(p) && len(o.neighbors[p.column].exports) > 0
+	return o != nil && !o.isLocal() && slices.ContainsFunc(o.cursors, func(c *cursor) bool {
+		return c.isRequested && c.holdsClaims() && !c.peer.link.IsSuspended()
 	})
 }
 
 func (t *Table) withdrawAll() {
 	t.hasWithdrawn = true
-	t.forEachOrigin(func(o *origin) { o.queueExports(ClassBulk) })
+	t.forEachOrigin(func(o *origin) {
+		for _, c := range o.cursors {
+			c.queueAllMoved()
+		}
+	})
 }

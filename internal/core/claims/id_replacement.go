@@ -32,7 +32,7 @@ func (t *Table) scheduleReplacement(local *Publication, deadline timing.Time) {
 
 // resolveCollision reports whether it has replaced the ID of local, which twinOrigin claims too.
 func (t *Table) resolveCollision(local *Publication, twinOrigin *origin) bool {
-	if twinOrigin.id > t.config.RelayID && len(twinOrigin.listings) > 0 {
+	if twinOrigin.id > t.config.RelayID && len(twinOrigin.sets) > 0 {
 		// The claims have crossed, so the replacement follows the twin by the one-way delay.
 		t.scheduleReplacement(local, t.clock.Now+twinOrigin.tree.GetDelay()+timing.RetryInterval)
 	}

@@ -77,7 +77,7 @@ func (r *TableTransfer) checkTarget(target *transferTarget) (isComplete bool) {
 
 // isUnreachable reports whether no peer offers a path from the origin of set. One without transit binds it all the same.
 func (r *TableTransfer) isUnreachable(set *lease.Set) bool {
-	return !set.Owner.(*listing).origin.tree.IsReachable() && r.table.clock.GetWaitDuration(r.startedAt) >= timing.ClaimTimeout
+	return !set.Owner.(*origin).tree.IsReachable() && r.table.clock.GetWaitDuration(r.startedAt) >= timing.ClaimTimeout
 }
 
 // hasStopped reports whether the stamp of set is too old for a start, and no later one arrives.
@@ -89,7 +89,7 @@ func (r *TableTransfer) hasStopped(set *lease.Set) bool {
 func (t *Table) isNameAnnounced(set *lease.Set, member lease.Member) bool {
 	var p *Publication
 	if set.IsProxy {
-		p = set.Owner.(*listing).origin.byProxyID[member.ID]
+		p = set.Owner.(*origin).byProxyID[member.ID]
 	} else if member.Handle != 0 {
 		p = t.getByHandle(member.Handle)
 	}

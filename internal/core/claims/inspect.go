@@ -31,47 +31,67 @@ type Statistics struct {
 func (t *Table) GetStatistics() Statistics {
 	statistics := t.statistics
 	statistics.ExpediteCount = t.Leases.CountExpediteRequests()
-	statistics.RecordCount, statistics.LocalCount, statistics.ChainCount = t.countPublications(), t.Publishers.CountPublications(), len(t.routesByKey)-1
+	statistics.RecordCount, statistics.LocalCount, statistics.ChainCount = t.records.CountValues(), t.Publishers.CountPublications(), len(t.routesByKey)-1
 	t.forEachOrigin(func(o *origin) {
-		o.applyEnds()
-		unrouted := t.copySet(o.announced)
-		unrouted.RemoveAll(o.routed)
-		statistics.RoutedCount += o.routed.CountMembers()
-		statistics.AnnouncedCount += o.announced.CountMembers()
-		statistics.UnroutedCount += unrouted.CountMembers()
-		statistics.WaitingCount += o.waiting.CountMembers()
-		t.releaseSet(unrouted)
+		statistics.RoutedCount += o.countRouted()
+		statistics.AnnouncedCount += o.countAnnounced()
+		statistics.WaitingCount += o.countWaits()
 		for _, r := range o.routes {
-			if !r.selected.IsEmpty() {
+			if r.isInUse() {
 				statistics.LongestRoute = max(statistics.LongestRoute, len(r.chain))
+			} else {
+				statistics.UnroutedCount += r.countAnnounced()
 			}
 		}
 	})
 	return statistics
 }
 
+func (r *route) countAnnounced() (count int) {
+	for _, e := range r.iterateEntries() {
+		count += int(e.Flags & flagAnnounced)
+	}
+	return count
+}
+
 // ClaimCounts are the claims of one link.
 type ClaimCounts struct {
 	Received int
 	Selected int
-	Exported int
+	Exported int // Without those whose claim or withdrawal is still due.
 }
 
 // CountClaims visits each origin.
 func (p *Peer) CountClaims() (counts ClaimCounts) {
 	p.table.forEachOrigin(func(o *origin) {
-		o.applyEnds()
+		c, exportedCount := o.neighbors[p.column].cursor, 0
 		for _, r := range o.routes {
 			if r.peer == p {
-				counts.Received += r.members.CountMembers()
-				counts.Selected += r.selected.CountMembers()
+				if counts.Received += r.entryCount; r.isUsable {
+					counts.Selected += r.entryCount
+				}
+			}
+			switch {
+			case c == nil || !c.holdsClaims():
+			case c.getAction(r) == actionClaim:
+				exportedCount += r.entryCount
+			case c.getAction(r) == actionKeep:
+				exportedCount += r.countAnnounced()
 			}
 		}
-		for _, e := range o.neighbors[p.column].exports {
-			counts.Exported += e.members.CountMembers()
+		if exportedCount > 0 {
+			counts.Exported += max(0, exportedCount-c.countDueClaims())
 		}
 	})
 	return counts
+}
+
+func (c *cursor) countDueClaims() int {
+	count := int(c.origin.log.GetLength() - c.next)
+	for class := ClassStarts; class <= ClassBulk && c.backlog != nil; class++ {
+		count += c.backlog.updates[class].CountPositions()
+	}
+	return count
 }
 
 // PublicationState describes one publication.
@@ -110,19 +130,17 @@ func (t *Table) Inspect(name []byte) (states []PublicationState) {
 			Publication: p.ID, OriginID: o.id, IsAnnounced: p.IsAnnounced(), IsRouted: p.IsRouted(), IsLocal: p.findPublisher() != nil,
 			IsEnded: p.IsEnded(), NeedsShortest: o.tree.NeedsShortest(), HeardAt: p.GetHeardAt(), EndedAt: timing.Never, LostAt: o.lostAt, HiddenAt: timing.Never,
 		}
-		if p.wasAnnounced {
+		if p.WasAnnounced() {
 			state.HiddenAt = p.GetOwnGate()
 		}
 		if p.IsEnded() {
-			state.EndedAt = p.heardAt
+			state.EndedAt = p.GetEndedAt()
 		}
-		for _, r := range o.routes {
-			if r.peer != nil && !p.IsEnded() && r.members.Contains(p.slot) {
-				state.Claims = append(state.Claims, ClaimState{
-					PeerID: r.peer.config.ID, Hops: r.chain, IsSelected: r.selected.Contains(p.slot), IsSuspended: r.peer.link.IsSuspended(),
-					IsWorking: r.hasFreshEvidence(), IsPreferred: r.peer == o.supplier, SelectedAt: r.selectedAt,
-				})
-			}
+		if r := p.getRoute(); r.peer != nil {
+			state.Claims = []ClaimState{{
+				PeerID: r.peer.config.ID, Hops: r.chain, IsSelected: r.isUsable, IsSuspended: r.peer.link.IsSuspended(),
+				IsWorking: r.hasFreshEvidence(), IsPreferred: r.peer == o.supplier, SelectedAt: r.selectedAt,
+			}}
 		}
 		states = append(states, state)
 	}

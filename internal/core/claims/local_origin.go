@@ -20,14 +20,14 @@ var (
 // localState is this relay as an origin.
 type localState struct {
 	Publishers *publisher.Registry
-	localRoute *Route
+	localRoute *route
 	idReplacements
 }
 
 func (t *Table) createLocalRoute() {
 	o := t.getOrigin(t.config.RelayID)
-	t.localRoute = t.addRoute(chain.EmptyKey)
-	t.localRoute.origin, o.routes = o, []*Route{t.localRoute}
+	t.localRoute = o.addRoute(route{isLocal: true, isUsable: true, key: chain.EmptyKey})
+	t.routesByKey[chain.EmptyKey] = t.localRoute
 	t.Publishers = publisher.NewRegistry(localTable{o}, t.clock, t.config.WallClockAtZero, t.random)
 	t.idReplacements = idReplacements{nextIncarnationAt: timing.Never}
 }
@@ -65,7 +65,7 @@ func getMarkID(id uint64) uint64 { return id &^ (1 << 52) }
 // IsUnconfirmed reports whether the publication's evidence only renews its lease, and passes no gate.
 func (p *Publication) IsUnconfirmed() bool {
 	markID := getMarkID(p.ID)
-	return markID != p.ID && slices.ContainsFunc(p.origin.listings, func(l *listing) bool { return l.set.FindMember(markID) != nil })
+	return markID != p.ID && slices.ContainsFunc(p.origin.sets, func(set *lease.Set) bool { return set.FindMember(markID) != nil })
 }
 
 // localTable implements publisher.Table.
@@ -74,10 +74,10 @@ type localTable struct{ *origin }
 func (o localTable) AppendRecords(records []publisher.Record, name []byte) []publisher.Record {
 	o.table.ApplyLiveSets() // An insertion can free a tombstone that a queued departure refers to.
 	for p := range o.table.FindName(name).IterateSiblings() {
-		record := publisher.Record{ID: p.ID, Run: p.run, Gate: timing.Never, IsLocal: p.IsLocal(), IsAnnounced: p.IsAnnounced(), IsEnded: p.IsEnded()}
-		record.HasRoute = p.IsRouted() || o.table.localRoute.hasMember(p)
-		if p.wasAnnounced {
-			record.Gate = p.gate
+		record := publisher.Record{ID: p.ID, Run: p.GetRun(), Gate: timing.Never, IsLocal: p.IsLocal(), IsAnnounced: p.IsAnnounced(), IsEnded: p.IsEnded()}
+		record.HasRoute = p.IsRouted()
+		if p.WasAnnounced() {
+			record.Gate = p.GetGate()
 		}
 		records = append(records, record)
 	}
@@ -85,14 +85,14 @@ func (o localTable) AppendRecords(records []publisher.Record, name []byte) []pub
 }
 
 func (o localTable) HasID(id uint64) bool     { return o.byID[id] != nil }
-func (o localTable) GetName(id uint64) string { return o.byID[id].name }
+func (o localTable) GetName(id uint64) string { return o.byID[id].GetName() }
 
 func (o localTable) StartPublication(name []byte, id uint64, run publisher.Run) error {
 	t := o.table
 	if t.isDraining {
 		return ErrDraining
 	}
-	if hash := t.hashName(name); o.insertPublication(name, hash, id, run, t.findHashedName(name, hash)) == nil {
+	if hash := t.index.HashName(name); o.insertPublication(name, hash, id, run, t.findHashedName(name, hash)) == nil {
 		t.statistics.Refusals[RefusalTableFull]++
 		return ErrTableFull
 	}
@@ -100,10 +100,11 @@ func (o localTable) StartPublication(name []byte, id uint64, run publisher.Run) 
 }
 
 func (o localTable) SetState(id uint64, state lease.State, isClaimed bool) {
-	if o.table.Leases.SetLocalState(id, state); isClaimed {
-		o.table.localRoute.addMember(o.byID[id])
-	} else {
-		o.table.localRoute.removeMember(o.byID[id])
+	o.table.Leases.SetLocalState(id, state)
+	if p := o.byID[id]; isClaimed && !p.IsEnded() {
+		o.setRoute(p.position, o.table.localRoute)
+	} else if p.IsRouted() {
+		o.withdrawEntry(p.position)
 	}
 }
 

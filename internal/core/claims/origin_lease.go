@@ -3,7 +3,6 @@ package claims
 import (
 	"iter"
 
-	"github.com/relaymesh/relaymesh/internal/bitset"
 	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
@@ -18,43 +17,49 @@ type OriginLease struct {
 	computedAt    timing.Time
 }
 
-// PublicationSet is a set of the publications of one origin.
+// PublicationSet is the announced publications of one origin whose cohorts have no evidence from a time or later.
 type PublicationSet struct {
-	origin *origin
-	slots  bitset.Set
+	origin  *origin
+	since   timing.Time
+	indexes []uint32
 	// MaxCount is at least the number of members.
 	MaxCount int
 }
 
-// HasPublication reports whether p is a member.
+// HasPublication reports whether p is a member. It accepts nil.
 func (s *PublicationSet) HasPublication(p *Publication) bool {
-	return p.origin == s.origin && s.slots.Contains(p.slot)
+	return p != nil && p.origin == s.origin && p.IsAnnounced() && p.getCohort().getHeardAt(chain.MaxHops) < s.since
 }
 
-// IteratePublications yields the members that are still announced.
+// IteratePublications yields the members.
 func (s *PublicationSet) IteratePublications() iter.Seq[*Publication] {
 	return func(yield func(*Publication) bool) {
-		for slot := range s.slots.IterateMembers() {
-			if s.origin.announced.Contains(slot) && !yield(s.origin.getSlot(slot)) {
+		for _, index := range s.indexes {
+			if p := s.origin.table.GetPublication(index); s.HasPublication(p) && !yield(p) {
 				return
 			}
 		}
 	}
 }
 
-// assignUncovered makes the set the announced publications of o without shared evidence from since or later.
-func (s *PublicationSet) assignUncovered(o *origin, since timing.Time) {
-	s.slots.Assign(o.announced)
-	o.removeCovered(s.slots, since)
-	if s.origin, s.MaxCount = o, s.slots.CountMembers(); s.MaxCount == 0 {
-		s.slots.Clear()
+func (s *PublicationSet) collectMembers(o *origin, since timing.Time) {
+	*s = PublicationSet{origin: o, since: max(since, timing.Never+1)}
+	for index := range o.cohorts {
+		if c := &o.cohorts[index]; c.announcedCount == 0 || c.getHeardAt(chain.MaxHops) >= s.since {
+			continue
+		}
+		for _, e := range o.log.Entries {
+			if int(e.Cohort) == index && e.Flags&flagAnnounced != 0 {
+				s.indexes = append(s.indexes, e.Handle-1)
+			}
+		}
 	}
+	s.MaxCount = len(s.indexes)
 }
 
-func (s *PublicationSet) addIfUncovered(p *Publication, since timing.Time) {
-	if p.GetHeardAt() < since {
-		s.slots.Add(p.slot)
-		s.MaxCount++
+func (s *PublicationSet) addIfMember(p *Publication) {
+	if s.HasPublication(p) {
+		s.indexes, s.MaxCount = append(s.indexes, p.Index), s.MaxCount+1
 	}
 }
 
@@ -69,8 +74,8 @@ func (o *origin) addToLease(p *Publication) {
 	case p.GetHeardAt() > l.HeardAt: // A client may need the newer evidence for this start.
 		l.computedAt = timing.Never
 	default:
-		l.Lagging.addIfUncovered(p, l.HeardAt)
-		l.Late.addIfUncovered(p, l.HeardAt-timing.SlowPublisherLag)
+		l.Lagging.addIfMember(p)
+		l.Late.addIfMember(p)
 	}
 }
 
@@ -80,19 +85,19 @@ func (t *Table) GetOriginLease(originID uint64) *OriginLease {
 	switch {
 	case o != nil && o.hasCurrentLease():
 		return o.lease
-	case o == nil || o.announced.IsEmpty():
+	case o == nil || o.countAnnounced() == 0:
 		return nil
 	case o.lease == nil:
 		o.lease = &OriginLease{}
 	}
 	l := o.lease
 	l.HeardAt, l.computedAt = timing.Never, t.clock.Now
-	for heardAt, covered := range o.iterateEvidence(chain.MaxHops) {
-		if heardAt > l.HeardAt && covered.Intersects(o.announced) {
-			l.HeardAt = heardAt
+	for index := range o.cohorts {
+		if c := &o.cohorts[index]; c.announcedCount > 0 {
+			l.HeardAt = max(l.HeardAt, c.getHeardAt(chain.MaxHops))
 		}
 	}
-	l.Lagging.assignUncovered(o, l.HeardAt)
-	l.Late.assignUncovered(o, l.HeardAt-timing.SlowPublisherLag)
+	l.Lagging.collectMembers(o, l.HeardAt)
+	l.Late.collectMembers(o, l.HeardAt-timing.SlowPublisherLag)
 	return l
 }

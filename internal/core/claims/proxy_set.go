@@ -32,19 +32,21 @@ func ComputePublicationKey(name string, id uint64) uint64 {
 }
 
 func (p *Publication) computeProxyID() uint64 {
-	return lease.GetProxyID(ComputePublicationKey(p.name, p.ID))
+	return lease.GetProxyID(ComputePublicationKey(p.GetName(), p.ID))
 }
 
 func (o *origin) hasProxySet() bool { return o.byProxyID != nil }
 
-// updateProxyIndex follows each change of the origin's listings.
+// updateProxyIndex follows each change of the origin's sets.
 func (o *origin) updateProxyIndex() {
-	if !slices.ContainsFunc(o.listings, func(l *listing) bool { return l.set.IsProxy }) {
+	if !slices.ContainsFunc(o.sets, func(set *lease.Set) bool { return set.IsProxy }) {
 		o.byProxyID = nil
 	} else if o.byProxyID == nil {
 		o.byProxyID = map[uint64]*Publication{}
-		for slot := range o.allocated.IterateMembers() {
-			o.byProxyID[o.getSlot(slot).computeProxyID()] = o.getSlot(slot)
+		for _, e := range o.log.Entries {
+			if p := o.table.getByHandle(e.Handle); p != nil {
+				o.byProxyID[p.computeProxyID()] = p
+			}
 		}
 	}
 }
@@ -56,9 +58,9 @@ func (o *origin) addToProxySets(p *Publication) {
 	}
 	id := p.computeProxyID()
 	o.byProxyID[id] = p
-	for _, l := range o.listings {
-		if member := l.set.FindMember(id); member != nil && l.set.IsProxy {
-			l.setState(p, member.State)
+	for _, set := range o.sets {
+		if member := set.FindMember(id); member != nil && set.IsProxy {
+			p.setState(set, member.State)
 		}
 	}
 }
@@ -69,12 +71,11 @@ func (o *origin) removeFromProxySets(p *Publication) {
 	}
 }
 
-func (l *listing) handleProxyMemberChange(member *lease.Member) {
-	o := l.origin
+func (o *origin) handleProxyMemberChange(set *lease.Set, member *lease.Member) {
 	switch p := o.byProxyID[member.ID]; {
 	case p != nil:
-		l.setState(p, member.State)
-		if o.requestSelection(); o.cancelWait(p.slot) || p.HasSiblings() { // See IsReplacedAtBorders.
+		p.setState(set, member.State)
+		if o.requestReview(); p.cancelWait() || p.HasSiblings() { // See IsReplacedAtBorders.
 			o.table.reportChange(p)
 		}
 	case member.State.IsStamped():
@@ -90,12 +91,12 @@ func (o *origin) isFresh(heardAt timing.Time) bool {
 // IsFresh reports whether the publication may start on evidence from heardAt.
 func (p *Publication) IsFresh(heardAt timing.Time) bool { return p.origin.isFresh(heardAt) }
 
-// GetEvidenceGate returns the time from which evidence shows that the publisher was alive at Gate.
+// GetEvidenceGate returns the time from which evidence shows that the publisher was alive at the gate.
 func (p *Publication) GetEvidenceGate() timing.Time {
-	if p.gate != timing.Never && p.origin.hasProxySet() && !p.HasUniqueID() {
-		return p.gate + foreignGateMargin
+	if p.GetGate() != timing.Never && p.origin.hasProxySet() && !p.HasUniqueID() {
+		return p.GetGate() + foreignGateMargin
 	}
-	return p.gate
+	return p.GetGate()
 }
 
 // IsReplacedAtBorders reports whether no border verifies the publication any more, but one verifies another publisher of its name
@@ -114,5 +115,5 @@ func (p *Publication) IsReplacedAtBorders() bool {
 }
 
 func (p *Publication) isListed() bool {
-	return slices.ContainsFunc(p.origin.listings, func(l *listing) bool { return l.live.Contains(p.slot) })
+	return !p.IsEnded() && slices.ContainsFunc(p.getCohort().listings, func(l listing) bool { return !l.isSlow })
 }

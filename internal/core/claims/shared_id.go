@@ -3,7 +3,7 @@ package claims
 // sharedIDs numbers the publications of an origin that have the same ID, as all names of a foreign publisher do.
 type sharedIDs struct {
 	pools    map[uint64]*ordinalPool // By ID.
-	ordinals map[uint32]uint32       // By slot.
+	ordinals map[uint32]uint32       // By Publication.Index.
 }
 
 type ordinalPool struct {
@@ -16,7 +16,7 @@ func (p *Publication) GetOrdinal() uint32 {
 	if p.origin.sharedIDs == nil {
 		return 0
 	}
-	return p.origin.sharedIDs.ordinals[p.slot]
+	return p.origin.sharedIDs.ordinals[p.Index]
 }
 
 // assignOrdinal must precede addByID.
@@ -30,10 +30,13 @@ func (o *origin) assignOrdinal(p *Publication) {
 	}
 	s := o.sharedIDs
 	if s.pools[p.ID] == nil && first != nil {
-		s.pools[p.ID], s.ordinals[first.slot] = &ordinalPool{usedCount: 1}, 0
+		s.pools[p.ID], s.ordinals[first.Index] = &ordinalPool{usedCount: 1}, 0
 	}
 	if pool := s.pools[p.ID]; pool != nil {
-		s.ordinals[p.slot] = takeIndex(&pool.freeOrdinals, pool.usedCount)
+		s.ordinals[p.Index] = pool.usedCount
+		if last := len(pool.freeOrdinals) - 1; last >= 0 {
+			s.ordinals[p.Index], pool.freeOrdinals = pool.freeOrdinals[last], pool.freeOrdinals[:last]
+		}
 		pool.usedCount++
 	}
 }
@@ -43,9 +46,9 @@ func (o *origin) releaseOrdinal(p *Publication) {
 	if s == nil {
 		return
 	}
-	if ordinal, isShared := s.ordinals[p.slot]; isShared {
+	if ordinal, isShared := s.ordinals[p.Index]; isShared {
 		pool := s.pools[p.ID]
-		delete(s.ordinals, p.slot)
+		delete(s.ordinals, p.Index)
 		pool.freeOrdinals = append(pool.freeOrdinals, ordinal)
 		if pool.usedCount--; pool.usedCount == 0 {
 			delete(s.pools, p.ID)

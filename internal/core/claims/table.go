@@ -1,9 +1,9 @@
 // Package claims is the path-vector core of a relay. It has no I/O and no goroutines: events go
 // in, and updates and distances come out. docs/architecture.md explains the rules.
 //
-// The unit of routing is the origin. Its publications have slots, and everything that concerns
-// several of them is a bit set of slots: what a peer claims on a chain, what is selected, what a
-// peer has been told. An event marks its origin, and Review derives all consequences.
+// The unit of routing is the origin. Its publications are the entries of one log. An entry refers to a route, which
+// is a chain, and to a cohort, which is its evidence. Each peer that asks for the origin has a cursor in that log.
+// A start only appends an entry. Any other event marks its origin, and Review derives all consequences.
 package claims
 
 import (
@@ -11,9 +11,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/bitset"
 	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/lease"
+	"github.com/relaymesh/relaymesh/internal/core/names"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/core/tree"
 )
@@ -62,7 +62,7 @@ type Table struct {
 	store
 	trees       *tree.Forest
 	origins     map[uint64]*origin
-	routesByKey map[chain.Key]*Route
+	routesByKey map[chain.Key]*route
 	peers       []*Peer // By column; nil for a free column.
 
 	schedule
@@ -78,20 +78,28 @@ type Table struct {
 	reportsAllRoutes  bool
 	statistics        Statistics
 	departures        []*Publication
-	prefetchSum       uint8 // Never read; see ApplyLiveSets.
-	scratchSets       []bitset.Set
+	prefetchSum       int // Never read; see ApplyLiveSets.
+	batch             claimBatch
 }
 
 // schedule says when each origin is reviewed.
 type schedule struct {
-	originsByIndex []*origin     // Nil for a free index.
-	reviewTimes    []timing.Time // By the same index. They are checked at each tick.
-	minExpiries    []timing.Time // By the same index. No lease of the origin expires sooner.
+	originsByIndex []*origin // Nil for a free index.
+	timers         []timers  // By the same index. They are checked at each tick.
 	dueOrigins     []*origin
 	queuedOrigins  []*origin // Their reviews are bulk work.
-	endedOrigins   []*origin // Those with ends that no peer has been queued for.
+	changedOrigins []*origin // Those with logChanges.
 	nextTimeout    timing.Time
 }
+
+// timers are the times of one origin. A dense array of them spares each tick a cache miss per origin.
+type timers struct {
+	reviewAt    timing.Time
+	claimsDueAt timing.Time // The review for a start whose claim is missing.
+	heardAt     timing.Time // No announced publication has older evidence.
+}
+
+var noTimers = timers{timing.Infinity, timing.Infinity, timing.Infinity}
 
 // NewTable returns an empty table.
 func NewTable(config Config, clock *timing.Clock, listener Listener) *Table {
@@ -100,7 +108,8 @@ func NewTable(config Config, clock *timing.Clock, listener Listener) *Table {
 	}
 	t := &Table{
 		config: config, clock: clock, listener: listener, random: rand.New(rand.NewPCG(config.Seed, config.RelayID)),
-		store: newStore(), origins: map[uint64]*origin{}, routesByKey: map[chain.Key]*Route{}, schedule: schedule{nextTimeout: timing.Infinity},
+		store:   store{index: names.NewIndex(), freedGate: timing.Never},
+		origins: map[uint64]*origin{}, routesByKey: map[chain.Key]*route{}, schedule: schedule{nextTimeout: timing.Infinity},
 	}
 	t.trees = tree.NewForest(clock, config.RelayID, !config.NoTransit)
 	t.createLocalRoute()
@@ -127,7 +136,7 @@ func (t *Table) Tick(isOverloaded bool) {
 	t.expireVouchedOrigins()
 	t.Leases.Tick()
 	t.advanceDrain()
-	t.compactNames(compactionStep * pageSize)
+	t.compactNames(compactedNamesPerTick)
 	t.ApplyTimeouts()
 }
 
@@ -135,22 +144,26 @@ func (t *Table) Tick(isOverloaded bool) {
 func (t *Table) ApplyTimeouts() {
 	now := t.clock.Now
 	t.nextTimeout = timing.Infinity
-	for index, reviewAt := range t.reviewTimes {
-		if reviewAt >= now+timing.Tick {
-			continue
-		}
-		o := t.originsByIndex[index]
-		if reviewAt <= now {
-			if now >= o.leaseReviewAt {
+	for index := range t.timers {
+		timers := &t.timers[index]
+		if t.mayExpire(timers, now+timing.Tick) {
+			if o := t.originsByIndex[index]; o.findNextExpiry() < now+timing.Tick {
 				o.handleNewEvidence()
 				continue
 			}
-			reviewAt = o.leaseReviewAt
-			o.hasNewEvidence, t.reviewTimes[index] = true, reviewAt
-			o.queueReview()
 		}
-		if o.isReviewExact && reviewAt < now+timing.Tick {
-			t.setTimeout(reviewAt)
+		switch dueAt := min(timers.reviewAt, timers.claimsDueAt); {
+		case dueAt <= now:
+			o := t.originsByIndex[index]
+			o.hasNewEvidence, timers.reviewAt, timers.claimsDueAt = true, timing.Infinity, timing.Infinity
+			o.queueReview()
+		case dueAt < now+timing.Tick:
+			if t.originsByIndex[index].isReviewExact {
+				t.setTimeout(timers.reviewAt)
+			}
+			if !t.isLate {
+				t.setTimeout(timers.claimsDueAt)
+			}
 		}
 	}
 	t.Review()
@@ -177,7 +190,7 @@ func (t *Table) setTimeout(at timing.Time) {
 
 // NeedsReview reports whether Review has work.
 func (t *Table) NeedsReview() bool {
-	return t.CountReviewItems()+len(t.endedOrigins) > 0 || t.Publishers.NeedsReview()
+	return t.CountReviewItems()+len(t.changedOrigins) > 0 || t.Publishers.NeedsReview()
 }
 
 // CountReviewItems estimates the work of the next Review, in changes of live sets and in origins.
@@ -190,26 +203,27 @@ func (t *Table) Review() {
 	t.ApplyLiveSets()
 	t.Publishers.Review()
 	t.Leases.FlushLocalChanges()
-	for index := 0; index < len(t.dueOrigins); { // A review or a report can request another review.
-		for t.isBatchingChanges = true; index < len(t.dueOrigins); index++ {
+	for len(t.dueOrigins)+len(t.changedOrigins) > 0 { // A review or a report can cause further ones.
+		t.isBatchingChanges = true
+		for index := 0; index < len(t.dueOrigins); index++ {
 			t.dueOrigins[index].reviewState()
 		}
-		t.reportBatchedChanges()
+		t.dueOrigins = truncateQueue(t.dueOrigins)
+		t.reportRouteChanges()
+		for _, o := range t.changedOrigins {
+			o.queueChanges()
+			o.isChanged = false
+			o.checkAwaitedClaims()
+		}
+		t.changedOrigins = truncateQueue(t.changedOrigins)
 	}
-	for _, o := range t.endedOrigins {
-		o.queueEnds()
-	}
-	clear(t.dueOrigins)
-	t.dueOrigins, t.endedOrigins = t.dueOrigins[:0], t.endedOrigins[:0]
 }
 
-// copySet returns a temporary copy of source, which the caller passes to releaseSet.
-func (t *Table) copySet(source bitset.Set) (copied bitset.Set) {
-	if last := len(t.scratchSets) - 1; last >= 0 {
-		copied, t.scratchSets = t.scratchSets[last], t.scratchSets[:last]
+// truncateQueue empties a queue, and keeps its memory unless that is large.
+func truncateQueue[Element any](queue []Element) []Element {
+	const maxKeptLength = 4096
+	if clear(queue); cap(queue) > maxKeptLength {
+		return nil
 	}
-	copied.Assign(source)
-	return copied
+	return queue[:0]
 }
-
-func (t *Table) releaseSet(released bitset.Set) { t.scratchSets = append(t.scratchSets, released) }

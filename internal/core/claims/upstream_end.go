@@ -1,9 +1,5 @@
 package claims
 
-import (
-	"slices"
-)
-
 // An end is final for a name and an ID, at relays and at clients. It can reach a publication whose publisher has not left:
 // another origin has minted the same ID, or a second process of the origin has ended its live set. Such an end is
 // therefore passed up the route, and an origin that still has the publication gives it a new ID.
@@ -23,18 +19,9 @@ func (p *Peer) queueUpstreamEnd(end UpstreamEnd) {
 	}
 }
 
-// encodeUpstreamEnds omits an end if the peer holds a claim of that name and ID, whose own end has the same effect.
 func (p *Peer) encodeUpstreamEnds(encoder Encoder) {
 	for ; len(p.upstreamEnds) > 0 && !encoder.IsFull(); p.upstreamEnds = p.upstreamEnds[1:] {
-		end, holdsClaim := p.upstreamEnds[0], false
-		for sibling := range p.table.FindName([]byte(end.Name)).IterateSiblings() {
-			if sibling.ID == end.ID && !holdsClaim {
-				_, holdsClaim = p.FindExportedChain(sibling)
-			}
-		}
-		if !holdsClaim {
-			encoder.AppendUpstreamEnd(end)
-		}
+		encoder.AppendUpstreamEnd(p.upstreamEnds[0])
 	}
 	if len(p.upstreamEnds) == 0 {
 		p.upstreamEnds = nil
@@ -44,8 +31,8 @@ func (p *Peer) encodeUpstreamEnds(encoder Encoder) {
 // endOutsideLiveSet ends a remote publication, and tells the peer that claims it unless that is sender, which may be nil.
 func (p *Publication) endOutsideLiveSet(sender *Peer) {
 	o := p.origin
-	if index := slices.IndexFunc(o.routes, func(r *Route) bool { return r.peer != nil && r.hasMember(p) }); index >= 0 && o.routes[index].peer != sender {
-		o.routes[index].peer.queueUpstreamEnd(UpstreamEnd{p.name, o.id, p.ID})
+	if peer := p.getRoute().peer; peer != nil && peer != sender {
+		peer.queueUpstreamEnd(UpstreamEnd{p.GetName(), o.id, p.ID})
 	}
 	o.endPublication(p, false)
 }

@@ -159,7 +159,7 @@ func (l *Link) addPeer(capabilities uint64) {
 	if l.peer.SetSuspended(l.isSuspended); capabilities&control.CapabilityAllClaims != 0 {
 		l.peer.RequestAllClaims()
 	}
-	l.translator, l.negotiatedAt = translate.New(l.table, l.peer, l.config.IsV1, capabilities&control.CapabilityRuns != 0), l.clock.Now
+	l.translator, l.negotiatedAt = translate.New(l.table, l.peer, translate.Config{IsV1: l.config.IsV1, HasNameLog: capabilities&control.CapabilityNameLog != 0}), l.clock.Now
 	l.HandleAnnounceReadable()
 }
 

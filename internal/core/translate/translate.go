@@ -1,12 +1,16 @@
-// Package translate converts between claims and the announce stream of each protocol version.
+// Package translate converts between the name log and the announce stream of each protocol version.
 //
-// A claim is a name, a publication ID and a chain. Version 1 has one message per claim, with the
-// whole chain. Version 2 states a chain once for all of its claims, and moves them together. Both
-// append this relay's ID to the chain and drop nothing from it, so the loop check and the hop limit
-// of package chain see the same path whatever versions a claim has crossed.
+// A claim is a name, a publication ID and a chain. Version 2 states a chain once for a block of claims, omits
+// the names that the receiver has, and moves all claims of a chain together. Version 1 has one message per name, with the whole
+// chain, and wraps the messages without names. Both append this relay's ID to the chain and drop nothing from it, so the loop
+// check and the hop limit of package chain see the same path whatever versions a claim has crossed.
 package translate
 
-import "github.com/relaymesh/relaymesh/internal/core/claims"
+import (
+	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
+	v2 "github.com/relaymesh/relaymesh/internal/wire/v2"
+)
 
 // Translator is one link's announce stream, in both directions.
 type Translator interface {
@@ -20,23 +24,40 @@ type Translator interface {
 	CountMessages() (sentCount, receivedCount uint64)
 }
 
+// Config describes a link.
+type Config struct {
+	IsV1 bool
+	// HasNameLog is set if the peer has listed control.CapabilityNameLog, which a relay of 7e914c8 does not.
+	HasNameLog bool
+}
+
 // New returns the translator of a peer.
-func New(table *claims.Table, peer *claims.Peer, isV1, hasRuns bool) Translator {
-	if isV1 {
-		return &v1Translator{base: base{table: table, peer: peer, hasRuns: hasRuns}}
+func New(table *claims.Table, peer *claims.Peer, config Config) Translator {
+	shared := base{table: table, peer: peer, hasNameLog: config.HasNameLog}
+	if !config.IsV1 {
+		return &v2Translator{shared}
 	}
-	return &v2Translator{base: base{table: table, peer: peer, hasRuns: hasRuns}}
+	t := &v1Translator{base: shared}
+	peer.SetFreeHandler(t.closePath)
+	return t
 }
 
 // base is what both versions share.
 type base struct {
 	table         *claims.Table
 	peer          *claims.Peer
-	limit         int      // The length of the output at which it is full.
-	hops          []uint64 // Scratch space.
+	hasNameLog    bool
+	limit         int // The length of the output at which it is full.
 	receivedCount uint64
-	hasRuns       bool // Both sides have listed control.CapabilityRuns.
+
+	message      v2.Message
+	encoder      v2.Encoder
+	missingNames []reference // This relay will ask for them.
+	claimedChain chain.Chain // That of SetChain, with this relay.
+	ids          []uint64    // Scratch space.
 }
+
+type reference struct{ originID, id uint64 }
 
 // handleEach calls handleMessage, which returns 0 for an incomplete message, up to limit.
 func (b *base) handleEach(data []byte, limit int, handleMessage func([]byte) (int, error)) (byteCount int, err error) {
@@ -49,4 +70,12 @@ func (b *base) handleEach(data []byte, limit int, handleMessage func([]byte) (in
 		b.receivedCount++
 	}
 	return byteCount, nil
+}
+
+func (b *base) HasUpdates(class claims.Class) bool {
+	return b.peer.HasUpdates(class) || class == claims.ClassStarts && len(b.missingNames) > 0
+}
+
+func (b *base) SetChain(claimed chain.Chain) {
+	b.claimedChain = append(append(b.claimedChain[:0], claimed...), b.table.GetRelayID())
 }

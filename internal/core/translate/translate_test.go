@@ -84,9 +84,10 @@ func newRerouteMesh(t *testing.T, isV1 bool) (m *nodetest.Mesh, takeOutput func(
 	return m, takeOutput
 }
 
-func TestV1OutputOfAStartARerouteALossAndAnEnd(t *testing.T) {
+func TestV1OutputToTheReleaseOfAStartARerouteALossAndAnEnd(t *testing.T) {
 	m, takeOutput := newRerouteMesh(t, true)
 	a, b, c := m.Relays[0], m.Relays[1], m.Relays[2]
+	c.GetEndpoint(m.Relays[3]).ReconnectAsRelease()
 	requireOutput := func(expected ...[]byte) {
 		t.Helper()
 		m.AdvanceTime(timing.EndDeferral + timing.Tick)
@@ -108,33 +109,59 @@ func TestV1OutputOfAStartARerouteALossAndAnEnd(t *testing.T) {
 	requireOutput(encodeEnded("x", id))
 }
 
-func TestV2RerouteIsOneMessageForAllNames(t *testing.T) {
-	m, takeOutput := newRerouteMesh(t, false)
-	a, b, c, names := m.Relays[0], m.Relays[1], m.Relays[2], nodetest.GenerateNames(0, 100)
-	a.Publish(names...)
-	m.AdvanceTime(time.Second)
-	takeOutput()
-	m.AddLink(0, 2, false)
-	m.AdvanceTime(time.Second)
+func TestRerouteIsOneMessageForAllNames(t *testing.T) {
+	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
+		m, takeOutput := newRerouteMesh(t, isV1)
+		a, b, c, names := m.Relays[0], m.Relays[1], m.Relays[2], nodetest.GenerateNames(0, 100)
+		a.Publish(names...)
+		m.AdvanceTime(time.Second)
+		takeOutput()
+		m.AddLink(0, 2, false)
+		m.AdvanceTime(time.Second)
 
-	var expected v2.Encoder
-	expected.AppendMove(uint64(chain.Chain{a.ID, b.ID}.ComputeKey()), []uint64{a.ID, c.ID})
-	require.Equal(t, expected.Output, takeOutput())
-	for _, name := range names {
-		require.Equal(t, chain.Chain{a.ID, c.ID}, m.Relays[3].FindAnnounced(name).GetChain())
-	}
+		var expected v2.Encoder
+		if expected.AppendMove(uint64(chain.Chain{a.ID, b.ID}.ComputeKey()), []uint64{a.ID, c.ID}); isV1 {
+			expected.Output = v2.AppendWrapped(nil, expected.Output)
+		}
+		require.Equal(t, expected.Output, takeOutput())
+		for _, name := range names {
+			require.Equal(t, chain.Chain{a.ID, c.ID}, m.Relays[3].FindAnnounced(name).GetChain())
+		}
+	})
 }
 
-func TestV2SendsANameOnlyToAPeerThatLacksIt(t *testing.T) {
+func TestReconnectionSendsOnlyTheMissedNamesWithoutARequest(t *testing.T) {
+	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
+		const knownCount = 5000
+		m := nodetest.NewPath(t, 2, isV1)
+		origin, edge := m.Relays[0], m.Relays[1]
+		link := origin.GetEndpoint(edge)
+		origin.Publish(nodetest.GenerateNames(0, knownCount)...)
+		link.Disconnect()
+		origin.Publish("missed")
+		m.AdvanceTime(timing.NewPublicationAge + timing.Tick)
+		takeOutput, takeRequests := recordOutput(link), recordOutput(link.Remote)
+		link.Reconnect()
+		m.AdvanceTime(time.Second)
+
+		output := string(takeOutput())
+		require.Equal(t, []int{0, 1}, []int{strings.Count(output, "camera"), strings.Count(output, "missed")})
+		require.Less(t, len(output), 3*knownCount)
+		require.Empty(t, takeRequests())
+		require.Equal(t, knownCount+1, edge.Table.GetStatistics().RoutedCount)
+	})
+}
+
+func TestV2SendsTheReleaseANameThatItAsksFor(t *testing.T) {
 	m := nodetest.NewPath(t, 2, false)
 	origin, edge := m.Relays[0], m.Relays[1]
 	link := origin.GetEndpoint(edge)
 	origin.Publish("known")
 	link.Disconnect()
 	origin.Publish("missed")
-	m.AdvanceTime(2*timing.NewPublicationAge + timing.Tick) // A claim is recent for up to two periods.
+	m.AdvanceTime(timing.NewPublicationAge + timing.Tick)
 	takeOutput, takeRequests := recordOutput(link), recordOutput(link.Remote)
-	link.Reconnect()
+	link.ReconnectAsRelease()
 	m.AdvanceTime(time.Second)
 
 	require.Equal(t, encodeEntry(v2.TypeNeed, []uint64{origin.ID}, origin.FindAnnounced("missed").ID, ""), takeRequests())
@@ -165,16 +192,20 @@ func TestV1SendsASecondPublicationUnderAnAliasUntilItsEnd(t *testing.T) {
 }
 
 // newReceiver returns a relay, its peer's ID, and a function that gives it announce input from that peer.
-func newReceiver(t *testing.T, isV1 bool) (r *nodetest.Relay, peerID uint64, receive func(data []byte)) {
+func newReceiver(t *testing.T, isV1, isRelease bool) (r *nodetest.Relay, peerID uint64, receive func(data []byte)) {
 	m := nodetest.NewPath(t, 2, isV1)
+	if isRelease {
+		m.Relays[0].GetEndpoint(m.Relays[1]).ReconnectAsRelease()
+		m.AdvanceTime(time.Second)
+	}
 	return m.Relays[1], m.Relays[0].ID, func(data []byte) {
 		m.Relays[1].GetEndpoint(m.Relays[0]).ReceiveAnnounce(data)
 		m.RunUntilIdle()
 	}
 }
 
-func TestV1InputKeepsOneClaimPerPath(t *testing.T) {
-	r, peerID, receive := newReceiver(t, true)
+func TestV1InputOfTheReleaseKeepsOneClaimPerPath(t *testing.T) {
+	r, peerID, receive := newReceiver(t, true, true)
 	direct, indirect := chain.Chain{peerID}, chain.Chain{9, peerID}
 	for index, step := range []struct {
 		input    []byte
@@ -195,7 +226,7 @@ func TestV1InputKeepsOneClaimPerPath(t *testing.T) {
 }
 
 func TestSplitV1ReplacementIsNoLoss(t *testing.T) {
-	r, peerID, receive := newReceiver(t, true)
+	r, peerID, receive := newReceiver(t, true, false)
 	receive(encodeActive("x", 1, 9, peerID))
 	for _, value := range slices.Concat(encodeEnded("x", 0), encodeActive("x", 1, 9, 8, peerID)) {
 		receive([]byte{value})
@@ -205,14 +236,14 @@ func TestSplitV1ReplacementIsNoLoss(t *testing.T) {
 }
 
 func TestClaimsOfOneOriginOnSeveralChainsAreNotMerged(t *testing.T) {
-	r, peerID, receive := newReceiver(t, true)
+	r, peerID, receive := newReceiver(t, true, false)
 	receive(slices.Concat(encodeActive("x", 1, 9, 7, peerID), encodeActive("y", 1, 9, 8, peerID)))
 	require.Equal(t, []chain.Chain{{9, 7, peerID}, {9, 8, peerID}}, []chain.Chain{listClaims(r, "x")[1], listClaims(r, "y")[1]})
 }
 
 func TestInvalidReplacementIsRefusedAndWithdrawsTheClaim(t *testing.T) {
 	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
-		r, peerID, receive := newReceiver(t, isV1)
+		r, peerID, receive := newReceiver(t, isV1, false)
 		receiveClaim := func(hops ...uint64) {
 			if isV1 {
 				receive(encodeActive("x", append([]uint64{1}, hops...)...))

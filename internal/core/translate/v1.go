@@ -1,185 +1,193 @@
 package translate
 
 import (
-	"bytes"
-	"errors"
-	"fmt"
 	"strconv"
 
+	"github.com/relaymesh/relaymesh/internal/bitset"
 	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/claims"
-	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/mutation"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+	v2 "github.com/relaymesh/relaymesh/internal/wire/v2"
 )
 
-// replacementMarker is the hop list of an Ended whose Active follows.
-const replacementMarker = 0
-
-// runMarker follows the publication ID in a claim that states its run. No chain has that ID.
-const runMarker = 0
+const (
+	// ignoredMarker is the hop list of an Ended that only closes its path, such as one whose Active follows.
+	ignoredMarker = 0
+	// runMarker follows the publication ID in a claim that states its run. No chain has that ID.
+	runMarker = 0
+)
 
 // v1Translator expresses claims in moq-lite-04. docs/wire-v1.md has the mapping.
 //
-// That protocol has one announcement per path. While a name's plain path is occupied, another
-// of its publications uses an alias, and keeps it until its Ended.
+// In that protocol Active and Ended alternate for each path, so the translator remembers which paths are open. While a
+// name's plain path is open, another of its publications uses an alias, and keeps it until its Ended.
 type v1Translator struct {
 	base
-	message   v1.Announce
+	v1Input
 	output    []byte
 	sentCount uint64
+	hops      []uint64 // Scratch space.
+	path      []byte   // The same.
 
-	sentAliases     map[*claims.Publication]struct{}
-	receivedAliases map[aliasKey]struct{}
+	// isOpen and isAlias are by claims.Publication.Index.
+	isOpen, isAlias bitset.Set
+	// closings are the Ended messages of freed publications. They precede all other output.
+	closings []byte
 }
-
-type aliasKey struct {
-	name string
-	id   uint64
-}
-
-func (t *v1Translator) HandleMessages(data []byte, limit int) (int, error) {
-	return t.handleEach(data, limit, t.handleMessage)
-}
-
-func (t *v1Translator) handleMessage(data []byte) (int, error) {
-	message := &t.message
-	byteCount, err := v1.ParseAnnounce(data, message) // The table refuses a name beyond the limits, and an alias may exceed them.
-	if byteCount == 0 {
-		if errors.Is(err, v1.ErrIncomplete) {
-			err = nil
-		}
-		return 0, err
-	}
-	var id uint64
-	if len(message.Hops) > 0 {
-		id = message.Hops[0]
-	}
-	isClaim, isEnd := message.Active && len(message.Hops) > 1 && id != 0, !message.Active && len(message.Hops) == 1
-	if isEnd && id == replacementMarker {
-		return byteCount, nil // The Active replaces the claim, wherever the stream is split.
-	}
-	name, aliasText, isAlias := bytes.Cut(message.Suffix, []byte(v1.AliasSeparator))
-	var aliasID uint64
-	if isAlias {
-		if aliasID, err = strconv.ParseUint(string(aliasText), 10, 64); err != nil {
-			return 0, fmt.Errorf("%w: alias %q is not a publication ID", v1.ErrMalformed, aliasText)
-		}
-		delete(t.receivedAliases, aliasKey{string(name), aliasID})
-	}
-	var claimed *claims.Publication
-	if isClaim {
-		received, run := message.Hops[1:], publisher.Run(0)
-		if t.hasRuns && received[0] == runMarker && len(received) > 2 {
-			received, run = received[2:], publisher.Run(received[1])&publisher.MaxRun
-		}
-		if claimed = t.peer.HandleClaim(received, id, run, name); claimed != nil && !isAlias && !claimed.HasSiblings() {
-			return byteCount, nil
-		}
-	}
-	ended := make([]*claims.Publication, 0, 2) // An end can change the siblings.
-	first := claimed
-	if first == nil {
-		first = t.table.FindName(name)
-	}
-	for sibling := range first.IterateSiblings() {
-		switch {
-		case sibling == claimed || sibling.IsEnded():
-		case isEnd && sibling.ID == id:
-			ended = append(ended, sibling)
-		case isAlias && sibling.ID == aliasID, !isAlias && !t.isReceivedAlias(sibling):
-			t.peer.HandleWithdrawal(sibling)
-		}
-	}
-	for _, p := range ended {
-		t.peer.HandleEnd(p)
-	}
-	if claimed != nil && isAlias {
-		addKey(&t.receivedAliases, aliasKey{string(name), id})
-	}
-	return byteCount, nil
-}
-
-func (t *v1Translator) isReceivedAlias(p *claims.Publication) bool {
-	_, isAlias := t.receivedAliases[aliasKey{p.GetName(), p.ID}]
-	return isAlias
-}
-
-func addKey[Key comparable](keys *map[Key]struct{}, key Key) {
-	if *keys == nil {
-		*keys = map[Key]struct{}{}
-	}
-	(*keys)[key] = struct{}{}
-}
-
-func (t *v1Translator) HasUpdates(class claims.Class) bool { return t.peer.HasUpdates(class) }
 
 func (t *v1Translator) CountMessages() (uint64, uint64) { return t.sentCount, t.receivedCount }
 
+func (t *v1Translator) HasUpdates(class claims.Class) bool {
+	return t.base.HasUpdates(class) || class == claims.ClassBulk && len(t.closings) > 0
+}
+
 func (t *v1Translator) AppendUpdates(output []byte, class claims.Class, limit int) []byte {
-	t.output, t.limit = output, len(output)+limit
+	t.output, t.limit, t.closings = append(output, t.closings...), len(output)+limit, nil
+	for class == claims.ClassStarts && len(t.missingNames) > 0 && !t.IsFull() {
+		t.appendNeed()
+	}
 	t.peer.EncodeUpdates(class, t)
+	t.wrapMessages()
 	output, t.output = t.output, nil
 	return output
 }
 
-func (t *v1Translator) IsFull() bool { return len(t.output) >= t.limit }
-
-// AppendMove fails, because version 1 repeats the chain for each name.
-func (t *v1Translator) AppendMove(chain.Key, chain.Chain, bool) bool { return false }
-
-func (t *v1Translator) AppendClaim(p *claims.Publication, claimed chain.Chain, knowledge claims.Knowledge) {
-	if knowledge == claims.HoldsClaim { // Active and Ended alternate strictly for each path.
-		t.appendMessage(p, false, append(t.hops[:0], replacementMarker))
-	} else if p.HasSiblings() && t.isPlainPathOccupied(p) {
-		addKey(&t.sentAliases, p)
+// IsFull precedes each update, so it also keeps a wrapped message within its size.
+func (t *v1Translator) IsFull() bool {
+	if len(t.encoder.Output) >= v2.MaxWrappedBytes {
+		t.wrapMessages()
 	}
+	return len(t.output) >= t.limit
+}
+
+// wrapMessages moves the messages of the encoder to the output.
+func (t *v1Translator) wrapMessages() {
+	if e := &t.encoder; len(e.Output) > 0 {
+		e.FinishMessage()
+		t.output, t.sentCount = v2.AppendWrapped(t.output, e.Output), t.sentCount+2*e.MessageCount
+		e.Output, e.MessageCount = e.Output[:0], 0
+	}
+}
+
+func (t *v1Translator) SetChain(claimed chain.Chain) {
 	if mutation.IsActive(mutation.ChainTranslation) {
 		claimed = claimed[:min(len(claimed), 1)]
 	}
-	if t.hops = append(t.hops[:0], p.ID); t.hasRuns && p.GetRun() != 0 {
+	t.base.SetChain(claimed)
+}
+
+func (t *v1Translator) AppendClaimedID(id uint64) bool {
+	return t.hasNameLog && t.base.AppendClaimedID(id)
+}
+
+func (t *v1Translator) AppendMove(from chain.Key, to chain.Chain, isWithdrawal bool) bool {
+	return t.hasNameLog && t.base.AppendMove(from, to, isWithdrawal)
+}
+
+func (t *v1Translator) AppendClaim(p *claims.Publication) {
+	if t.isOpen.Contains(p.Index) {
+		t.appendMessage(p, false, ignoredMarker)
+	} else {
+		t.selectPath(p)
+	}
+	if t.hops = append(t.hops[:0], p.ID); t.hasNameLog && p.GetRun() != 0 {
 		t.hops = append(t.hops, runMarker, uint64(p.GetRun()))
 	}
-	t.hops = append(append(t.hops, claimed...), t.table.GetRelayID())
-	t.appendMessage(p, true, t.hops)
+	t.hops = append(t.hops, t.claimedChain...)
+	t.appendMessage(p, true, t.hops...)
+}
+
+// selectPath precedes the Active that opens a path for p.
+func (t *v1Translator) selectPath(p *claims.Publication) {
+	t.isAlias.Remove(p.Index)
+	for sibling := range p.IterateSiblings() {
+		if t.isOpen.Contains(sibling.Index) && !t.isAlias.Contains(sibling.Index) {
+			t.isAlias.Add(p.Index)
+			break
+		}
+	}
+	for twin := range p.IterateTwins() { // It has the same alias.
+		if t.isOpen.Remove(twin.Index) {
+			t.appendMessage(twin, false, ignoredMarker)
+		}
+	}
+	t.isOpen.Add(p.Index)
 }
 
 func (t *v1Translator) AppendWithdrawal(p *claims.Publication) {
-	t.appendMessage(p, false, nil)
-	delete(t.sentAliases, p)
+	switch {
+	case !t.hasNameLog:
+		t.appendEnded(p)
+	case p.IsIdentifiedByID():
+		t.appendRemoval(v2.TypeWithdraw, p)
+	default:
+		t.appendEnded(p, p.ID, p.GetOriginID())
+	}
 }
 
 func (t *v1Translator) AppendEnd(p *claims.Publication) {
-	t.appendMessage(p, false, append(t.hops[:0], p.ID))
-	delete(t.sentAliases, p)
+	if t.hasNameLog && !t.isOpen.Contains(p.Index) && p.IsIdentifiedByID() {
+		t.appendRemoval(v2.TypeEnd, p)
+	} else {
+		t.appendEnded(p, p.ID)
+	}
 }
 
-// AppendUpstreamEnd uses an alias, because the plain path may be occupied. An Active without a relay claims nothing.
+// appendEnded opens the path first if the peer may hold a claim without one. An Active without a relay claims nothing.
+func (t *v1Translator) appendEnded(p *claims.Publication, hops ...uint64) {
+	if t.hasNameLog && p.HasUniqueID() && !t.isOpen.Contains(p.Index) {
+		t.selectPath(p)
+		t.appendMessage(p, true, p.ID)
+	}
+	if t.isOpen.Remove(p.Index) {
+		t.appendMessage(p, false, hops...)
+	}
+}
+
+// AppendUpstreamEnd uses an alias, because the plain path may be open. If a path of that name and ID is, its own end has the same effect.
 func (t *v1Translator) AppendUpstreamEnd(end claims.UpstreamEnd) {
-	path, hops := []byte(formatAlias(end.Name, end.ID)), []uint64{end.ID}
+	for p := range t.table.FindName([]byte(end.Name)).IterateSiblings() {
+		switch {
+		case p.ID != end.ID || !t.isOpen.Contains(p.Index):
+		case !t.hasNameLog:
+			return
+		default: // A wrapped message may have withdrawn the claim.
+			t.appendEnded(p, ignoredMarker)
+		}
+	}
+	t.wrapMessages()
+	path, hops := appendAlias([]byte(end.Name), end.ID), []uint64{end.ID}
 	t.output = v1.AppendAnnounce(v1.AppendAnnounce(t.output, true, path, hops), false, path, hops)
 	t.sentCount += 2
 }
 
-func formatAlias(name string, id uint64) string {
-	return name + v1.AliasSeparator + strconv.FormatUint(id, 10)
+// closePath reports whether a publication that is being freed needs an Ended, because a wrapped message has left its path open.
+func (t *v1Translator) closePath(freed *claims.Publication) bool {
+	if t.isReceivedAlias.Remove(freed.Index); !t.isOpen.Remove(freed.Index) {
+		return false
+	}
+	hops := []uint64{ignoredMarker}
+	if !t.hasNameLog {
+		hops = nil
+	}
+	t.closings, t.sentCount = v1.AppendAnnounce(t.closings, false, t.getPath(freed), hops), t.sentCount+1
+	return true
 }
 
-func (t *v1Translator) isPlainPathOccupied(p *claims.Publication) bool {
-	for sibling := range p.IterateSiblings() {
-		_, isExported := t.peer.FindExportedChain(sibling)
-		if _, isAlias := t.sentAliases[sibling]; isExported && !isAlias {
-			return true
-		}
-	}
-	return false
+func appendAlias(name []byte, id uint64) []byte {
+	return strconv.AppendUint(append(name, v1.AliasSeparator...), id, 10)
 }
 
-func (t *v1Translator) appendMessage(p *claims.Publication, isActive bool, hops []uint64) {
-	path := p.GetName()
-	if _, isAlias := t.sentAliases[p]; isAlias {
-		path = formatAlias(p.GetName(), p.ID)
+func (t *v1Translator) getPath(p *claims.Publication) []byte {
+	if t.path = append(t.path[:0], p.GetName()...); t.isAlias.Contains(p.Index) {
+		t.path = appendAlias(t.path, p.ID)
 	}
-	t.output = v1.AppendAnnounce(t.output, isActive, []byte(path), hops)
+	return t.path
+}
+
+func (t *v1Translator) appendMessage(p *claims.Publication, isActive bool, hops ...uint64) {
+	t.wrapMessages()
+	t.output = v1.AppendAnnounce(t.output, isActive, t.getPath(p), hops)
 	t.sentCount++
 }

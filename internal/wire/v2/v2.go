@@ -19,7 +19,7 @@ const (
 	TypeEnd      Type = 6  // The same.
 	TypeMove     Type = 8  // Hops replaces the chain of Key, or withdraws its claims if it is empty.
 	TypeNeed     Type = 10 // Hops is the origin of the entries, whose names the sender lacks.
-	TypeRun      Type = 14 // Key is the run of the following claims with names. It needs control.CapabilityRuns.
+	TypeRunClaim Type = 12 // TypeClaim with a run after each name. It needs control.CapabilityNameLog.
 )
 
 const (
@@ -33,6 +33,7 @@ type Entry struct {
 	ID uint64
 	// Name is nil if the ID is unique within the origin, and the receiver is expected to know it.
 	Name []byte
+	Run  uint64
 }
 
 // Encoder appends to Output, and merges consecutive entries with one type and hop list into a message.
@@ -49,12 +50,17 @@ type Encoder struct {
 func (e *Encoder) beginMessage(messageType Type, hops []uint64) {
 	e.FinishMessage()
 	e.Output, e.valueOffset = field.BeginItem(e.Output, uint64(messageType))
-	e.Output = append(e.Output, byte(len(hops)))
-	for _, hop := range hops {
-		e.Output = binary.BigEndian.AppendUint64(e.Output, hop)
-	}
+	e.Output = appendHops(e.Output, hops)
 	e.openType, e.hops, e.previous = messageType, append(e.hops[:0], hops...), Entry{Name: e.previous.Name[:0]}
 	e.MessageCount++
+}
+
+func appendHops(buffer []byte, hops []uint64) []byte {
+	buffer = append(buffer, byte(len(hops)))
+	for _, hop := range hops {
+		buffer = binary.BigEndian.AppendUint64(buffer, hop)
+	}
+	return buffer
 }
 
 // FinishMessage must be called before Output is used.
@@ -74,23 +80,33 @@ func (e *Encoder) AppendEntry(messageType Type, hops []uint64, id uint64, name s
 		e.Output = binary.AppendVarint(e.Output, difference)
 		return
 	}
-	sharedBytes := 0
-	for previous := e.previous.Name; sharedBytes < min(len(name), len(previous)) && name[sharedBytes] == previous[sharedBytes]; {
-		sharedBytes++
-	}
+	sharedBytes := countSharedBytes(name, e.previous.Name)
 	e.Output = binary.AppendUvarint(binary.AppendVarint(e.Output, difference|1), uint64(sharedBytes))
 	e.Output = append(binary.AppendUvarint(e.Output, uint64(len(name)-sharedBytes)), name[sharedBytes:]...)
 	e.previous.Name = append(e.previous.Name[:sharedBytes], name[sharedBytes:]...)
 }
 
+// countSharedBytes returns the length of the common prefix.
+func countSharedBytes(name string, previous []byte) (byteCount int) {
+	limit := min(len(name), len(previous))
+	for byteCount+8 <= limit && name[byteCount:][:8] == string(previous[byteCount:][:8]) {
+		byteCount += 8
+	}
+	for byteCount < limit && name[byteCount] == previous[byteCount] {
+		byteCount++
+	}
+	return byteCount
+}
+
+// AppendRunClaim appends an entry of TypeRunClaim.
+func (e *Encoder) AppendRunClaim(hops []uint64, id uint64, name string, run uint64) {
+	e.AppendEntry(TypeRunClaim, hops, id, name, true)
+	e.Output, e.previous.Run = binary.AppendUvarint(e.Output, run^e.previous.Run), run
+}
+
 // AppendMove appends a message of TypeMove.
-func (e *Encoder) AppendMove(key uint64, hops []uint64) { e.appendKeyMessage(TypeMove, key, hops) }
-
-// AppendRun appends a message of TypeRun.
-func (e *Encoder) AppendRun(run uint64) { e.appendKeyMessage(TypeRun, run, nil) }
-
-func (e *Encoder) appendKeyMessage(messageType Type, key uint64, hops []uint64) {
-	e.beginMessage(messageType, hops)
+func (e *Encoder) AppendMove(key uint64, hops []uint64) {
+	e.beginMessage(TypeMove, hops)
 	e.Output = binary.BigEndian.AppendUint64(e.Output, key)
 	e.FinishMessage()
 }
@@ -117,23 +133,31 @@ func ParseMessage(buffer []byte, message *Message) (byteCount int, err error) {
 	switch {
 	case itemType%2 == 1:
 		return byteCount, nil
-	case message.Type < TypeClaim || message.Type > TypeNeed && message.Type != TypeRun:
+	case message.Type < TypeClaim || message.Type > TypeRunClaim:
 		r.Fail("message type %d is unknown", itemType)
 	}
-	for range r.ReadUnsigned("hop count", v1.MaxHopCount-1) {
-		hop := r.ReadWord("relay ID")
-		if message.Hops = append(message.Hops, hop); hop > maxID {
-			r.Fail("relay ID %d exceeds 62 bits", hop)
-		}
-	}
-	if message.Type == TypeMove || message.Type == TypeRun {
+	message.Hops = readHops(&r, message.Hops)
+	if message.Type == TypeMove {
 		message.Key, r.Rest = r.ReadWord("chain key"), nil
-	} else if message.Type != TypeClaim && len(message.Hops) != 1 {
+	} else if !message.IsClaim() && len(message.Hops) != 1 {
 		r.Fail("message type %d has %d relay IDs, expected the origin alone", itemType, len(message.Hops))
 	}
 	message.entries = r
 	return byteCount, r.Err
 }
+
+func readHops(r *field.Reader, hops []uint64) []uint64 {
+	for range r.ReadUnsigned("hop count", v1.MaxHopCount-1) {
+		hop := r.ReadWord("relay ID")
+		if hops = append(hops, hop); hop > maxID {
+			r.Fail("relay ID %d exceeds 62 bits", hop)
+		}
+	}
+	return hops
+}
+
+// IsClaim reports whether Hops is a chain on which the entries are claimed.
+func (m *Message) IsClaim() bool { return m.Type == TypeClaim || m.Type == TypeRunClaim }
 
 // ReadEntry returns the next entry, which is valid until the next call. At the end it returns nil and any error.
 func (m *Message) ReadEntry() (*Entry, error) {
@@ -142,13 +166,15 @@ func (m *Message) ReadEntry() (*Entry, error) {
 		return nil, r.Err
 	}
 	encoded := r.ReadDelta("publication ID", 0, -2*maxID, 2*maxID+1)
-	if m.entry = (Entry{ID: m.entry.ID + uint64(encoded>>1)}); m.entry.ID == 0 || m.entry.ID > maxID {
+	if m.entry = (Entry{ID: m.entry.ID + uint64(encoded>>1), Run: m.entry.Run}); m.entry.ID == 0 || m.entry.ID > maxID {
 		r.Fail("publication ID %d is out of range", m.entry.ID)
 	}
 	if encoded&1 == 1 {
 		sharedBytes := r.ReadUnsigned("shared bytes", uint64(len(m.name)))
 		m.name = append(m.name[:sharedBytes], r.ReadBytes("name", int(r.ReadUnsigned("name length", v1.MaxNameBytes-sharedBytes)))...)
-		m.entry.Name = m.name
+		if m.entry.Name = m.name; m.Type == TypeRunClaim {
+			m.entry.Run ^= r.ReadUnsigned("run", v1.MaxPortableID)
+		}
 	}
 	if r.Err != nil {
 		return nil, r.Err

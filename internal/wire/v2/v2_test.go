@@ -97,6 +97,43 @@ func TestExampleHasExpectedBytes(t *testing.T) {
 	requireUpdates(t, exampleUpdates, exampleBytes)
 }
 
+func TestRunIsEncodedAsItsDifferenceFromThePreviousOne(t *testing.T) {
+	var encoder v2.Encoder
+	runs := []uint64{5, 5, 0}
+	for index, run := range runs {
+		encoder.AppendRunClaim([]uint64{1}, uint64(index+1), "a", run)
+	}
+	encoder.FinishMessage()
+	require.Equal(t, "\x0c\x16"+"\x01"+encodedOne+"\x06\x00\x01a\x05"+"\x06\x01\x00\x00"+"\x06\x01\x00\x05", string(encoder.Output))
+	var message v2.Message
+	_, err := v2.ParseMessage(encoder.Output, &message)
+	require.NoError(t, err)
+	for _, expected := range runs {
+		entry, err := message.ReadEntry()
+		require.NoError(t, err)
+		require.Equal(t, expected, entry.Run)
+	}
+}
+
+func TestWrappedMessagesAreAnnouncesWithTheirRelayIDs(t *testing.T) {
+	wrapped := v2.AppendWrapped(nil, exampleBytes)
+	require.Contains(t, string(wrapped), string(v1.AppendAnnounce(nil, true, []byte(".relaymesh/iAQIDBAUGBwg"), []uint64{2})))
+	var unwrapped []byte
+	for message, isActive := new(v1.Announce), true; len(wrapped) > 0; isActive = !isActive {
+		byteCount, err := v1.ParseAnnounce(wrapped, message)
+		require.NoError(t, err)
+		require.True(t, v2.IsWrapped(message))
+		require.Equal(t, isActive, message.Active)
+		if wrapped = wrapped[byteCount:]; isActive {
+			unwrapped, err = v2.AppendUnwrapped(unwrapped, message)
+			require.NoError(t, err)
+		}
+	}
+	require.Equal(t, exampleBytes, unwrapped)
+	_, err := v2.AppendUnwrapped(nil, &v1.Announce{Active: true, Suffix: []byte(".relaymesh/i!")})
+	require.ErrorIs(t, err, field.ErrMalformed)
+}
+
 func TestTruncatedMessageIsIncomplete(t *testing.T) {
 	for _, message := range exampleMessages {
 		for length := range len(message) {
@@ -115,7 +152,8 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 	const origin = "\x01" + encodedOne
 	for expected, typeAndValue := range map[string]string{
 		"message type 0 is unknown":    "\x00" + origin,
-		"message type 12 is unknown":   "\x0c" + origin,
+		"message type 14 is unknown":   "\x0e" + origin,
+		"run is truncated":             "\x0c" + origin + "\x06\x00\x01a",
 		"hop count is truncated":       "\x02",
 		"hop count is 127":             "\x02\x7f",
 		"relay ID is truncated":        "\x02\x02" + encodedOne,

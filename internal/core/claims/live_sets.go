@@ -1,0 +1,162 @@
+package claims
+
+import (
+	"math"
+	"slices"
+
+	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/lease"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/mutation"
+)
+
+// leaseListener applies live sets to the table. It implements lease.Listener. The Owner of a set is its origin.
+type leaseListener struct{ *Table }
+
+func (t leaseListener) HandleNewSet(set *lease.Set) {
+	if o := t.getOrigin(set.OriginID); o != nil && (!set.IsProxy || !o.isLocal()) {
+		set.Owner, o.sets = o, append(o.sets, set)
+		set.IsObserved = o.tree.IsAwaitingStamp()
+		o.updateSets()
+		o.updateProxyIndex()
+		for _, p := range t.peers {
+			if p != nil {
+				set.SetChild(p.leases, o.isFeeding(p))
+			}
+		}
+	}
+}
+
+func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) {
+	o, isKnown := set.Owner.(*origin)
+	switch {
+	case !isKnown:
+		return
+	case set.IsProxy:
+		o.recordMemberAge(set, math.MaxUint64) // The IDs of a proxy set have no order.
+		o.handleProxyMemberChange(set, member)
+		return
+	case member.State == lease.Left && !mutation.IsActive(mutation.End):
+		if member.Handle != 0 && set.OriginID != t.config.RelayID {
+			t.departures = append(t.departures, t.getByHandle(member.Handle))
+		}
+		return
+	case member.Handle == 0:
+		o.listedAt = t.clock.Now
+		o.recordMemberAge(set, member.ID)
+		if p := o.byID[member.ID]; p != nil { // The claim has overtaken the set. A member of another process's set is another publication.
+			if member.Handle = p.getHandle(); !o.isLocal() {
+				o.removeByID(p)
+			}
+		}
+	}
+	switch p := t.getByHandle(member.Handle); {
+	case p == nil && member.State.IsStamped():
+		o.awaitClaims()
+	case p != nil:
+		p.setState(set, member.State)
+		if o.requestReview(); p.cancelWait() {
+			t.reportChange(p)
+		}
+	}
+}
+
+// ApplyLiveSets applies the versions that have arrived, and ends the publications that have left.
+// The first three loops are plain loads, so that the processor overlaps the cache misses of a whole batch.
+func (t *Table) ApplyLiveSets() {
+	t.isBatchingChanges = true
+	t.Leases.ApplyVersions()
+	for batch := range slices.Chunk(t.departures, 64) {
+		for _, p := range batch {
+			t.prefetchSum += int(p.position)
+		}
+		for _, p := range batch {
+			t.prefetchSum += len(p.GetName()) + len(p.origin.log.Entries) + int(p.origin.sweepAt)
+		}
+		for _, p := range batch {
+			if name := p.GetName(); name != "" {
+				t.prefetchSum += int(name[len(name)-1])
+			}
+			t.prefetchSum += int(p.getEntry().Flags) + int(p.origin.cohorts[0].memberCount)
+		}
+		for _, p := range batch {
+			p.origin.endPublication(p, true)
+		}
+	}
+	t.departures = truncateQueue(t.departures)
+	t.reportBatchedChanges()
+}
+
+// endPublication makes p a tombstone. isFlooded is true if a live set delivers the end to the peers, whose message then only releases state.
+func (o *origin) endPublication(p *Publication, isFlooded bool) {
+	if p.IsEnded() {
+		return
+	}
+	t, now := o.table, o.table.clock.Now
+	p.addToUncounted(-1)
+	o.detachEntry(p.getEntry())
+	p.setFlag(flagEnded, true)
+	p.editDetail().heardAt = now
+	if len(o.cursors) > 0 {
+		o.deferredEnds.AddPosition(p.position)
+		o.endsDueAt = min(o.endsDueAt, now+timing.EndDeferral)
+		if o.ScheduleReview(o.endsDueAt); !isFlooded {
+			o.releaseEnds(ClassEnds)
+		}
+	}
+	o.scheduleSweep(now + timing.Retention)
+	if t.statistics.TombstoneCount++; t.hasExcessTombstones() {
+		o.scheduleSweep(now)
+	}
+	p.endTwins()
+	t.reportChange(p)
+	if p.IsSubscribed() || t.reportsAllRoutes {
+		t.listener.HandleRouteChange(p)
+	}
+}
+
+func (t leaseListener) HandleRenewal(set *lease.Set) {
+	o := set.Owner.(*origin)
+	if o.tree.IsAwaitingStamp() {
+		o.tree.RequestReview()
+	}
+	o.handleNewEvidence()
+}
+
+func (o *origin) handleNewEvidence() {
+	o.hasNewEvidence = true
+	o.requestReview()
+}
+
+// HandleExpediteRequest sends the deferred ends. The peer may wait for a claim that arrived after the live set had ended its publication.
+func (t leaseListener) HandleExpediteRequest(set *lease.Set, _ *lease.Peer) {
+	if o, isKnown := set.Owner.(*origin); isKnown {
+		o.releaseEnds(ClassEnds)
+	}
+}
+
+// IsSetNeeded keeps the newest set of an origin for as long as its publications. A snapshot
+// after a long partition can end only the members that the relay remembers.
+func (t leaseListener) IsSetNeeded(set *lease.Set) bool {
+	o, isKnown := set.Owner.(*origin)
+	return isKnown && o.log.CountEntries() > 0 && set.GetHeardAt(chain.MaxHops) == o.getStampedAt(chain.MaxHops)
+}
+
+func (t leaseListener) HandleRemovedSet(set *lease.Set) {
+	o, isKnown := set.Owner.(*origin)
+	if !isKnown {
+		return
+	}
+	o.sets = slices.DeleteFunc(o.sets, func(other *lease.Set) bool { return other == set })
+	for index := range o.cohorts {
+		c := &o.cohorts[index]
+		c.listings = slices.DeleteFunc(c.listings, func(l listing) bool { return l.set == set })
+	}
+	o.requestTreeReview()
+	o.updateProxyIndex()
+	for _, member := range set.ListMembers() {
+		if member.Handle != 0 {
+			o.addByID(t.getByHandle(member.Handle))
+		}
+	}
+}
