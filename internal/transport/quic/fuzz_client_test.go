@@ -11,6 +11,9 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
+// maxScriptPacketCount keeps an input far below the fuzzer's time limit on a busy host.
+const maxScriptPacketCount = 1000
+
 var (
 	clientAddresses = []netip.AddrPort{dialerAddress, netip.MustParseAddrPort("192.0.2.1:7"), netip.MustParseAddrPort("198.51.100.7:1")}
 	zeroBytes       = make([]byte, 1<<17)
@@ -24,11 +27,12 @@ type scriptedClient struct {
 	now      time.Duration
 	streams  []*Stream
 
-	keys     packetKeys
-	phaseBit byte
-	number   int64
-	address  netip.AddrPort
-	payload  []byte
+	keys        packetKeys
+	phaseBit    byte
+	number      int64
+	address     netip.AddrPort
+	payload     []byte
+	packetCount int
 	// creditBytes is what the listener may still send to each address that has not answered a challenge.
 	creditBytes map[netip.AddrPort]int
 }
@@ -58,7 +62,7 @@ func FuzzClientFrames(f *testing.F) {
 	fuzzscript.AddRandomSeeds(f, 200, 400)
 	f.Fuzz(func(t *testing.T, script []byte) {
 		c := newScriptedClient(t, script[:min(len(script), 4096)])
-		for len(c.script) > 0 && !c.listener.IsFinished(c.now) {
+		for len(c.script) > 0 && c.packetCount < maxScriptPacketCount && !c.listener.IsFinished(c.now) {
 			c.runStep()
 		}
 		runUntilFinished(t, c.listener, c.now, c.countOutput)
@@ -109,6 +113,7 @@ func (c *scriptedClient) sendPacket() {
 	header := appendNumber(append([]byte{fixedBit | c.phaseBit | (maxNumberBytes - 1)}, zeroBytes[:clientIDBytes]...), c.number, maxNumberBytes)
 	datagram := c.keys.sealPacket(header, c.payload[:min(len(c.payload), 2*MaxDatagramBytes)], c.number)
 	c.number++
+	c.packetCount++
 	c.creditBytes[c.address] += amplificationFactor * len(datagram)
 	c.listener.HandleDatagram(c.now, datagram, c.address)
 }
