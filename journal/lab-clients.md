@@ -34,3 +34,19 @@ core-seconds. But a process with 19 observers sleeps between packets and pays a 
 
 The sample at time 0 now reads the CPU times after its own requests and collection, which had counted as steady load.
 With the [emulator](lab-emulator.md), the lab's steady cores with the release's relays went from 3.57, 3.51 and 3.35 to 3.34, 2.81 and 3.20.
+
+## Observers on shared event loops
+
+The announcement study measured 45% less CPU time in the lab's clients with all observers on the project's QUIC, polled on the loop, and without subscribers.
+Seven observers in eight now dial from shared loops. They keep their goroutine and its blocking read: an observer that decodes on the loop would delay the read times of 31 others.
+
+One pair of runs, side by side on a busy host, with 60 relays of the same build, 40,000 names and subscribers, in cores of the clients and the emulator together:
+
+| Phase | quic-go | Shared loops |
+| --- | --- | --- |
+| Steady | 1.20 | 1.12 |
+| 5,000 ends | 1.33 | 1.22 |
+| 5,000 starts | 1.65 | 1.37 |
+| Both | 1.67 | 1.52 |
+
+The relays' own CPU time differed by at most 3%. The emulator is unchanged.

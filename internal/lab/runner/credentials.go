@@ -22,6 +22,9 @@ type issuer struct {
 	clientTLS *tls.Config // May publish and subscribe to every name.
 }
 
+// commonHostName is in every relay's certificate, so that one TLS configuration can dial them all.
+const commonHostName = "relay.lab.test"
+
 // loadAuthority reads the CA in directory, or creates one in memory if directory is empty.
 func loadAuthority(directory string) (*identity.Authority, error) {
 	if directory == "" {
@@ -53,7 +56,7 @@ func newIssuer(authorityDirectory, directory string) (*issuer, error) {
 func (i *issuer) issueRelay(name string, address netip.Addr) (identity.Files, error) {
 	pathPrefix := filepath.Join(i.directory, name)
 	files := identity.Files{CA: filepath.Join(i.directory, "ca.pem"), Certificate: pathPrefix + ".crt", Key: pathPrefix + ".key"}
-	keyPair, err := i.authority.IssueRelay(name, []string{address.String()}, certificateLifetime)
+	keyPair, err := i.authority.IssueRelay(name, []string{address.String(), commonHostName}, certificateLifetime)
 	if err != nil {
 		return files, err
 	}

@@ -24,6 +24,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/lab/history"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
+	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
@@ -53,6 +54,7 @@ type run struct {
 	issuer                        *issuer
 	cluster                       *cluster // Nil on one machine.
 	network                       *network
+	observerEndpoints             []*quicloop.Endpoint
 	relaySpawner                  *spawner
 	routeSampler                  routeSampler
 	relayEnvironment              []string
@@ -123,6 +125,10 @@ func (r *run) runMesh(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { _ = unix.Munmap(announceLogs) }()
+	defer r.stopObserverLoops()
+	if err := r.startObserverLoops(); err != nil {
+		return err
+	}
 	if err := r.createRelays(announceLogs); err != nil {
 		return err
 	}
