@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -275,5 +277,23 @@ func TestOnlyExpensivePacketsAreDroppedBeforeDecryption(t *testing.T) {
 		assert.Equal(t, test.isExpensive, p.listener.GetStatistics().PacketsReceived-previousCount < packetCount, name)
 		assert.NoError(t, p.listener.GetError(), name)
 		assert.False(t, p.listener.budget.isExhausted(p.now+time.Second), name)
+	}
+}
+
+func TestStalledEndOfAFinishedStreamKeepsNoSharedArray(t *testing.T) {
+	for _, lacksCredit := range []bool{false, true} {
+		p := connectClient(t, time.Millisecond)
+		output := p.sendToClient(t, 10_000)
+		if lacksCredit {
+			output.output.limit = 9900
+		} else {
+			p.dialer.Abort(ErrIdleTimeout)
+		}
+		array := weak.Make(&output.output.shared[0].data[0])
+		output.Finish()
+		p.advanceTime(time.Second)
+		runtime.GC()
+		assert.Nil(t, array.Value())
+		assert.False(t, output.output.isComplete)
 	}
 }

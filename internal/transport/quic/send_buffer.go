@@ -34,6 +34,15 @@ func (b *sendBuffer) appendSharedData(data []byte) {
 	b.endOffset += int64(len(data))
 }
 
+// copySharedData replaces the references by copies of their unacknowledged bytes.
+func (b *sendBuffer) copySharedData() {
+	var copied byteQueue
+	copied.growTo(int(b.endOffset - b.acknowledgedOffset))
+	b.appendInterval(copied.data[:0], interval{b.acknowledgedOffset, b.endOffset})
+	b.queue.releaseBlock()
+	b.queue, b.shared = copied, nil
+}
+
 // locateOffset returns the contiguous bytes from offset on, and the counts of whole shared slices and of queued bytes below offset.
 func (b *sendBuffer) locateOffset(offset int64) (data []byte, sharedCount, queuedBytes int) {
 	sharedCount, _ = slices.BinarySearchFunc(b.shared, offset+1, func(s sharedSlice, end int64) int { return cmp.Compare(s.offset+int64(len(s.data)), end) })

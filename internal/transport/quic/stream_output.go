@@ -48,7 +48,7 @@ func (s *Stream) Queue(data []byte) error {
 	return nil
 }
 
-// QueueShared is Queue for data that nobody changes any more. It keeps a reference until the peer has acknowledged data.
+// QueueShared is Queue for data that nobody changes any more. It keeps a reference at most until the peer has acknowledged data.
 func (s *Stream) QueueShared(data []byte) error {
 	if len(data) < minSharedBytes || s.GetWriteError() != nil {
 		return s.Queue(data)
@@ -155,6 +155,10 @@ func (s *Stream) queueResetIfDue() {
 func (s *Stream) scheduleOutput() {
 	output, scheduler := &s.output, &s.connection.streams.scheduler
 	unsentBytes := s.GetUnsentBytes()
+	// No owner cancels a finished stream, so a peer that stalls its last bytes would keep each whole shared array.
+	if output.isFinished && len(output.shared) > 0 && (len(output.lost) > 0 || output.endOffset > output.limit) {
+		output.copySharedData()
+	}
 	hasFrame := len(output.lost) > 0 || unsentBytes > 0 && output.sentOffset < output.limit || unsentBytes == 0 && output.isFinPending
 	switch {
 	case s.connection.closure.err != nil:
