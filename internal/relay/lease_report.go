@@ -2,6 +2,7 @@ package relay
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/claims"
@@ -24,13 +25,16 @@ var clockReadingLimit = quicloop.RateLimit{Interval: time.Second / 10, BurstCoun
 // Relay.mutex guards it.
 type leaseReporter struct {
 	relay      *Relay
-	prefix     string // Absolute.
 	statesRuns bool
 	omitsNames bool // It is a v1.StreamLeasedIDs.
 	// heardAt has the reported lease of the origin of each broadcast that the stream has started and not ended.
 	heardAt map[uint64]timing.Time
 	// aliases has the same for the aliases of each such origin that the stream has used. It is usually nil.
 	aliases map[uint64]map[uint64]timing.Time
+	// startLeases must precede the output that is being written, which has a start if hasStart.
+	startLeases []v1.Lease
+	startedIDs  []v1.OriginAndID // They replace its starts if omitsNames.
+	hasStart    bool
 	// clockOffset is at most the client's time minus the relay's.
 	clockOffset   time.Duration
 	clockReadings quicloop.TokenBucket
@@ -50,7 +54,7 @@ func (c *client) serveLeasedAnnouncements(stream transport.Stream, omitsNames bo
 	}
 	clearReadDeadline(stream)
 	reporter := &leaseReporter{
-		relay: c.relay, prefix: v1.JoinPath(c.grant.Root, request.Prefix), statesRuns: c.session.GetProtocol() == transport.ProtocolClient,
+		relay: c.relay, statesRuns: c.session.GetProtocol() == transport.ProtocolClient,
 		heardAt: map[uint64]timing.Time{}, clockOffset: -c.relay.clock.ReadElapsed(), omitsNames: omitsNames,
 	}
 	c.serveAnnouncements(stream, request, reporter)
@@ -86,59 +90,66 @@ func (l *leaseReporter) scheduleEarlyReport(delay time.Duration) {
 	}
 }
 
-// convertOutputLocked returns the messages to send for the ANNOUNCE messages that sources
-// wrote to output. isComplete is set if they have no further output.
-func (l *leaseReporter) convertOutputLocked(output []byte, sources []announceSource, isComplete bool) []byte {
-	var message v1.Announce
-	var converted, name []byte
-	var leases []v1.Lease
-	var started []v1.OriginAndID
-	now := l.relay.clock.ReadElapsed()
-	for len(output) > 0 {
-		output = output[parseWatcherOutput(output, &message):]
-		if message.Active {
-			name = v1.AppendJoinedPath(name[:0], l.prefix, message.Suffix)
-			p := l.relay.node.Announcer.FindAnnounced(name)
-			originID, aliasID := p.GetOriginID(), getOriginAlias(p)
-			reportedAt, isKnown := l.heardAt[originID]
-			if !isKnown {
-				leases = l.appendOriginLeasesLocked(leases, originID, sources, now)
-			}
-			if aliasID != originID {
-				if reportedAt, isKnown = l.aliases[originID][aliasID]; !isKnown {
-					leases = append(leases, l.setAliasLeaseLocked(originID, aliasID, p.GetHeardAt(), now))
-				}
-			}
-			if heardAt := p.GetHeardAt(); isKnown && (heardAt < reportedAt || now-reportedAt >= timing.FreshAge) {
-				leases = append(leases, newLease(aliasID, p.ID, now-heardAt))
-			}
-			if l.omitsNames {
-				if p.HasUniqueID() {
-					started = append(started, v1.OriginAndID{OriginID: originID, ID: p.ID})
-				}
-				continue
-			}
-			if message.Hops = append(message.Hops[:1], aliasID); l.statesRuns && p.GetRun() != 0 {
-				message.Hops = append(message.Hops, uint64(p.GetRun()))
-			}
-		}
-		converted = v1.AppendAnnounce(converted, message.Active, message.Suffix, message.Hops)
+// appendHopsLocked is the announce.WatcherConfig.AppendHops of sources. It adds the leases that the start of p needs to startLeases.
+func (l *leaseReporter) appendHopsLocked(hops []uint64, p *claims.Publication, sources []announceSource) []uint64 {
+	now, originID, aliasID := l.relay.node.Table.GetTime(), p.GetOriginID(), getOriginAlias(p)
+	reportedAt, isKnown := l.heardAt[originID]
+	if l.hasStart = true; !isKnown {
+		l.startLeases = l.appendOriginLeasesLocked(l.startLeases, originID, sources, now)
 	}
-	// A start follows its first lease.
-	report := v1.LeaseReport{ClientMilliseconds: uint64(max(0, (now + l.clockOffset).Milliseconds())), Leases: leases}
-	output = v1.AppendIDLists(append(v1.AppendLeaseReport(nil, report), converted...), started)
+	if aliasID != originID {
+		if reportedAt, isKnown = l.aliases[originID][aliasID]; !isKnown {
+			l.startLeases = append(l.startLeases, l.setAliasLeaseLocked(originID, aliasID, p.GetHeardAt(), now))
+		}
+	}
+	if heardAt := p.GetHeardAt(); isKnown && (heardAt < reportedAt || now-reportedAt >= timing.FreshAge) {
+		l.startLeases = append(l.startLeases, newLease(aliasID, p.ID, now-heardAt))
+	}
+	if l.omitsNames && p.HasUniqueID() {
+		l.startedIDs = append(l.startedIDs, v1.OriginAndID{OriginID: originID, ID: p.ID})
+	}
+	if hops = append(v1.AppendSubscriberHops(hops, p.ID, nil, 0)[:len(hops)+1], aliasID); l.statesRuns && p.GetRun() != 0 {
+		hops = append(hops, uint64(p.GetRun()))
+	}
+	return hops
+}
+
+// addReportsLocked adds the reports to the ANNOUNCE messages that sources have just written to output.
+// isComplete is set if they have no further output.
+func (l *leaseReporter) addReportsLocked(output []byte, sources []announceSource, isComplete bool) []byte {
+	r, now := l.relay, l.relay.node.Table.GetTime()
+	report := v1.LeaseReport{ClientMilliseconds: uint64(max(0, (now + l.clockOffset).Milliseconds())), Leases: l.startLeases}
+	if l.omitsNames {
+		output, l.startedIDs = v1.AppendIDLists(removeStarts(output), l.startedIDs), nil
+	}
+	output = slices.Insert(output, 0, v1.AppendLeaseReport(nil, report)...) // A start follows its first lease.
 	// A lease must not overtake an end that it no longer covers. The ends of all sources precede any start.
-	if l.isReportDue && (isComplete || message.Active) {
-		report.Leases, l.isReportDue = leases[:0], false
+	if l.isReportDue && (isComplete || l.hasStart) {
+		report.Leases, l.isReportDue = r.reports.spareLeases[:0], false
 		for originID := range l.heardAt {
 			report.Leases = l.appendOriginLeasesLocked(report.Leases, originID, sources, now)
 		}
-		output = v1.AppendLeaseReport(output, report)
+		output, r.reports.spareLeases = v1.AppendLeaseReport(output, report), report.Leases
 		if delay := getDelayToLeaseEnd(report.Leases); delay < reportInterval {
 			l.scheduleEarlyReport(delay)
 		}
 	}
+	l.startLeases, l.hasStart = nil, false
 	return output
+}
+
+// removeStarts keeps only the ends of a watcher's output.
+func removeStarts(output []byte) []byte {
+	var message v1.Announce
+	ends := output[:0]
+	for len(output) > 0 {
+		byteCount := parseWatcherOutput(output, &message)
+		if !message.Active {
+			ends = append(ends, output[:byteCount]...)
+		}
+		output = output[byteCount:]
+	}
+	return ends
 }
 
 // appendOriginLeasesLocked appends the leases of the started publications that lag behind their origin,

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // A packet costs ten times as much as a lease report, so all leased streams of a session report together.
@@ -83,7 +84,7 @@ func (w *announceWriter) sendReportLocked() {
 	if l.isReportDue = len(l.heardAt) > 0 && w.sources != nil; !l.isReportDue || w.isWriting {
 		return
 	}
-	report := l.convertOutputLocked(nil, w.sources, true)
+	report := l.addReportsLocked(w.client.loop.buffer[:0], w.sources, true)
 	if l.queuedBytes += len(report); l.queuedBytes <= maxQueuedReportBytes {
 		_ = w.stream.QueueOutput(report, false) // The next tracked output finds the same error.
 	} else {
@@ -95,6 +96,7 @@ func (w *announceWriter) sendReportLocked() {
 
 // reportLoad makes new leased streams wait while the reports of the existing ones are late. Relay.mutex guards it.
 type reportLoad struct {
+	spareLeases []v1.Lease // The memory of the last report.
 	streamCount int
 	lateUntil   timing.Time
 	isFull      bool

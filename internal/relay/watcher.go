@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/announce"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
@@ -105,10 +106,17 @@ func (w *announceWriter) handleEndLocked(error) {
 
 func (w *announceWriter) addWatchersLocked(request v1.AnnounceRequest, prefixes []string) {
 	r := w.client.relay
+	var appendHops func([]uint64, *claims.Publication) []uint64
+	if w.leases != nil {
+		appendHops = func(hops []uint64, p *claims.Publication) []uint64 {
+			return w.leases.appendHopsLocked(hops, p, w.sources)
+		}
+	}
 	for _, prefix := range prefixes {
 		suffixPrefix, _ := v1.CutPrefix(prefix, request.Prefix)
 		w.sources = append(w.sources, announceSource{suffixPrefix: suffixPrefix, watcher: r.node.Announcer.AddWatcher(announce.WatcherConfig{
-			Prefix: v1.JoinPath(w.client.grant.Root, prefix), ExcludeHop: request.ExcludeHop, RepeatsStarts: w.leases != nil, Wake: w.startWritingLocked,
+			Prefix: v1.JoinPath(w.client.grant.Root, prefix), ExcludeHop: request.ExcludeHop,
+			RepeatsStarts: w.leases != nil, AppendHops: appendHops, Wake: w.startWritingLocked,
 		})})
 		w.client.watchers = append(w.client.watchers, w.sources[len(w.sources)-1].watcher)
 	}
@@ -186,7 +194,7 @@ func (w *announceWriter) takeOutputLocked(buffer []byte) []byte {
 	}
 	output := w.appendMessagesLocked(buffer, endLimit, limit)
 	if w.isScanning = w.isScanning || isScanning; w.leases != nil && w.sources != nil {
-		output = w.leases.convertOutputLocked(output, w.sources, len(output) < limit)
+		output = w.leases.addReportsLocked(output, w.sources, len(output) < limit)
 	}
 	return output
 }

@@ -16,6 +16,8 @@ type WatcherConfig struct {
 	ExcludeHop uint64 // Broadcasts whose hop list has this ID are not started. Zero for none.
 	// RepeatsStarts asks for another Active, without an Ended, when a twin from another origin continues a broadcast.
 	RepeatsStarts bool
+	// AppendHops, if not nil, supplies the hop list of each start, for which HasStarted holds by then.
+	AppendHops func(hops []uint64, p *claims.Publication) []uint64
 	// Wake asks for AppendOutput to be called. It is not called again before that.
 	Wake func()
 }
@@ -243,7 +245,13 @@ func (w *Watcher) appendStart(output []byte, p *claims.Publication, isRestart bo
 		if suffix == "" {
 			w.ShownID = p.ID
 		}
-		a.hops = v1.AppendSubscriberHops(a.hops[:0], p.ID, chain, relayID)
+		if w.config.AppendHops != nil {
+			a.hops = w.config.AppendHops(a.hops[:0], p)
+		} else if excluded != 0 { // Such a client splices only routes with the same first hop.
+			a.hops = v1.AppendSubscriberHops(a.hops[:0], p.GetRun().GetFirstHop(p.ID), chain, relayID)
+		} else {
+			a.hops = v1.AppendSubscriberHops(a.hops[:0], p.ID, chain, relayID)
+		}
 		return v1.AppendAnnounce(output, true, []byte(suffix), a.hops)
 	}
 	return output

@@ -73,8 +73,10 @@ func (s *Session) admitRequest(ctx context.Context, accept func(context.Context)
 			return nil, err
 		}
 	}
+	s.isOverRate = false // After an error of accept, the next caller may already be running.
 	stream, err := accept(ctx)
-	if s.isOverRate = err == nil && s.Conn != nil && !s.freeRequests.TakeToken(time.Since(s.startTime), freeRequestLimit); err == nil {
+	if err == nil {
+		s.isOverRate = s.Conn != nil && !s.freeRequests.TakeToken(time.Since(s.startTime), freeRequestLimit)
 		s.memoryGuard.WaitForMemory(s.Context())
 	}
 	return stream, err
@@ -129,7 +131,13 @@ func (l *Listener) deliverSession(session *Session, grant auth.Grant) {
 	l.mutex.Lock()
 	l.sessions[session], session.startTime = struct{}{}, time.Now()
 	l.mutex.Unlock()
+	if session.Conn != nil {
+		l.loopSessionCount.Add(1)
+	}
 	context.AfterFunc(session.Context(), func() {
+		if session.Conn != nil {
+			l.loopSessionCount.Add(-1)
+		}
 		session.Quota.Close()
 		l.mutex.Lock()
 		defer l.mutex.Unlock()

@@ -26,6 +26,10 @@ const (
 	maxShortageDuration = 500 * time.Millisecond
 )
 
+// loopSessionsPerReserve sessions of an event loop need the reserve of one of a blocking transport. They have no goroutine
+// stacks to scan, and no run queue in which acknowledgements would wait.
+const loopSessionsPerReserve = 16
+
 // cpuSample is the state of the process at one time.
 type cpuSample struct {
 	time    time.Time

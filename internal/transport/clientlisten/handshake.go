@@ -1,6 +1,7 @@
 package clientlisten
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -26,6 +27,8 @@ const (
 	guaranteedHandshakeBurst = 100
 	// retryIntervalPerCore is about the CPU time of a new session.
 	retryIntervalPerCore = 1250 * time.Microsecond
+	// loopRetryIntervalPerCore is the same on an event loop.
+	loopRetryIntervalPerCore = 700 * time.Microsecond
 )
 
 var errShortOfCPU = &quota.Refusal{Reason: quota.ReasonHandshakes, Description: "the relay has no CPU time for a new session"}
@@ -86,14 +89,15 @@ func (p *pendingSet) needsAddressValidation() bool {
 // retrySchedule gives each refused client a time of its own to return. A herd then returns as
 // fast as it can be served, and its refusals do not take the CPU time that its handshakes need.
 type retrySchedule struct {
-	mutex    sync.Mutex
-	lastTime time.Time
+	intervalPerCore time.Duration // Zero means retryIntervalPerCore.
+	mutex           sync.Mutex
+	lastTime        time.Time
 }
 
 func (s *retrySchedule) reserveDelay(now time.Time) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delay := max(s.lastTime.Sub(now), 0) + retryIntervalPerCore/time.Duration(runtime.GOMAXPROCS(0))
+	delay := max(s.lastTime.Sub(now), 0) + cmp.Or(s.intervalPerCore, retryIntervalPerCore)/time.Duration(runtime.GOMAXPROCS(0))
 	if delay > clientquic.MaxRetryDelay {
 		return clientquic.MaxRetryDelay - rand.N(clientquic.MaxRetryDelay/2)
 	}
@@ -119,8 +123,9 @@ func (l *Listener) checkCapacity() *quota.Refusal {
 	if l.isFull.Load() {
 		return errShortOfCPU
 	}
-	sessionCount := l.countSessions()
-	if l.cpuBudget.hasSpareCPU(sessionCount) || sessionCount < minSessionsPerCore*runtime.GOMAXPROCS(0) && l.guaranteedHandshakes.Allow() {
+	sessionCount, loopSessionCount := l.countSessions(), int(l.loopSessionCount.Load())
+	if l.cpuBudget.hasSpareCPU(sessionCount-loopSessionCount+loopSessionCount/loopSessionsPerReserve) ||
+		sessionCount < minSessionsPerCore*runtime.GOMAXPROCS(0) && l.guaranteedHandshakes.Allow() {
 		return nil
 	}
 	return errShortOfCPU

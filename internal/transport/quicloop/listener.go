@@ -52,10 +52,13 @@ type Admission struct {
 
 // listener is the state of incoming connections until their handshake is over.
 type listener struct {
-	dials             map[string]*admittedDial // By the dialer's choice of the destination ID.
-	waiting           []*admittedDial          // In the order of their latest datagrams.
-	handshakes        []*Conn                  // Oldest first.
-	failed            []*Conn                  // Oldest first.
+	dials      map[string]*admittedDial // By the dialer's choice of the destination ID.
+	waiting    []*admittedDial          // In the order of their latest datagrams.
+	handshakes []*Conn                  // Oldest first.
+	failed     []*Conn                  // Oldest first.
+	// These count the dials that were refused, answered with a Retry, or forged.
+	failures          TokenBucket
+	addressFailures   RateTable
 	tlsJobCount       int
 	lastIterationTime time.Duration
 	isDeferred        bool // It belongs to the loop goroutine.
@@ -109,10 +112,18 @@ func (e *Endpoint) handleFirstDatagramLocked(now time.Duration, header *quic.Hea
 
 // admitDialLocked returns nil unless the dial is admitted.
 func (e *Endpoint) admitDialLocked(now time.Duration, header *quic.Header, path udploop.Path) *admittedDial {
+	if e.servesClients() && !e.listener.canAffordFailure(now, path.Remote) {
+		return nil
+	}
 	originalID, destinationID := header.VerifyRetryToken(now, path.Remote), string(header.DestinationID)
 	admission := e.options.AdmitDial(IncomingDial{
 		Time: now, Source: path.Remote, DestinationID: destinationID, IsValidated: originalID != nil, WaitingCount: len(e.listener.waiting),
 	})
+	if admission.HandleResult == nil {
+		e.listener.countFailure(now, path.Remote)
+	} else if len(e.listener.waiting) >= maxTLSJobs { // One source must not fill the backlog before its dials turn out to be forged.
+		FindBucket(&e.listener.addressFailures, path.Remote).TakeToken(now, addressFailureLimit)
+	}
 	switch {
 	case admission.NeedsRetry:
 		e.loop.batch.AddDatagram(len(quic.AppendRetry(e.loop.getBufferLocked(), now, header, path.Remote)), path)
@@ -170,6 +181,7 @@ func (e *Endpoint) startHandshakeLocked(now time.Duration, index int) {
 		}
 	}
 	if dial.datagrams = nil; dial.conn == nil {
+		l.countFailure(now, dial.Remote)
 		e.finishDialLocked(dial)
 	} else {
 		dial.conn.advanceLocked(now)
@@ -189,11 +201,7 @@ func (e *Endpoint) hasPrecedingDialLocked(dial *admittedDial) bool {
 
 // acceptConnectionLocked sets dial.conn if datagram is authentic.
 func (e *Endpoint) acceptConnectionLocked(now time.Duration, dial *admittedDial, datagram []byte) {
-	defer func() {
-		if value := recover(); value != nil {
-			_ = reportPanic(value, dial.Remote) // There is no connection to end.
-		}
-	}()
+	defer recoverPanic(dial.Remote)
 	l := &e.listener
 	connection := quic.Accept(now, &e.options.Config, datagram, dial.Remote)
 	if connection == nil {

@@ -1,6 +1,7 @@
 package quicloop
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"testing"
 	"time"
@@ -77,4 +78,22 @@ func TestRareIterationsStartSeveralHandshakes(t *testing.T) {
 	require.Len(t, listener.listener.handshakes, 1)
 	listener.startHandshakesLocked(time.Second)
 	require.Len(t, listener.listener.handshakes, 1+maxHandshakeBatch)
+}
+
+func TestForgedDialsOfOneAddressNeitherFillTheBacklogNorCostMuch(t *testing.T) {
+	listener, dialer := newBacklog(t), newBacklog(t)
+	listener.options.Config.Clients = quic.NewClientProfile(0, 1)
+	admittedCount := 0
+	listener.options.AdmitDial = func(IncomingDial) Admission {
+		admittedCount++
+		return Admission{HandleResult: func(*Conn) {}}
+	}
+	forged := dialer.startDial(9)
+	for index := range uint32(10_000) {
+		binary.BigEndian.PutUint32(forged[6:], index) // The destination ID.
+		if listener.receiveDatagram(1, forged); index%1000 == 999 {
+			require.Empty(t, listener.startHandshakes())
+		}
+	}
+	require.Equal(t, maxTLSJobs+addressFailureLimit.BurstCount, admittedCount)
 }

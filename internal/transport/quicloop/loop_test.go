@@ -83,16 +83,10 @@ func TestLoopServesItsOtherEndpointsAfterTheFirstIsClosed(t *testing.T) {
 	shared.RunLoop(func() time.Time { return time.Time{} }) // It returns because the loop has ended.
 }
 
-type panickingObserver struct{ hasPanicked bool }
+type panickingObserver struct{}
 
-func (o *panickingObserver) NotifyWritable() {}
-
-func (o *panickingObserver) NotifyReadable() {
-	if !o.hasPanicked {
-		o.hasPanicked = true
-		panic("defect")
-	}
-}
+func (*panickingObserver) NotifyWritable() {}
+func (*panickingObserver) NotifyReadable() { panic("defect") }
 
 func TestPanicEndsOnlyItsConnection(t *testing.T) {
 	listener, dialer := startEndpoint(t, NewLoop()), startEndpoint(t, NewLoop())

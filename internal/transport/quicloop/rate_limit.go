@@ -2,6 +2,7 @@ package quicloop
 
 import (
 	"hash/maphash"
+	"net/netip"
 	"time"
 )
 
@@ -41,4 +42,19 @@ type RateTable [512]TokenBucket
 // FindBucket returns the bucket of source.
 func FindBucket[Source comparable](table *RateTable, source Source) *TokenBucket {
 	return &table[maphash.Comparable(bucketSeed, source)%uint64(len(table))]
+}
+
+// A dial that fails costs about 20 µs. Beyond these limits, an endpoint for clients ignores dials, which their senders repeat.
+var (
+	addressFailureLimit  = RateLimit{time.Second / 64, 32}
+	endpointFailureLimit = RateLimit{time.Second / 10_000, 10_000}
+)
+
+func (l *listener) canAffordFailure(now time.Duration, source netip.AddrPort) bool {
+	return l.failures.HasToken(now, endpointFailureLimit) && FindBucket(&l.addressFailures, source).HasToken(now, addressFailureLimit)
+}
+
+func (l *listener) countFailure(now time.Duration, source netip.AddrPort) {
+	l.failures.TakeToken(now, endpointFailureLimit)
+	FindBucket(&l.addressFailures, source).TakeToken(now, addressFailureLimit)
 }
