@@ -12,6 +12,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 )
 
 // The memory that a client can make the relay hold outside the limits of the table and the cache.
@@ -71,6 +72,10 @@ func (l *Listener) shedHeavySessions(excessBytes int64) bool {
 	var totalBytes int64
 	for _, c := range l.listCandidates() {
 		streamCount, unreadBytes := c.GetBacklog()
+		if conn, isOnLoop := c.Session.(*quicloop.ClientConn); isOnLoop {
+			outputCount, outputBytes := conn.GetHeldOutput()
+			c.heldBytes += int64(outputCount)*streamBytes + outputBytes
+		}
 		if c.heldBytes += int64(streamCount)*streamBytes + unreadBytes; c.heldBytes >= minHeavyBytes {
 			heavy, totalBytes = append(heavy, c), totalBytes+c.heldBytes
 		}

@@ -91,6 +91,13 @@ func (c *ClientConn) GetBacklog() (streamCount int, unreadBytes int64) {
 	return c.connection.GetBacklog()
 }
 
+// GetHeldOutput is that of quic.Connection.
+func (c *ClientConn) GetHeldOutput() (streamCount int, byteCount int64) {
+	c.loop.mutex.Lock()
+	defer c.loop.mutex.Unlock()
+	return c.connection.GetHeldOutput()
+}
+
 // Done is closed once the connection has ended, which with HTTP/3 can be a second after its session.
 func (c *ClientConn) Done() <-chan struct{} {
 	c.loop.mutex.Lock()
