@@ -62,7 +62,7 @@ They were found by a search of issue trackers, so the list may be incomplete.
 | --- | --- |
 | `FuzzClientFrames` | A PATH_CHALLENGE from a new address got four times its size. Lost retirements exceeded their limit. |
 | `FuzzTransfer` | A migration stalled for 20 s: the challenge's backoff started from a probe timeout that the outage had inflated. |
-| An independent model's review | A client that withheld one acknowledgement held 134 MB of sent data, and one without stream credit 180 MB of ended streams. Each MAX_DATA visited all blocked streams. Packets of 1-byte frames cost 0.3 ms each and stopped another tenant for 11 s. An old skipped number could be acknowledged, and a key be used without limit. |
+| An independent model's review | A client that withheld one acknowledgement held 134 MB of sent data, and one without stream credit 180 MB of ended streams. A window that ended 100 bytes before the end of each group kept whole shared frames: 641 MiB in 40 s. Each MAX_DATA visited all blocked streams. Packets of 1-byte frames cost 0.3 ms each and stopped another tenant for 11 s. An old skipped number could be acknowledged, and a key be used without limit. |
 
 All are fixed. The fuzzers missed the review's finds because their invariants bounded what a client sends, but neither what it makes the relay keep sending nor the time per packet.
 

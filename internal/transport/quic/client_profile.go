@@ -27,6 +27,7 @@ const (
 type ClientProfile struct {
 	shardIndex, shardCount int
 	idCipher               cipher.Block
+	budget                 workBudget // Of all connections.
 	lastSerial             uint64
 	block                  [aes.BlockSize]byte
 }

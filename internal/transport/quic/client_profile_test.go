@@ -297,3 +297,21 @@ func TestStalledEndOfAFinishedStreamKeepsNoSharedArray(t *testing.T) {
 		assert.False(t, output.output.isComplete)
 	}
 }
+
+func TestManyExpensiveClientsTogetherGetPartOfACore(t *testing.T) {
+	const packetCost, duration = 300 * time.Microsecond, 10 * time.Second
+	config := newClientConfig()
+	connections := make([]*Connection, 200)
+	var totalCost time.Duration
+	for now, step := time.Duration(0), 0; now < duration; now, step = now+packetCost, step+1 {
+		index := step % len(connections)
+		if connections[index] == nil || index == 0 { // One of them keeps reconnecting.
+			connections[index] = newConnection(now, config, dialerAddress, false)
+		}
+		if c := connections[index]; !c.budget.isExhausted(now) {
+			c.inputCost, totalCost = packetCost, totalCost+packetCost
+			c.chargeDatagram(now, MaxDatagramBytes)
+		}
+	}
+	assert.Less(t, totalCost, duration/3)
+}

@@ -30,7 +30,7 @@ func (c *Connection) HandleDatagram(now time.Duration, datagram []byte, source n
 			datagram = datagram[header.packetBytes:]
 		}
 	}
-	if c.config.Clients != nil && c.budget.isExhausted(now) {
+	if c.budget.isExhausted(now) {
 		return
 	}
 	c.statistics.BytesReceived += uint64(len(datagram))
@@ -38,7 +38,7 @@ func (c *Connection) HandleDatagram(now time.Duration, datagram []byte, source n
 	for rest := datagram; len(rest) > 0 && c.closure.err == nil; {
 		rest = c.handleFirstPacket(now, rest, source)
 	}
-	c.budget.chargeDatagram(now, c.inputCost, len(datagram))
+	c.chargeDatagram(now, len(datagram))
 	if c.handshake != nil {
 		c.handleEarlyPackets(now)
 	}

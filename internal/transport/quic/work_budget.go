@@ -11,6 +11,10 @@ const (
 	freeCostPerByte   = 16 * time.Nanosecond
 	maxWorkBurst      = 50 * time.Millisecond
 	workBudgetDivisor = 50 // A client gets 1/50 of a core beyond freeCostPerByte.
+	// Beyond the budgets of endpointBudgetFactor clients, an endpoint charges overloadFactor times
+	// as much. Otherwise many connections, or one that reconnects for a new burst, could use its whole core.
+	endpointBudgetFactor = 5
+	overloadFactor       = 100
 )
 
 // workBudget keeps a client whose packets are valid but expensive from delaying the
@@ -25,6 +29,19 @@ func (b *workBudget) isExhausted(now time.Duration) bool {
 	return b.repaidTime-now > workBudgetDivisor*maxWorkBurst
 }
 
-func (b *workBudget) chargeDatagram(now, cost time.Duration, datagramBytes int) {
-	b.repaidTime = max(b.repaidTime, now) + workBudgetDivisor*max(cost-time.Duration(datagramBytes)*freeCostPerByte, 0)
+func (b *workBudget) chargeWork(now, cost time.Duration) {
+	b.repaidTime = max(b.repaidTime, now) + workBudgetDivisor*cost
+}
+
+func (c *Connection) chargeDatagram(now time.Duration, datagramBytes int) {
+	excessCost, profile := c.inputCost-time.Duration(datagramBytes)*freeCostPerByte, c.config.Clients
+	if excessCost <= 0 || profile == nil {
+		return
+	}
+	if profile.budget.isExhausted(now) {
+		excessCost *= overloadFactor
+	} else {
+		profile.budget.chargeWork(now, excessCost/endpointBudgetFactor)
+	}
+	c.budget.chargeWork(now, excessCost)
 }
