@@ -4,7 +4,11 @@ package publisher
 func (r *Registry) ReplaceID(id uint64) { r.replaceID(id, id, runRestarted) }
 
 // HandleOutranked records that a standby of a publication has moved, and got a higher ID for lack of its earlier one.
-func (r *Registry) HandleOutranked(id uint64) { r.outrankedIDs = append(r.outrankedIDs, id) }
+func (r *Registry) HandleOutranked(id uint64) {
+	if p := r.publications[id]; p != nil && (p.hasPredecessor || r.isTableComplete()) { // Otherwise it may be such a standby itself.
+		r.outrankedIDs = append(r.outrankedIDs, id)
+	}
+}
 
 // restoreRanks continues each outranked publication under the highest ID of its name.
 func (r *Registry) restoreRanks() {

@@ -59,13 +59,15 @@ func (r Run) replaceKind(kind Run) Run {
 	return r&^runKindMask | kind
 }
 
+// isTableComplete is false while publications of the previous process can have a lease. Their claims do not return to this relay.
+func (r *Registry) isTableComplete() bool { return r.clock.Now-r.clock.StartedAt >= timing.Lease }
+
 // findRun returns the Run of a start among the records of its name, and the ID of the publication that it continues, or 0.
 func (s *Session) findRun(records []Record, hopID uint64) (run Run, continuedID uint64) {
 	if hopID != s.lastHopID {
 		s.lastHopID, s.lastRun = hopID, computeRun(s.config.Credential, hopID)
 	}
-	// A process that has just started lacks the publications of its predecessor, whose claims do not return to it.
-	isTableComplete, hasEnded := s.registry.clock.Now-s.registry.clock.StartedAt >= timing.Lease, false
+	isTableComplete, hasEnded := s.registry.isTableComplete(), false
 	for _, record := range records {
 		switch {
 		case !record.Run.hasSamePublisher(s.lastRun):
