@@ -49,7 +49,7 @@ type movingClient struct {
 	hasOneAddress bool
 	hasLeft       bool
 	sessions      []*publisher // Oldest first.
-	truth         *publication // Of all of its IDs.
+	run           publication  // It has the publishers of all of its IDs.
 }
 
 func newMoves(seed uint64, schedule *trace.Trace) (m moves) {
@@ -76,10 +76,7 @@ func (s *simulation) applyClientEvent(event *trace.Event) {
 		s.recordEvent(trace.Event{Type: trace.Unpublish, Time: s.now, Relay: event.Relay, Name: event.Name})
 		return
 	}
-	c := &movingClient{
-		simulation: s, name: event.Name, hopID: 1 + s.moveRandom.Uint64N(1<<52), hasOneAddress: s.moveRandom.drawBool(0.3),
-		truth: &publication{lastEnds: map[*relay]observedEnd{}},
-	}
+	c := &movingClient{simulation: s, name: event.Name, hopID: 1 + s.moveRandom.Uint64N(1<<52), hasOneAddress: s.moveRandom.drawBool(0.3)}
 	s.movingClients[key], s.lastChanges[event.Name] = c, s.now
 	c.addSession(p)
 	c.scheduleStep(s.moveRandom.drawDuration(0, maxMoveInterval), c.moveInGoodOrder)

@@ -64,10 +64,11 @@ func (s *simulation) registerID(session *publisher, id uint64) {
 		s.namesByPublication[[2]uint64{origin.id, session.publicationID}] = session.name
 	}
 	key := publicationKey{nameIndex, session.publicationID}
-	if s.publications[key] == nil && session.client != nil {
-		s.publications[key] = session.client.truth
-	} else if s.publications[key] == nil {
+	if s.publications[key] == nil {
 		s.publications[key] = &publication{lastEnds: map[*relay]observedEnd{}}
+	}
+	if c := session.client; c != nil { // An observer is not told when another ID continues the one that it has started.
+		s.publications[key].first, c.run.publishers = &c.run, append(c.run.publishers, session)
 	}
 	s.publications[key].publishers = append(s.publications[key].publishers, session)
 	s.traversals[traversal{key, hashPath(0, origin.id)}] = true

@@ -16,8 +16,8 @@ const MaxRun = 1<<53 - 1
 
 // The lowest bits of a Run say what its origin knew of the publisher's earlier publications of the name. The others are a hash.
 const (
-	runUnknown   Run = iota // It knew none, or had just started.
-	runContinued            // One had not ended, and the ID has its rank among the other publishers.
+	runUnknown   Run = iota // It had just started.
+	runContinued            // If one had not ended, the ID has its rank among the other publishers.
 	runRestarted            // They have ended, or their groups have started again.
 	runKindMask  Run = 3
 )
@@ -80,7 +80,7 @@ func (s *Session) findRun(records []Record, hopID uint64) (run Run, continuedID 
 	switch {
 	case continuedID == 0 && hasEnded:
 		return s.lastRun.replaceKind(runRestarted), 0
-	case continuedID != 0 && isTableComplete:
+	case isTableComplete:
 		return s.lastRun.replaceKind(runContinued), continuedID
 	}
 	return s.lastRun, continuedID
