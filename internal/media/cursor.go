@@ -209,7 +209,7 @@ func (c *cursor) settleWith(outcome Event) {
 	c.waiter.stopWaiting()
 	if c.state == cursorReading {
 		cause := departure{lingerEnd: c.replica.node.now}
-		if c.hasHead && c.end.Kind != RecordEnd {
+		if c.hasHead && c.end.Kind != RecordEnd && !c.precedesCompletion {
 			cause = departure{cause.lingerEnd + announcementLinger, true, c.limit}
 		}
 		c.remainder, c.pending = c.pending, nil

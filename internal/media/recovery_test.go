@@ -218,6 +218,10 @@ func TestCompletedLogIsDeliveredAfterASuccessorHasOvertakenIt(t *testing.T) {
 	p.runUntilIdle()
 	successor.writeGroups(1, 10)
 	require.Equal(t, makeReception(44, ResultComplete, ResultComplete), p.viewer.getReception())
+	successor.writeGroups(1, 10)
+	successor.source.Close()
+	p.runUntilIdle()
+	require.Equal(t, ResultComplete, successor.writer.GetResult())
 }
 
 func TestReturningPublicationRepeatsItsCatalog(t *testing.T) {

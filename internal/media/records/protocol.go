@@ -5,6 +5,7 @@ package records
 import (
 	"errors"
 	"fmt"
+	"net"
 
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/media/driver"
@@ -135,7 +136,11 @@ func (p *Protocol) HandleClose(cause error) {
 	}
 }
 
+// failSession leaves a session that has ended with err its own cause.
 func (p *Protocol) failSession(err error) {
+	if closure, isClosure := errors.AsType[*transport.Error](err); isClosure && closure.IsSession || errors.Is(err, net.ErrClosed) {
+		return
+	}
 	code := transport.CodeProtocolViolation
 	if errors.Is(err, field.ErrMalformed) {
 		code = transport.CodeDecodingFailed
