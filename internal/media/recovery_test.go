@@ -221,7 +221,7 @@ func TestCompletedLogIsDeliveredAfterASuccessorHasOvertakenIt(t *testing.T) {
 	successor.writeGroups(1, 10)
 	successor.source.Close()
 	p.runUntilIdle()
-	require.Equal(t, ResultComplete, successor.writer.GetResult())
+	require.Equal(t, ResultComplete, successor.GetResult())
 }
 
 func TestReturningPublicationRepeatsItsCatalog(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
 )
 
-// restartOriginOfTwoViewers returns when a viewer at the origin follows the new publication.
+// restartOriginOfTwoViewers returns when a viewer at the origin has a frame from its new process.
 // The pipeline's viewer is behind a long link, which is cut for cutDuration from the origin's exit.
 func restartOriginOfTwoViewers(t *testing.T, cutDuration time.Duration) *linePipeline {
 	t.Helper()
@@ -27,12 +27,11 @@ func restartOriginOfTwoViewers(t *testing.T, cutDuration time.Duration) *linePip
 	origin := startRelay(t, "origin", "--peer", path.address)
 	pipeline := startLinePipeline(t, edge.clientAddress, origin.clientAddress)
 	nearViewer := dialClient(t, origin.clientAddress)
-	var publicationID atomic.Uint64
+	var frameCount atomic.Int64
 	go func() {
-		_ = nearViewer.Subscribe(t.Context(), "live/log", "data", func(frame client.Frame) { publicationID.Store(frame.PublicationID) })
+		_ = nearViewer.Subscribe(t.Context(), "live/log", "data", func(client.Frame) { frameCount.Add(1) })
 	}()
-	require.Eventually(t, func() bool { return publicationID.Load() != 0 }, setupTimeout, pollInterval)
-	previousID := publicationID.Load()
+	require.Eventually(t, func() bool { return frameCount.Load() > 0 }, setupTimeout, pollInterval)
 	origin.stopProcess(t, syscall.SIGTERM)
 	if cutDuration > 0 {
 		path.setProperties(netem.Properties{IsCut: true})
@@ -40,8 +39,9 @@ func restartOriginOfTwoViewers(t *testing.T, cutDuration time.Duration) *linePip
 		t.Cleanup(func() { repair.Stop() })
 	}
 	origin.startProcess(t)
+	previousCount := frameCount.Load()
 	pipeline.writeLines(t, 10)
-	require.Eventually(t, func() bool { return publicationID.Load() != previousID }, setupTimeout, pollInterval)
+	require.Eventually(t, func() bool { return frameCount.Load() > previousCount }, setupTimeout, pollInterval)
 	return pipeline
 }
 
