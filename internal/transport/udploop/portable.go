@@ -83,6 +83,8 @@ func (s *portableSocket) Interrupt() {
 	}
 }
 
+func (s *portableSocket) RunIteration() { s.Interrupt() }
+
 func (s *portableSocket) Close() error {
 	close(s.closed)
 	return s.connection.Close()

@@ -33,7 +33,7 @@ type Message struct {
 	SegmentBytes int
 }
 
-// Socket is a UDP socket with its event loop. Only Interrupt and Close are safe for concurrent use.
+// Socket is a UDP socket with its event loop. Only Interrupt, RunIteration and Close are safe for concurrent use.
 type Socket interface {
 	// Run calls iterate, and again whenever datagrams arrive, Interrupt is called, or the deadline that it returned
 	// is reached. Other goroutines run in between. Run returns once iterate returns isDone.
@@ -45,6 +45,9 @@ type Socket interface {
 	Send(messages []Message)
 	// Interrupt never blocks.
 	Interrupt()
+	// RunIteration is Interrupt for a caller that holds no lock. If the loop is waiting,
+	// it may call iterate once on the caller's goroutine, which saves a goroutine switch.
+	RunIteration()
 	// Close must follow the return of Run.
 	Close() error
 }
