@@ -32,8 +32,10 @@ const (
 	FreshAge = 3 * time.Second
 	// RefreshAge is the age from which a relay asks for expedited stamps.
 	RefreshAge = 2250 * time.Millisecond
-	// UrgentStampAge is the age from which a stamp that has come a long way does not wait for a heartbeat.
+	// UrgentStampAge is the age from which a lease may not outlast a short cut.
 	UrgentStampAge = 1500 * time.Millisecond
+	// MaxHeartbeatStampAge is the age that a stamp which has come a long way may reach by waiting for a heartbeat.
+	MaxHeartbeatStampAge = UrgentStampAge + Tick/2
 	// LongPathDelay is the one-way delay from which a lease can reach RefreshAge without a fault or overload.
 	LongPathDelay = 400 * time.Millisecond
 	// BackupStampInterval is the period of an origin's stamps on a link outside its tree.
@@ -50,13 +52,6 @@ const (
 	// Retention is how long a publication is remembered after its end, and a live set after its last stamp.
 	Retention = 15 * time.Second
 )
-
-// IsUrgent reports whether a stamp that has taken hopCount links is forwarded without waiting for a heartbeat.
-// The limit falls with the distance, because a path that is long already may continue for many more links.
-func IsUrgent(age time.Duration, hopCount int) bool {
-	const minHopCount = 4
-	return hopCount >= minHopCount && age > UrgentStampAge-time.Duration(min(hopCount-minHopCount, 2))*Tick
-}
 
 // Publishers.
 const (
