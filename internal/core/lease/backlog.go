@@ -28,7 +28,7 @@ type queuedVersion struct {
 func (b *backlog) queueVersion(s *Set, r *field.Reader) {
 	encoded := r.Rest
 	if b.scratch = readChanges(r, b.scratch[:0]); r.Err == nil {
-		heardAt := s.heardAt[len(s.heardAt)-1]
+		heardAt := s.newestAt
 		b.versions, b.encoded = append(b.versions, queuedVersion{s, heardAt, len(encoded)}), append(b.encoded, encoded...)
 		b.changeCount, s.maxHeardAt = b.changeCount+len(b.scratch), min(s.maxHeardAt, heardAt)
 	}

@@ -18,7 +18,7 @@ func (t *Table) ListLatestVersions() map[*Set]uint64 {
 		}
 		version := s.version
 		for _, p := range t.peers {
-			version = max(version, p.views[s.index].version)
+			version = max(version, p.versions[s.index])
 		}
 		versions[s] = version
 	}

@@ -155,7 +155,7 @@ func (w *proxyWriter) stampSet() {
 		s.recordVersion(encodeChanges(changes), nil)
 	}
 	w.changes = nil
-	s.applyStamp(stamp{heardAt: w.stampedAt, version: s.version, hops: w.source.HopCount})
+	s.table.applyStamp(s.index, stamp{heardAt: w.stampedAt, version: s.version, hops: w.source.HopCount})
 }
 
 // findOldestEvidence ignores the members that lag by more than maxProxyLag, so that none expires the leases of the others.
