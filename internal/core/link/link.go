@@ -96,6 +96,8 @@ type Scheduler interface {
 	SetTimeout(at timing.Time)
 	// IsOverloaded reports whether bulk work has been waiting for CPU time.
 	IsOverloaded() bool
+	// GetPeakLateness returns by how much consecutive ticks have recently been late.
+	GetPeakLateness() time.Duration
 }
 
 // Statistics are a link's counters.

@@ -110,6 +110,8 @@ const (
 	StreamTimeout = 2500 * time.Millisecond
 	// MaxTimeoutExtension is the most that both timeouts grow, for one Lease, after the peer has sent a heartbeat late.
 	MaxTimeoutExtension = 2 * time.Second
+	// MaxStarvationExtension replaces it while a side of the link lacks CPU time.
+	MaxStarvationExtension = CloseTimeout / 3
 	// StableLink is how long after a suspension the trees avoid a link. One that loses most packets resumes every few seconds.
 	StableLink = 4 * time.Second
 	// CloseTimeout is how long a link may stay suspended.
