@@ -23,6 +23,8 @@ type evidence struct {
 	// lags[hops] is how far the newest stamp that has taken at most that many links precedes newestAt, rounded up. With maxLag there is none.
 	lags      [chain.MaxHops + 1]uint16
 	routeHops uint8 // The length of this relay's route from the origin.
+	// ageAllowance is the round trip of that route, up to two ticks, in units of stampResolution.
+	ageAllowance uint8
 	// isRequestDue is set while an expedite request waits for Set.nextRequestAt.
 	isRequestDue bool
 	// isStalled is set from a request to all peers until the next stamp.

@@ -34,8 +34,8 @@ const (
 	RefreshAge = 2250 * time.Millisecond
 	// UrgentStampAge is the age from which a lease may not outlast a short cut.
 	UrgentStampAge = 1500 * time.Millisecond
-	// MaxHeartbeatStampAge is the age that a stamp which has come a long way may reach by waiting for a heartbeat.
-	MaxHeartbeatStampAge = UrgentStampAge + Tick/2
+	// MaxHeartbeatStampAge is the age that a stamp which has come a long way may reach by waiting for a heartbeat, beside its round trip.
+	MaxHeartbeatStampAge = UrgentStampAge - Tick
 	// LongPathDelay is the one-way delay from which a lease can reach RefreshAge without a fault or overload.
 	LongPathDelay = 400 * time.Millisecond
 	// BackupStampInterval is the period of an origin's stamps on a link outside its tree.

@@ -20,7 +20,7 @@ func TestTimersSatisfyTheirInequalities(t *testing.T) {
 	}{
 		{Lease + Resolution + Tick, endLimit, "an expired lease ends its broadcast in time, with a tick to reach the subscriber"},
 		{FreshAge + BackupStampInterval + Tick, Lease, "a broadcast that has just started survives until the next stamp from outside its tree"},
-		{MaxHeartbeatStampAge + Tick, RefreshAge, "stamps are hurried before they are expedited"},
+		{MaxHeartbeatStampAge + 3*Tick, RefreshAge, "stamps are hurried before they are expedited"},
 		{RefreshAge + RetryInterval, FreshAge, "an expedited stamp arrives before the route stops counting as working"},
 		{AcknowledgementTimeout + Hold + 2*Tick, RefreshAge, "a dead link's routes have moved before their leases need expedited stamps"},
 		{BackupStampInterval + Tick, RefreshAge, "stamps from outside the tree renew a lease without an expedite request"},
