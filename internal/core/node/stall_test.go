@@ -77,3 +77,19 @@ func TestOneOutageCountsAsOneSuspension(t *testing.T) {
 	require.False(t, endpoint.Link.IsSuspended())
 	require.EqualValues(t, 1, endpoint.Link.GetStatistics().SuspensionCount)
 }
+
+// A starved relay reports overload before and after a stall, and one that has paused only afterwards.
+func TestLinkOfAStarvedPeerIsSuspendedOnlyAfterALongSilence(t *testing.T) {
+	for stallCount, isSuspensionExpected := range map[int]bool{1: true, 2: false} {
+		m, edge := startOriginAndEdge(t, 1, 0)
+		for range stallCount {
+			edge.PauseProcess(3 * time.Second)
+		}
+		endpoint := m.Relays[0].GetEndpoint(edge)
+		endpoint.IsCut, endpoint.Remote.IsCut = true, true
+		m.AdvanceTime(timing.Lease)
+		require.Equal(t, isSuspensionExpected, endpoint.Link.IsSuspended(), "stallCount=%d", stallCount)
+		m.AdvanceTime(timing.MaxStarvationExtension + timing.StreamTimeout - timing.Lease)
+		require.True(t, endpoint.Link.IsSuspended(), "stallCount=%d", stallCount)
+	}
+}

@@ -6,9 +6,11 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -111,4 +113,31 @@ func TestLoopWakesAtItsDeadlineAndAfterEachInterrupt(t *testing.T) {
 		return startTime.Add(testTimeout), iterationCount == 10_000
 	})
 	require.Less(t, time.Since(startTime), testTimeout)
+}
+
+func TestEachRunIterationIsFollowedByAnIterationAndNoneOverlap(t *testing.T) {
+	const callerCount, callCount = 4, 200
+	socket, _ := openSocket(t, "udp4", "127.0.0.1")
+	requests := make(chan chan struct{}, callerCount)
+	var callers sync.WaitGroup
+	for range callerCount {
+		callers.Go(func() {
+			for range callCount {
+				served := make(chan struct{})
+				requests <- served
+				socket.RunIteration()
+				<-served
+			}
+		})
+	}
+	servedCount := 0 // The race detector checks that it needs no lock.
+	socket.Run(func() (deadline time.Time, isDone bool) {
+		assert.Less(t, servedCount, callerCount*callCount, "an iteration has followed the last one")
+		for ; len(requests) > 0; servedCount++ {
+			close(<-requests)
+		}
+		return time.Now().Add(time.Hour), servedCount == callerCount*callCount
+	})
+	callers.Wait()
+	socket.RunIteration()
 }
