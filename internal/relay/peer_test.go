@@ -43,7 +43,7 @@ func TestV1PeerDecodesLargestValuesFromV2(t *testing.T) {
 	waitUntil(t, "the claim arrives", func() bool { return len(p.decodeV1Input()) == 1 })
 	publicationID := relays[0].getRoute(name).Selected.PublicationID
 	run := p.decodeV1Input()[0].Hops[2]
-	assert.LessOrEqual(t, run, uint64(v1.MaxPortableID))
+	assert.LessOrEqual(t, run, v1.MaxPortableID)
 	publisher.Unpublish(name)
 	waitUntilEqual(t, []v1.Announce{
 		{Active: true, Suffix: []byte(name), Hops: []uint64{publicationID, 0, run, identity.DeriveRelayID(origin), identity.DeriveRelayID("b")}},
