@@ -16,7 +16,7 @@ const MaxRun = 1<<53 - 1
 
 // The lowest bits of a Run say what its origin knew of the publisher's earlier publications of the name. The others are a hash.
 const (
-	runUnknown   Run = iota // It had just started.
+	runUnknown   Run = iota // It had just started, or has taken the rank of such a publication.
 	runContinued            // If one had not ended, the ID has its rank among the other publishers.
 	runRestarted            // They have ended, or their groups have started again.
 	runKindMask  Run = 3
@@ -67,23 +67,26 @@ func (s *Session) findRun(records []Record, hopID uint64) (run Run, continuedID 
 	if hopID != s.lastHopID {
 		s.lastHopID, s.lastRun = hopID, computeRun(s.config.Credential, hopID)
 	}
-	isTableComplete, hasEnded := s.registry.isTableComplete(), false
+	isTableComplete, hasEnded, liveCount := s.registry.isTableComplete(), false, 0
+	var continued Record
 	for _, record := range records {
 		switch {
 		case !record.Run.hasSamePublisher(s.lastRun):
 		case !record.IsEnded && (!record.IsLocal || s.registry.publications[record.ID] != nil):
-			continuedID = max(continuedID, record.ID)
+			if liveCount++; record.ID > continued.ID {
+				continued = record
+			}
 		default:
 			hasEnded = hasEnded || record.IsLocal || isTableComplete
 		}
 	}
 	switch {
-	case continuedID == 0 && hasEnded:
+	case liveCount == 0 && hasEnded:
 		return s.lastRun.replaceKind(runRestarted), 0
-	case isTableComplete:
-		return s.lastRun.replaceKind(runContinued), continuedID
+	case !isTableComplete, liveCount > 1 && continued.Run.IsUnranked():
+		return s.lastRun, continued.ID
 	}
-	return s.lastRun, continuedID
+	return s.lastRun.replaceKind(runContinued), continued.ID
 }
 
 // RestartRun shows subscribers a restart of a publication whose groups have started again. It ignores one that has ended.
