@@ -34,7 +34,8 @@ Each figure is of one run on a loaded host. Memory is the peak RSS.
 | 10 | Sends 20,000 forged Initial packets a second from one port | 20 of 21 other dials fail | 0 of 17 | 0 of 21 |
 | 11 | Grants no credit for the last 100 bytes of each group | Each stream keeps its whole frame: 641 MiB after 40 s | 100 MiB after 20 s | 102 MiB after 40 s |
 
-The tests are `quic/greedy_client_test.go` (1, 2, 4, 5), `clientlisten/poll_request_test.go` (7) and `quicloop/isolation_test.go` (8, 9).
+The tests are `quic/greedy_client_test.go` (1, 2, 4, 5), `clientlisten/poll_request_test.go` (7), `quicloop/wake_up_test.go` (8),
+`quicloop/loop_test.go` (9), `quicloop/listener_test.go` (10) and `quic/client_profile_test.go` (6, 11).
 
 Two kinds account for the six severe ones. Output that the application had finished with had no owner and no bound (1, 2, 11).
 A loop handles its input in order of arrival, so one sender's expensive packets delay all others (3, 6, 10). Look for both in each later change.
