@@ -133,6 +133,7 @@ func TestDrainMovesAPublisherWithoutARestart(t *testing.T) {
 	require.NoError(t, <-drainResult)
 	v.waitForMoreFrames(t)
 	assert.Equal(t, []bool{true}, v.getEvents())
+	assert.Len(t, readLocked(&v.mutex, func() []uint64 { return v.publicationIDs }), 1)
 	assert.Equal(t, "fallback", remote.getRoute("x").Selected.Peer)
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -62,15 +63,20 @@ func TestClientPassesAStoppedBackendOfItsOnlyAddress(t *testing.T) {
 				}
 				return working
 			})
-			recorder := recordWatch(t, dialClient(t, working.clientAddress), "")
+			recorder := recordWatch(t, dialClient(t, working.clientAddress), "x")
 			publisher := dialClient(t, address)
 			require.NoError(t, publisher.Publish(nil, "x"))
 			recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
-			recorder = recordWatch(t, dialClient(t, working.clientAddress), "y")
+			laterStart := recordWatch(t, dialClient(t, working.clientAddress), "y")
 			stopped.stopProcess(t, signal)
 			require.NoError(t, publisher.Publish(nil, "y"))
 			// A silent relay is noticed within 3 s. Five handshakes in turn would take 15 s more.
-			recorder.waitForCounts(t, eventCounts{startCount: 1}, 2*maxStartDelay)
+			laterStart.waitForCounts(t, eventCounts{startCount: 1}, 2*maxStartDelay)
+			time.Sleep(maxEndDelay) // The lease at the stopped relay has then expired.
+			require.NoError(t, checkLastEventIsAStart(recorder))
+			if signal == syscall.SIGTERM {
+				require.Equal(t, eventCounts{startCount: 1}, recorder.getCounts())
+			}
 		})
 	}
 }
