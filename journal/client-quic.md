@@ -60,7 +60,7 @@ They were found by a search of issue trackers, so the list may be incomplete.
 
 | Check | Find |
 | --- | --- |
-| `FuzzClientFrames` | A PATH_CHALLENGE from a new address got four times its size. Lost retirements exceeded their limit. |
+| `FuzzClientFrames` | A PATH_CHALLENGE from a new address got four times its size. Lost retirements exceeded their limit. After three core-hours: a reordered ACK disabled the limit of received ranges for good. |
 | `FuzzTransfer` | A migration stalled for 20 s: the challenge's backoff started from a probe timeout that the outage had inflated. |
 | An independent model's review | A client that withheld one acknowledgement held 134 MB of sent data, and one without stream credit 180 MB of ended streams. A window that ended 100 bytes before the end of each group kept whole shared frames: 641 MiB in 40 s. Each MAX_DATA visited all blocked streams. Packets of 1-byte frames cost 0.3 ms each and stopped another tenant for 11 s. An old skipped number could be acknowledged, and a key be used without limit. |
 

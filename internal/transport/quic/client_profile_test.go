@@ -315,3 +315,14 @@ func TestManyExpensiveClientsTogetherGetPartOfACore(t *testing.T) {
 	}
 	assert.Less(t, totalCost, duration/3)
 }
+
+func TestReceivedRangesAreBoundedAfterAnOldPacketHasRaisedTheFloorAboveItself(t *testing.T) {
+	received := newPacketSpace().received
+	received.recordPacket(0, 10, ackPrompt)
+	received.forgetBelow(10) // The ACK frame in packet 5 causes this before that packet is recorded.
+	received.recordPacket(0, 5, ackPrompt)
+	for index := range int64(2 * maxReceivedRangeCount) {
+		received.recordPacket(0, 12+2*index, ackPrompt)
+	}
+	assert.Len(t, received.numbers, maxReceivedRangeCount)
+}
