@@ -22,7 +22,7 @@ import (
 
 func TestSessionWithManyScansGetsNoMoreTurnsThanAnother(t *testing.T) {
 	var schedule outputSchedule
-	busy, quiet, live := &client{}, &client{}, &announceWriter{}
+	busy, quiet, live := &client{}, &client{}, &announceWriter{client: &client{}}
 	for range 1000 {
 		schedule.addWriter(&announceWriter{client: busy, isScanning: true})
 	}
@@ -30,6 +30,17 @@ func TestSessionWithManyScansGetsNoMoreTurnsThanAnother(t *testing.T) {
 	schedule.addWriter(live)
 	require.Same(t, busy, schedule.takeWriter(true).client)
 	require.Same(t, live, schedule.takeWriter(false))
+	require.Same(t, quiet, schedule.takeWriter(false).client)
+}
+
+func TestSessionWithManyLiveWatchersDelaysAnotherByOneTurn(t *testing.T) {
+	var schedule outputSchedule
+	busy, quiet := &client{}, &client{}
+	for range 1000 {
+		schedule.addWriter(&announceWriter{client: busy})
+	}
+	schedule.addWriter(&announceWriter{client: quiet})
+	require.Same(t, busy, schedule.takeWriter(false).client)
 	require.Same(t, quiet, schedule.takeWriter(false).client)
 }
 

@@ -5,38 +5,45 @@ import "github.com/relaymesh/relaymesh/internal/core/timing"
 // maxRoundOutputBytes takes the transport about a millisecond.
 const maxRoundOutputBytes = 256 << 10
 
+// The kinds of output.
+const (
+	outputLive = iota
+	outputScan
+	outputKindCount
+)
+
 // outputSchedule orders the announceWriters of one loop that have output. The table scans
-// of new watchers must not delay the ends of others, and sessions get equal shares of them.
+// of new watchers must not delay the ends of others. Within each kind, sessions take turns.
 type outputSchedule struct {
-	liveWriters fifo[*announceWriter]
-	// scanningClients are those whose client.scanningWriters is not empty.
-	scanningClients       fifo[*client]
+	// clients are those whose client.readyWriters of that kind is not empty.
+	clients               [outputKindCount]fifo[*client]
 	hasLargeBlockingWrite bool // In this round.
 }
 
 func (s *outputSchedule) addWriter(w *announceWriter) {
-	if !w.isScanning {
-		s.liveWriters.pushItems(w)
-		return
+	kind := outputLive
+	if w.isScanning {
+		kind = outputScan
 	}
-	if !w.client.scanningWriters.hasItems() {
-		s.scanningClients.pushItems(w.client)
+	if !w.client.readyWriters[kind].hasItems() {
+		s.clients[kind].pushItems(w.client)
 	}
-	w.client.scanningWriters.pushItems(w)
+	w.client.readyWriters[kind].pushItems(w)
 }
 
 func (s *outputSchedule) hasWriters() bool {
-	return s.liveWriters.hasItems() || s.scanningClients.hasItems()
+	return s.clients[outputLive].hasItems() || s.clients[outputScan].hasItems()
 }
 
 func (s *outputSchedule) takeWriter(prefersScan bool) *announceWriter {
-	if !s.scanningClients.hasItems() || s.liveWriters.hasItems() && !prefersScan {
-		return s.liveWriters.popItem()
+	kind := outputLive
+	if s.clients[outputScan].hasItems() && (prefersScan || !s.clients[outputLive].hasItems()) {
+		kind = outputScan
 	}
-	c := s.scanningClients.popItem()
-	w := c.scanningWriters.popItem()
-	if c.scanningWriters.hasItems() {
-		s.scanningClients.pushItems(c)
+	c := s.clients[kind].popItem()
+	w := c.readyWriters[kind].popItem()
+	if c.readyWriters[kind].hasItems() {
+		s.clients[kind].pushItems(c)
 	}
 	return w
 }
