@@ -57,8 +57,8 @@ func (r *TableTransfer) checkTarget(target *transferTarget) (isComplete bool) {
 	switch {
 	case set.IsRemoved() || r.isUnreachable(set):
 		return true
-	case set.GetVersion() < target.version:
-		return false
+	case set.GetVersion() < target.version: // No peer sends the set of a process that has exited once its lease is over.
+		return r.table.clock.GetWaitDuration(max(set.GetRenewedAt(), r.startedAt)) >= timing.Lease
 	case r.hasStopped(set):
 		return true
 	case target.awaitedIDs == nil:

@@ -62,23 +62,11 @@ func (t leaseListener) HandleMemberChange(set *lease.Set, member *lease.Member) 
 }
 
 // ApplyLiveSets applies the versions that have arrived, and ends the publications that have left.
-// The first three loops are plain loads, so that the processor overlaps the cache misses of a whole batch.
 func (t *Table) ApplyLiveSets() {
 	t.isBatchingChanges = true
 	t.Leases.ApplyVersions()
 	for batch := range slices.Chunk(t.departures, 64) {
-		for _, p := range batch {
-			t.prefetchSum += int(p.position)
-		}
-		for _, p := range batch {
-			t.prefetchSum += len(p.GetName()) + len(p.origin.log.Entries) + int(p.origin.sweepAt)
-		}
-		for _, p := range batch {
-			if name := p.GetName(); name != "" {
-				t.prefetchSum += int(name[len(name)-1])
-			}
-			t.prefetchSum += int(p.getEntry().Flags) + int(p.origin.cohorts[0].memberCount)
-		}
+		t.prefetchPublications(batch)
 		for _, p := range batch {
 			p.origin.endPublication(p, true)
 		}

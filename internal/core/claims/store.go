@@ -1,6 +1,8 @@
 package claims
 
 import (
+	"slices"
+
 	"github.com/relaymesh/relaymesh/internal/core/names"
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
@@ -96,6 +98,9 @@ func (o *origin) insertPublication(name []byte, hash uint32, id uint64, run publ
 	index := t.records.AllocateValue()
 	p := t.records.GetValue(index)
 	*p = Publication{ID: id, origin: o, Index: index, name: t.arena.AddName(name, uint64(run))}
+	if len(o.log.Entries) == cap(o.log.Entries) { // The live set precedes the names.
+		o.log.Entries = slices.Grow(o.log.Entries, max(1, min(o.countStamped()-o.log.CountEntries(), t.countFreeRecords())))
+	}
 	p.position = o.log.AppendEntry(names.Entry{ID: id, Handle: p.getHandle()})
 	o.markChanged()
 	if o.cohorts[0].memberCount++; first == nil {

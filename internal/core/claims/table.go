@@ -78,7 +78,7 @@ type Table struct {
 	reportsAllRoutes  bool
 	statistics        Statistics
 	departures        []*Publication
-	prefetchSum       int // Never read; see ApplyLiveSets.
+	prefetchSum       int // Never read; see prefetch.go.
 	batch             claimBatch
 }
 

@@ -1,0 +1,71 @@
+package claims
+
+import "github.com/relaymesh/relaymesh/internal/core/chain"
+
+// A storm visits memory in random order, and each step to a publication's state depends on the one before. These
+// functions take one step at a time for a whole batch, in plain loads, so that the processor overlaps their cache misses.
+
+// prefetchPublications loads the records, and then their names, entries and details.
+func (t *Table) prefetchPublications(batch []*Publication) {
+	sum := 0
+	for _, p := range batch {
+		sum += int(p.position)
+	}
+	for _, p := range batch {
+		sum += len(t.arena.GetName(p.name)) + len(p.origin.log.Entries) + len(p.origin.cursors) + int(p.origin.sweepAt) + int(p.origin.inline.cohorts[1].memberCount)
+	}
+	for _, p := range batch {
+		if name := t.arena.GetName(p.name); name != "" {
+			sum += int(name[len(name)-1])
+		}
+		if sum += int(p.getEntry().Flags) + int(p.getDetail().sibling); len(p.origin.routes) > 0 {
+			sum += p.origin.routes[0].entryCount
+		}
+	}
+	t.prefetchSum += sum
+}
+
+// prefetchBatch loads the index slots of the batched claims, the publications that have their names, and their origins.
+func (t *Table) prefetchBatch() {
+	b := &t.batch
+	t.index.PrefetchSlots(b.hashes)
+	for index, claim := range b.claims {
+		for handle := range t.index.IterateHandles(b.hashes[index]) {
+			b.known = append(b.known, t.getByHandle(handle))
+		}
+		if claim.hops == nil {
+			continue
+		}
+		if r := t.routesByKey[claim.hops.ComputeKey()]; r != nil {
+			b.routes = append(b.routes, r)
+		}
+	}
+	t.prefetchPublications(b.known)
+	t.prefetchOrigins(b.routes)
+	b.known, b.routes = truncateQueue(b.known), truncateQueue(b.routes)
+}
+
+func (t *Table) prefetchOrigins(routes []*route) {
+	sum := 0
+	for _, r := range routes {
+		sum += r.entryCount
+	}
+	for _, r := range routes {
+		o := r.origin
+		if sum += o.index + len(o.cursors) + o.twinCount + int(o.queuedLength) + len(o.inline.cohorts[0].listings) + int(o.inline.cohorts[1].memberCount); len(r.chain) > 0 {
+			sum += int(r.chain[0])
+		}
+	}
+	for _, r := range routes {
+		for _, set := range r.origin.sets {
+			sum += int(set.GetHeardAt(chain.MaxHops)) + set.CountStamped()
+		}
+		for _, c := range r.origin.cursors {
+			sum += int(c.next)
+		}
+		if entries := r.origin.log.Entries; len(entries) > 0 {
+			sum += int(entries[len(entries)-1].Flags)
+		}
+	}
+	t.prefetchSum += sum
+}
