@@ -42,3 +42,20 @@ func BenchmarkCheckName(b *testing.B) {
 		}
 	}
 }
+
+func TestPlainNameHasOnlyValidSegments(t *testing.T) {
+	for pair := range 1 << 16 {
+		for offset := range 15 {
+			name := []byte("abcdefghijklmnop")
+			if name[offset], name[offset+1] = byte(pair), byte(pair>>8); !isPlainName(name) {
+				continue
+			}
+			for segment := range strings.SplitSeq(string(name), "/") {
+				if err := checkSegment([]byte(segment)); err != nil {
+					t.Fatalf("isPlainName accepts %q: %v", name, err)
+				}
+			}
+		}
+	}
+	assert.True(t, isPlainName([]byte("live/room 1/camera.hang~")))
+}
