@@ -63,7 +63,7 @@ func (o *origin) releaseEnds(class Class) {
 		if !o.deferredEnds.IsEmpty() {
 			c.getBacklog().updates[ClassEnds].AddBelow(&o.deferredEnds, c.next)
 		}
-		if c.hasEnds() {
+		if c.hasEnds() || !o.deferredEnds.IsEmpty() {
 			c.queueClass(class)
 		}
 	}
