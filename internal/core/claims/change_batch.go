@@ -41,13 +41,13 @@ func (t *Table) reportBatchedChanges() {
 func (t *Table) reportRouteChanges() {
 	for isDue := true; isDue; isDue = len(t.routedIndexes) > 0 {
 		t.isBatchingChanges = true
-		for index := 0; index < len(t.routedIndexes); index++ {
+		for index := 0; index < len(t.routedIndexes); index++ { //nolint:intrange // The slice can grow.
 			if p := t.GetPublication(t.routedIndexes[index]); p != nil && !p.hasFlag(flagAnnounced|flagEnded) {
 				t.reportChange(p)
 			}
 		}
 		t.routedIndexes = truncateQueue(t.routedIndexes)
-		for index := 0; index < len(t.reroutedIndexes); index++ {
+		for index := 0; index < len(t.reroutedIndexes); index++ { //nolint:intrange // The slice can grow.
 			if p := t.GetPublication(t.reroutedIndexes[index]); p != nil {
 				t.listener.HandleRouteChange(p)
 			}

@@ -73,11 +73,12 @@ type exporter struct {
 
 // exportPlan summarizes the actions for the routes that have offered entries.
 type exportPlan struct {
-	claimed      *route // One of those with actionClaim.
-	routeCount   int
-	actionCounts [actionClaim + 1]int
-	hasNewChain  bool // The peer may hold the entries of a claimed route on another chain.
-	isDoubted    bool // Such a route is.
+	claimed       *route // One of those with actionClaim.
+	routeCount    int
+	actionCounts  [actionClaim + 1]int
+	hasNewChain   bool // The peer may hold the entries of a claimed route on another chain.
+	isDoubted     bool // Such a route is.
+	offersNothing bool // The peer does not ask for the origin, or may hold none of its routes.
 }
 
 func (c *cursor) planExport() (plan exportPlan) {
@@ -92,11 +93,15 @@ func (c *cursor) planExport() (plan exportPlan) {
 			plan.isDoubted = plan.isDoubted || r.isDoubted && c.key != r.key
 		}
 	}
+	plan.offersNothing = !c.isRequested || plan.routeCount > 0 && plan.routeCount == plan.actionCounts[actionWithdraw]
 	return plan
 }
 
 func (x *exporter) encodeCursor() {
 	plan := x.planExport()
+	if plan.offersNothing && x.next > 0 { // finishTurn rewinds the cursor, which then passes no end.
+		x.origin.releaseEnds(ClassBulk)
+	}
 	if x.class == ClassEnds || x.class == ClassBulk {
 		x.encodeEnds()
 	}
@@ -130,7 +135,7 @@ func (x *exporter) finishTurn(plan exportPlan) {
 		x.backlog = nil
 	}
 	switch {
-	case !x.isRequested || plan.routeCount > 0 && plan.routeCount == plan.actionCounts[actionWithdraw]:
+	case plan.offersNothing:
 		if x.next, x.key, x.isMixed, x.withheld = 0, 0, false, nil; !x.isRequested && x.queuedClasses == 0 {
 			x.removeCursor()
 		}

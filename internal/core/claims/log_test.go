@@ -10,8 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 var churnSeedCount = flag.Uint64("churn-seeds", 40, "number of seeds of TestLogsConvergeAfterChurnAndReroutesOnSlowLinks")
@@ -147,6 +149,20 @@ func TestLogsConvergeAfterChurnAndReroutesOnSlowLinks(t *testing.T) {
 			m.requireConvergence()
 		})
 	}
+}
+
+// The edge may have received the claim after the live set had ended it, and then depends on that message.
+func TestDeferredEndIsSentAlthoughTheRouteHasMovedThroughThePeer(t *testing.T) {
+	m := nodetest.NewPath(t, 3, true)
+	origin, transit, edge := m.Relays[0], m.Relays[1], m.Relays[2]
+	origin.Publish("ended")
+	id, link := edge.FindAnnounced("ended").ID, transit.GetEndpoint(edge)
+	var output []byte
+	link.OnAnnounce = func(data []byte) { output = append(output, data...) }
+	origin.Unpublish("ended")
+	link.Link.GetPeer().HandleClaim(chain.Chain{origin.ID, edge.ID}, id+2, 0, []byte("started"))
+	m.AdvanceTime(timing.EndDeferral + timing.Tick)
+	require.Equal(t, v1.AppendAnnounce(nil, false, []byte("ended"), []uint64{id}), output)
 }
 
 func TestLongChurnTakesNoMoreMemoryThanAMinute(t *testing.T) {

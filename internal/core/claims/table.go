@@ -205,7 +205,7 @@ func (t *Table) Review() {
 	t.Leases.FlushLocalChanges()
 	for len(t.dueOrigins)+len(t.changedOrigins) > 0 { // A review or a report can cause further ones.
 		t.isBatchingChanges = true
-		for index := 0; index < len(t.dueOrigins); index++ {
+		for index := 0; index < len(t.dueOrigins); index++ { //nolint:intrange // The slice can grow.
 			t.dueOrigins[index].reviewState()
 		}
 		t.dueOrigins = truncateQueue(t.dueOrigins)

@@ -204,6 +204,12 @@ func newReceiver(t *testing.T, isV1, isRelease bool) (r *nodetest.Relay, peerID 
 	}
 }
 
+// runPeerBuilds runs test with a peer of this build, and with one that has the capabilities of 7e914c8.
+func runPeerBuilds(t *testing.T, test func(t *testing.T, isRelease bool)) {
+	t.Run("current", func(t *testing.T) { test(t, false) })
+	t.Run("release", func(t *testing.T) { test(t, true) })
+}
+
 func TestV1InputOfTheReleaseKeepsOneClaimPerPath(t *testing.T) {
 	r, peerID, receive := newReceiver(t, true, true)
 	direct, indirect := chain.Chain{peerID}, chain.Chain{9, peerID}
@@ -226,48 +232,54 @@ func TestV1InputOfTheReleaseKeepsOneClaimPerPath(t *testing.T) {
 }
 
 func TestSplitV1ReplacementIsNoLoss(t *testing.T) {
-	r, peerID, receive := newReceiver(t, true, false)
-	receive(encodeActive("x", 1, 9, peerID))
-	for _, value := range slices.Concat(encodeEnded("x", 0), encodeActive("x", 1, 9, 8, peerID)) {
-		receive([]byte{value})
-		require.Len(t, listClaims(r, "x"), 1)
-	}
-	require.Equal(t, chain.Chain{9, 8, peerID}, listClaims(r, "x")[1])
+	runPeerBuilds(t, func(t *testing.T, isRelease bool) {
+		r, peerID, receive := newReceiver(t, true, isRelease)
+		receive(encodeActive("x", 1, 9, peerID))
+		for _, value := range slices.Concat(encodeEnded("x", 0), encodeActive("x", 1, 9, 8, peerID)) {
+			receive([]byte{value})
+			require.Len(t, listClaims(r, "x"), 1)
+		}
+		require.Equal(t, chain.Chain{9, 8, peerID}, listClaims(r, "x")[1])
+	})
 }
 
 func TestClaimsOfOneOriginOnSeveralChainsAreNotMerged(t *testing.T) {
-	r, peerID, receive := newReceiver(t, true, false)
-	receive(slices.Concat(encodeActive("x", 1, 9, 7, peerID), encodeActive("y", 1, 9, 8, peerID)))
-	require.Equal(t, []chain.Chain{{9, 7, peerID}, {9, 8, peerID}}, []chain.Chain{listClaims(r, "x")[1], listClaims(r, "y")[1]})
+	runPeerBuilds(t, func(t *testing.T, isRelease bool) {
+		r, peerID, receive := newReceiver(t, true, isRelease)
+		receive(slices.Concat(encodeActive("x", 1, 9, 7, peerID), encodeActive("y", 1, 9, 8, peerID)))
+		require.Equal(t, []chain.Chain{{9, 7, peerID}, {9, 8, peerID}}, []chain.Chain{listClaims(r, "x")[1], listClaims(r, "y")[1]})
+	})
 }
 
 func TestInvalidReplacementIsRefusedAndWithdrawsTheClaim(t *testing.T) {
-	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
-		r, peerID, receive := newReceiver(t, isV1, false)
-		receiveClaim := func(hops ...uint64) {
-			if isV1 {
-				receive(encodeActive("x", append([]uint64{1}, hops...)...))
-			} else {
-				receive(encodeEntry(v2.TypeClaim, hops, 1, "x"))
+	runPeerBuilds(t, func(t *testing.T, isRelease bool) {
+		nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
+			r, peerID, receive := newReceiver(t, isV1, isRelease)
+			receiveClaim := func(hops ...uint64) {
+				if isV1 {
+					receive(encodeActive("x", append([]uint64{1}, hops...)...))
+				} else {
+					receive(encodeEntry(v2.TypeClaim, hops, 1, "x"))
+				}
 			}
-		}
-		for _, test := range []struct {
-			hops     []uint64
-			expected claims.Refusal
-		}{
-			{[]uint64{9, r.ID, peerID}, claims.RefusalLoop},
-			{[]uint64{9, 0, peerID}, claims.RefusalLoop},
-			{[]uint64{9, 8}, claims.RefusalSender},
-			{[]uint64{9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, peerID}, claims.RefusalTooLong},
-		} {
-			receiveClaim(9, peerID)
-			require.Len(t, listClaims(r, "x"), 1)
-			expected := r.Table.GetStatistics().Refusals
-			expected[test.expected]++
-			receiveClaim(test.hops...)
-			require.Empty(t, listClaims(r, "x"), "hops %v", test.hops)
-			require.Equal(t, expected, r.Table.GetStatistics().Refusals, "hops %v", test.hops)
-		}
+			for _, test := range []struct {
+				hops     []uint64
+				expected claims.Refusal
+			}{
+				{[]uint64{9, r.ID, peerID}, claims.RefusalLoop},
+				{[]uint64{9, 0, peerID}, claims.RefusalLoop},
+				{[]uint64{9, 8}, claims.RefusalSender},
+				{[]uint64{9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, peerID}, claims.RefusalTooLong},
+			} {
+				receiveClaim(9, peerID)
+				require.Len(t, listClaims(r, "x"), 1)
+				expected := r.Table.GetStatistics().Refusals
+				expected[test.expected]++
+				receiveClaim(test.hops...)
+				require.Empty(t, listClaims(r, "x"), "hops %v", test.hops)
+				require.Equal(t, expected, r.Table.GetStatistics().Refusals, "hops %v", test.hops)
+			}
+		})
 	})
 }
 
