@@ -43,9 +43,10 @@ type arrival struct {
 
 // cache stores the disjoint objects and empty ranges of one log.
 type cache struct {
-	blocks   []*block // In order.
-	stored   RangeSet
-	arrivals []arrival // Oldest first.
+	blocks           []*block // In order.
+	stored           RangeSet
+	recentBlockIndex int       // The result of the last search, as a hint.
+	arrivals         []arrival // Oldest first.
 
 	byteCount, entryCount        int
 	maxGroupBytes, maxEntryBytes int    // Of all that have been stored.
@@ -54,18 +55,33 @@ type cache struct {
 
 // locateEntry returns the indices of the last entry that starts at or before position. blockIndex is -1 if there is none.
 func (c *cache) locateEntry(position Position) (blockIndex, entryIndex int) {
-	blockIndex = len(c.blocks) - 1
-	if blockIndex >= 0 && position.IsBefore(c.blocks[blockIndex].entries[0].Range.Start) {
-		blockIndex = sort.Search(blockIndex, func(index int) bool { return position.IsBefore(c.blocks[index].entries[0].Range.Start) }) - 1
-	}
-	if blockIndex < 0 {
-		return -1, -1
+	// Readers continue in the block of their last record, arrivals go to the last block, and evictions to the first.
+	switch {
+	case c.isInBlock(position, c.recentBlockIndex):
+		blockIndex = c.recentBlockIndex
+	case c.isInBlock(position, len(c.blocks)-1):
+		blockIndex = len(c.blocks) - 1
+	case c.isInBlock(position, 0):
+	default:
+		blockIndex = sort.Search(len(c.blocks), func(index int) bool { return position.IsBefore(c.blocks[index].entries[0].Range.Start) }) - 1
+		if c.recentBlockIndex = blockIndex; blockIndex < 0 {
+			return -1, -1
+		}
 	}
 	entries := c.blocks[blockIndex].entries
-	if entryIndex = len(entries) - 1; position.IsBefore(entries[entryIndex].Range.Start) {
+	if entryIndex = len(entries) - 1; position.Group == entries[0].Range.Start.Group {
+		entryIndex = int(min(position.Index-entries[0].Range.Start.Index, uint64(entryIndex))) // Exact unless the block has a gap.
+	}
+	if position.IsBefore(entries[entryIndex].Range.Start) {
 		entryIndex = sort.Search(entryIndex, func(index int) bool { return position.IsBefore(entries[index].Range.Start) }) - 1
 	}
 	return blockIndex, entryIndex
+}
+
+// isInBlock reports whether index is that of the last block whose first entry starts at or before position.
+func (c *cache) isInBlock(position Position, index int) bool {
+	return index >= 0 && index < len(c.blocks) && !position.IsBefore(c.blocks[index].entries[0].Range.Start) &&
+		(index == len(c.blocks)-1 || position.IsBefore(c.blocks[index+1].entries[0].Range.Start))
 }
 
 // findEntry returns the entry that covers position, or nil. It is valid until the cache changes.
@@ -87,6 +103,7 @@ func (c *cache) insertRecord(record Record, now timing.Time) {
 		added := &block{start: blockStart, firstTime: now}
 		if blockIndex >= 0 && c.blocks[blockIndex].start.Group == start.Group {
 			added.groupBytes = c.blocks[blockIndex].groupBytes
+			added.entries = make([]entry, 0, len(c.blocks[blockIndex].entries))
 		}
 		blockIndex, entryIndex = blockIndex+1, -1
 		if blockIndex == len(c.blocks) || c.blocks[blockIndex].start != blockStart {

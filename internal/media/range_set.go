@@ -73,7 +73,11 @@ func (s *RangeSet) Add(added ...Range) {
 		for ; end < len(ranges) && !r.End.IsBefore(ranges[end].Start); end++ {
 			r = Range{getEarlier(r.Start, ranges[end].Start), getLater(r.End, ranges[end].End)}
 		}
-		*s = slices.Replace(ranges, first, end, r)
+		if end == first+1 {
+			ranges[first] = r
+		} else {
+			*s = slices.Replace(ranges, first, end, r)
+		}
 	}
 }
 
@@ -81,6 +85,10 @@ func (s *RangeSet) Add(added ...Range) {
 func (s *RangeSet) Remove(removed ...Range) {
 	for _, r := range removed {
 		ranges := *s
+		if len(ranges) > 0 && ranges[0].Start == r.Start && ranges[0].Contains(r.End) { // A reader takes its next record.
+			ranges[0].Start = r.End
+			continue
+		}
 		first := ranges.findIndex(r.Start)
 		end := first
 		for end < len(ranges) && ranges[end].Start.IsBefore(r.End) {
