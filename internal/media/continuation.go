@@ -1,6 +1,9 @@
 package media
 
-import "slices"
+import (
+	"hash/crc32"
+	"slices"
+)
 
 // When a publisher moves, its next publication continues the announcement. A Go publisher keeps its log. Any other has a new
 // unverified log at the new origin, with the same objects at the same positions, which the viewer splices to the previous one.
@@ -28,6 +31,25 @@ func (p Position) HasReachedGroup(resumeGroup uint64) bool {
 	return p.Group+min(p.Index, 1) >= resumeGroup
 }
 
+// ComputeDigest returns a checksum of the payload, which is not 0.
+func (o *Object) ComputeDigest() uint64 { return 1 + uint64(crc32.ChecksumIEEE(o.Payload)) }
+
+// ComputeResumeDigest returns the Query.ResumeDigest from the node's cache. resumeGroup must not be 0.
+func (n *Node) ComputeResumeDigest(track Track, log LogID, resumeGroup uint64) uint64 {
+	if r := n.findReplica(track, log); r != nil {
+		if first := r.findEntry(Position{Group: resumeGroup - 1}); first != nil && first.Object != nil {
+			return first.Object.ComputeDigest()
+		}
+	}
+	return 0
+}
+
+// IsContradictedBy reports whether record is another object than the one that ResumeDigest describes, and so belongs to a new run.
+func (q Query) IsContradictedBy(record *Record) bool {
+	isCompared := q.ResumeDigest != 0 && record.Object != nil && record.Range.Start == Position{Group: q.ResumeGroup - 1}
+	return isCompared && record.Object.ComputeDigest() != q.ResumeDigest
+}
+
 // spliceLog decides whether r, whose progress is p, continues the log that the cursor's query has named.
 func (c *cursor) spliceLog(r *replica, p *progress) {
 	switch previous := c.findContinuedProgress(); {
@@ -35,7 +57,17 @@ func (c *cursor) spliceLog(r *replica, p *progress) {
 	case r.head.HasReachedGroup(c.question.ResumeGroup):
 		p.splicedLog = previous.header.ID
 	default: // The groups have started again.
-		c.shownID = c.publication.ID
+		c.startNewRun()
+	}
+}
+
+// startNewRun shows the cursor's publication under its own ID, which a further move continues only if the caller adopts it.
+func (c *cursor) startNewRun() {
+	if c.shownID = c.publication.ID; c.progress != nil {
+		c.splicedLog = 0
+	}
+	if c.isFollowed {
+		c.viewer.shownID = c.shownID
 	}
 }
 

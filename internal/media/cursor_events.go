@@ -105,6 +105,9 @@ func (c *cursor) convertRecord(record Record) (event Event, isEvent bool) {
 	}
 	event = Event{Kind: EventEmpty, Range: record.Range, Reason: record.Reason, Code: record.Code}
 	if record.Kind == RecordObject {
+		if c.splicedLog != 0 && c.question.IsContradictedBy(&record) {
+			c.startNewRun()
+		}
 		if c.dropObject(record.Range) {
 			return Event{}, false
 		}

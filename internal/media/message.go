@@ -45,6 +45,8 @@ type Query struct {
 	// If Log is unverified, it also states that the same publisher has sent that group before it moved.
 	ResumeGroup uint64
 	Priority    uint8 // For QueryCurrent: that of the first viewer.
+	// ResumeDigest is for an unverified Log: the Object.ComputeDigest of the first object of ResumeGroup, or 0.
+	ResumeDigest uint64
 	// Subscription is for QueryCurrent: an unused ID that the Answer may open, or 0.
 	Subscription SubscriptionID
 }

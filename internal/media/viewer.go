@@ -75,6 +75,7 @@ func (v *Viewer) SetAnnouncedAs(publication Publication, shownID uint64) {
 	c := v.insertCursor(len(v.cursors), v.announcementCount, shownID, Query{Publication: publication})
 	if previous := c.findContinuedProgress(); previous != nil {
 		c.question.Log, c.question.ResumeGroup = previous.header.ID, previous.tail.endGroup
+		c.question.ResumeDigest = v.track.node.ComputeResumeDigest(v.track.key, c.question.Log, c.question.ResumeGroup)
 	}
 }
 

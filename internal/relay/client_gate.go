@@ -150,6 +150,9 @@ func (g *clientGate) applyQuery(query media.Query) {
 	if query.Kind == media.QueryCurrent && lite.FollowsMove(query) && !g.hub.node.HasReachedGroup(query.Track, query.Log, query.ResumeGroup) {
 		query.Log = 0 // A client's statement alone must not restart a broadcast.
 	}
+	if query.ResumeDigest = 0; query.Kind == media.QueryCurrent && lite.FollowsMove(query) {
+		query.ResumeDigest = g.hub.node.ComputeResumeDigest(query.Track, query.Log, query.ResumeGroup)
+	}
 	if isAny && query.Publication.ID == 0 {
 		g.neighbor.RejectMessage(query, uint64(transport.CodeNoRoute))
 	} else {

@@ -86,7 +86,11 @@ func (d *downstream) switchLog(start *media.Event) {
 
 func (d *downstream) writeObject(event *media.Event) {
 	out, position, payload := &d.output, event.Range.Start, event.Object.Payload
-	if out.mayBeRenumbered && position.Group+out.sequenceOffset+1 < out.endSequence {
+	isNewRun := event.ShownID != d.shownID && event.ShownID == d.publication.ID
+	if isNewRun {
+		d.shownID = event.ShownID
+	}
+	if next := position.Group + out.sequenceOffset; out.mayBeRenumbered && next+1 < out.endSequence || isNewRun && next < out.endSequence {
 		d.cancelGroups(media.Range{End: media.Infinity}, transport.CodeCancelled)
 		out.sequenceOffset = out.endSequence - position.Group
 	}

@@ -30,9 +30,10 @@ type feed struct {
 	startTime   timing.Time
 	isClosed    bool
 
-	log     copiedLog
-	request feedRequest
-	queries []pendingQuery
+	log       copiedLog
+	request   feedRequest
+	queries   []pendingQuery
+	moveQuery *media.Query // The latest with a ResumeDigest, or nil.
 	// idleDeadline is the earliest time at which a feed without a request or a query is closed.
 	idleDeadline timing.Time
 

@@ -49,6 +49,9 @@ func (f *feed) emitRecord(record media.Record) error {
 			}
 			l.info.Head, l.headTime, l.newestGroupBytes = record.Range.End, l.dataTime, l.newestGroupBytes+record.GetCachedBytes()
 		}
+		if f.moveQuery != nil && s.config.RestartRun != nil && f.moveQuery.IsContradictedBy(&record) {
+			s.config.RestartRun(f.track.Broadcast, f.publication.ID)
+		}
 		if s.config.OnObject != nil {
 			s.config.OnObject()
 		}

@@ -24,6 +24,9 @@ func (f *feed) addQuery(query media.Query) {
 		return
 	}
 	f.queries = append(f.queries, pendingQuery{Query: query, startTime: now, repeatTime: now})
+	if query.ResumeDigest != 0 && f.isFromPublisher() {
+		f.moveQuery = new(query)
+	}
 	if query.Kind == media.QueryCurrent && f.log.info.ID == 0 && f.retry.attemptCount == 0 {
 		f.request.priority = query.Priority
 		if !f.isFromPublisher() || FollowsMove(query) { // A publisher might wait for a group that it has not reached.

@@ -103,3 +103,25 @@ func TestRunWhoseGroupsStartAgainIsRestarted(t *testing.T) {
 		player.requireGroups(map[uint64]string{7: wholeFrame, 8: wholeFrame})
 	})
 }
+
+func TestRunWithAnotherCatalogIsRestartedAndDeliversIt(t *testing.T) {
+	runCases(t, map[string]string{"the same catalog": wholeFrame, "another catalog": "\x05other"}, func(t *testing.T, catalog string) {
+		n := newTestNode(t)
+		first, player := n.routeToScriptedSource(publisherConfig), n.subscribeAs(lite.RemoteClient, v1.Options{})
+		first.acceptRequest().sendGroups(0)
+		var isRestarted atomic.Bool
+		config := publisherConfig
+		config.RestartRun = func(string, uint64) bool { return !isRestarted.Swap(true) }
+		second := n.movePublisher(config)
+		n.reportMove()
+		require.NoError(t, second.acceptRequest().openGroup(0, catalog).Close())
+		advanceTime(200 * time.Millisecond)
+
+		expected := map[uint64]string{0: wholeFrame}
+		if catalog != wholeFrame {
+			expected[1] = catalog
+		}
+		require.Equal(t, catalog != wholeFrame, isRestarted.Load())
+		player.requireGroups(expected)
+	})
+}

@@ -49,8 +49,8 @@ var (
 	}
 
 	messageVectors = map[string]Message{
-		"01 02 03" + trackVector + "0906 0a00 ac02 08 00 05": media.Query{
-			ID: 2, Kind: media.QueryLocate, Track: track, Publication: publication, Via: media.Publication{ID: 10}, Log: 300, ResumeGroup: 8, Subscription: 5,
+		"01 02 03" + trackVector + "0906 0a00 ac02 08 00 05 06": media.Query{
+			ID: 2, Kind: media.QueryLocate, Track: track, Publication: publication, Via: media.Publication{ID: 10}, Log: 300, ResumeGroup: 8, Subscription: 5, ResumeDigest: 6,
 		},
 		"04 01 ac02" + trackVector + "0906" + rangesVector + "e807 ff01 01": media.Request{
 			Subscription: 1, Log: 300, Track: track, Publication: publication, Ranges: ranges,

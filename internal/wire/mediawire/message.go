@@ -48,7 +48,7 @@ func appendFields(buffer []byte, message Message) []byte {
 	case media.Query:
 		buffer = appendTrack(appendNumbers(buffer, typeQuery, uint64(m.ID), uint64(m.Kind)), m.Track)
 		buffer = appendPublication(appendPublication(buffer, m.Publication), m.Via)
-		return appendNumbers(buffer, uint64(m.Log), m.ResumeGroup, uint64(m.Priority), uint64(m.Subscription))
+		return appendNumbers(buffer, uint64(m.Log), m.ResumeGroup, uint64(m.Priority), uint64(m.Subscription), m.ResumeDigest)
 	case media.Answer:
 		return appendLogInfo(appendNumbers(buffer, typeAnswer, uint64(m.Query), uint64(m.Subscription), m.StartGroup), m.Log)
 	case media.Refusal:
@@ -94,7 +94,8 @@ func (r *reader) readMessage() Message {
 		return media.Query{
 			ID: r.readQueryID(), Kind: media.QueryKind(r.readEnumeration("query kind", uint8(media.QueryLocate))), Track: r.readTrack(),
 			Publication: r.readPublication(), Via: r.readPublication(), Log: r.readLogID(),
-			ResumeGroup: r.ReadUnsigned("resume group", media.MaxNumber+2), Priority: r.readPriority(), Subscription: r.readSubscriptionID(),
+			ResumeGroup: r.ReadUnsigned("resume group", media.MaxNumber+2), Priority: r.readPriority(),
+			Subscription: r.readSubscriptionID(), ResumeDigest: r.readNumber("resume digest"),
 		}
 	case typeAnswer:
 		return media.Answer{Query: r.readQueryID(), Subscription: r.readSubscriptionID(), StartGroup: r.readNumber("start group"), Log: r.readLogInfo()}
