@@ -108,7 +108,8 @@ func (l *leaseReporter) appendHopsLocked(hops []uint64, p *claims.Publication, s
 	if l.omitsNames && p.HasUniqueID() {
 		l.startedIDs = append(l.startedIDs, v1.OriginAndID{OriginID: originID, ID: p.ID})
 	}
-	if hops = append(v1.AppendSubscriberHops(hops, p.ID, nil, 0)[:len(hops)+1], aliasID); l.statesRuns && p.GetRun() != 0 {
+	hops = v1.AppendSubscriberHops(hops, p.ID, nil, 0)[:len(hops)+1] // The publication ID, as an ordinary stream has it.
+	if hops = append(hops, aliasID); l.statesRuns && p.GetRun() != 0 {
 		hops = append(hops, uint64(p.GetRun()))
 	}
 	return hops
