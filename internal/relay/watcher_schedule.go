@@ -17,6 +17,7 @@ const (
 type outputSchedule struct {
 	// clients are those whose client.readyWriters of that kind is not empty.
 	clients               [outputKindCount]fifo[*client]
+	startsWithScan        bool
 	hasLargeBlockingWrite bool // In this round.
 }
 
@@ -48,9 +49,10 @@ func (s *outputSchedule) takeWriter(prefersScan bool) *announceWriter {
 	return w
 }
 
-// writeOutputsLocked begins with a scan, if there is one, so that neither kind starves.
+// writeOutputsLocked begins every second round with a scan, so that neither kind starves if one step uses up a round.
 func (l *clientLoop) writeOutputsLocked(now timing.Time) (dueAt timing.Time) {
-	outputBytes, isFirst := 0, true
+	l.startsWithScan = !l.startsWithScan
+	outputBytes, isFirst := 0, l.startsWithScan
 	runPhase(now, func() bool { return l.hasWriters() && outputBytes < maxRoundOutputBytes }, func() {
 		outputBytes += l.takeWriter(isFirst).writeOutputLocked()
 		isFirst = false

@@ -1,0 +1,43 @@
+package relay
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+)
+
+// slowOutputStream is a clientStream whose output takes a whole clientPhaseDuration.
+type slowOutputStream struct{ clientStream }
+
+func (slowOutputStream) QueueOutput([]byte, bool) error {
+	time.Sleep(clientPhaseDuration)
+	return nil
+}
+
+func TestScanStepsThatFillTheirPhaseDoNotStarveLiveOutput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		core := nodetest.NewMesh(t, 1).Relays[0]
+		l := &clientLoop{relay: &Relay{node: core.Node, pendingOutputs: map[*announceWriter]timing.Time{}}}
+		addWriter := func(isScanning bool) *announceWriter {
+			w := &announceWriter{client: &client{endpoint: endpoint{relay: l.relay}, loop: l}, isScanning: isScanning}
+			w.stream, w.sources = slowOutputStream{}, []announceSource{{watcher: core.AddWatcher("").Watcher}}
+			l.addWriter(w)
+			return w
+		}
+		firstScan, live := addWriter(true), addWriter(false)
+		for range 10 {
+			addWriter(true)
+		}
+		core.Publish("x")
+		for range 2 {
+			l.writeOutputsLocked(0)
+		}
+		require.Positive(t, firstScan.pendingBytes)
+		require.Positive(t, live.pendingBytes)
+	})
+}
