@@ -9,6 +9,7 @@ of RFC 9000, 9001, 9002, 9114 and 9297 and of the WebTransport draft, not with e
 **`client-stack = builtin` is not ready to be the default.** No proven blocking defect is open, but:
 
 - The final code lacks the required ten core-hours of fuzzing. It had 1.2 at the time of the verdict.
+  Minutes later, fuzzing found a defect that this review had missed: a reordered ACK disabled the limit of received packet ranges (fixed in `67625fef`).
 - Firefox and aioquic have run only against an echo server on the same loops, not against a relay.
 - CI ran the relay's and the fault tests only with quic-go.
 - The fuzz tests found none of the eleven defects below. Their fixes add budgets that drop packets, and the review did not run those with many honest clients.
@@ -65,6 +66,8 @@ The reproductions of the ten access bugs, of malformed Initial packets and of th
 
 - The setup of the lost large publisher timed out once.
 - 1,000 announce requests that exclude a transit relay take 9 s of CPU time. On a shared core, that caused a false end in 4 of 4 runs, and in 1 of 3 with quic-go.
+  `7af23a1` had none in a later comparison. Both stacks share the cause in the client loop's output schedule: each round began with a table scan, and a step of 500 µs left live output no turn.
+  Live output also had no turns per session.
 
 ## Not covered
 
