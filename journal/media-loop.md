@@ -82,3 +82,38 @@ So overload no longer ends names, but a mesh of many slow tracks with plain clie
 Above 76% of `max-memory-mib`, the listener dropped every packet of over 256 bytes, so one tenant's sessions could stop all frames. Input that the relay reads stays within the cache's limit, and only unread input
 can claim more. Each credential's publishers may now have 1 MiB unread. With 1,300 viewers of another tenant at 256 MiB, the longest gap was 1.2 s, against 1.3 s for the release (one run each); the release's gap of 11.7 s did not recur.
 Both builds use their whole core at that limit.
+
+## A loop per core
+
+| Option | Outcome |
+| --- | --- |
+| Divide names among loops | One popular broadcast would stay on one core, and each session would need a lock. Not built. |
+| **A node per client loop, joined by pipes** | The nodes treat each other as neighbors, so the log needed no change. Chosen. |
+
+One trial each on a quiet 32-core EPYC VM, with `client-stack = "builtin"`. The changes were measured together: hubs on the client loops, payloads by reference, and subscriptions that an answer opens.
+The middle column's capacity search had coarser steps.
+
+| Case | `7e914c8` | Client loops only | With these changes |
+| --- | --- | --- | --- |
+| Viewers of small frames on one core | 1,261 | 2,270 | 5,634 |
+| Gateway, Gbit per core-second | 1.52 | 1.71 | 2.0 |
+| Subscriptions per core-second of three relays | | | 7,719 |
+| Viewers of small frames on 8 cores | | 5,600; 10,000 failed | 12,000 at 4.2 cores; more were not tried |
+
+Media is now a fifth of the profile of small frames. System calls take 38%, and QUIC most of the rest.
+
+A reserved subscription removes a first viewer's second round trip. Requesting everything again when a record had overtaken its answer delivered 73 of 100 frames
+in time on a link of 80 kbit/s, so a session now keeps 256 KiB of such records.
+
+A million short lines take 4.0 to 4.2 s against 2.5 to 2.7 s, with 2.1 to 3.1 s of relay CPU time against 0.9 s. A hint for the cache's search removed the profile's only peak.
+The rest is a record per frame, where the release forwards bytes.
+
+## A gateway's cores
+
+At a gateway, building and encrypting packets takes 44%, system calls 25%, acknowledgements 10% and media 13%.
+
+| Option | Outcome |
+| --- | --- |
+| Links on several loops | A round's timers could run before the input of all links is read, on which leases rely. Not built. |
+| A second connection for media | Announcements would no longer precede frames on a congested path. Not built. |
+| Workers build and send the packets of one iteration | 3.05 Gbit/s against 2.0 on four cores, in one trial each. The loop was then saturated, and the serial part limits the gain to about 3. It is not part of the relay. |
