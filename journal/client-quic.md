@@ -60,10 +60,16 @@ They were found by a search of issue trackers, so the list may be incomplete.
 
 | Check | Find |
 | --- | --- |
-| `FuzzClientFrames` | A PATH_CHALLENGE from a new address got four times its size. Lost retirements exceeded their limit. After three core-hours: a reordered ACK disabled the limit of received ranges for good. |
+| `FuzzClientFrames` | A PATH_CHALLENGE from a new address got four times its size. Lost retirements exceeded their limit. After two core-hours: a reordered ACK disabled the limit of received ranges for good. |
 | `FuzzTransfer` | A migration stalled for 20 s: the challenge's backoff started from a probe timeout that the outage had inflated. |
 | An independent model's review | A client that withheld one acknowledgement held 134 MB of sent data, and one without stream credit 180 MB of ended streams. A window that ended 100 bytes before the end of each group kept whole shared frames: 641 MiB in 40 s. Each MAX_DATA visited all blocked streams. Packets of 1-byte frames cost 0.3 ms each and stopped another tenant for 11 s. An old skipped number could be acknowledged, and a key be used without limit. |
 
 All are fixed. The fuzzers missed the review's finds because their invariants bounded what a client sends, but neither what it makes the relay keep sending nor the time per packet.
 
 Firefox dials from two sockets at once, which a test proxy must keep apart. Firefox 153 offers no WebTransport protocol, so it runs against an echo server on the same stack.
+
+## Fuzzing so far
+
+The ten targets had 15.0 core-hours on several commits, and 4.7 without a find on 67625fef, which fixes the last find: 2.9 of `FuzzClientFrames`, and 0.45 each of
+`FuzzClientHandshake`, `FuzzSession` and `FuzzTransfer`. The required ten core-hours on one commit are still to be run.
+On a starved host the fuzzer's watchdog reports hangs that do not reproduce. Skipped packet numbers are random, so replay a find with `-count 50`.
