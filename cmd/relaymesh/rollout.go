@@ -72,10 +72,6 @@ func (c *rolloutCommand) Run(ctx context.Context) error {
 	if len(seeds) == 0 {
 		return errors.New("no admin address: give --seed or --fleet")
 	}
-	crawler, err := fleet.NewCrawler(seeds, c.AdminTemplate, c.Timeout)
-	if err != nil {
-		return err
-	}
 	if _, err := exec.LookPath(c.Command[0]); err != nil {
 		return fmt.Errorf("deploy command: %w", err)
 	}
@@ -92,6 +88,10 @@ func (c *rolloutCommand) Run(ctx context.Context) error {
 		execute = (*rollout.Rollout).ReplaceRelays
 	}
 	state, err := directory.LoadState()
+	if err != nil {
+		return err
+	}
+	crawler, err := fleet.NewCrawler(state.ExtendSeeds(seeds), c.AdminTemplate, c.Timeout)
 	if err != nil {
 		return err
 	}

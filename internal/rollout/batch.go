@@ -27,6 +27,11 @@ func (r *Rollout) replaceBatch(ctx context.Context, batch []string) error {
 		relay := r.State.Records[name]
 		if relay == nil {
 			relay = &record{Original: getBuild(r.mesh.relays[name].Status)}
+			for _, neighborName := range r.mesh.connectivity.ListNeighbors(name) {
+				if neighbor := r.mesh.relays[neighborName]; neighbor.Status != nil {
+					relay.NeighborAddresses = append(relay.NeighborAddresses, neighbor.Address)
+				}
+			}
 		}
 		if r.mesh.relays[name].Status != nil {
 			current := r.mesh.observeRelay(name)
@@ -35,7 +40,7 @@ func (r *Rollout) replaceBatch(ctx context.Context, batch []string) error {
 			}
 			relay.Process = current
 		}
-		r.State.Records[name] = &record{Phase: phaseDeploying, Original: relay.Original, Process: relay.Process, DeployTime: startTime}
+		r.State.Records[name] = &record{Phase: phaseDeploying, Original: relay.Original, Process: relay.Process, NeighborAddresses: relay.NeighborAddresses, DeployTime: startTime}
 		delete(r.wasReady, name)
 	}
 	r.State.IsFinished = false

@@ -102,7 +102,7 @@ func (r *Rollout) classifyRemaining() remainingRelays {
 			return "failed: " + r.State.Records[name].Failure
 		case relay.Status == nil && len(r.mesh.connectivity.ListNeighbors(name)) == 0, relay.Status != nil && relay.Status.GetState() == admin.StateCordoned:
 			return obstacle
-		case !r.hasAnswered[name]:
+		case !r.hasAnswered[name] && r.State.Records[name] == nil: // A recorded relay has answered in an earlier run.
 			return "has working links, but no admin address answers for it: check its admin-listen, --admin-template and --fleet"
 		case obstacle == "":
 			obstacle = r.mesh.findObstacle(name)

@@ -49,6 +49,8 @@ type record struct {
 	Original Build `json:"original"`
 	// Process is the verified successor in phaseReplaced, and otherwise the process to replace.
 	Process *observation `json:"process"`
+	// NeighborAddresses are the admin addresses of the neighbors that answered before its first deployment.
+	NeighborAddresses []string `json:"neighbor_addresses,omitempty"`
 	// DeployTime and DeployProcessID are set while the deploy command may be running.
 	DeployTime      time.Time `json:"deploy_time,omitzero"`
 	DeployProcessID int       `json:"deploy_process_id,omitempty"`
@@ -79,12 +81,25 @@ func (s *State) adoptGoal(goal Goal) (isResumed bool) {
 			if relay.Phase == phaseDeploying {
 				relay.Failure = "was interrupted"
 			}
-			records[name] = &record{Phase: phasePending, Original: relay.Original, Process: relay.Process, Failure: relay.Failure}
+			records[name] = &record{Phase: phasePending, Original: relay.Original, Process: relay.Process, NeighborAddresses: relay.NeighborAddresses, Failure: relay.Failure}
 		}
 	}
 	isLimited := goal.IsRollback && (s.IsLimitedToRecords || !s.Goal.IsRollback && len(s.Goal.Command) > 0)
 	*s = State{FormatVersion: stateFormatVersion, Goal: goal, Records: records, IsLimitedToRecords: isLimited}
 	return false
+}
+
+// ExtendSeeds adds the recorded neighbors of each deployed relay in seeds, because its deployment may have left it down.
+func (s *State) ExtendSeeds(seeds []string) []string {
+	extended := slices.Clone(seeds)
+	for _, relay := range s.Records {
+		for _, address := range relay.NeighborAddresses {
+			if slices.Contains(seeds, relay.Process.Address) && !slices.Contains(extended, address) {
+				extended = append(extended, address)
+			}
+		}
+	}
+	return extended
 }
 
 // listNames returns the sorted names of the relays in expectedPhase.

@@ -79,6 +79,14 @@ func TestRolloutFromOneSeedResumesAfterAKillAndRollsBack(t *testing.T) {
 	assert.Equal(t, []string{"v1 v2 v1", "v1 v2 v1"}, []string{readWords("a.calls"), readWords("b.calls")})
 }
 
+func TestRollbackRepairsTheSeedThatADeploymentLeftDown(t *testing.T) {
+	seed, deployCommand := startScriptedPair(t)
+	const failingScript = `kill -KILL "$(cat "$0.pid")"; flock "$0.lock" false`
+	assert.Contains(t, runCommand(t, 1, "rollout", "--seed", seed, "--", "sh", "-c", failingScript), "a failed")
+	rollbackArguments := slices.Concat([]string{"rollout", "--seed", seed, "--rollback", "--"}, deployCommand)
+	assert.Contains(t, runCommand(t, 0, rollbackArguments...), "1 relay replaced, 0 remaining; the fleet has 2 relays")
+}
+
 func TestRolloutErrorsNameTheCause(t *testing.T) {
 	t.Chdir(t.TempDir())
 	relay := startRelay(t, "a", "dev = true")
