@@ -245,11 +245,12 @@ func (w *Watcher) appendStart(output []byte, p *claims.Publication, isRestart bo
 		if suffix == "" {
 			w.ShownID = p.ID
 		}
-		if w.config.AppendHops != nil {
+		switch {
+		case w.config.AppendHops != nil:
 			a.hops = w.config.AppendHops(a.hops[:0], p)
-		} else if excluded != 0 { // Such a client splices only routes with the same first hop.
+		case excluded != 0: // Such a client splices only routes with the same first hop.
 			a.hops = v1.AppendSubscriberHops(a.hops[:0], p.GetRun().GetFirstHop(p.ID), chain, relayID)
-		} else {
+		default:
 			a.hops = v1.AppendSubscriberHops(a.hops[:0], p.ID, chain, relayID)
 		}
 		return v1.AppendAnnounce(output, true, []byte(suffix), a.hops)
