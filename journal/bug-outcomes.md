@@ -9,9 +9,9 @@ A condition is one of docs/guarantees.md. Two model reviewers that wrote none of
 | #59 | Unsupported release | One upgrade of 600 relays from 7e914c8 and back had no false end. |
 | #60 | Open | `TestStarvedRelayEndsManyNamesInTime`. The ends need 13 to 20 ms of CPU time and 200 wake-ups of quic-go, and the relay has 18 ms. The check rejected that as a physical bound. |
 | #61 | Open | `TestStarvedRelayKeepsTheNamesOfManyPublishers`. Tried: a ping period from the measured cost. 250 pings take 12 of the relay's 15 ms a second. |
-| #62 | Not attempted | No run had 1,000 relays. |
+| #62 | Open | With the name log and larger rounds, 748 of 1,000 relays had no table after 60 s. |
 | #63 | Unsupported release | `TestReleaseAnnouncesTheWholeHopListDuringAShortCut` |
-| #64 | Open | `TestLateStartsPassTheReroutesOfARollingRestart`: 21.6 s with the new pacer. A reroute still sends each name. |
+| #64 | Open | `TestLateStartsPassTheReroutesOfARollingRestart`: the name log took it from 21.6 to 6.6 s. |
 | #68 | Unsupported release | `TestNameThatEndsDuringAnOutageDoesNotReturnFromThePreviousRelease` |
 | #69 | Impossible | Both publishers stay, and a takeover may have no gap; or both leave just before it. Condition 3. After a partition of over 15 s it is open, and new. |
 | #70 | Fixed | `TestPartialTakeoverKeepsItsLeaseAndPassesNoGateUntilItIsConfirmed` |
@@ -24,7 +24,7 @@ A condition is one of docs/guarantees.md. Two model reviewers that wrote none of
 | #77 | Unsupported release | 7e914c8 reports leases. |
 | #78 | Unsupported release | `TestDrainingOriginPassesAnEndToThePreviousRelease` |
 | #79 | Fixed in part; foreign defect; open | Fixed behind a `moq-relay` with short timeouts. Version 0.14 refuses probes. For names of 32 segments, a probe of the real name was not tried. |
-| #80 | Open | Its schedule fails with 1 of 200 seeds instead of all, since polls of a silent link repeat stamps. |
+| #80 | Fixed | `TestRecordedSchedulesPass`, `TestCancelledMessageIsNotRetransmitted` |
 | #84 | Fixed | `TestTokenForAnotherAudienceOrIssuerIsRefused` |
 | #85 | Impossible | `moq auth` 0.14 and the current upstream format write the same bytes for one name and for a prefix. The relay follows the current one. |
 | #86 | Open | The table no longer stays full (`TestOneCredentialAtSeveralRelaysAtOnceLeavesRoomInTheTable`), but can be full briefly. |
@@ -78,15 +78,15 @@ A condition is one of docs/guarantees.md. Two model reviewers that wrote none of
 | #140 | Fixed | `TestOlderStandbyWaitsForTheConfirmationOfANewerOneAtEachRelay` |
 | #141 | Impossible | TCP delivers nothing for 4.8 s: the client is live, or has crashed. Condition 10. |
 | #142 | Fixed | `TestDrainDoesNotLeaveAClientAtAnIsolatedRelay` |
-| #143 | Fixed for long paths; open | `TestDrainAndRestartWithManyClientsCauseNoGap` still had a gap in two of three runs. |
-| #144 | Not attempted | A relay would have to vouch for names that it has not sent yet. |
+| #143 | Fixed | `TestDrainAndRestartWithManyClientsCauseNoGap` |
+| #144 | Fixed at current relays, from 1,024 names | `TestTableThatTakesLongerThanALeaseDoesNotRestartAtAMove` |
 | #145 | Fixed | `TestTableStartsInTimeAndStaysAnnounced` |
 | #146 | Fixed | `TestRoutesThatReturnFromTheMeshHideNoAnonymousRoute` |
 | #147 | Fixed in part; impossible; open | `TestUnprobedForeignNameOutlastsAShortCutOfALongPath`. The lease leaves about 1 s for a cut. Loss, and over 1,000 names, were not measured. |
 | #148 | Unsupported release | The schedules that also fail with 7e914c8 count under #151 and #173. |
 | #149 | Impossible | A process has crashed, so the standby must start; or it returns. Condition 11. |
 | #150 | Unsupported release | `TestReplacementOfARunningPreviousReleaseKeepsItsBroadcasts` |
-| #151 | Open | Two schedules pass since polls repeat stamps. `second-cut-70015252` fails with 1 of 200 seeds. |
+| #151 | Fixed for current relays; open | With 7e914c8 on the detour, 2 of 400 seeds fail; with that release alone, 3 of 200. |
 | #155 | Unsupported release | `TestStandbyAtTheSameOriginOfThePreviousReleaseReturns` |
 | #156 | Open | `TestForeignTableThatFillsASlowLinkStartsInTime`: 2.1 or 3.1 s instead of 3.9 s. Tried: only table queries, and a deferred query. |
 | #157 | Unsupported release | `TestTableStartsInTimeAndStaysAnnounced` |
@@ -106,7 +106,7 @@ A condition is one of docs/guarantees.md. Two model reviewers that wrote none of
 | #171 | Impossible | Evidence from after an end needs three times the path's delay. Condition 12. |
 | #172 | Fixed | `TestNameThatIsPublishedAgainStartsInTimeBesideCrashingPublishers` |
 | #173 | Open | `TestStartAtTheHopLimitIsTimely`. Tried: an earlier selection and an earlier request. |
-| #174 | Open | `TestStandbyAtADrainingRelayStartsInTime`. Renewing until the handover made an end 0.6 s late. |
+| #174 | Fixed with another relay; open | `TestStandbyThatLeavesADrainingRelayStaysOneAndStartsInTime`. In `TestStandbyAtADrainingRelayStartsInTime`, renewing until the handover made an end 0.6 s late. |
 | #175 | Open | `TestAnnouncementIsTimelyAfterExtremeRateDecrease`. A smaller media window gave 3.6 s, and 10.4 s of lag for #117. |
 | #176 | Fixed | `TestStartIsOutputWhileTakeoversOutpaceTheWatcher` |
 | #177 | Open | 7e914c8 shows it too: 5 of 300 seeds alone, 23 mixed, and none with current relays. |
@@ -118,7 +118,7 @@ A condition is one of docs/guarantees.md. Two model reviewers that wrote none of
 | #186 | Fixed | `TestRouteStaysOnABackupLinkWhileThePreferredLinkFlaps` |
 | #187 | Unsupported release | Only 0556bc2 used quic-go for peers; 7e914c8 reserves credit for heartbeats. Not checked independently. |
 | #188 | Not attempted | An earlier attempt is in bug-websocket-credit-lost.md. |
-| #189 | Not attempted | An earlier attempt is in bug-no-stateless-reset-after-renewal.md. |
+| #189 | Open | New reset tokens fix it on the built-in stack after a reload. Before one, the two processes share no secret. |
 | #190 | Fixed for Go viewers | `TestProducerStopsAfterItsLastViewerBehindAnExternalRelay`. After a foreign viewer, `moq-relay` keeps its subscription. |
 | #191 | Unsupported release | `TestRecordedSchedulesPass` |
 | #195 | Fixed | `TestRouteListOfTheMaximumLimitDoesNotTimeOut` |
@@ -139,9 +139,9 @@ A condition is one of docs/guarantees.md. Two model reviewers that wrote none of
 | N12 | Fixed | `TestChainExpiryIsThatOfTheBestPath` |
 | N13 | Fixed | `TestTokenForAnotherPurposeIsRefused`, `TestUnusableKeyIsSkippedInASetAndRefusedAlone` |
 | N14 | Fixed | `TestMemoryIsBoundedByTheDataThatHasArrived`. Three deliberate deviations are in docs/transport.md. |
-| N15 | Loading fixed; rest as N10 | `TestTakeoversThatWaitForATableAreNotVisitedAtEachTick` |
-| N16 | Open | Stale names fell from tens of thousands to at most 2, which were 80 ms late. |
-| N17 | Fixed | `TestMemoryEmergencyStopsOnlyInputThatIsNotRead`, `TestOneTenantsTracksStayWithinTheMemoryLimitAndSpareAnothers` |
+| N15 | Loading fixed; rest as N10 | `TestTakeoversThatWaitForATableAreNotVisitedAtEachTick`. With the name log, 1.26 million false ends remain. |
+| N16 | Open | The steady load alone can fill the cores. With the built-in client stack 7 of 9 overload runs passed, and the others had 2 and 9 stale names. |
+| N17 | Open | `TestMemoryEmergencyStopsOnlyInputThatIsNotRead` passes, but the original case failed two of three runs on two busy cores. It passed on the built-in client stack. |
 | D1 | Fixed | `TestDialPassesADeadFiveTupleAndReleasesItsPort` |
 | D2 | Not attempted | It needs the discovery of peers. |
 | D3 | Fixed | `TestClientPassesAStoppedBackendOfItsOnlyAddress` |
