@@ -9,7 +9,7 @@ The checks ran on relay processes on loopback, with `client-stack = "builtin"`, 
 | A new run under the same hop ID was spliced to the old one, and its catalog was never delivered. | A plain publisher goes silent, and another starts at group 0. The viewer has only a track that stays in group 0, or the old run was under 2 s old. 8 of 8 cases. | Addressed by `f42da89f` |
 | With `builtin`, a Go publisher's outage of 2.3 s restarts its broadcasts. That stack applies the client's idle timeout without the documented minimum of 5 s. | Cut the publisher's path for 2.3 or 3.5 s, over QUIC or WebTransport. 4 of 4 cases, and 0 of 4 with `quic-go`. | No fix attempted |
 | A standby takes over if it shares a relay with the winner and that relay restarts. | Both publishers have only that relay's address. 9 takeovers on 5 names in 5 restarts. | Not retested after `b4c54277` |
-| A rollout cannot resume or roll back if a deployment has left its only seed down. | The seed is the canary, and the deploy command stops it and fails. | Another `--seed` avoids it. |
+| A rollout cannot resume or roll back if a deployment has left its only seed down. | The seed is the canary, and the deploy command stops it and fails. | Fixed. |
 | A Go viewer of a name with a standby got 7 frames twice. The harness did not record `IsRepeated`. | Seen once, with relays under the race detector. | Not traced |
 
 ## Checks without a finding

@@ -43,7 +43,9 @@ func (t *v1Translator) HasUpdates(class claims.Class) bool {
 }
 
 func (t *v1Translator) AppendUpdates(output []byte, class claims.Class, limit int) []byte {
-	t.output, t.limit, t.closings = append(output, t.closings...), len(output)+limit, nil
+	t.limit = len(output) + limit
+	output = append(output, t.closings...)
+	t.output, t.closings = output, nil
 	for class == claims.ClassStarts && len(t.missingNames) > 0 && !t.IsFull() {
 		t.appendNeed()
 	}

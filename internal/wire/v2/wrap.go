@@ -14,7 +14,7 @@ import (
 
 const wrapperPrefix = v1.ReservedPrefix + "/"
 
-// MaxWrappedBytes, with one further entry or message, fit into a path of v1.MaxNameBytes.
+// MaxWrappedBytes and one further entry or message fit into a path of v1.MaxNameBytes.
 const MaxWrappedBytes = 704
 
 // AppendWrapped appends two ANNOUNCEs for each of messages, which an Encoder has produced.
