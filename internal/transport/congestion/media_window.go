@@ -86,7 +86,7 @@ func (w *mediaWindow) handleAcknowledgedBytes(now time.Duration, byteCount float
 	}
 	switch queueDelay := roundTrip - w.baseRoundTrip; {
 	case w.phase != phaseGrowing || w.limit >= 2*w.peakInFlight || w.needsDrain(roundTrip):
-	case w.limit < w.slowGrowthLimit && queueDelay > queueTolerance:
+	case w.limit < w.slowGrowthLimit && queueDelay > queueTolerance, queueDelay > targetMediaDelay:
 		w.limit += byteCount * float64(mediaDelayStep) / float64(roundTrip)
 	default:
 		w.limit += byteCount
