@@ -75,6 +75,8 @@ func (c mediaCounts) getRefusalsByLabel() map[string]uint64 {
 // admitSubscription counts a subscription of the remote side until releaseSubscription, or returns the code of its refusal.
 func (s *mediaSession) admitSubscription(track media.Track) (code transport.ErrorCode, isAdmitted bool) {
 	switch h := s.hub; {
+	case h.relay.isBlocked(track.Broadcast):
+		return transport.CodeUnauthorized, false
 	case !h.hasMemory():
 		return h.recordRefusal(refusalMemory, track), false
 	case !s.isRelay && h.hasJustShed(track):
@@ -98,6 +100,8 @@ func (s *mediaSession) addSubscriptions(track media.Track, count int) {
 	s.hub.memory.subscriptionBytes += count * (s.subscriptionBytes + 2*(len(track.Broadcast)+len(track.Name)))
 	if s.isRelay {
 		s.hub.counts.peerSubscriptionCount += count
+	} else {
+		s.activity.AddSubscriptions(track.Broadcast, count)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/relaymesh/relaymesh/internal/activity"
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/media/driver"
 	"github.com/relaymesh/relaymesh/internal/media/litedriver"
@@ -17,6 +18,7 @@ type mediaSession struct {
 	*driver.Session
 	hub               *mediaHub
 	isRelay           bool
+	activity          *activity.Session // Nil for a relay.
 	maxSubscriptions  int
 	subscriptionBytes int // The memory of one subscription.
 	subscriptionCount atomic.Int64
@@ -38,6 +40,7 @@ func (h *mediaHub) attachSession(session transport.Session, c *client, newProtoc
 	var config driver.SessionConfig
 	if c != nil {
 		s.maxSubscriptions, config = h.relay.limits.MaxSessionSubscriptions, driver.SessionConfig{IsClient: true, Tenant: c.quota.GetCredential()}
+		s.activity, config.GetByteCounter = &c.activity, c.activity.GetByteCounter
 	}
 	s.Session = h.loop.Attach(session, config, func(attached *driver.Session) driver.Protocol {
 		protocol := newProtocol(s, attached)

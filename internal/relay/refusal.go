@@ -3,6 +3,7 @@ package relay
 import (
 	"fmt"
 
+	"github.com/relaymesh/relaymesh/internal/activity"
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -41,7 +42,7 @@ func newLimitRefusal(refusal quota.Refusal) announceRefusal {
 }
 
 func newRefusalCounters() map[string]uint64 {
-	return map[string]uint64{refusalOutsideGrant.claimLabel: 0, refusalTransitClaim.claimLabel: 0, labelInvalidName: 0, refusalTableFull.claimLabel: 0}
+	return map[string]uint64{refusalOutsideGrant.claimLabel: 0, refusalTransitClaim.claimLabel: 0, labelInvalidName: 0, refusalTableFull.claimLabel: 0, refusalBlockedAnnouncement.claimLabel: 0}
 }
 
 // GetRefusalCounts returns how many handshakes, sessions, announcements, subscriptions
@@ -69,6 +70,7 @@ func (c *client) recordRequestRefusal(refusal quota.Refusal) transport.ErrorCode
 func (a *announceReader) refuseAnnouncementLocked(reason announceRefusal) {
 	c := a.client
 	a.refusalCode = reason.code
+	c.activity.RecordRefusal(activity.RequestPublish, string(a.name), reason.Description)
 	c.relay.clientRefusals[reason.claimLabel]++
 	if c.relay.ledger.CountRefusal(reason.Reason) {
 		name := string(a.name[:min(len(a.name), v1.MaxNameBytes)])

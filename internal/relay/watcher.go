@@ -56,7 +56,7 @@ func (c *client) handleAnnounceRequest(stream transport.Stream, request v1.Annou
 func (c *client) serveAnnouncements(stream transport.Stream, request v1.AnnounceRequest, leases *leaseReporter) {
 	// With nothing granted the stream stays open and empty, as at other relays. Only the Go package is known to handle a refusal.
 	prefixes := c.grant.IntersectGet(request.Prefix)
-	if len(prefixes) == 0 && leases != nil {
+	if c.recordWatch(request.Prefix, len(prefixes) > 0); len(prefixes) == 0 && leases != nil {
 		c.refuseRequest(stream, refusalOutsideGetPrefixes)
 		return
 	}

@@ -31,9 +31,10 @@ func (a *Announcer) continueOrHide(current *claims.Publication) *claims.Publicat
 		next.SetTakingOver(false)
 		next.RaiseGate(current.GetGate())
 		a.replaceInWatchers(current, next)
+		a.reportMove(current, next)
 		a.HandleRouteChange(next)
 	case isLost:
-		a.hidePublication(current)
+		a.hidePublication(current, EndTimeout)
 		a.queueEnd(current)
 	default:
 		return current

@@ -94,7 +94,7 @@ func (t *Table) isNameAnnounced(set *lease.Set, member lease.Member) bool {
 		p = t.getByHandle(member.Handle)
 	}
 	for sibling := range p.IterateSiblings() {
-		if sibling.IsAnnounced() {
+		if sibling.IsAnnounced() || t.Blocked.MatchesName(sibling.GetName()) {
 			return true
 		}
 	}

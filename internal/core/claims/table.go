@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/core/blocklist"
 	"github.com/relaymesh/relaymesh/internal/core/chain"
 	"github.com/relaymesh/relaymesh/internal/core/lease"
 	"github.com/relaymesh/relaymesh/internal/core/names"
@@ -53,6 +54,8 @@ const (
 // Table is the routing state of one relay. The caller serializes all calls.
 type Table struct {
 	Leases *lease.Table
+	// Blocked has the names that the Listener does not announce.
+	Blocked *blocklist.List
 
 	config   Config
 	clock    *timing.Clock

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/core/blocklist"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -54,6 +56,10 @@ type FlowOptions struct {
 // FlowConfig describes a Flow.
 type FlowConfig struct {
 	FlowOptions
+	// Broadcast is the absolute name, for SessionConfig.GetByteCounter and Loop.SetBlocklist.
+	Broadcast string
+	// OnBlock, if set, is called after the flow was closed because Broadcast is blocked.
+	OnBlock func()
 	// Scope is that of the whole session if it is nil.
 	Scope *PriorityScope
 	// OnTurn, if set, is called after RequestTurn once the transport can take about turnBytes of the flow.
@@ -87,6 +93,9 @@ type Flow struct {
 
 	isTurnRequested, wasTurnFull, hasEnded, isClosed bool
 	flowSchedule
+
+	payloadBytes     *atomic.Uint64 // Nil without SessionConfig.GetByteCounter.
+	checkedBlocklist *blocklist.List
 }
 
 // NewFlow returns a flow without streams. It needs no closing while it has none.
@@ -96,7 +105,9 @@ func (s *Session) NewFlow(config FlowConfig) *Flow {
 	}
 	s.loop.scheduler.flowCount++
 	f := &Flow{session: s, config: config, turnBytes: turnBytes, number: s.loop.scheduler.flowCount}
-	f.streams = f.initialStreams[:0]
+	if f.streams = f.initialStreams[:0]; s.config.GetByteCounter != nil {
+		f.payloadBytes = s.config.GetByteCounter(config.Broadcast)
+	}
 	return f
 }
 

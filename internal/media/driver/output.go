@@ -170,6 +170,7 @@ func (s *Stream) takeData(buffer []byte, maxBytes int) (data []byte, isLast bool
 		buffer = append(buffer, out.copied.getItems()[:copiedBytes]...)
 		out.copied.firstIndex += copiedBytes
 		sharedBytes := min(len(first.shared), maxBytes-copiedBytes)
+		out.flow.countPayload(sharedBytes)
 		if maxBytes -= copiedBytes + sharedBytes; s.events != nil && sharedBytes >= minSharedBytes {
 			s.events.QueueFrame(buffer, first.shared[:sharedBytes])
 			buffer = buffer[:0]

@@ -130,6 +130,7 @@ func (s *scheduler) serveFlow(f *Flow) (cost int) {
 	if f.session.isClosed {
 		f.Close(transport.CodeCancelled)
 	}
+	f.closeIfBlocked()
 	f.earlierWait = f.getQueueWait()
 	if f.setActive(true); !f.isClosed && !f.holdBackIfOutranked() && !f.waitForBacklogSlot() {
 		cost = f.runTurn()

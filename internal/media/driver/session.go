@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -28,6 +29,8 @@ type SessionConfig struct {
 	IsClient bool
 	// Tenant groups the sessions of clients for Loop.LimitHeldBytes.
 	Tenant string
+	// GetByteCounter, if set, returns the counter for the payloads that a new flow passes to the transport.
+	GetByteCounter func(broadcast string) *atomic.Uint64
 }
 
 // Session gives a loop the media streams of one transport session. It needs no closing.

@@ -60,7 +60,7 @@ func (s *Session) serveSubscription(stream Stream, request v1.Subscribe) {
 		s.refuseSubscription(stream, d.track, s.encodeCode(transport.CodeNoRoute))
 		return
 	}
-	d.number, d.flow = s.addTransfer(d.track.Broadcast, d), s.host.NewFlow(d)
+	d.number, d.flow = s.addTransfer(d.track.Broadcast, d), s.host.NewFlow(d.track.Broadcast, d)
 	if d.report != nil && d.findState() == StateLeft {
 		d.openViewer(max(d.options.StartGroup, 1)) // A viewer without a start would ignore a log that has ended.
 	} else {

@@ -30,7 +30,7 @@ type Host interface {
 	OpenStream() Stream
 	// SetReader makes onReadable be called whenever bytes or an error have arrived on stream.
 	SetReader(stream Stream, onReadable func())
-	NewFlow(handler FlowHandler) Flow
+	NewFlow(broadcast string, handler FlowHandler) Flow
 	// ConfirmWrites calls onDone once later data should no longer overtake the data that was written before the call.
 	ConfirmWrites(onDone func(isConfirmed bool))
 	// ProbeSource calls onDone after a few round trips. isIdle means that the remote side has answered them and showed no backlog.
@@ -74,7 +74,7 @@ type FlowHandler interface {
 	HandleTurn(maxBytes int)
 	// HandleWriteEnd is called when the transport has taken all of a group stream, or that has failed.
 	HandleWriteEnd(stream Stream, err error)
-	// HandleFlowFailure is called after the flow was closed: with CodeOverloaded for lack of CPU time, or because it has stalled.
+	// HandleFlowFailure is called after the flow was closed: with CodeOverloaded for lack of CPU time, or because it has stalled or is blocked.
 	HandleFlowFailure(code transport.ErrorCode)
 }
 

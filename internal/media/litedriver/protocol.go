@@ -67,11 +67,13 @@ type reader func()
 
 func (onReadable reader) HandleReadable(*driver.Stream) { onReadable() }
 
-func (h *host) NewFlow(handler lite.FlowHandler) lite.Flow {
+func (h *host) NewFlow(broadcast string, handler lite.FlowHandler) lite.Flow {
 	config := driver.FlowConfig{
-		OnTurn:  handler.HandleTurn,
-		OnShed:  func() { handler.HandleFlowFailure(transport.CodeOverloaded) },
-		OnStall: func() { handler.HandleFlowFailure(transport.CodeReaderTooSlow) },
+		Broadcast: broadcast,
+		OnTurn:    handler.HandleTurn,
+		OnBlock:   func() { handler.HandleFlowFailure(transport.CodeUnauthorized) },
+		OnShed:    func() { handler.HandleFlowFailure(transport.CodeOverloaded) },
+		OnStall:   func() { handler.HandleFlowFailure(transport.CodeReaderTooSlow) },
 	}
 	if h.remote == lite.RemotePeer || h.remote == lite.RemoteExternal {
 		config.Scope = &driver.PriorityScope{} // On a shared link, one viewer's priority must not hold back the tracks of others.
