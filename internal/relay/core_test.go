@@ -14,6 +14,7 @@ import (
 
 // startSuccessor starts a relay with the settings and the peer address of one that has stopped.
 func (r *testRelay) startSuccessor() *testRelay {
+	waitUntil(r.t, "the peer socket is closed, for which Drain waits only briefly", func() bool { return isAddressFree(r.GetPeerAddress()) })
 	return startRelay(r.t, r.settings.Name, func(options *relay.Options) {
 		options.Settings = r.settings
 		options.Settings.PeerListen = r.GetPeerAddress()

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -24,6 +25,15 @@ import (
 
 // waitTimeout is generous: the tests check outcomes, and the lab checks their times.
 const waitTimeout = 20 * time.Second
+
+// maxProcessorCount sizes the relays, of which this process runs about a hundred at once. Each opens a socket per processor,
+// and on a virtual machine the page faults of 32 threads that allocate their buffers stall the process for seconds.
+const maxProcessorCount = 4
+
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessorCount))
+	m.Run()
+}
 
 var unverifiedTLS = &tls.Config{InsecureSkipVerify: true}
 
@@ -136,11 +146,15 @@ var reservedPortCount atomic.Int32
 func reservePeerAddress() string {
 	for {
 		address := fmt.Sprint("127.0.0.1:", 15000+(os.Getpid()*1009+int(reservedPortCount.Add(1)))%17000)
-		if socket, err := net.ListenPacket("udp", address); err == nil {
-			socket.Close()
+		if isAddressFree(address) {
 			return address
 		}
 	}
+}
+
+func isAddressFree(address string) bool {
+	socket, err := net.ListenPacket("udp", address)
+	return err == nil && socket.Close() == nil
 }
 
 func startRelay(t *testing.T, name string, changes ...func(*relay.Options)) *testRelay {
