@@ -1,0 +1,31 @@
+package moqt
+
+// The setup options.
+const (
+	OptionPath           = 0x01
+	OptionToken          = 0x03
+	OptionImplementation = 0x07
+)
+
+// Setup is what a server needs of the options of a client's SETUP.
+type Setup struct {
+	Path  string // With the query. It is empty over WebTransport.
+	Token string // The value of the last token.
+}
+
+// ParseSetup decodes the Properties of a SETUP. It ignores unknown options.
+func ParseSetup(options Pairs) (setup Setup, err error) {
+	var r reader
+	for option := range options.IteratePairs() {
+		switch option.Type {
+		case OptionPath:
+			setup.Path = string(option.Bytes)
+		case OptionToken:
+			aliasType, value := r.readToken(option.Bytes)
+			if setup.Token = string(value); aliasType == aliasDelete || aliasType == aliasUse {
+				r.fail("a token of SETUP has the alias type %d, which refers to an earlier one", aliasType)
+			}
+		}
+	}
+	return setup, r.err
+}
