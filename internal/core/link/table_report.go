@@ -13,6 +13,8 @@ type tableReports struct {
 	hasEverReported       bool
 	// firstFrameSentAt is the peer's time of its first frame without a report, or 0.
 	firstFrameSentAt timing.Time
+	// nextCountAt is the earliest time of a report above control.TableAwaited.
+	nextCountAt timing.Time
 }
 
 // GetTableReport returns the peer's latest report.
@@ -41,9 +43,18 @@ func (l *Link) queueTableReport() {
 }
 
 // takeTableReport returns the report that is due, once the bindings that must precede it have been sent.
+// Counts coalesce like distances. Each one changes those of all neighbors, so their number would grow exponentially with the count.
 func (l *Link) takeTableReport() control.TableReport {
 	if !l.isReportDue || !l.supportsReports || l.leases.HasUnsentSets() {
 		return control.TableUnreported
+	}
+	if l.ownReport > control.TableAwaited {
+		if l.clock.Now < l.nextCountAt {
+			l.isThrottled = true
+			l.scheduler.SetTimeout(l.nextCountAt)
+			return control.TableUnreported
+		}
+		l.nextCountAt = l.clock.Now + timing.UrgentInterval
 	}
 	l.isReportDue = false
 	return l.ownReport
