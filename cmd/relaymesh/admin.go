@@ -17,6 +17,8 @@ import (
 type queryFlags struct {
 	JSON    bool          `help:"Print JSON instead of a table."`
 	Timeout time.Duration `default:"5s" help:"Timeout for each relay's answer."`
+
+	Credentials admin.CredentialFlags `embed:""`
 }
 
 // printResult writes value to standard output, as JSON or with writeTable.
@@ -33,8 +35,29 @@ type relayQueryFlags struct {
 	Query queryFlags `embed:""`
 }
 
+// prepareFleetQuery returns ctx with the credentials, and the query of the fleet or, if none is given, of the relay alone.
+func (f relayQueryFlags) prepareFleetQuery(ctx context.Context, selection fleetFlags) (context.Context, fleetQuery, error) {
+	ctx, err := f.Query.Credentials.AttachCredentials(ctx)
+	if err != nil {
+		return nil, fleetQuery{}, err
+	}
+	var addresses []string
+	if !selection.isGiven() {
+		addresses = []string{f.Admin}
+	}
+	query, err := selection.buildQuery(f.Query.Timeout, addresses...)
+	if err == nil && len(query.addresses) == 0 {
+		err = fmt.Errorf("--fleet: %s lists no admin address", selection.Fleet)
+	}
+	return ctx, query, err
+}
+
 // printRelayQuery runs query against the relay and prints its result.
 func printRelayQuery[T any](ctx context.Context, flags relayQueryFlags, query func(admin.Client, context.Context) (T, error), writeTable func(io.Writer, T) error) error {
+	ctx, err := flags.Query.Credentials.AttachCredentials(ctx)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, flags.Query.Timeout)
 	defer cancel()
 	value, err := query(admin.Client{Address: flags.Admin}, ctx)
@@ -100,6 +123,10 @@ type routesCommand struct {
 const timeoutPerRoute = 100 * time.Microsecond
 
 func (c *routesCommand) Run(ctx context.Context) error {
+	ctx, err := c.Relay.Query.Credentials.AttachCredentials(ctx)
+	if err != nil {
+		return err
+	}
 	names, policy, err := c.loadFleet(ctx)
 	if err != nil {
 		return err

@@ -14,6 +14,7 @@ type certCommand struct {
 	CA     certCACommand     `cmd:"" name:"ca" help:"Create the mesh's certificate authority: ca.crt and ca.key."`
 	Relay  certRelayCommand  `cmd:"" help:"Issue a relay certificate: NAME.crt and NAME.key."`
 	Client certClientCommand `cmd:"" help:"Issue a client certificate that carries a grant: NAME.crt and NAME.key."`
+	Admin  certAdminCommand  `cmd:"" help:"Issue a certificate for the admin servers of relays with admin-tls: NAME.crt and NAME.key."`
 }
 
 type certOutputFlags struct {
@@ -94,6 +95,23 @@ func (c *certClientCommand) Run() error {
 	}
 	client := identity.Client{Name: c.Name, Grant: identity.Grant{Root: c.Root, Put: c.Put, Get: c.Get}}
 	keyPair, err := authority.IssueClient(client, convertDaysToDuration(c.Days))
+	if err != nil {
+		return err
+	}
+	return c.writeKeyPair(c.Name, keyPair)
+}
+
+type certAdminCommand struct {
+	certIssueFlags
+	Name string `arg:"" help:"The holder's name, which deny-client can list."`
+}
+
+func (c *certAdminCommand) Run() error {
+	authority, err := c.loadAuthority()
+	if err != nil {
+		return err
+	}
+	keyPair, err := authority.IssueAdmin(c.Name, convertDaysToDuration(c.Days))
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/lab/history"
 	"github.com/relaymesh/relaymesh/internal/lab/report"
 	"github.com/relaymesh/relaymesh/internal/lab/runner"
@@ -44,12 +45,19 @@ type labRunCommand struct {
 	RelayNice     int      `group:"Relays" default:"10" help:"Nice value of the relays, relative to the link emulator and the clients."`
 	PinRelays     bool     `group:"Relays" help:"Restrict each relay to one core, which can shorten storms on an otherwise idle machine."`
 
+	// Credentials are for relays to which --relay-env gives an admin-token-file.
+	Credentials admin.CredentialFlags `embed:""`
+
 	Hosts       []string `group:"Several machines" placeholder:"HOST[:PORT]" help:"All hosts of the run, in the same order on each. A host uses ports from PORT (default 10000) to 16383."`
 	HostIndex   int      `group:"Several machines" placeholder:"INDEX" help:"Index of this host in --hosts, from 0."`
 	CADirectory string   `group:"Several machines" name:"ca-directory" placeholder:"DIRECTORY" help:"Directory with the ca.crt and ca.key of 'relaymesh cert ca', the same on every host."`
 }
 
 func (c *labRunCommand) Run(ctx context.Context) error {
+	ctx, err := c.Credentials.AttachCredentials(ctx)
+	if err != nil {
+		return err
+	}
 	options, err := c.buildOptions()
 	if err != nil {
 		return err

@@ -26,6 +26,7 @@ type commandLine struct {
 	Peers     peersCommand     `cmd:"" help:"Show a relay's peer links."`
 	Sessions  sessionsCommand  `cmd:"" help:"List a relay's client sessions, the busiest first."`
 	Routes    routesCommand    `cmd:"" help:"List a relay's routes, or explain why one name is live there or not."`
+	Events    eventsCommand    `cmd:"" help:"Print the starts and ends of the mesh with their causes, or deliver them to a webhook."`
 	Mesh      meshCommand      `cmd:"" help:"Show the versions and links of a fleet, and whether a relay can be stopped."`
 	Rollout   rolloutCommand   `cmd:"" help:"Upgrade or roll back a fleet in batches, with your own deploy command."`
 	Cordon    cordonCommand    `cmd:"" help:"Make a relay refuse new clients and report that it is not ready. It needs the setting admin-write."`

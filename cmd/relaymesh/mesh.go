@@ -10,7 +10,7 @@ import (
 
 type meshCommand struct {
 	Addresses []string   `arg:"" optional:"" name:"address" help:"Admin addresses of the relays, in addition to those in --fleet."`
-	Fleet     string     `env:"RELAYMESH_FLEET" placeholder:"FILE" help:"File of admin addresses, one per line."`
+	Fleet     fleetFlags `embed:""`
 	Stop      []string   `placeholder:"NAME" help:"Judge the mesh without this relay (repeatable). Stops nothing."`
 	Summary   bool       `help:"Omit the table of relays."`
 	Query     queryFlags `embed:""`
@@ -22,14 +22,18 @@ func (*meshCommand) Help() string {
 }
 
 func (c *meshCommand) Run(ctx context.Context) error {
-	addresses, err := appendFleetFile(c.Addresses, c.Fleet)
+	ctx, err := c.Query.Credentials.AttachCredentials(ctx)
 	if err != nil {
 		return err
 	}
-	if len(addresses) == 0 {
-		return errors.New("no admin addresses: give them as arguments or in the --fleet file")
+	query, err := c.Fleet.buildQuery(c.Query.Timeout, c.Addresses...)
+	if err != nil {
+		return err
 	}
-	report, err := fleet.AnalyzeMesh(fleet.QueryRelays(ctx, addresses, c.Query.Timeout), c.Stop)
+	if len(query.addresses) == 0 {
+		return errors.New("no admin addresses: give them as arguments or in the --fleet file, or give --seed")
+	}
+	report, err := fleet.AnalyzeMesh(query.queryRelays(ctx), c.Stop)
 	if err != nil {
 		return err
 	}
@@ -48,15 +52,6 @@ func (c *meshCommand) Run(ctx context.Context) error {
 	default:
 		return verdictError{"unknown: some relays are unreachable, unlisted or not ready", 3}
 	}
-}
-
-// appendFleetFile appends the admin addresses in the file at path, which may be empty for none.
-func appendFleetFile(addresses []string, path string) ([]string, error) {
-	if path == "" {
-		return addresses, nil
-	}
-	listed, err := fleet.ReadList(path)
-	return append(addresses, listed...), err
 }
 
 // verdictError is a kong.ExitCoder.

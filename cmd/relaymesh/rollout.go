@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/admin/fleet"
 	"github.com/relaymesh/relaymesh/internal/rollout"
 )
@@ -24,12 +25,11 @@ type rolloutCommand struct {
 	Protocol       string `enum:",v1,v2" default:"" placeholder:"v1|v2" help:"Peer protocol that each replaced relay must offer. The command gets it, or else the relay's own, in RELAYMESH_ROLLOUT_PROTOCOL."`
 	ExpectVersion  string `placeholder:"VERSION" help:"Version that each replaced relay must report. Relays that already run it, with --protocol if that is given, are not restarted."`
 
-	Seed          []string      `group:"Fleet" placeholder:"ADDRESS" help:"Admin address of a relay, from which the others are found (repeatable)."`
-	Fleet         string        `group:"Fleet" env:"RELAYMESH_FLEET" placeholder:"FILE" help:"File of further admin addresses, one per line."`
-	AdminTemplate string        `group:"Fleet" placeholder:"TEMPLATE" help:"Admin address of a peer, in which {host} is the host of its link and {name} its name (default: {host} with the first seed's port)."`
-	Only          []string      `group:"Fleet" placeholder:"PATTERN" help:"Replace only the relays whose name matches, such as 'fra-*' (repeatable)."`
-	Skip          []string      `group:"Fleet" placeholder:"PATTERN" help:"Do not replace the relays whose name matches (repeatable)."`
-	Timeout       time.Duration `group:"Fleet" default:"5s" help:"Timeout for each relay's answer."`
+	fleetFlags
+	Credentials admin.CredentialFlags `embed:""`
+	Only        []string              `group:"Fleet" placeholder:"PATTERN" help:"Replace only the relays whose name matches, such as 'fra-*' (repeatable)."`
+	Skip        []string              `group:"Fleet" placeholder:"PATTERN" help:"Do not replace the relays whose name matches (repeatable)."`
+	Timeout     time.Duration         `group:"Fleet" default:"5s" help:"Timeout for each relay's answer."`
 
 	Canary          uint          `group:"Batches" default:"1" help:"Relays to replace first. Any failure among them stops the rollout."`
 	CanaryDuration  time.Duration `group:"Batches" default:"1m" help:"How long the canary must stay healthy."`
@@ -65,6 +65,10 @@ func (c *rolloutCommand) Validate() error {
 }
 
 func (c *rolloutCommand) Run(ctx context.Context) error {
+	ctx, err := c.Credentials.AttachCredentials(ctx)
+	if err != nil {
+		return err
+	}
 	seeds, err := appendFleetFile(c.Seed, c.Fleet)
 	if err != nil {
 		return err

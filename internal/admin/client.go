@@ -13,7 +13,7 @@ import (
 	"strings"
 )
 
-// Client is the Source behind an admin HTTP server.
+// Client reads the Source behind an admin HTTP server. It takes its credentials from the context: see CredentialFlags.
 type Client struct {
 	// Address is HOST:PORT, or the base URL of a reverse proxy.
 	Address string
@@ -88,18 +88,21 @@ func requestJSON[T any](ctx context.Context, method, address, path string) (T, e
 
 // sendRequest returns the response to a request without a body, or an error unless its status is 200.
 func sendRequest(ctx context.Context, method, address, path string) (*http.Response, error) {
-	baseURL := strings.TrimSuffix(address, "/")
+	baseURL, connector := strings.TrimSuffix(address, "/"), getConnector(ctx)
 	if !strings.Contains(address, "://") {
 		if _, _, err := net.SplitHostPort(baseURL); err != nil {
 			return nil, fmt.Errorf("admin address %q: expected HOST:PORT or a URL", address)
 		}
-		baseURL = "http://" + baseURL
+		baseURL = connector.scheme + "://" + baseURL
 	}
 	request, err := http.NewRequestWithContext(ctx, method, baseURL+path, nil)
 	if err != nil {
 		return nil, fmt.Errorf("admin address %q: %w", address, err)
 	}
-	response, err := http.DefaultClient.Do(request)
+	if connector.token != "" {
+		request.Header.Set("Authorization", "Bearer "+connector.token)
+	}
+	response, err := connector.client.Do(request)
 	if err != nil || response.StatusCode == http.StatusOK {
 		return response, err
 	}

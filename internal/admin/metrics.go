@@ -67,6 +67,7 @@ func (s metricSet) addStatus(status Status) {
 		"chains":               status.Counts.Chains,
 		"client_sessions":      status.Counts.ClientSessions,
 		"subscriptions":        status.Counts.Subscriptions,
+		"event_streams":        status.Counts.EventStreams,
 		"tracks":               status.Counts.Tracks,
 	} {
 		s.setGauge(name, float64(count))

@@ -8,6 +8,7 @@ import (
 // metricHelpTexts is keyed by the name without metricPrefix.
 var metricHelpTexts = map[string]string{
 	"info":                                 "Always 1. The labels are the relay's name, highest peer protocol and build.",
+	"event_streams":                        "Open requests for /api/events.",
 	"uptime_seconds":                       "Time since the relay started.",
 	"ready":                                "1 if the relay should get new clients, as /readyz reports.",
 	"state":                                "Always 1. The label is ready, or the reason why the relay is not.",

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -14,7 +15,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/config"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -38,9 +38,10 @@ func Serve(ctx context.Context, listener net.Listener, source Source, controller
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    2 * time.Minute,
 		MaxHeaderBytes: 64 << 10,
+		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug), // Each TCP health check is a failed TLS handshake.
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(wrapListener(listener, source)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve admin HTTP on %s: %w", listener.Addr(), err)
 	}
 	return nil
@@ -63,6 +64,7 @@ func NewHandler(source Source, controller Controller) http.Handler {
 		}
 	})
 	mux.Handle("GET /api/sessions", endpoint(endpoints.serveSessions))
+	mux.Handle("GET /api/events", endpoints.restrictEndpoint(http.HandlerFunc(endpoints.serveEvents)))
 	// A browser sends these methods to another origin only after a preflight request, which the server refuses.
 	mux.Handle("PUT /api/cordon", endpoint(endpoints.serveCordon))
 	mux.Handle("DELETE /api/cordon", endpoint(endpoints.serveCordon))
@@ -70,30 +72,7 @@ func NewHandler(source Source, controller Controller) http.Handler {
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	registerStatusPage(mux)
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !isHostAllowed(request) {
-			http.Error(writer, "the Host header of a request to a loopback address must be localhost or a loopback IP address", http.StatusForbidden)
-			return
-		}
-		writer.Header().Set("X-Content-Type-Options", "nosniff")
-		writer.Header().Set("Cache-Control", "no-store")
-		writer.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
-		mux.ServeHTTP(writer, request)
-	})
-}
-
-// isHostAllowed prevents DNS rebinding: a web page that resolves its own
-// domain to a loopback address still sends that domain in the Host header.
-func isHostAllowed(request *http.Request) bool {
-	localAddress, isTCP := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-	if isTCP && !localAddress.IP.IsLoopback() {
-		return true
-	}
-	host, _, err := net.SplitHostPort(request.Host)
-	if err != nil {
-		host = strings.Trim(request.Host, "[]")
-	}
-	return config.IsLoopbackHost(host)
+	return endpoints.guardHandler(mux)
 }
 
 // endpoint is a handler that returns the error of its Source, before it has written a response.

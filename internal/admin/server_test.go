@@ -19,6 +19,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/admin/admintest"
+	"github.com/relaymesh/relaymesh/internal/auth"
 )
 
 func requestPath(source admin.Source, path string) *httptest.ResponseRecorder {
@@ -203,3 +204,7 @@ func TestQueryForOneRouteTimesOut(t *testing.T) {
 		require.Equal(t, 5*time.Second, time.Since(startTime))
 	})
 }
+
+func (stalledSource) GetAdminPolicy() auth.AdminPolicy { return auth.AdminPolicy{} }
+
+func (blockedSource) GetAdminPolicy() auth.AdminPolicy { return auth.AdminPolicy{} }

@@ -7,6 +7,9 @@ package admin
 import (
 	"context"
 	"time"
+
+	"github.com/relaymesh/relaymesh/internal/auth"
+	"github.com/relaymesh/relaymesh/internal/events"
 )
 
 // Source is the relay as the admin server sees it. Its methods are called
@@ -23,7 +26,14 @@ type Source interface {
 	ListSessions(ctx context.Context, limit int) (SessionList, error)
 	// GetRoute explains one name. A name without a record has the state RouteUnknown.
 	GetRoute(ctx context.Context, name string) (RouteDetail, error)
+	// OpenEventFeed returns the source of one event stream, which the caller closes.
+	OpenEventFeed() events.Feed
+	// GetAdminPolicy serves every request, so it must not block.
+	GetAdminPolicy() auth.AdminPolicy
 }
+
+// APIVersion is the value of Status.APIVersion. Version 1 has events, audiences, histories and the activity of sessions.
+const APIVersion = 1
 
 // Controller changes the state of a relay.
 type Controller interface {
@@ -57,8 +67,10 @@ type Status struct {
 	// Protocol is the highest peer protocol that the relay offers: "v1" or "v2".
 	Protocol string `json:"protocol"`
 	// Version is the build version, from GetBuildVersion.
-	Version string        `json:"version"`
-	Uptime  time.Duration `json:"uptime_ns"`
+	Version string `json:"version"`
+	// APIVersion is 0 at a relay of 7e914c8.
+	APIVersion int           `json:"api_version,omitempty"`
+	Uptime     time.Duration `json:"uptime_ns"`
 	// State is empty at a relay of an earlier build, which reports only Ready and Draining. GetState covers both.
 	State    State `json:"state,omitempty"`
 	Ready    bool  `json:"ready"`
@@ -108,6 +120,7 @@ type Counts struct {
 	Subscriptions     int `json:"subscriptions"`
 	Tracks            int `json:"tracks"`
 	Goroutines        int `json:"goroutines"`
+	EventStreams      int `json:"event_streams"`
 	// MediaMemoryBytes is the memory of tracks, subscriptions and cached frames.
 	MediaMemoryBytes    int64 `json:"media_memory_bytes"`
 	MaxMediaMemoryBytes int64 `json:"max_media_memory_bytes"`

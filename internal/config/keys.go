@@ -17,6 +17,7 @@ type KeyMaterial struct {
 	// PublicExpiry is when the chain of public-cert expires. It is zero without that setting.
 	PublicExpiry time.Time
 	Policy       auth.Policy
+	AdminTokens  []string
 	// KeySkipReasons has an error for each unusable key in the files of token-key.
 	KeySkipReasons []error
 }
@@ -47,6 +48,11 @@ func LoadKeyMaterial(settings Settings, current *identity.Credentials) (KeyMater
 		}
 		if err != nil {
 			return KeyMaterial{}, fmt.Errorf("public-cert, public-key: %s and %s: %w", settings.PublicCert, settings.PublicKey, err)
+		}
+	}
+	if settings.AdminTokenFile != "" {
+		if keys.AdminTokens, err = auth.LoadAdminTokens(settings.AdminTokenFile); err != nil {
+			return KeyMaterial{}, fmt.Errorf("admin-token-file: %w", err)
 		}
 	}
 	keys.Policy = auth.Policy{

@@ -30,15 +30,17 @@ const (
 
 // Settings is the configuration of one relay. Addresses have the form HOST:PORT.
 type Settings struct {
-	Name        string     `toml:"name" env:"RELAYMESH_NAME" placeholder:"NAME" help:"Name of this relay: unique in the mesh, and the name in its certificate."`
-	Listen      string     `toml:"listen" env:"RELAYMESH_LISTEN" placeholder:"ADDRESS" help:"UDP and TCP address for clients (default :4443; 127.0.0.1:4443 with --dev)."`
-	PeerListen  string     `toml:"peer-listen" env:"RELAYMESH_PEER_LISTEN" placeholder:"ADDRESS" help:"UDP address for peers (default :4444; 127.0.0.1:4444 with --dev)."`
-	Peers       []string   `toml:"peer" name:"peer" env:"RELAYMESH_PEER" placeholder:"ADDRESS" help:"Peer address to dial (repeatable)."`
-	Protocol    string     `toml:"protocol" env:"RELAYMESH_PROTOCOL" placeholder:"v1|v2" help:"Highest peer protocol to offer (default v2)."`
-	AdminListen string     `toml:"admin-listen" env:"RELAYMESH_ADMIN_LISTEN" placeholder:"ADDRESS" help:"TCP address of the unauthenticated admin HTTP server (default 127.0.0.1:4445)."`
-	AdminWrite  bool       `toml:"admin-write" env:"RELAYMESH_ADMIN_WRITE" help:"Let everyone who reaches the admin server cordon and uncordon the relay."`
-	Dev         bool       `toml:"dev" env:"RELAYMESH_DEV" help:"Use throw-away credentials and refuse any address but loopback."`
-	LogLevel    slog.Level `toml:"log-level" env:"RELAYMESH_LOG_LEVEL" placeholder:"LEVEL" help:"debug, info, warn or error (default info)."`
+	Name           string     `toml:"name" env:"RELAYMESH_NAME" placeholder:"NAME" help:"Name of this relay: unique in the mesh, and the name in its certificate."`
+	Listen         string     `toml:"listen" env:"RELAYMESH_LISTEN" placeholder:"ADDRESS" help:"UDP and TCP address for clients (default :4443; 127.0.0.1:4443 with --dev)."`
+	PeerListen     string     `toml:"peer-listen" env:"RELAYMESH_PEER_LISTEN" placeholder:"ADDRESS" help:"UDP address for peers (default :4444; 127.0.0.1:4444 with --dev)."`
+	Peers          []string   `toml:"peer" name:"peer" env:"RELAYMESH_PEER" placeholder:"ADDRESS" help:"Peer address to dial (repeatable)."`
+	Protocol       string     `toml:"protocol" env:"RELAYMESH_PROTOCOL" placeholder:"v1|v2" help:"Highest peer protocol to offer (default v2)."`
+	AdminListen    string     `toml:"admin-listen" env:"RELAYMESH_ADMIN_LISTEN" placeholder:"ADDRESS" help:"TCP address of the admin HTTP server (default 127.0.0.1:4445)."`
+	AdminWrite     bool       `toml:"admin-write" env:"RELAYMESH_ADMIN_WRITE" help:"Let everyone who may use the admin server cordon and uncordon the relay."`
+	AdminTokenFile string     `toml:"admin-token-file" env:"RELAYMESH_ADMIN_TOKEN_FILE" placeholder:"FILE" help:"Require one of the tokens in this file, one per line, at the admin server."`
+	AdminTLS       bool       `toml:"admin-tls" name:"admin-tls" env:"RELAYMESH_ADMIN_TLS" help:"Serve the admin interface over HTTPS with --tls-cert, and require an admin certificate or token."`
+	Dev            bool       `toml:"dev" env:"RELAYMESH_DEV" help:"Use throw-away credentials and refuse any address but loopback."`
+	LogLevel       slog.Level `toml:"log-level" env:"RELAYMESH_LOG_LEVEL" placeholder:"LEVEL" help:"debug, info, warn or error (default info)."`
 
 	// ClientStackBuiltin serves two to three times as many clients per core. It is not the default until that stack has passed its
 	// checks against untrusted clients, and suits trusted ones until then. See journal/client-event-loops.md.
@@ -137,6 +139,7 @@ func (s *Settings) listFilePaths() []filePath {
 			paths = append(paths, filePath{key, path})
 		}
 	}
+	appendPath("admin-token-file", &s.AdminTokenFile)
 	appendPath("tls-ca", &s.TLSCA)
 	appendPath("tls-cert", &s.TLSCert)
 	appendPath("tls-key", &s.TLSKey)

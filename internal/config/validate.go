@@ -105,6 +105,8 @@ func (s *Settings) validateCredentialKeys() (key string, err error) {
 			"`relaymesh cert` (see `relaymesh cert --help`), or use --dev for a mesh on loopback")
 	case len(missing) == 1 || len(missing) == 2:
 		return strings.Join(missing, ", "), errors.New("missing; tls-ca, tls-cert and tls-key must be set together")
+	case s.AdminTLS && len(missing) > 0:
+		return "admin-tls", errors.New("requires tls-ca, tls-cert and tls-key")
 	case s.PublicCert != "" && s.PublicKey == "":
 		return "public-cert", errors.New("requires public-key")
 	case s.PublicKey != "" && s.PublicCert == "":

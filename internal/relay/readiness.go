@@ -46,12 +46,17 @@ func (r *Relay) getStateLocked() admin.State {
 		return admin.StateCertificateExpired
 	case r.hasBecomeIsolatedLocked(), r.isIsolatedLocked() && !hasJustStarted && !r.isFirstOfFleetLocked():
 		return admin.StateIsolated
-	case !r.node.HasTable() && (len(r.peers) > 0 || hasJustStarted):
+	case r.isSynchronizingLocked():
 		return admin.StateSynchronizing
 	case r.clientListener.IsShortOfMemory():
 		return admin.StateShortOfMemory
 	}
 	return admin.StateReady
+}
+
+// isSynchronizingLocked reports whether the relay expects names that it does not announce yet.
+func (r *Relay) isSynchronizingLocked() bool {
+	return !r.node.HasTable() && !r.hasBecomeIsolatedLocked() && (len(r.peers) > 0 || time.Since(r.startTime) < unreachableTimeout)
 }
 
 // hasBecomeIsolatedLocked reports whether the relay is isolated after having had a table.

@@ -36,8 +36,8 @@ func (r *Relay) Reload(settings config.Settings) error {
 	r.setExternalNames(settings.ExternalPeers)
 	r.setPolicy(settings.Policy)
 	if settings.Listen != initial.Listen || settings.PeerListen != initial.PeerListen || settings.AdminListen != initial.AdminListen ||
-		settings.AdminWrite != initial.AdminWrite || settings.Protocol != initial.Protocol || settings.NoTransit != initial.NoTransit || settings.Limits != initial.Limits {
-		r.logger.Warn("changes of the listen addresses, admin-write, the protocol, no-transit and the limits take effect after a restart")
+		settings.AdminWrite != initial.AdminWrite || settings.AdminTLS != initial.AdminTLS || settings.Protocol != initial.Protocol || settings.NoTransit != initial.NoTransit || settings.Limits != initial.Limits {
+		r.logger.Warn("changes of the listen addresses, admin-write, admin-tls, the protocol, no-transit and the limits take effect after a restart")
 	}
 	r.logger.Info("configuration reloaded", "peer_count", len(settings.Peers))
 	return nil

@@ -2,9 +2,12 @@ package relay
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/bootclock"
+	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 )
 
@@ -12,13 +15,14 @@ func TestListOfRoutesVisitsFewNamesPerHoldOfTheMutex(t *testing.T) {
 	core, names := nodetest.NewMesh(t, 1).Relays[0], nodetest.GenerateNames(0, 5000)
 	core.Publish(names...)
 	core.AddPublisher().Publish(names[:100]...)
-	r, visitCounts := &Relay{node: core.Node}, map[string]int{}
-	for cursor, isFirst := 0, true; isFirst || cursor != 0; isFirst = false {
-		previousCount := len(visitCounts)
-		cursor = r.scanNamesLocked(cursor, func(name string) { visitCounts[name]++ })
-		require.LessOrEqual(t, len(visitCounts)-previousCount, 512)
+	r := &Relay{node: core.Node, clock: bootclock.New(time.Now().Add(-core.Table.GetTime())), adminQuery: make(chan struct{}, 1)}
+	batchSizes := []int{0}
+	require.NoError(t, r.visitPublications(t.Context(), func(*claims.Publication) { batchSizes[0]++ }, func() { batchSizes = append([]int{0}, batchSizes...) }))
+	for _, batchSize := range batchSizes {
+		require.LessOrEqual(t, batchSize, 512)
 	}
-	for _, name := range names {
-		require.Equal(t, 1, visitCounts[name], name)
-	}
+	listedNames, matchCount, err := r.listNames(t.Context(), "", len(names))
+	require.NoError(t, err)
+	require.ElementsMatch(t, names, listedNames)
+	require.Equal(t, len(names), matchCount)
 }

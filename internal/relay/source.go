@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/logging"
@@ -92,6 +93,7 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 		ID:                  r.id,
 		Protocol:            r.initialSettings.Protocol,
 		Version:             admin.GetBuildVersion(),
+		APIVersion:          admin.APIVersion,
 		Uptime:              now,
 		State:               state,
 		Ready:               state == admin.StateReady,
@@ -115,6 +117,7 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 			Tracks:              media.trackCount,
 			MediaMemoryBytes:    int64(media.memory.getUsedBytes()),
 			MaxMediaMemoryBytes: int64(media.memory.maxBytes),
+			EventStreams:        r.changes.streamCount,
 			Goroutines:          runtime.NumGoroutine(),
 		},
 		Counters: admin.Counters{
@@ -269,49 +272,39 @@ func (r *Relay) visitClients(ctx context.Context, visitLocked func(*client)) err
 	return err
 }
 
-// scanNamesLocked calls visit with the distinct names among recordsPerQuery records from cursor,
-// which starts at 0. It returns the next cursor, or 0 after the last record.
-func (r *Relay) scanNamesLocked(cursor int, visit func(name string)) (nextCursor int) {
-	table := r.node.Table
-	for index := uint32(cursor); index < uint32(cursor+recordsPerQuery); index++ {
-		if index >= table.GetIndexLimit() {
-			return 0
+// listNames returns the first limit names that begin with prefix, sorted, and the number of all such names.
+func (r *Relay) listNames(ctx context.Context, prefix string, limit int) ([]string, int, error) {
+	var names []string
+	matchCount := 0
+	err := r.visitPublications(ctx, func(p *claims.Publication) {
+		if name := p.GetName(); strings.HasPrefix(name, prefix) && (!p.HasSiblings() || r.node.Table.FindName([]byte(name)) == p) {
+			names, matchCount = append(names, name), matchCount+1
 		}
-		if p := table.GetPublication(index); p != nil && (!p.HasSiblings() || table.FindName([]byte(p.GetName())) == p) {
-			visit(p.GetName())
+	}, func() {
+		if len(names) > 2*limit {
+			names = selectFirstNames(names, limit)
 		}
+	})
+	if err != nil {
+		return nil, 0, err
 	}
-	return cursor + recordsPerQuery
+	return selectFirstNames(names, limit), matchCount, nil
 }
 
-// listNames returns the first limit names that begin with prefix, sorted, and the number of all such names.
-func (r *Relay) listNames(ctx context.Context, prefix string, limit int) (names []string, matchCount int, err error) {
-	type batch struct {
-		names      []string
-		nextCursor int
+func selectFirstNames(names []string, limit int) []string {
+	slices.Sort(names)
+	names = slices.Compact(names) // A name can move to a later record during the scan.
+	return names[:min(limit, len(names))]
+}
+
+// GetAdminPolicy implements admin.Source.
+func (r *Relay) GetAdminPolicy() auth.AdminPolicy {
+	keys := r.keyMaterial.Load()
+	policy := auth.AdminPolicy{Tokens: keys.AdminTokens, DeniedNames: keys.Policy.DeniedSubjects}
+	if r.initialSettings.AdminTLS {
+		policy.Credentials = keys.Credentials
 	}
-	pacer := queryPacer(time.Now())
-	for cursor, isFirst := 0, true; isFirst || cursor != 0; isFirst = false {
-		pacer.pauseIfDue()
-		matches, err := queryCore(ctx, r, func(time.Duration) (matches batch) {
-			matches.nextCursor = r.scanNamesLocked(cursor, func(name string) {
-				if strings.HasPrefix(name, prefix) {
-					matches.names = append(matches.names, name)
-				}
-			})
-			return matches
-		})
-		if err != nil {
-			return nil, 0, err
-		}
-		cursor, matchCount = matches.nextCursor, matchCount+len(matches.names)
-		if names = append(names, matches.names...); len(names) > 2*limit || cursor == 0 {
-			slices.Sort(names)
-			names = slices.Compact(names) // A name can move to a later record during the scan.
-			names = names[:min(limit, len(names))]
-		}
-	}
-	return names, matchCount, nil
+	return policy
 }
 
 // ListRoutes implements admin.Source.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/auth"
+	"github.com/relaymesh/relaymesh/internal/events"
 )
 
 // UnsafeName is a broadcast name with markup, a terminal escape sequence, a
@@ -21,6 +23,8 @@ type Source struct {
 	Peers    []admin.Peer
 	Routes   []admin.RouteDetail
 	Sessions []admin.Session
+	Feed     events.Feed
+	Policy   auth.AdminPolicy
 	// Err is returned by every method.
 	Err error
 }
@@ -34,6 +38,12 @@ func (s *Source) StartServer(t *testing.T) string {
 
 // GetStatus implements admin.Source.
 func (s *Source) GetStatus(context.Context) (admin.Status, error) { return s.Status, s.Err }
+
+// OpenEventFeed implements admin.Source.
+func (s *Source) OpenEventFeed() events.Feed { return s.Feed }
+
+// GetAdminPolicy implements admin.Source.
+func (s *Source) GetAdminPolicy() auth.AdminPolicy { return s.Policy }
 
 // ListPeers implements admin.Source.
 func (s *Source) ListPeers(context.Context) ([]admin.Peer, error) { return s.Peers, s.Err }

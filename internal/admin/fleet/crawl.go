@@ -35,12 +35,19 @@ func NewCrawler(seeds []string, template string, timeout time.Duration) (*Crawle
 	if template != "" && !strings.Contains(template, hostPlaceholder) && !strings.Contains(template, namePlaceholder) {
 		return nil, fmt.Errorf("address template %q: expected %s or %s in it", template, hostPlaceholder, namePlaceholder)
 	}
-	if template == "" && len(seeds) > 0 && !strings.Contains(seeds[0], "://") { // The port of a reverse proxy says nothing about the relays.
-		if _, port, err := net.SplitHostPort(seeds[0]); err == nil {
-			template = hostPlaceholder + ":" + port
-		}
+	if template == "" && len(seeds) > 0 {
+		template = DeriveTemplate(seeds[0])
 	}
 	return &Crawler{template, timeout, slices.Clone(seeds)}, nil
+}
+
+// DeriveTemplate returns {host} with the port of seed. It returns "" for a URL, since the port of a reverse proxy says nothing about the relays.
+func DeriveTemplate(seed string) string {
+	_, port, err := net.SplitHostPort(seed)
+	if err != nil || strings.Contains(seed, "://") {
+		return ""
+	}
+	return hostPlaceholder + ":" + port
 }
 
 // QueryRelays queries only the given addresses.

@@ -3,6 +3,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -21,6 +22,17 @@ type Relay struct {
 	Error   string        `json:"error,omitempty"`
 	Status  *admin.Status `json:"status,omitempty"`
 	Peers   []admin.Peer  `json:"peers,omitempty"`
+}
+
+// CheckAPIVersion returns an error unless the relay has answered, and serves events, audiences and histories.
+func (r Relay) CheckAPIVersion() error {
+	switch {
+	case r.Status == nil:
+		return errors.New(r.Error)
+	case r.Status.APIVersion == 0:
+		return fmt.Errorf("relay %s runs the build %s, which has no events, audiences or histories; upgrade it", r.Status.Name, r.Status.Version)
+	}
+	return nil
 }
 
 // ReadList returns the entries of a file with one entry per line. It ignores

@@ -171,3 +171,13 @@ func (s *idSequence) reserveID(siblingID uint64) uint64 {
 	extended.last = getNextID(extended.last)
 	return extended.last
 }
+
+// DecodeIDTime returns about when id was minted, by its origin's wall clock. The result is zero for an ID that is no time before now.
+func DecodeIDTime(id uint64, now time.Time) time.Time {
+	const maxClockLead = time.Minute
+	minted := time.UnixMilli(publicationEpochMilli + int64((id-minPublicationID)>>publicationRandomBits))
+	if id < minPublicationID || minted.Sub(now) > maxClockLead {
+		return time.Time{}
+	}
+	return minted.UTC()
+}
