@@ -92,3 +92,18 @@ type TryWriter interface {
 	// TryWrite copies all of data, or reports false and does nothing.
 	TryWrite(data []byte) bool
 }
+
+// ErrDatagramTooLarge means that a datagram exceeds DatagramSession.GetMaxDatagramPayload.
+var ErrDatagramTooLarge = errors.New("the datagram does not fit a packet of the session")
+
+// DatagramSession is a session with unreliable datagrams. No method blocks, and all are safe for concurrent use.
+type DatagramSession interface {
+	// GetMaxDatagramPayload returns the limit of SendDatagram in bytes. It is 0 if the remote side takes no datagrams.
+	GetMaxDatagramPayload() int
+	// SendDatagram copies header and payload into one datagram. That is subject to congestion control,
+	// and precedes the streams with PriorityMedia. The oldest unsent datagrams beyond 256 KiB are dropped.
+	SendDatagram(header, payload []byte) error
+	// SetDatagramHandler passes each further datagram to onDatagram, on the goroutine of the session's event
+	// loop and with no transport lock held. onDatagram must not block. data is valid during that call.
+	SetDatagramHandler(onDatagram func(data []byte))
+}

@@ -137,6 +137,8 @@ type Statistics struct {
 	PacketsSent       uint64
 	PacketsReceived   uint64
 	PacketsLost       uint64
+	// CongestionWindowBytes is the current limit of the data in flight.
+	CongestionWindowBytes int
 	// StreamLimit is the number of bidirectional streams that the remote side granted in its handshake.
 	StreamLimit int64
 	// IdleTimeout is the one that the remote side stated in its handshake, or 0 for none.

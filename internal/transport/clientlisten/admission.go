@@ -47,6 +47,7 @@ type Session struct {
 	// predecessorChecks has a *sync.Once for each quota.Resource.
 	predecessorChecks sync.Map
 	listener          *Listener
+	tcp               *tcpMonitor // Nil unless the session is a WebSocket.
 }
 
 // AcceptStream takes one caller at a time. It applies the limits of admitRequest.

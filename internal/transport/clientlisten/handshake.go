@@ -165,7 +165,8 @@ type admittingListener struct {
 // pendingConn is pending until finish or Close.
 type pendingConn struct {
 	net.Conn
-	finish func()
+	finish  func()
+	monitor *tcpMonitor
 }
 
 type pendingConnKey struct{}
@@ -180,7 +181,7 @@ func (a admittingListener) Accept() (net.Conn, error) {
 			if err := limitUnsentData(conn.(*net.TCPConn)); err != nil {
 				a.owner.options.Logger.Debug("cannot set TCP_NOTSENT_LOWAT", "address", conn.RemoteAddr(), "error", err)
 			}
-			return pendingConn{conn, finish}, nil
+			return pendingConn{conn, finish, &tcpMonitor{conn: conn.(*net.TCPConn)}}, nil
 		}
 		conn.Close()
 	}
@@ -188,6 +189,7 @@ func (a admittingListener) Accept() (net.Conn, error) {
 
 func (c pendingConn) Close() error {
 	c.finish()
+	c.monitor.readStatistics()
 	return c.Conn.Close()
 }
 

@@ -86,8 +86,9 @@ func (l *Listener) serveWebSocket(writer http.ResponseWriter, request *http.Requ
 		account.Close()
 		return
 	}
-	request.Context().Value(pendingConnKey{}).(pendingConn).finish()
-	accepted.Store(&Session{Quota: account, Session: session})
+	conn := request.Context().Value(pendingConnKey{}).(pendingConn)
+	conn.finish()
+	accepted.Store(&Session{Quota: account, Session: session, tcp: conn.monitor})
 	l.deliverSession(accepted.Load(), grant)
 }
 

@@ -10,7 +10,7 @@ func (c *Connection) GetBacklog() (streamCount int, unreadBytes int64) {
 }
 
 // GetHeldOutput returns what the application has done with, and the peer has not
-// acknowledged: the streams that were finished or reset, and the sent bytes that are still buffered.
+// acknowledged: the streams that were finished or reset, and the sent bytes and datagrams that are still buffered.
 func (c *Connection) GetHeldOutput() (streamCount int, byteCount int64) {
-	return int(c.streams.endedCount), c.streams.flow.heldBytes
+	return int(c.streams.endedCount), c.streams.flow.heldBytes + int64(len(c.datagrams.output.data))
 }

@@ -19,6 +19,12 @@ const (
 	feistelRoundCount = 4
 	// clientHandshakeTimeout replaces IdleTimeout as the bound of a listener's handshake.
 	clientHandshakeTimeout = 10 * time.Second
+	// maxClientDatagramBytes bounds the work for one datagram, which the work budget cannot interrupt.
+	// It exceeds advertisedDatagramBytes, which a client does not know when it sends its first packets.
+	maxClientDatagramBytes = 1500
+	// minClientIdleTimeout replaces a shorter one of the client, as in quic-go. A publisher that
+	// gives up its connection early and reconnects thus finds its broadcasts still announced.
+	minClientIdleTimeout = 5 * time.Second
 )
 
 // ClientProfile makes an endpoint fit to accept untrusted clients. Its connections start with small limits, use

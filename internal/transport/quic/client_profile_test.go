@@ -316,6 +316,42 @@ func TestManyExpensiveClientsTogetherGetPartOfACore(t *testing.T) {
 	assert.Less(t, totalCost, duration/3)
 }
 
+func TestExpensiveClientsDoNotThrottleAPublisherOfTinyGroups(t *testing.T) {
+	const packetCount, groupsPerPacket, groupBytes = 1000, 100, 7 // 20,000 groups a second.
+	p := connectClient(t, time.Millisecond)
+	p.listenerConfig.Clients.budget.repaidTime = time.Hour
+	p.listener.RaiseLimits(Limits{StreamCount: packetCount * groupsPerPacket})
+	for packetIndex := range int64(packetCount) {
+		var payload []byte
+		for index := range int64(groupsPerPacket) {
+			id := 4*(packetIndex*groupsPerPacket+index) + 2
+			payload = append(appendVarints(payload, frameStream|streamLengthBit|streamFinBit, id, groupBytes), zeroBytes[:groupBytes]...)
+		}
+		p.injectFrames(payload)
+		p.now += 5 * time.Millisecond
+	}
+	streamCount, _ := p.listener.GetBacklog()
+	assert.Equal(t, packetCount*groupsPerPacket, streamCount)
+}
+
+func TestOversizedDatagramOfAClientIsDropped(t *testing.T) {
+	p := connectClient(t, time.Millisecond)
+	previousCount := p.listener.GetStatistics().PacketsReceived
+	p.injectFrames(padPayload([]byte{framePing}, maxClientDatagramBytes))
+	assert.Equal(t, previousCount, p.listener.GetStatistics().PacketsReceived)
+}
+
+func TestClientWithAShortIdleTimeoutIsKeptForFiveSeconds(t *testing.T) {
+	p := connectClient(t, time.Millisecond)
+	p.listener.peer.idleTimeout = 2 * time.Second
+	p.injectFrames([]byte{framePing})
+	p.dialer.Abort(ErrIdleTimeout)
+	p.advanceTime(minClientIdleTimeout - time.Millisecond)
+	require.NoError(t, p.listener.GetError())
+	p.advanceTime(2 * time.Second)
+	assert.ErrorIs(t, p.listener.GetError(), ErrIdleTimeout)
+}
+
 func TestReceivedRangesAreBoundedAfterAnOldPacketHasRaisedTheFloorAboveItself(t *testing.T) {
 	received := newPacketSpace().received
 	received.recordPacket(0, 10, ackPrompt)

@@ -94,10 +94,10 @@ func (c *Connection) handleFrame(now time.Duration, frameType int64, fields *dec
 		return c.handleLateTLSData(offset, data)
 	case frameResetStream, frameResetStreamAt, frameStopSending, frameMaxStreamData, frameStreamDataBlocked:
 		return c.handleStreamControlFrame(frameType, fields)
-	case frameNewToken, frameDatagramWithLength: // Clients send datagrams only to get an acknowledgement.
+	case frameNewToken:
 		fields.readBytes(fields.readVarint())
-	case frameDatagram:
-		fields.data = nil
+	case frameDatagram, frameDatagramWithLength:
+		c.handleDatagramFrame(frameType, fields)
 	case frameMaxData:
 		c.streams.flow.sendLimit = max(c.streams.flow.sendLimit, fields.readVarint())
 	case frameMaxBidiStreams, frameMaxUniStreams:

@@ -51,6 +51,8 @@ func newScriptedClient(t *testing.T, script fuzzscript.Script) *scriptedClient {
 	peer.ownStreamData, peer.peerStreamData, peer.maxStreams = peer.uniStreamData, peer.uniStreamData, [...]int64{4, 8}
 	peer.hasResetStreamAt, peer.idleTimeout = script.TakeBool(2), fuzzscript.TakeElement(&script, 0, 0, time.Second, time.Millisecond)
 	peer.maxAckDelay, peer.ackDelayExponent = fuzzscript.TakeElement(&script, 25*time.Millisecond, 0, 16*time.Second), int64(script.TakeIndex(21))
+	peer.maxDatagramFrameBytes = maxDatagramFrameBytes
+	listener.SetDatagramHandler(func(payload []byte) { requireAtMost(t, "the length of a datagram", len(payload), 2*MaxDatagramBytes) })
 	listener.streams.applyParameters(peer)
 	listener.establishConnection(0)
 	listener.handshake, c.script = nil, script
@@ -131,6 +133,9 @@ func (c *scriptedClient) appendFrame() {
 	appendFields := func(fields ...int64) { c.payload = appendVarints(c.payload, fields...) }
 	switch script.TakeIndex(16) {
 	case 0:
+		if script.TakeBool(4) {
+			appendFields(fuzzscript.TakeElement[int64](script, frameDatagram, frameDatagramWithLength))
+		}
 		c.payload = append(c.payload, script.TakeBytes(script.TakeIndex(64))...)
 	case 1, 2, 3:
 		length := script.TakeNumber(10)
@@ -190,6 +195,12 @@ func (c *scriptedClient) callListener() {
 		listener.Close(&transport.Error{Reason: string(zeroBytes[:script.TakeNumber(12)])})
 	case call == 3 && script.TakeBool(4):
 		listener.CancelStreams(&transport.Error{}, func(*Stream) bool { return false })
+	case call == 3:
+		payload := zeroBytes[:MaxDatagramBytes-min(script.TakeNumber(11), MaxDatagramBytes)]
+		for range script.TakeNumber(9) {
+			_ = listener.QueueDatagram(payload)
+		}
+		requireAtMost(c.t, "the queued datagrams", len(listener.datagrams.output.data), maxQueuedDatagramBytes)
 	case call < 6:
 		if stream, err := listener.OpenStream(direction); err == nil {
 			c.streams, _ = slices.Insert(c.streams, 0, stream), stream.QueueHeader(zeroBytes[:script.TakeIndex(4)])

@@ -46,6 +46,7 @@ type peerParameters struct {
 	deferredAckDelay         time.Duration // 0 if the peer does not defer acknowledgements.
 	ackDelayExponent         int64
 	maxData                  int64
+	maxDatagramFrameBytes    int64 // 0 if the peer takes no DATAGRAM frames.
 	hasResetStreamAt         bool
 	// The initial windows of streams: bidirectional ones that the peer opens, those that this side opens, and unidirectional ones.
 	peerStreamData, ownStreamData, uniStreamData int64
@@ -146,6 +147,8 @@ func (p *peerParameters) setParameter(id int64, value []byte) (isValid bool) {
 		p.ackDelayExponent = parseInteger(0, 20)
 	case parameterMaxAckDelay:
 		p.maxAckDelay = time.Duration(parseInteger(0, maxDelayMilliseconds)) * time.Millisecond
+	case parameterMaxDatagramFrameBytes:
+		p.maxDatagramFrameBytes = parseInteger(0, maxVarint)
 	case parameterResetStreamAt, parameterEarlierResetStreamAt:
 		p.hasResetStreamAt, isValid = true, len(value) == 0
 	case parameterDeferredAckDelay:

@@ -30,7 +30,7 @@ func (c *Connection) HandleDatagram(now time.Duration, datagram []byte, source n
 			datagram = datagram[header.packetBytes:]
 		}
 	}
-	if c.budget.isExhausted(now) {
+	if c.budget.isExhausted(now) || c.config.Clients != nil && len(datagram) > maxClientDatagramBytes {
 		return
 	}
 	c.statistics.BytesReceived += uint64(len(datagram))

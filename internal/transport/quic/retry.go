@@ -18,10 +18,13 @@ const (
 // retryTokenKey authenticates the Retry tokens of this process.
 var retryTokenKey = []byte(rand.Text())
 
+var retryCipher = newGCM([]byte("\xbe\x0c\x69\x0b\x9f\x66\x57\x5a\x1d\x76\x6b\x54\xe3\x68\xc8\x4e"))
+
 // AppendRetry appends the Retry packet that answers header, which CanStartConnection (RFC 9000, section 17.2.5).
 // Its token is a MAC, the time and the dialer's first destination ID.
 func AppendRetry(output []byte, now time.Duration, header *Header, source netip.AddrPort) []byte {
-	retryID := []byte(rand.Text()[:retryIDBytes])
+	retryID := make([]byte, retryIDBytes)
+	rand.Read(retryID) // Its first byte selects the dialer's loop.
 	body := append(appendVarints(nil, now.Milliseconds()), header.DestinationID...)
 	packet := binary.BigEndian.AppendUint32([]byte{longHeaderBit | fixedBit | byte(packetRetry)<<4}, version1)
 	packet = appendShortBytes(appendShortBytes(packet, header.SourceID), retryID)
@@ -50,9 +53,6 @@ func computeTokenMAC(body, retryID []byte, source netip.AddrPort) []byte {
 
 // computeRetryTag returns the integrity tag that follows packet (RFC 9001, section 5.8).
 func computeRetryTag(originalDestinationID, packet []byte) []byte {
-	const (
-		key   = "\xbe\x0c\x69\x0b\x9f\x66\x57\x5a\x1d\x76\x6b\x54\xe3\x68\xc8\x4e"
-		nonce = "\x46\x15\x99\xd3\x5d\x63\x2b\xf2\x23\x98\x25\xbb"
-	)
-	return newGCM([]byte(key)).Seal(nil, []byte(nonce), nil, append(appendShortBytes(nil, originalDestinationID), packet...))
+	const nonce = "\x46\x15\x99\xd3\x5d\x63\x2b\xf2\x23\x98\x25\xbb"
+	return retryCipher.Seal(nil, []byte(nonce), nil, append(appendShortBytes(nil, originalDestinationID), packet...))
 }

@@ -11,10 +11,12 @@ const (
 	freeCostPerByte   = 16 * time.Nanosecond
 	maxWorkBurst      = 50 * time.Millisecond
 	workBudgetDivisor = 50 // A client gets 1/50 of a core beyond freeCostPerByte.
-	// Beyond the budgets of endpointBudgetFactor clients, an endpoint charges overloadFactor times
-	// as much. Otherwise many connections, or one that reconnects for a new burst, could use its whole core.
+	// Beyond the budgets of endpointBudgetFactor clients, an endpoint charges overloadFactor times as much for the cost above
+	// maxUsefulCostPerByte. Otherwise many connections, or one that reconnects for a new burst, could use its whole core.
 	endpointBudgetFactor = 5
 	overloadFactor       = 100
+	// maxUsefulCostPerByte is that of a packet full of the smallest groups, each with its own stream.
+	maxUsefulCostPerByte = 64 * time.Nanosecond
 )
 
 // workBudget keeps a client whose packets are valid but expensive from delaying the
@@ -39,7 +41,7 @@ func (c *Connection) chargeDatagram(now time.Duration, datagramBytes int) {
 		return
 	}
 	if profile.budget.isExhausted(now) {
-		excessCost *= overloadFactor
+		excessCost += overloadFactor * max(c.inputCost-time.Duration(datagramBytes)*maxUsefulCostPerByte, 0)
 	} else {
 		profile.budget.chargeWork(now, excessCost/endpointBudgetFactor)
 	}

@@ -62,15 +62,13 @@ func (c *Conn) WrapAsClient() *ClientConn {
 }
 
 func (c *Conn) sendPing() {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+	defer c.lockLoop().unlockLoop(nil)
 	c.connection.SendPing()
 	c.activateLocked()
 }
 
 func (c *Conn) getMeasurement() liveness.Measurement {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+	defer c.lockLoop().unlockLoop(nil)
 	roundTrips, sendTime := c.connection.GetRoundTrips(), c.connection.GetAcknowledgedSendTime()
 	return liveness.Measurement{
 		InputCount: c.connection.GetStatistics().PacketsReceived, Delivery: c.connection.GetDelivery(),
@@ -86,22 +84,19 @@ func (c *ClientConn) WaitForRetransmissions(ctx context.Context) error {
 
 // GetBacklog implements Backlog.
 func (c *ClientConn) GetBacklog() (streamCount int, unreadBytes int64) {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+	defer c.lockLoop().unlockLoop(nil)
 	return c.connection.GetBacklog()
 }
 
 // GetHeldOutput is that of quic.Connection.
 func (c *ClientConn) GetHeldOutput() (streamCount int, byteCount int64) {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+	defer c.lockLoop().unlockLoop(nil)
 	return c.connection.GetHeldOutput()
 }
 
 // Done is closed once the connection has ended, which with HTTP/3 can be a second after its session.
 func (c *ClientConn) Done() <-chan struct{} {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+	defer c.lockLoop().unlockLoop(nil)
 	defer c.publishStateLocked()
 	return c.hasConnectionEnded.getChannel()
 }
@@ -115,9 +110,7 @@ func (c *ClientConn) AdmitClient(limits quic.Limits, filter InputFilter) {
 }
 
 func (c *Conn) updateConnection(update func()) {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
-	defer c.recoverPanicLocked()
+	defer c.lockLoop().unlockLoop(nil)
 	c.markChangedLocked()
 	update()
 	c.publishStateLocked()
@@ -134,8 +127,7 @@ func (c *ClientConn) StartHTTP3(maxHeaderBytes int) {
 // WaitForRequest returns the next HTTP/3 request, or nil once ctx is done or the
 // connection has ended. The caller answers it with AcceptRequest or RefuseRequest.
 func (c *ClientConn) WaitForRequest(ctx context.Context) *http.Request {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+	defer c.lockLoop().unlockLoop(nil)
 	for {
 		if request := c.http3.TakeRequest(); request != nil || c.hasEnded || c.loop.waitLocked(ctx, &c.hasNewState) != nil {
 			return request
@@ -171,9 +163,8 @@ func (c *ClientConn) Abort(reason string) {
 }
 
 // QueueOutput copies data. If isTracked, NotifyWritable follows once all of the stream has been sent, or has failed.
-func (s *eventStream) QueueOutput(data []byte, isTracked bool) error {
-	s.conn.loop.mutex.Lock()
-	defer s.conn.loop.mutex.Unlock()
+func (s *eventStream) QueueOutput(data []byte, isTracked bool) (err error) {
+	defer s.conn.lockLoop().unlockLoop(&err)
 	if s.state.SetLowWatermark(0); isTracked {
 		s.state.SetLowWatermark(1)
 	}

@@ -19,6 +19,9 @@ type streamLayer interface {
 	OpenStream(direction quic.Direction) (*quic.Stream, error)
 	CanAcceptStream(direction quic.Direction) bool
 	AcceptStream(direction quic.Direction) *quic.Stream
+	GetMaxDatagramPayload() int
+	QueueDatagram(parts ...[]byte) error
+	SetDatagramHandler(handleDatagram func(payload []byte))
 	Close(err error)
 	GetError() error
 }
@@ -57,9 +60,8 @@ type Conn struct {
 	onIncomingStream                   [2]func() // See PollIncomingStream.
 }
 
-func (c *Conn) openStream(ctx context.Context, direction quic.Direction) (transport.Stream, error) {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+func (c *Conn) openStream(ctx context.Context, direction quic.Direction) (_ transport.Stream, err error) {
+	defer c.lockLoop().unlockLoop(&err)
 	for !c.hasEnded && !c.streams.CanOpenStream(direction) {
 		if err := c.loop.waitLocked(ctx, &c.hasStreamCredit[direction]); err != nil {
 			return nil, err
@@ -72,9 +74,8 @@ func (c *Conn) openStream(ctx context.Context, direction quic.Direction) (transp
 	return c.wrapStreamLocked(state), nil
 }
 
-func (c *Conn) acceptStream(ctx context.Context, direction quic.Direction) (transport.Stream, error) {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+func (c *Conn) acceptStream(ctx context.Context, direction quic.Direction) (_ transport.Stream, err error) {
+	defer c.lockLoop().unlockLoop(&err)
 	for c.streams.GetError() == nil {
 		if stream := c.takeStreamLocked(direction); stream != nil {
 			return stream, nil
@@ -89,8 +90,7 @@ func (c *Conn) acceptStream(ctx context.Context, direction quic.Direction) (tran
 // PollIncomingStream returns the next incoming stream. Without one it returns nil, and calls onIncoming
 // once, as it would a transport.StreamObserver, when another has arrived.
 func (c *Conn) PollIncomingStream(direction quic.Direction, onIncoming func()) transport.Stream {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+	defer c.lockLoop().unlockLoop(nil)
 	stream := c.takeStreamLocked(direction)
 	if stream == nil {
 		c.onIncomingStream[direction] = onIncoming
@@ -138,25 +138,22 @@ func (c *Conn) AcceptReceiveStream(ctx context.Context) (transport.ReceiveStream
 }
 
 // SendMessage implements transport.LoopSession.
-func (c *Conn) SendMessage(data []byte) error {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+func (c *Conn) SendMessage(data []byte) (err error) {
+	defer c.lockLoop().unlockLoop(&err)
 	c.activateLocked()
 	return c.connection.SendMessage(data)
 }
 
 // CancelMessages implements transport.LoopSession.
 func (c *Conn) CancelMessages() {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+	defer c.lockLoop().unlockLoop(nil)
 	c.connection.CancelMessages()
 	c.sendControlFramesLocked()
 }
 
 // SetMessagePrefix implements transport.LoopSession.
 func (c *Conn) SetMessagePrefix(prefix []byte, onMessage func(data []byte)) {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+	defer c.lockLoop().unlockLoop(nil)
 	c.connection.SetMessagePrefix(prefix, func(data []byte) { c.loop.events.addMessage(onMessage, data) })
 	c.activateLocked()
 }
@@ -183,36 +180,32 @@ func (c *Conn) GetLastAcknowledgement() time.Time {
 
 // GetLastInputGap implements transport.PeerSession.
 func (c *Conn) GetLastInputGap() time.Time {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+	defer c.lockLoop().unlockLoop(nil)
 	return c.loop.startTime.Add(c.connection.GetLastInputGap())
 }
 
 // GetHighestOffset implements transport.PeerSession.
 func (*Conn) GetHighestOffset(receiveStream transport.ReceiveStream) int64 {
 	s := receiveStream.(*stream)
-	defer s.lockLoop().Unlock()
+	defer s.conn.lockLoop().unlockLoop(nil)
 	return s.state.GetHighestOffset()
 }
 
 // GetRemoteAddress implements transport.Session.
 func (c *Conn) GetRemoteAddress() net.Addr {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+	defer c.lockLoop().unlockLoop(nil)
 	return net.UDPAddrFromAddrPort(c.connection.GetRemoteAddress())
 }
 
 // GetStatistics implements transport.PeerSession.
 func (c *Conn) GetStatistics() transport.Statistics {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+	defer c.lockLoop().unlockLoop(nil)
 	return c.connection.GetStatistics()
 }
 
 // Close never blocks. Data that has not been sent is discarded.
 func (c *Conn) Close(code transport.ErrorCode, reason string) {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+	defer c.lockLoop().unlockLoop(nil)
 	c.closeLocked(code, reason)
 }
 

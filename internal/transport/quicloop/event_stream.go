@@ -28,8 +28,7 @@ func (c *Conn) OpenEventStream(
 	if isBidirectional {
 		direction = quic.Bidirectional
 	}
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+	defer c.lockLoop().unlockLoop(nil)
 	state, err := c.streams.OpenStream(direction)
 	if errors.Is(err, quic.ErrStreamLimit) {
 		return nil, transport.ErrNoStreamCredit
@@ -42,8 +41,7 @@ func (c *Conn) OpenEventStream(
 
 // ObserveStream implements transport.EventSession.
 func (c *Conn) ObserveStream(blocking any, observer transport.StreamObserver) transport.EventStream {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+	defer c.lockLoop().unlockLoop(nil)
 	return c.observeStreamLocked(blocking.(*stream).state, observer)
 }
 
@@ -60,9 +58,8 @@ func (c *Conn) TakeReceiveStreams(streams []transport.ReceiveStream, onIncoming 
 func (s *eventStream) HandleReadable() { s.observer.NotifyReadable() }
 func (s *eventStream) HandleWritable() { s.observer.NotifyWritable() }
 
-func (s *eventStream) Receive(buffer []byte, maxBytes int) ([]byte, error) {
-	s.conn.loop.mutex.Lock()
-	defer s.conn.loop.mutex.Unlock()
+func (s *eventStream) Receive(buffer []byte, maxBytes int) (_ []byte, err error) {
+	defer s.conn.lockLoop().unlockLoop(&err)
 	data, err := s.state.Peek()
 	if len(data) > maxBytes {
 		data, err = data[:maxBytes], nil
@@ -74,16 +71,14 @@ func (s *eventStream) Receive(buffer []byte, maxBytes int) ([]byte, error) {
 }
 
 func (s *eventStream) QueueFrame(prefix, payload []byte) {
-	s.conn.loop.mutex.Lock()
-	defer s.conn.loop.mutex.Unlock()
+	defer s.conn.lockLoop().unlockLoop(nil)
 	if s.state.Queue(prefix) == nil {
 		_ = s.state.QueueShared(payload) // It fails only if Queue does.
 	}
 }
 
 func (s *eventStream) Send(data []byte, isLast, needsNotification bool) (isPending bool, err error) {
-	s.conn.loop.mutex.Lock()
-	defer s.conn.loop.mutex.Unlock()
+	defer s.conn.lockLoop().unlockLoop(&err)
 	if err := s.state.Queue(data); err != nil {
 		return false, err
 	}

@@ -15,6 +15,8 @@ import (
 const (
 	// MaxPendingCount bounds the dials that wait for their handshake, and the handshakes of peers.
 	MaxPendingCount = 512
+	// maxUnvalidatedBacklog is the number of waiting dials from which a client must prove its address.
+	maxUnvalidatedBacklog = 2 * maxTLSJobs
 	// maxFailedCount bounds the failed handshakes that stay to repeat their CONNECTION_CLOSE.
 	maxFailedCount = 64
 	// maxDatagramsPerDial bounds the waiting datagrams with one destination ID.
@@ -52,13 +54,11 @@ type Admission struct {
 
 // listener is the state of incoming connections until their handshake is over.
 type listener struct {
-	dials      map[string]*admittedDial // By the dialer's choice of the destination ID.
-	waiting    []*admittedDial          // In the order of their latest datagrams.
-	handshakes []*Conn                  // Oldest first.
-	failed     []*Conn                  // Oldest first.
-	// These count the dials that were refused, answered with a Retry, or forged.
-	failures          TokenBucket
-	addressFailures   RateTable
+	dials             map[string]*admittedDial // By the dialer's choice of the destination ID.
+	waiting           []*admittedDial          // In the order of their latest datagrams.
+	handshakes        []*Conn                  // Oldest first.
+	failed            []*Conn                  // Oldest first.
+	limiter           *dialLimiter             // Nil unless the endpoint serves clients.
 	tlsJobCount       int
 	lastIterationTime time.Duration
 	isDeferred        bool // It belongs to the loop goroutine.
@@ -112,18 +112,10 @@ func (e *Endpoint) handleFirstDatagramLocked(now time.Duration, header *quic.Hea
 
 // admitDialLocked returns nil unless the dial is admitted.
 func (e *Endpoint) admitDialLocked(now time.Duration, header *quic.Header, path udploop.Path) *admittedDial {
-	if e.servesClients() && !e.listener.canAffordFailure(now, path.Remote) {
-		return nil
-	}
 	originalID, destinationID := header.VerifyRetryToken(now, path.Remote), string(header.DestinationID)
-	admission := e.options.AdmitDial(IncomingDial{
+	admission := e.decideAdmissionLocked(IncomingDial{
 		Time: now, Source: path.Remote, DestinationID: destinationID, IsValidated: originalID != nil, WaitingCount: len(e.listener.waiting),
 	})
-	if admission.HandleResult == nil {
-		e.listener.countFailure(now, path.Remote)
-	} else if len(e.listener.waiting) >= maxTLSJobs { // One source must not fill the backlog before its dials turn out to be forged.
-		FindBucket(&e.listener.addressFailures, path.Remote).TakeToken(now, addressFailureLimit)
-	}
 	switch {
 	case admission.NeedsRetry:
 		e.loop.batch.AddDatagram(len(quic.AppendRetry(e.loop.getBufferLocked(), now, header, path.Remote)), path)
@@ -137,6 +129,20 @@ func (e *Endpoint) admitDialLocked(now time.Duration, header *quic.Header, path 
 		return dial
 	}
 	return nil
+}
+
+func (e *Endpoint) decideAdmissionLocked(dial IncomingDial) Admission {
+	if !e.servesClients() {
+		return e.options.AdmitDial(dial)
+	}
+	if isPassed, needsRetry := e.listener.limiter.screenDial(&dial); !isPassed {
+		return Admission{NeedsRetry: needsRetry}
+	}
+	admission := e.options.AdmitDial(dial)
+	if admission.HandleResult == nil {
+		e.listener.limiter.countFailure(dial.Time, dial.Source, dial.IsValidated)
+	}
+	return admission
 }
 
 func (e *Endpoint) finishDialLocked(dial *admittedDial) {
@@ -181,7 +187,9 @@ func (e *Endpoint) startHandshakeLocked(now time.Duration, index int) {
 		}
 	}
 	if dial.datagrams = nil; dial.conn == nil {
-		l.countFailure(now, dial.Remote)
+		if e.servesClients() {
+			l.limiter.countFailure(now, dial.Remote, dial.validatedHost.IsValid())
+		}
 		e.finishDialLocked(dial)
 	} else {
 		dial.conn.advanceLocked(now)

@@ -1,6 +1,7 @@
 package quicloop
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"net/netip"
 	"testing"
@@ -16,7 +17,11 @@ import (
 type backlog struct{ *Endpoint }
 
 func newBacklog(t *testing.T) backlog {
-	e := newEndpoint(NewLoop(), createOptions(t, func(*Conn) {}))
+	return newBacklogWithOptions(t, createOptions(t, func(*Conn) {}))
+}
+
+func newBacklogWithOptions(t *testing.T, options Options) backlog {
+	e := newEndpoint(NewLoop(), options)
 	t.Cleanup(func() {
 		for _, s := range e.conns {
 			s.connection.Abort(errHandshakeEvicted)
@@ -80,20 +85,58 @@ func TestRareIterationsStartSeveralHandshakes(t *testing.T) {
 	require.Len(t, listener.listener.handshakes, 1+maxHandshakeBatch)
 }
 
+// newClientBacklog returns a backlog for clients, and the count of the dials that it has admitted.
+func newClientBacklog(t *testing.T) (b backlog, admittedCount *int) {
+	admittedCount = new(int)
+	return newBacklogWithOptions(t, Options{
+		Config: quic.Config{TLS: &tls.Config{MinVersion: tls.VersionTLS13}, Clients: quic.NewClientProfile(0, 1)},
+		AdmitDial: func(IncomingDial) Admission {
+			*admittedCount++
+			return Admission{HandleResult: func(*Conn) {}}
+		},
+	}), admittedCount
+}
+
 func TestForgedDialsOfOneAddressNeitherFillTheBacklogNorCostMuch(t *testing.T) {
-	listener, dialer := newBacklog(t), newBacklog(t)
-	listener.options.Config.Clients = quic.NewClientProfile(0, 1)
-	admittedCount := 0
-	listener.options.AdmitDial = func(IncomingDial) Admission {
-		admittedCount++
-		return Admission{HandleResult: func(*Conn) {}}
-	}
-	forged := dialer.startDial(9)
+	listener, admittedCount := newClientBacklog(t)
+	forged := newBacklog(t).startDial(9)
 	for index := range uint32(10_000) {
 		binary.BigEndian.PutUint32(forged[6:], index) // The destination ID.
-		if listener.receiveDatagram(1, forged); index%1000 == 999 {
+		listener.receiveDatagram(1, forged)
+		require.LessOrEqual(t, len(listener.listener.waiting), maxUnvalidatedBacklog)
+		if index%1000 == 999 {
 			require.Empty(t, listener.startHandshakes())
 		}
 	}
-	require.Equal(t, maxTLSJobs+addressFailureLimit.BurstCount, admittedCount)
+	require.Equal(t, unvalidatedFailureLimit.BurstCount, *admittedCount)
+}
+
+func TestFloodsOfDialsLeaveOtherHostsTheirHandshakes(t *testing.T) {
+	const floodInterval, floodCount = time.Second / 20_000, 200_000
+	for name, getSource := range map[string]func(index uint32) netip.AddrPort{
+		"the ports of one host": func(index uint32) netip.AddrPort { return getTestAddress(uint16(index % 1000)) },
+		"forged hosts": func(index uint32) netip.AddrPort {
+			return netip.AddrPortFrom(netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, 10<<24+index))), 1)
+		},
+	} {
+		var limiter dialLimiter
+		answeredCount, dialCount := 0, 0
+		for index := range uint32(floodCount) {
+			dial := IncomingDial{Time: time.Duration(index) * floodInterval, Source: getSource(index)}
+			if isPassed, _ := limiter.screenDial(&dial); isPassed {
+				limiter.countFailure(dial.Time, dial.Source, false)
+			}
+			if index%100 == 0 {
+				dial.Source = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, byte(dialCount >> 8), byte(dialCount)}), 1)
+				isPassed, needsRetry := limiter.screenDial(&dial)
+				if dial.IsValidated = true; needsRetry {
+					isPassed, _ = limiter.screenDial(&dial)
+				}
+				if dialCount++; isPassed {
+					answeredCount++
+				}
+			}
+		}
+		require.Greater(t, answeredCount, dialCount*98/100, name) // One host in 512 shares the bucket of the flood.
+	}
 }

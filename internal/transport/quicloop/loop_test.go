@@ -106,6 +106,17 @@ func TestPanicEndsOnlyItsConnection(t *testing.T) {
 	requireTransfer(t, toHealthy, healthy)
 }
 
+func TestPanicInAStreamCallEndsOnlyItsConnection(t *testing.T) {
+	listener, dialer := startEndpoint(t, NewLoop()), startEndpoint(t, NewLoop())
+	toHealthy, healthy := dialer.connectTo(t, listener)
+	_, faulty := dialer.connectTo(t, listener)
+	_, err := (&stream{conn: faulty}).Write([]byte{1}) // It has no state.
+	require.ErrorContains(t, err, "internal error")
+
+	<-faulty.Context().Done()
+	requireTransfer(t, toHealthy, healthy)
+}
+
 func TestTableYieldsDeadlinesLikeALinearSearch(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var table connTable

@@ -20,7 +20,7 @@ func (s *stream) getPollingLocked() *polling {
 // PollStream implements transport.LoopSession.
 func (*Conn) PollStream(receiveStream transport.ReceiveStream, onReadable func()) transport.PolledStream {
 	s := receiveStream.(*stream)
-	defer s.lockLoop().Unlock()
+	defer s.conn.lockLoop().unlockLoop(nil)
 	p := s.getPollingLocked()
 	p.onReadable, p.startOffset = onReadable, s.state.GetReadOffset()
 	if data, err := s.state.Peek(); len(data) > 0 || err != nil {
@@ -32,7 +32,7 @@ func (*Conn) PollStream(receiveStream transport.ReceiveStream, onReadable func()
 // QueueStream implements transport.LoopSession.
 func (*Conn) QueueStream(sendStream transport.SendStream, lowWatermarkBytes int, onWritable func()) transport.QueuedStream {
 	s := sendStream.(*stream)
-	defer s.lockLoop().Unlock()
+	defer s.conn.lockLoop().unlockLoop(nil)
 	s.getPollingLocked().onWritable = onWritable
 	s.state.SetLowWatermark(lowWatermarkBytes)
 	return s
@@ -56,24 +56,24 @@ func (s *stream) HandleWritable() {
 	}
 }
 
-func (s *stream) Peek() ([]byte, error) {
-	defer s.lockLoop().Unlock()
+func (s *stream) Peek() (_ []byte, err error) {
+	defer s.conn.lockLoop().unlockLoop(&err)
 	return s.state.Peek()
 }
 
 func (s *stream) Discard(byteCount int) {
-	defer s.lockLoop().Unlock()
+	defer s.conn.lockLoop().unlockLoop(nil)
 	s.state.Discard(byteCount)
 	s.conn.sendControlFramesLocked()
 }
 
 func (s *stream) GetReceivedBytes() uint64 {
-	defer s.lockLoop().Unlock()
+	defer s.conn.lockLoop().unlockLoop(nil)
 	return uint64(s.state.GetReceivedOffset() - s.polling.startOffset)
 }
 
-func (s *stream) Queue(data []byte) error {
-	defer s.lockLoop().Unlock()
+func (s *stream) Queue(data []byte) (err error) {
+	defer s.conn.lockLoop().unlockLoop(&err)
 	if len(data) > 0 {
 		s.conn.activateLocked()
 	}
@@ -81,6 +81,6 @@ func (s *stream) Queue(data []byte) error {
 }
 
 func (s *stream) GetUnsentBytes() int {
-	defer s.lockLoop().Unlock()
+	defer s.conn.lockLoop().unlockLoop(nil)
 	return s.state.GetUnsentBytes()
 }

@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"net/netip"
 	"time"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
 // RateLimit allows BurstCount events at once, and then one per Interval.
@@ -44,17 +46,55 @@ func FindBucket[Source comparable](table *RateTable, source Source) *TokenBucket
 	return &table[maphash.Comparable(bucketSeed, source)%uint64(len(table))]
 }
 
-// A dial that fails costs about 20 µs. Beyond these limits, an endpoint for clients ignores dials, which their senders repeat.
+// dialLimit bounds the dials of one kind that do not become a connection, per source address and per host.
+// The size of a RateTable bounds their total.
+type dialLimit struct{ address, host RateLimit }
+
+// Beyond these limits, an endpoint for clients ignores dials, which their senders repeat. Each allows about a fifth of a core.
 var (
-	addressFailureLimit  = RateLimit{time.Second / 64, 32}
-	endpointFailureLimit = RateLimit{time.Second / 10_000, 10_000}
+	// retryLimit applies to senders that have not proved their address. A Retry costs about 6 µs.
+	retryLimit = dialLimit{RateLimit{time.Second / 64, 32}, RateLimit{time.Second / 8000, 16_000}}
+	// failureLimit applies to the others. A dial that is refused or forged costs about 20 µs.
+	failureLimit = dialLimit{RateLimit{time.Second / 20, 32}, RateLimit{time.Second / 4000, 8000}}
+	// unvalidatedFailureLimit is the refused or forged dials beyond which each sender must prove its address first.
+	unvalidatedFailureLimit = RateLimit{time.Second / 64, 64}
 )
 
-func (l *listener) canAffordFailure(now time.Duration, source netip.AddrPort) bool {
-	return l.failures.HasToken(now, endpointFailureLimit) && FindBucket(&l.addressFailures, source).HasToken(now, addressFailureLimit)
+// dialBudget applies a dialLimit.
+type dialBudget struct{ addresses, hosts RateTable }
+
+func (b *dialBudget) hasToken(now time.Duration, source netip.AddrPort, limit dialLimit) bool {
+	return FindBucket(&b.addresses, source).HasToken(now, limit.address) &&
+		FindBucket(&b.hosts, transport.GetHostPrefix(source.Addr())).HasToken(now, limit.host)
 }
 
-func (l *listener) countFailure(now time.Duration, source netip.AddrPort) {
-	l.failures.TakeToken(now, endpointFailureLimit)
-	FindBucket(&l.addressFailures, source).TakeToken(now, addressFailureLimit)
+func (b *dialBudget) takeToken(now time.Duration, source netip.AddrPort, limit dialLimit) bool {
+	return b.hasToken(now, source, limit) && FindBucket(&b.addresses, source).TakeToken(now, limit.address) &&
+		FindBucket(&b.hosts, transport.GetHostPrefix(source.Addr())).TakeToken(now, limit.host)
+}
+
+// dialLimiter keeps forged dials from taking the CPU time or the backlog that others need. Senders that have
+// proved their address have a budget of their own, which packets with a forged source cannot use up.
+type dialLimiter struct {
+	retries, failures   dialBudget
+	unvalidatedFailures TokenBucket
+}
+
+// screenDial reports whether dial may be passed to Options.AdmitDial, and otherwise whether it gets a Retry.
+func (l *dialLimiter) screenDial(dial *IncomingDial) (isPassed, needsRetry bool) {
+	switch {
+	case dial.IsValidated:
+		return l.failures.hasToken(dial.Time, dial.Source, failureLimit), false
+	case dial.WaitingCount < maxUnvalidatedBacklog && l.unvalidatedFailures.HasToken(dial.Time, unvalidatedFailureLimit):
+		return true, false
+	}
+	return false, l.retries.takeToken(dial.Time, dial.Source, retryLimit)
+}
+
+func (l *dialLimiter) countFailure(now time.Duration, source netip.AddrPort, isValidated bool) {
+	if isValidated {
+		l.failures.takeToken(now, source, failureLimit)
+	} else {
+		l.unvalidatedFailures.TakeToken(now, unvalidatedFailureLimit)
+	}
 }

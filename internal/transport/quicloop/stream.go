@@ -52,14 +52,8 @@ func (c *Conn) wrapStreamLocked(state *quic.Stream) *stream {
 	return wrapped
 }
 
-func (s *stream) lockLoop() *sync.Mutex {
-	s.conn.loop.mutex.Lock()
-	return &s.conn.loop.mutex
-}
-
-func (s *stream) Read(buffer []byte) (int, error) {
-	mutex := s.lockLoop()
-	defer mutex.Unlock()
+func (s *stream) Read(buffer []byte) (_ int, err error) {
+	defer s.conn.lockLoop().unlockLoop(&err)
 	for !s.reader.isExpired() {
 		data, err := s.state.Peek()
 		if len(data) > 0 || len(buffer) == 0 {
@@ -71,19 +65,18 @@ func (s *stream) Read(buffer []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		s.reader.waitLocked(mutex)
+		s.reader.waitLocked(&s.conn.loop.mutex)
 	}
 	return 0, os.ErrDeadlineExceeded
 }
 
 // Write returns once all but about one packet of data has been sent.
-func (s *stream) Write(data []byte) (int, error) {
-	mutex := s.lockLoop()
-	defer mutex.Unlock()
+func (s *stream) Write(data []byte) (_ int, err error) {
+	defer s.conn.lockLoop().unlockLoop(&err)
 	if s.writer.isExpired() {
 		return 0, os.ErrDeadlineExceeded
 	}
-	err := s.state.Lend(data)
+	err = s.state.Lend(data)
 	s.conn.activateLocked()
 	if err != nil {
 		return 0, err
@@ -98,32 +91,32 @@ func (s *stream) Write(data []byte) (int, error) {
 			s.conn.activateLocked()
 			return byteCount, err
 		}
-		s.writer.waitLocked(mutex)
+		s.writer.waitLocked(&s.conn.loop.mutex)
 	}
 	return len(data), nil
 }
 
-func (s *stream) Close() error {
-	defer s.lockLoop().Unlock()
+func (s *stream) Close() (err error) {
+	defer s.conn.lockLoop().unlockLoop(&err)
 	s.state.Finish()
 	s.conn.activateLocked()
 	return nil
 }
 
 func (s *stream) CancelWrite(code transport.ErrorCode) {
-	defer s.lockLoop().Unlock()
+	defer s.conn.lockLoop().unlockLoop(nil)
 	s.state.CancelWrite(code)
 	s.conn.sendControlFramesLocked()
 }
 
 func (s *stream) CancelRead(code transport.ErrorCode) {
-	defer s.lockLoop().Unlock()
+	defer s.conn.lockLoop().unlockLoop(nil)
 	s.state.CancelRead(code)
 	s.conn.sendControlFramesLocked()
 }
 
 func (s *stream) SetPriority(priority transport.Priority) {
-	defer s.lockLoop().Unlock()
+	defer s.conn.lockLoop().unlockLoop(nil)
 	if s.state.SetPriority(priority); s.state.GetUnsentBytes() > 0 {
 		s.conn.activateLocked()
 	}
@@ -134,8 +127,8 @@ func (s *stream) SetWriteDeadline(deadline time.Time) error {
 	return s.setDeadline(&s.writer, deadline)
 }
 
-func (s *stream) setDeadline(half *waiter, deadline time.Time) error {
-	defer s.lockLoop().Unlock()
+func (s *stream) setDeadline(half *waiter, deadline time.Time) (err error) {
+	defer s.conn.lockLoop().unlockLoop(&err)
 	half.deadline = deadline
 	half.notifyWaiter()
 	return nil

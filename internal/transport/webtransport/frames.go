@@ -18,6 +18,14 @@ const (
 	pushFrames = 1<<frameCancelPush | 1<<frameGoAway | 1<<frameMaxPushID
 )
 
+const (
+	// maxAdvanceBytes bounds the frames that one Advance reads, since a client can hold any number of them
+	// behind a gap and release them with one packet. It exceeds the window of a connection without a session.
+	maxAdvanceBytes = 96 << 10
+	// frameOverheadBytes counts toward that limit for each step, so that it bounds empty frames too.
+	frameOverheadBytes = 32
+)
+
 func isFrameIn(frameType, set uint64) bool { return uint64(1)<<frameType&set != 0 }
 
 // parseVarintPair parses the header of a frame, a capsule or a session's stream, or a setting. byteCount is 0 if data is too short.
@@ -47,7 +55,7 @@ func appendFrame(output []byte, frameType uint64, payload []byte) []byte {
 func (r *streamReader) readFrames() {
 	for r.session.GetError() == nil && (r.role == roleControl || r.role == roleRequest || r.role == roleCapsules) {
 		data, err := r.stream.Peek()
-		byteCount := r.consumeFrameBytes(data)
+		byteCount := r.consumeFrameBytes(data[:min(len(data), maxAdvanceBytes)])
 		if byteCount == 0 {
 			if err != nil && r.role != roleIgnored {
 				r.handleEnd(err, len(data) > 0 || r.remainingBytes > 0)
@@ -55,6 +63,9 @@ func (r *streamReader) readFrames() {
 			return
 		}
 		r.stream.Discard(byteCount)
+		if r.session.advanceBytes += byteCount + frameOverheadBytes; r.session.advanceBytes > maxAdvanceBytes {
+			r.session.failConnection(codeExcessiveLoad, "more than %d bytes of HTTP/3 frames have arrived at once", maxAdvanceBytes)
+		}
 	}
 }
 

@@ -101,7 +101,7 @@ func (s *scriptedSession) callServer() {
 			require.LessOrEqual(s.t, s.takenCount, maxRequestCount)
 		}
 	case call == 2:
-		_ = session.Accept("moq")
+		_ = session.Accept(fuzzscript.TakeElement(script, "moq", ""))
 	case call == 3:
 		session.Refuse(http.StatusUnauthorized, "no token")
 	case call == 4:

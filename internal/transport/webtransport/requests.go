@@ -60,7 +60,7 @@ func (s *Session) TakeRequest() *http.Request {
 	return s.requests[0].Request
 }
 
-// Accept starts a session of protocol for the CONNECT request of TakeRequest. After an error it has sent nothing.
+// Accept starts a session of protocol, which may be empty, for the CONNECT request of TakeRequest. After an error it has sent nothing.
 func (s *Session) Accept(protocol string) error {
 	switch {
 	case s.GetError() != nil:
@@ -75,8 +75,12 @@ func (s *Session) Accept(protocol string) error {
 	request, others, early := s.requests[0], s.requests[1:], slices.Concat(s.incoming[:]...)
 	s.requests, s.isRequestTaken, s.incoming = nil, false, [2][]*streamReader{}
 	s.connectStream, s.isBrowser = request.reader.stream, request.Header.Get("Origin") != "" // Only a browser must send it.
+	var fields []qpack.HeaderField
+	if protocol != "" {
+		fields = append(fields, qpack.HeaderField{Name: "wt-protocol", Value: `"` + protocol + `"`})
+	}
 	// After STOP_SENDING the session lasts until the client closes its half, too.
-	_ = s.connectStream.Queue(encodeResponseHeader(http.StatusOK, qpack.HeaderField{Name: "wt-protocol", Value: `"` + protocol + `"`}))
+	_ = s.connectStream.Queue(encodeResponseHeader(http.StatusOK, fields...))
 	request.reader.role, request.reader.capsules = roleCapsules, &capsuleParser{}
 	request.reader.HandleReadable()
 	s.connectStream.Accept()

@@ -24,6 +24,8 @@ type Session struct {
 	maxHeaderBytes int
 	// readable are the readers whose streams have had input since the last Advance.
 	readable []*streamReader
+	// advanceBytes is what the current Advance has read. See maxAdvanceBytes.
+	advanceBytes int
 	// criticalTypes has one bit for the type of each of the client's control and QPACK streams.
 	criticalTypes             uint8
 	hasSettings, hasDatagrams bool
@@ -57,6 +59,7 @@ func NewSession(connection *quic.Connection, maxHeaderBytes int) *Session {
 
 // Advance handles the connection's input. It is due after that, at GetDeadline, and before the connection's output is collected.
 func (s *Session) Advance(now time.Duration) {
+	s.advanceBytes = 0
 	for _, direction := range [...]quic.Direction{quic.Unidirectional, quic.Bidirectional} {
 		for s.connection.CanAcceptStream(direction) {
 			reader := &streamReader{session: s, stream: s.connection.InspectStream(direction)}

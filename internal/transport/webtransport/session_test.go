@@ -1,11 +1,13 @@
 package webtransport
 
 import (
+	"bytes"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -152,5 +154,30 @@ func TestStreamsReportTheCauseOfAClientsCloseThatTheirResetsOvertake(t *testing.
 		test.endSession(f, connect)
 		f.advanceTime(0)
 		assert.Equal(t, []error{test.expected, test.expected}, []error{f.session.GetError(), getReadError(stream)}, name)
+	}
+}
+
+func TestManyIgnoredFramesAtOnceEndTheConnection(t *testing.T) {
+	for name, frames := range map[string][]byte{
+		"frames":   bytes.Repeat([]byte{0x21, 0}, 10_000),
+		"capsules": appendFrame(nil, frameData, bytes.Repeat([]byte{0x17, 0}, 100_000)),
+	} {
+		f := newFixture(t)
+		connectStream := f.startSession()
+		f.server.RaiseLimits(quic.Limits{ConnectionWindowBytes: 8 << 20})
+		for range 100 { // The same number of frames is harmless over time.
+			require.NoError(t, connectStream.Queue(bytes.Repeat([]byte{0x21, 0}, 100)))
+			f.advanceTime(time.Millisecond)
+		}
+		require.NoError(t, f.session.GetError(), name)
+
+		session := f.session
+		f.session = nil // The input accumulates, as behind a gap.
+		require.NoError(t, connectStream.Queue(frames))
+		for range 100 {
+			f.advanceTime(10 * time.Millisecond)
+		}
+		session.Advance(f.now)
+		require.ErrorContains(t, session.GetError(), "HTTP/3 frames have arrived at once", name)
 	}
 }
