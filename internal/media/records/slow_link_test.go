@@ -47,7 +47,7 @@ func TestBlockedLinkLeavesItsBacklogInTheCache(t *testing.T) {
 		getReception, loop := r.subscribeTrack("video", shape, media.Preferences{}), r.nodes[linkIndex].loop
 		time.Sleep(time.Second)
 		r.links[linkIndex].Cut()
-		time.Sleep(6 * time.Second)
+		time.Sleep(6*time.Second + shape.interval/2) // At multiples of the interval, a part of the next frame is in the input buffer.
 		var heldBytes int
 		loop.Call(func() { heldBytes = loop.GetHeldBytes() })
 		require.Less(t, heldBytes, 32<<10, "two incoming streams and one outgoing")
