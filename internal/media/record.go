@@ -5,6 +5,9 @@ import "time"
 // MaxObjectBytes is the limit of an object's payload. It is that of moq-relay.
 const MaxObjectBytes = 32 << 20
 
+// MaxExtensionBytes is the limit of Object.Extensions and TrackProperties.Extensions.
+const MaxExtensionBytes = 16 << 10
+
 // Track identifies a track of a broadcast, in any publication.
 type Track struct {
 	Broadcast, Name string

@@ -47,6 +47,9 @@ func validateRecord(record Record) error {
 	if !isValid {
 		return fmt.Errorf("record of kind %d with range %v and reason %d is invalid", record.Kind, record.Range, record.Reason)
 	}
+	if record.Object != nil && len(record.Object.Extensions) > MaxExtensionBytes {
+		return fmt.Errorf("%w: its extensions have %d bytes, but the limit is %d", ErrObjectTooLarge, len(record.Object.Extensions), MaxExtensionBytes)
+	}
 	if record.Object != nil && len(record.Object.Payload) > MaxObjectBytes {
 		return fmt.Errorf("%w: it has %d bytes, but the limit is %d", ErrObjectTooLarge, len(record.Object.Payload), MaxObjectBytes)
 	}
@@ -61,6 +64,8 @@ func validateLogInfo(info LogInfo) error {
 		return fmt.Errorf("log %d has %d publications, but needs 1 to %d", info.ID, len(info.Publications), MaxPublications)
 	case max(info.FirstGroup, info.Head.Group) > MaxNumber || info.Head.Index > MaxNumber+1:
 		return fmt.Errorf("first group %d or head %v of log %d exceeds the limit of positions", info.FirstGroup, info.Head, info.ID)
+	case len(info.Properties.Extensions) > MaxExtensionBytes:
+		return fmt.Errorf("extensions of log %d have %d bytes, but the limit is %d", info.ID, len(info.Properties.Extensions), MaxExtensionBytes)
 	case !isValidBound(info.PreviousHead):
 		return fmt.Errorf("previous head %v of log %d exceeds the limit of positions", info.PreviousHead, info.ID)
 	case min(info.Age, info.EndAge) < 0 || max(info.Age, info.EndAge) > maxAge:

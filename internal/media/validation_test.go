@@ -11,6 +11,7 @@ import (
 func TestWriterRejectsAnOversizedObjectAndContinues(t *testing.T) {
 	p := newTestPath(t, ViewerConfig{})
 	require.ErrorIs(t, p.publisher.AppendObject(&Object{Payload: make([]byte, MaxObjectBytes+1)}), ErrObjectTooLarge)
+	require.ErrorIs(t, p.publisher.AppendObject(&Object{Extensions: make([]byte, MaxExtensionBytes+1)}), ErrObjectTooLarge)
 	p.publisher.writeObjects(1, MaxObjectBytes)
 	p.publisher.completeAndExit(p.origin)
 	require.ErrorIs(t, p.publisher.AppendObject(&Object{}), ErrLogEnded)

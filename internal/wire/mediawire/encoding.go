@@ -20,10 +20,8 @@ import (
 const (
 	// MaxMessageBytes limits the payload of a message's FRAME. It holds media.MaxRanges ranges of any size.
 	MaxMessageBytes = 64 << 10
-	// MaxExtensionBytes limits the extensions of an object, and those of a track.
-	MaxExtensionBytes = 16 << 10
 	// MaxRecordBytes limits the payload of a record's FRAME.
-	MaxRecordBytes = media.MaxObjectBytes + MaxExtensionBytes + 64
+	MaxRecordBytes = media.MaxObjectBytes + media.MaxExtensionBytes + 64
 
 	// maxDuration bounds every duration, so that sums of several cannot overflow. It is 17 years.
 	maxDuration = 1 << 49 * time.Microsecond
@@ -102,7 +100,7 @@ func (r *reader) readBytes(name string, maxBytes uint64) []byte {
 }
 
 func (r *reader) readExtensions() []byte {
-	return append([]byte(nil), r.readBytes("size of the extensions", MaxExtensionBytes)...)
+	return append([]byte(nil), r.readBytes("size of the extensions", media.MaxExtensionBytes)...)
 }
 
 func appendPosition(buffer []byte, position media.Position) []byte {

@@ -132,7 +132,7 @@ func TestEveryFieldOfEveryMessageIsEncoded(t *testing.T) {
 }
 
 func TestLargestOfferAndObjectFitTheirLimits(t *testing.T) {
-	name, extensions := strings.Repeat("a", v1.MaxNameBytes), make([]byte, MaxExtensionBytes)
+	name, extensions := strings.Repeat("a", v1.MaxNameBytes), make([]byte, media.MaxExtensionBytes)
 	offer := media.Offer{Track: media.Track{Broadcast: name, Name: name}, Log: logInfo}
 	offer.Log.Properties.Extensions = extensions
 	for index := range uint64(media.MaxRanges) {
