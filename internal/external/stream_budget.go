@@ -2,7 +2,6 @@ package external
 
 import (
 	"container/list"
-	"context"
 	"sync"
 )
 
@@ -13,22 +12,21 @@ type streamBudget struct {
 	holders list.List // Their onRevoked functions, oldest first.
 }
 
-// ReserveStream reports whether a media subscription may hold a stream until ctx is done.
+// ReserveStream reports whether a media subscription may hold a stream until it calls release.
 // onRevoked is called if verification needs that stream before then.
-func (l *Link) ReserveStream(ctx context.Context, onRevoked func()) bool {
+func (l *Link) ReserveStream(onRevoked func()) (release func(), isReserved bool) {
 	b := &l.mediaStreams
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.holders.Len() >= b.limit {
-		return false
+		return nil, false
 	}
 	holder := b.holders.PushBack(onRevoked)
-	context.AfterFunc(ctx, func() {
+	return func() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		b.holders.Remove(holder)
-	})
-	return true
+	}, true
 }
 
 // setLimit revokes the newest reservations that exceed limit.

@@ -149,8 +149,8 @@ func (r *Relay) findExternalPeerLocked(id uint64) *externalPeer {
 }
 
 // ReserveStream implements litedriver.ExternalLink. A route through p implies that its link is set.
-func (p *externalPeer) ReserveStream(ctx context.Context, onRevoked func()) bool {
-	return p.link.Load().ReserveStream(ctx, onRevoked)
+func (p *externalPeer) ReserveStream(onRevoked func()) (release func(), isReserved bool) {
+	return p.link.Load().ReserveStream(onRevoked)
 }
 
 // WatchRestart implements litedriver.ExternalLink.

@@ -101,6 +101,10 @@ func (f *feed) reviewAttempts() {
 	default:
 		tunnel.closeUpstream(false)
 		f.tunnelAttempt, f.retry.hasForeignRefusal = nil, !isRouteFailure(getResetCode(tunnel.err))
+		if u != nil && u.stream == nil && tunnel.stream != nil { // The tunnel had the session's last stream.
+			f.attempt = f.openUpstream()
+			u = f.attempt
+		}
 	}
 	switch {
 	case u == nil:

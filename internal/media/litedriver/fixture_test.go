@@ -419,9 +419,9 @@ func (l *scriptedLink) getConfig() Config {
 
 func (l *scriptedLink) loseRoute() { l.otherPublicationID.Store(testPublication.ID + 1) }
 
-func (l *scriptedLink) ReserveStream(context.Context, func()) bool { return !l.isFull.Load() }
-func (l *scriptedLink) WatchRestart(string) context.Context        { return l.generation }
-func (*scriptedLink) WaitForAnnouncements(context.Context) bool    { return true }
+func (l *scriptedLink) ReserveStream(func()) (func(), bool)     { return func() {}, !l.isFull.Load() }
+func (l *scriptedLink) WatchRestart(string) context.Context     { return l.generation }
+func (*scriptedLink) WaitForAnnouncements(context.Context) bool { return true }
 
 func (l *scriptedLink) QueryPublication(context.Context, string) (uint64, error) {
 	return max(l.otherPublicationID.Load(), testPublication.ID), nil

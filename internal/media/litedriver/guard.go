@@ -10,8 +10,8 @@ import (
 
 // ExternalLink supplies what the responses of an external relay lack. *external.Link implements it.
 type ExternalLink interface {
-	// ReserveStream reports whether a subscription may hold a stream until ctx is done. onRevoked asks it to end earlier.
-	ReserveStream(ctx context.Context, onRevoked func()) bool
+	// ReserveStream reports whether a subscription may hold a stream until it calls release. onRevoked asks it to end earlier.
+	ReserveStream(onRevoked func()) (release func(), isReserved bool)
 	// QueryPublication asks the external relay for the publication of its current route of name.
 	QueryPublication(ctx context.Context, name string) (publicationID uint64, err error)
 	// WatchRestart returns a context that is done once the external relay serves the open subscriptions to name from
@@ -30,7 +30,8 @@ func (h *host) NewGuard(track media.Track, publicationID uint64, onVerdict func(
 	}
 	g := &guard{host: h, track: track, publicationID: publicationID, onVerdict: onVerdict}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
-	if !h.link.ReserveStream(g.ctx, func() { g.postVerdict(lite.VerdictRevoked) }) {
+	var isReserved bool
+	if g.releaseStream, isReserved = h.link.ReserveStream(func() { g.postVerdict(lite.VerdictRevoked) }); !isReserved {
 		g.cancel()
 		return nil, false
 	}
@@ -45,13 +46,18 @@ type guard struct {
 	onVerdict     func(lite.Verdict)
 	ctx           context.Context
 	cancel        context.CancelFunc
+	releaseStream func()
 	// generation is the result of WatchRestart. It is set before VerdictConfirmed.
 	generation             context.Context
 	firstGroupConfirmation sync.Once
 	isRejected             bool // It is written within firstGroupConfirmation.
 }
 
-func (g *guard) Close() { g.cancel() }
+// Close releases the stream at once, because a plain subscription takes over that of a refused tunnel.
+func (g *guard) Close() {
+	g.cancel()
+	g.releaseStream()
+}
 
 func (g *guard) postCall(run func()) {
 	g.host.session.GetLoop().Post(func() {
