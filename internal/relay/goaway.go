@@ -7,9 +7,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/steering"
-	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
-	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // updateDestinationsLocked tells the peers where their drains may send clients: to this relay
@@ -73,14 +71,11 @@ func scheduleGoaways(clients []*client, window time.Duration) {
 	}
 }
 
-// sendGoaway names the current destinations in turn, but only to the Go package.
-// moq-cli exits at a URI with another host, and forgets its own URL at any other.
+// sendGoaway names the current destinations in turn.
 func (c *client) sendGoaway(steeredCount *atomic.Uint32) {
-	var message v1.Goaway
-	if destinations := *c.relay.health.destinations.Load(); len(destinations) > 0 && c.usesRecords() {
-		message.URL = "//" + destinations[steeredCount.Add(1)%uint32(len(destinations))].Address
+	var address string
+	if destinations := *c.relay.health.destinations.Load(); len(destinations) > 0 {
+		address = destinations[steeredCount.Add(1)%uint32(len(destinations))].Address
 	}
-	if stream, err := c.openStream(v1.AppendGoaway([]byte{v1.StreamGoaway}, message), transport.PriorityControl); err == nil {
-		_ = stream.Close() // It fails only if the client has reset the stream.
-	}
+	c.protocol.sendGoaway(address)
 }

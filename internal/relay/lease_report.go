@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/core/announce"
 	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -57,7 +58,7 @@ func (c *client) serveLeasedAnnouncements(stream transport.Stream, omitsNames bo
 		relay: c.relay, statesRuns: c.session.GetProtocol() == transport.ProtocolClient,
 		heardAt: map[uint64]timing.Time{}, clockOffset: -c.relay.clock.ReadElapsed(), omitsNames: omitsNames,
 	}
-	c.serveAnnouncements(stream, request, reporter)
+	c.serveLiteAnnouncements(stream, watchRequest{AnnounceRequest: request, leases: reporter})
 	return nil
 }
 
@@ -91,7 +92,7 @@ func (l *leaseReporter) scheduleEarlyReport(delay time.Duration) {
 }
 
 // appendHopsLocked is the announce.WatcherConfig.AppendHops of sources. It adds the leases that the start of p needs to startLeases.
-func (l *leaseReporter) appendHopsLocked(hops []uint64, p *claims.Publication, sources []announceSource) []uint64 {
+func (l *leaseReporter) appendHopsLocked(hops []uint64, p *claims.Publication, sources []*announce.Watcher) []uint64 {
 	now, originID, aliasID := l.relay.node.Table.GetTime(), p.GetOriginID(), getOriginAlias(p)
 	reportedAt, isKnown := l.heardAt[originID]
 	if l.hasStart = true; !isKnown {
@@ -117,7 +118,7 @@ func (l *leaseReporter) appendHopsLocked(hops []uint64, p *claims.Publication, s
 
 // addReportsLocked adds the reports to the ANNOUNCE messages that sources have just written to output.
 // isComplete is set if they have no further output.
-func (l *leaseReporter) addReportsLocked(output []byte, sources []announceSource, isComplete bool) []byte {
+func (l *leaseReporter) addReportsLocked(output []byte, sources []*announce.Watcher, isComplete bool) []byte {
 	r, now := l.relay, l.relay.node.Table.GetTime()
 	report := v1.LeaseReport{ClientMilliseconds: uint64(max(0, (now + l.clockOffset).Milliseconds())), Leases: l.startLeases}
 	if l.omitsNames {
@@ -155,7 +156,7 @@ func removeStarts(output []byte) []byte {
 
 // appendOriginLeasesLocked appends the leases of the started publications that lag behind their origin,
 // and then the origin's. It forgets an origin that has no announced broadcast.
-func (l *leaseReporter) appendOriginLeasesLocked(leases []v1.Lease, originID uint64, sources []announceSource, now timing.Time) []v1.Lease {
+func (l *leaseReporter) appendOriginLeasesLocked(leases []v1.Lease, originID uint64, sources []*announce.Watcher, now timing.Time) []v1.Lease {
 	evidence := l.relay.node.Table.GetOriginLease(originID)
 	if evidence == nil {
 		delete(l.heardAt, originID)
@@ -185,9 +186,9 @@ func (l *leaseReporter) appendOriginLeasesLocked(leases []v1.Lease, originID uin
 }
 
 // listStartedLeases returns the leases of at most maxCount members of set that sources have started.
-func listStartedLeases(sources []announceSource, set *claims.PublicationSet, maxCount int, now timing.Time) (leases []v1.Lease) {
+func listStartedLeases(sources []*announce.Watcher, set *claims.PublicationSet, maxCount int, now timing.Time) (leases []v1.Lease) {
 	for _, source := range sources {
-		for p := range source.watcher.IterateStarted(set) {
+		for p := range source.IterateStarted(set) {
 			if leases = append(leases, newLease(getOriginAlias(p), p.ID, now-p.GetHeardAt())); len(leases) == maxCount {
 				return leases
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/core/announce"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
@@ -21,7 +22,7 @@ func TestLeaseReportDoesNotVisitTheLaggingPublicationsOfOtherPrefixes(t *testing
 	large.IsSilent = true
 	m.AdvanceTime(3 * time.Second)
 
-	reporter, sources := &leaseReporter{relay: &Relay{node: origin.Node}, heardAt: map[uint64]timing.Time{}}, []announceSource{{watcher: watcher.Watcher}}
+	reporter, sources := &leaseReporter{relay: &Relay{node: origin.Node}, heardAt: map[uint64]timing.Time{}}, []*announce.Watcher{watcher.Watcher}
 	startTime := time.Now()
 	for range reportCount {
 		leases := reporter.appendOriginLeasesLocked(nil, origin.ID, sources, m.Now)

@@ -7,6 +7,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/activity"
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/media/driver"
+	"github.com/relaymesh/relaymesh/internal/media/lite"
 	"github.com/relaymesh/relaymesh/internal/media/litedriver"
 	"github.com/relaymesh/relaymesh/internal/media/records"
 	"github.com/relaymesh/relaymesh/internal/quota"
@@ -40,6 +41,7 @@ func (h *mediaHub) attachSession(session transport.Session, c *client, newProtoc
 	var config driver.SessionConfig
 	if c != nil {
 		s.maxSubscriptions, config = h.relay.limits.MaxSessionSubscriptions, driver.SessionConfig{IsClient: true, Tenant: c.quota.GetCredential()}
+		config.HeaderReader = c.headerReader
 		s.activity, config.GetByteCounter = &c.activity, c.activity.GetByteCounter
 	}
 	s.Session = h.loop.Attach(session, config, func(attached *driver.Session) driver.Protocol {
@@ -67,30 +69,35 @@ func (hubs mediaHubs) attachRecordSession(session transport.Session, c *client) 
 
 // attachLiteSession is attachSession for plain moq-lite-04 and the previous release. The caller has acquired a client's quota for each SUBSCRIBE.
 func (hubs mediaHubs) attachLiteSession(session transport.Session, c *client, config litedriver.Config) *mediaSession {
-	h := hubs.findHub(c)
+	return hubs.findHub(c).attachSession(session, c, func(s *mediaSession, attached *driver.Session) neighborProtocol {
+		s.configureAdapter(c, &config.Config)
+		return litedriver.New(s.hub.adapter, attached, config)
+	})
+}
+
+// configureAdapter adds the limits, the counters and the directory to the configuration of an adapter of any version.
+func (s *mediaSession) configureAdapter(c *client, config *lite.Config) {
+	h := s.hub
 	releaseQuota := func() {
 		if c != nil {
 			c.quota.Release(quota.Subscriptions, 1)
 		}
 	}
-	return h.attachSession(session, c, func(s *mediaSession, attached *driver.Session) neighborProtocol {
-		s.subscriptionBytes = liteSubscriptionBytes
-		config.Admit = func(track media.Track) (code transport.ErrorCode, isAdmitted bool) {
-			if code, isAdmitted = s.admitSubscription(track); !isAdmitted {
-				releaseQuota()
-			}
-			return code, isAdmitted
-		}
-		config.Release = func(track media.Track) {
-			s.releaseSubscription(track)
+	s.subscriptionBytes = liteSubscriptionBytes
+	config.Admit = func(track media.Track) (code transport.ErrorCode, isAdmitted bool) {
+		if code, isAdmitted = s.admitSubscription(track); !isAdmitted {
 			releaseQuota()
 		}
-		config.OnShed = func(track media.Track) { h.recordRefusal(refusalShed, track) }
-		config.OnStreamLimit = func(track media.Track) { h.recordRefusal(refusalUpstreamLimit, track) }
-		config.OnObject = func() { h.counts.receivedFrameCount++ }
-		config.Directory, config.RestartRun, config.OnOversizedFrame = h.router, h.router.restartRun, h.logOversizedFrame
-		return litedriver.New(h.adapter, attached, config)
-	})
+		return code, isAdmitted
+	}
+	config.Release = func(track media.Track) {
+		s.releaseSubscription(track)
+		releaseQuota()
+	}
+	config.OnShed = func(track media.Track) { h.recordRefusal(refusalShed, track) }
+	config.OnStreamLimit = func(track media.Track) { h.recordRefusal(refusalUpstreamLimit, track) }
+	config.OnObject = func() { h.counts.receivedFrameCount++ }
+	config.Directory, config.RestartRun, config.OnOversizedFrame = h.router, h.router.restartRun, h.logOversizedFrame
 }
 
 // hasLeft reports whether the session has ended, and its logs cannot continue on another one.

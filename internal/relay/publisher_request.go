@@ -76,7 +76,7 @@ func (c *client) readListing(ctx context.Context, request *publisher.Request) {
 		})
 	}
 	c.loop.callOnLoop(func() {
-		if reader := (&announceReader{client: c, root: request.Prefix, listing: request}); err == nil {
+		if reader := (&announceReader{namePublisher: namePublisher{client: c}, root: request.Prefix, listing: request}); err == nil {
 			reader.startInputLocked(c, stream, reader)
 		} else {
 			c.handleListingEndLocked(request, err)

@@ -49,11 +49,6 @@ func newRefusalCounters() map[string]uint64 {
 // and watches of clients the relay has refused, by reason. It does not take the mutex.
 func (r *Relay) GetRefusalCounts() map[string]uint64 { return r.ledger.GetRefusalCounts() }
 
-// refuseRequest resets the stream of a subscription or a watch, and counts and logs that.
-func (c *client) refuseRequest(stream transport.Stream, refusal quota.Refusal) {
-	transport.ResetStream(stream, c.recordRequestRefusal(refusal))
-}
-
 // recordRequestRefusal counts and logs refusal, and returns its code.
 func (c *client) recordRequestRefusal(refusal quota.Refusal) transport.ErrorCode {
 	code := transport.CodeLimitExceeded
@@ -66,17 +61,22 @@ func (c *client) recordRequestRefusal(refusal quota.Refusal) transport.ErrorCode
 	return code
 }
 
-// refuseAnnouncementLocked counts and logs the refusal of the current message, and queues it for the client.
-func (a *announceReader) refuseAnnouncementLocked(reason announceRefusal) {
+// refuseAnnouncementLocked counts and logs the refusal of the current name, and reports it to the client.
+func (a *namePublisher) refuseAnnouncementLocked(relativeName []byte, reason announceRefusal) {
 	c := a.client
-	a.refusalCode = reason.code
 	c.activity.RecordRefusal(activity.RequestPublish, string(a.name), reason.Description)
 	c.relay.clientRefusals[reason.claimLabel]++
 	if c.relay.ledger.CountRefusal(reason.Reason) {
 		name := string(a.name[:min(len(a.name), v1.MaxNameBytes)])
 		c.relay.logger.Warn("refused an announcement", c.appendIdentity("reason", reason.claimLabel, "name", name, "error", reason.Description)...)
 	}
-	if a.unsentRefusals == nil {
+	a.reportRefusal(relativeName, reason)
+}
+
+// queueRefusal is the namePublisher.reportRefusal of moq-lite.
+func (a *announceReader) queueRefusal(suffix []byte, reason announceRefusal) {
+	c := a.client
+	if a.refusalCode = reason.code; a.unsentRefusals == nil {
 		a.unsentRefusals = make(chan v1.Refusal, maxUnsentRefusals)
 		go c.sendRefusals(a.unsentRefusals)
 	}
@@ -87,7 +87,6 @@ func (a *announceReader) refuseAnnouncementLocked(reason announceRefusal) {
 	if reason == refusalOutsideGrant {
 		description = fmt.Sprintf("%s, %.1024s", description, fmt.Sprintf("%+q", c.grant.Put))
 	}
-	suffix := a.message.Suffix
 	a.unsentRefusals <- v1.Refusal{Broadcast: string(suffix[:min(len(suffix), v1.MaxNameBytes)]), Code: uint64(reason.code), Reason: description}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/core/announce"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
@@ -25,7 +26,7 @@ func TestScanStepsThatFillTheirPhaseDoNotStarveLiveOutput(t *testing.T) {
 		l := &clientLoop{relay: &Relay{node: core.Node, pendingOutputs: map[*announceWriter]timing.Time{}}}
 		addWriter := func(isScanning bool) *announceWriter {
 			w := &announceWriter{client: &client{endpoint: endpoint{relay: l.relay}, loop: l}, isScanning: isScanning}
-			w.stream, w.sources = slowOutputStream{}, []announceSource{{watcher: core.AddWatcher("").Watcher}}
+			w.stream, w.sources = slowOutputStream{}, []*announce.Watcher{core.AddWatcher("").Watcher}
 			l.addWriter(w)
 			return w
 		}

@@ -47,16 +47,22 @@ type endpoint struct {
 
 // acceptStreams serves bidirectional streams until the session ends.
 func (e *endpoint) acceptStreams(handler streamHandler, first transport.Stream) {
-	e.acceptStreamsFrom(e.session.AcceptStream, handler, first)
+	e.acceptStreamsFrom(e.session.AcceptStream, func(stream transport.Stream) { serveLiteRequest(handler, stream) }, first)
 }
 
-func (e *endpoint) acceptStreamsFrom(accept func(context.Context) (transport.Stream, error), handler streamHandler, first transport.Stream) {
-	acceptEach(e, accept, e.pendingHeaders, e.requestTurns, first, nil, func(stream transport.Stream, streamType uint64) func() {
-		if err := readRequest(handler, stream, streamType); err != nil {
-			transport.ResetStream(stream, getErrorCode(err))
-		}
+func (e *endpoint) acceptStreamsFrom(accept func(context.Context) (transport.Stream, error), serveRequest func(transport.Stream), first transport.Stream) {
+	acceptEach(e, accept, e.pendingHeaders, e.requestTurns, first, func(stream transport.Stream) func() {
+		serveRequest(stream)
 		return nil
 	})
+}
+
+func serveLiteRequest(handler streamHandler, stream transport.Stream) {
+	if streamType, err := v1.ReadVarint(stream); err != nil {
+		transport.ResetStream(stream, transport.CodeCancelled)
+	} else if err = readRequest(handler, stream, streamType); err != nil {
+		transport.ResetStream(stream, getErrorCode(err))
+	}
 }
 
 // acceptReceiveStreams serves unidirectional streams until the session ends.
@@ -71,8 +77,12 @@ func (e *endpoint) acceptReceiveStreamsUntil(ctx context.Context, handler stream
 		}
 		return e.session.AcceptReceiveStream(ctx)
 	}
-	acceptEach(e, accept, cmp.Or(e.pendingGroups, e.pendingHeaders), nil, nil, e.reportHeaderFailure, func(stream transport.ReceiveStream, streamType uint64) func() {
-		readBody := handler.readReceiveStream(stream, streamType)
+	acceptEach(e, accept, cmp.Or(e.pendingGroups, e.pendingHeaders), nil, nil, func(stream transport.ReceiveStream) (readBody func()) {
+		if streamType, err := v1.ReadVarint(stream); err == nil {
+			readBody = handler.readReceiveStream(stream, streamType)
+		} else {
+			e.reportHeaderFailure(err)
+		}
 		if readBody == nil {
 			stream.CancelRead(transport.CodeCancelled)
 		}
@@ -82,23 +92,14 @@ func (e *endpoint) acceptReceiveStreamsUntil(ctx context.Context, handler stream
 
 // acceptEach starts a goroutine for first, unless it is nil, and for each accepted
 // stream. It calls readHeader, and then the function that readHeader returns, if any.
-// recordFailure, unless it is nil, is called instead if the stream type cannot be read.
 func acceptEach[Stream transport.ReceiveStream](
 	e *endpoint, accept func(context.Context) (Stream, error), pendingHeaders, turns chan struct{}, first Stream,
-	recordFailure func(err error), readHeader func(Stream, uint64) func(),
+	readHeader func(Stream) func(),
 ) {
 	ctx := e.session.Context()
 	serveStream := func(stream Stream) {
-		var readBody func()
 		_ = stream.SetReadDeadline(time.Now().Add(e.relay.stallTimeout))
-		if streamType, err := v1.ReadVarint(stream); err == nil {
-			readBody = readHeader(stream, streamType)
-		} else {
-			if recordFailure != nil {
-				recordFailure(err)
-			}
-			transport.ResetStream(stream, transport.CodeCancelled)
-		}
+		readBody := readHeader(stream)
 		<-pendingHeaders
 		if readBody != nil {
 			clearReadDeadline(stream)

@@ -12,7 +12,7 @@ import (
 // provisionalStart is a start beyond its credential's guaranteed share of the table. Other relays may
 // have given away the same room, which this one learns within a lease.
 type provisionalStart struct {
-	reader    *announceReader
+	publisher *namePublisher
 	suffix    string
 	startedAt time.Duration
 }
@@ -22,10 +22,10 @@ func (r *Relay) getTableUsageLocked() quota.TableUsage {
 	return quota.TableUsage{Capacity: r.limits.MaxBroadcasts, FreeCount: table.CountFreeCapacity(), RelayCount: table.CountOrigins()}
 }
 
-// recordStartLocked follows the publication of the current message.
-func (a *announceReader) recordStartLocked() {
+// recordStartLocked follows the publication of the current name.
+func (a *namePublisher) recordStartLocked(relativeName []byte) {
 	if r := a.client.relay; a.batch.IsLastStartProvisional() {
-		r.provisionalStarts = append(r.provisionalStarts, provisionalStart{a, string(a.message.Suffix), r.node.Table.GetTime()})
+		r.provisionalStarts = append(r.provisionalStarts, provisionalStart{a, string(relativeName), r.node.Table.GetTime()})
 	}
 }
 
@@ -33,10 +33,9 @@ func (a *announceReader) recordStartLocked() {
 func (r *Relay) reviewProvisionalStartsLocked(now time.Duration) {
 	if r.getTableUsageLocked().IsOvercommitted() {
 		for _, start := range r.provisionalStarts {
-			a := start.reader
-			a.message.Suffix = []byte(start.suffix)
-			if a.name = v1.AppendJoinedPath(a.name[:0], a.root, a.message.Suffix); a.client.unpublishNameLocked(a.name) {
-				a.refuseAnnouncementLocked(newLimitRefusal(*quota.RefusalTableShare))
+			a, relativeName := start.publisher, []byte(start.suffix)
+			if a.name = v1.AppendJoinedPath(a.name[:0], a.client.grant.Root, relativeName); a.client.unpublishNameLocked(a.name) {
+				a.refuseAnnouncementLocked(relativeName, newLimitRefusal(*quota.RefusalTableShare))
 			}
 		}
 		r.provisionalStarts = nil

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -27,47 +29,55 @@ const lateOutputBytes = 8 << 10
 // previous one has left the relay, so a slow subscriber gets only the latest state. Relay.mutex guards it.
 type announceWriter struct {
 	messageReader
-	writable    loopEvent
-	client      *client
-	leases      *leaseReporter // Nil for an ordinary announce stream.
-	prefixCount int            // Its part of quota.WatchedPrefixes.
+	writable loopEvent
+	client   *client
+	watchRequest
+	prefixCount int // Its part of quota.WatchedPrefixes.
 
-	sources         []announceSource
-	nextSourceIndex int // Of the source whose starts come first in the next output.
+	sources         []*announce.Watcher // One for each granted part of the requested prefix.
+	nextSourceIndex int                 // Of the source whose starts come first in the next output.
 	// isWriting is set while the writer is in its loop's outputSchedule, or has pendingBytes.
 	isWriting bool
 	// pendingBytes is the size of the last output until that has left the relay.
 	pendingBytes int
 	// isScanning is set from the beginning of a scan until the output is complete.
 	isScanning bool
+	hasFIN     bool // Only with outlastsFIN.
 }
 
-// announceSource is a granted part of the requested prefix.
-type announceSource struct {
-	watcher *announce.Watcher
-	// suffixPrefix is the watcher's prefix relative to the requested one.
-	suffixPrefix string
+// watchRequest is a request for announcements in any version. Its prefix is relative to the session's root.
+type watchRequest struct {
+	v1.AnnounceRequest
+	leases *leaseReporter // Nil for an ordinary announce stream.
+	codec  watchCodec     // Nil for moq-lite-04.
+	// outlastsFIN keeps the watch until the client resets or stops the stream.
+	outlastsFIN bool
 }
 
-func (c *client) handleAnnounceRequest(stream transport.Stream, request v1.AnnounceRequest) {
-	c.serveAnnouncements(stream, request, nil)
+// watchCodec is the encoding of one announce stream. Its methods are called with Relay.mutex held.
+type watchCodec interface {
+	// newEncoder is called for each granted part of the prefix. suffixPrefix is that part relative to the requested one.
+	newEncoder(suffixPrefix string) announce.Encoder
+	// finishOutput may add to each output, which can be empty. isScanning says that more of the initial table follows.
+	finishOutput(output []byte, isScanning bool) []byte
+	// handleInput consumes what follows the request. An error ends the watch.
+	handleInput(data []byte) (consumedBytes int, err error)
 }
 
-func (c *client) serveAnnouncements(stream transport.Stream, request v1.AnnounceRequest, leases *leaseReporter) {
+// serveAnnouncements takes over stream, unless it returns the code of a refusal.
+func (c *client) serveAnnouncements(stream transport.Stream, request watchRequest) (code transport.ErrorCode, isAdmitted bool) {
+	leases := request.leases
 	// With nothing granted the stream stays open and empty, as at other relays. Only the Go package is known to handle a refusal.
 	prefixes := c.grant.IntersectGet(request.Prefix)
 	if c.recordWatch(request.Prefix, len(prefixes) > 0); len(prefixes) == 0 && leases != nil {
-		c.refuseRequest(stream, refusalOutsideGetPrefixes)
-		return
+		return c.recordRequestRefusal(refusalOutsideGetPrefixes), false
 	}
 	if leases != nil && c.isInvalidName(request.Prefix) {
-		c.refuseRequest(stream, refusalInvalidRequestName)
-		return
+		return c.recordRequestRefusal(refusalInvalidRequestName), false
 	}
 	prefixCount := max(len(prefixes), 1)
 	if refusal := c.listenerSession.Acquire(quota.WatchedPrefixes, prefixCount); refusal != nil {
-		c.refuseRequest(stream, *refusal)
-		return
+		return c.recordRequestRefusal(*refusal), false
 	}
 	wait.Sleep(c.session.Context(), c.watchLimiter.ReserveN(time.Now(), prefixCount).Delay())
 	stream.SetPriority(transport.PriorityAnnounce)
@@ -75,26 +85,33 @@ func (c *client) serveAnnouncements(stream transport.Stream, request v1.Announce
 		c.waitForReportCapacity()
 	}
 	c.loop.callOnLoop(func() {
-		w := &announceWriter{client: c, leases: leases, prefixCount: prefixCount}
-		w.startWriterLocked(stream, request, prefixes)
+		w := &announceWriter{client: c, watchRequest: request, prefixCount: prefixCount}
+		w.startWriterLocked(stream, prefixes)
 	})
+	return 0, true
 }
 
-func (w *announceWriter) startWriterLocked(stream transport.Stream, request v1.AnnounceRequest, prefixes []string) {
+func (w *announceWriter) startWriterLocked(stream transport.Stream, prefixes []string) {
 	w.writable.loop, w.writable.runLocked, w.isScanning = w.client.loop, w.handleWritableLocked, true
 	w.startInputLocked(w.client, stream, w)
-	w.addWatchersLocked(request, prefixes)
+	w.addWatchersLocked(prefixes)
 }
 
 // handleBytesLocked implements inputHandler. Only a leased stream has input before the opener's FIN or reset.
 func (w *announceWriter) handleBytesLocked(data []byte, _ bool) (consumedBytes int, err error) {
-	if w.leases == nil && len(data) > 0 {
+	if w.codec != nil {
+		return w.codec.handleInput(data)
+	} else if w.leases == nil && len(data) > 0 {
 		return 0, v1.ErrMalformed
 	}
 	return w.handleClockReadingsLocked(data), nil
 }
 
-func (w *announceWriter) handleEndLocked(error) {
+func (w *announceWriter) handleEndLocked(err error) {
+	if w.hasFIN = w.outlastsFIN && errors.Is(err, io.EOF); w.hasFIN {
+		w.hasEnded, w.isPaused = false, true // Only a failure of the output can end the watch now.
+		return
+	}
 	if w.removeWatchersLocked(); w.leases != nil {
 		w.client.removeLeasedStreamLocked(w)
 	}
@@ -104,7 +121,7 @@ func (w *announceWriter) handleEndLocked(error) {
 	w.handleWritableLocked()
 }
 
-func (w *announceWriter) addWatchersLocked(request v1.AnnounceRequest, prefixes []string) {
+func (w *announceWriter) addWatchersLocked(prefixes []string) {
 	r := w.client.relay
 	var appendHops func([]uint64, *claims.Publication) []uint64
 	if w.leases != nil {
@@ -113,20 +130,24 @@ func (w *announceWriter) addWatchersLocked(request v1.AnnounceRequest, prefixes 
 		}
 	}
 	for _, prefix := range prefixes {
-		suffixPrefix, _ := v1.CutPrefix(prefix, request.Prefix)
-		w.sources = append(w.sources, announceSource{suffixPrefix: suffixPrefix, watcher: r.node.Announcer.AddWatcher(announce.WatcherConfig{
-			Prefix: v1.JoinPath(w.client.grant.Root, prefix), ExcludeHop: request.ExcludeHop,
+		suffixPrefix, _ := v1.CutPrefix(prefix, w.Prefix)
+		var encoder announce.Encoder = announce.V1Encoder{SuffixPrefix: suffixPrefix}
+		if w.codec != nil {
+			encoder = w.codec.newEncoder(suffixPrefix)
+		}
+		watcher := r.node.Announcer.AddWatcher(announce.WatcherConfig{
+			Prefix: v1.JoinPath(w.client.grant.Root, prefix), ExcludeHop: w.ExcludeHop, Encoder: encoder,
 			RepeatsStarts: w.leases != nil, AppendHops: appendHops, Wake: w.startWritingLocked,
-		})})
-		w.client.watchers = append(w.client.watchers, w.sources[len(w.sources)-1].watcher)
+		})
+		w.sources, w.client.watchers = append(w.sources, watcher), append(w.client.watchers, watcher)
 	}
 	w.startWritingLocked()
 }
 
 func (w *announceWriter) removeWatchersLocked() {
 	for _, source := range w.sources {
-		w.client.relay.node.Announcer.RemoveWatcher(source.watcher)
-		w.client.watchers = slices.DeleteFunc(w.client.watchers, func(other *announce.Watcher) bool { return other == source.watcher })
+		w.client.relay.node.Announcer.RemoveWatcher(source)
+		w.client.watchers = slices.DeleteFunc(w.client.watchers, func(other *announce.Watcher) bool { return other == source })
 	}
 	w.sources = nil
 }
@@ -144,6 +165,11 @@ func (w *announceWriter) startWritingLocked() {
 func (w *announceWriter) NotifyWritable() { w.writable.raiseEvent() }
 
 func (w *announceWriter) handleWritableLocked() {
+	if w.hasFIN {
+		if err := w.stream.QueueOutput(nil, false); err != nil {
+			w.endInputLocked(err)
+		}
+	}
 	if w.pendingBytes == 0 {
 		return
 	}
@@ -161,7 +187,7 @@ func (w *announceWriter) writeOutputLocked() (byteCount int) {
 	switch l.buffer = w.takeOutputLocked(l.buffer[:0]); {
 	case len(l.buffer) > 0:
 		w.sendOutputLocked(l.buffer)
-	case slices.ContainsFunc(w.sources, func(s announceSource) bool { return s.watcher.HasQueuedStarts() }):
+	case slices.ContainsFunc(w.sources, (*announce.Watcher).HasQueuedStarts):
 		l.addWriter(w)
 	default:
 		w.isWriting, w.isScanning = false, false
@@ -185,7 +211,7 @@ func (w *announceWriter) sendOutputLocked(output []byte) {
 
 // takeOutputLocked may use the capacity of buffer, which is empty.
 func (w *announceWriter) takeOutputLocked(buffer []byte) []byte {
-	r, isScanning := w.client.relay, slices.ContainsFunc(w.sources, func(s announceSource) bool { return s.watcher.IsScanning() })
+	r, isScanning := w.client.relay, slices.ContainsFunc(w.sources, (*announce.Watcher).IsScanning)
 	endLimit, limit := maxChunkBytes, maxChunkBytes/2
 	if w.client.conn == nil && r.node.IsDeadlineNear() && r.node.Announcer.PrefersFaultEnds() {
 		if endLimit = lateOutputBytes; !isScanning { // Smaller parts of a table would let far more watchers begin at once.
@@ -195,6 +221,8 @@ func (w *announceWriter) takeOutputLocked(buffer []byte) []byte {
 	output := w.appendMessagesLocked(buffer, endLimit, limit)
 	if w.isScanning = w.isScanning || isScanning; w.leases != nil && w.sources != nil {
 		output = w.leases.addReportsLocked(output, w.sources, len(output) < limit)
+	} else if w.codec != nil && !w.hasEnded {
+		output = w.codec.finishOutput(output, slices.ContainsFunc(w.sources, (*announce.Watcher).IsScanning))
 	}
 	return output
 }
@@ -202,32 +230,14 @@ func (w *announceWriter) takeOutputLocked(buffer []byte) []byte {
 // appendMessagesLocked appends the ends of all sources before any start. The sources take turns with their starts.
 func (w *announceWriter) appendMessagesLocked(output []byte, endLimit, startLimit int) []byte {
 	firstIndex := w.nextSourceIndex
-	appendFromSources := func(appendMessages messageAppender, limit int) {
+	appendFromSources := func(appendMessages func(*announce.Watcher, []byte, int) []byte, limit int) {
 		for offset := 0; offset < len(w.sources) && len(output) < limit; offset++ {
 			index := (firstIndex + offset) % len(w.sources)
-			output, w.nextSourceIndex = w.sources[index].appendOutput(output, limit-len(output), appendMessages), index+1
+			output, w.nextSourceIndex = appendMessages(w.sources[index], output, limit-len(output)), index+1
 		}
 	}
 	appendFromSources((*announce.Watcher).AppendEnds, endLimit)
 	appendFromSources((*announce.Watcher).AppendStarts, startLimit)
-	return output
-}
-
-type messageAppender func(watcher *announce.Watcher, output []byte, limit int) []byte
-
-func (s announceSource) appendOutput(output []byte, limit int, appendMessages messageAppender) []byte {
-	if s.suffixPrefix == "" {
-		return appendMessages(s.watcher, output, limit)
-	}
-	buffer := readBuffers.Get().(*[maxChunkBytes]byte)
-	defer readBuffers.Put(buffer)
-	var message v1.Announce
-	var suffix []byte
-	for encoded := appendMessages(s.watcher, buffer[:0], limit); len(encoded) > 0; {
-		encoded = encoded[parseWatcherOutput(encoded, &message):]
-		suffix = v1.AppendJoinedPath(suffix[:0], s.suffixPrefix, message.Suffix)
-		output = v1.AppendAnnounce(output, message.Active, suffix, message.Hops)
-	}
 	return output
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/core/announce"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 )
 
@@ -15,7 +16,7 @@ func TestStartsOfOneGrantedPrefixDelayNeitherEndsNorStartsOfAnother(t *testing.T
 	r := m.Relays[0]
 	w := &announceWriter{client: &client{endpoint: endpoint{relay: &Relay{node: r.Node}}}}
 	for _, prefix := range []string{"a", "b"} {
-		w.sources = append(w.sources, announceSource{watcher: r.AddWatcher(prefix).Watcher, suffixPrefix: prefix})
+		w.sources = append(w.sources, r.Announcer.AddWatcher(announce.WatcherConfig{Prefix: prefix, Encoder: announce.V1Encoder{SuffixPrefix: prefix}, Wake: func() {}}))
 	}
 	takeEvents := func() (events []string) {
 		output := w.takeOutputLocked(nil)

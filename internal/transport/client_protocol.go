@@ -1,15 +1,28 @@
 package transport
 
-// ProtocolClient is ProtocolV1 with this project's extensions for clients. It is
-// negotiated as an ALPN identifier, a WebTransport protocol or a WebSocket subprotocol.
-const ProtocolClient = "relaymesh-client-1"
+import "strings"
+
+// Each protocol of clients is negotiated as an ALPN identifier, a WebTransport protocol or a WebSocket subprotocol.
+const (
+	// ProtocolClient is ProtocolV1 with this project's extensions for clients.
+	ProtocolClient = "relaymesh-client-1"
+	ProtocolLite06 = "moq-lite-06"
+)
+
+// ClientProtocols are those that a relay accepts from clients, the preferred one first.
+var ClientProtocols = []string{ProtocolClient, ProtocolV1}
 
 // SelectClientProtocol returns the protocol that a relay selects, or "" if the client offers no supported one.
 func SelectClientProtocol(isOffered func(protocol string) bool) string {
-	for _, protocol := range []string{ProtocolClient, ProtocolV1} {
+	for _, protocol := range ClientProtocols {
 		if isOffered(protocol) {
 			return protocol
 		}
 	}
 	return ""
+}
+
+// HasSetup reports whether a session of protocol begins with a SETUP message. Such protocols also have registries of error codes.
+func HasSetup(protocol string) bool {
+	return protocol == ProtocolLite06 || strings.HasPrefix(protocol, "moqt-")
 }

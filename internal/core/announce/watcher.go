@@ -18,11 +18,13 @@ type WatcherConfig struct {
 	RepeatsStarts bool
 	// AppendHops, if not nil, supplies the hop list of each start, for which HasStarted holds by then.
 	AppendHops func(hops []uint64, p *claims.Publication) []uint64
+	// Encoder is V1Encoder{} if it is nil.
+	Encoder Encoder
 	// Wake asks for AppendOutput to be called. It is not called again before that.
 	Wake func()
 }
 
-// Watcher produces the moq-lite-04 announcements of one prefix. A slow reader gets
+// Watcher produces the announcements of one prefix. A slow reader gets
 // only the latest state, so its memory is bounded by the table's size.
 type Watcher struct {
 	announcer *Announcer
@@ -222,7 +224,7 @@ func (w *Watcher) appendRestart(output []byte, index uint32) []byte {
 	}
 	p := w.announcer.table.GetPublication(index)
 	suffix, _ := v1.CutPrefix(p.GetName(), w.config.Prefix)
-	return w.appendStart(v1.AppendAnnounce(output, false, []byte(suffix), nil), p, true)
+	return w.appendStart(w.config.Encoder.AppendEnd(output, index, suffix, nil), p, true)
 }
 
 func (w *Watcher) appendStart(output []byte, p *claims.Publication, isRestart bool) []byte {
@@ -253,7 +255,7 @@ func (w *Watcher) appendStart(output []byte, p *claims.Publication, isRestart bo
 		default:
 			a.hops = v1.AppendSubscriberHops(a.hops[:0], p.ID, chain, relayID)
 		}
-		return v1.AppendAnnounce(output, true, []byte(suffix), a.hops)
+		return w.config.Encoder.AppendStart(output, p.Index, suffix, a.hops)
 	}
 	return output
 }

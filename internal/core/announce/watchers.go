@@ -9,13 +9,13 @@ import (
 	"github.com/relaymesh/relaymesh/internal/bitset"
 	"github.com/relaymesh/relaymesh/internal/core/claims"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
-	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // watchers passes starts and ends to the watchers of matching prefixes.
 type watchers struct {
-	rootGroup       *watcherGroup // Of the empty prefix, which needs no lookup.
-	groups          map[string]*watcherGroup
+	rootGroups      []*watcherGroup // Of the empty prefix, which needs no lookup.
+	groups          map[string][]*watcherGroup
+	groupsByKey     map[groupKey]*watcherGroup
 	holdingWatchers []*Watcher  // Those with heldStarts.
 	readerCount     int         // The sum over groups.
 	endsDueAt       timing.Time // The earliest deadline of an end since readerCount was last 0.
@@ -44,13 +44,19 @@ func newWatchers() watchers {
 	}
 	isLess := func(a, b *claims.Publication) bool { return getKey(a) < getKey(b) }
 	return watchers{
-		groups: map[string]*watcherGroup{}, excludedOrigins: map[*Watcher]map[uint64]struct{}{},
+		groups: map[string][]*watcherGroup{}, groupsByKey: map[groupKey]*watcherGroup{}, excludedOrigins: map[*Watcher]map[uint64]struct{}{},
 		sorted: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}), pivotName: pivotName,
 	}
 }
 
-// watcherGroup is the watchers of one prefix. They share the encoding of each end.
+type groupKey struct {
+	prefix  string
+	encoder Encoder
+}
+
+// watcherGroup is the watchers of one prefix and Encoder. They share the encoding of each end.
 type watcherGroup struct {
+	groupKey
 	watchers []*Watcher
 	// endLog is the latest chunk of encoded ends. Its bytes do not change while readerCount is positive.
 	endLog      []byte
@@ -63,30 +69,37 @@ const (
 	endOverheadBytes = 16
 )
 
-func (g *watcherGroup) encodeEnd(suffix string, hops []uint64) []byte {
+func (g *watcherGroup) encodeEnd(index uint32, suffix string, hops []uint64) []byte {
 	if g.readerCount == 0 {
 		g.endLog = g.endLog[:0] // Fresh memory would cost a page fault for every 60 ends.
 	}
-	if size := len(suffix) + endOverheadBytes; cap(g.endLog)-len(g.endLog) < size {
+	if size := len(g.prefix) + len(suffix) + endOverheadBytes; cap(g.endLog)-len(g.endLog) < size {
 		g.endLog = make([]byte, 0, max(size, min(2*cap(g.endLog), maxEndLogBytes)))
 	}
 	start := len(g.endLog)
-	g.endLog = v1.AppendAnnounce(g.endLog, false, []byte(suffix), hops)
+	g.endLog = g.encoder.AppendEnd(g.endLog, index, suffix, hops)
 	return g.endLog[start:]
 }
 
 // iterateGroups yields each group whose prefix matches name, with the rest of name.
 func (s *watchers) iterateGroups(name string) iter.Seq2[*watcherGroup, string] {
 	return func(yield func(*watcherGroup, string) bool) {
-		if s.rootGroup != nil && (!yield(s.rootGroup, name) || len(s.groups) == 1) || len(s.groups) == 0 {
+		for _, group := range s.rootGroups {
+			if !yield(group, name) {
+				return
+			}
+		}
+		if len(s.groupsByKey) == len(s.rootGroups) {
 			return
 		}
 		for end := 1; end <= len(name); end++ {
 			if end < len(name) && name[end] != '/' {
 				continue
 			}
-			if group := s.groups[name[:end]]; group != nil && !yield(group, name[min(end+1, len(name)):]) {
-				return
+			for _, group := range s.groups[name[:end]] {
+				if !yield(group, name[min(end+1, len(name)):]) {
+					return
+				}
 			}
 		}
 	}
@@ -113,11 +126,13 @@ func (s *watchers) replaceInWatchers(p, twin *claims.Publication) {
 	for group := range s.iterateGroups(p.GetName()) {
 		for _, w := range group.watchers {
 			if w.restarting.removeIndex(p.Index) {
+				group.encoder.MoveIndex(p.Index, twin.Index)
 				w.queueRestart(twin.Index)
 				continue
 			}
 			isStarted := w.active.removeIndex(p.Index)
 			if isStarted {
+				group.encoder.MoveIndex(p.Index, twin.Index)
 				w.active.addIndex(twin.Index)
 			}
 			if !isStarted || w.config.RepeatsStarts {
@@ -143,6 +158,7 @@ func (a *Announcer) queueRestart(replaced, successor *claims.Publication) {
 	for group := range a.iterateGroups(replaced.GetName()) {
 		for _, w := range group.watchers {
 			if w.active.removeIndex(replaced.Index) || w.restarting.removeIndex(replaced.Index) {
+				group.encoder.MoveIndex(replaced.Index, successor.Index)
 				w.queueRestart(successor.Index)
 			} else {
 				w.queueStart(successor.Index)
@@ -160,13 +176,13 @@ func (a *Announcer) queueEnd(p *claims.Publication) {
 		var encoded []byte
 		for _, w := range group.watchers {
 			if len(w.restarts) > 0 && w.restarting.removeIndex(p.Index) { // The subscriber has the replaced publication.
-				w.queueEnd(group.encodeEnd(suffix, nil), true)
+				w.queueEnd(group.encodeEnd(p.Index, suffix, nil), true)
 			}
 			if !w.active.removeIndex(p.Index) {
 				continue
 			}
 			if encoded == nil {
-				encoded = group.encodeEnd(suffix, a.hops)
+				encoded = group.encodeEnd(p.Index, suffix, a.hops)
 			}
 			w.queueEnd(encoded, !p.IsEnded())
 		}
@@ -222,11 +238,15 @@ func (a *Announcer) Tick() {
 
 // AddWatcher adds a watcher, whose first output is all matching broadcasts that are announced.
 func (a *Announcer) AddWatcher(config WatcherConfig) *Watcher {
-	group := a.groups[config.Prefix]
+	if config.Encoder == nil {
+		config.Encoder = V1Encoder{}
+	}
+	key := groupKey{config.Prefix, config.Encoder}
+	group := a.groupsByKey[key]
 	if group == nil {
-		group = &watcherGroup{}
-		a.groups[config.Prefix] = group
-		a.rootGroup = a.groups[""]
+		group = &watcherGroup{groupKey: key}
+		a.groupsByKey[key], a.groups[key.prefix] = group, append(a.groups[key.prefix], group)
+		a.rootGroups = a.groups[""]
 	}
 	// With a dense set queued, one start would grow that of every blocked watcher to the table's size at once.
 	w := &Watcher{announcer: a, group: group, config: config, position: len(group.watchers), queued: newSparseSet(), restarting: newSparseSet()}
@@ -250,7 +270,11 @@ func (a *Announcer) RemoveWatcher(w *Watcher) {
 	last := len(group.watchers) - 1
 	group.watchers[last].position, group.watchers[w.position] = w.position, group.watchers[last]
 	if group.watchers = slices.Delete(group.watchers, last, last+1); last == 0 {
-		delete(a.groups, w.config.Prefix)
-		a.rootGroup = a.groups[""]
+		delete(a.groupsByKey, group.groupKey)
+		index := slices.Index(a.groups[group.prefix], group)
+		if a.groups[group.prefix] = slices.Delete(a.groups[group.prefix], index, index+1); len(a.groups[group.prefix]) == 0 {
+			delete(a.groups, group.prefix)
+		}
+		a.rootGroups = a.groups[""]
 	}
 }

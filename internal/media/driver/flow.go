@@ -122,10 +122,16 @@ func (f *Flow) SetOptions(options FlowOptions) {
 // first turn, so one that ends earlier costs no packet. sequence orders it in the flow. observer may be nil.
 func (f *Flow) OpenGroup(sequence uint64, observer WriteObserver) *Stream {
 	stream := f.session.newOutgoingStream(transport.PriorityMedia)
+	f.AdoptStream(stream, sequence, observer)
+	return stream
+}
+
+// AdoptStream schedules the output of stream as that of a group. Nothing has been written to it yet.
+func (f *Flow) AdoptStream(stream *Stream, sequence uint64, observer WriteObserver) {
 	out, now := &stream.output, f.session.loop.now
 	if f.isClosed {
-		out.isClosed = true
-		return stream
+		stream.CancelWrite(transport.CodeCancelled)
+		return
 	}
 	out.flow, out.sequence, out.observer, out.successorTime = f, sequence, observer, now
 	out.copied.items, out.chunks.items = out.initialCopied[:0], out.initialChunks[:0]
@@ -140,7 +146,6 @@ func (f *Flow) OpenGroup(sequence uint64, observer WriteObserver) *Stream {
 		f.newestSequence, out.successorTime = sequence, Never
 	}
 	f.streams = slices.Insert(f.streams, index, stream)
-	return stream
 }
 
 func (f *Flow) findStreamsAfter(sequence uint64) (index int) {

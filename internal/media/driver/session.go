@@ -29,6 +29,8 @@ type SessionConfig struct {
 	IsClient bool
 	// Tenant groups the sessions of clients for Loop.LimitHeldBytes.
 	Tenant string
+	// HeaderReader, if set, is the first reader of each unidirectional stream of AcceptGroups, in place of that of moq-lite-04.
+	HeaderReader Reader
 	// GetByteCounter, if set, returns the counter for the payloads that a new flow passes to the transport.
 	GetByteCounter func(broadcast string) *atomic.Uint64
 }
@@ -50,6 +52,9 @@ type Session struct {
 // Attach returns the loop's side of session. newProtocol runs on the loop, before any
 // stream of the session is handled. Attach is safe for concurrent use, and does not wait.
 func (l *Loop) Attach(session transport.Session, config SessionConfig, newProtocol func(*Session) Protocol) *Session {
+	if config.HeaderReader == nil {
+		config.HeaderReader = groupHeaderReader{}
+	}
 	s := &Session{loop: l, config: config, transport: session}
 	s.events, _ = session.(transport.EventSession)
 	l.Post(func() { s.protocol = newProtocol(s) })
@@ -90,7 +95,12 @@ func (s *Session) handleClose() {
 // AddSubscribe passes a subscribe stream to the Protocol, unless the session has ended. The caller
 // has read its type and request, and nothing more. It is safe for concurrent use, and does not wait.
 func (s *Session) AddSubscribe(incoming transport.Stream, request v1.Subscribe) {
-	stream := s.adoptStream(incoming, incoming, func(stream *Stream) { s.protocol.HandleSubscribe(stream, request) })
+	s.AddRequest(incoming, func(stream *Stream) { s.protocol.HandleSubscribe(stream, request) })
+}
+
+// AddRequest is AddSubscribe for any bidirectional stream. handle runs on the loop.
+func (s *Session) AddRequest(incoming transport.Stream, handle func(*Stream)) {
+	stream := s.adoptStream(incoming, incoming, handle)
 	if s.loop.interruptWait(); s.events == nil {
 		go stream.blocking.readInput(incoming, minControlReadBytes)
 	}
@@ -98,7 +108,12 @@ func (s *Session) AddSubscribe(incoming transport.Stream, request v1.Subscribe) 
 
 // ServeGroup is AddSubscribe for a group stream. On a blocking transport it reads the stream to its end.
 func (s *Session) ServeGroup(incoming transport.ReceiveStream, header v1.Group) {
-	stream := s.adoptStream(incoming, nil, func(stream *Stream) { s.protocol.HandleGroup(stream, header) })
+	s.ServeReceiveStream(incoming, func(stream *Stream) { s.protocol.HandleGroup(stream, header) })
+}
+
+// ServeReceiveStream is ServeGroup for any unidirectional stream. handle runs on the loop.
+func (s *Session) ServeReceiveStream(incoming transport.ReceiveStream, handle func(*Stream)) {
+	stream := s.adoptStream(incoming, nil, handle)
 	if s.events == nil {
 		stream.blocking.readInput(incoming, minGroupReadBytes)
 	}
@@ -147,7 +162,7 @@ func (s *Session) AcceptGroups() {
 			if err != nil {
 				return
 			}
-			stream := s.adoptStream(incoming, nil, func(stream *Stream) { stream.reader = groupHeaderReader{} })
+			stream := s.adoptStream(incoming, nil, func(stream *Stream) { stream.reader = s.config.HeaderReader })
 			go stream.blocking.readInput(incoming, minGroupReadBytes)
 		}
 	}()
@@ -163,7 +178,7 @@ func (a *groupAcceptor) acceptGroups() {
 	s, batch := a.session, a.session.loop.acceptedStreams[:]
 	count := s.events.TakeReceiveStreams(batch, a.requestCall)
 	for _, incoming := range batch[:count] {
-		stream := &Stream{session: s, isOpened: true, signals: signalReadable, reader: groupHeaderReader{}}
+		stream := &Stream{session: s, isOpened: true, signals: signalReadable, reader: s.config.HeaderReader}
 		stream.output.isClosed = true
 		stream.events = s.events.ObserveStream(incoming, (*streamObserver)(stream))
 		s.loop.events.pushItems(event{stream: stream})

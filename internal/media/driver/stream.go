@@ -94,3 +94,6 @@ func (s *Stream) Reset(code transport.ErrorCode) {
 	s.CancelWrite(code)
 	s.CancelRead(code)
 }
+
+// GetProtocol returns that of the stream's session.
+func (s *Stream) GetProtocol() Protocol { return s.session.protocol }

@@ -32,6 +32,8 @@ type Session struct {
 	// Conn is the same session if an event loop serves it, and otherwise nil.
 	Conn           *quicloop.ClientConn
 	IsWebTransport bool
+	// Setup is the result of Options.ReadSetup, or nil if that was not called.
+	Setup any
 	// Quota is closed when the session ends.
 	Quota *quota.Session
 	// PendingHeaders and PendingGroups are semaphores for the accepted requests and groups whose header has not been handled.

@@ -2,12 +2,15 @@ package clientlisten
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/quota"
@@ -38,13 +41,43 @@ func (l *Listener) selectTLSConfig(hello *tls.ClientHelloInfo, address fmt.Strin
 // admitCertificate authenticates a session on raw QUIC and calls reserveSession, or closes it and returns a nil account.
 func (l *Listener) admitCertificate(session transport.Session, chain []*x509.Certificate) (auth.Grant, *quota.Session) {
 	grant, err := l.options.Authenticator.AuthenticateCertificate(chain)
-	account, err := l.reserveSession(session.GetRemoteAddress().String(), auth.IdentifyCertificate(chain), err)
+	return grant, l.reserveRawSession(session, auth.IdentifyCertificate(chain), err)
+}
+
+// waitForSetup is admitCertificate for a protocol whose SETUP can state a path and a token. A token takes
+// precedence over a certificate. With a certificate the path is ignored, and names are relative to its root.
+func (l *Listener) waitForSetup(session *Session) (auth.Grant, *quota.Session) {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	conn := session.Conn
+	l.setWithoutSession(conn, true)
+	defer l.setWithoutSession(conn, false)
+	target, setup, err := l.options.ReadSetup(ctx, conn)
+	if session.Setup = setup; err != nil {
+		l.recordRefusal(conn.GetRemoteAddress().String(), quota.ReasonProtocol, err)
+		return auth.Grant{}, nil
+	}
+	escapedPath, query, _ := strings.Cut(target, "?")
+	path, pathErr := url.PathUnescape(escapedPath)
+	token, err := auth.ExtractToken(query)
+	var grant auth.Grant
+	if err = cmp.Or(err, pathErr); err == nil && token == "" && len(conn.GetPeerCertificates()) > 0 {
+		return l.admitCertificate(conn, conn.GetPeerCertificates())
+	} else if err == nil {
+		grant, err = l.options.Authenticator.AuthenticateURL(path, token)
+	}
+	return grant, l.reserveRawSession(conn, auth.IdentifyToken(token), err)
+}
+
+// reserveRawSession calls reserveSession, and closes the session if that fails.
+func (l *Listener) reserveRawSession(session transport.Session, credential string, authenticationErr error) *quota.Session {
+	account, err := l.reserveSession(session.GetRemoteAddress().String(), credential, authenticationErr)
 	if isLimitError(err) {
 		session.Close(transport.CodeLimitExceeded, err.Error())
 	} else if err != nil {
 		session.Close(transport.CodeUnauthorized, err.Error())
 	}
-	return grant, account
+	return account
 }
 
 // admitWebTransport is admitRequest for a request of HTTP/3. It also calls accept.

@@ -99,6 +99,8 @@ func (l *Listener) authenticateConnection(conn *quicloop.ClientConn, finishHands
 	var grant auth.Grant
 	if session.IsWebTransport {
 		grant, session.Quota = l.waitForWebTransport(conn)
+	} else if transport.HasSetup(conn.GetProtocol()) {
+		grant, session.Quota = l.waitForSetup(session)
 	} else {
 		grant, session.Quota = l.admitCertificate(conn, conn.GetPeerCertificates())
 	}

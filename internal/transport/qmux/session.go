@@ -28,7 +28,14 @@ var Subprotocols = []string{"qmux-02." + transport.ProtocolV1, "qmux-01." + tran
 const ExtendedSubprotocol = "qmux-02." + transport.ProtocolClient
 
 // AcceptedSubprotocols are all subprotocols that Accept selects, the preferred one first.
-var AcceptedSubprotocols = append([]string{ExtendedSubprotocol}, Subprotocols...)
+var AcceptedSubprotocols = listAcceptedSubprotocols()
+
+func listAcceptedSubprotocols() (subprotocols []string) {
+	for _, protocol := range transport.ClientProtocols {
+		subprotocols = append(subprotocols, "qmux-02."+protocol, "qmux-01."+protocol)
+	}
+	return append(subprotocols, singleFrameSubprotocol)
+}
 
 // singleFrameSubprotocol allows only one frame per message.
 const singleFrameSubprotocol = "qmux-00." + transport.ProtocolV1
@@ -145,10 +152,8 @@ func NewSession(conn *websocket.Conn, config Config) *Session {
 
 // GetProtocol implements transport.Session.
 func (s *Session) GetProtocol() string {
-	if s.conn.Subprotocol() == ExtendedSubprotocol {
-		return transport.ProtocolClient
-	}
-	return transport.ProtocolV1
+	_, protocol, _ := strings.Cut(s.conn.Subprotocol(), ".")
+	return protocol
 }
 
 // GetRemoteAddress implements transport.Session.
@@ -261,7 +266,7 @@ func (s *Session) closeWithCodeLocked(code transport.ErrorCode, reason string) {
 		return
 	}
 	reason = strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "")
-	s.controlQueue = append(s.controlQueue, frame{frameType: typeApplicationClose, code: uint64(code), data: []byte(reason)})
+	s.controlQueue = append(s.controlQueue, frame{frameType: typeApplicationClose, code: uint64(transport.ConvertSessionCode(s.GetProtocol(), code)), data: []byte(reason)})
 	s.startWriterLocked()
 	s.endSessionLocked(&transport.Error{Code: code, Reason: reason, IsSession: true})
 	// The remote side closes the WebSocket when it has read the frame. Closing it

@@ -159,7 +159,11 @@ func (st *stream) Close() error {
 func (st *stream) CancelWrite(code transport.ErrorCode) {
 	st.session.mutex.Lock()
 	defer st.session.mutex.Unlock()
-	st.finishWritingLocked(&transport.Error{Code: code}, frame{frameType: typeResetStream, code: uint64(code)})
+	st.finishWritingLocked(&transport.Error{Code: code}, frame{frameType: typeResetStream, code: st.convertCode(code)})
+}
+
+func (st *stream) convertCode(code transport.ErrorCode) uint64 {
+	return uint64(transport.ConvertStreamCode(st.session.GetProtocol(), code))
 }
 
 // finishWritingLocked sends last, a FIN or a reset, unless one has been sent.
@@ -233,7 +237,7 @@ func (st *stream) CancelRead(code transport.ErrorCode) {
 		return
 	}
 	if !st.hasFinalSize {
-		st.session.queueFrameLocked(frame{frameType: typeStopSending, streamID: st.id, code: uint64(code)})
+		st.session.queueFrameLocked(frame{frameType: typeStopSending, streamID: st.id, code: st.convertCode(code)})
 	}
 	st.discardInputLocked(&transport.Error{Code: code})
 	st.isReadDone = true

@@ -210,7 +210,7 @@ func (c *Conn) Close(code transport.ErrorCode, reason string) {
 }
 
 func (c *Conn) closeLocked(code transport.ErrorCode, reason string) {
-	c.streams.Close(&transport.Error{Code: code, Reason: reason, IsSession: true})
+	c.streams.Close(&transport.Error{Code: transport.ConvertSessionCode(c.protocol, code), Reason: reason, IsSession: true})
 	c.activateLocked()
 	c.publishStateLocked()
 }

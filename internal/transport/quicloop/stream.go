@@ -105,13 +105,13 @@ func (s *stream) Close() (err error) {
 
 func (s *stream) CancelWrite(code transport.ErrorCode) {
 	defer s.conn.lockLoop().unlockLoop(nil)
-	s.state.CancelWrite(code)
+	s.state.CancelWrite(transport.ConvertStreamCode(s.conn.protocol, code))
 	s.conn.sendControlFramesLocked()
 }
 
 func (s *stream) CancelRead(code transport.ErrorCode) {
 	defer s.conn.lockLoop().unlockLoop(nil)
-	s.state.CancelRead(code)
+	s.state.CancelRead(transport.ConvertStreamCode(s.conn.protocol, code))
 	s.conn.sendControlFramesLocked()
 }
 

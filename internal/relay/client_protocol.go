@@ -1,0 +1,33 @@
+package relay
+
+import (
+	"context"
+
+	"github.com/relaymesh/relaymesh/internal/core/publisher"
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+// clientProtocol is the part of a client's session that depends on the version. It parses and writes all bytes. Everything
+// that decides is common: namePublisher, client.serveAnnouncements, client.admitSubscription, the pings and the drain.
+type clientProtocol interface {
+	// startSession may block. Requests are accepted once it has returned true. Otherwise it has closed the session.
+	startSession() bool
+	// serveRequest takes over a bidirectional stream of which nothing has been read, and whose read deadline
+	// is set. While it blocks, the stream counts against pendingHeaders.
+	serveRequest(stream transport.Stream)
+	// attachMediaLocked sets client.media. It is called once, before the first subscription or broadcast.
+	attachMediaLocked()
+	// openPublisherLocked is called at the first broadcast. It returns what confirms the client's names after a gate.
+	openPublisherLocked() (confirmer publisher.Client, hasEcho bool)
+	// sendGoaway may block. address is HOST:PORT of another relay, or empty.
+	sendGoaway(address string)
+}
+
+func newClientProtocol(c *client) clientProtocol {
+	return newLiteProtocol(c)
+}
+
+// readClientSetup is clientlisten.Options.ReadSetup.
+func readClientSetup(_ context.Context, _ transport.Session) (target string, setup any, err error) {
+	return "", nil, nil
+}
