@@ -46,7 +46,7 @@ func (m *messageReader) startInputLocked(c *client, stream transport.Stream, han
 	transport.StreamObserver
 },
 ) {
-	m.readable.loop, m.readable.runLocked, m.handler = c.loop, m.readInputLocked, handler
+	m.readable.loop, m.readable.owner, m.readable.runLocked, m.handler = c.loop, c, m.readInputLocked, handler
 	m.stream = c.observeStream(stream, handler)
 	m.NotifyReadable()
 }

@@ -2,12 +2,14 @@ package relay
 
 import (
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 )
 
@@ -37,7 +39,9 @@ type clientLoop struct {
 type loopEvent struct {
 	loop      *clientLoop
 	runLocked func()
-	isRaised  atomic.Bool
+	// owner, if not nil, is the client whose input runLocked handles.
+	owner    *client
+	isRaised atomic.Bool
 }
 
 // startClientLoops adds a clientLoop to each of socketLoops, or to the peers' loop if there are none.
@@ -114,9 +118,20 @@ func (l *clientLoop) handleEventsLocked(now timing.Time) (dueAt timing.Time) {
 	l.inboxMutex.Unlock()
 	return runPhase(now, l.events.hasItems, func() {
 		e := l.events.popItem()
-		e.isRaised.Store(false)
+		if e.isRaised.Store(false); e.owner != nil {
+			defer e.owner.recoverPanic()
+		}
 		e.runLocked()
 	})
+}
+
+// recoverPanic is deferred by the steps that a client's input drives, so that a defect in them ends only its session.
+// The core's own round does not recover: a restart is safer than a table that is half updated.
+func (c *client) recoverPanic() {
+	if value := recover(); value != nil {
+		go c.relay.logger.Error("closing a client session after a panic", "error", value, "stack", string(debug.Stack()))
+		go c.session.Close(transport.CodeCancelled, "internal error of the relay")
+	}
 }
 
 // fifo is a queue that reuses its memory. The zero value is empty.

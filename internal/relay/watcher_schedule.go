@@ -54,8 +54,10 @@ func (l *clientLoop) writeOutputsLocked(now timing.Time) (dueAt timing.Time) {
 	l.startsWithScan = !l.startsWithScan
 	outputBytes, isFirst := 0, l.startsWithScan
 	runPhase(now, func() bool { return l.hasWriters() && outputBytes < maxRoundOutputBytes }, func() {
-		outputBytes += l.takeWriter(isFirst).writeOutputLocked()
+		w := l.takeWriter(isFirst)
 		isFirst = false
+		defer w.client.recoverPanic()
+		outputBytes += w.writeOutputLocked()
 	})
 	if l.hasWriters() {
 		return now

@@ -292,6 +292,9 @@ func (f *Flow) runTurn() (cost int) {
 
 // getFreeBytes returns the part of a turn that the queued data leaves, or at most 0.
 func (f *Flow) getFreeBytes() int {
+	if f.openingStream != nil && !slices.ContainsFunc(f.streams, f.holdsStreamCredit) {
+		return 0 // Further groups would only wait for stream credit too, each with its own memory.
+	}
 	freeBytes := f.turnBytes
 	for index := 0; index < len(f.streams) && freeBytes > 0; index++ {
 		if out := &f.streams[index].output; out.canSend() {
@@ -301,6 +304,11 @@ func (f *Flow) getFreeBytes() int {
 		}
 	}
 	return freeBytes
+}
+
+// holdsStreamCredit reports whether stream keeps its credit until a further turn has finished it.
+func (f *Flow) holdsStreamCredit(stream *Stream) bool {
+	return stream.isOpened && stream != f.openingStream && !stream.output.isFinished
 }
 
 func (f *Flow) addUnconfirmedBytes(byteCount int) (needsNotification bool) {

@@ -102,7 +102,7 @@ func (l *Listener) authenticateConnection(conn *quicloop.ClientConn, finishHands
 	} else if transport.HasSetup(conn.GetProtocol()) {
 		grant, session.Quota = l.waitForSetup(session)
 	} else {
-		grant, session.Quota = l.admitCertificate(conn, conn.GetPeerCertificates())
+		grant, session.Quota = l.admitCertificate(conn, conn.TakeCertificates())
 	}
 	if finishHandshake(); session.Quota == nil {
 		return

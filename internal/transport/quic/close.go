@@ -101,7 +101,9 @@ func (c *closure) appendCloseFrame(payload []byte, isApplicationLevel bool) []by
 }
 
 func (c *Connection) writeCloseDatagram(now time.Duration, buffer []byte) []byte {
-	if c.closure.pendingCount == 0 {
+	c.application.sent.packets.removeAll() // The closing period needs only the next packet number.
+	c.application.sent.frames.removeAll()
+	if c.datagrams.output.releaseBlock(); c.closure.pendingCount == 0 {
 		return nil
 	}
 	if c.isEstablished && c.handshake != nil { // The listener needs the end of the handshake to read the reason.

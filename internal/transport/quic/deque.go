@@ -36,6 +36,8 @@ func (d *deque[Element]) popFront() (element Element) {
 	return element
 }
 
+func (d *deque[Element]) removeAll() { d.ring, d.start = nil, d.end }
+
 func (d *deque[Element]) resizeRing(capacity int) {
 	previous := *d
 	d.ring = make([]Element, capacity)

@@ -24,7 +24,7 @@ func (c *Connection) TakeTLSJob() *TLSJob {
 		return nil
 	}
 	for _, level := range h.getLevels() {
-		if data := level.input.peekData(); getTLSMessageBytes(data) > 0 {
+		if data := level.input.peekData(); level.hasWholeFlight() {
 			job := &TLSJob{tls: h.tls, level: level.tlsLevel, data: bytes.Clone(data), isFirst: !h.isTLSStarted}
 			level.input.discardData(len(data))
 			h.hasJob, h.isTLSStarted = true, true
@@ -32,6 +32,17 @@ func (c *Connection) TakeTLSJob() *TLSJob {
 		}
 	}
 	return nil
+}
+
+// hasWholeFlight waits for the client's Finished message, so that no handshake holds a parsed certificate until its timeout.
+func (l *handshakeLevel) hasWholeFlight() bool {
+	const messageFinished = 20
+	for data := l.input.peekData(); getTLSMessageBytes(data) > 0; data = data[getTLSMessageBytes(data):] {
+		if l.packetType == packetInitial || data[0] == messageFinished {
+			return true
+		}
+	}
+	return false
 }
 
 // Run may be called on any goroutine, concurrently with the connection's methods. The ctx

@@ -2,6 +2,7 @@ package quicloop
 
 import (
 	"context"
+	"crypto/x509"
 	"net/http"
 	"net/netip"
 
@@ -59,6 +60,12 @@ func (c *Conn) startTLSJobLocked() {
 // WrapAsClient is for an established connection of an endpoint that has a quic.ClientProfile.
 func (c *Conn) WrapAsClient() *ClientConn {
 	return &ClientConn{Conn: c, Pinger: liveness.Pinger{SessionContext: c.ctx, SendProbe: c.sendPing, GetMeasurement: c.getMeasurement}}
+}
+
+// TakeCertificates returns the chain that the client has presented, and releases it.
+func (c *ClientConn) TakeCertificates() (chain []*x509.Certificate) {
+	chain, c.certificates = c.certificates, nil
+	return chain
 }
 
 func (c *Conn) sendPing() {

@@ -96,6 +96,8 @@ func (e *Endpoint) handleFirstDatagramLocked(now time.Duration, header *quic.Hea
 	switch {
 	case len(datagram) > 2*quic.MaxDatagramBytes || e.options.AdmitDial == nil:
 		return
+	case dial != nil && dial.Remote != path.Remote: // It must not raise the anti-amplification limit of that address.
+		return
 	case dial != nil:
 		l.waiting = removeItem(l.waiting, dial)
 	default:

@@ -95,6 +95,8 @@ func (r *streamReader) consumeFrameBytes(data []byte) (byteCount int) {
 	case r.role == roleRequest && frameType == frameHeaders:
 		if length > uint64(s.maxHeaderBytes) {
 			s.refuseLargeHeader(r)
+		} else if s.request.Request != nil {
+			r.role, s.deferredRequests = roleIgnored, append(s.deferredRequests, r)
 		} else if uint64(len(payload)) >= length {
 			s.handleHeaders(r, payload[:length])
 			return headerBytes + int(length)

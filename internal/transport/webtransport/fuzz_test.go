@@ -60,7 +60,7 @@ func (s *scriptedSession) runPath() {
 	s.advanceTime(time.Duration(s.script.TakeNumber(10)) * time.Millisecond)
 	session := s.session
 	backlogCount, _ := s.server.GetBacklog()
-	if heldCount := len(session.requests) + len(session.incoming[0]) + len(session.incoming[1]); heldCount > backlogCount || backlogCount > unauthenticatedStreamCount {
+	if heldCount := len(session.deferredRequests) + len(session.incoming[0]) + len(session.incoming[1]); heldCount > backlogCount || backlogCount > unauthenticatedStreamCount {
 		s.t.Fatalf("the session holds %d streams, and the connection counts %d", heldCount, backlogCount)
 	}
 }

@@ -18,6 +18,9 @@ import (
 // fieldOverheadBytes counts toward the size of a header section for each field (RFC 9114, section 4.2.2).
 const fieldOverheadBytes = 32
 
+// maxFieldNameCount bounds the memory of a parsed header, in which a name takes about 100 bytes.
+const maxFieldNameCount = 100
+
 var (
 	errHeaderTooLarge   = errors.New("the header section exceeds its limit")
 	errMalformedRequest = errors.New("the request is malformed")
@@ -38,7 +41,7 @@ func parseRequest(block []byte, maxHeaderBytes int) (*http.Request, error) {
 		switch _, isRepeated := pseudoFields[field.Name]; {
 		case err != nil:
 			return nil, err
-		case headerBytes > maxHeaderBytes:
+		case headerBytes > maxHeaderBytes || len(header) > maxFieldNameCount:
 			return nil, errHeaderTooLarge
 		case !httpguts.ValidHeaderFieldValue(field.Value):
 			return nil, errMalformedRequest

@@ -46,18 +46,18 @@ func (s *Session) handleHeaders(r *streamReader, block []byte) {
 	case s.connectStream != nil:
 		r.refuseFurtherSession()
 	default:
-		r.role, s.requests = roleIgnored, append(s.requests, pendingRequest{request, r})
+		r.role, s.request = roleIgnored, pendingRequest{request, r}
 	}
 }
 
 // TakeRequest returns the next request, of any method, or nil. Its Proto is the :protocol of an extended
 // CONNECT. The caller answers it with Accept or Refuse, and gets no other request before that.
 func (s *Session) TakeRequest() *http.Request {
-	if len(s.requests) == 0 || s.isRequestTaken || !s.hasSettings || s.GetError() != nil {
+	if s.request.Request == nil || s.isRequestTaken || !s.hasSettings || s.GetError() != nil {
 		return nil
 	}
-	s.isRequestTaken, s.requests[0].RemoteAddr = true, s.connection.GetRemoteAddress().String()
-	return s.requests[0].Request
+	s.isRequestTaken, s.request.RemoteAddr = true, s.connection.GetRemoteAddress().String()
+	return s.request.Request
 }
 
 // Accept starts a session of protocol, which may be empty, for the CONNECT request of TakeRequest. After an error it has sent nothing.
@@ -67,13 +67,13 @@ func (s *Session) Accept(protocol string) error {
 		return s.GetError()
 	case !s.isRequestTaken:
 		return errNoRequest
-	case s.requests[0].Proto != "webtransport" && s.requests[0].Proto != "webtransport-h3":
+	case s.request.Proto != "webtransport" && s.request.Proto != "webtransport-h3":
 		return errors.New("the :protocol of the request must be webtransport or webtransport-h3")
 	case !s.hasDatagrams:
 		return errors.New("WebTransport requires SETTINGS_H3_DATAGRAM")
 	}
-	request, others, early := s.requests[0], s.requests[1:], slices.Concat(s.incoming[:]...)
-	s.requests, s.isRequestTaken, s.incoming = nil, false, [2][]*streamReader{}
+	request, early := s.finishRequest(), slices.Concat(s.incoming[:]...)
+	s.incoming = [2][]*streamReader{}
 	s.connectStream, s.isBrowser = request.reader.stream, request.Header.Get("Origin") != "" // Only a browser must send it.
 	var fields []qpack.HeaderField
 	if protocol != "" {
@@ -84,9 +84,6 @@ func (s *Session) Accept(protocol string) error {
 	request.reader.role, request.reader.capsules = roleCapsules, &capsuleParser{}
 	request.reader.HandleReadable()
 	s.connectStream.Accept()
-	for _, other := range others {
-		other.reader.refuseFurtherSession()
-	}
 	for _, reader := range early {
 		s.queueIncomingStream(reader)
 	}
@@ -96,9 +93,18 @@ func (s *Session) Accept(protocol string) error {
 // Refuse answers the request of TakeRequest with status and text, as http.Error does.
 func (s *Session) Refuse(status int, text string) {
 	if s.isRequestTaken && s.GetError() == nil {
-		s.requests[0].reader.refuseRequest(status, text)
-		s.requests, s.isRequestTaken = slices.Delete(s.requests, 0, 1), false
+		s.finishRequest().reader.refuseRequest(status, text)
 	}
+}
+
+// finishRequest returns the request that has been taken, and lets the next Advance read the deferred ones.
+func (s *Session) finishRequest() (request pendingRequest) {
+	for _, reader := range s.deferredRequests {
+		reader.role = roleRequest
+		reader.HandleReadable()
+	}
+	request, s.request, s.deferredRequests, s.isRequestTaken = s.request, request, nil, false
+	return request
 }
 
 func (r *streamReader) refuseRequest(status int, text string) {

@@ -31,11 +31,13 @@ type Session struct {
 	hasSettings, hasDatagrams bool
 	controlOutput             *quic.Stream
 
-	// requests wait for an answer, the oldest first. The caller has the first if isRequestTaken.
-	requests       []pendingRequest
-	isRequestTaken bool
-	requestCount   int
-	nextRequestID  int64 // It exceeds the stream ID of each request that was not rejected.
+	// request waits for an answer, and the caller has it if isRequestTaken. The
+	// headers of deferredRequests stay in their streams until then, where flow control bounds them.
+	request          pendingRequest
+	deferredRequests []*streamReader
+	isRequestTaken   bool
+	requestCount     int
+	nextRequestID    int64 // It exceeds the stream ID of each request that was not rejected.
 
 	connectStream *quic.Stream // Nil before Accept.
 	isBrowser     bool
@@ -76,7 +78,7 @@ func (s *Session) Advance(now time.Duration) {
 	s.readable = quic.DropFront(s.readable, len(s.readable))
 	switch {
 	case s.connection.GetError() != nil:
-		s.requests, s.incoming = nil, [2][]*streamReader{}
+		s.request, s.deferredRequests, s.incoming = pendingRequest{}, nil, [2][]*streamReader{}
 	case s.controlOutput.GetWriteError() != nil:
 		s.failConnection(codeClosedCriticalStream, "the client stopped the server's control stream")
 	case now >= s.lingerDeadline:

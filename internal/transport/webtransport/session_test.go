@@ -181,3 +181,19 @@ func TestManyIgnoredFramesAtOnceEndTheConnection(t *testing.T) {
 		require.ErrorContains(t, session.GetError(), "HTTP/3 frames have arrived at once", name)
 	}
 }
+
+func TestFurtherRequestsStayUnreadUntilTheFirstIsAnswered(t *testing.T) {
+	f := newFixture(t)
+	request := encodeRequest(connectFields...)
+	for range 4 {
+		f.sendOnNewStream(quic.Bidirectional, request).Finish()
+	}
+	f.sendOnNewStream(quic.Unidirectional, clientSettings)
+	for remainingCount := 3; remainingCount >= 0; remainingCount-- {
+		_, unreadBytes := f.server.GetBacklog()
+		require.EqualValues(t, remainingCount*len(request), unreadBytes)
+		require.NotNil(t, f.session.TakeRequest())
+		f.session.Refuse(http.StatusUnauthorized, "no token")
+		f.advanceTime(time.Millisecond)
+	}
+}
