@@ -30,6 +30,8 @@ type trackReceiver struct {
 	repeats    repeatFilter
 	hasWarned  bool // Of a loss in the current log.
 	hasSkipped bool // Since the last Report.
+	// hasLeftSuccessor is set if the handler has had only the beginning of a log, because an earlier one was completed.
+	hasLeftSuccessor bool
 	// newestGroup is the highest that the handler has had of the current log, and lossEnd follows its last lost position.
 	newestGroup       uint64
 	lossEnd           media.Position
@@ -108,6 +110,9 @@ func (r *trackReceiver) warnOnce(message string) {
 }
 
 func (r *trackReceiver) handleResult(event *media.Event) (isFinal bool, err error) {
+	if event.PrecedesCompletion && event.Reason == 0 {
+		event.Result, r.hasLeftSuccessor = max(event.Result, ResultUnknown), true
+	}
 	r.results.addResult(*event)
 	if r.options.OnReport != nil {
 		r.options.OnReport(Report{PublicationID: getPublicationID(event), Result: event.Result, HasSkipped: r.hasSkipped})
@@ -122,6 +127,7 @@ func (r *trackReceiver) handleResult(event *media.Event) (isFinal bool, err erro
 		r.warnOnce("the last frames of an ended publication may be lost")
 	}
 	switch {
+	case event.PrecedesCompletion:
 	case event.Reason == media.EndFailed:
 		return true, convertCode("the publisher has failed the track", event.Code)
 	case event.Reason == media.EndLeft && r.lossEnd.Compare(media.Position{Group: r.newestGroup}) <= 0:
@@ -166,6 +172,8 @@ func (r *trackReceiver) getDeliveryError(lastResult Result) error {
 		return ErrUnverified
 	case err == nil:
 		return nil
+	case r.hasLeftSuccessor && lastResult < ResultUnknown:
+		return fmt.Errorf("%w of the track: it was completed, but the handler has begun its next publication, which continues", err)
 	case worst != lastResult:
 		return fmt.Errorf("%w of the track: frames were lost before a restart of the broadcast", err)
 	case worst == ResultUnknown:

@@ -54,7 +54,7 @@ func (o SubscribeOptions) getPreferences(properties media.TrackProperties) media
 // for the broadcast, follows it when it restarts, and fetches the frames that it misses in an outage.
 //
 // It returns nil once handleFrame has had the last frames of a track that the publisher completed, and
-// ErrFramesMissing instead if any may be lost. It also returns that if a publication ends with such a loss, or
+// ErrFramesMissing instead if any may be lost, or if it has begun a later publication that continues. It also returns that if a publication ends with such a loss, or
 // is unreachable for 15 s, and no other has started. It returns another error when the track is refused or
 // fails, the credentials do not grant name, ctx is done or the client stops.
 //

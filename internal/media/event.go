@@ -33,7 +33,9 @@ type Event struct {
 	Code        uint64   // For EventRefusal and EndFailed.
 	Result      Result   // For EventResult.
 	// Reason is for EventResult. It is 0 if the log's end is not known: it is no longer announced, or the viewer has reached SetEnd.
-	Reason        EndReason
-	IsRepeated    bool // The viewer has passed this object under an earlier ShownID.
-	MayBeRepeated bool // The viewer has passed this position in another log, and one of the two is unverified.
+	Reason EndReason
+	// PrecedesCompletion is for EventResult. The log has overtaken a completed one, whose result follows, so Reason does not end the track.
+	PrecedesCompletion bool
+	IsRepeated         bool // The viewer has passed this object under an earlier ShownID.
+	MayBeRepeated      bool // The viewer has passed this position in another log, and one of the two is unverified.
 }

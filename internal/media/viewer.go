@@ -123,10 +123,7 @@ func (v *Viewer) TakeEvent() (event Event, isFound bool) {
 		}
 		if c.state == cursorSettled && index == 0 { // Results keep the order of the logs.
 			v.cursors, index = removeAt(v.cursors, 0), -1
-			if c.precedesCompletion {
-				c.outcome.Reason = 0
-			}
-			if c.outcome.Kind != 0 {
+			if c.outcome.PrecedesCompletion = c.precedesCompletion; c.outcome.Kind != 0 {
 				return c.outcome, true
 			}
 		} else if c.isBlocking() {

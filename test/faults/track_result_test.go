@@ -125,6 +125,21 @@ func TestCompletionDuringACutReachesItsViewerDespiteASuccessor(t *testing.T) {
 	viewer.requireCompletion(t, track.frameCount)
 }
 
+func TestCompletionAfterTheFirstFramesOfASuccessorIsReported(t *testing.T) {
+	t.Parallel()
+	origin, edge, path := startLinkedRelays(t, netem.Properties{})
+	track, viewer := publishManualTrack(t, origin.clientAddress), startCountingViewer(t, edge.clientAddress)
+	viewer.receiveFirstFrame(t, track)
+	path.setProperties(netem.Properties{IsCut: true})
+	require.NoError(t, track.completeTrack(t))
+	publishManualTrack(t, edge.clientAddress).writeGroups(t, 1)
+	viewer.waitForFrames(t, 2)
+	path.setProperties(netem.Properties{})
+	<-viewer.isDone
+	require.ErrorIs(t, viewer.err, client.ErrDeliveryUnknown)
+	require.ErrorContains(t, viewer.err, "has begun its next publication")
+}
+
 func TestCompletionAndDepartureDuringALongCutEndSubscribe(t *testing.T) {
 	t.Parallel()
 	for name, isHealed := range map[string]bool{"within the retention": true, "for good": false} {

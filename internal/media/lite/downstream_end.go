@@ -102,7 +102,9 @@ func (d *downstream) followMove() {
 }
 
 func (d *downstream) handleResult(result *media.Event) {
-	d.followMove()
+	if d.followMove(); result.PrecedesCompletion {
+		result.Reason = 0
+	}
 	e, out := &d.end, &d.output
 	isExact, hasEnd := result.Result <= media.ResultUnverified, result.Reason != 0
 	if result.Publication != d.publication && result.Reason != media.EndCompleted && result.Reason != media.EndFailed {

@@ -68,6 +68,10 @@ func TestSchedulesOnModelRouting(t *testing.T) {
 	runSchedules(t, setup{classes: classes, newRouting: newModelRouting}, 7000)
 }
 
+func TestEachOfTwoCompletedLogsHasItsReason(t *testing.T) {
+	require.Empty(t, setup{classes: classes, newRouting: newModelRouting}.runSeed(50113996).violations)
+}
+
 func TestSchedulesWithContinuedMoves(t *testing.T) {
 	continued := slices.Clone(classes)
 	for index := range continued {

@@ -120,7 +120,7 @@ func (v *viewer) takeEvents() {
 		if w.defect.editEvent == nil || w.defect.editEvent(&event) {
 			v.checkEvent(event)
 		}
-		if event.Kind == media.EventResult && event.Reason == media.EndCompleted {
+		if event.Kind == media.EventResult && event.Reason == media.EndCompleted && !event.PrecedesCompletion {
 			v.handleCompletion(w.findPublication(event.Publication).publisher)
 		}
 		if event.Kind == media.EventObject && v.handlerDelay > 0 {
