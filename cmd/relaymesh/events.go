@@ -10,6 +10,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/relaymesh/relaymesh/internal/admin/console"
 	"github.com/relaymesh/relaymesh/internal/admin/eventfeed"
 	"github.com/relaymesh/relaymesh/internal/events"
@@ -34,7 +36,8 @@ func (*eventsCommand) Help() string {
 	return "It reads the relay at --admin. With --seed or --fleet it reads any of those relays, and continues at another if that one fails."
 }
 
-func (c *eventsCommand) Run(ctx context.Context) error {
+func (c *eventsCommand) Run(ctx context.Context, parsed *kong.Context) error {
+	c.Fleet.yieldToAdminFlag(parsed)
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	deliverEvents, err := c.selectOutput(logger)
 	if err != nil {

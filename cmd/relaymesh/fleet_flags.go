@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/relaymesh/relaymesh/internal/admin/fleet"
 )
 
@@ -23,6 +25,13 @@ type fleetQuery struct {
 }
 
 func (f fleetFlags) isGiven() bool { return len(f.Seed) > 0 || f.Fleet != "" }
+
+// yieldToAdminFlag lets --admin select one relay although the environment names a fleet.
+func (f *fleetFlags) yieldToAdminFlag(parsed *kong.Context) {
+	if hasFlag(parsed, "admin") && !hasFlag(parsed, "seed", "fleet") {
+		*f = fleetFlags{}
+	}
+}
 
 // buildQuery returns the query of firstAddresses, the seeds and the file, which also follows peer links if there is a seed.
 func (f fleetFlags) buildQuery(timeout time.Duration, firstAddresses ...string) (fleetQuery, error) {

@@ -24,8 +24,9 @@ type commandLine struct {
 	Lab       labCommand       `cmd:"" help:"Generate, run and check experiments on an emulated network."`
 	Status    statusCommand    `cmd:"" help:"Show a relay's state and counters."`
 	Peers     peersCommand     `cmd:"" help:"Show a relay's peer links."`
-	Sessions  sessionsCommand  `cmd:"" help:"List a relay's client sessions, the busiest first."`
+	Sessions  sessionsCommand  `cmd:"" help:"List client sessions with their grants and requests, the busiest first."`
 	Routes    routesCommand    `cmd:"" help:"List a relay's routes, or explain why one name is live there or not."`
+	Audience  audienceCommand  `cmd:"" help:"Show the viewers and bytes of broadcasts or prefixes, summed over a fleet."`
 	Events    eventsCommand    `cmd:"" help:"Print the starts and ends of the mesh with their causes, or deliver them to a webhook."`
 	Mesh      meshCommand      `cmd:"" help:"Show the versions and links of a fleet, and whether a relay can be stopped."`
 	Rollout   rolloutCommand   `cmd:"" help:"Upgrade or roll back a fleet in batches, with your own deploy command."`

@@ -48,6 +48,7 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer running.CloseAccessLog()
 	cancelEarlyExit()
 	logger.Info("admin server started", "admin_listen", adminListener.Addr().String())
 	if err := udploop.CheckBufferLimits(); err != nil && !settings.Dev {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 const (
@@ -79,6 +81,7 @@ type Session struct {
 	finishedCount int
 	// reportedBytes is the sum over the usages that have overflowed.
 	reportedBytes uint64
+	isFinished    bool
 }
 
 func (s *Session) getUsageLocked(name string) *usage {
@@ -127,7 +130,7 @@ func (s *Session) unlockAndOverflow() {
 	if len(s.published) >= maxFinishedNames {
 		report.Published, s.published = s.published, nil
 	}
-	if s.finishedCount >= max(maxFinishedNames, len(s.usages)/4) {
+	if !s.isFinished && s.finishedCount >= max(maxFinishedNames, len(s.usages)/4) {
 		for name, finished := range s.usages {
 			if finished.subscriptionCount == 0 {
 				byteCount := finished.payloadBytes.Load()
@@ -177,19 +180,40 @@ func (s *Session) VisitUsages(visit func(Usage)) {
 }
 
 func (s *Session) visitUsagesLocked(visit func(Usage)) {
+	if s.isFinished {
+		return
+	}
 	for name, visited := range s.usages {
 		visit(Usage{Name: name, Subscriptions: visited.subscriptionCount, Bytes: visited.payloadBytes.Load()})
 	}
 }
 
+// HasUsageUnder reports whether the session has subscribed to a name under prefix.
+func (s *Session) HasUsageUnder(prefix string) (hasUsage bool) {
+	s.VisitUsages(func(visited Usage) { hasUsage = hasUsage || v1.HasPrefix(visited.Name, prefix) })
+	return hasUsage
+}
+
+// FinishSession is BuildReport, after which the session reports no usage, so that none is counted twice.
+func (s *Session) FinishSession() (report Report, totalBytes uint64) {
+	report, totalBytes = s.buildReport(true)
+	for index := range report.Subscribed {
+		report.Subscribed[index].Subscriptions = 0
+	}
+	return report, totalBytes
+}
+
 // BuildReport returns what has not overflowed, with the most bytes first, and the sum of Usage.Bytes since the session began.
-func (s *Session) BuildReport() (report Report, totalBytes uint64) {
+func (s *Session) BuildReport() (report Report, totalBytes uint64) { return s.buildReport(false) }
+
+func (s *Session) buildReport(isLast bool) (report Report, totalBytes uint64) {
 	s.mutex.Lock()
 	report = Report{Watched: slices.Clone(s.watched), Published: slices.Clone(s.published), Refusals: slices.Clone(s.refusals)}
 	totalBytes = s.reportedBytes
 	s.visitUsagesLocked(func(visited Usage) {
 		report.Subscribed, totalBytes = append(report.Subscribed, visited), totalBytes+visited.Bytes
 	})
+	s.isFinished = s.isFinished || isLast
 	s.mutex.Unlock()
 	slices.SortFunc(report.Subscribed, func(a, b Usage) int { return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Name, b.Name)) })
 	return report, totalBytes

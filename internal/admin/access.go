@@ -11,7 +11,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/config"
 )
 
-var errPrivateData = errors.New("without admin-token-file or admin-tls, the relay serves this only on a loopback address")
+// ErrPrivateData is why a request gets no events, audiences, histories or activity of sessions.
+var ErrPrivateData = errors.New("without admin-token-file or admin-tls, the relay serves this only on a loopback address")
 
 // checkCredentials returns an error if the relay requires credentials, and request lacks valid ones.
 // A token is a bearer token, or the password of basic authentication, for which browsers ask.
@@ -42,7 +43,7 @@ func (e sourceEndpoints) restrictEndpoint(handler http.Handler) http.Handler {
 		if e.allowsPrivateData(request) {
 			handler.ServeHTTP(writer, request)
 		} else {
-			http.Error(writer, errPrivateData.Error(), http.StatusForbidden)
+			http.Error(writer, ErrPrivateData.Error(), http.StatusForbidden)
 		}
 	})
 }

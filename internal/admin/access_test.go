@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/relaymesh/relaymesh/internal/activity"
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/admin/admintest"
 )
@@ -22,7 +23,7 @@ func requestAt(source admin.Source, localIP, method, path, authorization string)
 	return recorder
 }
 
-var privatePaths = []string{"/api/events"}
+var privatePaths = []string{"/api/events", "/api/audience", "/api/sessions?subject=a", "/api/sessions?prefix=a"}
 
 func TestPrivateDataNeedLoopbackOrCredentials(t *testing.T) {
 	source := admintest.NewExampleSource()
@@ -31,6 +32,17 @@ func TestPrivateDataNeedLoopbackOrCredentials(t *testing.T) {
 		assert.Equal(t, http.StatusForbidden, requestAt(source, "192.0.2.1", http.MethodHead, path, "Bearer anything").Code, path)
 	}
 	assert.Equal(t, http.StatusOK, requestAt(source, "192.0.2.1", http.MethodGet, "/api/status", "").Code)
+}
+
+func TestPublicListsOmitPrivateData(t *testing.T) {
+	source := admintest.NewExampleSource()
+	source.Routes[1].Stays = []admin.Stay{{Publisher: &activity.Publisher{Subject: "alice"}}}
+	for path, privateText := range map[string]string{"/api/sessions": "live/final", "/api/routes?name=live/final": "alice"} {
+		assert.Contains(t, requestAt(source, "127.0.0.1", http.MethodGet, path, "").Body.String(), privateText)
+		response := requestAt(source, "192.0.2.1", http.MethodGet, path, "")
+		assert.Equal(t, http.StatusOK, response.Code)
+		assert.NotContains(t, response.Body.String(), privateText)
+	}
 }
 
 func TestTokenIsRequiredOnEveryAddressExceptForProbes(t *testing.T) {

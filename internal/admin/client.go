@@ -35,11 +35,6 @@ func (c Client) ListRoutes(ctx context.Context, prefix string, limit int) (Route
 	return FetchJSON[RouteList](ctx, c.Address, "/api/routes?"+query.Encode())
 }
 
-// ListSessions implements Source.
-func (c Client) ListSessions(ctx context.Context, limit int) (SessionList, error) {
-	return FetchJSON[SessionList](ctx, c.Address, "/api/sessions?limit="+strconv.Itoa(limit))
-}
-
 // SetCordoned calls Controller.SetCordoned, and returns the relay's status afterwards.
 func (c Client) SetCordoned(ctx context.Context, isCordoned bool) (Status, error) {
 	method := http.MethodDelete

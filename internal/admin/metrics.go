@@ -86,6 +86,7 @@ func (s metricSet) addStatus(status Status) {
 	s.setCounter("unsupported_peer_sessions_total", counters.UnsupportedPeerSessions)
 	s.setCounter("failed_reloads_total", counters.FailedReloads)
 	s.setCounter("dropped_log_records_total", counters.DroppedLogRecords)
+	s.setCounter("dropped_access_records_total", counters.DroppedAccessRecords)
 	for name, counts := range map[string]map[string]uint64{
 		"client_refusals_total":       counters.ClientRefusals,
 		"refused_subscriptions_total": counters.RefusedSubscriptions,

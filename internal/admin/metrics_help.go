@@ -9,6 +9,7 @@ import (
 var metricHelpTexts = map[string]string{
 	"info":                                 "Always 1. The labels are the relay's name, highest peer protocol and build.",
 	"event_streams":                        "Open requests for /api/events.",
+	"dropped_access_records_total":         "Records of the access log that were lost because its file was too slow or failed.",
 	"uptime_seconds":                       "Time since the relay started.",
 	"ready":                                "1 if the relay should get new clients, as /readyz reports.",
 	"state":                                "Always 1. The label is ready, or the reason why the relay is not.",

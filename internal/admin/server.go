@@ -65,6 +65,7 @@ func NewHandler(source Source, controller Controller) http.Handler {
 	})
 	mux.Handle("GET /api/sessions", endpoint(endpoints.serveSessions))
 	mux.Handle("GET /api/events", endpoints.restrictEndpoint(http.HandlerFunc(endpoints.serveEvents)))
+	mux.Handle("GET /api/audience", endpoints.restrictEndpoint(endpoint(endpoints.serveAudience)))
 	// A browser sends these methods to another origin only after a preflight request, which the server refuses.
 	mux.Handle("PUT /api/cordon", endpoint(endpoints.serveCordon))
 	mux.Handle("DELETE /api/cordon", endpoint(endpoints.serveCordon))
@@ -130,16 +131,6 @@ func (e sourceEndpoints) serveCordon(writer http.ResponseWriter, request *http.R
 	return e.serveStatus(writer, request)
 }
 
-func (e sourceEndpoints) serveSessions(writer http.ResponseWriter, request *http.Request) error {
-	limit, isValid := parseLimit(writer, request)
-	if !isValid {
-		return nil
-	}
-	list, err := e.source.ListSessions(request.Context(), limit)
-	list.Sessions = append([]Session{}, list.Sessions...) // Encodes as [] instead of null.
-	return writeJSON(writer, list, err)
-}
-
 // parseLimit returns the limit parameter. If that is invalid it writes the response.
 func parseLimit(writer http.ResponseWriter, request *http.Request) (limit int, isValid bool) {
 	text := request.URL.Query().Get("limit")
@@ -172,6 +163,9 @@ func (e sourceEndpoints) listSortedPeers(ctx context.Context) ([]Peer, error) {
 // serveRouteDetail normalizes the name. Clients may write one with extra slashes, which the table does not hold.
 func (e sourceEndpoints) serveRouteDetail(writer http.ResponseWriter, request *http.Request) error {
 	detail, err := e.source.GetRoute(request.Context(), v1.NormalizePath(request.URL.Query().Get("name")))
+	if !e.allowsPrivateData(request) {
+		detail.Stays, detail.IsRedacted = nil, true
+	}
 	return writeJSON(writer, detail, err)
 }
 

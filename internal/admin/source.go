@@ -8,6 +8,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/activity"
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/events"
 )
@@ -22,8 +23,8 @@ type Source interface {
 	ListPeers(ctx context.Context) ([]Peer, error)
 	// ListRoutes returns the first limit routes, in name order, whose name starts with prefix.
 	ListRoutes(ctx context.Context, prefix string, limit int) (RouteList, error)
-	// ListSessions returns the limit client sessions that have the most broadcasts and subscriptions.
-	ListSessions(ctx context.Context, limit int) (SessionList, error)
+	ListSessions(ctx context.Context, query SessionQuery) (SessionList, error)
+	GetAudience(ctx context.Context, query activity.AudienceQuery) (activity.Audience, error)
 	// GetRoute explains one name. A name without a record has the state RouteUnknown.
 	GetRoute(ctx context.Context, name string) (RouteDetail, error)
 	// OpenEventFeed returns the source of one event stream, which the caller closes.
@@ -145,9 +146,10 @@ type Counters struct {
 	// RefusedSubscriptions counts the subscriptions of clients and peers that the relay refused or shed, keyed likewise.
 	RefusedSubscriptions map[string]uint64 `json:"refused_subscriptions"`
 	// ClientEgressBytes counts the bytes of frames that were sent to clients.
-	ClientEgressBytes uint64 `json:"client_egress_bytes"`
-	DroppedLogRecords uint64 `json:"dropped_log_records"`
-	FailedReloads     uint64 `json:"failed_reloads"`
+	ClientEgressBytes    uint64 `json:"client_egress_bytes"`
+	DroppedLogRecords    uint64 `json:"dropped_log_records"`
+	DroppedAccessRecords uint64 `json:"dropped_access_records"`
+	FailedReloads        uint64 `json:"failed_reloads"`
 	// UnsupportedPeerSessions were closed because the peer's release has no live sets.
 	UnsupportedPeerSessions uint64 `json:"unsupported_peer_sessions"`
 }
@@ -205,26 +207,6 @@ type Traffic struct {
 	StreamBytes uint64 `json:"stream_bytes"`
 	QUICBytes   uint64 `json:"quic_bytes"`
 	QUICPackets uint64 `json:"quic_packets"`
-}
-
-// Session describes one client session.
-type Session struct {
-	Address string `json:"address"`
-	// Subject names the holder of the credentials. It is empty if they name none.
-	Subject string `json:"subject"`
-	// Root is the path to which the session's names are relative.
-	Root          string `json:"root"`
-	Broadcasts    int    `json:"broadcasts"`
-	Subscriptions int    `json:"subscriptions"`
-	// Expiry is when the credentials expire. It is zero if they never do.
-	Expiry time.Time `json:"expiry,omitzero"`
-}
-
-// SessionList is a bounded part of a relay's client sessions.
-type SessionList struct {
-	Sessions []Session `json:"sessions"`
-	// TotalCount includes the sessions beyond the limit.
-	TotalCount int `json:"total_count"`
 }
 
 // RouteState is the state of a broadcast name at one relay.
@@ -295,4 +277,26 @@ type RouteDetail struct {
 	StandbyPublicationIDs []uint64 `json:"standby_publication_ids,omitempty"`
 	// Events is ordered from oldest to newest.
 	Events []RouteEvent `json:"events,omitempty"`
+	// Stays is private data. IsRedacted says that it was withheld.
+	Stays      []Stay `json:"stays,omitempty"`
+	IsRedacted bool   `json:"redacted,omitempty"`
+}
+
+// Values of Stay.Outcome beside the causes of events.
+const (
+	OutcomeLive = "live"
+	// OutcomeWaiting is that of a local publication that is not announced, such as a standby.
+	OutcomeWaiting = "waiting"
+)
+
+// Stay is a publication of a name within the last hour.
+type Stay struct {
+	PublicationID uint64  `json:"publication_id"`
+	OriginID      RelayID `json:"origin_id"`
+	// Publisher is nil except at the origin.
+	Publisher *activity.Publisher `json:"publisher,omitempty"`
+	// StartTime is approximate, and by the origin's clock. It is zero if it is not known.
+	StartTime time.Time `json:"start_time,omitzero"`
+	EndTime   time.Time `json:"end_time,omitzero"`
+	Outcome   string    `json:"outcome"`
 }

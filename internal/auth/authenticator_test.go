@@ -108,3 +108,9 @@ func TestGrantMatchesWholeSegments(t *testing.T) {
 		assert.Equal(t, expected, grant.IntersectGet(prefix), prefix)
 	}
 }
+
+func TestRedactTokenRemovesATruncatedToken(t *testing.T) {
+	grant := Grant{source: &grantSource{token: "eyJhbGciOiJFUzI1NiJ9.eyJzdWIiOiJib2IifQ.c2lnbmF0dXJlLW9mLWJvYg"}}
+	assert.Equal(t, "cannot reach /?jwt=[token]", grant.RedactToken("cannot reach /?jwt="+grant.source.token[:45]))
+	assert.Equal(t, "done", grant.RedactToken("done"))
+}

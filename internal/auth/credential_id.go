@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto/sha256"
 	"crypto/x509"
+	"strings"
 
 	"github.com/go-jose/go-jose/v4"
 )
@@ -40,4 +41,17 @@ func (g Grant) IdentifyHolder() string {
 		return "subject " + g.Subject
 	}
 	return IdentifyToken(g.source.token)
+}
+
+// RedactToken removes the token of g from text that its client has chosen, such as a URL in the reason of a close.
+func (g Grant) RedactToken(text string) string {
+	if g.source == nil || g.source.token == "" {
+		return text
+	}
+	for part := range strings.SplitSeq(g.source.token, ".") { // The text may be truncated, or encode the dots.
+		if before, _, isFound := strings.Cut(text, part[:min(len(part), 16)]); isFound {
+			text = before + "[token]"
+		}
+	}
+	return text
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
 
+	"github.com/relaymesh/relaymesh/internal/logging"
 	"github.com/relaymesh/relaymesh/internal/textfile"
 )
 
@@ -29,7 +30,11 @@ func decodeFile(path string, settings *Settings) (map[string]string, error) {
 		line, message := DescribeDecodeError(err)
 		return nil, fmt.Errorf("%s:%d: %s", path, line, message)
 	}
-	for _, file := range settings.listFilePaths() {
+	files := settings.listFilePaths()
+	if settings.AccessLog != "" && settings.AccessLog != logging.StandardOutput {
+		files = append(files, filePath{"access-log", &settings.AccessLog})
+	}
+	for _, file := range files {
 		if !filepath.IsAbs(*file.path) {
 			*file.path = filepath.Join(filepath.Dir(path), *file.path)
 		}

@@ -40,6 +40,7 @@ type Settings struct {
 	AdminTokenFile string     `toml:"admin-token-file" env:"RELAYMESH_ADMIN_TOKEN_FILE" placeholder:"FILE" help:"Require one of the tokens in this file, one per line, at the admin server."`
 	AdminTLS       bool       `toml:"admin-tls" name:"admin-tls" env:"RELAYMESH_ADMIN_TLS" help:"Serve the admin interface over HTTPS with --tls-cert, and require an admin certificate or token."`
 	Dev            bool       `toml:"dev" env:"RELAYMESH_DEV" help:"Use throw-away credentials and refuse any address but loopback."`
+	AccessLog      string     `toml:"access-log" env:"RELAYMESH_ACCESS_LOG" placeholder:"FILE" help:"Append a JSON record of each client session to this file, or to standard output for -."`
 	LogLevel       slog.Level `toml:"log-level" env:"RELAYMESH_LOG_LEVEL" placeholder:"LEVEL" help:"debug, info, warn or error (default info)."`
 
 	// ClientStackBuiltin serves two to three times as many clients per core. It is not the default until that stack has passed its

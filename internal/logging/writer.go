@@ -28,15 +28,26 @@ func CountDroppedRecords() uint64 { return droppedRecordCount.Load() }
 // log and slog. flush waits a short time for the queued records; call it before the process exits.
 func StartLogger(level slog.Leveler) (logger *slog.Logger, flush func()) {
 	signal.Ignore(syscall.SIGPIPE) // Go otherwise exits at a write to a closed standard error.
-	writer := &queuedWriter{destination: os.Stderr}
+	writer := newLogWriter(os.Stderr)
 	logger = slog.New(slog.NewTextHandler(writer, &slog.HandlerOptions{Level: level}))
 	slog.SetDefault(logger)
-	return logger, writer.flushRecords
+	return logger, func() { writer.flushRecords(flushTimeout) }
+}
+
+func newLogWriter(destination io.Writer) *queuedWriter {
+	return &queuedWriter{
+		destination: destination, maxBytes: maxQueuedBytes, droppedCount: &droppedRecordCount,
+		dropFormat: "time=%s level=WARN msg=\"log records were dropped\" count=%d\n",
+	}
 }
 
 // queuedWriter takes one record per Write. It has a goroutine only while records wait.
 type queuedWriter struct {
-	destination io.Writer
+	destination  io.Writer
+	maxBytes     int
+	droppedCount *atomic.Uint64
+	// dropFormat is that of the record which reports a loss. It takes the time and the count.
+	dropFormat string
 
 	mutex       sync.Mutex // Guards the fields below.
 	records     [][]byte
@@ -51,7 +62,7 @@ type queuedWriter struct {
 func (w *queuedWriter) Write(record []byte) (int, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.queuedBytes+len(record) > maxQueuedBytes {
+	if w.queuedBytes+len(record) > w.maxBytes {
 		w.dropRecordLocked()
 		return len(record), nil
 	}
@@ -65,7 +76,7 @@ func (w *queuedWriter) Write(record []byte) (int, error) {
 
 func (w *queuedWriter) dropRecordLocked() {
 	w.unreportedCount++
-	droppedRecordCount.Add(1)
+	w.droppedCount.Add(1)
 }
 
 func (w *queuedWriter) writeRecords() {
@@ -83,7 +94,7 @@ func (w *queuedWriter) writeRecords() {
 		if err := writeUnlocked(record); err != nil {
 			w.dropRecordLocked()
 		} else if count := w.unreportedCount; count > 0 && len(w.records) == 0 {
-			report := fmt.Appendf(nil, "time=%s level=WARN msg=\"log records were dropped\" count=%d\n", time.Now().Format(time.RFC3339), count)
+			report := fmt.Appendf(nil, w.dropFormat, time.Now().Format(time.RFC3339), count)
 			if writeUnlocked(report) == nil {
 				w.unreportedCount -= count
 			}
@@ -93,14 +104,14 @@ func (w *queuedWriter) writeRecords() {
 	w.records, w.finished = nil, nil
 }
 
-func (w *queuedWriter) flushRecords() {
+func (w *queuedWriter) flushRecords(timeout time.Duration) {
 	w.mutex.Lock()
 	finished := w.finished
 	w.mutex.Unlock()
 	if finished != nil {
 		select {
 		case <-finished:
-		case <-time.After(flushTimeout):
+		case <-time.After(timeout):
 		}
 	}
 }

@@ -15,17 +15,17 @@ func TestBlockedReaderCostsOnlyTheRecordsBeyondTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const recordBytes, excessCount = 1 << 10, 7
 		reader, destination := io.Pipe()
-		writer, initialCount := &queuedWriter{destination: destination}, CountDroppedRecords()
+		writer, initialCount := newLogWriter(destination), CountDroppedRecords()
 		record := append(bytes.Repeat([]byte("x"), recordBytes-1), '\n')
 		for range 1 + maxQueuedBytes/recordBytes + excessCount { // The first is being written.
 			_, _ = writer.Write(record)
 			synctest.Wait()
 		}
-		writer.flushRecords()
+		writer.flushRecords(flushTimeout)
 		assert.EqualValues(t, excessCount, CountDroppedRecords()-initialCount)
 
 		go func() {
-			writer.flushRecords()
+			writer.flushRecords(flushTimeout)
 			destination.Close()
 		}()
 		output, err := io.ReadAll(reader)
@@ -39,10 +39,10 @@ func TestFailedWritesAreCounted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reader, destination := io.Pipe()
 		reader.Close()
-		writer, initialCount := &queuedWriter{destination: destination}, CountDroppedRecords()
+		writer, initialCount := newLogWriter(destination), CountDroppedRecords()
 		_, err := writer.Write([]byte("record\n"))
 		require.NoError(t, err)
-		writer.flushRecords()
+		writer.flushRecords(flushTimeout)
 		assert.EqualValues(t, 1, CountDroppedRecords()-initialCount)
 	})
 }

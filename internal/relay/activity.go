@@ -1,28 +1,39 @@
 package relay
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/activity"
+	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
+// maxListedUsages bounds the names of one session in a list of sessions.
+const maxListedUsages = 100
+
 // clientActivity is what the operator can learn of a client, whatever its protocol.
 type clientActivity struct {
-	activity  activity.Session
-	startTime time.Time
+	activity   activity.Session
+	sessionID  uint64
+	startTime  time.Time
+	finishOnce sync.Once
+	// publisherRecord is shared by the session's stays in the history. Relay.mutex guards it.
+	publisherRecord *activity.Publisher
 }
 
 // startActivity precedes all other use of c.activity.
-func (c *client) startActivity() { c.activity.Owner, c.startTime = c, time.Now() }
-
-// finishActivity follows the end of the session.
-func (c *client) finishActivity() {}
-
-// HandleOverflow implements activity.Owner.
-func (c *client) HandleOverflow(activity.Report) {}
+func (c *client) startActivity() {
+	c.activity.Owner, c.owningClient, c.sessionID, c.startTime = c, c, rand.Uint64(), time.Now()
+}
 
 // recordWatch takes a prefix relative to the root, and whether the grant covers any name under it.
 func (c *client) recordWatch(relativePrefix string, isGranted bool) {
@@ -33,10 +44,164 @@ func (c *client) recordWatch(relativePrefix string, isGranted bool) {
 }
 
 // recordPublication takes an absolute name.
-func (c *client) recordPublication(name []byte) {}
+func (c *client) recordPublication(name []byte) {
+	if c.relay.accessLog.IsEnabled() {
+		c.activity.RecordPublication(name)
+	}
+}
 
 // recordSubscriptionRefusal is recordRequestRefusal for a subscription to a name relative to the root.
 func (c *client) recordSubscriptionRefusal(relativeName string, refusal quota.Refusal) transport.ErrorCode {
 	c.activity.RecordRefusal(activity.RequestSubscribe, v1.JoinPath(c.grant.Root, relativeName), refusal.Description)
 	return c.recordRequestRefusal(refusal)
+}
+
+func (c *client) formatSessionID() string { return fmt.Sprintf("%016x", c.sessionID) }
+
+func (c *client) describePublisherLocked() *activity.Publisher {
+	if c.publisherRecord == nil {
+		c.publisherRecord = &activity.Publisher{
+			Subject: fmt.Sprintf("%.256s", c.grant.Subject), Address: c.session.GetRemoteAddress().String(), SessionID: c.formatSessionID(),
+		}
+	}
+	return c.publisherRecord
+}
+
+func (c *client) describeActivity(report activity.Report, frameBytes uint64) *admin.SessionDetail {
+	statistics := c.listenerSession.GetStatistics()
+	return &admin.SessionDetail{
+		ID: c.formatSessionID(), StartTime: c.startTime.UTC(), Protocol: c.session.GetProtocol(), Put: c.grant.Put, Get: c.grant.Get, FrameBytes: frameBytes,
+		RTT: statistics.SmoothedRoundTrip, SentBytes: statistics.BytesSent, ReceivedBytes: statistics.BytesReceived,
+		SentPackets: statistics.PacketsSent, LostPackets: statistics.PacketsLost, Report: report,
+	}
+}
+
+// accessRecord is one line of the access log.
+type accessRecord struct {
+	Time time.Time `json:"time"`
+	// Event is "end", or "names" for those that a long session no longer keeps.
+	Event   string `json:"event"`
+	Relay   string `json:"relay"`
+	Address string `json:"address"`
+	Subject string `json:"subject"`
+	Root    string `json:"root"`
+}
+
+type namesRecord struct {
+	accessRecord
+	SessionID string `json:"session_id"`
+	activity.Report
+}
+
+type endRecord struct {
+	accessRecord
+	// ClosedBy is "client", "relay" or "transport".
+	ClosedBy string               `json:"closed_by"`
+	Code     *transport.ErrorCode `json:"code,omitempty"`
+	Reason   string               `json:"reason"`
+	*admin.SessionDetail
+}
+
+func (c *client) newAccessRecord(event string) accessRecord {
+	return accessRecord{time.Now().UTC(), event, c.relay.initialSettings.Name, c.session.GetRemoteAddress().String(), c.grant.Subject, c.grant.Root}
+}
+
+// HandleOverflow implements activity.Owner.
+func (c *client) HandleOverflow(report activity.Report) {
+	if len(report.Subscribed) > 0 {
+		c.relay.usageArchive.AddUsages(report.Subscribed, time.Now())
+	}
+	if c.relay.accessLog.IsEnabled() {
+		c.relay.accessLog.WriteRecord(namesRecord{c.newAccessRecord("names"), c.formatSessionID(), report})
+	}
+}
+
+// finishActivity is called when the session has ended, while c is still in Relay.clients.
+func (c *client) finishActivity() {
+	c.finishOnce.Do(func() {
+		report, frameBytes := c.activity.FinishSession()
+		if len(report.Subscribed) > 0 {
+			c.relay.usageArchive.AddUsages(report.Subscribed, time.Now())
+		}
+		if !c.relay.accessLog.IsEnabled() {
+			return
+		}
+		record := endRecord{accessRecord: c.newAccessRecord("end"), SessionDetail: c.describeActivity(report, frameBytes)}
+		cause := context.Cause(c.session.Context())
+		switch closure, isClosure := errors.AsType[*transport.Error](cause); {
+		case isClosure && closure.IsRemote:
+			record.ClosedBy, record.Code, record.Reason = "client", &closure.Code, c.grant.RedactToken(closure.Reason)
+		case isClosure:
+			record.ClosedBy, record.Code, record.Reason = "relay", &closure.Code, closure.Reason
+		case cause == nil || c.relay.hasClosed():
+			record.ClosedBy, record.Code, record.Reason = "relay", new(transport.CodeClosed), "the relay has stopped"
+		default:
+			record.ClosedBy, record.Reason = "transport", c.grant.RedactToken(cause.Error())
+		}
+		c.relay.accessLog.WriteRecord(record)
+	})
+}
+
+func (r *Relay) hasClosed() bool {
+	select {
+	case <-r.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+// CloseAccessLog logs the sessions that are left, and waits a short time for the log's file. It follows Drain or Close.
+func (r *Relay) CloseAccessLog() {
+	for _, c := range r.listClients() {
+		c.finishActivity()
+	}
+	r.accessLog.Close()
+}
+
+func (r *Relay) listClients() []*client {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Keys(r.clients))
+}
+
+// GetAudience implements admin.Source.
+func (r *Relay) GetAudience(ctx context.Context, query activity.AudienceQuery) (activity.Audience, error) {
+	census := activity.NewCensus(query)
+	census.AddArchive(&r.usageArchive, time.Now())
+	if err := r.visitClients(ctx, func(c *client) { census.AddSession(&c.activity) }); err != nil {
+		return activity.Audience{}, err
+	}
+	return census.BuildAudience(), nil
+}
+
+// ListSessions implements admin.Source.
+func (r *Relay) ListSessions(ctx context.Context, query admin.SessionQuery) (admin.SessionList, error) {
+	type match struct {
+		admin.Session
+		client *client
+	}
+	var matches []match
+	err := r.visitClients(ctx, func(c *client) {
+		if query.Subject != "" && query.Subject != c.grant.Subject || query.Prefix != "" && !c.activity.HasUsageUnder(query.Prefix) {
+			return
+		}
+		matches = append(matches, match{client: c, Session: admin.Session{
+			Address: c.session.GetRemoteAddress().String(), Subject: c.grant.Subject, Root: c.grant.Root, Expiry: c.grant.GetCurrentExpiry().UTC(),
+			Broadcasts: c.countBroadcastsLocked(), Subscriptions: c.media.countSubscriptions(),
+		}})
+	})
+	if err != nil {
+		return admin.SessionList{}, err
+	}
+	slices.SortFunc(matches, func(a, b match) int { return admin.CompareSessions(a.Session, b.Session) })
+	list, pacer := admin.SessionList{TotalCount: len(matches)}, queryPacer(time.Now())
+	for _, listed := range matches[:min(query.Limit, len(matches))] {
+		report, frameBytes := listed.client.activity.BuildReport()
+		report.Subscribed, report.Published = report.Subscribed[:min(len(report.Subscribed), maxListedUsages)], nil
+		listed.SessionDetail = listed.client.describeActivity(report, frameBytes)
+		list.Sessions = append(list.Sessions, listed.Session)
+		pacer.pauseIfDue()
+	}
+	return list, nil
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -13,16 +14,21 @@ import (
 // changeRecorder implements announce.ChangeObserver. Relay.mutex guards it.
 type changeRecorder struct {
 	relay *Relay
+	histories
 	// log is nil unless a stream is open or has been within events.Retention, so only a relay with consumers pays for it.
 	log         *events.Log
 	streamCount int
 	logExpiry   time.Duration
 }
 
-func (c *changeRecorder) HandleChange(change announce.Change, p, _ *claims.Publication) {
+func (c *changeRecorder) HandleChange(change announce.Change, p, replaced *claims.Publication) {
+	now := c.relay.node.Table.GetTime()
+	if change.IsEnd() || replaced != nil {
+		c.recordStay(cmp.Or(replaced, p), change, now)
+	}
 	if c.log != nil {
 		record := newEventRecord(p)
-		record.Change, record.Elapsed = change, c.relay.node.Table.GetTime()
+		record.Change, record.Elapsed = change, now
 		c.log.AppendRecord(record)
 	}
 }
@@ -31,9 +37,9 @@ func newEventRecord(p *claims.Publication) events.Record {
 	return events.Record{Name: p.GetName(), ID: p.ID, OriginID: p.GetOriginID(), Run: p.GetRun()}
 }
 
-// expireLogLocked runs at each tick.
-func (c *changeRecorder) expireLogLocked(now time.Duration) {
-	if c.log != nil && c.streamCount == 0 && now >= c.logExpiry {
+// dropOldRecordsLocked runs at each tick.
+func (c *changeRecorder) dropOldRecordsLocked(now time.Duration) {
+	if c.dropOldStays(now); c.log != nil && c.streamCount == 0 && now >= c.logExpiry {
 		c.log = nil
 		c.relay.node.Announcer.ReportAllChanges(false)
 	}

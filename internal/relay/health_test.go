@@ -104,7 +104,7 @@ func TestListsSpanSeveralHoldsOfTheMutex(t *testing.T) {
 		assert.Equal(t, len(names), list.MatchCount)
 	}
 
-	list, err := r.ListSessions(t.Context(), 1)
+	list, err := r.ListSessions(t.Context(), admin.SessionQuery{Limit: 1})
 	require.NoError(t, err)
 	assert.Equal(t, 2, list.TotalCount)
 	require.Len(t, list.Sessions, 1)

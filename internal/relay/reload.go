@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/logging"
 )
 
 const clientResetPurpose = "client stateless reset"
@@ -25,6 +26,11 @@ func (r *Relay) Reload(settings config.Settings) error {
 	if err != nil {
 		return err
 	}
+	accessFile, err := logging.OpenAccessFile(settings.AccessLog)
+	if err != nil {
+		return err
+	}
+	r.accessLog.ReplaceFile(accessFile)
 	if err := r.credentials.ReplaceCredentials(keys.Credentials); err != nil {
 		return err
 	}

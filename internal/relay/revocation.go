@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/x509"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -65,10 +64,7 @@ func getRenewalDelay(presented, current *identity.Credentials) time.Duration {
 
 // closeRevokedClients must be called after the authenticator's policy has been replaced.
 func (r *Relay) closeRevokedClients() {
-	r.mutex.Lock()
-	clients := slices.Collect(maps.Keys(r.clients))
-	r.mutex.Unlock()
-	for _, c := range clients {
+	for _, c := range r.listClients() {
 		c.closeIfRevoked()
 	}
 }

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"runtime"
@@ -133,6 +132,7 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 			RefusedSubscriptions: media.getRefusalsByLabel(),
 			ClientEgressBytes:    media.clientBytes,
 			DroppedLogRecords:    logging.CountDroppedRecords(),
+			DroppedAccessRecords: r.accessLog.CountDroppedRecords(),
 			FailedReloads:        r.health.failedReloadCount,
 
 			UnsupportedPeerSessions: r.health.unsupportedSessionCount,
@@ -240,24 +240,6 @@ func getProtocolName(protocol string) string {
 	return config.ProtocolV2
 }
 
-// ListSessions implements admin.Source.
-func (r *Relay) ListSessions(ctx context.Context, limit int) (admin.SessionList, error) {
-	var sessions []admin.Session
-	err := r.visitClients(ctx, func(c *client) {
-		sessions = append(sessions, admin.Session{
-			Address: c.session.GetRemoteAddress().String(), Subject: c.grant.Subject, Root: c.grant.Root, Expiry: c.grant.GetCurrentExpiry().UTC(),
-			Broadcasts: c.countBroadcastsLocked(), Subscriptions: c.media.countSubscriptions(),
-		})
-	})
-	if err != nil {
-		return admin.SessionList{}, err
-	}
-	slices.SortFunc(sessions, func(a, b admin.Session) int {
-		return cmp.Or(cmp.Compare(b.Broadcasts+b.Subscriptions, a.Broadcasts+a.Subscriptions), cmp.Compare(a.Address, b.Address))
-	})
-	return admin.SessionList{Sessions: sessions[:min(limit, len(sessions))], TotalCount: len(sessions)}, nil
-}
-
 // visitClients calls visitLocked for each client, and releases the mutex between batches.
 // After an error a call may still be running.
 func (r *Relay) visitClients(ctx context.Context, visitLocked func(*client)) error {
@@ -333,5 +315,9 @@ func (r *Relay) ListRoutes(ctx context.Context, prefix string, limit int) (admin
 
 // GetRoute implements admin.Source.
 func (r *Relay) GetRoute(ctx context.Context, name string) (admin.RouteDetail, error) {
-	return queryCore(ctx, r, func(now time.Duration) admin.RouteDetail { return r.describeRouteLocked(name, now) })
+	return queryCore(ctx, r, func(now time.Duration) admin.RouteDetail {
+		detail := r.describeRouteLocked(name, now)
+		detail.Stays = r.listStaysLocked(name, now)
+		return detail
+	})
 }

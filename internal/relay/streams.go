@@ -32,6 +32,8 @@ type endpoint struct {
 	session transport.Session
 	// media is nil for a peer until its capabilities have arrived, and for a client until it needs one.
 	media *mediaSession
+	// owningClient is nil for a peer.
+	owningClient *client
 	// peerName is empty for a client.
 	peerName string
 	// pendingHeaders is a semaphore for the streams whose header has not arrived.

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/client"
+	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -135,7 +136,7 @@ func TestSessionListHasATokenThatExpiresAtTheEndOfTheYear9999(t *testing.T) {
 	relay.startProcess(t)
 	dialSession(t, "https://"+relay.clientAddress+"/?jwt="+token, nil)
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		list, err := relay.admin.ListSessions(t.Context(), 1)
+		list, err := relay.admin.ListSessions(t.Context(), admin.SessionQuery{Limit: 1})
 		require.NoError(collect, err)
 		require.Len(collect, list.Sessions, 1)
 		assert.Equal(collect, expiry, list.Sessions[0].Expiry)

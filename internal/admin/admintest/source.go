@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/activity"
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/events"
@@ -23,6 +24,7 @@ type Source struct {
 	Peers    []admin.Peer
 	Routes   []admin.RouteDetail
 	Sessions []admin.Session
+	Audience activity.Audience
 	Feed     events.Feed
 	Policy   auth.AdminPolicy
 	// Err is returned by every method.
@@ -45,6 +47,11 @@ func (s *Source) OpenEventFeed() events.Feed { return s.Feed }
 // GetAdminPolicy implements admin.Source.
 func (s *Source) GetAdminPolicy() auth.AdminPolicy { return s.Policy }
 
+// GetAudience implements admin.Source.
+func (s *Source) GetAudience(context.Context, activity.AudienceQuery) (activity.Audience, error) {
+	return s.Audience, s.Err
+}
+
 // ListPeers implements admin.Source.
 func (s *Source) ListPeers(context.Context) ([]admin.Peer, error) { return s.Peers, s.Err }
 
@@ -62,8 +69,8 @@ func (s *Source) ListRoutes(_ context.Context, prefix string, limit int) (admin.
 }
 
 // ListSessions implements admin.Source.
-func (s *Source) ListSessions(_ context.Context, limit int) (admin.SessionList, error) {
-	return admin.SessionList{Sessions: s.Sessions[:min(limit, len(s.Sessions))], TotalCount: len(s.Sessions)}, s.Err
+func (s *Source) ListSessions(_ context.Context, query admin.SessionQuery) (admin.SessionList, error) {
+	return admin.SessionList{Sessions: s.Sessions[:min(query.Limit, len(s.Sessions))], TotalCount: len(s.Sessions)}, s.Err
 }
 
 // GetRoute implements admin.Source.
@@ -109,7 +116,10 @@ func NewExampleSource() *Source {
 		},
 		Sessions: []admin.Session{
 			{Address: "127.0.0.5:5000", Subject: "camera-7", Root: "site", Broadcasts: 2, Expiry: time.Date(2030, time.March, 1, 0, 0, 0, 0, time.UTC)},
-			{Address: "127.0.0.6:5000", Subscriptions: 1},
+			{Address: "127.0.0.6:5000", Subscriptions: 1, SessionDetail: &admin.SessionDetail{
+				Protocol: "moq-lite-04", Get: []string{"live"}, FrameBytes: 2500000, RTT: 20 * time.Millisecond, SentPackets: 200, LostPackets: 3,
+				Report: activity.Report{Subscribed: []activity.Usage{{Name: "live/final", Subscriptions: 1, Bytes: 2500000}}},
+			}},
 		},
 		Routes: []admin.RouteDetail{
 			{Route: admin.Route{Name: UnsafeName, State: admin.RouteLive, Selected: &admin.Claim{PublicationID: 9000}}},

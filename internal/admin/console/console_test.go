@@ -10,10 +10,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/activity"
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/admin/admintest"
 	"github.com/relaymesh/relaymesh/internal/admin/console"
 	"github.com/relaymesh/relaymesh/internal/admin/fleet"
+	"github.com/relaymesh/relaymesh/internal/events"
 )
 
 var relayNames = console.RelayNames{11: "fra-1", 12: "ams-1", 13: "sin-1", 14: "unused"}
@@ -27,7 +29,7 @@ func formatValue[T any](t *testing.T, write func(io.Writer, T) error, value T) s
 }
 
 func TestWriteRouteDetailExplainsEveryClaim(t *testing.T) {
-	detail := relayNames.ResolveDetail(admintest.NewExampleSource().Routes[1])
+	detail := relayNames.ResolveDetail(admintest.NewExampleSource().Routes[1], nil)
 	assert.Equal(t, console.RelayNames{11: "fra-1", 12: "ams-1", 13: "sin-1"}, detail.RelayNames)
 	assert.Equal(t, `
 live/final: live, through ams-1
@@ -37,7 +39,7 @@ selected     ams-1  9002         2     420.0ms    77 > ams-1          -
 standby      -      9001         0     -          local               -
 alternative  sin-1  9002         2     -          77 > sin-1          link suspended
 refused      sin-1  9002         3     -          77 > fra-1 > sin-1  loop
-Numbers in a chain are relay IDs; --fleet or --names resolves them to names.
+Numbers in a chain are relay IDs; --seed, --fleet or --names resolves them to names.
 
 AGE  EVENT
 3s   rerouted to ams-1
@@ -91,10 +93,18 @@ func TestTablesEscapeControlCharacters(t *testing.T) {
 	route := admin.Route{Name: admintest.UnsafeName, State: admin.RouteEnded}
 	for _, output := range []string{
 		formatValue(t, console.WriteStatus, admin.Status{Name: admintest.UnsafeName}),
-		formatValue(t, console.WriteSessions, admin.SessionList{Sessions: []admin.Session{{Subject: admintest.UnsafeName}}}),
+		formatValue(t, console.WriteSessions, fleet.SessionList{Sessions: []fleet.Session{{Session: admin.Session{
+			Subject: admintest.UnsafeName, SessionDetail: &admin.SessionDetail{Report: activity.Report{
+				Watched: []string{admintest.UnsafeName}, Refusals: []activity.Refusal{{Name: admintest.UnsafeName, Reason: admintest.UnsafeName}},
+			}},
+		}}}}),
+		formatValue(t, console.WriteAudience, fleet.Audience{Audience: activity.Audience{Groups: []activity.Group{{Name: admintest.UnsafeName}}}}),
+		formatValue(t, console.WriteEvent, events.Event{Name: admintest.UnsafeName}),
 		formatValue(t, console.WritePeers, []admin.Peer{{LastError: admintest.UnsafeName}}),
 		formatValue(t, console.WriteRouteList, relayNames.ResolveList(admin.RouteList{Routes: []admin.Route{route}})),
-		formatValue(t, console.WriteRouteDetail, relayNames.ResolveDetail(admin.RouteDetail{Route: route})),
+		formatValue(t, console.WriteRouteDetail, relayNames.ResolveDetail(admin.RouteDetail{Route: route}, &fleet.History{Stays: []fleet.Stay{{
+			Stay: admin.Stay{Publisher: &activity.Publisher{Subject: admintest.UnsafeName}},
+		}}})),
 	} {
 		assert.Contains(t, output, `"live/<img src=x onerror=alert(1)>\x1b[2J\n\u009b\u202e&#%+"`)
 		assert.Regexp(t, `^[\n -~]*$`, output)
@@ -112,12 +122,18 @@ func TestWriteJSONEscapesControlCharactersLosslessly(t *testing.T) {
 }
 
 func TestWriteSessionsReportsTruncation(t *testing.T) {
+	var list fleet.SessionList
+	list.AddSessions("", admin.SessionList{Sessions: admintest.NewExampleSource().Sessions, TotalCount: 9})
 	assert.Equal(t, `
-ADDRESS         SUBJECT   ROOT  BROADCASTS  SUBSCRIPTIONS  EXPIRY
-127.0.0.5:5000  camera-7  site  2           0              2030-03-01T00:00:00Z
-127.0.0.6:5000  -         -     0           1              -
+ADDRESS         SUBJECT   ROOT  BROADCASTS  SUBSCRIPTIONS  EXPIRY                START  PROTOCOL     RTT     LOSS  SENT
+127.0.0.5:5000  camera-7  site  2           0              2030-03-01T00:00:00Z  -      -            -       -     -
+127.0.0.6:5000  -         -     0           1              -                     -      moq-lite-04  20.0ms  1.5%  2.5 MB
 2 of 9 sessions; use --limit for more.
-`, formatValue(t, console.WriteSessions, admin.SessionList{Sessions: admintest.NewExampleSource().Sessions, TotalCount: 9}))
+
+ADDRESS         REQUEST     NAMES
+127.0.0.6:5000  may get     "live"
+127.0.0.6:5000  subscribes  "live/final"
+`, formatValue(t, console.WriteSessions, list))
 }
 
 // buildPolicyMesh returns a triangle in which fra-1 and sin-1 carry no transit, and ams-1 lists its link to sin-1 as a backup.
@@ -155,11 +171,11 @@ func TestRoutesExplainThePolicy(t *testing.T) {
 The link from ams-1 has a cost of 20ms, which is added to its delay.
 `
 	policy := fleet.CollectPolicy(relays[0], relays)
-	assert.Contains(t, formatValue(t, console.WriteRouteDetail, relayNames.ResolveDetail(routes[1]).ExplainPolicy(policy)), expected)
+	assert.Contains(t, formatValue(t, console.WriteRouteDetail, relayNames.ResolveDetail(routes[1], nil).ExplainPolicy(policy)), expected)
 	list := relayNames.ResolveList(admin.RouteList{Routes: []admin.Route{routes[1].Route}})
 	assert.Contains(t, formatValue(t, console.WriteRouteList, list.ExplainPolicy(policy)), expected)
 	assert.Equal(t, []string{"These peers carry no transit, and export only their own publications: sin-1."},
-		relayNames.ResolveDetail(routes[2]).ExplainPolicy(policy).PolicyNotes)
-	assert.Contains(t, relayNames.ResolveDetail(routes[1]).ExplainPolicy(fleet.CollectPolicy(relays[1], relays)).PolicyNotes,
+		relayNames.ResolveDetail(routes[2], nil).ExplainPolicy(policy).PolicyNotes)
+	assert.Contains(t, relayNames.ResolveDetail(routes[1], nil).ExplainPolicy(fleet.CollectPolicy(relays[1], relays)).PolicyNotes,
 		"The link from sin-1 is a backup: it is used only where no other path exists.")
 }

@@ -91,19 +91,6 @@ func WriteState(output io.Writer, status admin.Status) error {
 	return rows.Flush()
 }
 
-// WriteSessions writes one row per session.
-func WriteSessions(output io.Writer, list admin.SessionList) error {
-	rows := newTable(output)
-	rows.addRow("ADDRESS", "SUBJECT", "ROOT", "BROADCASTS", "SUBSCRIPTIONS", "EXPIRY")
-	for _, session := range list.Sessions {
-		rows.addRow(session.Address, session.Subject, session.Root, session.Broadcasts, session.Subscriptions, formatTime(session.Expiry))
-	}
-	if list.TotalCount > len(list.Sessions) {
-		rows.addLine("%d of %d sessions; use --limit for more.", len(list.Sessions), list.TotalCount)
-	}
-	return rows.Flush()
-}
-
 // describeLinkPolicy returns "" for a link with the default policy.
 func describeLinkPolicy(cost time.Duration, isBackup bool) string {
 	var parts []string

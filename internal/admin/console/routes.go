@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/admin/fleet"
 )
 
 // RelayNames maps relay IDs to names.
@@ -28,6 +29,8 @@ type NamedRouteDetail struct {
 	RelayNames RelayNames `json:"relay_names"`
 	// PolicyNotes says how the transit policy affects the route.
 	PolicyNotes []string `json:"policy_notes,omitempty"`
+	// History replaces RouteDetail.Stays.
+	History *fleet.History `json:"history,omitempty"`
 }
 
 // ResolveList returns list with the subset of n that its chains use.
@@ -41,13 +44,17 @@ func (n RelayNames) ResolveList(list admin.RouteList) NamedRouteList {
 	return NamedRouteList{RouteList: list, RelayNames: n.selectNames(claims)}
 }
 
-// ResolveDetail returns detail with the subset of n that its chains use.
-func (n RelayNames) ResolveDetail(detail admin.RouteDetail) NamedRouteDetail {
+// ResolveDetail returns detail with the subset of n that its chains and history, which may be nil, use.
+func (n RelayNames) ResolveDetail(detail admin.RouteDetail, history *fleet.History) NamedRouteDetail {
 	var claims []admin.Claim
+	for index := 0; history != nil && index < len(history.Stays); index++ {
+		claims = append(claims, admin.Claim{Chain: []admin.RelayID{history.Stays[index].OriginID}})
+	}
+	detail.Stays = nil
 	for _, row := range listClaimRows(detail) {
 		claims = append(claims, row.Claim)
 	}
-	return NamedRouteDetail{RouteDetail: detail, RelayNames: n.selectNames(claims)}
+	return NamedRouteDetail{RouteDetail: detail, History: history, RelayNames: n.selectNames(claims)}
 }
 
 func (n RelayNames) selectNames(claims []admin.Claim) RelayNames {
@@ -62,10 +69,14 @@ func (n RelayNames) selectNames(claims []admin.Claim) RelayNames {
 	return names
 }
 
+func (n RelayNames) formatID(id admin.RelayID) string {
+	return cmp.Or(n[id], strconv.FormatUint(id, 10))
+}
+
 func (n RelayNames) formatChain(chain []admin.RelayID) string {
 	names := make([]string, len(chain))
 	for index, id := range chain {
-		names[index] = cmp.Or(n[id], strconv.FormatUint(id, 10))
+		names[index] = n.formatID(id)
 	}
 	return cmp.Or(strings.Join(names, " > "), "local")
 }
@@ -104,7 +115,7 @@ func WriteRouteDetail(output io.Writer, detail NamedRouteDetail) error {
 		hasUnresolvedID = hasUnresolvedID || slices.ContainsFunc(claim.Chain, func(id admin.RelayID) bool { return detail.RelayNames[id] == "" })
 	}
 	if hasUnresolvedID {
-		rows.addRow("Numbers in a chain are relay IDs; --fleet or --names resolves them to names.")
+		rows.addRow("Numbers in a chain are relay IDs; --seed, --fleet or --names resolves them to names.")
 	}
 	for index, event := range detail.Events {
 		if index == 0 {
@@ -113,6 +124,7 @@ func WriteRouteDetail(output io.Writer, detail NamedRouteDetail) error {
 		}
 		rows.addRow(formatDuration(event.Age), event.Description)
 	}
+	rows.addHistory(detail.History, detail.RelayNames)
 	return rows.Flush()
 }
 

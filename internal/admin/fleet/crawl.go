@@ -65,20 +65,21 @@ func (c *Crawler) CrawlRelays(ctx context.Context) []Relay {
 		}
 	}
 	for expandedCount := 0; expandedCount < len(relays); {
-		var addresses []string
+		var addresses, peerNames []string
 		for _, relay := range relays[expandedCount:] {
 			for _, peer := range relay.Peers {
 				if hasAnswered[peer.Name] {
 					continue
 				}
 				if address := c.deriveAddress(peer); address != "" && !isQueried[address] {
-					isQueried[address], addresses = true, append(addresses, address)
+					isQueried[address], addresses, peerNames = true, append(addresses, address), append(peerNames, peer.Name)
 				}
 			}
 		}
 		expandedCount = len(relays)
-		for _, relay := range c.QueryRelays(ctx, addresses) {
+		for index, relay := range c.QueryRelays(ctx, addresses) {
 			if relay.Status == nil {
+				relay.PeerName = peerNames[index]
 				relays = append(relays, relay)
 			} else if !hasAnswered[relay.Status.Name] { // Two peers may know one relay by different addresses.
 				hasAnswered[relay.Status.Name] = true

@@ -18,10 +18,12 @@ const maxConcurrentQueries = 256
 
 // Relay is the answer of one admin address. Status is nil if, and only if, Error is set.
 type Relay struct {
-	Address string        `json:"address"`
-	Error   string        `json:"error,omitempty"`
-	Status  *admin.Status `json:"status,omitempty"`
-	Peers   []admin.Peer  `json:"peers,omitempty"`
+	Address string `json:"address"`
+	// PeerName is the name of the peer from which a Crawler has derived Address.
+	PeerName string        `json:"peer_name,omitempty"`
+	Error    string        `json:"error,omitempty"`
+	Status   *admin.Status `json:"status,omitempty"`
+	Peers    []admin.Peer  `json:"peers,omitempty"`
 }
 
 // CheckAPIVersion returns an error unless the relay has answered, and serves events, audiences and histories.
@@ -65,16 +67,21 @@ func QueryRelays(ctx context.Context, addresses []string, timeout time.Duration)
 			relays = append(relays, Relay{Address: address})
 		}
 	}
+	runConcurrently(len(relays), func(index int) { relays[index] = queryRelay(ctx, relays[index].Address, timeout) })
+	return relays
+}
+
+// runConcurrently returns once query has been called for each index below count.
+func runConcurrently(count int, query func(index int)) {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentQueries)
-	for index := range relays {
+	for index := range count {
 		group.Go(func() error {
-			relays[index] = queryRelay(ctx, relays[index].Address, timeout)
+			query(index)
 			return nil
 		})
 	}
-	_ = group.Wait() // Each error is in its Relay.
-	return relays
+	_ = group.Wait()
 }
 
 func queryRelay(ctx context.Context, address string, timeout time.Duration) Relay {

@@ -1,0 +1,165 @@
+package activity
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// Retention is how long a relay remembers finished usage and ended broadcasts.
+const Retention = time.Hour
+
+const (
+	periodDuration = Retention / 6
+	// maxPeriodBytes bounds the names of one period, each of which counts with nameOverheadBytes.
+	maxPeriodBytes    = 1 << 20
+	nameOverheadBytes = 48
+)
+
+// Group is the audience of one name, or of the names under one prefix.
+type Group struct {
+	Name string `json:"name"`
+	// Viewers is the number of sessions that have a subscription now.
+	Viewers       int `json:"viewers"`
+	Subscriptions int `json:"subscriptions"`
+	// Bytes is the sum of Usage.Bytes over the open sessions, and those that have ended within Retention.
+	Bytes uint64 `json:"bytes"`
+}
+
+// AddGroup adds the figures of other.
+func (g *Group) AddGroup(other Group) {
+	g.Viewers, g.Subscriptions, g.Bytes = g.Viewers+other.Viewers, g.Subscriptions+other.Subscriptions, g.Bytes+other.Bytes
+}
+
+// AudienceQuery selects and groups names.
+type AudienceQuery struct {
+	// Prefix is normalized, and matches whole segments.
+	Prefix string
+	// Depth is the number of leading segments by which names are grouped, or 0 for all of them.
+	Depth int
+}
+
+// Audience answers an AudienceQuery.
+type Audience struct {
+	// Total has the name of the prefix. It counts a session once, however many of the groups that is in.
+	Total  Group   `json:"total"`
+	Groups []Group `json:"groups"`
+	// UnattributedBytes are those of ended sessions whose names, of any prefix, exceeded the memory for them.
+	UnattributedBytes uint64 `json:"unattributed_bytes,omitempty"`
+}
+
+// Census builds an Audience.
+type Census struct {
+	query             AudienceQuery
+	total             groupCount
+	groups            map[string]*groupCount
+	unattributedBytes uint64
+	sessionCount      int
+}
+
+type groupCount struct {
+	Group
+	lastViewer int // A value of Census.sessionCount.
+}
+
+// NewCensus returns a census without sessions.
+func NewCensus(query AudienceQuery) *Census {
+	return &Census{query: query, total: groupCount{Group: Group{Name: query.Prefix}}, groups: map[string]*groupCount{}}
+}
+
+// AddSession must be called once for each open session.
+func (c *Census) AddSession(session *Session) {
+	c.sessionCount++
+	session.VisitUsages(c.addUsage)
+}
+
+func (c *Census) addUsage(added Usage) {
+	if added.Subscriptions == 0 && added.Bytes == 0 || !v1.HasPrefix(added.Name, c.query.Prefix) {
+		return
+	}
+	name := truncateSegments(added.Name, c.query.Depth)
+	if c.groups[name] == nil {
+		c.groups[name] = &groupCount{Group: Group{Name: name}}
+	}
+	for _, count := range [...]*groupCount{&c.total, c.groups[name]} {
+		if added.Subscriptions > 0 && count.lastViewer != c.sessionCount {
+			count.Viewers, count.lastViewer = count.Viewers+1, c.sessionCount
+		}
+		count.AddGroup(Group{Subscriptions: added.Subscriptions, Bytes: added.Bytes})
+	}
+}
+
+func truncateSegments(name string, segmentCount int) string {
+	for index := 0; segmentCount > 0 && index < len(name); index++ {
+		if name[index] == '/' {
+			if segmentCount--; segmentCount == 0 {
+				return name[:index]
+			}
+		}
+	}
+	return name
+}
+
+// BuildAudience returns the groups in name order.
+func (c *Census) BuildAudience() Audience {
+	audience := Audience{Total: c.total.Group, Groups: make([]Group, 0, len(c.groups)), UnattributedBytes: c.unattributedBytes}
+	for _, count := range c.groups {
+		audience.Groups = append(audience.Groups, count.Group)
+	}
+	slices.SortFunc(audience.Groups, func(a, b Group) int { return strings.Compare(a.Name, b.Name) })
+	return audience
+}
+
+// Archive keeps the bytes that sessions no longer keep. It is safe for concurrent use.
+type Archive struct {
+	mutex   sync.Mutex
+	periods []*period // Oldest first.
+}
+
+type period struct {
+	startTime         time.Time
+	bytesByName       map[string]uint64
+	storedBytes       int
+	unattributedBytes uint64
+}
+
+// AddUsages records usages that have finished at now.
+func (a *Archive) AddUsages(usages []Usage, now time.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.dropPeriodsLocked(now); len(a.periods) == 0 || now.Sub(a.periods[len(a.periods)-1].startTime) >= periodDuration {
+		a.periods = append(a.periods, &period{startTime: now, bytesByName: map[string]uint64{}})
+	}
+	current := a.periods[len(a.periods)-1]
+	for _, added := range usages {
+		switch _, isStored := current.bytesByName[added.Name]; {
+		case added.Bytes == 0:
+		case isStored:
+			current.bytesByName[added.Name] += added.Bytes
+		case current.storedBytes < maxPeriodBytes:
+			current.bytesByName[added.Name], current.storedBytes = added.Bytes, current.storedBytes+len(added.Name)+nameOverheadBytes
+		default:
+			current.unattributedBytes += added.Bytes
+		}
+	}
+}
+
+func (a *Archive) dropPeriodsLocked(now time.Time) {
+	a.periods = slices.DeleteFunc(a.periods, func(p *period) bool { return now.Sub(p.startTime) >= Retention+periodDuration })
+}
+
+// AddArchive precedes AddSession, so that a session which ends meanwhile is not counted twice.
+func (c *Census) AddArchive(archive *Archive, now time.Time) {
+	archive.mutex.Lock()
+	defer archive.mutex.Unlock()
+	archive.dropPeriodsLocked(now)
+	for _, p := range archive.periods {
+		c.unattributedBytes += p.unattributedBytes
+		for name, byteCount := range p.bytesByName {
+			c.addUsage(Usage{Name: name, Bytes: byteCount})
+		}
+	}
+}
