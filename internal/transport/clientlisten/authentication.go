@@ -52,6 +52,9 @@ func (l *Listener) waitForSetup(session *Session) (auth.Grant, *quota.Session) {
 	conn := session.Conn
 	l.setWithoutSession(conn, true)
 	defer l.setWithoutSession(conn, false)
+	chain := conn.TakeCertificates() // A parsed chain can be large, so it is not kept during the wait.
+	hasCertificate, credential := len(chain) > 0, auth.IdentifyCertificate(chain)
+	certificateGrant, certificateErr := l.options.Authenticator.AuthenticateCertificate(chain)
 	target, setup, err := l.options.ReadSetup(ctx, conn)
 	if session.Setup = setup; err != nil {
 		l.recordRefusal(conn.GetRemoteAddress().String(), quota.ReasonProtocol, err)
@@ -61,8 +64,8 @@ func (l *Listener) waitForSetup(session *Session) (auth.Grant, *quota.Session) {
 	path, pathErr := url.PathUnescape(escapedPath)
 	token, err := auth.ExtractToken(query)
 	var grant auth.Grant
-	if err = cmp.Or(err, pathErr); err == nil && token == "" && len(conn.GetPeerCertificates()) > 0 {
-		return l.admitCertificate(conn, conn.GetPeerCertificates())
+	if err = cmp.Or(err, pathErr); err == nil && token == "" && hasCertificate {
+		return certificateGrant, l.reserveRawSession(conn, credential, certificateErr)
 	} else if err == nil {
 		grant, err = l.options.Authenticator.AuthenticateURL(path, token)
 	}

@@ -23,12 +23,12 @@ func (c *Conn) observeStreamLocked(state *quic.Stream, observer transport.Stream
 // OpenEventStream implements transport.EventSession.
 func (c *Conn) OpenEventStream(
 	isBidirectional bool, priority transport.Priority, observer transport.StreamObserver,
-) (transport.EventStream, error) {
+) (_ transport.EventStream, err error) {
 	direction := quic.Unidirectional
 	if isBidirectional {
 		direction = quic.Bidirectional
 	}
-	defer c.lockLoop().unlockLoop(nil)
+	defer c.lockLoop().unlockLoop(&err)
 	state, err := c.streams.OpenStream(direction)
 	if errors.Is(err, quic.ErrStreamLimit) {
 		return nil, transport.ErrNoStreamCredit
