@@ -53,7 +53,7 @@ type Session struct {
 // stream of the session is handled. Attach is safe for concurrent use, and does not wait.
 func (l *Loop) Attach(session transport.Session, config SessionConfig, newProtocol func(*Session) Protocol) *Session {
 	if config.HeaderReader == nil {
-		config.HeaderReader = groupHeaderReader{}
+		config.HeaderReader = GroupHeaderReader{}
 	}
 	s := &Session{loop: l, config: config, transport: session}
 	s.events, _ = session.(transport.EventSession)
@@ -188,16 +188,17 @@ func (a *groupAcceptor) acceptGroups() {
 	}
 }
 
-// groupHeaderReader reads a unidirectional stream up to the end of its GROUP message.
-type groupHeaderReader struct{}
+// GroupHeaderReader reads a unidirectional stream of moq-lite up to the end of its GROUP message.
+type GroupHeaderReader struct{ Version v1.Version }
 
-func (groupHeaderReader) HandleReadable(stream *Stream) {
+// HandleReadable implements Reader.
+func (r GroupHeaderReader) HandleReadable(stream *Stream) {
 	data, readErr := stream.Peek()
 	var header v1.Group
 	var headerBytes int
 	streamType, typeBytes, err := v1.ParseVarint(data)
 	if err == nil {
-		headerBytes, err = v1.ParseGroup(data[typeBytes:], &header)
+		headerBytes, err = r.Version.ParseGroup(data[typeBytes:], &header)
 	}
 	switch {
 	case streamType != v1.StreamGroup:

@@ -47,10 +47,22 @@ func (s *Session) serveSubscription(stream Stream, request v1.Subscribe) {
 		session: s, stream: stream, id: request.ID, options: request.Options, okDeadline: timing.Infinity,
 		track: media.Track{Broadcast: request.Broadcast, Name: request.Track}, end: downstreamEnd{resetDeadline: timing.Infinity},
 	}
+	query := s.takeAnsweredQuery(d.track, d.options)
 	if !s.admitSubscription(stream, d.track) {
+		if query != nil {
+			query.viewer.Close()
+		}
 		return
 	}
-	d.publication = d.readReportRequest()
+	switch {
+	case query != nil:
+		d.publication, d.run = query.served.Publication, query.served.Run
+	case d.isLite06():
+		served := s.config.Directory.FindServed(d.track.Broadcast)
+		d.publication, d.run = served.Publication, served.Run
+	default:
+		d.publication = d.readReportRequest()
+	}
 	d.shownID = cmp.Or(d.shownID, d.publication.ID)
 	if code, hasFailed := s.failedTracks[feedKey{d.track, d.publication.ID}]; hasFailed {
 		s.refuseSubscription(stream, d.track, code)
@@ -61,9 +73,16 @@ func (s *Session) serveSubscription(stream Stream, request v1.Subscribe) {
 		return
 	}
 	d.number, d.flow = s.addTransfer(d.track.Broadcast, d), s.host.NewFlow(d.track.Broadcast, d)
-	if d.report != nil && d.findState() == StateLeft {
+	switch {
+	case query != nil:
+		d.viewer, query.onReady = query.viewer, d.flow.RequestTurn
+		d.applyOptions()
+		d.handleStart(&query.start)
+		d.flow.RequestTurn()
+		d.handleRouteChange()
+	case d.report != nil && d.findState() == StateLeft:
 		d.openViewer(max(d.options.StartGroup, 1)) // A viewer without a start would ignore a log that has ended.
-	} else {
+	default:
 		d.openViewer(d.options.StartGroup)
 	}
 	s.host.SetReader(stream, d.readUpdates)
@@ -71,9 +90,12 @@ func (s *Session) serveSubscription(stream Stream, request v1.Subscribe) {
 
 // openViewer starts at the start group option startGroup.
 func (d *downstream) openViewer(startGroup uint64) {
+	if d.output.start = (media.Position{Group: max(startGroup, 1) - 1}); startGroup == d.options.StartGroup {
+		d.output.start.Index = d.options.StartFrame
+	}
 	d.viewer = d.session.adapter.node.AddViewer(media.ViewerConfig{
 		Track: d.track, Preferences: d.getPreferences(), OnReady: d.flow.RequestTurn,
-		Start: media.Position{Group: max(startGroup, 1) - 1}, HasStart: startGroup > 0, AcceptsPartialStart: d.options.StartGroup == 0,
+		Start: d.output.start, HasStart: startGroup > 0, AcceptsPartialStart: d.options.StartGroup == 0,
 	})
 	d.applyOptions()
 	d.viewer.SetAnnouncedAs(d.publication, d.shownID)
@@ -81,6 +103,8 @@ func (d *downstream) openViewer(startGroup uint64) {
 }
 
 func (d *downstream) getTime() timing.Time { return d.session.host.GetTime() }
+
+func (d *downstream) isLite06() bool { return d.session.config.Version == v1.Lite06 }
 
 // isForRelay reports whether the subscriber shares the subscription among its own.
 func (d *downstream) isForRelay() bool { return d.session.config.Remote != RemoteClient }
@@ -99,7 +123,9 @@ func (d *downstream) getPreferences() media.Preferences {
 
 func (d *downstream) applyOptions() {
 	end := media.Infinity
-	if d.isBounded() {
+	if d.isBounded() && d.options.EndFrame > 0 {
+		end = media.Position{Group: d.options.EndGroup - 1, Index: d.options.EndFrame}
+	} else if d.isBounded() {
 		end = media.Position{Group: d.options.EndGroup}
 	}
 	d.viewer.SetEnd(end)
@@ -111,7 +137,7 @@ func (d *downstream) readUpdates() {
 	data, readErr := d.stream.Peek()
 	for !d.isClosed {
 		var options v1.Options
-		byteCount, err := v1.ParseSubscribeUpdate(data, &options)
+		byteCount, err := d.session.config.Version.ParseSubscribeUpdate(data, &options)
 		switch {
 		case err == nil:
 			data = data[byteCount:]
@@ -128,7 +154,7 @@ func (d *downstream) readUpdates() {
 }
 
 func (d *downstream) applyUpdate(options v1.Options) {
-	if d.applyTakeoverNotice(options) || d.end.hasFIN {
+	if d.applyTakeoverNotice(options) || d.end.hasFIN || d.end.hasResult && d.options.EndFrame > 0 { // A group has only one stream.
 		return
 	}
 	hasReachedEnd, previousEnd := d.isBounded() && d.end.hasResult && d.end.reason == 0, d.options.EndGroup
@@ -147,9 +173,12 @@ func (d *downstream) handleStart(event *media.Event) {
 	info, startGroup := event.Info, event.Range.Start.Group
 	newestGroup := max(info.Head.Group, info.FirstGroup)
 	isFirstLog := d.output.log == 0
-	if isFirstLog && d.isForRelay() && startGroup > newestGroup && !info.HasEnded {
+	// One subscriber of a relay must not impose a later start on the others. In moq-lite-06, a maximum age of 0 excludes all older groups.
+	isTooLate := d.isForRelay() && startGroup > newestGroup && !info.HasEnded
+	isTooEarly := d.isLite06() && d.options.StartGroup > 0 && d.options.MaxLatencyMilliseconds == 0 && !d.isBounded() && startGroup < newestGroup
+	if isFirstLog && (isTooLate || isTooEarly) {
 		previous := d.viewer
-		d.openViewer(newestGroup + 1) // One subscriber of that relay must not impose a later start on the others.
+		d.openViewer(newestGroup + 1)
 		previous.Close()
 		return
 	}
@@ -158,13 +187,14 @@ func (d *downstream) handleStart(event *media.Event) {
 	case !isFirstLog:
 	case d.isForRelay() && d.options.StartGroup > 0:
 		d.sendOK(newestGroup+1, info)
-	case d.isForRelay() || d.options.StartGroup > 0 || info.Head.Index > 0 || info.HasConsecutiveGroups || d.report != nil:
+	case d.isForRelay() || d.options.StartGroup > 0 || info.Head.Index > 0 || info.HasConsecutiveGroups || info.IsPartial && d.isLite06() || d.report != nil:
 		d.sendOK(startGroup+1, info)
+	case d.isLite06(): // SUBSCRIBE_OK waits for the first group.
 	default:
 		d.okDeadline = d.getTime() + pauseDuration
 		d.reviewEnd()
 	}
-	if requested := d.options.StartGroup; isFirstLog && requested > 0 && requested <= startGroup {
+	if requested := d.options.StartGroup; isFirstLog && requested > 0 && requested <= startGroup && !d.isLite06() {
 		d.reportAbsentStart(makeGroupRange(requested-1, startGroup-1))
 	}
 }
@@ -175,10 +205,13 @@ func (d *downstream) sendOK(startGroup uint64, info *media.LogInfo) {
 	if d.isBounded() {
 		options.EndGroup = d.options.EndGroup
 	}
+	if d.output.statedStart = startGroup; d.isLite06() {
+		options.StartGroup = startGroup
+	}
 	if d.hasOK, d.hasStart, d.okDeadline = true, startGroup > 0, timing.Infinity; d.report != nil {
 		d.sendReportedOK(options, info)
 	} else {
-		d.stream.Write(v1.AppendSubscribeOK(d.session.adapter.scratch[:0], options))
+		d.stream.Write(d.session.config.Version.AppendSubscribeOK(d.session.adapter.scratch[:0], options))
 	}
 }
 
@@ -186,6 +219,10 @@ func (d *downstream) sendOK(startGroup uint64, info *media.LogInfo) {
 // The JavaScript clients read only the first response, and notice no FIN that follows another.
 func (d *downstream) reportAbsentGroups(absent media.Range) {
 	first, end := absent.Start.Group+min(absent.Start.Index, 1), absent.End.Group
+	if d.isLite06() {
+		d.reportDroppedGroups(first+d.output.sequenceOffset, end+d.output.sequenceOffset)
+		return
+	}
 	if d.isBounded() {
 		end = min(end, d.options.EndGroup)
 	}
@@ -198,11 +235,21 @@ func (d *downstream) reportAbsentGroups(absent media.Range) {
 	}
 }
 
+// reportDroppedGroups accounts for the groups before end, as moq-lite-06 requires. SUBSCRIBE_OK implies those before the start.
+func (d *downstream) reportDroppedGroups(first, end uint64) {
+	if first = max(first, d.output.statedStart-1); d.isBounded() {
+		end = min(end, d.options.EndGroup)
+	}
+	if d.isLite06() && d.hasOK && first < end {
+		d.sendDrop(v1.SubscribeDrop{FirstGroup: first, LastGroup: end - 1})
+	}
+}
+
 func (d *downstream) sendDrop(message v1.SubscribeDrop) {
 	if d.stream.GetUnsentBytes() > maxResponseBytes {
 		d.resetSubscription(transport.CodeReaderTooSlow)
 		return
 	}
 	message.FirstGroup, message.LastGroup = min(message.FirstGroup, v1.MaxVarint), min(message.LastGroup, v1.MaxVarint)
-	d.stream.Write(v1.AppendSubscribeDrop(d.session.adapter.scratch[:0], message))
+	d.stream.Write(d.session.config.Version.AppendSubscribeDrop(d.session.adapter.scratch[:0], message))
 }

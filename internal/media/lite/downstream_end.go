@@ -7,6 +7,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 const (
@@ -95,7 +96,7 @@ func (d *downstream) followMove() {
 		return
 	}
 	served := d.session.config.Directory.FindServed(d.track.Broadcast)
-	if id := served.Publication.ID; id > d.publication.ID && served.Run.Continues(d.run) || id < d.publication.ID && d.run.Continues(served.Run) {
+	if served.Continues(Served{Publication: d.publication, Run: d.run}) {
 		d.publication, d.run = served.Publication, served.Run
 		d.viewer.SetAnnouncedAs(d.publication, d.shownID)
 	}
@@ -213,17 +214,29 @@ func (d *downstream) sendPlainEnd() {
 	case e.reason == media.EndFailed:
 		d.failTrack(e.code)
 	case d.isBounded() && e.reason == 0, e.reason == media.EndCompleted && (!d.output.hasLoss || d.isBounded()):
-		if !d.hasOK {
-			d.sendOK(0, nil)
-		}
-		if e.reason == media.EndCompleted && d.isBounded() {
-			d.reportAbsentGroups(makeOpenRange(max(d.output.endSequence, max(d.options.StartGroup, 1)-1))[0])
-		}
+		d.describeEnd()
 		d.sendFIN()
 	case d.output.hasLoss && e.reason != 0:
 		d.resetSubscription(transport.CodeReaderTooSlow)
 	default:
 		d.resetSubscription(transport.CodeNoRoute)
+	}
+}
+
+// describeEnd writes what precedes a plain FIN.
+func (d *downstream) describeEnd() {
+	isCompleted := d.end.reason == media.EndCompleted
+	if d.isLite06() {
+		if isCompleted || !d.hasOK {
+			d.stream.Write(v1.AppendSubscribeEnd(nil, min(d.output.endSequence, v1.MaxVarint)))
+		}
+		return
+	}
+	if !d.hasOK {
+		d.sendOK(0, nil)
+	}
+	if isCompleted && d.isBounded() {
+		d.reportAbsentGroups(makeOpenRange(max(d.output.endSequence, max(d.options.StartGroup, 1)-1))[0])
 	}
 }
 

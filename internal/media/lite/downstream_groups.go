@@ -14,8 +14,11 @@ const eventOverheadBytes = 8
 
 // groupOutput is the state of a downstream's group streams.
 type groupOutput struct {
-	log    media.LogID
-	groups []outgoingGroup // Those that the transport has not taken entirely.
+	log         media.LogID
+	start       media.Position // That of the viewer, if it has one.
+	statedStart uint64         // The start group option of SUBSCRIBE_OK.
+	encoder     frameEncoder
+	groups      []outgoingGroup // Those that the transport has not taken entirely.
 	// firstSequence is the lowest sequence that was sent, and endSequence the highest plus 1.
 	firstSequence, endSequence uint64
 	// sequenceOffset is added to the log's group numbers. A subscriber discards a group whose number it has had.
@@ -31,6 +34,7 @@ type outgoingGroup struct {
 	stream     Stream
 	sequence   uint64
 	nextIndex  uint64
+	timestamp  int64
 	isFinished bool
 }
 
@@ -79,6 +83,7 @@ func (d *downstream) switchLog(start *media.Event) {
 		d.session.beginDelivery(d.track, start.Log)
 		out.log, out.mayBeRenumbered = start.Log, out.log != 0 && start.Range.Start.Group == 0
 	}
+	out.encoder.switchLog(d.session, feedKey{d.track, d.publication.ID}, start.Info.Properties)
 	if out.isOrdered = start.Info.Properties.IsOrdered; out.isOrdered {
 		d.flow.SetPreferences(d.getPreferences())
 	}
@@ -101,10 +106,10 @@ func (d *downstream) writeObject(event *media.Event) {
 		index--
 	}
 	if index < 0 {
-		if position.Index > 0 || event.MayBeRepeated && sequence < out.endSequence || sequence > v1.MaxVarint {
+		if position.Index > 0 && position != out.start || event.MayBeRepeated && sequence < out.endSequence || sequence > v1.MaxVarint {
 			return
 		}
-		index = d.openGroup(sequence)
+		index = d.openGroup(sequence, position.Index)
 	}
 	g := &out.groups[index]
 	if position.Index != g.nextIndex {
@@ -115,13 +120,13 @@ func (d *downstream) writeObject(event *media.Event) {
 		return
 	}
 	g.nextIndex, out.writeTime = g.nextIndex+1, d.getTime()
-	prefix := v1.AppendVarint(d.session.adapter.scratch[:0], uint64(len(payload)))
+	prefix := out.encoder.encodePrefix(d.session, event.Object, &g.timestamp)
 	if d.report == nil || !d.report.recordFrame(position, len(prefix)+len(payload)) {
 		g.stream.WriteFrame(prefix, payload)
 	}
 }
 
-func (d *downstream) openGroup(sequence uint64) (index int) {
+func (d *downstream) openGroup(sequence, startFrame uint64) (index int) {
 	out := &d.output
 	if !d.hasOK || !d.hasStart && d.isBounded() {
 		d.sendOK(sequence+1, nil)
@@ -130,13 +135,15 @@ func (d *downstream) openGroup(sequence uint64) (index int) {
 		out.firstSequence = sequence
 	}
 	out.endSequence = max(out.endSequence, sequence+1)
-	out.groups = append(out.groups, outgoingGroup{stream: d.session.openGroup(d.flow, d.id, sequence), sequence: sequence})
+	out.groups = append(out.groups, outgoingGroup{
+		stream: d.session.openGroup(d.flow, v1.Group{SubscribeID: d.id, Sequence: sequence, StartFrame: startFrame}), sequence: sequence, nextIndex: startFrame,
+	})
 	return len(out.groups) - 1
 }
 
-func (s *Session) openGroup(flow Flow, subscribeID, sequence uint64) Stream {
-	stream := flow.OpenGroup(sequence)
-	stream.Write(v1.AppendGroup(append(s.adapter.scratch[:0], v1.StreamGroup), v1.Group{SubscribeID: subscribeID, Sequence: sequence}))
+func (s *Session) openGroup(flow Flow, header v1.Group) Stream {
+	stream := flow.OpenGroup(header.Sequence)
+	stream.Write(s.config.Version.AppendGroup(append(s.adapter.scratch[:0], v1.StreamGroup), header))
 	return stream
 }
 
@@ -159,21 +166,28 @@ func (d *downstream) finishGroups(empty media.Range, isAbandoned bool) {
 }
 
 func (d *downstream) cancelGroups(cancelled media.Range, code transport.ErrorCode) {
+	var sequences []uint64
 	d.output.groups = slices.DeleteFunc(d.output.groups, func(g outgoingGroup) bool {
 		isCancelled := d.output.isOpenIn(g, cancelled)
 		if isCancelled {
 			g.stream.Reset(d.session.encodeCode(code))
+			sequences = append(sequences, g.sequence)
 		}
 		return isCancelled
 	})
+	for _, sequence := range sequences { // A reset can discard the header of a stream.
+		d.reportDroppedGroups(sequence, sequence+1)
+	}
 }
 
 // HandleWriteEnd implements FlowHandler.
 func (d *downstream) HandleWriteEnd(stream Stream, err error) {
 	out := &d.output
 	index := slices.IndexFunc(out.groups, func(g outgoingGroup) bool { return g.stream == stream })
-	if d.report != nil && err == nil {
-		d.report.recordSentGroup(out.groups[index].sequence)
+	if sequence := out.groups[index].sequence; err != nil {
+		d.reportDroppedGroups(sequence, sequence+1)
+	} else if d.report != nil {
+		d.report.recordSentGroup(sequence)
 	}
 	if out.groups, out.writeTime = slices.Delete(out.groups, index, index+1), d.getTime(); d.end.hasResult {
 		d.reviewEnd()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
 const (
@@ -41,6 +42,7 @@ type feed struct {
 	active *upstream
 	// attempt and tunnelAttempt replace active once they are accepted. Each may be nil.
 	attempt, tunnelAttempt *upstream
+	fetches                []*groupReader
 	retry                  retryState
 	ending                 endingState
 }
@@ -126,7 +128,7 @@ func (f *feed) reviewEvictedRanges() {
 	newestGroup := media.Range{Start: head.GetGroupStart(), End: head.GetNextGroup()}
 	var refetched media.RangeSet
 	switch u := f.active; {
-	case u == nil || u.tunnel != nil:
+	case u == nil || u.tunnel != nil || f.canFetch():
 		refetched = evicted
 	case !evicted.Overlaps(newestGroup) || f.log.dataTime > f.request.time || f.log.newestGroupBytes > media.DefaultMaxLogBytes && head.Index > 1:
 	case f.getTime()-f.log.dataTime < pauseDuration:
@@ -161,7 +163,7 @@ func (f *feed) cancelRequest(cancel media.Cancel) {
 func (f *feed) reviewFeed() {
 	for _, review := range [...]func(*feed){
 		(*feed).reviewDemand, (*feed).reviewEvictedRanges, (*feed).reviewAttempts, (*feed).reviewActive,
-		(*feed).reviewQueries, (*feed).reviewRetry, (*feed).scheduleReview,
+		(*feed).reviewQueries, (*feed).reviewFetches, (*feed).reviewRetry, (*feed).scheduleReview,
 	} {
 		if !f.isClosed {
 			review(f)
@@ -236,7 +238,9 @@ func (f *feed) closeFeed() {
 	} else {
 		f.active.closeUpstream(f.log.info.HasEnded || cancel != nil && (cancel.Linger == 0 || cancel.IsDisplaced))
 	}
-	f.closeAttempts()
+	for f.closeAttempts(); len(f.fetches) > 0; {
+		f.fetches[0].failGroup(transport.CodeCancelled)
+	}
 	f.removeQueries(func(*pendingQuery) bool { return true })
 	delete(s.requestedFeeds, f.request.id)
 	if s.feeds[key] = slices.DeleteFunc(s.feeds[key], func(other *feed) bool { return other == f }); len(s.feeds[key]) == 0 {

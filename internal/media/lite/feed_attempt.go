@@ -43,7 +43,7 @@ func (f *feed) closeAttempts() {
 func (f *feed) needsAttempt() bool {
 	switch u := f.active; {
 	case u == nil:
-		return len(f.request.pending) > 0 || f.findOpeningQuery() != nil
+		return len(f.request.pending) > 0 && !f.needsOnlyFetches() || f.findOpeningQuery() != nil
 	case u.isPlain():
 		return false
 	default:
@@ -90,6 +90,7 @@ func (f *feed) reviewAttempts() {
 	now, tunnel, u := f.getTime(), f.tunnelAttempt, f.attempt
 	tunnel.checkStreamCredit()
 	u.checkStreamCredit()
+	u.acceptIdleTrack()
 	switch {
 	case tunnel == nil:
 	case tunnel.tunnel.isAnswered():
@@ -155,6 +156,9 @@ func (f *feed) acceptUpstream(u *upstream) {
 	info := media.LogInfo{Publications: []media.Publication{f.publication}}
 	if info.ID, info.FirstGroup = id, max(u.options.StartGroup, 1)-1; id == 0 {
 		info.ID = media.LogID(minUnverifiedLogID + f.session.host.GetRandomNumber()%minUnverifiedLogID)
+	}
+	if u.track != nil {
+		u.describeTrack(&info)
 	}
 	u.served = makeOpenRange(info.FirstGroup)
 	if u.report != nil {

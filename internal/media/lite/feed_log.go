@@ -63,6 +63,12 @@ func (f *feed) emitRecord(record media.Record) error {
 	return s.neighbor.HandleRecord(r.id, record)
 }
 
+func (f *feed) emitObject(position media.Position, object *media.Object) {
+	if !f.log.covered.Contains(position) {
+		_ = f.emitRecord(media.MakeObjectRecord(position, object)) // It is valid.
+	}
+}
+
 // emitEmpty states that empty has no objects. reason is media.EndFailed for the rest of an abandoned group, and otherwise 0.
 func (f *feed) emitEmpty(empty media.Range, reason media.EndReason, isAssumed bool) {
 	if !f.log.covered.Covers(empty) {
@@ -122,7 +128,7 @@ func (f *feed) reviewGaps() {
 	if u.report != nil && !f.log.info.IsUnverified {
 		timeout = media.Retention
 	}
-	if u.isPlain() && u.isActive && !u.servesRanges(f.request.pending) {
+	if u.isPlain() && u.isActive && !f.canFetch() && !u.servesRanges(f.request.pending) {
 		f.reportUnserved()
 	}
 	if mark := u.gapMark; mark.time != 0 && now-mark.time >= timeout && u.err == nil {

@@ -11,7 +11,7 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// groupReader is an incoming group stream.
+// groupReader is an incoming group stream, or the answer to a FETCH.
 type groupReader struct {
 	upstream *upstream
 	stream   Stream
@@ -19,6 +19,8 @@ type groupReader struct {
 	// content is the first frame of a tunnel's group, or 0.
 	content                   byte
 	hasPartialFrame, isClosed bool
+	isFetch                   bool
+	timestamp                 int64 // That of its previous frame.
 }
 
 // confirmGroup lets the stream be read once it is known to belong to the publication.
@@ -79,6 +81,13 @@ func (r *groupReader) readGroup() {
 // parseFrame passes on the FRAME at the start of data, and returns its size, or 0 if it is incomplete.
 func (r *groupReader) parseFrame(data []byte) (byteCount int) {
 	f := r.upstream.feed
+	hasTimestamp, delta, deltaBytes := f.session.config.Version != v1.Lite04, int64(0), 0
+	if hasTimestamp {
+		if delta, deltaBytes, _ = v1.ParseTimestampDelta(data); deltaBytes == 0 {
+			return 0
+		}
+		data = data[deltaBytes:]
+	}
 	if payloadBytes, _, _ := v1.ParseVarint(data); payloadBytes > media.MaxObjectBytes {
 		if notify := f.session.config.OnOversizedFrame; notify != nil {
 			notify(f.track, payloadBytes, media.MaxObjectBytes)
@@ -92,14 +101,13 @@ func (r *groupReader) parseFrame(data []byte) (byteCount int) {
 	if err != nil {
 		return 0
 	}
-	if !f.log.covered.Contains(r.next) {
-		_ = f.emitRecord(media.MakeObjectRecord(r.next, &media.Object{Payload: bytes.Clone(payload)})) // It is valid.
-	}
+	r.timestamp += delta
+	f.emitObject(r.next, &media.Object{Payload: bytes.Clone(payload), Timestamp: r.timestamp, HasTimestamp: hasTimestamp})
 	if report := r.upstream.report; report != nil {
 		report.recordFrame(f, r.next, byteCount)
 	}
 	r.next.Index++
-	return byteCount
+	return deltaBytes + byteCount
 }
 
 func (r *groupReader) setPartialFrame(hasPartialFrame bool) {
@@ -137,6 +145,8 @@ func (r *groupReader) failGroup(code transport.ErrorCode) {
 	switch {
 	case u.tunnel != nil:
 		u.handleTunnelLoss()
+	case r.isFetch:
+		f.reportUnavailable(r.getRest(), message)
 	case !u.isActive, f.isFromPublisher() && code == transport.CodeNoRoute: // After its session, a publisher can continue the group elsewhere.
 	case f.isFromPublisher() && u.isPlain() && !isLoss:
 		f.emitEmpty(r.getRest(), media.EndFailed, true)
@@ -163,5 +173,10 @@ func (r *groupReader) closeReader(code transport.ErrorCode) {
 	r.setPartialFrame(false)
 	r.isClosed = true
 	r.stream.CancelRead(u.feed.session.encodeCode(code))
-	u.readers = slices.DeleteFunc(u.readers, func(other *groupReader) bool { return other == r })
+	readers := &u.readers
+	if r.isFetch {
+		readers = &u.feed.fetches
+		r.stream.Reset(code)
+	}
+	*readers = slices.DeleteFunc(*readers, func(other *groupReader) bool { return other == r })
 }

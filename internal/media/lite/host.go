@@ -9,6 +9,8 @@
 //
 // A feed copies one log from the remote side, through successive upstream subscriptions.
 // A downstream serves one subscription of the remote side from a media.Viewer.
+//
+// moq-lite-06 is the plain dialect in another encoding. What it adds is in track_query.go, upstream_track.go, timestamps.go and *fetch*.go.
 package lite
 
 import (
@@ -18,6 +20,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // Host is the transport session and the clock of a Session. No method blocks or calls back before it has returned.
@@ -62,6 +65,8 @@ type Stream interface {
 type Flow interface {
 	SetPreferences(preferences media.Preferences)
 	OpenGroup(sequence uint64) Stream
+	// AdoptStream schedules the output of a fetch stream as that of a group.
+	AdoptStream(stream Stream)
 	// RequestTurn asks for one call of FlowHandler.HandleTurn.
 	RequestTurn()
 	// Close resets the flow's streams. No handler is called afterwards.
@@ -147,6 +152,12 @@ type Served struct {
 	ActiveNumber, HopID uint64
 }
 
+// Continues reports whether s is another publication of the run of previous, so that its publisher has moved.
+func (s Served) Continues(previous Served) bool {
+	id, previousID := s.Publication.ID, previous.Publication.ID
+	return id > previousID && s.Run.Continues(previous.Run) || id < previousID && previous.Run.Continues(s.Run)
+}
+
 // Directory is what a Session knows of announcements.
 type Directory interface {
 	// FindServed returns the publication that a relay announces, or a client's own.
@@ -161,6 +172,10 @@ type Directory interface {
 type Config struct {
 	Remote    Remote
 	Directory Directory
+	// Version is v1.Lite04 unless Remote is RemoteClient.
+	Version v1.Version
+	// ClockOffset is the Unix time at which Host.GetTime was 0. A version with timestamps needs it.
+	ClockOffset time.Duration
 	// Root is the path that the names in this side's SUBSCRIBEs are relative to. Those passed to HandleSubscribe are absolute.
 	Root string
 	// FirstSubscribeID is the lowest subscribe ID to use. Lower IDs are the caller's.

@@ -85,7 +85,7 @@ func (f *feed) awaitPause() bool {
 	switch {
 	case len(u.readers) > 0 && u.hasFIN() && f.isLive(): // Another implementation may never end its last group.
 		duration = maxLatency
-	case hasGap && u.gapMark.time != 0:
+	case hasGap && u.gapMark.time != 0, u.lacksLastGroup():
 		duration = gapTimeout
 	}
 	switch {
@@ -138,7 +138,7 @@ func (f *feed) finishPlainLog(isTailUnknown bool) {
 	mayLackLastGroup := !f.isFromPublisher() && discardTime > u.requestTime && u.newestGroupTime < discardTime+gapTimeout
 	switch {
 	case u.isActive || f.log.isEmpty() && f.log.info.IsUnverified:
-		f.endLog(reason, code, isTailUnknown || mayLackLastGroup)
+		f.endLog(reason, code, isTailUnknown || mayLackLastGroup || u.lacksLastGroup())
 	case f.log.info.ID == 0 && (f.session.config.Remote != RemotePeer || f.getTime()-f.startTime >= timing.Retention):
 		f.refuseQueries(media.Refusal{IsAbsent: true})
 		f.closeFeed()

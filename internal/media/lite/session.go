@@ -49,7 +49,19 @@ func (a *Adapter) HandleRouteChange(broadcast string) {
 	a.broadcasts[broadcast].visitTransfers(transfer.handleRouteChange)
 }
 
-// Session is the media state of one moq-lite-04 session.
+// routeObserver is the transfer of Adapter.Observe.
+type routeObserver func()
+
+func (onChange routeObserver) handleRouteChange() { onChange() }
+func (routeObserver) handleSessionEnd(bool)       {}
+
+// Observe calls onChange at each HandleRouteChange of broadcast, until cancel is called.
+func (a *Adapter) Observe(broadcast string, onChange func()) (cancel func()) {
+	number := a.addTransfer(broadcast, routeObserver(onChange))
+	return func() { a.removeTransfer(broadcast, number) }
+}
+
+// Session is the media state of one moq-lite session.
 type Session struct {
 	adapter   *Adapter
 	host      Host
@@ -75,6 +87,10 @@ type Session struct {
 	sharedResponders  map[sharedKey]*tunnelResponder
 	failedTracks      map[feedKey]transport.ErrorCode
 	deliveries        map[media.LogID]delivery
+
+	// answeredQueries wait for their subscriptions. statedTimescales are those of the latest TRACK_INFOs, which a client keeps.
+	answeredQueries  map[media.Track]*trackQuery
+	statedTimescales map[feedKey]uint64
 }
 
 // AddSession adds a neighbor to the node.
@@ -112,7 +128,7 @@ func (s *Session) HandleSubscribe(stream Stream, request v1.Subscribe) {
 
 // HandleGroup takes over a group stream after its header.
 func (s *Session) HandleGroup(stream Stream, header v1.Group) {
-	if u := s.upstreams[header.SubscribeID]; u != nil {
+	if u := s.upstreams[header.SubscribeID]; u != nil && header.StartFrame == 0 { // No subscription asks for a partial group.
 		u.addGroup(stream, header.Sequence)
 	} else {
 		stream.Reset(transport.CodeCancelled)
@@ -144,18 +160,26 @@ func (s *Session) mayBeForeignRelay() bool {
 
 // addTransfer returns the argument for removeTransfer.
 func (s *Session) addTransfer(broadcast string, added transfer) (number uint64) {
-	a := s.adapter
+	number = s.adapter.addTransfer(broadcast, added)
+	s.transfers[number] = added
+	return number
+}
+
+func (a *Adapter) addTransfer(broadcast string, added transfer) (number uint64) {
 	if a.broadcasts[broadcast] == nil {
 		a.broadcasts[broadcast] = transferSet{}
 	}
 	a.transferCount++
-	a.broadcasts[broadcast][a.transferCount], s.transfers[a.transferCount] = added, added
+	a.broadcasts[broadcast][a.transferCount] = added
 	return a.transferCount
 }
 
 func (s *Session) removeTransfer(broadcast string, number uint64) {
-	a := s.adapter
 	delete(s.transfers, number)
+	s.adapter.removeTransfer(broadcast, number)
+}
+
+func (a *Adapter) removeTransfer(broadcast string, number uint64) {
 	if delete(a.broadcasts[broadcast], number); len(a.broadcasts[broadcast]) == 0 {
 		delete(a.broadcasts, broadcast)
 	}

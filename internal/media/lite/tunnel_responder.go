@@ -135,7 +135,7 @@ func (r *tunnelResponder) readUpdates() {
 }
 
 func (r *tunnelResponder) openStream(content byte) Stream {
-	stream := r.session.openGroup(r.flow, r.id, r.nextSequence)
+	stream := r.session.openGroup(r.flow, v1.Group{SubscribeID: r.id, Sequence: r.nextSequence})
 	stream.Write([]byte{1, content})
 	r.nextSequence, r.streamCount = r.nextSequence+1, r.streamCount+1
 	return stream

@@ -34,10 +34,12 @@ type upstream struct {
 	// At most one of report and tunnel is set.
 	report *receivedReport
 	tunnel *tunnelState
+	track  *upstreamTrack // Nil in moq-lite-04.
 
 	hasOK, isConfirmed bool
 	isAfterEnd         bool // The publication had ended at the request.
 	isActive           bool // Its groups are passed on.
+	hasDatagrams       bool
 	isSuperseded       bool // Its further groups would be those of another publication.
 
 	served     media.RangeSet // The positions that it delivers.
@@ -57,7 +59,11 @@ func (f *feed) openUpstream() *upstream {
 		Priority: f.request.priority, Ordered: f.session.config.Remote == RemoteRelay,
 		MaxLatencyMilliseconds: requestedLatencyMilliseconds, StartGroup: f.getStartGroup(),
 	}}
-	f.requestReport(&request.Options)
+	if f.session.config.Version == v1.Lite04 {
+		f.requestReport(&request.Options)
+	} else if request.Options.StartGroup == 0 {
+		request.Options.MaxLatencyMilliseconds = initialMaxAgeMilliseconds
+	}
 	u := f.sendSubscribe(request)
 	if u.stream != nil {
 		u.guard.ConfirmSubscription()
@@ -76,8 +82,12 @@ func (f *feed) sendSubscribe(request v1.Subscribe) *upstream {
 	u.id, u.guard, u.stream = s.takeSubscribeID(), guard, s.host.OpenStream()
 	s.upstreams[u.id], request.ID = u, u.id
 	request.Broadcast, _ = v1.CutPrefix(request.Broadcast, s.config.Root)
-	s.host.SetReader(u.stream, u.readResponses)
-	u.stream.Write(v1.AppendSubscribe([]byte{v1.StreamSubscribe}, request))
+	if s.config.Version == v1.Lite04 {
+		s.host.SetReader(u.stream, u.readResponses)
+	} else {
+		u.requestTrack()
+	}
+	u.stream.Write(s.config.Version.AppendSubscribe([]byte{v1.StreamSubscribe}, request))
 	return u
 }
 
@@ -108,7 +118,8 @@ func (u *upstream) continuesLog() bool {
 
 // checkStreamCredit fails a subscription that has waited for a stream for too long. u may be nil.
 func (u *upstream) checkStreamCredit() {
-	if u != nil && u.err == nil && u.feed.getTime()-u.requestTime >= streamCreditTimeout && u.stream.IsWaitingForCredit() {
+	if u != nil && u.err == nil && u.feed.getTime()-u.requestTime >= streamCreditTimeout &&
+		(u.stream.IsWaitingForCredit() || u.track != nil && u.track.stream.IsWaitingForCredit()) {
 		u.err = errStreamLimit
 	}
 }
@@ -144,7 +155,7 @@ func (u *upstream) readResponses() {
 	data, readErr := u.stream.Peek()
 	var response v1.SubscribeResponse
 	for u.err == nil {
-		byteCount, err := v1.ParseSubscribeResponse(data, &response)
+		byteCount, err := u.feed.session.config.Version.ParseSubscribeResponse(data, &response)
 		if errors.Is(err, v1.ErrIncomplete) {
 			break
 		} else if err != nil {
@@ -164,6 +175,8 @@ func (u *upstream) readResponses() {
 // applyResponse ignores what follows SUBSCRIBE_OK outside a delivery report. A dropped group is a gap like any other.
 func (u *upstream) applyResponse(response v1.SubscribeResponse) error {
 	switch {
+	case u.track != nil:
+		return u.applyTrackResponse(response)
 	case u.report != nil && response.Type == v1.ResponseDrop:
 		return u.applyReport(response.Drop)
 	case u.hasOK || u.tunnel != nil:
@@ -179,35 +192,30 @@ func (u *upstream) updatePriority(priority uint8) {
 		return
 	}
 	u.options.Priority = priority
+	u.sendUpdate()
+}
+
+func (u *upstream) sendUpdate() {
 	update := v1.Options{
-		Priority: priority, Ordered: u.feed.session.config.Remote == RemoteRelay,
+		Priority: u.options.Priority, Ordered: u.feed.session.config.Remote == RemoteRelay,
 		MaxLatencyMilliseconds: requestedLatencyMilliseconds, StartGroup: u.options.StartGroup,
 	}
-	u.stream.Write(v1.AppendSubscribeUpdate(nil, update))
+	if u.track != nil {
+		update.MaxLatencyMilliseconds, update.StartGroup = u.options.MaxLatencyMilliseconds, max(u.options.StartGroup, u.track.startGroup)
+	}
+	u.stream.Write(u.feed.session.config.Version.AppendSubscribeUpdate(nil, update))
 }
 
 func (u *upstream) addGroup(stream Stream, sequence uint64) {
 	f := u.feed
 	if u.isActive && u.isPlain() && u.sequences.Contains(media.Position{Group: sequence}) {
-		stream.Reset(transport.CodeDuplicate)
-		f.abandonLog() // The source has reused a number, so it has begun another log.
+		if stream.Reset(transport.CodeDuplicate); !u.hasDatagrams { // A datagram may also have a stream.
+			f.abandonLog() // The source has reused a number, so it has begun another log.
+		}
 		return
 	}
-	u.sequences.Add(makeGroupRange(sequence, sequence))
-	u.sequences, f.log.dataTime = keepNewestRanges(u.sequences), f.getTime()
-	if u.groupCount++; u.groupCount == 1 || sequence < u.firstSequence {
-		u.firstSequence = sequence
-	}
-	if sequence >= u.endSequence {
-		u.endSequence, u.newestGroupTime = sequence+1, f.getTime()
-	} else if sequence < u.gapMark.endSequence {
-		u.gapMark.time = f.getTime() // A backlog is arriving.
-	}
+	u.recordGroup(sequence)
 	reader := &groupReader{upstream: u, stream: stream, next: media.Position{Group: sequence}}
-	if f.log.assumed.Contains(reader.next) && u.tunnel == nil {
-		f.log.assumed.Remove(reader.getRest())
-		f.log.covered.Remove(reader.getRest())
-	}
 	if u.readers = append(u.readers, reader); len(u.readers) > maxOpenGroupCount {
 		reader.failGroup(transport.CodeReaderTooSlow)
 		return
@@ -221,6 +229,25 @@ func (u *upstream) addGroup(stream Stream, sequence uint64) {
 	f.reviewFeed()
 }
 
+// recordGroup follows the first bytes of a group.
+func (u *upstream) recordGroup(sequence uint64) {
+	f, group := u.feed, makeGroupRange(sequence, sequence)
+	u.sequences.Add(group)
+	u.sequences, f.log.dataTime = keepNewestRanges(u.sequences), f.getTime()
+	if u.groupCount++; u.groupCount == 1 || sequence < u.firstSequence {
+		u.firstSequence = sequence
+	}
+	if sequence >= u.endSequence {
+		u.endSequence, u.newestGroupTime = sequence+1, f.getTime()
+	} else if sequence < u.gapMark.endSequence {
+		u.gapMark.time = f.getTime() // A backlog is arriving.
+	}
+	if f.log.assumed.Contains(group.Start) && u.tunnel == nil {
+		f.log.assumed.Remove(group)
+		f.log.covered.Remove(group)
+	}
+}
+
 // closeUpstream ends the subscription: with FIN if no viewer will resume it, and otherwise with a reset. u may be nil.
 func (u *upstream) closeUpstream(isDeparture bool) {
 	if u == nil || u.stream == nil || u.feed.session.upstreams[u.id] != u {
@@ -229,6 +256,8 @@ func (u *upstream) closeUpstream(isDeparture bool) {
 	delete(u.feed.session.upstreams, u.id)
 	if u.guard.Close(); u.tunnel != nil {
 		u.tunnel.joined.closeUpstream(false)
+	} else if u.track != nil {
+		u.track.stream.Reset(transport.CodeCancelled)
 	}
 	for len(u.readers) > 0 {
 		u.readers[len(u.readers)-1].closeReader(transport.CodeCancelled)

@@ -3,6 +3,7 @@ package litedriver
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/media"
@@ -26,8 +27,9 @@ type Protocol struct{ *lite.Session }
 
 // New must be called on the loop, as the newProtocol of Loop.Attach is.
 func New(adapter *lite.Adapter, session *driver.Session, config Config) Protocol {
-	h := &host{session: session, link: config.ExternalLink, root: config.Root, remote: config.Remote}
+	h := &host{session: session, link: config.ExternalLink, root: config.Root, remote: config.Remote, version: config.Version}
 	h.needsScriptProbe = config.IsWebTransport || config.Remote == lite.RemoteExternal
+	config.ClockOffset = time.Duration(time.Now().UnixNano()) - h.GetTime()
 	return Protocol{adapter.AddSession(h, config.Config)}
 }
 
@@ -47,6 +49,7 @@ type host struct {
 	link             ExternalLink
 	root             string
 	remote           lite.Remote
+	version          v1.Version
 	needsScriptProbe bool
 	// confirmations and probes share round trips among the subscriptions of the session.
 	confirmations, probes batchedWait
@@ -99,6 +102,8 @@ func (f *flow) SetPreferences(preferences media.Preferences) {
 }
 
 func (f *flow) OpenGroup(sequence uint64) lite.Stream { return f.Flow.OpenGroup(sequence, f) }
+
+func (f *flow) AdoptStream(stream lite.Stream) { f.Flow.AdoptStream(stream.(*driver.Stream), 0, f) }
 
 func (f *flow) HandleWriteEnd(stream *driver.Stream, err error) {
 	f.handler.HandleWriteEnd(stream, err)

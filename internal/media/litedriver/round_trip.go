@@ -96,7 +96,7 @@ func (h *host) probeScript(ctx context.Context, broadcast string) {
 	defer transport.ResetStream(stream, transport.CodeCancelled)
 	defer context.AfterFunc(ctx, func() { transport.ResetStream(stream, transport.CodeCancelled) })()
 	prefix, _ := v1.CutPrefix(broadcast, h.root)
-	_, _ = stream.Write(v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{Prefix: prefix}))
+	_, _ = stream.Write(h.version.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{Prefix: prefix}))
 	_ = stream.Close() // A publisher that has ended the broadcast answers only this FIN.
 	_, _ = stream.Read(make([]byte, 1))
 }

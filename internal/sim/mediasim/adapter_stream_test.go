@@ -145,6 +145,7 @@ type flow struct {
 }
 
 func (*flow) SetPreferences(media.Preferences) {}
+func (*flow) AdoptStream(lite.Stream)          { panic("the simulation has no FETCH") }
 func (f *flow) RequestTurn()                   { f.takeTurn() }
 
 func (f *flow) OpenGroup(uint64) lite.Stream {

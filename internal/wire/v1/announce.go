@@ -45,12 +45,21 @@ const (
 
 // AppendAnnounce appends an ANNOUNCE. hops has at most MaxHopCount IDs.
 func AppendAnnounce(buffer []byte, active bool, suffix []byte, hops []uint64) []byte {
-	bodyBytes := 1 + quicvarint.Len(uint64(len(suffix))) + len(suffix) + 1
-	for _, hop := range hops {
-		bodyBytes += quicvarint.Len(hop)
-	}
+	bodyBytes := 1 + quicvarint.Len(uint64(len(suffix))) + len(suffix) + countHopBytes(hops)
 	buffer = appendBool(AppendVarint(buffer, uint64(bodyBytes)), active)
-	buffer = append(appendString(buffer, suffix), byte(len(hops)))
+	return appendHopList(appendString(buffer, suffix), hops)
+}
+
+func countHopBytes(hops []uint64) int {
+	byteCount := 1
+	for _, hop := range hops {
+		byteCount += quicvarint.Len(hop)
+	}
+	return byteCount
+}
+
+func appendHopList(buffer []byte, hops []uint64) []byte {
+	buffer = append(buffer, byte(len(hops)))
 	for _, hop := range hops {
 		if hop >= minEightByteVarint {
 			buffer = binary.BigEndian.AppendUint64(buffer, hop|eightByteVarintTag)
@@ -70,9 +79,15 @@ func ParseAnnounce(buffer []byte, message *Announce) (byteCount int, err error) 
 	}
 	message.Active = d.readBool("status")
 	message.Suffix = d.readPath("suffix", &message.scratch)
+	d.readHopList(message)
+	return d.getResult()
+}
+
+func (d *decoder) readHopList(message *Announce) {
 	hopCount := d.readVarint("hop count")
 	if hopCount > MaxHopCount {
-		return 0, fmt.Errorf("%w: hop count %d exceeds %d", ErrMalformed, hopCount, MaxHopCount)
+		d.setMalformed("hop count", fmt.Sprintf("%d exceeds %d", hopCount, MaxHopCount))
+		return
 	}
 	message.Hops = message.Hops[:0]
 	for range hopCount {
@@ -83,5 +98,4 @@ func ParseAnnounce(buffer []byte, message *Announce) (byteCount int, err error) 
 			message.Hops = append(message.Hops, d.readVarint("hop ID"))
 		}
 	}
-	return d.getResult()
 }

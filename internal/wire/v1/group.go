@@ -4,20 +4,17 @@ package v1
 type Group struct {
 	SubscribeID uint64
 	Sequence    uint64
+	StartFrame  uint64 // Only in Lite06.
 }
 
 // AppendGroup appends a GROUP, without the stream type.
 func AppendGroup(buffer []byte, message Group) []byte {
-	buffer, bodyOffset := beginMessage(buffer)
-	return finishMessage(AppendVarint(AppendVarint(buffer, message.SubscribeID), message.Sequence), bodyOffset)
+	return Lite04.AppendGroup(buffer, message)
 }
 
 // ParseGroup decodes a GROUP.
 func ParseGroup(buffer []byte, message *Group) (byteCount int, err error) {
-	var d decoder
-	d.startMessage(buffer)
-	*message = Group{SubscribeID: d.readVarint("subscribe ID"), Sequence: d.readVarint("group sequence")}
-	return d.getResult()
+	return Lite04.ParseGroup(buffer, message)
 }
 
 // AppendFrame appends a FRAME.

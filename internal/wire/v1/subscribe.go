@@ -1,7 +1,5 @@
 package v1
 
-import "fmt"
-
 // Options are a subscription's delivery options, and the whole of SUBSCRIBE_UPDATE.
 // The zero value asks for the newest group and all later ones.
 type Options struct {
@@ -10,6 +8,8 @@ type Options struct {
 	MaxLatencyMilliseconds uint64
 	StartGroup             uint64 // The first sequence number plus 1, or 0 for the newest group.
 	EndGroup               uint64 // The last sequence number plus 1, or 0 for no limit.
+	// Only Lite06 has the index of the first frame in the start group, and that of the last one in the end group plus 1, or 0.
+	StartFrame, EndFrame uint64
 }
 
 func appendOptions(buffer []byte, options Options) []byte {
@@ -38,37 +38,22 @@ type Subscribe struct {
 
 // AppendSubscribe appends a SUBSCRIBE, without the stream type.
 func AppendSubscribe(buffer []byte, message Subscribe) []byte {
-	buffer, bodyOffset := beginMessage(buffer)
-	buffer = appendString(AppendVarint(buffer, message.ID), message.Broadcast)
-	buffer = appendString(buffer, message.Track)
-	return finishMessage(appendOptions(buffer, message.Options), bodyOffset)
+	return Lite04.AppendSubscribe(buffer, message)
 }
 
 // ParseSubscribe decodes a SUBSCRIBE and normalizes its broadcast path.
 func ParseSubscribe(buffer []byte, message *Subscribe) (byteCount int, err error) {
-	var d decoder
-	d.startMessage(buffer)
-	*message = Subscribe{
-		ID:        d.readVarint("subscribe ID"),
-		Broadcast: d.readPathString("broadcast"),
-		Track:     d.readTrackName(),
-		Options:   d.readOptions(),
-	}
-	return d.getResult()
+	return Lite04.ParseSubscribe(buffer, message)
 }
 
 // AppendSubscribeUpdate appends a SUBSCRIBE_UPDATE.
 func AppendSubscribeUpdate(buffer []byte, options Options) []byte {
-	buffer, bodyOffset := beginMessage(buffer)
-	return finishMessage(appendOptions(buffer, options), bodyOffset)
+	return Lite04.AppendSubscribeUpdate(buffer, options)
 }
 
 // ParseSubscribeUpdate decodes a SUBSCRIBE_UPDATE.
 func ParseSubscribeUpdate(buffer []byte, options *Options) (byteCount int, err error) {
-	var d decoder
-	d.startMessage(buffer)
-	*options = d.readOptions()
-	return d.getResult()
+	return Lite04.ParseSubscribeUpdate(buffer, options)
 }
 
 // Types of a response on a subscribe stream. The type precedes the length prefix.
@@ -98,27 +83,5 @@ func AppendSubscribeOK(buffer []byte, options Options) []byte {
 
 // ParseSubscribeResponse decodes a SUBSCRIBE_OK or SUBSCRIBE_DROP, with its response type.
 func ParseSubscribeResponse(buffer []byte, message *SubscribeResponse) (byteCount int, err error) {
-	responseType, typeBytes, err := ParseVarint(buffer)
-	if err != nil {
-		return 0, err
-	}
-	*message = SubscribeResponse{Type: responseType}
-	var d decoder
-	d.startMessage(buffer[typeBytes:])
-	switch responseType {
-	case ResponseOK:
-		message.Options = d.readOptions()
-	case ResponseDrop:
-		message.Drop = SubscribeDrop{
-			FirstGroup: d.readVarint("first group"),
-			LastGroup:  d.readVarint("last group"),
-			ErrorCode:  d.readVarint("error code"),
-		}
-	default:
-		return 0, fmt.Errorf("%w: subscribe response type is %d, expected 0 or 1", ErrMalformed, responseType)
-	}
-	if byteCount, err = d.getResult(); err != nil {
-		return 0, err
-	}
-	return typeBytes + byteCount, nil
+	return Lite04.ParseSubscribeResponse(buffer, message)
 }

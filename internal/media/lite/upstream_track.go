@@ -1,0 +1,117 @@
+package lite
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+const (
+	// initialMaxAgeMilliseconds lasts until SUBSCRIBE_OK. In moq-lite-06 the maximum age also selects the start, so that
+	// of a cache would request all of the publisher's history. With 0, it would discard the groups of the first round trip.
+	initialMaxAgeMilliseconds = uint64(pauseDuration / time.Millisecond)
+	// maxStatedAge keeps a publisher's maximum age within the limits of the records between relays.
+	maxStatedAge = 365 * 24 * time.Hour
+)
+
+// upstreamTrack is what a subscription of moq-lite-06 learns beyond one of moq-lite-04.
+type upstreamTrack struct {
+	stream     Stream // That of TRACK.
+	properties media.TrackProperties
+	infoTime   timing.Time // When TRACK_INFO arrived, if properties.Timescale is set.
+	// startGroup is the start group option that SUBSCRIBE_OK has stated, or 0.
+	startGroup uint64
+	// endGroup is that of SUBSCRIBE_END, and droppedEnd follows the highest group of any SUBSCRIBE_DROP.
+	endGroup, droppedEnd uint64
+}
+
+// requestTrack accompanies SUBSCRIBE, whose responses are read after its answer.
+func (u *upstream) requestTrack() {
+	host := u.feed.session.host
+	u.track = &upstreamTrack{stream: host.OpenStream()}
+	host.SetReader(u.track.stream, u.readTrackInfo)
+	u.track.stream.Write(v1.AppendTrackRequest([]byte{v1.StreamTrack}, u.feed.makeTrackRequest()))
+}
+
+func (u *upstream) readTrackInfo() {
+	u.feed.session.takeMessages()
+	var info v1.TrackInfo
+	t := u.track
+	data, readErr := t.stream.Peek()
+	switch _, err := v1.ParseTrackInfo(data, &info); {
+	case err == nil:
+		maxAge := time.Duration(min(info.MaxAgeMilliseconds, uint64(maxStatedAge/time.Millisecond))) * time.Millisecond
+		t.properties, t.infoTime = media.TrackProperties{Timescale: info.Timescale, Priority: info.Priority, MaxAge: maxAge}, u.feed.getTime()
+		u.feed.session.host.SetReader(u.stream, u.readResponses)
+	case !errors.Is(err, v1.ErrIncomplete) || errors.Is(readErr, io.EOF):
+		u.err = cmp.Or(u.err, error(errMalformed))
+	case readErr != nil:
+		u.err = cmp.Or(u.err, readErr)
+	default:
+		return
+	}
+	t.stream.Finish()
+	t.stream.CancelRead(transport.CodeCancelled)
+	u.feed.reviewFeed()
+}
+
+// applyTrackResponse is applyResponse for moq-lite-06. A track that has ended without a group has no SUBSCRIBE_OK.
+func (u *upstream) applyTrackResponse(response v1.SubscribeResponse) error {
+	switch t := u.track; {
+	case response.Type == v1.ResponseDrop:
+		t.droppedEnd = max(t.droppedEnd, response.Drop.LastGroup+1)
+	case response.Type == v1.ResponseEnd:
+		t.endGroup = response.Options.EndGroup
+	case t.startGroup == 0:
+		t.startGroup, u.options.MaxLatencyMilliseconds = response.Options.StartGroup, requestedLatencyMilliseconds
+		u.sendUpdate()
+	}
+	if u.hasOK {
+		return nil
+	}
+	return u.applyOK(v1.Options{})
+}
+
+// acceptIdleTrack does without SUBSCRIBE_OK, which a publisher withholds until it has a group. u may be nil.
+func (u *upstream) acceptIdleTrack() {
+	if u != nil && u.track != nil && u.track.properties.Timescale != 0 && !u.hasOK && u.err == nil && u.feed.getTime()-u.track.infoTime >= reviewInterval {
+		u.err = u.applyOK(v1.Options{})
+	}
+}
+
+// describeTrack marks the log as partial, so that a request for an earlier group reaches the feed.
+func (u *upstream) describeTrack(info *media.LogInfo) {
+	if info.Properties = u.track.properties; u.options.StartGroup == 0 && u.track.startGroup > 0 {
+		info.FirstGroup, info.IsPartial = u.track.startGroup-1, true
+	}
+}
+
+// lacksLastGroup reports whether SUBSCRIBE_END is beyond all groups that have arrived or were dropped.
+func (u *upstream) lacksLastGroup() bool {
+	return u.track != nil && u.track.endGroup > max(u.endSequence, u.track.droppedEnd, max(u.options.StartGroup, 1)-1) && u.hasFIN()
+}
+
+// HandleDatagram takes a group of one frame. It is dropped like a lost one if it is malformed, repeated or precedes its log.
+func (s *Session) HandleDatagram(data []byte) {
+	var datagram v1.Datagram
+	if s.takeMessages(); v1.ParseDatagram(data, &datagram) != nil {
+		return
+	}
+	u, position := s.upstreams[datagram.SubscribeID], media.Position{Group: datagram.Sequence}
+	if u == nil || !u.isActive || u.sequences.Contains(position) {
+		return
+	}
+	u.recordGroup(position.Group)
+	object := &media.Object{Payload: bytes.Clone(datagram.Payload), Timestamp: int64(datagram.Timestamp), HasTimestamp: true}
+	u.feed.emitObject(position, object)
+	u.feed.emitEmpty(media.Range{Start: position.GetNextIndex(), End: position.GetNextGroup()}, 0, false)
+	u.hasDatagrams = true
+	u.feed.reviewFeed()
+}

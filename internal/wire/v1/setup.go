@@ -1,0 +1,63 @@
+package v1
+
+import "fmt"
+
+const (
+	parameterProbe = 1
+	parameterPath  = 2
+	parameterHop   = 5
+	// ProbeLevelReport says that the sender answers a probe stream, and does not pad.
+	ProbeLevelReport = 1
+)
+
+// Setup is the SETUP of Lite06, without the parameters that a relay ignores: the role and the cost.
+type Setup struct {
+	ProbeLevel uint64
+	Target     string // The path and the query of the URL, on raw QUIC.
+	HopID      uint64 // 0 for none.
+}
+
+// AppendSetup appends a SETUP, without the stream type.
+func AppendSetup(buffer []byte, message Setup) []byte {
+	buffer, bodyOffset := beginMessage(buffer)
+	buffer = appendIntegerMessage(append(buffer, 2, parameterProbe), message.ProbeLevel)
+	if buffer = appendIntegerMessage(append(buffer, parameterHop), message.HopID); message.Target != "" {
+		buffer[bodyOffset]++
+		buffer = appendString(append(buffer, parameterPath), message.Target)
+	}
+	return finishMessage(buffer, bodyOffset)
+}
+
+// ParseSetup decodes a SETUP.
+func ParseSetup(buffer []byte, message *Setup) (byteCount int, err error) {
+	var d decoder
+	d.startMessage(buffer)
+	*message = Setup{}
+	seenIDs := map[uint64]bool{}
+	for count := d.readVarint("parameter count"); count > 0 && d.err == nil; count-- {
+		id := d.readVarint("parameter ID")
+		if seenIDs[id] {
+			d.setMalformed(fmt.Sprintf("parameter %d", id), "is repeated")
+		}
+		switch seenIDs[id] = true; id {
+		case parameterProbe:
+			message.ProbeLevel = d.readIntegerParameter("probe level")
+		case parameterHop:
+			message.HopID = d.readIntegerParameter("hop ID")
+		case parameterPath:
+			message.Target = d.readString("path")
+		default:
+			d.readBytes("parameter value")
+		}
+	}
+	return d.getResult()
+}
+
+func (d *decoder) readIntegerParameter(field string) uint64 {
+	encoded := d.readBytes(field)
+	value, byteCount, err := ParseVarint(encoded)
+	if err != nil || byteCount != len(encoded) {
+		d.setMalformed(field, "is not one varint")
+	}
+	return value
+}
