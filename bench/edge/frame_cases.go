@@ -18,7 +18,7 @@ const (
 	// A capacity search ends at maxCapacityFactor times its first size.
 	maxCapacityFactor = 50
 	// Each step of a capacity search aims at targetUtilization of the relay's cores, within these factors.
-	minStepFactor, maxStepFactor = 1.1, 1.5
+	minStepFactor, maxStepFactor = 1.1, 3
 	targetUtilization            = 0.95
 )
 
@@ -72,13 +72,13 @@ func newTransitLoad(t *trial, childCount, maxTrackCount int) load {
 	coreCount := 1 + (len(t.RelayCores)-1)/childCount
 	origin := t.startAuxiliaryRelay(nil, len(t.RelayCores))
 	transit := t.startMeasuredRelay(origin)
-	children, viewers := make([]*relay, childCount), make([]*viewer, childCount*len(t.RelayCores))
+	children, viewers := make([]*relay, childCount), make([]*viewer, childCount*coreCount)
 	for index := range children {
 		children[index] = t.startAuxiliaryRelay(transit, coreCount)
 	}
 	source := publishTracks(origin, videoFormat, maxTrackCount, 1+(maxTrackCount-1)/6, children...)
 	t.addClients(0, len(viewers), func(index int) (err error) {
-		viewers[index], err = source.dialViewer(children[index%childCount], sessionOptions{})
+		viewers[index], err = source.dialViewer(children[index%childCount], sessionOptions{usesEventLoop: true})
 		return err
 	})
 	getGigabits := func(result deliveryResult) float64 { return float64(result.receivedCount*source.frameBytes) * 8 / 1e9 }

@@ -9,12 +9,15 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+	"github.com/relaymesh/relaymesh/internal/transport/quic"
+	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -52,6 +55,8 @@ func (p *socketPool) takeSocket() (*clientquic.Socket, error) {
 
 type sessionOptions struct {
 	keepAlivePeriod time.Duration
+	// usesEventLoop selects the relay's own QUIC, at a third of quic-go's CPU time. It is for clients of a relay that is not measured.
+	usesEventLoop bool
 	// publisher, if set, answers the relay's announce requests and subscriptions.
 	publisher *publisher
 	// onDeparture, if set, is called once, at GOAWAY or the end of the session. Otherwise the end fails the trial.
@@ -66,28 +71,45 @@ type session struct {
 	departureOnce sync.Once
 }
 
-// dialSession retries a refused or unanswered handshake, with exponential backoff, until waitTimeout.
-func (t *trial) dialSession(r *relay, options sessionOptions) (*session, error) {
-	socket, err := t.sockets.takeSocket()
-	if err != nil {
-		return nil, err
+// newDialer returns a function that dials r from a socket of its own.
+func (t *trial) newDialer(r *relay, options sessionOptions) (dial func() (transport.Session, error), err error) {
+	// The certificate is self-signed, and the address is that of this trial's own process.
+	tlsConfig := &tls.Config{InsecureSkipVerify: true, ServerName: "localhost", CurvePreferences: []tls.CurveID{tls.X25519}}
+	if options.usesEventLoop {
+		conn, err := net.ListenPacket("udp4", "127.0.0.1:0")
+		if err != nil {
+			return nil, err
+		}
+		tlsConfig.MinVersion, tlsConfig.NextProtos = tls.VersionTLS13, []string{transport.ProtocolV1}
+		endpoint, err := quicloop.NewLoop().AddEndpoint(conn, quicloop.Options{Config: quic.Config{TLS: tlsConfig}})
+		return func() (transport.Session, error) {
+			return endpoint.Dial(t.ctx, netip.MustParseAddrPort(r.clientAddress))
+		}, err
 	}
+	socket, err := t.sockets.takeSocket()
 	address := r.clientAddress
 	if t.UseWebTransport {
 		address = "https://" + address
 	}
 	dialOptions := clientquic.DialOptions{
-		// The certificate is self-signed, and the address is that of this trial's own process.
-		TLS:    &tls.Config{InsecureSkipVerify: true, ServerName: "localhost", CurvePreferences: []tls.CurveID{tls.X25519}},
-		Socket: socket, IdleTimeout: idleTimeout, KeepAlivePeriod: cmp.Or(options.keepAlivePeriod, idleTimeout/3),
+		TLS: tlsConfig, Socket: socket, IdleTimeout: idleTimeout, KeepAlivePeriod: cmp.Or(options.keepAlivePeriod, idleTimeout/3),
+	}
+	return func() (transport.Session, error) { return clientquic.Dial(t.ctx, address, dialOptions) }, err
+}
+
+// dialSession retries a refused or unanswered handshake, with exponential backoff, until waitTimeout.
+func (t *trial) dialSession(r *relay, options sessionOptions) (*session, error) {
+	dial, err := t.newDialer(r, options)
+	if err != nil {
+		return nil, err
 	}
 	deadline := time.Now().Add(waitTimeout)
-	connection, err := clientquic.Dial(t.ctx, address, dialOptions)
+	connection, err := dial()
 	for delay := minRedialDelay; err != nil; delay = min(2*delay, maxRedialDelay) {
 		if t.sockets.failedDialCount.Add(1); time.Now().After(deadline) || !t.sleepFor(delay/2+rand.N(delay)) {
 			return nil, err
 		}
-		connection, err = clientquic.Dial(t.ctx, address, dialOptions)
+		connection, err = dial()
 	}
 	s := &session{Session: connection, sessionOptions: options, trial: t}
 	go s.acceptRequests()
