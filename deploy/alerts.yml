@@ -73,6 +73,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} failed to reload, and runs with its previous configuration"
+      - alert: SourceFailed
+        # The second condition finds a read that hangs.
+        expr: relaymesh_source_failed == 1 or time() - relaymesh_source_success_timestamp_seconds > 3600
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its {{ $labels.setting }}, and keeps the last good content"
+      - alert: AccessRecordsDropped
+        expr: increase(relaymesh_dropped_access_records_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} loses records of its access log"
       - alert: RoutingTableFull
         expr: max_over_time(relaymesh_table_full[5m]) == 1
         labels: {severity: critical}

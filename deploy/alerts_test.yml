@@ -212,3 +212,20 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning, state: cordoned}
             exp_annotations: {summary: "a has been cordoned for an hour"}
+  - name: a failed source and a lossy access log
+    interval: 1m
+    input_series:
+      - {series: 'relaymesh_source_failed{instance="a",setting="source"}', values: "0 0 1 1 1"}
+      - {series: 'relaymesh_source_failed{instance="b",setting="source"}', values: "0 0 0 1 0"}
+      - {series: 'relaymesh_dropped_access_records_total{instance="a"}', values: "0 0 0 5 5"}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: SourceFailed
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, setting: source}
+            exp_annotations: {summary: "a cannot use its source, and keeps the last good content"}
+      - eval_time: 4m
+        alertname: AccessRecordsDropped
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a loses records of its access log"}

@@ -8,10 +8,12 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/source"
 )
 
 type configCommand struct {
-	Check configCheckCommand `cmd:"" help:"Validate the settings that the relay command would use with the same flags and environment."`
+	Check       configCheckCommand       `cmd:"" help:"Validate the settings that the relay command would use with the same flags and environment."`
+	CheckSource configCheckSourceCommand `cmd:"" help:"Validate the fleet's settings in a file or at a URL, before or after you publish them."`
 }
 
 type configCheckCommand struct {
@@ -31,6 +33,11 @@ func (c *configCheckCommand) Run() error {
 	keys, err := config.LoadKeyMaterial(settings, nil)
 	if err != nil {
 		return err
+	}
+	if settings.Source != "" && !config.IsURL(settings.Source) {
+		if _, err := source.LoadSet(config.Settings{Source: settings.Source, Dev: settings.Dev}, keys, nil); err != nil {
+			return err
+		}
 	}
 	if c.Print {
 		return toml.NewEncoder(os.Stdout).Encode(settings)
@@ -54,4 +61,31 @@ func printExpiry(key, path string, expiry time.Time) {
 	if path != "" {
 		fmt.Printf("%s %s has the expiry date %s.\n", key, path, expiry.Format(time.DateOnly))
 	}
+}
+
+type configCheckSourceCommand struct {
+	Location string `arg:"" name:"file-or-url" help:"The value of the setting source."`
+	Name     string `placeholder:"NAME" help:"Also print the peers of this relay."`
+	SourceCA string `name:"source-ca" env:"RELAYMESH_SOURCE_CA" placeholder:"FILE" help:"CAs that verify the URL, beside those of the system."`
+}
+
+func (c *configCheckSourceCommand) Run() error {
+	if err := config.CheckSourceURL(c.Location); err != nil && config.IsURL(c.Location) {
+		return err
+	}
+	roots, err := config.LoadSourceRoots(c.SourceCA)
+	if err != nil {
+		return err
+	}
+	sources, err := source.LoadSet(config.Settings{Name: c.Name, Source: c.Location}, config.KeyMaterial{SourceRoots: roots}, nil)
+	if err != nil {
+		return err
+	}
+	settings := sources.BuildState().Settings
+	fmt.Printf("The source is valid, and has the digest %s. It denies %d peers and %d clients, and blocks %d names.\n",
+		sources.ListStatuses()[0].Digest, len(settings.DeniedPeers), len(settings.DeniedClients), len(settings.BlockedNames))
+	if c.Name != "" {
+		fmt.Printf("Relay %q dials %q.\n", c.Name, settings.Peers)
+	}
+	return nil
 }

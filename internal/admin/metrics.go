@@ -54,6 +54,14 @@ func (s metricSet) addStatus(status Status) {
 	for setting, expiry := range status.CertificateExpiries {
 		s.setGauge("certificate_expiry_timestamp_seconds", float64(expiry.Unix()), "setting", setting)
 	}
+	for _, followed := range status.Sources {
+		labels := []string{"setting", followed.Setting, "location", followed.Location}
+		s.setGauge("source_failed", convertBool(followed.Error != ""), labels...)
+		if followed.Digest != "" {
+			s.setGauge("source_success_timestamp_seconds", float64(followed.SuccessTime.Unix()), labels...)
+			s.setGauge("source_info", 1, append(labels, "digest", followed.Digest)...)
+		}
+	}
 	s.setGauge("draining", convertBool(status.Draining))
 	for name, count := range map[string]int{
 		"longest_route_hops":   status.LongestRouteHops,
@@ -67,6 +75,7 @@ func (s metricSet) addStatus(status Status) {
 		"chains":               status.Counts.Chains,
 		"client_sessions":      status.Counts.ClientSessions,
 		"subscriptions":        status.Counts.Subscriptions,
+		"blocked_names":        status.Counts.BlockedNames,
 		"event_streams":        status.Counts.EventStreams,
 		"tracks":               status.Counts.Tracks,
 	} {

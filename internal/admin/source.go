@@ -11,6 +11,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/activity"
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/events"
+	"github.com/relaymesh/relaymesh/internal/source"
 )
 
 // Source is the relay as the admin server sees it. Its methods are called
@@ -52,6 +53,8 @@ const (
 	StateCordoned           State = "cordoned"
 	StateDraining           State = "draining"
 	StateCertificateExpired State = "certificate_expired"
+	// StateAwaitingSource has never loaded its source or a JWKS URL.
+	StateAwaitingSource State = "awaiting_source"
 	// StateIsolated has peers, of which none is up.
 	StateIsolated State = "isolated"
 	// StateShortOfMemory refuses new sessions because of max-memory-mib.
@@ -85,6 +88,7 @@ type Status struct {
 	ReloadFailed bool `json:"reload_failed"`
 	// CertificateExpiries is keyed by setting, such as "tls-cert".
 	CertificateExpiries map[string]time.Time `json:"certificate_expiries,omitempty"`
+	Sources             []source.Status      `json:"sources,omitempty"`
 	// DrainDestinations holds the addresses to which a drain would now send clients.
 	DrainDestinations []string `json:"drain_destinations,omitempty"`
 	// LongestRouteHops is the largest hop count of a selected route.
@@ -121,6 +125,7 @@ type Counts struct {
 	Subscriptions     int `json:"subscriptions"`
 	Tracks            int `json:"tracks"`
 	Goroutines        int `json:"goroutines"`
+	BlockedNames      int `json:"blocked_names"`
 	EventStreams      int `json:"event_streams"`
 	// MediaMemoryBytes is the memory of tracks, subscriptions and cached frames.
 	MediaMemoryBytes    int64 `json:"media_memory_bytes"`
@@ -222,6 +227,8 @@ const (
 	RouteWaitingForProof RouteState = "waiting_for_proof"
 	// RouteEnded has a record and no usable claim.
 	RouteEnded RouteState = "ended"
+	// RouteBlocked is not announced whatever its claims.
+	RouteBlocked RouteState = "blocked"
 	// RouteUnknown has no record.
 	RouteUnknown RouteState = "unknown"
 )

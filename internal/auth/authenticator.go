@@ -28,9 +28,11 @@ type Policy struct {
 	// Keys verify tokens.
 	Keys         KeySet
 	TokenParties TokenParties
+	// OnUnknownKey, if set, says that Keys follow a URL. It is called for a token that none of them has signed, and must not block.
+	OnUnknownKey func()
 	// AnonymousPut and AnonymousGet are the prefixes granted without credentials.
 	AnonymousPut, AnonymousGet []string
-	// DeniedSubjects are the names of client certificates, and the sub claims of tokens, that are refused.
+	// DeniedSubjects are the names of client certificates, and the sub claims of tokens, that are refused. They are sorted.
 	DeniedSubjects []string
 	// IsDev grants everything to a client without credentials. Tokens are still
 	// verified if Keys is not empty; other credentials are ignored.
@@ -119,7 +121,7 @@ func (a *Authenticator) authenticateSource(source grantSource) (grant Grant, err
 }
 
 func (p *Policy) checkSubject(subject string) error {
-	if slices.Contains(p.DeniedSubjects, subject) {
+	if _, isDenied := slices.BinarySearch(p.DeniedSubjects, subject); isDenied {
 		return fmt.Errorf("%w: client %q is listed in deny-client", ErrForbidden, subject)
 	}
 	return nil
@@ -127,6 +129,9 @@ func (p *Policy) checkSubject(subject string) error {
 
 func (p *Policy) grantToken(root, token string) (Grant, *Key, error) {
 	grant, key, err := p.Keys.verifyToken(token, p.TokenParties, time.Now())
+	if errors.As(err, new(signatureError)) && p.OnUnknownKey != nil {
+		p.OnUnknownKey()
+	}
 	if err != nil {
 		return Grant{}, nil, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
 	}

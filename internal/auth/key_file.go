@@ -32,7 +32,7 @@ func LoadKeys(paths []string, operation KeyOperation) (keys KeySet, skipReasons 
 		if err != nil {
 			return nil, nil, fmt.Errorf("token key: %w", err)
 		}
-		fileKeys, fileSkipReasons, err := parseKeys(content, operation)
+		fileKeys, fileSkipReasons, err := ParseKeys(content, operation)
 		if err != nil {
 			return nil, nil, fmt.Errorf("token key %q: expected a JWK or JWK set, as `relaymesh token key` creates: %w", path, err)
 		}
@@ -44,7 +44,8 @@ func LoadKeys(paths []string, operation KeyOperation) (keys KeySet, skipReasons 
 	return keys, skipReasons, nil
 }
 
-func parseKeys(content []byte, operation KeyOperation) (keys KeySet, skipReasons []error, err error) {
+// ParseKeys is LoadKeys for the content of one file.
+func ParseKeys(content []byte, operation KeyOperation) (keys KeySet, skipReasons []error, err error) {
 	objects, err := parseKeyObjects(content)
 	if err != nil {
 		return nil, nil, err

@@ -16,7 +16,7 @@ func TestSecretMustBeAsLongAsItsHash(t *testing.T) {
 	for algorithm, minBytes := range map[string]int{"HS256": 32, "HS384": 48, "HS512": 64} {
 		parseSecret := func(byteCount int) error {
 			secret := base64.RawURLEncoding.EncodeToString(make([]byte, byteCount))
-			_, _, err := parseKeys(fmt.Appendf(nil, `{"kty":"oct","alg":%q,"k":%q}`, algorithm, secret), OperationVerify)
+			_, _, err := ParseKeys(fmt.Appendf(nil, `{"kty":"oct","alg":%q,"k":%q}`, algorithm, secret), OperationVerify)
 			return err
 		}
 		require.NoError(t, parseSecret(minBytes))
@@ -42,7 +42,7 @@ func TestKeyFileMayBeBase64URL(t *testing.T) {
 
 func TestScopeLimitsWhatAKeyVerifiesAndSigns(t *testing.T) {
 	for _, scope := range []string{`{"root":"a","put":["live"],"get":[""]}`, `{"publish":["a/live/**"],"subscribe":["a"],"push":[""]}`} {
-		keys, _, err := parseKeys(fmt.Appendf(nil, `{"keys":[%s]}`, encodeTestKey(`"scope":`+scope+",")), OperationVerify)
+		keys, _, err := ParseKeys(fmt.Appendf(nil, `{"keys":[%s]}`, encodeTestKey(`"scope":`+scope+",")), OperationVerify)
 		require.NoError(t, err)
 		for claims, isAllowed := range map[string]bool{
 			`{"root":"a/live","put":"","get":"x"}`: true, `{"publish":["a/live/1"],"subscribe":["a"]}`: true,
@@ -66,7 +66,7 @@ func TestKeyWithInvalidScopeIsRefused(t *testing.T) {
 		`"scope":{"Root":"a","get":[""]},`: `the member "Root"`, `"scope":{"root":null,"get":[""]},`: "root is `null`",
 		`"scope":{},"scope":{"get":[""]},`: "duplicate",
 	} {
-		_, _, err := parseKeys(encodeTestKey(members), OperationVerify)
+		_, _, err := ParseKeys(encodeTestKey(members), OperationVerify)
 		assert.ErrorContains(t, err, expected, members)
 	}
 }
@@ -85,11 +85,11 @@ func TestUnusableKeyIsSkippedInASetAndRefusedAlone(t *testing.T) {
 		`{"kty":"RSA","alg":"RSA-OAEP","n":"AQAB","e":"AQAB"}`:          `alg is "RSA-OAEP"`,
 		`{"kty":"RSA","n":"AQAB","e":"AQAB"}`:                           "the minimum is 2048",
 	} {
-		keys, skipReasons, err := parseKeys(fmt.Appendf(nil, `{"keys":[%s,%s]}`, unusableKey, encodeTestKey(`"use":null,"key_ops":null,`)), OperationVerify)
+		keys, skipReasons, err := ParseKeys(fmt.Appendf(nil, `{"keys":[%s,%s]}`, unusableKey, encodeTestKey(`"use":null,"key_ops":null,`)), OperationVerify)
 		require.NoError(t, err, unusableKey)
 		assert.Len(t, keys, 1, unusableKey)
 		assert.ErrorContains(t, errors.Join(skipReasons...), expectedReason, unusableKey)
-		_, _, err = parseKeys([]byte(unusableKey), OperationVerify)
+		_, _, err = ParseKeys([]byte(unusableKey), OperationVerify)
 		assert.ErrorContains(t, err, expectedReason, unusableKey)
 	}
 }

@@ -34,6 +34,9 @@ func decodeFile(path string, settings *Settings) (map[string]string, error) {
 	if settings.AccessLog != "" && settings.AccessLog != logging.StandardOutput {
 		files = append(files, filePath{"access-log", &settings.AccessLog})
 	}
+	if settings.Source != "" && !IsURL(settings.Source) {
+		files = append(files, filePath{"source", &settings.Source})
+	}
 	for _, file := range files {
 		if !filepath.IsAbs(*file.path) {
 			*file.path = filepath.Join(filepath.Dir(path), *file.path)

@@ -1,12 +1,16 @@
 package config
 
 import (
+	"cmp"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/identity"
+	"github.com/relaymesh/relaymesh/internal/textfile"
 )
 
 // KeyMaterial is the parsed content of the files that Settings names.
@@ -17,7 +21,9 @@ type KeyMaterial struct {
 	// PublicExpiry is when the chain of public-cert expires. It is zero without that setting.
 	PublicExpiry time.Time
 	Policy       auth.Policy
-	AdminTokens  []string
+	// SourceRoots is nil, which means those of the system, without source-ca.
+	SourceRoots *x509.CertPool
+	AdminTokens []string
 	// KeySkipReasons has an error for each unusable key in the files of token-key.
 	KeySkipReasons []error
 }
@@ -55,13 +61,33 @@ func LoadKeyMaterial(settings Settings, current *identity.Credentials) (KeyMater
 			return KeyMaterial{}, fmt.Errorf("admin-token-file: %w", err)
 		}
 	}
+	if keys.SourceRoots, err = LoadSourceRoots(settings.SourceCA); err != nil {
+		return KeyMaterial{}, err
+	}
 	keys.Policy = auth.Policy{
 		TokenParties: auth.TokenParties{Audiences: settings.TokenAudiences, Issuers: settings.TokenIssuers},
 		AnonymousPut: settings.AnonymousPut, AnonymousGet: settings.AnonymousGet,
-		DeniedSubjects: settings.DeniedClients, IsDev: settings.Dev,
+		DeniedSubjects: mergeLists(settings.DeniedClients), IsDev: settings.Dev,
 	}
-	if keys.Policy.Keys, keys.KeySkipReasons, err = auth.LoadKeys(settings.TokenKeys, auth.OperationVerify); err != nil {
+	if keys.Policy.Keys, keys.KeySkipReasons, err = auth.LoadKeys(slices.DeleteFunc(slices.Clone(settings.TokenKeys), IsURL), auth.OperationVerify); err != nil {
 		return KeyMaterial{}, fmt.Errorf("token-key: %w", err)
 	}
 	return keys, nil
+}
+
+// LoadSourceRoots returns the CAs of the system and of the file at path, or nil if path is empty.
+func LoadSourceRoots(path string) (*x509.CertPool, error) {
+	if path == "" {
+		return nil, nil
+	}
+	content, err := textfile.ReadFile(path)
+	if err == nil {
+		_, err = identity.ParseAuthorities(content)
+	}
+	roots, systemErr := x509.SystemCertPool()
+	if err = cmp.Or(err, systemErr); err != nil {
+		return nil, fmt.Errorf("source-ca: %s: %w", path, err)
+	}
+	roots.AppendCertsFromPEM(content)
+	return roots, nil
 }

@@ -57,13 +57,18 @@ type Settings struct {
 	TLSKey     string   `toml:"tls-key" env:"RELAYMESH_TLS_KEY" placeholder:"FILE" group:"Credentials" help:"Private key of --tls-cert (PEM)."`
 	PublicCert string   `toml:"public-cert" env:"RELAYMESH_PUBLIC_CERT" placeholder:"FILE" group:"Credentials" help:"Certificate to present to clients instead of --tls-cert (PEM)."`
 	PublicKey  string   `toml:"public-key" env:"RELAYMESH_PUBLIC_KEY" placeholder:"FILE" group:"Credentials" help:"Private key of --public-cert (PEM)."`
-	TokenKeys  []string `toml:"token-key" name:"token-key" env:"RELAYMESH_TOKEN_KEY" placeholder:"FILE" group:"Credentials" help:"JWK or JWK set that verifies client tokens (repeatable)."`
+	TokenKeys  []string `toml:"token-key" name:"token-key" env:"RELAYMESH_TOKEN_KEY" placeholder:"FILE|URL" group:"Credentials" help:"JWK, JWK set or JWKS URL that verifies client tokens (repeatable)."`
 
 	TokenAudiences []string `toml:"token-audience" name:"token-audience" env:"RELAYMESH_TOKEN_AUDIENCE" sep:"none" placeholder:"TEXT" group:"Credentials" help:"Value that the aud claim of a token must have (repeatable; default: only tokens without aud)."`
 	TokenIssuers   []string `toml:"token-issuer" name:"token-issuer" env:"RELAYMESH_TOKEN_ISSUER" sep:"none" placeholder:"TEXT" group:"Credentials" help:"Value that the iss claim of a token must have (repeatable; default: any)."`
 
 	DeniedPeers   []string `toml:"deny-peer" name:"deny-peer" env:"RELAYMESH_DENY_PEER" placeholder:"NAME" group:"Credentials" help:"Relay to refuse although its certificate is valid (repeatable)."`
 	DeniedClients []string `toml:"deny-client" name:"deny-client" env:"RELAYMESH_DENY_CLIENT" sep:"none" placeholder:"NAME" group:"Credentials" help:"Client to refuse, by the name in its certificate or the sub claim of its token (repeatable)."`
+
+	BlockedNames   []string `toml:"block" name:"block" env:"RELAYMESH_BLOCK" sep:"none" placeholder:"PREFIX" group:"Fleet" help:"Broadcast name to end and refuse, with all names under it (repeatable)."`
+	Source         string   `toml:"source" env:"RELAYMESH_SOURCE" placeholder:"FILE|URL" group:"Fleet" help:"File or HTTPS URL with further peers, deny lists and blocked names, which the relay follows."`
+	SourceInterval Duration `toml:"source-interval" env:"RELAYMESH_SOURCE_INTERVAL" placeholder:"DURATION" group:"Fleet" help:"Time between two reads of --source (default 5s)."`
+	SourceCA       string   `toml:"source-ca" name:"source-ca" env:"RELAYMESH_SOURCE_CA" placeholder:"FILE" group:"Fleet" help:"CAs that verify the URLs of --source and --token-key, beside those of the system (PEM)."`
 
 	AnonymousGet []string `toml:"anonymous-get" env:"RELAYMESH_ANONYMOUS_GET" sep:"none" placeholder:"PREFIX" group:"Credentials" help:"Name prefix that clients without credentials may watch and subscribe to (repeatable)."`
 	AnonymousPut []string `toml:"anonymous-put" env:"RELAYMESH_ANONYMOUS_PUT" sep:"none" placeholder:"PREFIX" group:"Credentials" help:"Name prefix under which clients without credentials may publish (repeatable)."`
@@ -95,10 +100,11 @@ type Limits struct {
 // because their defaults depend on Dev; Flags.LoadSettings fills them in.
 func NewSettings() Settings {
 	return Settings{
-		Protocol:     ProtocolV2,
-		ClientStack:  ClientStackQUICGo,
-		AdminListen:  "127.0.0.1:4445",
-		DrainTimeout: Duration(DefaultDrainTimeout),
+		Protocol:       ProtocolV2,
+		ClientStack:    ClientStackQUICGo,
+		AdminListen:    "127.0.0.1:4445",
+		DrainTimeout:   Duration(DefaultDrainTimeout),
+		SourceInterval: Duration(5 * time.Second),
 		Limits: Limits{
 			MaxClientSessions:       100_000,
 			MaxSessionBroadcasts:    200_000,
@@ -136,11 +142,12 @@ type filePath struct {
 func (s *Settings) listFilePaths() []filePath {
 	var paths []filePath
 	appendPath := func(key string, path *string) {
-		if *path != "" {
+		if *path != "" && (key != "token-key" || !IsURL(*path)) {
 			paths = append(paths, filePath{key, path})
 		}
 	}
 	appendPath("admin-token-file", &s.AdminTokenFile)
+	appendPath("source-ca", &s.SourceCA)
 	appendPath("tls-ca", &s.TLSCA)
 	appendPath("tls-cert", &s.TLSCert)
 	appendPath("tls-key", &s.TLSKey)

@@ -53,17 +53,10 @@ func (s *Settings) findKeyErrors() []keyError {
 	recordError("peer-listen", s.validateSeparatePort(s.PeerListen))
 	recordError("admin-listen", s.validateSeparatePort(s.AdminListen))
 	recordError("public-address", validatePublicAddress(s.PublicAddress))
-	for index, address := range s.Peers {
-		recordError("peer", s.validatePeerAddress(address, s.Peers[:index]))
-	}
+	s.validateLists(recordError)
+	s.validateSources(recordError)
 	for _, name := range s.ExternalPeers {
 		recordError("external-peer", identity.ValidateName(name))
-	}
-	for _, name := range s.DeniedPeers {
-		recordError("deny-peer", identity.ValidateName(name))
-	}
-	if slices.Contains(s.DeniedClients, "") {
-		recordError("deny-client", errors.New("expected a name, got an empty string"))
 	}
 
 	s.validatePolicy(recordError)

@@ -28,6 +28,8 @@ type clientActivity struct {
 	finishOnce sync.Once
 	// publisherRecord is shared by the session's stays in the history. Relay.mutex guards it.
 	publisherRecord *activity.Publisher
+	// namePublisher has opened client.publisher, and reports a block. Relay.mutex guards it.
+	namePublisher *namePublisher
 }
 
 // startActivity precedes all other use of c.activity.

@@ -17,6 +17,10 @@ import (
 type health struct {
 	isCordoned  bool
 	hasHadTable bool
+	// lacksDocument and lacksKeys are those of source.State, and linkingSince is when the relay first had its list of peers.
+	lacksDocument atomic.Bool
+	lacksKeys     bool
+	linkingSince  time.Duration
 	// isStopping is set for the whole drain, and Relay.isDraining only once the clients have had their time.
 	isStopping   bool
 	drainTimeout time.Duration
@@ -52,7 +56,7 @@ func (r *Relay) SetCordoned(isCordoned bool) error {
 	isStopping := r.health.isStopping
 	if !isStopping {
 		r.health.isCordoned = isCordoned
-		r.clientListener.SetCordoned(isCordoned)
+		r.updateCordonLocked()
 	}
 	r.mutex.Unlock()
 	if isStopping {
@@ -60,6 +64,11 @@ func (r *Relay) SetCordoned(isCordoned bool) error {
 	}
 	r.logger.Info("cordon changed", "cordoned", isCordoned)
 	return nil
+}
+
+func (r *Relay) updateCordonLocked() {
+	h := &r.health
+	r.clientListener.SetCordoned(h.isCordoned || h.isStopping || h.lacksDocument.Load() || h.lacksKeys)
 }
 
 // ReloadFrom calls Reload with the result of loadSettings, and records the outcome for the admin interface.

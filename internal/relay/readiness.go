@@ -19,9 +19,9 @@ func (r *Relay) updateSynchronizationLocked(now time.Duration) {
 		r.node.HandleIsolation()
 		return
 	}
-	isExpectingLinks := false
+	isExpectingLinks := r.health.lacksDocument.Load()
 	for _, d := range r.dialers {
-		isExpectingLinks = isExpectingLinks || now < unreachableTimeout && r.peers[d.peerID] == nil && !d.isOwnAddress
+		isExpectingLinks = isExpectingLinks || now-r.health.linkingSince < unreachableTimeout && r.peers[d.peerID] == nil && !d.isOwnAddress
 	}
 	r.node.SetExpectingLinks(isExpectingLinks)
 }
@@ -36,7 +36,6 @@ func (r *Relay) GetState() admin.State {
 // getStateLocked returns the first reason why the relay should get no new clients, or admin.StateReady.
 func (r *Relay) getStateLocked() admin.State {
 	isExpired := func(expiry time.Time) bool { return time.Now().After(expiry) }
-	hasJustStarted := time.Since(r.startTime) < unreachableTimeout
 	switch {
 	case r.health.isStopping || r.isDraining:
 		return admin.StateDraining
@@ -44,7 +43,9 @@ func (r *Relay) getStateLocked() admin.State {
 		return admin.StateCordoned
 	case slices.ContainsFunc(slices.Collect(maps.Values(r.getCertificateExpiries())), isExpired):
 		return admin.StateCertificateExpired
-	case r.hasBecomeIsolatedLocked(), r.isIsolatedLocked() && !hasJustStarted && !r.isFirstOfFleetLocked():
+	case r.health.lacksDocument.Load() || r.health.lacksKeys:
+		return admin.StateAwaitingSource
+	case r.hasBecomeIsolatedLocked(), r.isIsolatedLocked() && !r.hasJustStartedLocked() && !r.isFirstOfFleetLocked():
 		return admin.StateIsolated
 	case r.isSynchronizingLocked():
 		return admin.StateSynchronizing
@@ -56,7 +57,11 @@ func (r *Relay) getStateLocked() admin.State {
 
 // isSynchronizingLocked reports whether the relay expects names that it does not announce yet.
 func (r *Relay) isSynchronizingLocked() bool {
-	return !r.node.HasTable() && !r.hasBecomeIsolatedLocked() && (len(r.peers) > 0 || time.Since(r.startTime) < unreachableTimeout)
+	return !r.node.HasTable() && !r.hasBecomeIsolatedLocked() && (len(r.peers) > 0 || r.hasJustStartedLocked())
+}
+
+func (r *Relay) hasJustStartedLocked() bool {
+	return r.health.lacksDocument.Load() || r.node.Table.GetTime()-r.health.linkingSince < unreachableTimeout
 }
 
 // hasBecomeIsolatedLocked reports whether the relay is isolated after having had a table.

@@ -1,17 +1,29 @@
 package relay
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/logging"
+	"github.com/relaymesh/relaymesh/internal/source"
 )
 
 const clientResetPurpose = "client stateless reset"
 
-// Reload applies the peers, certificates, token keys and anonymous prefixes of
-// settings, which must be valid. It closes the sessions that were dialed for a removed
-// peer, and those whose credentials it revokes. After an error nothing has changed.
+var errAwaitingSource = errors.New("the relay has not loaded its source yet")
+
+// settingsState orders the changes of settings, which come from reloads and from sources. Its mutex precedes Relay.mutex.
+type settingsState struct {
+	mutex         sync.Mutex
+	stopFollowing context.CancelFunc
+	blockedNames  []string
+}
+
+// Reload applies the peers, certificates, token keys and anonymous prefixes of settings, which must be valid. It closes the sessions that
+// were dialed for a removed peer, and those whose credentials it revokes. After an error nothing has changed. Calls must not overlap.
 func (r *Relay) Reload(settings config.Settings) error {
 	initial := r.initialSettings
 	if settings.Name != initial.Name || settings.Dev != initial.Dev {
@@ -26,32 +38,69 @@ func (r *Relay) Reload(settings config.Settings) error {
 	if err != nil {
 		return err
 	}
+	sources, err := source.LoadSet(settings, keys, r.sources.Load())
+	if err != nil {
+		return err
+	}
 	accessFile, err := logging.OpenAccessFile(settings.AccessLog)
 	if err != nil {
 		return err
 	}
 	r.accessLog.ReplaceFile(accessFile)
-	if err := r.credentials.ReplaceCredentials(keys.Credentials); err != nil {
-		return err
-	}
 	r.clientListener.SetResetKey(resetKey)
-	r.storeKeyMaterial(keys)
-	r.authenticator.ReplacePolicy(keys.Policy)
-	r.closeRevokedClients()
-	r.setPeerAddresses(settings.Peers)
+	r.followSources(sources, keys)
 	r.setExternalNames(settings.ExternalPeers)
 	r.setPolicy(settings.Policy)
 	if settings.Listen != initial.Listen || settings.PeerListen != initial.PeerListen || settings.AdminListen != initial.AdminListen ||
-		settings.AdminWrite != initial.AdminWrite || settings.AdminTLS != initial.AdminTLS || settings.Protocol != initial.Protocol || settings.NoTransit != initial.NoTransit || settings.Limits != initial.Limits {
+		settings.AdminWrite != initial.AdminWrite || settings.AdminTLS != initial.AdminTLS || settings.Protocol != initial.Protocol ||
+		settings.NoTransit != initial.NoTransit || settings.Limits != initial.Limits {
 		r.logger.Warn("changes of the listen addresses, admin-write, admin-tls, the protocol, no-transit and the limits take effect after a restart")
 	}
 	r.logger.Info("configuration reloaded", "peer_count", len(settings.Peers))
 	return nil
 }
 
-func (r *Relay) storeKeyMaterial(keys config.KeyMaterial) {
-	r.keyMaterial.Store(&keys)
+// followSources applies sources now and after each change, in place of the previous ones. keys are those from which they were loaded.
+func (r *Relay) followSources(sources *source.Set, keys config.KeyMaterial) {
 	for _, reason := range keys.KeySkipReasons {
 		r.logger.Warn("skipped an unusable token key", "error", reason)
 	}
+	r.settings.mutex.Lock()
+	if r.settings.stopFollowing != nil {
+		r.settings.stopFollowing()
+	}
+	var ctx context.Context
+	ctx, r.settings.stopFollowing = context.WithCancel(r.dialContext)
+	r.sources.Store(sources)
+	r.settings.mutex.Unlock()
+	r.applySources()
+	sources.FollowSources(ctx, r.logger, r.applySources)
+}
+
+// applySources applies the relay's own settings together with the last good content of its sources.
+func (r *Relay) applySources() {
+	r.settings.mutex.Lock()
+	defer r.settings.mutex.Unlock()
+	state := r.sources.Load().BuildState()
+	r.keyMaterial.Store(&state.Keys)
+	_ = r.credentials.ReplaceCredentials(state.Keys.Credentials) // LoadKeyMaterial has checked the name.
+	r.authenticator.ReplacePolicy(state.Keys.Policy)
+	r.setBlockedNames(state.Settings.BlockedNames)
+	r.closeRevokedClients()
+	if !state.LacksDocument {
+		r.setPeerAddresses(state.Settings.Peers)
+	}
+	r.lockAndAdvance()
+	defer r.mutex.Unlock()
+	r.setMissingSourcesLocked(state)
+}
+
+// setMissingSourcesLocked keeps clients out while the relay could serve a blocked name or refuse a valid token, and peers while it could admit a denied one.
+func (r *Relay) setMissingSourcesLocked(state source.State) {
+	if r.health.lacksDocument.Load() && !state.LacksDocument {
+		r.health.linkingSince = r.node.Table.GetTime()
+	}
+	r.health.lacksDocument.Store(state.LacksDocument)
+	r.health.lacksKeys = state.LacksKeys
+	r.updateCordonLocked()
 }

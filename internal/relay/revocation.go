@@ -71,7 +71,9 @@ func (r *Relay) closeRevokedClients() {
 
 // closeIfRevoked must also be called once c is in Relay.clients, since a reload can follow its handshake.
 func (c *client) closeIfRevoked() {
-	if err := c.relay.authenticator.CheckGrant(c.grant); err != nil {
+	if c.relay.health.lacksDocument.Load() { // It was admitted between the bind and the cordon.
+		go c.session.Close(transport.CodeClosed, errAwaitingSource.Error())
+	} else if err := c.relay.authenticator.CheckGrant(c.grant); err != nil {
 		c.relay.logLimited("closing a client session whose credentials are no longer valid",
 			"address", c.session.GetRemoteAddress().String(), "subject", c.grant.Subject, "error", err)
 		go c.session.Close(transport.CodeUnauthorized, err.Error()) // Closing can wait for the network.

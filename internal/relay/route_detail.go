@@ -66,6 +66,9 @@ func (r *Relay) describeRouteLocked(name string, now time.Duration) admin.RouteD
 	if detail.State == admin.RouteEnded && len(detail.Alternatives) > 0 {
 		detail.State = admin.RouteWaitingForProof
 	}
+	if r.isBlocked(name) {
+		detail.State = admin.RouteBlocked
+	}
 	slices.SortStableFunc(detail.Events, func(a, b admin.RouteEvent) int { return cmp.Compare(b.Age, a.Age) })
 	return detail
 }

@@ -102,6 +102,7 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 		MaxBroadcasts:       r.limits.MaxBroadcasts,
 		ReloadFailed:        r.health.hasReloadFailed,
 		CertificateExpiries: r.getCertificateExpiries(),
+		Sources:             r.sources.Load().ListStatuses(),
 		LongestRouteHops:    table.LongestRoute,
 		Counts: admin.Counts{
 			AnnouncedBroadcasts: table.AnnouncedCount,
@@ -116,6 +117,7 @@ func (r *Relay) getStatusLocked(now time.Duration) admin.Status {
 			Tracks:              media.trackCount,
 			MediaMemoryBytes:    int64(media.memory.getUsedBytes()),
 			MaxMediaMemoryBytes: int64(media.memory.maxBytes),
+			BlockedNames:        r.blocked.Load().CountPrefixes(),
 			EventStreams:        r.changes.streamCount,
 			Goroutines:          runtime.NumGoroutine(),
 		},

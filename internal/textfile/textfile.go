@@ -17,7 +17,12 @@ func ReadFile(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	return DecodeText(content)
+}
+
+// DecodeText is ReadFile for content from elsewhere.
+func DecodeText(content []byte) ([]byte, error) {
+	content, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	return content, err
 }
 

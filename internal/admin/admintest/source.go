@@ -12,6 +12,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/events"
+	"github.com/relaymesh/relaymesh/internal/source"
 )
 
 // UnsafeName is a broadcast name with markup, a terminal escape sequence, a
@@ -90,6 +91,7 @@ func NewExampleSource() *Source {
 			Name: "fra-1", ID: 11, Protocol: "v2", Version: "v1.2.3", Uptime: 90 * time.Minute, Ready: true, LongestRouteHops: 2,
 			State: admin.StateReady, MaxBroadcasts: 2000000,
 			CertificateExpiries: map[string]time.Time{"tls-cert": time.Date(2030, time.March, 1, 0, 0, 0, 0, time.UTC)},
+			Sources:             []source.Status{{Setting: source.SettingSource, Location: "fleet.toml", Digest: "5d41e0c2b7a9", SuccessTime: time.Unix(1800000000, 0).UTC()}},
 			Counts: admin.Counts{
 				AnnouncedBroadcasts: 40000, LocalPublications: 61, NamesInGrace: 1, TableRecords: 41200, Tombstones: 1200,
 				Chains: 930, ClientSessions: 3300, Subscriptions: 3412, Tracks: 870, Goroutines: 7100,

@@ -1,6 +1,8 @@
 package console
 
 import (
+	"cmp"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -26,6 +28,15 @@ func WriteStatus(output io.Writer, status admin.Status) error {
 	}
 	for _, setting := range slices.Sorted(maps.Keys(status.CertificateExpiries)) {
 		rows.addRow(setting+" expires", formatTime(status.CertificateExpiries[setting]))
+	}
+	for _, followed := range status.Sources {
+		rows.addRow(followed.Setting, fmt.Sprintf("%s, digest %s, read %s", followed.Location, cmp.Or(followed.Digest, absentValue), cmp.Or(formatTime(followed.SuccessTime), "never")))
+		if followed.Error != "" {
+			rows.addRow("warning", "the last poll of the "+followed.Setting+" failed: "+followed.Error)
+		}
+	}
+	if counts.BlockedNames > 0 {
+		rows.addRow("blocked names", counts.BlockedNames)
 	}
 	if status.ReloadFailed {
 		rows.addRow("warning", "the last reload failed, so the previous configuration is in effect")

@@ -160,6 +160,8 @@ func explainState(route admin.Route) string {
 		return "announced without a route: no frames arrive, and it ends unless its lease is renewed"
 	case route.State == admin.RouteWaitingForProof:
 		return "waiting for proof: a peer claims it, but its origin has not confirmed that it is live"
+	case route.State == admin.RouteBlocked:
+		return "blocked by the setting block, or by the source"
 	case route.State == admin.RouteEnded:
 		return "ended: no usable claim remains"
 	case route.State == admin.RouteUnknown:

@@ -1,0 +1,170 @@
+package config
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/relaymesh/relaymesh/internal/identity"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// DocumentVersion is the value of Document.Version.
+const DocumentVersion = 1
+
+// Document is the content of the setting source: the settings that a fleet shares. Its lists extend those of Settings.
+type Document struct {
+	// Version is required, so that an empty or foreign response does not lift every block.
+	Version       int      `toml:"version" json:"version"`
+	Peers         []string `toml:"peer,omitempty" json:"peer"`
+	DeniedPeers   []string `toml:"deny-peer,omitempty" json:"deny-peer"`
+	DeniedClients []string `toml:"deny-client,omitempty" json:"deny-client"`
+	BlockedNames  []string `toml:"block,omitempty" json:"block"`
+	// Relays is keyed by a relay's name, or a pattern of path.Match.
+	Relays map[string]RelaySection `toml:"relay,omitempty" json:"relay"`
+}
+
+// RelaySection holds the settings of some relays.
+type RelaySection struct {
+	Peers []string `toml:"peer" json:"peer"`
+}
+
+// ParseDocument reads TOML, or JSON if content begins with a brace. With isDev, peers must be on loopback.
+func ParseDocument(content []byte, isDev bool) (*Document, error) {
+	var document Document
+	if err := decodeDocument(content, &document); err != nil {
+		return nil, err
+	}
+	if document.Version != DocumentVersion {
+		return nil, fmt.Errorf("version is %d or missing, expected version = %d", document.Version, DocumentVersion)
+	}
+	var errs []error
+	recordError := func(key string, err error) {
+		if err != nil {
+			errs = append(errs, keyError{key, err})
+		}
+	}
+	lists := Settings{Dev: isDev, Peers: document.Peers, DeniedPeers: document.DeniedPeers, DeniedClients: document.DeniedClients, BlockedNames: document.BlockedNames}
+	lists.validateLists(recordError)
+	for _, pattern := range slices.Sorted(maps.Keys(document.Relays)) {
+		_, err := path.Match(pattern, "")
+		recordError(fmt.Sprintf("relay.%q", pattern), err)
+		lists = Settings{Dev: isDev, Peers: document.Relays[pattern].Peers}
+		lists.validateLists(func(key string, err error) { recordError(fmt.Sprintf("relay.%q.%s", pattern, key), err) })
+	}
+	const maxReportedErrors = 10
+	if len(errs) > 0 {
+		return nil, errors.Join(errs[:min(len(errs), maxReportedErrors)]...)
+	}
+	return &document, nil
+}
+
+func decodeDocument(content []byte, document *Document) error {
+	if bytes.HasPrefix(bytes.TrimSpace(content), []byte("{")) {
+		decoder := json.NewDecoder(bytes.NewReader(content))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(document); err != nil {
+			return err
+		}
+		if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+			return errors.New("json: expected nothing after the object")
+		}
+		return nil
+	}
+	err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(document)
+	if missing, hasUnknownKey := errors.AsType[*toml.StrictMissingError](err); hasUnknownKey {
+		line, _ := missing.Errors[0].Position()
+		return fmt.Errorf("line %d: unknown key %q, expected version, peer, deny-peer, deny-client and block, and then only peer in [relay.NAME] tables",
+			line, strings.Join(missing.Errors[0].Key(), "."))
+	} else if err != nil {
+		line, message := DescribeDecodeError(err)
+		return fmt.Errorf("line %d: %s", line, message)
+	}
+	return nil
+}
+
+// ExtendSettings returns settings with the lists of d added, sorted and without duplicates. d may be nil.
+func (d *Document) ExtendSettings(settings Settings) Settings {
+	if d == nil {
+		d = &Document{}
+	}
+	peerLists := [][]string{settings.Peers, d.Peers}
+	for pattern, section := range d.Relays {
+		if isMatch, _ := path.Match(pattern, settings.Name); isMatch { // ParseDocument has checked the pattern.
+			peerLists = append(peerLists, section.Peers)
+		}
+	}
+	settings.Peers, settings.DeniedPeers = mergeLists(peerLists...), mergeLists(settings.DeniedPeers, d.DeniedPeers)
+	settings.DeniedClients = mergeLists(settings.DeniedClients, d.DeniedClients)
+	blockedNames := slices.Concat(settings.BlockedNames, d.BlockedNames)
+	for index, name := range blockedNames {
+		blockedNames[index] = v1.NormalizePath(name)
+	}
+	settings.BlockedNames = mergeLists(blockedNames)
+	return settings
+}
+
+func mergeLists(lists ...[]string) []string {
+	merged := slices.Concat(lists...)
+	slices.Sort(merged)
+	return slices.Compact(merged)
+}
+
+// validateLists checks the lists that a Document can extend.
+func (s *Settings) validateLists(recordError func(key string, err error)) {
+	for index, address := range s.Peers {
+		recordError("peer", s.validatePeerAddress(address, s.Peers[:index]))
+	}
+	for _, name := range s.DeniedPeers {
+		recordError("deny-peer", identity.ValidateName(name))
+	}
+	if slices.Contains(s.DeniedClients, "") {
+		recordError("deny-client", errors.New("expected a name, got an empty string"))
+	}
+	for _, name := range s.BlockedNames {
+		if normalized := v1.NormalizePath(name); normalized == "" {
+			recordError("block", fmt.Errorf("%q would block every name, expected a name or its leading segments", name))
+		} else if err := v1.CheckName([]byte(normalized)); err != nil {
+			recordError("block", fmt.Errorf("%.200q: %w", name, err))
+		}
+	}
+}
+
+// IsURL reports whether the value of source or token-key is a URL and not the path of a file.
+func IsURL(location string) bool { return strings.Contains(location, "://") }
+
+// CheckSourceURL refuses a URL whose content anyone on the network could replace. Its error omits the URL, which may hold a password.
+func CheckSourceURL(location string) error {
+	parsed, err := url.Parse(location)
+	if err != nil || parsed.Host == "" || parsed.Scheme != "https" && (parsed.Scheme != "http" || !IsLoopbackHost(parsed.Hostname())) {
+		return errors.New("expected the path of a file, an https:// URL, or an http:// URL of a loopback host")
+	}
+	return nil
+}
+
+// minSourceInterval keeps a mistake of units from flooding the server.
+const minSourceInterval = 100 * time.Millisecond
+
+func (s *Settings) validateSources(recordError func(key string, err error)) {
+	if IsURL(s.Source) {
+		recordError("source", CheckSourceURL(s.Source))
+	}
+	for _, location := range s.TokenKeys {
+		if IsURL(location) {
+			recordError("token-key", CheckSourceURL(location))
+		}
+	}
+	if interval := time.Duration(s.SourceInterval); interval < minSourceInterval {
+		recordError("source-interval", fmt.Errorf("expected at least %v, got %v", minSourceInterval, interval))
+	}
+}

@@ -1,0 +1,48 @@
+package config
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestDocumentExtendsTheListsOfMatchingRelays(t *testing.T) {
+	for _, content := range []string{
+		"version = 1\r\npeer = ['a:1']\r\nblock = ['/live//x/']\r\ndeny-client = ['m']\r\n[relay.'fra-*']\r\npeer = ['b:1', 'own:1']\r\n[relay.ams-1]\r\npeer = ['c:1']",
+		` {"version": 1, "peer": ["a:1"], "block": ["live/x"], "deny-client": ["m"], "relay": {"fra-?": {"peer": ["b:1"]}, "ams-1": {"peer": ["c:1"]}}}`,
+	} {
+		document, err := ParseDocument([]byte(content), false)
+		require.NoError(t, err)
+		actual := document.ExtendSettings(Settings{Name: "fra-1", Peers: []string{"own:1"}, DeniedClients: []string{"z"}})
+		assert.Equal(t, Settings{Name: "fra-1", Peers: []string{"a:1", "b:1", "own:1"}, DeniedClients: []string{"m", "z"}, BlockedNames: []string{"live/x"}}, actual)
+	}
+}
+
+func TestDocumentWithAnyErrorIsRefused(t *testing.T) {
+	for content, expected := range map[string]string{
+		"":                                      "expected version = 1",
+		"{}":                                    "expected version = 1",
+		"version = 2":                           "version is 2",
+		"<html>":                                "line 1",
+		"version = 1\nblocks = ['a']":           `line 2: unknown key "blocks"`,
+		"version = 1\n[relay.a]\nblock = ['x']": `line 3: unknown key "relay.a.block"`,
+		"version = 1\nblock = ['a'":             "line 2",
+		"version = 1\nblock = ['/']":            "would block every name",
+		"version = 1\n[relay.a]\npeer = ['a']":  `relay."a".peer: expected HOST:PORT`,
+		"version = 1\n[relay.'[']\npeer = []":   "syntax error in pattern",
+		`{"version": 1, "blocks": []}`:          `unknown field "blocks"`,
+		`{"version": 1} {"block": ["a"]}`:       "nothing after the object",
+	} {
+		_, err := ParseDocument([]byte(content), false)
+		assert.ErrorContains(t, err, expected, content)
+	}
+}
+
+func TestSourceURLNeedsTLSExceptOnLoopback(t *testing.T) {
+	for location, isValid := range map[string]bool{
+		"https://a.example/x": true, "http://127.0.0.1:8/x": true, "http://a.example/x": false, "ftp://a.example": false, "https://": false,
+	} {
+		assert.Equal(t, isValid, CheckSourceURL(location) == nil, location)
+	}
+}
