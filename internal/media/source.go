@@ -17,6 +17,7 @@ type SourceConfig struct {
 type Demand struct {
 	TrackName   string
 	ResumeGroup uint64 // See Query.
+	Priority    uint8  // Likewise.
 }
 
 // Source is one local publisher of a name: one call of Publish, or an adapter's view of a foreign publication. It outlives sessions.
@@ -82,7 +83,7 @@ func (s *Source) serveQuery(q *query) {
 			s.demandedTracks = map[string]bool{}
 		}
 		s.demandedTracks[q.Track.Name] = true
-		s.demands = append(s.demands, Demand{q.Track.Name, q.ResumeGroup})
+		s.demands = append(s.demands, Demand{q.Track.Name, q.ResumeGroup, q.Priority})
 		callIfSet(s.config.OnReady)
 	}
 }

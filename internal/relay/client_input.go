@@ -41,7 +41,7 @@ func (m *messageReader) NotifyReadable() { m.readable.raiseEvent() }
 func (*messageReader) NotifyWritable() {}
 
 // startInputLocked takes over stream. handler embeds m.
-func (m *messageReader) startInputLocked(c *client, stream transport.Stream, handler interface {
+func (m *messageReader) startInputLocked(c *client, stream transport.ReceiveStream, handler interface {
 	inputHandler
 	transport.StreamObserver
 },

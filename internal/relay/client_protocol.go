@@ -5,6 +5,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 )
 
 // clientProtocol is the part of a client's session that depends on the version. It parses and writes all bytes. Everything
@@ -24,10 +25,16 @@ type clientProtocol interface {
 }
 
 func newClientProtocol(c *client) clientProtocol {
+	if draft := moqt.FindDraft(c.session.GetProtocol()); draft != nil {
+		return newMoQTProtocol(c, draft)
+	}
 	return newLiteProtocol(c)
 }
 
 // readClientSetup is clientlisten.Options.ReadSetup.
-func readClientSetup(_ context.Context, _ transport.Session) (target string, setup any, err error) {
+func readClientSetup(ctx context.Context, session transport.Session) (target string, setup any, err error) {
+	if draft := moqt.FindDraft(session.GetProtocol()); draft != nil {
+		return readMoQTSetup(ctx, session, draft)
+	}
 	return "", nil, nil
 }

@@ -21,11 +21,11 @@ type clientStream interface {
 }
 
 // observeStream takes over stream, on which no call may be in progress.
-func (c *client) observeStream(stream transport.Stream, observer transport.StreamObserver) clientStream {
+func (c *client) observeStream(stream transport.ReceiveStream, observer transport.StreamObserver) clientStream {
 	if c.conn != nil {
 		return c.conn.ObserveStream(stream, observer).(clientStream)
 	}
-	adapter := &blockingAdapter{stream: stream, observer: observer, hasRoom: make(chan struct{}, 1)}
+	adapter := &blockingAdapter{stream: stream.(transport.Stream), observer: observer, hasRoom: make(chan struct{}, 1)}
 	go adapter.readInput(c.session.Context())
 	return adapter
 }

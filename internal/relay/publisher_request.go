@@ -50,14 +50,20 @@ func (s *requestSender) CloseSession(cause error) {
 	}()
 }
 
-// readListing requests the client's names under request.Prefix on a further stream, and reads them until ctx is cancelled.
-func (c *client) readListing(ctx context.Context, request *publisher.Request) {
-	prefix, _ := v1.CutPrefix(request.Prefix, c.grant.Root)
+// openConfirmationStream logs a long wait for the client's stream credit.
+func (c *client) openConfirmationStream(ctx context.Context, prefix string) (transport.Stream, error) {
 	logTimer := time.AfterFunc(publisher.AnswerTimeout, func() {
 		c.logRefusal("cannot confirm a client's broadcasts, because it grants no stream", "prefix", prefix)
 	})
-	stream, err := c.reservingSession.openListingStream(ctx)
-	if logTimer.Stop(); err != nil {
+	defer logTimer.Stop()
+	return c.reservingSession.openListingStream(ctx)
+}
+
+// readListing requests the client's names under request.Prefix on a further stream, and reads them until ctx is cancelled.
+func (c *client) readListing(ctx context.Context, request *publisher.Request) {
+	prefix, _ := v1.CutPrefix(request.Prefix, c.grant.Root)
+	stream, err := c.openConfirmationStream(ctx, prefix)
+	if err != nil {
 		return
 	}
 	c.loop.callOnLoop(func() {

@@ -100,6 +100,9 @@ func (w *announceWriter) startWriterLocked(stream transport.Stream, prefixes []s
 // handleBytesLocked implements inputHandler. Only a leased stream has input before the opener's FIN or reset.
 func (w *announceWriter) handleBytesLocked(data []byte, _ bool) (consumedBytes int, err error) {
 	if w.codec != nil {
+		if len(data) > 0 {
+			w.startWritingLocked() // The codec may answer.
+		}
 		return w.codec.handleInput(data)
 	} else if w.leases == nil && len(data) > 0 {
 		return 0, v1.ErrMalformed

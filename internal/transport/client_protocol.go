@@ -7,10 +7,13 @@ const (
 	// ProtocolClient is ProtocolV1 with this project's extensions for clients.
 	ProtocolClient = "relaymesh-client-1"
 	ProtocolLite06 = "moq-lite-06"
+	// MoQT has no mapping to WebSocket.
+	ProtocolMoQT18 = "moqt-18"
+	ProtocolMoQT22 = "moqt-22"
 )
 
 // ClientProtocols are those that a relay accepts from clients, the preferred one first.
-var ClientProtocols = []string{ProtocolClient, ProtocolV1}
+var ClientProtocols = []string{ProtocolClient, ProtocolV1, ProtocolMoQT22, ProtocolMoQT18}
 
 // SelectClientProtocol returns the protocol that a relay selects, or "" if the client offers no supported one.
 func SelectClientProtocol(isOffered func(protocol string) bool) string {
@@ -24,5 +27,8 @@ func SelectClientProtocol(isOffered func(protocol string) bool) string {
 
 // HasSetup reports whether a session of protocol begins with a SETUP message. Such protocols also have registries of error codes.
 func HasSetup(protocol string) bool {
-	return protocol == ProtocolLite06 || strings.HasPrefix(protocol, "moqt-")
+	return protocol == ProtocolLite06 || IsMoQT(protocol)
 }
+
+// IsMoQT reports whether protocol is a draft of IETF MoQT.
+func IsMoQT(protocol string) bool { return strings.HasPrefix(protocol, "moqt-") }

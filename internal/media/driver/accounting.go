@@ -21,6 +21,12 @@ func (f *Flow) closeIfBlocked() {
 	}
 }
 
+// CountDatagram adds the payload of a datagram that the flow's owner has sent itself.
+func (f *Flow) CountDatagram(payloadBytes int) {
+	f.countPayload(payloadBytes)
+	f.session.loop.scheduler.clientBytes += uint64(payloadBytes)
+}
+
 // countPayload accepts nil, which is the flow of any stream but that of a group.
 func (f *Flow) countPayload(byteCount int) {
 	if f != nil && f.payloadBytes != nil {

@@ -155,7 +155,7 @@ func (f *feed) acceptUpstream(u *upstream) {
 	}
 	info := media.LogInfo{Publications: []media.Publication{f.publication}}
 	if info.ID, info.FirstGroup = id, max(u.options.StartGroup, 1)-1; id == 0 {
-		info.ID = media.LogID(minUnverifiedLogID + f.session.host.GetRandomNumber()%minUnverifiedLogID)
+		info.ID = MakeUnverifiedLogID(f.session.host.GetRandomNumber())
 	}
 	if u.track != nil {
 		u.describeTrack(&info)

@@ -32,7 +32,9 @@ var AcceptedSubprotocols = listAcceptedSubprotocols()
 
 func listAcceptedSubprotocols() (subprotocols []string) {
 	for _, protocol := range transport.ClientProtocols {
-		subprotocols = append(subprotocols, "qmux-02."+protocol, "qmux-01."+protocol)
+		if !transport.IsMoQT(protocol) {
+			subprotocols = append(subprotocols, "qmux-02."+protocol, "qmux-01."+protocol)
+		}
 	}
 	return append(subprotocols, singleFrameSubprotocol)
 }

@@ -16,6 +16,8 @@ type Draft struct {
 	IsCancelledByFIN bool
 	// HasFill means that a subscriber gets earlier objects with Parameters.Fill, and not with a joining FETCH.
 	HasFill bool
+	// IsResumedByPublishOK means that accepting a paused PUBLISH resumes it. Otherwise that needs a REQUEST_UPDATE.
+	IsResumedByPublishOK bool
 	// AllowsDuplicates means that a session can have several subscriptions to one track.
 	AllowsDuplicates bool
 	// EndsAtFilterEnd means that a subscription ends with DoneSubscriptionEnded after the last group of its filter.
@@ -30,7 +32,7 @@ type Draft struct {
 
 // Draft18 is draft-ietf-moq-transport-18.
 var Draft18 = &Draft{
-	Protocol: "moqt-18", UnknownStreamCount: 1<<62 - 1, IsCancelledByFIN: true, EndsAtFilterEnd: true,
+	Protocol: "moqt-18", UnknownStreamCount: 1<<62 - 1, IsCancelledByFIN: true, IsResumedByPublishOK: true, EndsAtFilterEnd: true,
 	layouts: extendTable(commonLayouts, map[MessageType][]messageField{
 		TypeGoaway:    {fieldURI, fieldTimeout, fieldOptionalRequestID},
 		TypeFetch:     {fieldRequestID, fieldFetchRange, fieldParameters},

@@ -138,7 +138,7 @@ func TestAppendNamespaceChangeEqualsAppendMessage(t *testing.T) {
 	for _, path := range []string{"", "a", "a/bc/d", strings.Repeat("x", 300) + "/y"} {
 		for isActive, messageType := range map[bool]MessageType{true: TypeNamespace, false: TypeNamespaceDone} {
 			expected := Draft22.AppendMessage([]byte{9}, Message{Type: messageType, Namespace: SplitPath(path)})
-			if actual := AppendNamespaceChange([]byte{9}, isActive, []byte(path)); !bytes.Equal(actual, expected) {
+			if actual := AppendNamespaceChange([]byte{9}, isActive, path); !bytes.Equal(actual, expected) {
 				t.Errorf("path %q is encoded as %x, expected %x", path, actual, expected)
 			}
 		}

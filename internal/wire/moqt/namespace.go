@@ -1,7 +1,6 @@
 package moqt
 
 import (
-	"bytes"
 	"fmt"
 	"strings"
 )
@@ -60,20 +59,16 @@ func appendNamespace(buffer []byte, namespace Namespace) []byte {
 }
 
 // AppendNamespaceChange appends a NAMESPACE or a NAMESPACE_DONE for a normalized path within the limits of a name. It does not allocate.
-func AppendNamespaceChange(buffer []byte, isActive bool, suffix []byte) []byte {
+func AppendNamespaceChange(buffer []byte, isActive bool, suffix string) []byte {
 	messageType := TypeNamespaceDone
 	if isActive {
 		messageType = TypeNamespace
 	}
 	buffer = append(buffer, byte(messageType), 0, 0, 0)
 	bodyOffset := len(buffer) - 1
-	for len(suffix) > 0 {
-		segment := suffix
-		if index := bytes.IndexByte(suffix, '/'); index >= 0 {
-			segment, suffix = suffix[:index], suffix[index+1:]
-		} else {
-			suffix = nil
-		}
+	for suffix != "" {
+		var segment string
+		segment, suffix, _ = strings.Cut(suffix, "/")
 		buffer = appendPrefixed(buffer, segment)
 		buffer[bodyOffset]++
 	}

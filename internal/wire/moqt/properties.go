@@ -62,6 +62,13 @@ func (r *reader) checkPairs(encoded []byte) Pairs {
 	return encoded
 }
 
+// IsValid reports whether p can be decoded.
+func (p Pairs) IsValid() bool {
+	var r reader
+	r.checkPairs(p)
+	return r.err == nil
+}
+
 // IteratePairs stops at a malformed pair.
 func (p Pairs) IteratePairs() iter.Seq[Pair] {
 	return func(yield func(Pair) bool) {
