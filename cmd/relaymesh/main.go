@@ -29,6 +29,7 @@ type commandLine struct {
 	Audience  audienceCommand  `cmd:"" help:"Show the viewers and bytes of broadcasts or prefixes, summed over a fleet."`
 	Events    eventsCommand    `cmd:"" help:"Print the starts and ends of the mesh with their causes, or deliver them to a webhook."`
 	Mesh      meshCommand      `cmd:"" help:"Show the versions and links of a fleet, and whether a relay can be stopped."`
+	Plan      planCommand      `cmd:"" help:"Generate the peer lists of a redundant two-tier mesh from a list of hosts and regions."`
 	Rollout   rolloutCommand   `cmd:"" help:"Upgrade or roll back a fleet in batches, with your own deploy command."`
 	Cordon    cordonCommand    `cmd:"" help:"Make a relay refuse new clients and report that it is not ready. It needs the setting admin-write."`
 	Uncordon  uncordonCommand  `cmd:"" help:"Make a cordoned relay accept clients again."`

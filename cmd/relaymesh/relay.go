@@ -43,6 +43,11 @@ func (c *relayCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("admin-listen: %w", err)
 	}
 	defer func() { _ = adminListener.Close() }()
+	if settings.DNSServer != "" {
+		net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, settings.DNSServer)
+		}}
+	}
 	relay.ConfigureGarbageCollector()
 	running, err := relay.Start(relay.Options{Settings: settings, Logger: logger})
 	if err != nil {

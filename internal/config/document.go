@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/netip"
 	"net/url"
 	"path"
 	"slices"
@@ -26,10 +27,10 @@ const DocumentVersion = 1
 type Document struct {
 	// Version is required, so that an empty or foreign response does not lift every block.
 	Version       int      `toml:"version" json:"version"`
-	Peers         []string `toml:"peer,omitempty" json:"peer"`
-	DeniedPeers   []string `toml:"deny-peer,omitempty" json:"deny-peer"`
-	DeniedClients []string `toml:"deny-client,omitempty" json:"deny-client"`
-	BlockedNames  []string `toml:"block,omitempty" json:"block"`
+	Peers         []string `toml:"peer" json:"peer"`
+	DeniedPeers   []string `toml:"deny-peer" json:"deny-peer"`
+	DeniedClients []string `toml:"deny-client" json:"deny-client"`
+	BlockedNames  []string `toml:"block" json:"block"`
 	// Relays is keyed by a relay's name, or a pattern of path.Match.
 	Relays map[string]RelaySection `toml:"relay,omitempty" json:"relay"`
 }
@@ -152,8 +153,11 @@ func CheckSourceURL(location string) error {
 	return nil
 }
 
-// minSourceInterval keeps a mistake of units from flooding the server.
-const minSourceInterval = 100 * time.Millisecond
+const (
+	// minPollInterval keeps a mistake of units from flooding a server.
+	minPollInterval = 100 * time.Millisecond
+	maxPeerDNSLinks = 100
+)
 
 func (s *Settings) validateSources(recordError func(key string, err error)) {
 	if IsURL(s.Source) {
@@ -164,7 +168,18 @@ func (s *Settings) validateSources(recordError func(key string, err error)) {
 			recordError("token-key", CheckSourceURL(location))
 		}
 	}
-	if interval := time.Duration(s.SourceInterval); interval < minSourceInterval {
-		recordError("source-interval", fmt.Errorf("expected at least %v, got %v", minSourceInterval, interval))
+	for key, interval := range map[string]Duration{"source-interval": s.SourceInterval, "peer-dns-interval": s.PeerDNSInterval} {
+		if time.Duration(interval) < minPollInterval {
+			recordError(key, fmt.Errorf("expected at least %v, got %v", minPollInterval, time.Duration(interval)))
+		}
+	}
+	if s.PeerDNSLinks < 1 || s.PeerDNSLinks > maxPeerDNSLinks {
+		recordError("peer-dns-links", fmt.Errorf("expected 1 to %d, got %d", maxPeerDNSLinks, s.PeerDNSLinks))
+	}
+	if server, err := netip.ParseAddrPort(s.DNSServer); s.DNSServer != "" && (err != nil || server.Port() == 0) {
+		recordError("dns-server", fmt.Errorf("expected IP:PORT, such as 127.0.0.1:8600, got %q", s.DNSServer))
 	}
 }
+
+// CheckPeerAddress returns an error unless address is a valid entry of peer.
+func CheckPeerAddress(address string) error { return new(Settings).validatePeerAddress(address, nil) }

@@ -65,10 +65,13 @@ type Settings struct {
 	DeniedPeers   []string `toml:"deny-peer" name:"deny-peer" env:"RELAYMESH_DENY_PEER" placeholder:"NAME" group:"Credentials" help:"Relay to refuse although its certificate is valid (repeatable)."`
 	DeniedClients []string `toml:"deny-client" name:"deny-client" env:"RELAYMESH_DENY_CLIENT" sep:"none" placeholder:"NAME" group:"Credentials" help:"Client to refuse, by the name in its certificate or the sub claim of its token (repeatable)."`
 
-	BlockedNames   []string `toml:"block" name:"block" env:"RELAYMESH_BLOCK" sep:"none" placeholder:"PREFIX" group:"Fleet" help:"Broadcast name to end and refuse, with all names under it (repeatable)."`
-	Source         string   `toml:"source" env:"RELAYMESH_SOURCE" placeholder:"FILE|URL" group:"Fleet" help:"File or HTTPS URL with further peers, deny lists and blocked names, which the relay follows."`
-	SourceInterval Duration `toml:"source-interval" env:"RELAYMESH_SOURCE_INTERVAL" placeholder:"DURATION" group:"Fleet" help:"Time between two reads of --source (default 5s)."`
-	SourceCA       string   `toml:"source-ca" name:"source-ca" env:"RELAYMESH_SOURCE_CA" placeholder:"FILE" group:"Fleet" help:"CAs that verify the URLs of --source and --token-key, beside those of the system (PEM)."`
+	BlockedNames    []string `toml:"block" name:"block" env:"RELAYMESH_BLOCK" sep:"none" placeholder:"PREFIX" group:"Fleet" help:"Broadcast name to end and refuse, with all names under it (repeatable)."`
+	Source          string   `toml:"source" env:"RELAYMESH_SOURCE" placeholder:"FILE|URL" group:"Fleet" help:"File or HTTPS URL with further peers, deny lists and blocked names, which the relay follows."`
+	SourceInterval  Duration `toml:"source-interval" env:"RELAYMESH_SOURCE_INTERVAL" placeholder:"DURATION" group:"Fleet" help:"Time between two reads of --source (default 5s)."`
+	PeerDNSLinks    int      `toml:"peer-dns-links" name:"peer-dns-links" env:"RELAYMESH_PEER_DNS_LINKS" placeholder:"COUNT" group:"Fleet" help:"Relays to link to for each --peer whose name has several addresses (default 4)."`
+	PeerDNSInterval Duration `toml:"peer-dns-interval" name:"peer-dns-interval" env:"RELAYMESH_PEER_DNS_INTERVAL" placeholder:"DURATION" group:"Fleet" help:"Time between two lookups of each name in --peer (default 10s)."`
+	DNSServer       string   `toml:"dns-server" name:"dns-server" env:"RELAYMESH_DNS_SERVER" placeholder:"IP:PORT" group:"Fleet" help:"DNS server for all lookups, such as Consul's (default: those of the system)."`
+	SourceCA        string   `toml:"source-ca" name:"source-ca" env:"RELAYMESH_SOURCE_CA" placeholder:"FILE" group:"Fleet" help:"CAs that verify the URLs of --source and --token-key, beside those of the system (PEM)."`
 
 	AnonymousGet []string `toml:"anonymous-get" env:"RELAYMESH_ANONYMOUS_GET" sep:"none" placeholder:"PREFIX" group:"Credentials" help:"Name prefix that clients without credentials may watch and subscribe to (repeatable)."`
 	AnonymousPut []string `toml:"anonymous-put" env:"RELAYMESH_ANONYMOUS_PUT" sep:"none" placeholder:"PREFIX" group:"Credentials" help:"Name prefix under which clients without credentials may publish (repeatable)."`
@@ -100,11 +103,13 @@ type Limits struct {
 // because their defaults depend on Dev; Flags.LoadSettings fills them in.
 func NewSettings() Settings {
 	return Settings{
-		Protocol:       ProtocolV2,
-		ClientStack:    ClientStackQUICGo,
-		AdminListen:    "127.0.0.1:4445",
-		DrainTimeout:   Duration(DefaultDrainTimeout),
-		SourceInterval: Duration(5 * time.Second),
+		Protocol:        ProtocolV2,
+		ClientStack:     ClientStackQUICGo,
+		AdminListen:     "127.0.0.1:4445",
+		DrainTimeout:    Duration(DefaultDrainTimeout),
+		SourceInterval:  Duration(5 * time.Second),
+		PeerDNSLinks:    4,
+		PeerDNSInterval: Duration(10 * time.Second),
 		Limits: Limits{
 			MaxClientSessions:       100_000,
 			MaxSessionBroadcasts:    200_000,

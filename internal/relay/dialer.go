@@ -3,30 +3,21 @@ package relay
 import (
 	"context"
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/core/link"
 	"github.com/relaymesh/relaymesh/internal/transport"
-	"github.com/relaymesh/relaymesh/internal/transport/addressrace"
 	"github.com/relaymesh/relaymesh/internal/transport/peerquic"
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
-const (
-	// configurationBackoff follows a failure that only an operator can correct.
-	configurationBackoff = 5 * time.Second
-	// resolutionInterval is how often the host name of a linked peer is resolved again.
-	resolutionInterval = 10 * time.Second
-	// resolutionTimeout bounds that lookup, which delays a dial.
-	resolutionTimeout = 650 * time.Millisecond
-)
+// configurationBackoff follows a failure that only an operator can correct.
+const configurationBackoff = 5 * time.Second
 
-// dialer keeps a link to the relay at one configured address.
+// dialer keeps a link to the relay at one address of a peerEntry.
 type dialer struct {
 	relay   *Relay
 	address string
@@ -39,6 +30,8 @@ type dialer struct {
 	lastError string
 	// isOwnAddress marks this relay's entry in a list that all relays share.
 	isOwnAddress bool
+	// isSelected is set by selectMembersLocked.
+	isSelected bool
 	// isAbsent is set if the last dial was told that the host name or the port does not exist.
 	isAbsent bool
 	// remoteAddress is where the last dial found that peer. It is invalid once address no longer resolves to it.
@@ -48,34 +41,23 @@ type dialer struct {
 	confirmedLink *peer
 }
 
-// setPeerAddresses starts and stops dialers. It closes the sessions that were dialed for a removed address.
-func (r *Relay) setPeerAddresses(addresses []string) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	var removedIDs []uint64
-	for address, d := range r.dialers {
-		if !slices.Contains(addresses, address) {
-			d.cancel()
-			delete(r.dialers, address)
-			removedIDs = append(removedIDs, d.peerID)
-		}
-	}
-	for _, id := range removedIDs {
-		if p := r.peers[id]; p != nil && p.peerSession.IsDialer() && !slices.ContainsFunc(slices.Collect(maps.Values(r.dialers)), p.isAtAddressLocked) {
-			go p.session.Close(transport.CodeClosed, "the peer was removed from the configuration")
-		}
-	}
-	for _, address := range addresses {
-		if r.dialers[address] == nil {
-			ctx, cancel := context.WithCancel(r.dialContext)
-			d := &dialer{relay: r, address: address, cancel: cancel, wakeUp: make(chan struct{}, 1)}
-			r.dialers[address] = d
-			go d.maintainLink(ctx)
-		}
-	}
+func (r *Relay) startDialerLocked(entry *peerEntry, address string) *dialer {
+	ctx, cancel := context.WithCancel(entry.ctx)
+	d := &dialer{relay: r, address: address, cancel: cancel, wakeUp: make(chan struct{}, 1)}
+	entry.dialers[address] = d
 	for _, p := range r.peers {
-		r.identifyDialerLocked(p)
+		d.identifyPeerLocked(p)
 	}
+	go func() {
+		if entry.firstResolution != nil {
+			select {
+			case <-entry.firstResolution:
+			case <-time.After(firstResolutionWait):
+			}
+		}
+		d.maintainLink(ctx)
+	}()
+	return d
 }
 
 func (p *peer) isAtAddressLocked(d *dialer) bool {
@@ -83,18 +65,22 @@ func (p *peer) isAtAddressLocked(d *dialer) bool {
 	return d.address == remoteAddress || d.remoteAddress.String() == remoteAddress
 }
 
-// identifyDialerLocked spares a handshake: a relay dials from the address on which it listens.
 func (r *Relay) identifyDialerLocked(p *peer) {
-	for _, d := range r.dialers {
-		if p.isAtAddressLocked(d) {
-			d.peerName, d.peerID, d.confirmedLink, d.isOwnAddress = p.peerName, p.id, p, false
-			d.notifyChange()
-		}
+	for d := range r.iterateDialers {
+		d.identifyPeerLocked(p)
+	}
+}
+
+// identifyPeerLocked spares a handshake: a relay dials from the address on which it listens.
+func (d *dialer) identifyPeerLocked(p *peer) {
+	if p.isAtAddressLocked(d) {
+		d.peerName, d.peerID, d.confirmedLink, d.isOwnAddress = p.peerName, p.id, p, false
+		d.notifyChange()
 	}
 }
 
 func (r *Relay) wakeDialersLocked(peerID uint64) {
-	for _, d := range r.dialers {
+	for d := range r.iterateDialers {
 		if d.peerID == peerID {
 			d.notifyChange()
 		}
@@ -156,31 +142,13 @@ func (d *dialer) runSession(ctx context.Context) error {
 
 // waitUntilNeeded returns false when ctx is done.
 func (d *dialer) waitUntilNeeded(ctx context.Context) bool {
-	var resolutionTicks <-chan time.Time
-	if _, err := netip.ParseAddrPort(d.address); err != nil {
-		resolutionTicks = time.Tick(resolutionInterval)
-	}
 	for ctx.Err() == nil && !d.needsSession() {
 		select {
 		case <-d.wakeUp:
-		case <-resolutionTicks:
-			d.checkResolution(ctx)
 		case <-ctx.Done():
 		}
 	}
 	return ctx.Err() == nil
-}
-
-// checkResolution causes a dial if the host name has moved away from the linked peer. A failed lookup changes nothing.
-func (d *dialer) checkResolution(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, resolutionTimeout)
-	defer cancel()
-	addresses, err := addressrace.ResolveAddresses(ctx, d.address)
-	d.relay.mutex.Lock()
-	defer d.relay.mutex.Unlock()
-	if err == nil && !slices.Contains(addresses, d.remoteAddress) {
-		d.remoteAddress, d.confirmedLink = netip.AddrPort{}, nil
-	}
 }
 
 // dialAddress runs one handshake, whose retransmissions cost a busy peer nothing, where further

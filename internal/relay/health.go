@@ -41,7 +41,11 @@ type health struct {
 type lostPeer struct {
 	admin.Peer
 	hasClosed bool
+	lostAt    time.Duration
 }
+
+// lostPeerRetention lets the alert for a crashed peer fire, and then resolve, since its replacement may have another name.
+const lostPeerRetention = 15 * time.Minute
 
 func newHealth(settings config.Settings) health {
 	return health{
@@ -99,9 +103,18 @@ func (r *Relay) recordPeerLossLocked(p *peer) {
 	if isClosure && closure.Reason == reasonPeerRemoved {
 		delete(r.health.lostPeers, p.peerName)
 	} else if !p.peerSession.IsDialer() {
-		r.health.lostPeers[p.peerName] = lostPeer{hasClosed: isClosure && closure.IsRemote && closure.Code == transport.CodeClosed, Peer: admin.Peer{
+		hasClosed, now := isClosure && closure.IsRemote && closure.Code == transport.CodeClosed, r.node.Table.GetTime()
+		r.health.lostPeers[p.peerName] = lostPeer{hasClosed: hasClosed, lostAt: now, Peer: admin.Peer{
 			Name: p.peerName, ID: p.id, Address: p.session.GetRemoteAddress().String(), State: admin.PeerDown, LastError: cause.Error(),
 		}}
+		r.forgetLostPeersLocked(now)
+	}
+}
+
+// forgetLostPeersLocked also runs at each tick. An isolated relay keeps them all, or it would be ready without a link.
+func (r *Relay) forgetLostPeersLocked(now time.Duration) {
+	if len(r.health.lostPeers) > 0 && !r.isIsolatedLocked() {
+		maps.DeleteFunc(r.health.lostPeers, func(_ string, lost lostPeer) bool { return lost.hasClosed || now-lost.lostAt >= lostPeerRetention })
 	}
 }
 

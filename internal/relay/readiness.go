@@ -20,7 +20,7 @@ func (r *Relay) updateSynchronizationLocked(now time.Duration) {
 		return
 	}
 	isExpectingLinks := r.health.lacksDocument.Load()
-	for _, d := range r.dialers {
+	for d := range r.iterateDialers {
 		isExpectingLinks = isExpectingLinks || now-r.health.linkingSince < unreachableTimeout && r.peers[d.peerID] == nil && !d.isOwnAddress
 	}
 	r.node.SetExpectingLinks(isExpectingLinks)
@@ -83,7 +83,7 @@ func (r *Relay) isIsolatedLocked() bool {
 // A silent address may be behind a partition, and a relay that lists only others depends on them.
 func (r *Relay) isFirstOfFleetLocked() bool {
 	isListed := false
-	for _, d := range r.dialers {
+	for d := range r.iterateDialers {
 		if !d.isOwnAddress && !d.isAbsent {
 			return false
 		}

@@ -53,8 +53,8 @@ func (r *Relay) Reload(settings config.Settings) error {
 	r.setPolicy(settings.Policy)
 	if settings.Listen != initial.Listen || settings.PeerListen != initial.PeerListen || settings.AdminListen != initial.AdminListen ||
 		settings.AdminWrite != initial.AdminWrite || settings.AdminTLS != initial.AdminTLS || settings.Protocol != initial.Protocol ||
-		settings.NoTransit != initial.NoTransit || settings.Limits != initial.Limits {
-		r.logger.Warn("changes of the listen addresses, admin-write, admin-tls, the protocol, no-transit and the limits take effect after a restart")
+		settings.NoTransit != initial.NoTransit || settings.DNSServer != initial.DNSServer || settings.Limits != initial.Limits {
+		r.logger.Warn("changes of the listen addresses, admin-write, admin-tls, the protocol, no-transit, dns-server and the limits take effect after a restart")
 	}
 	r.logger.Info("configuration reloaded", "peer_count", len(settings.Peers))
 	return nil
@@ -88,7 +88,7 @@ func (r *Relay) applySources() {
 	r.setBlockedNames(state.Settings.BlockedNames)
 	r.closeRevokedClients()
 	if !state.LacksDocument {
-		r.setPeerAddresses(state.Settings.Peers)
+		r.setPeerEntries(state.Settings)
 	}
 	r.lockAndAdvance()
 	defer r.mutex.Unlock()

@@ -173,7 +173,7 @@ func (r *Relay) listPeersLocked(time.Duration) []admin.Peer {
 // appendUnlinkedPeersLocked adds the configured and the lost peers that are not among linkedPeers.
 func (r *Relay) appendUnlinkedPeersLocked(linkedPeers []admin.Peer) []admin.Peer {
 	peers := linkedPeers
-	for _, d := range r.dialers {
+	for d := range r.iterateDialers {
 		if r.peers[d.peerID] == nil && !d.isOwnAddress {
 			peers = append(peers, admin.Peer{
 				Name: d.peerName, ID: d.peerID, Address: d.address, State: admin.PeerConnecting, Dialer: true, LastError: d.lastError,

@@ -59,6 +59,9 @@ func (t *Table) LeaveTrees() {
 // IsDraining reports whether HandOverRoutes has been called.
 func (t *Table) IsDraining() bool { return t.isDraining }
 
+// IsRelayDraining reports whether a relay has said that it drains.
+func (t *Table) IsRelayDraining(relayID uint64) bool { return t.trees.IsDraining(relayID) }
+
 // HasWithdrawn reports whether a drain has queued the withdrawal of all claims.
 func (t *Table) HasWithdrawn() bool { return t.hasWithdrawn }
 

@@ -1,0 +1,66 @@
+package relay_test
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/dns/dnsmessage"
+
+	"github.com/relaymesh/relaymesh/internal/admin"
+	"github.com/relaymesh/relaymesh/internal/relay"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
+)
+
+func TestNameGivesLinksToTheAddressesThatWork(t *testing.T) {
+	const addressCount, liveCount, linkCount = 8, 4, 2
+	port := netip.MustParseAddrPort(reservePeerAddress()).Port()
+	var hosts []netip.Addr
+	members := map[string]*testRelay{}
+	for index := range addressCount {
+		if hosts = append(hosts, netip.AddrFrom4([4]byte{127, 0, 1, byte(1 + index)})); index < liveCount {
+			name := fmt.Sprint("member-", index)
+			members[name] = startRelay(t, name, func(options *relay.Options) {
+				options.Settings.PeerListen = netip.AddrPortFrom(hosts[index], port).String()
+			})
+		}
+	}
+	testsupport.StartDNSServer(t, func(dnsmessage.Type) (dnsmessage.RCode, bool) { return dnsmessage.RCodeSuccess, true }, hosts...)
+	dialer := startRelay(t, "dialer", func(options *relay.Options) {
+		options.Settings.Peers, options.Settings.PeerDNSLinks = []string{fmt.Sprint("relays.test.:", port)}, linkCount
+	})
+	listLinked := func() (names []string) {
+		for name, state := range dialer.getPeerStates() {
+			if state == admin.PeerUp {
+				names = append(names, name)
+			}
+		}
+		return names
+	}
+	var linked []string
+	waitUntil(t, "the name has its links", func() bool { linked = listLinked(); return len(linked) >= linkCount })
+	require.NoError(t, members[linked[0]].Close())
+	waitUntil(t, "the link is replaced", func() bool {
+		current := listLinked()
+		return len(current) >= linkCount && !slices.Contains(current, linked[0])
+	})
+
+	dialer.settings.Peers = nil
+	dialer.reloadSettings()
+	waitUntilEqual(t, map[string]admin.PeerState{}, dialer.getPeerStates)
+}
+
+func TestOnlyAPeerThatFailsIsListedAsDown(t *testing.T) {
+	t.Parallel()
+	gateway, staying, leaving, denying := startRelay(t, "gateway"), startRelay(t, "staying"), startRelay(t, "leaving"), startRelay(t, "denying")
+	for _, edge := range []*testRelay{staying, leaving, denying} {
+		linkPath(t, edge, gateway)
+	}
+	denying.settings.DeniedPeers = []string{"gateway"}
+	denying.reloadSettings()
+	assert.NoError(t, leaving.Close())
+	waitUntilEqual(t, map[string]admin.PeerState{"staying": admin.PeerUp, "denying": admin.PeerDown}, gateway.getPeerStates)
+}
