@@ -19,10 +19,11 @@ const configurationBackoff = 5 * time.Second
 
 // dialer keeps a link to the relay at one address of a peerEntry.
 type dialer struct {
-	relay   *Relay
-	address string
-	cancel  context.CancelFunc
-	wakeUp  chan struct{}
+	relay     *Relay
+	address   string
+	cancel    context.CancelFunc
+	wakeUp    chan struct{}
+	startTime time.Time
 
 	// The fields below are guarded by Relay.mutex.
 	peerName  string
@@ -43,7 +44,7 @@ type dialer struct {
 
 func (r *Relay) startDialerLocked(entry *peerEntry, address string) *dialer {
 	ctx, cancel := context.WithCancel(entry.ctx)
-	d := &dialer{relay: r, address: address, cancel: cancel, wakeUp: make(chan struct{}, 1)}
+	d := &dialer{relay: r, address: address, cancel: cancel, wakeUp: make(chan struct{}, 1), startTime: time.Now()}
 	entry.dialers[address] = d
 	for _, p := range r.peers {
 		d.identifyPeerLocked(p)

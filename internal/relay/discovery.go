@@ -19,6 +19,8 @@ import (
 const (
 	// firstResolutionWait is how long a new name's dialer waits to learn whether the name has several relays.
 	firstResolutionWait = 250 * time.Millisecond
+	// firstDialWait is how long a silent address keeps the next from being dialed. Its handshake takes much longer to fail.
+	firstDialWait = time.Second
 	// resolutionTimeout allows for the resolver's own retries.
 	resolutionTimeout = 15 * time.Second
 	// maxLinksFactor times peer-dns-links bounds the links of one name, which a server that answers with a random subset would
@@ -172,7 +174,8 @@ func (r *Relay) selectMembersLocked(entry *peerEntry) {
 		if d == nil {
 			d = r.startDialerLocked(entry, address)
 		}
-		if d.isSelected = true; d.peerID == 0 && d.lastError == "" || d.hasWorkingLinkLocked() && !slices.Contains(usableIDs, d.peerID) {
+		isNew := d.peerID == 0 && d.lastError == "" && time.Since(d.startTime) < firstDialWait
+		if d.isSelected = true; isNew || d.hasWorkingLinkLocked() && !slices.Contains(usableIDs, d.peerID) {
 			usableIDs = append(usableIDs, d.peerID)
 		}
 	}
