@@ -19,6 +19,7 @@ type linkTransport struct {
 	controlInput, announceInput   transport.PolledStream
 	controlOutput, announceOutput transport.QueuedStream
 	unsentControl                 []byte // Until there is a controlOutput.
+	isRoutine                     bool
 }
 
 // peekStream closes the session when a stream ends, since a link needs both of its inputs.
@@ -57,9 +58,12 @@ func (t *linkTransport) GetReceivedAnnounceBytes() uint64 {
 }
 
 func (t *linkTransport) SendControl(data []byte) {
-	if t.controlOutput == nil {
+	switch {
+	case t.controlOutput == nil:
 		t.unsentControl = append(t.unsentControl, data...)
-	} else {
+	case t.isRoutine:
+		_ = t.peer.peerSession.QueueRoutine(t.controlOutput, data)
+	default:
 		_ = t.controlOutput.Queue(data)
 	}
 }
@@ -70,7 +74,17 @@ func (t *linkTransport) SendAnnounce(data []byte) {
 }
 
 // SendMessage drops data if the peer grants no stream. The next stamps replace it.
-func (t *linkTransport) SendMessage(data []byte) { _ = t.peer.peerSession.SendMessage(data) }
+func (t *linkTransport) SendMessage(data []byte) {
+	if t.isRoutine {
+		_ = t.peer.peerSession.SendRoutineMessage(data)
+	} else {
+		_ = t.peer.peerSession.SendMessage(data)
+	}
+}
+
+func (t *linkTransport) SetRoutine(isRoutine bool) { t.isRoutine = isRoutine }
+
+func (t *linkTransport) GetInputWait() time.Duration { return t.peer.peerSession.GetInputWait() }
 
 func (t *linkTransport) CancelMessages() { t.peer.peerSession.CancelMessages() }
 

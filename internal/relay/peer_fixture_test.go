@@ -177,7 +177,9 @@ func (p *scriptedPeer) Close(cause error) {
 	p.session.Close(transport.CodeDecodingFailed, cause.Error())
 }
 
-func (p *scriptedPeer) CancelMessages() { p.session.CancelMessages() }
+func (*scriptedPeer) SetRoutine(bool)               {}
+func (p *scriptedPeer) GetInputWait() time.Duration { return p.session.GetInputWait() }
+func (p *scriptedPeer) CancelMessages()             { p.session.CancelMessages() }
 
 func (p *scriptedPeer) SendMessage(data []byte) {
 	if !p.dropsStamps.Load() {

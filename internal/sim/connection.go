@@ -40,6 +40,8 @@ type connection struct {
 	// isOutputAllowed is false until the peer's requests have arrived.
 	isOutputAllowed bool
 	isClosed        bool
+	isRoutine       bool          // It applies to the output that is being written.
+	inputWait       time.Duration // Of the latest packet.
 
 	streams               [streamCount]sendStream
 	messages              []message
@@ -77,10 +79,9 @@ func (c *connection) handleEvent(event event) {
 		c.path.peering.dialers[c.side].commitDial(c)
 	case eventHoldTimeout:
 		c.path.peering.releaseHeld(c)
-	case eventPacket:
-		c.handlePacket(event.value, event.sentAt)
-	case eventAcknowledgement:
-		c.handleAcknowledgement(time.Duration(event.value), event.sentAt)
+	case eventPacket, eventAcknowledgement:
+		c.inputWait = 0
+		c.handleArrival(event)
 	case eventAcknowledgementTimeout:
 		c.handleAcknowledgementTimeout()
 	case eventProbeTimeout:
@@ -92,12 +93,20 @@ func (c *connection) handleEvent(event event) {
 	}
 }
 
+func (c *connection) handleArrival(event event) {
+	if event.kind == eventPacket {
+		c.handlePacket(event.value, event.sentAt)
+	} else {
+		c.handleAcknowledgement(time.Duration(event.value), event.sentAt)
+	}
+}
+
 // sendToRemote reports whether the packet will arrive.
 func (c *connection) sendToRemote(sent event, payloadBytes int, extraDelay time.Duration) bool {
 	delay, isDelivered := c.path.drawDelay(payloadBytes)
 	if isDelivered {
 		s := c.process.simulation
-		sent.target, sent.process = c.remote, c.remote.process
+		sent.target, sent.process, sent.isRoutine = c.remote, c.remote.process, c.isSendingRoutinePacket()
 		s.queue.pushEvent(s.now+extraDelay+delay, sent)
 	}
 	return isDelivered
@@ -218,7 +227,7 @@ func (c *connection) sendAcknowledgement(packetSentAt, delay time.Duration) {
 
 func (c *connection) deferAcknowledgement(packetSentAt time.Duration) {
 	if c.deferred.packetSentAt = packetSentAt; !c.deferred.isPending {
-		c.deferred.isPending, c.deferred.deadline = true, c.process.simulation.now+maxDeferredAcknowledgementDelay
+		c.deferred.isPending, c.deferred.deadline = true, c.process.simulation.now-c.inputWait+maxDeferredAcknowledgementDelay
 		c.setAcknowledgementTimer()
 	}
 }
@@ -226,7 +235,7 @@ func (c *connection) deferAcknowledgement(packetSentAt time.Duration) {
 func (c *connection) setAcknowledgementTimer() {
 	if !c.deferred.isTimerSet {
 		c.deferred.isTimerSet = true
-		c.process.scheduleEvent(c.deferred.deadline-c.process.simulation.now, eventAcknowledgementTimeout, c)
+		c.process.scheduleEvent(max(c.deferred.deadline-c.process.simulation.now, 0), eventAcknowledgementTimeout, c)
 	}
 }
 
@@ -245,7 +254,7 @@ func (c *connection) handleAcknowledgement(generatedAt, sentAt time.Duration) {
 	if c.isClosed {
 		return
 	}
-	c.lastAcknowledgement, c.probeCount = c.process.getLocalTime(), 0
+	c.lastAcknowledgement, c.probeCount = c.process.getLocalTime()-c.inputWait, 0
 	previousCredit := c.GetAnnounceCredit()
 	for index := c.firstUnacknowledged; index < len(c.segments); index++ {
 		switch sent := &c.segments[index]; {

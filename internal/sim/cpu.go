@@ -144,6 +144,7 @@ func (p *process) handleRoundEnd() {
 	if p.isBusy = false; p.isPaused {
 		return
 	}
+	p.readRoutineInput()
 	for _, buffered := range p.bufferedEvents {
 		if !p.hasExited {
 			buffered.target.handleEvent(buffered)

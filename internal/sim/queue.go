@@ -36,11 +36,12 @@ const (
 
 // event is one scheduled callback. The meaning of value and sentAt depends on kind.
 type event struct {
-	kind    eventKind
-	target  handler
-	process *process // Events wait while this process is paused, and are dropped once it has exited.
-	value   int
-	sentAt  time.Duration
+	kind      eventKind
+	isRoutine bool // It wakes no process.
+	target    handler
+	process   *process // Events wait while this process is paused, and are dropped once it has exited.
+	value     int
+	sentAt    time.Duration
 }
 
 // eventQueue is a binary heap that is FIFO for equal times. Its keys are apart from

@@ -121,6 +121,11 @@ type PeerSession interface {
 	GetLastAcknowledgement() time.Time
 	// GetMinRoundTrip returns Statistics.MinRoundTrip. It takes no lock.
 	GetMinRoundTrip() time.Duration
+	// QueueRoutine and SendRoutineMessage are QueuedStream.Queue and SendMessage for data that the peer may leave unread until it next wakes up.
+	QueueRoutine(stream QueuedStream, data []byte) error
+	SendRoutineMessage(data []byte) error
+	// GetInputWait returns how long the latest input had waited when it was read, or less. It is one atomic load.
+	GetInputWait() time.Duration
 	// GetLastInputGap returns when a packet last arrived before its predecessor, or a time before the handshake.
 	GetLastInputGap() time.Time
 	// GetHighestOffset returns the end of the data that has arrived on stream, which belongs to this session, in any order.

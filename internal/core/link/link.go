@@ -43,6 +43,10 @@ type Transport interface {
 	SendAnnounce(data []byte)
 	// SendMessage sends data as a unidirectional stream of its own.
 	SendMessage(data []byte)
+	// SetRoutine says whether the peer may leave the following control bytes and messages unread until its next round.
+	SetRoutine(isRoutine bool)
+	// GetInputWait returns how long the latest input has been left unread, or less.
+	GetInputWait() time.Duration
 	// CancelMessages stops the transmission and retransmission of all messages so far.
 	CancelMessages()
 	// GetAnnounceCredit returns how many bytes SendAnnounce should take now. After 0, Link.HandleWritable must follow.

@@ -35,7 +35,9 @@ const (
 	// UrgentStampAge is the age from which a lease may not outlast a short cut.
 	UrgentStampAge = 1500 * time.Millisecond
 	// MaxHeartbeatStampAge is the age that a stamp which has come a long way may reach by waiting for a heartbeat, beside its round trip.
-	MaxHeartbeatStampAge = UrgentStampAge - Tick
+	MaxHeartbeatStampAge = UrgentStampAge - Tick - 2*StampRound
+	// StampRound is the period at which a relay reads and forwards such stamps.
+	StampRound = Tick / 4
 	// LongPathDelay is the one-way delay from which a lease can reach RefreshAge without a fault or overload.
 	LongPathDelay = 400 * time.Millisecond
 	// BackupStampInterval is the period of an origin's stamps on a link outside its tree.

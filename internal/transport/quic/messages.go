@@ -22,7 +22,9 @@ type messageState struct {
 }
 
 // SendMessage copies data to a new unidirectional stream with transport.PriorityControl, and finishes that.
-func (c *Connection) SendMessage(data []byte) error {
+func (c *Connection) SendMessage(data []byte) error { return c.sendMessage(data, false) }
+
+func (c *Connection) sendMessage(data []byte, isRoutine bool) error {
 	m := &c.streams.messages
 	if len(data) > transport.MaxMessageBytes {
 		return fmt.Errorf("message has %d bytes, expected at most %d", len(data), transport.MaxMessageBytes)
@@ -41,7 +43,7 @@ func (c *Connection) SendMessage(data []byte) error {
 		return err
 	}
 	m.openCount++
-	stream.isMessage, stream.output.priority = true, transport.PriorityControl
+	stream.isMessage, stream.isRoutineMessage, stream.output.priority = true, isRoutine, transport.PriorityControl
 	stream.output.appendData(data)
 	stream.Finish()
 	return nil

@@ -20,6 +20,8 @@ type packetBuilder struct {
 	backlogBytes int
 	// hasMessage is set by a message, and needsRepair by any other frame that is repeated if lost.
 	hasMessage, needsRepair bool
+	// routineFrameCount is the number of frames that a routine packet may have.
+	routineFrameCount uint16
 
 	// If hasCopy is set, copiedPayload is sent once more, with the record in copied.
 	hasCopy       bool
@@ -59,6 +61,7 @@ func (c *Connection) startShortPacketTo(buffer, destinationID []byte) {
 	headerBytes := 1 + len(destinationID) + b.numberBytes
 	b.payload, b.maxPayloadBytes = buffer[headerBytes:headerBytes], MaxDatagramBytes-headerBytes-tagBytes
 	b.class, b.backlogBytes, b.hasMessage, b.needsRepair, b.hasCopy = classMedia, 0, false, false, false
+	b.routineFrameCount = 0
 }
 
 // getShortPacketBytes returns the size that the builder's packet has once it is sealed.
@@ -70,9 +73,9 @@ func (b *packetBuilder) getShortPacketBytes() int {
 func (c *Connection) sealShortPacket(buffer []byte, packet sentPacket) []byte {
 	c.updateKeysIfDue()
 	b, space := &c.builder, &c.application
-	header := append(append(buffer, fixedBit|c.keyPhase.bit|byte(b.numberBytes-1)), b.destinationID...)
+	header := append(append(buffer, c.markPacket(packet.isRoutine)|c.keyPhase.bit|byte(b.numberBytes-1)), b.destinationID...)
 	header = appendNumber(header, space.sent.packets.end, b.numberBytes)
-	datagram := space.writeKeys.sealPacket(header, padPayload(b.payload, minPayloadBytes), space.sent.packets.end)
+	datagram := space.writeKeys.sealPacket(header, b.payload, space.sent.packets.end)
 	packet.firstFrame = b.firstFrame
 	c.recordPacket(space, packet, len(datagram))
 	return datagram

@@ -30,6 +30,8 @@ const (
 	// parameterDeferredAckDelay is private, and in milliseconds. If both sides send it, max_ack_delay applies
 	// only to packets with a PING frame, and this delay to all others. docs/transport.md explains why.
 	parameterDeferredAckDelay = 0x726d6164
+	// parameterRoutinePackets is private and empty. Its sender accepts routine packets.
+	parameterRoutinePackets = 0x726d7270
 
 	maxVarint      = 1<<62 - 1
 	maxStreamLimit = 1 << 60
@@ -45,6 +47,7 @@ type peerParameters struct {
 	idleTimeout, maxAckDelay time.Duration
 	deferredAckDelay         time.Duration // 0 if the peer does not defer acknowledgements.
 	ackDelayExponent         int64
+	acceptsRoutinePackets    bool
 	maxData                  int64
 	maxDatagramFrameBytes    int64 // 0 if the peer takes no DATAGRAM frames.
 	hasResetStreamAt         bool
@@ -79,6 +82,9 @@ func (c *Connection) encodeParameters() (output []byte) {
 		appendParameter(parameterEarlierResetStreamAt, nil)
 	} else {
 		appendParameter(parameterDeferredAckDelay, appendVarints(nil, deferredAckDelay.Milliseconds()))
+	}
+	if c.config.AcceptsRoutinePackets {
+		appendParameter(parameterRoutinePackets, nil)
 	}
 	firstID := c.ids.getLocalID(0)
 	appendParameter(parameterInitialSourceID, firstID)
@@ -151,6 +157,8 @@ func (p *peerParameters) setParameter(id int64, value []byte) (isValid bool) {
 		p.maxDatagramFrameBytes = parseInteger(0, maxVarint)
 	case parameterResetStreamAt, parameterEarlierResetStreamAt:
 		p.hasResetStreamAt, isValid = true, len(value) == 0
+	case parameterRoutinePackets:
+		p.acceptsRoutinePackets, isValid = true, len(value) == 0
 	case parameterDeferredAckDelay:
 		p.deferredAckDelay = time.Duration(parseInteger(1, maxDelayMilliseconds)) * time.Millisecond
 	}

@@ -64,7 +64,7 @@ func (c *Connection) handleEarlyPackets(now time.Duration) {
 // handleFirstPacket returns the rest of datagram.
 func (c *Connection) handleFirstPacket(now time.Duration, datagram []byte, source netip.AddrPort) []byte {
 	header, isValid := c.config.ParseHeader(datagram)
-	if !isValid || datagram[0]&fixedBit == 0 && !header.isVersionNegotiation() {
+	if !isValid || datagram[0]&fixedBit == 0 && !header.isVersionNegotiation() && (!header.IsShort() || !c.config.AcceptsRoutinePackets) {
 		return nil
 	}
 	packet, h := datagram[:header.packetBytes], c.handshake

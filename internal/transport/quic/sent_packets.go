@@ -45,6 +45,7 @@ type sentPacket struct {
 	isAckEliciting bool
 	// isDeferred allows the peer to delay the acknowledgement until its next packet.
 	isDeferred bool
+	isRoutine  bool
 	isResolved bool
 	isSkipped  bool
 }

@@ -100,6 +100,9 @@ func (s *Stream) appendStreamFrame(b *packetBuilder) bool {
 		s.queueResetIfDue()
 	}
 
+	if previousUnsentBytes > unsentBytes && s.isRoutineData(offsets) {
+		b.routineFrameCount++
+	}
 	b.hasMessage, b.needsRepair = b.hasMessage || s.isMessage, b.needsRepair || !s.isMessage
 	if output.priority <= transport.PriorityAnnounce {
 		if b.class = min(b.class, trafficClass(output.priority)); !s.isMessage {

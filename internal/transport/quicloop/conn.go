@@ -34,7 +34,7 @@ type Conn struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	// Each is a time.Duration.
-	lastAcknowledgement, minRoundTrip atomic.Int64
+	lastAcknowledgement, minRoundTrip, inputWait atomic.Int64
 
 	// These are constant once the handshake is over.
 	isDialer, isEstablished bool
@@ -47,6 +47,7 @@ type Conn struct {
 	http3       *webtransport.Session // Nil for raw QUIC.
 	inputFilter InputFilter           // May be nil.
 	socket      *socket
+	arrivalTime time.Duration // Of the latest datagram.
 	// localHost and acceptTime are set for an incoming connection only, and dial during its handshake.
 	localHost                              netip.Addr
 	acceptTime                             time.Duration

@@ -42,7 +42,7 @@ func (b backlog) startDial(port uint16) (firstDatagram []byte) {
 }
 
 func (b backlog) receiveDatagram(port uint16, datagram []byte) {
-	b.handleDatagramLocked(0, datagram, udploop.Path{Remote: getTestAddress(port)})
+	b.handleDatagramLocked(0, 0, datagram, udploop.Path{Remote: getTestAddress(port)})
 }
 
 func (b backlog) startHandshakes() (ports []uint16) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -21,7 +22,7 @@ type messageHeader struct {
 // messageFields are what a messageHeader points to.
 type messageFields struct {
 	vector  unix.Iovec
-	control [64]byte // A segment size and a local address.
+	control [72]byte // A local address, and a segment size or a timestamp.
 	address SocketAddress
 }
 
@@ -50,8 +51,12 @@ func (c *messageCall) setHeader(index int, data, control []byte) {
 	header.SetControllen(len(control))
 }
 
-func (c *messageCall) prepareReceive(index int, buffer []byte) {
-	c.setHeader(index, buffer, c.fields[index].control[:])
+func newReceiveCall(messageCount, slotBytes int) messageCall {
+	c, buffer := newMessageCall(messageCount), make([]byte, messageCount*slotBytes) // Only pages that were filled are resident.
+	for index := range messageCount {
+		c.setHeader(index, buffer[index*slotBytes:][:slotBytes], c.fields[index].control[:])
+	}
+	return c
 }
 
 func (c *messageCall) prepareSend(index int, message Message) {
@@ -79,14 +84,19 @@ func appendControl[Value any](control []byte, level, controlType int32, value Va
 	return control
 }
 
-func (c *messageCall) parseMessage(index int) Message {
+// takeMessage parses a received message, and prepares its slot for the next call. arrivalTime is zero without SO_TIMESTAMPNS.
+func (c *messageCall) takeMessage(index int) (message Message, arrivalTime time.Time) {
 	header, fields := &c.headers[index], &c.fields[index]
-	message := Message{Path{Remote: fields.address.ParseAddress()}, unsafe.Slice(fields.vector.Base, header.byteCount), receiveSlotBytes}
-	for control := fields.control[:header.Controllen]; len(control) > 0; {
+	message = Message{Path: Path{Remote: fields.address.ParseAddress()}, Data: unsafe.Slice(fields.vector.Base, header.byteCount), SegmentBytes: receiveSlotBytes}
+	control := fields.control[:header.Controllen]
+	header.Namelen = unix.SizeofSockaddrInet6
+	for header.SetControllen(len(fields.control)); len(control) > 0; {
 		item, body, remainder, err := unix.ParseOneSocketControlMessage(control)
 		switch {
 		case err != nil:
-			return message
+			return message, arrivalTime
+		case item.Level == unix.SOL_SOCKET && item.Type == unix.SCM_TIMESTAMPNS && len(body) >= int(unsafe.Sizeof(unix.Timespec{})):
+			arrivalTime = time.Unix((*unix.Timespec)(unsafe.Pointer(&body[0])).Unix())
 		case item.Level == unix.SOL_UDP && item.Type == unix.UDP_GRO:
 			message.SegmentBytes = int(binary.NativeEndian.Uint32(body))
 		case item.Level == unix.IPPROTO_IP && item.Type == unix.IP_PKTINFO && len(body) >= unix.SizeofInet4Pktinfo:
@@ -96,5 +106,5 @@ func (c *messageCall) parseMessage(index int) Message {
 		}
 		control = remainder
 	}
-	return message
+	return message, arrivalTime
 }

@@ -36,7 +36,7 @@ func (s *portableSocket) readDatagrams() {
 		}
 		address, _ := source.(*net.UDPAddr)
 		select { // Any other error concerns one datagram, which is left empty.
-		case s.queue <- Message{Path{Remote: UnmapAddress(address.AddrPort())}, bytes.Clone(buffer[:max(byteCount, 0)]), max(byteCount, 1)}:
+		case s.queue <- Message{Path: Path{Remote: UnmapAddress(address.AddrPort())}, Data: bytes.Clone(buffer[:max(byteCount, 0)]), SegmentBytes: max(byteCount, 1)}:
 			s.Interrupt()
 		case <-s.closed:
 			return
@@ -67,6 +67,8 @@ func (s *portableSocket) Receive() (messages []Message, hasMore bool) {
 	}
 	return s.messages, len(s.messages) == receiveBatchSize
 }
+
+func (*portableSocket) SeparateRoutineInput(uint32) bool { return false }
 
 func (s *portableSocket) Send(messages []Message) {
 	for _, message := range messages {

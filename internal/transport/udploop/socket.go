@@ -31,6 +31,8 @@ type Message struct {
 	Path
 	Data         []byte
 	SegmentBytes int
+	// Wait is how long a routine datagram has waited for Receive, or less.
+	Wait time.Duration
 }
 
 // Socket is a UDP socket with its event loop. Only Interrupt, RunIteration and Close are safe for concurrent use.
@@ -41,6 +43,9 @@ type Socket interface {
 	// Receive never blocks. The messages are valid until its next call. If hasMore is set,
 	// the caller must call it again without waiting.
 	Receive() (messages []Message, hasMore bool)
+	// SeparateRoutineInput must precede Run. If it returns true, a datagram whose first two bits are 0 and whose length is a multiple
+	// of lengthUnit causes no call of iterate. Receive returns it in the next iteration, before the others.
+	SeparateRoutineInput(lengthUnit uint32) bool
 	// Send treats every error as the loss of the affected datagrams.
 	Send(messages []Message)
 	// Interrupt never blocks.

@@ -196,6 +196,8 @@ func (e *Endpoint) Close(cause error) {
 
 //revive:disable:exported The remaining methods implement link.Transport.
 
+func (*Endpoint) SetRoutine(bool)                       {}
+func (*Endpoint) GetInputWait() time.Duration           { return 0 }
 func (*Endpoint) CancelMessages()                       {}
 func (e *Endpoint) SendMessage(data []byte)             { e.sendPacket((*Endpoint).ReceiveMessage, data) }
 func (e *Endpoint) PeekControl() []byte                 { return e.controlInput }

@@ -1,0 +1,35 @@
+package quicloop
+
+import (
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+// QueueRoutine implements transport.PeerSession.
+func (c *Conn) QueueRoutine(queuedStream transport.QueuedStream, data []byte) error {
+	s := queuedStream.(*stream)
+	defer s.lockLoop().Unlock()
+	c.activateLocked()
+	return s.state.QueueRoutine(data)
+}
+
+// SendRoutineMessage implements transport.PeerSession.
+func (c *Conn) SendRoutineMessage(data []byte) error {
+	c.loop.mutex.Lock()
+	defer c.loop.mutex.Unlock()
+	c.activateLocked()
+	return c.connection.SendRoutineMessage(data)
+}
+
+// GetInputWait implements transport.PeerSession.
+func (c *Conn) GetInputWait() time.Duration { return time.Duration(c.inputWait.Load()) }
+
+// recordArrivalLocked returns the time at which the connection must handle a datagram that was read at now, after wait.
+// It never decreases, although the two queues of a socket can reorder datagrams.
+func (c *Conn) recordArrivalLocked(now, wait time.Duration) time.Duration {
+	if c.arrivalTime = max(c.arrivalTime, now-wait); c.GetInputWait() != now-c.arrivalTime {
+		c.inputWait.Store(int64(now - c.arrivalTime))
+	}
+	return c.arrivalTime
+}
