@@ -7,17 +7,15 @@ import (
 )
 
 // QueueRoutine implements transport.PeerSession.
-func (c *Conn) QueueRoutine(queuedStream transport.QueuedStream, data []byte) error {
-	s := queuedStream.(*stream)
-	defer s.lockLoop().Unlock()
+func (c *Conn) QueueRoutine(queuedStream transport.QueuedStream, data []byte) (err error) {
+	defer c.lockLoop().unlockLoop(&err)
 	c.activateLocked()
-	return s.state.QueueRoutine(data)
+	return queuedStream.(*stream).state.QueueRoutine(data)
 }
 
 // SendRoutineMessage implements transport.PeerSession.
-func (c *Conn) SendRoutineMessage(data []byte) error {
-	c.loop.mutex.Lock()
-	defer c.loop.mutex.Unlock()
+func (c *Conn) SendRoutineMessage(data []byte) (err error) {
+	defer c.lockLoop().unlockLoop(&err)
 	c.activateLocked()
 	return c.connection.SendRoutineMessage(data)
 }
