@@ -61,6 +61,8 @@ func (s *portableSocket) Run(iterate func() (deadline time.Time, isDone bool)) {
 	}
 }
 
+func (*portableSocket) HasWoken() bool { return true }
+
 func (s *portableSocket) Receive() (messages []Message, hasMore bool) {
 	for s.messages = s.messages[:0]; len(s.queue) > 0 && len(s.messages) < receiveBatchSize; {
 		s.messages = append(s.messages, <-s.queue)

@@ -40,6 +40,8 @@ type Socket interface {
 	// Run calls iterate, and again whenever datagrams arrive, Interrupt is called, or the deadline that it returned
 	// is reached. Other goroutines run in between. Run returns once iterate returns isDone.
 	Run(iterate func() (deadline time.Time, isDone bool))
+	// HasWoken reports whether Run has woken up since the last Receive. If not, Run will do so for any input that is not routine.
+	HasWoken() bool
 	// Receive never blocks. The messages are valid until its next call. If hasMore is set,
 	// the caller must call it again without waiting.
 	Receive() (messages []Message, hasMore bool)
