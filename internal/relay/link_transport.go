@@ -58,19 +58,24 @@ func (t *linkTransport) GetReceivedAnnounceBytes() uint64 {
 }
 
 func (t *linkTransport) SendControl(data []byte) {
-	switch {
-	case t.controlOutput == nil:
+	if t.controlOutput == nil {
 		t.unsentControl = append(t.unsentControl, data...)
-	case t.isRoutine:
-		_ = t.peer.peerSession.QueueRoutine(t.controlOutput, data)
-	default:
-		_ = t.controlOutput.Queue(data)
+	} else {
+		t.queueOutput(t.controlOutput, data)
+	}
+}
+
+func (t *linkTransport) queueOutput(stream transport.QueuedStream, data []byte) {
+	if t.isRoutine {
+		_ = t.peer.peerSession.QueueRoutine(stream, data)
+	} else {
+		_ = stream.Queue(data)
 	}
 }
 
 func (t *linkTransport) SendAnnounce(data []byte) {
 	t.peer.relay.tickBytes += len(data)
-	_ = t.announceOutput.Queue(data)
+	t.queueOutput(t.announceOutput, data)
 }
 
 // SendMessage drops data if the peer grants no stream. The next stamps replace it.

@@ -37,3 +37,6 @@ func (p *Peer) HasAgingStamps() bool { return p.hasAgingStamps }
 func (p *Peer) HasUrgentOutput() bool {
 	return p.hasUrgentStamps || len(p.dueSets)+len(p.expeditedSets) > 0
 }
+
+// HasRestoredEvidence reports whether the output since the last AppendChanges began has a stamp of a set for which the peer had no fresh one.
+func (p *Peer) HasRestoredEvidence() bool { return p.hasRestoredEvidence }

@@ -7,8 +7,12 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
-// quantumBytes is the announce input or output of one task.
-const quantumBytes = 8 << 10
+const (
+	// quantumBytes is the announce input or output of one task.
+	quantumBytes = 8 << 10
+	// maxRoutineBytes of announce output fit into the packet of a heartbeat.
+	maxRoutineBytes = 1 << 10
+)
 
 // announceState has offsets into the two announce streams.
 type announceState struct {
@@ -66,7 +70,10 @@ func (l *Link) writeAnnounce(class claims.Class) int {
 	}
 	output := l.translator.AppendUpdates(l.buffers.output[:0], class, min(credit, quantumBytes))
 	if l.buffers.output = output; len(output) > 0 {
+		// The deferred ends of a tick only confirm what the live sets have said.
+		l.config.Transport.SetRoutine(class == claims.ClassBulk && l.isHeartbeatDue && len(output) < maxRoutineBytes)
 		l.config.Transport.SendAnnounce(output)
+		l.config.Transport.SetRoutine(false)
 	}
 	l.producedOffset += uint64(len(output))
 	if l.translator.HasUpdates(class) {

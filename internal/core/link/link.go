@@ -43,7 +43,7 @@ type Transport interface {
 	SendAnnounce(data []byte)
 	// SendMessage sends data as a unidirectional stream of its own.
 	SendMessage(data []byte)
-	// SetRoutine says whether the peer may leave the following control bytes and messages unread until its next round.
+	// SetRoutine says whether the peer may leave the following output unread until its next round.
 	SetRoutine(isRoutine bool)
 	// GetInputWait returns how long the latest input has been left unread, or less.
 	GetInputWait() time.Duration

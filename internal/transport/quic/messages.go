@@ -3,6 +3,7 @@ package quic
 import (
 	"bytes"
 	"fmt"
+	"math"
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
@@ -43,8 +44,10 @@ func (c *Connection) sendMessage(data []byte, isRoutine bool) error {
 		return err
 	}
 	m.openCount++
-	stream.isMessage, stream.isRoutineMessage, stream.output.priority = true, isRoutine, transport.PriorityControl
-	stream.output.appendData(data)
+	stream.isMessage, stream.output.priority = true, transport.PriorityControl
+	if stream.output.appendData(data); isRoutine {
+		stream.output.routineBytes = uint16(min(len(data), math.MaxUint16))
+	}
 	stream.Finish()
 	return nil
 }

@@ -1,6 +1,9 @@
 package quic
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A routine packet has only heartbeats and stamps, which its receiver need not wake up for. Its fixed bit is 0, and its length is
 // a multiple of RoutineLengthUnit, which that of no other short packet to this receiver is. A socket filter can thus tell it from
@@ -11,22 +14,13 @@ const RoutineLengthUnit = 11
 
 // QueueRoutine is Queue for data that may be sent in routine packets.
 func (s *Stream) QueueRoutine(data []byte) error {
-	offset := s.output.sentOffset + int64(s.GetUnsentBytes())
-	if err := s.Queue(data); err != nil {
-		return err
-	}
-	s.connection.routineStream, s.connection.routineOffsets = s, interval{offset, offset + int64(len(data))}
-	return nil
+	err := s.Queue(data)
+	s.output.routineBytes = uint16(min(len(data), math.MaxUint16))
+	return err
 }
 
 // SendRoutineMessage is SendMessage for data that may be sent in routine packets.
 func (c *Connection) SendRoutineMessage(data []byte) error { return c.sendMessage(data, true) }
-
-// isRoutineData reports whether the first transmission of offsets may be in a routine packet.
-func (s *Stream) isRoutineData(offsets interval) bool {
-	c := s.connection
-	return s.isRoutineMessage || s == c.routineStream && c.routineOffsets.start <= offsets.start && offsets.end <= c.routineOffsets.end
-}
 
 // canSendRoutinePacket is false while the peer may be waiting for the acknowledgement in the next packet.
 func (c *Connection) canSendRoutinePacket(now time.Duration) bool {

@@ -23,10 +23,9 @@ type Stream struct {
 	// An incoming stream keeps its stream credit until it is accepted, which bounds the accept queue.
 	isAccepted bool
 	// isUnclassified is set while an incoming stream may still turn out to be a message.
-	isUnclassified   bool
-	isMessage        bool // Of an outgoing stream.
-	isRoutineMessage bool
-	isRemoved        bool
+	isUnclassified bool
+	isMessage      bool // Of an outgoing stream.
+	isRemoved      bool
 	// hasWireCodes exempts the stream's resets from the ErrorCodec.
 	hasWireCodes bool
 }

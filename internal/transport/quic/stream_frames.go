@@ -100,7 +100,7 @@ func (s *Stream) appendStreamFrame(b *packetBuilder) bool {
 		s.queueResetIfDue()
 	}
 
-	if previousUnsentBytes > unsentBytes && s.isRoutineData(offsets) {
+	if previousUnsentBytes > unsentBytes && previousUnsentBytes <= int(output.routineBytes) {
 		b.routineFrameCount++
 	}
 	b.hasMessage, b.needsRepair = b.hasMessage || s.isMessage, b.needsRepair || !s.isMessage

@@ -21,6 +21,8 @@ type streamOutput struct {
 	priority          transport.Priority
 	// reliableBytes is the start of the stream that is delivered in spite of a reset.
 	reliableBytes uint8
+	// routineBytes is the end of the queued data that may be sent in routine packets.
+	routineBytes uint16
 
 	isFinished, isFinPending bool
 	// isEndAcknowledged refers to the reset if there is one, and otherwise to FIN.
@@ -44,6 +46,7 @@ func (s *Stream) Queue(data []byte) error {
 		return err
 	}
 	s.output.appendData(data)
+	s.output.routineBytes = 0
 	s.scheduleOutput()
 	return nil
 }
