@@ -1,0 +1,73 @@
+package quic
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
+
+func connectRoutinePair(t *testing.T) *connectionPair {
+	p := newConnectionPair(t, 20*time.Millisecond)
+	p.listenerConfig = &Config{TLS: getTestConfig().TLS, AcceptsRoutinePackets: true}
+	return p.completeHandshake(t)
+}
+
+// deliverOutput returns whether each datagram of the dialer is routine, and checks that its bit and its length agree.
+func (p *connectionPair) deliverOutput(t *testing.T) (isRoutine []bool) {
+	for _, datagram := range takeDatagrams(p.dialer, p.now) {
+		isRoutine = append(isRoutine, datagram[0]&fixedBit == 0)
+		require.Equal(t, datagram[0]&fixedBit == 0, len(datagram)%RoutineLengthUnit == 0, "a datagram has %d bytes", len(datagram))
+		p.listener.HandleDatagram(p.now+p.delay, datagram, dialerAddress)
+	}
+	p.advanceTime(time.Second)
+	require.NotEmpty(t, isRoutine)
+	return isRoutine
+}
+
+func TestRoutinePacketsOfAnySizeAreMarkedAndDelivered(t *testing.T) {
+	p := connectRoutinePair(t)
+	output, input := p.openStream(t, transport.PriorityControl)
+	for byteCount := 1; byteCount < 2*MaxDatagramBytes; byteCount++ {
+		require.NoError(t, output.QueueRoutine(make([]byte, byteCount)))
+		require.NotContains(t, p.deliverOutput(t), false)
+		require.NoError(t, output.Queue(make([]byte, byteCount)))
+		require.NotContains(t, p.deliverOutput(t), true)
+		data, err := input.Peek()
+		require.NoError(t, err)
+		require.Len(t, data, 2*byteCount)
+		input.Discard(len(data))
+		p.advanceTime(time.Second)
+	}
+}
+
+func TestPacketWithAnythingUrgentIsNotRoutine(t *testing.T) {
+	for name, addOutput := range map[string]func(p *connectionPair, output *Stream) error{
+		"data":    func(_ *connectionPair, output *Stream) error { return output.Queue([]byte{0}) },
+		"message": func(p *connectionPair, _ *Stream) error { return p.dialer.SendMessage([]byte{0}) },
+		"prompt acknowledgement": func(p *connectionPair, _ *Stream) error {
+			p.listener.SendPing()
+			p.dialer.HandleDatagram(p.now, takeDatagrams(p.listener, p.now)[0], listenerAddress)
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := connectRoutinePair(t)
+			output, _ := p.openStream(t, transport.PriorityControl)
+			require.NoError(t, addOutput(p, output))
+			require.NoError(t, output.QueueRoutine([]byte("heartbeat")))
+			require.NoError(t, p.dialer.SendRoutineMessage([]byte("stamps")))
+			require.NotContains(t, p.deliverOutput(t), true)
+		})
+	}
+}
+
+func TestRoutinePacketsNeedTheParameterOfTheirReceiver(t *testing.T) {
+	p := connectRoutinePair(t)
+	require.NoError(t, p.listener.SendRoutineMessage([]byte("stamps")))
+	require.NotZero(t, takeDatagrams(p.listener, p.now)[0][0]&fixedBit)
+	require.NoError(t, p.dialer.SendRoutineMessage([]byte("stamps")))
+	require.NotContains(t, p.deliverOutput(t), false)
+}
