@@ -17,10 +17,12 @@ func connectRoutinePair(t *testing.T) *connectionPair {
 
 // deliverOutput returns whether each datagram of the dialer is routine, and checks that its bit and its length agree.
 func (p *connectionPair) deliverOutput(t *testing.T) (isRoutine []bool) {
-	for _, datagram := range takeDatagrams(p.dialer, p.now) {
+	datagrams := takeDatagrams(p.dialer, p.now)
+	p.now += p.delay
+	for _, datagram := range datagrams {
 		isRoutine = append(isRoutine, datagram[0]&fixedBit == 0)
 		require.Equal(t, datagram[0]&fixedBit == 0, len(datagram)%RoutineLengthUnit == 0, "a datagram has %d bytes", len(datagram))
-		p.listener.HandleDatagram(p.now+p.delay, datagram, dialerAddress)
+		p.listener.HandleDatagram(p.now, datagram, dialerAddress)
 	}
 	p.advanceTime(time.Second)
 	require.NotEmpty(t, isRoutine)

@@ -107,6 +107,8 @@ func (n *scriptedNetwork) admitDial(dial IncomingDial) Admission {
 
 func (*scriptedNetwork) Interrupt() {}
 
+func (*scriptedNetwork) HasWoken() bool { return true }
+
 func (n *scriptedNetwork) Receive() (messages []udploop.Message, hasMore bool) {
 	messages, n.input = n.input, nil
 	return messages, false
