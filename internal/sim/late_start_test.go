@@ -29,8 +29,9 @@ func TestReleaseBeyondTheDeepestTreeLearnsThatADrainHasEnded(t *testing.T) {
 	require.NoError(t, findFailingSeed(t, "drain-flag-beyond-the-deepest-tree", 10))
 }
 
+// One or two seeds in 1,000 fail, and any change of the core selects others.
 func TestStartAtTheHopLimitIsTimely(t *testing.T) {
-	testsupport.ExpectFailure(t, findFailingSeed(t, "late-starts/hop-limit", 500))
+	testsupport.ExpectIntermittentFailure(t, findFailingSeed(t, "late-starts/hop-limit", 500))
 }
 
 // The stall prolongs the timeouts of r1's links, and the other path to r4 has 16 links.
