@@ -15,21 +15,31 @@ import (
 var ErrPrivateData = errors.New("without admin-token-file or admin-tls, the relay serves this only on a loopback address")
 
 // checkCredentials returns an error if the relay requires credentials, and request lacks valid ones.
-// A token is a bearer token, or the password of basic authentication, for which browsers ask.
 func (e sourceEndpoints) checkCredentials(request *http.Request) error {
 	policy := e.source.GetAdminPolicy()
 	if !policy.RequiresCredentials() {
 		return nil
 	}
-	_, token, _ := request.BasicAuth()
-	if scheme, value, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-		token = strings.TrimSpace(value)
-	}
 	var chain []*x509.Certificate
 	if request.TLS != nil {
 		chain = request.TLS.PeerCertificates
 	}
-	return policy.CheckCredentials(token, chain)
+	err := policy.CheckCredentials(extractToken(request), chain)
+	if path := request.URL.Path; err != nil && len(chain) > 0 && (path == "/api/status" || path == "/api/peers") {
+		if _, peerErr := policy.Credentials.VerifyPeer(chain); peerErr == nil { // Another relay draws the mesh.
+			return nil
+		}
+	}
+	return err
+}
+
+// extractToken returns the bearer token, or the password of basic authentication, for which browsers ask.
+func extractToken(request *http.Request) string {
+	if scheme, value, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(value)
+	}
+	_, password, _ := request.BasicAuth()
+	return password
 }
 
 // allowsPrivateData reports whether a request that has passed checkCredentials may get events, audiences and what clients do.

@@ -23,7 +23,7 @@ func requestAt(source admin.Source, localIP, method, path, authorization string)
 	return recorder
 }
 
-var privatePaths = []string{"/api/events", "/api/audience", "/api/sessions?subject=a", "/api/sessions?prefix=a"}
+var privatePaths = []string{"/api/events", "/api/audience", "/api/mesh", "/api/sessions?subject=a", "/api/sessions?prefix=a"}
 
 func TestPrivateDataNeedLoopbackOrCredentials(t *testing.T) {
 	source := admintest.NewExampleSource()

@@ -24,23 +24,28 @@ type CredentialFlags struct {
 // connector is how a Client reaches admin servers.
 type connector struct {
 	client        *http.Client
+	tlsConfig     *tls.Config
 	scheme, token string
+}
+
+func newConnector(token string) *connector {
+	httpTransport := http.DefaultTransport.(*http.Transport).Clone()
+	httpTransport.TLSClientConfig = &tls.Config{MinVersion: tls.VersionTLS12}
+	return &connector{client: &http.Client{Transport: httpTransport}, tlsConfig: httpTransport.TLSClientConfig, scheme: "http", token: token}
 }
 
 type connectorKey struct{}
 
-func getConnector(ctx context.Context) connector {
-	if found, isSet := ctx.Value(connectorKey{}).(connector); isSet {
+func getConnector(ctx context.Context) *connector {
+	if found, isSet := ctx.Value(connectorKey{}).(*connector); isSet {
 		return found
 	}
-	return connector{client: http.DefaultClient, scheme: "http"}
+	return &connector{client: http.DefaultClient, scheme: "http"}
 }
 
 // AttachCredentials returns a context under which every Client uses the credentials.
 func (f CredentialFlags) AttachCredentials(ctx context.Context) (context.Context, error) {
-	httpTransport := http.DefaultTransport.(*http.Transport).Clone()
-	httpTransport.TLSClientConfig = &tls.Config{MinVersion: tls.VersionTLS12}
-	attached := connector{client: &http.Client{Transport: httpTransport}, scheme: "http"}
+	attached := newConnector("")
 	if f.TokenFile != "" {
 		tokens, err := auth.LoadAdminTokens(f.TokenFile)
 		if err != nil {
@@ -49,10 +54,15 @@ func (f CredentialFlags) AttachCredentials(ctx context.Context) (context.Context
 		attached.token = tokens[0]
 	}
 	if f.CA != "" {
-		if err := trustAuthorities(httpTransport.TLSClientConfig, f.CA); err != nil {
+		content, err := textfile.ReadFile(f.CA)
+		var roots *x509.CertPool
+		if err == nil {
+			roots, err = identity.ParseAuthorities(content)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("--admin-ca: %w", err)
 		}
-		attached.scheme = "https"
+		attached.trustRelays(roots)
 	}
 	if (f.Cert == "") != (f.Key == "") {
 		return nil, errors.New("--admin-cert and --admin-key must be given together")
@@ -61,23 +71,15 @@ func (f CredentialFlags) AttachCredentials(ctx context.Context) (context.Context
 		if err != nil {
 			return nil, fmt.Errorf("--admin-cert, --admin-key: %w", err)
 		}
-		httpTransport.TLSClientConfig.Certificates = []tls.Certificate{certificate}
+		attached.tlsConfig.Certificates = []tls.Certificate{certificate}
 	}
 	return context.WithValue(ctx, connectorKey{}, attached), nil
 }
 
-// trustAuthorities accepts any relay of the CAs in the file at path, as peers do. A crawl finds relays by addresses that their certificates do not list.
-func trustAuthorities(tlsConfig *tls.Config, path string) error {
-	content, err := textfile.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	roots, err := identity.ParseAuthorities(content)
-	if err != nil {
-		return err
-	}
-	tlsConfig.InsecureSkipVerify = true // VerifyConnection replaces the default check.
-	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
+// trustRelays accepts any relay of roots, as peers do. A crawl finds relays by addresses that their certificates do not list.
+func (c *connector) trustRelays(roots *x509.CertPool) {
+	c.scheme, c.tlsConfig.InsecureSkipVerify = "https", true // VerifyConnection replaces the default check.
+	c.tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
 		options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
 		for _, intermediate := range state.PeerCertificates[1:] {
 			options.Intermediates.AddCert(intermediate)
@@ -88,5 +90,4 @@ func trustAuthorities(tlsConfig *tls.Config, path string) error {
 		_, err := identity.ParseRelayName(state.PeerCertificates[0])
 		return err
 	}
-	return nil
 }

@@ -15,7 +15,7 @@ const metricPrefix = "relaymesh_"
 // in relaymesh_peers count every peer.
 const maxPeerSeries = 256
 
-// serveMetrics builds the metrics for each scrape, so that a relay holds no
+// serveMetrics builds all metrics but the histograms for each scrape, so that a relay holds no
 // registry and a removed peer leaves no series. No label holds a broadcast name
 // or anything else that a client chooses.
 func (e sourceEndpoints) serveMetrics(writer http.ResponseWriter, request *http.Request) error {
@@ -34,6 +34,7 @@ func (e sourceEndpoints) serveMetrics(writer http.ResponseWriter, request *http.
 	metrics.ExposeMetadata(true)
 	var exposition strings.Builder
 	set.WritePrometheus(&exposition)
+	e.source.GetHistograms().set.WritePrometheus(&exposition)
 	metrics.WriteProcessMetrics(&exposition)
 	_, _ = io.WriteString(writer, addHelpTexts(exposition.String())) // Fails only if the client has disconnected.
 	return nil

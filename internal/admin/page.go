@@ -11,6 +11,8 @@ var (
 	pageHTML string
 	//go:embed page/status.js
 	pageScript string
+	//go:embed page/mesh.js
+	meshScript string
 	//go:embed page/status.css
 	pageStyle string
 )
@@ -26,6 +28,7 @@ func registerStatusPage(mux *http.ServeMux) {
 	}
 	registerFile("GET /{$}", "text/html", pageHTML)
 	registerFile("GET /status.js", "text/javascript", pageScript)
+	registerFile("GET /mesh.js", "text/javascript", meshScript)
 	registerFile("GET /status.css", "text/css", pageStyle)
 	registerFile("GET /favicon.ico", "image/svg+xml", `<svg xmlns="http://www.w3.org/2000/svg"/>`)
 }

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/activity"
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/admin/admintest"
 )
@@ -22,6 +24,14 @@ import (
 func TestStatusPageInChromium(t *testing.T) {
 	source := admintest.NewExampleSource()
 	source.Status.NoTransit = true
+	source.Policy.Tokens = []string{"secret"}
+	source.Mesh = []admin.MeshRelay{
+		{Name: "fra-1", ID: 11, State: admin.StateReady, Links: []admin.MeshLink{{Peer: "ams-1", State: admin.PeerUp}, {Peer: admintest.UnsafeName, State: admin.PeerDown}}},
+		{Name: "ams-1", ID: 77, State: admin.StateCordoned, Links: []admin.MeshLink{{Peer: "fra-1", State: admin.PeerUp}}},
+		{Name: admintest.UnsafeName},
+	}
+	source.Routes[1].Stays = []admin.Stay{{OriginID: 11, Outcome: "takeover", Publisher: &activity.Publisher{Subject: admintest.UnsafeName}}}
+	source.Audience.Groups = []activity.Group{{Name: "live/final", Viewers: 1204}}
 	server := httptest.NewServer(admin.NewHandler(source, nil))
 	defer server.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -44,7 +54,7 @@ func TestStatusPageInChromium(t *testing.T) {
 		}, 30*time.Second, 20*time.Millisecond)
 	}
 
-	runActions(chromedp.EmulateViewport(1280, 900), chromedp.Navigate(server.URL))
+	runActions(chromedp.EmulateViewport(1280, 900), chromedp.Navigate(strings.Replace(server.URL, "://", "://admin:secret@", 1)))
 	waitUntilText("#readiness", "ready")
 	waitUntilText("#counts", "announced broadcasts\n40,000")
 	waitUntilText("#peers", "sin-1\t127.0.0.3:4444\tv1 (external)\tsuspended\t160.0\u00a0ms")
@@ -58,11 +68,16 @@ func TestStatusPageInChromium(t *testing.T) {
 
 	runActions(chromedp.Click(chromedp.CSS("#routes tr:nth-child(2) a")))
 	waitUntilText("#claims", "refused\t9002\t77 → fra-1 → sin-1\t-\tloop")
+	waitUntilText("#stays", "takeover\tfra-1\t"+escapedName)
+	waitUntilText("#audience", "1,204 viewers")
+	runActions(chromedp.Click(chromedp.CSS("#draw")))
+	waitUntilText("#mesh-summary", "3 relays, of which 1 are not ready (red) and 1 did not answer (gray); 2 links, of which 1 are not up")
+	waitUntilText("#mesh", escapedName)
 	screenshot, err := chromedp.Run(ctx, chromedp.FullScreenshot(100))
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(t.ArtifactDir(), "status.png"), screenshot, 0o600))
 
-	runActions(chromedp.SendKeys(chromedp.CSS("#prefix"), "news/\r"))
+	runActions(chromedp.SendKeys(chromedp.CSS("#prefix"), "news\r"))
 	waitUntilText("#route-count", "1 of 1 names")
 	runActions(chromedp.Click(chromedp.CSS("#explain")))
 	waitUntilText("#detail h3", "news unknown") // The name is normalized, as in a subscription.

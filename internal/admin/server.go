@@ -66,6 +66,7 @@ func NewHandler(source Source, controller Controller) http.Handler {
 	mux.Handle("GET /api/sessions", endpoint(endpoints.serveSessions))
 	mux.Handle("GET /api/events", endpoints.restrictEndpoint(http.HandlerFunc(endpoints.serveEvents)))
 	mux.Handle("GET /api/audience", endpoints.restrictEndpoint(endpoint(endpoints.serveAudience)))
+	mux.Handle("GET /api/mesh", endpoints.restrictEndpoint(unboundedEndpoint(endpoints.serveMesh)))
 	// A browser sends these methods to another origin only after a preflight request, which the server refuses.
 	mux.Handle("PUT /api/cordon", endpoint(endpoints.serveCordon))
 	mux.Handle("DELETE /api/cordon", endpoint(endpoints.serveCordon))
@@ -175,7 +176,11 @@ func (e sourceEndpoints) serveRouteList(writer http.ResponseWriter, request *htt
 	if !isValid {
 		return nil
 	}
-	list, err := e.source.ListRoutes(request.Context(), strings.TrimLeft(query.Get("prefix"), "/"), limit)
+	listRoutes, text := e.source.ListRoutes, query.Get("prefix")
+	if query.Has("contains") {
+		listRoutes, text = e.source.SearchRoutes, query.Get("contains")
+	}
+	list, err := listRoutes(request.Context(), strings.TrimLeft(text, "/"), limit)
 	if list.Routes == nil {
 		list.Routes = []Route{}
 	}

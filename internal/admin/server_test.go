@@ -162,12 +162,17 @@ func TestMetricsBoundPeerSeries(t *testing.T) {
 	assert.Contains(t, body, `relaymesh_peers{state="up"} 1000`)
 }
 
-func TestAlertRulesAndManualMatchMetrics(t *testing.T) {
+func TestAlertRulesDashboardAndManualMatchMetrics(t *testing.T) {
 	metricName := regexp.MustCompile(`relaymesh_\w+`)
 	exportedNames := metricName.FindAllString(requestPath(admintest.NewExampleSource(), "/metrics").Body.String(), -1)
-	rules, err := os.ReadFile("../../deploy/alerts.yml")
-	require.NoError(t, err)
-	assert.Subset(t, exportedNames, metricName.FindAllString(string(rules), -1))
+	for _, path := range []string{"../../deploy/alerts.yml", "../../deploy/grafana-dashboard.json"} {
+		queries, err := os.ReadFile(path)
+		require.NoError(t, err)
+		assert.Subset(t, exportedNames, metricName.FindAllString(string(queries), -1), path)
+	}
+	for index, name := range exportedNames {
+		exportedNames[index] = regexp.MustCompile(`_seconds_(bucket|sum|count)$`).ReplaceAllString(name, "_seconds")
+	}
 	manual, err := os.ReadFile("../../docs/operations.md")
 	require.NoError(t, err)
 	assert.Subset(t, metricName.FindAllString(string(manual), -1), exportedNames)

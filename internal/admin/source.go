@@ -28,6 +28,11 @@ type Source interface {
 	GetAudience(ctx context.Context, query activity.AudienceQuery) (activity.Audience, error)
 	// GetRoute explains one name. A name without a record has the state RouteUnknown.
 	GetRoute(ctx context.Context, name string) (RouteDetail, error)
+	// SearchRoutes is ListRoutes for the names that contain text, in any case.
+	SearchRoutes(ctx context.Context, text string, limit int) (RouteList, error)
+	// CrawlMesh asks the admin servers that can be found from seed, with the credentials in ctx.
+	CrawlMesh(ctx context.Context, seed string) ([]MeshRelay, error)
+	GetHistograms() *Histograms
 	// OpenEventFeed returns the source of one event stream, which the caller closes.
 	OpenEventFeed() events.Feed
 	// GetAdminPolicy serves every request, so it must not block.

@@ -39,3 +39,6 @@ func (c *Credentials) VerifyAdmin(chain []*x509.Certificate) (string, error) {
 	}
 	return name, nil
 }
+
+// GetRoots returns the CAs, which must not be modified, or nil for development credentials.
+func (c *Credentials) GetRoots() *x509.CertPool { return c.roots }

@@ -125,6 +125,9 @@ func (c *client) finishActivity() {
 		if len(report.Subscribed) > 0 {
 			c.relay.usageArchive.AddUsages(report.Subscribed, time.Now())
 		}
+		if roundTrip := c.listenerSession.GetStatistics().SmoothedRoundTrip; roundTrip > 0 {
+			c.relay.histograms.ClientRoundTrip.Update(roundTrip.Seconds())
+		}
 		if !c.relay.accessLog.IsEnabled() {
 			return
 		}

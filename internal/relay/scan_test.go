@@ -21,7 +21,7 @@ func TestListOfRoutesVisitsFewNamesPerHoldOfTheMutex(t *testing.T) {
 	for _, batchSize := range batchSizes {
 		require.LessOrEqual(t, batchSize, 512)
 	}
-	listedNames, matchCount, err := r.listNames(t.Context(), "", len(names))
+	listedNames, matchCount, err := r.listNames(t.Context(), func(string) bool { return true }, len(names))
 	require.NoError(t, err)
 	require.ElementsMatch(t, names, listedNames)
 	require.Equal(t, len(names), matchCount)

@@ -256,12 +256,12 @@ func (r *Relay) visitClients(ctx context.Context, visitLocked func(*client)) err
 	return err
 }
 
-// listNames returns the first limit names that begin with prefix, sorted, and the number of all such names.
-func (r *Relay) listNames(ctx context.Context, prefix string, limit int) ([]string, int, error) {
+// listNames returns the first limit names for which isMatch holds, sorted, and the number of all such names.
+func (r *Relay) listNames(ctx context.Context, isMatch func(name string) bool, limit int) ([]string, int, error) {
 	var names []string
 	matchCount := 0
 	err := r.visitPublications(ctx, func(p *claims.Publication) {
-		if name := p.GetName(); strings.HasPrefix(name, prefix) && (!p.HasSiblings() || r.node.Table.FindName([]byte(name)) == p) {
+		if name := p.GetName(); isMatch(name) && (!p.HasSiblings() || r.node.Table.FindName([]byte(name)) == p) {
 			names, matchCount = append(names, name), matchCount+1
 		}
 	}, func() {
@@ -293,7 +293,17 @@ func (r *Relay) GetAdminPolicy() auth.AdminPolicy {
 
 // ListRoutes implements admin.Source.
 func (r *Relay) ListRoutes(ctx context.Context, prefix string, limit int) (admin.RouteList, error) {
-	allNames, matchCount, err := r.listNames(ctx, prefix, limit)
+	return r.listRoutes(ctx, func(name string) bool { return strings.HasPrefix(name, prefix) }, limit)
+}
+
+// SearchRoutes implements admin.Source.
+func (r *Relay) SearchRoutes(ctx context.Context, text string, limit int) (admin.RouteList, error) {
+	text = strings.ToLower(text)
+	return r.listRoutes(ctx, func(name string) bool { return strings.Contains(strings.ToLower(name), text) }, limit)
+}
+
+func (r *Relay) listRoutes(ctx context.Context, isMatch func(name string) bool, limit int) (admin.RouteList, error) {
+	allNames, matchCount, err := r.listNames(ctx, isMatch, limit)
 	if err != nil {
 		return admin.RouteList{}, err
 	}

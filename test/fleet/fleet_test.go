@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"reflect"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/activity"
+	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/admin/fleet"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
@@ -44,6 +46,7 @@ func TestFleet(t *testing.T) {
 		m.startRelay(r)
 	}
 	l.checkHealth("doubled", m.relays)
+	checkMeshPicture(l)
 	checkAudience(l)
 	checkTakedown(l, added)
 	checkDirectory(l, added[0])
@@ -68,6 +71,20 @@ func (l *workload) checkHealth(step string, relays []*relay) {
 		assert.Less(l.t, duration, shortestAlertDuration)
 		assert.Zero(l.t, restartCount)
 	}
+}
+
+// checkMeshPicture has only a certificate, so the relay must crawl with its own.
+func checkMeshPicture(l *workload) {
+	l.runCommand("cert", "admin", "alice")
+	ctx, err := admin.CredentialFlags{CA: "ca.crt", Cert: "alice.crt", Key: "alice.key"}.AttachCredentials(l.t.Context())
+	require.NoError(l.t, err)
+	l.waitUntil("the status page has each relay", func() error {
+		relays, err := admin.FetchJSON[[]admin.MeshRelay](ctx, l.relays[0].getAddress(adminPort), "/api/mesh")
+		if relays = slices.DeleteFunc(relays, func(r admin.MeshRelay) bool { return r.State == "" }); len(relays) != len(l.relays) {
+			return fmt.Errorf("%d relays have answered: %w", len(relays), err)
+		}
+		return nil
+	})
 }
 
 func checkAudience(l *workload) {

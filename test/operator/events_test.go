@@ -89,9 +89,9 @@ func TestAdminServerRequiresCertificateOrToken(t *testing.T) {
 	assert.Contains(t, queryStatus(1, "--admin-token-file", "short"), "short:1: expected a token of at least 16")
 	assert.Contains(t, queryStatus(1, "--admin-ca", "foreign/ca.crt"), "unknown authority")
 	assert.Contains(t, queryWithCertificate(1, "foreign/alice"), "unknown authority")
-	for _, prefix := range []string{"mesh/camera", "mesh/mesh"} {
-		assert.Contains(t, queryWithCertificate(1, prefix), "admin certificate")
-	}
+	assert.Contains(t, queryWithCertificate(1, "mesh/camera"), "admin certificate")
+	assert.Contains(t, runCommand(t, 1, "sessions", "--admin", relay.adminAddress, "--admin-ca", "mesh/ca.crt",
+		"--admin-cert", "mesh/mesh.crt", "--admin-key", "mesh/mesh.key"), "admin certificate")
 	assert.Regexp(t, `name +mesh`, queryWithCertificate(0, "mesh/alice"))
 	follower := startProcess(t, "events", "--admin", relay.adminAddress, "--admin-ca", "mesh/ca.crt", "--admin-token-file", "old")
 	follower.WaitForLog(t, "snapshot_end")

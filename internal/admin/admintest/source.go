@@ -26,6 +26,7 @@ type Source struct {
 	Routes   []admin.RouteDetail
 	Sessions []admin.Session
 	Audience activity.Audience
+	Mesh     []admin.MeshRelay
 	Feed     events.Feed
 	Policy   auth.AdminPolicy
 	// Err is returned by every method.
@@ -58,9 +59,24 @@ func (s *Source) ListPeers(context.Context) ([]admin.Peer, error) { return s.Pee
 
 // ListRoutes implements admin.Source.
 func (s *Source) ListRoutes(_ context.Context, prefix string, limit int) (admin.RouteList, error) {
+	return s.listMatches(strings.HasPrefix, prefix, limit)
+}
+
+// SearchRoutes implements admin.Source.
+func (s *Source) SearchRoutes(_ context.Context, text string, limit int) (admin.RouteList, error) {
+	return s.listMatches(strings.Contains, text, limit)
+}
+
+// CrawlMesh implements admin.Source.
+func (s *Source) CrawlMesh(context.Context, string) ([]admin.MeshRelay, error) { return s.Mesh, s.Err }
+
+// GetHistograms implements admin.Source.
+func (*Source) GetHistograms() *admin.Histograms { return admin.NewHistograms() }
+
+func (s *Source) listMatches(isMatch func(name, text string) bool, text string, limit int) (admin.RouteList, error) {
 	var list admin.RouteList
 	for _, detail := range s.Routes {
-		if strings.HasPrefix(detail.Name, prefix) {
+		if isMatch(detail.Name, text) {
 			if list.MatchCount++; list.MatchCount <= limit {
 				list.Routes = append(list.Routes, detail.Route)
 			}

@@ -1,10 +1,12 @@
 // @ts-check
 // Every value from the relay enters the document as a text node, never as markup.
 
+import { drawMesh } from "./mesh.js";
+
 /**
  * @typedef {{name: string, id: number, protocol: string, version: string, uptime_ns: number, state: string,
  *   no_transit: boolean, table_full: boolean, reload_failed: boolean, certificate_expiries?: Record<string, string>,
- *   longest_route_hops: number, counts: Record<string, number>,
+ *   sources?: {setting: string, location: string, digest?: string, error?: string}[], longest_route_hops: number, counts: Record<string, number>,
  *   counters: {refused_claims: Refusals, client_refusals: Refusals, refused_subscriptions: Refusals}}} Status
  * @typedef {Record<string, number> | null} Refusals
  * @typedef {{name: string, id: number, address: string, protocol: string, state: string, external: boolean,
@@ -13,15 +15,19 @@
  * @typedef {{publication_id: number, chain: number[] | null, peer: string, proof_age_ns?: number, reason?: string}} Claim
  * @typedef {{name: string, state: string, selected?: Claim}} Route
  * @typedef {Route & {alternatives?: Claim[], refused?: Claim[], standby_publication_ids?: number[],
- *   events?: {age_ns: number, description: string}[]}} RouteDetail
+ *   events?: {age_ns: number, description: string}[], stays?: Stay[], redacted?: boolean}} RouteDetail
+ * @typedef {{origin_id: number, start_time?: string, end_time?: string, outcome: string, publisher?: {subject: string, address: string}}} Stay
  * @typedef {Node | string | number} Content
  */
 
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 6000;
+const CRAWL_TIMEOUT_MS = 35000;
 
-/** The names of this relay and its peers, by relay ID. @type {Map<number, string>} */
+/** The names of this relay, its peers and the relays of the picture, by relay ID. @type {Map<number, string>} */
 const relayNames = new Map();
+/** The name whose audience is shown. @type {string | null} */
+let audienceName = null;
 const prefixInput = /** @type {HTMLInputElement} */ (getElement("prefix"));
 
 /** @param {string} id @returns {HTMLElement} */
@@ -84,6 +90,8 @@ function renderStatus(status) {
     status.no_transit ? "This relay carries no transit: it exports only its own publications." : "",
     status.table_full ? "The routing table is full, so new broadcasts are refused." : "",
     status.reload_failed ? "The last reload failed, so the previous configuration is in effect." : "",
+    ...(status.sources ?? []).map(({ setting, location, digest, error }) =>
+      escapeText(`${setting} ${location} ${digest ? `applies with the digest ${digest}` : "has not been loaded"}.${error ? ` Its last poll failed: ${error}` : ""}`)),
     ...Object.entries(status.certificate_expiries ?? {}).map(([setting, expiry]) => `${setting} is valid until ${expiry}.`),
   ].filter(Boolean).map((notice) => createElement("li", notice)));
 }
@@ -139,11 +147,44 @@ function renderDetail(detail) {
   ]);
   getElement("events").replaceChildren(...(detail.events ?? []).map((event) =>
     createElement("li", `${formatDuration(event.age_ns)} ago: ${escapeText(event.description)}`)));
+  getElement("history").hidden = !detail.stays;
+  renderRows("stays", (detail.stays ?? []).map(({ start_time: start, end_time: end, outcome, origin_id: originID, publisher }) => [
+    start ?? "-", end ?? "-", outcome, escapeText(relayNames.get(originID) ?? String(originID)), publisher ? escapeText(`${publisher.subject} ${publisher.address}`) : "-",
+  ]));
 }
 
-/** @template T @param {string} path @param {Record<string, string>} parameters @returns {Promise<T>} */
-async function fetchJSON(path, parameters = {}) {
-  const response = await fetch(`${path}?${new URLSearchParams(parameters)}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+/** Runs when a name is selected, since it costs the relay a visit of each session. @param {RouteDetail} detail @returns {Promise<void>} */
+async function updateAudience({ name, redacted }) {
+  /** @type {{groups: {name: string, viewers: number, bytes: number}[] | null}} */
+  const { groups } = redacted ? { groups: [] } : await fetchJSON("api/audience", { prefix: name });
+  const { viewers, bytes } = groups?.find((group) => group.name === name) ?? { viewers: 0, bytes: 0 };
+  getElement("audience").textContent = redacted ? "Viewers and history need admin credentials on this address." :
+    `${viewers.toLocaleString("en")} viewers at this relay and ${bytes.toLocaleString("en")} bytes, at ${new Date().toLocaleTimeString()}`;
+}
+
+/** @returns {Promise<void>} */
+async function updateMesh() {
+  const summaryElement = getElement("mesh-summary");
+  summaryElement.textContent = "Asking the relays…";
+  try {
+    /** @type {import("./mesh.js").MeshRelay[]} */
+    const relays = await fetchJSON("api/mesh", {}, CRAWL_TIMEOUT_MS);
+    for (const { id, name } of relays) relayNames.set(id, name);
+    const { picture, summary } = drawMesh(relays.map((relay) => ({
+      ...relay, name: escapeText(relay.name), links: relay.links?.map((link) => ({ ...link, peer: escapeText(link.peer) })) ?? [],
+    })));
+    getElement("mesh").replaceChildren(picture);
+    summaryElement.textContent = `${summary}, at ${new Date().toLocaleTimeString()}`;
+  } catch (error) {
+    summaryElement.textContent = String(error);
+  }
+}
+
+/** @template T @param {string} path @param {Record<string, string>} parameters @param {number} timeout @returns {Promise<T>} */
+async function fetchJSON(path, parameters = {}, timeout = REQUEST_TIMEOUT_MS) {
+  // The page's URL may have a token as its password, with which fetch would refuse a relative one.
+  const url = new URL(`${path}?${new URLSearchParams(parameters)}`, location.origin + location.pathname);
+  const response = await fetch(url, { signal: AbortSignal.timeout(timeout) });
   if (!response.ok) throw new Error(`${path}: HTTP ${response.status}: ${await response.text()}`);
   return response.json();
 }
@@ -156,13 +197,19 @@ async function updateRelay() {
   for (const relay of [status, ...peers]) if (relay.name) relayNames.set(relay.id, relay.name);
   renderStatus(status);
   renderPeers(peers);
-  if (name !== null) renderDetail(await fetchJSON("api/routes", { name }));
+  if (name !== null) {
+    /** @type {RouteDetail} */
+    const detail = await fetchJSON("api/routes", { name });
+    renderDetail(detail);
+    if (name !== audienceName) await updateAudience(detail);
+  }
+  audienceName = name;
   getElement("detail").hidden = name === null;
 }
 
 /** @returns {Promise<void>} */
 async function updateRoutes() {
-  renderRoutes(await fetchJSON("api/routes", { prefix: prefixInput.value }));
+  renderRoutes(await fetchJSON("api/routes", { contains: prefixInput.value }));
 }
 
 /** Runs update and shows its error, if any. @param {() => Promise<unknown>} update @returns {Promise<void>} */
@@ -186,6 +233,10 @@ async function pollRelay() {
 getElement("search").addEventListener("submit", (event) => {
   event.preventDefault();
   runUpdate(updateRoutes);
+});
+getElement("crawl").addEventListener("submit", (event) => {
+  event.preventDefault();
+  updateMesh();
 });
 getElement("explain").addEventListener("click", () => {
   location.hash = String(new URLSearchParams({ name: prefixInput.value }));

@@ -41,6 +41,7 @@ type ChangeObserver interface {
 type changeReports struct {
 	observer          ChangeObserver
 	reportsAllChanges bool
+	lastStartID       uint64
 }
 
 // SetObserver must precede ReportAllChanges.
@@ -51,9 +52,15 @@ func (a *Announcer) ReportAllChanges(isEnabled bool) { a.reportsAllChanges = isE
 
 // reportStart precedes announcePublication.
 func (a *Announcer) reportStart(p *claims.Publication, isTakeover bool) {
-	if a.reportsAllChanges {
+	if a.lastStartID = p.ID; a.reportsAllChanges {
 		a.observer.HandleChange(classifyStart(p, isTakeover), p, nil)
 	}
+}
+
+// TakeLastStartID returns the ID of the latest start since the previous call, or 0.
+func (a *Announcer) TakeLastStartID() (id uint64) {
+	id, a.lastStartID = a.lastStartID, 0
+	return id
 }
 
 func classifyStart(p *claims.Publication, isTakeover bool) Change {
