@@ -1,25 +1,76 @@
-# Review of the built-in client stack
+# Reviews of the built-in client stack
 
-This is a model's review. That model wrote none of the reviewed code. It read `internal/transport/{quic,webtransport,quicloop,udploop,clientlisten}`,
-the clients' congestion controller and the relay's client loop at `c837be63`, and then the later changes. It compared them with its knowledge
-of RFC 9000, 9001, 9002, 9114 and 9297 and of the WebTransport draft, not with each clause of their text.
+Two models that wrote none of the code reviewed `internal/transport/{quic,webtransport,quicloop,udploop,clientlisten}`, the clients' congestion controller and the
+relay's client loop: the first at `c837be63`, the second from `3b0b48fc` to `8ca35606`. Both compared the code with their knowledge of RFC 9000, 9001, 9002, 9114
+and 9297 and of the WebTransport draft, not with each clause of the texts.
 
 ## Verdict
 
-**`client-stack = builtin` is not ready to be the default.** No proven blocking defect is open, but:
+**Yes: at `8ca35606` the built-in stack is safe enough to be the default, provided that its fuzzing reaches ten core-hours without a find.** At `3b0b48fc` it was not.
+All findings below are fixed. In each run after the fixes that had a comparison, the stack did about as well as quic-go's server, or better.
 
-- The final code lacks the required ten core-hours of fuzzing. It had 1.2 at the time of the verdict.
-  Minutes later, fuzzing found a defect that this review had missed: a reordered ACK disabled the limit of received packet ranges (fixed in `67625fef`).
-- Firefox and aioquic have run only against an echo server on the same loops, not against a relay.
-- CI ran the relay's and the fault tests only with quic-go.
-- The fuzz tests found none of the eleven defects below. Their fixes add budgets that drop packets, and the review did not run those with many honest clients.
+The verdict does not count fuzzing hours: the review had 0.8 on `3b0b48fc` and 0.9 on `10ccdb50`, without a find. It does not cover the change of the default itself, or the deletion of quic-go's server.
+Each review found severe defects within an hour, so more are likely.
 
-## Findings
+The first review's verdict was no: it lacked the fuzzing, browsers against a relay, and runs of the new budgets with many honest clients.
 
-All are fixed, and each fix was checked with the test or the run that showed the defect.
+## Findings of the second review
 
-A run has one relay on one core, one scripted anonymous client on loopback, and another tenant with a track of 33 frames a second.
-Each figure is of one run on a loaded host. Memory is the peak RSS.
+A run has one relay on one core, scripted clients on loopback, and another tenant with a track of 33 frames a second. "Gap" is that tenant's longest time
+without a frame, and memory is the peak RSS. Each figure is of one run on a shared host. "Before" is `3b0b48fc`, and "after" `10ccdb50`.
+
+| | Clients' behavior | Before | After | quic-go |
+| --- | --- | --- | --- | --- |
+| 12 | 20 anonymous sessions each hold 6 MB of empty HTTP/3 frames behind a gap, and then fill it | Gap of 2.2 s | 0.04 s; they are closed | 7.1 s, and 2 false ends |
+| 13 | 80 anonymous sessions each send one datagram of 48 KB with one-byte fragments | Gap of 1.5 s; 127 MiB | 0.04 s; 28 MiB | 0.06 s; 34 MiB |
+| 14 | A Go publisher has an outage of 2.3 s | Its broadcast restarts | No restart | None in the earlier test |
+| 15 | 45 dials a second without credentials have a certificate of 15,000 names and a round trip of 1 s | 1,231 MiB, held by closed connections | 39 MiB; 40 with 3,700 names | 42 MiB with 3,700 names, near its limit |
+| 16 | 400 connections without credentials each send 15 requests of 850 fields, and no SETTINGS | 570 MiB; frames 2.2 s late | 46 MiB; 0.03 s | 696 MiB; 1.2 s |
+| 17 | Datagrams from another source have the destination ID of a waiting dial | They raise its anti-amplification limit | They are dropped (`FuzzListener`) | |
+| 18 | Finding 15 in a protocol with SETUP; a recovered panic in `OpenEventStream` returns no error | By reading | Fixed; checked by reading | |
+
+An earlier tester had reported 14. The new `FuzzListener` found 17 in its seeds. The existing fuzz tests found none of these, since they check correctness and not cost.
+
+**Look for three kinds in each later change:** work for input that has accumulated, done in one step under the loop's lock (12, 13); input that is larger once it is parsed (15, 16);
+and state that outlives its owner, and so every limit (1, 2, 11, 15).
+
+Further runs after the fixes found nothing:
+
+| Clients' behavior | Built-in | quic-go |
+| --- | --- | --- |
+| A viewer with 2,000 subscriptions has a stream window of 12 bytes | 87 MiB, 6% of the core (first review: 697 MiB, 88%) | 282 MiB, 31% (first review) |
+| 20,000 forged Initial packets a second come from 1,000 ports | 0 of 21 other dials fail (first review: 6 of 17) | 9 of 17 (first review) |
+| The same from 190 ports, with valid Retry tokens | 1 of 25 | 17 of 25 |
+| 100 sessions send 15,000 packets a second of fragments, padded to avoid the overload surcharge | Frames 0.14 s late; 88 MiB | 4.4 s; 315 MiB |
+| 20 sessions send 20,000 packets a second of fragments | Gap of 0.17 s | |
+| Findings 1, 3, 6 and 11; floods of PING frames, key updates, empty streams, and streams in descending order | Gaps of at most 0.07 s; at most 163 MiB | |
+| Findings 12 and 15 and the padded fragments, at a relay with two loops (`8ca35606`) | Gaps of at most 0.13 s | |
+
+## Other implementations
+
+The paths have 3% loss, 1% duplication, 1% reordering, and a new source port every 100 packets. Each client published to a relay and subscribed at it.
+
+| Client | Transports | `3b0b48fc` | `10ccdb50` | `8ca35606` |
+| --- | --- | --- | --- | --- |
+| quic-go, moq-cli 0.14.10, aioquic | Raw QUIC and WebTransport | 1 of 1 each | 1 of 1 each | 1 of 1 each |
+| `@moq/net` in Chromium, and in Firefox 157 | WebTransport | 1 of 1 each | 3 of 3 each | 1 of 1 each |
+
+The Firefox run used Chromium's test with another launcher, which is not in the repository. Firefox 153 offers no WebTransport protocol, and has met only the echo server.
+
+Ten drains under six tabs of Chromium with real video crashed 0 of 60 tabs at this stack (`3b0b48fc`). At `moq-relay`, at the same time on the same three cores, 3 crashed and 1 froze.
+
+## Earlier access and transport bugs
+
+The reproductions of all ten access bugs and all nine transport cases passed once at `3b0b48fc` and once at `10ccdb50`. They include the lost large publisher
+(starts within 0.31 s, no false end) and the congested WebSocket (an end after 0.27 s), and up to 1,300 honest clients. Four access cases ran again at `8ca35606`, and passed.
+
+## Runs that failed or do not count
+
+- The first runs of 12 and 13 overlapped another job that took all cores (gaps of 1.0 and 3.7 s). Those of 16 completed no header, because the client interleaved its streams.
+- So did one run of the padded fragments on two loops (frames 4.2 s late, with the relay at 32% of a core). Its repetition is in the table.
+- quic-go refused the first client for 12, which lacked a transport parameter. One run of moq-cli lacked its binary, and two of 14 had wrong flags.
+
+## Findings of the first review
 
 | | Client's behavior | Before | After | quic-go |
 | --- | --- | --- | --- | --- |
@@ -37,38 +88,25 @@ Each figure is of one run on a loaded host. Memory is the peak RSS.
 
 The tests are `quic/greedy_client_test.go` (1, 2, 4, 5), `clientlisten/poll_request_test.go` (7), `quicloop/wake_up_test.go` (8),
 `quicloop/loop_test.go` (9), `quicloop/listener_test.go` (10) and `quic/client_profile_test.go` (6, 11).
+Fuzzing then found that a reordered ACK disabled the limit of received packet ranges (fixed in `67625fef`).
 
-Two kinds account for the six severe ones. Output that the application had finished with had no owner and no bound (1, 2, 11).
-A loop handles its input in order of arrival, so one sender's expensive packets delay all others (3, 6, 10). Look for both in each later change.
-
-## The risks that were known before
-
-| Risk | State |
-| --- | --- |
-| High stream IDs and offsets allocate memory | Closed: streams and gaps are allocated on use, and the limits are 16 streams and 64 KiB before authentication |
-| Optimistic acknowledgements | Closed, with finding 4 |
-| No standard congestion controller | Closed: NewReno, reset on a new host. Its initial window of 32 packets and its reduction to 0.7 exceed RFC 9002's |
-| TLS in the loop; a scan for unknown IDs; linkable IDs | Closed |
-| A panic ends the relay | Closed for packets, timeouts and output, with finding 9. Open for the application's stream calls and the loop's handlers |
+That review also closed the risks that were known before: allocation by high stream IDs and offsets, optimistic acknowledgements, the lack of a standard
+congestion controller, TLS in the loop, a scan for unknown IDs, and linkable IDs. In its runs, 1,000 announce requests that exclude a transit relay
+caused false ends on both stacks, through the client loop's output schedule, and the setup of the lost large publisher timed out once.
 
 ## Open
 
-- While some client exhausts an endpoint's work budget, every connection's excess work is charged 100 times. By calculation, that limits an honest publisher of 20-byte groups to about 700 a second.
-- Forged Initial packets from 1,000 ports fail 6 of 17 other dials (quic-go: 9 of 17). The limit is per address and port, not per host.
-- A viewer with 2,000 subscriptions and a stream window of 12 bytes costs 697 MiB and 88% of a core within 25 s (quic-go: 282 MiB and 31%). With `max-memory-mib = 256`, only that viewer is closed.
-- On one core, clients share the peers' loop.
-- By reading: the stack sends no DATA_BLOCKED, STREAM_DATA_BLOCKED or STREAMS_BLOCKED, ignores a client's stateless reset, answers no token with INVALID_TOKEN,
+All are by reading, and none blocks the default.
+
+- A client chooses its loop with the first byte of its connection ID, while admission looks at the CPU time of the whole process. Hostile clients can thus all load one loop. On one core, that is the peers' loop too.
+- The work budget charges for input only. Loss detection and retransmission of many tiny frames are free, within one turn of 54 datagrams per iteration.
+- A client can send the private transport parameter for routine packets. Its only effect is one byte of padding in some packets.
+- Validated senders whose addresses collide in a table of 512 share a budget of failed dials.
+- A panic in a publisher's input closes that session, and the relay continues with whatever the step had changed in the table. A panic in the media loop or in a TLS job ends the process.
+- The stack sends no DATA_BLOCKED, STREAM_DATA_BLOCKED or STREAMS_BLOCKED, ignores a client's stateless reset, answers no token with INVALID_TOKEN,
   discards the reliable part of a client's RESET_STREAM_AT, and does not validate QPACK instructions. None of these has a known effect on another client.
-
-## Earlier access and transport bugs
-
-The reproductions of the ten access bugs, of malformed Initial packets and of the renewed key pass with this stack. Two failed on a loaded host:
-
-- The setup of the lost large publisher timed out once.
-- 1,000 announce requests that exclude a transit relay take 9 s of CPU time. On a shared core, that caused a false end in 4 of 4 runs, and in 1 of 3 with quic-go.
-  `7af23a1` had none in a later comparison. Both stacks share the cause in the client loop's output schedule: each round began with a table scan, and a step of 500 µs left live output no turn.
-  Live output also had no turns per session.
 
 ## Not covered
 
-Safari, real networks and network cards, IPv6, hostile clients at a relay with several loops, fairness to other traffic, and the media driver.
+Safari, real networks and network cards, IPv6, fairness to other traffic, the media driver, and the handlers of datagrams and of protocols with SETUP, which did not exist yet.
+The relay's whole test suite was not run on this stack by either review.

@@ -19,7 +19,7 @@ A model that changed none of them compared each listed replacement with its pred
 | `TestCompletedLogIsDeliveredAfterASuccessorHasOvertakenIt` | It also requires the successor's result. |
 | `TestCompletionDuringRandomOutages…` | Its expected failure is gone. |
 | The vectors of `mediawire`, the unknown type of `v2`, and five other scripts | They follow the formats. |
-| The tests of `translate` | Two run only with the capabilities of 7e914c8, with the same assertions. Five run with more builds or versions, and one waits half as long. |
+| The tests of `translate` | Two run only with the capabilities of 7e914c8, with the same assertions. Four run with more builds or versions, and one waits half as long. |
 | `TestStatisticsReadNoPublication` | It also clears the name. |
 | `TestHostsGetEqualLoadsInOrderOfRegion` | It requires exact assignments of the new rule. |
 | The runbook's tests in `test/operator` | `rollout` has the exact order of a rollback, the deploy script has the same assertions, and `TestReadListSkipsCommentsAndBlankLines` covers the list file. |
