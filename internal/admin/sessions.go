@@ -68,12 +68,13 @@ type SessionList struct {
 
 func (e sourceEndpoints) serveSessions(writer http.ResponseWriter, request *http.Request) error {
 	parameters, isPrivate := request.URL.Query(), e.allowsPrivateData(request)
-	query, isValid := SessionQuery{Subject: parameters.Get("subject"), Prefix: v1.NormalizePath(parameters.Get("prefix"))}, false
-	if query.HasFilter() && !isPrivate {
-		http.Error(writer, ErrPrivateData.Error(), http.StatusForbidden)
+	limit, isValid := parseLimit(writer, request)
+	if !isValid {
 		return nil
 	}
-	if query.Limit, isValid = parseLimit(writer, request); !isValid {
+	query := SessionQuery{Limit: limit, Subject: parameters.Get("subject"), Prefix: v1.NormalizePath(parameters.Get("prefix"))}
+	if query.HasFilter() && !isPrivate {
+		http.Error(writer, ErrPrivateData.Error(), http.StatusForbidden)
 		return nil
 	}
 	list, err := e.source.ListSessions(request.Context(), query)
@@ -98,7 +99,7 @@ func CompareSessions(a, b Session) int {
 func (e sourceEndpoints) serveAudience(writer http.ResponseWriter, request *http.Request) error {
 	parameters := request.URL.Query()
 	depth, err := strconv.ParseUint(cmp.Or(parameters.Get("depth"), "0"), 10, 16)
-	if err != nil {
+	if isValid := err == nil; !isValid {
 		http.Error(writer, fmt.Sprintf("depth: expected a number of segments, got %q", parameters.Get("depth")), http.StatusBadRequest)
 		return nil
 	}

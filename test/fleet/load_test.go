@@ -156,13 +156,13 @@ func (l *workload) waitUntilTrue(description string, listSets ...func() map[stri
 	})
 }
 
-func (l *workload) waitForWatchers(watchers []*watcher) time.Duration {
+func (l *workload) waitForWatchers(watchers []*watcher) {
 	l.t.Helper()
 	var listSets []func() map[string]bool
 	for _, w := range watchers {
 		listSets = append(listSets, w.listLive)
 	}
-	return l.waitUntilTrue("each watcher has the true set", listSets...)
+	l.waitUntilTrue("each watcher has the true set", listSets...)
 }
 
 // viewer is one session that subscribes to one broadcast.

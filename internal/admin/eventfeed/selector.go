@@ -61,7 +61,7 @@ func (s *Selector) storeRelays(relays []fleet.Relay) []fleet.Relay {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.addresses = append(usable, others...); len(usable) > 0 {
+	if s.addresses = slices.Concat(usable, others); len(usable) > 0 {
 		s.names = fleet.CollectNames(relays)
 	}
 	return relays
