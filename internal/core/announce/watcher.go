@@ -60,6 +60,8 @@ const (
 	scanQuantum = 256
 	// maxStartsPerQuantum is the number of dequeued starts after which a scan continues although further starts are queued.
 	maxStartsPerQuantum = 2 * scanQuantum
+	// From minStormStartCount the queue of starts grows in large steps.
+	minStormStartCount = 2
 	// maxSkippedStarts is the number of starts without output after which AppendStarts returns.
 	maxSkippedStarts = 4096
 )
@@ -98,6 +100,9 @@ func (w *Watcher) wakeReader() {
 
 func (w *Watcher) queueStart(index uint32) {
 	if w.queued.addIndex(index) {
+		if len(w.starts) == cap(w.starts) && len(w.starts) >= minStormStartCount {
+			w.starts = slices.Grow(w.starts, max(scanQuantum, len(w.starts)))
+		}
 		w.starts = append(w.starts, index)
 		w.wakeReader()
 	}
@@ -239,7 +244,7 @@ func (w *Watcher) appendStart(output []byte, p *claims.Publication, isRestart bo
 	chain, relayID, excluded := p.GetChain(), a.table.GetRelayID(), w.config.ExcludeHop
 	switch {
 	case excluded != 0 && (excluded == p.ID || excluded == relayID || excluded == p.GetOriginID() || excluded == p.GetPublisherHop()):
-	case slices.Contains(chain, excluded):
+	case excluded != 0 && slices.Contains(chain, excluded):
 		w.excludeOrigin(p.GetOriginID())
 	case !isRestart && !w.hasPassedGate(p), a.isAwaitingRenewal(p):
 		w.holdStart(p.Index)

@@ -13,7 +13,9 @@ type changeBatch struct {
 // reportChange calls Listener.HandleChange, at once or at the end of the batch.
 func (t *Table) reportChange(p *Publication) {
 	switch {
-	case !t.isBatchingChanges || !p.HasSiblings():
+	case !p.HasSiblings(): // It has no exemption.
+		t.listener.HandleChange(p)
+	case !t.isBatchingChanges:
 		updateExemption(p)
 		t.listener.HandleChange(p)
 	case !p.hasFlag(flagChanged):

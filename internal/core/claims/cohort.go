@@ -76,6 +76,12 @@ func (p *Publication) setState(set *lease.Set, state lease.State) {
 	if e.Flags&flagEnded != 0 {
 		return
 	}
+	if live := &o.cohorts[1]; e.Cohort == 0 && e.Flags == 0 && state == lease.Live && !set.IsProxy && len(live.listings) == 1 && live.listings[0] == (listing{set: set}) {
+		e.Cohort, e.Flags = 1, flagUniqueID // A shortcut for an ordinary start.
+		o.cohorts[0].memberCount--
+		live.memberCount++
+		return
+	}
 	listings := make([]listing, 0, 4)
 	for _, l := range o.cohorts[e.Cohort].listings {
 		if l.set != set {
@@ -144,6 +150,14 @@ func (o *origin) expediteStamps(gate timing.Time) {
 func (o *origin) countStamped() (count int) {
 	for _, set := range o.sets {
 		count += set.CountStamped()
+	}
+	return count
+}
+
+// countMembers returns the number of publications that have not ended.
+func (o *origin) countMembers() (count int) {
+	for index := range o.cohorts {
+		count += int(o.cohorts[index].memberCount)
 	}
 	return count
 }

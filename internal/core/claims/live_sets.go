@@ -96,7 +96,9 @@ func (o *origin) endPublication(p *Publication, isFlooded bool) {
 	if t.statistics.TombstoneCount++; t.hasExcessTombstones() {
 		o.scheduleSweep(now)
 	}
-	p.endTwins()
+	if p.HasSiblings() {
+		p.endTwins()
+	}
 	t.reportChange(p)
 	if p.IsSubscribed() || t.reportsAllRoutes {
 		t.listener.HandleRouteChange(p)

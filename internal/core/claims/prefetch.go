@@ -1,6 +1,9 @@
 package claims
 
-import "github.com/relaymesh/relaymesh/internal/core/chain"
+import (
+	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/core/lease"
+)
 
 // A storm visits memory in random order, and each step to a publication's state depends on the one before. These
 // functions take one step at a time for a whole batch, in plain loads, so that the processor overlaps their cache misses.
@@ -29,20 +32,27 @@ func (t *Table) prefetchPublications(batch []*Publication) {
 func (t *Table) prefetchBatch() {
 	b := &t.batch
 	t.index.PrefetchSlots(b.hashes)
-	for index, claim := range b.claims {
+	for index := range b.claims {
+		claim := &b.claims[index]
 		for handle := range t.index.IterateHandles(b.hashes[index]) {
 			b.known = append(b.known, t.getByHandle(handle))
 		}
 		if claim.hops == nil {
 			continue
 		}
-		if r := t.routesByKey[claim.hops.ComputeKey()]; r != nil {
+		if r := t.routesByKey[claim.key]; r != nil {
 			b.routes = append(b.routes, r)
 		}
 	}
 	t.prefetchPublications(b.known)
 	t.prefetchOrigins(b.routes)
 	b.known, b.routes = truncateQueue(b.known), truncateQueue(b.routes)
+}
+
+func (t leaseListener) PrefetchOwner(set *lease.Set) {
+	if o, isKnown := set.Owner.(*origin); isKnown {
+		t.prefetchSum += o.index + len(o.byID) + int(o.listedAt+o.sweepAt) + len(o.cursors) + o.twinCount + int(o.inline.cohorts[1].memberCount)
+	}
 }
 
 func (t *Table) prefetchOrigins(routes []*route) {

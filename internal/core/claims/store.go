@@ -1,8 +1,6 @@
 package claims
 
 import (
-	"slices"
-
 	"github.com/relaymesh/relaymesh/internal/core/names"
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
@@ -99,7 +97,7 @@ func (o *origin) insertPublication(name []byte, hash uint32, id uint64, run publ
 	p := t.records.GetValue(index)
 	*p = Publication{ID: id, origin: o, Index: index, name: t.arena.AddName(name, uint64(run))}
 	if len(o.log.Entries) == cap(o.log.Entries) { // The live set precedes the names.
-		o.log.Entries = slices.Grow(o.log.Entries, max(1, min(o.countStamped()-o.log.CountEntries(), t.countFreeRecords())))
+		o.log.Entries = names.ReserveSpace(o.log.Entries, max(1, min(o.countStamped()-o.countMembers(), t.countFreeRecords())))
 	}
 	p.position = o.log.AppendEntry(names.Entry{ID: id, Handle: p.getHandle()})
 	o.markChanged()

@@ -19,6 +19,7 @@ type transitRelay struct {
 
 func (r *transitRelay) HandleNewSet(set *lease.Set) { r.sets = append(r.sets, set) }
 
+func (r *transitRelay) PrefetchOwner(*lease.Set)                     {}
 func (r *transitRelay) HandleMemberChange(*lease.Set, *lease.Member) {}
 
 // newTransitRelay learns the sets of offers in random order. Its second peer is a child for each.

@@ -37,6 +37,8 @@ func (r *relay) HandleNewSet(set *lease.Set) {
 	}
 }
 
+func (*relay) PrefetchOwner(*lease.Set) {}
+
 func (r *relay) HandleMemberChange(_ *lease.Set, member *lease.Member) {
 	id, state := member.ID, member.State
 	if r.members[id] = state; state == lease.Left {

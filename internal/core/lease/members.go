@@ -4,7 +4,8 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"sort"
+
+	"github.com/relaymesh/relaymesh/internal/core/names"
 )
 
 // Member is one publication of a live set.
@@ -23,38 +24,60 @@ type memberList struct {
 	// To insert each in place would take quadratic time.
 	unsorted  map[uint64]int
 	holeCount int
-	cursor    int // The position after the last member that was found. Claims tend to arrive in order.
+	// These follow the last member that FindMember has found, and the last that has changed. Claims and snapshots tend to arrive in order.
+	findCursor, changeCursor int
 }
 
-func (l *memberList) findPosition(id uint64) (position int, isFound bool) {
-	if l.cursor < len(l.members) && l.members[l.cursor].ID == id {
-		position, isFound = l.cursor, true
+func (l *memberList) findPosition(id uint64, cursor *int) (position int, isFound bool) {
+	if *cursor < len(l.members) && l.members[*cursor].ID == id {
+		position, isFound = *cursor, true
 	} else if position, isFound = l.unsorted[id]; isFound {
 		return position, true
 	} else if count := len(l.members) - len(l.unsorted); count == 0 || l.members[count-1].ID < id {
 		return count, false
 	} else {
-		position = sort.Search(count, func(index int) bool { return l.members[index].ID >= id })
+		position = searchMembers(l.members[:count], id)
 		isFound = l.members[position].ID == id
 	}
-	l.cursor = position + 1
+	*cursor = position + 1
 	return position, isFound
 }
 
-// prefetchMembers reads the whole list if changes of that many bytes will search most of it.
-func (l *memberList) prefetchMembers(changeBytes int) (sum uint64) {
-	const membersPerCacheLine = 4
-	if len(l.members) <= 2*membersPerCacheLine*changeBytes {
-		for position := 0; position < len(l.members); position += membersPerCacheLine {
-			sum += l.members[position].ID
-		}
+// searchMembers returns the first position whose ID is at least id, which must exist. It has no branch
+// on the IDs, since each would be mispredicted half of the time.
+func searchMembers(members []Member, id uint64) (position int) {
+	for count := len(members); count > 1; count -= count / 2 {
+		isBelowMask := int(int64(members[position+count/2-1].ID-id) >> 63)
+		position += count / 2 & isBelowMask
+	}
+	return position
+}
+
+// reserveMembers precedes a version that adds up to count members. It reuses the holes if that spares a larger array.
+func (l *memberList) reserveMembers(count int) {
+	if len(l.members)+count > cap(l.members) && l.holeCount >= len(l.members)/16 && l.holeCount > 0 {
+		l.members, l.holeCount = slices.DeleteFunc(l.members, isHole), 0
+		l.findCursor = len(l.members)
+	}
+	l.members = names.ReserveSpace(l.members, count)
+}
+
+// prefetchMembers reads the whole list if that many ends will search most of it, and otherwise its end.
+func (l *memberList) prefetchMembers(endCount int) (sum uint64) {
+	const membersPerCacheLine, searchedLineCount = 4, 6
+	position := 0
+	if len(l.members) > searchedLineCount*membersPerCacheLine*endCount {
+		position = max(0, len(l.members)-1)
+	}
+	for ; position < len(l.members); position += membersPerCacheLine {
+		sum += l.members[position].ID
 	}
 	return sum
 }
 
 // FindMember returns a member that has not left, or nil. The pointer is valid until the set changes.
 func (l *memberList) FindMember(id uint64) *Member {
-	if position, isFound := l.findPosition(id); isFound && l.members[position].State != Left {
+	if position, isFound := l.findPosition(id, &l.findCursor); isFound && l.members[position].State != Left {
 		return &l.members[position]
 	}
 	return nil
@@ -80,7 +103,7 @@ func isHole(m Member) bool { return m.State == Left }
 
 // insertHole returns the member or hole of id, which it creates if necessary, or nil if there are too many.
 func (l *memberList) insertHole(id uint64) *Member {
-	position, isFound := l.findPosition(id)
+	position, isFound := l.findPosition(id, &l.changeCursor)
 	if !isFound {
 		if len(l.members) >= maxMembers {
 			return nil
@@ -116,6 +139,6 @@ func (l *memberList) removeHoles() {
 		l.mergeUnsorted()
 	}
 	if l.holeCount > len(l.members)/2 {
-		l.members, l.holeCount = append([]Member(nil), slices.DeleteFunc(l.members, isHole)...), 0
+		l.members, l.holeCount = names.ReserveSpace(slices.Clip(slices.DeleteFunc(l.members, isHole)), 1), 0
 	}
 }

@@ -2,8 +2,6 @@
 // name once, and an index by name. None of these has a pointer per publication. Package claims decides what they mean.
 package names
 
-import "slices"
-
 // Entry is one publication in a Log. It has all that a reroute reads or writes, so that visits only consecutive memory.
 type Entry struct {
 	ID uint64
@@ -66,7 +64,7 @@ func (l *Log) Compact() Remapping {
 	if l.holeCount == 0 || 2*l.holeCount < l.GetLength() {
 		return nil
 	}
-	remapping, kept := make(Remapping, 0, len(l.Entries)+1), slices.Grow([]Entry(nil), l.CountEntries())
+	remapping, kept := make(Remapping, 0, len(l.Entries)+1), ReserveSpace([]Entry(nil), l.CountEntries())
 	for _, entry := range l.Entries {
 		if remapping = append(remapping, uint32(len(kept))); entry.Handle != 0 {
 			kept = append(kept, entry)

@@ -10,6 +10,9 @@ import (
 // span is the positions from start up to, but without, end.
 type span struct{ start, end uint32 }
 
+// initialSpanCount spans fill a cache line.
+const initialSpanCount = 8
+
 // Spans is a set of positions in a Log. Its size depends on the number of runs, not on the length of the log. The zero value is empty.
 type Spans struct {
 	list []span
@@ -29,7 +32,9 @@ func (s *Spans) AddRange(start, end uint32) {
 	case start >= end:
 	case last >= 0 && s.list[last].end == start:
 		s.list[last].end = end
-	case s.unsortedCount == 0 && (last < 0 || s.list[last].end < start):
+	case last < 0:
+		s.list = append(slices.Grow(s.list, initialSpanCount), span{start, end})
+	case s.unsortedCount == 0 && s.list[last].end < start:
 		s.list = append(s.list, span{start, end})
 	default:
 		s.list = append(s.list, span{start, end})

@@ -102,7 +102,10 @@ func (t *v1Translator) AppendClaim(p *claims.Publication) {
 
 // selectPath precedes the Active that opens a path for p.
 func (t *v1Translator) selectPath(p *claims.Publication) {
-	t.isAlias.Remove(p.Index)
+	if t.isAlias.Remove(p.Index); !p.HasSiblings() {
+		t.isOpen.Add(p.Index)
+		return
+	}
 	for sibling := range p.IterateSiblings() {
 		if t.isOpen.Contains(sibling.Index) && !t.isAlias.Contains(sibling.Index) {
 			t.isAlias.Add(p.Index)
@@ -173,7 +176,7 @@ func (t *v1Translator) closePath(freed *claims.Publication) bool {
 	if !t.hasNameLog {
 		hops = nil
 	}
-	t.closings, t.sentCount = v1.AppendAnnounce(t.closings, false, t.getPath(freed), hops), t.sentCount+1
+	t.closings = t.appendAnnounce(t.closings, freed, false, hops)
 	return true
 }
 
@@ -181,15 +184,17 @@ func appendAlias(name []byte, id uint64) []byte {
 	return strconv.AppendUint(append(name, v1.AliasSeparator...), id, 10)
 }
 
-func (t *v1Translator) getPath(p *claims.Publication) []byte {
-	if t.path = append(t.path[:0], p.GetName()...); t.isAlias.Contains(p.Index) {
-		t.path = appendAlias(t.path, p.ID)
+func (t *v1Translator) appendAnnounce(output []byte, p *claims.Publication, isActive bool, hops []uint64) []byte {
+	if t.sentCount++; !t.isAlias.Contains(p.Index) {
+		return v1.AppendAnnounce(output, isActive, []byte(p.GetName()), hops)
 	}
-	return t.path
+	t.path = appendAlias(append(t.path[:0], p.GetName()...), p.ID)
+	return v1.AppendAnnounce(output, isActive, t.path, hops)
 }
 
 func (t *v1Translator) appendMessage(p *claims.Publication, isActive bool, hops ...uint64) {
-	t.wrapMessages()
-	t.output = v1.AppendAnnounce(t.output, isActive, t.getPath(p), hops)
-	t.sentCount++
+	if len(t.encoder.Output) > 0 {
+		t.wrapMessages()
+	}
+	t.output = t.appendAnnounce(t.output, p, isActive, hops)
 }

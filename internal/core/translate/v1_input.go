@@ -35,14 +35,16 @@ func (t *v1Translator) applyClaims() {
 
 func (t *v1Translator) handleMessage(data []byte) (int, error) {
 	message := &t.announce
+	if byteCount := v1.ParsePlainAnnounce(data, message); byteCount > 0 {
+		t.handleNamed(claims.Claim{Name: message.Suffix, IsNameValid: true}, 0, false)
+		return byteCount, nil
+	}
 	byteCount, err := v1.ParseAnnounce(data, message) // The table refuses a name beyond the limits, and an alias may exceed them.
 	switch {
 	case errors.Is(err, v1.ErrIncomplete):
 		return 0, nil
 	case byteCount == 0:
 		return 0, err
-	case !message.Active && len(message.Hops) == 1 && message.Hops[0] == ignoredMarker:
-		return byteCount, nil // A following Active replaces the claim, wherever the stream is split.
 	case t.hasNameLog && v2.IsWrapped(message):
 		return byteCount, t.handleWrapped(message)
 	}
@@ -53,12 +55,21 @@ func (t *v1Translator) handleMessage(data []byte) (int, error) {
 			return 0, fmt.Errorf("%w: alias %q is not a publication ID", v1.ErrMalformed, aliasText)
 		}
 	}
-	if message.Active && len(message.Hops) > 1 && message.Hops[0] != 0 {
-		t.handleClaim(name, message.Hops, isAlias)
-	} else {
-		t.handleRemoval(name, aliasID, message)
-	}
+	t.handleNamed(claims.Claim{Name: name}, aliasID, isAlias)
 	return byteCount, nil
+}
+
+// handleNamed applies v1Input.announce, whose name is in claim.
+func (t *v1Translator) handleNamed(claim claims.Claim, aliasID uint64, isAlias bool) {
+	switch message := &t.announce; {
+	case message.Active && len(message.Hops) > 1 && message.Hops[0] != 0:
+		t.handleClaim(claim, message.Hops, isAlias)
+	case message.Active || len(message.Hops) != 1:
+		t.handleWithdrawal(claim.Name, aliasID, message)
+	case message.Hops[0] == ignoredMarker: // A following Active replaces the claim, wherever the stream is split.
+	case t.peer.AddEnd(message.Hops[0], claim.Name):
+		t.applyClaims()
+	}
 }
 
 func (t *v1Translator) handleWrapped(message *v1.Announce) (err error) {
@@ -71,19 +82,19 @@ func (t *v1Translator) handleWrapped(message *v1.Announce) (err error) {
 	return err
 }
 
-func (t *v1Translator) handleClaim(name []byte, hops []uint64, isAlias bool) {
-	id, received, run := hops[0], hops[1:], publisher.Run(0)
-	if t.hasNameLog && received[0] == runMarker && len(received) > 2 {
-		received, run = received[2:], publisher.Run(received[1])&publisher.MaxRun
+func (t *v1Translator) handleClaim(claim claims.Claim, hops []uint64, isAlias bool) {
+	received := hops[1:]
+	if claim.ID = hops[0]; t.hasNameLog && received[0] == runMarker && len(received) > 2 {
+		received, claim.Run = received[2:], publisher.Run(received[1])&publisher.MaxRun
 	}
 	if t.hasNameLog || !isAlias {
-		if t.peer.AddClaim(received, id, run, name) {
+		if t.peer.AddClaim(received, claim) {
 			t.applyClaims()
 		}
 		return
 	}
 	t.applyClaims()
-	if claimed := t.peer.HandleClaim(received, id, run, name); claimed != nil {
+	if claimed := t.peer.HandleClaim(received, claim.ID, claim.Run, claim.Name); claimed != nil {
 		t.isReceivedAlias.Add(claimed.Index)
 	}
 }
@@ -103,15 +114,10 @@ func (t *v1Translator) replacePlainPath(name []byte, claimed *claims.Publication
 	}
 }
 
-// handleRemoval applies a message that claims nothing. aliasID is 0 for a plain path.
-func (t *v1Translator) handleRemoval(name []byte, aliasID uint64, message *v1.Announce) {
+// handleWithdrawal applies a message that neither claims nor ends. aliasID is 0 for a plain path.
+func (t *v1Translator) handleWithdrawal(name []byte, aliasID uint64, message *v1.Announce) {
 	t.applyClaims()
-	hops := message.Hops
-	switch {
-	case !message.Active && len(hops) == 1:
-		for _, p := range t.appendPublications(make([]*claims.Publication, 0, 2), name, hops[0]) {
-			t.peer.HandleEnd(p)
-		}
+	switch hops := message.Hops; {
 	case t.hasNameLog:
 		if !message.Active && len(hops) == 2 {
 			t.peer.HandleWithdrawal(t.findPublication(reference{hops[1], hops[0]}, name))
@@ -119,18 +125,10 @@ func (t *v1Translator) handleRemoval(name []byte, aliasID uint64, message *v1.An
 	case aliasID == 0:
 		t.replacePlainPath(name, nil)
 	default:
-		for _, p := range t.appendPublications(nil, name, aliasID) {
-			t.peer.HandleWithdrawal(p)
+		for p := range t.table.FindName(name).IterateSiblings() {
+			if p.ID == aliasID {
+				t.peer.HandleWithdrawal(p)
+			}
 		}
 	}
-}
-
-// appendPublications appends those with a name and an ID that have not ended. An end can change the siblings.
-func (t *v1Translator) appendPublications(found []*claims.Publication, name []byte, id uint64) []*claims.Publication {
-	for p := range t.table.FindName(name).IterateSiblings() {
-		if p.ID == id && !p.IsEnded() {
-			found = append(found, p)
-		}
-	}
-	return found
 }

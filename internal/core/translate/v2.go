@@ -43,7 +43,7 @@ func (b *base) handleV2Message(data []byte) (int, error) {
 			b.handleReference(message, entry)
 		case entry.Name == nil:
 			b.ids = append(b.ids, entry.ID)
-		case b.peer.AddClaim(message.Hops, entry.ID, publisher.Run(entry.Run), entry.Name):
+		case b.peer.AddClaim(message.Hops, claims.Claim{ID: entry.ID, Run: publisher.Run(entry.Run), Name: entry.Name}):
 			b.peer.ApplyClaims(nil)
 		}
 	}

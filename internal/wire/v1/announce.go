@@ -39,15 +39,23 @@ type Announce struct {
 }
 
 const (
+	minTwoByteVarint   = 1 << 6
+	minFourByteVarint  = 1 << 14
 	minEightByteVarint = 1 << 30
+	twoByteVarintTag   = 1 << 14
 	eightByteVarintTag = 3 << 62
 )
 
 // AppendAnnounce appends an ANNOUNCE. hops has at most MaxHopCount IDs.
 func AppendAnnounce(buffer []byte, active bool, suffix []byte, hops []uint64) []byte {
-	bodyBytes := 1 + quicvarint.Len(uint64(len(suffix))) + len(suffix) + countHopBytes(hops)
-	buffer = appendBool(AppendVarint(buffer, uint64(bodyBytes)), active)
-	return appendHopList(appendString(buffer, suffix), hops)
+	start := len(buffer)
+	buffer = appendBool(append(buffer, 0, 0), active) // The usual length takes two bytes.
+	buffer = appendHopList(appendString(buffer, suffix), hops)
+	if bodyBytes := len(buffer) - start - 2; bodyBytes >= minTwoByteVarint && bodyBytes < minFourByteVarint {
+		binary.BigEndian.PutUint16(buffer[start:], uint16(bodyBytes)|twoByteVarintTag)
+		return buffer
+	}
+	return finishMessage(append(buffer[:start], buffer[start+1:]...), start+1)
 }
 
 func countHopBytes(hops []uint64) int {
@@ -68,6 +76,45 @@ func appendHopList(buffer []byte, hops []uint64) []byte {
 		}
 	}
 	return buffer
+}
+
+// ParsePlainAnnounce is a shortcut for ParseAnnounce and CheckName. It returns 0 for an
+// incomplete or malformed message, and for any whose suffix is not a valid name in ASCII. It may also for others.
+func ParsePlainAnnounce(buffer []byte, message *Announce) (byteCount int) {
+	bodyBytes, prefixBytes := parseShortVarint(buffer)
+	if byteCount = prefixBytes + bodyBytes; bodyBytes < 2 || byteCount > len(buffer) {
+		return 0
+	}
+	status, rest := buffer[prefixBytes], buffer[prefixBytes+1:byteCount]
+	suffixBytes, prefixBytes := parseShortVarint(rest)
+	if rest = rest[prefixBytes:]; status > 1 || suffixBytes >= len(rest) || rest[suffixBytes] > MaxHopCount {
+		return 0
+	}
+	suffix, hopCount, rest, hops := rest[:suffixBytes:suffixBytes], rest[suffixBytes], rest[suffixBytes+1:], message.Hops[:0]
+	for range hopCount {
+		switch {
+		case len(rest) >= 8 && rest[0] >= eightByteVarintTag>>56:
+			hops, rest = append(hops, binary.BigEndian.Uint64(rest)&MaxVarint), rest[8:]
+		case len(rest) > 0 && rest[0] < minTwoByteVarint:
+			hops, rest = append(hops, uint64(rest[0])), rest[1:]
+		default:
+			return 0
+		}
+	}
+	if len(rest) > 0 || !isPlainName(suffix) || CheckPathLimits(suffix) != nil {
+		return 0
+	}
+	message.Active, message.Suffix, message.Hops = status == 1, suffix, hops
+	return byteCount
+}
+
+// parseShortVarint returns zeros unless buffer has at least two bytes, and begins with a varint of one or two.
+func parseShortVarint(buffer []byte) (value, byteCount int) {
+	if len(buffer) < 2 || buffer[0] >= 0x80 {
+		return 0, 0
+	}
+	extraBytes := int(buffer[0] >> 6)
+	return int(binary.BigEndian.Uint16(buffer)&^twoByteVarintTag) >> (8 - 8*extraBytes), 1 + extraBytes
 }
 
 // ParseAnnounce decodes an ANNOUNCE. It does not allocate once message has

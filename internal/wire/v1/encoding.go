@@ -51,6 +51,9 @@ var (
 
 // AppendVarint appends value as a QUIC variable-length integer.
 func AppendVarint(buffer []byte, value uint64) []byte {
+	if value < minTwoByteVarint {
+		return append(buffer, byte(value))
+	}
 	return quicvarint.Append(buffer, value)
 }
 

@@ -72,8 +72,11 @@ func HasPrefix[Path string | []byte](path Path, prefix string) bool {
 
 // JoinPath is the inverse of CutPrefix.
 func JoinPath(prefix, suffix string) string {
-	if prefix == "" || suffix == "" {
-		return prefix + suffix
+	switch {
+	case prefix == "":
+		return suffix
+	case suffix == "":
+		return prefix
 	}
 	return prefix + "/" + suffix
 }
