@@ -15,8 +15,8 @@ import (
 // maxListedStays bounds each of the two histories in the description of one name.
 const maxListedStays = 100
 
-// histories leaves the departures and moves of a broadcast to its origin, so that no other relay pays for them.
-// Every relay keeps the other ends, which the origin may not have seen or survived. Relay.mutex guards it.
+// histories leaves the departures of a broadcast to its origin, so that no other relay pays for them.
+// Every relay keeps the other ends and the moves, which the origin may not have seen or survived. Relay.mutex guards it.
 type histories struct {
 	local, remote activity.History
 }
@@ -26,7 +26,7 @@ func (h *histories) recordStay(p *claims.Publication, change announce.Change, no
 	if p.IsLocal() {
 		stay.Publisher = describePublisherLocked(p)
 		h.local.AddStay(p.GetName(), stay)
-	} else if change != announce.EndDeparture && change != announce.Move {
+	} else if change != announce.EndDeparture {
 		h.remote.AddStay(p.GetName(), stay)
 	}
 }

@@ -138,5 +138,5 @@ func (s *Selector) selectRelay(ctx context.Context, previous, failed string, mus
 	if fallback != "" {
 		return fallback, nil
 	}
-	return "", fmt.Errorf("none of %d relays serves events: %v", len(candidates), errors.Join(errs[:min(len(errs), maxReportedErrors)]...)) //nolint:errorlint // A timeout of one relay is not that of a stream.
+	return "", fmt.Errorf("no relay serves events (%d tried): %v", len(candidates), errors.Join(errs[:min(len(errs), maxReportedErrors)]...)) //nolint:errorlint // A timeout of one relay is not that of a stream.
 }
