@@ -22,12 +22,6 @@ const (
 	ProtocolV2 = "v2"
 )
 
-// Values of Settings.ClientStack.
-const (
-	ClientStackQUICGo  = "quic-go"
-	ClientStackBuiltin = "builtin"
-)
-
 // Settings is the configuration of one relay. Addresses have the form HOST:PORT.
 type Settings struct {
 	Name           string     `toml:"name" env:"RELAYMESH_NAME" placeholder:"NAME" help:"Name of this relay: unique in the mesh, and the name in its certificate."`
@@ -42,10 +36,6 @@ type Settings struct {
 	Dev            bool       `toml:"dev" env:"RELAYMESH_DEV" help:"Use throw-away credentials and refuse any address but loopback."`
 	AccessLog      string     `toml:"access-log" env:"RELAYMESH_ACCESS_LOG" placeholder:"FILE" help:"Append a JSON record of each client session to this file, or to standard output for -."`
 	LogLevel       slog.Level `toml:"log-level" env:"RELAYMESH_LOG_LEVEL" placeholder:"LEVEL" help:"debug, info, warn or error (default info)."`
-
-	// ClientStackBuiltin serves two to three times as many clients per core. It is not the default until that stack has passed its
-	// checks against untrusted clients, and suits trusted ones until then. See journal/client-event-loops.md.
-	ClientStack string `toml:"client-stack" env:"RELAYMESH_CLIENT_STACK" placeholder:"quic-go|builtin" help:"QUIC implementation that serves clients (default quic-go)."`
 
 	PublicAddress string   `toml:"public-address" env:"RELAYMESH_PUBLIC_ADDRESS" placeholder:"ADDRESS" help:"Address at which clients reach this very relay. Draining relays nearby send clients there (default: none are sent here)."`
 	DrainTimeout  Duration `toml:"drain-timeout" env:"RELAYMESH_DRAIN_TIMEOUT" placeholder:"DURATION" help:"How long a drain waits for clients to move to other relays (default 1500ms)."`
@@ -104,7 +94,6 @@ type Limits struct {
 func NewSettings() Settings {
 	return Settings{
 		Protocol:        ProtocolV2,
-		ClientStack:     ClientStackQUICGo,
 		AdminListen:     "127.0.0.1:4445",
 		DrainTimeout:    Duration(DefaultDrainTimeout),
 		SourceInterval:  Duration(5 * time.Second),

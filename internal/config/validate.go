@@ -41,9 +41,6 @@ func (s *Settings) findKeyErrors() []keyError {
 	} else {
 		recordError("name", identity.ValidateName(s.Name))
 	}
-	if s.ClientStack != ClientStackQUICGo && s.ClientStack != ClientStackBuiltin {
-		recordError("client-stack", fmt.Errorf("expected quic-go or builtin, got %q", s.ClientStack))
-	}
 	if s.Protocol != ProtocolV1 && s.Protocol != ProtocolV2 {
 		recordError("protocol", fmt.Errorf("expected v1 or v2, got %q", s.Protocol))
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
-	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 )
 
 // clientPhaseDuration is how long the input, the reports or the output of one round may hold Relay.mutex.
@@ -44,13 +43,9 @@ type loopEvent struct {
 	isRaised atomic.Bool
 }
 
-// startClientLoops adds a clientLoop to each of socketLoops, or to the peers' loop if there are none.
+// startClientLoops adds a clientLoop to each of socketLoops.
 func (r *Relay) startClientLoops() {
-	eventLoops := r.socketLoops
-	if len(eventLoops) == 0 {
-		eventLoops = []*quicloop.Loop{r.peerEndpoint.Loop}
-	}
-	for _, eventLoop := range eventLoops {
+	for _, eventLoop := range r.socketLoops {
 		l := &clientLoop{relay: r}
 		l.wake, l.pings.isPolledByCore = eventLoop.AddHandler(l.runRound), eventLoop == r.peerEndpoint.Loop
 		r.clientLoops = append(r.clientLoops, l)

@@ -106,8 +106,7 @@ func (a *blockingAdapter) CancelWrite(code transport.ErrorCode) { go a.stream.Ca
 func (a *blockingAdapter) QueueOutput(data []byte, isTracked bool) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	stream, canQueue := a.stream.(interface{ QueueWrite(data []byte) bool })
-	if a.writeErr != nil || canQueue && !isTracked && !a.isWriting && stream.QueueWrite(data) {
+	if a.writeErr != nil {
 		return a.writeErr
 	}
 	if a.output, a.isTracked = append(a.output, data...), a.isTracked || isTracked; !a.isWriting {
@@ -118,17 +117,13 @@ func (a *blockingAdapter) QueueOutput(data []byte, isTracked bool) error {
 }
 
 func (a *blockingAdapter) writeOutput() {
-	writeData := a.stream.Write
-	if stream, isBuffered := a.stream.(interface{ WriteUnbuffered([]byte) (int, error) }); isBuffered {
-		writeData = stream.WriteUnbuffered
-	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for len(a.output) > 0 && a.writeErr == nil {
 		data := a.output
 		a.output = nil
 		a.mutex.Unlock()
-		_, err := writeData(data)
+		_, err := a.stream.Write(data)
 		a.mutex.Lock()
 		a.writeErr = err
 	}

@@ -172,9 +172,6 @@ func startRelay(t *testing.T, name string, changes ...func(*relay.Options)) *tes
 		socket: &faultySocket{PacketConn: socket, cutAddresses: map[string]bool{}},
 	}
 	options.PeerSocket, options.Logger = r.socket, slog.New(slog.NewTextHandler(r.log, nil))
-	if testsupport.UsesBuiltinClientStack() {
-		options.Settings.ClientStack = config.ClientStackBuiltin
-	}
 	r.Relay, err = relay.Start(options)
 	require.NoError(t, err)
 	t.Cleanup(func() {

@@ -18,7 +18,7 @@ type liteProtocol struct {
 func newLiteProtocol(c *client) *liteProtocol {
 	p := &liteProtocol{client: c}
 	if p.usesRecords() {
-		p.media = p.relay.media.attachRecordSession(p.listenerSession.Session, p.client)
+		p.media = p.relay.media.attachRecordSession(p.listenerSession.Transport, p.client)
 		p.startGroupInput()
 	}
 	return p

@@ -30,11 +30,10 @@ func produceOneFrame(frameBytes int) moqclient.Producer {
 }
 
 // fillCache subscribes to trackCount tracks of name, and waits for the first frame of each.
-func (r *testRelay) fillCache(name string, trackCount int) {
-	c := connectClient(r.t, r.GetClientAddress())
+func fillCache(t *testing.T, c *testClient, name string, trackCount int) {
 	for index := range trackCount {
 		receiver := c.subscribeTrack(name, fmt.Sprint(index))
-		waitUntilEqual(r.t, 1, func() int { return len(receiver.getFrames()) })
+		waitUntilEqual(t, 1, func() int { return len(receiver.getFrames()) })
 	}
 }
 
@@ -55,12 +54,13 @@ func TestEvictedCatalogIsFetchedAgain(t *testing.T) {
 			return produceOneFrame(200_000)(ctx, track)
 		}, "x"))
 		edge.observeAll().waitForEvents("x", active)
-		waitForCatalog := func() {
-			receiver := connectClient(t, edge.GetClientAddress()).subscribeTrack("x", "catalog")
+		waitForCatalog := func() *testClient {
+			c := connectClient(t, edge.GetClientAddress())
+			receiver := c.subscribeTrack("x", "catalog")
 			waitUntilEqual(t, 1, func() int { return len(receiver.getFrames()) })
+			return c
 		}
-		waitForCatalog()
-		edge.fillCache("x", 50)
+		fillCache(t, waitForCatalog(), "x", 50) // Each loop has its own cache.
 		waitForCatalog()
 		waitUntilEqual(t, 1+50+1, func() uint64 { return origin.getStatus().Counters.Frames })
 		require.EqualValues(t, 1, producerCallCount.Load())

@@ -91,10 +91,6 @@ func (s *moqtSetup) readSetup(ctx context.Context, session transport.Session, dr
 }
 
 func (p *moqtProtocol) startSession() bool {
-	if p.conn == nil {
-		p.closeSession(errors.New(`MoQT needs client-stack = "builtin"`))
-		return false
-	}
 	ctx, cancel := context.WithTimeout(p.session.Context(), p.relay.stallTimeout)
 	defer cancel()
 	context.AfterFunc(p.session.Context(), func() { p.loop.callOnLoop(p.closePublisherLocked) })

@@ -21,10 +21,6 @@ const watchRate = 200
 // minLargeOutputBytes is the size from which an output counts for the memory of its session.
 const minLargeOutputBytes = 1024
 
-// lateOutputBytes is the size of an output at a relay that is scheduled late. quic-go's pacer sends ten
-// packets per wake-up, and an end cannot pass the output that is being written.
-const lateOutputBytes = 8 << 10
-
 // announceWriter answers one ANNOUNCE_REQUEST of a client. It takes more output from the core only once the
 // previous one has left the relay, so a slow subscriber gets only the latest state. Relay.mutex guards it.
 type announceWriter struct {
@@ -214,13 +210,8 @@ func (w *announceWriter) sendOutputLocked(output []byte) {
 
 // takeOutputLocked may use the capacity of buffer, which is empty.
 func (w *announceWriter) takeOutputLocked(buffer []byte) []byte {
-	r, isScanning := w.client.relay, slices.ContainsFunc(w.sources, (*announce.Watcher).IsScanning)
+	isScanning := slices.ContainsFunc(w.sources, (*announce.Watcher).IsScanning)
 	endLimit, limit := maxChunkBytes, maxChunkBytes/2
-	if w.client.conn == nil && r.node.IsDeadlineNear() && r.node.Announcer.PrefersFaultEnds() {
-		if endLimit = lateOutputBytes; !isScanning { // Smaller parts of a table would let far more watchers begin at once.
-			limit = lateOutputBytes
-		}
-	}
 	output := w.appendMessagesLocked(buffer, endLimit, limit)
 	if w.isScanning = w.isScanning || isScanning; w.leases != nil && w.sources != nil {
 		output = w.leases.addReportsLocked(output, w.sources, len(output) < limit)

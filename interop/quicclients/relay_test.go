@@ -35,7 +35,7 @@ func TestMain(m *testing.M) { testsupport.RunWithBinary(m, &binaryPath) }
 
 // startRelay returns a function that waits for the start of a broadcast.
 func startRelay(t *testing.T) (publisherPath, viewerPath *testsupport.LossyPath, waitForStart func()) {
-	relay := exec.Command(binaryPath, "relay", "--dev", "--name", "relay", "--client-stack", "builtin",
+	relay := exec.Command(binaryPath, "relay", "--dev", "--name", "relay",
 		"--listen", "127.0.0.1:0", "--peer-listen", "127.0.0.1:0", "--admin-listen", "127.0.0.1:0")
 	address, _, _ := testsupport.StartProcess(t, relay, nil).WaitForRelayAddresses(t)
 	return testsupport.StartLossyPath(t, address), testsupport.StartLossyPath(t, address), func() {

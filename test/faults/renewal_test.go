@@ -40,9 +40,6 @@ func checkClientResetAfterRenewal(t *testing.T, replacesAuthority, isReloaded bo
 	}
 	issueCertificate()
 	flags := []string{"--tls-ca", getPath("ca.crt"), "--tls-cert", getPath("a.crt"), "--tls-key", getPath("a.key"), "--anonymous-get", "live"}
-	if isReloaded { // quic-go cannot change its reset key.
-		flags = append(flags, "--client-stack", "builtin")
-	}
 	relay := startRelay(t, "a", flags...)
 	options := clientquic.DialOptions{TLS: unverifiedTLS, KeepAlivePeriod: 100 * time.Millisecond, IdleTimeout: 5 * time.Second}
 	session, err := clientquic.Dial(t.Context(), "https://"+relay.clientAddress, options)

@@ -4,19 +4,44 @@ package faults_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/stretchr/testify/require"
 )
 
 // starveProcess lets the relay run for 3 ms in each 200 ms, as beside 60 busy processes on its core.
-func (r *relayProcess) starveProcess(t *testing.T, duration time.Duration) {
-	for startTime := time.Now(); time.Since(startTime) < duration; time.Sleep(3 * time.Millisecond) {
-		r.pauseProcess(t, 200*time.Millisecond)
+// It reports whether the host has kept that schedule: it has not stalled, and has had a core for the relay in most turns.
+func (r *relayProcess) starveProcess(t *testing.T, duration time.Duration) (isScheduleKept bool) {
+	const turnDuration, pauseDuration = 3 * time.Millisecond, 200 * time.Millisecond
+	turnCount, previousWait := time.Duration(0), r.readRunQueueWait(t)
+	for startTime := time.Now(); time.Since(startTime) < duration; time.Sleep(turnDuration) {
+		r.pauseProcess(t, pauseDuration)
+		turnCount++
 	}
+	wait := r.readRunQueueWait(t) - previousWait
+	t.Logf("the relay had %d turns, and its threads waited %v for a core", turnCount, wait)
+	return turnCount >= duration/(turnDuration+pauseDuration)-1 && wait < turnCount*turnDuration/2
+}
+
+// readRunQueueWait returns the longest total time for which a thread of the relay has waited for a core.
+func (r *relayProcess) readRunQueueWait(t *testing.T) (maxWait time.Duration) {
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", r.Pid))
+	require.NoError(t, err)
+	for _, path := range paths {
+		var runTime, wait time.Duration
+		if content, err := os.ReadFile(path); err == nil { // The thread may have ended.
+			_, err = fmt.Sscan(string(content), &runTime, &wait)
+			require.NoError(t, err)
+			maxWait = max(maxWait, wait)
+		}
+	}
+	return maxWait
 }
 
 func TestStarvedRelayKeepsTheNamesOfManyPublishers(t *testing.T) {
@@ -30,12 +55,12 @@ func TestStarvedRelayKeepsTheNamesOfManyPublishers(t *testing.T) {
 	}
 	recorder.waitForCounts(t, eventCounts{len(names), 0}, setupTimeout)
 
-	relay.starveProcess(t, 2*maxEndDelay)
-	var violation error
-	if endCount := recorder.getCounts().endCount; endCount > 0 {
-		violation = fmt.Errorf("%d ends of %d live names", endCount, len(names))
+	isScheduleKept := relay.starveProcess(t, 2*maxEndDelay)
+	endCount := recorder.getCounts().endCount
+	if endCount > 0 && !isScheduleKept {
+		t.Skipf("%d live names have ended, but the relay has had less than its 1.5%% of a core", endCount)
 	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.Zero(t, endCount, "ends of live names")
 }
 
 func TestStarvedRelayEndsManyNamesInTime(t *testing.T) {

@@ -24,7 +24,7 @@ var herdSize = flag.Int("herd-size", 6000, "number of clients in TestWatchersTha
 func TestWatchersThatMoveTogetherSeeNoRestart(t *testing.T) {
 	const roomCount, namesPerRoom = 100, 10
 	destination := newRelay("destination")
-	destination.environment = []string{"GOMAXPROCS=1", "RELAYMESH_CLIENT_STACK=builtin"}
+	destination.environment = []string{"GOMAXPROCS=1"}
 	destination.startProcess(t)
 	source := startRelay(t, "source", "--peer", destination.peerAddress)
 	publisher := dialClient(t, destination.clientAddress)

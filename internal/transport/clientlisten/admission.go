@@ -13,22 +13,30 @@ import (
 	"github.com/relaymesh/relaymesh/internal/memoryguard"
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
-	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	"github.com/relaymesh/relaymesh/internal/transport/quic"
 	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 )
 
 const (
 	maxPendingHeaders = 64
-	// maxLoopRequestRate, per second and loop, applies to the requests beyond each session's freeRequestLimit.
-	maxLoopRequestRate = 20_000
+	// maxRequestRatePerCore, per second, applies to the requests beyond each session's freeRequestLimit.
+	maxRequestRatePerCore = 20_000
 )
 
-var freeRequestLimit = quicloop.RateLimit{Interval: time.Second / freeRequestRate, BurstCount: freeRequestBurst}
+var freeRequestLimit = quicloop.RateLimit{Interval: time.Second / 4, BurstCount: 16}
+
+// Transport is the relay's side of a session.
+type Transport interface {
+	transport.ClientSession
+	// Done is closed once the connection is closed, at most a second after the session has ended.
+	Done() <-chan struct{}
+	// GetBacklog returns the streams that wait to be accepted, and the received data that has not been read.
+	GetBacklog() (streamCount int, unreadBytes int64)
+}
 
 // Session is an authenticated session.
 type Session struct {
-	clientquic.Session
+	Transport
 	// Conn is the same session if an event loop serves it, and otherwise nil.
 	Conn           *quicloop.ClientConn
 	IsWebTransport bool
@@ -54,7 +62,7 @@ type Session struct {
 
 // AcceptStream takes one caller at a time. It applies the limits of admitRequest.
 func (s *Session) AcceptStream(ctx context.Context) (transport.Stream, error) {
-	return s.admitRequest(ctx, s.Session.AcceptStream)
+	return s.admitRequest(ctx, s.Transport.AcceptStream)
 }
 
 // PollRequest is AcceptStream for a session with a Conn, but blocks only while a limit applies. Without a

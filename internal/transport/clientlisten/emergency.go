@@ -4,11 +4,13 @@ import (
 	"context"
 	"time"
 
-	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
+
+// maxEmergencyInputBytes lets acknowledgements and single announcements pass while memory is exhausted.
+const maxEmergencyInputBytes = 256
 
 // emergencyBacklogBytes is the unread input that the publishers of one credential may have while memory is exhausted.
 const emergencyBacklogBytes = 1 << 20
@@ -44,10 +46,4 @@ func (l *Listener) waitForMemory(ctx context.Context, session *Session, byteCoun
 	for ctx.Err() == nil && l.mustWaitForMemory(session, byteCount) {
 		wait.Sleep(ctx, pollInterval)
 	}
-}
-
-// deliverQUICSession is deliverSession, and tells the streamGate the session of a connection.
-func (l *Listener) deliverQUICSession(connectionContext context.Context, session *Session, grant auth.Grant) {
-	getConnectionState(connectionContext).secretWriter.session.Store(session)
-	l.deliverSession(session, grant)
 }

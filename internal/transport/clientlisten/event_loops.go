@@ -18,6 +18,13 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport/webtransport"
 )
 
+const (
+	// maxQueuedHandshakes of one loop wait for about a tenth of a second.
+	maxQueuedHandshakes = 128
+	// flightDuration is the time within which the packets of one ClientHello arrive. They get one refusal.
+	flightDuration = 50 * time.Millisecond
+)
+
 // GetLoopCount returns the length that Options.Loops should have: one per core, where the system can share a port.
 func GetLoopCount() int { return min(runtime.GOMAXPROCS(0), maxShardCount) }
 
@@ -41,12 +48,12 @@ func (l *Listener) startEndpoints(udpConn *net.UDPConn) error {
 		}
 	}
 	if err = errors.Join(err, separateShards(sockets)); err != nil {
-		return errors.Join(err, l.closeQUIC())
+		return errors.Join(err, quicloop.AbortEndpoints(l.endpoints))
 	}
 	return nil
 }
 
-// SetResetKey replaces Options.StatelessResetKey, for established sessions too. It has no effect on quic-go.
+// SetResetKey replaces Options.StatelessResetKey, for established sessions too.
 func (l *Listener) SetResetKey(key [32]byte) {
 	for _, endpoint := range l.endpoints {
 		endpoint.SetResetKey(key)
@@ -95,7 +102,7 @@ func (a *dialAdmitter) admitDial(dial quicloop.IncomingDial) quicloop.Admission 
 
 // authenticateConnection returns when conn has a session or is closed.
 func (l *Listener) authenticateConnection(conn *quicloop.ClientConn, finishHandshake func()) {
-	session := &Session{Session: conn, Conn: conn, IsWebTransport: conn.GetProtocol() == webtransport.ALPN}
+	session := &Session{Transport: conn, Conn: conn, IsWebTransport: conn.GetProtocol() == webtransport.ALPN}
 	var grant auth.Grant
 	if session.IsWebTransport {
 		grant, session.Quota = l.waitForWebTransport(conn)

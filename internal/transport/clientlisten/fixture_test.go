@@ -16,7 +16,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/quota"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	"github.com/relaymesh/relaymesh/internal/transport/qmux"
@@ -92,11 +91,9 @@ func (f *fixture) waitForNoSessions() {
 }
 
 func (f *fixture) startListener() {
-	if testsupport.UsesBuiltinClientStack() {
-		f.options.Loops = nil
-		for range GetLoopCount() {
-			f.options.Loops = append(f.options.Loops, quicloop.NewLoop())
-		}
+	f.options.Loops = nil
+	for range GetLoopCount() {
+		f.options.Loops = append(f.options.Loops, quicloop.NewLoop())
 	}
 	listener, err := Listen(f.options)
 	require.NoError(f.t, err)

@@ -1,7 +1,6 @@
 package clientlisten
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -26,9 +25,7 @@ const (
 	guaranteedHandshakeRate  = 50
 	guaranteedHandshakeBurst = 100
 	// retryIntervalPerCore is about the CPU time of a new session.
-	retryIntervalPerCore = 1250 * time.Microsecond
-	// loopRetryIntervalPerCore is the same on an event loop.
-	loopRetryIntervalPerCore = 700 * time.Microsecond
+	retryIntervalPerCore = 700 * time.Microsecond
 )
 
 var errShortOfCPU = &quota.Refusal{Reason: quota.ReasonHandshakes, Description: "the relay has no CPU time for a new session"}
@@ -89,15 +86,14 @@ func (p *pendingSet) needsAddressValidation() bool {
 // retrySchedule gives each refused client a time of its own to return. A herd then returns as
 // fast as it can be served, and its refusals do not take the CPU time that its handshakes need.
 type retrySchedule struct {
-	intervalPerCore time.Duration // Zero means retryIntervalPerCore.
-	mutex           sync.Mutex
-	lastTime        time.Time
+	mutex    sync.Mutex
+	lastTime time.Time
 }
 
 func (s *retrySchedule) reserveDelay(now time.Time) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delay := max(s.lastTime.Sub(now), 0) + cmp.Or(s.intervalPerCore, retryIntervalPerCore)/time.Duration(runtime.GOMAXPROCS(0))
+	delay := max(s.lastTime.Sub(now), 0) + retryIntervalPerCore/time.Duration(runtime.GOMAXPROCS(0))
 	if delay > clientquic.MaxRetryDelay {
 		return clientquic.MaxRetryDelay - rand.N(clientquic.MaxRetryDelay/2)
 	}
@@ -131,17 +127,14 @@ func (l *Listener) checkCapacity() *quota.Refusal {
 	return errShortOfCPU
 }
 
-// admitHandshake decides on a new connection before any TLS work. After a nil error
+// admitHandshake decides on a new TCP connection before any TLS work. After a nil error
 // the caller calls finish once the connection has a session or has closed.
-func (l *Listener) admitHandshake(pending *pendingSet, remoteAddress string, hasCapacity bool) (finish func(), err error) {
+func (l *Listener) admitHandshake(remoteAddress string) (finish func(), err error) {
 	// Every runnable goroutine gets its turn between two handshakes, so a herd does not lengthen the run queue.
 	runtime.Gosched()
-	var refusal *quota.Refusal
-	if !hasCapacity {
-		refusal = l.checkCapacity()
-	}
+	refusal := l.checkCapacity()
 	if refusal == nil {
-		finish, refusal = pending.addConnection(identifyHost(remoteAddress))
+		finish, refusal = l.pendingTCP.addConnection(identifyHost(remoteAddress))
 	}
 	if refusal != nil {
 		l.recordRefusal(remoteAddress, refusal.Reason, refusal)
@@ -177,7 +170,7 @@ func (a admittingListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if finish, err := a.owner.admitHandshake(&a.owner.pendingTCP, conn.RemoteAddr().String(), false); err == nil {
+		if finish, err := a.owner.admitHandshake(conn.RemoteAddr().String()); err == nil {
 			if err := limitUnsentData(conn.(*net.TCPConn)); err != nil {
 				a.owner.options.Logger.Debug("cannot set TCP_NOTSENT_LOWAT", "address", conn.RemoteAddr(), "error", err)
 			}

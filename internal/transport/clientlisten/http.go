@@ -88,7 +88,7 @@ func (l *Listener) serveWebSocket(writer http.ResponseWriter, request *http.Requ
 	}
 	conn := request.Context().Value(pendingConnKey{}).(pendingConn)
 	conn.finish()
-	accepted.Store(&Session{Quota: account, Session: session, tcp: conn.monitor})
+	accepted.Store(&Session{Quota: account, Transport: session, tcp: conn.monitor})
 	l.deliverSession(accepted.Load(), grant)
 }
 

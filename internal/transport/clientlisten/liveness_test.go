@@ -14,6 +14,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 )
 
 func pingClient(ctx context.Context, session transport.ClientSession) error {
@@ -174,7 +175,7 @@ func TestIdleClientNoticesRestartByStatelessReset(t *testing.T) {
 			}
 
 			f.listener.StopAccepting()
-			require.NoError(t, f.listener.closeQUIC()) // As in a crash, no close frame is sent.
+			require.NoError(t, quicloop.AbortEndpoints(f.listener.endpoints)) // As in a crash, no close frame is sent.
 			f.options.Address = f.address
 			f.startListener()
 			assert.ErrorContains(t, f.waitForCause(client), "stateless reset")

@@ -50,6 +50,7 @@ func separateShards(sockets []*net.UDPConn) (err error) {
 }
 
 // attachShardSelector makes the kernel select the socket by the first byte of a packet's destination connection ID.
+// A session therefore keeps its shard when its address changes.
 func attachShardSelector(descriptor, count int) error {
 	const loadByte, longHeaderBit = unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, 0x80
 	program := []unix.SockFilter{

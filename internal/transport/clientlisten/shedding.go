@@ -11,7 +11,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
-	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 )
 
@@ -33,13 +32,13 @@ var errShortOfMemory = &quota.Refusal{Reason: quota.ReasonMemory, Description: "
 
 // abortableSession can close its connection at once. With HTTP/3, Close leaves that open for a second.
 type abortableSession interface {
-	clientquic.Session
+	Transport
 	Abort(reason string)
 }
 
 // candidate is a session, or an HTTP/3 connection without one.
 type candidate struct {
-	clientquic.Session
+	Transport
 	heldBytes              int64
 	credentialSessionCount int
 	startTime              time.Time
@@ -50,13 +49,13 @@ func (l *Listener) listCandidates() (candidates []candidate) {
 	l.mutex.Lock()
 	sessions := slices.Collect(maps.Keys(l.sessions))
 	for conn := range l.connectionsWithoutSession {
-		candidates = append(candidates, candidate{Session: conn, credentialSessionCount: math.MaxInt})
+		candidates = append(candidates, candidate{Transport: conn, credentialSessionCount: math.MaxInt})
 	}
 	l.mutex.Unlock()
 	for _, session := range sessions {
 		heldBytes := (len(session.PendingHeaders)+len(session.PendingGroups))*pendingHeaderBytes + session.Quota.GetAmount(quota.WatchedPrefixes)*watcherBytes +
 			int(session.LargeWriteCount.Load())*largeWriteBytes
-		candidates = append(candidates, candidate{session.Session, int64(heldBytes), session.Quota.CountCredentialSessions(), session.startTime})
+		candidates = append(candidates, candidate{session.Transport, int64(heldBytes), session.Quota.CountCredentialSessions(), session.startTime})
 	}
 	return slices.DeleteFunc(candidates, func(c candidate) bool { return c.Context().Err() != nil })
 }
@@ -72,7 +71,7 @@ func (l *Listener) shedHeavySessions(excessBytes int64) bool {
 	var totalBytes int64
 	for _, c := range l.listCandidates() {
 		streamCount, unreadBytes := c.GetBacklog()
-		if conn, isOnLoop := c.Session.(*quicloop.ClientConn); isOnLoop {
+		if conn, isOnLoop := c.Transport.(*quicloop.ClientConn); isOnLoop {
 			outputCount, outputBytes := conn.GetHeldOutput()
 			c.heldBytes += int64(outputCount)*streamBytes + outputBytes
 		}
@@ -107,7 +106,7 @@ func (l *Listener) shedCandidates(candidates []candidate) {
 	for _, c := range candidates {
 		l.recordRefusal(c.GetRemoteAddress().String(), errShortOfMemory.Reason, errShortOfMemory)
 		group.Go(func() {
-			if conn, canAbort := c.Session.(abortableSession); canAbort {
+			if conn, canAbort := c.Transport.(abortableSession); canAbort {
 				conn.Abort(errShortOfMemory.Description)
 			} else {
 				c.Close(transport.CodeLimitExceeded, errShortOfMemory.Description)

@@ -13,9 +13,6 @@ var probePayload [24]byte
 // sendProbe sends a packet that the remote QUIC stack must acknowledge, since
 // quic-go has no call that sends PING. It never blocks.
 func (c *connection) sendProbe() {
-	if c.packetLog != nil {
-		c.packetLog.isProbed.Store(true)
-	}
 	if !c.isSendingProbe.CompareAndSwap(false, true) {
 		return
 	}
@@ -36,14 +33,8 @@ func (c *connection) sendProbe() {
 
 func (c *connection) getMeasurement() liveness.Measurement {
 	statistics := c.conn.ConnectionStats()
-	readCount, delivery := statistics.PacketsReceived, liveness.Delivery{}
-	if c.packetLog != nil { // It is read last, so that it has every packet in statistics.
-		readCount, delivery = c.packetLog.getSummary()
-	}
 	return liveness.Measurement{
 		InputCount:        statistics.PacketsReceived,
-		QueuedCount:       int64(readCount - statistics.PacketsReceived),
-		Delivery:          delivery,
 		SampleID:          int64(statistics.LatestRTT), // quic-go does not count its samples.
 		LatestRoundTrip:   statistics.LatestRTT,
 		ExpectedRoundTrip: statistics.SmoothedRTT + 2*statistics.MeanDeviation,

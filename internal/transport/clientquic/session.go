@@ -15,15 +15,6 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport/liveness"
 )
 
-// Session is the relay's side of a session.
-type Session interface {
-	transport.ClientSession
-	// Done is closed once the connection is closed, at most a second after the session has ended.
-	Done() <-chan struct{}
-	// GetBacklog returns the streams that wait to be accepted, and the received data that has not been read.
-	GetBacklog() (streamCount int, unreadBytes int64)
-}
-
 // connection is the part of a session that does not depend on the layer above QUIC.
 type connection struct {
 	conn   *quic.Conn
@@ -32,27 +23,19 @@ type connection struct {
 	liveness.Pinger
 	protocol string // Constant once the session has started.
 
-	consumedBytes atomic.Int64 // Read from streams.
-	sendAccount   sendAccount
+	sendAccount sendAccount
 
 	sendDatagram   func(payload []byte) error
 	isSendingProbe atomic.Bool
 	padding        paddingStream // Guarded by isSendingProbe.
-	packetLog      *PacketLog    // Nil without WithPacketLog.
 }
 
 func (c *connection) initializeConnection(conn *quic.Conn, sendDatagram func(payload []byte) error) {
 	c.conn = conn
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.sendDatagram = sendDatagram
-	c.packetLog = GetPacketLog(conn.Context())
 	c.Pinger = liveness.Pinger{SessionContext: c.ctx, SendProbe: c.sendProbe, GetMeasurement: c.getMeasurement}
-	if c.packetLog != nil {
-		c.TakeFirstAckTime = c.packetLog.takeFirstAckTime
-	}
 }
-
-func (c *connection) countConsumedBytes(byteCount int) { c.consumedBytes.Add(int64(byteCount)) }
 
 func (*connection) encodeStreamCode(code transport.ErrorCode) uint64 {
 	if code == transport.CodeTrackFailed || code == transport.CodeExternalNotFound { // They are meant for moq-relay.
@@ -72,15 +55,13 @@ const creditBatchSize = 32
 
 type rawSession struct {
 	connection
-	streams        acceptQueue[*quic.Stream]
-	receiveStreams acceptQueue[*quic.ReceiveStream]
 
 	creditMutex       sync.Mutex
 	uncreditedStreams []*quic.ReceiveStream // Guarded by creditMutex.
 }
 
 // NewSession returns the session of conn, which has negotiated the ALPN transport.ProtocolV1 or transport.ProtocolClient.
-func NewSession(conn *quic.Conn) Session { return newRawSession(conn) }
+func NewSession(conn *quic.Conn) transport.ClientSession { return newRawSession(conn) }
 
 func newRawSession(conn *quic.Conn) *rawSession {
 	session := &rawSession{}
@@ -91,7 +72,6 @@ func newRawSession(conn *quic.Conn) *rawSession {
 
 func (s *rawSession) initializeSession(conn *quic.Conn, sendDatagram func(payload []byte) error, translateCause func(error) error) {
 	s.initializeConnection(conn, sendDatagram)
-	s.streams.accept, s.receiveStreams.accept = conn.AcceptStream, conn.AcceptUniStream
 	context.AfterFunc(conn.Context(), func() { s.cancel(translateCause(context.Cause(conn.Context()))) })
 }
 
@@ -130,7 +110,7 @@ func (s *rawSession) AcceptReceiveStream(ctx context.Context) (transport.Receive
 }
 
 func (s *rawSession) takeStream(ctx context.Context) (*quic.Stream, error) {
-	inner, err := s.streams.takeStream(ctx)
+	inner, err := s.conn.AcceptStream(ctx)
 	if err == nil {
 		inner.ReleaseStreamCredit() // Takes effect when the stream completes.
 	}
@@ -138,7 +118,7 @@ func (s *rawSession) takeStream(ctx context.Context) (*quic.Stream, error) {
 }
 
 func (s *rawSession) takeReceiveStream(ctx context.Context) (*quic.ReceiveStream, error) {
-	inner, err := s.receiveStreams.takeStream(ctx)
+	inner, err := s.conn.AcceptUniStream(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -160,5 +140,6 @@ func (s *rawSession) Close(code transport.ErrorCode, reason string) {
 
 // truncateReason makes reason fit a close capsule, and a packet: quic-go sends no CONNECTION_CLOSE that exceeds one.
 func truncateReason(reason string) string {
+	const maxCloseReasonBytes = 1024
 	return strings.ToValidUTF8(reason[:min(len(reason), maxCloseReasonBytes)], "")
 }

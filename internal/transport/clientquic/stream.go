@@ -32,7 +32,6 @@ type libraryReceiveStream[Code streamErrorCode] interface {
 type streamOwner interface {
 	translateError(err error) error
 	encodeStreamCode(code transport.ErrorCode) uint64
-	countConsumedBytes(byteCount int)
 }
 
 type sendStream[Code streamErrorCode] struct {
@@ -65,7 +64,6 @@ type receiveStream[Code streamErrorCode] struct {
 
 func (s receiveStream[Code]) Read(buffer []byte) (int, error) {
 	byteCount, err := s.libraryReceiveStream.Read(buffer)
-	s.session.countConsumedBytes(byteCount)
 	return byteCount, s.session.translateError(err)
 }
 

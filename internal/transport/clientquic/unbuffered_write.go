@@ -11,9 +11,3 @@ func (s sendStream[Code]) WriteUnbuffered(data []byte) (int, error) {
 	byteCount, err := stream.WriteWithLimit(data, func(maxBytes int) int { return maxBytes })
 	return byteCount, s.session.translateError(err)
 }
-
-// QueueWrite copies all of data without blocking, or reports false and does nothing. Only flow control bounds the queue.
-func (s sendStream[Code]) QueueWrite(data []byte) bool {
-	stream, canQueue := s.librarySendStream.(interface{ TryWriteAll(data []byte) error })
-	return canQueue && stream.TryWriteAll(data) == nil
-}

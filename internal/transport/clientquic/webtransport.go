@@ -18,6 +18,9 @@ import (
 // close code, which travels on a stream that closing the connection would discard.
 const closeLinger = time.Second
 
+// errClosedWithoutCapsule is the cause of a session that the relay has ended with FIN or H3_NO_ERROR.
+var errClosedWithoutCapsule = &transport.Error{Code: transport.CodeCancelled, IsSession: true, IsRemote: true}
+
 // webTransportSession is the client's side of a WebTransport session, the only one on its connection.
 type webTransportSession struct {
 	connection

@@ -46,7 +46,6 @@ func TestTimeoutProbesOfABlockedClientDoNotDelayItsEnd(t *testing.T) {
 	var violation error
 	runAfterRoundTrip(t, func(_ *testing.T, c *scriptedConnection) {
 		const maxEndDelay, probeTimeout = 5 * time.Second, 70 * time.Millisecond
-		c.TakeFirstAckTime = func() time.Time { return time.Time{} }
 		blockedTime := time.Now()
 		for delay := probeTimeout; delay < maxEndDelay; delay = 2*delay + probeTimeout {
 			c.scheduleInput(delay, 0)
@@ -66,7 +65,6 @@ func TestInputAfterALostEndDoesNotRenewTheLeaseDuringADownlinkCut(t *testing.T) 
 	var violation error
 	runAfterRoundTrip(t, func(_ *testing.T, c *scriptedConnection) {
 		const maxEndDelay, cutDuration = 5 * time.Second, 18 * time.Second
-		c.TakeFirstAckTime = func() time.Time { return time.Time{} }
 		endTime := time.Now()
 		for range cutDuration / timing.Tick {
 			time.Sleep(timing.Tick)

@@ -49,7 +49,6 @@ func (c *scriptedConnection) scheduleInput(delay, roundTrip time.Duration) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.measurement.InputCount++
-		c.measurement.QueuedCount = 0
 		if roundTrip > 0 {
 			c.measurement.SampleID++
 			c.measurement.LatestRoundTrip = roundTrip
@@ -97,31 +96,6 @@ func TestPingAfterAGapIgnoresRoundTripsThatBeganBeforeTheCall(t *testing.T) {
 	}
 }
 
-// quic-go times a packet when it reads it, and can process it after a pause.
-func TestPingIgnoresASampleThatWaitedThroughAPause(t *testing.T) {
-	runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
-		c.pauseDuration = 3 * time.Second
-		time.AfterFunc(time.Millisecond, c.queuePacket)
-		c.scheduleInput(c.pauseDuration+acknowledgementDelay+time.Millisecond, time.Millisecond)
-		c.requireNoAnswer(t)
-	})
-}
-
-func (c *scriptedConnection) queuePacket() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.measurement.QueuedCount++
-}
-
-func TestSampleThatWaitedThroughAShortStallIsNotDatedLate(t *testing.T) {
-	runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
-		readTime := time.Now()
-		c.queuePacket()
-		time.Sleep(300 * time.Millisecond)
-		assert.False(t, c.pollAfterInput(time.Millisecond).After(readTime))
-	})
-}
-
 func TestStarvedPollReturnsTheStartOfAnEarlierRoundTrip(t *testing.T) {
 	for _, stall := range []time.Duration{300 * time.Millisecond, time.Second} {
 		runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
@@ -136,21 +110,17 @@ func TestStarvedPollReturnsTheStartOfAnEarlierRoundTrip(t *testing.T) {
 	}
 }
 
-func TestStallIsSubtractedFromASampleOnlyOnce(t *testing.T) {
-	for _, hasQueuedInput := range []bool{false, true} {
-		runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
-			const stallDuration = 800 * time.Millisecond
-			if time.Sleep(100 * time.Millisecond); hasQueuedInput {
-				c.measurement.QueuedCount++
-			}
-			expectedTime, probeTime := c.PollAliveTime(), time.Now()
-			if !hasQueuedInput { // Otherwise the sample may be from the queued packet.
-				expectedTime = probeTime
-			}
-			c.TakeFirstAckTime = func() time.Time { return probeTime.Add(stallDuration) }
-			c.scheduleInput(stallDuration, stallDuration)
-			time.Sleep(stallDuration + time.Millisecond)
-			require.Equal(t, expectedTime, c.PollAliveTime())
-		})
+func TestSampleThatWaitedThroughAStallIsDatedByItsProbe(t *testing.T) {
+	for _, stallDuration := range []time.Duration{300 * time.Millisecond, 800 * time.Millisecond, 3 * time.Second} {
+		for _, roundTrip := range []time.Duration{time.Millisecond, stallDuration} {
+			runAfterRoundTrip(t, func(t *testing.T, c *scriptedConnection) {
+				c.PollAliveTime()
+				probeTime := time.Now()
+				c.measurement.SampleSendTime = probeTime
+				c.scheduleInput(stallDuration, roundTrip)
+				time.Sleep(stallDuration + time.Millisecond)
+				require.Equal(t, probeTime, c.PollAliveTime())
+			})
+		}
 	}
 }

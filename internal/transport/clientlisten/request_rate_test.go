@@ -14,7 +14,7 @@ import (
 func TestRequestsBeyondTheRelayRateWaitAndDelayNoOtherSession(t *testing.T) {
 	runOnEachTransport(t, func(t *testing.T, kind string) {
 		if kind == kindWebSocket {
-			t.Skip("the gate reads only QUIC packets")
+			t.Skip("the limit applies only to QUIC")
 		}
 		const busyRequestCount, quietRequestCount = 1000, 4
 		f := newFixture(t, nil)
