@@ -42,7 +42,7 @@ const (
 
 // Drain cordons the relay, asks its clients to leave and waits up to the setting drain-timeout
 // for them. It then hands over every route and closes the relay. It takes
-// less than 5 s with the default drain-timeout, and 3.5 s more than a longer one.
+// less than 5 s with the default drain-timeout, and 3.5 s more than a longer one, unless a departingHerd prolongs it.
 //
 // A publisher that stays is served to the end, and its broadcasts keep their leases, as after a kill.
 // So it can take them over from the restarted relay. With a drain-timeout of 0 they end at once instead.
@@ -63,12 +63,16 @@ func (r *Relay) Drain() error {
 		defer time.AfterFunc(renewalDuration, r.stopLocalRenewals).Stop()
 	}
 	r.logger.Info("draining", "client_sessions", len(clients), "drain_timeout", clientTimeout)
+	herd := observeDepartures(clients)
 	r.sendGoaways(clients, clientTimeout, moveDuration)
 	clientTimeout = r.waitForDrainTimeout(clients, startTime, maxClientTimeout)
 	handoverDeadline := time.Now().Add(max(minHandoverDuration, minDrainDuration-time.Since(startTime)))
 	r.handOverRoutes(time.Until(handoverDeadline), clientTimeout == 0, stopsRenewals)
 	if clientTimeout > 0 {
 		waitForClients(clients, moveDuration-time.Since(startTime), nil)
+		if !stopsRenewals {
+			herd.waitForDepartures()
+		}
 	}
 
 	closeResult := make(chan error, 1)

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/relaymesh/relaymesh/client"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 var herdSize = flag.Int("herd-size", 6000, "number of clients in TestWatchersThatMoveTogetherSeeNoRestart")
@@ -66,9 +65,5 @@ func TestWatchersThatMoveTogetherSeeNoRestart(t *testing.T) {
 		return err == nil && status.Counts.ClientSessions > *herdSize
 	}, 25*time.Second, time.Second)
 	time.Sleep(time.Second)
-	var violation error
-	if count := endCount.Load(); count > 0 {
-		violation = fmt.Errorf("%d of %d watchers saw a restart", count/namesPerRoom, *herdSize)
-	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.Zero(t, endCount.Load()/namesPerRoom, "watchers that saw a restart")
 }

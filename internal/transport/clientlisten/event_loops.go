@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"hash/maphash"
 	"net"
 	"runtime"
 	"time"
@@ -18,12 +17,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport/webtransport"
 )
 
-const (
-	// maxQueuedHandshakes of one loop wait for about a tenth of a second.
-	maxQueuedHandshakes = 128
-	// flightDuration is the time within which the packets of one ClientHello arrive. They get one refusal.
-	flightDuration = 50 * time.Millisecond
-)
+// maxQueuedHandshakes of one loop wait for about a tenth of a second.
+const maxQueuedHandshakes = 128
 
 // GetLoopCount returns the length that Options.Loops should have: one per core, where the system can share a port.
 func GetLoopCount() int { return min(runtime.GOMAXPROCS(0), maxShardCount) }
@@ -38,7 +33,7 @@ func (l *Listener) startEndpoints(udpConn *net.UDPConn) error {
 		return l.selectTLSConfig(hello, quicloop.GetDialerAddress(hello.Context())), nil
 	}}
 	for index, socket := range sockets {
-		admitter := &dialAdmitter{Listener: l, seed: maphash.MakeSeed(), refused: recentSet{lifetime: flightDuration}}
+		admitter := &dialAdmitter{Listener: l}
 		endpoint, addErr := l.options.Loops[index].AddEndpoint(socket, quicloop.Options{
 			Config:    quic.Config{TLS: tlsConfig, ResetKey: l.options.StatelessResetKey, Clients: quic.NewClientProfile(index, len(sockets))},
 			AdmitDial: admitter.admitDial, LoopIndex: index,
@@ -63,18 +58,21 @@ func (l *Listener) SetResetKey(key [32]byte) {
 // dialAdmitter decides on the dials of one shard. It belongs to that shard's loop.
 type dialAdmitter struct {
 	*Listener
-	seed    maphash.Seed
-	refused recentSet // Of hashed destination IDs.
+	refused refusedDials
 }
 
 func (a *dialAdmitter) admitDial(dial quicloop.IncomingDial) quicloop.Admission {
-	now, key, address := time.Now(), maphash.String(a.seed, dial.DestinationID), dial.Source.String()
-	if a.refused.hasKey(key, now) {
-		return quicloop.Admission{}
+	now := time.Now()
+	if refused := a.refused.findDial(dial.DestinationID, now); refused != nil {
+		return quicloop.Admission{Refusal: refused.formatAnswer(now)}
 	}
+	refuseDial := func(refused *refusedDial) quicloop.Admission {
+		a.refused.addDial(dial.DestinationID, refused)
+		return quicloop.Admission{Refusal: refused.formatAnswer(now)}
+	}
+	address := dial.Source.String()
 	if err := cmp.Or(a.checkShutdown(), a.checkCordon(address)); err != nil {
-		a.refused.addKey(key, now)
-		return quicloop.Admission{Refusal: err.Error()}
+		return refuseDial(&refusedDial{cause: err.Error()})
 	}
 	host, refusal := identifyHost(address), errShortOfCPU
 	if dial.WaitingCount < maxQueuedHandshakes {
@@ -88,8 +86,8 @@ func (a *dialAdmitter) admitDial(dial quicloop.IncomingDial) quicloop.Admission 
 		finishHandshake, refusal = a.pendingQUIC.addConnection(host)
 	}
 	if refusal != nil {
-		a.refused.addKey(key, now)
-		return quicloop.Admission{Refusal: a.refuseHandshake(address, refusal, now)}
+		a.recordRefusal(address, refusal.Reason, refusal)
+		return refuseDial(&refusedDial{cause: refusal.Description, retryTime: now.Add(a.retrySchedule.reserveDelay(now))})
 	}
 	return quicloop.Admission{HandleResult: func(conn *quicloop.Conn) {
 		if conn == nil || !conn.IsEstablished() {

@@ -101,13 +101,6 @@ func (s *retrySchedule) reserveDelay(now time.Time) time.Duration {
 	return delay
 }
 
-// refuseHandshake records refusal, and returns the reason for the client.
-func (l *Listener) refuseHandshake(remoteAddress string, refusal *quota.Refusal, now time.Time) string {
-	l.recordRefusal(remoteAddress, refusal.Reason, refusal)
-	busy := clientquic.BusyError{Cause: refusal.Description, RetryDelay: l.retrySchedule.reserveDelay(now)}
-	return busy.FormatReason()
-}
-
 // SetFull records whether the leases of established sessions need all the CPU time that they may take. Handshakes are refused meanwhile.
 func (l *Listener) SetFull(isFull bool) { l.isFull.Store(isFull) }
 
