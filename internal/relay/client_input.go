@@ -27,7 +27,7 @@ type inputHandler interface {
 // messageReader passes the input of a client's stream to a handler, on the client's loop. Relay.mutex guards it.
 type messageReader struct {
 	readable loopEvent
-	stream   clientStream
+	stream   transport.ControlStream
 	handler  inputHandler
 	// remainder is what the handler has not consumed. An idle stream has no other buffer.
 	remainder          []byte
@@ -47,7 +47,7 @@ func (m *messageReader) startInputLocked(c *client, stream transport.ReceiveStre
 },
 ) {
 	m.readable.loop, m.readable.owner, m.readable.runLocked, m.handler = c.loop, c, m.readInputLocked, handler
-	m.stream = c.observeStream(stream, handler)
+	m.stream = c.listenerSession.ObserveControlStream(stream, handler)
 	m.NotifyReadable()
 }
 

@@ -10,12 +10,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// memoryStream is a clientStream whose input the test supplies. It discards its output.
+// memoryStream is a transport.ControlStream whose input the test supplies. It discards its output.
 type memoryStream struct {
-	clientStream
+	transport.ControlStream
 	input []byte
 	err   error
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/transport/clientlisten"
 	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 	"github.com/relaymesh/relaymesh/internal/transport/transporttest"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -59,7 +60,7 @@ func TestLeaseReportsOfASessionSharePackets(t *testing.T) {
 		core.Publish("room/live")
 		conn := link.Listener.(interface{ WrapAsClient() *quicloop.ClientConn }).WrapAsClient()
 		r := &Relay{node: core.Node, clock: bootclock.New(time.Now().Add(-core.Table.GetTime())), pendingOutputs: map[*announceWriter]timing.Time{}}
-		c := &client{endpoint: endpoint{relay: r, session: conn}, conn: conn, loop: &clientLoop{relay: r}}
+		c := &client{endpoint: endpoint{relay: r, session: conn}, listenerSession: &clientlisten.Session{Transport: conn}, conn: conn, loop: &clientLoop{relay: r}}
 		c.quota, _ = quota.NewLedger(config.NewSettings().Limits).OpenSession("")
 		c.loop.wake = conn.GetLoop().AddHandler(c.loop.runRound)
 		var reports reportCounter

@@ -112,7 +112,7 @@ func TestLateRelaySpreadsItsProbesAndKeepsItsPublishers(t *testing.T) {
 }
 
 func TestLateRelayReadsAPublishersBacklogBeforeBulkWork(t *testing.T) {
-	for backlogBytes, isDeferred := range map[int]bool{idleReadBytes: false, minLongBacklogBytes: true} {
+	for backlogBytes, isDeferred := range map[int]bool{256: false, minLongBacklogBytes: true} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newPingFixture(t)
 			peer := f.mesh.AddRelay(node.Config{})

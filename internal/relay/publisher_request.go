@@ -15,7 +15,7 @@ import (
 // requestSender implements publisher.Client. Its methods are called with Relay.mutex held.
 type requestSender struct {
 	client     *client
-	echoStream clientStream // The first announce stream, or nil if the client has not negotiated echoes.
+	echoStream transport.ControlStream // The first announce stream, or nil if the client has not negotiated echoes.
 	isClosing  bool
 }
 

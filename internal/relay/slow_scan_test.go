@@ -10,10 +10,11 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/announce"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
-// slowOutputStream is a clientStream whose output takes a whole clientPhaseDuration.
-type slowOutputStream struct{ clientStream }
+// slowOutputStream is a transport.ControlStream whose output takes a whole clientPhaseDuration.
+type slowOutputStream struct{ transport.ControlStream }
 
 func (slowOutputStream) QueueOutput([]byte, bool) error {
 	time.Sleep(clientPhaseDuration)

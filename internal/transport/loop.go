@@ -84,6 +84,16 @@ type EventStream interface {
 	CancelWrite(code ErrorCode)
 }
 
+// ControlStream is a stream of a client that never blocks, for messages. It reports to a StreamObserver.
+type ControlStream interface {
+	// Receive is that of EventStream.
+	Receive(buffer []byte, maxBytes int) (extended []byte, err error)
+	// QueueOutput copies data, which is not empty. If isTracked, NotifyWritable follows once all output so far has been sent, or has failed.
+	QueueOutput(data []byte, isTracked bool) error
+	CancelRead(code ErrorCode)
+	CancelWrite(code ErrorCode)
+}
+
 // MaxTryWriteBytes is the most that a TryWriter takes at once.
 const MaxTryWriteBytes = 1400
 

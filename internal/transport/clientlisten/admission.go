@@ -32,6 +32,8 @@ type Transport interface {
 	Done() <-chan struct{}
 	// GetBacklog returns the streams that wait to be accepted, and the received data that has not been read.
 	GetBacklog() (streamCount int, unreadBytes int64)
+	// ObserveControlStream takes over stream, on which no call may be in progress. It does not report the input that has arrived already.
+	ObserveControlStream(stream transport.ReceiveStream, observer transport.StreamObserver) transport.ControlStream
 }
 
 // Session is an authenticated session.

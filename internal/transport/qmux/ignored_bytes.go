@@ -1,8 +1,14 @@
 package qmux
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 const (
+	// The releases of @moq/qmux and of the Rust crate that ignore bytes are exactly those that speak this draft. The
+	// earlier ones count every byte, and close a session that exceeds its limit. See journal/bug-websocket-credit-lost.md.
+	ignoringDraftPrefix = "qmux-02."
 	// creditProbeInterval is how long a blocked session waits for MAX_DATA before a ping, and again after its answer.
 	creditProbeInterval = 250 * time.Millisecond
 	// confirmedProbeInterval replaces it for a client that has accepted a refund.
@@ -55,7 +61,7 @@ func (s *Session) probeCreditLocked() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		switch refund := s.remoteParameters.maxData / 4; {
-		case s.sendLimit != blockedLimit || s.closeErr != nil || s.conn.Subprotocol() == singleFrameSubprotocol:
+		case s.sendLimit != blockedLimit || s.closeErr != nil || !strings.HasPrefix(s.conn.Subprotocol(), ignoringDraftPrefix):
 			return
 		case s.ignored.maxByteCount <= 2*refund:
 		case wasAnswered:

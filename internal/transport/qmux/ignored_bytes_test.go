@@ -127,12 +127,10 @@ func TestClientThatCancelsHalfAWindowGetsNoMoreThanItsLimit(t *testing.T) {
 	testsupport.ExpectFailure(t, violation)
 }
 
-func TestClientWithoutPingsThatCancelsGroupsDoesNotStall(t *testing.T) {
-	var violation error
-	if byteCount := countBytesWithoutCredit(t, singleFrameSubprotocol); byteCount == clientWindowBytes {
-		violation = fmt.Errorf("the session has stalled after %d bytes", byteCount)
+func TestClientOfAnEarlierDraftGetsNoMoreThanItsLimit(t *testing.T) {
+	for _, subprotocol := range Subprotocols[1:] {
+		assert.EqualValues(t, clientWindowBytes, countBytesWithoutCredit(t, subprotocol), subprotocol)
 	}
-	testsupport.ExpectFailure(t, violation)
 }
 
 func TestEndOfTheConnectionIsNoEndOfAStream(t *testing.T) {

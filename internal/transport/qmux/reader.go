@@ -179,7 +179,7 @@ func (st *stream) handleDataLocked(incoming frame) error {
 	if incoming.isFin {
 		st.readErr = io.EOF
 	}
-	st.condition.Broadcast()
+	st.reportChangeLocked()
 	return nil
 }
 

@@ -300,7 +300,7 @@ func (s *Session) endSessionLocked(cause error) {
 		space.acceptCondition.Broadcast()
 	}
 	for _, openStream := range s.streams {
-		openStream.condition.Broadcast()
+		openStream.reportChangeLocked()
 	}
 	s.streams = nil // Frees the unread data now, while the WebSocket may stay open for closeTimeout.
 }

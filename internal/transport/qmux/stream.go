@@ -23,9 +23,10 @@ type stream struct {
 	session   *Session
 	id        uint64
 	condition sync.Cond
+	observer  transport.StreamObserver // Nil before ObserveControlStream.
 
-	unsentData           []byte // The rest of the argument of the Write in progress.
-	isWriting            bool
+	unsentData           []byte // The rest of the argument of the Write in progress, or of those of QueueOutput.
+	isWriting, isTracked bool
 	sentBytes, sendLimit uint64
 	priority             transport.Priority
 	readyElement         *list.Element // Non-nil while in session.readyStreams[priority].
@@ -175,7 +176,7 @@ func (st *stream) finishWritingLocked(cause error, last frame) {
 	st.unscheduleStreamLocked()
 	last.streamID, last.value = st.id, st.sentBytes
 	st.session.queueFrameLocked(last)
-	st.condition.Broadcast()
+	st.reportChangeLocked()
 	st.removeIfCompleteLocked()
 }
 
@@ -204,14 +205,19 @@ func (st *stream) setDeadline(field *time.Time, deadline time.Time) error {
 }
 
 func (st *stream) Read(buffer []byte) (int, error) {
-	s := st.session
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	st.session.mutex.Lock()
+	defer st.session.mutex.Unlock()
 	for st.buffer.Len() == 0 && st.readErr == nil {
 		if err := st.waitForChangeLocked(st.readDeadline); err != nil {
 			return 0, err
 		}
 	}
+	return st.readBufferLocked(buffer)
+}
+
+// readBufferLocked returns readErr with the last bytes.
+func (st *stream) readBufferLocked(buffer []byte) (int, error) {
+	s := st.session
 	byteCount, _ := st.buffer.Read(buffer) // The only error is that of an empty buffer.
 	s.releaseBytesLocked(uint64(byteCount))
 	if st.readErr == nil && st.receiveCredit.releaseUnits(uint64(byteCount)) {
@@ -250,5 +256,5 @@ func (st *stream) discardInputLocked(cause error) {
 	if st.readErr == nil || st.readErr == io.EOF { //nolint:errorlint // readErr is never wrapped.
 		st.readErr = cause
 	}
-	st.condition.Broadcast()
+	st.reportChangeLocked()
 }

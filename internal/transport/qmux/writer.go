@@ -111,7 +111,7 @@ func (s *Session) appendNextFrameLocked(message []byte) []byte {
 		s.sentBytes += byteCount
 		s.ignored.maxStreamBytes = max(s.ignored.maxStreamBytes, st.sentBytes)
 		if st.unsentData = st.unsentData[byteCount:]; len(st.unsentData) == 0 {
-			st.condition.Broadcast()
+			st.reportChangeLocked()
 		}
 		st.updateScheduleLocked()
 		break

@@ -169,7 +169,12 @@ func (c *ClientConn) Abort(reason string) {
 	})
 }
 
-// QueueOutput copies data. If isTracked, NotifyWritable follows once all of the stream has been sent, or has failed.
+// ObserveControlStream is ObserveStream for a transport.ControlStream.
+func (c *ClientConn) ObserveControlStream(observed transport.ReceiveStream, observer transport.StreamObserver) transport.ControlStream {
+	return c.ObserveStream(observed, observer).(*eventStream)
+}
+
+// QueueOutput implements transport.ControlStream.
 func (s *eventStream) QueueOutput(data []byte, isTracked bool) (err error) {
 	defer s.conn.lockLoop().unlockLoop(&err)
 	if s.state.SetLowWatermark(0); isTracked {
