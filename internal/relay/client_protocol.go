@@ -36,5 +36,6 @@ func readClientSetup(ctx context.Context, session transport.Session) (target str
 	if draft := moqt.FindDraft(session.GetProtocol()); draft != nil {
 		return readMoQTSetup(ctx, session, draft)
 	}
-	return "", nil, nil
+	liteSetup, err := readLiteSetup(ctx, session)
+	return liteSetup.Target, liteSetup, err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/wire/announceid"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -17,7 +18,8 @@ type announceReader struct {
 	root           string             // The absolute prefix of the stream's request.
 	listing        *publisher.Request // Nil except on the stream of a listing, which only confirms broadcasts.
 	message        v1.Announce
-	unsentRefusals chan v1.Refusal // Nil until the first refusal.
+	ids            announceid.Decoder // Unused in moq-lite-04.
+	unsentRefusals chan v1.Refusal    // Nil until the first refusal.
 	// refusalCode is that of the latest refusal, or 0. The stream is reset with it, which tells a client that has sent FIN to wait for a REFUSAL.
 	refusalCode transport.ErrorCode
 }
@@ -53,7 +55,7 @@ func (a *announceReader) handleEndLocked(err error) {
 
 func (c *client) writeAnnounceRequest(stream transport.SendStream, prefix string) error {
 	request := v1.AnnounceRequest{Prefix: prefix, ExcludeHop: c.relay.id}
-	return writeHeader(stream, v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, request), transport.PriorityAnnounce)
+	return writeHeader(stream, c.version.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, request), transport.PriorityAnnounce)
 }
 
 // handleBytesLocked implements inputHandler. It enforces the announce rate by pausing the input.
@@ -86,7 +88,7 @@ func (a *announceReader) handleBatchLocked(data []byte) (consumedBytes int, err 
 	a.batch = c.quota.StartBatch(r.getTableUsageLocked())
 	hasEnd := false
 	for !a.batch.IsFull() {
-		byteCount, err := v1.ParseAnnounce(data[consumedBytes:], &a.message)
+		change, byteCount, err := a.parseMessage(data[consumedBytes:])
 		if errors.Is(err, v1.ErrIncomplete) {
 			break
 		} else if err != nil && !errors.Is(err, v1.ErrNameLimit) { // publishNameLocked checks the limits.
@@ -95,17 +97,25 @@ func (a *announceReader) handleBatchLocked(data []byte) (consumedBytes int, err 
 		consumedBytes += byteCount
 		a.name = v1.AppendJoinedPath(a.name[:0], a.root, a.message.Suffix)
 		switch {
+		case change == announceid.ChangeNone:
+			a.batch.MessageCount++
 		case a.listing != nil:
+			if a.message.Active {
+				a.finishStart(false)
+			}
 			if !a.message.Active || !c.publisher.HandleListedName(a.listing, a.name, getHopID(a.message.Hops)) {
 				a.batch.MessageCount++
 			}
 		case a.message.Active:
+			hasEnd = change == announceid.ChangeRestart && c.unpublishNameLocked(a.name) || hasEnd
+			previousCount := c.countBroadcastsLocked()
 			c.activeCount++
 			a.batch.MessageCount++
 			if err := a.publishNameLocked(a.message.Suffix, a.message.Hops); err != nil {
 				c.activeCount--
 				return consumedBytes - byteCount, err
 			}
+			a.finishStart(c.countBroadcastsLocked() > previousCount)
 		case c.publisher != nil && string(a.message.Suffix) == v1.EchoSuffix && c.publisher.HandleEcho():
 		case !c.unpublishNameLocked(a.name): // The hop list is ignored: a client ends only its own broadcasts.
 			a.batch.MessageCount++
@@ -121,4 +131,18 @@ func (a *announceReader) handleBatchLocked(data []byte) (consumedBytes int, err 
 	}
 	r.tickBytes += consumedBytes
 	return consumedBytes, nil
+}
+
+func (a *announceReader) parseMessage(data []byte) (change announceid.Change, byteCount int, err error) {
+	if a.client.version == v1.Lite06 {
+		return a.ids.ParseMessage(data, &a.message)
+	}
+	byteCount, err = v1.ParseAnnounce(data, &a.message)
+	return announceid.ChangeAnnounce, byteCount, err
+}
+
+func (a *announceReader) finishStart(isPublished bool) {
+	if a.client.version == v1.Lite06 {
+		a.ids.FinishStart(&a.message, isPublished)
+	}
 }

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
+	"github.com/relaymesh/relaymesh/internal/media/driver"
 	"github.com/relaymesh/relaymesh/internal/media/lite"
 	"github.com/relaymesh/relaymesh/internal/media/litedriver"
 	"github.com/relaymesh/relaymesh/internal/transport"
@@ -11,13 +12,20 @@ import (
 // liteProtocol is the clientProtocol of moq-lite, and of this project's extension of it.
 type liteProtocol struct {
 	*client
-	// announcements reads the first announce stream. It is guarded by Relay.mutex.
-	announcements *announceReader
+	// hasSetup is closed once hopID is known. It is nil in a version without SETUP.
+	hasSetup chan struct{}
+	hopID    uint64
+
+	// The fields below are guarded by Relay.mutex.
+	announcements *announceReader // Of the first announce stream.
+	rateReporter  *rateReporter   // Of the latest probe stream, or nil.
 }
 
 func newLiteProtocol(c *client) *liteProtocol {
 	p := &liteProtocol{client: c}
-	if p.usesRecords() {
+	if c.session.GetProtocol() == transport.ProtocolLite06 {
+		c.version, p.hasSetup = v1.Lite06, make(chan struct{})
+	} else if p.usesRecords() {
 		p.media = p.relay.media.attachRecordSession(p.listenerSession.Transport, p.client)
 		p.startGroupInput()
 	}
@@ -26,15 +34,16 @@ func newLiteProtocol(c *client) *liteProtocol {
 
 func (p *liteProtocol) startSession() bool {
 	go p.requestAnnouncements()
-	return true
+	return p.hasSetup == nil || p.exchangeSetup()
 }
 
-func (p *liteProtocol) serveRequest(stream transport.Stream) { serveLiteRequest(p.client, stream) }
+func (p *liteProtocol) serveRequest(stream transport.Stream) { serveLiteRequest(p, stream) }
 
 func (p *liteProtocol) attachMediaLocked() {
+	p.headerReader = driver.GroupHeaderReader{Version: p.version}
 	p.reservingSession = newReservingSession(p.listenerSession)
 	p.media = p.relay.media.attachLiteSession(p.reservingSession.addEventMethods(p.conn), p.client, litedriver.Config{
-		Config:         lite.Config{Remote: lite.RemoteClient, Root: p.grant.Root, CountActives: p.countActives, FindShownID: p.findShownID},
+		Config:         lite.Config{Remote: lite.RemoteClient, Version: p.version, Root: p.grant.Root, CountActives: p.countActives, FindShownID: p.findShownID},
 		IsWebTransport: p.listenerSession.IsWebTransport,
 	})
 }
@@ -44,8 +53,15 @@ func (p *liteProtocol) openPublisherLocked() (confirmer publisher.Client, hasEch
 	sender := &requestSender{client: p.client}
 	if p.usesRecords() {
 		sender.echoStream = p.announcements.stream
-	} else {
+	} else if p.hasSetup == nil {
 		p.startGroupInput()
+	} else {
+		go func() {
+			<-p.hasSetup // SETUP has a unidirectional stream too.
+			if p.startGroupInput(); p.conn != nil {
+				p.acceptDatagrams()
+			}
+		}()
 	}
 	return sender, p.usesRecords()
 }
@@ -59,31 +75,4 @@ func (p *liteProtocol) sendGoaway(address string) {
 	if stream, err := p.openStream(v1.AppendGoaway([]byte{v1.StreamGoaway}, message), transport.PriorityControl); err == nil {
 		_ = stream.Close() // It fails only if the client has reset the stream.
 	}
-}
-
-func (c *client) handleAnnounceRequest(stream transport.Stream, request v1.AnnounceRequest) {
-	c.serveLiteAnnouncements(stream, watchRequest{AnnounceRequest: request})
-}
-
-func (c *client) serveLiteAnnouncements(stream transport.Stream, request watchRequest) {
-	if code, isAdmitted := c.serveAnnouncements(stream, request); !isAdmitted {
-		transport.ResetStream(stream, code)
-	}
-}
-
-func (c *client) handleSubscribe(stream transport.Stream, request v1.Subscribe) {
-	code, isAdmitted := c.admitSubscription(stream, request.Broadcast, request.Track, func(name string) {
-		request.Broadcast = name
-		c.media.AddSubscribe(stream, request)
-	})
-	if !isAdmitted {
-		transport.ResetStream(stream, code)
-	}
-}
-
-func (c *client) readReceiveStream(stream transport.ReceiveStream, streamType uint64) (readBody func()) {
-	if streamType == v1.StreamGroup {
-		_, readBody = c.readGroupHeader(stream)
-	}
-	return readBody
 }

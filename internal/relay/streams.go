@@ -20,6 +20,13 @@ type streamHandler interface {
 	// block, it counts against pendingHeaders.
 	handleAnnounceRequest(stream transport.Stream, request v1.AnnounceRequest)
 	handleSubscribe(stream transport.Stream, request v1.Subscribe)
+	// readClientRequest serves a further type of bidirectional stream, or reports false.
+	readClientRequest(stream transport.Stream, streamType uint64) (isKnown bool, err error)
+	getVersion() v1.Version
+	receiveStreamHandler
+}
+
+type receiveStreamHandler interface {
 	// readReceiveStream reads the header of a unidirectional stream after its type.
 	// It returns the function that reads the rest, or nil to refuse the stream.
 	readReceiveStream(stream transport.ReceiveStream, streamType uint64) (readBody func())
@@ -30,6 +37,7 @@ type streamHandler interface {
 type endpoint struct {
 	relay   *Relay
 	session transport.Session
+	version v1.Version // v1.Lite04 for a peer.
 	// media is nil for a peer until its capabilities have arrived, and for a client until it needs one.
 	media *mediaSession
 	// owningClient is nil for a peer.
@@ -45,6 +53,12 @@ type endpoint struct {
 	requestTurns chan struct{}
 	// activeCount is the number of Active messages on a client's announce stream. It is guarded by Relay.mutex.
 	activeCount uint64
+}
+
+func (e *endpoint) getVersion() v1.Version { return e.version }
+
+func (*endpoint) readClientRequest(transport.Stream, uint64) (isKnown bool, err error) {
+	return false, nil
 }
 
 // acceptStreams serves bidirectional streams until the session ends.
@@ -68,11 +82,11 @@ func serveLiteRequest(handler streamHandler, stream transport.Stream) {
 }
 
 // acceptReceiveStreams serves unidirectional streams until the session ends.
-func (e *endpoint) acceptReceiveStreams(handler streamHandler) {
+func (e *endpoint) acceptReceiveStreams(handler receiveStreamHandler) {
 	e.acceptReceiveStreamsUntil(e.session.Context(), handler)
 }
 
-func (e *endpoint) acceptReceiveStreamsUntil(ctx context.Context, handler streamHandler) {
+func (e *endpoint) acceptReceiveStreamsUntil(ctx context.Context, handler receiveStreamHandler) {
 	accept := func(context.Context) (transport.ReceiveStream, error) {
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
@@ -128,19 +142,14 @@ func acceptEach[Stream transport.ReceiveStream](
 func readRequest(handler streamHandler, stream transport.Stream, streamType uint64) error {
 	switch streamType {
 	case v1.StreamAnnounce:
-		request, err := v1.ReadMessage(stream, v1.ParseAnnounceRequest)
+		request, err := v1.ReadMessage(stream, handler.getVersion().ParseAnnounceRequest)
 		if err != nil {
 			return err
 		}
 		clearReadDeadline(stream)
 		handler.handleAnnounceRequest(stream, request)
-	case v1.StreamLeasedAnnounce, v1.StreamLeasedIDs:
-		if c, isClient := handler.(*client); isClient {
-			return c.serveLeasedAnnouncements(stream, streamType == v1.StreamLeasedIDs)
-		}
-		transport.ResetStream(stream, transport.CodeCancelled)
 	case v1.StreamSubscribe:
-		request, err := v1.ReadMessage(stream, v1.ParseSubscribe)
+		request, err := v1.ReadMessage(stream, handler.getVersion().ParseSubscribe)
 		if err != nil {
 			return err
 		}
@@ -149,9 +158,10 @@ func readRequest(handler streamHandler, stream transport.Stream, streamType uint
 	case v1.StreamGoaway: // The relay follows no redirection.
 		stream.CancelRead(transport.CodeCancelled)
 		return stream.Close()
-	case v1.StreamProbe: // The relay has no bitrate estimate.
-		transport.ResetStream(stream, getProbeCode(handler))
-	default: // Includes fetch, which no implementation serves.
+	default:
+		if isKnown, err := handler.readClientRequest(stream, streamType); isKnown {
+			return err
+		}
 		transport.ResetStream(stream, transport.CodeCancelled)
 	}
 	return nil
@@ -159,7 +169,7 @@ func readRequest(handler streamHandler, stream transport.Stream, streamType uint
 
 // readGroupHeader returns the function that forwards a group stream, or nil if its header is invalid.
 func (e *endpoint) readGroupHeader(stream transport.ReceiveStream) (header v1.Group, readBody func()) {
-	header, err := v1.ReadMessage(stream, v1.ParseGroup)
+	header, err := v1.ReadMessage(stream, e.version.ParseGroup)
 	if err != nil {
 		e.reportHeaderFailure(err)
 		return header, nil

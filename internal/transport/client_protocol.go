@@ -13,7 +13,7 @@ const (
 )
 
 // ClientProtocols are those that a relay accepts from clients, the preferred one first.
-var ClientProtocols = []string{ProtocolClient, ProtocolV1, ProtocolMoQT22, ProtocolMoQT18}
+var ClientProtocols = []string{ProtocolClient, ProtocolLite06, ProtocolV1, ProtocolMoQT22, ProtocolMoQT18}
 
 // SelectClientProtocol returns the protocol that a relay selects, or "" if the client offers no supported one.
 func SelectClientProtocol(isOffered func(protocol string) bool) string {

@@ -62,6 +62,9 @@ func (l *Loop) Attach(session transport.Session, config SessionConfig, newProtoc
 	return s
 }
 
+// GetProtocol returns the result of the newProtocol of Loop.Attach.
+func (s *Session) GetProtocol() Protocol { return s.protocol }
+
 // GetLoop is safe for concurrent use.
 func (s *Session) GetLoop() *Loop { return s.loop }
 

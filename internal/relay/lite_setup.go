@@ -1,0 +1,66 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+var errPathInSetup = errors.New("SETUP has a path, although the session has a URL")
+
+// readLiteSetup reads the SETUP of moq-lite-06. After an error it has closed the session.
+func readLiteSetup(ctx context.Context, session transport.Session) (setup v1.Setup, err error) {
+	for {
+		var stream transport.ReceiveStream
+		if stream, err = session.AcceptReceiveStream(ctx); err != nil {
+			break
+		}
+		deadline, _ := ctx.Deadline()
+		_ = stream.SetReadDeadline(deadline)
+		streamType, _ := v1.ReadVarint(stream)
+		if streamType == v1.StreamSetup {
+			setup, err = v1.ReadMessage(stream, v1.ParseSetup)
+		}
+		if stream.CancelRead(transport.CodeCancelled); streamType == v1.StreamSetup {
+			break
+		} else if err = ctx.Err(); err != nil {
+			break
+		}
+	}
+	if err != nil {
+		err = fmt.Errorf("read the SETUP of %s: %w", transport.ProtocolLite06, err)
+		session.Close(getErrorCode(err), err.Error())
+	}
+	return setup, err
+}
+
+// exchangeSetup reports false if it has closed the session. On raw QUIC the listener has read the client's message.
+func (p *liteProtocol) exchangeSetup() bool {
+	defer close(p.hasSetup)
+	ctx, cancel := context.WithTimeout(p.session.Context(), p.relay.stallTimeout)
+	defer cancel()
+	stream, err := p.session.OpenSendStream(ctx)
+	if err == nil {
+		deadline, _ := ctx.Deadline()
+		_ = stream.SetWriteDeadline(deadline)
+		own := v1.Setup{ProbeLevel: v1.ProbeLevelReport, HopID: p.relay.id}
+		err = writeHeader(stream, v1.AppendSetup([]byte{v1.StreamSetup}, own), transport.PriorityControl)
+		_ = stream.Close() // It fails only if the client has stopped the stream.
+	}
+	setup, isRead := p.listenerSession.Setup.(v1.Setup)
+	if err == nil && !isRead {
+		if setup, err = readLiteSetup(ctx, p.session); err == nil && setup.Target != "" {
+			err = errPathInSetup
+		}
+	}
+	if p.hopID = setup.HopID; err != nil {
+		if errors.Is(err, v1.ErrMalformed) || errors.Is(err, errPathInSetup) || errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			p.logRefusal("closing a client session", "error", err)
+		}
+		p.closeWithError(err)
+	}
+	return err == nil
+}
