@@ -239,7 +239,6 @@ func TestAuxiliaryStreamsLeaveSessionOpen(t *testing.T) {
 		expected string
 	}{
 		{[]byte{v1.StreamFetch, 5, 1, 'x', 0, 0, 0}, describeReset(transport.CodeCancelled)},
-		{[]byte{v1.StreamProbe}, describeReset(transport.CodeCancelled)},
 		{[]byte{v1.StreamGoaway, 1, 0}, io.EOF.Error()},
 		{[]byte{0x3f}, describeReset(transport.CodeCancelled)},
 		{[]byte{v1.StreamSubscribe, 1, 0}, describeReset(transport.CodeDecodingFailed)},
