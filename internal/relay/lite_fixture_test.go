@@ -285,4 +285,5 @@ const (
 	streamCodeMalformed          = 0x12
 	streamCodeNotFound           = 0x33
 	streamCodeUnroutable         = 0x36
+	streamCodeUnauthorized       = 0x3b
 )

@@ -155,7 +155,7 @@ func startVersionMesh(t *testing.T) *versionMesh {
 		m.leaves, m.kill = append(m.leaves, leave), append(m.kill, kill)
 	}
 	for viewerName, version := range clientVersions {
-		o := &observer{t: t, events: map[string][]string{}, hops: map[string][]uint64{}}
+		o := newObserver(t)
 		subscribe := version.connectViewer(t, edge.GetClientAddress(), o)
 		for name, track := range tracks {
 			pair := versionPair{&numberedViewer{}, track, "live/" + name, o, version.hasTimestamps && clientVersions[name].hasTimestamps}

@@ -1,0 +1,116 @@
+package announceid_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/core/announce"
+	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
+	"github.com/relaymesh/relaymesh/internal/wire/announceid"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
+)
+
+// decodeEvents returns "+NAME HOPS" and "-NAME" for the messages of data, and accepts each start.
+func decodeEvents(decoder *announceid.Decoder, data []byte) (events []string, err error) {
+	var message v1.Announce
+	for len(data) > 0 {
+		change, byteCount, err := decoder.ParseMessage(data, &message)
+		if err != nil {
+			return events, err
+		}
+		if data = data[byteCount:]; change == announceid.ChangeRestart || change == announceid.ChangeAnnounce && !message.Active {
+			events = append(events, "-"+string(message.Suffix))
+		}
+		if change != announceid.ChangeNone && message.Active {
+			events = append(events, fmt.Sprintf("+%s %d", message.Suffix, message.Hops))
+			decoder.FinishStart(&message, true)
+		}
+	}
+	return events, nil
+}
+
+// Two watchers that read at the same times, through starts, ends, takeovers and moves, must differ only in their encoding.
+func TestWatcherSaysTheSameInBothVersions(t *testing.T) {
+	m, random := nodetest.NewMesh(t, 1), rand.New(rand.NewPCG(1, 2))
+	r, encoder, decoder := m.Relays[0], &announceid.Encoder{}, &announceid.Decoder{}
+	plain := r.AddWatcher("")
+	numbered := r.AddCustomWatcher(announce.WatcherConfig{Encoder: announceid.Source{Stream: encoder}, Wake: func() {}})
+	publishers, eventCount := []*nodetest.Publisher{r.Publisher, r.AddPublisher(), r.AddPublisher()}, 0
+	for range 3000 {
+		name, session := fmt.Append(nil, random.IntN(12)), publishers[random.IntN(len(publishers))].Session
+		if !session.Unpublish(name) {
+			require.NoError(t, session.Publish(name, 1+random.Uint64N(2)))
+		}
+		if m.AdvanceTime(time.Duration(random.IntN(3)) * 100 * time.Millisecond); random.IntN(8) > 0 {
+			continue
+		}
+		var expected []string
+		for _, message := range nodetest.DecodeAnnouncements(t, plain.AppendOutput(nil, 1<<20)) {
+			if expected = append(expected, "-"+string(message.Suffix)); message.Active {
+				expected[len(expected)-1] = fmt.Sprintf("+%s %d", message.Suffix, message.Hops)
+			}
+		}
+		actual, err := decodeEvents(decoder, encoder.PrependOK(numbered.AppendOutput(nil, 1<<20), r.Table.GetRelayID(), false))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		eventCount += len(actual)
+	}
+	require.Greater(t, eventCount, 1000)
+}
+
+func TestEndsCiteTheirStartsWhateverTheIndexes(t *testing.T) {
+	random, source := rand.New(rand.NewPCG(3, 4)), announceid.Source{Stream: &announceid.Encoder{}}
+	expectedIDs, startCount := map[uint32]uint64{}, uint64(0)
+	for range 20_000 {
+		index, next := random.Uint32N(1<<random.IntN(14)), random.Uint32N(1<<13)
+		id, isStarted := expectedIDs[index]
+		if _, isTaken := expectedIDs[next]; !isStarted {
+			source.AppendStart(nil, index, "", []uint64{1})
+			expectedIDs[index], startCount = startCount, startCount+1
+		} else if delete(expectedIDs, index); !isTaken && random.IntN(4) == 0 {
+			source.MoveIndex(index, next)
+			expectedIDs[next] = id
+		} else {
+			require.Equal(t, v1.AppendAnnounceEnd(nil, id), source.AppendEnd(nil, index, "", nil))
+		}
+	}
+	for _, index := range slices.Sorted(maps.Keys(expectedIDs)) {
+		require.Equal(t, v1.AppendAnnounceEnd(nil, expectedIDs[index]), source.AppendEnd(nil, index, "", nil))
+	}
+}
+
+func TestAnnounceOKWaitsForTheFirstStartsAndCountsThem(t *testing.T) {
+	source := announceid.Source{Stream: &announceid.Encoder{}, SuffixPrefix: "room"}
+	require.Empty(t, source.Stream.PrependOK(nil, 9, true))
+	output := source.Stream.PrependOK(source.AppendStart(nil, 0, "a", []uint64{4, 9}), 9, true)
+	require.Equal(t, v1.AppendAnnounceStart([]byte{2, 9, 1}, "room/a", []uint64{4}), output)
+	require.Empty(t, source.Stream.PrependOK(nil, 9, false))
+}
+
+var exampleStream = []byte{2, 9, 0, v1.AnnounceStart, 5, 1, 'a', 0, 0, 0, v1.AnnounceUpdate, 5, 0, 1, 7, 0, 0, v1.AnnounceEnd, 1, 0}
+
+func TestUpdateWithAnotherFirstHopIsARestart(t *testing.T) {
+	actual, err := decodeEvents(&announceid.Decoder{}, exampleStream)
+	require.NoError(t, err)
+	require.Equal(t, []string{"+a [9]", "-a", "+a [7 9]", "-a"}, actual)
+}
+
+func FuzzDecoder(f *testing.F) {
+	f.Add(exampleStream)
+	f.Fuzz(func(t *testing.T, input []byte) {
+		events, _ := decodeEvents(&announceid.Decoder{}, input)
+		liveCount := 0
+		for _, event := range events {
+			if liveCount++; event[0] == '-' {
+				liveCount -= 2
+			}
+			require.GreaterOrEqual(t, liveCount, 0, "an end has no start")
+		}
+	})
+}
