@@ -20,8 +20,8 @@ type clientProtocol interface {
 	attachMediaLocked()
 	// openPublisherLocked is called at the first broadcast. It returns what confirms the client's names after a gate.
 	openPublisherLocked() (confirmer publisher.Client, hasEcho bool)
-	// sendGoaway may block. address is HOST:PORT of another relay, or empty.
-	sendGoaway(address string)
+	// sendGoaway may block. Each call of takeDestination uses a turn of another relay, and returns //HOST:PORT or "".
+	sendGoaway(takeDestination func() string)
 }
 
 func newClientProtocol(c *client) clientProtocol {

@@ -73,9 +73,11 @@ func scheduleGoaways(clients []*client, window time.Duration) {
 
 // sendGoaway names the current destinations in turn.
 func (c *client) sendGoaway(steeredCount *atomic.Uint32) {
-	var address string
-	if destinations := *c.relay.health.destinations.Load(); len(destinations) > 0 {
-		address = destinations[steeredCount.Add(1)%uint32(len(destinations))].Address
-	}
-	c.protocol.sendGoaway(address)
+	c.protocol.sendGoaway(func() string {
+		destinations := *c.relay.health.destinations.Load()
+		if len(destinations) == 0 {
+			return ""
+		}
+		return "//" + destinations[steeredCount.Add(1)%uint32(len(destinations))].Address
+	})
 }

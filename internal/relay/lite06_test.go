@@ -61,7 +61,7 @@ func TestFetchReturnsExactlyTheRequestedFrames(t *testing.T) {
 		describeReset(streamCodeUnroutable):    {TrackRequest: v1.TrackRequest{Broadcast: "absent"}},
 		describeReset(streamCodeMalformed):     {TrackRequest: track, StartFrame: 2, EndFrame: 2},
 	}, func(t *testing.T, request v1.Fetch) {
-		actual := viewer.describeFrames(openScriptedStream(t, viewer, v1.AppendFetch([]byte{v1.StreamFetch}, request)))
+		actual := viewer.describeFrames(openScriptedStream(t, viewer, v1.Lite06.AppendFetch([]byte{v1.StreamFetch}, request)))
 		assert.Equal(t, t.Name(), "TestFetchReturnsExactlyTheRequestedFrames/"+strings.ReplaceAll(actual, " ", "_"))
 	})
 	_, err = viewer.queryTrack("live/a", "absent")
@@ -105,7 +105,7 @@ func TestDatagramsOfAPublisherBecomeGroups(t *testing.T) {
 		stream, err := publisher.AcceptStream(t.Context())
 		require.NoError(t, err)
 		if streamType, _ := v1.ReadVarint(stream); streamType == v1.StreamTrack {
-			scriptedStream{stream, t}.writeBytes(v1.AppendTrackInfo(nil, v1.TrackInfo{Timescale: 1}))
+			scriptedStream{stream, t}.writeBytes(v1.Lite06.AppendTrackInfo(nil, v1.TrackInfo{Timescale: 1}))
 		} else {
 			request, err = v1.ReadMessage(stream, v1.Lite06.ParseSubscribe)
 			require.NoError(t, err)

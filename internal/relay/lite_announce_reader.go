@@ -18,8 +18,8 @@ type announceReader struct {
 	root           string             // The absolute prefix of the stream's request.
 	listing        *publisher.Request // Nil except on the stream of a listing, which only confirms broadcasts.
 	message        v1.Announce
-	ids            announceid.Decoder // Unused in moq-lite-04.
-	unsentRefusals chan v1.Refusal    // Nil until the first refusal.
+	ids            announceid.Decoder
+	unsentRefusals chan v1.Refusal // Nil until the first refusal.
 	// refusalCode is that of the latest refusal, or 0. The stream is reset with it, which tells a client that has sent FIN to wait for a REFUSAL.
 	refusalCode transport.ErrorCode
 }
@@ -27,7 +27,7 @@ type announceReader struct {
 // requestAnnouncements starts to read the client's broadcasts, which end with that stream or the session.
 // It requests every name, whatever the grant, so that a refusal can be reported.
 func (p *liteProtocol) requestAnnouncements() {
-	c, reader := p.client, &announceReader{root: p.grant.Root}
+	c, reader := p.client, &announceReader{root: p.grant.Root, ids: announceid.Decoder{Version: p.version}}
 	reader.namePublisher = namePublisher{client: c, requestTime: time.Now(), reportRefusal: reader.queueRefusal}
 	stream, err := c.session.OpenStream(c.session.Context())
 	if err == nil && c.writeAnnounceRequest(stream, "") == nil {
@@ -88,7 +88,7 @@ func (a *announceReader) handleBatchLocked(data []byte) (consumedBytes int, err 
 	a.batch = c.quota.StartBatch(r.getTableUsageLocked())
 	hasEnd := false
 	for !a.batch.IsFull() {
-		change, byteCount, err := a.parseMessage(data[consumedBytes:])
+		change, byteCount, err := a.ids.ParseMessage(data[consumedBytes:], &a.message)
 		if errors.Is(err, v1.ErrIncomplete) {
 			break
 		} else if err != nil && !errors.Is(err, v1.ErrNameLimit) { // publishNameLocked checks the limits.
@@ -101,7 +101,7 @@ func (a *announceReader) handleBatchLocked(data []byte) (consumedBytes int, err 
 			a.batch.MessageCount++
 		case a.listing != nil:
 			if a.message.Active {
-				a.finishStart(false)
+				a.ids.FinishStart(&a.message, false)
 			}
 			if !a.message.Active || !c.publisher.HandleListedName(a.listing, a.name, getHopID(a.message.Hops)) {
 				a.batch.MessageCount++
@@ -115,7 +115,7 @@ func (a *announceReader) handleBatchLocked(data []byte) (consumedBytes int, err 
 				c.activeCount--
 				return consumedBytes - byteCount, err
 			}
-			a.finishStart(c.countBroadcastsLocked() > previousCount)
+			a.ids.FinishStart(&a.message, c.countBroadcastsLocked() > previousCount)
 		case c.publisher != nil && string(a.message.Suffix) == v1.EchoSuffix && c.publisher.HandleEcho():
 		case !c.unpublishNameLocked(a.name): // The hop list is ignored: a client ends only its own broadcasts.
 			a.batch.MessageCount++
@@ -131,18 +131,4 @@ func (a *announceReader) handleBatchLocked(data []byte) (consumedBytes int, err 
 	}
 	r.tickBytes += consumedBytes
 	return consumedBytes, nil
-}
-
-func (a *announceReader) parseMessage(data []byte) (change announceid.Change, byteCount int, err error) {
-	if a.client.version == v1.Lite06 {
-		return a.ids.ParseMessage(data, &a.message)
-	}
-	byteCount, err = v1.ParseAnnounce(data, &a.message)
-	return announceid.ChangeAnnounce, byteCount, err
-}
-
-func (a *announceReader) finishStart(isPublished bool) {
-	if a.client.version == v1.Lite06 {
-		a.ids.FinishStart(&a.message, isPublished)
-	}
 }

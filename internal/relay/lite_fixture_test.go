@@ -41,7 +41,7 @@ func dialLite(t *testing.T, address string, version v1.Version) *liteClient {
 	udpConn, err := net.ListenPacket("udp", "127.0.0.1:0")
 	require.NoError(t, err)
 	c, tlsConfig := &liteClient{t: t, version: version, socket: &faultySocket{PacketConn: udpConn}}, unverifiedTLS.Clone()
-	tlsConfig.NextProtos = []string{map[v1.Version]string{v1.Lite04: transport.ProtocolV1, v1.Lite06: transport.ProtocolLite06}[version]}
+	tlsConfig.NextProtos = []string{map[v1.Version]string{v1.Lite04: transport.ProtocolV1, v1.Lite05: transport.ProtocolLite05, v1.Lite06: transport.ProtocolLite06}[version]}
 	remoteAddress, err := net.ResolveUDPAddr("udp", address)
 	require.NoError(t, err)
 	c.conn, err = quic.Dial(t.Context(), c.socket, remoteAddress, tlsConfig, &quic.Config{MaxIncomingUniStreams: 1000, EnableDatagrams: true})
@@ -57,7 +57,7 @@ func dialLite(t *testing.T, address string, version v1.Version) *liteClient {
 func connectLite(t *testing.T, address string, version v1.Version, setup v1.Setup) *liteClient {
 	t.Helper()
 	c := dialLite(t, address, version)
-	if c.hopID = setup.HopID; version == v1.Lite06 {
+	if c.hopID = setup.HopID; version > v1.Lite04 {
 		require.NoError(t, c.sendStream(v1.AppendSetup([]byte{v1.StreamSetup}, setup)))
 	}
 	return c
@@ -78,7 +78,7 @@ func (c *liteClient) killSession() { c.socket.applyChange(func() { c.socket.isSi
 func (c *liteClient) appendNumberedFrames(buffer []byte, firstNumber int) []byte {
 	delta := firstNumber * numberedTimestampStep
 	for number := firstNumber; number == firstNumber || number%numberedFramesPerGroup != 0; number++ {
-		if c.version == v1.Lite06 {
+		if c.version > v1.Lite04 {
 			buffer, delta = v1.AppendTimestampDelta(buffer, int64(delta)), numberedTimestampStep
 		}
 		buffer = v1.AppendFrame(buffer, []byte(strconv.Itoa(number)))
@@ -101,10 +101,10 @@ func (c *liteClient) servePublication(name string, track *numberedTrack) (leave 
 					if request, _ := v1.ReadMessage(stream, v1.ParseTrackRequest); request.Track != numberedTrackName {
 						transport.ResetStream(stream, streamCodeNotFound)
 					}
-					_, _ = stream.Write(v1.AppendTrackInfo(nil, v1.TrackInfo{Priority: 7, MaxAgeMilliseconds: 30_000, Timescale: numberedTimescale}))
+					_, _ = stream.Write(c.version.AppendTrackInfo(nil, v1.TrackInfo{Priority: 7, MaxAgeMilliseconds: 30_000, Timescale: numberedTimescale}))
 					_ = stream.Close()
 				case v1.StreamFetch:
-					request, _ := v1.ReadMessage(stream, v1.ParseFetch)
+					request, _ := v1.ReadMessage(stream, c.version.ParseFetch)
 					_, _ = stream.Write(c.appendNumberedFrames(nil, int(request.Sequence*numberedFramesPerGroup+request.StartFrame)))
 					_ = stream.Close()
 				}
@@ -118,8 +118,12 @@ func (c *liteClient) serveAnnouncement(stream transport.Stream, name string, has
 	request, _ := v1.ReadMessage(stream, c.version.ParseAnnounceRequest)
 	suffix, _ := v1.CutPrefix(name, request.Prefix)
 	start, end := v1.AppendAnnounce(nil, true, []byte(suffix), []uint64{c.hopID}), v1.AppendAnnounce(nil, false, []byte(suffix), nil)
-	if c.version == v1.Lite06 {
-		start, end = v1.AppendAnnounceStart(v1.AppendAnnounceOK(nil, v1.AnnounceOK{HopID: c.hopID, ActiveCount: 1}), suffix, nil), v1.AppendAnnounceEnd(nil, 0)
+	switch ok := v1.AppendAnnounceOK(nil, v1.AnnounceOK{HopID: c.hopID, ActiveCount: 1}); c.version {
+	case v1.Lite04:
+	case v1.Lite05:
+		start = v1.AppendAnnounce(ok, true, []byte(suffix), nil)
+	case v1.Lite06:
+		start, end = v1.AppendAnnounceStart(ok, suffix, nil), v1.AppendAnnounceEnd(nil, 0)
 	}
 	_, _ = stream.Write(start)
 	select {
@@ -145,7 +149,7 @@ func (c *liteClient) serveSubscription(stream transport.Stream, track *numberedT
 		_ = c.sendStream(c.appendNumberedFrames(c.version.AppendGroup([]byte{v1.StreamGroup}, v1.Group{SubscribeID: request.ID, Sequence: endGroup - 1}), firstNumber))
 		return nil
 	})
-	if err == nil && c.version == v1.Lite06 {
+	if err == nil && c.version > v1.Lite04 {
 		_, _ = stream.Write(v1.AppendSubscribeEnd(nil, endGroup))
 	}
 	_ = stream.Close()
@@ -156,19 +160,19 @@ func (c *liteClient) watchPrefix(prefix string, o *observer) {
 	stream := openScriptedStream(c.t, c, c.version.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{Prefix: prefix}))
 	clearDeadline(stream)
 	go func() {
-		var ids announceid.Decoder
+		ids := announceid.Decoder{Version: c.version}
 		var message v1.Announce
 		reader, consumedBytes := v1.NewBatchReader(stream, 64<<10), 0
 		for data, err := reader.ReadBatch(0); err == nil; data, err = reader.ReadBatch(consumedBytes) {
-			for consumedBytes = 0; err == nil; {
-				change, byteCount := announceid.ChangeAnnounce, 0
-				if c.version == v1.Lite04 {
-					byteCount, err = v1.ParseAnnounce(data[consumedBytes:], &message)
-				} else if change, byteCount, err = ids.ParseMessage(data[consumedBytes:], &message); change == announceid.ChangeAnnounce && message.Active {
-					ids.FinishStart(&message, true)
+			for consumedBytes = 0; ; {
+				change, byteCount, err := ids.ParseMessage(data[consumedBytes:], &message)
+				if consumedBytes += byteCount; err != nil {
+					break
+				} else if change == announceid.ChangeNone {
+					continue
 				}
-				if consumedBytes += byteCount; err == nil && change == announceid.ChangeAnnounce {
-					o.recordBatch([]v1.Announce{message})
+				if o.recordBatch([]v1.Announce{message}); message.Active {
+					ids.FinishStart(&message, true)
 				}
 			}
 		}
@@ -179,14 +183,14 @@ func clearDeadline(stream transport.ReceiveStream) { _ = stream.SetReadDeadline(
 
 func (c *liteClient) queryTrack(name, trackName string) (v1.TrackInfo, error) {
 	stream := openScriptedStream(c.t, c, v1.AppendTrackRequest([]byte{v1.StreamTrack}, v1.TrackRequest{Broadcast: name, Track: trackName}))
-	return v1.ReadMessage(stream, v1.ParseTrackInfo)
+	return v1.ReadMessage(stream, c.version.ParseTrackInfo)
 }
 
 // readFrames returns io.EOF after the last one.
 func (c *liteClient) readFrames(stream io.Reader, handleFrame func(payload []byte, timestamp int64)) error {
 	var timestamp int64
 	for {
-		if c.version == v1.Lite06 {
+		if c.version > v1.Lite04 {
 			encoded, err := v1.ReadVarint(stream)
 			if err != nil {
 				return err
@@ -237,7 +241,7 @@ func (c *liteClient) readResponses(stream io.Reader) (responses []v1.SubscribeRe
 // viewTrack subscribes as moq-cli does, after the answer to TRACK.
 func (c *liteClient) viewTrack(name string, viewer *numberedViewer) {
 	info := v1.TrackInfo{Timescale: 1}
-	if c.version == v1.Lite06 {
+	if c.version > v1.Lite04 {
 		var err error
 		info, err = c.queryTrack(name, numberedTrackName)
 		require.NoError(c.t, err)
@@ -254,7 +258,7 @@ func (c *liteClient) viewTrack(name string, viewer *numberedViewer) {
 	go func() {
 		responses, err := c.readResponses(stream)
 		isEnd := func(response v1.SubscribeResponse) bool { return response.Type == v1.ResponseEnd }
-		if c.version == v1.Lite06 && errors.Is(err, io.EOF) && !slices.ContainsFunc(responses, isEnd) {
+		if c.version > v1.Lite04 && errors.Is(err, io.EOF) && !slices.ContainsFunc(responses, isEnd) {
 			err = errors.New("FIN has no SUBSCRIBE_END before it")
 		}
 		groups.Lock()
@@ -265,7 +269,7 @@ func (c *liteClient) viewTrack(name string, viewer *numberedViewer) {
 
 func makeLiteVersion(version v1.Version) clientVersion {
 	return clientVersion{
-		hasTimestamps: version == v1.Lite06,
+		hasTimestamps: version > v1.Lite04,
 		publish: func(t *testing.T, address, name string, track *numberedTrack) (leave, kill func()) {
 			c := connectLite(t, address, version, v1.Setup{HopID: 1000 + uint64(version)})
 			return c.servePublication(name, track), c.killSession

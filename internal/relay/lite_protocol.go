@@ -21,10 +21,13 @@ type liteProtocol struct {
 	rateReporter  *rateReporter   // Of the latest probe stream, or nil.
 }
 
+// liteVersions lacks the protocols that have v1.Lite04.
+var liteVersions = map[string]v1.Version{transport.ProtocolLite05: v1.Lite05, transport.ProtocolLite06: v1.Lite06}
+
 func newLiteProtocol(c *client) *liteProtocol {
 	p := &liteProtocol{client: c}
-	if c.session.GetProtocol() == transport.ProtocolLite06 {
-		c.version, p.hasSetup = v1.Lite06, make(chan struct{})
+	if c.version = liteVersions[c.session.GetProtocol()]; c.version > v1.Lite04 {
+		p.hasSetup = make(chan struct{})
 	} else if p.usesRecords() {
 		p.media = p.relay.media.attachRecordSession(p.listenerSession.Transport, p.client)
 		p.startGroupInput()
@@ -67,10 +70,10 @@ func (p *liteProtocol) openPublisherLocked() (confirmer publisher.Client, hasEch
 }
 
 // sendGoaway names another relay only to the Go package. moq-cli exits at a URI with another host, and forgets its own URL at any other.
-func (p *liteProtocol) sendGoaway(address string) {
+func (p *liteProtocol) sendGoaway(takeDestination func() string) {
 	var message v1.Goaway
-	if address != "" && p.usesRecords() {
-		message.URL = "//" + address
+	if p.usesRecords() {
+		message.URL = takeDestination()
 	}
 	if stream, err := p.openStream(v1.AppendGoaway([]byte{v1.StreamGoaway}, message), transport.PriorityControl); err == nil {
 		_ = stream.Close() // It fails only if the client has reset the stream.

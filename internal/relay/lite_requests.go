@@ -17,20 +17,20 @@ const maxQueuedDatagrams = 256
 
 // readClientRequest serves the stream types that only clients open. It reports false for any other.
 func (p *liteProtocol) readClientRequest(stream transport.Stream, streamType uint64) (isKnown bool, err error) {
-	isLite06 := p.version == v1.Lite06
+	hasTrackStream := p.version > v1.Lite04
 	switch {
 	case streamType == v1.StreamProbe:
 		p.serveProbe(stream)
-	case !isLite06 && (streamType == v1.StreamLeasedAnnounce || streamType == v1.StreamLeasedIDs):
+	case !hasTrackStream && (streamType == v1.StreamLeasedAnnounce || streamType == v1.StreamLeasedIDs):
 		err = p.serveLeasedAnnouncements(stream, streamType == v1.StreamLeasedIDs)
-	case isLite06 && streamType == v1.StreamTrack:
+	case hasTrackStream && streamType == v1.StreamTrack:
 		var request v1.TrackRequest
 		if request, err = v1.ReadMessage(stream, v1.ParseTrackRequest); err == nil {
 			p.serveTrackRequest(stream, &request, func(adapter litedriver.Protocol, adopted *driver.Stream) { adapter.HandleTrack(adopted, request) })
 		}
-	case isLite06 && streamType == v1.StreamFetch:
+	case hasTrackStream && streamType == v1.StreamFetch:
 		var request v1.Fetch
-		if request, err = v1.ReadMessage(stream, v1.ParseFetch); err == nil {
+		if request, err = v1.ReadMessage(stream, p.version.ParseFetch); err == nil {
 			stream.SetPriority(transport.PriorityMedia)
 			p.serveTrackRequest(stream, &request.TrackRequest, func(adapter litedriver.Protocol, adopted *driver.Stream) { adapter.HandleFetch(adopted, request) })
 		}
@@ -63,7 +63,10 @@ func (p *liteProtocol) serveTrackRequest(stream transport.Stream, target *v1.Tra
 func (p *liteProtocol) handleAnnounceRequest(stream transport.Stream, request v1.AnnounceRequest) {
 	watch := watchRequest{AnnounceRequest: request}
 	if p.version == v1.Lite06 {
-		watch.ExcludeHop, watch.codec = p.hopID, &lite06WatchCodec{relayID: p.relay.id}
+		watch.ExcludeHop = p.hopID
+	}
+	if p.version > v1.Lite04 {
+		watch.codec = &liteWatchCodec{announceid.Encoder{Version: p.version}, p.relay.id}
 	}
 	p.serveLiteAnnouncements(stream, watch)
 }
@@ -74,21 +77,21 @@ func (c *client) serveLiteAnnouncements(stream transport.Stream, request watchRe
 	}
 }
 
-// lite06WatchCodec implements watchCodec.
-type lite06WatchCodec struct {
+// liteWatchCodec is the watchCodec of the versions with ANNOUNCE_OK.
+type liteWatchCodec struct {
 	ids     announceid.Encoder
 	relayID uint64
 }
 
-func (c *lite06WatchCodec) newEncoder(suffixPrefix string) announce.Encoder {
-	return announceid.Source{Stream: &c.ids, SuffixPrefix: suffixPrefix}
+func (c *liteWatchCodec) newEncoder(suffixPrefix string) announce.Encoder {
+	return c.ids.NewSource(suffixPrefix)
 }
 
-func (c *lite06WatchCodec) finishOutput(output []byte, isScanning bool) []byte {
+func (c *liteWatchCodec) finishOutput(output []byte, isScanning bool) []byte {
 	return c.ids.PrependOK(output, c.relayID, isScanning)
 }
 
-func (*lite06WatchCodec) handleInput(data []byte) (consumedBytes int, err error) {
+func (*liteWatchCodec) handleInput(data []byte) (consumedBytes int, err error) {
 	if len(data) > 0 {
 		return 0, v1.ErrMalformed
 	}

@@ -11,7 +11,7 @@ import (
 
 var errPathInSetup = errors.New("SETUP has a path, although the session has a URL")
 
-// readLiteSetup reads the SETUP of moq-lite-06. After an error it has closed the session.
+// readLiteSetup reads the SETUP of moq-lite. After an error it has closed the session.
 func readLiteSetup(ctx context.Context, session transport.Session) (setup v1.Setup, err error) {
 	for {
 		var stream transport.ReceiveStream
@@ -31,7 +31,7 @@ func readLiteSetup(ctx context.Context, session transport.Session) (setup v1.Set
 		}
 	}
 	if err != nil {
-		err = fmt.Errorf("read the SETUP of %s: %w", transport.ProtocolLite06, err)
+		err = fmt.Errorf("read the SETUP of %s: %w", session.GetProtocol(), err)
 		session.Close(getErrorCode(err), err.Error())
 	}
 	return setup, err

@@ -232,7 +232,7 @@ func (r *Relay) isStarting(name string) bool {
 }
 
 // sendGoaway names no other relay, because a URI would have to repeat the client's path and token. The client dials its own again.
-func (p *moqtProtocol) sendGoaway(string) {
+func (p *moqtProtocol) sendGoaway(func() string) {
 	select {
 	case <-p.isStarted:
 		_, _ = p.controlStream.Write(p.draft.AppendMessage(nil, moqt.Message{Type: moqt.TypeGoaway, RequestID: p.requestEnd.Load()}))

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,8 @@ const (
 	rateSampleInterval = 500 * time.Millisecond
 	// A value is reported again once it has changed by more than 1/rateChangeDivisor, so a quiet session costs no packets.
 	rateChangeDivisor = 8
+	// rateGrowthPerSample doubles an estimate in 14 s. See journal/client-versions.md.
+	rateGrowthPerSample = 1.025
 )
 
 // rateReporter answers a probe stream with the session's send rate and round trip. It ignores the client's target rates.
@@ -22,7 +25,25 @@ type rateReporter struct {
 	messageReader
 	client             *client
 	isWriting, isEnded atomic.Bool
-	reported           v1.Probe // Only reportRate uses it.
+	// Only reportRate uses the fields below.
+	reported v1.Probe
+	estimate rateEstimate
+}
+
+// rateEstimate remembers a bottleneck. A window divided by the round trip is the bottleneck's rate only while that has a
+// queue. Once a player has selected a lower rendition, the same window suggests a multiple, and the player would select the higher one again.
+type rateEstimate struct {
+	minRoundTrip time.Duration
+	limit        float64 // In bits per second. 0 before the first queue.
+}
+
+func (e *rateEstimate) addSample(bitsPerSecond uint64, roundTrip time.Duration) (estimated uint64) {
+	sample := float64(bitsPerSecond)
+	e.minRoundTrip, e.limit = min(cmp.Or(e.minRoundTrip, roundTrip), roundTrip), min(e.limit*rateGrowthPerSample, float64(v1.MaxPortableID))
+	if roundTrip > 2*e.minRoundTrip {
+		e.limit = min(cmp.Or(e.limit, sample), sample)
+	}
+	return uint64(min(cmp.Or(e.limit, sample), sample))
 }
 
 // serveProbe resets the stream of the Go package, with a code that tells it whether another relay would serve it better.
@@ -60,7 +81,7 @@ func (r *rateReporter) reportRate(isFirst bool) {
 		return
 	}
 	bitsPerSecond, roundTrip := r.client.listenerSession.GetSendRate()
-	current := v1.Probe{BitsPerSecond: min(bitsPerSecond, v1.MaxPortableID), RoundTripMilliseconds: uint64((roundTrip + time.Millisecond - 1).Milliseconds())}
+	current := v1.Probe{BitsPerSecond: min(r.estimate.addSample(bitsPerSecond, roundTrip), v1.MaxPortableID), RoundTripMilliseconds: uint64((roundTrip + time.Millisecond - 1).Milliseconds())}
 	hasChanged := isNotableChange(r.reported.BitsPerSecond, current.BitsPerSecond) || isNotableChange(r.reported.RoundTripMilliseconds, current.RoundTripMilliseconds)
 	if isFirst || hasChanged && r.client.hasSubscriptions() && !r.isWriting.Load() {
 		r.isWriting.Store(true)

@@ -9,6 +9,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
+	"github.com/relaymesh/relaymesh/internal/wire/announceid"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -82,7 +83,7 @@ func (c *client) readListing(ctx context.Context, request *publisher.Request) {
 		})
 	}
 	c.loop.callOnLoop(func() {
-		if reader := (&announceReader{namePublisher: namePublisher{client: c}, root: request.Prefix, listing: request}); err == nil {
+		if reader := (&announceReader{namePublisher: namePublisher{client: c}, root: request.Prefix, listing: request, ids: announceid.Decoder{Version: c.version}}); err == nil {
 			reader.startInputLocked(c, stream, reader)
 		} else {
 			c.handleListingEndLocked(request, err)

@@ -43,6 +43,7 @@ type clientVersion struct {
 var clientVersions = map[string]clientVersion{
 	transport.ProtocolClient: {publish: publishWithRecords, connectViewer: connectViewerWithRecords},
 	transport.ProtocolV1:     makeLiteVersion(v1.Lite04),
+	transport.ProtocolLite05: makeLiteVersion(v1.Lite05),
 	transport.ProtocolLite06: makeLiteVersion(v1.Lite06),
 }
 

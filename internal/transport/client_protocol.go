@@ -6,6 +6,7 @@ import "strings"
 const (
 	// ProtocolClient is ProtocolV1 with this project's extensions for clients.
 	ProtocolClient = "relaymesh-client-1"
+	ProtocolLite05 = "moq-lite-05"
 	ProtocolLite06 = "moq-lite-06"
 	// MoQT has no mapping to WebSocket.
 	ProtocolMoQT18 = "moqt-18"
@@ -13,7 +14,7 @@ const (
 )
 
 // ClientProtocols are those that a relay accepts from clients, the preferred one first.
-var ClientProtocols = []string{ProtocolClient, ProtocolLite06, ProtocolV1, ProtocolMoQT22, ProtocolMoQT18}
+var ClientProtocols = []string{ProtocolClient, ProtocolLite06, ProtocolLite05, ProtocolV1, ProtocolMoQT22, ProtocolMoQT18}
 
 // SelectClientProtocol returns the protocol that a relay selects, or "" if the client offers no supported one.
 func SelectClientProtocol(isOffered func(protocol string) bool) string {
@@ -25,8 +26,12 @@ func SelectClientProtocol(isOffered func(protocol string) bool) string {
 	return ""
 }
 
-// HasSetup reports whether a session of protocol begins with a SETUP message. Such protocols also have registries of error codes.
+// HasSetup reports whether a session of protocol begins with a SETUP message.
 func HasSetup(protocol string) bool {
+	return protocol == ProtocolLite05 || hasCodeRegistries(protocol)
+}
+
+func hasCodeRegistries(protocol string) bool {
 	return protocol == ProtocolLite06 || IsMoQT(protocol)
 }
 

@@ -12,7 +12,7 @@ const (
 	firstApplicationCode = 0x40
 )
 
-// MakeNativeCode returns the ErrorCode that a session with a SETUP sends as code, which is below 2^31.
+// MakeNativeCode returns the ErrorCode that a session with those registries sends as code, which is below 2^31.
 func MakeNativeCode(code uint32) ErrorCode { return ErrorCode(code) | nativeCodeBit }
 
 // registeredSessionCodes lacks the codes that become INTERNAL_ERROR.
@@ -48,7 +48,7 @@ var registeredStreamCodes = [firstApplicationCode]ErrorCode{
 func ConvertSessionCode(protocol string, code ErrorCode) ErrorCode {
 	registered, isRegistered := registeredSessionCodes[code]
 	switch {
-	case !HasSetup(protocol):
+	case !hasCodeRegistries(protocol):
 		return code
 	case code&nativeCodeBit != 0:
 		return code &^ nativeCodeBit
@@ -61,7 +61,7 @@ func ConvertSessionCode(protocol string, code ErrorCode) ErrorCode {
 // ConvertStreamCode returns the code with which a stream of a session of protocol is reset or stopped.
 func ConvertStreamCode(protocol string, code ErrorCode) ErrorCode {
 	switch {
-	case !HasSetup(protocol):
+	case !hasCodeRegistries(protocol):
 		return code
 	case code >= firstApplicationCode:
 		return code &^ nativeCodeBit

@@ -57,7 +57,7 @@ func (s *Session) serveSubscription(stream Stream, request v1.Subscribe) {
 	switch {
 	case query != nil:
 		d.publication, d.run = query.served.Publication, query.served.Run
-	case d.isLite06():
+	case d.statesRange():
 		served := s.config.Directory.FindServed(d.track.Broadcast)
 		d.publication, d.run = served.Publication, served.Run
 	default:
@@ -104,7 +104,8 @@ func (d *downstream) openViewer(startGroup uint64) {
 
 func (d *downstream) getTime() timing.Time { return d.session.host.GetTime() }
 
-func (d *downstream) isLite06() bool { return d.session.config.Version == v1.Lite06 }
+// statesRange reports whether the version has SUBSCRIBE_END, and a SUBSCRIBE_OK that always names the first group.
+func (d *downstream) statesRange() bool { return d.session.config.Version > v1.Lite04 }
 
 // isForRelay reports whether the subscriber shares the subscription among its own.
 func (d *downstream) isForRelay() bool { return d.session.config.Remote != RemoteClient }
@@ -175,7 +176,7 @@ func (d *downstream) handleStart(event *media.Event) {
 	isFirstLog := d.output.log == 0
 	// One subscriber of a relay must not impose a later start on the others. In moq-lite-06, a maximum age of 0 excludes all older groups.
 	isTooLate := d.isForRelay() && startGroup > newestGroup && !info.HasEnded
-	isTooEarly := d.isLite06() && d.options.StartGroup > 0 && d.options.MaxLatencyMilliseconds == 0 && !d.isBounded() && startGroup < newestGroup
+	isTooEarly := d.session.config.Version == v1.Lite06 && d.options.StartGroup > 0 && d.options.MaxLatencyMilliseconds == 0 && !d.isBounded() && startGroup < newestGroup
 	if isFirstLog && (isTooLate || isTooEarly) {
 		previous := d.viewer
 		d.openViewer(newestGroup + 1)
@@ -187,14 +188,14 @@ func (d *downstream) handleStart(event *media.Event) {
 	case !isFirstLog:
 	case d.isForRelay() && d.options.StartGroup > 0:
 		d.sendOK(newestGroup+1, info)
-	case d.isForRelay() || d.options.StartGroup > 0 || info.Head.Index > 0 || info.HasConsecutiveGroups || info.IsPartial && d.isLite06() || d.report != nil:
+	case d.isForRelay() || d.options.StartGroup > 0 || info.Head.Index > 0 || info.HasConsecutiveGroups || info.IsPartial && d.statesRange() || d.report != nil:
 		d.sendOK(startGroup+1, info)
-	case d.isLite06(): // SUBSCRIBE_OK waits for the first group.
+	case d.statesRange(): // SUBSCRIBE_OK waits for the first group.
 	default:
 		d.okDeadline = d.getTime() + pauseDuration
 		d.reviewEnd()
 	}
-	if requested := d.options.StartGroup; isFirstLog && requested > 0 && requested <= startGroup && !d.isLite06() {
+	if requested := d.options.StartGroup; isFirstLog && requested > 0 && requested <= startGroup && !d.statesRange() {
 		d.reportAbsentStart(makeGroupRange(requested-1, startGroup-1))
 	}
 }
@@ -205,7 +206,7 @@ func (d *downstream) sendOK(startGroup uint64, info *media.LogInfo) {
 	if d.isBounded() {
 		options.EndGroup = d.options.EndGroup
 	}
-	if d.output.statedStart = startGroup; d.isLite06() {
+	if d.output.statedStart = startGroup; d.statesRange() {
 		options.StartGroup = startGroup
 	}
 	if d.hasOK, d.hasStart, d.okDeadline = true, startGroup > 0, timing.Infinity; d.report != nil {
@@ -219,7 +220,7 @@ func (d *downstream) sendOK(startGroup uint64, info *media.LogInfo) {
 // The JavaScript clients read only the first response, and notice no FIN that follows another.
 func (d *downstream) reportAbsentGroups(absent media.Range) {
 	first, end := absent.Start.Group+min(absent.Start.Index, 1), absent.End.Group
-	if d.isLite06() {
+	if d.statesRange() {
 		d.reportDroppedGroups(first+d.output.sequenceOffset, end+d.output.sequenceOffset)
 		return
 	}
@@ -235,12 +236,12 @@ func (d *downstream) reportAbsentGroups(absent media.Range) {
 	}
 }
 
-// reportDroppedGroups accounts for the groups before end, as moq-lite-06 requires. SUBSCRIBE_OK implies those before the start.
+// reportDroppedGroups accounts for the groups before end, as a version that statesRange requires. SUBSCRIBE_OK implies those before the start.
 func (d *downstream) reportDroppedGroups(first, end uint64) {
 	if first = max(first, d.output.statedStart-1); d.isBounded() {
 		end = min(end, d.options.EndGroup)
 	}
-	if d.isLite06() && d.hasOK && first < end {
+	if d.statesRange() && d.hasOK && first < end {
 		d.sendDrop(v1.SubscribeDrop{FirstGroup: first, LastGroup: end - 1})
 	}
 }

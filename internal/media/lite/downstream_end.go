@@ -226,7 +226,7 @@ func (d *downstream) sendPlainEnd() {
 // describeEnd writes what precedes a plain FIN.
 func (d *downstream) describeEnd() {
 	isCompleted := d.end.reason == media.EndCompleted
-	if d.isLite06() {
+	if d.statesRange() {
 		if isCompleted || !d.hasOK {
 			d.stream.Write(v1.AppendSubscribeEnd(nil, min(d.output.endSequence, v1.MaxVarint)))
 		}

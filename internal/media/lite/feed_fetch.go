@@ -8,7 +8,7 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// A publisher of moq-lite-06 serves FETCH. A feed uses that for the groups before its subscription, and for those that the node has evicted.
+// A publisher of moq-lite-05 or later serves FETCH. A feed uses that for the groups before its subscription, and for those that the node has evicted.
 
 const (
 	// maxFetchCount is the number of a feed's fetches at a time. Each takes one of the publisher's streams.
@@ -57,10 +57,13 @@ func (f *feed) reviewFetches() {
 // sendFetch gives the reader an upstream of its own, so that it delays no end of the subscription.
 func (f *feed) sendFetch(start media.Position) {
 	s := f.session
+	if s.config.Version == v1.Lite05 { // It has only whole groups.
+		start.Index = 0
+	}
 	reader := &groupReader{upstream: &upstream{feed: f}, stream: s.host.OpenStream(), next: start, isFetch: true}
 	f.fetches = append(f.fetches, reader)
 	s.host.SetReader(reader.stream, reader.readGroup)
-	reader.stream.Write(v1.AppendFetch([]byte{v1.StreamFetch}, v1.Fetch{
+	reader.stream.Write(s.config.Version.AppendFetch([]byte{v1.StreamFetch}, v1.Fetch{
 		TrackRequest: f.makeTrackRequest(), Priority: f.request.priority, Sequence: start.Group, StartFrame: start.Index,
 	}))
 }

@@ -10,7 +10,7 @@
 // A feed copies one log from the remote side, through successive upstream subscriptions.
 // A downstream serves one subscription of the remote side from a media.Viewer.
 //
-// moq-lite-06 is the plain dialect in another encoding. What it adds is in track_query.go, upstream_track.go, timestamps.go and *fetch*.go.
+// moq-lite-05 and 06 are the plain dialect in other encodings. What they add is in track_query.go, upstream_track.go, timestamps.go and *fetch*.go.
 package lite
 
 import (

@@ -108,8 +108,9 @@ func (q *trackQuery) sendInfo(properties media.TrackProperties) {
 		s.statedTimescales = map[feedKey]uint64{}
 	}
 	s.statedTimescales[feedKey{q.track, q.served.Publication.ID}] = timescale
-	q.stream.Write(v1.AppendTrackInfo(s.adapter.scratch[:0], v1.TrackInfo{
-		Priority: properties.Priority, MaxAgeMilliseconds: uint64(cmp.Or(properties.MaxAge, media.Retention) / time.Millisecond), Timescale: timescale,
+	q.stream.Write(s.config.Version.AppendTrackInfo(s.adapter.scratch[:0], v1.TrackInfo{
+		Priority: properties.Priority, IsOrdered: properties.IsOrdered,
+		MaxAgeMilliseconds: uint64(cmp.Or(properties.MaxAge, media.Retention) / time.Millisecond), Timescale: timescale,
 	}))
 	q.stream.Finish()
 	q.stream.CancelRead(transport.CodeCancelled)

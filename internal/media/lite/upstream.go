@@ -61,7 +61,7 @@ func (f *feed) openUpstream() *upstream {
 	}}
 	if f.session.config.Version == v1.Lite04 {
 		f.requestReport(&request.Options)
-	} else if request.Options.StartGroup == 0 {
+	} else if f.session.config.Version == v1.Lite06 && request.Options.StartGroup == 0 {
 		request.Options.MaxLatencyMilliseconds = initialMaxAgeMilliseconds
 	}
 	u := f.sendSubscribe(request)

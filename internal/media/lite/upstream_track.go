@@ -21,7 +21,7 @@ const (
 	maxStatedAge = 365 * 24 * time.Hour
 )
 
-// upstreamTrack is what a subscription of moq-lite-06 learns beyond one of moq-lite-04.
+// upstreamTrack is what a subscription of moq-lite-05 or later learns beyond one of moq-lite-04.
 type upstreamTrack struct {
 	stream     Stream // That of TRACK.
 	properties media.TrackProperties
@@ -45,7 +45,7 @@ func (u *upstream) readTrackInfo() {
 	var info v1.TrackInfo
 	t := u.track
 	data, readErr := t.stream.Peek()
-	switch _, err := v1.ParseTrackInfo(data, &info); {
+	switch _, err := u.feed.session.config.Version.ParseTrackInfo(data, &info); {
 	case err == nil:
 		maxAge := time.Duration(min(info.MaxAgeMilliseconds, uint64(maxStatedAge/time.Millisecond))) * time.Millisecond
 		t.properties, t.infoTime = media.TrackProperties{Timescale: info.Timescale, Priority: info.Priority, MaxAge: maxAge}, u.feed.getTime()
@@ -62,7 +62,7 @@ func (u *upstream) readTrackInfo() {
 	u.feed.reviewFeed()
 }
 
-// applyTrackResponse is applyResponse for moq-lite-06. A track that has ended without a group has no SUBSCRIBE_OK.
+// applyTrackResponse is applyResponse for those versions. A track that has ended without a group has no SUBSCRIBE_OK.
 func (u *upstream) applyTrackResponse(response v1.SubscribeResponse) error {
 	switch t := u.track; {
 	case response.Type == v1.ResponseDrop:
@@ -70,8 +70,10 @@ func (u *upstream) applyTrackResponse(response v1.SubscribeResponse) error {
 	case response.Type == v1.ResponseEnd:
 		t.endGroup = response.Options.EndGroup
 	case t.startGroup == 0:
-		t.startGroup, u.options.MaxLatencyMilliseconds = response.Options.StartGroup, requestedLatencyMilliseconds
-		u.sendUpdate()
+		if t.startGroup = response.Options.StartGroup; u.options.MaxLatencyMilliseconds == initialMaxAgeMilliseconds {
+			u.options.MaxLatencyMilliseconds = requestedLatencyMilliseconds
+			u.sendUpdate()
+		}
 	}
 	if u.hasOK {
 		return nil

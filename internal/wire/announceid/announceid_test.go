@@ -38,9 +38,9 @@ func decodeEvents(decoder *announceid.Decoder, data []byte) (events []string, er
 // Two watchers that read at the same times, through starts, ends, takeovers and moves, must differ only in their encoding.
 func TestWatcherSaysTheSameInBothVersions(t *testing.T) {
 	m, random := nodetest.NewMesh(t, 1), rand.New(rand.NewPCG(1, 2))
-	r, encoder, decoder := m.Relays[0], &announceid.Encoder{}, &announceid.Decoder{}
+	r, encoder, decoder := m.Relays[0], &announceid.Encoder{Version: v1.Lite06}, &announceid.Decoder{Version: v1.Lite06}
 	plain := r.AddWatcher("")
-	numbered := r.AddCustomWatcher(announce.WatcherConfig{Encoder: announceid.Source{Stream: encoder}, Wake: func() {}})
+	numbered := r.AddCustomWatcher(announce.WatcherConfig{Encoder: encoder.NewSource(""), Wake: func() {}})
 	publishers, eventCount := []*nodetest.Publisher{r.Publisher, r.AddPublisher(), r.AddPublisher()}, 0
 	for range 3000 {
 		name, session := fmt.Append(nil, random.IntN(12)), publishers[random.IntN(len(publishers))].Session
@@ -65,7 +65,7 @@ func TestWatcherSaysTheSameInBothVersions(t *testing.T) {
 }
 
 func TestEndsCiteTheirStartsWhateverTheIndexes(t *testing.T) {
-	random, source := rand.New(rand.NewPCG(3, 4)), announceid.Source{Stream: &announceid.Encoder{}}
+	random, source := rand.New(rand.NewPCG(3, 4)), (&announceid.Encoder{Version: v1.Lite06}).NewSource("")
 	expectedIDs, startCount := map[uint32]uint64{}, uint64(0)
 	for range 20_000 {
 		index, next := random.Uint32N(1<<random.IntN(14)), random.Uint32N(1<<13)
@@ -86,17 +86,21 @@ func TestEndsCiteTheirStartsWhateverTheIndexes(t *testing.T) {
 }
 
 func TestAnnounceOKWaitsForTheFirstStartsAndCountsThem(t *testing.T) {
-	source := announceid.Source{Stream: &announceid.Encoder{}, SuffixPrefix: "room"}
-	require.Empty(t, source.Stream.PrependOK(nil, 9, true))
-	output := source.Stream.PrependOK(source.AppendStart(nil, 0, "a", []uint64{4, 9}), 9, true)
-	require.Equal(t, v1.AppendAnnounceStart([]byte{2, 9, 1}, "room/a", []uint64{4}), output)
-	require.Empty(t, source.Stream.PrependOK(nil, 9, false))
+	for version, expected := range map[v1.Version][]byte{
+		v1.Lite05: v1.AppendAnnounce([]byte{2, 9, 1}, true, []byte("room/a"), []uint64{4}),
+		v1.Lite06: v1.AppendAnnounceStart([]byte{2, 9, 1}, "room/a", []uint64{4}),
+	} {
+		encoder := announceid.Encoder{Version: version}
+		require.Empty(t, encoder.PrependOK(nil, 9, true))
+		require.Equal(t, expected, encoder.PrependOK(encoder.NewSource("room").AppendStart(nil, 0, "a", []uint64{4, 9}), 9, true))
+		require.Empty(t, encoder.PrependOK(nil, 9, false))
+	}
 }
 
 var exampleStream = []byte{2, 9, 0, v1.AnnounceStart, 5, 1, 'a', 0, 0, 0, v1.AnnounceUpdate, 5, 0, 1, 7, 0, 0, v1.AnnounceEnd, 1, 0}
 
 func TestUpdateWithAnotherFirstHopIsARestart(t *testing.T) {
-	actual, err := decodeEvents(&announceid.Decoder{}, exampleStream)
+	actual, err := decodeEvents(&announceid.Decoder{Version: v1.Lite06}, exampleStream)
 	require.NoError(t, err)
 	require.Equal(t, []string{"+a [9]", "-a", "+a [7 9]", "-a"}, actual)
 }
@@ -104,7 +108,7 @@ func TestUpdateWithAnotherFirstHopIsARestart(t *testing.T) {
 func FuzzDecoder(f *testing.F) {
 	f.Add(exampleStream)
 	f.Fuzz(func(t *testing.T, input []byte) {
-		events, _ := decodeEvents(&announceid.Decoder{}, input)
+		events, _ := decodeEvents(&announceid.Decoder{Version: v1.Lite06}, input)
 		liveCount := 0
 		for _, event := range events {
 			if liveCount++; event[0] == '-' {

@@ -14,12 +14,14 @@ type Change uint8
 const (
 	ChangeNone     Change = iota
 	ChangeAnnounce        // The message is an Active or an Ended.
-	ChangeRestart         // The message is an Active of a name that must end first, because it has another publisher now.
+	ChangeRestart         // The message is an Active that replaces any earlier one of its name.
 )
 
-// Decoder reads one stream. Its zero value is that of a new stream. It remembers only the
-// starts that its caller has accepted, so the caller's limits bound it, and ignores the IDs of the others.
+// Decoder reads one stream of any version. It remembers only the starts
+// that its caller has accepted, so the caller's limits bound it, and ignores the IDs of the others.
 type Decoder struct {
+	Version v1.Version
+
 	hasOK      bool
 	senderID   uint64
 	startCount uint64
@@ -34,11 +36,22 @@ type acceptedStart struct {
 
 // ParseMessage has the results of v1.ParseAnnounce. After an Active, the caller either calls FinishStart or parses that message again.
 func (d *Decoder) ParseMessage(data []byte, message *v1.Announce) (change Change, byteCount int, err error) {
+	if d.Version == v1.Lite04 {
+		byteCount, err = v1.ParseAnnounce(data, message)
+		return ChangeAnnounce, byteCount, err
+	}
 	if !d.hasOK {
 		var ok v1.AnnounceOK
 		byteCount, err = v1.ParseAnnounceOK(data, &ok)
 		d.hasOK, d.senderID = err == nil, ok.HopID
 		return ChangeNone, byteCount, err
+	}
+	if d.Version == v1.Lite05 {
+		byteCount, err = v1.ParseAnnounce(data, message)
+		if message.Hops = append(message.Hops, d.senderID); message.Active {
+			return ChangeRestart, byteCount, err
+		}
+		return ChangeAnnounce, byteCount, err
 	}
 	if byteCount, err = v1.ParseAnnounceChange(data, message, &d.reference); err != nil && !errors.Is(err, v1.ErrNameLimit) {
 		return ChangeNone, 0, err
@@ -62,6 +75,9 @@ func (d *Decoder) ParseMessage(data []byte, message *v1.Announce) (change Change
 
 // FinishStart follows the Active that ParseMessage has left in message.
 func (d *Decoder) FinishStart(message *v1.Announce, isAccepted bool) {
+	if d.Version < v1.Lite06 {
+		return
+	}
 	if d.reference.Type == v1.AnnounceStart {
 		d.startCount++
 	}

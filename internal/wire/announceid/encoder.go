@@ -1,17 +1,21 @@
-// Package announceid keeps the IDs of one announce stream of moq-lite-06, in which an end cites the number of its start.
+// Package announceid keeps the state of one announce stream of moq-lite. From
+// 05 on that begins with ANNOUNCE_OK, and in 06 an end cites the number of its start.
 package announceid
 
 import (
 	"slices"
 
+	"github.com/relaymesh/relaymesh/internal/core/announce"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // sparseFactor is about the ratio between the sizes of an entry in a map and in a slice.
 const sparseFactor = 4
 
-// Encoder writes one stream. Its zero value is that of a new stream.
+// Encoder writes one stream of moq-lite-05 or 06.
 type Encoder struct {
+	Version v1.Version
+
 	startCount uint64
 	hasOK      bool
 	// The IDs of the live starts, by publication index. An index below len(denseIDs) is not in sparseIDs.
@@ -26,6 +30,11 @@ func (e *Encoder) PrependOK(output []byte, relayID uint64, isScanning bool) []by
 		return output
 	}
 	e.hasOK = true
+	var message v1.Announce
+	for rest := output; e.Version == v1.Lite05 && len(rest) > 0; e.startCount++ {
+		byteCount, _ := v1.ParseAnnounce(rest, &message) // No end precedes the first output.
+		rest = rest[byteCount:]
+	}
 	return slices.Insert(output, 0, v1.AppendAnnounceOK(nil, v1.AnnounceOK{HopID: relayID, ActiveCount: e.startCount})...)
 }
 
@@ -55,24 +64,37 @@ func (e *Encoder) takeID(index uint32) uint64 {
 	return e.sparseIDs[index]
 }
 
-// Source is the announce.Encoder of one of the stream's watchers, whose prefixes are disjoint.
-type Source struct {
-	Stream *Encoder
-	// SuffixPrefix is the watcher's prefix relative to the requested one.
-	SuffixPrefix string
+// NewSource returns the encoder of one of the stream's watchers, whose prefixes are disjoint. suffixPrefix is its prefix relative to the requested one.
+func (e *Encoder) NewSource(suffixPrefix string) announce.Encoder {
+	if e.Version == v1.Lite05 {
+		return namedSource{announce.V1Encoder{SuffixPrefix: suffixPrefix}}
+	}
+	return numberedSource{e, suffixPrefix}
 }
+
+// namedSource has no state, so watchers share its ends.
+type namedSource struct{ announce.V1Encoder }
 
 // AppendStart omits the last hop, which is that of ANNOUNCE_OK.
-func (s Source) AppendStart(output []byte, index uint32, suffix string, hops []uint64) []byte {
-	s.Stream.setID(index, s.Stream.startCount)
-	s.Stream.startCount++
-	return v1.AppendAnnounceStart(output, v1.JoinPath(s.SuffixPrefix, suffix), hops[:len(hops)-1])
+func (s namedSource) AppendStart(output []byte, index uint32, suffix string, hops []uint64) []byte {
+	return s.V1Encoder.AppendStart(output, index, suffix, hops[:len(hops)-1])
 }
 
-// AppendEnd implements announce.Encoder.
-func (s Source) AppendEnd(output []byte, index uint32, _ string, _ []uint64) []byte {
-	return v1.AppendAnnounceEnd(output, s.Stream.takeID(index))
+type numberedSource struct {
+	stream       *Encoder
+	suffixPrefix string
 }
 
-// MoveIndex implements announce.Encoder.
-func (s Source) MoveIndex(previous, next uint32) { s.Stream.setID(next, s.Stream.takeID(previous)) }
+func (s numberedSource) AppendStart(output []byte, index uint32, suffix string, hops []uint64) []byte {
+	s.stream.setID(index, s.stream.startCount)
+	s.stream.startCount++
+	return v1.AppendAnnounceStart(output, v1.JoinPath(s.suffixPrefix, suffix), hops[:len(hops)-1])
+}
+
+func (s numberedSource) AppendEnd(output []byte, index uint32, _ string, _ []uint64) []byte {
+	return v1.AppendAnnounceEnd(output, s.stream.takeID(index))
+}
+
+func (s numberedSource) MoveIndex(previous, next uint32) {
+	s.stream.setID(next, s.stream.takeID(previous))
+}

@@ -8,7 +8,7 @@ import (
 
 // In Lite06 the starts of an announce stream have IDs, which count from 0. Ends and updates cite those.
 
-// AnnounceOK is ANNOUNCE_OK, the first response on an announce stream of Lite06.
+// AnnounceOK is ANNOUNCE_OK, the first response on an announce stream from Lite05 on.
 type AnnounceOK struct {
 	HopID       uint64 // The sender's, which its hop lists omit.
 	ActiveCount uint64 // Of the starts that follow at once.

@@ -1,5 +1,5 @@
 // Package v1 encodes and decodes moq-lite-04, which is protocol version 1
-// between relays, and the messages in which moq-lite-06 differs. See Version.
+// between relays, and the messages in which moq-lite-05 and 06 differ. See Version.
 //
 // Each Append function appends one message, with its length prefix, to a
 // buffer. Integers must not exceed MaxVarint. Each Parse function decodes the

@@ -10,7 +10,7 @@ const (
 	ProbeLevelReport = 1
 )
 
-// Setup is the SETUP of Lite06, without the parameters that a relay ignores: the role and the cost.
+// Setup is SETUP, without the parameters that a relay ignores: the role and the cost.
 type Setup struct {
 	ProbeLevel uint64
 	Target     string // The path and the query of the URL, on raw QUIC.

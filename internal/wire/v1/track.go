@@ -1,6 +1,6 @@
 package v1
 
-// TrackRequest is the TRACK of Lite06.
+// TrackRequest is TRACK. Lite04 has none of the messages of this file.
 type TrackRequest struct{ Broadcast, Track string }
 
 func appendTrackRequest(buffer []byte, message TrackRequest) []byte {
@@ -25,53 +25,63 @@ func ParseTrackRequest(buffer []byte, message *TrackRequest) (byteCount int, err
 	return d.getResult()
 }
 
-// TrackInfo is the TRACK_INFO of Lite06.
+// TrackInfo is TRACK_INFO.
 type TrackInfo struct {
 	Priority           byte
+	IsOrdered          bool // Only in Lite05.
 	MaxAgeMilliseconds uint64
 	Timescale          uint64 // Timestamp units per second. It is not 0.
 }
 
 // AppendTrackInfo appends a TRACK_INFO.
-func AppendTrackInfo(buffer []byte, message TrackInfo) []byte {
+func (v Version) AppendTrackInfo(buffer []byte, message TrackInfo) []byte {
 	buffer, bodyOffset := beginMessage(buffer)
-	return finishMessage(appendVarints(append(buffer, message.Priority), message.MaxAgeMilliseconds, message.Timescale), bodyOffset)
+	if buffer = append(buffer, message.Priority); v == Lite05 {
+		buffer = appendBool(buffer, message.IsOrdered)
+	}
+	return finishMessage(appendVarints(buffer, message.MaxAgeMilliseconds, message.Timescale), bodyOffset)
 }
 
 // ParseTrackInfo decodes a TRACK_INFO.
-func ParseTrackInfo(buffer []byte, message *TrackInfo) (byteCount int, err error) {
+func (v Version) ParseTrackInfo(buffer []byte, message *TrackInfo) (byteCount int, err error) {
 	var d decoder
 	d.startMessage(buffer)
-	*message = TrackInfo{Priority: d.readByte("priority"), MaxAgeMilliseconds: d.readVarint("max age"), Timescale: d.readVarint("timescale")}
+	*message = TrackInfo{
+		Priority: d.readByte("priority"), IsOrdered: v == Lite05 && d.readBool("ordered"),
+		MaxAgeMilliseconds: d.readVarint("max age"), Timescale: d.readVarint("timescale"),
+	}
 	if message.Timescale == 0 {
 		d.setMalformed("timescale", "is 0")
 	}
 	return d.getResult()
 }
 
-// Fetch is the FETCH of Lite06. FRAME messages answer it on the same stream.
+// Fetch is FETCH. FRAME messages answer it on the same stream.
 type Fetch struct {
 	TrackRequest
 	Priority   byte
 	Sequence   uint64
-	StartFrame uint64
+	StartFrame uint64 // Only in Lite06, like EndFrame.
 	EndFrame   uint64 // The last index plus 1, or 0 for the rest of the group.
 }
 
 // AppendFetch appends a FETCH, without the stream type.
-func AppendFetch(buffer []byte, message Fetch) []byte {
+func (v Version) AppendFetch(buffer []byte, message Fetch) []byte {
 	buffer, bodyOffset := beginMessage(buffer)
 	buffer = append(appendTrackRequest(buffer, message.TrackRequest), message.Priority)
-	return finishMessage(appendVarints(buffer, message.Sequence, message.StartFrame, message.EndFrame), bodyOffset)
+	if buffer = AppendVarint(buffer, message.Sequence); v == Lite06 {
+		buffer = appendVarints(buffer, message.StartFrame, message.EndFrame)
+	}
+	return finishMessage(buffer, bodyOffset)
 }
 
 // ParseFetch decodes a FETCH and normalizes its broadcast path.
-func ParseFetch(buffer []byte, message *Fetch) (byteCount int, err error) {
+func (v Version) ParseFetch(buffer []byte, message *Fetch) (byteCount int, err error) {
 	var d decoder
 	d.startMessage(buffer)
-	*message = Fetch{
-		TrackRequest: d.readTrackRequest(), Priority: d.readByte("priority"),
-		Sequence: d.readVarint("group sequence"), StartFrame: d.readVarint("frame start"), EndFrame: d.readVarint("frame end"),
+	*message = Fetch{TrackRequest: d.readTrackRequest(), Priority: d.readByte("priority"), Sequence: d.readVarint("group sequence")}
+	if v == Lite06 {
+		message.StartFrame, message.EndFrame = d.readVarint("frame start"), d.readVarint("frame end")
 	}
 	if message.EndFrame > 0 && message.EndFrame <= message.StartFrame {
 		d.setMalformed("frame end", "is below the frame start")
@@ -82,7 +92,7 @@ func ParseFetch(buffer []byte, message *Fetch) (byteCount int, err error) {
 // maxDatagramBytes is the limit of a Datagram with its header.
 const maxDatagramBytes = 1200
 
-// Datagram is a group of one frame, in Lite06.
+// Datagram is a group of one frame.
 type Datagram struct {
 	SubscribeID, Sequence, Timestamp uint64
 	Payload                          []byte

@@ -8,22 +8,23 @@ type Version uint8
 // The versions. The functions of this package that have no Version are those of Lite04.
 const (
 	Lite04 Version = iota
+	Lite05
 	Lite06
 )
 
-// Stream types of Lite06.
+// Stream types from Lite05 on.
 const (
 	StreamSetup = 1 // Unidirectional.
 	StreamTrack = 6
 )
 
-// Types of a response on a subscribe stream of Lite06. ResponseOK is that of Lite04.
+// Types of a response on a subscribe stream from Lite05 on. ResponseOK is that of Lite04.
 const (
 	// ResponseEnd is the SubscribeResponse.Type of SUBSCRIBE_END, and not its number on the wire.
 	ResponseEnd = 2
 
-	responseEnd06  = 1
-	responseDrop06 = 2
+	responseEnd05  = 1
+	responseDrop05 = 2
 )
 
 // MaxTimestamp is the largest timestamp whose difference from any other can be encoded.
@@ -31,7 +32,7 @@ const MaxTimestamp = MaxVarint >> 1
 
 // AppendAnnounceRequest omits the excluded hop in Lite06, which has it in SETUP.
 func (v Version) AppendAnnounceRequest(buffer []byte, message AnnounceRequest) []byte {
-	if v == Lite04 {
+	if v < Lite06 {
 		return AppendAnnounceRequest(buffer, message)
 	}
 	buffer, bodyOffset := beginMessage(buffer)
@@ -40,7 +41,7 @@ func (v Version) AppendAnnounceRequest(buffer []byte, message AnnounceRequest) [
 
 // ParseAnnounceRequest is the inverse of AppendAnnounceRequest.
 func (v Version) ParseAnnounceRequest(buffer []byte, message *AnnounceRequest) (byteCount int, err error) {
-	if v == Lite04 {
+	if v < Lite06 {
 		return ParseAnnounceRequest(buffer, message)
 	}
 	var d decoder
@@ -50,7 +51,7 @@ func (v Version) ParseAnnounceRequest(buffer []byte, message *AnnounceRequest) (
 }
 
 func (v Version) appendOptions(buffer []byte, options Options) []byte {
-	if v == Lite04 {
+	if v < Lite06 {
 		return appendOptions(buffer, options)
 	}
 	return appendVarints(append(buffer, options.Priority),
@@ -58,7 +59,7 @@ func (v Version) appendOptions(buffer []byte, options Options) []byte {
 }
 
 func (v Version) readOptions(d *decoder) Options {
-	if v == Lite04 {
+	if v < Lite06 {
 		return d.readOptions()
 	}
 	options := Options{
@@ -110,7 +111,7 @@ func (v Version) ParseSubscribeUpdate(buffer []byte, options *Options) (byteCoun
 	return d.getResult()
 }
 
-// AppendSubscribeOK states only options.StartGroup in Lite06, where that must not be 0.
+// AppendSubscribeOK states only options.StartGroup from Lite05 on, where that must not be 0.
 func (v Version) AppendSubscribeOK(buffer []byte, options Options) []byte {
 	if v == Lite04 {
 		return AppendSubscribeOK(buffer, options)
@@ -118,16 +119,17 @@ func (v Version) AppendSubscribeOK(buffer []byte, options Options) []byte {
 	return appendIntegerMessage(append(buffer, ResponseOK), options.StartGroup-1)
 }
 
-// AppendSubscribeEnd appends the SUBSCRIBE_END of Lite06. No group from endGroup on exists.
+// AppendSubscribeEnd appends a SUBSCRIBE_END. No group from endGroup on exists. The draft
+// of Lite05 has the last group instead, but its implementations do not.
 func AppendSubscribeEnd(buffer []byte, endGroup uint64) []byte {
-	return appendIntegerMessage(append(buffer, responseEnd06), endGroup)
+	return appendIntegerMessage(append(buffer, responseEnd05), endGroup)
 }
 
 // AppendSubscribeDrop appends a SUBSCRIBE_DROP, with its response type.
 func (v Version) AppendSubscribeDrop(buffer []byte, drop SubscribeDrop) []byte {
 	responseType := byte(ResponseDrop)
-	if v == Lite06 {
-		responseType = responseDrop06
+	if v > Lite04 {
+		responseType = responseDrop05
 	}
 	return appendIntegerMessage(append(buffer, responseType), drop.FirstGroup, drop.LastGroup, drop.ErrorCode)
 }
@@ -142,9 +144,9 @@ func (v Version) ParseSubscribeResponse(buffer []byte, message *SubscribeRespons
 		message.Options = d.readOptions()
 	case responseType == ResponseOK:
 		message.Options.StartGroup = d.readVarint("group") + 1
-	case v == Lite06 && responseType == responseEnd06:
+	case v > Lite04 && responseType == responseEnd05:
 		message.Type, message.Options.EndGroup = ResponseEnd, d.readVarint("group")
-	case v == Lite04 && responseType == ResponseDrop, v == Lite06 && responseType == responseDrop06:
+	case v == Lite04 && responseType == ResponseDrop, v > Lite04 && responseType == responseDrop05:
 		message.Type, message.Drop = ResponseDrop, SubscribeDrop{
 			FirstGroup: d.readVarint("first group"),
 			LastGroup:  d.readVarint("last group"),
@@ -158,7 +160,7 @@ func (v Version) ParseSubscribeResponse(buffer []byte, message *SubscribeRespons
 
 // AppendGroup appends a GROUP, without the stream type.
 func (v Version) AppendGroup(buffer []byte, message Group) []byte {
-	if v == Lite04 {
+	if v < Lite06 {
 		return appendIntegerMessage(buffer, message.SubscribeID, message.Sequence)
 	}
 	return appendIntegerMessage(buffer, message.SubscribeID, message.Sequence, message.StartFrame)
@@ -174,7 +176,7 @@ func (v Version) ParseGroup(buffer []byte, message *Group) (byteCount int, err e
 	return d.getResult()
 }
 
-// AppendTimestampDelta appends what precedes a FRAME in Lite06. The magnitude of delta is at most MaxTimestamp.
+// AppendTimestampDelta appends what precedes a FRAME from Lite05 on. The magnitude of delta is at most MaxTimestamp.
 func AppendTimestampDelta(buffer []byte, delta int64) []byte {
 	return AppendVarint(buffer, uint64(delta<<1^delta>>63))
 }

@@ -8,16 +8,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// lite06Codec checks one message of Lite06.
-type lite06Codec struct {
+// messageCodec checks one message, of Lite06 unless its name says otherwise.
+type messageCodec struct {
 	checkExample func(t *testing.T)
 	example      []byte
 	// checkInput requires that whatever is parsed survives another round of encoding.
 	checkInput func(t *testing.T, input []byte)
 }
 
-func makeCodec[Message any](message Message, encode func([]byte, Message) []byte, parse func([]byte, *Message) (int, error), expected ...byte) lite06Codec {
-	return lite06Codec{
+func makeCodec[Message any](message Message, encode func([]byte, Message) []byte, parse func([]byte, *Message) (int, error), expected ...byte) messageCodec {
+	return messageCodec{
 		example: expected,
 		checkExample: func(t *testing.T) {
 			assert.Equal(t, expected, encode(nil, message))
@@ -58,7 +58,7 @@ func appendLite06Response(buffer []byte, response SubscribeResponse) []byte {
 var exampleOptions = Options{Priority: 2, MaxLatencyMilliseconds: 3, StartGroup: 4 + 1, EndGroup: 6, StartFrame: 7, EndFrame: 8}
 
 // The expected bytes follow the layouts of the specification.
-var lite06Codecs = map[string]lite06Codec{
+var messageCodecs = map[string]messageCodec{
 	"SETUP":            makeCodec(Setup{ProbeLevel: 1, HopID: 64, Target: "/?"}, AppendSetup, ParseSetup, 12, 3, 1, 1, 1, 5, 2, 0x40, 64, 2, 2, '/', '?'),
 	"ANNOUNCE_REQUEST": makeCodec(AnnounceRequest{Prefix: "a"}, Lite06.AppendAnnounceRequest, Lite06.ParseAnnounceRequest, 2, 1, 'a'),
 	"ANNOUNCE_OK":      makeCodec(AnnounceOK{HopID: 5, ActiveCount: 6}, AppendAnnounceOK, ParseAnnounceOK, 2, 5, 6),
@@ -70,11 +70,13 @@ var lite06Codecs = map[string]lite06Codec{
 	"SUBSCRIBE_END":        makeCodec(SubscribeResponse{Type: ResponseEnd, Options: Options{EndGroup: 9}}, appendLite06Response, Lite06.ParseSubscribeResponse, 1, 1, 9),
 	"SUBSCRIBE_DROP": makeCodec(SubscribeResponse{Type: ResponseDrop, Drop: SubscribeDrop{FirstGroup: 4, LastGroup: 5, ErrorCode: 6}},
 		appendLite06Response, Lite06.ParseSubscribeResponse, 2, 3, 4, 5, 6),
-	"TRACK":      makeCodec(TrackRequest{"a", "b"}, AppendTrackRequest, ParseTrackRequest, 4, 1, 'a', 1, 'b'),
-	"TRACK_INFO": makeCodec(TrackInfo{Priority: 200, MaxAgeMilliseconds: 2, Timescale: 1000}, AppendTrackInfo, ParseTrackInfo, 4, 200, 2, 0x43, 0xe8),
-	"FETCH":      makeCodec(Fetch{TrackRequest{"a", "b"}, 1, 2, 3, 4}, AppendFetch, ParseFetch, 8, 1, 'a', 1, 'b', 1, 2, 3, 4),
-	"PROBE":      makeCodec(Probe{1, 2}, AppendProbe, ParseProbe, 2, 1, 2),
-	"GROUP":      makeCodec(Group{SubscribeID: 1, Sequence: 2, StartFrame: 3}, Lite06.AppendGroup, Lite06.ParseGroup, 3, 1, 2, 3),
+	"TRACK":            makeCodec(TrackRequest{"a", "b"}, AppendTrackRequest, ParseTrackRequest, 4, 1, 'a', 1, 'b'),
+	"TRACK_INFO":       makeCodec(TrackInfo{Priority: 200, MaxAgeMilliseconds: 2, Timescale: 1000}, Lite06.AppendTrackInfo, Lite06.ParseTrackInfo, 4, 200, 2, 0x43, 0xe8),
+	"FETCH":            makeCodec(Fetch{TrackRequest{"a", "b"}, 1, 2, 3, 4}, Lite06.AppendFetch, Lite06.ParseFetch, 8, 1, 'a', 1, 'b', 1, 2, 3, 4),
+	"TRACK_INFO of 05": makeCodec(TrackInfo{Priority: 3, IsOrdered: true, Timescale: 2}, Lite05.AppendTrackInfo, Lite05.ParseTrackInfo, 4, 3, 1, 0, 2),
+	"FETCH of 05":      makeCodec(Fetch{TrackRequest{"a", "b"}, 1, 2, 0, 0}, Lite05.AppendFetch, Lite05.ParseFetch, 6, 1, 'a', 1, 'b', 1, 2),
+	"PROBE":            makeCodec(Probe{1, 2}, AppendProbe, ParseProbe, 2, 1, 2),
+	"GROUP":            makeCodec(Group{SubscribeID: 1, Sequence: 2, StartFrame: 3}, Lite06.AppendGroup, Lite06.ParseGroup, 3, 1, 2, 3),
 	"timestamp delta": makeCodec(int64(-2), AppendTimestampDelta, func(buffer []byte, delta *int64) (byteCount int, err error) {
 		*delta, byteCount, err = ParseTimestampDelta(buffer)
 		return byteCount, err
@@ -82,7 +84,7 @@ var lite06Codecs = map[string]lite06Codec{
 }
 
 func TestLite06MessagesMatchTheSpecification(t *testing.T) {
-	for name, codec := range lite06Codecs {
+	for name, codec := range messageCodecs {
 		t.Run(name, codec.checkExample)
 	}
 	assert.Equal(t, []byte{0, 7, 1, 'a', 2, 8, 9, 2, 2}, AppendAnnounceStart(nil, "a", []uint64{8, 9}))
@@ -92,7 +94,7 @@ func TestLite06MessagesMatchTheSpecification(t *testing.T) {
 func TestLite06RejectsContradictoryFields(t *testing.T) {
 	_, err := Lite06.ParseSubscribeUpdate([]byte{6, 0, 0, 0, 0, 0, 1}, &Options{})
 	require.ErrorContains(t, err, "frame end is set without a group end")
-	_, err = ParseTrackInfo([]byte{3, 0, 0, 0}, &TrackInfo{})
+	_, err = Lite06.ParseTrackInfo([]byte{3, 0, 0, 0}, &TrackInfo{})
 	require.ErrorContains(t, err, "timescale is 0")
 	_, err = ParseSetup([]byte{5, 1, 5, 2, 1, 1}, &Setup{})
 	require.ErrorContains(t, err, "hop ID is not one varint")
@@ -100,11 +102,11 @@ func TestLite06RejectsContradictoryFields(t *testing.T) {
 }
 
 func FuzzLite06(f *testing.F) {
-	for _, codec := range lite06Codecs {
+	for _, codec := range messageCodecs {
 		f.Add(codec.example)
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
-		for _, codec := range lite06Codecs {
+		for _, codec := range messageCodecs {
 			codec.checkInput(t, input)
 		}
 		var datagram Datagram
