@@ -60,7 +60,7 @@ func TestBroadcastsSurviveTheLossOfATransitRelay(t *testing.T) {
 			}
 			for _, finished := range slices.Concat(publishers, subscribers) {
 				actual := finished.getHistory()
-				assert.Equal(t, finished.kind.transport+" moq-lite-04", actual.connection)
+				assert.Equal(t, finished.kind.transport+" moq-lite-05", actual.connection)
 				assert.False(t, actual.isClosed)
 				assert.Empty(t, actual.errors)
 				for path, sequences := range actual.groups {

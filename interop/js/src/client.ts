@@ -60,6 +60,7 @@ async function blockAfterFin(): Promise<void> {
 async function serveFiniteTrack(track: Moq.Track.Producer, completion: Promise<void>): Promise<void> {
 	track.writeString("first");
 	await completion;
+	if (track.closed.peek() !== undefined) return; // The request was that of TRACK, which needs only the properties.
 	for (let index = 0; index < LAST_GROUP_COUNT; index++) track.writeString("last");
 	track.close();
 }
