@@ -30,7 +30,7 @@ type edgeCommand struct {
 	MoqRelay    string        `type:"existingfile" placeholder:"FILE" help:"moq-relay 0.17 to measure in alternation."`
 	MoqArgument []string      `default:"--runtime-io-uring,--quic-congestion-control=loss" help:"Further flags of moq-relay."`
 	Cores       []int         `default:"1" help:"Core counts of the measured relay."`
-	Transports  []string      `default:"quic" enum:"quic,webtransport" help:"Transports of the clients: quic, webtransport."`
+	Transports  []string      `default:"quic" enum:"quic,webtransport,lite06" help:"Transports of the clients: quic, webtransport, or lite06 for subscribers with moq-lite-06 on QUIC."`
 	Size        int           `help:"Number of sessions or tracks (default: the case's, times the cores)."`
 	Window      time.Duration `default:"3s" help:"Duration of a steady-state measurement, in whole seconds."`
 	Repeat      int           `default:"3" help:"Number of trials of each system."`
@@ -46,9 +46,9 @@ type edgeSystem struct {
 // edgeRow is one case, whose trials run one after another on the same cores.
 type edgeRow struct {
 	edge.Case
-	coreCount       int
-	useWebTransport bool
-	systems         []edgeSystem
+	coreCount     int
+	transportName string
+	systems       []edgeSystem
 
 	columns []column
 	failure error
@@ -56,8 +56,8 @@ type edgeRow struct {
 
 func (r *edgeRow) formatName() string {
 	name := r.Name
-	if r.useWebTransport {
-		name += "-webtransport"
+	if r.transportName != "quic" {
+		name += "-" + r.transportName
 	}
 	if r.coreCount > 1 {
 		name += fmt.Sprintf("-%d-cores", r.coreCount)
@@ -67,23 +67,25 @@ func (r *edgeRow) formatName() string {
 
 // planRows returns the rows to measure. systems starts with the measured build.
 func (c *edgeCommand) planRows(systems []edgeSystem) (rows []*edgeRow, err error) {
-	addRows := func(systems []edgeSystem, coreCount int, useWebTransport bool, names ...string) {
+	addRows := func(systems []edgeSystem, coreCount int, transportName string, names ...string) {
 		for _, name := range names {
 			selected, caseErr := edge.FindCase(name)
 			err = errors.Join(err, caseErr)
 			// moq-relay lacks RESET_STREAM_AT, which the WebTransport client requires, and a drain.
-			supported := slices.DeleteFunc(slices.Clone(systems), func(s edgeSystem) bool { return s.isMoqRelay && (useWebTransport || name == "reconnection") })
-			rows = append(rows, &edgeRow{Case: selected, coreCount: coreCount, useWebTransport: useWebTransport, systems: supported})
+			supported := slices.DeleteFunc(slices.Clone(systems), func(s edgeSystem) bool {
+				return s.isMoqRelay && (transportName == "webtransport" || name == "reconnection")
+			})
+			rows = append(rows, &edgeRow{Case: selected, coreCount: coreCount, transportName: transportName, systems: supported})
 		}
 	}
 	if len(c.Cases) == 0 {
-		addRows(systems, 1, false, "small-capacity", "video-capacity", "announce", "sessions", "publishers", "gateway", "chain")
-		addRows(systems[:1], 1, true, "small-capacity", "video-capacity", "announce", "sessions")
-		addRows(systems[:1], 8, false, "small-capacity", "video-capacity", "gateway", "reconnection")
+		addRows(systems, 1, "quic", "small-capacity", "video-capacity", "announce", "sessions", "publishers", "gateway", "chain")
+		addRows(systems[:1], 1, "webtransport", "small-capacity", "video-capacity", "announce", "sessions")
+		addRows(systems[:1], 8, "quic", "small-capacity", "video-capacity", "gateway", "reconnection")
 	}
 	for _, coreCount := range c.Cores {
 		for _, transportName := range c.Transports {
-			addRows(systems, coreCount, transportName == "webtransport", c.Cases...)
+			addRows(systems, coreCount, transportName, c.Cases...)
 		}
 	}
 	return rows, err
@@ -148,7 +150,8 @@ func (c *edgeCommand) measureRow(ctx context.Context, row *edgeRow, cores []stri
 		startTime := time.Now()
 		run, err := runEdgeTrial(ctx, edge.Settings{
 			Case: row.Name, Size: c.Size, Binary: measured.binary, IsMoqRelay: measured.isMoqRelay, MoqArguments: c.MoqArgument,
-			UseWebTransport: row.useWebTransport, RelayCores: cores[:row.coreCount], GeneratorCores: cores[row.coreCount:],
+			UseWebTransport: row.transportName == "webtransport", UseLite06: row.transportName == "lite06",
+			RelayCores: cores[:row.coreCount], GeneratorCores: cores[row.coreCount:],
 			Window: c.Window, Directory: filepath.Join(directory, trialName), SavesProfiles: c.Profile,
 		})
 		if results.name = measured.name; err != nil {

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/wire/announceid"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -99,6 +100,7 @@ type watcher struct {
 	*scope
 	mutex   sync.Mutex // Guards isShown.
 	isShown []bool
+	ids     announceid.Decoder
 }
 
 // applyAnnouncementLocked returns an error for a wrong answer. With allowsRestarts, the end of a live broadcast is none.
@@ -144,11 +146,11 @@ type watcherSet struct {
 }
 
 func (set *watcherSet) addWatcher(s *session, watched *scope) error {
-	stream, err := s.sendRequest(v1.StreamAnnounce, v1.AppendAnnounceRequest(nil, v1.AnnounceRequest{Prefix: watched.prefix}))
+	stream, err := s.sendRequest(v1.StreamAnnounce, s.version.AppendAnnounceRequest(nil, v1.AnnounceRequest{Prefix: watched.prefix}))
 	if err != nil {
 		return err
 	}
-	w := &watcher{scope: watched, isShown: make([]bool, len(watched.broadcasts))}
+	w := &watcher{scope: watched, isShown: make([]bool, len(watched.broadcasts)), ids: announceid.Decoder{Version: s.version}}
 	go func() { s.trial.checkError(set.readAnnouncements(w, stream)) }()
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
@@ -184,13 +186,17 @@ func (set *watcherSet) applyBatch(w *watcher, data []byte) (consumedBytes int, e
 	defer w.mutex.Unlock()
 	var message v1.Announce
 	for {
-		byteCount, err := v1.ParseAnnounce(data[consumedBytes:], &message)
+		change, byteCount, err := w.ids.ParseMessage(data[consumedBytes:], &message)
 		if errors.Is(err, v1.ErrIncomplete) {
 			return consumedBytes, nil
 		} else if err != nil {
 			return 0, err
 		}
-		consumedBytes += byteCount
+		if consumedBytes += byteCount; change == announceid.ChangeNone {
+			continue
+		} else if message.Active {
+			w.ids.FinishStart(&message, true)
+		}
 		switch isRestart, err := w.applyAnnouncementLocked(message.Suffix, message.Active, set.allowsRestarts.Load()); {
 		case err != nil:
 			return 0, err

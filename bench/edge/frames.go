@@ -146,7 +146,7 @@ func (v *viewer) subscribeToTrack(trackIndex int) error {
 	v.mutex.Lock()
 	v.receivedByTrack[uint64(trackIndex)] = new(big.Int)
 	v.mutex.Unlock()
-	stream, err := v.sendRequest(v1.StreamSubscribe, v1.AppendSubscribe(nil, v1.Subscribe{
+	stream, err := v.sendRequest(v1.StreamSubscribe, v.version.AppendSubscribe(nil, v1.Subscribe{
 		ID: uint64(trackIndex), Broadcast: v.source.broadcasts[trackIndex].name, Track: "data", Options: v1.Options{MaxLatencyMilliseconds: 5000},
 	}))
 	v.streamByTrack[trackIndex] = stream
@@ -163,8 +163,11 @@ func (v *viewer) readGroup(stream io.Reader) {
 	if streamType, err := quicvarint.Read(reader); err != nil || streamType != v1.StreamGroup {
 		return
 	}
-	group, err := v1.ReadMessage(reader, v1.ParseGroup)
+	group, err := v1.ReadMessage(reader, v.version.ParseGroup)
 	for err == nil {
+		if v.version > v1.Lite04 {
+			_, _ = quicvarint.Read(reader) // The timestamp. After an error the next read fails too.
+		}
 		var length uint64
 		if length, err = quicvarint.Read(reader); err != nil {
 			return

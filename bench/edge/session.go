@@ -63,11 +63,12 @@ type sessionOptions struct {
 	onDeparture func(s *session)
 }
 
-// session is a minimal moq-lite-04 client, which costs the generator less than package moqclient.
+// session is a minimal moq-lite client, which costs the generator less than package moqclient.
 type session struct {
 	transport.Session
 	sessionOptions
 	trial         *trial
+	version       v1.Version
 	departureOnce sync.Once
 }
 
@@ -94,6 +95,9 @@ func (t *trial) newDialer(r *relay, options sessionOptions) (dial func() (transp
 	dialOptions := clientquic.DialOptions{
 		TLS: tlsConfig, Socket: socket, IdleTimeout: idleTimeout, KeepAlivePeriod: cmp.Or(options.keepAlivePeriod, idleTimeout/3),
 	}
+	if t.UseLite06 && options.publisher == nil {
+		dialOptions.Protocol = transport.ProtocolLite06
+	}
 	return func() (transport.Session, error) { return clientquic.Dial(t.ctx, address, dialOptions) }, err
 }
 
@@ -112,8 +116,20 @@ func (t *trial) dialSession(r *relay, options sessionOptions) (*session, error) 
 		connection, err = dial()
 	}
 	s := &session{Session: connection, sessionOptions: options, trial: t}
+	if connection.GetProtocol() == transport.ProtocolLite06 {
+		s.version, err = v1.Lite06, s.sendSetup()
+	}
 	go s.acceptRequests()
-	return s, nil
+	return s, err
+}
+
+func (s *session) sendSetup() error {
+	stream, err := s.OpenSendStream(s.trial.ctx)
+	if err != nil {
+		return err
+	}
+	_, err = stream.Write(v1.AppendSetup([]byte{v1.StreamSetup}, v1.Setup{}))
+	return cmp.Or(err, stream.Close())
 }
 
 func (s *session) acceptRequests() {
@@ -138,7 +154,7 @@ func (s *session) serveRequest(stream transport.Stream) {
 	switch streamType, err := v1.ReadVarint(stream); {
 	case err != nil:
 	case streamType == v1.StreamAnnounce:
-		if request, err := v1.ReadMessage(stream, v1.ParseAnnounceRequest); err == nil && s.publisher != nil {
+		if request, err := v1.ReadMessage(stream, s.version.ParseAnnounceRequest); err == nil && s.publisher != nil {
 			s.publisher.serveAnnouncements(stream, request.Prefix)
 		}
 		return

@@ -30,6 +30,8 @@ type Settings struct {
 	IsMoqRelay      bool
 	MoqArguments    []string
 	UseWebTransport bool
+	// UseLite06 applies to the watchers and viewers of the measured relay.
+	UseLite06 bool
 	// RelayCores belong to the measured relay. The calling process and all other relays use GeneratorCores.
 	RelayCores, GeneratorCores []string
 	// Window is the duration of a steady-state measurement.

@@ -75,9 +75,14 @@ type DialOptions struct {
 	PortProbeDelay time.Duration
 	// OffersExtensions offers transport.ProtocolClient before transport.ProtocolV1.
 	OffersExtensions bool
+	// Protocol, if set, is the only one to offer.
+	Protocol string
 }
 
 func (o DialOptions) listProtocols() []string {
+	if o.Protocol != "" {
+		return []string{o.Protocol}
+	}
 	if o.OffersExtensions {
 		return []string{transport.ProtocolClient, transport.ProtocolV1}
 	}
