@@ -35,7 +35,7 @@ type Message struct {
 	Wait time.Duration
 }
 
-// Socket is a UDP socket with its event loop. Only Interrupt, RunIteration and Close are safe for concurrent use.
+// Socket is a UDP socket with its event loop. Only Send, Interrupt, RunIteration and Close are safe for concurrent use.
 type Socket interface {
 	// Run calls iterate, and again whenever datagrams arrive, Interrupt is called, or the deadline that it returned
 	// is reached. Other goroutines run in between. Run returns once iterate returns isDone.
