@@ -46,7 +46,7 @@ type mediaStatistics struct {
 	memory      mediaMemory
 }
 
-// newMediaHub returns one of hubCount hubs. It has a goroutine of its own if host is nil.
+// newMediaHub returns one of hubCount hubs.
 func (r *Relay) newMediaHub(host *quicloop.Loop, hubCount int) *mediaHub {
 	h := &mediaHub{relay: r, loop: driver.NewLoop(), shedTimes: map[media.Track]time.Duration{}}
 	h.router, h.memory = &router{Relay: r, hub: h}, hubMemory{mediaLimits: r.getMediaLimits(), hubCount: hubCount}
@@ -62,9 +62,7 @@ func (r *Relay) newMediaHub(host *quicloop.Loop, hubCount int) *mediaHub {
 			"address", session.GetTransport().GetRemoteAddress().String())
 	})
 	h.node.SetMaxBytes(h.memory.getCacheLimit())
-	if host != nil {
-		h.loop.SetHost(host.AddHandler)
-	}
+	h.loop.SetHost(host.AddHandler)
 	return h
 }
 
