@@ -111,7 +111,11 @@ func (c *Connection) resolveFrames(space *packetSpace, packet *sentPacket, isLos
 		case frameNewConnectionID, frameRetireConnectionID:
 			c.ids.resolveFrame(frame, isLost)
 		default:
-			c.streams.resolveFrame(frame, isLost)
+			if frame.frameType == frameStream && !isLost {
+				c.streams.acknowledgeStreamFrame(frame)
+			} else {
+				c.streams.resolveFrame(frame, isLost)
+			}
 		}
 		hasFrames = true
 	}

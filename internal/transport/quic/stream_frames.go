@@ -1,12 +1,21 @@
 package quic
 
-import "github.com/relaymesh/relaymesh/internal/transport"
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
+)
 
 const (
 	// maxStreamHeaderBytes is a STREAM frame's type, ID, offset and length.
 	maxStreamHeaderBytes = 1 + 8 + 8 + 2
 	// sharedControlBytes bounds the stream control frames in a packet for which urgent data waits.
 	sharedControlBytes = 128
+	// A media stream's turn is at most what the window carries in maxStreamTurnDuration.
+	maxStreamTurnDuration = time.Millisecond
+	maxStreamTurnBytes    = 64 << 10
 )
 
 // HasControlFrames reports whether reading or accepting has produced credit that must be sent.
@@ -57,14 +66,26 @@ func (t *streamTable) appendStreamFrames(b *packetBuilder, lowest transport.Prio
 		if s == nil {
 			return
 		}
+		previousOffset := s.output.sentOffset
 		if !s.appendStreamFrame(b) {
 			t.scheduler.appendStream(s, getBlockedList(s.output.priority))
 			continue
 		}
-		t.scheduler.removeStream(s)
+		if t.scheduler.streamCount > 1 && !s.continuesTurn(previousOffset) {
+			t.scheduler.removeStream(s)
+		}
 		s.scheduleOutput()
 	}
 	b.payload = padPayload(b.payload, len(b.payload)+b.getFreeBytes()) // Only datagrams of one size can share a segmented message.
+}
+
+// continuesTurn reports whether a media stream keeps its position after a frame that began at previousOffset. On a fast path
+// a turn has several packets, which then share the cache misses of their stream, when they are built and when they are acknowledged.
+func (s *Stream) continuesTurn(previousOffset int64) bool {
+	r := &s.connection.recovery
+	turnBytes := min(time.Duration(r.controller.GetWindow())*maxStreamTurnDuration/max(r.roundTrips.Smoothed, 1), maxStreamTurnBytes)
+	isProgress := s.output.priority >= transport.PriorityMedia && s.output.sentOffset > previousOffset
+	return isProgress && bits.Len64(uint64(previousOffset^s.output.sentOffset)) < bits.Len64(uint64(turnBytes))
 }
 
 // appendStreamFrame reports false if the stream needs flow control credit of the connection.
@@ -113,6 +134,25 @@ func (s *Stream) appendStreamFrame(b *packetBuilder) bool {
 		s.notifyWriter()
 	}
 	return true
+}
+
+// acknowledgeStreamFrame joins frame with the acknowledged frames before it, which finishAcknowledgement resolves at once.
+func (t *streamTable) acknowledgeStreamFrame(frame sentFrame) {
+	run := &t.acknowledgedRun
+	isAdjacent := run.frameType == frameStream && run.streamID == frame.streamID && run.value+int64(run.length) == frame.value
+	if isAdjacent && run.length <= math.MaxUint16-frame.length {
+		run.length, run.isFinal = run.length+frame.length, run.isFinal || frame.isFinal
+		return
+	}
+	t.finishAcknowledgement()
+	*run = frame
+}
+
+func (t *streamTable) finishAcknowledgement() {
+	if run := t.acknowledgedRun; run.frameType == frameStream {
+		t.acknowledgedRun = sentFrame{}
+		t.resolveFrame(run, false)
+	}
 }
 
 // resolveFrame handles the acknowledgement or loss of a frame from this file.

@@ -33,7 +33,8 @@ type streamCounts struct {
 
 // streamTable holds a connection's streams until both of their halves are complete.
 type streamTable struct {
-	streams map[int64]*Stream
+	acknowledgedRun sentFrame // It is set only while an ACK frame is handled.
+	streams         map[int64]*Stream
 	// localBit is bit 0 of the IDs of the streams that this side opens.
 	localBit  int64
 	counts    [directionCount]streamCounts
