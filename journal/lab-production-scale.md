@@ -34,3 +34,8 @@ One run of a model at about a 44th of that size passed: 15 relays of `tiered` as
 The full size has not been run.
 
 The first host fetches the others' results over the port on which it reads their clocks. Pushing them was rejected, because then a host would accept writes.
+
+## The question for several machines
+
+Does `production` pass the checker with all 2 million subscriptions and a connection per publisher, and on how few cores? One 32-core machine cannot tell:
+the model above needs about 50 cores for the steady load alone. The first run uses the 16 hosts of 8 cores that the target allows, and later ones use fewer.
