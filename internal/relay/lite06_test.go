@@ -57,7 +57,7 @@ func TestFetchReturnsExactlyTheRequestedFrames(t *testing.T) {
 		"3@9009 4@12012 5@15015 EOF":           {TrackRequest: track, Sequence: 1}, // Only the publisher has it.
 		"7@21021 EOF":                          {TrackRequest: track, Sequence: 2, StartFrame: 1, EndFrame: 2},
 		"11@33033 EOF":                         {TrackRequest: track, Sequence: 3, StartFrame: 2, EndFrame: 9},
-		describeReset(streamCodeNotFound):      {TrackRequest: track, Sequence: 1 << 40},
+		describeReset(streamCodeNotFound):      {TrackRequest: track, Sequence: v1.MaxVarint, StartFrame: v1.MaxVarint},
 		describeReset(streamCodeUnroutable):    {TrackRequest: v1.TrackRequest{Broadcast: "absent"}},
 		describeReset(streamCodeMalformed):     {TrackRequest: track, StartFrame: 2, EndFrame: 2},
 	}, func(t *testing.T, request v1.Fetch) {

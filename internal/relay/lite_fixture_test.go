@@ -88,7 +88,7 @@ func (c *liteClient) appendNumberedFrames(buffer []byte, firstNumber int) []byte
 
 // servePublication answers all requests of the relay for one name. It returns the function that ends that.
 func (c *liteClient) servePublication(name string, track *numberedTrack) (leave func()) {
-	hasLeft := make(chan struct{})
+	hasLeft, hasOK := make(chan struct{}), make(chan struct{}, 100)
 	go func() {
 		for stream, err := c.AcceptStream(c.Context()); err == nil; stream, err = c.AcceptStream(c.Context()) {
 			go func() {
@@ -96,11 +96,13 @@ func (c *liteClient) servePublication(name string, track *numberedTrack) (leave 
 				case v1.StreamAnnounce:
 					c.serveAnnouncement(stream, name, hasLeft)
 				case v1.StreamSubscribe:
-					c.serveSubscription(stream, track)
+					c.serveSubscription(stream, track, hasOK)
 				case v1.StreamTrack:
 					if request, _ := v1.ReadMessage(stream, v1.ParseTrackRequest); request.Track != numberedTrackName {
 						transport.ResetStream(stream, streamCodeNotFound)
+						return
 					}
+					<-hasOK // After a stall between the two answers, the relay would take the track for one without groups.
 					_, _ = stream.Write(c.version.AppendTrackInfo(nil, v1.TrackInfo{Priority: 7, MaxAgeMilliseconds: 30_000, Timescale: numberedTimescale}))
 					_ = stream.Close()
 				case v1.StreamFetch:
@@ -133,7 +135,7 @@ func (c *liteClient) serveAnnouncement(stream transport.Stream, name string, has
 	}
 }
 
-func (c *liteClient) serveSubscription(stream transport.Stream, track *numberedTrack) {
+func (c *liteClient) serveSubscription(stream transport.Stream, track *numberedTrack, hasOK chan struct{}) {
 	request, _ := v1.ReadMessage(stream, c.version.ParseSubscribe)
 	if request.Track != numberedTrackName {
 		transport.ResetStream(stream, streamCodeNotFound)
@@ -141,6 +143,7 @@ func (c *liteClient) serveSubscription(stream transport.Stream, track *numberedT
 	}
 	endGroup := uint64(track.frameCount.Load() / numberedFramesPerGroup)
 	_, _ = stream.Write(c.version.AppendSubscribeOK(nil, v1.Options{StartGroup: endGroup + 1}))
+	hasOK <- struct{}{}
 	err := track.produceGroups(c.Context(), func(firstNumber int) error {
 		if _, err := stream.Write(nil); err != nil {
 			return err

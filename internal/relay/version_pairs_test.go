@@ -117,6 +117,7 @@ type versionPair struct {
 	name             string
 	observer         *observer
 	expectsTimestamp bool
+	awaitsPublisher  bool // The Go package waits for 15 s after the end of the name.
 }
 
 // checkCompletion expects each frame once, from the start of the viewer's first group on.
@@ -159,7 +160,7 @@ func startVersionMesh(t *testing.T) *versionMesh {
 		o := newObserver(t)
 		subscribe := version.connectViewer(t, edge.GetClientAddress(), o)
 		for name, track := range tracks {
-			pair := versionPair{&numberedViewer{}, track, "live/" + name, o, version.hasTimestamps && clientVersions[name].hasTimestamps}
+			pair := versionPair{&numberedViewer{}, track, "live/" + name, o, version.hasTimestamps && clientVersions[name].hasTimestamps, viewerName == transport.ProtocolClient}
 			o.waitForEvents(pair.name, active)
 			subscribe(pair.name, pair.numberedViewer)
 			m.pairs[name+" to "+viewerName] = pair
@@ -204,6 +205,7 @@ func TestEachPairOfVersions(t *testing.T) {
 			}
 			runSubtests(t, m.pairs, func(t *testing.T, p versionPair) {
 				waitUntilEqual(t, []string{active, ended}, func() []string { return p.observer.getEvents(p.name) })
+				waitUntil(t, "the subscription ends", func() bool { return p.getEnd() != nil || p.awaitsPublisher })
 				assert.NotErrorIs(t, p.getEnd(), io.EOF, "the track was not completed")
 			})
 		},

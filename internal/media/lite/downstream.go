@@ -184,11 +184,13 @@ func (d *downstream) handleStart(event *media.Event) {
 		return
 	}
 	d.switchLog(event)
+	// The first group of an adapter's log need not exist, and a version that statesRange must not name it.
+	hasStartGroup := info.Head.Index > 0 && (!d.statesRange() || startGroup == info.Head.Group) || info.IsPartial && d.statesRange()
 	switch {
 	case !isFirstLog:
 	case d.isForRelay() && d.options.StartGroup > 0:
 		d.sendOK(newestGroup+1, info)
-	case d.isForRelay() || d.options.StartGroup > 0 || info.Head.Index > 0 || info.HasConsecutiveGroups || info.IsPartial && d.statesRange() || d.report != nil:
+	case d.isForRelay() || d.options.StartGroup > 0 || hasStartGroup || info.HasConsecutiveGroups || d.report != nil:
 		d.sendOK(startGroup+1, info)
 	case d.statesRange(): // SUBSCRIBE_OK waits for the first group.
 	default:

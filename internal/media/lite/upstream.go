@@ -200,7 +200,7 @@ func (u *upstream) sendUpdate() {
 		Priority: u.options.Priority, Ordered: u.feed.session.config.Remote == RemoteRelay,
 		MaxLatencyMilliseconds: requestedLatencyMilliseconds, StartGroup: u.options.StartGroup,
 	}
-	if u.track != nil {
+	if u.feed.session.config.Version == v1.Lite06 {
 		update.MaxLatencyMilliseconds, update.StartGroup = u.options.MaxLatencyMilliseconds, max(u.options.StartGroup, u.track.startGroup)
 	}
 	u.stream.Write(u.feed.session.config.Version.AppendSubscribeUpdate(nil, update))
