@@ -82,10 +82,15 @@ export function drawMesh(relays) {
   const lines = edges.map(({ from, to, link }) => createShape("line", { x1: from.x, y1: from.y, x2: to.x, y2: to.y, class: link.state === "up" ? "up" : "failed" },
     createShape("title", {}, `${from.relay.name} – ${to.relay.name}: ${link.state}, ${(link.rtt_ns / 1e6).toFixed(1)} ms`)));
   const minLabelDegree = points.map((point) => point.degree).sort((a, b) => b - a)[MAX_LABEL_COUNT / 2] ?? 0;
-  const nodes = points.map(({ relay, x, y, degree }) => {
+  /** @type {Point[]} */
+  const labeled = [];
+  const nodes = points.toSorted((a, b) => a.degree - b.degree).map((point) => {
+    const { relay, x, y, degree } = point;
     const description = relay.state ? `${relay.state}, ${relay.sessions} client sessions, build ${relay.version}` : "its admin server did not answer";
     const kind = relay.state === "ready" ? "ready" : relay.state ? "failed" : "silent";
-    const hasLabel = points.length <= MAX_LABEL_COUNT || degree > minLabelDegree || kind === "failed";
+    const isCovered = labeled.some((other) => Math.abs(other.x - x) < 30 && Math.abs(other.y - y) < 10);
+    const hasLabel = !isCovered && (points.length <= MAX_LABEL_COUNT || degree > minLabelDegree || kind === "failed");
+    if (hasLabel) labeled.push(point);
     return createShape("g", { class: kind }, createShape("title", {}, `${relay.name}: ${description}`),
       createShape("circle", { cx: x, cy: y, r: Math.min(3 + Math.sqrt(degree), 10) }), ...(hasLabel ? [createShape("text", { x, y: y - 12 }, relay.name)] : []));
   });
