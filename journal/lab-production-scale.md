@@ -39,3 +39,9 @@ The first host fetches the others' results over the port on which it reads their
 
 Does `production` pass the checker with all 2 million subscriptions and a connection per publisher, and on how few cores? One 32-core machine cannot tell:
 the model above needs about 50 cores for the steady load alone. The first run uses the 16 hosts of 8 cores that the target allows, and later ones use fewer.
+
+| Run on 16 hosts | Result |
+| --- | --- |
+| `tiered`, seed 3101, `21d097af` | Failed. All 2 million subscriptions loaded, and 23 million frames arrived with none lost. Relays took 31 steady cores and the lab 28, and the hosts lost up to 44% of their time to other tenants. About 100 names ended falsely in the first seconds of the preload. About 1,900 never started: the load estimate ignored publishers' connections, so the busiest origin had thousands of them on one processor, and refused new ones. |
+
+The estimate now adds 600 µs a second for each publisher's connection, which is about its share of those 59 cores.

@@ -18,11 +18,13 @@ const (
 	// forwardedTrackLoad applies to each end of each link that a track crosses.
 	forwardedTrackLoad = 15
 	subscriptionLoad   = 30
+	// publisherConnectionLoad is mostly pings. It does not depend on the frames.
+	publisherConnectionLoad = 600
 )
 
 // estimateLoads returns the load of each relay. It assumes that tracks take the paths of least delay.
 // It uses integers, so that all hosts get the same result.
-func estimateLoads(workload *trace.Trace, subscribeSample float64) []int64 {
+func estimateLoads(workload *trace.Trace, subscribeSample float64, hasDedicatedPublishers bool) []int64 {
 	linksByRelay := workload.GroupLinksByRelay()
 	loads := make([]int64, len(workload.Relays))
 	origins, subscribedRelays := make([]int, len(workload.Names)), make([][]int, len(workload.Names))
@@ -50,6 +52,11 @@ func estimateLoads(workload *trace.Trace, subscribeSample float64) []int64 {
 	}
 	for relay, links := range linksByRelay {
 		loads[relay] = int64(float64(loads[relay])*subscribeSample) + relayLoad + int64(len(links))*linkEndLoad
+	}
+	for _, event := range workload.Events {
+		if hasDedicatedPublishers && event.Type == trace.Publish {
+			loads[event.Relay] += publisherConnectionLoad
+		}
 	}
 	return loads
 }

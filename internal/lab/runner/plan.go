@@ -44,12 +44,13 @@ type plan struct {
 	subscriptionCount, linkEndCount, peakNameCount, peakDedicatedCount, dedicatedSubscriberCount int
 }
 
-// newPlan returns the share of host hostIndex. A nil subscribeSample selects the fraction automatically.
-func newPlan(workload *trace.Trace, hostIndex, hostCount int, subscribeSample *float64, seed uint64) *plan {
-	p := &plan{Trace: workload, hostIndex: hostIndex, hostByRelay: make([]int, len(workload.Relays)), burstTimes: listBurstTimes(workload.Events)}
-	p.subscribeSample = *cmp.Or(subscribeSample, new(chooseSubscribeSample(workload, hostCount)))
+// newPlan returns the share of the host options.HostIndex.
+func newPlan(workload *trace.Trace, options Options) *plan {
+	hostCount := options.getHostCount()
+	p := &plan{Trace: workload, hostIndex: options.HostIndex, hostByRelay: make([]int, len(workload.Relays)), burstTimes: listBurstTimes(workload.Events)}
+	p.subscribeSample = *cmp.Or(options.SubscribeSample, new(chooseSubscribeSample(workload, hostCount)))
 	if hostCount > 1 {
-		p.loads = estimateLoads(workload, p.subscribeSample)
+		p.loads = estimateLoads(workload, p.subscribeSample, options.HasDedicatedPublishers)
 		p.hostByRelay = assignHosts(workload.Relays, p.loads, hostCount)
 	}
 	for relay, load := range p.loads {
@@ -74,17 +75,10 @@ func newPlan(workload *trace.Trace, hostIndex, hostCount int, subscribeSample *f
 			}
 		}
 	}
-	p.selectEvents(seed)
-	p.findDedicatedPublishers(false)
-	return p
-}
-
-// addDedicatedClients applies the options that give clients a connection each.
-func (p *plan) addDedicatedClients(options Options) {
+	p.selectEvents(options.Seed)
 	p.dedicatedSubscriberCount = int(options.DedicatedSubscriberShare * float64(p.subscriptionCount))
-	if options.HasDedicatedPublishers {
-		p.findDedicatedPublishers(true)
-	}
+	p.findDedicatedPublishers(options.HasDedicatedPublishers)
+	return p
 }
 
 func (p *plan) isLocal(relay int) bool { return p.hostByRelay[relay] == p.hostIndex }

@@ -4,6 +4,7 @@ package runner
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -35,7 +36,7 @@ func TestOnlySilentAndReplacedPublishersGetDedicatedSessions(t *testing.T) {
 		trace.Event{Type: trace.Kill},
 		trace.Event{Type: trace.Unpublish, Name: "replaced", Silent: true},
 	)
-	hostPlan := newPlan(workload, 0, 1, nil, 1)
+	hostPlan := newPlan(workload, Options{Seed: 1})
 	events := workload.Events
 	require.Equal(t, map[*trace.Event]bool{&events[1]: true, &events[2]: true, &events[3]: true}, hostPlan.isDedicated)
 	require.Equal(t, 3, hostPlan.peakDedicatedCount)
@@ -60,7 +61,8 @@ func TestLoadCountsATrackOncePerLink(t *testing.T) {
 		relayLoad + linkEndLoad + forwardedTrackLoad,
 		relayLoad + 2*linkEndLoad + 2*forwardedTrackLoad + 2*subscriptionLoad,
 		relayLoad + linkEndLoad + forwardedTrackLoad + 5*subscriptionLoad,
-	}, estimateLoads(workload, 1))
+	}, estimateLoads(workload, 1, false))
+	require.EqualValues(t, relayLoad+linkEndLoad+publisherConnectionLoad, estimateLoads(workload, 0, true)[0])
 }
 
 func TestHostsSplitOneSubscribeSample(t *testing.T) {
@@ -69,11 +71,12 @@ func TestHostsSplitOneSubscribeSample(t *testing.T) {
 		events = append(events, trace.Event{Type: trace.Subscribe, Relay: index % 2, Name: "live/a"})
 	}
 	workload := buildTrace(t, []string{"eu", "us"}, events...)
-	first, second := newPlan(workload, 0, 2, nil, 1), newPlan(workload, 1, 2, nil, 1)
+	hosts := make([]netip.AddrPort, 2)
+	first, second := newPlan(workload, Options{Seed: 1, Hosts: hosts}), newPlan(workload, Options{Seed: 1, Hosts: hosts, HostIndex: 1})
 	require.InDelta(t, 0.25, first.subscribeSample, 1e-9)
 	require.InDelta(t, automaticSubscribeEvents, first.subscriptionCount, automaticSubscribeEvents/10)
-	require.Equal(t, newPlan(workload, 0, 1, new(0.25), 1).subscriptionCount, first.subscriptionCount+second.subscriptionCount)
-	require.Zero(t, newPlan(workload, 0, 1, new(0.0), 1).subscriptionCount)
+	require.Equal(t, newPlan(workload, Options{Seed: 1, SubscribeSample: new(0.25)}).subscriptionCount, first.subscriptionCount+second.subscriptionCount)
+	require.Zero(t, newPlan(workload, Options{Seed: 1, SubscribeSample: new(0.0)}).subscriptionCount)
 }
 
 func TestNamesThatWouldCollideAtARelayStayDistinct(t *testing.T) {
@@ -81,7 +84,7 @@ func TestNamesThatWouldCollideAtARelayStayDistinct(t *testing.T) {
 		trace.Event{Type: trace.Publish, Name: "live/a"},
 		trace.Event{Type: trace.Publish, Name: "live//a"},
 		trace.Event{Type: trace.Publish, Name: "/live/a"},
-	), 0, 1, nil, 1)
+	), Options{Seed: 1})
 	require.Equal(t, "live/a", hostPlan.paths[0])
 	require.Len(t, slices.Compact(slices.Sorted(slices.Values(hostPlan.paths))), 3)
 	require.NotContains(t, hostPlan.paths[1]+hostPlan.paths[2], "/")
@@ -89,7 +92,7 @@ func TestNamesThatWouldCollideAtARelayStayDistinct(t *testing.T) {
 
 func TestNamesThatARelayRefusesAreReplaced(t *testing.T) {
 	for _, name := range []string{"live/*", ".relaymesh", "a/../b", `a\b`, "a\tb"} {
-		hostPlan := newPlan(buildTrace(t, []string{"eu"}, trace.Event{Type: trace.Publish, Name: name}), 0, 1, nil, 1)
+		hostPlan := newPlan(buildTrace(t, []string{"eu"}, trace.Event{Type: trace.Publish, Name: name}), Options{Seed: 1})
 		require.Regexp(t, `^sha256-[0-9a-f]+$`, hostPlan.paths[0], "name %q", name)
 	}
 }
@@ -114,9 +117,9 @@ func TestPreloadWaitsOnlyForOriginsWithinSixteenWorkingLinks(t *testing.T) {
 func TestCapacityErrorNamesEachShortage(t *testing.T) {
 	available, err := readAvailableCapacity()
 	require.NoError(t, err)
-	require.NoError(t, checkCapacity(estimateDemand(newPlan(buildTrace(t, []string{"eu"}), 0, 1, nil, 1)), available))
+	require.NoError(t, checkCapacity(estimateDemand(newPlan(buildTrace(t, []string{"eu"}), Options{Seed: 1})), available))
 
-	demand := estimateDemand(newPlan(buildTrace(t, make([]string, 1000)), 0, 1, nil, 1))
+	demand := estimateDemand(newPlan(buildTrace(t, make([]string, 1000)), Options{Seed: 1}))
 	err = checkCapacity(demand, capacity{memoryBytes: 1 << 30, threadCount: 4096, descriptorCount: 1024})
 	for _, expected := range []string{"1024 MiB are available", "leave 4096", "ulimit -Hn is 1024"} {
 		require.ErrorContains(t, err, expected)

@@ -83,8 +83,7 @@ func RunTrace(ctx context.Context, workload *trace.Trace, options Options) error
 		return err
 	}
 	r := &run{options: options, progress: &progress{output: options.Progress, startTime: getTime()}, subscribeLimiter: newSubscribeLimiter()}
-	r.plan = newPlan(workload, options.HostIndex, options.getHostCount(), options.SubscribeSample, options.Seed)
-	r.plan.addDedicatedClients(options)
+	r.plan = newPlan(workload, options)
 	r.timeZeroKnown, r.duration = make(chan struct{}), workload.GetDuration()
 	r.dialLimiter = rate.NewLimiter(rate.Limit(dialRatePerCore*runtime.NumCPU()), 2*len(r.plan.localRelays)+dialRatePerCore)
 	available, err := readAvailableCapacity()
