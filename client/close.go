@@ -130,7 +130,7 @@ func waitUntil(ctx context.Context, isDone func() bool) bool {
 func (c *Client) retireSessionLocked(session *moqclient.Session) {
 	c.retiringSessions[session] = struct{}{}
 	go func() {
-		c.waitForHandover()
+		c.waitForHandover(session)
 		// The relay may be the only one that has the last frames of a track.
 		waitUntil(session.Context(), func() bool { return !session.HasTransfers() })
 		session.Close()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
@@ -69,10 +70,26 @@ func (v *view) scheduleExpiry(source *announceStream) {
 	time.AfterFunc(reconnectGrace, expireEntries)
 }
 
-// waitForHandover returns sessionOverlap after the latest session has sent the client's names, and has last taken over an entry.
-func (c *Client) waitForHandover() {
-	if session, _ := c.getSession(); c.publisher.CountBroadcasts() > 0 {
-		_ = session.WaitUntilAnnounced(c.ctx) // After a failure, the next session has the overlap to announce them.
+// waitForHandover returns once a later session than retiring has had its overlap, and still answers.
+// Otherwise the close of retiring could end names whose only other publications are at a relay that has just failed.
+func (c *Client) waitForHandover(retiring *moqclient.Session) {
+	for {
+		session, sessionChange := c.getSession()
+		if c.waitForOverlap(session); session.ConfirmLiveness(retiring.Context()) {
+			return
+		}
+		select {
+		case <-sessionChange:
+		case <-retiring.Context().Done():
+			return
+		}
+	}
+}
+
+// waitForOverlap returns sessionOverlap after session has sent the client's names, and a session has last taken over an entry.
+func (c *Client) waitForOverlap(session *moqclient.Session) {
+	if c.publisher.CountBroadcasts() > 0 {
+		_ = session.WaitUntilAnnounced(c.ctx) // After a failure, the next session has its own overlap.
 	}
 	for delay := sessionOverlap; delay > 0; {
 		time.Sleep(delay)

@@ -35,6 +35,7 @@ type rolloutCommand struct {
 	CanaryDuration  time.Duration `group:"Batches" default:"1m" help:"How long the canary must stay healthy."`
 	MaxUnavailable  uint          `group:"Batches" default:"25" placeholder:"PERCENT" help:"Share of the edges, borders or gateways around any relay that may be unavailable at once; at least one relay (default ${default})."`
 	MaxBatch        uint          `group:"Batches" placeholder:"COUNT" help:"Relays per batch, and so concurrent deploy commands (default: no limit)."`
+	MaxMoves        uint          `group:"Batches" default:"5000" placeholder:"COUNT" help:"Publications that a batch of several relays may move, or 0 for no limit (default ${default})."`
 	AllowDisruption bool          `group:"Batches" help:"Also replace the relays whose restart partitions the mesh or leaves clients without a relay, last and one at a time."`
 
 	MaxFailures   uint          `group:"Health" placeholder:"COUNT" help:"Relays whose replacement may fail before the rollout stops (default 0)."`
@@ -112,7 +113,7 @@ func (c *rolloutCommand) Run(ctx context.Context) error {
 func (c *rolloutCommand) buildOptions() rollout.Options {
 	return rollout.Options{
 		Goal:        rollout.Goal{Command: c.Command, Expected: rollout.Build{Version: c.ExpectVersion, Protocol: c.Protocol}, IsRollback: c.Rollback},
-		Limits:      rollout.Limits{MaxBatchSize: int(c.MaxBatch), MaxUnavailablePercent: int(c.MaxUnavailable)},
+		Limits:      rollout.Limits{MaxBatchSize: int(c.MaxBatch), MaxMoves: int(c.MaxMoves), MaxUnavailablePercent: int(c.MaxUnavailable)},
 		CanaryCount: int(c.Canary), CanaryDuration: c.CanaryDuration,
 		MaxFailureCount: int(c.MaxFailures), MaxUnhealthyPercent: int(c.MaxUnhealthy),
 		DeployTimeout: c.DeployTimeout, ReadyTimeout: c.ReadyTimeout,

@@ -31,6 +31,15 @@ func (s *Session) CheckSubscribeGrant(ctx context.Context, name string) error {
 	return <-result
 }
 
+// ConfirmLiveness reports whether the relay answers a ping before ctx is done or the session ends.
+func (s *Session) ConfirmLiveness(ctx context.Context) bool {
+	if client, isClient := s.transport.(transport.ClientSession); isClient {
+		_, err := client.Ping(ctx)
+		return err == nil
+	}
+	return s.Context().Err() == nil
+}
+
 // GetFirstRefusal returns the first announcement that the relay has reported as refused, if there is one.
 func (s *Session) GetFirstRefusal() (refusal v1.Refusal, isRefused bool) {
 	if first := s.firstRefusal.Load(); first != nil {

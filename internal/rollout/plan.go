@@ -27,6 +27,9 @@ func (t tier) String() string { return [...]string{"edge", "border", "gateway"}[
 type Limits struct {
 	// MaxBatchSize is 0 for no limit.
 	MaxBatchSize int
+	// MaxMoves bounds the publications of a batch of several relays, or is 0 for no limit. They are a storm of starts at
+	// every relay of the mesh, and one that is not complete within their leases is a restart.
+	MaxMoves int
 	// MaxUnavailablePercent bounds the share of one tier that is unavailable among any relay and its peers.
 	// One relay of each such group is always allowed.
 	MaxUnavailablePercent int
@@ -149,8 +152,11 @@ func (p *planner) selectBatch(pendingNames []string, limits Limits, isRollback b
 	isFull := func(g group) bool {
 		return memberCounts[g] > 0 && 100*(p.unavailableCounts[g]+memberCounts[g]+1) > limits.MaxUnavailablePercent*p.groupSizes[g]
 	}
+	moveCount := 0
 	for _, name := range p.sortNames(pendingNames, isRollback) {
-		if len(batch) > 0 && (len(batch) == limits.MaxBatchSize || p.tiers[name] != p.tiers[batch[0]]) {
+		nextMoveCount := moveCount + p.relays[name].Status.Counts.LocalPublications
+		hasExcessMoves := limits.MaxMoves > 0 && nextMoveCount > limits.MaxMoves
+		if len(batch) > 0 && (len(batch) == limits.MaxBatchSize || hasExcessMoves || p.tiers[name] != p.tiers[batch[0]]) {
 			break
 		}
 		// The mesh behind an external relay is unknown, so that relay loses one link at a time.
@@ -161,7 +167,7 @@ func (p *planner) selectBatch(pendingNames []string, limits Limits, isRollback b
 		if len(batch) == 0 && p.findObstacle(name) != "" || len(batch) > 0 && !p.keepsConnectivity(append(batch, name)) {
 			continue
 		}
-		batch = append(batch, name)
+		batch, moveCount = append(batch, name), nextMoveCount
 		for _, member := range groups {
 			memberCounts[member]++
 		}

@@ -37,6 +37,18 @@ func TestTwoTiersTakeAQuarterOfEachRegionAndThenTheGateways(t *testing.T) {
 	require.Equal(t, "143e 143e 143e 143e 6g 6g 6g 6g 1g 1g", strings.Join(descriptions, " "))
 }
 
+func TestBatchMovesALimitedNumberOfPublicationsUnlessItHasOneRelay(t *testing.T) {
+	p := newPlanner(newModelFleet(t, formatTiers(1, 8)).CrawlRelays(t.Context()))
+	names := []string{"e00.00", "e00.01", "e00.02", "e00.03"}
+	for index, count := range []int{40, 60, 70, 500} {
+		p.relays[names[index]].Status.Counts.LocalPublications = count
+	}
+	limits := Limits{MaxUnavailablePercent: 100, MaxMoves: 100}
+	require.Equal(t, names[:2], p.selectBatch(names, limits, false))
+	require.Equal(t, names[2:3], p.selectBatch(names[2:], limits, false))
+	require.Equal(t, names[3:], p.selectBatch(names[3:], limits, false))
+}
+
 func TestBordersOfOneExternalRelayRestartSeparatelyBetweenEdgesAndGateways(t *testing.T) {
 	m := newModelFleet(t, formatTiers(1, 8)+" e00.00-external1 e00.01-external1 e00.02-external1 e00.02-external2 e00.03-external2")
 	expected := [][]string{{"e00.04", "e00.05", "e00.06", "e00.07"}, {"e00.00", "e00.03"}, {"e00.01"}, {"e00.02"}, {"g00"}, {"g01"}}

@@ -126,9 +126,21 @@ func (c *movingClient) moveInGoodOrder() {
 		return
 	}
 	if previous.isConnected() && c.connectToNextRelay() {
-		c.scheduleStep(sessionOverlap, func() { c.closeSession(previous, false) })
+		c.retireSession(previous)
 	}
 	c.scheduleStep(s.moveRandom.drawDuration(0, drawElement(s.moveRandom, time.Second, maxMoveInterval)), c.moveInGoodOrder)
+}
+
+// retireSession closes previous once the latest session has had its overlap, and is still connected.
+func (c *movingClient) retireSession(previous *publisher) {
+	next := c.getLatestSession()
+	c.scheduleStep(sessionOverlap, func() {
+		if next.isConnected() && !next.process.hasExited {
+			c.closeSession(previous, false)
+		} else if previous.isConnected() && c.simulation.now < c.simulation.epilogueAt {
+			c.retireSession(previous)
+		}
+	})
 }
 
 // notifyMovingClients precedes the drain or the exit of p.

@@ -3,9 +3,12 @@
 package mesh_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,6 +54,39 @@ func TestDeployMovesAGoPublisherAndFinishEndsTheRun(t *testing.T) {
 	require.Positive(t, counts[trace.Move])
 	delete(counts, trace.Move)
 	require.Equal(t, map[trace.EventType]int{trace.Stop: 2, trace.Start: 2, trace.End: 1}, counts)
+}
+
+func TestOneHostDeploysToAnotherAndFinishesBoth(t *testing.T) {
+	t.Parallel()
+	directory, err := os.MkdirTemp("", "lab") //nolint:usetesting // The path of a socket has at most 107 bytes.
+	require.NoError(t, err)
+	defer os.RemoveAll(directory)
+	getFlags := func(hostIndex int) []string {
+		return []string{"--control", filepath.Join(directory, fmt.Sprint(hostIndex))}
+	}
+	source := writeTrace(t,
+		`{"type":"relay","name":"a","version":1}`,
+		`{"type":"relay","name":"b","version":1}`,
+		`{"type":"link","a":"a","b":"b"}`,
+		`{"type":"mark","time_ms":0,"label":"steady"}`,
+		`{"type":"end","time_ms":3600000,"clients":"go"}`,
+	)
+	labs := startHostsWithFlags(t, getFlags, source, source)
+	for _, lab := range labs {
+		lab.waitForApplied(t, 4)
+	}
+	fleet, err := os.ReadFile(labs[0].getPath("fleet.txt"))
+	require.NoError(t, err)
+	require.Len(t, strings.Fields(string(fleet)), 2)
+	for _, arguments := range [][]string{append([]string{"lab", "deploy", "b"}, getFlags(0)...), append([]string{"lab", "finish"}, getFlags(0)...)} {
+		output, err := exec.Command(binaryPath, arguments...).CombinedOutput()
+		require.NoError(t, err, string(output))
+	}
+	for _, lab := range labs {
+		lab.requireSuccess(t)
+	}
+	_, recorded, _ := labs[1].readResults(t)
+	require.True(t, slices.ContainsFunc(recorded.Events, func(event trace.Event) bool { return event.Type == trace.Start && event.Relay == 1 }))
 }
 
 func TestDedicatedClientsHaveAConnectionEachAndViewersLeave(t *testing.T) {

@@ -172,6 +172,10 @@ func TestBadInputIsRefusedWithItsCause(t *testing.T) {
 
 // startHosts runs one lab per source, as the hosts of one run on loopback addresses.
 func startHosts(t *testing.T, sources ...string) []*labRun {
+	return startHostsWithFlags(t, func(int) []string { return nil }, sources...)
+}
+
+func startHostsWithFlags(t *testing.T, getFlags func(hostIndex int) []string, sources ...string) []*labRun {
 	authorityDirectory := t.TempDir()
 	require.NoError(t, exec.Command(binaryPath, "cert", "ca", "--out", authorityDirectory).Run())
 	var hosts []string
@@ -181,7 +185,8 @@ func startHosts(t *testing.T, sources ...string) []*labRun {
 	}
 	var labs []*labRun
 	for index, source := range sources {
-		labs = append(labs, startLab(t, source, "--hosts", strings.Join(hosts, ","), "--host-index", fmt.Sprint(index), "--ca-directory", authorityDirectory))
+		flags := append(getFlags(index), "--hosts", strings.Join(hosts, ","), "--host-index", fmt.Sprint(index), "--ca-directory", authorityDirectory)
+		labs = append(labs, startLab(t, source, flags...))
 	}
 	return labs
 }

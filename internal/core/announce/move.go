@@ -1,9 +1,6 @@
 package announce
 
-import (
-	"github.com/relaymesh/relaymesh/internal/core/claims"
-	"github.com/relaymesh/relaymesh/internal/core/timing"
-)
+import "github.com/relaymesh/relaymesh/internal/core/claims"
 
 // The publications of one run are one broadcast: its publisher has moved to another session, relay or process. So are twins.
 // One of them replaces another without an end and without a gate, because the name is never absent.
@@ -52,23 +49,4 @@ func (a *Announcer) canContinue(p, current *claims.Publication, isLost bool) boo
 		return p.IsReachable() && !p.IsSilent() && p.IsFresh(p.GetHeardAt())
 	}
 	return a.isLeased(p.GetHeardAt()) && !a.hasLeaseExpired(p)
-}
-
-// isMovedStandby reports whether p is newer than current only because its origin did not know that it continues a standby.
-func isMovedStandby(p, current *claims.Publication) bool {
-	for previous := range p.IterateSiblings() {
-		if previous.ID < current.ID && !previous.IsEnded() && isSameRun(p, previous) {
-			return p.GetRun().IsUnranked() && current.GetRun() != 0
-		}
-	}
-	return false
-}
-
-// awaitRestoredRank makes a moved standby wait for the origin of current, which continues its publication under a higher ID.
-func (a *Announcer) awaitRestoredRank(ready, current *claims.Publication) (isWaiting bool) {
-	deadline := ready.GetGate() + timing.StandbyTimeout
-	if isWaiting = a.clock.Now < deadline && isMovedStandby(ready, current); isWaiting {
-		ready.AwaitTime(deadline)
-	}
-	return isWaiting
 }

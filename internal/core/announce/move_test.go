@@ -200,3 +200,40 @@ func TestMovesKeepTheRanksOfWinnerAndStandby(t *testing.T) {
 		f.requireOrigin(1)
 	})
 }
+
+// Relay 0 knows neither rank after its restart. Its neighbors do.
+func TestStandbyThatSharesARestartedRelayWithTheWinnerStaysAStandby(t *testing.T) {
+	for _, standbyDelay := range []time.Duration{-3 * time.Second, -time.Second, -nodetest.Step, 0, nodetest.Step, time.Second} {
+		runMove(t, func(f *moveFixture) {
+			f.publishAt(0, "bob", 1)
+			f.requireEvents(timing.Lease, "-live", "+live")
+			winnerRun := f.Relays[0].FindAnnounced("live").GetRun()
+			f.restartOrigin(timing.Tick)
+			if standbyDelay < 0 {
+				f.publishAt(0, "alice", movingHopID)
+				f.requireEvents(-standbyDelay)
+			}
+			f.publishAt(0, "bob", 1)
+			if standbyDelay >= 0 {
+				f.requireEvents(standbyDelay)
+				f.publishAt(0, "alice", movingHopID)
+			}
+			f.requireEvents(2 * timing.Retention)
+			for index, r := range f.Relays {
+				require.True(f.t, r.FindAnnounced("live").GetRun().Continues(winnerRun), "relay %d, standbyDelay %v", index, standbyDelay)
+			}
+		})
+	}
+}
+
+func TestStandbyThatReturnsWithoutTheWinnerStartsAtTheEndOfItsLease(t *testing.T) {
+	runMove(t, func(f *moveFixture) {
+		f.publishAt(0, "bob", 1)
+		f.requireEvents(timing.Lease, "-live", "+live")
+		f.restartOrigin(timing.Tick)
+		f.publishAt(0, "alice", movingHopID)
+		f.requireEvents(timing.Lease - 4*timing.Tick)
+		f.requireEvents(2*time.Second, "-live", "+live")
+		f.requireEvents(timing.Retention)
+	})
+}

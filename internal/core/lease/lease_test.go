@@ -50,6 +50,8 @@ func (r *relay) HandleRenewal(*lease.Set) {}
 
 func (r *relay) HandleExpediteRequest(*lease.Set, *lease.Peer) {}
 
+func (*relay) HandleOutranked(uint64) {}
+
 func (r *relay) IsSetNeeded(*lease.Set) bool { return false }
 
 func (r *relay) HandleRemovedSet(*lease.Set) { clear(r.members) }

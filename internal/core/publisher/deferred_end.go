@@ -9,7 +9,7 @@ import (
 )
 
 // An end travels in the live set, and can outrun the claim of its successor. Subscribers would then see
-// a standby in between. Such a publication is only silent until that claim has arrived everywhere.
+// a standby or a gap in between. Such a publication is only silent until that claim has arrived everywhere.
 
 // deferredEnd is a publication that its client has ended and the table has not.
 type deferredEnd struct {
@@ -38,19 +38,21 @@ func (s *Session) endID(id uint64, applied tableState) {
 	}
 }
 
-// needsDeferral reports whether a publication has both a standby, and a successor at this relay that has just started.
+// needsDeferral reports whether a publication has a successor at this relay that has just started, and either that continues it or it has a standby.
 func (r *Registry) needsDeferral(id uint64) bool {
-	var hasSuccessor, hasStandby bool
-	for _, sibling := range r.listSiblings(id) {
+	var hasSuccessor, hasStandby, isContinued bool
+	siblings := r.listSiblings(id)
+	for _, sibling := range siblings {
 		switch local := r.publications[sibling.ID]; {
 		case sibling.ID == id || !sibling.HasRoute:
 		case sibling.ID > id && local != nil && r.clock.Now-local.startedAt < timing.FreshAge:
 			hasSuccessor = true
+			isContinued = isContinued || slices.ContainsFunc(siblings, func(ended Record) bool { return ended.ID == id && sibling.Run.Continues(ended.Run) })
 		default:
 			hasStandby = true
 		}
 	}
-	return hasSuccessor && hasStandby && !mutation.IsActive(mutation.TakeoverDelay)
+	return hasSuccessor && (hasStandby || isContinued) && !mutation.IsActive(mutation.TakeoverDelay)
 }
 
 // endDeferredSiblings ends those that have waited only for the publication with endedID.

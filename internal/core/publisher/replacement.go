@@ -5,7 +5,7 @@ func (r *Registry) ReplaceID(id uint64) { r.replaceID(id, id, runRestarted) }
 
 // HandleOutranked records that a standby of a publication has moved, and got a higher ID for lack of its earlier one.
 func (r *Registry) HandleOutranked(id uint64) {
-	if p := r.publications[id]; p != nil && (p.hasPredecessor || r.isTableComplete()) { // Otherwise it may be such a standby itself.
+	if r.publications[id] != nil {
 		r.outrankedIDs = append(r.outrankedIDs, id)
 	}
 }

@@ -64,9 +64,7 @@ type Publication struct {
 	// isStandby is set while a newer publication of the name is announced here.
 	isStandby bool
 	isQueued  bool // It is in session.unrequested.
-	// hasPredecessor is set if it has taken the rank of an earlier publication of its run.
-	hasPredecessor bool
-	applied        tableState
+	applied   tableState
 }
 
 // tableState is what the Table has been told of a publication.
@@ -111,7 +109,7 @@ func (s *Session) Publish(name []byte, hopID uint64) error {
 	if len(s.publications) == 0 {
 		s.dateFirstStart()
 	}
-	p := &Publication{session: s, id: id, hopID: hopID, run: run, hasPredecessor: continuedID != 0, startedAt: r.clock.Now, position: len(s.publications)}
+	p := &Publication{session: s, id: id, hopID: hopID, run: run, startedAt: r.clock.Now, position: len(s.publications)}
 	s.publications, r.publications[id] = append(s.publications, p), p
 	r.peakCount = max(r.peakCount, len(r.publications))
 	if !s.isListed {

@@ -8,7 +8,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,8 +18,10 @@ import (
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
-// fleetFileName lists the admin addresses of this host's relays.
+// fleetFileName lists the admin addresses of this host's relays, or of all if the run has publicAddresses.
 const fleetFileName = "fleet.txt"
+
+const maxControlRequestBytes = 4 << 10
 
 // ControlRequest changes a running lab. It either finishes the run, or drains and restarts one relay.
 type ControlRequest struct {
@@ -32,6 +36,13 @@ type controlResponse struct {
 	Error string `json:"error,omitempty"`
 }
 
+func (r controlResponse) getError() error {
+	if r.Error != "" {
+		return errors.New(r.Error)
+	}
+	return nil
+}
+
 // SendControlRequest sends request to the run whose Options.ControlPath is path, and returns once it has been applied.
 func SendControlRequest(ctx context.Context, path string, request ControlRequest) error {
 	connection, err := new(net.Dialer).DialContext(ctx, "unix", path)
@@ -44,16 +55,17 @@ func SendControlRequest(ctx context.Context, path string, request ControlRequest
 	if err := errors.Join(json.NewEncoder(connection).Encode(request), json.NewDecoder(connection).Decode(&response)); err != nil {
 		return fmt.Errorf("the lab at %s did not answer: %w", path, err)
 	}
-	if response.Error != "" {
-		return errors.New(response.Error)
-	}
-	return nil
+	return response.getError()
 }
 
 func (r *run) writeFleetFile() error {
 	var content []byte
-	for _, index := range r.plan.localRelays {
-		content = fmt.Appendln(content, r.relays[index].spec.AdminAddress)
+	for index, local := range r.relays {
+		if local != nil {
+			content = fmt.Appendln(content, local.spec.AdminAddress)
+		} else if r.publicAddresses != nil {
+			content = fmt.Appendln(content, r.publicAddresses[index])
+		}
 	}
 	return os.WriteFile(filepath.Join(r.options.OutputDirectory, fleetFileName), content, 0o644)
 }
@@ -61,6 +73,11 @@ func (r *run) writeFleetFile() error {
 // serveControlRequests answers requests until ctx ends, and then closes listener.
 func (r *run) serveControlRequests(ctx context.Context, listener net.Listener, finishRun func()) error {
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	if r.cluster != nil {
+		r.cluster.handlers.HandleFunc("POST "+controlURLPath, func(writer http.ResponseWriter, request *http.Request) {
+			r.answerControlRequest(ctx, request.Body, writer, false, finishRun)
+		})
+	}
 	for {
 		connection, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -70,20 +87,28 @@ func (r *run) serveControlRequests(ctx context.Context, listener net.Listener, f
 		}
 		go func() {
 			defer connection.Close()
-			var request ControlRequest
-			var response controlResponse
-			err := json.NewDecoder(connection).Decode(&request)
-			if err == nil && request.IsFinish {
-				defer finishRun() // After the response, which the exit of the lab could otherwise overtake.
-			} else if err == nil {
-				err = r.deployRelay(ctx, request)
-			}
-			if err != nil {
-				response.Error = err.Error()
-			}
-			_ = json.NewEncoder(connection).Encode(response) // The deploy command may have been killed.
+			r.answerControlRequest(ctx, connection, connection, r.cluster != nil, finishRun)
 		}()
 	}
+}
+
+// answerControlRequest applies one request.
+func (r *run) answerControlRequest(ctx context.Context, input io.Reader, output io.Writer, mayForward bool, finishRun func()) {
+	var request ControlRequest
+	var response controlResponse
+	isLocal, err := true, json.NewDecoder(io.LimitReader(input, maxControlRequestBytes)).Decode(&request)
+	if err == nil && mayForward {
+		isLocal, err = r.forwardControlRequest(ctx, request)
+	}
+	if isLocal && request.IsFinish {
+		defer finishRun() // After the response, which the exit of the lab could otherwise overtake.
+	} else if isLocal && err == nil {
+		err = r.deployRelay(ctx, request)
+	}
+	if err != nil {
+		response.Error = err.Error()
+	}
+	_ = json.NewEncoder(output).Encode(response) // The deploy command may have been killed.
 }
 
 // deployment is a ControlRequest for a relay's goroutine.
@@ -99,7 +124,7 @@ func (r *run) deployRelay(ctx context.Context, request ControlRequest) error {
 	case err != nil:
 		return err
 	case index < 0 || r.relays[index] == nil:
-		return fmt.Errorf("this host of the lab has no relay %q", request.Relay)
+		return fmt.Errorf("the lab has no relay %q", request.Relay)
 	case request.Build == trace.OldBuild && r.options.OldLauncher == nil:
 		return fmt.Errorf("build %q needs a lab that runs with --old-binary", request.Build)
 	}

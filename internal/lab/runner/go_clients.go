@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"sync"
 
@@ -36,9 +37,9 @@ func validateGoPublishers(workload *trace.Trace) error {
 }
 
 // isSteeringDestination reports whether a draining peer may send its Go clients to relay, which then has no link to another region.
-// With several hosts none may, because a relay's client address is valid only on its own host.
+// With several hosts that needs publicAddresses.
 func (r *run) isSteeringDestination(relay int) bool {
-	return r.plan.Clients == trace.GoClients && r.cluster == nil && !slices.ContainsFunc(r.plan.Links, func(link trace.Link) bool {
+	return r.plan.Clients == trace.GoClients && (r.cluster == nil || r.publicAddresses != nil) && !slices.ContainsFunc(r.plan.Links, func(link trace.Link) bool {
 		return (link.A == relay || link.B == relay) && r.plan.Relays[link.A].Region != r.plan.Relays[link.B].Region
 	})
 }
@@ -119,7 +120,10 @@ func (p *goPublisher) recordMove(address string) {
 		return candidate != nil && candidate.spec.ClientAddress.String() == address
 	})
 	if destination < 0 {
-		p.home.run.cancel(fmt.Errorf("a publisher has moved to %s, which is no relay of this host", address))
+		destination = slices.IndexFunc(p.home.run.publicAddresses, func(candidate netip.AddrPort) bool { return candidate.String() == address })
+	}
+	if destination < 0 {
+		p.home.run.cancel(fmt.Errorf("a publisher has moved to %s, which is no relay of the run", address))
 		return
 	}
 	p.mutex.Lock()
@@ -149,6 +153,7 @@ func (h sessionLogHandler) Handle(_ context.Context, record slog.Record) error {
 
 // runGoViewer watches and views the broadcast of member with viewer, which may be nil, until ctx ends.
 // An end, a new publication ID and a return of Subscribe are each a restart if a frame of the same publisher follows.
+// After a restart it discards the frames that the package marks as repeated, so a wrong mark counts as a loss, and a missing one as a duplicate.
 func (r *run) runGoViewer(ctx context.Context, viewer *goclient.Client, member subscriber) {
 	if viewer == nil || r.subscribeLimiter.Wait(ctx) != nil {
 		return
@@ -163,13 +168,15 @@ func (r *run) runGoViewer(ctx context.Context, viewer *goclient.Client, member s
 	})
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, redialDelay) {
 		member.updateChecker((*sequenceChecker).beginSubscription)
-		var publicationID uint64
+		var publicationID, publicationCount uint64
 		_ = viewer.Subscribe(ctx, path, trackName, func(frame goclient.Frame) {
 			if frame.PublicationID != publicationID {
-				publicationID = frame.PublicationID
+				publicationID, publicationCount = frame.PublicationID, publicationCount+1
 				member.updateChecker((*sequenceChecker).recordInterruption)
 			}
-			member.recordFrame(frame.Payload, r.options.Frames)
+			if !frame.IsRepeated || publicationCount == 1 {
+				member.recordFrame(frame.Payload, r.options.Frames)
+			}
 		})
 	}
 }

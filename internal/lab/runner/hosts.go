@@ -53,9 +53,10 @@ type hostStatus struct {
 	BarrierTimes []time.Duration `json:"barrier_times_ns"`
 }
 
-// cluster synchronizes the hosts of one run. Each host only reads the others' status and results.
+// cluster synchronizes the hosts of one run. Each host reads the others' status and results, and passes on each ControlRequest.
 type cluster struct {
 	others   []netip.AddrPort
+	handlers *http.ServeMux
 	server   *http.Server
 	client   *http.Client
 	readings []clockReading // Of the other hosts, at the last barrier.
@@ -70,7 +71,7 @@ type cluster struct {
 func computeFingerprint(hostPlan *plan, options Options, authorityPEM []byte) string {
 	digest := sha256.New()
 	_ = trace.Write(digest, hostPlan.Trace) // A hash accepts every write.
-	fmt.Fprintln(digest, hostPlan.Events[len(hostPlan.Events)-1].Line, hostPlan.subscribeSample, hostPlan.hostByRelay, options.Seed, options.Hosts, options.Frames, string(authorityPEM))
+	fmt.Fprintln(digest, hostPlan.Events[len(hostPlan.Events)-1].Line, hostPlan.subscribeSample, hostPlan.hostByRelay, options.Seed, options.Hosts, options.Frames, options.ControlPath != "", string(authorityPEM))
 	return fmt.Sprintf("%x", digest.Sum(nil))
 }
 
@@ -81,11 +82,11 @@ func startCluster(hosts []netip.AddrPort, hostIndex int, fingerprint string) (*c
 	if err != nil {
 		return nil, fmt.Errorf("listen as host %d: %w", hostIndex, err)
 	}
-	handlers := http.NewServeMux()
-	handlers.HandleFunc("GET /{$}", c.serveStatus)
-	handlers.HandleFunc("GET /{name}", c.serveResult)
+	c.handlers = http.NewServeMux()
+	c.handlers.HandleFunc("GET /{$}", c.serveStatus)
+	c.handlers.HandleFunc("GET /{name}", c.serveResult)
 	c.resultsWritten = make(chan struct{})
-	c.server = &http.Server{Handler: handlers, ReadHeaderTimeout: 10 * time.Second}
+	c.server = &http.Server{Handler: c.handlers, ReadHeaderTimeout: 10 * time.Second}
 	go func() { _ = c.server.Serve(listener) }()
 	return c, nil
 }
@@ -171,7 +172,7 @@ func (c *cluster) waitForHost(ctx context.Context, host netip.AddrPort, barrier 
 		if err == nil {
 			if status.Fingerprint != c.status.Fingerprint {
 				wait.Sleep(ctx, startMargin) // Lets the other host find the difference too.
-				return clockReading{}, fmt.Errorf("host %s has another trace, CA, --hosts, --seed, --subscribe-sample or frame setting", host)
+				return clockReading{}, fmt.Errorf("host %s has another trace, CA, --hosts, --seed, --subscribe-sample, frame setting or use of --control", host)
 			}
 			if elapsed := getTime() - sendTime; elapsed < roundTrip {
 				roundTrip, offset = elapsed, status.Now-sendTime-elapsed/2

@@ -35,6 +35,9 @@ func convertProperties(properties trace.LinkProperties, isCut bool) netem.Proper
 func (r *run) configureLinks(n *network) ([]netem.Link, error) {
 	var links []netem.Link
 	portCounts := make([]int, len(r.options.Hosts))
+	for relay := range r.publicAddresses {
+		portCounts[r.plan.hostByRelay[relay]]++
+	}
 	for linkIndex, link := range r.plan.Links {
 		emulated := netem.Link{Properties: convertProperties(link.LinkProperties, false)}
 		for endIndex, relay := range []int{link.A, link.B} {

@@ -45,7 +45,7 @@ type Options struct {
 	// HasDedicatedPublishers gives each publisher its own connection, and DedicatedSubscriberShare that fraction of the subscribers.
 	HasDedicatedPublishers   bool
 	DedicatedSubscriberShare float64
-	// ControlPath, if set, is a Unix socket that accepts a ControlRequest from time 0.
+	// ControlPath, if set, is a Unix socket that accepts a ControlRequest from time 0. All hosts of a run must have one, or none.
 	ControlPath string
 	// RelayEnvironment holds further variables of the relays, as NAME=VALUE.
 	RelayEnvironment []string
@@ -88,8 +88,6 @@ func (o *Options) validateOptions(workload *trace.Trace) error {
 		return fmt.Errorf("--dedicated-subscribers is %v, expected 0 to 1", o.DedicatedSubscriberShare)
 	case o.HasDedicatedPublishers && workload.Clients == trace.GoClients:
 		return fmt.Errorf("--dedicated-publishers does not apply to clients %q", workload.Clients)
-	case o.ControlPath != "" && len(o.Hosts) > 1:
-		return errors.New("--control needs a run on one host")
 	case o.Frames.Bytes < MinFrameBytes || o.Frames.Bytes > maxFrameBytes:
 		return fmt.Errorf("--frame-bytes is %d, expected %d to %d", o.Frames.Bytes, MinFrameBytes, maxFrameBytes)
 	case o.Frames.Interval < time.Millisecond:

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -61,6 +62,8 @@ type run struct {
 	subscribeLimiter, dialLimiter *rate.Limiter
 	relays                        []*relay // Indexed like the trace's; nil for those of other hosts.
 	cpuLoad                       []*process
+	// publicAddresses is indexed likewise. It is nil unless a ControlRequest can come from another host.
+	publicAddresses []netip.AddrPort
 	// appliers holds the relays' event loops, and clients all their other goroutines.
 	appliers, clients sync.WaitGroup
 	// announcedBytes counts what the observers received since adjustParallelism last read it.
