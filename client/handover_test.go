@@ -67,3 +67,19 @@ func TestNameDoesNotReappearAsAnotherDeadPublicationAtTheNextRelay(t *testing.T)
 		assert.Empty(t, events.takeItems())
 	})
 }
+
+func TestPreviousSessionOutlastsANextOneThatFails(t *testing.T) {
+	runWithRelay(t, func(t *testing.T, relay *scriptedRelay) {
+		relay.startWatch("")
+		relay.acceptLeasedStream(time.Time{})
+		previous := *relay
+		relay.start()
+		previous.sendGoaway()
+		relay.acceptLeasedStream(time.Time{})
+		relay.restartAfter(sessionOverlap + time.Second)
+		require.NoError(t, previous.session.Context().Err())
+		relay.acceptLeasedStream(time.Time{})
+		advanceTime(sessionOverlap + time.Second)
+		require.Error(t, previous.session.Context().Err())
+	})
+}

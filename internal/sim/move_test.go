@@ -61,3 +61,10 @@ func TestPublishersThatMoveCauseNoRestart(t *testing.T) {
 		require.Empty(t, summary.failingSeeds, "%v", summary)
 	}
 }
+
+// In 200397 a winner returns after its standby and late in its lease. In the others its next relay fails before it leaves the previous one.
+func TestMovesThatOnceCausedARestart(t *testing.T) {
+	for _, seed := range []uint64{200397, 202731, 203531} {
+		require.Empty(t, Run(generateMoves(seed), Options{}).Violations, "seed %d", seed)
+	}
+}

@@ -23,24 +23,20 @@ func (a *Announcer) markMovedStandby(p, current *claims.Publication) bool {
 	return a.movedStandbys.Contains(p.Index)
 }
 
-// requestRestoredRank does nothing at a relay that has just started, where current may itself be the standby.
-func (a *Announcer) requestRestoredRank(current *claims.Publication) {
-	if current.IsRouted() && a.clock.Now-a.clock.StartedAt >= timing.Lease {
+// requestRestoredRank asks for a higher ID of current. A relay that has just started does not, since current may itself be the standby.
+// The timeout of standby runs only while current has a route, because its publisher has a whole lease to return.
+func (a *Announcer) requestRestoredRank(standby, current *claims.Publication) {
+	if !current.IsRouted() {
+		standby.RaiseGate(a.clock.Now)
+	} else if a.clock.Now-a.clock.StartedAt >= timing.Lease {
 		current.ReportOutranked()
 	}
 }
 
-// awaitRestoredRank makes a moved standby wait for the higher ID of current. The timeout runs while current has a route,
-// since its publisher has its whole lease to return.
-func (a *Announcer) awaitRestoredRank(ready, current *claims.Publication) (isWaiting bool) {
-	if !a.movedStandbys.Contains(ready.Index) {
-		return false
-	}
-	if !current.IsRouted() {
-		ready.RaiseGate(a.clock.Now)
-	}
+// awaitRestoredRank makes a moved standby wait for that ID.
+func (a *Announcer) awaitRestoredRank(ready *claims.Publication) (isWaiting bool) {
 	deadline := ready.GetGate() + timing.StandbyTimeout
-	if isWaiting = a.clock.Now < deadline; isWaiting {
+	if isWaiting = a.clock.Now < deadline && a.movedStandbys.Contains(ready.Index); isWaiting {
 		ready.AwaitTime(deadline)
 	}
 	return isWaiting

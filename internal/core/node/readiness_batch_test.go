@@ -11,9 +11,9 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
-// A peer binds each leased set at once, but delays its snapshot by a second, and sends none once the lease is over.
+// A peer binds each leased set at once, but sends its snapshot only to a child, and none once the lease is over.
 func TestTableIsCompleteWithoutASetWhoseLeaseEndsBeforeItsSnapshot(t *testing.T) {
-	for linkDelay := timing.FreshAge; linkDelay <= timing.Lease; linkDelay += timing.Tick {
+	for downtime := timing.FreshAge; downtime <= timing.Lease; downtime += nodetest.Step {
 		m := nodetest.NewMesh(t, 3)
 		exited, hub, restarted := m.Relays[0], m.Relays[1], m.Relays[2]
 		m.AddLink(0, 1, false)
@@ -25,11 +25,11 @@ func TestTableIsCompleteWithoutASetWhoseLeaseEndsBeforeItsSnapshot(t *testing.T)
 		exited.GetEndpoint(hub).Disconnect()
 		exited.Restart() // Its origin stays reachable.
 		m.AddLink(0, 1, false)
-		m.AdvanceTime(linkDelay)
+		m.AdvanceTime(downtime)
 		restarted.Restart()
-		m.AddLink(2, 1, false)
+		m.AddLink(2, 1, false).SetDelay(100 * time.Millisecond)
 		m.AdvanceTime(timing.Lease + time.Second)
 		require.NotNil(t, restarted.FindAnnounced("live"))
-		require.True(t, restarted.HasTable(), "linkDelay is %v", linkDelay)
+		require.True(t, restarted.HasTable(), "downtime is %v", downtime)
 	}
 }

@@ -64,7 +64,7 @@ func (r *run) writeFleetFile() error {
 		if local != nil {
 			content = fmt.Appendln(content, local.spec.AdminAddress)
 		} else if r.publicAddresses != nil {
-			content = fmt.Appendln(content, r.publicAddresses[index])
+			content = fmt.Appendln(content, incrementPort(r.publicAddresses[index]))
 		}
 	}
 	return os.WriteFile(filepath.Join(r.options.OutputDirectory, fleetFileName), content, 0o644)

@@ -17,17 +17,21 @@ import (
 
 const controlURLPath = "/control"
 
-// assignPublicAddresses gives each relay a port on its host's address, for UDP and TCP, if a rollout and its clients cross hosts.
-// These ports precede those of the links.
+// assignPublicAddresses gives each relay a client port on its host's address, if a rollout and its clients cross hosts.
+// The admin port follows it, and all of these precede the ports of the links.
 func (r *run) assignPublicAddresses() {
 	if len(r.options.Hosts) < 2 || r.options.ControlPath == "" {
 		return
 	}
 	lastAddresses := slices.Clone(r.options.Hosts)
 	for _, host := range r.plan.hostByRelay {
-		lastAddresses[host] = netip.AddrPortFrom(lastAddresses[host].Addr(), lastAddresses[host].Port()+1)
-		r.publicAddresses = append(r.publicAddresses, lastAddresses[host])
+		clientAddress := incrementPort(lastAddresses[host])
+		r.publicAddresses, lastAddresses[host] = append(r.publicAddresses, clientAddress), incrementPort(clientAddress)
 	}
+}
+
+func incrementPort(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr(), address.Port()+1)
 }
 
 // forwardControlRequest sends request to the other hosts that it concerns, and reports whether it also concerns this one.

@@ -36,7 +36,7 @@ func (r *run) configureLinks(n *network) ([]netem.Link, error) {
 	var links []netem.Link
 	portCounts := make([]int, len(r.options.Hosts))
 	for relay := range r.publicAddresses {
-		portCounts[r.plan.hostByRelay[relay]]++
+		portCounts[r.plan.hostByRelay[relay]] += 2
 	}
 	for linkIndex, link := range r.plan.Links {
 		emulated := netem.Link{Properties: convertProperties(link.LinkProperties, false)}
