@@ -33,11 +33,13 @@ func (s *Session) CheckSubscribeGrant(ctx context.Context, name string) error {
 
 // ConfirmLiveness reports whether the relay answers a ping before ctx is done or the session ends.
 func (s *Session) ConfirmLiveness(ctx context.Context) bool {
-	if client, isClient := s.transport.(transport.ClientSession); isClient {
-		_, err := client.Ping(ctx)
-		return err == nil
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.Context(), cancel)()
+	if client, isClient := s.transport.(transport.ClientSession); isClient && ctx.Err() == nil {
+		_ = client.GetPinger().WaitForRoundTrips(ctx, 1) // It fails only if ctx is done.
 	}
-	return s.Context().Err() == nil
+	return ctx.Err() == nil && s.Context().Err() == nil
 }
 
 // GetFirstRefusal returns the first announcement that the relay has reported as refused, if there is one.

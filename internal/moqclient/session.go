@@ -118,9 +118,7 @@ func (s *Session) stopNewPublications() <-chan struct{} {
 	ctx, cancel := context.WithDeadline(s.Context(), s.publisher.lastStartTime.Add(startDeliveryTimeout))
 	go func() {
 		defer cancel()
-		if client, isClient := s.transport.(transport.ClientSession); isClient && ctx.Err() == nil {
-			_ = client.GetPinger().WaitForRoundTrips(ctx, 1) // It fails only if ctx is done.
-		}
+		s.ConfirmLiveness(ctx)
 	}()
 	return ctx.Done()
 }
