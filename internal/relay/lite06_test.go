@@ -28,7 +28,7 @@ func (r *testRelay) connectLite06(hopID uint64) *liteClient {
 }
 
 // startRemoteTrack returns a viewer two links from the publisher of live/a, whose next group is 100.
-func startRemoteTrack(t *testing.T) (*liteClient, *numberedTrack) {
+func startRemoteTrack(t *testing.T) *liteClient {
 	relays, track, o := versionMixes["alternating"].startRelays(t, "a", "b", "c"), &numberedTrack{}, newObserver(t)
 	linkPath(t, relays...)
 	track.frameCount.Store(100 * numberedFramesPerGroup)
@@ -36,7 +36,7 @@ func startRemoteTrack(t *testing.T) (*liteClient, *numberedTrack) {
 	viewer := relays[2].connectLite06(6)
 	viewer.watchPrefix("live", o)
 	o.waitForEvents("a", active)
-	return viewer, track
+	return viewer
 }
 
 // describeFrames returns PAYLOAD@TIMESTAMP for each frame, and then how the stream has ended.
@@ -47,7 +47,7 @@ func (c *liteClient) describeFrames(stream io.Reader) (description string) {
 
 func TestFetchReturnsExactlyTheRequestedFrames(t *testing.T) {
 	t.Parallel()
-	viewer, _ := startRemoteTrack(t)
+	viewer := startRemoteTrack(t)
 	info, err := viewer.queryTrack("live/a", numberedTrackName)
 	require.NoError(t, err)
 	assert.Equal(t, v1.TrackInfo{Priority: 7, MaxAgeMilliseconds: 30_000, Timescale: numberedTimescale}, info)
@@ -70,7 +70,7 @@ func TestFetchReturnsExactlyTheRequestedFrames(t *testing.T) {
 
 func TestSubscriptionStartsAndEndsWithinGroups(t *testing.T) {
 	t.Parallel()
-	viewer, _ := startRemoteTrack(t)
+	viewer := startRemoteTrack(t)
 	var mutex sync.Mutex
 	groups := map[v1.Group]string{}
 	options := v1.Options{MaxLatencyMilliseconds: 5000, StartGroup: 98 + 1, StartFrame: 2, EndGroup: 100 + 1, EndFrame: 1}

@@ -165,7 +165,8 @@ func (c *liteClient) watchPrefix(prefix string, o *observer) {
 	go func() {
 		ids := announceid.Decoder{Version: c.version}
 		var message v1.Announce
-		reader, consumedBytes := v1.NewBatchReader(stream, 64<<10), 0
+		var consumedBytes int
+		reader := v1.NewBatchReader(stream, 64<<10)
 		for data, err := reader.ReadBatch(0); err == nil; data, err = reader.ReadBatch(consumedBytes) {
 			for consumedBytes = 0; ; {
 				change, byteCount, err := ids.ParseMessage(data[consumedBytes:], &message)

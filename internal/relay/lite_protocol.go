@@ -54,11 +54,12 @@ func (p *liteProtocol) attachMediaLocked() {
 // openPublisherLocked starts to accept groups. Without records only a publisher sends any.
 func (p *liteProtocol) openPublisherLocked() (confirmer publisher.Client, hasEcho bool) {
 	sender := &requestSender{client: p.client}
-	if p.usesRecords() {
+	switch {
+	case p.usesRecords():
 		sender.echoStream = p.announcements.stream
-	} else if p.hasSetup == nil {
+	case p.hasSetup == nil:
 		p.startGroupInput()
-	} else {
+	default:
 		go func() {
 			<-p.hasSetup // SETUP has a unidirectional stream too.
 			if p.startGroupInput(); p.conn != nil {

@@ -194,12 +194,12 @@ func (m *versionMesh) checkCleanEnd(t *testing.T) {
 func TestEachPairOfVersions(t *testing.T) {
 	runCases(t, map[string]func(*versionMesh, *testing.T){
 		"clean end": (*versionMesh).checkCleanEnd,
-		"killed transit relay": func(m *versionMesh, t *testing.T) { //nolint:revive // The first case is a method.
+		"killed transit relay": func(m *versionMesh, t *testing.T) {
 			m.transits[m.edge.getRoute("live/"+transport.ProtocolV1).Selected.Peer].killRelay()
 			m.waitForFurtherFrames(t)
 			m.checkCleanEnd(t)
 		},
-		"killed publisher": func(m *versionMesh, t *testing.T) { //nolint:revive // Likewise.
+		"killed publisher": func(m *versionMesh, t *testing.T) {
 			for _, kill := range m.kill {
 				kill()
 			}

@@ -32,10 +32,10 @@ func (r *testRelay) queryTrack() *testStream {
 	return stream
 }
 
-// acceptSubscription answers for a publisher of moq-lite-06, and returns its subscribe stream.
-func (r *testRelay) acceptSubscription(firstGroup uint64) *testStream {
+// acceptSubscription answers for a publisher of moq-lite-06 whose first group is 4, and returns its subscribe stream.
+func (r *testRelay) acceptSubscription() *testStream {
 	r.findRequest(v1.StreamTrack).addInput(v1.Lite06.AppendTrackInfo(nil, testInfo), io.EOF)
-	stream := r.findRequest(v1.StreamSubscribe).addInput(v1.Lite06.AppendSubscribeOK(nil, v1.Options{StartGroup: firstGroup + 1}), nil)
+	stream := r.findRequest(v1.StreamSubscribe).addInput(v1.Lite06.AppendSubscribeOK(nil, v1.Options{StartGroup: 4 + 1}), nil)
 	r.advanceTime(0)
 	return stream
 }
@@ -63,7 +63,7 @@ func TestSubscriptionContinuesFromItsTrackRequest(t *testing.T) {
 	for delay, expected := range map[time.Duration][]uint64{time.Second: {4, 5, 6}, gapTimeout: {6}} {
 		r := newTestRelay(v1.Lite06, v1.Lite06)
 		query := r.queryTrack()
-		r.acceptSubscription(4)
+		r.acceptSubscription()
 		require.Equal(t, v1.Lite06.AppendTrackInfo(nil, testInfo), query.output)
 		r.publishGroups(4, 5, 6)
 		r.advanceTime(delay)
@@ -89,14 +89,14 @@ func TestPublisherIsAskedForNoHistoryAndThenToSkipNothing(t *testing.T) {
 	r := newTestRelay(v1.Lite06, v1.Lite06)
 	r.subscribeViewer(v1.Options{})
 	expected := v1.Lite06.AppendSubscribe([]byte{v1.StreamSubscribe}, v1.Subscribe{Broadcast: "a", Track: "video", Options: v1.Options{MaxLatencyMilliseconds: 500}})
-	require.Equal(t, v1.Lite06.AppendSubscribeUpdate(expected, v1.Options{MaxLatencyMilliseconds: 15_000, StartGroup: 4 + 1}), r.acceptSubscription(4).output)
+	require.Equal(t, v1.Lite06.AppendSubscribeUpdate(expected, v1.Options{MaxLatencyMilliseconds: 15_000, StartGroup: 4 + 1}), r.acceptSubscription().output)
 }
 
 func TestMaximumAgeOfZeroStartsAtTheNewestGroup(t *testing.T) {
 	for maxAge, expected := range map[uint64][]uint64{0: {6}, 1000: {5, 6}} {
 		r := newTestRelay(v1.Lite06, v1.Lite06)
 		r.queryTrack()
-		r.acceptSubscription(4)
+		r.acceptSubscription()
 		r.publishGroups(4, 5, 6)
 		r.subscribeViewer(v1.Options{StartGroup: 5 + 1, MaxLatencyMilliseconds: maxAge})
 		require.Equal(t, expected, r.listSentGroups(t))
@@ -111,7 +111,7 @@ func TestViewerIsToldOfEachGroupUpToTheEnd(t *testing.T) {
 		9: {output: v1.Lite06.AppendSubscribeDrop(responses, v1.SubscribeDrop{FirstGroup: 8, LastGroup: 8}), outputEnd: fmt.Sprint(transport.CodeReaderTooSlow)},
 	} {
 		r := newTestRelay(v1.Lite06, v1.Lite06)
-		actual, upstream := r.subscribeViewer(v1.Options{}), r.acceptSubscription(4)
+		actual, upstream := r.subscribeViewer(v1.Options{}), r.acceptSubscription()
 		r.publishGroups(4, 7)
 		r.advanceTime(2 * gapTimeout)
 		upstream.addInput(v1.AppendSubscribeEnd(nil, endGroup), io.EOF)
@@ -124,7 +124,7 @@ func TestViewerIsToldOfEachGroupUpToTheEnd(t *testing.T) {
 func TestEvictedGroupIsFetchedFromThePublisher(t *testing.T) {
 	r := newTestRelay(v1.Lite06, v1.Lite06)
 	r.subscribeViewer(v1.Options{})
-	r.acceptSubscription(4)
+	r.acceptSubscription()
 	r.publishGroups(4, 5)
 	r.advanceTime(media.Retention + 5*time.Second)
 	request, answer, frames := v1.Fetch{TrackRequest: testTrack, Sequence: 4}, r.newStream(), []byte{8, 0}
@@ -142,7 +142,7 @@ func TestFetchOfAGroupThatIsCutIsReset(t *testing.T) {
 	answer := r.newStream()
 	r.viewer.HandleFetch(answer, v1.Fetch{TrackRequest: testTrack, Sequence: 2})
 	r.advanceTime(0)
-	r.acceptSubscription(4)
+	r.acceptSubscription()
 	upstream := r.findRequest(v1.StreamFetch).addInput([]byte{4, 0}, nil)
 	r.advanceTime(0)
 	upstream.addInput(nil, &transport.Error{Code: transport.CodeExternalNotFound})

@@ -102,11 +102,12 @@ func (a *dialAdmitter) admitDial(dial quicloop.IncomingDial) quicloop.Admission 
 func (l *Listener) authenticateConnection(conn *quicloop.ClientConn, finishHandshake func()) {
 	session := &Session{Transport: conn, Conn: conn, IsWebTransport: conn.GetProtocol() == webtransport.ALPN}
 	var grant auth.Grant
-	if session.IsWebTransport {
+	switch {
+	case session.IsWebTransport:
 		grant, session.Quota = l.waitForWebTransport(conn)
-	} else if transport.HasSetup(conn.GetProtocol()) {
+	case transport.HasSetup(conn.GetProtocol()):
 		grant, session.Quota = l.waitForSetup(session)
-	} else {
+	default:
 		grant, session.Quota = l.admitCertificate(conn, conn.TakeCertificates())
 	}
 	if finishHandshake(); session.Quota == nil {
