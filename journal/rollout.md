@@ -33,3 +33,8 @@ One each, with `scripts/lab-rollout`, on two tiers, from 7e914c8 to 7b3ce789 or 
 - One `name_reappearance` was traced. The restart of a move from 7e914c8 reached the observer 22 ms after the publisher had ended the name, and the real end 57 ms later. The checker excuses 10 ms.
 - In 6 of 12 batches of the third run, a few new relays stayed `synchronizing` for about 20 s or more instead of 3 s. An unverified guess: they await names of an origin that restarted in the same batch.
 - In the first run's rollback, 4 of 9 batches took 12 s, which matches the synchronization timeout of 7e914c8.
+
+## The question for several hosts
+
+Does a rollout of 600 relays with the default batches cause a restart or a violation if each relay has the CPU time that it asks for?
+One host of 32 cores cannot tell: a batch of 137 edges needs about 100 core-seconds within a lease, and the steady mesh leaves about 10 cores.

@@ -52,6 +52,22 @@ func TestViewerRejectsEveryWrongFrame(t *testing.T) {
 	assert.ErrorContains(t, v.recordFrame(3, append(encodeFrame(3, 2)[:labFormat.frameBytes-1], 1)), "damaged")
 }
 
+func TestOnlyFramesThatWereScheduledInTheWindowCountAsReceived(t *testing.T) {
+	source := &mediaSource{mediaFormat: labFormat, payload: make([]byte, labFormat.frameBytes)}
+	window := &frameWindow{startTime: 2, endTime: 6}
+	source.window.Store(window)
+	v := &viewer{source: source, receivedByTrack: map[uint64]*big.Int{0: new(big.Int)}}
+	for sequence, expectedCount := range map[int]int{1: 0, 2: 1, 5: 1, 3: 1, 6: 0} { // The frame of time 4 is missing.
+		frame, previousCount := make([]byte, labFormat.frameBytes), window.countSamples()
+		binary.BigEndian.PutUint64(frame, uint64(sequence))
+		binary.BigEndian.PutUint32(frame[12:], uint32(sequence))
+		require.NoError(t, v.recordFrame(0, frame))
+		assert.Equal(t, expectedCount, window.countSamples()-previousCount, "frame of time %d", sequence)
+	}
+	assert.Less(t, window.getP99Milliseconds(3), math.Inf(1))
+	assert.Equal(t, math.Inf(1), window.getP99Milliseconds(4))
+}
+
 func TestMissingSamplesHaveInfiniteLatency(t *testing.T) {
 	latencies := new(histogram)
 	for range 99 {

@@ -70,6 +70,19 @@ func (r *rehearsal) runSection(heading string) string {
 	return r.shell.GetLog()[offset:]
 }
 
+// requireBinary checks the executable of each relay's process, since both builds can report the same version.
+func (r *rehearsal) requireBinary(binary string) {
+	expected, err := os.Stat(filepath.Join(r.directory, binary))
+	require.NoError(r.t, err)
+	for number := 1; number <= rehearsalRelayCount; number++ {
+		processID, err := os.ReadFile(filepath.Join(r.directory, fmt.Sprintf("r%d.pid", number)))
+		require.NoError(r.t, err)
+		actual, err := os.Stat(filepath.Join("/proc", strings.TrimSpace(string(processID)), "exe"))
+		require.NoError(r.t, err)
+		assert.True(r.t, os.SameFile(expected, actual), "r%d does not run %s", number, binary)
+	}
+}
+
 // listRelays returns the address and certificate of each relay, in upgrade order from firstIndex, which counts from 0.
 func (r *rehearsal) listRelays(firstIndex int) (addresses []string, certificates []*x509.Certificate) {
 	for offset := range rehearsalRelayCount {
@@ -170,14 +183,22 @@ func TestViewersStayOnAirThroughTheRunbook(t *testing.T) {
 	}
 
 	for _, phase := range []struct {
-		name, protocols string
-		headings        []string
-	}{{"upgrade", `4 with \S+ v2`, []string{"2.", "3."}}, {"rollback", `2 with \S+ v1, 2 with \S+ v2`, []string{"4."}}} {
+		name, binary, protocols, links string
+		headings                       []string
+	}{
+		{"upgrade", "relaymesh-new", `4 with \S+ v2`, "4 v2", []string{"2.", "3."}},
+		{"rollback", "relaymesh-old", `2 with \S+ v1, 2 with \S+ v2`, "3 v1, 1 v2", []string{"4."}},
+	} {
 		startTime, output := time.Now(), ""
 		for _, heading := range phase.headings {
 			output += r.runSection(heading)
 		}
 		assert.Regexp(t, "4 relays replaced, 0 remaining; the fleet has 4 relays: "+phase.protocols+"\n", output)
+		r.requireBinary(phase.binary)
+		waitUntil(t, func(c *assert.CollectT) { // A link can be suspended while the host stalls.
+			report, _ := exec.Command(binaryPath, "mesh", "--fleet", filepath.Join(r.directory, "fleet.txt")).CombinedOutput()
+			assert.Regexp(c, `links +`+phase.links+`\n(?s:.*)verdict +safe\n`, string(report))
+		})
 		for _, p := range playbacks {
 			freeze := p.measureFreeze(t, startTime)
 			t.Logf("%s: longest freeze %4d ms: %s", phase.name, freeze.Milliseconds(), p.description)

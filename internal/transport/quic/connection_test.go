@@ -170,7 +170,7 @@ func TestGapsOfAStreamAreLimited(t *testing.T) {
 		p.injectFrames(appendVarints(nil, frameStream|streamOffsetBit|streamLengthBit, 0, offset, 1, 0))
 	}
 	require.NoError(t, p.listener.GetError())
-	require.LessOrEqual(t, len(p.listener.AcceptStream(Bidirectional).input.fragments), minFragmentCount+10_000/bytesPerFragment+1)
+	require.LessOrEqual(t, len(p.listener.AcceptStream(Bidirectional).input.fragments), 165)
 }
 
 func TestSteadyTrafficAllocatesNothing(t *testing.T) {

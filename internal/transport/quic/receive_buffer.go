@@ -7,9 +7,10 @@ import (
 
 // A buffer holds minFragmentCount fragments, and one more for each bytesPerFragment that flow control has charged for.
 const (
-	// minFragmentCount holds a ClientHello that a browser has split and shuffled.
-	minFragmentCount = 64
-	bytesPerFragment = 64
+	minFragmentCount = 8
+	// handshakeFragmentCount replaces that for a TLS encryption level. It holds a ClientHello that a browser has split and shuffled.
+	handshakeFragmentCount = 64
+	bytesPerFragment       = 64
 	// maxFragmentCount bounds the time of an insertion.
 	maxFragmentCount = 2048
 )
@@ -32,8 +33,17 @@ func (f *fragment) getEnd() int64 { return f.offset + int64(len(f.data)) }
 
 // insertData returns errPacketRefused if data would add a fragment beyond the limit. The caller bounds offset.
 func (b *receiveBuffer) insertData(offset int64, data []byte) error {
+	maxCount := int64(maxFragmentCount)
+	if count := len(b.fragments); count > 0 {
+		maxCount = min(maxCount, minFragmentCount+(b.fragments[count-1].getEnd()-b.readOffset)/bytesPerFragment)
+	}
+	return b.insertWithLimit(offset, data, int(maxCount))
+}
+
+// insertWithLimit is insertData for a limit of maxCount fragments.
+func (b *receiveBuffer) insertWithLimit(offset int64, data []byte, maxCount int) error {
 	if offset > b.contiguousOffset {
-		return b.insertFragment(offset, data)
+		return b.insertFragment(offset, data, maxCount)
 	}
 	b.extendQueue(offset, data)
 	remaining := b.fragments
@@ -57,8 +67,8 @@ func (b *receiveBuffer) extendQueue(offset int64, data []byte) {
 	}
 }
 
-func (b *receiveBuffer) insertFragment(offset int64, data []byte) error {
-	if count := int64(len(b.fragments)); count > 0 && count >= min(minFragmentCount+(b.fragments[count-1].getEnd()-b.readOffset)/bytesPerFragment, maxFragmentCount) {
+func (b *receiveBuffer) insertFragment(offset int64, data []byte, maxCount int) error {
+	if len(b.fragments) >= maxCount {
 		return errPacketRefused
 	}
 	index, _ := slices.BinarySearchFunc(b.fragments, offset, func(f fragment, offset int64) int { return cmp.Compare(f.getEnd(), offset) })
