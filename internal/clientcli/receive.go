@@ -1,6 +1,7 @@
 package clientcli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -67,10 +68,12 @@ func (f SubscribeFlags) Subscribe(ctx context.Context, mesh *client.Client, name
 	if f.JSON {
 		logger = slog.New(slog.NewJSONHandler(diagnostics, nil))
 	}
-	err := f.printLines(ctx, output, func(ctx context.Context, printLine linePrinter) error {
+	lines := newBurstWriter(output)
+	err := f.printLines(ctx, lines, func(ctx context.Context, printLine linePrinter) error {
 		options := client.SubscribeOptions{
 			RequiresVerification: f.RequireVerified,
 			OnReport: func(report client.Report) {
+				_ = lines.finishBurst() // The last call returns the error.
 				logger.Info("the track of a publisher has ended",
 					"result", report.Result.String(), "skipped_frames", report.HasSkipped, "publication_id", report.PublicationID)
 			},
@@ -83,23 +86,30 @@ func (f SubscribeFlags) Subscribe(ctx context.Context, mesh *client.Client, name
 			if frame.MayBeRepeated {
 				warnOfRepeats()
 			}
-			record := frameRecord{
-				Time: time.Now(), PublicationID: frame.PublicationID, Group: frame.Group, Index: frame.Index, MayBeRepeated: frame.MayBeRepeated,
-			}
-			text := string(frame.Payload)
-			if utf8.ValidString(text) {
-				record.Text = &text
+			if text := string(frame.Payload); f.JSON {
+				printLine(describeFrame(frame, text), "")
 			} else {
-				record.Base64 = frame.Payload
+				printLine(nil, quoteUnprintable(text))
 			}
-			printLine(record, quoteUnprintable(text))
 		})
-		return err
+		return cmp.Or(lines.finishBurst(), err)
 	})
 	if errors.Is(err, client.ErrTrackNotFound) {
 		return fmt.Errorf("broadcast %q has no track %q", name, trackName)
 	}
 	return err
+}
+
+func describeFrame(frame client.Frame, text string) frameRecord {
+	record := frameRecord{
+		Time: time.Now(), PublicationID: frame.PublicationID, Group: frame.Group, Index: frame.Index, MayBeRepeated: frame.MayBeRepeated,
+	}
+	if utf8.ValidString(text) {
+		record.Text = &text
+	} else {
+		record.Base64 = frame.Payload
+	}
+	return record
 }
 
 // linePrinter prints record with --json, and text without.
