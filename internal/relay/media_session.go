@@ -96,7 +96,10 @@ func (s *mediaSession) configureAdapter(c *client, config *lite.Config) {
 	}
 	config.OnShed = func(track media.Track) { h.recordRefusal(refusalShed, track) }
 	config.OnStreamLimit = func(track media.Track) { h.recordRefusal(refusalUpstreamLimit, track) }
-	config.OnObject = func() { h.counts.receivedFrameCount++ }
+	config.OnObject = func() {
+		h.counts.receivedFrameCount++
+		h.loop.AddInputCost(1)
+	}
 	config.Directory, config.RestartRun, config.OnOversizedFrame = h.router, h.router.restartRun, h.logOversizedFrame
 }
 

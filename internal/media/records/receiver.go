@@ -50,6 +50,7 @@ func (r *receiver) readFrame(data []byte) (byteCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	r.protocol.session.GetLoop().AddInputCost(1)
 	if gate := r.protocol.config.Gate; gate != nil && record.Kind == media.RecordObject {
 		gate.HandleObject()
 	}
