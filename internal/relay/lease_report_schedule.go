@@ -15,6 +15,8 @@ const (
 	reportInterval = 500 * time.Millisecond
 	// reportAlignment lets the reports of many sessions share one wake-up of the scheduler.
 	reportAlignment = 50 * time.Millisecond
+	// maxTickReportCount sessions of a loop report at the ticks, which need no further wake-up. More would make long bursts.
+	maxTickReportCount = 256
 	// maxQueuedReportBytes of one stream are followed by a report that waits until all of them have been sent.
 	maxQueuedReportBytes = 1024
 	// minSaturatingStreams, per core, take a notable part of it for their reports.
@@ -57,7 +59,11 @@ type dueReport struct {
 // scheduleReportsLocked is repeated while the session has leased streams. It runs on the client's loop.
 func (c *client) scheduleReportsLocked() {
 	if c.reports.isRunning = len(c.reports.writers) > 0; c.reports.isRunning {
-		c.loop.reports.pushItems(dueReport{c, (c.relay.node.Table.GetTime() + reportInterval).Truncate(reportAlignment)})
+		alignment := reportAlignment
+		if c.loop.reports.countItems() < maxTickReportCount {
+			alignment = timing.Tick
+		}
+		c.loop.reports.pushItems(dueReport{c, (c.relay.node.Table.GetTime() + reportInterval).Truncate(alignment)})
 	}
 }
 

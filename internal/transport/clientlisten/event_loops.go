@@ -42,7 +42,7 @@ func (l *Listener) startEndpoints(udpConn *net.UDPConn) error {
 			l.endpoints = append(l.endpoints, endpoint)
 		}
 	}
-	if err = errors.Join(err, separateShards(sockets)); err != nil {
+	if err != nil {
 		return errors.Join(err, quicloop.AbortEndpoints(l.endpoints))
 	}
 	return nil

@@ -38,17 +38,6 @@ func bindShards(first *net.UDPConn, count int) (sockets []*net.UDPConn, err erro
 	return sockets, err
 }
 
-// separateShards turns off receive offload, which would give one shard the packets of several sessions that share a client's socket.
-func separateShards(sockets []*net.UDPConn) (err error) {
-	if len(sockets) == 1 {
-		return nil
-	}
-	for _, socket := range sockets {
-		err = errors.Join(err, configureSocket(socket, func(descriptor int) error { return unix.SetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_GRO, 0) }))
-	}
-	return err
-}
-
 // attachShardSelector makes the kernel select the socket by the first byte of a packet's destination connection ID.
 // A session therefore keeps its shard when its address changes.
 func attachShardSelector(descriptor, count int) error {

@@ -8,5 +8,3 @@ import "net"
 const maxShardCount = 1
 
 func bindShards(first *net.UDPConn, _ int) ([]*net.UDPConn, error) { return []*net.UDPConn{first}, nil }
-
-func separateShards([]*net.UDPConn) error { return nil }

@@ -109,10 +109,17 @@ func newPacketKeys(secret trafficSecret) packetKeys {
 	return keys
 }
 
+func extractInitialSecret(destinationID []byte) trafficSecret {
+	return trafficSecret{tls.TLS_AES_128_GCM_SHA256, requireValue(hkdf.Extract(sha256.New, destinationID, []byte(initialSalt)))}
+}
+
+func (s trafficSecret) deriveSideKeys(side string) packetKeys {
+	return newPacketKeys(trafficSecret{s.suite, s.expandLabel(side+" in", sha256.Size)})
+}
+
 func deriveInitialKeys(destinationID []byte) (client, server packetKeys) {
-	initial := trafficSecret{tls.TLS_AES_128_GCM_SHA256, requireValue(hkdf.Extract(sha256.New, destinationID, []byte(initialSalt)))}
-	return newPacketKeys(trafficSecret{initial.suite, initial.expandLabel("client in", sha256.Size)}),
-		newPacketKeys(trafficSecret{initial.suite, initial.expandLabel("server in", sha256.Size)})
+	initial := extractInitialSecret(destinationID)
+	return initial.deriveSideKeys("client"), initial.deriveSideKeys("server")
 }
 
 // maskFirstByte computes the mask of packet, and applies it to the first byte.

@@ -21,6 +21,9 @@ func (c *Connection) SendPing() { c.needsPing, c.isPinged = true, true }
 // GetAcknowledgedSendTime returns when the newest packet that the peer has acknowledged was sent. The peer was alive after that.
 func (c *Connection) GetAcknowledgedSendTime() time.Duration { return c.recovery.acknowledgedSendTime }
 
+// CountReceivedPackets is that field of GetStatistics, without the cache misses for the others.
+func (c *Connection) CountReceivedPackets() uint64 { return c.statistics.PacketsReceived }
+
 // GetRoundTrips returns the estimates for the current path.
 func (c *Connection) GetRoundTrips() congestion.RoundTrips { return c.recovery.roundTrips }
 

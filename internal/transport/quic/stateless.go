@@ -52,7 +52,7 @@ func (c *Connection) HandleStatelessReset(datagram []byte) bool {
 // CONNECTION_REFUSED and reason. It is shorter than the datagram of header.
 func AppendRefusal(output []byte, header *Header, reason string) []byte {
 	level := handshakeLevel{packetType: packetInitial}
-	_, keys := deriveInitialKeys(header.DestinationID)
+	keys := extractInitialSecret(header.DestinationID).deriveSideKeys("server")
 	payload := (&closure{sentError: &TransportError{Code: codeConnectionRefused, Reason: reason}}).appendCloseFrame(nil, true)
 	packet := level.appendHeader(nil, &Header{DestinationID: header.SourceID, SourceID: header.DestinationID}, len(payload))
 	return append(output, keys.sealPacket(packet, payload, 0)...)

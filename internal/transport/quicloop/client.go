@@ -78,7 +78,7 @@ func (c *Conn) getMeasurement() liveness.Measurement {
 	defer c.lockLoop().unlockLoop(nil)
 	roundTrips, sendTime := c.connection.GetRoundTrips(), c.connection.GetAcknowledgedSendTime()
 	return liveness.Measurement{
-		InputCount: c.connection.GetStatistics().PacketsReceived, Delivery: c.connection.GetDelivery(),
+		InputCount: c.connection.CountReceivedPackets(), Delivery: c.connection.GetDelivery(),
 		SampleID: int64(sendTime), SampleSendTime: c.loop.startTime.Add(sendTime),
 		LatestRoundTrip: roundTrips.Latest, ExpectedRoundTrip: roundTrips.Smoothed + 2*roundTrips.Variation,
 	}

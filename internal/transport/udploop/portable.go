@@ -71,6 +71,8 @@ func (s *portableSocket) Receive() (messages []Message, hasMore bool) {
 }
 
 func (*portableSocket) SeparateRoutineInput(uint32) bool { return false }
+func (*portableSocket) EnableMuting() bool               { return false }
+func (*portableSocket) SetMuted(bool)                    {}
 
 func (s *portableSocket) Send(messages []Message) {
 	for _, message := range messages {

@@ -48,6 +48,10 @@ type Socket interface {
 	// SeparateRoutineInput must precede Run. If it returns true, a datagram whose first two bits are 0 and whose length is a multiple
 	// of lengthUnit causes no call of iterate. Receive returns it in the next iteration, before the others.
 	SeparateRoutineInput(lengthUnit uint32) bool
+	// EnableMuting must precede Run, and excludes SeparateRoutineInput. It reports whether SetMuted may be called.
+	EnableMuting() bool
+	// SetMuted sets whether datagrams arrive without a call of iterate. Those that are waiting cause one when that ends.
+	SetMuted(isMuted bool)
 	// Send treats every error as the loss of the affected datagrams.
 	Send(messages []Message)
 	// Interrupt never blocks.
