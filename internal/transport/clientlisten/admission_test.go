@@ -155,10 +155,10 @@ func TestOriginIsRestrictedOnlyUnderDev(t *testing.T) {
 	}
 }
 
-func TestWebSocketNegotiatesOnlyMoqLite04(t *testing.T) {
+func TestWebSocketNegotiatesOnlyASupportedVersion(t *testing.T) {
 	f := newFixture(t, nil)
 	for _, expected := range qmux.Subprotocols {
-		conn, _, err := f.dialWebSocket("/", []string{"qmux-02.moq-lite-05", expected, "qmux-01.moq-lite-03", "webtransport"}, nil)
+		conn, _, err := f.dialWebSocket("/", []string{"qmux-02.moq-lite-99", expected, "qmux-01.moq-lite-03", "webtransport"}, nil)
 		require.NoError(t, err)
 		assert.Equal(t, expected, conn.Subprotocol())
 		conn.Close(websocket.StatusNormalClosure, "")
