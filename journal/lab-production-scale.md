@@ -45,3 +45,8 @@ the model above needs about 50 cores for the steady load alone. The first run us
 | `tiered`, seed 3101, `21d097af` | Failed. All 2 million subscriptions loaded, and 23 million frames arrived with none lost. Relays took 31 steady cores and the lab 28, and the hosts lost up to 44% of their time to other tenants. About 100 names ended falsely in the first seconds of the preload. About 1,900 never started: the load estimate ignored publishers' connections, so the busiest origin had thousands of them on one processor, and refused new ones. |
 
 The estimate now adds 600 µs a second for each publisher's connection, which is about its share of those 59 cores.
+
+| Run on 16 hosts, `215209a0` | Result |
+| --- | --- |
+| `tiered`, seed 3101 | Failed: 265,800 false ends, nearly all in the preload, 1.6 million late starts, and 18,308 subscriptions whose frames stopped. The busiest origin still refused connections. |
+| `regional`, seed 3102 | Failed: 921,862 false ends, all in the preload, 439,493 late starts, and 4,968 subscriptions whose frames stopped. |
