@@ -6,5 +6,5 @@
 - **Fix:** The track [resumes towards the origin](bug-route-fails-before-departure.md) of the ended publication. A notice of the completion goes ahead of the backlog, so relays keep a working upstream
   without a route, and a viewer that cannot get the rest fails. A client keeps its previous session while that delivers. A draining origin without publishers waits for the acknowledgements, within its time limit.
 - **Failed attempt:** Only making the drain wait gave 69 to 74 of 200 frames instead of 56. A first version of the notice failed 20 of 180 viewers that had every frame when the origin was killed; a track with every sequence number now needs no report.
-- **Test:** `TestLastFramesOnASlowLinkSurviveTheExitOfARelay`, `TestDrainingOriginDeliversAShortBacklogAndFailsTheViewerOfALongOne`, `TestLastFramesInATransitRelaySurviveTheDrainOfTheOrigin`.
+- **Test:** `TestLastFramesOnASlowLinkSurviveTheExitOfARelay`, `TestDrainingOriginDeliversItsBacklogOrFailsTheViewer`, `TestLastFramesInATransitRelaySurviveTheDrainOfTheOrigin`.
 - **Cost:** One more message per subscription. Such an origin's drain can take its whole time.

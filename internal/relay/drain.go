@@ -9,6 +9,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/steering"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wait"
@@ -42,7 +43,7 @@ const (
 
 // Drain cordons the relay, asks its clients to leave and waits up to the setting drain-timeout
 // for them. It then hands over every route and closes the relay. It takes
-// less than 5 s with the default drain-timeout, and 3.5 s more than a longer one, unless a departingHerd prolongs it.
+// less than 5 s with the default drain-timeout, and 3.5 s more than a longer one, unless a departingHerd or a backlog prolongs it.
 //
 // A publisher that stays is served to the end, and its broadcasts keep their leases, as after a kill.
 // So it can take them over from the restarted relay. With a drain-timeout of 0 they end at once instead.
@@ -73,6 +74,7 @@ func (r *Relay) Drain() error {
 		if !stopsRenewals {
 			herd.waitForDepartures()
 		}
+		r.waitForBacklogs(startTime.Add(maxProlongedDuration))
 	}
 
 	closeResult := make(chan error, 1)
@@ -160,7 +162,7 @@ func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications, stopsRen
 	pollUntil(moveContext, r.isOutputWritten)
 	// Closing a session discards what is in flight, and what its receiver has not read.
 	wait.Sleep(ctx, r.getDeliveryDelay())
-	pollUntil(ctx, r.hasDeliveredLastFrames)
+	pollUntil(ctx, func() bool { return !r.mustKeepFrames((*media.Node).HasOnlyCopy) })
 	r.logger.Info("drained", "peer_subscriptions", r.media.getStatistics().peerSubscriptionCount)
 }
 
@@ -204,13 +206,20 @@ func (r *Relay) waitForSubscriptionsToMove(ctx context.Context, stopsRenewals bo
 	})
 }
 
-// hasDeliveredLastFrames reports whether the drain need not wait for ended tracks that only this relay has.
+// waitForBacklogs returns once no subscriber is still receiving an ended track that only this relay has, or at deadline.
+func (r *Relay) waitForBacklogs(deadline time.Time) {
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	pollUntil(ctx, func() bool { return !r.mustKeepFrames((*media.Node).IsSendingOnlyCopy) })
+}
+
+// mustKeepFrames reports whether the drain must wait for a media node that hasFrames.
 // A publisher that has stayed takes precedence, since its lease must outlast the restart.
-func (r *Relay) hasDeliveredLastFrames() bool {
+func (r *Relay) mustKeepFrames(hasFrames func(*media.Node) bool) bool {
 	r.lockAndAdvance()
 	localCount := r.node.Table.GetStatistics().LocalCount
 	r.mutex.Unlock()
-	return localCount > 0 || !r.media.hasOnlyCopy()
+	return localCount == 0 && r.media.matchesAnyNode(hasFrames)
 }
 
 func pollUntil(ctx context.Context, isDone func() bool) {

@@ -14,8 +14,8 @@ const (
 	herdTimeout   = 3 * time.Second
 	// The last clients of a herd have the longest backoff. For them, one in herdTailDivisor of the remaining is enough.
 	herdTailDivisor = 16
-	// maxHerdDuration ends a drain before Kubernetes kills the process, after 30 s by default.
-	maxHerdDuration = 28 * time.Second
+	// maxProlongedDuration ends a drain before Kubernetes kills the process, after 30 s by default.
+	maxProlongedDuration = 28 * time.Second
 )
 
 // departingHerd follows the clients of a drain.
@@ -31,7 +31,7 @@ type departingHerd struct {
 }
 
 func observeDepartures(clients []*client) *departingHerd {
-	h := &departingHerd{clients: clients, maxDeadline: time.Now().Add(maxHerdDuration), nextStepCount: herdStepCount}
+	h := &departingHerd{clients: clients, maxDeadline: time.Now().Add(maxProlongedDuration), nextStepCount: herdStepCount}
 	for _, c := range clients {
 		context.AfterFunc(c.session.Context(), h.countDeparture)
 	}

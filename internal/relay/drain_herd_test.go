@@ -30,7 +30,7 @@ func TestDrainLastsWhileAHerdIsLeaving(t *testing.T) {
 		"a third leaves":   {clientCount / 3, 3 * time.Millisecond, time.Minute, 6*time.Second + herdTimeout},
 		"slow tail":        {clientCount - 100, time.Millisecond, 100 * time.Millisecond, 15900 * time.Millisecond},
 		"ordinary churn":   {0, 0, 50 * time.Millisecond, startDelay},
-		"slow destination": {clientCount, 10 * time.Millisecond, 0, maxHerdDuration},
+		"slow destination": {clientCount, 10 * time.Millisecond, 0, maxProlongedDuration},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			startTime, clients := time.Now(), make([]*client, clientCount)

@@ -89,15 +89,20 @@ func TestLastFramesOnASlowLinkSurviveTheExitOfARelay(t *testing.T) {
 	}
 }
 
-func TestDrainingOriginDeliversAShortBacklogAndFailsTheViewerOfALongOne(t *testing.T) {
+func TestDrainingOriginDeliversItsBacklogOrFailsTheViewer(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
 		frameCount    int
+		flags         []string
 		expectedError error
-	}{"2 s": {50, nil}, "12 s": {300, client.ErrFramesMissing}} {
+	}{
+		"2 s":                  {50, nil, nil},
+		"12 s":                 {300, nil, nil},
+		"12 s without a drain": {300, []string{"--drain-timeout=0s"}, client.ErrFramesMissing},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			origin := startRelay(t, "origin")
+			origin := startRelay(t, "origin", testCase.flags...)
 			edge := startRelay(t, "edge", "--peer", startPath(t, origin.peerAddress, slowLink).address)
 			publisher := dialClient(t, origin.clientAddress)
 			waitForResult := startBurstTransfer(t, publisher, dialClient(t, edge.clientAddress), testCase.frameCount)
