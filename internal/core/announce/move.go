@@ -27,6 +27,7 @@ func (a *Announcer) continueOrHide(current *claims.Publication) *claims.Publicat
 		next.SetAnnounced(true)
 		next.SetTakingOver(false)
 		next.RaiseGate(current.GetGate())
+		a.markPassedStandbys(current, next)
 		a.replaceInWatchers(current, next)
 		a.reportMove(current, next)
 		a.HandleRouteChange(next)

@@ -11,7 +11,7 @@ import (
 // markMovedStandby reports whether p is newer than current only because its origin did not know that it continues a standby.
 // The mark outlasts the standby's earlier publication, which ends with its session.
 func (a *Announcer) markMovedStandby(p, current *claims.Publication) bool {
-	if p.GetRun() == 0 || current.GetRun() == 0 {
+	if current.GetRun() == 0 {
 		return false
 	}
 	for previous := range p.IterateSiblings() {
@@ -21,6 +21,16 @@ func (a *Announcer) markMovedStandby(p, current *claims.Publication) bool {
 		}
 	}
 	return a.movedStandbys.Contains(p.Index)
+}
+
+// markPassedStandbys keeps the rank of a run that continues with the lower ID of next, because previous has lost its route.
+func (a *Announcer) markPassedStandbys(previous, next *claims.Publication) {
+	for p := range next.IterateSiblings() {
+		if p.ID > next.ID && p.ID < previous.ID && !isSameRun(p, next) {
+			a.movedStandbys.Add(p.Index)
+			p.SetTakingOver(false) // Its timeout begins again.
+		}
+	}
 }
 
 // requestRestoredRank asks for a higher ID of current. A relay that has just started does not, since current may itself be the standby.
