@@ -58,7 +58,7 @@ func TestUnansweredDialRepeatsOneHandshake(t *testing.T) {
 	for range 6 {
 		byteCount, _, err := unanswered.ReadFrom(buffer)
 		require.NoError(t, err)
-		header, _ := quic.ParseHeader(buffer[:byteCount])
+		header, _ := (&quic.Config{}).ParseHeader(buffer[:byteCount])
 		connectionIDs[string(header.DestinationID)] = true
 	}
 	assert.Len(t, connectionIDs, 1)

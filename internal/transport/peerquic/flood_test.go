@@ -38,7 +38,7 @@ func (p *simulatedPath) startHandshakeFlood(t *testing.T, target *Endpoint, prot
 			_ = socket.SetReadDeadline(time.Now().Add(400 * time.Microsecond))
 			for byteCount, _, err := socket.ReadFrom(buffer); err == nil; byteCount, _, err = socket.ReadFrom(buffer) {
 				const retryTypeBits = 0xf0
-				if header, _ := quic.ParseHeader(buffer[:byteCount]); answersRetry && buffer[0] >= retryTypeBits && t.Context().Err() == nil {
+				if header, _ := (&quic.Config{}).ParseHeader(buffer[:byteCount]); answersRetry && buffer[0] >= retryTypeBits && t.Context().Err() == nil {
 					dial := dials[quic.ParseRoutingKey(header.DestinationID)]
 					dial.HandleDatagram(0, buffer[:byteCount], netip.AddrPort{})
 					sendInitial(dial)

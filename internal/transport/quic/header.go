@@ -43,11 +43,6 @@ type Header struct {
 	packetBytes  int
 }
 
-// ParseHeader parses the first packet of a datagram for an endpoint without a ClientProfile.
-func ParseHeader(datagram []byte) (header Header, isValid bool) {
-	return (&Config{}).ParseHeader(datagram)
-}
-
 // ParseHeader parses the first packet of datagram.
 func (c *Config) ParseHeader(datagram []byte) (header Header, isValid bool) {
 	if len(datagram) == 0 {

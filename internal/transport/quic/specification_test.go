@@ -51,7 +51,7 @@ func TestVersionNegotiationEndsADialOnlyWithoutVersion1(t *testing.T) {
 		expectedError error
 	}{{version2, false, ErrNoCommonVersion}, {version1, false, nil}, {version2, true, nil}} {
 		p := newConnectionPair(t, time.Millisecond)
-		header, _ := ParseHeader(takeDatagrams(p.dialer, 0)[0])
+		header, _ := (&Config{}).ParseHeader(takeDatagrams(p.dialer, 0)[0])
 		if test.isForged {
 			header.DestinationID[0]++
 		}

@@ -93,11 +93,12 @@ func (r *streamReader) consumeFrameBytes(data []byte) (byteCount int) {
 			return headerBytes + int(length)
 		}
 	case r.role == roleRequest && frameType == frameHeaders:
-		if length > uint64(s.maxHeaderBytes) {
+		switch {
+		case length > uint64(s.maxHeaderBytes):
 			s.refuseLargeHeader(r)
-		} else if s.request.Request != nil {
+		case s.request.Request != nil:
 			r.role, s.deferredRequests = roleIgnored, append(s.deferredRequests, r)
-		} else if uint64(len(payload)) >= length {
+		case uint64(len(payload)) >= length:
 			s.handleHeaders(r, payload[:length])
 			return headerBytes + int(length)
 		}
