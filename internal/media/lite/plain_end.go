@@ -79,6 +79,9 @@ func (f *feed) mayPrecedeDeparture(err error) bool {
 
 // awaitPause reports whether the wait for further groups is over.
 func (f *feed) awaitPause() bool {
+	if f.hasWholeTrack() {
+		return true
+	}
 	u, e, now := f.active, &f.ending, f.getTime()
 	lastTime, duration := max(f.log.dataTime, e.startTime), pauseDuration
 	hasGap := len(f.findGaps(media.Position{Group: u.endSequence})) > 0

@@ -100,6 +100,13 @@ func (u *upstream) lacksLastGroup() bool {
 	return u.track != nil && u.track.endGroup > max(u.endSequence, u.track.droppedEnd, max(u.options.StartGroup, 1)-1) && u.hasFIN()
 }
 
+// hasWholeTrack reports whether FIN and every group up to SUBSCRIBE_END have arrived, so that nothing can be in flight.
+func (f *feed) hasWholeTrack() bool {
+	u := f.active
+	return u.track != nil && u.hasFIN() && u.endSequence > 0 && u.track.endGroup == u.endSequence &&
+		len(u.readers)+len(f.fetches)+len(f.findGaps(media.Position{Group: u.endSequence})) == 0
+}
+
 // HandleDatagram takes a group of one frame. It is dropped like a lost one if it is malformed, repeated or precedes its log.
 func (s *Session) HandleDatagram(data []byte) {
 	var datagram v1.Datagram

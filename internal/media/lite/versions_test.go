@@ -121,20 +121,38 @@ func TestViewerIsToldOfEachGroupUpToTheEnd(t *testing.T) {
 	}
 }
 
-func TestEvictedGroupIsFetchedFromThePublisher(t *testing.T) {
+func TestWholeTrackIsCompletedEvenIfItsSessionFailsAtOnce(t *testing.T) {
 	r := newTestRelay(v1.Lite06, v1.Lite06)
-	r.subscribeViewer(v1.Options{})
-	r.acceptSubscription()
-	r.publishGroups(4, 5)
-	r.advanceTime(media.Retention + 5*time.Second)
-	request, answer, frames := v1.Fetch{TrackRequest: testTrack, Sequence: 4}, r.newStream(), []byte{8, 0}
-	r.viewer.HandleFetch(answer, request)
+	actual, upstream := r.subscribeViewer(v1.Options{}), r.acceptSubscription()
+	r.publishGroups(4, 6)
+	upstream.addInput(v1.AppendSubscribeEnd(nil, 7), io.EOF)
+	r.publishGroups(5)
+	r.publisher.HandleClose(io.ErrClosedPipe)
 	r.advanceTime(time.Second)
-	upstream := r.findRequest(v1.StreamFetch).addInput(frames, io.EOF)
-	require.Equal(t, v1.Lite06.AppendFetch([]byte{v1.StreamFetch}, request), upstream.output)
-	r.advanceTime(0)
-	require.Equal(t, frames, answer.output)
-	require.Equal(t, "FIN", answer.outputEnd)
+	require.Equal(t, []uint64{4, 6, 5}, r.listSentGroups(t))
+	require.Equal(t, "FIN", actual.outputEnd)
+}
+
+func TestGroupThatTheCacheLacksIsFetchedFromThePublisher(t *testing.T) {
+	for name, sequence := range map[string]uint64{"evicted": 4, "before a track that has ended": 2} {
+		r := newTestRelay(v1.Lite06, v1.Lite06)
+		r.subscribeViewer(v1.Options{})
+		subscription := r.acceptSubscription()
+		if r.publishGroups(4, 5); name == "evicted" {
+			r.advanceTime(media.Retention)
+		} else {
+			subscription.addInput(v1.AppendSubscribeEnd(nil, 6), io.EOF)
+		}
+		r.advanceTime(5 * time.Second)
+		request, answer, frames := v1.Fetch{TrackRequest: testTrack, Sequence: sequence}, r.newStream(), []byte{8, 0}
+		r.viewer.HandleFetch(answer, request)
+		r.advanceTime(time.Second)
+		upstream := r.findRequest(v1.StreamFetch).addInput(frames, io.EOF)
+		require.Equal(t, v1.Lite06.AppendFetch([]byte{v1.StreamFetch}, request), upstream.output, name)
+		r.advanceTime(0)
+		require.Equal(t, frames, answer.output, name)
+		require.Equal(t, "FIN", answer.outputEnd, name)
+	}
 }
 
 func TestFetchOfAGroupThatIsCutIsReset(t *testing.T) {

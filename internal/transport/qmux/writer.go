@@ -62,7 +62,8 @@ func (s *Session) runWriter() {
 			err = s.config.output.waitForFlush()
 		}
 		if err != nil {
-			s.abortSession(fmt.Errorf("qmux: %w", err))
+			// The reader ends the session first, unless it is waiting. The input may still hold last frames and a close frame.
+			time.AfterFunc(closeTimeout, func() { s.abortSession(fmt.Errorf("qmux: %w", err)) })
 			return
 		}
 	}
