@@ -17,6 +17,7 @@ type SourceConfig struct {
 type Demand struct {
 	TrackName   string
 	ResumeGroup uint64 // See Query.
+	Log         LogID  // Likewise.
 	Priority    uint8  // Likewise.
 }
 
@@ -83,7 +84,7 @@ func (s *Source) serveQuery(q *query) {
 			s.demandedTracks = map[string]bool{}
 		}
 		s.demandedTracks[q.Track.Name] = true
-		s.demands = append(s.demands, Demand{q.Track.Name, q.ResumeGroup, q.Priority})
+		s.demands = append(s.demands, Demand{q.Track.Name, q.ResumeGroup, q.Log, q.Priority})
 		callIfSet(s.config.OnReady)
 	}
 }
@@ -132,7 +133,7 @@ func (s *Source) StartLog(trackName string, config WriterConfig) *Writer {
 	}
 	delete(s.endedLogs, trackName)
 	r := s.node.openTrack(Track{s.config.Broadcast, trackName}).openReplica(config.Header.ID)
-	w := &Writer{source: s, replica: r, onChange: config.OnChange, next: Position{Group: config.Header.FirstGroup}, hasDemand: true}
+	w := &Writer{source: s, replica: r, onChange: config.OnChange, canRefetch: config.CanRefetch, next: Position{Group: config.Header.FirstGroup}, hasDemand: true}
 	r.header, r.publications, r.startTime, r.writer = config.Header, s.publications, s.node.now, w
 	r.evicted.Add(Range{End: w.next})
 	s.writers = append(s.writers, w)

@@ -15,15 +15,19 @@ type WriterConfig struct {
 	Header LogHeader
 	// OnChange is called when HasDemand, GetPreferences or GetResult has a new result, or GetUnsentBytes a lower one.
 	OnChange func()
+	// CanRefetch keeps readers of a live log waiting for evicted positions, and those before Header.FirstGroup. OnChange is called
+	// while ListMissingRanges has any. The caller then writes them again, or calls ReportMissing.
+	CanRefetch bool
 }
 
 // Writer creates the records of one log. It never waits: the node's limits evict the oldest records.
 type Writer struct {
-	source   *Source
-	replica  *replica
-	onChange func()
-	next     Position // Follows all written positions.
-	tail     logTail
+	source     *Source
+	replica    *replica
+	onChange   func()
+	canRefetch bool
+	next       Position // Follows all written positions.
+	tail       logTail
 
 	hasDemand     bool
 	hadReaders    bool        // At the last review.
@@ -114,6 +118,25 @@ func (w *Writer) GetUnsentBytes() int { return w.unsentBytes }
 // progress, which gives ResultUnknown. ResultMissing means that a limit dropped an object, or that it followed a takeover.
 func (w *Writer) GetResult() Result { return w.result }
 
+// ListEvictedRanges returns the positions that have no record here, and will get none unless they are written again.
+func (w *Writer) ListEvictedRanges() RangeSet { return w.replica.subtractKnown(w.replica.evicted) }
+
+// ListMissingRanges returns the part of those that readers wait for.
+func (w *Writer) ListMissingRanges() (missing RangeSet) {
+	evicted := w.ListEvictedRanges()
+	for _, d := range w.replica.readers {
+		missing.Add(d.pending.Intersect(evicted)...)
+	}
+	return missing
+}
+
+// ReportMissing tells the readers that the evicted positions of lost cannot be written again.
+func (w *Writer) ReportMissing(lost Range) {
+	if !lost.IsEmpty() {
+		w.replica.reportLoss(w.ListEvictedRanges().Intersect(RangeSet{lost}))
+	}
+}
+
 func (w *Writer) expectSubscriber() {
 	w.demandEnd = w.replica.node.now + announcementLinger
 	w.replica.track.requestReview()
@@ -160,7 +183,11 @@ func (w *Writer) handleAcknowledgement(origin *Session, message Acknowledgement)
 
 func (w *Writer) reviewState() {
 	r := w.replica
-	r.reportLoss(r.evicted)
+	if !w.canRefetch || r.hasEnded() {
+		r.reportLoss(r.evicted)
+	} else if len(w.ListMissingRanges()) > 0 {
+		callIfSet(w.onChange)
+	}
 	hadDemand, preferences, result := w.hasDemand, w.preferences, w.result
 	for _, d := range r.readers {
 		w.progressTime = max(w.progressTime, d.progressTime)

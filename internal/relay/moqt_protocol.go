@@ -27,6 +27,7 @@ type moqtProtocol struct {
 	*client
 	draft         *moqt.Draft
 	controlStream transport.SendStream
+	hopID         uint64
 	// isStarted is closed once controlStream has had the SETUP.
 	isStarted chan struct{}
 	// requestCount is that of the relay's requests, and requestEnd the ID that follows those of the client's.
@@ -108,6 +109,7 @@ func (p *moqtProtocol) startSession() bool {
 		p.closeWithError(err)
 		return false
 	}
+	p.hopID = setup.HopID
 	close(p.isStarted)
 	p.loop.callOnLoop(func() {
 		p.observeStreamLocked(setup.controlStream).isControl = true

@@ -122,7 +122,7 @@ func (p *moqtProtocol) startNameLocked(relativeName string) (entry *moqtName, ra
 	}
 	previousCount := p.countBroadcastsLocked()
 	n.name, n.refusal = append(n.name[:0], name...), ietf.MakeRefusal(moqt.ErrorGoingAway, "the relay is draining")
-	switch err := n.publishNameLocked([]byte(relativeName), nil); {
+	switch err := n.publishNameLocked([]byte(relativeName), []uint64{p.hopID}); {
 	case errors.Is(err, errPredecessorCheckDue):
 		n.predecessorCheck = sync.OnceValue(func() error {
 			defer p.loop.callOnLoop(func() { n.predecessorCheck = nil })

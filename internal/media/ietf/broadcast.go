@@ -18,11 +18,12 @@ type Broadcast struct {
 	// ExpectedCount is the number of calls of HandlePublish that are on their way to the loop.
 	ExpectedCount atomic.Int32
 
-	session   *Session
-	name      string
-	source    *media.Source
-	upstreams map[string]*upstream // By the track's name in the log.
-	hasEnded  bool
+	session       *Session
+	name          string
+	source        *media.Source
+	upstreams     map[string]*upstream // By the track's name in the log.
+	publicationID uint64               // The latest.
+	hasEnded      bool
 }
 
 // takeMessages gets only what the node sends before a publication has its source.
@@ -52,6 +53,7 @@ func (s *Session) addPublication(b *Broadcast, name string, publication media.Pu
 		b.session, b.name, b.upstreams, s.broadcasts[b] = s, name, map[string]*upstream{}, struct{}{}
 		b.source = s.node.AddSource(media.SourceConfig{Broadcast: name, OnReady: s.loop.NewTask(b.serveDemands).Schedule})
 	}
+	b.publicationID = publication.ID
 	b.source.AddPublication(publication, nil)
 	b.closeIfEnded()
 }
@@ -98,7 +100,7 @@ func (s *Session) HandlePublish(stream *driver.Stream, message moqt.Message, b *
 		previous.stopLog()
 	}
 	u := b.addUpstream(trackName, stream)
-	u.onEnd, u.publicationID = onEnd, publication.ID
+	u.onEnd = onEnd
 	u.isPaused = message.Parameters.GetNumber(moqt.ParameterForward, 1) == 0
 	u.stopObserving = s.adapter.Observe(name, u.reviewTrack)
 	u.startLog(&message)
@@ -108,7 +110,7 @@ func (s *Session) HandlePublish(stream *driver.Stream, message moqt.Message, b *
 // reviewAcceptance answers a PUBLISH once viewers can find its name, since a short track could otherwise end while that waits at a gate.
 func (u *upstream) reviewAcceptance() {
 	s := u.session
-	if u.stopObserving == nil || !u.isClosed && s.config.Directory.FindServed(u.track.Broadcast).Publication.ID < u.publicationID && !u.isDue(u.startTime+maxGateWait) {
+	if u.stopObserving == nil || !u.isClosed && s.config.Directory.FindServed(u.track.Broadcast).Publication.ID < u.broadcast.publicationID && !u.isDue(u.startTime+maxGateWait) {
 		return
 	}
 	u.stopObserving()

@@ -14,6 +14,9 @@ import (
 const (
 	// maxJoinedFetches limits the fills and joining fetches of one subscription, which have no quota of their own.
 	maxJoinedFetches = 4
+	// maxFetchBytes limits the objects that one fetch collects, and maxSessionFetchBytes those of all fetches of a session.
+	maxFetchBytes        = media.DefaultMaxLogBytes
+	maxSessionFetchBytes = 2 * maxFetchBytes
 	// maxWaitingJoins may wait for the answers to their subscriptions.
 	maxWaitingJoins = 256
 	// A log that a FETCH has started is asked for its head every headPollInterval, until it has the requested start or youngLogAge.
@@ -32,11 +35,13 @@ type fetch struct {
 	isDescending bool
 	timeout      time.Duration
 
-	info      *media.LogInfo // Nil until the range is known.
-	isPolling bool
-	locations moqt.Range
-	uncovered media.RangeSet
-	entries   []fetchEntry
+	info           *media.LogInfo // Nil until the range is known.
+	isPolling      bool
+	locations      moqt.Range
+	uncovered      media.RangeSet
+	entries        []fetchEntry
+	collectedBytes int
+	hasDataStream  bool
 }
 
 // fetchEntry is an object, or the end of a range of unknown objects if object is nil.
@@ -155,11 +160,22 @@ func (f *fetch) handleEvent(event *media.Event) {
 			f.entries = append(f.entries, fetchEntry{Location: moqt.Location{Group: o.Group, Object: o.Object.Object - 1}})
 		}
 		f.entries = append(f.entries, fetchEntry{o.Location, event.Range.Start.Index, event.Object})
+		f.addCollectedBytes((&media.Record{Object: event.Object}).GetCachedBytes())
 	case event.Kind == media.EventEmpty && event.Reason != media.EndFailed:
 		f.uncovered.Remove(event.Range)
 	case event.Kind == media.EventResult && f.info == nil:
 		f.failRequest(transport.CodeNoRoute)
 	case event.Kind == media.EventResult, event.Kind == media.EventStart:
+		f.writeEntries()
+	}
+}
+
+// addCollectedBytes ends a fetch at its limit. The response states that the rest is unknown, so the client can ask for that again.
+func (f *fetch) addCollectedBytes(byteCount int) {
+	s := f.session
+	f.collectedBytes, s.collectedBytes = f.collectedBytes+byteCount, s.collectedBytes+byteCount
+	if len(f.uncovered) > 0 && (f.collectedBytes > maxFetchBytes || s.collectedBytes > maxSessionFetchBytes) {
+		s.config.LogProblem("shortened the response to a FETCH", "name", f.requested.Broadcast, "bytes", f.collectedBytes)
 		f.writeEntries()
 	}
 }
@@ -239,8 +255,6 @@ func (f *fetch) findLargest() moqt.Location {
 }
 
 func (f *fetch) writeEntries() {
-	f.closeViewer(false)
-	f.timer.SetDeadline(driver.Never)
 	r, largest := &f.locations, f.findLargest()
 	if r.End.Compare(largest) > 0 {
 		r.End = largest
@@ -252,6 +266,12 @@ func (f *fetch) writeEntries() {
 	if f.stream != nil {
 		f.answerRequest(moqt.Message{Type: moqt.TypeFetchOK, End: r.End, IsEndOfTrack: f.info.HasEnded && !f.info.IsStopped && r.End == largest}, f.info)
 	}
+	f.writeDataStream(invertPriority(f.info.Properties.Priority))
+}
+
+func (f *fetch) writeDataStream(defaultPriority uint8) {
+	f.closeViewer(false)
+	f.timer.SetDeadline(driver.Never)
 	f.addUnknownRanges()
 	slices.SortFunc(f.entries, func(a, b fetchEntry) int {
 		if f.isDescending {
@@ -259,7 +279,7 @@ func (f *fetch) writeEntries() {
 		}
 		return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Object, b.Object))
 	})
-	s, encoder, priority := f.session, moqt.FetchStream{IsDescending: f.isDescending}, invertPriority(f.info.Properties.Priority)
+	s, encoder, r := f.session, moqt.FetchStream{IsDescending: f.isDescending}, f.locations
 	stream := f.flow.OpenGroup(0, f)
 	stream.Write(moqt.AppendFetchHeader(s.scratch[:0], f.id))
 	for _, entry := range f.entries {
@@ -272,7 +292,7 @@ func (f *fetch) writeEntries() {
 			s.scratch = encoder.AppendUnknownRange(s.scratch[:0], entry.Location)
 		case entry.object != nil && r.Contains(entry.Location):
 			if decodeObject(&o, media.Position{Group: entry.Group, Index: entry.index}, entry.object, s.propertyScratch[:]); !o.HasPriority {
-				o.Priority = priority
+				o.Priority = defaultPriority
 			}
 			s.scratch = encoder.AppendObjectPrefix(s.scratch[:0], &o.Object)
 		default:
@@ -281,7 +301,8 @@ func (f *fetch) writeEntries() {
 		stream.WriteFrame(s.scratch, o.Payload)
 	}
 	stream.Finish()
-	f.entries = nil
+	s.collectedBytes -= f.collectedBytes // The driver counts them now.
+	f.entries, f.collectedBytes, f.hasDataStream = nil, 0, true
 }
 
 // HandleWriteEnd implements driver.WriteObserver for the data stream.
@@ -300,19 +321,23 @@ func (f *fetch) applyUpdate(*moqt.Message) {
 	}
 }
 
-// endWithError resets the streams. A fill has no other, so it first states that its range is unknown.
-func (f *fetch) endWithError(moqt.Message) {
-	if f.stream != nil {
+// endWithError resets the streams. A fill has no other stream for an error, so it states that its range is unknown.
+func (f *fetch) endWithError(done moqt.Message) {
+	switch {
+	case f.stream != nil:
 		f.stream.Reset(transport.CodeCancelled)
-	} else if f.viewer != nil || f.flow == nil || f.entries != nil {
-		stream := f.session.driver.OpenSendStream(transport.PriorityDefault)
-		stream.Write(new(moqt.FetchStream).AppendUnknownRange(moqt.AppendFetchHeader(nil, f.id), f.locations.End))
-		stream.Finish()
+	case f.flow != nil && !f.hasDataStream && done.Code == moqt.DoneInternalError:
+		f.entries, f.uncovered = []fetchEntry{{Location: f.locations.End}}, nil
+		f.writeDataStream(0)
+		return
+	default:
+		f.joined.endWithError(done)
 	}
 	f.closeRequest(false)
 }
 
 func (f *fetch) handleClose() {
+	f.session.collectedBytes -= f.collectedBytes
 	if f.stopWaitingForJoin(); f.joined != nil {
 		f.joined.fetches = slices.DeleteFunc(f.joined.fetches, func(other *fetch) bool { return other == f })
 		f.joined.sendDoneIfFlushed()

@@ -32,7 +32,7 @@ type logWriter struct {
 	gapEnd  uint64
 	gapTime time.Duration
 
-	hasDatagram bool
+	hasDatagram, isFirstGroupPartial bool
 	// hasSimpleGroup is set once a group has had only one stream, and hasSubgroups once one has had several.
 	hasSimpleGroup, hasSubgroups bool
 }
@@ -115,7 +115,7 @@ func (u *upstream) addObject(g *group, o *logObject, finishesSubgroup bool) {
 		u.finished = slices.DeleteFunc(u.finished, func(other *group) bool { return other == g })
 	}
 	if g.lacksStart {
-		g.lacksStart, o.flags = false, o.flags|flagFollowsUnknown
+		g.lacksStart, o.flags, u.isFirstGroupPartial = false, o.flags|flagFollowsUnknown, id > 0
 	}
 	if finishesSubgroup {
 		g.finishSubgroup(o.Subgroup)

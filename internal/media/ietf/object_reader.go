@@ -49,6 +49,7 @@ type objectReader struct {
 	last     moqt.Object       // Without its bytes. It is valid if hasObject is set.
 
 	hasObject, hasPartialObject bool
+	followsRange                bool // A fetch stream has stated that objects are unknown.
 	hasPassedFIN                bool // The log has it with the last object.
 }
 
@@ -139,6 +140,13 @@ func (s *Session) deliverInput(input earlyInput) bool {
 	switch {
 	case u == nil || u.writer == nil:
 		return false
+	case input.reader != nil && input.reader.fetch != nil && u.backfill != nil && input.key == u.backfill.requestID:
+		if u.backfill.dataStream != nil {
+			return false
+		}
+		u.backfill.dataStream = input.reader.stream
+		input.reader.stream.SetReader(u.backfill)
+		input.reader.stream.SetPaused(false)
 	case input.reader != nil:
 		u.addReader(input.reader)
 	default:
@@ -184,7 +192,7 @@ func (u *upstream) addReader(r *objectReader) {
 	if r.fetch == nil {
 		r.group = u.openGroup(r.subgroup.Group)
 	} else if u.fill.isPending {
-		r.group = u.openGroup(u.firstGroup)
+		r.group = u.fill.group
 	}
 	if r.group != nil && len(u.readers) == maxOpenSubgroups {
 		u.logProblem("dropped an object", errors.New("its track has 2,048 open streams"))
@@ -236,19 +244,19 @@ func (r *objectReader) HandleReadable(stream *driver.Stream) {
 
 func (r *objectReader) readObject(data []byte, hasFIN bool) (byteCount int, err error) {
 	var o logObject
-	isRangeEnd := false
+	var rangeKind moqt.RangeKind
 	if r.fetch == nil {
 		o.Object, byteCount, err = r.subgroup.ParseObject(data)
 	} else {
-		o.Object, isRangeEnd, byteCount, err = r.fetch.ParseObject(r.upstream.session.config.Draft, data)
+		o.Object, rangeKind, byteCount, err = r.fetch.ParseObject(r.upstream.session.config.Draft, data)
 	}
-	if err != nil || isRangeEnd || o.Group != r.group.next.Group {
+	if r.followsRange = r.followsRange || rangeKind == moqt.RangeUnknown; err != nil || rangeKind != 0 || o.Group != r.group.next.Group {
 		return byteCount, err
 	}
 	if !r.hasObject && r.subgroup.HasFirstObject || o.Object.Object == 0 {
 		o.flags = flagFirstObject
 	}
-	if r.fetch != nil && !r.hasObject {
+	if r.fetch != nil && !r.hasObject && !r.followsRange {
 		r.group.lacksStart = false
 	}
 	r.hasPassedFIN = r.fetch == nil && hasFIN && byteCount == len(data)

@@ -211,15 +211,9 @@ func (r *trackRequest) handleTurn(maxBytes int) {
 // HandleReadable implements driver.Reader for the request's stream.
 func (r *trackRequest) HandleReadable(stream *driver.Stream) {
 	err := r.session.readMessages(stream, r.handleMessage)
-	if err != nil && (!errors.Is(err, io.EOF) || r.session.config.Draft.IsCancelledByFIN && r.isCancelledByFIN()) {
+	if err != nil && !errors.Is(err, io.EOF) { // FIN only says that no update follows.
 		r.cancelRequest()
 	}
-}
-
-// isCancelledByFIN excludes the requests that end by themselves, since their senders may have nothing further to say.
-func (r *trackRequest) isCancelledByFIN() bool {
-	d, isSubscription := r.owner.(*subscription)
-	return isSubscription && !d.isStatusOnly
 }
 
 func (r *trackRequest) handleMessage(message *moqt.Message) (isOpen bool) {

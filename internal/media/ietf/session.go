@@ -48,6 +48,7 @@ type Session struct {
 	subscribed     map[media.Track]struct{} // It is empty with moqt.Draft.AllowsDuplicates.
 	waitingJoins   []*fetch
 	nextTrackAlias uint64
+	collectedBytes int // Of all fetches.
 
 	broadcasts  map[*Broadcast]struct{} // Those that have a source.
 	aliases     map[uint64]*upstream

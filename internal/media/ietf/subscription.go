@@ -153,7 +153,7 @@ func (d *subscription) sendAnswer() {
 	d.preferences.IsOrdered = pending[0].Parameters.GetNumber(moqt.ParameterGroupOrder, trackOrder) != moqt.OrderDescending
 	d.trackAlias, d.filter, d.joining = answer.TrackAlias, moqt.Range{End: moqt.Unbounded}, d.getLargest()
 	d.hasProperties = d.info.Properties.Timescale > 0 || len(d.info.Properties.Extensions) > 0
-	for index := range pending {
+	for index := 0; index < len(pending) && !d.isClosed; index++ {
 		d.applyUpdate(&pending[index])
 	}
 	s.reviewJoins()
@@ -308,7 +308,9 @@ func (d *subscription) finishTrack(code uint64, reason string) {
 
 func (d *subscription) endWithError(done moqt.Message) {
 	d.isCountUnknown = d.isCountUnknown || len(d.subgroups) > 0 || d.hasOpenFill()
-	d.sendDone(done)
+	if !d.isClosed {
+		d.sendDone(done)
+	}
 }
 
 func (d *subscription) sendDoneIfFlushed() {

@@ -30,7 +30,6 @@ type upstream struct {
 	requestID uint64 // Of the SUBSCRIBE.
 	// onEnd is nil except for a PUBLISH, which has stopObserving until it is answered, and may have begun with isPaused.
 	onEnd, stopObserving func()
-	publicationID        uint64
 	isPaused             bool
 	timer                *driver.Timer
 	deadline             time.Duration // That of timer.
@@ -38,8 +37,14 @@ type upstream struct {
 	trackAlias      uint64
 	defaultPriority uint8
 	logWriter
-	readers []*objectReader
-	fill    fill
+	readers    []*objectReader
+	fill       fill
+	backfill   *backfill // Nil while none is running.
+	canRefetch bool
+	// fetchesSingleGroups is set once the client has refused a FETCH of several groups.
+	fetchesSingleGroups bool
+	// resumeGroup, unless it is 0, is 1 plus a group that the publisher has sent to its previous origin.
+	resumeGroup uint64
 
 	done        *moqt.Message // The PUBLISH_DONE, or nil.
 	streamCount uint64        // Of the data streams that have begun.
@@ -51,6 +56,7 @@ type upstream struct {
 // fill is the request for the objects of the newest group from before the subscription, without which a decoder cannot start.
 type fill struct {
 	isPending bool
+	group     *group
 	requestID uint64
 	stream    *driver.Stream // That of a joining FETCH, or nil.
 	inputTime time.Duration
@@ -67,15 +73,15 @@ func (b *Broadcast) addUpstream(trackName string, stream *driver.Stream) *upstre
 func (b *Broadcast) subscribeToTrack(demand media.Demand) {
 	s := b.session
 	u := b.addUpstream(demand.TrackName, s.driver.OpenStream(transport.PriorityDefault, nil))
-	suffix, trackName := splitTrackName(demand.TrackName)
-	relativeName, _ := v1.CutPrefix(b.name, s.config.Root)
-	path := v1.JoinPath(relativeName, suffix)
-	if v1.NormalizePath(path) != path || v1.CheckPathLimits([]byte(path)) != nil { // A viewer of another version can choose any track name.
+	if path, _ := u.splitName(); v1.NormalizePath(path) != path || v1.CheckPathLimits([]byte(path)) != nil { // A viewer of another version can choose any track name.
 		u.failTrack(transport.CodeNotFound)
 		return
 	}
+	if lite.FollowsMove(media.Query{Log: demand.Log, ResumeGroup: demand.ResumeGroup}) {
+		u.resumeGroup = demand.ResumeGroup
+	}
 	u.requestID = s.config.TakeRequestID()
-	message := moqt.Message{Type: moqt.TypeSubscribe, RequestID: u.requestID, Namespace: moqt.SplitPath(path), TrackName: trackName}
+	message := u.describeTrack(moqt.TypeSubscribe, u.requestID)
 	message.Parameters.SetNumber(moqt.ParameterPriority, uint64(invertPriority(demand.Priority)))
 	// Without a filter some publishers begin with the newest group, also those that cannot fill it. The log takes each object once.
 	if s.config.Draft.HasFill {
@@ -84,6 +90,18 @@ func (b *Broadcast) subscribeToTrack(demand media.Demand) {
 	s.sendMessage(u.stream, message)
 	s.early.unansweredCount++
 	u.scheduleReview(u.startTime + lite.StreamCreditTimeout)
+}
+
+// splitName returns the namespace and the name of the track in the client's session.
+func (u *upstream) splitName() (path, trackName string) {
+	suffix, trackName := splitTrackName(u.track.Name)
+	relativeName, _ := v1.CutPrefix(u.track.Broadcast, u.session.config.Root)
+	return v1.JoinPath(relativeName, suffix), trackName
+}
+
+func (u *upstream) describeTrack(messageType moqt.MessageType, requestID uint64) moqt.Message {
+	path, trackName := u.splitName()
+	return moqt.Message{Type: messageType, RequestID: requestID, Namespace: moqt.SplitPath(path), TrackName: trackName}
 }
 
 var newestGroupFilter = &moqt.Filter{Kind: moqt.FilterRelative, GroupCount: 1}
@@ -143,10 +161,14 @@ func (u *upstream) startLog(message *moqt.Message) {
 	s, largest := u.session, message.Parameters.Largest
 	header := media.LogHeader{ID: lite.MakeUnverifiedLogID(rand.Uint64()), IsUnverified: true, Properties: encodeProperties(message.Properties)}
 	if largest != nil {
-		header.FirstGroup = largest.Group
+		header.FirstGroup, header.IsPartial = largest.Group, true
 	}
 	u.logWriter = logWriter{timescale: header.Properties.Timescale, firstGroup: header.FirstGroup, settledEnd: header.FirstGroup, groups: map[uint64]*group{}}
-	u.writer = u.broadcast.source.StartLog(u.track.Name, media.WriterConfig{Header: header, OnChange: s.loop.NewTask(u.reviewTrack).Schedule})
+	u.canRefetch = u.onEnd == nil || u.broadcast.HasNamespace.Load()
+	u.writer = u.broadcast.source.StartLog(u.track.Name, media.WriterConfig{
+		Header: header, OnChange: s.loop.NewTask(u.reviewTrack).Schedule, CanRefetch: u.canRefetch,
+	})
+	u.scheduleReview(u.getTime() + drainTimeout)
 	if s.aliases[message.TrackAlias] != nil {
 		s.failSession(moqt.CloseDuplicateTrackAlias, errors.New("two tracks have the same track alias"))
 		return
@@ -163,7 +185,7 @@ func (u *upstream) startLog(message *moqt.Message) {
 
 func (u *upstream) requestFill(g *group) {
 	s, f := u.session, &u.fill
-	f.isPending, f.inputTime = true, u.getTime()
+	f.isPending, f.group, f.inputTime = true, g, u.getTime()
 	if g.openCount++; !s.config.Draft.HasFill {
 		f.requestID, f.stream = s.config.TakeRequestID(), s.driver.OpenStream(transport.PriorityDefault, driver.ReaderFunc(u.readFetchResponse))
 		s.fills[f.requestID] = u
@@ -195,9 +217,9 @@ func (u *upstream) endFill() {
 	for _, r := range u.readers {
 		r.stream.SetPaused(false)
 	}
-	g := u.openGroup(u.firstGroup)
-	g.openCount--
-	u.reviewGroup(g)
+	u.fill.group.openCount--
+	u.fill.group.inputTime = u.getTime()
+	u.reviewGroup(u.fill.group)
 }
 
 func (u *upstream) startDrain() {
@@ -247,6 +269,9 @@ func (u *upstream) reviewTrack() {
 	case u.drainTime == 0:
 		if u.onEnd == nil && !u.writer.HasDemand() {
 			u.stopLog()
+		} else {
+			u.reviewBackfill()
+			u.reviewRestart()
 		}
 	case u.hasAllStreams():
 		// Datagrams are not counted, and can be overtaken.
@@ -257,6 +282,16 @@ func (u *upstream) reviewTrack() {
 		u.finishLog(false)
 	case !u.awaitsKnownInput() && u.isDue(lastTime+drainTimeout):
 		u.finishLog(true)
+	}
+}
+
+// reviewRestart takes a publisher whose groups stay below those before its move for a new run.
+func (u *upstream) reviewRestart() {
+	if u.endGroup >= u.resumeGroup {
+		u.resumeGroup = 0
+	} else if u.endGroup > 0 && u.isDue(u.startTime+drainTimeout) {
+		u.resumeGroup = 0
+		u.session.config.RestartRun(u.track.Broadcast, u.broadcast.publicationID)
 	}
 }
 
@@ -326,6 +361,9 @@ func (u *upstream) closeUpstream() {
 	}
 	if u.fill.isPending && u.fill.stream != nil {
 		u.fill.stream.Reset(transport.CodeCancelled)
+	}
+	if u.backfill != nil {
+		u.backfill.closeBackfill()
 	}
 	if u.done != nil {
 		finishStream(u.stream)

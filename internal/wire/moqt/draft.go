@@ -12,7 +12,7 @@ type Draft struct {
 	Protocol string
 	// UnknownStreamCount is the stream count of a PUBLISH_DONE whose sender cannot count its streams.
 	UnknownStreamCount uint64
-	// IsCancelledByFIN means that a requester's FIN cancels the request. Otherwise only a reset or STOP_SENDING does.
+	// IsCancelledByFIN means that the FIN of a request for or with a namespace cancels it. Otherwise only a reset or STOP_SENDING does.
 	IsCancelledByFIN bool
 	// HasFill means that a subscriber gets earlier objects with Parameters.Fill, and not with a joining FETCH.
 	HasFill bool

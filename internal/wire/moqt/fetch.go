@@ -14,6 +14,15 @@ const (
 	flagsTimedOutRange = 0x20c
 )
 
+// RangeKind says what an entry of a fetch stream states about the range that it ends. It is 0 for an object.
+type RangeKind uint8
+
+// The kinds of ranges.
+const (
+	RangeAbsent  RangeKind = iota + 1
+	RangeUnknown           // Also one that has timed out.
+)
+
 // FetchStream is the state of the encoder or decoder of a fetch stream.
 type FetchStream struct {
 	IsDescending bool
@@ -66,23 +75,25 @@ func (f *FetchStream) AppendObjectPrefix(buffer []byte, object *Object) []byte {
 
 // ParseObject decodes the stream's next entry. If that is the end of a range without objects, only its Location is set.
 // It changes f only if it succeeds.
-func (f *FetchStream) ParseObject(draft *Draft, data []byte) (object Object, isRangeEnd bool, byteCount int, err error) {
+func (f *FetchStream) ParseObject(draft *Draft, data []byte) (object Object, rangeKind RangeKind, byteCount int, err error) {
 	r := reader{rest: data}
 	switch flags := r.readBounded("serialization flags", draft.maxRangeEnd); {
 	case flags < 0x80:
 		object = f.readObject(&r, flags)
-	case flags == flagsAbsentRange || flags == flagsUnknownRange || flags == flagsTimedOutRange:
-		object.Location, isRangeEnd = r.readLocation(), true
+	case flags == flagsAbsentRange:
+		object.Location, rangeKind = r.readLocation(), RangeAbsent
+	case flags == flagsUnknownRange || flags == flagsTimedOutRange:
+		object.Location, rangeKind = r.readLocation(), RangeUnknown
 	default:
 		r.fail("serialization flags %#x are unknown", flags)
 	}
 	if byteCount, err = r.getResult(data); err != nil {
-		return Object{}, false, 0, err
+		return Object{}, 0, 0, err
 	}
-	if f.prior, f.hasLocation = object.Location, true; !isRangeEnd {
+	if f.prior, f.hasLocation = object.Location, true; rangeKind == 0 {
 		f.priorSubgroup, f.priorPriority, f.hasObject = object.Subgroup, object.Priority, true
 	}
-	return object, isRangeEnd, byteCount, nil
+	return object, rangeKind, byteCount, nil
 }
 
 func (f *FetchStream) readObject(r *reader, flags uint64) Object {

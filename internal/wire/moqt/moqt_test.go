@@ -194,8 +194,8 @@ func TestFetchVector(t *testing.T) {
 		{Location: Location{5, 9}},
 		{Location: Location{7, 3}, Priority: 128, HasPriority: true, Payload: []byte{}, IsDatagram: true},
 	} {
-		actual, isRangeEnd, byteCount, err := stream.ParseObject(Draft22, data)
-		if data = data[byteCount:]; err != nil || isRangeEnd == expected.HasPriority || !reflect.DeepEqual(actual, expected) {
+		actual, rangeKind, byteCount, err := stream.ParseObject(Draft22, data)
+		if data = data[byteCount:]; err != nil || (rangeKind == RangeUnknown) == expected.HasPriority || !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("entry is %+v with error %v, expected %+v", actual, err, expected)
 		}
 	}
@@ -268,12 +268,12 @@ func FuzzFetchStream(f *testing.F) {
 		decoder := FetchStream{IsDescending: isDescending}
 		encoder, checker := decoder, decoder
 		for {
-			expected, isRangeEnd, byteCount, err := decoder.ParseObject(Draft22, data)
+			expected, rangeKind, byteCount, err := decoder.ParseObject(Draft22, data)
 			if data = data[byteCount:]; err != nil {
 				return
 			}
 			var encoded []byte
-			if isRangeEnd {
+			if rangeKind != 0 {
 				encoded = encoder.AppendUnknownRange(nil, expected.Location)
 			} else {
 				encoded = append(encoder.AppendObjectPrefix(nil, &expected), expected.Payload...)

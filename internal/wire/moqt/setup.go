@@ -5,12 +5,15 @@ const (
 	OptionPath           = 0x01
 	OptionToken          = 0x03
 	OptionImplementation = 0x07
+	// OptionHopID is from draft-lcurley-moq-cluster. The relay only reads it, so that extension is not negotiated.
+	OptionHopID = 0x40b54
 )
 
 // Setup is what a server needs of the options of a client's SETUP.
 type Setup struct {
 	Path  string // With the query. It is empty over WebTransport.
 	Token string // The value of the last token.
+	HopID uint64 // It identifies the client across its sessions, or is 0.
 }
 
 // ParseSetup decodes the Properties of a SETUP. It ignores unknown options.
@@ -20,6 +23,8 @@ func ParseSetup(options Pairs) (setup Setup, err error) {
 		switch option.Type {
 		case OptionPath:
 			setup.Path = string(option.Bytes)
+		case OptionHopID:
+			setup.HopID = option.Number
 		case OptionToken:
 			aliasType, value := r.readToken(option.Bytes)
 			if setup.Token = string(value); aliasType == aliasDelete || aliasType == aliasUse {
