@@ -15,10 +15,11 @@ type SourceConfig struct {
 
 // Demand asks a Source for a new log. It is answered with StartLog or RefuseTrack, at any later time.
 type Demand struct {
-	TrackName   string
-	ResumeGroup uint64 // See Query.
-	Log         LogID  // Likewise.
-	Priority    uint8  // Likewise.
+	TrackName    string
+	ResumeGroup  uint64 // See Query.
+	ResumeDigest uint64 // Likewise.
+	Log          LogID  // Likewise.
+	Priority     uint8  // Likewise.
 }
 
 // Source is one local publisher of a name: one call of Publish, or an adapter's view of a foreign publication. It outlives sessions.
@@ -84,7 +85,7 @@ func (s *Source) serveQuery(q *query) {
 			s.demandedTracks = map[string]bool{}
 		}
 		s.demandedTracks[q.Track.Name] = true
-		s.demands = append(s.demands, Demand{q.Track.Name, q.ResumeGroup, q.Log, q.Priority})
+		s.demands = append(s.demands, Demand{q.Track.Name, q.ResumeGroup, q.ResumeDigest, q.Log, q.Priority})
 		callIfSet(s.config.OnReady)
 	}
 }

@@ -170,8 +170,9 @@ func TestMoQTTrackDoesNotEndCleanlyAfterALoss(t *testing.T) {
 		expectedReason string
 	}{
 		"a counted stream is missing": {func(m *moqtTrack) {
-			m.finishTrack(2)
-			m.namespace.Cancel()
+			m.upstream.sendMessage(moqt.Message{Type: moqt.TypePublishDone, Code: moqt.DoneTrackEnded, StreamCount: 3})
+			m.publisher.writeSubgroup(moqt.Subgroup{Group: 1}, 0)
+			m.viewer.waitForObjects("1/0 #0 1.0") // So the message has arrived too.
 			m.publisher.Close()
 		}, "missing or unknown"},
 		"the publisher fails the track":    {func(m *moqtTrack) { m.upstream.sendMessage(moqt.Message{Type: moqt.TypePublishDone, StreamCount: 1}) }, "failed"},

@@ -166,9 +166,9 @@ func TestMoQTSurvivesRandomClients(t *testing.T) {
 		clients.Wait()
 	}
 	for _, r := range relays {
-		waitUntilEqual(t, [2]int{}, func() [2]int {
-			status := r.getStatus()
-			return [2]int{status.Broadcasts, status.Clients}
+		waitUntilEqual(t, [3]int{}, func() [3]int {
+			counts := r.getStatus().Counts
+			return [3]int{counts.AnnouncedBroadcasts, counts.ClientSessions, counts.Subscriptions}
 		})
 		assert.NotContains(t, r.log.String(), "panic")
 		assert.NotContains(t, r.log.String(), "closing a client session")

@@ -20,6 +20,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/moqclient"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
+	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -45,6 +46,8 @@ var clientVersions = map[string]clientVersion{
 	transport.ProtocolV1:     makeLiteVersion(v1.Lite04),
 	transport.ProtocolLite05: makeLiteVersion(v1.Lite05),
 	transport.ProtocolLite06: makeLiteVersion(v1.Lite06),
+	transport.ProtocolMoQT18: makeMoQTVersion(moqt.Draft18),
+	transport.ProtocolMoQT22: makeMoQTVersion(moqt.Draft22),
 }
 
 // numberedTrack is the content of one publisher.

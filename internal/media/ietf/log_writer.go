@@ -20,7 +20,8 @@ var (
 
 // logWriter puts the objects of an upstream into its log, and decides when a group has ended. MoQT need not say so.
 type logWriter struct {
-	writer    *media.Writer // Nil until the track is accepted.
+	header    *media.LogHeader // Nil until the track is accepted.
+	writer    *media.Writer    // Nil until openLog.
 	timescale uint64
 
 	groups               map[uint64]*group
@@ -121,7 +122,7 @@ func (u *upstream) addObject(g *group, o *logObject, finishesSubgroup bool) {
 		g.finishSubgroup(o.Subgroup)
 	}
 	o.finished, g.finishedSubgroups = g.finishedSubgroups, g.finishedSubgroups[:0]
-	_ = u.writer.WriteRecord(media.MakeObjectRecord(g.next, encodeObject(o, u.timescale))) // The parser has applied the limits.
+	u.writeRecord(media.MakeObjectRecord(g.next, encodeObject(o, u.timescale)))
 	g.next.Index++
 	u.session.config.OnObject()
 }
@@ -171,7 +172,7 @@ func (u *upstream) closeGroup(g *group, isFinal bool) {
 	if g.isLost { // Viewers are told at the end of the log, or skip the group at their maximum latency.
 		isFinal = true
 	} else {
-		_ = u.writer.WriteRecord(record) // It is valid.
+		u.writeRecord(record)
 	}
 	g.isClosed, g.isFinal, u.hasSimpleGroup = true, isFinal, u.hasSimpleGroup || g.streamCount == 1
 	u.unfinished = slices.DeleteFunc(u.unfinished, func(other *group) bool { return other == g })
@@ -189,7 +190,7 @@ func (u *upstream) settleGapsBefore(end uint64) {
 		return
 	}
 	for _, gap := range (media.RangeSet{{Start: media.Position{Group: u.settledEnd}, End: media.Position{Group: end}}}).Subtract(u.begun) {
-		_ = u.writer.WriteRecord(media.Record{Kind: media.RecordEmpty, Range: gap, IsAssumed: true}) // It is valid.
+		u.writeRecord(media.Record{Kind: media.RecordEmpty, Range: gap, IsAssumed: true})
 	}
 	u.settledEnd = end
 }
@@ -204,6 +205,6 @@ func (u *upstream) settleLog(isWhole, isCounted bool) {
 	u.settleGaps()
 	if last := u.groups[max(u.endGroup, 1)-1]; !isWhole || last != nil && last.isLost {
 		tail := media.Position{Group: min(max(u.endGroup, u.firstGroup), media.MaxNumber-1), Index: 1}
-		_ = u.writer.WriteRecord(media.MakeEmptyRecord(tail, tail.GetNextGroup())) // It is valid.
+		u.writeRecord(media.MakeEmptyRecord(tail, tail.GetNextGroup()))
 	}
 }

@@ -138,7 +138,7 @@ func (s *Session) deliverInput(input earlyInput) bool {
 		u = s.fills[input.key]
 	}
 	switch {
-	case u == nil || u.writer == nil:
+	case u == nil || u.header == nil:
 		return false
 	case input.reader != nil && input.reader.fetch != nil && u.backfill != nil && input.key == u.backfill.requestID:
 		if u.backfill.dataStream != nil {

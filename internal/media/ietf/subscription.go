@@ -219,12 +219,13 @@ func (d *subscription) getEnd() media.Position {
 }
 
 func (d *subscription) handleObject(event *media.Event) {
-	if event.ShownID != d.shownID {
+	var o logObject
+	decodeObject(&o, event.Range.Start, event.Object, d.session.propertyScratch[:])
+	if event.ShownID != d.shownID && d.hasLargest && o.Location.Compare(d.largest) <= 0 {
 		d.finishTrack(moqt.DoneInternalError, "the publisher has restarted the track")
 		return
 	}
-	var o logObject
-	decodeObject(&o, event.Range.Start, event.Object, d.session.propertyScratch[:])
+	d.shownID = event.ShownID
 	if d.recordLargest(o.Location); !event.MayBeRepeated {
 		d.writeObject(&o)
 	}

@@ -43,8 +43,7 @@ type upstream struct {
 	canRefetch bool
 	// fetchesSingleGroups is set once the client has refused a FETCH of several groups.
 	fetchesSingleGroups bool
-	// resumeGroup, unless it is 0, is 1 plus a group that the publisher has sent to its previous origin.
-	resumeGroup uint64
+	move                move
 
 	done        *moqt.Message // The PUBLISH_DONE, or nil.
 	streamCount uint64        // Of the data streams that have begun.
@@ -77,9 +76,7 @@ func (b *Broadcast) subscribeToTrack(demand media.Demand) {
 		u.failTrack(transport.CodeNotFound)
 		return
 	}
-	if lite.FollowsMove(media.Query{Log: demand.Log, ResumeGroup: demand.ResumeGroup}) {
-		u.resumeGroup = demand.ResumeGroup
-	}
+	u.move = makeMove(demand)
 	u.requestID = s.config.TakeRequestID()
 	message := u.describeTrack(moqt.TypeSubscribe, u.requestID)
 	message.Parameters.SetNumber(moqt.ParameterPriority, uint64(invertPriority(demand.Priority)))
@@ -116,7 +113,7 @@ func (u *upstream) logProblem(message string, err error) {
 func (u *upstream) HandleReadable(stream *driver.Stream) {
 	switch err := u.session.readMessages(stream, u.handleMessage); {
 	case err == nil || u.done != nil || isSessionError(err):
-	case u.writer == nil:
+	case u.header == nil:
 		u.failTrack(transport.CodeCancelled)
 	default: // The end of the name or the session may follow, and explain it.
 		u.startDrain()
@@ -129,7 +126,7 @@ func isSessionError(err error) bool {
 }
 
 func (u *upstream) handleMessage(message *moqt.Message) (isOpen bool) {
-	switch isPending := u.writer == nil; {
+	switch isPending := u.header == nil; {
 	case isPending && message.Type == moqt.TypeSubscribeOK:
 		if refusal, isRefused := checkTrack(message); isRefused {
 			u.logProblem("refused a track", errors.New(refusal.Reason))
@@ -163,12 +160,12 @@ func (u *upstream) startLog(message *moqt.Message) {
 	if largest != nil {
 		header.FirstGroup, header.IsPartial = largest.Group, true
 	}
-	u.logWriter = logWriter{timescale: header.Properties.Timescale, firstGroup: header.FirstGroup, settledEnd: header.FirstGroup, groups: map[uint64]*group{}}
+	u.logWriter = logWriter{header: &header, timescale: header.Properties.Timescale, firstGroup: header.FirstGroup, settledEnd: header.FirstGroup, groups: map[uint64]*group{}}
 	u.canRefetch = u.onEnd == nil || u.broadcast.HasNamespace.Load()
-	u.writer = u.broadcast.source.StartLog(u.track.Name, media.WriterConfig{
-		Header: header, OnChange: s.loop.NewTask(u.reviewTrack).Schedule, CanRefetch: u.canRefetch,
-	})
-	u.scheduleReview(u.getTime() + drainTimeout)
+	if u.move.query.ResumeGroup == 0 {
+		u.openLog()
+	}
+	u.reviewMove()
 	if s.aliases[message.TrackAlias] != nil {
 		s.failSession(moqt.CloseDuplicateTrackAlias, errors.New("two tracks have the same track alias"))
 		return
@@ -245,7 +242,7 @@ func (u *upstream) isDue(deadline time.Duration) bool {
 }
 
 func (u *upstream) handleDeadline() {
-	if u.deadline = driver.Never; u.writer != nil {
+	if u.deadline = driver.Never; u.header != nil {
 		if u.fill.isPending && u.isDue(u.fill.inputTime+drainTimeout) {
 			u.endFill()
 		}
@@ -259,7 +256,7 @@ func (u *upstream) reviewTrack() {
 	lastTime := max(u.inputTime, u.drainTime)
 	switch u.reviewAcceptance(); {
 	case u.isClosed:
-	case u.writer == nil:
+	case u.header == nil:
 		if u.isDue(u.startTime+lite.StreamCreditTimeout) && u.stream.IsWaitingForCredit() {
 			u.session.config.OnStreamLimit(u.track)
 			u.failTrack(transport.CodeLimitExceeded)
@@ -267,11 +264,10 @@ func (u *upstream) reviewTrack() {
 			u.failTrack(transport.CodeTimeout)
 		}
 	case u.drainTime == 0:
-		if u.onEnd == nil && !u.writer.HasDemand() {
+		if u.reviewMove(); u.writer != nil && u.onEnd == nil && !u.writer.HasDemand() {
 			u.stopLog()
-		} else {
+		} else if u.writer != nil {
 			u.reviewBackfill()
-			u.reviewRestart()
 		}
 	case u.hasAllStreams():
 		// Datagrams are not counted, and can be overtaken.
@@ -282,16 +278,6 @@ func (u *upstream) reviewTrack() {
 		u.finishLog(false)
 	case !u.awaitsKnownInput() && u.isDue(lastTime+drainTimeout):
 		u.finishLog(true)
-	}
-}
-
-// reviewRestart takes a publisher whose groups stay below those before its move for a new run.
-func (u *upstream) reviewRestart() {
-	if u.endGroup >= u.resumeGroup {
-		u.resumeGroup = 0
-	} else if u.endGroup > 0 && u.isDue(u.startTime+drainTimeout) {
-		u.resumeGroup = 0
-		u.session.config.RestartRun(u.track.Broadcast, u.broadcast.publicationID)
 	}
 }
 
@@ -311,7 +297,7 @@ func (u *upstream) awaitsKnownInput() bool {
 
 // finishLog ends the log after what has arrived. Unless isQuiet is set, further objects may have existed.
 func (u *upstream) finishLog(isQuiet bool) {
-	if u.writer == nil {
+	if u.header == nil {
 		u.failTrack(transport.CodeNoRoute)
 		return
 	}
@@ -326,32 +312,32 @@ func (u *upstream) finishLog(isQuiet bool) {
 		reason, code = media.EndFailed, convertError(u.done)
 	}
 	u.settleLog(u.hasAllStreams() || isQuiet && !u.awaitsKnownInput(), u.hasAllStreams())
-	u.writer.End(reason, uint64(code))
+	u.openLog().End(reason, uint64(code))
 	u.closeUpstream()
 }
 
 // stopLog ends a log that another can follow.
 func (u *upstream) stopLog() {
-	if u.writer != nil {
+	if u.header != nil {
 		u.settleGaps()
-		u.writer.End(media.EndStopped, 0)
+		u.openLog().End(media.EndStopped, 0)
 	}
 	u.closeUpstream()
 }
 
 func (u *upstream) failTrack(code transport.ErrorCode) {
-	if u.writer == nil {
+	if u.header == nil {
 		u.broadcast.source.RefuseTrack(u.track.Name, uint64(code))
 	} else {
 		u.settleGaps()
-		u.writer.End(media.EndFailed, uint64(code))
+		u.openLog().End(media.EndFailed, uint64(code))
 	}
 	u.closeUpstream()
 }
 
 func (u *upstream) closeUpstream() {
 	s := u.session
-	if u.isClosed = true; u.writer == nil && u.requestID != 0 {
+	if u.isClosed = true; u.header == nil && u.requestID != 0 {
 		s.early.unansweredCount--
 	}
 	u.timer.SetDeadline(driver.Never)

@@ -1,0 +1,69 @@
+package ietf
+
+import (
+	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/media/lite"
+)
+
+// maxHeldBytes limits the records of one track that wait for the start of their log.
+const maxHeldBytes = 4 << 20
+
+// move is the state of a track whose publisher has come from another origin. Viewers take a log that is
+// behind the previous one for a new run, so the log starts once it has reached the group of query.
+type move struct {
+	query     media.Query // Its ResumeGroup is 0 without a move.
+	held      []media.Record
+	heldBytes int
+	// hasReachedGroup is set once an object of that group, or of a later one, has arrived.
+	hasReachedGroup bool
+}
+
+func makeMove(demand media.Demand) move {
+	if query := (media.Query{Log: demand.Log, ResumeGroup: demand.ResumeGroup, ResumeDigest: demand.ResumeDigest}); lite.FollowsMove(query) {
+		return move{query: query}
+	}
+	return move{}
+}
+
+// writeRecord takes only valid records.
+func (u *upstream) writeRecord(record media.Record) {
+	m := &u.move
+	if m.query.IsContradictedBy(&record) {
+		u.restartRun()
+	}
+	m.hasReachedGroup = m.hasReachedGroup || record.Object != nil && record.Range.End.HasReachedGroup(m.query.ResumeGroup)
+	if u.writer != nil {
+		_ = u.writer.WriteRecord(record)
+	} else if m.held, m.heldBytes = append(m.held, record), m.heldBytes+record.GetCachedBytes(); m.hasReachedGroup || m.heldBytes > maxHeldBytes {
+		u.openLog()
+	}
+}
+
+// openLog starts the log of an accepted track, unless that has been done.
+func (u *upstream) openLog() *media.Writer {
+	if u.writer == nil {
+		u.writer = u.broadcast.source.StartLog(u.track.Name, media.WriterConfig{
+			Header: *u.header, OnChange: u.session.loop.NewTask(u.reviewTrack).Schedule, CanRefetch: u.canRefetch,
+		})
+		for _, record := range u.move.held {
+			_ = u.writer.WriteRecord(record)
+		}
+		u.move.held = nil
+	}
+	return u.writer
+}
+
+// reviewMove takes a publisher whose groups stay below those before its move for a new run.
+func (u *upstream) reviewMove() {
+	if m := &u.move; m.query.ResumeGroup > 0 && !m.hasReachedGroup && u.isDue(u.startTime+drainTimeout) {
+		if u.endGroup > 0 && u.endGroup < m.query.ResumeGroup {
+			u.restartRun()
+		}
+		u.openLog()
+	}
+}
+
+func (u *upstream) restartRun() {
+	u.move.query = media.Query{}
+	u.session.config.RestartRun(u.track.Broadcast, u.broadcast.publicationID)
+}
