@@ -139,6 +139,9 @@ func (s *Source) StartLog(trackName string, config WriterConfig) *Writer {
 	r.evicted.Add(Range{End: w.next})
 	s.writers = append(s.writers, w)
 	w.expectSubscriber()
+	for _, record := range config.Records {
+		_ = w.WriteRecord(record) // An invalid one leaves a gap, which viewers report.
+	}
 	if s.isClosed {
 		w.End(EndLeft, 0)
 	}

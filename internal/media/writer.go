@@ -18,6 +18,8 @@ type WriterConfig struct {
 	// CanRefetch keeps readers of a live log waiting for evicted positions, and those before Header.FirstGroup. OnChange is called
 	// while ListMissingRanges has any. The caller then writes them again, or calls ReportMissing.
 	CanRefetch bool
+	// Records are written before the Demand is answered, so the answer's head follows them.
+	Records []Record
 }
 
 // Writer creates the records of one log. It never waits: the node's limits evict the oldest records.

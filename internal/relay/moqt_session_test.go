@@ -120,17 +120,18 @@ func TestMoQTRefusesWhatTheMeshCannotCarry(t *testing.T) {
 	type refusal struct {
 		request moqt.Message
 		code    uint64
+		logText string
 	}
 	runSubtests(t, map[string]refusal{
-		"contains a slash":   {moqt.Message{Type: moqt.TypePublishNamespace, Namespace: moqt.Namespace{"a/b"}}, moqt.ErrorNotSupported},
-		"invalid name":       {makeMoQTRequest(moqt.TypePublishNamespace, "a/*", ""), moqt.ErrorNotSupported},
-		"is not valid UTF-8": {makeMoQTRequest(moqt.TypeSubscribe, "x", "\xff"), moqt.ErrorNotSupported},
-		"mandatory property": {mandatory, moqt.ErrorUnsupportedExtension},
-		"SUBSCRIBE_TRACKS":   {makeMoQTRequest(moqt.TypeSubscribeTracks, "", ""), moqt.ErrorNotSupported},
+		"slash in a field":   {moqt.Message{Type: moqt.TypePublishNamespace, Namespace: moqt.Namespace{"a/b"}}, moqt.ErrorNotSupported, "contains a slash"},
+		"invalid name":       {makeMoQTRequest(moqt.TypePublishNamespace, "a/*", ""), moqt.ErrorNotSupported, "a/*"},
+		"invalid track name": {makeMoQTRequest(moqt.TypeSubscribe, "x", "\xff"), moqt.ErrorNotSupported, "UTF-8"},
+		"mandatory property": {mandatory, moqt.ErrorUnsupportedExtension, "mandatory property"},
+		"SUBSCRIBE_TRACKS":   {makeMoQTRequest(moqt.TypeSubscribeTracks, "", ""), moqt.ErrorNotSupported, "SUBSCRIBE_TRACKS"},
 	}, func(t *testing.T, expected refusal) {
 		r := startRelay(t, "a")
-		reason := r.connectMoQT(t, moqt.Draft18).openRequest(expected.request).expectEnd(moqt.TypeRequestError, expected.code).Reason
-		r.waitForLog(reason[max(len(reason)-12, 0):][:10])
+		r.connectMoQT(t, moqt.Draft18).openRequest(expected.request).expectEnd(moqt.TypeRequestError, expected.code)
+		r.waitForLog(expected.logText)
 	})
 }
 
@@ -184,5 +185,25 @@ func TestMoQTPublisherMovesAfterGoaway(t *testing.T) {
 		assert.Equal(t, []string{active}, o.getEvents("x"))
 		require.NoError(t, draining.Close())
 		<-isDrained
+	})
+}
+
+func TestMoQTPublisherWithTheSameHopIDStartsANewRun(t *testing.T) {
+	runCases(t, map[string]uint64{"lower group": 0, "other payload": 5}, func(t *testing.T, group uint64) {
+		r, hopID := startRelay(t, "a"), moqt.Pair{Type: moqt.OptionHopID, Number: 77}
+		o, first, second, viewer := r.observeAll(), r.connectMoQT(t, moqt.Draft22, hopID), r.connectMoQT(t, moqt.Draft22, hopID), r.connectMoQT(t, moqt.Draft22)
+		first.publishNamespace("x")
+		subscription := viewer.subscribeVideo("x", moqt.Parameters{})
+		first.acceptRequest(moqt.TypeSubscribe).sendMessage(moqt.Message{Type: moqt.TypeSubscribeOK})
+		subscription.expectMessage(moqt.TypeSubscribeOK)
+		require.NoError(t, first.writeSubgroup(moqt.Subgroup{Group: 5, IsGroupEnd: true}, 0).Close())
+		viewer.waitForObjects("5/0 #0 5.0", "5/0 FIN")
+
+		second.publishNamespace("x")
+		second.acceptRequest(moqt.TypeSubscribe).sendMessage(moqt.Message{Type: moqt.TypeSubscribeOK})
+		require.NoError(t, second.writeSubgroup(moqt.Subgroup{Group: group}).WriteObject(moqt.Object{Payload: []byte("new")}))
+		o.waitForEvents("x", active, ended, active)
+		subscription.expectEnd(moqt.TypePublishDone, moqt.DoneInternalError)
+		viewer.waitForObjects()
 	})
 }

@@ -43,11 +43,8 @@ func (u *upstream) writeRecord(record media.Record) {
 func (u *upstream) openLog() *media.Writer {
 	if u.writer == nil {
 		u.writer = u.broadcast.source.StartLog(u.track.Name, media.WriterConfig{
-			Header: *u.header, OnChange: u.session.loop.NewTask(u.reviewTrack).Schedule, CanRefetch: u.canRefetch,
+			Header: *u.header, OnChange: u.session.loop.NewTask(u.reviewTrack).Schedule, CanRefetch: u.canRefetch, Records: u.move.held,
 		})
-		for _, record := range u.move.held {
-			_ = u.writer.WriteRecord(record)
-		}
 		u.move.held = nil
 	}
 	return u.writer
