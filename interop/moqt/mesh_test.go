@@ -44,11 +44,16 @@ func startBalancer(t *testing.T, backends []string) (address string) {
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	go func() {
-		mappings := map[string]net.Conn{}
+		mappings, connectionIDs := map[string]net.Conn{}, map[string]string{}
 		for buffer := make([]byte, 1<<16); ; {
 			byteCount, client, err := socket.ReadFrom(buffer)
 			if err != nil {
 				return
+			}
+			if id, isFound := findSourceConnectionID(buffer[:byteCount]); isFound && connectionIDs[client.String()] == "" {
+				connectionIDs[client.String()] = id
+			} else if isFound && connectionIDs[client.String()] != id {
+				t.Errorf("two connections share %s, and therefore a relay", client)
 			}
 			mapping := mappings[client.String()]
 			if mapping == nil {
@@ -63,6 +68,15 @@ func startBalancer(t *testing.T, backends []string) (address string) {
 		}
 	}()
 	return socket.LocalAddr().String()
+}
+
+// findSourceConnectionID reads the long header of a QUIC packet.
+func findSourceConnectionID(packet []byte) (id string, isFound bool) {
+	if packet[0]&0x80 == 0 {
+		return "", false
+	}
+	rest := packet[6+int(packet[5]):]
+	return string(rest[1 : 1+int(rest[0])]), true
 }
 
 func forwardReplies(mapping net.Conn, socket net.PacketConn, client net.Addr) {
