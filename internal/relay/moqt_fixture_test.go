@@ -14,7 +14,6 @@ import (
 	"github.com/quic-go/quic-go"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 	"github.com/relaymesh/relaymesh/internal/testsupport/moqtclient"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
@@ -35,9 +34,6 @@ type moqtPeer struct {
 
 func dialMoQT(t *testing.T, address string, options moqtclient.Options) *moqtPeer {
 	t.Helper()
-	if !testsupport.UsesBuiltinClientStack() {
-		t.Skip("MoQT needs the built-in client stack")
-	}
 	p := &moqtPeer{t: t, draft: options.Draft, requests: make(chan *moqtclient.Request, 64)}
 	if options.OnRequest == nil {
 		options.OnRequest = func(request *moqtclient.Request) { p.requests <- request }

@@ -217,3 +217,23 @@ func TestMoQTPublishServesViewersOfAnyVersion(t *testing.T) {
 		o.waitForEvents("x", active, ended)
 	})
 }
+
+func TestMoQTNameEndsBeforeTheLastObjectsOfItsPublish(t *testing.T) {
+	runCases(t, map[string]uint64{"completed": moqt.DoneTrackEnded, "failed": moqt.DoneInternalError}, func(t *testing.T, code uint64) {
+		r := startRelay(t, "a")
+		o, publisher, viewer := r.observeAll(), r.connectMoQT(t, moqt.Draft22), r.connectMoQT(t, moqt.Draft18)
+		published := publisher.openRequest(makeMoQTRequest(moqt.TypePublish, "x", "video"))
+		o.waitForEvents("x", active)
+		subscription := viewer.subscribeVideo("x", moqt.Parameters{})
+		subscription.expectMessage(moqt.TypeSubscribeOK)
+		last := publisher.writeSubgroup(moqt.Subgroup{IsGroupEnd: true}, 0)
+		viewer.waitForObjects("0/0 #0 0.0")
+
+		published.sendMessage(moqt.Message{Type: moqt.TypePublishDone, Code: code, StreamCount: 1})
+		o.waitForEvents("x", active, ended)
+		require.NoError(t, last.WriteObject(makeMoQTObject(0, 1)))
+		require.NoError(t, last.Close())
+		viewer.waitForObjects("0/0 #1 0.1", "0/0 FIN")
+		subscription.expectEnd(moqt.TypePublishDone, code)
+	})
+}

@@ -73,13 +73,13 @@ func (p *moqtProtocol) servePublish(stream transport.Stream, message *moqt.Messa
 		b, publication := p.findBroadcastLocked(entry.name)
 		entry.trackCount++
 		b.ExpectedCount.Add(1)
+		closure := &loopEvent{loop: p.loop, owner: p.client, runLocked: func() { p.quota.Release(quota.Subscriptions, 1) }}
 		end := &loopEvent{loop: p.loop, owner: p.client, runLocked: func() {
-			p.quota.Release(quota.Subscriptions, 1)
 			entry.trackCount--
 			p.releaseNameLocked(entry)
 		}}
 		p.media.AddRequest(stream, func(adopted *driver.Stream) {
-			p.adapter.HandlePublish(adopted, *message, b, entry.name, publication, end.raiseEvent)
+			p.adapter.HandlePublish(adopted, *message, b, entry.name, publication, end.raiseEvent, closure.raiseEvent)
 		})
 	})
 }

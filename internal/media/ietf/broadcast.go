@@ -73,8 +73,9 @@ func (b *Broadcast) serveDemands() {
 	}
 }
 
-// HandlePublish takes over the stream of a PUBLISH whose namespace is the name of b. onEnd is called once the track has ended or is refused.
-func (s *Session) HandlePublish(stream *driver.Stream, message moqt.Message, b *Broadcast, name string, publication media.Publication, onEnd func()) {
+// HandlePublish takes over the stream of a PUBLISH whose namespace is the name of b. It calls releaseName once
+// the publisher has ended the track, and onClose once its last objects have been read. A refusal calls both.
+func (s *Session) HandlePublish(stream *driver.Stream, message moqt.Message, b *Broadcast, name string, publication media.Publication, releaseName, onClose func()) {
 	b.ExpectedCount.Add(-1)
 	s.addPublication(b, name, publication)
 	defer b.serveDemands()
@@ -85,13 +86,14 @@ func (s *Session) HandlePublish(stream *driver.Stream, message moqt.Message, b *
 	case isRefused:
 	case b.hasEnded:
 		refusal, isRefused = MakeRequestError(transport.CodeLimitExceeded), true
-	case previous != nil && previous.onEnd != nil && previous.done == nil:
+	case previous != nil && previous.onClose != nil && previous.done == nil:
 		refusal, isRefused = MakeRefusal(moqt.ErrorDuplicate, "the session publishes this track already"), true
 	}
 	if isRefused {
 		s.config.LogProblem("refused a track", "name", name, "track", message.TrackName, "error", refusal.Reason)
 		s.Refuse(stream, refusal)
-		onEnd()
+		releaseName()
+		onClose()
 		return
 	}
 	if previous != nil && previous.done != nil {
@@ -100,7 +102,7 @@ func (s *Session) HandlePublish(stream *driver.Stream, message moqt.Message, b *
 		previous.stopLog()
 	}
 	u := b.addUpstream(trackName, stream)
-	u.onEnd = onEnd
+	u.releaseName, u.onClose = releaseName, onClose
 	u.isPaused = message.Parameters.GetNumber(moqt.ParameterForward, 1) == 0
 	u.stopObserving = s.adapter.Observe(name, u.reviewTrack)
 	u.startLog(&message)

@@ -28,11 +28,14 @@ type upstream struct {
 	track     media.Track
 	stream    *driver.Stream
 	requestID uint64 // Of the SUBSCRIBE.
-	// onEnd is nil except for a PUBLISH, which has stopObserving until it is answered, and may have begun with isPaused.
-	onEnd, stopObserving func()
-	isPaused             bool
-	timer                *driver.Timer
-	deadline             time.Duration // That of timer.
+	// onClose is nil except for a PUBLISH, which has stopObserving until it is answered, and may have begun with isPaused.
+	onClose, stopObserving func()
+	// releaseName is set until the first sign of the end of a PUBLISH. precedesNameEnd means that its name had not ended by then.
+	releaseName     func()
+	precedesNameEnd bool
+	isPaused        bool
+	timer           *driver.Timer
+	deadline        time.Duration // That of timer.
 
 	trackAlias      uint64
 	defaultPriority uint8
@@ -141,7 +144,7 @@ func (u *upstream) handleMessage(message *moqt.Message) (isOpen bool) {
 		u.done = message
 		u.startDrain()
 		u.reviewTrack()
-	case message.Type == moqt.TypeRequestUpdate && u.onEnd != nil && u.stream.GetUnsentBytes() < maxResponseBytes:
+	case message.Type == moqt.TypeRequestUpdate && u.onClose != nil && u.stream.GetUnsentBytes() < maxResponseBytes:
 		u.startTime = -maxGateWait // The answers keep the order of the requests.
 		u.reviewAcceptance()
 		u.session.sendMessage(u.stream, moqt.Message{Type: moqt.TypeRequestOK})
@@ -161,19 +164,21 @@ func (u *upstream) startLog(message *moqt.Message) {
 		header.FirstGroup, header.IsPartial = largest.Group, true
 	}
 	u.logWriter = logWriter{header: &header, timescale: header.Properties.Timescale, firstGroup: header.FirstGroup, settledEnd: header.FirstGroup, groups: map[uint64]*group{}}
-	u.canRefetch = u.onEnd == nil || u.broadcast.HasNamespace.Load()
+	u.canRefetch = u.onClose == nil || u.broadcast.HasNamespace.Load()
 	if u.move.query.ResumeGroup == 0 {
 		u.openLog()
 	}
 	u.reviewMove()
-	if s.aliases[message.TrackAlias] != nil {
+	if previous := s.aliases[message.TrackAlias]; previous != nil && previous.drainTime != 0 {
+		previous.finishLog(true)
+	} else if previous != nil {
 		s.failSession(moqt.CloseDuplicateTrackAlias, errors.New("two tracks have the same track alias"))
 		return
 	}
 	u.trackAlias, u.defaultPriority, s.aliases[message.TrackAlias] = message.TrackAlias, getDefaultPriority(message.Properties), u
 	if largest != nil {
 		g := u.openGroup(largest.Group)
-		if g.lacksStart = true; u.onEnd == nil {
+		if g.lacksStart = true; u.onClose == nil {
 			u.requestFill(g)
 		}
 	}
@@ -224,6 +229,10 @@ func (u *upstream) startDrain() {
 		u.drainTime = u.getTime()
 		u.scheduleReview(u.drainTime)
 	}
+	if u.releaseName != nil { // An echo must not confirm the name while the last objects are awaited.
+		u.releaseName()
+		u.releaseName, u.precedesNameEnd = nil, !u.broadcast.hasEnded
+	}
 }
 
 func (u *upstream) scheduleReview(deadline time.Duration) {
@@ -264,7 +273,7 @@ func (u *upstream) reviewTrack() {
 			u.failTrack(transport.CodeTimeout)
 		}
 	case u.drainTime == 0:
-		if u.reviewMove(); u.writer != nil && u.onEnd == nil && !u.writer.HasDemand() {
+		if u.reviewMove(); u.writer != nil && u.onClose == nil && !u.writer.HasDemand() {
 			u.stopLog()
 		} else if u.writer != nil {
 			u.reviewBackfill()
@@ -301,14 +310,14 @@ func (u *upstream) finishLog(isQuiet bool) {
 		u.failTrack(transport.CodeNoRoute)
 		return
 	}
-	reason, code := media.EndLeft, transport.CodeCancelled
+	reason, code, hasLeft := media.EndLeft, transport.CodeCancelled, u.broadcast.hasEnded && !u.precedesNameEnd
 	switch {
-	case u.done == nil && u.broadcast.hasEnded:
+	case u.done == nil && hasLeft:
 	case u.done == nil:
 		reason = media.EndFailed
 	case u.done.Code == moqt.DoneTrackEnded || u.done.Code == moqt.DoneSubscriptionEnded:
 		reason = media.EndCompleted
-	case u.done.Code != moqt.DoneGoingAway && !u.broadcast.hasEnded:
+	case u.done.Code != moqt.DoneGoingAway && !hasLeft:
 		reason, code = media.EndFailed, convertError(u.done)
 	}
 	u.settleLog(u.hasAllStreams() || isQuiet && !u.awaitsKnownInput(), u.hasAllStreams())
@@ -342,6 +351,7 @@ func (u *upstream) closeUpstream() {
 	}
 	u.timer.SetDeadline(driver.Never)
 	u.reviewAcceptance()
+	u.startDrain()
 	for _, r := range u.readers {
 		r.stream.Reset(transport.CodeCancelled)
 	}
@@ -360,8 +370,8 @@ func (u *upstream) closeUpstream() {
 		delete(s.aliases, u.trackAlias)
 	}
 	delete(s.fills, u.fill.requestID)
-	if delete(u.broadcast.upstreams, u.track.Name); u.onEnd != nil {
-		u.onEnd()
+	if delete(u.broadcast.upstreams, u.track.Name); u.onClose != nil {
+		u.onClose()
 	}
 	u.broadcast.closeIfEnded()
 }
