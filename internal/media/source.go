@@ -134,7 +134,8 @@ func (s *Source) StartLog(trackName string, config WriterConfig) *Writer {
 	}
 	delete(s.endedLogs, trackName)
 	r := s.node.openTrack(Track{s.config.Broadcast, trackName}).openReplica(config.Header.ID)
-	w := &Writer{source: s, replica: r, onChange: config.OnChange, canRefetch: config.CanRefetch, next: Position{Group: config.Header.FirstGroup}, hasDemand: true}
+	w := &Writer{source: s, replica: r, onChange: config.OnChange, isEnding: config.IsEnding, canRefetch: config.CanRefetch, hasDemand: true}
+	w.next = Position{Group: config.Header.FirstGroup}
 	r.header, r.publications, r.startTime, r.writer = config.Header, s.publications, s.node.now, w
 	r.evicted.Add(Range{End: w.next})
 	s.writers = append(s.writers, w)

@@ -18,6 +18,8 @@ type WriterConfig struct {
 	// CanRefetch keeps readers of a live log waiting for evicted positions, and those before Header.FirstGroup. OnChange is called
 	// while ListMissingRanges has any. The caller then writes them again, or calls ReportMissing.
 	CanRefetch bool
+	// IsEnding, if it is set, reports that the last objects may be in flight to the caller. A query for the head then waits for End.
+	IsEnding func() bool
 	// Records are written before the Demand is answered, so the answer's head follows them.
 	Records []Record
 }
@@ -27,6 +29,7 @@ type Writer struct {
 	source     *Source
 	replica    *replica
 	onChange   func()
+	isEnding   func() bool
 	canRefetch bool
 	next       Position // Follows all written positions.
 	tail       logTail
@@ -137,6 +140,11 @@ func (w *Writer) ReportMissing(lost Range) {
 	if !lost.IsEmpty() {
 		w.replica.reportLoss(w.ListEvictedRanges().Intersect(RangeSet{lost}))
 	}
+}
+
+// awaitsEnd is false for a nil w.
+func (w *Writer) awaitsEnd() bool {
+	return w != nil && w.isEnding != nil && !w.replica.hasEnded() && w.isEnding()
 }
 
 func (w *Writer) expectSubscriber() {

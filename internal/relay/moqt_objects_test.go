@@ -237,3 +237,20 @@ func TestMoQTNameEndsBeforeTheLastObjectsOfItsPublish(t *testing.T) {
 		subscription.expectEnd(moqt.TypePublishDone, code)
 	})
 }
+
+func TestMoQTNamespaceEndsBeforeItsLastObjects(t *testing.T) {
+	t.Parallel()
+	m := startMoQTTrack(t, moqt.Draft22, moqt.Message{})
+	m.downstream.expectMessage(moqt.TypeSubscribeOK)
+	o, last := m.edge.observeAll(), m.publisher.writeSubgroup(moqt.Subgroup{IsGroupEnd: true}, 0)
+	m.viewer.waitForObjects("0/0 #0 0.0")
+	o.waitForEvents("live/x", active)
+
+	m.finishTrack(1)
+	m.namespace.Cancel()
+	o.waitForEvents("live/x", active, ended)
+	require.NoError(t, last.WriteObject(makeMoQTObject(0, 1)))
+	require.NoError(t, last.Close())
+	m.viewer.waitForObjects("0/0 #1 0.1", "0/0 FIN")
+	m.downstream.expectEnd(moqt.TypePublishDone, moqt.DoneTrackEnded)
+}

@@ -43,7 +43,7 @@ func (u *upstream) writeRecord(record media.Record) {
 func (u *upstream) openLog() *media.Writer {
 	if u.writer == nil {
 		u.writer = u.broadcast.source.StartLog(u.track.Name, media.WriterConfig{
-			Header: *u.header, OnChange: u.session.loop.NewTask(u.reviewTrack).Schedule, CanRefetch: u.canRefetch, Records: u.move.held,
+			Header: *u.header, OnChange: u.session.loop.NewTask(u.reviewTrack).Schedule, CanRefetch: u.canRefetch, IsEnding: u.isEnding, Records: u.move.held,
 		})
 		u.move.held = nil
 	}

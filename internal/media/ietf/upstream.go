@@ -235,6 +235,12 @@ func (u *upstream) startDrain() {
 	}
 }
 
+// isEnding asks the directory too, because a viewer can learn of the name's end before Broadcast.End.
+func (u *upstream) isEnding() bool {
+	_, state := u.session.config.Directory.FindPublication(u.track.Broadcast, u.broadcast.publicationID)
+	return u.drainTime != 0 || state == lite.StateLeft
+}
+
 func (u *upstream) scheduleReview(deadline time.Duration) {
 	if deadline < u.deadline && !u.isClosed {
 		u.deadline = deadline
