@@ -52,13 +52,14 @@ var clientVersions = map[string]clientVersion{
 
 // numberedTrack is the content of one publisher.
 type numberedTrack struct {
-	isCompleted atomic.Bool
-	frameCount  atomic.Int64
+	groupInterval time.Duration
+	isCompleted   atomic.Bool
+	frameCount    atomic.Int64
 }
 
 // produceGroups calls writeGroup with the first frame number of each group. It returns nil once isCompleted is set.
 func (n *numberedTrack) produceGroups(ctx context.Context, writeGroup func(firstNumber int) error) error {
-	for ticks := time.Tick(20 * time.Millisecond); !n.isCompleted.Load(); {
+	for ticks := time.Tick(cmp.Or(n.groupInterval, 20*time.Millisecond)); !n.isCompleted.Load(); {
 		if err := writeGroup(int(n.frameCount.Add(numberedFramesPerGroup)) - numberedFramesPerGroup); err != nil {
 			return err
 		}
@@ -155,7 +156,8 @@ func startVersionMesh(t *testing.T) *versionMesh {
 	linkPath(t, origin, m.transits["v1"], edge)
 	tracks := map[string]*numberedTrack{}
 	for name, version := range clientVersions {
-		tracks[name] = &numberedTrack{}
+		// All viewers together get 800 groups a second. A core cannot carry 1,800 under the race detector beside other tests.
+		tracks[name] = &numberedTrack{groupInterval: time.Duration(len(clientVersions)*len(clientVersions)) * time.Second / 800}
 		leave, kill := version.publish(t, origin.GetClientAddress(), "live/"+name, tracks[name])
 		m.leaves, m.kill = append(m.leaves, leave), append(m.kill, kill)
 	}
