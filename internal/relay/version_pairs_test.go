@@ -196,8 +196,10 @@ func (m *versionMesh) checkCleanEnd(t *testing.T) {
 	}
 }
 
+// The cases run in turn: under the race detector, three such meshes at once saturate two cores until leases expire.
 func TestEachPairOfVersions(t *testing.T) {
-	runCases(t, map[string]func(*versionMesh, *testing.T){
+	t.Parallel()
+	for name, check := range map[string]func(*versionMesh, *testing.T){
 		"clean end": (*versionMesh).checkCleanEnd,
 		"killed transit relay": func(m *versionMesh, t *testing.T) {
 			m.transits[m.edge.getRoute("live/"+transport.ProtocolV1).Selected.Peer].killRelay()
@@ -214,7 +216,9 @@ func TestEachPairOfVersions(t *testing.T) {
 				assert.NotErrorIs(t, p.getEnd(), io.EOF, "the track was not completed")
 			})
 		},
-	}, func(t *testing.T, check func(*versionMesh, *testing.T)) { check(startVersionMesh(t), t) })
+	} {
+		t.Run(name, func(t *testing.T) { check(startVersionMesh(t), t) })
+	}
 }
 
 func publishWithRecords(t *testing.T, address, name string, track *numberedTrack) (leave, kill func()) {
