@@ -51,6 +51,12 @@ The price is that a group with several subgroups cannot be fetched again under t
 - A publisher that closes its session right after PUBLISH_DONE loses its unsent streams. That failed `moq-test-subgroup-per-object` once; 25 further runs passed.
 - `multi-publisher-retention` passes, but a takeover is an end and a start here, so a stricter version of it would fail.
 
+## Ends
+
+A PUBLISH first kept its name until its last stream had arrived, so an echo could have confirmed a name that had been ended. The name now ends at once.
+That exposed a loss for any name whose end overtakes its objects: a viewer then asks for the log's head, and the origin answered with what had arrived so far.
+It now answers with the end of the log, as the adapter of moq-lite does.
+
 ## Moves
 
 The first attempt started the new origin's log at SUBSCRIBE_OK. Its head was then behind the viewer's, which means a restart, and the subscription failed.
@@ -58,7 +64,7 @@ The origin now holds the records until the previous group arrives, and answers w
 
 ## Cost
 
-COST
+`MOQT_COST=1 interop/moqt/run -v -run Cost` measures the CPU time of a relay with one core.
 
 ## Not built
 

@@ -3,6 +3,7 @@ package relay_test
 import (
 	"context"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -171,8 +172,8 @@ func TestMoQTPublisherMovesAfterGoaway(t *testing.T) {
 		require.NoError(t, first.writeSubgroup(moqt.Subgroup{IsGroupEnd: true}, 0).Close())
 		viewer.waitForObjects("0/0 #0 0.0", "0/0 FIN")
 
-		isDrained := make(chan error, 1)
-		go func() { isDrained <- draining.Drain() }()
+		var drain sync.WaitGroup
+		drain.Go(func() { _ = draining.Drain() }) // Close interrupts it.
 		waitUntil(t, "GOAWAY arrives", func() bool { return len(first.Goaway) > 0 })
 		m := &moqtTrack{publisher: fallback.connectMoQT(t, draft, hopID)}
 		m.publisher.publishNamespace("x")
@@ -184,7 +185,7 @@ func TestMoQTPublisherMovesAfterGoaway(t *testing.T) {
 		viewer.waitForObjects("1/0 #0 1.0", "1/0 FIN")
 		assert.Equal(t, []string{active}, o.getEvents("x"))
 		require.NoError(t, draining.Close())
-		<-isDrained
+		drain.Wait()
 	})
 }
 

@@ -221,7 +221,7 @@ func (d *subscription) getEnd() media.Position {
 func (d *subscription) handleObject(event *media.Event) {
 	var o logObject
 	decodeObject(&o, event.Range.Start, event.Object, d.session.propertyScratch[:])
-	if event.ShownID != d.shownID && d.hasLargest && o.Location.Compare(d.largest) <= 0 {
+	if event.ShownID != d.shownID && d.hasLargest && o.Compare(d.largest) <= 0 {
 		d.finishTrack(moqt.DoneInternalError, "the publisher has restarted the track")
 		return
 	}

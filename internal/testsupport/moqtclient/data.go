@@ -109,13 +109,14 @@ func (s *Session) readStream(stream *quic.ReceiveStream) {
 	for err == nil {
 		err = input.parseNext(func(data []byte) (byteCount int, err error) {
 			var message moqt.Message
-			if isControl {
+			switch {
+			case isControl:
 				if message, byteCount, err = draft.ParseMessage(data); message.Type == moqt.TypeGoaway {
 					s.Goaway <- message
 				}
-			} else if delivery.IsFetched {
+			case delivery.IsFetched:
 				delivery.Object, delivery.RangeKind, byteCount, err = fetch.ParseObject(draft, data)
-			} else {
+			default:
 				delivery.Object, byteCount, err = subgroup.ParseObject(data)
 			}
 			return byteCount, err
