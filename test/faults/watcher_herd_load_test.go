@@ -6,6 +6,8 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"runtime"
+	"runtime/debug"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -19,7 +21,7 @@ import (
 
 var herdSize = flag.Int("herd-size", 6000, "number of clients in TestWatchersThatMoveTogetherSeeNoRestart")
 
-// The clients need about three cores, and the relay to which they move has one.
+// The clients need about eight cores and 8 GiB, and the relay to which they move has one.
 func TestWatchersThatMoveTogetherSeeNoRestart(t *testing.T) {
 	const roomCount, namesPerRoom = 100, 10
 	destination := newRelay("destination")
@@ -56,6 +58,9 @@ func TestWatchersThatMoveTogetherSeeNoRestart(t *testing.T) {
 	require.NoError(t, dials.Wait())
 	require.Eventually(t, func() bool { return startCount.Load() >= int64(*herdSize*namesPerRoom) }, setupTimeout, pollInterval)
 
+	// Real clients do not share one collector, whose assists can stop a session's goroutine for longer than its idle timeout.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	runtime.GC()
 	drainTime := time.Now()
 	require.NoError(t, source.Signal(syscall.SIGTERM))
 	require.Eventually(t, func() bool {
