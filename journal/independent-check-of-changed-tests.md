@@ -11,6 +11,15 @@ A model that changed none of them compared each listed replacement with its pred
 | The script `origin-restart.txt` | The early end after a restart of the origin, which moved from 0.72 s to 4.3 s. That is a [deliberate change](publisher-moves.md), and more than regenerated announce lines. |
 | `TestGapsOfAStreamAreLimited` | Its bound follows `minFragmentCount`, and rose by 56 fragments. |
 
+Their owner has since changed three of them, which nobody has checked yet.
+
+| Test | Now |
+| --- | --- |
+| The runbook's | Compares each process's executable with the expected binary, and requires the links' protocols and the verdict `safe`. |
+| `TestOnlyFramesThatWereScheduledInTheWindowCountAsReceived` | New, with the frames and the window of the deleted test |
+| `TestGapsOfAStreamAreLimited` | Has its earlier bound as a literal. Streams hold 8 fragments again, and only the handshake 64. |
+| `origin-restart.txt` | Unchanged. The restarted relay cannot know after 0.5 s that the publisher will not return, so the early end contradicts a move after a crash. |
+
 ## As strict, or stricter
 
 | Test | Change |

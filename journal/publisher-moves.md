@@ -51,6 +51,27 @@ The family `moves` found the rest. Its publishers move far more often than real 
 In those three, a name with a standby has further moves within seconds of a relay's crash or restart. One more schedule of that run left an unannounced route behind.
 `faulty-moves`, which checks the four promises under all faults, passed 10,000 schedules from the same seed.
 
+### Neighbors report the rank
+
+If winner and standby share the restarted relay, the winner's origin has neither old publication, so nobody restored the rank: 9 takeovers in 5 restarts.
+
+| Option | Result |
+| --- | --- |
+| The Go client states the age of its publication. | Not built: `moq-cli` would still take over. |
+| Each relay orders by the oldest ID that it knows of a run. | Not built: a relay that starts later would announce the other publisher for good. |
+| **A neighbor that has run for a lease tells the origin which ID is outranked.** | Chosen: one item on the control stream. It replaces the origin's guess of whether its own publication is the standby. |
+
+That exposed that the end of the winner's previous ID could outrun the claim of the next, so an origin now defers the end of any publication that it continues itself.
+Subscribers of the restarted relay itself can still see the standby in between.
+
+The three schedules had two causes, and a fourth appeared once those were fixed.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 200397 | The standby's 2.75 s ran while the winner had no route, and its mark vanished with its earlier session. The winner returned after 4.1 s. | The mark is kept, and the timeout runs only while the winner has a route. |
+| 202731, 203531 | No standby was involved. The client closed its previous session, which had the higher ID, although its next relay had crashed. | The Go package, and its model, close it only once a later session answers after the overlap. |
+| 207168 | The winner lost its route and fell back to an older session, whose ID was below the standby's. | Such a fallback marks the standbys that it passes. |
+
 Restoring the rank for any origin that knew no predecessor was a mistake. Behind 7e914c8 runs are lost, and the winner's new ID was a restart without a route change.
 
 ## Real video
@@ -63,7 +84,7 @@ ffmpeg, `moq` 0.14.10 and `@moq/watch` 0.4.6 in Chromium, on 8 relays and 3 core
 | Rolling restart, three runs | Offline only at the two exits of its own relay, with freezes of 0.95 to 1.4 s | Running, with every frame |
 | The same on `moq-relay` 0.17.10 with a drain timeout of 2 s, one run | The same two exits, 0.9 s each | Running, with every frame |
 
-The player only logs GOAWAY, and reconnects 0.5 to 1 s after its session has closed. No relay can keep it live through its own exit.
+The player only logs GOAWAY, on every version of moq-lite and of the IETF drafts, also in `@moq/net` 0.3.4, the newest that could be installed. That version does not offer moq-lite-06. It reconnects 0.5 to 1 s after its session has closed. No relay can keep it live through its own exit.
 
 The recorder at first exited at the drain of its own relay, but only after the publisher had moved. `moq-net` splices two routes only if their first hops are equal, and that was the publication ID.
 Clients that exclude a hop now get an ID derived from the run. Go clients of 7e914c8 compare and remember the real ID, and exclude none.
@@ -84,6 +105,10 @@ It costs the relay a second scan, so only views of 1,024 names use it. It does n
 
 - **A name that is published again under the same hop ID during a long outage restarts twice.** Its listing confirms the old publication before the end arrives. `06a01a73` discards the announce stream
   once the leases have expired, and requests all names again. That passes the test, but fails four others: a client that refuses or ignores the request is no longer closed, and two tests of large listings differ. By reading, it would also make a standby the winner. It was reverted.
+  Keeping the publications and making the listing the announce stream would avoid that last effect. It was not built: moq-lite-04 does not mark the end of a listing, so names that have ended would
+  stay for a timeout. The two restarts follow two real changes, and the name has a publisher throughout.
+- **A new run under the same hop ID and credential, without a viewer, is a move.** One history has a process that reconnects after a crash of its path, the other a process that was killed and started again with the same `--hop`.
+  In both the relay gets silence on one session, and the same name, hop list and credential on another. The first requires no restart, and the second one. Only frames differ, and a relay knows no track name without a viewer.
 - **A standby that stays at a draining relay starts only after it has reconnected.** Evidence from after its gate would keep it announced beyond 5 s after SIGTERM. One that has a destination or a fallback address moves, and starts in time.
 - **An end that waits in its client, or is lost in a downlink cut, is late.** That is a choice and no impossibility: [only answers as evidence](publisher-confirmation.md) removes it, and ends congested publishers.
 
