@@ -69,3 +69,7 @@ func TestMovesThatOnceCausedARestart(t *testing.T) {
 		require.Empty(t, Run(generateMoves(seed), Options{}).Violations, "seed %d", seed)
 	}
 }
+
+func TestOriginsDoNotRestoreTheirRanksInTurn(t *testing.T) {
+	require.Empty(t, Run(generateFaultyMoves(203478), Options{}).Violations)
+}

@@ -9,14 +9,15 @@ import (
 // The relays that know better report that to the origin of the announced publication, which continues it under a higher ID.
 
 // markMovedStandby reports whether p is newer than current only because its origin did not know that it continues a standby.
-// The mark outlasts the standby's earlier publication, which ends with its session.
+// The mark outlasts the standby's earlier publication, which ends with its session. A restored ID never gets it,
+// so two origins whose neighbors disagree about the winner do not exceed each other in turn.
 func (a *Announcer) markMovedStandby(p, current *claims.Publication) bool {
 	if current.GetRun() == 0 {
 		return false
 	}
 	for previous := range p.IterateSiblings() {
-		isStandby := previous.ID < current.ID && p.GetRun().IsUnranked() || a.movedStandbys.Contains(previous.Index)
-		if isStandby && !previous.IsEnded() && isSameRun(p, previous) {
+		isStandby := previous.ID < current.ID || a.movedStandbys.Contains(previous.Index)
+		if isStandby && p.GetRun().IsUnranked() && !previous.IsEnded() && isSameRun(p, previous) {
 			a.movedStandbys.Add(p.Index)
 		}
 	}
