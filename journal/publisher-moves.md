@@ -62,7 +62,7 @@ If winner and standby share the restarted relay, the winner's origin has neither
 | **A neighbor that has run for a lease tells the origin which ID is outranked.** | Chosen: one item on the control stream. It replaces the origin's guess of whether its own publication is the standby. |
 
 That exposed that the end of the winner's previous ID could outrun the claim of the next, so an origin now defers the end of any publication that it continues itself.
-A first version let a restored ID inherit the mark of a standby, and two origins then exceeded each other every 14 ms (`faulty-moves`, seed 203478).
+A first version omitted the standby's ID from the report. An origin that could not reach the standby then minted a new, still lower ID every 14 ms (`faulty-moves`, seed 203478).
 Subscribers of the restarted relay itself can still see the standby in between.
 
 The three schedules had two causes, and a fourth appeared once those were fixed.

@@ -70,6 +70,6 @@ func TestMovesThatOnceCausedARestart(t *testing.T) {
 	}
 }
 
-func TestOriginsDoNotRestoreTheirRanksInTurn(t *testing.T) {
+func TestOriginThatLacksTheStandbyRestoresItsRankOnce(t *testing.T) {
 	require.Empty(t, Run(generateFaultyMoves(203478), Options{}).Violations)
 }

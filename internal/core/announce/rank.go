@@ -40,7 +40,7 @@ func (a *Announcer) requestRestoredRank(standby, current *claims.Publication) {
 	if !current.IsRouted() {
 		standby.RaiseGate(a.clock.Now)
 	} else if a.clock.Now-a.clock.StartedAt >= timing.Lease {
-		current.ReportOutranked()
+		current.ReportOutranked(standby.ID)
 	}
 }
 

@@ -50,7 +50,7 @@ func (r *relay) HandleRenewal(*lease.Set) {}
 
 func (r *relay) HandleExpediteRequest(*lease.Set, *lease.Peer) {}
 
-func (*relay) HandleOutranked(uint64) {}
+func (*relay) HandleOutranked(_, _ uint64) {}
 
 func (r *relay) IsSetNeeded(*lease.Set) bool { return false }
 

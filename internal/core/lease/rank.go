@@ -6,13 +6,13 @@ import (
 	"github.com/relaymesh/relaymesh/internal/wire/field"
 )
 
-// maxOutrankedIDs fit into one item. A report that exceeds them is repeated at the standby's next review.
+// maxOutrankedIDs, two per report, fit into one item. A report that exceeds them is repeated at the standby's next review.
 const maxOutrankedIDs = 1024
 
-// ReportOutranked tells the peer that a standby has got a higher ID than its publication with id. The peer must state runs.
-func (p *Peer) ReportOutranked(id uint64) {
+// ReportOutranked tells the peer that a standby has got standbyID, which exceeds the id of its publication. The peer must state runs.
+func (p *Peer) ReportOutranked(id, standbyID uint64) {
 	if len(p.outrankedIDs) < maxOutrankedIDs {
-		p.outrankedIDs = append(p.outrankedIDs, id)
+		p.outrankedIDs = append(p.outrankedIDs, id, standbyID)
 		p.wake()
 	}
 }
@@ -31,8 +31,8 @@ func (p *Peer) appendOutranked(output []byte) []byte {
 
 func (p *Peer) readOutranked(r *field.Reader) {
 	for len(r.Rest) > 0 {
-		if id := r.ReadWord("publication ID"); r.Err == nil {
-			p.table.listener.HandleOutranked(id)
+		if id, standbyID := r.ReadWord("publication ID"), r.ReadWord("standby ID"); r.Err == nil {
+			p.table.listener.HandleOutranked(id, standbyID)
 		}
 	}
 }

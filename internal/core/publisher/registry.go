@@ -25,7 +25,7 @@ type Registry struct {
 	publications map[uint64]*Publication
 	peakCount    int            // Of publications, since the map was allocated.
 	formerOwners map[uint64]any // Of the publications that have ended and are still in the table.
-	outrankedIDs []uint64
+	outrankings  []outranking
 	oldGates     gateArchive
 	deferredEnds
 
@@ -80,7 +80,7 @@ func (r *Registry) CloseSessions() {
 
 // NeedsReview reports whether Review has work.
 func (r *Registry) NeedsReview() bool {
-	return len(r.dueSessions)+len(r.outrankedIDs) > 0 || r.isStampDue
+	return len(r.dueSessions)+len(r.outrankings) > 0 || r.isStampDue
 }
 
 // Review applies the changes of state to the table, and sends the requests and the stamp that are due. It must precede any output to a peer.

@@ -3,28 +3,31 @@ package publisher
 // ReplaceID gives a publication a new ID, because another origin has minted the same one for its name. In a full table it ends.
 func (r *Registry) ReplaceID(id uint64) { r.replaceID(id, id, runRestarted) }
 
-// HandleOutranked records that a standby of a publication has moved, and got a higher ID for lack of its earlier one.
-func (r *Registry) HandleOutranked(id uint64) {
-	if r.publications[id] != nil {
-		r.outrankedIDs = append(r.outrankedIDs, id)
+// outranking says that a standby has moved, and got a higher ID than a local publication for lack of its earlier one.
+type outranking struct{ id, standbyID uint64 }
+
+// HandleOutranked records an outranking. The table may lack the standby.
+func (r *Registry) HandleOutranked(id, standbyID uint64) {
+	if r.publications[id] != nil && id < standbyID && standbyID < maxSiblingID {
+		r.outrankings = append(r.outrankings, outranking{id, standbyID})
 	}
 }
 
 // restoreRanks continues each outranked publication under the highest ID of its name.
 func (r *Registry) restoreRanks() {
-	for ; len(r.outrankedIDs) > 0; r.outrankedIDs = r.outrankedIDs[1:] {
-		if p := r.publications[r.outrankedIDs[0]]; p != nil && p.run != 0 && p.applied.state.IsStamped() {
+	for ; len(r.outrankings) > 0; r.outrankings = r.outrankings[1:] {
+		if p := r.publications[r.outrankings[0].id]; p != nil && p.run != 0 && p.applied.state.IsStamped() {
 			p.startedAt = r.clock.Now // This defers the end of the previous ID.
-			r.replaceID(p.id, 0, runContinued)
+			r.replaceID(p.id, 0, runContinued, Record{ID: r.outrankings[0].standbyID})
 		}
 	}
 }
 
-// replaceID gives the publication with id a new one, which has the rank of rankID.
-func (r *Registry) replaceID(id, rankID uint64, kind Run) {
+// replaceID gives the publication with id a new one, which has the rank of rankID among its siblings and extraSiblings.
+func (r *Registry) replaceID(id, rankID uint64, kind Run, extraSiblings ...Record) {
 	p := r.publications[id]
 	name := []byte(r.table.GetName(id))
-	newID := r.ids.mintRankedID(rankID, r.listRecords(name), p.session.countStart(name))
+	newID := r.ids.mintRankedID(rankID, append(r.listRecords(name), extraSiblings...), p.session.countStart(name))
 	if p.run = p.run.replaceKind(kind); r.table.StartPublication(name, newID, p.run) != nil {
 		if kind == runRestarted {
 			p.session.endPublication(p)
