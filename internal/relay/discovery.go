@@ -149,6 +149,9 @@ func (r *Relay) rankMembers(addresses []netip.AddrPort) []string {
 
 // reviewPeerEntriesLocked runs at each tick.
 func (r *Relay) reviewPeerEntriesLocked() {
+	for id, p := range r.peers {
+		p.isDraining = r.node.Table.IsRelayDraining(id) || p.isDraining && p.getStateLocked() != admin.PeerUp
+	}
 	for _, entry := range r.peerEntries.entries {
 		if entry.members != nil {
 			r.selectMembersLocked(entry)
@@ -159,6 +162,9 @@ func (r *Relay) reviewPeerEntriesLocked() {
 // selectMembersLocked dials the first members that work, and those before them that do not. It closes no link: that of
 // an address which is no longer selected or listed carries routes, and stays until it ends by itself.
 func (r *Relay) selectMembersLocked(entry *peerEntry) {
+	if r.health.isStopping { // A link that the exit overtakes would look like a crash.
+		return
+	}
 	linksPerName, linkCount := r.peerEntries.linksPerName, 0
 	for _, d := range entry.dialers {
 		if d.isSelected = false; d.hasWorkingLinkLocked() {
@@ -190,5 +196,5 @@ func (r *Relay) selectMembersLocked(entry *peerEntry) {
 // hasWorkingLinkLocked is false for a peer that drains, so that its replacement is linked before it exits.
 func (d *dialer) hasWorkingLinkLocked() bool {
 	p := d.relay.peers[d.peerID]
-	return p != nil && p.getStateLocked() != admin.PeerSuspended && !d.relay.node.Table.IsRelayDraining(d.peerID)
+	return p != nil && p.getStateLocked() != admin.PeerSuspended && !p.isDraining
 }

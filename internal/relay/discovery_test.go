@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -63,4 +64,28 @@ func TestOnlyAPeerThatFailsIsListedAsDown(t *testing.T) {
 	denying.reloadSettings()
 	assert.NoError(t, leaving.Close())
 	waitUntilEqual(t, map[string]admin.PeerState{"staying": admin.PeerUp, "denying": admin.PeerDown}, gateway.getPeerStates)
+}
+
+func TestPeerThatHasDrainedIsNotListedAlthoughItsCloseIsLost(t *testing.T) {
+	t.Parallel()
+	gateway, staying, leaving := startRelay(t, "gateway"), startRelay(t, "staying"), startRelay(t, "leaving")
+	linkPath(t, staying, gateway)
+	linkPath(t, leaving, gateway)
+	leaving.socket.applyChange(func() { leaving.socket.delay = 50 * time.Millisecond }) // The socket closes before it sends the last packet.
+	require.NoError(t, leaving.Drain())
+	waitUntil(t, "the link is silent", func() bool { return gateway.getPeer("leaving").State != admin.PeerUp })
+	gateway.settings.DeniedPeers = []string{"leaving"} // It spares the idle timeout.
+	gateway.reloadSettings()
+	waitUntilEqual(t, map[string]admin.PeerState{"staying": admin.PeerUp}, gateway.getPeerStates)
+}
+
+func TestLostPeerIsForgottenOnceAnotherPathReachesIt(t *testing.T) {
+	t.Parallel()
+	first, second, edge := startRelay(t, "first"), startRelay(t, "second"), startRelay(t, "edge")
+	linkPath(t, edge, first, second)
+	edge.settings.DeniedPeers = []string{"first"}
+	edge.reloadSettings()
+	first.waitForPeerState("edge", admin.PeerDown)
+	linkPath(t, edge, second)
+	waitUntilEqual(t, map[string]admin.PeerState{"second": admin.PeerUp}, first.getPeerStates)
 }

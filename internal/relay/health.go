@@ -9,6 +9,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
@@ -103,7 +104,8 @@ func (r *Relay) recordPeerLossLocked(p *peer) {
 	if isClosure && closure.Reason == reasonPeerRemoved {
 		delete(r.health.lostPeers, p.peerName)
 	} else if !p.peerSession.IsDialer() {
-		hasClosed, now := isClosure && closure.IsRemote && closure.Code == transport.CodeClosed, r.node.Table.GetTime()
+		hasClosed := isClosure && closure.IsRemote && closure.Code == transport.CodeClosed || p.isDraining // The packet of a close can be lost.
+		now := r.node.Table.GetTime()
 		r.health.lostPeers[p.peerName] = lostPeer{hasClosed: hasClosed, lostAt: now, Peer: admin.Peer{
 			Name: p.peerName, ID: p.id, Address: p.session.GetRemoteAddress().String(), State: admin.PeerDown, LastError: cause.Error(),
 		}}
@@ -114,7 +116,11 @@ func (r *Relay) recordPeerLossLocked(p *peer) {
 // forgetLostPeersLocked also runs at each tick. An isolated relay keeps them all, or it would be ready without a link.
 func (r *Relay) forgetLostPeersLocked(now time.Duration) {
 	if len(r.health.lostPeers) > 0 && !r.isIsolatedLocked() {
-		maps.DeleteFunc(r.health.lostPeers, func(_ string, lost lostPeer) bool { return lost.hasClosed || now-lost.lostAt >= lostPeerRetention })
+		maps.DeleteFunc(r.health.lostPeers, func(_ string, lost lostPeer) bool {
+			// One that runs reports the link itself if it still needs that. After a restart it may prefer other addresses of a name.
+			isRunning := now-lost.lostAt >= timing.Lease && r.node.Table.FindParentOwner(lost.ID) != nil
+			return lost.hasClosed || isRunning || now-lost.lostAt >= lostPeerRetention
+		})
 	}
 }
 

@@ -33,6 +33,7 @@ import (
 var (
 	relayCount = flag.Int("relays", 6, "relays of the doubled mesh, from 6 to 70")
 	nameCount  = flag.Int("names", 60, "broadcasts that stay live; each storm has as many")
+	isAbrupt   = flag.Bool("abrupt", false, "stop relays at the moment at which they leave DNS, as Kubernetes does")
 	isStrict   = flag.Bool("strict", false, "use the default intervals, and check times, false ends and byte counts, which a stalled host would fail")
 )
 

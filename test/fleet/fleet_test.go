@@ -52,8 +52,9 @@ func TestFleet(t *testing.T) {
 	checkDirectory(l, added[0])
 
 	// As docs/fleet.md says, the relays leave DNS one interval before they stop.
-	m.listInDNS(kept)
-	time.Sleep(m.dnsInterval + m.dnsInterval/2)
+	if m.listInDNS(kept); !*isAbrupt {
+		time.Sleep(m.dnsInterval + m.dnsInterval/2)
+	}
 	m.stopRelays(syscall.SIGTERM, added...)
 	l.checkHealth("halved", kept)
 }
