@@ -23,10 +23,14 @@ func readLiteSetup(ctx context.Context, session transport.Session) (setup v1.Set
 		streamType, _ := v1.ReadVarint(stream)
 		if streamType == v1.StreamSetup {
 			setup, err = v1.ReadMessage(stream, v1.ParseSetup)
-		}
-		if stream.CancelRead(transport.CodeCancelled); streamType == v1.StreamSetup {
+			go func() { // STOP_SENDING would make the client's FIN fail.
+				_, _ = stream.Read(make([]byte, 1))
+				stream.CancelRead(transport.CodeCancelled)
+			}()
 			break
-		} else if err = ctx.Err(); err != nil {
+		}
+		stream.CancelRead(transport.CodeCancelled)
+		if err = ctx.Err(); err != nil {
 			break
 		}
 	}

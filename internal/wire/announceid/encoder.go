@@ -3,14 +3,18 @@
 package announceid
 
 import (
+	"math"
 	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/core/announce"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// sparseFactor is about the ratio between the sizes of an entry in a map and in a slice.
-const sparseFactor = 4
+const (
+	// maxSparseCount IDs are kept in a map, so that a watcher of a few names takes no memory in proportion to the table.
+	maxSparseCount = 64
+	pageLength     = 64
+)
 
 // Encoder writes one stream of moq-lite-05 or 06.
 type Encoder struct {
@@ -18,8 +22,8 @@ type Encoder struct {
 
 	startCount uint64
 	hasOK      bool
-	// The IDs of the live starts, by publication index. An index below len(denseIDs) is not in sparseIDs.
-	denseIDs  []uint64
+	// The IDs of the live starts, by publication index. A page has an ID plus 1, or 0 if that is in sparseIDs.
+	pages     []*[pageLength]uint32
 	sparseIDs map[uint32]uint64
 }
 
@@ -39,29 +43,34 @@ func (e *Encoder) PrependOK(output []byte, relayID uint64, isScanning bool) []by
 }
 
 func (e *Encoder) setID(index uint32, id uint64) {
-	if length := len(e.denseIDs); int(index) >= length && int(index)-length <= sparseFactor*len(e.sparseIDs) {
-		e.denseIDs = append(e.denseIDs, make([]uint64, int(index)+1-length)...)
-		for moved := uint32(length); moved < index && len(e.sparseIDs) > 0; moved++ {
-			e.denseIDs[moved] = e.sparseIDs[moved]
-			delete(e.sparseIDs, moved)
+	if len(e.sparseIDs) < maxSparseCount || id >= math.MaxUint32 {
+		if e.sparseIDs == nil {
+			e.sparseIDs = map[uint32]uint64{}
 		}
-	}
-	if int(index) < len(e.denseIDs) {
-		e.denseIDs[index] = id
+		e.sparseIDs[index] = id
 		return
 	}
-	if e.sparseIDs == nil {
-		e.sparseIDs = map[uint32]uint64{}
+	pageIndex := int(index / pageLength)
+	if pageIndex >= len(e.pages) {
+		e.pages = append(e.pages, make([]*[pageLength]uint32, pageIndex+1-len(e.pages))...)
 	}
-	e.sparseIDs[index] = id
+	if e.pages[pageIndex] == nil {
+		e.pages[pageIndex] = new([pageLength]uint32)
+	}
+	e.pages[pageIndex][index%pageLength] = uint32(id) + 1
 }
 
 func (e *Encoder) takeID(index uint32) uint64 {
-	if int(index) < len(e.denseIDs) {
-		return e.denseIDs[index]
+	if pageIndex := int(index / pageLength); pageIndex < len(e.pages) && e.pages[pageIndex] != nil {
+		if entry := &e.pages[pageIndex][index%pageLength]; *entry != 0 {
+			id := uint64(*entry - 1)
+			*entry = 0
+			return id
+		}
 	}
-	defer delete(e.sparseIDs, index)
-	return e.sparseIDs[index]
+	id := e.sparseIDs[index]
+	delete(e.sparseIDs, index)
+	return id
 }
 
 // NewSource returns the encoder of one of the stream's watchers, whose prefixes are disjoint. suffixPrefix is its prefix relative to the requested one.
