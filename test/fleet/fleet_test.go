@@ -45,18 +45,20 @@ func TestFleet(t *testing.T) {
 	for _, r := range added {
 		m.startRelay(r)
 	}
-	l.checkHealth("doubled", m.relays)
+	l.checkHealth("doubled to", m.relays)
 	checkMeshPicture(l)
 	checkAudience(l)
 	checkTakedown(l, added)
 	checkDirectory(l, added[0])
+
+	l.checkHealth("stayed at", m.relays)
 
 	// As docs/fleet.md says, the relays leave DNS one interval before they stop.
 	if m.listInDNS(kept); !*isAbrupt {
 		time.Sleep(m.dnsInterval + m.dnsInterval/2)
 	}
 	m.stopRelays(syscall.SIGTERM, added...)
-	l.checkHealth("halved", kept)
+	l.checkHealth("halved to", kept)
 }
 
 func (l *workload) checkHealth(step string, relays []*relay) {
@@ -64,9 +66,9 @@ func (l *workload) checkHealth(step string, relays []*relay) {
 	l.waitForWatchers(l.watchers)
 	restartCount := 0
 	for _, w := range l.watchers {
-		restartCount += w.countRestarts()
+		restartCount += w.countRestarts(l.t)
 	}
-	l.t.Logf("DNS: %s to %d relays; no alert condition after %v; %d links, %d hops across; %d restarts at %d watchers since the start",
+	l.t.Logf("DNS: %s %d relays; no alert condition after %v; %d links, %d hops across; %d restarts at %d watchers since the start",
 		step, len(relays), duration, len(report.Links), report.Current.LongestPathHops, restartCount, len(l.watchers))
 	if *isStrict {
 		assert.Less(l.t, duration, shortestAlertDuration)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -45,6 +46,8 @@ type watcher struct {
 	mutex      sync.Mutex
 	live       map[string]bool
 	startCount map[string]int
+	// firstRestart describes the first name that has started twice.
+	firstRestart string
 }
 
 func (m *mesh) startWatcher(r *relay) *watcher {
@@ -56,7 +59,9 @@ func (m *mesh) startWatcher(r *relay) *watcher {
 			for _, event := range events {
 				if delete(w.live, event.Name); event.IsActive {
 					w.live[event.Name] = true
-					w.startCount[event.Name]++
+					if w.startCount[event.Name]++; w.startCount[event.Name] == 2 && w.firstRestart == "" {
+						w.firstRestart = fmt.Sprintf("%s restarted at %s at %s", event.Name, r.name, time.Now().Format(time.StampMilli))
+					}
 				}
 			}
 		})
@@ -77,9 +82,12 @@ func (w *watcher) describeName(name string) (isLive bool, startCount int) {
 }
 
 // countRestarts counts false ends and reappearances, since the test starts each name once.
-func (w *watcher) countRestarts() (restartCount int) {
+func (w *watcher) countRestarts(t *testing.T) (restartCount int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.firstRestart != "" {
+		t.Log(w.firstRestart)
+	}
 	for _, startCount := range w.startCount {
 		restartCount += startCount - 1
 	}
