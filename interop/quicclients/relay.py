@@ -21,6 +21,7 @@ GROUP_COUNT = 200
 GROUP_INTERVAL_SECONDS = 0.02
 GROUPS_PER_KEY = 50
 TIMEOUT_SECONDS = 90
+KEEP_ALIVE_SECONDS = 1
 STREAM_GROUP, STREAM_ANNOUNCE, STREAM_SUBSCRIBE = b"\x00", b"\x01", b"\x02"
 # The stream types of WebTransport, each followed by the session ID 0.
 SESSION_HEADERS = (b"\x40\x41\x00", b"\x40\x54\x00")
@@ -112,6 +113,10 @@ async def run_client(url):
             await client.start_session()
         if not client.is_publisher:
             client.open_stream(STREAM_SUBSCRIBE + prefix_length(b"\x00" + prefix_length(b"show") + prefix_length(b"video") + OPTIONS), False)
+        # If the only packet from a new source port is lost, the relay cannot reach the client until that sends another.
+        while not (await asyncio.wait([client.result], timeout=KEEP_ALIVE_SECONDS))[0]:
+            client._quic.send_ping(0)
+            client.transmit()
         await client.result
 
 
