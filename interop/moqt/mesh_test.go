@@ -19,52 +19,60 @@ var binaryPath string
 
 func TestMain(m *testing.M) { testsupport.RunWithBinary(m, &binaryPath) }
 
-// startMesh starts three relays in a line, of which the first link is v1 and the second v2. It returns the client addresses of both ends.
-func startMesh(t *testing.T, transitBinaryPath string) (ends [2]string) {
-	startRelay := func(path, name string, flags ...string) (process testsupport.Process, clientAddress, peerAddress string) {
-		const anyPort = "127.0.0.1:0"
-		command := exec.Command(path, append([]string{"relay", "--dev", "--name", name, "--listen", anyPort, "--peer-listen", anyPort, "--admin-listen", anyPort}, flags...)...)
-		command.Env = append(os.Environ(), "GOMAXPROCS=2")
-		process = testsupport.StartProcess(t, command, nil)
-		clientAddress, peerAddress, _ = process.WaitForRelayAddresses(t)
-		return process, clientAddress, peerAddress
-	}
-	_, _, transit := startRelay(transitBinaryPath, "b")
-	for index, flags := range [...][]string{{"a", "--protocol", "v1"}, {"c"}} {
-		var process testsupport.Process
-		process, ends[index], _ = startRelay(binaryPath, flags[0], append(flags[1:], "--peer", transit)...)
-		process.WaitForLog(t, `peer linked`)
-	}
-	return ends
+type meshRelay struct {
+	testsupport.Process
+	address string // For clients.
 }
 
-// startBalancer forwards each new source address to the next of backends, so that the sessions of one test case use different relays.
-func startBalancer(t *testing.T, backends []string) (address string) {
+// startMesh starts three relays in a line, of which the first link is v1 and the second v2.
+func startMesh(t *testing.T, transitBinaryPath string) (first, transit, last meshRelay) {
+	startRelay := func(path string, flags ...string) (r meshRelay, peerAddress string) {
+		const anyPort = "127.0.0.1:0"
+		command := exec.Command(path, append([]string{"relay", "--dev", "--listen", anyPort, "--peer-listen", anyPort, "--admin-listen", anyPort}, flags...)...)
+		command.Env = append(os.Environ(), "GOMAXPROCS=2")
+		r.Process = testsupport.StartProcess(t, command, nil)
+		r.address, peerAddress, _ = r.WaitForRelayAddresses(t)
+		return r, peerAddress
+	}
+	transit, peerAddress := startRelay(transitBinaryPath, "--name", "b")
+	first, _ = startRelay(binaryPath, "--name", "a", "--peer", peerAddress, "--protocol", "v1")
+	last, _ = startRelay(binaryPath, "--name", "c", "--peer", peerAddress)
+	first.WaitForLog(t, `peer linked`)
+	last.WaitForLog(t, `peer linked`)
+	return first, transit, last
+}
+
+// startBalancer forwards each new connection to the next of backends, so that the sessions of one test case use different relays.
+func startBalancer(t *testing.T, backends ...meshRelay) (address string) {
 	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	go func() {
-		mappings, connectionIDs := map[string]net.Conn{}, map[string]string{}
-		for buffer := make([]byte, 1<<16); ; {
+		mappings := map[string]map[string]net.Conn{} // By source address and connection ID.
+		for buffer, connectionCount := make([]byte, 1<<16), 0; ; {
 			byteCount, client, err := socket.ReadFrom(buffer)
 			if err != nil {
 				return
 			}
-			if id, isFound := findSourceConnectionID(buffer[:byteCount]); isFound && connectionIDs[client.String()] == "" {
-				connectionIDs[client.String()] = id
-			} else if isFound && connectionIDs[client.String()] != id {
-				t.Errorf("two connections share %s, and therefore a relay", client)
+			if mappings[client.String()] == nil {
+				mappings[client.String()] = map[string]net.Conn{}
 			}
-			mapping := mappings[client.String()]
-			if mapping == nil {
-				if mapping, err = net.Dial("udp", backends[len(mappings)%len(backends)]); err != nil {
+			connections := mappings[client.String()]
+			id, hasID := findSourceConnectionID(buffer[:byteCount])
+			if hasID && connections[id] == nil {
+				mapping, err := net.Dial("udp", backends[connectionCount%len(backends)].address)
+				if err != nil {
 					return
 				}
-				mappings[client.String()] = mapping
+				connections[id], connectionCount = mapping, connectionCount+1
 				context.AfterFunc(t.Context(), func() { mapping.Close() })
 				go forwardReplies(mapping, socket, client)
 			}
-			_, _ = mapping.Write(buffer[:byteCount])
+			for mappedID, mapping := range connections { // A relay ignores the short headers of another's connection.
+				if !hasID || mappedID == id {
+					_, _ = mapping.Write(buffer[:byteCount])
+				}
+			}
 		}
 	}()
 	return socket.LocalAddr().String()

@@ -32,8 +32,8 @@ func TestPublicSuites(t *testing.T) {
 		for layout, endCount := range map[string]int{"one relay": 1, "three relays": 2} {
 			t.Run(name+" at "+layout, func(t *testing.T) {
 				t.Parallel()
-				ends := startMesh(t, binaryPath)
-				url := suite.scheme + "://" + startBalancer(t, ends[:endCount])
+				first, _, last := startMesh(t, binaryPath)
+				url := suite.scheme + "://" + startBalancer(t, []meshRelay{first, last}[:endCount]...)
 				// Its exit code only says whether any case has failed.
 				output, _ := exec.CommandContext(t.Context(), suite.command[0], append(suite.command[1:], "--relay", url, "--tls-disable-verify")...).Output()
 				results, passedCount := tapResult.FindAllStringSubmatch(string(output), -1), 0
