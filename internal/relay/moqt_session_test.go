@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"context"
+	"net"
 	"net/url"
 	"sync"
 	"sync/atomic"
@@ -42,6 +43,30 @@ func TestMoQTNameWaitsAtItsGateForAnEcho(t *testing.T) {
 		answer()
 		o.waitForEvents("kept", active, ended, active)
 		assert.Equal(t, []string{active, ended}, o.getEvents("withdrawn"))
+	})
+}
+
+func TestMoQTNamesThatEndInAnOutageDoNotReappear(t *testing.T) {
+	runCases(t, moqtDrafts, func(t *testing.T, draft *moqt.Draft) {
+		r, socket := startRelay(t, "a"), &faultySocket{}
+		o, p := r.observeAll(), dialMoQT(t, r.GetClientAddress(), moqtclient.Options{Draft: draft, WrapSocket: func(inner net.PacketConn) net.PacketConn {
+			socket.PacketConn = inner
+			return socket
+		}})
+		p.publishNamespace("kept")
+		withdrawn, published := p.publishNamespace("withdrawn"), p.openRequest(makeMoQTRequest(moqt.TypePublish, "published", "video"))
+		published.expectMessage(moqt.TypeRequestOK)
+		o.waitForActiveCount(3)
+
+		socket.applyChange(func() { socket.isSilent = true })
+		withdrawn.Cancel()
+		published.sendMessage(moqt.Message{Type: moqt.TypePublishDone, Code: moqt.DoneTrackEnded, StreamCount: 1})
+		o.waitForActiveCount(0)
+		socket.applyChange(func() { socket.isSilent = false })
+		o.waitForEvents("kept", active, ended, active)
+		p.publishNamespace("later")
+		o.waitForEvents("later", active)
+		assert.Equal(t, [][]string{{active, ended}, {active, ended}}, [][]string{o.getEvents("withdrawn"), o.getEvents("published")})
 	})
 }
 

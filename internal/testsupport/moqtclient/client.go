@@ -23,6 +23,8 @@ type Options struct {
 	// OnEcho is called before an echo is answered.
 	OnEcho     func()
 	OnDelivery func(delivery Delivery)
+	// WrapSocket can add faults.
+	WrapSocket func(socket net.PacketConn) net.PacketConn
 }
 
 // Delivery is an object, whose bytes are valid during the call, or the end of a data stream.
@@ -63,6 +65,9 @@ func Dial(ctx context.Context, address string, options Options) (*Session, error
 	s := &Session{options: options, Goaway: make(chan moqt.Message, 1)}
 	if s.socket, err = net.ListenUDP("udp", &net.UDPAddr{IP: remote.IP}); err != nil {
 		return nil, err
+	}
+	if options.WrapSocket != nil {
+		s.socket = options.WrapSocket(s.socket)
 	}
 	s.Conn, err = quic.Dial(ctx, s.socket, remote, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{options.Draft.Protocol}},
 		&quic.Config{EnableDatagrams: true, MaxIncomingUniStreams: 1000, KeepAlivePeriod: 5 * time.Second, HandshakeIdleTimeout: 30 * time.Second})
