@@ -182,6 +182,9 @@ func (d *subscription) applyUpdate(message *moqt.Message) {
 			d.joining = d.getLargest()
 		}
 	}
+	if _, isStated := parameters.Numbers[moqt.ParameterNewGroupRequest]; isStated {
+		d.session.config.LogProblem("ignored a NEW_GROUP_REQUEST, which the mesh does not pass to a publisher", "name", d.requested.Broadcast)
+	}
 	if parameters.Filter != nil {
 		d.filter = parameters.Filter.ComputeRange(d.getLargest())
 	}
