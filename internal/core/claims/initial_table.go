@@ -62,6 +62,7 @@ func (r *TableTransfer) checkTarget(target *transferTarget) (isComplete bool) {
 	case r.hasStopped(set):
 		return true
 	case target.awaitedIDs == nil:
+		target.awaitedIDs = make([]uint64, 0, set.CountStamped())
 		for member := range set.IterateNewestFirst() {
 			target.awaitedIDs = append(target.awaitedIDs, member.ID)
 		}
