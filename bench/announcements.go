@@ -17,9 +17,10 @@ import (
 // relaysPerRestartedRelay is the ratio of the fleet to one batch of the upgrade scenario.
 const relaysPerRestartedRelay = 20
 
-// shortOverrides halve the phases of production. The last still outlasts the 5 s in which an end is due.
+// shortOverrides shorten the phases of production. As there, the second storm follows the deferred
+// messages of the first, which take until 4 s after it. The last phase still outlasts the 5 s in which an end is due.
 var shortOverrides = []string{
-	"duration_ms=13500", "events.storm.time_ms=4000", "events.ends.time_ms=4000", "events.turnover.time_ms=7000", "events.ends_and_starts.time_ms=7000",
+	"duration_ms=15000", "events.storm.time_ms=4000", "events.ends.time_ms=4000", "events.turnover.time_ms=8500", "events.ends_and_starts.time_ms=8500",
 }
 
 type announcementsCommand struct {
@@ -28,7 +29,7 @@ type announcementsCommand struct {
 	Variants  []string `default:"storms,restart" enum:"storms,restart" help:"storms: the scenario. restart: the short scenario, with a twentieth of the relays restarting 0.5 s before its starts."`
 	Baseline  string   `type:"existingfile" placeholder:"FILE" help:"Another build of relaymesh, whose relays run in alternation under the same lab."`
 	Relays    int      `default:"600" help:"Number of relays."`
-	Short     bool     `help:"Run the storms in 13.5 s instead of 25 s."`
+	Short     bool     `help:"Run the storms in 15 s instead of 25 s."`
 	Repeat    int      `default:"3" help:"Number of runs of each build, with consecutive seeds."`
 	Seed      int      `default:"1" help:"Seed of the first run."`
 	RelayNice int      `default:"10" help:"As for 'relaymesh lab run'. Pass 0 on a busy machine."`
@@ -58,7 +59,7 @@ func (c *announcementsCommand) listOverrides(hasRestart bool) []string {
 	}
 	if hasRestart {
 		overrides = append(overrides, "workload.republish=true", fmt.Sprintf(
-			`events.restart_relays={type="upgrade", build="new", time_ms=6500, select="all", sample=%[1]d, batch_size=%[1]d, interval_ms=3000}`,
+			`events.restart_relays={type="upgrade", build="new", time_ms=8000, select="all", sample=%[1]d, batch_size=%[1]d, interval_ms=3000}`,
 			max(c.Relays/relaysPerRestartedRelay, 1)))
 	}
 	return append(overrides, c.Overrides...)

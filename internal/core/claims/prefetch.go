@@ -68,7 +68,7 @@ func (t *Table) prefetchOrigins(routes []*route) {
 	}
 	for _, r := range routes {
 		for _, set := range r.origin.sets {
-			sum += int(set.GetHeardAt(chain.MaxHops)) + set.CountStamped()
+			sum += int(set.GetHeardAt(chain.MaxHops)) + set.CountStamped() + int(set.PrefetchNextMember())
 		}
 		for _, c := range r.origin.cursors {
 			sum += int(c.next)

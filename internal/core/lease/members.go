@@ -75,6 +75,14 @@ func (l *memberList) prefetchMembers(endCount int) (sum uint64) {
 	return sum
 }
 
+// PrefetchNextMember loads the member that FindMember compares first.
+func (l *memberList) PrefetchNextMember() (id uint64) {
+	if l.findCursor < len(l.members) {
+		id = l.members[l.findCursor].ID
+	}
+	return id
+}
+
 // FindMember returns a member that has not left, or nil. The pointer is valid until the set changes.
 func (l *memberList) FindMember(id uint64) *Member {
 	if position, isFound := l.findPosition(id, &l.findCursor); isFound && l.members[position].State != Left {
