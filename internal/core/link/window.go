@@ -45,17 +45,14 @@ func (l *Link) handleConfirmation(consumedOffset uint64, isPeerOverloaded bool) 
 	}
 }
 
-// getWindowCredit gives each more urgent class a larger window, so that it passes a backlog. Claims follow the peer's
-// rate if it is overloaded.
+// getWindowCredit gives each more urgent class a larger window, so that it passes a backlog. Claims that can wait
+// follow the peer's rate if it is overloaded. For a storm of starts that would cost a wake-up at both sides per 64 KiB.
 func (l *Link) getWindowCredit(class claims.Class) int {
 	roundTripSeconds := l.config.Transport.GetMinRoundTrip().Seconds()
 	pathBytes := int(maxWindowBytesPerSecond * roundTripSeconds)
-	windowBytes, isLimited := (baseWindowBytes+pathBytes)*windowQuarters[class]/4, l.clock.Now < l.limitedUntil
-	switch {
-	case class == claims.ClassEnds:
-	case isLimited:
-		pathBytes = int(minWindowBytesPerSecond * roundTripSeconds)
-		minBytes := baseWindowBytes/2 + pathBytes
+	windowBytes := (baseWindowBytes + pathBytes) * windowQuarters[class] / 4
+	if class > claims.ClassStarts && l.clock.Now < l.limitedUntil {
+		minBytes := baseWindowBytes/2 + int(minWindowBytesPerSecond*roundTripSeconds)
 		reservedBytes := quantumBytes * int(claims.ClassBulk-class)
 		windowBytes = min(windowBytes, max(minBytes, int(windowGain*l.getRecentBytes()))+reservedBytes)
 	}
