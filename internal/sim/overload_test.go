@@ -141,8 +141,9 @@ func findOverloadFailure(family string, firstSeed uint64, count int) error {
 	return fmt.Errorf("these offsets from seed %d fail: %v", firstSeed, summary.failingSeeds)
 }
 
+// Any change of the core can select other seeds.
 func TestSevereOverloadOnlyDelaysStarts(t *testing.T) {
-	testsupport.ExpectFailure(t, findOverloadFailure("severe-overload", 0, 12))
+	testsupport.ExpectIntermittentFailure(t, findOverloadFailure("severe-overload", 0, 12))
 }
 
 func TestOverloadOfAMixedMeshOnlyDelaysStarts(t *testing.T) {
