@@ -54,3 +54,23 @@ func TestStandbysOfAStormStartInSeveralRounds(t *testing.T) {
 		require.Less(t, count-announcedCounts[index], nameCount/5)
 	}
 }
+
+func TestLateRelayExpeditesNoStampsForATakeover(t *testing.T) {
+	for _, lateness := range []time.Duration{0, 40 * time.Millisecond} {
+		m := nodetest.NewMesh(t, 3)
+		m.AddLink(0, 2, false)
+		m.AddLink(1, 2, false)
+		older, newer, edge := m.Relays[0], m.Relays[1], m.Relays[2]
+		older.Publish("contested")
+		m.AdvanceTime(5 * time.Second)
+		runLateTicks(m, lateness, 3*time.Second)
+		requestCount := edge.Table.Leases.CountExpediteRequests()
+
+		newer.Publish("other")
+		runLateTicks(m, lateness, time.Second)
+		newer.Publish("contested")
+		runLateTicks(m, lateness, time.Second)
+		require.Equal(t, newer.ID, edge.FindAnnounced("contested").GetOriginID())
+		require.Equal(t, lateness == 0, edge.Table.Leases.CountExpediteRequests() > requestCount, "lateness %v", lateness)
+	}
+}
