@@ -11,8 +11,8 @@ const (
 	// unmeasuredFlightBytes on a path that has not carried enough to show one.
 	smallFlightBytes      = 16 << 10
 	unmeasuredFlightBytes = 60 << 10
-	// minDuplicateRoundTrip is the round trip below which a retransmission is quick enough.
-	minDuplicateRoundTrip = 10 * time.Millisecond
+	// MinDuplicateRoundTrip is the round trip below which a retransmission is quick enough.
+	MinDuplicateRoundTrip = 10 * time.Millisecond
 	// spareBandwidth, in bytes per second, shows that an earlier bottleneck has gone.
 	spareBandwidth = optimisticBandwidth / 2
 )
@@ -46,7 +46,7 @@ func (c *Controller) DecideDuplication(now time.Duration, packet UrgentPacket) b
 	switch {
 	case !c.duplicates.takeBytes(now, packet.Size):
 		return false
-	case c.baseRoundTrip < minDuplicateRoundTrip:
+	case c.baseRoundTrip < MinDuplicateRoundTrip:
 		// A lone packet's copy costs less CPU time than the immediate acknowledgement that it replaces.
 		return packet.BacklogBytes > 0 && packet.BacklogBytes < packetBytes && !c.isWindowLimited()
 	case c.hasSpareCapacity():

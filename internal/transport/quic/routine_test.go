@@ -9,8 +9,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
-func connectRoutinePair(t *testing.T) *connectionPair {
-	p := newConnectionPair(t, 20*time.Millisecond)
+func connectRoutinePair(t *testing.T, delay time.Duration) *connectionPair {
+	p := newConnectionPair(t, delay)
 	p.listenerConfig = &Config{TLS: getTestConfig().TLS, AcceptsRoutinePackets: true}
 	return p.completeHandshake(t)
 }
@@ -30,7 +30,7 @@ func (p *connectionPair) deliverOutput(t *testing.T) (isRoutine []bool) {
 }
 
 func TestRoutinePacketsOfAnySizeAreMarkedAndDelivered(t *testing.T) {
-	p := connectRoutinePair(t)
+	p := connectRoutinePair(t, 20*time.Millisecond)
 	output, input := p.openStream(t, transport.PriorityControl)
 	for byteCount := 1; byteCount < 2*MaxDatagramBytes; byteCount++ {
 		require.NoError(t, output.QueueRoutine(make([]byte, byteCount)))
@@ -56,7 +56,7 @@ func TestPacketWithAnythingUrgentIsNotRoutine(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			p := connectRoutinePair(t)
+			p := connectRoutinePair(t, 20*time.Millisecond)
 			output, _ := p.openStream(t, transport.PriorityControl)
 			require.NoError(t, addOutput(p, output))
 			require.NoError(t, output.QueueRoutine([]byte("heartbeat")))
@@ -66,8 +66,21 @@ func TestPacketWithAnythingUrgentIsNotRoutine(t *testing.T) {
 	}
 }
 
+func TestUrgentDataRepairsALostRoutinePacketOfAShortPath(t *testing.T) {
+	p := connectRoutinePair(t, time.Millisecond)
+	output, input := p.openStream(t, transport.PriorityControl)
+	require.NoError(t, output.QueueRoutine([]byte("heartbeat")))
+	require.Len(t, takeDatagrams(p.dialer, p.now), 1)
+	p.advanceTime(100 * time.Millisecond)
+	require.NoError(t, output.Queue([]byte(" end")))
+	p.advanceTime(4 * p.delay)
+	data, err := input.Peek()
+	require.NoError(t, err)
+	require.Equal(t, "heartbeat end", string(data))
+}
+
 func TestRoutinePacketsNeedTheParameterOfTheirReceiver(t *testing.T) {
-	p := connectRoutinePair(t)
+	p := connectRoutinePair(t, 20*time.Millisecond)
 	require.NoError(t, p.listener.SendRoutineMessage([]byte("stamps")))
 	require.NotZero(t, takeDatagrams(p.listener, p.now)[0][0]&fixedBit)
 	require.NoError(t, p.dialer.SendRoutineMessage([]byte("stamps")))
