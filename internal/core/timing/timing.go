@@ -35,7 +35,7 @@ const (
 	// UrgentStampAge is the age from which a lease may not outlast a short cut.
 	UrgentStampAge = 1500 * time.Millisecond
 	// MaxHeartbeatStampAge is the age that a stamp which has come a long way may reach by waiting for a heartbeat, beside its round trip.
-	MaxHeartbeatStampAge = UrgentStampAge - Tick - 2*StampRound
+	MaxHeartbeatStampAge = UrgentStampAge - 2*Tick
 	// StampRound is the period at which a relay reads and forwards such stamps.
 	StampRound = Tick / 4
 	// LongPathDelay is the one-way delay from which a lease can reach RefreshAge without a fault or overload.
