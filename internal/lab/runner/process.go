@@ -20,6 +20,9 @@ const spawnThreadCount = 8
 // twice: epoll's timeout is rounded down to milliseconds. See journal/steady-cpu.md.
 const timerSlack = 2 * time.Millisecond
 
+// relayTimeSlice lets a relay finish a round of a storm while its data is in the cache. Linux before 6.12 ignores it.
+const relayTimeSlice = 10 * time.Millisecond
+
 // emulatorNiceIncrement keeps the emulator on time on an overloaded machine. A real network does not compete for its hosts' cores.
 const emulatorNiceIncrement = -10
 
@@ -57,7 +60,7 @@ func (s *spawner) serveRequests(policy schedulingPolicy) {
 	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, 20-priority+policy.niceIncrement) // Only a decrease can fail, for lack of privilege.
 	if policy.niceIncrement > 0 {
 		// A SCHED_BATCH process that wakes up does not preempt the emulator that woke it. Some sandboxes refuse the call.
-		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(20 - priority + policy.niceIncrement)}, 0)
+		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(20 - priority + policy.niceIncrement), Runtime: uint64(relayTimeSlice)}, 0)
 		setupErr = errors.Join(setupErr, unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0))
 	}
 	for request := range s.requests {
