@@ -67,11 +67,13 @@ func (t *Tree) HandleShortestRequest(requestedAt timing.Time) (isNew bool) {
 	if requestedAt-t.shortestRequestedAt < minShortestRequestGap || mutation.IsActive(mutation.ShortestRequest) {
 		return false
 	}
+	// A renewal has a whole interval to cross the mesh, so it travels with the heartbeats.
+	isUrgent := t.forest.clock.Now-t.shortestRequestedAt >= timing.ShortestDuration-timing.ShortestRequestInterval
 	t.shortestRequestedAt = requestedAt
 	for column := range t.neighbors {
 		t.neighbors[column].isRequestDue = true
 	}
-	t.QueueDistances(true)
+	t.QueueDistances(isUrgent)
 	return true
 }
 
