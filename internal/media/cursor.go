@@ -48,15 +48,16 @@ type cursor struct {
 
 // progress is what a viewer has had of one log. It passes to the next cursor if the log is announced again.
 type progress struct {
-	header       LogHeader
-	start, limit Position // Of the positions that are due.
-	optionalEnd  Position // Where an adapter has joined the log, if start precedes that.
-	passed       RangeSet // Positions whose records were taken.
-	copied       RangeSet // The part of passed that only an unverified copy has supplied.
-	tail         logTail
-	lost         RangeSet
-	remainder    RangeSet // What was pending when the last cursor settled.
-	end          Record   // The RecordEnd, once it is taken.
+	header        LogHeader
+	start, limit  Position // Of the positions that are due.
+	optionalEnd   Position // Where an adapter has joined the log, if start precedes that.
+	passed        RangeSet // Positions whose records were taken.
+	initialPassed [1]Range
+	copied        RangeSet // The part of passed that only an unverified copy has supplied.
+	tail          logTail
+	lost          RangeSet
+	remainder     RangeSet // What was pending when the last cursor settled.
+	end           Record   // The RecordEnd, once it is taken.
 	// The next three fields are those of the last cursor.
 	lastAnnouncementNumber int
 	lastShownID            uint64
@@ -85,7 +86,7 @@ func (c *cursor) startReading(r *replica, p *progress) {
 	}
 	c.state, c.progress, c.isSequential = cursorReading, p, r.header.Properties.IsOrdered
 	c.attachTo(r)
-	c.pending, p.remainder = p.remainder, nil
+	c.pending, p.remainder = append(c.pending, p.remainder...), nil
 	if p.lost.IsUnbounded() {
 		c.pending.Add(p.lost[len(p.lost)-1])
 		p.lost = p.lost[:len(p.lost)-1]

@@ -20,13 +20,14 @@ type readerOwner interface {
 
 // reader takes the records of a replica. It holds positions only, so a slow reader pins no memory.
 type reader struct {
-	owner        readerOwner
-	replica      *replica // Nil while it is detached.
-	pending      RangeSet
-	assumed      RangeSet    // Positions of the assumed records that it has taken.
-	publication  Publication // Under which its owner expects the log.
-	preferences  Preferences
-	isSequential bool // It takes no group before the earlier ones.
+	owner          readerOwner
+	replica        *replica // Nil while it is detached.
+	pending        RangeSet
+	initialPending [1]Range    // It spares each record a cache miss.
+	assumed        RangeSet    // Positions of the assumed records that it has taken.
+	publication    Publication // Under which its owner expects the log.
+	preferences    Preferences
+	isSequential   bool // It takes no group before the earlier ones.
 
 	takenEnd     Position    // That of the last record.
 	requestTime  timing.Time // When the first pending position was requested.
@@ -36,7 +37,7 @@ type reader struct {
 
 func (d *reader) attachTo(r *replica) {
 	d.replica, d.requestTime, d.progressTime, d.isReady = r, r.node.now, r.node.now, false
-	r.readers = append(r.readers, d)
+	r.readers, d.pending = append(r.readers, d), d.initialPending[:0]
 	r.departure.isDisplaced = false
 	r.node.statistics.SubscriptionCount++
 	r.track.requestReview()

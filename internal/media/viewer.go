@@ -43,12 +43,17 @@ type Viewer struct {
 	announcementCount int
 	isReady           bool // OnReady has been called, and TakeEvent has not failed since.
 	isFinished        bool // It is closed, or has had a completed log.
+
+	// Most viewers read one log. Its state is in the viewer's own allocation, because a frame misses the cache and the TLB for each.
+	initialCursors  [1]*cursor
+	initialCursor   cursor
+	initialProgress progress
 }
 
 // AddViewer adds a viewer, which waits for SetAnnounced. It ignores logs that have ended before this call, unless config.HasStart is set.
 func (n *Node) AddViewer(config ViewerConfig) *Viewer {
 	v := &Viewer{track: n.openTrack(config.Track), config: config, startTime: n.now, end: Infinity}
-	v.track.viewers = append(v.track.viewers, v)
+	v.track.viewers, v.cursors = append(v.track.viewers, v), v.initialCursors[:0]
 	return v
 }
 
@@ -86,7 +91,11 @@ func (v *Viewer) insertCursor(index, announcementNumber int, shownID uint64, que
 		question.ResumeGroup = v.config.Start.Group + 1
 	}
 	now := v.track.node.now
-	c := &cursor{viewer: v, question: question, shownID: shownID, isFollowed: true, startTime: now, retryTime: now, blockedTime: timing.Infinity}
+	c := &v.initialCursor
+	if c.viewer != nil {
+		c = new(cursor)
+	}
+	*c = cursor{viewer: v, question: question, shownID: shownID, isFollowed: true, startTime: now, retryTime: now, blockedTime: timing.Infinity}
 	c.owner, c.publication, c.preferences, c.waiter.onReply = c, question.Publication, v.config.Preferences, c.handleReply
 	c.firstAnnouncementNumber, c.announcementNumber = announcementNumber, announcementNumber
 	v.cursors = slices.Insert(v.cursors, index, c)
@@ -204,7 +213,11 @@ func (v *Viewer) addProgress(r *replica, resumeGroup uint64) *progress {
 	case r.startTime >= v.startTime:
 		start = Position{}
 	}
-	p := &progress{header: r.header, limit: getLater(start, first)}
+	p := &v.initialProgress
+	if len(v.history) > 0 {
+		p = new(progress)
+	}
+	p.header, p.limit, p.passed = r.header, getLater(start, first), p.initialPassed[:0]
 	p.start, p.hasAssumption = p.limit, r.header.IsPartial && start.IsBefore(first)
 	if p.hasAssumption && v.needsEarlierGroups(r) {
 		p.start, p.limit, p.optionalEnd = start, start, first
@@ -220,7 +233,7 @@ func (v *Viewer) hasExplicitStart() bool { return v.config.HasStart && len(v.his
 
 // hasPassedElsewhere reports whether another log has had position, while it or current is unverified.
 func (v *Viewer) hasPassedElsewhere(current *progress, position Position) bool {
-	return slices.ContainsFunc(v.history, func(p *progress) bool {
+	return len(v.history) > 1 && slices.ContainsFunc(v.history, func(p *progress) bool {
 		return p != current && (p.header.IsUnverified || current.header.IsUnverified) && p.passed.Contains(position)
 	})
 }

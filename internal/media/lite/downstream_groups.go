@@ -14,11 +14,12 @@ const eventOverheadBytes = 8
 
 // groupOutput is the state of a downstream's group streams.
 type groupOutput struct {
-	log         media.LogID
-	start       media.Position // That of the viewer, if it has one.
-	statedStart uint64         // The start group option of SUBSCRIBE_OK.
-	encoder     frameEncoder
-	groups      []outgoingGroup // Those that the transport has not taken entirely.
+	log           media.LogID
+	start         media.Position // That of the viewer, if it has one.
+	statedStart   uint64         // The start group option of SUBSCRIBE_OK.
+	encoder       frameEncoder
+	groups        []outgoingGroup // Those that the transport has not taken entirely.
+	initialGroups [2]outgoingGroup
 	// firstSequence is the lowest sequence that was sent, and endSequence the highest plus 1.
 	firstSequence, endSequence uint64
 	// sequenceOffset is added to the log's group numbers. A subscriber discards a group whose number it has had.
@@ -134,7 +135,9 @@ func (d *downstream) openGroup(sequence, startFrame uint64) (index int) {
 	if out.endSequence == 0 || sequence < out.firstSequence {
 		out.firstSequence = sequence
 	}
-	out.endSequence = max(out.endSequence, sequence+1)
+	if out.endSequence = max(out.endSequence, sequence+1); out.groups == nil {
+		out.groups = out.initialGroups[:0]
+	}
 	out.groups = append(out.groups, outgoingGroup{
 		stream: d.session.openGroup(d.flow, v1.Group{SubscribeID: d.id, Sequence: sequence, StartFrame: startFrame}), sequence: sequence, nextIndex: startFrame,
 	})
