@@ -79,9 +79,9 @@ func (c *edgeCommand) planRows(systems []edgeSystem) (rows []*edgeRow, err error
 		}
 	}
 	if len(c.Cases) == 0 {
-		addRows(systems, 1, "quic", "small-capacity", "video-capacity", "announce", "sessions", "publishers", "gateway", "chain")
+		addRows(systems, 1, "quic", "gateway-capacity", "small-capacity", "video-capacity", "announce", "sessions", "publishers", "chain", "gateway")
 		addRows(systems[:1], 1, "webtransport", "small-capacity", "video-capacity", "announce", "sessions")
-		addRows(systems[:1], 8, "quic", "small-capacity", "video-capacity", "gateway", "reconnection")
+		addRows(systems[:1], 8, "quic", "small-capacity", "video-capacity", "gateway-capacity", "reconnection")
 	}
 	for _, coreCount := range c.Cores {
 		for _, transportName := range c.Transports {
