@@ -105,15 +105,24 @@ Media is now a fifth of the profile of small frames. System calls take 38%, and 
 A reserved subscription removes a first viewer's second round trip. Requesting everything again when a record had overtaken its answer delivered 73 of 100 frames
 in time on a link of 80 kbit/s, so a session now keeps 256 KiB of such records.
 
-A million short lines take 4.0 to 4.2 s against 2.5 to 2.7 s, with 2.1 to 3.1 s of relay CPU time against 0.9 s. A hint for the cache's search removed the profile's only peak.
-The rest is a record per frame, where the release forwards bytes.
+The peers' media had a goroutine of its own on a relay with several cores. It now runs on the peers' loop there too: see [a gateway's cores](gateway-cores.md).
 
-## A gateway's cores
+## Tiny frames
 
-At a gateway, building and encrypting packets takes 44%, system calls 25%, acknowledgements 10% and media 13%.
+A million short lines from `publish` to `subscribe` took 3.3 to 3.8 s against 2.1 s for the release, on four shared cores. The relay needs 2.3 s of CPU time against 0.9 s,
+for a record per frame in up to two loops, where the release forwards bytes. Its profile is flat: the cache 36%, the collector 14%, parsing 10%, the pipe 12%, output 12%.
 
-| Option | Outcome |
+| Change | Result |
 | --- | --- |
-| Links on several loops | A round's timers could run before the input of all links is read, on which leases rely. Not built. |
-| A second connection for media | Announcements would no longer precede frames on a congested path. Not built. |
-| Workers build and send the packets of one iteration | 3.05 Gbit/s against 2.0 on four cores, in one trial each. The loop was then saturated, and the serial part limits the gain to about 3. It is not part of the relay. |
+| `publish` hands over all lines of a read at once, instead of two channel operations per line | No gain: 3.4 and 3.6 s. With the next change it was worse, 2.0 to 4.1 s: the publisher outran the viewer by more than the 170,000 frames that a relay's cache holds, so the relay fetched most frames twice. Not kept. |
+| `subscribe` joins the writes of a burst | The write per line was a third of the viewer's CPU time, on the goroutine that limited it. Kept. |
+| Each frame counts against the input of a round | Two megabytes of tiny frames had been one round of about 150,000 records, during which neither output nor announcements ran. Kept for that reason. |
+| Reads of 16 KiB, so that a round's input is no more than a turn of output | 3.8 to 4.5 s against 3.2 to 4.4 s, on a loaded host. Not kept. |
+
+The first guess was that the relay limits this case. The viewer did. One cache entry for a run of tiny frames would still remove both the relay's cost and the early eviction; it is not built.
+
+## Two intermittent tests
+
+- A full external link refused up to 17 of 64 subscriptions where 11 or 12 were due, and then admitted a later one, which the test expected to be refused. The first guess was a hang.
+  A refused tunnel released its stream in another goroutine, so its plain successor often found none, and each retry needed two. 6 of 40 parallel runs failed before, and none after.
+- A test sampled the memory of a blocked link at a multiple of the frame interval, when 16 KiB of the next frame were in the input buffer in some runs. The relay was right.
