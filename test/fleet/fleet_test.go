@@ -68,8 +68,12 @@ func (l *workload) checkHealth(step string, relays []*relay) {
 	for _, w := range l.watchers {
 		restartCount += w.countRestarts(l.t)
 	}
-	l.t.Logf("DNS: %s %d relays; no alert condition after %v; %d links, %d hops across; %d restarts at %d watchers since the start",
-		step, len(relays), duration, len(report.Links), report.Current.LongestPathHops, restartCount, len(l.watchers))
+	var faultEndCount uint64 // It tells a relay's false ends from those of a starved client.
+	for _, r := range report.Relays {
+		faultEndCount = max(faultEndCount, r.Status.Counters.FaultEnds)
+	}
+	l.t.Logf("DNS: %s %d relays; no alert condition after %v; %d links, %d hops across; %d restarts at %d watchers, and at most %d ends without a departure at a relay",
+		step, len(relays), duration, len(report.Links), report.Current.LongestPathHops, restartCount, len(l.watchers), faultEndCount)
 	if *isStrict {
 		assert.Less(l.t, duration, shortestAlertDuration)
 		assert.Zero(l.t, restartCount)
