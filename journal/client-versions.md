@@ -1,0 +1,62 @@
+# Client protocol versions
+
+## Problem
+
+A relay spoke only moq-lite-04. That has no FETCH, so `moq export hls` and `moq fetch` failed, no timestamps, and no token over raw QUIC.
+The relay reset PROBE, so a player on a slow downlink stayed on its highest rendition.
+
+## The seam
+
+| Option | Outcome |
+| --- | --- |
+| A session type per version | Rejected: grants, limits, gates and the drain would exist four times. |
+| Translate each version's bytes to 04 below the session | Rejected: timestamps and FETCH have no form in 04, and an end of 06 would need a table of names per watcher. |
+| One `clientProtocol` that only parses and writes, over common `namePublisher`, `serveAnnouncements` and `admitSubscription` | Chosen. |
+
+- **Watchers.** `announce.Encoder` is called with the publication's index. Groups are keyed by prefix and encoder value, so stateless encoders (04, 05, MoQT) share
+  each end, and a stream of 06 has a group of its own. Its first 64 IDs are in a map, and the others in pages by index. This also replaced the
+  decoding and re-encoding for grants with several prefixes.
+- **Error codes** are converted in the transport, at the three calls that send one. Converting in the callers would have touched the listener, the driver and every adapter.
+  Incoming codes needed nothing, since both tables were understood already.
+- **Frames.** 05 and 06 are the plain dialect of `media/lite` with a `v1.Version`. Moves, the wait for late groups and the ends therefore exist once.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| The count in ANNOUNCE_OK | A count in advance includes names that end or are held before their turn, and a client may wait for it. Buffering the table takes 2.4 MB per watcher at 40,000 names. | The starts of the first output. moq-net 0.3.18 and `@moq/net` 0.3.4 ignore the count. |
+| TRACK | Only a log has properties. Closing its viewer after the answer loses what the publisher writes in the client's next round trip. | The next SUBSCRIBE takes over that viewer. |
+| The timescale | A fixed one in microseconds needs no state, but rounds 90 kHz and 48 kHz. | The publisher's. A session remembers what it has stated, and uses its clock if a later log differs. |
+| The maximum age towards a publisher of 06 | 15 s also selects the start, so each first viewer would pull 15 s of history. 0 lets the publisher discard groups. | 0.5 s, and 15 s with a floor after SUBSCRIBE_OK. |
+| SUBSCRIBE_OK is withheld on an idle track | Waiting for it leaves TRACK unanswered. | The log starts 250 ms after TRACK_INFO without it. Such a log is not partial, so no earlier group is fetched, which is wrong if only congestion has delayed SUBSCRIBE_OK. |
+| Old groups | `moq export hls` subscribes to no media, so no cache has them. | The log is partial, and the feed sends FETCH. |
+
+## Wrong guesses
+
+- **That PROBE on 04 would serve browsers.** With it, `@moq/watch` 0.4.6 stayed at 720p and 11.4 frames a second on 1.2 Mbit/s, and had no estimate at all.
+  `@moq/net` 0.2.8 and 0.3.4 wait for a SETUP before they open a probe stream, also on 04, and lack the final 06. So 05 was needed, which took about 100 lines more.
+- **That the window over the round trip is the rate.** It is while there is a queue: 0.9 to 1.5 Mbit/s. On the lower rendition the queue drains, and the same window gave
+  8.5 to 10.5 Mbit/s. The player requested 720p again every 1.5 s, 7 times in 12 s. With a limit that grows by 2.5% per sample after a queue, it did so once in 30 s, and showed 29 frames a second.
+- **That `moq fetch` without `--group` failed because of the relay.** The client cancels its subscription while it reads. With moq-relay 0.17.10 it hung in 5 of 5 runs, and here it failed or hung in 5 of 5.
+
+`moq-cli` 0.14.10 expects the stream codes of WebTransport on raw QUIC too. Upstream has fixed that, so the relay follows the draft.
+
+## Cost
+
+[docs/moq-lite.md](../docs/moq-lite.md#cost) has the figures: 0.92 to 1.12 times those of 04. In the storm, the p99 at watchers of the whole table was 236 ms against 186, and the RSS 149 MiB against 134.
+
+- The seam and the adapter's changes by themselves, against their parent commit: a storm took 215 ms of CPU time against 212 (five runs, 165 to 260), and a small frame 32.9 µs against 34.8 (three runs).
+  The p99 at narrow watchers was higher in the first three runs, 166 ms against 143, and not in five more in the other order, 142 against 143.
+- With the IDs in one growing slice of 64-bit values, a new watcher of 40,000 names took 25.7 ms against 16.9, in one run. Pages of 64 values of 32 bits leave no garbage.
+- Two of the first three runs failed, because the relay stopped the SETUP stream before its FIN, which makes quic-go's `Close` fail. It now reads that FIN.
+
+## A clean end on WebSocket
+
+`moq import` exits right after its close frame. The relay's next write then failed and ended the session before that frame was read, so the track's result was unknown, in every version:
+6 of 9 exporters did not finish. The reader now has a second to end the session first, and 9 of 9 finished.
+
+## What moq-lite-07 needs
+
+Its varints differ, so it needs a codec of its own rather than a `v1.Version`. Its announce stream is unidirectional and serves all prefixes, which
+`serveAnnouncements` does not allow yet. Ranges replace FETCH; `Viewer` has one range. Its explicit publisher identity maps to a run. Token renewal needs a
+grant that can be replaced within a session. Its only client that installs is the crate `moq-net` 0.22.8.
