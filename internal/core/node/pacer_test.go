@@ -30,6 +30,11 @@ func TestLateRelaySlowsBulkWorkOnlyNearADeadline(t *testing.T) {
 			other.Publish("live")
 			other.GetEndpoint(edge).IsCut = true
 		}, true},
+		"draining origin": {func(_, other, _ *nodetest.Relay) { // The table may be that of its publishers' moves.
+			other.Publish(nodetest.GenerateNames(0, 2000)...)
+			other.Table.StopLocalRenewals()
+			other.Table.HandOverRoutes()
+		}, false},
 		"silent publisher": {func(_, other, _ *nodetest.Relay) {
 			silent := other.AddPublisher()
 			silent.Publish("silent")
