@@ -64,6 +64,7 @@ type EventSession interface {
 }
 
 // StreamObserver is called under a transport lock, so it must neither block nor call the transport.
+// The observers of different sessions can be called at the same time.
 type StreamObserver interface {
 	// NotifyReadable follows new bytes or a read error.
 	NotifyReadable()

@@ -14,7 +14,6 @@ type packetBuilder struct {
 	frames                 *deque[sentFrame]
 	firstFrame             int64
 	numberBytes            int
-	deferred               *DeferredSeals // Nil unless the caller encrypts.
 
 	class trafficClass
 	// backlogBytes is the data of ordered urgent streams that is in the packet or waits behind it.
@@ -76,12 +75,7 @@ func (c *Connection) sealShortPacket(buffer []byte, packet sentPacket) []byte {
 	b, space := &c.builder, &c.application
 	header := append(append(buffer, c.markPacket(packet.isRoutine)|c.keyPhase.bit|byte(b.numberBytes-1)), b.destinationID...)
 	header = appendNumber(header, space.sent.packets.end, b.numberBytes)
-	var datagram []byte
-	if b.deferred != nil {
-		datagram = b.deferred.addPacket(&space.writeKeys, header, b.payload, space.sent.packets.end)
-	} else {
-		datagram = space.writeKeys.sealPacket(header, b.payload, space.sent.packets.end)
-	}
+	datagram := space.writeKeys.sealPacket(header, b.payload, space.sent.packets.end)
 	packet.firstFrame = b.firstFrame
 	c.recordPacket(space, packet, len(datagram))
 	return datagram

@@ -47,10 +47,7 @@ type Conn struct {
 	http3       *webtransport.Session // Nil for raw QUIC.
 	inputFilter InputFilter           // May be nil.
 	socket      *socket
-	// offloadedTurn is the last turn if another goroutine may be sending it, or nil.
-	offloadedTurn *offloadedTurn
-	hadLargeTurn  bool
-	arrivalTime   time.Duration // Of the latest datagram.
+	arrivalTime time.Duration // Of the latest datagram.
 	// localHost and acceptTime are set for an incoming connection only, and dial during its handshake.
 	localHost                              netip.Addr
 	acceptTime                             time.Duration

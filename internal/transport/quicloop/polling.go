@@ -42,7 +42,9 @@ func (*Conn) QueueStream(sendStream transport.SendStream, lowWatermarkBytes int,
 func (s *stream) HandleReadable() {
 	s.reader.notifyWaiter()
 	if p, l := s.polling, s.conn.loop; p != nil && p.onReadable != nil && !p.isReaderQueued {
+		l.workerMutex.Lock()
 		p.isReaderQueued, l.events.readers = true, append(l.events.readers, s)
+		l.workerMutex.Unlock()
 		l.interruptLoop()
 	}
 }
@@ -51,7 +53,9 @@ func (s *stream) HandleReadable() {
 func (s *stream) HandleWritable() {
 	s.writer.notifyWaiter()
 	if p, l := s.polling, s.conn.loop; p != nil && p.onWritable != nil {
+		l.workerMutex.Lock()
 		l.events.callbacks = append(l.events.callbacks, p.onWritable)
+		l.workerMutex.Unlock()
 		l.interruptLoop()
 	}
 }
