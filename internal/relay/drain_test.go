@@ -235,7 +235,7 @@ func TestLongestDefaultDrainLeavesTimeForTheExit(t *testing.T) {
 		draining := startRelay(t, "draining", withDrainTimeout(config.DefaultDrainTimeout))
 		for range clientCount { // These clients answer neither GOAWAY nor the close.
 			waitUntil(t, "the relay accepts a session", func() bool {
-				connection, _, err := websocket.Dial(t.Context(), "ws://"+draining.GetClientAddress(), &websocket.DialOptions{Subprotocols: qmux.Subprotocols})
+				connection, _, err := websocket.Dial(t.Context(), "ws://"+draining.GetClientAddress(), &websocket.DialOptions{Subprotocols: qmux.Subprotocols}) //nolint:bodyclose // The library closes it.
 				if err == nil {
 					t.Cleanup(func() { _ = connection.CloseNow() })
 				}
