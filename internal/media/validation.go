@@ -18,6 +18,14 @@ func isValidBound(position Position) bool {
 	return position.Group <= MaxNumber && position.Index <= MaxNumber+1 || position == Position{Group: MaxNumber + 1}
 }
 
+// limitBound returns position, or the valid bound that has the same objects before it. A viewer's bounds reach the wire.
+func limitBound(position Position) Position {
+	if position.Group > MaxNumber {
+		return Position{Group: MaxNumber + 1}
+	}
+	return Position{position.Group, min(position.Index, MaxNumber+1)}
+}
+
 func isValidRange(r Range) bool {
 	return !r.IsEmpty() && isValidBound(r.Start) && (r.End == Infinity || isValidBound(r.End))
 }

@@ -1,6 +1,7 @@
 package media
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -115,4 +116,12 @@ func TestArbitraryInputOfAnUpstreamLeavesNoState(t *testing.T) {
 		statistics.EvictedBytes, statistics.SkippedGroupCount = 0, 0
 		require.Zero(t, statistics, "seed %d", seed)
 	}
+}
+
+func TestViewerWithBoundsBeyondTheLimitNeedsOnlyValidRanges(t *testing.T) {
+	p := newTestPath(t, ViewerConfig{Start: Position{Group: 1, Index: math.MaxUint64}, HasStart: true})
+	p.viewer.SetEnd(Position{Group: math.MaxUint64 - 1})
+	p.publisher.writeGroups(3, 10)
+	require.NotEmpty(t, p.viewer.listEvents(EventObject))
+	require.NoError(t, validateRanges(p.viewer.cursors[0].pending))
 }

@@ -52,6 +52,7 @@ type Viewer struct {
 
 // AddViewer adds a viewer, which waits for SetAnnounced. It ignores logs that have ended before this call, unless config.HasStart is set.
 func (n *Node) AddViewer(config ViewerConfig) *Viewer {
+	config.Start = limitBound(config.Start)
 	v := &Viewer{track: n.openTrack(config.Track), config: config, startTime: n.now, end: Infinity}
 	v.track.viewers, v.cursors = append(v.track.viewers, v), v.initialCursors[:0]
 	return v
@@ -114,6 +115,9 @@ func (v *Viewer) SetPreferences(preferences Preferences) {
 
 // SetEnd limits the viewer to the positions before end. The default is Infinity. It can be moved until the result.
 func (v *Viewer) SetEnd(end Position) {
+	if end != Infinity {
+		end = limitBound(end)
+	}
 	v.end = end
 	for _, c := range v.cursors {
 		if c.state == cursorReading && (!c.hasHead || end.IsBefore(c.limit)) {

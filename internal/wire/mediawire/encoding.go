@@ -61,6 +61,9 @@ func appendNumbers(buffer []byte, values ...uint64) []byte {
 	return buffer
 }
 
+// limitNumber is for a value that a client chooses and the core does not validate. A larger one would close the link at the next relay.
+func limitNumber(value uint64) uint64 { return min(value, media.MaxNumber) }
+
 func (r *reader) readNumber(name string) uint64 { return r.ReadUnsigned(name, media.MaxNumber) }
 
 func (r *reader) readPriority() uint8 { return uint8(r.ReadUnsigned("priority", math.MaxUint8)) }

@@ -77,7 +77,8 @@ func (r *reader) readPreferences() media.Preferences {
 }
 
 func appendProperties(buffer []byte, properties media.TrackProperties) []byte {
-	buffer = appendNumbers(buffer, properties.Timescale, encodeDuration(properties.MaxAge), properties.Compression, uint64(properties.Priority))
+	buffer = appendNumbers(buffer, limitNumber(properties.Timescale), encodeDuration(properties.MaxAge), limitNumber(properties.Compression))
+	buffer = appendNumbers(buffer, uint64(properties.Priority))
 	return appendNumbers(appendBytes(buffer, properties.Extensions), encodeFlags(properties.IsOrdered))
 }
 

@@ -2,6 +2,7 @@ package mediawire
 
 import (
 	"encoding/hex"
+	"math"
 	"reflect"
 	"strings"
 	"testing"
@@ -129,6 +130,23 @@ func TestEveryFieldOfEveryMessageIsEncoded(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, expected.Interface(), actual)
 	}
+}
+
+func TestLargestValuesOfAClientAreParsedAtTheNextRelay(t *testing.T) {
+	const largest = math.MaxUint64
+	info := logInfo
+	info.Properties = media.TrackProperties{Timescale: largest, Compression: largest, MaxAge: math.MaxInt64}
+	for _, message := range []Message{media.Answer{Log: info}, media.Refusal{Code: largest}, media.Reset{Code: largest}} {
+		_, _, err := ParseMessage(AppendMessage(nil, message))
+		assert.NoError(t, err, "%T", message)
+	}
+	_, _, err := ParseRecord(appendRecord(nil, media.MakeEndRecord(position, media.EndFailed, largest)))
+	assert.NoError(t, err)
+
+	expected := media.MakeObjectRecord(position, &media.Object{Payload: []byte{1}, Subgroup: largest, Timestamp: math.MaxInt64, HasTimestamp: true})
+	actual, _, err := ParseRecord(appendRecord(nil, expected))
+	require.NoError(t, err)
+	assert.Equal(t, expected, actual)
 }
 
 func TestLargestOfferAndObjectFitTheirLimits(t *testing.T) {

@@ -52,7 +52,7 @@ func appendFields(buffer []byte, message Message) []byte {
 	case media.Answer:
 		return appendLogInfo(appendNumbers(buffer, typeAnswer, uint64(m.Query), uint64(m.Subscription), m.StartGroup), m.Log)
 	case media.Refusal:
-		return appendNumbers(buffer, typeRefusal, uint64(m.Query), m.Code, encodeFlags(m.IsAbsent, m.IsAssumed))
+		return appendNumbers(buffer, typeRefusal, uint64(m.Query), limitNumber(m.Code), encodeFlags(m.IsAbsent, m.IsAssumed))
 	case media.Request:
 		buffer = appendTrack(appendNumbers(buffer, typeRequest, uint64(m.Subscription), uint64(m.Log)), m.Track)
 		return appendPreferences(appendRanges(appendPublication(buffer, m.Publication), m.Ranges), m.Preferences)
@@ -65,7 +65,7 @@ func appendFields(buffer []byte, message Message) []byte {
 	case media.Progress:
 		return appendNumbers(buffer, typeProgress, uint64(m.Subscription))
 	case media.Reset:
-		return appendNumbers(buffer, typeReset, uint64(m.Subscription), m.Code)
+		return appendNumbers(buffer, typeReset, uint64(m.Subscription), limitNumber(m.Code))
 	case media.Offer:
 		return appendRanges(appendLogInfo(appendTrack(append(buffer, typeOffer), m.Track), m.Log), m.Ranges)
 	case media.Acknowledgement:
