@@ -2,11 +2,14 @@ package relay_test
 
 import (
 	"bytes"
+	"fmt"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 )
 
@@ -252,5 +255,22 @@ func TestMoQTNamespaceEndsBeforeItsLastObjects(t *testing.T) {
 	require.NoError(t, last.WriteObject(makeMoQTObject(0, 1)))
 	require.NoError(t, last.Close())
 	m.viewer.waitForObjects("0/0 #1 0.1", "0/0 FIN")
+	m.downstream.expectEnd(moqt.TypePublishDone, moqt.DoneTrackEnded)
+}
+
+func TestMoQTLargestNumbersCrossTheMesh(t *testing.T) {
+	t.Parallel()
+	const group, largest = media.MaxNumber - 1, uint64(math.MaxUint64)
+	properties := moqt.MakePairs(moqt.Pair{Type: moqt.PropertyCacheDuration, Number: largest}, moqt.Pair{Type: moqt.PropertyTimescale, Number: largest})
+	m := startMoQTTrack(t, moqt.Draft22, moqt.Message{Properties: properties})
+	assert.Equal(t, properties, m.downstream.expectMessage(moqt.TypeSubscribeOK).Properties)
+	var expected []string
+	for index, subgroup := range []uint64{1 << 62, 1 << 63, largest} {
+		id := largest - uint64(index)
+		require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{Group: group, ID: subgroup}, id).Close())
+		expected = append(expected, fmt.Sprintf("%d/%d #%d %[1]d.%[3]d", group, subgroup, id), fmt.Sprintf("%d/%d FIN", group, subgroup))
+	}
+	m.finishTrack(3)
+	m.viewer.waitForObjects(expected...)
 	m.downstream.expectEnd(moqt.TypePublishDone, moqt.DoneTrackEnded)
 }

@@ -33,7 +33,7 @@ func (c *randomMoQTClient) pickNumber(limit int) uint64 {
 // pickID is mostly small, so that IDs collide, and otherwise near a limit.
 func (c *randomMoQTClient) pickID() uint64 {
 	if c.pickNumber(40) == 0 {
-		return [...]uint64{1 << 40, 1<<62 - 2, 1<<62 - 1, 1<<64 - 1}[c.pickNumber(4)]
+		return [...]uint64{1 << 40, 1<<62 - 2, 1<<62 - 1, 1 << 62, 1<<64 - 1}[c.pickNumber(5)]
 	}
 	return c.pickNumber(6)
 }
@@ -86,7 +86,7 @@ func (c *randomMoQTClient) sendTrack(request *moqtclient.Request, trackAlias uin
 			continue
 		}
 		object := c.pickObject()
-		writer, err := c.OpenSubgroup(moqt.Subgroup{TrackAlias: trackAlias, Group: object.Group, ID: c.pickNumber(2), IsGroupEnd: object.IsGroupEnd})
+		writer, err := c.OpenSubgroup(moqt.Subgroup{TrackAlias: trackAlias, Group: object.Group, ID: c.pickID(), IsGroupEnd: object.IsGroupEnd})
 		if err != nil {
 			return
 		}
@@ -171,6 +171,7 @@ func TestMoQTSurvivesRandomClients(t *testing.T) {
 			return [3]int{counts.AnnouncedBroadcasts, counts.ClientSessions, counts.Subscriptions}
 		})
 		assert.NotContains(t, r.log.String(), "panic")
+		assert.NotContains(t, r.log.String(), "malformed")
 		assert.NotContains(t, r.log.String(), "closing a client session")
 		assert.Equal(t, 1, r.countLinks("a")+r.countLinks("b"), "the link has not failed")
 	}

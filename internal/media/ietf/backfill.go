@@ -126,7 +126,7 @@ func (b *backfill) addEntry(o *logObject, rangeKind moqt.RangeKind) error {
 		if b.skipTo(media.Position{Group: o.Group}); o.Object.Object == 0 {
 			o.flags = flagFirstObject
 		}
-		_ = u.writer.WriteRecord(media.MakeObjectRecord(*next, encodeObject(o, u.timescale))) // The parser has applied the limits.
+		u.writeRecord(media.MakeObjectRecord(*next, encodeObject(o, u.timescale)))
 		next.Index++
 	}
 	return nil

@@ -25,7 +25,6 @@ func makeMove(demand media.Demand) move {
 	return move{}
 }
 
-// writeRecord takes only valid records.
 func (u *upstream) writeRecord(record media.Record) {
 	m := &u.move
 	if m.query.IsContradictedBy(&record) {
@@ -33,7 +32,9 @@ func (u *upstream) writeRecord(record media.Record) {
 	}
 	m.hasReachedGroup = m.hasReachedGroup || record.Object != nil && record.Range.End.HasReachedGroup(m.query.ResumeGroup)
 	if u.writer != nil {
-		_ = u.writer.WriteRecord(record)
+		if err := u.writer.WriteRecord(record); err != nil { // Viewers report the gap.
+			u.logProblem("dropped an object", err)
+		}
 	} else if m.held, m.heldBytes = append(m.held, record), m.heldBytes+record.GetCachedBytes(); m.hasReachedGroup || m.heldBytes > maxHeldBytes {
 		u.openLog()
 	}
