@@ -59,8 +59,12 @@ func readMoQTSetup(ctx context.Context, session transport.Session, draft *moqt.D
 		session.Close(getErrorCode(err), err.Error())
 		return "", nil, err
 	}
-	if target = setup.Path; setup.Token != "" && !strings.Contains(target, "?") {
-		target += "?jwt=" + url.QueryEscape(setup.Token)
+	if target = setup.Path; setup.Token != "" {
+		separator := "?"
+		if strings.Contains(target, "?") {
+			separator = "&" // The listener refuses two different tokens.
+		}
+		target += separator + "jwt=" + url.QueryEscape(setup.Token)
 	}
 	return target, setup, nil
 }
@@ -74,8 +78,11 @@ func (s *moqtSetup) readSetup(ctx context.Context, session transport.Session, dr
 		}
 		_ = stream.SetReadDeadline(deadline)
 		streamType, err := moqt.ReadVarint(stream)
-		if err != nil {
+		if isTimeout(err) {
 			return err
+		} else if err != nil {
+			stream.CancelRead(transport.CodeCancelled) // The client may reset a data stream at any time.
+			continue
 		} else if streamType != uint64(moqt.TypeSetup) {
 			clearReadDeadline(stream)
 			s.earlyStreams[stream] = streamType

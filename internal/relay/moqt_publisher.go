@@ -142,10 +142,14 @@ func (p *moqtProtocol) refuseNameLocked(relativeName []byte, refusal announceRef
 	p.names.refusal = ietf.MakeRequestError(refusal.code)
 	p.names.refusal.Reason = refusal.Description
 	if entry := p.names.entries[v1.JoinPath(p.grant.Root, string(relativeName))]; entry != nil {
+		code := transport.MakeNativeCode(moqt.ResetCancelled)
+		if p.names.refusal.Code == moqt.ErrorExcessiveLoad {
+			code = transport.MakeNativeCode(moqt.ResetExcessiveLoad)
+		}
 		for _, s := range entry.streams {
 			s.name = nil
-			s.stream.CancelWrite(transport.MakeNativeCode(moqt.ErrorExcessiveLoad))
-			s.stream.CancelRead(transport.MakeNativeCode(moqt.ErrorExcessiveLoad))
+			s.stream.CancelWrite(code)
+			s.stream.CancelRead(code)
 		}
 		p.endNameLocked(entry)
 	}

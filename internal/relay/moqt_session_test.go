@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/quic-go/quic-go"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -111,6 +112,10 @@ func TestMoQTGrantOverRawQUIC(t *testing.T) {
 	request := guest.acceptRequest(moqt.TypeSubscribe).Message
 	assert.Equal(t, moqt.Namespace{"a", "x", "nested", "deeper", "video"}, append(request.Namespace, request.TrackName))
 
+	address, err := url.Parse(getURL(auth.Grant{Put: []string{""}}))
+	require.NoError(t, err)
+	r.connectMoQT(t, moqt.Draft22, moqt.Pair{Type: moqt.OptionPath, Bytes: []byte("/?x=1")},
+		moqt.Pair{Type: moqt.OptionToken, Bytes: []byte("\x03\x00" + address.Query().Get("jwt"))}).publishNamespace("y")
 	r.connectMoQT(t, moqt.Draft18, moqt.Pair{Type: moqt.OptionToken, Bytes: []byte("\x03\x00forged")}).waitForClose(2)
 }
 
@@ -159,6 +164,15 @@ func TestMoQTRefusesWhatTheMeshCannotCarry(t *testing.T) {
 		r.connectMoQT(t, moqt.Draft18).openRequest(expected.request).expectEnd(moqt.TypeRequestError, expected.code)
 		r.waitForLog(expected.logText)
 	})
+}
+
+func TestMoQTSetupFollowsAResetStream(t *testing.T) {
+	t.Parallel()
+	dialMoQT(t, startRelay(t, "a").GetClientAddress(), moqtclient.Options{Draft: moqt.Draft22, BeforeSetup: func(connection *quic.Conn) {
+		stream, err := connection.OpenUniStream()
+		require.NoError(t, err)
+		stream.CancelWrite(moqt.ResetCancelled)
+	}}).publishNamespace("x")
 }
 
 func TestMoQTViolationClosesTheSession(t *testing.T) {

@@ -23,6 +23,8 @@ type Options struct {
 	// OnEcho is called before an echo is answered.
 	OnEcho     func()
 	OnDelivery func(delivery Delivery)
+	// BeforeSetup is called before the control stream is opened.
+	BeforeSetup func(connection *quic.Conn)
 	// WrapSocket can add faults.
 	WrapSocket func(socket net.PacketConn) net.PacketConn
 }
@@ -73,6 +75,9 @@ func Dial(ctx context.Context, address string, options Options) (*Session, error
 		&quic.Config{EnableDatagrams: true, MaxIncomingUniStreams: 1000, KeepAlivePeriod: 5 * time.Second, HandshakeIdleTimeout: 30 * time.Second})
 	var control *quic.SendStream
 	if err == nil {
+		if options.BeforeSetup != nil {
+			options.BeforeSetup(s.Conn)
+		}
 		control, err = s.OpenUniStream()
 	}
 	if err == nil {

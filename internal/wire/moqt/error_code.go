@@ -31,6 +31,12 @@ const (
 	DoneExcessiveLoad     = 0x09
 )
 
+// The codes of a stream's reset. There is none for a missing authorization.
+const (
+	ResetCancelled     = 0x01
+	ResetExcessiveLoad = 0x09
+)
+
 // The codes that close a session.
 const (
 	CloseProtocolViolation   = 0x03
