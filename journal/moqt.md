@@ -25,6 +25,8 @@ The request is SUBSCRIBE_NAMESPACE for the reserved `.session`. Any byte, FIN or
 uses the core's existing echo and adds no rule there. What remains: a client that answers on one thread while another sits on an end, and an end that is lost
 several times in a row. The name then starts, and ends when that arrives.
 
+Without the echo, `TestMoQTNamesThatEndInAnOutageDoNotReappear` fails in 8 of 8 runs. Without the three round trips it passes: its client retransmits the end before it answers, and no test loses that packet again.
+
 Two consequences were found with the public suites:
 
 - A gate takes over 100 ms, which is longer than the whole track of `publish-track-subscribe`. The answer to a PUBLISH therefore waits until its name is announced.
@@ -40,6 +42,8 @@ The log's indices are dense, and a viewer passes a group in their order. Object 
 | The ID is the index, with empty records for gaps | A gap is only known at the end of its group. Until then, one subgroup would wait for another. |
 | One log per subgroup | A FETCH and a moq-lite viewer would have to merge an unknown number of logs. |
 | **The index is the order of arrival, and the ID is metadata** | Chosen. Neither the log nor the wire between relays changes. A FETCH sorts what it has collected, hence its size limit. |
+
+A subgroup ID has 64 bits, and the wire between relays first took only 62, so one such object closed the links on its route. The random test had drawn small IDs only.
 
 The price is that a group with several subgroups cannot be fetched again under the same indices.
 
@@ -64,7 +68,12 @@ The origin now holds the records until the previous group arrives, and answers w
 
 ## Cost
 
-`MOQT_COST=1 interop/moqt/run -v -run Cost` measures the CPU time of a relay with one core.
+The target was 1.2 times the CPU time of moq-lite-04. [Viewers and watchers](../docs/moqt.md#cost) meet it, at 1.03 to 1.12: they use the same flows, and the same shared encoding of each end.
+Publishers miss it at their origin, at 1.3 for a single name and 5.6 to 6.4 in a storm.
+
+The storm's profile is flat. Receiving, sending and garbage collection alone take about 8 µs per change, against a budget of 3.4 µs, because each name opens a stream, gets
+a REQUEST_OK and ends with resets in both directions. Reading requests on the event loop instead of a goroutine could save part of the rest; it was not tried, since it needs
+a second path through the admission of requests. Names as NAMESPACE messages on one stream would reach the target, but only the `moq-net` family offers that, and it also speaks moq-lite.
 
 ## Not built
 

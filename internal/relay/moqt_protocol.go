@@ -78,12 +78,13 @@ func (s *moqtSetup) readSetup(ctx context.Context, session transport.Session, dr
 		}
 		_ = stream.SetReadDeadline(deadline)
 		streamType, err := moqt.ReadVarint(stream)
-		if isTimeout(err) {
+		switch {
+		case isTimeout(err):
 			return err
-		} else if err != nil {
+		case err != nil:
 			stream.CancelRead(transport.CodeCancelled) // The client may reset a data stream at any time.
 			continue
-		} else if streamType != uint64(moqt.TypeSetup) {
+		case streamType != uint64(moqt.TypeSetup):
 			clearReadDeadline(stream)
 			s.earlyStreams[stream] = streamType
 			continue
