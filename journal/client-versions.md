@@ -31,6 +31,19 @@ The relay reset PROBE, so a player on a slow downlink stayed on its highest rend
 | SUBSCRIBE_OK is withheld on an idle track | Waiting for it leaves TRACK unanswered. | The log starts 250 ms after TRACK_INFO without it. Such a log is not partial, so no earlier group is fetched, which is wrong if only congestion has delayed SUBSCRIBE_OK. |
 | Old groups | `moq export hls` subscribes to no media, so no cache has them. | The log is partial, and the feed sends FETCH. |
 
+## Applications of `@moq/net` on 05
+
+`@moq/net` 0.3.4 selects 05. It passes a TRACK to the application as a further request, and closes that track at once. On 04 it never closes a producer's track,
+so an application that wrote without a check worked with 7e914c8, and threw at its first viewer. The JavaScript tests' own publisher did.
+
+| Option | Outcome |
+| --- | --- |
+| Document the check | Rejected: a working application fails during a rolling upgrade. |
+| Prefer 04 to 05 | Rejected: no browser has a rate estimate. |
+| Select 04 for a grant that may publish | Rejected: no estimate in a call, or with `--dev`. |
+| Assume a timescale | Rejected: it is the application's choice. |
+| Send such a publisher no TRACK or FETCH, unless its URL has `timestamps=1` | Chosen. Its frames are then untimed, as they were on 04. Raw QUIC is exempt, since no client of 05 there has this behavior to our knowledge. |
+
 ## Wrong guesses
 
 - **That PROBE on 04 would serve browsers.** With it, `@moq/watch` 0.4.6 stayed at 720p and 11.4 frames a second on 1.2 Mbit/s, and had no estimate at all.

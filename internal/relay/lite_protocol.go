@@ -46,9 +46,19 @@ func (p *liteProtocol) attachMediaLocked() {
 	p.headerReader = driver.GroupHeaderReader{Version: p.version}
 	p.reservingSession = newReservingSession(p.listenerSession)
 	p.media = p.relay.media.attachLiteSession(p.reservingSession.addEventMethods(p.conn), p.client, litedriver.Config{
-		Config:         lite.Config{Remote: lite.RemoteClient, Version: p.version, Root: p.grant.Root, CountActives: p.countActives, FindShownID: p.findShownID},
+		Config: lite.Config{
+			Remote: lite.RemoteClient, Version: p.version, SendsOnlySubscribe: p.expectsOnlySubscribe(),
+			Root: p.grant.Root, CountActives: p.countActives, FindShownID: p.findShownID,
+		},
 		IsWebTransport: p.listenerSession.IsWebTransport,
 	})
+}
+
+// expectsOnlySubscribe reports whether the client can be @moq/net, which spoke moq-lite-04 to 7e914c8. It passes TRACK
+// and FETCH to its application as a further request, whose track it closes at once, so that the next write throws.
+func (p *liteProtocol) expectsOnlySubscribe() bool {
+	isRawQUIC := p.listenerSession.Setup != nil
+	return p.version == v1.Lite05 && !isRawQUIC && !p.listenerSession.RequestsTimestamps
 }
 
 // openPublisherLocked starts to accept groups. Without records only a publisher sends any.

@@ -43,6 +43,7 @@ type history struct {
 	connection    string
 	isClosed      bool
 	errors        []string
+	requests      []string // The names of the tracks for which a publisher was asked.
 	announcements map[string][]string
 	groups        map[string][]int
 	lastTimes     map[string]time.Time // By event type, as the client's process printed them.
@@ -51,6 +52,9 @@ type history struct {
 func (m *mesh) startClient(kind clientKind, role string, target *relay, url string, idlePaths ...string) *client {
 	t := m.t
 	options := map[string]any{"role": role, "url": url, "transport": kind.transport, "path": kind.getName(), "idlePaths": idlePaths}
+	if role == m.lite04Role {
+		options["version"] = "moq-lite-04"
+	}
 	var browserArguments []string
 	if kind.runtime == "chromium" {
 		browserPath, err := exec.LookPath("chromium")
@@ -113,6 +117,8 @@ func (c *client) getHistory() history {
 			result.isClosed = true
 		case "start", "end":
 			result.announcements[event.Path] = append(result.announcements[event.Path], event.Type)
+		case "request":
+			result.requests = append(result.requests, event.Path)
 		case "group":
 			result.groups[event.Path] = append(result.groups[event.Path], event.Sequence)
 		default:

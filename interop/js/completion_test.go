@@ -62,8 +62,24 @@ func TestCleanEndOfAForeignPublisherCompletesSubscribe(t *testing.T) {
 				finite := startGoSubscriber(t, url, kind.getName(), "finite")
 				publisher.sendCommand(strings.Join(commands, "\n"))
 				finite.requireCompletion(t)
+				assert.Empty(t, publisher.getHistory().errors)
 			})
 		}
+	}
+}
+
+// Without timestamps=1 there is no such request: serveFiniteTrack in client.ts would throw.
+func TestPublisherThatRequestsTimestampsGetsATrackRequest(t *testing.T) {
+	for _, kind := range []clientKind{clientKinds[0], clientKinds[2]} {
+		t.Run(kind.getName(), func(t *testing.T) {
+			t.Parallel()
+			m := newMesh(t, false)
+			origin := m.startRelay("origin", "v2")
+			url := m.buildURL(origin, "--put", "", "--get", "")
+			publisher := m.startClient(kind, "publisher", origin, url+"&timestamps=1")
+			startGoSubscriber(t, url, kind.getName(), "video")
+			waitUntil(t, func(c *assert.CollectT) { assert.GreaterOrEqual(c, len(publisher.getHistory().requests), 2) })
+		})
 	}
 }
 

@@ -17,13 +17,14 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-// Every kind of client publishes at origin and subscribes to all the others at edge:
+// Every kind of client publishes at origin and subscribes to all the others at edge, one side with moq-lite-04 and the other with 05:
 //
 //	origin --v1-- transit-1 or transit-2 --v1-- gateway --v2-- edge
 func TestBroadcastsSurviveTheLossOfATransitRelay(t *testing.T) {
 	for name, isDev := range map[string]bool{"dev": true, "tokens": false} {
 		t.Run(name, func(t *testing.T) {
 			m := newMesh(t, isDev)
+			m.lite04Role = map[bool]string{true: "publisher", false: "subscriber"}[isDev]
 			origin, gateway := m.startRelay("origin", "v2"), m.startRelay("gateway", "v2")
 			edge, firstTransit := m.startRelay("edge", "v2", gateway), m.startRelay("transit-1", "v1", origin, gateway)
 			var publishers, subscribers []*client
@@ -59,8 +60,11 @@ func TestBroadcastsSurviveTheLossOfATransitRelay(t *testing.T) {
 				subscriber.requireAnnouncements(paths, "start", "end")
 			}
 			for _, finished := range slices.Concat(publishers, subscribers) {
-				actual := finished.getHistory()
-				assert.Equal(t, finished.kind.transport+" moq-lite-05", actual.connection)
+				actual, expectedVersion := finished.getHistory(), "moq-lite-05"
+				if slices.Contains(publishers, finished) == (m.lite04Role == "publisher") {
+					expectedVersion = "moq-lite-04"
+				}
+				assert.Equal(t, finished.kind.transport+" "+expectedVersion, actual.connection)
 				assert.False(t, actual.isClosed)
 				assert.Empty(t, actual.errors)
 				for path, sequences := range actual.groups {

@@ -34,6 +34,8 @@ type mesh struct {
 	t         *testing.T
 	isDev     bool
 	directory string
+	// lite04Role is the role whose clients offer only moq-lite-04, or empty.
+	lite04Role string
 }
 
 type relay struct {

@@ -17,7 +17,7 @@ const (
 	maxFetchedGroups = 64
 )
 
-func (f *feed) canFetch() bool { return f.session.config.Version != v1.Lite04 }
+func (f *feed) canFetch() bool { return f.session.sendsTrackRequests() }
 
 // needsOnlyFetches reports whether the node asks for single groups of a log whose subscription has ended.
 func (f *feed) needsOnlyFetches() bool {

@@ -1,7 +1,6 @@
 package lite
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"slices"
@@ -81,8 +80,8 @@ func (r *groupReader) readGroup() {
 // parseFrame passes on the FRAME at the start of data, and returns its size, or 0 if it is incomplete.
 func (r *groupReader) parseFrame(data []byte) (byteCount int) {
 	f := r.upstream.feed
-	hasTimestamp, delta, deltaBytes := f.session.config.Version != v1.Lite04, int64(0), 0
-	if hasTimestamp {
+	delta, deltaBytes := int64(0), 0
+	if f.session.config.Version != v1.Lite04 {
 		if delta, deltaBytes, _ = v1.ParseTimestampDelta(data); deltaBytes == 0 {
 			return 0
 		}
@@ -102,7 +101,7 @@ func (r *groupReader) parseFrame(data []byte) (byteCount int) {
 		return 0
 	}
 	r.timestamp += delta
-	f.emitObject(r.next, &media.Object{Payload: bytes.Clone(payload), Timestamp: r.timestamp, HasTimestamp: hasTimestamp})
+	f.emitObject(r.next, f.session.copyObject(payload, r.timestamp))
 	if report := r.upstream.report; report != nil {
 		report.recordFrame(f, r.next, byteCount)
 	}

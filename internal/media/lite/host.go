@@ -174,6 +174,8 @@ type Config struct {
 	Directory Directory
 	// Version is v1.Lite04 unless Remote is RemoteClient.
 	Version v1.Version
+	// SendsOnlySubscribe keeps TRACK and FETCH from a publisher. Its timescale is then unknown, so its timestamps are dropped.
+	SendsOnlySubscribe bool
 	// ClockOffset is the Unix time at which Host.GetTime was 0. A version with timestamps needs it.
 	ClockOffset time.Duration
 	// Root is the path that the names in this side's SUBSCRIBEs are relative to. Those passed to HandleSubscribe are absolute.

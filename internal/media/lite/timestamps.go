@@ -1,6 +1,7 @@
 package lite
 
 import (
+	"bytes"
 	"cmp"
 	"time"
 
@@ -10,6 +11,14 @@ import (
 
 // clockTimescale is that of a track without timestamps, whose frames get the time at which they are sent.
 const clockTimescale = uint64(time.Second / time.Millisecond)
+
+// copyObject drops timestamp unless the session asks for its timescale.
+func (s *Session) copyObject(payload []byte, timestamp int64) *media.Object {
+	if !s.sendsTrackRequests() {
+		return &media.Object{Payload: bytes.Clone(payload)}
+	}
+	return &media.Object{Payload: bytes.Clone(payload), Timestamp: timestamp, HasTimestamp: true}
+}
 
 // frameEncoder writes what precedes each payload of one subscription or fetch.
 type frameEncoder struct {

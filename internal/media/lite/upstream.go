@@ -119,7 +119,7 @@ func (u *upstream) continuesLog() bool {
 // checkStreamCredit fails a subscription that has waited for a stream for too long. u may be nil.
 func (u *upstream) checkStreamCredit() {
 	if u != nil && u.err == nil && u.feed.getTime()-u.requestTime >= streamCreditTimeout &&
-		(u.stream.IsWaitingForCredit() || u.track != nil && u.track.stream.IsWaitingForCredit()) {
+		(u.stream.IsWaitingForCredit() || u.hasTrackStream() && u.track.stream.IsWaitingForCredit()) {
 		u.err = errStreamLimit
 	}
 }
@@ -256,7 +256,7 @@ func (u *upstream) closeUpstream(isDeparture bool) {
 	delete(u.feed.session.upstreams, u.id)
 	if u.guard.Close(); u.tunnel != nil {
 		u.tunnel.joined.closeUpstream(false)
-	} else if u.track != nil {
+	} else if u.hasTrackStream() {
 		u.track.stream.Reset(transport.CodeCancelled)
 	}
 	for len(u.readers) > 0 {

@@ -1,7 +1,6 @@
 package lite
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -23,19 +22,29 @@ const (
 
 // upstreamTrack is what a subscription of moq-lite-05 or later learns beyond one of moq-lite-04.
 type upstreamTrack struct {
-	stream     Stream // That of TRACK.
+	stream     Stream // That of TRACK, or nil if none was sent.
 	properties media.TrackProperties
-	infoTime   timing.Time // When TRACK_INFO arrived, if properties.Timescale is set.
+	infoTime   timing.Time // When TRACK_INFO arrived, or SUBSCRIBE was sent without a TRACK. timing.Infinity until then.
 	// startGroup is the start group option that SUBSCRIBE_OK has stated, or 0.
 	startGroup uint64
 	// endGroup is that of SUBSCRIBE_END, and droppedEnd follows the highest group of any SUBSCRIBE_DROP.
 	endGroup, droppedEnd uint64
 }
 
+// sendsTrackRequests reports whether the remote side gets TRACK and FETCH.
+func (s *Session) sendsTrackRequests() bool {
+	return s.config.Version != v1.Lite04 && !s.config.SendsOnlySubscribe
+}
+
 // requestTrack accompanies SUBSCRIBE, whose responses are read after its answer.
 func (u *upstream) requestTrack() {
 	host := u.feed.session.host
-	u.track = &upstreamTrack{stream: host.OpenStream()}
+	if !u.feed.session.sendsTrackRequests() {
+		u.track = &upstreamTrack{infoTime: u.requestTime}
+		host.SetReader(u.stream, u.readResponses)
+		return
+	}
+	u.track = &upstreamTrack{stream: host.OpenStream(), infoTime: timing.Infinity}
 	host.SetReader(u.track.stream, u.readTrackInfo)
 	u.track.stream.Write(v1.AppendTrackRequest([]byte{v1.StreamTrack}, u.feed.makeTrackRequest()))
 }
@@ -83,14 +92,16 @@ func (u *upstream) applyTrackResponse(response v1.SubscribeResponse) error {
 
 // acceptIdleTrack does without SUBSCRIBE_OK, which a publisher withholds until it has a group. u may be nil.
 func (u *upstream) acceptIdleTrack() {
-	if u != nil && u.track != nil && u.track.properties.Timescale != 0 && !u.hasOK && u.err == nil && u.feed.getTime()-u.track.infoTime >= reviewInterval {
+	if u != nil && u.track != nil && !u.hasOK && u.isConfirmed && u.err == nil && u.feed.getTime()-u.track.infoTime >= reviewInterval {
 		u.err = u.applyOK(v1.Options{})
 	}
 }
 
+func (u *upstream) hasTrackStream() bool { return u.track != nil && u.track.stream != nil }
+
 // describeTrack marks the log as partial, so that a request for an earlier group reaches the feed.
 func (u *upstream) describeTrack(info *media.LogInfo) {
-	if info.Properties = u.track.properties; u.options.StartGroup == 0 && u.track.startGroup > 0 {
+	if info.Properties = u.track.properties; u.feed.canFetch() && u.options.StartGroup == 0 && u.track.startGroup > 0 {
 		info.FirstGroup, info.IsPartial = u.track.startGroup-1, true
 	}
 }
@@ -118,8 +129,7 @@ func (s *Session) HandleDatagram(data []byte) {
 		return
 	}
 	u.recordGroup(position.Group)
-	object := &media.Object{Payload: bytes.Clone(datagram.Payload), Timestamp: int64(datagram.Timestamp), HasTimestamp: true}
-	u.feed.emitObject(position, object)
+	u.feed.emitObject(position, s.copyObject(datagram.Payload, int64(datagram.Timestamp)))
 	u.feed.emitEmpty(media.Range{Start: position.GetNextIndex(), End: position.GetNextGroup()}, 0, false)
 	u.hasDatagrams = true
 	u.feed.reviewFeed()

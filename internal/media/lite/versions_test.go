@@ -85,6 +85,33 @@ func TestTrackRequestIsAnsweredForATrackWithoutGroups(t *testing.T) {
 	require.False(t, r.publisher.HasUpstreams())
 }
 
+func TestPublisherThatExpectsOnlySubscribeGetsNoOtherRequest(t *testing.T) {
+	for name, idleDuration := range map[string]time.Duration{"active track": 0, "idle track": 2 * reviewInterval} {
+		r := newTestRelay(v1.Lite05, v1.Lite06)
+		r.publisher.config.SendsOnlySubscribe = true
+		query := r.queryTrack()
+		r.advanceTime(idleDuration)
+		require.Equal(t, idleDuration > 0, query.outputEnd == "FIN", name)
+		r.findRequest(v1.StreamSubscribe).addInput(v1.Lite05.AppendSubscribeOK(nil, v1.Options{StartGroup: 4 + 1}), nil)
+		r.subscribeViewer(v1.Options{})
+		r.publishGroups(4, 5)
+		var info v1.TrackInfo
+		_, err := v1.Lite06.ParseTrackInfo(query.output, &info)
+		require.NoError(t, err, name)
+		require.Equal(t, clockTimescale, info.Timescale, name)
+		require.Equal(t, []uint64{4, 5}, r.listSentGroups(t), name)
+
+		answer := r.newStream()
+		r.viewer.HandleFetch(answer, v1.Fetch{TrackRequest: testTrack, Sequence: 2})
+		r.advanceTime(2 * gapTimeout)
+		require.Empty(t, answer.output, name)
+		require.NotEmpty(t, answer.outputEnd, name)
+		for _, request := range r.requests {
+			require.EqualValues(t, v1.StreamSubscribe, request.output[0], name)
+		}
+	}
+}
+
 func TestPublisherIsAskedForNoHistoryAndThenToSkipNothing(t *testing.T) {
 	r := newTestRelay(v1.Lite06, v1.Lite06)
 	r.subscribeViewer(v1.Options{})

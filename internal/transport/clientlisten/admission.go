@@ -42,6 +42,8 @@ type Session struct {
 	// Conn is the same session if an event loop serves it, and otherwise nil.
 	Conn           *quicloop.ClientConn
 	IsWebTransport bool
+	// RequestsTimestamps is set if the URL of WebTransport or WebSocket has timestamps=1.
+	RequestsTimestamps bool
 	// Setup is the result of Options.ReadSetup, or nil if that was not called.
 	Setup any
 	// Quota is closed when the session ends.

@@ -104,7 +104,7 @@ func (l *Listener) authenticateConnection(conn *quicloop.ClientConn, finishHands
 	var grant auth.Grant
 	switch {
 	case session.IsWebTransport:
-		grant, session.Quota = l.waitForWebTransport(conn)
+		grant, session.Quota = l.waitForWebTransport(session)
 	case transport.HasSetup(conn.GetProtocol()):
 		grant, session.Quota = l.waitForSetup(session)
 	default:
@@ -119,8 +119,9 @@ func (l *Listener) authenticateConnection(conn *quicloop.ClientConn, finishHands
 	l.deliverSession(session, grant)
 }
 
-// waitForWebTransport answers the requests of conn until it admits one. Otherwise it closes conn, and returns a nil account.
-func (l *Listener) waitForWebTransport(conn *quicloop.ClientConn) (grant auth.Grant, account *quota.Session) {
+// waitForWebTransport answers the requests of session.Conn until it admits one. Otherwise it closes that, and returns a nil account.
+func (l *Listener) waitForWebTransport(session *Session) (grant auth.Grant, account *quota.Session) {
+	conn := session.Conn
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	conn.StartHTTP3(maxHeaderBytes)
@@ -134,6 +135,7 @@ func (l *Listener) waitForWebTransport(conn *quicloop.ClientConn) (grant auth.Gr
 		}
 		accept := func(protocol string) error { return conn.AcceptRequest(protocol, l.getSessionLimits()) }
 		grant, account = l.admitWebTransport(request, accept, conn.RefuseRequest)
+		session.RequestsTimestamps = account != nil && requestsTimestamps(request)
 	}
 	return grant, account
 }

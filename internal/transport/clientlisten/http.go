@@ -88,9 +88,11 @@ func (l *Listener) serveWebSocket(writer http.ResponseWriter, request *http.Requ
 	}
 	conn := request.Context().Value(pendingConnKey{}).(pendingConn)
 	conn.finish()
-	accepted.Store(&Session{Quota: account, Transport: session, tcp: conn.monitor})
+	accepted.Store(&Session{Quota: account, Transport: session, tcp: conn.monitor, RequestsTimestamps: requestsTimestamps(request)})
 	l.deliverSession(accepted.Load(), grant)
 }
+
+func requestsTimestamps(request *http.Request) bool { return request.URL.Query().Get("timestamps") == "1" }
 
 // offersProtocol reports whether the list in the named header has one of the supported items.
 func offersProtocol(request *http.Request, header string, supported ...string) bool {

@@ -12,11 +12,13 @@ export interface Options {
 	idlePaths?: string[];
 	/** SHA-256 in hex of the relay's certificate, for WebTransport to an https:// URL. */
 	certificateHash?: string;
+	/** The only version to offer, such as "moq-lite-04". By default the client offers all of its own. */
+	version?: string;
 	fallbacks?: Pick<Options, "url" | "certificateHash">[];
 }
 
 export interface ClientEvent {
-	type: "connected" | "closed" | "tab-closed" | "start" | "end" | "group" | "frame" | "error";
+	type: "connected" | "closed" | "tab-closed" | "start" | "end" | "request" | "group" | "frame" | "error";
 	path?: string;
 	sequence?: number;
 	detail?: string;
@@ -60,7 +62,6 @@ async function blockAfterFin(): Promise<void> {
 async function serveFiniteTrack(track: Moq.Track.Producer, completion: Promise<void>): Promise<void> {
 	track.writeString("first");
 	await completion;
-	if (track.closed.peek() !== undefined) return; // The request was that of TRACK, which needs only the properties.
 	for (let index = 0; index < LAST_GROUP_COUNT; index++) track.writeString("last");
 	track.close();
 }
@@ -73,7 +74,11 @@ function serveBurst(track: Moq.Track.Producer): void {
 	}
 }
 
-async function serveTracks(broadcast: Moq.Broadcast.Producer, completion: Promise<void>): Promise<void> {
+async function serveTracks(
+	broadcast: Moq.Broadcast.Producer,
+	completion: Promise<void>,
+	emit: EventSink,
+): Promise<void> {
 	const tracks = new Set<Moq.Track.Producer>();
 	let sequence = 0;
 	const timer = setInterval(() => {
@@ -90,6 +95,7 @@ async function serveTracks(broadcast: Moq.Broadcast.Producer, completion: Promis
 		sequence++;
 	}, GROUP_INTERVAL_MS);
 	for (let request = await broadcast.requested(); request; request = await broadcast.requested()) {
+		emit({ type: "request", path: request.name });
 		if (request.name === "finite") void serveFiniteTrack(request.accept(), completion);
 		else if (request.name === "burst") serveBurst(request.accept());
 		else tracks.add(request.accept());
@@ -136,11 +142,28 @@ export async function followAnnouncements(
 	}
 }
 
+/** Removes the other versions from each offer of WebSocket, for which @moq/net has no option. */
+function restrictWebSocket(version: string): void {
+	Reflect.deleteProperty(globalThis, "WebSocketStream");
+	globalThis.WebSocket = class extends WebSocket {
+		constructor(url: string | URL, protocols: string | string[] = []) {
+			super(
+				url,
+				[protocols].flat().filter((protocol) => protocol.endsWith(version)),
+			);
+		}
+	};
+}
+
 export async function connectRelay(options: Options, emit: EventSink): Promise<Moq.Connection.Established> {
+	if (options.version) restrictWebSocket(options.version);
 	const connection = await Moq.Connection.connect(new URL(options.url), {
 		// With the fallback on, a WebTransport failure would go unnoticed.
 		websocket: { enabled: options.transport === "websocket" },
-		webtransport: options.certificateHash ? { serverCertificateHashes: [{ value: options.certificateHash }] } : {},
+		webtransport: {
+			...(options.certificateHash && { serverCertificateHashes: [{ value: options.certificateHash }] }),
+			...(options.version && { protocols: [options.version] }),
+		},
 	});
 	emit({ type: "connected", detail: `${connection.transport} ${connection.version}` });
 	return connection;
@@ -158,7 +181,7 @@ export async function startClient(options: Options, emit: EventSink): Promise<(c
 	const completion = Promise.withResolvers<void>();
 	if (options.role === "publisher") {
 		connection.publish(Moq.Path.from(options.path), broadcast);
-		serveTracks(broadcast, completion.promise).catch(reportError);
+		serveTracks(broadcast, completion.promise, emit).catch(reportError);
 		for (const path of options.idlePaths ?? []) connection.publish(Moq.Path.from(path), idleBroadcast);
 	} else {
 		followAnnouncements(connection, emit).catch(reportError);
