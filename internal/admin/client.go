@@ -19,6 +19,14 @@ type Client struct {
 	Address string
 }
 
+// RedactAddress returns a Client.Address without the password of its URL.
+func RedactAddress(address string) string {
+	if parsed, err := url.Parse(address); err == nil && parsed.User != nil {
+		return parsed.Redacted()
+	}
+	return address
+}
+
 // GetStatus implements Source.
 func (c Client) GetStatus(ctx context.Context) (Status, error) {
 	return FetchJSON[Status](ctx, c.Address, "/api/status")

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -41,25 +42,30 @@ type Follower struct {
 
 	directory         *directory
 	address, position string
-	isDisconnected    bool
+	// failedAddresses are the relays that have answered a probe but sent no event, since the last stream that had one. The latest is last.
+	failedAddresses []string
+	// hasEvent describes the latest stream.
+	hasEvent, isDisconnected bool
 }
 
 // FollowEvents returns when ctx ends, or with an error if no relay serves a stream at first.
 func (f *Follower) FollowEvents(ctx context.Context) error {
 	f.directory = newDirectory(f.Output)
-	for failedAddress := ""; ctx.Err() == nil; {
-		address, err := f.Relays.selectRelay(ctx, f.address, failedAddress, false)
+	for ctx.Err() == nil {
+		address, err := f.Relays.selectRelay(ctx, f.address, f.failedAddresses, false)
+		hasFailedBefore := slices.Contains(f.failedAddresses, address)
 		if err == nil {
-			err = f.readStream(ctx, address)
-			failedAddress = address
+			if err = f.readStream(ctx, address); !f.hasEvent {
+				f.failedAddresses = append(slices.DeleteFunc(f.failedAddresses, func(failed string) bool { return failed == address }), address)
+			}
 		}
 		switch {
 		case ctx.Err() != nil, errors.Is(err, errBetterRelay):
 			continue
 		case f.address == "" && !errors.Is(err, context.DeadlineExceeded):
 			return err
-		case address != "":
-			f.Logger.Warn("the event stream ended", "address", address, "error", err)
+		case address != "" && (f.hasEvent || !hasFailedBefore):
+			f.Logger.Warn("the event stream ended", "address", admin.RedactAddress(address), "error", err)
 		case !f.isDisconnected:
 			f.isDisconnected = true
 			f.Logger.Warn("no relay serves events", "error", err)
@@ -71,6 +77,7 @@ func (f *Follower) FollowEvents(ctx context.Context) error {
 }
 
 func (f *Follower) readStream(ctx context.Context, address string) error {
+	f.hasEvent = false
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silenceTimer := time.AfterFunc(silenceTimeout, func() { cancel(fmt.Errorf("no heartbeat for %v: %w", silenceTimeout, context.DeadlineExceeded)) })
@@ -81,18 +88,18 @@ func (f *Follower) readStream(ctx context.Context, address string) error {
 	}
 	defer body.Close()
 	var isSearching atomic.Bool
-	for decoder, isFirst := json.NewDecoder(body), true; ; isFirst = false {
+	for decoder := json.NewDecoder(body); ; {
 		var event events.Event
 		err := decoder.Decode(&event)
 		if silenceTimer.Stop(); err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
-		if isFirst {
+		if !f.hasEvent {
 			f.handleConnection(address, event)
 		}
 		if event.Type == events.TypeHeartbeat && !isCurrent(admin.State(event.State)) && !isSearching.Swap(true) {
 			go func() {
-				if _, err := f.Relays.selectRelay(ctx, "", address, true); err == nil {
+				if _, err := f.Relays.selectRelay(ctx, "", []string{address}, true); err == nil {
 					cancel(errBetterRelay)
 				}
 				isSearching.Store(false)
@@ -109,8 +116,8 @@ func (f *Follower) readStream(ctx context.Context, address string) error {
 }
 
 func (f *Follower) handleConnection(address string, first events.Event) {
-	f.address = address
-	f.Logger.Info("following events", "relay", first.Relay, "address", address, "state", first.State)
+	f.address, f.failedAddresses, f.hasEvent = address, nil, true
+	f.Logger.Info("following events", "relay", first.Relay, "address", admin.RedactAddress(address), "state", first.State)
 	if f.isDisconnected {
 		f.isDisconnected = false
 		f.Output(events.Event{Type: TypeConnected, Time: time.Now().UTC(), Relay: first.Relay, State: first.State})

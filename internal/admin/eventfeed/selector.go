@@ -40,7 +40,7 @@ func NewSelector(addresses []string, timeout time.Duration) *Selector {
 func (s *Selector) TrackRelays(ctx context.Context, logger *slog.Logger, queryRelays func(context.Context) []fleet.Relay) {
 	for _, relay := range s.storeRelays(queryRelays(ctx)) {
 		if err := relay.CheckAPIVersion(); err != nil {
-			logger.Warn("a relay cannot serve events", "address", relay.Address, "error", err)
+			logger.Warn("a relay cannot serve events", "address", admin.RedactAddress(relay.Address), "error", err)
 		}
 	}
 	go func() {
@@ -78,18 +78,15 @@ func isCurrent(state admin.State) bool {
 	return state == admin.StateReady || state == admin.StateCordoned || state == admin.StateShortOfMemory
 }
 
-// listCandidates puts the relay that has the position first, and another that has just failed last.
-func (s *Selector) listCandidates(previous, failed string) []string {
+// listCandidates puts the relay that has the position first, unless it is among the failed ones, which come last.
+func (s *Selector) listCandidates(previous string, failed []string) []string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	candidates := slices.DeleteFunc(slices.Clone(s.addresses), func(address string) bool { return address == previous || address == failed })
-	if failed != "" && failed != previous {
-		candidates = append(candidates, failed)
-	}
-	if previous != "" {
+	candidates := slices.DeleteFunc(slices.Clone(s.addresses), func(address string) bool { return address == previous || slices.Contains(failed, address) })
+	if previous != "" && !slices.Contains(failed, previous) {
 		candidates = slices.Insert(candidates, 0, previous)
 	}
-	return candidates
+	return append(candidates, failed...)
 }
 
 type probe struct {
@@ -109,7 +106,7 @@ func (s *Selector) probeRelay(ctx context.Context, address string) probe {
 }
 
 // selectRelay returns the first candidate that answers with a current state. Without one it returns any that answers, unless mustBeCurrent.
-func (s *Selector) selectRelay(ctx context.Context, previous, failed string, mustBeCurrent bool) (string, error) {
+func (s *Selector) selectRelay(ctx context.Context, previous string, failed []string, mustBeCurrent bool) (string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	candidates := s.listCandidates(previous, failed)
@@ -127,7 +124,7 @@ func (s *Selector) selectRelay(ctx context.Context, previous, failed string, mus
 		case result := <-results:
 			switch finishedCount++; {
 			case result.err != nil:
-				errs = append(errs, fmt.Errorf("%s: %w", result.address, result.err))
+				errs = append(errs, fmt.Errorf("%s: %w", admin.RedactAddress(result.address), result.err))
 			case isCurrent(result.state):
 				return result.address, nil
 			case !mustBeCurrent && (fallback == "" || result.address == previous):
