@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -69,6 +70,9 @@ type grantSource struct {
 // AuthenticateURL returns the grant of a WebTransport or WebSocket session, given
 // its URL's path and jwt parameter, which is empty if absent.
 func (a *Authenticator) AuthenticateURL(path, token string) (Grant, error) {
+	if strings.Contains(path, "jwt=eyJ") { // Each JWT begins with eyJ. Errors and logs have the path.
+		return Grant{}, fmt.Errorf("%w: the URL path contains a token, expected it in the query, as in /PATH?jwt=TOKEN", ErrUnauthenticated)
+	}
 	root := v1.NormalizePath(path)
 	if err := v1.CheckPath(root); err != nil {
 		return Grant{}, fmt.Errorf("%w: URL path: %w", ErrForbidden, err)

@@ -109,6 +109,17 @@ func TestGrantMatchesWholeSegments(t *testing.T) {
 	}
 }
 
+func TestTokenInThePathIsRefusedAndNotRepeated(t *testing.T) {
+	token := signClaims(testSecret, `{"alg":"HS256"}`, `{"get":""}`)
+	for _, policy := range []Policy{{Keys: testKeys}, {AnonymousGet: []string{""}}} {
+		for _, path := range []string{"/room&jwt=" + token, "/room?jwt=" + token} {
+			_, err := NewAuthenticator(policy, nil).AuthenticateURL(path, "")
+			require.ErrorContains(t, err, "the URL path contains a token")
+			assert.NotContains(t, err.Error(), token)
+		}
+	}
+}
+
 func TestRedactTokenRemovesATruncatedToken(t *testing.T) {
 	grant := Grant{source: &grantSource{token: "eyJhbGciOiJFUzI1NiJ9.eyJzdWIiOiJib2IifQ.c2lnbmF0dXJlLW9mLWJvYg"}}
 	assert.Equal(t, "cannot reach /?jwt=[token]", grant.RedactToken("cannot reach /?jwt="+grant.source.token[:45]))
