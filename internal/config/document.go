@@ -2,10 +2,8 @@ package config
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"net/netip"
 	"net/url"
@@ -14,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/relaymesh/relaymesh/internal/identity"
@@ -22,6 +21,12 @@ import (
 
 // DocumentVersion is the value of Document.Version.
 const DocumentVersion = 1
+
+const (
+	// maxDocumentPeers bounds each list of peers, since a relay dials each entry.
+	maxDocumentPeers  = 1000
+	maxReportedErrors = 10
+)
 
 // Document is the content of the setting source: the settings that a fleet shares. Its lists extend those of Settings.
 type Document struct {
@@ -51,36 +56,33 @@ func ParseDocument(content []byte, isDev bool) (*Document, error) {
 	}
 	var errs []error
 	recordError := func(key string, err error) {
-		if err != nil {
+		if err != nil && len(errs) < maxReportedErrors {
 			errs = append(errs, keyError{key, err})
 		}
 	}
-	lists := Settings{Dev: isDev, Peers: document.Peers, DeniedPeers: document.DeniedPeers, DeniedClients: document.DeniedClients, BlockedNames: document.BlockedNames}
-	lists.validateLists(recordError)
+	validateSection := func(keyPrefix string, lists Settings) {
+		if len(lists.Peers) > maxDocumentPeers {
+			recordError(keyPrefix+"peer", fmt.Errorf("expected at most %d entries, got %d", maxDocumentPeers, len(lists.Peers)))
+			lists.Peers = nil
+		}
+		lists.validateLists(func(key string, err error) { recordError(keyPrefix+key, err) })
+	}
+	validateSection("", Settings{Dev: isDev, Peers: document.Peers, DeniedPeers: document.DeniedPeers, DeniedClients: document.DeniedClients, BlockedNames: document.BlockedNames})
 	for _, pattern := range slices.Sorted(maps.Keys(document.Relays)) {
 		_, err := path.Match(pattern, "")
 		recordError(fmt.Sprintf("relay.%q", pattern), err)
-		lists = Settings{Dev: isDev, Peers: document.Relays[pattern].Peers}
-		lists.validateLists(func(key string, err error) { recordError(fmt.Sprintf("relay.%q.%s", pattern, key), err) })
+		validateSection(fmt.Sprintf("relay.%q.", pattern), Settings{Dev: isDev, Peers: document.Relays[pattern].Peers})
 	}
-	const maxReportedErrors = 10
 	if len(errs) > 0 {
-		return nil, errors.Join(errs[:min(len(errs), maxReportedErrors)]...)
+		return nil, errors.Join(errs...)
 	}
 	return &document, nil
 }
 
 func decodeDocument(content []byte, document *Document) error {
 	if bytes.HasPrefix(bytes.TrimSpace(content), []byte("{")) {
-		decoder := json.NewDecoder(bytes.NewReader(content))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(document); err != nil {
-			return err
-		}
-		if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-			return errors.New("json: expected nothing after the object")
-		}
-		return nil
+		// encoding/json would take the last of two members "block" or "Block", and so lift a block.
+		return json.Unmarshal(content, document, json.RejectUnknownMembers(true))
 	}
 	err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(document)
 	if missing, hasUnknownKey := errors.AsType[*toml.StrictMissingError](err); hasUnknownKey {

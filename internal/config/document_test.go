@@ -1,6 +1,7 @@
 package config
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -31,12 +32,19 @@ func TestDocumentWithAnyErrorIsRefused(t *testing.T) {
 		"version = 1\nblock = ['/']":            "would block every name",
 		"version = 1\n[relay.a]\npeer = ['a']":  `relay."a".peer: expected HOST:PORT`,
 		"version = 1\n[relay.'[']\npeer = []":   "syntax error in pattern",
-		`{"version": 1, "blocks": []}`:          `unknown field "blocks"`,
-		`{"version": 1} {"block": ["a"]}`:       "nothing after the object",
+		`{"version": 1, "blocks": []}`:          `unknown object member name "blocks"`,
+		`{"version": 1, "Block": []}`:           `unknown object member name "Block"`,
+		`{"block": ["a"], "block": []}`:         `duplicate object member name "block"`,
+		`{"version": 1} {"block": ["a"]}`:       "after top-level value",
 	} {
 		_, err := ParseDocument([]byte(content), false)
 		assert.ErrorContains(t, err, expected, content)
 	}
+}
+
+func TestDocumentWithTooManyPeersIsRefused(t *testing.T) {
+	_, err := ParseDocument([]byte("version = 1\npeer = ["+strings.Repeat("'a:1',", maxDocumentPeers+1)+"]"), false)
+	assert.EqualError(t, err, "peer: expected at most 1000 entries, got 1001")
 }
 
 func TestSourceURLNeedsTLSExceptOnLoopback(t *testing.T) {
