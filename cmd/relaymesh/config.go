@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"time"
@@ -35,7 +36,7 @@ func (c *configCheckCommand) Run() error {
 		return err
 	}
 	if settings.Source != "" && !config.IsURL(settings.Source) {
-		if _, err := source.LoadSet(config.Settings{Source: settings.Source, Dev: settings.Dev}, keys, nil); err != nil {
+		if _, err := source.LoadSet(context.Background(), config.Settings{Source: settings.Source, Dev: settings.Dev}, keys, nil); err != nil {
 			return err
 		}
 	}
@@ -77,7 +78,7 @@ func (c *configCheckSourceCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	sources, err := source.LoadSet(config.Settings{Name: c.Name, Source: c.Location}, config.KeyMaterial{SourceRoots: roots}, nil)
+	sources, err := source.LoadSet(context.Background(), config.Settings{Name: c.Name, Source: c.Location}, config.KeyMaterial{SourceRoots: roots}, nil)
 	if err != nil {
 		return err
 	}

@@ -5,13 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/logging"
 	"github.com/relaymesh/relaymesh/internal/source"
 )
 
-const clientResetPurpose = "client stateless reset"
+const (
+	clientResetPurpose = "client stateless reset"
+	// firstSourceTimeout keeps a server that does not answer from delaying the admin server, whose probes report that.
+	firstSourceTimeout = time.Second
+)
 
 var errAwaitingSource = errors.New("the relay has not loaded its source yet")
 
@@ -38,7 +43,7 @@ func (r *Relay) Reload(settings config.Settings) error {
 	if err != nil {
 		return err
 	}
-	sources, err := source.LoadSet(settings, keys, r.sources.Load())
+	sources, err := source.LoadSet(context.Background(), settings, keys, r.sources.Load())
 	if err != nil {
 		return err
 	}
@@ -58,6 +63,14 @@ func (r *Relay) Reload(settings config.Settings) error {
 	}
 	r.logger.Info("configuration reloaded", "peer_count", len(settings.Peers))
 	return nil
+}
+
+// loadFirstSources returns within firstSourceTimeout. The relay logs a failure, and awaits the source.
+func loadFirstSources(settings config.Settings, keys config.KeyMaterial) *source.Set {
+	ctx, cancel := context.WithTimeout(context.Background(), firstSourceTimeout)
+	defer cancel()
+	sources, _ := source.LoadSet(ctx, settings, keys, nil)
+	return sources
 }
 
 // followSources applies sources now and after each change, in place of the previous ones. keys are those from which they were loaded.

@@ -39,7 +39,8 @@ type Set struct {
 }
 
 // LoadSet polls the sources of settings once, except those that previous, which may be nil, has too. The Set is valid even with an error.
-func LoadSet(settings config.Settings, keys config.KeyMaterial, previous *Set) (*Set, error) {
+// A poll that ctx ends is no error: FollowSources repeats it.
+func LoadSet(ctx context.Context, settings config.Settings, keys config.KeyMaterial, previous *Set) (*Set, error) {
 	s := &Set{settings: settings, keys: keys, client: newClient(keys), keyLimiter: rate.NewLimiter(rate.Every(minKeyInterval), 1)}
 	var polls sync.WaitGroup
 	errs := make([]error, 1+len(settings.TokenKeys))
@@ -51,7 +52,7 @@ func LoadSet(settings config.Settings, keys config.KeyMaterial, previous *Set) (
 		added, index := newSource(setting, location, settings.Dev), len(s.sources)
 		s.sources = append(s.sources, added)
 		polls.Go(func() {
-			if _, status := added.pollContent(context.Background(), s.client); status.Error != "" {
+			if _, status := added.pollContent(ctx, s.client); status.Error != "" {
 				errs[index] = fmt.Errorf("%s %s: %s", setting, status.Location, status.Error)
 			}
 		})
@@ -76,6 +77,7 @@ func newClient(keys config.KeyMaterial) *http.Client {
 		httpTransport.TLSClientConfig.Certificates = []tls.Certificate{keys.Credentials.Certificate}
 	}
 	return &http.Client{Transport: httpTransport, Timeout: requestTimeout, CheckRedirect: func(request *http.Request, earlier []*http.Request) error {
+		request.Header.Del("Referer") // It has the query of the source's URL.
 		if len(earlier) > maxRedirects || request.URL.Scheme != "https" {
 			return fmt.Errorf("expected at most %d redirects, each to an https:// URL", maxRedirects)
 		}
@@ -98,7 +100,7 @@ func (s *Set) FollowSources(ctx context.Context, logger *slog.Logger, onChange f
 	for _, followed := range s.sources {
 		go func() {
 			status, loaded := followed.getState()
-			if slices.Contains(s.inherited, followed) {
+			if slices.Contains(s.inherited, followed) || status.Digest == "" && status.Error == "" {
 				followed.requestPoll()
 			} else {
 				logPoll(logger, Status{}, status, loaded)
