@@ -50,7 +50,7 @@ func (f fleetFlags) buildQuery(timeout time.Duration, firstAddresses ...string) 
 	if err != nil {
 		return fleetQuery{}, err
 	}
-	return fleetQuery{addresses, crawler.CrawlRelays}, nil
+	return fleetQuery{addresses, crawler.TrackRelays}, nil
 }
 
 // appendFleetFile appends the admin addresses in the file at path, which may be empty for none.

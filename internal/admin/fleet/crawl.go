@@ -26,6 +26,7 @@ type Crawler struct {
 	timeout  time.Duration
 	// addresses holds the seeds and each address that has ever answered, so that a partition hides no relay.
 	addresses []string
+	seedCount int
 }
 
 // NewCrawler returns a Crawler that starts at the admin addresses seeds. In template, {host} stands for the host of
@@ -38,7 +39,7 @@ func NewCrawler(seeds []string, template string, timeout time.Duration) (*Crawle
 	if template == "" && len(seeds) > 0 {
 		template = DeriveTemplate(seeds[0])
 	}
-	return &Crawler{template, timeout, slices.Clone(seeds)}, nil
+	return &Crawler{template, timeout, slices.Clone(seeds), len(seeds)}, nil
 }
 
 // DeriveTemplate returns {host} with the port of seed. It returns "" for a URL, since the port of a reverse proxy says nothing about the relays.
@@ -86,6 +87,22 @@ func (c *Crawler) CrawlRelays(ctx context.Context) []Relay {
 				relays, c.addresses = append(relays, relay), append(c.addresses, relay.Address)
 			}
 		}
+	}
+	return relays
+}
+
+// TrackRelays is CrawlRelays for a process that outlives the fleet's members. It then forgets each address,
+// apart from the seeds, that has not answered, unless none has. A relay that returns is found through its peers.
+func (c *Crawler) TrackRelays(ctx context.Context) []Relay {
+	relays, hasAnswered := c.CrawlRelays(ctx), map[string]bool{}
+	for _, relay := range relays {
+		if relay.Status != nil {
+			hasAnswered[relay.Address] = true
+		}
+	}
+	if len(hasAnswered) > 0 {
+		found := slices.DeleteFunc(c.addresses[c.seedCount:], func(address string) bool { return !hasAnswered[address] })
+		c.addresses = c.addresses[:c.seedCount+len(found)]
 	}
 	return relays
 }

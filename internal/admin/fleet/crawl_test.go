@@ -1,8 +1,11 @@
 package fleet
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,6 +36,30 @@ func TestCrawlFollowsLinksAndRemembersTheRelaysBehindADeadSeed(t *testing.T) {
 
 	seed.Close()
 	require.Equal(t, []string{"a", "dead"}, ListSilentPeers(crawler.CrawlRelays(t.Context())))
+}
+
+func TestTrackingForgetsARelayThatHasLeft(t *testing.T) {
+	var servedNames atomic.Pointer[[]string] // Each has the others as its peers.
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		name := strings.Split(request.URL.Path, "/")[1]
+		source := &admintest.Source{Status: admin.Status{Name: name}, Err: errors.New("it has left")}
+		for _, served := range *servedNames.Load() {
+			if served == name {
+				source.Err = nil
+			} else {
+				source.Peers = append(source.Peers, admin.Peer{Name: served})
+			}
+		}
+		http.StripPrefix("/"+name, admin.NewHandler(source, nil)).ServeHTTP(writer, request)
+	}))
+	defer proxy.Close()
+	crawler, err := NewCrawler([]string{proxy.URL + "/seed"}, proxy.URL+"/{name}", time.Minute)
+	require.NoError(t, err)
+	for _, names := range [][]string{{"seed", "a"}, {"a", "b"}, {}, {"b", "c"}, {"c"}} {
+		servedNames.Store(&names)
+		require.Len(t, IndexByName(crawler.TrackRelays(t.Context())), len(names))
+	}
+	require.Equal(t, []string{proxy.URL + "/seed", proxy.URL + "/c"}, crawler.addresses)
 }
 
 func TestAdminAddressOfAPeer(t *testing.T) {
