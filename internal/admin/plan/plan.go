@@ -38,7 +38,8 @@ func ParseHosts(path, content string) ([]Host, error) {
 	for index, line := range strings.Split(content, "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		fields := strings.Fields(strings.ReplaceAll(line, ",", " "))
-		if len(fields) == 0 {
+		isHeader := len(hosts) == 0 && len(fields) > 1 && strings.EqualFold(fields[1], "region") && !strings.ContainsAny(fields[0], ".:=")
+		if len(fields) == 0 || isHeader {
 			continue
 		}
 		host, err := parseHost(fields)

@@ -60,7 +60,7 @@ func TestRemovingAnEdgeChangesNoOtherList(t *testing.T) {
 }
 
 func TestParseHosts(t *testing.T) {
-	hosts, err := ParseHosts("hosts", "# Europe\r\nfra-1.example.net fra\r\n\r\nb=192.0.2.1:5000,fra,gateway\r\nc=2001:db8::1 ams")
+	hosts, err := ParseHosts("hosts", "# Europe\r\nHost,Region,Role\r\nfra-1.example.net fra\r\n\r\nb=192.0.2.1:5000,fra,gateway\r\nc=2001:db8::1 ams")
 	require.NoError(t, err)
 	assert.Equal(t, []Host{{"fra-1", "fra-1.example.net:4444", "fra", false}, {"b", "192.0.2.1:5000", "fra", true}, {"c", "[2001:db8::1]:4444", "ams", false}}, hosts)
 	for content, expected := range map[string]string{
