@@ -33,7 +33,7 @@ func TestRelayFollowsAFileAndAJWKSURL(t *testing.T) {
 		return runCommand(t, 0, "token", "issue", "--put", "", "--get", "", "--subject", "alice")
 	}
 	relay := startRelay(t, "a", fmt.Sprintf("dev = true\nsource = 'fleet.toml'\nsource-interval = '100ms'\ntoken-key = ['%s/jwks.json']", server.URL))
-	assert.Regexp(t, `(?s)state +awaiting_source.*no such file.*HTTP 404`, runCommand(t, 0, "status", "--admin", relay.adminAddress))
+	waitForOutput(t, `(?s)state +awaiting_source.*no such file.*HTTP 404`, "status", "--admin", relay.adminAddress)
 	replaceFile("fleet.toml", "\ufeffversion = 1\r\n")
 	token := rotateKey()
 	relay.waitUntilPeers(t)
