@@ -13,15 +13,15 @@ import (
 	"github.com/relaymesh/relaymesh/internal/admin/fleet"
 )
 
-// surveyFlags are the flags of the commands that sum over the fleet, or else read one relay.
-type surveyFlags struct {
+// aggregationFlags are the flags of the commands that sum over the fleet, or else read one relay.
+type aggregationFlags struct {
 	Relay relayQueryFlags `embed:""`
 	Fleet fleetFlags      `embed:""`
 	Limit int             `default:"100" help:"Maximum number of rows."`
 }
 
-// printSurvey prints the result of ask, and fails if that lacks a relay.
-func printSurvey[T any](ctx context.Context, flags surveyFlags, ask func(context.Context, fleet.Survey) (T, fleet.Coverage), writeTable func(io.Writer, T) error) error {
+// printAggregate prints the result of aggregateResponses, and fails if that lacks a relay.
+func printAggregate[T any](ctx context.Context, flags aggregationFlags, aggregateResponses func(context.Context, fleet.Aggregator) (T, fleet.Coverage), writeTable func(io.Writer, T) error) error {
 	if flags.Limit < 1 || flags.Limit > admin.MaxListLimit {
 		return fmt.Errorf("--limit is %d, expected 1 to %d", flags.Limit, admin.MaxListLimit)
 	}
@@ -29,7 +29,7 @@ func printSurvey[T any](ctx context.Context, flags surveyFlags, ask func(context
 	if err != nil {
 		return err
 	}
-	result, coverage := ask(ctx, fleet.Survey{Relays: query.queryRelays(ctx), IsWholeFleet: flags.Fleet.isGiven(), Timeout: flags.Relay.Query.Timeout})
+	result, coverage := aggregateResponses(ctx, fleet.Aggregator{Relays: query.queryRelays(ctx), IsWholeFleet: flags.Fleet.isGiven(), Timeout: flags.Relay.Query.Timeout})
 	if coverage.RelayCount == 0 && len(query.addresses) == 1 && len(coverage.Failures) == 1 {
 		return fmt.Errorf("query the relay at %s: %s", query.addresses[0], coverage.Failures[0].Error)
 	}
@@ -42,7 +42,7 @@ func printSurvey[T any](ctx context.Context, flags surveyFlags, ask func(context
 type audienceCommand struct {
 	Prefix string `arg:"" optional:"" help:"A broadcast name, or leading segments of names (default: all names)."`
 	Depth  uint16 `placeholder:"COUNT" help:"Group the names by this many leading segments, such as 1 for tenants (default: one row per name)."`
-	surveyFlags
+	aggregationFlags
 }
 
 func (*audienceCommand) Help() string {
@@ -51,8 +51,8 @@ func (*audienceCommand) Help() string {
 
 func (c *audienceCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	c.Fleet.yieldToAdminFlag(parsed)
-	return printSurvey(ctx, c.surveyFlags, func(ctx context.Context, survey fleet.Survey) (fleet.Audience, fleet.Coverage) {
-		audience := survey.SumAudience(ctx, activity.AudienceQuery{Prefix: c.Prefix, Depth: int(c.Depth)}, c.Limit)
+	return printAggregate(ctx, c.aggregationFlags, func(ctx context.Context, aggregator fleet.Aggregator) (fleet.Audience, fleet.Coverage) {
+		audience := aggregator.SumAudience(ctx, activity.AudienceQuery{Prefix: c.Prefix, Depth: int(c.Depth)}, c.Limit)
 		return audience, audience.Coverage
 	}, console.WriteAudience)
 }
@@ -60,7 +60,7 @@ func (c *audienceCommand) Run(ctx context.Context, parsed *kong.Context) error {
 type sessionsCommand struct {
 	Subject string `help:"List only the sessions whose credentials name this holder."`
 	Prefix  string `help:"List only the sessions that have subscribed to a name under this prefix."`
-	surveyFlags
+	aggregationFlags
 }
 
 func (c *sessionsCommand) Run(ctx context.Context, parsed *kong.Context) error {
@@ -68,8 +68,8 @@ func (c *sessionsCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	query := admin.SessionQuery{Limit: c.Limit, Subject: c.Subject, Prefix: c.Prefix}
 	// RELAYMESH_FLEET alone must not widen a command that has always read one relay.
 	if query.HasFilter() || hasFlag(parsed, "seed", "fleet") {
-		return printSurvey(ctx, c.surveyFlags, func(ctx context.Context, survey fleet.Survey) (fleet.SessionList, fleet.Coverage) {
-			list := survey.ListSessions(ctx, query)
+		return printAggregate(ctx, c.aggregationFlags, func(ctx context.Context, aggregator fleet.Aggregator) (fleet.SessionList, fleet.Coverage) {
+			list := aggregator.ListSessions(ctx, query)
 			return list, *list.Coverage
 		}, console.WriteSessions)
 	}

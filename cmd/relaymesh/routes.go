@@ -49,7 +49,7 @@ func (c *routesCommand) Run(ctx context.Context, parsed *kong.Context) error {
 			return names.ResolveList(list).ExplainPolicy(policy), err
 		}, console.WriteRouteList)
 	}
-	history := fleet.Survey{Relays: relays, IsWholeFleet: c.Fleet.isGiven(), Timeout: c.Relay.Query.Timeout}.MergeHistory(ctx, c.Name)
+	history := fleet.Aggregator{Relays: relays, IsWholeFleet: c.Fleet.isGiven(), Timeout: c.Relay.Query.Timeout}.MergeHistory(ctx, c.Name)
 	return printRelayQuery(ctx, c.Relay, func(client admin.Client, ctx context.Context) (console.NamedRouteDetail, error) {
 		detail, err := client.GetRoute(ctx, c.Name)
 		return names.ResolveDetail(detail, &history).ExplainPolicy(policy), err

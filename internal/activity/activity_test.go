@@ -43,7 +43,7 @@ func TestLongSessionReportsEachNameAndByteOnce(t *testing.T) {
 	session.VisitUsages(func(Usage) { t.Error("a finished session has a usage") })
 }
 
-func TestCensusCountsASessionOncePerGroup(t *testing.T) {
+func TestAudienceBuilderCountsASessionOncePerGroup(t *testing.T) {
 	var archive Archive
 	startTime := time.Unix(0, 0)
 	archive.AddUsages([]Usage{{Name: "a/1", Bytes: 100}, {Name: "ab/1", Bytes: 1000}}, startTime)
@@ -55,12 +55,12 @@ func TestCensusCountsASessionOncePerGroup(t *testing.T) {
 		}
 	}
 	countAudience := func(query AudienceQuery, age time.Duration) Audience {
-		census := NewCensus(query)
-		census.AddArchive(&archive, startTime.Add(age))
+		builder := NewAudienceBuilder(query)
+		builder.AddArchive(&archive, startTime.Add(age))
 		for _, session := range sessions {
-			census.AddSession(session)
+			builder.AddSession(session)
 		}
-		return census.BuildAudience()
+		return builder.BuildAudience()
 	}
 	require.Equal(t, Audience{Total: Group{"a", 2, 4, 104}, Groups: []Group{{"a/1", 1, 2, 102}, {"a/2", 2, 2, 2}}}, countAudience(AudienceQuery{Prefix: "a"}, 0))
 	require.Equal(t, []Group{{"a", 2, 4, 104}, {"ab", 0, 0, 1000}}, countAudience(AudienceQuery{Depth: 1}, Retention).Groups)
@@ -73,24 +73,24 @@ func TestArchiveReportsTheBytesBeyondItsMemory(t *testing.T) {
 	for index := range nameCount {
 		archive.AddUsages([]Usage{{Name: fmt.Sprint(index), Bytes: 1}}, time.Time{})
 	}
-	census := NewCensus(AudienceQuery{})
-	census.AddArchive(&archive, time.Time{})
-	audience := census.BuildAudience()
+	builder := NewAudienceBuilder(AudienceQuery{})
+	builder.AddArchive(&archive, time.Time{})
+	audience := builder.BuildAudience()
 	require.Less(t, len(audience.Groups), maxPeriodBytes/nameOverheadBytes)
 	require.EqualValues(t, nameCount, audience.Total.Bytes+audience.UnattributedBytes)
 }
 
 func TestHistoryIsBoundedInLengthAndAge(t *testing.T) {
 	var history History
-	history.AddStay("first", Stay{ID: 1})
-	history.AddStay("first", Stay{ID: 2, EndedAt: time.Minute})
-	require.Len(t, history.ListStays("first", Retention, 10), 2)
-	require.Equal(t, []Stay{{ID: 2, EndedAt: time.Minute}}, history.ListStays("first", Retention+1, 10))
+	history.AddEntry("first", HistoryEntry{ID: 1})
+	history.AddEntry("first", HistoryEntry{ID: 2, EndedAt: time.Minute})
+	require.Len(t, history.ListEntries("first", Retention, 10), 2)
+	require.Equal(t, []HistoryEntry{{ID: 2, EndedAt: time.Minute}}, history.ListEntries("first", Retention+1, 10))
 	for range MaxHistoryLength {
-		history.AddStay("other", Stay{EndedAt: time.Minute})
+		history.AddEntry("other", HistoryEntry{EndedAt: time.Minute})
 	}
-	require.Empty(t, history.ListStays("first", time.Minute, 10))
-	require.Len(t, history.ListStays("other", time.Minute, 10), 10)
-	history.DropOldStays(2 * Retention)
+	require.Empty(t, history.ListEntries("first", time.Minute, 10))
+	require.Len(t, history.ListEntries("other", time.Minute, 10), 10)
+	history.DropOldEntries(2 * Retention)
 	require.Empty(t, history.chunks)
 }

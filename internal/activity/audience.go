@@ -51,8 +51,8 @@ type Audience struct {
 	UnattributedBytes uint64 `json:"unattributed_bytes,omitempty"`
 }
 
-// Census builds an Audience.
-type Census struct {
+// AudienceBuilder builds an Audience.
+type AudienceBuilder struct {
 	query             AudienceQuery
 	total             groupCount
 	groups            map[string]*groupCount
@@ -62,31 +62,31 @@ type Census struct {
 
 type groupCount struct {
 	Group
-	lastViewer int // A value of Census.sessionCount.
+	lastViewer int // A value of AudienceBuilder.sessionCount.
 }
 
-// NewCensus returns a census without sessions.
-func NewCensus(query AudienceQuery) *Census {
-	return &Census{query: query, total: groupCount{Group: Group{Name: query.Prefix}}, groups: map[string]*groupCount{}}
+// NewAudienceBuilder returns a builder without sessions.
+func NewAudienceBuilder(query AudienceQuery) *AudienceBuilder {
+	return &AudienceBuilder{query: query, total: groupCount{Group: Group{Name: query.Prefix}}, groups: map[string]*groupCount{}}
 }
 
 // AddSession must be called once for each open session.
-func (c *Census) AddSession(session *Session) {
-	c.sessionCount++
-	session.VisitUsages(c.addUsage)
+func (builder *AudienceBuilder) AddSession(session *Session) {
+	builder.sessionCount++
+	session.VisitUsages(builder.addUsage)
 }
 
-func (c *Census) addUsage(added Usage) {
-	if added.Subscriptions == 0 && added.Bytes == 0 || !v1.HasPrefix(added.Name, c.query.Prefix) {
+func (builder *AudienceBuilder) addUsage(added Usage) {
+	if added.Subscriptions == 0 && added.Bytes == 0 || !v1.HasPrefix(added.Name, builder.query.Prefix) {
 		return
 	}
-	name := truncateSegments(added.Name, c.query.Depth)
-	if c.groups[name] == nil {
-		c.groups[name] = &groupCount{Group: Group{Name: name}}
+	name := truncateSegments(added.Name, builder.query.Depth)
+	if builder.groups[name] == nil {
+		builder.groups[name] = &groupCount{Group: Group{Name: name}}
 	}
-	for _, count := range [...]*groupCount{&c.total, c.groups[name]} {
-		if added.Subscriptions > 0 && count.lastViewer != c.sessionCount {
-			count.Viewers, count.lastViewer = count.Viewers+1, c.sessionCount
+	for _, count := range [...]*groupCount{&builder.total, builder.groups[name]} {
+		if added.Subscriptions > 0 && count.lastViewer != builder.sessionCount {
+			count.Viewers, count.lastViewer = count.Viewers+1, builder.sessionCount
 		}
 		count.AddGroup(Group{Subscriptions: added.Subscriptions, Bytes: added.Bytes})
 	}
@@ -104,9 +104,9 @@ func truncateSegments(name string, segmentCount int) string {
 }
 
 // BuildAudience returns the groups in name order.
-func (c *Census) BuildAudience() Audience {
-	audience := Audience{Total: c.total.Group, Groups: make([]Group, 0, len(c.groups)), UnattributedBytes: c.unattributedBytes}
-	for _, count := range c.groups {
+func (builder *AudienceBuilder) BuildAudience() Audience {
+	audience := Audience{Total: builder.total.Group, Groups: make([]Group, 0, len(builder.groups)), UnattributedBytes: builder.unattributedBytes}
+	for _, count := range builder.groups {
 		audience.Groups = append(audience.Groups, count.Group)
 	}
 	slices.SortFunc(audience.Groups, func(a, b Group) int { return strings.Compare(a.Name, b.Name) })
@@ -152,14 +152,14 @@ func (a *Archive) dropPeriodsLocked(now time.Time) {
 }
 
 // AddArchive precedes AddSession, so that a session which ends meanwhile is not counted twice.
-func (c *Census) AddArchive(archive *Archive, now time.Time) {
+func (builder *AudienceBuilder) AddArchive(archive *Archive, now time.Time) {
 	archive.mutex.Lock()
 	defer archive.mutex.Unlock()
 	archive.dropPeriodsLocked(now)
 	for _, p := range archive.periods {
-		c.unattributedBytes += p.unattributedBytes
+		builder.unattributedBytes += p.unattributedBytes
 		for name, byteCount := range p.bytesByName {
-			c.addUsage(Usage{Name: name, Bytes: byteCount})
+			builder.addUsage(Usage{Name: name, Bytes: byteCount})
 		}
 	}
 }

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// MaxHistoryLength is the number of stays that a History keeps, of 48 bytes each.
+	// MaxHistoryLength is the number of entries that a History keeps, of 48 bytes each.
 	MaxHistoryLength = 32 << 10
-	staysPerChunk    = 256
+	entriesPerChunk  = 256
 )
 
 var nameSeed = maphash.MakeSeed()
@@ -23,8 +23,8 @@ type Publisher struct {
 	SessionID string `json:"session_id"`
 }
 
-// Stay is a publication that subscribers no longer see.
-type Stay struct {
+// HistoryEntry is a publication that subscribers no longer see.
+type HistoryEntry struct {
 	ID, OriginID uint64
 	// EndedAt is the time on the relay's clock.
 	EndedAt time.Duration
@@ -33,46 +33,46 @@ type Stay struct {
 	Change    announce.Change
 }
 
-type historyEntry struct {
+type hashedEntry struct {
 	nameHash uint64
-	Stay
+	HistoryEntry
 }
 
-// History keeps the latest stays for Retention. It holds a hash in place of each name, so its size has a fixed bound. The zero value is empty.
+// History keeps the latest entries for Retention. It holds a hash in place of each name, so its size has a fixed bound. The zero value is empty.
 type History struct {
-	chunks [][]historyEntry // Oldest first.
+	chunks [][]hashedEntry // Oldest first.
 }
 
-// AddStay takes stays in the order of their ends.
-func (h *History) AddStay(name string, stay Stay) {
-	if len(h.chunks) == 0 || len(h.chunks[len(h.chunks)-1]) == staysPerChunk {
-		if len(h.chunks) == MaxHistoryLength/staysPerChunk {
+// AddEntry takes entries in the order of their ends.
+func (h *History) AddEntry(name string, entry HistoryEntry) {
+	if len(h.chunks) == 0 || len(h.chunks[len(h.chunks)-1]) == entriesPerChunk {
+		if len(h.chunks) == MaxHistoryLength/entriesPerChunk {
 			h.dropChunk()
 		}
-		h.chunks = append(h.chunks, make([]historyEntry, 0, staysPerChunk))
+		h.chunks = append(h.chunks, make([]hashedEntry, 0, entriesPerChunk))
 	}
 	last := &h.chunks[len(h.chunks)-1]
-	*last = append(*last, historyEntry{maphash.String(nameSeed, name), stay})
+	*last = append(*last, hashedEntry{maphash.String(nameSeed, name), entry})
 }
 
 func (h *History) dropChunk() { h.chunks[0], h.chunks = nil, h.chunks[1:] }
 
-// DropOldStays frees the memory of expired stays.
-func (h *History) DropOldStays(now time.Duration) {
+// DropOldEntries frees the memory of expired entries.
+func (h *History) DropOldEntries(now time.Duration) {
 	for len(h.chunks) > 0 && now-h.chunks[0][len(h.chunks[0])-1].EndedAt > Retention {
 		h.dropChunk()
 	}
 }
 
-// ListStays returns the latest maxCount stays of name, oldest first.
-func (h *History) ListStays(name string, now time.Duration, maxCount int) (stays []Stay) {
+// ListEntries returns the latest maxCount entries of name, oldest first.
+func (h *History) ListEntries(name string, now time.Duration, maxCount int) (entries []HistoryEntry) {
 	nameHash := maphash.String(nameSeed, name)
-	for _, entries := range h.chunks {
-		for index := range entries {
-			if entry := &entries[index]; entry.nameHash == nameHash && now-entry.EndedAt <= Retention {
-				stays = append(stays, entry.Stay)
+	for _, chunk := range h.chunks {
+		for index := range chunk {
+			if entry := &chunk[index]; entry.nameHash == nameHash && now-entry.EndedAt <= Retention {
+				entries = append(entries, entry.HistoryEntry)
 			}
 		}
 	}
-	return stays[max(0, len(stays)-maxCount):]
+	return entries[max(0, len(entries)-maxCount):]
 }

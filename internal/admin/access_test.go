@@ -36,7 +36,7 @@ func TestPrivateDataNeedLoopbackOrCredentials(t *testing.T) {
 
 func TestPublicListsOmitPrivateData(t *testing.T) {
 	source := admintest.NewExampleSource()
-	source.Routes[1].Stays = []admin.Stay{{Publisher: &activity.Publisher{Subject: "alice"}}}
+	source.Routes[1].HistoryEntries = []admin.HistoryEntry{{Publisher: &activity.Publisher{Subject: "alice"}}}
 	for path, privateText := range map[string]string{"/api/sessions": "live/final", "/api/routes?name=live/final": "alice"} {
 		assert.Contains(t, requestAt(source, "127.0.0.1", http.MethodGet, path, "").Body.String(), privateText)
 		response := requestAt(source, "192.0.2.1", http.MethodGet, path, "")

@@ -30,7 +30,7 @@ func TestStatusPageInChromium(t *testing.T) {
 		{Name: "ams-1", ID: 77, State: admin.StateCordoned, Links: []admin.MeshLink{{Peer: "fra-1", State: admin.PeerUp}}},
 		{Name: admintest.UnsafeName},
 	}
-	source.Routes[1].Stays = []admin.Stay{{OriginID: 11, Outcome: "takeover", Publisher: &activity.Publisher{Subject: admintest.UnsafeName}}}
+	source.Routes[1].HistoryEntries = []admin.HistoryEntry{{OriginID: 11, Outcome: "takeover", Publisher: &activity.Publisher{Subject: admintest.UnsafeName}}}
 	source.Audience.Groups = []activity.Group{{Name: "live/final", Viewers: 1204}}
 	server := httptest.NewServer(admin.NewHandler(source, nil))
 	defer server.Close()
@@ -68,7 +68,7 @@ func TestStatusPageInChromium(t *testing.T) {
 
 	runActions(chromedp.Click(chromedp.CSS("#routes tr:nth-child(2) a")))
 	waitUntilText("#claims", "refused\t9002\t77 → fra-1 → sin-1\t-\tloop")
-	waitUntilText("#stays", "takeover\tfra-1\t"+escapedName)
+	waitUntilText("#history-entries", "takeover\tfra-1\t"+escapedName)
 	waitUntilText("#audience", "1,204 viewers")
 	runActions(chromedp.Click(chromedp.CSS("#draw")))
 	waitUntilText("#mesh-summary", "3 relays, of which 1 are not ready (red) and 1 did not answer (gray); 2 links, of which 1 are not up")

@@ -165,7 +165,7 @@ func (e sourceEndpoints) listSortedPeers(ctx context.Context) ([]Peer, error) {
 func (e sourceEndpoints) serveRouteDetail(writer http.ResponseWriter, request *http.Request) error {
 	detail, err := e.source.GetRoute(request.Context(), v1.NormalizePath(request.URL.Query().Get("name")))
 	if !e.allowsPrivateData(request) {
-		detail.Stays, detail.IsRedacted = nil, true
+		detail.HistoryEntries, detail.IsRedacted = nil, true
 	}
 	return writeJSON(writer, detail, err)
 }

@@ -289,20 +289,20 @@ type RouteDetail struct {
 	StandbyPublicationIDs []uint64 `json:"standby_publication_ids,omitempty"`
 	// Events is ordered from oldest to newest.
 	Events []RouteEvent `json:"events,omitempty"`
-	// Stays is private data. IsRedacted says that it was withheld.
-	Stays      []Stay `json:"stays,omitempty"`
-	IsRedacted bool   `json:"redacted,omitempty"`
+	// HistoryEntries is private data. IsRedacted says that it was withheld.
+	HistoryEntries []HistoryEntry `json:"history_entries,omitempty"`
+	IsRedacted     bool           `json:"redacted,omitempty"`
 }
 
-// Values of Stay.Outcome beside the causes of events.
+// Values of HistoryEntry.Outcome beside the causes of events.
 const (
 	OutcomeLive = "live"
 	// OutcomeWaiting is that of a local publication that is not announced, such as a standby.
 	OutcomeWaiting = "waiting"
 )
 
-// Stay is a publication of a name within the last hour.
-type Stay struct {
+// HistoryEntry is a publication of a name within the last hour.
+type HistoryEntry struct {
 	PublicationID uint64  `json:"publication_id"`
 	OriginID      RelayID `json:"origin_id"`
 	// Publisher is nil except at the origin.

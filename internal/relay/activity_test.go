@@ -31,8 +31,8 @@ func TestEachVersionIsCountedAndBlocked(t *testing.T) {
 		blockedViewer.waitForNumber(t, 12)
 		waitUntilEqual(t, []int{1, 1}, func() []int { return []int{r.getAudience("completed").Viewers, r.getAudience("blocked").Viewers} })
 		waitUntil(t, "the history has the publisher", func() bool {
-			stays := r.getRoute("blocked").Stays
-			return len(stays) > 0 && stays[len(stays)-1].Outcome == admin.OutcomeLive && stays[len(stays)-1].Publisher != nil
+			entries := r.getRoute("blocked").HistoryEntries
+			return len(entries) > 0 && entries[len(entries)-1].Outcome == admin.OutcomeLive && entries[len(entries)-1].Publisher != nil
 		})
 
 		completed.isCompleted.Store(true)

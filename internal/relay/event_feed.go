@@ -24,7 +24,7 @@ type changeRecorder struct {
 func (c *changeRecorder) HandleChange(change announce.Change, p, replaced *claims.Publication) {
 	now := c.relay.node.Table.GetTime()
 	if change.IsEnd() || replaced != nil {
-		c.recordStay(cmp.Or(replaced, p), change, now)
+		c.recordEnd(cmp.Or(replaced, p), change, now)
 	}
 	if c.log != nil {
 		record := newEventRecord(p)
@@ -39,7 +39,7 @@ func newEventRecord(p *claims.Publication) events.Record {
 
 // dropOldRecordsLocked runs at each tick.
 func (c *changeRecorder) dropOldRecordsLocked(now time.Duration) {
-	if c.dropOldStays(now); c.log != nil && c.streamCount == 0 && now >= c.logExpiry {
+	if c.dropOldEntries(now); c.log != nil && c.streamCount == 0 && now >= c.logExpiry {
 		c.log = nil
 		c.relay.node.Announcer.ReportAllChanges(false)
 	}

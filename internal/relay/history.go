@@ -12,8 +12,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/events"
 )
 
-// maxListedStays bounds each of the two histories in the description of one name.
-const maxListedStays = 100
+// maxListedEntries bounds each of the two histories in the description of one name.
+const maxListedEntries = 100
 
 // histories leaves the departures of a broadcast to its origin, so that no other relay pays for them.
 // Every relay keeps the other ends and the moves, which the origin may not have seen or survived. Relay.mutex guards it.
@@ -21,19 +21,19 @@ type histories struct {
 	local, remote activity.History
 }
 
-func (h *histories) recordStay(p *claims.Publication, change announce.Change, now time.Duration) {
-	stay := activity.Stay{ID: p.ID, OriginID: p.GetOriginID(), EndedAt: now, Change: change}
+func (h *histories) recordEnd(p *claims.Publication, change announce.Change, now time.Duration) {
+	entry := activity.HistoryEntry{ID: p.ID, OriginID: p.GetOriginID(), EndedAt: now, Change: change}
 	if p.IsLocal() {
-		stay.Publisher = describePublisherLocked(p)
-		h.local.AddStay(p.GetName(), stay)
+		entry.Publisher = describePublisherLocked(p)
+		h.local.AddEntry(p.GetName(), entry)
 	} else if change != announce.EndDeparture {
-		h.remote.AddStay(p.GetName(), stay)
+		h.remote.AddEntry(p.GetName(), entry)
 	}
 }
 
-func (h *histories) dropOldStays(now time.Duration) {
-	h.local.DropOldStays(now)
-	h.remote.DropOldStays(now)
+func (h *histories) dropOldEntries(now time.Duration) {
+	h.local.DropOldEntries(now)
+	h.remote.DropOldEntries(now)
 }
 
 // describePublisherLocked returns nil unless p is local.
@@ -44,27 +44,27 @@ func describePublisherLocked(p *claims.Publication) *activity.Publisher {
 	return nil
 }
 
-// listStaysLocked returns the history of name, and then its publications that are announced or stand by here.
-func (r *Relay) listStaysLocked(name string, now time.Duration) (stays []admin.Stay) {
+// listHistoryLocked returns the history of name, and then its publications that are announced or stand by here.
+func (r *Relay) listHistoryLocked(name string, now time.Duration) (entries []admin.HistoryEntry) {
 	wallTime := time.Now()
-	for _, ended := range slices.Concat(r.changes.local.ListStays(name, now, maxListedStays), r.changes.remote.ListStays(name, now, maxListedStays)) {
+	for _, ended := range slices.Concat(r.changes.local.ListEntries(name, now, maxListedEntries), r.changes.remote.ListEntries(name, now, maxListedEntries)) {
 		_, cause := events.DescribeChange(ended.Change)
-		stays = append(stays, admin.Stay{
+		entries = append(entries, admin.HistoryEntry{
 			PublicationID: ended.ID, OriginID: ended.OriginID, Publisher: ended.Publisher, StartTime: publisher.DecodeIDTime(ended.ID, wallTime),
 			EndTime: wallTime.Add(ended.EndedAt - now).Truncate(time.Millisecond).UTC(), Outcome: cause,
 		})
 	}
 	for p := range r.node.Table.FindName([]byte(name)).IterateSiblings() {
-		stay := admin.Stay{
+		entry := admin.HistoryEntry{
 			PublicationID: p.ID, OriginID: p.GetOriginID(), Publisher: describePublisherLocked(p), StartTime: publisher.DecodeIDTime(p.ID, wallTime),
 			Outcome: admin.OutcomeLive,
 		}
 		if !p.IsAnnounced() {
-			stay.Outcome = admin.OutcomeWaiting
+			entry.Outcome = admin.OutcomeWaiting
 		}
 		if p.IsAnnounced() || p.IsLocal() && !p.IsEnded() {
-			stays = append(stays, stay)
+			entries = append(entries, entry)
 		}
 	}
-	return stays
+	return entries
 }

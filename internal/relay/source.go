@@ -329,7 +329,7 @@ func (r *Relay) listRoutes(ctx context.Context, isMatch func(name string) bool, 
 func (r *Relay) GetRoute(ctx context.Context, name string) (admin.RouteDetail, error) {
 	return queryCore(ctx, r, func(now time.Duration) admin.RouteDetail {
 		detail := r.describeRouteLocked(name, now)
-		detail.Stays = r.listStaysLocked(name, now)
+		detail.HistoryEntries = r.listHistoryLocked(name, now)
 		return detail
 	})
 }

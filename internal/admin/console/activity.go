@@ -126,16 +126,16 @@ func (t table) addHistory(history *fleet.History, names RelayNames) {
 	if history == nil {
 		return
 	}
-	for index, stay := range history.Stays {
+	for index, entry := range history.Entries {
 		if index == 0 {
 			t.addRow()
 			t.addRow("START", "END", "OUTCOME", "ORIGIN", "SUBJECT", "ADDRESS", "PUBLICATION", "RELAYS")
 		}
 		var subject, address string
-		if stay.Publisher != nil {
-			subject, address = stay.Publisher.Subject, stay.Publisher.Address
+		if entry.Publisher != nil {
+			subject, address = entry.Publisher.Subject, entry.Publisher.Address
 		}
-		t.addRow(formatTime(stay.StartTime), formatTime(stay.EndTime), stay.Outcome, names.formatID(stay.OriginID), subject, address, stay.PublicationID, stay.RelayCount)
+		t.addRow(formatTime(entry.StartTime), formatTime(entry.EndTime), entry.Outcome, names.formatID(entry.OriginID), subject, address, entry.PublicationID, entry.RelayCount)
 	}
 	if history.RelayCount <= 1 {
 		t.addRow("Only the origin knows a publisher and its departure; --seed or --fleet asks every relay.")

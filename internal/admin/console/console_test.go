@@ -102,8 +102,8 @@ func TestTablesEscapeControlCharacters(t *testing.T) {
 		formatValue(t, console.WriteEvent, events.Event{Name: admintest.UnsafeName}),
 		formatValue(t, console.WritePeers, []admin.Peer{{LastError: admintest.UnsafeName}}),
 		formatValue(t, console.WriteRouteList, relayNames.ResolveList(admin.RouteList{Routes: []admin.Route{route}})),
-		formatValue(t, console.WriteRouteDetail, relayNames.ResolveDetail(admin.RouteDetail{Route: route}, &fleet.History{Stays: []fleet.Stay{{
-			Stay: admin.Stay{Publisher: &activity.Publisher{Subject: admintest.UnsafeName}},
+		formatValue(t, console.WriteRouteDetail, relayNames.ResolveDetail(admin.RouteDetail{Route: route}, &fleet.History{Entries: []fleet.HistoryEntry{{
+			HistoryEntry: admin.HistoryEntry{Publisher: &activity.Publisher{Subject: admintest.UnsafeName}},
 		}}})),
 	} {
 		assert.Contains(t, output, `"live/<img src=x onerror=alert(1)>\x1b[2J\n\u009b\u202e&#%+"`)

@@ -29,7 +29,7 @@ type NamedRouteDetail struct {
 	RelayNames RelayNames `json:"relay_names"`
 	// PolicyNotes says how the transit policy affects the route.
 	PolicyNotes []string `json:"policy_notes,omitempty"`
-	// History replaces RouteDetail.Stays.
+	// History replaces RouteDetail.HistoryEntries.
 	History *fleet.History `json:"history,omitempty"`
 }
 
@@ -47,10 +47,10 @@ func (n RelayNames) ResolveList(list admin.RouteList) NamedRouteList {
 // ResolveDetail returns detail with the subset of n that its chains and history, which may be nil, use.
 func (n RelayNames) ResolveDetail(detail admin.RouteDetail, history *fleet.History) NamedRouteDetail {
 	var claims []admin.Claim
-	for index := 0; history != nil && index < len(history.Stays); index++ {
-		claims = append(claims, admin.Claim{Chain: []admin.RelayID{history.Stays[index].OriginID}})
+	for index := 0; history != nil && index < len(history.Entries); index++ {
+		claims = append(claims, admin.Claim{Chain: []admin.RelayID{history.Entries[index].OriginID}})
 	}
-	detail.Stays = nil
+	detail.HistoryEntries = nil
 	for _, row := range listClaimRows(detail) {
 		claims = append(claims, row.Claim)
 	}

@@ -15,8 +15,8 @@ import { drawMesh } from "./mesh.js";
  * @typedef {{publication_id: number, chain: number[] | null, peer: string, proof_age_ns?: number, reason?: string}} Claim
  * @typedef {{name: string, state: string, selected?: Claim}} Route
  * @typedef {Route & {alternatives?: Claim[], refused?: Claim[], standby_publication_ids?: number[],
- *   events?: {age_ns: number, description: string}[], stays?: Stay[], redacted?: boolean}} RouteDetail
- * @typedef {{origin_id: number, start_time?: string, end_time?: string, outcome: string, publisher?: {subject: string, address: string}}} Stay
+ *   events?: {age_ns: number, description: string}[], history_entries?: HistoryEntry[], redacted?: boolean}} RouteDetail
+ * @typedef {{origin_id: number, start_time?: string, end_time?: string, outcome: string, publisher?: {subject: string, address: string}}} HistoryEntry
  * @typedef {Node | string | number} Content
  */
 
@@ -147,8 +147,8 @@ function renderDetail(detail) {
   ]);
   getElement("events").replaceChildren(...(detail.events ?? []).map((event) =>
     createElement("li", `${formatDuration(event.age_ns)} ago: ${escapeText(event.description)}`)));
-  getElement("history").hidden = !detail.stays;
-  renderRows("stays", (detail.stays ?? []).map(({ start_time: start, end_time: end, outcome, origin_id: originID, publisher }) => [
+  getElement("history").hidden = !detail.history_entries;
+  renderRows("history-entries", (detail.history_entries ?? []).map(({ start_time: start, end_time: end, outcome, origin_id: originID, publisher }) => [
     start ?? "-", end ?? "-", outcome, escapeText(relayNames.get(originID) ?? String(originID)), publisher ? escapeText(`${publisher.subject} ${publisher.address}`) : "-",
   ]));
 }

@@ -24,8 +24,8 @@ type Coverage struct {
 	Failures   []Failure `json:"unasked_relays"`
 }
 
-// Survey asks the relays that QueryRelays or a Crawler has found.
-type Survey struct {
+// Aggregator queries the relays that QueryRelays or a Crawler has found.
+type Aggregator struct {
 	Relays []Relay
 	// IsWholeFleet makes a peer that is not among Relays a Failure.
 	IsWholeFleet bool
@@ -33,39 +33,39 @@ type Survey struct {
 	Timeout time.Duration
 }
 
-// gatherAnswers asks each relay once, and calls addAnswer in the order of s.Relays.
-func gatherAnswers[Answer any](ctx context.Context, s Survey, ask func(context.Context, admin.Client) (Answer, error), addAnswer func(Relay, Answer)) Coverage {
-	answers, errs, firstIndexes := make([]Answer, len(s.Relays)), make([]error, len(s.Relays)), map[string]int{}
-	for index, relay := range slices.Backward(s.Relays) {
+// collectResponses queries each relay once, and calls addResponse in the order of aggregator.Relays.
+func collectResponses[Response any](ctx context.Context, aggregator Aggregator, queryRelay func(context.Context, admin.Client) (Response, error), addResponse func(Relay, Response)) Coverage {
+	responses, errs, firstIndexes := make([]Response, len(aggregator.Relays)), make([]error, len(aggregator.Relays)), map[string]int{}
+	for index, relay := range slices.Backward(aggregator.Relays) {
 		if errs[index] = relay.CheckAPIVersion(); relay.Status != nil {
 			firstIndexes[relay.Status.Name] = index
 		}
 	}
 	isDuplicate := func(index int) bool {
-		return s.Relays[index].Status != nil && firstIndexes[s.Relays[index].Status.Name] != index
+		return aggregator.Relays[index].Status != nil && firstIndexes[aggregator.Relays[index].Status.Name] != index
 	}
-	runConcurrently(len(s.Relays), func(index int) {
+	runConcurrently(len(aggregator.Relays), func(index int) {
 		if errs[index] == nil && !isDuplicate(index) {
-			ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+			ctx, cancel := context.WithTimeout(ctx, aggregator.Timeout)
 			defer cancel()
-			answers[index], errs[index] = ask(ctx, admin.Client{Address: s.Relays[index].Address})
+			responses[index], errs[index] = queryRelay(ctx, admin.Client{Address: aggregator.Relays[index].Address})
 		}
 	})
 	coverage := Coverage{Failures: []Failure{}}
-	for index, relay := range s.Relays {
+	for index, relay := range aggregator.Relays {
 		switch {
 		case isDuplicate(index):
 		case errs[index] == nil:
 			coverage.RelayCount++
-			addAnswer(relay, answers[index])
+			addResponse(relay, responses[index])
 		case relay.Status != nil:
 			coverage.Failures = append(coverage.Failures, Failure{relay.Status.Name, relay.Address, errs[index].Error()})
 		default:
 			coverage.Failures = append(coverage.Failures, Failure{relay.PeerName, relay.Address, relay.Error})
 		}
 	}
-	if s.IsWholeFleet {
-		coverage.addPeers(s.Relays)
+	if aggregator.IsWholeFleet {
+		coverage.addPeers(aggregator.Relays)
 	}
 	return coverage
 }
@@ -98,9 +98,9 @@ type Audience struct {
 }
 
 // SumAudience returns the limit groups with the most viewers, and then the most bytes.
-func (s Survey) SumAudience(ctx context.Context, query activity.AudienceQuery, limit int) Audience {
+func (aggregator Aggregator) SumAudience(ctx context.Context, query activity.AudienceQuery, limit int) Audience {
 	sum, indexes := Audience{Audience: activity.Audience{Groups: []activity.Group{}}}, map[string]int{}
-	sum.Coverage = gatherAnswers(ctx, s, func(ctx context.Context, client admin.Client) (activity.Audience, error) {
+	sum.Coverage = collectResponses(ctx, aggregator, func(ctx context.Context, client admin.Client) (activity.Audience, error) {
 		return client.GetAudience(ctx, query)
 	}, func(_ Relay, added activity.Audience) {
 		sum.Total.AddGroup(added.Total)
@@ -142,9 +142,9 @@ func (l *SessionList) AddSessions(relayName string, added admin.SessionList) {
 }
 
 // ListSessions applies query to all relays together.
-func (s Survey) ListSessions(ctx context.Context, query admin.SessionQuery) SessionList {
+func (aggregator Aggregator) ListSessions(ctx context.Context, query admin.SessionQuery) SessionList {
 	list := SessionList{Sessions: []Session{}}
-	list.Coverage = new(gatherAnswers(ctx, s, func(ctx context.Context, client admin.Client) (admin.SessionList, error) {
+	list.Coverage = new(collectResponses(ctx, aggregator, func(ctx context.Context, client admin.Client) (admin.SessionList, error) {
 		return client.ListSessions(ctx, query)
 	}, func(relay Relay, added admin.SessionList) { list.AddSessions(relay.Status.Name, added) }))
 	slices.SortStableFunc(list.Sessions, func(a, b Session) int { return admin.CompareSessions(a.Session, b.Session) })
@@ -152,53 +152,53 @@ func (s Survey) ListSessions(ctx context.Context, query admin.SessionQuery) Sess
 	return list
 }
 
-// Stay is an admin.Stay that RelayCount relays report.
-type Stay struct {
-	admin.Stay
+// HistoryEntry is an admin.HistoryEntry that RelayCount relays report.
+type HistoryEntry struct {
+	admin.HistoryEntry
 	RelayCount int `json:"relay_count"`
 }
 
 // History is that of one name, in the order of the starts.
 type History struct {
-	Stays []Stay `json:"stays"`
+	Entries []HistoryEntry `json:"entries"`
 	Coverage
 }
 
-// MergeHistory combines what each relay knows of name. A stay has the earliest end that a relay reports.
-func (s Survey) MergeHistory(ctx context.Context, name string) History {
+// MergeHistory combines what each relay knows of name. An entry has the earliest end that a relay reports.
+func (aggregator Aggregator) MergeHistory(ctx context.Context, name string) History {
 	type publication struct{ id, originID uint64 }
-	type stayKey struct {
+	type entryKey struct {
 		publication
 		outcome string
 		ordinal int // A publication can time out repeatedly.
 	}
-	history, indexes, publishers := History{Stays: []Stay{}}, map[stayKey]int{}, map[publication]*activity.Publisher{}
-	history.Coverage = gatherAnswers(ctx, s, func(ctx context.Context, client admin.Client) (admin.RouteDetail, error) {
+	history, indexes, publishers := History{Entries: []HistoryEntry{}}, map[entryKey]int{}, map[publication]*activity.Publisher{}
+	history.Coverage = collectResponses(ctx, aggregator, func(ctx context.Context, client admin.Client) (admin.RouteDetail, error) {
 		detail, err := client.GetRoute(ctx, name)
 		if detail.IsRedacted {
 			err = admin.ErrPrivateData
 		}
 		return detail, err
 	}, func(_ Relay, detail admin.RouteDetail) {
-		isReported := map[stayKey]bool{}
-		for _, stay := range detail.Stays {
-			key := stayKey{publication: publication{stay.PublicationID, stay.OriginID}, outcome: stay.Outcome}
+		isReported := map[entryKey]bool{}
+		for _, entry := range detail.HistoryEntries {
+			key := entryKey{publication: publication{entry.PublicationID, entry.OriginID}, outcome: entry.Outcome}
 			for isReported[key] {
 				key.ordinal++
 			}
-			isReported[key], publishers[key.publication] = true, cmp.Or(stay.Publisher, publishers[key.publication])
+			isReported[key], publishers[key.publication] = true, cmp.Or(entry.Publisher, publishers[key.publication])
 			if _, isListed := indexes[key]; !isListed {
-				indexes[key], history.Stays = len(history.Stays), append(history.Stays, Stay{Stay: stay})
+				indexes[key], history.Entries = len(history.Entries), append(history.Entries, HistoryEntry{HistoryEntry: entry})
 			}
-			merged := &history.Stays[indexes[key]]
-			if merged.RelayCount++; stay.EndTime.Before(merged.EndTime) {
-				merged.EndTime = stay.EndTime
+			merged := &history.Entries[indexes[key]]
+			if merged.RelayCount++; entry.EndTime.Before(merged.EndTime) {
+				merged.EndTime = entry.EndTime
 			}
 		}
 	})
-	for index, stay := range history.Stays {
-		history.Stays[index].Publisher = publishers[publication{stay.PublicationID, stay.OriginID}]
+	for index, entry := range history.Entries {
+		history.Entries[index].Publisher = publishers[publication{entry.PublicationID, entry.OriginID}]
 	}
-	slices.SortStableFunc(history.Stays, func(a, b Stay) int { return a.StartTime.Compare(b.StartTime) })
+	slices.SortStableFunc(history.Entries, func(a, b HistoryEntry) int { return a.StartTime.Compare(b.StartTime) })
 	return history
 }
