@@ -15,26 +15,73 @@ The runbook had four Bash blocks and two hand-written lists. It replaced one rel
 | Which batch? | Greedy, so maximal but not maximum; planned again before each batch | A stored plan, which one dead relay invalidates |
 | Where do clients go? | At most 25% of a tier around any relay restart. | A share of the whole fleet, which can be all edges of one region |
 | What survives a kill? | The deploy commands, which write to files. Their process IDs are saved, and the next run waits for them. | A lock that they inherit: a relay that a command starts would hold it for good. |
+| How many publications may a batch move? | 5,000, the storm that `production` tests | No limit: the planner takes light relays first, so one batch of 136 moved 14,630 names. |
 
 A kill between the start of a batch's commands and the saving of their IDs can make the next run start a second command for those relays.
 
 ## Runs
 
-One each, with `scripts/lab-rollout`, on two tiers, from 7e914c8 to 7b3ce789 or a commit just before it, on a shared host of 32 cores.
-**The target, 600 relays up and back without a violation, was missed.**
+One each, with `scripts/lab-rollout` on two tiers. Each has a killed and resumed rollout, two storms and a dead edge. The lab samples the subscribers: 659 subscriptions on one host, and 9,405 on twelve.
+One host has 32 cores, which other work shared. The twelve have 8 cores each, of which other tenants took up to 60% at times.
 
-| Relays, broadcasts, clients | The command | The mesh |
+### 600 relays from v1 to v2
+
+The question for several hosts was whether the default batches cause a restart if each relay gets the CPU time that it asks for.
+
+| Hosts, batches | Before the [fix of the pause](#the-pause-that-held-back-the-moves) | Time | False ends | Restarts | Late starts | Lost, repeated frames |
+| --- | --- | --- | --- | --- | --- | --- |
+| One, 137 edges, no limit on moves | Yes | 174 s | 7.9 million | 21 million | 30 million | 6, 1,707 |
+| One with 40% of steal time, 30 edges | Yes | Ended after 61 s | 24,614, from the preload on | 30,036 | 2.8 million | |
+| **One, `--max-batch 25 --max-moves 1500`** | Yes | 195 s | **0** | **0** | **0** | **0, 0** |
+| Twelve, default | Yes | 100 s | 0 | 10,300 | 34,508 | 0, 0 |
+| One, default | No | 98 s | 0 | 206,612 | 250,347 | 0, 0 |
+
+- **The batches of edges are the load, and not the gateways.** In the first run all 27 gateways were replaced without a violation.
+- A batch of 137 edges costs about 40 core-seconds for their tables and as much for 10,000 moves at 600 relays, which must arrive within a lease. The steady mesh leaves about 10 cores.
+  Each gateway then got 0.2 cores, and nearly all suspended links were those of the six gateways with the most edges. In the last run 77% of the restarts were in the largest region.
+- On twelve hosts the viewers with a restart were on the host with the most steal time, and the listed late starts on the one without idle time. The history was not kept.
+
+### 600 relays from 7e914c8 and back
+
+**The target, no violation, was missed.**
+
+| Hosts, batches | The command | The mesh |
 | --- | --- | --- |
-| 30; 1,500; Go package; 2 cores | Up in 44 s, with a kill, both storms and a dead edge. Back in 78 s. | No false end and no lost frame. 8,144 duplicated frames and 42 `name_reappearance`. |
-| 600; 40,000; the lab's own | Aborted: the script resumed before the killed process had released its lock. | 7e914c8 alone had 305,120 false ends in its preload of 31 s. |
-| 600; 10,000 with storms of 1,250; the lab's own; `--max-batch 100` | 573 edges in 77 s, with a kill, both storms and a dead edge, and 17 gateways in 67 s more. The next two did not become ready, and it stopped. The rollback had not completed a batch when the run was ended. | No violation until 113 s, when a gateway lacked a name for 4.2 s. From the last batch on, 170 link suspensions a second for 145 s, at a load average of 860: 6.9 million false ends and 4,526 stale names in all. |
+| One, with 10,000 names and the lab's own clients, 100 edges | It stopped at 590 relays. | 6.9 million false ends from the last batch of gateways on, at a load average of 860. With the full table, 7e914c8 alone had 305,120 in the preload. |
+| Twelve, default, before the fix | Up in 211 s, with 60 s for the dead edge, and back in 294 s | No false end or stale name. 2.2 million late starts, 23,520 `name_reappearance`, 19 `reappearance`, 2 `stopped_frames`, 110 lost frames in outages of over 15 s |
 
-- The third run is a lighter workload than `rollout-release`, which keeps the full one. Its collapse is untraced. The batch that began it had only two gateways.
-- One `name_reappearance` was traced. The restart of a move from 7e914c8 reached the observer 22 ms after the publisher had ended the name, and the real end 57 ms later. The checker excuses 10 ms.
-- In 6 of 12 batches of the third run, a few new relays stayed `synchronizing` for about 20 s or more instead of 3 s. An unverified guess: they await names of an origin that restarted in the same batch.
-- In the first run's rollback, 4 of 9 batches took 12 s, which matches the synchronization timeout of 7e914c8.
+- The two stopped subscriptions began during an overload of gateways of 7e914c8, and one lasted for 114 s. They are not traced. Starved runs of 30 relays had stalls of 20 to 60 s.
+- A relay of 7e914c8 that starts beside a restarted origin often waits for its synchronization timeout, so most batches of a rollback take 13 s.
 
-## The question for several hosts
+### 30 to 48 relays
 
-Does a rollout of 600 relays with the default batches cause a restart or a violation if each relay has the CPU time that it asks for?
-One host of 32 cores cannot tell: a batch of 137 edges needs about 100 core-seconds within a lease, and the steady mesh leaves about 10 cores.
+| Scenario | Result |
+| --- | --- |
+| `rollout`, seeds 1, 2 (three hosts) and 4 | Passed |
+| `rollout`, seed 5 | Failed: other processes starved the preload, before the first batch. Nothing after time 0. |
+| `rollout-release`, seeds 1 and 3 | 70 and 105 `name_reappearance`. The first also had 5,759 duplicated frames. Nothing else. |
+| `rollout-release` with 8,000 names, seed 7, twice | Invalid: the lab itself was up to 14 s late. Three viewers got a group twice without a mark, after a stall of 15 s behind 7e914c8. Not fixed. |
+
+## The pause that held back the moves
+
+A late relay pauses its bulk work for up to 1 s per quantum once a lease is within 2 s of its expiry, so that the host has time for stamps and ends.
+A draining origin renews no lease. So 2.5 s into a batch, every name that had not moved yet caused that pause, which held back the claims that would have continued it.
+A host that was slightly too slow thus fell to about 330 names a second, and batches took 21 to 38 s.
+
+The leases of an origin that has begun to drain now cause no pause. They still expire early at a late relay, and their queued ends cause one as before.
+In `TestLateRelaySlowsBulkWorkOnlyNearADeadline` such a relay applied 1,548 names in 2 s before the change. The moves after a crash can still meet the pause.
+
+## Findings of the first runs
+
+| Finding | Cause | Outcome |
+| --- | --- | --- |
+| Duplicated frames behind 7e914c8 | After a restart the Go package repeats the open group with `IsRepeated`, as 7e914c8 documents. The lab's Go viewer counted those, although its plain one may repeat a group after a restart. | The viewer now discards marked frames after a restart. A wrong mark is a loss, and a missing one a duplicate. |
+| `name_reappearance` | All 175 that were examined are an end and a start within 4 ms: the restart of a move at or behind 7e914c8, for a name that its publisher ends meanwhile. | [A takeover in one step](bug-one-step-takeover.md). A client could avoid it only by closing before it moves, which gives every viewer a gap. The checker still reports it. |
+| `synchronizing` for 20 s | A peer binds the set of an exited process, and its lease ends before the snapshot is due. The relay waited until the set was forgotten. | It waits for one lease at most (`TestTableIsCompleteWithoutASetWhoseLeaseEndsBeforeItsSnapshot`). |
+
+## Drains on real processes
+
+| Check | Result |
+| --- | --- |
+| GOAWAY for 10,000 clients | Over 3.66 s, at most 1,446 in 0.5 s, and 5,000 to each of two destinations |
+| An origin with the only copy of a track's last 12 s | It exited after 5 s, and the viewer got an error. It now stays while a subscriber makes progress, for up to 28 s, and the viewer gets every frame. |
