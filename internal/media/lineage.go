@@ -59,7 +59,7 @@ func (p *progress) mayLackObjectsBefore(next *replica) bool {
 	if p.hasFinalEnd() || p.header.IsUnverified || next.header.IsUnverified {
 		return false
 	}
-	if publisher := p.header.ID >> logNumberBits; publisher == 0 || publisher != next.header.ID>>logNumberBits {
+	if !haveSamePublisher(p.header.ID, next.header.ID) {
 		return p.end.Kind != RecordEnd && hasPublication(next.publications, p.lastPublication)
 	}
 	return !p.hasTailBefore(&next.header)
@@ -73,4 +73,8 @@ func (p *progress) hasTailBefore(next *LogHeader) bool {
 		}
 	}
 	return false
+}
+
+func haveSamePublisher(a, b LogID) bool {
+	return a>>logNumberBits != 0 && a>>logNumberBits == b>>logNumberBits
 }

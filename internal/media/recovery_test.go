@@ -323,3 +323,22 @@ func TestLateRestOfAPublisherThatHasLeftInterruptsItsSuccessor(t *testing.T) {
 	require.Equal(t, []uint64{2, 1, 2, 2}, publicationIDs)
 	require.Equal(t, []Result{ResultComplete}, p.viewer.getReception().results)
 }
+
+func TestPositionInTwoLogsOfOnePublisherMayBeRepeated(t *testing.T) {
+	f := newFanOut(t, 1)
+	var marks []bool
+	for _, id := range []LogID{1<<logNumberBits + 1, 1<<logNumberBits + 2} {
+		writer := f.writer.source.StartLog(testTrack.Name, WriterConfig{Header: LogHeader{ID: id, FirstGroup: 11}})
+		require.NoError(t, writer.AppendObject(&Object{}))
+		f.node.Advance(f.node.now + time.Millisecond)
+		for range 5 {
+			f.node.Run()
+			for event, isFound := f.viewers[0].TakeEvent(); isFound; event, isFound = f.viewers[0].TakeEvent() {
+				if event.Kind == EventObject {
+					marks = append(marks, event.MayBeRepeated)
+				}
+			}
+		}
+	}
+	require.Equal(t, []bool{false, true}, marks)
+}

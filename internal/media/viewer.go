@@ -235,9 +235,11 @@ func (v *Viewer) addProgress(r *replica, resumeGroup uint64) *progress {
 
 func (v *Viewer) hasExplicitStart() bool { return v.config.HasStart && len(v.history) == 0 }
 
-// hasPassedElsewhere reports whether another log has had position, while it or current is unverified.
+// hasPassedElsewhere reports whether another log has had position, while it or current is unverified, or has the same publisher.
+// A Go publisher reuses no group number, but a relay of 7e914c8 can pass the groups of its next log as those of the previous one.
 func (v *Viewer) hasPassedElsewhere(current *progress, position Position) bool {
 	return len(v.history) > 1 && slices.ContainsFunc(v.history, func(p *progress) bool {
-		return p != current && (p.header.IsUnverified || current.header.IsUnverified) && p.passed.Contains(position)
+		mayShareObjects := p.header.IsUnverified || current.header.IsUnverified || haveSamePublisher(p.header.ID, current.header.ID)
+		return p != current && mayShareObjects && p.passed.Contains(position)
 	})
 }
