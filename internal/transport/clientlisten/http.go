@@ -92,7 +92,9 @@ func (l *Listener) serveWebSocket(writer http.ResponseWriter, request *http.Requ
 	l.deliverSession(accepted.Load(), grant)
 }
 
-func requestsTimestamps(request *http.Request) bool { return request.URL.Query().Get("timestamps") == "1" }
+func requestsTimestamps(request *http.Request) bool {
+	return request.URL.Query().Get("timestamps") == "1"
+}
 
 // offersProtocol reports whether the list in the named header has one of the supported items.
 func offersProtocol(request *http.Request, header string, supported ...string) bool {
