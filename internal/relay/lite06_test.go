@@ -64,8 +64,10 @@ func TestFetchReturnsExactlyTheRequestedFrames(t *testing.T) {
 		actual := viewer.describeFrames(openScriptedStream(t, viewer, v1.Lite06.AppendFetch([]byte{v1.StreamFetch}, request)))
 		assert.Equal(t, t.Name(), "TestFetchReturnsExactlyTheRequestedFrames/"+strings.ReplaceAll(actual, " ", "_"))
 	})
-	_, err = viewer.queryTrack("live/a", "absent")
-	assert.Equal(t, describeReset(streamCodeNotFound), describeError(err))
+	waitUntilEqual(t, describeReset(streamCodeNotFound), func() string { // The name is unroutable for a moment if the host has stalled.
+		_, err := viewer.queryTrack("live/a", "absent")
+		return describeError(err)
+	})
 }
 
 func TestSubscriptionStartsAndEndsWithinGroups(t *testing.T) {

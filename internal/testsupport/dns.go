@@ -24,11 +24,15 @@ var replaceDefaultResolver = sync.OnceFunc(func() {
 // StartDNSServer makes the default resolver give the IPv4 addresses hosts for every name, so t must not be parallel.
 // getCode selects each answer's code, or drops the query.
 func StartDNSServer(t *testing.T, getCode func(dnsmessage.Type) (code dnsmessage.RCode, isAnswered bool), hosts ...netip.Addr) {
+	dnsServerAddress.Store(ServeDNS(t, getCode, func() []netip.Addr { return hosts }))
+	replaceDefaultResolver()
+}
+
+// ServeDNS is StartDNSServer for other processes, with addresses that may change. It leaves the default resolver alone.
+func ServeDNS(t *testing.T, getCode func(dnsmessage.Type) (code dnsmessage.RCode, isAnswered bool), listHosts func() []netip.Addr) *net.UDPAddr {
 	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
-	dnsServerAddress.Store(socket.LocalAddr().(*net.UDPAddr))
-	replaceDefaultResolver()
 	go func() {
 		for buffer := make([]byte, 1500); ; {
 			byteCount, sender, err := socket.ReadFrom(buffer)
@@ -41,7 +45,7 @@ func StartDNSServer(t *testing.T, getCode func(dnsmessage.Type) (code dnsmessage
 				continue
 			}
 			if question.Type == dnsmessage.TypeA {
-				for _, host := range hosts {
+				for _, host := range listHosts() {
 					message.Answers = append(message.Answers, dnsmessage.Resource{
 						Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}, Body: &dnsmessage.AResource{A: host.As4()},
 					})
@@ -52,4 +56,5 @@ func StartDNSServer(t *testing.T, getCode func(dnsmessage.Type) (code dnsmessage
 			_, _ = socket.WriteTo(answer, sender)
 		}
 	}()
+	return socket.LocalAddr().(*net.UDPAddr)
 }

@@ -244,7 +244,7 @@ func checkDirectory(l *workload, followed *relay) {
 	server := httptest.NewServer(directory)
 	l.t.Cleanup(server.Close)
 	startFollower := func(seed *relay) testsupport.Process {
-		return testsupport.StartProcess(l.t, exec.Command(binaryPath, "events", "--seed", seed.getAddress(adminPort), "--webhook", server.URL), nil)
+		return testsupport.StartProcess(l.t, exec.Command(binaryPath, "events", "--seed", seed.getAddress(adminPort), "--webhook", server.URL, "--timeout", waitTimeout.String()), nil)
 	}
 	logStep := func(step string) {
 		duration := l.waitUntilTrue("the directory has the true set after "+step, directory.listLive)

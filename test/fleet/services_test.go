@@ -5,7 +5,6 @@ package fleet_test
 import (
 	"encoding/json"
 	"maps"
-	"net"
 	"net/http"
 	"net/netip"
 	"sync"
@@ -13,10 +12,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 	"golang.org/x/net/dns/dnsmessage"
 
 	"github.com/relaymesh/relaymesh/internal/events"
+	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 // dnsServer answers each query of type A with hosts.
@@ -26,30 +25,10 @@ type dnsServer struct {
 }
 
 func startDNSServer(t *testing.T) *dnsServer {
-	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = socket.Close() })
-	s := &dnsServer{address: socket.LocalAddr().String()}
+	s := &dnsServer{}
 	s.hosts.Store(new([]netip.Addr))
-	go func() {
-		for buffer := make([]byte, 1500); ; {
-			byteCount, sender, err := socket.ReadFrom(buffer)
-			var message dnsmessage.Message
-			if err != nil || message.Unpack(buffer[:byteCount]) != nil {
-				return
-			}
-			message.Response, message.Authoritative = true, true
-			for _, host := range *s.hosts.Load() {
-				if question := message.Questions[0]; question.Type == dnsmessage.TypeA {
-					message.Answers = append(message.Answers, dnsmessage.Resource{
-						Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}, Body: &dnsmessage.AResource{A: host.As4()},
-					})
-				}
-			}
-			answer, _ := message.Pack()
-			_, _ = socket.WriteTo(answer, sender)
-		}
-	}()
+	getCode := func(dnsmessage.Type) (dnsmessage.RCode, bool) { return dnsmessage.RCodeSuccess, true }
+	s.address = testsupport.ServeDNS(t, getCode, func() []netip.Addr { return *s.hosts.Load() }).String()
 	return s
 }
 
