@@ -13,6 +13,7 @@ No setting blocked a name. `deny-client` also ended the credential's other broad
 | Open subscriptions | The driver tests a flow's name once per list, at its next turn. | A list of each session's flows, or a reset in each protocol |
 | A source that fails at the start | No clients and no peers | A cached copy on disk, which is state and can be stale |
 | An empty or foreign response | `version = 1` is required, and an unknown key is an error. | Ignoring unknown keys: `blocks` would silently block nothing. |
+| A repeated member in JSON | An error, from the module behind `encoding/json/v2`, which also matches names by case | `encoding/json`, which takes the last one and so lifted a block; a scan of the tokens by hand |
 | Files | The same poll as for URLs | inotify, which needs special cases for renames and for the symbolic links of a ConfigMap |
 | A change of the source | It is merged with the credentials in memory. | A whole reload, in which a half-renewed certificate would fail the takedown |
 | JWKS | The same poller and the existing key parser, with a poll after an unknown key | A JWKS library, which would be a second parser without `scope` or the reasons for skipped keys |
