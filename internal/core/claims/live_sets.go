@@ -81,6 +81,7 @@ func (o *origin) endPublication(p *Publication, isFlooded bool) {
 		return
 	}
 	t, now := o.table, o.table.clock.Now
+	p.cancelWait()
 	p.addToUncounted(-1)
 	o.detachEntry(p.getEntry())
 	p.setFlag(flagEnded, true)

@@ -12,8 +12,7 @@ import (
 type backlog struct {
 	versions []queuedVersion
 	changes  []Member // Those of all versions, in order.
-	// prefetchSum is never read. Loops of plain loads add to it, so that the processor overlaps the cache misses of a batch.
-	prefetchSum uint64
+	prefetcher
 }
 
 type queuedVersion struct {
@@ -48,19 +47,20 @@ func (b *backlog) CountQueuedChanges() int { return len(b.changes) }
 // ApplyVersions brings the members of all sets up to the versions that have arrived.
 func (b *backlog) ApplyVersions() {
 	changes := b.changes
-	for batch := range slices.Chunk(b.versions, 16) {
-		for _, version := range batch {
-			b.prefetchSum += version.set.prefetchMembers(int(version.endCount))
-		}
-		for _, version := range batch {
-			version.set.table.listener.PrefetchOwner(version.set)
-		}
+	for batch := range slices.Chunk(b.versions, prefetchCount/2) {
+		b.prefetchChanges(batch, changes)
 		for _, version := range batch {
 			s := version.set
 			s.maxHeardAt = version.heardAt
 			s.reserveMembers(int(version.changeCount - version.endCount))
-			for _, change := range changes[:version.changeCount] {
-				s.setState(change.ID, change.State)
+			for chunk := range slices.Chunk(changes[:version.changeCount], prefetchCount) {
+				if version.changeCount > prefetchCount {
+					b.addSearches(s, chunk)
+					b.runSearches()
+				}
+				for _, change := range chunk {
+					s.setState(change.ID, change.State)
+				}
 			}
 			s.removeHoles()
 			changes = changes[version.changeCount:]

@@ -43,14 +43,19 @@ func (l *memberList) findPosition(id uint64, cursor *int) (position int, isFound
 	return position, isFound
 }
 
-// searchMembers returns the first position whose ID is at least id, which must exist. It has no branch
-// on the IDs, since each would be mispredicted half of the time.
+// searchMembers returns the first position whose ID is at least id, which must exist.
 func searchMembers(members []Member, id uint64) (position int) {
 	for count := len(members); count > 1; count -= count / 2 {
-		isBelowMask := int(int64(members[position+count/2-1].ID-id) >> 63)
-		position += count / 2 & isBelowMask
+		position += getSearchStep(members[position:], count, id)
 	}
 	return position
+}
+
+// getSearchStep returns how many of count members, at least 2, a binary search for id skips. It
+// has no branch on the IDs, since each would be mispredicted half of the time.
+func getSearchStep(members []Member, count int, id uint64) int {
+	isBelowMask := int(int64(members[count/2-1].ID-id) >> 63)
+	return count / 2 & isBelowMask
 }
 
 // reserveMembers precedes a version that adds up to count members. It reuses the holes if that spares a larger array.
@@ -60,19 +65,6 @@ func (l *memberList) reserveMembers(count int) {
 		l.findCursor = len(l.members)
 	}
 	l.members = names.ReserveSpace(l.members, count)
-}
-
-// prefetchMembers reads the whole list if that many ends will search most of it, and otherwise its end.
-func (l *memberList) prefetchMembers(endCount int) (sum uint64) {
-	const membersPerCacheLine, searchedLineCount = 4, 6
-	position := 0
-	if len(l.members) > searchedLineCount*membersPerCacheLine*endCount {
-		position = max(0, len(l.members)-1)
-	}
-	for ; position < len(l.members); position += membersPerCacheLine {
-		sum += l.members[position].ID
-	}
-	return sum
 }
 
 // PrefetchNextMember loads the member that FindMember compares first.
