@@ -54,6 +54,8 @@ took 17% of the relays' samples and reviews 13%. Without any storm, that mesh an
 
 Holding a start until all newer IDs have their names was considered for the false ends, and not built: the newer publisher can start after the older one is announced.
 
+[Where a storm's time goes](storm-cost.md) continues from here.
+
 ## Bugs that schedules found
 
 - A cursor passed an entry without a route before its origin was marked as changed, so the later claim was never sent.
@@ -66,7 +68,6 @@ Run them with `go test -tags release ./internal/sim -run TestRandomSchedules -sc
 
 | Arguments | Violation | On a commit before the log |
 | --- | --- | --- |
-| `-seed 960015760 -build new` | Over 16 million events by 3.5 s | Not run |
 | `-family late-end -seed 930003607 -build new` | A start after 3.08 s | Passes |
 | `-family moves -seed 940000467`, and 940000840 | An extra restart | Pass |
 | `-seed 940017968` | A start after its publisher's end | Fails |
