@@ -121,8 +121,8 @@ func (o *origin) handleNewEvidence() {
 
 // HandleExpediteRequest sends the deferred ends. The peer may wait for a claim that arrived after the live set had ended its publication.
 // A late relay does not: its peers ask for most origins, so the messages of a whole storm of ends would precede its starts.
-func (t leaseListener) HandleExpediteRequest(set *lease.Set, _ *lease.Peer) {
-	if o, isKnown := set.Owner.(*origin); isKnown && !t.isLate {
+func (t leaseListener) HandleExpediteRequest(set *lease.Set, isRepeated bool) {
+	if o, isKnown := set.Owner.(*origin); isKnown && !t.isLate && (!isRepeated || !o.deferredEnds.IsEmpty()) {
 		o.releaseEnds(ClassEnds)
 	}
 }

@@ -48,7 +48,7 @@ func (r *relay) HandleMemberChange(_ *lease.Set, member *lease.Member) {
 
 func (r *relay) HandleRenewal(*lease.Set) {}
 
-func (r *relay) HandleExpediteRequest(*lease.Set, *lease.Peer) {}
+func (r *relay) HandleExpediteRequest(*lease.Set, bool) {}
 
 func (*relay) HandleOutranked(_, _ uint64) {}
 

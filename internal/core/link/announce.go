@@ -98,6 +98,6 @@ func (l *Link) HasOutput() bool {
 // IsPeerBusy reports whether the peer is overloaded, or has sent over half of baseWindowBytes that have not been applied.
 // The last report of a peer that has fallen silent does not count, since it would keep this relay from seeking another route.
 func (l *Link) IsPeerBusy() bool {
-	return !l.isSuspended && l.clock.Now-l.heartbeatAt < timing.AcknowledgementTimeout-timing.Tick &&
+	return !l.isSuspended && l.clock.Now-l.heartbeatAt-l.getExtension() < timing.AcknowledgementTimeout-timing.Tick &&
 		(l.isPeerOverloaded || l.expectedOffset > l.consumedOffset+baseWindowBytes/2)
 }

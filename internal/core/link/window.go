@@ -25,8 +25,6 @@ type window struct {
 	// recentBytes is the sum of the confirmed bytes, which decays within a round trip plus half a tick.
 	recentBytes float64
 	confirmedAt timing.Time
-	// limitedUntil is one timing.Lease after the last sign of the peer's overload.
-	limitedUntil timing.Time
 }
 
 func (l *Link) getRecentBytes() float64 {
@@ -34,10 +32,7 @@ func (l *Link) getRecentBytes() float64 {
 	return l.recentBytes * max(0, 1-float64(l.clock.Now-l.confirmedAt)/float64(decayPeriod))
 }
 
-func (l *Link) handleConfirmation(consumedOffset uint64, isPeerOverloaded bool) {
-	if isPeerOverloaded {
-		l.limitedUntil = l.clock.Now + timing.Lease
-	}
+func (l *Link) handleConfirmation(consumedOffset uint64) {
 	if confirmedOffset := min(consumedOffset, l.producedOffset); confirmedOffset > l.confirmedOffset {
 		l.recentBytes = l.getRecentBytes() + float64(confirmedOffset-l.confirmedOffset)
 		l.confirmedOffset, l.confirmedAt = confirmedOffset, l.clock.Now
@@ -51,7 +46,7 @@ func (l *Link) getWindowCredit(class claims.Class) int {
 	roundTripSeconds := l.config.Transport.GetMinRoundTrip().Seconds()
 	pathBytes := int(maxWindowBytesPerSecond * roundTripSeconds)
 	windowBytes := (baseWindowBytes + pathBytes) * windowQuarters[class] / 4
-	if class > claims.ClassStarts && l.clock.Now < l.limitedUntil {
+	if class > claims.ClassStarts && l.leases.IsOverloaded() {
 		minBytes := baseWindowBytes/2 + int(minWindowBytesPerSecond*roundTripSeconds)
 		reservedBytes := quantumBytes * int(claims.ClassBulk-class)
 		windowBytes = min(windowBytes, max(minBytes, int(windowGain*l.getRecentBytes()))+reservedBytes)
