@@ -80,3 +80,18 @@ Renewals of the requests for fewest hops were urgent too, at 175 distances a sec
 
 None of these was timed alone. An iteration reads only the socket that woke it, which saves about 130 system calls a second. Output leaves through the second socket, since Go's poller
 gets an event for each datagram that has left one of its own. A routine packet on a short path has no copy, which saves about 15 packets a second.
+Input in the 31 ms before a stamp round brings it forward, which by calculation saves 8 wake-ups a second at 40 events.
+
+## Result
+
+600 relays on `regional`, in the short `production` on an otherwise idle 32-core virtual machine, alternating under the same lab. The build precedes the early rounds, and includes other changes of that day to clients and storms.
+
+| | 7e914c8 | This build |
+| --- | --- | --- |
+| Relays' steady cores | 12.1, 12.5, 11.1 | 6.8, 6.7, 5.7 |
+| The lab's steady cores | 3.8, 3.9, 3.4 | 3.0, 2.8, 2.6 |
+| p99 of 5,000 ends over the floor | 2.1, 2.3, 2.3 | 2.0, 2.0, 2.0 |
+
+That is 0.51 to 0.56 times, so **the target of 0.4 was missed.** What remains is flat, and 78 of about 100 wake-ups are unavoidable. `tiered` took 5.2 cores in one run.
+
+Not built: ACK_FREQUENCY towards clients, which would delay the repair of a lost announcement; and no copies of urgent packets on short links, which would save about 3%.

@@ -35,7 +35,7 @@ Pings just before the heartbeat would make all stamps 220 ms younger. That was r
 | At most one round per 8 ms under sustained churn | 600 events a second, 75 relays: 2.54 and 2.60 cores against 2.41 | No |
 
 Huge pages ran on half of 90 relays, and then on the other half. Aligned ticks were rejected by reasoning: a stamp would wait a whole tick at each hop.
-Not built: a second socket for heartbeats that is read only at other wake-ups. It would save 21 wake-ups a second, and needs kernel timestamps.
+Not built: a second socket for heartbeats that is read only at other wake-ups. It would save 21 wake-ups a second, and needs kernel timestamps. [It has been built since.](routine-packets.md)
 
 With the name log, 75 relays on four cores took 2.27 and 2.29 cores, or 1.80 and 1.70 with `client-stack = "builtin"`. 7e914c8 took 2.06 and 2.10 in alternating runs.
 
