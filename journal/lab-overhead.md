@@ -23,6 +23,7 @@ rows. None of this was measured at 600 relays.
 | The relay's socket wrapper for the clients (same runs); steady cores | 0.91, 1.07, 0.85 | 0.83, 1.01, 0.79 | Kept |
 | Relays under `SCHED_BATCH`; storm p50, ms | 237, 212, 208 | 190, 191, 191 | Kept |
 | The same; storm p99, ms | 673, 618, 692 | 470, 642, 608 | |
+| A time slice of 10 ms for the relays; p99 of 5,000 ends and of 5,000 starts over the floor, one run each | 1.75, 4.2 | 1.57, 3.8 | Kept |
 | Relays at nice 19, not 10 (12,000 broadcasts, 5,000 ends); storm p99, ms | 2090, 992, 1120 | 1092, 4374, 1375 | Rejected: other processes starve the relays. All three runs had restarts, against one. |
 | One emulator shard per 4 cores, not 2; p99 lateness in the storm, ms | 4.6, 4.6, 5.1 | 12, 29, 16 | Rejected |
 | One shard per 8 cores; the same | 4.6, 4.6, 5.1 | 295, 393, 180 | Rejected. A saturated scheduler gives each thread only a share of a core. |

@@ -22,12 +22,12 @@ These were measured together, in one run each on a shared host.
 | Cold table | Not within 40 or 60 s | 30 s |
 | Expedite requests per relay and second | 450 to 870 | 0.2 to 8 |
 | The gateways' cores in live sets | 1.9 | 0.35 |
-| Suspensions | 5,349 | 2,434 |
+| Logged suspensions | 5,349 | 2,434 |
 
 ## Still open
 
 The run fails: 288,050 false ends early in the preload, and then 16,490 stale names and 6.6 million late starts. Its storms followed each other within 4.5 s, not 9 s.
-The gateways get 0.14 cores each, which is a fifth of what 15,000 starts need within 3 s. A higher priority for them would only hide what a shared host does, and was not tried.
+A gateway takes about 35 µs per name and gets 0.14 cores, so 15,000 starts need 3.8 s there. A higher priority for them would only hide what a shared host does, and was not tried.
 
 `dense` now has its links after 47 s, and is then saturated with an empty table. A relay exchanges 250 heartbeats a second each way, at about 120 µs per pair,
 of which the scans of all sets are 7 µs. Its table did not load in 45 s. It needs fewer heartbeats on redundant links, and so another rule for their liveness.
