@@ -15,7 +15,7 @@ These were measured together, in one run each on a shared host.
 - A request visits the other links at most once per set and tick.
 - A relay sends no request for old or stalled stamps to a peer that has reported overload within a lease. A gate still causes one.
 - A peer counts as busy for as long as its extended timeouts allow.
-- An origin whose claims are overdue at a busy supplier is reviewed twice a second, not at every timeout.
+- An origin whose claims are overdue at a busy supplier is reviewed twice a second, not at every timeout. A rule for origins without a backup peer has since replaced that.
 
 | | Before | After |
 | --- | --- | --- |
