@@ -75,6 +75,7 @@ Renewals of the requests for fewest hops were urgent too, at 175 distances a sec
 | `snapshot-along-a-line`: a returning set waited a tick at each link. | Output that restores a peer's evidence is not routine. |
 | `short-cut` 3288: a gated start was 8 ms late, since no stamp is dated later than the requester's last heartbeat. | Heartbeats to a peer that expedites are not routine. |
 | `late-starts/slow-publisher`, 1 of 500 seeds: on a path of 1 s, ten rounds left a stamp no longer fresh. | A stamp of 1.5 s leaves at once. |
+| `second-cut-70011883`, with 7e914c8 on the detour: 12 of 600 seeds, against 7 before this work. | A gap of 500 ms is still a stall once the lease is 1.75 s old (9 of 600), and any peer that has asked gets each newer stamp (8 of 600). |
 
 ## Smaller changes
 
