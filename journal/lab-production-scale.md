@@ -50,3 +50,23 @@ The estimate now adds 600 µs a second for each publisher's connection, which is
 | --- | --- |
 | `tiered`, seed 3101 | Failed: 265,800 false ends, nearly all in the preload, 1.6 million late starts, and 18,308 subscriptions whose frames stopped. The busiest origin still refused connections. |
 | `regional`, seed 3102 | Failed: 921,862 false ends, all in the preload, 439,493 late starts, and 4,968 subscriptions whose frames stopped. |
+
+## Why the preload failed
+
+The hosts were saturated: 20 to 45 threads were runnable on 8 cores, and the relays run at a lower priority than the lab. The first false ends came a lease after the preload began.
+One host's share (40 relays of `regional`, 2,700 publishers and 130,000 subscribers, of which 2% have a connection) showed the same on few cores.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The lab's clients took as much CPU time as the relays | 1.3 to 1.7 steady cores, against 1.2 to 1.4 | Seven in eight run on event loops: 0.6 to 0.7 |
+| The lab's heap grew during the preload | With 50% of steal, page faults took 30% of all cores, most of that in TLB shootdowns and the page table's lock | The heap is resident before it, in huge pages, and is not collected until it is full |
+| A refused client dialed again after 50 ms | By reading | It waits for the time that the relay names |
+| A relay with over 256 sessions per core refused all handshakes for as long as it had to wait for a core | By reading, and the busiest origin's log | It gives them a third of its own CPU time |
+
+| That share on a quiet machine, three runs each | Before | After |
+| --- | --- | --- |
+| 4 cores | 2 passed, and 1 had 56,507 false ends | 3 passed |
+| 3 cores | 1 had 34,021 false ends, and 2 had no result after 85 s | 3 passed |
+
+The four changes were measured only together. Three are in the lab, so this is no gain of the relay. Stopped frames showed only in runs with false ends on a starved machine, and were not traced.
+A host of the full mesh has about three times this relay load, since its paths are longer and its tables have 40,000 names.

@@ -5,6 +5,7 @@ package runner
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"unsafe"
 
@@ -26,6 +27,14 @@ func mapResidentMemory(byteCount int) ([]byte, error) {
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
 	_ = unix.Madvise(memory, unix.MADV_POPULATE_WRITE)
 	return memory, nil
+}
+
+// reserveHeap leaves byteCount of free, resident memory in Go's heap.
+func reserveHeap(byteCount int) {
+	memory := make([]byte, byteCount) // It begins at a page boundary.
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
+	_ = unix.Madvise(memory, unix.MADV_POPULATE_WRITE)
+	runtime.GC()
 }
 
 // moveHeapToHugePages applies to the part of Go's heap that is mapped now. The runtime has no such setting.

@@ -37,7 +37,9 @@ type plan struct {
 	// localEvents holds the events that this host applies.
 	localEvents []*trace.Event
 	// isDedicated holds the publish events whose publisher needs a session of its own.
-	isDedicated     map[*trace.Event]bool
+	isDedicated map[*trace.Event]bool
+	// leavesSilently holds those of them whose publisher stops sending, which takes a socket of its own.
+	leavesSilently  map[*trace.Event]bool
 	subscribeSample float64
 	burstTimes      []time.Duration
 
@@ -121,7 +123,7 @@ func (p *plan) selectEvents(seed uint64) {
 
 // findDedicatedPublishers finds the publishers that will leave silently or be replaced, or with includesAll every local one.
 func (p *plan) findDedicatedPublishers(includesAll bool) {
-	p.isDedicated = map[*trace.Event]bool{}
+	p.isDedicated, p.leavesSilently = map[*trace.Event]bool{}, map[*trace.Event]bool{}
 	publishers := make([]map[int]*trace.Event, len(p.Relays))
 	for relay := range publishers {
 		publishers[relay] = map[int]*trace.Event{}
@@ -136,7 +138,7 @@ func (p *plan) findDedicatedPublishers(includesAll bool) {
 		case trace.Publish, trace.Unpublish:
 			if previous := live[event.Broadcast]; previous != nil {
 				if (includesAll || event.Type == trace.Publish || event.Silent || isPaused[event.Relay]) && p.isLocal(event.Relay) {
-					p.isDedicated[previous] = true
+					p.isDedicated[previous], p.leavesSilently[previous] = true, event.Silent || isPaused[event.Relay]
 					sessionDeltas[event.Line]--
 				}
 				delete(live, event.Broadcast)

@@ -12,6 +12,7 @@ import (
 	goclient "github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
+	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
@@ -59,12 +60,13 @@ func newPublisherSet(origin *relay, target *instance, hasPublishers bool) *publi
 	s := &publisherSet{frameSource: newFrameSource(origin.run.options.Frames), relay: origin, target: target}
 	s.ctx, s.cancel = context.WithCancel(target.ctx)
 	if hasPublishers {
-		s.shared = s.openSession()
+		s.shared = s.openSession(nil)
 	}
 	return s
 }
 
-func (s *publisherSet) openSession() *publisherSession {
+// openSession uses quic-go if endpoint is nil.
+func (s *publisherSet) openSession(endpoint *quicloop.Endpoint) *publisherSession {
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	opened := &publisherSession{moqclient.NewPublisher(), cancel}
 	// A later start must not wait, because its latency counts from its event.
@@ -72,7 +74,7 @@ func (s *publisherSet) openSession() *publisherSession {
 	s.sessions.Add(1)
 	s.relay.run.clients.Go(func() {
 		defer s.sessions.Done()
-		s.relay.run.runClient(ctx, s.target, client{publisher: opened.Publisher, serveSession: waitForSessionEnd, isPaced: isPaced})
+		s.relay.run.runClient(ctx, s.target, client{publisher: opened.Publisher, endpoint: endpoint, serveSession: waitForSessionEnd, isPaced: isPaced})
 	})
 	return opened
 }
@@ -129,7 +131,11 @@ func (s *publisherSet) applyEvents(events []*trace.Event) {
 		switch {
 		case next == nil:
 		case hostPlan.isDedicated[event]:
-			next.session = s.openSession()
+			var endpoint *quicloop.Endpoint
+			if !hostPlan.leavesSilently[event] {
+				endpoint = s.relay.run.publisherLoops.takeEndpoint()
+			}
+			next.session = s.openSession(endpoint)
 			_ = next.session.Publish(s.produceFrames, path)
 		default:
 			starts[path], startOrder = true, append(startOrder, path)

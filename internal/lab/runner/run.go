@@ -25,7 +25,6 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/lab/history"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
-	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
 
@@ -47,21 +46,21 @@ type run struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	options                       Options
-	plan                          *plan
-	progress                      *progress
-	recorder                      *recorder
-	subnet                        *subnet
-	issuer                        *issuer
-	cluster                       *cluster // Nil on one machine.
-	network                       *network
-	observerEndpoints             []*quicloop.Endpoint
-	relaySpawner                  *spawner
-	routeSampler                  routeSampler
-	relayEnvironment              []string
-	subscribeLimiter, dialLimiter *rate.Limiter
-	relays                        []*relay // Indexed like the trace's; nil for those of other hosts.
-	cpuLoad                       []*process
+	options                                        Options
+	plan                                           *plan
+	progress                                       *progress
+	recorder                                       *recorder
+	subnet                                         *subnet
+	issuer                                         *issuer
+	cluster                                        *cluster // Nil on one machine.
+	network                                        *network
+	observerLoops, publisherLoops, subscriberLoops endpointPool
+	relaySpawner                                   *spawner
+	routeSampler                                   routeSampler
+	relayEnvironment                               []string
+	subscribeLimiter, dialLimiter                  *rate.Limiter
+	relays                                         []*relay // Indexed like the trace's; nil for those of other hosts.
+	cpuLoad                                        []*process
 	// publicAddresses is indexed likewise. It is nil unless a ControlRequest can come from another host.
 	publicAddresses []netip.AddrPort
 	// appliers holds the relays' event loops, and clients all their other goroutines.
@@ -127,8 +126,8 @@ func (r *run) runMesh(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { _ = unix.Munmap(announceLogs) }()
-	defer r.stopObserverLoops()
-	if err := r.startObserverLoops(); err != nil {
+	defer r.stopClientLoops()
+	if err := r.startClientLoops(); err != nil {
 		return err
 	}
 	if err := r.createRelays(announceLogs); err != nil {

@@ -243,7 +243,7 @@ func (s *subscriberSession) connectSession(target *instance) {
 		ctx, cancel := context.WithCancel(target.ctx)
 		defer cancel()
 		defer context.AfterFunc(s.ctx, cancel)()
-		s.relay.run.runClient(ctx, target, client{serveSession: s.serveSession, isPaced: true})
+		s.relay.run.runClient(ctx, target, client{endpoint: s.relay.run.subscriberLoops.takeEndpoint(), serveSession: s.serveSession, isPaced: true})
 	})
 }
 

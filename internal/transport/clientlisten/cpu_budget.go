@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/cpuload"
+	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 )
 
 // cpuLimits are the shares of the process's cores above which handshakes are refused. An idle relay can exceed the
@@ -30,6 +31,9 @@ const (
 // stacks to scan, and no run queue in which acknowledgements would wait.
 const loopSessionsPerReserve = 16
 
+// sharedHandshakeLimit is in CPU time of the process. It gives handshakes about a third of what other processes leave it.
+var sharedHandshakeLimit = quicloop.RateLimit{Interval: 3 * time.Millisecond, BurstCount: 100}
+
 // cpuSample is the state of the process at one time.
 type cpuSample struct {
 	time    time.Time
@@ -47,6 +51,7 @@ type cpuBudget struct {
 	balances          [len(cpuLimits)]time.Duration
 	previous          cpuSample
 	shortageStartTime time.Time
+	sharedHandshakes  quicloop.TokenBucket // On the clock cpuSample.cpuTime.
 }
 
 func (b *cpuBudget) hasSpareCPU(sessionCount int) bool {
@@ -63,6 +68,14 @@ func (b *cpuBudget) hasSpareCPU(sessionCount int) bool {
 	}
 	b.previous = current
 	return slices.Min(b.balances[:]) > 0 && current.time.Sub(b.shortageStartTime) < maxShortageDuration
+}
+
+// takeSharedHandshake follows a refusal by hasSpareCPU. It reports whether the only cause was the scheduling delay, and a handshake fits
+// sharedHandshakeLimit. A host can stay busy for good, and the sessions of an event loop do not wait in the run queue behind handshakes.
+func (b *cpuBudget) takeSharedHandshake() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.Min(b.balances[:]) > 0 && b.sharedHandshakes.TakeToken(b.previous.cpuTime, sharedHandshakeLimit)
 }
 
 func newProcessSampler() func() cpuSample {

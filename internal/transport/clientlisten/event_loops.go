@@ -76,7 +76,7 @@ func (a *dialAdmitter) admitDial(dial quicloop.IncomingDial) quicloop.Admission 
 	}
 	host, refusal := identifyHost(address), errShortOfCPU
 	if dial.WaitingCount < maxQueuedHandshakes {
-		refusal = cmp.Or(a.pendingQUIC.checkRoom(host), a.checkCapacity())
+		refusal = cmp.Or(a.pendingQUIC.checkRoom(host), a.checkCapacity(true))
 	}
 	if refusal == nil && !dial.IsValidated && a.pendingQUIC.needsAddressValidation() {
 		return quicloop.Admission{NeedsRetry: true}

@@ -105,7 +105,7 @@ func (s *retrySchedule) reserveDelay(now time.Time) time.Duration {
 func (l *Listener) SetFull(isFull bool) { l.isFull.Store(isFull) }
 
 // checkCapacity returns nil if the relay can afford one more handshake.
-func (l *Listener) checkCapacity() *quota.Refusal {
+func (l *Listener) checkCapacity(isOnLoop bool) *quota.Refusal {
 	if l.memoryGuard.IsShortOfMemory() {
 		return errShortOfMemory
 	}
@@ -113,7 +113,7 @@ func (l *Listener) checkCapacity() *quota.Refusal {
 		return errShortOfCPU
 	}
 	sessionCount, loopSessionCount := l.countSessions(), int(l.loopSessionCount.Load())
-	if l.cpuBudget.hasSpareCPU(sessionCount-loopSessionCount+loopSessionCount/loopSessionsPerReserve) ||
+	if l.cpuBudget.hasSpareCPU(sessionCount-loopSessionCount+loopSessionCount/loopSessionsPerReserve) || isOnLoop && l.cpuBudget.takeSharedHandshake() ||
 		sessionCount < minSessionsPerCore*runtime.GOMAXPROCS(0) && l.guaranteedHandshakes.Allow() {
 		return nil
 	}
@@ -125,7 +125,7 @@ func (l *Listener) checkCapacity() *quota.Refusal {
 func (l *Listener) admitHandshake(remoteAddress string) (finish func(), err error) {
 	// Every runnable goroutine gets its turn between two handshakes, so a herd does not lengthen the run queue.
 	runtime.Gosched()
-	refusal := l.checkCapacity()
+	refusal := l.checkCapacity(false)
 	if refusal == nil {
 		finish, refusal = l.pendingTCP.addConnection(identifyHost(remoteAddress))
 	}

@@ -108,6 +108,22 @@ func TestCPUBudgetFollowsUseAndLastingShortage(t *testing.T) {
 	assert.Equal(t, []bool{true, true, true, true, true, false}, runSteps(6, 0.5, true))
 }
 
+func TestRelayOnABusyHostSpendsAShareOfItsCPUTimeOnHandshakes(t *testing.T) {
+	const stepCount, step, share = 1000, 10 * time.Millisecond, 0.3
+	sample := cpuSample{time: time.Now(), isShortOfCPU: true}
+	budget, admittedCount := cpuBudget{takeSample: func() cpuSample { return sample }}, 0
+	for range stepCount {
+		sample.time, sample.cpuTime = sample.time.Add(step), sample.cpuTime+time.Duration(share*float64(step))
+		for !budget.hasSpareCPU(0) && budget.takeSharedHandshake() {
+			admittedCount++
+		}
+	}
+	assert.InEpsilon(t, int(sample.cpuTime/sharedHandshakeLimit.Interval), admittedCount, 0.1)
+
+	sample.time, sample.cpuTime = sample.time.Add(time.Minute), sample.cpuTime+time.Minute*time.Duration(runtime.GOMAXPROCS(0))
+	assert.False(t, budget.hasSpareCPU(0) || budget.takeSharedHandshake(), "the relay itself uses its cores")
+}
+
 func TestConnectionsWithoutASessionAreBoundedPerHostAndInAll(t *testing.T) {
 	var pending pendingSet
 	var remove func()

@@ -35,8 +35,8 @@ func (e *BusyError) Error() string {
 
 func (e *BusyError) Unwrap() error { return ErrHandshakeRefused }
 
-// parseHandshakeRefusal returns the error for the reason phrase of a CONNECTION_REFUSED.
-func parseHandshakeRefusal(reason string) error {
+// ParseHandshakeRefusal returns the error for the reason phrase of a CONNECTION_REFUSED.
+func ParseHandshakeRefusal(reason string) error {
 	cause, delayText, _ := strings.Cut(reason, retryDelaySeparator)
 	delay, err := time.ParseDuration(delayText)
 	if err != nil {

@@ -110,7 +110,7 @@ func translateError(err error) error {
 		return &transport.Error{Code: transport.CodeUnauthorized, Reason: reason, IsSession: true, IsRemote: true}
 	}
 	if cause, isMatch := errors.AsType[*quic.TransportError](err); isMatch && cause.Remote && cause.ErrorCode == quic.ConnectionRefused {
-		return parseHandshakeRefusal(cause.ErrorMessage)
+		return ParseHandshakeRefusal(cause.ErrorMessage)
 	}
 	if cause, isMatch := errors.AsType[*webtransport.SessionError](err); isMatch {
 		return &transport.Error{Code: transport.ConvertErrorCode(cause.ErrorCode), Reason: cause.Message, IsSession: true, IsRemote: cause.Remote}
