@@ -39,7 +39,7 @@ The question for several hosts was whether the default batches cause a restart i
 - **The batches of edges are the load, and not the gateways.** In the first run all 27 gateways were replaced without a violation.
 - A batch of 137 edges costs about 40 core-seconds for their tables and as much for 10,000 moves at 600 relays, which must arrive within a lease. The steady mesh leaves about 10 cores.
   Each gateway then got 0.2 cores, and nearly all suspended links were those of the six gateways with the most edges. In the last run 77% of the restarts were in the largest region.
-- On twelve hosts the viewers with a restart were on the host with the most steal time, and the listed late starts on the one without idle time. The history was not kept.
+- On twelve hosts the viewers whose names restarted, and did not end in a storm, were on the host with the most steal time, and the listed late starts on the one without idle time. The history was not kept.
 
 ### 600 relays from 7e914c8 and back
 
@@ -58,7 +58,7 @@ The question for several hosts was whether the default batches cause a restart i
 | Scenario | Result |
 | --- | --- |
 | `rollout`, seeds 1, 2 (three hosts) and 4 | Passed |
-| `rollout`, seed 5 | Failed: other processes starved the preload, before the first batch. Nothing after time 0. |
+| `rollout`, seed 5 | Failed: other processes starved the preload, before the first batch. No violation after time 0. |
 | `rollout-release`, seeds 1 and 3 | 70 and 105 `name_reappearance`. The first also had 5,759 duplicated frames. Nothing else. |
 | `rollout-release` with 8,000 names, seed 7, twice | Invalid: the lab itself was up to 14 s late. Three viewers got a group twice without a mark, after a stall of 15 s behind 7e914c8. Not fixed. |
 
@@ -66,7 +66,7 @@ The question for several hosts was whether the default batches cause a restart i
 
 A late relay pauses its bulk work for up to 1 s per quantum once a lease is within 2 s of its expiry, so that the host has time for stamps and ends.
 A draining origin renews no lease. So 2.5 s into a batch, every name that had not moved yet caused that pause, which held back the claims that would have continued it.
-A host that was slightly too slow thus fell to about 330 names a second, and batches took 21 to 38 s.
+A quantum of an edge is about 330 names.
 
 The leases of an origin that has begun to drain now cause no pause. They still expire early at a late relay, and their queued ends cause one as before.
 In `TestLateRelaySlowsBulkWorkOnlyNearADeadline` such a relay applied 1,548 names in 2 s before the change. The moves after a crash can still meet the pause.
