@@ -85,3 +85,4 @@ In `TestLateRelaySlowsBulkWorkOnlyNearADeadline` such a relay applied 1,548 name
 | --- | --- |
 | GOAWAY for 10,000 clients | Over 3.66 s, at most 1,446 in 0.5 s, and 5,000 to each of two destinations |
 | An origin with the only copy of a track's last 12 s | It exited after 5 s, and the viewer got an error. It now stays while a subscriber makes progress, for up to 28 s, and the viewer gets every frame. |
+| A publisher that stays through a restart, behind a link with a round trip of 0.5 s | The drain's budget omitted the age of the evidence and the start of the process, so a start that took 0.2 s longer was a restart. With both, the drain ends after 1.4 s instead of 2.4 s, and the start may take 0.8 s longer. |

@@ -20,6 +20,8 @@ const (
 	minDrainDuration = config.DefaultDrainTimeout + minHandoverDuration
 	// minHandoverDuration is the time that routes get after the longest wait for clients. The table withdraws its claims at a tick.
 	minHandoverDuration = timing.HandoverTimeout + timing.Tick + deliveryReserve
+	// shortHandoverDuration is what routes get at least if the local leases must outlast a restart behind a long link.
+	shortHandoverDuration = timing.Tick + deliveryReserve
 	// deliveryReserve is the part of the handover that is kept for the last output to arrive.
 	deliveryReserve     = minDeliveryDelay + retransmissionDelay
 	retransmissionDelay = 100 * time.Millisecond
@@ -57,18 +59,23 @@ func (r *Relay) Drain() error {
 	r.media.setDraining()
 	// Subscribers need no handover, so a large number of them can use the remaining time.
 	moveDuration := min(maxMoveDuration, time.Duration(len(clients))*steering.AcceptDuration)
-	maxClientTimeout := time.Duration(math.MaxInt64)
+	maxClientTimeout, maxClientWait := time.Duration(math.MaxInt64), time.Duration(math.MaxInt64)
 	stopsRenewals := max(clientTimeout, moveDuration) <= config.DefaultDrainTimeout
 	if stopsRenewals {
-		maxClientTimeout = config.DefaultDrainTimeout // The leases that are no longer renewed would expire in a longer drain.
+		maxClientTimeout = config.DefaultDrainTimeout                                        // The leases that are no longer renewed would expire in a longer drain.
+		maxClientWait = max(clientTimeout/2, r.getTimeBeforeRestart()-shortHandoverDuration) // All have had GOAWAY by then.
 		defer time.AfterFunc(renewalDuration, r.stopLocalRenewals).Stop()
 	}
 	r.logger.Info("draining", "client_sessions", len(clients), "drain_timeout", clientTimeout)
 	herd := observeDepartures(clients)
 	r.sendGoaways(clients, clientTimeout, moveDuration)
-	clientTimeout = r.waitForDrainTimeout(clients, startTime, maxClientTimeout)
+	clientTimeout = r.waitForDrainTimeout(clients, startTime, maxClientTimeout, maxClientWait)
 	handoverDeadline := time.Now().Add(max(minHandoverDuration, minDrainDuration-time.Since(startTime)))
-	r.handOverRoutes(time.Until(handoverDeadline), clientTimeout == 0, stopsRenewals)
+	handoverTimeout := time.Until(handoverDeadline)
+	if stopsRenewals && clientTimeout > 0 {
+		handoverTimeout = min(handoverTimeout, max(shortHandoverDuration, r.getTimeBeforeRestart()-time.Since(startTime)))
+	}
+	r.handOverRoutes(handoverTimeout, clientTimeout == 0, stopsRenewals)
 	if clientTimeout > 0 {
 		waitForClients(clients, moveDuration-time.Since(startTime), nil)
 		if !stopsRenewals {
@@ -99,8 +106,8 @@ func (r *Relay) stopLocalRenewals() {
 }
 
 // waitForDrainTimeout returns when the sessions of clients have ended, or drain-timeout after
-// startTime. It follows reloads of that setting up to maxTimeout, and returns the value that has applied.
-func (r *Relay) waitForDrainTimeout(clients []*client, startTime time.Time, maxTimeout time.Duration) time.Duration {
+// startTime. It follows reloads of that setting up to maxTimeout, and returns the value that has applied. It waits for at most maxWait.
+func (r *Relay) waitForDrainTimeout(clients []*client, startTime time.Time, maxTimeout, maxWait time.Duration) time.Duration {
 	for {
 		r.mutex.Lock()
 		timeout := r.health.drainTimeout
@@ -109,7 +116,7 @@ func (r *Relay) waitForDrainTimeout(clients []*client, startTime time.Time, maxT
 			r.logger.Warn("drain-timeout cannot prolong a short drain in progress", "drain_timeout", timeout, "applied", maxTimeout)
 			timeout = maxTimeout
 		}
-		if isInterrupted := waitForClients(clients, timeout-time.Since(startTime), r.health.drainTimeoutChange); !isInterrupted {
+		if isInterrupted := waitForClients(clients, min(timeout, maxWait)-time.Since(startTime), r.health.drainTimeoutChange); !isInterrupted {
 			return timeout
 		}
 	}
@@ -133,9 +140,6 @@ func waitForClients(clients []*client, timeout time.Duration, interruption <-cha
 // handOverRoutes forwards frames until the peers have moved their subscriptions. If endsPublications
 // is set, it also closes the publishers' sessions, so that they reconnect while their broadcasts end.
 func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications, stopsRenewals bool) {
-	if stopsRenewals && !endsPublications {
-		timeout = min(timeout, r.getTimeBeforeRestart())
-	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	moveContext, cancelMove := context.WithTimeout(ctx, timeout-deliveryReserve)
@@ -166,10 +170,10 @@ func (r *Relay) handOverRoutes(timeout time.Duration, endsPublications, stopsRen
 	r.logger.Info("drained", "peer_subscriptions", r.media.getStatistics().peerSubscriptionCount)
 }
 
-// getTimeBeforeRestart returns how long the handover may take if the leases of the local publications must also last
-// for a restart. A new session and a new link each need restartRoundTripCount round trips to carry their takeover.
+// getTimeBeforeRestart returns how long a short drain may take if the leases of the local publications must also last for a restart.
+// Their evidence is a round trip old, and after the start of the process a new session and a new link each need four to carry their move.
 func (r *Relay) getTimeBeforeRestart() time.Duration {
-	const restartRoundTripCount = 4
+	const processStartDuration, restartRoundTripCount = 500 * time.Millisecond, 5
 	r.lockAndAdvance()
 	defer r.mutex.Unlock()
 	if r.node.Table.GetStatistics().LocalCount == 0 {
@@ -179,8 +183,7 @@ func (r *Relay) getTimeBeforeRestart() time.Duration {
 	for c := range r.publishingClients {
 		publisherRoundTrip = max(publisherRoundTrip, c.clientSession.GetPinger().GetMeasurement().LatestRoundTrip)
 	}
-	remainingLease := timing.Lease - r.health.drainTimeout
-	return max(timing.Tick+deliveryReserve, remainingLease-restartRoundTripCount*(r.getMaxPeerRoundTripLocked()+publisherRoundTrip))
+	return timing.Lease - processStartDuration - restartRoundTripCount*(r.getMaxPeerRoundTripLocked()+publisherRoundTrip)
 }
 
 // waitForSubscriptionsToMove returns when peers have no subscription left. If some may
