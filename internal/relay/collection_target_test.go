@@ -15,9 +15,9 @@ func TestStarvedRelayPostponesGarbageCollectionUnlessMemoryIsScarce(t *testing.T
 		expectedPercent            int
 	}{
 		{10 * time.Millisecond, false, false, garbageCollectionPercent},
-		{100 * time.Millisecond, false, true, starvedCollectionPercent},
-		{50 * time.Millisecond, false, false, starvedCollectionPercent},
-		{50 * time.Millisecond, true, true, garbageCollectionPercent},
+		{2 * starvedLateness, false, true, starvedCollectionPercent},
+		{starvedLateness, false, false, starvedCollectionPercent},
+		{starvedLateness, true, true, garbageCollectionPercent},
 		{0, false, false, garbageCollectionPercent},
 	} {
 		percent, hasChanged := target.updatePercent(step.peakLateness, false, step.isMemoryScarce)
