@@ -28,10 +28,11 @@ func SelectClientProtocol(isOffered func(protocol string) bool) string {
 
 // HasSetup reports whether a session of protocol begins with a SETUP message.
 func HasSetup(protocol string) bool {
-	return protocol == ProtocolLite05 || hasCodeRegistries(protocol)
+	return protocol == ProtocolLite05 || HasCodeRegistries(protocol)
 }
 
-func hasCodeRegistries(protocol string) bool {
+// HasCodeRegistries reports whether protocol uses the error codes of registered_code.go.
+func HasCodeRegistries(protocol string) bool {
 	return protocol == ProtocolLite06 || IsMoQT(protocol)
 }
 

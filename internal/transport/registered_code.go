@@ -48,7 +48,7 @@ var registeredStreamCodes = [firstApplicationCode]ErrorCode{
 func ConvertSessionCode(protocol string, code ErrorCode) ErrorCode {
 	registered, isRegistered := registeredSessionCodes[code]
 	switch {
-	case !hasCodeRegistries(protocol):
+	case !HasCodeRegistries(protocol):
 		return code
 	case code&nativeCodeBit != 0:
 		return code &^ nativeCodeBit
@@ -61,7 +61,7 @@ func ConvertSessionCode(protocol string, code ErrorCode) ErrorCode {
 // ConvertStreamCode returns the code with which a stream of a session of protocol is reset or stopped.
 func ConvertStreamCode(protocol string, code ErrorCode) ErrorCode {
 	switch {
-	case !hasCodeRegistries(protocol):
+	case !HasCodeRegistries(protocol):
 		return code
 	case code >= firstApplicationCode:
 		return code &^ nativeCodeBit

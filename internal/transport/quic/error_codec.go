@@ -38,6 +38,12 @@ func (*rawCodec) DecodeClose(code int64, reason string) error {
 	return &transport.Error{Code: transport.ConvertErrorCode(uint64(code)), Reason: reason, IsSession: true, IsRemote: true}
 }
 
+// RegistryCodec is the ErrorCodec of raw QUIC for a protocol with transport.HasCodeRegistries.
+type RegistryCodec struct{ rawCodec }
+
+// EncodeReset maps no code into the range of WebTransport, since a registered code can equal transport.CodeExternalNotFound.
+func (*RegistryCodec) EncodeReset(reset *transport.Error) int64 { return int64(reset.Code) }
+
 func (s *Stream) encodeReset(reset *transport.Error) int64 {
 	if s.hasWireCodes {
 		return int64(reset.Code)
