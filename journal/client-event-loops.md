@@ -42,6 +42,7 @@ The commit "Serve all QUIC clients from the event loops" deleted that, the quic-
 | Shared machine: builtin | 118 | 23.5 | 0.17 |
 | Shared machine, later: 7e914c8 | 789 | 84 | 0.50 |
 | Shared machine, later: quic-go with the event-driven session logic | 674 | 90 | 0.40 |
+| Benchmark machine beside other load, as the default (three trials) | 118 to 293 | 23.5 | 0.18 to 0.21 |
 
 A ping with its answer takes 21 µs. 56% of that is system calls: `sendmmsg` 35%, which on loopback includes waking the client, and `epoll_wait` 15%.
 A handshake takes 0.7 ms, a third of it in `crypto/tls`, with a flat profile.

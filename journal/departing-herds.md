@@ -16,7 +16,7 @@ With 50,000 connections (`go run ./bench edge reconnection --cores 8`), watchers
 | Wait after the handover | A run showed that such a relay still renews its publishers' names and learns new ones 10 s later. Chosen. |
 | End the wait after a second with fewer than 100 departures | 2,926 restarts: no client arrived at the destination from 7 to 10 s. |
 | 3 s after each 200 departures, and retransmitted dials keep their time to return | No such gap in eight runs. The 50,000 saw 11,380, 550 and 0 restarts, which fits the last clients of a herd, who have the longest backoff. |
-| Near the end, a sixteenth of the remaining clients is enough | See below. |
+| Near the end, a sixteenth of the remaining clients is enough | Chosen by reasoning. The 50,000 were not run again with it. |
 
 The gap came from the schedule of refusals. A slow client repeats its Initial packets, and each repetition took another time to return, which nobody used.
 It could also be admitted after its sender had given up, and then held a handshake's place for 10 s.
