@@ -116,3 +116,15 @@ One relay on one core, with no peers:
 | 5,000 names to a new watcher | 3.2 ms, of which the watcher's encoding is a fifth and the rest quic-go and the kernel | 8 |
 
 Nothing was changed for these. Reading a ping's answer at the next tick would save one timer per tick, but would also change when a publisher counts as slow.
+
+## Shed sessions on the event loops
+
+With the built-in server, 160 publishers that sent long names faster than their rate took a relay to 251 to 306 MiB, at a limit of 256 MiB. On quic-go it had been about 100 MiB.
+
+| Attempt | Peak |
+| --- | --- |
+| No larger window for a stream whose reader is slow | 213 and 249 MiB on a starved host. Dropped. |
+| With that, checking for an emergency each millisecond instead of every 10 | 265 to 297 MiB. The guess, that buffers doubled together, was wrong. |
+| **Discarding a shed session's unread input** | 180 to 222 MiB in six runs |
+
+A heap profile showed that the guard had closed the sessions in time. Their buffers stayed readable, and the relay went on publishing the names in them.

@@ -45,6 +45,17 @@ func TestLimitsAreSmallUntilTheyAreRaised(t *testing.T) {
 	assert.True(t, p.dialer.CanOpenStream(Bidirectional))
 }
 
+func TestDiscardedInputTakesNoMemory(t *testing.T) {
+	p := newClientPair(t, time.Millisecond).completeHandshake(t)
+	require.NoError(t, requireValue(p.dialer.OpenStream(Bidirectional)).Queue(make([]byte, 10_000)))
+	p.advanceTime(time.Second)
+	_, unreadBytes := p.listener.GetBacklog()
+	require.EqualValues(t, 10_000, unreadBytes)
+	p.listener.DiscardInput(transport.CodeLimitExceeded)
+	_, unreadBytes = p.listener.GetBacklog()
+	assert.Zero(t, unreadBytes)
+}
+
 func TestWholeStreamLimitIsAvailableAfterSomeStreamsHaveEnded(t *testing.T) {
 	p := newClientPair(t, time.Millisecond).completeHandshake(t)
 	requireValue(p.dialer.OpenStream(Unidirectional)).Finish()

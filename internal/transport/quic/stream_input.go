@@ -79,6 +79,13 @@ func (s *Stream) cancelInput(reset *transport.Error) {
 	s.updateInputState()
 }
 
+// DiscardInput cancels the input of every stream. Unread bytes would otherwise stay readable after the connection has ended.
+func (c *Connection) DiscardInput(code transport.ErrorCode) {
+	for _, stream := range c.streams.streams {
+		stream.CancelRead(code)
+	}
+}
+
 // abandonInput leaves the buffer to the garbage collector, since another goroutine may hold the result of Peek.
 func (s *Stream) abandonInput(reset *transport.Error) {
 	input := &s.input

@@ -158,9 +158,10 @@ func (c *ClientConn) RefuseRequest(status int, text string) {
 	c.updateConnection(func() { c.http3.Refuse(status, text) })
 }
 
-// Abort closes the connection of a client that the relay cannot afford. Unlike Close, it frees the memory of HTTP/3 at once.
+// Abort closes the connection of a client that the relay cannot afford. Unlike Close, it frees the unread input and the memory of HTTP/3 at once.
 func (c *ClientConn) Abort(reason string) {
 	c.updateConnection(func() {
+		c.connection.DiscardInput(transport.CodeLimitExceeded)
 		if c.http3 != nil {
 			c.http3.Abort(reason)
 		} else {
