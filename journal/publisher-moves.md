@@ -71,10 +71,10 @@ The three schedules had two causes, and 25,000 further schedules showed two more
 | --- | --- | --- |
 | 200397 | The standby's 2.75 s ran while the winner had no route, and its mark vanished with its earlier session. The winner returned after 4.1 s. | The mark is kept, and the timeout runs only while the winner has a route. |
 | 202731, 203531 | No standby was involved. The client closed its previous session, which had the higher ID, although its next relay had crashed. | The Go package, and its model, close it only once a later session answers after the overlap. |
-| 311155 | A restarted relay first showed the standby, marked the winner as one, and reported that after its first lease. | A relay marks nothing in its first lease. |
+| 311155 | A restarted relay first showed the standby, marked the winner as one, and reported that after its first lease. | A run's next publication inherits no mark. Marking nothing in the first lease failed the seeds 400665 and 409717, and nothing beside a local publication 600609. |
 | 207168 | The winner lost its route and fell back to an older session, whose ID was below the standby's. | Such a fallback marks the standbys that it passes. |
 
-Seed 307500 remains. A publisher moves twice within 1 ms, so its older session has the higher ID. That session closes while a crashed transit relay hides the other one, which is taken for a lost session.
+Seed 407670 remains, in which two origins mint the same ID for a moving standby, and so does 307500. There a publisher moves twice within 1 ms, so its older session has the higher ID. That session closes while a crashed transit relay hides the other one, which is taken for a lost session.
 
 Restoring the rank for any origin that knew no predecessor was a mistake. Behind 7e914c8 runs are lost, and the winner's new ID was a restart without a route change.
 

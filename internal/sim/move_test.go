@@ -63,10 +63,11 @@ func TestPublishersThatMoveCauseNoRestart(t *testing.T) {
 }
 
 // In 200397 a winner returns after its standby and late in its lease. In 207168 it falls back to an ID below
-// that of its standby. In 311155 a restarted relay takes a standby for the winner. In the others
+// that of its standby. In 311155 a restarted relay takes a standby for the winner,
+// and in 400665, 409717 and 600609 one must wait for the winner. In the others
 // its next relay fails before it leaves the previous one.
 func TestMovesThatOnceCausedARestart(t *testing.T) {
-	for _, seed := range []uint64{200397, 202731, 203531, 207168, 311155} {
+	for _, seed := range []uint64{200397, 202731, 203531, 207168, 311155, 400665, 409717, 600609} {
 		require.Empty(t, Run(generateMoves(seed), Options{}).Violations, "seed %d", seed)
 	}
 }

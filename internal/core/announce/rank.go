@@ -8,19 +8,18 @@ import (
 // A relay that has just started lacks the publications of its previous process, and gives a returning standby the highest ID.
 // The relays that know better report that to the origin of the announced publication, which continues it under a higher ID.
 
-// knowsRanks is false at a relay that has just started, where the announced publication may itself be a standby.
-func (a *Announcer) knowsRanks() bool { return a.clock.Now-a.clock.StartedAt >= timing.Lease }
+// hasJustStarted is true while the announced publication may itself be a standby.
+func (a *Announcer) hasJustStarted() bool { return a.clock.Now-a.clock.StartedAt < timing.Lease }
 
 // markMovedStandby reports whether p is newer than current only because its origin did not know that it continues a standby.
 // The mark outlasts the standby's earlier publication, which ends with its session. A restored ID never gets it,
 // so two origins whose neighbors disagree about the winner do not exceed each other in turn.
 func (a *Announcer) markMovedStandby(p, current *claims.Publication) bool {
-	if current.GetRun() == 0 || !a.knowsRanks() {
+	if current.GetRun() == 0 {
 		return false
 	}
 	for previous := range p.IterateSiblings() {
-		isStandby := previous.ID < current.ID || a.movedStandbys.Contains(previous.Index)
-		if isStandby && p.GetRun().IsUnranked() && !previous.IsEnded() && isSameRun(p, previous) {
+		if previous.ID < current.ID && p.GetRun().IsUnranked() && !previous.IsEnded() && isSameRun(p, previous) {
 			a.movedStandbys.Add(p.Index)
 		}
 	}
@@ -30,7 +29,7 @@ func (a *Announcer) markMovedStandby(p, current *claims.Publication) bool {
 // markPassedStandbys keeps the rank of a run that continues with the lower ID of next, because previous has lost its route.
 func (a *Announcer) markPassedStandbys(previous, next *claims.Publication) {
 	for p := range next.IterateSiblings() {
-		if p.ID > next.ID && p.ID < previous.ID && !isSameRun(p, next) && a.knowsRanks() {
+		if p.ID > next.ID && p.ID < previous.ID && !isSameRun(p, next) {
 			a.movedStandbys.Add(p.Index)
 			p.SetTakingOver(false) // Its timeout begins again.
 		}
@@ -42,7 +41,7 @@ func (a *Announcer) markPassedStandbys(previous, next *claims.Publication) {
 func (a *Announcer) requestRestoredRank(standby, current *claims.Publication) {
 	if !current.IsRouted() {
 		standby.RaiseGate(a.clock.Now)
-	} else {
+	} else if !a.hasJustStarted() {
 		current.ReportOutranked(standby.ID)
 	}
 }
