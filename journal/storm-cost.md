@@ -52,13 +52,36 @@ Nanoseconds per relay and pair of a start and an end, with the steady load of th
 | Beside overload, an origin that can ask no further peer is reviewed every 2 s, not every tick. A late relay sends no deferred end early. | Not measured alone. Reviews were 2,300 ns of that storm. |
 
 The three cases of the overload test with 60 relays per core, one run each, had 0, 7 and 0 stale names with the later pause and no adaptive window. With the earlier settings
-they had 0 and 119, and the third did not load.
+they had 0 and 119, and the third did not load. The final code, on a host with about 15% steal time, had 8 and 1 stale names, up to 0.3 s late, and the third case
+ended because a relay took over 7 s to exit.
+
+## Results
+
+600 relays on the idle host, before the last three rows of the table above. 7e914c8 has one run, and this build nine with the small variations that the tables name.
+
+| | Cold, s | Ends | Starts beside ends | RSS, MiB |
+| --- | --- | --- | --- | --- |
+| 7e914c8 | 5.7 | 2.0 | 7.3 | 37 |
+| `regional` | 3.6 to 4.9 | 1.7 to 2.1 | 3.9 to 4.4, and twice 5.9 to 6.0 | 39 to 41 without huge pages |
+| `tiered`; `flat`; one run each | 4.3; 4.1 | 1.6; 1.8 | 4.7; 4.4 | 38; 42 |
+| `regional` while 30 relays restart, one run | | | 9.1 | 42 |
+| `deep` with a quarter of standbys, one run with 566,000 late takeovers | 10.3 | 2.4 | 8.0 | 47 |
+
+`BenchmarkMesh` on 8 relays and a busy host, two runs, in ns per name and relay:
+
+| Names | Cold | Start | End | Heap, bytes per name |
+| --- | --- | --- | --- | --- |
+| 40,000 | 1,720; 1,810 | 1,060; 1,360 | 1,490; 1,360 | 206 |
+| 1,000,000 | 1,930; 1,820 | 1,750; 2,600 | 2,920; 3,270 | 182 |
+
+A storm's cost thus doubles at a million names. The profile shows cache misses in the origin's own live set and maps, which are not prefetched.
 
 ## Not kept
 
 | Option | Result |
 | --- | --- |
 | The heap on huge pages, with the receive buffers outside it | 5 to 7% less CPU time, and 2.7 MiB more RSS. No effect on latency showed in three runs. |
+| A collection target of 50% | 2.7 MiB less RSS on 24 relays, still above 7e914c8, for seven more collections |
 | The binary on huge pages, by `MADV_COLLAPSE` | 2% less CPU time, and all of it counts as RSS. |
 | Duplicating every urgent packet on long paths | Starts 4.1 and 4.0 against 3.9 to 4.4, and the cold table 15% slower |
 | Duplicating only the last packets of a flight | 10% less CPU time for a cold table, but starts 6.7 |
