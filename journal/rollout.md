@@ -22,7 +22,7 @@ A kill between the start of a batch's commands and the saving of their IDs can m
 ## Runs
 
 One each, with `scripts/lab-rollout` on two tiers. Each has a killed and resumed rollout, two storms and a dead edge. The lab samples the subscribers: 659 subscriptions on one host, and 9,405 on twelve.
-One host has 32 cores, which other work shared. The twelve have 8 cores each, of which other tenants took up to 60% at times.
+One host has 32 cores, which other work shared. The twelve and the sixteen have 8 cores each, of which other tenants took 60% or more at times.
 
 ### 600 relays from v1 to v2
 
@@ -35,10 +35,11 @@ The question for several hosts was whether the default batches cause a restart i
 | **One, `--max-batch 25 --max-moves 1500`** | Yes | 195 s | **0** | **0** | **0** | **0, 0** |
 | Twelve, default | Yes | 100 s | 0 | 10,300 | 34,508 | 0, 0 |
 | One, default | No | 98 s | 0 | 206,612 | 250,347 | 0, 0 |
+| **Sixteen, default** | No | 101 s | **0** | **0** | **0** | **0, 0** |
 
 - **The batches of edges are the load, and not the gateways.** In the first run all 27 gateways were replaced without a violation.
 - A batch of 137 edges costs about 40 core-seconds for their tables and as much for 10,000 moves at 600 relays, which must arrive within a lease. The steady mesh leaves about 10 cores.
-  Each gateway then got 0.2 cores, and nearly all suspended links were those of the six gateways with the most edges. In the last run 77% of the restarts were in the largest region.
+  Each gateway then got 0.2 cores, and nearly all suspended links were those of the six gateways with the most edges. In the second default run on one host, 77% of the restarts were in the largest region.
 - On twelve hosts the viewers whose names restarted, and did not end in a storm, were on the host with the most steal time, and the listed late starts on the one without idle time. The history was not kept.
 
 ### 600 relays from 7e914c8 and back
@@ -49,6 +50,7 @@ The question for several hosts was whether the default batches cause a restart i
 | --- | --- | --- |
 | One, with 10,000 names and the lab's own clients, 100 edges | It stopped at 590 relays. | 6.9 million false ends from the last batch of gateways on, at a load average of 860. With the full table, 7e914c8 alone had 305,120 in the preload. |
 | Twelve, default, before the fix | Up in 211 s, with 60 s for the dead edge, and back in 294 s | No false end or stale name. 2.2 million late starts, 23,520 `name_reappearance`, 19 `reappearance`, 2 `stopped_frames`, 110 lost frames in outages of over 15 s |
+| Sixteen, `--max-batch 50 --max-moves 2500`, after the fix | Up in 163 s, and back in 395 s | No verdict: the logs were copied before the checker had finished. |
 
 - The two stopped subscriptions began during an overload of gateways of 7e914c8, and one lasted for 114 s. They are not traced. Starved runs of 30 relays had stalls of 20 to 60 s.
 - A relay of 7e914c8 that starts beside a restarted origin often waits for its synchronization timeout, so most batches of a rollback take 13 s.
@@ -57,7 +59,7 @@ The question for several hosts was whether the default batches cause a restart i
 
 | Scenario | Result |
 | --- | --- |
-| `rollout`, seeds 1, 2 (three hosts) and 4 | Passed |
+| `rollout`, seeds 1, 2 (three hosts), 4 and 8 | Passed |
 | `rollout`, seed 5 | Failed: other processes starved the preload, before the first batch. No violation after time 0. |
 | `rollout-release`, seeds 1 and 3 | 70 and 105 `name_reappearance`. The first also had 5,759 duplicated frames. Nothing else. |
 | `rollout-release` with 8,000 names, seed 7, twice | Invalid: the lab itself was up to 14 s late. Three viewers got a group twice without a mark, after a stall of 15 s behind 7e914c8. Not fixed. |
@@ -70,6 +72,7 @@ A quantum of an edge is about 330 names.
 
 The leases of an origin that has begun to drain now cause no pause. They still expire early at a late relay, and their queued ends cause one as before.
 In `TestLateRelaySlowsBulkWorkOnlyNearADeadline` such a relay applied 1,548 names in 2 s before the change. The moves after a crash can still meet the pause.
+The runs before and after it also differ in other commits, the limit on moves, steal time or the number of hosts, so its own gain at 600 relays is not measured.
 
 ## Findings of the first runs
 
