@@ -76,6 +76,8 @@ The three schedules had two causes, and 25,000 further schedules showed two more
 
 Seed 407670 remains, in which two origins mint the same ID for a moving standby, and so does 307500. There a publisher moves twice within 1 ms, so its older session has the higher ID. That session closes while a crashed transit relay hides the other one, which is taken for a lost session.
 
+The final rules pass 13,000 further schedules of `moves` and 2,000 of `faulty-moves`.
+
 Restoring the rank for any origin that knew no predecessor was a mistake. Behind 7e914c8 runs are lost, and the winner's new ID was a restart without a route change.
 
 ## Real video
