@@ -31,3 +31,9 @@ A gateway takes about 35 µs per name and gets 0.14 cores, so 15,000 starts need
 
 `dense` now has its links after 47 s, and is then saturated with an empty table. A relay exchanges 250 heartbeats a second each way, at about 120 µs per pair,
 of which the scans of all sets are 7 µs. Its table did not load in 45 s. It needs fewer heartbeats on redundant links, and so another rule for their liveness.
+
+`deep` with a quarter of standbys loads in 10.6 s on an idle host, and has 731,059 false ends. In an earlier run they began exactly 8 s after the preload, and many had no gap.
+They are therefore most likely late takeovers, not expired leases. No single name was traced.
+
+120 relays on two cores of a busy host had 10,937 stale names with long names, and none in a rolling upgrade, in one run each. A storm with silent departures had 550 stale names and 55,387 false ends
+in one run, and none in two later ones. The build before this work passed both of its runs beside those two.
