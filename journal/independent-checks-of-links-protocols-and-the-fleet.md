@@ -15,10 +15,10 @@ The checks had five shared cores, of which the hypervisor withheld up to 70%. Se
 | 6 | The relay's log had valid tokens. | `/room&jwt=TOKEN` as the path, or a token in a close reason at the debug level | Fixed, and verified |
 | 7 | On raw QUIC, moq-lite-06 got the code 0x52e4a40fa90f for an absent track or group, instead of 0x33. | `TestAbsentTrackHasTheRegisteredCodeOnRawQUIC` | Fixed |
 | 8 | `/readyz` had no answer during the first 10 s if the source's server was silent. | A server that accepts and never answers | Fixed, and verified |
-| 9 | Behind `moq-relay`, a producer ran for 16 to 18 s after its last viewer had left. | `TestProducerStopsAfterItsLastViewerBehindAnExternalRelay`: it fails in each run on several cores, and passed 3 of 3 on the base. | Open, and an expected failure |
+| 9 | Behind `moq-relay`, a producer ran for 16 to 18 s after its last viewer had left. | `TestProducerStopsAfterItsLastViewerBehindAnExternalRelay`: it fails in each run on several cores, and passed 3 of 3 on the base. | Fixed afterwards. Its original test passed 3 of 3. |
 
 Finding 9 began with `e5261bdb`, and does not show with `GOMAXPROCS=1`. A viewer left 3 s after it had subscribed, and the origin's feed got a `Cancel` with a `Linger` of 1 s, probably the rest of `announcementLinger`.
-`closeFeed` resets the subscription for any `Linger`, so the publisher, a `moqclient` on moq-lite-04, waits for a further `Retention`. A FIN after the origin's own wait might fix it. That was not tried, because a FIN also confirms delivery.
+`closeFeed` resets the subscription for any `Linger`, so the publisher, a `moqclient` on moq-lite-04, waits for a further `Retention`. A FIN after the origin's own wait might fix it. A FIN also confirms delivery, so the fix sends it only after a `Linger` of at most `AnnouncementLinger`. An interruption begins with a whole `Retention`.
 
 ## Checks without a finding
 

@@ -21,7 +21,6 @@ import (
 	"github.com/relaymesh/relaymesh/client"
 	"github.com/relaymesh/relaymesh/internal/clientcli"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
-	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
 func (m *mesh) dialClient(relayName string) *client.Client {
@@ -138,7 +137,6 @@ func TestErrorOfAProducerFailsItsSubscription(t *testing.T) {
 	})
 }
 
-// It fails if the origin has several cores. See journal/independent-checks-of-links-protocols-and-the-fleet.md.
 func TestProducerStopsAfterItsLastViewerBehindAnExternalRelay(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, lan, "a-B-c")
@@ -157,11 +155,7 @@ func TestProducerStopsAfterItsLastViewerBehindAnExternalRelay(t *testing.T) {
 
 	subscription.Close()
 	time.Sleep(endLimit)
-	var violation error
-	if (<-productions).Err() == nil {
-		violation = errors.New("the producer runs 5 s after its last viewer has left")
-	}
-	testsupport.ExpectIntermittentFailure(t, violation)
+	require.Error(t, (<-productions).Err(), "the producer runs 5 s after its last viewer has left")
 }
 
 // followPreviousViewer subscribes pause after the only other viewer has left, and returns an error unless the frames are consecutive.

@@ -225,6 +225,12 @@ func (f *feed) abandonLog() {
 	}
 }
 
+// isDeparture reports whether no viewer will resume after cancel. An origin has itself waited for a viewer
+// that was about to subscribe, so its publisher need not wait again, as it does after an interruption.
+func (f *feed) isDeparture(cancel media.Cancel) bool {
+	return cancel.Linger == 0 || cancel.IsDisplaced || f.isFromPublisher() && cancel.Linger <= media.AnnouncementLinger
+}
+
 // closeFeed ends the subscriptions. The node repeats the queries that are still unanswered.
 func (f *feed) closeFeed() {
 	if f.isClosed {
@@ -236,7 +242,7 @@ func (f *feed) closeFeed() {
 	if cancel := f.request.lastCancel; f.active != nil && f.active.tunnel != nil && cancel != nil && f.isLive() {
 		f.active.cancelTunnel(*cancel)
 	} else {
-		f.active.closeUpstream(f.log.info.HasEnded || cancel != nil && (cancel.Linger == 0 || cancel.IsDisplaced))
+		f.active.closeUpstream(f.log.info.HasEnded || cancel != nil && f.isDeparture(*cancel))
 	}
 	for f.closeAttempts(); len(f.fetches) > 0; {
 		f.fetches[0].failGroup(transport.CodeCancelled)
