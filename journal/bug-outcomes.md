@@ -6,14 +6,14 @@ A condition is one of docs/guarantees.md. Two model reviewers that wrote none of
 | Bug | Outcome | Test, two histories, or attempt |
 | --- | --- | --- |
 | #58 | Unsupported release | `TestOverloadOfAMixedMeshOnlyDelaysStarts` |
-| #59 | Unsupported release | One upgrade of 600 relays from 7e914c8 and back had no false end. |
-| #60 | Open | `TestStarvedRelayEndsManyNamesInTime`. The ends need 13 to 20 ms of CPU time and 200 wake-ups of quic-go, and the relay has 18 ms. The check rejected that as a physical bound. |
-| #61 | Open | `TestStarvedRelayKeepsTheNamesOfManyPublishers`. Tried: a ping period from the measured cost. 250 pings take 12 of the relay's 15 ms a second. |
-| #62 | Open | With the name log and larger rounds, 748 of 1,000 relays had no table after 60 s. |
+| #59 | Unsupported release | Two rollouts of 600 relays from 7e914c8 and back had no false end. |
+| #60 | Open | `TestStarvedRelayEndsManyNamesInTime` passes 10 of 19 runs on the event loops. A third of the time is the table's expiry before the first end. |
+| #61 | Fixed | `TestStarvedRelayKeepsTheNamesOfManyPublishers`, by the event loops for clients |
+| #62 | Open | 1,000 relays now load in 30 s on 32 cores, with false ends and late starts. |
 | #63 | Unsupported release | `TestReleaseAnnouncesTheWholeHopListDuringAShortCut` |
 | #64 | Open | `TestLateStartsPassTheReroutesOfARollingRestart`: the name log took it from 21.6 to 6.6 s. |
 | #68 | Unsupported release | `TestNameThatEndsDuringAnOutageDoesNotReturnFromThePreviousRelease` |
-| #69 | Impossible | Both publishers stay, and a takeover may have no gap; or both leave just before it. Condition 3. After a partition of over 15 s it is open, and new. |
+| #69 | Impossible | Both publishers stay, and a takeover may have no gap; or both leave just before it. Condition 3. The case after a long partition is fixed. |
 | #70 | Fixed | `TestPartialTakeoverKeepsItsLeaseAndPassesNoGateUntilItIsConfirmed` |
 | #71 | Fixed; rest impossible | `TestNamesThatEndDuringAnOutageDoNotReturnWhileTheirEndsArriveSlowly`. A name that ends after its confirmation looks like one that stays. Condition 8. |
 | #72 | Impossible | A client lists names and then ends them; or it lists names that it has ended. Condition 9. |
@@ -117,8 +117,8 @@ A condition is one of docs/guarantees.md. Two model reviewers that wrote none of
 | #185 | Fixed | `TestRouteAvoidsABackupLinkBehindFourOthers` |
 | #186 | Fixed | `TestRouteStaysOnABackupLinkWhileThePreferredLinkFlaps` |
 | #187 | Unsupported release | Only 0556bc2 used quic-go for peers; 7e914c8 reserves credit for heartbeats. Not checked independently. |
-| #188 | Not attempted | An earlier attempt is in bug-websocket-credit-lost.md. |
-| #189 | Open | New reset tokens fix it on the built-in stack after a reload. Before one, the two processes share no secret. |
+| #188 | Fixed for QMux 00 and 01; open for 02 | bug-websocket-credit-lost.md argues that 02 is a foreign defect. That argument has had no independent check. |
+| #189 | Open | New reset tokens fix it after a reload. Before one, the two processes share no secret. |
 | #190 | Fixed for Go viewers | `TestProducerStopsAfterItsLastViewerBehindAnExternalRelay`. After a foreign viewer, `moq-relay` keeps its subscription. |
 | #191 | Unsupported release | `TestRecordedSchedulesPass` |
 | #195 | Fixed | `TestRouteListOfTheMaximumLimitDoesNotTimeOut` |
@@ -135,18 +135,18 @@ A condition is one of docs/guarantees.md. Two model reviewers that wrote none of
 | N8 | Fixed | `TestOversizedFrameIsReportedToBothEnds`, `TestOversizedFrameIsReportedToItsWriterAndItsViewer` |
 | N9 | Fixed | `TestRelayAdmitsOnlyThePublishersThatItCanProbeAtEachTick`, `TestPublishersThatNoLongerAnswerDoNotKeepTheRelayFull` |
 | N10 | Open | Leases no longer expire. A takeover still comes over 8 s late if the table does. Tried: event-driven waits, batches, no pauses, fewer wake-ups. |
-| N11 | Fixed | `TestBrowserSessionEndsWithoutACapsule` |
+| N11 | Fixed | `TestBrowserSessionEndsWithoutACapsule`. In a drain 0 of 60 tabs crashed, against 3 of 60 at moq-relay. |
 | N12 | Fixed | `TestChainExpiryIsThatOfTheBestPath` |
 | N13 | Fixed | `TestTokenForAnotherPurposeIsRefused`, `TestUnusableKeyIsSkippedInASetAndRefusedAlone` |
 | N14 | Fixed | `TestMemoryIsBoundedByTheDataThatHasArrived`. Three deliberate deviations are in docs/transport.md. |
-| N15 | Loading fixed; rest as N10 | `TestTakeoversThatWaitForATableAreNotVisitedAtEachTick`. With the name log, 1.26 million false ends remain. |
-| N16 | Open | The steady load alone can fill the cores. With the built-in client stack 7 of 9 overload runs passed, and the others had 2 and 9 stale names. |
-| N17 | Open | `TestMemoryEmergencyStopsOnlyInputThatIsNotRead` passes, but the original case failed two of three runs on two busy cores. It passed on the built-in client stack. |
+| N15 | Loading fixed; rest as N10 | `TestTakeoversThatWaitForATableAreNotVisitedAtEachTick`. The table takes over 10 s, so about 700,000 takeovers are late. Six reappearances in one run are not traced. |
+| N16 | Open | The steady load is halved, but can still fill the cores. On a busy host `long-names` failed its one run, and `silent-storm` one of three. |
+| N17 | Fixed | `TestMemoryEmergencyStopsOnlyInputThatIsNotRead`. The original case passed 3 of 3 but no longer exhausts the memory; one run of a larger variant that does had a gap of 0.2 s. |
 | D1 | Fixed | `TestDialPassesADeadFiveTupleAndReleasesItsPort` |
-| D2 | Not attempted | It needs the discovery of peers. |
+| D2 | Fixed | `TestNameGivesLinksToTheAddressesThatWork` |
 | D3 | Fixed | `TestClientPassesAStoppedBackendOfItsOnlyAddress` |
 | D4 | Fixed | `TestUnusableKeyIsSkippedInASetAndRefusedAlone` |
-| D5 | Not attempted | It needs the discovery of peers. |
+| D5 | Fixed | `TestOnlyAPeerThatFailsIsListedAsDown` |
 | D6 | Fixed | `TestOnlyARelayInItsOwnListOfAbsentPeersIsReadyAlone` |
 | D7 | Fixed | `TestDialOutlastsAResolutionThatTakesLongerThanAHandshakeMay`, `TestDialDoesNotWaitForAFamilyWhoseQueriesAreDropped` |
 | D8 | Fixed | `TestClientWithoutACommonVersionIsCountedOnEachTransport`, `TestWebTransportSettingsRequestNoSessionFlowControl` |

@@ -70,3 +70,9 @@ One host's share (40 relays of `regional`, 2,700 publishers and 130,000 subscrib
 
 The four changes were measured only together. Three are in the lab, so this is no gain of the relay. Stopped frames showed only in runs with false ends on a starved machine, and were not traced.
 A host of the full mesh has about three times this relay load, since its paths are longer and its tables have 40,000 names.
+
+## The run after those changes
+
+One run of `tiered`, seed 3101, on 16 hosts at `d88744cb` did not finish its preload in 180 s. Origins on two hosts refused connections for lack of CPU time during most of it,
+and the gateways' host was saturated. Other tenants took 0 to 20% of a host on average. The cause is not traced, so the changes above are not shown to help at full size.
+The target is missed in all four runs, and no smaller cluster was tried.

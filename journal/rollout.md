@@ -50,7 +50,7 @@ The question for several hosts was whether the default batches cause a restart i
 | --- | --- | --- |
 | One, with 10,000 names and the lab's own clients, 100 edges | It stopped at 590 relays. | 6.9 million false ends from the last batch of gateways on, at a load average of 860. With the full table, 7e914c8 alone had 305,120 in the preload. |
 | Twelve, default, before the fix | Up in 211 s, with 60 s for the dead edge, and back in 294 s | No false end or stale name. 2.2 million late starts, 23,520 `name_reappearance`, 19 `reappearance`, 2 `stopped_frames`, 110 lost frames in outages of over 15 s |
-| Sixteen, `--max-batch 50 --max-moves 2500`, after the fix | Up in 163 s, and back in 395 s | No verdict: the logs were copied before the checker had finished. |
+| Sixteen, `--max-batch 50 --max-moves 2500`, after the fix | Up in 163 s, and back in 395 s | Failed: 198,339 late starts, 17,948 `name_reappearance` and 6 `reappearance`, all but the second kind during the storms. No false end, stale name or stopped subscription. The check took 6 minutes and 16 GiB. |
 
 - The two stopped subscriptions began during an overload of gateways of 7e914c8, and one lasted for 114 s. They are not traced. Starved runs of 30 relays had stalls of 20 to 60 s.
 - A relay of 7e914c8 that starts beside a restarted origin often waits for its synchronization timeout, so most batches of a rollback take 13 s.
