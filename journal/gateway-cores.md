@@ -32,7 +32,18 @@ Rates are those of eight cores. "Shared" is a host with other load, on which one
 The workers start only after a turn that suggests 256 datagrams for the iteration, so a quiet relay has no further wake-up. The loop sends a turn
 itself if its worker has not come to it, and never waits for a goroutine that has not started.
 
-## Why eight cores give less than three times one
+## Result
+
+| Three trials, Gbit/s | Capacity | µs per frame there |
+| --- | --- | --- |
+| One core | 4.0 (3.55-4.35) | 18.4 to 22.7 |
+| Eight cores | 4.85 (4.85-4.95), using 1.8 | 29.0 to 30.8 |
+| `moq-relay`, one core | 1.45 (1.05-1.75) | 46 to 61 |
+
+One core rose from 2.35, in an earlier single trial on another VM; longer stream turns and joined acknowledgements are the only change on its path. So the workers now add only a fifth,
+and both targets are missed: 2.8 times `moq-relay` instead of 3, and 15% scaling instead of 80%. At 0.6 Gbit/s the ratio is 2.0, since each frame wakes 20 children and is woken by their acknowledgements.
+
+## Why eight cores add so little
 
 In overload the gateway uses 1.9 of its 8 cores. The loop runs for 59% of the time, 13 µs per frame: media 7, acknowledgements 2, the origin's packets 1.5, the rest 2.5.
 For the other 41% it waits for the workers, although their work would take 8% on eight cores; the likely cause is that Go wakes idle threads one after another.

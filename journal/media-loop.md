@@ -119,7 +119,37 @@ for a record per frame in up to two loops, where the release forwards bytes. Its
 | Each frame counts against the input of a round | Two megabytes of tiny frames had been one round of about 150,000 records, during which neither output nor announcements ran. Kept for that reason. |
 | Reads of 16 KiB, so that a round's input is no more than a turn of output | 3.8 to 4.5 s against 3.2 to 4.4 s, on a loaded host. Not kept. |
 
+On a quiet VM with 32 cores the lines now take 1.59 s (1.30-1.62) against 2.46 (1.99-2.51) for the release, in three alternating runs.
+
 The first guess was that the relay limits this case. The viewer did. One cache entry for a run of tiny frames would still remove both the relay's cost and the early eviction; it is not built.
+
+## The table and its misses
+
+[The figures](../docs/performance.md#the-edge) are from a quiet VM. These profiles are from a shared one, below the capacity and before the last two changes.
+
+| Miss | Profile, % | Reading |
+| --- | --- | --- |
+| Small viewers: 2.85 times `moq-relay`, not 3 | System calls 33, media 24, handling acknowledgements 17, building packets 14, the collector 4 | No function has over 3.5%. A frame touches about 30 structures per viewer, each a cache miss. The gap is within the search's 10%. |
+| Video: 2.1 times, not 2.5 | System calls 47, building and encrypting 22, media 14, acknowledgements 11 | The kernel segments, queues and frees nine packets per frame. Datagrams have 1,200 bytes; 1,452 would save one of the nine. |
+| Subscriptions: 1.75 times `7e914c8`, not 3 | Allocation 16, page faults 13, the collector 9 (these overlap), map growth 5, system calls 5 | Each of three relays allocates a track, a log, a query, a subscription and streams from a heap that is still growing. No site has over 11% of the bytes. |
+| Small viewers on 8 cores: 70% | Not profiled | The search ends at 5.9 busy cores, with the generator at 66 to 73% and over 15,000 viewers sharing sockets. The limit may be the generator's. A frame costs 27 µs against 23. |
+| Idle publishers: 0.40 of `7e914c8`, not a third | Not profiled here | |
+
+| Attempt | Result |
+| --- | --- |
+| A viewer's first cursor, progress and ranges in one allocation | Kept, but no gain was measurable: 59.9 µs against 56.6 on a saturated host, and 3,919 viewers against 3,980 in an earlier trial. |
+| Huge pages for the heap | Small frames 28.1 µs against 32.4, with 54 KiB per viewer against 39; subscriptions 3,910 against 5,338. Three trials each on a loaded host. Not kept: the memory guard does not count the rounding. |
+
+## Values that closed a peer link
+
+A MoQT subgroup ID of 2^62 passed the core and was refused by the next relay's parser, which closed the link at each resumption. Subgroups now have 64 bits.
+Codes, timescales and a viewer's bounds are limited before they are sent, as durations were.
+
+## Open
+
+- With several loops, the reply that declines a reserved subscription appears to leave its linger at the origin. A plain feed then ends with a reset, so behind `moq-relay` a producer
+  runs for 16 to 18 s after its last viewer instead of 1 s. An untested fix: `closeFeed` treats a publisher's feed that has reached `idleDeadline` as a departure.
+- Behind 7e914c8 a viewer once got a group twice without a mark. A position in two logs of one publisher is now marked. That rests on a guess of the cause; the run was not reproduced.
 
 ## Two intermittent tests
 
