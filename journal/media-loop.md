@@ -147,8 +147,6 @@ Codes, timescales and a viewer's bounds are limited before they are sent, as dur
 
 ## Open
 
-- With several loops, the reply that declines a reserved subscription appears to leave its linger at the origin. A plain feed then ends with a reset, so behind `moq-relay` a producer
-  runs for 16 to 18 s after its last viewer instead of 1 s. An untested fix: `closeFeed` treats a publisher's feed that has reached `idleDeadline` as a departure.
 - Behind 7e914c8 a viewer once got a group twice without a mark. A position in two logs of one publisher is now marked. That rests on a guess of the cause; the run was not reproduced.
 
 ## Two intermittent tests
