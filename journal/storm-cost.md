@@ -76,6 +76,55 @@ ended because a relay took over 7 s to exit.
 
 A storm's cost thus doubles at a million names. The profile shows cache misses in the origin's own live set and maps, which are not prefetched.
 
+## Three runs against 7e914c8
+
+600 relays with default settings on an otherwise idle 32-core virtual machine (AMD EPYC). Each run is `relaymesh lab run --binary FILE` of `fd51b78a`, with the arguments
+that `go run ./bench announcements --short` passes. For each seed, `7e914c8` ran a group of one to three cases, and then `fd51b78a` ran the same group.
+`production-uneven` on `flat` was not run, and no run was profiled. The stale names of `fd51b78a` are not traced. Latencies are p99 over the floor.
+
+| Case | Build | Seed | Ends | Starts beside ends | Ends beside starts | Cold table, s | Relays' steady cores | Median RSS, MiB | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `production` on `regional` | `7e914c8` | 31901 | 2.01 | 7.19 | 2.94 | 5.97 | 12.42 | 37.53 | None |
+| `production` on `regional` | `7e914c8` | 31902 | 1.94 | 6.22 | 2.89 | 5.11 | 10.49 | 37.58 | None |
+| `production` on `regional` | `7e914c8` | 31903 | 2.05 | 7.08 | 3.17 | 5.18 | 10.10 | 37.46 | None |
+| `production` on `regional` | `fd51b78a` | 31901 | 1.88 | 5.14 | 4.00 | 3.55 | 6.31 | 40.74 | None |
+| `production` on `regional` | `fd51b78a` | 31902 | 1.76 | 4.27 | 3.14 | 3.55 | 6.26 | 41.14 | None |
+| `production` on `regional` | `fd51b78a` | 31903 | 1.86 | 4.51 | 3.23 | 3.52 | 5.66 | 42.14 | None |
+| `production` on `tiered` | `7e914c8` | 31901 | 1.77 | 7.37 | 2.14 | 5.73 | 7.63 | 35.77 | None |
+| `production` on `tiered` | `7e914c8` | 31902 | 1.68 | 5.67 | 2.47 | 4.50 | 7.00 | 35.80 | None |
+| `production` on `tiered` | `7e914c8` | 31903 | 1.62 | 6.16 | 2.64 | 4.90 | 6.70 | 35.83 | None |
+| `production` on `tiered` | `fd51b78a` | 31901 | 1.57 | 4.06 | 2.71 | 3.64 | 5.61 | 37.37 | None |
+| `production` on `tiered` | `fd51b78a` | 31902 | 1.60 | 4.53 | 3.12 | 3.45 | 5.42 | 38.11 | None |
+| `production` on `tiered` | `fd51b78a` | 31903 | 1.69 | 3.89 | 3.50 | 2.98 | 4.66 | 38.17 | None |
+| `production` on `flat` | `7e914c8` | 31901 | 2.53 | 6.57 | 3.44 | 5.64 | 9.50 | 38.36 | None |
+| `production` on `flat` | `7e914c8` | 31902 | 2.15 | 6.10 | 3.19 | 5.43 | 9.50 | 38.50 | None |
+| `production` on `flat` | `7e914c8` | 31903 | 2.59 | 6.81 | 3.57 | 5.23 | 8.70 | 38.45 | None |
+| `production` on `flat` | `fd51b78a` | 31901 | 1.86 | 5.08 | 4.10 | 3.36 | 6.36 | 42.13 | None |
+| `production` on `flat` | `fd51b78a` | 31902 | 1.89 | 4.57 | 3.62 | 5.14 | 5.66 | 43.66 | None |
+| `production` on `flat` | `fd51b78a` | 31903 | 1.93 | 4.80 | 3.95 | 3.54 | 5.08 | 42.46 | None |
+| `production` on `regional`, 30 relays restart | `7e914c8` | 31901 | 1.94 | 21.56 | 3.22 | 4.57 | 11.36 | 39.80 | 234,459 `missing` |
+| `production` on `regional`, 30 relays restart | `7e914c8` | 31902 | 1.78 | 16.64 | 3.48 | 4.61 | 10.26 | 39.05 | 31,627 `missing` |
+| `production` on `regional`, 30 relays restart | `7e914c8` | 31903 | 1.78 | 19.42 | 3.50 | 5.00 | 9.33 | 38.83 | 86,469 `missing` |
+| `production` on `regional`, 30 relays restart | `fd51b78a` | 31901 | 1.86 | 9.42 | 3.07 | 3.57 | 5.89 | 42.34 | None |
+| `production` on `regional`, 30 relays restart | `fd51b78a` | 31902 | 1.63 | 7.62 | 3.58 | 3.16 | 5.63 | 42.34 | None |
+| `production` on `regional`, 30 relays restart | `fd51b78a` | 31903 | 1.70 | 6.91 | 3.19 | 3.15 | 5.37 | 41.18 | None |
+| `production-uneven` on `tiered` | `7e914c8` | 31901 | 2.25 | 15.60 | 6.18 | 7.08 | 7.92 | 37.42 | 61 `false_end`, 61 `excess_restart`, 6,092 `missing`, 47 `stale` |
+| `production-uneven` on `tiered` | `7e914c8` | 31902 | 2.56 | 16.13 | 4.58 | 5.55 | 7.52 | 37.00 | 425 `missing`, 2 `stale` |
+| `production-uneven` on `tiered` | `7e914c8` | 31903 | 2.90 | 17.31 | 6.48 | 5.41 | 8.17 | 36.86 | 30 `stale` |
+| `production-uneven` on `tiered` | `fd51b78a` | 31901 | 3.00 | 9.79 | 3.83 | 3.97 | 6.65 | 38.09 | 2 `stale` |
+| `production-uneven` on `tiered` | `fd51b78a` | 31902 | 2.40 | 11.40 | 4.35 | 4.24 | 6.25 | 38.14 | 4 `stale` |
+| `production-uneven` on `tiered` | `fd51b78a` | 31903 | 2.57 | 12.84 | 4.42 | 3.73 | 5.71 | 39.02 | 1 `stale` |
+| `production-uneven` on `regional` | `7e914c8` | 31901 | 2.59 | 13.25 | 4.22 | 7.87 | 11.16 | 39.96 | 4,585 `false_end`, 4,585 `excess_restart` |
+| `production-uneven` on `regional` | `7e914c8` | 31902 | 2.16 | 12.98 | 4.27 | 6.95 | 12.27 | 39.73 | None |
+| `production-uneven` on `regional` | `7e914c8` | 31903 | 2.57 | 18.22 | 5.02 | 9.98 | 12.06 | 41.15 | 128,755 `false_end`, 128,752 `excess_restart`, 46,137 `missing` |
+| `production-uneven` on `regional` | `fd51b78a` | 31901 | 2.31 | 9.79 | 2.71 | 4.27 | 6.57 | 41.25 | None |
+| `production-uneven` on `regional` | `fd51b78a` | 31902 | 2.35 | 10.08 | 3.17 | 4.49 | 7.22 | 41.96 | None |
+| `production-uneven` on `regional` | `fd51b78a` | 31903 | 2.19 | 11.08 | 2.81 | 3.92 | 6.95 | 41.14 | None |
+
+Two runs of `production` on `regional` with seed 31900 warmed the machine and are not counted. Both passed. In the order of the columns,
+`7e914c8` had 2.67, 9.77, 4.32, 8.40, 11.85 and 37.73, and then `fd51b78a` had 2.13, 5.20, 3.70, 3.99, 6.10 and 41.00.
+During the first three counted runs of `7e914c8` (`production`, seed 31901), the virtual CPUs waited 47 s in all for the host, against at most 10 s in any other group.
+
 ## Not kept
 
 | Option | Result |
