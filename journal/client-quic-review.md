@@ -110,3 +110,9 @@ All are by reading, and none blocks the default.
 
 Safari, real networks and network cards, IPv6, fairness to other traffic, the media driver, and the handlers of datagrams and of protocols with SETUP, which did not exist yet.
 The relay's whole test suite was not run on this stack by either review.
+
+## Fuzzing of the default server
+
+The eleven targets ran for 19 core-hours on `f14a7713`, 16 of them after the last stop. No input failed.
+Six slices stopped while other work starved the machine. Four left an input that passed 20 replays. Two stopped within their existing corpus, which later slices of both targets replayed without a failure.
+The server had become the default before those hours were complete. Three later changes, of 19 lines in all, were not fuzzed.
