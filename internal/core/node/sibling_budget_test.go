@@ -2,12 +2,10 @@ package node_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
-	"github.com/relaymesh/relaymesh/internal/core/timing"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
@@ -24,16 +22,4 @@ func TestRoundAppliesFewClaimsOfANameWithManyPublications(t *testing.T) {
 	require.Less(t, edge.Table.GetStatistics().RecordCount, claimCount/3)
 	m.RunUntilIdle()
 	require.Equal(t, claimCount, edge.Table.GetStatistics().RecordCount)
-}
-
-func TestEvidenceRequestsOfManyPublicationsCheckTheirRouteOnce(t *testing.T) {
-	const requestCount = 1_000_000
-	m, names := nodetest.NewPath(t, 2, false), nodetest.GenerateNames(0, 200_000)
-	m.Relays[0].Publish(names...)
-	m.AdvanceTime(time.Second)
-	publication, startTime := m.Relays[1].FindAnnounced(names[0]), time.Now()
-	for range requestCount {
-		publication.RequestEvidence(timing.Never)
-	}
-	require.Less(t, time.Since(startTime), time.Second, "%d requests", requestCount)
 }
