@@ -76,3 +76,7 @@ A host of the full mesh has about three times this relay load, since its paths a
 One run of `tiered`, seed 3101, on 16 hosts at `d88744cb` did not finish its preload in 180 s. Origins on two hosts refused connections for lack of CPU time during most of it,
 and the gateways' host was saturated. Other tenants took 0 to 20% of a host on average. The cause is not traced, so the changes above are not shown to help at full size.
 The target is missed in all four runs, and no smaller cluster was tried.
+
+## The question for the next runs
+
+Which processes take a saturated host's CPU time in the preload, and which rule refuses the handshakes? A model of one host lacks the gateways' and origins' real load and the traffic between hosts.

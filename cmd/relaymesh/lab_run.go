@@ -50,6 +50,7 @@ type labRunCommand struct {
 
 	Hosts       []string `group:"Several machines" placeholder:"HOST[:PORT]" help:"All hosts of the run, in the same order on each. A host uses ports from PORT (default 10000) to 16383."`
 	HostIndex   int      `group:"Several machines" placeholder:"INDEX" help:"Index of this host in --hosts, from 0."`
+	HostFaults  bool     `group:"Several machines" help:"Expect that hosts other than the first are lost, or that hosts are partitioned, and check the run with the measured times of those faults."`
 	CADirectory string   `group:"Several machines" name:"ca-directory" placeholder:"DIRECTORY" help:"Directory with the ca.crt and ca.key of 'relaymesh cert ca', the same on every host."`
 }
 
@@ -148,6 +149,7 @@ func (c *labRunCommand) buildOptions() (runner.Options, error) {
 		DedicatedSubscriberShare: c.DedicatedSubscribers,
 		RelayEnvironment:         c.RelayEnv,
 		HostIndex:                c.HostIndex,
+		ExpectsHostFaults:        c.HostFaults,
 		AuthorityDirectory:       c.CADirectory,
 	}
 	if c.OldBinary != "" {

@@ -259,6 +259,23 @@ func TestLostHostCountsAsKilledAfterItsLastLine(t *testing.T) {
 	}
 }
 
+func TestMeasuredCutDatesTheExitOfALostHost(t *testing.T) {
+	for _, test := range []struct {
+		cutTime          time.Duration
+		endOfB, expected string
+	}{
+		{10200 * time.Millisecond, "-15.2", ""},
+		{10200 * time.Millisecond, "-15.3", "stale B 15.2"},
+		{13 * time.Second, "-18", ""},
+		{13 * time.Second, "-9.9", "false_end B 9.9"},
+	} {
+		workload, recorded := buildRun(t, "AB", "1 publish A", "A +1; B +1 "+test.endOfB)
+		recorded.LostHosts = []history.LostHost{{Relays: []int{0}, LastTime: 10 * time.Second}}
+		recorded.Events = []trace.Event{{Type: trace.Cut, Time: test.cutTime, A: 0, B: 1, OneWay: true}}
+		require.Equal(t, test.expected, listViolations(JudgeHistory(workload, recorded, Options{})))
+	}
+}
+
 func TestExpectationsCountOnlyUndisturbedSubscribers(t *testing.T) {
 	workload, recorded := buildRun(t, diamond, "1 publish A; 1 subscribe D; 5 kill B; 15 cut CD; 20 heal CD", "ABC +1; D +1 -6 +6.1 -18 +21")
 	options := Options{Frames: []history.FrameSummary{{Line: workload.Events[1].Line, Lost: 9, Duplicated: 1, Gaps: []history.FrameGap{

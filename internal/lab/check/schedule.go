@@ -38,13 +38,15 @@ func orderEvents(workload *trace.Trace, recorded *history.History, clockError ti
 	}
 	var issued []issuedEvent
 	lossTimes := slices.Repeat([]time.Duration{infinity}, len(workload.Relays))
+	exitTimes := make([]time.Duration, len(workload.Relays))
 	for _, host := range recorded.LostHosts {
+		exitTime := findExitTime(host, recorded.Events)
 		for _, relay := range host.Relays {
-			lossTimes[relay] = host.LastTime
+			lossTimes[relay], exitTimes[relay] = host.LastTime, exitTime
 			earliest := host.LastTime - clockError
 			issued = append(issued,
 				issuedEvent{&trace.Event{Type: loseHost, Relay: relay}, host.LastTime, earliest},
-				issuedEvent{&trace.Event{Type: trace.Kill, Relay: relay}, host.LastTime + lostHostUncertainty, earliest})
+				issuedEvent{&trace.Event{Type: trace.Kill, Relay: relay}, exitTime, earliest})
 		}
 	}
 
@@ -73,7 +75,7 @@ func orderEvents(workload *trace.Trace, recorded *history.History, clockError ti
 			continue
 		case appliedTime != infinity:
 			checkLateness(event, appliedTime, dueTime, result)
-		case event.Type == trace.Publish && (event.Time-lossTime).Abs() <= lostHostUncertainty:
+		case event.Type == trace.Publish && event.Time+LatenessLimit >= lossTime && event.Time <= exitTimes[event.Relay]:
 			appliedTime = max(event.Time, lossTime) // possibly issued, with its record lost
 		case event.Type == trace.Subscribe || dueTime+LatenessLimit >= lossTime:
 			continue
@@ -97,6 +99,20 @@ func orderEvents(workload *trace.Trace, recorded *history.History, clockError ti
 		return issued, horizon
 	}
 	return issued, min(workload.GetDuration(), slices.Max(lossTimes))
+}
+
+// findExitTime returns when the other hosts last heard host. If they did not record that, it returns the latest time that is assumed.
+func findExitTime(host history.LostHost, unscheduled []trace.Event) time.Duration {
+	exitTime := -infinity
+	for _, event := range unscheduled {
+		if event.Type == trace.Cut && slices.Contains(host.Relays, event.A) {
+			exitTime = max(exitTime, event.Time, host.LastTime)
+		}
+	}
+	if exitTime == -infinity {
+		return host.LastTime + lostHostUncertainty
+	}
+	return exitTime
 }
 
 // checkLateness judges an event that had to be issued between its own time and dueTime.

@@ -63,7 +63,7 @@ type Applied struct {
 type History struct {
 	// Applied is in any order. Several hosts may have applied the same line.
 	Applied []Applied
-	// Events holds the stop, start, move and end events that the trace did not schedule, in any order. Their Line is 0.
+	// Events holds the stop, start, move, end and one-way cut and heal events that the trace did not schedule, in any order. Their Line is 0.
 	Events []trace.Event
 	// Observations is indexed like the trace's Relays; each relay's are in order.
 	Observations [][]Observation

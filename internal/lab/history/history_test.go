@@ -37,6 +37,25 @@ func TestWriterProducesDocumentedLines(t *testing.T) {
 `, buffer.String())
 }
 
+func TestUnscheduledCutNamesOneDirectionOfALink(t *testing.T) {
+	var buffer bytes.Buffer
+	writer := NewWriter(&buffer, workload.Relays)
+	cut := trace.Event{Type: trace.Cut, Time: time.Second, A: 1, B: 0, OneWay: true}
+	writer.WriteEvent(cut)
+	writer.WriteApplied(Applied{Line: 9})
+	require.NoError(t, writer.Flush())
+	require.Contains(t, buffer.String(), `{"type":"cut","time_us":1000000,"relay":"b\"","to":"a"}`)
+	require.EqualValues(t, buffer.Len(), writer.CountBytes())
+
+	path, linked := writeTemporaryFile(t, buffer.String()), *workload
+	_, err := ReadFiles(workload, path)
+	require.ErrorContains(t, err, "line 1: no link of the trace joins")
+	linked.Links = []trace.Link{{A: 0, B: 1}}
+	actual, err := ReadFiles(&linked, path)
+	require.NoError(t, err)
+	require.Equal(t, []trace.Event{cut}, actual.Events)
+}
+
 func TestInterleavedWritesAreReadInOrderAcrossBlocks(t *testing.T) {
 	var buffer bytes.Buffer
 	writer := NewWriter(&buffer, workload.Relays)

@@ -85,9 +85,12 @@ func parseFile(workload *trace.Trace, path string) ([]*block, error) {
 		return nil, err
 	}
 	defer file.Close()
-	parser := lineParser{relayByName: map[string]int{}, nameCount: len(workload.Names)}
+	parser := lineParser{relayByName: map[string]int{}, linkByEnds: map[[2]int]int{}, nameCount: len(workload.Names)}
 	for index, relay := range workload.Relays {
 		parser.relayByName[relay.Name] = index
+	}
+	for index, link := range workload.Links {
+		parser.linkByEnds[[2]int{link.A, link.B}], parser.linkByEnds[[2]int{link.B, link.A}] = index, index
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -127,6 +130,7 @@ func parseFile(workload *trace.Trace, path string) ([]*block, error) {
 
 type lineParser struct {
 	relayByName map[string]int
+	linkByEnds  map[[2]int]int
 	nameCount   int
 }
 
@@ -157,7 +161,7 @@ func (p lineParser) parseLine(parsed *block, line []byte) error {
 	}
 	observationType := slices.Index(observationTypeNames[:], fields.Type)
 	eventType := trace.EventType(fields.Type)
-	isEvent := slices.Contains([]trace.EventType{trace.Stop, trace.Start, trace.Move, trace.End}, eventType)
+	isEvent := slices.Contains([]trace.EventType{trace.Stop, trace.Start, trace.Move, trace.End, trace.Cut, trace.Heal}, eventType)
 	if observationType < 0 && !isEvent && fields.Type != "applied" {
 		return fmt.Errorf("unknown type %q", fields.Type)
 	}
@@ -180,16 +184,22 @@ func (p lineParser) parseLine(parsed *block, line []byte) error {
 	if len(fields.Broadcasts) > 0 && int(slices.Max(fields.Broadcasts)) >= p.nameCount {
 		return fmt.Errorf("broadcast index %d is outside the trace's %d published names", slices.Max(fields.Broadcasts), p.nameCount)
 	}
+	destination, exists := p.relayByName[fields.To]
+	if !exists && (eventType == trace.Move || eventType.HasLink()) {
+		return fmt.Errorf("relay %q is not in the trace", fields.To)
+	}
 	switch {
 	case observationType >= 0:
 		parsed.relays = append(parsed.relays, relay)
 		parsed.observations = append(parsed.observations,
 			Observation{Time: lineTime, Type: ObservationType(observationType), Broadcasts: fields.Broadcasts, Routes: fields.Routes})
-	case eventType == trace.Move:
-		destination, exists := p.relayByName[fields.To]
+	case eventType.HasLink():
+		link, exists := p.linkByEnds[[2]int{relay, destination}]
 		if !exists {
-			return fmt.Errorf("relay %q is not in the trace", fields.To)
+			return fmt.Errorf("no link of the trace joins %q and %q", fields.Relay, fields.To)
 		}
+		parsed.events = append(parsed.events, trace.Event{Type: eventType, Time: lineTime, A: relay, B: destination, Link: link, OneWay: true})
+	case eventType == trace.Move:
 		for _, broadcast := range fields.Broadcasts {
 			parsed.events = append(parsed.events, trace.Event{Type: eventType, Time: lineTime, Relay: relay, To: destination, Broadcast: int(broadcast)})
 		}

@@ -15,6 +15,7 @@ import (
 type Writer struct {
 	encodedRelayNames [][]byte
 	output            *bufio.Writer
+	byteCount         int64
 }
 
 // NewWriter returns a Writer for a run of the trace whose Relays are relays.
@@ -40,6 +41,9 @@ func (w *Writer) WriteApplied(applied Applied) {
 // WriteEvent writes one element of History.Events.
 func (w *Writer) WriteEvent(event trace.Event) {
 	w.writeLine(string(event.Type), event.Time, func(line []byte) []byte {
+		if event.Type.HasLink() {
+			return fmt.Appendf(line, `,"relay":%s,"to":%s`, w.encodedRelayNames[event.A], w.encodedRelayNames[event.B])
+		}
 		if event.Type != trace.End {
 			line = fmt.Appendf(line, `,"relay":%s`, w.encodedRelayNames[event.Relay])
 		}
@@ -76,8 +80,12 @@ func (w *Writer) WriteObservation(relay int, observation Observation) {
 func (w *Writer) writeLine(lineType string, lineTime time.Duration, appendFields func([]byte) []byte) {
 	line := append(append(w.output.AvailableBuffer(), `{"type":"`...), lineType...)
 	line = strconv.AppendInt(append(line, `","time_us":`...), lineTime.Microseconds(), 10)
-	_, _ = w.output.Write(append(appendFields(line), "}\n"...)) // bufio.Writer keeps the error for Flush
+	byteCount, _ := w.output.Write(append(appendFields(line), "}\n"...)) // bufio.Writer keeps the error for Flush
+	w.byteCount += int64(byteCount)
 }
+
+// CountBytes returns the size of all lines so far.
+func (w *Writer) CountBytes() int64 { return w.byteCount }
 
 // Flush writes the buffered lines. A host that may be lost should call it
 // several times a second, since its history is judged up to the last line.

@@ -25,9 +25,12 @@ type Report struct {
 	Subscribers *Subscribers          `json:"subscribers,omitempty"`
 	// LostHosts lists the histories that stop before the end event.
 	LostHosts []string `json:"lost_hosts,omitempty"`
-	Phases    []*Phase `json:"phases"`
+	// Outages lists the faults of the real network that the hosts recorded.
+	Outages []Outage `json:"outages,omitempty"`
+	Phases  []*Phase `json:"phases"`
 
-	workload *trace.Trace
+	workload  *trace.Trace
+	lostHosts []history.LostHost
 	// restartTimes and reappearanceTimes count announcements by their time.
 	restartTimes, reappearanceTimes histogram
 }
@@ -59,7 +62,7 @@ func BuildReport(workload *trace.Trace, recorded *history.History, measurements 
 	r := &Report{
 		RelayCount: len(workload.Relays), LinkCount: len(workload.Links), NameCount: len(workload.Names),
 		DurationSeconds: recorded.GetEndTime(workload).Seconds(), Hosts: measurements.Runs, Phases: listPhases(workload, recorded),
-		workload: workload, restartTimes: histogram{}, reappearanceTimes: histogram{},
+		Outages: listOutages(recorded.Events), workload: workload, lostHosts: recorded.LostHosts, restartTimes: histogram{}, reappearanceTimes: histogram{},
 	}
 	for _, relay := range workload.Relays {
 		if relay.Version == 1 {

@@ -56,8 +56,11 @@ func (r *Report) describeRun() []string {
 	if len(r.Hosts) > 1 {
 		lines = append(lines, fmt.Sprintf("%d hosts, with a clock error of at most %.2f ms.", r.Hosts[0].HostCount, r.getClockError().Seconds()*1000))
 	}
-	for _, path := range r.LostHosts {
-		lines = append(lines, fmt.Sprintf("The history %q stops before the end event: its relays count as killed from its last line.", path))
+	for _, host := range r.lostHosts {
+		lines = append(lines, fmt.Sprintf("The history %q stops before the end event: its %d relays count as lost from its last line, at %.3f s.", host.Path, len(host.Relays), host.LastTime.Seconds()))
+	}
+	for _, outage := range r.Outages {
+		lines = append(lines, outage.String())
 	}
 	subscribers := r.Subscribers
 	if subscribers == nil {

@@ -12,10 +12,12 @@ import (
 	"net/netip"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/relaymesh/relaymesh/internal/lab/history"
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
@@ -60,9 +62,10 @@ type cluster struct {
 	server   *http.Server
 	client   *http.Client
 	readings []clockReading // Of the other hosts, at the last barrier.
-	// resultsWritten is closed once resultDirectory is set, and holds the run's files.
-	resultsWritten  chan struct{}
+	// resultDirectory holds flushedBytes of the history, and once hasResults is set, all of it and the measurements.
 	resultDirectory string
+	flushedBytes    atomic.Int64
+	hasResults      atomic.Bool
 
 	mutex  sync.Mutex // Guards status.
 	status hostStatus
@@ -71,12 +74,12 @@ type cluster struct {
 func computeFingerprint(hostPlan *plan, options Options, authorityPEM []byte) string {
 	digest := sha256.New()
 	_ = trace.Write(digest, hostPlan.Trace) // A hash accepts every write.
-	fmt.Fprintln(digest, hostPlan.Events[len(hostPlan.Events)-1].Line, hostPlan.subscribeSample, hostPlan.hostByRelay, options.Seed, options.Hosts, options.Frames, options.ControlPath != "", string(authorityPEM))
+	fmt.Fprintln(digest, hostPlan.Events[len(hostPlan.Events)-1].Line, hostPlan.subscribeSample, hostPlan.hostByRelay, options.Seed, options.Hosts, options.Frames, options.ControlPath != "", options.ExpectsHostFaults, string(authorityPEM))
 	return fmt.Sprintf("%x", digest.Sum(nil))
 }
 
-func startCluster(hosts []netip.AddrPort, hostIndex int, fingerprint string) (*cluster, error) {
-	c := &cluster{status: hostStatus{Fingerprint: fingerprint}, client: &http.Client{Transport: &http.Transport{}, Timeout: 2 * time.Second}}
+func startCluster(hosts []netip.AddrPort, hostIndex int, fingerprint, resultDirectory string) (*cluster, error) {
+	c := &cluster{resultDirectory: resultDirectory, status: hostStatus{Fingerprint: fingerprint}, client: &http.Client{Transport: &http.Transport{}, Timeout: 2 * time.Second}}
 	c.others = append(append(c.others, hosts[:hostIndex]...), hosts[hostIndex+1:]...)
 	listener, err := net.Listen("tcp4", hosts[hostIndex].String())
 	if err != nil {
@@ -84,8 +87,8 @@ func startCluster(hosts []netip.AddrPort, hostIndex int, fingerprint string) (*c
 	}
 	c.handlers = http.NewServeMux()
 	c.handlers.HandleFunc("GET /{$}", c.serveStatus)
-	c.handlers.HandleFunc("GET /{name}", c.serveResult)
-	c.resultsWritten = make(chan struct{})
+	c.handlers.HandleFunc("GET /"+history.FileName, c.serveHistory)
+	c.handlers.HandleFunc("GET /"+history.MeasurementsFileName, c.serveMeasurements)
 	c.server = &http.Server{Handler: c.handlers, ReadHeaderTimeout: 10 * time.Second}
 	go func() { _ = c.server.Serve(listener) }()
 	return c, nil
@@ -172,7 +175,7 @@ func (c *cluster) waitForHost(ctx context.Context, host netip.AddrPort, barrier 
 		if err == nil {
 			if status.Fingerprint != c.status.Fingerprint {
 				wait.Sleep(ctx, startMargin) // Lets the other host find the difference too.
-				return clockReading{}, fmt.Errorf("host %s has another trace, CA, --hosts, --seed, --subscribe-sample, frame setting or use of --control", host)
+				return clockReading{}, fmt.Errorf("host %s has another trace, CA, --hosts, --seed, --subscribe-sample, frame setting or use of --control or --host-faults", host)
 			}
 			if elapsed := getTime() - sendTime; elapsed < roundTrip {
 				roundTrip, offset = elapsed, status.Now-sendTime-elapsed/2

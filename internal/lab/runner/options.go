@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/netip"
 	"os/exec"
+	"slices"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
@@ -60,6 +61,9 @@ type Options struct {
 	// Hosts is empty for a run on one machine.
 	Hosts     []netip.AddrPort
 	HostIndex int
+	// ExpectsHostFaults records when hosts are lost or partitioned from outside, and has the run checked with those times.
+	// Without it, such a fault fails the run. See journal/lab-host-faults.md.
+	ExpectsHostFaults bool
 	// AuthorityDirectory holds ca.crt and ca.key. If it is empty, the run creates a CA.
 	AuthorityDirectory string
 }
@@ -102,6 +106,10 @@ func (o *Options) validateOptions(workload *trace.Trace) error {
 		return fmt.Errorf("--hosts lists %d hosts for %d relays", len(o.Hosts), len(workload.Relays))
 	case len(o.Hosts) > 1 && o.AuthorityDirectory == "":
 		return errors.New("--hosts needs --ca-directory with the same CA on every host; create it with `relaymesh cert ca`")
+	case o.ExpectsHostFaults && len(o.Hosts) < 2:
+		return errors.New("--host-faults needs --hosts with at least two hosts")
+	case o.ExpectsHostFaults && slices.ContainsFunc(workload.Events, func(event trace.Event) bool { return event.Type == trace.Cut }):
+		return errors.New("--host-faults does not apply to a trace with cut events, since the end of a partition would count as their heal")
 	case workload.Clients == trace.GoClients:
 		return validateGoPublishers(workload)
 	}

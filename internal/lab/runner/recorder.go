@@ -61,7 +61,11 @@ func (r *run) flushHistory() error {
 	for _, index := range r.plan.localRelays {
 		r.relays[index].observer.decodeLog()
 	}
-	return r.recorder.flushRecords(r.timeZero)
+	err := r.recorder.flushRecords(r.timeZero)
+	if r.cluster != nil {
+		r.cluster.flushedBytes.Store(r.recorder.writer.CountBytes())
+	}
+	return err
 }
 
 func (r *recorder) flushRecords(timeZero time.Duration) error {

@@ -63,6 +63,9 @@ type run struct {
 	cpuLoad                                        []*process
 	// publicAddresses is indexed likewise. It is nil unless a ControlRequest can come from another host.
 	publicAddresses []netip.AddrPort
+	// outages is nil without Options.ExpectsHostFaults. With it, the first host has a copier from time 0.
+	outages *outageDetector
+	copier  *resultCopier
 	// appliers holds the relays' event loops, and clients all their other goroutines.
 	appliers, clients sync.WaitGroup
 	// announcedBytes counts what the observers received since adjustParallelism last read it.
@@ -135,7 +138,7 @@ func (r *run) runMesh(ctx context.Context) (err error) {
 	}
 	if len(r.options.Hosts) > 1 {
 		fingerprint := computeFingerprint(r.plan, r.options, r.issuer.authority.KeyPair.CertificatePEM)
-		if r.cluster, err = startCluster(r.options.Hosts, r.options.HostIndex, fingerprint); err != nil {
+		if r.cluster, err = startCluster(r.options.Hosts, r.options.HostIndex, fingerprint, r.options.OutputDirectory); err != nil {
 			return err
 		}
 		defer r.cluster.closeCluster()
@@ -153,6 +156,11 @@ func (r *run) runMesh(ctx context.Context) (err error) {
 	})
 
 	if err = r.prepareMesh(); err == nil {
+		if r.options.ExpectsHostFaults && r.options.HostIndex == 0 {
+			copyContext, cancelCopies := context.WithCancel(ctx)
+			defer cancelCopies()
+			r.copier = r.startCopies(copyContext)
+		}
 		err = r.executeTrace()
 	} else {
 		r.timeZero = getTime()
@@ -242,6 +250,9 @@ func (r *run) executeTrace() error {
 		r.clockError += r.cluster.measureDrift(driftContext)
 	}
 	r.appliers.Wait()
+	if r.outages != nil {
+		r.recordOutages(r.outages.listOpenOutages(getTime() - r.timeZero))
+	}
 	if err := r.flushHistory(); err != nil {
 		return err
 	}
