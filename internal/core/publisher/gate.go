@@ -131,7 +131,8 @@ func (s *Session) isCongested(inputAt timing.Time) bool {
 }
 
 func (p *Publication) getHoldStatus() status {
-	if p.isStandby { // It would lose its lag in statusHeld.
+	// A standby would lose its lag in statusHeld. A session that has never been heard has no lease to renew.
+	if p.isStandby || p.session.pinged.heardAt == timing.Never {
 		return statusWithheld
 	}
 	return statusHeld
