@@ -50,8 +50,15 @@ type history struct {
 }
 
 func (m *mesh) startClient(kind clientKind, role string, target *relay, url string, idlePaths ...string) *client {
+	started := m.launchClient(kind, role, target, idlePaths...)
+	started.sendCommand(url)
+	return started
+}
+
+// launchClient starts a client whose first command is its URL. It reports "ready" before it reads that.
+func (m *mesh) launchClient(kind clientKind, role string, target *relay, idlePaths ...string) *client {
 	t := m.t
-	options := map[string]any{"role": role, "url": url, "transport": kind.transport, "path": kind.getName(), "idlePaths": idlePaths}
+	options := map[string]any{"role": role, "transport": kind.transport, "path": kind.getName(), "idlePaths": idlePaths}
 	if role == m.lite04Role {
 		options["version"] = "moq-lite-04"
 	}
@@ -110,7 +117,7 @@ func (c *client) getHistory() history {
 		assert.NoError(c.t, json.Unmarshal([]byte(line), &event), line)
 		result.lastTimes[event.Type] = event.Time
 		switch event.Type {
-		case "tab-closed":
+		case "ready", "unpublished", "tab-closed":
 		case "connected":
 			result.connection = event.Detail
 		case "closed":

@@ -23,6 +23,7 @@ import (
 func TestBroadcastsSurviveTheLossOfATransitRelay(t *testing.T) {
 	for name, isDev := range map[string]bool{"dev": true, "tokens": false} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			m := newMesh(t, isDev)
 			m.lite04Role = map[bool]string{true: "publisher", false: "subscriber"}[isDev]
 			origin, gateway := m.startRelay("origin", "v2"), m.startRelay("gateway", "v2")
@@ -98,6 +99,7 @@ func TestDepartureIsACleanEnd(t *testing.T) {
 	} {
 		for _, kind := range departure.kinds {
 			t.Run(name+"/"+kind.getName(), func(t *testing.T) {
+				t.Parallel()
 				origin, _, _ := runDeparture(t, kind, departure.leave)
 				status, err := origin.admin.GetStatus(t.Context())
 				require.NoError(t, err)
@@ -112,7 +114,7 @@ func TestDepartureIsACleanEnd(t *testing.T) {
 func TestClosedTabEndsItsWebTransportBroadcast(t *testing.T) {
 	_, publisher, subscriber := runDeparture(t, clientKinds[2], func(publisher *client) { publisher.sendCommand("close-tab") })
 	waitUntil(t, func(c *assert.CollectT) { assert.Contains(c, publisher.getHistory().lastTimes, "tab-closed") })
-	delay := subscriber.getHistory().lastTimes["end"].Sub(publisher.getHistory().lastTimes["tab-closed"])
+	delay := hostStalls.measureLongestRun(publisher.getHistory().lastTimes["tab-closed"], subscriber.getHistory().lastTimes["end"])
 	t.Logf("the broadcast ended %v after the tab was closed", delay)
 	assert.LessOrEqual(t, delay, 5*time.Second)
 }
@@ -122,6 +124,7 @@ func TestClosedTabEndsItsWebTransportBroadcast(t *testing.T) {
 func TestBlockedPageStaysLive(t *testing.T) {
 	for _, kind := range clientKinds[1:] {
 		t.Run(kind.getName(), func(t *testing.T) {
+			t.Parallel()
 			m := newMesh(t, true)
 			origin := m.startRelay("origin", "v2")
 			publisher := m.startClient(kind, "publisher", origin, m.buildURL(origin))
@@ -147,6 +150,7 @@ func TestChromiumReceivesFramesAtAPathMTUOf1280(t *testing.T) {
 }
 
 func TestTokenMustBeValidForTheWholeSession(t *testing.T) {
+	t.Parallel()
 	for _, kind := range clientKinds {
 		t.Run(kind.getName(), func(t *testing.T) {
 			t.Parallel()
@@ -156,7 +160,9 @@ func TestTokenMustBeValidForTheWholeSession(t *testing.T) {
 			waitUntil(t, func(c *assert.CollectT) { assert.NotEmpty(c, refused.getHistory().errors) })
 			assert.Empty(t, refused.getHistory().connection)
 
-			expiring := m.startClient(kind, "subscriber", origin, m.buildURL(origin, "--get", "", "--lifetime", "15s"))
+			expiring := m.launchClient(kind, "subscriber", origin)
+			waitUntil(t, func(c *assert.CollectT) { assert.Contains(c, expiring.getHistory().lastTimes, "ready") })
+			expiring.sendCommand(m.buildURL(origin, "--get", "", "--lifetime", "15s"))
 			waitUntil(t, func(c *assert.CollectT) { assert.True(c, expiring.getHistory().isClosed, "%+v", expiring.getHistory()) })
 		})
 	}
@@ -166,6 +172,7 @@ func TestTokenMustBeValidForTheWholeSession(t *testing.T) {
 func TestRefusalLeavesTheSessionOpen(t *testing.T) {
 	for _, kind := range clientKinds {
 		t.Run(kind.getName(), func(t *testing.T) {
+			t.Parallel()
 			m := newMesh(t, false)
 			origin := m.startRelay("origin", "v2")
 			refused := m.startClient(kind, "publisher", origin, m.buildURL(origin, "--put", "other"))

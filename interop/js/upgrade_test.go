@@ -127,6 +127,8 @@ func (r *rehearsal) startBrowser(transport string, firstIndex int) *testsupport.
 	input, err := command.StdinPipe()
 	require.NoError(r.t, err)
 	testsupport.StartProcess(r.t, command, input.Close)
+	_, err = fmt.Fprintln(input, options["url"])
+	require.NoError(r.t, err)
 	return output
 }
 
@@ -156,13 +158,14 @@ func (p playback) measureFreeze(t *testing.T, startTime time.Time) (longest time
 	callTime := time.Now()
 	waitUntil(t, func(c *assert.CollectT) { assert.Greater(c, len(p.listFrameTimes(callTime)), 5, p.description) })
 	for _, frameTime := range p.listFrameTimes(startTime) {
-		longest, startTime = max(longest, frameTime.Sub(startTime)), frameTime
+		longest, startTime = max(longest, hostStalls.measureLongestRun(startTime, frameTime)), frameTime
 	}
 	return longest
 }
 
 // A client moves to the relay that is replaced next, so one that starts at the first relay is disturbed by every step.
 func TestViewersStayOnAirThroughTheRunbook(t *testing.T) {
+	t.Parallel()
 	r := startRehearsal(t)
 	var playbacks []playback
 	webTransport, webSocket := r.startBrowser("webtransport", 0), r.startBrowser("websocket", 2)

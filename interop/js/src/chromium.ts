@@ -24,9 +24,11 @@ try {
 	await page.exposeFunction("printEvent", printEvent);
 	await page.goto(`http://127.0.0.1:${(server.address() as AddressInfo).port}/`);
 	await page.addScriptTag({ path: fileURLToPath(new URL("page.js", import.meta.url)) });
-	await page.evaluate((options: Options) => startPageClient(options), JSON.parse(optionsJSON));
+	printEvent({ type: "ready" });
 	for await (const line of createInterface({ input: process.stdin })) {
-		if (line === "reload") {
+		if (line.startsWith("http")) {
+			await page.evaluate((options: Options) => startPageClient(options), { ...JSON.parse(optionsJSON), url: line });
+		} else if (line === "reload") {
 			await page.reload();
 		} else if (line === "close-tab") {
 			await page.close();

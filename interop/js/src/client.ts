@@ -17,8 +17,10 @@ export interface Options {
 	fallbacks?: Pick<Options, "url" | "certificateHash">[];
 }
 
+type ProcessEventType = "ready" | "unpublished" | "tab-closed";
+
 export interface ClientEvent {
-	type: "connected" | "closed" | "tab-closed" | "start" | "end" | "request" | "group" | "frame" | "error";
+	type: ProcessEventType | "connected" | "closed" | "start" | "end" | "request" | "group" | "frame" | "error";
 	path?: string;
 	sequence?: number;
 	detail?: string;
@@ -187,7 +189,10 @@ export async function startClient(options: Options, emit: EventSink): Promise<(c
 		followAnnouncements(connection, emit).catch(reportError);
 	}
 	return (command: Command): void => {
-		if (command === "unpublish") for (const ended of [broadcast, idleBroadcast]) ended.close();
+		if (command === "unpublish") {
+			for (const ended of [broadcast, idleBroadcast]) ended.close();
+			emit({ type: "unpublished" });
+		}
 		if (command === "complete" || command === "complete-and-block") completion.resolve();
 		if (command === "complete-and-block") void blockAfterFin();
 		if (command === "close") connection.close();
