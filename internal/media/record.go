@@ -94,6 +94,8 @@ type TrackProperties struct {
 	Extensions  []byte        // Opaque to relays.
 	Priority    uint8         // Higher is more urgent.
 	IsOrdered   bool          // The publisher prefers the oldest group first.
+	// IsNumberedByTime means that each group's number is the timestamp of its first object.
+	IsNumberedByTime bool
 }
 
 // LogHeader is the part of a log's description that never changes.

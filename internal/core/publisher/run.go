@@ -48,6 +48,9 @@ func (r Run) GetFirstHop(id uint64) uint64 {
 	return minPublicationID | uint64(r.replaceKind(runUnknown))
 }
 
+// GetPublisher returns the part of r that all publications of its publisher share.
+func (r Run) GetPublisher() Run { return r.replaceKind(runUnknown) }
+
 func (r Run) hasSamePublisher(other Run) bool {
 	return r > runKindMask && r|runKindMask == other|runKindMask
 }

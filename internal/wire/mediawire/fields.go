@@ -79,7 +79,7 @@ func (r *reader) readPreferences() media.Preferences {
 func appendProperties(buffer []byte, properties media.TrackProperties) []byte {
 	buffer = appendNumbers(buffer, limitNumber(properties.Timescale), encodeDuration(properties.MaxAge), limitNumber(properties.Compression))
 	buffer = appendNumbers(buffer, uint64(properties.Priority))
-	return appendNumbers(appendBytes(buffer, properties.Extensions), encodeFlags(properties.IsOrdered))
+	return appendNumbers(appendBytes(buffer, properties.Extensions), encodeFlags(properties.IsOrdered, properties.IsNumberedByTime))
 }
 
 func (r *reader) readProperties() media.TrackProperties {
@@ -87,7 +87,7 @@ func (r *reader) readProperties() media.TrackProperties {
 		Timescale: r.readNumber("timescale"), MaxAge: r.readDuration("max age"), Compression: r.readNumber("compression"),
 		Priority: r.readPriority(), Extensions: r.readExtensions(),
 	}
-	r.readFlags(&properties.IsOrdered)
+	r.readFlags(&properties.IsOrdered, &properties.IsNumberedByTime)
 	return properties
 }
 
