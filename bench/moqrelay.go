@@ -16,7 +16,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/lab/trace"
 )
 
-// moqLauncher runs moq-relay as a cluster with static peers over raw QUIC.
+// moqLauncher runs moq-relay 0.17 as a cluster with static peers over raw QUIC.
 type moqLauncher struct {
 	executable     string
 	extraArguments []string
@@ -43,11 +43,12 @@ func (l moqLauncher) BuildCommand(spec runner.RelaySpec) (*exec.Cmd, error) {
 	arguments := []string{
 		// The lab sets GOMAXPROCS of relaymesh by the same rule.
 		fmt.Sprint("TOKIO_WORKER_THREADS=", max(runtime.NumCPU()/len(l.workload.Relays), 1)),
-		l.executable, "--log-level=warn", "--auth-public=",
-		"--server-bind", spec.ClientAddress.String(), "--internal-listen", spec.AdminAddress.String(),
-		"--tls-cert", spec.Files.Certificate, "--tls-key", spec.Files.Key,
-		"--client-bind", netip.AddrPortFrom(spec.ClientAddress.Addr(), 0).String(),
-		"--client-tls-disable-verify", // No certificate has the link emulator's address.
+		l.executable, "--log-level=warn", "--auth-public=**",
+		"--listen", spec.ClientAddress.String(), "--internal-listen", spec.AdminAddress.String(),
+		"--listen-tls-cert", spec.Files.Certificate, "--listen-tls-key", spec.Files.Key,
+		"--connect-bind", netip.AddrPortFrom(spec.ClientAddress.Addr(), 0).String(),
+		"--connect-websocket-enabled=false",
+		"--connect-tls-insecure", // No certificate has the link emulator's address.
 	}
 	for _, peer := range l.selectDialedPeers(spec) {
 		arguments = append(arguments, "--cluster-connect", "moql://"+peer.String())
@@ -70,7 +71,7 @@ func (l moqLauncher) ListPeers(ctx context.Context, spec runner.RelaySpec) ([]ad
 
 type moqCommand struct {
 	Flags         comparisonFlags `embed:"" set:"peer=moq" set:"relays=24" set:"names=2000" set:"burst=250"` //nolint:staticcheck // kong reads repeated tags.
-	MoqRelay      string          `default:"moq-relay" help:"moq-relay executable (cargo install moq-relay --version 0.14.12 --locked --features jemalloc)."`
+	MoqRelay      string          `default:"moq-relay" help:"moq-relay 0.17 executable (bench/README.md has the command that builds it)."`
 	MoqArguments  []string        `name:"moq-argument" sep:"none" placeholder:"ARGUMENT" help:"Additional argument of moq-relay (repeatable)."`
 	PhaseDuration time.Duration   `default:"30s" help:"Time that moq-relay has for each burst."`
 	WAN           bool            `name:"wan" help:"Emulate the delays and the 1% loss of the production scenario, instead of joining the relays directly."`
