@@ -188,7 +188,6 @@ func TestBroadcastsOfAShortDrainEndWithoutTheirPublisher(t *testing.T) {
 }
 
 func TestDrainGivesManySubscribersMoreTimeThanItsTimeout(t *testing.T) {
-	t.Parallel()
 	draining := startRelay(t, "draining", withDrainTimeout(time.Millisecond))
 	const clientCount = 200
 	for range clientCount {
@@ -228,7 +227,6 @@ func TestDrainFollowsAReloadedTimeout(t *testing.T) {
 
 // A blocked log delays the exit by 200 ms more. Load on the host only adds to the duration, so the shortest attempt counts.
 func TestLongestDefaultDrainLeavesTimeForTheExit(t *testing.T) {
-	t.Parallel()
 	const clientCount, maxDuration = 920, 4850 * time.Millisecond
 	duration := maxDuration
 	for attempt := 0; attempt < 5 && duration >= maxDuration; attempt++ {

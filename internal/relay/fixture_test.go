@@ -28,6 +28,7 @@ const waitTimeout = 20 * time.Second
 
 // maxProcessorCount sizes the relays, of which this process runs about a hundred at once. Each opens a socket per processor,
 // and on a virtual machine the page faults of 32 threads that allocate their buffers stall the process for seconds.
+// A test that keeps a processor busy must not call t.Parallel: it would delay the leases of the other tests.
 const maxProcessorCount = 4
 
 func TestMain(m *testing.M) {

@@ -120,7 +120,6 @@ func TestEndsDoNotCountAgainstTheAnnounceRate(t *testing.T) {
 }
 
 func TestSubscribeRateDelaysOnlyTheFloodingSession(t *testing.T) {
-	t.Parallel()
 	const burst, requestCount = 10, relay.MaxSubscribeRate
 	r := startRelay(t, "a", func(options *relay.Options) { options.Settings.MaxSessionSubscriptions = burst })
 	r.publishNames("origin", "x")
@@ -166,7 +165,6 @@ func TestStreamsWithoutHeadersBlockOnlyTheirSession(t *testing.T) {
 }
 
 func TestSubscriberThatNeverReadsFramesAffectsNoOther(t *testing.T) {
-	t.Parallel()
 	const frameBytes, frameCount = 256 << 10, 100 // They exceed the client's connection window.
 	r := startRelay(t, "a")
 	observer := r.observeAll()
@@ -221,7 +219,6 @@ func TestMalformedGroupsEndOnlyTheirOwnStreams(t *testing.T) {
 }
 
 func TestClientThatNeverReadsIsClosed(t *testing.T) {
-	t.Parallel()
 	r := startRelay(t, "a", func(options *relay.Options) { options.StallTimeout = 3 * time.Second })
 	observer := r.observeAll()
 	session, _ := dialSession(t, r.GetClientAddress())

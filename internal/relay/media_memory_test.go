@@ -38,7 +38,7 @@ func fillCache(t *testing.T, c *testClient, name string, trackCount int) {
 }
 
 func TestEvictedCatalogIsFetchedAgain(t *testing.T) {
-	runCases(t, map[string]bool{"records": true, "moq-lite-04": false}, func(t *testing.T, usesRecords bool) {
+	runSubtests(t, map[string]bool{"records": true, "moq-lite-04": false}, func(t *testing.T, usesRecords bool) {
 		origin, edge := startRelay(t, "origin", withSmallCache), startRelay(t, "edge", withSmallCache)
 		linkPath(t, origin, edge)
 		session, err := clientquic.Dial(t.Context(), origin.GetClientAddress(), clientquic.DialOptions{TLS: unverifiedTLS, OffersExtensions: usesRecords})
@@ -68,7 +68,6 @@ func TestEvictedCatalogIsFetchedAgain(t *testing.T) {
 }
 
 func TestOneTenantsTracksStayWithinTheMemoryLimitAndSpareAnothers(t *testing.T) {
-	t.Parallel()
 	r := startRelay(t, "a", withSmallCache)
 	r.publishNames("live", "established/x")
 	require.NoError(t, connectClient(t, r.GetClientAddress()).Publish(produceOneFrame(100_000), "other/x"))
@@ -101,7 +100,6 @@ func TestOneTenantsTracksStayWithinTheMemoryLimitAndSpareAnothers(t *testing.T) 
 }
 
 func TestIncompleteFramesBeyondTheirShareCloseTheirSession(t *testing.T) {
-	t.Parallel()
 	r := startRelay(t, "a", withSmallCache)
 	r.publishNames("live", "x")
 	r.observeAll().waitForActiveCount(1)

@@ -140,7 +140,6 @@ func (c *randomMoQTClient) runRequest(trackAlias uint64) {
 
 // The relays must not panic, must not take any of it for a violation, and must release all names and subscriptions.
 func TestMoQTSurvivesRandomClients(t *testing.T) {
-	t.Parallel()
 	relays := versionMix{"v2"}.startRelays(t, "a", "b")
 	linkPath(t, relays...)
 	for seed := range uint64(*moqtSeedCount) {
