@@ -5,7 +5,7 @@
 - **Cause:** Each marked route holds a stream for its proof track, and `moq-relay` grants 10,000.
 - **Failed attempt:** Without the limit, some of 11,000 names on the ring of `TestStorm` had not started after 33 s. That was so with 20,000 streams too, in both runs whose result was kept, on three shared cores; the cause was not traced.
 - **Its cause:** The proof subscriptions saturated `moq-relay` until they timed out, and their repetitions kept it so. A limit of 4,000 still did that with 40,000 names.
-- **Fix:** The names beyond 1,000 share one table track per responder, and one query for all names. [External relays](../docs/external-relays.md#mechanism) has the format.
+- **Fix:** The names beyond 1,000 share one table track per responder, and one query for all names. [External relays](../docs/borders.md) has the format.
 - **Result,** on three cores for all processes: 40,000 names on the ring started within 2.0 s, and outlasted a killed `moq-relay`. 12,000 foreign ones started within 1.2 s, but 40,000 took 4.6 s.
 - **Tests:** `TestEveryBroadcastOfAnExternalRelayIsVerified`, and `TestStorm` with `-broadcasts 12000`.
 - **Regression:** An independent model tester saw the names beyond 1,000 start after 3.2 to 3.4 s on long links.

@@ -1,6 +1,6 @@
 # Checking the fleet features at 60 relays
 
-[Running a fleet](../docs/fleet.md#measurements) has the final figures. This entry has the method and the runs that failed.
+[Running a fleet](earlier-figures.md#fleet-features) has the final figures. This entry has the method and the runs that failed.
 
 ## Method
 

@@ -125,7 +125,7 @@ The first guess was that the relay limits this case. The viewer did. One cache e
 
 ## The table and its misses
 
-[The figures](../docs/performance.md#the-edge) are from a quiet VM. These profiles are from a shared one, below the capacity and before the last two changes.
+[The figures](earlier-figures.md#the-edge) are from a quiet VM. These profiles are from a shared one, below the capacity and before the last two changes.
 
 | Miss | Profile, % | Reading |
 | --- | --- | --- |

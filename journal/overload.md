@@ -153,4 +153,4 @@ A slow start of the budget for moves left two failures and broke `overload` 3. S
 The final build passed two of three runs each of long names and of silent departures, and all three of the upgrade. The two failures ran at the same time: long names had 44,387 stale names and
 5,140 false ends, and silent departures 1,723 stale names. Their steady load was the highest of the series, and they were not traced. One core admitted 2,198 and 2,260 publishers, and ended none.
 In three alternating pairs of `production` with 150 relays on 8 cores, the starts of the storm took 6.1, 5.4 and 5.1 times the floor, against 6.5, 5.4 and 4.9 for `7e914c8`.
-[Performance](../docs/performance.md#overload-at-600-relays) has the runs with 600 relays.
+[Performance](earlier-figures.md#overload-at-600-relays) has the runs with 600 relays.

@@ -1,6 +1,6 @@
 // Package sim runs the real routing core, link logic and codecs of many relays in
 // virtual time, on a model of QUIC, and judges the run with the lab's checker.
-// A run is a pure function of its Schedule. docs/guarantees.md describes the model.
+// A run is a pure function of its Schedule. docs/simulation.md describes the model.
 package sim
 
 import (

@@ -1,7 +1,7 @@
 // Package border links the routing table to a moq-lite-04 relay of another implementation, which forwards no live sets or
 // ends, and whose hop lists can be stale. Its announcements are only hints: a claim enters the table, and a proxy set leases
 // it, while evidence arrives through that relay. The package has no I/O and no goroutines, and the caller serializes all
-// calls. docs/external-relays.md explains the rules.
+// calls. docs/borders.md explains the rules.
 package border
 
 import (
