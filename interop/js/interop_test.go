@@ -5,6 +5,7 @@
 package js
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -27,7 +28,7 @@ func TestBroadcastsSurviveTheLossOfATransitRelay(t *testing.T) {
 			m := newMesh(t, isDev)
 			m.lite04Role = map[bool]string{true: "publisher", false: "subscriber"}[isDev]
 			origin, gateway := m.startRelay("origin", "v2"), m.startRelay("gateway", "v2")
-			edge, firstTransit := m.startRelay("edge", "v2", gateway), m.startRelay("transit-1", "v1", origin, gateway)
+			edge, transit := m.startRelay("edge", "v2", gateway), m.startRelay("transit-1", "v1", origin, gateway)
 			var publishers, subscribers []*client
 			var paths []string
 			for _, kind := range clientKinds {
@@ -39,14 +40,18 @@ func TestBroadcastsSurviveTheLossOfATransitRelay(t *testing.T) {
 				subscriber.waitForGroups(25, paths...)
 			}
 
-			m.startRelay("transit-2", "v1", origin, gateway).waitForLinks(t, map[string]string{"origin": "v1", "gateway": "v1"})
-			gateway.waitForLinks(t, map[string]string{"transit-1": "v1", "transit-2": "v1", "edge": "v2"})
-			for _, path := range paths {
-				gateway.waitForNextHop(t, "room/"+path, "transit-1")
-			}
-			require.NoError(t, firstTransit.process.Kill())
-			for _, path := range paths {
-				gateway.waitForNextHop(t, "room/"+path, "transit-2")
+			// A route leaves a relay that the host starves. Its path then loses the next transit relay.
+			for number, unaffected := 1, slices.Clone(paths); len(unaffected) > 0; number++ {
+				name, nextName := fmt.Sprint("transit-", number), fmt.Sprint("transit-", number+1)
+				next := m.startRelay(nextName, "v1", origin, gateway)
+				next.waitForLinks(t, map[string]string{"origin": "v1", "gateway": "v1"})
+				gateway.waitForLinks(t, map[string]string{name: "v1", nextName: "v1", "edge": "v2"})
+				unaffected = slices.DeleteFunc(unaffected, func(path string) bool { return gateway.findNextHop(t, "room/"+path) == name })
+				require.NoError(t, transit.process.Kill())
+				for _, path := range paths {
+					gateway.waitForNextHop(t, "room/"+path, nextName)
+				}
+				transit = next
 			}
 			subscribers[0].waitForGroups(125, paths...) // 5 s, which is longer than the lease.
 			for _, subscriber := range subscribers {

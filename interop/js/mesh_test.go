@@ -3,6 +3,7 @@
 package js
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -107,12 +108,21 @@ func (r *relay) waitForLinks(t *testing.T, expectedProtocols map[string]string) 
 	})
 }
 
+// findNextHop waits for a route. It returns "" for a local publisher.
+func (r *relay) findNextHop(t *testing.T, name string) (peer string) {
+	t.Helper()
+	waitUntil(t, func(c *assert.CollectT) { peer = r.requireNextHop(t.Context(), c, name) })
+	return peer
+}
+
 func (r *relay) waitForNextHop(t *testing.T, name, expectedPeer string) {
 	t.Helper()
-	waitUntil(t, func(c *assert.CollectT) {
-		route, err := r.admin.GetRoute(t.Context(), name)
-		require.NoError(c, err)
-		require.NotNil(c, route.Selected)
-		assert.Equal(c, expectedPeer, route.Selected.Peer)
-	})
+	waitUntil(t, func(c *assert.CollectT) { assert.Equal(c, expectedPeer, r.requireNextHop(t.Context(), c, name)) })
+}
+
+func (r *relay) requireNextHop(ctx context.Context, c *assert.CollectT, name string) string {
+	route, err := r.admin.GetRoute(ctx, name)
+	require.NoError(c, err)
+	require.NotNil(c, route.Selected)
+	return route.Selected.Peer
 }
