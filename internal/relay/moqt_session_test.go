@@ -247,3 +247,20 @@ func TestMoQTPublisherWithTheSameHopIDStartsANewRun(t *testing.T) {
 		viewer.waitForObjects()
 	})
 }
+
+// The relay keeps the first subscription for its last objects, and draft 18 allows no second one to a track.
+func TestMoQTViewerSubscribesAgainAtATakeover(t *testing.T) {
+	t.Parallel()
+	r, o := startRelay(t, "a"), newObserver(t)
+	viewer := r.connectMoQT(t, moqt.Draft18)
+	viewer.observeNamespaces("", o)
+	for _, expected := range [][]string{{active}, {active, ended, active}} {
+		publisher := r.connectMoQT(t, moqt.Draft18)
+		publisher.publishNamespace("live/x")
+		o.waitForEvents("live/x", expected...)
+		subscription := viewer.subscribeVideo("live/x", moqt.Parameters{})
+		publisher.acceptRequest(moqt.TypeSubscribe).sendMessage(moqt.Message{Type: moqt.TypeSubscribeOK})
+		subscription.expectMessage(moqt.TypeSubscribeOK)
+	}
+	viewer.subscribeVideo("live/x", moqt.Parameters{}).expectEnd(moqt.TypeRequestError, moqt.ErrorDuplicate)
+}

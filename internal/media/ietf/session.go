@@ -44,8 +44,8 @@ type Session struct {
 	neighbor *media.Session
 
 	requests       map[*trackRequest]struct{}
-	subscriptions  map[uint64]*subscription // By request ID.
-	subscribed     map[media.Track]struct{} // It is empty with moqt.Draft.AllowsDuplicates.
+	subscriptions  map[uint64]*subscription      // By request ID.
+	subscribed     map[media.Track]*subscription // The latest. It is empty with moqt.Draft.AllowsDuplicates.
 	waitingJoins   []*fetch
 	nextTrackAlias uint64
 	collectedBytes int // Of all fetches.
@@ -66,7 +66,7 @@ type Session struct {
 func NewSession(node *media.Node, adapter *lite.Adapter, session *driver.Session, config Config) *Session {
 	s := &Session{
 		config: config, driver: session, loop: session.GetLoop(), node: node, adapter: adapter,
-		requests: map[*trackRequest]struct{}{}, subscriptions: map[uint64]*subscription{}, subscribed: map[media.Track]struct{}{},
+		requests: map[*trackRequest]struct{}{}, subscriptions: map[uint64]*subscription{}, subscribed: map[media.Track]*subscription{},
 		broadcasts: map[*Broadcast]struct{}{}, aliases: map[uint64]*upstream{}, fills: map[uint64]*upstream{},
 	}
 	s.neighbor = node.AddSession(media.SessionConfig{OnReady: s.loop.NewTask(s.takeMessages).Schedule, IsAdapter: true})

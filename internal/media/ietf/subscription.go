@@ -49,22 +49,30 @@ func (s *Session) serveSubscription(stream *driver.Stream, message *moqt.Message
 	d.preferences = media.Preferences{Priority: invertPriority(moqt.DefaultPriority), MaxLatency: lite.MaxLatency}
 	d.readPriority(&message.Parameters)
 	d.startRequest(s, d, stream, message.RequestID, &message.Parameters)
-	_, isDuplicate := s.subscribed[track]
-	switch {
+	switch previous := s.subscribed[track]; {
 	case d.isStatusOnly:
 	case s.subscriptions[d.id] != nil:
 		s.failSession(moqt.CloseInvalidRequestID, errors.New("two subscriptions have the same request ID"))
 		return
-	case isDuplicate:
+	case previous != nil && !previous.isEnding():
 		d.endRequest(MakeRefusal(moqt.ErrorDuplicate, "the session has a subscription to this track"), 0)
 		return
 	default:
 		if s.subscriptions[d.id] = d; !s.config.Draft.AllowsDuplicates {
-			s.subscribed[track] = struct{}{}
+			s.subscribed[track] = d
 		}
 	}
 	d.openFlow()
 	d.findPublisher()
+}
+
+// isEnding reports whether only the last objects remain. The client may have seen the next start of the name before PUBLISH_DONE.
+func (d *subscription) isEnding() bool {
+	if !d.isAnswered {
+		return false // It will follow the next publication.
+	}
+	served := d.session.config.Directory.FindServed(d.track.Broadcast)
+	return d.done != nil || d.isUnannounced || served.Publication.ID != d.served.Publication.ID && !served.Continues(d.served)
 }
 
 func (d *subscription) openViewer() {
@@ -338,7 +346,9 @@ func (d *subscription) handleClose() {
 		return
 	}
 	delete(s.subscriptions, d.id)
-	delete(s.subscribed, d.requested)
+	if s.subscribed[d.requested] == d {
+		delete(s.subscribed, d.requested)
+	}
 	for _, f := range slices.Clone(d.fetches) {
 		if f.stream == nil {
 			f.closeRequest(false)
