@@ -187,11 +187,10 @@ func TestRelayIsNotReadyAfterACutBeforeItHasItsTableAgain(t *testing.T) {
 func TestRelayIsNotReadyBeforeItsOnlyPeerHasATable(t *testing.T) {
 	t.Parallel()
 	gateway, edge := startRelay(t, "gateway"), startRelay(t, "edge")
-	origin := startScriptedPeer(t, gateway, scriptedPeerOptions{protocol: peerProtocols["v2"]})
-	origin.runInCore(func() {
+	startScriptedPeer(t, gateway, scriptedPeerOptions{protocol: peerProtocols["v2"], beforeFirstRound: func(origin *scriptedPeer) {
 		require.NoError(t, origin.publisher.Publish([]byte("live"), 0))
 		edge.dialPeers(gateway)
 		assert.Never(t, func() bool { return edge.getStatus().Ready }, 8*time.Second, timing.Resolution)
-	})
+	}})
 	edge.waitForState(admin.StateReady)
 }

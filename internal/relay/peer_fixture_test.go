@@ -41,6 +41,8 @@ type scriptedPeerOptions struct {
 	wallClock time.Time
 	// neverReads leaves the relay's announce stream unread.
 	neverReads bool
+	// beforeFirstRound, if not nil, runs on the linked peer before its core has sent anything.
+	beforeFirstRound func(*scriptedPeer)
 }
 
 // scriptedPeer is a peer named "p". A core of its own supplies its heartbeats
@@ -77,6 +79,9 @@ func startScriptedPeer(t *testing.T, target *testRelay, options scriptedPeerOpti
 	p.link = p.node.AddLink(link.Config{
 		PeerID: identity.DeriveRelayID(target.settings.Name), IsV1: options.protocol == transport.ProtocolV1, Transport: p,
 	})
+	if options.beforeFirstRound != nil {
+		p.runInCore(func() { options.beforeFirstRound(p) })
+	}
 	go p.readStream(controlInput, func(data []byte) {
 		p.controlInput = append(p.controlInput, data...)
 		p.link.HandleControlReadable()
