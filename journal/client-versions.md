@@ -68,8 +68,36 @@ so an application that wrote without a check worked with 7e914c8, and threw at i
 `moq import` exits right after its close frame. The relay's next write then failed and ended the session before that frame was read, so the track's result was unknown, in every version:
 6 of 9 exporters did not finish. The reader now has a second to end the session first, and 9 of 9 finished.
 
-## What moq-lite-07 needs
+## moq-lite-07
 
-Its varints differ, so it needs a codec of its own rather than a `v1.Version`. Its announce stream is unidirectional and serves all prefixes, which
-`serveAnnouncements` does not allow yet. Ranges replace FETCH; `Viewer` has one range. Its explicit publisher identity maps to a run. Token renewal needs a
-grant that can be replaced within a session. Its only client that installs is the crate `moq-net` 0.22.8.
+Today's clients of moq-dev prefer 07, and fell back to 06, on which they report no timestamps. The specification is that of the tag `moq-relay-v0.22.6`.
+The only client that installs is the library `moq-net` 0.22.8, so `interop/lite07` gives it a transport and a command line.
+
+The first guess was that 07 needs an adapter of its own, as MoQT has (2,700 lines). It is the plain dialect with other varints, so ends and moves still exist once.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| The log of a publisher of 07 | Counting groups needs their order, and two origins would count differently. | A group's number is its start, and GROUP_END an empty record. The log states that with `IsNumberedByTime`. |
+| Other timed logs for a viewer of 07 | A timescale of 0 is exact, but loses the timestamps. | `groupClock` derives starts from first timestamps, and keeps the last few groups to name the gaps. |
+| Several ranges | A viewer per range would reset the open group when an update replaces a range, and a group may not be sent twice. | One viewer over their hull, with a filter. It restarts at the first owed group. |
+| A start within a group | A viewer that starts there knows neither the group's start nor its end. | The viewer starts at frame 0, and the earlier frames are not written. |
+| Groups before the origin's subscription | A request per number, as with FETCH, cannot cover timestamps. | Further ranges of the same subscription. Evicted groups are not refetched, since a subscription delivers each once. |
+| Confirmation after a gate | Removing and adding the prefix lists all names again, and retires their IDs. | An empty edit. Its answer follows the ends on the same stream. The draft does not forbid a publisher to hold an end back behind it. |
+| Renewal | The union of tokens, as in the draft, needs grants that change under watchers, publications and gates. | The grant is fixed, and a token that covers it replaces the credential and the expiry. |
+| Compression | Forwarding it needs an inflater per viewer of another version. | The origin inflates. The state of a group is only its window, since each frame ends with a flush. |
+
+Wrong guesses:
+
+- **That positions could be refused for a log with sequences,** as the draft allows. `moq-net` resumes with them after it has changed its relay, so its subscription failed with "not supported".
+  A second viewer now searches the cache for the timestamp.
+- **That a chain of one relay is the publisher's own,** as with hop lists. A plain client sends none, so one relay in it means that the client forwards another relay's claim.
+
+Not done: a start at a time (it needs the span that holds it, which a log cannot look up), track lists, datagram tracks, and sessions of 07 in the media simulation.
+
+## Tests and a slow host
+
+- `TestEachPairOfVersions` had been slowed to 800 groups a second after it starved its relays under the race detector. The cause was its own waiting: each pair polled every 5 ms, and
+  formatted a failed comparison or sorted all its frames. One of these pollers alone was 22% of a profile in which the relays' event loops were 6%. With one poller, 2,450 groups a second pass on two cores.
+- The JavaScript suite was run with all its processes stopped for 7 s about every 25 s. Three tests that expect no end fail then, because a relay that resumes after a lease must end its broadcasts,
+  and Chromium gives up a handshake after 4 s. They were left strict. Two limits of 5 s now apply to the time in which the host ran.
+- At a load of 400 a route left its starved transit relay before the test killed that. The test now continues until each path has lost the relay in use.

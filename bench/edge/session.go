@@ -128,7 +128,7 @@ func (s *session) sendSetup() error {
 	if err != nil {
 		return err
 	}
-	_, err = stream.Write(v1.AppendSetup([]byte{v1.StreamSetup}, v1.Setup{}))
+	_, err = stream.Write(v1.Lite06.AppendSetup([]byte{v1.StreamSetup}, v1.Setup{}))
 	return cmp.Or(err, stream.Close())
 }
 

@@ -89,7 +89,7 @@ func (a *Authenticator) AuthenticateCertificate(chain []*x509.Certificate) (Gran
 // CheckGrant returns an error if the credentials of grant, a result of a, would no longer obtain all of it.
 // Otherwise it updates GetCurrentExpiry.
 func (a *Authenticator) CheckGrant(grant Grant) error {
-	source, policy := grant.source, a.policy.Load()
+	source, policy := grant.source.getCurrentSource(), a.policy.Load()
 	if source.policy == policy {
 		return nil
 	}
@@ -101,7 +101,7 @@ func (a *Authenticator) CheckGrant(grant Grant) error {
 	current, err := a.authenticateSource(*source)
 	if err == nil && !current.coversGrant(grant) {
 		err = fmt.Errorf("%w: the relay now grants less than when the session began", ErrForbidden)
-	} else if err == nil {
+	} else if err == nil && source.key == nil { // Only a certificate's expiry depends on the relay.
 		source.expiry.setTime(current.Expiry)
 	}
 	return err

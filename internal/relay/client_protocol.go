@@ -2,10 +2,13 @@ package relay
 
 import (
 	"context"
+	"net/url"
+	"strings"
 
 	"github.com/relaymesh/relaymesh/internal/core/publisher"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 // clientProtocol is the part of a client's session that depends on the version. It parses and writes all bytes. Everything
@@ -28,7 +31,11 @@ func newClientProtocol(c *client) clientProtocol {
 	if draft := moqt.FindDraft(c.session.GetProtocol()); draft != nil {
 		return newMoQTProtocol(c, draft)
 	}
-	return newLiteProtocol(c)
+	p := newLiteProtocol(c)
+	if p.version == v1.Lite07 {
+		return &lite07Protocol{liteProtocol: p}
+	}
+	return p
 }
 
 // readClientSetup is clientlisten.Options.ReadSetup.
@@ -36,6 +43,16 @@ func readClientSetup(ctx context.Context, session transport.Session) (target str
 	if draft := moqt.FindDraft(session.GetProtocol()); draft != nil {
 		return readMoQTSetup(ctx, session, draft)
 	}
-	liteSetup, err := readLiteSetup(ctx, session)
-	return liteSetup.Target, liteSetup, err
+	lite, err := readLiteSetup(ctx, session)
+	return appendSetupToken(lite.Target, lite.Token), lite, err
+}
+
+// appendSetupToken adds a token, which may be empty, to the query of target. The listener refuses two different ones.
+func appendSetupToken(target, token string) string {
+	if token == "" {
+		return target
+	} else if strings.Contains(target, "?") {
+		return target + "&jwt=" + url.QueryEscape(token)
+	}
+	return target + "?jwt=" + url.QueryEscape(token)
 }

@@ -216,8 +216,8 @@ func TestMoveOfAPublisherContinuesItsSubscriptions(t *testing.T) {
 func TestProbeReportsTheRateAndTheRoundTrip(t *testing.T) {
 	runCases(t, map[string]v1.Version{"04": v1.Lite04, "06": v1.Lite06}, func(t *testing.T, version v1.Version) {
 		session := connectLite(t, startRelay(t, "a").GetClientAddress(), version, v1.Setup{})
-		stream := openScriptedStream(t, session, v1.AppendProbe([]byte{v1.StreamProbe}, v1.Probe{BitsPerSecond: 1}))
-		report, err := v1.ReadMessage(stream, v1.ParseProbe)
+		stream := openScriptedStream(t, session, v1.Lite04.AppendProbe([]byte{v1.StreamProbe}, v1.Probe{BitsPerSecond: 1}))
+		report, err := v1.ReadMessage(stream, v1.Lite04.ParseProbe)
 		require.NoError(t, err)
 		assert.Positive(t, min(report.BitsPerSecond, report.RoundTripMilliseconds))
 		openScriptedStream(t, session, []byte{v1.StreamProbe})

@@ -18,16 +18,22 @@ type announceReader struct {
 	root           string             // The absolute prefix of the stream's request.
 	listing        *publisher.Request // Nil except on the stream of a listing, which only confirms broadcasts.
 	message        v1.Announce
-	ids            announceid.Decoder
+	ids            announceDecoder
 	unsentRefusals chan v1.Refusal // Nil until the first refusal.
 	// refusalCode is that of the latest refusal, or 0. The stream is reset with it, which tells a client that has sent FIN to wait for a REFUSAL.
 	refusalCode transport.ErrorCode
 }
 
+// announceDecoder is an announceid.Decoder or ClaimDecoder.
+type announceDecoder interface {
+	ParseMessage(data []byte, message *v1.Announce) (change announceid.Change, byteCount int, err error)
+	FinishStart(message *v1.Announce, isAccepted bool)
+}
+
 // requestAnnouncements starts to read the client's broadcasts, which end with that stream or the session.
 // It requests every name, whatever the grant, so that a refusal can be reported.
 func (p *liteProtocol) requestAnnouncements() {
-	c, reader := p.client, &announceReader{root: p.grant.Root, ids: announceid.Decoder{Version: p.version}}
+	c, reader := p.client, &announceReader{root: p.grant.Root, ids: &announceid.Decoder{Version: p.version}}
 	reader.namePublisher = namePublisher{client: c, requestTime: time.Now(), reportRefusal: reader.queueRefusal}
 	stream, err := c.session.OpenStream(c.session.Context())
 	if err == nil && c.writeAnnounceRequest(stream, "") == nil {

@@ -41,7 +41,7 @@ func dialLite(t *testing.T, address string, version v1.Version) *liteClient {
 	udpConn, err := net.ListenPacket("udp", "127.0.0.1:0")
 	require.NoError(t, err)
 	c, tlsConfig := &liteClient{t: t, version: version, socket: &faultySocket{PacketConn: udpConn}}, unverifiedTLS.Clone()
-	tlsConfig.NextProtos = []string{map[v1.Version]string{v1.Lite04: transport.ProtocolV1, v1.Lite05: transport.ProtocolLite05, v1.Lite06: transport.ProtocolLite06}[version]}
+	tlsConfig.NextProtos = []string{map[v1.Version]string{v1.Lite04: transport.ProtocolV1, v1.Lite05: transport.ProtocolLite05, v1.Lite06: transport.ProtocolLite06, v1.Lite07: transport.ProtocolLite07}[version]}
 	remoteAddress, err := net.ResolveUDPAddr("udp", address)
 	require.NoError(t, err)
 	c.conn, err = quic.Dial(t.Context(), c.socket, remoteAddress, tlsConfig, &quic.Config{MaxIncomingUniStreams: 1000, EnableDatagrams: true})
@@ -58,7 +58,7 @@ func connectLite(t *testing.T, address string, version v1.Version, setup v1.Setu
 	t.Helper()
 	c := dialLite(t, address, version)
 	if c.hopID = setup.HopID; version > v1.Lite04 {
-		require.NoError(t, c.sendStream(v1.AppendSetup([]byte{v1.StreamSetup}, setup)))
+		require.NoError(t, c.sendStream(version.AppendSetup([]byte{v1.StreamSetup}, setup)))
 	}
 	return c
 }

@@ -22,7 +22,7 @@ type liteProtocol struct {
 }
 
 // liteVersions lacks the protocols that have v1.Lite04.
-var liteVersions = map[string]v1.Version{transport.ProtocolLite05: v1.Lite05, transport.ProtocolLite06: v1.Lite06}
+var liteVersions = map[string]v1.Version{transport.ProtocolLite05: v1.Lite05, transport.ProtocolLite06: v1.Lite06, transport.ProtocolLite07: v1.Lite07}
 
 func newLiteProtocol(c *client) *liteProtocol {
 	p := &liteProtocol{client: c}
@@ -37,7 +37,11 @@ func newLiteProtocol(c *client) *liteProtocol {
 
 func (p *liteProtocol) startSession() bool {
 	go p.requestAnnouncements()
-	return p.hasSetup == nil || p.exchangeSetup()
+	if p.hasSetup == nil {
+		return true
+	}
+	_, isOpen := p.exchangeSetup()
+	return isOpen
 }
 
 func (p *liteProtocol) serveRequest(stream transport.Stream) { serveLiteRequest(p, stream) }
@@ -48,7 +52,7 @@ func (p *liteProtocol) attachMediaLocked() {
 	p.media = p.relay.media.attachLiteSession(p.reservingSession.addEventMethods(p.conn), p.client, litedriver.Config{
 		Config: lite.Config{
 			Remote: lite.RemoteClient, Version: p.version, SendsOnlySubscribe: p.expectsOnlySubscribe(),
-			Root: p.grant.Root, CountActives: p.countActives, FindShownID: p.findShownID,
+			Root: p.grant.Root, CountActives: p.countActives, FindShownID: p.findShownID, OnUnsupported: p.recordUnsupported,
 		},
 		IsWebTransport: p.listenerSession.IsWebTransport,
 	})

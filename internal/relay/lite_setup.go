@@ -11,9 +11,15 @@ import (
 
 var errPathInSetup = errors.New("SETUP has a path, although the session has a URL")
 
+// liteSetup is the start of a client's session.
+type liteSetup struct {
+	v1.Setup
+	announceStream transport.ReceiveStream // That of moq-lite-07 if it has overtaken SETUP, or nil.
+}
+
 // readLiteSetup reads the SETUP of moq-lite. After an error it has closed the session.
-func readLiteSetup(ctx context.Context, session transport.Session) (setup v1.Setup, err error) {
-	for {
+func readLiteSetup(ctx context.Context, session transport.Session) (setup liteSetup, err error) {
+	for version := liteVersions[session.GetProtocol()]; ; {
 		var stream transport.ReceiveStream
 		if stream, err = session.AcceptReceiveStream(ctx); err != nil {
 			break
@@ -21,8 +27,13 @@ func readLiteSetup(ctx context.Context, session transport.Session) (setup v1.Set
 		deadline, _ := ctx.Deadline()
 		_ = stream.SetReadDeadline(deadline)
 		streamType, _ := v1.ReadVarint(stream)
+		if streamType == v1.StreamAnnounce07 && version == v1.Lite07 && setup.announceStream == nil {
+			clearReadDeadline(stream)
+			setup.announceStream = stream
+			continue
+		}
 		if streamType == v1.StreamSetup {
-			setup, err = v1.ReadMessage(stream, v1.ParseSetup)
+			setup.Setup, err = v1.ReadVersionMessage(version, stream, version.ParseSetup)
 			go func() { // STOP_SENDING would make the client's FIN fail.
 				_, _ = stream.Read(make([]byte, 1))
 				stream.CancelRead(transport.CodeCancelled)
@@ -42,7 +53,7 @@ func readLiteSetup(ctx context.Context, session transport.Session) (setup v1.Set
 }
 
 // exchangeSetup reports false if it has closed the session. On raw QUIC the listener has read the client's message.
-func (p *liteProtocol) exchangeSetup() bool {
+func (p *liteProtocol) exchangeSetup() (setup liteSetup, isOpen bool) {
 	defer close(p.hasSetup)
 	ctx, cancel := context.WithTimeout(p.session.Context(), p.relay.stallTimeout)
 	defer cancel()
@@ -51,10 +62,10 @@ func (p *liteProtocol) exchangeSetup() bool {
 		deadline, _ := ctx.Deadline()
 		_ = stream.SetWriteDeadline(deadline)
 		own := v1.Setup{ProbeLevel: v1.ProbeLevelReport, HopID: p.relay.id}
-		err = writeHeader(stream, v1.AppendSetup([]byte{v1.StreamSetup}, own), transport.PriorityControl)
+		err = writeHeader(stream, p.version.AppendSetup([]byte{v1.StreamSetup}, own), transport.PriorityControl)
 		_ = stream.Close() // It fails only if the client has stopped the stream.
 	}
-	setup, isRead := p.listenerSession.Setup.(v1.Setup)
+	setup, isRead := p.listenerSession.Setup.(liteSetup)
 	if err == nil && !isRead {
 		if setup, err = readLiteSetup(ctx, p.session); err == nil && setup.Target != "" {
 			err = errPathInSetup
@@ -66,5 +77,5 @@ func (p *liteProtocol) exchangeSetup() bool {
 		}
 		p.closeWithError(err)
 	}
-	return err == nil
+	return setup, err == nil
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -59,14 +57,7 @@ func readMoQTSetup(ctx context.Context, session transport.Session, draft *moqt.D
 		session.Close(getErrorCode(err), err.Error())
 		return "", nil, err
 	}
-	if target = setup.Path; setup.Token != "" {
-		separator := "?"
-		if strings.Contains(target, "?") {
-			separator = "&" // The listener refuses two different tokens.
-		}
-		target += separator + "jwt=" + url.QueryEscape(setup.Token)
-	}
-	return target, setup, nil
+	return appendSetupToken(setup.Path, setup.Token), setup, nil
 }
 
 func (s *moqtSetup) readSetup(ctx context.Context, session transport.Session, draft *moqt.Draft) error {

@@ -85,7 +85,7 @@ func (r *rateReporter) reportRate(isFirst bool) {
 	hasChanged := isNotableChange(r.reported.BitsPerSecond, current.BitsPerSecond) || isNotableChange(r.reported.RoundTripMilliseconds, current.RoundTripMilliseconds)
 	if isFirst || hasChanged && r.client.hasSubscriptions() && !r.isWriting.Load() {
 		r.isWriting.Store(true)
-		if r.reported = current; r.stream.QueueOutput(v1.AppendProbe(nil, current), true) != nil {
+		if r.reported = current; r.stream.QueueOutput(r.client.version.AppendProbe(nil, current), true) != nil {
 			return
 		}
 	}
@@ -100,9 +100,9 @@ func isNotableChange(previous, current uint64) bool {
 func (r *rateReporter) NotifyWritable() { r.isWriting.Store(false) }
 
 // handleBytesLocked implements inputHandler.
-func (*rateReporter) handleBytesLocked(data []byte, _ bool) (consumedBytes int, err error) {
+func (r *rateReporter) handleBytesLocked(data []byte, _ bool) (consumedBytes int, err error) {
 	for {
-		byteCount, err := v1.ParseProbe(data[consumedBytes:], &v1.Probe{})
+		byteCount, err := r.client.version.ParseProbe(data[consumedBytes:], &v1.Probe{})
 		if errors.Is(err, v1.ErrIncomplete) {
 			return consumedBytes, nil
 		} else if err != nil {

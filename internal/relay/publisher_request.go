@@ -83,7 +83,7 @@ func (c *client) readListing(ctx context.Context, request *publisher.Request) {
 		})
 	}
 	c.loop.callOnLoop(func() {
-		if reader := (&announceReader{namePublisher: namePublisher{client: c}, root: request.Prefix, listing: request, ids: announceid.Decoder{Version: c.version}}); err == nil {
+		if reader := (&announceReader{namePublisher: namePublisher{client: c}, root: request.Prefix, listing: request, ids: &announceid.Decoder{Version: c.version}}); err == nil {
 			reader.startInputLocked(c, stream, reader)
 		} else {
 			c.handleListingEndLocked(request, err)

@@ -46,20 +46,20 @@ var clientVersions = map[string]clientVersion{
 	transport.ProtocolV1:     makeLiteVersion(v1.Lite04),
 	transport.ProtocolLite05: makeLiteVersion(v1.Lite05),
 	transport.ProtocolLite06: makeLiteVersion(v1.Lite06),
+	transport.ProtocolLite07: lite07Version,
 	transport.ProtocolMoQT18: makeMoQTVersion(moqt.Draft18),
 	transport.ProtocolMoQT22: makeMoQTVersion(moqt.Draft22),
 }
 
 // numberedTrack is the content of one publisher.
 type numberedTrack struct {
-	groupInterval time.Duration
-	isCompleted   atomic.Bool
-	frameCount    atomic.Int64
+	isCompleted atomic.Bool
+	frameCount  atomic.Int64
 }
 
 // produceGroups calls writeGroup with the first frame number of each group. It returns nil once isCompleted is set.
 func (n *numberedTrack) produceGroups(ctx context.Context, writeGroup func(firstNumber int) error) error {
-	for ticks := time.Tick(cmp.Or(n.groupInterval, 20*time.Millisecond)); !n.isCompleted.Load(); {
+	for ticks := time.Tick(20 * time.Millisecond); !n.isCompleted.Load(); {
 		if err := writeGroup(int(n.frameCount.Add(numberedFramesPerGroup)) - numberedFramesPerGroup); err != nil {
 			return err
 		}
@@ -74,10 +74,11 @@ func (n *numberedTrack) produceGroups(ctx context.Context, writeGroup func(first
 
 // numberedViewer records one subscription.
 type numberedViewer struct {
-	mutex   sync.Mutex
-	numbers []int
-	seconds map[int]float64 // The timestamps, by frame number.
-	err     error
+	mutex     sync.Mutex
+	numbers   []int
+	endNumber int             // It follows the highest of numbers.
+	seconds   map[int]float64 // The timestamps, by frame number.
+	err       error
 }
 
 // recordFrame takes the timestamp in seconds, or 0 if the version has none.
@@ -91,7 +92,7 @@ func (v *numberedViewer) recordFrame(payload []byte, seconds float64) {
 	if v.seconds == nil {
 		v.seconds = map[int]float64{}
 	}
-	v.numbers, v.seconds[number] = append(v.numbers, number), seconds
+	v.numbers, v.seconds[number], v.endNumber = append(v.numbers, number), seconds, max(v.endNumber, number+1)
 }
 
 // recordEnd takes io.EOF for a track that has ended cleanly, after its last frame.
@@ -110,8 +111,7 @@ func (v *numberedViewer) listNumbers() []int {
 func (v *numberedViewer) waitForNumber(t *testing.T, number int) {
 	t.Helper()
 	waitUntil(t, "frame "+strconv.Itoa(number)+" or a later one arrives", func() bool {
-		numbers := v.listNumbers()
-		return len(numbers) > 0 && numbers[len(numbers)-1] >= number
+		return readLocked(&v.mutex, func() bool { return v.endNumber > number })
 	})
 }
 
@@ -156,8 +156,7 @@ func startVersionMesh(t *testing.T) *versionMesh {
 	linkPath(t, origin, m.transits["v1"], edge)
 	tracks := map[string]*numberedTrack{}
 	for name, version := range clientVersions {
-		// All viewers together get 800 groups a second. A core cannot carry 1,800 under the race detector beside other tests.
-		tracks[name] = &numberedTrack{groupInterval: time.Duration(len(clientVersions)*len(clientVersions)) * time.Second / 800}
+		tracks[name] = &numberedTrack{}
 		leave, kill := version.publish(t, origin.GetClientAddress(), "live/"+name, tracks[name])
 		m.leaves, m.kill = append(m.leaves, leave), append(m.kill, kill)
 	}
@@ -178,16 +177,27 @@ func startVersionMesh(t *testing.T) *versionMesh {
 }
 
 func (m *versionMesh) waitForFurtherFrames(t *testing.T) {
-	runSubtests(t, m.pairs, func(t *testing.T, p versionPair) {
-		p.waitForNumber(t, int(p.track.frameCount.Load())+3*numberedFramesPerGroup)
-	})
+	expected := map[*numberedTrack]int{}
+	for _, p := range m.pairs {
+		expected[p.track] = int(p.track.frameCount.Load()) + 3*numberedFramesPerGroup
+	}
+	m.checkPairs(t, func(t *testing.T, p versionPair) { p.waitForNumber(t, expected[p.track]) })
+}
+
+// checkPairs waits for one pair at a time. Under the race detector, the polling of all at once takes more CPU time than the relays.
+func (m *versionMesh) checkPairs(t *testing.T, check func(*testing.T, versionPair)) {
+	for name, pair := range m.pairs {
+		if !t.Run(name, func(t *testing.T) { check(t, pair) }) {
+			t.FailNow()
+		}
+	}
 }
 
 func (m *versionMesh) checkCleanEnd(t *testing.T) {
 	for pair := range maps.Values(m.pairs) {
 		pair.track.isCompleted.Store(true)
 	}
-	runSubtests(t, m.pairs, func(t *testing.T, p versionPair) { p.checkCompletion(t) })
+	m.checkPairs(t, func(t *testing.T, p versionPair) { p.checkCompletion(t) })
 	for _, leave := range m.leaves {
 		leave()
 	}
@@ -196,9 +206,8 @@ func (m *versionMesh) checkCleanEnd(t *testing.T) {
 	}
 }
 
-// The cases run in turn: under the race detector, three such meshes at once saturate two cores until leases expire.
+// The viewers of a mesh get 2,450 groups a second, which keeps a processor busy under the race detector. So the test and its cases are not parallel.
 func TestEachPairOfVersions(t *testing.T) {
-	t.Parallel()
 	for name, check := range map[string]func(*versionMesh, *testing.T){
 		"clean end": (*versionMesh).checkCleanEnd,
 		"killed transit relay": func(m *versionMesh, t *testing.T) {
@@ -210,7 +219,7 @@ func TestEachPairOfVersions(t *testing.T) {
 			for _, kill := range m.kill {
 				kill()
 			}
-			runSubtests(t, m.pairs, func(t *testing.T, p versionPair) {
+			m.checkPairs(t, func(t *testing.T, p versionPair) {
 				waitUntilEqual(t, []string{active, ended}, func() []string { return p.observer.getEvents(p.name) })
 				waitUntil(t, "the subscription ends", func() bool { return p.getEnd() != nil || p.awaitsPublisher })
 				assert.NotErrorIs(t, p.getEnd(), io.EOF, "the track was not completed")

@@ -46,6 +46,8 @@ type watchRequest struct {
 	v1.AnnounceRequest
 	leases *leaseReporter // Nil for an ordinary announce stream.
 	codec  watchCodec     // Nil for moq-lite-04.
+	// appendHops is that of announce.WatcherConfig, for a request without leases.
+	appendHops func([]uint64, *claims.Publication) []uint64
 	// outlastsFIN keeps the watch until the client resets or stops the stream.
 	outlastsFIN bool
 }
@@ -87,7 +89,7 @@ func (c *client) serveAnnouncements(stream transport.Stream, request watchReques
 	return 0, true
 }
 
-func (w *announceWriter) startWriterLocked(stream transport.Stream, prefixes []string) {
+func (w *announceWriter) startWriterLocked(stream transport.ReceiveStream, prefixes []string) {
 	w.writable.loop, w.writable.runLocked, w.isScanning = w.client.loop, w.handleWritableLocked, true
 	w.startInputLocked(w.client, stream, w)
 	w.addWatchersLocked(prefixes)
@@ -111,7 +113,7 @@ func (w *announceWriter) handleEndLocked(err error) {
 		w.hasEnded, w.isPaused = false, true // Only a failure of the output can end the watch now.
 		return
 	}
-	if w.removeWatchersLocked(); w.leases != nil {
+	if w.removeWatchersLocked(w.sources); w.leases != nil {
 		w.client.removeLeasedStreamLocked(w)
 	}
 	w.client.quota.Release(quota.WatchedPrefixes, w.prefixCount)
@@ -122,7 +124,7 @@ func (w *announceWriter) handleEndLocked(err error) {
 
 func (w *announceWriter) addWatchersLocked(prefixes []string) {
 	r := w.client.relay
-	var appendHops func([]uint64, *claims.Publication) []uint64
+	appendHops := w.appendHops
 	if w.leases != nil {
 		appendHops = func(hops []uint64, p *claims.Publication) []uint64 {
 			return w.leases.appendHopsLocked(hops, p, w.sources)
@@ -143,12 +145,15 @@ func (w *announceWriter) addWatchersLocked(prefixes []string) {
 	w.startWritingLocked()
 }
 
-func (w *announceWriter) removeWatchersLocked() {
-	for _, source := range w.sources {
+func (w *announceWriter) removeWatchersLocked(removed []*announce.Watcher) {
+	for _, source := range slices.Clone(removed) {
+		isRemoved := func(other *announce.Watcher) bool { return other == source }
 		w.client.relay.node.Announcer.RemoveWatcher(source)
-		w.client.watchers = slices.DeleteFunc(w.client.watchers, func(other *announce.Watcher) bool { return other == source })
+		w.client.watchers, w.sources = slices.DeleteFunc(w.client.watchers, isRemoved), slices.DeleteFunc(w.sources, isRemoved)
 	}
-	w.sources = nil
+	if len(w.sources) == 0 {
+		w.sources = nil
+	}
 }
 
 func (w *announceWriter) startWritingLocked() {

@@ -8,13 +8,14 @@ const (
 	ProtocolClient = "relaymesh-client-1"
 	ProtocolLite05 = "moq-lite-05"
 	ProtocolLite06 = "moq-lite-06"
+	ProtocolLite07 = "moq-lite-07"
 	// MoQT has no mapping to WebSocket.
 	ProtocolMoQT18 = "moqt-18"
 	ProtocolMoQT22 = "moqt-22"
 )
 
 // ClientProtocols are those that a relay accepts from clients, the preferred one first.
-var ClientProtocols = []string{ProtocolClient, ProtocolLite06, ProtocolLite05, ProtocolV1, ProtocolMoQT22, ProtocolMoQT18}
+var ClientProtocols = []string{ProtocolClient, ProtocolLite07, ProtocolLite06, ProtocolLite05, ProtocolV1, ProtocolMoQT22, ProtocolMoQT18}
 
 // SelectClientProtocol returns the protocol that a relay selects, or "" if the client offers no supported one.
 func SelectClientProtocol(isOffered func(protocol string) bool) string {
@@ -33,7 +34,7 @@ func HasSetup(protocol string) bool {
 
 // HasCodeRegistries reports whether protocol uses the error codes of registered_code.go.
 func HasCodeRegistries(protocol string) bool {
-	return protocol == ProtocolLite06 || IsMoQT(protocol)
+	return protocol == ProtocolLite06 || protocol == ProtocolLite07 || IsMoQT(protocol)
 }
 
 // IsMoQT reports whether protocol is a draft of IETF MoQT.

@@ -12,6 +12,9 @@ const (
 	firstApplicationCode = 0x40
 )
 
+// CodeNotSupported resets a stream of moq-lite-07.
+const CodeNotSupported ErrorCode = 0x30 | nativeCodeBit
+
 // MakeNativeCode returns the ErrorCode that a session with those registries sends as code, which is below 2^31.
 func MakeNativeCode(code uint32) ErrorCode { return ErrorCode(code) | nativeCodeBit }
 
@@ -54,6 +57,8 @@ func ConvertSessionCode(protocol string, code ErrorCode) ErrorCode {
 		return code &^ nativeCodeBit
 	case isRegistered:
 		return registered
+	case protocol == ProtocolLite07 && (code == CodeLimitExceeded || code == CodeOverloaded):
+		return 0x7 // TOO_MANY_REQUESTS
 	}
 	return 0x1
 }
@@ -67,6 +72,10 @@ func ConvertStreamCode(protocol string, code ErrorCode) ErrorCode {
 		return code &^ nativeCodeBit
 	case registeredStreamCodes[code] >= firstLiteCode && !strings.HasPrefix(protocol, "moq-lite-"):
 		return 0
+	case protocol == ProtocolLite07 && registeredStreamCodes[code] == firstLiteCode: // It has no NO_CAPACITY.
+		return 0
+	case protocol == ProtocolLite07 && code == CodeGroupTooOld:
+		return 0x34 // OLD
 	}
 	return registeredStreamCodes[code]
 }

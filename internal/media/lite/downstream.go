@@ -31,6 +31,7 @@ type downstream struct {
 	flow        Flow
 	timer       Timer       // Nil until it is needed.
 	report      *sentReport // Nil unless the subscriber has requested one.
+	ranges      *rangeState // Nil before moq-lite-07.
 
 	hasOK    bool
 	hasStart bool // A SUBSCRIBE_OK has stated the start group.
@@ -42,9 +43,9 @@ type downstream struct {
 	end    downstreamEnd
 }
 
-func (s *Session) serveSubscription(stream Stream, request v1.Subscribe) {
+func (s *Session) serveSubscription(stream Stream, request v1.Subscribe, ranges *rangeState) {
 	d := &downstream{
-		session: s, stream: stream, id: request.ID, options: request.Options, okDeadline: timing.Infinity,
+		session: s, ranges: ranges, stream: stream, id: request.ID, options: request.Options, okDeadline: timing.Infinity,
 		track: media.Track{Broadcast: request.Broadcast, Name: request.Track}, end: downstreamEnd{resetDeadline: timing.Infinity},
 	}
 	query := s.takeAnsweredQuery(d.track, d.options)
@@ -73,11 +74,16 @@ func (s *Session) serveSubscription(stream Stream, request v1.Subscribe) {
 		return
 	}
 	d.number, d.flow = s.addTransfer(d.track.Broadcast, d), s.host.NewFlow(d.track.Broadcast, d)
+	if ranges != nil {
+		d.options = ranges.convertToOptions()
+	}
 	switch {
 	case query != nil:
 		d.viewer, query.onReady = query.viewer, d.flow.RequestTurn
 		d.applyOptions()
-		d.handleStart(&query.start)
+		if d.handleStart(&query.start); d.isClosed {
+			return
+		}
 		d.flow.RequestTurn()
 		d.handleRouteChange()
 	case d.report != nil && d.findState() == StateLeft:
@@ -85,7 +91,19 @@ func (s *Session) serveSubscription(stream Stream, request v1.Subscribe) {
 	default:
 		d.openViewer(d.options.StartGroup)
 	}
-	s.host.SetReader(stream, d.readUpdates)
+	if ranges != nil {
+		s.host.SetReader(stream, d.readRangeUpdates)
+	} else {
+		s.host.SetReader(stream, d.readUpdates)
+	}
+}
+
+// replaceViewer is openViewer for a subscription that has one, even with a result.
+func (d *downstream) replaceViewer(startGroup uint64) {
+	previous := d.viewer
+	d.end.hasResult, d.end.hasFIN, d.end.confirmation = false, false, confirmationNone
+	d.openViewer(startGroup)
+	previous.Close()
 }
 
 // openViewer starts at the start group option startGroup.
@@ -160,10 +178,7 @@ func (d *downstream) applyUpdate(options v1.Options) {
 	}
 	hasReachedEnd, previousEnd := d.isBounded() && d.end.hasResult && d.end.reason == 0, d.options.EndGroup
 	if d.options = options; hasReachedEnd && (options.EndGroup == 0 || options.EndGroup > previousEnd) {
-		previous := d.viewer
-		d.end.hasResult, d.end.confirmation = false, confirmationNone
-		d.openViewer(previousEnd + 1)
-		previous.Close()
+		d.replaceViewer(previousEnd + 1)
 	} else {
 		d.applyOptions()
 	}
@@ -171,6 +186,10 @@ func (d *downstream) applyUpdate(options v1.Options) {
 
 // handleStart answers the request. It states the first group, or to a relay that resumes the newest, where that starts its new subscribers.
 func (d *downstream) handleStart(event *media.Event) {
+	if d.ranges != nil {
+		d.handleRangeStart(event)
+		return
+	}
 	info, startGroup := event.Info, event.Range.Start.Group
 	newestGroup := max(info.Head.Group, info.FirstGroup)
 	isFirstLog := d.output.log == 0
@@ -178,9 +197,7 @@ func (d *downstream) handleStart(event *media.Event) {
 	isTooLate := d.isForRelay() && startGroup > newestGroup && !info.HasEnded
 	isTooEarly := d.session.config.Version == v1.Lite06 && d.options.StartGroup > 0 && d.options.MaxLatencyMilliseconds == 0 && !d.isBounded() && startGroup < newestGroup
 	if isFirstLog && (isTooLate || isTooEarly) {
-		previous := d.viewer
-		d.openViewer(newestGroup + 1)
-		previous.Close()
+		d.replaceViewer(newestGroup + 1)
 		return
 	}
 	d.switchLog(event)

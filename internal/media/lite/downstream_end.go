@@ -175,7 +175,7 @@ func (d *downstream) reviewEnd() {
 // getEndTime returns when the end follows the last write. Without a report, a subscriber discards the groups that arrive after the end.
 func (d *downstream) getEndTime() timing.Time {
 	switch reason, writeTime := d.end.reason, d.output.writeTime; {
-	case d.output.endSequence == 0, d.report != nil && reason != media.EndFailed:
+	case d.output.endSequence == 0, d.report != nil && reason != media.EndFailed, d.ranges != nil && reason <= media.EndCompleted:
 		return 0
 	case reason == media.EndLeft && d.session.mayBeForeignRelay():
 		return writeTime + d.session.getExternalLinger()
@@ -226,6 +226,10 @@ func (d *downstream) sendPlainEnd() {
 // describeEnd writes what precedes a plain FIN.
 func (d *downstream) describeEnd() {
 	isCompleted := d.end.reason == media.EndCompleted
+	if d.ranges != nil {
+		d.describeRangeEnd()
+		return
+	}
 	if d.statesRange() {
 		if isCompleted || !d.hasOK {
 			d.stream.Write(v1.AppendSubscribeEnd(nil, min(d.output.endSequence, v1.MaxVarint)))
@@ -242,8 +246,10 @@ func (d *downstream) describeEnd() {
 
 // sendFIN keeps the subscription for a subscriber that answers. moq-relay discards its unsent frames when a publisher closes the session.
 func (d *downstream) sendFIN() {
-	d.stream.Finish()
-	switch d.end.hasFIN = true; {
+	if d.end.hasFIN = true; d.isClosed || d.ranges != nil && !d.ranges.hasFIN { // Until its own FIN, the subscriber may add ranges.
+		return
+	}
+	switch d.stream.Finish(); {
 	case d.report != nil:
 		d.end.resetDeadline = d.getTime() + media.SettleTimeout
 	case d.session.config.Remote == RemoteRelay:

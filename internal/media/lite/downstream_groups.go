@@ -36,6 +36,7 @@ type outgoingGroup struct {
 	sequence   uint64
 	nextIndex  uint64
 	timestamp  int64
+	timed      *timedOutput // Nil before moq-lite-07.
 	isFinished bool
 }
 
@@ -52,7 +53,10 @@ func (d *downstream) HandleTurn(maxBytes int) {
 			}
 			return
 		}
-		switch maxBytes -= eventOverheadBytes; event.Kind {
+		if maxBytes -= eventOverheadBytes; d.ranges != nil && d.handleRangeEvent(&event) {
+			continue
+		}
+		switch event.Kind {
 		case media.EventObject:
 			maxBytes -= len(event.Object.Payload)
 			d.writeObject(&event)
@@ -110,7 +114,11 @@ func (d *downstream) writeObject(event *media.Event) {
 		if position.Index > 0 && position != out.start || event.MayBeRepeated && sequence < out.endSequence || sequence > v1.MaxVarint {
 			return
 		}
-		index = d.openGroup(sequence, position.Index)
+		if d.ranges == nil {
+			index = d.openGroup(sequence, position.Index)
+		} else if index = d.openTimedGroup(sequence, event); index < 0 || d.isClosed {
+			return
+		}
 	}
 	g := &out.groups[index]
 	if position.Index != g.nextIndex {
@@ -120,7 +128,10 @@ func (d *downstream) writeObject(event *media.Event) {
 		d.reportOversizedFrame(position, len(payload))
 		return
 	}
-	g.nextIndex, out.writeTime = g.nextIndex+1, d.getTime()
+	if g.nextIndex, out.writeTime = g.nextIndex+1, d.getTime(); g.timed != nil {
+		d.writeTimedFrame(g, event)
+		return
+	}
 	prefix := out.encoder.encodePrefix(d.session, event.Object, &g.timestamp)
 	if d.report == nil || !d.report.recordFrame(position, len(prefix)+len(payload)) {
 		g.stream.WriteFrame(prefix, payload)
@@ -128,19 +139,21 @@ func (d *downstream) writeObject(event *media.Event) {
 }
 
 func (d *downstream) openGroup(sequence, startFrame uint64) (index int) {
-	out := &d.output
 	if !d.hasOK || !d.hasStart && d.isBounded() {
 		d.sendOK(sequence+1, nil)
 	}
+	return d.addGroup(sequence, startFrame, v1.Group{SubscribeID: d.id, Sequence: sequence, StartFrame: startFrame})
+}
+
+func (d *downstream) addGroup(sequence, nextIndex uint64, header v1.Group) (index int) {
+	out := &d.output
 	if out.endSequence == 0 || sequence < out.firstSequence {
 		out.firstSequence = sequence
 	}
 	if out.endSequence = max(out.endSequence, sequence+1); out.groups == nil {
 		out.groups = out.initialGroups[:0]
 	}
-	out.groups = append(out.groups, outgoingGroup{
-		stream: d.session.openGroup(d.flow, v1.Group{SubscribeID: d.id, Sequence: sequence, StartFrame: startFrame}), sequence: sequence, nextIndex: startFrame,
-	})
+	out.groups = append(out.groups, outgoingGroup{stream: d.session.openGroup(d.flow, header), sequence: sequence, nextIndex: nextIndex})
 	return len(out.groups) - 1
 }
 
@@ -162,24 +175,35 @@ func (d *downstream) finishGroups(empty media.Range, isAbandoned bool) {
 	}
 	for index, g := range d.output.groups {
 		if d.output.isOpenIn(g, empty) {
-			d.output.groups[index].isFinished = true
+			if d.output.groups[index].isFinished = true; g.timed != nil {
+				d.endTimedGroup(g, empty)
+			}
 			g.stream.Finish()
 		}
 	}
 }
 
 func (d *downstream) cancelGroups(cancelled media.Range, code transport.ErrorCode) {
-	var sequences []uint64
+	var dropped []outgoingGroup
 	d.output.groups = slices.DeleteFunc(d.output.groups, func(g outgoingGroup) bool {
 		isCancelled := d.output.isOpenIn(g, cancelled)
 		if isCancelled {
 			g.stream.Reset(d.session.encodeCode(code))
-			sequences = append(sequences, g.sequence)
+			dropped = append(dropped, g)
 		}
 		return isCancelled
 	})
-	for _, sequence := range sequences { // A reset can discard the header of a stream.
-		d.reportDroppedGroups(sequence, sequence+1)
+	for _, g := range dropped {
+		d.reportResetGroup(g)
+	}
+}
+
+// reportResetGroup is needed because a reset can discard the header of a stream.
+func (d *downstream) reportResetGroup(g outgoingGroup) {
+	if g.timed != nil {
+		d.dropTimedGroup(g)
+	} else {
+		d.reportDroppedGroups(g.sequence, g.sequence+1)
 	}
 }
 
@@ -187,10 +211,13 @@ func (d *downstream) cancelGroups(cancelled media.Range, code transport.ErrorCod
 func (d *downstream) HandleWriteEnd(stream Stream, err error) {
 	out := &d.output
 	index := slices.IndexFunc(out.groups, func(g outgoingGroup) bool { return g.stream == stream })
-	if sequence := out.groups[index].sequence; err != nil {
-		d.reportDroppedGroups(sequence, sequence+1)
-	} else if d.report != nil {
-		d.report.recordSentGroup(sequence)
+	switch g := out.groups[index]; {
+	case err != nil && d.ranges != nil && d.ranges.hasFIN && !d.isBounded(): // After its FIN, nothing else shows that the subscriber has cancelled.
+		d.resetSubscription(transport.CodeCancelled)
+	case err != nil:
+		d.reportResetGroup(g)
+	case d.report != nil:
+		d.report.recordSentGroup(g.sequence)
 	}
 	if out.groups, out.writeTime = slices.Delete(out.groups, index, index+1), d.getTime(); d.end.hasResult {
 		d.reviewEnd()

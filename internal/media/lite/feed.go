@@ -186,7 +186,9 @@ func (f *feed) reviewActive() {
 	case u.tunnel != nil:
 		f.reviewTunnel()
 	default:
-		u.updatePriority(f.request.priority)
+		if u.updatePriority(f.request.priority); u.isActive && f.session.hasRanges() {
+			f.reviewRanges()
+		}
 		if f.reviewGaps(); u.report != nil {
 			f.reviewReportedEnd()
 		} else {

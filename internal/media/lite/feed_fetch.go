@@ -8,7 +8,7 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// A publisher of moq-lite-05 or later serves FETCH. A feed uses that for the groups before its subscription, and for those that the node has evicted.
+// A publisher of moq-lite-05 or 06 serves FETCH. A feed uses that for the groups before its subscription, and for those that the node has evicted.
 
 const (
 	// maxFetchCount is the number of a feed's fetches at a time. Each takes one of the publisher's streams.
@@ -17,7 +17,7 @@ const (
 	maxFetchedGroups = 64
 )
 
-func (f *feed) canFetch() bool { return f.session.sendsTrackRequests() }
+func (f *feed) canFetch() bool { return f.session.sendsTrackRequests() && !f.session.hasRanges() }
 
 // needsOnlyFetches reports whether the node asks for single groups of a log whose subscription has ended.
 func (f *feed) needsOnlyFetches() bool {

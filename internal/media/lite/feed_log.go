@@ -168,11 +168,16 @@ func (f *feed) settleGaps(end media.Position) {
 			f.reportUnavailable(gap, media.Unavailable{})
 		default:
 			l.hasUnusedNumbers = l.hasUnusedNumbers || !isLeading
-			f.emitEmpty(gap, 0, true)
-			l.assumed.Add(gap)
-			l.assumed = keepNewestRanges(l.assumed)
+			f.assumeUnused(gap)
 		}
 	}
+}
+
+// assumeUnused states that gap has no groups, unless one of them arrives later.
+func (f *feed) assumeUnused(gap media.Range) {
+	f.emitEmpty(gap, 0, true)
+	f.log.assumed.Add(gap)
+	f.log.assumed = keepNewestRanges(f.log.assumed)
 }
 
 // endLog ends the log after what has arrived, and closes the feed. If isTailUnknown is set, further objects may have existed.

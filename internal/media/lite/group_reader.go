@@ -20,6 +20,9 @@ type groupReader struct {
 	hasPartialFrame, isClosed bool
 	isFetch                   bool
 	timestamp                 int64 // That of its previous frame.
+	// Only moq-lite-07 has GROUP_END, and the window of a compressed group.
+	hasGroupEnd bool
+	window      []byte
 }
 
 // confirmGroup lets the stream be read once it is known to belong to the publication.
@@ -48,6 +51,8 @@ func (r *groupReader) readGroup() {
 	parseFrame, remainingBytes := r.parseFrame, len(data)
 	if u.tunnel != nil {
 		parseFrame = r.parseTunnelFrame
+	} else if f.session.hasRanges() {
+		parseFrame = r.parseTimedFrame
 	}
 	for remainingBytes > 0 && !r.isClosed {
 		byteCount := parseFrame(data[len(data)-remainingBytes:])
@@ -88,11 +93,7 @@ func (r *groupReader) parseFrame(data []byte) (byteCount int) {
 		data = data[deltaBytes:]
 	}
 	if payloadBytes, _, _ := v1.ParseVarint(data); payloadBytes > media.MaxObjectBytes {
-		if notify := f.session.config.OnOversizedFrame; notify != nil {
-			notify(f.track, payloadBytes, media.MaxObjectBytes)
-		}
-		r.setPartialFrame(true)
-		r.failGroup(transport.CodeFrameTooLarge)
+		r.refuseFrame(payloadBytes)
 		return 0
 	}
 	var payload []byte
@@ -107,6 +108,15 @@ func (r *groupReader) parseFrame(data []byte) (byteCount int) {
 	}
 	r.next.Index++
 	return deltaBytes + byteCount
+}
+
+func (r *groupReader) refuseFrame(payloadBytes uint64) {
+	f := r.upstream.feed
+	if notify := f.session.config.OnOversizedFrame; notify != nil {
+		notify(f.track, payloadBytes, media.MaxObjectBytes)
+	}
+	r.setPartialFrame(true)
+	r.failGroup(transport.CodeFrameTooLarge)
 }
 
 func (r *groupReader) setPartialFrame(hasPartialFrame bool) {
@@ -131,7 +141,7 @@ func (r *groupReader) finishGroup() {
 	case u.report != nil:
 		u.finishReportedGroup(r.getRest())
 	default:
-		u.feed.emitEmpty(r.getRest(), 0, false)
+		u.feed.emitEmpty(r.getRest(), 0, u.feed.session.hasRanges()) // There only GROUP_END states that a group is whole.
 	}
 }
 

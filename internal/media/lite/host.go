@@ -11,6 +11,7 @@
 // A downstream serves one subscription of the remote side from a media.Viewer.
 //
 // moq-lite-05 and 06 are the plain dialect in other encodings. What they add is in track_query.go, upstream_track.go, timestamps.go and *fetch*.go.
+// So is moq-lite-07, whose additions are in *_ranges.go, *_spans.go, group_clock.go and identity.go.
 package lite
 
 import (
@@ -189,6 +190,8 @@ type Config struct {
 	OnShed, OnStreamLimit func(track media.Track)
 	// OnOversizedFrame is called when a frame is dropped because it exceeds the limit of its receiver.
 	OnOversizedFrame func(track media.Track, payloadBytes, maxBytes uint64)
+	// OnUnsupported is called when a subscription or a group of moq-lite-07 is refused for what it needs. That version needs it.
+	OnUnsupported func(cause error)
 	// OnObject is called for each received frame.
 	OnObject func()
 	// RestartRun makes subscribers see a restart of a local publication. It reports false if they have already seen one at its start.

@@ -91,6 +91,7 @@ type Session struct {
 	// answeredQueries wait for their subscriptions. statedTimescales are those of the latest TRACK_INFOs, which a client keeps.
 	answeredQueries  map[media.Track]*trackQuery
 	statedTimescales map[feedKey]uint64
+	inflater         inflater
 }
 
 // AddSession adds a neighbor to the node.
@@ -123,7 +124,7 @@ func (s *Session) HandleSubscribe(stream Stream, request v1.Subscribe) {
 	if s.config.Remote == RemoteExternal {
 		request.Track = resolveBackfillTrack(request.Track)
 	}
-	s.serveSubscription(stream, request)
+	s.serveSubscription(stream, request, nil)
 }
 
 // HandleGroup takes over a group stream after its header.

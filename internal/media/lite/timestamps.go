@@ -24,10 +24,14 @@ func (s *Session) copyObject(payload []byte, timestamp int64) *media.Object {
 type frameEncoder struct {
 	timescale uint64 // As the subscriber knows it. 0 before the first log, and in a version without timestamps.
 	usesClock bool   // The current log has another timescale, or none.
+	hasLog    bool   // Only in moq-lite-07, where a timescale can be 0.
 }
 
 func (e *frameEncoder) switchLog(s *Session, key feedKey, properties media.TrackProperties) {
-	if s.config.Version != v1.Lite04 {
+	switch {
+	case s.hasRanges() && !e.hasLog:
+		e.timescale, e.hasLog = s.stateTimescale(key, properties), true
+	case s.config.Version != v1.Lite04 && !s.hasRanges():
 		e.timescale = cmp.Or(e.timescale, s.statedTimescales[key], properties.Timescale, clockTimescale)
 		e.usesClock = e.timescale != properties.Timescale
 	}

@@ -102,12 +102,23 @@ func (q *trackQuery) answerQuery() {
 	}
 }
 
-func (q *trackQuery) sendInfo(properties media.TrackProperties) {
-	s, timescale := q.session, cmp.Or(properties.Timescale, clockTimescale)
+// stateTimescale returns the timescale that the client is to know. In moq-lite-07, whose SUBSCRIBE can precede the answer to TRACK, the first one stays.
+func (s *Session) stateTimescale(key feedKey, properties media.TrackProperties) uint64 {
+	timescale, isStated := s.statedTimescales[key]
+	if !s.hasRanges() {
+		timescale = cmp.Or(properties.Timescale, clockTimescale)
+	} else if !isStated {
+		timescale = properties.Timescale
+	}
 	if len(s.statedTimescales) == maxStatedTimescales || s.statedTimescales == nil {
 		s.statedTimescales = map[feedKey]uint64{}
 	}
-	s.statedTimescales[feedKey{q.track, q.served.Publication.ID}] = timescale
+	s.statedTimescales[key] = timescale
+	return timescale
+}
+
+func (q *trackQuery) sendInfo(properties media.TrackProperties) {
+	s, timescale := q.session, q.session.stateTimescale(feedKey{q.track, q.served.Publication.ID}, properties)
 	q.stream.Write(s.config.Version.AppendTrackInfo(s.adapter.scratch[:0], v1.TrackInfo{
 		Priority: properties.Priority, IsOrdered: properties.IsOrdered,
 		MaxAgeMilliseconds: uint64(cmp.Or(properties.MaxAge, media.Retention) / time.Millisecond), Timescale: timescale,

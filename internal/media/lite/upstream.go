@@ -61,7 +61,7 @@ func (f *feed) openUpstream() *upstream {
 	}}
 	if f.session.config.Version == v1.Lite04 {
 		f.requestReport(&request.Options)
-	} else if f.session.config.Version == v1.Lite06 && request.Options.StartGroup == 0 {
+	} else if f.session.config.Version >= v1.Lite06 && request.Options.StartGroup == 0 {
 		request.Options.MaxLatencyMilliseconds = initialMaxAgeMilliseconds
 	}
 	u := f.sendSubscribe(request)
@@ -87,7 +87,11 @@ func (f *feed) sendSubscribe(request v1.Subscribe) *upstream {
 	} else {
 		u.requestTrack()
 	}
-	u.stream.Write(s.config.Version.AppendSubscribe([]byte{v1.StreamSubscribe}, request))
+	if s.hasRanges() {
+		u.stream.Write(appendRangeSubscribe([]byte{v1.StreamSubscribe}, request))
+	} else {
+		u.stream.Write(s.config.Version.AppendSubscribe([]byte{v1.StreamSubscribe}, request))
+	}
 	return u
 }
 
@@ -153,9 +157,8 @@ func (u *upstream) handleVerdict(verdict Verdict) {
 func (u *upstream) readResponses() {
 	u.feed.session.takeMessages()
 	data, readErr := u.stream.Peek()
-	var response v1.SubscribeResponse
 	for u.err == nil {
-		byteCount, err := u.feed.session.config.Version.ParseSubscribeResponse(data, &response)
+		byteCount, err := u.readResponse(data)
 		if errors.Is(err, v1.ErrIncomplete) {
 			break
 		} else if err != nil {
@@ -164,12 +167,23 @@ func (u *upstream) readResponses() {
 		}
 		data = data[byteCount:]
 		u.stream.Discard(byteCount)
-		u.err = u.applyResponse(response)
 	}
 	if u.err = cmp.Or(u.err, readErr); u.err != nil {
 		u.stream.CancelRead(transport.CodeCancelled)
 	}
 	u.feed.reviewFeed()
+}
+
+// readResponse applies the response at the start of data. Its error is that of the parser.
+func (u *upstream) readResponse(data []byte) (byteCount int, err error) {
+	if u.feed.session.hasRanges() {
+		return u.readRangeResponse(data)
+	}
+	var response v1.SubscribeResponse
+	if byteCount, err = u.feed.session.config.Version.ParseSubscribeResponse(data, &response); err == nil {
+		u.err = u.applyResponse(response)
+	}
+	return byteCount, err
 }
 
 // applyResponse ignores what follows SUBSCRIBE_OK outside a delivery report. A dropped group is a gap like any other.
@@ -196,6 +210,10 @@ func (u *upstream) updatePriority(priority uint8) {
 }
 
 func (u *upstream) sendUpdate() {
+	if u.feed.session.hasRanges() {
+		u.sendRangeUpdate(v1.RangeUpdate{})
+		return
+	}
 	update := v1.Options{
 		Priority: u.options.Priority, Ordered: u.feed.session.config.Remote == RemoteRelay,
 		MaxLatencyMilliseconds: requestedLatencyMilliseconds, StartGroup: u.options.StartGroup,
@@ -262,7 +280,7 @@ func (u *upstream) closeUpstream(isDeparture bool) {
 	for len(u.readers) > 0 {
 		u.readers[len(u.readers)-1].closeReader(transport.CodeCancelled)
 	}
-	if isDeparture && u.isActive {
+	if isDeparture && u.isActive && !u.feed.session.hasRanges() { // There FIN does not cancel.
 		u.sendTakeoverNotice()
 		u.stream.Finish()
 		u.stream.CancelRead(transport.CodeCancelled)

@@ -29,6 +29,7 @@ type upstreamTrack struct {
 	startGroup uint64
 	// endGroup is that of SUBSCRIBE_END, and droppedEnd follows the highest group of any SUBSCRIBE_DROP.
 	endGroup, droppedEnd uint64
+	upstreamRanges
 }
 
 // sendsTrackRequests reports whether the remote side gets TRACK and FETCH.
@@ -46,7 +47,11 @@ func (u *upstream) requestTrack() {
 	}
 	u.track = &upstreamTrack{stream: host.OpenStream(), infoTime: timing.Infinity}
 	host.SetReader(u.track.stream, u.readTrackInfo)
-	u.track.stream.Write(v1.AppendTrackRequest([]byte{v1.StreamTrack}, u.feed.makeTrackRequest()))
+	if request := u.feed.makeTrackRequest(); u.feed.session.hasRanges() {
+		u.track.stream.Write(v1.AppendTarget([]byte{v1.StreamTrack}, v1.Target{TrackRequest: request}))
+	} else {
+		u.track.stream.Write(v1.AppendTrackRequest([]byte{v1.StreamTrack}, request))
+	}
 }
 
 func (u *upstream) readTrackInfo() {
@@ -58,6 +63,7 @@ func (u *upstream) readTrackInfo() {
 	case err == nil:
 		maxAge := time.Duration(min(info.MaxAgeMilliseconds, uint64(maxStatedAge/time.Millisecond))) * time.Millisecond
 		t.properties, t.infoTime = media.TrackProperties{Timescale: info.Timescale, Priority: info.Priority, MaxAge: maxAge}, u.feed.getTime()
+		t.properties.IsNumberedByTime, t.isCompressed = u.feed.session.hasRanges() && info.Timescale != 0, info.IsCompressed
 		u.feed.session.host.SetReader(u.stream, u.readResponses)
 	case !errors.Is(err, v1.ErrIncomplete) || errors.Is(readErr, io.EOF):
 		u.err = cmp.Or(u.err, error(errMalformed))
@@ -101,7 +107,7 @@ func (u *upstream) hasTrackStream() bool { return u.track != nil && u.track.stre
 
 // describeTrack marks the log as partial, so that a request for an earlier group reaches the feed.
 func (u *upstream) describeTrack(info *media.LogInfo) {
-	if info.Properties = u.track.properties; u.feed.canFetch() && u.options.StartGroup == 0 && u.track.startGroup > 0 {
+	if info.Properties = u.track.properties; u.feed.session.sendsTrackRequests() && u.options.StartGroup == 0 && u.track.startGroup > 0 {
 		info.FirstGroup, info.IsPartial = u.track.startGroup-1, true
 	}
 }
@@ -114,8 +120,8 @@ func (u *upstream) lacksLastGroup() bool {
 // hasWholeTrack reports whether FIN and every group up to SUBSCRIBE_END have arrived, so that nothing can be in flight.
 func (f *feed) hasWholeTrack() bool {
 	u := f.active
-	return u.track != nil && u.hasFIN() && u.endSequence > 0 && u.track.endGroup == u.endSequence &&
-		len(u.readers)+len(f.fetches)+len(f.findGaps(media.Position{Group: u.endSequence})) == 0
+	return u.track != nil && u.hasFIN() && u.endSequence > 0 && (u.track.endGroup == u.endSequence || f.session.hasRanges() && !u.lacksLastGroup()) &&
+		len(u.readers)+len(f.fetches)+len(f.findGaps(media.Position{Group: max(u.endSequence, u.track.endGroup)})) == 0
 }
 
 // HandleDatagram takes a group of one frame. It is dropped like a lost one if it is malformed, repeated or precedes its log.

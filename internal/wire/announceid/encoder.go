@@ -1,5 +1,5 @@
-// Package announceid keeps the state of one announce stream of moq-lite. From
-// 05 on that begins with ANNOUNCE_OK, and in 06 an end cites the number of its start.
+// Package announceid keeps the state of one announce stream of moq-lite. In
+// 05 and 06 that begins with ANNOUNCE_OK, and from 06 on an end cites the number of its start.
 package announceid
 
 import (
@@ -22,7 +22,12 @@ type Encoder struct {
 
 	startCount uint64
 	hasOK      bool
-	// The IDs of the live starts, by publication index. A page has an ID plus 1, or 0 if that is in sparseIDs.
+	idTable
+}
+
+// idTable has the IDs of the live starts, by publication index.
+type idTable struct {
+	// A page has an ID plus 1, or 0 if that is in sparseIDs.
 	pages     []*[pageLength]uint32
 	sparseIDs map[uint32]uint64
 }
@@ -42,7 +47,7 @@ func (e *Encoder) PrependOK(output []byte, relayID uint64, isScanning bool) []by
 	return slices.Insert(output, 0, v1.AppendAnnounceOK(nil, v1.AnnounceOK{HopID: relayID, ActiveCount: e.startCount})...)
 }
 
-func (e *Encoder) setID(index uint32, id uint64) {
+func (e *idTable) setID(index uint32, id uint64) {
 	if len(e.sparseIDs) < maxSparseCount || id >= math.MaxUint32 {
 		if e.sparseIDs == nil {
 			e.sparseIDs = map[uint32]uint64{}
@@ -60,7 +65,7 @@ func (e *Encoder) setID(index uint32, id uint64) {
 	e.pages[pageIndex][index%pageLength] = uint32(id) + 1
 }
 
-func (e *Encoder) takeID(index uint32) uint64 {
+func (e *idTable) takeID(index uint32) uint64 {
 	if pageIndex := int(index / pageLength); pageIndex < len(e.pages) && e.pages[pageIndex] != nil {
 		if entry := &e.pages[pageIndex][index%pageLength]; *entry != 0 {
 			id := uint64(*entry - 1)
@@ -72,6 +77,9 @@ func (e *Encoder) takeID(index uint32) uint64 {
 	delete(e.sparseIDs, index)
 	return id
 }
+
+// MoveIndex implements announce.Encoder.
+func (e *idTable) MoveIndex(previous, next uint32) { e.setID(next, e.takeID(previous)) }
 
 // NewSource returns the encoder of one of the stream's watchers, whose prefixes are disjoint. suffixPrefix is its prefix relative to the requested one.
 func (e *Encoder) NewSource(suffixPrefix string) announce.Encoder {
@@ -105,5 +113,5 @@ func (s numberedSource) AppendEnd(output []byte, index uint32, _ string, _ []uin
 }
 
 func (s numberedSource) MoveIndex(previous, next uint32) {
-	s.stream.setID(next, s.stream.takeID(previous))
+	s.stream.MoveIndex(previous, next)
 }

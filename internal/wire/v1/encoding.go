@@ -1,5 +1,5 @@
 // Package v1 encodes and decodes moq-lite-04, which is protocol version 1
-// between relays, and the messages in which moq-lite-05 and 06 differ. See Version.
+// between relays, and the messages in which moq-lite-05, 06 and 07 differ. See Version.
 //
 // Each Append function appends one message, with its length prefix, to a
 // buffer. Integers must not exceed MaxVarint. Each Parse function decodes the
@@ -96,6 +96,7 @@ func finishMessage(buffer []byte, bodyOffset int) []byte {
 
 // decoder reads the fields of one message. After an error its methods return zero values.
 type decoder struct {
+	version   Version // It selects the encoding of integers.
 	body      []byte
 	offset    int
 	byteCount int   // Of the whole message.
@@ -105,7 +106,7 @@ type decoder struct {
 
 // startMessage selects the message at the start of buffer.
 func (d *decoder) startMessage(buffer []byte) {
-	bodyBytes, prefixBytes, err := ParseVarint(buffer)
+	bodyBytes, prefixBytes, err := d.version.ParseVarint(buffer)
 	switch {
 	case err != nil:
 		d.err = err
@@ -150,7 +151,7 @@ func (d *decoder) readBool(field string) bool {
 }
 
 func (d *decoder) readVarint(field string) uint64 {
-	value, byteCount, err := quicvarint.Parse(d.body[d.offset:])
+	value, byteCount, err := d.version.ParseVarint(d.body[d.offset:])
 	if err != nil {
 		d.setMalformed(field, problemTruncated)
 		return 0

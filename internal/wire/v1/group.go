@@ -4,7 +4,7 @@ package v1
 type Group struct {
 	SubscribeID uint64
 	Sequence    uint64
-	StartFrame  uint64 // Only in Lite06.
+	StartFrame  uint64 // From Lite06 on.
 }
 
 // AppendGroup appends a GROUP, without the stream type.

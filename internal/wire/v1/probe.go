@@ -4,13 +4,13 @@ package v1
 type Probe struct{ BitsPerSecond, RoundTripMilliseconds uint64 }
 
 // AppendProbe appends a PROBE.
-func AppendProbe(buffer []byte, message Probe) []byte {
-	return appendIntegerMessage(buffer, message.BitsPerSecond, message.RoundTripMilliseconds)
+func (v Version) AppendProbe(buffer []byte, message Probe) []byte {
+	return v.appendIntegerMessage(buffer, message.BitsPerSecond, message.RoundTripMilliseconds)
 }
 
 // ParseProbe decodes a PROBE.
-func ParseProbe(buffer []byte, message *Probe) (byteCount int, err error) {
-	var d decoder
+func (v Version) ParseProbe(buffer []byte, message *Probe) (byteCount int, err error) {
+	d := decoder{version: v}
 	d.startMessage(buffer)
 	*message = Probe{BitsPerSecond: d.readVarint("bitrate"), RoundTripMilliseconds: d.readVarint("RTT")}
 	return d.getResult()

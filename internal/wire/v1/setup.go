@@ -5,7 +5,8 @@ import "fmt"
 const (
 	parameterProbe = 1
 	parameterPath  = 2
-	parameterHop   = 5
+	parameterHop   = 5 // Lite07 has a relay's node ID there.
+	parameterToken = 7 // Only in Lite07.
 	// ProbeLevelReport says that the sender answers a probe stream, and does not pad.
 	ProbeLevelReport = 1
 )
@@ -14,11 +15,15 @@ const (
 type Setup struct {
 	ProbeLevel uint64
 	Target     string // The path and the query of the URL, on raw QUIC.
-	HopID      uint64 // 0 for none.
+	HopID      uint64 // 0 for none. Lite07 has none.
+	Token      string // Only in Lite07.
 }
 
 // AppendSetup appends a SETUP, without the stream type.
-func AppendSetup(buffer []byte, message Setup) []byte {
+func (v Version) AppendSetup(buffer []byte, message Setup) []byte {
+	if v == Lite07 {
+		return appendSetup07(buffer, message)
+	}
 	buffer, bodyOffset := beginMessage(buffer)
 	buffer = appendIntegerMessage(append(buffer, 2, parameterProbe), message.ProbeLevel)
 	if buffer = appendIntegerMessage(append(buffer, parameterHop), message.HopID); message.Target != "" {
@@ -29,8 +34,8 @@ func AppendSetup(buffer []byte, message Setup) []byte {
 }
 
 // ParseSetup decodes a SETUP.
-func ParseSetup(buffer []byte, message *Setup) (byteCount int, err error) {
-	var d decoder
+func (v Version) ParseSetup(buffer []byte, message *Setup) (byteCount int, err error) {
+	d := decoder{version: v}
 	d.startMessage(buffer)
 	*message = Setup{}
 	seenIDs := map[uint64]bool{}
@@ -39,12 +44,16 @@ func ParseSetup(buffer []byte, message *Setup) (byteCount int, err error) {
 		if seenIDs[id] {
 			d.setMalformed(fmt.Sprintf("parameter %d", id), "is repeated")
 		}
-		switch seenIDs[id] = true; id {
-		case parameterProbe:
+		switch seenIDs[id] = true; {
+		case id == parameterProbe:
 			message.ProbeLevel = d.readIntegerParameter("probe level")
-		case parameterHop:
+		case id == parameterHop && v < Lite07:
 			message.HopID = d.readIntegerParameter("hop ID")
-		case parameterPath:
+		case id == parameterToken && v == Lite07:
+			if message.Token = string(d.readBytes("token")); message.Token == "" {
+				d.setMalformed("token", "is empty")
+			}
+		case id == parameterPath:
 			message.Target = d.readString("path")
 		default:
 			d.readBytes("parameter value")
@@ -55,7 +64,7 @@ func ParseSetup(buffer []byte, message *Setup) (byteCount int, err error) {
 
 func (d *decoder) readIntegerParameter(field string) uint64 {
 	encoded := d.readBytes(field)
-	value, byteCount, err := ParseVarint(encoded)
+	value, byteCount, err := d.version.ParseVarint(encoded)
 	if err != nil || byteCount != len(encoded) {
 		d.setMalformed(field, "is not one varint")
 	}

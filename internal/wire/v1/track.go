@@ -30,11 +30,15 @@ type TrackInfo struct {
 	Priority           byte
 	IsOrdered          bool // Only in Lite05.
 	MaxAgeMilliseconds uint64
-	Timescale          uint64 // Timestamp units per second. It is not 0.
+	Timescale          uint64 // Timestamp units per second. Only in Lite07 can it be 0, for a track without timestamps.
+	IsCompressed       bool   // Only in Lite07.
 }
 
 // AppendTrackInfo appends a TRACK_INFO.
 func (v Version) AppendTrackInfo(buffer []byte, message TrackInfo) []byte {
+	if v == Lite07 {
+		return appendTrackInfo07(buffer, message)
+	}
 	buffer, bodyOffset := beginMessage(buffer)
 	if buffer = append(buffer, message.Priority); v == Lite05 {
 		buffer = appendBool(buffer, message.IsOrdered)
@@ -44,6 +48,9 @@ func (v Version) AppendTrackInfo(buffer []byte, message TrackInfo) []byte {
 
 // ParseTrackInfo decodes a TRACK_INFO.
 func (v Version) ParseTrackInfo(buffer []byte, message *TrackInfo) (byteCount int, err error) {
+	if v == Lite07 {
+		return parseTrackInfo07(buffer, message)
+	}
 	var d decoder
 	d.startMessage(buffer)
 	*message = TrackInfo{

@@ -10,6 +10,7 @@ const (
 	Lite04 Version = iota
 	Lite05
 	Lite06
+	Lite07 // Its own messages are in the files lite07*.go.
 )
 
 // Stream types from Lite05 on.
@@ -163,14 +164,14 @@ func (v Version) AppendGroup(buffer []byte, message Group) []byte {
 	if v < Lite06 {
 		return appendIntegerMessage(buffer, message.SubscribeID, message.Sequence)
 	}
-	return appendIntegerMessage(buffer, message.SubscribeID, message.Sequence, message.StartFrame)
+	return v.appendIntegerMessage(buffer, message.SubscribeID, message.Sequence, message.StartFrame)
 }
 
 // ParseGroup decodes a GROUP.
 func (v Version) ParseGroup(buffer []byte, message *Group) (byteCount int, err error) {
-	var d decoder
+	d := decoder{version: v}
 	d.startMessage(buffer)
-	if *message = (Group{SubscribeID: d.readVarint("subscribe ID"), Sequence: d.readVarint("group sequence")}); v == Lite06 {
+	if *message = (Group{SubscribeID: d.readVarint("subscribe ID"), Sequence: d.readNumber("group sequence")}); v >= Lite06 {
 		message.StartFrame = d.readVarint("frame start")
 	}
 	return d.getResult()
@@ -202,7 +203,7 @@ func appendIntegerMessage(buffer []byte, values ...uint64) []byte {
 
 // startTypedMessage is startMessage for a message whose type precedes its length. The type is 0 while it is incomplete.
 func (d *decoder) startTypedMessage(buffer []byte) (messageType uint64) {
-	messageType, typeBytes, err := ParseVarint(buffer)
+	messageType, typeBytes, err := d.version.ParseVarint(buffer)
 	if d.err = err; err == nil {
 		d.startMessage(buffer[typeBytes:])
 		d.byteCount += typeBytes

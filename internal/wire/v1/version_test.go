@@ -59,7 +59,7 @@ var exampleOptions = Options{Priority: 2, MaxLatencyMilliseconds: 3, StartGroup:
 
 // The expected bytes follow the layouts of the specification.
 var messageCodecs = map[string]messageCodec{
-	"SETUP":            makeCodec(Setup{ProbeLevel: 1, HopID: 64, Target: "/?"}, AppendSetup, ParseSetup, 12, 3, 1, 1, 1, 5, 2, 0x40, 64, 2, 2, '/', '?'),
+	"SETUP":            makeCodec(Setup{ProbeLevel: 1, HopID: 64, Target: "/?"}, Lite06.AppendSetup, Lite06.ParseSetup, 12, 3, 1, 1, 1, 5, 2, 0x40, 64, 2, 2, '/', '?'),
 	"ANNOUNCE_REQUEST": makeCodec(AnnounceRequest{Prefix: "a"}, Lite06.AppendAnnounceRequest, Lite06.ParseAnnounceRequest, 2, 1, 'a'),
 	"ANNOUNCE_OK":      makeCodec(AnnounceOK{HopID: 5, ActiveCount: 6}, AppendAnnounceOK, ParseAnnounceOK, 2, 5, 6),
 	"SUBSCRIBE": makeCodec(Subscribe{ID: 1, Broadcast: "a", Track: "b", Options: exampleOptions}, Lite06.AppendSubscribe, Lite06.ParseSubscribe,
@@ -75,7 +75,7 @@ var messageCodecs = map[string]messageCodec{
 	"FETCH":            makeCodec(Fetch{TrackRequest{"a", "b"}, 1, 2, 3, 4}, Lite06.AppendFetch, Lite06.ParseFetch, 8, 1, 'a', 1, 'b', 1, 2, 3, 4),
 	"TRACK_INFO of 05": makeCodec(TrackInfo{Priority: 3, IsOrdered: true, Timescale: 2}, Lite05.AppendTrackInfo, Lite05.ParseTrackInfo, 4, 3, 1, 0, 2),
 	"FETCH of 05":      makeCodec(Fetch{TrackRequest{"a", "b"}, 1, 2, 0, 0}, Lite05.AppendFetch, Lite05.ParseFetch, 6, 1, 'a', 1, 'b', 1, 2),
-	"PROBE":            makeCodec(Probe{1, 2}, AppendProbe, ParseProbe, 2, 1, 2),
+	"PROBE":            makeCodec(Probe{1, 2}, Lite06.AppendProbe, Lite06.ParseProbe, 2, 1, 2),
 	"GROUP":            makeCodec(Group{SubscribeID: 1, Sequence: 2, StartFrame: 3}, Lite06.AppendGroup, Lite06.ParseGroup, 3, 1, 2, 3),
 	"timestamp delta": makeCodec(int64(-2), AppendTimestampDelta, func(buffer []byte, delta *int64) (byteCount int, err error) {
 		*delta, byteCount, err = ParseTimestampDelta(buffer)
@@ -96,7 +96,7 @@ func TestLite06RejectsContradictoryFields(t *testing.T) {
 	require.ErrorContains(t, err, "frame end is set without a group end")
 	_, err = Lite06.ParseTrackInfo([]byte{3, 0, 0, 0}, &TrackInfo{})
 	require.ErrorContains(t, err, "timescale is 0")
-	_, err = ParseSetup([]byte{5, 1, 5, 2, 1, 1}, &Setup{})
+	_, err = Lite06.ParseSetup([]byte{5, 1, 5, 2, 1, 1}, &Setup{})
 	require.ErrorContains(t, err, "hop ID is not one varint")
 	require.ErrorIs(t, ParseDatagram(make([]byte, 1201), &Datagram{}), ErrMalformed)
 }

@@ -1,0 +1,68 @@
+package auth
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func buildExpiringToken(subject, put string, lifetime time.Duration) string {
+	return buildToken(fmt.Sprintf(`{"sub":%q,"put":%q,"exp":%d}`, subject, put, time.Now().Add(lifetime).Unix()))
+}
+
+func TestRenewalMovesTheExpiryOnlyForward(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		subject, put       string
+		lifetime, expected time.Duration
+		expectedErr        string
+	}{
+		"later":         {"alice", "a", time.Hour, time.Hour, ""},
+		"wider":         {"alice", "", time.Hour, time.Hour, ""},
+		"earlier":       {"alice", "a", time.Second, time.Minute, ""},
+		"narrower":      {"alice", "a/b", time.Hour, time.Minute, "grants less"},
+		"other subject": {"bob", "a", time.Hour, time.Minute, `subject "bob", expected "alice"`},
+		"expired":       {"alice", "a", -time.Hour, time.Minute, "expired"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			authenticator, startTime, duration := NewAuthenticator(Policy{Keys: testKeys}, nil), time.Now(), make(chan time.Duration)
+			grant, err := authenticator.AuthenticateURL("/", buildExpiringToken("alice", "a", time.Minute))
+			require.NoError(t, err)
+			grant.ScheduleExpiry(t.Context(), func() { duration <- time.Since(startTime) })
+			if _, err = authenticator.RenewGrant(grant, buildExpiringToken(testCase.subject, testCase.put, testCase.lifetime)); testCase.expectedErr != "" {
+				require.ErrorContains(t, err, testCase.expectedErr, name)
+			}
+			assert.Equal(t, testCase.expected, <-duration, name)
+		})
+	}
+}
+
+func TestRenewedGrantDependsOnTheNewKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		newSecret := []byte(strings.Repeat("n", minSecretBytes))
+		newKey, hasExpired := buildKey("", "", newSecret), atomic.Bool{}
+		authenticator := NewAuthenticator(Policy{Keys: KeySet{testKeys[0], newKey}, AnonymousGet: []string{""}}, nil)
+		grant, err := authenticator.AuthenticateURL("/", buildExpiringToken("", "a", time.Minute))
+		require.NoError(t, err)
+		grant.ScheduleExpiry(t.Context(), func() { hasExpired.Store(true) })
+		_, err = authenticator.RenewGrant(grant, signClaims(newSecret, `{"alg":"HS256"}`, `{"put":"a"}`))
+		require.NoError(t, err)
+		time.Sleep(time.Hour)
+		assert.False(t, hasExpired.Load())
+
+		anonymous, err := authenticator.AuthenticateURL("/", "")
+		require.NoError(t, err)
+		_, err = authenticator.RenewGrant(anonymous, buildToken(`{"get":"","put":""}`))
+		require.ErrorContains(t, err, "began without a token")
+
+		authenticator.ReplacePolicy(Policy{Keys: KeySet{newKey}})
+		require.NoError(t, authenticator.CheckGrant(grant))
+		authenticator.ReplacePolicy(Policy{Keys: testKeys})
+		require.ErrorIs(t, authenticator.CheckGrant(grant), ErrUnauthenticated)
+	})
+}
