@@ -16,6 +16,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/relay"
 	"github.com/relaymesh/relaymesh/internal/testsupport/moqtclient"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
+	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 func TestMoQTNameWaitsAtItsGateForAnEcho(t *testing.T) {
@@ -254,13 +255,17 @@ func TestMoQTViewerSubscribesAgainAtATakeover(t *testing.T) {
 	r, o := startRelay(t, "a"), newObserver(t)
 	viewer := r.connectMoQT(t, moqt.Draft18)
 	viewer.observeNamespaces("", o)
-	for _, expected := range [][]string{{active}, {active, ended, active}} {
-		publisher := r.connectMoQT(t, moqt.Draft18)
-		publisher.publishNamespace("live/x")
-		o.waitForEvents("live/x", expected...)
-		subscription := viewer.subscribeVideo("live/x", moqt.Parameters{})
-		publisher.acceptRequest(moqt.TypeSubscribe).sendMessage(moqt.Message{Type: moqt.TypeSubscribeOK})
-		subscription.expectMessage(moqt.TypeSubscribeOK)
-	}
+	standby, primary := r.connectMoQT(t, moqt.Draft18), connectLite(t, r.GetClientAddress(), v1.Lite04, v1.Setup{})
+	standby.publishNamespace("live/x")
+	o.waitForEvents("live/x", active)
+	leave := primary.servePublication("live/x", &numberedTrack{})
+	o.waitForEvents("live/x", active, ended, active)
+	viewer.subscribeVideo("live/x", moqt.Parameters{}).expectMessage(moqt.TypeSubscribeOK)
 	viewer.subscribeVideo("live/x", moqt.Parameters{}).expectEnd(moqt.TypeRequestError, moqt.ErrorDuplicate)
+
+	leave()
+	o.waitForEvents("live/x", active, ended, active, ended, active)
+	subscription := viewer.subscribeVideo("live/x", moqt.Parameters{})
+	go func() { _ = (<-standby.requests).SendMessage(moqt.Message{Type: moqt.TypeSubscribeOK}) }()
+	subscription.expectMessage(moqt.TypeSubscribeOK)
 }
