@@ -113,8 +113,8 @@ func (c *client) appendClaimFieldsLocked(fields []uint64, p *claims.Publication)
 }
 
 // describeClaim hides a broadcast from the session that publishes it.
-func describeClaim(fields []uint64) (identity v1.Identity, isUnavailable bool) {
-	return lite.MakeIdentity(fields[0], publisher.Run(fields[1])), fields[0] == fields[2]
+func describeClaim(buffer []byte, fields []uint64) (identity []byte, isUnavailable bool) {
+	return lite.AppendIdentity(buffer, fields[0], publisher.Run(fields[1])), fields[0] == fields[2]
 }
 
 func (d *discovery07) sendMessageLocked(message *v1.Discovery) {

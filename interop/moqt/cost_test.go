@@ -35,7 +35,7 @@ type measuredRelay struct {
 	receivedCount atomic.Int64
 }
 
-// TestCost logs the relay's CPU time per frame and announcement for moq-lite-04 and both drafts, in turn. It runs only with MOQT_COST=1.
+// TestCost logs the relay's CPU time per frame and announcement for moq-lite-04, 07 and both drafts, in turn. It runs only with MOQT_COST=1.
 func TestCost(t *testing.T) {
 	if os.Getenv("MOQT_COST") == "" {
 		t.Skip("MOQT_COST is not set")
@@ -58,7 +58,7 @@ func TestCost(t *testing.T) {
 		},
 	} {
 		for range 3 {
-			for _, draft := range []*moqt.Draft{nil, moqt.Draft18, moqt.Draft22} {
+			for _, draft := range []*moqt.Draft{nil, lite07, moqt.Draft18, moqt.Draft22} {
 				protocol := transport.ProtocolV1
 				if draft != nil {
 					protocol = draft.Protocol
@@ -130,7 +130,12 @@ func (r *measuredRelay) measureFrames(draft *moqt.Draft, viewerCount, frameBytes
 		}
 		return err
 	}
-	if draft == nil {
+	switch draft {
+	case lite07:
+		publisher := r.dialLite07()
+		go publisher.serveTrack(payload, produceFrames)
+		publisher.changeNames([]string{"x"}, true)
+	case nil:
 		publisher := moqclient.NewPublisher()
 		r.dialLite(publisher)
 		require.NoError(r.t, publisher.Publish(func(ctx context.Context, track *moqclient.TrackWriter) error {
@@ -141,7 +146,7 @@ func (r *measuredRelay) measureFrames(draft *moqt.Draft, viewerCount, frameBytes
 				return track.WriteFrame(payload)
 			})
 		}, "x"))
-	} else {
+	default:
 		r.sendRequest(r.dialMoQT(moqtclient.Options{Draft: draft, OnRequest: func(request *moqtclient.Request) {
 			_ = request.SendMessage(moqt.Message{Type: moqt.TypeSubscribeOK, Properties: moqt.MakePairs(moqt.Pair{Type: moqt.PropertyTimescale, Number: 90000})})
 			var writer *moqtclient.SubgroupWriter
@@ -162,6 +167,10 @@ func (r *measuredRelay) measureFrames(draft *moqt.Draft, viewerCount, frameBytes
 	r.addWatcher(nil)
 	r.waitForCount(1)
 	for range viewerCount {
+		if draft == lite07 {
+			r.dialLite07().subscribeTrack("x")
+			continue
+		}
 		if draft == nil {
 			_, err := r.dialLite(nil).Subscribe("x", "", moqclient.Handler{OnFrame: func(moqclient.Frame) { r.receivedCount.Add(1) }, OnEnd: func(error) {}})
 			require.NoError(r.t, err)
@@ -178,6 +187,10 @@ func (r *measuredRelay) measureFrames(draft *moqt.Draft, viewerCount, frameBytes
 }
 
 func (r *measuredRelay) addWatcher(draft *moqt.Draft) {
+	if draft == lite07 {
+		r.dialLite07("")
+		return
+	}
 	if draft == nil {
 		go r.dialLite(nil).Watch(r.t.Context(), "", func(batch []v1.Announce) { r.receivedCount.Add(int64(len(batch))) }) //nolint:errcheck // It ends with the test.
 		return
@@ -203,7 +216,10 @@ func (r *measuredRelay) addWatcher(draft *moqt.Draft) {
 // measureAnnouncements starts and then ends nameCount names, batchCount at a time.
 func (r *measuredRelay) measureAnnouncements(publisherDraft, watcherDraft *moqt.Draft, watcherCount, nameCount, batchCount int) time.Duration {
 	var changeNames func(names []string, isActive bool)
-	if publisherDraft == nil {
+	switch publisherDraft {
+	case lite07:
+		changeNames = r.dialLite07().changeNames
+	case nil:
 		publisher := moqclient.NewPublisher()
 		r.dialLite(publisher)
 		changeNames = func(names []string, isActive bool) {
@@ -213,7 +229,7 @@ func (r *measuredRelay) measureAnnouncements(publisherDraft, watcherDraft *moqt.
 				publisher.Unpublish(names...)
 			}
 		}
-	} else {
+	default:
 		session, requests := r.dialMoQT(moqtclient.Options{Draft: publisherDraft}), map[string]*moqtclient.Request{}
 		changeNames = func(names []string, isActive bool) {
 			for _, name := range names {

@@ -10,19 +10,18 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
-// MakeIdentity returns the identity of a publication for subscribers of moq-lite-07. It is the same at all relays, and outlasts a move.
-func MakeIdentity(publicationID uint64, run publisher.Run) v1.Identity {
-	text := strconv.FormatUint(uint64(run.GetPublisher()), 36)
-	if !run.Continues(run) {
-		text += "-" + strconv.FormatUint(publicationID, 36)
+// AppendIdentity appends the minted identity of a publication for subscribers of moq-lite-07. It is the same at all relays, and outlasts a move.
+func AppendIdentity(buffer []byte, publicationID uint64, run publisher.Run) []byte {
+	if buffer = strconv.AppendUint(buffer, uint64(run.GetPublisher()), 32); run.Continues(run) {
+		return buffer
 	}
-	return v1.Identity{Text: text, IsMinted: true}
+	return strconv.AppendUint(append(buffer, '-'), publicationID, 32)
 }
 
 // hasIdentity reports whether a subscriber can know s as identity. A move does not repeat the start of a run that was restarted.
 func (s Served) hasIdentity(identity v1.Identity) bool {
-	own := MakeIdentity(s.Publication.ID, s.Run)
-	return identity == own || identity.IsMinted && s.Run.Continues(s.Run) && strings.HasPrefix(identity.Text, own.Text+"-")
+	own := string(AppendIdentity(nil, s.Publication.ID, s.Run))
+	return identity.IsMinted && (identity.Text == own || s.Run.Continues(s.Run) && strings.HasPrefix(identity.Text, own+"-"))
 }
 
 // refuseOtherIdentity resets stream and reports true if target is pinned to another publisher than the announced one.

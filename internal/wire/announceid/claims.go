@@ -13,10 +13,11 @@ import (
 // ClaimEncoder writes the starts and ends of one stream of moq-lite-07.
 type ClaimEncoder struct {
 	RelayID uint64
-	// DescribeStart takes the hop list of a start. A receiver ignores a claim that is unavailable from its start.
-	DescribeStart func(hops []uint64) (identity v1.Identity, isUnavailable bool)
+	// DescribeStart takes the hop list of a start, and appends its identity to buffer. A receiver ignores a claim that is unavailable from its start.
+	DescribeStart func(buffer []byte, hops []uint64) (identity []byte, isUnavailable bool)
 
 	startCount uint64
+	identity   [32]byte
 }
 
 // NewSource returns the encoder of a watcher of prefix. It has its own IDs, since the removal of a prefix retires them without ends.
@@ -33,9 +34,11 @@ type claimSource struct {
 func (s *claimSource) AppendStart(output []byte, index uint32, suffix string, hops []uint64) []byte {
 	s.setID(index, s.stream.startCount)
 	s.stream.startCount++
-	start := v1.Discovery{Type: v1.AnnounceStart, Suffix: v1.JoinPath(s.prefix, suffix), Chain: []uint64{s.stream.RelayID}}
-	start.Identity, start.IsUnavailable = s.stream.DescribeStart(hops)
-	return v1.AppendDiscovery(output, &start)
+	identity, isUnavailable := s.stream.DescribeStart(s.stream.identity[:0], hops)
+	return v1.AppendDiscovery(output, &v1.Discovery{
+		Type: v1.AnnounceStart, Suffix: v1.JoinPath(s.prefix, suffix), Identity: v1.Identity{Text: string(identity), IsMinted: true},
+		Chain: []uint64{s.stream.RelayID}, IsUnavailable: isUnavailable,
+	})
 }
 
 func (s *claimSource) AppendEnd(output []byte, index uint32, _ string, _ []uint64) []byte {
@@ -98,7 +101,7 @@ func (d *ClaimDecoder) ParseMessage(data []byte, message *v1.Announce) (change C
 		err = fmt.Errorf("%w: announce ID %d follows only %d starts", v1.ErrMalformed, parsed.ID, d.startCount)
 	case known == nil:
 	case parsed.Type == v1.AnnounceEnd:
-		change, message.Suffix = d.endClaim(known), []byte(known.path)
+		change, message.Suffix = d.endClaim(known), append(message.Suffix[:0], known.path...)
 	case !known.isAvailable && !parsed.IsUnavailable: // In the other direction, the end follows within a second.
 		d.starting = known
 	}
@@ -107,7 +110,7 @@ func (d *ClaimDecoder) ParseMessage(data []byte, message *v1.Announce) (change C
 	} else if d.starting == nil {
 		return change, byteCount, nil
 	}
-	if message.Active, message.Suffix, message.Hops = true, []byte(d.starting.path), append(message.Hops[:0], d.starting.hopID); d.starting.isTransit {
+	if message.Active, message.Suffix, message.Hops = true, append(message.Suffix[:0], d.starting.path...), append(message.Hops[:0], d.starting.hopID); d.starting.isTransit {
 		message.Hops = append(message.Hops, 0)
 	}
 	return ChangeRestart, byteCount, nil
@@ -133,8 +136,10 @@ func (d *ClaimDecoder) resolveStart(start *v1.Discovery) (*claim, error) {
 // computeHopID returns what stands for the publisher of identity in the other versions. It is not 0.
 func computeHopID(identity v1.Identity) uint64 {
 	hash := fnv.New64a()
-	fmt.Fprintf(hash, "%t %s", identity.IsMinted, identity.Text)
-	return hash.Sum64() | 1
+	if _, _ = hash.Write([]byte(identity.Text)); identity.IsMinted { // It cannot fail.
+		return hash.Sum64() | 3
+	}
+	return hash.Sum64()&^3 | 1
 }
 
 func (d *ClaimDecoder) endClaim(ended *claim) Change {

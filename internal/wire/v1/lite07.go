@@ -80,8 +80,12 @@ func appendString07(buffer []byte, text string) []byte {
 
 // finishMessage07 inserts the length of the body that begins at bodyOffset.
 func finishMessage07(buffer []byte, bodyOffset int) []byte {
-	var prefix [9]byte
-	return slices.Insert(buffer, bodyOffset, moqt.AppendVarint(prefix[:0], uint64(len(buffer)-bodyOffset))...)
+	var scratch [9]byte
+	prefix := moqt.AppendVarint(scratch[:0], uint64(len(buffer)-bodyOffset))
+	buffer = append(buffer, prefix...)
+	copy(buffer[bodyOffset+len(prefix):], buffer[bodyOffset:])
+	copy(buffer[bodyOffset:], prefix)
+	return buffer
 }
 
 // readNumber reads a group number, an index or a timestamp, which must fit the other versions.
