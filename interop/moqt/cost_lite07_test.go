@@ -69,7 +69,7 @@ func (s *lite07Session) countInput(stream io.Reader) {
 		layout.HasDelta = true
 		return byteCount, !header.IsGroupEnd
 	}
-	consumedBytes := 0
+	var consumedBytes int
 	for data, err := reader.ReadBatch(0); err == nil && streamType != v1.StreamSetup; data, err = reader.ReadBatch(consumedBytes) {
 		consumedBytes = 0
 		for byteCount, isCounted := parseItem(data); byteCount > 0; byteCount, isCounted = parseItem(data[consumedBytes:]) {

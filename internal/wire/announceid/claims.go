@@ -63,6 +63,7 @@ type ClaimDecoder struct {
 	claims           map[uint64]*claim
 	available        map[string][]*claim // By path, oldest first.
 	unpublishedBytes int
+	parsed           v1.Discovery
 	// starting is the subject of the last Active, and ending the claim whose end has caused that, or nil.
 	starting, ending *claim
 }
@@ -77,21 +78,21 @@ type claim struct {
 
 // ParseMessage is that of Decoder. An echo is an Ended with v1.EchoSuffix.
 func (d *ClaimDecoder) ParseMessage(data []byte, message *v1.Announce) (change Change, byteCount int, err error) {
-	var parsed v1.Discovery
-	if byteCount, err = v1.ParseDiscovery(data, &parsed); err != nil {
+	parsed := &d.parsed
+	if byteCount, err = v1.ParseDiscovery(data, parsed); err != nil {
 		return ChangeNone, 0, err
 	}
 	d.starting, d.ending, message.Active = nil, nil, false
 	switch known := d.claims[parsed.ID]; {
 	case parsed.Type == v1.AnnounceEdit:
-		err = d.OnEdit(&parsed)
+		err = d.OnEdit(parsed)
 	case parsed.Type == v1.AnnounceEditOK:
 		var isEcho bool
 		if isEcho, err = d.OnEditOK(); isEcho {
 			change, message.Suffix = ChangeAnnounce, []byte(v1.EchoSuffix)
 		}
 	case parsed.Type == v1.AnnounceStart:
-		if d.starting, err = d.resolveStart(&parsed); err == nil && parsed.IsUnavailable {
+		if d.starting, err = d.resolveStart(parsed); err == nil && parsed.IsUnavailable {
 			d.storeClaim(d.starting)
 			d.chargeClaim(d.starting)
 			d.starting = nil
