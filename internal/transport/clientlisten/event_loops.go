@@ -45,6 +45,7 @@ func (l *Listener) startEndpoints(udpConn *net.UDPConn) error {
 	if err != nil {
 		return errors.Join(err, quicloop.AbortEndpoints(l.endpoints))
 	}
+	quicloop.JoinShards(l.endpoints)
 	return nil
 }
 
