@@ -76,6 +76,13 @@ func (c *sequenceChecker) checkPayload(frame []byte, byteCount int) {
 	}
 }
 
+// checkRepeatedFrame counts a frame that is marked as repeated, although the subscriber has had none of its publisher.
+func (c *sequenceChecker) checkRepeatedFrame(frame []byte) {
+	if len(frame) < MinFrameBytes || !slices.Contains(c.publisherLines, int(binary.BigEndian.Uint64(frame))) {
+		c.corruptedCount++
+	}
+}
+
 // checkFrame records a frame that arrived at now. A silence above longSilence is a gap.
 func (c *sequenceChecker) checkFrame(frame []byte, now, longSilence time.Duration) {
 	if len(frame) < MinFrameBytes {

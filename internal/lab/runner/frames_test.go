@@ -92,3 +92,12 @@ func TestSummaryHasEveryPublisherAndTheCorruptedFrames(t *testing.T) {
 	require.Equal(t, []int{3, 7}, summary.PublisherLines)
 	require.EqualValues(t, 3, summary.Corrupted)
 }
+
+func TestMarkOnAFrameOfANewPublisherIsAWrongFrame(t *testing.T) {
+	var checker sequenceChecker
+	checker.checkFrame(encodeFrame(MinFrameBytes, 7, 0), 0, time.Second)
+	checker.checkRepeatedFrame(encodeFrame(MinFrameBytes, 7, 0))
+	require.Zero(t, checker.corruptedCount)
+	checker.checkRepeatedFrame(encodeFrame(MinFrameBytes, 8, 0))
+	require.EqualValues(t, 1, checker.corruptedCount)
+}

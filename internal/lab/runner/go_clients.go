@@ -153,7 +153,7 @@ func (h sessionLogHandler) Handle(_ context.Context, record slog.Record) error {
 
 // runGoViewer watches and views the broadcast of member with viewer, which may be nil, until ctx ends.
 // An end, a new publication ID and a return of Subscribe are each a restart if a frame of the same publisher follows.
-// After a restart it discards the frames that the package marks as repeated, so a wrong mark counts as a loss, and a missing one as a duplicate.
+// After a restart it discards the frames that the package marks as repeated, so a wrong mark counts as a loss or a wrong frame, and a missing one as a duplicate.
 func (r *run) runGoViewer(ctx context.Context, viewer *goclient.Client, member subscriber) {
 	if viewer == nil || r.subscribeLimiter.Wait(ctx) != nil {
 		return
@@ -176,6 +176,8 @@ func (r *run) runGoViewer(ctx context.Context, viewer *goclient.Client, member s
 			}
 			if !frame.IsRepeated || publicationCount == 1 {
 				member.recordFrame(frame.Payload, r.options.Frames)
+			} else {
+				member.updateChecker(func(checker *sequenceChecker) { checker.checkRepeatedFrame(frame.Payload) })
 			}
 		})
 	}
