@@ -68,8 +68,8 @@ func (s *Session) serveSubscription(stream *driver.Stream, message *moqt.Message
 
 // isEnding reports whether only the last objects remain. The client may have seen the next start of the name before PUBLISH_DONE.
 func (d *subscription) isEnding() bool {
-	if !d.isAnswered {
-		return false // It will follow the next publication.
+	if d.served.Publication.ID == 0 {
+		return false // It waits for the next publication.
 	}
 	served := d.session.config.Directory.FindServed(d.track.Broadcast)
 	return d.done != nil || d.isUnannounced || served.Publication.ID != d.served.Publication.ID && !served.Continues(d.served)

@@ -57,7 +57,7 @@ func (s *Session) serveSubscription(stream Stream, request v1.Subscribe, ranges 
 	}
 	switch {
 	case query != nil:
-		d.publication, d.run = query.served.Publication, query.served.Run
+		d.publication, d.run, d.shownID = query.served.Publication, query.served.Run, query.shownID
 	case d.statesRange():
 		served := s.config.Directory.FindServed(d.track.Broadcast)
 		d.publication, d.run = served.Publication, served.Run

@@ -48,6 +48,7 @@ func (r *fetchResponder) HandleTurn(maxBytes int) {
 			r.closeFetch(transport.CodeNoRoute)
 		case !isFound:
 			return
+		case r.log == 0 && r.isOutdated(&event):
 		case event.Kind == media.EventStart:
 			r.handleStart(&event)
 		case event.Kind == media.EventObject && event.Range.Start == r.next:

@@ -11,12 +11,17 @@ import (
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
+// testRun continues itself.
+const testRun = 0x101
+
 var testPublication = media.Publication{ID: 7, Origin: 1}
 
 // testRelay is one node in virtual time, with a publisher's session and a viewer's. It is their Host, Directory and Router.
 type testRelay struct {
 	node              *media.Node
 	publisher, viewer *Session
+	served            Served
+	hasRoute          bool
 	now               timing.Time
 	tasks             []func()
 	timers            []*testTimer
@@ -24,7 +29,7 @@ type testRelay struct {
 }
 
 func newTestRelay(publisherVersion, viewerVersion v1.Version) *testRelay {
-	r := &testRelay{now: time.Minute}
+	r := &testRelay{now: time.Minute, served: Served{Publication: testPublication, Run: testRun}, hasRoute: true}
 	r.node = media.NewNode(media.Config{Router: r, RelayID: 1}, r.now)
 	adapter := NewAdapter(r.node)
 	r.publisher = adapter.AddSession(r, Config{Directory: r, Version: publisherVersion})
@@ -72,9 +77,9 @@ func (r *testRelay) ProbeSource(_ string, onDone func(bool)) { r.ConfirmWrites(o
 func (r *testRelay) NewFlow(_ string, handler FlowHandler) Flow {
 	return &testFlow{relay: r, handler: handler}
 }
-func (*testRelay) FindServed(string) Served { return Served{Publication: testPublication} }
-func (*testRelay) ListPublications(string) []media.Publication {
-	return []media.Publication{testPublication}
+func (r *testRelay) FindServed(string) Served { return r.served }
+func (r *testRelay) ListPublications(string) []media.Publication {
+	return []media.Publication{r.served.Publication}
 }
 
 func (r *testRelay) NewTimer(run func()) Timer {
@@ -96,11 +101,17 @@ func (*testRelay) NewGuard(_ media.Track, _ uint64, onVerdict func(Verdict)) (Gu
 	return TrustingGuard(onVerdict), true
 }
 
-func (*testRelay) FindPublication(string, uint64) (media.Publication, State) {
-	return testPublication, StateAnnounced
+func (r *testRelay) FindPublication(_ string, id uint64) (media.Publication, State) {
+	if id != r.served.Publication.ID {
+		return media.Publication{ID: id}, StateAbsent
+	}
+	return r.served.Publication, StateAnnounced
 }
 
-func (r *testRelay) FindNextHop(string, media.Publication) media.Route {
+func (r *testRelay) FindNextHop(_ string, publication media.Publication) media.Route {
+	if !r.hasRoute || publication.ID != r.served.Publication.ID {
+		return media.Route{}
+	}
 	return media.Route{Session: r.publisher.GetNeighbor()}
 }
 

@@ -15,13 +15,14 @@ import (
 // maxStatedTimescales bounds Session.statedTimescales.
 const maxStatedTimescales = 1024
 
-// singleRequest is the common part of a TRACK and a FETCH: one viewer of the publication that was announced at the request.
+// singleRequest is the common part of a TRACK and a FETCH: one viewer of the publication that was announced at the request, or of its run.
 type singleRequest struct {
 	session  *Session
 	number   uint64
 	stream   Stream
 	track    media.Track
 	served   Served
+	shownID  uint64 // That of the first publication.
 	viewer   *media.Viewer
 	timer    Timer
 	isClosed bool
@@ -37,7 +38,7 @@ func (r *singleRequest) admitRequest(s *Session, stream Stream, request v1.Track
 		s.refuseSubscription(stream, r.track, transport.CodeNoRoute)
 		return false
 	}
-	r.number = s.addTransfer(r.track.Broadcast, owner)
+	r.number, r.shownID = s.addTransfer(r.track.Broadcast, owner), r.served.Publication.ID
 	return true
 }
 
@@ -55,9 +56,22 @@ func (r *singleRequest) startViewer(config media.ViewerConfig, onAbort func(tran
 	})
 }
 
-// handleRouteChange lets the viewer finish once its publication is no longer announced.
+// isOutdated reports whether event only says that the publication before a move has no further log.
+func (r *singleRequest) isOutdated(event *media.Event) bool {
+	return (event.Kind == media.EventResult || event.Kind == media.EventRefusal) && event.Publication != r.served.Publication
+}
+
+// handleRouteChange follows a move, of which the client is not told. Otherwise it lets the viewer finish once its publication is no longer announced.
 func (r *singleRequest) handleRouteChange() {
-	if r.session.findServedState(r.track.Broadcast, r.served.Publication) != StateAnnounced {
+	s := r.session
+	if served := s.config.Directory.FindServed(r.track.Broadcast); served.Continues(r.served) {
+		if timescale, isStated := s.statedTimescales[feedKey{r.track, r.served.Publication.ID}]; isStated {
+			s.statedTimescales[feedKey{r.track, served.Publication.ID}] = timescale
+		}
+		r.served = served
+		r.viewer.SetAnnouncedAs(served.Publication, r.shownID)
+	}
+	if s.findServedState(r.track.Broadcast, r.served.Publication) != StateAnnounced {
 		r.viewer.SetAnnounced(media.Publication{})
 	}
 }
@@ -95,6 +109,8 @@ func (q *trackQuery) answerQuery() {
 	case event.Kind == media.EventStart:
 		q.start = event
 		q.sendInfo(event.Info.Properties)
+	case q.isOutdated(&event):
+		q.answerQuery()
 	case event.Kind == media.EventRefusal:
 		q.closeQuery(transport.ConvertErrorCode(event.Code))
 	case isFound || q.viewer.IsIdle():
@@ -110,7 +126,7 @@ func (s *Session) stateTimescale(key feedKey, properties media.TrackProperties) 
 	} else if !isStated {
 		timescale = properties.Timescale
 	}
-	if len(s.statedTimescales) == maxStatedTimescales || s.statedTimescales == nil {
+	if len(s.statedTimescales) >= maxStatedTimescales || s.statedTimescales == nil {
 		s.statedTimescales = map[feedKey]uint64{}
 	}
 	s.statedTimescales[key] = timescale

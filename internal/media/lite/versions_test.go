@@ -74,6 +74,24 @@ func TestSubscriptionContinuesFromItsTrackRequest(t *testing.T) {
 	}
 }
 
+func TestPendingRequestsFollowAMove(t *testing.T) {
+	r := newTestRelay(v1.Lite06, v1.Lite06)
+	r.hasRoute = false
+	query, answer := r.queryTrack(), r.newStream()
+	r.viewer.HandleFetch(answer, v1.Fetch{TrackRequest: testTrack, Sequence: 4})
+	r.advanceTime(time.Second)
+	r.served.Publication.ID, r.hasRoute = testPublication.ID+1, true
+	r.viewer.adapter.HandleRouteChange(testTrack.Broadcast)
+	r.advanceTime(0)
+	r.acceptSubscription()
+	r.publishGroups(4, 5)
+	r.advanceTime(time.Second)
+	require.Equal(t, v1.Lite06.AppendTrackInfo(nil, testInfo), query.output)
+	require.Equal(t, []byte{8, 0}, answer.output)
+	r.subscribeViewer(v1.Options{})
+	require.ElementsMatch(t, []uint64{4, 5}, r.listSentGroups(t))
+}
+
 func TestTrackRequestIsAnsweredForATrackWithoutGroups(t *testing.T) {
 	r := newTestRelay(v1.Lite06, v1.Lite06)
 	query := r.queryTrack()
