@@ -28,7 +28,7 @@ type subscribedRange struct {
 	groups media.Range
 	// end is its end in sequences. With a groupClock, that is media.Infinity until a group has shown it.
 	end                    media.Position
-	answeredStart          uint64 // That of its SUBSCRIBE_START.
+	answeredStart          uint64 // That of its SUBSCRIBE_START. Until then it is what a search has found, or v1.Unlimited.
 	isResolved, isAnswered bool
 }
 
@@ -44,6 +44,7 @@ type rangeState struct {
 // groupSearch reads the cache from its oldest group on, for the first group that starts at minStart or later.
 type groupSearch struct {
 	minStart, found uint64 // found is v1.Unlimited until there is a candidate.
+	foundStart      uint64 // That of the candidate.
 	unseen          media.RangeSet
 }
 
@@ -60,7 +61,7 @@ func (s *Session) HandleRangeSubscribe(stream Stream, request v1.RangeSubscribe)
 func (r *rangeState) addRanges(added []v1.Range) {
 	for _, next := range added {
 		next.ID, r.nextID = r.nextID, r.nextID+1
-		r.ranges = append(r.ranges, subscribedRange{Range: next, end: media.Infinity})
+		r.ranges = append(r.ranges, subscribedRange{Range: next, end: media.Infinity, answeredStart: v1.Unlimited})
 	}
 }
 
@@ -125,7 +126,7 @@ func (d *downstream) handleRangeStart(event *media.Event) {
 	if isFirstLog {
 		r.liveGroup, r.hasLiveGroup = event.Range.Start.Group, info.HasConsecutiveGroups || info.IsPartial
 		if d.output.encoder.timescale != 0 && !info.Properties.IsNumberedByTime {
-			r.clock = &groupClock{}
+			r.clock = &groupClock{endSequence: r.liveGroup}
 		}
 		d.reviewRanges()
 	}
@@ -290,6 +291,9 @@ func (d *downstream) restartViewer() {
 	for _, g := range out.groups {
 		first = min(first, g.sequence)
 	}
+	if clock := d.ranges.clock; clock != nil && len(clock.groups) == 0 {
+		clock.endSequence = first
+	}
 	d.options.StartGroup = max(first, out.sequenceOffset) - out.sequenceOffset + 1
 	d.replaceViewer(d.options.StartGroup)
 }
@@ -302,19 +306,20 @@ func (d *downstream) continueSearch(event *media.Event) {
 		search.unseen.Remove(event.Range, makeGroupRange(group, group))
 	}
 	if event.Kind == media.EventObject && event.Range.Start.Index == 0 {
-		if start := getTimestamp(event); r.clock == nil || start >= search.minStart {
-			search.found, isDone = min(search.found, group), r.clock != nil && start == search.minStart
+		if start := getTimestamp(event); group < search.found && (r.clock == nil || start >= search.minStart) {
+			search.found, search.foundStart, isDone = group, start, r.clock != nil && start == search.minStart
 		}
 	}
 	if !isDone && (search.found == v1.Unlimited || len(search.unseen) > 0 && search.unseen[0].Start.Group < search.found) {
 		return
 	}
 	if r.search = nil; search.found == v1.Unlimited {
-		search.found = r.head.Group + 1
+		search.found, search.foundStart = r.head.Group+1, v1.Unlimited
 	}
 	for index := range r.ranges {
 		if !r.ranges[index].isResolved {
 			r.ranges[index].resolveStart(search.found + d.output.sequenceOffset)
+			r.ranges[index].answeredStart = search.foundStart
 		}
 	}
 	d.options = r.convertToOptions()

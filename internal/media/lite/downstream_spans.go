@@ -126,7 +126,7 @@ func (d *downstream) answerRanges(sequence uint64) {
 			answer.Start = v1.Unlimited
 		case r.clock == nil && (answered.Start.Type != v1.AnchorLive || r.hasLiveGroup):
 		case isOpen:
-			answer.Start = r.newest.NewestGroup
+			answer.Start = min(answered.answeredStart, r.newest.NewestGroup)
 		case d.end.hasResult:
 			answer.Start = v1.Unlimited
 		default:

@@ -15,7 +15,7 @@ const maxClockGroups = 256
 // timestamps never decrease, within a group or from one to the next, so a timestamp that does is moved as little as possible.
 type groupClock struct {
 	groups       []clockGroup // By sequence. The newest, and those whose following gap has not been named.
-	endSequence  uint64       // No group below it can be placed any more.
+	endSequence  uint64       // The groups below it have been removed, or precede the viewer's start.
 	absent, lost media.RangeSet
 }
 
@@ -91,6 +91,10 @@ func (c *groupClock) takeGaps(isFinal bool, nameSpan func(responseType, start, e
 		}
 	}
 	for len(c.groups) > 1 && c.groups[0].isGapNamed {
+		if leading := (media.Range{Start: media.Position{Group: c.endSequence}, End: media.Position{Group: c.groups[0].sequence}}); !leading.IsEmpty() &&
+			!c.absent.Covers(leading) && len(c.groups) <= maxClockGroups {
+			return // A viewer can pass its newest groups first.
+		}
 		c.groups, c.endSequence = c.groups[1:], c.groups[1].sequence
 	}
 }

@@ -234,3 +234,15 @@ func FuzzRanges(f *testing.F) {
 		require.Empty(t, r.viewer.adapter.broadcasts)
 	})
 }
+
+func TestClockPlacesTheFirstGroupAfterLaterOnes(t *testing.T) {
+	clock, named := &groupClock{endSequence: 4}, []uint64(nil)
+	for _, sequence := range []uint64{6, 7, 8, 4, 5} {
+		start, hasStart := clock.addGroup(sequence, 100*sequence)
+		require.True(t, hasStart && start == 100*sequence, "group %d", sequence)
+		clock.closeGroup(sequence, false)
+		clock.takeGaps(false, func(_, start, end uint64) { named = append(named, start, end) })
+	}
+	require.Equal(t, []uint64{601, 700, 701, 800, 401, 500, 501, 600}, named)
+	require.Len(t, clock.groups, 1)
+}
