@@ -1,7 +1,6 @@
 package claims
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/core/chain"
@@ -29,12 +28,11 @@ const maxIncompleteChecks = 16
 // BeginTransfer must follow the peers' reports that they have bound all their live sets.
 func (t *Table) BeginTransfer() *TableTransfer {
 	transfer := &TableTransfer{table: t, startedAt: t.clock.Now, progressAt: t.clock.Now}
-	for set, version := range t.Leases.ListLatestVersions() {
+	for set, version := range t.Leases.IterateLatestVersions() {
 		if set.Owner != nil { // The table has had room for its origin.
 			transfer.targets = append(transfer.targets, transferTarget{set: set, version: version})
 		}
 	}
-	slices.SortFunc(transfer.targets, func(a, b transferTarget) int { return cmp.Compare(a.set.OriginID, b.set.OriginID) })
 	return transfer
 }
 

@@ -14,7 +14,7 @@ import (
 // endPredecessorSet runs for 1 s, in which hub gets the final version that the last relay would send as a process of 7e914c8.
 func endPredecessorSet(m *nodetest.Mesh, hub *nodetest.Relay) {
 	m.AdvanceTime(2 * timing.Tick)
-	for set := range hub.Table.Leases.ListLatestVersions() {
+	for set := range hub.Table.Leases.IterateLatestVersions() {
 		if set.OriginID == m.Relays[len(m.Relays)-1].ID && len(set.ListMembers()) > 0 {
 			set.ApplyFinalVersion()
 		}

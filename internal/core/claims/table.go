@@ -205,7 +205,7 @@ func (t *Table) Review() {
 	t.replaceEndedIncarnation()
 	t.ApplyLiveSets()
 	t.Publishers.Review()
-	t.Leases.FlushLocalChanges()
+	t.Leases.FlushUrgentChanges()
 	for len(t.dueOrigins)+len(t.changedOrigins) > 0 { // A review or a report can cause further ones.
 		t.isBatchingChanges = true
 		for index := 0; index < len(t.dueOrigins); index++ { //nolint:intrange // The slice can grow.

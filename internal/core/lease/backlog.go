@@ -24,12 +24,12 @@ type queuedVersion struct {
 // maxKeptChangeCount bounds the memory of an empty backlog.
 const maxKeptChangeCount = 8 << 10
 
-// queueVersion takes the changes of the next version from r, unless they are malformed.
-func (b *backlog) queueVersion(s *Set, r *field.Reader) {
+// queueVersion takes the changes of the next version from r and returns them, unless they are malformed.
+func (b *backlog) queueVersion(s *Set, r *field.Reader) []Member {
 	b.changes = slices.Grow(b.changes, len(r.Rest)) // A change has at least one byte.
 	changes := readChanges(r, b.changes[len(b.changes):])
 	if r.Err != nil {
-		return
+		return nil
 	}
 	version := queuedVersion{set: s, heardAt: s.newestAt, changeCount: int32(len(changes))}
 	for _, change := range changes {
@@ -39,6 +39,7 @@ func (b *backlog) queueVersion(s *Set, r *field.Reader) {
 	}
 	b.versions, b.changes = append(b.versions, version), b.changes[:len(b.changes)+len(changes)]
 	s.maxHeardAt = min(s.maxHeardAt, version.heardAt)
+	return changes
 }
 
 // CountQueuedChanges returns the work of the next ApplyVersions.

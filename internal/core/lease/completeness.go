@@ -1,5 +1,7 @@
 package lease
 
+import "iter"
+
 // HasUnsentSets reports whether AppendChanges has bindings or versions left.
 func (p *Peer) HasUnsentSets() bool { return len(p.dueSets) > 0 }
 
@@ -9,18 +11,20 @@ func (s *Set) GetVersion() uint64 { return s.version }
 // IsRemoved reports whether the table has forgotten s.
 func (s *Set) IsRemoved() bool { return s.isRemoved }
 
-// ListLatestVersions returns, for each set of another relay, the latest version that this relay or a peer is known to have.
-func (t *Table) ListLatestVersions() map[*Set]uint64 {
-	versions := map[*Set]uint64{}
-	for _, s := range t.setsByKey {
-		if s.OriginID == t.local.OriginID {
-			continue
+// IterateLatestVersions yields each set of another relay, in a reproducible order, with the latest version that this relay or a peer is known to have.
+func (t *Table) IterateLatestVersions() iter.Seq2[*Set, uint64] {
+	return func(yield func(*Set, uint64) bool) {
+		for _, s := range t.sets {
+			if s == nil || s.OriginID == t.local.OriginID {
+				continue
+			}
+			version := s.version
+			for _, p := range t.peers {
+				version = max(version, p.versions[s.index])
+			}
+			if !yield(s, version) {
+				return
+			}
 		}
-		version := s.version
-		for _, p := range t.peers {
-			version = max(version, p.versions[s.index])
-		}
-		versions[s] = version
 	}
-	return versions
 }

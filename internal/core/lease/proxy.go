@@ -152,7 +152,7 @@ func (w *proxyWriter) stampSet() {
 			s.setState(change.ID, change.State)
 		}
 		s.removeHoles()
-		s.recordVersion(encodeChanges(changes), nil)
+		s.recordVersion(encodeChanges(changes), nil, true)
 	}
 	w.changes = nil
 	s.table.applyStamp(s.index, stamp{heardAt: w.stampedAt, version: s.version, hops: w.source.HopCount})

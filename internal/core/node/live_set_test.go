@@ -13,6 +13,20 @@ import (
 	"github.com/relaymesh/relaymesh/internal/wire/control"
 )
 
+func TestMarkOfAStandbyTravelsWithTheNextStamp(t *testing.T) {
+	m := nodetest.NewPath(t, 3, false)
+	origin, transit, edge := m.Relays[0], m.Relays[1], m.Relays[2]
+	origin.Publish("standby", "live")
+	m.AdvanceTime(2*time.Second + nodetest.Step)
+	standby, live := edge.FindAnnounced("standby"), edge.FindAnnounced("live")
+	sentBytes := origin.GetEndpoint(transit).SentBytes
+	origin.Table.Publishers.HandleRole(standby.ID, true)
+	m.AdvanceTime(nodetest.Step)
+	require.Equal(t, sentBytes, origin.GetEndpoint(transit).SentBytes)
+	m.AdvanceTime(2 * time.Second)
+	require.Equal(t, live.GetHeardAt()-timing.SlowPublisherLag, standby.GetHeardAt())
+}
+
 func TestSnapshotAfterALongCutEndsTheMembersThatHaveLeft(t *testing.T) {
 	nodetest.RunVersions(t, func(t *testing.T, isV1 bool) {
 		m := nodetest.NewPath(t, 2, isV1)
