@@ -43,6 +43,38 @@ func TestStandbyReplacesAnUnreachablePublicationEarlyAfterAMissedTakeover(t *tes
 	require.Equal(t, []string{"-live", "+live"}, runLossOfAnnouncedPublication(t, true, disconnectOrigin))
 }
 
+// The ends of other names show that departures are in transit, so the takeover waits for evidence from after its end.
+func TestTakeoverDuringAStormOfEndsStartsNoDepartedPublisher(t *testing.T) {
+	const delay = 200 * time.Millisecond
+	runTakeover := func(departureAt timing.Time) (events []string, firstEventAt timing.Time) {
+		m := nodetest.NewPath(t, 3, false)
+		first, edge, second := m.Relays[0], m.Relays[1], m.Relays[2]
+		edge.GetEndpoint(first).SetDelay(delay)
+		edge.GetEndpoint(second).SetDelay(delay)
+		watcher, others := edge.AddWatcher("live"), nodetest.GenerateNames(0, 100)
+		first.Publish("live/a")
+		edge.Publish(others...)
+		readEventsFor(m, watcher, timing.Lease)
+		second.Publish("live/a")
+		m.AdvanceTime(delay)
+		edge.Unpublish(others...)
+		for range timing.Lease / nodetest.Step {
+			if m.AdvanceTime(nodetest.Step); m.Now == departureAt {
+				first.Unpublish("live/a")
+				second.Unpublish("live/a")
+			}
+			if events = append(events, watcher.ReadEvents()...); len(events) > 0 && firstEventAt == 0 {
+				firstEventAt = m.Now
+			}
+		}
+		return events, firstEventAt
+	}
+	events, endedAt := runTakeover(timing.Never)
+	require.Equal(t, []string{"-a", "+a"}, events)
+	events, _ = runTakeover(endedAt - delay/2)
+	require.Equal(t, []string{"-a"}, events)
+}
+
 // Until its takeover the edge has the same input, whether or not both publishers have left 100 ms before.
 // It can avoid that start only by a gap in every takeover. The end must follow as soon as the news arrives.
 func TestTakeoverThatBothDeparturesOvertakeEndsAtOnce(t *testing.T) {

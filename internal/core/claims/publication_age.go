@@ -35,7 +35,8 @@ func (o *origin) isReceivingOldMembers() bool {
 // HasBecomeReachable reports whether the publication may be much older than this relay's knowledge of it.
 func (p *Publication) HasBecomeReachable() bool {
 	o := p.origin
-	return p.ID <= o.oldMembers.maxID && (o.isReceivingOldMembers() || p.LacksNewerClaims())
+	hasOutlastedRoute := p.HasUniqueID() && o.listedAt < o.lostAt && !o.table.isFresh(o.listedAt)
+	return hasOutlastedRoute || p.ID <= o.oldMembers.maxID && (o.isReceivingOldMembers() || p.LacksNewerClaims())
 }
 
 // HasOriginReturned reports whether the cause of HasBecomeReachable is known to be a partition.

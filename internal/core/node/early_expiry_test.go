@@ -40,6 +40,30 @@ func TestLateRelayEndsASilentPublisherEarly(t *testing.T) {
 	}
 }
 
+// A storm that begins at the expiry can keep the hub from running for longer than a lease leaves, which no earlier tick has shown.
+func TestHubOnASharedHostEndsASilentPublisherEarly(t *testing.T) {
+	const edgeCount = 72
+	for delay, isEarly := range map[time.Duration]bool{0: false, 20 * time.Millisecond: true} {
+		m := nodetest.NewMesh(t, 1+edgeCount)
+		for index := range edgeCount {
+			m.AddLink(0, 1+index, false)
+		}
+		m.AdvanceTime(2 * time.Second)
+		hub, origin := m.Relays[0], m.Relays[1]
+		origin.Publish("live")
+		silent := origin.AddPublisher()
+		silent.IsSilent = true
+		silent.Publish("silent")
+		silent.Session.HandlePingAnswer(m.Now)
+		runLateTicks(m, delay, timing.Lease-timing.MaxExpiryLead-timing.Tick)
+		require.NotNil(t, hub.FindAnnounced("silent"), "delay %v", delay)
+		runLateTicks(m, delay, 2*timing.Tick)
+		require.Equal(t, isEarly, hub.FindAnnounced("silent") == nil, "delay %v", delay)
+		require.NotNil(t, hub.FindAnnounced("live"))
+		require.NotNil(t, m.Relays[2].FindAnnounced("silent"), "an edge keeps the whole lease")
+	}
+}
+
 func TestLateRelayEndsManyNamesEarlyButNotWithinTheOriginTimeout(t *testing.T) {
 	for nameCount, expectedCount := range map[int]int{10: 10, 5000: 0} {
 		m := nodetest.NewPath(t, 2, false)

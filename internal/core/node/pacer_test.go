@@ -61,6 +61,30 @@ func TestLateRelaySlowsBulkWorkOnlyNearADeadline(t *testing.T) {
 	}
 }
 
+// The pause would delay the claim of the newer publication, which alone removes the standby from the announced ones.
+func TestLagOfADistantStandbyIsNoNearDeadline(t *testing.T) {
+	const horizon = 2 * time.Second
+	m := nodetest.NewPath(t, 5, false)
+	origin, edge := m.Relays[0], m.Relays[4]
+	for index, r := range m.Relays[:4] {
+		r.GetEndpoint(m.Relays[index+1]).SetDelay(150 * time.Millisecond)
+	}
+	m.AdvanceTime(4 * timing.Lease)
+	origin.Publish("standby")
+	m.AdvanceTime(timing.Lease)
+	standby := edge.FindAnnounced("standby")
+	origin.Table.Publishers.HandleRole(standby.ID, true)
+	nearCount := 0
+	for range timing.Lease / nodetest.Step {
+		if m.AdvanceTime(nodetest.Step); standby.GetLeaseExpiry() <= m.Now+horizon {
+			nearCount++
+		}
+		hasExpiry, _, _ := edge.Table.FindExpiries(m.Now + horizon)
+		require.False(t, hasExpiry)
+	}
+	require.Positive(t, nearCount)
+}
+
 func TestRelayThatHasBeenLateSlowsBulkWorkBeforeAPartitionExpires(t *testing.T) {
 	for lateness, isSlowed := range map[time.Duration]bool{0: false, 50 * time.Millisecond: true} {
 		m := nodetest.NewPath(t, 3, true)
@@ -73,6 +97,23 @@ func TestRelayThatHasBeenLateSlowsBulkWorkBeforeAPartitionExpires(t *testing.T) 
 		require.Equal(t, isSlowed, edge.CountAnnounced() < 10_000, "lateness %v", lateness)
 		m.AdvanceTime(4 * time.Second)
 		require.EqualValues(t, 10_000, edge.Announcer.GetStatistics().StartCount)
+	}
+}
+
+func TestStormOfEndsDefersStartsOnceAndOnlyOnASharedHost(t *testing.T) {
+	for lateness, isDeferred := range map[time.Duration]bool{0: false, 20 * time.Millisecond: true} {
+		m := nodetest.NewPath(t, 2, false)
+		origin, edge, names := m.Relays[0], m.Relays[1], nodetest.GenerateNames(0, 200)
+		origin.Publish(names...)
+		runLateTicks(m, lateness, time.Second)
+		origin.Unpublish(names[:100]...)
+		require.Equal(t, 100, edge.CountAnnounced())
+		origin.Publish("first")
+		require.Equal(t, isDeferred, edge.FindAnnounced("first") == nil, "lateness %v", lateness)
+		m.AdvanceTime(timing.Tick)
+		origin.Unpublish(names[100:]...)
+		origin.Publish("second")
+		require.Equal(t, 2, edge.CountAnnounced(), "lateness %v", lateness)
 	}
 }
 
