@@ -2,7 +2,9 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,11 +16,20 @@ import (
 func findFailingSeed(t *testing.T, name string, seedCount int) error {
 	schedule := readRunnableSchedule(t, filepath.Join("testdata", name+".jsonl"))
 	generate := func(offset uint64) Schedule { return Schedule{Seed: schedule.Seed + offset, Trace: schedule.Trace} }
-	for _, offsets := range runBatch(generate, seedCount, 1).failingSeeds {
-		result := Run(generate(offsets[0]), Options{})
-		return fmt.Errorf("seed %d has the violations %v, and needs the allowances %v", schedule.Seed+offsets[0], result.Violations, result.Conditions)
+	return findFirstFailure(generate, seedCount)
+}
+
+// findFirstFailure describes the first of count schedules that has a violation, or returns nil.
+// runBatch starts them in order and finishes each, so the result does not depend on the number of its workers.
+func findFirstFailure(generate func(index uint64) Schedule, count int) error {
+	indexes := slices.Concat(slices.Collect(maps.Values(runBatch(generate, count, 1).failingSeeds))...)
+	if len(indexes) == 0 {
+		return nil
 	}
-	return nil
+	schedule := generate(slices.Min(indexes))
+	result := Run(schedule, Options{})
+	return fmt.Errorf("seed %d has %d violations, of which the first is %v, and needs the allowances %v",
+		schedule.Seed, len(result.Violations), result.Violations[0], result.Conditions)
 }
 
 func TestRelayWithoutARouteSeeksOneForItsSupplier(t *testing.T) {
@@ -29,9 +40,9 @@ func TestReleaseBeyondTheDeepestTreeLearnsThatADrainHasEnded(t *testing.T) {
 	require.NoError(t, findFailingSeed(t, "drain-flag-beyond-the-deepest-tree", 10))
 }
 
-// One or two seeds in 1,000 fail, and any change of the core selects others.
+// About one seed in 200 fails. The search ends at the first, and is long enough for any change of the core that is no fix.
 func TestStartAtTheHopLimitIsTimely(t *testing.T) {
-	testsupport.ExpectIntermittentFailure(t, findFailingSeed(t, "late-starts/hop-limit", 500))
+	testsupport.ExpectFailure(t, findFailingSeed(t, "late-starts/hop-limit", 5000))
 }
 
 // The stall prolongs the timeouts of r1's links, and the other path to r4 has 16 links.
@@ -52,9 +63,8 @@ func TestStartAfterACutOfALongPathThroughTheReleaseIsTimely(t *testing.T) {
 	testsupport.ExpectFailure(t, findFailingSeed(t, "late-starts/cut-of-a-long-path", 500))
 }
 
-// Few seeds lose enough packets of the handshake, and any change of the core selects others.
 func TestStartDuringALossyReconnectionIsTimely(t *testing.T) {
-	testsupport.ExpectIntermittentFailure(t, findFailingSeed(t, "late-starts/reconnection", 500))
+	require.NoError(t, findFailingSeed(t, "late-starts/reconnection", 500))
 }
 
 func TestShortCutAfterAnotherFaultCausesNoFalseEnd(t *testing.T) {

@@ -132,28 +132,23 @@ func TestOverloadOnlyDelaysStarts(t *testing.T) {
 	assert.Empty(t, runBatch(families["overload"], count, count).failingSeeds)
 }
 
-// findOverloadFailure runs count seeds of a family from firstSeed, and describes the failures or returns nil.
-func findOverloadFailure(family string, firstSeed uint64, count int) error {
-	summary := runBatch(func(seed uint64) Schedule { return families[family](firstSeed + seed) }, count, 1)
-	if len(summary.failingSeeds) == 0 {
-		return nil
-	}
-	return fmt.Errorf("these offsets from seed %d fail: %v", firstSeed, summary.failingSeeds)
+// findOverloadFailure describes the first of seeds that fails in a family, or returns nil.
+func findOverloadFailure(family string, seeds ...uint64) error {
+	return findFirstFailure(func(index uint64) Schedule { return families[family](seeds[index]) }, len(seeds))
 }
 
-// Any change of the core can select other seeds.
+// These seeds have starts that are late by seconds beyond overloadRecoveryMS, so only a fix makes all of them pass.
 func TestSevereOverloadOnlyDelaysStarts(t *testing.T) {
-	testsupport.ExpectIntermittentFailure(t, findOverloadFailure("severe-overload", 0, 12))
+	testsupport.ExpectFailure(t, findOverloadFailure("severe-overload", 8, 14, 31, 82))
 }
 
 func TestOverloadOfAMixedMeshOnlyDelaysStarts(t *testing.T) {
 	if !isReleaseAvailable() {
 		t.Skip("this test needs the build tag release")
 	}
-	assert.NoError(t, findOverloadFailure("mixed-overload", 0, 4))
+	assert.NoError(t, findOverloadFailure("mixed-overload", 0, 1, 2, 3))
 }
 
-// Any change of the core can select other seeds.
 func TestRoutesConvergeAfterOverload(t *testing.T) {
-	testsupport.ExpectIntermittentFailure(t, findOverloadFailure("overload", 31, 1))
+	assert.NoError(t, findOverloadFailure("overload", 31))
 }

@@ -14,8 +14,7 @@ import (
 
 // runRecordedSchedules runs each schedule in testdata/recorded/directory with its own seed
 // and the following ones, because any change of the core can make a single seed pass by chance.
-func runRecordedSchedules(t *testing.T, directory string, checkViolation func(t *testing.T, violation error)) {
-	const seedCount = 40
+func runRecordedSchedules(t *testing.T, directory string, seedCount int, checkViolation func(t *testing.T, violation error)) {
 	entries, err := os.ReadDir(filepath.Join("testdata", "recorded", directory))
 	require.NoError(t, err)
 	for _, entry := range entries {
@@ -28,12 +27,12 @@ func runRecordedSchedules(t *testing.T, directory string, checkViolation func(t 
 }
 
 func TestRecordedSchedulesPass(t *testing.T) {
-	runRecordedSchedules(t, "passing", func(t *testing.T, violation error) { require.NoError(t, violation) })
+	runRecordedSchedules(t, "passing", 40, func(t *testing.T, violation error) { require.NoError(t, violation) })
 }
 
-// Some of these schedules fail with few seeds, and any change of the core selects others.
+// Each of these schedules fails with 1 to 3% of its seeds. The search ends at the first, and is long enough for any change of the core that is no fix.
 func TestRecordedSchedulesOfKnownIssues(t *testing.T) {
-	runRecordedSchedules(t, "open", func(t *testing.T, violation error) { testsupport.ExpectIntermittentFailure(t, violation) })
+	runRecordedSchedules(t, "open", 3000, func(t *testing.T, violation error) { testsupport.ExpectFailure(t, violation) })
 }
 
 // The name is never absent before such a start, and ends in time after it.
