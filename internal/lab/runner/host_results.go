@@ -22,8 +22,9 @@ import (
 
 const (
 	resultPollInterval = 100 * time.Millisecond
-	// lostHostTimeout is how long after the end the first host waits for one that does not answer.
-	lostHostTimeout = 10 * time.Second
+	// After the end, a host is lost once lostHostRequestCount requests in a row have failed, over at least lostHostTimeout.
+	// The count keeps a pause of the first host from losing the others.
+	lostHostTimeout, lostHostRequestCount = 10 * time.Second, 5
 )
 
 var errHostLost = errors.New("the host does not answer")
@@ -89,10 +90,10 @@ func (r *run) exchangeResults(ctx context.Context) error {
 
 // waitForLoss returns errHostLost once host has not answered for lostHostTimeout, or else the cause of ctx.
 func (c *cluster) waitForLoss(ctx context.Context, host netip.AddrPort) error {
-	for answerTime := getTime(); wait.Sleep(ctx, resultPollInterval); {
+	for answerTime, failureCount := getTime(), 0; wait.Sleep(ctx, resultPollInterval); {
 		if _, err := c.fetchStatus(ctx, host); err == nil {
-			answerTime = getTime()
-		} else if getTime()-answerTime >= lostHostTimeout {
+			answerTime, failureCount = getTime(), 0
+		} else if failureCount++; failureCount >= lostHostRequestCount && getTime()-answerTime >= lostHostTimeout {
 			return fmt.Errorf("%w: %w", errHostLost, err)
 		}
 	}
