@@ -44,6 +44,8 @@ so an application that wrote without a check worked with 7e914c8, and threw at i
 | Assume a timescale | Rejected: it is the application's choice. |
 | Send such a publisher no TRACK or FETCH, unless its URL has `timestamps=1` | Chosen. Its frames are then untimed, as they were on 04. Raw QUIC is exempt, since no client of 05 there has this behavior to our knowledge. |
 
+No later order of the requests helps: `@moq/net` 0.3.4 answers TRACK from a running subscription only for a track made with `createTrack`, and 05 has the timescale nowhere else.
+
 ## Wrong guesses
 
 - **That PROBE on 04 would serve browsers.** With it, `@moq/watch` 0.4.6 stayed at 720p and 11.4 frames a second on 1.2 Mbit/s, and had no estimate at all.
@@ -91,13 +93,18 @@ Wrong guesses:
 - **That positions could be refused for a log with sequences,** as the draft allows. `moq-net` resumes with them after it has changed its relay, so its subscription failed with "not supported".
   A second viewer now searches the cache for the timestamp.
 - **That a chain of one relay is the publisher's own,** as with hop lists. A plain client sends none, so one relay in it means that the client forwards another relay's claim.
+- **That TRACK and FETCH could stay with the publication of their request.** A viewer that joined just after an origin's crash waited for the lost one, and was told of no restart. They now follow a move, in all versions.
+
+The first encoder made garbage for each identity. A start now allocates nothing, and still costs a watcher 1.4 times that of 04: each stream numbers its own starts, so no bytes are shared.
+A publisher's storm costs 1.5 times, for two tables of claims and a SHA-256 per identity. Both miss the target of 1.2. [Frames and single names](../docs/moq-lite.md#cost) meet it.
 
 Not done: a start at a time (it needs the span that holds it, which a log cannot look up), track lists, datagram tracks, and sessions of 07 in the media simulation.
 
 ## Tests and a slow host
 
-- `TestEachPairOfVersions` had been slowed to 800 groups a second after it starved its relays under the race detector. The cause was its own waiting: each pair polled every 5 ms, and
-  formatted a failed comparison or sorted all its frames. One of these pollers alone was 22% of a profile in which the relays' event loops were 6%. With one poller, 2,450 groups a second pass on two cores.
+- `TestEachPairOfVersions` had been slowed to 800 groups a second after it starved its relays under the race detector. Its own waiting took more CPU time than its relays' loops: each pair polled every 5 ms, and
+  formatted a failed comparison or sorted all its frames. One of these waits alone was 22% of a profile in which the relays' event loops were 6%. With one poller, 2,450 groups a second pass on two cores.
 - The JavaScript suite was run with all its processes stopped for 7 s about every 25 s. Three tests that expect no end fail then, because a relay that resumes after a lease must end its broadcasts,
   and Chromium gives up a handshake after 4 s. They were left strict. Two limits of 5 s now apply to the time in which the host ran.
 - At a load of 400 a route left its starved transit relay before the test killed that. The test now continues until each path has lost the relay in use.
+- A helper waited without a timeout for a group of a subscription that was opened during such a stall, so the suite hung instead of failing.

@@ -92,7 +92,12 @@ func startBurst(t *testing.T, url, name string) {
 	require.NoError(t, err)
 	_, err = stream.Write(v1.AppendSubscribe([]byte{v1.StreamSubscribe}, v1.Subscribe{Broadcast: name, Track: "burst", Options: v1.Options{Priority: 1}}))
 	require.NoError(t, err)
-	_, err = session.AcceptReceiveStream(t.Context())
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	require.NoError(t, stream.SetReadDeadline(time.Now().Add(waitTimeout)))
+	_, err = v1.ReadSubscribeResponse(stream)
+	require.NoError(t, err)
+	_, err = session.AcceptReceiveStream(ctx)
 	require.NoError(t, err)
 }
 
@@ -128,8 +133,8 @@ func TestCompletionWaitsForTheGroupsOfABlockedPage(t *testing.T) {
 }
 
 // The burst waits for CPU time in the script's own queue, so it delays no pong.
+// It keeps a processor busy for 3 s, so the test does not run beside the starts of the browsers.
 func TestCompletionWaitsForGroupsBehindSmallFramesOnAFastWebSocket(t *testing.T) {
-	t.Parallel()
 	url, publisher, finite := startFiniteTrack(t, clientKinds[0])
 	startBurst(t, url, publisher.kind.getName())
 	publisher.sendCommand("complete")
