@@ -24,7 +24,7 @@ func TestSessionsThatShareASourceAddressAreNotReset(t *testing.T) {
 	tlsConfig := &tls.Config{RootCAs: f.clientTLS.RootCAs, ServerName: "127.0.0.1", NextProtos: []string{transport.ProtocolV1}, MinVersion: tls.VersionTLS13}
 	endpoint, err := quicloop.NewLoop().AddEndpoint(socket, quicloop.Options{Config: quic.Config{TLS: tlsConfig}})
 	require.NoError(t, err)
-	defer endpoint.Close("") //nolint:errcheck // The test has ended.
+	defer endpoint.Close("")
 
 	clients, servers := make([]*quicloop.Conn, 32), make([]transport.ClientSession, 32)
 	for index := range clients {
