@@ -70,8 +70,6 @@ Run them with `go test -tags release ./internal/sim -run TestRandomSchedules -sc
 | --- | --- | --- |
 | `-family late-end -seed 930003607 -build new` | A start after 3.08 s | Passes |
 | `-family moves -seed 940000467`, and 940000840 | An extra restart | Pass |
-| `-seed 940017968` | A start after its publisher's end | Fails |
-| `-seed 972003214` | A relay of 7e914c8 starts a name that its publisher ended while the origin was paused | Not run |
-| `-family detour -seed 940002314` | A route stays long | Fails |
 
-That commit also lacks later changes of stamps and moves, so a pass there does not show that the log is the cause.
+That commit also lacks later changes of stamps and moves, so a pass there does not show that the log is the cause. Both schedules of moves have a relay of 7e914c8.
+The seeds 940017968, 972003214 and 940002314 (`detour`) [now pass](standbys-and-hubs-under-load.md#schedules).

@@ -75,7 +75,7 @@ That explains the whole difference at 600 relays. Nothing was changed.
 | --- | --- | --- |
 | 972003214, 1200019634, 1200052143, 1200062833 | A name starts after its client has ended it. A new session replaced a publisher during a pause of the origin. Its hold expired at once, since it had never been heard, and the renewal passed the gate of 7e914c8. | Fixed: such a publication is withheld. `unheard-successor-behind-release.jsonl` |
 | 1100034809 | Two restarts after a partition. A standby that was known before it counted as just started, and took over before the newest claim arrived. | Fixed. `old-standby-returns-before-the-newest.jsonl` |
-| `severe-overload` 28 | Two gateways drain at 0.004 cores per relay, and ten names end falsely. | Open, not traced |
+| `severe-overload` 28 | Two gateways drain at 0.004 cores per relay, and five names end falsely at two relays. Their starved origin had marked them as slow, and the remaining gateway forwarded no stamp for 1.6 s while it took over the routes. | Open |
 | `severe-overload` 8, 14, 31, 82, 86, 88 of 100 | Starts or routes take more than 10 s after the last fault. | Open. `TestSevereOverloadOnlyDelaysStarts` |
 
 A test of the simulation is now either an assertion or an expected failure that fails when the issue disappears. One that needs a rare seed searches until the first, so that a change of the core does not decide it.
