@@ -117,7 +117,7 @@ A condition is one of docs/guarantees.md. Two model reviewers that wrote none of
 | #185 | Fixed | `TestRouteAvoidsABackupLinkBehindFourOthers` |
 | #186 | Fixed | `TestRouteStaysOnABackupLinkWhileThePreferredLinkFlaps` |
 | #187 | Unsupported release | Only 0556bc2 used quic-go for peers; 7e914c8 reserves credit for heartbeats. Not checked independently. |
-| #188 | Fixed for QMux 00 and 01; open for 02 | bug-websocket-credit-lost.md argues that 02 is a foreign defect. That argument has had no independent check. |
+| #188 | Fixed for QMux 00 and 01; open for 02 | bugs/websocket-credit-lost.md argues that 02 is a foreign defect. That argument has had no independent check. |
 | #189 | Open | New reset tokens fix it after a reload. Before one, the two processes share no secret. |
 | #190 | Fixed for Go viewers | `TestProducerStopsAfterItsLastViewerBehindAnExternalRelay`. After a foreign viewer, `moq-relay` keeps its subscription. |
 | #191 | Unsupported release | `TestRecordedSchedulesPass` |

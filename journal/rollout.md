@@ -79,7 +79,7 @@ The runs before and after it also differ in other commits, the limit on moves, s
 | Finding | Cause | Outcome |
 | --- | --- | --- |
 | Duplicated frames behind 7e914c8 | After a restart the Go package repeats the open group with `IsRepeated`, as 7e914c8 documents. The lab's Go viewer counted those, although its plain one may repeat a group after a restart. | The viewer now discards marked frames after a restart. A wrong mark is a loss, and a missing one a duplicate. |
-| `name_reappearance` | All 175 that were examined are an end and a start within 4 ms: the restart of a move at or behind 7e914c8, for a name that its publisher ends meanwhile. | [A takeover in one step](bug-one-step-takeover.md). A client could avoid it only by closing before it moves, which gives every viewer a gap. The checker still reports it. |
+| `name_reappearance` | All 175 that were examined are an end and a start within 4 ms: the restart of a move at or behind 7e914c8, for a name that its publisher ends meanwhile. | [A takeover in one step](bugs/one-step-takeover.md). A client could avoid it only by closing before it moves, which gives every viewer a gap. The checker still reports it. |
 | `synchronizing` for 20 s | A peer binds the set of an exited process, and its lease ends before the snapshot is due. The relay waited until the set was forgotten. | It waits for one lease at most (`TestTableIsCompleteWithoutASetWhoseLeaseEndsBeforeItsSnapshot`). |
 
 ## Drains on real processes

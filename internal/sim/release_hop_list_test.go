@@ -60,7 +60,7 @@ func TestReleaseKeepsItsRoutesWhileATableLoads(t *testing.T) {
 		t.Skip("this test needs the build tag release")
 	}
 	t.Parallel()
-	// These seeds have failed for the causes in journal/bug-release-hop-list.md.
+	// These seeds have failed for the causes in journal/bugs/release-hop-list.md.
 	seeds := []uint64{
 		623, 1174, 1248, 1314, 1412, 1731,
 		11548, 50919, 52670, 71742,

@@ -7,7 +7,7 @@ import (
 
 const (
 	// The releases of @moq/qmux and of the Rust crate that ignore bytes are exactly those that speak this draft. The
-	// earlier ones count every byte, and close a session that exceeds its limit. See journal/bug-websocket-credit-lost.md.
+	// earlier ones count every byte, and close a session that exceeds its limit. See journal/bugs/websocket-credit-lost.md.
 	ignoringDraftPrefix = "qmux-02."
 	// creditProbeInterval is how long a blocked session waits for MAX_DATA before a ping, and again after its answer.
 	creditProbeInterval = 250 * time.Millisecond

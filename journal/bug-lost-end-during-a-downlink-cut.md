@@ -1,15 +1,0 @@
-# A name whose end is lost stays for a whole downlink cut (open)
-
-- **Found by** an independent model tester of the listing fixes. de8415a has it too.
-- **How it shows:** Packets towards a QUIC publisher are dropped for 20 s, while it starts another name every 300 ms. It ends a name 2 s into the cut, and that packet is lost. The end takes 18.2 s.
-- **Controls:** 0.03 s without the loss, and 3.7 s with the Go package.
-- **Cause:** The client gets no acknowledgement that reveals the loss, and `Pinger.PollAliveTime` counts its other input as evidence, [as it does PTO probes](bug-timeout-probes-renew-a-lease.md). In a trace, the relay saw the gap in the packet numbers and reported no delivery until the cut ended, but an announced name's lease does not depend on delivery.
-- **Failed attempts:** Input counted only for a limited time after a gap in the packet numbers, until the next sample of the round trip. Live publishers on congested uplinks then had false ends. The counts are of 20 publishers in 36 s, from one run each.
-
-  | Limit | The lost end | 32 kbit/s | 64 kbit/s with a queue of 2 s | Downlink cuts of 4 s with 5% loss |
-  | --- | --- | --- | --- | --- |
-  | None | 18.2 s | 0 | 0 | 1 |
-  | 0.75 s | 2.6 s | 6 | 18 | 32 |
-  | 2.75 s | 4.7 s | 19 | 15 | 2 |
-
-- **Test:** `TestInputAfterALostEndDoesNotRenewTheLeaseDuringADownlinkCut` is an expected failure.
