@@ -89,3 +89,18 @@ func TestLostPeerIsForgottenOnceAnotherPathReachesIt(t *testing.T) {
 	linkPath(t, edge, second)
 	waitUntilEqual(t, map[string]admin.PeerState{"second": admin.PeerUp}, first.getPeerStates)
 }
+
+func TestCrashOfAPeerIsForgottenAtItsDepartureFromASessionInTheOtherDirection(t *testing.T) {
+	t.Parallel()
+	gateway, edge := startRelay(t, "gateway"), startRelay(t, "edge")
+	linkPath(t, edge, gateway)
+	gateway.dialPeers(edge)
+	edge.killRelay()
+	edge.settings.Peers = nil
+	successor := edge.startSuccessor()
+	waitUntil(t, "the gateway has lost the first session and dialed the second", func() bool {
+		return gateway.CountLostPeers() == 1 && successor.getPeer("gateway").State == admin.PeerUp
+	})
+	require.NoError(t, successor.Close())
+	waitUntilEqual(t, 0, gateway.CountLostPeers)
+}

@@ -101,10 +101,11 @@ func (r *Relay) ReloadFrom(loadSettings func() (config.Settings, error)) (config
 func (r *Relay) recordPeerLossLocked(p *peer) {
 	cause := context.Cause(p.session.Context())
 	closure, isClosure := errors.AsType[*transport.Error](cause)
-	if isClosure && closure.Reason == reasonPeerRemoved {
+	hasClosed := isClosure && closure.IsRemote && closure.Code == transport.CodeClosed || p.isDraining // The packet of a close can be lost.
+	// A peer that this relay has dialed can have an entry from an earlier session in the other direction.
+	if isClosure && closure.Reason == reasonPeerRemoved || hasClosed && p.peerSession.IsDialer() {
 		delete(r.health.lostPeers, p.peerName)
 	} else if !p.peerSession.IsDialer() {
-		hasClosed := isClosure && closure.IsRemote && closure.Code == transport.CodeClosed || p.isDraining // The packet of a close can be lost.
 		now := r.node.Table.GetTime()
 		r.health.lostPeers[p.peerName] = lostPeer{hasClosed: hasClosed, lostAt: now, Peer: admin.Peer{
 			Name: p.peerName, ID: p.id, Address: p.session.GetRemoteAddress().String(), State: admin.PeerDown, LastError: cause.Error(),
