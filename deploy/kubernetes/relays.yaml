@@ -17,7 +17,7 @@ spec:
       automountServiceAccountToken: false
       # The variables for a service called relaymesh would have the prefix of the settings.
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 30
+      terminationGracePeriodSeconds: 40
       securityContext:
         runAsNonRoot: true
         fsGroup: 65532
