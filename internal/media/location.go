@@ -1,6 +1,9 @@
 package media
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // getLocation returns the publication towards which requests go. Only a LogInfo can replace one that the writer has stated.
 func (r *replica) getLocation() (location Publication) {
@@ -45,33 +48,53 @@ func (r *replica) breakCycle() (isIdle bool) {
 	return isIdle
 }
 
-// mergePublications reports whether the location has changed. A writer lists its publications in order. An adapter
-// may list only one, whose ID then suggests the order.
-func (r *replica) mergePublications(listed []Publication) (hasMoved bool) {
-	newest, location := listed[len(listed)-1], r.getLocation()
-	isOrdered := r.publications == nil || hasPublication(listed, location)
-	switch {
-	case isOrdered:
-	case hasPublication(r.publications, newest):
+// mergeLocation reports whether the location has changed. It adopts no order that the sender has only assumed,
+// because a node that has adopted a wrong one would not know that it has an alternative.
+func (r *replica) mergeLocation(info LogInfo) (hasMoved bool) {
+	wasDescribed, location := r.publications != nil, r.getLocation()
+	if info.IsOrderAssumed {
+		for _, p := range slices.SortedFunc(slices.Values(info.Publications), func(a, b Publication) int { return cmp.Compare(a.ID, b.ID) }) {
+			r.mergePublications([]Publication{p})
+		}
+	} else {
+		r.mergePublications(info.Publications)
+	}
+	if r.getLocation().ID == location.ID {
 		return false
+	}
+	r.moveTime = r.node.now
+	return wasDescribed
+}
+
+// mergePublications takes a writer's list, which is in order, or a single publication, whose ID then suggests the order.
+func (r *replica) mergePublications(listed []Publication) {
+	newest, location := listed[len(listed)-1], r.getLocation()
+	switch {
+	case r.publications == nil || hasPublication(listed, location):
+		if hasPublication(listed, r.alternative) && len(listed) > 1 {
+			r.alternative = Publication{}
+		}
+	case hasPublication(r.publications, newest):
+		return
 	case newest.ID < location.ID:
 		r.publications, r.alternative = appendPublications(listed, r.publications...), newest
-		return false
+		return
 	default:
 		r.alternative = location
 	}
-	hasMoved = r.publications != nil && newest.ID != location.ID
 	r.publications = appendPublications(r.publications, listed...)
-	return hasMoved
 }
 
-// tryAlternative corrects an order that was only suggested, if the log is silent and all readers name the other publication.
+// tryAlternative corrects an order that was only suggested, if all readers name the other publication
+// and have waited in vain for the present location. A log is also silent while nobody requests it.
 func (r *replica) tryAlternative() {
-	if r.alternative.ID == 0 || len(r.readers) == 0 || r.node.now-r.arrivalTime < RetryInterval {
+	if r.alternative.ID == 0 || len(r.readers) == 0 || r.node.now-max(r.arrivalTime, r.moveTime) < RetryInterval {
 		return
 	}
-	namesOther := func(d *reader) bool { return d.publication.ID != r.alternative.ID }
-	if !slices.ContainsFunc(r.readers, namesOther) && r.track.findRoute(r.alternative).Session != nil {
-		r.publications, r.alternative = appendPublications(r.publications, r.alternative), r.getLocation()
+	keepsLocation := func(d *reader) bool {
+		return d.publication.ID != r.alternative.ID || r.node.now-d.requestTime < RetryInterval
+	}
+	if !slices.ContainsFunc(r.readers, keepsLocation) && r.track.findRoute(r.alternative).Session != nil {
+		r.publications, r.alternative, r.moveTime = appendPublications(r.publications, r.alternative), r.getLocation(), r.node.now
 	}
 }

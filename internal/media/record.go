@@ -130,6 +130,8 @@ type LogInfo struct {
 	IsStopped bool // It has ended with EndStopped.
 	// IsHeadAssumed means that an adapter could not ask the writer for Head. A result up to it is ResultUnverified at best.
 	IsHeadAssumed bool
+	// IsOrderAssumed means that the writer has not stated the order of Publications, so the receiver decides on it anew.
+	IsOrderAssumed bool
 }
 
 // Result is what a viewer or a writer knows about the delivery of a log. Higher values are worse.

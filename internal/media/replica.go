@@ -17,7 +17,8 @@ type replica struct {
 
 	header        LogHeader
 	publications  []Publication // As the writer has stated them. Nil until a LogInfo has arrived. The elements never change.
-	alternative   Publication   // One of them that may be newer than the last, or the zero value.
+	alternative   Publication   // One of them that may be newer than the last, or the zero value if the writer has stated their order.
+	moveTime      timing.Time   // When the last of them changed.
 	head          Position
 	end           Record      // The RecordEnd, or the zero value.
 	startTime     timing.Time // No earlier than the true time, like endTime.
@@ -59,7 +60,7 @@ func (r *replica) hasEndRecord() bool { return r.end.Kind == RecordEnd }
 
 func (r *replica) describeLog() LogInfo {
 	info := LogInfo{LogHeader: r.header, Publications: r.publications, Head: r.head, Age: r.node.now - r.startTime}
-	if r.hasEnded() {
+	if info.IsOrderAssumed = r.alternative.ID != 0; r.hasEnded() {
 		info.HasEnded, info.IsStopped, info.EndAge = true, r.isStopped, r.node.now-r.endTime
 	}
 	return info
@@ -73,7 +74,7 @@ func (r *replica) mergeInfo(info LogInfo) {
 	r.header.FirstGroup = min(r.header.FirstGroup, info.FirstGroup)
 	r.startTime = min(r.startTime, r.node.now-info.Age)
 	r.head = getLater(r.head, info.Head)
-	hasMoved := r.mergePublications(info.Publications)
+	hasMoved := r.mergeLocation(info)
 	if r.end.IsAssumed && (hasMoved || r.end.Range.Start.IsBefore(r.head) || !info.HasEnded && !info.IsUnverified) {
 		r.revokeAssumption(r.end.Range)
 		r.end, r.endTime, r.isStopped = Record{}, timing.Infinity, false

@@ -93,7 +93,7 @@ func (r *reader) readProperties() media.TrackProperties {
 
 func appendLogInfo(buffer []byte, info media.LogInfo) []byte {
 	buffer = appendPosition(appendProperties(appendNumbers(buffer, uint64(info.ID), info.FirstGroup), info.Properties), info.Head)
-	flags := encodeFlags(info.HasConsecutiveGroups, info.IsUnverified, info.HasEnded, info.IsHeadAssumed, info.IsPartial, info.IsStopped)
+	flags := encodeFlags(info.HasConsecutiveGroups, info.IsUnverified, info.HasEnded, info.IsHeadAssumed, info.IsPartial, info.IsStopped, info.IsOrderAssumed)
 	buffer = appendNumbers(buffer, encodeDuration(info.Age), encodeDuration(info.EndAge), flags, uint64(len(info.Publications)))
 	for _, publication := range info.Publications {
 		buffer = appendPublication(buffer, publication)
@@ -106,7 +106,7 @@ func (r *reader) readLogInfo() media.LogInfo {
 		LogHeader: media.LogHeader{ID: r.readLogID(), FirstGroup: r.readNumber("first group"), Properties: r.readProperties()},
 		Head:      r.readPosition(), Age: r.readDuration("age"), EndAge: r.readDuration("end age"),
 	}
-	r.readFlags(&info.HasConsecutiveGroups, &info.IsUnverified, &info.HasEnded, &info.IsHeadAssumed, &info.IsPartial, &info.IsStopped)
+	r.readFlags(&info.HasConsecutiveGroups, &info.IsUnverified, &info.HasEnded, &info.IsHeadAssumed, &info.IsPartial, &info.IsStopped, &info.IsOrderAssumed)
 	for range r.readEnumeration("publication count", media.MaxPublications) {
 		info.Publications = append(info.Publications, r.readPublication())
 	}
