@@ -211,7 +211,7 @@ func (c *cursor) settleWith(outcome Event) {
 	if c.state == cursorReading {
 		cause := departure{lingerEnd: c.replica.node.now}
 		if c.hasHead && c.end.Kind != RecordEnd && !c.precedesCompletion {
-			cause = departure{cause.lingerEnd + AnnouncementLinger, true, c.limit}
+			cause = departure{lingerEnd: cause.lingerEnd + announcementLinger, isDisplaced: true, head: c.limit}
 		}
 		c.remainder, c.pending = c.pending, nil
 		c.hasAssumption = c.hasAssumption || len(c.assumed.Subtract(RangeSet{c.end.Range})) > 0

@@ -139,3 +139,18 @@ func TestLateObjectOverridesAnAssumedGap(t *testing.T) {
 	p.publisher.completeAndExit(p.origin)
 	require.Equal(t, makeReception(1, ResultUnverified), p.viewer.getReception())
 }
+
+func TestCancelStatesAnInterruptionWhateverRemainsOfItsLinger(t *testing.T) {
+	for _, isInterrupted := range []bool{false, true} {
+		p := newTestPath(t, ViewerConfig{})
+		other := p.addViewer(p.edge, p.publisher.publication, ViewerConfig{})
+		other.link.closeLink(isInterrupted)
+		p.advanceTime(Retention - RetryInterval)
+		p.peerLink.isBlocked = true
+		p.viewer.Close()
+		p.runUntilIdle()
+		cancel, isCancel := p.peerLink.TakeMessage().(Cancel)
+		require.True(t, isCancel)
+		require.Equal(t, isInterrupted, cancel.IsInterrupted)
+	}
+}

@@ -94,8 +94,10 @@ type Request struct {
 // Cancel ends a subscription from the subscriber's side. Its records in flight may be discarded.
 type Cancel struct {
 	Subscription SubscriptionID
-	// Linger is how long the writer should continue, because a viewer was interrupted and may resume. It is at most Retention.
+	// Linger is how long the writer should continue, because a viewer may resume or be about to subscribe. It is at most Retention.
 	Linger time.Duration
+	// IsInterrupted means that a viewer has lost or changed its route, and may resume on another one.
+	IsInterrupted bool
 	// IsDisplaced means that the last viewer stopped at Head because the log was no longer announced.
 	IsDisplaced bool
 	Head        Position

@@ -48,6 +48,7 @@ func (d *reader) detachFromReplica(cause departure) {
 	if r == nil {
 		return
 	}
+	cause.isInterrupted = cause.isInterrupted || r.departure.isInterrupted && r.node.now < r.departure.lingerEnd
 	cause.lingerEnd = max(cause.lingerEnd, r.departure.lingerEnd)
 	r.readers, r.departure, r.useTime = removeElement(r.readers, d), cause, r.node.now
 	r.node.statistics.SubscriptionCount--

@@ -39,9 +39,15 @@ type replica struct {
 
 // departure is what the readers that have left mean for the writer. See Cancel.
 type departure struct {
-	lingerEnd   timing.Time
-	isDisplaced bool
-	head        Position
+	lingerEnd     timing.Time
+	isInterrupted bool
+	isDisplaced   bool
+	head          Position
+}
+
+// makeInterruption returns the departure of a reader that may resume elsewhere.
+func (n *Node) makeInterruption() departure {
+	return departure{lingerEnd: n.now + Retention, isInterrupted: true}
 }
 
 func newReplica(t *track, log LogID) *replica {

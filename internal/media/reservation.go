@@ -72,7 +72,7 @@ func (s *Session) handleAnswer(answer Answer) {
 		}
 	}
 	if answer.Subscription != 0 && s.upstreams[answer.Subscription] == nil {
-		s.sendMessage(Cancel{Subscription: answer.Subscription, Linger: AnnouncementLinger})
+		s.sendMessage(Cancel{Subscription: answer.Subscription, Linger: announcementLinger})
 	}
 }
 

@@ -69,7 +69,7 @@ func (s *Session) HandleMessage(message Message) error {
 		return s.handleRequest(message)
 	case Cancel:
 		if b := s.subscriptions[message.Subscription]; b != nil {
-			b.removeSubscription(departure{s.node.now + min(message.Linger, Retention), message.IsDisplaced, message.Head})
+			b.removeSubscription(departure{s.node.now + min(message.Linger, Retention), message.IsInterrupted, message.IsDisplaced, message.Head})
 		}
 	case Unavailable:
 		if u := s.upstreams[message.Subscription]; u != nil {
@@ -214,7 +214,7 @@ func (s *Session) Close(isInterrupted bool) {
 	s.node.searchableSessions = removeElement(s.node.searchableSessions, s)
 	cause := departure{lingerEnd: s.node.now}
 	if isInterrupted {
-		cause.lingerEnd += Retention
+		cause = s.node.makeInterruption()
 	}
 	// The order of the keys keeps a simulation deterministic.
 	for _, id := range slices.Sorted(maps.Keys(s.subscriptions)) {

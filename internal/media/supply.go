@@ -60,7 +60,7 @@ func (r *replica) reviewSupply() {
 		return
 	}
 	now, route := r.node.now, r.findSupplyRoute()
-	interruption := departure{lingerEnd: now + Retention}
+	interruption := r.node.makeInterruption()
 	switch {
 	case route.Session != nil:
 		r.routeTime = now
@@ -140,7 +140,7 @@ func (u *upstream) sendRequest(added RangeSet) {
 func (u *upstream) cancelSubscription(cause departure) {
 	if u != nil {
 		linger := max(cause.lingerEnd-u.replica.node.now, 0)
-		u.session.sendMessage(Cancel{Subscription: u.id, Linger: linger, IsDisplaced: cause.isDisplaced, Head: cause.head})
+		u.session.sendMessage(Cancel{Subscription: u.id, Linger: linger, IsInterrupted: cause.isInterrupted && linger > 0, IsDisplaced: cause.isDisplaced, Head: cause.head})
 		u.removeSubscription()
 	}
 }
@@ -159,7 +159,7 @@ func (u *upstream) removeSubscription() {
 func (u *upstream) handleRecord(record Record) {
 	r := u.replica
 	if record.Kind == RecordEnd && record.IsAssumed && u.publication.ID != r.getLocation().ID {
-		u.cancelSubscription(departure{lingerEnd: r.node.now + Retention}) // Its adapter has taken a move for a departure.
+		u.cancelSubscription(r.node.makeInterruption()) // Its adapter has taken a move for a departure.
 		r.track.requestReview()
 		return
 	}
@@ -167,7 +167,7 @@ func (u *upstream) handleRecord(record Record) {
 	hasCaughtUp := r.storeRecord(record) && record.Kind == RecordObject || record.Range.End == r.head
 	if u == r.upstream && hasCaughtUp {
 		r.resetCount = 0
-		r.previous.cancelSubscription(departure{lingerEnd: r.node.now + Retention}) // The record can come from a cache without a route.
+		r.previous.cancelSubscription(r.node.makeInterruption()) // The record can come from a cache without a route.
 	}
 	if disputed := (Range{record.Range.Start, r.end.Range.Start}); record.Kind == RecordEnd && !disputed.IsEmpty() {
 		u.handleUnavailable(Unavailable{Ranges: RangeSet{disputed}})

@@ -154,9 +154,7 @@ func (v *Viewer) IsIdle() bool { return len(v.cursors) == 0 }
 func (v *Viewer) Close() { v.removeViewer(departure{lingerEnd: v.track.node.now}) }
 
 // CloseInterrupted is Close for a consumer that may resume elsewhere, so the writer continues for Retention.
-func (v *Viewer) CloseInterrupted() {
-	v.removeViewer(departure{lingerEnd: v.track.node.now + Retention})
-}
+func (v *Viewer) CloseInterrupted() { v.removeViewer(v.track.node.makeInterruption()) }
 
 func (v *Viewer) removeViewer(cause departure) {
 	for _, c := range v.cursors {

@@ -148,7 +148,7 @@ func (w *Writer) awaitsEnd() bool {
 }
 
 func (w *Writer) expectSubscriber() {
-	w.demandEnd = w.replica.node.now + AnnouncementLinger
+	w.demandEnd = w.replica.node.now + announcementLinger
 	w.replica.track.requestReview()
 }
 

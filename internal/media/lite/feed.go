@@ -230,7 +230,7 @@ func (f *feed) abandonLog() {
 // isDeparture reports whether no viewer will resume after cancel. An origin has itself waited for a viewer
 // that was about to subscribe, so its publisher need not wait again, as it does after an interruption.
 func (f *feed) isDeparture(cancel media.Cancel) bool {
-	return cancel.Linger == 0 || cancel.IsDisplaced || f.isFromPublisher() && cancel.Linger <= media.AnnouncementLinger
+	return cancel.Linger == 0 || cancel.IsDisplaced || f.isFromPublisher() && !cancel.IsInterrupted
 }
 
 // closeFeed ends the subscriptions. The node repeats the queries that are still unanswered.

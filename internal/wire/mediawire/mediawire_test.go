@@ -60,6 +60,7 @@ var (
 		"02 02 05 07" + logInfoVector: media.Answer{Query: 2, Subscription: 5, StartGroup: 7, Log: logInfo},
 		"03 02 0d 00":                 media.Refusal{Query: 2, Code: 13},
 		"05 01 e807 0803 01":          media.Cancel{Subscription: 1, Linger: time.Millisecond, Head: position, IsDisplaced: true},
+		"05 01 e807 0100 02":          media.Cancel{Subscription: 1, Linger: time.Millisecond, IsInterrupted: true},
 		"06 01" + rangesVector + "02": media.Unavailable{Subscription: 1, Ranges: ranges, HasObject: true},
 		"0c 01":                       media.Progress{Subscription: 1},
 		"07 01 07":                    media.Reset{Subscription: 1, Code: 7},

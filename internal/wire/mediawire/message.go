@@ -58,7 +58,7 @@ func appendFields(buffer []byte, message Message) []byte {
 		return appendPreferences(appendRanges(appendPublication(buffer, m.Publication), m.Ranges), m.Preferences)
 	case media.Cancel:
 		buffer = appendPosition(appendNumbers(buffer, typeCancel, uint64(m.Subscription), encodeDuration(m.Linger)), m.Head)
-		return appendNumbers(buffer, encodeFlags(m.IsDisplaced))
+		return appendNumbers(buffer, encodeFlags(m.IsDisplaced, m.IsInterrupted))
 	case media.Unavailable:
 		buffer = appendRanges(appendNumbers(buffer, typeUnavailable, uint64(m.Subscription)), m.Ranges)
 		return appendNumbers(buffer, encodeFlags(m.IsSkipped, m.HasObject))
@@ -110,7 +110,7 @@ func (r *reader) readMessage() Message {
 		}
 	case typeCancel:
 		m := media.Cancel{Subscription: r.readSubscriptionID(), Linger: r.readDuration("linger"), Head: r.readBound()}
-		r.readFlags(&m.IsDisplaced)
+		r.readFlags(&m.IsDisplaced, &m.IsInterrupted)
 		return m
 	case typeUnavailable:
 		m := media.Unavailable{Subscription: r.readSubscriptionID(), Ranges: r.readRanges()}
