@@ -27,7 +27,7 @@ func (s *announceStream) isReplaced() bool {
 func (v *view) applyReplacedEndLocked(source *announceStream, name string) {
 	current, isShown := v.entries[name]
 	if isShown && v.client.tombstones.hasKey(publicationKey{name, current.publicationID}) {
-		v.removeEntryLocked(name, source.session)
+		v.removeEntryLocked(name, source.reporter)
 		return
 	}
 	if current.source != source {

@@ -20,7 +20,7 @@ type publicationKey struct {
 
 // lostEnd is the latest end of a name. Each of its publishers may have left silently before that.
 type lostEnd struct {
-	reporter         *moqclient.Session // Nil if the client itself ended the publication.
+	reporter         *moqclient.Session // Nil if the client itself or an ID stream ended the publication.
 	endTime          time.Time
 	maxPublicationID uint64 // Of the publications that have ended.
 }

@@ -77,6 +77,8 @@ type announceStream struct {
 	session       *moqclient.Session
 	sessionChange <-chan struct{}
 	statesRuns    bool // The hop list of an Active is the publication ID, the origin and the run.
+	// reporter is session, or nil for an ID stream: its ends can overtake earlier starts on the session's main stream.
+	reporter *moqclient.Session
 
 	// The fields below are guarded by the view's deliveryMutex.
 	heldStarts map[string]*heldStart   // By name.
@@ -140,7 +142,7 @@ func (v *view) removeHandler() {
 func (v *view) followAnnouncements() {
 	for v.ctx.Err() == nil {
 		session, sessionChange := v.client.getSession()
-		source := &announceStream{session: session, sessionChange: sessionChange, heldStarts: map[string]*heldStart{}}
+		source := &announceStream{session: session, reporter: session, sessionChange: sessionChange, heldStarts: map[string]*heldStart{}}
 		retry := make(chan struct{})
 		go v.readIDStream(source)
 		go func() {
@@ -223,7 +225,7 @@ func (v *view) applyBatchLocked(source *announceStream, batch []v1.Announce) {
 			}
 		case !message.Active || v.client.tombstones.hasKey(key):
 			if isSame || current.source == source { // The previous stream may have announced another publication.
-				v.removeEntryLocked(name, source.session)
+				v.removeEntryLocked(name, source.reporter)
 			}
 		case isSame || !v.holdStartLocked(name, next):
 			v.showEntryLocked(name, next)
