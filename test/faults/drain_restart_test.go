@@ -86,7 +86,7 @@ func TestDrainAndRestartCauseNoGapForADistantPublisher(t *testing.T) {
 	properties := netem.Properties{Delay: 150 * time.Millisecond}
 	edge := startRelay(t, "edge")
 	origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, properties).address)
-	publisher := dialClient(t, startPath(t, origin.clientAddress, properties).address)
+	publisher := dialClient(t, startMultiFlowPath(t, origin.clientAddress, properties).address)
 	require.NoError(t, publisher.Publish(newPeriodicProducer([]byte("frame")), "x"))
 	defer publisher.Close()
 	viewer := dialClient(t, edge.clientAddress)

@@ -62,7 +62,7 @@ func TestPublishSucceedsIfItsRestartedRelayCrashesAfterTheLastLine(t *testing.T)
 func TestShutdownAfterAReconnectionEndsItsNameInTimeDespiteACut(t *testing.T) {
 	t.Parallel()
 	relay := startRelay(t, "a")
-	path := startPath(t, relay.clientAddress, netem.Properties{})
+	path := startMultiFlowPath(t, relay.clientAddress, netem.Properties{})
 	pipeline := startLinePipeline(t, relay.clientAddress, path.address)
 	pipeline.finishInputAfterRestart(t, relay)
 	shutdownTime := time.Now()
