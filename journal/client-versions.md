@@ -93,6 +93,7 @@ Wrong guesses:
 - **That positions could be refused for a log with sequences,** as the draft allows. `moq-net` resumes with them after it has changed its relay, so its subscription failed with "not supported".
   A second viewer now searches the cache for the timestamp.
 - **That a chain of one relay is the publisher's own,** as with hop lists. A plain client sends none, so one relay in it means that the client forwards another relay's claim.
+- **That an equal timestamp could be raised by 1.** `moq-net` stamps an untimed track of 06 with 0, and a viewer that had paused lost 47 overtaken groups, for which no start was left. Each now keeps one.
 - **That TRACK and FETCH could stay with the publication of their request.** A viewer that joined just after an origin's crash waited for the lost one, and was told of no restart. They now follow a move, in all versions.
 
 The first encoder made garbage for each identity. A start now allocates nothing, and still costs a watcher 1.4 times that of 04: each stream numbers its own starts, so no bytes are shared.

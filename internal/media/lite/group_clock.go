@@ -33,7 +33,10 @@ func (c *groupClock) addGroup(sequence, timestamp uint64) (start uint64, hasStar
 	index, isFound := c.findGroup(sequence)
 	minStart, endStart := uint64(0), uint64(v1.MaxTimestamp+1)
 	if index > 0 {
-		minStart = c.groups[index-1].last + 1
+		previous := c.groups[index-1]
+		if minStart = previous.last + 1; timestamp < minStart { // Each overtaken group needs a start too.
+			timestamp = previous.last + min(sequence-previous.sequence, maxOpenGroupCount)
+		}
 	}
 	if index < len(c.groups) {
 		endStart = c.groups[index].start

@@ -246,3 +246,12 @@ func TestClockPlacesTheFirstGroupAfterLaterOnes(t *testing.T) {
 	require.Equal(t, []uint64{601, 700, 701, 800, 401, 500, 501, 600}, named)
 	require.Len(t, clock.groups, 1)
 }
+
+// moq-net sends the timestamp 0 for each frame of an untimed track.
+func TestClockLeavesStartsForOvertakenGroupsWithEqualTimestamps(t *testing.T) {
+	clock := &groupClock{}
+	for _, sequence := range []uint64{0, 4, 3, 1, 2} {
+		start, hasStart := clock.addGroup(sequence, 0)
+		require.True(t, hasStart && start == sequence, "group %d starts at %d", sequence, start)
+	}
+}
