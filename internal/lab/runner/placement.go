@@ -89,13 +89,3 @@ func (p *plan) getProcessorCount(relay, coreCount int) int {
 	}
 	return max(processorCount, int(math.Ceil(float64(coreCount)*float64(p.loads[relay])/float64(p.localLoad))))
 }
-
-// getNiceIncrement gives a local relay with more than the mean load a weight in proportion, as a fleet gives it a larger machine. With equal
-// weights, a saturated host starves its gateways first. Each step of the nice value is a factor of 1.25. A positive base stays positive.
-func (p *plan) getNiceIncrement(relay, base int) int {
-	if p.loads == nil {
-		return base
-	}
-	loadRatio := max(float64(p.loads[relay])*float64(len(p.localRelays))/float64(p.localLoad), 1)
-	return max(base-int(math.Log(loadRatio)/math.Log(1.25)), min(base, 1))
-}

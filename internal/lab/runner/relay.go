@@ -91,8 +91,7 @@ func (r *relay) startInstance(start *trace.Event) error {
 	if r.run.isSteeringDestination(r.index) {
 		command.Env = append(command.Env, fmt.Sprint("RELAYMESH_PUBLIC_ADDRESS=", r.spec.ClientAddress))
 	}
-	parent := r.run.relaySpawners[r.run.plan.getNiceIncrement(r.index, r.run.options.RelayNice)]
-	if started.process, err = parent.startProcess(command, slices.Index(r.run.plan.localRelays, r.index)); err != nil {
+	if started.process, err = r.run.relaySpawner.startProcess(command, slices.Index(r.run.plan.localRelays, r.index)); err != nil {
 		return err
 	}
 	var cancel context.CancelFunc

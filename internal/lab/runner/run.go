@@ -55,7 +55,7 @@ type run struct {
 	cluster                                        *cluster // Nil on one machine.
 	network                                        *network
 	observerLoops, publisherLoops, subscriberLoops endpointPool
-	relaySpawners                                  map[int]*spawner // By nice increment.
+	relaySpawner                                   *spawner
 	routeSampler                                   routeSampler
 	relayEnvironment                               []string
 	subscribeLimiter, dialLimiter                  *rate.Limiter
@@ -148,14 +148,8 @@ func (r *run) runMesh(ctx context.Context) (err error) {
 	if r.network, err = r.startNetwork(emulatorSpawner); err != nil {
 		return err
 	}
-	r.relaySpawners = map[int]*spawner{r.options.RelayNice: nil}
-	for _, index := range r.plan.localRelays {
-		r.relaySpawners[r.plan.getNiceIncrement(index, r.options.RelayNice)] = nil
-	}
-	for niceIncrement := range r.relaySpawners {
-		r.relaySpawners[niceIncrement] = newSpawner(schedulingPolicy{niceIncrement, r.options.PinRelays}, spawnThreadCount)
-		defer r.relaySpawners[niceIncrement].stopThreads()
-	}
+	r.relaySpawner = newSpawner(schedulingPolicy{r.options.RelayNice, r.options.PinRelays}, spawnThreadCount)
+	defer r.relaySpawner.stopThreads()
 	r.clients.Go(func() {
 		<-r.network.process.exited
 		r.cancel(fmt.Errorf("the link emulator exited (%s)", r.network.process.command.ProcessState))
@@ -189,7 +183,7 @@ func (r *run) executeTrace() error {
 	duration := r.duration
 	r.progress.beginStage(fmt.Sprintf("time 0; running for %v with %d subscriptions (subscribe sample %.3g)", duration, r.plan.subscriptionCount, r.plan.subscribeSample), int(duration.Seconds()))
 	for index := range r.options.CPULoad {
-		load, err := r.relaySpawners[r.options.RelayNice].startProcess(r.options.BuildWorkerCommand(WorkerCPULoad), index)
+		load, err := r.relaySpawner.startProcess(r.options.BuildWorkerCommand(WorkerCPULoad), index)
 		if err != nil {
 			return err
 		}
