@@ -80,3 +80,5 @@ The target is missed in all four runs, and no smaller cluster was tried.
 ## The question for the next runs
 
 Which processes take a saturated host's CPU time in the preload, and which rule refuses the handshakes? A model of one host lacks the gateways' and origins' real load and the traffic between hosts.
+
+Then: does a saturated host hold more if the lab gives its gateways and busy origins a scheduling weight in proportion to their load? A local model has no gateway with 100 links.
