@@ -110,7 +110,7 @@ func TestCompletionWaitsForGroupsBehindSmallFramesOnWebSocket(t *testing.T) {
 	url := m.buildURL(origin, "--put", "", "--get", "")
 	publisher := m.startClient(kind, "publisher", origin, strings.Replace(url, origin.clientAddress, startSlowUplink(t, kind, origin, mbitPerSecond), 1))
 	finite := startGoSubscriber(t, url, kind.getName(), "finite")
-	hostStalls.waitForRun(time.Second) // The relay's first ping must not wait behind the burst.
+	hostStalls.WaitForRun(time.Second) // The relay's first ping must not wait behind the burst.
 	startBurst(t, url, kind.getName())
 	publisher.sendCommand("complete")
 	finite.requireCompletion(t)
