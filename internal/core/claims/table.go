@@ -1,5 +1,5 @@
 // Package claims is the path-vector core of a relay. It has no I/O and no goroutines: events go
-// in, and updates and distances come out. docs/architecture.md explains the rules.
+// in, and updates and distances come out. docs/routing.md explains the rules.
 //
 // The unit of routing is the origin. Its publications are the entries of one log. An entry refers to a route, which
 // is a chain, and to a cohort, which is its evidence. Each peer that asks for the origin has a cursor in that log.
