@@ -108,4 +108,4 @@ Not done: a start at a time (it needs the span that holds it, which a log cannot
 - The JavaScript suite was run with all its processes stopped for 7 s about every 25 s. Three tests that expect no end fail then, because a relay that resumes after a lease must end its broadcasts,
   and Chromium gives up a handshake after 4 s. They were left strict. Two limits of 5 s now apply to the time in which the host ran.
 - At a load of 400 a route left its starved transit relay before the test killed that. The test now continues until each path has lost the relay in use.
-- A helper waited without a timeout for a group of a subscription that was opened during such a stall, so the suite hung instead of failing.
+- The two tests of a burst failed or hung 5 times, during such a stall or at loads of 140 to 500. Node writes the burst in 0.5 s of CPU time, and answers no ping meanwhile. Blocking it for 6 s reproduced one kind: the name ends, the subscription is reset, and a helper waited for its first group without a timeout. They now run alone.

@@ -5,6 +5,7 @@ package js
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -84,6 +85,7 @@ func TestPublisherThatRequestsTimestampsGetsATrackRequest(t *testing.T) {
 }
 
 // startBurst subscribes to the track "burst" with a higher priority than that of the Go package, and returns when its first group has begun.
+// The script then keeps a processor busy for 3 s, and answers no ping for the first 0.5 s of those. So its tests do not run beside the starts of the browsers.
 func startBurst(t *testing.T, url, name string) {
 	session, err := clientquic.Dial(t.Context(), url, clientquic.DialOptions{TLS: unverifiedTLS, IdleTimeout: waitTimeout})
 	require.NoError(t, err)
@@ -92,19 +94,20 @@ func startBurst(t *testing.T, url, name string) {
 	require.NoError(t, err)
 	_, err = stream.Write(v1.AppendSubscribe([]byte{v1.StreamSubscribe}, v1.Subscribe{Broadcast: name, Track: "burst", Options: v1.Options{Priority: 1}}))
 	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(t.Context())
+	defer cancel(nil)
 	require.NoError(t, stream.SetReadDeadline(time.Now().Add(waitTimeout)))
-	_, err = v1.ReadSubscribeResponse(stream)
-	require.NoError(t, err)
+	go func() {
+		_, err := io.ReadAll(stream)
+		cancel(err)
+	}()
 	_, err = session.AcceptReceiveStream(ctx)
-	require.NoError(t, err)
+	require.NoError(t, err, "the subscription has ended with: %v", context.Cause(ctx))
 }
 
 // FIN passes the burst in the publisher's queue, and the last groups follow it.
 func TestCompletionWaitsForGroupsBehindSmallFramesOnWebSocket(t *testing.T) {
 	const mbitPerSecond = 3
-	t.Parallel()
 	m, kind := newMesh(t, false), clientKinds[0]
 	origin := m.startRelay("origin", "v2")
 	url := m.buildURL(origin, "--put", "", "--get", "")
@@ -133,7 +136,6 @@ func TestCompletionWaitsForTheGroupsOfABlockedPage(t *testing.T) {
 }
 
 // The burst waits for CPU time in the script's own queue, so it delays no pong.
-// It keeps a processor busy for 3 s, so the test does not run beside the starts of the browsers.
 func TestCompletionWaitsForGroupsBehindSmallFramesOnAFastWebSocket(t *testing.T) {
 	url, publisher, finite := startFiniteTrack(t, clientKinds[0])
 	startBurst(t, url, publisher.kind.getName())
