@@ -342,3 +342,22 @@ func TestPositionInTwoLogsOfOnePublisherMayBeRepeated(t *testing.T) {
 	}
 	require.Equal(t, []bool{false, true}, marks)
 }
+
+func TestBacklogOfAnEndedLogOutlastsItsRoute(t *testing.T) {
+	const groupCount = 40
+	p := newTestPath(t, ViewerConfig{})
+	sender := p.peerLink.remote
+	sender.holdsRecords = true
+	p.publisher.writeGroups(groupCount, 10)
+	p.publisher.completeAndExit(p.origin)
+	p.edge.defaultRoute = Route{}
+	p.edge.HandleAllRoutesChange()
+	for len(p.viewer.getReception().results) == 0 {
+		if delivery, isFound := sender.TakeDelivery(1); isFound {
+			require.NoError(t, p.peerLink.HandleRecord(delivery.Subscription, delivery.Record))
+		}
+		p.advanceTime(2 * testStep)
+	}
+	require.Equal(t, []Result{ResultComplete}, p.viewer.getReception().results)
+	require.Len(t, p.viewer.listEvents(EventObject), 2*groupCount)
+}

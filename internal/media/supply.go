@@ -70,6 +70,7 @@ func (r *replica) reviewSupply() {
 	case route.Source != nil || r.isFinalCopy():
 		r.reportLoss(RangeSet{allPositions})
 		needed = nil
+	case r.hasEnded() && now-r.arrivalTime < SettleTimeout: // The origin may have exited, and the upstream have the only copy.
 	case now-r.routeTime >= routeTimeout:
 		r.upstream.cancelSubscription(interruption)
 	}
