@@ -96,6 +96,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Cheaper clients in the lab](lab-clients.md)
 - [Stalls of the relay's tests](ci-stalls.md)
 - [The manual](manual.md)
+- [Installation, stored files and old programs](release-checks.md)
 
 ## Large runs and comparisons
 
