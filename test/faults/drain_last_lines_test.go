@@ -33,12 +33,9 @@ func (input lateInput) checkDelivery(t *testing.T) error {
 	defer time.AfterFunc(maxEndDelay, func() { _ = pipeline.publisher.Kill() }).Stop() // It waits for a relay that has already exited.
 	state, err := pipeline.publisher.Wait()
 	require.NoError(t, err)
-	for deadline := time.Now().Add(maxEndDelay); state.Success(); time.Sleep(pollInterval) {
-		if lineCount := strings.Count(pipeline.output.String(), "\n"); lineCount == pipeline.inputCount {
-			break
-		} else if time.Now().After(deadline) {
-			return fmt.Errorf("publish succeeded, but the viewer has %d of %d lines", lineCount, pipeline.inputCount)
-		}
+	countLines := func() int { return strings.Count(pipeline.output.String(), "\n") }
+	if state.Success() && !hostStalls.WaitUntil(time.Now(), maxEndDelay, func() bool { return countLines() == pipeline.inputCount }) {
+		return fmt.Errorf("publish succeeded, but the viewer has %d of %d lines", countLines(), pipeline.inputCount)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@
 package faults_test
 
 import (
+	"context"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -23,13 +24,29 @@ func TestDrainingTransitRelayDeliversWhileTheOtherRouteIsBehind(t *testing.T) {
 	edge := startRelay(t, "edge", "--peer", transit.peerAddress, "--peer", slowPath.address, "--backup-peer", "origin")
 	edge.waitForLinks(t, 2)
 	transit.waitForLinks(t, 2)
-	require.NoError(t, dialClient(t, origin.clientAddress).Publish(newPeriodicProducer(make([]byte, 4000)), "live/a"))
-	var frameCount atomic.Int64
+	var writtenCount, frameCount atomic.Int64
+	require.NoError(t, dialClient(t, origin.clientAddress).Publish(func(ctx context.Context, track client.TrackWriter) error {
+		return newPeriodicProducer(make([]byte, 4000))(ctx, countingWriter{track, &writtenCount})
+	}, "live/a"))
 	viewer := dialClient(t, edge.clientAddress)
 	go func() { _ = viewer.Subscribe(t.Context(), "live/a", "data", func(client.Frame) { frameCount.Add(1) }) }()
 	require.Eventually(t, func() bool { return frameCount.Load() >= 50 }, setupTimeout, pollInterval)
 
 	frameCount.Store(0)
+	writtenCount.Store(0)
+	startTime := time.Now()
 	transit.stopProcess(t, syscall.SIGTERM)
-	require.Greater(t, frameCount.Load(), int64(125), "frames during the drain, at 50 a second")
+	// At 50 frames a second, these two limits require over 125 frames.
+	require.Greater(t, time.Since(startTime), 3800*time.Millisecond, "duration of the drain")
+	require.Greater(t, frameCount.Load(), 2*writtenCount.Load()/3, "frames during the drain, of %d", writtenCount.Load())
+}
+
+type countingWriter struct {
+	client.TrackWriter
+	frameCount *atomic.Int64
+}
+
+func (w countingWriter) WriteFrame(payload []byte) error {
+	w.frameCount.Add(1)
+	return w.TrackWriter.WriteFrame(payload)
 }

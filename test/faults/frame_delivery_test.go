@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -131,9 +132,9 @@ func startMovingPipeline(t *testing.T, viewerDelay time.Duration) *linePipeline 
 	first := startRelay(t, "first", "--peer", edge.peerAddress, "--drain-timeout", "10s")
 	fallback := startRelay(t, "fallback", "--peer", edge.peerAddress)
 	edge.waitForLinks(t, 2)
-	pipeline := startLinePipeline(t, startPath(t, edge.clientAddress, netem.Properties{Delay: viewerDelay}).address,
-		startPath(t, first.clientAddress, netem.Properties{Delay: 100 * time.Millisecond}).address,
-		startPath(t, fallback.clientAddress, netem.Properties{Delay: 100 * time.Millisecond}).address)
+	pipeline := startLinePipeline(t, startMultiFlowPath(t, edge.clientAddress, netem.Properties{Delay: viewerDelay}).address,
+		startMultiFlowPath(t, first.clientAddress, netem.Properties{Delay: 100 * time.Millisecond}).address,
+		startMultiFlowPath(t, fallback.clientAddress, netem.Properties{Delay: 100 * time.Millisecond}).address)
 	require.NoError(t, first.Signal(syscall.SIGTERM))
 	pipeline.publisher.WaitForLog(t, "moved to another relay")
 	return pipeline
@@ -160,7 +161,7 @@ func TestShutdownSucceedsIfTheViewerLeavesDuringAMove(t *testing.T) {
 		defer endProduction()
 		return newPeriodicProducer([]byte("frame"))(ctx, track)
 	}, "live/a"))
-	viewer := dialClient(t, startPath(t, fallback.clientAddress, netem.Properties{Delay: 200 * time.Millisecond}).address)
+	viewer := dialClient(t, startMultiFlowPath(t, fallback.clientAddress, netem.Properties{Delay: 200 * time.Millisecond}).address)
 	ctx, cancel := context.WithCancel(productionContext)
 	defer cancel()
 	require.ErrorIs(t, viewer.Subscribe(ctx, "live/a", "data", func(client.Frame) { cancel() }), context.Canceled)
@@ -269,12 +270,8 @@ func TestBlockedHandlerDoesNotStopAnotherSubscription(t *testing.T) {
 	go func() {
 		_ = viewer.Subscribe(t.Context(), "live/chat", "data", func(client.Frame) { frameTimes <- time.Now() })
 	}()
-	for startTime := time.Now(); time.Since(startTime) < 8*time.Second; {
-		select {
-		case <-frameTimes:
-		case <-time.After(2 * time.Second):
-			t.Fatal("live/chat had no frame for 2 s")
-		}
+	for startTime := time.Now(); hostStalls.MeasureLongestRun(startTime, time.Now()) < 8*time.Second; <-frameTimes {
+		require.True(t, hostStalls.WaitUntil(time.Now(), 2*time.Second, func() bool { return len(frameTimes) > 0 }), "live/chat had no frame for 2 s")
 	}
 	assert.Equal(t, eventCounts{2, 0}, events.getCounts())
 }
@@ -354,20 +351,28 @@ func TestTrackThatCompletesDuringACutDeliversEveryFrame(t *testing.T) {
 
 func TestSlowLinkTowardsARelayDeliversWholeFrames(t *testing.T) {
 	t.Parallel()
+	const frameBytes = 25_000
 	for slowIndex, name := range []string{"publisher's link", "peer link"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var properties [2]netem.Properties
 			properties[slowIndex] = netem.Properties{Delay: 20 * time.Millisecond, MbitPerSecond: 2}
 			origin := startRelay(t, "origin")
-			edge := startRelay(t, "edge", "--peer", startPath(t, origin.peerAddress, properties[1]).address)
+			paths := [2]*emulatedPath{startPath(t, origin.clientAddress, properties[0]), startPath(t, origin.peerAddress, properties[1])}
+			edge := startRelay(t, "edge", "--peer", paths[1].address)
 			edge.waitForLinks(t, 1)
-			publishSingleFrameGroups(t, dialClient(t, startPath(t, origin.clientAddress, properties[0]).address), 1000, 25_000)
-			ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
-			defer cancel()
-			frameCount := 0
-			require.ErrorIs(t, dialClient(t, edge.clientAddress).Subscribe(ctx, "live/a", "data", func(client.Frame) { frameCount++ }), context.DeadlineExceeded)
-			require.Greater(t, frameCount, 35, "the link can carry 80")
+			publishSingleFrameGroups(t, dialClient(t, paths[0].address), 1000, frameBytes)
+			viewer, result := dialClient(t, edge.clientAddress), make(chan error, 1)
+			var frameCount atomic.Int64
+			go func() {
+				result <- viewer.Subscribe(t.Context(), "live/a", "data", func(client.Frame) { frameCount.Add(1) })
+			}()
+			require.True(t, hostStalls.WaitUntil(time.Now(), setupTimeout, func() bool {
+				counters := paths[slowIndex].emulator.GetStatistics().Links[0][[]int{towardsRelay, fromRelay}[slowIndex]]
+				return counters.Bytes*(counters.Packets-counters.QueueDrops)/max(counters.Packets, 1) >= 80*frameBytes
+			}), "the link has not carried the bytes of 80 frames, which take 8 s")
+			require.Greater(t, frameCount.Load(), int64(35), "the link has carried the bytes of 80")
+			require.Empty(t, result, "Subscribe has returned")
 		})
 	}
 }

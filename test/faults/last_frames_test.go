@@ -28,13 +28,13 @@ var slowLink = netem.Properties{Delay: 10 * time.Millisecond, MbitPerSecond: 1}
 func startBurstTransfer(t *testing.T, publisher, viewer *client.Client, frameCount int) (waitForResult func() (receivedCount int, err error)) {
 	t.Helper()
 	completion, result := make(chan error, 1), make(chan error, 1)
-	require.NoError(t, publisher.Publish(func(_ context.Context, track client.TrackWriter) (err error) {
+	require.NoError(t, publisher.Publish(func(ctx context.Context, track client.TrackWriter) (err error) {
 		for number := 1; number <= frameCount && err == nil; number++ {
 			if err = track.WriteFrame(make([]byte, burstFrameBytes)); number%10 == 0 {
 				track.FinishGroup()
 			}
 		}
-		completion <- err
+		context.AfterFunc(ctx, func() { completion <- err }) // Before the Producer has returned, Shutdown would be a departure.
 		return err
 	}, "live/a"))
 	ctx, cancel := context.WithTimeout(t.Context(), 2*setupTimeout)

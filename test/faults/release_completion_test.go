@@ -4,7 +4,6 @@ package faults_test
 
 import (
 	"context"
-	"errors"
 	"strconv"
 	"syscall"
 	"testing"
@@ -29,8 +28,9 @@ func TestCompletionJustBeforeShutdownCrossesThePreviousRelease(t *testing.T) {
 
 	firstFrameContext, markFrameReceived := context.WithCancel(t.Context())
 	defer markFrameReceived()
-	publisher := dialClient(t, origin.clientAddress)
-	require.NoError(t, publisher.Publish(func(_ context.Context, track client.TrackWriter) error {
+	publisher, productions := dialClient(t, origin.clientAddress), make(chan context.Context, 1)
+	require.NoError(t, publisher.Publish(func(ctx context.Context, track client.TrackWriter) error {
+		productions <- ctx
 		err := track.WriteFrame([]byte("frame"))
 		<-firstFrameContext.Done()
 		return err
@@ -40,16 +40,12 @@ func TestCompletionJustBeforeShutdownCrossesThePreviousRelease(t *testing.T) {
 		result <- viewer.Subscribe(t.Context(), "live/a", "data", func(client.Frame) { markFrameReceived() })
 	}()
 	require.Eventually(t, func() bool { return firstFrameContext.Err() != nil }, setupTimeout, pollInterval)
-	time.Sleep(50 * time.Millisecond) // The Producer returns.
+	<-(<-productions).Done() // The Producer has returned.
 	require.NoError(t, publisher.Shutdown(t.Context()))
 
-	var violation error
-	select {
-	case violation = <-result:
-	case <-time.After(5 * time.Second):
-		violation = errors.New("the subscription to a completed track is open 5 s after Shutdown")
-	}
-	require.NoError(t, violation)
+	hasResult := hostStalls.WaitUntil(time.Now(), 5*time.Second, func() bool { return len(result) > 0 })
+	require.True(t, hasResult, "the subscription to a completed track is open 5 s after Shutdown")
+	require.NoError(t, <-result)
 }
 
 func TestGroupIsResumedAndTrackCompletedThroughThePreviousRelease(t *testing.T) {

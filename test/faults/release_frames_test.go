@@ -60,6 +60,8 @@ type frameTransfer struct {
 	publisherInput                   io.Closer
 	publisherOutput, viewerOutput    testsupport.OutputBuffer
 	completesTrack, mayPublisherFail bool
+	publisherStartTime               time.Time
+	isPublisherOld                   bool
 }
 
 func (f *frameTransfer) startPublisher(t *testing.T, build frameBuild, addresses ...string) {
@@ -71,6 +73,7 @@ func (f *frameTransfer) startPublisher(t *testing.T, build frameBuild, addresses
 	input, err := command.StdinPipe()
 	require.NoError(t, err)
 	command.Stdout = &f.publisherOutput
+	f.publisherStartTime, f.isPublisherOld = time.Now(), build.name == "old"
 	f.publisher, f.publisherInput = testsupport.StartProcess(t, command, nil), input
 }
 
@@ -95,7 +98,10 @@ func (f *frameTransfer) waitForFurtherFrames(t *testing.T, frameCount int) {
 func (f *frameTransfer) requireExactDelivery(t *testing.T) {
 	t.Helper()
 	require.NoError(t, f.publisherInput.Close())
-	if exitCode := waitForExitCode(t, f.publisher.Process); !f.mayPublisherFail {
+	if exitCode := waitForExitCode(t, f.publisher.Process); exitCode == 1 && f.isPublisherOld && !f.mayPublisherFail && hostStalls.HasStalledSince(f.publisherStartTime) {
+		// Its session times out after 2 s, and its Shutdown then fails although the frames arrive, also among relays of its own release.
+		f.publisher.WaitForLog(t, "the subscription ended before the relay acknowledged its frames")
+	} else if !f.mayPublisherFail {
 		require.Zero(t, exitCode, "exit code of the publisher")
 	}
 	// A goroutine copies the output, and can do so after the exit.
@@ -129,12 +135,11 @@ type buildMix struct{ publisher, origin, transit, edge, viewer frameBuild }
 // mixedMesh has two origins and two transit relays. The second of each is a fallback, 50 ms further from the edge.
 type mixedMesh struct {
 	frameTransfer
-	mix                   buildMix
 	origin, transit, edge *relayProcess
 }
 
 func startMixedMesh(t *testing.T, mix buildMix, completesTrack bool) *mixedMesh {
-	m := &mixedMesh{mix: mix, frameTransfer: frameTransfer{completesTrack: completesTrack}}
+	m := &mixedMesh{frameTransfer: frameTransfer{completesTrack: completesTrack}}
 	m.transit = mix.transit.startRelay(t, "transit")
 	detour := mix.origin.startRelay(t, "detour")
 	startEdge := func(name string) *relayProcess {
@@ -165,7 +170,7 @@ func TestFramesArriveExactlyInEachMixWithThePreviousRelease(t *testing.T) {
 		"edge crash":     func(t *testing.T, m *mixedMesh) { m.stopRelayAndContinue(t, m.edge, syscall.SIGKILL) },
 		"origin crash": func(t *testing.T, m *mixedMesh) {
 			m.stopRelayAndContinue(t, m.origin, syscall.SIGKILL)
-			m.mayPublisherFail = m.mix.publisher == previous // Its Shutdown fails after any lost session.
+			m.mayPublisherFail = m.isPublisherOld // Its Shutdown fails after any lost session.
 		},
 		"departure during a failover": func(t *testing.T, m *mixedMesh) {
 			m.transit.stopProcess(t, syscall.SIGKILL)

@@ -43,5 +43,5 @@ func TestViewerFollowsANameThatIsPublishedElsewhereAfterItsOriginHasStopped(t *t
 	require.Eventually(t, func() bool { return lastLabel.Load() == "first" }, setupTimeout, pollInterval)
 	first.stopProcess(t, syscall.SIGTERM)
 	publishLabel(second, "second")
-	require.Eventually(t, func() bool { return lastLabel.Load() == "second" }, maxEndDelay, pollInterval)
+	require.True(t, hostStalls.WaitUntil(time.Now(), maxEndDelay, func() bool { return lastLabel.Load() == "second" }))
 }

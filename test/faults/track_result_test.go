@@ -22,16 +22,16 @@ import (
 type manualTrack struct {
 	publisher  *client.Client
 	writer     atomic.Pointer[client.TrackWriter] // That of the first call of the Producer.
-	completion chan struct{}
+	completion chan context.Context               // Completes a call of the Producer, and passes its context.
 	frameCount int
 }
 
 func publishManualTrack(t *testing.T, address string, fallbackAddresses ...string) *manualTrack {
-	m := &manualTrack{publisher: dialClient(t, address, fallbackAddresses...), completion: make(chan struct{})}
+	m := &manualTrack{publisher: dialClient(t, address, fallbackAddresses...), completion: make(chan context.Context)}
 	require.NoError(t, m.publisher.Publish(func(ctx context.Context, track client.TrackWriter) error {
 		m.writer.CompareAndSwap(nil, &track)
 		select {
-		case <-m.completion:
+		case m.completion <- ctx:
 		case <-ctx.Done():
 		}
 		return ctx.Err()
@@ -53,7 +53,7 @@ func (m *manualTrack) writeGroups(t *testing.T, groupCount int) {
 
 // completeTrack returns the result of Shutdown.
 func (m *manualTrack) completeTrack(t *testing.T) error {
-	m.completion <- struct{}{}
+	<-(<-m.completion).Done() // Before the Producer has returned, Shutdown would be a departure.
 	return m.publisher.Shutdown(t.Context())
 }
 
@@ -230,7 +230,7 @@ func TestNewSubscriptionThatCrossesTheEndGetsNoEarlierCompletion(t *testing.T) {
 	origin, edge, _ := startLinkedRelays(t, netem.Properties{Delay: 300 * time.Millisecond})
 	first, earlier := publishManualTrack(t, origin.clientAddress), startCountingViewer(t, edge.clientAddress)
 	earlier.receiveFirstFrame(t, first)
-	first.completion <- struct{}{}
+	<-first.completion
 	earlier.requireCompletion(t, 1)
 	first.publisher.Close()
 	later := startCountingViewer(t, edge.clientAddress)
