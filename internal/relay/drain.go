@@ -28,9 +28,8 @@ const (
 	// subscriptionIdleTimeout spares the wait for peers that have no other route, whose leases are running out.
 	// One that has a route has its claims by then.
 	subscriptionIdleTimeout = timing.ClaimTimeout
-	// renewalDuration lets the broadcasts of a short drain end within 5 s of its start, as they would after a kill.
-	// It leaves a tick for the delivery of their ends.
-	renewalDuration = 5*time.Second - timing.Lease - timing.Resolution - timing.Tick
+	// treeDepartureDelay is when a short drain that still has publications asks the peers to move their routes.
+	treeDepartureDelay = 150 * time.Millisecond
 	// closeTimeout bounds the wait for WebSocket clients to answer the close. A handover that uses all of its time leaves minCloseTimeout.
 	closeTimeout    = 300 * time.Millisecond
 	minCloseTimeout = 100 * time.Millisecond
@@ -64,7 +63,8 @@ func (r *Relay) Drain() error {
 	if stopsRenewals {
 		maxClientTimeout = config.DefaultDrainTimeout                                        // The leases that are no longer renewed would expire in a longer drain.
 		maxClientWait = max(clientTimeout/2, r.getTimeBeforeRestart()-shortHandoverDuration) // All have had GOAWAY by then.
-		defer time.AfterFunc(renewalDuration, r.stopLocalRenewals).Stop()
+		r.stopLocalRenewals()
+		defer time.AfterFunc(treeDepartureDelay, r.leaveTreesIfOrigin).Stop()
 	}
 	r.logger.Info("draining", "client_sessions", len(clients), "drain_timeout", clientTimeout)
 	herd := observeDepartures(clients)
@@ -94,12 +94,19 @@ func (r *Relay) Drain() error {
 	}
 }
 
-// stopLocalRenewals leaves a publisher that stays one lease for the rest of the drain, the
-// restart and its takeover. The peers therefore move their routes while the clients still have time.
+// stopLocalRenewals leaves a publisher that stays one lease for the drain, the restart and its takeover.
+// Otherwise its broadcasts end within 5 s, as they would after a kill.
 func (r *Relay) stopLocalRenewals() {
 	r.lockAndAdvance()
 	defer r.unlockAndRun()
-	if r.node.Table.StopLocalRenewals(); r.node.Table.GetStatistics().LocalCount > 0 {
+	r.node.Table.StopLocalRenewals()
+}
+
+// leaveTreesIfOrigin lets the peers move their routes while the clients still have time, which shortens the drain.
+func (r *Relay) leaveTreesIfOrigin() {
+	r.lockAndAdvance()
+	defer r.unlockAndRun()
+	if r.node.Table.GetStatistics().LocalCount > 0 {
 		r.isDraining = true
 		r.node.Table.LeaveTrees()
 	}

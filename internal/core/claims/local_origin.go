@@ -122,9 +122,14 @@ func (o localTable) EndPublication(id uint64) {
 }
 
 func (o localTable) SendStamp(heardAt timing.Time) {
-	if !o.table.hasStoppedRenewals {
-		o.table.Leases.StampLocalSet(heardAt)
+	t := o.table
+	if t.hasSentLastStamp {
+		return
 	}
+	if t.hasStoppedRenewals && heardAt >= t.renewalsStoppedAt {
+		heardAt, t.hasSentLastStamp = t.renewalsStoppedAt, true
+	}
+	t.Leases.StampLocalSet(heardAt)
 }
 
 func (o localTable) IsStampAwaited() bool { return o.table.Leases.IsLocalSetExpedited() }
