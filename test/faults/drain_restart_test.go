@@ -17,13 +17,16 @@ import (
 )
 
 // requireContinuation drains and restarts origin, whose publisher holds the only name of recorder. That name must not end.
+// The restart has a lease, less the drain and five round trips. Behind long paths that leaves about 1.5 s,
+// so those tests do not call t.Parallel: the starts of a hundred other relays could take that long.
 func requireContinuation(t *testing.T, origin *relayProcess, recorder *eventRecorder) {
 	t.Helper()
 	recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+	drainTime := time.Now()
 	origin.stopProcess(t, syscall.SIGTERM)
 	origin.startProcess(t)
 	time.Sleep(maxEndDelay) // The lease of the previous process has then expired.
-	require.Equal(t, eventCounts{startCount: 1}, recorder.getCounts())
+	require.Equal(t, eventCounts{startCount: 1}, recorder.getCounts(), "the drain began at %v; events: %v", drainTime, recorder.listEvents())
 }
 
 func TestViewersThatLeaveDuringADrainCauseNoGapForAPublisherThatStays(t *testing.T) {
@@ -32,6 +35,7 @@ func TestViewersThatLeaveDuringADrainCauseNoGapForAPublisherThatStays(t *testing
 	origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, netem.Properties{Delay: 20 * time.Millisecond}).address)
 	origin.waitForLinks(t, 1)
 	publisher, viewer := dialClient(t, origin.clientAddress), dialClient(t, edge.clientAddress)
+	defer publisher.Close()
 	names := generateNames("live", 8)
 	var cancelSubscriptions []context.CancelFunc
 	for _, name := range names {
@@ -50,11 +54,12 @@ func TestViewersThatLeaveDuringADrainCauseNoGapForAPublisherThatStays(t *testing
 }
 
 func TestDrainAndRestartBehindALongLinkCauseNoGap(t *testing.T) {
-	t.Parallel()
 	edge := startRelay(t, "edge")
 	origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, netem.Properties{Delay: 250 * time.Millisecond}).address)
 	edge.waitForLinks(t, 1)
-	require.NoError(t, dialClient(t, origin.clientAddress).Publish(newPeriodicProducer([]byte("frame")), "x"))
+	publisher := dialClient(t, origin.clientAddress)
+	defer publisher.Close() // After the exit of its relay, Close would wait for 15 s.
+	require.NoError(t, publisher.Publish(newPeriodicProducer([]byte("frame")), "x"))
 	viewer := dialClient(t, edge.clientAddress)
 	go func() { _ = viewer.Subscribe(t.Context(), "x", "video", func(client.Frame) {}) }()
 	requireContinuation(t, origin, recordWatch(t, viewer, ""))
@@ -82,7 +87,6 @@ func TestDrainDoesNotLeaveAClientAtAnIsolatedRelay(t *testing.T) {
 }
 
 func TestDrainAndRestartCauseNoGapForADistantPublisher(t *testing.T) {
-	t.Parallel()
 	properties := netem.Properties{Delay: 150 * time.Millisecond}
 	edge := startRelay(t, "edge")
 	origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, properties).address)
