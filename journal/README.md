@@ -51,6 +51,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Frames of neighbors that carry no records](media-adapters.md)
 - [Media under overload](media-overload.md)
 - [Frames across a publisher's move](frames-across-a-move.md)
+- [Frames on a busy host](frames-on-a-busy-host.md)
 - [`Subscribe` returns nil without the groups that `moq-relay` could not send](discarded-group-headers.md)
 - [Forwarding frames across reroutes](forwarding.md)
 - [Two million subscriptions](subscriptions.md)
