@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
 // The other relays accept about a thousand clients a second per core. A client that loses
@@ -20,8 +22,8 @@ const (
 
 // departingHerd follows the clients of a drain.
 type departingHerd struct {
-	clients     []*client
-	maxDeadline time.Time
+	clients   []*client
+	startTime time.Time
 
 	mutex          sync.Mutex // Guards the fields below.
 	departureCount int
@@ -31,18 +33,22 @@ type departingHerd struct {
 }
 
 func observeDepartures(clients []*client) *departingHerd {
-	h := &departingHerd{clients: clients, maxDeadline: time.Now().Add(maxProlongedDuration), nextStepCount: herdStepCount}
+	h := &departingHerd{clients: clients, startTime: time.Now(), nextStepCount: herdStepCount}
 	for _, c := range clients {
-		context.AfterFunc(c.session.Context(), h.countDeparture)
+		context.AfterFunc(c.session.Context(), func() { h.countDeparture(c.session.GetProtocol() == transport.ProtocolClient) })
 	}
 	return h
 }
 
-func (h *departingHerd) countDeparture() {
+// countDeparture takes each early departure of the Go package for a step. It closes its session 3 s
+// after its move, so an ordinary drain would end before a whole step of those clients has shown.
+func (h *departingHerd) countDeparture(isGoPackage bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.departureCount++; h.departureCount >= h.nextStepCount {
 		h.stepTime, h.nextStepCount = time.Now(), h.departureCount+min(herdStepCount, (len(h.clients)-h.departureCount)/herdTailDivisor)
+	} else if isGoPackage && time.Since(h.startTime) < maxMoveDuration {
+		h.stepTime = time.Now()
 	}
 }
 
@@ -52,7 +58,7 @@ func (h *departingHerd) getRemainingTime() time.Duration {
 	if h.departureCount == len(h.clients) {
 		return 0
 	}
-	return min(time.Until(h.stepTime.Add(herdTimeout)), time.Until(h.maxDeadline))
+	return min(time.Until(h.stepTime.Add(herdTimeout)), maxProlongedDuration-time.Since(h.startTime))
 }
 
 // waitForDepartures returns once all clients have left, or they leave only slowly.

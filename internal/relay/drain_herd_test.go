@@ -11,13 +11,15 @@ import (
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
-// departingSession has only a context.
+// departingSession has only a context and a protocol.
 type departingSession struct {
 	transport.Session
-	ctx context.Context
+	ctx      context.Context
+	protocol string
 }
 
 func (s departingSession) Context() context.Context { return s.ctx }
+func (s departingSession) GetProtocol() string      { return s.protocol }
 
 func TestDrainLastsWhileAHerdIsLeaving(t *testing.T) {
 	const clientCount, startDelay = 6000, 4 * time.Second
@@ -44,6 +46,31 @@ func TestDrainLastsWhileAHerdIsLeaving(t *testing.T) {
 			time.Sleep(startDelay)
 			herd.waitForDepartures()
 			require.InDelta(t, test.endTime, time.Since(startTime), float64(2*drainPollInterval), name)
+		})
+	}
+}
+
+func TestDrainWaitsForAHerdOfGoClientsThatShowsLate(t *testing.T) {
+	const clientCount, firstDepartureDelay = 3000, 4 * time.Second
+	for name, test := range map[string]struct {
+		protocol          string
+		interval, endTime time.Duration
+	}{
+		"herd":                   {transport.ProtocolClient, 5 * time.Millisecond, 19 * time.Second},
+		"churn":                  {transport.ProtocolClient, 100 * time.Millisecond, maxMoveDuration + herdTimeout},
+		"churn of other clients": {transport.ProtocolV1, 100 * time.Millisecond, maxMoveDuration},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime, clients := time.Now(), make([]*client, clientCount)
+			for index := range clients {
+				ctx, cancel := context.WithTimeout(t.Context(), firstDepartureDelay+time.Duration(index)*test.interval)
+				t.Cleanup(cancel)
+				clients[index] = &client{endpoint: endpoint{session: departingSession{ctx: ctx, protocol: test.protocol}}}
+			}
+			herd := observeDepartures(clients)
+			time.Sleep(maxMoveDuration)
+			herd.waitForDepartures()
+			require.InDelta(t, test.endTime, time.Since(startTime), float64(test.interval+drainPollInterval), name)
 		})
 	}
 }
