@@ -89,3 +89,28 @@ The runs before and after it also differ in other commits, the limit on moves, s
 | GOAWAY for 10,000 clients | Over 3.66 s, at most 1,446 in 0.5 s, and 5,000 to each of two destinations |
 | An origin with the only copy of a track's last 12 s | It exited after 5 s, and the viewer got an error. It now stays while a subscriber makes progress, for up to 28 s, and the viewer gets every frame. |
 | A publisher that stays through a restart, behind a link with a round trip of 0.5 s | The drain's budget omitted the age of the evidence and the start of the process, so a start that took 0.2 s longer was a restart. With both, the drain ends after 1.4 s instead of 2.4 s, and the start may take 0.8 s longer. |
+
+## The lease of a distant publisher
+
+`TestDrainAndRestartCauseNoGapForADistantPublisher` failed once in CI. Its publisher and its edge each have a round trip of 0.3 s to the origin, and the new claim reaches the edge about 2.55 s after SIGTERM.
+The failure showed again only on a saturated host, where that claim arrived after the lease. It did not in 180 runs on a less busy one, so the cause of the run in CI is not proven.
+
+| Cause or guess | Evidence | Outcome |
+| --- | --- | --- |
+| The origin stopped its stamps 150 ms into the drain, and the last one was a tick and the publisher's round trip old. | Without a restart, the name ended after 3.71 to 4.13 s (48 runs). | Stamps follow until they have reached a fixed time. With 150 ms, the name ended after 4.55 to 4.61 s (24 runs). The time is now the start of the drain, which keeps 0.4 s for the delivery of an end within 5 s. |
+| The test's path sent all of the relay's packets to the socket that had sent last. | The session took the refusals of the publisher's dials, and the dials some of the session's packets. | Each source port has its own link. The effect on the delay was within the noise. |
+| The test process, which holds the publisher and the paths, is late while 32 tests run. | On a saturated host its timers were up to 1.9 s late, while those of an idle process were within 0.1 s. | The two tests with the least margin run before the parallel ones. |
+| The session's close is lost. | With that packet dropped, 24 of 24 runs passed. | Wrong guess |
+| The emulators keep the test process's Ps, or the collector stops it. | An emulator that sleeps in the runtime, and a run with almost no collections, still had pauses of 0.4 to 0.7 s. | Not changed |
+
+## A herd that shows late
+
+The Go package closes its previous session 3 s after a move. So when a drain decided to exit, at 4.4 s, it had seen only the clients that had moved in about the first second.
+If those were fewer than 200, it exited, and all others lost their sessions. Until 4.4 s, each departure of a Go client now prolongs the drain by 3 s. Churn of such clients therefore costs at most 3 s.
+
+| 3,000 watchers and a slow destination | Before | After |
+| --- | --- | --- |
+| The destination shares its core with a busy process. | Exit within 5 s; 14,390 ends of live names | No end. Over 200 had left by 4.4 s in this run, so the old rule would have waited too. |
+| The clients' cores are saturated. | Early exit; 21,930 ends | The source was still running after 23 s; 21,490 ends |
+
+Each figure is one run. `TestDrainWaitsForAHerdOfGoClientsThatShowsLate` has the mechanism in virtual time.
