@@ -33,8 +33,8 @@ The upstream of an ended log now stays until nothing has arrived for 15 s. That 
 | Test | Assumption | Now |
 | --- | --- | --- |
 | Those that complete a track and call `Shutdown` | The Producer returns within 5 to 50 ms of its signal. Otherwise the end is a departure, and the viewer rightly waits for a restart. | They wait for the Producer's context, or for its thread's exit. |
-| `TestSlowLinkTowardsARelayDeliversWholeFrames` | Over 35 frames in 8 s. A busy host gave 7 to 34. | Over 35 frames once the link has carried the bytes of 80, for which it has 30 s. The rate itself is no longer asserted. |
-| `TestDrainingTransitRelayDeliversWhileTheOtherRouteIsBehind` | Over 125 frames during the drain | The drain takes over 3.8 s, and two thirds of the frames written in it arrive. Three runs had 4.5 s and all but one frame. |
+| `TestSlowLinkTowardsARelayDeliversWholeFrames` | Over 35 frames in 8 s. A busy host gave 7 to 34. | Over 35 frames once the link has carried the bytes of 80, for which it has 30 s. `TestLinkWithHalfOfTheRateIsUsedFromTheFirstSeconds` requires over 70 in 8 s of virtual time. |
+| `TestDrainingTransitRelayDeliversWhileTheOtherRouteIsBehind` | Over 125 frames during the drain | The drain takes over 3.8 s, and two thirds of the frames written in it arrive. Three runs had 4.5 s and all but one frame. A pause can let the other route catch up, so neither applies if the edge has left by itself; a test in virtual time checks when it may. |
 | Those with a publisher of 0.3 | Its `Shutdown` succeeds. After a pause of 3 s it failed in 4 of 4 controls with only 0.3. | That one error is accepted if the test has itself been paused. Every frame is still required once. |
 | Six with a limit of 2 or 5 s | The host runs throughout | The limit applies to time without a pause of 1 s. |
 

@@ -36,6 +36,11 @@ func TestDrainingTransitRelayDeliversWhileTheOtherRouteIsBehind(t *testing.T) {
 	writtenCount.Store(0)
 	startTime := time.Now()
 	transit.stopProcess(t, syscall.SIGTERM)
+	if transit.WaitForLog(t, `msg=drained peer_subscriptions=(\d+)`)[0] == "0" {
+		// A pause of the publisher or the transit relay has let the other route catch up, so the edge has left.
+		// TestOldRouteDeliversUntilTheNewOneHasCaughtUp requires in virtual time that it stays until then.
+		return
+	}
 	// At 50 frames a second, these two limits require over 125 frames.
 	require.Greater(t, time.Since(startTime), 3800*time.Millisecond, "duration of the drain")
 	require.Greater(t, frameCount.Load(), 2*writtenCount.Load()/3, "frames during the drain, of %d", writtenCount.Load())

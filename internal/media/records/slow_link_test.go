@@ -96,6 +96,15 @@ func TestLinkWithThreeQuartersOfTheRateDeliversMostSingleFrameGroups(t *testing.
 	})
 }
 
+func TestLinkWithHalfOfTheRateIsUsedFromTheFirstSeconds(t *testing.T) {
+	runForEachLink(t, 250_000, func(t *testing.T, r *route, _ int) {
+		shape := trackShape{frameCount: 1000, groupFrameCount: 1, frameBytes: 25_000, interval: 50 * time.Millisecond}
+		getReception := r.subscribeTrack("video", shape, livePreferences)
+		time.Sleep(8 * time.Second)
+		require.Greater(t, getReception().frameCount, 70, "the link can carry 80")
+	})
+}
+
 func TestViewersPriorityAppliesOnEveryLink(t *testing.T) {
 	runForEachLink(t, 250_000, func(t *testing.T, r *route, _ int) {
 		shape := trackShape{frameCount: 1000, groupFrameCount: 20, frameBytes: 10_000, interval: 50 * time.Millisecond}
