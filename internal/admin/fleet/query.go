@@ -32,7 +32,7 @@ func (r Relay) CheckAPIVersion() error {
 	case r.Status == nil:
 		return errors.New(r.Error)
 	case r.Status.APIVersion == 0:
-		return fmt.Errorf("relay %s runs the build %s, which like 7e914c8 has no events, audiences or histories; upgrade it", r.Status.Name, r.Status.Version)
+		return fmt.Errorf("relay %s runs the build %s, which like version 0.3 has no events, audiences or histories; upgrade it", r.Status.Name, r.Status.Version)
 	}
 	return nil
 }

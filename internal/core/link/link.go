@@ -26,7 +26,7 @@ var (
 	ErrTimedOut = errors.New("the link has been suspended for too long")
 	ErrStalled  = errors.New("the remote side has stopped reading announcements")
 	// ErrUnsupportedRelease refuses a peer that has not listed control.CapabilityLeases.
-	ErrUnsupportedRelease = errors.New("the peer runs a release without live sets: upgrade all relays to release 7e914c8 first")
+	ErrUnsupportedRelease = errors.New("the peer runs a release without live sets: upgrade all relays to version 0.3 first")
 )
 
 // Transport is a session whose methods neither block nor call back. The Send methods copy their data.
