@@ -120,3 +120,4 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Independent check of the tests changed between `7af23a1` and `3b0b48fc`](independent-check-of-changed-tests.md)
 - [Independent checks of moves and the name log](independent-checks-of-moves-and-the-name-log.md)
 - [Independent checks of links, client protocols and the fleet](independent-checks-of-links-protocols-and-the-fleet.md)
+- [Independent check of the promises](independent-check-of-the-promises.md)
