@@ -17,8 +17,8 @@ import (
 )
 
 // requireContinuation drains and restarts origin, whose publisher holds the only name of recorder. That name must not end.
-// The restart has a lease, less the drain and five round trips. Behind long paths that leaves about 1.5 s,
-// so those tests do not call t.Parallel: the starts of a hundred other relays could take that long.
+// The restart has a lease, less the drain and five round trips. That leaves about 1.5 s,
+// so its callers do not call t.Parallel: the starts of a hundred other relays could take that long.
 func requireContinuation(t *testing.T, origin *relayProcess, recorder *eventRecorder) {
 	t.Helper()
 	recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
@@ -30,7 +30,6 @@ func requireContinuation(t *testing.T, origin *relayProcess, recorder *eventReco
 }
 
 func TestViewersThatLeaveDuringADrainCauseNoGapForAPublisherThatStays(t *testing.T) {
-	t.Parallel()
 	edge := startRelay(t, "edge")
 	origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, netem.Properties{Delay: 20 * time.Millisecond}).address)
 	origin.waitForLinks(t, 1)
