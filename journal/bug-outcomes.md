@@ -1,12 +1,12 @@
 # Outcomes of the bugs of 7e914c8
 
 `#n` is the known issue on line n of `git show 7e914c8:README.md`. N and D are those that reviews of that release found: lost data and wrong answers, and deployment.
-A condition is one of docs/guarantees.md. Two model reviewers that wrote none of the code checked the outcomes "impossible" and "unsupported release", and the rows follow their verdicts.
+A condition is one of docs/guarantees.md. Model reviewers that wrote none of the code checked the outcomes "impossible" and "unsupported release", and the rows follow their verdicts.
 
 | Bug | Outcome | Test, two histories, or attempt |
 | --- | --- | --- |
 | #58 | Unsupported release | `TestOverloadOfAMixedMeshOnlyDelaysStarts` |
-| #59 | Unsupported release | Two rollouts of 600 relays from 7e914c8 and back had no false end. |
+| #59 | Unsupported release | `TestOverloadDuringAnUpgradeOnlyDelaysStarts` |
 | #60 | Open | `TestStarvedRelayEndsManyNamesInTime` passes 10 of 19 runs on the event loops. A third of the time is the table's expiry before the first end. |
 | #61 | Fixed | `TestStarvedRelayKeepsTheNamesOfManyPublishers`, by the event loops for clients |
 | #62 | Open | 1,000 relays now load in 30 s on 32 cores, with false ends and late starts. |
@@ -105,7 +105,7 @@ A condition is one of docs/guarantees.md. Two model reviewers that wrote none of
 | #170 | Fixed | `TestUnusedNameOfAnIdleSessionNeedsNoRequestAfterManyEnds` |
 | #171 | Impossible | Evidence from after an end needs three times the path's delay. Condition 12. |
 | #172 | Fixed | `TestNameThatIsPublishedAgainStartsInTimeBesideCrashingPublishers` |
-| #173 | Open | `TestStartAtTheHopLimitIsTimely`. Tried: an earlier selection and an earlier request. |
+| #173 | Open | `TestStartAtTheHopLimitIsTimely`: 20 of 4,000 seeds fail. Tried: an earlier selection and an earlier request. |
 | #174 | Fixed with another relay; open | `TestStandbyThatLeavesADrainingRelayStaysOneAndStartsInTime`. In `TestStandbyAtADrainingRelayStartsInTime`, renewing until the handover made an end 0.6 s late. |
 | #175 | Open | `TestAnnouncementIsTimelyAfterExtremeRateDecrease`. A smaller media window gave 3.6 s, and 10.4 s of lag for #117. |
 | #176 | Fixed | `TestStartIsOutputWhileTakeoversOutpaceTheWatcher` |
@@ -113,11 +113,11 @@ A condition is one of docs/guarantees.md. Two model reviewers that wrote none of
 | #178 | Impossible | Each loss adds 0.3 to 0.7 s to five round trips. Condition 13. |
 | #179 | Fixed | `TestStartAfterACutOfALongPathWithASlowPublisherIsTimely` |
 | #180 | Fixed | `TestRecordedSchedulesPass` |
-| #184 | Open | The reroute loop is fixed, but convergence can take a minute. A slow start of the move budget was worse. |
+| #184 | Open | The reroute loop is fixed, but convergence can take a minute: seed 88 of `severe-overload`. A slow start of the move budget was worse. |
 | #185 | Fixed | `TestRouteAvoidsABackupLinkBehindFourOthers` |
 | #186 | Fixed | `TestRouteStaysOnABackupLinkWhileThePreferredLinkFlaps` |
-| #187 | Unsupported release | Only 0556bc2 used quic-go for peers; 7e914c8 reserves credit for heartbeats. Not checked independently. |
-| #188 | Fixed for QMux 00 and 01; open for 02 | bugs/websocket-credit-lost.md argues that 02 is a foreign defect. That argument has had no independent check. |
+| #187 | Unsupported release | Only 0556bc2 used quic-go for peers; 7e914c8 reserves credit for heartbeats. |
+| #188 | Fixed for QMux 00 and 01; 02 impossible | `@moq/qmux` and a conforming client that has cancelled half a window send the same frames. One needs the excess, and the other forbids it. It stays in the known issues, because the relay deviates from the protocol. |
 | #189 | Open | New reset tokens fix it after a reload. Before one, the two processes share no secret. |
 | #190 | Fixed for Go viewers | `TestProducerStopsAfterItsLastViewerBehindAnExternalRelay`. After a foreign viewer, `moq-relay` keeps its subscription. |
 | #191 | Unsupported release | `TestRecordedSchedulesPass` |
@@ -134,14 +134,14 @@ A condition is one of docs/guarantees.md. Two model reviewers that wrote none of
 | N7 | Fixed | `TestEvictedCatalogIsFetchedAgain` |
 | N8 | Fixed | `TestOversizedFrameIsReportedToBothEnds`, `TestOversizedFrameIsReportedToItsWriterAndItsViewer` |
 | N9 | Fixed | `TestRelayAdmitsOnlyThePublishersThatItCanProbeAtEachTick`, `TestPublishersThatNoLongerAnswerDoNotKeepTheRelayFull` |
-| N10 | Open | Leases no longer expire. A takeover still comes over 8 s late if the table does. Tried: event-driven waits, batches, no pauses, fewer wake-ups. |
+| N10 | Open | Leases no longer expire in the preload. One of three runs has 6 stale names, 0.33 s late (standbys-and-hubs-under-load.md). Tried: event-driven waits, batches, no pauses, fewer wake-ups, a longer expiry lead at hubs. |
 | N11 | Fixed | `TestBrowserSessionEndsWithoutACapsule`. In a drain 0 of 60 tabs crashed, against 3 of 60 at moq-relay. |
 | N12 | Fixed | `TestChainExpiryIsThatOfTheBestPath` |
 | N13 | Fixed | `TestTokenForAnotherPurposeIsRefused`, `TestUnusableKeyIsSkippedInASetAndRefusedAlone` |
 | N14 | Fixed | `TestMemoryIsBoundedByTheDataThatHasArrived`. Three deliberate deviations are in docs/transport.md. |
-| N15 | Loading fixed; rest as N10 | `TestTakeoversThatWaitForATableAreNotVisitedAtEachTick`. The table takes over 10 s, so about 700,000 takeovers are late. Six reappearances in one run are not traced. |
+| N15 | Loading fixed; rest open | `TestTakeoversThatWaitForATableAreNotVisitedAtEachTick`. The table takes 7 to 8.5 s, and up to 115,000 takeovers are late. One of six reappearances was traced and is fixed: `TestTakeoverDuringAStormOfEndsStartsNoDepartedPublisher`. |
 | N16 | Open | The steady load is halved, but can still fill the cores. On a busy host `long-names` failed its one run, and `silent-storm` one of three. |
-| N17 | Fixed | `TestMemoryEmergencyStopsOnlyInputThatIsNotRead`. The original case passed 3 of 3 but no longer exhausts the memory; one run of a larger variant that does had a gap of 0.2 s. |
+| N17 | Fixed | `TestMemoryEmergencyStopsOnlyInputThatIsNotRead`. The original case no longer exhausts the memory. A larger variant that does passed 3 of 3, with gaps of 0.3 to 1.1 s. |
 | D1 | Fixed | `TestDialPassesADeadFiveTupleAndReleasesItsPort` |
 | D2 | Fixed | `TestNameGivesLinksToTheAddressesThatWork` |
 | D3 | Fixed | `TestClientPassesAStoppedBackendOfItsOnlyAddress` |
