@@ -99,7 +99,7 @@ The failure showed again only on a saturated host, where that claim arrived afte
 | --- | --- | --- |
 | The origin stopped its stamps 150 ms into the drain, and the last one was a tick and the publisher's round trip old. | Without a restart, the name ended after 3.71 to 4.13 s (48 runs). | Stamps follow until they have reached a fixed time. With 150 ms, the name ended after 4.55 to 4.61 s (24 runs). The time is now the start of the drain, which keeps 0.4 s for the delivery of an end within 5 s. |
 | The test's path sent all of the relay's packets to the socket that had sent last. | The session took the refusals of the publisher's dials, and the dials some of the session's packets. | Each source port has its own link. The effect on the delay was within the noise. |
-| The test process, which holds the publisher and the paths, is late while 32 tests run. | On a saturated host its timers were up to 1.9 s late, while those of an idle process were within 0.1 s. | The two tests with the least margin run before the parallel ones. |
+| The test process, which holds the publisher and the paths, is late while 32 tests run. | On a saturated host its timers were up to 1.9 s late, while those of an idle process were within 0.1 s. | The three tests of a drain and restart run before the parallel ones. |
 | The session's close is lost. | With that packet dropped, 24 of 24 runs passed. | Wrong guess |
 | The emulators keep the test process's Ps, or the collector stops it. | An emulator that sleeps in the runtime, and a run with almost no collections, still had pauses of 0.4 to 0.7 s. | Not changed |
 
