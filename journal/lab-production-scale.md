@@ -51,7 +51,7 @@ The estimate now adds 600 µs a second for each publisher's connection, which is
 | `tiered`, seed 3101 | Failed: 265,800 false ends, nearly all in the preload, 1.6 million late starts, and 18,308 subscriptions whose frames stopped. The busiest origin still refused connections. |
 | `regional`, seed 3102 | Failed: 921,862 false ends, all in the preload, 439,493 late starts, and 4,968 subscriptions whose frames stopped. |
 
-## Why the preload failed
+## A first explanation of the preload, which missed the main cause
 
 The hosts were saturated: 20 to 45 threads were runnable on 8 cores, and the relays run at a lower priority than the lab. The first false ends came a lease after the preload began.
 One host's share (40 relays of `regional`, 2,700 publishers and 130,000 subscribers, of which 2% have a connection) showed the same on few cores.
@@ -74,11 +74,57 @@ A host of the full mesh has about three times this relay load, since its paths a
 ## The run after those changes
 
 One run of `tiered`, seed 3101, on 16 hosts at `d88744cb` did not finish its preload in 180 s. Origins on two hosts refused connections for lack of CPU time during most of it,
-and the gateways' host was saturated. Other tenants took 0 to 20% of a host on average. The cause is not traced, so the changes above are not shown to help at full size.
-The target is missed in all four runs, and no smaller cluster was tried.
+and the gateways' host was saturated. Other tenants took 0 to 20% of a host on average. The changes above are thus not shown to help at full size.
 
-## The question for the next runs
+## The cause
 
-Which processes take a saturated host's CPU time in the preload, and which rule refuses the handshakes? A model of one host lacks the gateways' and origins' real load and the traffic between hosts.
+The question for the next runs was which processes take a host's CPU time, and which rule refuses the handshakes. A model of one host lacks the gateways' and origins' real load.
 
-Then: does a saturated host hold more if the lab gives its gateways and busy origins a scheduling weight in proportion to their load? A local model has no gateway with 100 links.
+| Run of `tiered` on 16 hosts | Finding |
+| --- | --- |
+| With a text for each refusal | No preload in 100 s, although most hosts had 2 or 3 idle cores. The CPU budget had refused nothing in the logs. Two origins were full by the time of their pings. |
+| With 4.5 times that limit | It loaded, and had 923,267 false ends and 1.9 million late starts. |
+| The same, with the relays' metrics | No preload. An origin with 3,008 publishers had 9,000 sessions. |
+
+Two local relays then showed it in a minute: [another loop reset the sessions](bugs/reset-by-another-loop.md) that shared a socket. The limit of the pings stayed as it was.
+Only the last of the four earlier runs had such clients. The three before it used quic-go for all, on saturated hosts.
+
+The CPU budget had two exceptions: 50 handshakes a second with few sessions, and a third of the process's CPU time on a busy host. The second gave a nearly idle relay almost nothing, by arithmetic.
+One rule replaces them: without spare CPU time, a relay admits 50 a second and core, unless that would delay 256 sessions per core. It is a simplification, with no measured gain.
+
+## Results
+
+All runs have `--subscribe-sample 1 --dedicated-publishers --dedicated-subscribers 0.02 --frame-interval 5s`, so about 39,700 subscribers and 40,050 publishers have their own connection.
+The hosts are virtual machines of 8 cores, whose processors differ by up to a factor of two. These runs of `8ff1cb0e` had 16 hosts, which lost about 1% of their time to other tenants.
+
+| Scenario, seed | Verdict | 5,000 ends, p99 in ms | 5,000 new connections, p99 of the starts | Relays' steady cores |
+| --- | --- | --- | --- | --- |
+| `tiered`, 3111 | Passed | 290 | 1,265 | 27.6 |
+| `tiered` with a gateway killed, 3113 | Passed | 302 | 1,177 | 26.3 |
+| `regional`, 3112 | 35,114 late starts, mostly at one host | 448 | 3,044 | 35.7 |
+| `regional`, 3115 | Passed | 425 | 1,904 | 32.1 |
+| `regional`, 3116 | 266,462 late starts, mostly of one host's origins | 1,047 | 2,692, without those that never came | 33.0 |
+| `regional` with a gateway killed, 3114 | Passed | 331 | 1,721 | 32.9 |
+
+The floor is 174 to 181 ms, and the lab took another 16 cores. No run had a false end, a stale name, or a lost or duplicated frame among 16 to 18 million.
+The last two seeds of `regional` were added after the first had failed. **`tiered` meets the target on 128 cores, and `regional` does so in two runs of four.**
+
+| Earlier runs with the fix | Result |
+| --- | --- |
+| The same hosts: three of `tiered`, and two of `regional` with a gateway killed | All passed |
+| 12 of them, `tiered` | The subscriptions did not load in 75 s. Two gateways of 92 links on one host took 0.7 to 1 core each, on one loop, at 23,000 tracks and 55,000 subscriptions. |
+| 10 of them, `tiered` | 70,133 late starts, and 5,585 subscribe events without a frame at the end, most often in the region of those gateways |
+| 16 other hosts, of which two lost over half of their time, `tiered` | 485,213 late starts, 5,574 stopped subscribe events, and 2,448 false ends in the preload, all from origins on one of the two |
+| 16 others, with up to 60% for moments, `regional` | 364,772 late starts, 1,404 stopped subscribe events, and 7,015 false ends in the preload, all from origins on the busiest host |
+
+No frame was lost in these either. Silences that ended had lasted up to 22 s, so the stopped subscriptions are probably frames that waited at a starved relay; that was not traced. 14 hosts were not tried.
+
+### Weights for gateways
+
+A saturated host gives a gateway no more CPU time than an edge. `262643eb` lowered each relay's nice value by its estimated load, and `7b357b5a` removed that, since it changed no verdict in three pairs of runs.
+On 10 hosts it had no stopped subscription, but 132,905 late starts and 3 false ends. On 16, both variants passed twice.
+
+## Left
+
+- An origin on a busy host is full once its pings take 83 ms of wall time, and refuses publishers in a storm. That limit was chosen for quic-go. With 5,400 sessions the pings took up to 186 ms, and no logged sample skipped a tick.
+- In one profile from before the fix, media took 55% of a gateway's CPU time, and the review of tracks alone 34%.

@@ -7,6 +7,6 @@
   The other loops did not know those connection IDs, and all loops have the same reset key.
 - **Fix:** A loop passes such a datagram to the loop that its ID names. With 2,000 publishers at one relay with three loops, a run had over 1,200 resets and 1,428 false ends before, and none after (one run each).
 - **Rejected, by reading:** Without `UDP_GRO` the kernel splits a local message only after it has selected the socket. To drop the datagram instead would lose two thirds of such a client's acknowledgements.
-- **Wrong guesses:** That the hosts were saturated, and that the CPU budget refused the handshakes. The earlier model of one host gave each relay one loop, and so could not show it.
+- **Wrong guesses:** That only saturated hosts were the cause, and that the CPU budget refused the handshakes. The earlier model of one host gave each relay one loop, and so could not show it.
   Three causes of a refusal had the same text, and now each has its own.
 - **Test:** `TestSessionsThatShareASourceAddressAreNotReset`
