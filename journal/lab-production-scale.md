@@ -126,5 +126,5 @@ On 10 hosts it had no stopped subscription, but 132,905 late starts and 3 false 
 
 ## Left
 
-- An origin on a busy host is full once its pings take 83 ms of wall time, and refuses publishers in a storm. That limit was chosen for quic-go. With 5,400 sessions the pings took up to 186 ms, and no logged sample skipped a tick.
+- An origin on a busy host is full once its pings take 83 ms of wall time, and refuses publishers in a storm. That limit was chosen for quic-go. With 5,400 sessions the pings took about 50 ms, and up to 186 in the storm. One of 589 samples of all origins had skipped a tick.
 - In one profile from before the fix, media took 55% of a gateway's CPU time, and the review of tracks alone 34%.
