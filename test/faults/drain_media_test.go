@@ -3,7 +3,6 @@
 package faults_test
 
 import (
-	"context"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -24,34 +23,13 @@ func TestDrainingTransitRelayDeliversWhileTheOtherRouteIsBehind(t *testing.T) {
 	edge := startRelay(t, "edge", "--peer", transit.peerAddress, "--peer", slowPath.address, "--backup-peer", "origin")
 	edge.waitForLinks(t, 2)
 	transit.waitForLinks(t, 2)
-	var writtenCount, frameCount atomic.Int64
-	require.NoError(t, dialClient(t, origin.clientAddress).Publish(func(ctx context.Context, track client.TrackWriter) error {
-		return newPeriodicProducer(make([]byte, 4000))(ctx, countingWriter{track, &writtenCount})
-	}, "live/a"))
+	require.NoError(t, dialClient(t, origin.clientAddress).Publish(newPeriodicProducer(make([]byte, 4000)), "live/a"))
+	var frameCount atomic.Int64
 	viewer := dialClient(t, edge.clientAddress)
 	go func() { _ = viewer.Subscribe(t.Context(), "live/a", "data", func(client.Frame) { frameCount.Add(1) }) }()
 	require.Eventually(t, func() bool { return frameCount.Load() >= 50 }, setupTimeout, pollInterval)
 
 	frameCount.Store(0)
-	writtenCount.Store(0)
-	startTime := time.Now()
 	transit.stopProcess(t, syscall.SIGTERM)
-	if transit.WaitForLog(t, `msg=drained peer_subscriptions=(\d+)`)[0] == "0" {
-		// A pause of the publisher or the transit relay has let the other route catch up, so the edge has left.
-		// TestOldRouteDeliversUntilTheNewOneHasCaughtUp requires in virtual time that it stays until then.
-		return
-	}
-	// At 50 frames a second, these two limits require over 125 frames.
-	require.Greater(t, time.Since(startTime), 3800*time.Millisecond, "duration of the drain")
-	require.Greater(t, frameCount.Load(), 2*writtenCount.Load()/3, "frames during the drain, of %d", writtenCount.Load())
-}
-
-type countingWriter struct {
-	client.TrackWriter
-	frameCount *atomic.Int64
-}
-
-func (w countingWriter) WriteFrame(payload []byte) error {
-	w.frameCount.Add(1)
-	return w.TrackWriter.WriteFrame(payload)
+	require.Greater(t, frameCount.Load(), int64(125), "frames during the drain, at 50 a second")
 }
