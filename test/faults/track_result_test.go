@@ -232,6 +232,7 @@ func TestNewSubscriptionThatCrossesTheEndGetsNoEarlierCompletion(t *testing.T) {
 	earlier.receiveFirstFrame(t, first)
 	<-first.completion
 	earlier.requireCompletion(t, 1)
+	time.Sleep(time.Second) // A viewer cannot tell that an end has preceded its call by less than the delay of the answer.
 	first.publisher.Close()
 	later := startCountingViewer(t, edge.clientAddress)
 	time.Sleep(time.Second)
