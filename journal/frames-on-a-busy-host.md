@@ -34,12 +34,38 @@ The upstream of an ended log now stays until nothing has arrived for 15 s. That 
 | --- | --- | --- |
 | Those that complete a track and call `Shutdown` | The Producer returns within 5 to 50 ms of its signal. Otherwise the end is a departure, and the viewer rightly waits for a restart. | They wait for the Producer's context, or for its thread's exit. |
 | `TestSlowLinkTowardsARelayDeliversWholeFrames` | Over 35 frames in 8 s. A busy host gave 7 to 34. | Over 35 frames once the link has carried the bytes of 80, for which it has 30 s. `TestLinkWithHalfOfTheRateIsUsedFromTheFirstSeconds` requires over 70 in 8 s of virtual time. |
-| `TestDrainingTransitRelayDeliversWhileTheOtherRouteIsBehind` | Over 125 frames during the drain | The drain takes over 3.8 s, and two thirds of the frames written in it arrive. Three runs had 4.5 s and all but one frame. A pause can let the other route catch up, so neither applies if the edge has left by itself; a test in virtual time checks when it may. |
+| `TestDrainingTransitRelayDeliversWhileTheOtherRouteIsBehind` | Over 125 frames during the drain. Busy hosts gave 18 to 93. | Unchanged. A form relative to the frames written failed when a pause let the other route catch up, and exempting that case made it weaker. |
+| `TestNewSubscriptionThatCrossesTheEndGetsNoEarlierCompletion` | The answer to a viewer takes less than the few milliseconds between an earlier end and its call. With a delay of 80 ms it took that end for its own in 4 of 4 runs. | The end precedes the call by 1 s, and its announcement still crosses the subscription. |
 | Those with a publisher of 0.3 | Its `Shutdown` succeeds. After a pause of 3 s it failed in 4 of 4 controls with only 0.3. | That one error is accepted if the test has itself been paused. Every frame is still required once. |
 | Six with a limit of 2 or 5 s | The host runs throughout | The limit applies to time without a pause of 1 s. |
 
+## Schedules and soaks
+
+1,215,000 new schedules from seed 600,000,000 had one violation, the leak below: 800,000 on model routing, 400,000 with continued moves, and 7,500 each on adapters and real routing.
+The series of 20,000 behind 0.3 from seed 200,000 has 6 silent losses, each with the result unverified.
+
+The soaks were shortened from 20 minutes, and their checker lets a move renew a broadcast. The runs of seed 302 were made in pairs at the same time.
+
+| Build, seed | Publishers, cores, seconds | Longest timer delay | Broadcasts | False ends | Silent losses | Calls that hung |
+| --- | --- | --- | --- | --- | --- | --- |
+| Current, 302 | 150, 2, 200 | 0.09 s | 1,261 | 0 | 0 | 0 |
+| 0.3, 302 | 150, 2, 200 | 0.10 s | 1,250 | 8 | 12 | 10 |
+| Current, 404 | 60, shared, 200 | 0.21 s | 520 | 0 | 0 | 0 |
+| Current, 405 | 60, shared, 200 | 0.16 s | 505 | 0 | 0 | 0 |
+| Current, 302 | 150, 1, aborted after 115 | 4.0 s | 419 | 4,421 | 3 | 9 |
+| 0.3, 302 | 150, 1, 170 | 1.1 s | 952 | 4,995 | 26 | 32 |
+| Current, 401 | 60, shared, 420 | 3.4 s | 927 | 3,245 | 0 | 19 |
+| Current, 403 | 60, shared, 420 | 2.7 s | 961 | 4,231 | 3 | 6 |
+
+The first run also had one start that was up to 0.1 s late at four relays, and seed 404 had two errors without a missing frame.
+Seeds 401 and 403 had three violations in their first 270 s, after which other work starved their cores, and the harness of seed 402 failed. Of the three silent losses of seed 403,
+two were cancelled within 15 s of a frame, before a result was due. The third was cancelled after 17.5 s, and is unexplained.
+**On one core both builds fail, and the current one fails worse:** twice the false ends per broadcast, and a harness that timed out. That is one pair of runs, and was not profiled.
+
 ## Open
 
+- **Two relays can pass a REQUEST and its CANCEL back and forth for good,** if they disagree on the location of an adapter's log: `-run OnAdapters -schedules 1 -first-seed 602200092`.
+  It costs about 30 messages a second and loses no frame. It is older than these changes. Each request is cancelled before `breakCycle` can time it out.
 - **An origin of 0.3 reports groups as lost that its publisher still has.** Its first subscription to a publisher has no start group. If a subscriber asks for one before
   the publisher has answered, it counts those groups as requested, and never fetches them. With about five pauses of 3 s in four drains of relays of 0.3, current clients lost 5 to 31 frames in 6 of 30 runs, each with an error.
   In four, the viewer's resumption of the previous publication was served as one of the next. Naming the publication in it would prevent that, but makes a relay that has just started search for an ended one.
