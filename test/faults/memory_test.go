@@ -26,15 +26,26 @@ func TestNamesOfOneCredentialCostNoViewerItsSession(t *testing.T) {
 	require.NoError(t, err)
 	defer viewer.Close(transport.CodeCancelled, "")
 
-	for index := range 60 {
-		require.NoError(t, publisher.Publish(nil, generateNames(fmt.Sprint("table/", index), 10_000)...))
+	batchCount := 0
+	publishBatch := func() {
+		require.NoError(t, publisher.Publish(nil, generateNames(fmt.Sprint("table/", batchCount), 10_000)...))
+		batchCount++
 		time.Sleep(100 * time.Millisecond)
 	}
+	for range 60 {
+		publishBatch()
+	}
 	relay.WaitForLog(t, "max-memory-mib")
+	// The refusals keep the live memory at its threshold, so a collection can end the shortage until further names arrive.
+	for ; ; publishBatch() {
+		status, err := relay.admin.GetStatus(t.Context())
+		require.NoError(t, err)
+		if !status.Ready {
+			break
+		}
+		require.Less(t, batchCount, 200, "the relay is still ready for new sessions")
+	}
 	require.NoError(t, context.Cause(viewer.Context()))
-	status, err := relay.admin.GetStatus(t.Context())
-	require.NoError(t, err)
-	require.False(t, status.Ready, "the relay refuses new sessions")
 }
 
 func TestWatchersThatDoNotReadCostNoViewerItsSession(t *testing.T) {
