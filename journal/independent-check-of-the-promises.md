@@ -19,11 +19,11 @@ The runs had five shared cores. A timer in the harness marked the periods in whi
 
 | Promise | Source | Result outside starved periods |
 | --- | --- | --- |
-| An end within 5 s | Brief | Held, except for findings 6 and 7, and on a busy host |
-| No reappearance | Brief | Held, except for finding 3. Takeovers after both departures were those of condition 3. |
-| A start within 3 s; nothing stale in a partition | Brief | Held |
-| One restart per route change, and no loop | Brief | Held, except for finding 8 |
-| No chain with a loop or over 16 hops; only negotiated encodings | Brief | Only the soak checked hop lists. The limit and the encodings were not checked here. |
+| An end within 5 s | Guarantees | Held, except for findings 6 and 7, and on a busy host |
+| No reappearance | Guarantees | Held, except for finding 3. Takeovers after both departures were those of condition 3. |
+| A start within 3 s; nothing stale in a partition | Guarantees | Held |
+| One restart per route change, and no loop | Guarantees | Held, except for finding 8 |
+| No chain with a loop or over 16 hops; only negotiated encodings | Guarantees | Only the soak checked hop lists. The limit and the encodings were not checked here. |
 | No false end while a path works, or after a short cut | [Guarantees](../docs/guarantees.md) | Held |
 | A move is no restart, and a Go viewer loses and repeats no frame | [Publications](../docs/publications.md#moves) | Held for names, and for frames except for finding 5. Finding 4 is a restart at the watchers that move. |
 | A nil result means every frame; a repeat is marked | [Frames](../docs/frames.md) | Held for Go publishers and viewers. Results behind other hops were `unverified` or an error, and clients of 7e914c8 keep their own bugs. |
@@ -126,7 +126,6 @@ By reading, from `a87bc222` to `70349d0e`. The changed and deleted tests that ar
 
 | Test | What it no longer checks |
 | --- | --- |
-| `TestDrainingTransitRelayDeliversWhileTheOtherRouteIsBehind` | It passes without its limits if the edge has left the transit relay. A test in virtual time covers the media node, but not a relay that cancels the old route too early. |
 | `TestSlowLinkTowardsARelayDeliversWholeFrames` | The link's rate, which `TestLinkWithHalfOfTheRateIsUsedFromTheFirstSeconds` now checks in virtual time |
 | Five tests of `test/faults`, and two of `interop/js` | Their time limits start again after the test process has stalled for 1 s. Without a stall they are unchanged. |
 | The tests of exact delivery with a publisher of 7e914c8 | After such a stall, that publisher may exit with one specific error. The frames are still compared. |
@@ -135,3 +134,25 @@ By reading, from `a87bc222` to `70349d0e`. The changed and deleted tests that ar
 ## Not checked
 
 Real networks and hosts, more than 18 relays, overlapping faults outside the soak, Firefox and Safari, foreign clients of moq-lite-07 and aiomoqt under faults, FETCH and datagrams under faults, JWKS URLs, `admin-tls`, and the deployment files.
+
+## Late changes
+
+A second model that wrote none of the code reviewed these.
+
+| Subject | Verdict |
+| --- | --- |
+| Datagrams between event loops (`eac944fd`) | No defect. A queue holds at most 4,096 copies of 2,400 bytes, and a datagram is passed on once. Under the race detector, 1.1 million invalid segmented datagrams caused no race or panic. The heap took 19 MiB, the replies were 0.05% of the input, and a session kept answering. |
+| Admission by one rule (`42965c3e`) | **A regression on a busy host:** input that completes no handshake uses up the guaranteed rate. See the table below. |
+| The test of that rule | Stricter on who is admitted, and **weaker on the rate.** It builds its own limiter, so the package's tests pass with a rate of 0 in `Listen`. |
+| `f4019c8f`, `f1e3009e` | The first only makes a test serial. The second restores the test of a draining transit relay of `a87bc222`. |
+| `acf72f8f` | Accepted. The test keeps the case of #104, but no longer has a completion just before the call. A viewer can take that for its own. |
+| Known issues since `a87bc222` | None has left without an outcome. #127 and #139 are "not reproduced", which is none, and were not listed then either. |
+| Guarantees since `a87bc222` | The four promises are unchanged. **One exception is new:** a relay with 24 links or more on a shared host can end a silent publisher after 3.8 s. The addition to condition 14 was already in the manual. |
+
+The admission was measured on two cores, with a simulated scheduling delay and a CPU share of 30%. Each cell is the admitted QUIC dials of 40, in one run without retries.
+
+| Other input, from one host | Before `42965c3e` | With it |
+| --- | --- | --- |
+| None | 40 | 40 |
+| 735 TCP connections a second that close at once | 40 | 6 |
+| 850 Initial packets a second that cannot be decrypted | 40 | 21 |
