@@ -90,7 +90,8 @@ Two local relays then showed it in a minute: [another loop reset the sessions](b
 Only the last of the four earlier runs had such clients. The three before it used quic-go for all, on saturated hosts.
 
 The CPU budget had two exceptions: 50 handshakes a second with few sessions, and a third of the process's CPU time on a busy host. The second gave a nearly idle relay almost nothing, by arithmetic.
-One rule replaces them: without spare CPU time, a relay admits 50 a second and core, unless that would delay 256 sessions per core. It is a simplification, with no measured gain.
+One rule replaced them in the builds of the runs below (42965c3e): without spare CPU time, a relay admitted 50 a second and core, unless that would delay 256 sessions per core. It had no measured gain, and is reverted.
+TCP connections and forged dials could use up that rate: beside 735 TCP connections a second, 6 of 40 QUIC dials were admitted, against 40 without the rule. The runs were not repeated after the revert.
 
 ## Results
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/cpuload"
+	"github.com/relaymesh/relaymesh/internal/transport/quicloop"
 )
 
 // cpuLimits are the shares of the process's cores above which handshakes are refused. An idle relay can exceed the
@@ -30,6 +31,9 @@ const (
 // stacks to scan, and no run queue in which acknowledgements would wait.
 const loopSessionsPerReserve = 16
 
+// sharedHandshakeLimit is in CPU time of the process. It gives handshakes about a third of what other processes leave it.
+var sharedHandshakeLimit = quicloop.RateLimit{Interval: 3 * time.Millisecond, BurstCount: 100}
+
 // cpuSample is the state of the process at one time.
 type cpuSample struct {
 	time    time.Time
@@ -47,19 +51,15 @@ type cpuBudget struct {
 	balances          [len(cpuLimits)]time.Duration
 	previous          cpuSample
 	shortageStartTime time.Time
+	sharedHandshakes  quicloop.TokenBucket // On the clock cpuSample.cpuTime.
 }
 
-// sessionCounts are the established sessions of a listener.
-type sessionCounts struct{ blocking, onLoops int }
-
-// checkCPU reports whether there is spare CPU time. If not, it returns the number of sessions that handshakes would delay: all if the
-// process uses its cores, and if other processes do, those of blocking transports, which wait in the run queue behind handshakes.
-func (b *cpuBudget) checkCPU(sessions sessionCounts) (hasSpareCPU bool, delayedCount int) {
+func (b *cpuBudget) hasSpareCPU(sessionCount int) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	current, coreCount := b.takeSample(), float64(runtime.GOMAXPROCS(0))
 	for index, limit := range cpuLimits {
-		allowedCores := limit.share*coreCount - limit.sessionReserve*float64(sessions.blocking+sessions.onLoops/loopSessionsPerReserve)
+		allowedCores := limit.share*coreCount - limit.sessionReserve*float64(sessionCount)
 		change := allowedCores*float64(current.time.Sub(b.previous.time)) - float64(current.cpuTime-b.previous.cpuTime)
 		b.balances[index] = time.Duration(min(max(float64(b.balances[index])+change, -coreCount*float64(maxCPUDebt)), coreCount*float64(limit.burst)))
 	}
@@ -67,10 +67,15 @@ func (b *cpuBudget) checkCPU(sessions sessionCounts) (hasSpareCPU bool, delayedC
 		b.shortageStartTime = current.time
 	}
 	b.previous = current
-	if slices.Min(b.balances[:]) <= 0 {
-		return false, sessions.blocking + sessions.onLoops
-	}
-	return current.time.Sub(b.shortageStartTime) < maxShortageDuration, sessions.blocking
+	return slices.Min(b.balances[:]) > 0 && current.time.Sub(b.shortageStartTime) < maxShortageDuration
+}
+
+// takeSharedHandshake follows a refusal by hasSpareCPU. It reports whether the only cause was the scheduling delay, and a handshake fits
+// sharedHandshakeLimit. A host can stay busy for good, and the sessions of an event loop do not wait in the run queue behind handshakes.
+func (b *cpuBudget) takeSharedHandshake() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.Min(b.balances[:]) > 0 && b.sharedHandshakes.TakeToken(b.previous.cpuTime, sharedHandshakeLimit)
 }
 
 func newProcessSampler() func() cpuSample {

@@ -75,9 +75,9 @@ func (a *dialAdmitter) admitDial(dial quicloop.IncomingDial) quicloop.Admission 
 	if err := cmp.Or(a.checkShutdown(), a.checkCordon(address)); err != nil {
 		return refuseDial(&refusedDial{cause: err.Error()})
 	}
-	host, refusal := identifyHost(address), errQueueFull
+	host, refusal := identifyHost(address), errShortOfCPU
 	if dial.WaitingCount < maxQueuedHandshakes {
-		refusal = cmp.Or(a.pendingQUIC.checkRoom(host), a.checkCapacity())
+		refusal = cmp.Or(a.pendingQUIC.checkRoom(host), a.checkCapacity(true))
 	}
 	if refusal == nil && !dial.IsValidated && a.pendingQUIC.needsAddressValidation() {
 		return quicloop.Admission{NeedsRetry: true}

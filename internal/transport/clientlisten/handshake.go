@@ -19,8 +19,8 @@ const (
 	// maxPendingPerCore bounds the connections of each of UDP and TCP that have no session yet.
 	// One core completes that many in a second. One host may have half of them.
 	maxPendingPerCore = 1024
-	// Without spare CPU time, a relay admits guaranteedHandshakeRate a second and core,
-	// unless that would delay minSessionsPerCore. Fewer are not the cause of the shortage.
+	// A relay with fewer than minSessionsPerCore is not busy because of its sessions, so it
+	// admits guaranteedHandshakeRate a second even without CPU time to spare.
 	minSessionsPerCore       = 256
 	guaranteedHandshakeRate  = 50
 	guaranteedHandshakeBurst = 100
@@ -28,12 +28,7 @@ const (
 	retryIntervalPerCore = 700 * time.Microsecond
 )
 
-var (
-	errShortOfCPU = &quota.Refusal{Reason: quota.ReasonHandshakes, Description: "the relay has no CPU time for a new session"}
-	// These name the two other causes, since each needs another remedy.
-	errLeasesFull = &quota.Refusal{Reason: quota.ReasonHandshakes, Description: errShortOfCPU.Description + " beside the leases of its clients"}
-	errQueueFull  = &quota.Refusal{Reason: quota.ReasonHandshakes, Description: errShortOfCPU.Description + " beside the waiting handshakes"}
-)
+var errShortOfCPU = &quota.Refusal{Reason: quota.ReasonHandshakes, Description: "the relay has no CPU time for a new session"}
 
 // pendingSet counts the connections that have no session yet.
 type pendingSet struct {
@@ -110,16 +105,16 @@ func (s *retrySchedule) reserveDelay(now time.Time) time.Duration {
 func (l *Listener) SetFull(isFull bool) { l.isFull.Store(isFull) }
 
 // checkCapacity returns nil if the relay can afford one more handshake.
-func (l *Listener) checkCapacity() *quota.Refusal {
+func (l *Listener) checkCapacity(isOnLoop bool) *quota.Refusal {
 	if l.memoryGuard.IsShortOfMemory() {
 		return errShortOfMemory
 	}
 	if l.isFull.Load() {
-		return errLeasesFull
+		return errShortOfCPU
 	}
-	loopSessionCount := int(l.loopSessionCount.Load())
-	hasSpareCPU, delayedCount := l.cpuBudget.checkCPU(sessionCounts{blocking: l.countSessions() - loopSessionCount, onLoops: loopSessionCount})
-	if hasSpareCPU || delayedCount < minSessionsPerCore*runtime.GOMAXPROCS(0) && l.guaranteedHandshakes.Allow() {
+	sessionCount, loopSessionCount := l.countSessions(), int(l.loopSessionCount.Load())
+	if l.cpuBudget.hasSpareCPU(sessionCount-loopSessionCount+loopSessionCount/loopSessionsPerReserve) || isOnLoop && l.cpuBudget.takeSharedHandshake() ||
+		sessionCount < minSessionsPerCore*runtime.GOMAXPROCS(0) && l.guaranteedHandshakes.Allow() {
 		return nil
 	}
 	return errShortOfCPU
@@ -130,7 +125,7 @@ func (l *Listener) checkCapacity() *quota.Refusal {
 func (l *Listener) admitHandshake(remoteAddress string) (finish func(), err error) {
 	// Every runnable goroutine gets its turn between two handshakes, so a herd does not lengthen the run queue.
 	runtime.Gosched()
-	refusal := l.checkCapacity()
+	refusal := l.checkCapacity(false)
 	if refusal == nil {
 		finish, refusal = l.pendingTCP.addConnection(identifyHost(remoteAddress))
 	}

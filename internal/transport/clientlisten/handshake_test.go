@@ -13,10 +13,8 @@ import (
 	"github.com/quic-go/quic-go/http3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
-	"github.com/relaymesh/relaymesh/internal/memoryguard"
 	"github.com/relaymesh/relaymesh/internal/quota"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 )
@@ -97,8 +95,7 @@ func TestCPUBudgetFollowsUseAndLastingShortage(t *testing.T) {
 	runSteps := func(stepCount int, share float64, isShortOfCPU bool) (results []bool) {
 		for range stepCount {
 			sample = cpuSample{sample.time.Add(step), sample.cpuTime + time.Duration(share*float64(runtime.GOMAXPROCS(0))*float64(step)), isShortOfCPU}
-			hasSpareCPU, _ := budget.checkCPU(sessionCounts{blocking: 2000 * runtime.GOMAXPROCS(0)})
-			results = append(results, hasSpareCPU)
+			results = append(results, budget.hasSpareCPU(2000*runtime.GOMAXPROCS(0)))
 		}
 		return results
 	}
@@ -111,37 +108,20 @@ func TestCPUBudgetFollowsUseAndLastingShortage(t *testing.T) {
 	assert.Equal(t, []bool{true, true, true, true, true, false}, runSteps(6, 0.5, true))
 }
 
-func TestRelayWithoutSpareCPUAdmitsAGuaranteedRateUnlessThatDelaysManySessions(t *testing.T) {
-	coreCount := runtime.GOMAXPROCS(0)
-	manyCount := minSessionsPerCore * coreCount
-	for name, test := range map[string]struct {
-		ownShare      float64
-		sessions      sessionCounts
-		expectedCount int
-	}{
-		"busy host, sessions on loops": {0.3, sessionCounts{onLoops: 4 * manyCount}, guaranteedHandshakeBurst},
-		"busy host, blocking sessions": {0.3, sessionCounts{blocking: manyCount}, 0},
-		"busy relay, few sessions":     {1, sessionCounts{onLoops: manyCount - 1}, guaranteedHandshakeBurst},
-		"busy relay, many sessions":    {1, sessionCounts{onLoops: manyCount}, 0},
-	} {
-		l := &Listener{sessions: map[*Session]struct{}{}, guaranteedHandshakes: rate.NewLimiter(0, guaranteedHandshakeBurst), memoryGuard: memoryguard.New(0, nil, nil)}
-		for range test.sessions.blocking + test.sessions.onLoops {
-			l.sessions[&Session{}] = struct{}{}
+func TestRelayOnABusyHostSpendsAShareOfItsCPUTimeOnHandshakes(t *testing.T) {
+	const stepCount, step, share = 1000, 10 * time.Millisecond, 0.3
+	sample := cpuSample{time: time.Now(), isShortOfCPU: true}
+	budget, admittedCount := cpuBudget{takeSample: func() cpuSample { return sample }}, 0
+	for range stepCount {
+		sample.time, sample.cpuTime = sample.time.Add(step), sample.cpuTime+time.Duration(share*float64(step))
+		for !budget.hasSpareCPU(0) && budget.takeSharedHandshake() {
+			admittedCount++
 		}
-		l.loopSessionCount.Store(int64(test.sessions.onLoops))
-		l.cpuBudget.previous = cpuSample{isShortOfCPU: true}
-		l.cpuBudget.takeSample = func() cpuSample {
-			previous := l.cpuBudget.previous
-			return cpuSample{previous.time.Add(time.Minute), previous.cpuTime + time.Duration(test.ownShare*float64(coreCount)*float64(time.Minute)), true}
-		}
-		admittedCount := 0
-		for range 2 * guaranteedHandshakeBurst {
-			if l.checkCapacity() == nil {
-				admittedCount++
-			}
-		}
-		assert.Equal(t, test.expectedCount, admittedCount, name)
 	}
+	assert.InEpsilon(t, int(sample.cpuTime/sharedHandshakeLimit.Interval), admittedCount, 0.1)
+
+	sample.time, sample.cpuTime = sample.time.Add(time.Minute), sample.cpuTime+time.Minute*time.Duration(runtime.GOMAXPROCS(0))
+	assert.False(t, budget.hasSpareCPU(0) || budget.takeSharedHandshake(), "the relay itself uses its cores")
 }
 
 func TestConnectionsWithoutASessionAreBoundedPerHostAndInAll(t *testing.T) {
