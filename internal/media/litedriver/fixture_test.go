@@ -77,6 +77,9 @@ func (n *testNode) FindNextHop(_ string, publication media.Publication) media.Ro
 }
 
 func (n *testNode) FindServed(string) lite.Served {
+	if n.served.ID == 0 { // With a run, it would look like a move to a publication with the ID 0.
+		return lite.Served{}
+	}
 	return lite.Served{Publication: n.served, HopID: n.served.ID, Run: testRun}
 }
 
