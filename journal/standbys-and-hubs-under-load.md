@@ -81,3 +81,51 @@ That explains the whole difference at 600 relays. Nothing was changed.
 A test of the simulation is now either an assertion or an expected failure that fails when the issue disappears. One that needs a rare seed searches until the first, so that a change of the core does not decide it.
 A search of the simulation's packages for map iteration, clocks and random seeds found one dependence: the order of two live sets of one origin in the check of the initial table. It is fixed.
 Two hash seeds remain random. That of the name index changes no result, and that of the gate archive could through a false positive, which has a probability below 10^-11 per start at these sizes.
+
+| Rules | Schedules of `general` | Failures |
+| --- | --- | --- |
+| Before these changes | 90,000 current; 100,000 mixed | The four fixed seeds from 1100000000 above, and four late starts: 1100009820, 1200035205, 1200051777, 1200083764 |
+| Without the standby's deferred mark | 40,000 current; 50,000 mixed | Two late starts: 1300028188, and 1400000009 at a relay of 7e914c8 |
+| Final (30a0c235) | 60,000 current from 1500000000; 70,000 mixed from 1600000000 | None. The million was not reached. |
+
+Each late start exceeded its 3 s by less than 0.5 s. Eight targeted families of 4,000 schedules with current relays had one failure, `moves` 1700002546: a publisher moves while a transit relay crashes, and its name restarts.
+That is a known case, but this seed passes without the deferred mark, which shifts its timing.
+
+## Final runs
+
+07e88e04 and 7e914c8 alternated under the lab of 07e88e04, with `lab run --binary`, default settings and the 15 s form. Each cell has the seeds 32001, 32002 and 32003. Latencies are p99 over the floor.
+Two shortened runs warmed each machine. In the runs marked \*, the host withheld about a quarter of the CPU time.
+
+| Case | Build | Ends | Starts beside ends | Ends beside starts | Cold table, s | Steady cores | RSS, MiB | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `production`, `regional` | 7e914c8 | 2.09; 1.92; 1.99 | 8.00; 6.29; 6.52 | 3.28; 2.89; 2.93 | 6.20; 4.89; 5.12 | 11.2; 10.2; 11.3 | 37.6; 37.7; 37.8 | None |
+| | 07e88e04 | 1.68; 1.82; 1.78 | 3.80; 5.37; 4.42 | 2.09; 2.29; 2.30 | 3.30; 3.05; 3.69 | 6.0; 4.9; 6.4 | 40.6; 40.9; 40.8 | None |
+| | Half each | 3.46\*; 1.84; 1.94 | 10.32\*; 5.81; 5.76 | 3.92\*; 2.67; 2.88 | 6.49\*; 4.86; 4.26 | 12.3\*; 8.6; 9.1 | 38.8; 39.1; 39.1 | None |
+| `production`, `tiered` | 7e914c8 | 1.73; 1.29; 1.59 | 7.05; 5.21; 5.74 | 2.72; 2.03; 2.62 | 5.21; 4.60; 3.87 | 7.6; 6.2; 6.9 | 35.7; 35.8; 36.1 | None |
+| | 07e88e04 | 1.69; 1.32; 1.60 | 4.71; 3.67; 4.74 | 2.29; 1.47; 2.15 | 3.19; 3.98; 3.37 | 5.0; 4.0; 5.3 | 37.9; 39.4; 38.0 | None |
+| `production`, `flat` | 7e914c8 | 2.18; 2.37; 2.24 | 5.80; 6.03; 6.15 | 3.21; 3.22; 3.26 | 5.27; 4.69; 5.50 | 9.8; 7.9; 9.9 | 38.5; 38.5; 38.4 | None |
+| | 07e88e04 | 1.96; 1.67; 1.90 | 5.59; 4.70; 5.66 | 3.74; 2.95; 3.10 | 3.12; 3.08; 3.28 | 6.5; 5.3; 6.8 | 42.9; 42.5; 42.4 | None |
+| `production-uneven`, `tiered` | 7e914c8 | 3.02; 2.20; 2.97 | 19.87; 12.60; 14.10 | 4.71; 4.57; 5.39 | 8.24; 5.58; 5.73 | 9.4; 7.2; 8.3 | 37.6; 36.9; 37.1 | 2 stale, 27,003 false ends, 141,892 late starts; 33 stale, 253 late starts; 24 stale |
+| | 07e88e04 | 2.44; 2.22; 2.24 | 13.57; 10.63; 12.55 | 5.38; 4.13; 4.57 | 4.07; 3.90; 4.17 | 5.3; 5.8; 5.9 | 38.6; 38.8; 38.3 | None; 6 stale; none |
+| `production-uneven`, `regional` | 7e914c8 | 5.04\*; 2.67; 2.33 | 24.33\*; 13.40; 13.92 | 5.95\*; 3.83; 4.06 | 27.87\*; 9.08; 8.27 | 14.2\*; 11.7; 13.3 | 46.4; 40.6; 40.3 | 41 stale, 277,567 false ends, 511,888 late starts\*; 58,689 false ends; 18,448 false ends |
+| | 07e88e04 | 4.29\*; 3.63; 2.70 | 21.50\*; 9.92; 10.36 | 6.23\*; 2.61; 3.03 | 6.30\*; 3.71; 4.97 | 10.3\*; 6.2; 7.0 | 40.8; 41.6; 44.0 | 43 stale, 202,314 late starts\*; none; none |
+| `production`, `regional`, 30 relays restart | 7e914c8 | 2.94\*; 1.78; 1.99 | 36.06\*; 25.92; 26.28 | 8.20\*; 4.10; 3.51 | 10.58\*; 5.33; 5.15 | 13.8\*; 10.7; 12.0 | 38.7; 39.3; 39.1 | 1,645,810\*; 612,082; 440,973 late starts |
+| | 07e88e04 | 2.56\*; 1.90; 1.86 | 15.73\*; 9.13; 8.16 | 4.98\*; 3.51; 3.51 | 4.95\*; 3.96; 3.48 | 7.7\*; 5.3; 6.3 | 42.1; 43.5; 42.5 | 7,662 late starts\*; none; none |
+
+Every target of the table is missed. The mixed runs shared no machine with those of `production` on 7e914c8 alone, and their medians are no worse, except in RSS.
+The ends of `production-uneven` on `regional` are slower than with 7e914c8 and than before these changes (2.2 to 2.4, other seeds). The cause is not traced.
+
+**The stale names are rarer, and not gone.** The first of the six was again at a gateway, 0.33 s late. Its lead was either too short for its number of links or absent, which the run does not show.
+A lead for every hub, whatever its lateness, is the next thing to try.
+
+These are runs of 07e88e04 at their full length:
+
+| Scenario | Seed | Result |
+| --- | --- | --- |
+| `upgrade` on `tiered` | 32005 | Passed |
+| `production-churn` on `regional` | 32005 | Passed, with 21.6 steady cores in the relays |
+| `peak-busiest-gateway`, `-gateway-killed`, `-link-capped`, `-loss` and `-region-restarted` on `regional` | 32004 | Passed |
+| `peak-origin-killed`; `-region-cut`; `-relays-paused` on `regional` | 32004 | Failed with 5,218; 3,682; 926 late starts, and nothing else. They are not traced, and no earlier build ran these seeds. |
+| `production` on `deep` with a quarter of standbys | 32005 to 32007 | All failed. The table took 7.5, 7.8 and 7.1 s, with 3,721, 47,733 and 1,295 false ends, of which the first were in the preload, and 33, 36 and 0 late starts. The last had one `name_reappearance` 18 ms into a storm, probably before that relay had seen the storm. |
+
+Not run: `production-uneven` and `upgrade` on `flat`, `production-1000` and `dense`.
