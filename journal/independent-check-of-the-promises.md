@@ -142,11 +142,12 @@ A second model that wrote none of the code reviewed these.
 | Subject | Verdict |
 | --- | --- |
 | Datagrams between event loops (`eac944fd`) | No defect. A queue holds at most 4,096 copies of 2,400 bytes, and a datagram is passed on once. Under the race detector, 1.1 million invalid segmented datagrams caused no race or panic. The heap took 19 MiB, the replies were 0.05% of the input, and a session kept answering. |
-| Admission by one rule (`42965c3e`) | **A regression on a busy host:** input that completes no handshake uses up the guaranteed rate. See the table below. |
+| Admission by one rule (`42965c3e`) | **A regression on a busy host:** input that completes no handshake uses up the guaranteed rate. See the table below. `2a3291ae` has reverted it, and restored the earlier test. |
 | The test of that rule | Stricter on who is admitted, and **weaker on the rate.** It builds its own limiter, so the package's tests pass with a rate of 0 in `Listen`. |
 | `f4019c8f`, `f1e3009e` | The first only makes a test serial. The second restores the test of a draining transit relay of `a87bc222`. |
 | `acf72f8f` | Accepted. The test keeps the case of #104, but no longer has a completion just before the call. A viewer can take that for its own. |
-| Known issues since `a87bc222` | None has left without an outcome. #127 and #139 are "not reproduced", which is none, and were not listed then either. |
+| `17480fb8`, `0b650914` | Accepted, by reading. The memory test now allows up to 200 batches of names until the relay is not ready, instead of 60, and its viewer must outlast them. The second changes a mock and no assertion. |
+| Known issues since `a87bc222` | None has left without an outcome. #127 and #139 are "not reproduced", which is none, and are listed again. |
 | Guarantees since `a87bc222` | The four promises are unchanged. **One exception is new:** a relay with 24 links or more on a shared host can end a silent publisher after 3.8 s. The addition to condition 14 was already in the manual. |
 
 The admission was measured on two cores, with a simulated scheduling delay and a CPU share of 30%. Each cell is the admitted QUIC dials of 40, in one run without retries.
