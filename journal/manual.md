@@ -18,16 +18,17 @@ The pages mixed tasks with design, thresholds and the figures of five builds, an
 
 | Table of docs/performance.md | Commit | Note |
 | --- | --- | --- |
-| One relay | 0dad8933 | See below. |
+| One relay | 8bc34e90 | Three rounds. One search of `moq-relay` for video ended at 171 viewers, with 39% of its core in use. |
+| WebTransport and 8 cores | 0dad8933 | |
 | Meshes compared | 037544b3 | Three rounds on a quiet machine |
 | Real video | 93233ce7 | Three rounds on two cores, at a load average of 80 to 160 on 32. The script is that of the operator's trial. A run at dbf29825 had freezes of 1.5, 14.8 and 2.2 s at a crash. |
 | 600 relays | 07e88e04 | Seeds 32001 to 32003, in alternation with 7e914c8 |
 | On many hosts | 8ff1cb0e | The run of 1,000 relays without faults is of ff27bcb3. These builds, like 037544b3, 93233ce7 and 07e88e04, had the rule for handshakes of 42965c3e, which was reverted afterwards. |
 | Memory per name, in docs/sizing.md | b6a63026 | `bench growth 12x40000 12x200000` on two busy cores: a median RSS of 41 and 89 MiB with half v1, and 40 and 77 MiB with all v2. The larger mixed run failed its check both times there, the second time with 89,538 late starts. |
 
-Three rounds of the one-relay table ran at 037544b3 too, but a mistake in the filter of their output lost the figures. One earlier trial at 5cf50f3b had these, for relaymesh and `moq-relay`:
+Three rounds of both tables of one relay ran at 037544b3 too, but a mistake in the filter of their output lost the figures. One earlier trial at 5cf50f3b had these, for relaymesh and `moq-relay`:
 763 and 420 viewers of video, 4,208 and 1,879 of small frames, 3.95 and 1.45 Gbit/s, a storm's p99 of 144 and 2,792 ms, 6,300 and 1,317 subscriptions, 23.6 and 92.3 KiB, 0.189 and 0 idle cores, and 1,126 and 898 new connections per core-second.
-So the ratio for video was 1.8 in that trial, and 2.1 in the table.
+So the ratio for video was 1.8 in that trial, and 2.2 in the table.
 
 `bench moq` now runs `moq-relay` 0.17.10 instead of 0.14.12. It is far better in a mesh: [that version](peer-comparison.md#against-moq-relay) took 15 s for the ends, with 3,718 reappearances, and 3.6 s for the cold table, where the two are now level.
 [earlier-figures.md](earlier-figures.md) has all that the manual published before.
