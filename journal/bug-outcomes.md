@@ -150,3 +150,5 @@ A condition is one of docs/guarantees.md. Model reviewers that wrote none of the
 | D6 | Fixed | `TestOnlyARelayInItsOwnListOfAbsentPeersIsReadyAlone` |
 | D7 | Fixed | `TestDialOutlastsAResolutionThatTakesLongerThanAHandshakeMay`, `TestDialDoesNotWaitForAFamilyWhoseQueriesAreDropped` |
 | D8 | Fixed | `TestClientWithoutACommonVersionIsCountedOnEachTransport`, `TestWebTransportSettingsRequestNoSessionFlowControl` |
+
+Bugs that were found in the new code have no row here. The open ones are in [the known issues](../docs/known-issues.md), each with its test or its run.
