@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
 // supply is how a replica gets the records that its readers lack.
@@ -207,7 +208,8 @@ func (u *upstream) handleReset(code uint64) {
 	if u.removeSubscription(); !isCurrent {
 		return
 	}
-	if r.resetCount++; r.node.isRelay() && r.entryCount > 0 && r.resetCount <= int(SettleTimeout/RetryInterval) {
+	isBlocked := code == uint64(transport.CodeUnauthorized) // Another attempt would meet the same block.
+	if r.resetCount++; r.node.isRelay() && !isBlocked && r.entryCount > 0 && r.resetCount <= int(SettleTimeout/RetryInterval) {
 		r.upstream, r.previous, r.retryTime = r.previous, nil, r.node.now+RetryInterval
 		r.track.requestReview()
 		return

@@ -75,7 +75,7 @@ func (c mediaCounts) getRefusalsByLabel() map[string]uint64 {
 // admitSubscription counts a subscription of the remote side until releaseSubscription, or returns the code of its refusal.
 func (s *mediaSession) admitSubscription(track media.Track) (code transport.ErrorCode, isAdmitted bool) {
 	switch h := s.hub; {
-	case h.relay.isBlocked(track.Broadcast):
+	case h.relay.isBlocked(track.GetNamespace()):
 		return transport.CodeUnauthorized, false
 	case !h.hasMemory():
 		return h.recordRefusal(refusalMemory, track), false

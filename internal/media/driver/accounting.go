@@ -8,13 +8,13 @@ import (
 // SetBlocklist closes each flow of a blocked broadcast instead of its next turn.
 func (l *Loop) SetBlocklist(blocked *blocklist.List) { l.blocked = blocked }
 
-// closeIfBlocked tests the flow's broadcast once for each blocklist.
+// closeIfBlocked tests the flow's namespace once for each blocklist.
 func (f *Flow) closeIfBlocked() {
 	blocked := f.session.loop.blocked
 	if blocked == f.checkedBlocklist || f.isClosed {
 		return
 	}
-	if f.checkedBlocklist = blocked; blocked.MatchesName(f.config.Broadcast) {
+	if f.checkedBlocklist = blocked; blocked.MatchesName(f.config.Namespace) {
 		if f.Close(transport.CodeUnauthorized); f.config.OnBlock != nil {
 			f.config.OnBlock()
 		}

@@ -56,9 +56,9 @@ type FlowOptions struct {
 // FlowConfig describes a Flow.
 type FlowConfig struct {
 	FlowOptions
-	// Broadcast is the absolute name, for SessionConfig.GetByteCounter and Loop.SetBlocklist.
-	Broadcast string
-	// OnBlock, if set, is called after the flow was closed because Broadcast is blocked.
+	// Broadcast is the absolute name for SessionConfig.GetByteCounter. Namespace, which is that name or lies under it, is for Loop.SetBlocklist.
+	Broadcast, Namespace string
+	// OnBlock, if set, is called after the flow was closed because Namespace is blocked.
 	OnBlock func()
 	// Scope is that of the whole session if it is nil.
 	Scope *PriorityScope

@@ -79,7 +79,7 @@ func (s *Session) HandlePublish(stream *driver.Stream, message moqt.Message, b *
 	b.ExpectedCount.Add(-1)
 	s.addPublication(b, name, publication)
 	defer b.serveDemands()
-	trackName := nestTrackName("", message.TrackName)
+	trackName := media.NestTrackName("", message.TrackName)
 	previous := b.upstreams[trackName]
 	refusal, isRefused := checkTrack(&message)
 	switch {

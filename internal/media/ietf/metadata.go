@@ -3,7 +3,6 @@ package ietf
 import (
 	"math"
 	"math/bits"
-	"strings"
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/media"
@@ -157,25 +156,5 @@ func convertMilliseconds(milliseconds uint64, limit time.Duration) time.Duration
 	return time.Duration(min(milliseconds, uint64(limit.Milliseconds()))) * time.Millisecond
 }
 
-// nestingSeparator encloses the rest of the namespace in the name of a track that a broadcast serves for a longer namespace.
-const nestingSeparator = "\x00"
-
-// nestTrackName returns the name in the log of a track whose namespace continues with suffix after the name of its broadcast.
-func nestTrackName(suffix, trackName string) string {
-	if suffix == "" && !strings.HasPrefix(trackName, nestingSeparator) {
-		return trackName
-	}
-	return nestingSeparator + suffix + nestingSeparator + trackName
-}
-
 // CheckTrackName returns an error if the mesh cannot carry name.
-func CheckTrackName(name string) error { return v1.CheckTrackName(nestTrackName("", name)) }
-
-// splitTrackName is the inverse of nestTrackName.
-func splitTrackName(name string) (suffix, trackName string) {
-	if rest, isNested := strings.CutPrefix(name, nestingSeparator); isNested {
-		suffix, trackName, _ = strings.Cut(rest, nestingSeparator)
-		return suffix, trackName
-	}
-	return "", name
-}
+func CheckTrackName(name string) error { return v1.CheckTrackName(media.NestTrackName("", name)) }

@@ -72,7 +72,7 @@ func (r *trackRequest) startRequest(s *Session, owner requestOwner, stream *driv
 
 func (r *trackRequest) openFlow() {
 	r.flow = r.session.driver.NewFlow(driver.FlowConfig{
-		Broadcast: r.requested.Broadcast, OnTurn: r.handleTurn,
+		Broadcast: r.requested.Broadcast, Namespace: r.requested.Broadcast, OnTurn: r.handleTurn,
 		OnBlock: func() { r.failRequest(transport.CodeUnauthorized) },
 		OnStall: func() { r.failRequest(transport.CodeReaderTooSlow) },
 		OnShed: func() {
@@ -105,7 +105,7 @@ func (r *trackRequest) findPublisher() {
 	config := &r.session.config
 	for name := r.requested.Broadcast; config.AllowsName(name); name = name[:max(strings.LastIndexByte(name, '/'), 0)] {
 		suffix, _ := v1.CutPrefix(r.requested.Broadcast, name)
-		r.track = media.Track{Broadcast: name, Name: nestTrackName(suffix, r.requested.Name)}
+		r.track = media.Track{Broadcast: name, Name: media.NestTrackName(suffix, r.requested.Name)}
 		if len(r.track.Name) > v1.MaxNameBytes {
 			break
 		}
@@ -121,7 +121,7 @@ func (r *trackRequest) findPublisher() {
 			break
 		}
 	}
-	r.track = media.Track{Broadcast: r.requested.Broadcast, Name: nestTrackName("", r.requested.Name)}
+	r.track = media.Track{Broadcast: r.requested.Broadcast, Name: media.NestTrackName("", r.requested.Name)}
 	r.awaitOrFail(transport.CodeNoRoute)
 }
 

@@ -94,7 +94,7 @@ func (b *Broadcast) subscribeToTrack(demand media.Demand) {
 
 // splitName returns the namespace and the name of the track in the client's session.
 func (u *upstream) splitName() (path, trackName string) {
-	suffix, trackName := splitTrackName(u.track.Name)
+	suffix, trackName := media.SplitTrackName(u.track.Name)
 	relativeName, _ := v1.CutPrefix(u.track.Broadcast, u.session.config.Root)
 	return v1.JoinPath(relativeName, suffix), trackName
 }

@@ -73,7 +73,7 @@ func (s *Session) serveSubscription(stream Stream, request v1.Subscribe, ranges 
 		s.refuseSubscription(stream, d.track, s.encodeCode(transport.CodeNoRoute))
 		return
 	}
-	d.number, d.flow = s.addTransfer(d.track.Broadcast, d), s.host.NewFlow(d.track.Broadcast, d)
+	d.number, d.flow = s.addTransfer(d.track.Broadcast, d), s.host.NewFlow(d.track, d)
 	if ranges != nil {
 		d.options = ranges.convertToOptions()
 	}

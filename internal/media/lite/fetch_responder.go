@@ -29,7 +29,7 @@ func (s *Session) HandleFetch(stream Stream, request v1.Fetch) {
 		r.requested.End = media.Position{Group: request.Sequence, Index: request.EndFrame}
 	}
 	preferences := media.Preferences{Priority: request.Priority, IsOrdered: true}
-	r.flow, r.timer = s.host.NewFlow(r.track.Broadcast, r), s.host.NewTimer(func() { r.closeFetch(transport.CodeNotFound) })
+	r.flow, r.timer = s.host.NewFlow(r.track, r), s.host.NewTimer(func() { r.closeFetch(transport.CodeNotFound) })
 	r.flow.SetPreferences(preferences)
 	r.flow.AdoptStream(stream)
 	r.startViewer(media.ViewerConfig{Preferences: preferences, OnReady: r.flow.RequestTurn, Start: r.next, HasStart: true}, r.closeFetch)

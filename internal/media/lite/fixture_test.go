@@ -74,7 +74,7 @@ func (r *testRelay) GetRandomNumber() uint64                 { return uint64(r.n
 func (r *testRelay) NewTask(run func()) func()               { return func() { r.tasks = append(r.tasks, run) } }
 func (r *testRelay) ConfirmWrites(onDone func(bool))         { r.NewTask(func() { onDone(true) })() }
 func (r *testRelay) ProbeSource(_ string, onDone func(bool)) { r.ConfirmWrites(onDone) }
-func (r *testRelay) NewFlow(_ string, handler FlowHandler) Flow {
+func (r *testRelay) NewFlow(_ media.Track, handler FlowHandler) Flow {
 	return &testFlow{relay: r, handler: handler}
 }
 func (r *testRelay) FindServed(string) Served { return r.served }

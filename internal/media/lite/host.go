@@ -34,7 +34,7 @@ type Host interface {
 	OpenStream() Stream
 	// SetReader makes onReadable be called whenever bytes or an error have arrived on stream.
 	SetReader(stream Stream, onReadable func())
-	NewFlow(broadcast string, handler FlowHandler) Flow
+	NewFlow(track media.Track, handler FlowHandler) Flow
 	// ConfirmWrites calls onDone once later data should no longer overtake the data that was written before the call.
 	ConfirmWrites(onDone func(isConfirmed bool))
 	// ProbeSource calls onDone after a few round trips. isIdle means that the remote side has answered them and showed no backlog.

@@ -92,7 +92,7 @@ func (r *tunnelResponder) resolvePublication() bool {
 
 func (r *tunnelResponder) startResponder(startGroup uint64) {
 	s := r.session
-	r.number, r.flow, r.timer = s.addTransfer(r.track.Broadcast, r), s.host.NewFlow(r.track.Broadcast, r), s.host.NewTimer(r.handleRouteChange)
+	r.number, r.flow, r.timer = s.addTransfer(r.track.Broadcast, r), s.host.NewFlow(r.track, r), s.host.NewTimer(r.handleRouteChange)
 	r.neighbor = s.adapter.node.AddSession(media.SessionConfig{
 		OnReady: r.flow.RequestTurn, OnDeliveryReady: func(media.SubscriptionID) { r.flow.RequestTurn() },
 	})

@@ -70,9 +70,10 @@ type reader func()
 
 func (onReadable reader) HandleReadable(*driver.Stream) { onReadable() }
 
-func (h *host) NewFlow(broadcast string, handler lite.FlowHandler) lite.Flow {
+func (h *host) NewFlow(track media.Track, handler lite.FlowHandler) lite.Flow {
 	config := driver.FlowConfig{
-		Broadcast: broadcast,
+		Broadcast: track.Broadcast,
+		Namespace: track.GetNamespace(),
 		OnTurn:    handler.HandleTurn,
 		OnBlock:   func() { handler.HandleFlowFailure(transport.CodeUnauthorized) },
 		OnShed:    func() { handler.HandleFlowFailure(transport.CodeOverloaded) },

@@ -34,7 +34,7 @@ func (p *Protocol) updateSender(request media.Request) {
 		return
 	}
 	s, track := &sender{protocol: p, id: request.Subscription}, request.Track
-	config := driver.FlowConfig{FlowOptions: options, OnTurn: s.sendRecords, WaitsForBlockedStreams: true, Broadcast: track.Broadcast}
+	config := driver.FlowConfig{FlowOptions: options, OnTurn: s.sendRecords, WaitsForBlockedStreams: true, Broadcast: track.Broadcast, Namespace: track.GetNamespace()}
 	config.OnBlock = func() { p.neighbor.ResetSubscription(s.id, uint64(transport.CodeUnauthorized)) }
 	if p.config.IsPeer {
 		if s.scope = p.scopes[track.Broadcast]; s.scope == nil {

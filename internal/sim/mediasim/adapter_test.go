@@ -90,7 +90,7 @@ func (h *adapterHost) SetReader(target lite.Stream, onReadable func()) {
 	h.runAfter(0, s.notifyReader)
 }
 
-func (h *adapterHost) NewFlow(_ string, handler lite.FlowHandler) lite.Flow {
+func (h *adapterHost) NewFlow(_ media.Track, handler lite.FlowHandler) lite.Flow {
 	f := &flow{host: h, handler: handler}
 	f.takeTurn = h.NewTask(func() {
 		if !f.isClosed {
