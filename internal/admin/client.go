@@ -91,21 +91,18 @@ func requestJSON[T any](ctx context.Context, method, address, path string) (T, e
 
 // sendRequest returns the response to a request without a body, or an error unless its status is 200.
 func sendRequest(ctx context.Context, method, address, path string) (*http.Response, error) {
-	baseURL, connector := strings.TrimSuffix(address, "/"), getConnector(ctx)
+	baseURL, connectors := strings.TrimSuffix(address, "/"), getConnectorSource(ctx)
 	if !strings.Contains(address, "://") {
 		if _, _, err := net.SplitHostPort(baseURL); err != nil {
 			return nil, fmt.Errorf("admin address %q: expected HOST:PORT or a URL", address)
 		}
-		baseURL = connector.scheme + "://" + baseURL
+		baseURL = connectors.current.Load().scheme + "://" + baseURL
 	}
 	request, err := http.NewRequestWithContext(ctx, method, baseURL+path, nil)
 	if err != nil {
 		return nil, fmt.Errorf("admin address %q: %w", address, err)
 	}
-	if connector.token != "" {
-		request.Header.Set("Authorization", "Bearer "+connector.token)
-	}
-	response, err := connector.client.Do(request)
+	response, err := connectors.sendWithCredentials(request)
 	if err != nil || response.StatusCode == http.StatusOK {
 		return response, err
 	}

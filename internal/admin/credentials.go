@@ -1,14 +1,17 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
+	"github.com/relaymesh/relaymesh/internal/httpclient"
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/textfile"
 )
@@ -29,22 +32,68 @@ type connector struct {
 }
 
 func newConnector(token string) *connector {
-	httpTransport := http.DefaultTransport.(*http.Transport).Clone()
-	httpTransport.TLSClientConfig = &tls.Config{MinVersion: tls.VersionTLS12}
+	httpTransport := httpclient.NewTransport()
 	return &connector{client: &http.Client{Transport: httpTransport}, tlsConfig: httpTransport.TLSClientConfig, scheme: "http", token: token}
+}
+
+// connectorSource is the value of connectorKey. It is safe for concurrent use.
+type connectorSource struct {
+	current atomic.Pointer[connector]
+	flags   CredentialFlags // Zero if the credentials are not those of files.
 }
 
 type connectorKey struct{}
 
-func getConnector(ctx context.Context) *connector {
-	if found, isSet := ctx.Value(connectorKey{}).(*connector); isSet {
-		return found
+func attachConnector(ctx context.Context, attached *connector, flags CredentialFlags) context.Context {
+	source := &connectorSource{flags: flags}
+	source.current.Store(attached)
+	return context.WithValue(ctx, connectorKey{}, source)
+}
+
+var anonymousContext = attachConnector(context.Background(), newConnector(""), CredentialFlags{})
+
+func getConnectorSource(ctx context.Context) *connectorSource {
+	return cmp.Or(ctx.Value(connectorKey{}), anonymousContext.Value(connectorKey{})).(*connectorSource)
+}
+
+// sendWithCredentials reads the credential files again if the server refuses the credentials or has an unknown CA,
+// and repeats request once: a long command outlasts a rotation. request has no body.
+func (s *connectorSource) sendWithCredentials(request *http.Request) (*http.Response, error) {
+	first := s.current.Load()
+	response, err := first.sendWithToken(request)
+	isRefused := errors.As(err, new(x509.UnknownAuthorityError)) || err == nil && response.StatusCode == http.StatusUnauthorized
+	if !isRefused || s.flags == (CredentialFlags{}) {
+		return response, err
 	}
-	return &connector{client: http.DefaultClient, scheme: "http"}
+	next, loadErr := s.flags.loadConnector()
+	if loadErr != nil { // A pipe has its content only once.
+		return response, err
+	}
+	if err == nil {
+		response.Body.Close()
+	}
+	s.current.Swap(next).client.CloseIdleConnections()
+	return next.sendWithToken(request)
+}
+
+func (c *connector) sendWithToken(request *http.Request) (*http.Response, error) {
+	if c.token != "" {
+		request = request.Clone(request.Context())
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	return c.client.Do(request)
 }
 
 // AttachCredentials returns a context under which every Client uses the credentials.
 func (f CredentialFlags) AttachCredentials(ctx context.Context) (context.Context, error) {
+	attached, err := f.loadConnector()
+	if err != nil {
+		return nil, err
+	}
+	return attachConnector(ctx, attached, f), nil
+}
+
+func (f CredentialFlags) loadConnector() (*connector, error) {
 	attached := newConnector("")
 	if f.TokenFile != "" {
 		tokens, err := auth.LoadAdminTokens(f.TokenFile)
@@ -73,7 +122,7 @@ func (f CredentialFlags) AttachCredentials(ctx context.Context) (context.Context
 		}
 		attached.tlsConfig.Certificates = []tls.Certificate{certificate}
 	}
-	return context.WithValue(ctx, connectorKey{}, attached), nil
+	return attached, nil
 }
 
 // trustRelays accepts any relay of roots, as peers do. A crawl finds relays by addresses that their certificates do not list.

@@ -41,7 +41,7 @@ func (e sourceEndpoints) serveMesh(writer http.ResponseWriter, request *http.Req
 		crawling.trustRelays(credentials.GetRoots())
 		crawling.tlsConfig.Certificates = append(crawling.tlsConfig.Certificates, credentials.Certificate)
 	}
-	ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), connectorKey{}, crawling), meshTimeout)
+	ctx, cancel := context.WithTimeout(attachConnector(request.Context(), crawling, CredentialFlags{}), meshTimeout)
 	defer cancel()
 	relays, err := e.source.CrawlMesh(ctx, localAddress.String())
 	return writeJSON(writer, relays, err)

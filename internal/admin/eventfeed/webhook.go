@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/relaymesh/relaymesh/internal/events"
+	"github.com/relaymesh/relaymesh/internal/httpclient"
 	"github.com/relaymesh/relaymesh/internal/textfile"
 	"github.com/relaymesh/relaymesh/internal/wait"
 )
@@ -59,7 +60,7 @@ func LoadSecret(path string) ([]byte, error) {
 // DeliverEvents returns when ctx ends, or when queue is closed and all of it has been delivered.
 func (w Webhook) DeliverEvents(ctx context.Context, queue <-chan events.Event) {
 	// A redirect would turn the POST into a GET, whose success would lose the batch.
-	client := &http.Client{Timeout: w.Timeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	client := &http.Client{Transport: httpclient.NewTransport(), Timeout: w.Timeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	for first := range queue {
 		body, id := w.takeBatch(first, queue), "msg_"+rand.Text()
 		for attemptCount, delay := 1, minRetryDelay; ; attemptCount, delay = attemptCount+1, min(2*delay, maxRetryDelay) {
