@@ -13,6 +13,8 @@ type grantExpiry struct {
 	mutex sync.Mutex
 	time  time.Time
 	timer *time.Timer
+	// handleExpiry is nil before ScheduleExpiry, and after the end of its context.
+	handleExpiry func()
 	// renewal is the source of the latest token that RenewGrant has adopted, or nil.
 	renewal *grantSource
 }
@@ -24,8 +26,11 @@ func (e *grantExpiry) setTime(expiry time.Time) {
 }
 
 func (e *grantExpiry) setTimeLocked(expiry time.Time) {
-	if e.time = expiry; e.timer != nil && e.timer.Stop() && !expiry.IsZero() {
-		e.timer.Reset(time.Until(expiry))
+	if e.time = expiry; e.timer != nil {
+		e.timer.Stop()
+	}
+	if e.handleExpiry != nil && !expiry.IsZero() {
+		e.timer = time.AfterFunc(time.Until(expiry), e.handleExpiry)
 	}
 }
 
@@ -37,7 +42,7 @@ func (s *grantSource) getCurrentSource() *grantSource {
 	return cmp.Or(e.renewal, s)
 }
 
-// RenewGrant makes token the credential of grant, a result of a, unless that expires later. It
+// RenewGrant makes token the credential of grant, a result of a, and
 // returns the expiry of token. The grant stays the same, so token must have its subject and all its prefixes.
 func (a *Authenticator) RenewGrant(grant Grant, token string) (expiry time.Time, err error) {
 	renewed, err := a.authenticateSource(grantSource{root: grant.source.root, token: token})
@@ -56,10 +61,8 @@ func (a *Authenticator) RenewGrant(grant Grant, token string) (expiry time.Time,
 	e := grant.source.expiry
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if renewed.Expiry.IsZero() || !e.time.IsZero() && !renewed.Expiry.Before(e.time) {
-		e.renewal, renewed.source.expiry = renewed.source, e
-		e.setTimeLocked(renewed.Expiry)
-	}
+	e.renewal, renewed.source.expiry = renewed.source, e
+	e.setTimeLocked(renewed.Expiry)
 	return renewed.Expiry, nil
 }
 
@@ -76,13 +79,12 @@ func (g Grant) ScheduleExpiry(ctx context.Context, handleExpiry func()) {
 	e := g.source.expiry
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.time.IsZero() {
-		return
-	}
-	e.timer = time.AfterFunc(time.Until(e.time), handleExpiry)
+	e.handleExpiry = handleExpiry
+	e.setTimeLocked(e.time)
 	context.AfterFunc(ctx, func() {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
-		e.timer.Stop()
+		e.handleExpiry = nil
+		e.setTimeLocked(e.time)
 	})
 }

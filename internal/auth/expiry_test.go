@@ -16,7 +16,7 @@ func buildExpiringToken(subject, put string, lifetime time.Duration) string {
 	return buildToken(fmt.Sprintf(`{"sub":%q,"put":%q,"exp":%d}`, subject, put, time.Now().Add(lifetime).Unix()))
 }
 
-func TestRenewalMovesTheExpiryOnlyForward(t *testing.T) {
+func TestSessionEndsAtTheExpiryOfItsLastValidToken(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		subject, put       string
 		lifetime, expected time.Duration
@@ -24,7 +24,7 @@ func TestRenewalMovesTheExpiryOnlyForward(t *testing.T) {
 	}{
 		"later":         {"alice", "a", time.Hour, time.Hour, ""},
 		"wider":         {"alice", "", time.Hour, time.Hour, ""},
-		"earlier":       {"alice", "a", time.Second, time.Minute, ""},
+		"earlier":       {"alice", "a", time.Second, time.Second, ""},
 		"narrower":      {"alice", "a/b", time.Hour, time.Minute, "grants less"},
 		"other subject": {"bob", "a", time.Hour, time.Minute, `subject "bob", expected "alice"`},
 		"expired":       {"alice", "a", -time.Hour, time.Minute, "expired"},
@@ -38,6 +38,28 @@ func TestRenewalMovesTheExpiryOnlyForward(t *testing.T) {
 				require.ErrorContains(t, err, testCase.expectedErr, name)
 			}
 			assert.Equal(t, testCase.expected, <-duration, name)
+		})
+	}
+}
+
+func TestRenewalWithAnEarlierExpiryReplacesTheKeyAndTheExpiry(t *testing.T) {
+	for _, firstToken := range []func() string{
+		func() string { return buildExpiringToken("", "a", 24*time.Hour) },
+		func() string { return buildToken(`{"put":"a"}`) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			newSecret, expiry, expiryTimes := []byte(strings.Repeat("n", minSecretBytes)), time.Now().Add(time.Hour), make(chan time.Time)
+			newKey := buildKey("", "", newSecret)
+			authenticator := NewAuthenticator(Policy{Keys: KeySet{testKeys[0], newKey}}, nil)
+			grant, err := authenticator.AuthenticateURL("/", firstToken())
+			require.NoError(t, err)
+			grant.ScheduleExpiry(t.Context(), func() { expiryTimes <- time.Now() })
+			_, err = authenticator.RenewGrant(grant, signClaims(newSecret, `{"alg":"HS256"}`, fmt.Sprintf(`{"put":"a","exp":%d}`, expiry.Unix())))
+			require.NoError(t, err)
+
+			authenticator.ReplacePolicy(Policy{Keys: KeySet{newKey}})
+			require.NoError(t, authenticator.CheckGrant(grant))
+			assert.Equal(t, expiry, <-expiryTimes)
 		})
 	}
 }
