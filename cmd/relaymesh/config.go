@@ -9,6 +9,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/logging"
 	"github.com/relaymesh/relaymesh/internal/source"
 )
 
@@ -33,6 +34,9 @@ func (c *configCheckCommand) Run() error {
 	}
 	keys, err := config.LoadKeyMaterial(settings, nil)
 	if err != nil {
+		return err
+	}
+	if err := logging.CheckAccessFile(settings.AccessLog); err != nil {
 		return err
 	}
 	if settings.Source != "" && !config.IsURL(settings.Source) {

@@ -82,8 +82,8 @@ func (c *tokenIssueCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Println(token)
-	return nil
+	_, err = fmt.Println(token)
+	return err
 }
 
 type tokenVerifyCommand struct {

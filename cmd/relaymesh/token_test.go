@@ -38,3 +38,15 @@ func TestTokenIssueRefusesAUselessToken(t *testing.T) {
 	assert.ErrorContains(t, (&tokenIssueCommand{Lifetime: time.Hour}).Run(), "would grant nothing")
 	assert.ErrorContains(t, (&tokenIssueCommand{grantFlags: grantFlags{Get: []string{""}}, Lifetime: -time.Hour}).Run(), "--lifetime")
 }
+
+func TestTokenIssueFailsIfItCannotWriteTheToken(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, (&tokenKeyCommand{Name: "token", Algorithm: "ES256"}).Run())
+	readOnly, err := os.Open("token.jwk")
+	require.NoError(t, err)
+	defer readOnly.Close()
+	defer func(original *os.File) { os.Stdout = original }(os.Stdout)
+	os.Stdout = readOnly
+	command := tokenIssueCommand{Key: "token.jwk", grantFlags: grantFlags{Get: []string{""}}, Lifetime: time.Hour}
+	assert.ErrorContains(t, command.Run(), "write")
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,20 @@ func OpenAccessFile(path string) (file *os.File, err error) {
 		}
 	}
 	return file, err
+}
+
+// CheckAccessFile returns an error if no user could open path. It creates nothing, since its caller may not be the relay's user.
+func CheckAccessFile(path string) error {
+	if path == "" || path == StandardOutput {
+		return nil
+	}
+	if _, err := os.Stat(filepath.Dir(path) + "/."); err != nil && !errors.Is(err, os.ErrPermission) {
+		return fmt.Errorf("access-log: expected a file in a directory that exists: %w", err)
+	}
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return fmt.Errorf("access-log: %s is a directory, expected a file", path)
+	}
+	return nil
 }
 
 // ReplaceFile sends further records to file, or turns the log off if that is nil.
