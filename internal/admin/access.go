@@ -25,7 +25,7 @@ func (e sourceEndpoints) checkCredentials(request *http.Request) error {
 		chain = request.TLS.PeerCertificates
 	}
 	err := policy.CheckCredentials(extractToken(request), chain)
-	if path := request.URL.Path; err != nil && len(chain) > 0 && (path == "/api/status" || path == "/api/peers") {
+	if path := request.URL.Path; err != nil && len(chain) > 0 && !policy.LacksDenials && (path == "/api/status" || path == "/api/peers") {
 		if _, peerErr := policy.Credentials.VerifyPeer(chain); peerErr == nil { // Another relay draws the mesh.
 			return nil
 		}

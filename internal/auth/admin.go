@@ -23,6 +23,8 @@ type AdminPolicy struct {
 	Credentials *identity.Credentials
 	// DeniedNames are those of admin certificates that are refused.
 	DeniedNames []string
+	// LacksDenials refuses every certificate, since the source may deny any.
+	LacksDenials bool
 }
 
 // LoadAdminTokens reads a file with one token per line. No error contains a token.
@@ -60,6 +62,8 @@ func (p AdminPolicy) CheckCredentials(token string, chain []*x509.Certificate) e
 		}
 	}
 	switch {
+	case p.LacksDenials && len(chain) > 0:
+		return errors.New("the relay accepts no certificate until it has loaded its source, which may deny it: see the relay's log, or use an admin token")
 	case p.Credentials != nil && len(chain) > 0:
 		name, err := p.Credentials.VerifyAdmin(chain)
 		if err == nil && slices.Contains(p.DeniedNames, name) {

@@ -25,7 +25,7 @@ const (
 )
 
 // LoadKeys reads files that each hold a JWK or a JWK set, as JSON or as base64url of JSON. skipReasons has
-// an error for each key that is unusable for operation (RFC 7517, 5). Each file needs one usable key.
+// an error for each key that is unusable for operation (RFC 7517, 5). A file that lists keys needs a usable one.
 func LoadKeys(paths []string, operation KeyOperation) (keys KeySet, skipReasons []error, err error) {
 	for _, path := range paths {
 		content, err := textfile.ReadFile(path)
@@ -33,6 +33,9 @@ func LoadKeys(paths []string, operation KeyOperation) (keys KeySet, skipReasons 
 			return nil, nil, fmt.Errorf("token key: %w", err)
 		}
 		fileKeys, fileSkipReasons, err := ParseKeys(content, operation)
+		if err == nil && len(fileKeys) == 0 && len(fileSkipReasons) > 0 {
+			err = newNoKeyError(fileSkipReasons)
+		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("token key %q: expected a JWK or JWK set, as `relaymesh token key` creates: %w", path, err)
 		}
@@ -44,9 +47,13 @@ func LoadKeys(paths []string, operation KeyOperation) (keys KeySet, skipReasons 
 	return keys, skipReasons, nil
 }
 
-// ParseKeys is LoadKeys for the content of one file.
+func newNoKeyError(skipReasons []error) error {
+	return errors.Join(errors.New("the file holds no signature key that is usable"), errors.Join(skipReasons...))
+}
+
+// ParseKeys reads a JWK or a JWK set. A set without a usable key is valid, so that its last key can be revoked.
 func ParseKeys(content []byte, operation KeyOperation) (keys KeySet, skipReasons []error, err error) {
-	objects, err := parseKeyObjects(content)
+	objects, isSet, err := parseKeyObjects(content)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -63,25 +70,24 @@ func ParseKeys(content []byte, operation KeyOperation) (keys KeySet, skipReasons
 		}
 		keys = append(keys, key)
 	}
-	if len(keys) == 0 {
-		return nil, nil, errors.Join(errors.New("the file holds no signature key that is usable"), errors.Join(skipReasons...))
+	if len(keys) == 0 && !isSet {
+		return nil, nil, newNoKeyError(skipReasons)
 	}
 	return keys, skipReasons, nil
 }
 
-func parseKeyObjects(content []byte) ([]jsonObject, error) {
+func parseKeyObjects(content []byte) (objects []jsonObject, isSet bool, err error) {
 	if decoded, err := base64.RawURLEncoding.DecodeString(string(bytes.Trim(content, "= \t\r\n"))); err == nil {
 		content = decoded
 	}
 	var file jsonObject
 	if err := json.Unmarshal(content, &file); err != nil || file["keys"] == nil {
-		return []jsonObject{file}, err
+		return []jsonObject{file}, false, err
 	}
-	var objects []jsonObject
 	if json.Unmarshal(file["keys"], &objects) != nil { // The error must not quote a secret.
-		return nil, errors.New("keys is not a list of objects with unique member names")
+		return nil, true, errors.New("keys is not a list of objects with unique member names")
 	}
-	return objects, nil
+	return objects, true, nil
 }
 
 func parseKey(object jsonObject, operation KeyOperation) (key Key, err error) {

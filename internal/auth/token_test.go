@@ -77,12 +77,15 @@ func TestLoadKeysReadsSetsAndRefusesUnusableFiles(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, keys, 1)
 	assert.Equal(t, "a", keys[0].KeyID)
+	keys, err = loadKeyText(t, `{"keys":[]}`) // A reload must be able to revoke the last key.
+	require.NoError(t, err)
+	assert.Empty(t, keys)
 
 	for content, expectedError := range map[string]string{
 		"":                           "expected a JWK or JWK set",
 		"-----BEGIN PUBLIC KEY-----": "expected a JWK or JWK set",
 		`{}`:                         "expected a JWK or JWK set",
-		`{"keys":[]}`:                "no signature key",
+		`{"keys":[{"kty":"oct"}]}`:   "no signature key",
 		`{"kty":"oct","k":"AAAA"}`:   "has 3 bytes, the minimum is 32",
 	} {
 		_, err := loadKeyText(t, content)

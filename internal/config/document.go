@@ -93,6 +93,30 @@ func decodeDocument(content []byte, document *Document) error {
 		line, message := DescribeDecodeError(err)
 		return fmt.Errorf("line %d: %s", line, message)
 	}
+	var tables map[string]any
+	if err := toml.Unmarshal(content, &tables); err != nil {
+		return err
+	}
+	return checkRepeatedKeys(tables)
+}
+
+// checkRepeatedKeys refuses two keys of table, or of one of its relay sections, that differ only in case.
+// The decoder gives both to one field, so the second list would replace the first.
+func checkRepeatedKeys(table map[string]any) error {
+	keysByField := map[string]string{}
+	for _, key := range slices.Sorted(maps.Keys(table)) {
+		if other, isRepeated := keysByField[strings.ToLower(key)]; isRepeated {
+			return fmt.Errorf("the keys %q and %q are the same setting, expected one list", other, key)
+		}
+		keysByField[strings.ToLower(key)] = key
+	}
+	sections, _ := table[keysByField["relay"]].(map[string]any)
+	for pattern, section := range sections {
+		sectionTable, _ := section.(map[string]any)
+		if err := checkRepeatedKeys(sectionTable); err != nil {
+			return fmt.Errorf("relay.%q: %w", pattern, err)
+		}
+	}
 	return nil
 }
 

@@ -42,6 +42,21 @@ func TestDocumentWithAnyErrorIsRefused(t *testing.T) {
 	}
 }
 
+func TestKeysThatDifferOnlyInCaseAreRefused(t *testing.T) {
+	for content, expected := range map[string]string{
+		"block = ['a']\nBlock = ['b']":                   `"Block" and "block"`,
+		"DENY-CLIENT = ['a']\ndeny-client = []":          `"DENY-CLIENT" and "deny-client"`,
+		"[relay.a]\npeer = ['a:1']\nPeer = ['b:1']":      `relay."a": the keys "Peer" and "peer"`,
+		"relay = {a = {peer = ['a:1'], PEER = ['b:1']}}": `relay."a": the keys "PEER" and "peer"`,
+	} {
+		_, err := ParseDocument([]byte("version = 1\n"+content), false)
+		assert.ErrorContains(t, err, expected, content)
+	}
+	document, err := ParseDocument([]byte("Version = 1\nBlock = ['a']\n[relay.a]\n[relay.A]"), false)
+	require.NoError(t, err)
+	assert.Equal(t, []string{"a"}, document.BlockedNames)
+}
+
 func TestDocumentWithTooManyPeersIsRefused(t *testing.T) {
 	_, err := ParseDocument([]byte("version = 1\npeer = ["+strings.Repeat("'a:1',", maxDocumentPeers+1)+"]"), false)
 	assert.EqualError(t, err, "peer: expected at most 1000 entries, got 1001")

@@ -283,8 +283,9 @@ func selectFirstNames(names []string, limit int) []string {
 
 // GetAdminPolicy implements admin.Source.
 func (r *Relay) GetAdminPolicy() auth.AdminPolicy {
+	lacksDocument := r.health.lacksDocument.Load() // Before the keys, which applySources stores first.
 	keys := r.keyMaterial.Load()
-	policy := auth.AdminPolicy{Tokens: keys.AdminTokens, DeniedNames: keys.Policy.DeniedSubjects}
+	policy := auth.AdminPolicy{Tokens: keys.AdminTokens, DeniedNames: keys.Policy.DeniedSubjects, LacksDenials: lacksDocument}
 	if r.initialSettings.AdminTLS {
 		policy.Credentials = keys.Credentials
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/httpclient"
 )
 
 const (
@@ -71,8 +72,9 @@ func LoadSet(ctx context.Context, settings config.Settings, keys config.KeyMater
 
 // newClient presents the relay's certificate to a server that asks for one.
 func newClient(keys config.KeyMaterial) *http.Client {
-	httpTransport := http.DefaultTransport.(*http.Transport).Clone()
-	httpTransport.TLSClientConfig = &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: keys.SourceRoots}
+	httpTransport := httpclient.NewTransport()
+	// Each poll resolves the host again. A kept connection would stay at a server that DNS no longer names, and that gets no new blocks.
+	httpTransport.DisableKeepAlives, httpTransport.TLSClientConfig.RootCAs = true, keys.SourceRoots
 	if keys.Credentials != nil {
 		httpTransport.TLSClientConfig.Certificates = []tls.Certificate{keys.Credentials.Certificate}
 	}
@@ -96,7 +98,6 @@ func (s *Set) findSource(setting, location string) *source {
 
 // FollowSources polls in the background until ctx ends, and calls onChange after each new content.
 func (s *Set) FollowSources(ctx context.Context, logger *slog.Logger, onChange func()) {
-	context.AfterFunc(ctx, s.client.CloseIdleConnections)
 	for _, followed := range s.sources {
 		go func() {
 			status, loaded := followed.getState()

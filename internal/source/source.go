@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -148,8 +149,16 @@ func (s *source) readContent(ctx context.Context, client *http.Client, entityTag
 	case response.StatusCode != http.StatusOK:
 		return nil, "", fmt.Errorf("HTTP %d, expected 200", response.StatusCode)
 	}
-	data, err = readBounded(response.Body)
+	// Unlike JSON, TOML has no end marker: its first lines are a valid document without the later blocks.
+	if data, err = readBounded(response.Body); err == nil && endsOnlyByClose(response) && !json.Valid(data) {
+		err = errors.New("the response may be truncated, since only the connection's close ends it: expected Content-Length or chunked encoding")
+	}
 	return data, response.Header.Get("ETag"), err
+}
+
+// endsOnlyByClose reports whether a lost connection looks like the end of the body (RFC 9112, 6.3).
+func endsOnlyByClose(response *http.Response) bool {
+	return response.ProtoMajor == 1 && response.ContentLength < 0 && len(response.TransferEncoding) == 0 && !response.Uncompressed
 }
 
 func readBounded(reader io.Reader) ([]byte, error) {

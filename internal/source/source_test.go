@@ -1,0 +1,82 @@
+package source
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaymesh/relaymesh/internal/config"
+)
+
+// startRawServer answers each request with the bytes of response, and closes the connection.
+func startRawServer(t *testing.T, response *atomic.Value) string {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		connection, _, err := http.NewResponseController(writer).Hijack()
+		if assert.NoError(t, err) {
+			_, _ = io.WriteString(connection, "HTTP/1.1 200 OK\r\n"+response.Load().(string))
+			connection.Close()
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func (s *Set) pollFirstSource(t *testing.T) Status {
+	_, status := s.sources[0].pollContent(t.Context(), s.client)
+	return status
+}
+
+func TestTruncatedResponseLiftsNoBlock(t *testing.T) {
+	var response atomic.Value
+	response.Store("\r\n" + `{"version": 1, "block": ["a"]}`)
+	sources, err := LoadSet(t.Context(), config.Settings{Source: startRawServer(t, &response)}, config.KeyMaterial{}, nil)
+	require.NoError(t, err)
+	for truncated, expectedError := range map[string]string{
+		"\r\nversion = 1\n":                                        "expected Content-Length",
+		"Content-Length: 25\r\n\r\nversion = 1\n":                  "unexpected EOF",
+		"Transfer-Encoding: chunked\r\n\r\nc\r\nversion = 1\n\r\n": "unexpected EOF",
+		"\r\n" + `{"version": 1`:                                   "may be truncated",
+	} {
+		response.Store(truncated)
+		assert.Contains(t, sources.pollFirstSource(t).Error, expectedError, truncated)
+		assert.Equal(t, []string{"a"}, sources.BuildState().Settings.BlockedNames, truncated)
+	}
+	response.Store("Transfer-Encoding: chunked\r\n\r\nc\r\nversion = 1\n\r\n0\r\n\r\n")
+	assert.Empty(t, sources.pollFirstSource(t).Error)
+	assert.Empty(t, sources.BuildState().Settings.BlockedNames)
+}
+
+func TestLastKeyThatLeavesASetIsRevoked(t *testing.T) {
+	const key = `{"kty": "oct", "k": "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"}`
+	for content, expectedKeyCount := range map[string]int{
+		`{"keys": []}`: 0, `{"keys": [{"kty": "oct", "use": "enc"}]}`: 0, `{"keys": null}`: 0,
+		`{"error": "unavailable"}`: 1, `{}`: 1, ``: 1,
+	} {
+		var response atomic.Value
+		response.Store("\r\n" + `{"keys": [` + key + `]}`)
+		sources, err := LoadSet(t.Context(), config.Settings{TokenKeys: []string{startRawServer(t, &response)}}, config.KeyMaterial{}, nil)
+		require.NoError(t, err)
+		response.Store("\r\n" + content)
+		assert.Equal(t, expectedKeyCount == 1, sources.pollFirstSource(t).Error != "", content)
+		assert.Len(t, sources.BuildState().Keys.Policy.Keys, expectedKeyCount, content)
+	}
+}
+
+// A kept connection can be dead, or lead to a server that DNS no longer names.
+func TestEachPollHasItsOwnConnection(t *testing.T) {
+	clientAddresses := make(chan string, 2)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		clientAddresses <- request.RemoteAddr
+		_, _ = io.WriteString(writer, "version = 1")
+	}))
+	t.Cleanup(server.Close)
+	sources, err := LoadSet(t.Context(), config.Settings{Source: server.URL}, config.KeyMaterial{}, nil)
+	require.NoError(t, err)
+	require.Empty(t, sources.pollFirstSource(t).Error)
+	assert.NotEqual(t, <-clientAddresses, <-clientAddresses)
+}
