@@ -26,6 +26,8 @@ const (
 	// firstRetryInterval applies until a source has been loaded, and retryInterval after any later failure.
 	firstRetryInterval = time.Second
 	retryInterval      = 10 * time.Second
+	// maxConnectionAge ends a connection that polls keep busy. Its server may be one that DNS no longer names, and that gets no new blocks.
+	maxConnectionAge = time.Minute
 )
 
 // Set has the sources of one version of a relay's settings. It is safe for concurrent use.
@@ -37,12 +39,15 @@ type Set struct {
 	inherited  []*source
 	client     *http.Client
 	keyLimiter *rate.Limiter
+	// reconnection closes the connections of client.
+	reconnection rate.Sometimes
 }
 
 // LoadSet polls the sources of settings once, except those that previous, which may be nil, has too. The Set is valid even with an error.
 // A poll that ctx ends is no error: FollowSources repeats it.
 func LoadSet(ctx context.Context, settings config.Settings, keys config.KeyMaterial, previous *Set) (*Set, error) {
 	s := &Set{settings: settings, keys: keys, client: newClient(keys), keyLimiter: rate.NewLimiter(rate.Every(minKeyInterval), 1)}
+	s.reconnection.Interval = maxConnectionAge
 	var polls sync.WaitGroup
 	errs := make([]error, 1+len(settings.TokenKeys))
 	addSource := func(setting, location string) {
@@ -53,7 +58,7 @@ func LoadSet(ctx context.Context, settings config.Settings, keys config.KeyMater
 		added, index := newSource(setting, location, settings.Dev), len(s.sources)
 		s.sources = append(s.sources, added)
 		polls.Go(func() {
-			if _, status := added.pollContent(ctx, s.client); status.Error != "" {
+			if _, status := s.pollSource(ctx, added); status.Error != "" {
 				errs[index] = fmt.Errorf("%s %s: %s", setting, status.Location, status.Error)
 			}
 		})
@@ -73,8 +78,7 @@ func LoadSet(ctx context.Context, settings config.Settings, keys config.KeyMater
 // newClient presents the relay's certificate to a server that asks for one.
 func newClient(keys config.KeyMaterial) *http.Client {
 	httpTransport := httpclient.NewTransport()
-	// Each poll resolves the host again. A kept connection would stay at a server that DNS no longer names, and that gets no new blocks.
-	httpTransport.DisableKeepAlives, httpTransport.TLSClientConfig.RootCAs = true, keys.SourceRoots
+	httpTransport.TLSClientConfig.RootCAs = keys.SourceRoots
 	if keys.Credentials != nil {
 		httpTransport.TLSClientConfig.Certificates = []tls.Certificate{keys.Credentials.Certificate}
 	}
@@ -98,6 +102,7 @@ func (s *Set) findSource(setting, location string) *source {
 
 // FollowSources polls in the background until ctx ends, and calls onChange after each new content.
 func (s *Set) FollowSources(ctx context.Context, logger *slog.Logger, onChange func()) {
+	context.AfterFunc(ctx, s.client.CloseIdleConnections)
 	for _, followed := range s.sources {
 		go func() {
 			status, loaded := followed.getState()
@@ -108,7 +113,7 @@ func (s *Set) FollowSources(ctx context.Context, logger *slog.Logger, onChange f
 			}
 			for s.waitForPoll(ctx, followed, status) {
 				var previous Status
-				if previous, status = followed.pollContent(ctx, s.client); status.Digest != previous.Digest {
+				if previous, status = s.pollSource(ctx, followed); status.Digest != previous.Digest {
 					onChange()
 				}
 				_, loaded = followed.getState()
@@ -116,6 +121,11 @@ func (s *Set) FollowSources(ctx context.Context, logger *slog.Logger, onChange f
 			}
 		}()
 	}
+}
+
+func (s *Set) pollSource(ctx context.Context, polled *source) (previous, current Status) {
+	s.reconnection.Do(s.client.CloseIdleConnections)
+	return polled.pollContent(ctx, s.client)
 }
 
 func (s *Set) waitForPoll(ctx context.Context, followed *source, status Status) bool {

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -27,7 +28,7 @@ func startRawServer(t *testing.T, response *atomic.Value) string {
 }
 
 func (s *Set) pollFirstSource(t *testing.T) Status {
-	_, status := s.sources[0].pollContent(t.Context(), s.client)
+	_, status := s.pollSource(t.Context(), s.sources[0])
 	return status
 }
 
@@ -67,8 +68,8 @@ func TestLastKeyThatLeavesASetIsRevoked(t *testing.T) {
 	}
 }
 
-// A kept connection can be dead, or lead to a server that DNS no longer names.
-func TestEachPollHasItsOwnConnection(t *testing.T) {
+// A kept connection can lead to a server that DNS no longer names.
+func TestPollsReplaceAnOldConnection(t *testing.T) {
 	clientAddresses := make(chan string, 2)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		clientAddresses <- request.RemoteAddr
@@ -77,6 +78,7 @@ func TestEachPollHasItsOwnConnection(t *testing.T) {
 	t.Cleanup(server.Close)
 	sources, err := LoadSet(t.Context(), config.Settings{Source: server.URL}, config.KeyMaterial{}, nil)
 	require.NoError(t, err)
+	sources.reconnection.Interval = time.Nanosecond
 	require.Empty(t, sources.pollFirstSource(t).Error)
 	assert.NotEqual(t, <-clientAddresses, <-clientAddresses)
 }
