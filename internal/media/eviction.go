@@ -12,9 +12,10 @@ func (r *replica) evictEntry(position Position) {
 	}
 }
 
-// evictExpiredGroups removes the groups whose retention has passed. The newest group stays, and so does a writer's ended log.
+// evictExpiredGroups removes the groups whose retention has passed. The newest group stays, and so do
+// a writer's ended log, a pinned one, and what a reader has yet to take of an ordered log.
 func (r *replica) evictExpiredGroups() {
-	if r.writer != nil && r.hasEndRecord() {
+	if r.writer != nil && r.hasEndRecord() || r.pinnedBytes > 0 {
 		return
 	}
 	now := r.node.now
@@ -26,7 +27,8 @@ func (r *replica) evictExpiredGroups() {
 		}
 		expired := Range{oldest.entries[0].Range.Start, oldest.entries[len(oldest.entries)-1].Range.End}
 		isApproached := func(d *reader) bool {
-			return d.pending.Overlaps(expired) && (r.hasEnded() || age < maxBacklogAge && now-d.progressTime < SettleTimeout)
+			isCatchingUp := age < maxBacklogAge && now-d.progressTime < SettleTimeout
+			return d.pending.Overlaps(expired) && (r.hasEnded() || r.header.Properties.IsOrdered || isCatchingUp)
 		}
 		if age < Retention || slices.ContainsFunc(r.readers, isApproached) {
 			return
@@ -43,7 +45,7 @@ func (r *replica) getMaxBytes() int { return max(r.node.config.MaxLogBytes, 2*r.
 
 // trimCache evicts the oldest arrivals until maxBytes are left. It spares a record that a reader has had no time to take.
 func (r *replica) trimCache(maxBytes int) {
-	for r.byteCount > maxBytes {
+	for r.byteCount > maxBytes && r.pinnedBytes == 0 {
 		oldest := r.findOldestEntry()
 		isAwaited := func(d *reader) bool { return d.pending.Overlaps(oldest.Range) }
 		isFresh := r.node.now-oldest.arrivalTime < congestionDelay && r.byteCount <= r.getMaxBytes()
@@ -52,14 +54,38 @@ func (r *replica) trimCache(maxBytes int) {
 		}
 		r.capacityBytes = maxBytes
 		r.node.statistics.EvictedBytes += uint64(oldest.GetCachedBytes())
-		r.evictEntry(oldest.Range.Start)
+		r.trimEntry(oldest.Range)
 	}
+}
+
+// trimEntry evicts the record of evicted because of a limit.
+func (r *replica) trimEntry(evicted Range) {
+	r.trimmedEnd = getLater(r.trimmedEnd, evicted.End)
+	r.evictEntry(evicted.Start)
+}
+
+// canPin reports whether the log fits the quarter of Config.MaxBytes that is exempt from eviction.
+func (r *replica) canPin() bool {
+	n := r.node
+	return r.byteCount <= r.getMaxBytes() && (n.config.MaxBytes == 0 || n.pinnedBytes-r.pinnedBytes+r.byteCount <= n.config.MaxBytes/4)
+}
+
+// pinIfPossible exempts the log from eviction, or ends that if it has outgrown the limits.
+func (r *replica) pinIfPossible() {
+	if r.setPinnedBytes(0); r.canPin() {
+		r.setPinnedBytes(r.byteCount)
+	}
+}
+
+func (r *replica) setPinnedBytes(byteCount int) {
+	r.node.pinnedBytes += byteCount - r.pinnedBytes
+	r.pinnedBytes = byteCount
 }
 
 // limitFragments evicts the oldest arrivals of a log with very many gaps, because each gap costs time.
 func (r *replica) limitFragments() {
 	for len(r.stored) > 4*MaxRanges {
-		r.evictEntry(r.findOldestEntry().Range.Start)
+		r.trimEntry(r.findOldestEntry().Range)
 	}
 }
 

@@ -273,6 +273,16 @@ func newIdlePath(tb testing.TB) *testPath {
 	return p
 }
 
+// addLoop returns another event loop of the relay n, which has n as its route. Like a pipe, their link takes every record at once.
+func (n *testNode) addLoop() *testNode {
+	loop := n.mesh.addNode(Config{RelayID: n.config.RelayID})
+	link := loop.routeThrough(n)
+	for _, e := range []*linkEnd{link, link.remote} {
+		e.config.IsSearchable, e.config.SharesPayloads, e.node.searchableSessions = false, true, removeElement(e.node.searchableSessions, e.Session)
+	}
+	return loop
+}
+
 func (p *testPath) addEdgeViewer(config ViewerConfig) *testViewer {
 	return p.addViewer(p.edge, p.publisher.publication, config)
 }

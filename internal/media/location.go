@@ -43,7 +43,8 @@ func (r *replica) breakCycle() (isIdle bool) {
 		if isUnconfirmed && len(d.pending) > 0 && r.node.now-d.progressTime >= SettleTimeout {
 			d.dropRanges(Unavailable{Ranges: slices.Clone(d.pending)})
 		}
-		isIdle = isIdle && len(d.pending) == 0
+		// A neighbor may refetch an ended log. Its subscription outlasts the timeout of the publisher, which would otherwise succeed.
+		isIdle = isIdle && len(d.pending) == 0 && !d.isReadingEndedLog(r.node.now-2*SettleTimeout)
 	}
 	return isIdle
 }

@@ -134,7 +134,7 @@ type Offer struct {
 type Acknowledgement struct {
 	Track      Track
 	Log        LogID
-	HasEvicted bool // Its memory limit did not let it hold them all.
+	HasEvicted bool // Version 0.4 sets it if a peer still lacks a record that the origin has evicted.
 }
 
 func (Query) isMessage()           {}

@@ -68,6 +68,8 @@ type Node struct {
 	now        timing.Time
 	statistics Statistics
 	isDraining bool
+	// pinnedBytes are those of the acknowledged logs that are still being read. Their publishers may have exited.
+	pinnedBytes int
 
 	tracks          map[Track]*track
 	broadcastTracks map[string][]*track

@@ -40,8 +40,7 @@ func (r *replica) handleOfferedRecord(record Record) {
 	}
 }
 
-// reviewOffer acknowledges the log once all of it has arrived. The publisher may then exit, so
-// that waits for the readers that need evicted records, and during a drain for all readers.
+// reviewOffer acknowledges the log once all of it has arrived, and no reader depends on the publisher, which may then exit.
 func (r *replica) reviewOffer() {
 	o := r.offer
 	if o.isAcknowledged {
@@ -52,17 +51,72 @@ func (r *replica) reviewOffer() {
 		return
 	}
 	r.useTime = r.node.now
-	o.lacked.Remove(r.end.Range)
+	if o.lacked.Remove(r.end.Range); len(o.lacked) > 0 || r.needsPublisher() {
+		return
+	}
+	if o.isAcknowledged = true; !r.isTrimmed() {
+		r.pinIfPossible()
+	}
+	o.session.sendMessage(Acknowledgement{Track: r.track.key, Log: r.header.ID})
+}
+
+// needsPublisher reports whether a reader may yet request an offered record that the origin cannot guarantee.
+// A neighbor fetches again what it has evicted, so only the end of its subscription shows that it needs no more.
+func (r *replica) needsPublisher() bool {
+	o, isLocation := r.offer, r.node.isOriginOf(r.getLocation())
+	isLeaving := isLocation && r.node.isDraining
+	mayResume := isLocation && r.node.now < r.departure.lingerEnd && (r.departure.isInterrupted || isLeaving)
 	evicted := r.subtractKnown(o.ranges)
 	needsEvicted := func(d *reader) bool { return len(d.pending.Intersect(evicted)) > 0 }
-	isBeingRead := len(r.readers) > 0 || r.node.now < r.departure.lingerEnd
-	needsPublisher := slices.ContainsFunc(r.readers, needsEvicted) || r.node.isDraining && isBeingRead && r.node.isOriginOf(r.getLocation())
-	if len(o.lacked) == 0 && (!needsPublisher || r.track.isDue(max(o.time, r.arrivalTime)+maxAcknowledgementDelay)) {
-		o.isAcknowledged = true
-		// One slow viewer must not fail the publisher.
-		hasEvicted := slices.ContainsFunc(r.readers, func(d *reader) bool { return d.isPeer() && needsEvicted(d) })
-		o.session.sendMessage(Acknowledgement{Track: r.track.key, Log: r.header.ID, HasEvicted: hasEvicted})
+	switch {
+	case len(r.readers) == 0 && !mayResume:
+		return false
+	case !isLeaving && !r.isTrimmed() && r.canPin() && !slices.ContainsFunc(r.readers, needsEvicted):
+		return false
+	case slices.ContainsFunc(r.readers, (*reader).needsAllRecords), mayResume && r.isTrimmed() && r.header.Properties.IsOrdered:
+		return true // If they make no progress, the publisher gives up after SettleTimeout.
 	}
+	return !r.track.isDue(max(o.time, r.arrivalTime) + maxAcknowledgementDelay) // The others have exceeded their maximum latency by then.
+}
+
+// isTrimmed reports whether a limit has evicted any offered record.
+func (r *replica) isTrimmed() bool {
+	return r.subtractKnown(r.offer.ranges).Overlaps(Range{End: r.trimmedEnd})
+}
+
+func (d *reader) needsAllRecords() bool { return d.preferences.MaxLatency == 0 }
+
+// isReadingEndedLog reports whether d needs all records of an ended log, and has made progress after since. It is false
+// for a peer that disagrees on the location, because the relays of a cycle would otherwise report progress to each other.
+func (d *reader) isReadingEndedLog(since timing.Time) bool {
+	r := d.replica
+	return r.hasEnded() && d.needsAllRecords() && d.progressTime > since && (!d.isPeer() || d.publication.ID == r.getLocation().ID)
+}
+
+// reviewEndedUpstream tells the origin of an ended log, hop by hop, whether viewers still depend on it.
+func (r *replica) reviewEndedUpstream() {
+	reportTime := max(r.reportTime, r.endTime)
+	switch u := r.upstream; {
+	case u == nil || !r.hasEnded() || u.session.config.IsAdapter:
+	case r.hasReceivedOrderedLog():
+		u.cancelSubscription(departure{})
+	case r.node.now-reportTime >= RetryInterval && slices.ContainsFunc(r.readers, func(d *reader) bool { return d.isReadingEndedLog(reportTime) }):
+		r.reportTime = r.node.now
+		u.sendRequest(nil)
+	}
+}
+
+// hasReceivedOrderedLog reports whether a client has all that its viewers are due, up to the end. Only their consumers may be behind.
+func (r *replica) hasReceivedOrderedLog() bool {
+	lacksEnd := func(d *reader) bool {
+		c, isCursor := d.owner.(*cursor)
+		return !isCursor || !c.hasFinalEnd()
+	}
+	return !r.node.isRelay() && r.header.Properties.IsOrdered && len(r.readers) > 0 && !slices.ContainsFunc(r.readers, lacksEnd) && !r.lacksPendingRecords()
+}
+
+func (r *replica) lacksPendingRecords() bool {
+	return slices.ContainsFunc(r.readers, func(d *reader) bool { return len(r.subtractKnown(d.pending)) > 0 })
 }
 
 func (d *reader) isPeer() bool {

@@ -28,6 +28,10 @@ type replica struct {
 	useTime       timing.Time
 	evicted       RangeSet // Positions that were stored here. It may include others.
 	capacityBytes int      // The limit that last caused an eviction.
+	trimmedEnd    Position // Follows all positions that a limit has evicted.
+	pinnedBytes   int      // Its part of Node.pinnedBytes. While it is not 0, nothing is evicted.
+	// reportTime is when the progress of its readers was last reported upstream.
+	reportTime timing.Time
 
 	isShared bool // Its latest upstream has SessionConfig.SharesPayloads.
 
@@ -102,6 +106,9 @@ func (r *replica) storeRecord(record Record) (isNew bool) {
 	}
 	if isNew {
 		r.arrivalTime = r.node.now
+		if r.pinnedBytes > 0 {
+			r.pinIfPossible()
+		}
 		r.trimCache(r.getMaxBytes())
 		r.limitFragments()
 		for _, d := range r.readers {
@@ -241,6 +248,9 @@ func (r *replica) reviewState() {
 		d.limitPendingRanges()
 		r.useTime = r.node.now
 	}
+	if len(r.readers) == 0 && r.node.now >= r.departure.lingerEnd {
+		r.setPinnedBytes(0)
+	}
 	r.evictExpiredGroups()
 	if r.writer != nil {
 		r.writer.reviewState()
@@ -250,6 +260,7 @@ func (r *replica) reviewState() {
 		r.reviewOffer()
 	}
 	r.reviewSupply()
+	r.reviewEndedUpstream()
 }
 
 // releaseIfExpired reports whether the replica is unused, and empty or past its retention. It then subtracts it from the statistics.
@@ -259,6 +270,7 @@ func (r *replica) releaseIfExpired() bool {
 		return false
 	}
 	r.setShared(false)
+	r.setPinnedBytes(0)
 	r.addCachedBytes(-r.byteCount)
 	r.node.statistics.LogCount--
 	r.cache = cache{}
@@ -268,9 +280,11 @@ func (r *replica) releaseIfExpired() bool {
 	return true
 }
 
-// combinePreferences returns preferences that satisfy all readers.
+// combinePreferences returns preferences that satisfy all readers. A relay states a maximum
+// latency only once it needs no more of an ended log. The origin then keeps the publisher no longer for it.
 func (r *replica) combinePreferences() Preferences {
-	combined, canSkip := Preferences{IsOrdered: true}, r.node.config.ForwardsMaxLatency
+	hasEndedLog := r.hasEndRecord() && r.node.now-r.endTime >= RetryInterval && len(r.listNeededRanges()) == 0
+	combined, canSkip := Preferences{IsOrdered: true}, r.node.config.ForwardsMaxLatency || hasEndedLog
 	for _, d := range r.readers {
 		combined.Priority = max(combined.Priority, d.preferences.Priority)
 		combined.MaxLatency = max(combined.MaxLatency, d.preferences.MaxLatency)

@@ -65,7 +65,7 @@ func (r *replica) reviewSupply() {
 	switch {
 	case route.Session != nil:
 		r.routeTime = now
-		if len(needed) > 0 && (r.resetCount == 0 || r.track.isDue(r.retryTime)) {
+		if (len(needed) > 0 || r.hasEnded() && r.lacksPendingRecords()) && (r.resetCount == 0 || r.track.isDue(r.retryTime)) {
 			r.switchUpstream(route.Session, interruption)
 		}
 	case route.Source != nil || r.isFinalCopy():

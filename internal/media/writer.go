@@ -180,7 +180,9 @@ func (w *Writer) handleEviction(record Record) {
 
 // handleLoss is called with ranges that a subscriber has requested in vain.
 func (w *Writer) handleLoss(lost RangeSet) {
-	w.hasLostObject = w.hasLostObject || len(lost.Intersect(w.discarded)) > 0
+	written := Range{Position{Group: w.replica.header.FirstGroup}, w.next}
+	isDue := w.replica.header.Properties.IsOrdered && lost.Overlaps(written) // Its viewers skip nothing.
+	w.hasLostObject = w.hasLostObject || isDue || len(lost.Intersect(w.discarded)) > 0
 }
 
 func (w *Writer) handleAcknowledgement(origin *Session, message Acknowledgement) {

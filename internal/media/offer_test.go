@@ -1,0 +1,205 @@
+package media
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	handoverObjectCount = 100
+	handoverObjectBytes = 1000
+)
+
+// handover is a publisher, an origin with one or two event loops, an edge and a viewer. The publisher exits as soon as it has a result.
+type handover struct {
+	*testPath
+	relays []*testNode // From the publisher to the viewer.
+}
+
+func newHandover(t *testing.T, loopCount int, isOrdered bool, preferences Preferences) *handover {
+	h := &handover{testPath: &testPath{testMesh: &testMesh{TB: t}}}
+	h.origin = h.addRelay()
+	if h.relays = []*testNode{h.origin}; loopCount > 1 {
+		h.relays = append(h.relays, h.origin.addLoop())
+	}
+	h.edge = h.addRelay()
+	h.peerLink, h.publisher = h.edge.routeThrough(h.relays[loopCount-1]), h.addPublisher(h.origin, 1)
+	h.relays, h.publisher.header.Properties.IsOrdered = append(h.relays, h.edge), isOrdered
+	h.viewer = h.addEdgeViewer(ViewerConfig{Preferences: preferences})
+	return h
+}
+
+func (h *handover) limitLogBytes(maxLogBytes int) {
+	for _, n := range h.relays {
+		n.config.MaxLogBytes = maxLogBytes
+	}
+}
+
+func (h *handover) writeTrack() {
+	h.publisher.writeGroups(handoverObjectCount/2, handoverObjectBytes)
+	h.publisher.End(EndCompleted, 0)
+	h.publisher.source.Close()
+	h.advanceAndExit(0)
+}
+
+func (h *handover) advanceAndExit(duration time.Duration) {
+	for endTime := h.now + duration; ; h.now += testStep {
+		if h.runUntilIdle(); h.publisher.GetResult() != ResultPending && !h.publisher.link.isClosed {
+			h.publisher.link.closeLink(false)
+			h.origin.routes[h.publisher.publication.ID] = Route{HasEnded: true}
+		}
+		if h.now >= endTime {
+			return
+		}
+	}
+}
+
+// sendSlowly lets sender, which holds its records, send one per interval until the viewer has a result.
+func (h *handover) sendSlowly(sender *linkEnd, interval time.Duration) {
+	for range 3 * handoverObjectCount {
+		for id := range sender.lastSubscriptionID {
+			if delivery, isFound := sender.TakeDelivery(id + 1); isFound {
+				require.NoError(h, sender.remote.HandleRecord(delivery.Subscription, delivery.Record))
+			}
+		}
+		if h.advanceAndExit(interval); len(h.viewer.listEvents(EventResult)) > 0 {
+			return
+		}
+	}
+}
+
+func (h *handover) requireDelivery() {
+	h.advanceAndExit(RetryInterval)
+	require.Equal(h, makeReception(handoverObjectCount, ResultComplete), h.viewer.getReception())
+	require.Equal(h, ResultComplete, h.publisher.GetResult())
+}
+
+// runForEachBottleneck runs test with a sender that holds its records: that of the peer link, or of the viewer's link.
+func runForEachBottleneck(t *testing.T, test func(h *handover, sender *linkEnd)) {
+	for _, loopCount := range []int{1, 2} {
+		for _, isOrdered := range []bool{false, true} {
+			for index, link := range []string{"peer", "viewer"} {
+				t.Run(fmt.Sprintf("loops=%d,ordered=%t,link=%s", loopCount, isOrdered, link), func(t *testing.T) {
+					h := newHandover(t, loopCount, isOrdered, Preferences{})
+					sender := []*linkEnd{h.peerLink.remote, h.viewer.link.remote}[index]
+					sender.holdsRecords = true
+					test(h, sender)
+				})
+			}
+		}
+	}
+}
+
+// With an interval of a second, the viewer reads one refetched window for longer than SettleTimeout.
+func TestPublisherStaysWhileAViewerFetchesWhatTheOriginHasEvicted(t *testing.T) {
+	for _, interval := range []time.Duration{testStep, time.Second} {
+		runForEachBottleneck(t, func(h *handover, sender *linkEnd) {
+			h.limitLogBytes(40 * handoverObjectBytes)
+			h.writeTrack()
+			h.sendSlowly(sender, interval)
+			h.requireDelivery()
+		})
+	}
+}
+
+func TestPublisherFailsIfAStalledViewerNeedsWhatTheOriginHasEvicted(t *testing.T) {
+	runForEachBottleneck(t, func(h *handover, _ *linkEnd) {
+		h.limitLogBytes(10 * handoverObjectBytes)
+		h.writeTrack()
+		h.advanceAndExit(SettleTimeout + 3*RetryInterval)
+		require.Equal(h, ResultUnknown, h.publisher.GetResult())
+	})
+}
+
+func TestOriginKeepsAnAcknowledgedLogWhileItIsBeingRead(t *testing.T) {
+	runForEachBottleneck(t, func(h *handover, sender *linkEnd) {
+		h.writeTrack()
+		require.Equal(h, ResultComplete, h.publisher.GetResult())
+		h.advanceAndExit(RetryInterval)
+		for _, n := range h.relays {
+			n.SetMaxBytes(10 * handoverObjectBytes)
+		}
+		h.sendSlowly(sender, 4*testStep)
+		h.requireDelivery()
+		require.LessOrEqual(h, h.origin.GetStatistics().CachedBytes, 10*handoverObjectBytes)
+	})
+}
+
+func TestOriginWithAFullCacheKeepsThePublisher(t *testing.T) {
+	runForEachBottleneck(t, func(h *handover, sender *linkEnd) {
+		h.origin.SetMaxBytes(2 * handoverObjectCount * handoverObjectBytes)
+		h.writeTrack()
+		require.Equal(h, ResultPending, h.publisher.GetResult())
+		h.sendSlowly(sender, testStep)
+		h.requireDelivery()
+	})
+}
+
+func TestDrainingOriginKeepsThePublisherForASlowSubscriber(t *testing.T) {
+	runForEachBottleneck(t, func(h *handover, sender *linkEnd) {
+		h.origin.SetDraining()
+		h.writeTrack()
+		h.advanceAndExit(2 * maxAcknowledgementDelay)
+		require.Equal(h, ResultPending, h.publisher.GetResult())
+		h.sendSlowly(sender, testStep)
+		h.requireDelivery()
+	})
+}
+
+func TestPublisherStaysWhileAViewerOfATrimmedLogChangesItsRoute(t *testing.T) {
+	for _, outage := range []time.Duration{0, 10 * time.Second} {
+		h := newHandover(t, 2, true, Preferences{})
+		sender := h.viewer.link.remote
+		sender.holdsRecords = true
+		h.limitLogBytes(40 * handoverObjectBytes)
+		h.writeTrack()
+		if h.advanceAndExit(RetryInterval); outage > 0 {
+			h.peerLink.closeLink(true)
+		}
+		h.advanceAndExit(outage)
+		h.edge.routeThrough(h.relays[1])
+		h.sendSlowly(sender, time.Second)
+		h.requireDelivery()
+	}
+}
+
+func TestStalledViewerWithAMaximumLatencyDoesNotFailThePublisher(t *testing.T) {
+	h := newHandover(t, 2, false, Preferences{MaxLatency: MaxSuccessorDelay})
+	h.viewer.link.remote.holdsRecords = true
+	h.limitLogBytes(10 * handoverObjectBytes)
+	h.writeTrack()
+	h.advanceAndExit(maxAcknowledgementDelay + RetryInterval)
+	require.Equal(t, ResultComplete, h.publisher.GetResult())
+}
+
+func TestStalledConsumerOfAnOrderedLogLosesNothingAndDelaysNoPublisher(t *testing.T) {
+	h := newHandover(t, 2, true, Preferences{})
+	h.viewer.isStalled = true
+	h.limitLogBytes(10 * handoverObjectBytes)
+	h.publisher.writeGroups(10, handoverObjectBytes)
+	h.advanceTime(2 * maxBacklogAge)
+	h.writeTrack()
+	h.advanceAndExit(RetryInterval)
+	require.Equal(t, ResultComplete, h.publisher.GetResult())
+	h.advanceTime(2 * maxBacklogAge)
+	h.viewer.isStalled = false
+	h.runUntilIdle()
+	require.Equal(t, makeReception(20+handoverObjectCount, ResultComplete), h.viewer.getReception())
+}
+
+func TestPublisherFailsIfAViewerOfAnOrderedLogFallsBehindItsRetention(t *testing.T) {
+	h := newHandover(t, 2, true, Preferences{})
+	h.viewer.link.remote.holdsRecords = true
+	h.limitLogBytes(10 * handoverObjectBytes)
+	h.publisher.writeGroups(20, handoverObjectBytes)
+	h.advanceTime(Retention + 2*RetryInterval)
+	h.viewer.link.remote.holdsRecords = false
+	h.writeTrack()
+	h.advanceAndExit(RetryInterval)
+	require.True(t, slices.Contains(h.viewer.getReception().results, ResultMissing))
+	require.Equal(t, ResultMissing, h.publisher.GetResult())
+}
