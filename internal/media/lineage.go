@@ -3,6 +3,7 @@ package media
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"github.com/quic-go/quic-go/quicvarint"
 )
@@ -11,6 +12,11 @@ import (
 // next log therefore encodes where the previous one has ended. docs/wire-v1.md has the formula.
 
 const (
+	// logIDBits leave the higher IDs to the logs that an adapter writes.
+	logIDBits = 52
+	// The bits of an ordered log's ID from logMarkShift on are orderedLogMark, because that release passes on no TrackProperties.
+	logMarkShift   = 40
+	orderedLogMark = 0xd5e
 	// logNumberBits are the low bits of an ID. The others identify the publisher.
 	logNumberBits = 20
 	// maxJoinOffset is how many groups before that of an adapter's start are tried as the first group of a log.
@@ -45,13 +51,25 @@ func (t *logTail) deriveNextID(id LogID, nextFirstGroup uint64) LogID {
 	return id&^numberMask | (id+1+LogID(crc32.ChecksumIEEE(data))%numberMask)&numberMask
 }
 
-// DeriveLogID returns the ID for the next log of a track, which begins at firstGroup. It is 0 for the first log.
-func (s *Source) DeriveLogID(trackName string, firstGroup uint64) LogID {
-	ended, isFound := s.endedLogs[trackName]
-	if !isFound {
-		return 0
+// IsOrdered reports whether ChooseLogID has marked the log as ordered. It also holds for one in 4,096 IDs of earlier versions.
+func (id LogID) IsOrdered() bool { return id>>logMarkShift == orderedLogMark }
+
+// ChooseLogID returns the ID for the next log of a track, which header describes. random must be uniformly distributed.
+// The ID begins a new series if the derived one has been used: a node or a viewer may still have that log.
+func (s *Source) ChooseLogID(trackName string, header LogHeader, random uint64) LogID {
+	if ended, isFound := s.endedLogs[trackName]; isFound {
+		if id := ended.tail.deriveNextID(ended.id, header.FirstGroup); !slices.Contains(ended.seriesIDs, id) {
+			return id
+		}
 	}
-	return ended.tail.deriveNextID(ended.id, firstGroup)
+	if header.Properties.IsOrdered {
+		return orderedLogMark<<logMarkShift | LogID(random%(1<<logMarkShift))
+	}
+	id := max(LogID(random%(1<<logIDBits)), 1)
+	if id.IsOrdered() {
+		id ^= 1 << logMarkShift
+	}
+	return id
 }
 
 // mayLackObjectsBefore reports whether the publisher of next may have written objects in the log of p that the viewer has not had.

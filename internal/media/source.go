@@ -45,6 +45,8 @@ type endedLog struct {
 	head      Position
 	tail      logTail
 	isStopped bool
+	// seriesIDs are those of this log and its predecessors that differ only in logNumberBits. One recurs after about 1,300.
+	seriesIDs []LogID
 }
 
 // AddSource adds a source without publications.
@@ -129,13 +131,16 @@ func (s *Source) StartLog(trackName string, config WriterConfig) *Writer {
 	if previous := s.findNewestWriter(trackName); previous != nil {
 		previous.End(EndStopped, 0)
 	}
-	if previous := s.endedLogs[trackName]; previous.isStopped {
+	previous := s.endedLogs[trackName]
+	if previous.isStopped {
 		config.Header.Previous, config.Header.PreviousHead = previous.id, previous.head
 	}
 	delete(s.endedLogs, trackName)
 	r := s.node.openTrack(Track{s.config.Broadcast, trackName}).openReplica(config.Header.ID)
 	w := &Writer{source: s, replica: r, onChange: config.OnChange, isEnding: config.IsEnding, canRefetch: config.CanRefetch, hasDemand: true}
-	w.next = Position{Group: config.Header.FirstGroup}
+	if w.next = (Position{Group: config.Header.FirstGroup}); haveSamePublisher(previous.id, config.Header.ID) {
+		w.seriesIDs = previous.seriesIDs
+	}
 	r.header, r.publications, r.startTime, r.writer = config.Header, s.publications, s.node.now, w
 	r.evicted.Add(Range{End: w.next})
 	s.writers = append(s.writers, w)
@@ -151,7 +156,8 @@ func (s *Source) StartLog(trackName string, config WriterConfig) *Writer {
 }
 
 func (s *Source) recordEndedLog(r *replica, reason EndReason) {
-	ended := endedLog{r.header.ID, r.head, r.writer.tail, reason == EndStopped}
+	ended := endedLog{r.header.ID, r.head, r.writer.tail, reason == EndStopped, append(r.writer.seriesIDs, r.header.ID)}
+	r.writer.seriesIDs = nil
 	if !ended.isStopped {
 		ended.tail.groupBytes = MaxNumber // No viewer has that tail, so each needs the end.
 	}

@@ -33,6 +33,7 @@ type Writer struct {
 	canRefetch bool
 	next       Position // Follows all written positions.
 	tail       logTail
+	seriesIDs  []LogID // See endedLog.
 
 	hasDemand     bool
 	hadReaders    bool        // At the last review.

@@ -2,7 +2,6 @@ package moqclient
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,8 +17,6 @@ import (
 const (
 	// MaxFrameBytes is the largest frame payload.
 	MaxFrameBytes = media.MaxObjectBytes
-	// maxLogID leaves the higher IDs to the logs that an adapter writes.
-	maxLogID = 1<<52 - 1
 	// failureDelay is how long the end of a broadcast supersedes the error of a Producer. That
 	// often fails because its application stops, and the subscribers should then await a restart.
 	failureDelay = 500 * time.Millisecond
@@ -67,11 +64,9 @@ func (s *source) startProducer(trackName string) {
 	e := s.publisher.endpoint
 	ctx, cancel := context.WithCancel(context.Background())
 	w := &TrackWriter{source: s, trackName: trackName, cancel: cancel, progress: make(chan struct{}, 1), nextGroup: e.nextGroup}
-	id := cmp.Or(s.inner.DeriveLogID(trackName, e.nextGroup), media.LogID(1+rand.Uint64N(maxLogID)))
-	w.writer = s.inner.StartLog(trackName, media.WriterConfig{
-		Header:   media.LogHeader{ID: id, FirstGroup: e.nextGroup, HasConsecutiveGroups: true, Properties: s.properties},
-		OnChange: e.loop.NewTask(w.reviewWriter).Schedule,
-	})
+	header := media.LogHeader{FirstGroup: e.nextGroup, HasConsecutiveGroups: true, Properties: s.properties}
+	header.ID = s.inner.ChooseLogID(trackName, header, rand.Uint64())
+	w.writer = s.inner.StartLog(trackName, media.WriterConfig{Header: header, OnChange: e.loop.NewTask(w.reviewWriter).Schedule})
 	s.writers[w], e.writers[w] = struct{}{}, struct{}{}
 	go func() {
 		err := s.produce(ctx, w)

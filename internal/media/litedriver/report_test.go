@@ -148,3 +148,15 @@ func TestPublicationThatEndsBeforeItsFirstRequestIsNoLoss(t *testing.T) {
 		viewer.requireHistory("", outcome{result: media.ResultUnverified})
 	})
 }
+
+func TestOrderOfALogCrossesADeliveryReport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := media.NewNode(media.Config{}, 0).AddSource(media.SourceConfig{})
+		id := source.ChooseLogID(testTrack.Name, media.LogHeader{Properties: media.TrackProperties{IsOrdered: true}}, 1)
+		viewer, subscription := startReportedTrack(t, uint64(id))
+		subscription.sendGroups(2)
+		viewer.requireHistory("0.0")
+		subscription.sendGroups(1)
+		viewer.requireHistory("0.0 1.0 2.0")
+	})
+}

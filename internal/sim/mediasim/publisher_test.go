@@ -1,7 +1,6 @@
 package mediasim
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -136,11 +135,11 @@ func (p *publisher) startLog() {
 		p.next = p.next.GetNextGroup()
 	}
 	header := media.LogHeader{ID: media.LogID(len(w.logs)+1) * logIDStride, FirstGroup: p.next.Group}
-	if !p.isForeign {
-		header.ID = cmp.Or(p.source.DeriveLogID(track.Name, p.next.Group), header.ID)
-	}
 	header.HasConsecutiveGroups, header.IsUnverified = !p.isForeign, p.isForeign
 	header.Properties.IsOrdered = !p.isForeign && w.drawChance(4)
+	if !p.isForeign {
+		header.ID = p.source.ChooseLogID(track.Name, header, uint64(header.ID))
+	}
 	l := &writtenLog{LogHeader: header, publisher: p, startTime: w.now, endTime: timing.Infinity}
 	p.log, w.logs = l, append(w.logs, l)
 	w.traceEvent("%s starts log %d at %v", p.name, l.ID, p.next)
