@@ -45,7 +45,6 @@ type coreLink interface {
 // coreDrainer has the steps of a drain.
 type coreDrainer interface {
 	Drain()
-	StopLocalRenewals()
 	LeaveTrees()
 	HandOverRoutes()
 	HasWithdrawn() bool

@@ -296,7 +296,6 @@ func (*externalCore) findRoutes() error                        { return nil }
 func (*externalCore) countLocalPublications() int              { return 0 }
 func (c *externalCore) getDrainer() coreDrainer                { return c }
 func (c *externalCore) Drain()                                 { c.isDraining = true }
-func (*externalCore) StopLocalRenewals()                       {}
 func (*externalCore) LeaveTrees()                              {}
 func (c *externalCore) HandOverRoutes()                        { c.isDraining = true }
 func (c *externalCore) HasWithdrawn() bool                     { return c.isDraining }

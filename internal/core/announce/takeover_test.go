@@ -119,7 +119,6 @@ func TestMoveOfAPublisherHasNoGapWithAWrongWallClock(t *testing.T) {
 			m.AddLink(1, 2, isV1).SetDelay(50 * time.Millisecond)
 			draining.Publish("live")
 			m.AdvanceTime(10 * time.Second)
-			draining.Table.StopLocalRenewals()
 			next.Publish("live")
 			for range timing.Lease / nodetest.Step {
 				m.AdvanceTime(nodetest.Step)

@@ -10,14 +10,11 @@ import (
 // A draining relay leaves all trees and keeps its claims, so each peer has a route until that of its new parent arrives.
 
 type drainState struct {
-	isDraining         bool
-	hasWithdrawn       bool
-	haveAllPeersMoved  bool
-	drainStartedAt     timing.Time
-	handedOverAt       timing.Time // When a peer last gave up a route.
-	hasStoppedRenewals bool
-	renewalsStoppedAt  timing.Time
-	hasSentLastStamp   bool // The local live set has the stamp renewalsStoppedAt.
+	isDraining        bool
+	hasWithdrawn      bool
+	haveAllPeersMoved bool
+	drainStartedAt    timing.Time
+	handedOverAt      timing.Time // When a peer last gave up a route.
 }
 
 // Drain ends the local publications and calls HandOverRoutes.
@@ -26,10 +23,6 @@ func (t *Table) Drain() {
 	t.Publishers.CloseSessions()
 	t.HandOverRoutes()
 }
-
-// StopLocalRenewals lets the leases of the local publications run from now, as if the relay had failed.
-// Evidence is a round trip and up to a tick old, so stamps follow until they have reached this time.
-func (t *Table) StopLocalRenewals() { t.hasStoppedRenewals, t.renewalsStoppedAt = true, t.clock.Now }
 
 // HandOverRoutes asks the peers to move their routes, and then withdraws all claims for good. Routes are kept, so that
 // frames flow until the peers have moved. A local publication stays announced until its lease ends or another takes over.

@@ -77,7 +77,7 @@ func (p *Publication) isAwaitingOtherOrigin() bool {
 // replaceEndedIncarnation precedes any output. If another process of this relay has ended its live set, all local publications move to a new one.
 func (t *Table) replaceEndedIncarnation() {
 	isDue := t.Leases.IsLocalSetEnded() && t.clock.Now >= t.nextIncarnationAt
-	if isDue && !t.isDraining && !t.hasStoppedRenewals && t.Leases.ReplaceLocalSet(t.random.Uint64()) {
+	if isDue && !t.isDraining && t.Leases.ReplaceLocalSet(t.random.Uint64()) {
 		t.nextIncarnationAt = t.clock.Now + timing.IncarnationInterval
 		t.Publishers.ReplaceAllIDs()
 	}

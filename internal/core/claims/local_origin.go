@@ -121,16 +121,7 @@ func (o localTable) EndPublication(id uint64) {
 	o.table.Leases.SetLocalState(id, lease.Left)
 }
 
-func (o localTable) SendStamp(heardAt timing.Time) {
-	t := o.table
-	if t.hasSentLastStamp {
-		return
-	}
-	if t.hasStoppedRenewals && heardAt >= t.renewalsStoppedAt {
-		heardAt, t.hasSentLastStamp = t.renewalsStoppedAt, true
-	}
-	t.Leases.StampLocalSet(heardAt)
-}
+func (o localTable) SendStamp(heardAt timing.Time) { o.table.Leases.StampLocalSet(heardAt) }
 
 func (o localTable) IsStampAwaited() bool { return o.table.Leases.IsLocalSetExpedited() }
 

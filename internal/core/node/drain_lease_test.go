@@ -10,8 +10,8 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/timing"
 )
 
-// A publisher that stays needs this lease for the drain, the restart and its reconnection.
-func TestLeaseRunsFromTheEndOfTheRenewalsAtAnyRoundTripOfThePublisher(t *testing.T) {
+// A publisher that stays needs this lease for the restart and its reconnection. Its last evidence is a round trip and up to a tick old.
+func TestLeaseRunsFromTheExitOfADrainingRelayAtAnyRoundTripOfThePublisher(t *testing.T) {
 	for _, roundTrip := range []time.Duration{0, 300 * time.Millisecond, 450 * time.Millisecond} {
 		for phase := time.Duration(0); phase < timing.Tick; phase += timing.Tick / 5 {
 			m := nodetest.NewPath(t, 2, false)
@@ -20,11 +20,16 @@ func TestLeaseRunsFromTheEndOfTheRenewalsAtAnyRoundTripOfThePublisher(t *testing
 			publisher.RoundTrip = roundTrip
 			publisher.Publish("live")
 			m.AdvanceTime(5*time.Second + phase)
-			stopTime := m.Now
-			origin.Table.StopLocalRenewals()
-			origin.Table.LeaveTrees()
+			origin.Table.HandOverRoutes()
+			for range 2 * timing.Lease / nodetest.Step {
+				m.AdvanceTime(nodetest.Step)
+				require.NotNil(t, edge.FindAnnounced("live"))
+			}
+			exitTime := m.Now
+			origin.GetEndpoint(edge).Disconnect()
 			m.AdvanceUntil(2*timing.Lease, "the end of the name", func() bool { return edge.FindAnnounced("live") == nil })
-			require.InDelta(t, timing.Lease.Seconds(), (m.Now - stopTime).Seconds(), timing.Resolution.Seconds(), "round trip %v, phase %v", roundTrip, phase)
+			require.LessOrEqual(t, m.Now-exitTime, timing.Lease+timing.Resolution, "round trip %v, phase %v", roundTrip, phase)
+			require.GreaterOrEqual(t, m.Now-exitTime, timing.Lease-roundTrip-2*timing.Tick, "round trip %v, phase %v", roundTrip, phase)
 		}
 	}
 }

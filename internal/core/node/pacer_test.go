@@ -32,8 +32,8 @@ func TestLateRelaySlowsBulkWorkOnlyNearADeadline(t *testing.T) {
 		}, true},
 		"draining origin": {func(_, other, _ *nodetest.Relay) { // The table may be that of its publishers' moves.
 			other.Publish(nodetest.GenerateNames(0, 2000)...)
-			other.Table.StopLocalRenewals()
 			other.Table.HandOverRoutes()
+			other.IsSilent = true
 		}, false},
 		"silent publisher": {func(_, other, _ *nodetest.Relay) {
 			silent := other.AddPublisher()

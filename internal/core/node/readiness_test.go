@@ -82,7 +82,7 @@ func TestTableIsCompleteWithoutTheClaimsOfAProcessThatHasExited(t *testing.T) {
 			origin.Publish("exited")
 			hub.Publish("live")
 			m.AdvanceTime(2 * timing.NewPublicationAge)
-			origin.Table.StopLocalRenewals()
+			origin.IsSilent = true
 			origin.Table.HandOverRoutes()
 			m.AdvanceTime(timing.FreshAge - timing.Tick)
 			origin.GetEndpoint(hub).Disconnect()
