@@ -18,7 +18,7 @@ func (r *testRelay) getAudience(name string) activity.Group {
 }
 
 func TestEachVersionIsCountedAndBlocked(t *testing.T) {
-	runCases(t, clientVersions, func(t *testing.T, version clientVersion) {
+	runVirtualCases(t, clientVersions, func(t *testing.T, version clientVersion) {
 		r, watcher := startRelay(t, "relay"), newObserver(t)
 		completed, completedViewer, blockedViewer := &numberedTrack{}, &numberedViewer{}, &numberedViewer{}
 		version.publish(t, r.GetClientAddress(), "completed", completed)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -21,8 +20,7 @@ import (
 // dialSession returns a session, and the socket whose closing ends it without notice.
 func dialSession(t *testing.T, address string) (transport.Session, *clientquic.Socket) {
 	t.Helper()
-	conn, err := net.ListenPacket("udp", "127.0.0.1:0")
-	require.NoError(t, err)
+	conn := listenOnNewHost(t)
 	socket := clientquic.NewSocket(conn)
 	t.Cleanup(func() { _ = socket.Close() })
 	session, err := clientquic.Dial(t.Context(), address, clientquic.DialOptions{TLS: unverifiedTLS, Socket: socket})
@@ -114,7 +112,7 @@ func (o *observer) recordBatch(batch []v1.Announce) {
 	}
 }
 
-func readLocked[Value any](mutex *sync.Mutex, getValue func() Value) Value {
+func readLocked[Value any](mutex sync.Locker, getValue func() Value) Value {
 	mutex.Lock()
 	defer mutex.Unlock()
 	return getValue()

@@ -13,13 +13,13 @@ import (
 )
 
 func TestDialerSendsItsControlStreamBeforeTheSubscription(t *testing.T) {
-	runCases(t, peerProtocols, requireEarlyControlStream)
+	runVirtualCases(t, peerProtocols, requireEarlyControlStream)
 }
 
 func requireEarlyControlStream(t *testing.T, protocol string) {
 	credentials, err := identity.GenerateDevCredentials("listener")
 	require.NoError(t, err)
-	endpoint, err := peerquic.Listen(peerquic.Options{Address: "127.0.0.1:0", Credentials: identity.NewStore(credentials), Protocol: protocol})
+	endpoint, err := peerquic.Listen(peerquic.Options{Socket: listenOnNewHost(t), Credentials: identity.NewStore(credentials), Protocol: protocol})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = endpoint.Close() })
 	dialer := startRelay(t, "dialer")

@@ -14,7 +14,9 @@ import (
 
 // startSuccessor starts a relay with the settings and the peer address of one that has stopped.
 func (r *testRelay) startSuccessor() *testRelay {
-	waitUntil(r.t, "the peer socket is closed, for which Drain waits only briefly", func() bool { return isAddressFree(r.GetPeerAddress()) })
+	waitUntil(r.t, "the sockets are closed, for which Drain waits only briefly", func() bool {
+		return isAddressFree(r.GetPeerAddress()) && isAddressFree(r.GetClientAddress())
+	})
 	return startRelay(r.t, r.settings.Name, func(options *relay.Options) {
 		options.Settings = r.settings
 		options.Settings.PeerListen = r.GetPeerAddress()
@@ -23,7 +25,7 @@ func (r *testRelay) startSuccessor() *testRelay {
 
 // The second session stands for a duplicate publisher, or for an abandoned session whose announcement arrives last.
 func TestFirstSessionOfANameRemainsWhenTheSecondLeaves(t *testing.T) {
-	runCases(t, map[string]func(*testClient){
+	runVirtualCases(t, map[string]func(*testClient){
 		"clean": func(second *testClient) { second.Close() }, "silent": func(second *testClient) { _ = second.socket.Close() },
 	}, func(t *testing.T, leave func(*testClient)) {
 		relays := versionMixes["alternating"].startRelays(t, "a", "b")
@@ -41,7 +43,7 @@ func TestFirstSessionOfANameRemainsWhenTheSecondLeaves(t *testing.T) {
 }
 
 func TestDrainAndRestartOfTheOnlyTransitRelayCausesNoRestart(t *testing.T) {
-	runCases(t, versionMixes, func(t *testing.T, mix versionMix) {
+	runVirtualCases(t, versionMixes, func(t *testing.T, mix versionMix) {
 		relays := mix.startRelays(t, "origin", "transit", "edge")
 		origin, transit, edge := relays[0], relays[1], relays[2]
 		linkPath(t, relays...)
@@ -60,7 +62,7 @@ func TestDrainAndRestartOfTheOnlyTransitRelayCausesNoRestart(t *testing.T) {
 
 // A clean end shows that the restart has ended the broadcast, not the expiry of its lease.
 func TestCrashedOriginThatRestartsEndsItsBroadcasts(t *testing.T) {
-	runCases(t, versionMixes, func(t *testing.T, mix versionMix) {
+	runVirtualCases(t, versionMixes, func(t *testing.T, mix versionMix) {
 		relays := mix.startRelays(t, "origin", "transit", "edge")
 		linkPath(t, relays...)
 		observer := relays[2].observeAll()
@@ -88,7 +90,7 @@ func produceVideo(ctx context.Context, track *moqclient.TrackWriter) error {
 }
 
 func TestMediaOnASlowLinkDoesNotDelayAnnouncements(t *testing.T) {
-	runCases(t, map[string]versionMix{"v1": {"v1"}, "v2": {"v2"}}, func(t *testing.T, mix versionMix) {
+	runVirtualCases(t, map[string]versionMix{"v1": {"v1"}, "v2": {"v2"}}, func(t *testing.T, mix versionMix) {
 		const startLimit = 3 * time.Second
 		relays := mix.startRelays(t, "a", "b")
 		a, b := relays[0], relays[1]

@@ -17,6 +17,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/relay"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/qmux"
 )
@@ -103,82 +104,89 @@ func (v *viewer) waitForMoreFrames(t *testing.T) {
 }
 
 func TestDrainMovesAViewerWithoutARestartOrALostFrame(t *testing.T) {
-	t.Parallel()
-	draining, fallback, remote := startTriangle(t)
-	require.NoError(t, dialMesh(t, remote).Publish(produceNumbers, "x"))
-	v := startViewer(t, dialMesh(t, draining, fallback))
+	virtualnet.RunTest(t, func(t *testing.T) {
+		draining, fallback, remote := startTriangle(t)
+		require.NoError(t, dialMesh(t, remote).Publish(produceNumbers, "x"))
+		v := startViewer(t, dialMesh(t, draining, fallback))
 
-	require.NoError(t, draining.Drain())
-	assert.Equal(t, 1, fallback.getStatus().Counts.ClientSessions, "the viewer has moved before the relay closed")
-	v.waitForMoreFrames(t)
-	assert.Equal(t, []bool{true}, v.getEvents())
-	waitUntil(t, "each number has arrived once", func() bool {
-		numbers := v.getSortedNumbers()
-		return numbers[len(numbers)-1]-numbers[0] == uint64(len(numbers)-1) && len(slices.Compact(slices.Clone(numbers))) == len(numbers)
+		require.NoError(t, draining.Drain())
+		assert.Equal(t, 1, fallback.getStatus().Counts.ClientSessions, "the viewer has moved before the relay closed")
+		v.waitForMoreFrames(t)
+		assert.Equal(t, []bool{true}, v.getEvents())
+		waitUntil(t, "each number has arrived once", func() bool {
+			numbers := v.getSortedNumbers()
+			return numbers[len(numbers)-1]-numbers[0] == uint64(len(numbers)-1) && len(slices.Compact(slices.Clone(numbers))) == len(numbers)
+		})
 	})
 }
 
 func TestDrainMovesAPublisherWithoutARestart(t *testing.T) {
-	t.Parallel()
-	draining, fallback, remote := startTriangle(t)
-	require.NoError(t, dialMesh(t, draining, fallback).Publish(produceNumbers, "x"))
-	v := startViewer(t, dialMesh(t, remote))
+	virtualnet.RunTest(t, func(t *testing.T) {
+		draining, fallback, remote := startTriangle(t)
+		require.NoError(t, dialMesh(t, draining, fallback).Publish(produceNumbers, "x"))
+		v := startViewer(t, dialMesh(t, remote))
 
-	drainResult := make(chan error, 1)
-	go func() { drainResult <- draining.Drain() }()
-	for len(drainResult) == 0 {
-		require.Equal(t, 1, remote.getStatus().Counts.AnnouncedBroadcasts)
-		time.Sleep(time.Millisecond)
-	}
-	require.NoError(t, <-drainResult)
-	v.waitForMoreFrames(t)
-	assert.Equal(t, []bool{true}, v.getEvents())
-	assert.Len(t, readLocked(&v.mutex, func() []uint64 { return v.publicationIDs }), 1)
-	assert.Equal(t, "fallback", remote.getRoute("x").Selected.Peer)
+		drainResult := make(chan error, 1)
+		go func() { drainResult <- draining.Drain() }()
+		for len(drainResult) == 0 {
+			require.Equal(t, 1, remote.getStatus().Counts.AnnouncedBroadcasts)
+			time.Sleep(time.Millisecond)
+		}
+		require.NoError(t, <-drainResult)
+		v.waitForMoreFrames(t)
+		assert.Equal(t, []bool{true}, v.getEvents())
+		assert.Len(t, readLocked(&v.mutex, func() []uint64 { return v.publicationIDs }), 1)
+		assert.Equal(t, "fallback", remote.getRoute("x").Selected.Peer)
+	})
 }
 
 // A client that ignores GOAWAY, or has no other relay, reconnects when its session closes.
 func TestDrainLeavesABroadcastForItsPublisherToTakeOver(t *testing.T) {
-	t.Parallel()
-	const timeout = 2 * time.Second
-	draining, remote := startRelay(t, "draining", withDrainTimeout(timeout)), startRelay(t, "remote")
-	linkPath(t, draining, remote)
-	publisher, subscriber := draining.publishNames("local", "x"), connectClient(t, draining.GetClientAddress())
-	observer := remote.observeAll()
-	observer.waitForEvents("x", active)
+	virtualnet.RunTest(t, func(t *testing.T) {
+		const timeout = 2 * time.Second
+		draining, remote := startRelay(t, "draining", withDrainTimeout(timeout)), startRelay(t, "remote")
+		linkPath(t, draining, remote)
+		publisher, subscriber := draining.publishNames("local", "x"), connectClient(t, draining.GetClientAddress())
+		observer := remote.observeAll()
+		observer.waitForEvents("x", active)
 
-	startTime, drainResult := time.Now(), make(chan error, 1)
-	go func() { drainResult <- draining.Drain() }()
-	for _, c := range []*testClient{publisher, subscriber} {
-		select {
-		case <-c.GetGoaway():
-		case <-c.Context().Done():
-			require.Fail(t, "the session closed without GOAWAY")
+		startTime, drainResult := time.Now(), make(chan error, 1)
+		go func() { drainResult <- draining.Drain() }()
+		for _, c := range []*testClient{publisher, subscriber} {
+			select {
+			case <-c.GetGoaway():
+			case <-c.Context().Done():
+				require.Fail(t, "the session closed without GOAWAY")
+			}
 		}
-	}
-	assert.Equal(t, admin.StateDraining, draining.getStatus().State)
-	require.ErrorContains(t, draining.SetCordoned(false), "cannot be undone")
-	for _, c := range []*testClient{publisher, subscriber} {
-		waitForClose(t, c.Context(), transport.CodeClosed)
-		assert.Contains(t, fmt.Sprint(context.Cause(c.Context())), "shutting down")
-	}
-	assert.GreaterOrEqual(t, time.Since(startTime), timeout)
-	require.NoError(t, <-drainResult)
-	assert.Equal(t, 1, remote.getStatus().Counts.AnnouncedBroadcasts)
-	remote.publishNames("local", "x")
-	observer.waitForEvents("x", active, ended, active)
+		assert.Equal(t, admin.StateDraining, draining.getStatus().State)
+		require.ErrorContains(t, draining.SetCordoned(false), "cannot be undone")
+		for _, c := range []*testClient{publisher, subscriber} {
+			waitForClose(t, c.Context(), transport.CodeClosed)
+			assert.Contains(t, fmt.Sprint(context.Cause(c.Context())), "shutting down")
+		}
+		assert.GreaterOrEqual(t, time.Since(startTime), timeout)
+		require.NoError(t, <-drainResult)
+		assert.Equal(t, 1, remote.getStatus().Counts.AnnouncedBroadcasts)
+		remote.publishNames("local", "x")
+		observer.waitForEvents("x", active, ended, active)
+	})
 }
 
 func TestBroadcastsOfAShortDrainEndWithoutTheirPublisher(t *testing.T) {
 	for timeout, reason := range map[time.Duration]string{0: "relay is draining", config.DefaultDrainTimeout: "shutting down"} {
-		t.Run(timeout.String(), func(t *testing.T) {
-			t.Parallel()
+		virtualnet.RunTest(t, func(t *testing.T) {
 			draining, remote := startRelay(t, "draining", withDrainTimeout(timeout)), startRelay(t, "remote")
 			linkPath(t, draining, remote)
 			publisher, observer := draining.publishNames("local", "x"), remote.observeAll()
 			observer.waitForEvents("x", active)
 			startTime := time.Now()
 			require.NoError(t, draining.Drain())
+			assert.Less(t, time.Since(startTime), 5*time.Second)
+			if timeout > 0 { // The publisher was connected until now.
+				assert.Equal(t, []string{active}, observer.getEvents("x"))
+				startTime = time.Now()
+			}
 			observer.waitForEvents("x", active, ended)
 			assert.Less(t, time.Since(startTime), 5*time.Second)
 			waitForClose(t, publisher.Context(), transport.CodeClosed)
@@ -188,41 +196,40 @@ func TestBroadcastsOfAShortDrainEndWithoutTheirPublisher(t *testing.T) {
 }
 
 func TestDrainGivesManySubscribersMoreTimeThanItsTimeout(t *testing.T) {
-	draining := startRelay(t, "draining", withDrainTimeout(time.Millisecond))
-	const clientCount = 200
-	for range clientCount {
-		dialMesh(t, draining)
-	}
-	waitUntilEqual(t, clientCount, func() int { return draining.getStatus().Counts.ClientSessions })
-	startTime := time.Now()
-	require.NoError(t, draining.Drain())
-	assert.GreaterOrEqual(t, time.Since(startTime), time.Second)
+	virtualnet.RunTest(t, func(t *testing.T) {
+		draining := startRelay(t, "draining", withDrainTimeout(time.Millisecond))
+		const clientCount = 200
+		for range clientCount {
+			dialMesh(t, draining)
+		}
+		waitUntilEqual(t, clientCount, func() int { return draining.getStatus().Counts.ClientSessions })
+		startTime := time.Now()
+		require.NoError(t, draining.Drain())
+		assert.GreaterOrEqual(t, time.Since(startTime), time.Second)
+	})
 }
 
 func TestDrainFollowsAReloadedTimeout(t *testing.T) {
-	t.Parallel()
-	for name, testCase := range map[string]struct{ initial, reloaded, expected time.Duration }{
-		"shorter":               {time.Minute, time.Second, time.Second},
-		"longer":                {2 * time.Second, 3 * time.Second, 3 * time.Second},
-		"longer than its lease": {time.Second, time.Minute, config.DefaultDrainTimeout},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			draining := startRelay(t, "draining", withDrainTimeout(testCase.initial))
-			draining.publishNames("local", "x")
-			waitUntilEqual(t, 1, func() int { return draining.getStatus().Counts.AnnouncedBroadcasts })
-			startTime, drainResult := time.Now(), make(chan error, 1)
-			go func() { drainResult <- draining.Drain() }()
-			draining.waitForState(admin.StateDraining)
-			settings := draining.settings
-			settings.DrainTimeout = config.Duration(testCase.reloaded)
-			_, err := draining.ReloadFrom(func() (config.Settings, error) { return settings, nil })
-			require.NoError(t, err)
-			require.NoError(t, <-drainResult)
-			assert.GreaterOrEqual(t, time.Since(startTime), testCase.expected)
-			assert.Less(t, time.Since(startTime), testCase.expected+3500*time.Millisecond)
-		})
-	}
+	type testCase struct{ initial, reloaded, expected time.Duration }
+	runVirtualCases(t, map[string]testCase{
+		"shorter":                 {time.Minute, time.Second, time.Second},
+		"longer":                  {2 * time.Second, 3 * time.Second, 3 * time.Second},
+		"longer than the default": {time.Second, time.Minute, time.Minute},
+	}, func(t *testing.T, testCase testCase) {
+		draining := startRelay(t, "draining", withDrainTimeout(testCase.initial))
+		draining.publishNames("local", "x")
+		waitUntilEqual(t, 1, func() int { return draining.getStatus().Counts.AnnouncedBroadcasts })
+		startTime, drainResult := time.Now(), make(chan error, 1)
+		go func() { drainResult <- draining.Drain() }()
+		draining.waitForState(admin.StateDraining)
+		settings := draining.settings
+		settings.DrainTimeout = config.Duration(testCase.reloaded)
+		_, err := draining.ReloadFrom(func() (config.Settings, error) { return settings, nil })
+		require.NoError(t, err)
+		require.NoError(t, <-drainResult)
+		assert.GreaterOrEqual(t, time.Since(startTime), testCase.expected)
+		assert.Less(t, time.Since(startTime), testCase.expected+3500*time.Millisecond)
+	})
 }
 
 // A blocked log delays the exit by 200 ms more. Load on the host only adds to the duration, so the shortest attempt counts.

@@ -59,8 +59,7 @@ type mockExternal struct {
 func linkMockExternal(t *testing.T, target *testRelay, streamLimit int64) *mockExternal {
 	credentials, err := identity.GenerateDevCredentials("external")
 	require.NoError(t, err)
-	packetConnection, err := net.ListenPacket("udp", "127.0.0.1:0")
-	require.NoError(t, err)
+	packetConnection := listenOnNewHost(t)
 	t.Cleanup(func() { _ = packetConnection.Close() })
 	socket := &faultySocket{PacketConn: packetConnection}
 	connection, err := quic.Dial(t.Context(), socket, net.UDPAddrFromAddrPort(netip.MustParseAddrPort(target.GetPeerAddress())),

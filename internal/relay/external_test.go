@@ -12,6 +12,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/relay"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -96,7 +97,7 @@ func (e *scriptedExternal) subscribeProofTrack(publication, requesterID uint64) 
 }
 
 func TestExternalClaimIsShownOnlyWithEvidenceAndWithTheResponderChain(t *testing.T) {
-	runCases(t, map[string][]uint64{"end frame": {2}, "lost frame": {1}, "silence": nil}, func(t *testing.T, lastFrame []uint64) {
+	runVirtualCases(t, map[string][]uint64{"end frame": {2}, "lost frame": {1}, "silence": nil}, func(t *testing.T, lastFrame []uint64) {
 		r := startRelayWithExternalPeer(t)
 		observer, e := r.observeAll(), linkExternal(t, r)
 		writeFrame := e.announceAndAnswer()
@@ -118,7 +119,7 @@ func TestExternalClaimIsShownOnlyWithEvidenceAndWithTheResponderChain(t *testing
 }
 
 func TestExternalClaimWithInvalidChainIsRefused(t *testing.T) {
-	runCases(t, map[string][]uint64{
+	runVirtualCases(t, map[string][]uint64{
 		"loop":     {identity.DeriveRelayID("a"), responderID},
 		"too_long": {11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, responderID},
 	}, func(t *testing.T, chain []uint64) {
@@ -130,80 +131,84 @@ func TestExternalClaimWithInvalidChainIsRefused(t *testing.T) {
 }
 
 func TestForeignBroadcastIsShownWhileTheExternalRelayConfirmsIt(t *testing.T) {
-	t.Parallel()
-	r := startRelayWithExternalPeer(t)
-	observer, e := r.observeAll(), linkExternal(t, r)
-	e.output.writeActive(".relaymesh", 9, externalID)
-	e.output.writeActive("x", 9, externalID)
-	query, request := e.acceptQuery()
-	assert.Equal(t, v1.AnnounceRequest{Prefix: "x", ExcludeHop: identity.DeriveRelayID("a")}, request)
-	assert.Equal(t, admin.RouteUnknown, r.getRoute("x").State)
-	query.writeActive("", 9, externalID)
-	e.publishForeign("x", 9, externalID)
-	observer.waitForEvents("x", active, ended)
-	assert.Equal(t, []string{"x"}, observer.listNames())
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r := startRelayWithExternalPeer(t)
+		observer, e := r.observeAll(), linkExternal(t, r)
+		e.output.writeActive(".relaymesh", 9, externalID)
+		e.output.writeActive("x", 9, externalID)
+		query, request := e.acceptQuery()
+		assert.Equal(t, v1.AnnounceRequest{Prefix: "x", ExcludeHop: identity.DeriveRelayID("a")}, request)
+		assert.Equal(t, admin.RouteUnknown, r.getRoute("x").State)
+		query.writeActive("", 9, externalID)
+		e.publishForeign("x", 9, externalID)
+		observer.waitForEvents("x", active, ended)
+		assert.Equal(t, []string{"x"}, observer.listNames())
+	})
 }
 
 func TestExternalRelayMayChangeItsPublisherWithoutAnAnnouncement(t *testing.T) {
-	t.Parallel()
-	const previousID, successorID = 9, 8
-	r := startRelayWithExternalPeer(t)
-	e := linkExternal(t, r)
-	e.output.writeActive("x", previousID, externalID)
-	waitUntil(t, "x is live", func() bool {
-		e.confirmForeign("x", successorID, externalID)
-		return r.getRoute("x").State == admin.RouteLive
+	virtualnet.RunTest(t, func(t *testing.T) {
+		const previousID, successorID = 9, 8
+		r := startRelayWithExternalPeer(t)
+		e := linkExternal(t, r)
+		e.output.writeActive("x", previousID, externalID)
+		waitUntil(t, "x is live", func() bool {
+			e.confirmForeign("x", successorID, externalID)
+			return r.getRoute("x").State == admin.RouteLive
+		})
+		assert.EqualValues(t, successorID, r.getRoute("x").Selected.PublicationID)
 	})
-	assert.EqualValues(t, successorID, r.getRoute("x").Selected.PublicationID)
 }
 
 func TestRelayAnswersProofTrackUntilThePublisherLeaves(t *testing.T) {
-	t.Parallel()
-	r := startRelayWithExternalPeer(t)
-	publisher, e, relayID := r.publishNames("label", "x"), linkExternal(t, r), identity.DeriveRelayID("a")
-	message, err := v1.ReadMessage(e.input, v1.ParseAnnounce)
-	require.NoError(t, err)
-	publication := r.getRoute("x").Selected.PublicationID
-	assert.Equal(t, []uint64{publication, meshMarker, relayID}, message.Hops)
-
-	assert.Equal(t, describeReset(transport.CodeNotFound), e.subscribeProofTrack(publication+1, 5).readError())
-	assert.Equal(t, describeReset(transport.CodeNotFound), e.subscribeProofTrack(publication, relayID).readError())
-	e.subscribeProofTrack(publication, 5)
-	group, err := e.session.AcceptReceiveStream(t.Context())
-	require.NoError(t, err)
-	require.NoError(t, group.SetReadDeadline(time.Now().Add(waitTimeout)))
-	_, err = v1.ReadVarint(group)
-	require.NoError(t, err)
-	_, err = v1.ReadMessage(group, v1.ParseGroup)
-	require.NoError(t, err)
-	payload, err := v1.ReadFrame(group, 512)
-	require.NoError(t, err)
-	assert.Equal(t, v1.AppendVarint(nil, relayID), payload[len(payload)-8:])
-
-	publisher.Unpublish("x")
-	for payload[0] == 0 {
-		payload, err = v1.ReadFrame(group, 512)
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r := startRelayWithExternalPeer(t)
+		publisher, e, relayID := r.publishNames("label", "x"), linkExternal(t, r), identity.DeriveRelayID("a")
+		message, err := v1.ReadMessage(e.input, v1.ParseAnnounce)
 		require.NoError(t, err)
-	}
-	assert.Equal(t, []byte{2}, payload)
-	message, err = v1.ReadMessage(e.input, v1.ParseAnnounce)
-	require.NoError(t, err)
-	assert.False(t, message.Active)
+		publication := r.getRoute("x").Selected.PublicationID
+		assert.Equal(t, []uint64{publication, meshMarker, relayID}, message.Hops)
+
+		assert.Equal(t, describeReset(transport.CodeNotFound), e.subscribeProofTrack(publication+1, 5).readError())
+		assert.Equal(t, describeReset(transport.CodeNotFound), e.subscribeProofTrack(publication, relayID).readError())
+		e.subscribeProofTrack(publication, 5)
+		group, err := e.session.AcceptReceiveStream(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, group.SetReadDeadline(time.Now().Add(waitTimeout)))
+		_, err = v1.ReadVarint(group)
+		require.NoError(t, err)
+		_, err = v1.ReadMessage(group, v1.ParseGroup)
+		require.NoError(t, err)
+		payload, err := v1.ReadFrame(group, 512)
+		require.NoError(t, err)
+		assert.Equal(t, v1.AppendVarint(nil, relayID), payload[len(payload)-8:])
+
+		publisher.Unpublish("x")
+		for payload[0] == 0 {
+			payload, err = v1.ReadFrame(group, 512)
+			require.NoError(t, err)
+		}
+		assert.Equal(t, []byte{2}, payload)
+		message, err = v1.ReadMessage(e.input, v1.ParseAnnounce)
+		require.NoError(t, err)
+		assert.False(t, message.Active)
+	})
 }
 
 func TestExternalSessionIsReplacedRefusedAndRevoked(t *testing.T) {
-	t.Parallel()
-	r := startRelayWithExternalPeer(t)
-	for _, hopID := range []uint64{0, identity.DeriveRelayID("a")} {
-		waitForClose(t, dialAsExternal(t, r, hopID).session.Context(), transport.CodeProtocolViolation)
-	}
-	first := linkExternal(t, r)
-	second := linkExternal(t, r)
-	waitForClose(t, first.session.Context(), transport.CodeDuplicate)
-	assert.Equal(t, uint64(externalID), r.getPeer("external").ID)
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r := startRelayWithExternalPeer(t)
+		for _, hopID := range []uint64{0, identity.DeriveRelayID("a")} {
+			waitForClose(t, dialAsExternal(t, r, hopID).session.Context(), transport.CodeProtocolViolation)
+		}
+		first := linkExternal(t, r)
+		second := linkExternal(t, r)
+		waitForClose(t, first.session.Context(), transport.CodeDuplicate)
+		assert.Equal(t, uint64(externalID), r.getPeer("external").ID)
 
-	r.settings.ExternalPeers = nil
-	require.NoError(t, r.Reload(r.settings))
-	waitForClose(t, second.session.Context(), transport.CodeClosed)
-	waitUntilEqual(t, admin.Peer{}, func() admin.Peer { return r.getPeer("external") })
+		r.settings.ExternalPeers = nil
+		require.NoError(t, r.Reload(r.settings))
+		waitForClose(t, second.session.Context(), transport.CodeClosed)
+		waitUntilEqual(t, admin.Peer{}, func() admin.Peer { return r.getPeer("external") })
+	})
 }

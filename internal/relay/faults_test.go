@@ -8,10 +8,11 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/core/chain"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 )
 
 func TestOneWayCutDoesNotHideAnEnd(t *testing.T) {
-	runCases(t, versionMixes, func(t *testing.T, mix versionMix) {
+	runVirtualCases(t, versionMixes, func(t *testing.T, mix versionMix) {
 		relays := mix.startRelays(t, "a", "b", "c")
 		a, b, c := relays[0], relays[1], relays[2]
 		linkPath(t, a, b, c)
@@ -34,7 +35,7 @@ func TestOneWayCutDoesNotHideAnEnd(t *testing.T) {
 }
 
 func TestEndInFullMeshClosesNoSession(t *testing.T) {
-	runCases(t, versionMixes, func(t *testing.T, mix versionMix) {
+	runVirtualCases(t, versionMixes, func(t *testing.T, mix versionMix) {
 		relays := mix.startRelays(t, "a", "b", "c")
 		linkPath(t, relays[0], relays[1], relays[2], relays[0])
 		publisher := relays[0].publishNames("origin", "x", "y")
@@ -55,7 +56,7 @@ func TestEndInFullMeshClosesNoSession(t *testing.T) {
 }
 
 func TestReconnectingPublisherIsNotBlockedByItsOldSession(t *testing.T) {
-	runCases(t, versionMixes, func(t *testing.T, mix versionMix) {
+	runVirtualCases(t, versionMixes, func(t *testing.T, mix versionMix) {
 		relays := mix.startRelays(t, "a", "b")
 		a, b := relays[0], relays[1]
 		linkPath(t, a, b)
@@ -75,8 +76,8 @@ func TestReconnectingPublisherIsNotBlockedByItsOldSession(t *testing.T) {
 }
 
 func TestSecondPublisherSurvivesDepartureOfFirst(t *testing.T) {
-	runCases(t, map[string]bool{"clean": false, "silent": true}, func(t *testing.T, isSilent bool) {
-		runSubtests(t, versionMixes, func(t *testing.T, mix versionMix) {
+	runSubtests(t, map[string]bool{"clean": false, "silent": true}, func(t *testing.T, isSilent bool) {
+		runVirtualCases(t, versionMixes, func(t *testing.T, mix versionMix) {
 			relays := mix.startRelays(t, "a", "b")
 			a, b := relays[0], relays[1]
 			linkPath(t, a, b)
@@ -101,7 +102,7 @@ func TestSecondPublisherSurvivesDepartureOfFirst(t *testing.T) {
 }
 
 func TestStandbyPublisherTakesOver(t *testing.T) {
-	runCases(t, versionMixes, func(t *testing.T, mix versionMix) {
+	runVirtualCases(t, versionMixes, func(t *testing.T, mix versionMix) {
 		relays := mix.startRelays(t, "a", "b")
 		a, b := relays[0], relays[1]
 		linkPath(t, a, b)
@@ -120,29 +121,30 @@ func TestStandbyPublisherTakesOver(t *testing.T) {
 
 // The last relay is within the hop limit of the older publisher only.
 func TestTakeoverBeyondTheHopLimitKeepsTheOlderFramesFlowing(t *testing.T) {
-	t.Parallel()
-	relays := versionMixes["alternating"].startRelays(t, generateNames("relay", chain.MaxHops+2)...)
-	linkPath(t, relays...)
-	edge, transit := relays[len(relays)-1], relays[len(relays)-2]
-	edgeObserver, transitObserver := edge.observeAll(), transit.observeAll()
-	relays[1].publishNames("older", "x")
-	edgeObserver.waitForEvents("x", active)
-	transitObserver.waitForEvents("x", active)
-	earlyReceiver := edge.subscribeVideo("x")
-	earlyReceiver.waitForFrames("older")
-
-	relays[0].publishNames("newer", "x")
-	transitObserver.waitForEvents("x", active, ended, active)
-	transit.subscribeVideo("x").waitForFrames("newer")
-	connectClient(t, edge.GetClientAddress()).subscribeTrack("x", "audio").waitForFrames("older")
-	for range 20 { // More frames than a teardown lets through.
+	virtualnet.RunTest(t, func(t *testing.T) {
+		relays := versionMixes["alternating"].startRelays(t, generateNames("relay", chain.MaxHops+2)...)
+		linkPath(t, relays...)
+		edge, transit := relays[len(relays)-1], relays[len(relays)-2]
+		edgeObserver, transitObserver := edge.observeAll(), transit.observeAll()
+		relays[1].publishNames("older", "x")
+		edgeObserver.waitForEvents("x", active)
+		transitObserver.waitForEvents("x", active)
+		earlyReceiver := edge.subscribeVideo("x")
 		earlyReceiver.waitForFrames("older")
-	}
-	assert.Equal(t, []string{active}, edgeObserver.getEvents("x"))
+
+		relays[0].publishNames("newer", "x")
+		transitObserver.waitForEvents("x", active, ended, active)
+		transit.subscribeVideo("x").waitForFrames("newer")
+		connectClient(t, edge.GetClientAddress()).subscribeTrack("x", "audio").waitForFrames("older")
+		for range 20 { // More frames than a teardown lets through.
+			earlyReceiver.waitForFrames("older")
+		}
+		assert.Equal(t, []string{active}, edgeObserver.getEvents("x"))
+	})
 }
 
 func TestSubscriptionsDoNotCirculateWithoutOrigin(t *testing.T) {
-	runCases(t, versionMixes, func(t *testing.T, mix versionMix) {
+	runVirtualCases(t, versionMixes, func(t *testing.T, mix versionMix) {
 		relays := mix.startRelays(t, "o", "a", "b", "c")
 		origin, triangle := relays[0], relays[1:]
 		linkPath(t, triangle[0], triangle[1], triangle[2], triangle[0])

@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,15 +19,22 @@ import (
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/relay"
 	"github.com/relaymesh/relaymesh/internal/testsupport"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 )
 
-// waitTimeout is generous: the tests check outcomes, and the lab checks their times.
+// waitTimeout is generous. A test that asserts a time runs in virtualnet.RunTest or runVirtualCases, as does any test that needs no real socket.
 const waitTimeout = 20 * time.Second
 
-// maxProcessorCount sizes the relays, of which this process runs about a hundred at once. Each opens a socket per processor,
+// maxProcessorCount sizes the relays, of which this process runs many at once. Each opens a socket per processor,
 // and on a virtual machine the page faults of 32 threads that allocate their buffers stall the process for seconds.
 // A test that keeps a processor busy must not call t.Parallel: it would delay the leases of the other tests.
 const maxProcessorCount = 4
+
+// Each relay has a loopback address of its own, so its ports stay free while it restarts.
+const clientPort, peerPort = "14443", "14444"
+
+// clientLoopCount applies in virtual time.
+const clientLoopCount = 2
 
 func TestMain(m *testing.M) {
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessorCount))
@@ -54,6 +59,13 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 func runCases[Case any](t *testing.T, cases map[string]Case, run func(t *testing.T, testCase Case)) {
 	t.Parallel()
 	runSubtests(t, cases, run)
+}
+
+// runVirtualCases runs each case in a virtualnet.RunTest of its own.
+func runVirtualCases[Case any](t *testing.T, cases map[string]Case, run func(t *testing.T, testCase Case)) {
+	runSubtests(t, cases, func(t *testing.T, testCase Case) {
+		virtualnet.RunTest(t, func(t *testing.T) { run(t, testCase) })
+	})
 }
 
 // runSubtests runs the cases at once whatever -parallel is, since they mostly wait for timers.
@@ -89,6 +101,8 @@ type faultySocket struct {
 	// bitsPerSecond, unless 0, is the rate of a bottleneck with a queue of maxQueueDelay. It is busy until idleTime.
 	bitsPerSecond int
 	idleTime      time.Time
+	lastDelay     time.Duration
+	lastDueTime   time.Time
 }
 
 const maxQueueDelay = 100 * time.Millisecond
@@ -102,6 +116,11 @@ func (s *faultySocket) WriteTo(packet []byte, address net.Addr) (int, error) {
 			s.idleTime = time.Now().Add(queueDelay + time.Duration(8*len(packet))*time.Second/time.Duration(s.bitsPerSecond))
 		}
 	}
+	dueTime := time.Now().Add(delay)
+	if delay == s.lastDelay && !dueTime.After(s.lastDueTime) { // Virtual timers of one instant fire in random order.
+		dueTime = s.lastDueTime.Add(1)
+	}
+	s.lastDelay, s.lastDueTime = delay, dueTime
 	s.mutex.Unlock()
 	switch {
 	case isDropped:
@@ -109,18 +128,18 @@ func (s *faultySocket) WriteTo(packet []byte, address net.Addr) (int, error) {
 		return s.PacketConn.WriteTo(packet, address)
 	default:
 		packet := slices.Clone(packet)
-		time.AfterFunc(delay, func() { _, _ = s.PacketConn.WriteTo(packet, address) })
+		time.AfterFunc(time.Until(dueTime), func() { _, _ = s.PacketConn.WriteTo(packet, address) })
 	}
 	return len(packet), nil
 }
 
 // SetReadBuffer and SetWriteBuffer keep quic-go from warning.
 func (s *faultySocket) SetReadBuffer(byteCount int) error {
-	return s.PacketConn.(*net.UDPConn).SetReadBuffer(byteCount)
+	return s.PacketConn.(interface{ SetReadBuffer(int) error }).SetReadBuffer(byteCount)
 }
 
 func (s *faultySocket) SetWriteBuffer(byteCount int) error {
-	return s.PacketConn.(*net.UDPConn).SetWriteBuffer(byteCount)
+	return s.PacketConn.(interface{ SetWriteBuffer(int) error }).SetWriteBuffer(byteCount)
 }
 
 func (s *faultySocket) applyChange(change func()) {
@@ -141,20 +160,23 @@ func withProtocol(protocol string) func(*relay.Options) {
 	return func(options *relay.Options) { options.Settings.Protocol = protocol }
 }
 
-var reservedPortCount atomic.Int32
-
-// reservePeerAddress returns a free port below the ephemeral range, so that no other socket takes it while its relay restarts.
-func reservePeerAddress() string {
-	for {
-		address := fmt.Sprint("127.0.0.1:", 15000+(os.Getpid()*1009+int(reservedPortCount.Add(1)))%17000)
-		if isAddressFree(address) {
-			return address
-		}
+// listenPacket uses the virtual network in virtual time.
+func listenPacket(address string) (net.PacketConn, error) {
+	if virtualnet.IsActive() {
+		return virtualnet.Listen(address)
 	}
+	return net.ListenPacket("udp", address)
+}
+
+// listenOnNewHost returns a socket that the caller must close.
+func listenOnNewHost(t *testing.T) net.PacketConn {
+	socket, err := listenPacket(virtualnet.AllocateHost() + ":" + peerPort)
+	require.NoError(t, err)
+	return socket
 }
 
 func isAddressFree(address string) bool {
-	socket, err := net.ListenPacket("udp", address)
+	socket, err := listenPacket(address)
 	return err == nil && socket.Close() == nil
 }
 
@@ -162,12 +184,17 @@ func startRelay(t *testing.T, name string, changes ...func(*relay.Options)) *tes
 	t.Helper()
 	options := relay.Options{Settings: config.NewSettings()}
 	options.Settings.Name, options.Settings.Dev = name, true
-	options.Settings.Listen, options.Settings.PeerListen = "127.0.0.1:0", reservePeerAddress()
+	host := virtualnet.AllocateHost()
+	options.Settings.Listen, options.Settings.PeerListen = host+":"+clientPort, host+":"+peerPort
 	for _, change := range changes {
 		change(&options)
 	}
-	socket, err := net.ListenPacket("udp", options.Settings.PeerListen)
+	socket, err := listenPacket(options.Settings.PeerListen)
 	require.NoError(t, err)
+	if virtualnet.IsActive() {
+		options.ClientSockets, err = virtualnet.ListenShards(options.Settings.Listen, clientLoopCount)
+		require.NoError(t, err)
+	}
 	r := &testRelay{
 		t: t, settings: options.Settings, log: &testsupport.OutputBuffer{},
 		socket: &faultySocket{PacketConn: socket, cutAddresses: map[string]bool{}},

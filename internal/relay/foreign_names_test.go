@@ -10,6 +10,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/relay"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -40,36 +41,38 @@ func readAnnounce(t *testing.T, stream scriptedStream) v1.Announce {
 }
 
 func TestUnportableNameIsRefusedAtThePublisher(t *testing.T) {
-	t.Parallel()
-	r := startRelay(t, "a")
-	observer := r.observeAll()
-	session, _ := dialSession(t, r.GetClientAddress())
-	output, _ := acceptAnnounceRequest(t, session)
-	for _, name := range append(unportableNames, "valid") {
-		output.writeActive(name)
-	}
-	refusals := acceptScriptedStream(t, session, v1.StreamRefusal)
-	for _, name := range unportableNames {
-		refusal, err := v1.ReadMessage(refusals, v1.ParseRefusal)
-		require.NoError(t, err)
-		assert.Equal(t, name, refusal.Broadcast)
-		assert.Contains(t, refusal.Reason, "invalid name: ")
-	}
-	observer.waitForEvents("valid", active)
-	assert.Equal(t, []string{"valid"}, observer.listNames())
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r := startRelay(t, "a")
+		observer := r.observeAll()
+		session, _ := dialSession(t, r.GetClientAddress())
+		output, _ := acceptAnnounceRequest(t, session)
+		for _, name := range append(unportableNames, "valid") {
+			output.writeActive(name)
+		}
+		refusals := acceptScriptedStream(t, session, v1.StreamRefusal)
+		for _, name := range unportableNames {
+			refusal, err := v1.ReadMessage(refusals, v1.ParseRefusal)
+			require.NoError(t, err)
+			assert.Equal(t, name, refusal.Broadcast)
+			assert.Contains(t, refusal.Reason, "invalid name: ")
+		}
+		observer.waitForEvents("valid", active)
+		assert.Equal(t, []string{"valid"}, observer.listNames())
+	})
 }
 
 func TestUnportableNameFromAnExternalRelayIsSkipped(t *testing.T) {
-	t.Parallel()
-	r := startRelayWithExternalPeer(t)
-	observer, e := r.observeAll(), linkExternal(t, r)
-	for _, name := range unportableNames {
-		e.output.writeActive(name, externalID)
-	}
-	e.output.writeActive(strings.Repeat("x", v1.MaxMessageBytes), externalID)
-	e.publishForeign("valid", externalID)
-	observer.waitForEvents("valid", active, ended)
-	assert.Equal(t, []string{"valid"}, observer.listNames())
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r := startRelayWithExternalPeer(t)
+		observer, e := r.observeAll(), linkExternal(t, r)
+		for _, name := range unportableNames {
+			e.output.writeActive(name, externalID)
+		}
+		e.output.writeActive(strings.Repeat("x", v1.MaxMessageBytes), externalID)
+		e.publishForeign("valid", externalID)
+		observer.waitForEvents("valid", active, ended)
+		assert.Equal(t, []string{"valid"}, observer.listNames())
+	})
 }
 
 type foreignHops struct{ announced, expectedExport, expectedForSubscriber []uint64 }
@@ -82,7 +85,7 @@ var foreignHopLists = map[string]foreignHops{
 }
 
 func TestHopListForAnExternalRelayHasNoRepeatedID(t *testing.T) {
-	runCases(t, foreignHopLists, func(t *testing.T, hops foreignHops) {
+	runVirtualCases(t, foreignHopLists, func(t *testing.T, hops foreignHops) {
 		r := startRelay(t, "a", func(options *relay.Options) { options.Settings.ExternalPeers = []string{"external", "leaf"} })
 		leaf := dialPeerSession(t, "leaf", transport.ProtocolV1, r)
 		exports := openScriptedStream(t, leaf, v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{ExcludeHop: externalID + 1}))

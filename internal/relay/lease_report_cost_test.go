@@ -9,6 +9,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/core/announce"
 	"github.com/relaymesh/relaymesh/internal/core/node/nodetest"
 	"github.com/relaymesh/relaymesh/internal/core/timing"
+	"github.com/relaymesh/relaymesh/internal/cpuload"
 )
 
 func TestLeaseReportDoesNotVisitTheLaggingPublicationsOfOtherPrefixes(t *testing.T) {
@@ -23,11 +24,11 @@ func TestLeaseReportDoesNotVisitTheLaggingPublicationsOfOtherPrefixes(t *testing
 	m.AdvanceTime(3 * time.Second)
 
 	reporter, sources := &leaseReporter{relay: &Relay{node: origin.Node}, heardAt: map[uint64]timing.Time{}}, []*announce.Watcher{watcher.Watcher}
-	startTime := time.Now()
+	startCPUTime := cpuload.ReadCPUTime()
 	for range reportCount {
 		leases := reporter.appendOriginLeasesLocked(nil, origin.ID, sources, m.Now)
 		require.Len(t, leases, 2)
 		require.Equal(t, origin.FindAnnounced("watched/silent").ID, leases[0].PublicationID)
 	}
-	require.Less(t, time.Since(startTime), 2*time.Second, "%d reports", reportCount)
+	require.Less(t, cpuload.ReadCPUTime()-startCPUTime, 2*time.Second, "%d reports", reportCount)
 }

@@ -15,7 +15,7 @@ import (
 )
 
 func TestLeaseReportsFollowEachOriginsPublishers(t *testing.T) {
-	runCases(t, versionMixes, func(t *testing.T, mix versionMix) {
+	runVirtualCases(t, versionMixes, func(t *testing.T, mix versionMix) {
 		relays := mix.startRelays(t, "lost", "edge", "live")
 		lost, edge, live := relays[0], relays[1], relays[2]
 		linkPath(t, relays...)
@@ -61,7 +61,7 @@ func TestLeaseReportsFollowEachOriginsPublishers(t *testing.T) {
 }
 
 func TestSilentPublisherDoesNotAgeTheLeaseOfItsOrigin(t *testing.T) {
-	runCases(t, versionMixes, func(t *testing.T, mix versionMix) {
+	runVirtualCases(t, versionMixes, func(t *testing.T, mix versionMix) {
 		relays := mix.startRelays(t, "origin", "edge")
 		linkPath(t, relays...)
 		relays[0].publishNames("", "room/live")

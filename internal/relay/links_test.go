@@ -2,7 +2,6 @@ package relay_test
 
 import (
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -15,29 +14,31 @@ import (
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/relay"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/transport"
 )
 
 func TestLinksNegotiateTheHighestCommonVersion(t *testing.T) {
-	t.Parallel()
-	relays := versionMix{"v2", "v2", "v1", "v1", "v2"}.startRelays(t, "a", "b", "c", "d", "e")
-	linkPath(t, relays...)
-	var actual []string
-	for index, next := range relays[1:] {
-		actual = append(actual, relays[index].getPeer(next.settings.Name).Protocol)
-	}
-	assert.Equal(t, []string{"v2", "v1", "v1", "v1"}, actual)
+	virtualnet.RunTest(t, func(t *testing.T) {
+		relays := versionMix{"v2", "v2", "v1", "v1", "v2"}.startRelays(t, "a", "b", "c", "d", "e")
+		linkPath(t, relays...)
+		var actual []string
+		for index, next := range relays[1:] {
+			actual = append(actual, relays[index].getPeer(next.settings.Name).Protocol)
+		}
+		assert.Equal(t, []string{"v2", "v1", "v1", "v1"}, actual)
 
-	observer := relays[4].observeAll()
-	publisher := relays[0].publishNames("origin", generateNames("live/", 5000)...)
-	observer.waitForActiveCount(5000)
-	relays[4].subscribeVideo("live/000000").waitForFrames("origin")
-	publisher.Close()
-	observer.waitForActiveCount(0)
+		observer := relays[4].observeAll()
+		publisher := relays[0].publishNames("origin", generateNames("live/", 5000)...)
+		observer.waitForActiveCount(5000)
+		relays[4].subscribeVideo("live/000000").waitForFrames("origin")
+		publisher.Close()
+		observer.waitForActiveCount(0)
+	})
 }
 
 func TestSimultaneousDialsLeaveOneLink(t *testing.T) {
-	runCases(t, versionMixes, func(t *testing.T, mix versionMix) {
+	runVirtualCases(t, versionMixes, func(t *testing.T, mix versionMix) {
 		for attemptCount := 1; !checkMutualDials(t, mix); attemptCount++ {
 			require.Less(t, attemptCount, 3, "the relay with the lower ID never commits to its own session")
 		}
@@ -72,40 +73,42 @@ func checkMutualDials(t *testing.T, mix versionMix) (hasLowerCommitted bool) {
 }
 
 func TestFullMeshOfMutualDialsConverges(t *testing.T) {
-	t.Parallel()
-	relays := versionMixes["alternating"].startRelays(t, "a", "b", "c", "d", "e", "f")
-	for index, r := range relays {
-		r.dialPeers(slices.Delete(slices.Clone(relays), index, index+1)...)
-		r.publishNames("origin", r.settings.Name)
-	}
-	for _, r := range relays {
-		for _, other := range relays {
-			if r == other {
-				continue
+	virtualnet.RunTest(t, func(t *testing.T) {
+		relays := versionMixes["alternating"].startRelays(t, "a", "b", "c", "d", "e", "f")
+		for index, r := range relays {
+			r.dialPeers(slices.Delete(slices.Clone(relays), index, index+1)...)
+			r.publishNames("origin", r.settings.Name)
+		}
+		for _, r := range relays {
+			for _, other := range relays {
+				if r == other {
+					continue
+				}
+				waitUntil(t, "the route is direct", func() bool {
+					selected := r.getRoute(other.settings.Name).Selected
+					return selected != nil && len(selected.Chain) == 1
+				})
 			}
-			waitUntil(t, "the route is direct", func() bool {
-				selected := r.getRoute(other.settings.Name).Selected
-				return selected != nil && len(selected.Chain) == 1
-			})
 		}
-	}
-	for index, r := range relays {
-		for _, other := range relays[:index] {
-			assert.NotEqual(t, r.getPeer(other.settings.Name).Dialer, other.getPeer(r.settings.Name).Dialer)
+		for index, r := range relays {
+			for _, other := range relays[:index] {
+				assert.NotEqual(t, r.getPeer(other.settings.Name).Dialer, other.getPeer(r.settings.Name).Dialer)
+			}
 		}
-	}
+	})
 }
 
 func TestEqualRelayIDsAreReported(t *testing.T) {
-	t.Parallel()
-	dialer, acceptor := startRelay(t, "same"), startRelay(t, "same")
-	dialer.dialPeers(acceptor)
-	for _, r := range []*testRelay{dialer, acceptor} {
-		r.waitForLog("give each relay a unique name")
-		assert.Zero(t, r.countLinks("same"))
-	}
-	assert.Equal(t, admin.PeerConnecting, dialer.getPeer("").State)
-	assert.Contains(t, dialer.getPeer("").LastError, "unique name")
+	virtualnet.RunTest(t, func(t *testing.T) {
+		dialer, acceptor := startRelay(t, "same"), startRelay(t, "same")
+		dialer.dialPeers(acceptor)
+		for _, r := range []*testRelay{dialer, acceptor} {
+			r.waitForLog("give each relay a unique name")
+			assert.Zero(t, r.countLinks("same"))
+		}
+		assert.Equal(t, admin.PeerConnecting, dialer.getPeer("").State)
+		assert.Contains(t, dialer.getPeer("").LastError, "unique name")
+	})
 }
 
 func TestRestartedPeerIsLinkedAgain(t *testing.T) {
@@ -132,12 +135,12 @@ func TestRestartedPeerIsLinkedAgain(t *testing.T) {
 			}
 		}
 	}
-	runCases(t, cases, func(t *testing.T, run func(*testing.T)) { run(t) })
+	runVirtualCases(t, cases, func(t *testing.T, run func(*testing.T)) { run(t) })
 }
 
 // The cut lasts until the dialer has begun a parallel dial.
 func TestLinkThatResumesIsNotReplaced(t *testing.T) {
-	runCases(t, versionMixes, func(t *testing.T, mix versionMix) {
+	runVirtualCases(t, versionMixes, func(t *testing.T, mix versionMix) {
 		relays := mix.startRelays(t, "a", "b")
 		a, b := relays[0], relays[1]
 		linkPath(t, a, b)
@@ -162,51 +165,52 @@ func TestLinkThatResumesIsNotReplaced(t *testing.T) {
 }
 
 func TestReadinessDoesNotWaitForeverForAbsentPeer(t *testing.T) {
-	t.Parallel()
-	unanswered, err := net.ListenPacket("udp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = unanswered.Close() })
-	origin := startRelay(t, "origin")
-	origin.publishNames("origin", generateNames("live/", 2000)...)
-	origin.observeAll().waitForActiveCount(2000)
+	virtualnet.RunTest(t, func(t *testing.T) {
+		unanswered := listenOnNewHost(t)
+		t.Cleanup(func() { _ = unanswered.Close() })
+		origin := startRelay(t, "origin")
+		origin.publishNames("origin", generateNames("live/", 2000)...)
+		origin.observeAll().waitForActiveCount(2000)
 
-	r := startRelay(t, "a", func(options *relay.Options) {
-		options.Settings.Peers = []string{origin.GetPeerAddress(), unanswered.LocalAddr().String()}
+		r := startRelay(t, "a", func(options *relay.Options) {
+			options.Settings.Peers = []string{origin.GetPeerAddress(), unanswered.LocalAddr().String()}
+		})
+		assert.False(t, r.getStatus().Ready)
+		waitUntil(t, "the relay is ready", func() bool { return r.getStatus().Ready })
+		assert.Equal(t, 2000, r.getStatus().Counts.AnnouncedBroadcasts)
 	})
-	assert.False(t, r.getStatus().Ready)
-	waitUntil(t, "the relay is ready", func() bool { return r.getStatus().Ready })
-	assert.Equal(t, 2000, r.getStatus().Counts.AnnouncedBroadcasts)
 }
 
 func TestReloadChangesOnlyWhatDiffers(t *testing.T) {
-	t.Parallel()
-	relays := versionMixes["v2"].startRelays(t, "hub", "kept", "removed")
-	hub, kept, removed := relays[0], relays[1], relays[2]
-	linkPath(t, hub, kept)
-	linkPath(t, hub, removed)
-	observer := hub.observeAll()
-	kept.publishNames("origin", "kept")
-	removed.publishNames("origin", "removed")
-	observer.waitForActiveCount(2)
+	virtualnet.RunTest(t, func(t *testing.T) {
+		relays := versionMixes["v2"].startRelays(t, "hub", "kept", "removed")
+		hub, kept, removed := relays[0], relays[1], relays[2]
+		linkPath(t, hub, kept)
+		linkPath(t, hub, removed)
+		observer := hub.observeAll()
+		kept.publishNames("origin", "kept")
+		removed.publishNames("origin", "removed")
+		observer.waitForActiveCount(2)
 
-	invalid := hub.settings
-	invalid.Peers, invalid.TokenKeys = nil, []string{t.TempDir() + "/absent.jwk"}
-	require.ErrorContains(t, hub.Reload(invalid), "absent.jwk")
+		invalid := hub.settings
+		invalid.Peers, invalid.TokenKeys = nil, []string{t.TempDir() + "/absent.jwk"}
+		require.ErrorContains(t, hub.Reload(invalid), "absent.jwk")
 
-	keyPath, getURL := createTokenKey(t)
-	hub.settings.Peers, hub.settings.TokenKeys = []string{kept.GetPeerAddress()}, []string{keyPath}
-	require.NoError(t, hub.Reload(hub.settings))
-	observer.waitForEvents("removed", active, ended)
-	assert.Equal(t, []string{active}, observer.getEvents("kept"))
-	assert.Equal(t, 1, hub.countLinks("kept"))
-	assert.Zero(t, hub.getPeer("removed"))
+		keyPath, getURL := createTokenKey(t)
+		hub.settings.Peers, hub.settings.TokenKeys = []string{kept.GetPeerAddress()}, []string{keyPath}
+		require.NoError(t, hub.Reload(hub.settings))
+		observer.waitForEvents("removed", active, ended)
+		assert.Equal(t, []string{active}, observer.getEvents("kept"))
+		assert.Equal(t, 1, hub.countLinks("kept"))
+		assert.Zero(t, hub.getPeer("removed"))
 
-	restricted := connectClient(t, getURL(hub, auth.NewGrant("", nil, []string{"other"})))
-	assert.Equal(t, describeReset(transport.CodeUnauthorized), describeError(restricted.subscribeTrack("kept", "video").waitForEnd()))
+		restricted := connectClient(t, getURL(hub, auth.NewGrant("", nil, []string{"other"})))
+		assert.Equal(t, describeReset(transport.CodeUnauthorized), describeError(restricted.subscribeTrack("kept", "video").waitForEnd()))
+	})
 }
 
 func TestDrainMovesSubscriptionsBeforeClosing(t *testing.T) {
-	runCases(t, versionMixes, func(t *testing.T, mix versionMix) {
+	runVirtualCases(t, versionMixes, func(t *testing.T, mix versionMix) {
 		relays := mix.startRelays(t, "a", "b", "d", "c", "e")
 		a, b, d, c, e := relays[0], relays[1], relays[2], relays[3], relays[4]
 		linkPath(t, a, b, d)

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/auth"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	"github.com/relaymesh/relaymesh/internal/transport/qmux"
@@ -73,111 +74,117 @@ func TestLite07OnWebTransportAndWebSocket(t *testing.T) {
 }
 
 func TestLite07EditsItsPrefixes(t *testing.T) {
-	t.Parallel()
-	r, o := startRelay(t, "a"), newObserver(t)
-	publisher := r.publishNames("origin", "a/1", "a/2", "b/1", "c")
-	r.observeAll().waitForActiveCount(4)
-	viewer := r.connectLite07(o)
-	viewer.editPrefixes(nil, "a")
-	viewer.waitForAnswers("OK", "prefix 0 synced after 2 starts")
-	viewer.editPrefixes([]uint64{0}, "b")
-	viewer.waitForAnswers("OK", "prefix 0 synced after 2 starts", "OK", "prefix 1 synced after 3 starts")
-	publisher.UnpublishAll()
-	o.waitForEvents("b/1", active, ended)
-	assert.Equal(t, []string{active}, o.getEvents("a/1"), "the removal of a prefix retires its claims")
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r, o := startRelay(t, "a"), newObserver(t)
+		publisher := r.publishNames("origin", "a/1", "a/2", "b/1", "c")
+		r.observeAll().waitForActiveCount(4)
+		viewer := r.connectLite07(o)
+		viewer.editPrefixes(nil, "a")
+		viewer.waitForAnswers("OK", "prefix 0 synced after 2 starts")
+		viewer.editPrefixes([]uint64{0}, "b")
+		viewer.waitForAnswers("OK", "prefix 0 synced after 2 starts", "OK", "prefix 1 synced after 3 starts")
+		publisher.UnpublishAll()
+		o.waitForEvents("b/1", active, ended)
+		assert.Equal(t, []string{active}, o.getEvents("a/1"), "the removal of a prefix retires its claims")
 
-	viewer.editPrefixes(nil, "b/1")
-	waitForClose(t, viewer.Context(), sessionCodeProtocolViolation)
+		viewer.editPrefixes(nil, "b/1")
+		waitForClose(t, viewer.Context(), sessionCodeProtocolViolation)
+	})
 }
 
 func TestLite07IdentityOutlastsAMoveAndNotATakeover(t *testing.T) {
-	t.Parallel()
-	relays, o := versionMixes["alternating"].startRelays(t, "a", "b", "c"), newObserver(t)
-	linkPath(t, relays...)
-	publish := func(r *testRelay, identity string) {
-		publisher := r.connectLite07(nil)
-		go publisher.serveTrack(&numberedTrack{})
-		publisher.sendClaim("live/a", identity)
-		waitUntil(t, "the route leads to the publisher", func() bool {
-			selected := relays[1].getRoute("live/a").Selected
-			return selected != nil && selected.Peer == r.getStatus().Name
-		})
-	}
-	viewer := relays[1].connectLite07(o)
-	viewer.editPrefixes(nil, "live")
-	publish(relays[0], "camera")
-	o.waitForEvents("live/a", active)
-	publish(relays[2], "camera")
-	_, err := viewer.queryTarget("live/a", viewer.getIdentity(0))
-	require.NoError(t, err)
+	virtualnet.RunTest(t, func(t *testing.T) {
+		relays, o := versionMixes["alternating"].startRelays(t, "a", "b", "c"), newObserver(t)
+		linkPath(t, relays...)
+		publish := func(r *testRelay, identity string) {
+			publisher := r.connectLite07(nil)
+			go publisher.serveTrack(&numberedTrack{})
+			publisher.sendClaim("live/a", identity)
+			waitUntil(t, "the route leads to the publisher", func() bool {
+				selected := relays[1].getRoute("live/a").Selected
+				return selected != nil && selected.Peer == r.getStatus().Name
+			})
+		}
+		viewer := relays[1].connectLite07(o)
+		viewer.editPrefixes(nil, "live")
+		publish(relays[0], "camera")
+		o.waitForEvents("live/a", active)
+		publish(relays[2], "camera")
+		_, err := viewer.queryTarget("live/a", viewer.getIdentity(0))
+		require.NoError(t, err)
 
-	publish(relays[0], "studio")
-	o.waitForEvents("live/a", active, ended, active)
-	_, err = viewer.queryTarget("live/a", viewer.getIdentity(0))
-	assert.Equal(t, describeReset(streamCodeUnroutable), describeError(err))
-	_, err = viewer.queryTarget("live/a", viewer.getIdentity(1))
-	require.NoError(t, err)
+		publish(relays[0], "studio")
+		o.waitForEvents("live/a", active, ended, active)
+		_, err = viewer.queryTarget("live/a", viewer.getIdentity(0))
+		assert.Equal(t, describeReset(streamCodeUnroutable), describeError(err))
+		_, err = viewer.queryTarget("live/a", viewer.getIdentity(1))
+		require.NoError(t, err)
+	})
 }
 
 func TestLite07ClaimsDoNotReturnToTheirSource(t *testing.T) {
-	t.Parallel()
-	r, o := startRelay(t, "a"), newObserver(t)
-	session := r.connectLite07(o)
-	session.editPrefixes(nil, "")
-	session.sendClaim("own", "camera")
-	o.waitForEvents("own", active)
-	r.publishNames("other", "other")
-	o.waitForEvents("other", active)
-	forwarded := readLocked(&session.mutex, func() v1.Discovery {
-		assert.True(t, session.claims[0].IsUnavailable)
-		return session.claims[1]
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r, o := startRelay(t, "a"), newObserver(t)
+		session := r.connectLite07(o)
+		session.editPrefixes(nil, "")
+		session.sendClaim("own", "camera")
+		o.waitForEvents("own", active)
+		r.publishNames("other", "other")
+		o.waitForEvents("other", active)
+		forwarded := readLocked(&session.mutex, func() v1.Discovery {
+			assert.True(t, session.claims[0].IsUnavailable)
+			return session.claims[1]
+		})
+		assert.False(t, forwarded.IsUnavailable)
+		session.sendDiscovery(forwarded)
+		r.waitForLog("refused an announcement")
 	})
-	assert.False(t, forwarded.IsUnavailable)
-	session.sendDiscovery(forwarded)
-	r.waitForLog("refused an announcement")
 }
 
 func TestLite07StandbyConfirmsItsNameWithAnEdit(t *testing.T) {
-	t.Parallel()
-	r := startRelay(t, "a")
-	o := r.observeAll()
-	r.connectLite07(nil).sendClaim("live/a", "standby")
-	o.waitForEvents("live/a", active)
-	primary := r.publishNames("primary", "live/a")
-	o.waitForEvents("live/a", active, ended, active)
-	primary.UnpublishAll()
-	o.waitForEvents("live/a", active, ended, active, ended, active)
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r := startRelay(t, "a")
+		o := r.observeAll()
+		r.connectLite07(nil).sendClaim("live/a", "standby")
+		o.waitForEvents("live/a", active)
+		primary := r.publishNames("primary", "live/a")
+		o.waitForEvents("live/a", active, ended, active)
+		primary.UnpublishAll()
+		o.waitForEvents("live/a", active, ended, active, ended, active)
+	})
 }
 
 func TestLite07RefusesWhatTheMeshLacks(t *testing.T) {
-	t.Parallel()
-	r := startRelay(t, "a")
-	session := r.connectLite07(nil)
-	for _, streamType := range []byte{v1.StreamTracks, v1.StreamDatagrams, v1.StreamAnnounce} {
-		assert.Equal(t, describeReset(streamCodeNotSupported), openScriptedStream(t, session, []byte{streamType}).readError())
-	}
-	r.waitForLog("TRACKS is not supported")
-	report, err := v1.ReadVersionMessage(v1.Lite07, openScriptedStream(t, session, []byte{v1.StreamProbe}), v1.Lite07.ParseProbe)
-	require.NoError(t, err)
-	assert.Positive(t, report.BitsPerSecond)
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r := startRelay(t, "a")
+		session := r.connectLite07(nil)
+		for _, streamType := range []byte{v1.StreamTracks, v1.StreamDatagrams, v1.StreamAnnounce} {
+			assert.Equal(t, describeReset(streamCodeNotSupported), openScriptedStream(t, session, []byte{streamType}).readError())
+		}
+		r.waitForLog("TRACKS is not supported")
+		report, err := v1.ReadVersionMessage(v1.Lite07, openScriptedStream(t, session, []byte{v1.StreamProbe}), v1.Lite07.ParseProbe)
+		require.NoError(t, err)
+		assert.Positive(t, report.BitsPerSecond)
+	})
 }
 
 func TestLite07StatesAndRenewsItsGrant(t *testing.T) {
-	t.Parallel()
-	r, getURL := startRelayWithTokens(t)
-	issueToken := func(put string) string {
-		address, err := url.Parse(getURL(auth.NewGrant("", []string{put}, []string{"b"})))
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r, getURL := startRelayWithTokens(t)
+		issueToken := func(put string) string {
+			address, err := url.Parse(getURL(auth.NewGrant("", []string{put}, []string{"b"})))
+			require.NoError(t, err)
+			return address.Query().Get("jwt")
+		}
+		session := connectLite07(t, r.GetClientAddress(), v1.Setup{Token: issueToken("a")}, nil)
+		for _, token := range []string{"", issueToken("a"), issueToken("")} {
+			answer := make([]byte, 8)
+			_, err := io.ReadFull(openScriptedStream(t, session, v1.AppendAuth([]byte{v1.StreamAuth}, token)), answer)
+			require.NoError(t, err)
+			assert.Equal(t, []byte{0, 1, 1, 'a', 1, 1, 'b'}, slices.Delete(answer, 1, 2), "AUTH_OK without its length and expiry")
+		}
+		answer, err := io.ReadAll(openScriptedStream(t, session, v1.AppendAuth([]byte{v1.StreamAuth}, issueToken("a/narrower"))))
 		require.NoError(t, err)
-		return address.Query().Get("jwt")
-	}
-	session := connectLite07(t, r.GetClientAddress(), v1.Setup{Token: issueToken("a")}, nil)
-	for _, token := range []string{"", issueToken("a"), issueToken("")} {
-		answer := make([]byte, 8)
-		_, err := io.ReadFull(openScriptedStream(t, session, v1.AppendAuth([]byte{v1.StreamAuth}, token)), answer)
-		require.NoError(t, err)
-		assert.Equal(t, []byte{0, 1, 1, 'a', 1, 1, 'b'}, slices.Delete(answer, 1, 2), "AUTH_OK without its length and expiry")
-	}
-	answer, err := io.ReadAll(openScriptedStream(t, session, v1.AppendAuth([]byte{v1.StreamAuth}, issueToken("a/narrower"))))
-	require.NoError(t, err)
-	assert.True(t, answer[0] == 1 && answer[2] == sessionCodeUnauthorized && strings.Contains(string(answer), "grants less"), "%q", answer)
+		assert.True(t, answer[0] == 1 && answer[2] == sessionCodeUnauthorized && strings.Contains(string(answer), "grants less"), "%q", answer)
+	})
 }

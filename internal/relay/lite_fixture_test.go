@@ -38,8 +38,7 @@ type liteClient struct {
 // dialLite sends no SETUP.
 func dialLite(t *testing.T, address string, version v1.Version) *liteClient {
 	t.Helper()
-	udpConn, err := net.ListenPacket("udp", "127.0.0.1:0")
-	require.NoError(t, err)
+	udpConn := listenOnNewHost(t)
 	c, tlsConfig := &liteClient{t: t, version: version, socket: &faultySocket{PacketConn: udpConn}}, unverifiedTLS.Clone()
 	tlsConfig.NextProtos = []string{map[v1.Version]string{v1.Lite04: transport.ProtocolV1, v1.Lite05: transport.ProtocolLite05, v1.Lite06: transport.ProtocolLite06, v1.Lite07: transport.ProtocolLite07}[version]}
 	remoteAddress, err := net.ResolveUDPAddr("udp", address)

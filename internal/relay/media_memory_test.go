@@ -11,6 +11,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/media"
 	"github.com/relaymesh/relaymesh/internal/moqclient"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/clientquic"
 	"github.com/relaymesh/relaymesh/internal/wire/mediawire"
@@ -38,7 +39,7 @@ func fillCache(t *testing.T, c *testClient, name string, trackCount int) {
 }
 
 func TestEvictedCatalogIsFetchedAgain(t *testing.T) {
-	runSubtests(t, map[string]bool{"records": true, "moq-lite-04": false}, func(t *testing.T, usesRecords bool) {
+	runVirtualCases(t, map[string]bool{"records": true, "moq-lite-04": false}, func(t *testing.T, usesRecords bool) {
 		origin, edge := startRelay(t, "origin", withSmallCache), startRelay(t, "edge", withSmallCache)
 		linkPath(t, origin, edge)
 		session, err := clientquic.Dial(t.Context(), origin.GetClientAddress(), clientquic.DialOptions{TLS: unverifiedTLS, OffersExtensions: usesRecords})
@@ -68,48 +69,52 @@ func TestEvictedCatalogIsFetchedAgain(t *testing.T) {
 }
 
 func TestOneTenantsTracksStayWithinTheMemoryLimitAndSpareAnothers(t *testing.T) {
-	r := startRelay(t, "a", withSmallCache)
-	r.publishNames("live", "established/x")
-	require.NoError(t, connectClient(t, r.GetClientAddress()).Publish(produceOneFrame(100_000), "other/x"))
-	r.observeAll().waitForActiveCount(2)
-	established := r.subscribeVideo("established/x")
-	established.waitForFrames("live")
-	c := connectClient(t, r.GetClientAddress())
-	for index := range 400 {
-		c.subscribeTrack("other/x", fmt.Sprint(index))
-	}
-	waitUntil(t, "each subscription is served or refused", func() bool {
-		counters := r.getStatus().Counters
-		return counters.RefusedSubscriptions["memory"] > 0 && counters.RefusedSubscriptions["memory"]+counters.ClientEgressBytes/100_000 >= 400
-	})
-	waitUntil(t, "the memory is within its limit", func() bool { return r.getStatus().Counts.MediaMemoryBytes <= smallCacheMiB<<20 })
-	established.waitForFrames("live")
-	frames := established.getFrames()
-	waitUntil(t, "every group between the first and that frame has arrived", func() bool { // Groups can overtake each other.
-		hasArrived := map[uint64]bool{}
-		for _, frame := range established.getFrames() {
-			hasArrived[frame.Group] = true
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r := startRelay(t, "a", withSmallCache)
+		r.publishNames("live", "established/x")
+		require.NoError(t, connectClient(t, r.GetClientAddress()).Publish(produceOneFrame(100_000), "other/x"))
+		r.observeAll().waitForActiveCount(2)
+		established := r.subscribeVideo("established/x")
+		established.waitForFrames("live")
+		c := connectClient(t, r.GetClientAddress())
+		for index := range 400 {
+			c.subscribeTrack("other/x", fmt.Sprint(index))
 		}
-		for group := frames[0].Group; group < frames[len(frames)-1].Group; group++ {
-			if !hasArrived[group] {
-				return false
+		waitUntil(t, "each subscription is served or refused", func() bool {
+			counters := r.getStatus().Counters
+			return counters.RefusedSubscriptions["memory"] > 0 && counters.RefusedSubscriptions["memory"]+counters.ClientEgressBytes/100_000 >= 400
+		})
+		waitUntil(t, "the memory is within its limit", func() bool { return r.getStatus().Counts.MediaMemoryBytes <= smallCacheMiB<<20 })
+		established.waitForFrames("live")
+		frames := established.getFrames()
+		waitUntil(t, "every group between the first and that frame has arrived", func() bool { // Groups can overtake each other.
+			hasArrived := map[uint64]bool{}
+			for _, frame := range established.getFrames() {
+				hasArrived[frame.Group] = true
 			}
-		}
-		return true
+			for group := frames[0].Group; group < frames[len(frames)-1].Group; group++ {
+				if !hasArrived[group] {
+					return false
+				}
+			}
+			return true
+		})
 	})
 }
 
 func TestIncompleteFramesBeyondTheirShareCloseTheirSession(t *testing.T) {
-	r := startRelay(t, "a", withSmallCache)
-	r.publishNames("live", "x")
-	r.observeAll().waitForActiveCount(1)
-	established, c := r.subscribeVideo("x"), connectRecordClient(t, r.GetClientAddress())
-	data := append(v1.AppendVarint(mediawire.AppendStreamHeader(nil, 1), media.MaxObjectBytes), make([]byte, media.MaxObjectBytes/2)...)
-	for sequence := range uint64(4) {
-		stream := c.openGroup(sequence + 1)
-		go func() { _, _ = stream.Write(data) }()
-	}
-	waitForClose(t, c.Context(), transport.CodeLimitExceeded)
-	r.waitForLog("closed a session whose incomplete frames")
-	established.waitForFrames("live")
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r := startRelay(t, "a", withSmallCache)
+		r.publishNames("live", "x")
+		r.observeAll().waitForActiveCount(1)
+		established, c := r.subscribeVideo("x"), connectRecordClient(t, r.GetClientAddress())
+		data := append(v1.AppendVarint(mediawire.AppendStreamHeader(nil, 1), media.MaxObjectBytes), make([]byte, media.MaxObjectBytes/2)...)
+		for sequence := range uint64(4) {
+			stream := c.openGroup(sequence + 1)
+			go func() { _, _ = stream.Write(data) }()
+		}
+		waitForClose(t, c.Context(), transport.CodeLimitExceeded)
+		r.waitForLog("closed a session whose incomplete frames")
+		established.waitForFrames("live")
+	})
 }

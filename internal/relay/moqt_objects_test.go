@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/media"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 )
 
@@ -39,7 +40,7 @@ func (m *moqtTrack) finishTrack(streamCount uint64) {
 }
 
 func TestMoQTObjectsKeepTheirFields(t *testing.T) {
-	runCases(t, moqtDrafts, func(t *testing.T, draft *moqt.Draft) {
+	runVirtualCases(t, moqtDrafts, func(t *testing.T, draft *moqt.Draft) {
 		properties := moqt.MakePairs(moqt.Pair{Type: 0x3801, Bytes: []byte("opaque")})
 		m := startMoQTTrack(t, draft, moqt.Message{Properties: properties})
 		assert.Equal(t, properties, m.downstream.expectMessage(moqt.TypeSubscribeOK).Properties)
@@ -64,24 +65,25 @@ func TestMoQTObjectsKeepTheirFields(t *testing.T) {
 }
 
 func TestMoQTInputAfterTheAssumedEndOfItsGroup(t *testing.T) {
-	t.Parallel()
-	m := startMoQTTrack(t, moqt.Draft22, moqt.Message{})
-	m.downstream.expectMessage(moqt.TypeSubscribeOK)
-	first := m.publisher.writeSubgroup(moqt.Subgroup{Group: 0}, 0)
-	m.viewer.waitForObjects("0/0 #0 0.0")
-	require.NoError(t, first.Close())
-	m.viewer.waitForObjects("0/0 FIN") // Only the end of the group passes it on.
-	later := m.publisher.writeSubgroup(moqt.Subgroup{Group: 2}, 0)
-	m.viewer.waitForObjects("2/0 #0 2.0")
-	m.viewer.openRequest(makeMoQTFetch("live/x", 1, 1)).expectMessage(moqt.TypeFetchOK)
-	m.viewer.waitForFetched()
+	virtualnet.RunTest(t, func(t *testing.T) {
+		m := startMoQTTrack(t, moqt.Draft22, moqt.Message{})
+		m.downstream.expectMessage(moqt.TypeSubscribeOK)
+		first := m.publisher.writeSubgroup(moqt.Subgroup{Group: 0}, 0)
+		m.viewer.waitForObjects("0/0 #0 0.0")
+		require.NoError(t, first.Close())
+		m.viewer.waitForObjects("0/0 FIN") // Only the end of the group passes it on.
+		later := m.publisher.writeSubgroup(moqt.Subgroup{Group: 2}, 0)
+		m.viewer.waitForObjects("2/0 #0 2.0")
+		m.viewer.openRequest(makeMoQTFetch("live/x", 1, 1)).expectMessage(moqt.TypeFetchOK)
+		m.viewer.waitForFetched()
 
-	m.finishTrack(4) // It overtakes two streams.
-	require.NoError(t, later.Close())
-	require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{Group: 0, ID: 1}, 1).Close())
-	require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{Group: 1}, 0).Close())
-	m.viewer.waitForObjects("0/1 #1 0.1", "0/1 FIN", "1/0 #0 1.0", "1/0 FIN", "2/0 FIN")
-	m.downstream.expectEnd(moqt.TypePublishDone, moqt.DoneTrackEnded)
+		m.finishTrack(4) // It overtakes two streams.
+		require.NoError(t, later.Close())
+		require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{Group: 0, ID: 1}, 1).Close())
+		require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{Group: 1}, 0).Close())
+		m.viewer.waitForObjects("0/1 #1 0.1", "0/1 FIN", "1/0 #0 1.0", "1/0 FIN", "2/0 FIN")
+		m.downstream.expectEnd(moqt.TypePublishDone, moqt.DoneTrackEnded)
+	})
 }
 
 // sendFill answers the relay's request for the start of the newest group.
@@ -97,7 +99,7 @@ func (m *moqtTrack) sendFill(t *testing.T, objects ...moqt.Object) {
 }
 
 func TestMoQTJoinsAndFetchesReachThePublisher(t *testing.T) {
-	runCases(t, moqtDrafts, func(t *testing.T, draft *moqt.Draft) {
+	runVirtualCases(t, moqtDrafts, func(t *testing.T, draft *moqt.Draft) {
 		m := startMoQTTrack(t, draft, moqt.Message{Parameters: moqt.Parameters{Largest: &moqt.Location{Group: 5, Object: 2}}})
 		m.sendFill(t, makeMoQTObject(5, 0), makeMoQTObject(5, 2))
 		m.viewer.waitForObjects("5/0 #0 5.0", "5/0 #2 5.2")
@@ -137,7 +139,7 @@ func TestMoQTJoinsAndFetchesReachThePublisher(t *testing.T) {
 }
 
 func TestMoQTSubscriptionFollowsItsUpdates(t *testing.T) {
-	runCases(t, moqtDrafts, func(t *testing.T, draft *moqt.Draft) {
+	runVirtualCases(t, moqtDrafts, func(t *testing.T, draft *moqt.Draft) {
 		m := startMoQTTrack(t, draft, moqt.Message{})
 		m.downstream.expectMessage(moqt.TypeSubscribeOK)
 		update := func(parameters moqt.Parameters) (largest *moqt.Location) {
@@ -168,7 +170,7 @@ func TestMoQTSubscriptionFollowsItsUpdates(t *testing.T) {
 }
 
 func TestMoQTTrackDoesNotEndCleanlyAfterALoss(t *testing.T) {
-	runCases(t, map[string]struct {
+	runVirtualCases(t, map[string]struct {
 		end            func(m *moqtTrack)
 		expectedReason string
 	}{
@@ -201,7 +203,7 @@ func TestMoQTTrackDoesNotEndCleanlyAfterALoss(t *testing.T) {
 }
 
 func TestMoQTPublishServesViewersOfAnyVersion(t *testing.T) {
-	runCases(t, moqtDrafts, func(t *testing.T, draft *moqt.Draft) {
+	runVirtualCases(t, moqtDrafts, func(t *testing.T, draft *moqt.Draft) {
 		r := startRelay(t, "a")
 		o, publisher := r.observeAll(), r.connectMoQT(t, draft)
 		publisher.writeSubgroup(moqt.Subgroup{IsGroupEnd: true}, 0, 1) // It precedes the message with its track alias.
@@ -222,7 +224,7 @@ func TestMoQTPublishServesViewersOfAnyVersion(t *testing.T) {
 }
 
 func TestMoQTNameEndsBeforeTheLastObjectsOfItsPublish(t *testing.T) {
-	runCases(t, map[string]uint64{"completed": moqt.DoneTrackEnded, "failed": moqt.DoneInternalError}, func(t *testing.T, code uint64) {
+	runVirtualCases(t, map[string]uint64{"completed": moqt.DoneTrackEnded, "failed": moqt.DoneInternalError}, func(t *testing.T, code uint64) {
 		r := startRelay(t, "a")
 		o, publisher, viewer := r.observeAll(), r.connectMoQT(t, moqt.Draft22), r.connectMoQT(t, moqt.Draft18)
 		published := publisher.openRequest(makeMoQTRequest(moqt.TypePublish, "x", "video"))
@@ -242,35 +244,37 @@ func TestMoQTNameEndsBeforeTheLastObjectsOfItsPublish(t *testing.T) {
 }
 
 func TestMoQTNamespaceEndsBeforeItsLastObjects(t *testing.T) {
-	t.Parallel()
-	m := startMoQTTrack(t, moqt.Draft22, moqt.Message{})
-	m.downstream.expectMessage(moqt.TypeSubscribeOK)
-	o, last := m.edge.observeAll(), m.publisher.writeSubgroup(moqt.Subgroup{IsGroupEnd: true}, 0)
-	m.viewer.waitForObjects("0/0 #0 0.0")
-	o.waitForEvents("live/x", active)
+	virtualnet.RunTest(t, func(t *testing.T) {
+		m := startMoQTTrack(t, moqt.Draft22, moqt.Message{})
+		m.downstream.expectMessage(moqt.TypeSubscribeOK)
+		o, last := m.edge.observeAll(), m.publisher.writeSubgroup(moqt.Subgroup{IsGroupEnd: true}, 0)
+		m.viewer.waitForObjects("0/0 #0 0.0")
+		o.waitForEvents("live/x", active)
 
-	m.finishTrack(1)
-	m.namespace.Cancel()
-	o.waitForEvents("live/x", active, ended)
-	require.NoError(t, last.WriteObject(makeMoQTObject(0, 1)))
-	require.NoError(t, last.Close())
-	m.viewer.waitForObjects("0/0 #1 0.1", "0/0 FIN")
-	m.downstream.expectEnd(moqt.TypePublishDone, moqt.DoneTrackEnded)
+		m.finishTrack(1)
+		m.namespace.Cancel()
+		o.waitForEvents("live/x", active, ended)
+		require.NoError(t, last.WriteObject(makeMoQTObject(0, 1)))
+		require.NoError(t, last.Close())
+		m.viewer.waitForObjects("0/0 #1 0.1", "0/0 FIN")
+		m.downstream.expectEnd(moqt.TypePublishDone, moqt.DoneTrackEnded)
+	})
 }
 
 func TestMoQTLargestNumbersCrossTheMesh(t *testing.T) {
-	t.Parallel()
-	const group, largest = media.MaxNumber - 1, uint64(math.MaxUint64)
-	properties := moqt.MakePairs(moqt.Pair{Type: moqt.PropertyCacheDuration, Number: largest}, moqt.Pair{Type: moqt.PropertyTimescale, Number: largest})
-	m := startMoQTTrack(t, moqt.Draft22, moqt.Message{Properties: properties})
-	assert.Equal(t, properties, m.downstream.expectMessage(moqt.TypeSubscribeOK).Properties)
-	var expected []string
-	for index, subgroup := range []uint64{1 << 62, 1 << 63, largest} {
-		id := largest - uint64(index)
-		require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{Group: group, ID: subgroup}, id).Close())
-		expected = append(expected, fmt.Sprintf("%d/%d #%d %[1]d.%[3]d", group, subgroup, id), fmt.Sprintf("%d/%d FIN", group, subgroup))
-	}
-	m.finishTrack(3)
-	m.viewer.waitForObjects(expected...)
-	m.downstream.expectEnd(moqt.TypePublishDone, moqt.DoneTrackEnded)
+	virtualnet.RunTest(t, func(t *testing.T) {
+		const group, largest = media.MaxNumber - 1, uint64(math.MaxUint64)
+		properties := moqt.MakePairs(moqt.Pair{Type: moqt.PropertyCacheDuration, Number: largest}, moqt.Pair{Type: moqt.PropertyTimescale, Number: largest})
+		m := startMoQTTrack(t, moqt.Draft22, moqt.Message{Properties: properties})
+		assert.Equal(t, properties, m.downstream.expectMessage(moqt.TypeSubscribeOK).Properties)
+		var expected []string
+		for index, subgroup := range []uint64{1 << 62, 1 << 63, largest} {
+			id := largest - uint64(index)
+			require.NoError(t, m.publisher.writeSubgroup(moqt.Subgroup{Group: group, ID: subgroup}, id).Close())
+			expected = append(expected, fmt.Sprintf("%d/%d #%d %[1]d.%[3]d", group, subgroup, id), fmt.Sprintf("%d/%d FIN", group, subgroup))
+		}
+		m.finishTrack(3)
+		m.viewer.waitForObjects(expected...)
+		m.downstream.expectEnd(moqt.TypePublishDone, moqt.DoneTrackEnded)
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/relaymesh/relaymesh/internal/testsupport/moqtclient"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 )
 
@@ -140,38 +141,40 @@ func (c *randomMoQTClient) runRequest(trackAlias uint64) {
 
 // The relays must not panic, must not take any of it for a violation, and must release all names and subscriptions.
 func TestMoQTSurvivesRandomClients(t *testing.T) {
-	relays := versionMix{"v2"}.startRelays(t, "a", "b")
-	linkPath(t, relays...)
-	for seed := range uint64(*moqtSeedCount) {
-		var clients sync.WaitGroup
-		for index := range uint64(4) {
-			c := &randomMoQTClient{random: rand.New(rand.NewPCG(seed, index))}
-			c.moqtPeer = dialMoQT(t, relays[index%2].GetClientAddress(), moqtclient.Options{
-				Draft: moqt.Drafts[index/2], OnRequest: c.serveRequest, Setup: []moqt.Pair{{Type: moqt.OptionHopID, Number: index % 3}},
-				OnDelivery: func(d moqtclient.Delivery) {
-					if !d.IsFetched { // This client does not follow the order of each fetch.
-						assert.NotErrorIs(t, d.End, moqt.ErrMalformed)
+	virtualnet.RunTest(t, func(t *testing.T) {
+		relays := versionMix{"v2"}.startRelays(t, "a", "b")
+		linkPath(t, relays...)
+		for seed := range uint64(*moqtSeedCount) {
+			var clients sync.WaitGroup
+			for index := range uint64(4) {
+				c := &randomMoQTClient{random: rand.New(rand.NewPCG(seed, index))}
+				c.moqtPeer = dialMoQT(t, relays[index%2].GetClientAddress(), moqtclient.Options{
+					Draft: moqt.Drafts[index/2], OnRequest: c.serveRequest, Setup: []moqt.Pair{{Type: moqt.OptionHopID, Number: index % 3}},
+					OnDelivery: func(d moqtclient.Delivery) {
+						if !d.IsFetched { // This client does not follow the order of each fetch.
+							assert.NotErrorIs(t, d.End, moqt.ErrMalformed)
+						}
+					},
+				})
+				clients.Go(func() {
+					defer c.Close()
+					for number := range uint64(100) {
+						c.pause()
+						go c.runRequest(2 * number)
 					}
-				},
-			})
-			clients.Go(func() {
-				defer c.Close()
-				for number := range uint64(100) {
-					c.pause()
-					go c.runRequest(2 * number)
-				}
-			})
+				})
+			}
+			clients.Wait()
 		}
-		clients.Wait()
-	}
-	for _, r := range relays {
-		waitUntilEqual(t, [3]int{}, func() [3]int {
-			counts := r.getStatus().Counts
-			return [3]int{counts.AnnouncedBroadcasts, counts.ClientSessions, counts.Subscriptions}
-		})
-		assert.NotContains(t, r.log.String(), "panic")
-		assert.NotContains(t, r.log.String(), "malformed")
-		assert.NotContains(t, r.log.String(), "closing a client session")
-		assert.Equal(t, 1, r.countLinks("a")+r.countLinks("b"), "the link has not failed")
-	}
+		for _, r := range relays {
+			waitUntilEqual(t, [3]int{}, func() [3]int {
+				counts := r.getStatus().Counts
+				return [3]int{counts.AnnouncedBroadcasts, counts.ClientSessions, counts.Subscriptions}
+			})
+			assert.NotContains(t, r.log.String(), "panic")
+			assert.NotContains(t, r.log.String(), "malformed")
+			assert.NotContains(t, r.log.String(), "closing a client session")
+			assert.Equal(t, 1, r.countLinks("a")+r.countLinks("b"), "the link has not failed")
+		}
+	})
 }

@@ -15,12 +15,13 @@ import (
 	"github.com/relaymesh/relaymesh/internal/auth"
 	"github.com/relaymesh/relaymesh/internal/relay"
 	"github.com/relaymesh/relaymesh/internal/testsupport/moqtclient"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
 
 func TestMoQTNameWaitsAtItsGateForAnEcho(t *testing.T) {
-	runCases(t, moqtDrafts, func(t *testing.T, draft *moqt.Draft) {
+	runVirtualCases(t, moqtDrafts, func(t *testing.T, draft *moqt.Draft) {
 		r := startRelay(t, "a")
 		o := r.observeAll()
 		var echoCount atomic.Int32
@@ -49,7 +50,7 @@ func TestMoQTNameWaitsAtItsGateForAnEcho(t *testing.T) {
 }
 
 func TestMoQTNamesThatEndInAnOutageDoNotReappear(t *testing.T) {
-	runCases(t, moqtDrafts, func(t *testing.T, draft *moqt.Draft) {
+	runVirtualCases(t, moqtDrafts, func(t *testing.T, draft *moqt.Draft) {
 		r, socket := startRelay(t, "a"), &faultySocket{}
 		o, p := r.observeAll(), dialMoQT(t, r.GetClientAddress(), moqtclient.Options{Draft: draft, WrapSocket: func(inner net.PacketConn) net.PacketConn {
 			socket.PacketConn = inner
@@ -73,7 +74,7 @@ func TestMoQTNamesThatEndInAnOutageDoNotReappear(t *testing.T) {
 }
 
 func TestMoQTRequestOutlastsFINInDraft22(t *testing.T) {
-	runCases(t, moqtDrafts, func(t *testing.T, draft *moqt.Draft) {
+	runVirtualCases(t, moqtDrafts, func(t *testing.T, draft *moqt.Draft) {
 		r := startRelay(t, "a")
 		o, p := newObserver(t), r.connectMoQT(t, draft)
 		p.observeNamespaces("live", o)
@@ -90,63 +91,64 @@ func TestMoQTRequestOutlastsFINInDraft22(t *testing.T) {
 }
 
 func TestMoQTGrantOverRawQUIC(t *testing.T) {
-	t.Parallel()
-	r, getURL := startRelayWithTokens(t)
-	connect := func(grant auth.Grant) *moqtPeer {
-		address, err := url.Parse(getURL(grant))
-		require.NoError(t, err)
-		return r.connectMoQT(t, moqt.Draft22, moqt.Pair{Type: moqt.OptionPath, Bytes: []byte(address.RequestURI())})
-	}
-	owner, guest := connect(auth.Grant{Put: []string{""}}), connect(auth.Grant{Root: "rooms", Put: []string{"a"}, Get: []string{"a", "b/public"}})
-	o := newObserver(t)
-	guest.observeNamespaces("", o)
-	owner.publishNamespace("rooms/b")
-	guest.publishNamespace("a/x")
-	o.waitForEvents("a/x", active)
-	assert.Equal(t, []string{"a/x"}, o.listNames())
-	for _, messageType := range []moqt.MessageType{moqt.TypePublishNamespace, moqt.TypePublish, moqt.TypeSubscribe, moqt.TypeTrackStatus, moqt.TypeFetch} {
-		guest.openRequest(makeMoQTRequest(messageType, "b", "video")).expectEnd(moqt.TypeRequestError, moqt.ErrorUnauthorized)
-	}
-	// The publisher of a prefix serves only the viewers that may read that prefix.
-	guest.openRequest(makeMoQTRequest(moqt.TypeSubscribe, "b/public", "video")).expectEnd(moqt.TypeRequestError, moqt.ErrorDoesNotExist)
-	guest.subscribeVideo("a/x/nested/deeper", moqt.Parameters{})
-	request := guest.acceptRequest(moqt.TypeSubscribe).Message
-	assert.Equal(t, moqt.Namespace{"a", "x", "nested", "deeper", "video"}, append(request.Namespace, request.TrackName))
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r, getURL := startRelayWithTokens(t)
+		connect := func(grant auth.Grant) *moqtPeer {
+			address, err := url.Parse(getURL(grant))
+			require.NoError(t, err)
+			return r.connectMoQT(t, moqt.Draft22, moqt.Pair{Type: moqt.OptionPath, Bytes: []byte(address.RequestURI())})
+		}
+		owner, guest := connect(auth.Grant{Put: []string{""}}), connect(auth.Grant{Root: "rooms", Put: []string{"a"}, Get: []string{"a", "b/public"}})
+		o := newObserver(t)
+		guest.observeNamespaces("", o)
+		owner.publishNamespace("rooms/b")
+		guest.publishNamespace("a/x")
+		o.waitForEvents("a/x", active)
+		assert.Equal(t, []string{"a/x"}, o.listNames())
+		for _, messageType := range []moqt.MessageType{moqt.TypePublishNamespace, moqt.TypePublish, moqt.TypeSubscribe, moqt.TypeTrackStatus, moqt.TypeFetch} {
+			guest.openRequest(makeMoQTRequest(messageType, "b", "video")).expectEnd(moqt.TypeRequestError, moqt.ErrorUnauthorized)
+		}
+		// The publisher of a prefix serves only the viewers that may read that prefix.
+		guest.openRequest(makeMoQTRequest(moqt.TypeSubscribe, "b/public", "video")).expectEnd(moqt.TypeRequestError, moqt.ErrorDoesNotExist)
+		guest.subscribeVideo("a/x/nested/deeper", moqt.Parameters{})
+		request := guest.acceptRequest(moqt.TypeSubscribe).Message
+		assert.Equal(t, moqt.Namespace{"a", "x", "nested", "deeper", "video"}, append(request.Namespace, request.TrackName))
 
-	address, err := url.Parse(getURL(auth.Grant{Put: []string{""}}))
-	require.NoError(t, err)
-	r.connectMoQT(t, moqt.Draft22, moqt.Pair{Type: moqt.OptionPath, Bytes: []byte("/?x=1")},
-		moqt.Pair{Type: moqt.OptionToken, Bytes: []byte("\x03\x00" + address.Query().Get("jwt"))}).publishNamespace("y")
-	r.connectMoQT(t, moqt.Draft18, moqt.Pair{Type: moqt.OptionToken, Bytes: []byte("\x03\x00forged")}).waitForClose(2)
+		address, err := url.Parse(getURL(auth.Grant{Put: []string{""}}))
+		require.NoError(t, err)
+		r.connectMoQT(t, moqt.Draft22, moqt.Pair{Type: moqt.OptionPath, Bytes: []byte("/?x=1")},
+			moqt.Pair{Type: moqt.OptionToken, Bytes: []byte("\x03\x00" + address.Query().Get("jwt"))}).publishNamespace("y")
+		r.connectMoQT(t, moqt.Draft18, moqt.Pair{Type: moqt.OptionToken, Bytes: []byte("\x03\x00forged")}).waitForClose(2)
+	})
 }
 
 func TestMoQTLimitsAreReleased(t *testing.T) {
-	t.Parallel()
-	r := startRelay(t, "a", func(options *relay.Options) {
-		options.Settings.MaxSessionBroadcasts, options.Settings.MaxSessionSubscriptions = 1, 1
-	})
-	r.publishNames("lite", "source")
-	p := r.connectMoQT(t, moqt.Draft22)
-	for messageType, name := range map[moqt.MessageType]string{moqt.TypePublishNamespace: "x", moqt.TypeSubscribe: "source"} {
-		message := makeMoQTRequest(messageType, name, "video")
-		message.Parameters.SetNumber(moqt.ParameterRendezvousTimeout, uint64(waitTimeout.Milliseconds()))
-		first := p.openRequest(message)
-		first.expectMessage(map[bool]moqt.MessageType{true: moqt.TypeSubscribeOK, false: moqt.TypeRequestOK}[messageType == moqt.TypeSubscribe])
-		if messageType == moqt.TypePublishNamespace {
-			message.Namespace = moqt.Namespace{"y"}
-		}
-		assert.NotZero(t, p.openRequest(message).expectEnd(moqt.TypeRequestError, moqt.ErrorExcessiveLoad).RetryInterval)
-		require.NoError(t, first.Close())
-		first.CancelRead(1)
-		waitUntil(t, "the next request is accepted", func() bool {
-			answer, err := p.openRequest(message).ReadMessage()
-			return err == nil && answer.Type != moqt.TypeRequestError
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r := startRelay(t, "a", func(options *relay.Options) {
+			options.Settings.MaxSessionBroadcasts, options.Settings.MaxSessionSubscriptions = 1, 1
 		})
-	}
+		r.publishNames("lite", "source")
+		p := r.connectMoQT(t, moqt.Draft22)
+		for messageType, name := range map[moqt.MessageType]string{moqt.TypePublishNamespace: "x", moqt.TypeSubscribe: "source"} {
+			message := makeMoQTRequest(messageType, name, "video")
+			message.Parameters.SetNumber(moqt.ParameterRendezvousTimeout, uint64(waitTimeout.Milliseconds()))
+			first := p.openRequest(message)
+			first.expectMessage(map[bool]moqt.MessageType{true: moqt.TypeSubscribeOK, false: moqt.TypeRequestOK}[messageType == moqt.TypeSubscribe])
+			if messageType == moqt.TypePublishNamespace {
+				message.Namespace = moqt.Namespace{"y"}
+			}
+			assert.NotZero(t, p.openRequest(message).expectEnd(moqt.TypeRequestError, moqt.ErrorExcessiveLoad).RetryInterval)
+			require.NoError(t, first.Close())
+			first.CancelRead(1)
+			waitUntil(t, "the next request is accepted", func() bool {
+				answer, err := p.openRequest(message).ReadMessage()
+				return err == nil && answer.Type != moqt.TypeRequestError
+			})
+		}
+	})
 }
 
 func TestMoQTRefusesWhatTheMeshCannotCarry(t *testing.T) {
-	t.Parallel()
 	mandatory := makeMoQTRequest(moqt.TypePublish, "x", "video")
 	mandatory.Properties = moqt.MakePairs(moqt.Pair{Type: 0x4000})
 	type refusal struct {
@@ -154,7 +156,7 @@ func TestMoQTRefusesWhatTheMeshCannotCarry(t *testing.T) {
 		code    uint64
 		logText string
 	}
-	runSubtests(t, map[string]refusal{
+	runVirtualCases(t, map[string]refusal{
 		"slash in a field":   {moqt.Message{Type: moqt.TypePublishNamespace, Namespace: moqt.Namespace{"a/b"}}, moqt.ErrorNotSupported, "contains a slash"},
 		"invalid name":       {makeMoQTRequest(moqt.TypePublishNamespace, "a/*", ""), moqt.ErrorNotSupported, "a/*"},
 		"invalid track name": {makeMoQTRequest(moqt.TypeSubscribe, "x", "\xff"), moqt.ErrorNotSupported, "UTF-8"},
@@ -168,29 +170,28 @@ func TestMoQTRefusesWhatTheMeshCannotCarry(t *testing.T) {
 }
 
 func TestMoQTSetupFollowsAResetStream(t *testing.T) {
-	t.Parallel()
-	dialMoQT(t, startRelay(t, "a").GetClientAddress(), moqtclient.Options{Draft: moqt.Draft22, BeforeSetup: func(connection *quic.Conn) {
-		stream, err := connection.OpenUniStream()
-		require.NoError(t, err)
-		stream.CancelWrite(moqt.ResetCancelled)
-	}}).publishNamespace("x")
+	virtualnet.RunTest(t, func(t *testing.T) {
+		dialMoQT(t, startRelay(t, "a").GetClientAddress(), moqtclient.Options{Draft: moqt.Draft22, BeforeSetup: func(connection *quic.Conn) {
+			stream, err := connection.OpenUniStream()
+			require.NoError(t, err)
+			stream.CancelWrite(moqt.ResetCancelled)
+		}}).publishNamespace("x")
+	})
 }
 
 func TestMoQTViolationClosesTheSession(t *testing.T) {
-	t.Parallel()
-	r := startRelay(t, "a")
 	type violation struct {
 		request      string
 		expectedCode uint64
 	}
-	runSubtests(t, map[string]violation{
+	runVirtualCases(t, map[string]violation{
 		"unknown type":       {"\x3f\x00\x00", moqt.CloseProtocolViolation},
 		"answer as request":  {"\x07\x00\x01\x00", moqt.CloseProtocolViolation},
 		"odd request ID":     {"\x06\x00\x03\x01\x00\x00", moqt.CloseInvalidRequestID},
 		"token with alias":   {"\x06\x00\x07\x00\x00\x01\x03\x02\x02\x00", moqt.CloseTokenCacheOverflow},
 		"answer in a stream": {"\x06\x00\x05\x00\x01\x01x\x00\x07\x00\x01\x00", moqt.CloseProtocolViolation},
 	}, func(t *testing.T, testCase violation) {
-		p := r.connectMoQT(t, moqt.Draft22)
+		p := startRelay(t, "a").connectMoQT(t, moqt.Draft22)
 		stream, err := p.OpenStream()
 		require.NoError(t, err)
 		_, err = stream.Write([]byte(testCase.request))
@@ -200,7 +201,7 @@ func TestMoQTViolationClosesTheSession(t *testing.T) {
 }
 
 func TestMoQTPublisherMovesAfterGoaway(t *testing.T) {
-	runCases(t, moqtDrafts, func(t *testing.T, draft *moqt.Draft) {
+	runVirtualCases(t, moqtDrafts, func(t *testing.T, draft *moqt.Draft) {
 		draining, fallback, remote := startTriangle(t)
 		hopID := moqt.Pair{Type: moqt.OptionHopID, Number: 77}
 		o, first, viewer := newObserver(t), draining.connectMoQT(t, draft, hopID), remote.connectMoQT(t, draft)
@@ -230,7 +231,7 @@ func TestMoQTPublisherMovesAfterGoaway(t *testing.T) {
 }
 
 func TestMoQTPublisherWithTheSameHopIDStartsANewRun(t *testing.T) {
-	runCases(t, map[string]uint64{"lower group": 0, "other payload": 5}, func(t *testing.T, group uint64) {
+	runVirtualCases(t, map[string]uint64{"lower group": 0, "other payload": 5}, func(t *testing.T, group uint64) {
 		r, hopID := startRelay(t, "a"), moqt.Pair{Type: moqt.OptionHopID, Number: 77}
 		o, first, second, viewer := r.observeAll(), r.connectMoQT(t, moqt.Draft22, hopID), r.connectMoQT(t, moqt.Draft22, hopID), r.connectMoQT(t, moqt.Draft22)
 		first.publishNamespace("x")
@@ -251,21 +252,22 @@ func TestMoQTPublisherWithTheSameHopIDStartsANewRun(t *testing.T) {
 
 // The relay keeps the first subscription for its last objects, and draft 18 allows no second one to a track.
 func TestMoQTViewerSubscribesAgainAtATakeover(t *testing.T) {
-	t.Parallel()
-	r, o := startRelay(t, "a"), newObserver(t)
-	viewer := r.connectMoQT(t, moqt.Draft18)
-	viewer.observeNamespaces("", o)
-	standby, primary := r.connectMoQT(t, moqt.Draft18), connectLite(t, r.GetClientAddress(), v1.Lite04, v1.Setup{})
-	standby.publishNamespace("live/x")
-	o.waitForEvents("live/x", active)
-	leave := primary.servePublication("live/x", &numberedTrack{})
-	o.waitForEvents("live/x", active, ended, active)
-	viewer.subscribeVideo("live/x", moqt.Parameters{}).expectMessage(moqt.TypeSubscribeOK)
-	viewer.subscribeVideo("live/x", moqt.Parameters{}).expectEnd(moqt.TypeRequestError, moqt.ErrorDuplicate)
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r, o := startRelay(t, "a"), newObserver(t)
+		viewer := r.connectMoQT(t, moqt.Draft18)
+		viewer.observeNamespaces("", o)
+		standby, primary := r.connectMoQT(t, moqt.Draft18), connectLite(t, r.GetClientAddress(), v1.Lite04, v1.Setup{})
+		standby.publishNamespace("live/x")
+		o.waitForEvents("live/x", active)
+		leave := primary.servePublication("live/x", &numberedTrack{})
+		o.waitForEvents("live/x", active, ended, active)
+		viewer.subscribeVideo("live/x", moqt.Parameters{}).expectMessage(moqt.TypeSubscribeOK)
+		viewer.subscribeVideo("live/x", moqt.Parameters{}).expectEnd(moqt.TypeRequestError, moqt.ErrorDuplicate)
 
-	leave()
-	o.waitForEvents("live/x", active, ended, active, ended, active)
-	subscription := viewer.subscribeVideo("live/x", moqt.Parameters{})
-	go func() { _ = (<-standby.requests).SendMessage(moqt.Message{Type: moqt.TypeSubscribeOK}) }()
-	subscription.expectMessage(moqt.TypeSubscribeOK)
+		leave()
+		o.waitForEvents("live/x", active, ended, active, ended, active)
+		subscription := viewer.subscribeVideo("live/x", moqt.Parameters{})
+		go func() { _ = (<-standby.requests).SendMessage(moqt.Message{Type: moqt.TypeSubscribeOK}) }()
+		subscription.expectMessage(moqt.TypeSubscribeOK)
+	})
 }

@@ -12,7 +12,7 @@ import (
 
 // The publisher announces only "live", and so serves the namespace "live/pirated" as nested tracks.
 func TestBlockBelowAnAnnouncedNameStopsItsTracks(t *testing.T) {
-	runCases(t, map[string]int{"origin": 0, "transit": 1, "edge": 2}, func(t *testing.T, blockingIndex int) {
+	runVirtualCases(t, map[string]int{"origin": 0, "transit": 1, "edge": 2}, func(t *testing.T, blockingIndex int) {
 		relays := versionMixes["alternating"].startRelays(t, "origin", "transit", "edge")
 		origin, edge, blocking := relays[0], relays[2], relays[blockingIndex]
 		linkPath(t, relays...)

@@ -4,7 +4,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -27,7 +26,7 @@ func dialPeerSession(t *testing.T, name, protocol string, target *testRelay) tra
 	t.Helper()
 	credentials, err := identity.GenerateDevCredentials(name)
 	require.NoError(t, err)
-	endpoint, err := peerquic.Listen(peerquic.Options{Address: "127.0.0.1:0", Credentials: identity.NewStore(credentials), Protocol: protocol})
+	endpoint, err := peerquic.Listen(peerquic.Options{Socket: listenOnNewHost(t), Credentials: identity.NewStore(credentials), Protocol: protocol})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = endpoint.Close() })
 	session, err := endpoint.Dial(t.Context(), target.GetPeerAddress())
@@ -45,6 +44,12 @@ type scriptedPeerOptions struct {
 	beforeFirstRound func(*scriptedPeer)
 }
 
+// channelMutex lets virtual time advance while a goroutine waits for it.
+type channelMutex chan struct{}
+
+func (m channelMutex) Lock()   { m <- struct{}{} }
+func (m channelMutex) Unlock() { <-m }
+
 // scriptedPeer is a peer named "p". A core of its own supplies its heartbeats
 // and stamps, and the test adds raw bytes to its announce stream.
 type scriptedPeer struct {
@@ -53,7 +58,7 @@ type scriptedPeer struct {
 	session transport.PeerSession
 	options scriptedPeerOptions
 
-	mutex             sync.Mutex
+	mutex             channelMutex
 	startTime         time.Time
 	node              *node.Node
 	link              *link.Link
@@ -69,6 +74,7 @@ type scriptedPeer struct {
 func startScriptedPeer(t *testing.T, target *testRelay, options scriptedPeerOptions) *scriptedPeer {
 	t.Helper()
 	p := &scriptedPeer{t: t, id: identity.DeriveRelayID("p"), session: dialPeerSession(t, "p", options.protocol, target), options: options, startTime: time.Now()}
+	p.mutex = make(channelMutex, 1)
 	if options.wallClock.IsZero() {
 		options.wallClock = p.startTime
 	}
@@ -211,7 +217,7 @@ func (p *scriptedPeer) writeV1Announce(isActive bool, name string, hops ...uint6
 
 // decodeV1Input returns the messages that the relay has sent, and fails if one is not valid v1.
 func (p *scriptedPeer) decodeV1Input() (messages []v1.Announce) {
-	for data := readLocked(&p.mutex, func() []byte { return slices.Clone(p.receivedAnnounce) }); len(data) > 0; {
+	for data := readLocked(p.mutex, func() []byte { return slices.Clone(p.receivedAnnounce) }); len(data) > 0; {
 		var message v1.Announce
 		byteCount, err := v1.ParseAnnounce(data, &message)
 		require.NoError(p.t, err)

@@ -13,6 +13,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/relay"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	v1 "github.com/relaymesh/relaymesh/internal/wire/v1"
 )
@@ -29,74 +30,77 @@ func buildChain(publicationID uint64, hopCount int, sender uint64) []uint64 {
 }
 
 func TestV1PeerDecodesLargestValuesFromV2(t *testing.T) {
-	t.Parallel()
-	origin := slices.MaxFunc(generateNames("a", 10_000), func(a, b string) int {
-		return int(identity.DeriveRelayID(a) - identity.DeriveRelayID(b))
-	})
-	relays := versionMix{"v2"}.startRelays(t, origin, "b")
-	linkPath(t, relays...)
-	p := startScriptedPeer(t, relays[1], v1PeerOptions)
-	name := strings.Repeat(strings.Repeat("é", 15)+"x/", v1.MaxPathSegments-1) + strings.Repeat("y", 32)
-	require.Len(t, name, v1.MaxNameBytes)
+	virtualnet.RunTest(t, func(t *testing.T) {
+		origin := slices.MaxFunc(generateNames("a", 10_000), func(a, b string) int {
+			return int(identity.DeriveRelayID(a) - identity.DeriveRelayID(b))
+		})
+		relays := versionMix{"v2"}.startRelays(t, origin, "b")
+		linkPath(t, relays...)
+		p := startScriptedPeer(t, relays[1], v1PeerOptions)
+		name := strings.Repeat(strings.Repeat("é", 15)+"x/", v1.MaxPathSegments-1) + strings.Repeat("y", 32)
+		require.Len(t, name, v1.MaxNameBytes)
 
-	publisher := relays[0].publishNames("origin", name)
-	waitUntil(t, "the claim arrives", func() bool { return len(p.decodeV1Input()) == 1 })
-	publicationID := relays[0].getRoute(name).Selected.PublicationID
-	run := p.decodeV1Input()[0].Hops[2]
-	assert.LessOrEqual(t, run, v1.MaxPortableID)
-	publisher.Unpublish(name)
-	waitUntilEqual(t, []v1.Announce{
-		{Active: true, Suffix: []byte(name), Hops: []uint64{publicationID, 0, run, identity.DeriveRelayID(origin), identity.DeriveRelayID("b")}},
-		{Suffix: []byte(name), Hops: []uint64{publicationID}},
-	}, p.decodeV1Input)
-	assert.NoError(t, context.Cause(p.session.Context()))
+		publisher := relays[0].publishNames("origin", name)
+		waitUntil(t, "the claim arrives", func() bool { return len(p.decodeV1Input()) == 1 })
+		publicationID := relays[0].getRoute(name).Selected.PublicationID
+		run := p.decodeV1Input()[0].Hops[2]
+		assert.LessOrEqual(t, run, v1.MaxPortableID)
+		publisher.Unpublish(name)
+		waitUntilEqual(t, []v1.Announce{
+			{Active: true, Suffix: []byte(name), Hops: []uint64{publicationID, 0, run, identity.DeriveRelayID(origin), identity.DeriveRelayID("b")}},
+			{Suffix: []byte(name), Hops: []uint64{publicationID}},
+		}, p.decodeV1Input)
+		assert.NoError(t, context.Cause(p.session.Context()))
+	})
 }
 
 func TestLargestPublicationIDStaysPortable(t *testing.T) {
-	t.Parallel()
-	relays := versionMix{"v2", "v1"}.startRelays(t, "b", "c")
-	linkPath(t, relays...)
-	observer := relays[1].observeAll()
-	p := startScriptedPeer(t, relays[0], scriptedPeerOptions{protocol: transport.ProtocolV2, wallClock: time.Now().AddDate(200, 0, 0)})
-	p.publishName("x")
-	observer.waitForEvents("x", active)
-	selected := relays[1].getRoute("x").Selected
-	assert.Equal(t, []uint64{p.id, identity.DeriveRelayID("b")}, selected.Chain)
-	assert.InDelta(t, v1.MaxPortableID, selected.PublicationID, 1<<32)
-	assert.LessOrEqual(t, selected.PublicationID, v1.MaxPortableID)
-	assert.Equal(t, 1, relays[1].countLinks("b"))
+	virtualnet.RunTest(t, func(t *testing.T) {
+		relays := versionMix{"v2", "v1"}.startRelays(t, "b", "c")
+		linkPath(t, relays...)
+		observer := relays[1].observeAll()
+		p := startScriptedPeer(t, relays[0], scriptedPeerOptions{protocol: transport.ProtocolV2, wallClock: time.Now().AddDate(200, 0, 0)})
+		p.publishName("x")
+		observer.waitForEvents("x", active)
+		selected := relays[1].getRoute("x").Selected
+		assert.Equal(t, []uint64{p.id, identity.DeriveRelayID("b")}, selected.Chain)
+		assert.InDelta(t, v1.MaxPortableID, selected.PublicationID, 1<<32)
+		assert.LessOrEqual(t, selected.PublicationID, v1.MaxPortableID)
+		assert.Equal(t, 1, relays[1].countLinks("b"))
+	})
 }
 
 func TestInconsistentChainsAreRefusedAndCounted(t *testing.T) {
-	t.Parallel()
-	relays := versionMix{"v2", "v1"}.startRelays(t, "a", "b", "c")
-	a, c := relays[0], relays[2]
-	linkPath(t, relays...)
-	observers := []*observer{a.observeAll(), c.observeAll()}
-	c.publishNames("origin", "y")
-	p := startScriptedPeer(t, a, v1PeerOptions)
+	virtualnet.RunTest(t, func(t *testing.T) {
+		relays := versionMix{"v2", "v1"}.startRelays(t, "a", "b", "c")
+		a, c := relays[0], relays[2]
+		linkPath(t, relays...)
+		observers := []*observer{a.observeAll(), c.observeAll()}
+		c.publishNames("origin", "y")
+		p := startScriptedPeer(t, a, v1PeerOptions)
 
-	const publicationID = identity.RelayIDLimit + 1
-	p.writeV1Announce(true, "repeated", publicationID, identity.MinRelayID, identity.MinRelayID, p.id)
-	p.writeV1Announce(true, "long", buildChain(publicationID, 17, p.id)...)
-	p.writeV1Announce(true, "wrong-sender", publicationID, identity.MinRelayID)
-	p.writeV1Announce(true, "looped", publicationID, identity.DeriveRelayID("a"), p.id)
-	p.writeV1Announce(false, "looped") // The withdrawal of a refused claim has no effect.
-	p.writeV1Announce(false, "never-announced")
-	p.publishName("valid")
-	for _, observer := range observers {
-		observer.waitForEvents("valid", active)
-		observer.waitForEvents("y", active)
-		assert.Equal(t, []string{"valid", "y"}, observer.listNames())
-	}
-	refusals := a.getStatus().Counters.RefusedClaims
-	assert.Equal(t, []uint64{2, 1, 1}, []uint64{refusals["loop"], refusals["too_long"], refusals["wrong_sender"]})
-	assert.Equal(t, 2, relays[1].getStatus().Counts.TableRecords)
-	assert.NoError(t, context.Cause(p.session.Context()))
+		const publicationID = identity.RelayIDLimit + 1
+		p.writeV1Announce(true, "repeated", publicationID, identity.MinRelayID, identity.MinRelayID, p.id)
+		p.writeV1Announce(true, "long", buildChain(publicationID, 17, p.id)...)
+		p.writeV1Announce(true, "wrong-sender", publicationID, identity.MinRelayID)
+		p.writeV1Announce(true, "looped", publicationID, identity.DeriveRelayID("a"), p.id)
+		p.writeV1Announce(false, "looped") // The withdrawal of a refused claim has no effect.
+		p.writeV1Announce(false, "never-announced")
+		p.publishName("valid")
+		for _, observer := range observers {
+			observer.waitForEvents("valid", active)
+			observer.waitForEvents("y", active)
+			assert.Equal(t, []string{"valid", "y"}, observer.listNames())
+		}
+		refusals := a.getStatus().Counters.RefusedClaims
+		assert.Equal(t, []uint64{2, 1, 1}, []uint64{refusals["loop"], refusals["too_long"], refusals["wrong_sender"]})
+		assert.Equal(t, 2, relays[1].getStatus().Counts.TableRecords)
+		assert.NoError(t, context.Cause(p.session.Context()))
+	})
 }
 
 func TestRefusedReplacementWithdrawsPreviousClaim(t *testing.T) {
-	runCases(t, map[string]func(publicationID, sender uint64) []uint64{
+	runVirtualCases(t, map[string]func(publicationID, sender uint64) []uint64{
 		"loop": func(publicationID, sender uint64) []uint64 {
 			return []uint64{publicationID, identity.DeriveRelayID("a"), sender}
 		},
@@ -131,7 +135,7 @@ func TestRefusedReplacementWithdrawsPreviousClaim(t *testing.T) {
 }
 
 func TestPeerThatNeverReadsAffectsOnlyItsLink(t *testing.T) {
-	runCases(t, peerProtocols, func(t *testing.T, protocol string) {
+	runVirtualCases(t, peerProtocols, func(t *testing.T, protocol string) {
 		relays := versionMix{"v2"}.startRelays(t, "a", "b")
 		a, b := relays[0], relays[1]
 		linkPath(t, a, b)
@@ -153,20 +157,22 @@ func TestPeerThatNeverReadsAffectsOnlyItsLink(t *testing.T) {
 }
 
 func TestPeerThatConfirmsUnreadInputIsClosed(t *testing.T) {
-	r := startRelay(t, "a", func(options *relay.Options) { options.StallTimeout = 2 * time.Second })
-	const nameCount = 10_000 // They exceed a peer's stream window.
-	r.publishNames("origin", generateLongNames(nameCount)...)
-	p := startScriptedPeer(t, r, scriptedPeerOptions{protocol: transport.ProtocolV1, neverReads: true})
-	inventedInput := slices.Repeat(v1.AppendAnnounce(nil, false, []byte(generateLongNames(1)[0]), nil), 100)
-	waitUntilEqual(t, describeClose(transport.CodeReaderTooSlow), func() string {
-		p.runInCore(func() { p.addAnnounceInput(inventedInput) })
-		return describeError(context.Cause(p.session.Context()))
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r := startRelay(t, "a", func(options *relay.Options) { options.StallTimeout = 2 * time.Second })
+		const nameCount = 10_000 // They exceed a peer's stream window.
+		r.publishNames("origin", generateLongNames(nameCount)...)
+		p := startScriptedPeer(t, r, scriptedPeerOptions{protocol: transport.ProtocolV1, neverReads: true})
+		inventedInput := slices.Repeat(v1.AppendAnnounce(nil, false, []byte(generateLongNames(1)[0]), nil), 100)
+		waitUntilEqual(t, describeClose(transport.CodeReaderTooSlow), func() string {
+			p.runInCore(func() { p.addAnnounceInput(inventedInput) })
+			return describeError(context.Cause(p.session.Context()))
+		})
+		assert.Equal(t, nameCount, r.getStatus().Counts.AnnouncedBroadcasts)
 	})
-	assert.Equal(t, nameCount, r.getStatus().Counts.AnnouncedBroadcasts)
 }
 
 func TestMalformedPeerInputClosesOnlyItsSession(t *testing.T) {
-	runCases(t, peerProtocols, func(t *testing.T, protocol string) {
+	runVirtualCases(t, peerProtocols, func(t *testing.T, protocol string) {
 		relays := versionMix{"v2"}.startRelays(t, "a", "b")
 		linkPath(t, relays...)
 		observer := relays[0].observeAll()
@@ -186,7 +192,7 @@ func TestMalformedPeerInputClosesOnlyItsSession(t *testing.T) {
 
 // The old session stays healthy, so only the new one can have ended it.
 func TestReconnectingPeerReplacesItsOldSession(t *testing.T) {
-	runCases(t, peerProtocols, func(t *testing.T, protocol string) {
+	runVirtualCases(t, peerProtocols, func(t *testing.T, protocol string) {
 		b := startRelay(t, "b")
 		observer := b.observeAll()
 		previous := startScriptedPeer(t, b, scriptedPeerOptions{protocol: protocol})
@@ -203,7 +209,7 @@ func TestReconnectingPeerReplacesItsOldSession(t *testing.T) {
 }
 
 func TestUncommittedSessionReplacesNothing(t *testing.T) {
-	runCases(t, peerProtocols, func(t *testing.T, protocol string) {
+	runVirtualCases(t, peerProtocols, func(t *testing.T, protocol string) {
 		b := startRelay(t, "b")
 		observer := b.observeAll()
 		p := startScriptedPeer(t, b, scriptedPeerOptions{protocol: protocol})
@@ -215,16 +221,17 @@ func TestUncommittedSessionReplacesNothing(t *testing.T) {
 }
 
 func TestExternalRelayIsClosedAndItsClaimsAreIgnored(t *testing.T) {
-	t.Parallel()
-	r := startRelay(t, "a")
-	session := dialPeerSession(t, "external", transport.ProtocolV1, r)
-	openScriptedStream(t, session, v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{}))
-	subscription, _ := acceptSubscription(t, session)
-	announcements, _ := acceptAnnounceRequest(t, session)
-	announcements.writeActive("x", identity.RelayIDLimit+1, identity.DeriveRelayID("external"))
-	subscription.CancelWrite(transport.CodeNoRoute)
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r := startRelay(t, "a")
+		session := dialPeerSession(t, "external", transport.ProtocolV1, r)
+		openScriptedStream(t, session, v1.AppendAnnounceRequest([]byte{v1.StreamAnnounce}, v1.AnnounceRequest{}))
+		subscription, _ := acceptSubscription(t, session)
+		announcements, _ := acceptAnnounceRequest(t, session)
+		announcements.writeActive("x", identity.RelayIDLimit+1, identity.DeriveRelayID("external"))
+		subscription.CancelWrite(transport.CodeNoRoute)
 
-	waitForClose(t, session.Context(), transport.CodeProtocolViolation)
-	r.waitForLog("external relay")
-	assert.Equal(t, admin.RouteUnknown, r.getRoute("x").State)
+		waitForClose(t, session.Context(), transport.CodeProtocolViolation)
+		r.waitForLog("external relay")
+		assert.Equal(t, admin.RouteUnknown, r.getRoute("x").State)
+	})
 }

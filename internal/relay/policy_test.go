@@ -10,6 +10,7 @@ import (
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/relay"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 )
 
 var protocolSettings = map[string]string{"v1": config.ProtocolV1, "v2": config.ProtocolV2}
@@ -54,11 +55,11 @@ func (r *receiver) requireConsecutiveGroups() {
 }
 
 func TestRoutesReturnToThePreferredPath(t *testing.T) {
-	runCases(t, map[string]func(peerName string) config.Policy{
+	runSubtests(t, map[string]func(peerName string) config.Policy{
 		"backup-peer": func(peerName string) config.Policy { return config.Policy{BackupPeers: []string{peerName}} },
 		"peer-cost":   func(peerName string) config.Policy { return config.Policy{PeerCosts: []string{peerName + "=500"}} },
 	}, func(t *testing.T, avoidPeer func(string) config.Policy) {
-		runSubtests(t, protocolSettings, func(t *testing.T, protocol string) {
+		runVirtualCases(t, protocolSettings, func(t *testing.T, protocol string) {
 			withVersion := withProtocol(protocol)
 			origin, core := startRelay(t, "origin", withVersion), startRelay(t, "core", withVersion)
 			edge := startRelay(t, "edge", withVersion, withPolicy(avoidPeer("origin")))
@@ -94,7 +95,7 @@ func TestRoutesReturnToThePreferredPath(t *testing.T) {
 }
 
 func TestRelayWithoutTransitPassesOnlyItsOwnBroadcasts(t *testing.T) {
-	runCases(t, protocolSettings, func(t *testing.T, protocol string) {
+	runVirtualCases(t, protocolSettings, func(t *testing.T, protocol string) {
 		a, b := startRelay(t, "a"), startRelay(t, "b")
 		leaf := startRelay(t, "leaf", withProtocol(protocol), withPolicy(config.Policy{NoTransit: true}))
 		linkPath(t, a, leaf, b)
@@ -116,9 +117,10 @@ func TestRelayWithoutTransitPassesOnlyItsOwnBroadcasts(t *testing.T) {
 }
 
 func TestReloadAppliesThePolicyToAnExternalRelay(t *testing.T) {
-	t.Parallel()
-	r := startRelayWithExternalPeer(t)
-	linkExternal(t, r)
-	r.reloadPolicy(config.Policy{BackupPeers: []string{"external"}})
-	assert.True(t, r.getPeer("external").Backup)
+	virtualnet.RunTest(t, func(t *testing.T) {
+		r := startRelayWithExternalPeer(t)
+		linkExternal(t, r)
+		r.reloadPolicy(config.Policy{BackupPeers: []string{"external"}})
+		assert.True(t, r.getPeer("external").Backup)
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"maps"
-	"net"
 	"slices"
 	"strconv"
 	"sync"
@@ -187,9 +186,14 @@ func (m *versionMesh) waitForFurtherFrames(t *testing.T) {
 // checkPairs waits for one pair at a time. Under the race detector, the polling of all at once takes more CPU time than the relays.
 func (m *versionMesh) checkPairs(t *testing.T, check func(*testing.T, versionPair)) {
 	for name, pair := range m.pairs {
-		if !t.Run(name, func(t *testing.T) { check(t, pair) }) {
-			t.FailNow()
-		}
+		func() {
+			defer func() {
+				if t.Failed() {
+					t.Fatalf("the pair %s has failed", name)
+				}
+			}()
+			check(t, pair)
+		}()
 	}
 }
 
@@ -206,9 +210,8 @@ func (m *versionMesh) checkCleanEnd(t *testing.T) {
 	}
 }
 
-// The viewers of a mesh get 2,450 groups a second, which keeps a processor busy under the race detector. So the test and its cases are not parallel.
 func TestEachPairOfVersions(t *testing.T) {
-	for name, check := range map[string]func(*versionMesh, *testing.T){
+	runVirtualCases(t, map[string]func(*versionMesh, *testing.T){
 		"clean end": (*versionMesh).checkCleanEnd,
 		"killed transit relay": func(m *versionMesh, t *testing.T) {
 			m.transits[m.edge.getRoute("live/"+transport.ProtocolV1).Selected.Peer].killRelay()
@@ -225,14 +228,11 @@ func TestEachPairOfVersions(t *testing.T) {
 				assert.NotErrorIs(t, p.getEnd(), io.EOF, "the track was not completed")
 			})
 		},
-	} {
-		t.Run(name, func(t *testing.T) { check(startVersionMesh(t), t) })
-	}
+	}, func(t *testing.T, check func(*versionMesh, *testing.T)) { check(startVersionMesh(t), t) })
 }
 
 func publishWithRecords(t *testing.T, address, name string, track *numberedTrack) (leave, kill func()) {
-	conn, err := net.ListenPacket("udp", "127.0.0.1:0")
-	require.NoError(t, err)
+	conn := listenOnNewHost(t)
 	silenced := &faultySocket{PacketConn: conn}
 	socket := clientquic.NewSocket(silenced)
 	t.Cleanup(func() { _ = socket.Close() })

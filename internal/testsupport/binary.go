@@ -2,12 +2,20 @@
 package testsupport
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"testing"
 )
+
+// LimitParallelTests sets the default of -parallel to one test per coresPerTest cores, and at least 2. Call it in TestMain.
+func LimitParallelTests(coresPerTest int) {
+	_ = flag.Set("test.parallel", strconv.Itoa(max(2, runtime.NumCPU()/coresPerTest))) // The flag exists, and the value is valid.
+}
 
 // RunWithBinary builds relaymesh in a temporary directory, stores its path in binaryPath, and runs the tests.
 func RunWithBinary(m *testing.M, binaryPath *string) {

@@ -22,3 +22,10 @@ func (b *OutputBuffer) String() string {
 	defer b.mutex.Unlock()
 	return b.buffer.String()
 }
+
+// GetTail returns as much of the end as a failed test should print.
+func (b *OutputBuffer) GetTail() string {
+	const maxTailBytes = 3000
+	text := b.String()
+	return text[max(0, len(text)-maxTailBytes):]
+}

@@ -13,10 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const (
-	processTimeout     = time.Minute
-	maxPrintedLogBytes = 3000
-)
+const processTimeout = time.Minute
 
 // RunCommand runs command to completion, and returns its trimmed output.
 func RunCommand(t *testing.T, command *exec.Cmd, expectedExitCode int) string {
@@ -48,12 +45,15 @@ func StartProcess(t *testing.T, command *exec.Cmd, stop func() error) Process {
 		_ = stop() // The test may have stopped it already.
 		defer time.AfterFunc(processTimeout, func() { _ = command.Process.Kill() }).Stop()
 		_ = command.Wait()
-		if text := log.String(); t.Failed() {
-			t.Logf("log of %s %q:\n%s", filepath.Base(command.Path), command.Args[1:], text[max(0, len(text)-maxPrintedLogBytes):])
+		if t.Failed() {
+			t.Logf("log of %s %q:\n%s", filepath.Base(command.Path), command.Args[1:], log.GetTail())
 		}
 	})
 	return Process{command.Process, log}
 }
+
+// WrapLog returns a Process that has only a log, for a relay that runs in the test's process.
+func WrapLog(log *OutputBuffer) Process { return Process{log: log} }
 
 // GetLog returns the log so far.
 func (p Process) GetLog() string { return p.log.String() }

@@ -119,7 +119,7 @@ func TestDepartureIsACleanEnd(t *testing.T) {
 func TestClosedTabEndsItsWebTransportBroadcast(t *testing.T) {
 	_, publisher, subscriber := runDeparture(t, clientKinds[2], func(publisher *client) { publisher.sendCommand("close-tab") })
 	waitUntil(t, func(c *assert.CollectT) { assert.Contains(c, publisher.getHistory().lastTimes, "tab-closed") })
-	delay := hostStalls.MeasureLongestRun(publisher.getHistory().lastTimes["tab-closed"], subscriber.getHistory().lastTimes["end"])
+	delay := hostStalls.MeasureRunTime(publisher.getHistory().lastTimes["tab-closed"], subscriber.getHistory().lastTimes["end"])
 	t.Logf("the broadcast ended %v after the tab was closed", delay)
 	assert.LessOrEqual(t, delay, 5*time.Second)
 }

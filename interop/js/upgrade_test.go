@@ -158,7 +158,7 @@ func (p playback) measureFreeze(t *testing.T, startTime time.Time) (longest time
 	callTime := time.Now()
 	waitUntil(t, func(c *assert.CollectT) { assert.Greater(c, len(p.listFrameTimes(callTime)), 5, p.description) })
 	for _, frameTime := range p.listFrameTimes(startTime) {
-		longest, startTime = max(longest, hostStalls.MeasureLongestRun(startTime, frameTime)), frameTime
+		longest, startTime = max(longest, hostStalls.MeasureRunTime(startTime, frameTime)), frameTime
 	}
 	return longest
 }

@@ -35,33 +35,36 @@ func startCongestedPublisher(t *testing.T) (*client.Client, *eventRecorder) {
 }
 
 func TestCongestedPublisherOfALargeTableRepublishesNamesInTime(t *testing.T) {
-	t.Parallel()
-	publisher, recorder := startCongestedPublisher(t)
-	names := generateNames("live", 1000)
-	require.NoError(t, publisher.Publish(nil, names...))
-	recorder.waitForCounts(t, eventCounts{startCount: 1001}, setupTimeout)
-	publisher.Unpublish(names[:10]...)
-	recorder.waitForCounts(t, eventCounts{startCount: 1001, endCount: 10}, maxEndDelay)
-	require.NoError(t, publisher.Publish(nil, names[:10]...))
-	recorder.waitForCounts(t, eventCounts{startCount: 1011, endCount: 10}, maxStartDelay)
+	runInVirtualTime(t, func(t *testing.T) {
+		publisher, recorder := startCongestedPublisher(t)
+		names := generateNames("live", 1000)
+		require.NoError(t, publisher.Publish(nil, names...))
+		recorder.waitForCounts(t, eventCounts{startCount: 1001}, setupTimeout)
+		publisher.Unpublish(names[:10]...)
+		recorder.waitForCounts(t, eventCounts{startCount: 1001, endCount: 10}, maxEndDelay)
+		require.NoError(t, publisher.Publish(nil, names[:10]...))
+		recorder.waitForCounts(t, eventCounts{startCount: 1011, endCount: 10}, maxStartDelay)
+	})
 }
 
 func TestEndPassesTheFramesOfACongestedWebTransportPublisher(t *testing.T) {
-	t.Parallel()
-	publisher, recorder := startCongestedPublisher(t)
-	publisher.Unpublish("live/a")
-	recorder.waitForCounts(t, eventCounts{startCount: 1, endCount: 1}, maxEndDelay)
+	runInVirtualTime(t, func(t *testing.T) {
+		publisher, recorder := startCongestedPublisher(t)
+		publisher.Unpublish("live/a")
+		recorder.waitForCounts(t, eventCounts{startCount: 1, endCount: 1}, maxEndDelay)
+	})
 }
 
 func TestEndPassesTheStartsOfAPublisherWithASlowLink(t *testing.T) {
-	t.Parallel()
-	relay := startRelay(t, "a")
-	publisher := dialClient(t, startPath(t, relay.clientAddress, netem.Properties{MbitPerSecond: 0.5}).address)
-	require.NoError(t, publisher.Publish(nil, "live/a"))
-	recorder := recordWatch(t, dialClient(t, relay.clientAddress), "live")
-	recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+	runInVirtualTime(t, func(t *testing.T) {
+		relay := startRelay(t, "a")
+		publisher := dialClient(t, startPath(t, relay.clientAddress, netem.Properties{MbitPerSecond: 0.5}).address)
+		require.NoError(t, publisher.Publish(nil, "live/a"))
+		recorder := recordWatch(t, dialClient(t, relay.clientAddress), "live")
+		recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
 
-	require.NoError(t, publisher.Publish(nil, generateNames("table", 40_000)...))
-	publisher.Unpublish("live/a")
-	recorder.waitForCounts(t, eventCounts{startCount: 1, endCount: 1}, maxEndDelay)
+		require.NoError(t, publisher.Publish(nil, generateNames("table", 40_000)...))
+		publisher.Unpublish("live/a")
+		recorder.waitForCounts(t, eventCounts{startCount: 1, endCount: 1}, maxEndDelay)
+	})
 }

@@ -15,29 +15,22 @@ import (
 	"github.com/relaymesh/relaymesh/internal/testsupport"
 )
 
-// checkLastEventIsAStart returns an error if the only name of recorder is not announced.
-func checkLastEventIsAStart(recorder *eventRecorder) error {
-	if counts := recorder.getCounts(); counts.startCount == counts.endCount {
-		return fmt.Errorf("the name of a connected publisher is absent after %+v", counts)
-	}
-	return nil
-}
-
 func TestStandbyAtADrainingRelayStartsInTime(t *testing.T) {
-	t.Parallel()
-	edge := startRelay(t, "edge")
-	draining := startRelay(t, "draining", "--peer", edge.peerAddress)
-	recorder, primary := recordWatch(t, dialClient(t, edge.clientAddress), ""), dialClient(t, edge.clientAddress)
-	require.NoError(t, dialClient(t, draining.clientAddress).Publish(nil, "x"))
-	recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
-	require.NoError(t, primary.Publish(nil, "x"))
-	recorder.waitForCounts(t, eventCounts{startCount: 2, endCount: 1}, setupTimeout)
+	runInVirtualTime(t, func(t *testing.T) {
+		edge := startRelay(t, "edge")
+		draining := startRelay(t, "draining", "--peer", edge.peerAddress)
+		recorder, primary := recordWatch(t, dialClient(t, edge.clientAddress), ""), dialClient(t, edge.clientAddress)
+		require.NoError(t, dialClient(t, draining.clientAddress).Publish(nil, "x"))
+		recorder.waitForCounts(t, eventCounts{startCount: 1}, setupTimeout)
+		require.NoError(t, primary.Publish(nil, "x"))
+		recorder.waitForCounts(t, eventCounts{startCount: 2, endCount: 1}, setupTimeout)
 
-	require.NoError(t, draining.Signal(syscall.SIGTERM))
-	time.Sleep(400 * time.Millisecond)
-	primary.Close()
-	time.Sleep(maxStartDelay)
-	testsupport.ExpectIntermittentFailure(t, checkLastEventIsAStart(recorder))
+		require.NoError(t, draining.Signal(syscall.SIGTERM))
+		time.Sleep(400 * time.Millisecond)
+		primary.Close()
+		time.Sleep(maxStartDelay)
+		require.Equal(t, eventCounts{startCount: 3, endCount: 2}, recorder.getCounts())
+	})
 }
 
 func TestDrainingOriginPassesAnEndToThePreviousRelease(t *testing.T) {

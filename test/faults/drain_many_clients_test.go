@@ -1,4 +1,4 @@
-//go:build linux && load
+//go:build linux
 
 package faults_test
 
@@ -12,11 +12,13 @@ import (
 )
 
 func TestDrainAndRestartWithManyClientsCauseNoGap(t *testing.T) {
-	edge := startRelay(t, "edge")
-	origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, netem.Properties{Delay: 100 * time.Millisecond}).address)
-	for range 900 {
-		dialClient(t, origin.clientAddress)
-	}
-	require.NoError(t, dialClient(t, origin.clientAddress).Publish(nil, "x"))
-	requireContinuation(t, origin, recordWatch(t, dialClient(t, edge.clientAddress), ""))
+	runInVirtualTime(t, func(t *testing.T) {
+		edge := startRelay(t, "edge")
+		origin := startRelay(t, "origin", "--peer", startPath(t, edge.peerAddress, netem.Properties{Delay: 100 * time.Millisecond}).address)
+		for range 900 {
+			dialClient(t, origin.clientAddress)
+		}
+		require.NoError(t, dialClient(t, origin.clientAddress).Publish(nil, "x"))
+		requireContinuation(t, origin, recordWatch(t, dialClient(t, edge.clientAddress), ""))
+	})
 }

@@ -150,24 +150,25 @@ func TestPublishDeliversAnInputThatEndsDuringAMove(t *testing.T) {
 
 // The draining relay sends a takeover notice, and the next relay never subscribes.
 func TestShutdownSucceedsIfTheViewerLeavesDuringAMove(t *testing.T) {
-	t.Parallel()
-	fallback := startRelay(t, "fallback")
-	first := startRelay(t, "first", "--peer", fallback.peerAddress, "--drain-timeout", "10s")
-	fallback.waitForLinks(t, 1)
-	publisher := dialClient(t, first.clientAddress, fallback.clientAddress)
-	productionContext, endProduction := context.WithTimeout(t.Context(), setupTimeout)
-	defer endProduction()
-	require.NoError(t, publisher.Publish(func(ctx context.Context, track client.TrackWriter) error {
+	runInVirtualTime(t, func(t *testing.T) {
+		fallback := startRelay(t, "fallback")
+		first := startRelay(t, "first", "--peer", fallback.peerAddress, "--drain-timeout", "10s")
+		fallback.waitForLinks(t, 1)
+		publisher := dialClient(t, first.clientAddress, fallback.clientAddress)
+		productionContext, endProduction := context.WithTimeout(t.Context(), setupTimeout)
 		defer endProduction()
-		return newPeriodicProducer([]byte("frame"))(ctx, track)
-	}, "live/a"))
-	viewer := dialClient(t, startMultiFlowPath(t, fallback.clientAddress, netem.Properties{Delay: 200 * time.Millisecond}).address)
-	ctx, cancel := context.WithCancel(productionContext)
-	defer cancel()
-	require.ErrorIs(t, viewer.Subscribe(ctx, "live/a", "data", func(client.Frame) { cancel() }), context.Canceled)
-	require.NoError(t, first.Signal(syscall.SIGTERM))
-	<-productionContext.Done()
-	require.NoError(t, publisher.Shutdown(t.Context()))
+		require.NoError(t, publisher.Publish(func(ctx context.Context, track client.TrackWriter) error {
+			defer endProduction()
+			return newPeriodicProducer([]byte("frame"))(ctx, track)
+		}, "live/a"))
+		viewer := dialClient(t, startMultiFlowPath(t, fallback.clientAddress, netem.Properties{Delay: 200 * time.Millisecond}).address)
+		ctx, cancel := context.WithCancel(productionContext)
+		defer cancel()
+		require.ErrorIs(t, viewer.Subscribe(ctx, "live/a", "data", func(client.Frame) { cancel() }), context.Canceled)
+		require.NoError(t, first.Signal(syscall.SIGTERM))
+		<-productionContext.Done()
+		require.NoError(t, publisher.Shutdown(t.Context()))
+	})
 }
 
 // The viewer's round trip exceeds the duration of a group, so one would end between its two subscriptions.
@@ -257,23 +258,25 @@ func newPeriodicProducer(payload []byte) client.Producer {
 }
 
 func TestBlockedHandlerDoesNotStopAnotherSubscription(t *testing.T) {
-	relay := startRelay(t, "a")
-	publisher, viewer := dialClient(t, relay.clientAddress), dialClient(t, relay.clientAddress)
-	require.NoError(t, publisher.Publish(newPeriodicProducer(make([]byte, 100_000)), "live/video"))
-	require.NoError(t, publisher.Publish(newPeriodicProducer([]byte("text")), "live/chat"))
-	events := recordWatch(t, viewer, "live")
-	events.waitForCounts(t, eventCounts{2, 0}, setupTimeout)
-	frameTimes := make(chan time.Time, 10_000)
-	go func() {
-		_ = viewer.Subscribe(t.Context(), "live/video", "data", func(client.Frame) { <-t.Context().Done() })
-	}()
-	go func() {
-		_ = viewer.Subscribe(t.Context(), "live/chat", "data", func(client.Frame) { frameTimes <- time.Now() })
-	}()
-	for startTime := time.Now(); hostStalls.MeasureLongestRun(startTime, time.Now()) < 8*time.Second; <-frameTimes {
-		require.True(t, hostStalls.WaitUntil(time.Now(), 2*time.Second, func() bool { return len(frameTimes) > 0 }), "live/chat had no frame for 2 s")
-	}
-	assert.Equal(t, eventCounts{2, 0}, events.getCounts())
+	runInVirtualTime(t, func(t *testing.T) {
+		relay := startRelay(t, "a")
+		publisher, viewer := dialClient(t, relay.clientAddress), dialClient(t, relay.clientAddress)
+		require.NoError(t, publisher.Publish(newPeriodicProducer(make([]byte, 100_000)), "live/video"))
+		require.NoError(t, publisher.Publish(newPeriodicProducer([]byte("text")), "live/chat"))
+		events := recordWatch(t, viewer, "live")
+		events.waitForCounts(t, eventCounts{2, 0}, setupTimeout)
+		frameTimes := make(chan time.Time, 10_000)
+		go func() {
+			_ = viewer.Subscribe(t.Context(), "live/video", "data", func(client.Frame) { <-t.Context().Done() })
+		}()
+		go func() {
+			_ = viewer.Subscribe(t.Context(), "live/chat", "data", func(client.Frame) { frameTimes <- time.Now() })
+		}()
+		for startTime := time.Now(); hostStalls.MeasureRunTime(startTime, time.Now()) < 8*time.Second; <-frameTimes {
+			require.True(t, hostStalls.WaitUntil(time.Now(), 2*time.Second, func() bool { return len(frameTimes) > 0 }), "live/chat had no frame for 2 s")
+		}
+		assert.Equal(t, eventCounts{2, 0}, events.getCounts())
+	})
 }
 
 func TestFramesOfARepublishedNameCarryItsNewPublicationID(t *testing.T) {
@@ -350,11 +353,9 @@ func TestTrackThatCompletesDuringACutDeliversEveryFrame(t *testing.T) {
 }
 
 func TestSlowLinkTowardsARelayDeliversWholeFrames(t *testing.T) {
-	t.Parallel()
 	const frameBytes = 25_000
 	for slowIndex, name := range []string{"publisher's link", "peer link"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runVirtualSubtest(t, name, func(t *testing.T) {
 			var properties [2]netem.Properties
 			properties[slowIndex] = netem.Properties{Delay: 20 * time.Millisecond, MbitPerSecond: 2}
 			origin := startRelay(t, "origin")
@@ -367,11 +368,8 @@ func TestSlowLinkTowardsARelayDeliversWholeFrames(t *testing.T) {
 			go func() {
 				result <- viewer.Subscribe(t.Context(), "live/a", "data", func(client.Frame) { frameCount.Add(1) })
 			}()
-			require.True(t, hostStalls.WaitUntil(time.Now(), setupTimeout, func() bool {
-				counters := paths[slowIndex].emulator.GetStatistics().Links[0][[]int{towardsRelay, fromRelay}[slowIndex]]
-				return counters.Bytes*(counters.Packets-counters.QueueDrops)/max(counters.Packets, 1) >= 80*frameBytes
-			}), "the link has not carried the bytes of 80 frames, which take 8 s")
-			require.Greater(t, frameCount.Load(), int64(35), "the link has carried the bytes of 80")
+			time.Sleep(8 * time.Second)
+			require.Greater(t, frameCount.Load(), int64(35), "the link has had time for 80 frames")
 			require.Empty(t, result, "Subscribe has returned")
 		})
 	}

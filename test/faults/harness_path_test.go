@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 )
 
 const (
@@ -25,6 +26,7 @@ const (
 type emulatedPath struct {
 	address  string // What the client or peer dials.
 	emulator *netem.Emulator
+	virtual  *virtualPath // It replaces emulator in virtual time.
 }
 
 // The directions of a path.
@@ -37,6 +39,11 @@ const (
 // A rate of 0 in properties means no limit.
 func startPath(t *testing.T, relayAddress string, properties netem.Properties) *emulatedPath {
 	t.Helper()
+	if virtualnet.IsActive() {
+		path := startVirtualPath(t, func() string { return relayAddress })
+		path.setProperties(properties)
+		return path
+	}
 	return startLinks(t, relayAddress, properties, 1)
 }
 
@@ -44,6 +51,9 @@ func startPath(t *testing.T, relayAddress string, properties netem.Properties) *
 // drains or restarts, because it then dials from new sockets while that of its session is still in use.
 func startMultiFlowPath(t *testing.T, relayAddress string, properties netem.Properties) *emulatedPath {
 	t.Helper()
+	if virtualnet.IsActive() {
+		return startPath(t, relayAddress, properties)
+	}
 	path, flowCount := startLinks(t, relayAddress, properties, maxFlowCount), 0
 	addresses := path.emulator.GetAddresses()
 	path.address = startLoadBalancer(t, func() string {
@@ -64,7 +74,7 @@ func startLinks(t *testing.T, relayAddress string, properties netem.Properties, 
 	}}, linkCount)})
 	require.NoError(t, err)
 	t.Cleanup(emulator.Close)
-	path := &emulatedPath{emulator.GetAddresses()[0][towardsRelay].String(), emulator}
+	path := &emulatedPath{address: emulator.GetAddresses()[0][towardsRelay].String(), emulator: emulator}
 	path.setProperties(properties)
 	return path
 }
@@ -76,6 +86,10 @@ func (p *emulatedPath) setProperties(properties netem.Properties) {
 
 func (p *emulatedPath) setDirection(direction int, properties netem.Properties) {
 	properties.MbitPerSecond = cmp.Or(properties.MbitPerSecond, unlimitedMbitPerSecond)
+	if p.virtual != nil {
+		p.virtual.setDirection(direction, properties)
+		return
+	}
 	for index := range p.emulator.GetAddresses() {
 		p.emulator.SetProperties(netem.Direction{LinkIndex: index, EndIndex: direction}, properties)
 	}
@@ -83,6 +97,9 @@ func (p *emulatedPath) setDirection(direction int, properties netem.Properties) 
 
 // startLoadBalancer returns an address that binds each new source port to the address that selectBackend returns.
 func startLoadBalancer(t *testing.T, selectBackend func() string) string {
+	if virtualnet.IsActive() {
+		return startVirtualPath(t, selectBackend).address
+	}
 	frontend, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = frontend.Close() })

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaymesh/relaymesh/internal/lab/netem"
@@ -16,26 +15,24 @@ import (
 
 // The start reaches the draining relay last, so that assigns the highest publication ID.
 func TestStartThatReachesTheDrainingRelayLateCausesNoGap(t *testing.T) {
-	t.Parallel()
-	next, edge, _ := startLinkedRelays(t, netem.Properties{Delay: 150 * time.Millisecond})
-	draining := startRelay(t, "draining", "--peer", edge.peerAddress, "--drain-timeout", "20s")
-	recorder := recordWatch(t, dialClient(t, edge.clientAddress), "")
-	path := startPath(t, draining.clientAddress, netem.Properties{})
-	publisher := dialClient(t, path.address, next.clientAddress)
-	require.NoError(t, publisher.Publish(nil, "earlier"))
-	recordWatch(t, publisher, "").waitForCounts(t, eventCounts{startCount: 1}, setupTimeout) // Its leases prevent an idle timeout.
+	runInVirtualTime(t, func(t *testing.T) {
+		next, edge, _ := startLinkedRelays(t, netem.Properties{Delay: 150 * time.Millisecond})
+		draining := startRelay(t, "draining", "--peer", edge.peerAddress, "--drain-timeout", "20s")
+		recorder := recordWatch(t, dialClient(t, edge.clientAddress), "")
+		path := startPath(t, draining.clientAddress, netem.Properties{})
+		publisher := dialClient(t, path.address, next.clientAddress)
+		require.NoError(t, publisher.Publish(nil, "earlier"))
+		recordWatch(t, publisher, "").waitForCounts(t, eventCounts{startCount: 1}, setupTimeout) // Its leases prevent an idle timeout.
 
-	path.setDirection(towardsRelay, netem.Properties{Delay: 1500 * time.Millisecond})
-	require.NoError(t, publisher.Publish(nil, "x"))
-	time.Sleep(100 * time.Millisecond)
-	path.setProperties(netem.Properties{}) // Later packets wait behind the delayed ones.
-	require.NoError(t, draining.Signal(syscall.SIGTERM))
-	_, err := draining.Wait()
-	require.NoError(t, err)
-	time.Sleep(time.Second)
-	events := slices.DeleteFunc(recorder.listEvents(), func(event recordedEvent) bool { return event.Name != "x" })
-	require.Equal(t, 1, len(events)%2, "the name is announced: %v", events)
-	for index := 1; index < len(events); index += 2 {
-		assert.Less(t, events[index+1].time.Sub(events[index].time), 100*time.Millisecond, "%v", events)
-	}
+		path.setDirection(towardsRelay, netem.Properties{Delay: 1500 * time.Millisecond})
+		require.NoError(t, publisher.Publish(nil, "x"))
+		time.Sleep(100 * time.Millisecond)
+		path.setProperties(netem.Properties{}) // Later packets wait behind the delayed ones.
+		require.NoError(t, draining.Signal(syscall.SIGTERM))
+		_, err := draining.Wait()
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		events := slices.DeleteFunc(recorder.listEvents(), func(event recordedEvent) bool { return event.Name != "x" })
+		require.Len(t, events, 1, "the name has started once, and never ended")
+	})
 }

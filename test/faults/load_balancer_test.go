@@ -12,10 +12,8 @@ import (
 )
 
 func TestClientPassesAStoppedBackendOfItsOnlyAddress(t *testing.T) {
-	t.Parallel()
 	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
-		t.Run(signal.String(), func(t *testing.T) {
-			t.Parallel()
+		runVirtualSubtest(t, signal.String(), func(t *testing.T) {
 			working := startRelay(t, "working")
 			stopped := startRelay(t, "stopped", "--peer", working.peerAddress)
 			var flowCount atomic.Int32
@@ -35,10 +33,7 @@ func TestClientPassesAStoppedBackendOfItsOnlyAddress(t *testing.T) {
 			// A silent relay is noticed within 3 s. Five handshakes in turn would take 15 s more.
 			laterStart.waitForCounts(t, eventCounts{startCount: 1}, 2*maxStartDelay)
 			time.Sleep(maxEndDelay) // The lease at the stopped relay has then expired.
-			require.NoError(t, checkLastEventIsAStart(recorder))
-			if signal == syscall.SIGTERM {
-				require.Equal(t, eventCounts{startCount: 1}, recorder.getCounts())
-			}
+			require.Equal(t, eventCounts{startCount: 1}, recorder.getCounts())
 		})
 	}
 }

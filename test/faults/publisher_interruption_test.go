@@ -47,7 +47,6 @@ func dialPublisher(t *testing.T, address string, publisher *moqclient.Publisher,
 }
 
 func TestPublisherThatServesOnlyOneRequestIsClosedAfterAnOutage(t *testing.T) {
-	t.Parallel()
 	for name, testCase := range map[string]struct {
 		resetsRequests bool
 		expectedCause  error
@@ -56,8 +55,7 @@ func TestPublisherThatServesOnlyOneRequestIsClosedAfterAnOutage(t *testing.T) {
 		"refusal":   {true, corepublisher.ErrRequestRefused, maxStartDelay},
 		"no answer": {false, corepublisher.ErrRequestTimeout, corepublisher.AnswerTimeout + maxStartDelay},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runVirtualSubtest(t, name, func(t *testing.T) {
 			origin := startRelay(t, "origin")
 			recorder, path := recordAnnouncements(t, dialSession(t, origin.clientAddress, nil)), startPath(t, origin.clientAddress, netem.Properties{})
 			session, err := clientquic.Dial(t.Context(), path.address, clientquic.DialOptions{TLS: unverifiedTLS, IdleTimeout: 30 * time.Second})
@@ -89,7 +87,6 @@ func TestPublisherThatServesOnlyOneRequestIsClosedAfterAnOutage(t *testing.T) {
 }
 
 func TestNamesThatEndDuringAnInterruptionDoNotReturnWithTheOthers(t *testing.T) {
-	t.Parallel()
 	for name, testCase := range map[string]struct {
 		dial           func(*testing.T, string) announceFunc
 		scheme         string
@@ -103,8 +100,7 @@ func TestNamesThatEndDuringAnInterruptionDoNotReturnWithTheOthers(t *testing.T) 
 		"paused origin":                      {dialConformingPublisher, "", true, 5000},
 		"paused origin with echoes":          {dialEchoingPublisher, "", true, 5000},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		checkReturn := func(t *testing.T) {
 			origin := startRelay(t, "origin")
 			edge := startRelay(t, "edge", "--peer", origin.peerAddress)
 			edge.waitForLinks(t, 1)
@@ -127,113 +123,121 @@ func TestNamesThatEndDuringAnInterruptionDoNotReturnWithTheOthers(t *testing.T) 
 			announce(false, names[1:])
 			time.Sleep(4 * time.Second)
 			path.setProperties(properties)
-			require.NoError(t, origin.Signal(syscall.SIGCONT))
+			if testCase.isOriginPaused {
+				require.NoError(t, origin.Signal(syscall.SIGCONT))
+			}
 			returnTime, expected := time.Now(), eventCounts{len(names) + 1, len(names)}
 			time.Sleep(maxEndDelay)
 			assert.Equal(t, expected, recorder.getCounts())
 			if testCase.endedCount == 1 {
 				assert.Less(t, recorder.waitForCounts(t, expected, time.Second).Sub(returnTime), maxStartDelay)
 			}
-		})
+		}
+		if testCase.isOriginPaused {
+			t.Run(name, checkReturn)
+		} else {
+			runVirtualSubtest(t, name, checkReturn)
+		}
 	}
 }
 
 // The standby's path drops its packets for 30 ms at each end, which is rarely the answer to a ping.
 func TestStandbysWhoseEndsAreLostDoNotStart(t *testing.T) {
-	t.Parallel()
-	origin, names := startRelay(t, "origin"), generateNames("live", 8)
-	recorder, properties := recordAnnouncements(t, dialSession(t, origin.clientAddress, nil)), netem.Properties{Delay: 300 * time.Millisecond}
-	var paths []*emulatedPath
-	var standbys []announceFunc
-	for index := range names {
-		paths = append(paths, startPath(t, origin.clientAddress, properties))
-		standbys = append(standbys, dialConformingPublisher(t, []string{"", "https://"}[index%2]+paths[index].address))
-		standbys[index](true, names[index:][:1])
-	}
-	recorder.waitForCounts(t, eventCounts{len(names), 0}, setupTimeout)
-	announcePrimary := dialConformingPublisher(t, origin.clientAddress)
-	announcePrimary(true, names)
-	recorder.waitForCounts(t, eventCounts{2 * len(names), len(names)}, setupTimeout)
+	runInVirtualTime(t, func(t *testing.T) {
+		origin, names := startRelay(t, "origin"), generateNames("live", 8)
+		recorder, properties := recordAnnouncements(t, dialSession(t, origin.clientAddress, nil)), netem.Properties{Delay: 300 * time.Millisecond}
+		var paths []*emulatedPath
+		var standbys []announceFunc
+		for index := range names {
+			paths = append(paths, startPath(t, origin.clientAddress, properties))
+			standbys = append(standbys, dialConformingPublisher(t, []string{"", "https://"}[index%2]+paths[index].address))
+			standbys[index](true, names[index:][:1])
+		}
+		recorder.waitForCounts(t, eventCounts{len(names), 0}, setupTimeout)
+		announcePrimary := dialConformingPublisher(t, origin.clientAddress)
+		announcePrimary(true, names)
+		recorder.waitForCounts(t, eventCounts{2 * len(names), len(names)}, setupTimeout)
 
-	for index, path := range paths {
-		path.setDirection(towardsRelay, netem.Properties{Delay: properties.Delay, Loss: 1})
-		standbys[index](false, names[index:][:1])
-		announcePrimary(false, names[index:][:1])
-		time.Sleep(30 * time.Millisecond)
-		path.setProperties(properties)
-	}
-	time.Sleep(maxEndDelay)
-	assert.Equal(t, eventCounts{2 * len(names), 2 * len(names)}, recorder.getCounts())
+		for index, path := range paths {
+			path.setDirection(towardsRelay, netem.Properties{Delay: properties.Delay, Loss: 1})
+			standbys[index](false, names[index:][:1])
+			announcePrimary(false, names[index:][:1])
+			time.Sleep(30 * time.Millisecond)
+			path.setProperties(properties)
+		}
+		time.Sleep(maxEndDelay)
+		assert.Equal(t, eventCounts{2 * len(names), 2 * len(names)}, recorder.getCounts())
+	})
 }
 
 // The starts need 2.7 s on the new publisher's uplink, and both publishers leave in the middle.
 func TestAbortedTakeoverOfALargeTableDoesNotReappear(t *testing.T) {
-	t.Parallel()
-	origin, names := startRelay(t, "origin"), generateNames("live/a-name-of-typical-length", 6000)
-	edge := startRelay(t, "edge", "--peer", startPath(t, origin.peerAddress, netem.Properties{Delay: 100 * time.Millisecond}).address)
-	edge.waitForLinks(t, 1)
-	announcePrimary := dialConformingPublisher(t, edge.clientAddress)
-	announcePrimary(true, names)
-	recordAnnouncements(t, dialSession(t, origin.clientAddress, nil)).waitForCounts(t, eventCounts{len(names), 0}, setupTimeout)
-	recorder := recordAnnouncements(t, dialSession(t, edge.clientAddress, nil))
-	announceSuccessor := dialConformingPublisher(t, startPath(t, origin.clientAddress, netem.Properties{Delay: 20 * time.Millisecond, MbitPerSecond: 1}).address)
-	announceSuccessor(true, names)
-	time.Sleep(1500 * time.Millisecond)
-	announceSuccessor(false, names)
-	announcePrimary(false, names)
-	departureTime := time.Now()
-	time.Sleep(maxEndDelay)
+	runInVirtualTime(t, func(t *testing.T) {
+		origin, names := startRelay(t, "origin"), generateNames("live/a-name-of-typical-length", 6000)
+		edge := startRelay(t, "edge", "--peer", startPath(t, origin.peerAddress, netem.Properties{Delay: 100 * time.Millisecond}).address)
+		edge.waitForLinks(t, 1)
+		announcePrimary := dialConformingPublisher(t, edge.clientAddress)
+		announcePrimary(true, names)
+		recordAnnouncements(t, dialSession(t, origin.clientAddress, nil)).waitForCounts(t, eventCounts{len(names), 0}, setupTimeout)
+		recorder := recordAnnouncements(t, dialSession(t, edge.clientAddress, nil))
+		announceSuccessor := dialConformingPublisher(t, startPath(t, origin.clientAddress, netem.Properties{Delay: 20 * time.Millisecond, MbitPerSecond: 1}).address)
+		announceSuccessor(true, names)
+		time.Sleep(1500 * time.Millisecond)
+		announceSuccessor(false, names)
+		announcePrimary(false, names)
+		departureTime := time.Now()
+		time.Sleep(maxEndDelay)
 
-	endTimes := map[string]time.Time{}
-	for _, event := range recorder.listEvents() {
-		if !event.IsActive {
-			endTimes[event.Name] = event.time
-		} else if endTime := endTimes[event.Name]; endTime.After(departureTime) {
-			require.Less(t, event.time.Sub(endTime), 250*time.Millisecond, "%s started after both departures, and not in one step", event.Name)
+		endTimes := map[string]time.Time{}
+		for _, event := range recorder.listEvents() {
+			if !event.IsActive {
+				endTimes[event.Name] = event.time
+			} else if endTime := endTimes[event.Name]; endTime.After(departureTime) {
+				require.Less(t, event.time.Sub(endTime), 250*time.Millisecond, "%s started after both departures, and not in one step", event.Name)
+			}
 		}
-	}
+	})
 }
 
 // Media fills each client's congestion window, so it sends only acknowledgements until it detects the loss.
 // The outages differ in length, so that one ends early in the client's probe timeout.
 func TestPublisherThatCannotSendAfterALongOutageReturnsInTime(t *testing.T) {
-	t.Parallel()
-	origin, names := startRelay(t, "origin"), generateNames("live", 4)
-	viewer, properties := dialSession(t, origin.clientAddress, nil), netem.Properties{Delay: 20 * time.Millisecond}
-	recorder := recordAnnouncements(t, viewer)
-	var paths []*emulatedPath
-	for index, name := range names {
-		paths = append(paths, startPath(t, origin.clientAddress, properties))
-		publisher := moqclient.NewPublisher()
-		dialSession(t, paths[index].address, publisher)
-		require.NoError(t, publisher.Publish(func(ctx context.Context, writer *moqclient.TrackWriter) (err error) {
-			for ; ctx.Err() == nil && err == nil; time.Sleep(40 * time.Millisecond) {
-				err = writer.WriteFrame(make([]byte, 4000))
-			}
-			return err
-		}, name))
-		recorder.waitForCounts(t, eventCounts{index + 1, 0}, setupTimeout)
-		_, err := viewer.Subscribe(name, "data", moqclient.Handler{OnFrame: func(moqclient.Frame) {}})
-		require.NoError(t, err)
-	}
-	time.Sleep(time.Second)
-	for _, path := range paths {
-		path.setProperties(netem.Properties{Loss: 1})
-	}
-	time.Sleep(6 * time.Second)
-	for index, path := range paths {
-		path.setProperties(properties)
-		recorder.waitForCounts(t, eventCounts{len(names) + index + 1, len(names)}, maxStartDelay)
-		time.Sleep(700 * time.Millisecond)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		origin, names := startRelay(t, "origin"), generateNames("live", 4)
+		viewer, properties := dialSession(t, origin.clientAddress, nil), netem.Properties{Delay: 20 * time.Millisecond}
+		recorder := recordAnnouncements(t, viewer)
+		var paths []*emulatedPath
+		for index, name := range names {
+			paths = append(paths, startPath(t, origin.clientAddress, properties))
+			publisher := moqclient.NewPublisher()
+			dialSession(t, paths[index].address, publisher)
+			require.NoError(t, publisher.Publish(func(ctx context.Context, writer *moqclient.TrackWriter) (err error) {
+				for ; ctx.Err() == nil && err == nil; time.Sleep(40 * time.Millisecond) {
+					err = writer.WriteFrame(make([]byte, 4000))
+				}
+				return err
+			}, name))
+			recorder.waitForCounts(t, eventCounts{index + 1, 0}, setupTimeout)
+			_, err := viewer.Subscribe(name, "data", moqclient.Handler{OnFrame: func(moqclient.Frame) {}})
+			require.NoError(t, err)
+		}
+		time.Sleep(time.Second)
+		for _, path := range paths {
+			path.setProperties(netem.Properties{Loss: 1})
+		}
+		time.Sleep(6 * time.Second)
+		for index, path := range paths {
+			path.setProperties(properties)
+			recorder.waitForCounts(t, eventCounts{len(names) + index + 1, len(names)}, maxStartDelay)
+			time.Sleep(700 * time.Millisecond)
+		}
+	})
 }
 
 // The ends and starts exceed one write of the client, and need 1 s on its uplink.
 func TestPublicationsThatAreReplacedDuringAnOutageDoNotReturn(t *testing.T) {
-	t.Parallel()
 	for name, dial := range map[string]func(*testing.T, string) announceFunc{"listing": dialConformingPublisher, "echo": dialEchoingPublisher} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runVirtualSubtest(t, name, func(t *testing.T) {
 			origin, names := startRelay(t, "origin"), generateNames("live/a-name-of-typical-length", 1500)
 			recorder, path := recordAnnouncements(t, dialSession(t, origin.clientAddress, nil)), startPath(t, origin.clientAddress, netem.Properties{})
 			announce := dial(t, path.address)

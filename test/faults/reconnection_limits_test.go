@@ -31,21 +31,21 @@ func startLimitedRelay(t *testing.T, limit string) (relay *relayProcess, query, 
 }
 
 func TestLimitClosesNoSilentSessionThatDoesNotCountTowardsIt(t *testing.T) {
-	t.Parallel()
-	relay, query, _ := startLimitedRelay(t, "max-credential-watched-prefixes")
-	path := startPath(t, relay.clientAddress, netem.Properties{})
-	require.NoError(t, dialClient(t, "https://"+path.address+query).Publish(nil, "live"))
-	events := recordWatch(t, dialClient(t, "https://"+relay.clientAddress+query), "")
-	events.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
-	excess := dialClient(t, "https://"+relay.clientAddress+query)
-	path.setProperties(netem.Properties{Loss: 1})
-	startTime := time.Now()
-	require.ErrorContains(t, excess.Watch(t.Context(), "", func([]client.Event) {}), "limit")
-	require.Less(t, time.Since(startTime), 2500*time.Millisecond, "the refusal has waited for the publisher")
+	runInVirtualTime(t, func(t *testing.T) {
+		relay, query, _ := startLimitedRelay(t, "max-credential-watched-prefixes")
+		path := startPath(t, relay.clientAddress, netem.Properties{})
+		require.NoError(t, dialClient(t, "https://"+path.address+query).Publish(nil, "live"))
+		events := recordWatch(t, dialClient(t, "https://"+relay.clientAddress+query), "")
+		events.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
+		excess := dialClient(t, "https://"+relay.clientAddress+query)
+		path.setProperties(netem.Properties{Loss: 1})
+		startTime := time.Now()
+		require.ErrorContains(t, excess.Watch(t.Context(), "", func([]client.Event) {}), "limit")
+		require.Less(t, time.Since(startTime), 2500*time.Millisecond, "the refusal has waited for the publisher")
+	})
 }
 
 func TestDeadSessionTakesNoShareOfItsCredentialFromTheNext(t *testing.T) {
-	t.Parallel()
 	// Each function makes tenant use its whole limit, and returns when that has had its effect.
 	for limit, useLimit := range map[string]func(t *testing.T, tenant, other *client.Client, name string){
 		"max-session-broadcasts": func(t *testing.T, tenant, other *client.Client, name string) {
@@ -63,8 +63,7 @@ func TestDeadSessionTakesNoShareOfItsCredentialFromTheNext(t *testing.T) {
 			require.Eventually(t, hasFrame.Load, 10*time.Second, pollInterval)
 		},
 	} {
-		t.Run(limit, func(t *testing.T) {
-			t.Parallel()
+		runVirtualSubtest(t, limit, func(t *testing.T) {
 			relay, query, otherQuery := startLimitedRelay(t, limit)
 			other, path := dialClient(t, "https://"+relay.clientAddress+otherQuery), startPath(t, relay.clientAddress, netem.Properties{})
 			useLimit(t, dialClient(t, "https://"+path.address+query), other, "live/first")

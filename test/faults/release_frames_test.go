@@ -157,10 +157,9 @@ func startMixedMesh(t *testing.T, mix buildMix, completesTrack bool) *mixedMesh 
 	return m
 }
 
-// The fallback of each relay has the version of a neighbor, so the events also cross from one version to the other.
+// Each case has seven processes, so the cases run beside no other test. The fallback of each relay has the version of a neighbor, so the events also cross from one version to the other.
 func TestFramesArriveExactlyInEachMixWithThePreviousRelease(t *testing.T) {
 	previous, current := buildBothVersions(t)
-	t.Parallel()
 	runInEachMix(t, previous, current, map[string]func(*testing.T, *mixedMesh){
 		"completion":     func(*testing.T, *mixedMesh) {},
 		"departure":      func(*testing.T, *mixedMesh) {},
@@ -207,7 +206,6 @@ func runInEachMix(t *testing.T, previous, current frameBuild, events map[string]
 // Both clients move to the relay that is replaced next.
 func TestFramesArriveExactlyDuringARollingUpgradeAndRollback(t *testing.T) {
 	previous, current := buildBothVersions(t)
-	t.Parallel()
 	for _, clients := range [][2]frameBuild{{previous, previous}, {previous, current}, {current, previous}, {current, current}} {
 		t.Run(clients[0].name+" publisher, "+clients[1].name+" viewer", func(t *testing.T) {
 			t.Parallel()

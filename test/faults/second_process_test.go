@@ -47,17 +47,18 @@ func TestBroadcastsReturnAfterASecondProcessHasEndedThem(t *testing.T) {
 }
 
 func TestDrainingProcessLeavesItsLinksToItsReplacement(t *testing.T) {
-	t.Parallel()
-	neighbor := startRelay(t, "neighbor")
-	draining := startRelay(t, "origin", "--peer", neighbor.peerAddress, "--drain-timeout", "1m")
-	draining.waitForLinks(t, 1)
-	recorder := recordAnnouncements(t, dialSession(t, draining.clientAddress, nil)) // This session ignores GOAWAY.
-	require.NoError(t, dialClient(t, neighbor.clientAddress).Publish(nil, "first"))
-	recorder.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
-	require.NoError(t, draining.Signal(syscall.SIGTERM))
-	replacement := startRelay(t, "origin", "--peer", neighbor.peerAddress)
-	recorder.waitForCounts(t, eventCounts{1, 1}, setupTimeout)
-	replacement.waitForLinks(t, 1)
+	runInVirtualTime(t, func(t *testing.T) {
+		neighbor := startRelay(t, "neighbor")
+		draining := startRelay(t, "origin", "--peer", neighbor.peerAddress, "--drain-timeout", "1m")
+		draining.waitForLinks(t, 1)
+		recorder := recordAnnouncements(t, dialSession(t, draining.clientAddress, nil)) // This session ignores GOAWAY.
+		require.NoError(t, dialClient(t, neighbor.clientAddress).Publish(nil, "first"))
+		recorder.waitForCounts(t, eventCounts{1, 0}, setupTimeout)
+		require.NoError(t, draining.Signal(syscall.SIGTERM))
+		replacement := startRelay(t, "origin", "--peer", neighbor.peerAddress)
+		recorder.waitForCounts(t, eventCounts{1, 1}, setupTimeout)
+		replacement.waitForLinks(t, 1)
+	})
 }
 
 func TestReplacementOfARunningPreviousReleaseKeepsItsBroadcasts(t *testing.T) {

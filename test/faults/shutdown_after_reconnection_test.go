@@ -73,7 +73,7 @@ func TestShutdownAfterAReconnectionEndsItsNameInTimeDespiteACut(t *testing.T) {
 		events.waitForCounts(t, eventCounts{1, 1}, setupTimeout)
 	}
 	var violation error
-	if endDelay := hostStalls.MeasureLongestRun(shutdownTime, time.Now()); endDelay > maxEndDelay {
+	if endDelay := hostStalls.MeasureRunTime(shutdownTime, time.Now()); endDelay > maxEndDelay {
 		violation = fmt.Errorf("live/log ended %v after the last line, expected at most %v", endDelay, maxEndDelay)
 	}
 	require.NoError(t, violation)

@@ -29,6 +29,7 @@ const (
 var binaryPath string
 
 func TestMain(m *testing.M) {
+	testsupport.LimitParallelTests(5) // Each lab has up to 20 relays, and real limits of 3 and 5 s.
 	testsupport.RunWithBinary(m, &binaryPath)
 }
 

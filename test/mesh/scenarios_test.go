@@ -4,12 +4,9 @@ package mesh_test
 
 import (
 	"encoding/json"
-	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
-	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,12 +20,6 @@ const (
 	maxRelayCount           = 20
 	maxDurationMilliseconds = 60_000
 )
-
-func init() {
-	// A small mesh is mostly idle, so the default of one test per core wastes minutes on few cores.
-	testing.Init()
-	_ = flag.Set("test.parallel", strconv.Itoa(min(2*runtime.NumCPU(), 12)))
-}
 
 func TestScenariosKeepThePromises(t *testing.T) {
 	t.Parallel()

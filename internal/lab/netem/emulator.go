@@ -41,6 +41,11 @@ type Properties struct {
 	IsCut         bool    // Drops every packet, including those in flight.
 }
 
+// GetSerializationTime returns how long a UDP payload of byteCount bytes occupies the link.
+func (p Properties) GetSerializationTime(byteCount int) time.Duration {
+	return time.Duration(float64(byteCount+headerBytes) * 8e3 / p.MbitPerSecond)
+}
+
 // End is one end of a link. Addresses are IPv4.
 type End struct {
 	// Socket is the address that the relay uses for its peer. With port 0, the

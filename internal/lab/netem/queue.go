@@ -56,8 +56,7 @@ func (q *queue) offerPacket(payload []byte, arrivalTime time.Duration, random *r
 		q.counters.QueueDrops++
 		return
 	}
-	serialization := time.Duration(float64(len(payload)+headerBytes) * 8e3 / properties.MbitPerSecond)
-	q.busyUntil = max(q.busyUntil, arrivalTime) + serialization
+	q.busyUntil = max(q.busyUntil, arrivalTime) + properties.GetSerializationTime(len(payload))
 	if properties.Loss > 0 && random.Float64() < properties.Loss {
 		q.counters.LostPackets++
 		return

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quic-go/quic-go"
 
+	"github.com/relaymesh/relaymesh/internal/testsupport/virtualnet"
 	"github.com/relaymesh/relaymesh/internal/wire/moqt"
 )
 
@@ -65,7 +66,7 @@ func Dial(ctx context.Context, address string, options Options) (*Session, error
 		return nil, err
 	}
 	s := &Session{options: options, Goaway: make(chan moqt.Message, 1)}
-	if s.socket, err = net.ListenUDP("udp", &net.UDPAddr{IP: remote.IP}); err != nil {
+	if s.socket, err = virtualnet.OpenSocket(); err != nil {
 		return nil, err
 	}
 	if options.WrapSocket != nil {

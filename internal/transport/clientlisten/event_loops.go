@@ -24,11 +24,8 @@ const maxQueuedHandshakes = 128
 func GetLoopCount() int { return min(runtime.GOMAXPROCS(0), maxShardCount) }
 
 // startEndpoints serves one shard of the UDP port on each of Options.Loops.
-func (l *Listener) startEndpoints(udpConn *net.UDPConn) error {
-	sockets, err := bindShards(udpConn, len(l.options.Loops))
-	if err != nil {
-		return err
-	}
+func (l *Listener) startEndpoints(sockets []net.PacketConn) (err error) {
+	l.address = sockets[0].LocalAddr()
 	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return l.selectTLSConfig(hello, quicloop.GetDialerAddress(hello.Context())), nil
 	}}

@@ -21,40 +21,60 @@ import (
 // PortProbeInterval is the time between the probes of two source ports.
 const PortProbeInterval = 150 * time.Millisecond
 
+// OpenSocket returns a socket on a new source port. Tests in virtual time replace it.
+var OpenSocket = func() (net.PacketConn, error) { return net.ListenUDP("udp", nil) }
+
 // socketDialer runs a handshake from socket.
 type socketDialer func(ctx context.Context, socket net.PacketConn) (*quic.Conn, error)
 
 // dialFromNewSocket returns a connection whose socket closes with it. If no packet
 // arrives within probeDelay, the handshake restarts once, from a port that gets an answer.
 func dialFromNewSocket(ctx context.Context, address *net.UDPAddr, probeDelay time.Duration, dial socketDialer) (*quic.Conn, error) {
-	firstSocket, err := net.ListenUDP("udp", nil)
+	firstSocket, err := OpenSocket()
 	if err != nil {
 		return nil, err
 	}
 	if probeDelay == 0 {
-		return dialFromSocket(ctx, udpsocket.Wrap(firstSocket), dial)
+		return dialFromSocket(ctx, wrapSocket(firstSocket, func() {}), dial)
 	}
 	firstContext, cancelFirst := context.WithCancel(ctx)
 	defer cancelFirst()
 	probeContext, stopProbes := context.WithCancel(ctx)
-	answered := make(chan *net.UDPConn, 1)
+	answered := make(chan net.PacketConn, 1)
 	go func() {
 		socket := findAnsweredSocket(probeContext, address, probeDelay)
 		if answered <- socket; socket != nil {
 			cancelFirst()
 		}
 	}()
-	conn, err := dialFromSocket(firstContext, observedSocket{udpsocket.Wrap(firstSocket), sync.OnceFunc(stopProbes)}, dial)
+	conn, err := dialFromSocket(firstContext, wrapSocket(firstSocket, sync.OnceFunc(stopProbes)), dial)
 	stopProbes()
 	if socket := <-answered; socket != nil && errors.Is(err, context.Canceled) {
-		return dialFromSocket(ctx, udpsocket.Wrap(socket), dial)
+		return dialFromSocket(ctx, wrapSocket(socket, func() {}), dial)
 	} else if socket != nil {
 		socket.Close()
 	}
 	return conn, err
 }
 
-// observedSocket calls onInput after each read.
+// wrapSocket returns the socket for quic-go. It calls onInput after each read.
+func wrapSocket(socket net.PacketConn, onInput func()) net.PacketConn {
+	if system, isSystem := socket.(*net.UDPConn); isSystem {
+		return observedSocket{udpsocket.Wrap(system), onInput}
+	}
+	return observedPacketConn{socket, onInput}
+}
+
+type observedPacketConn struct {
+	net.PacketConn
+	onInput func()
+}
+
+func (c observedPacketConn) ReadFrom(packet []byte) (int, net.Addr, error) {
+	defer c.onInput()
+	return c.PacketConn.ReadFrom(packet)
+}
+
 type observedSocket struct {
 	*udpsocket.Socket
 	onInput func()
@@ -77,10 +97,10 @@ func dialFromSocket(ctx context.Context, socket net.PacketConn, dial socketDiale
 }
 
 // findAnsweredSocket returns the first socket on which address answers a probe, or nil once ctx is done.
-func findAnsweredSocket(ctx context.Context, address *net.UDPAddr, delay time.Duration) *net.UDPConn {
+func findAnsweredSocket(ctx context.Context, address *net.UDPAddr, delay time.Duration) net.PacketConn {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for answered := make(chan *net.UDPConn); ; delay = PortProbeInterval {
+	for answered := make(chan net.PacketConn); ; delay = PortProbeInterval {
 		select {
 		case <-time.After(delay):
 			go probeFromNewSocket(ctx, address, answered)
@@ -93,15 +113,15 @@ func findAnsweredSocket(ctx context.Context, address *net.UDPAddr, delay time.Du
 }
 
 // probeFromNewSocket passes its socket to answered, or closes it when ctx is done. A local error counts as no answer.
-func probeFromNewSocket(ctx context.Context, address *net.UDPAddr, answered chan<- *net.UDPConn) {
-	socket, err := net.ListenUDP("udp", nil)
+func probeFromNewSocket(ctx context.Context, address *net.UDPAddr, answered chan<- net.PacketConn) {
+	socket, err := OpenSocket()
 	if err != nil {
 		return
 	}
 	keepSocket := context.AfterFunc(ctx, func() { socket.Close() })
 	packet := encodeVersionProbe()
-	if _, err = socket.WriteToUDP(packet, address); err == nil {
-		_, err = socket.Read(packet)
+	if _, err = socket.WriteTo(packet, address); err == nil {
+		_, _, err = socket.ReadFrom(packet)
 	}
 	if err == nil && keepSocket() {
 		select {
