@@ -13,8 +13,8 @@ import (
 )
 
 type planCommand struct {
-	Hosts string `arg:"" name:"file" help:"One relay per line: [NAME=]HOST[:PORT] REGION [gateway]. The name defaults to the host's first label, and the port to 4444."`
-	Base  string `placeholder:"FILE" help:"The current source, whose shared peers, deny lists and blocked names are kept."`
+	Hosts string `arg:"" name:"file" help:"One relay per line: [NAME=]HOST[:PORT] REGION [gateway], or CSV with a header. The name defaults to the host's first label, and the port to 4444."`
+	Base  string `placeholder:"FILE" help:"The current source, whose shared peers, deny lists, blocked names and dialing ends are kept."`
 }
 
 func (*planCommand) Help() string {
@@ -39,7 +39,7 @@ func (c *planCommand) Run() error {
 			return fmt.Errorf("--base %s: %w", c.Base, err)
 		}
 	}
-	links := plan.BuildPlan(hosts)
+	links := plan.BuildPlan(hosts, document.Relays)
 	document.Relays = links.Relays
 	fmt.Printf("# %d relays in %d regions, with %d links and at most %d at one relay.\n# Gateways: %s\n",
 		len(hosts), links.RegionCount, links.LinkCount, links.MaxLinkCount, strings.Join(links.GatewayNames, " "))

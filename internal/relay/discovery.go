@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/relaymesh/relaymesh/internal/admin"
 	"github.com/relaymesh/relaymesh/internal/config"
+	"github.com/relaymesh/relaymesh/internal/core/timing"
 	"github.com/relaymesh/relaymesh/internal/identity"
 	"github.com/relaymesh/relaymesh/internal/transport"
 	"github.com/relaymesh/relaymesh/internal/transport/addressrace"
@@ -49,6 +51,11 @@ type peerEntries struct {
 	resolutionInterval time.Duration
 }
 
+// hasMembers reports whether a name has had several addresses, among which the relay chooses.
+func (e peerEntries) hasMembers() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(e.entries)), func(entry *peerEntry) bool { return entry.members != nil })
+}
+
 // iterateDialers needs Relay.mutex.
 func (r *Relay) iterateDialers(yield func(*dialer) bool) {
 	for _, entry := range r.peerEntries.entries {
@@ -76,9 +83,13 @@ func (r *Relay) setPeerEntries(settings config.Settings) {
 			}
 		}
 	}
+	var closeDelay time.Duration
+	if settings.Source != "" { // The relay that dials the replacement of a link can read the source an interval later.
+		closeDelay = time.Duration(settings.SourceInterval) + timing.Lease
+	}
 	for _, id := range removedIDs {
-		if p := r.peers[id]; p != nil && p.peerSession.IsDialer() && !slices.ContainsFunc(slices.Collect(r.iterateDialers), p.isAtAddressLocked) {
-			go p.session.Close(transport.CodeClosed, reasonPeerRemoved)
+		if p := r.peers[id]; p != nil && p.peerSession.IsDialer() {
+			time.AfterFunc(closeDelay, p.closeIfUnlisted)
 		}
 	}
 	for _, address := range settings.Peers {
@@ -92,6 +103,15 @@ func (r *Relay) setPeerEntries(settings config.Settings) {
 			entries[address] = entry
 			r.startDialerLocked(entry, address)
 		}
+	}
+}
+
+func (p *peer) closeIfUnlisted() {
+	p.relay.mutex.Lock()
+	isListed := slices.ContainsFunc(slices.Collect(p.relay.iterateDialers), p.isAtAddressLocked)
+	p.relay.mutex.Unlock()
+	if !isListed {
+		p.session.Close(transport.CodeClosed, reasonPeerRemoved)
 	}
 }
 

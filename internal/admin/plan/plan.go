@@ -3,12 +3,8 @@ package plan
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
-	"net"
-	"net/netip"
 	"slices"
-	"strings"
 
 	"github.com/relaymesh/relaymesh/internal/config"
 	"github.com/relaymesh/relaymesh/internal/identity"
@@ -21,63 +17,7 @@ const (
 	relaysPerGateway = 40
 	// maxFullyLinkedRegions bounds a gateway's links to other regions. Further regions are linked at distances of powers of two.
 	maxFullyLinkedRegions = 24
-	defaultPeerPort       = "4444"
-	gatewayMark           = "gateway"
 )
-
-// Host is one relay.
-type Host struct {
-	Name, Address, Region string
-	IsGateway             bool
-}
-
-// ParseHosts reads lines of the form "[NAME=]HOST[:PORT] REGION [gateway]", whose fields may also be separated by commas. path is for errors.
-func ParseHosts(path, content string) ([]Host, error) {
-	var hosts []Host
-	lineNumbers := map[string]int{} // By name and by address.
-	for index, line := range strings.Split(content, "\n") {
-		line, _, _ = strings.Cut(line, "#")
-		fields := strings.Fields(strings.ReplaceAll(line, ",", " "))
-		isHeader := len(hosts) == 0 && len(fields) > 1 && strings.EqualFold(fields[1], "region") && !strings.ContainsAny(fields[0], ".:=")
-		if len(fields) == 0 || isHeader {
-			continue
-		}
-		host, err := parseHost(fields)
-		if earlier := cmp.Or(lineNumbers[host.Name], lineNumbers[host.Address]); err == nil && earlier != 0 {
-			err = fmt.Errorf("line %d has the name %q or the address %q too", earlier, host.Name, host.Address)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s:%d: %w", path, index+1, err)
-		}
-		hosts, lineNumbers[host.Name], lineNumbers[host.Address] = append(hosts, host), index+1, index+1
-	}
-	if len(hosts) == 0 {
-		return nil, fmt.Errorf("%s lists no host", path)
-	}
-	return hosts, nil
-}
-
-func parseHost(fields []string) (Host, error) {
-	if len(fields) < 2 || len(fields) > 3 || len(fields) == 3 && fields[2] != gatewayMark {
-		return Host{}, fmt.Errorf("expected [NAME=]HOST[:PORT] REGION [%s], got %q", gatewayMark, strings.Join(fields, " "))
-	}
-	name, address, hasName := strings.Cut(fields[0], "=")
-	if !hasName {
-		address = name
-	}
-	hostName, _, err := net.SplitHostPort(address)
-	if err != nil {
-		hostName = strings.Trim(address, "[]")
-		address = net.JoinHostPort(hostName, defaultPeerPort)
-	}
-	if _, err := netip.ParseAddr(hostName); err == nil && !hasName {
-		return Host{}, fmt.Errorf("expected the relay's name before an IP address, as in fra-1=%s", fields[0])
-	} else if !hasName {
-		name, _, _ = strings.Cut(hostName, ".")
-	}
-	host := Host{Name: name, Address: address, Region: fields[1], IsGateway: len(fields) == 3}
-	return host, cmp.Or(identity.ValidateName(name), config.CheckPeerAddress(address))
-}
 
 // Plan is a set of links.
 type Plan struct {
@@ -88,11 +28,15 @@ type Plan struct {
 	LinkCount, MaxLinkCount int
 
 	neighbors map[string][]string
+	base      map[string]config.RelaySection
 }
 
 func (p *Plan) addLink(dialer, listener Host) {
 	if dialer.Name == listener.Name || slices.Contains(p.neighbors[dialer.Name], listener.Name) {
 		return
+	}
+	if slices.Contains(p.base[listener.Name].Peers, dialer.Address) { // A relay of 0.4 closes a link as soon as its own entry is gone.
+		dialer, listener = listener, dialer
 	}
 	p.Relays[dialer.Name] = config.RelaySection{Peers: append(p.Relays[dialer.Name].Peers, listener.Address)}
 	p.neighbors[dialer.Name], p.neighbors[listener.Name] = append(p.neighbors[dialer.Name], listener.Name), append(p.neighbors[listener.Name], dialer.Name)
@@ -101,8 +45,9 @@ func (p *Plan) addLink(dialer, listener Host) {
 
 // BuildPlan links each edge to two gateways of its region, the gateways of a region with each other, and regions by two disjoint links.
 // Adding or removing an edge changes no other relay's links, unless it changes the gateways.
-func BuildPlan(hosts []Host) *Plan {
-	p := &Plan{Relays: map[string]config.RelaySection{}, neighbors: map[string][]string{}}
+// A link that base, the current plan, has too is dialed by the same end.
+func BuildPlan(hosts []Host, base map[string]config.RelaySection) *Plan {
+	p := &Plan{Relays: map[string]config.RelaySection{}, neighbors: map[string][]string{}, base: base}
 	regions := map[string][]Host{}
 	for _, host := range hosts {
 		regions[host.Region], p.Relays[host.Name] = append(regions[host.Region], host), config.RelaySection{Peers: []string{}}

@@ -38,7 +38,7 @@ func measureReach(p *Plan, origin, stopped string) (relayCount, hopCount int) {
 func TestPlanSurvivesTheLossOfAnyRelay(t *testing.T) {
 	for _, regionSizes := range [][]int{{2}, {3}, {1, 1}, {1, 1, 1}, {1, 5}, {5, 5}, {1, 2, 30, 130}, slices.Repeat([]int{50}, 12), slices.Repeat([]int{2}, 150)} {
 		hosts := generateHosts(regionSizes...)
-		p := BuildPlan(hosts)
+		p := BuildPlan(hosts, nil)
 		assert.LessOrEqual(t, p.MaxLinkCount, 100, regionSizes)
 		for _, stopped := range p.GatewayNames {
 			origin := hosts[len(hosts)-1].Name
@@ -54,9 +54,9 @@ func TestPlanSurvivesTheLossOfAnyRelay(t *testing.T) {
 
 func TestRemovingAnEdgeChangesNoOtherList(t *testing.T) {
 	hosts := generateHosts(100, 10)
-	expected := BuildPlan(hosts).Relays
+	expected := BuildPlan(hosts, nil).Relays
 	delete(expected, hosts[50].Name)
-	require.Equal(t, expected, BuildPlan(slices.Delete(hosts, 50, 51)).Relays)
+	require.Equal(t, expected, BuildPlan(slices.Delete(hosts, 50, 51), nil).Relays)
 }
 
 func TestParseHosts(t *testing.T) {
@@ -69,5 +69,47 @@ func TestParseHosts(t *testing.T) {
 	} {
 		_, err := ParseHosts("hosts", content)
 		assert.ErrorContains(t, err, expected, content)
+	}
+}
+
+func TestNewRegionReversesNoLinkOfTheBase(t *testing.T) {
+	for regionCount := 2; regionCount < 8; regionCount++ {
+		for added := range regionCount + 1 {
+			hosts := generateHosts(slices.Repeat([]int{3}, regionCount+1)...)
+			base := BuildPlan(slices.Delete(slices.Clone(hosts), 3*added, 3*added+3), nil).Relays
+			next := BuildPlan(hosts, base).Relays
+			for name, section := range base {
+				assert.Subset(t, next[name].Peers, section.Peers, "%s of %d regions", name, regionCount)
+			}
+		}
+	}
+}
+
+func TestCSVAsPeopleSaveIt(t *testing.T) {
+	expected := []Host{{"a", "a.example:4444", "fra", true}, {"b", "192.0.2.1:5000", "fra", false}}
+	for _, content := range []string{
+		"\"host\",\"region\",\"role\"\r\n\"a.example\",\"fra\",\"gateway\"\r\n\"b=192.0.2.1:5000\",\"fra\",\"\"\r\n",
+		"Relays;;\n\nHost;Region;Gateway\na.example;fra;TRUE\n;;\nb=192.0.2.1:5000; fra ;no\n",
+		"Region\tName\tAddress\tPort\tRole\nfra\ta\ta.example\t\tGateway\nfra\tb\t192.0.2.1\t5000\tedge",
+		"relay,region,type,notes\na.example,fra,gateway,\"rack #2,\nleft\"\n# Spare\nb=192.0.2.1:5000,fra,,gateway later # Not yet",
+		"\"a.example\";\"fra\";\"gateway\"\n\"b=192.0.2.1:5000\";\"fra\";\n",
+		"machine region role\na.example fra gateway\nb=192.0.2.1:5000 fra",
+		"machine,region,kind\na.example fra gateway # First\nb=192.0.2.1:5000,fra # Second",
+	} {
+		actual, err := ParseHosts("hosts", content)
+		require.NoError(t, err, content)
+		assert.Equal(t, expected, actual, content)
+	}
+	for content, expectedError := range map[string]string{
+		"a fra\nb FRA":                              `hosts:2: the region "FRA" differs only in case from "fra"`,
+		"host,ip,region\na,192.0.2.1,fra":           `hosts:1: the columns "host" and "ip"`,
+		"host,region,role\na,fra,gw":                `hosts:2: role is "gw"`,
+		"host,region,port\na:1,fra,2":               "hosts:2: the port is given twice",
+		"host,region\na,":                           "hosts:2: expected a host and a region",
+		"host,region\na,\"fra\nb,ams":               "line 2",
+		"a.example,fra\nhost,region\nb.example,fra": `hosts:1: a host precedes the header`,
+	} {
+		_, err := ParseHosts("hosts", content)
+		assert.ErrorContains(t, err, expectedError, content)
 	}
 }
